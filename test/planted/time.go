@@ -30,7 +30,7 @@ func init() {
 		}},
 
 		{name: "order: stamping before the echo", scenario: "TestPausedLeaderStampsAboveWhatItMissed", takesPeers: true, edits: []edit{
-			{"kv/replica/confirm.go", "if c.heard || q.Meta ||", "if true || q.Meta ||"},
+			{"kv/replica/order.go", "if o.ordered || q.Meta ||", "if true || q.Meta ||"},
 		}},
 		{name: "order: acknowledging at once", scenario: "TestLaterWriteIsStampedLater", edits: []edit{
 			{"cluster/node/order.go", "if at == 0 {", "if true {"},

@@ -17,9 +17,6 @@ import (
 // request, so a new kind of answer is covered unless it is excused here. The answer to a logged command
 // does not pass through reply: its commit shows the same thing. Nor is a read at a closed timestamp
 // marked, since every later leader stamps above it, and closedTime counts only what echoes have followed.
-//
-// A write also waits for an echo, before it is stamped. The echo brings the clocks of a quorum, one of which has passed
-// every write that had been acknowledged by then (see package announce). A transaction across ranges hears them as it prepares.
 
 // maxUnconfirmed bounds the answers that one range keeps back.
 const maxUnconfirmed = 8192
@@ -35,8 +32,9 @@ type confirmation struct {
 	// safe is the range's safe time as the wait began. The echo shows that too to be closed.
 	safe int64
 
-	// unserved says that the request itself waits, and not its answer. heard says that it has done so.
-	unserved, heard bool
+	// unserved says that the request itself waits, and not its answer.
+	unserved bool
+	ordering
 
 	awaited           bool
 	parts             atomic.Int32
@@ -103,15 +101,9 @@ func (q *Request) awaitEcho() {
 	}
 }
 
-// awaitClocks reports whether a request is a write that must wait for an echo. It is then submitted again, or refused.
-func (r *Replica) awaitClocks(q *Request) bool {
-	t, c := q.GetTxn(), &q.confirmation
-	if c.heard || q.Meta || len(t.GetThen())+len(t.GetOtherwise()) == 0 || r.stopped || !q.Within(r.desc.Span) {
-		return false
-	}
-	if _, leased := r.safeTime(); !leased {
-		return false
-	}
+// holdForEcho reports whether a request that has yet to be served must wait for an echo. It is then submitted again, or refused.
+func (r *Replica) holdForEcho(q *Request) bool {
+	c := &q.confirmation
 	q.Timeline.Enter(Confirmation, r.now())
 	c.by, c.lead, c.unserved = r, r.lead, true
 	if q.awaitEcho(); !c.awaited {
@@ -160,7 +152,7 @@ func (e *Env) SendConfirmed() (earliest uint64) {
 		for ; n < len(waiting) && waiting[n].confirmation.turn <= confirmed; n++ {
 			r.published = max(r.published, waiting[n].confirmation.safe)
 			if q := waiting[n]; q.confirmation.unserved {
-				q.Turn, q.confirmation = q.confirmation.turn, confirmation{by: r, heard: true}
+				q.Turn, q.confirmation = q.confirmation.turn, confirmation{by: r, ordering: q.confirmation.ordering}
 				writes = append(writes, q)
 			} else {
 				q.endWait(nil)

@@ -157,6 +157,7 @@ func (r *Replica) log(c *pb.Command, q *Request, response *pb.Response) {
 	p.outdate(&next)
 	p.inflight = append(p.inflight, next)
 	r.env.Stamped += int64(size)
+	r.env.noteStamp(c, q)
 	p.bytes += size
 	p.gathered += size
 	p.urgent = p.urgent || q != nil && r.isUrgent(c, q)

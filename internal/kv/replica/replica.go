@@ -39,6 +39,8 @@ type Env struct {
 	Tokens Tokens
 	// Coordinator is the node's.
 	Coordinator Coordinator
+	// Order is the node's too. Without one, writes wait only for an echo.
+	Order Order
 	// PageLimits bounds the size and the work of one page.
 	PageLimits query.Limits
 	// ChunkBytes is the size of the changes that make a chunk of the index.
@@ -77,6 +79,7 @@ type Env struct {
 	deletedIn []*Replica
 	// confirming are the leaders that have answers waiting for an echo.
 	confirming []*Replica
+	unordered  unordered
 	// divisions are oldest first.
 	divisions []*division
 }

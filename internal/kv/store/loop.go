@@ -21,7 +21,7 @@ const (
 
 // timers holds when each periodic job is next due.
 type timers struct {
-	tick, heartbeat, upkeep time.Duration
+	tick, heartbeat, upkeep, rounds time.Duration
 	// unticked counts the replicas that the present round of ticks has yet to reach.
 	unticked int
 }
@@ -50,6 +50,7 @@ func (s *Store) run() {
 		q.Done(s.notServing())
 	}
 	s.admission.release(sched.Forever-1, func(q *replica.Request) { q.Done(s.notServing()) })
+	s.env.RefuseUnordered(s.notServing)
 	for _, call := range m.calls {
 		call()
 	}
@@ -80,11 +81,14 @@ func (s *Store) passCeiling() {
 	s.ceilingIsDurable(ceiling)
 }
 
+// Wake asks for a turn. It never blocks.
+func (s *Store) Wake() { s.loop.Wake() }
+
 func (s *Store) untilDue() time.Duration {
 	if len(s.ready.replicas)+len(s.neighbours.untold.replicas)+s.timers.unticked+s.neighbours.unheard.messages > 0 {
 		return 0
 	}
-	due := min(s.env.Leases.NextLapse(s.timers.heartbeat), s.pingsDue(), s.batchingDue(), s.admission.due())
+	due := min(s.env.Leases.NextLapse(s.timers.heartbeat), s.timers.rounds, s.pingsDue(), s.batchingDue(), s.admission.due())
 	if len(s.awake.replicas) > 0 || s.env.CandidatesWait() {
 		due = min(due, s.timers.tick)
 	}
@@ -105,6 +109,7 @@ func (s *Store) turn(m *mail) {
 	if len(m.packets) > 0 {
 		s.sendConfirmed()
 	}
+	s.env.ServeOrdered()
 	s.sendAnswers()
 	s.collectAnswers()
 	s.releaseSynced()
@@ -128,6 +133,7 @@ func (s *Store) turn(m *mail) {
 	s.keepSuccession()
 	s.sealUnlessEarly()
 	s.flushPackets()
+	s.timers.rounds = s.now() + min(s.env.FlushRounds(), upkeepEvery)
 	s.gets.start()
 	s.scans.start()
 	s.plans.start()

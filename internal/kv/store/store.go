@@ -75,6 +75,8 @@ type Config struct {
 	Abandoned func() []*pb.Span
 	// Coordinator runs the transactions that reach beyond a range.
 	Coordinator replica.Coordinator
+	// Order is replica.Env's.
+	Order replica.Order
 }
 
 // Store is a node's replicas. Its exported methods are safe for concurrent use; all else belongs to the loop.
@@ -245,7 +247,7 @@ func Open(cfg Config) (*Store, error) {
 func (s *Store) newEnv() *replica.Env {
 	env := &replica.Env{
 		PageLimits: s.sizes.page, ChunkBytes: s.sizes.indexChunk, ListedBytes: s.sizes.listed, DeletionBytes: s.sizes.deletion, FoundBytes: s.sizes.found,
-		Host: host{s}, Answers: s.cfg.Answers, Coordinator: s.cfg.Coordinator, Clock: s.cfg.Clock, Log: s.log, Batch: s.engine.NewBatch(), Cache: cache.New(int(s.sizes.cache)),
+		Host: host{s}, Order: s.cfg.Order, Answers: s.cfg.Answers, Coordinator: s.cfg.Coordinator, Clock: s.cfg.Clock, Log: s.log, Batch: s.engine.NewBatch(), Cache: cache.New(int(s.sizes.cache)),
 	}
 	env.Env = consensus.Env{
 		Node: s.cfg.Node, Leases: s.newLeases(), Logger: s.cfg.Logger, Random: s.rt.Uint64,
