@@ -38,10 +38,10 @@ It logs to standard error, as JSON with --json.`,
   ebb node --data /var/lib/ebb --listen 10.0.0.4:7100 --join 10.0.0.1:7100 --zone a --certs /etc/ebb/node`,
 		Args: arguments(0, 0),
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			config.Memory, config.Version, config.Logger = int64(memory), version(), a.logger(level)
+			config.Memory, config.Version, config.Logger = int64(memory), version(), a.nodeLogger(level)
 			config.Fatal = func(err error) {
 				config.Logger.Error("stopping at once", "error", err)
-				if isSecondCopy(err) {
+				if a.flushLog(); isSecondCopy(err) {
 					os.Exit(exitUsage)
 				}
 				os.Exit(exitFailure)
@@ -69,14 +69,6 @@ It logs to standard error, as JSON with --json.`,
 // isSecondCopy reports whether a node has given way to another copy of itself. It then ends with exitUsage, on which the shipped unit does not restart it.
 func isSecondCopy(err error) bool {
 	return errors.Is(err, node.ErrSuperseded) || errors.Is(err, node.ErrCopy)
-}
-
-func (a *app) logger(level slog.Level) *slog.Logger {
-	options := &slog.HandlerOptions{Level: level}
-	if a.json {
-		return slog.New(slog.NewJSONHandler(a.stderr, options))
-	}
-	return slog.New(slog.NewTextHandler(a.stderr, options))
 }
 
 func (a *app) runNode(ctx context.Context, config server.Config, lifeline bool) error {

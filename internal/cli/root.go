@@ -83,6 +83,7 @@ func Run(args []string, stdin io.Reader, stdout, stderr io.Writer) int {
 	defer signal.Stop(broken)
 
 	a := &app{stdin: stdin, stdout: bufio.NewWriterSize(stdout, 256<<10), rawStdout: stdout, stderr: stderr, began: time.Now()}
+	defer a.flushLog()
 	root := a.root()
 	args = maskNumbers(root, args)
 	root.SetArgs(args)

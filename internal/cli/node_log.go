@@ -1,0 +1,36 @@
+package cli
+
+import (
+	"io"
+	"log/slog"
+	"time"
+
+	"github.com/ebbkv/ebb/internal/base/logqueue"
+)
+
+// lastLinesPatience is how long a process that is ending waits for its log to be read.
+const lastLinesPatience = time.Second
+
+// nodeLogger returns a logger that never blocks. From then on nothing else that is written to standard error does either.
+func (a *app) nodeLogger(level slog.Level) *slog.Logger {
+	direct := a.logger(a.stderr, slog.LevelWarn)
+	a.stderr = logqueue.New(a.stderr, func(lines int) {
+		direct.Warn("lines are missing from this log, because it was not being read", "dropped", lines)
+	})
+	return a.logger(a.stderr, level)
+}
+
+func (a *app) logger(w io.Writer, level slog.Level) *slog.Logger {
+	options := &slog.HandlerOptions{Level: level}
+	if a.json {
+		return slog.New(slog.NewJSONHandler(w, options))
+	}
+	return slog.New(slog.NewTextHandler(w, options))
+}
+
+// flushLog must be called before the process ends.
+func (a *app) flushLog() {
+	if queue, ok := a.stderr.(*logqueue.Queue); ok {
+		queue.Flush(lastLinesPatience)
+	}
+}
