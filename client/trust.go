@@ -11,7 +11,7 @@ type Waiting struct {
 	Node uint32
 	// Replicas is how many wait.
 	Replicas int
-	// Unreachable lists the neighbours that the node is not in touch with.
+	// Unreachable lists the neighbours that the node is not in touch with, and has not been told have stopped.
 	Unreachable []uint32
 
 	life uint64

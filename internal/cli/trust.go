@@ -13,13 +13,14 @@ import (
 )
 
 func trustCommand(a *app) *cobra.Command {
-	var yes bool
+	var yes, all bool
 	cmd := &cobra.Command{
-		Use:   "trust NODE",
+		Use:   "trust (NODE | --all)",
 		Short: "Let a restarted node vote without hearing from neighbours that are down",
 		Long: `Let a restarted node vote without hearing from neighbours that are down. NODE is its id or its address.
+With --all, it trusts every node that waits for one that is down, as after a power cut from which some machines do not return.
 
-A node cannot tell its own disk from an old copy, so after a crash its replicas wait for all their fellows.
+A node cannot tell its own disk from an old copy, so after its machine has crashed its replicas wait for all their fellows.
 If you can start those, do that instead. Otherwise give your word for two things:
 
   1. The node's folder has not been restored from a backup or snapshot since it last caught up.
@@ -28,9 +29,14 @@ If you can start those, do that instead. Otherwise give your word for two things
 A cluster of one also waits when it is started from a copy of its folder. Trust it if no node has joined since the copy was made.
 
 If this is untrue, acknowledged writes may be lost. The nodes that are down may still return with their disks.`,
-		Example: "  ebb nodes trust 2",
-		Args:    arguments(1, 1),
+		Example: "  ebb nodes trust 2\n  ebb nodes trust --all",
+		Args:    arguments(0, 1),
 		RunE: a.connected(func(ctx context.Context, args []string) error {
+			if all == (len(args) == 1) {
+				return usagef("name one node, or give --all")
+			} else if all {
+				return a.trustAll(ctx, yes)
+			}
 			node, err := a.findNode(ctx, args[0])
 			if err != nil {
 				return err
@@ -47,46 +53,59 @@ If this is untrue, acknowledged writes may be lost. The nodes that are down may 
 				}
 				a.done()
 			}
-			switch {
-			case a.json:
-				return a.printJSON(object{"id": node.ID, "address": node.Address, "replicas": w.Replicas, "stopped": append([]uint32{}, w.Unreachable...)})
-			case w.Replicas == 0:
-				a.printf("Node %d at %s waits for nobody, so nothing was done.", node.ID, node.Address)
-			default:
-				a.printf("Node %d at %s is trusted, and %s may vote.", node.ID, node.Address, text.Count(w.Replicas, "replica"))
-			}
-			return nil
+			return a.printTrusted(node, w)
 		}),
 	}
 	cmd.Flags().BoolVarP(&yes, "yes", "y", false, "do not ask")
+	cmd.Flags().BoolVar(&all, "all", false, "trust every node that waits for one that is down")
 	return cmd
 }
 
 // attestation is what trusting a node gives one's word for.
 func attestation(w client.Waiting) string {
 	word := fmt.Sprintf("the folder of node %d has not been restored from a copy since the node last caught up", w.Node)
-	switch len(w.Unreachable) {
-	case 0:
+	if len(w.Unreachable) == 0 {
 		return word + " (or the cluster has never had another node), and no address in its --join is that of a member"
-	case 1:
-		return word + ", and " + text.Nodes(w.Unreachable) + " has stopped, and is not merely paused or cut off"
-	default:
-		return word + ", and " + text.Nodes(w.Unreachable) + " have stopped, and are not merely paused or cut off"
 	}
+	return word + ", and " + haveStopped(w.Unreachable)
 }
 
-func (a *app) trust(ctx context.Context, w client.Waiting, yes bool) error {
+func haveStopped(nodes []uint32) string {
+	if len(nodes) == 1 {
+		return text.Nodes(nodes) + " has stopped, and is not merely paused or cut off"
+	}
+	return text.Nodes(nodes) + " have stopped, and are not merely paused or cut off"
+}
+
+// attest gets the operator's word for something.
+func (a *app) attest(ctx context.Context, yes bool, word, question string) error {
 	const risk = "acknowledged writes may be lost unless "
 	switch {
 	case yes:
+		return nil
 	case !isTerminal(a.stdin):
-		return usagef("%s; if that is so, add --yes", risk+attestation(w))
-	default:
-		if err := a.confirm(ctx, fmt.Sprintf("Take care: %s. Trust node %d?", risk+attestation(w), w.Node)); err != nil {
-			return err
-		}
+		return usagef("%s; if that is so, add --yes", risk+word)
+	}
+	return a.confirm(ctx, fmt.Sprintf("Take care: %s. %s", risk+word, question))
+}
+
+func (a *app) trust(ctx context.Context, w client.Waiting, yes bool) error {
+	if err := a.attest(ctx, yes, attestation(w), fmt.Sprintf("Trust node %d?", w.Node)); err != nil {
+		return err
 	}
 	return a.client.Trust(ctx, w)
+}
+
+func (a *app) printTrusted(node client.Node, w client.Waiting) error {
+	switch {
+	case a.json:
+		return a.printJSON(object{"id": node.ID, "address": node.Address, "replicas": w.Replicas, "stopped": append([]uint32{}, w.Unreachable...)})
+	case w.Replicas == 0:
+		a.printf("Node %d at %s waits for nobody, so nothing was done.", node.ID, node.Address)
+	default:
+		a.printf("Node %d at %s is trusted, and %s may vote.", node.ID, node.Address, text.Count(w.Replicas, "replica"))
+	}
+	return nil
 }
 
 // waitingFor returns the running nodes that wait after a restart, and cannot reach one node.

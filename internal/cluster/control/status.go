@@ -57,6 +57,7 @@ func (p *picture) diagnose(now time.Duration, f Facts) *diagnosis {
 		f.metaDown = true
 	}
 	d.successors = successors(f.Nodes, func(n *pb.Node) bool { return d.live[n.Id] })
+	d.waiting(f.Nodes, func(node uint32) *pb.Waiting { return p.heardFrom(now, node).status.GetStore().GetWaiting() })
 	for _, n := range f.Nodes {
 		h := p.heardFrom(now, n.Id)
 		d.node(n, h.status, now-h.at, f)
@@ -169,10 +170,7 @@ func (d *diagnosis) node(n *pb.Node, last *pb.NodeStatus, silent time.Duration, 
 	case s.Live && last.Stopping:
 		d.addf(pb.Problem_NODE_DOWN, 0, n.Id, "node %d (%s) is stopping", n.Id, n.Address)
 	case s.Live:
-		if w := s.Store.GetWaiting(); len(w.GetUnreachable()) > 0 {
-			d.addf(pb.Problem_UNDER_REPLICATED, 0, n.Id, "node %d (%s) has restarted and cannot reach %s, which keeps %s from voting; %s",
-				n.Id, n.Address, text.Nodes(w.Unreachable), text.Count(int(w.Replicas), "replica"), text.TrustAdvice(n.Id))
-		} else if last.Starting {
+		if last.Starting {
 			d.addf(pb.Problem_UNDER_REPLICATED, 0, n.Id, "node %d (%s) has just started, and %d of its replicas have not yet heard from a leader; stop no other node",
 				n.Id, n.Address, s.Store.GetLeaderless())
 		}

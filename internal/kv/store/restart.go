@@ -104,7 +104,9 @@ func (s *Store) waiting(found waiters) *pb.Waiting {
 		}
 	}
 	slices.Sort(nodes)
-	w.Unreachable = slices.DeleteFunc(slices.Compact(nodes), func(node uint32) bool { return s.env.Leases.Peer(node).InTouch(s.now()) })
+	w.Unreachable = slices.DeleteFunc(slices.Compact(nodes), func(node uint32) bool {
+		return s.env.Leases.Peer(node).InTouch(s.now()) || slices.Contains(s.env.Trust.GetStopped(), node)
+	})
 	return w
 }
 

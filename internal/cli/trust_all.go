@@ -1,0 +1,75 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/ebbkv/ebb/client"
+	"github.com/ebbkv/ebb/internal/base/sched"
+	"github.com/ebbkv/ebb/internal/base/text"
+)
+
+// trustWidth is how many nodes are asked at once.
+const trustWidth = 32
+
+// trustAll trusts every node that waits for nodes that are down, on one confirmation.
+func (a *app) trustAll(ctx context.Context, yes bool) error {
+	waiting, stopped, err := a.findWaiting(ctx)
+	if err != nil {
+		return err
+	}
+	if len(waiting) == 0 {
+		a.notef("No node waits for one that is down, so nothing was done.")
+		return nil
+	}
+	var ids []uint32
+	for _, n := range waiting {
+		ids = append(ids, n.ID)
+	}
+	word := fmt.Sprintf("no folder of %s has been restored from a copy since its node last caught up, and %s", text.Nodes(ids), haveStopped(stopped))
+	if err := a.attest(ctx, yes, word, "Trust "+text.Count(len(waiting), "node")+"?"); err != nil {
+		return err
+	}
+	failures := make([]error, len(waiting))
+	sched.Parallel(sched.Real, len(waiting), trustWidth, func(i int) { failures[i] = a.client.Trust(ctx, *waiting[i].Waiting) })
+	trusted := 0
+	for i, n := range waiting {
+		if failures[i] == nil {
+			trusted++
+			a.done()
+			failures[i] = a.printTrusted(n.Node, *n.Waiting)
+		}
+	}
+	if err = errors.Join(failures...); err != nil && trusted > 0 {
+		return unfinished("%d of %d nodes are trusted; repeat the command for the rest: %w", trusted, len(waiting), err)
+	}
+	return err
+}
+
+// findWaiting asks each running node, since a status may be seconds old. It returns those that cannot reach others, and those others.
+func (a *app) findWaiting(ctx context.Context) (waiting []client.NodeStatus, stopped []uint32, err error) {
+	status, err := a.client.Status(ctx)
+	if err != nil {
+		return nil, nil, err
+	}
+	up := slices.DeleteFunc(status.Nodes, func(n client.NodeStatus) bool { return !n.Live })
+	failures := make([]error, len(up))
+	sched.Parallel(sched.Real, len(up), trustWidth, func(i int) { up[i], failures[i] = a.client.NodeStatus(ctx, up[i].ID) })
+	if err := errors.Join(failures...); err != nil {
+		return nil, nil, err
+	}
+	for _, n := range up {
+		if n.Waiting == nil || len(n.Waiting.Unreachable) == 0 {
+			continue
+		}
+		if i := slices.IndexFunc(up, func(other client.NodeStatus) bool { return slices.Contains(n.Waiting.Unreachable, other.ID) }); i >= 0 {
+			return nil, nil, exitf(exitFailure, "node %d cannot reach node %d, which is running, so no node was trusted; "+
+				"wait until it has started, mend the network, or stop it", n.ID, up[i].ID)
+		}
+		waiting, stopped = append(waiting, n), append(stopped, n.Waiting.Unreachable...)
+	}
+	slices.Sort(stopped)
+	return waiting, slices.Compact(stopped), nil
+}
