@@ -60,6 +60,7 @@ func (m model) only(n ...uint8) model       { m.faulty, m.restorable = of(n...),
 func (m model) standing(n ...uint8) model   { m.standers = of(n...); return m }
 func (m model) adding(n uint8) model        { m.added = of(n); return m }
 func (m model) withUnsynced() model         { m.unsynced = true; return m }
+func (m model) killing() model              { m.kills = true; return m }
 func (m model) cloning() model              { m.clones = true; return m }
 func (m model) old(disks int) model         { m.oldDisks = disks; return m }
 func (m model) through(steps ...step) model { m.script = steps; return m }

@@ -34,6 +34,8 @@ const (
 	doExcuse
 	doClone
 	doTurn
+	doKill
+	doKillAndLeave
 	doWipe
 )
 
@@ -77,6 +79,10 @@ func (m *model) Describe(st step) string {
 		return in + f("%c excuses %c", a, b)
 	case doCrash:
 		return f("%c crashes", a)
+	case doKill:
+		return f("%c's process is killed%s", a, [2]string{"", ", and its disk goes back"}[st.k])
+	case doKillAndLeave:
+		return f("%c's process is killed, and it starts on another machine, leaving a copy beside its run record", a)
 	case doStop:
 		return f("%c stops cleanly, with %c as holder", a, b)
 	case doStart:

@@ -42,7 +42,7 @@ func (m *model) mayLoseData(s *cluster, n uint8) bool {
 
 func (m *model) faultSteps(s *cluster, n uint8, e *emitter) {
 	me := &s.node[n]
-	if m.mayTrust(s, n) {
+	if !m.noTrust && m.mayTrust(s, n) {
 		m.trust(e.begin(), n)
 		e.end(step{kind: doTrust, a: n})
 	}
@@ -52,6 +52,9 @@ func (m *model) faultSteps(s *cluster, n uint8, e *emitter) {
 	if m.faulty&bit(n) != 0 {
 		m.endLife(e.begin(), n)
 		e.end(step{kind: doCrash, a: n})
+		if m.kills {
+			m.killSteps(s, n, e)
+		}
 		for w := range m.nodes {
 			if w != n && !m.noTokens && (me.replica[parent].admitted || me.replica[child].admitted || m.tokenUnsound) {
 				m.stop(e.begin(), n, w)
@@ -68,17 +71,9 @@ func (m *model) faultSteps(s *cluster, n uint8, e *emitter) {
 	if m.restorable&bit(n) == 0 {
 		return
 	}
-	if me.replica[parent].holder|me.replica[child].holder != 0 {
-		t := e.begin()
-		t.copy = diskCopy{bit(n), [2]stored{me.durable(), me.replica[child].stored}}
-		for w := range m.nodes {
-			for of := range m.nodes {
-				t.node[w].previous[of] &^= onCopy
-			}
-			t.node[w].namedStopped &^= onCopy
-			t.node[w].previous[n] |= t.node[w].previous[n] & onDisk * onCopy
-		}
-		t.node[n].namedStopped |= me.namedStopped & onDisk * onCopy
+	killed := me.replica[parent].killed || me.replica[child].killed
+	if me.replica[parent].holder|me.replica[child].holder != 0 && (!killed || m.recordOnDisk) {
+		m.copyDisk(e.begin(), n)
 		e.end(step{kind: doCopy, a: n})
 	}
 	if !m.mayLoseData(s, n) {
@@ -97,7 +92,9 @@ func (m *model) faultSteps(s *cluster, n uint8, e *emitter) {
 		for w := range m.nodes {
 			swap(&t.node[w].previous[n])
 		}
-		swap(&t.node[n].namedStopped)
+		if swap(&t.node[n].namedStopped); fromCopy && t.copy.atHome {
+			m.forgetCopy(t) // this life uses the run record up
+		}
 		e.end(st)
 	}
 	if s.copy.of == bit(n) {
@@ -116,6 +113,27 @@ func (m *model) faultSteps(s *cluster, n uint8, e *emitter) {
 			})
 		}
 	})
+}
+
+// copyDisk replaces the copy with a node's disk.
+func (m *model) copyDisk(s *cluster, n uint8) {
+	me := &s.node[n]
+	m.forgetCopy(s)
+	s.copy = diskCopy{of: bit(n), replica: [2]stored{me.durable(), me.replica[child].stored}}
+	for w := range m.nodes {
+		s.node[w].previous[n] |= s.node[w].previous[n] & onDisk * onCopy
+	}
+	me.namedStopped |= me.namedStopped & onDisk * onCopy
+}
+
+func (m *model) forgetCopy(s *cluster) {
+	s.copy = diskCopy{}
+	for w := range m.nodes {
+		for of := range m.nodes {
+			s.node[w].previous[of] &^= onCopy
+		}
+		s.node[w].namedStopped &^= onCopy
+	}
 }
 
 // earlierDisks lists every state that a replica's disk can ever have been in, and some more: any term up to

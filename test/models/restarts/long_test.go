@@ -74,3 +74,17 @@ func TestLongOutages(t *testing.T) {
 	needs(t, "a restart during a repair", bounds(move, 2, 3, 1).through(besideTheDead...), map[string]rule{"a change voids the token": {tokenAnyChange: true}})
 	needs(t, "all crash during a move", bounds(move, 1, 3, 1).through(crash(A), crash(B), crash(C), crash(D), start(A), start(B), start(C), start(D)), nil)
 }
+
+func TestLongKills(t *testing.T) {
+	moving := bounds(move, 2, 3, 1).killing()
+	needs(t, "any faults of one node", bounds(three, 2, 2, 2).killing().only(B), nil)
+	needs(t, "three faults of any", bounds(three, 2, 1, 1).killing().limit(3), nil)
+	needs(t, "delayed requests", bounds(three, 2, 1, 1).killing().limit(2).delayed(), nil)
+	needs(t, "unsynced writes", bounds(three, 2, 1, 1).killing().limit(2).withUnsynced(), nil)
+	needs(t, "a split", bounds(three, 1, 1, 1).splitting().killing().only(B), nil)
+	needs(t, "a split and two terms", bounds(three, 2, 1, 1).splitting().killing().only(B).limit(2), nil)
+	needs(t, "an added member", bounds(growToThree, 2, 2, 1).killing().adding(C).limit(2).withSnapshots(), nil)
+	needs(t, "five", bounds(five, 2, 1, 1).killing().only(B).limit(2).standing(B, E), nil)
+	needs(t, "a move, and D stands", moving.only(B).limit(2).standing(D), map[string]rule{"the members are ignored": {recordAnyMembers: true}})
+	needs(t, "a move, and B stands", moving.only(B).limit(2).standing(B), nil)
+}

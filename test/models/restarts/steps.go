@@ -47,6 +47,7 @@ func (m *model) forget(s *cluster) {
 			}
 		}
 		me.synced.holder &= holders
+		me.synced.killed = me.synced.killed && me.synced.holder != 0
 		if holders == 0 {
 			me.namedStopped &^= onDisk
 		}
@@ -55,8 +56,10 @@ func (m *model) forget(s *cluster) {
 		}
 		for g := range m.groups() {
 			r := &me.replica[g]
-			r.holder &= holders
-			r.holderAgain = r.holderAgain && r.holder != 0
+			if !m.recordAlone {
+				r.holder &= holders
+			}
+			r.holderAgain, r.killed = r.holderAgain&r.holder, r.killed && r.holder != 0
 			if !m.tokenPlainRaft && (r.barred || !r.admitted) {
 				r.vote = 0
 			}
@@ -83,7 +86,7 @@ func (m *model) forget(s *cluster) {
 			}
 		}
 	}
-	if copyHolders == 0 {
+	if copyHolders == 0 && !m.recordAlone {
 		s.copy = diskCopy{}
 	}
 }
