@@ -15,9 +15,13 @@ func TestListsAreReadExactlyOrRefused(t *testing.T) {
 			t.Errorf("of the %s keys of scan %s, %s were read back", want, list, got)
 		}
 	}
-	for _, ambiguous := range []string{"z\nacct|1|key\nacct|1|email\n", "name\tkey\nada\tz\n", "Damaged rows\nname\tkey\nada\tz\n"} {
+	for _, ambiguous := range []string{"z\nacct|1|key\nacct|1|email\n", "z\nKey\ny\n"} {
 		s.write("keys", ambiguous)
 		s.exits(2, "ebb scan --keys-from keys").says("header or a key")
+	}
+	for _, table := range []string{"name\tkey\nada\tz\n", "Damaged rows\nname\tkey\nada\tz\n", "z\tname,key\n"} {
+		s.write("keys", table)
+		s.run("ebb scan --keys-from keys --keys-only").prints("z\n")
 	}
 	for _, mistyped := range []string{"Range y..zz\n", "range\ty..zz\n", "# so far..\n", "range 'y..zz'\n", "range a..“b”\n"} {
 		s.write("spans", mistyped)
@@ -38,7 +42,7 @@ func TestAHeaderIsNoticedHoweverFarDown(t *testing.T) {
 func TestStrayMarksWidenNoRange(t *testing.T) {
 	t.Parallel()
 	s, _ := startCluster(t)
-	s.write("rows", "key,value\n[a,1\n[b]c,2\nk\u200b,3\n")
+	s.write("rows", "key,key_base64,value\n[a,,1\n[b]c,,2\n,a+KAiw==,3\n") // k and a zero-width space
 	rewind := s.run("ebb import rows").suggested("ebb rewind")
 	for _, typed := range []string{"[y..zz)", "(y..zz]", "<y..zz>", " y..zz", "\ty..zz", "a..\vb", "a..\u00a0b", "a..\u200bb", "k/1..k/\u20602",
 		"\x1b[0my..zz", "\by..zz", "y..z\t# note", "y..z ", "y ..z", "y..z\u00a0", "y..\ufe0fz", "y..\u3164z", "y..\u034fz", "y..\u2800z"} {
@@ -87,10 +91,10 @@ func TestJoinedFilesLoseNoKeyInSilence(t *testing.T) {
 func TestOneColumnOfKeys(t *testing.T) {
 	t.Parallel()
 	s, _ := startCluster(t)
-	s.run("ebb put key v; ebb put 'x,y' Key")
-	for _, ambiguous := range []string{"key\nz\n", "\ufeff\"Key\"\r\n\"z\"\r\n", "\nkey_base64\neg==\n", "\"name\"\t\"key\"\t2027\n\"ada\"\t\"z\"\t1\n", "\"key\"\t\"value\"\n\"z\"\t\"v\"\n"} {
-		s.write("keys", ambiguous)
-		s.exits(2, "ebb scan --keys-from keys").says("header or a key")
+	s.run("ebb put key v; ebb put 'x,y' Key; ebb put z v")
+	for _, table := range []string{"key\nz\n", "\ufeff\"Key\"\r\n\"z\"\r\n", "\nkey_base64\neg==\n", "\"name\"\t\"key\"\t2027\n\"ada\"\t\"z\"\t1\n", "\"key\"\t\"value\"\n\"z\"\t\"v\"\n"} {
+		s.write("keys", table)
+		s.run("ebb scan --keys-from keys --keys-only").prints("z\n")
 	}
 	s.write("keys", "key,\n\"x,y\"\n")
 	s.run("ebb scan --keys-from keys --keys-only").prints("x,y\n")
@@ -124,4 +128,19 @@ func TestTheOfferToTakeBackAnImportsKeptRowsWorks(t *testing.T) {
 	offer := s.run("ebb rewind --prefix k/ --only-tag anna --until %s --dry-run | grep -e '--dependents undo' | sed s/--dry-run/--yes/", at)
 	s.run("%s", offer.suggested("ebb rewind"))
 	s.run("ebb scan --all --count").prints("0\n")
+}
+
+func TestAListOfOtherKeysFreezesNothing(t *testing.T) {
+	t.Parallel()
+	s, _ := startCluster(t)
+	s.run("ebb txn put invoice/1 a put invoice/2 b put 'a|b' c; ebb del invoice/2")
+	s.write("table", "id,reason\ninvoice/1,wrong total\n")
+	s.write("tabs", "name\tid\nada\tinvoice/1\n")
+	for _, command := range []string{"freeze add F --keys-from table", "freeze add F --keys-from tabs", "pin add P --keys-from table", "export --keys-from table"} {
+		s.exits(2, "ebb %s", command).says("no key in", "--key-column")
+	}
+	s.run("echo 'a|b' | ebb scan --keys-from - --count").prints("1\n")
+	s.run("seq -f invoice/%%.0f 3 | ebb scan --keys-from -").says("1 of the 3 keys", "the first is invoice/3")
+	s.run("echo invoice/3 | ebb freeze add new --keys-from - --no-verify; ebb freeze add F --keys-from table --key-column id")
+	s.run("! ebb put invoice/1 x && ! ebb put invoice/3 x")
 }

@@ -33,13 +33,17 @@ func printed(print func(a *app)) string {
 
 func TestShownKeysAndSpansReadBack(t *testing.T) {
 	key := rapid.Custom(func(t *rapid.T) []byte {
-		piece := rapid.SampledFrom([]string{"a", "b", ".", "..", `"`, " ", "\t", ",", ";", "|", "#", "{", `\`, "\x00", "\xff", "é"})
+		piece := rapid.SampledFrom([]string{"a", "b", ".", "..", `"`, " ", "\t", ",", ";", "|", "#", "{", `\`, "\x00", "\xff", "é", "[", "]", "--", "(1 row)", "key", "value", "ebb_export", "\u200b"})
 		return []byte(strings.Join(rapid.SliceOfN(piece, 1, 4).Draw(t, "pieces"), ""))
 	})
 	rapid.Check(t, func(t *rapid.T) {
 		x, y := key.Draw(t, "x"), key.Draw(t, "y")
-		if got, err := parseKeyLine(string(appendKey(nil, x)) + "\tvalue"); err != nil || !bytes.Equal(got, x) {
-			t.Fatalf("%s read back as %q, %v", appendKey(nil, x), got, err)
+		for _, appendLine := range []func([]byte, client.Row) []byte{new(app).appendRow, new(app).appendRowKey} {
+			listing := appendLine(append(appendLine(nil, client.Row{Key: x, Value: y}), '\n'), client.Row{Key: y, Value: x})
+			got, err := (&app{stdin: bytes.NewReader(listing)}).readKeys("-", bulk.ReadOptions{})
+			if err != nil || !slices.EqualFunc(got.keys, [][]byte{x, y}, bytes.Equal) {
+				t.Fatalf("%s read back as %q, %v", listing, got.keys, err)
+			}
 		}
 		for _, span := range []client.Span{client.Key(x), client.Prefix(x), {Start: x}, {End: x}, {Start: x, End: y}} {
 			if span.IsAll() || len(span.End) > 0 && bytes.Compare(span.Start, span.End) >= 0 {
@@ -172,8 +176,8 @@ func TestEveryListingReadsBack(t *testing.T) {
 			listing = append(listing, '\n')
 		}
 		a.stdin = bytes.NewReader(listing)
-		if got, err := a.readKeys([]string{"-"}, false); err != nil || !slices.EqualFunc(got, want, bytes.Equal) {
-			t.Fatalf("%q read back as %q, %v", listing, got, err)
+		if got, err := a.readKeys("-", bulk.ReadOptions{}); err != nil || !slices.EqualFunc(got.keys, want, bytes.Equal) {
+			t.Fatalf("%q read back as %q, %v", listing, got.keys, err)
 		}
 	})
 }

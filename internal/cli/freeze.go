@@ -33,7 +33,7 @@ func freezeCommand(a *app) *cobra.Command {
 }
 
 func freezeAddCommand(a *app) *cobra.Command {
-	var selected spanFlags
+	selected := spanFlags{protects: true}
 	var chosen filterFlags
 	ttl := durationFlag(time.Hour)
 	cmd := &cobra.Command{

@@ -7,10 +7,8 @@ import (
 	"io"
 	"os"
 	"slices"
-	"strings"
 	"sync/atomic"
 	"time"
-	"unicode/utf8"
 
 	"github.com/spf13/cobra"
 
@@ -24,18 +22,26 @@ import (
 func init() { register(groupData, importCommand) }
 
 type importFlags struct {
-	read      bulk.ReadOptions
-	delimiter string
-	dryRun    bool
+	read   bulk.ReadOptions
+	dryRun bool
 }
 
 func importCommand(a *app) *cobra.Command {
 	var f importFlags
 	cmd := &cobra.Command{
 		Use:   "import [FILE]",
-		Short: "Load keys from JSON Lines or CSV",
-		Long: `Load keys from a file or standard input: JSON Lines with "key" and "value", or CSV with those columns.
+		Short: "Load keys from JSON, CSV or the output of a SQL shell",
+		Long: `Load keys from a file or standard input: JSON with "key" and "value", or a table with those columns.
 Other bytes go in "key_base64" and "value_base64". If a key appears twice, the later row wins.
+
+A file that could be read in two ways is refused until --input-format says what it is:
+
+  jsonl     an object on each line
+  json      one array of objects
+  csv       quoted cells, as a spreadsheet saves them with any delimiter
+  plain     no quoting, as from sqlite3 -tabs or psql -A
+  copy      backslash escapes, as from PostgreSQL's COPY
+  aligned   padded columns, as psql and sqlite3 -box print them
 
 A file is checked before anything is written; a pipe is written as it comes. An import is not atomic,
 but its writes share a tag, and it prints the rewind that takes them back. If it stops partway, the exit
@@ -43,6 +49,7 @@ code is 7. Importing the same rows again is safe, and the first try's rewind tak
 within the keys that the first could write.`,
 		Example: `  ebb import invoices.jsonl
   ebb import customers.csv --key-column id --value-column email
+  psql -c 'copy invoices (id, body) to stdout' | ebb import --input-format copy --columns key,value
   gunzip < all.jsonl.gz | ebb import --tag restore-1`,
 		Args: arguments(0, 1),
 		ValidArgsFunction: func(*cobra.Command, []string, string) ([]string, cobra.ShellCompDirective) {
@@ -52,33 +59,16 @@ within the keys that the first could write.`,
 			if len(args) == 0 && isTerminal(a.stdin) {
 				return usagef("say what to import, as in ebb import invoices.jsonl")
 			}
-			if err := f.parseDelimiter(); err != nil {
-				return err
-			}
 			return a.importFile(ctx, append(args, "-")[0], f)
 		}),
 	}
 	flags := cmd.Flags()
 	flags.StringVar(&a.tag, "tag", "", "label the writes (default $EBB_TAG, or import: and a checksum of the file, or of a pipe's first rows)")
-	(*formatFlag)(&f.read.Format).add(cmd, "the format (default jsonl if the file starts with a brace, otherwise csv)")
-	flags.StringVar(&f.read.KeyColumn, "key-column", "key", "the `name` of the column or member that holds the key")
-	flags.StringVar(&f.read.ValueColumn, "value-column", "value", "the `name` of the one that holds the value")
-	flags.StringVar(&f.delimiter, "delimiter", "", "the `character` between CSV fields (default whichever of , ; tab | the header uses)")
-	flags.StringVar(&f.read.Encoding, "encoding", "", "the `name` of the encoding, such as windows-1252 (default UTF-8, or as a byte order mark says)")
-	flags.BoolVar(&f.read.NoVerify, "no-verify", false, "accept an export that was edited or cut off")
+	addInputFlags(cmd, &f.read)
+	flags.Var(flags.Lookup("input-format").Value, "format", "another `name` for --input-format")
+	flags.StringVar(&f.read.ValueColumn, "value-column", "value", "the `name` of the column or member that holds the value")
 	flags.BoolVar(&f.dryRun, "dry-run", false, "check the file and write nothing")
 	return cmd
-}
-
-func (f *importFlags) parseDelimiter() error {
-	d := strings.NewReplacer(`\t`, "\t", "tab", "\t").Replace(f.delimiter)
-	if utf8.RuneCountInString(d) > 1 || strings.ContainsAny(d, "\"\r\n") {
-		return usagef("--delimiter is one character, such as ';', or tab")
-	}
-	if d != "" {
-		f.read.Delimiter, _ = utf8.DecodeRuneInString(d)
-	}
-	return nil
 }
 
 func (a *app) importFile(ctx context.Context, path string, f importFlags) error {
@@ -99,8 +89,10 @@ func (a *app) importFile(ctx context.Context, path string, f importFlags) error 
 		}
 	}
 	none := bulk.NewExtent(reach)
-	rewindFile := rereader(in)
-	if !f.dryRun && rewindFile == nil {
+	twice := rereader(in)
+	if twice != nil {
+		in = twice
+	} else if !f.dryRun {
 		return a.load(ctx, path, in, f.read, contents{keys: none}, none)
 	}
 	file, err := a.checkFile(ctx, in, f.read, none)
@@ -113,27 +105,24 @@ func (a *app) importFile(ctx context.Context, path string, f importFlags) error 
 		a.printf("%s can be imported. Nothing was written.", text.Count(file.rows, "row"))
 		return nil
 	}
-	if err := rewindFile(); err != nil {
+	if err := twice.Restart(); err != nil {
 		return err
 	}
 	return a.load(ctx, path, in, f.read, file, none)
 }
 
-// rereader returns a function that puts a regular file back where it is now, or nil for a pipe.
-func rereader(r io.Reader) func() error {
+// rereader returns a reader that can read a regular file twice, or nil for a pipe.
+func rereader(r io.Reader) *bulk.Rereader {
 	f, ok := r.(*os.File)
 	if !ok {
 		return nil
 	}
 	info, statErr := f.Stat()
-	start, seekErr := f.Seek(0, io.SeekCurrent)
+	twice, seekErr := bulk.NewRereader(f)
 	if statErr != nil || seekErr != nil || !info.Mode().IsRegular() {
 		return nil
 	}
-	return func() error {
-		_, err := f.Seek(start, io.SeekStart)
-		return err
-	}
+	return twice
 }
 
 // contents is what checking a file has shown. For a pipe it has no rows.

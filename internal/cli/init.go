@@ -8,6 +8,7 @@ import (
 
 	"github.com/ebbkv/ebb/client"
 	"github.com/ebbkv/ebb/internal/base/text"
+	"github.com/ebbkv/ebb/internal/ui/bulk"
 )
 
 func init() { register(groupCluster, initCommand) }
@@ -15,6 +16,7 @@ func init() { register(groupCluster, initCommand) }
 func initCommand(a *app) *cobra.Command {
 	var f settingsFlags
 	var splitKeys, splitsFrom []string
+	var input bulk.ReadOptions
 	cmd := &cobra.Command{
 		Use:   "init",
 		Short: "Start a new cluster on empty nodes, once",
@@ -29,7 +31,7 @@ Ranges split by themselves as they grow. Split keys only spread a large first lo
 			}
 		},
 		RunE: a.connected(func(ctx context.Context, _ []string) error {
-			keys, err := a.keysAndFiles(splitKeys, splitsFrom)
+			keys, err := a.keysAndFiles(splitKeys, splitsFrom, input)
 			if err != nil {
 				return err
 			}
@@ -54,5 +56,6 @@ Ranges split by themselves as they grow. Split keys only spread a large first lo
 	f.add(cmd)
 	cmd.Flags().StringArrayVar(&splitKeys, "split", nil, "start a range at `KEY`; may be repeated")
 	filesFlag(cmd, &splitsFrom, "splits-from", "a `file` of split keys, one a line")
+	addInputFlags(cmd, &input)
 	return cmd
 }

@@ -9,11 +9,8 @@ import (
 	"strings"
 	"unicode/utf8"
 
-	"github.com/go-json-experiment/json"
-
 	"github.com/ebbkv/ebb/client"
 	"github.com/ebbkv/ebb/internal/ui/bulk"
-	"github.com/ebbkv/ebb/internal/ui/view"
 )
 
 // open opens a file that the user named. The name - is standard input.
@@ -43,8 +40,8 @@ func fileName(path string) string {
 	return path
 }
 
-// readText calls read with the text of a file.
-func (a *app) readText(path string, read func(*bufio.Reader) error) error {
+// readLines calls each for the lines of a file that are not blank, and names the line in its error.
+func (a *app) readLines(path string, each func(line string) error) error {
 	f, err := a.open(path)
 	if err != nil {
 		return err
@@ -52,17 +49,12 @@ func (a *app) readText(path string, read func(*bufio.Reader) error) error {
 	defer func() { _ = f.Close() }()
 	in, err := bulk.Decode(f, "")
 	if err == nil {
-		err = read(in)
+		err = eachLine(in, each)
 	}
 	if err != nil {
 		return usagef("%s, %w", fileName(path), err)
 	}
 	return nil
-}
-
-// readLines calls each for the lines of a file that are not blank, and names the line in its error.
-func (a *app) readLines(path string, each func(line string) error) error {
-	return a.readText(path, func(in *bufio.Reader) error { return eachLine(in, each) })
 }
 
 func eachLine(in io.Reader, each func(line string) error) (err error) {
@@ -85,69 +77,4 @@ func eachLine(in io.Reader, each func(line string) error) (err error) {
 		}
 	}
 	return lines.Err()
-}
-
-// readKeys reads the keys of an export or a table as import does. In any other file each line has one:
-// its first column, or the key of its JSON object. So the output of scan, diff and rewinds --conflicts
-// can be read back, with or without --json.
-func (a *app) readKeys(paths []string, noVerify bool) (keys [][]byte, err error) {
-	listed := func(line string) error {
-		if strings.HasPrefix(line, discardedPrefix) {
-			return nil
-		}
-		key, err := parseKeyLine(line)
-		if err == nil && len(key) == 0 {
-			err = errors.New("there is no key")
-		}
-		keys = append(keys, key)
-		return err
-	}
-	read := func(in *bufio.Reader) error {
-		if table, err := bulk.IsTable(in); err != nil {
-			return err
-		} else if !table {
-			return eachLine(in, listed)
-		}
-		for row, err := range bulk.Read(in, bulk.ReadOptions{NoVerify: noVerify, KeysOnly: true}) {
-			if err != nil {
-				return err
-			}
-			keys = append(keys, row.Key)
-		}
-		return nil
-	}
-	for _, path := range paths {
-		if err := a.readText(path, read); err != nil {
-			return nil, err
-		}
-	}
-	return keys, nil
-}
-
-func parseKeyLine(line string) ([]byte, error) {
-	if !strings.HasPrefix(line, "{") {
-		if err := bulk.CheckListed([]byte(line)); err != nil {
-			return nil, err
-		}
-		column, _, _ := strings.Cut(line, "\t")
-		return view.Unquote(true, column)
-	}
-	var row struct {
-		Key    string `json:"key"`
-		Binary []byte `json:"key_base64"`
-	}
-	if err := json.Unmarshal([]byte(line), &row, json.MatchCaseInsensitiveNames(true)); err != nil { // encoding/json would mend a lone surrogate
-		return nil, errors.New(`this is not a JSON object with a "key"; put a key that starts with { in double quotes`)
-	}
-	return append(row.Binary, row.Key...), nil
-}
-
-// keysAndFile returns the keys that args name, followed by those in files.
-func (a *app) keysAndFiles(args, paths []string) ([][]byte, error) {
-	keys, err := a.bytesOfAll(args)
-	if err != nil {
-		return nil, err
-	}
-	more, err := a.readKeys(paths, false)
-	return append(keys, more...), err
 }

@@ -16,7 +16,7 @@ import (
 // Listings can have millions of lines, so this file appends them to the output buffer without fmt or reflection.
 // As text, a line's columns are separated by tabs, which never appear inside a column.
 
-const discardedPrefix = "\tdiscarded\t"
+const discardedPrefix = bulk.DiscardedPrefix
 
 // list prints each item on a line, and returns how many there were. It calls appendItem from several goroutines.
 func list[T any](a *app, items iter.Seq2[T, error], size func(T) int, appendItem func([]byte, T) []byte) (n int, err error) {
@@ -53,7 +53,7 @@ func changeSize(c client.Change) int {
 
 // appendKey appends a first column, which readKeys must not take for JSON or for a header.
 func appendKey(dst, key []byte) []byte {
-	if len(key) > 0 && key[0] == '{' || bulk.LooksLikeHeader(key) {
+	if bulk.NeedsQuotes(key) {
 		return strconv.AppendQuote(dst, string(key))
 	}
 	return text.AppendValue(dst, key)

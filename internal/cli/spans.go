@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/ebbkv/ebb/client"
+	"github.com/ebbkv/ebb/internal/ui/bulk"
 	"github.com/ebbkv/ebb/internal/ui/view"
 )
 
@@ -17,17 +18,22 @@ const spansHelp = `SPANS is any number of --prefix, --range, --key, --keys-from 
 type spanFlags struct {
 	prefixes, ranges, keys []string
 	keysFrom, spansFrom    []string
-	all, noVerify          bool
+	all                    bool
+	input                  bulk.ReadOptions
+	// protects says that the command would seem to work on keys that do not exist, and leave the real ones unprotected.
+	protects bool
+	cmd      *cobra.Command
 }
 
 func (s *spanFlags) add(cmd *cobra.Command) {
+	s.cmd = cmd
 	flags := cmd.Flags()
 	flags.StringArrayVar(&s.prefixes, "prefix", nil, "the keys that start with `P`")
 	flags.StringArrayVar(&s.ranges, "range", nil, "the keys in `START..END`, without END; START.. goes to the last key")
 	flags.StringArrayVar(&s.keys, "key", nil, "the one key `K`")
-	filesFlag(cmd, &s.keysFrom, "keys-from", "a `file` of keys, one a line, or any listing or export that Ebb printed; - is standard input")
+	filesFlag(cmd, &s.keysFrom, "keys-from", "a `file` of keys, one a line; or a table, or any listing or export that Ebb printed; - is standard input")
 	filesFlag(cmd, &s.spansFrom, "spans-from", "a `file` with a line for each span: prefix P, range START..END or key K")
-	flags.BoolVar(&s.noVerify, "no-verify", false, "with --keys-from: accept an export that was edited or cut off")
+	addInputFlags(cmd, &s.input)
 	flags.BoolVar(&s.all, "all", false, "every key")
 }
 
@@ -58,12 +64,17 @@ func (a *app) spans(s *spanFlags) ([]client.Span, error) {
 		}
 		spans = append(spans, more...)
 	}
-	keys, err := a.readKeys(s.keysFrom, s.noVerify)
-	if err != nil {
-		return nil, err
-	}
-	for _, key := range keys {
-		spans = append(spans, client.Key(key))
+	for _, path := range s.keysFrom {
+		list, err := a.readKeys(path, s.input)
+		if err == nil && !s.input.NoVerify {
+			err = a.checkKeys(s.cmd.Context(), list, s.protects)
+		}
+		if err != nil {
+			return nil, err
+		}
+		for _, key := range list.keys {
+			spans = append(spans, client.Key(key))
+		}
 	}
 	for _, path := range s.spansFrom {
 		if err := a.readLines(path, func(line string) error {

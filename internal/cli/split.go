@@ -7,12 +7,14 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/ebbkv/ebb/internal/base/text"
+	"github.com/ebbkv/ebb/internal/ui/bulk"
 )
 
 func init() { register(groupCluster, splitCommand) }
 
 func splitCommand(a *app) *cobra.Command {
 	var from []string
+	var input bulk.ReadOptions
 	cmd := &cobra.Command{
 		Use:   "split KEY...",
 		Short: "Start a new range at a key",
@@ -20,7 +22,7 @@ func splitCommand(a *app) *cobra.Command {
 		Example: `  ebb split invoice/
   ebb split --keys-from tenants.txt`,
 		RunE: a.connected(func(ctx context.Context, args []string) error {
-			keys, err := a.keysAndFiles(args, from)
+			keys, err := a.keysAndFiles(args, from, input)
 			if err != nil {
 				return err
 			}
@@ -43,5 +45,6 @@ func splitCommand(a *app) *cobra.Command {
 		}),
 	}
 	filesFlag(cmd, &from, "keys-from", "a `file` of keys, one a line")
+	addInputFlags(cmd, &input)
 	return cmd
 }

@@ -1,4 +1,5 @@
-// Package bulk moves many keys between files and a cluster, as JSON Lines or CSV.
+// Package bulk moves many keys between files and a cluster. It writes JSON Lines or CSV. Read, which serves both
+// imports and lists of keys, also takes what spreadsheets and SQL shells write.
 //
 // An export announces itself in its first line and ends with a seal: the number of rows and a
 // checksum. Reading checks the seal, so a file that was cut off, or whose values a spreadsheet has
@@ -17,11 +18,27 @@ import (
 // Format is a kind of file.
 type Format string
 
-// The formats. When reading, the empty Format means whichever the first character suggests.
+// The formats. When reading, the empty Format means whichever the start of the file shows.
 const (
 	JSONLines Format = "jsonl"
-	CSV       Format = "csv"
+	// CSV has quoted cells, as a spreadsheet saves them with any delimiter.
+	CSV Format = "csv"
+	// JSONArray is one array of objects, or of keys.
+	JSONArray Format = "json"
+	// Plain has delimiters and no quoting, as from sqlite3 -tabs or psql -A.
+	Plain Format = "plain"
+	// Copy has backslash escapes, as from PostgreSQL's COPY or mysql -B.
+	Copy Format = "copy"
+	// Aligned is padded into columns, as SQL shells print for people.
+	Aligned Format = "aligned"
+	// List has a key at the start of each line, as Ebb prints them. It has no values.
+	List Format = "list"
 )
+
+func (f Format) String() string { return string(f) }
+
+// ReadFormats are those that Read takes.
+var ReadFormats = []Format{JSONLines, JSONArray, CSV, Plain, Copy, Aligned, List}
 
 // FormatOf returns the format to write to a file of the given name.
 func FormatOf(name string) Format {
@@ -55,11 +72,16 @@ func (s *seal) merge(t seal) {
 type audit struct {
 	begun, ended  int
 	read, claimed seal
+	// footers counts the lines such as "(12 rows)" that psql ends a table with, and footed adds up their numbers.
+	footers int
+	footed  uint64
 }
 
 func (a *audit) merge(b audit) {
 	a.begun += b.begun
 	a.ended += b.ended
+	a.footers += b.footers
+	a.footed += b.footed
 	a.read.merge(b.read)
 	a.claimed.merge(b.claimed)
 }
@@ -79,6 +101,8 @@ func (a *audit) end(text string) error {
 func (a *audit) verdict() error {
 	const anyway = "; export it again, or pass --no-verify to take what is there"
 	switch {
+	case a.footers > 0 && a.footed != a.read.rows:
+		return fmt.Errorf("the table's last line counts %d rows and this file has %d%s", a.footed, a.read.rows, anyway)
 	case a.begun == 0 && a.ended == 0:
 		return nil
 	case a.ended < a.begun:

@@ -170,7 +170,7 @@ func TestBadRowsAreNamedByLine(t *testing.T) {
 		"key,value\na,caf\xe9":                      "line 2: the text is not UTF-8",
 		"key,value\na,1\nkey,value":                 "line 3: this repeats the header",
 		"key,value,value_base64\na,1,MQ==":          "line 2: both value and",
-		"[" + good + "]":                            "line 1: this is an array",
+		good + "[" + good + "]":                     "line 2: this is an array",
 		good + "\n" + `{"key":"b"}`:                 `line 3: there is no "value"`,
 		good + `{"key":"b","value":null}`:           "line 2: \"value\" is null",
 		good + `{"key":"b","key":"c","value":""}`:   "line 2: bad JSON at byte 12: duplicate",
@@ -190,7 +190,7 @@ func TestBadRowsAreNamedByLine(t *testing.T) {
 func TestChunkBoundariesChangeNothing(t *testing.T) {
 	defer func(n int) { chunkBytes = n }(chunkBytes)
 	chunkBytes = 1
-	for _, test := range []func(*testing.T){TestAnyBytesSurvive, TestSeal, TestFilesAsPeopleSaveThem, TestBadRowsAreNamedByLine} {
+	for _, test := range []func(*testing.T){TestAnyBytesSurvive, TestSeal, TestFilesAsPeopleSaveThem, TestBadRowsAreNamedByLine, TestTablesOfSQLShells, TestKeyLists, TestWhatCouldBeReadTwoWaysIsRefused} {
 		test(t)
 	}
 }

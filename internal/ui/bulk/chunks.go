@@ -20,6 +20,22 @@ type syntax interface {
 	parse(c *chunk, text []byte, line int) error
 }
 
+// wholeLines is cut for a format in which no row has a line feed.
+func wholeLines(text []byte) int { return bytes.LastIndexByte(text, '\n') + 1 }
+
+// eachLine is parse for such a format. It passes on the lines that are not blank, without their ends.
+func eachLine(text []byte, number int, parse func(line []byte, number int) error) error {
+	for line := range bytes.Lines(text) {
+		if len(bytes.TrimSpace(line)) > 0 {
+			if err := parse(bytes.TrimRight(line, "\r\n"), number); err != nil {
+				return &InputError{number, err}
+			}
+		}
+		number++
+	}
+	return nil
+}
+
 // chunk is what a run of lines holds.
 type chunk struct {
 	rows    []Row
@@ -44,20 +60,20 @@ type lines struct {
 }
 
 // chunks parses in, which starts on the given line, on several cores.
-func chunks(in io.Reader, s syntax, line int) iter.Seq2[*chunk, error] {
-	return inorder.Map(divideText(in, s, line), func(l lines) *chunk {
+func chunks(in io.Reader, s syntax, line, limit int) iter.Seq2[*chunk, error] {
+	return inorder.Map(divideText(in, s, line, limit), func(l lines) *chunk {
 		c := &chunk{}
 		c.err = s.parse(c, l.text, l.first)
 		return c
 	})
 }
 
-// divideText gives up on a row past maxLine, or one stray quote would pull a whole file into memory.
-func divideText(in io.Reader, s syntax, line int) iter.Seq2[lines, error] {
+// divideText gives up on a row past limit, or one stray quote would pull a whole file into memory.
+func divideText(in io.Reader, s syntax, line, limit int) iter.Seq2[lines, error] {
 	return func(yield func(lines, error) bool) {
 		var text []byte
-		for len(text) <= maxLine {
-			want := min(max(chunkBytes, len(text)), maxLine+1-len(text))
+		for len(text) <= limit {
+			want := min(max(chunkBytes, len(text)), limit+1-len(text))
 			buf := bytes.NewBuffer(slices.Grow(slices.Clip(text), want+bytes.MinRead))
 			n, err := buf.ReadFrom(io.LimitReader(in, int64(want)))
 			if text = buf.Bytes(); err != nil || n < int64(want) {
@@ -70,6 +86,6 @@ func divideText(in io.Reader, s syntax, line int) iter.Seq2[lines, error] {
 			}
 			text, line = text[len(whole):], line+bytes.Count(whole, []byte("\n"))
 		}
-		yield(lines{}, &InputError{line, errLongLine})
+		yield(lines{}, &InputError{line, errLongRow(limit)})
 	}
 }

@@ -1,46 +1,79 @@
 package bulk
 
 import (
-	"bufio"
 	"bytes"
 	"errors"
 	"fmt"
 	"slices"
 	"strconv"
+	"unicode/utf8"
+
+	"github.com/ebbkv/ebb/internal/base/text"
 )
 
-var keyColumn = ReadOptions{KeyColumn: "key", ValueColumn: "value", KeysOnly: true}
+// This file reads a List, and helps Ebb print its listings so that they read back as one.
 
-// IsTable reports whether a file is an export, or CSV whose first line names a column of keys. If not, it is a listing,
-// whose columns are divided by tabs and whose rows can hold any text.
-func IsTable(in *bufio.Reader) (bool, error) {
-	head, err := peek(in)
-	if err != nil {
-		return false, err
-	}
-	start := bytes.TrimSpace(head)
-	if bytes.HasPrefix(start, []byte("{")) {
-		return bytes.HasPrefix(start, []byte(`{"`+sealName+`"`)) || bytes.Contains(start, []byte("\n{\""+sealName+`"`)), nil
-	}
-	p, above, line := findHeader(head, keyColumn)
-	if p == nil {
-		return false, nil
-	}
-	first := len(bytes.Trim(above, " \r\n"+string(p.delimiter))) == 0
-	return p.seal >= 0 || first && !bytes.ContainsRune(line, '\t'), nil
+// DiscardedPrefix starts the lines of a listing that are about the key above them.
+const DiscardedPrefix = "\tdiscarded\t"
+
+// listSyntax takes each line up to its first tab for a key. If guessed, nothing but the lack of a header said that the file
+// is a list, so it refuses a line that belongs to another format.
+type listSyntax struct{ guessed bool }
+
+var (
+	errMayBeHeader = errors.New("this may be a table's header or a key: remove the lines above a header, or pass --input-format list")
+	errMayBeJSON   = errors.New("this is JSON and the first line is not: remove any comment or fence around it, or put a key that starts so in double quotes")
+	errMayBeTable  = errors.New("this looks like part of a table: name its column of keys with --key-column, or pass --input-format list")
+)
+
+func (listSyntax) cut(text []byte) int { return wholeLines(text) }
+
+func (s listSyntax) parse(c *chunk, text []byte, first int) error {
+	return eachLine(text, first, func(line []byte, number int) error { return s.parseLine(c, line, number) })
 }
 
-var errMayBeHeader = errors.New("this may be a table's header or a key: " +
-	`start a table with its header and divide it by commas, as in "key," for one column; or write the key in double quotes and key as "k\x65y"`)
-
-// CheckListed refuses a line of a listing that could be a table's header, however far down it is. Ebb's listings have none.
-func CheckListed(line []byte) error {
-	cells := bytes.Split(line, []byte("\t"))
-	if slices.ContainsFunc(cells, namesKeys) || len(cells) == 1 && LooksLikeHeader(line) {
+func (s listSyntax) parseLine(c *chunk, line []byte, number int) error {
+	key, _, hasTab := bytes.Cut(line, []byte("\t"))
+	switch {
+	case bytes.HasPrefix(line, []byte(DiscardedPrefix)):
+		return nil
+	case !utf8.Valid(line) || bytes.IndexByte(line, 0) >= 0:
+		return errNotUTF8
+	case bytes.IndexByte(line, '\r') >= 0:
+		return errLoneReturn
+	case bytes.HasPrefix(line, []byte("\ufeff")):
+		return errors.New("it starts with a byte order mark, as where two files were joined; give each file by itself, or remove the mark")
+	case !s.guessed:
+	case startsJSON(key):
+		return errMayBeJSON
+	case slices.ContainsFunc(bytes.Split(line, []byte("\t")), namesKeys) || !hasTab && looksLikeHeader(line):
 		return errMayBeHeader
+	case !hasTab && endsTable(line):
+		return errMayBeTable
 	}
-	return nil
+	if bytes.HasPrefix(key, []byte(`"`)) {
+		unquoted, err := text.Unquote(string(key))
+		if err != nil {
+			return fmt.Errorf("%w; if the file is a table, pass --key-column or --columns", err)
+		}
+		return c.add(Row{Key: unquoted, Line: number})
+	}
+	if err := checkVisible(key); err != nil {
+		return fmt.Errorf("%w; remove it, or put the key in double quotes; for a padded table, pass --key-column, or --input-format aligned and --columns", err)
+	}
+	return c.add(Row{Key: bytes.Clone(key), Line: number, MayBeCells: s.guessed && !hasTab && bytes.ContainsAny(key, ",;|")})
 }
+
+func startsJSON(key []byte) bool { return bytes.HasPrefix(key, []byte("{")) || startsArray(key) }
+
+// endsTable reports whether a line is a rule, or psql's count of rows.
+func endsTable(line []byte) bool {
+	mayBe := len(line) > 0 && (line[0] < '0' || line[0] > 'z') // it spares nearly every key the patterns
+	return mayBe && (isRule(line) || footer.Match(line))
+}
+
+// NeedsQuotes reports whether a key must be quoted in a listing, lest it be taken for a line of another format.
+func NeedsQuotes(key []byte) bool { return startsJSON(key) || looksLikeHeader(key) || endsTable(key) }
 
 // namesKeys reports whether a cell, quoted or not, could be the name of a table's column of keys.
 func namesKeys(cell []byte) bool {
@@ -48,7 +81,7 @@ func namesKeys(cell []byte) bool {
 	return bytes.EqualFold(cell, []byte("key")) || bytes.EqualFold(cell, []byte("key_base64"))
 }
 
-// Unmistakable rewrites the line of a listing that begins at dst[start], if CheckListed could take it for a header of tabs or of one column.
+// Unmistakable rewrites the line of a listing that begins at dst[start], if Read could take it for a header of tabs or of one column.
 // It escapes a letter of each cell that could name the column of keys. Quotes would not do, since tables have them too.
 func Unmistakable(dst []byte, start int) []byte {
 	for cell := range bytes.SplitSeq(dst[start:], []byte("\t")) {
@@ -74,11 +107,8 @@ func escapeNames(line []byte) []byte {
 	return bytes.Join(cells, []byte("\t"))
 }
 
-// LooksLikeHeader reports whether a key must be quoted in a listing, lest it be divided into a header's cells.
-func LooksLikeHeader(key []byte) bool {
-	if !bytes.ContainsAny(key, ",;|") || !bytes.Contains(bytes.ToLower(key), []byte("key")) {
-		return false
-	}
-	p, _, _ := findHeader(key, keyColumn)
-	return p != nil
+// looksLikeHeader reports whether a key could be divided into a header's cells.
+func looksLikeHeader(key []byte) bool {
+	return bytes.ContainsAny(key, ",;|") && bytes.Contains(bytes.ToLower(key), []byte("key")) &&
+		tableUnder(key, nil, ReadOptions{KeyColumn: "key", ValueColumn: "value", KeysOnly: true}) != nil
 }

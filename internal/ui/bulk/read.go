@@ -10,6 +10,8 @@ import (
 	"io"
 	"iter"
 	"slices"
+	"unicode"
+	"unicode/utf8"
 
 	"github.com/ebbkv/ebb/internal/base/keys"
 )
@@ -17,15 +19,21 @@ import (
 // maxLine fits the largest key and value with every byte escaped.
 const maxLine = 7 * keys.MaxValue
 
-var (
-	errLongLine = fmt.Errorf("the row is over %d MiB: it has a stray quote, or a value over the limit of %d MiB", maxLine>>20, keys.MaxValue>>20)
-	errNotUTF8  = errors.New("the text is not UTF-8; save it as UTF-8 or name its encoding, as in --encoding windows-1252")
-)
+// maxListedLine fits a line of any of Ebb's listings, which may have several values.
+const maxListedLine = 4 * keys.MaxTxnBytes
+
+var errNotUTF8 = errors.New("the text is not UTF-8; save it as UTF-8 or name its encoding, as in --encoding windows-1252")
+
+func errLongRow(limit int) error {
+	return fmt.Errorf("the row is over %d MiB: it has a stray quote, or a value over the limit of %d MiB", limit>>20, keys.MaxValue>>20)
+}
 
 // Row is a key and value from a file. Its bytes are never reused.
 type Row struct {
 	Key, Value []byte
 	Line       int
+	// MayBeCells says that the file was taken for a List, and that this key could also be a row of a table.
+	MayBeCells bool
 }
 
 // InputError is a fault in the file, rather than in reading it.
@@ -46,10 +54,12 @@ type ReadOptions struct {
 	Format    Format
 	Encoding  string // for a file without a byte order mark; empty for UTF-8
 	Delimiter rune   // 0: whichever of , ; tab and | divides the header
+	// Columns, if not nil, names the columns of a table that has no header.
+	Columns []string
 	// The columns, or JSON members, to read; by default "key" and "value". Each may have a _base64 twin.
 	KeyColumn, ValueColumn string
 	NoVerify               bool         // skip the check of an export's seal
-	KeysOnly               bool         // a table needs no column of values
+	KeysOnly               bool         // the file is a list of keys, and any values are passed over
 	Note                   func(string) // told of anything in the file that is left out; may be nil
 }
 
@@ -79,7 +89,7 @@ func readAll(r io.Reader, opts ReadOptions, each func(Row) bool) error {
 		}
 		total.merge(c.audit)
 		for _, name := range c.ignored {
-			if addName(&ignored, name) {
+			if !opts.KeysOnly && addName(&ignored, name) {
 				opts.Note(fmt.Sprintf("leaving out the member %.80q", name))
 			}
 		}
@@ -117,18 +127,55 @@ func open(r io.Reader, opts ReadOptions, total *audit) (iter.Seq2[*chunk, error]
 	if err != nil {
 		return nil, err
 	}
+	if err := checkIsText(head); err != nil {
+		return nil, &InputError{Err: err}
+	}
+	limit := maxLine
+	if opts.KeysOnly {
+		limit = maxListedLine
+	}
 	first := bytes.TrimSpace(head)
-	if opts.Format == JSONLines || len(first) == 0 || opts.Format == "" && (first[0] == '{' || first[0] == '[') {
-		return chunks(in, jsonSyntax{opts.KeyColumn, opts.ValueColumn}, 1), nil
+	switch guess := opts.Format == "" && opts.Columns == nil; {
+	case opts.Format == JSONLines || len(first) == 0 && !opts.mayBeList() && opts.Format != List || guess && bytes.HasPrefix(first, []byte("{")):
+		return chunks(in, newJSONSyntax(opts), 1, limit), nil
+	case opts.Format == JSONArray || guess && startsArray(first):
+		return newJSONSyntax(opts).array(in, limit), nil
+	case opts.Format == List && !opts.KeysOnly:
+		return nil, &InputError{Err: errors.New("a list has only keys, and an import needs values too")}
+	case opts.Format == List:
+		return chunks(in, listSyntax{}, 1, limit), nil
 	}
-	s, headerLine, err := readHeader(in, head, opts)
-	if err != nil {
-		return nil, err
+	t, start := findTable(head, opts)
+	if t == nil && opts.mayBeList() {
+		return chunks(in, listSyntax{guessed: true}, 1, limit), nil
+	} else if t == nil {
+		return nil, &InputError{1, explainNoHeader(head, opts)}
 	}
-	if s.seal >= 0 {
+	if err := t.checkHeader(opts); err != nil {
+		return nil, &InputError{t.line, err}
+	}
+	if t.seal >= 0 {
 		total.begun++
 	}
-	return chunks(in, s, headerLine+1), nil
+	firstLine := bytes.Count(head[:start], []byte("\n")) + 1
+	_, err = in.Discard(start)
+	return chunks(in, t, firstLine, limit), err
+}
+
+// mayBeList reports whether a file without a header can be taken for a List, since nothing has said that it is a table.
+func (o ReadOptions) mayBeList() bool {
+	return o.KeysOnly && o.Format == "" && o.Delimiter == 0 && o.Columns == nil && o.KeyColumn == "key"
+}
+
+// checkIsText names the usual files that are not, for which "not UTF-8" would be no help.
+func checkIsText(head []byte) error {
+	switch {
+	case bytes.HasPrefix(head, []byte("\x1f\x8b")):
+		return errors.New("it is compressed with gzip; pipe it through gunzip")
+	case bytes.HasPrefix(head, []byte("PK\x03\x04")), bytes.HasPrefix(head, []byte("\xd0\xcf\x11\xe0")):
+		return errors.New("it is a workbook or an archive; save the sheet as CSV UTF-8")
+	}
+	return nil
 }
 
 // peek returns the start of a file, which shows its format.
@@ -153,12 +200,31 @@ func check(row Row) error {
 	}
 }
 
+// checkVisible refuses a key that is not what a person who looks at the file would take it for. It would name another key.
+func checkVisible(key []byte) error {
+	first, _ := utf8.DecodeRune(key)
+	last, _ := utf8.DecodeLastRune(key)
+	switch {
+	case unicode.IsSpace(first) || unicode.IsSpace(last):
+		return fmt.Errorf("the key %.80q starts or ends with a space", key)
+	case unicode.Is(unicode.Join_Control, first) || unicode.Is(unicode.Join_Control, last) || bytes.ContainsFunc(key, isStray):
+		return fmt.Errorf("the key %.80q has an invisible character", key)
+	}
+	return nil
+}
+
+// isStray reports whether a character shows nothing, other than those that emoji and some scripts are spelt with.
+func isStray(r rune) bool {
+	const firstTag = 0xe0000
+	return unicode.IsControl(r) && !unicode.IsSpace(r) || r > unicode.MaxASCII && r < firstTag && unicode.Is(unicode.Cf, r) && !unicode.Is(unicode.Join_Control, r)
+}
+
 func finish(a *audit, opts ReadOptions) error {
 	if err := a.verdict(); err != nil && !opts.NoVerify {
 		return &InputError{Err: err}
 	}
 	// An export that failed before its first line leaves an empty file.
-	if a.read.rows == 0 && a.ended == 0 {
+	if a.read.rows == 0 && a.ended == 0 && !opts.KeysOnly {
 		return &InputError{Err: errors.New("there are no rows in it")}
 	}
 	return nil

@@ -13,21 +13,25 @@ import (
 var errOpenObject = errors.New("the line ends inside its object: the file is cut off, or not one object a line (jq -c makes it so)")
 
 // jsonSyntax names the members to read.
-type jsonSyntax struct{ key, value string }
+type jsonSyntax struct {
+	key, value string
+	keysOnly   bool
+}
 
-func (jsonSyntax) cut(text []byte) int { return bytes.LastIndexByte(text, '\n') + 1 }
+func newJSONSyntax(opts ReadOptions) jsonSyntax {
+	return jsonSyntax{opts.KeyColumn, opts.ValueColumn, opts.KeysOnly}
+}
+
+func (jsonSyntax) cut(text []byte) int { return wholeLines(text) }
 
 func (s jsonSyntax) parse(c *chunk, text []byte, line int) error {
 	p := jsonParser{jsonSyntax: s, chunk: c}
-	for object := range bytes.Lines(text) {
-		if object = bytes.TrimSpace(object); len(object) > 0 {
-			if err := p.parseLine(object, line); err != nil {
-				return &InputError{line, explainJSON(object, err)}
-			}
+	return eachLine(text, line, func(object []byte, number int) error {
+		if err := p.parseLine(bytes.TrimSpace(object), number); err != nil {
+			return explainJSON(object, err)
 		}
-		line++
-	}
-	return nil
+		return nil
+	})
 }
 
 func explainJSON(line []byte, err error) error {
@@ -56,7 +60,7 @@ type jsonParser struct {
 
 func (p *jsonParser) parseLine(line []byte, number int) error {
 	if line[0] == '[' {
-		return errors.New("this is an array, not one object a line; convert it with jq -c '.[]'")
+		return errors.New("this is an array, not one object a line; give it in a file by itself, with --input-format json")
 	}
 	if line[0] != '{' {
 		return fmt.Errorf(`expected an object such as {%q:"k",%q:"v"}`, p.key, p.value)
@@ -72,7 +76,7 @@ func (p *jsonParser) parseLine(line []byte, number int) error {
 		return p.chunk.audit.end(string(mark))
 	case row.Key == nil:
 		return fmt.Errorf("there is no %q; name the member that holds it with --key-column", p.key)
-	case row.Value == nil:
+	case row.Value == nil && !p.keysOnly:
 		return fmt.Errorf("there is no %q; name the member that holds it with --value-column", p.value)
 	}
 	row.Line = number
@@ -92,14 +96,17 @@ func (p *jsonParser) members(line []byte) (row Row, mark []byte, err error) {
 		if raw, err = p.dec.ReadValue(); err != nil {
 			break
 		}
-		switch name, binary := bytes.CutSuffix(p.name, []byte("_base64")); string(name) {
-		case p.key:
+		switch name, binary := bytes.CutSuffix(p.name, []byte("_base64")); {
+		case bytes.EqualFold(name, []byte(p.key)):
 			err = setField(&row.Key, p.key, raw, binary)
-		case p.value:
-			err = setField(&row.Value, p.value, raw, binary)
-		case sealName:
+		case bytes.EqualFold(name, []byte(p.value)):
+			// A list of keys needs its values only for an export's seal.
+			if err = setField(&row.Value, p.value, raw, binary); p.keysOnly {
+				err = nil
+			}
+		case string(name) == sealName:
 			err = setField(&mark, sealName, raw, binary)
-		case "at", "as_of":
+		case string(name) == "at", string(name) == "as_of":
 		default:
 			addName(&p.chunk.ignored, string(p.name))
 		}
@@ -117,7 +124,7 @@ func (p *jsonParser) members(line []byte) (row Row, mark []byte, err error) {
 func setField(field *[]byte, name string, raw jsontext.Value, binary bool) (err error) {
 	switch kind := raw.Kind(); {
 	case *field != nil:
-		return fmt.Errorf("there is both %s and %s_base64", name, name)
+		return fmt.Errorf("two members give the %s", name)
 	case kind == 'n':
 		return fmt.Errorf(`%q is null; write "" for an empty value, or leave the row out`, name)
 	case kind == '"' && bytes.IndexByte(raw, '\\') < 0:
