@@ -61,6 +61,9 @@ var sentinels = map[pb.Code]error{
 	pb.Code_DENIED:          ErrDenied,
 	pb.Code_NOT_FOUND:       ErrNotFound,
 	pb.Code_CONFLICT:        ErrConflict,
+	pb.Code_KEY_REUSED:      ErrKeyReused,
+	// Only a write that a node makes with the date of an HTTP caller meets this.
+	pb.Code_STALE: ErrUnavailable,
 	// Only the questions put to one node meet these, and they change nothing.
 	pb.Code_UNREACHABLE: ErrUnavailable,
 	pb.Code_INTERRUPTED: ErrUnavailable,

@@ -16,6 +16,12 @@ type Txn struct {
 	Reads []Span
 	// Tag, if set, replaces the client's.
 	Tag string
+	// IdempotencyKey, if set, makes it safe to run the transaction again from any process, as after ErrUnknownOutcome
+	// or a crash. It applies once, and every run gets the first result, even if that was a failed condition.
+	//
+	// A key counts for one user and one first written key. It is remembered for the retention window, and for
+	// at least an hour. See also ErrKeyReused and ErrRewound. A client's own retries need no key.
+	IdempotencyKey string
 }
 
 // TxnResult is what a transaction did.
@@ -31,6 +37,9 @@ type TxnResult struct {
 	// Reads lists the rows in Txn.Reads, if there were any spans. They are fetched as of ReadAt when
 	// it is ranged over, so an error from it says nothing about the transaction.
 	Reads *Listing[Row]
+	// Replayed says that the result comes from the receipt of Txn.IdempotencyKey. If the error is then ErrTooOld,
+	// the transaction committed at At, but its sums are no longer known.
+	Replayed bool
 }
 
 // Comparison is how what is stored must compare with what a condition names.
@@ -140,11 +149,15 @@ func (c *Client) Txn(ctx context.Context, t Txn) (TxnResult, error) {
 	if err != nil {
 		return TxnResult{}, err
 	}
+	setIdempotencyKey(wire, t.IdempotencyKey)
 	done, err := c.commit(ctx, wire)
 	if err != nil {
 		return TxnResult{}, err
 	}
-	result := TxnResult{Succeeded: done.Succeeded, At: Timestamp(done.At), ReadAt: Timestamp(done.ReadAt), Sums: done.Sums}
+	result := TxnResult{Succeeded: done.Succeeded, At: Timestamp(done.At), ReadAt: Timestamp(done.ReadAt), Sums: done.Sums, Replayed: done.Replayed}
+	if err := checkReplayed(done); err != nil {
+		return result, err
+	}
 	if len(t.Reads) > 0 {
 		result.Reads = c.Scan(ctx, t.Reads, ScanOptions{At: result.ReadAt})
 	}

@@ -46,17 +46,22 @@ func (p *Permits) Attach(req *pb.Request) *pb.Request {
 	if at == 0 {
 		return req
 	}
+	if signature := p.Signature(at); signature != 0 {
+		req = req.CloneVT()
+		req.Permit = signature
+	}
+	return req
+}
+
+// Signature returns that of the permit for a timestamp, or 0 if there is none.
+func (p *Permits) Signature(at int64) uint64 {
 	p.mu.Lock()
+	defer p.mu.Unlock()
 	signature, found := p.newer[at]
 	if !found {
 		if signature, found = p.older[at]; found {
 			p.keep(at, signature)
 		}
 	}
-	p.mu.Unlock()
-	if found {
-		req = req.CloneVT()
-		req.Permit = signature
-	}
-	return req
+	return signature
 }

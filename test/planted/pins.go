@@ -4,7 +4,7 @@ func init() {
 	const scenario, thresholds = "TestPinHoldsOnlyItsOwnKeys", "storage/mvcc/thresholds.go"
 	faults = append(faults, []fault{
 		{name: "pins: collection takes a pinned key's history", edits: []edit{
-			{"storage/mvcc.Collect", "c.cover(min(upTo, c.threshold()))", "c.cover(upTo)"},
+			{"storage/mvcc.collectVersions", "c.cover(min(upTo, c.threshold()))", "c.cover(upTo)"},
 		}},
 		{name: "pins: a read may reach past the end of a pin", edits: []edit{
 			{thresholds, "if len(parts) == 0 || len(next) > 0 && keys.Below(next, span.GetEnd()) {", "if len(parts) == 0 {"},

@@ -152,6 +152,7 @@ func CheckTxn(t *pb.Txn) error {
 		within("the transaction", ops, "operations", MaxTxnOps),
 		within("the transaction", len(t.Conditions), "conditions", MaxTxnOps),
 		CheckTag(t.Tag),
+		checkIdempotency(t),
 		checkText("the user", t.User, MaxUserName),
 		checkTime(min(t.Start, t.Sent)),
 	)

@@ -22,8 +22,9 @@ func Anchor(t *pb.Txn) []byte {
 
 // NeedsReceipt reports whether a transaction can write without leaving a version of its anchor.
 // A retry looks for that version; when there may be none, the range keeps a receipt instead.
+// An idempotency key has a receipt of its own, which serves retries too.
 func NeedsReceipt(t *pb.Txn) bool {
-	return len(t.Otherwise) > 0 || len(t.Then) > 0 && firstPointWrite(t) == nil
+	return t.Idempotency == nil && (len(t.Otherwise) > 0 || len(t.Then) > 0 && firstPointWrite(t) == nil)
 }
 
 func firstPointWrite(t *pb.Txn) *pb.Write {
@@ -145,7 +146,7 @@ func Written(t *pb.Txn) []*pb.Span { return OfTxn(&pb.Txn{Then: t.Then, Otherwis
 func ClipTxn(t *pb.Txn, bounds *pb.Span) *pb.Txn {
 	part := &pb.Txn{
 		Client: t.Client, Sequence: t.Sequence, Attempt: t.Attempt, Start: t.Start, Sent: t.Sent, Age: t.Age,
-		Tag: t.Tag, User: t.User, Alone: t.Alone, Anchor: t.Anchor, Claim: t.Claim, Yields: t.Yields,
+		Tag: t.Tag, User: t.User, Alone: t.Alone, Anchor: t.Anchor, Claim: t.Claim, Yields: t.Yields, Idempotency: t.Idempotency,
 		Then: clipWrites(t.Then, bounds), Otherwise: clipWrites(t.Otherwise, bounds), Reads: Clip(t.Reads, bounds),
 	}
 	for _, c := range t.Conditions {

@@ -47,6 +47,8 @@ const (
 	Code_FROZEN Code = 13
 	// The rewind would break its rule, or discard too much. Nothing was changed.
 	Code_REFUSED Code = 15
+	// The idempotency key has a receipt for a different transaction. Nothing was written.
+	Code_KEY_REUSED Code = 180
 	// Ask another replica; routes may name the leader.
 	Code_NOT_LEADER Code = 20
 	// No replica on this node holds all the keys; routes has what the node knows of them.
@@ -64,27 +66,28 @@ const (
 // Enum value maps for Code.
 var (
 	Code_name = map[int32]string{
-		0:  "INTERNAL",
-		1:  "INVALID",
-		2:  "LIMIT",
-		3:  "TOO_OLD",
-		4:  "FUTURE",
-		5:  "UNAVAILABLE",
-		6:  "UNKNOWN_OUTCOME",
-		7:  "OVERLOADED",
-		8:  "DISK_FULL",
-		9:  "UNAUTHENTICATED",
-		10: "DENIED",
-		11: "NOT_FOUND",
-		12: "CONFLICT",
-		13: "FROZEN",
-		15: "REFUSED",
-		20: "NOT_LEADER",
-		21: "WRONG_RANGE",
-		22: "WRONG_NODE",
-		23: "STALE",
-		24: "UNREACHABLE",
-		25: "INTERRUPTED",
+		0:   "INTERNAL",
+		1:   "INVALID",
+		2:   "LIMIT",
+		3:   "TOO_OLD",
+		4:   "FUTURE",
+		5:   "UNAVAILABLE",
+		6:   "UNKNOWN_OUTCOME",
+		7:   "OVERLOADED",
+		8:   "DISK_FULL",
+		9:   "UNAUTHENTICATED",
+		10:  "DENIED",
+		11:  "NOT_FOUND",
+		12:  "CONFLICT",
+		13:  "FROZEN",
+		15:  "REFUSED",
+		180: "KEY_REUSED",
+		20:  "NOT_LEADER",
+		21:  "WRONG_RANGE",
+		22:  "WRONG_NODE",
+		23:  "STALE",
+		24:  "UNREACHABLE",
+		25:  "INTERRUPTED",
 	}
 	Code_value = map[string]int32{
 		"INTERNAL":        0,
@@ -102,6 +105,7 @@ var (
 		"CONFLICT":        12,
 		"FROZEN":          13,
 		"REFUSED":         15,
+		"KEY_REUSED":      180,
 		"NOT_LEADER":      20,
 		"WRONG_RANGE":     21,
 		"WRONG_NODE":      22,
@@ -362,7 +366,7 @@ func (x PlanQuery_Format1) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use PlanQuery_Format1.Descriptor instead.
 func (PlanQuery_Format1) EnumDescriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{20, 0}
+	return file_data_proto_rawDescGZIP(), []int{21, 0}
 }
 
 // Span is the keys from start up to but excluding end. An empty end means "to the last key".
@@ -1285,7 +1289,8 @@ type Txn struct {
 	Anchor []byte `protobuf:"bytes,15,opt,name=anchor,proto3" json:"anchor,omitempty"`
 	// About when the call began, which gives it its place in every queue. The anchor's leader lowers it to the time
 	// of arrival, or sets that if it is 0. It has no bearing on any answer.
-	Age           int64 `protobuf:"varint,16,opt,name=age,proto3" json:"age,omitempty"`
+	Age           int64        `protobuf:"varint,16,opt,name=age,proto3" json:"age,omitempty"`
+	Idempotency   *Idempotency `protobuf:"bytes,180,opt,name=idempotency,proto3" json:"idempotency,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1432,6 +1437,13 @@ func (x *Txn) GetAge() int64 {
 	return 0
 }
 
+func (x *Txn) GetIdempotency() *Idempotency {
+	if x != nil {
+		return x.Idempotency
+	}
+	return nil
+}
+
 // Renew tells the node that has an attempt of a large transaction that its sender still waits for it. The attempt
 // then counts as sent at a later time. It needs cluster version 3.
 type Renew struct {
@@ -1512,7 +1524,13 @@ type TxnResult struct {
 	// The state as of this timestamp is the one the conditions saw.
 	ReadAt int64 `protobuf:"varint,3,opt,name=read_at,json=readAt,proto3" json:"read_at,omitempty"`
 	// The result of each add of the branch taken, in the branch's order.
-	Sums          []int64 `protobuf:"zigzag64,4,rep,packed,name=sums,proto3" json:"sums,omitempty"`
+	Sums []int64 `protobuf:"zigzag64,4,rep,packed,name=sums,proto3" json:"sums,omitempty"`
+	// The result comes from the receipt of the transaction's idempotency key. With either of the next two, it has no sums.
+	Replayed bool `protobuf:"varint,180,opt,name=replayed,proto3" json:"replayed,omitempty"`
+	// A rewind has since taken back some of its writes.
+	Rewound bool `protobuf:"varint,181,opt,name=rewound,proto3" json:"rewound,omitempty"`
+	// The history that would show that is gone.
+	Untraceable   bool `protobuf:"varint,182,opt,name=untraceable,proto3" json:"untraceable,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1575,6 +1593,80 @@ func (x *TxnResult) GetSums() []int64 {
 	return nil
 }
 
+func (x *TxnResult) GetReplayed() bool {
+	if x != nil {
+		return x.Replayed
+	}
+	return false
+}
+
+func (x *TxnResult) GetRewound() bool {
+	if x != nil {
+		return x.Rewound
+	}
+	return false
+}
+
+func (x *TxnResult) GetUntraceable() bool {
+	if x != nil {
+		return x.Untraceable
+	}
+	return false
+}
+
+// TakenBack asks a leaseholder whether rewinds have left out of force any of the writes made to spans at a timestamp.
+type TakenBack struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Spans         []*Span                `protobuf:"bytes,1,rep,name=spans,proto3" json:"spans,omitempty"`
+	At            int64                  `protobuf:"varint,2,opt,name=at,proto3" json:"at,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TakenBack) Reset() {
+	*x = TakenBack{}
+	mi := &file_data_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TakenBack) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TakenBack) ProtoMessage() {}
+
+func (x *TakenBack) ProtoReflect() protoreflect.Message {
+	mi := &file_data_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TakenBack.ProtoReflect.Descriptor instead.
+func (*TakenBack) Descriptor() ([]byte, []int) {
+	return file_data_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *TakenBack) GetSpans() []*Span {
+	if x != nil {
+		return x.Spans
+	}
+	return nil
+}
+
+func (x *TakenBack) GetAt() int64 {
+	if x != nil {
+		return x.At
+	}
+	return 0
+}
+
 // Instant picks a timestamp at which to read spans. Any node serves it.
 type Instant struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1588,7 +1680,7 @@ type Instant struct {
 
 func (x *Instant) Reset() {
 	*x = Instant{}
-	mi := &file_data_proto_msgTypes[15]
+	mi := &file_data_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1600,7 +1692,7 @@ func (x *Instant) String() string {
 func (*Instant) ProtoMessage() {}
 
 func (x *Instant) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[15]
+	mi := &file_data_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1613,7 +1705,7 @@ func (x *Instant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Instant.ProtoReflect.Descriptor instead.
 func (*Instant) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{15}
+	return file_data_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Instant) GetSpans() []*Span {
@@ -1656,7 +1748,7 @@ type Page struct {
 
 func (x *Page) Reset() {
 	*x = Page{}
-	mi := &file_data_proto_msgTypes[16]
+	mi := &file_data_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1668,7 +1760,7 @@ func (x *Page) String() string {
 func (*Page) ProtoMessage() {}
 
 func (x *Page) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[16]
+	mi := &file_data_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1681,7 +1773,7 @@ func (x *Page) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Page.ProtoReflect.Descriptor instead.
 func (*Page) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{16}
+	return file_data_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Page) GetSpans() []*Span {
@@ -1862,7 +1954,7 @@ type RowsQuery struct {
 
 func (x *RowsQuery) Reset() {
 	*x = RowsQuery{}
-	mi := &file_data_proto_msgTypes[17]
+	mi := &file_data_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1874,7 +1966,7 @@ func (x *RowsQuery) String() string {
 func (*RowsQuery) ProtoMessage() {}
 
 func (x *RowsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[17]
+	mi := &file_data_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1887,7 +1979,7 @@ func (x *RowsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RowsQuery.ProtoReflect.Descriptor instead.
 func (*RowsQuery) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{17}
+	return file_data_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RowsQuery) GetReverse() bool {
@@ -1923,7 +2015,7 @@ type HistoryQuery struct {
 
 func (x *HistoryQuery) Reset() {
 	*x = HistoryQuery{}
-	mi := &file_data_proto_msgTypes[18]
+	mi := &file_data_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1935,7 +2027,7 @@ func (x *HistoryQuery) String() string {
 func (*HistoryQuery) ProtoMessage() {}
 
 func (x *HistoryQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[18]
+	mi := &file_data_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1948,7 +2040,7 @@ func (x *HistoryQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryQuery.ProtoReflect.Descriptor instead.
 func (*HistoryQuery) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{18}
+	return file_data_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *HistoryQuery) GetEarliest() int64 {
@@ -1969,7 +2061,7 @@ type DiffQuery struct {
 
 func (x *DiffQuery) Reset() {
 	*x = DiffQuery{}
-	mi := &file_data_proto_msgTypes[19]
+	mi := &file_data_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1981,7 +2073,7 @@ func (x *DiffQuery) String() string {
 func (*DiffQuery) ProtoMessage() {}
 
 func (x *DiffQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[19]
+	mi := &file_data_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1994,7 +2086,7 @@ func (x *DiffQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiffQuery.ProtoReflect.Descriptor instead.
 func (*DiffQuery) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{19}
+	return file_data_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *DiffQuery) GetFrom() int64 {
@@ -2040,7 +2132,7 @@ type PlanQuery struct {
 
 func (x *PlanQuery) Reset() {
 	*x = PlanQuery{}
-	mi := &file_data_proto_msgTypes[20]
+	mi := &file_data_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2052,7 +2144,7 @@ func (x *PlanQuery) String() string {
 func (*PlanQuery) ProtoMessage() {}
 
 func (x *PlanQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[20]
+	mi := &file_data_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2065,7 +2157,7 @@ func (x *PlanQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanQuery.ProtoReflect.Descriptor instead.
 func (*PlanQuery) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{20}
+	return file_data_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *PlanQuery) GetTo() int64 {
@@ -2175,7 +2267,7 @@ type WritesQuery struct {
 
 func (x *WritesQuery) Reset() {
 	*x = WritesQuery{}
-	mi := &file_data_proto_msgTypes[21]
+	mi := &file_data_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2187,7 +2279,7 @@ func (x *WritesQuery) String() string {
 func (*WritesQuery) ProtoMessage() {}
 
 func (x *WritesQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[21]
+	mi := &file_data_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2200,7 +2292,7 @@ func (x *WritesQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WritesQuery.ProtoReflect.Descriptor instead.
 func (*WritesQuery) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{21}
+	return file_data_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *WritesQuery) GetTransactions() []byte {
@@ -2255,7 +2347,7 @@ type ChosenQuery struct {
 
 func (x *ChosenQuery) Reset() {
 	*x = ChosenQuery{}
-	mi := &file_data_proto_msgTypes[22]
+	mi := &file_data_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2267,7 +2359,7 @@ func (x *ChosenQuery) String() string {
 func (*ChosenQuery) ProtoMessage() {}
 
 func (x *ChosenQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[22]
+	mi := &file_data_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2280,7 +2372,7 @@ func (x *ChosenQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChosenQuery.ProtoReflect.Descriptor instead.
 func (*ChosenQuery) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{22}
+	return file_data_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ChosenQuery) GetFrom() int64 {
@@ -2321,7 +2413,7 @@ type VacantQuery struct {
 
 func (x *VacantQuery) Reset() {
 	*x = VacantQuery{}
-	mi := &file_data_proto_msgTypes[23]
+	mi := &file_data_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2333,7 +2425,7 @@ func (x *VacantQuery) String() string {
 func (*VacantQuery) ProtoMessage() {}
 
 func (x *VacantQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[23]
+	mi := &file_data_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2346,7 +2438,7 @@ func (x *VacantQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VacantQuery.ProtoReflect.Descriptor instead.
 func (*VacantQuery) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{23}
+	return file_data_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *VacantQuery) GetFrom() int64 {
@@ -2391,7 +2483,7 @@ type ChainsQuery struct {
 
 func (x *ChainsQuery) Reset() {
 	*x = ChainsQuery{}
-	mi := &file_data_proto_msgTypes[24]
+	mi := &file_data_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2403,7 +2495,7 @@ func (x *ChainsQuery) String() string {
 func (*ChainsQuery) ProtoMessage() {}
 
 func (x *ChainsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[24]
+	mi := &file_data_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2416,7 +2508,7 @@ func (x *ChainsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChainsQuery.ProtoReflect.Descriptor instead.
 func (*ChainsQuery) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{24}
+	return file_data_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ChainsQuery) GetTo() int64 {
@@ -2530,7 +2622,7 @@ type Undated struct {
 
 func (x *Undated) Reset() {
 	*x = Undated{}
-	mi := &file_data_proto_msgTypes[25]
+	mi := &file_data_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2542,7 +2634,7 @@ func (x *Undated) String() string {
 func (*Undated) ProtoMessage() {}
 
 func (x *Undated) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[25]
+	mi := &file_data_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2555,7 +2647,7 @@ func (x *Undated) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Undated.ProtoReflect.Descriptor instead.
 func (*Undated) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{25}
+	return file_data_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Undated) GetSwitched() []int64 {
@@ -2589,7 +2681,7 @@ type Census struct {
 
 func (x *Census) Reset() {
 	*x = Census{}
-	mi := &file_data_proto_msgTypes[26]
+	mi := &file_data_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2601,7 +2693,7 @@ func (x *Census) String() string {
 func (*Census) ProtoMessage() {}
 
 func (x *Census) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[26]
+	mi := &file_data_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2614,7 +2706,7 @@ func (x *Census) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Census.ProtoReflect.Descriptor instead.
 func (*Census) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{26}
+	return file_data_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Census) GetWrites() []byte {
@@ -2667,7 +2759,7 @@ type ActivityQuery struct {
 
 func (x *ActivityQuery) Reset() {
 	*x = ActivityQuery{}
-	mi := &file_data_proto_msgTypes[27]
+	mi := &file_data_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2679,7 +2771,7 @@ func (x *ActivityQuery) String() string {
 func (*ActivityQuery) ProtoMessage() {}
 
 func (x *ActivityQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[27]
+	mi := &file_data_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2692,7 +2784,7 @@ func (x *ActivityQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActivityQuery.ProtoReflect.Descriptor instead.
 func (*ActivityQuery) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{27}
+	return file_data_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ActivityQuery) GetFrom() int64 {
@@ -2759,7 +2851,7 @@ type PageResult struct {
 
 func (x *PageResult) Reset() {
 	*x = PageResult{}
-	mi := &file_data_proto_msgTypes[28]
+	mi := &file_data_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2771,7 +2863,7 @@ func (x *PageResult) String() string {
 func (*PageResult) ProtoMessage() {}
 
 func (x *PageResult) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[28]
+	mi := &file_data_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2784,7 +2876,7 @@ func (x *PageResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PageResult.ProtoReflect.Descriptor instead.
 func (*PageResult) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{28}
+	return file_data_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *PageResult) GetAt() int64 {
@@ -2944,7 +3036,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_data_proto_msgTypes[29]
+	mi := &file_data_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2956,7 +3048,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[29]
+	mi := &file_data_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2969,7 +3061,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{29}
+	return file_data_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Change) GetKey() []byte {
@@ -3063,7 +3155,7 @@ type ListedWrite struct {
 
 func (x *ListedWrite) Reset() {
 	*x = ListedWrite{}
-	mi := &file_data_proto_msgTypes[30]
+	mi := &file_data_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3075,7 +3167,7 @@ func (x *ListedWrite) String() string {
 func (*ListedWrite) ProtoMessage() {}
 
 func (x *ListedWrite) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[30]
+	mi := &file_data_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3088,7 +3180,7 @@ func (x *ListedWrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListedWrite.ProtoReflect.Descriptor instead.
 func (*ListedWrite) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{30}
+	return file_data_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ListedWrite) GetTransaction() uint64 {
@@ -3157,7 +3249,7 @@ type PrefixCount struct {
 
 func (x *PrefixCount) Reset() {
 	*x = PrefixCount{}
-	mi := &file_data_proto_msgTypes[31]
+	mi := &file_data_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3169,7 +3261,7 @@ func (x *PrefixCount) String() string {
 func (*PrefixCount) ProtoMessage() {}
 
 func (x *PrefixCount) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[31]
+	mi := &file_data_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3182,7 +3274,7 @@ func (x *PrefixCount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrefixCount.ProtoReflect.Descriptor instead.
 func (*PrefixCount) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{31}
+	return file_data_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *PrefixCount) GetPrefix() []byte {
@@ -3220,7 +3312,7 @@ type Summary struct {
 
 func (x *Summary) Reset() {
 	*x = Summary{}
-	mi := &file_data_proto_msgTypes[32]
+	mi := &file_data_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3232,7 +3324,7 @@ func (x *Summary) String() string {
 func (*Summary) ProtoMessage() {}
 
 func (x *Summary) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[32]
+	mi := &file_data_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3245,7 +3337,7 @@ func (x *Summary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Summary.ProtoReflect.Descriptor instead.
 func (*Summary) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{32}
+	return file_data_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Summary) GetTags() []*TagSummary {
@@ -3315,7 +3407,7 @@ type TagSummary struct {
 
 func (x *TagSummary) Reset() {
 	*x = TagSummary{}
-	mi := &file_data_proto_msgTypes[33]
+	mi := &file_data_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3327,7 +3419,7 @@ func (x *TagSummary) String() string {
 func (*TagSummary) ProtoMessage() {}
 
 func (x *TagSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[33]
+	mi := &file_data_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3340,7 +3432,7 @@ func (x *TagSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TagSummary.ProtoReflect.Descriptor instead.
 func (*TagSummary) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{33}
+	return file_data_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *TagSummary) GetTag() string {
@@ -3414,7 +3506,7 @@ type Bucket struct {
 
 func (x *Bucket) Reset() {
 	*x = Bucket{}
-	mi := &file_data_proto_msgTypes[34]
+	mi := &file_data_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3426,7 +3518,7 @@ func (x *Bucket) String() string {
 func (*Bucket) ProtoMessage() {}
 
 func (x *Bucket) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[34]
+	mi := &file_data_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3439,7 +3531,7 @@ func (x *Bucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bucket.ProtoReflect.Descriptor instead.
 func (*Bucket) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{34}
+	return file_data_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Bucket) GetIndex() uint32 {
@@ -3489,7 +3581,7 @@ var File_data_proto protoreflect.FileDescriptor
 const file_data_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"data.proto\x12\x06ebb.v1\x1a\ffilter.proto\x1a\n" +
+	"data.proto\x12\x06ebb.v1\x1a\ffilter.proto\x1a\x11idempotency.proto\x1a\n" +
 	"rule.proto\x1a\x0eversions.proto\".\n" +
 	"\x04Span\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
@@ -3580,7 +3672,7 @@ const file_data_proto_rawDesc = "" +
 	"\n" +
 	"\x06DELETE\x10\x01\x12\x0f\n" +
 	"\vDELETE_SPAN\x10\x02\x12\a\n" +
-	"\x03ADD\x10\x03J\x04\b\x05\x10\x06\"\xb8\x03\n" +
+	"\x03ADD\x10\x03J\x04\b\x05\x10\x06\"\xf0\x03\n" +
 	"\x03Txn\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\x06R\x06client\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x18\n" +
@@ -3600,17 +3692,24 @@ const file_data_proto_rawDesc = "" +
 	"\x04user\x18\r \x01(\tR\x04user\x12\x14\n" +
 	"\x05alone\x18\x0e \x01(\bR\x05alone\x12\x16\n" +
 	"\x06anchor\x18\x0f \x01(\fR\x06anchor\x12\x10\n" +
-	"\x03age\x18\x10 \x01(\x03R\x03age\"i\n" +
+	"\x03age\x18\x10 \x01(\x03R\x03age\x126\n" +
+	"\vidempotency\x18\xb4\x01 \x01(\v2\x13.ebb.v1.IdempotencyR\vidempotency\"i\n" +
 	"\x05Renew\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\x06R\x06client\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x18\n" +
 	"\aattempt\x18\x03 \x01(\rR\aattempt\x12\x12\n" +
-	"\x04sent\x18\x04 \x01(\x03R\x04sent\"f\n" +
+	"\x04sent\x18\x04 \x01(\x03R\x04sent\"\xc1\x01\n" +
 	"\tTxnResult\x12\x1c\n" +
 	"\tsucceeded\x18\x01 \x01(\bR\tsucceeded\x12\x0e\n" +
 	"\x02at\x18\x02 \x01(\x03R\x02at\x12\x17\n" +
 	"\aread_at\x18\x03 \x01(\x03R\x06readAt\x12\x12\n" +
-	"\x04sums\x18\x04 \x03(\x12R\x04sums\"Q\n" +
+	"\x04sums\x18\x04 \x03(\x12R\x04sums\x12\x1b\n" +
+	"\breplayed\x18\xb4\x01 \x01(\bR\breplayed\x12\x19\n" +
+	"\arewound\x18\xb5\x01 \x01(\bR\arewound\x12!\n" +
+	"\vuntraceable\x18\xb6\x01 \x01(\bR\vuntraceable\"?\n" +
+	"\tTakenBack\x12\"\n" +
+	"\x05spans\x18\x01 \x03(\v2\f.ebb.v1.SpanR\x05spans\x12\x0e\n" +
+	"\x02at\x18\x02 \x01(\x03R\x02at\"Q\n" +
 	"\aInstant\x12\"\n" +
 	"\x05spans\x18\x01 \x03(\v2\f.ebb.v1.SpanR\x05spans\x12\"\n" +
 	"\flinearizable\x18\x02 \x01(\bR\flinearizable\"\xfe\x03\n" +
@@ -3782,7 +3881,7 @@ const file_data_proto_rawDesc = "" +
 	"firstWrite\x12\x1d\n" +
 	"\n" +
 	"last_write\x18\x05 \x01(\x03R\tlastWrite\x12\x12\n" +
-	"\x04user\x18\x06 \x01(\tR\x04user*\xbf\x02\n" +
+	"\x04user\x18\x06 \x01(\tR\x04user*\xd0\x02\n" +
 	"\x04Code\x12\f\n" +
 	"\bINTERNAL\x10\x00\x12\v\n" +
 	"\aINVALID\x10\x01\x12\t\n" +
@@ -3803,7 +3902,9 @@ const file_data_proto_rawDesc = "" +
 	"\bCONFLICT\x10\f\x12\n" +
 	"\n" +
 	"\x06FROZEN\x10\r\x12\v\n" +
-	"\aREFUSED\x10\x0f\x12\x0e\n" +
+	"\aREFUSED\x10\x0f\x12\x0f\n" +
+	"\n" +
+	"KEY_REUSED\x10\xb4\x01\x12\x0e\n" +
 	"\n" +
 	"NOT_LEADER\x10\x14\x12\x0f\n" +
 	"\vWRONG_RANGE\x10\x15\x12\x0e\n" +
@@ -3826,7 +3927,7 @@ func file_data_proto_rawDescGZIP() []byte {
 }
 
 var file_data_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_data_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
+var file_data_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
 var file_data_proto_goTypes = []any{
 	(Code)(0),                 // 0: ebb.v1.Code
 	(Condition_Target)(0),     // 1: ebb.v1.Condition.Target
@@ -3848,31 +3949,33 @@ var file_data_proto_goTypes = []any{
 	(*Txn)(nil),               // 17: ebb.v1.Txn
 	(*Renew)(nil),             // 18: ebb.v1.Renew
 	(*TxnResult)(nil),         // 19: ebb.v1.TxnResult
-	(*Instant)(nil),           // 20: ebb.v1.Instant
-	(*Page)(nil),              // 21: ebb.v1.Page
-	(*RowsQuery)(nil),         // 22: ebb.v1.RowsQuery
-	(*HistoryQuery)(nil),      // 23: ebb.v1.HistoryQuery
-	(*DiffQuery)(nil),         // 24: ebb.v1.DiffQuery
-	(*PlanQuery)(nil),         // 25: ebb.v1.PlanQuery
-	(*WritesQuery)(nil),       // 26: ebb.v1.WritesQuery
-	(*ChosenQuery)(nil),       // 27: ebb.v1.ChosenQuery
-	(*VacantQuery)(nil),       // 28: ebb.v1.VacantQuery
-	(*ChainsQuery)(nil),       // 29: ebb.v1.ChainsQuery
-	(*Undated)(nil),           // 30: ebb.v1.Undated
-	(*Census)(nil),            // 31: ebb.v1.Census
-	(*ActivityQuery)(nil),     // 32: ebb.v1.ActivityQuery
-	(*PageResult)(nil),        // 33: ebb.v1.PageResult
-	(*Change)(nil),            // 34: ebb.v1.Change
-	(*ListedWrite)(nil),       // 35: ebb.v1.ListedWrite
-	(*PrefixCount)(nil),       // 36: ebb.v1.PrefixCount
-	(*Summary)(nil),           // 37: ebb.v1.Summary
-	(*TagSummary)(nil),        // 38: ebb.v1.TagSummary
-	(*Bucket)(nil),            // 39: ebb.v1.Bucket
-	(*VersionsQuery)(nil),     // 40: ebb.v1.VersionsQuery
-	(*Rule)(nil),              // 41: ebb.v1.Rule
-	(*Exceptions)(nil),        // 42: ebb.v1.Exceptions
-	(*Filter)(nil),            // 43: ebb.v1.Filter
-	(*VersionsResult)(nil),    // 44: ebb.v1.VersionsResult
+	(*TakenBack)(nil),         // 20: ebb.v1.TakenBack
+	(*Instant)(nil),           // 21: ebb.v1.Instant
+	(*Page)(nil),              // 22: ebb.v1.Page
+	(*RowsQuery)(nil),         // 23: ebb.v1.RowsQuery
+	(*HistoryQuery)(nil),      // 24: ebb.v1.HistoryQuery
+	(*DiffQuery)(nil),         // 25: ebb.v1.DiffQuery
+	(*PlanQuery)(nil),         // 26: ebb.v1.PlanQuery
+	(*WritesQuery)(nil),       // 27: ebb.v1.WritesQuery
+	(*ChosenQuery)(nil),       // 28: ebb.v1.ChosenQuery
+	(*VacantQuery)(nil),       // 29: ebb.v1.VacantQuery
+	(*ChainsQuery)(nil),       // 30: ebb.v1.ChainsQuery
+	(*Undated)(nil),           // 31: ebb.v1.Undated
+	(*Census)(nil),            // 32: ebb.v1.Census
+	(*ActivityQuery)(nil),     // 33: ebb.v1.ActivityQuery
+	(*PageResult)(nil),        // 34: ebb.v1.PageResult
+	(*Change)(nil),            // 35: ebb.v1.Change
+	(*ListedWrite)(nil),       // 36: ebb.v1.ListedWrite
+	(*PrefixCount)(nil),       // 37: ebb.v1.PrefixCount
+	(*Summary)(nil),           // 38: ebb.v1.Summary
+	(*TagSummary)(nil),        // 39: ebb.v1.TagSummary
+	(*Bucket)(nil),            // 40: ebb.v1.Bucket
+	(*Idempotency)(nil),       // 41: ebb.v1.Idempotency
+	(*VersionsQuery)(nil),     // 42: ebb.v1.VersionsQuery
+	(*Rule)(nil),              // 43: ebb.v1.Rule
+	(*Exceptions)(nil),        // 44: ebb.v1.Exceptions
+	(*Filter)(nil),            // 45: ebb.v1.Filter
+	(*VersionsResult)(nil),    // 46: ebb.v1.VersionsResult
 }
 var file_data_proto_depIdxs = []int32{
 	5,  // 0: ebb.v1.Range.span:type_name -> ebb.v1.Span
@@ -3890,48 +3993,50 @@ var file_data_proto_depIdxs = []int32{
 	16, // 12: ebb.v1.Txn.then:type_name -> ebb.v1.Write
 	16, // 13: ebb.v1.Txn.otherwise:type_name -> ebb.v1.Write
 	5,  // 14: ebb.v1.Txn.reads:type_name -> ebb.v1.Span
-	5,  // 15: ebb.v1.Instant.spans:type_name -> ebb.v1.Span
-	5,  // 16: ebb.v1.Page.spans:type_name -> ebb.v1.Span
-	22, // 17: ebb.v1.Page.rows:type_name -> ebb.v1.RowsQuery
-	23, // 18: ebb.v1.Page.history:type_name -> ebb.v1.HistoryQuery
-	24, // 19: ebb.v1.Page.diff:type_name -> ebb.v1.DiffQuery
-	25, // 20: ebb.v1.Page.plan:type_name -> ebb.v1.PlanQuery
-	32, // 21: ebb.v1.Page.activity:type_name -> ebb.v1.ActivityQuery
-	27, // 22: ebb.v1.Page.chosen:type_name -> ebb.v1.ChosenQuery
-	28, // 23: ebb.v1.Page.vacant:type_name -> ebb.v1.VacantQuery
-	29, // 24: ebb.v1.Page.chains:type_name -> ebb.v1.ChainsQuery
-	40, // 25: ebb.v1.Page.versions:type_name -> ebb.v1.VersionsQuery
-	41, // 26: ebb.v1.PlanQuery.rule:type_name -> ebb.v1.Rule
-	42, // 27: ebb.v1.PlanQuery.exceptions:type_name -> ebb.v1.Exceptions
-	26, // 28: ebb.v1.PlanQuery.writes:type_name -> ebb.v1.WritesQuery
-	4,  // 29: ebb.v1.PlanQuery.format1:type_name -> ebb.v1.PlanQuery.Format1
-	43, // 30: ebb.v1.ChosenQuery.filter:type_name -> ebb.v1.Filter
-	41, // 31: ebb.v1.ChainsQuery.rule:type_name -> ebb.v1.Rule
-	11, // 32: ebb.v1.PageResult.versions:type_name -> ebb.v1.Version
-	34, // 33: ebb.v1.PageResult.changes:type_name -> ebb.v1.Change
-	37, // 34: ebb.v1.PageResult.summary:type_name -> ebb.v1.Summary
-	39, // 35: ebb.v1.PageResult.buckets:type_name -> ebb.v1.Bucket
-	35, // 36: ebb.v1.PageResult.writes:type_name -> ebb.v1.ListedWrite
-	31, // 37: ebb.v1.PageResult.census:type_name -> ebb.v1.Census
-	30, // 38: ebb.v1.PageResult.undated:type_name -> ebb.v1.Undated
-	44, // 39: ebb.v1.PageResult.key_versions:type_name -> ebb.v1.VersionsResult
-	11, // 40: ebb.v1.Change.before:type_name -> ebb.v1.Version
-	11, // 41: ebb.v1.Change.after:type_name -> ebb.v1.Version
-	11, // 42: ebb.v1.Change.discarded:type_name -> ebb.v1.Version
-	11, // 43: ebb.v1.Change.undamaged:type_name -> ebb.v1.Version
-	11, // 44: ebb.v1.ListedWrite.version:type_name -> ebb.v1.Version
-	11, // 45: ebb.v1.ListedWrite.cause:type_name -> ebb.v1.Version
-	38, // 46: ebb.v1.Summary.tags:type_name -> ebb.v1.TagSummary
-	34, // 47: ebb.v1.Summary.samples:type_name -> ebb.v1.Change
-	36, // 48: ebb.v1.Summary.lowered:type_name -> ebb.v1.PrefixCount
-	36, // 49: ebb.v1.Summary.fallen:type_name -> ebb.v1.PrefixCount
-	36, // 50: ebb.v1.Summary.risen:type_name -> ebb.v1.PrefixCount
-	36, // 51: ebb.v1.Summary.data:type_name -> ebb.v1.PrefixCount
-	52, // [52:52] is the sub-list for method output_type
-	52, // [52:52] is the sub-list for method input_type
-	52, // [52:52] is the sub-list for extension type_name
-	52, // [52:52] is the sub-list for extension extendee
-	0,  // [0:52] is the sub-list for field type_name
+	41, // 15: ebb.v1.Txn.idempotency:type_name -> ebb.v1.Idempotency
+	5,  // 16: ebb.v1.TakenBack.spans:type_name -> ebb.v1.Span
+	5,  // 17: ebb.v1.Instant.spans:type_name -> ebb.v1.Span
+	5,  // 18: ebb.v1.Page.spans:type_name -> ebb.v1.Span
+	23, // 19: ebb.v1.Page.rows:type_name -> ebb.v1.RowsQuery
+	24, // 20: ebb.v1.Page.history:type_name -> ebb.v1.HistoryQuery
+	25, // 21: ebb.v1.Page.diff:type_name -> ebb.v1.DiffQuery
+	26, // 22: ebb.v1.Page.plan:type_name -> ebb.v1.PlanQuery
+	33, // 23: ebb.v1.Page.activity:type_name -> ebb.v1.ActivityQuery
+	28, // 24: ebb.v1.Page.chosen:type_name -> ebb.v1.ChosenQuery
+	29, // 25: ebb.v1.Page.vacant:type_name -> ebb.v1.VacantQuery
+	30, // 26: ebb.v1.Page.chains:type_name -> ebb.v1.ChainsQuery
+	42, // 27: ebb.v1.Page.versions:type_name -> ebb.v1.VersionsQuery
+	43, // 28: ebb.v1.PlanQuery.rule:type_name -> ebb.v1.Rule
+	44, // 29: ebb.v1.PlanQuery.exceptions:type_name -> ebb.v1.Exceptions
+	27, // 30: ebb.v1.PlanQuery.writes:type_name -> ebb.v1.WritesQuery
+	4,  // 31: ebb.v1.PlanQuery.format1:type_name -> ebb.v1.PlanQuery.Format1
+	45, // 32: ebb.v1.ChosenQuery.filter:type_name -> ebb.v1.Filter
+	43, // 33: ebb.v1.ChainsQuery.rule:type_name -> ebb.v1.Rule
+	11, // 34: ebb.v1.PageResult.versions:type_name -> ebb.v1.Version
+	35, // 35: ebb.v1.PageResult.changes:type_name -> ebb.v1.Change
+	38, // 36: ebb.v1.PageResult.summary:type_name -> ebb.v1.Summary
+	40, // 37: ebb.v1.PageResult.buckets:type_name -> ebb.v1.Bucket
+	36, // 38: ebb.v1.PageResult.writes:type_name -> ebb.v1.ListedWrite
+	32, // 39: ebb.v1.PageResult.census:type_name -> ebb.v1.Census
+	31, // 40: ebb.v1.PageResult.undated:type_name -> ebb.v1.Undated
+	46, // 41: ebb.v1.PageResult.key_versions:type_name -> ebb.v1.VersionsResult
+	11, // 42: ebb.v1.Change.before:type_name -> ebb.v1.Version
+	11, // 43: ebb.v1.Change.after:type_name -> ebb.v1.Version
+	11, // 44: ebb.v1.Change.discarded:type_name -> ebb.v1.Version
+	11, // 45: ebb.v1.Change.undamaged:type_name -> ebb.v1.Version
+	11, // 46: ebb.v1.ListedWrite.version:type_name -> ebb.v1.Version
+	11, // 47: ebb.v1.ListedWrite.cause:type_name -> ebb.v1.Version
+	39, // 48: ebb.v1.Summary.tags:type_name -> ebb.v1.TagSummary
+	35, // 49: ebb.v1.Summary.samples:type_name -> ebb.v1.Change
+	37, // 50: ebb.v1.Summary.lowered:type_name -> ebb.v1.PrefixCount
+	37, // 51: ebb.v1.Summary.fallen:type_name -> ebb.v1.PrefixCount
+	37, // 52: ebb.v1.Summary.risen:type_name -> ebb.v1.PrefixCount
+	37, // 53: ebb.v1.Summary.data:type_name -> ebb.v1.PrefixCount
+	54, // [54:54] is the sub-list for method output_type
+	54, // [54:54] is the sub-list for method input_type
+	54, // [54:54] is the sub-list for extension type_name
+	54, // [54:54] is the sub-list for extension extendee
+	0,  // [0:54] is the sub-list for field type_name
 }
 
 func init() { file_data_proto_init() }
@@ -3940,9 +4045,10 @@ func file_data_proto_init() {
 		return
 	}
 	file_filter_proto_init()
+	file_idempotency_proto_init()
 	file_rule_proto_init()
 	file_versions_proto_init()
-	file_data_proto_msgTypes[16].OneofWrappers = []any{
+	file_data_proto_msgTypes[17].OneofWrappers = []any{
 		(*Page_Rows)(nil),
 		(*Page_History)(nil),
 		(*Page_Diff)(nil),
@@ -3959,7 +4065,7 @@ func file_data_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_data_proto_rawDesc), len(file_data_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   35,
+			NumMessages:   36,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1055,13 +1055,15 @@ type Command struct {
 	Right     *Range  `protobuf:"bytes,12,opt,name=right,proto3" json:"right,omitempty"`
 	LeftShare float32 `protobuf:"fixed32,13,opt,name=left_share,json=leftShare,proto3" json:"left_share,omitempty"`
 	// With writes: Txn.user, Txn.alone, Outcome.count and Outcome.span_sum.
-	User          string  `protobuf:"bytes,14,opt,name=user,proto3" json:"user,omitempty"`
-	Alone         bool    `protobuf:"varint,15,opt,name=alone,proto3" json:"alone,omitempty"`
-	Count         uint64  `protobuf:"varint,16,opt,name=count,proto3" json:"count,omitempty"`
-	SpanSum       uint32  `protobuf:"fixed32,18,opt,name=span_sum,json=spanSum,proto3" json:"span_sum,omitempty"`
-	Freeze        *Freeze `protobuf:"bytes,20,opt,name=freeze,proto3" json:"freeze,omitempty"`
-	Stage         *Stage  `protobuf:"bytes,30,opt,name=stage,proto3" json:"stage,omitempty"`
-	Mend          *Mend   `protobuf:"bytes,31,opt,name=mend,proto3" json:"mend,omitempty"`
+	User    string `protobuf:"bytes,14,opt,name=user,proto3" json:"user,omitempty"`
+	Alone   bool   `protobuf:"varint,15,opt,name=alone,proto3" json:"alone,omitempty"`
+	Count   uint64 `protobuf:"varint,16,opt,name=count,proto3" json:"count,omitempty"`
+	SpanSum uint32 `protobuf:"fixed32,18,opt,name=span_sum,json=spanSum,proto3" json:"span_sum,omitempty"`
+	// From cluster version 4.
+	KeyReceipt    *KeyReceipt `protobuf:"bytes,180,opt,name=key_receipt,json=keyReceipt,proto3" json:"key_receipt,omitempty"`
+	Freeze        *Freeze     `protobuf:"bytes,20,opt,name=freeze,proto3" json:"freeze,omitempty"`
+	Stage         *Stage      `protobuf:"bytes,30,opt,name=stage,proto3" json:"stage,omitempty"`
+	Mend          *Mend       `protobuf:"bytes,31,opt,name=mend,proto3" json:"mend,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1227,6 +1229,13 @@ func (x *Command) GetSpanSum() uint32 {
 		return x.SpanSum
 	}
 	return 0
+}
+
+func (x *Command) GetKeyReceipt() *KeyReceipt {
+	if x != nil {
+		return x.KeyReceipt
+	}
+	return nil
 }
 
 func (x *Command) GetFreeze() *Freeze {
@@ -1540,7 +1549,7 @@ var File_replication_proto protoreflect.FileDescriptor
 const file_replication_proto_rawDesc = "" +
 	"\n" +
 	"\x11replication.proto\x12\x06ebb.v1\x1a\rcluster.proto\x1a\fcommit.proto\x1a\n" +
-	"data.proto\x1a\ffreeze.proto\x1a\frepair.proto\"\x99\x03\n" +
+	"data.proto\x1a\ffreeze.proto\x1a\x11idempotency.proto\x1a\frepair.proto\"\x99\x03\n" +
 	"\x06Packet\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\rR\x04from\x12\x0e\n" +
@@ -1636,7 +1645,7 @@ const file_replication_proto_rawDesc = "" +
 	"\x04type\x18\x03 \x01(\rR\x04type\x12\x12\n" +
 	"\x04data\x18\x04 \x01(\fR\x04data\"7\n" +
 	"\bCommands\x12+\n" +
-	"\bcommands\x18\x01 \x03(\v2\x0f.ebb.v1.CommandR\bcommands\"\xd6\x05\n" +
+	"\bcommands\x18\x01 \x03(\v2\x0f.ebb.v1.CommandR\bcommands\"\x8c\x06\n" +
 	"\aCommand\x12\x14\n" +
 	"\x05stamp\x18\x01 \x01(\x03R\x05stamp\x12%\n" +
 	"\x06writes\x18\x02 \x03(\v2\r.ebb.v1.WriteR\x06writes\x12\x10\n" +
@@ -1658,7 +1667,9 @@ const file_replication_proto_rawDesc = "" +
 	"\x04user\x18\x0e \x01(\tR\x04user\x12\x14\n" +
 	"\x05alone\x18\x0f \x01(\bR\x05alone\x12\x14\n" +
 	"\x05count\x18\x10 \x01(\x04R\x05count\x12\x19\n" +
-	"\bspan_sum\x18\x12 \x01(\aR\aspanSum\x12&\n" +
+	"\bspan_sum\x18\x12 \x01(\aR\aspanSum\x124\n" +
+	"\vkey_receipt\x18\xb4\x01 \x01(\v2\x12.ebb.v1.KeyReceiptR\n" +
+	"keyReceipt\x12&\n" +
 	"\x06freeze\x18\x14 \x01(\v2\x0e.ebb.v1.FreezeR\x06freeze\x12#\n" +
 	"\x05stage\x18\x1e \x01(\v2\r.ebb.v1.StageR\x05stage\x12 \n" +
 	"\x04mend\x18\x1f \x01(\v2\f.ebb.v1.MendR\x04mend\"i\n" +
@@ -1731,10 +1742,11 @@ var file_replication_proto_goTypes = []any{
 	(*Decision)(nil),       // 18: ebb.v1.Decision
 	(*LockID)(nil),         // 19: ebb.v1.LockID
 	(*Pinned)(nil),         // 20: ebb.v1.Pinned
-	(*Freeze)(nil),         // 21: ebb.v1.Freeze
-	(*Stage)(nil),          // 22: ebb.v1.Stage
-	(*Mend)(nil),           // 23: ebb.v1.Mend
-	(*Outcome)(nil),        // 24: ebb.v1.Outcome
+	(*KeyReceipt)(nil),     // 21: ebb.v1.KeyReceipt
+	(*Freeze)(nil),         // 22: ebb.v1.Freeze
+	(*Stage)(nil),          // 23: ebb.v1.Stage
+	(*Mend)(nil),           // 24: ebb.v1.Mend
+	(*Outcome)(nil),        // 25: ebb.v1.Outcome
 }
 var file_replication_proto_depIdxs = []int32{
 	3,  // 0: ebb.v1.Packet.heartbeat:type_name -> ebb.v1.Heartbeat
@@ -1756,17 +1768,18 @@ var file_replication_proto_depIdxs = []int32{
 	20, // 16: ebb.v1.Command.pinned:type_name -> ebb.v1.Pinned
 	14, // 17: ebb.v1.Command.range:type_name -> ebb.v1.Range
 	14, // 18: ebb.v1.Command.right:type_name -> ebb.v1.Range
-	21, // 19: ebb.v1.Command.freeze:type_name -> ebb.v1.Freeze
-	22, // 20: ebb.v1.Command.stage:type_name -> ebb.v1.Stage
-	23, // 21: ebb.v1.Command.mend:type_name -> ebb.v1.Mend
-	19, // 22: ebb.v1.Deletion.id:type_name -> ebb.v1.LockID
-	24, // 23: ebb.v1.Deletion.outcome:type_name -> ebb.v1.Outcome
-	14, // 24: ebb.v1.SnapshotChunk.range:type_name -> ebb.v1.Range
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	21, // 19: ebb.v1.Command.key_receipt:type_name -> ebb.v1.KeyReceipt
+	22, // 20: ebb.v1.Command.freeze:type_name -> ebb.v1.Freeze
+	23, // 21: ebb.v1.Command.stage:type_name -> ebb.v1.Stage
+	24, // 22: ebb.v1.Command.mend:type_name -> ebb.v1.Mend
+	19, // 23: ebb.v1.Deletion.id:type_name -> ebb.v1.LockID
+	25, // 24: ebb.v1.Deletion.outcome:type_name -> ebb.v1.Outcome
+	14, // 25: ebb.v1.SnapshotChunk.range:type_name -> ebb.v1.Range
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_replication_proto_init() }
@@ -1778,6 +1791,7 @@ func file_replication_proto_init() {
 	file_commit_proto_init()
 	file_data_proto_init()
 	file_freeze_proto_init()
+	file_idempotency_proto_init()
 	file_repair_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{

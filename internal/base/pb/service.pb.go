@@ -129,6 +129,7 @@ type Request struct {
 	//	*Request_Instant
 	//	*Request_FindLeader
 	//	*Request_Renew
+	//	*Request_TakenBack
 	//	*Request_Hello
 	//	*Request_Init
 	//	*Request_Lookup
@@ -444,6 +445,15 @@ func (x *Request) GetRenew() *Renew {
 	if x != nil {
 		if x, ok := x.Op.(*Request_Renew); ok {
 			return x.Renew
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetTakenBack() *TakenBack {
+	if x != nil {
+		if x, ok := x.Op.(*Request_TakenBack); ok {
+			return x.TakenBack
 		}
 	}
 	return nil
@@ -841,6 +851,10 @@ type Request_Renew struct {
 	Renew *Renew `protobuf:"bytes,81,opt,name=renew,proto3,oneof"`
 }
 
+type Request_TakenBack struct {
+	TakenBack *TakenBack `protobuf:"bytes,180,opt,name=taken_back,json=takenBack,proto3,oneof"`
+}
+
 type Request_Hello struct {
 	Hello *Hello `protobuf:"bytes,30,opt,name=hello,proto3,oneof"`
 }
@@ -1018,6 +1032,8 @@ func (*Request_FindLeader) isRequest_Op() {}
 
 func (*Request_Renew) isRequest_Op() {}
 
+func (*Request_TakenBack) isRequest_Op() {}
+
 func (*Request_Hello) isRequest_Op() {}
 
 func (*Request_Init) isRequest_Op() {}
@@ -1111,6 +1127,7 @@ type Response struct {
 	//	*Response_Commit
 	//	*Response_Outcome
 	//	*Response_Wide
+	//	*Response_TakenBack
 	//	*Response_Hello
 	//	*Response_Lookup
 	//	*Response_Policy
@@ -1283,6 +1300,15 @@ func (x *Response) GetWide() *WideResult {
 		}
 	}
 	return nil
+}
+
+func (x *Response) GetTakenBack() bool {
+	if x != nil {
+		if x, ok := x.Result.(*Response_TakenBack); ok {
+			return x.TakenBack
+		}
+	}
+	return false
 }
 
 func (x *Response) GetHello() *HelloResult {
@@ -1497,6 +1523,10 @@ type Response_Wide struct {
 	Wide *WideResult `protobuf:"bytes,19,opt,name=wide,proto3,oneof"`
 }
 
+type Response_TakenBack struct {
+	TakenBack bool `protobuf:"varint,180,opt,name=taken_back,json=takenBack,proto3,oneof"`
+}
+
 type Response_Hello struct {
 	Hello *HelloResult `protobuf:"bytes,30,opt,name=hello,proto3,oneof"`
 }
@@ -1591,6 +1621,8 @@ func (*Response_Commit) isResponse_Result() {}
 func (*Response_Outcome) isResponse_Result() {}
 
 func (*Response_Wide) isResponse_Result() {}
+
+func (*Response_TakenBack) isResponse_Result() {}
 
 func (*Response_Hello) isResponse_Result() {}
 
@@ -1820,7 +1852,7 @@ const file_service_proto_rawDesc = "" +
 	"\x04Call\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\x06R\x06client\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x14\n" +
-	"\x05start\x18\x03 \x01(\x03R\x05start\"\xdf\x15\n" +
+	"\x05start\x18\x03 \x01(\x03R\x05start\"\x94\x16\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\rR\x04node\x12\x18\n" +
@@ -1854,7 +1886,9 @@ const file_service_proto_rawDesc = "" +
 	"\ainstant\x18\x17 \x01(\v2\x0f.ebb.v1.InstantH\x00R\ainstant\x125\n" +
 	"\vfind_leader\x18P \x01(\v2\x12.ebb.v1.FindLeaderH\x00R\n" +
 	"findLeader\x12%\n" +
-	"\x05renew\x18Q \x01(\v2\r.ebb.v1.RenewH\x00R\x05renew\x12%\n" +
+	"\x05renew\x18Q \x01(\v2\r.ebb.v1.RenewH\x00R\x05renew\x123\n" +
+	"\n" +
+	"taken_back\x18\xb4\x01 \x01(\v2\x11.ebb.v1.TakenBackH\x00R\ttakenBack\x12%\n" +
 	"\x05hello\x18\x1e \x01(\v2\r.ebb.v1.HelloH\x00R\x05hello\x12\"\n" +
 	"\x04init\x18\x1f \x01(\v2\f.ebb.v1.InitH\x00R\x04init\x12(\n" +
 	"\x06lookup\x18  \x01(\v2\x0e.ebb.v1.LookupH\x00R\x06lookup\x12\x1f\n" +
@@ -1901,8 +1935,7 @@ const file_service_proto_rawDesc = "" +
 	"\n" +
 	"read_clock\x18\\ \x01(\v2\x11.ebb.v1.ReadClockH\x00R\treadClock\x12.\n" +
 	"\bannounce\x18] \x01(\v2\x10.ebb.v1.AnnounceH\x00R\bannounceB\x04\n" +
-	"\x02op\"\xea\n" +
-	"\n" +
+	"\x02op\"\x8c\v\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05clock\x18\x02 \x01(\x03R\x05clock\x12#\n" +
@@ -1918,7 +1951,9 @@ const file_service_proto_rawDesc = "" +
 	"\aprepare\x18\r \x01(\v2\x15.ebb.v1.PrepareResultH\x00R\aprepare\x12.\n" +
 	"\x06commit\x18\x0e \x01(\v2\x14.ebb.v1.CommitResultH\x00R\x06commit\x12+\n" +
 	"\aoutcome\x18\x0f \x01(\v2\x0f.ebb.v1.OutcomeH\x00R\aoutcome\x12(\n" +
-	"\x04wide\x18\x13 \x01(\v2\x12.ebb.v1.WideResultH\x00R\x04wide\x12+\n" +
+	"\x04wide\x18\x13 \x01(\v2\x12.ebb.v1.WideResultH\x00R\x04wide\x12 \n" +
+	"\n" +
+	"taken_back\x18\xb4\x01 \x01(\bH\x00R\ttakenBack\x12+\n" +
 	"\x05hello\x18\x1e \x01(\v2\x13.ebb.v1.HelloResultH\x00R\x05hello\x12.\n" +
 	"\x06lookup\x18\x1f \x01(\v2\x14.ebb.v1.LookupResultH\x00R\x06lookup\x12(\n" +
 	"\x06policy\x18  \x01(\v2\x0e.ebb.v1.PolicyH\x00R\x06policy\x12\x1f\n" +
@@ -1990,70 +2025,71 @@ var file_service_proto_goTypes = []any{
 	(*SnapshotChunk)(nil),   // 18: ebb.v1.SnapshotChunk
 	(*Instant)(nil),         // 19: ebb.v1.Instant
 	(*Renew)(nil),           // 20: ebb.v1.Renew
-	(*Hello)(nil),           // 21: ebb.v1.Hello
-	(*Init)(nil),            // 22: ebb.v1.Init
-	(*Lookup)(nil),          // 23: ebb.v1.Lookup
-	(*Now)(nil),             // 24: ebb.v1.Now
-	(*Configure)(nil),       // 25: ebb.v1.Configure
-	(*PutPin)(nil),          // 26: ebb.v1.PutPin
-	(*DropPin)(nil),         // 27: ebb.v1.DropPin
-	(*GetPolicy)(nil),       // 28: ebb.v1.GetPolicy
-	(*SetNode)(nil),         // 29: ebb.v1.SetNode
-	(*GetStatus)(nil),       // 30: ebb.v1.GetStatus
-	(*GetNodeStatus)(nil),   // 31: ebb.v1.GetNodeStatus
-	(*ListRanges)(nil),      // 32: ebb.v1.ListRanges
-	(*Bootstrap)(nil),       // 33: ebb.v1.Bootstrap
-	(*Join)(nil),            // 34: ebb.v1.Join
-	(*Report)(nil),          // 35: ebb.v1.Report
-	(*Control)(nil),         // 36: ebb.v1.Control
-	(*Trust)(nil),           // 37: ebb.v1.Trust
-	(*StartRewind)(nil),     // 38: ebb.v1.StartRewind
-	(*GetRewind)(nil),       // 39: ebb.v1.GetRewind
-	(*CancelRewind)(nil),    // 40: ebb.v1.CancelRewind
-	(*ListRewinds)(nil),     // 41: ebb.v1.ListRewinds
-	(*PreviewRewind)(nil),   // 42: ebb.v1.PreviewRewind
-	(*Stage)(nil),           // 43: ebb.v1.Stage
-	(*Mend)(nil),            // 44: ebb.v1.Mend
-	(*PutUser)(nil),         // 45: ebb.v1.PutUser
-	(*DropUser)(nil),        // 46: ebb.v1.DropUser
-	(*ListUsers)(nil),       // 47: ebb.v1.ListUsers
-	(*ChangeUser)(nil),      // 48: ebb.v1.ChangeUser
-	(*AddFreeze)(nil),       // 49: ebb.v1.AddFreeze
-	(*ReleaseFreeze)(nil),   // 50: ebb.v1.ReleaseFreeze
-	(*ListFreezes)(nil),     // 51: ebb.v1.ListFreezes
-	(*Freeze)(nil),          // 52: ebb.v1.Freeze
-	(*GetClocks)(nil),       // 53: ebb.v1.GetClocks
-	(*StepClock)(nil),       // 54: ebb.v1.StepClock
-	(*ReadClock)(nil),       // 55: ebb.v1.ReadClock
-	(*Announce)(nil),        // 56: ebb.v1.Announce
-	(*Error)(nil),           // 57: ebb.v1.Error
-	(*Permit)(nil),          // 58: ebb.v1.Permit
-	(*GetResult)(nil),       // 59: ebb.v1.GetResult
-	(*TxnResult)(nil),       // 60: ebb.v1.TxnResult
-	(*PageResult)(nil),      // 61: ebb.v1.PageResult
-	(*PrepareResult)(nil),   // 62: ebb.v1.PrepareResult
-	(*CommitResult)(nil),    // 63: ebb.v1.CommitResult
-	(*Outcome)(nil),         // 64: ebb.v1.Outcome
-	(*HelloResult)(nil),     // 65: ebb.v1.HelloResult
-	(*LookupResult)(nil),    // 66: ebb.v1.LookupResult
-	(*Policy)(nil),          // 67: ebb.v1.Policy
-	(*Pin)(nil),             // 68: ebb.v1.Pin
-	(*Status)(nil),          // 69: ebb.v1.Status
-	(*NodeStatus)(nil),      // 70: ebb.v1.NodeStatus
-	(*RangeList)(nil),       // 71: ebb.v1.RangeList
-	(*JoinResult)(nil),      // 72: ebb.v1.JoinResult
-	(*ReportResult)(nil),    // 73: ebb.v1.ReportResult
-	(*ControlResult)(nil),   // 74: ebb.v1.ControlResult
-	(*Job)(nil),             // 75: ebb.v1.Job
-	(*JobList)(nil),         // 76: ebb.v1.JobList
-	(*PreviewResult)(nil),   // 77: ebb.v1.PreviewResult
-	(*UserList)(nil),        // 78: ebb.v1.UserList
-	(*User)(nil),            // 79: ebb.v1.User
-	(*FreezeList)(nil),      // 80: ebb.v1.FreezeList
-	(*Clocks)(nil),          // 81: ebb.v1.Clocks
-	(*ClockReading)(nil),    // 82: ebb.v1.ClockReading
-	(*Leaps)(nil),           // 83: ebb.v1.Leaps
-	(*Span)(nil),            // 84: ebb.v1.Span
+	(*TakenBack)(nil),       // 21: ebb.v1.TakenBack
+	(*Hello)(nil),           // 22: ebb.v1.Hello
+	(*Init)(nil),            // 23: ebb.v1.Init
+	(*Lookup)(nil),          // 24: ebb.v1.Lookup
+	(*Now)(nil),             // 25: ebb.v1.Now
+	(*Configure)(nil),       // 26: ebb.v1.Configure
+	(*PutPin)(nil),          // 27: ebb.v1.PutPin
+	(*DropPin)(nil),         // 28: ebb.v1.DropPin
+	(*GetPolicy)(nil),       // 29: ebb.v1.GetPolicy
+	(*SetNode)(nil),         // 30: ebb.v1.SetNode
+	(*GetStatus)(nil),       // 31: ebb.v1.GetStatus
+	(*GetNodeStatus)(nil),   // 32: ebb.v1.GetNodeStatus
+	(*ListRanges)(nil),      // 33: ebb.v1.ListRanges
+	(*Bootstrap)(nil),       // 34: ebb.v1.Bootstrap
+	(*Join)(nil),            // 35: ebb.v1.Join
+	(*Report)(nil),          // 36: ebb.v1.Report
+	(*Control)(nil),         // 37: ebb.v1.Control
+	(*Trust)(nil),           // 38: ebb.v1.Trust
+	(*StartRewind)(nil),     // 39: ebb.v1.StartRewind
+	(*GetRewind)(nil),       // 40: ebb.v1.GetRewind
+	(*CancelRewind)(nil),    // 41: ebb.v1.CancelRewind
+	(*ListRewinds)(nil),     // 42: ebb.v1.ListRewinds
+	(*PreviewRewind)(nil),   // 43: ebb.v1.PreviewRewind
+	(*Stage)(nil),           // 44: ebb.v1.Stage
+	(*Mend)(nil),            // 45: ebb.v1.Mend
+	(*PutUser)(nil),         // 46: ebb.v1.PutUser
+	(*DropUser)(nil),        // 47: ebb.v1.DropUser
+	(*ListUsers)(nil),       // 48: ebb.v1.ListUsers
+	(*ChangeUser)(nil),      // 49: ebb.v1.ChangeUser
+	(*AddFreeze)(nil),       // 50: ebb.v1.AddFreeze
+	(*ReleaseFreeze)(nil),   // 51: ebb.v1.ReleaseFreeze
+	(*ListFreezes)(nil),     // 52: ebb.v1.ListFreezes
+	(*Freeze)(nil),          // 53: ebb.v1.Freeze
+	(*GetClocks)(nil),       // 54: ebb.v1.GetClocks
+	(*StepClock)(nil),       // 55: ebb.v1.StepClock
+	(*ReadClock)(nil),       // 56: ebb.v1.ReadClock
+	(*Announce)(nil),        // 57: ebb.v1.Announce
+	(*Error)(nil),           // 58: ebb.v1.Error
+	(*Permit)(nil),          // 59: ebb.v1.Permit
+	(*GetResult)(nil),       // 60: ebb.v1.GetResult
+	(*TxnResult)(nil),       // 61: ebb.v1.TxnResult
+	(*PageResult)(nil),      // 62: ebb.v1.PageResult
+	(*PrepareResult)(nil),   // 63: ebb.v1.PrepareResult
+	(*CommitResult)(nil),    // 64: ebb.v1.CommitResult
+	(*Outcome)(nil),         // 65: ebb.v1.Outcome
+	(*HelloResult)(nil),     // 66: ebb.v1.HelloResult
+	(*LookupResult)(nil),    // 67: ebb.v1.LookupResult
+	(*Policy)(nil),          // 68: ebb.v1.Policy
+	(*Pin)(nil),             // 69: ebb.v1.Pin
+	(*Status)(nil),          // 70: ebb.v1.Status
+	(*NodeStatus)(nil),      // 71: ebb.v1.NodeStatus
+	(*RangeList)(nil),       // 72: ebb.v1.RangeList
+	(*JoinResult)(nil),      // 73: ebb.v1.JoinResult
+	(*ReportResult)(nil),    // 74: ebb.v1.ReportResult
+	(*ControlResult)(nil),   // 75: ebb.v1.ControlResult
+	(*Job)(nil),             // 76: ebb.v1.Job
+	(*JobList)(nil),         // 77: ebb.v1.JobList
+	(*PreviewResult)(nil),   // 78: ebb.v1.PreviewResult
+	(*UserList)(nil),        // 79: ebb.v1.UserList
+	(*User)(nil),            // 80: ebb.v1.User
+	(*FreezeList)(nil),      // 81: ebb.v1.FreezeList
+	(*Clocks)(nil),          // 82: ebb.v1.Clocks
+	(*ClockReading)(nil),    // 83: ebb.v1.ClockReading
+	(*Leaps)(nil),           // 84: ebb.v1.Leaps
+	(*Span)(nil),            // 85: ebb.v1.Span
 }
 var file_service_proto_depIdxs = []int32{
 	0,  // 0: ebb.v1.Request.call:type_name -> ebb.v1.Call
@@ -2073,79 +2109,80 @@ var file_service_proto_depIdxs = []int32{
 	19, // 14: ebb.v1.Request.instant:type_name -> ebb.v1.Instant
 	4,  // 15: ebb.v1.Request.find_leader:type_name -> ebb.v1.FindLeader
 	20, // 16: ebb.v1.Request.renew:type_name -> ebb.v1.Renew
-	21, // 17: ebb.v1.Request.hello:type_name -> ebb.v1.Hello
-	22, // 18: ebb.v1.Request.init:type_name -> ebb.v1.Init
-	23, // 19: ebb.v1.Request.lookup:type_name -> ebb.v1.Lookup
-	24, // 20: ebb.v1.Request.now:type_name -> ebb.v1.Now
-	25, // 21: ebb.v1.Request.configure:type_name -> ebb.v1.Configure
-	26, // 22: ebb.v1.Request.put_pin:type_name -> ebb.v1.PutPin
-	27, // 23: ebb.v1.Request.drop_pin:type_name -> ebb.v1.DropPin
-	28, // 24: ebb.v1.Request.get_policy:type_name -> ebb.v1.GetPolicy
-	29, // 25: ebb.v1.Request.set_node:type_name -> ebb.v1.SetNode
-	30, // 26: ebb.v1.Request.get_status:type_name -> ebb.v1.GetStatus
-	31, // 27: ebb.v1.Request.get_node_status:type_name -> ebb.v1.GetNodeStatus
-	32, // 28: ebb.v1.Request.list_ranges:type_name -> ebb.v1.ListRanges
-	33, // 29: ebb.v1.Request.bootstrap:type_name -> ebb.v1.Bootstrap
-	34, // 30: ebb.v1.Request.join:type_name -> ebb.v1.Join
-	35, // 31: ebb.v1.Request.report:type_name -> ebb.v1.Report
-	36, // 32: ebb.v1.Request.control:type_name -> ebb.v1.Control
-	37, // 33: ebb.v1.Request.trust:type_name -> ebb.v1.Trust
-	38, // 34: ebb.v1.Request.start_rewind:type_name -> ebb.v1.StartRewind
-	39, // 35: ebb.v1.Request.get_rewind:type_name -> ebb.v1.GetRewind
-	40, // 36: ebb.v1.Request.cancel_rewind:type_name -> ebb.v1.CancelRewind
-	41, // 37: ebb.v1.Request.list_rewinds:type_name -> ebb.v1.ListRewinds
-	42, // 38: ebb.v1.Request.preview_rewind:type_name -> ebb.v1.PreviewRewind
-	43, // 39: ebb.v1.Request.stage:type_name -> ebb.v1.Stage
-	44, // 40: ebb.v1.Request.mend:type_name -> ebb.v1.Mend
-	45, // 41: ebb.v1.Request.put_user:type_name -> ebb.v1.PutUser
-	46, // 42: ebb.v1.Request.drop_user:type_name -> ebb.v1.DropUser
-	47, // 43: ebb.v1.Request.list_users:type_name -> ebb.v1.ListUsers
-	48, // 44: ebb.v1.Request.change_user:type_name -> ebb.v1.ChangeUser
-	49, // 45: ebb.v1.Request.add_freeze:type_name -> ebb.v1.AddFreeze
-	50, // 46: ebb.v1.Request.release_freeze:type_name -> ebb.v1.ReleaseFreeze
-	51, // 47: ebb.v1.Request.list_freezes:type_name -> ebb.v1.ListFreezes
-	52, // 48: ebb.v1.Request.freeze:type_name -> ebb.v1.Freeze
-	53, // 49: ebb.v1.Request.get_clocks:type_name -> ebb.v1.GetClocks
-	54, // 50: ebb.v1.Request.step_clock:type_name -> ebb.v1.StepClock
-	55, // 51: ebb.v1.Request.read_clock:type_name -> ebb.v1.ReadClock
-	56, // 52: ebb.v1.Request.announce:type_name -> ebb.v1.Announce
-	57, // 53: ebb.v1.Response.error:type_name -> ebb.v1.Error
-	58, // 54: ebb.v1.Response.permit:type_name -> ebb.v1.Permit
-	59, // 55: ebb.v1.Response.get:type_name -> ebb.v1.GetResult
-	60, // 56: ebb.v1.Response.txn:type_name -> ebb.v1.TxnResult
-	61, // 57: ebb.v1.Response.page:type_name -> ebb.v1.PageResult
-	62, // 58: ebb.v1.Response.prepare:type_name -> ebb.v1.PrepareResult
-	63, // 59: ebb.v1.Response.commit:type_name -> ebb.v1.CommitResult
-	64, // 60: ebb.v1.Response.outcome:type_name -> ebb.v1.Outcome
-	3,  // 61: ebb.v1.Response.wide:type_name -> ebb.v1.WideResult
-	65, // 62: ebb.v1.Response.hello:type_name -> ebb.v1.HelloResult
-	66, // 63: ebb.v1.Response.lookup:type_name -> ebb.v1.LookupResult
-	67, // 64: ebb.v1.Response.policy:type_name -> ebb.v1.Policy
-	68, // 65: ebb.v1.Response.pin:type_name -> ebb.v1.Pin
-	69, // 66: ebb.v1.Response.status:type_name -> ebb.v1.Status
-	70, // 67: ebb.v1.Response.node_status:type_name -> ebb.v1.NodeStatus
-	71, // 68: ebb.v1.Response.ranges:type_name -> ebb.v1.RangeList
-	72, // 69: ebb.v1.Response.join:type_name -> ebb.v1.JoinResult
-	73, // 70: ebb.v1.Response.report:type_name -> ebb.v1.ReportResult
-	74, // 71: ebb.v1.Response.control:type_name -> ebb.v1.ControlResult
-	75, // 72: ebb.v1.Response.job:type_name -> ebb.v1.Job
-	76, // 73: ebb.v1.Response.jobs:type_name -> ebb.v1.JobList
-	77, // 74: ebb.v1.Response.preview:type_name -> ebb.v1.PreviewResult
-	78, // 75: ebb.v1.Response.users:type_name -> ebb.v1.UserList
-	79, // 76: ebb.v1.Response.user:type_name -> ebb.v1.User
-	80, // 77: ebb.v1.Response.freezes:type_name -> ebb.v1.FreezeList
-	81, // 78: ebb.v1.Response.clocks:type_name -> ebb.v1.Clocks
-	82, // 79: ebb.v1.Response.clock_reading:type_name -> ebb.v1.ClockReading
-	83, // 80: ebb.v1.Response.leaps:type_name -> ebb.v1.Leaps
-	5,  // 81: ebb.v1.WideResult.parts:type_name -> ebb.v1.WideResult.Part
-	61, // 82: ebb.v1.WideResult.sum:type_name -> ebb.v1.PageResult
-	84, // 83: ebb.v1.WideResult.Part.bounds:type_name -> ebb.v1.Span
-	2,  // 84: ebb.v1.WideResult.Part.response:type_name -> ebb.v1.Response
-	85, // [85:85] is the sub-list for method output_type
-	85, // [85:85] is the sub-list for method input_type
-	85, // [85:85] is the sub-list for extension type_name
-	85, // [85:85] is the sub-list for extension extendee
-	0,  // [0:85] is the sub-list for field type_name
+	21, // 17: ebb.v1.Request.taken_back:type_name -> ebb.v1.TakenBack
+	22, // 18: ebb.v1.Request.hello:type_name -> ebb.v1.Hello
+	23, // 19: ebb.v1.Request.init:type_name -> ebb.v1.Init
+	24, // 20: ebb.v1.Request.lookup:type_name -> ebb.v1.Lookup
+	25, // 21: ebb.v1.Request.now:type_name -> ebb.v1.Now
+	26, // 22: ebb.v1.Request.configure:type_name -> ebb.v1.Configure
+	27, // 23: ebb.v1.Request.put_pin:type_name -> ebb.v1.PutPin
+	28, // 24: ebb.v1.Request.drop_pin:type_name -> ebb.v1.DropPin
+	29, // 25: ebb.v1.Request.get_policy:type_name -> ebb.v1.GetPolicy
+	30, // 26: ebb.v1.Request.set_node:type_name -> ebb.v1.SetNode
+	31, // 27: ebb.v1.Request.get_status:type_name -> ebb.v1.GetStatus
+	32, // 28: ebb.v1.Request.get_node_status:type_name -> ebb.v1.GetNodeStatus
+	33, // 29: ebb.v1.Request.list_ranges:type_name -> ebb.v1.ListRanges
+	34, // 30: ebb.v1.Request.bootstrap:type_name -> ebb.v1.Bootstrap
+	35, // 31: ebb.v1.Request.join:type_name -> ebb.v1.Join
+	36, // 32: ebb.v1.Request.report:type_name -> ebb.v1.Report
+	37, // 33: ebb.v1.Request.control:type_name -> ebb.v1.Control
+	38, // 34: ebb.v1.Request.trust:type_name -> ebb.v1.Trust
+	39, // 35: ebb.v1.Request.start_rewind:type_name -> ebb.v1.StartRewind
+	40, // 36: ebb.v1.Request.get_rewind:type_name -> ebb.v1.GetRewind
+	41, // 37: ebb.v1.Request.cancel_rewind:type_name -> ebb.v1.CancelRewind
+	42, // 38: ebb.v1.Request.list_rewinds:type_name -> ebb.v1.ListRewinds
+	43, // 39: ebb.v1.Request.preview_rewind:type_name -> ebb.v1.PreviewRewind
+	44, // 40: ebb.v1.Request.stage:type_name -> ebb.v1.Stage
+	45, // 41: ebb.v1.Request.mend:type_name -> ebb.v1.Mend
+	46, // 42: ebb.v1.Request.put_user:type_name -> ebb.v1.PutUser
+	47, // 43: ebb.v1.Request.drop_user:type_name -> ebb.v1.DropUser
+	48, // 44: ebb.v1.Request.list_users:type_name -> ebb.v1.ListUsers
+	49, // 45: ebb.v1.Request.change_user:type_name -> ebb.v1.ChangeUser
+	50, // 46: ebb.v1.Request.add_freeze:type_name -> ebb.v1.AddFreeze
+	51, // 47: ebb.v1.Request.release_freeze:type_name -> ebb.v1.ReleaseFreeze
+	52, // 48: ebb.v1.Request.list_freezes:type_name -> ebb.v1.ListFreezes
+	53, // 49: ebb.v1.Request.freeze:type_name -> ebb.v1.Freeze
+	54, // 50: ebb.v1.Request.get_clocks:type_name -> ebb.v1.GetClocks
+	55, // 51: ebb.v1.Request.step_clock:type_name -> ebb.v1.StepClock
+	56, // 52: ebb.v1.Request.read_clock:type_name -> ebb.v1.ReadClock
+	57, // 53: ebb.v1.Request.announce:type_name -> ebb.v1.Announce
+	58, // 54: ebb.v1.Response.error:type_name -> ebb.v1.Error
+	59, // 55: ebb.v1.Response.permit:type_name -> ebb.v1.Permit
+	60, // 56: ebb.v1.Response.get:type_name -> ebb.v1.GetResult
+	61, // 57: ebb.v1.Response.txn:type_name -> ebb.v1.TxnResult
+	62, // 58: ebb.v1.Response.page:type_name -> ebb.v1.PageResult
+	63, // 59: ebb.v1.Response.prepare:type_name -> ebb.v1.PrepareResult
+	64, // 60: ebb.v1.Response.commit:type_name -> ebb.v1.CommitResult
+	65, // 61: ebb.v1.Response.outcome:type_name -> ebb.v1.Outcome
+	3,  // 62: ebb.v1.Response.wide:type_name -> ebb.v1.WideResult
+	66, // 63: ebb.v1.Response.hello:type_name -> ebb.v1.HelloResult
+	67, // 64: ebb.v1.Response.lookup:type_name -> ebb.v1.LookupResult
+	68, // 65: ebb.v1.Response.policy:type_name -> ebb.v1.Policy
+	69, // 66: ebb.v1.Response.pin:type_name -> ebb.v1.Pin
+	70, // 67: ebb.v1.Response.status:type_name -> ebb.v1.Status
+	71, // 68: ebb.v1.Response.node_status:type_name -> ebb.v1.NodeStatus
+	72, // 69: ebb.v1.Response.ranges:type_name -> ebb.v1.RangeList
+	73, // 70: ebb.v1.Response.join:type_name -> ebb.v1.JoinResult
+	74, // 71: ebb.v1.Response.report:type_name -> ebb.v1.ReportResult
+	75, // 72: ebb.v1.Response.control:type_name -> ebb.v1.ControlResult
+	76, // 73: ebb.v1.Response.job:type_name -> ebb.v1.Job
+	77, // 74: ebb.v1.Response.jobs:type_name -> ebb.v1.JobList
+	78, // 75: ebb.v1.Response.preview:type_name -> ebb.v1.PreviewResult
+	79, // 76: ebb.v1.Response.users:type_name -> ebb.v1.UserList
+	80, // 77: ebb.v1.Response.user:type_name -> ebb.v1.User
+	81, // 78: ebb.v1.Response.freezes:type_name -> ebb.v1.FreezeList
+	82, // 79: ebb.v1.Response.clocks:type_name -> ebb.v1.Clocks
+	83, // 80: ebb.v1.Response.clock_reading:type_name -> ebb.v1.ClockReading
+	84, // 81: ebb.v1.Response.leaps:type_name -> ebb.v1.Leaps
+	5,  // 82: ebb.v1.WideResult.parts:type_name -> ebb.v1.WideResult.Part
+	62, // 83: ebb.v1.WideResult.sum:type_name -> ebb.v1.PageResult
+	85, // 84: ebb.v1.WideResult.Part.bounds:type_name -> ebb.v1.Span
+	2,  // 85: ebb.v1.WideResult.Part.response:type_name -> ebb.v1.Response
+	86, // [86:86] is the sub-list for method output_type
+	86, // [86:86] is the sub-list for method input_type
+	86, // [86:86] is the sub-list for extension type_name
+	86, // [86:86] is the sub-list for extension extendee
+	0,  // [0:86] is the sub-list for field type_name
 }
 
 func init() { file_service_proto_init() }
@@ -2181,6 +2218,7 @@ func file_service_proto_init() {
 		(*Request_Instant)(nil),
 		(*Request_FindLeader)(nil),
 		(*Request_Renew)(nil),
+		(*Request_TakenBack)(nil),
 		(*Request_Hello)(nil),
 		(*Request_Init)(nil),
 		(*Request_Lookup)(nil),
@@ -2226,6 +2264,7 @@ func file_service_proto_init() {
 		(*Response_Commit)(nil),
 		(*Response_Outcome)(nil),
 		(*Response_Wide)(nil),
+		(*Response_TakenBack)(nil),
 		(*Response_Hello)(nil),
 		(*Response_Lookup)(nil),
 		(*Response_Policy)(nil),

@@ -25,6 +25,7 @@ type actor struct {
 	timeout       time.Duration // for each call; with sched.Forever, the client's own applies
 	calls         int
 	sending       *check.Txn
+	resender      *resender // nil for most
 }
 
 var users = []string{"billing", "support"}

@@ -61,6 +61,9 @@ func (a *actor) txn(t *check.Txn) *check.Txn {
 	for _, c := range t.Conditions {
 		request.If = append(request.If, conditionOf(c))
 	}
+	if a.resender != nil && !t.Alone && len(request.Then)+len(request.Else) > 0 {
+		return a.sendCopies(t, request)
+	}
 	a.beginTxn(t)
 	result, err := a.send(ctx, t, request)
 	if errors.Is(err, client.ErrConditionFailed) {

@@ -98,7 +98,7 @@ var probing = []work{
 // traffic keeps clients busy until a true time, and returns the group that they run in.
 func (c *cluster) traffic(until time.Duration) *sched.Group {
 	clients := sched.NewGroup(c.driver)
-	start := func(choices []work, pause time.Duration) {
+	start := func(choices []work, pause time.Duration) *actor {
 		a, draw := c.newActor(), mix(c.world, choices)
 		clients.Go(func() {
 			for c.world.Now() < until {
@@ -111,6 +111,7 @@ func (c *cluster) traffic(until time.Duration) *sched.Group {
 				a.process.Sleep(pick(c.world, c.world.Between(0, pause/20), c.world.Between(0, 4*pause)))
 			}
 		})
+		return a
 	}
 	// Without other writers, nearly every transaction is an add, which a repair can take back from under later ones.
 	bookkeepers := pick(c.world, 0, 1, 2, 2, 3)
@@ -127,6 +128,12 @@ func (c *cluster) traffic(until time.Duration) *sched.Group {
 		start(repairing, 400*time.Millisecond)
 	}
 	start(probing, 25*time.Millisecond)
+	if keyed := writing; c.world.OneIn(2) {
+		if c.keepsBooks {
+			keyed = bookkeeping
+		}
+		start(slices.Concat(keyed, resending), 100*time.Millisecond).becomeResender()
+	}
 	return clients
 }
 

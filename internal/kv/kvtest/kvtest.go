@@ -122,6 +122,9 @@ func (l *Line) Txn() *pb.Txn {
 		Attempt: uint32(l.Int("attempt", 0)), Tag: l.Option("tag"), User: l.Option("user"), Anchor: []byte(l.Option("anchor")),
 		Alone: l.Flag("alone"), Claim: uint64(l.Int("claim", 0)), Yields: l.Flag("yields"), Age: l.Int("began", 0),
 	}
+	if key := l.Option("key"); key != "" {
+		defer func() { t.Idempotency = &pb.Idempotency{Key: []byte(key), Digest: keys.Digest(t)} }()
+	}
 	branch := &t.Then
 	when := func(c *pb.Condition) { t.Conditions = append(t.Conditions, c) }
 	write := func(w *pb.Write) { *branch = append(*branch, w) }

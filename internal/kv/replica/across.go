@@ -30,18 +30,18 @@ func (q *Request) crosses(span *pb.Span) bool {
 // A retry first concludes here, as if its conditions had failed. After that no leader of the anchor
 // accepts an earlier try, so the coordinator can treat it as a first.
 func (r *Replica) passOn(q *Request, t *pb.Txn, safe int64) (answered bool) {
-	coordinator, home, answer := r.env.Coordinator, r.desc.Span, q.Done
 	if err := r.checkOrder(t); err != nil {
 		return q.fail(err)
-	}
-	q.Timeline.stage = Coordination
-	if t.Attempt == 0 {
-		coordinator.Run(t, home, nil, q.Deadline, answer)
-		return true
 	}
 	earlier, ok, answered := r.earlier(q, t)
 	if !ok {
 		return answered
+	}
+	coordinator, home, answer := r.env.Coordinator, r.desc.Span, q.Done
+	q.Timeline.stage = Coordination
+	if t.Attempt == 0 && earlier == nil {
+		coordinator.Run(t, home, nil, q.Deadline, answer)
+		return true
 	}
 	q.Done = func(response *pb.Response) {
 		switch {

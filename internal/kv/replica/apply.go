@@ -66,6 +66,7 @@ func (r *Replica) applyCommand(c *pb.Command, change *raftpb.ConfChangeV2) {
 
 	r.expireStaged()
 	r.write(writeSetOf(c))
+	r.storeReceipt(c.KeyReceipt)
 	switch {
 	case c.Decision != nil:
 		r.addDecision(b, c.Decision.CloneVT())

@@ -81,7 +81,11 @@ func (r *Replica) screen(m *Request, holding bool) *pb.LeftOut {
 	if keys.WritesKey(t.Then, t.Anchor) || m.GetCommit() != nil {
 		check = r.checkOrder
 	}
-	if err := check(t); err != nil {
+	err := check(t)
+	if err == nil && keys.WritesKey(t.Then, t.Anchor) {
+		err = r.checkReserved(t, t.Anchor)
+	}
+	if err != nil {
 		return &pb.LeftOut{Error: pb.AsError(err)}
 	}
 	a := writeAccess(t, holding)
@@ -214,7 +218,7 @@ func (r *Replica) commitMember(m *Request, t *pb.Txn, elsewhere map[string]*pb.V
 	if taken.err != nil {
 		return &pb.LeftOut{Error: taken.err}
 	}
-	if len(taken.writes) == 0 {
+	if len(taken.writes) == 0 && t.Idempotency == nil {
 		result.At = r.env.Clock.Stamp()
 		result.ReadAt = result.At
 		return nil
@@ -224,6 +228,9 @@ func (r *Replica) commitMember(m *Request, t *pb.Txn, elsewhere map[string]*pb.V
 	}
 	outcome.At, outcome.Succeeded, outcome.Count = r.env.Clock.Stamp(), v.holds, taken.count()
 	result.Succeeded, result.At, result.ReadAt, result.Sums = v.holds, outcome.At, outcome.At-1, taken.sums()
+	if len(taken.writes) == 0 {
+		result.At = result.ReadAt
+	}
 	command := commandOf(t, outcome.At, nil, outcome.Count)
 	for _, w := range taken.writes {
 		if keys.Contains(span, w.Key) {
@@ -234,6 +241,8 @@ func (r *Replica) commitMember(m *Request, t *pb.Txn, elsewhere map[string]*pb.V
 	}
 	if keys.NeedsReceipt(t) && keys.Contains(span, m.part.Anchor) {
 		command.Decision = receiptOf(t, m.part.Anchor, outcome)
+	} else if keys.Contains(span, m.part.Anchor) {
+		command.KeyReceipt = keyReceiptOf(t, m.part.Anchor, outcome.At, v.holds)
 	}
 	r.env.Writes++
 	r.noteLogged(t)

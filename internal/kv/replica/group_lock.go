@@ -42,6 +42,8 @@ func (k *lockedKeys) lockedPart(t *pb.Txn, needsReceipt bool) *pb.Txn {
 	kept := &pb.Txn{Client: t.Client, Sequence: t.Sequence, Tag: t.Tag, User: t.User, Alone: t.Alone, Then: based(t.Then), Otherwise: based(t.Otherwise)}
 	if needsReceipt {
 		kept.Anchor, kept.Start = t.Anchor, t.Start
+	} else if t.Idempotency != nil && keys.WritesKey(t.Then, t.Anchor) {
+		kept.Anchor, kept.Idempotency = t.Anchor, t.Idempotency
 	}
 	return kept
 }
@@ -95,7 +97,11 @@ func (l *lock) replay(outcome *pb.Outcome) []writeSet {
 // leaveReceipts lets retries find those of a lock's members that are anchored here, and may have left no version of their anchor.
 func (r *Replica) leaveReceipts(l *lock, outcome *pb.Outcome) {
 	for i, t := range l.Members[:min(len(outcome.Members), len(l.Members))] {
-		if own := outcome.Members[i]; own.At != 0 && keys.WritesKey(t.Then, t.Anchor) {
+		switch own := outcome.Members[i]; {
+		case own.At == 0 || !keys.WritesKey(t.Then, t.Anchor):
+		case t.Idempotency != nil:
+			r.storeReceipt(keyReceiptOf(t, t.Anchor, own.At, own.Succeeded))
+		default:
 			r.addDecision(r.env.Batch, receiptOf(t, t.Anchor, own).CloneVT())
 		}
 	}

@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"cmp"
+
 	"github.com/ebbkv/ebb/internal/base/kinds"
 	"github.com/ebbkv/ebb/internal/base/pb"
 )
@@ -48,7 +50,7 @@ func (r *Replica) serveCommit(q *Request, safe int64) (answered bool) {
 	if c.Group != nil {
 		return r.commitGroup(q, c)
 	}
-	if err := r.checkOrder(c.Txn); err != nil {
+	if err := cmp.Or(r.checkOrder(c.Txn), r.checkReserved(c.Txn, c.Anchor)); err != nil {
 		return q.fail(err)
 	}
 	return r.commit(q, c, safe)

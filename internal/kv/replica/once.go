@@ -39,6 +39,8 @@ type retry struct {
 type search struct {
 	*lookup
 	logged int
+	// reservation is that of the transaction's idempotency key, if it has one.
+	reservation *reservation
 }
 
 // checkOrder refuses an attempt that a later one may have overtaken.
@@ -86,6 +88,9 @@ func (r *Replica) forgetRetries() {
 // the sums only of a transaction in one range. If not ok, the request waits or has been answered.
 func (r *Replica) earlier(q *Request, t *pb.Txn) (result *pb.TxnResult, ok, answered bool) {
 	s := &q.search
+	if t.Idempotency != nil {
+		return r.findReceipt(q, t)
+	}
 	if t.Attempt == 0 || len(t.Then)+len(t.Otherwise) == 0 {
 		return nil, true, false
 	}
@@ -96,8 +101,14 @@ func (r *Replica) earlier(q *Request, t *pb.Txn) (result *pb.TxnResult, ok, answ
 		return nil, false, q.wait(describe(r.locks[i].Lock))
 	}
 	if logged := r.lead.retries[requestID{t.Client, t.Sequence}].logged; s.lookup == nil || s.lead != r.lead || s.logged != logged {
-		*s = search{r.searchEarlier(q), logged}
+		*s = search{lookup: r.searchEarlier(q), logged: logged}
 	}
+	return r.searched(q, t)
+}
+
+// searched is earlier once the request's search has begun.
+func (r *Replica) searched(q *Request, t *pb.Txn) (result *pb.TxnResult, ok, answered bool) {
+	s := &q.search
 	switch {
 	case !s.done:
 		return nil, false, q.await(s.lookup)

@@ -178,6 +178,8 @@ type leadership struct {
 	retries   map[requestID]retry
 	// searches has an entry for each search under way, with the retries that wait for the next.
 	searches map[searchName][]*lookup
+	// reservations are those of idempotency keys. Some may have ended.
+	reservations map[receiptName]*reservation
 	// changing is set while a split or membership change is in flight; splitting is the half it gives away.
 	changing  bool
 	splitting *pb.Span
@@ -295,7 +297,7 @@ func (r *Replica) Reader() (*mvcc.Reader, error) {
 	return r.env.Host.Reader(mvcc.View{
 		Range: r.desc.Id, Space: Space(r.desc.Id), Span: r.desc.Span, Index: r.indexView(),
 		Markers: r.markers, Staged: r.staged, Threshold: r.applied.Threshold, Pinned: r.pinned, Rewound: r.applied.Rewound,
-		Dividing: r.env.Dividing(r.desc.Id),
+		Dividing: r.env.Dividing(r.desc.Id), ReceiptsFrom: r.receiptsFrom(),
 	})
 }
 

@@ -37,13 +37,14 @@ func (r *Replica) sweep() (awake bool) {
 		lead.nextSweep = r.now() + sweepEvery
 		r.sweepDecisions(r.decisions)
 		r.forgetRetries()
+		r.forgetReservations()
 	} else if len(r.decisions) >= manyDecisions && r.mayLog() {
 		now := r.env.Clock.Now()
 		if kept := slices.IndexFunc(r.decisions, func(d *decision) bool { return now <= d.KeepUntil }); kept > 0 {
 			r.sweepDecisions(r.decisions[:kept])
 		}
 	}
-	return len(r.locks)+len(r.decisions)+len(lead.holds)+len(lead.retries) > 0
+	return len(r.locks)+len(r.decisions)+len(lead.holds)+len(lead.retries)+len(lead.reservations) > 0
 }
 
 // onLoop returns a function that any task may call to have f run on the loop.

@@ -20,6 +20,8 @@ func (r *Replica) transact(q *Request, t *pb.Txn, safe int64) (answered bool) {
 	}
 	if result, ok, answered := r.earlier(q, t); !ok {
 		return answered
+	} else if result.GetReplayed() {
+		return r.passOn(q, t, safe) // which finds out what has become of its writes
 	} else if result != nil {
 		return q.reply(&pb.Response{Result: &pb.Response_Txn{Txn: result}})
 	}
@@ -63,7 +65,7 @@ func (r *Replica) commit(q *Request, c *pb.Commit, safe int64) (answered bool) {
 		}
 		return r.conclude(q, safe, func(int64) *pb.Response { return failure })
 	}
-	if !wrote && (c.Id == nil || c.FailFast && !succeeded && c.PreparedSucceeded) {
+	if !wrote && t.Idempotency == nil && (c.Id == nil || c.FailFast && !succeeded && c.PreparedSucceeded) {
 		return r.conclude(q, safe, func(at int64) *pb.Response {
 			return commitResponse(c, &pb.TxnResult{Succeeded: succeeded, At: at, ReadAt: at}, &pb.Outcome{})
 		})
@@ -91,6 +93,7 @@ func (r *Replica) logCommit(q *Request, c *pb.Commit, here effect, count uint64,
 	}
 	command := commandOf(t, at, here.writes, count)
 	command.SpanSum = spanSum(c, succeeded)
+	command.KeyReceipt = keyReceiptOf(t, c.Anchor, at, succeeded)
 	result := written(at, succeeded)
 	result.Sums = here.sums()
 	if !wrote {

@@ -200,7 +200,7 @@ func (c *call) message(to target, timeout time.Duration) *pb.Request {
 		}{txn: pb.Txn{
 			Client: c.client, Sequence: c.sequence, Attempt: c.doubts, Start: c.start, Sent: now, Age: cmp.Or(t.Age, c.ageAt(now)),
 			Conditions: t.Conditions, Then: t.Then, Otherwise: t.Otherwise, Reads: t.Reads, Tag: t.Tag, Claim: t.Claim, Yields: t.Yields,
-			User: t.User, Alone: t.Alone, Anchor: t.Anchor,
+			User: t.User, Alone: t.Alone, Anchor: t.Anchor, Idempotency: t.Idempotency,
 		}}
 		m.op.Txn, m.req.Op, req = &m.txn, &m.op, &m.req
 	} else {
@@ -373,7 +373,7 @@ func (c *call) judge(from target, e *pb.Error) step {
 		}
 		return elsewhere
 	case pb.Code_STALE:
-		if c.req.GetPrepare() != nil {
+		if c.req.GetPrepare() != nil || c.txn != nil && c.origin != nil && c.origin.FixedDate {
 			return stop // the date is the transaction's, which only its sender can renew
 		}
 		if c.stales++; c.stales <= 3 {

@@ -22,6 +22,8 @@ type Origin struct {
 	// Waiting, if set, is asked before each try of a transaction for the latest time at which the caller is known to have
 	// been waiting. The try counts as sent then, so a range that has been rewound since refuses it. An error ends the call.
 	Waiting func() (int64, error)
+	// FixedDate says that Waiting will never give a later time, so a try that is refused as too old ends the call.
+	FixedDate bool
 }
 
 type originKey struct{}

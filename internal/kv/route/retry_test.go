@@ -361,7 +361,7 @@ func TestATryCarriesEveryFieldOfATransaction(t *testing.T) {
 		last := slices.IndexFunc(f.delivered, func(req *pb.Request) bool { return req.GetTxn().GetAttempt() > 0 })
 		retry := f.delivered[last].GetTxn().CloneVT()
 		// A batch cannot have the other fields.
-		_, err = f.r.Txn(f.ctx, &pb.Txn{Then: writes, Alone: true})
+		_, err = f.r.Txn(f.ctx, &pb.Txn{Then: writes, Alone: true, Idempotency: &pb.Idempotency{}})
 		f.succeeds(err)
 		retry.Alone = f.delivered[len(f.delivered)-1].GetTxn().GetAlone()
 		sent := retry.ProtoReflect()

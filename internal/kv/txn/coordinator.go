@@ -111,7 +111,7 @@ func (c *Coordinator) Run(t *pb.Txn, anchorRange *pb.Span, earlier *pb.TxnResult
 	switch m.anchorRange = anchorRange; {
 	case !ok:
 	case earlier != nil:
-		c.aside([]*member{m}, func() { m.answer(respond(earlier, c.readSums(t, earlier, deadline))) })
+		c.aside([]*member{m}, func() { m.answer(respond(earlier, c.complete(t, earlier, deadline))) })
 	case isSmall(t, m.size):
 		c.enqueue(m)
 	default:

@@ -2,11 +2,9 @@ package txn
 
 import (
 	"cmp"
-	"time"
 
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
-	"github.com/ebbkv/ebb/internal/kv/route"
 )
 
 // part is one range's answer to a prepare of the transaction's keys within hull.
@@ -53,23 +51,4 @@ func (a *attempt) sums(home *pb.Span, result *pb.TxnResult) []int64 {
 		place(p.hull, p.effect(result.Succeeded).GetSums())
 	}
 	return sums
-}
-
-// readSums gives the result of an earlier try what its adds came to.
-func (c *Coordinator) readSums(t *pb.Txn, earlier *pb.TxnResult, deadline time.Duration) error {
-	added := keys.Added(keys.Branch(t, earlier.Succeeded))
-	if len(added) == 0 {
-		return nil
-	}
-	ctx, cancel := c.until(deadline)
-	defer cancel()
-	read, err := c.router.Get(ctx, added, earlier.At, route.ReadOptions{Pinned: true})
-	if err != nil {
-		return pb.Errorf(pb.Code_UNKNOWN_OUTCOME, "an earlier try committed, but the results of its adds cannot be read: %v", err)
-	}
-	earlier.Sums = make([]int64, len(read.Versions))
-	for i, v := range read.Versions {
-		earlier.Sums[i], _ = keys.Number(v.Exists, v.Value)
-	}
-	return nil
 }

@@ -69,13 +69,15 @@ func (b *Batch) DeleteRecord(rangeID uint64, key string) {
 	b.check(b.batch.Delete(b.scratch, nil))
 }
 
-// Clear removes all of a range's records, its index, and every version in span.
+// Clear removes all of a range's records, its index, and every version and receipt in span.
 func (b *Batch) Clear(rangeID uint64, s Space, span *pb.Span) {
 	lower, upper := recordBounds(rangeID)
 	b.check(b.batch.DeleteRange(lower, upper, nil))
 	lower, upper = indexBounds(rangeID)
 	b.check(b.batch.DeleteRange(lower, upper, nil))
-	b.clearVersions(s.bounds(span))
+	if b.clearVersions(s.bounds(span)); s == User {
+		b.clearReceipts(span)
+	}
 	b.replace(s, span)
 }
 

@@ -16,7 +16,7 @@ import (
 const longRun = 128
 
 // Collect takes one step towards deleting the versions that no read at or above upTo can see, and that no
-// rewind or pin holds.
+// rewind or pin holds, and then the receipts that have expired.
 // A pass starts with from nil and goes on from resume, with the same since and upTo, until resume
 // is nil. A step reads about budget stored versions. A pass may be abandoned after any step.
 //
@@ -26,6 +26,23 @@ func (r *Reader) Collect(from []byte, since, upTo int64, budget int) (edits *Edi
 	if upTo > r.view.Threshold {
 		return nil, nil, fmt.Errorf("cannot collect up to %d: history is needed from %d", upTo, r.view.Threshold)
 	}
+	from, begun := bytes.CutPrefix(from, amongReceipts)
+	if edits = new(Edits); !begun {
+		if edits, resume, err = r.collectVersions(from, since, upTo, budget); resume != nil || err != nil {
+			return edits, resume, err
+		}
+		from = nil
+	}
+	if resume, err = r.collectReceipts(edits, from, budget); resume != nil {
+		edits.standalone, resume = begun, slices.Concat(amongReceipts, resume)
+	}
+	return edits, resume, err
+}
+
+// amongReceipts begins the place of a pass that has only receipts left. No encoded place begins so.
+var amongReceipts = append(slices.Clip(pastEveryKey), 0xfe)
+
+func (r *Reader) collectVersions(from []byte, since, upTo int64, budget int) (edits *Edits, resume []byte, err error) {
 	start, err := decodePlace(from)
 	if err != nil {
 		return nil, nil, err

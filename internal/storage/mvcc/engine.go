@@ -129,7 +129,7 @@ func (e *Engine) flush(frequent bool) error {
 }
 
 func (e *Engine) compactAll() error {
-	_, end := User.bounds(nil)
+	_, end := receiptBounds(nil)
 	return e.db.Compact(context.Background(), appendPrefix(nil, regionOwn, nil), end, false)
 }
 

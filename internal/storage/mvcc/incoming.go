@@ -48,6 +48,9 @@ type Incoming struct {
 	small pebble.Batch
 	paths []string
 	table *sstable.Writer // the last of them, while it is open
+	// The receipts are likewise in receipts, and then in a table of their own.
+	receipts     pebble.Batch
+	receiptTable bool
 	// prepared says that the tables are complete.
 	prepared bool
 	cramped  bool
@@ -90,7 +93,9 @@ func (in *Incoming) add(key, value []byte) error {
 	prefix, at, isVersion := splitVersion(key)
 	isRecord = isRecord && id == in.rangeID
 	isVersion = isVersion && compare(in.lower, key) <= 0 && compare(key, in.upper) < 0 && in.scratch.decode(value)
-	if !isRecord && !isVersion || compare(in.last, key) >= 0 {
+	receipt := decodeReceipt(key, value)
+	isReceipt := receipt != nil && in.space == User && keys.Contains(in.span, receipt.Anchor)
+	if !isRecord && !isVersion && !isReceipt || compare(in.last, key) >= 0 {
 		return pb.Errorf(pb.Code_INVALID, "snapshot of range %d has a malformed or misplaced entry %.64q", in.rangeID, key)
 	}
 	if newest := isVersion && !bytes.Equal(in.last[:split(in.last)], prefix); newest && in.scratch.Exists {
@@ -101,6 +106,8 @@ func (in *Incoming) add(key, value []byte) error {
 	in.last = append(in.last[:0], key...)
 	if isRecord {
 		return in.addRecord(name, key, value)
+	} else if isReceipt {
+		return in.addReceipt(key, value)
 	}
 	if in.recordTable && len(in.paths) == 1 {
 		if err := in.closeTable(); err != nil {
@@ -194,7 +201,7 @@ func (in *Incoming) Abort() {
 	for _, path := range in.paths {
 		_ = in.engine.options.FS.Remove(path)
 	}
-	in.paths, in.small, in.spanDeletes, in.err = nil, pebble.Batch{}, pebble.Batch{}, errSnapshotEnded
+	in.paths, in.small, in.spanDeletes, in.receipts, in.err = nil, pebble.Batch{}, pebble.Batch{}, pebble.Batch{}, errSnapshotEnded
 }
 
 // Prepare does the slow part of Commit, and reports whether the rest ingests tables. Batches wait for that.
@@ -228,10 +235,12 @@ func (in *Incoming) Commit(clear *pb.Span) ([]Record, error) {
 	}
 	var err error
 	if len(in.paths) == 0 {
-		err = in.commitBatch(in.space.bounds(clear))
+		err = in.commitBatch(clear)
 	} else if err = in.commitTables(in.space.bounds(clear)); outOfSpace(err) {
 		// An ingestion takes effect with its last write, the manifest's, and Pebble does not survive that failing.
 		err = ErrNoRoomForSnapshot
+	} else if err == nil {
+		err = in.dropStrayReceipts(clear)
 	}
 	if in.finder.end(); err == nil {
 		err = in.engine.dead.learn(in.finder.found, in.engine.dead.visible.Load())
@@ -242,21 +251,24 @@ func (in *Incoming) Commit(clear *pb.Span) ([]Record, error) {
 	return in.records, nil
 }
 
-func (in *Incoming) commitBatch(lower, upper []byte) error {
+func (in *Incoming) commitBatch(clear *pb.Span) error {
 	e := in.engine
 	b := e.NewBatch()
 	// Most snapshots land on nothing, and each range deletion slows every reader until it is flushed.
 	if first, end := recordBounds(in.rangeID); e.mayHold(first, end) {
 		b.check(b.batch.DeleteRange(first, end, nil))
 	}
-	if e.mayHold(lower, upper) {
+	if lower, upper := in.space.bounds(clear); e.mayHold(lower, upper) {
 		b.clearVersions(lower, upper)
+	}
+	if in.replacesReceipts(clear) {
+		b.clearReceipts(clear)
 	}
 	b.replace(in.space, in.span)
 	for _, r := range in.records {
 		b.SetRecord(in.rangeID, r.Key, r.Value)
 	}
-	b.check(errors.Join(b.batch.Apply(&in.spanDeletes, nil), b.batch.Apply(&in.small, nil)))
+	b.check(errors.Join(b.batch.Apply(&in.spanDeletes, nil), b.batch.Apply(&in.small, nil), b.batch.Apply(&in.receipts, nil)))
 	if err := b.Commit(); err != nil {
 		return err
 	}
@@ -285,6 +297,11 @@ func (in *Incoming) commitTables(lower, upper []byte) error {
 func (in *Incoming) finishTables() error {
 	if in.cramped && !in.small.Empty() {
 		if err := drain(&in.small, in.addToTable); err != nil {
+			return err
+		}
+	}
+	if !in.receiptTable && (!in.receipts.Empty() || in.replacesReceipts(in.span)) {
+		if err := in.beginReceiptTable(); err != nil {
 			return err
 		}
 	}

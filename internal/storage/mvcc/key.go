@@ -32,6 +32,7 @@ const (
 	regionRecords
 	regionMeta
 	regionUser
+	regionReceipts // see receipts.go
 
 	suffixBytes = 9
 	// keyOverhead is how much longer a version's Pebble key is than the user's.
@@ -67,14 +68,16 @@ func splitVersion(key []byte) (prefix []byte, at int64, ok bool) {
 }
 
 // bounds returns the Pebble keys that enclose every version in a span.
-func (s Space) bounds(span *pb.Span) (lower, upper []byte) {
+func (s Space) bounds(span *pb.Span) (lower, upper []byte) { return regionBounds(s.region(), span) }
+
+func regionBounds(region byte, span *pb.Span) (lower, upper []byte) {
 	start, end := span.GetStart(), span.GetEnd()
-	buf := appendPrefix(make([]byte, 0, len(start)+len(end)+4), s.region(), start)
+	buf := appendPrefix(make([]byte, 0, len(start)+len(end)+4), region, start)
 	lower, upper = buf[:len(buf):len(buf)], buf[len(buf):]
 	if len(end) == 0 {
-		return lower, appendPrefix(upper, s.region()+1, nil)
+		return lower, appendPrefix(upper, region+1, nil)
 	}
-	return lower, appendPrefix(upper, s.region(), end)
+	return lower, appendPrefix(upper, region, end)
 }
 
 // A record's name is its range's id (8 bytes, big-endian) and then its key.

@@ -128,11 +128,13 @@ func (o Options) pebble(files vfs.FS, u *upkeep) *pebble.Options {
 	return p
 }
 
-// keepUsersApart ends a table where the users' keys begin. Every flush has records in it, and a
+// keepUsersApart ends a table where the users' keys begin, and where they end. Every flush has records in it, and a
 // table that reached from them to its first user key would overlap all the keys between.
 func keepUsersApart(start []byte) (policy pebble.SpanPolicy, end []byte, err error) {
 	if users, _ := User.bounds(nil); compare(start, users) < 0 {
 		end = users
+	} else if receipts, _ := receiptBounds(nil); compare(start, receipts) < 0 {
+		end = receipts
 	}
 	return policy, end, nil
 }

@@ -24,6 +24,8 @@ type View struct {
 	Pinned    []*pb.Pinned_Part
 	// Rewound is the timestamp of the latest marker with a rule, settled or not.
 	Rewound int64
+	// ReceiptsFrom is the timestamp from which collection keeps every receipt, whatever the threshold.
+	ReceiptsFrom int64
 	// Dividing says that SplitSpanDeletes has yet to finish with the range, so its span deletes cannot be read.
 	Dividing bool
 	// Index is a copy of the replica's, or zero if it keeps none.

@@ -5,6 +5,8 @@ import (
 	"cmp"
 	"errors"
 	"slices"
+
+	"github.com/ebbkv/ebb/internal/base/pb"
 )
 
 // maxCuts bounds the memory of SplitKey. Its answer is within 2/maxCuts of the best one.
@@ -67,7 +69,13 @@ func (r *Reader) SplitKey(full uint64) (key []byte, left, total uint64, err erro
 			key, left = c.key, c.left
 		}
 	}
-	return key, left, total, nil
+	// Receipts count in a range's size. They are taken to be spread like its versions.
+	var receipts uint64
+	_, err = r.EachReceipt(r.view.Span, nil, func(receipt *pb.KeyReceipt) bool {
+		receipts += receiptSize(receipt)
+		return true
+	})
+	return key, left + uint64(float64(receipts)*float64(left)/float64(max(total, 1))), total + receipts, err
 }
 
 // aim returns how many bytes should lie below the split.

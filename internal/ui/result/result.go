@@ -12,6 +12,7 @@
 package result
 
 import (
+	"reflect"
 	"strconv"
 	"unicode/utf8"
 
@@ -23,6 +24,9 @@ type Encoded[T any] []byte
 
 // MarshalJSON returns e itself.
 func (e Encoded[T]) MarshalJSON() ([]byte, error) { return e, nil }
+
+// Of returns the type that describes e.
+func (Encoded[T]) Of() reflect.Type { return reflect.TypeFor[T]() }
 
 // Amount is a signed 64-bit integer, which is a decimal string in JSON.
 type Amount int64

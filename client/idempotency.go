@@ -1,0 +1,40 @@
+package client
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/ebbkv/ebb/internal/base/keys"
+	"github.com/ebbkv/ebb/internal/base/pb"
+)
+
+// MaxIdempotencyKey is the most bytes that Txn.IdempotencyKey may have.
+const MaxIdempotencyKey = keys.MaxIdempotencyKey
+
+var (
+	// ErrKeyReused is a transaction whose idempotency key has been used for a different one. It is also ErrInvalid.
+	ErrKeyReused = fmt.Errorf("%w: idempotency key reused", ErrInvalid)
+	// ErrRewound is a transaction that was sent before with its idempotency key, committed, and has since been taken back
+	// in whole or in part. Nothing was written again. To make its writes anew, give it another key.
+	ErrRewound = errors.New("taken back by a rewind")
+)
+
+// setIdempotencyKey gives a transaction a key, unless it is empty or the transaction cannot write.
+func setIdempotencyKey(t *pb.Txn, key string) {
+	if key != "" && len(t.Then)+len(t.Otherwise) > 0 {
+		t.Idempotency = &pb.Idempotency{Key: []byte(key), Digest: keys.Digest(t)}
+	}
+}
+
+// checkReplayed returns why a transaction that was found by its idempotency key does not simply get its first answer, or nil.
+func checkReplayed(done *pb.TxnResult) error {
+	switch {
+	case done.Rewound:
+		return errorf(ErrRewound, "the transaction with this idempotency key committed at %d, and a rewind has since taken it back; "+
+			"nothing was written again, and to write it anew takes another key", done.At)
+	case done.Untraceable:
+		return errorf(ErrTooOld, "the transaction with this idempotency key committed at %d, and nothing was written again; "+
+			"the history that has its sums, and shows whether it was taken back, can no longer be read", done.At)
+	}
+	return nil
+}

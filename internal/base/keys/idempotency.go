@@ -1,0 +1,71 @@
+package keys
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+
+	"github.com/ebbkv/ebb/internal/base/pb"
+)
+
+const (
+	// MaxIdempotencyKey is the most bytes that an idempotency key may have.
+	MaxIdempotencyKey = 255
+	// HashBytes is the length of a receipt's id, and of a transaction's digest.
+	HashBytes = 16
+)
+
+// ReceiptID names a transaction's receipt among those of its anchor. Receipts store it, so it is part of the disk format.
+func ReceiptID(t *pb.Txn) [HashBytes]byte {
+	var room [128]byte
+	sum := sha256.Sum256(append(append(binary.AppendUvarint(room[:0], uint64(len(t.User))), t.User...), t.Idempotency.GetKey()...))
+	return [HashBytes]byte(sum[:])
+}
+
+// SameIdempotencyKey reports whether two transactions, or parts of them, have one user and one idempotency key.
+func SameIdempotencyKey(a, b *pb.Txn) bool {
+	return a.Idempotency != nil && string(a.Idempotency.Key) == string(b.Idempotency.GetKey()) && a.User == b.User
+}
+
+// Digest hashes a transaction's conditions, writes and reads. Receipts store it, so it is part of the disk format. That is why it
+// does not hash the protobuf encoding, which may change.
+//
+// The tag is left out. A request that one deploy sent must still count as the same when the next deploy sends it again.
+func Digest(t *pb.Txn) []byte {
+	h, head := sha256.New(), make([]byte, 0, 64)
+	step := func(fields [3][]byte, numbers ...int64) {
+		head = head[:0]
+		for _, n := range append(numbers, int64(len(fields[0])), int64(len(fields[1])), int64(len(fields[2]))) {
+			head = binary.AppendVarint(head, n)
+		}
+		for _, b := range [...][]byte{head, fields[0], fields[1], fields[2]} {
+			h.Write(b)
+		}
+	}
+	const condition, then, otherwise, read = 0, 1, 2, 3
+	for _, c := range t.Conditions {
+		step([3][]byte{c.GetKey(), c.GetEnd(), c.GetValue()}, condition, int64(c.GetTarget()), int64(c.GetComparison()), c.GetAt(), c.GetNumber())
+	}
+	for _, w := range t.Then {
+		step([3][]byte{w.Key, w.End, w.Value}, then, int64(w.Kind), w.Amount)
+	}
+	for _, w := range t.Otherwise {
+		step([3][]byte{w.Key, w.End, w.Value}, otherwise, int64(w.Kind), w.Amount)
+	}
+	for _, s := range t.Reads {
+		step([3][]byte{s.Start, s.End}, read)
+	}
+	return h.Sum(nil)[:HashBytes]
+}
+
+func checkIdempotency(t *pb.Txn) error {
+	i := t.Idempotency
+	switch {
+	case i == nil:
+		return nil
+	case len(t.Then)+len(t.Otherwise) == 0 || t.Yields || t.Claim != 0:
+		return invalid("an idempotency key needs a transaction that may write, and that is not an update's")
+	case len(i.Key) == 0 || len(i.Digest) != HashBytes:
+		return invalid("the idempotency key is empty, or has no digest")
+	}
+	return within("the idempotency key", len(i.Key), "bytes", MaxIdempotencyKey)
+}

@@ -1,0 +1,172 @@
+package replica
+
+import (
+	"bytes"
+	"maps"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/ebbkv/ebb/internal/base/keys"
+	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/storage/mvcc"
+)
+
+// A transaction with an idempotency key leaves a receipt under its anchor, in the same log entry as its writes there.
+// Copies of it may come from any process at any time. They all go to the anchor's leader, where each takes three steps:
+//
+//  1. It reserves the key in the leader's memory, after waiting for any copy that has it.
+//  2. It waits until no lock and no command in flight can still leave a receipt for the key.
+//  3. It looks the receipt up in storage. If there is one, that is its answer. If not, it runs as usual.
+//
+// The lookup must stay true until the copy commits. A reservation ends when its request is answered, but a transaction
+// across ranges may be answered with "interrupted" while its prepare or its commit is still on the way. So the anchor's
+// range refuses either one unless its try still has the reservation. Otherwise it could commit after the next copy had
+// found no receipt. A new leader has no reservations, and so refuses whatever an earlier one let through.
+
+// shortestReceiptLife applies where the retention window is shorter, so that a caller can always resend through an outage.
+const shortestReceiptLife = time.Hour
+
+func init() { onAnyLeader[pb.Request_TakenBack]((*Replica).takenBack) }
+
+// receiptName is the scope of an idempotency key.
+type receiptName struct {
+	anchor string
+	id     [keys.HashBytes]byte
+}
+
+// reservation gives one try of a transaction the use of an idempotency key.
+type reservation struct {
+	lead    *leadership
+	request requestID
+	attempt uint32
+	// ended is set when the try is answered, which may be off the loop.
+	ended atomic.Bool
+}
+
+// findReceipt is earlier for a transaction with an idempotency key.
+func (r *Replica) findReceipt(q *Request, t *pb.Txn) (result *pb.TxnResult, ok, answered bool) {
+	s := &q.search
+	if s.lookup == nil || s.lead != r.lead {
+		if err := r.env.Window.Policy.Require(pb.Version4, "an idempotency key"); err != nil {
+			return nil, false, q.fail(err)
+		}
+		name := receiptName{string(keys.Anchor(t)), keys.ReceiptID(t)}
+		if !r.reserve(q, name) || r.mayLeaveReceipt(t, name) {
+			return nil, false, q.wait("another request with the same idempotency key")
+		}
+		if s.lookup = r.lookUpReceipt(q, name); s.lookup == nil {
+			return nil, false, true
+		}
+	}
+	return r.searched(q, t)
+}
+
+// reserve reports whether a request has the reservation of its key, and gives it that if nobody else has.
+func (r *Replica) reserve(q *Request, name receiptName) bool {
+	if own := q.search.reservation; own != nil && own.lead == r.lead {
+		return true
+	}
+	if other := r.lead.reservations[name]; other != nil && !other.ended.Load() {
+		return false
+	}
+	if r.lead.reservations == nil {
+		r.lead.reservations = map[receiptName]*reservation{}
+	}
+	t, answer := q.GetTxn(), q.Done
+	own := &reservation{lead: r.lead, request: requestID{t.Client, t.Sequence}, attempt: t.Attempt}
+	r.lead.reservations[name], q.search.reservation = own, own
+	q.Done = func(response *pb.Response) {
+		own.ended.Store(true)
+		answer(response)
+	}
+	return true
+}
+
+// checkReserved refuses the anchor's part of a try that has lost the reservation of its key.
+func (r *Replica) checkReserved(part *pb.Txn, anchor []byte) error {
+	if part.Idempotency == nil {
+		return nil
+	}
+	own := r.lead.reservations[receiptName{string(anchor), keys.ReceiptID(part)}]
+	if own == nil || own.ended.Load() || own.request != (requestID{part.Client, part.Sequence}) || own.attempt != part.Attempt {
+		return pb.Errorf(pb.Code_STALE, "the write no longer holds its idempotency key in range %d", r.desc.Id)
+	}
+	return nil
+}
+
+func (r *Replica) forgetReservations() {
+	if maps.DeleteFunc(r.lead.reservations, func(_ receiptName, held *reservation) bool { return held.ended.Load() }); len(r.lead.reservations) == 0 {
+		r.lead.reservations = nil
+	}
+}
+
+// mayLeaveReceipt reports whether a command in flight, or a group's lock, may yet store a receipt that storage does not show.
+func (r *Replica) mayLeaveReceipt(t *pb.Txn, name receiptName) bool {
+	holds := func(l *lock) bool {
+		return l != nil && slices.ContainsFunc(l.Members, func(member *pb.Txn) bool { return keys.SameIdempotencyKey(member, t) })
+	}
+	for i := range r.lead.inflight {
+		if p := &r.lead.inflight[i]; bytes.Equal(p.command.KeyReceipt.GetId(), name.id[:]) || holds(p.takes) {
+			return true
+		}
+	}
+	return slices.ContainsFunc(r.locks, holds)
+}
+
+func (r *Replica) lookUpReceipt(q *Request, name receiptName) *lookup {
+	t := q.GetTxn()
+	return r.lookUp(q, false, func(reader *mvcc.Reader, l *lookup) func() {
+		var receipt *pb.KeyReceipt
+		switch receipt, l.err = reader.Receipt([]byte(name.anchor), name.id[:]); {
+		case receipt == nil:
+		case !bytes.Equal(receipt.Digest, t.Idempotency.Digest):
+			l.err = &pb.Error{Code: pb.Code_KEY_REUSED, Settled: true, Message: "the idempotency key has been used for a different transaction, so this one was not run"}
+		default:
+			l.earlier = written(receipt.At, receipt.Succeeded)
+			if l.earlier.Replayed = true; len(keys.Branch(t, receipt.Succeeded)) == 0 {
+				l.earlier.At = l.earlier.ReadAt
+			}
+		}
+		return nil
+	})
+}
+
+// keyReceiptOf returns the receipt of a transaction that is decided at a timestamp, or nil if it has no idempotency key.
+func keyReceiptOf(t *pb.Txn, anchor []byte, at int64, succeeded bool) *pb.KeyReceipt {
+	if t.Idempotency == nil {
+		return nil
+	}
+	id := keys.ReceiptID(t)
+	return &pb.KeyReceipt{Anchor: anchor, Id: id[:], Digest: t.Idempotency.Digest, At: at, Succeeded: succeeded}
+}
+
+// storeReceipt applies a receipt, if there is one. It counts as a write, so that the range is collected once it has expired.
+func (r *Replica) storeReceipt(receipt *pb.KeyReceipt) {
+	if receipt != nil {
+		r.applied.Bytes += r.env.Batch.AddReceipt(receipt)
+		r.noteWrite(receipt.At)
+	}
+}
+
+// receiptsFrom returns the timestamp from which every receipt must be kept. It goes by the horizon, which a step of the clocks cannot hurry.
+func (r *Replica) receiptsFrom() int64 {
+	policy := r.env.Window.Policy
+	return min(policy.GetHorizon()+policy.GetSettings().GetRetention(), r.env.Clock.Now()) - shortestReceiptLife.Microseconds()
+}
+
+// takenBack answers whether a committed transaction's writes in this range are still in force.
+func (r *Replica) takenBack(q *Request, _ int64) (answered bool) {
+	// A fence may be that of a rewind which has been acknowledged. Other locks take nothing back, and at a hot key they never end.
+	if i := slices.IndexFunc(r.locks, func(l *lock) bool { return l.Fence != nil && l.mayWrite(q) }); i >= 0 {
+		return r.awaitLock(q, r.locks[i])
+	}
+	asked := q.GetTakenBack()
+	if r.applied.Rewound < asked.At {
+		return q.reply(&pb.Response{})
+	}
+	return r.offload(q, getsUnless(true), func(reader *mvcc.Reader) (*pb.Response, error) {
+		taken, err := reader.TakenBack(asked.Spans, asked.At)
+		return &pb.Response{Result: &pb.Response_TakenBack{TakenBack: taken}}, err
+	})
+}
