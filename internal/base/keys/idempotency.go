@@ -62,8 +62,8 @@ func checkIdempotency(t *pb.Txn) error {
 	switch {
 	case i == nil:
 		return nil
-	case len(t.Then)+len(t.Otherwise) == 0 || t.Yields || t.Claim != 0:
-		return invalid("an idempotency key needs a transaction that may write, and that is not an update's")
+	case len(t.Then)+len(t.Otherwise) == 0:
+		return invalid("an idempotency key needs a transaction that may write")
 	case len(i.Key) == 0 || len(i.Digest) != HashBytes:
 		return invalid("the idempotency key is empty, or has no digest")
 	}

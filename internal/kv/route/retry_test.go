@@ -355,13 +355,13 @@ func TestATryCarriesEveryFieldOfATransaction(t *testing.T) {
 		f.lose = func(req *pb.Request, _ *pb.Response) bool { return req.GetTxn() != nil && req.GetTxn().Attempt == 0 }
 		_, err := f.r.Txn(f.ctx, &pb.Txn{
 			Conditions: []*pb.Condition{{Key: key(0)}}, Then: writes, Otherwise: writes, Reads: span(0, 1), Tag: "t", Claim: 1, Yields: true,
-			User: "u", Anchor: key(0),
+			User: "u", Anchor: key(0), Idempotency: &pb.Idempotency{Key: []byte("k"), Digest: make([]byte, 16)},
 		})
 		f.succeeds(err)
 		last := slices.IndexFunc(f.delivered, func(req *pb.Request) bool { return req.GetTxn().GetAttempt() > 0 })
 		retry := f.delivered[last].GetTxn().CloneVT()
 		// A batch cannot have the other fields.
-		_, err = f.r.Txn(f.ctx, &pb.Txn{Then: writes, Alone: true, Idempotency: &pb.Idempotency{}})
+		_, err = f.r.Txn(f.ctx, &pb.Txn{Then: writes, Alone: true})
 		f.succeeds(err)
 		retry.Alone = f.delivered[len(f.delivered)-1].GetTxn().GetAlone()
 		sent := retry.ProtoReflect()

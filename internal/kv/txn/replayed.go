@@ -59,9 +59,9 @@ func (c *Coordinator) readSums(ctx context.Context, branch []*pb.Write, earlier 
 		return nil
 	}
 	read, err := c.router.Get(ctx, added, earlier.At, route.ReadOptions{Pinned: true})
-	for _, v := range read.GetVersions() {
-		sum, _ := keys.Number(v.Exists, v.Value)
-		earlier.Sums = append(earlier.Sums, sum)
+	earlier.Sums = make([]int64, len(read.GetVersions()))
+	for i, v := range read.GetVersions() {
+		earlier.Sums[i], _ = keys.Number(v.Exists, v.Value)
 	}
 	return err
 }
