@@ -125,14 +125,17 @@ type Summary struct {
 	Data []PrefixCount
 	// BroughtBack counts the writes that an earlier rewind took back and this one brings back.
 	BroughtBack uint64
+	// Unjudged is for a diff with a Where.
+	Unjudged Unjudged
 }
 
 // summarize adds up a query's pages.
 func summarize(pages iter.Seq2[*pb.PageResult, error]) (s Summary, err error) {
 	var all rows.Sum
-	if s.At, err = total(pages, func(page *pb.PageResult) { all.AddSummary(page.Summary) }); err != nil {
+	if s.At, err = total(pages, func(page *pb.PageResult) { all.Add(page) }); err != nil {
 		return Summary{}, err
 	}
+	s.Unjudged = unjudgedOf(all.Page().Unjudged)
 	// A node corrects a summary for the transactions that stay, which may leave a tag or a prefix with nothing.
 	sum, none := all.Summary(), func(prefix *pb.PrefixCount) bool { return int64(prefix.Count) <= 0 }
 	s.Tags = slices.Grow(s.Tags, len(sum.Tags))
@@ -175,6 +178,8 @@ func (c *Client) deferred(ctx context.Context, prepare func() (query, error)) it
 type DiffOptions struct {
 	// From is required. A To of 0 means AsOfNow.
 	From, To Timestamp
+	// Where is as in ScanOptions, over key, before and after. Those are null where the key does not exist.
+	Where string
 	// Limit, Start and Unordered are as in ScanOptions.
 	Limit     int
 	Start     []byte
@@ -183,20 +188,26 @@ type DiffOptions struct {
 
 // Diff lists the keys in spans whose value or existence differs between two timestamps.
 func (c *Client) Diff(ctx context.Context, spans []Span, opts DiffOptions) *Listing[Change] {
-	return listChanges(c.diff(ctx, spans, opts, false))
+	return listChanges(c.diff(ctx, spans, opts, &pb.DiffQuery{Where: opts.Where}))
 }
 
 // DiffSummary totals Diff on the nodes.
 func (c *Client) DiffSummary(ctx context.Context, spans []Span, from, to Timestamp) (Summary, error) {
-	return summarize(c.diff(ctx, spans, DiffOptions{From: from, To: to}, true))
+	return c.DiffSummaryWhere(ctx, spans, from, to, "")
 }
 
-func (c *Client) diff(ctx context.Context, spans []Span, opts DiffOptions, summary bool) iter.Seq2[*pb.PageResult, error] {
+// DiffSummaryWhere is DiffSummary with DiffOptions.Where.
+func (c *Client) DiffSummaryWhere(ctx context.Context, spans []Span, from, to Timestamp, where string) (Summary, error) {
+	return summarize(c.diff(ctx, spans, DiffOptions{From: from, To: to}, &pb.DiffQuery{Summary: true, Where: where}))
+}
+
+func (c *Client) diff(ctx context.Context, spans []Span, opts DiffOptions, q *pb.DiffQuery) iter.Seq2[*pb.PageResult, error] {
+	q.From = int64(opts.From)
 	return c.deferred(ctx, func() (query, error) {
 		to, err := c.instant(ctx, spans, opts.To, opts.From)
 		return query{
 			spans: spans, at: to, limit: opts.Limit, start: opts.Start, opts: route.ReadOptions{Unordered: opts.Unordered},
-			kind: &pb.Page{Query: &pb.Page_Diff{Diff: &pb.DiffQuery{From: int64(opts.From), Summary: summary}}},
+			kind: &pb.Page{Query: &pb.Page_Diff{Diff: q}},
 		}, err
 	})
 }

@@ -18,8 +18,9 @@ import (
 type Listing[T any] struct {
 	pages iter.Seq2[*pb.PageResult, error]
 	// unpack yields a page's items, and reports whether to go on.
-	unpack func(*pb.PageResult, func(T, error) bool) bool
-	at     Timestamp
+	unpack   func(*pb.PageResult, func(T, error) bool) bool
+	at       Timestamp
+	unjudged *pb.Unjudged
 }
 
 // All yields the items. A failure is yielded last, so a loop that ends without one has seen them all.
@@ -33,13 +34,14 @@ func (l *Listing[T]) Borrow() iter.Seq2[T, error] { return l.items(rows.Recycle)
 // items yields the items, and passes each page's packed rows to done after the last of them.
 func (l *Listing[T]) items(done func([]byte)) iter.Seq2[T, error] {
 	return func(yield func(T, error) bool) {
+		l.unjudged = nil
 		for page, err := range l.pages {
 			if err != nil {
 				var none T
 				yield(none, err)
 				return
 			}
-			l.at = Timestamp(page.At)
+			l.at, l.unjudged = Timestamp(page.At), rows.AddUnjudged(l.unjudged, page.Unjudged)
 			if !l.unpack(page, yield) {
 				return
 			}
@@ -51,6 +53,9 @@ func (l *Listing[T]) items(done func([]byte)) iter.Seq2[T, error] {
 // At returns the timestamp that the listing reads at. It is known from the first item on, or once an
 // empty listing has ended.
 func (l *Listing[T]) At() Timestamp { return l.at }
+
+// Unjudged counts the items that the listing has left out so far, because its Where has no result for them.
+func (l *Listing[T]) Unjudged() Unjudged { return unjudgedOf(l.unjudged) }
 
 // Collect returns all the items, or else an error and none of them.
 func (l *Listing[T]) Collect() ([]T, error) {
@@ -141,6 +146,9 @@ type Row struct {
 type ScanOptions struct {
 	// At is a timestamp, Current or AsOfNow.
 	At Timestamp
+	// Where, if set, has the nodes return only the rows for which it is true. It is an expression in CEL over key and
+	// value, such as `value.total > 100`. Values are parsed as JSON. Check Listing.Unjudged afterwards.
+	Where string
 	// Limit is the most rows to return, if it is not 0.
 	Limit int
 	// Start, if set, leaves out the keys below it, or with Reverse those above it. With At and Limit,
@@ -160,7 +168,7 @@ func (c *Client) Scan(ctx context.Context, spans []Span, opts ScanOptions) *List
 	return &Listing[Row]{unpack: unpackRows, pages: c.pages(ctx, query{
 		spans: spans, at: opts.At, limit: opts.Limit, start: opts.Start,
 		opts: route.ReadOptions{Unordered: opts.Unordered, Replica: opts.Replica},
-		kind: &pb.Page{Query: &pb.Page_Rows{Rows: &pb.RowsQuery{Reverse: opts.Reverse, KeysOnly: opts.KeysOnly}}},
+		kind: &pb.Page{Query: &pb.Page_Rows{Rows: &pb.RowsQuery{Reverse: opts.Reverse, KeysOnly: opts.KeysOnly, Where: opts.Where}}},
 	})}
 }
 

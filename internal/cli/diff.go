@@ -18,6 +18,7 @@ type diffFlags struct {
 	from, to timeFlag
 	limit    countFlag
 	summary  bool
+	aggregateFlags
 }
 
 func diffCommand(a *app) *cobra.Command {
@@ -27,10 +28,12 @@ func diffCommand(a *app) *cobra.Command {
 		Short: "List the keys changed, created and deleted between two times",
 		Long: `List the keys whose value differs between two times: key, kind of change, value before,
 value after, and the tag of the last write. With --summary, count them by tag instead.
+In an expression, before is null for a key that was created, and after for one that was deleted.
 
-` + spansHelp + "\n" + timeHelp,
+` + spansHelp + "\n" + timeHelp + "\n" + exprHelp,
 		Example: `  ebb diff --prefix invoice/ --from 14:01 --summary
-  ebb diff --prefix invoice/ --from 14:01 --to 14:10 --json > damage.jsonl`,
+  ebb diff --prefix invoice/ --from 14:01 --to 14:10 --json > damage.jsonl
+  ebb diff --prefix invoice/ --from 14:01 --where 'before != null && after != null' --sum 'after.total - before.total'`,
 		Args: arguments(0, 0),
 		RunE: a.connected(func(ctx context.Context, _ []string) error { return a.diff(ctx, &f) }),
 	}
@@ -39,7 +42,9 @@ value after, and the tag of the last write. With --summary, count them by tag in
 	f.to.add(cmd, "to", "the later time `T` (default now)")
 	cmd.Flags().Var(&f.limit, "limit", "stop after this many keys")
 	cmd.Flags().BoolVar(&f.summary, "summary", false, "count the changes by tag, with samples")
+	f.add(cmd, overChanges, "limit", "summary")
 	cmd.MarkFlagsMutuallyExclusive("limit", "summary")
+	cmd.MarkFlagsMutuallyExclusive("count", "summary")
 	return cmd
 }
 
@@ -71,20 +76,25 @@ func (a *app) diff(ctx context.Context, f *diffFlags) error {
 		return err
 	}
 	if f.summary {
-		return a.diffSummary(ctx, spans, from, to)
+		return a.diffSummary(ctx, spans, from, to, f.Where)
 	}
-	changes := a.client.Diff(ctx, spans, client.DiffOptions{From: from, To: to, Limit: int(f.limit)})
+	if f.wanted() {
+		return a.aggregate(&f.aggregateFlags, f.limit, "", func() (client.Totals, error) { return a.client.AggregateDiff(ctx, spans, from, to, f.Aggregate) })
+	}
+	changes := a.client.Diff(ctx, spans, client.DiffOptions{From: from, To: to, Where: f.Where, Limit: int(f.limit)})
 	n, err := a.listChanges(changes.All(), changeStyle{})
 	if err == nil {
 		a.notef("%s between %s and %s", text.Count(n, "change"), a.describe(from), a.describe(changes.At()))
+		a.noteUnjudged(changes.Unjudged(), "row")
 	}
 	return err
 }
 
-func (a *app) diffSummary(ctx context.Context, spans []client.Span, from, to client.Timestamp) error {
+func (a *app) diffSummary(ctx context.Context, spans []client.Span, from, to client.Timestamp, where string) error {
 	progress := a.busy("Comparing")
-	summary, err := a.client.DiffSummary(ctx, spans, from, to)
+	summary, err := a.client.DiffSummaryWhere(ctx, spans, from, to, where)
 	progress.stop()
+	defer a.noteUnjudged(summary.Unjudged, "row")
 	if err != nil {
 		return err
 	}

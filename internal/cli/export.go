@@ -44,6 +44,7 @@ type exportFlags struct {
 	asOf   timeFlag
 	format formatFlag
 	output string
+	where  string
 }
 
 func exportCommand(a *app) *cobra.Command {
@@ -54,7 +55,7 @@ func exportCommand(a *app) *cobra.Command {
 		Long: `Write one consistent snapshot, exact for any bytes. Its last line has a row count and a checksum,
 so that import refuses a file that was cut off. CSV is safe to open in a spreadsheet.
 
-` + spansHelp + "\n" + timeHelp,
+` + spansHelp + "\n" + timeHelp + "\n" + exprHelp,
 		Example: `  ebb export --prefix invoice/ --as-of 14:01 --output invoices.csv
   ebb export --all | gzip > all.jsonl.gz`,
 		Args: arguments(0, 0),
@@ -62,6 +63,7 @@ so that import refuses a file that was cut off. CSV is safe to open in a spreads
 	}
 	f.spans.add(cmd)
 	f.asOf.add(cmd, "as-of", "export as of time `T` (default now)")
+	addWhere(cmd, &f.where, "keys", overValues)
 	f.format.add(cmd, "the format (default csv if --output ends in .csv, otherwise jsonl)")
 	cmd.Flags().StringVarP(&f.output, "output", "o", "-", "the `file` to write, which appears only once it is whole")
 	_ = cmd.MarkFlagFilename("output")
@@ -73,7 +75,7 @@ func (a *app) export(ctx context.Context, f *exportFlags) error {
 	if err != nil {
 		return err
 	}
-	rows := a.client.Scan(ctx, s.spans, client.ScanOptions{At: s.at})
+	rows := a.client.Scan(ctx, s.spans, client.ScanOptions{At: s.at, Where: f.where})
 	var count atomic.Int64
 	write := func(w io.Writer) error {
 		if !isTerminal(w) {
@@ -94,6 +96,7 @@ func (a *app) export(ctx context.Context, f *exportFlags) error {
 		return fmt.Errorf("the export failed after %s: %w", text.Count(count.Load(), "row"), err)
 	}
 	a.notef("Exported %s in %s, as of %s%s", text.Count(count.Load(), "row"), when.Rough(time.Since(start)), a.describe(rows.At()), s.why)
+	a.noteUnjudged(rows.Unjudged(), "row")
 	if a.json && !toStdout {
 		return a.printJSON(object{"count": count.Load(), "at": rows.At()})
 	}

@@ -8,16 +8,16 @@ import (
 	"github.com/ebbkv/ebb/client"
 	"github.com/ebbkv/ebb/internal/base/text"
 	"github.com/ebbkv/ebb/internal/ui/bulk"
-	"github.com/ebbkv/ebb/internal/ui/result"
 )
 
 func init() { register(groupData, scanCommand) }
 
 type scanFlags struct {
-	spans                    spanFlags
-	asOf                     timeFlag
-	limit                    countFlag
-	count, reverse, keysOnly bool
+	spans             spanFlags
+	asOf              timeFlag
+	limit             countFlag
+	reverse, keysOnly bool
+	aggregateFlags
 }
 
 func scanCommand(a *app) *cobra.Command {
@@ -28,19 +28,21 @@ func scanCommand(a *app) *cobra.Command {
 		Long: `List keys and values in key order, all at one timestamp. If the scan cannot finish, the exit code is not 0.
 A current scan covers at most 256 ranges. Past that use --as-of now, as --all does by itself.
 
-` + spansHelp + "\n" + timeHelp,
+` + spansHelp + "\n" + timeHelp + "\n" + exprHelp,
 		Example: `  ebb scan --prefix invoice/ --limit 20
   ebb scan --range invoice/100..invoice/200 --as-of -5m --json
-  ebb scan --all --count`,
+  ebb scan --all --count
+  ebb scan --prefix invoice/ --where 'value.total == 0'
+  ebb scan --prefix invoice/ --as-of 14:01 --where 'value.currency == "EUR"' --sum value.total --group-by value.tenant`,
 		Args: arguments(0, 0),
 		RunE: a.connected(func(ctx context.Context, _ []string) error { return a.scan(ctx, &f) }),
 	}
 	f.spans.add(cmd)
 	f.asOf.add(cmd, "as-of", "read as of time `T`")
 	cmd.Flags().Var(&f.limit, "limit", "stop after this many keys")
-	cmd.Flags().BoolVar(&f.count, "count", false, "print only how many keys there are")
 	cmd.Flags().BoolVar(&f.reverse, "reverse", false, "start from the last key")
 	cmd.Flags().BoolVar(&f.keysOnly, "keys-only", false, "leave the values out")
+	f.add(cmd, overValues, "limit", "reverse", "keys-only")
 	return cmd
 }
 
@@ -69,34 +71,18 @@ func (a *app) scan(ctx context.Context, f *scanFlags) error {
 	if err != nil {
 		return err
 	}
-	if f.count {
-		return a.count(ctx, s, f.limit)
+	if f.wanted() {
+		return a.aggregate(&f.aggregateFlags, f.limit, s.why, func() (client.Totals, error) { return a.client.Aggregate(ctx, s.spans, s.at, f.Aggregate) })
 	}
 	appendRow := a.appendRow
 	if f.keysOnly {
 		appendRow = a.appendRowKey
 	}
-	rows := a.client.Scan(ctx, s.spans, client.ScanOptions{At: s.at, Limit: int(f.limit), Reverse: f.reverse, KeysOnly: f.keysOnly})
+	rows := a.client.Scan(ctx, s.spans, client.ScanOptions{At: s.at, Where: f.Where, Limit: int(f.limit), Reverse: f.reverse, KeysOnly: f.keysOnly})
 	n, err := list(a, rows.All(), bulk.RowSize, appendRow)
 	if err == nil {
 		a.notef("%s as of %s%s", text.Count(n, "key"), a.describe(rows.At()), s.why)
+		a.noteUnjudged(rows.Unjudged(), "row")
 	}
-	return err
-}
-
-func (a *app) count(ctx context.Context, s snapshot, limit countFlag) error {
-	n, readAt, err := a.client.Count(ctx, s.spans, s.at)
-	if err != nil {
-		return err
-	}
-	if limit > 0 {
-		n = min(n, uint64(limit))
-	}
-	if a.json {
-		err = a.printJSON(result.Count{Count: n, At: readAt})
-	} else {
-		a.printf("%d", n)
-	}
-	a.notef("Counted as of %s%s", a.describe(readAt), s.why)
 	return err
 }

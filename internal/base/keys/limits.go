@@ -300,14 +300,14 @@ func CheckPage(p *pb.Page) error {
 	}
 	switch {
 	case p.GetRows() != nil:
-		return nil
+		return checkExpressions(p.GetRows().Where, p.GetRows().Aggregate)
 	case p.GetHistory() != nil:
 		if len(p.Spans) > 1 || !IsPoint(p.Spans[0]) {
 			return invalid("a history is of exactly one key")
 		}
 		return CheckKey(p.Spans[0].Start)
 	case p.GetDiff() != nil:
-		return checkPast(p.GetDiff().From, p.At)
+		return cmp.Or(checkPast(p.GetDiff().From, p.At), checkExpressions(p.GetDiff().Where, p.GetDiff().Aggregate))
 	case p.GetPlan() != nil:
 		if times := p.GetPlan().Times; !slices.IsSorted(times) || len(times) > 0 && times[0] <= 0 {
 			return invalid("the times of a plan's query must be timestamps, in order")

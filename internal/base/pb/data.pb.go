@@ -1944,10 +1944,13 @@ func (*Page_Chains) isPage_Query() {}
 func (*Page_Versions) isPage_Query() {}
 
 type RowsQuery struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Reverse       bool                   `protobuf:"varint,1,opt,name=reverse,proto3" json:"reverse,omitempty"`
-	KeysOnly      bool                   `protobuf:"varint,2,opt,name=keys_only,json=keysOnly,proto3" json:"keys_only,omitempty"`
-	CountOnly     bool                   `protobuf:"varint,3,opt,name=count_only,json=countOnly,proto3" json:"count_only,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Reverse   bool                   `protobuf:"varint,1,opt,name=reverse,proto3" json:"reverse,omitempty"`
+	KeysOnly  bool                   `protobuf:"varint,2,opt,name=keys_only,json=keysOnly,proto3" json:"keys_only,omitempty"`
+	CountOnly bool                   `protobuf:"varint,3,opt,name=count_only,json=countOnly,proto3" json:"count_only,omitempty"`
+	// If set, only the rows for which this is true. It is CEL, over key and value.
+	Where         string     `protobuf:"bytes,160,opt,name=where,proto3" json:"where,omitempty"`
+	Aggregate     *Aggregate `protobuf:"bytes,161,opt,name=aggregate,proto3" json:"aggregate,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2003,6 +2006,20 @@ func (x *RowsQuery) GetCountOnly() bool {
 	return false
 }
 
+func (x *RowsQuery) GetWhere() string {
+	if x != nil {
+		return x.Where
+	}
+	return ""
+}
+
+func (x *RowsQuery) GetAggregate() *Aggregate {
+	if x != nil {
+		return x.Aggregate
+	}
+	return nil
+}
+
 // HistoryQuery lists the versions of the one key in spans, newest first, from Page.at back to
 // the one in force at the earliest readable time.
 type HistoryQuery struct {
@@ -2052,9 +2069,12 @@ func (x *HistoryQuery) GetEarliest() int64 {
 
 // DiffQuery finds the keys whose value or existence differs between from and Page.at.
 type DiffQuery struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	From          int64                  `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
-	Summary       bool                   `protobuf:"varint,2,opt,name=summary,proto3" json:"summary,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	From    int64                  `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
+	Summary bool                   `protobuf:"varint,2,opt,name=summary,proto3" json:"summary,omitempty"`
+	// As in RowsQuery, over key, before and after.
+	Where         string     `protobuf:"bytes,160,opt,name=where,proto3" json:"where,omitempty"`
+	Aggregate     *Aggregate `protobuf:"bytes,161,opt,name=aggregate,proto3" json:"aggregate,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2101,6 +2121,20 @@ func (x *DiffQuery) GetSummary() bool {
 		return x.Summary
 	}
 	return false
+}
+
+func (x *DiffQuery) GetWhere() string {
+	if x != nil {
+		return x.Where
+	}
+	return ""
+}
+
+func (x *DiffQuery) GetAggregate() *Aggregate {
+	if x != nil {
+		return x.Aggregate
+	}
+	return nil
 }
 
 // PlanQuery finds what a rewind committed just after Page.at changes, and the conflicts it leaves.
@@ -2843,6 +2877,9 @@ type PageResult struct {
 	Unattributed uint64 `protobuf:"varint,51,opt,name=unattributed,proto3" json:"unattributed,omitempty"`
 	// With ChainsQuery.dates.
 	Undated []*Undated `protobuf:"bytes,52,rep,name=undated,proto3" json:"undated,omitempty"`
+	// With an aggregate, in no order.
+	Groups   []*GroupTotal `protobuf:"bytes,160,rep,name=groups,proto3" json:"groups,omitempty"`
+	Unjudged *Unjudged     `protobuf:"bytes,161,opt,name=unjudged,proto3" json:"unjudged,omitempty"`
 	// For a VersionsQuery, unless it found nothing.
 	KeyVersions   *VersionsResult `protobuf:"bytes,200,opt,name=key_versions,json=keyVersions,proto3" json:"key_versions,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -3001,6 +3038,20 @@ func (x *PageResult) GetUnattributed() uint64 {
 func (x *PageResult) GetUndated() []*Undated {
 	if x != nil {
 		return x.Undated
+	}
+	return nil
+}
+
+func (x *PageResult) GetGroups() []*GroupTotal {
+	if x != nil {
+		return x.Groups
+	}
+	return nil
+}
+
+func (x *PageResult) GetUnjudged() *Unjudged {
+	if x != nil {
+		return x.Unjudged
 	}
 	return nil
 }
@@ -3581,7 +3632,7 @@ var File_data_proto protoreflect.FileDescriptor
 const file_data_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"data.proto\x12\x06ebb.v1\x1a\ffilter.proto\x1a\x11idempotency.proto\x1a\n" +
+	"data.proto\x12\x06ebb.v1\x1a\ffilter.proto\x1a\x11idempotency.proto\x1a\vquery.proto\x1a\n" +
 	"rule.proto\x1a\x0eversions.proto\".\n" +
 	"\x04Span\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
@@ -3726,17 +3777,21 @@ const file_data_proto_rawDesc = "" +
 	"\x06vacant\x18\x15 \x01(\v2\x13.ebb.v1.VacantQueryH\x00R\x06vacant\x12-\n" +
 	"\x06chains\x18\x16 \x01(\v2\x13.ebb.v1.ChainsQueryH\x00R\x06chains\x124\n" +
 	"\bversions\x18\xc8\x01 \x01(\v2\x15.ebb.v1.VersionsQueryH\x00R\bversionsB\a\n" +
-	"\x05query\"a\n" +
+	"\x05query\"\xaa\x01\n" +
 	"\tRowsQuery\x12\x18\n" +
 	"\areverse\x18\x01 \x01(\bR\areverse\x12\x1b\n" +
 	"\tkeys_only\x18\x02 \x01(\bR\bkeysOnly\x12\x1d\n" +
 	"\n" +
-	"count_only\x18\x03 \x01(\bR\tcountOnly\"*\n" +
+	"count_only\x18\x03 \x01(\bR\tcountOnly\x12\x15\n" +
+	"\x05where\x18\xa0\x01 \x01(\tR\x05where\x120\n" +
+	"\taggregate\x18\xa1\x01 \x01(\v2\x11.ebb.v1.AggregateR\taggregate\"*\n" +
 	"\fHistoryQuery\x12\x1a\n" +
-	"\bearliest\x18\x01 \x01(\x03R\bearliest\"9\n" +
+	"\bearliest\x18\x01 \x01(\x03R\bearliest\"\x82\x01\n" +
 	"\tDiffQuery\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x03R\x04from\x12\x18\n" +
-	"\asummary\x18\x02 \x01(\bR\asummary\"\x93\x04\n" +
+	"\asummary\x18\x02 \x01(\bR\asummary\x12\x15\n" +
+	"\x05where\x18\xa0\x01 \x01(\tR\x05where\x120\n" +
+	"\taggregate\x18\xa1\x01 \x01(\v2\x11.ebb.v1.AggregateR\taggregate\"\x93\x04\n" +
 	"\tPlanQuery\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\x03R\x02to\x12\x19\n" +
 	"\bonly_tag\x18\x02 \x01(\tR\aonlyTag\x12\x18\n" +
@@ -3805,7 +3860,7 @@ const file_data_proto_rawDesc = "" +
 	"\x04from\x18\x01 \x01(\x03R\x04from\x12\x14\n" +
 	"\x05width\x18\x02 \x01(\x03R\x05width\x12\x10\n" +
 	"\x03job\x18\x03 \x01(\x04R\x03job\x12\x18\n" +
-	"\aattempt\x18\x04 \x01(\x04R\aattempt\"\x9a\x05\n" +
+	"\aattempt\x18\x04 \x01(\x04R\aattempt\"\xf6\x05\n" +
 	"\n" +
 	"PageResult\x12\x0e\n" +
 	"\x02at\x18\x01 \x01(\x03R\x02at\x12\x12\n" +
@@ -3826,7 +3881,9 @@ const file_data_proto_rawDesc = "" +
 	"\x10format1_revivals\x18\x1e \x01(\x04R\x0fformat1Revivals\x12\x1a\n" +
 	"\bearliest\x182 \x01(\x03R\bearliest\x12\"\n" +
 	"\funattributed\x183 \x01(\x04R\funattributed\x12)\n" +
-	"\aundated\x184 \x03(\v2\x0f.ebb.v1.UndatedR\aundated\x12:\n" +
+	"\aundated\x184 \x03(\v2\x0f.ebb.v1.UndatedR\aundated\x12+\n" +
+	"\x06groups\x18\xa0\x01 \x03(\v2\x12.ebb.v1.GroupTotalR\x06groups\x12-\n" +
+	"\bunjudged\x18\xa1\x01 \x01(\v2\x10.ebb.v1.UnjudgedR\bunjudged\x12:\n" +
 	"\fkey_versions\x18\xc8\x01 \x01(\v2\x16.ebb.v1.VersionsResultR\vkeyVersions\"\xd1\x02\n" +
 	"\x06Change\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12'\n" +
@@ -3972,10 +4029,13 @@ var file_data_proto_goTypes = []any{
 	(*Bucket)(nil),            // 40: ebb.v1.Bucket
 	(*Idempotency)(nil),       // 41: ebb.v1.Idempotency
 	(*VersionsQuery)(nil),     // 42: ebb.v1.VersionsQuery
-	(*Rule)(nil),              // 43: ebb.v1.Rule
-	(*Exceptions)(nil),        // 44: ebb.v1.Exceptions
-	(*Filter)(nil),            // 45: ebb.v1.Filter
-	(*VersionsResult)(nil),    // 46: ebb.v1.VersionsResult
+	(*Aggregate)(nil),         // 43: ebb.v1.Aggregate
+	(*Rule)(nil),              // 44: ebb.v1.Rule
+	(*Exceptions)(nil),        // 45: ebb.v1.Exceptions
+	(*Filter)(nil),            // 46: ebb.v1.Filter
+	(*GroupTotal)(nil),        // 47: ebb.v1.GroupTotal
+	(*Unjudged)(nil),          // 48: ebb.v1.Unjudged
+	(*VersionsResult)(nil),    // 49: ebb.v1.VersionsResult
 }
 var file_data_proto_depIdxs = []int32{
 	5,  // 0: ebb.v1.Range.span:type_name -> ebb.v1.Span
@@ -4006,37 +4066,41 @@ var file_data_proto_depIdxs = []int32{
 	29, // 25: ebb.v1.Page.vacant:type_name -> ebb.v1.VacantQuery
 	30, // 26: ebb.v1.Page.chains:type_name -> ebb.v1.ChainsQuery
 	42, // 27: ebb.v1.Page.versions:type_name -> ebb.v1.VersionsQuery
-	43, // 28: ebb.v1.PlanQuery.rule:type_name -> ebb.v1.Rule
-	44, // 29: ebb.v1.PlanQuery.exceptions:type_name -> ebb.v1.Exceptions
-	27, // 30: ebb.v1.PlanQuery.writes:type_name -> ebb.v1.WritesQuery
-	4,  // 31: ebb.v1.PlanQuery.format1:type_name -> ebb.v1.PlanQuery.Format1
-	45, // 32: ebb.v1.ChosenQuery.filter:type_name -> ebb.v1.Filter
-	43, // 33: ebb.v1.ChainsQuery.rule:type_name -> ebb.v1.Rule
-	11, // 34: ebb.v1.PageResult.versions:type_name -> ebb.v1.Version
-	35, // 35: ebb.v1.PageResult.changes:type_name -> ebb.v1.Change
-	38, // 36: ebb.v1.PageResult.summary:type_name -> ebb.v1.Summary
-	40, // 37: ebb.v1.PageResult.buckets:type_name -> ebb.v1.Bucket
-	36, // 38: ebb.v1.PageResult.writes:type_name -> ebb.v1.ListedWrite
-	32, // 39: ebb.v1.PageResult.census:type_name -> ebb.v1.Census
-	31, // 40: ebb.v1.PageResult.undated:type_name -> ebb.v1.Undated
-	46, // 41: ebb.v1.PageResult.key_versions:type_name -> ebb.v1.VersionsResult
-	11, // 42: ebb.v1.Change.before:type_name -> ebb.v1.Version
-	11, // 43: ebb.v1.Change.after:type_name -> ebb.v1.Version
-	11, // 44: ebb.v1.Change.discarded:type_name -> ebb.v1.Version
-	11, // 45: ebb.v1.Change.undamaged:type_name -> ebb.v1.Version
-	11, // 46: ebb.v1.ListedWrite.version:type_name -> ebb.v1.Version
-	11, // 47: ebb.v1.ListedWrite.cause:type_name -> ebb.v1.Version
-	39, // 48: ebb.v1.Summary.tags:type_name -> ebb.v1.TagSummary
-	35, // 49: ebb.v1.Summary.samples:type_name -> ebb.v1.Change
-	37, // 50: ebb.v1.Summary.lowered:type_name -> ebb.v1.PrefixCount
-	37, // 51: ebb.v1.Summary.fallen:type_name -> ebb.v1.PrefixCount
-	37, // 52: ebb.v1.Summary.risen:type_name -> ebb.v1.PrefixCount
-	37, // 53: ebb.v1.Summary.data:type_name -> ebb.v1.PrefixCount
-	54, // [54:54] is the sub-list for method output_type
-	54, // [54:54] is the sub-list for method input_type
-	54, // [54:54] is the sub-list for extension type_name
-	54, // [54:54] is the sub-list for extension extendee
-	0,  // [0:54] is the sub-list for field type_name
+	43, // 28: ebb.v1.RowsQuery.aggregate:type_name -> ebb.v1.Aggregate
+	43, // 29: ebb.v1.DiffQuery.aggregate:type_name -> ebb.v1.Aggregate
+	44, // 30: ebb.v1.PlanQuery.rule:type_name -> ebb.v1.Rule
+	45, // 31: ebb.v1.PlanQuery.exceptions:type_name -> ebb.v1.Exceptions
+	27, // 32: ebb.v1.PlanQuery.writes:type_name -> ebb.v1.WritesQuery
+	4,  // 33: ebb.v1.PlanQuery.format1:type_name -> ebb.v1.PlanQuery.Format1
+	46, // 34: ebb.v1.ChosenQuery.filter:type_name -> ebb.v1.Filter
+	44, // 35: ebb.v1.ChainsQuery.rule:type_name -> ebb.v1.Rule
+	11, // 36: ebb.v1.PageResult.versions:type_name -> ebb.v1.Version
+	35, // 37: ebb.v1.PageResult.changes:type_name -> ebb.v1.Change
+	38, // 38: ebb.v1.PageResult.summary:type_name -> ebb.v1.Summary
+	40, // 39: ebb.v1.PageResult.buckets:type_name -> ebb.v1.Bucket
+	36, // 40: ebb.v1.PageResult.writes:type_name -> ebb.v1.ListedWrite
+	32, // 41: ebb.v1.PageResult.census:type_name -> ebb.v1.Census
+	31, // 42: ebb.v1.PageResult.undated:type_name -> ebb.v1.Undated
+	47, // 43: ebb.v1.PageResult.groups:type_name -> ebb.v1.GroupTotal
+	48, // 44: ebb.v1.PageResult.unjudged:type_name -> ebb.v1.Unjudged
+	49, // 45: ebb.v1.PageResult.key_versions:type_name -> ebb.v1.VersionsResult
+	11, // 46: ebb.v1.Change.before:type_name -> ebb.v1.Version
+	11, // 47: ebb.v1.Change.after:type_name -> ebb.v1.Version
+	11, // 48: ebb.v1.Change.discarded:type_name -> ebb.v1.Version
+	11, // 49: ebb.v1.Change.undamaged:type_name -> ebb.v1.Version
+	11, // 50: ebb.v1.ListedWrite.version:type_name -> ebb.v1.Version
+	11, // 51: ebb.v1.ListedWrite.cause:type_name -> ebb.v1.Version
+	39, // 52: ebb.v1.Summary.tags:type_name -> ebb.v1.TagSummary
+	35, // 53: ebb.v1.Summary.samples:type_name -> ebb.v1.Change
+	37, // 54: ebb.v1.Summary.lowered:type_name -> ebb.v1.PrefixCount
+	37, // 55: ebb.v1.Summary.fallen:type_name -> ebb.v1.PrefixCount
+	37, // 56: ebb.v1.Summary.risen:type_name -> ebb.v1.PrefixCount
+	37, // 57: ebb.v1.Summary.data:type_name -> ebb.v1.PrefixCount
+	58, // [58:58] is the sub-list for method output_type
+	58, // [58:58] is the sub-list for method input_type
+	58, // [58:58] is the sub-list for extension type_name
+	58, // [58:58] is the sub-list for extension extendee
+	0,  // [0:58] is the sub-list for field type_name
 }
 
 func init() { file_data_proto_init() }
@@ -4046,6 +4110,7 @@ func file_data_proto_init() {
 	}
 	file_filter_proto_init()
 	file_idempotency_proto_init()
+	file_query_proto_init()
 	file_rule_proto_init()
 	file_versions_proto_init()
 	file_data_proto_msgTypes[17].OneofWrappers = []any{

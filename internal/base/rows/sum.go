@@ -4,7 +4,8 @@ import "github.com/ebbkv/ebb/internal/base/pb"
 
 // Totals reports whether a query's pages are added up, and hold no list of items.
 func Totals(q *pb.Page) bool {
-	return q.GetDiff().GetSummary() || q.GetPlan().GetSummary() || q.GetActivity() != nil || q.GetChosen() != nil || q.GetVacant() != nil && q.Limit == 0
+	return AggregateOf(q) != nil ||
+		q.GetDiff().GetSummary() || q.GetPlan().GetSummary() || q.GetActivity() != nil || q.GetChosen() != nil || q.GetVacant() != nil && q.Limit == 0
 }
 
 // Sum adds up such pages, in time that follows their size however many tags they have. It does not modify them.
@@ -13,6 +14,8 @@ type Sum struct {
 	firstWrite          int64
 	occupied            [][]byte
 	chart               Chart
+	groups              Groups
+	unjudged            *pb.Unjudged
 	// Each of summaries has under half the tags of the one before, so that no tag is merged more than a few times.
 	summaries []*pb.Summary
 	bytes     int
@@ -28,8 +31,13 @@ func (s *Sum) Add(page *pb.PageResult) {
 	for _, b := range page.Buckets {
 		AddWrites(&s.chart, b.Index, b.Tag, b.User, b.Writes, b.FirstWrite, b.LastWrite)
 	}
+	s.groups.AddTotals(page.Groups)
+	s.unjudged = AddUnjudged(s.unjudged, page.Unjudged)
 	s.AddSummary(page.Summary)
 }
+
+// TooManyGroups reports whether the query must end with ErrTooManyGroups.
+func (s *Sum) TooManyGroups() bool { return s.groups.Len() > MaxGroups }
 
 // AddSummary adds a summary, which may be nil.
 func (s *Sum) AddSummary(summary *pb.Summary) {
@@ -56,6 +64,7 @@ func (s *Sum) Summary() *pb.Summary { return sumOf(s.summaries...) }
 // Page returns the sum of the pages.
 func (s *Sum) Page() *pb.PageResult {
 	page := &pb.PageResult{Count: s.count, Unattributed: s.unattributed, FirstWrite: s.firstWrite, Occupied: s.occupied, Buckets: s.chart.Buckets}
+	page.Groups, page.Unjudged = s.groups.Totals(), s.unjudged
 	if len(s.summaries) > 0 {
 		page.Summary = s.Summary()
 	}
@@ -65,7 +74,7 @@ func (s *Sum) Page() *pb.PageResult {
 // Bytes returns about how much memory the sum takes.
 func (s *Sum) Bytes() int {
 	const tagBytes = 160
-	bytes := s.bytes + s.chart.Bytes
+	bytes := s.bytes + s.chart.Bytes + s.groups.Bytes
 	for _, summary := range s.summaries {
 		bytes += tagBytes * len(summary.Tags)
 	}

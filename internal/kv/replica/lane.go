@@ -1,6 +1,9 @@
 package replica
 
-import "github.com/ebbkv/ebb/internal/base/pb"
+import (
+	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/base/rows"
+)
 
 // Lane is a kind of read. A read waits only behind others of its kind.
 type Lane int
@@ -23,7 +26,7 @@ func getsUnless(bulk bool) Lane {
 }
 
 func laneOf(p *pb.Page) Lane {
-	bulk := p.Limit == 0 || p.Limit > smallPage
+	bulk := p.Limit == 0 || p.Limit > smallPage || rows.Evaluates(p) // a filter may read a whole page for one row
 	if p.GetChosen() != nil || p.GetActivity() != nil || bulk && (p.GetChains() != nil || p.GetPlan() != nil) {
 		return Plans
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/base/rows"
 )
 
 // addUp answers a query of totals with a request for each node, which adds up its own ranges' pages. The index of changes
@@ -18,7 +19,8 @@ func (s *scan) addUp(ctx context.Context, spans []*pb.Span) error {
 	}
 	var mu sync.Mutex
 	var rest []*pb.Span
-	pages := []*pb.PageResult{{At: s.at}} // in case no range has anything to say
+	var groups rows.Sum                // an aggregate's pages are added as they come, since each may have thousands of groups
+	pages := make([]*pb.PageResult, 1) // for their sum, which also stands in if no range has anything to say
 	err = s.r.Ask(ctx, division, Question{
 		Request: func(spans []*pb.Span) *pb.Request {
 			return &pb.Request{Pinned: s.pinned(), Op: &pb.Request_Page{Page: s.page(spans, s.at, 0)}}
@@ -35,8 +37,13 @@ func (s *scan) addUp(ctx context.Context, spans []*pb.Span) error {
 			}
 			mu.Lock()
 			defer mu.Unlock()
-			if pages = append(pages, page); page.More {
+			if page.More {
 				rest = append(rest, keys.Clip(a.Spans, &pb.Span{Start: page.Resume})...)
+			}
+			if rows.AggregateOf(s.query) == nil {
+				pages = append(pages, page)
+			} else if groups.Add(page); groups.TooManyGroups() {
+				return rows.ErrTooManyGroups
 			}
 			return nil
 		},
@@ -44,6 +51,8 @@ func (s *scan) addUp(ctx context.Context, spans []*pb.Span) error {
 	if err != nil {
 		return err
 	}
+	pages[0] = groups.Page()
+	pages[0].At = s.at
 	for _, page := range pages {
 		if !s.deliver(page) {
 			return nil

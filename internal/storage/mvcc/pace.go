@@ -40,6 +40,9 @@ func classOf(category vfs.DiskWriteCategory) budget.Class {
 // Pace makes the reader call step between the short steps of its long passes.
 func (r *Reader) Pace(step func()) { r.yield = step }
 
+// Yield ends such a step, for a caller that has long work of its own to do at one key.
+func (r *Reader) Yield() { r.yield() }
+
 // hurry lifts the limit on flushes, which the caller is about to wait for, until done is called.
 func (u *upkeep) hurry() (done func()) {
 	u.awaitingFlush.Add(1)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 
 	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/storage/expr"
 	"github.com/ebbkv/ebb/internal/storage/mvcc"
 )
 
@@ -12,10 +13,14 @@ func (p *page) diff(q *pb.DiffQuery) error {
 	if from > p.request.At {
 		return pb.Errorf(pb.Code_INVALID, "the diff starts at %d, after its end at %d", from, p.request.At)
 	}
+	eval, err := p.evaluate(expr.Changes, q.GetWhere(), q.GetAggregate())
+	if err != nil {
+		return err
+	}
 	out := p.newChanges(q.GetSummary())
 	defer out.finish()
 	var value []byte
-	return p.eachWritten(from, func(c *mvcc.Cursor) bool {
+	err = p.eachWritten(from, func(c *mvcc.Cursor) bool {
 		after := c.Newest()
 		is := *c.Load(after)
 		value = append(value[:0], is.Value...)
@@ -24,8 +29,13 @@ func (p *page) diff(q *pb.DiffQuery) error {
 		if was.Exists == is.Exists && bytes.Equal(was.Value, value) {
 			return true
 		}
-		if p.full() {
+		if p.full() || eval.exhausted() {
 			return false
+		}
+		if eval != nil {
+			if eval.row.SetChange(c.Key(), was.Value, was.Exists, value, is.Exists); !eval.lists(c.Key()) {
+				return true
+			}
 		}
 		out.count(is.Tag, after.At, was.Exists, is.Exists)
 		if out.wantsChange() {
@@ -34,4 +44,5 @@ func (p *page) diff(q *pb.DiffQuery) error {
 		}
 		return true
 	})
+	return eval.finish(err)
 }

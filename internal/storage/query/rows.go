@@ -5,6 +5,7 @@ import (
 
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/rows"
+	"github.com/ebbkv/ebb/internal/storage/expr"
 	"github.com/ebbkv/ebb/internal/storage/mvcc"
 )
 
@@ -15,9 +16,18 @@ const longScan = 32 << 10
 func (p *page) rows(q *pb.RowsQuery) error {
 	result := p.result
 	keysOnly, countOnly := q.GetKeysOnly(), q.GetCountOnly()
-	return p.each(mvcc.Walk{Live: true, Reverse: q.GetReverse()}, func(c *mvcc.Cursor) bool {
-		if p.full() {
+	eval, err := p.evaluate(expr.Values, q.GetWhere(), q.GetAggregate())
+	if err != nil {
+		return err
+	}
+	err = p.each(mvcc.Walk{Live: true, Reverse: q.GetReverse()}, func(c *mvcc.Cursor) bool {
+		if p.full() || eval.exhausted() {
 			return false
+		}
+		if eval != nil {
+			if eval.row.SetValue(c.Key(), c.Load(c.Newest()).Value); !eval.lists(c.Key()) {
+				return true
+			}
 		}
 		result.Count++
 		if countOnly {
@@ -35,6 +45,7 @@ func (p *page) rows(q *pb.RowsQuery) error {
 		p.size = len(result.Rows)
 		return true
 	})
+	return eval.finish(err)
 }
 
 // makeRoom grows the page to the size that it is likely to reach.

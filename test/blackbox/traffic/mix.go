@@ -141,7 +141,9 @@ func (w *worker) readPast(group record.Span) {
 	again := *op
 	if w.call(op, w.door.read) && op.Kind == record.Scan {
 		again.ID, again.Replica = w.lastID.Add(1), 1+w.rand.IntN(3)
-		w.call(&again, w.native.read)
+		if w.call(&again, w.native.read) && again.ID%4 == 0 {
+			w.filterAndTotal(&again)
+		}
 	}
 }
 
@@ -157,7 +159,9 @@ func (w *worker) lookAround(group record.Span) {
 		op.Since = w.past(op)
 		op.AsOf = max(op.Since, w.ago(w.upTo(time.Second)).at)
 		chart := *op
-		w.call(op, w.native.diff)
+		if w.call(op, w.native.diff) && op.ID%4 == 0 {
+			w.filterAndTotal(op)
+		}
 		chart.ID, chart.Kind = w.lastID.Add(1), record.Activity
 		w.call(&chart, w.native.activity)
 	case n < 19:

@@ -1,0 +1,258 @@
+package expr
+
+import (
+	"errors"
+	"fmt"
+	"regexp"
+	"strings"
+	"sync"
+
+	"cel.dev/cel-go/cel"
+	"cel.dev/cel-go/common/ast"
+	"cel.dev/cel-go/common/env"
+	"cel.dev/cel-go/common/types"
+	"cel.dev/cel-go/common/types/ref"
+	"cel.dev/cel-go/ext"
+	"cel.dev/cel-go/interpreter"
+
+	"github.com/ebbkv/ebb/internal/base/pb"
+)
+
+// Scope is the variables that an expression may use.
+type Scope int
+
+// The scopes.
+const (
+	Values  Scope = iota // key and value
+	Changes              // key, before and after
+)
+
+func (s Scope) values() []string {
+	if s == Values {
+		return []string{"value"}
+	}
+	return []string{"before", "after"}
+}
+
+// Result is what an expression has to give.
+type Result int
+
+// The results.
+const (
+	Condition Result = iota
+	Number
+	Anything
+)
+
+// Expr is a compiled expression. Any number of goroutines may evaluate it.
+type Expr struct {
+	source  string
+	program cel.Program
+	// path is set if the expression only selects fields from a variable.
+	path []string
+}
+
+type cacheKey struct {
+	source string
+	scope  Scope
+	result Result
+}
+
+// cache spares each page of a query the compiling, which takes as long as several hundred rows.
+var cache struct {
+	sync.Mutex
+	compiled map[cacheKey]*Expr
+}
+
+const maxCached = 256
+
+// Compile returns nil for an empty source. Its error is INVALID, and says what is wrong and where.
+func Compile(source string, scope Scope, result Result) (*Expr, error) {
+	if source == "" {
+		return nil, nil
+	}
+	key := cacheKey{source, scope, result}
+	cache.Lock()
+	e := cache.compiled[key]
+	cache.Unlock()
+	if e != nil {
+		return e, nil
+	}
+	e, err := compile(source, scope, result)
+	if err != nil {
+		return nil, pb.Errorf(pb.Code_INVALID, "the expression `%.200s` is not valid: %v", source, err)
+	}
+	cache.Lock()
+	defer cache.Unlock()
+	if cache.compiled == nil || len(cache.compiled) >= maxCached {
+		cache.compiled = map[cacheKey]*Expr{}
+	}
+	cache.compiled[key] = e
+	return e, nil
+}
+
+var environments = [...]func() (*cel.Env, error){
+	Values:  sync.OnceValues(Values.environment),
+	Changes: sync.OnceValues(Changes.environment),
+}
+
+func (s Scope) environment() (*cel.Env, error) {
+	options := []cel.EnvOption{
+		cel.StdLib(cel.StdLibSubset(&env.LibrarySubset{ExcludeFunctions: []*env.Function{{Name: "double"}, {Name: "uint"}}})),
+		cel.OptionalTypes(),
+		ext.Strings(ext.StringsVersion(0)), // later versions format floats
+		cel.Variable("key", cel.StringType),
+	}
+	for _, name := range []string{"decimal", "double"} {
+		options = append(options, cel.Function(name, cel.Overload("to_"+name, []*cel.Type{cel.DynType}, cel.IntType, cel.UnaryBinding(toNumber))))
+	}
+	for _, name := range s.values() {
+		options = append(options, cel.Variable(name, cel.DynType))
+	}
+	return cel.NewCustomEnv(options...)
+}
+
+func compile(source string, scope Scope, result Result) (*Expr, error) {
+	environment, err := environments[scope]()
+	if err != nil {
+		return nil, err
+	}
+	if err := check(environment, source, scope, result); err != nil {
+		return nil, err
+	}
+	// The program is made from a tree without types, so that each call goes by the values that it meets.
+	parsed, _ := environment.Parse(source) // check has done so
+	tree := parsed.NativeRep()
+	e := &Expr{source: source, path: pathOf(tree.Expr())}
+	literals, err := exactLiterals(tree, source)
+	if err == nil {
+		err = addMeters(tree)
+	}
+	if err != nil {
+		return nil, err
+	}
+	e.program, err = environment.Program(parsed,
+		cel.OptimizeRegex(interpreter.MatchesRegexOptimization),
+		cel.CustomDecoratorV2(func(step interpreter.InterpretableV2) (interpreter.InterpretableV2, error) {
+			switch step := step.(type) {
+			case interpreter.InterpretableConst:
+				if exact := literals[step.ID()]; exact != nil {
+					return interpreter.NewConstValue(step.ID(), exact), nil
+				}
+			case interpreter.InterpretableCall:
+				if operator := operators[step.Function()]; operator != nil {
+					return newBinary(step, func(_ *interpreter.ExecutionFrame, a, b ref.Val) ref.Val { return operator(a, b) }), nil
+				} else if metered := meters[step.Function()]; metered != nil {
+					return newBinary(step, metered), nil
+				}
+			}
+			return step, nil
+		}))
+	return e, err
+}
+
+// check has CEL's checker judge an expression as if all its numbers were integers. It would refuse 1 + 0.5.
+func check(environment *cel.Env, source string, scope Scope, result Result) error {
+	tree, issues := environment.Parse(source)
+	if issues.Err() == nil {
+		for _, literal := range inexactLiterals(tree.NativeRep()) {
+			literal.SetKindCase(ast.NewExprFactory().NewLiteral(literal.ID(), types.IntOne))
+		}
+		tree, issues = environment.Check(tree)
+	}
+	if issues.Err() != nil {
+		first := issues.Errors()[0]
+		message := strings.TrimSuffix(first.Message, " (in container '')")
+		if strings.HasPrefix(message, "undeclared reference") {
+			message += fmt.Sprintf("; the variables are key, %s", strings.Join(scope.values(), ", "))
+		}
+		return fmt.Errorf("at column %d, %s", max(first.Location.Column(), 0)+1, message)
+	}
+	switch kind := tree.OutputType().Kind(); {
+	case kind == types.DynKind:
+	case result == Condition && kind != types.BoolKind:
+		return errors.New("it must be true or false")
+	case result == Number && kind != types.IntKind:
+		return errors.New("it must be a number")
+	}
+	return nil
+}
+
+// nodesOf returns the nodes of an expression, each after those inside it.
+func nodesOf(e ast.Expr) (nodes []ast.Expr) {
+	ast.PostOrderVisit(e, ast.NewExprVisitor(func(node ast.Expr) { nodes = append(nodes, node) }))
+	return nodes
+}
+
+// inexactLiterals returns the numbers that the parser has read as floats, or as unsigned.
+func inexactLiterals(tree *ast.AST) (literals []ast.Expr) {
+	for _, node := range nodesOf(tree.Expr()) {
+		if node.Kind() == ast.LiteralKind && (node.AsLiteral().Type() == types.DoubleType || node.AsLiteral().Type() == types.UintType) {
+			literals = append(literals, node)
+		}
+	}
+	return literals
+}
+
+var floatLiteral = regexp.MustCompile(`^(-?)\s*([0-9]*\.?[0-9]+(?:[eE][-+]?[0-9]+)?)`)
+
+// exactLiterals reads those numbers again from the source, since the parser has rounded them. It returns them by node.
+func exactLiterals(tree *ast.AST, source string) (map[int64]ref.Val, error) {
+	exact, runes := map[int64]ref.Val{}, []rune(source)
+	for _, literal := range inexactLiterals(tree) {
+		text := fmt.Sprint(literal.AsLiteral().Value())
+		if literal.AsLiteral().Type() == types.DoubleType {
+			place, _ := tree.SourceInfo().GetOffsetRange(literal.ID())
+			parts := floatLiteral.FindStringSubmatch(string(runes[min(int(place.Start), len(runes)):]))
+			if parts == nil {
+				return nil, fmt.Errorf("the number %s cannot be read exactly", text)
+			}
+			text = parts[1] + parts[2]
+		}
+		if exact[literal.ID()] = parseNumber(text); types.IsError(exact[literal.ID()]) {
+			return nil, fmt.Errorf("%v", exact[literal.ID()])
+		}
+	}
+	return exact, nil
+}
+
+func pathOf(e ast.Expr) []string {
+	switch {
+	case e.Kind() == ast.IdentKind:
+		return []string{e.AsIdent()}
+	case e.Kind() == ast.SelectKind && !e.AsSelect().IsTestOnly():
+		if path := pathOf(e.AsSelect().Operand()); path != nil {
+			return append(path, e.AsSelect().FieldName())
+		}
+	}
+	return nil
+}
+
+// binary is a step of a program that takes the place of a call with two arguments.
+type binary struct {
+	id          int64
+	left, right interpreter.InterpretableV2
+	apply       binaryFunc
+}
+
+type binaryFunc func(frame *interpreter.ExecutionFrame, a, b ref.Val) ref.Val
+
+func newBinary(call interpreter.InterpretableCall, apply binaryFunc) *binary {
+	return &binary{call.ID(), call.Args()[0], call.Args()[1], apply}
+}
+
+func (b *binary) ID() int64 { return b.id }
+
+func (b *binary) Eval(a interpreter.Activation) ref.Val { return interpreter.EvalActivation(a, b.Exec) }
+
+func (b *binary) Exec(frame *interpreter.ExecutionFrame) ref.Val {
+	left := b.left.Exec(frame)
+	if types.IsError(left) {
+		return left
+	}
+	right := b.right.Exec(frame)
+	if types.IsError(right) {
+		return right
+	}
+	return b.apply(frame, left, right)
+}

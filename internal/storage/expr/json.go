@@ -1,0 +1,311 @@
+package expr
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"reflect"
+	"slices"
+	"strconv"
+
+	"cel.dev/cel-go/common/types"
+	"cel.dev/cel-go/common/types/ref"
+	"cel.dev/cel-go/common/types/traits"
+	"github.com/go-json-experiment/json/jsontext"
+
+	"github.com/ebbkv/ebb/internal/base/decimal"
+	"github.com/ebbkv/ebb/internal/base/rows"
+)
+
+var errNotJSON = errors.New("the value is not JSON")
+
+// document is a stored value, which is parsed when an expression first reads it.
+type document struct {
+	raw    []byte
+	exists bool
+	parsed ref.Val
+	// top keeps its memory from row to row.
+	top object
+}
+
+func (d *document) reset(raw []byte, exists bool) { d.raw, d.exists, d.parsed = raw, exists, nil }
+
+// readAbsent reports whether an expression has read the value, and found none.
+func (d *document) readAbsent() bool { return d.parsed != nil && !d.exists }
+
+func (d *document) value(r *Row) ref.Val {
+	switch {
+	case d.parsed != nil:
+	case !d.exists:
+		d.parsed = types.NullValue
+	default:
+		raw := bytes.Trim(d.raw, " \t\r\n")
+		if len(raw) > 0 && raw[0] == '{' {
+			d.parsed = d.top.parse(r, raw)
+		} else if r.parser.valid(raw) {
+			d.parsed = r.convert(raw)
+		} else {
+			d.parsed = types.WrapErr(errNotJSON)
+		}
+	}
+	return d.parsed
+}
+
+// parser splits JSON into its outermost parts.
+type parser struct {
+	input   bytes.Buffer
+	decoder jsontext.Decoder
+}
+
+// Of two members with one name the last counts, as in JavaScript, Python and Go.
+var allowDuplicates = jsontext.AllowDuplicateNames(true)
+
+func (p *parser) begin(raw []byte) *jsontext.Decoder {
+	p.input = *bytes.NewBuffer(raw) // the decoder reads a bytes.Buffer in place
+	p.decoder.Reset(&p.input, allowDuplicates)
+	return &p.decoder
+}
+
+func (p *parser) valid(raw []byte) bool {
+	whole, err := p.begin(raw).ReadValue()
+	return err == nil && len(whole) == len(raw)
+}
+
+// split passes on the items of a list, or the names and values of an object in turn. It reports whether all of raw is valid.
+func (p *parser) split(raw []byte, take func(part []byte)) bool {
+	d := p.begin(raw)
+	_, err := d.ReadToken()
+	for err == nil && d.PeekKind() != '}' && d.PeekKind() != ']' {
+		var part []byte
+		if part, err = d.ReadValue(); err == nil {
+			end := int(d.InputOffset())
+			take(raw[end-len(part) : end])
+		}
+	}
+	if err == nil {
+		_, err = d.ReadToken()
+	}
+	return err == nil && int(d.InputOffset()) == len(raw)
+}
+
+// convert returns the value of JSON that is known to be valid.
+func (r *Row) convert(raw []byte) ref.Val {
+	switch raw[0] {
+	case '"':
+		return types.String(unquote(raw))
+	case 't', 'f':
+		return types.Bool(raw[0] == 't')
+	case 'n':
+		return types.NullValue
+	case '{':
+		return new(object).parse(r, raw)
+	case '[':
+		var parts [][]byte
+		if r.parser.split(raw, func(part []byte) { parts = append(parts, part) }); !r.charge(len(parts) + len(raw)/bytesPerStep) {
+			return types.WrapErr(ErrTooCostly)
+		}
+		items := make([]ref.Val, len(parts))
+		for i, part := range parts {
+			items[i] = r.convert(part)
+		}
+		return types.NewRefValList(types.DefaultTypeAdapter, items)
+	}
+	return parseNumber(raw)
+}
+
+func unquote(quoted []byte) []byte {
+	if bytes.IndexByte(quoted, '\\') < 0 {
+		return quoted[1 : len(quoted)-1]
+	}
+	text, _ := jsontext.AppendUnquote(nil, quoted) // it is known to be valid
+	return text
+}
+
+// object is a JSON object whose members are converted when they are first read.
+type object struct {
+	row     *Row
+	bytes   int
+	members []member
+	// byName is made only for an expression that takes the object as a whole, or if searching members would be slow.
+	byName map[string]*member
+}
+
+type member struct {
+	name, raw []byte
+	value     ref.Val
+}
+
+const fewMembers = 128
+
+func (o *object) parse(r *Row, raw []byte) ref.Val {
+	*o = object{row: r, bytes: len(raw), members: o.members[:0]}
+	var name []byte
+	valid := r.parser.split(raw, func(part []byte) {
+		if name == nil {
+			name = part
+		} else {
+			o.members, name = append(o.members, member{name: unquote(name), raw: part}), nil
+		}
+	})
+	if !r.charge(len(o.members) + len(raw)/bytesPerStep) {
+		return types.WrapErr(ErrTooCostly)
+	} else if !valid {
+		return types.WrapErr(errNotJSON)
+	}
+	return o
+}
+
+func (o *object) index() map[string]*member {
+	if o.byName == nil {
+		o.byName = make(map[string]*member, len(o.members))
+		for i := range o.members {
+			o.byName[string(o.members[i].name)] = &o.members[i]
+		}
+	}
+	return o.byName
+}
+
+// member returns nil if there is none of that name.
+func (o *object) member(name string) ref.Val {
+	var found *member
+	if len(o.members) > fewMembers {
+		found = o.index()[name]
+	} else {
+		for i := len(o.members) - 1; i >= 0 && found == nil; i-- {
+			if string(o.members[i].name) == name {
+				found = &o.members[i]
+			}
+		}
+	}
+	if found == nil {
+		return nil
+	}
+	if found.value == nil {
+		found.value = o.row.convert(found.raw)
+	}
+	return found.value
+}
+
+// The rest of its methods make it a traits.Mapper.
+
+func (o *object) Find(key ref.Val) (ref.Val, bool) {
+	name, ok := key.(types.String)
+	if !ok {
+		return nil, false
+	}
+	v := o.member(string(name))
+	return v, v != nil
+}
+
+func (o *object) Get(key ref.Val) ref.Val {
+	if v, found := o.Find(key); found {
+		return v
+	}
+	return types.NewErr("no such key: %v", key)
+}
+
+func (o *object) Contains(key ref.Val) ref.Val {
+	_, found := o.Find(key)
+	return types.Bool(found)
+}
+
+// Iterator goes in the document's order, so that every replica gets the same result.
+func (o *object) Iterator() traits.Iterator {
+	var names []string
+	for i := range o.members {
+		if m := &o.members[i]; o.index()[string(m.name)] == m {
+			names = append(names, string(m.name))
+		}
+	}
+	return types.NewStringList(types.DefaultTypeAdapter, names).Iterator()
+}
+
+func (o *object) Equal(other ref.Val) ref.Val {
+	entries, ok := other.(traits.Mapper)
+	if !ok || o.Size() != entries.Size() {
+		return types.False
+	}
+	for it := o.Iterator(); it.HasNext() == types.True; {
+		name := it.Next()
+		v, found := entries.Find(name)
+		if !found {
+			return types.False
+		}
+		if equal := types.Equal(o.Get(name), v); equal != types.True {
+			return equal
+		}
+	}
+	return types.True
+}
+
+func (o *object) ConvertToType(t ref.Type) ref.Val {
+	if t == types.TypeType {
+		return types.MapType
+	}
+	return types.NewErr("an object cannot be converted to %s", t.TypeName())
+}
+
+func (o *object) ConvertToNative(reflect.Type) (any, error) { return nil, errNotNative }
+func (o *object) Size() ref.Val                             { return types.Int(len(o.index())) }
+func (o *object) Type() ref.Type                            { return types.MapType }
+func (o *object) Value() any                                { return o }
+
+var errLongGroup = fmt.Errorf("its group takes over %d bytes to name", rows.MaxGroupBytes)
+
+// appendJSON appends the one JSON text that a value and all that equal it have. It fails once dst is longer than limit.
+func appendJSON(dst []byte, v ref.Val, limit int) (_ []byte, err error) {
+	switch v := v.(type) {
+	case *types.Err:
+		return dst, v
+	case types.Null:
+		dst = append(dst, "null"...)
+	case types.Bool:
+		dst = strconv.AppendBool(dst, bool(v))
+	case types.Int:
+		dst = strconv.AppendInt(dst, int64(v), 10)
+	case *exact:
+		dst = append(dst, decimal.Format(&v.Decimal)...)
+	case types.String:
+		if dst, err = jsontext.AppendQuote(dst, string(v)); err != nil {
+			err = errors.New("its group is not UTF-8")
+		}
+	case types.Timestamp:
+		return appendJSON(dst, types.Timestamp{Time: v.UTC()}.ConvertToType(types.StringType), limit)
+	case types.Duration, *types.Type:
+		return appendJSON(dst, v.ConvertToType(types.StringType), limit)
+	case traits.Iterable:
+		dst, err = appendItems(dst, v, limit)
+	default:
+		err = fmt.Errorf("%s cannot name a group", describe(v))
+	}
+	if err == nil && len(dst) > limit {
+		err = errLongGroup
+	}
+	return dst, err
+}
+
+// appendItems appends a list, or an object with its members in order.
+func appendItems(dst []byte, v traits.Iterable, limit int) ([]byte, error) {
+	entries, isMap := v.(traits.Mapper)
+	var items [][]byte
+	for it, room := v.Iterator(), limit-len(dst); it.HasNext() == types.True; {
+		next := it.Next()
+		if isMap && next.Type() != types.StringType {
+			return dst, errors.New("a group's members must be named by strings")
+		}
+		item, err := appendJSON(nil, next, room)
+		if isMap && err == nil {
+			item, err = appendJSON(append(item, ':'), entries.Get(next), room)
+		}
+		if err != nil {
+			return dst, err
+		}
+		items, room = append(items, item), room-len(item)
+	}
+	brackets := "[]"
+	if isMap {
+		brackets = "{}"
+		slices.SortFunc(items, bytes.Compare)
+	}
+	return append(append(append(dst, brackets[0]), bytes.Join(items, []byte(","))...), brackets[1]), nil
+}

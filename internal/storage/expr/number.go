@@ -1,0 +1,159 @@
+package expr
+
+import (
+	"cmp"
+	"errors"
+	"reflect"
+
+	celoperators "cel.dev/cel-go/common/operators"
+	"cel.dev/cel-go/common/types"
+	"cel.dev/cel-go/common/types/ref"
+	"cel.dev/cel-go/common/types/traits"
+	"github.com/cockroachdb/apd/v3"
+
+	"github.com/ebbkv/ebb/internal/base/decimal"
+)
+
+// Every number has exactly one form: CEL's own int if it is whole and fits, and otherwise an *exact. So CEL's equality,
+// its `in` and its indexing are right as they are, and only ordering and arithmetic have to be replaced.
+
+// exact stands where CEL has double.
+type exact struct{ apd.Decimal }
+
+func parseNumber[T string | []byte](text T) ref.Val {
+	coefficient, exponent, ok := decimal.Short(text)
+	if ok && exponent == 0 {
+		return types.Int(coefficient)
+	}
+	n := new(exact)
+	if ok {
+		n.SetFinite(coefficient, exponent)
+		return n
+	}
+	if err := decimal.Parse(&n.Decimal, text); err != nil {
+		return types.WrapErr(err)
+	}
+	return n.canonical()
+}
+
+func (n *exact) canonical() ref.Val {
+	n.Reduce(&n.Decimal)
+	if err := decimal.Check(&n.Decimal); err != nil {
+		return types.WrapErr(err)
+	}
+	if n.Exponent >= 0 {
+		if whole, err := n.Int64(); err == nil {
+			return types.Int(whole)
+		}
+	}
+	return n
+}
+
+// toDecimal sets d to v, if that is a number.
+func toDecimal(d *apd.Decimal, v ref.Val) bool {
+	switch v := v.(type) {
+	case types.Int:
+		d.SetInt64(int64(v))
+	case *exact:
+		d.Set(&v.Decimal)
+	default:
+		return false
+	}
+	return true
+}
+
+// toNumber is the function decimal.
+func toNumber(v ref.Val) ref.Val {
+	switch v := v.(type) {
+	case types.Int, *exact:
+		return v
+	case types.String:
+		return parseNumber(string(v))
+	}
+	return types.NewErr("%s cannot be read as a number", describe(v))
+}
+
+var errNotNative = errors.New("the value has no form in Go")
+
+func (n *exact) ConvertToNative(reflect.Type) (any, error) { return nil, errNotNative }
+func (n *exact) Type() ref.Type                            { return types.DoubleType }
+func (n *exact) Value() any                                { return decimal.Format(&n.Decimal) }
+
+func (n *exact) ConvertToType(t ref.Type) ref.Val {
+	switch t {
+	case types.TypeType:
+		return types.DoubleType
+	case types.StringType:
+		return types.String(decimal.Format(&n.Decimal))
+	case types.IntType:
+		whole := new(exact)
+		n.Modf(&whole.Decimal, nil)
+		return whole.canonical()
+	}
+	return types.NewErr("a number cannot be converted to %s", t.TypeName())
+}
+
+func (n *exact) Equal(other ref.Val) ref.Val {
+	m, ok := other.(*exact)
+	return types.Bool(ok && n.Cmp(&m.Decimal) == 0)
+}
+
+func (n *exact) Negate() ref.Val {
+	negated := new(exact)
+	negated.Neg(&n.Decimal)
+	return negated.canonical()
+}
+
+// quotientDigits is where a division that does not come out is rounded. Nothing else ever is.
+const quotientDigits = 50
+
+// operators replace CEL's.
+var operators = map[string]func(a, b ref.Val) ref.Val{
+	celoperators.Less:          ordering(func(order int) bool { return order < 0 }),
+	celoperators.LessEquals:    ordering(func(order int) bool { return order <= 0 }),
+	celoperators.Greater:       ordering(func(order int) bool { return order > 0 }),
+	celoperators.GreaterEquals: ordering(func(order int) bool { return order >= 0 }),
+	celoperators.Add:           arithmetic("+", apd.BaseContext.Add, traits.Adder.Add),
+	celoperators.Subtract:      arithmetic("-", apd.BaseContext.Sub, traits.Subtractor.Subtract),
+	celoperators.Multiply:      arithmetic("*", apd.BaseContext.Mul, traits.Multiplier.Multiply),
+	celoperators.Divide:        arithmetic("/", apd.BaseContext.WithPrecision(quotientDigits).Quo, traits.Divider.Divide),
+	celoperators.Modulo:        arithmetic("%", apd.BaseContext.WithPrecision(2*decimal.MaxPlaces).Rem, traits.Modder.Modulo),
+}
+
+func ordering(holds func(order int) bool) func(a, b ref.Val) ref.Val {
+	return func(a, b ref.Val) ref.Val {
+		if i, ok := a.(types.Int); ok {
+			if j, ok := b.(types.Int); ok {
+				return types.Bool(holds(cmp.Compare(i, j)))
+			}
+		}
+		var x, y apd.Decimal
+		if toDecimal(&x, a) && toDecimal(&y, b) {
+			return types.Bool(holds(x.Cmp(&y)))
+		}
+		if comparer, ok := a.(traits.Comparer); ok {
+			if order, ok := comparer.Compare(b).(types.Int); ok {
+				return types.Bool(holds(int(order)))
+			}
+		}
+		return types.NewErr("%s cannot be compared with %s", describe(a), describe(b))
+	}
+}
+
+// arithmetic returns an operator that is exact on numbers, and does what CEL does on strings, lists and times.
+func arithmetic[Trait any](symbol string, onNumbers func(result, x, y *apd.Decimal) (apd.Condition, error), onOthers func(Trait, ref.Val) ref.Val) func(a, b ref.Val) ref.Val {
+	return func(a, b ref.Val) ref.Val {
+		var x, y exact
+		leftIsNumber, rightIsNumber := toDecimal(&x.Decimal, a), toDecimal(&y.Decimal, b)
+		if leftIsNumber && rightIsNumber {
+			if _, err := onNumbers(&x.Decimal, &x.Decimal, &y.Decimal); err != nil {
+				return types.WrapErr(err)
+			}
+			return x.canonical()
+		}
+		if operand, ok := a.(Trait); ok && !leftIsNumber && !rightIsNumber {
+			return onOthers(operand, b)
+		}
+		return types.NewErr("%s does not apply to %s and %s", symbol, describe(a), describe(b))
+	}
+}
