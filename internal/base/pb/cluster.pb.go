@@ -131,64 +131,67 @@ func (Lookup_Source) EnumDescriptor() ([]byte, []int) {
 type Problem_Kind int32
 
 const (
-	Problem_RANGE_UNAVAILABLE    Problem_Kind = 0
-	Problem_NODE_DOWN            Problem_Kind = 1
-	Problem_DISK_FULL            Problem_Kind = 2
-	Problem_UNDER_REPLICATED     Problem_Kind = 3
-	Problem_NODE_SLOW            Problem_Kind = 4
-	Problem_REWIND_STUCK         Problem_Kind = 5
-	Problem_CLOSED_LAG           Problem_Kind = 6
-	Problem_CLOCK_OFFSET         Problem_Kind = 7
-	Problem_COLLECTION_HELD      Problem_Kind = 8
-	Problem_VERSION_HELD         Problem_Kind = 9
-	Problem_COPY_FAILING         Problem_Kind = 10
-	Problem_DECOMMISSION_STUCK   Problem_Kind = 11
-	Problem_FREEZE_UNFINISHED    Problem_Kind = 12
-	Problem_FRAGILE              Problem_Kind = 13
-	Problem_LINK_FAILING         Problem_Kind = 14
-	Problem_CERTIFICATE_EXPIRING Problem_Kind = 15
-	Problem_RANGE_ABANDONED      Problem_Kind = 16
+	Problem_RANGE_UNAVAILABLE       Problem_Kind = 0
+	Problem_NODE_DOWN               Problem_Kind = 1
+	Problem_DISK_FULL               Problem_Kind = 2
+	Problem_UNDER_REPLICATED        Problem_Kind = 3
+	Problem_NODE_SLOW               Problem_Kind = 4
+	Problem_REWIND_STUCK            Problem_Kind = 5
+	Problem_CLOSED_LAG              Problem_Kind = 6
+	Problem_CLOCK_OFFSET            Problem_Kind = 7
+	Problem_COLLECTION_HELD         Problem_Kind = 8
+	Problem_VERSION_HELD            Problem_Kind = 9
+	Problem_COPY_FAILING            Problem_Kind = 10
+	Problem_DECOMMISSION_STUCK      Problem_Kind = 11
+	Problem_FREEZE_UNFINISHED       Problem_Kind = 12
+	Problem_FRAGILE                 Problem_Kind = 13
+	Problem_LINK_FAILING            Problem_Kind = 14
+	Problem_CERTIFICATE_EXPIRING    Problem_Kind = 15
+	Problem_RANGE_ABANDONED         Problem_Kind = 16
+	Problem_TIMEKEEPERS_UNAVAILABLE Problem_Kind = 130
 )
 
 // Enum value maps for Problem_Kind.
 var (
 	Problem_Kind_name = map[int32]string{
-		0:  "RANGE_UNAVAILABLE",
-		1:  "NODE_DOWN",
-		2:  "DISK_FULL",
-		3:  "UNDER_REPLICATED",
-		4:  "NODE_SLOW",
-		5:  "REWIND_STUCK",
-		6:  "CLOSED_LAG",
-		7:  "CLOCK_OFFSET",
-		8:  "COLLECTION_HELD",
-		9:  "VERSION_HELD",
-		10: "COPY_FAILING",
-		11: "DECOMMISSION_STUCK",
-		12: "FREEZE_UNFINISHED",
-		13: "FRAGILE",
-		14: "LINK_FAILING",
-		15: "CERTIFICATE_EXPIRING",
-		16: "RANGE_ABANDONED",
+		0:   "RANGE_UNAVAILABLE",
+		1:   "NODE_DOWN",
+		2:   "DISK_FULL",
+		3:   "UNDER_REPLICATED",
+		4:   "NODE_SLOW",
+		5:   "REWIND_STUCK",
+		6:   "CLOSED_LAG",
+		7:   "CLOCK_OFFSET",
+		8:   "COLLECTION_HELD",
+		9:   "VERSION_HELD",
+		10:  "COPY_FAILING",
+		11:  "DECOMMISSION_STUCK",
+		12:  "FREEZE_UNFINISHED",
+		13:  "FRAGILE",
+		14:  "LINK_FAILING",
+		15:  "CERTIFICATE_EXPIRING",
+		16:  "RANGE_ABANDONED",
+		130: "TIMEKEEPERS_UNAVAILABLE",
 	}
 	Problem_Kind_value = map[string]int32{
-		"RANGE_UNAVAILABLE":    0,
-		"NODE_DOWN":            1,
-		"DISK_FULL":            2,
-		"UNDER_REPLICATED":     3,
-		"NODE_SLOW":            4,
-		"REWIND_STUCK":         5,
-		"CLOSED_LAG":           6,
-		"CLOCK_OFFSET":         7,
-		"COLLECTION_HELD":      8,
-		"VERSION_HELD":         9,
-		"COPY_FAILING":         10,
-		"DECOMMISSION_STUCK":   11,
-		"FREEZE_UNFINISHED":    12,
-		"FRAGILE":              13,
-		"LINK_FAILING":         14,
-		"CERTIFICATE_EXPIRING": 15,
-		"RANGE_ABANDONED":      16,
+		"RANGE_UNAVAILABLE":       0,
+		"NODE_DOWN":               1,
+		"DISK_FULL":               2,
+		"UNDER_REPLICATED":        3,
+		"NODE_SLOW":               4,
+		"REWIND_STUCK":            5,
+		"CLOSED_LAG":              6,
+		"CLOCK_OFFSET":            7,
+		"COLLECTION_HELD":         8,
+		"VERSION_HELD":            9,
+		"COPY_FAILING":            10,
+		"DECOMMISSION_STUCK":      11,
+		"FREEZE_UNFINISHED":       12,
+		"FRAGILE":                 13,
+		"LINK_FAILING":            14,
+		"CERTIFICATE_EXPIRING":    15,
+		"RANGE_ABANDONED":         16,
+		"TIMEKEEPERS_UNAVAILABLE": 130,
 	}
 )
 
@@ -2192,8 +2195,9 @@ type NodeStatus struct {
 	// Some replica has not heard from a leader since the process started.
 	Starting bool `protobuf:"varint,8,opt,name=starting,proto3" json:"starting,omitempty"`
 	// When the node's certificate or its authority's runs out, or 0.
-	CertExpires   int64     `protobuf:"varint,9,opt,name=cert_expires,json=certExpires,proto3" json:"cert_expires,omitempty"`
-	Versions      *Versions `protobuf:"bytes,15,opt,name=versions,proto3" json:"versions,omitempty"`
+	CertExpires   int64        `protobuf:"varint,9,opt,name=cert_expires,json=certExpires,proto3" json:"cert_expires,omitempty"`
+	Keeper        *KeeperState `protobuf:"bytes,130,opt,name=keeper,proto3" json:"keeper,omitempty"`
+	Versions      *Versions    `protobuf:"bytes,15,opt,name=versions,proto3" json:"versions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2291,6 +2295,13 @@ func (x *NodeStatus) GetCertExpires() int64 {
 	return 0
 }
 
+func (x *NodeStatus) GetKeeper() *KeeperState {
+	if x != nil {
+		return x.Keeper
+	}
+	return nil
+}
+
 func (x *NodeStatus) GetVersions() *Versions {
 	if x != nil {
 		return x.Versions
@@ -2308,8 +2319,10 @@ type Status struct {
 	Ranges          uint64                 `protobuf:"varint,6,opt,name=ranges,proto3" json:"ranges,omitempty"`
 	Unavailable     uint64                 `protobuf:"varint,7,opt,name=unavailable,proto3" json:"unavailable,omitempty"`
 	UnderReplicated uint64                 `protobuf:"varint,8,opt,name=under_replicated,json=underReplicated,proto3" json:"under_replicated,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Unset until the first timekeepers have been chosen.
+	Epoch         *Epoch `protobuf:"bytes,130,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Status) Reset() {
@@ -2396,6 +2409,13 @@ func (x *Status) GetUnderReplicated() uint64 {
 		return x.UnderReplicated
 	}
 	return 0
+}
+
+func (x *Status) GetEpoch() *Epoch {
+	if x != nil {
+		return x.Epoch
+	}
+	return nil
 }
 
 // GetNodeStatus asks one node for its own status, as of now.
@@ -2571,7 +2591,7 @@ var File_cluster_proto protoreflect.FileDescriptor
 const file_cluster_proto_rawDesc = "" +
 	"\n" +
 	"\rcluster.proto\x12\x06ebb.v1\x1a\vclock.proto\x1a\n" +
-	"data.proto\x1a\rrestart.proto\"\xf5\x01\n" +
+	"data.proto\x1a\fepochs.proto\x1a\rrestart.proto\"\xf5\x01\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
@@ -2699,12 +2719,12 @@ const file_cluster_proto_rawDesc = "" +
 	"\x04span\x18\x01 \x01(\v2\f.ebb.v1.SpanR\x04span\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\"7\n" +
 	"\tRangeList\x12*\n" +
-	"\x06ranges\x18\x01 \x03(\v2\x12.ebb.v1.RangeStateR\x06ranges\"\xc4\x03\n" +
+	"\x06ranges\x18\x01 \x03(\v2\x12.ebb.v1.RangeStateR\x06ranges\"\xe2\x03\n" +
 	"\aProblem\x12(\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x14.ebb.v1.Problem.KindR\x04kind\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x14\n" +
 	"\x05range\x18\x03 \x01(\x04R\x05range\x12\x12\n" +
-	"\x04node\x18\x04 \x01(\rR\x04node\"\xca\x02\n" +
+	"\x04node\x18\x04 \x01(\rR\x04node\"\xe8\x02\n" +
 	"\x04Kind\x12\x15\n" +
 	"\x11RANGE_UNAVAILABLE\x10\x00\x12\r\n" +
 	"\tNODE_DOWN\x10\x01\x12\r\n" +
@@ -2724,7 +2744,8 @@ const file_cluster_proto_rawDesc = "" +
 	"\aFRAGILE\x10\r\x12\x10\n" +
 	"\fLINK_FAILING\x10\x0e\x12\x18\n" +
 	"\x14CERTIFICATE_EXPIRING\x10\x0f\x12\x13\n" +
-	"\x0fRANGE_ABANDONED\x10\x10\"\xca\a\n" +
+	"\x0fRANGE_ABANDONED\x10\x10\x12\x1c\n" +
+	"\x17TIMEKEEPERS_UNAVAILABLE\x10\x82\x01\"\xca\a\n" +
 	"\n" +
 	"StoreState\x12\x1a\n" +
 	"\breplicas\x18\x01 \x01(\rR\breplicas\x12\x18\n" +
@@ -2764,7 +2785,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\rshort_of_room\x18\x1d \x01(\bR\vshortOfRoom\x12\x1c\n" +
 	"\thandovers\x18\x1e \x01(\x04R\thandovers\x12\x12\n" +
 	"\x04busy\x18\x1f \x01(\x04R\x04busy\x12\x16\n" +
-	"\x06mended\x18< \x01(\bR\x06mended\"\xd1\x02\n" +
+	"\x06mended\x18< \x01(\bR\x06mended\"\xff\x02\n" +
 	"\n" +
 	"NodeStatus\x12 \n" +
 	"\x04node\x18\x01 \x01(\v2\f.ebb.v1.NodeR\x04node\x12\x12\n" +
@@ -2778,7 +2799,8 @@ const file_cluster_proto_rawDesc = "" +
 	"\bstopping\x18\a \x01(\bR\bstopping\x12\x1a\n" +
 	"\bstarting\x18\b \x01(\bR\bstarting\x12!\n" +
 	"\fcert_expires\x18\t \x01(\x03R\vcertExpires\x12,\n" +
-	"\bversions\x18\x0f \x01(\v2\x10.ebb.v1.VersionsR\bversions\"\x9a\x02\n" +
+	"\x06keeper\x18\x82\x01 \x01(\v2\x13.ebb.v1.KeeperStateR\x06keeper\x12,\n" +
+	"\bversions\x18\x0f \x01(\v2\x10.ebb.v1.VersionsR\bversions\"\xc0\x02\n" +
 	"\x06Status\x12+\n" +
 	"\bproblems\x18\x01 \x03(\v2\x0f.ebb.v1.ProblemR\bproblems\x12(\n" +
 	"\x05nodes\x18\x02 \x03(\v2\x12.ebb.v1.NodeStatusR\x05nodes\x12&\n" +
@@ -2787,7 +2809,8 @@ const file_cluster_proto_rawDesc = "" +
 	"\bearliest\x18\x05 \x01(\x03R\bearliest\x12\x16\n" +
 	"\x06ranges\x18\x06 \x01(\x04R\x06ranges\x12 \n" +
 	"\vunavailable\x18\a \x01(\x04R\vunavailable\x12)\n" +
-	"\x10under_replicated\x18\b \x01(\x04R\x0funderReplicated\"\x0f\n" +
+	"\x10under_replicated\x18\b \x01(\x04R\x0funderReplicated\x12$\n" +
+	"\x05epoch\x18\x82\x01 \x01(\v2\r.ebb.v1.EpochR\x05epoch\"\x0f\n" +
 	"\rGetNodeStatus\"\x7f\n" +
 	"\x05Order\x12\x14\n" +
 	"\x05range\x18\x01 \x01(\x04R\x05range\x12\x1e\n" +
@@ -2852,6 +2875,8 @@ var file_cluster_proto_goTypes = []any{
 	(*Doubt)(nil),         // 36: ebb.v1.Doubt
 	(*Route)(nil),         // 37: ebb.v1.Route
 	(*Waiting)(nil),       // 38: ebb.v1.Waiting
+	(*KeeperState)(nil),   // 39: ebb.v1.KeeperState
+	(*Epoch)(nil),         // 40: ebb.v1.Epoch
 }
 var file_cluster_proto_depIdxs = []int32{
 	0,  // 0: ebb.v1.Node.state:type_name -> ebb.v1.Node.State
@@ -2887,16 +2912,18 @@ var file_cluster_proto_depIdxs = []int32{
 	38, // 30: ebb.v1.StoreState.waiting:type_name -> ebb.v1.Waiting
 	3,  // 31: ebb.v1.NodeStatus.node:type_name -> ebb.v1.Node
 	29, // 32: ebb.v1.NodeStatus.store:type_name -> ebb.v1.StoreState
-	5,  // 33: ebb.v1.NodeStatus.versions:type_name -> ebb.v1.Versions
-	28, // 34: ebb.v1.Status.problems:type_name -> ebb.v1.Problem
-	30, // 35: ebb.v1.Status.nodes:type_name -> ebb.v1.NodeStatus
-	8,  // 36: ebb.v1.Status.policy:type_name -> ebb.v1.Policy
-	35, // 37: ebb.v1.Pinned.Part.span:type_name -> ebb.v1.Span
-	38, // [38:38] is the sub-list for method output_type
-	38, // [38:38] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	39, // 33: ebb.v1.NodeStatus.keeper:type_name -> ebb.v1.KeeperState
+	5,  // 34: ebb.v1.NodeStatus.versions:type_name -> ebb.v1.Versions
+	28, // 35: ebb.v1.Status.problems:type_name -> ebb.v1.Problem
+	30, // 36: ebb.v1.Status.nodes:type_name -> ebb.v1.NodeStatus
+	8,  // 37: ebb.v1.Status.policy:type_name -> ebb.v1.Policy
+	40, // 38: ebb.v1.Status.epoch:type_name -> ebb.v1.Epoch
+	35, // 39: ebb.v1.Pinned.Part.span:type_name -> ebb.v1.Span
+	40, // [40:40] is the sub-list for method output_type
+	40, // [40:40] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_cluster_proto_init() }
@@ -2906,6 +2933,7 @@ func file_cluster_proto_init() {
 	}
 	file_clock_proto_init()
 	file_data_proto_init()
+	file_epochs_proto_init()
 	file_restart_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -531,7 +531,9 @@ type ReportResult struct {
 	Orders []*Order               `protobuf:"bytes,2,rep,name=orders,proto3" json:"orders,omitempty"`
 	Meta   *Route                 `protobuf:"bytes,3,opt,name=meta,proto3" json:"meta,omitempty"`
 	// The next report must be a full one.
-	Resend        bool `protobuf:"varint,4,opt,name=resend,proto3" json:"resend,omitempty"`
+	Resend bool `protobuf:"varint,4,opt,name=resend,proto3" json:"resend,omitempty"`
+	// Set if the node lacks it.
+	Epoch         *Epoch `protobuf:"bytes,130,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -594,12 +596,20 @@ func (x *ReportResult) GetResend() bool {
 	return false
 }
 
+func (x *ReportResult) GetEpoch() *Epoch {
+	if x != nil {
+		return x.Epoch
+	}
+	return nil
+}
+
 // Control is the rest of what nodes ask of each other.
 type Control struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Op:
 	//
 	//	*Control_Nudge_
+	//	*Control_ShareEpoch
 	//	*Control_Meet_
 	//	*Control_Survey_
 	//	*Control_Publish_
@@ -653,6 +663,15 @@ func (x *Control) GetNudge() *Control_Nudge {
 	if x != nil {
 		if x, ok := x.Op.(*Control_Nudge_); ok {
 			return x.Nudge
+		}
+	}
+	return nil
+}
+
+func (x *Control) GetShareEpoch() *ShareEpoch {
+	if x != nil {
+		if x, ok := x.Op.(*Control_ShareEpoch); ok {
+			return x.ShareEpoch
 		}
 	}
 	return nil
@@ -729,6 +748,10 @@ type Control_Nudge_ struct {
 	Nudge *Control_Nudge `protobuf:"bytes,1,opt,name=nudge,proto3,oneof"`
 }
 
+type Control_ShareEpoch struct {
+	ShareEpoch *ShareEpoch `protobuf:"bytes,130,opt,name=share_epoch,json=shareEpoch,proto3,oneof"`
+}
+
 type Control_Meet_ struct {
 	Meet *Control_Meet `protobuf:"bytes,2,opt,name=meet,proto3,oneof"`
 }
@@ -761,6 +784,8 @@ type Control_ShareNote struct {
 
 func (*Control_Nudge_) isControl_Op() {}
 
+func (*Control_ShareEpoch) isControl_Op() {}
+
 func (*Control_Meet_) isControl_Op() {}
 
 func (*Control_Survey_) isControl_Op() {}
@@ -782,7 +807,8 @@ type ControlResult struct {
 	FirstRange uint64                 `protobuf:"varint,3,opt,name=first_range,json=firstRange,proto3" json:"first_range,omitempty"`
 	TestLink   *Control_TestLink      `protobuf:"bytes,4,opt,name=test_link,json=testLink,proto3" json:"test_link,omitempty"`
 	// Only its edition and users are set.
-	LaterUsers    *Update `protobuf:"bytes,5,opt,name=later_users,json=laterUsers,proto3" json:"later_users,omitempty"`
+	LaterUsers    *Update      `protobuf:"bytes,5,opt,name=later_users,json=laterUsers,proto3" json:"later_users,omitempty"`
+	Keeper        *KeeperState `protobuf:"bytes,130,opt,name=keeper,proto3" json:"keeper,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -848,6 +874,13 @@ func (x *ControlResult) GetTestLink() *Control_TestLink {
 func (x *ControlResult) GetLaterUsers() *Update {
 	if x != nil {
 		return x.LaterUsers
+	}
+	return nil
+}
+
+func (x *ControlResult) GetKeeper() *KeeperState {
+	if x != nil {
+		return x.Keeper
 	}
 	return nil
 }
@@ -1498,7 +1531,7 @@ var File_control_proto protoreflect.FileDescriptor
 const file_control_proto_rawDesc = "" +
 	"\n" +
 	"\rcontrol.proto\x12\x06ebb.v1\x1a\vclock.proto\x1a\rcluster.proto\x1a\n" +
-	"data.proto\x1a\vusers.proto\"\xc6\x02\n" +
+	"data.proto\x1a\fepochs.proto\x1a\vusers.proto\"\xc6\x02\n" +
 	"\tBootstrap\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\rR\x04node\x12\"\n" +
@@ -1537,14 +1570,17 @@ const file_control_proto_rawDesc = "" +
 	"\x04full\x18\x03 \x01(\bR\x04full\x12\x12\n" +
 	"\x04term\x18\x04 \x01(\x04R\x04term\x12)\n" +
 	"\aedition\x18\x05 \x01(\v2\x0f.ebb.v1.EditionR\aedition\x12\x12\n" +
-	"\x04lost\x18\x06 \x03(\rR\x04lost\"\x98\x01\n" +
+	"\x04lost\x18\x06 \x03(\rR\x04lost\"\xbe\x01\n" +
 	"\fReportResult\x12&\n" +
 	"\x06update\x18\x01 \x01(\v2\x0e.ebb.v1.UpdateR\x06update\x12%\n" +
 	"\x06orders\x18\x02 \x03(\v2\r.ebb.v1.OrderR\x06orders\x12!\n" +
 	"\x04meta\x18\x03 \x01(\v2\r.ebb.v1.RouteR\x04meta\x12\x16\n" +
-	"\x06resend\x18\x04 \x01(\bR\x06resend\"\x9d\b\n" +
+	"\x06resend\x18\x04 \x01(\bR\x06resend\x12$\n" +
+	"\x05epoch\x18\x82\x01 \x01(\v2\r.ebb.v1.EpochR\x05epoch\"\xd5\b\n" +
 	"\aControl\x12-\n" +
-	"\x05nudge\x18\x01 \x01(\v2\x15.ebb.v1.Control.NudgeH\x00R\x05nudge\x12*\n" +
+	"\x05nudge\x18\x01 \x01(\v2\x15.ebb.v1.Control.NudgeH\x00R\x05nudge\x126\n" +
+	"\vshare_epoch\x18\x82\x01 \x01(\v2\x12.ebb.v1.ShareEpochH\x00R\n" +
+	"shareEpoch\x12*\n" +
 	"\x04meet\x18\x02 \x01(\v2\x14.ebb.v1.Control.MeetH\x00R\x04meet\x120\n" +
 	"\x06survey\x18\x03 \x01(\v2\x16.ebb.v1.Control.SurveyH\x00R\x06survey\x123\n" +
 	"\apublish\x18\x04 \x01(\v2\x17.ebb.v1.Control.PublishH\x00R\apublish\x123\n" +
@@ -1578,7 +1614,7 @@ const file_control_proto_rawDesc = "" +
 	"\apadding\x18\x01 \x01(\fR\apadding\x12\x18\n" +
 	"\asuspect\x18\x02 \x01(\bR\asuspect\x12\x16\n" +
 	"\x06passed\x18\x03 \x01(\x04R\x06passedB\x04\n" +
-	"\x02op\"\xea\x01\n" +
+	"\x02op\"\x98\x02\n" +
 	"\rControlResult\x12(\n" +
 	"\x04meet\x18\x01 \x01(\v2\x14.ebb.v1.Control.MeetR\x04meet\x12&\n" +
 	"\x06survey\x18\x02 \x01(\v2\x0e.ebb.v1.ReportR\x06survey\x12\x1f\n" +
@@ -1586,7 +1622,8 @@ const file_control_proto_rawDesc = "" +
 	"firstRange\x125\n" +
 	"\ttest_link\x18\x04 \x01(\v2\x18.ebb.v1.Control.TestLinkR\btestLink\x12/\n" +
 	"\vlater_users\x18\x05 \x01(\v2\x0e.ebb.v1.UpdateR\n" +
-	"laterUsers\"<\n" +
+	"laterUsers\x12,\n" +
+	"\x06keeper\x18\x82\x01 \x01(\v2\x13.ebb.v1.KeeperStateR\x06keeper\"<\n" +
 	"\tPinRecord\x12\x1d\n" +
 	"\x03pin\x18\x01 \x01(\v2\v.ebb.v1.PinR\x03pin\x12\x10\n" +
 	"\x03due\x18\x02 \x01(\x03R\x03due\"N\n" +
@@ -1649,9 +1686,12 @@ var file_control_proto_goTypes = []any{
 	(*NodeStatus)(nil),           // 27: ebb.v1.NodeStatus
 	(*RangeState)(nil),           // 28: ebb.v1.RangeState
 	(*Order)(nil),                // 29: ebb.v1.Order
-	(*Doubt)(nil),                // 30: ebb.v1.Doubt
-	(*Pin)(nil),                  // 31: ebb.v1.Pin
-	(*User)(nil),                 // 32: ebb.v1.User
+	(*Epoch)(nil),                // 30: ebb.v1.Epoch
+	(*ShareEpoch)(nil),           // 31: ebb.v1.ShareEpoch
+	(*Doubt)(nil),                // 32: ebb.v1.Doubt
+	(*KeeperState)(nil),          // 33: ebb.v1.KeeperState
+	(*Pin)(nil),                  // 34: ebb.v1.Pin
+	(*User)(nil),                 // 35: ebb.v1.User
 }
 var file_control_proto_depIdxs = []int32{
 	21, // 0: ebb.v1.Bootstrap.nodes:type_name -> ebb.v1.Node
@@ -1672,35 +1712,38 @@ var file_control_proto_depIdxs = []int32{
 	5,  // 15: ebb.v1.ReportResult.update:type_name -> ebb.v1.Update
 	29, // 16: ebb.v1.ReportResult.orders:type_name -> ebb.v1.Order
 	24, // 17: ebb.v1.ReportResult.meta:type_name -> ebb.v1.Route
-	13, // 18: ebb.v1.Control.nudge:type_name -> ebb.v1.Control.Nudge
-	14, // 19: ebb.v1.Control.meet:type_name -> ebb.v1.Control.Meet
-	16, // 20: ebb.v1.Control.survey:type_name -> ebb.v1.Control.Survey
-	17, // 21: ebb.v1.Control.publish:type_name -> ebb.v1.Control.Publish
-	19, // 22: ebb.v1.Control.reserve:type_name -> ebb.v1.Control.Reserve
-	20, // 23: ebb.v1.Control.test_link:type_name -> ebb.v1.Control.TestLink
-	18, // 24: ebb.v1.Control.compare_users:type_name -> ebb.v1.Control.CompareUsers
-	30, // 25: ebb.v1.Control.share_note:type_name -> ebb.v1.Doubt
-	14, // 26: ebb.v1.ControlResult.meet:type_name -> ebb.v1.Control.Meet
-	6,  // 27: ebb.v1.ControlResult.survey:type_name -> ebb.v1.Report
-	20, // 28: ebb.v1.ControlResult.test_link:type_name -> ebb.v1.Control.TestLink
-	5,  // 29: ebb.v1.ControlResult.later_users:type_name -> ebb.v1.Update
-	31, // 30: ebb.v1.PinRecord.pin:type_name -> ebb.v1.Pin
-	4,  // 31: ebb.v1.Known.edition:type_name -> ebb.v1.Edition
-	25, // 32: ebb.v1.Known.policy:type_name -> ebb.v1.Policy
-	21, // 33: ebb.v1.Known.nodes:type_name -> ebb.v1.Node
-	32, // 34: ebb.v1.Known.users:type_name -> ebb.v1.User
-	24, // 35: ebb.v1.Known.meta:type_name -> ebb.v1.Route
-	24, // 36: ebb.v1.Control.Nudge.meta:type_name -> ebb.v1.Route
-	21, // 37: ebb.v1.Control.Meet.nodes:type_name -> ebb.v1.Node
-	24, // 38: ebb.v1.Control.Meet.meta:type_name -> ebb.v1.Route
-	15, // 39: ebb.v1.Control.Meet.notice:type_name -> ebb.v1.Control.Notice
-	15, // 40: ebb.v1.Control.Meet.notices:type_name -> ebb.v1.Control.Notice
-	4,  // 41: ebb.v1.Control.CompareUsers.edition:type_name -> ebb.v1.Edition
-	42, // [42:42] is the sub-list for method output_type
-	42, // [42:42] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	30, // 18: ebb.v1.ReportResult.epoch:type_name -> ebb.v1.Epoch
+	13, // 19: ebb.v1.Control.nudge:type_name -> ebb.v1.Control.Nudge
+	31, // 20: ebb.v1.Control.share_epoch:type_name -> ebb.v1.ShareEpoch
+	14, // 21: ebb.v1.Control.meet:type_name -> ebb.v1.Control.Meet
+	16, // 22: ebb.v1.Control.survey:type_name -> ebb.v1.Control.Survey
+	17, // 23: ebb.v1.Control.publish:type_name -> ebb.v1.Control.Publish
+	19, // 24: ebb.v1.Control.reserve:type_name -> ebb.v1.Control.Reserve
+	20, // 25: ebb.v1.Control.test_link:type_name -> ebb.v1.Control.TestLink
+	18, // 26: ebb.v1.Control.compare_users:type_name -> ebb.v1.Control.CompareUsers
+	32, // 27: ebb.v1.Control.share_note:type_name -> ebb.v1.Doubt
+	14, // 28: ebb.v1.ControlResult.meet:type_name -> ebb.v1.Control.Meet
+	6,  // 29: ebb.v1.ControlResult.survey:type_name -> ebb.v1.Report
+	20, // 30: ebb.v1.ControlResult.test_link:type_name -> ebb.v1.Control.TestLink
+	5,  // 31: ebb.v1.ControlResult.later_users:type_name -> ebb.v1.Update
+	33, // 32: ebb.v1.ControlResult.keeper:type_name -> ebb.v1.KeeperState
+	34, // 33: ebb.v1.PinRecord.pin:type_name -> ebb.v1.Pin
+	4,  // 34: ebb.v1.Known.edition:type_name -> ebb.v1.Edition
+	25, // 35: ebb.v1.Known.policy:type_name -> ebb.v1.Policy
+	21, // 36: ebb.v1.Known.nodes:type_name -> ebb.v1.Node
+	35, // 37: ebb.v1.Known.users:type_name -> ebb.v1.User
+	24, // 38: ebb.v1.Known.meta:type_name -> ebb.v1.Route
+	24, // 39: ebb.v1.Control.Nudge.meta:type_name -> ebb.v1.Route
+	21, // 40: ebb.v1.Control.Meet.nodes:type_name -> ebb.v1.Node
+	24, // 41: ebb.v1.Control.Meet.meta:type_name -> ebb.v1.Route
+	15, // 42: ebb.v1.Control.Meet.notice:type_name -> ebb.v1.Control.Notice
+	15, // 43: ebb.v1.Control.Meet.notices:type_name -> ebb.v1.Control.Notice
+	4,  // 44: ebb.v1.Control.CompareUsers.edition:type_name -> ebb.v1.Edition
+	45, // [45:45] is the sub-list for method output_type
+	45, // [45:45] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_control_proto_init() }
@@ -1711,9 +1754,11 @@ func file_control_proto_init() {
 	file_clock_proto_init()
 	file_cluster_proto_init()
 	file_data_proto_init()
+	file_epochs_proto_init()
 	file_users_proto_init()
 	file_control_proto_msgTypes[7].OneofWrappers = []any{
 		(*Control_Nudge_)(nil),
+		(*Control_ShareEpoch)(nil),
 		(*Control_Meet_)(nil),
 		(*Control_Survey_)(nil),
 		(*Control_Publish_)(nil),

@@ -21,6 +21,11 @@ func (e *Epoch) KeeperIDs() (ids []uint32) {
 	return ids
 }
 
+// Restarted reports whether a keeper, which may be nil, could have come back with an old disk since its epoch was named.
+func (k *Epoch_Keeper) Restarted(now *KeeperState) bool {
+	return k != nil && k.Life != now.GetLife() && !now.GetTrusted()
+}
+
 // Quorum returns how many keepers must answer, given whether any of those that do has restarted in the epoch.
 //
 // Any two quorums must share a keeper that has forgotten nothing. One that has restarted may have an old disk. Two majorities
@@ -31,4 +36,19 @@ func (e *Epoch) Quorum(restarted bool) int {
 		return n/2 + 2
 	}
 	return n/2 + 1
+}
+
+// After reports whether the epoch is news to a node that has another, which may be nil.
+func (e *Epoch) After(other *Epoch) bool {
+	return e.GetNumber() > other.GetNumber() || e.GetNumber() == other.GetNumber() && e.Open() && !other.Open()
+}
+
+// Admits reports whether a node may be given replicas. In a small epoch, any two quorums of ranges must share a node.
+func (e *Epoch) Admits(node uint32) bool {
+	return e != nil && (!e.Small || e.Keeper(node) != nil) && (e.Open() || e.Previous.Admits(node))
+}
+
+// Needs reports whether removing a node would take a timekeeper away from the epoch, or from one that has yet to be sealed.
+func (e *Epoch) Needs(node uint32) bool {
+	return e != nil && (!e.Small && e.Keeper(node) != nil || e.Previous.Needs(node))
 }

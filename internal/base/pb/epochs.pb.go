@@ -38,9 +38,7 @@ type Epoch struct {
 	// Nodes that open an epoch at the same time may find different floors, and any of them will do.
 	Floor int64 `protobuf:"varint,5,opt,name=floor,proto3" json:"floor,omitempty"`
 	// Until the epoch is open, the one before it. The first epoch has none.
-	Previous *Epoch `protobuf:"bytes,6,opt,name=previous,proto3" json:"previous,omitempty"`
-	// Until the epoch is open, the nodes that an operator has attested to be off, so that the previous one can be sealed without them.
-	Off           []uint32 `protobuf:"varint,7,rep,packed,name=off,proto3" json:"off,omitempty"`
+	Previous      *Epoch `protobuf:"bytes,6,opt,name=previous,proto3" json:"previous,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -117,7 +115,217 @@ func (x *Epoch) GetPrevious() *Epoch {
 	return nil
 }
 
-func (x *Epoch) GetOff() []uint32 {
+// ShareEpoch tells a node of an epoch, and asks for its KeeperState.
+type ShareEpoch struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Epoch *Epoch                 `protobuf:"bytes,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// The node answers only once its disk has the epoch, so that it never serves an earlier one again.
+	// Response.clock is then at or above all that it has heard in those.
+	Seal          bool `protobuf:"varint,2,opt,name=seal,proto3" json:"seal,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ShareEpoch) Reset() {
+	*x = ShareEpoch{}
+	mi := &file_epochs_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShareEpoch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShareEpoch) ProtoMessage() {}
+
+func (x *ShareEpoch) ProtoReflect() protoreflect.Message {
+	mi := &file_epochs_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShareEpoch.ProtoReflect.Descriptor instead.
+func (*ShareEpoch) Descriptor() ([]byte, []int) {
+	return file_epochs_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *ShareEpoch) GetEpoch() *Epoch {
+	if x != nil {
+		return x.Epoch
+	}
+	return nil
+}
+
+func (x *ShareEpoch) GetSeal() bool {
+	if x != nil {
+		return x.Seal
+	}
+	return false
+}
+
+// KeeperState is what a node says of itself as a timekeeper, whether or not it is one.
+type KeeperState struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The node's epoch, if the sender's is earlier or has yet to open.
+	Later *Epoch `protobuf:"bytes,1,opt,name=later,proto3" json:"later,omitempty"`
+	// The number of the epoch on its disk.
+	Saved uint64 `protobuf:"varint,2,opt,name=saved,proto3" json:"saved,omitempty"`
+	// The number of its epoch if that is open, or else 0.
+	Open uint64 `protobuf:"varint,9,opt,name=open,proto3" json:"open,omitempty"`
+	Life uint64 `protobuf:"fixed64,3,opt,name=life,proto3" json:"life,omitempty"`
+	// It can answer rounds: it knows the time, has waited out its ceiling, and its disk responds.
+	Fit bool `protobuf:"varint,4,opt,name=fit,proto3" json:"fit,omitempty"`
+	// It is slow, or is stopping.
+	Unwilling bool `protobuf:"varint,5,opt,name=unwilling,proto3" json:"unwilling,omitempty"`
+	// An operator has attested in this life that its disk is the latest.
+	Trusted bool `protobuf:"varint,6,opt,name=trusted,proto3" json:"trusted,omitempty"`
+	// Its time, and how far its wall clock is ahead of that.
+	Now           int64 `protobuf:"varint,7,opt,name=now,proto3" json:"now,omitempty"`
+	Ahead         int64 `protobuf:"varint,8,opt,name=ahead,proto3" json:"ahead,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeeperState) Reset() {
+	*x = KeeperState{}
+	mi := &file_epochs_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeeperState) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeeperState) ProtoMessage() {}
+
+func (x *KeeperState) ProtoReflect() protoreflect.Message {
+	mi := &file_epochs_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeeperState.ProtoReflect.Descriptor instead.
+func (*KeeperState) Descriptor() ([]byte, []int) {
+	return file_epochs_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *KeeperState) GetLater() *Epoch {
+	if x != nil {
+		return x.Later
+	}
+	return nil
+}
+
+func (x *KeeperState) GetSaved() uint64 {
+	if x != nil {
+		return x.Saved
+	}
+	return 0
+}
+
+func (x *KeeperState) GetOpen() uint64 {
+	if x != nil {
+		return x.Open
+	}
+	return 0
+}
+
+func (x *KeeperState) GetLife() uint64 {
+	if x != nil {
+		return x.Life
+	}
+	return 0
+}
+
+func (x *KeeperState) GetFit() bool {
+	if x != nil {
+		return x.Fit
+	}
+	return false
+}
+
+func (x *KeeperState) GetUnwilling() bool {
+	if x != nil {
+		return x.Unwilling
+	}
+	return false
+}
+
+func (x *KeeperState) GetTrusted() bool {
+	if x != nil {
+		return x.Trusted
+	}
+	return false
+}
+
+func (x *KeeperState) GetNow() int64 {
+	if x != nil {
+		return x.Now
+	}
+	return 0
+}
+
+func (x *KeeperState) GetAhead() int64 {
+	if x != nil {
+		return x.Ahead
+	}
+	return 0
+}
+
+// ReplaceKeepers opens a new epoch although too few of the timekeepers answer.
+type ReplaceKeepers struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The operator attests that these nodes are off, and that no other runs on a restored disk.
+	Off           []uint32 `protobuf:"varint,1,rep,packed,name=off,proto3" json:"off,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReplaceKeepers) Reset() {
+	*x = ReplaceKeepers{}
+	mi := &file_epochs_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReplaceKeepers) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReplaceKeepers) ProtoMessage() {}
+
+func (x *ReplaceKeepers) ProtoReflect() protoreflect.Message {
+	mi := &file_epochs_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReplaceKeepers.ProtoReflect.Descriptor instead.
+func (*ReplaceKeepers) Descriptor() ([]byte, []int) {
+	return file_epochs_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *ReplaceKeepers) GetOff() []uint32 {
 	if x != nil {
 		return x.Off
 	}
@@ -135,7 +343,7 @@ type Epoch_Keeper struct {
 
 func (x *Epoch_Keeper) Reset() {
 	*x = Epoch_Keeper{}
-	mi := &file_epochs_proto_msgTypes[1]
+	mi := &file_epochs_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -147,7 +355,7 @@ func (x *Epoch_Keeper) String() string {
 func (*Epoch_Keeper) ProtoMessage() {}
 
 func (x *Epoch_Keeper) ProtoReflect() protoreflect.Message {
-	mi := &file_epochs_proto_msgTypes[1]
+	mi := &file_epochs_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -181,18 +389,33 @@ var File_epochs_proto protoreflect.FileDescriptor
 
 const file_epochs_proto_rawDesc = "" +
 	"\n" +
-	"\fepochs.proto\x12\x06ebb.v1\"\x80\x02\n" +
+	"\fepochs.proto\x12\x06ebb.v1\"\xee\x01\n" +
 	"\x05Epoch\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12.\n" +
 	"\akeepers\x18\x02 \x03(\v2\x14.ebb.v1.Epoch.KeeperR\akeepers\x12\x14\n" +
 	"\x05small\x18\x03 \x01(\bR\x05small\x12\x14\n" +
 	"\x05dated\x18\x04 \x01(\bR\x05dated\x12\x14\n" +
 	"\x05floor\x18\x05 \x01(\x03R\x05floor\x12)\n" +
-	"\bprevious\x18\x06 \x01(\v2\r.ebb.v1.EpochR\bprevious\x12\x10\n" +
-	"\x03off\x18\a \x03(\rR\x03off\x1a0\n" +
+	"\bprevious\x18\x06 \x01(\v2\r.ebb.v1.EpochR\bprevious\x1a0\n" +
 	"\x06Keeper\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x12\n" +
-	"\x04life\x18\x02 \x01(\x06R\x04lifeB'Z%github.com/ebbkv/ebb/internal/base/pbb\x06proto3"
+	"\x04life\x18\x02 \x01(\x06R\x04life\"E\n" +
+	"\n" +
+	"ShareEpoch\x12#\n" +
+	"\x05epoch\x18\x01 \x01(\v2\r.ebb.v1.EpochR\x05epoch\x12\x12\n" +
+	"\x04seal\x18\x02 \x01(\bR\x04seal\"\xe2\x01\n" +
+	"\vKeeperState\x12#\n" +
+	"\x05later\x18\x01 \x01(\v2\r.ebb.v1.EpochR\x05later\x12\x14\n" +
+	"\x05saved\x18\x02 \x01(\x04R\x05saved\x12\x12\n" +
+	"\x04open\x18\t \x01(\x04R\x04open\x12\x12\n" +
+	"\x04life\x18\x03 \x01(\x06R\x04life\x12\x10\n" +
+	"\x03fit\x18\x04 \x01(\bR\x03fit\x12\x1c\n" +
+	"\tunwilling\x18\x05 \x01(\bR\tunwilling\x12\x18\n" +
+	"\atrusted\x18\x06 \x01(\bR\atrusted\x12\x10\n" +
+	"\x03now\x18\a \x01(\x03R\x03now\x12\x14\n" +
+	"\x05ahead\x18\b \x01(\x03R\x05ahead\"\"\n" +
+	"\x0eReplaceKeepers\x12\x10\n" +
+	"\x03off\x18\x01 \x03(\rR\x03offB'Z%github.com/ebbkv/ebb/internal/base/pbb\x06proto3"
 
 var (
 	file_epochs_proto_rawDescOnce sync.Once
@@ -206,19 +429,24 @@ func file_epochs_proto_rawDescGZIP() []byte {
 	return file_epochs_proto_rawDescData
 }
 
-var file_epochs_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_epochs_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_epochs_proto_goTypes = []any{
-	(*Epoch)(nil),        // 0: ebb.v1.Epoch
-	(*Epoch_Keeper)(nil), // 1: ebb.v1.Epoch.Keeper
+	(*Epoch)(nil),          // 0: ebb.v1.Epoch
+	(*ShareEpoch)(nil),     // 1: ebb.v1.ShareEpoch
+	(*KeeperState)(nil),    // 2: ebb.v1.KeeperState
+	(*ReplaceKeepers)(nil), // 3: ebb.v1.ReplaceKeepers
+	(*Epoch_Keeper)(nil),   // 4: ebb.v1.Epoch.Keeper
 }
 var file_epochs_proto_depIdxs = []int32{
-	1, // 0: ebb.v1.Epoch.keepers:type_name -> ebb.v1.Epoch.Keeper
+	4, // 0: ebb.v1.Epoch.keepers:type_name -> ebb.v1.Epoch.Keeper
 	0, // 1: ebb.v1.Epoch.previous:type_name -> ebb.v1.Epoch
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	0, // 2: ebb.v1.ShareEpoch.epoch:type_name -> ebb.v1.Epoch
+	0, // 3: ebb.v1.KeeperState.later:type_name -> ebb.v1.Epoch
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_epochs_proto_init() }
@@ -232,7 +460,7 @@ func file_epochs_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_epochs_proto_rawDesc), len(file_epochs_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   2,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -18,6 +18,14 @@ func (k Problem_Kind) Harmless() bool {
 	}
 }
 
+// Rank orders the kinds, the worst first.
+func (k Problem_Kind) Rank() int {
+	if k == Problem_TIMEKEEPERS_UNAVAILABLE {
+		return -1
+	}
+	return int(k)
+}
+
 // NotLost is the refusal to give up a node that answers.
 func (n *Node) NotLost() error {
 	return Errorf(Code_CONFLICT, "node %d is running at %s, so it is not lost; decommission it, or stop it first", n.Id, n.Address)

@@ -166,6 +166,12 @@ type Packet struct {
 	EchoBoot uint64 `protobuf:"fixed64,11,opt,name=echo_boot,json=echoBoot,proto3" json:"echo_boot,omitempty"`
 	Echo     uint64 `protobuf:"varint,12,opt,name=echo,proto3" json:"echo,omitempty"`
 	Epoch    uint64 `protobuf:"varint,13,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// The number of the sender's epoch of timekeepers.
+	KeepersEpoch uint64 `protobuf:"varint,130,opt,name=keepers_epoch,json=keepersEpoch,proto3" json:"keepers_epoch,omitempty"`
+	// Only in a small epoch: the sender's wall clock is over a second from cluster time.
+	WallDisagrees bool `protobuf:"varint,131,opt,name=wall_disagrees,json=wallDisagrees,proto3" json:"wall_disagrees,omitempty"`
+	// A packet with this has nothing else, and is not for the store.
+	Round *RoundMessage `protobuf:"bytes,120,opt,name=round,proto3" json:"round,omitempty"`
 	// Asks for a packet in return, at once.
 	Ping bool `protobuf:"varint,14,opt,name=ping,proto3" json:"ping,omitempty"`
 	// The sender's wall clock has left cluster time, and it has yet to ask the others.
@@ -293,6 +299,27 @@ func (x *Packet) GetEpoch() uint64 {
 		return x.Epoch
 	}
 	return 0
+}
+
+func (x *Packet) GetKeepersEpoch() uint64 {
+	if x != nil {
+		return x.KeepersEpoch
+	}
+	return 0
+}
+
+func (x *Packet) GetWallDisagrees() bool {
+	if x != nil {
+		return x.WallDisagrees
+	}
+	return false
+}
+
+func (x *Packet) GetRound() *RoundMessage {
+	if x != nil {
+		return x.Round
+	}
+	return nil
 }
 
 func (x *Packet) GetPing() bool {
@@ -1549,7 +1576,7 @@ var File_replication_proto protoreflect.FileDescriptor
 const file_replication_proto_rawDesc = "" +
 	"\n" +
 	"\x11replication.proto\x12\x06ebb.v1\x1a\rcluster.proto\x1a\fcommit.proto\x1a\n" +
-	"data.proto\x1a\ffreeze.proto\x1a\x11idempotency.proto\x1a\frepair.proto\"\x99\x03\n" +
+	"data.proto\x1a\rkeepers.proto\x1a\ffreeze.proto\x1a\x11idempotency.proto\x1a\frepair.proto\"\x93\x04\n" +
 	"\x06Packet\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\rR\x04from\x12\x0e\n" +
@@ -1564,7 +1591,10 @@ const file_replication_proto_rawDesc = "" +
 	" \x01(\x03R\x04sent\x12\x1b\n" +
 	"\techo_boot\x18\v \x01(\x06R\bechoBoot\x12\x12\n" +
 	"\x04echo\x18\f \x01(\x04R\x04echo\x12\x14\n" +
-	"\x05epoch\x18\r \x01(\x04R\x05epoch\x12\x12\n" +
+	"\x05epoch\x18\r \x01(\x04R\x05epoch\x12$\n" +
+	"\rkeepers_epoch\x18\x82\x01 \x01(\x04R\fkeepersEpoch\x12&\n" +
+	"\x0ewall_disagrees\x18\x83\x01 \x01(\bR\rwallDisagrees\x12*\n" +
+	"\x05round\x18x \x01(\v2\x14.ebb.v1.RoundMessageR\x05round\x12\x12\n" +
 	"\x04ping\x18\x0e \x01(\bR\x04ping\x12\x16\n" +
 	"\x06astray\x18\x0f \x01(\bR\x06astray\"\xc2\x04\n" +
 	"\tHeartbeat\x12\x12\n" +
@@ -1735,51 +1765,53 @@ var file_replication_proto_goTypes = []any{
 	(*Deletion)(nil),       // 11: ebb.v1.Deletion
 	(*Applied)(nil),        // 12: ebb.v1.Applied
 	(*SnapshotChunk)(nil),  // 13: ebb.v1.SnapshotChunk
-	(*Range)(nil),          // 14: ebb.v1.Range
-	(*Write)(nil),          // 15: ebb.v1.Write
-	(*Lock)(nil),           // 16: ebb.v1.Lock
-	(*Resolve)(nil),        // 17: ebb.v1.Resolve
-	(*Decision)(nil),       // 18: ebb.v1.Decision
-	(*LockID)(nil),         // 19: ebb.v1.LockID
-	(*Pinned)(nil),         // 20: ebb.v1.Pinned
-	(*KeyReceipt)(nil),     // 21: ebb.v1.KeyReceipt
-	(*Freeze)(nil),         // 22: ebb.v1.Freeze
-	(*Stage)(nil),          // 23: ebb.v1.Stage
-	(*Mend)(nil),           // 24: ebb.v1.Mend
-	(*Outcome)(nil),        // 25: ebb.v1.Outcome
+	(*RoundMessage)(nil),   // 14: ebb.v1.RoundMessage
+	(*Range)(nil),          // 15: ebb.v1.Range
+	(*Write)(nil),          // 16: ebb.v1.Write
+	(*Lock)(nil),           // 17: ebb.v1.Lock
+	(*Resolve)(nil),        // 18: ebb.v1.Resolve
+	(*Decision)(nil),       // 19: ebb.v1.Decision
+	(*LockID)(nil),         // 20: ebb.v1.LockID
+	(*Pinned)(nil),         // 21: ebb.v1.Pinned
+	(*KeyReceipt)(nil),     // 22: ebb.v1.KeyReceipt
+	(*Freeze)(nil),         // 23: ebb.v1.Freeze
+	(*Stage)(nil),          // 24: ebb.v1.Stage
+	(*Mend)(nil),           // 25: ebb.v1.Mend
+	(*Outcome)(nil),        // 26: ebb.v1.Outcome
 }
 var file_replication_proto_depIdxs = []int32{
 	3,  // 0: ebb.v1.Packet.heartbeat:type_name -> ebb.v1.Heartbeat
 	5,  // 1: ebb.v1.Packet.closed:type_name -> ebb.v1.ClosedSet
 	7,  // 2: ebb.v1.Packet.messages:type_name -> ebb.v1.RangeMessage
-	0,  // 3: ebb.v1.Heartbeat.room:type_name -> ebb.v1.Room
-	4,  // 4: ebb.v1.Heartbeat.pace:type_name -> ebb.v1.Pace
-	6,  // 5: ebb.v1.ClosedSet.changes:type_name -> ebb.v1.ClosedRange
-	1,  // 6: ebb.v1.RangeMessage.kind:type_name -> ebb.v1.RangeMessage.Kind
-	8,  // 7: ebb.v1.RangeMessage.entries:type_name -> ebb.v1.LogEntry
-	14, // 8: ebb.v1.RangeMessage.descriptors:type_name -> ebb.v1.Range
-	10, // 9: ebb.v1.Commands.commands:type_name -> ebb.v1.Command
-	15, // 10: ebb.v1.Command.writes:type_name -> ebb.v1.Write
-	16, // 11: ebb.v1.Command.lock:type_name -> ebb.v1.Lock
-	17, // 12: ebb.v1.Command.resolve:type_name -> ebb.v1.Resolve
-	11, // 13: ebb.v1.Command.deletion:type_name -> ebb.v1.Deletion
-	18, // 14: ebb.v1.Command.decision:type_name -> ebb.v1.Decision
-	19, // 15: ebb.v1.Command.forget:type_name -> ebb.v1.LockID
-	20, // 16: ebb.v1.Command.pinned:type_name -> ebb.v1.Pinned
-	14, // 17: ebb.v1.Command.range:type_name -> ebb.v1.Range
-	14, // 18: ebb.v1.Command.right:type_name -> ebb.v1.Range
-	21, // 19: ebb.v1.Command.key_receipt:type_name -> ebb.v1.KeyReceipt
-	22, // 20: ebb.v1.Command.freeze:type_name -> ebb.v1.Freeze
-	23, // 21: ebb.v1.Command.stage:type_name -> ebb.v1.Stage
-	24, // 22: ebb.v1.Command.mend:type_name -> ebb.v1.Mend
-	19, // 23: ebb.v1.Deletion.id:type_name -> ebb.v1.LockID
-	25, // 24: ebb.v1.Deletion.outcome:type_name -> ebb.v1.Outcome
-	14, // 25: ebb.v1.SnapshotChunk.range:type_name -> ebb.v1.Range
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	14, // 3: ebb.v1.Packet.round:type_name -> ebb.v1.RoundMessage
+	0,  // 4: ebb.v1.Heartbeat.room:type_name -> ebb.v1.Room
+	4,  // 5: ebb.v1.Heartbeat.pace:type_name -> ebb.v1.Pace
+	6,  // 6: ebb.v1.ClosedSet.changes:type_name -> ebb.v1.ClosedRange
+	1,  // 7: ebb.v1.RangeMessage.kind:type_name -> ebb.v1.RangeMessage.Kind
+	8,  // 8: ebb.v1.RangeMessage.entries:type_name -> ebb.v1.LogEntry
+	15, // 9: ebb.v1.RangeMessage.descriptors:type_name -> ebb.v1.Range
+	10, // 10: ebb.v1.Commands.commands:type_name -> ebb.v1.Command
+	16, // 11: ebb.v1.Command.writes:type_name -> ebb.v1.Write
+	17, // 12: ebb.v1.Command.lock:type_name -> ebb.v1.Lock
+	18, // 13: ebb.v1.Command.resolve:type_name -> ebb.v1.Resolve
+	11, // 14: ebb.v1.Command.deletion:type_name -> ebb.v1.Deletion
+	19, // 15: ebb.v1.Command.decision:type_name -> ebb.v1.Decision
+	20, // 16: ebb.v1.Command.forget:type_name -> ebb.v1.LockID
+	21, // 17: ebb.v1.Command.pinned:type_name -> ebb.v1.Pinned
+	15, // 18: ebb.v1.Command.range:type_name -> ebb.v1.Range
+	15, // 19: ebb.v1.Command.right:type_name -> ebb.v1.Range
+	22, // 20: ebb.v1.Command.key_receipt:type_name -> ebb.v1.KeyReceipt
+	23, // 21: ebb.v1.Command.freeze:type_name -> ebb.v1.Freeze
+	24, // 22: ebb.v1.Command.stage:type_name -> ebb.v1.Stage
+	25, // 23: ebb.v1.Command.mend:type_name -> ebb.v1.Mend
+	20, // 24: ebb.v1.Deletion.id:type_name -> ebb.v1.LockID
+	26, // 25: ebb.v1.Deletion.outcome:type_name -> ebb.v1.Outcome
+	15, // 26: ebb.v1.SnapshotChunk.range:type_name -> ebb.v1.Range
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_replication_proto_init() }
@@ -1790,6 +1822,7 @@ func file_replication_proto_init() {
 	file_cluster_proto_init()
 	file_commit_proto_init()
 	file_data_proto_init()
+	file_keepers_proto_init()
 	file_freeze_proto_init()
 	file_idempotency_proto_init()
 	file_repair_proto_init()

@@ -41,6 +41,8 @@ type Config struct {
 	Greet func(ctx context.Context, address string) (*pb.HelloResult, error)
 	// Adopt takes over orphaned rewinds, and names stuck ones.
 	Adopt func(ctx context.Context) ([]*pb.Problem, error)
+
+	Steward Steward
 }
 
 // Controller lives on every node, and does nothing until a request finds that node leading the meta range.

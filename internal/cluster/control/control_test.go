@@ -34,6 +34,9 @@ func newRig(t *testing.T) *rig { return rigOver(t, metatest.New(t)) }
 func rigOver(t *testing.T, db *meta.DB) *rig {
 	r := &rig{t: t, db: db}
 	r.term.Store(1)
+	if _, err := db.NameEpoch(t.Context(), firstEpoch); err != nil {
+		t.Fatal(err)
+	}
 	tasks := sched.NewGroup(sched.Real)
 	t.Cleanup(tasks.Wait)
 	r.Controller = New(t.Context(), tasks, Config{
@@ -52,9 +55,19 @@ func rigOver(t *testing.T, db *meta.DB) *rig {
 			return &pb.HelloResult{Node: &pb.Node{Token: r.greeter.Load()}, Versions: pb.BuildVersions()}, nil
 		},
 		Adopt: func(context.Context) ([]*pb.Problem, error) { return nil, nil },
+
+		Steward: idleSteward{},
 	})
 	return r
 }
+
+// firstEpoch has nodes 1 to 3 as keepers, in the lives that their reports leave unset.
+var firstEpoch = &pb.Epoch{Number: 1, Keepers: []*pb.Epoch_Keeper{{Node: 1}, {Node: 2}, {Node: 3}}, Dated: true, Floor: 1}
+
+type idleSteward struct{}
+
+func (idleSteward) Hear(uint32, *pb.KeeperState)             {}
+func (idleSteward) Settle(context.Context, []*pb.Node) error { return nil }
 
 func (r *rig) report(report *pb.Report) *pb.ReportResult {
 	r.t.Helper()

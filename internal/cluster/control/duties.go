@@ -180,7 +180,8 @@ func (l *leader) layout(records *meta.Snapshot) (nodes []placement.Node, ranges 
 		h := l.picture.heardFrom(now, n.Id)
 		node := placement.Node{Node: n, Live: l.picture.live(now, n)}
 		node.Dead = !node.Live && (n.Gone() || now-h.at > grace)
-		node.Short = h.status.GetStore().GetShortOfRoom()
+		node.Barred = !records.Epoch.Admits(n.Id)
+		node.Short = h.status.GetStore().GetShortOfRoom() || node.Barred
 		node.Full, node.Ailing = h.status.GetStore().Has(pb.Problem_DISK_FULL), h.status.GetStore().Has(pb.Problem_NODE_SLOW)
 		// A node that is shutting down says so in its reports, and not in the registry.
 		if n.State == pb.Node_ACTIVE && h.status.GetStopping() {
@@ -236,7 +237,7 @@ func (l *leader) removeEmpty(records *meta.Snapshot, ranges []*pb.RangeState, em
 		holds := func(state *pb.RangeState) bool { return state.Route.Range.Member(n.Id) != nil }
 		since, wasEmpty := emptySince[n.Id]
 		switch now := l.Runtime.Mono(); {
-		case n.State != pb.Node_DECOMMISSIONING || slices.ContainsFunc(ranges, holds) || l.countsReplicas(n):
+		case n.State != pb.Node_DECOMMISSIONING || slices.ContainsFunc(ranges, holds) || l.countsReplicas(n) || records.Epoch.Needs(n.Id):
 			delete(emptySince, n.Id)
 		case !wasEmpty:
 			emptySince[n.Id] = now

@@ -137,6 +137,9 @@ func (l *leader) report(ctx context.Context, records *meta.Snapshot, r *pb.Repor
 		}
 	}
 	result := &pb.ReportResult{Update: records.Since(r.Edition), Meta: l.route()}
+	if l.Steward.Hear(sender.Id, r.Status.Keeper); r.Status.Keeper.GetOpen() < records.Epoch.GetNumber() {
+		result.Epoch = records.Epoch
+	}
 
 	l.mu.Lock()
 	defer l.mu.Unlock()

@@ -86,7 +86,7 @@ func TestStatusPutsTheWorstFirst(t *testing.T) {
 	p := newPicture()
 	facts := Facts{
 		Now: 100e6, Nodes: []*pb.Node{{Id: 1}, {Id: 2}, {Id: 3}, {Id: 4}}, Meta: state(1, "", "", 1, 1, 1).Route,
-		Policy: &pb.Policy{Settings: meta.WithDefaults(&pb.Settings{Retention: 30e6}), Horizon: 70e6},
+		Policy: &pb.Policy{Settings: meta.WithDefaults(&pb.Settings{Retention: 30e6}), Horizon: 70e6}, Epoch: firstEpoch,
 	}
 	stranded := state(3, "m", "", 1, 4, 1)
 	stranded.Route.Range.Members[0].Node = 4
@@ -109,7 +109,7 @@ func TestStatusPutsTheWorstFirst(t *testing.T) {
 	p.take(2*start, lagging)
 	facts.Policy.Pins = []*pb.Pin{{Name: "old", At: 5e6}, {Name: "young", At: 90e6}}
 	want := []string{
-		"RANGE_UNAVAILABLE r3 n0", "NODE_DOWN r0 n3", "NODE_DOWN r0 n4", "UNDER_REPLICATED r1 n0", "UNDER_REPLICATED r2 n0",
+		"RANGE_UNAVAILABLE r3 n0", "NODE_DOWN r0 n3", "NODE_DOWN r0 n4", "UNDER_REPLICATED r1 n0", "UNDER_REPLICATED r0 n0", "UNDER_REPLICATED r2 n0",
 		"CLOSED_LAG r3 n2", "CLOCK_OFFSET r0 n2", "COLLECTION_HELD r0 n0",
 	}
 	if got := kinds(2 * start); !slices.Equal(got, want) {

@@ -23,16 +23,17 @@ func (l *leader) status(ctx context.Context, records *meta.Snapshot) (*pb.Status
 		defer l.mu.Unlock()
 		return l.warm
 	})
-	freezes, err := freeze.Unfinished(ctx, l.Meta)
+	found, err := freeze.Unfinished(ctx, l.Meta)
 	if err != nil {
 		return nil, err
 	}
 	var d *diagnosis
 	look := func() (over bool) {
-		d, err = l.diagnose(ctx, records, freezes)
+		d, err = l.diagnose(ctx, records, found)
 		return err != nil || !d.changing || d.nodeInDoubt
 	}
 	if l.await(ctx, changePatience, look); err == nil && !slices.ContainsFunc(d.status.Problems, func(p *pb.Problem) bool { return !p.Kind.Harmless() }) {
+		found = append(found, l.settleKeepers(ctx, l.likelyLive(records))...)
 		l.await(ctx, changePatience, look)
 	}
 	if err != nil {
@@ -41,7 +42,7 @@ func (l *leader) status(ctx context.Context, records *meta.Snapshot) (*pb.Status
 	return d.status, nil
 }
 
-func (l *leader) diagnose(ctx context.Context, records *meta.Snapshot, freezes []*pb.Problem) (*diagnosis, error) {
+func (l *leader) diagnose(ctx context.Context, records *meta.Snapshot, found []*pb.Problem) (*diagnosis, error) {
 	failures := l.askForReports(ctx, l.likelyLive(records), false)
 	behind, err := l.MetaBehind()
 	if err != nil {
@@ -51,7 +52,7 @@ func (l *leader) diagnose(ctx context.Context, records *meta.Snapshot, freezes [
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	return l.picture.diagnose(l.Runtime.Mono(), Facts{
-		Now: l.Clock.Now(), Nodes: l.records.Nodes, Policy: l.records.Policy, Meta: route, Problems: slices.Concat(l.stuck, freezes),
-		failures: failures, metaBehind: behind,
+		Now: l.Clock.Now(), Nodes: l.records.Nodes, Policy: l.records.Policy, Meta: route, Epoch: l.records.Epoch,
+		Problems: slices.Concat(l.stuck, found), failures: failures, metaBehind: behind,
 	}), nil
 }

@@ -29,6 +29,7 @@ type Facts struct {
 	Nodes  []*pb.Node
 	Policy *pb.Policy
 	Meta   *pb.Route
+	Epoch  *pb.Epoch
 	// metaDown says that the other facts are the last ones known.
 	metaDown bool
 	// metaBehind is RangeState.Behind of the meta range.
@@ -42,7 +43,7 @@ type Facts struct {
 func (p *picture) diagnose(now time.Duration, f Facts) *diagnosis {
 	members := len(slices.DeleteFunc(slices.Clone(f.Nodes), (*pb.Node).Gone))
 	d := &diagnosis{
-		status: &pb.Status{Policy: f.Policy, Now: f.Now},
+		status: &pb.Status{Policy: f.Policy, Now: f.Now, Epoch: f.Epoch},
 		live:   map[uint32]bool{}, wanted: min(meta.Replicas, members),
 		counts: map[pb.Problem_Kind]int{}, told: map[subject]bool{}, reasons: map[uint64]string{},
 	}
@@ -64,6 +65,7 @@ func (p *picture) diagnose(now time.Duration, f Facts) *diagnosis {
 	}
 	d.nodeInDoubt = len(d.status.Problems) > 0
 	d.metaRange(f)
+	d.timekeepers(f)
 	d.superseded(f.Meta.GetRange())
 	zones := newZoneTally(f.Nodes)
 	zones.count(f.Meta.GetRange())
@@ -151,7 +153,7 @@ func (d *diagnosis) finish() {
 			d.status.Problems = append(d.status.Problems, &pb.Problem{Kind: kind, Message: fmt.Sprintf("and %d more like these", more)})
 		}
 	}
-	slices.SortStableFunc(d.status.Problems, func(a, b *pb.Problem) int { return cmp.Compare(a.Kind, b.Kind) })
+	slices.SortStableFunc(d.status.Problems, func(a, b *pb.Problem) int { return cmp.Compare(a.Kind.Rank(), b.Kind.Rank()) })
 }
 
 func (d *diagnosis) node(n *pb.Node, last *pb.NodeStatus, silent time.Duration, f Facts) {
@@ -162,6 +164,7 @@ func (d *diagnosis) node(n *pb.Node, last *pb.NodeStatus, silent time.Duration, 
 	}
 	s.Store, s.CpuSeconds, s.PeakMemory, s.Version = last.GetStore(), last.GetCpuSeconds(), last.GetPeakMemory(), last.GetVersion()
 	s.Starting, s.Stopping, s.Versions = last.GetStarting(), last.GetStopping(), last.GetVersions()
+	s.Keeper = last.GetKeeper()
 	d.certificate(n, last.GetCertExpires(), f.Now)
 	grace := micros(f.Policy.GetSettings().GetRepairAfter())
 	switch _, failed := f.failures[n.Id]; {

@@ -93,6 +93,7 @@ type Snapshot struct {
 	Policy  *pb.Policy
 	Nodes   []*pb.Node // by id
 	Users   []*pb.User // by name, with their token hashes
+	Epoch   *pb.Epoch  // nil before the first
 
 	nodeWrittenAt []int64
 	expired       []Entry // pins whose time is up
@@ -124,6 +125,11 @@ func (db *DB) Snapshot(ctx context.Context) (*Snapshot, error) {
 			return nil, err
 		}
 		s.Policy.Doubts = doubts.Spans
+	}
+	for _, e := range under(entries, epochKey) {
+		if s.Epoch, err = Decode[pb.Epoch](e); err != nil {
+			return nil, err
+		}
 	}
 	for _, e := range under(entries, abandonedKey) {
 		abandoned, err := Decode[pb.Abandoned](e)

@@ -68,7 +68,7 @@ func (m *member) clusterStatus(ctx context.Context) (*pb.Response, error) {
 	}
 	known := m.known.Load()
 	status, err := m.control.SurveyStatus(ctx, control.Facts{
-		Now: m.clock.Now(), Nodes: known.Nodes, Policy: known.Policy, Meta: m.router.Directory().Meta(),
+		Now: m.clock.Now(), Nodes: known.Nodes, Policy: known.Policy, Meta: m.router.Directory().Meta(), Epoch: m.epochs.Current(),
 	})
 	return &pb.Response{Result: &pb.Response_Status{Status: status}}, err
 }

@@ -263,7 +263,7 @@ func cameSecond(err error) error {
 	return err
 }
 
-// awaitLeaders returns when every founder has the policy, and every range a leader that the directory knows.
+// awaitLeaders returns when every founder has the policy, the timekeepers are chosen, and every range has a leader that the directory knows.
 func (m *member) awaitLeaders(ctx context.Context, ranges int) error {
 	for pause := foundingPause; ; pause = min(pause*3/2, 25*foundingPause) {
 		resp, err := m.router.Meta(ctx, &pb.Request{Op: &pb.Request_GetStatus{GetStatus: &pb.GetStatus{}}})
@@ -274,7 +274,7 @@ func (m *member) awaitLeaders(ctx context.Context, ranges int) error {
 				silent++
 			}
 		}
-		if err == nil && silent == 0 && leaders >= ranges && int(status.Ranges) >= ranges {
+		if err == nil && status.Epoch.Open() && silent == 0 && leaders >= ranges && int(status.Ranges) >= ranges {
 			return nil
 		}
 		if !sched.Sleep(ctx, m.rt, pause) {

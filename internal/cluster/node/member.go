@@ -14,6 +14,7 @@ import (
 	"github.com/ebbkv/ebb/internal/base/sched"
 	"github.com/ebbkv/ebb/internal/cluster/announce"
 	"github.com/ebbkv/ebb/internal/cluster/control"
+	"github.com/ebbkv/ebb/internal/cluster/epoch"
 	"github.com/ebbkv/ebb/internal/cluster/meta"
 	"github.com/ebbkv/ebb/internal/cluster/rewind"
 	"github.com/ebbkv/ebb/internal/kv/route"
@@ -41,6 +42,9 @@ type member struct {
 	coordinator *txn.Coordinator
 	control     *control.Controller
 	announcer   *announce.Announcer
+
+	epochs  *epoch.Holder
+	steward *epoch.Steward
 
 	// ctx ends when the node closes, or learns that it has left the cluster.
 	ctx    context.Context
@@ -122,6 +126,9 @@ func (n *Node) open(id *pb.Identity, known *pb.Known) error {
 	m.loadGuess()
 	m.loadWallWatch()
 	m.records = meta.New(m.rt, m.router)
+	if err := m.loadEpochs(); err != nil {
+		return err
+	}
 	m.announcer = announce.New(announce.Config{
 		Runtime: m.rt, Clock: n.clock, Self: m.id, Nodes: func() []*pb.Node { return m.known.Load().Nodes }, Call: m.router.Node,
 		InForce: m.keepsOrder,
@@ -148,7 +155,7 @@ func (n *Node) open(id *pb.Identity, known *pb.Known) error {
 	}
 	m.control = control.New(m.ctx, n.tasks, control.Config{
 		Runtime: m.rt, Logger: m.log, Clock: n.clock, Meta: m.records, MetaRoute: m.store.MetaRoute, MetaBehind: m.store.MetaBehind,
-		Call: m.router.Node, Greet: n.greet, Adopt: m.jobs.Adopt,
+		Call: m.router.Node, Greet: n.greet, Adopt: m.jobs.Adopt, Steward: m.steward,
 	})
 	m.store.SetPolicy(m.policy())
 	if err := m.openServices(); err != nil {
@@ -217,6 +224,7 @@ func (m *member) send(p *pb.Packet) {
 	// A copy of the folder that is started at another address must not displace a node that runs: see claimAddress.
 	if peer := m.peer(p.To); peer != nil && m.self().Address == m.node.cfg.Address {
 		p.Astray = m.astray() || m.unheardBy(p.To)
+		m.epochs.Mark(p)
 		m.node.cfg.SendPacket(peer.Address, p)
 	}
 }
@@ -246,7 +254,7 @@ func (m *member) status(ctx context.Context) (*pb.NodeStatus, error) {
 	}
 	s := &pb.NodeStatus{
 		Node: m.self(), Live: true, Store: state, Version: m.node.cfg.Version, Stopping: m.stopping.Load(), Starting: !m.rejoined.Load(),
-		Versions: m.node.cfg.Versions,
+		Versions: m.node.cfg.Versions, Keeper: m.epochs.State(),
 	}
 	if expires := m.node.cfg.CertExpires; expires != nil {
 		s.CertExpires = expires().UnixMicro()

@@ -126,6 +126,7 @@ func (n *Node) Deliver(p *pb.Packet) {
 		if m.announcer.Hear(p.From); p.Astray {
 			m.hearAstray()
 		}
+		m.epochs.Hear(p)
 		m.store.Deliver(p)
 	}
 }
@@ -133,6 +134,7 @@ func (n *Node) Deliver(p *pb.Packet) {
 // DeliverLarge takes a large packet, and returns when it has been stored or dropped.
 func (n *Node) DeliverLarge(ctx context.Context, p *pb.Packet) {
 	if m := n.member.Load(); m != nil && m.accepts(p) {
+		m.epochs.Hear(p)
 		m.store.DeliverLarge(ctx, p)
 	}
 }

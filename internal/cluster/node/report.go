@@ -199,6 +199,7 @@ func (r *reporter) report() (again bool, err error) {
 		r.router.Directory().SetMeta(result.Meta)
 	}
 	r.term = result.Meta.GetTerm()
+	r.epochs.Learn(result.Epoch)
 	r.learn(func(k *pb.Known) *pb.Known {
 		next := updated(k, result.Update)
 		next.Unrecorded = slices.DeleteFunc(slices.Clone(k.Unrecorded), func(id uint32) bool { return slices.Contains(next.Policy.Lost, id) })

@@ -16,6 +16,7 @@ func (n *Node) Reverted(evidence string) {
 // newLife gives up the ids that the node had in memory, since it may have used them before it went back.
 func (m *member) newLife() {
 	m.router.NewLife()
+	m.epochs.NewLife()
 	m.reverted.Store(true)
 	m.node.usersCheck.began.Store(nil)
 	m.node.leaderCheck.began.Store(nil)

@@ -30,6 +30,8 @@ type Node struct {
 	Dead bool // silent past the grace period
 	// A node that is Full gives replicas up, and balancing brings none to one that is Short of room.
 	Full, Short bool
+	// A Barred node is given no replica, not even for a repair.
+	Barred bool
 	// An Ailing node keeps its replicas, and leads none.
 	Ailing bool
 	// StandIn says that the node may vanish together with every other such node, so that no range may have two.

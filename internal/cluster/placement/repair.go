@@ -113,7 +113,7 @@ func (r *repairer) recruit(s *shard, leaver *node) *node {
 	rest := slices.DeleteFunc(slices.Clone(s.voters), func(n *node) bool { return n == leaver })
 	var best choice
 	consider := func(n *node) {
-		if n == nil || !n.Live || !n.stays() || n.Full || n.secondStandIn(s, leaver) || slices.Contains(s.voters, n) {
+		if n == nil || !n.Live || !n.stays() || n.Full || n.Barred || n.secondStandIn(s, leaver) || slices.Contains(s.voters, n) {
 			return
 		}
 		opened, neighbours := strain(rest, nil, n)

@@ -19,6 +19,8 @@ func TestWorkIsDoneWithNothingToSpare(t *testing.T) {
 			return r
 		}
 		c.write("a", "b", "f", "k")
+		// A node that leads no user range has no requests to give way to.
+		leaders := []*machine{c.replicasOf("c")[0], c.replicasOf("g")[0], c.replicasOf("l")[0]}
 		for _, m := range c.machines {
 			m.extraSync = 60 * time.Millisecond
 			defer func() { m.extraSync = 0 }()
@@ -27,7 +29,7 @@ func TestWorkIsDoneWithNothingToSpare(t *testing.T) {
 			defer c.meanwhile(time.Millisecond, func(a *actor) { a.put("", []string{"c", "g", "l"}[i%3]) })()
 		}
 		c.within(5*time.Second, "a budget with nothing to spare", func() error {
-			for _, m := range c.machines {
+			for _, m := range leaders {
 				if r := report(m); r.Level > 0.05 {
 					return fmt.Errorf("%s has %.2f cores", m.address, r.Level)
 				}

@@ -191,7 +191,7 @@ func (c *cluster) lostUnlessRefused(meanwhile func(stopped *machine)) {
 	c.driver.Sleep(5 * time.Second) // for the balancer to come to rest
 	stopped := c.replicasOf("a")[1]
 	start := c.stopCleanly(stopped)
-	holder := c.replicasOf("a")[0]
+	holder := c.holderFor(stopped, c.routeOf("a").Range.Id)
 	third := c.at(c.others(stopped, holder)[0])
 	restore, mend := c.rollBackLater(stopped), c.isolate(holder)
 	start()

@@ -58,6 +58,7 @@ type health struct {
 	judge    slow.Judge
 	stopping bool
 	pace     outpacing
+	trusted  atomic.Bool
 }
 
 // ail records what a watch has found, or with nil that it has found nothing.
@@ -94,6 +95,9 @@ func (s *Store) aside() bool { return s.ailment().retreat == standAside }
 
 // Serving reports whether the node takes requests, and is not playing dead.
 func (s *Store) Serving() bool { return !s.aside() }
+
+// Ailing reports whether the node has found itself slow, or worse.
+func (s *Store) Ailing() bool { return s.ailment().why != "" }
 
 // checkAside returns an error while the node is playing dead.
 func (s *Store) checkAside() *pb.Error {

@@ -22,6 +22,7 @@ func (s *Store) newLife(why string) {
 	}
 	s.cfg.NewLife()
 	s.env.Leases.NewLife(s.boot)
+	s.health.trusted.Store(false)
 	s.env.Trust, s.env.Tokens, s.neighbours.lastStop = nil, replica.Tokens{}, lastStop{}
 	s.fail(s.recallAll())
 }
@@ -129,6 +130,7 @@ func (s *Store) Trust(word *pb.Trust) (refusal error) {
 		default:
 			s.cfg.Logger.Warn("an operator has vouched for this node's disk", "replicas", w.Replicas, "stopped", word.GetStopped())
 			s.env.Trust = &pb.Trust{Stopped: slices.Concat(s.env.Trust.GetStopped(), word.GetStopped())}
+			s.health.trusted.Store(true)
 		}
 	})
 	if stopped != nil {
@@ -136,6 +138,9 @@ func (s *Store) Trust(word *pb.Trust) (refusal error) {
 	}
 	return refusal
 }
+
+// Trusted reports whether an operator has vouched for the disk in this life. It never blocks.
+func (s *Store) Trusted() bool { return s.health.trusted.Load() }
 
 // missingFor is how long after its last message a range counts as missing here. One without a leader speaks once a second.
 const missingFor = 1500 * time.Millisecond

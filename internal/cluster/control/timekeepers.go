@@ -1,0 +1,60 @@
+package control
+
+import (
+	"context"
+	"slices"
+
+	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/base/text"
+)
+
+// Steward chooses the timekeepers. *epoch.Steward is one.
+type Steward interface {
+	// Hear takes the state that a node has reported.
+	Hear(node uint32, state *pb.KeeperState)
+	// Settle makes any change that is due, and returns why the timekeepers cannot yet spare one of the live nodes.
+	Settle(ctx context.Context, live []*pb.Node) error
+}
+
+// settleKeepers is the last step of a status that has found nothing wrong, so that the operator may stop or restore the next node.
+func (l *leader) settleKeepers(ctx context.Context, live []*pb.Node) []*pb.Problem {
+	ctx, cancel := l.Runtime.WithTimeout(ctx, l.Runtime.Remaining(ctx)/2)
+	defer cancel()
+	var err error
+	l.await(ctx, changePatience, func() bool {
+		err = l.Steward.Settle(ctx, live)
+		return err == nil
+	})
+	if err == nil {
+		_, err = l.refresh(ctx) // for the status to name the new keepers
+	}
+	if err != nil {
+		return []*pb.Problem{{Kind: pb.Problem_UNDER_REPLICATED, Message: err.Error() + "; stop no node"}}
+	}
+	return nil
+}
+
+// timekeepers counts those that are up. Until an epoch is open, the ones that matter are those of the epoch before.
+func (d *diagnosis) timekeepers(f Facts) {
+	e := f.Epoch
+	if e == nil {
+		d.changing = true
+		d.addf(pb.Problem_TIMEKEEPERS_UNAVAILABLE, 0, 0, "the meta range has yet to choose the first timekeepers, so no write can be made")
+		return
+	}
+	if !e.Open() {
+		e = e.Previous
+	}
+	down := slices.DeleteFunc(e.KeeperIDs(), func(id uint32) bool { return d.live[id] })
+	restarted := slices.ContainsFunc(d.status.Nodes, func(s *pb.NodeStatus) bool {
+		return s.Live && e.Keeper(s.Node.Id).Restarted(s.Keeper)
+	})
+	switch up, needed := len(e.Keepers)-len(down), e.Quorum(restarted); {
+	case e.Small: // the ranges' problems say it all
+	case up < needed:
+		d.addf(pb.Problem_TIMEKEEPERS_UNAVAILABLE, 0, 0, "%d of %d timekeepers are up and %d are needed, so no write can be made; start %s, or see `ebb timekeepers replace --help`",
+			up, len(e.Keepers), needed, text.Nodes(down))
+	case len(down) > 0:
+		d.addf(pb.Problem_UNDER_REPLICATED, 0, 0, "%d of %d timekeepers are up", up, len(e.Keepers))
+	}
+}

@@ -1,0 +1,142 @@
+package epoch
+
+import (
+	"slices"
+	"time"
+
+	"github.com/ebbkv/ebb/internal/base/hlc"
+	"github.com/ebbkv/ebb/internal/base/pb"
+)
+
+const (
+	// Nodes report about once a second. One that has not for reportLate is asked, and a keeper that
+	// then gives no answer for silenceLimit is replaced.
+	reportLate   = 1250 * time.Millisecond
+	silenceLimit = time.Second
+	// smallCluster is the most nodes that a small epoch can have.
+	smallCluster = 3
+	// redateWithin is how close most wall clocks must come before an epoch is dated again. It is under hlc.DateError,
+	// so that clocks which stay near that limit do not change the epoch at every look.
+	redateWithin = hlc.DateError * 9 / 10
+)
+
+// view is what the meta leader has heard from the nodes. It does no I/O and reads no clock.
+type view map[uint32]sighting
+
+type sighting struct {
+	// state is the node's last answer that said it was fit, or nil.
+	state *pb.KeeperState
+	// heard is when that came, and missed when the node first failed to give one after it, or 0.
+	heard, missed time.Duration
+}
+
+// note takes a node's state, or nil if it did not answer a question that was sent at that time.
+func (v view) note(id uint32, at time.Duration, state *pb.KeeperState) {
+	if s := v[id]; state.GetFit() {
+		v[id] = sighting{state: state, heard: at}
+	} else if s.missed == 0 {
+		v[id] = sighting{state: s.state, heard: s.heard, missed: at}
+	}
+}
+
+// due reports whether a node should be asked for its state. One that is known to be down reports by itself when it is back.
+func (v view) due(id uint32, now time.Duration) bool {
+	s := v[id]
+	return s.missed == 0 && (s.state == nil || now-s.heard > reportLate)
+}
+
+// answering returns the members that answered when they were last asked.
+func (v view) answering(nodes []*pb.Node) answers {
+	a := answers{}
+	for _, n := range nodes {
+		if s := v[n.Id]; s.state != nil && s.missed == 0 && !n.Gone() {
+			a[n.Id] = s.state
+		}
+	}
+	return a
+}
+
+// agreeing counts the wall clocks that are within a limit of cluster time.
+func (a answers) agreeing(limit time.Duration) (count int) {
+	for _, state := range a {
+		count += flag(within(state.Ahead, limit))
+	}
+	return count
+}
+
+// facts is the rest of what decides the next epoch.
+type facts struct {
+	now time.Duration
+	// members has the nodes that have not left the cluster.
+	members []*pb.Node
+	meta    *pb.Range
+	// soleVoter reports whether a single node may be a quorum of some range.
+	soleVoter func() bool
+}
+
+// propose returns the epoch that should follow the current one, which may be nil. It returns nil if there is no reason for a change.
+func (v view) propose(current *pb.Epoch, f facts) *pb.Epoch {
+	answering := v.answering(f.members)
+	next := &pb.Epoch{Number: current.GetNumber() + 1, Previous: current}
+	if current == nil || current.Dated {
+		next.Dated = 2*answering.agreeing(hlc.DateError) > len(answering)
+	} else { // the clocks that contradicted the time may be among the silent ones
+		next.Dated = 2*answering.agreeing(redateWithin) > len(f.members)
+	}
+	all, live := v.candidates(current, f)
+	keepers := smallKeepers(current, f, all, answering)
+	if next.Small = keepers != nil; !next.Small {
+		keepers = choose(live)
+		if next.Dated && 2*len(withoutAstray(keepers)) <= len(keepers) {
+			keepers = choose(withoutAstray(live))
+		}
+	}
+	for _, c := range keepers {
+		next.Keepers = append(next.Keepers, &pb.Epoch_Keeper{Node: c.Id, Life: c.life})
+	}
+	same := func(a, b *pb.Epoch_Keeper) bool { return a.Node == b.Node && a.Life == b.Life }
+	if len(keepers) == 0 || len(answering) == 0 ||
+		current != nil && next.Small == current.Small && next.Dated == current.Dated && slices.EqualFunc(next.Keepers, current.Keepers, same) {
+		return nil
+	}
+	return next
+}
+
+// candidates describes all the members, and those that may be chosen.
+func (v view) candidates(current *pb.Epoch, f facts) (all, live []candidate) {
+	for _, n := range f.members {
+		s, keeper := v[n.Id], current.Keeper(n.Id)
+		c := candidate{
+			Node: n, life: keeper.GetLife(), astray: !within(s.state.GetAhead(), hlc.DateError),
+			unwilling: s.state.GetUnwilling() || n.State != pb.Node_ACTIVE, inMeta: f.meta.Member(n.Id) != nil, incumbent: keeper != nil,
+		}
+		if s.state != nil {
+			c.life = s.state.Life
+		}
+		all = append(all, c)
+		up := s.state != nil && s.missed == 0 || c.incumbent && (s.missed == 0 || f.now-s.missed < silenceLimit)
+		if up && n.State != pb.Node_DECOMMISSIONING {
+			live = append(live, c)
+		}
+	}
+	return all, live
+}
+
+// smallKeepers returns the nodes of a small epoch, or nil if the cluster cannot have one.
+func smallKeepers(current *pb.Epoch, f facts, all []candidate, answering answers) []candidate {
+	if len(all) > smallCluster {
+		return nil
+	}
+	// A node that has joined a small epoch's cluster holds no replica yet. Unless it is running, it would only raise the quorum.
+	all = slices.DeleteFunc(all, func(c candidate) bool { return current.GetSmall() && !c.incumbent && answering[c.Id] == nil })
+	// While a cluster grows from one node to three, a range that is still on the first alone shares no node with the other two.
+	settled := current == nil || current.Small && !slices.ContainsFunc(all, func(c candidate) bool { return !c.incumbent })
+	if len(all) == smallCluster && !settled && f.soleVoter() {
+		return nil
+	}
+	return all
+}
+
+func withoutAstray(some []candidate) []candidate {
+	return slices.DeleteFunc(slices.Clone(some), func(c candidate) bool { return c.astray })
+}

@@ -1,0 +1,58 @@
+package node
+
+import (
+	"errors"
+	"io/fs"
+	"slices"
+
+	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/cluster/epoch"
+)
+
+// epochFile holds the latest epoch of timekeepers that the node has heard of. It is apart from knownFile,
+// since it must be quick to write, and since earlier builds refuse a file with fields that they do not know.
+const epochFile = "epoch"
+
+func init() {
+	register(service{run: func(m *member) { m.epochs.Run(m.ctx) }})
+	register(service{run: func(m *member) { m.steward.Run(m.ctx) }})
+}
+
+// loadEpochs connects package epoch to the node. It comes before the store opens.
+func (m *member) loadEpochs() error {
+	stored := &pb.Epoch{}
+	if err := m.node.folder.read(epochFile, stored); errors.Is(err, fs.ErrNotExist) {
+		stored = nil
+	} else if err != nil {
+		return err
+	}
+	m.epochs = epoch.NewHolder(epoch.Config{
+		Runtime: m.rt, Logger: m.log, Clock: m.clock, Self: m.id, Meta: m.records, Call: m.router.Node,
+		Nodes: func() []*pb.Node { return m.known.Load().Nodes }, Save: m.saveEpoch, Health: m.keeperHealth, Changed: m.epochChanged, Report: m.wake.Notify,
+	}, stored)
+	m.steward = epoch.NewSteward(m.epochs, func() (*pb.Route, bool) { return m.store.MetaRoute() }, m.hasSoleVoter)
+	return nil
+}
+
+// epochChanged must not block.
+func (m *member) epochChanged() {}
+
+// saveEpoch spends a full disk's ballast only for a seal.
+func (m *member) saveEpoch(e *pb.Epoch, urgent bool) error {
+	if urgent {
+		return m.write(epochFile, e)
+	}
+	return m.node.folder.write(epochFile, e)
+}
+
+func (m *member) keeperHealth() *pb.KeeperState {
+	return &pb.KeeperState{
+		Fit: m.clock.IsSet() && m.store.Ceiling() != 0 && m.store.Serving(), Unwilling: m.stopping.Load() || m.store.Ailing(), Trusted: m.store.Trusted(),
+	}
+}
+
+func (m *member) hasSoleVoter() bool {
+	return slices.ContainsFunc(m.activeNodes(), func(n *pb.Node) bool {
+		return m.control.MayServe(func(id uint32) bool { return id == n.Id })
+	})
+}
