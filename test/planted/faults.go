@@ -199,7 +199,7 @@ var faults = []fault{
 		{"storage/mvcc.Raise", "; pin.At < limit && ", "; pin.At < limit && len(pin.Name) > 0 && pin.Name[0] == 'r' && "},
 	}},
 	{name: "collecting under an unsettled marker", edits: []edit{
-		{"kv/replica.BeginMaintenance", "(!r.env.Settling.short() || !r.mayCollect())", "!r.mayCollect()"},
+		{"kv/replica.due", "(!r.env.Settling.short() || !r.mayCollect())", "!r.mayCollect()"},
 		{"storage/mvcc.cover", "needed = min(needed, m.To)", "_ = m"},
 	}},
 	{name: "collecting a deletion uncovers older versions", edits: []edit{

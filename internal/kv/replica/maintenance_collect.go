@@ -1,0 +1,42 @@
+package replica
+
+import "github.com/ebbkv/ebb/internal/storage/mvcc"
+
+func (r *Replica) mayCollect() bool { return r.applied.Collected < r.applied.Threshold }
+
+// collectAgain has collection look again at the keys written after a time, since something has let go of their history.
+func (r *Replica) collectAgain(after int64) {
+	r.applied.Collected = min(r.applied.Collected, after)
+	r.maintenance.reached = min(r.maintenance.reached, after)
+}
+
+// collectTask removes the history that has left the window.
+type collectTask struct{}
+
+func (collectTask) due(r *Replica) bool { return r.mayCollect() }
+
+func (step collectTask) begin(r *Replica) taskStep {
+	if t := &r.maintenance; t.collectFrom == nil {
+		t.since, t.upTo, t.reached = r.applied.Collected, r.applied.Threshold, r.applied.Threshold
+	}
+	return step
+}
+
+func (collectTask) run(c *MaintenanceStep, budget int) error {
+	err := c.stride(c.at.collectFrom, budget, func(from []byte, budget int) (*mvcc.Edits, []byte, error) {
+		return c.reader.Collect(from, c.at.since, c.at.upTo, budget)
+	})
+	if err != nil || c.resume != nil {
+		return err
+	}
+	return c.reader.CollectIndex(c.edits, c.at.upTo)
+}
+
+func (collectTask) end(c *MaintenanceStep) {
+	r, t := c.r, &c.r.maintenance
+	c.applyEdits()
+	if t.collectFrom = c.resume; c.resume == nil {
+		r.applied.Collected = t.reached
+	}
+	r.saveApplied(r.env.Batch)
+}

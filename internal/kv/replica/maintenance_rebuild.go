@@ -1,0 +1,27 @@
+package replica
+
+// rebuildTask fills a gap in the index of changes from the stored versions.
+type rebuildTask struct{}
+
+func (rebuildTask) due(r *Replica) bool { return r.mayRebuild() }
+
+func (step rebuildTask) begin(r *Replica) taskStep {
+	if r.maintenance.rebuild == nil {
+		r.maintenance.rebuild = r.changes.NewRebuild()
+	}
+	return step
+}
+
+func (rebuildTask) run(c *MaintenanceStep, budget int) (err error) {
+	c.edits, err = c.reader.Rebuild(c.at.rebuild, budget, c.r.env.ChunkBytes)
+	return err
+}
+
+func (rebuildTask) end(c *MaintenanceStep) {
+	r := c.r
+	c.applyEdits()
+	if r.changes.Finish(r.env.Batch, c.at.rebuild) {
+		r.maintenance.rebuild = nil
+	}
+	r.saveApplied(r.env.Batch)
+}
