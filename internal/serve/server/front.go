@@ -102,7 +102,7 @@ func openFront(listener net.Listener, config frontConfig) *front {
 func (f *front) close() {
 	f.stop()
 	_ = f.port.listener.Close()
-	_ = f.web.Close()
+	f.closeWeb()
 	// etcd's clients cannot ask what became of a write that was cut off, so they are told to go
 	// elsewhere, and their calls finish.
 	drained := make(chan struct{})

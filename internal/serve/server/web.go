@@ -14,6 +14,7 @@ import (
 
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/serve/auth"
+	"github.com/ebbkv/ebb/internal/serve/httpapi"
 	"github.com/ebbkv/ebb/internal/serve/metrics"
 )
 
@@ -44,8 +45,15 @@ func (f *front) newWebServer() *http.Server {
 	for _, route := range f.webRoutes() {
 		mux.Handle(route.pattern, f.admitWeb(route))
 	}
+	pages, api := http.NewCrossOriginProtection().Handler(mux), f.apiHandler()
 	return &http.Server{
-		Handler: http.NewCrossOriginProtection().Handler(mux),
+		Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if strings.HasPrefix(r.URL.Path, httpapi.Prefix) {
+				api.ServeHTTP(w, r) // which gives its refusals in JSON
+			} else {
+				pages.ServeHTTP(w, r)
+			}
+		}),
 		ConnContext: func(ctx context.Context, conn net.Conn) context.Context {
 			return context.WithValue(ctx, connKey{}, conn)
 		},
@@ -56,30 +64,44 @@ func (f *front) newWebServer() *http.Server {
 	}
 }
 
-// admitWeb checks a request against its route's audience, and puts the caller's session in its context.
+// closeWeb gives the requests in progress a moment to finish. One that is cut off leaves its caller unsure of the outcome.
+func (f *front) closeWeb() {
+	ctx, cancel := context.WithTimeout(context.Background(), time.Second)
+	defer cancel()
+	_ = f.web.Shutdown(ctx)
+	_ = f.web.Close()
+}
+
+// logIn checks a request against its route's audience, and returns it with the caller's session in its context.
+func (f *front) logIn(route webRoute, w http.ResponseWriter, r *http.Request) (*http.Request, error) {
+	r = r.WithContext(r.Context())
+	conn := r.Context().Value(connKey{}).(*sortedConn)
+	r.TLS = conn.tls
+	session, login := f.guard.LoginHTTP(r)
+	err := route.audience.admit(session, login)
+	if err == nil && route.audience != anyone {
+		// A node that has left cannot tell who is still a user. Without logins, its own metrics need no such word.
+		if route.pattern != metricsRoute || f.guard.Secure() {
+			err = f.node.Left()
+		}
+		err = cmp.Or(err, conn.seat.LoggedIn(false))
+	}
+	if !conn.seat.known.Load() {
+		w.Header().Set("Connection", "close")
+	}
+	return r.WithContext(auth.WithSession(r.Context(), session)), err
+}
+
+// admitWeb serves a route to its audience.
 func (f *front) admitWeb(route webRoute) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		r = r.Clone(r.Context())
-		conn := r.Context().Value(connKey{}).(*sortedConn)
-		r.TLS = conn.tls
-		session, login := f.guard.LoginHTTP(r)
-		err := route.audience.admit(session, login)
-		if err == nil && route.audience != anyone {
-			// A node that has left cannot tell who is still a user. Without logins, its own metrics need no such word.
-			if route.pattern != metricsRoute || f.guard.Secure() {
-				err = f.node.Left()
-			}
-			err = cmp.Or(err, conn.seat.LoggedIn(false))
-		}
-		if !conn.seat.known.Load() {
-			w.Header().Set("Connection", "close")
-		}
+		r, err := f.logIn(route, w, r)
 		if err == nil && route.audience != anyone && f.loopback {
 			err = f.checkHost(r.Host)
 		}
 		switch {
 		case err == nil:
-			route.handler.ServeHTTP(w, r.WithContext(auth.WithSession(r.Context(), session)))
+			route.handler.ServeHTTP(w, r)
 		case r.TLS == nil && f.guard.Secure():
 			// No challenge, which would have a browser send the password in the clear.
 			http.Error(w, "this node serves this page only over https", http.StatusForbidden)

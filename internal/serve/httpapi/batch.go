@@ -1,0 +1,119 @@
+package httpapi
+
+import (
+	"context"
+	"strconv"
+	"time"
+
+	"github.com/go-json-experiment/json"
+
+	"github.com/ebbkv/ebb/client"
+	"github.com/ebbkv/ebb/internal/transport"
+)
+
+func init() {
+	registerStream[BatchRequest, BatchAnswer](operation{
+		pattern: "POST /v1/batch", id: "batch", changes: true, timeout: client.DefaultTimeout,
+		summary: "Run unrelated gets and transactions side by side, and get a line for each as it ends",
+	}, (*call).batch)
+}
+
+const (
+	maxBatch = 256
+	// batchLinger is how long an answer waits for others to share its packet. A slow call holds up the rest no longer.
+	batchLinger = 2 * time.Millisecond
+	// callBytes is about what a running call holds, most of it as its goroutine's stack.
+	callBytes = 4 << 10
+)
+
+// BatchRequest carries several calls for the cost of one HTTP request. They are not atomic, and run in no particular order.
+type BatchRequest struct {
+	Calls []BatchCall `json:"calls" maxItems:"256"`
+}
+
+// BatchCall is a get or a transaction.
+type BatchCall struct {
+	Get            *GetRequest `json:"get,omitzero"`
+	Txn            *TxnRequest `json:"txn,omitzero"`
+	IdempotencyKey *string     `json:"idempotency_key,omitzero" doc:"As the header Idempotency-Key, for a transaction."`
+}
+
+// BatchAnswer is the result or the error of one call. If the response ends without a call's answer, its outcome is unknown.
+type BatchAnswer struct {
+	Index int        `json:"index" doc:"The call's place in the request, from 0."`
+	Get   *GetResult `json:"get,omitzero"`
+	Txn   *TxnResult `json:"txn,omitzero"`
+	Error *Problem   `json:"error,omitzero"`
+}
+
+func (c *call) batch(in *BatchRequest, out *stream) error {
+	if c.r.Header[keyHeader] != nil {
+		return invalid("in a batch, each transaction has an idempotency_key of its own, in place of the header")
+	}
+	if len(in.Calls) == 0 || len(in.Calls) > maxBatch {
+		return problemf(codeLimit, "a batch has from 1 to %d calls", maxBatch)
+	}
+	grant, refusal := c.Memory.Admit(c.ctx, len(in.Calls)*callBytes/2) // which counts each byte twice
+	if refusal != nil {
+		return refusal
+	}
+	defer c.Memory.Release(grant)
+	var cancel context.CancelFunc
+	c.ctx, cancel = context.WithCancel(c.ctx)
+	defer cancel()
+
+	answers := make(chan []byte, len(in.Calls))
+	for i := range in.Calls {
+		go func() {
+			line := c.runOne(i, &in.Calls[i])
+			c.Memory.HoldAnswer(int64(len(line)))
+			answers <- line
+		}()
+	}
+	var due <-chan time.Time
+	for left := len(in.Calls); left > 0; {
+		select {
+		case line := <-answers:
+			c.Memory.HoldAnswer(-int64(len(line)))
+			if left--; due == nil {
+				due = time.After(batchLinger)
+			}
+			if out.pending = append(append(out.pending, line...), '\n'); len(out.pending) < pieceBytes {
+				continue
+			}
+		case <-due:
+		}
+		if due = nil; out.flush() != nil {
+			cancel()
+		}
+	}
+	return nil
+}
+
+// runOne returns the BatchAnswer of a call.
+func (c *call) runOne(index int, in *BatchCall) (line []byte) {
+	answer := BatchAnswer{Index: index}
+	var err error
+	switch {
+	case given(in.Get != nil, in.Txn != nil) != 1:
+		err = invalid("a call has either get or txn")
+	case in.Get != nil:
+		line, err = c.appendGet(append(strconv.AppendInt([]byte(`{"index":`), int64(index), 10), `,"get":`...), in.Get)
+		if len(line) >= transport.SmallResponse && !c.Memory.RoomToAnswer(int64(len(line)), 0) {
+			err = transport.ErrNoMemory
+		} else if err == nil {
+			return append(line, '}')
+		}
+	case in.IdempotencyKey == nil:
+		answer.Txn, err = c.txn(in.Txn, "")
+	case *in.IdempotencyKey == "":
+		err = invalid("the idempotency_key is empty")
+	default:
+		answer.Txn, err = c.txn(in.Txn, *in.IdempotencyKey)
+	}
+	if err != nil {
+		answer.Error = problemOf(err, in.Txn != nil)
+	}
+	line, _ = json.Marshal(answer) // all its text is UTF-8
+	return line
+}

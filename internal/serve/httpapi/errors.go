@@ -1,0 +1,146 @@
+package httpapi
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"strings"
+
+	"github.com/go-json-experiment/json"
+
+	"github.com/ebbkv/ebb/client"
+	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/ui/result"
+)
+
+// Code names a kind of error. Programs depend on these names.
+type Code string
+
+const (
+	codeInvalid         Code = "invalid"
+	codeLimit           Code = "limit"
+	codeNoSuchOperation Code = "no_such_operation"
+	codeUnauthenticated Code = "unauthenticated"
+	codeDenied          Code = "denied"
+	codeTooOld          Code = "too_old"
+	codeUnavailable     Code = "unavailable"
+	codeUnknownOutcome  Code = "unknown_outcome"
+	codeInternal        Code = "internal"
+)
+
+// noWire stands for the wire code of an error that has none.
+const noWire pb.Code = -1
+
+// codes is in order of precedence. An unknown outcome must never pass for anything else, and a kind comes before those that it also is.
+var codes = []struct {
+	code   Code
+	status int
+	kind   error
+	wire   pb.Code
+}{
+	{codeUnknownOutcome, http.StatusGatewayTimeout, client.ErrUnknownOutcome, pb.Code_UNKNOWN_OUTCOME},
+	{"condition_failed", http.StatusPreconditionFailed, client.ErrConditionFailed, noWire},
+	{"rewound", http.StatusConflict, client.ErrRewound, noWire},
+	{"key_reused", http.StatusUnprocessableEntity, client.ErrKeyReused, noWire},
+	{codeLimit, http.StatusRequestEntityTooLarge, client.ErrLimit, pb.Code_LIMIT},
+	{codeInvalid, http.StatusBadRequest, client.ErrInvalid, pb.Code_INVALID},
+	{codeNoSuchOperation, http.StatusNotFound, nil, noWire},
+	{codeUnauthenticated, http.StatusUnauthorized, client.ErrUnauthenticated, pb.Code_UNAUTHENTICATED},
+	{codeDenied, http.StatusForbidden, client.ErrDenied, pb.Code_DENIED},
+	{"not_found", http.StatusNotFound, client.ErrNotFound, noWire},
+	{codeTooOld, http.StatusGone, client.ErrTooOld, noWire},
+	{"future", http.StatusBadRequest, client.ErrFuture, noWire},
+	{"frozen", http.StatusLocked, client.ErrFrozen, noWire},
+	{"clocks_disagree", http.StatusConflict, client.ErrClocksDisagree, noWire},
+	{"conflict", http.StatusConflict, client.ErrConflict, noWire},
+	{"refused", http.StatusConflict, client.ErrRefused, noWire},
+	{"rewind_cancelled", http.StatusConflict, client.ErrRewindCancelled, noWire},
+	{"rewind_failed", http.StatusConflict, client.ErrRewindFailed, noWire},
+	{"disk_full", http.StatusInsufficientStorage, client.ErrDiskFull, noWire},
+	{"overloaded", http.StatusTooManyRequests, client.ErrOverloaded, pb.Code_OVERLOADED},
+	{codeUnavailable, http.StatusServiceUnavailable, client.ErrUnavailable, pb.Code_UNAVAILABLE},
+	{codeInternal, http.StatusInternalServerError, nil, noWire},
+}
+
+// The outcomes of a request that failed.
+const (
+	notApplied = "not_applied"
+	unknown    = "unknown"
+	applied    = "applied"
+)
+
+// Failure is the body of every response whose status is not 200.
+type Failure struct {
+	Error *Problem `json:"error"`
+}
+
+// Problem says what went wrong.
+type Problem struct {
+	Code     Code             `json:"code"`
+	Message  string           `json:"message" doc:"For people. It may change."`
+	Outcome  string           `json:"outcome" enum:"not_applied,unknown,applied" doc:"not_applied: this request changed nothing. unknown: it may have, or may yet. applied: the transaction committed, but part of its answer cannot be given."`
+	Earliest client.Timestamp `json:"earliest,omitzero" doc:"With too_old, the earliest time that can be read."`
+	Txn      *TxnResult       `json:"txn,omitzero" doc:"What is known of a transaction that was decided, such as one whose condition failed."`
+	Rewind   *result.Rewind   `json:"rewind,omitzero" doc:"The record of a rewind that was started, as it was last seen."`
+}
+
+func (p *Problem) Error() string { return p.Message }
+
+func problemf(code Code, format string, args ...any) *Problem {
+	return &Problem{Code: code, Message: strings.ToValidUTF8(fmt.Sprintf(format, args...), "\ufffd"), Outcome: notApplied}
+}
+
+func invalid(format string, args ...any) error { return problemf(codeInvalid, format, args...) }
+
+// problemOf classifies an error. changes says that the request may have had an effect, which a bug then leaves in doubt.
+func problemOf(err error, changes bool) *Problem {
+	if p, ok := errors.AsType[*Problem](err); ok {
+		return p
+	}
+	p := problemf(codeOf(err), "%v", err)
+	if e, ok := errors.AsType[*client.Error](err); ok {
+		p.Earliest = e.Earliest
+	}
+	if p.Code == codeUnknownOutcome || p.Code == codeInternal && changes {
+		p.Outcome = unknown
+	}
+	return p
+}
+
+func codeOf(err error) Code {
+	wire, _ := errors.AsType[*pb.Error](err)
+	for _, c := range codes {
+		if errors.Is(err, c.kind) || wire != nil && wire.Code == c.wire {
+			return c.code
+		}
+	}
+	// The client names the kind itself whenever a change is in doubt, so this is a wait that had no effect.
+	if errors.Is(err, context.DeadlineExceeded) {
+		return codeUnavailable
+	}
+	return codeInternal
+}
+
+// Refuse answers a request that the node has not admitted. Unless the fault is the caller's, another node may admit it.
+func Refuse(w http.ResponseWriter, err error) {
+	p := problemOf(err, false)
+	if p.Code == codeUnauthenticated {
+		w.Header().Set("WWW-Authenticate", "Bearer")
+		p.Message = "use https, and give a valid token in the header Authorization: Bearer TOKEN"
+	} else if p.Code != codeDenied {
+		p.Code = codeUnavailable
+	}
+	writeProblem(w, p)
+}
+
+func writeProblem(w http.ResponseWriter, p *Problem) {
+	setHeaders(w, jsonType)
+	for _, c := range codes {
+		if c.code == p.Code {
+			w.WriteHeader(c.status)
+		}
+	}
+	body, _ := json.Marshal(Failure{p}) // all its text is UTF-8
+	_, _ = w.Write(append(body, '\n'))
+}

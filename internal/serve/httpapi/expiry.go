@@ -1,0 +1,109 @@
+package httpapi
+
+import (
+	"cmp"
+	"context"
+	"strconv"
+	"time"
+
+	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/kv/route"
+)
+
+// A write must not land long after its caller has given up, or after a rewind has repaired that caller's damage. The Go
+// client dates each try with the latest cluster time that it has heard, and ranges refuse a date that is too old.
+//
+// An HTTP caller can do the same. Every response has the time in timeHeader, and the caller sends the latest back in
+// sentHeader. A request without it is dated as it arrives, and is tried again for as long as its connection stays open.
+
+const (
+	timeHeader    = "Ebb-Time"
+	sentHeader    = "Ebb-Sent"
+	timeoutHeader = "Ebb-Timeout-Ms"
+	keyHeader     = "Idempotency-Key"
+
+	longestTimeout = time.Hour
+	// changeLife is how long after its arrival a request may still start a change.
+	changeLife = 50 * time.Second
+	// cutOffTimeout bounds a read on a node that is cut off. It can still serve the past from its own replicas, but little else.
+	cutOffTimeout = time.Second
+)
+
+var errCallerGone = pb.Errorf(pb.Code_UNAVAILABLE, "the caller no longer waits for the write")
+
+// limit gives the call its deadline and, if it may change anything, its date.
+func (c *call) limit() error {
+	ms, err := c.numberIn(timeoutHeader)
+	if err != nil {
+		return err
+	}
+	timeout := cmp.Or(time.Duration(min(ms, longestTimeout.Milliseconds()))*time.Millisecond, c.op.timeout)
+	if cutOff := c.CutOff(); cutOff && c.op.changes && !c.op.lines {
+		return problemf(codeUnavailable, "this node is out of touch with the cluster; ask another")
+	} else if cutOff {
+		timeout = min(cmp.Or(timeout, cutOffTimeout), cutOffTimeout)
+	}
+	if timeout > 0 {
+		c.ctx, c.cancel = context.WithTimeout(c.ctx, timeout+time.Duration(max(c.r.ContentLength, 0)>>20)*perMiB)
+	}
+	if !c.op.changes {
+		return nil
+	}
+	origin, err := c.origin()
+	c.ctx = route.WithOrigin(c.ctx, origin)
+	return err
+}
+
+// perMiB is the time that a large write is allowed on top, as in the Go client.
+const perMiB = 2 * time.Second
+
+func (c *call) origin() (*route.Origin, error) {
+	sent, err := c.numberIn(sentHeader)
+	if err != nil {
+		return nil, err
+	}
+	arrived, err := c.DateOf(c.r)
+	deadline, _ := c.ctx.Deadline()
+	expires := arrived + min(time.Until(deadline), changeLife).Microseconds()
+	if sent != 0 {
+		expires = min(expires, min(sent, arrived)+changeLife.Microseconds())
+	}
+	return &route.Origin{
+		Expires: expires, FixedDate: sent != 0,
+		Allowed: func() error {
+			_, err := c.DateOf(c.r)
+			return err
+		},
+		Waiting: func() (int64, error) {
+			if c.r.Context().Err() != nil {
+				return 0, errCallerGone
+			}
+			return cmp.Or(sent, c.Now()), nil
+		},
+	}, err
+}
+
+// numberIn returns the positive number in a header, or 0 if there is no such header.
+func (c *call) numberIn(header string) (int64, error) {
+	values := c.r.Header[header]
+	if values == nil {
+		return 0, nil
+	}
+	n, err := strconv.ParseInt(values[0], 10, 64)
+	if err != nil || n <= 0 || len(values) > 1 {
+		return 0, invalid("the header %s must be one positive whole number", header)
+	}
+	return n, nil
+}
+
+// idempotencyKey returns the request's key, or "" if it has none.
+func (c *call) idempotencyKey() (string, error) {
+	switch values := c.r.Header[keyHeader]; {
+	case values == nil:
+		return "", nil
+	case len(values) > 1 || values[0] == "":
+		return "", invalid("the header %s is empty, or is given twice", keyHeader)
+	default:
+		return values[0], nil
+	}
+}

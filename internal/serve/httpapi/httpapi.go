@@ -1,0 +1,212 @@
+// Package httpapi serves Ebb as JSON under /v1/. docs/http.md is its manual.
+//
+// Each operation is a function from an input struct to a result, which calls the Go client as the logged-in user.
+// So the nodes that hold the data check rights and limits exactly as they do for any other client. An operation registers
+// from the file of its feature, and the OpenAPI document is generated from its types.
+package httpapi
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net/http"
+	"reflect"
+	"strconv"
+	"time"
+
+	"github.com/go-json-experiment/json"
+
+	"github.com/ebbkv/ebb/client"
+	"github.com/ebbkv/ebb/internal/transport"
+)
+
+// Prefix begins every path of the API.
+const Prefix = "/v1/"
+
+// Login is the cluster as one user may use it.
+type Login struct {
+	DB *client.Client
+	// Permits are those that DB has been given. A cursor carries one, so that any node can serve the next page.
+	Permits *transport.Permits
+}
+
+// Config is what the API needs from its node.
+type Config struct {
+	// Connect returns the login of a request that has been admitted.
+	Connect func(*http.Request) Login
+	// DateOf returns cluster time, unless the node has been paused since the request's connection was made.
+	DateOf func(*http.Request) (int64, error)
+	// Now returns the node's clock, and CutOff whether it is out of touch with the cluster.
+	Now    func() int64
+	CutOff func() bool
+	Memory *transport.Memory
+	// Version is that of the build.
+	Version string
+}
+
+// operation is one method and path.
+type operation struct {
+	// pattern is as in http.ServeMux. id and summary are for the OpenAPI document.
+	pattern, id, summary string
+	// changes says that it may have an effect, and keyed that it heeds an Idempotency-Key.
+	changes, keyed bool
+	// timeout is its default limit. Without one, it lasts for as long as its pages keep coming.
+	timeout time.Duration
+
+	in, out reflect.Type
+	// lines says that the response has one out on each line.
+	lines bool
+	serve func(*call) error
+}
+
+var operations []operation
+
+// register adds an operation that answers with one object.
+func register[In, Out any](op operation, run func(*call, *In) (Out, error)) {
+	op.in, op.out = reflect.TypeFor[In](), reflect.TypeFor[Out]()
+	op.serve = func(c *call) error {
+		var in In
+		if err := c.read(&in); err != nil {
+			return err
+		}
+		out, err := run(c, &in)
+		if err != nil {
+			return err
+		}
+		return c.answer(out)
+	}
+	operations = append(operations, op)
+}
+
+// registerStream adds an operation that answers with a Line at a time.
+func registerStream[In, Line any](op operation, run func(*call, *In, *stream) error) {
+	op.in, op.out, op.lines = reflect.TypeFor[In](), reflect.TypeFor[Line](), true
+	op.serve = func(c *call) error {
+		var in In
+		if err := c.read(&in); err != nil {
+			return err
+		}
+		s := &stream{call: c}
+		return s.end(run(c, &in, s))
+	}
+	operations = append(operations, op)
+}
+
+// Handler returns the API. Its caller must first check the login, the host and [CheckOrigin].
+func Handler(config Config) http.Handler {
+	mux := http.NewServeMux()
+	for i := range operations {
+		op := &operations[i]
+		mux.HandleFunc(op.pattern, func(w http.ResponseWriter, r *http.Request) {
+			c := &call{Config: &config, Login: config.Connect(r), op: op, w: w, r: r, ctx: r.Context(), began: time.Now()}
+			defer c.release()
+			err := c.limit()
+			if err == nil {
+				err = op.serve(c)
+			}
+			if err != nil {
+				c.tellTime()
+				writeProblem(w, problemOf(err, op.changes))
+			}
+		})
+	}
+	mux.Handle("GET "+Prefix+"openapi.json", describe(config.Version))
+	mux.HandleFunc(Prefix, func(w http.ResponseWriter, r *http.Request) {
+		writeProblem(w, problemf(codeNoSuchOperation, "there is no operation %s %.100s; %sopenapi.json lists them", r.Method, r.URL.Path, Prefix))
+	})
+	return mux
+}
+
+var origins = http.NewCrossOriginProtection()
+
+// CheckOrigin refuses a request that a browser makes for a page of another origin.
+// Unlike a form, even a read is refused: its timing tells the page something, and its work loads the cluster.
+func CheckOrigin(r *http.Request) error {
+	if origins.Check(&http.Request{Method: http.MethodPost, URL: r.URL, Header: r.Header, Host: r.Host}) != nil {
+		return problemf(codeDenied, "a web page of another origin may not use this API")
+	}
+	return nil
+}
+
+// call is one request on its way through an operation.
+type call struct {
+	*Config
+	Login
+	op    *operation
+	w     http.ResponseWriter
+	r     *http.Request
+	ctx   context.Context
+	began time.Time
+
+	cancel context.CancelFunc
+	grant  transport.Grant
+}
+
+func (c *call) release() {
+	if c.Memory.Release(c.grant); c.cancel != nil {
+		c.cancel()
+	}
+}
+
+func (c *call) tellTime() { c.w.Header()[timeHeader] = []string{strconv.FormatInt(c.Now(), 10)} }
+
+func (c *call) answer(out any) error {
+	body, err := json.Marshal(out)
+	if err != nil {
+		return err
+	}
+	// The answer to a change is never refused: the change has been made.
+	if len(body) >= transport.SmallResponse && !c.op.changes && !c.Memory.RoomToAnswer(int64(len(body)), 0) {
+		return transport.ErrNoMemory
+	}
+	body = append(body, '\n')
+	c.tellTime()
+	setHeaders(c.w, jsonType).Set("Content-Length", strconv.Itoa(len(body)))
+	_ = c.send(body) // the caller has gone, so there is nobody to tell
+	return nil
+}
+
+// send writes part of a response. A large one counts against the node's memory until the caller has taken it.
+func (c *call) send(body []byte) error {
+	if len(body) < transport.SmallResponse {
+		_, err := c.w.Write(body)
+		return err
+	}
+	c.Memory.HoldAnswer(int64(len(body)))
+	defer c.Memory.HoldAnswer(-int64(len(body)))
+	return inPieces(body, http.NewResponseController(c.w).SetWriteDeadline, c.w.Write)
+}
+
+// A caller that takes longer than pieceTime to send or take pieceBytes loses its connection, and the memory that it holds.
+const (
+	pieceBytes = 64 << 10
+	pieceTime  = 10 * time.Second
+)
+
+// inPieces writes all of buf, or reads until it is full or the input has ended.
+func inPieces(buf []byte, setDeadline func(time.Time) error, move func([]byte) (int, error)) error {
+	for len(buf) > 0 {
+		_ = setDeadline(time.Now().Add(pieceTime)) // if the connection has closed, move says so
+		n, err := move(buf[:min(len(buf), pieceBytes)])
+		if errors.Is(err, io.EOF) {
+			break
+		} else if err != nil {
+			return err
+		}
+		buf = buf[n:]
+	}
+	_ = setDeadline(time.Time{})
+	return nil
+}
+
+// These are shared among responses, and never modified.
+var (
+	jsonType, linesType          = []string{"application/json"}, []string{"application/x-ndjson"}
+	noSniff, noStore, sameOrigin = []string{"nosniff"}, []string{"no-store"}, []string{"same-origin"}
+)
+
+func setHeaders(w http.ResponseWriter, contentType []string) http.Header {
+	h := w.Header()
+	h["Content-Type"], h["X-Content-Type-Options"], h["Cache-Control"], h["Cross-Origin-Resource-Policy"] = contentType, noSniff, noStore, sameOrigin
+	return h
+}

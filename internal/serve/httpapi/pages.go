@@ -1,0 +1,152 @@
+package httpapi
+
+import (
+	"cmp"
+	"encoding/base64"
+	"iter"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/go-json-experiment/json"
+
+	"github.com/ebbkv/ebb/client"
+	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/transport"
+	"github.com/ebbkv/ebb/internal/ui/result"
+)
+
+const (
+	usualPage, longestPage = 1000, 100_000
+	// pageBytes ends a page, whatever its limit.
+	pageBytes = 4 << 20
+)
+
+// Page is a part of a listing. It is put together before any of it is sent, so a failure is always an error, and never a short page.
+type Page[T any] struct {
+	Items    []result.Encoded[T] `json:"items"`
+	AsOf     client.Timestamp    `json:"as_of,omitzero" doc:"The time at which every page of the listing is read."`
+	Complete bool                `json:"complete" doc:"True on the last page, and only there."`
+	Cursor   string              `json:"cursor,omitzero" doc:"Unless the listing is complete, repeat the request with this to get the next page."`
+}
+
+// Paging says which page of a listing is wanted.
+type Paging struct {
+	Limit  uint64 `json:"limit,omitzero" doc:"The most items in the page: 1,000 by default, and 100,000 at most. A page also ends at about 4 MiB."`
+	Cursor string `json:"cursor,omitzero" doc:"From the page before. All else but the limit must be as it was."`
+}
+
+func (p *Paging) paging() *Paging { return p }
+
+// cursor is where a listing goes on. It holds no state on a node, and gives no right that its user lacks.
+type cursor struct {
+	// Request is a hash of the listing's arguments. With others, the cursor would skip items unseen.
+	Request uint64 `json:"r"`
+	// At and From fix the listing's times, however they were first given.
+	At   client.Timestamp `json:"a,omitzero"`
+	From client.Timestamp `json:"f,omitzero"`
+	// Permit lets a user who may read only the present go on as of At.
+	Permit uint64 `json:"p,omitzero"`
+	// The next item has the key Key, or else the position Next: a timestamp, an id or a count, as suits the listing.
+	Key  []byte `json:"k,omitzero"`
+	Next uint64 `json:"n,omitzero"`
+}
+
+// pager makes one page.
+type pager struct {
+	*call
+	cursor
+	resumed bool
+	limit   int
+}
+
+// pager reads the cursor in a listing's input.
+func (c *call) pager(in interface{ paging() *Paging }) (*pager, error) {
+	asked := *in.paging()
+	if asked.Limit > longestPage {
+		return nil, problemf(codeLimit, "a page may have %d items; follow its cursor for more", longestPage)
+	}
+	*in.paging() = Paging{}
+	arguments, err := json.Marshal(in)
+	if err != nil {
+		return nil, invalid("a parameter that must be text is not UTF-8")
+	}
+	request := xxhash.Sum64(append(arguments, c.r.URL.Path...))
+	p := &pager{call: c, resumed: asked.Cursor != "", limit: int(cmp.Or(asked.Limit, usualPage))}
+	if !p.resumed {
+		p.Request = request
+		return p, nil
+	}
+	encoded, err := base64.RawURLEncoding.DecodeString(asked.Cursor)
+	if err != nil || json.Unmarshal(encoded, &p.cursor) != nil || p.Request != request {
+		return nil, invalid("the cursor is not from this listing; give it with the same arguments as the request that it came from")
+	}
+	if p.Permit != 0 {
+		c.Permits.Learn(&pb.Response{Permit: &pb.Permit{At: int64(p.At), Signature: p.Permit}})
+	}
+	return p, nil
+}
+
+// fix sets one of the cursor's times from the request, on the first page.
+func (p *pager) fix(at *client.Timestamp, member string, t Time) (err error) {
+	if !p.resumed {
+		*at, err = p.instant(member, t)
+	}
+	return err
+}
+
+// wanted is how many items to ask for. The one past the page shows that there is another page, and where it starts.
+func (p *pager) wanted() int { return p.limit + 1 }
+
+// fill makes a page of Ts from the items of a listing. resume notes in the cursor the item that the next page starts with.
+func fill[T, Item any](p *pager, items iter.Seq2[Item, error], encode func([]byte, Item) []byte, resume func(Item)) (*Page[T], error) {
+	page, size, held := &Page[T]{Complete: true}, int64(0), int64(0)
+	defer func() { p.Memory.HoldAnswer(-held) }()
+	var buf []byte
+	for item, err := range items {
+		if err != nil {
+			return nil, err
+		}
+		if len(page.Items) == p.limit || size >= pageBytes {
+			resume(item)
+			page.Complete = false
+			break
+		}
+		if size-held >= pieceBytes {
+			if !p.Memory.GrowAnswer(held, size-held) {
+				return nil, transport.ErrNoMemory
+			}
+			held, buf = size, make([]byte, 0, pieceBytes+pieceBytes/8)
+		}
+		start := len(buf)
+		buf = encode(buf, item)
+		page.Items, size = append(page.Items, buf[start:len(buf):len(buf)]), size+int64(len(buf)-start)
+	}
+	if page.AsOf = p.At; page.Complete {
+		return page, nil
+	}
+	p.Permit = p.Permits.Signature(int64(p.At))
+	encoded, err := json.Marshal(p.cursor)
+	page.Cursor = base64.RawURLEncoding.EncodeToString(encoded)
+	return page, err
+}
+
+// timed yields a listing's items, and notes in the cursor the time that it reads at.
+func timed[Item any](p *pager, listing *client.Listing[Item]) iter.Seq2[Item, error] {
+	return func(yield func(Item, error) bool) {
+		listing.All()(yield)
+		p.At = listing.At()
+	}
+}
+
+// appendAs returns a function that appends the JSON of a converted item, for a listing that is too short to need one of its own.
+func appendAs[Item, T any](convert func(Item) T) func([]byte, Item) []byte {
+	return func(dst []byte, item Item) []byte {
+		encoded, _ := json.Marshal(convert(item)) // if it fails, so does the encoding of the page
+		return append(dst, encoded...)
+	}
+}
+
+// whole returns a short list as a listing of one page.
+func whole[Item, T any](items []Item, convert func(Item) T) *Page[T] {
+	encode := appendAs(convert)
+	return &Page[T]{Complete: true, Items: result.Each(items, func(item Item) result.Encoded[T] { return encode(nil, item) })}
+}

@@ -1,0 +1,131 @@
+package httpapi
+
+import (
+	"cmp"
+	"slices"
+	"strconv"
+
+	"github.com/ebbkv/ebb/client"
+	"github.com/ebbkv/ebb/internal/ui/result"
+)
+
+func init() {
+	register(operation{pattern: "GET /v1/get", id: "get", summary: "Read one key", timeout: client.DefaultTimeout}, (*call).get)
+	register(operation{pattern: "POST /v1/get", id: "getMany", summary: "Read several keys at one time", timeout: client.DefaultTimeout}, (*call).getMany)
+	register(operation{pattern: "GET /v1/scan", id: "scan", summary: "List the rows in some spans, all as of one time"}, (*call).scan)
+	register(operation{pattern: "GET /v1/count", id: "count", summary: "Count the rows in some spans"}, (*call).count)
+	register(operation{pattern: "GET /v1/now", id: "now", summary: "Get a timestamp at or above that of every acknowledged write"}, (*call).now)
+}
+
+// GetRequest reads one key.
+type GetRequest struct {
+	Key  Bytes `json:"key"`
+	AsOf Time  `json:"as_of,omitzero" doc:"The time to read at. Without it, the read is linearizable."`
+}
+
+// GetResult is a key's version. A key that is absent is no error.
+type GetResult struct {
+	result.KeyVersion
+	AsOf client.Timestamp `json:"as_of" doc:"The time that it was read at."`
+}
+
+func (c *call) get(in *GetRequest) (result.Encoded[GetResult], error) { return c.appendGet(nil, in) }
+
+// appendGet reads a key, and appends its GetResult.
+func (c *call) appendGet(dst []byte, in *GetRequest) ([]byte, error) {
+	versions, readAt, err := c.versions([][]byte{in.Key}, in.AsOf)
+	if err != nil {
+		return nil, err
+	}
+	const otherBytes = 192
+	dst = result.AppendKeyVersion(slices.Grow(dst, len(in.Key)+len(versions[0].Value)*4/3+otherBytes), in.Key, versions[0])
+	dst = append(dst[:len(dst)-len("}")], `,"as_of":"`...)
+	return append(strconv.AppendInt(dst, int64(readAt), 10), `"}`...), nil
+}
+
+func (c *call) versions(keys [][]byte, asOf Time) ([]client.Version, client.Timestamp, error) {
+	at, err := c.instant("as_of", asOf)
+	if err != nil {
+		return nil, 0, err
+	}
+	versions, readAt, err := c.DB.GetMany(c.ctx, keys, at)
+	if err == nil && !slices.ContainsFunc(versions, func(v client.Version) bool { return v.At != 0 }) {
+		err = c.checkBegun(at)
+	}
+	return versions, readAt, err
+}
+
+// GetManyRequest reads several keys.
+type GetManyRequest struct {
+	Keys []Bytes `json:"keys"`
+	AsOf Time    `json:"as_of,omitzero" doc:"The time to read at. Without it, the read is linearizable."`
+}
+
+// GetManyResult has a version for each key, in the same order.
+type GetManyResult struct {
+	Versions []result.Encoded[result.KeyVersion] `json:"versions"`
+	AsOf     client.Timestamp                    `json:"as_of" doc:"The time that they were read at."`
+}
+
+func (c *call) getMany(in *GetManyRequest) (*GetManyResult, error) {
+	versions, readAt, err := c.versions(result.Each(in.Keys, func(key Bytes) []byte { return key }), in.AsOf)
+	out := &GetManyResult{AsOf: readAt}
+	for i, v := range versions {
+		out.Versions = append(out.Versions, result.AppendKeyVersion(nil, in.Keys[i], v))
+	}
+	return out, err
+}
+
+// RowParams choose rows.
+type RowParams struct {
+	SpanParams
+	AsOf Time `json:"as_of,omitzero" doc:"The time to read at. The default is now, which includes every acknowledged write."`
+}
+
+type scanParams struct {
+	RowParams
+	Reverse  bool `json:"reverse,omitzero"`
+	KeysOnly bool `json:"keys_only,omitzero"`
+	Paging
+}
+
+func (c *call) scan(in *scanParams) (*Page[result.Row], error) {
+	p, err := c.pager(in)
+	if err != nil {
+		return nil, err
+	}
+	spans, err := in.spans()
+	if err = cmp.Or(err, p.fix(&p.At, "as_of", in.AsOf)); err != nil {
+		return nil, err
+	}
+	asked, encode := p.At, result.AppendRow
+	if in.KeysOnly {
+		encode = result.AppendRowKey
+	}
+	rows := c.DB.Scan(c.ctx, spans, client.ScanOptions{At: cmp.Or(asked, client.AsOfNow), Limit: p.wanted(), Start: p.Key, Reverse: in.Reverse, KeysOnly: in.KeysOnly})
+	page, err := fill[result.Row](p, timed(p, rows), encode, func(next client.Row) { p.Key = next.Key })
+	if err == nil && len(page.Items) == 0 {
+		err = c.checkBegun(asked)
+	}
+	return page, err
+}
+
+func (c *call) count(in *RowParams) (out result.Count, _ error) {
+	spans, err := in.spans()
+	if err != nil {
+		return out, err
+	}
+	at, err := c.instant("as_of", in.AsOf)
+	if err != nil {
+		return out, err
+	}
+	if out.Count, out.At, err = c.DB.Count(c.ctx, spans, cmp.Or(at, client.AsOfNow)); err == nil && out.Count == 0 {
+		err = c.checkBegun(at)
+	}
+	return out, err
+}
+
+func (c *call) now(*struct{}) (result.Instant, error) {
+	at, err := c.DB.Now(c.ctx)
+	return result.Instant{At: at}, err
+}

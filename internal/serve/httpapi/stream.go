@@ -1,0 +1,59 @@
+package httpapi
+
+import (
+	"net/http"
+	"time"
+
+	"github.com/go-json-experiment/json"
+)
+
+// stream is a response with one JSON object on each line.
+type stream struct {
+	*call
+	// pending has the lines that have yet to be sent. begun says that the status has been.
+	pending []byte
+	begun   bool
+}
+
+// add queues a line.
+func (s *stream) add(line any) error {
+	encoded, err := json.Marshal(line)
+	if err == nil {
+		s.pending = append(append(s.pending, encoded...), '\n')
+	}
+	return err
+}
+
+// flush sends the queued lines now.
+func (s *stream) flush() error {
+	if err := s.write(); err != nil {
+		return err
+	}
+	conn := http.NewResponseController(s.w)
+	_ = conn.SetWriteDeadline(time.Now().Add(pieceTime))
+	defer func() { _ = conn.SetWriteDeadline(time.Time{}) }()
+	return conn.Flush()
+}
+
+func (s *stream) write() error {
+	if !s.begun {
+		s.begun = true
+		s.tellTime()
+		setHeaders(s.w, linesType)
+	}
+	err := s.send(s.pending)
+	s.pending = s.pending[:0]
+	return err
+}
+
+// end finishes the response. It returns a failure that can still be given as the status, and otherwise sends it as the last line.
+func (s *stream) end(failure error) error {
+	if failure != nil && !s.begun && len(s.pending) == 0 {
+		return failure
+	}
+	if failure != nil {
+		_ = s.add(Failure{problemOf(failure, s.op.changes)})
+	}
+	_ = s.write() // the caller has gone
+	return nil
+}

@@ -1,0 +1,75 @@
+package server
+
+import (
+	"cmp"
+	"net"
+	"net/http"
+	"sync"
+
+	"github.com/ebbkv/ebb/client"
+	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/base/sched"
+	"github.com/ebbkv/ebb/internal/serve/auth"
+	"github.com/ebbkv/ebb/internal/serve/httpapi"
+)
+
+var errNotReady = pb.Errorf(pb.Code_UNAVAILABLE, "this node is starting, or has not joined a cluster")
+
+// apiHandler lets any user in. As in the console, the nodes that hold the data then check each request.
+func (f *front) apiHandler() http.Handler {
+	logins := &apiLogins{front: f}
+	api := httpapi.Handler(httpapi.Config{
+		Connect: func(r *http.Request) httpapi.Login { return logins.of(auth.SessionOf(r.Context())) },
+		DateOf: func(r *http.Request) (int64, error) {
+			return dateOf(r.Context().Value(http.LocalAddrContextKey).(net.Addr))
+		},
+		Now: f.clusterTime, CutOff: f.node.CutOff, Memory: f.requests, Version: f.version,
+	})
+	route := webRoute{pattern: httpapi.Prefix, audience: users}
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		r, err := f.logIn(route, w, r)
+		if err = cmp.Or(f.checkHost(r.Host), httpapi.CheckOrigin(r), err); err == nil && !f.node.Ready() && !f.draining.Load() {
+			err = errNotReady
+		}
+		if f.draining.Load() {
+			w.Header().Set("Connection", "close") // so that no request is on its way when the node stops
+		}
+		if err != nil {
+			httpapi.Refuse(w, err)
+			return
+		}
+		api.ServeHTTP(w, r)
+	})
+}
+
+// maxAPILogins bounds the clients that a node keeps, each of which caches the routes that its user has needed.
+const maxAPILogins = 64
+
+// apiLogins keeps a Go client for each token that is in use.
+type apiLogins struct {
+	front   *front
+	mu      sync.Mutex
+	byToken map[string]httpapi.Login
+}
+
+func (l *apiLogins) of(session auth.Session) httpapi.Login {
+	token := session.Login()
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	login, known := l.byToken[string(token)]
+	if known {
+		return login
+	}
+	if l.byToken == nil {
+		l.byToken = map[string]httpapi.Login{}
+	}
+	for other := range l.byToken { // in no order, so that more users than that do not all miss
+		if len(l.byToken) >= maxAPILogins {
+			delete(l.byToken, other)
+		}
+	}
+	network := &userNetwork{peers: l.front.peers, session: session}
+	login = httpapi.Login{DB: client.Over(sched.Real, network, client.Options{Endpoints: []string{l.front.address}}), Permits: &network.permits}
+	l.byToken[string(token)] = login
+	return login
+}
