@@ -1,7 +1,6 @@
 package client_test
 
 import (
-	"encoding/json"
 	"fmt"
 	"strings"
 	"testing"
@@ -81,45 +80,4 @@ func (s space) fill(n int, value func(i int) string) {
 			batch = nil
 		}
 	}
-}
-
-// BenchmarkSum totals a million invoices in euros by tenant: on the nodes, and in a client that scans them.
-func BenchmarkSum(b *testing.B) {
-	const count, ranges, tenants = 1_000_000, 12, 50
-	s := newSpace(b, c)
-	for i := range ranges {
-		s.ok(s.Split(ctx, fmt.Appendf(nil, "%s%08d", s.prefix, i*count/ranges)))
-	}
-	s.fill(count, func(i int) string {
-		return fmt.Sprintf(`{"id":"inv-%08d","tenant":"t%d","customer":{"name":"Customer %d","country":"DE"},"currency":%q,"total":%d.%02d,"status":"open",`+
-			`"issued":"2026-03-01T14:01:00Z","lines":[{"sku":"seat","quantity":3,"price":400},{"sku":"support","quantity":1,"price":34.5}]}`,
-			i, i*i%1009%tenants, i%9973, []string{"EUR", "USD", "GBP"}[i%3], i%5000, i%100)
-	})
-	b.Run("nodes", func(b *testing.B) {
-		for b.Loop() {
-			groups := s.groups(s.Aggregate(ctx, s.all(), client.AsOfNow, client.Aggregate{Where: `value.currency == "EUR"`, Sum: "value.total", GroupBy: "value.tenant"}))
-			s.same(len(groups), tenants)
-		}
-	})
-	b.Run("client", func(b *testing.B) {
-		for b.Loop() {
-			sums := map[string]float64{}
-			for row, err := range s.Scan(ctx, s.all(), client.ScanOptions{At: client.AsOfNow, Unordered: true}).Borrow() {
-				var invoice struct {
-					Tenant, Currency string
-					Total            float64
-				}
-				if err == nil {
-					err = json.Unmarshal(row.Value, &invoice)
-				}
-				if err != nil {
-					b.Fatal(err)
-				}
-				if invoice.Currency == "EUR" {
-					sums[invoice.Tenant] += invoice.Total
-				}
-			}
-			s.same(len(sums), tenants)
-		}
-	})
 }

@@ -30,7 +30,6 @@ type Row struct {
 	key []byte
 	// A scan's value is after.
 	before, after document
-	parser        parser
 }
 
 // SetValue moves to a row of a scan. The Row uses the bytes until it moves again.

@@ -42,50 +42,13 @@ func (d *document) value(r *Row) ref.Val {
 		raw := bytes.Trim(d.raw, " \t\r\n")
 		if len(raw) > 0 && raw[0] == '{' {
 			d.parsed = d.top.parse(r, raw)
-		} else if r.parser.valid(raw) {
+		} else if split(raw, nil) {
 			d.parsed = r.convert(raw)
 		} else {
 			d.parsed = types.WrapErr(errNotJSON)
 		}
 	}
 	return d.parsed
-}
-
-// parser splits JSON into its outermost parts.
-type parser struct {
-	input   bytes.Buffer
-	decoder jsontext.Decoder
-}
-
-// Of two members with one name the last counts, as in JavaScript, Python and Go.
-var allowDuplicates = jsontext.AllowDuplicateNames(true)
-
-func (p *parser) begin(raw []byte) *jsontext.Decoder {
-	p.input = *bytes.NewBuffer(raw) // the decoder reads a bytes.Buffer in place
-	p.decoder.Reset(&p.input, allowDuplicates)
-	return &p.decoder
-}
-
-func (p *parser) valid(raw []byte) bool {
-	whole, err := p.begin(raw).ReadValue()
-	return err == nil && len(whole) == len(raw)
-}
-
-// split passes on the items of a list, or the names and values of an object in turn. It reports whether all of raw is valid.
-func (p *parser) split(raw []byte, take func(part []byte)) bool {
-	d := p.begin(raw)
-	_, err := d.ReadToken()
-	for err == nil && d.PeekKind() != '}' && d.PeekKind() != ']' {
-		var part []byte
-		if part, err = d.ReadValue(); err == nil {
-			end := int(d.InputOffset())
-			take(raw[end-len(part) : end])
-		}
-	}
-	if err == nil {
-		_, err = d.ReadToken()
-	}
-	return err == nil && int(d.InputOffset()) == len(raw)
 }
 
 // convert returns the value of JSON that is known to be valid.
@@ -101,7 +64,7 @@ func (r *Row) convert(raw []byte) ref.Val {
 		return new(object).parse(r, raw)
 	case '[':
 		var parts [][]byte
-		if r.parser.split(raw, func(part []byte) { parts = append(parts, part) }); !r.charge(len(parts) + len(raw)/bytesPerStep) {
+		if split(raw, func(_, part []byte) { parts = append(parts, part) }); !r.charge(len(parts) + len(raw)/bytesPerStep) {
 			return types.WrapErr(ErrTooCostly)
 		}
 		items := make([]ref.Val, len(parts))
@@ -117,7 +80,7 @@ func unquote(quoted []byte) []byte {
 	if bytes.IndexByte(quoted, '\\') < 0 {
 		return quoted[1 : len(quoted)-1]
 	}
-	text, _ := jsontext.AppendUnquote(nil, quoted) // it is known to be valid
+	text, _ := jsontext.AppendUnquote(nil, quoted) // it is valid, but for bytes that are not Unicode, which become U+FFFD
 	return text
 }
 
@@ -139,14 +102,7 @@ const fewMembers = 128
 
 func (o *object) parse(r *Row, raw []byte) ref.Val {
 	*o = object{row: r, bytes: len(raw), members: o.members[:0]}
-	var name []byte
-	valid := r.parser.split(raw, func(part []byte) {
-		if name == nil {
-			name = part
-		} else {
-			o.members, name = append(o.members, member{name: unquote(name), raw: part}), nil
-		}
-	})
+	valid := split(raw, func(name, value []byte) { o.members = append(o.members, member{name: unquote(name), raw: value}) })
 	if !r.charge(len(o.members) + len(raw)/bytesPerStep) {
 		return types.WrapErr(ErrTooCostly)
 	} else if !valid {
