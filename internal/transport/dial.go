@@ -31,7 +31,7 @@ type dialled struct {
 
 // connect dials an address. Once the node has welcomed it, it tells welcomed how long that took, and starts c.
 // If it returns a refusal, it has discarded c.
-func (p *Pool) connect(c *conn, address string, greeting *pb.Greeting, welcomed func(setup time.Duration)) *pb.Error {
+func (p *Pool) connect(c *conn, address string, greeting *pb.Greeting, welcomed func(*pb.Welcome, time.Duration)) *pb.Error {
 	ctx, cancel := context.WithTimeoutCause(p.ctx, connectTimeout, errSilent)
 	defer cancel()
 	err := p.open(ctx, c, address, greeting, welcomed)
@@ -47,7 +47,7 @@ func (p *Pool) connect(c *conn, address string, greeting *pb.Greeting, welcomed 
 	return p.refusal(address, err)
 }
 
-func (p *Pool) open(ctx context.Context, c *conn, address string, greeting *pb.Greeting, welcomed func(time.Duration)) error {
+func (p *Pool) open(ctx context.Context, c *conn, address string, greeting *pb.Greeting, welcomed func(*pb.Welcome, time.Duration)) error {
 	d, err := p.dial(ctx, address)
 	if err != nil {
 		return err
@@ -59,11 +59,12 @@ func (p *Pool) open(ctx context.Context, c *conn, address string, greeting *pb.G
 		c.reads.Add(1) // the node has shown that it is there
 	}
 	began, stop := now(), context.AfterFunc(ctx, func() { _ = d.Close() })
-	if err := greet(stream, greeting); !stop() || err != nil {
+	welcome := new(pb.Welcome)
+	if err := greet(stream, greeting, welcome); !stop() || err != nil {
 		_ = d.Close()
 		return cmp.Or(err, ctx.Err())
 	}
-	welcomed(now() - began)
+	welcomed(welcome, now()-began)
 	c.start(d.TCPConn, d.secure, socket.Options{Poller: p.config.Poller, Urgent: p.config.Node})
 	return nil
 }

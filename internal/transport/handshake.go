@@ -44,13 +44,12 @@ func checkVersions(own, theirs *pb.Versions, who string) error {
 	return nil
 }
 
-// greet is the dialler's part of the handshake. A node's refusal is a *pb.Error.
-func greet(stream io.ReadWriter, greeting *pb.Greeting) error {
+// greet is the dialler's part of the handshake, and fills in welcome. A node's refusal is a *pb.Error.
+func greet(stream io.ReadWriter, greeting *pb.Greeting, welcome *pb.Welcome) error {
 	greeting.Versions = statedVersions(greeting.Role)
 	if err := writeFrame(stream, Preface+prefaceEnd, kindGreeting, greeting); err != nil {
 		return err
 	}
-	welcome := new(pb.Welcome)
 	if err := readFrame(stream, kindWelcome, welcome); err != nil {
 		return err
 	}
@@ -83,7 +82,7 @@ func challenge(stream io.ReadWriter) error {
 }
 
 // welcome is the node's part, from after the Preface. admit judges a greeting from a build that this one can work with.
-func welcome(stream io.ReadWriter, admit func(*pb.Greeting) error) error {
+func welcome(stream io.ReadWriter, address string, admit func(*pb.Greeting) error) error {
 	if _, err := io.ReadFull(stream, make([]byte, len(prefaceEnd))); err != nil {
 		return err
 	}
@@ -99,6 +98,8 @@ func welcome(stream io.ReadWriter, admit func(*pb.Greeting) error) error {
 	answer := &pb.Welcome{Versions: own}
 	if err != nil {
 		answer.Refusal = pb.AsError(err)
+	} else {
+		answer.Address = address
 	}
 	return errors.Join(err, writeFrame(stream, "", kindWelcome, answer))
 }

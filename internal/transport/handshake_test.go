@@ -75,7 +75,7 @@ func TestAConnectionsBytesAreRefusedOnAnother(t *testing.T) {
 		io.Reader
 		io.Writer
 	}{conns[0], io.MultiWriter(conns[0], &tape)}
-	if err := greet(taped, new(pb.Greeting)); err != nil {
+	if err := greet(taped, new(pb.Greeting), new(pb.Welcome)); err != nil {
 		t.Fatal(err)
 	}
 	_ = conns[1].SetDeadline(time.Now().Add(2 * time.Second))

@@ -41,6 +41,16 @@ func (s *Service) Share(pool *Pool, address string, caller Caller) {
 	pool.home.Store(&home{s, address, caller})
 }
 
+// advertised returns the address given to Share, or "".
+func (s *Service) advertised() string {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.pool == nil {
+		return ""
+	}
+	return s.pool.home.Load().address
+}
+
 func (s *Service) acceptLink(caller Caller, greeting *pb.Greeting) *link {
 	s.mu.Lock()
 	pool := s.pool
@@ -58,9 +68,9 @@ func (s *Service) acceptLink(caller Caller, greeting *pb.Greeting) *link {
 type neighbour struct {
 	pool    *Pool
 	address string
-	// The sender of the packets.
-	cluster uint64
-	node    uint32
+	// The sender and the receiver of the first packet.
+	cluster  uint64
+	node, to uint32
 
 	mu   sync.Mutex
 	link *link
@@ -68,7 +78,7 @@ type neighbour struct {
 }
 
 func newNeighbour(pool *Pool, address string, first *pb.Packet) *neighbour {
-	n := &neighbour{pool: pool, address: address, cluster: first.Cluster, node: first.From, used: now()}
+	n := &neighbour{pool: pool, address: address, cluster: first.Cluster, node: first.From, to: first.To, used: now()}
 	n.renew()
 	return n
 }
@@ -89,12 +99,12 @@ func (n *neighbour) current() *link {
 func (n *neighbour) run() {
 	defer n.pool.neighbours.Delete(n.address)
 	for wanted := true; wanted && n.pool.ctx.Err() == nil; {
-		l, greeting := n.link, &pb.Greeting{Role: pb.Greeting_NEIGHBOUR, Cluster: n.cluster, Node: n.node}
+		l, greeting := n.link, &pb.Greeting{Role: pb.Greeting_NEIGHBOUR, Cluster: n.cluster, Node: n.node, ToNode: n.to, ToAddress: n.address}
 		home := n.pool.home.Load()
 		if home != nil {
 			l.memory, l.caller, greeting.Address = home.service.Memory, home.caller, home.address
 		}
-		if n.pool.connect(l.conn, n.address, greeting, l.welcomed) == nil {
+		if n.pool.connect(l.conn, n.address, greeting, func(_ *pb.Welcome, setup time.Duration) { l.welcomed(setup) }) == nil {
 			if home != nil {
 				home.service.watch(l.conn, func() {})
 			}

@@ -42,6 +42,8 @@ type peer struct {
 	address string
 	dialled atomic.Bool // until it is, the peer's silence says nothing
 	ended   chan error  // why the connection closed
+	// misled is signalled when the connection proves to lead to another node than is meant: see alias.go.
+	misled chan struct{}
 
 	// responses are those of the present read.
 	responses []*pb.Response
@@ -51,6 +53,7 @@ type peer struct {
 	// conn has the calls. Until it is up, none of them has been delivered.
 	conn    *conn
 	up      bool
+	alias   bool      // the node advertises another address
 	down    *pb.Error // if set, why calls are refused
 	early   bool      // the dial that set down began before the pool knew its cluster
 	retired bool      // no longer in the pool
@@ -66,7 +69,7 @@ type peer struct {
 }
 
 func newPeer(pool *Pool, address string) *peer {
-	p := &peer{pool: pool, address: address, ended: make(chan error, 1), calls: map[uint64]call{}, used: now()}
+	p := &peer{pool: pool, address: address, ended: make(chan error, 1), misled: make(chan struct{}, 1), calls: map[uint64]call{}, used: now()}
 	p.conn = newConn(p)
 	return p
 }
@@ -187,8 +190,7 @@ func (p *peer) run() {
 		if refusal != nil {
 			p.disconnect(refusal, true, early)
 			time.Sleep(p.pool.redialPause(now() - lost))
-		} else {
-			cause := p.serve(c)
+		} else if cause := p.serve(c); cause != nil {
 			lost = now()
 			p.disconnect(p.pool.refusal(p.address, cause), errors.Is(cause, errSilent), false)
 		}
@@ -199,19 +201,22 @@ func (p *peer) run() {
 }
 
 // welcomed is called before anything is sent on a new connection.
-func (p *peer) welcomed(setup time.Duration) {
+func (p *peer) welcomed(welcome *pb.Welcome, setup time.Duration) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.up, p.down = true, nil
+	p.up, p.down, p.alias = true, nil, welcome.Address != "" && welcome.Address != p.address
 	p.silence.connected(now(), setup)
 }
 
 // serve waits for the connection to close, which it does if it is idle, and returns why it did.
+// It returns nil if it has given the connection up and prepared the next.
 func (p *peer) serve(c *conn) error {
 	for {
 		select {
 		case cause := <-p.ended:
 			return cause
+		case <-p.misled:
+			return p.giveUp(c)
 		case <-time.After(idleAfter / 4):
 			p.mu.Lock()
 			if len(p.calls) == 0 && now()-p.used >= idleAfter {
@@ -327,6 +332,7 @@ func (p *peer) received() {
 		if ok {
 			p.silence.answered(at - c.began)
 		}
+		p.noteIfMisled(resp)
 		p.dones = append(p.dones, c.done)
 	}
 	p.mu.Unlock()

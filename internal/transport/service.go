@@ -86,7 +86,7 @@ func (s *Service) Serve(raw *net.TCPConn, secure *Secure, seat Seat) {
 	}
 	var greeting *pb.Greeting
 	var caller Caller
-	err := welcome(stream, func(g *pb.Greeting) (err error) {
+	err := welcome(stream, s.advertised(), func(g *pb.Greeting) (err error) {
 		if _, known := pb.Greeting_Role_name[int32(g.Role)]; !known {
 			return pb.Errorf(pb.Code_INVALID, "the node does not know the role %d", g.Role)
 		}

@@ -84,8 +84,11 @@ type Greeting struct {
 	Cluster uint64 `protobuf:"fixed64,3,opt,name=cluster,proto3" json:"cluster,omitempty"`
 	Token   string `protobuf:"bytes,4,opt,name=token,proto3" json:"token,omitempty"`
 	// With NEIGHBOUR: the sender, and the address whose packets it would take on this connection.
-	Node          uint32 `protobuf:"varint,5,opt,name=node,proto3" json:"node,omitempty"`
-	Address       string `protobuf:"bytes,6,opt,name=address,proto3" json:"address,omitempty"`
+	Node    uint32 `protobuf:"varint,5,opt,name=node,proto3" json:"node,omitempty"`
+	Address string `protobuf:"bytes,6,opt,name=address,proto3" json:"address,omitempty"`
+	// With NEIGHBOUR: the node that is meant, and the address that was dialled. A node that has neither refuses.
+	ToNode        uint32 `protobuf:"varint,220,opt,name=to_node,json=toNode,proto3" json:"to_node,omitempty"`
+	ToAddress     string `protobuf:"bytes,221,opt,name=to_address,json=toAddress,proto3" json:"to_address,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -162,11 +165,27 @@ func (x *Greeting) GetAddress() string {
 	return ""
 }
 
+func (x *Greeting) GetToNode() uint32 {
+	if x != nil {
+		return x.ToNode
+	}
+	return 0
+}
+
+func (x *Greeting) GetToAddress() string {
+	if x != nil {
+		return x.ToAddress
+	}
+	return ""
+}
+
 // Welcome answers a Greeting.
 type Welcome struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Versions      *Versions              `protobuf:"bytes,1,opt,name=versions,proto3" json:"versions,omitempty"`
-	Refusal       *Error                 `protobuf:"bytes,2,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Versions *Versions              `protobuf:"bytes,1,opt,name=versions,proto3" json:"versions,omitempty"`
+	Refusal  *Error                 `protobuf:"bytes,2,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	// The address that the node advertises. If another was dialled, that may be a name which is out of date.
+	Address       string `protobuf:"bytes,220,opt,name=address,proto3" json:"address,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -213,6 +232,13 @@ func (x *Welcome) GetRefusal() *Error {
 		return x.Refusal
 	}
 	return nil
+}
+
+func (x *Welcome) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
 }
 
 // Transfer announces a message that travels in chunks. Later frames about it have only its id.
@@ -301,22 +327,26 @@ const file_wire_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
 	"wire.proto\x12\x06ebb.v1\x1a\rcluster.proto\x1a\n" +
-	"data.proto\x1a\rservice.proto\"\xee\x01\n" +
+	"data.proto\x1a\rservice.proto\"\xa8\x02\n" +
 	"\bGreeting\x12,\n" +
 	"\bversions\x18\x01 \x01(\v2\x10.ebb.v1.VersionsR\bversions\x12)\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x15.ebb.v1.Greeting.RoleR\x04role\x12\x18\n" +
 	"\acluster\x18\x03 \x01(\x06R\acluster\x12\x14\n" +
 	"\x05token\x18\x04 \x01(\tR\x05token\x12\x12\n" +
 	"\x04node\x18\x05 \x01(\rR\x04node\x12\x18\n" +
-	"\aaddress\x18\x06 \x01(\tR\aaddress\"+\n" +
+	"\aaddress\x18\x06 \x01(\tR\aaddress\x12\x18\n" +
+	"\ato_node\x18\xdc\x01 \x01(\rR\x06toNode\x12\x1e\n" +
+	"\n" +
+	"to_address\x18\xdd\x01 \x01(\tR\ttoAddress\"+\n" +
 	"\x04Role\x12\n" +
 	"\n" +
 	"\x06CLIENT\x10\x00\x12\b\n" +
 	"\x04PEER\x10\x01\x12\r\n" +
-	"\tNEIGHBOUR\x10\x02\"`\n" +
+	"\tNEIGHBOUR\x10\x02\"{\n" +
 	"\aWelcome\x12,\n" +
 	"\bversions\x18\x01 \x01(\v2\x10.ebb.v1.VersionsR\bversions\x12'\n" +
-	"\arefusal\x18\x02 \x01(\v2\r.ebb.v1.ErrorR\arefusal\"\x84\x01\n" +
+	"\arefusal\x18\x02 \x01(\v2\r.ebb.v1.ErrorR\arefusal\x12\x19\n" +
+	"\aaddress\x18\xdc\x01 \x01(\tR\aaddress\"\x84\x01\n" +
 	"\bTransfer\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\rR\x04size\x12\x16\n" +

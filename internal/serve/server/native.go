@@ -30,6 +30,10 @@ func (f *front) admitNative(state *tls.ConnectionState, greeting *pb.Greeting) (
 	handle := session.Restrict(f.node.Handle)
 	switch greeting.Role {
 	case pb.Greeting_NEIGHBOUR:
+		// The dialler would keep a connection that takes its packets, and never look a stale name up again.
+		if greeting.ToNode != 0 && greeting.ToAddress != f.address && greeting.ToNode != f.node.Router().Self() {
+			return transport.Caller{}, pb.Errorf(pb.Code_WRONG_NODE, "%s leads to %s, which is not node %d", greeting.ToAddress, f.address, greeting.ToNode)
+		}
 		return f.asNeighbour(), nil
 	case pb.Greeting_CLIENT:
 		if session.IsNode() { // for anyone else, Restrict has seen to it
