@@ -22,7 +22,8 @@ func init() {
 	define[pb.Request_SnapshotChunk](Kind{
 		Sender: NodesOnly, Service: Member, Effect: noEffect, Duration: always(Long),
 		Check: func(req *pb.Request) error {
-			return require(req, req.GetSnapshotChunk().GetSequence() > 0 || req.GetSnapshotChunk().GetRange() != nil)
+			chunk := req.GetSnapshotChunk()
+			return require(req, chunk.GetSequence() > 0 && chunk.GetBackfill() == nil || chunk.GetRange() != nil)
 		},
 	})
 }

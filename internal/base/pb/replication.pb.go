@@ -1480,7 +1480,10 @@ type SnapshotChunk struct {
 	// The offer says that the replica has many pieces, and so will hold more of the receiver's memory.
 	Large bool `protobuf:"varint,7,opt,name=large,proto3" json:"large,omitempty"`
 	// The size of the replica, before compression.
-	Bytes         uint64 `protobuf:"varint,15,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	Bytes uint64 `protobuf:"varint,15,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	// In place of a snapshot: a leader's append of committed entries that have left its log. Without entries it only asks
+	// how far the receiver has applied. Of the other fields, only range and index are set.
+	Backfill      *RangeMessage `protobuf:"bytes,220,opt,name=backfill,proto3" json:"backfill,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1569,6 +1572,13 @@ func (x *SnapshotChunk) GetBytes() uint64 {
 		return x.Bytes
 	}
 	return 0
+}
+
+func (x *SnapshotChunk) GetBackfill() *RangeMessage {
+	if x != nil {
+		return x.Backfill
+	}
+	return nil
 }
 
 var File_replication_proto protoreflect.FileDescriptor
@@ -1721,7 +1731,7 @@ const file_replication_proto_rawDesc = "" +
 	"\arewound\x18\x1e \x01(\x03R\arewound\x12\x1e\n" +
 	"\n" +
 	"unsurveyed\x18- \x01(\bR\n" +
-	"unsurveyed\"\xd2\x01\n" +
+	"unsurveyed\"\x85\x02\n" +
 	"\rSnapshotChunk\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\x06R\x06stream\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\rR\bsequence\x12#\n" +
@@ -1730,7 +1740,8 @@ const file_replication_proto_rawDesc = "" +
 	"\x04data\x18\x05 \x01(\fR\x04data\x12\x12\n" +
 	"\x04last\x18\x06 \x01(\bR\x04last\x12\x14\n" +
 	"\x05large\x18\a \x01(\bR\x05large\x12\x14\n" +
-	"\x05bytes\x18\x0f \x01(\x04R\x05bytes*&\n" +
+	"\x05bytes\x18\x0f \x01(\x04R\x05bytes\x121\n" +
+	"\bbackfill\x18\xdc\x01 \x01(\v2\x14.ebb.v1.RangeMessageR\bbackfill*&\n" +
 	"\x04Room\x12\t\n" +
 	"\x05AMPLE\x10\x00\x12\b\n" +
 	"\x04FULL\x10\x01\x12\t\n" +
@@ -1807,11 +1818,12 @@ var file_replication_proto_depIdxs = []int32{
 	20, // 24: ebb.v1.Deletion.id:type_name -> ebb.v1.LockID
 	26, // 25: ebb.v1.Deletion.outcome:type_name -> ebb.v1.Outcome
 	15, // 26: ebb.v1.SnapshotChunk.range:type_name -> ebb.v1.Range
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	7,  // 27: ebb.v1.SnapshotChunk.backfill:type_name -> ebb.v1.RangeMessage
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_replication_proto_init() }

@@ -1128,6 +1128,7 @@ type Response struct {
 	//	*Response_Outcome
 	//	*Response_Wide
 	//	*Response_TakenBack
+	//	*Response_Applied
 	//	*Response_Hello
 	//	*Response_Lookup
 	//	*Response_Policy
@@ -1309,6 +1310,15 @@ func (x *Response) GetTakenBack() bool {
 		}
 	}
 	return false
+}
+
+func (x *Response) GetApplied() uint64 {
+	if x != nil {
+		if x, ok := x.Result.(*Response_Applied); ok {
+			return x.Applied
+		}
+	}
+	return 0
 }
 
 func (x *Response) GetHello() *HelloResult {
@@ -1527,6 +1537,11 @@ type Response_TakenBack struct {
 	TakenBack bool `protobuf:"varint,180,opt,name=taken_back,json=takenBack,proto3,oneof"`
 }
 
+type Response_Applied struct {
+	// The answer to a SnapshotChunk's backfill: the index that the node's replica has applied, or 0 if it has none.
+	Applied uint64 `protobuf:"varint,220,opt,name=applied,proto3,oneof"`
+}
+
 type Response_Hello struct {
 	Hello *HelloResult `protobuf:"bytes,30,opt,name=hello,proto3,oneof"`
 }
@@ -1623,6 +1638,8 @@ func (*Response_Outcome) isResponse_Result() {}
 func (*Response_Wide) isResponse_Result() {}
 
 func (*Response_TakenBack) isResponse_Result() {}
+
+func (*Response_Applied) isResponse_Result() {}
 
 func (*Response_Hello) isResponse_Result() {}
 
@@ -1935,7 +1952,7 @@ const file_service_proto_rawDesc = "" +
 	"\n" +
 	"read_clock\x18\\ \x01(\v2\x11.ebb.v1.ReadClockH\x00R\treadClock\x12.\n" +
 	"\bannounce\x18] \x01(\v2\x10.ebb.v1.AnnounceH\x00R\bannounceB\x04\n" +
-	"\x02op\"\x8c\v\n" +
+	"\x02op\"\xa9\v\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05clock\x18\x02 \x01(\x03R\x05clock\x12#\n" +
@@ -1953,7 +1970,8 @@ const file_service_proto_rawDesc = "" +
 	"\aoutcome\x18\x0f \x01(\v2\x0f.ebb.v1.OutcomeH\x00R\aoutcome\x12(\n" +
 	"\x04wide\x18\x13 \x01(\v2\x12.ebb.v1.WideResultH\x00R\x04wide\x12 \n" +
 	"\n" +
-	"taken_back\x18\xb4\x01 \x01(\bH\x00R\ttakenBack\x12+\n" +
+	"taken_back\x18\xb4\x01 \x01(\bH\x00R\ttakenBack\x12\x1b\n" +
+	"\aapplied\x18\xdc\x01 \x01(\x04H\x00R\aapplied\x12+\n" +
 	"\x05hello\x18\x1e \x01(\v2\x13.ebb.v1.HelloResultH\x00R\x05hello\x12.\n" +
 	"\x06lookup\x18\x1f \x01(\v2\x14.ebb.v1.LookupResultH\x00R\x06lookup\x12(\n" +
 	"\x06policy\x18  \x01(\v2\x0e.ebb.v1.PolicyH\x00R\x06policy\x12\x1f\n" +
@@ -2265,6 +2283,7 @@ func file_service_proto_init() {
 		(*Response_Outcome)(nil),
 		(*Response_Wide)(nil),
 		(*Response_TakenBack)(nil),
+		(*Response_Applied)(nil),
 		(*Response_Hello)(nil),
 		(*Response_Lookup)(nil),
 		(*Response_Policy)(nil),

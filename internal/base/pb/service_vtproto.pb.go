@@ -652,6 +652,15 @@ func (m *Response_TakenBack) CloneVT() isResponse_Result {
 	return r
 }
 
+func (m *Response_Applied) CloneVT() isResponse_Result {
+	if m == nil {
+		return (*Response_Applied)(nil)
+	}
+	r := new(Response_Applied)
+	r.Applied = m.Applied
+	return r
+}
+
 func (m *Response_Hello) CloneVT() isResponse_Result {
 	if m == nil {
 		return (*Response_Hello)(nil)
@@ -2865,6 +2874,20 @@ func (m *Response_TakenBack) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	dAtA[i] = 0xa0
 	return len(dAtA) - i, nil
 }
+func (m *Response_Applied) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Response_Applied) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Applied))
+	i--
+	dAtA[i] = 0xd
+	i--
+	dAtA[i] = 0xe0
+	return len(dAtA) - i, nil
+}
 func (m *WideResult_Part) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -4107,6 +4130,15 @@ func (m *Response_TakenBack) SizeVT() (n int) {
 	var l int
 	_ = l
 	n += 3
+	return n
+}
+func (m *Response_Applied) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += 2 + protohelpers.SizeOfVarint(uint64(m.Applied))
 	return n
 }
 func (m *WideResult_Part) SizeVT() (n int) {
@@ -8086,6 +8118,26 @@ func (m *Response) UnmarshalVT(dAtA []byte) error {
 			}
 			b := bool(v != 0)
 			m.Result = &Response_TakenBack{TakenBack: b}
+		case 220:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Applied", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Result = &Response_Applied{Applied: v}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12425,6 +12477,26 @@ func (m *Response) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			b := bool(v != 0)
 			m.Result = &Response_TakenBack{TakenBack: b}
+		case 220:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Applied", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Result = &Response_Applied{Applied: v}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -37,6 +37,7 @@ func TestWritesOutrunASnapshot(t *testing.T) {
 	s := calm(3)
 	s.splitKeys, s.settings.Retention, s.settings.RangeBytes = nil, time.Second, 64<<20
 	play(t, s, func(c *cluster) {
+		c.withoutBacklogs()
 		follower := c.replicasOf("a")[1]
 		c.succeed(5*time.Second, "a write", func() *check.Call { return &c.admin.putBytes("b", 900<<10).Call })
 		defer c.meanwhile(15*time.Millisecond, func(a *actor) { a.putLarge("a") })()
@@ -60,6 +61,7 @@ func TestLogIsKeptUntilAReceiverHasCaughtUp(t *testing.T) {
 	s := calm(3)
 	s.splitKeys, s.settings.Retention, s.settings.RangeBytes = []string{"e"}, time.Second, 64<<20
 	play(t, s, func(c *cluster) {
+		c.withoutBacklogs()
 		follower, copies := c.replicasOf("a")[1], c.countCopies("a")
 		defer c.meanwhile(30*time.Millisecond, func(a *actor) { a.putLarge("a") })()
 		c.during(c.isolate(follower), 4*time.Second)
@@ -102,7 +104,7 @@ func (c *cluster) countCopies(key string) *copies {
 }
 
 func (n *copies) see(req *pb.Request) {
-	if chunk := req.GetSnapshotChunk(); chunk.GetRange().GetId() == n.of {
+	if chunk := req.GetSnapshotChunk(); chunk.GetRange().GetId() == n.of && chunk.Backfill == nil {
 		n.streams[chunk.Stream] = true
 	} else if chunk.GetLast() && n.streams[chunk.Stream] {
 		n.whole++

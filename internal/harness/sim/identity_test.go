@@ -54,6 +54,7 @@ func TestFollowerThatMissedASplitBesideADeadNode(t *testing.T) {
 
 // missSplit cuts a machine off while the first range splits at "c", and until the split has left the log.
 func (c *cluster) missSplit(m *machine) (mend func()) {
+	c.withoutBacklogs()
 	mend = c.isolate(m)
 	c.eventually("a split", func() error { return c.admin.split("c") })
 	for range 200 {

@@ -144,6 +144,7 @@ func TestMemberWithItsOwnRemovalDoesNotStand(t *testing.T) {
 // As above, but what the other two lack has left the leaver's log. It committed behind the promotion, on two of the old three.
 func TestMemberWithItsOwnRemovalSendsASnapshot(t *testing.T) {
 	play(t, calm(4), func(c *cluster) {
+		c.withoutBacklogs()
 		leaver := c.replicasOf("a")[1]
 		c.driver.Go(func() { c.decommission(leaver) })
 		replacesLeaver := func(ch *change) bool {

@@ -29,6 +29,7 @@ func (c *cluster) ledElsewhere(anchor string, keys ...string) string {
 // The range is idle but for one write, which lands while the follower is stopped for a snapshot.
 func TestWriteWhileASnapshotIsInstalled(t *testing.T) {
 	play(t, calm(3), func(c *cluster) {
+		c.withoutBacklogs()
 		follower := c.replicasOf("a")[1]
 		c.onRangeMessage(c.routeOf("a").Range.Id, func(m *pb.RangeMessage) bool {
 			return consensus.NodeOf(m.To) == follower.id && len(m.Entries) > 0
@@ -54,6 +55,7 @@ func TestSnapshotSlowerThanTheLog(t *testing.T) {
 	s := calm(3)
 	s.settings.Retention = 3 * time.Second
 	play(t, s, func(c *cluster) {
+		c.withoutBacklogs()
 		follower := c.replicasOf("a")[1]
 		defer c.meanwhile(30*time.Millisecond, func(a *actor) { a.putLarge("a") })()
 		c.during(c.isolate(follower), 4*time.Second)

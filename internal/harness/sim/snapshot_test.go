@@ -62,6 +62,7 @@ func manySnapshots(t *testing.T, bytes int, sturdy bool) {
 	s := calm(3)
 	s.splitKeys, s.settings.Retention = large[1:], time.Second
 	play(t, s, func(c *cluster) {
+		c.withoutBacklogs()
 		sender, receiver := c.machines[0], c.machines[2]
 		for _, m := range c.machines[1:] {
 			c.eventually("a drain", func() error { return c.setState(m.id, client.Draining) })
@@ -111,6 +112,7 @@ func TestSnapshotOverConnectionsThatKeepBreaking(t *testing.T) {
 	s := calm(3)
 	s.settings.Retention = 20 * time.Second
 	play(t, s, func(c *cluster) {
+		c.withoutBacklogs()
 		follower, pieces := c.replicasOf("a")[1], 0
 		mend := c.isolate(follower)
 		for range 40 {
@@ -139,6 +141,7 @@ func TestWallClockADayAheadWhileEveryReplicaIsReplaced(t *testing.T) {
 	s := calm(3)
 	s.splitKeys = nil
 	play(t, s, func(c *cluster) {
+		c.withoutBacklogs()
 		before, follower := c.write("a"), c.replicasOf("a")[1]
 		c.step(follower, 24*time.Hour)
 		for range 8 {

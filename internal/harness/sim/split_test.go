@@ -64,6 +64,7 @@ func TestSplitOfManySpanDeletes(t *testing.T) {
 // A replica that has missed it all asks for snapshots just after the split.
 func TestSnapshotJustAfterASplitOfManySpanDeletes(t *testing.T) {
 	play(t, oneRangeFor(20*time.Second), func(c *cluster) {
+		c.withoutBacklogs()
 		c.write("k")
 		heal := c.isolate(c.replicasOf("k")[2])
 		before := c.eraseAfterManySpanDeletes()

@@ -53,6 +53,9 @@ func (c *cluster) watch(from, to string, message any) {
 	case *pb.Response:
 		c.witness.clock = max(c.witness.clock, m.Clock)
 	case *pb.Request:
+		if len(m.GetSnapshotChunk().GetBackfill().GetEntries()) > 0 {
+			c.counts["pieces sent from a backlog"]++
+		}
 		if c.countGroups(m); preparesTxn(m) {
 			c.counts["txn prepares sent across ranges"]++
 		}

@@ -163,6 +163,7 @@ func (s *Store) dropLog(rangeID uint64) {
 func (s *Store) checkLog() {
 	d := &s.disk
 	s.holdForChasers()
+	s.trimBacklog()
 	limit := s.sizes.logLimit
 	if s.log.SetFrugal(s.logGivesWay()); s.logGivesWay() {
 		// What has been flushed goes first, which may make room for a flush of the rest.
@@ -198,9 +199,10 @@ func (s *Store) shortenLog() {
 	for r := range s.replicas.all() {
 		marks = append(marks, mark{r.Group().Log(), r.Index()})
 	}
-	buried := s.disk.buried
+	buried, missed := s.disk.buried, s.planBacklogCopy()
 	s.disk.flushing, s.disk.buried = true, nil
 	s.tasks.Go(func() {
+		s.writeBacklogCopy(missed)
 		if err := s.engine.FlushSeldom(); err != nil {
 			s.fail(err)
 			return
@@ -216,7 +218,7 @@ func (s *Store) shortenLog() {
 				}
 			}
 			s.holdForChasers()
-			s.fail(s.log.Reclaim(s.logKeep()))
+			s.fail(s.log.Reclaim(max(s.logKeep(), s.endBacklogCopy(missed))))
 		})
 	})
 }

@@ -30,7 +30,13 @@ func (s *Store) Submit(req *pb.Request, done func(*pb.Response)) {
 			return &pb.Response{}, s.split(ctx, op.Split.Key, 0.5)
 		}
 	case *pb.Request_SnapshotChunk:
-		task = func(context.Context) (*pb.Response, error) { return &pb.Response{}, s.receiveChunk(op.SnapshotChunk) }
+		task = func(ctx context.Context) (*pb.Response, error) {
+			if op.SnapshotChunk.Backfill != nil {
+				applied, err := s.receiveBackfill(ctx, op.SnapshotChunk)
+				return &pb.Response{Result: &pb.Response_Applied{Applied: applied}}, err
+			}
+			return &pb.Response{}, s.receiveChunk(op.SnapshotChunk)
+		}
 	}
 	if task == nil {
 		s.enqueue(s.timed(req, done))

@@ -19,6 +19,7 @@ import (
 const (
 	engineFolder  = "data"
 	logFolder     = "raft"
+	backlogFolder = "backlog"
 	ballastFolder = "ballast"
 	mislaidFile   = "mislaid"
 )
@@ -81,6 +82,9 @@ func Bootstrap(fs vfs.FS, dir string, ranges []*pb.Range) error {
 }
 
 func (s *Store) openFiles() (err error) {
+	if err := s.openBacklog(); err != nil {
+		return err
+	}
 	d := &s.disk
 	// A simulated engine works outside simulated time, so only its log is watched.
 	d.fs = d.calls.FS(s.cfg.FS)

@@ -58,6 +58,7 @@ func (h host) Discard(r *replica.Replica) {
 	h.cfg.Logger.Warn("the range has gained voters that this copy of the folder never knew, so its replica is thrown away and rebuilt", "range", desc.Id)
 	r.Stop()
 	h.log.Remove(desc.Id, r.Group().ID())
+	h.absences.backlog.Drop(desc.Id)
 	h.env.FinishDivision(desc.Id)
 	h.env.Batch.Clear(desc.Id, replica.Space(desc.Id), desc.Span)
 	h.replicas.remove(r)

@@ -37,8 +37,8 @@ const (
 type room struct {
 	// free counts what compactions under way will give back, and not what the next flush will take.
 	free, reserve uint64
-	// data is the size of the engine.
-	data uint64
+	// data is the size of the engine, and total that of the disk.
+	data, total uint64
 	// stuck is why the engine cannot write tables. Nothing then counts as free.
 	stuck error
 	// starved says that compactions find no room.
@@ -133,7 +133,7 @@ func (s *Store) measureRoom() (r room, ok bool) {
 	if err != nil {
 		return r, false
 	}
-	r.data = s.engine.DiskBytes()
+	r.data, r.total = s.engine.DiskBytes(), usage.TotalBytes
 	r.free, r.reserve = usage.AvailBytes, min(max(r.data/dataPerReserve, leastReserve), mostReserve, usage.TotalBytes/4)
 	if r.short() {
 		r.free += s.engine.TransientBytes()

@@ -96,7 +96,7 @@ func (s *Store) startSnapshots() {
 func (s *Store) isLarge(bytes int64) bool { return bytes > 2*int64(s.sizes.snapshotChunk) }
 
 func (s *Store) runTransfer(t transfer) {
-	index, err := s.sendSnapshot(t)
+	index, err := s.bringUpToDate(t)
 	if pb.Is(err, pb.Code_STALE) {
 		err = nil // the member has all that the snapshot would bring
 	} else if err != nil {
@@ -147,10 +147,12 @@ func (s *Store) sendChunks(t transfer, offer *pb.SnapshotChunk, out *mvcc.Outgoi
 	work := s.budget.Begin(budget.Snapshot)
 	// The offer carries no data, so that a refusal costs nothing.
 	for chunk := offer; ; {
-		err := s.sendChunk(t, chunk)
+		_, err := s.sendChunk(t, chunk)
 		// The last piece may have been installed, and its answer lost. The offer is stale if so.
-		if chunk.Last && pb.Is(err, pb.Code_NOT_FOUND) && pb.Is(s.sendChunk(t, offer), pb.Code_STALE) {
-			return nil
+		if chunk.Last && pb.Is(err, pb.Code_NOT_FOUND) {
+			if _, again := s.sendChunk(t, offer); pb.Is(again, pb.Code_STALE) {
+				return nil
+			}
 		}
 		if err != nil || chunk.Last {
 			return err
@@ -165,15 +167,15 @@ func (s *Store) sendChunks(t transfer, offer *pb.SnapshotChunk, out *mvcc.Outgoi
 	}
 }
 
-func (s *Store) sendChunk(t transfer, chunk *pb.SnapshotChunk) error {
+func (s *Store) sendChunk(t transfer, chunk *pb.SnapshotChunk) (*pb.Response, error) {
 	var wait time.Duration
 	if err := s.onLoop(func() {
 		n := &s.snapshots
 		wait = max(0, n.paidUntil-s.now())
-		n.paidUntil = s.now() + wait + time.Duration(len(chunk.Data))*time.Second/snapshotRate
+		n.paidUntil = s.now() + wait + time.Duration(len(chunk.Data)+chunk.Backfill.SizeVT())*time.Second/snapshotRate
 		t.replica.Prolong()
 	}); err != nil {
-		return err
+		return nil, err
 	}
 	if wait > time.Millisecond {
 		sched.Sleep(s.ctx, s.rt, wait)
@@ -183,16 +185,16 @@ func (s *Store) sendChunk(t transfer, chunk *pb.SnapshotChunk) error {
 	return s.deliverChunk(ctx, consensus.NodeOf(t.to), chunk)
 }
 
-func (s *Store) deliverChunk(ctx context.Context, node uint32, chunk *pb.SnapshotChunk) error {
+func (s *Store) deliverChunk(ctx context.Context, node uint32, chunk *pb.SnapshotChunk) (*pb.Response, error) {
 	req := &pb.Request{Op: &pb.Request_SnapshotChunk{SnapshotChunk: chunk}}
-	if chunk.Last {
+	if chunk.Last || len(chunk.Backfill.GetEntries()) > 0 {
 		req.TimeoutMs = uint32(chunkLimit.Milliseconds())
 	}
 	for try := 1; ; try++ {
-		_, err := s.cfg.Router.Node(ctx, node, req)
+		response, err := s.cfg.Router.Node(ctx, node, req)
 		unanswered := pb.Is(err, pb.Code_INTERRUPTED) || pb.Is(err, pb.Code_UNREACHABLE)
 		if !unanswered || chunk.Sequence == 0 || try == chunkTries || !sched.Sleep(ctx, s.rt, snapshotRetry) {
-			return err
+			return response, err
 		}
 	}
 }

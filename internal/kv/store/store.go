@@ -129,6 +129,7 @@ type Store struct {
 	cleanStop             *pb.CleanStop
 	disk                  disk
 	snapshots             snapshots
+	absences              absences
 	maintainer            maintainer
 	upkeep                upkeep
 }

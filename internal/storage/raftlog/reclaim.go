@@ -22,11 +22,8 @@ func (l *Log) SetFrugal(frugal bool) { l.writer.folder.frugal.Store(frugal) }
 //
 // It stops early rather than copy much. So a log that stays long is waiting for Flushed.
 func (l *Log) Reclaim(keepBytes int64) error {
-	n := 0
-	for n < len(l.segments)-1 && int64(l.end()-l.segments[n].start) > keepBytes {
-		n++
-	}
-	if n = l.chooseCut(n); n == 0 {
+	n := l.chooseCut(l.surplus(keepBytes))
+	if n == 0 {
 		return nil
 	}
 	floor := l.segments[n].start
@@ -45,6 +42,14 @@ func (l *Log) Reclaim(keepBytes int64) error {
 	l.segments = slices.Delete(l.segments, 0, n)
 	l.releaseAside()
 	return nil
+}
+
+// surplus returns how many segments must go for keepBytes, or only the newest, to be left.
+func (l *Log) surplus(keepBytes int64) (n int) {
+	for n < len(l.segments)-1 && int64(l.end()-l.segments[n].start) > keepBytes {
+		n++
+	}
+	return n
 }
 
 // chooseCut returns how many segments to drop, up to most. The copy holds up the loop and then the next

@@ -31,7 +31,9 @@ type Disk struct {
 	Failing atomic.Bool
 	// NoRoom, if set, is asked before each file is made, from any goroutine, and makes that fail as on a full disk.
 	NoRoom func(name string) bool
-	logDir string
+	// NoBacklog does the same for the files of the backlog.
+	NoBacklog atomic.Bool
+	logDir    string
 }
 
 // New returns an empty disk that will keep the Raft log in logDir.
@@ -39,7 +41,7 @@ func New(logDir string) *Disk { return &Disk{MemFS: vfs.NewCrashableMem(), logDi
 
 // Create implements vfs.FS.
 func (d *Disk) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	if d.NoRoom != nil && d.NoRoom(name) {
+	if d.NoRoom != nil && d.NoRoom(name) || d.NoBacklog.Load() && strings.Contains(name, "/backlog/") {
 		return nil, syscall.ENOSPC
 	}
 	if d.Failing.Load() && strings.HasSuffix(name, ".sst") {
