@@ -108,7 +108,7 @@ func Open(opts Options) (*Client, error) {
 		return nil, failure(context.Background(), err)
 	}
 	pool := transport.NewPool(transport.Config{TLS: opts.TLS, Token: opts.Token})
-	network := &closable{Network: pool}
+	network := &closable{Network: pool, Resolver: pool}
 	c := Over(sched.Real, network, opts)
 	c.close = func() {
 		if !network.closed.Swap(true) {
@@ -151,6 +151,7 @@ func (c *Client) WithTag(tag string) *Client {
 // closable refuses requests once it is closed, with an error that the router does not retry.
 type closable struct {
 	route.Network
+	route.Resolver
 	closed atomic.Bool
 }
 

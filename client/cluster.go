@@ -52,7 +52,8 @@ func (c *Client) Init(ctx context.Context, opts InitOptions) error {
 	}
 	// Two nodes might choose different founders, so another is asked only if the last was surely not reached.
 	for i := 0; ; i++ {
-		address := c.endpoints[i%len(c.endpoints)]
+		endpoints := c.router.Expand(ctx, c.endpoints)
+		address := endpoints[i%len(endpoints)]
 		err := ask(address, false)
 		if pb.Is(err, pb.Code_INTERRUPTED) {
 			return failure(ctx, c.repeatInit(ctx, err, func() error { return ask(address, true) }))

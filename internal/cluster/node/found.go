@@ -1,10 +1,8 @@
 package node
 
 import (
-	"cmp"
 	"context"
 	"encoding/binary"
-	"errors"
 	"slices"
 	"time"
 
@@ -62,7 +60,7 @@ func (n *Node) startCluster(ctx context.Context, init *pb.Init) (*member, error)
 	if !init.GetRepeated() { // nothing is begun, and a silent address may be a mistyped one
 		patience = min(foundersWait, patience/2)
 	}
-	hellos, err := n.awaitAll(ctx, slices.Concat(init.GetAddresses(), []string{n.cfg.Address}, n.cfg.Join), patience)
+	hellos, err := n.greetSeeds(ctx, slices.Concat(init.GetAddresses(), []string{n.cfg.Address}, n.cfg.Join), patience)
 	if err != nil {
 		return nil, err
 	}
@@ -129,67 +127,6 @@ func checkInit(init *pb.Init) error {
 		}
 	}
 	return meta.CheckSettings(init.GetSettings())
-}
-
-// founders returns the nodes of the new cluster, and its id if an earlier Init has begun it.
-func (n *Node) founders(ctx context.Context, hellos []*pb.HelloResult) (founders []*pb.Node, begun uint64, err error) {
-	seen := map[uint64]bool{}
-	for _, h := range hellos {
-		if h.Cluster != 0 {
-			if i := slices.IndexFunc(hellos, func(other *pb.HelloResult) bool { return other.Cluster != 0 && other.Cluster != h.Cluster }); i >= 0 {
-				return nil, 0, pb.Errorf(pb.Code_CONFLICT, "two runs of `ebb init` have begun different clusters, at %s and %s; %s",
-					h.Node.Address, hellos[i].Node.Address, startAfresh)
-			}
-			resp, err := n.strangers.Address(ctx, h.Node.Address, &pb.Request{Op: &pb.Request_Lookup{Lookup: &pb.Lookup{WithNodes: true}}})
-			if founders = resp.GetLookup().GetNodes(); err == nil && !slices.ContainsFunc(founders, func(f *pb.Node) bool { return f.Token == n.token }) {
-				err = pb.Errorf(pb.Code_CONFLICT, "an earlier `ebb init` began a cluster at %s without this node; repeat it there", h.Node.Address)
-			}
-			return founders, h.Cluster, err
-		}
-		if !seen[h.Node.Token] {
-			seen[h.Node.Token] = true
-			founders = append(founders, &pb.Node{Id: uint32(len(founders) + 1), Address: h.Node.Address, Zone: h.Node.Zone, Token: h.Node.Token})
-		}
-	}
-	return founders, 0, nil
-}
-
-// awaitAll greets every address, and fails as soon as one belongs to a running cluster. All must
-// answer, for one that does not may belong to a cluster that this node has forgotten.
-func (n *Node) awaitAll(ctx context.Context, addresses []string, patience time.Duration) ([]*pb.HelloResult, error) {
-	rt := n.cfg.Runtime
-	byAddress := map[string]*pb.HelloResult{n.cfg.Address: n.hello()}
-	var deadline time.Duration
-	for tried := false; ; tried = true {
-		var hellos []*pb.HelloResult
-		var missing []string
-		for _, address := range addresses {
-			switch h := byAddress[address]; {
-			case h.GetNode() == nil:
-				missing = append(missing, address)
-			case h.Cluster != 0 && !h.Founding:
-				return nil, pb.Errorf(pb.Code_CONFLICT, "the cluster is already initialized: %s is node %d of cluster %016x", address, h.Node.Id, h.Cluster)
-			default:
-				hellos = append(hellos, h)
-			}
-		}
-		if len(missing) == 0 {
-			return hellos, nil
-		}
-		if tried && (rt.Mono() > deadline || !sched.Sleep(ctx, rt, 5*foundingPause)) {
-			_, why := n.greet(ctx, missing[0]) // it may be running, with another build or other certificates
-			return nil, pb.Errorf(pb.Code_UNAVAILABLE, "no node answers at %q; start it, or take it out of --endpoints and --join (%v)",
-				missing[0], cmp.Or(why, errors.New("it has only just answered")))
-		}
-		slices.Sort(missing)
-		missing = slices.Compact(missing)
-		for i, h := range n.greetAll(ctx, missing, foundingWidth) {
-			byAddress[missing[i]] = h
-		}
-		if !tried { // greeting a thousand may itself take as long as the wait
-			deadline = rt.Mono() + patience
-		}
-	}
 }
 
 func clusterID(founders []*pb.Node, ranges []*pb.Range) uint64 {

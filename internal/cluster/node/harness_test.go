@@ -28,6 +28,8 @@ type lab struct {
 	driver   *world.Process
 	machines []*machine
 	clients  int
+	// hosts, if set, has host names for the nodes and clients that start afterwards.
+	hosts map[string][2][]string
 }
 
 // machine is what a test may change between two lives of a node.
@@ -169,7 +171,7 @@ func (l *lab) boot(m *machine) (err error) {
 	m.node, err = node.Start(node.Config{
 		Runtime: p, FS: fillable{m.disk, m}, Dir: "data", Logger: logger, Address: m.address, Join: m.join, Memory: 4 << 20, Simulated: true,
 		Versions: m.versions, Zone: m.zone, Born: m.born, CertExpires: m.certExpires,
-		Network: m.endpoint, SendPacket: m.endpoint.SendPacket, Fatal: func(err error) { m.fatal = err },
+		Network: l.withNames(m.endpoint), SendPacket: m.endpoint.SendPacket, Fatal: func(err error) { m.fatal = err },
 	})
 	if err != nil {
 		m.endpoint.Close()
@@ -223,7 +225,7 @@ func (l *lab) copyDisk(m *machine) *vfs.MemFS {
 func (l *lab) client(machines ...*machine) *client.Client {
 	l.clients++
 	endpoint := l.network.Attach(fmt.Sprint("client", l.clients), l.driver)
-	return client.Over(l.driver, endpoint, client.Options{Endpoints: addresses(machines), Timeout: 10 * time.Second})
+	return client.Over(l.driver, l.withNames(endpoint), client.Options{Endpoints: addresses(machines), Timeout: 10 * time.Second})
 }
 
 func (l *lab) put(c *client.Client, key, value string) client.Timestamp {

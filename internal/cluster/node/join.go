@@ -25,12 +25,15 @@ const (
 // keepJoining asks the nodes in --join for a place until the node has one. It cannot take a founder's
 // place before Bootstrap does, for the registry is written only after every founder has been bootstrapped.
 func (n *Node) keepJoining() {
-	rt, log, addresses := n.cfg.Runtime, n.cfg.Logger, n.others(n.cfg.Join)
+	rt, log, seeds := n.cfg.Runtime, n.cfg.Logger, n.others(n.cfg.Join)
 	log.Info("the data folder is empty: waiting for `ebb init`, or for a cluster to answer at --join", "address", n.cfg.Address)
 	complained, pause := rt.Mono(), firstJoinPause
-	for i := rt.Uint64() >> 1; len(addresses) > 0 && n.member.Load() == nil; i++ {
-		address := addresses[i%uint64(len(addresses))]
+	for i := rt.Uint64() >> 1; len(seeds) > 0 && n.member.Load() == nil; i++ {
+		address := n.nthAddress(seeds, i)
 		err := n.join(address)
+		if pb.Is(err, pb.Code_WRONG_NODE) {
+			n.leaveBalancer(address)
+		}
 		if err == nil || !sched.Sleep(n.ctx, rt, sched.Jitter(rt, pause)) {
 			return
 		}
@@ -39,7 +42,7 @@ func (n *Node) keepJoining() {
 		}
 		if rt.Mono()-complained > complainEvery {
 			complained = rt.Mono()
-			if n.passLeavers(addresses) {
+			if n.passLeavers(n.sampleJoin(n.ctx)) {
 				return
 			}
 			if stranded := n.stranded.Load(); stranded != nil {
@@ -47,6 +50,22 @@ func (n *Node) keepJoining() {
 			}
 			log.Warn("cannot join yet", "through", address, "error", err)
 		}
+	}
+}
+
+// nthAddress takes seeds in turn, and each time round the next of a seed's addresses. It looks up only the one seed.
+func (n *Node) nthAddress(seeds []string, i uint64) string {
+	round, seed := i/uint64(len(seeds)), seeds[i%uint64(len(seeds))]
+	if addresses := n.others(n.strangers.Expand(n.ctx, []string{seed})); len(addresses) > 0 {
+		return addresses[round%uint64(len(addresses))]
+	}
+	return seed
+}
+
+// leaveBalancer hangs up on an address that has led to an empty node, perhaps this one, if it may lead to others too.
+func (n *Node) leaveBalancer(address string) {
+	if h, err := n.greet(n.ctx, address); err == nil && !n.isAddressOf(n.ctx, address, h) {
+		n.strangers.HangUp(address)
 	}
 }
 
@@ -67,7 +86,7 @@ func (n *Node) passLeavers(addresses []string) (joined bool) {
 		}
 	}
 	var stranded *pb.Error
-	if len(deadEnds) == len(addresses) {
+	if len(deadEnds) == len(addresses) && len(addresses) > 0 {
 		stranded = pb.Errorf(pb.Code_WRONG_NODE, "the node has not joined a cluster: %s; --join must name a running member, or the running founders of a new cluster",
 			strings.Join(deadEnds, ", "))
 	}

@@ -1,10 +1,23 @@
 package node
 
 import (
+	"context"
 	"slices"
 
 	"github.com/ebbkv/ebb/internal/base/pb"
 )
+
+// sampleJoin returns a few of the other nodes' addresses that --join stands for now. The nodes that a name lists come and go.
+func (n *Node) sampleJoin(ctx context.Context) []string {
+	rt := n.cfg.Runtime
+	ctx, cancel := rt.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	addresses := n.others(n.strangers.Expand(ctx, sample(rt, n.others(n.cfg.Join))))
+	if len(addresses) > fewPeers {
+		return sample(rt, addresses)
+	}
+	return addresses
+}
 
 // checkJoinList ends a node whose --join leads to another cluster and not to its own, for it has probably been given the wrong
 // folder. A list that has merely aged is no reason: machines that have left may serve any cluster, and so may one among several that are down.
@@ -13,7 +26,7 @@ func (m *member) checkJoinList() bool {
 		at := slices.DeleteFunc(slices.Clone(m.known.Load().Nodes), func(n *pb.Node) bool { return n.Address != address })
 		return len(at) > 0 && !slices.ContainsFunc(at, func(n *pb.Node) bool { return !n.Gone() })
 	}
-	addresses := sample(m.rt, m.node.others(m.node.cfg.Join))
+	addresses := m.node.sampleJoin(m.ctx)
 	var foreign []*pb.HelloResult
 	for i, h := range m.node.greetAll(m.ctx, addresses, greetingWidth) {
 		switch {
@@ -44,7 +57,8 @@ func (m *member) joinListIsOurs() bool {
 	for _, n := range m.activeNodes() {
 		members = append(members, n.Address)
 	}
-	if !slices.ContainsFunc(members, func(address string) bool { return slices.Contains(m.node.cfg.Join, address) }) {
+	listed := m.node.strangers.Expand(m.ctx, m.node.cfg.Join)
+	if !slices.ContainsFunc(members, func(address string) bool { return slices.Contains(listed, address) }) {
 		return false
 	}
 	return slices.ContainsFunc(m.node.greetAll(m.ctx, m.node.others(members), greetingWidth), func(h *pb.HelloResult) bool {

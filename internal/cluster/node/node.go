@@ -33,9 +33,11 @@ type Config struct {
 	// Address is where other nodes and clients reach this one.
 	Address       string
 	Zone, Version string
+	// Listens are the IP addresses and port at which the process accepts connections.
+	Listens []string
 	// Versions is the cluster versions that the node can run at. Only a test needs other than the build's.
 	Versions *pb.Versions
-	// Join lists nodes of the cluster, or of the cluster to be. It may include Address.
+	// Join lists nodes of the cluster, or of the cluster to be. It may include Address, and names of several nodes.
 	Join []string
 	// Memory is the store's budget in bytes.
 	Memory    int64
@@ -226,6 +228,9 @@ func (n *Node) hello() *pb.HelloResult {
 	if m := n.member.Load(); m != nil {
 		h.Cluster, h.Founding = m.cluster, m.known.Load().Edition == nil
 		h.Node.Id, h.Node.State = m.id, m.self().State
+	}
+	if h.Cluster == 0 || h.Founding {
+		h.Listens = n.cfg.Listens
 	}
 	return h
 }

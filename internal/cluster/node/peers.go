@@ -98,7 +98,7 @@ func (r *reporter) findPeers() {
 	if !r.reached && !r.checkJoinList() {
 		return
 	}
-	addresses := sample(r.rt, r.node.cfg.Join)
+	addresses := r.node.sampleJoin(r.ctx)
 	for _, n := range sample(r.rt, r.known.Load().Nodes) {
 		addresses = append(addresses, n.Address)
 	}
@@ -134,7 +134,7 @@ func sample[T any](rt sched.Runtime, list []T) (some []T) {
 
 // others returns addresses without this node's own.
 func (n *Node) others(addresses []string) []string {
-	return slices.DeleteFunc(slices.Clone(addresses), func(a string) bool { return a == n.cfg.Address })
+	return slices.DeleteFunc(slices.Clone(addresses), func(a string) bool { return a == n.cfg.Address || slices.Contains(n.cfg.Listens, a) })
 }
 
 // greetingWidth is how many silent nodes are asked at once.

@@ -35,7 +35,7 @@ func (c *call) pollEndpoints() error {
 	if r.dir.Cluster() != 0 {
 		return nil
 	}
-	seeds := slices.Compact(slices.Sorted(slices.Values(r.cfg.Seeds)))
+	seeds := slices.Compact(slices.Sorted(slices.Values(r.seedAddresses())))
 	shuffle(r.rt, seeds, len(seeds))
 	quorum, votes := min(len(seeds)/2+1, enoughVotes), map[uint64][]string{}
 	var refusal error
@@ -44,6 +44,7 @@ func (c *call) pollEndpoints() error {
 			return batch[i], &pb.Request{TimeoutMs: uint32(lookupTimeout.Milliseconds()), Op: &pb.Request_Lookup{Lookup: &pb.Lookup{}}}
 		})
 		for i, resp := range answers {
+			r.leaveIfEmpty(batch[i], resp)
 			if cluster := resp.GetLookup().GetCluster(); cluster != 0 {
 				if votes[cluster] = append(votes[cluster], batch[i]); len(votes[cluster]) == quorum {
 					r.join(cluster, votes[cluster][0])
@@ -60,6 +61,7 @@ func (c *call) pollEndpoints() error {
 	clusters := slices.Sorted(maps.Keys(votes))
 	switch len(clusters) {
 	case 0:
+		r.expandSoon()
 		return refusal
 	case 1:
 		r.join(clusters[0], votes[clusters[0]][0])

@@ -45,6 +45,9 @@ func (r *Router) MoveOn() { r.favourite.Store(nil) }
 
 // round tries a few nodes once each, and returns nothing if none of them gave an answer.
 func (c *call) round(anyone bool) (*pb.Response, error) {
+	if c.r.seeds.expanded.Load() == nil && c.r.cfg.Self == 0 {
+		c.r.expandSeeds(c.ctx)
+	}
 	if c.r.dir.Cluster() == 0 {
 		if err := c.identify(); err != nil || c.r.dir.Cluster() == 0 {
 			return nil, err
@@ -68,6 +71,10 @@ func (c *call) round(anyone bool) (*pb.Response, error) {
 			}
 			return resp, nil
 		}
+		if misaddressed(resp.Error) || resp.Error.Code == pb.Code_INTERRUPTED {
+			c.r.expandSoon()
+		}
+		c.r.leaveIfEmpty(to.address, resp)
 		// A favourite that is cut off from the other nodes would use up the time of every later call too.
 		if f := c.r.favourite.Load(); f != nil && *f == to && (resp.Error.Code == pb.Code_UNAVAILABLE || resp.Error.Code == pb.Code_INTERRUPTED) {
 			c.r.favourite.CompareAndSwap(f, nil)
@@ -146,7 +153,7 @@ func (r *Router) shuffled(others bool) []target {
 		}
 	}
 	nodes = r.draw(nodes)
-	for _, address := range r.cfg.Seeds {
+	for _, address := range r.seedAddresses() {
 		if !slices.ContainsFunc(nodes, func(to target) bool { return r.dir.Address(to.node) == address }) {
 			seeds = append(seeds, target{address: address})
 		}

@@ -166,7 +166,7 @@ func (r *Router) relays(node uint32, known []target, peers []*pb.Member) (relays
 		add(target{node: nodes[(offset+i)%len(nodes)].Id})
 	}
 	// A client's endpoint may be a forwarded port, and the only way in.
-	for i, seeds := 0, r.cfg.Seeds; r.cfg.Self == 0 && i < len(seeds); i++ {
+	for i, seeds := 0, r.seedAddresses(); r.cfg.Self == 0 && i < len(seeds); i++ {
 		if seed := seeds[(offset+i)%len(seeds)]; seed != r.dir.Address(node) && add(target{address: seed}) {
 			break
 		}

@@ -73,6 +73,7 @@ type Router struct {
 	replays replays
 
 	identifying sched.Mutex
+	seeds       seedList
 	detours     detours
 
 	// misses finds routes that the directory lacks, and repairs replaces those that have failed.

@@ -1,0 +1,104 @@
+package node_test
+
+import (
+	"context"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/ebbkv/ebb/client"
+	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/kv/route"
+)
+
+const oneName = "ebb.test:7100"
+
+// namedNetwork dials a name as the system does: only its first address is reached.
+type namedNetwork struct {
+	route.Network
+	names map[string][2][]string
+}
+
+func (l *lab) withNames(network route.Network) route.Network {
+	if l.hosts == nil {
+		return network
+	}
+	return namedNetwork{network, l.hosts}
+}
+
+func (n namedNetwork) Resolve(_ context.Context, address string) [2][]string {
+	if families, named := n.names[address]; named {
+		return families
+	}
+	return [2][]string{{address}}
+}
+
+func (namedNetwork) HangUp(string) {}
+
+func (n namedNetwork) Send(address string, req *pb.Request, done func(*pb.Response)) {
+	if listed := n.names[address][0]; len(listed) > 0 {
+		address = listed[0]
+	}
+	n.Network.Send(address, req, done)
+}
+
+// behindOneName starts three empty machines whose --join is a name. It lists them only once they run, and also has IPv6 addresses at which nothing listens.
+func (l *lab) behindOneName() []*machine {
+	l.hosts = map[string][2][]string{oneName: {}}
+	machines := l.add(3)
+	l.stop(machines...)
+	for _, m := range machines {
+		m.join = []string{oneName}
+	}
+	l.start(machines...)
+	l.driver.Sleep(15 * time.Second)
+	l.hosts[oneName] = [2][]string{addresses(machines), {"[::a]:7100", "[::b]:7100", "[::c]:7100"}}
+	return machines
+}
+
+func (l *lab) clientOfTheName() *client.Client { return l.client(&machine{address: oneName}) }
+
+func TestOneNameStandsForAllItsNodes(t *testing.T) {
+	inLab(t, func(l *lab) {
+		machines, c := l.behindOneName(), l.clientOfTheName()
+		l.must(c.Init(ctx, client.InitOptions{}))
+		l.check(len(l.ranges(c)[0].Voters) == 3, "the cluster starts with the range %v", l.ranges(c)[0])
+		l.put(c, "k", "v")
+
+		first := machines[0]
+		l.stop(first)
+		l.expect(l.clientOfTheName(), "k", "v")
+
+		// With a new disk, the first node alone would take the command for the start of a new cluster.
+		heal := l.isolate(first)
+		first.disk = vfs.NewMem()
+		l.start(first)
+		l.expect(l.clientOfTheName(), "k", "v")
+		err := l.clientOfTheName().Init(ctx, client.InitOptions{})
+		l.refused(err, client.ErrUnavailable)
+		l.check(strings.Contains(err.Error(), machines[1].address), "the refusal is %v", err)
+		heal()
+		l.refused(l.clientOfTheName().Init(ctx, client.InitOptions{}), client.ErrConflict)
+		l.asSoonAs(func() bool { return first.node.Router() != nil })
+		l.expect(l.client(first), "k", "v")
+	})
+}
+
+func TestNodesAndClientsFollowANameToNewAddresses(t *testing.T) {
+	inLab(t, func(l *lab) {
+		machines, c := l.behindOneName(), l.clientOfTheName()
+		l.must(c.Init(ctx, client.InitOptions{}))
+		l.put(c, "k", "v")
+		l.stop(machines...)
+		for _, m := range machines {
+			m.address = "new-" + m.address
+		}
+		l.hosts[oneName] = [2][]string{slices.Insert(addresses(machines), 0, "dead:7100")}
+		l.start(machines...)
+		l.healthy(c, active(3)...)
+		l.expect(c, "k", "v")
+	})
+}
