@@ -64,10 +64,13 @@ type Settings struct {
 	RangeBytes uint64
 	// RepairAfter is how long a node may be silent before its replicas are rebuilt elsewhere.
 	RepairAfter time.Duration
+	// SingleNode marks a cluster of one node as never to have another, which cannot be undone. Without the mark, such a
+	// node waits for Trust whenever it restarts, since its folder could be a copy from before the cluster grew.
+	SingleNode bool
 }
 
 func (s Settings) wire() *pb.Settings {
-	return &pb.Settings{Retention: wireDuration(s.Retention), RangeBytes: s.RangeBytes, RepairAfter: wireDuration(s.RepairAfter)}
+	return &pb.Settings{Retention: wireDuration(s.Retention), RangeBytes: s.RangeBytes, RepairAfter: wireDuration(s.RepairAfter), SingleNode: s.SingleNode}
 }
 
 // Policy is the settings, and what keeps history.
@@ -92,7 +95,7 @@ func (p Policy) Earliest(now Timestamp) Timestamp {
 func policyOf(p *pb.Policy) Policy {
 	s := p.GetSettings()
 	return Policy{
-		Settings: Settings{Retention: micros(s.GetRetention()), RangeBytes: s.GetRangeBytes(), RepairAfter: micros(s.GetRepairAfter())},
+		Settings: Settings{Retention: micros(s.GetRetention()), RangeBytes: s.GetRangeBytes(), RepairAfter: micros(s.GetRepairAfter()), SingleNode: s.GetSingleNode()},
 		Horizon:  Timestamp(p.GetHorizon()),
 		Began:    Timestamp(p.GetBegan()),
 		Pins:     each(p.GetPins(), pinOf),

@@ -21,9 +21,15 @@ func initCommand(a *app) *cobra.Command {
 		Use:   "init",
 		Short: "Start a new cluster on empty nodes, once",
 		Long: `Start a new cluster on the empty nodes at --endpoints, and those that the first was told to --join.
-Ranges split by themselves as they grow. Split keys only spread a large first load from the start.`,
+Ranges split by themselves as they grow. Split keys only spread a large first load from the start.
+
+A host name counts for all its addresses, and every node must answer. If one belongs to a cluster already,
+nothing is changed, so it is safe to run this again.
+
+A cluster of one node waits for ebb nodes trust whenever it restarts, unless it is marked with --single-node.`,
 		Example: `  ebb init --endpoints 10.0.0.1:7100,10.0.0.2:7100,10.0.0.3:7100
-  ebb init --split account/ --split invoice/ --retention 48h`,
+  ebb init --split account/ --split invoice/ --retention 48h
+  ebb init --single-node`,
 		Args: arguments(0, 0),
 		PreRun: func(cmd *cobra.Command, _ []string) {
 			if !cmd.Flags().Changed("timeout") {
@@ -46,6 +52,9 @@ Ranges split by themselves as they grow. Split keys only spread a large first lo
 			if err != nil {
 				return err
 			}
+			if len(nodes) == 1 {
+				defer a.explainOneNode(f.singleNode)
+			}
 			if a.json {
 				return a.printJSON(object{"nodes": len(nodes)})
 			}
@@ -54,8 +63,18 @@ Ranges split by themselves as they grow. Split keys only spread a large first lo
 		}),
 	}
 	f.add(cmd)
+	f.addSingleNode(cmd)
 	cmd.Flags().StringArrayVar(&splitKeys, "split", nil, "start a range at `KEY`; may be repeated")
 	filesFlag(cmd, &splitsFrom, "splits-from", "a `file` of split keys, one a line")
 	addInputFlags(cmd, &input)
 	return cmd
+}
+
+func (a *app) explainOneNode(marked bool) {
+	if marked {
+		a.notef("It is a single node for good: it restarts by itself, and no other node can join it.")
+		return
+	}
+	a.notef("Until others have joined, the node serves after each restart only once you run: %s\n"+
+		"If it will never have others, this lets it restart by itself: %s", a.command("nodes", "trust", "1"), a.command("settings", "--single-node"))
 }

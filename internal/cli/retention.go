@@ -21,6 +21,7 @@ func init() {
 type settingsFlags struct {
 	retention, repairAfter durationFlag
 	rangeSize              sizeFlag
+	singleNode             bool
 }
 
 func (f *settingsFlags) add(cmd *cobra.Command) {
@@ -29,8 +30,12 @@ func (f *settingsFlags) add(cmd *cobra.Command) {
 	cmd.Flags().Var(&f.repairAfter, "repair-after", "how long a node may be silent before its replicas are rebuilt elsewhere, such as 5m")
 }
 
+func (f *settingsFlags) addSingleNode(cmd *cobra.Command) {
+	cmd.Flags().BoolVar(&f.singleNode, "single-node", false, "mark a cluster of one for good: it restarts without ebb nodes trust, and no node can ever join it")
+}
+
 func (f *settingsFlags) settings() client.Settings {
-	return client.Settings{Retention: time.Duration(f.retention), RangeBytes: uint64(f.rangeSize), RepairAfter: time.Duration(f.repairAfter)}
+	return client.Settings{Retention: time.Duration(f.retention), RangeBytes: uint64(f.rangeSize), RepairAfter: time.Duration(f.repairAfter), SingleNode: f.singleNode}
 }
 
 func retentionCommand(a *app) *cobra.Command {
@@ -72,8 +77,9 @@ func settingsCommand(a *app) *cobra.Command {
 		Args: arguments(0, 0),
 		RunE: a.connected(func(ctx context.Context, _ []string) error { return a.configure(ctx, f.settings(), yes, true) }),
 	}
-	addShorten(cmd, &yes)
+	cmd.Flags().BoolVarP(&yes, "yes", "y", false, "do not ask before a change that cannot be undone")
 	f.add(cmd)
+	f.addSingleNode(cmd)
 	return cmd
 }
 
@@ -91,11 +97,23 @@ func (a *app) changeSettings(ctx context.Context, changes client.Settings, prese
 			return client.Policy{}, err
 		}
 	}
+	if changes.SingleNode && !yes {
+		if err := a.confirmSingleNode(ctx); err != nil {
+			return client.Policy{}, err
+		}
+	}
 	policy, err := a.client.ConfigureIf(ctx, changes, agreed)
 	if err == nil {
 		a.done()
 	}
 	return policy, err
+}
+
+func (a *app) confirmSingleNode(ctx context.Context) error {
+	if !isTerminal(a.stdin) {
+		return usagef("no node could ever join the cluster after this, and there is no terminal to ask on: add --yes to go ahead")
+	}
+	return a.confirm(ctx, "This cannot be undone: no node can then ever join the cluster. Mark it as a single node?")
 }
 
 func (a *app) configure(ctx context.Context, changes client.Settings, yes, showAll bool) error {
@@ -126,6 +144,9 @@ func (a *app) configure(ctx context.Context, changes client.Settings, yes, showA
 	if showAll {
 		t.row("Range size", text.Bytes(policy.RangeBytes))
 		t.row("Repair after", when.Duration(policy.RepairAfter))
+		if policy.SingleNode {
+			t.row("Single node", "for good: no node can join")
+		}
 		t.row("Cluster", fmt.Sprintf("%016x", cluster))
 	}
 	t.flush()
@@ -141,5 +162,8 @@ func (a *app) noteIfStale(p client.Policy) {
 func addSettings(o object, s client.Settings) object {
 	o["retention"], o["retention_s"] = when.Duration(s.Retention), s.Retention.Seconds()
 	o["range_bytes"], o["repair_after_s"] = s.RangeBytes, s.RepairAfter.Seconds()
+	if s.SingleNode {
+		o["single_node"] = true
+	}
 	return o
 }

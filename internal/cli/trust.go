@@ -26,7 +26,8 @@ If you can start those, do that instead. Otherwise give your word for two things
   1. The node's folder has not been restored from a backup or snapshot since it last caught up.
   2. Every neighbour that it cannot reach has stopped, and is not merely paused or cut off.
 
-A cluster of one also waits when it is started from a copy of its folder. Trust it if no node has joined since the copy was made.
+A cluster of one also waits whenever it restarts, unless ebb settings --single-node has marked it.
+Trust it if its folder is not a copy from before other nodes joined.
 
 If this is untrue, acknowledged writes may be lost. The nodes that are down may still return with their disks.`,
 		Example: "  ebb nodes trust 2\n  ebb nodes trust --all",
@@ -65,7 +66,7 @@ If this is untrue, acknowledged writes may be lost. The nodes that are down may 
 func attestation(w client.Waiting) string {
 	word := fmt.Sprintf("the folder of node %d has not been restored from a copy since the node last caught up", w.Node)
 	if len(w.Unreachable) == 0 {
-		return word + " (or the cluster has never had another node), and no address in its --join is that of a member"
+		return word + " (or the cluster has never had another node)"
 	}
 	return word + ", and " + haveStopped(w.Unreachable)
 }

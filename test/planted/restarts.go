@@ -111,11 +111,11 @@ func init() {
 		}},
 
 		// Copies from when a range had one voter.
-		{name: "restart: a sole voter passes over its --join", scenario: "TestCopyFromOneNodeStartsFirst", edits: []edit{
-			{"cluster/node.accountForOthers", "len(addresses) == 0 && !unmet", "!unmet"},
+		{name: "restart: a sole voter needs no operator", scenario: "TestCopyFromOneNodeWaitsOutOfReach", edits: []edit{
+			{"replication/consensus.AwaitsTrust", "return mayHaveGrown", "return mayHaveGrown && false"},
 		}},
-		{name: "restart: a sole voter asks for no news", unit: "TestSoleVoterAsksForNewsOfLaterNodes", edits: []edit{
-			{"cluster/node.accountForOthers", "len(addresses) == 0 && !unmet", "len(addresses) == 0 && (unmet || true)"},
+		{name: "restart: a single node takes joins", unit: "TestSingleNodeTakesNoJoins", edits: []edit{
+			{"cluster/meta.checkMayGrow", "settings.GetSingleNode()", "settings == nil"},
 		}},
 		{name: "restart: a sole voter keeps what it wrote alone", scenario: "TestCopyThatRanAloneIsRebuilt", edits: []edit{
 			{"replication/consensus.sole", "return !g.hasOtherVoter(g.desc) &&", "return false &&"},

@@ -322,6 +322,8 @@ type Settings struct {
 	MendedAt int64 `protobuf:"varint,40,opt,name=mended_at,json=mendedAt,proto3" json:"mended_at,omitempty"`
 	// The horizon at mended_at. A span delete that was mislaid before it may have been collected first.
 	MendedHorizon int64 `protobuf:"varint,41,opt,name=mended_horizon,json=mendedHorizon,proto3" json:"mended_horizon,omitempty"`
+	// No node may join, so the one that there is needs no operator when it restarts. It is never cleared.
+	SingleNode    bool `protobuf:"varint,140,opt,name=single_node,json=singleNode,proto3" json:"single_node,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -396,6 +398,13 @@ func (x *Settings) GetMendedHorizon() int64 {
 		return x.MendedHorizon
 	}
 	return 0
+}
+
+func (x *Settings) GetSingleNode() bool {
+	if x != nil {
+		return x.SingleNode
+	}
+	return false
 }
 
 // Versions is the cluster versions at which a build can run.
@@ -2614,7 +2623,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\bDRAINING\x10\x01\x12\x13\n" +
 	"\x0fDECOMMISSIONING\x10\x02\x12\v\n" +
 	"\aREMOVED\x10\x03\x12\b\n" +
-	"\x04LOST\x10\x04J\x04\b\a\x10\b\"\xca\x01\n" +
+	"\x04LOST\x10\x04J\x04\b\a\x10\b\"\xec\x01\n" +
 	"\bSettings\x12\x1c\n" +
 	"\tretention\x18\x01 \x01(\x03R\tretention\x12\x1f\n" +
 	"\vrange_bytes\x18\x02 \x01(\x04R\n" +
@@ -2622,7 +2631,9 @@ const file_cluster_proto_rawDesc = "" +
 	"\frepair_after\x18\x03 \x01(\x03R\vrepairAfter\x12\x18\n" +
 	"\aversion\x18\x0f \x01(\rR\aversion\x12\x1b\n" +
 	"\tmended_at\x18( \x01(\x03R\bmendedAt\x12%\n" +
-	"\x0emended_horizon\x18) \x01(\x03R\rmendedHorizon\":\n" +
+	"\x0emended_horizon\x18) \x01(\x03R\rmendedHorizon\x12 \n" +
+	"\vsingle_node\x18\x8c\x01 \x01(\bR\n" +
+	"singleNode\":\n" +
 	"\bVersions\x12\x16\n" +
 	"\x06oldest\x18\x01 \x01(\rR\x06oldest\x12\x16\n" +
 	"\x06newest\x18\x02 \x01(\rR\x06newest\"\xb6\x01\n" +

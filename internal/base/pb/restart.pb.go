@@ -273,7 +273,9 @@ type Waiting struct {
 	Life     uint64                 `protobuf:"fixed64,1,opt,name=life,proto3" json:"life,omitempty"`
 	Replicas uint32                 `protobuf:"varint,2,opt,name=replicas,proto3" json:"replicas,omitempty"`
 	// The neighbours that this life is not in touch with.
-	Unreachable   []uint32 `protobuf:"varint,3,rep,packed,name=unreachable,proto3" json:"unreachable,omitempty"`
+	Unreachable []uint32 `protobuf:"varint,3,rep,packed,name=unreachable,proto3" json:"unreachable,omitempty"`
+	// Some are their ranges' only voters, and wait for an operator even if every node answers.
+	Sole          bool `protobuf:"varint,140,opt,name=sole,proto3" json:"sole,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -327,6 +329,13 @@ func (x *Waiting) GetUnreachable() []uint32 {
 		return x.Unreachable
 	}
 	return nil
+}
+
+func (x *Waiting) GetSole() bool {
+	if x != nil {
+		return x.Sole
+	}
+	return false
 }
 
 // Trust is an operator's word that the node addressed has its latest disk, and that some others have stopped.
@@ -407,11 +416,12 @@ const file_restart_proto_rawDesc = "" +
 	"\x06holder\x18\x04 \x01(\x04R\x06holder\x12\x12\n" +
 	"\x04term\x18\x05 \x01(\x04R\x04term\x12\x19\n" +
 	"\blog_term\x18\x06 \x01(\x04R\alogTerm\x12\x1b\n" +
-	"\tlog_index\x18\a \x01(\x04R\blogIndex\"[\n" +
+	"\tlog_index\x18\a \x01(\x04R\blogIndex\"p\n" +
 	"\aWaiting\x12\x12\n" +
 	"\x04life\x18\x01 \x01(\x06R\x04life\x12\x1a\n" +
 	"\breplicas\x18\x02 \x01(\rR\breplicas\x12 \n" +
-	"\vunreachable\x18\x03 \x03(\rR\vunreachable\"5\n" +
+	"\vunreachable\x18\x03 \x03(\rR\vunreachable\x12\x13\n" +
+	"\x04sole\x18\x8c\x01 \x01(\bR\x04sole\"5\n" +
 	"\x05Trust\x12\x12\n" +
 	"\x04life\x18\x01 \x01(\x06R\x04life\x12\x18\n" +
 	"\astopped\x18\x02 \x03(\rR\astoppedB'Z%github.com/ebbkv/ebb/internal/base/pbb\x06proto3"

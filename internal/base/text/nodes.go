@@ -23,3 +23,9 @@ func Nodes(ids []uint32) string {
 func TrustAdvice(id uint32) string {
 	return fmt.Sprintf("start the nodes that are down, or run `ebb nodes trust %d`", id)
 }
+
+// SoleAdvice says why a node waits that has restarted as a range's only voter, and what an operator can do.
+func SoleAdvice(id uint32) string {
+	return fmt.Sprintf("node %d has restarted with the only replica, and cannot tell its folder from a copy made before other nodes joined; "+
+		"if the folder is its latest, run `ebb nodes trust %[1]d`. After `ebb settings --single-node` it never waits, and no node can join", id)
+}

@@ -9,6 +9,11 @@ import (
 
 // waiting names the restarted nodes that need an operator. It must come before other problems of their kind, which would crowd them out.
 func (d *diagnosis) waiting(nodes []*pb.Node, of func(node uint32) *pb.Waiting) {
+	for _, n := range nodes {
+		if d.live[n.Id] && of(n.Id).GetSole() {
+			d.addf(pb.Problem_UNDER_REPLICATED, 0, n.Id, "%s", text.SoleAdvice(n.Id))
+		}
+	}
 	nodes = slices.DeleteFunc(slices.Clone(nodes), func(n *pb.Node) bool { return !d.live[n.Id] || len(of(n.Id).GetUnreachable()) == 0 })
 	if len(nodes) > 1 {
 		var unreachable []uint32

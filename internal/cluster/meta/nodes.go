@@ -39,6 +39,9 @@ func (db *DB) Register(ctx context.Context, joiner *pb.Node) (id uint32, err err
 			id = nodes[i].Id
 			return nil
 		}
+		if err := tx.checkMayGrow(); err != nil {
+			return err
+		}
 		id = nodes[len(nodes)-1].Id + 1
 		tx.PutMessage(nodeKey(id), &pb.Node{Id: id, Address: joiner.Address, Zone: joiner.Zone, Token: joiner.Token})
 		return nil

@@ -98,6 +98,12 @@ func (db *DB) Configure(ctx context.Context, req *pb.Configure) error {
 		if most := req.GetReplacesAtMost(); most > 0 && w.settings.Retention > most {
 			return pb.Errorf(pb.Code_CONFLICT, "the retention is now %v, so nothing was changed", time.Duration(w.settings.Retention)*time.Microsecond)
 		}
+		if change.GetSingleNode() {
+			nodes, err := tx.nodes()
+			if err = cmp.Or(err, CheckSingleNode(nodes)); err != nil {
+				return err
+			}
+		}
 		settings := overlay(change, w.settings)
 		tx.PutMessage(settingsKey, settings)
 		if settings.Retention < w.settings.Retention {
@@ -120,6 +126,7 @@ func overlay(top, base *pb.Settings) *pb.Settings {
 		Retention:     cmp.Or(top.GetRetention(), base.Retention),
 		RangeBytes:    cmp.Or(top.GetRangeBytes(), base.RangeBytes),
 		RepairAfter:   cmp.Or(top.GetRepairAfter(), base.RepairAfter),
+		SingleNode:    top.GetSingleNode() || base.SingleNode,
 		Version:       base.Version,
 		MendedAt:      base.MendedAt,
 		MendedHorizon: base.MendedHorizon,

@@ -183,7 +183,7 @@ func TestSmallClustersChangeEveryAddress(t *testing.T) {
 	for name, size := range map[string]int{"one": 1, "two": 2} {
 		t.Run(name, func(t *testing.T) {
 			inLab(t, func(l *lab) {
-				machines, _ := l.cluster(size, client.Settings{}, "k")
+				machines, _ := l.cluster(size, client.Settings{SingleNode: size == 1}, "k")
 				l.stop(machines...)
 				for _, m := range machines {
 					l.move(m, []string{"new-m0:7100"})
@@ -199,7 +199,7 @@ func TestSmallClustersChangeEveryAddress(t *testing.T) {
 // The folder knows of no other node, and only --join leads to the one that runs.
 func TestBackupOfASoleNodeFromBeforeAMoveLeavesItRunning(t *testing.T) {
 	inLab(t, func(l *lab) {
-		machines, _ := l.cluster(1, client.Settings{}, "k")
+		machines, _ := l.cluster(1, client.Settings{SingleNode: true}, "k")
 		m := machines[0]
 		backup := l.move(m, nil)
 		l.put(l.client(m), "k", "after the move")

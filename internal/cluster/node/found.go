@@ -68,6 +68,11 @@ func (n *Node) startCluster(ctx context.Context, init *pb.Init) (*member, error)
 	if err != nil {
 		return nil, err
 	}
+	if init.GetSettings().GetSingleNode() {
+		if err := meta.CheckSingleNode(founders); err != nil {
+			return nil, err
+		}
+	}
 	metaRange, ranges := placement.Initial(founders, init.GetSplitKeys())
 	cluster := clusterID(founders, ranges)
 	if begun != 0 && begun != cluster {

@@ -43,8 +43,7 @@ type machine struct {
 	versions *pb.Versions
 	// full keeps the node from saving what it knows of the cluster.
 	full bool
-	// born and certExpires are the node's Config.Born and Config.CertExpires.
-	born        func(path string) int64
+	// certExpires is the node's Config.CertExpires.
 	certExpires func() time.Time
 
 	node     *node.Node // nil while it is down
@@ -170,7 +169,7 @@ func (l *lab) boot(m *machine) (err error) {
 	m.endpoint, m.fatal = l.network.Attach(m.address, p), nil
 	m.node, err = node.Start(node.Config{
 		Runtime: p, FS: fillable{m.disk, m}, Dir: "data", Logger: logger, Address: m.address, Join: m.join, Memory: 4 << 20, Simulated: true,
-		Versions: m.versions, Zone: m.zone, Born: m.born, CertExpires: m.certExpires,
+		Versions: m.versions, Zone: m.zone, CertExpires: m.certExpires,
 		Network: l.withNames(m.endpoint), SendPacket: m.endpoint.SendPacket, Fatal: func(err error) { m.fatal = err },
 	})
 	if err != nil {

@@ -151,6 +151,7 @@ func (n *Node) enter(ctx context.Context, id *pb.Identity, known *pb.Known, rang
 			}
 			err := n.writeMembership(id, known, ranges)
 			if err == nil {
+				n.enteredNow.Store(true)
 				err = n.open(id, known)
 			}
 			if err != nil {

@@ -74,16 +74,8 @@ type member struct {
 	mu      sync.Mutex
 	waiting []*waiter
 	// saved is what the disk has of that. It is replaced under saving.
-	saved  atomic.Pointer[pb.Known]
-	saving sched.Mutex
-	// stranger is the last node to have sent a packet without being known, or 0.
-	stranger atomic.Uint32
-	// accounted is how many nodes were known when neither they nor --join led to any more, or 0. None is ever forgotten.
-	accounted atomic.Int64
-	// soleAsks is notified while a sole voter waits for that.
-	soleAsks sched.Signal
-	// copied is set from the start on a folder with a broken seal until its replicas have rejoined.
-	copied  atomic.Bool
+	saved   atomic.Pointer[pb.Known]
+	saving  sched.Mutex
 	notices notices
 
 	// The ids from nextRange up to endRange are unused. They are never written to disk, so an old disk cannot repeat one.
@@ -98,7 +90,7 @@ func (n *Node) open(id *pb.Identity, known *pb.Known) error {
 	cfg := n.cfg
 	m := &member{
 		node: n, rt: cfg.Runtime, log: cfg.Logger.With("node", id.Node), clock: n.clock, cluster: id.Cluster, id: id.Node,
-		started: cfg.Runtime.Mono(), wake: cfg.Runtime.NewSignal(), soleAsks: cfg.Runtime.NewSignal(), reserving: sched.NewMutex(cfg.Runtime),
+		started: cfg.Runtime.Mono(), wake: cfg.Runtime.NewSignal(), reserving: sched.NewMutex(cfg.Runtime),
 		saving: sched.NewMutex(cfg.Runtime), notices: notices{lock: sched.NewMutex(cfg.Runtime)},
 		notes: noteFiles{lock: sched.NewMutex(cfg.Runtime), unwritten: map[string]*pb.Doubt{}},
 	}
@@ -122,7 +114,6 @@ func (n *Node) open(id *pb.Identity, known *pb.Known) error {
 		n.member.Store(m)
 		return nil
 	}
-	m.copied.Store(m.sealBroken())
 	m.loadGuess()
 	m.loadWallWatch()
 	m.records = meta.New(m.rt, m.router)
@@ -174,13 +165,6 @@ func init() {
 	register(service{run: (*member).saveVouches})
 	register(service{run: func(m *member) { m.announcer.Run(m.ctx) }})
 	register(service{run: (*member).keepUsersChecked})
-	register(service{run: (*member).accountForOthers})
-	register(service{run: (*member).keepCallingFirst})
-	register(service{run: func(m *member) {
-		if m.isSealed() {
-			m.keepSealed()
-		}
-	}})
 }
 
 // run lasts as long as the membership is in force.
@@ -231,14 +215,7 @@ func (m *member) send(p *pb.Packet) {
 
 // accepts reports whether the store may be given a packet.
 func (m *member) accepts(p *pb.Packet) bool {
-	if p.Cluster != m.cluster || p.To != m.id || m.refusal.Load() != nil {
-		return false
-	}
-	if m.peer(p.From) != nil {
-		return true
-	}
-	m.noteStranger(p.From)
-	return false
+	return p.Cluster == m.cluster && p.To == m.id && m.refusal.Load() == nil && m.peer(p.From) != nil
 }
 
 func (m *member) status(ctx context.Context) (*pb.NodeStatus, error) {

@@ -31,7 +31,7 @@ func (l *lab) restoreSlowCopy(m *machine, c *client.Client, early string) {
 
 func TestSoleVoterRefusesDataFromBeforeItsLog(t *testing.T) {
 	inLab(t, func(l *lab) {
-		machines, c := l.cluster(1, client.Settings{}, "k")
+		machines, c := l.cluster(1, client.Settings{SingleNode: true}, "k")
 		l.restoreSlowCopy(machines[0], c, "data")
 		for range 2 { // a refusal keeps the evidence
 			err := l.boot(machines[0])
@@ -42,7 +42,7 @@ func TestSoleVoterRefusesDataFromBeforeItsLog(t *testing.T) {
 
 func TestSoleVoterServesDataFromAfterItsLog(t *testing.T) {
 	inLab(t, func(l *lab) {
-		machines, c := l.cluster(1, client.Settings{}, "k")
+		machines, c := l.cluster(1, client.Settings{SingleNode: true}, "k")
 		l.restoreSlowCopy(machines[0], c, "raft")
 		l.start(machines[0])
 		l.expect(c, "k", "newest")

@@ -51,8 +51,6 @@ type Config struct {
 	Loop sched.Loop
 	// Usage, if set, measures the process.
 	Usage func() (cpuSeconds float64, peakMemory uint64)
-	// Born, if set, returns when a file of FS was created, or 0 if that is not known.
-	Born func(path string) int64
 	// CertExpires, if set, returns when the node's certificate runs out.
 	CertExpires func() time.Time
 	// Fatal is told why the node cannot go on. It should end the process.
@@ -77,6 +75,8 @@ type Node struct {
 	// founding is taken to lead a cluster's start, and entering to become a member.
 	founding, entering sched.Mutex
 	member             atomic.Pointer[member]
+	// enteredNow says that this life of the process made the folder a member's, so that it is no old copy.
+	enteredNow atomic.Bool
 	// starting is the cluster whose start the node leads, or 0.
 	starting atomic.Uint64
 	// reserved, under entering, is the inquiry into the cluster that the node was last reserved for.

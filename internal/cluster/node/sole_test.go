@@ -7,14 +7,12 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/ebbkv/ebb/client"
 	"github.com/ebbkv/ebb/internal/base/pb"
 )
 
-// The copy knows of node 2, which never gets a replica and truly says so. Only its news tells of the nodes that have.
-func TestSoleVoterAsksForNewsOfLaterNodes(t *testing.T) {
+// The copy knows of node 2, which never gets a replica and truly says so. It knows nothing of the nodes that have.
+func TestSoleVoterWaitsThoughEveryKnownNodeAnswers(t *testing.T) {
 	inLab(t, func(l *lab) {
 		machines, c := l.cluster(1, client.Settings{}, "k")
 		first := machines[0]
@@ -53,7 +51,7 @@ func TestSoleVoterAsksForNewsOfLaterNodes(t *testing.T) {
 }
 
 // The first node has no --join, and by the time that its copy is put back it shares no range with anyone.
-func TestCopyOfTheFirstNodeIsCalled(t *testing.T) {
+func TestCopyOfTheFirstNodeWaitsThoughNobodyCalls(t *testing.T) {
 	for _, state := range []client.NodeState{client.Active, client.Lost} {
 		t.Run(fmt.Sprint(state), func(t *testing.T) {
 			inLab(t, func(l *lab) {
@@ -62,6 +60,7 @@ func TestCopyOfTheFirstNodeIsCalled(t *testing.T) {
 				l.stop(first)
 				old := l.copyDisk(first)
 				l.start(first)
+				l.trust(l.client(first), 1)
 				later := l.add(4, first.address)
 				c := l.client(later...)
 				l.healthy(c, active(5)...)
@@ -84,7 +83,7 @@ func TestCopyOfTheFirstNodeIsCalled(t *testing.T) {
 	}
 }
 
-// The copy has begun to serve behind a partition. Only one node's calls get through it, and none of the ranges' packets.
+// The copy has been wrongly trusted, and serves behind a partition. Only one node's calls get through it, and none of the ranges' packets.
 func TestCopyThatServesStopsAtNewsOfOthers(t *testing.T) {
 	inLab(t, func(l *lab) {
 		machines, _ := l.cluster(1, client.Settings{RepairAfter: time.Second}, "k")
@@ -92,6 +91,7 @@ func TestCopyThatServesStopsAtNewsOfOthers(t *testing.T) {
 		l.stop(first)
 		old := l.copyDisk(first)
 		l.start(first)
+		l.trust(l.client(first), 1)
 		c := l.client(l.add(3, first.address)...)
 		l.healthy(c, active(4)...)
 		l.put(c, "k", "newest")
@@ -102,6 +102,7 @@ func TestCopyThatServesStopsAtNewsOfOthers(t *testing.T) {
 		first.disk = old
 		l.start(first)
 		alone := l.client(first)
+		l.trust(alone, 1)
 		l.expect(alone, "k", "k")
 		l.network.Divert = func(from, to string, message any) (time.Duration, bool) {
 			_, packet := message.(*pb.Packet)
@@ -114,29 +115,14 @@ func TestCopyThatServesStopsAtNewsOfOthers(t *testing.T) {
 	})
 }
 
-// datedCluster is a cluster of one, whose files count as created anew whenever its disk is replaced.
-func (l *lab) datedCluster() (*machine, *client.Client) {
-	machines, c := l.cluster(1, client.Settings{}, "k")
-	m := machines[0]
-	var disks []*vfs.MemFS
-	m.born = func(string) int64 {
-		if !slices.Contains(disks, m.disk) {
-			disks = append(disks, m.disk)
-		}
-		return int64(slices.Index(disks, m.disk) + 1)
-	}
-	for range 2 {
-		l.stop(m)
-		l.start(m)
-		l.expect(c, "k", "k")
-	}
-	return m, c
-}
-
-func TestCopyOfTheFilesOfOneNodeWaitsForTheOthers(t *testing.T) {
+func TestCopyOfOneNodeWaitsForTheOthers(t *testing.T) {
 	inLab(t, func(l *lab) {
-		first, alone := l.datedCluster()
+		machines, alone := l.cluster(1, client.Settings{}, "k")
+		first := machines[0]
+		l.stop(first)
 		old := l.copyDisk(first)
+		l.start(first)
+		l.trust(alone, 1)
 		c := l.client(l.add(2, first.address)...)
 		l.healthy(c, active(3)...)
 		l.put(c, "k", "newest")
@@ -156,20 +142,47 @@ func TestCopyOfTheFilesOfOneNodeWaitsForTheOthers(t *testing.T) {
 	})
 }
 
-func TestRestoredClusterOfOneIsTrustedOnce(t *testing.T) {
+func TestClusterOfOneWaitsAtEachStartUntilItIsMarked(t *testing.T) {
 	inLab(t, func(l *lab) {
-		m, c := l.datedCluster()
-		l.stop(m)
-		m.disk = l.copyDisk(m)
-		l.start(m)
-		_, err := c.Get(ctx, []byte("k"))
-		l.refused(err, client.ErrUnavailable)
-		l.trust(c, 1)
+		machines, c := l.cluster(1, client.Settings{}, "k")
+		for range 2 {
+			l.stop(machines...)
+			l.start(machines...)
+			_, err := c.Get(ctx, []byte("k"))
+			l.refused(err, client.ErrUnavailable)
+			l.check(strings.Contains(err.Error(), "ebb nodes trust 1"), "the error is %v", err)
+			l.trust(c, 1)
+			l.expect(c, "k", "k")
+		}
+		_, err := c.Configure(ctx, client.Settings{SingleNode: true})
+		l.must(err)
+		l.stop(machines...)
+		l.start(machines...)
 		l.expect(c, "k", "k")
-		l.driver.Sleep(time.Second)
-		l.stop(m)
-		l.start(m)
+	})
+}
+
+func TestSingleNodeTakesNoJoins(t *testing.T) {
+	inLab(t, func(l *lab) {
+		machines, c := l.cluster(1, client.Settings{SingleNode: true}, "k")
+		policy, err := c.Configure(ctx, client.Settings{Retention: time.Hour})
+		l.check(err == nil && policy.SingleNode, "another setting has changed them to %v (%v)", policy.Settings, err)
+		l.stop(machines...)
+		l.start(machines...)
 		l.expect(c, "k", "k")
+		joiner := l.add(1, machines[0].address)[0]
+		l.driver.Sleep(20 * time.Second)
+		l.check(joiner.node.Router() == nil && len(l.status(c).Nodes) == 1, "a node has joined")
+	})
+}
+
+func TestOnlyAClusterOfOneIsMarkedAsASingleNode(t *testing.T) {
+	inLab(t, func(l *lab) {
+		c, single := l.client(l.add(2)...), client.Settings{SingleNode: true}
+		l.refused(c.Init(ctx, client.InitOptions{Settings: single}), client.ErrInvalid)
+		l.must(c.Init(ctx, client.InitOptions{}))
+		_, err := c.Configure(ctx, single)
+		l.refused(err, client.ErrInvalid)
 	})
 }
 
@@ -211,6 +224,7 @@ func TestSoleVoterThatWaitsGivesUpTheJoinerOnlyOnceTrusted(t *testing.T) {
 				l.network.Divert = nil
 				if old := l.copyDisk(first); grew {
 					l.start(first, joiner)
+					l.trust(c, 1)
 					l.within(30*time.Second, func() error {
 						if ranges := l.ranges(c); slices.ContainsFunc(ranges, func(r client.Range) bool { return len(r.Voters) < 2 }) {
 							return fmt.Errorf("the ranges are %v", ranges)

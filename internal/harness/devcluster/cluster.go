@@ -47,7 +47,7 @@ type Options struct {
 	Wrap func(i int) []string
 	// Admin is how to reach nodes that NodeArgs has given certificates.
 	Admin transport.Config
-	// Unformed has Start return as soon as the nodes listen, and leaves `ebb init` to the caller.
+	// Unformed has Start return as soon as the nodes listen, and leaves `ebb init` and `ebb nodes trust` to the caller.
 	Unformed bool
 	// Waiting, if set, is told each thing that is wrong with the cluster while its start takes long.
 	Waiting func(problem string)
@@ -100,10 +100,11 @@ func (c *Cluster) start(ctx context.Context) (err error) {
 			return err
 		}
 	}
-	if err := c.saveAddresses(); err != nil || c.options.Unformed {
+	before, err := Saved(c.options.Dir)
+	if err = errors.Join(err, c.saveAddresses()); err != nil || c.options.Unformed {
 		return err
 	}
-	return c.form(ctx)
+	return c.form(ctx, len(before))
 }
 
 // await waits until a page of node i answers 200.
@@ -226,7 +227,13 @@ func (c *Cluster) Restart(i int) error {
 	if err := c.launch(i); err != nil {
 		return err
 	}
-	return c.await(context.Background(), i, "/healthz")
+	err := c.await(context.Background(), i, "/healthz")
+	if err == nil && len(c.Endpoints()) == 1 && !c.options.Unformed {
+		pool := transport.NewPool(c.options.Admin)
+		defer pool.Close()
+		c.trustFirst(context.Background(), pool, 1)
+	}
+	return err
 }
 
 // AwaitReady waits until node i serves.

@@ -14,10 +14,11 @@ import (
 // explainEvery is how long a start goes on before Options.Waiting is told why.
 const explainEvery = 5 * time.Second
 
-// form makes the nodes a cluster unless they are one, and waits until they serve.
-func (c *Cluster) form(ctx context.Context) error {
+// form makes the nodes a cluster unless they are one, and waits until they serve. It is told how many have run before.
+func (c *Cluster) form(ctx context.Context, everStarted int) error {
 	pool := transport.NewPool(c.options.Admin)
 	defer pool.Close()
+	c.trustFirst(ctx, pool, everStarted) // an earlier start may have been interrupted, and then Init needs the meta range
 	err := c.ask(ctx, pool, 0, &pb.Request{Op: &pb.Request_Init{Init: &pb.Init{
 		Addresses: c.addresses, SplitKeys: c.options.SplitKeys, Settings: c.options.Settings,
 	}}})
@@ -25,7 +26,7 @@ func (c *Cluster) form(ctx context.Context) error {
 	if err != nil && !resumed {
 		return fmt.Errorf("starting the cluster: %w", err)
 	}
-	if err := c.awaitMembers(ctx, pool); err != nil {
+	if err := c.awaitMembers(ctx, pool, everStarted); err != nil {
 		return err
 	}
 	if resumed && c.options.Settings.SizeVT() > 0 {
@@ -36,10 +37,13 @@ func (c *Cluster) form(ctx context.Context) error {
 }
 
 // awaitMembers waits until each node serves, or says that it has left the cluster.
-func (c *Cluster) awaitMembers(ctx context.Context, pool *transport.Pool) error {
+func (c *Cluster) awaitMembers(ctx context.Context, pool *transport.Pool, everStarted int) error {
 	explained, told := time.Now(), map[string]bool{}
 	for i, address := range c.addresses {
 		err := c.poll(ctx, i, func(ctx context.Context) bool {
+			if i == 0 {
+				c.trustFirst(ctx, pool, everStarted)
+			}
 			if c.answers(ctx, i, "/readyz") {
 				return true
 			}

@@ -7,9 +7,7 @@ import (
 	"time"
 
 	"github.com/ebbkv/ebb/internal/base/pb"
-	"github.com/ebbkv/ebb/internal/harness/knownbug"
 	"github.com/ebbkv/ebb/internal/harness/sim/check"
-	"github.com/ebbkv/ebb/internal/harness/sim/world"
 )
 
 // growPastACopy copies the disk of a cluster's only node, grows the cluster to three, and writes again.
@@ -52,7 +50,7 @@ func TestCopyFromWhenTheClusterHadOneNode(t *testing.T) {
 	})
 }
 
-// After a full stop nobody calls it, and only its --join says that there may be others.
+// After a full stop nobody calls it.
 func TestCopyFromOneNodeStartsFirst(t *testing.T) {
 	play(t, calm(1), func(c *cluster) {
 		first, restore := c.growPastACopy()
@@ -66,7 +64,7 @@ func TestCopyFromOneNodeStartsFirst(t *testing.T) {
 	})
 }
 
-// Without --join and behind a partition, the copy leads. It splits a range, and fills log positions that the others fill too.
+// Behind a partition the copy is wrongly trusted, and leads. It splits a range, and fills log positions that the others fill too.
 func TestCopyThatRanAloneIsRebuilt(t *testing.T) {
 	play(t, calm(1), func(c *cluster) {
 		first, restore := c.growPastACopy()
@@ -74,6 +72,7 @@ func TestCopyThatRanAloneIsRebuilt(t *testing.T) {
 		restore()
 		c.network.Watch = func(string, string, any) {} // what it logs alone is no part of the cluster's history
 		c.eventually("the copy to lead", func() error {
+			c.admin.ask(first, &pb.Request{Op: &pb.Request_Trust{Trust: &pb.Trust{Life: c.waiting(first).GetLife()}}})
 			if e := c.admin.ask(first, &pb.Request{Op: &pb.Request_Split{Split: &pb.Split{Key: []byte("b")}}}).Error; e != nil {
 				return e
 			}
@@ -110,13 +109,12 @@ func TestWrongClockAtARestartJustAfterAJoin(t *testing.T) {
 }
 
 // Nothing in the copy, its flags or its network tells it from a cluster of one that has restarted.
-func TestCopyFromOneNodeServesAlone(t *testing.T) {
-	result := run(world.New(1), Options{Seed: 1}, calm(1), func(c *cluster) {
+func TestCopyFromOneNodeWaitsOutOfReach(t *testing.T) {
+	play(t, calm(1), func(c *cluster) {
 		first, restore := c.growPastACopy()
 		defer c.separate([]string{first.address}, slices.DeleteFunc(c.others(first), func(a string) bool { return a == c.admin.address }))()
 		restore()
 		c.keepProbing(first, "a")
 		c.keepProbing(first, "a")
 	})
-	knownbug.Shows(t, `^wrong answer: .* get of .* got a=`, result.Err)
 }

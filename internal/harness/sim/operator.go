@@ -56,7 +56,7 @@ func (c *cluster) trust(m *machine, stopped func(node uint32) bool) bool {
 		return false
 	}
 	w := c.waiting(m)
-	if m.life != l || c.hasOldDisk(m) || len(w.GetUnreachable()) == 0 || slices.ContainsFunc(w.Unreachable, func(node uint32) bool { return !stopped(node) }) {
+	if m.life != l || c.hasOldDisk(m) || len(w.GetUnreachable()) == 0 && !w.GetSole() || slices.ContainsFunc(w.Unreachable, func(node uint32) bool { return !stopped(node) }) {
 		return false
 	}
 	resp := c.admin.ask(m, &pb.Request{Op: &pb.Request_Trust{Trust: &pb.Trust{Life: w.Life, Stopped: w.Unreachable}}})

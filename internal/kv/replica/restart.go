@@ -99,17 +99,15 @@ func (r *Replica) bornNow() []*pb.Member {
 }
 
 // Waits reports whether a restart still keeps the replica from voting freely.
-func (r *Replica) Waits() bool { return len(r.group.Awaits()) > 0 || r.group.Unsure() }
+func (r *Replica) Waits() bool { return len(r.group.Awaits()) > 0 || r.group.AwaitsTrust() }
 
 // whyWaiting says how a restart keeps a range from electing a leader, and what an operator can do, or returns "".
 func (r *Replica) whyWaiting() string {
+	if r.group.AwaitsTrust() {
+		return text.SoleAdvice(r.env.Node)
+	}
 	if nodes := r.group.Awaits(); len(nodes) > 0 {
 		return fmt.Sprintf("node %d has restarted and needs to hear from %s; %s", r.env.Node, text.Nodes(nodes), text.TrustAdvice(r.env.Node))
-	}
-	if r.group.Unsure() {
-		return fmt.Sprintf("node %d has restarted as its only replica, and the cluster may have grown since its folder was written: "+
-			"that is a copy, or an address in its --join does not answer; %s",
-			r.env.Node, text.TrustAdvice(r.env.Node))
 	}
 	if node := r.group.Stuck(); node != 0 {
 		return fmt.Sprintf("node %d has restarted and needs to hear from every other replica; %s", node, text.TrustAdvice(node))

@@ -76,6 +76,7 @@ func (s *Store) CleanStop() *pb.CleanStop { return s.cleanStop }
 type waiters struct {
 	replicas uint32
 	awaited  []uint32
+	sole     bool
 }
 
 func (w *waiters) add(r *replica.Replica) {
@@ -83,6 +84,7 @@ func (w *waiters) add(r *replica.Replica) {
 		return
 	}
 	w.replicas++
+	w.sole = w.sole || r.Group().AwaitsTrust()
 	for _, node := range r.Group().Awaits() {
 		if !slices.Contains(w.awaited, node) {
 			w.awaited = append(w.awaited, node)
@@ -95,7 +97,7 @@ func (s *Store) waiting(found waiters) *pb.Waiting {
 	if found.replicas == 0 {
 		return nil
 	}
-	w, nodes := &pb.Waiting{Life: s.boot, Replicas: found.replicas}, found.awaited
+	w, nodes := &pb.Waiting{Life: s.boot, Replicas: found.replicas, Sole: found.sole}, found.awaited
 	// Trust also covers the halves that are still to come. A neighbour that never meets this life
 	// could vouch for a copy of the disk from before it.
 	nodes = append(nodes, s.env.Tokens.Holders()...)

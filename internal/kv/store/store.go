@@ -58,7 +58,7 @@ type Config struct {
 	// LastStop is what CleanStop last returned for this folder, or nil.
 	LastStop *pb.CleanStop
 	// Others is consensus.Env's. It must not block.
-	Others func() (nodes []uint32, unsure bool)
+	Others func() (nodes []uint32, mayHaveGrown bool)
 	// Loop, if set, runs the turns. Otherwise they have a task of their own.
 	Loop sched.Loop
 	// Send must not block, and may drop the packet.

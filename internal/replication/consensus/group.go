@@ -34,9 +34,8 @@ type Env struct {
 	Send func(*pb.RangeMessage)
 	// AfterSync runs f once everything appended to the log so far is durable.
 	AfterSync func(f func())
-	// Others returns the other nodes that this one knows of, or that have called it. It is unsure while it
-	// has yet to hear from a node or an address that may lead to more.
-	Others func() (nodes []uint32, unsure bool)
+	// Others returns the other nodes that this one knows of, and whether the cluster may have more than its disk has heard of.
+	Others func() (nodes []uint32, mayHaveGrown bool)
 	// Trust is an operator's word for this life of the node, or nil: see recall.go.
 	Trust *pb.Trust
 	// Room is what this node's disk can take.

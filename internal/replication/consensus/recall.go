@@ -21,7 +21,7 @@ import (
 //   - Trust. An operator attests that the disk is the latest, and that some neighbours have stopped. It is a recall without those.
 //
 // The voters meant are those of the newest membership that anyone has applied, and of all logged after it.
-// A sole voter asks every node instead: see sole.go.
+// A sole voter has none to ask: see sole.go.
 // Except after birth, the replica never votes in the term in which it is admitted.
 // Whoever answers a life refuses the node's lower ones for good, in case they still run: see lives.go.
 //
@@ -165,7 +165,7 @@ func (g *Group) vouched() bool {
 func (g *Group) decide() {
 	r := &g.recall
 	latest := g.vouched()
-	if !r.admitted && (latest || g.knowsWhomToAsk() && len(g.unheard()) == 0) {
+	if !r.admitted && (latest || !g.AwaitsTrust() && len(g.unheard()) == 0) {
 		r.admitted, r.term = true, g.term
 		for _, a := range r.answers {
 			r.term = max(r.term, a.term)

@@ -6,28 +6,22 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/ebbkv/ebb/internal/base/pb"
-	"github.com/ebbkv/ebb/internal/replication/lease"
 )
 
-// A sole voter has nobody to recall from, and its disk may be a copy from before the range gained more. So it asks every
-// node that it knows of. It first listens for as long as it could not vote anyway, so that nodes which that disk never knew
-// can speak up. Only an operator's word lets it do without one that is silent.
+// A sole voter has nobody to recall from, and its disk may be a copy from before the range gained more. It asks every node
+// that it knows of, since one may tell it so. But the later voters may all be nodes that the disk never knew, so no answer
+// shows the opposite. It is admitted only on an operator's word, or if its node knows that the cluster cannot have grown.
 //
 // A copy that knew of nobody may have led since. It has then used terms and indexes that the real range has used
 // for other entries, which Raft cannot tell apart. So a sole voter that meets other voters keeps nothing.
 
-// knowsWhomToAsk reports whether the replica has other voters, or has listened for long enough.
-func (g *Group) knowsWhomToAsk() bool {
-	return len(g.otherVoters()) > 0 || g.env.Leases.Uptime() >= lease.Quiet && !g.Unsure()
-}
-
-// Unsure reports whether the replica is a sole voter that does not yet know every node that it must ask.
-func (g *Group) Unsure() bool {
+// AwaitsTrust reports whether the replica is a sole voter that only an operator can admit.
+func (g *Group) AwaitsTrust() bool {
 	if g.recall.admitted || g.env.Trust != nil || len(g.otherVoters()) > 0 {
 		return false
 	}
-	_, unsure := g.env.Others()
-	return unsure
+	_, mayHaveGrown := g.env.Others()
+	return mayHaveGrown
 }
 
 func (g *Group) hasOtherVoter(desc *pb.Range) bool {

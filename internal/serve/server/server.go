@@ -94,7 +94,7 @@ func Start(config Config) (_ *Server, err error) {
 	s.node, err = node.Start(node.Config{
 		Runtime: sched.Real, FS: blocking.FS, Dir: config.Dir, Logger: config.Logger,
 		Address: advertise, Listens: acceptsAt(listener), Zone: config.Zone, Version: config.Version, Join: config.Join, Memory: config.Memory, Answers: requests,
-		Network: s.pool, SendPacket: s.pool.SendPacket, Loop: s.poller, Usage: usage, Born: born, CertExpires: certExpires, Fatal: config.Fatal,
+		Network: s.pool, SendPacket: s.pool.SendPacket, Loop: s.poller, Usage: usage, CertExpires: certExpires, Fatal: config.Fatal,
 	})
 	if err != nil {
 		s.pool.Close()
