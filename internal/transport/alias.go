@@ -41,7 +41,7 @@ func (p *peer) giveUp(c *conn) error {
 		p.mu.Unlock()
 		if idle {
 			c.close(errIdle)
-			_ = <-p.ended // no call is left to be told why
+			<-p.ended //nolint:errcheck // no call is left to be told why
 			return nil
 		}
 	}

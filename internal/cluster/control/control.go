@@ -47,10 +47,11 @@ type Config struct {
 
 // Controller lives on every node, and does nothing until a request finds that node leading the meta range.
 type Controller struct {
-	cfg    Config
-	ctx    context.Context
-	tasks  *sched.Group
-	survey survey
+	cfg      Config
+	ctx      context.Context
+	tasks    *sched.Group
+	survey   survey
+	watchdog watchdog
 
 	mu      sync.Mutex
 	current *leader
@@ -130,7 +131,7 @@ func (c *Controller) leader() (*leader, error) {
 	defer c.mu.Unlock()
 	if c.current == nil || c.current.term != route.Term {
 		l := newLeader(c.ctx, c.cfg, route.Term)
-		c.current = l
+		c.current, l.watchdog = l, &c.watchdog
 		c.tasks.Go(func() {
 			l.run()
 			c.mu.Lock()

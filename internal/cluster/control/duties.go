@@ -12,6 +12,7 @@ import (
 	"github.com/ebbkv/ebb/internal/base/sched"
 	"github.com/ebbkv/ebb/internal/cluster/meta"
 	"github.com/ebbkv/ebb/internal/cluster/placement"
+	"github.com/ebbkv/ebb/internal/kv/route"
 )
 
 const (
@@ -46,12 +47,14 @@ func (l *leader) run() {
 		}
 		l.widenPins()
 	}
+	started := l.watchdog.watch("starting", stalledAfter+time.Duration(len(records.Nodes))*route.ConnectShare)
 	l.Logger.Info("leading the meta range", "term", l.term)
 	tasks.Go(func() {
 		l.nudge(l.ctx, records.Nodes, &pb.Control_Nudge{Wait: true})
 		l.mu.Lock()
 		l.warm = true
 		l.mu.Unlock()
+		started()
 		l.keepPlanning(tasks)
 	})
 	tasks.Go(func() {
@@ -67,12 +70,21 @@ func (l *leader) run() {
 	})
 	tasks.Go(func() {
 		for l.leadsAfter(tickEvery) {
+			done := l.watchdog.watch("finding abandoned keys", stalledAfterMany)
 			l.noteAbandoned()
+			done()
 		}
 	})
+	// A leader that cannot read its records serves no report, though none of its steps may hang.
+	read := l.watchdog.watch("reading the records", stalledAfter)
+	defer func() { read() }()
 	for last, pause := began, firstTick; l.leadsAfter(pause); pause = min(l.Runtime.Mono()-began, tickEvery) {
 		now := l.Runtime.Mono()
 		l.step("moving the horizon", func(ctx context.Context) error { return l.tick(ctx, now-last) })
+		if _, err := l.recent(); err == nil {
+			read()
+			read = l.watchdog.watch("reading the records", stalledAfter)
+		}
 		last = now
 	}
 }
@@ -90,6 +102,7 @@ func (l *leader) leadsAfter(d time.Duration) bool {
 
 // step runs a periodic duty. One that fails is simply done the next time.
 func (l *leader) step(what string, f func(ctx context.Context) error) {
+	defer l.watchdog.watch(what, stalledAfter)()
 	ctx, cancel := l.Runtime.WithTimeout(l.ctx, roundTimeout)
 	defer cancel()
 	if err := f(ctx); err != nil {
@@ -153,12 +166,13 @@ func (l *leader) keepPlanning(tasks *sched.Group) {
 		began := l.Runtime.Mono()
 		var worked time.Duration
 		if records, err := l.recent(); err == nil {
+			planned := l.watchdog.watch("planning", stalledAfter)
 			nodes, ranges, complete := l.layout(records)
 			if told := l.queue(records, l.planner.Plan(began, nodes, ranges)); len(told) > 0 {
 				tasks.Go(func() { l.nudge(l.ctx, told, &pb.Control_Nudge{}) })
 			}
 			worked = l.Runtime.Mono() - began
-			if complete {
+			if planned(); complete {
 				l.removeEmpty(records, ranges, emptySince)
 			}
 		}

@@ -38,6 +38,7 @@ type leader struct {
 	// counters is held to change a counter, which a thousand nodes would otherwise fight over.
 	counters sched.Mutex
 	planner  *placement.Planner
+	watchdog *watchdog
 
 	mu        sync.Mutex
 	records   *meta.Snapshot

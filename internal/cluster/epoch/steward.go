@@ -26,6 +26,9 @@ const (
 // A deposed leader that carries on does no harm, since the meta range names each epoch only once.
 type Steward struct {
 	Config
+	// Watch is told of each look, so that a leader whose steward hangs is replaced. It may be set before Run.
+	Watch func(what string, limit time.Duration) (done func())
+
 	holder    *Holder
 	metaRoute func() (route *pb.Route, leading bool)
 	soleVoter func() bool
@@ -46,6 +49,7 @@ type Steward struct {
 func NewSteward(h *Holder, metaRoute func() (route *pb.Route, leading bool), soleVoter func() bool) *Steward {
 	rt := h.cfg.Runtime
 	return &Steward{
+		Watch:  func(string, time.Duration) func() { return func() {} },
 		Config: h.cfg, holder: h, metaRoute: metaRoute, soleVoter: soleVoter,
 		calls: sched.NewGroup(rt), wake: rt.NewSignal(), reviewing: sched.NewMutex(rt), view: view{},
 	}
@@ -56,6 +60,7 @@ func (s *Steward) Run(ctx context.Context) {
 	defer s.calls.Wait()
 	var reported *pb.KeeperState
 	for pause := firstWatch; ctx.Err() == nil; s.wake.Wait(ctx, pause) {
+		looked := s.Watch("choosing the timekeepers", reviewTimeout+5*callTimeout)
 		if state := s.holder.State(); differ(reported, state) {
 			reported = state
 			s.Report()
@@ -70,7 +75,7 @@ func (s *Steward) Run(ctx context.Context) {
 		if err != nil {
 			s.Logger.Debug("the meta leader will try again", "step", "changing the timekeepers", "error", err)
 		}
-		if s.holder.Current() != nil {
+		if looked(); s.holder.Current() != nil {
 			pause = watchEvery
 		}
 	}

@@ -29,6 +29,8 @@ type trouble struct {
 	// jumped is set if cluster time has leapt further ahead than the horizon can follow within the run.
 	jumped bool
 	timekeeping
+	// onLog, if set, is called by each task that logs a message, and may block it.
+	onLog func(l *life, message string)
 	// ambush, if set, sees every message.
 	ambush func(from, to string, message any)
 }

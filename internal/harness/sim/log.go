@@ -18,7 +18,7 @@ func (c *cluster) logf(who, format string, args ...any) {
 
 // nodeLogger returns a logger that writes to the run's log for as long as l lasts, and notes l's first revert.
 func (c *cluster) nodeLogger(m *machine, l *life) *slog.Logger {
-	level := slog.LevelWarn
+	level := slog.LevelInfo
 	if c.opts.Log != nil {
 		level = slog.LevelDebug
 	}
@@ -33,6 +33,9 @@ func (c *cluster) nodeLogger(m *machine, l *life) *slog.Logger {
 	return slog.New(slog.NewTextHandler(out, &slog.HandlerOptions{
 		Level: level,
 		ReplaceAttr: func(_ []string, a slog.Attr) slog.Attr {
+			if a.Key == slog.MessageKey && c.onLog != nil {
+				c.onLog(l, a.Value.String())
+			}
 			if a.Key == slog.TimeKey {
 				return slog.Attr{}
 			}

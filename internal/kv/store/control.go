@@ -94,3 +94,12 @@ func (s *Store) MetaRoute() (route *pb.Route, leading bool) {
 	g := s.statusSnapshot.Load()
 	return g.meta, g.leadingMeta
 }
+
+// HandOverMeta begins to give the meta range to another voter, if this node leads it and one is fit to.
+func (s *Store) HandOverMeta() {
+	s.soon(func() {
+		if meta := s.replicas.meta; meta != nil {
+			meta.TransferLeadership()
+		}
+	})
+}
