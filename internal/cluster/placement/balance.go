@@ -48,6 +48,13 @@ func (p *Planner) balance() {
 		replicasUneven = replicasUneven || n.uneven(replicas, leaders)
 		leadersUneven = leadersUneven || n.uneven(leaders, measures)
 	}
+	// A node takes one large range at a time. While it is filling, parting would spend every turn on undoing the last.
+	if slices.ContainsFunc(b.hungry, (*node).filling) {
+		for _, n := range crowded {
+			n.closing = nil
+		}
+		crowded = nil
+	}
 	for n := range sample(p.rng, crowded, partingsPerPlan) {
 		b.part(n)
 	}
@@ -63,6 +70,9 @@ func (p *Planner) balance() {
 		}
 	}
 }
+
+// filling reports whether a node is far short of its share of replicas, and has room for them.
+func (n *node) filling() bool { return n.deviation(replicas, 1) < -countLimit && !n.Full && !n.Short }
 
 // part takes a range off the link that a node is closing, from either end.
 func (b *balancer) part(n *node) {
