@@ -47,6 +47,7 @@ type IntervalParams struct {
 	SpanParams
 	From Time `json:"from" doc:"The earlier time."`
 	To   Time `json:"to,omitzero" doc:"The later time. The default is now."`
+	WhereParams
 }
 
 // fixIn sets a cursor's times, and returns the spans.
@@ -78,8 +79,9 @@ func (c *call) diff(in *diffParams) (*Page[result.Change], error) {
 	if err != nil {
 		return nil, err
 	}
-	changes := c.DB.Diff(c.ctx, spans, client.DiffOptions{From: p.From, To: p.At, Limit: p.wanted(), Start: p.Key})
-	return fill[result.Change](p, timed(p, changes), result.AppendDiffChange, func(next client.Change) { p.Key = next.Key })
+	changes := c.DB.Diff(c.ctx, spans, client.DiffOptions{From: p.From, To: p.At, Limit: p.wanted(), Start: p.Key, Where: in.Where})
+	page, err := fill[result.Change](p, timed(p, changes), result.AppendDiffChange, func(next client.Change) { p.Key = next.Key })
+	return page, cmp.Or(err, in.check(changes.Unjudged()))
 }
 
 func (c *call) diffSummary(in *IntervalParams) (*result.DiffSummary, error) {
@@ -88,8 +90,8 @@ func (c *call) diffSummary(in *IntervalParams) (*result.DiffSummary, error) {
 	if err != nil {
 		return nil, err
 	}
-	summary, err := c.DB.DiffSummary(c.ctx, spans, p.From, p.At)
-	return new(result.DiffSummaryOf(p.From, summary)), err
+	summary, err := c.DB.DiffSummaryWhere(c.ctx, spans, p.From, p.At, in.Where)
+	return new(result.DiffSummaryOf(p.From, summary)), cmp.Or(err, in.check(summary.Unjudged))
 }
 
 type activityParams struct {

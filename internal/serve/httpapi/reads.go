@@ -80,6 +80,7 @@ func (c *call) getMany(in *GetManyRequest) (*GetManyResult, error) {
 type RowParams struct {
 	SpanParams
 	AsOf Time `json:"as_of,omitzero" doc:"The time to read at. The default is now, which includes every acknowledged write."`
+	WhereParams
 }
 
 type scanParams struct {
@@ -102,25 +103,19 @@ func (c *call) scan(in *scanParams) (*Page[result.Row], error) {
 	if in.KeysOnly {
 		encode = result.AppendRowKey
 	}
-	rows := c.DB.Scan(c.ctx, spans, client.ScanOptions{At: cmp.Or(asked, client.AsOfNow), Limit: p.wanted(), Start: p.Key, Reverse: in.Reverse, KeysOnly: in.KeysOnly})
+	rows := c.DB.Scan(c.ctx, spans, client.ScanOptions{At: cmp.Or(asked, client.AsOfNow), Limit: p.wanted(), Start: p.Key, Reverse: in.Reverse, KeysOnly: in.KeysOnly, Where: in.Where})
 	page, err := fill[result.Row](p, timed(p, rows), encode, func(next client.Row) { p.Key = next.Key })
 	if err == nil && len(page.Items) == 0 {
 		err = c.checkBegun(asked)
 	}
-	return page, err
+	return page, cmp.Or(err, in.check(rows.Unjudged()))
 }
 
-func (c *call) count(in *RowParams) (out result.Count, _ error) {
-	spans, err := in.spans()
-	if err != nil {
-		return out, err
-	}
-	at, err := c.instant("as_of", in.AsOf)
-	if err != nil {
-		return out, err
-	}
-	if out.Count, out.At, err = c.DB.Count(c.ctx, spans, cmp.Or(at, client.AsOfNow)); err == nil && out.Count == 0 {
-		err = c.checkBegun(at)
+func (c *call) count(in *RowParams) (result.Count, error) {
+	totals, err := c.totals(&aggregateParams{RowParams: *in})
+	out := result.Count{At: totals.At}
+	for _, only := range totals.Groups {
+		out.Count = only.Count
 	}
 	return out, err
 }
