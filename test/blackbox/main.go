@@ -27,6 +27,7 @@ func main() {
 	flag.IntVar(&o.rate, "rate", o.rate, "operations a second to offer")
 	flag.DurationVar(&o.retention, "retention", 0, "the retention to set (default 6s, or with --endpoints what the cluster has)")
 	flag.BoolVar(&o.etcd, "etcd", false, "read and write through the etcd protocol")
+	flag.BoolVar(&o.http, "http", false, "read and write through the HTTP API, and send some writes twice")
 	flag.BoolVar(&o.secure, "secure", false, "give the local cluster TLS and logins, and check rights")
 	flag.BoolVar(&o.powerLoss, "power-loss", false, "put each node on an ext4 image of its own, and also stall those and cut their power (needs root)")
 	flag.StringVar(&o.binary, "ebb", "", "the ebb program to test (default: built from the current module)")

@@ -31,7 +31,7 @@ type options struct {
 	duration, round, patience, retention time.Duration
 	seed                                 uint64
 	nodes, ranges, rate                  int
-	etcd, secure, powerLoss              bool
+	etcd, http, secure, powerLoss        bool
 	binary, dir                          string
 	// client has endpoints if the cluster is someone else's.
 	client client.Options
@@ -120,7 +120,7 @@ func (r *runner) open(ctx context.Context) (err error) {
 		}
 	}
 	r.traffic, err = traffic.Open(ctx, traffic.Config{
-		Client: r.client, Space: space, Seed: r.seed, Rate: r.rate, Etcd: r.etcd, Patience: r.patience, Clock: r.clock, RightClocks: r.cluster != nil,
+		Client: r.client, Space: space, Seed: r.seed, Rate: r.rate, Etcd: r.etcd, HTTP: r.http, Patience: r.patience, Clock: r.clock, RightClocks: r.cluster != nil,
 	})
 	if err != nil {
 		return err
@@ -155,7 +155,7 @@ func (r *runner) startCluster(ctx context.Context, splits [][]byte) (err error) 
 	if r.cluster, err = faults.StartOn(ctx, cluster, r.volumes); err != nil {
 		return err
 	}
-	r.cluster.SpareClients = r.etcd
+	r.cluster.SpareClients = r.etcd || r.http
 	r.client.Endpoints, r.nemesis = r.cluster.Endpoints(), faults.NewNemesis(r.cluster, r.seed, r.clock)
 	return nil
 }

@@ -49,6 +49,11 @@ func TestUnderFaults(t *testing.T) {
 		o.secure, o.ranges = true, 30
 		pass(t, o, "faults", "rights: allowed calls served", "rights: forbidden calls denied")
 	})
+	t.Run("http", func(t *testing.T) {
+		o := quick(t)
+		o.http, o.secure, o.ranges = true, true, 30
+		pass(t, o, "faults", "resent adds answered from a receipt", "rights: forbidden calls denied")
+	})
 	t.Run("etcd", func(t *testing.T) {
 		o := quick(t)
 		o.etcd, o.ranges = true, 30

@@ -19,10 +19,17 @@ type Teller struct {
 
 // Transfer moves an amount between two accounts, unless that would take the first below least, and reports whether it did.
 func (t Teller) Transfer(ctx context.Context, from, to []byte, amount, least int64) (made bool, err error) {
-	out, in := t.Books.Account(from).Begin(-amount), t.Books.Account(to).Begin(amount)
-	result, err := t.Client.Txn(ctx, client.Txn{
-		If: []client.Condition{client.AtLeast(from, least+amount)}, Then: []client.Write{client.Add(from, -amount), client.Add(to, amount)},
+	return NoteTransfer(t.Books, from, to, amount, least, func() (client.TxnResult, error) {
+		return t.Client.Txn(ctx, client.Txn{
+			If: []client.Condition{client.AtLeast(from, least+amount)}, Then: []client.Write{client.Add(from, -amount), client.Add(to, amount)},
+		})
 	})
+}
+
+// NoteTransfer is Teller.Transfer for a caller that sends the transaction itself.
+func NoteTransfer(b *books.Books, from, to []byte, amount, least int64, send func() (client.TxnResult, error)) (made bool, err error) {
+	out, in := b.Account(from).Begin(-amount), b.Account(to).Begin(amount)
+	result, err := send()
 	switch {
 	case err == nil:
 		out.Made(int64(result.At), result.Sums[0])

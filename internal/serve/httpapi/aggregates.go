@@ -63,7 +63,7 @@ func (c *call) totals(in *aggregateParams) (totals client.Totals, _ error) {
 	if err != nil {
 		return totals, err
 	}
-	totals, err = c.DB.Aggregate(c.ctx, spans, cmp.Or(at, client.AsOfNow), in.of(in.WhereParams))
+	totals, err = c.DB.Aggregate(c.ctx, spans, in.orPresent(at), in.of(in.WhereParams))
 	if err == nil && (len(totals.Groups) == 0 || totals.Groups[0].Count == 0) {
 		err = c.checkBegun(at)
 	}

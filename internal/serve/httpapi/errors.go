@@ -63,6 +63,16 @@ var codes = []struct {
 	{codeInternal, http.StatusInternalServerError, nil, noWire},
 }
 
+// Kind returns the error of the Go client that a code stands for, or nil.
+func (code Code) Kind() error {
+	for _, c := range codes {
+		if c.code == code {
+			return c.kind
+		}
+	}
+	return nil
+}
+
 // The outcomes of a request that failed.
 const (
 	notApplied = "not_applied"

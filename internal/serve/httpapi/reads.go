@@ -15,6 +15,7 @@ func init() {
 	register(operation{pattern: "GET /v1/scan", id: "scan", summary: "List the rows in some spans, all as of one time"}, (*call).scan)
 	register(operation{pattern: "GET /v1/count", id: "count", summary: "Count the rows in some spans"}, (*call).count)
 	register(operation{pattern: "GET /v1/now", id: "now", summary: "Get a timestamp at or above that of every acknowledged write"}, (*call).now)
+	register(operation{pattern: "GET /v1/timestamp", id: "timestamp", summary: "Turn an age or a date into a timestamp"}, (*call).timestamp)
 }
 
 // GetRequest reads one key.
@@ -79,8 +80,17 @@ func (c *call) getMany(in *GetManyRequest) (*GetManyResult, error) {
 // RowParams choose rows.
 type RowParams struct {
 	SpanParams
-	AsOf Time `json:"as_of,omitzero" doc:"The time to read at. The default is now, which includes every acknowledged write."`
+	AsOf         Time `json:"as_of,omitzero" doc:"The time to read at. The default is now, which includes every acknowledged write."`
+	Linearizable bool `json:"linearizable,omitzero" doc:"Without as_of, make the read linearizable. It may then cover at most 256 ranges, and holds their writers off for a moment."`
 	WhereParams
+}
+
+// orPresent returns a timestamp or, if it is 0, the kind of current read that is asked for.
+func (in *RowParams) orPresent(at client.Timestamp) client.Timestamp {
+	if in.Linearizable {
+		return at
+	}
+	return cmp.Or(at, client.AsOfNow)
 }
 
 type scanParams struct {
@@ -103,7 +113,7 @@ func (c *call) scan(in *scanParams) (*Page[result.Row], error) {
 	if in.KeysOnly {
 		encode = result.AppendRowKey
 	}
-	rows := c.DB.Scan(c.ctx, spans, client.ScanOptions{At: cmp.Or(asked, client.AsOfNow), Limit: p.wanted(), Start: p.Key, Reverse: in.Reverse, KeysOnly: in.KeysOnly, Where: in.Where})
+	rows := c.DB.Scan(c.ctx, spans, client.ScanOptions{At: in.orPresent(asked), Limit: p.wanted(), Start: p.Key, Reverse: in.Reverse, KeysOnly: in.KeysOnly, Where: in.Where})
 	page, err := fill[result.Row](p, timed(p, rows), encode, func(next client.Row) { p.Key = next.Key })
 	if err == nil && len(page.Items) == 0 {
 		err = c.checkBegun(asked)
@@ -122,5 +132,17 @@ func (c *call) count(in *RowParams) (result.Count, error) {
 
 func (c *call) now(*struct{}) (result.Instant, error) {
 	at, err := c.DB.Now(c.ctx)
+	return result.Instant{At: at}, err
+}
+
+type timestampParams struct {
+	Of Time `json:"of"`
+}
+
+func (c *call) timestamp(in *timestampParams) (result.Instant, error) {
+	if in.Of == "" {
+		return result.Instant{}, invalid("say of what, as in of=-5m")
+	}
+	at, err := c.fixedInstant("of", in.Of)
 	return result.Instant{At: at}, err
 }

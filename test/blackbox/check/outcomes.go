@@ -92,7 +92,9 @@ func (t *trial) accept(op *record.Op, c *commit) {
 	t.commits = append(t.commits, c)
 	switch {
 	case op.Kind == record.Txn:
-		t.Tally["transactions committed"]++
+		if t.Tally["transactions committed"]++; op.Replayed && len(op.Sums) > 0 {
+			t.Tally["resent adds answered from a receipt"]++
+		}
 	case op.Undoes != 0:
 		t.Tally["rewinds committed: undo"]++
 	case op.Filter.Given():

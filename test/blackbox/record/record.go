@@ -203,6 +203,8 @@ type Op struct {
 	Kind   Kind
 	// Etcd is set if it went through the etcd protocol, which reports no tags.
 	Etcd bool `json:",omitzero"`
+	// Replayed is set if its answer came from the receipt of its idempotency key.
+	Replayed bool `json:",omitzero"`
 	// User is empty for the administrator. Forbidden is set if the user has no right to the call.
 	User      string `json:",omitzero"`
 	Forbidden bool   `json:",omitzero"`

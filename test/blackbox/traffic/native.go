@@ -16,6 +16,7 @@ type door interface {
 	// read takes a Get, a Scan or a Count.
 	read(ctx context.Context, op *record.Op) error
 	txn(ctx context.Context, op *record.Op) error
+	Close() error
 }
 
 // native is the Go client. It is a door, and does all that other doors cannot.

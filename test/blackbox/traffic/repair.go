@@ -47,7 +47,11 @@ func (w *worker) transferAmong(group record.Span, keys []int) {
 	case 3, 4, 5:
 		op.If = []record.Condition{{Test: record.AtLeast, Span: key(0), Number: n}}
 	}
-	if w.call(op, w.native.txn); op.Outcome == record.Invalid {
+	send := w.door.txn
+	if w.Etcd { // which has no add
+		send = w.native.txn
+	}
+	if w.call(op, send); op.Outcome == record.Invalid {
 		op = w.newTxn(group)
 		op.Then = w.puts(op, true, []record.Span{key(0), key(1)})
 		w.call(op, w.door.txn)

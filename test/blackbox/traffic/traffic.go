@@ -45,6 +45,8 @@ type Config struct {
 	Rate int
 	// Etcd sends gets, scans and transactions through the etcd protocol.
 	Etcd bool
+	// HTTP sends them through the HTTP API instead, and sends some transactions twice.
+	HTTP bool
 	// Patience is how long the cluster may take to answer between rounds.
 	Patience time.Duration
 	// RightClocks says that the nodes' wall clocks are the test's own.
@@ -106,6 +108,9 @@ func (t *Traffic) connect(user, token string) (*connection, error) {
 		return nil, err
 	}
 	n := native{opened, t.Space}
+	if t.HTTP {
+		return &connection{user, n, openHTTP(options, n, len(t.admins)%2 == 1)}, nil
+	}
 	if !t.Etcd {
 		return &connection{user, n, n}, nil
 	}
@@ -117,10 +122,7 @@ func (t *Traffic) connect(user, token string) (*connection, error) {
 }
 
 func (c *connection) close() error {
-	if e, ok := c.door.(*etcd); ok {
-		return errors.Join(c.native.Close(), e.Close())
-	}
-	return c.native.Close()
+	return errors.Join(c.native.Close(), c.door.Close())
 }
 
 // Open connects.
