@@ -52,7 +52,7 @@ func TestSearchForToDropsAPinThatHasGone(t *testing.T) {
 	}
 }
 
-// fewerCuts shows each rewind's record as the second release, which missed some cuts, might have made it.
+// fewerCuts shows each rewind's record as release 0.2.0, which missed some cuts, might have made it.
 type fewerCuts struct{ route.Network }
 
 func (n fewerCuts) Send(address string, req *pb.Request, done func(*pb.Response)) {

@@ -42,7 +42,7 @@ func TestGreetingsThatAreRefused(t *testing.T) {
 }
 
 func TestNodesOfOtherBuildsAreNamed(t *testing.T) {
-	// The first release gives whatever is not gRPC to its HTTP server.
+	// Release 0.1.0 gives whatever is not gRPC to its HTTP server.
 	first, later := listen(t), listen(t)
 	go http.Serve(first, nil) //nolint:errcheck,gosec // it ends with the test
 	go func() {

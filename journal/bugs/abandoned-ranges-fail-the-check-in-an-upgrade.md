@@ -1,4 +1,4 @@
-# Ranges that are abandoned during an upgrade fail `status --check` until it ends (open)
+# Ranges that are abandoned during an upgrade fail `status --check` until it ends
 
 **Found by** an independent model's test of lost nodes.
 
@@ -12,4 +12,6 @@ And the meta range's leader makes the diagnosis, and may be of the second releas
 
 **Way round.** Go on to the next node once status names no range but those given up. The check passes a few seconds after the last.
 
-**Test.** `TestAbandonedRangesFailTheCheckUntilTheUpgradeEnds` is expected to fail, and requires that the check passes afterwards.
+**Closed** by [a full stop](../full-stop-upgrade.md). The record of abandoned keys no longer waits for a version, and no step of the upgrade waits for the check.
+
+**Test.** `TestAbandonedRangesPassTheCheckAfterAnUpgrade`.

@@ -16,5 +16,8 @@
 
 **Cost.** One more round trip. The new `ebb` gives no node up until one is upgraded, and says so at its timeout. The old `ebb` may still reach an old node, which judges as that release does.
 
-**Test.** `TestOnlyAnUpgradedNodeJudgesALoss`, with real nodes of that release. `TestOldCommandSkipsTheNewChecksAtAnOldNode` is expected to fail, for a loss and for `users remove`.
 No fix is possible there, since no code of this build takes part.
+
+**Closed** for old commands too, since an upgrade now takes [a full stop](../full-stop-upgrade.md). Nodes refuse both the nodes and the commands of 0.2.0, and the client's check of the build has gone.
+
+**Tests.** `TestOlderNodeTakesNoPart` and `TestCommandOfRelease2IsRefused`.

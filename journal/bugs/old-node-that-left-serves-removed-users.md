@@ -11,4 +11,4 @@ Refusing the connection would have kept an old build from learning why it cannot
 
 **What is left.** Until version 3 such a node behaves as it did in its release.
 
-**Test.** `TestANodeOfAnOutgrownBuildGetsNoUsersData`.
+**Since then** the check has gone. An upgrade takes [a full stop](../full-stop-upgrade.md), and such a node cannot connect at all (`TestOlderNodeTakesNoPart`).

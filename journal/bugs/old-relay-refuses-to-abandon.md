@@ -13,4 +13,6 @@ Hiding the choice in a field that the relay knows was not tried: it would be a s
 
 **Cost.** One more round trip, when such a loss is relayed.
 
-**Test.** `TestAnOldRelayIsNotAskedToAbandonRanges`. `TestRangesCannotBeAbandonedThroughAnOldRelay` is expected to fail.
+**Closed** by [a full stop](../full-stop-upgrade.md): an old node can relay nothing.
+
+**Test.** `TestOlderNodeTakesNoPart`.

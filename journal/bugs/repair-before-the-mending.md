@@ -16,10 +16,11 @@ A cluster that has never split a range has mislaid nothing, and is not held up.
 
 **The first fix failed** `TestFoldersOpenWhole`: a repair that the upgrade had interrupted was refused as it resumed. Such a one now waits too, [for a while](interrupted-repair-holds-up-the-upgrade.md).
 
-**What is left.** A node of the second release checks nothing. A repair that one of those coordinates is as wrong as on that release (`TestOldCoordinatorRevivesErasedKeysDuringTheUpgrade` is expected to fail).
 The new nodes cannot close that. Old nodes may lead the meta range and every range concerned, and the new ones then only apply the log, where a refusal would make replicas differ.
 A new leader could refuse every repair that an old node fences, but that stops the harmless ones too, and covers only its own ranges. A new client could ask only new nodes, but an old one may take the job over.
 
 **Tests.** `TestNoRepairRevivesAKeyBeforeTheMending`. `TestMislaidSpanDeletesHoldAfterTheUpgrade` now repairs as soon as the last node has been restarted.
 
 **Cost.** From the first node's upgrade until a second or two after the last's, such repairs and undos are refused, and other repairs read their keys twice. There are two new fields, from cluster version 3.
+
+**Old coordinators** checked nothing. Since an upgrade takes [a full stop](../full-stop-upgrade.md), there are none (`TestOlderNodeTakesNoPart`).

@@ -22,10 +22,10 @@ But the file system knows more than the bytes. The first node keeps a file, `sea
 | Ask only at a new address | It misses the partition, and stops a container that has restarted. |
 | Every cluster of one waits, or needs a flag | Each would stop at its upgrade. A flag is restored with the folder. |
 
-**What cannot be fixed.** A snapshot of the disk or the machine keeps the times too. So does an original that was left behind while its copy was trusted and grew. All that such a node can read is what it
+**What the seal could not fix.** A snapshot of the disk or the machine keeps the times too. So does an original that was left behind while its copy was trusted and grew. All that such a node can read is what it
 would read after a restart, and it hears nobody, so either both serve or neither does. The same holds for a copy that an earlier release wrote, which has no seal, and where the system gives no time of creation, as on macOS and some network file systems.
-`TestCopyFromOneNodeServesAlone` shows it. Such a copy is at least [rebuilt](sole-voter-stays-different.md).
+Such a copy is at least [rebuilt](sole-voter-stays-different.md).
 
-**Tests.** `TestCopyFromOneNodeStartsFirst`, `TestSoleVoterWaitsForEveryNodeThatItKnowsOf`, `TestCopyOfTheFilesOfOneNodeWaitsForTheOthers`, `TestRestoredClusterOfOneIsTrustedOnce` and, on a real disk, `TestClusterOfOneTellsACopyFromItsOwnFolder`.
+**Second fix.** The seal and the searches are gone. A sole voter waits for `ebb nodes trust` at every start, unless its cluster is [marked as a single node](../clusters-of-one.md) and so can never grow.
 
-**Cost.** A cluster of one waits for an operator when it restarts beside a joiner that died, or with a dead address in `--join`, and once after its folder has been restored or moved to another disk.
+**Tests.** `TestCopyFromOneNodeWaitsOutOfReach`, which was the expected failure, those in `node/sole_test.go` and, on real processes, `TestClusterOfOneWaitsUntilItIsMarked`.

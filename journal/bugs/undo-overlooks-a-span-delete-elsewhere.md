@@ -25,7 +25,7 @@ A mark of one bit would have had the second result for every transaction with a 
 
 **A lead that came to nothing.** A replica keeps the time of its last span delete only in memory, so after a restart, a snapshot or a split a rewind might have spared it. But a span delete counts as the range's last write, which is stored and goes to both halves, and an index that has just been opened recalls nothing up to that. `replica/testdata/fences.txt` has the restart.
 
-**Tests.** `TestUndoHeedsALaterRewindOfASpanDeleteThatFoundNoKey` and `TestRepairIsRefusedForASpanDeleteOutsideItsSpans` on real nodes, those in `repair/outside_test.go`, `TestASpanSumIsStoredOnlyFromVersion3`, and every check against the model.
+**Tests.** `TestUndoHeedsALaterRewindOfASpanDeleteThatFoundNoKey` and `TestRepairIsRefusedForASpanDeleteOutsideItsSpans` on real nodes, those in `repair/outside_test.go`, `TestASpanSumIsStoredAtEveryVersion`, and every check against the model.
 
 **Cost.** Up to five bytes in each version of such a transaction, and new fields from cluster version 3. A repair of only some keys of a deleted span is now refused unless it leaves the others or may cut. One set of missing pieces in 2^32 sums to nothing, and is overlooked as before. Some pinned repairs and undos [are refused](expired-span-delete-refuses-a-pinned-repair.md) past the window.
 

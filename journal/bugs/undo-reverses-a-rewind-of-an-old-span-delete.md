@@ -1,4 +1,4 @@
-# A repeated undo reversed a later rewind of a span delete that the second release had switched (partly open)
+# A repeated undo reversed a later rewind of a span delete that the second release had switched
 
 **Found by** an independent model's check of recorded upgrades.
 
@@ -18,7 +18,8 @@ The verdict is an exception like any other, so markers mean what they did and re
 
 **Tests.** `TestAnUndoTreatsASpanDeleteAlikeWhicheverBuildSwitchedIt` plays random stories with and without an upgrade.
 
-**What is left.** The question needs cluster version 3. Before that, a node of the second release may plan the undo or answer for the range, and it knows of no overruling at all.
-`TestRepeatedUndoReversesALaterRewindDuringTheUpgrade` is expected to fail.
+**What was left.** The question needed cluster version 3. Before that, a node of the second release could plan the undo or answer for the range, and it knew of no overruling at all.
 
 **Cost.** Two fields, from cluster version 3. Only an undo that meets such a record reads the rewinds' records for it.
+
+**Closed** by [a full stop](../full-stop-upgrade.md). No range can run 0.2.0, so a plan asks for the undated span deletes at any cluster version (`TestRepeatedUndoReversesNoLaterRewindBeforeTheVersionRises`).

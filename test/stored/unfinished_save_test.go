@@ -21,7 +21,7 @@ import (
 	"github.com/ebbkv/ebb/internal/transport"
 )
 
-// This file uses only what the first release had too, so that a copy of it in that tree writes format 1.
+// This file uses only what release 0.1.0 had too, so that a copy of it in that tree writes format 1.
 
 var saveUnfinished = flag.String("save-unfinished", "", "write two new archives of unfinished work, whose names start with this `prefix`")
 

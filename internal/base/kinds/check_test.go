@@ -81,7 +81,7 @@ func TestCheck(t *testing.T) {
 		{then(&pb.Write{Key: k, Kind: pb.Write_DELETE_SPAN}, &pb.Write{Key: k}), ""},
 		{then(&pb.Write{Key: k, Kind: pb.Write_DELETE}, &pb.Write{Key: k, Kind: pb.Write_DELETE_SPAN}), ""},
 		{then(&pb.Write{Key: k}, &pb.Write{Key: []byte("a"), End: k, Kind: pb.Write_DELETE_SPAN}), ""},
-		{then(&pb.Write{Key: k}, &pb.Write{Key: k, Kind: pb.Write_DELETE_SPAN}), ""}, // as the second release's client may send
+		{then(&pb.Write{Key: k}, &pb.Write{Key: k, Kind: pb.Write_DELETE_SPAN}), ""}, // as release 0.2.0's client may send
 		{then(&pb.Write{Key: k, End: k, Kind: pb.Write_DELETE_SPAN}), "INVALID the span"},
 		{txn(&pb.Txn{Then: puts(1, 0), Otherwise: puts(1, 0)}), ""},
 		{txn(&pb.Txn{Reads: checkedSpans("c", "d", "a", "b")}), "INVALID spans must be sorted"},

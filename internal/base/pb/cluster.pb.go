@@ -317,7 +317,7 @@ type Settings struct {
 	RepairAfter int64 `protobuf:"varint,3,opt,name=repair_after,json=repairAfter,proto3" json:"repair_after,omitempty"`
 	// The cluster version, which only the meta leader moves. 0 stands for 1.
 	Version uint32 `protobuf:"varint,15,opt,name=version,proto3" json:"version,omitempty"`
-	// From this timestamp on, every range has the span deletes that the second release's splits mislaid. It is 0 in a cluster
+	// From this timestamp on, every range has the span deletes that release 0.2.0's splits mislaid. It is 0 in a cluster
 	// that can have none, and the highest there is until they have been mended. It came with cluster version 3.
 	MendedAt int64 `protobuf:"varint,40,opt,name=mended_at,json=mendedAt,proto3" json:"mended_at,omitempty"`
 	// The horizon at mended_at. A span delete that was mislaid before it may have been collected first.
@@ -1947,7 +1947,7 @@ type StoreState struct {
 	ShortOfRoom bool   `protobuf:"varint,29,opt,name=short_of_room,json=shortOfRoom,proto3" json:"short_of_room,omitempty"`
 	Handovers   uint64 `protobuf:"varint,30,opt,name=handovers,proto3" json:"handovers,omitempty"` // the elections that a leader asked for
 	Busy        uint64 `protobuf:"varint,31,opt,name=busy,proto3" json:"busy,omitempty"`           // the turns in which callers were told to send less
-	// The span deletes that the second release's splits mislaid on this node have reached their ranges.
+	// The span deletes that release 0.2.0's splits mislaid on this node have reached their ranges.
 	Mended        bool `protobuf:"varint,60,opt,name=mended,proto3" json:"mended,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

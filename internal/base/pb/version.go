@@ -8,12 +8,15 @@ import (
 // The cluster version says what every node is sure to understand. It only rises, and only once every
 // node runs a build that has the next. So a leader must not log a command, and no node may store a record,
 // that came with a version above the cluster's: see Policy.Require.
+//
+// What came with versions 2 and 3 needs no such check, although an upgraded cluster stays at 1 or 2 while a node is off.
+// No build without Version4 can connect to a node of this one, or open its folder.
 const (
-	// Version1 is that of a cluster that the first release made.
+	// Version1 is that of a cluster that release 0.1.0 made.
 	Version1 = 1
 	// Version2 brought adds, rewinds that keep transactions whole, and freezes.
 	Version2 = 2
-	// Version3 brought the records and commands that the release with disk format 2 lacks.
+	// Version3 is that of release 0.3.0. From it on, every span delete is on record with its transaction.
 	Version3 = 3
 	// Version4 is that of everything that is stored or logged and that release 0.3.0 lacks.
 	Version4 = 4
@@ -55,7 +58,7 @@ func (p *Policy) Require(version uint32, feature string) error {
 // Unmended is the MendedAt of a cluster that may still have mislaid span deletes.
 const Unmended = math.MaxInt64
 
-// MendedAt returns the timestamp from which no range lacks a span delete that a split of the second release mislaid.
+// MendedAt returns the timestamp from which no range lacks a span delete that a split of release 0.2.0 mislaid.
 func (p *Policy) MendedAt() int64 {
 	if p.ClusterVersion() < Version3 {
 		return Unmended

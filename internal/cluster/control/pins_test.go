@@ -28,7 +28,7 @@ func (r slowRange) Meta(ctx context.Context, req *pb.Request) (*pb.Response, err
 	return resp, err
 }
 
-// largePinBytes stores a pin of 2 MB as the second release does, before or after a leader starts. It returns the size that is left.
+// largePinBytes stores a pin of 2 MB as release 0.2.0 does, before or after a leader starts. It returns the size that is left.
 func largePinBytes(t *testing.T, at int64, slow, late bool, patience time.Duration) (size int) {
 	t.Parallel()
 	records := new(metatest.Range)
@@ -58,7 +58,7 @@ func largePinBytes(t *testing.T, at int64, slow, late bool, patience time.Durati
 	}
 }
 
-// Nodes of the second release may store such pins at any time until they are upgraded.
+// Nodes of release 0.2.0 may store such pins at any time until they are upgraded.
 func TestLeaderWidensLargePins(t *testing.T) {
 	for _, slow := range []bool{false, true} {
 		for _, late := range []bool{false, true} {

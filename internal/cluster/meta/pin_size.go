@@ -63,7 +63,7 @@ func (s *Snapshot) HasLargePins() bool {
 	return slices.ContainsFunc(s.Policy.GetPins(), func(p *pb.Pin) bool { return p.At >= s.Policy.Horizon && p.SizeVT() > 2*largePin })
 }
 
-// ShrinkPins widens the large pins that the second release stored, of which there may be too many to read at once.
+// ShrinkPins widens the large pins that release 0.2.0 stored, of which there may be too many to read at once.
 // It takes a few at a time, and allows each step a timeout. A pin outside the window stays as it is, unless it has expired.
 func (db *DB) ShrinkPins(ctx context.Context, timeout time.Duration) error {
 	const few = 8

@@ -1,24 +1,26 @@
 package node_test
 
 import (
-	"fmt"
 	"testing"
 
 	"github.com/ebbkv/ebb/client"
-	"github.com/ebbkv/ebb/internal/harness/knownbug"
 )
 
-// The client has neither TLS nor Options.Cluster. Two of its endpoints are down, and the third has passed to another cluster.
-func TestNewClientUsesTheOnlyClusterThatAnswers(t *testing.T) {
+// Two of a client's endpoints are down, and the third has passed to another cluster. Without TLS, only the cluster's id can tell it so.
+func TestClusterIDKeepsANewClientFromAnotherCluster(t *testing.T) {
 	inLab(t, func(l *lab) {
-		ours, _ := l.cluster(3, client.Settings{})
-		theirs, c := l.cluster(1, client.Settings{})
+		ours, c := l.cluster(3, client.Settings{})
+		id, err := c.ClusterID(ctx)
+		l.must(err)
+		theirs, c := l.cluster(1, client.Settings{}, "k")
 		l.stop(ours...)
-		var verdict error
-		if _, err := l.client(ours[0], ours[1], theirs[0]).Put(ctx, []byte("k"), []byte("v")); err == nil {
-			l.expect(c, "k", "v")
-			verdict = fmt.Errorf("the write went to %s, of the other cluster", theirs[0].address)
-		}
-		knownbug.Shows(t, "of the other cluster", verdict)
+		options := client.Options{Endpoints: addresses([]*machine{ours[0], ours[1], theirs[0]}), Cluster: id}
+		_, err = client.Over(l.driver, l.network.Attach("with an id", l.driver), options).Put(ctx, []byte("k"), []byte("v"))
+		l.refused(err, client.ErrUnavailable)
+		l.expect(c, "k", "k")
+
+		// This is outside the promises.
+		l.put(l.client(ours[0], ours[1], theirs[0]), "k", "v")
+		l.expect(c, "k", "v")
 	})
 }

@@ -11,7 +11,7 @@ import (
 	"github.com/ebbkv/ebb/internal/storage/mvcc"
 )
 
-// commitFormat1 writes KEY=VALUE, or deletes KEY, as the first release did. A rewind's versions have no request.
+// commitFormat1 writes KEY=VALUE, or deletes KEY, as release 0.1.0 did. A rewind's versions have no request.
 func (s *store) commitFormat1(tag string, writes ...string) {
 	s.now++
 	for _, w := range writes {
@@ -107,7 +107,7 @@ func TestALateWriteCanKeepADeletionOfFormat1(t *testing.T) {
 	}
 }
 
-// The first release stored nothing for a span delete that found no key, so this history leaves the same bytes with it and without.
+// Release 0.1.0 stored nothing for a span delete that found no key, so this history leaves the same bytes with it and without.
 func TestSpanDeleteOfFormat1ThatFoundNoKeyHoldsNothing(t *testing.T) {
 	s := newStore(t)
 	s.commitFormat1("", "cart/1=0")

@@ -11,7 +11,7 @@ import (
 	"github.com/ebbkv/ebb/internal/storage/chain"
 )
 
-// Until an upgrade has ended, a range may lack the record of a span delete that a split of the second release mislaid.
+// Until an upgrade has ended, a range may lack the record of a span delete that a split of release 0.2.0 mislaid.
 // The record matters only in a key that the span delete found absent. So a plan that is read before the mending
 // stands unless it could change what lies beneath such an absence.
 //

@@ -168,7 +168,7 @@ func TestRepairIsRefusedUnderASpanDeleteThatARewindMayHaveSwitched(t *testing.T)
 	}
 }
 
-// When the second release split the left half again, it cut the record to that range. A deletion of just c..m leaves the same bytes.
+// When release 0.2.0 split the left half again, it cut the record to that range. A deletion of just c..m leaves the same bytes.
 func TestSpanDeleteThatTwoSplitsLostHoldsNothing(t *testing.T) {
 	s, before := mislay(t, spanOf("c", "m"))
 	var verdict error

@@ -27,7 +27,7 @@ func (c *coordinator) waitsForMending() bool {
 	return c.cfg.Policy().ClusterVersion() >= pb.Version3 || c.cfg.Clock.Now() < until
 }
 
-// DoubtMislaid gives each span delete that a split of the second release mislaid, as its UnsureUntil, the last rewind that should
+// DoubtMislaid gives each span delete that a split of release 0.2.0 mislaid, as its UnsureUntil, the last rewind that should
 // perhaps have switched it. Its range cannot tell, since a rewind that saw nothing to switch there has spared it.
 // This build spares no range until the mending has ended, so every such rewind is on record before this build starts.
 func (j *Jobs) DoubtMislaid(ctx context.Context, records []*pb.SpanDelete) error {

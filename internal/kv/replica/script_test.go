@@ -277,7 +277,7 @@ func (s *script) event(name string, l *kvtest.Line) {
 		first.Order(&pb.Order{Generation: first.desc.Generation, Remove: 2})
 	case "publish":
 		first.Publish(func(node uint32, news *pb.ClosedRange) { s.printf("node %d is told %s", node, kvtest.Format(news)) })
-	case "format-1-lock": // ID SPAN KEY VALUE, as the first release stored it
+	case "format-1-lock": // ID SPAN KEY VALUE, as release 0.1.0 stored it
 		lock := &pb.Lock{Id: &pb.LockID{Low: uint64(l.Number())}, Spans: []*pb.Span{l.Span()}, Stamp: s.env.Clock.Stamp(), Deadline: math.MaxInt64}
 		lock.Txn = &pb.Txn{Client: 1, Sequence: 1, Then: []*pb.Write{{Key: l.Key(), Value: l.Key()}}}
 		first.addLock(s.env.Batch, lock)

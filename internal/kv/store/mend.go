@@ -19,7 +19,7 @@ const (
 	mendRecords = 16
 )
 
-// mendSpanDeletes sends the records that splits of the second release left with this node's replicas to the ranges that
+// mendSpanDeletes sends the records that splits of release 0.2.0 left with this node's replicas to the ranges that
 // have their keys. It does so after each start, until the records have been collected.
 func (s *Store) mendSpanDeletes() {
 	batches := s.keepMislaid(s.findMislaid())

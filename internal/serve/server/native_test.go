@@ -68,7 +68,7 @@ func TestFirstReleaseIsToldToUpgrade(t *testing.T) {
 	conn := must(grpc.NewClient(startFront(t, nil).address, grpc.WithTransportCredentials(insecure.NewCredentials())))
 	defer conn.Close()
 	err := conn.Invoke(t.Context(), "/ebb.v1.Ebb/Call", new(emptypb.Empty), new(emptypb.Empty))
-	if status.Code(err) != codes.Unauthenticated || !strings.Contains(err.Error(), "the caller has the first release") {
+	if status.Code(err) != codes.Unauthenticated || !strings.Contains(err.Error(), "the caller has release 0.1.0") {
 		t.Errorf("its call ended with %v", err)
 	}
 }

@@ -93,8 +93,8 @@ func (f *front) admitRPC(ctx context.Context, call *tap.Info) (context.Context, 
 	audience, ok := rpcRules[call.FullMethodName]
 	switch {
 	case strings.HasPrefix(call.FullMethodName, "/ebb.v1.Ebb/"):
-		// The first release takes this code as final, and shows the message.
-		return nil, status.Error(codes.Unauthenticated, "the two builds of Ebb cannot work together: the caller has the first release; "+transport.UpgradeAdvice)
+		// Release 0.1.0 takes this code as final, and shows the message.
+		return nil, status.Error(codes.Unauthenticated, "the two builds of Ebb cannot work together: the caller has release 0.1.0; "+transport.UpgradeAdvice)
 	case !ok:
 		return nil, status.Errorf(codes.Unimplemented, "Ebb does not offer %s", call.FullMethodName)
 	}

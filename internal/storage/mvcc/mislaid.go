@@ -9,7 +9,7 @@ import (
 	"github.com/ebbkv/ebb/internal/base/pb"
 )
 
-// A split of the second release could miss a record that had just been made or switched, on each replica by itself. The left
+// A split of release 0.2.0 could miss a record that had just been made or switched, on each replica by itself. The left
 // half then has the whole record, which reaches past its end. The right half has none, or the one from before the switch:
 //
 //	ranges     a──────m──────z
