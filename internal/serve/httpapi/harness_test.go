@@ -4,8 +4,6 @@ import (
 	"encoding/json"
 	"io"
 	"net/http"
-	"os"
-	"path/filepath"
 	"regexp"
 	"strings"
 	"testing"
@@ -15,9 +13,7 @@ import (
 	"github.com/ebbkv/ebb/client"
 	"github.com/ebbkv/ebb/internal/harness/devcluster"
 	"github.com/ebbkv/ebb/internal/harness/devcluster/devtest"
-	"github.com/ebbkv/ebb/internal/serve/auth"
 	"github.com/ebbkv/ebb/internal/serve/httpapi"
-	"github.com/ebbkv/ebb/internal/transport"
 )
 
 // api is a cluster of real processes, and a caller that takes its nodes in turn.
@@ -41,15 +37,8 @@ func start(t *testing.T, secure bool, options devcluster.Options) *api {
 	a := &api{t: t, scheme: "http://"}
 	options.SplitKeys = [][]byte{[]byte("c"), []byte("i"), []byte("p")}
 	if secure {
-		dir := filepath.Join(t.TempDir(), "certs")
-		check(t, auth.Issue(dir, []string{"127.0.0.1"}))
-		token, err := os.ReadFile(filepath.Join(dir, auth.TokenFile))
-		check(t, err)
-		a.scheme, a.token = "https://", strings.TrimSpace(string(token))
-		options.Admin.TLS, err = transport.ClientTLS(filepath.Join(dir, auth.CAFile))
-		check(t, err)
-		options.Admin.Token = a.token
-		options.NodeArgs = func(int) []string { return []string{"--certs", filepath.Join(dir, auth.NodeDir)} }
+		devtest.Secure(t, &options)
+		a.scheme, a.token = "https://", options.Admin.Token
 	}
 	a.Cluster, a.http = devtest.Start(t, options), &http.Client{Transport: &http.Transport{TLSClientConfig: options.Admin.TLS}}
 	var err error

@@ -1,0 +1,32 @@
+import type { Bytes } from "./types.js";
+
+/** Wraps a key or a value that is not text. */
+export function bytes(data: Uint8Array): Bytes {
+  return { base64: Buffer.from(data).toString("base64") };
+}
+
+/** Returns the key of a row, a version or a change, whether or not it is text. */
+export function keyOf(item: { key?: string; key_base64?: string }): Buffer {
+  return item.key === undefined ? Buffer.from(item.key_base64 ?? "", "base64") : Buffer.from(item.key);
+}
+
+/** Returns the value of a row or a version, whether or not it is text, or undefined if the key is absent. */
+export function valueBytes(item: { value?: string; value_base64?: string }): Buffer | undefined {
+  if (item.value_base64 !== undefined) return Buffer.from(item.value_base64, "base64");
+  return item.value === undefined ? undefined : Buffer.from(item.value);
+}
+
+/** Returns a path with a query. An array repeats its parameter. */
+export function withQuery(path: string, query: object): string {
+  const pairs = Object.entries(query).flatMap(([name, values]: [string, unknown]) =>
+    values === undefined ? [] : [values].flat().map((value) => `${name}=${percentEncode(value)}`),
+  );
+  return `${path}?${pairs.join("&")}`;
+}
+
+function percentEncode(value: unknown): string {
+  if (value instanceof Object && "base64" in value) {
+    return Buffer.from(String(value.base64), "base64").toString("hex").replace(/../g, "%$&");
+  }
+  return encodeURIComponent(String(value ?? "")); // the node refuses an empty one
+}

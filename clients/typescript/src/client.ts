@@ -1,0 +1,263 @@
+import { randomUUID } from "node:crypto";
+import { Batcher } from "./batch.js";
+import { withQuery } from "./bytes.js";
+import { EbbError } from "./error.js";
+import { type Connection, Nodes, type Request } from "./nodes.js";
+import { resend } from "./resend.js";
+import type {
+  Bytes,
+  Change,
+  Preview,
+  Query,
+  Rewind,
+  RewindLists,
+  RewindPlan,
+  Row,
+  Schemas,
+  Time,
+  Timestamp,
+  Txn,
+  TxnResult,
+  Version,
+} from "./types.js";
+
+export interface Options extends Connection {
+  /** Labels every write that has no tag of its own, for example with the deploy that makes it. */
+  tag?: string;
+  /** For how long a call that fails is sent again. The default is 30 seconds. */
+  timeoutMs?: number;
+}
+
+export interface WriteOptions {
+  /**
+   * Lets the write apply once even if the whole call is made again, as after a crash. Use the id of the request or the
+   * message that asked for it. It is printable ASCII. Without one, the client makes up a key for its own resending.
+   */
+  idempotencyKey?: string;
+}
+
+/** How long one node may take over a get or a transaction before the next is asked. */
+const TRY_MS = 5000;
+
+interface Page<Item> {
+  items: Item[];
+  complete: boolean;
+  cursor?: string;
+}
+
+/** A client of one cluster. Share it: calls that are made together travel together. */
+export class Ebb {
+  readonly #nodes: Nodes;
+  // Reads are quicker than writes, so their batches follow each other sooner.
+  readonly #gets: Batcher;
+  readonly #txns: Batcher;
+  readonly #tag: string | undefined;
+  readonly #timeoutMs: number;
+
+  constructor(options: Options) {
+    this.#nodes = new Nodes(options);
+    this.#gets = new Batcher(this.#nodes);
+    this.#txns = new Batcher(this.#nodes);
+    this.#tag = options.tag;
+    this.#timeoutMs = options.timeoutMs ?? 30_000;
+  }
+
+  /** Drops the client's connections. Calls in progress fail, and so do later ones. */
+  close(): void {
+    this.#nodes.close();
+  }
+
+  /** Reads a key. If it is absent, `exists` is false. Without a time, the read is linearizable. */
+  async get(key: Bytes, asOf?: Time): Promise<Schemas["GetResult"]> {
+    const json = JSON.stringify({ get: { key, as_of: asOf } });
+    const answer = await resend(this.#timeoutMs, false, (left) => this.#gets.call(json, Math.min(left, TRY_MS)));
+    return answer.get as Schemas["GetResult"];
+  }
+
+  /** Reads several keys at one time. */
+  getMany(keys: Bytes[], asOf?: Time): Promise<Schemas["GetManyResult"]> {
+    return this.#ask(false, { method: "POST", path: "/v1/get", body: JSON.stringify({ keys, as_of: asOf }) });
+  }
+
+  /** Runs a transaction. If a condition fails and there is no `else`, it throws the code "condition_failed". */
+  txn(txn: Txn, options: WriteOptions = {}): Promise<TxnResult> {
+    return keyed(options, async (key) => {
+      const json = JSON.stringify({ txn: { ...txn, tag: txn.tag ?? this.#tag }, idempotency_key: key });
+      const answer = await resend(this.#timeoutMs, true, (left) => this.#txns.call(json, Math.min(left, TRY_MS)));
+      return answer.txn as TxnResult;
+    });
+  }
+
+  /** Sets a key's value, and returns the commit timestamp. */
+  async put(key: Bytes, value: Bytes, options?: WriteOptions): Promise<Timestamp> {
+    return (await this.txn({ then: [{ put: key, value }] }, options)).at;
+  }
+
+  /** Deletes a key, whether or not it exists, and returns the commit timestamp. */
+  async delete(key: Bytes, options?: WriteOptions): Promise<Timestamp> {
+    return (await this.txn({ then: [{ delete: key }] }, options)).at;
+  }
+
+  /** Adds to a key's number, and returns the result. An absent key counts as 0. */
+  async add(key: Bytes, amount: bigint, options?: WriteOptions): Promise<bigint> {
+    const { sums } = await this.txn({ then: [{ add: key, amount: `${amount}` }] }, options);
+    return BigInt((sums[0] as Schemas["Sum"]).value);
+  }
+
+  /** Returns the timestamp of a time. That of "now" is at or above every acknowledged write. */
+  async timestamp(of: Time = "now"): Promise<Timestamp> {
+    return (await this.#read<Schemas["Instant"]>("/v1/timestamp", { of })).at;
+  }
+
+  /** Yields every row in some spans, as of one time. Like all listings, it throws unless it reaches the end. `limit` sizes its pages. */
+  scan(query: Query<"scan">): AsyncGenerator<Row> {
+    return this.#list("/v1/scan", query);
+  }
+
+  count(query: Query<"count">): Promise<Schemas["Count"]> {
+    return this.#read("/v1/count", query);
+  }
+
+  /** Counts, sums and groups rows on the nodes. */
+  aggregate(query: Query<"aggregate">): AsyncGenerator<Schemas["Group"]> {
+    return this.#list("/v1/aggregate", query);
+  }
+
+  /** Yields a key's versions, newest first. */
+  history(query: Query<"history">): AsyncGenerator<Version> {
+    return this.#list("/v1/history", query);
+  }
+
+  diff(query: Query<"diff">): AsyncGenerator<Change> {
+    return this.#list("/v1/diff", query);
+  }
+
+  diffSummary(query: Query<"diffSummary">): Promise<Schemas["DiffSummary"]> {
+    return this.#read("/v1/diff/summary", query);
+  }
+
+  aggregateDiff(query: Query<"aggregateDiff">): AsyncGenerator<Schemas["Group"]> {
+    return this.#list("/v1/diff/aggregate", query);
+  }
+
+  activity(query: Query<"activity">): Promise<Schemas["Activity"]> {
+    return this.#read("/v1/activity", query);
+  }
+
+  freeze(freeze: Schemas["FreezeRequest"]): Promise<Schemas["Freeze"]> {
+    return this.#ask(true, post("/v1/freezes", freeze));
+  }
+
+  freezes(): AsyncGenerator<Schemas["Freeze"]> {
+    return this.#list("/v1/freezes", {});
+  }
+
+  unfreeze(name: string): Promise<void> {
+    return this.#release("/v1/freezes", name);
+  }
+
+  pin(pin: Schemas["PinRequest"]): Promise<Schemas["Pin"]> {
+    return this.#ask(true, post("/v1/pins", pin));
+  }
+
+  pins(): AsyncGenerator<Schemas["Pin"]> {
+    return this.#list("/v1/pins", {});
+  }
+
+  unpin(name: string): Promise<void> {
+    return this.#release("/v1/pins", name);
+  }
+
+  /** Works out what a rewind would do. To go ahead, give rewind() the `plan` in the result. */
+  preview(plan: RewindPlan): Promise<Preview> {
+    return this.#ask(false, post("/v1/previews", plan));
+  }
+
+  /** Rewinds some keys or, with `undo`, undoes a rewind. It returns once that has committed. */
+  rewind(plan: Schemas["RewindRequest"], options: WriteOptions = {}): Promise<Rewind> {
+    return keyed(options, async (idempotencyKey) => {
+      const fixed = { ...plan }; // every try must name the same moments
+      for (const member of ["to", "until"] as const) {
+        if (plan[member]) fixed[member] = await this.timestamp(plan[member]);
+      }
+      return this.#ask(true, { ...post("/v1/rewinds", fixed), idempotencyKey });
+    });
+  }
+
+  /** Yields the records of rewinds, newest first. */
+  rewinds(): AsyncGenerator<Rewind> {
+    return this.#list("/v1/rewinds", {});
+  }
+
+  getRewind(id: number, query: Query<"getRewind"> = {}): Promise<Rewind> {
+    return this.#read(`/v1/rewinds/${id}`, query);
+  }
+
+  cancelRewind(id: number): Promise<Rewind> {
+    return this.#ask(true, post(`/v1/rewinds/${id}/cancel`, {}));
+  }
+
+  rewindSummary(id: number): Promise<Schemas["RewindSummary"]> {
+    return this.#read(`/v1/rewinds/${id}/summary`, {});
+  }
+
+  /** Yields one of the lists of a rewind that has committed. */
+  rewindList<List extends keyof RewindLists>(
+    id: number,
+    list: List,
+    query: Query<"rewindChanges"> = {},
+  ): AsyncGenerator<RewindLists[List]> {
+    return this.#list(`/v1/rewinds/${id}/${list}`, query);
+  }
+
+  /** Yields one of the lists of a preview. */
+  previewList<List extends keyof RewindLists>({ plan, as_of }: Preview, list: List): AsyncGenerator<RewindLists[List]> {
+    return pages((next) => this.#ask(false, post(`/v1/previews/${list}`, { plan, as_of, ...next })));
+  }
+
+  #ask<Answer>(changes: boolean, request: Request): Promise<Answer> {
+    return resend(this.#timeoutMs, changes, () => this.#nodes.ask<Answer>(request));
+  }
+
+  #read<Answer>(path: string, query: object): Promise<Answer> {
+    return this.#ask(false, { method: "GET", path: withQuery(path, query) });
+  }
+
+  #list<Item>(path: string, query: object): AsyncGenerator<Item> {
+    return pages((next) => this.#read(path, { ...query, ...next }));
+  }
+
+  #release(path: string, name: string): Promise<void> {
+    return resend(this.#timeoutMs, true, async (_, inDoubt) => {
+      try {
+        await this.#nodes.ask({ method: "DELETE", path: withQuery(path, { name }) });
+      } catch (error) {
+        if (!(inDoubt && error instanceof EbbError && error.code === "not_found")) throw error; // or an earlier try released it
+      }
+    });
+  }
+}
+
+/** A member that is undefined goes as null, which the node refuses. Left out, `only_tags` would choose everyone's writes. */
+function post(path: string, body: object): Request {
+  return { method: "POST", path, body: JSON.stringify(body, (_, value: unknown) => value ?? null) };
+}
+
+async function* pages<Item>(fetch: (next: { cursor?: string }) => Promise<Page<Item>>): AsyncGenerator<Item> {
+  for (let page = await fetch({}); ; page = await fetch({ cursor: page.cursor })) {
+    yield* page.items;
+    if (page.complete) return;
+  }
+}
+
+/** Runs a write with its idempotency key, and notes the key in any error. */
+async function keyed<Answer>(options: WriteOptions, write: (key: string) => Promise<Answer>): Promise<Answer> {
+  const key = options.idempotencyKey ?? randomUUID();
+  if (!/^[!-~]+$/.test(key)) throw new TypeError("an idempotency key is printable ASCII, without spaces");
+  try {
+    return await write(key);
+  } catch (error) {
+    // The calls of a batch may share one error.
+    throw error instanceof EbbError ? Object.assign(new EbbError(error.problem), { idempotencyKey: key }) : error;
+  }
+}

@@ -1,0 +1,39 @@
+import { setTimeout as sleep } from "node:timers/promises";
+import { EbbError, unanswered } from "./error.js";
+
+const LONGEST_PAUSE_MS = 500;
+
+/** Reports whether another try, at another node, may do better. */
+export function mayPass(error: unknown): error is EbbError {
+  return error instanceof EbbError && ["unavailable", "overloaded", "unknown_outcome"].includes(error.code);
+}
+
+/**
+ * Makes tries until one is answered or the time is up. A try is told how long is left, and whether an earlier one may have applied.
+ *
+ * A node's "not_applied" speaks only of the try that it refused. So once a try has been lost, the outcome of a change stays
+ * unknown, unless a later answer tells of the transaction or the rewind itself.
+ */
+export async function resend<Answer>(
+  timeoutMs: number,
+  changes: boolean,
+  attempt: (leftMs: number, inDoubt: boolean) => Promise<Answer>,
+): Promise<Answer> {
+  const deadline = performance.now() + timeoutMs;
+  let inDoubt = false;
+  for (let pause = 1; ; pause = Math.min(2 * pause, LONGEST_PAUSE_MS)) {
+    try {
+      return await attempt(deadline - performance.now(), inDoubt);
+    } catch (error) {
+      if (!(error instanceof EbbError)) throw error;
+      inDoubt ||= error.outcome !== "not_applied";
+      if (!mayPass(error) || performance.now() + pause >= deadline) {
+        if (!changes) throw error.code === "unknown_outcome" ? unanswered(error.message, false) : error;
+        const settled = error.problem.txn || error.problem.rewind || error.code === "key_reused";
+        if (!inDoubt || settled) throw error;
+        throw unanswered(`the call may or may not have been applied; its last try ended with: ${error.message}`, true);
+      }
+    }
+    await sleep(pause * (0.5 + Math.random() / 2));
+  }
+}

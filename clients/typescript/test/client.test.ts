@@ -1,0 +1,144 @@
+// test/clients runs this against a cluster with TLS and logins.
+import assert from "node:assert/strict";
+import { once } from "node:events";
+import { readFileSync } from "node:fs";
+import { type AddressInfo, connect, createServer, type Socket } from "node:net";
+import { type TestContext, test } from "node:test";
+import { bytes, Ebb, EbbError, keyOf, type Options, valueBytes } from "ebb-client";
+
+const urls = `${process.env.EBB_URLS}`.split(",");
+
+function open(t: TestContext, options: Partial<Options> = {}): Ebb {
+  const db = new Ebb({
+    endpoints: urls,
+    ca: readFileSync(`${process.env.EBB_CA}`),
+    token: process.env.EBB_TOKEN,
+    ...options,
+  });
+  t.after(() => db.close());
+  return db;
+}
+
+async function all<Item>(items: AsyncIterable<Item>): Promise<Item[]> {
+  const list: Item[] = [];
+  for await (const item of items) list.push(item);
+  return list;
+}
+
+/** Returns the URL of a proxy to a node. It drops the connection if `loses` says so of a piece of an answer. */
+async function proxy(t: TestContext, loses: () => Promise<boolean>): Promise<string> {
+  const sockets: Socket[] = [];
+  const server = createServer(async (near) => {
+    const far = connect(Number(new URL(`${urls[0]}`).port), "127.0.0.1");
+    sockets.push(
+      near.on("error", () => {}),
+      far.on("error", () => {}),
+    );
+    try {
+      for await (const piece of near.pipe(far)) {
+        if (await loses()) break;
+        near.write(piece);
+      }
+    } catch {
+      // the test has ended
+    }
+    near.destroy();
+  }).listen(0, "127.0.0.1");
+  t.after(() => {
+    server.close();
+    for (const socket of sockets) socket.destroy();
+  });
+  await once(server, "listening");
+  return `https://127.0.0.1:${(server.address() as AddressInfo).port}`;
+}
+
+test("keys and values may be any bytes, and amounts are exact", async (t) => {
+  const db = open(t, { tag: "v1" });
+  const [key, value] = [Buffer.from([98, 255, 0]), Buffer.from([254])];
+  const at = await db.put(bytes(key), bytes(value));
+  await db.delete(bytes(key));
+  await db.put("b +&é", "");
+  const rows = await all(db.scan({ prefix: bytes(key), as_of: at }));
+  assert.deepEqual(
+    rows.map((row) => [keyOf(row), valueBytes(row), row.tag]),
+    [[key, value, "v1"]],
+  );
+  assert.deepEqual(
+    (await all(db.history({ key: bytes(key), limit: 1 }))).map((v) => v.exists),
+    [false, true],
+  );
+  assert.deepEqual(
+    (await db.getMany([bytes(key), "b +&é"])).versions.map((v) => v.value),
+    [undefined, ""],
+  );
+  assert.equal((await db.count({ key: "b +&é" })).count, 1);
+  assert.equal(await db.add("big", 2n ** 62n + 1n), 2n ** 62n + 1n);
+});
+
+test("calls that travel together have their own errors", async (t) => {
+  const db = open(t);
+  const calls = [
+    db.add("n", 1n),
+    db.txn({ then: [{ add: "n", amount: "0.5" }] }),
+    db.txn({ if: [{ exists: "nobody" }] }),
+    db.add("n", 1n),
+  ];
+  const ends = await Promise.allSettled(calls);
+  assert.deepEqual(
+    ends.map((end) => (end.status === "rejected" ? end.reason.code : "ok")),
+    ["ok", "invalid", "condition_failed", "ok"],
+  );
+  assert.equal((await db.get("n")).value, "2");
+  await assert.rejects(open(t, { token: "wrong" }).get("n"), { code: "unauthenticated" });
+});
+
+test("a write whose answer is lost applies once", async (t) => {
+  const direct = open(t);
+  let losing = true;
+  const db = open(t, {
+    endpoints: [await proxy(t, async () => losing && (await direct.get("lost")).exists)],
+    timeoutMs: 3000,
+  });
+  const error = await db.add("lost", 5n).catch((error: unknown) => error);
+  assert(error instanceof EbbError && error.outcome === "unknown");
+  losing = false;
+  assert.equal(await db.add("lost", 5n, { idempotencyKey: error.idempotencyKey }), 5n);
+  assert.equal((await direct.get("lost")).value, "5");
+});
+
+test("a node that hangs is left, and a write that reached none is known not to have applied", async (t) => {
+  const hung = await proxy(t, () => new Promise(() => {}));
+  const db = open(t, { endpoints: [hung, `${urls[1]}`] });
+  assert.deepEqual([await db.add("hung", 1n), await db.add("hung", 1n)], [1n, 2n]);
+  await assert.rejects(open(t, { endpoints: [hung], timeoutMs: 1 }).add("hung", 1n), {
+    code: "unavailable",
+    outcome: "not_applied",
+  });
+});
+
+test("an incident is frozen, previewed, repaired and undone", async (t) => {
+  const [db, bad] = [open(t), open(t, { tag: "bad" })];
+  const spans = [{ prefix: "i/" }];
+  const before = await db.put("i/1", "1");
+  await Promise.all([bad.put("i/1", "100"), bad.put("i/2", "200")]);
+  await db.pin({ name: "inc", spans });
+  await db.freeze({ name: "inc", spans, only_tags: ["bad"] });
+  await assert.rejects(bad.put("i/3", "300"), { code: "frozen", outcome: "not_applied" });
+  assert.equal((await db.activity({ prefix: "i/" })).tags[0]?.tag, "bad");
+  assert.equal((await all(db.diff({ prefix: "i/", from: before, limit: 1 }))).length, 2);
+  assert.equal((await all(db.aggregate({ prefix: "i/", sum: "value" })))[0]?.sum, "300");
+
+  await assert.rejects(db.rewind({ spans, to: before, only_tags: undefined }), { code: "invalid" });
+  const preview = await db.preview({ spans, to: before });
+  assert.deepEqual(
+    (await all(db.previewList(preview, "changes"))).map((c) => c.change),
+    ["restored", "deleted"],
+  );
+  const { id } = await db.rewind(preview.plan);
+  assert.equal((await all(db.rewindList(id, "changes"))).length, 2);
+  assert.equal((await db.get("i/1")).value, "1");
+  await db.rewind({ undo: id });
+  assert.equal((await db.get("i/1")).value, "100");
+  await Promise.all([db.unfreeze("inc"), db.unpin("inc")]);
+  assert.deepEqual(await all(db.freezes()), []);
+});
