@@ -1,0 +1,7 @@
+"""A client of the Ebb database. The types of its requests and results are in ebb_client.schema."""
+
+from ._client import Ebb
+from ._encoding import binary, key_of, value_of
+from ._error import EbbError
+
+__all__ = ["Ebb", "EbbError", "binary", "key_of", "value_of"]

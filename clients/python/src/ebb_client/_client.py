@@ -1,0 +1,209 @@
+import re
+import uuid
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from typing import Any, Self, Unpack, cast
+
+from . import queries, schema
+from ._encoding import binary, with_query
+from ._error import EbbError
+from ._nodes import Nodes, Request
+from ._resend import resend
+
+# How long one node may take over a get or a transaction before the next is asked.
+TRY = 5.0
+
+
+class Ebb:
+    """A client of one cluster. Threads may share it, but a process that forks needs one of its own.
+
+    A time is a timestamp, "now", an age such as "-5m", or a date with a zone. A listing raises an error unless it
+    reaches its end, and its `limit` sizes its pages.
+    """
+
+    def __init__(
+        self,
+        endpoints: Sequence[str],
+        *,
+        token: str | None = None,
+        ca_file: str | None = None,
+        tag: str = "",
+        timeout: float = 30.0,
+    ) -> None:
+        """Take the URLs of some nodes. `tag` labels writes, and a call that fails is resent for `timeout` seconds."""
+        self._nodes, self._tag, self._timeout = Nodes(endpoints, token, ca_file), tag, timeout
+        self._try = min(timeout, TRY)
+
+    def close(self) -> None:
+        """Drop the client's idle connections."""
+        self._nodes.close()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def get(self, key: str | bytes, as_of: str | None = None) -> schema.GetResult:
+        """Read a key. If it is absent, "exists" is false. Without a time, the read is linearizable."""
+        request = Request("GET", with_query("/v1/get", {"key": key, "as_of": as_of}), timeout=self._try)
+        return cast(schema.GetResult, self._ask(request))
+
+    def get_many(self, keys: list[str] | list[bytes], as_of: str | None = None) -> schema.GetManyResult:
+        """Read several keys at one time."""
+        body: schema.GetManyRequest = {"keys": [binary(key) for key in keys]}
+        if as_of is not None:
+            body["as_of"] = as_of
+        return cast(schema.GetManyResult, self._ask(Request("POST", "/v1/get", body)))
+
+    def txn(self, txn: schema.TxnRequest, *, idempotency_key: str | None = None) -> schema.TxnResult:
+        """Run a transaction. If a condition fails and there is no "else", the error has the code "condition_failed".
+
+        With an idempotency key, it applies once even if the whole call is made again, as after a crash. Use the id of
+        the request or the message that asked for it. Without one, the client makes up a key for its own resending.
+        """
+        return cast(schema.TxnResult, self._keyed("/v1/txn", {"tag": self._tag, **txn}, idempotency_key, self._try))
+
+    def put(self, key: str | bytes, value: str | bytes, *, idempotency_key: str | None = None) -> str:
+        """Set a key's value, and return the commit timestamp."""
+        return self.txn({"then": [{"put": binary(key), "value": binary(value)}]}, idempotency_key=idempotency_key)["at"]
+
+    def delete(self, key: str | bytes, *, idempotency_key: str | None = None) -> str:
+        """Delete a key, whether or not it exists, and return the commit timestamp."""
+        return self.txn({"then": [{"delete": binary(key)}]}, idempotency_key=idempotency_key)["at"]
+
+    def add(self, key: str | bytes, amount: int, *, idempotency_key: str | None = None) -> int:
+        """Add to a key's number, and return the result. An absent key counts as 0."""
+        done = self.txn({"then": [{"add": binary(key), "amount": str(amount)}]}, idempotency_key=idempotency_key)
+        return int(done["sums"][0]["value"])
+
+    def timestamp(self, of: str = "now") -> str:
+        """Return the timestamp of a time. That of "now" is at or above every acknowledged write."""
+        return str(self._read("/v1/timestamp", {"of": of})["at"])
+
+    def scan(self, **query: Unpack[queries.Scan]) -> Iterator[schema.Row]:
+        """Yield every row in some spans, as of one time."""
+        return self._list("/v1/scan", query)
+
+    def count(self, **query: Unpack[queries.Rows]) -> schema.Count:
+        return cast(schema.Count, self._read("/v1/count", query))
+
+    def aggregate(self, **query: Unpack[queries.Aggregate]) -> Iterator[schema.Group]:
+        """Count, sum and group rows on the nodes."""
+        return self._list("/v1/aggregate", query)
+
+    def history(self, key: str | bytes, as_of: str | None = None) -> Iterator[schema.KeyVersion]:
+        """Yield a key's versions, newest first."""
+        return self._list("/v1/history", {"key": key, "as_of": as_of})
+
+    def diff(self, since: str, **query: Unpack[queries.Diff]) -> Iterator[schema.Change]:
+        return self._list("/v1/diff", {"from": since, **query})
+
+    def diff_summary(self, since: str, **query: Unpack[queries.Changes]) -> schema.DiffSummary:
+        return cast(schema.DiffSummary, self._read("/v1/diff/summary", {"from": since, **query}))
+
+    def aggregate_diff(self, since: str, **query: Unpack[queries.AggregateDiff]) -> Iterator[schema.Group]:
+        return self._list("/v1/diff/aggregate", {"from": since, **query})
+
+    def activity(self, since: str | None = None, **query: Unpack[queries.Activity]) -> schema.Activity:
+        return cast(schema.Activity, self._read("/v1/activity", {"from": since, **query}))
+
+    def freeze(self, freeze: schema.FreezeRequest) -> schema.Freeze:
+        return cast(schema.Freeze, self._ask(Request("POST", "/v1/freezes", freeze), changes=True))
+
+    def freezes(self) -> Iterator[schema.Freeze]:
+        return self._list("/v1/freezes", {})
+
+    def unfreeze(self, name: str) -> None:
+        self._release("/v1/freezes", name)
+
+    def pin(self, pin: schema.PinRequest) -> schema.Pin:
+        return cast(schema.Pin, self._ask(Request("POST", "/v1/pins", pin), changes=True))
+
+    def pins(self) -> Iterator[schema.Pin]:
+        return self._list("/v1/pins", {})
+
+    def unpin(self, name: str) -> None:
+        self._release("/v1/pins", name)
+
+    def preview(self, plan: schema.RewindPlan) -> schema.PreviewResult:
+        """Work out what a rewind would do. To go ahead, give rewind() the "plan" in the result."""
+        return cast(schema.PreviewResult, self._ask(Request("POST", "/v1/previews", plan)))
+
+    def rewind(
+        self, plan: schema.RewindPlan, *, idempotency_key: str | None = None, wait: bool = True
+    ) -> schema.Rewind:
+        """Rewind some keys or, with "undo", undo a rewind. It returns once that has committed."""
+        body: dict[str, Any] = {**plan, "no_wait": not wait}
+        for member in ("to", "until"):  # every try must name the same moments
+            if body.get(member):
+                body[member] = self.timestamp(body[member])
+        return cast(schema.Rewind, self._keyed("/v1/rewinds", body, idempotency_key, None))
+
+    def rewinds(self) -> Iterator[schema.Rewind]:
+        """Yield the records of rewinds, newest first."""
+        return self._list("/v1/rewinds", {})
+
+    def get_rewind(self, rewind: int, *, wait: bool = False) -> schema.Rewind:
+        return cast(schema.Rewind, self._read(f"/v1/rewinds/{rewind}", {"wait": wait}))
+
+    def cancel_rewind(self, rewind: int) -> schema.Rewind:
+        return cast(schema.Rewind, self._ask(Request("POST", f"/v1/rewinds/{rewind}/cancel"), changes=True))
+
+    def rewind_summary(self, rewind: int) -> schema.RewindSummary:
+        return cast(schema.RewindSummary, self._read(f"/v1/rewinds/{rewind}/summary", {}))
+
+    def changes_of(self, of: int | schema.PreviewResult) -> Iterator[schema.Change]:
+        """Yield the keys that a rewind, given by its id, has changed, or that a preview would."""
+        return self._list_of(of, "changes")
+
+    def doubtful_of(self, of: int | schema.PreviewResult) -> Iterator[schema.Change]:
+        return self._list_of(of, "doubtful")
+
+    def conflicts_of(self, of: int | schema.PreviewResult) -> Iterator[schema.Conflict]:
+        return self._list_of(of, "conflicts")
+
+    def transactions_of(self, of: int | schema.PreviewResult) -> Iterator[schema.Transaction]:
+        return self._list_of(of, "transactions")
+
+    def _ask(self, request: Request, *, changes: bool = False) -> Any:
+        return resend(self._timeout, lambda _: self._nodes.ask(request), changes=changes)
+
+    def _read(self, path: str, query: Mapping[str, object]) -> Any:
+        return self._ask(Request("GET", with_query(path, query)))
+
+    def _keyed(self, path: str, body: object, key: str | None, timeout: float | None) -> Any:
+        key = str(uuid.uuid4()) if key is None else key
+        if not re.fullmatch("[!-~]+", key):
+            raise ValueError("an idempotency key is printable ASCII, without spaces")
+        try:
+            return self._ask(Request("POST", path, body, key, timeout), changes=True)
+        except EbbError as error:
+            error.idempotency_key = key
+            raise
+
+    def _list(self, path: str, query: Mapping[str, object]) -> Iterator[Any]:
+        return _pages(lambda next_page: self._read(path, {**query, **next_page}))
+
+    def _list_of(self, of: int | schema.PreviewResult, name: str) -> Iterator[Any]:
+        if isinstance(of, int):
+            return self._list(f"/v1/rewinds/{of}/{name}", {})
+        body = {"plan": of["plan"], "as_of": of["as_of"]}
+        return _pages(lambda next_page: self._ask(Request("POST", f"/v1/previews/{name}", {**body, **next_page})))
+
+    def _release(self, path: str, name: str) -> None:
+        def attempt(in_doubt: bool) -> None:
+            try:
+                self._nodes.ask(Request("DELETE", with_query(path, {"name": name})))
+            except EbbError as error:
+                if not (in_doubt and error.code == "not_found"):  # or an earlier try released it
+                    raise
+
+        resend(self._timeout, attempt, changes=True)
+
+
+def _pages(fetch: Callable[[dict[str, str]], Any]) -> Iterator[Any]:
+    page = fetch({})
+    yield from page["items"]
+    while not page["complete"]:
+        page = fetch({"cursor": page["cursor"]})
+        yield from page["items"]

@@ -1,0 +1,39 @@
+import random
+import time
+from collections.abc import Callable
+from typing import TypeVar
+
+from ._error import EbbError, unanswered
+
+LONGEST_PAUSE = 0.5
+
+Answer = TypeVar("Answer")
+
+
+def may_pass(error: EbbError) -> bool:
+    """Report whether another try, at another node, may do better."""
+    return error.code in ("unavailable", "overloaded", "unknown_outcome")
+
+
+def resend(timeout: float, attempt: Callable[[bool], Answer], *, changes: bool) -> Answer:
+    """Make tries until one is answered or the time is up. A try is told whether an earlier one may have applied.
+
+    A node's "not_applied" speaks only of the try that it refused. So once a try has been lost, the outcome of a change
+    stays unknown, unless a later answer tells of the transaction or the rewind itself.
+    """
+    deadline, pause, in_doubt = time.monotonic() + timeout, 0.001, False
+    while True:
+        try:
+            return attempt(in_doubt)
+        except EbbError as error:
+            in_doubt = in_doubt or error.outcome != "not_applied"
+            if not may_pass(error) or time.monotonic() + pause >= deadline:
+                settled = "txn" in error.problem or "rewind" in error.problem or error.code == "key_reused"
+                if changes and in_doubt and not settled:
+                    message = f"the call may or may not have been applied; its last try ended with: {error}"
+                    raise unanswered(message, may_have_arrived=True) from error
+                if not changes and error.code == "unknown_outcome":
+                    raise unanswered(str(error), may_have_arrived=False) from error
+                raise
+        time.sleep(random.uniform(pause / 2, pause))
+        pause = min(2 * pause, LONGEST_PAUSE)

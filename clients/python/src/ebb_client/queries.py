@@ -1,0 +1,55 @@
+"""The keyword arguments of listings and totals. docs/http.md explains them."""
+
+from typing import TypedDict
+
+
+class Spans(TypedDict, total=False):
+    prefix: str | bytes | list[str | bytes]
+    key: str | bytes | list[str | bytes]
+    start: str | bytes
+    end: str | bytes
+    all: bool
+
+
+class Where(Spans, total=False):
+    where: str
+    skip_unjudged: bool
+
+
+class Rows(Where, total=False):
+    as_of: str
+    linearizable: bool
+
+
+class Scan(Rows, total=False):
+    reverse: bool
+    keys_only: bool
+    limit: int
+
+
+class Changes(Where, total=False):
+    to: str
+
+
+class Diff(Changes, total=False):
+    limit: int
+
+
+class Totals(TypedDict, total=False):
+    sum: str
+    min: str
+    max: str
+    group_by: str
+
+
+class Aggregate(Rows, Totals, total=False):
+    pass
+
+
+class AggregateDiff(Changes, Totals, total=False):
+    pass
+
+
+class Activity(Spans, total=False):
+    to: str
+    bucket: str

@@ -1,0 +1,57 @@
+"""Does what test/clients asks for. Its argument names the work."""
+
+import json
+import os
+import sys
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+from ebb_client import Ebb
+
+db = Ebb(os.environ["EBB_URLS"].split(","))
+
+
+def incident() -> None:
+    """Make the postings on standard input, one phase after another, and then take back the bad ones."""
+
+    def post(p: dict[str, str]) -> None:
+        db.txn(
+            {
+                "tag": p["tag"],
+                "then": [{"put": p["invoice"], "value": p["value"]}, {"add": p["account"], "amount": p["amount"]}],
+            }
+        )
+
+    with ThreadPoolExecutor(32) as pool:
+        for phase in json.load(sys.stdin):
+            list(pool.map(post, phase))
+    rewind = db.rewind({"spans": [{"prefix": "theirs/"}], "only_tags": ["v2/issue"]})
+    print(rewind["transactions_undone"], rewind["transactions_kept"], rewind["transactions_discarded"])
+
+
+def load() -> None:
+    """Add, read and scan until standard input ends, and print a line for each round that has been made."""
+    done = threading.Event()
+
+    def await_end() -> None:
+        os.read(0, 1)
+        done.set()
+
+    def work(key: str) -> None:
+        rounds = 0
+        try:
+            while not done.is_set():
+                sums = db.txn({"then": [{"add": key, "amount": "1"}, {"add": "total", "amount": "1"}]})["sums"]
+                rounds += 1
+                own, _ = db.scan(key=[key, "total"], limit=1)
+                assert sums[0]["value"] == db.get(key)["value"] == own["value"] == str(rounds)
+                os.write(1, b"ok\n")
+        finally:
+            done.set()
+
+    threading.Thread(target=await_end, daemon=True).start()
+    with ThreadPoolExecutor(8) as pool:
+        list(pool.map(work, [f"load/{worker}" for worker in range(8)]))
+
+
+{"incident": incident, "load": load}[sys.argv[1]]()

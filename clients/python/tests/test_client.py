@@ -1,0 +1,105 @@
+"""test/clients runs this against a cluster with TLS and logins."""
+
+import contextlib
+import os
+import select
+import socket
+import socketserver
+import threading
+import unittest
+from collections.abc import Callable
+
+from ebb_client import Ebb, EbbError, key_of, value_of
+from ebb_client.schema import SpanChoice
+
+URLS = os.environ["EBB_URLS"].split(",")
+
+
+class ClientTest(unittest.TestCase):
+    def open(self, urls: list[str] = URLS, tag: str = "", timeout: float = 30) -> Ebb:
+        return self.enterContext(
+            Ebb(urls, token=os.environ["EBB_TOKEN"], ca_file=os.environ["EBB_CA"], tag=tag, timeout=timeout)
+        )
+
+    def proxy(self, loses: Callable[[], bool]) -> str:
+        """Return the URL of a proxy to a node. It drops the connection if `loses` says so of a piece of an answer."""
+
+        class Relay(socketserver.BaseRequestHandler):
+            def handle(self) -> None:
+                with (
+                    socket.create_connection(("127.0.0.1", int(URLS[0].split(":")[-1]))) as far,
+                    contextlib.suppress(OSError),
+                ):
+                    while True:
+                        source = select.select([self.request, far], [], [])[0][0]
+                        if not (piece := source.recv(1 << 16)) or (source is far and loses()):
+                            return
+                        (self.request if source is far else far).sendall(piece)
+
+        server = self.enterContext(socketserver.ThreadingTCPServer(("127.0.0.1", 0), Relay))
+        threading.Thread(target=server.serve_forever).start()
+        self.addCleanup(server.shutdown)
+        return f"https://127.0.0.1:{server.server_address[1]}"
+
+    def test_keys_and_values_may_be_any_bytes(self) -> None:
+        db = self.open(tag="v1")
+        key, value = b"b\xff\0", b"\xfe"
+        at = db.put(key, value)
+        db.delete(key)
+        db.put("b +&é", "")
+        self.assertEqual(
+            [(key_of(r), value_of(r), r["tag"]) for r in db.scan(prefix=key, as_of=at)], [(key, value, "v1")]
+        )
+        self.assertEqual([value_of(version) for version in db.history(key)], [None, value])
+        self.assertEqual(value_of(db.get("b +&é")), b"")
+        self.assertFalse(db.get_many([key])["versions"][0]["exists"])
+        self.assertEqual(db.add("big", 2**62 + 1), 2**62 + 1)
+
+    def test_write_whose_answer_is_lost_applies_once(self) -> None:
+        direct, losing = self.open(), True
+        db = self.open([self.proxy(lambda: losing and direct.get("lost")["exists"])], timeout=3)
+        with self.assertRaises(EbbError) as raised:
+            db.add("lost", 5)
+        self.assertEqual(raised.exception.outcome, "unknown")
+        losing = False
+        self.assertEqual(db.add("lost", 5, idempotency_key=raised.exception.idempotency_key), 5)
+        self.assertEqual(direct.get("lost")["value"], "5")
+
+    def test_node_that_hangs_is_left(self) -> None:
+        hung = f"127.0.0.1:{self.enterContext(socket.create_server(('127.0.0.1', 0))).getsockname()[1]}"
+        db = self.open([f"https://{hung}", URLS[1]])
+        self.assertEqual([db.add("hung", 1) for _ in range(8)], list(range(1, 9)))
+        # Without TLS the request is sent before the node has said anything.
+        for client, outcome in (
+            (self.open([f"https://{hung}"], timeout=1), "not_applied"),
+            (Ebb([f"http://{hung}"], timeout=1), "unknown"),
+        ):
+            with self.assertRaises(EbbError) as raised:
+                client.add("hung", 1)
+            self.assertEqual(raised.exception.outcome, outcome)
+
+    def test_incident_is_frozen_previewed_repaired_and_undone(self) -> None:
+        db, bad = self.open(), self.open(tag="bad")
+        spans: list[SpanChoice] = [{"prefix": "i/"}]
+        before = db.put("i/1", "1")
+        bad.put("i/1", "100")
+        bad.put("i/2", "200")
+        db.pin({"name": "inc", "spans": spans})
+        db.freeze({"name": "inc", "spans": spans, "only_tags": ["bad"]})
+        with self.assertRaises(EbbError) as raised:
+            bad.put("i/3", "300")
+        self.assertEqual((raised.exception.code, raised.exception.outcome), ("frozen", "not_applied"))
+        self.assertEqual(db.activity(prefix="i/")["tags"][0]["tag"], "bad")
+        self.assertEqual(len(list(db.diff(before, prefix="i/", limit=1))), 2)
+        self.assertEqual(next(db.aggregate(prefix="i/", sum="value"))["sum"], "300")
+
+        preview = db.preview({"spans": spans, "to": before})
+        self.assertEqual([c["change"] for c in db.changes_of(preview)], ["restored", "deleted"])
+        rewind = db.rewind(preview["plan"])["id"]
+        self.assertEqual(len(list(db.changes_of(rewind))), 2)
+        self.assertEqual(db.get("i/1")["value"], "1")
+        db.rewind({"undo": rewind})
+        self.assertEqual([row["value"] for row in db.scan(prefix="i/", reverse=True)], ["200", "100"])
+        db.unfreeze("inc")
+        db.unpin("inc")
+        self.assertEqual(list(db.freezes()), [])

@@ -1,0 +1,26 @@
+//go:build clients
+
+package clients
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+)
+
+func TestPython(t *testing.T) {
+	source, err := filepath.Abs("../../clients/python")
+	check(t, err)
+	dir := t.TempDir()
+	output(t, command(t, source, "./build", dir))
+	wheels, err := filepath.Glob(filepath.Join(dir, "*.whl"))
+	check(t, err)
+	output(t, command(t, dir, "python3", "-m", "pip", "install", "--quiet", "--no-index", "--target", dir, wheels[0]))
+	check(t, os.CopyFS(dir, os.DirFS(filepath.Join(source, "tests"))))
+	check(t, os.CopyFS(dir, os.DirFS(filepath.Join(source, "examples"))))
+	// With -S, nothing but the standard library can be imported beside the client.
+	language{
+		dir: dir, tests: []string{"python3", "-S", "-m", "unittest", "test_client"},
+		example: []string{"python3", "-S", "ledger.py"}, driver: []string{"python3", "-S", "driver.py"},
+	}.run(t)
+}
