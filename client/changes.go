@@ -13,12 +13,15 @@ import (
 )
 
 // Change is one key of a diff or of a rewind. In a rewind, Before is what the key holds until then,
-// and After is what it gets.
+// and After is what it gets. A preview has no commit timestamp yet, so there After is the old version that comes back,
+// or has an At of 0 if it is a new sum.
 type Change struct {
 	Key           []byte
 	Before, After Version
 	// Rewound says that the rewind gives the key a version. If it does not, After is Undamaged.
 	Rewound bool
+	// Unchanged says that the new version holds the same as Before. The rewind only discards writes that had cancelled out.
+	Unchanged bool
 	// Conflict marks a key with a chosen write that stays, since something builds on its transaction. Others
 	// of its writes may still be taken back. Undamaged is what the key held before the first that stays.
 	Conflict  bool
@@ -34,15 +37,18 @@ type Change struct {
 // ChangeKind says what happens to a key.
 type ChangeKind int
 
-// The kinds of change. In a rewind, a key that is Changed is restored and one that is Created is revived.
+// The kinds of change. In a rewind, a key that is Changed is restored and one that is Created is revived. Same is for Change.Unchanged.
 const (
 	Changed ChangeKind = iota
 	Created
 	Deleted
 	Conflicted
+	Same
 )
 
-func (k ChangeKind) String() string { return name(k, "changed", "created", "deleted", "conflict") }
+func (k ChangeKind) String() string {
+	return name(k, "changed", "created", "deleted", "conflict", "unchanged")
+}
 
 // name returns the name of one of a few constants that count from 0.
 func name[T ~int](constant T, names ...string) string {
@@ -57,6 +63,8 @@ func (c Change) Kind() ChangeKind {
 	switch {
 	case c.Conflict:
 		return Conflicted
+	case c.Unchanged:
+		return Same
 	case c.Before.Exists == c.After.Exists:
 		return Changed
 	case c.After.Exists:
@@ -67,7 +75,7 @@ func (c Change) Kind() ChangeKind {
 
 func changeOf(c *pb.Change) Change {
 	return Change{
-		Key: c.GetKey(), Before: versionOf(c.GetBefore()), After: versionOf(c.GetAfter()),
+		Key: c.GetKey(), Before: versionOf(c.GetBefore()), After: versionOf(c.GetAfter()), Unchanged: c.GetUnchanged(),
 		Rewound: c.GetRewound(), Undamaged: versionOf(c.GetUndamaged()), Negative: c.GetNegative(), AddsOnly: c.GetAddsOnly(),
 		Conflict: c.GetConflict(), Discarded: each(c.GetDiscarded(), versionOf), Omitted: c.GetOmitted(),
 	}
@@ -80,6 +88,8 @@ func listChanges(pages iter.Seq2[*pb.PageResult, error]) *Listing[Change] {
 // Counts totals changes by kind.
 type Counts struct {
 	Changed, Created, Deleted, Conflicts uint64
+	// Unchanged counts the keys whose writes a rewind discards, but that hold the same afterwards.
+	Unchanged uint64
 	// Discarded counts the versions that a rewind discards, which may be several for one key.
 	Discarded uint64
 	// FirstWrite and LastWrite bound the times of the versions counted. For a filtered rewind or an undo, they
@@ -95,6 +105,7 @@ func (c *Counts) add(more Counts) {
 	c.Created += more.Created
 	c.Deleted += more.Deleted
 	c.Conflicts += more.Conflicts
+	c.Unchanged += more.Unchanged
 	c.Discarded += more.Discarded
 	c.FirstWrite = Timestamp(rows.Earlier(int64(c.FirstWrite), int64(more.FirstWrite)))
 	c.LastWrite = max(c.LastWrite, more.LastWrite)
@@ -113,7 +124,7 @@ type Summary struct {
 	Total Counts
 	// Tags is sorted by tag.
 	Tags []TagCounts
-	// Samples holds the first few changes, with long values cut short.
+	// Samples holds the first few changes and conflicts, with long values cut short.
 	Samples []Change
 	// Lowered has the prefixes where a rewind lowers what may be counters, the most first: numbers that
 	// only ever rose, among none that fell. If they are counters, they belong in Leave.
@@ -140,7 +151,7 @@ func summarize(pages iter.Seq2[*pb.PageResult, error]) (s Summary, err error) {
 	sum, none := all.Summary(), func(prefix *pb.PrefixCount) bool { return int64(prefix.Count) <= 0 }
 	s.Tags = slices.Grow(s.Tags, len(sum.Tags))
 	for _, t := range sum.Tags {
-		if counts := (Counts{t.Changed, t.Created, t.Deleted, t.Conflicts, t.Discarded, Timestamp(t.FirstWrite), Timestamp(t.LastWrite)}); counts.Keys()+t.Conflicts+t.Discarded > 0 {
+		if counts := (Counts{t.Changed, t.Created, t.Deleted, t.Conflicts, t.Unchanged, t.Discarded, Timestamp(t.FirstWrite), Timestamp(t.LastWrite)}); counts.Keys()+t.Conflicts+t.Unchanged+t.Discarded > 0 {
 			s.Tags = append(s.Tags, TagCounts{t.Tag, counts})
 			s.Total.add(counts)
 		}

@@ -29,3 +29,53 @@ func TestPreviewTellsCountersFromData(t *testing.T) {
 	s.same(names(p.Lowered), "[batch/ block/ charged/ once/]")
 	s.same(slices.ContainsFunc(p.Warnings, func(w client.Warning) bool { return w.Kind == client.LowersCounters }), true)
 }
+
+func TestNodeRefusesToLowerWhatMayBeACounter(t *testing.T) {
+	type write struct {
+		tag, key string
+		add      int64
+		put      string
+	}
+	for name, story := range map[string]struct {
+		writes     [][]write // each is a transaction
+		dependents client.Dependents
+		refused    string
+	}{
+		"one number":         {writes: [][]write{{{"bad", "n/a", 1, ""}}}, refused: "n/"},
+		"uneven blocks":      {writes: [][]write{{{"bad", "n/a", 10, ""}}, {{"app", "n/a", 25, ""}}}, refused: "n/"},
+		"created at zero":    {writes: [][]write{{{"app", "n/a", 0, "0"}}, {{"bad", "n/a", 0, "1"}}}, refused: "n/"},
+		"among balances":     {writes: [][]write{{{"bad", "n/ada", -5, ""}, {"bad", "n/next", 1, ""}}, {{"app", "n/next", 1, ""}}}, refused: "n/next"},
+		"cut":                {writes: [][]write{{{"bad", "n/a", 1, ""}, {"bad", "x", 0, "bad"}}, {{"app", "x", 0, "good"}}}, dependents: client.CutTransactions, refused: "n/"},
+		"by a discarded one": {writes: [][]write{{{"bad", "x", 0, "bad"}}, {{"app", "x", 0, "good"}, {"app", "n/a", 1, ""}}}, dependents: client.UndoDependents, refused: "n/"},
+		"kept":               {writes: [][]write{{{"bad", "n/a", 1, ""}, {"bad", "x", 0, "bad"}}, {{"app", "x", 0, "good"}}}},
+		"unrelated":          {writes: [][]write{{{"bad", "x", 0, "bad"}}, {{"app", "n/a", 1, ""}}}, dependents: client.UndoDependents},
+		"balances":           {writes: [][]write{{{"bad", "n/ada", 50, ""}, {"bad", "n/bob", 50, ""}}, {{"app", "n/ada", -20, ""}, {"app", "n/bob", 20, ""}}}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newSpace(t, c)
+			s.ok(c.Split(ctx, []byte(s.prefix+"n/b")))
+			plan := s.repairOf(s.set("app", map[int]string{0: "good"}), "bad")
+			plan.Dependents = story.dependents
+			s.set("bad", map[int]string{0: "bad"})
+			s.ok(s.preview(plan).Refusal) // the rewind goes on from this preview's plan
+			for _, txn := range story.writes {
+				var writes []client.Write
+				for _, w := range txn {
+					if key := []byte(s.prefix + w.key); w.put != "" {
+						writes = append(writes, client.Put(key, []byte(w.put)))
+					} else {
+						writes = append(writes, client.Add(key, w.add))
+					}
+				}
+				s.txn(txn[0].tag, writes...)
+			}
+			if story.refused != "" {
+				_, err := s.Rewind(ctx, plan)
+				s.fails(err, client.ErrRefused)
+				s.same(s.preview(plan).Counters, []client.PrefixCount{{Prefix: []byte(s.prefix + story.refused), Count: 1}})
+				plan.NotCounters = []client.Span{client.Prefix([]byte(s.prefix + story.refused))}
+			}
+			s.same(s.rewind(plan).NotCounters, plan.NotCounters)
+		})
+	}
+}

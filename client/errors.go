@@ -77,6 +77,8 @@ type Error struct {
 	Message string
 	// Earliest is the earliest readable time, if Kind is ErrTooOld.
 	Earliest Timestamp
+	// BeforeCluster says that Earliest is when the cluster began, so no history has been lost.
+	BeforeCluster bool
 
 	ended error
 }
@@ -107,7 +109,7 @@ func failure(ctx context.Context, err error) error {
 		return own
 	}
 	wire := pb.AsError(err)
-	e := &Error{Kind: sentinels[wire.Code], Message: wire.Message, Earliest: Timestamp(wire.Earliest)}
+	e := &Error{Kind: sentinels[wire.Code], Message: wire.Message, Earliest: Timestamp(wire.Earliest), BeforeCluster: wire.BeforeCluster}
 	if errors.Is(e, ErrUnavailable) || errors.Is(e, ErrUnknownOutcome) {
 		e.ended = ctx.Err()
 	}

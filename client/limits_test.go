@@ -114,7 +114,9 @@ func TestDeletingASpanOfLongKeys(t *testing.T) {
 		s.ok(err)
 		s.same([]any{result.Sums, s.rows(client.Current)}, "[[2 7] [0=2 3=7]]")
 		// Its versions count each other, so it is taken back whole.
-		s.same(s.rewind(s.repairOf(before, "bad")).Account.Undone, 1)
+		plan := s.repairOf(before, "bad")
+		plan.NotCounters = s.all()
+		s.same(s.rewind(plan).Account.Undone, 1)
 		s.same(len(s.rows(client.Current)), 5001)
 	}
 }

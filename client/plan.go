@@ -32,8 +32,11 @@ type RewindPlan struct {
 	OnlyTag string
 	// Leave holds keys that the rewind never changes, such as counters and outboxes. Writes there build on
 	// nothing, and a transaction may be taken back though it also wrote there.
-	Leave      []Span
-	Dependents Dependents
+	Leave []Span
+	// NotCounters holds keys that are known to be no counters, such as balances. Anywhere else, a filtered rewind that
+	// would lower a number which only ever rose ends in ErrRefused, since a counter would then issue numbers twice.
+	NotCounters []Span
+	Dependents  Dependents
 	// MaxDiscards, if set, refuses a rewind that would discard more transactions when it commits.
 	MaxDiscards *uint64
 	// Seen, if set, bounds a rewind without a filter by a preview of it. Preview.Confirmed sets it.
@@ -43,7 +46,7 @@ type RewindPlan struct {
 	// Reason is kept in the rewind's record.
 	Reason string
 	// Token, if set, makes starting the plan again harmless: a user who has used the token before gets the
-	// rewind that it started, or ErrConflict if the plans differ in more than Reason. It may have up to 64 bytes.
+	// rewind that it started, or ErrConflict if the plans differ in more than Reason and NotCounters. It may have up to 64 bytes.
 	Token string
 }
 
@@ -87,6 +90,9 @@ func (p RewindPlan) start() (*pb.StartRewind, error) {
 	}
 	if err == nil {
 		start.Leave, err = wireSpans(p.Leave)
+	}
+	if err == nil {
+		start.NotCounters, err = wireSpans(p.NotCounters)
 	}
 	if err == nil {
 		err = kinds.Check(&pb.Request{Op: &pb.Request_StartRewind{StartRewind: start}})
@@ -229,7 +235,7 @@ func (r rewinding) coversAll() bool {
 func (c *Client) meaning(ctx context.Context, start *pb.StartRewind) (rewinding, error) {
 	if start.Undoes == 0 {
 		rule := &pb.Rule{Filter: start.Filter, Dependents: start.Dependents}
-		return rewindingOf(&pb.Job{Spans: start.Spans, Leave: start.Leave, To: start.To, Rule: rule, MaxDiscards: start.MaxDiscards}), nil
+		return rewindingOf(&pb.Job{Spans: start.Spans, Leave: start.Leave, To: start.To, Rule: rule, MaxDiscards: start.MaxDiscards, NotCounters: start.NotCounters}), nil
 	}
 	undone, err := c.whole(ctx, start.Undoes)
 	if err != nil {

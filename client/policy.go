@@ -92,6 +92,9 @@ func (p Policy) Earliest(now Timestamp) Timestamp {
 	return max(p.Began, p.Horizon, now.Add(-p.Retention))
 }
 
+// HeldFrom returns the earliest time that a pin keeps readable. Its At may be from before the cluster began.
+func (p Policy) HeldFrom(pin Pin) Timestamp { return max(pin.At, p.Began) }
+
 func policyOf(p *pb.Policy) Policy {
 	s := p.GetSettings()
 	return Policy{

@@ -19,7 +19,7 @@ import (
 // rewind needs until it is closed, so a person can take their time.
 type Preview struct {
 	// Plan is the plan that was given, ready for Client.Rewind. It has its To, and with UndoDependents a
-	// MaxDiscards: if none was given, twice what the preview discards and 100 more.
+	// MaxDiscards: if none was given, twice what the preview discards.
 	Plan RewindPlan
 	// Spans, To, Filter and OnlyTag are as the rewind's record would have them.
 	Spans   []Span
@@ -30,6 +30,11 @@ type Preview struct {
 	Account Account
 	// Refusal, if not nil, is the ErrRefused that the rewind would end in.
 	Refusal error
+	// Counters is set if it is refused for lowering what may be counters, and has their prefixes. Each belongs in Leave or NotCounters.
+	Counters []PrefixCount
+	// SwitchesSpanDelete says that a rewind without a filter, which changes no key, still takes back the deletion of a span or puts
+	// one back in force. That matters, since no repair revives a key beneath a span delete that is in force.
+	SwitchesSpanDelete bool
 	// AwaitsUpgrade says that this refusal ends with the cluster's upgrade, and that cutting transactions does not lift it.
 	AwaitsUpgrade bool
 	// Earlier counts the writes in the retention window that a filter of tags chooses, but that lie at or before
@@ -64,6 +69,8 @@ type ChangeOptions struct {
 	ConflictsOnly bool
 	// DoubtfulOnly selects the keys that are Negative or AddsOnly.
 	DoubtfulOnly bool
+	// SkipUnchanged leaves out the keys that are Unchanged, unless they are conflicts.
+	SkipUnchanged bool
 	// Discarded fills in Change.Discarded.
 	Discarded bool
 	// Limit, Start and Unordered are as in ScanOptions.
@@ -78,14 +85,14 @@ func (r rewinding) query(at Timestamp, opts ChangeOptions, summary bool) query {
 		spans: spansOf(r.switched), at: at, limit: opts.Limit, start: opts.Start, opts: route.ReadOptions{Unordered: opts.Unordered},
 		kind: &pb.Page{Query: &pb.Page_Plan{Plan: &pb.PlanQuery{
 			To: r.To, OnlyTag: r.OnlyTag, Rule: r.Rule, Summary: summary,
-			ConflictsOnly: opts.ConflictsOnly, DoubtfulOnly: opts.DoubtfulOnly, Discarded: opts.Discarded,
+			ConflictsOnly: opts.ConflictsOnly, DoubtfulOnly: opts.DoubtfulOnly, Discarded: opts.Discarded, SkipUnchanged: opts.SkipUnchanged,
 		}}},
 	}
 }
 
 // question asks a node the same. Only a node can work out which transactions a selective rewind keeps.
 func (r rewinding) question(at Timestamp) *pb.PreviewRewind {
-	return &pb.PreviewRewind{Spans: r.switched, Leave: r.Leave, To: r.To, Rule: r.Rule, At: int64(at), MaxDiscards: r.MaxDiscards}
+	return &pb.PreviewRewind{Spans: r.switched, Leave: r.Leave, To: r.To, Rule: r.Rule, At: int64(at), MaxDiscards: r.MaxDiscards, NotCounters: r.NotCounters}
 }
 
 // askPreview waits for as long as the node is at work. Past the timeout, it ends when the node gives up on a range.
@@ -139,7 +146,7 @@ func (c *Client) preview(ctx context.Context, plan RewindPlan) (*Preview, error)
 		return nil, err
 	}
 	if plan.Dependents == UndoDependents && plan.MaxDiscards == nil {
-		p.Plan.MaxDiscards = new(2*p.Account.Discarded + 100)
+		p.Plan.MaxDiscards = new(2 * p.Account.Discarded)
 	}
 	return p, nil
 }
@@ -253,6 +260,9 @@ func (p *Preview) compute(ctx context.Context) error {
 	if err == nil {
 		err = p.findUnmatchedNames(ctx, at)
 	}
+	if err == nil && p.Total.Keys() == 0 {
+		err = p.findSpanDeletes(ctx, at)
+	}
 	if err == nil {
 		err = p.findUnpinned(ctx)
 	}
@@ -274,6 +284,7 @@ func (p *Preview) count(ctx context.Context, at Timestamp) (tooMany bool, err er
 	if errors.Is(err, ErrLimit) && !p.meant.selective() {
 		return true, nil
 	}
+	p.Counters = each(result.GetCounters(), prefixCountOf)
 	p.lastChosen = Timestamp(result.GetAccount().GetLastChosen())
 	if p.Account = accountOf(result.GetAccount()); result.GetRefusal() != nil {
 		p.Refusal, p.AwaitsUpgrade = refusal(result.Refusal.Message, p.Account), result.AwaitsUpgrade

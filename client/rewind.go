@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"slices"
 	"strings"
 	"time"
 
@@ -56,6 +57,7 @@ type Rewind struct {
 	Filter      Filter
 	OnlyTag     string
 	Leave       []Span
+	NotCounters []Span
 	Dependents  Dependents
 	MaxDiscards *uint64
 	// Account is set once the rewind has committed or been refused.
@@ -110,7 +112,7 @@ func rewindOf(j *pb.Job) Rewind {
 	}
 	r := Rewind{
 		ID: j.Id, Spans: spansOf(j.Spans), SpanCount: int(j.SpanCount), ListedKeys: j.List.GetKeys(), To: Timestamp(j.To), Partial: j.Partial, PartialLeave: j.PartialLeave,
-		Filter: filterOf(j.Rule.GetFilter()), Leave: spansOf(j.Leave), Dependents: Dependents(j.Rule.GetDependents()),
+		Filter: filterOf(j.Rule.GetFilter()), Leave: spansOf(j.Leave), NotCounters: spansOf(j.NotCounters), Dependents: Dependents(j.Rule.GetDependents()),
 		MaxDiscards: j.MaxDiscards, Account: accountOf(j.Account), Counted: j.Account != nil, failure: j.Failure,
 		Undoes: j.Undoes, User: j.User, Reason: j.Reason, Requested: Timestamp(j.Requested), At: Timestamp(j.At),
 		Phase: Phase(j.Phase), Ranges: int(j.Ranges), Fenced: int(j.Fenced), WaitingForRange: j.WaitingForRange, Detail: j.Detail,
@@ -279,7 +281,7 @@ func (c *Client) Rewinds(ctx context.Context) iter.Seq2[Rewind, error] {
 
 // RewindChanges lists exactly what a committed rewind changed, and the conflicts that it left. It
 // needs the history from the rewind's To onward, so it works while that is in the window or pinned.
-// If the rewind's record is Partial, so is the list.
+// If the rewind's record is Partial, so is the list. The After of a key that it rewound is the version that the rewind made.
 func (c *Client) RewindChanges(ctx context.Context, id uint64, opts ChangeOptions) *Listing[Change] {
 	return listChanges(c.rewindPages(ctx, id, opts, false))
 }
@@ -290,9 +292,9 @@ func (c *Client) RewindSummary(ctx context.Context, id uint64) (Summary, error) 
 }
 
 func (c *Client) rewindPages(ctx context.Context, id uint64, opts ChangeOptions, summary bool) iter.Seq2[*pb.PageResult, error] {
-	return c.deferred(ctx, func() (query, error) {
-		r, err := c.committed(ctx, id)
-		if err != nil {
+	var r rewinding
+	pages := c.deferred(ctx, func() (_ query, err error) {
+		if r, err = c.committed(ctx, id); err != nil {
 			return query{}, err
 		}
 		if !r.selective() && !r.Rule.GetListed() {
@@ -302,4 +304,17 @@ func (c *Client) rewindPages(ctx context.Context, id uint64, opts ChangeOptions,
 		q.kind.GetPlan().Committed = true
 		return q, nil
 	})
+	return func(yield func(*pb.PageResult, error) bool) {
+		for page, err := range pages {
+			// The ranges give the old version that the value comes from. Whoever keeps the newer of two versions would ignore that.
+			for _, change := range slices.Concat(page.GetChanges(), page.GetSummary().GetSamples()) {
+				if change.Rewound {
+					change.After = &pb.Version{At: r.At, Tag: pb.RewindTag(id), Exists: change.After.GetExists(), Value: change.After.GetValue()}
+				}
+			}
+			if !yield(page, err) {
+				return
+			}
+		}
+	}
 }

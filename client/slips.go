@@ -92,7 +92,9 @@ func (p *Preview) findUnmatched(ctx context.Context, at Timestamp) error {
 	case err != nil || p.Plan.Undo != 0:
 		return err
 	case len(unmatched) == asked && !p.meant.selective():
-		return failure(ctx, keys.NothingToRewind(nil))
+		if err := p.findSpanDeletes(ctx, at); err != nil || !p.SwitchesSpanDelete {
+			return cmp.Or(err, failure(ctx, keys.NothingToRewind(nil)))
+		}
 	}
 	if p.Unmatched = unmatched; len(p.Plan.Leave) == 0 {
 		return nil
@@ -101,6 +103,27 @@ func (p *Preview) findUnmatched(ctx context.Context, at Timestamp) error {
 	if p.UnmatchedLeave, err = p.vacant(ctx, p.Plan.Leave, at); errors.Is(err, ErrDenied) || errors.Is(err, ErrTooOld) {
 		return nil
 	}
+	return err
+}
+
+// findSpanDeletes sets SwitchesSpanDelete. A selective rewind counts its span deletes among its transactions instead.
+func (p *Preview) findSpanDeletes(ctx context.Context, at Timestamp) (err error) {
+	if p.meant.selective() || p.SwitchesSpanDelete {
+		return nil
+	}
+	search := func(spans []Span) (found []bool, err error) {
+		q := query{spans: spans, at: at, opts: route.ReadOptions{Pinned: p.pin.Held(), Unordered: true}, kind: vacancies(p.meant.To)}
+		q.kind.GetVacant().SpanDeletes = true
+		_, err = total(p.client.pages(ctx, q), func(page *pb.PageResult) { found = append(found, page.SwitchesSpanDelete) })
+		return found, err
+	}
+	var found []bool
+	if list := p.meant.list; list != nil {
+		found, err = mapChunks(p.client.rt, list, search)
+	} else {
+		found, err = search(spansOf(p.meant.switched))
+	}
+	p.SwitchesSpanDelete = slices.Contains(found, true)
 	return err
 }
 

@@ -45,6 +45,7 @@ const (
 	// BringsBack is a rewind without a filter that would bring back writes which an earlier one took back.
 	BringsBack
 	// LowersCounters is a rewind that would lower numbers which only ever rose. See Summary.Lowered.
+	// With a filter it is refused too: see Preview.Counters.
 	LowersCounters
 	// DoubtfulKeys is a rewind that would leave keys below zero, or existing only through adds. See Account.Negative.
 	DoubtfulKeys
@@ -106,8 +107,12 @@ func (p *Preview) warn(ctx context.Context, uncounted bool) {
 		}
 		add(BringsBack, "%s that an earlier rewind took back would be brought back%s", text.Count(p.BroughtBack, "write"), inPart)
 	}
-	if len(p.Lowered) > 0 {
-		add(LowersCounters, "numbers that only ever rose would be lowered in %s: leave them if they are counters, or numbers will be issued twice", listPrefixes(p.Lowered))
+	lowered := p.Lowered
+	if p.meant.selective() && (p.Refusal == nil || len(p.Counters) > 0) { // the node has looked, and knows the plan's NotCounters
+		lowered = p.Counters
+	}
+	if len(lowered) > 0 {
+		add(LowersCounters, "numbers that only ever rose would be lowered in %s: leave them if they are counters, or numbers will be issued twice", listPrefixes(lowered))
 	}
 	if p.format1Revivals > 0 {
 		add(RevivesOldKeys, "%s that the first release deleted would be revived, even if a later span delete of that release was meant for them too",

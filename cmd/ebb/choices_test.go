@@ -8,7 +8,7 @@ import (
 func TestChoosingTheDamage(t *testing.T) {
 	t.Parallel()
 	s, _ := startCluster(t, "c")
-	s.run("ebb txn put a 0 put b 0 put c 0 put d 0 put e 0")
+	s.run("ebb txn put a 9 put b 9 put c 9 put d 9 put e 9")
 	before := s.now()
 	s.run("ebb put a 1 --tag v1/x; ebb put b 1 --tag v1/y; ebb put c 1 --tag v2/x; ebb put d 1")
 	fixed := s.now()
@@ -25,7 +25,7 @@ func TestChoosingTheDamage(t *testing.T) {
 	}
 	s.run("ebb rewind --all --only-tag v1/y --only-tag v2/x --yes --json").
 		has("only_tag", "").has("only_tags", "[v1/y v2/x]").has("transactions_undone", "2").has("transactions_kept", "0").has("transactions_cut", "0")
-	s.run(everything).prints("a=1 b=0 c=0 d=1 e=1 ")
+	s.run(everything).prints("a=1 b=9 c=9 d=1 e=1 ")
 	s.run("ebb rewinds; ebb rewinds 1").says("the writes tagged v1/y or v2/x", "took back all 2 chosen transactions")
 
 	late := s.run("ebb rewind --all --only-tag v1/x --to %s --dry-run", fixed).says("WARNING", "1 write")

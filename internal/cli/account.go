@@ -40,6 +40,15 @@ func planArgs(plan client.RewindPlan) []string {
 			args = append(args, "--quoted")
 		}
 	}
+	prefixes, all := view.NotCounters(plan)
+	if all {
+		args = append(args, "--no-counters")
+	}
+	for _, prefix := range prefixes {
+		if args = append(args, "--not-counter", prefix); needsQuoted(prefix) && !slices.Contains(args, "--quoted") {
+			args = append(args, "--quoted")
+		}
+	}
 	if plan.Dependents != client.KeepDependents {
 		args = append(args, "--dependents", plan.Dependents.String())
 	}
@@ -89,9 +98,7 @@ func (a *app) printAccount(ctx context.Context, job client.Rewind, plan client.R
 	a.printRediscarded(outcome)
 	if outcome.Listed() > 0 {
 		a.printf("To list them: %s", a.command("rewinds", id, "--transactions"))
-		if view.SeenWhole(job) {
-			a.printAlternatives(outcome.Alternatives(nil))
-		}
+		a.printAlternatives(view.FollowUps(ctx, a.client, job, plan))
 	}
 	if doubts := outcome.Doubts(); len(doubts) > 0 {
 		a.printf("%s\nTo list them: %s", strings.Join(doubts, "\n"), a.command("rewinds", id, "--doubtful"))

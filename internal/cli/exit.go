@@ -104,6 +104,8 @@ func (a *app) report(err error) int {
 	}
 	a.notef("ebb: %s", strings.Replace(message, context.Canceled.Error(), "interrupted", 1))
 	switch {
+	case fromCluster && cause.BeforeCluster:
+		a.notef("In your zone that is %s.", a.describe(cause.Earliest))
 	case fromCluster && cause.Earliest > 0:
 		a.notef("That edge moves on. An early time that is readable for a little longer is %s.",
 			a.describe(view.Readable(cause.Earliest, client.TimestampOf(a.clock()))))

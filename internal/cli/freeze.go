@@ -62,6 +62,9 @@ Running the same command again can make the freeze last longer.
 				return err
 			}
 			a.done()
+			if doubt := view.FreezeDoubt(ctx, a.client, spans, filter); doubt != "" {
+				defer a.notef("WARNING: %s", doubt)
+			}
 			if a.json {
 				return a.printJSON(result.FreezeOf(f))
 			}

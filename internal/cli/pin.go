@@ -115,6 +115,6 @@ func (a *app) listPins(ctx context.Context) error {
 		if p.Expires != 0 {
 			expires = a.showSecond(p.Expires)
 		}
-		return []any{text.Value(p.Name), a.showTime(max(p.At, policy.Began)), expires, cmp.Or(p.Owner, "-"), view.PinScope(p)}
+		return []any{text.Value(p.Name), a.showTime(policy.HeldFrom(p)), expires, cmp.Or(p.Owner, "-"), view.PinScope(p)}
 	})
 }

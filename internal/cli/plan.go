@@ -96,7 +96,7 @@ func (a *app) rewind(ctx context.Context, plan client.RewindPlan, f planFlags) e
 	}
 	a.done()
 	if f.noPreview {
-		report.Warnings = result.Each(a.noteSlips(ctx, given), result.WarningOf)
+		report.Warnings = result.Each(a.noteSlips(ctx, given, job), result.WarningOf)
 	}
 	return a.reportRewind(ctx, job, plan, report, !f.noPreview)
 }
@@ -105,7 +105,7 @@ func (a *app) rewind(ctx context.Context, plan client.RewindPlan, f planFlags) e
 const slipsTime = 2 * time.Second
 
 // noteSlips waits until the rewind has committed, so that it does not delay the repair.
-func (a *app) noteSlips(ctx context.Context, plan client.RewindPlan) []client.Warning {
+func (a *app) noteSlips(ctx context.Context, plan client.RewindPlan, job client.Rewind) []client.Warning {
 	if plan.Undo != 0 || plan.Filter.Empty() && len(plan.Spans)+len(plan.Leave) == 1 { // all of it has matched
 		return nil
 	}
@@ -116,7 +116,7 @@ func (a *app) noteSlips(ctx context.Context, plan client.RewindPlan) []client.Wa
 		a.notef("WARNING: %s", w.Message)
 	}
 	if err != nil {
-		a.notef("Not checked in time: whether each span and tag matched, and whether chosen writes came earlier. To see: %s", a.previewCommand(plan))
+		a.notef("Not checked in time: whether each span and tag matched, and whether chosen writes came earlier. To see: %s", a.previewCommand(view.SameWrites(job, plan)))
 	}
 	return warnings
 }
@@ -203,7 +203,7 @@ func (a *app) printOutcome(job client.Rewind, summary client.Summary) {
 		a.printTags(summary, rewindStyle)
 		a.printf("")
 	}
-	if total.Keys() > 0 {
+	if total.Keys()+total.Unchanged > 0 {
 		a.printf("To list them: %s", a.command("rewinds", id, "--changes"))
 	}
 	if total.Conflicts > 0 {

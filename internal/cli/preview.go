@@ -145,6 +145,8 @@ func (a *app) printPreview(ctx context.Context, p *client.Preview) {
 	switch {
 	case p.Total.Keys() > 0:
 		a.printf("This changes %s and discards %s.", view.Effect(p.Total), text.Count(p.Total.Discarded, "write"))
+	case p.Total.Discarded > 0:
+		a.printf("No key changes now, but later repairs go by the result. It discards %s.", text.Count(p.Total.Discarded, "write"))
 	case view.Extent(p) != "":
 		a.printf("No key changes now, but later repairs go by the result.")
 	default:

@@ -17,6 +17,8 @@ type rewindFlags struct {
 	to                 timeFlag
 	filter             filterFlags
 	leave, leaveRanges []string
+	notCounters        []string
+	noCounters         bool
 	dependents         client.Dependents
 	maxDiscards        uint64
 	only               client.TransactionID
@@ -39,7 +41,9 @@ the chosen one wrote. --dependents says what happens then:
   undo   Both are taken back, so no bad write stays.
   cut    Each key is decided by itself, which can leave part of a transaction.
 
-Name counters and outboxes with --leave, or they tie every transaction to the next.
+Name counters and outboxes with --leave, or they tie every transaction to the next. A counter that is
+lowered issues its numbers twice, so a filtered rewind that would lower numbers which only ever rose is
+refused until you leave them, or name them with --not-counter.
 
 ` + spansHelp + "\n" + filterHelp + "\n" + timeHelp,
 		Example: `  ebb rewind --prefix invoice/ --to 14:01 --dry-run
@@ -81,8 +85,10 @@ Name counters and outboxes with --leave, or they tie every transaction to the ne
 	cmd.MarkFlagsMutuallyExclusive("only-transaction", "until")
 	cmd.Flags().StringArrayVar(&what.leave, "leave", nil, "never change the keys that start with `P` (repeatable)")
 	cmd.Flags().StringArrayVar(&what.leaveRanges, "leave-range", nil, "never change the keys in `START..END` (repeatable)")
+	cmd.Flags().StringArrayVar(&what.notCounters, "not-counter", nil, "the keys that start with `P` are no counters, and may be lowered (repeatable)")
+	cmd.Flags().BoolVar(&what.noCounters, "no-counters", false, "no key is a counter, other than those that are left")
 	addDependents(cmd, &what.dependents, client.KeepDependents, client.UndoDependents, client.CutTransactions)
-	cmd.Flags().Uint64Var(&what.maxDiscards, "max-discards", 0, "refuse to discard more than `N` other transactions (default after a preview: twice its count, and 100)")
+	cmd.Flags().Uint64Var(&what.maxDiscards, "max-discards", 0, "refuse to discard more than `N` other transactions (default after a preview: twice its count)")
 	how.add(cmd)
 	return cmd
 }
@@ -103,6 +109,12 @@ func (a *app) plan(f *rewindFlags, given func(flag string) bool) (plan client.Re
 	prefixes, err := a.parseSpans("leave", "prefix", f.leave)
 	if err != nil {
 		return plan, err
+	}
+	if plan.NotCounters, err = a.parseSpans("not-counter", "prefix", f.notCounters); err != nil {
+		return plan, err
+	}
+	if f.noCounters {
+		plan.NotCounters = []client.Span{client.All()}
 	}
 	ranges, err := a.parseSpans("leave-range", "range", f.leaveRanges)
 	plan.Leave, plan.Dependents = slices.Concat(prefixes, ranges), f.dependents

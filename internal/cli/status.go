@@ -82,7 +82,7 @@ func (a *app) printStatus(s client.Status) error {
 	t.row("History", history)
 	if pins := s.Policy.Pins; len(pins) > 0 {
 		oldest := slices.MinFunc(pins, func(x, y client.Pin) int { return cmp.Compare(x.At, y.At) })
-		t.row("Pins", fmt.Sprintf("%s; the oldest, %s, holds %s", text.Number(len(pins)), text.Value(oldest.Name), a.describe(oldest.At)))
+		t.row("Pins", fmt.Sprintf("%s; the oldest, %s, holds %s", text.Number(len(pins)), text.Value(oldest.Name), a.describe(s.Policy.HeldFrom(oldest))))
 	}
 	t.row("Version", fmt.Sprintf("cluster version %d", s.ClusterVersion))
 	t.row("Closed lag", view.Lag(all.Laggard))

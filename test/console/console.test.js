@@ -88,7 +88,7 @@ test("finds a bad deploy, previews, rewinds and undoes it", async (t) => {
   assert.ok(await page.locator(".confirm button").isDisabled(), "an edited plan must be previewed again");
   await press(page, "Preview");
   await see(page, "this changes 240 keys");
-  assert.equal(await figures(page), "restored 237 deleted 2 revived 1 conflicts 3 writes discarded 240");
+  assert.equal(await figures(page), "restored 237 deleted 2 revived 1 unchanged 0 conflicts 3 writes discarded 240");
   await screenshot(page, "preview");
   await press(page, "List the conflicts");
   await see(page, "invoice/1102");

@@ -55,7 +55,7 @@ test("shows the conflicts of balances that are kept with adds", async (t) => {
   assert.equal(await rowOf(page, "books/bob"), "Left alone. Written again since, under web. Taking back the rest would mean: 589 → 89");
   await press(page, "all of them, on every page");
   await confirm(page, "the rest", "books/");
-  await see(page, "It changed 4 keys");
+  await see(page, "It changed 3 keys"); // ada's invoice and payment cancel out
   assert.deepEqual(stored("books/"), { ada: "90", bob: "89" });
 
   txn("web", "add books/ada -5");
@@ -248,4 +248,101 @@ test("pins the keys to leave too, since confirming reads their history", async (
   const page = await openConsole(t, browser, `${cluster.url}rewind?prefix=held/&tag=held&leave=held-counter/`);
   await see(page, "Its history is pinned until");
   assert.match(cluster.ebb(["pin"]), /preview\/console-.*held-counter\//);
+});
+
+test("reads a first address in the zone that the browser has moved to", async (t) => {
+  for (const left of ["Europe/Berlin", "UTC"]) {
+    const page = await openConsole(t, browser, `${cluster.url}data?prefix=x/`, { timezoneId: "Asia/Tokyo" });
+    for (const name of ["ebb_zone", "ebb_local_zone"]) await page.evaluate((cookie) => (document.cookie = cookie), `${name}=${left}; path=/console/`);
+    await page.goto(`${cluster.url}data?prefix=x/&at=2020-02-02 15:50`, { waitUntil: "commit" });
+    await see(page, /did not exist at 2020-02-02 15:50:00.000000 \+09:00/);
+    assert.doesNotMatch(await page.locator("main").innerText(), /no longer kept|pin add/);
+  }
+});
+
+test("takes back those that stay, and no later write of the same tag", async (t) => {
+  txn("billing", "put q/1 bad");
+  txn("billing", "put q/2 bad");
+  txn("web", "put q/1 edited");
+  const [{ id }] = cluster.json("rewind", "--prefix", "q/", "--only-tag", "billing", "--yes");
+  txn("billing", "put q/2 good put q/3 good");
+  txn("web", "put q/3 edited");
+  const page = await openConsole(t, browser, `${cluster.url}rewinds/${id}?conflicts=1`);
+  await press(page, "Preview taking back all of them");
+  await see(page, "this changes 1 key");
+  await page.goto(`${cluster.url}rewinds/${id}`);
+  await press(page, "Take back those that stay too");
+  assert.equal(await page.getByLabel("Most other transactions").inputValue(), "2");
+  for (const value of ["again", "and-again"]) txn("web", `put q/1 ${value}`);
+  await confirm(page, "INC-1", "q/");
+  await see(page, "the limit is 2");
+  await press(page, "Preview it again");
+  await confirm(page, "INC-1", "q/");
+  await see(page, "It changed 1 key");
+  assert.deepEqual(stored("q/"), { 2: "good", 3: "edited" });
+  for (const query of ["", "?conflicts=1"]) {
+    await page.goto(`${cluster.url}rewinds/${id}${query}`);
+    assert.doesNotMatch(await page.locator("main").innerText(), /those that stay|taking back all/);
+  }
+});
+
+test("lowers numbers that only rose once told that they are no counters", async (t) => {
+  for (const amount of [40, 70]) txn("overcharge", `add dues/ada ${amount}`);
+  const page = await openConsole(t, browser, `${cluster.url}rewind?prefix=dues/&tag=overcharge`);
+  await see(page, "This rewind would be refused");
+  await press(page, "If no counter is in dues/");
+  await confirm(page, "INC-1", "dues/");
+  await see(page, "It changed 1 key");
+});
+
+test("starts nothing from an undo's form once someone else has undone the rewind", async (t) => {
+  txn("slip", "put stale/1 bad");
+  const [{ id }] = cluster.json("rewind", "--prefix", "stale/", "--only-tag", "slip", "--yes");
+  const page = await openConsole(t, browser, `${cluster.url}rewind?undo=${id}`);
+  const [undo] = cluster.json("undo", `${id}`, "--yes");
+  await confirm(page, "INC-1", `undo ${id}`);
+  await page.waitForURL(new RegExp(`rewinds/${undo.id}`));
+  assert.equal(cluster.json("rewinds")[0].id, undo.id);
+});
+
+test("warns of a misspelt tag in a freeze, and lists the freezes beside an error", async (t) => {
+  txn("deploy", "put ice/1 x");
+  const page = await openConsole(t, browser, `${cluster.url}freezes?prefix=ice/&tag=depoly`);
+  await page.getByLabel("Name").fill("INC-typo");
+  await go(page, "Freeze");
+  await see(page, "no writes tagged depoly");
+  await page.getByLabel("Name").fill("INC-2");
+  await page.getByLabel("For", { exact: true }).fill("ages");
+  await go(page, "Freeze");
+  await see(page, "Check what you typed");
+  await see(page, "INC-typo");
+  cluster.ebb(["freeze", "release", "INC-typo"]);
+});
+
+test("shows the present on the first page of data", async (t) => {
+  putAll("web", numbered("paged/", 60), "old");
+  const page = await openConsole(t, browser, `${cluster.url}data?prefix=paged/`);
+  await go(page, "Next page");
+  await see(page, "when the first page was read");
+  txn("web", "put paged/100 new");
+  await go(page, "First page");
+  assert.equal(await rowOf(page, "paged/100"), "new");
+});
+
+test("lets a mistyped moment be corrected, and says when one means yesterday", async (t) => {
+  const timezoneId = new Date().getUTCHours() === 23 ? "Asia/Tokyo" : "UTC";
+  const page = await openConsole(t, browser, `${cluster.url}?at=14.01`, { timezoneId });
+  await page.getByLabel("Moment", { exact: true }).fill("+5m");
+  await go(page, "Try again");
+  await see(page, "is in the future");
+  await page.getByLabel("Moment", { exact: true }).fill(new Date(Date.now() + 1_800_000).toLocaleTimeString("en-GB", { timeZone: timezoneId }));
+  await go(page, "Try again");
+  await see(page, "so it means yesterday");
+});
+
+test("drops Every key when a prefix is brought from another page", async (t) => {
+  const page = await openConsole(t, browser, `${cluster.url}data?all=1`);
+  await page.getByLabel("Prefix", { exact: true }).fill("x/");
+  await go(page, "Rewind");
+  assert.equal(await page.getByLabel("Every key").isChecked(), false);
 });

@@ -19,7 +19,7 @@ const maxLeaveBytes = 64 << 10
 // CheckRewind refuses a rewind that is malformed or past a limit.
 func CheckRewind(r *pb.StartRewind) error {
 	r = cmp.Or(r, new(pb.StartRewind))
-	err := cmp.Or(within("the token", len(r.GetToken()), "bytes", maxToken), checkText("the reason", r.GetReason(), MaxReason))
+	err := cmp.Or(within("the token", len(r.GetToken()), "bytes", maxToken), checkText("the reason", r.GetReason(), MaxReason), checkNotCounters(r.NotCounters))
 	if err != nil {
 		return err
 	}
@@ -64,6 +64,13 @@ func checkNewRule(r *pb.Rule, onlyTag string) error {
 	return checkRule(r)
 }
 
+func checkNotCounters(spans []*pb.Span) error {
+	if len(spans) == 0 {
+		return nil
+	}
+	return cmp.Or(CheckSpans(spans), within("the list of keys that are not counters", (&pb.Job{NotCounters: spans}).SizeVT(), "bytes", maxLeaveBytes))
+}
+
 func checkLeave(spans, leave []*pb.Span) error {
 	if len(leave) == 0 {
 		return nil
@@ -82,7 +89,7 @@ func CheckPreview(p *pb.PreviewRewind) error {
 	if p.GetAt() <= 0 {
 		return invalid("a preview needs a timestamp")
 	}
-	if err := cmp.Or(CheckSpans(p.Spans), checkPast(p.To, p.At), checkRule(p.Rule)); err != nil {
+	if err := cmp.Or(CheckSpans(p.Spans), checkPast(p.To, p.At), checkRule(p.Rule), checkNotCounters(p.NotCounters)); err != nil {
 		return err
 	}
 	if changes := p.GetChanges(); changes != nil {

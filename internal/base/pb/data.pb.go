@@ -707,6 +707,8 @@ type Error struct {
 	Routes  []*Route               `protobuf:"bytes,3,rep,name=routes,proto3" json:"routes,omitempty"`
 	// With TOO_OLD, the earliest readable timestamp.
 	Earliest int64 `protobuf:"varint,4,opt,name=earliest,proto3" json:"earliest,omitempty"`
+	// With TOO_OLD: earliest is when the cluster began, so no history has been lost.
+	BeforeCluster bool `protobuf:"varint,150,opt,name=before_cluster,json=beforeCluster,proto3" json:"before_cluster,omitempty"`
 	// For a retry of a Txn: its anchor has found that no earlier try applied, and has barred them.
 	Settled       bool `protobuf:"varint,9,opt,name=settled,proto3" json:"settled,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -769,6 +771,13 @@ func (x *Error) GetEarliest() int64 {
 		return x.Earliest
 	}
 	return 0
+}
+
+func (x *Error) GetBeforeCluster() bool {
+	if x != nil {
+		return x.BeforeCluster
+	}
+	return false
 }
 
 func (x *Error) GetSettled() bool {
@@ -2158,8 +2167,12 @@ type PlanQuery struct {
 	// If set, only the keys that were written at these timestamps matter. They are sorted.
 	Times []int64 `protobuf:"varint,11,rep,packed,name=times,proto3" json:"times,omitempty"`
 	// The summary is what the exceptions add to that of a ChainsQuery. Its counts wrap around below zero.
-	Correction    bool              `protobuf:"varint,12,opt,name=correction,proto3" json:"correction,omitempty"`
-	Format1       PlanQuery_Format1 `protobuf:"varint,13,opt,name=format1,proto3,enum=ebb.v1.PlanQuery_Format1" json:"format1,omitempty"`
+	Correction bool              `protobuf:"varint,12,opt,name=correction,proto3" json:"correction,omitempty"`
+	Format1    PlanQuery_Format1 `protobuf:"varint,13,opt,name=format1,proto3,enum=ebb.v1.PlanQuery_Format1" json:"format1,omitempty"`
+	// Leaves out of a list the keys that are unchanged, unless they are conflicts.
+	SkipUnchanged bool `protobuf:"varint,150,opt,name=skip_unchanged,json=skipUnchanged,proto3" json:"skip_unchanged,omitempty"`
+	// The answer is instead the trends of the keys that only ever rose, and that the rewind lowers.
+	Counters      bool `protobuf:"varint,151,opt,name=counters,proto3" json:"counters,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2283,6 +2296,20 @@ func (x *PlanQuery) GetFormat1() PlanQuery_Format1 {
 		return x.Format1
 	}
 	return PlanQuery_NONE
+}
+
+func (x *PlanQuery) GetSkipUnchanged() bool {
+	if x != nil {
+		return x.SkipUnchanged
+	}
+	return false
+}
+
+func (x *PlanQuery) GetCounters() bool {
+	if x != nil {
+		return x.Counters
+	}
+	return false
 }
 
 // WritesQuery names transactions that committed from first to last.
@@ -2439,8 +2466,10 @@ func (x *ChosenQuery) GetHeldAfter() int64 {
 
 // VacantQuery finds the spans, of those in the page, that had a key as of from or a write since.
 type VacantQuery struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	From          int64                  `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	From  int64                  `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
+	// Also sets PageResult.switches_span_delete.
+	SpanDeletes   bool `protobuf:"varint,150,opt,name=span_deletes,json=spanDeletes,proto3" json:"span_deletes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2480,6 +2509,13 @@ func (x *VacantQuery) GetFrom() int64 {
 		return x.From
 	}
 	return 0
+}
+
+func (x *VacantQuery) GetSpanDeletes() bool {
+	if x != nil {
+		return x.SpanDeletes
+	}
+	return false
 }
 
 // ChainsQuery reads what the planner of a rewind needs to know of each key.
@@ -2880,6 +2916,10 @@ type PageResult struct {
 	// With an aggregate, in no order.
 	Groups   []*GroupTotal `protobuf:"bytes,160,rep,name=groups,proto3" json:"groups,omitempty"`
 	Unjudged *Unjudged     `protobuf:"bytes,161,opt,name=unjudged,proto3" json:"unjudged,omitempty"`
+	// A plain rewind to VacantQuery.from would take back a span delete, or put one back in force.
+	SwitchesSpanDelete bool `protobuf:"varint,150,opt,name=switches_span_delete,json=switchesSpanDelete,proto3" json:"switches_span_delete,omitempty"`
+	// With the chains of a filtered rewind, those of the keys that it may change. A prefix may come more than once.
+	Trends []*Trend `protobuf:"bytes,151,rep,name=trends,proto3" json:"trends,omitempty"`
 	// For a VersionsQuery, unless it found nothing.
 	KeyVersions   *VersionsResult `protobuf:"bytes,200,opt,name=key_versions,json=keyVersions,proto3" json:"key_versions,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -3056,6 +3096,20 @@ func (x *PageResult) GetUnjudged() *Unjudged {
 	return nil
 }
 
+func (x *PageResult) GetSwitchesSpanDelete() bool {
+	if x != nil {
+		return x.SwitchesSpanDelete
+	}
+	return false
+}
+
+func (x *PageResult) GetTrends() []*Trend {
+	if x != nil {
+		return x.Trends
+	}
+	return nil
+}
+
 func (x *PageResult) GetKeyVersions() *VersionsResult {
 	if x != nil {
 		return x.KeyVersions
@@ -3079,8 +3133,10 @@ type Change struct {
 	// For a conflict, what the key held before the first write that stays as it is.
 	Undamaged *Version `protobuf:"bytes,8,opt,name=undamaged,proto3" json:"undamaged,omitempty"`
 	// Adds that stay leave the key below zero; they are all that it exists through.
-	Negative      bool `protobuf:"varint,9,opt,name=negative,proto3" json:"negative,omitempty"`
-	AddsOnly      bool `protobuf:"varint,10,opt,name=adds_only,json=addsOnly,proto3" json:"adds_only,omitempty"`
+	Negative bool `protobuf:"varint,9,opt,name=negative,proto3" json:"negative,omitempty"`
+	AddsOnly bool `protobuf:"varint,10,opt,name=adds_only,json=addsOnly,proto3" json:"adds_only,omitempty"`
+	// The version that the rewind gives the key holds the same as before.
+	Unchanged     bool `protobuf:"varint,150,opt,name=unchanged,proto3" json:"unchanged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3181,6 +3237,13 @@ func (x *Change) GetNegative() bool {
 func (x *Change) GetAddsOnly() bool {
 	if x != nil {
 		return x.AddsOnly
+	}
+	return false
+}
+
+func (x *Change) GetUnchanged() bool {
+	if x != nil {
+		return x.Unchanged
 	}
 	return false
 }
@@ -3342,6 +3405,84 @@ func (x *PrefixCount) GetCount() uint64 {
 	return 0
 }
 
+// Trend counts the keys under a prefix by how their numbers have moved.
+type Trend struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Prefix []byte                 `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	// Those that only rose, and mostly by one; the others that only rose; and those that fell.
+	Counting      uint64 `protobuf:"varint,2,opt,name=counting,proto3" json:"counting,omitempty"`
+	Rising        uint64 `protobuf:"varint,3,opt,name=rising,proto3" json:"rising,omitempty"`
+	Fallen        uint64 `protobuf:"varint,4,opt,name=fallen,proto3" json:"fallen,omitempty"`
+	FirstCounting []byte `protobuf:"bytes,5,opt,name=first_counting,json=firstCounting,proto3" json:"first_counting,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Trend) Reset() {
+	*x = Trend{}
+	mi := &file_data_proto_msgTypes[33]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Trend) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Trend) ProtoMessage() {}
+
+func (x *Trend) ProtoReflect() protoreflect.Message {
+	mi := &file_data_proto_msgTypes[33]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Trend.ProtoReflect.Descriptor instead.
+func (*Trend) Descriptor() ([]byte, []int) {
+	return file_data_proto_rawDescGZIP(), []int{33}
+}
+
+func (x *Trend) GetPrefix() []byte {
+	if x != nil {
+		return x.Prefix
+	}
+	return nil
+}
+
+func (x *Trend) GetCounting() uint64 {
+	if x != nil {
+		return x.Counting
+	}
+	return 0
+}
+
+func (x *Trend) GetRising() uint64 {
+	if x != nil {
+		return x.Rising
+	}
+	return 0
+}
+
+func (x *Trend) GetFallen() uint64 {
+	if x != nil {
+		return x.Fallen
+	}
+	return 0
+}
+
+func (x *Trend) GetFirstCounting() []byte {
+	if x != nil {
+		return x.FirstCounting
+	}
+	return nil
+}
+
 // Summary totals changes. Summaries of disjoint spans add up.
 type Summary struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -3363,7 +3504,7 @@ type Summary struct {
 
 func (x *Summary) Reset() {
 	*x = Summary{}
-	mi := &file_data_proto_msgTypes[33]
+	mi := &file_data_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3375,7 +3516,7 @@ func (x *Summary) String() string {
 func (*Summary) ProtoMessage() {}
 
 func (x *Summary) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[33]
+	mi := &file_data_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3388,7 +3529,7 @@ func (x *Summary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Summary.ProtoReflect.Descriptor instead.
 func (*Summary) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{33}
+	return file_data_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Summary) GetTags() []*TagSummary {
@@ -3449,16 +3590,18 @@ type TagSummary struct {
 	Deleted   uint64                 `protobuf:"varint,4,opt,name=deleted,proto3" json:"deleted,omitempty"`
 	Conflicts uint64                 `protobuf:"varint,5,opt,name=conflicts,proto3" json:"conflicts,omitempty"`
 	// In a plan, the versions with this tag that are discarded, newest or not.
-	Discarded     uint64 `protobuf:"varint,6,opt,name=discarded,proto3" json:"discarded,omitempty"`
-	FirstWrite    int64  `protobuf:"varint,7,opt,name=first_write,json=firstWrite,proto3" json:"first_write,omitempty"`
-	LastWrite     int64  `protobuf:"varint,8,opt,name=last_write,json=lastWrite,proto3" json:"last_write,omitempty"`
+	Discarded  uint64 `protobuf:"varint,6,opt,name=discarded,proto3" json:"discarded,omitempty"`
+	FirstWrite int64  `protobuf:"varint,7,opt,name=first_write,json=firstWrite,proto3" json:"first_write,omitempty"`
+	LastWrite  int64  `protobuf:"varint,8,opt,name=last_write,json=lastWrite,proto3" json:"last_write,omitempty"`
+	// In a plan, the keys that get a version which holds the same as before.
+	Unchanged     uint64 `protobuf:"varint,150,opt,name=unchanged,proto3" json:"unchanged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *TagSummary) Reset() {
 	*x = TagSummary{}
-	mi := &file_data_proto_msgTypes[34]
+	mi := &file_data_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3470,7 +3613,7 @@ func (x *TagSummary) String() string {
 func (*TagSummary) ProtoMessage() {}
 
 func (x *TagSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[34]
+	mi := &file_data_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3483,7 +3626,7 @@ func (x *TagSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TagSummary.ProtoReflect.Descriptor instead.
 func (*TagSummary) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{34}
+	return file_data_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *TagSummary) GetTag() string {
@@ -3542,6 +3685,13 @@ func (x *TagSummary) GetLastWrite() int64 {
 	return 0
 }
 
+func (x *TagSummary) GetUnchanged() uint64 {
+	if x != nil {
+		return x.Unchanged
+	}
+	return 0
+}
+
 // Bucket counts one user's versions with one tag in (from + index*width, from + (index+1)*width].
 type Bucket struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -3557,7 +3707,7 @@ type Bucket struct {
 
 func (x *Bucket) Reset() {
 	*x = Bucket{}
-	mi := &file_data_proto_msgTypes[35]
+	mi := &file_data_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3569,7 +3719,7 @@ func (x *Bucket) String() string {
 func (*Bucket) ProtoMessage() {}
 
 func (x *Bucket) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[35]
+	mi := &file_data_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3582,7 +3732,7 @@ func (x *Bucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bucket.ProtoReflect.Descriptor instead.
 func (*Bucket) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{35}
+	return file_data_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Bucket) GetIndex() uint32 {
@@ -3657,12 +3807,13 @@ const file_data_proto_rawDesc = "" +
 	"\x05Route\x12#\n" +
 	"\x05range\x18\x01 \x01(\v2\r.ebb.v1.RangeR\x05range\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\rR\x06leader\x12\x12\n" +
-	"\x04term\x18\x03 \x01(\x04R\x04term\"\xa0\x01\n" +
+	"\x04term\x18\x03 \x01(\x04R\x04term\"\xc8\x01\n" +
 	"\x05Error\x12 \n" +
 	"\x04code\x18\x01 \x01(\x0e2\f.ebb.v1.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12%\n" +
 	"\x06routes\x18\x03 \x03(\v2\r.ebb.v1.RouteR\x06routes\x12\x1a\n" +
-	"\bearliest\x18\x04 \x01(\x03R\bearliest\x12\x18\n" +
+	"\bearliest\x18\x04 \x01(\x03R\bearliest\x12&\n" +
+	"\x0ebefore_cluster\x18\x96\x01 \x01(\bR\rbeforeCluster\x12\x18\n" +
 	"\asettled\x18\t \x01(\bR\asettled\"\xcd\x01\n" +
 	"\aVersion\x12\x0e\n" +
 	"\x02at\x18\x01 \x01(\x03R\x02at\x12\x16\n" +
@@ -3791,7 +3942,7 @@ const file_data_proto_rawDesc = "" +
 	"\x04from\x18\x01 \x01(\x03R\x04from\x12\x18\n" +
 	"\asummary\x18\x02 \x01(\bR\asummary\x12\x15\n" +
 	"\x05where\x18\xa0\x01 \x01(\tR\x05where\x120\n" +
-	"\taggregate\x18\xa1\x01 \x01(\v2\x11.ebb.v1.AggregateR\taggregate\"\x93\x04\n" +
+	"\taggregate\x18\xa1\x01 \x01(\v2\x11.ebb.v1.AggregateR\taggregate\"\xd8\x04\n" +
 	"\tPlanQuery\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\x03R\x02to\x12\x19\n" +
 	"\bonly_tag\x18\x02 \x01(\tR\aonlyTag\x12\x18\n" +
@@ -3810,7 +3961,9 @@ const file_data_proto_rawDesc = "" +
 	"\n" +
 	"correction\x18\f \x01(\bR\n" +
 	"correction\x123\n" +
-	"\aformat1\x18\r \x01(\x0e2\x19.ebb.v1.PlanQuery.Format1R\aformat1\"K\n" +
+	"\aformat1\x18\r \x01(\x0e2\x19.ebb.v1.PlanQuery.Format1R\aformat1\x12&\n" +
+	"\x0eskip_unchanged\x18\x96\x01 \x01(\bR\rskipUnchanged\x12\x1b\n" +
+	"\bcounters\x18\x97\x01 \x01(\bR\bcounters\"K\n" +
 	"\aFormat1\x12\b\n" +
 	"\x04NONE\x10\x00\x12\f\n" +
 	"\bREVIVALS\x10\x01\x12\x13\n" +
@@ -3827,9 +3980,10 @@ const file_data_proto_rawDesc = "" +
 	"\x06filter\x18\x02 \x01(\v2\x0e.ebb.v1.FilterR\x06filter\x12\x19\n" +
 	"\bin_force\x18\x03 \x01(\bR\ainForce\x12\x1d\n" +
 	"\n" +
-	"held_after\x18\x04 \x01(\x03R\theldAfter\"!\n" +
+	"held_after\x18\x04 \x01(\x03R\theldAfter\"E\n" +
 	"\vVacantQuery\x12\x12\n" +
-	"\x04from\x18\x01 \x01(\x03R\x04from\"\x9c\x03\n" +
+	"\x04from\x18\x01 \x01(\x03R\x04from\x12\"\n" +
+	"\fspan_deletes\x18\x96\x01 \x01(\bR\vspanDeletes\"\x9c\x03\n" +
 	"\vChainsQuery\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\x03R\x02to\x12 \n" +
 	"\x04rule\x18\x02 \x01(\v2\f.ebb.v1.RuleR\x04rule\x12\x14\n" +
@@ -3860,7 +4014,7 @@ const file_data_proto_rawDesc = "" +
 	"\x04from\x18\x01 \x01(\x03R\x04from\x12\x14\n" +
 	"\x05width\x18\x02 \x01(\x03R\x05width\x12\x10\n" +
 	"\x03job\x18\x03 \x01(\x04R\x03job\x12\x18\n" +
-	"\aattempt\x18\x04 \x01(\x04R\aattempt\"\xf6\x05\n" +
+	"\aattempt\x18\x04 \x01(\x04R\aattempt\"\xd1\x06\n" +
 	"\n" +
 	"PageResult\x12\x0e\n" +
 	"\x02at\x18\x01 \x01(\x03R\x02at\x12\x12\n" +
@@ -3883,8 +4037,10 @@ const file_data_proto_rawDesc = "" +
 	"\funattributed\x183 \x01(\x04R\funattributed\x12)\n" +
 	"\aundated\x184 \x03(\v2\x0f.ebb.v1.UndatedR\aundated\x12+\n" +
 	"\x06groups\x18\xa0\x01 \x03(\v2\x12.ebb.v1.GroupTotalR\x06groups\x12-\n" +
-	"\bunjudged\x18\xa1\x01 \x01(\v2\x10.ebb.v1.UnjudgedR\bunjudged\x12:\n" +
-	"\fkey_versions\x18\xc8\x01 \x01(\v2\x16.ebb.v1.VersionsResultR\vkeyVersions\"\xd1\x02\n" +
+	"\bunjudged\x18\xa1\x01 \x01(\v2\x10.ebb.v1.UnjudgedR\bunjudged\x121\n" +
+	"\x14switches_span_delete\x18\x96\x01 \x01(\bR\x12switchesSpanDelete\x12&\n" +
+	"\x06trends\x18\x97\x01 \x03(\v2\r.ebb.v1.TrendR\x06trends\x12:\n" +
+	"\fkey_versions\x18\xc8\x01 \x01(\v2\x16.ebb.v1.VersionsResultR\vkeyVersions\"\xf0\x02\n" +
 	"\x06Change\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12'\n" +
 	"\x06before\x18\x02 \x01(\v2\x0f.ebb.v1.VersionR\x06before\x12%\n" +
@@ -3896,7 +4052,8 @@ const file_data_proto_rawDesc = "" +
 	"\tundamaged\x18\b \x01(\v2\x0f.ebb.v1.VersionR\tundamaged\x12\x1a\n" +
 	"\bnegative\x18\t \x01(\bR\bnegative\x12\x1b\n" +
 	"\tadds_only\x18\n" +
-	" \x01(\bR\baddsOnly\"\xdf\x01\n" +
+	" \x01(\bR\baddsOnly\x12\x1d\n" +
+	"\tunchanged\x18\x96\x01 \x01(\bR\tunchanged\"\xdf\x01\n" +
 	"\vListedWrite\x12 \n" +
 	"\vtransaction\x18\x01 \x01(\x06R\vtransaction\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x12\n" +
@@ -3908,7 +4065,13 @@ const file_data_proto_rawDesc = "" +
 	"\x05cause\x18\b \x01(\v2\x0f.ebb.v1.VersionR\x05cause\";\n" +
 	"\vPrefixCount\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\fR\x06prefix\x12\x14\n" +
-	"\x05count\x18\x02 \x01(\x04R\x05count\"\xb4\x02\n" +
+	"\x05count\x18\x02 \x01(\x04R\x05count\"\x92\x01\n" +
+	"\x05Trend\x12\x16\n" +
+	"\x06prefix\x18\x01 \x01(\fR\x06prefix\x12\x1a\n" +
+	"\bcounting\x18\x02 \x01(\x04R\bcounting\x12\x16\n" +
+	"\x06rising\x18\x03 \x01(\x04R\x06rising\x12\x16\n" +
+	"\x06fallen\x18\x04 \x01(\x04R\x06fallen\x12%\n" +
+	"\x0efirst_counting\x18\x05 \x01(\fR\rfirstCounting\"\xb4\x02\n" +
 	"\aSummary\x12&\n" +
 	"\x04tags\x18\x01 \x03(\v2\x12.ebb.v1.TagSummaryR\x04tags\x12(\n" +
 	"\asamples\x18\x02 \x03(\v2\x0e.ebb.v1.ChangeR\asamples\x12-\n" +
@@ -3917,7 +4080,7 @@ const file_data_proto_rawDesc = "" +
 	"\x05risen\x18\n" +
 	" \x03(\v2\x13.ebb.v1.PrefixCountR\x05risen\x12'\n" +
 	"\x04data\x18\v \x03(\v2\x13.ebb.v1.PrefixCountR\x04data\x12!\n" +
-	"\fbrought_back\x18\x05 \x01(\x04R\vbroughtBackJ\x04\b\x03\x10\x04\"\xe8\x01\n" +
+	"\fbrought_back\x18\x05 \x01(\x04R\vbroughtBackJ\x04\b\x03\x10\x04\"\x87\x02\n" +
 	"\n" +
 	"TagSummary\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\tR\x03tag\x12\x18\n" +
@@ -3929,7 +4092,8 @@ const file_data_proto_rawDesc = "" +
 	"\vfirst_write\x18\a \x01(\x03R\n" +
 	"firstWrite\x12\x1d\n" +
 	"\n" +
-	"last_write\x18\b \x01(\x03R\tlastWrite\"\x9c\x01\n" +
+	"last_write\x18\b \x01(\x03R\tlastWrite\x12\x1d\n" +
+	"\tunchanged\x18\x96\x01 \x01(\x04R\tunchanged\"\x9c\x01\n" +
 	"\x06Bucket\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x10\n" +
 	"\x03tag\x18\x02 \x01(\tR\x03tag\x12\x16\n" +
@@ -3984,7 +4148,7 @@ func file_data_proto_rawDescGZIP() []byte {
 }
 
 var file_data_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_data_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
+var file_data_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
 var file_data_proto_goTypes = []any{
 	(Code)(0),                 // 0: ebb.v1.Code
 	(Condition_Target)(0),     // 1: ebb.v1.Condition.Target
@@ -4024,18 +4188,19 @@ var file_data_proto_goTypes = []any{
 	(*Change)(nil),            // 35: ebb.v1.Change
 	(*ListedWrite)(nil),       // 36: ebb.v1.ListedWrite
 	(*PrefixCount)(nil),       // 37: ebb.v1.PrefixCount
-	(*Summary)(nil),           // 38: ebb.v1.Summary
-	(*TagSummary)(nil),        // 39: ebb.v1.TagSummary
-	(*Bucket)(nil),            // 40: ebb.v1.Bucket
-	(*Idempotency)(nil),       // 41: ebb.v1.Idempotency
-	(*VersionsQuery)(nil),     // 42: ebb.v1.VersionsQuery
-	(*Aggregate)(nil),         // 43: ebb.v1.Aggregate
-	(*Rule)(nil),              // 44: ebb.v1.Rule
-	(*Exceptions)(nil),        // 45: ebb.v1.Exceptions
-	(*Filter)(nil),            // 46: ebb.v1.Filter
-	(*GroupTotal)(nil),        // 47: ebb.v1.GroupTotal
-	(*Unjudged)(nil),          // 48: ebb.v1.Unjudged
-	(*VersionsResult)(nil),    // 49: ebb.v1.VersionsResult
+	(*Trend)(nil),             // 38: ebb.v1.Trend
+	(*Summary)(nil),           // 39: ebb.v1.Summary
+	(*TagSummary)(nil),        // 40: ebb.v1.TagSummary
+	(*Bucket)(nil),            // 41: ebb.v1.Bucket
+	(*Idempotency)(nil),       // 42: ebb.v1.Idempotency
+	(*VersionsQuery)(nil),     // 43: ebb.v1.VersionsQuery
+	(*Aggregate)(nil),         // 44: ebb.v1.Aggregate
+	(*Rule)(nil),              // 45: ebb.v1.Rule
+	(*Exceptions)(nil),        // 46: ebb.v1.Exceptions
+	(*Filter)(nil),            // 47: ebb.v1.Filter
+	(*GroupTotal)(nil),        // 48: ebb.v1.GroupTotal
+	(*Unjudged)(nil),          // 49: ebb.v1.Unjudged
+	(*VersionsResult)(nil),    // 50: ebb.v1.VersionsResult
 }
 var file_data_proto_depIdxs = []int32{
 	5,  // 0: ebb.v1.Range.span:type_name -> ebb.v1.Span
@@ -4053,7 +4218,7 @@ var file_data_proto_depIdxs = []int32{
 	16, // 12: ebb.v1.Txn.then:type_name -> ebb.v1.Write
 	16, // 13: ebb.v1.Txn.otherwise:type_name -> ebb.v1.Write
 	5,  // 14: ebb.v1.Txn.reads:type_name -> ebb.v1.Span
-	41, // 15: ebb.v1.Txn.idempotency:type_name -> ebb.v1.Idempotency
+	42, // 15: ebb.v1.Txn.idempotency:type_name -> ebb.v1.Idempotency
 	5,  // 16: ebb.v1.TakenBack.spans:type_name -> ebb.v1.Span
 	5,  // 17: ebb.v1.Instant.spans:type_name -> ebb.v1.Span
 	5,  // 18: ebb.v1.Page.spans:type_name -> ebb.v1.Span
@@ -4065,42 +4230,43 @@ var file_data_proto_depIdxs = []int32{
 	28, // 24: ebb.v1.Page.chosen:type_name -> ebb.v1.ChosenQuery
 	29, // 25: ebb.v1.Page.vacant:type_name -> ebb.v1.VacantQuery
 	30, // 26: ebb.v1.Page.chains:type_name -> ebb.v1.ChainsQuery
-	42, // 27: ebb.v1.Page.versions:type_name -> ebb.v1.VersionsQuery
-	43, // 28: ebb.v1.RowsQuery.aggregate:type_name -> ebb.v1.Aggregate
-	43, // 29: ebb.v1.DiffQuery.aggregate:type_name -> ebb.v1.Aggregate
-	44, // 30: ebb.v1.PlanQuery.rule:type_name -> ebb.v1.Rule
-	45, // 31: ebb.v1.PlanQuery.exceptions:type_name -> ebb.v1.Exceptions
+	43, // 27: ebb.v1.Page.versions:type_name -> ebb.v1.VersionsQuery
+	44, // 28: ebb.v1.RowsQuery.aggregate:type_name -> ebb.v1.Aggregate
+	44, // 29: ebb.v1.DiffQuery.aggregate:type_name -> ebb.v1.Aggregate
+	45, // 30: ebb.v1.PlanQuery.rule:type_name -> ebb.v1.Rule
+	46, // 31: ebb.v1.PlanQuery.exceptions:type_name -> ebb.v1.Exceptions
 	27, // 32: ebb.v1.PlanQuery.writes:type_name -> ebb.v1.WritesQuery
 	4,  // 33: ebb.v1.PlanQuery.format1:type_name -> ebb.v1.PlanQuery.Format1
-	46, // 34: ebb.v1.ChosenQuery.filter:type_name -> ebb.v1.Filter
-	44, // 35: ebb.v1.ChainsQuery.rule:type_name -> ebb.v1.Rule
+	47, // 34: ebb.v1.ChosenQuery.filter:type_name -> ebb.v1.Filter
+	45, // 35: ebb.v1.ChainsQuery.rule:type_name -> ebb.v1.Rule
 	11, // 36: ebb.v1.PageResult.versions:type_name -> ebb.v1.Version
 	35, // 37: ebb.v1.PageResult.changes:type_name -> ebb.v1.Change
-	38, // 38: ebb.v1.PageResult.summary:type_name -> ebb.v1.Summary
-	40, // 39: ebb.v1.PageResult.buckets:type_name -> ebb.v1.Bucket
+	39, // 38: ebb.v1.PageResult.summary:type_name -> ebb.v1.Summary
+	41, // 39: ebb.v1.PageResult.buckets:type_name -> ebb.v1.Bucket
 	36, // 40: ebb.v1.PageResult.writes:type_name -> ebb.v1.ListedWrite
 	32, // 41: ebb.v1.PageResult.census:type_name -> ebb.v1.Census
 	31, // 42: ebb.v1.PageResult.undated:type_name -> ebb.v1.Undated
-	47, // 43: ebb.v1.PageResult.groups:type_name -> ebb.v1.GroupTotal
-	48, // 44: ebb.v1.PageResult.unjudged:type_name -> ebb.v1.Unjudged
-	49, // 45: ebb.v1.PageResult.key_versions:type_name -> ebb.v1.VersionsResult
-	11, // 46: ebb.v1.Change.before:type_name -> ebb.v1.Version
-	11, // 47: ebb.v1.Change.after:type_name -> ebb.v1.Version
-	11, // 48: ebb.v1.Change.discarded:type_name -> ebb.v1.Version
-	11, // 49: ebb.v1.Change.undamaged:type_name -> ebb.v1.Version
-	11, // 50: ebb.v1.ListedWrite.version:type_name -> ebb.v1.Version
-	11, // 51: ebb.v1.ListedWrite.cause:type_name -> ebb.v1.Version
-	39, // 52: ebb.v1.Summary.tags:type_name -> ebb.v1.TagSummary
-	35, // 53: ebb.v1.Summary.samples:type_name -> ebb.v1.Change
-	37, // 54: ebb.v1.Summary.lowered:type_name -> ebb.v1.PrefixCount
-	37, // 55: ebb.v1.Summary.fallen:type_name -> ebb.v1.PrefixCount
-	37, // 56: ebb.v1.Summary.risen:type_name -> ebb.v1.PrefixCount
-	37, // 57: ebb.v1.Summary.data:type_name -> ebb.v1.PrefixCount
-	58, // [58:58] is the sub-list for method output_type
-	58, // [58:58] is the sub-list for method input_type
-	58, // [58:58] is the sub-list for extension type_name
-	58, // [58:58] is the sub-list for extension extendee
-	0,  // [0:58] is the sub-list for field type_name
+	48, // 43: ebb.v1.PageResult.groups:type_name -> ebb.v1.GroupTotal
+	49, // 44: ebb.v1.PageResult.unjudged:type_name -> ebb.v1.Unjudged
+	38, // 45: ebb.v1.PageResult.trends:type_name -> ebb.v1.Trend
+	50, // 46: ebb.v1.PageResult.key_versions:type_name -> ebb.v1.VersionsResult
+	11, // 47: ebb.v1.Change.before:type_name -> ebb.v1.Version
+	11, // 48: ebb.v1.Change.after:type_name -> ebb.v1.Version
+	11, // 49: ebb.v1.Change.discarded:type_name -> ebb.v1.Version
+	11, // 50: ebb.v1.Change.undamaged:type_name -> ebb.v1.Version
+	11, // 51: ebb.v1.ListedWrite.version:type_name -> ebb.v1.Version
+	11, // 52: ebb.v1.ListedWrite.cause:type_name -> ebb.v1.Version
+	40, // 53: ebb.v1.Summary.tags:type_name -> ebb.v1.TagSummary
+	35, // 54: ebb.v1.Summary.samples:type_name -> ebb.v1.Change
+	37, // 55: ebb.v1.Summary.lowered:type_name -> ebb.v1.PrefixCount
+	37, // 56: ebb.v1.Summary.fallen:type_name -> ebb.v1.PrefixCount
+	37, // 57: ebb.v1.Summary.risen:type_name -> ebb.v1.PrefixCount
+	37, // 58: ebb.v1.Summary.data:type_name -> ebb.v1.PrefixCount
+	59, // [59:59] is the sub-list for method output_type
+	59, // [59:59] is the sub-list for method input_type
+	59, // [59:59] is the sub-list for extension type_name
+	59, // [59:59] is the sub-list for extension extendee
+	0,  // [0:59] is the sub-list for field type_name
 }
 
 func init() { file_data_proto_init() }
@@ -4130,7 +4296,7 @@ func file_data_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_data_proto_rawDesc), len(file_data_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   36,
+			NumMessages:   37,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -232,6 +232,8 @@ type PreviewRewind struct {
 	Rule        *Rule   `protobuf:"bytes,4,opt,name=rule,proto3" json:"rule,omitempty"`
 	At          int64   `protobuf:"varint,5,opt,name=at,proto3" json:"at,omitempty"`
 	MaxDiscards *uint64 `protobuf:"varint,8,opt,name=max_discards,json=maxDiscards,proto3,oneof" json:"max_discards,omitempty"`
+	// As in StartRewind.
+	NotCounters []*Span `protobuf:"bytes,150,rep,name=not_counters,json=notCounters,proto3" json:"not_counters,omitempty"`
 	// Without either, the answer has the account and, unless the rewind is plain, the summary.
 	//
 	// Types that are valid to be assigned to Listing:
@@ -313,6 +315,13 @@ func (x *PreviewRewind) GetMaxDiscards() uint64 {
 		return *x.MaxDiscards
 	}
 	return 0
+}
+
+func (x *PreviewRewind) GetNotCounters() []*Span {
+	if x != nil {
+		return x.NotCounters
+	}
+	return nil
 }
 
 func (x *PreviewRewind) GetListing() isPreviewRewind_Listing {
@@ -423,6 +432,8 @@ type PreviewResult struct {
 	More bool `protobuf:"varint,6,opt,name=more,proto3" json:"more,omitempty"`
 	// With working: the node has given up waiting for a range, and the next question starts again.
 	Setback *Error `protobuf:"bytes,7,opt,name=setback,proto3" json:"setback,omitempty"`
+	// If the refusal is for lowering what may be counters, the prefixes that they are in.
+	Counters []*PrefixCount `protobuf:"bytes,150,rep,name=counters,proto3" json:"counters,omitempty"`
 	// The refusal lasts only until an upgrade has ended, whatever becomes of the dependents.
 	AwaitsUpgrade bool `protobuf:"varint,40,opt,name=awaits_upgrade,json=awaitsUpgrade,proto3" json:"awaits_upgrade,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -504,6 +515,13 @@ func (x *PreviewResult) GetMore() bool {
 func (x *PreviewResult) GetSetback() *Error {
 	if x != nil {
 		return x.Setback
+	}
+	return nil
+}
+
+func (x *PreviewResult) GetCounters() []*PrefixCount {
+	if x != nil {
+		return x.Counters
 	}
 	return nil
 }
@@ -925,21 +943,22 @@ const file_repair_proto_rawDesc = "" +
 	"\x0eadds_only_keys\x18\v \x03(\fR\faddsOnlyKeys\x12\x1f\n" +
 	"\vlast_chosen\x18\f \x01(\x03R\n" +
 	"lastChosen\x12\x1c\n" +
-	"\tunchecked\x18\r \x01(\x04R\tunchecked\"\xc8\x02\n" +
+	"\tunchecked\x18\r \x01(\x04R\tunchecked\"\xfa\x02\n" +
 	"\rPreviewRewind\x12\"\n" +
 	"\x05spans\x18\x01 \x03(\v2\f.ebb.v1.SpanR\x05spans\x12\"\n" +
 	"\x05leave\x18\x02 \x03(\v2\f.ebb.v1.SpanR\x05leave\x12\x0e\n" +
 	"\x02to\x18\x03 \x01(\x03R\x02to\x12 \n" +
 	"\x04rule\x18\x04 \x01(\v2\f.ebb.v1.RuleR\x04rule\x12\x0e\n" +
 	"\x02at\x18\x05 \x01(\x03R\x02at\x12&\n" +
-	"\fmax_discards\x18\b \x01(\x04H\x01R\vmaxDiscards\x88\x01\x01\x12(\n" +
+	"\fmax_discards\x18\b \x01(\x04H\x01R\vmaxDiscards\x88\x01\x01\x120\n" +
+	"\fnot_counters\x18\x96\x01 \x03(\v2\f.ebb.v1.SpanR\vnotCounters\x12(\n" +
 	"\achanges\x18\x06 \x01(\v2\f.ebb.v1.PageH\x00R\achanges\x12?\n" +
 	"\ftransactions\x18\a \x01(\v2\x19.ebb.v1.TransactionsQueryH\x00R\ftransactionsB\t\n" +
 	"\alistingB\x0f\n" +
 	"\r_max_discards\"=\n" +
 	"\x11TransactionsQuery\x12\x12\n" +
 	"\x04skip\x18\x01 \x01(\x04R\x04skip\x12\x14\n" +
-	"\x05limit\x18\x02 \x01(\x04R\x05limit\"\xc2\x02\n" +
+	"\x05limit\x18\x02 \x01(\x04R\x05limit\"\xf4\x02\n" +
 	"\rPreviewResult\x12\x18\n" +
 	"\aworking\x18\x01 \x01(\bR\aworking\x12)\n" +
 	"\aaccount\x18\x02 \x01(\v2\x0f.ebb.v1.AccountR\aaccount\x12'\n" +
@@ -947,7 +966,8 @@ const file_repair_proto_rawDesc = "" +
 	"\x04page\x18\x04 \x01(\v2\x12.ebb.v1.PageResultR\x04page\x127\n" +
 	"\ftransactions\x18\x05 \x03(\v2\x13.ebb.v1.TransactionR\ftransactions\x12\x12\n" +
 	"\x04more\x18\x06 \x01(\bR\x04more\x12'\n" +
-	"\asetback\x18\a \x01(\v2\r.ebb.v1.ErrorR\asetback\x12%\n" +
+	"\asetback\x18\a \x01(\v2\r.ebb.v1.ErrorR\asetback\x120\n" +
+	"\bcounters\x18\x96\x01 \x03(\v2\x13.ebb.v1.PrefixCountR\bcounters\x12%\n" +
 	"\x0eawaits_upgrade\x18( \x01(\bR\rawaitsUpgrade\"\xbf\x01\n" +
 	"\vTransaction\x12\x0e\n" +
 	"\x02at\x18\x01 \x01(\x03R\x02at\x12,\n" +
@@ -1026,26 +1046,28 @@ var file_repair_proto_depIdxs = []int32{
 	11, // 2: ebb.v1.PreviewRewind.spans:type_name -> ebb.v1.Span
 	11, // 3: ebb.v1.PreviewRewind.leave:type_name -> ebb.v1.Span
 	12, // 4: ebb.v1.PreviewRewind.rule:type_name -> ebb.v1.Rule
-	13, // 5: ebb.v1.PreviewRewind.changes:type_name -> ebb.v1.Page
-	3,  // 6: ebb.v1.PreviewRewind.transactions:type_name -> ebb.v1.TransactionsQuery
-	1,  // 7: ebb.v1.PreviewResult.account:type_name -> ebb.v1.Account
-	14, // 8: ebb.v1.PreviewResult.refusal:type_name -> ebb.v1.Error
-	15, // 9: ebb.v1.PreviewResult.page:type_name -> ebb.v1.PageResult
-	5,  // 10: ebb.v1.PreviewResult.transactions:type_name -> ebb.v1.Transaction
-	14, // 11: ebb.v1.PreviewResult.setback:type_name -> ebb.v1.Error
-	0,  // 12: ebb.v1.Transaction.fate:type_name -> ebb.v1.Transaction.Fate
-	16, // 13: ebb.v1.Transaction.writes:type_name -> ebb.v1.ListedWrite
-	11, // 14: ebb.v1.Stage.spans:type_name -> ebb.v1.Span
-	17, // 15: ebb.v1.Stage.exceptions:type_name -> ebb.v1.Exceptions
-	9,  // 16: ebb.v1.SpanDelete.parts:type_name -> ebb.v1.SpanDelete.Part
-	11, // 17: ebb.v1.Mend.span:type_name -> ebb.v1.Span
-	7,  // 18: ebb.v1.Mend.records:type_name -> ebb.v1.SpanDelete
-	11, // 19: ebb.v1.SpanDelete.Part.spans:type_name -> ebb.v1.Span
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	11, // 5: ebb.v1.PreviewRewind.not_counters:type_name -> ebb.v1.Span
+	13, // 6: ebb.v1.PreviewRewind.changes:type_name -> ebb.v1.Page
+	3,  // 7: ebb.v1.PreviewRewind.transactions:type_name -> ebb.v1.TransactionsQuery
+	1,  // 8: ebb.v1.PreviewResult.account:type_name -> ebb.v1.Account
+	14, // 9: ebb.v1.PreviewResult.refusal:type_name -> ebb.v1.Error
+	15, // 10: ebb.v1.PreviewResult.page:type_name -> ebb.v1.PageResult
+	5,  // 11: ebb.v1.PreviewResult.transactions:type_name -> ebb.v1.Transaction
+	14, // 12: ebb.v1.PreviewResult.setback:type_name -> ebb.v1.Error
+	10, // 13: ebb.v1.PreviewResult.counters:type_name -> ebb.v1.PrefixCount
+	0,  // 14: ebb.v1.Transaction.fate:type_name -> ebb.v1.Transaction.Fate
+	16, // 15: ebb.v1.Transaction.writes:type_name -> ebb.v1.ListedWrite
+	11, // 16: ebb.v1.Stage.spans:type_name -> ebb.v1.Span
+	17, // 17: ebb.v1.Stage.exceptions:type_name -> ebb.v1.Exceptions
+	9,  // 18: ebb.v1.SpanDelete.parts:type_name -> ebb.v1.SpanDelete.Part
+	11, // 19: ebb.v1.Mend.span:type_name -> ebb.v1.Span
+	7,  // 20: ebb.v1.Mend.records:type_name -> ebb.v1.SpanDelete
+	11, // 21: ebb.v1.SpanDelete.Part.spans:type_name -> ebb.v1.Span
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_repair_proto_init() }

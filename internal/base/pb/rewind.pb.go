@@ -125,7 +125,9 @@ type Job struct {
 	Rounds uint64 `protobuf:"varint,45,opt,name=rounds,proto3" json:"rounds,omitempty"`
 	Seen   *Seen  `protobuf:"bytes,40,opt,name=seen,proto3" json:"seen,omitempty"`
 	// When the latest attempt began to fence, which is before any timestamp that it can commit at. It came with cluster version 3.
-	FencingSince  int64 `protobuf:"varint,46,opt,name=fencing_since,json=fencingSince,proto3" json:"fencing_since,omitempty"`
+	FencingSince int64 `protobuf:"varint,46,opt,name=fencing_since,json=fencingSince,proto3" json:"fencing_since,omitempty"`
+	// As in StartRewind. It is stored from cluster version 4.
+	NotCounters   []*Span `protobuf:"bytes,150,rep,name=not_counters,json=notCounters,proto3" json:"not_counters,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -375,6 +377,13 @@ func (x *Job) GetFencingSince() int64 {
 		return x.FencingSince
 	}
 	return 0
+}
+
+func (x *Job) GetNotCounters() []*Span {
+	if x != nil {
+		return x.NotCounters
+	}
+	return nil
 }
 
 // Seen bounds a plain rewind by a preview that was made at a timestamp. The rewind is refused if its spans have had more
@@ -646,7 +655,10 @@ type StartRewind struct {
 	// It is no part of the plan that the token names.
 	Seen *Seen `protobuf:"bytes,19,opt,name=seen,proto3" json:"seen,omitempty"`
 	// From the answer to an earlier StartRewind. Without a valid one, the request starts nothing and is given one.
-	Ticket        uint64 `protobuf:"fixed64,20,opt,name=ticket,proto3" json:"ticket,omitempty"`
+	Ticket uint64 `protobuf:"fixed64,20,opt,name=ticket,proto3" json:"ticket,omitempty"`
+	// Keys that the user says are no counters. Elsewhere, a filtered rewind is refused if it would lower a number that only ever rose.
+	// It is no part of the plan that the token names.
+	NotCounters   []*Span `protobuf:"bytes,150,rep,name=not_counters,json=notCounters,proto3" json:"not_counters,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -784,6 +796,13 @@ func (x *StartRewind) GetTicket() uint64 {
 		return x.Ticket
 	}
 	return 0
+}
+
+func (x *StartRewind) GetNotCounters() []*Span {
+	if x != nil {
+		return x.NotCounters
+	}
+	return nil
 }
 
 type GetRewind struct {
@@ -995,7 +1014,7 @@ const file_rewind_proto_rawDesc = "" +
 	"\n" +
 	"\frewind.proto\x12\x06ebb.v1\x1a\n" +
 	"data.proto\x1a\ffilter.proto\x1a\frepair.proto\x1a\n" +
-	"rule.proto\"\xa0\b\n" +
+	"rule.proto\"\xd2\b\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\"\n" +
 	"\x05spans\x18\x02 \x03(\v2\f.ebb.v1.SpanR\x05spans\x12\x1d\n" +
@@ -1029,7 +1048,8 @@ const file_rewind_proto_rawDesc = "" +
 	"\ttakeovers\x18\x1e \x01(\x04R\ttakeovers\x12\x16\n" +
 	"\x06rounds\x18- \x01(\x04R\x06rounds\x12 \n" +
 	"\x04seen\x18( \x01(\v2\f.ebb.v1.SeenR\x04seen\x12#\n" +
-	"\rfencing_since\x18. \x01(\x03R\ffencingSince\"T\n" +
+	"\rfencing_since\x18. \x01(\x03R\ffencingSince\x120\n" +
+	"\fnot_counters\x18\x96\x01 \x03(\v2\f.ebb.v1.SpanR\vnotCounters\"T\n" +
 	"\x05Phase\x12\n" +
 	"\n" +
 	"\x06ARMING\x10\x00\x12\v\n" +
@@ -1056,7 +1076,7 @@ const file_rewind_proto_rawDesc = "" +
 	"\x02at\x18\x01 \x01(\x03R\x02at\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\x04R\aattempt\x12'\n" +
 	"\x05phase\x18\x03 \x01(\x0e2\x11.ebb.v1.Job.PhaseR\x05phase\x12\x10\n" +
-	"\x03why\x18\x04 \x01(\tR\x03why\"\x83\x04\n" +
+	"\x03why\x18\x04 \x01(\tR\x03why\"\xb5\x04\n" +
 	"\vStartRewind\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\fR\x05token\x12\"\n" +
 	"\x05spans\x18\x02 \x03(\v2\f.ebb.v1.SpanR\x05spans\x12\x0e\n" +
@@ -1075,7 +1095,8 @@ const file_rewind_proto_rawDesc = "" +
 	"\x05piece\x18\f \x01(\v2\x11.ebb.v1.ListPieceR\x05piece\x12\x19\n" +
 	"\bfound_to\x18\r \x01(\bR\afoundTo\x12 \n" +
 	"\x04seen\x18\x13 \x01(\v2\f.ebb.v1.SeenR\x04seen\x12\x16\n" +
-	"\x06ticket\x18\x14 \x01(\x06R\x06ticketB\x0f\n" +
+	"\x06ticket\x18\x14 \x01(\x06R\x06ticket\x120\n" +
+	"\fnot_counters\x18\x96\x01 \x03(\v2\f.ebb.v1.SpanR\vnotCountersB\x0f\n" +
 	"\r_max_discards\"L\n" +
 	"\tGetRewind\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
@@ -1132,20 +1153,22 @@ var file_rewind_proto_depIdxs = []int32{
 	14, // 6: ebb.v1.Job.failure:type_name -> ebb.v1.Code
 	3,  // 7: ebb.v1.Job.list:type_name -> ebb.v1.KeyList
 	2,  // 8: ebb.v1.Job.seen:type_name -> ebb.v1.Seen
-	0,  // 9: ebb.v1.Setback.phase:type_name -> ebb.v1.Job.Phase
-	11, // 10: ebb.v1.StartRewind.spans:type_name -> ebb.v1.Span
-	15, // 11: ebb.v1.StartRewind.filter:type_name -> ebb.v1.Filter
-	16, // 12: ebb.v1.StartRewind.dependents:type_name -> ebb.v1.Rule.Dependents
-	11, // 13: ebb.v1.StartRewind.leave:type_name -> ebb.v1.Span
-	3,  // 14: ebb.v1.StartRewind.list:type_name -> ebb.v1.KeyList
-	4,  // 15: ebb.v1.StartRewind.piece:type_name -> ebb.v1.ListPiece
-	2,  // 16: ebb.v1.StartRewind.seen:type_name -> ebb.v1.Seen
-	1,  // 17: ebb.v1.JobList.jobs:type_name -> ebb.v1.Job
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	11, // 9: ebb.v1.Job.not_counters:type_name -> ebb.v1.Span
+	0,  // 10: ebb.v1.Setback.phase:type_name -> ebb.v1.Job.Phase
+	11, // 11: ebb.v1.StartRewind.spans:type_name -> ebb.v1.Span
+	15, // 12: ebb.v1.StartRewind.filter:type_name -> ebb.v1.Filter
+	16, // 13: ebb.v1.StartRewind.dependents:type_name -> ebb.v1.Rule.Dependents
+	11, // 14: ebb.v1.StartRewind.leave:type_name -> ebb.v1.Span
+	3,  // 15: ebb.v1.StartRewind.list:type_name -> ebb.v1.KeyList
+	4,  // 16: ebb.v1.StartRewind.piece:type_name -> ebb.v1.ListPiece
+	2,  // 17: ebb.v1.StartRewind.seen:type_name -> ebb.v1.Seen
+	11, // 18: ebb.v1.StartRewind.not_counters:type_name -> ebb.v1.Span
+	1,  // 19: ebb.v1.JobList.jobs:type_name -> ebb.v1.Job
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_rewind_proto_init() }

@@ -44,7 +44,7 @@ func AddSummary(into, from *pb.Summary) {
 	into.Tags = merge(into.Tags, from.GetTags(), CompareTags, func(a, b *pb.TagSummary) *pb.TagSummary {
 		return &pb.TagSummary{
 			Tag: a.Tag, Changed: a.Changed + b.Changed, Created: a.Created + b.Created, Deleted: a.Deleted + b.Deleted,
-			Conflicts: a.Conflicts + b.Conflicts, Discarded: a.Discarded + b.Discarded,
+			Unchanged: a.Unchanged + b.Unchanged, Conflicts: a.Conflicts + b.Conflicts, Discarded: a.Discarded + b.Discarded,
 			FirstWrite: Earlier(a.FirstWrite, b.FirstWrite), LastWrite: max(a.LastWrite, b.LastWrite),
 		}
 	})

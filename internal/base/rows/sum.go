@@ -13,6 +13,7 @@ type Sum struct {
 	count, unattributed uint64
 	firstWrite          int64
 	occupied            [][]byte
+	switchesSpanDelete  bool
 	chart               Chart
 	groups              Groups
 	unjudged            *pb.Unjudged
@@ -25,6 +26,7 @@ type Sum struct {
 func (s *Sum) Add(page *pb.PageResult) {
 	s.count, s.firstWrite, s.occupied = s.count+page.Count, Earlier(s.firstWrite, page.FirstWrite), append(s.occupied, page.Occupied...)
 	s.unattributed += page.Unattributed
+	s.switchesSpanDelete = s.switchesSpanDelete || page.SwitchesSpanDelete
 	for _, key := range page.Occupied {
 		s.bytes += len(key)
 	}
@@ -64,7 +66,7 @@ func (s *Sum) Summary() *pb.Summary { return sumOf(s.summaries...) }
 // Page returns the sum of the pages.
 func (s *Sum) Page() *pb.PageResult {
 	page := &pb.PageResult{Count: s.count, Unattributed: s.unattributed, FirstWrite: s.firstWrite, Occupied: s.occupied, Buckets: s.chart.Buckets}
-	page.Groups, page.Unjudged = s.groups.Totals(), s.unjudged
+	page.Groups, page.Unjudged, page.SwitchesSpanDelete = s.groups.Totals(), s.unjudged, s.switchesSpanDelete
 	if len(s.summaries) > 0 {
 		page.Summary = s.Summary()
 	}

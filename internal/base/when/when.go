@@ -80,6 +80,11 @@ func parseTime(s string, now time.Time) (time.Time, error) {
 		d, err := ParseDuration(age)
 		return now.Add(-d), err
 	}
+	if length, ahead := strings.CutPrefix(s, "+"); ahead {
+		if _, err := ParseDuration(length); err == nil {
+			return now, fmt.Errorf("%q is in the future; for an age type -%s", s, strings.ReplaceAll(length, " ", ""))
+		}
+	}
 	if _, err := ParseDuration(s); err == nil {
 		return now, fmt.Errorf("%q is a length of time; for an age type -%s", s, strings.ReplaceAll(s, " ", ""))
 	}
@@ -113,6 +118,18 @@ func readCalendar(s string) (calendarTime, bool) {
 	}
 	day, err := time.Parse(time.DateOnly, s)
 	return calendarTime{wall: day, hasDate: true}, err == nil
+}
+
+// NeedsZone reports whether s is a date or a time of day that names no zone.
+func NeedsZone(s string) bool {
+	c, ok := readCalendar(strings.Join(strings.Fields(s), " "))
+	return ok && c.zone == nil
+}
+
+// IsTimeOfDay reports whether s is one without a date, which may mean yesterday's.
+func IsTimeOfDay(s string) bool {
+	c, ok := readCalendar(strings.Join(strings.Fields(s), " "))
+	return ok && !c.hasDate
 }
 
 func parseCalendar(s string, now time.Time) (time.Time, error) {

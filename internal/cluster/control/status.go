@@ -232,7 +232,7 @@ func (d *diagnosis) metaRange(f Facts) {
 	if f.metaDown {
 		why := cmp.Or(d.reasons[pb.MetaRange], "the meta range does not answer")
 		d.addf(pb.Problem_RANGE_UNAVAILABLE, pb.MetaRange, 0, "%s (%d of its %d nodes are up). Until it is back, "+
-			"other ranges serve, but rewinds, pins, settings, joins, repair and collection wait", why, up, up+len(down))
+			"ranges that have a majority serve, but rewinds, pins, settings, joins, repair and collection wait", why, up, up+len(down))
 	} else if rg := f.Meta.GetRange(); d.short(rg) {
 		d.addf(pb.Problem_UNDER_REPLICATED, pb.MetaRange, 0, "the meta range has %d of %d replicas up", up, max(d.wanted, len(rg.GetMembers())))
 	} else if len(f.metaBehind) > 0 {

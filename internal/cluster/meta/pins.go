@@ -192,6 +192,14 @@ func (tx *Tx) peekWindow() (window, error) {
 	return windowOf(entries, tx.at)
 }
 
+func (tx *Tx) tooOld(at, edge int64) error {
+	seeded, err := tx.Get(seededByKey)
+	if err != nil {
+		return err
+	}
+	return keys.TooOld(at, edge, seeded.At)
+}
+
 // putPin stores a pin, which does not expire before paced time has reached due, and returns what it stored.
 func (tx *Tx) putPin(w window, pin *pb.Pin, due int64) (*pb.Pin, error) {
 	stored := &pb.Pin{Name: pin.Name, At: pin.At, Owner: pin.Owner, Expires: pin.Expires}
@@ -205,8 +213,7 @@ func (tx *Tx) putPin(w window, pin *pb.Pin, due int64) (*pb.Pin, error) {
 	} else if held, err = tx.heldAt(pin.At, pin.Spans); err != nil {
 		return nil, err
 	} else if len(keys.Subtract(pin.Spans, held)) > 0 {
-		return nil, &pb.Error{Code: pb.Code_TOO_OLD, Earliest: earliest, Message: hlc.Format(pin.At) +
-			" is older than the retention window; the earliest readable time is " + hlc.Format(earliest)}
+		return nil, tx.tooOld(pin.At, earliest)
 	}
 	if stored.Spans, err = tx.fit(pin, held); err != nil {
 		return nil, err

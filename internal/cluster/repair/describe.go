@@ -91,9 +91,10 @@ func (p *Plan) Summary(ctx context.Context) (*pb.PageResult, error) {
 		return nil
 	})
 	result := &pb.PageResult{At: p.At(), Summary: sum.Summary(), Format1Revivals: p.revived}
+	altered := &pb.Page_Plan{Plan: &pb.PlanQuery{SkipUnchanged: true}}
 	for rest, samples := p.Spans, &result.Summary.Samples; err == nil && len(rest) > 0 && len(*samples) < rows.MaxSamples; {
 		var page *pb.PageResult
-		if page, err = p.Changes(ctx, &pb.Page{Spans: rest, Limit: uint64(rows.MaxSamples - len(*samples))}); err == nil {
+		if page, err = p.Changes(ctx, &pb.Page{Spans: rest, Limit: uint64(rows.MaxSamples - len(*samples)), Query: altered}); err == nil {
 			for _, change := range page.Changes {
 				*samples = append(*samples, rows.Sample(change))
 			}
@@ -154,6 +155,7 @@ func (p *Plan) firstChanges(ctx context.Context, stretch []*pb.Span, query *pb.P
 		q = p.ask(exceptions, exceptions)
 	}
 	q.ConflictsOnly, q.DoubtfulOnly, q.Discarded = options.GetConflictsOnly(), options.GetDoubtfulOnly(), options.GetDiscarded()
+	q.SkipUnchanged = options.GetSkipUnchanged()
 	err = p.env.Router.Each(ctx, stretch, 1, func(ctx context.Context, _ *pb.Range, spans []*pb.Span) (err error) {
 		if result, err = p.page(ctx, spans, p.At(), &pb.Page{Limit: query.Limit, Query: &pb.Page_Plan{Plan: q}}); err != nil {
 			return err

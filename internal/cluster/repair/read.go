@@ -93,7 +93,7 @@ func (p *Plan) withSpanDeletes(q *pb.ChainsQuery) *pb.ChainsQuery {
 
 // takePage counts a page's census and unpacks its chains, and only then needs the plan to itself. It counts what the plan has grown by.
 func (p *Plan) takePage(ctx context.Context, covered *pb.Span, q *pb.ChainsQuery, page *pb.PageResult, take func(*part, *pb.ChainsQuery, *chain.Page) error) error {
-	if page.Census == nil && page.Summary == nil && len(page.Chains) == 0 {
+	if page.Census == nil && page.Summary == nil && len(page.Chains) == 0 && len(page.Trends) == 0 {
 		return nil
 	}
 	var chains chain.Page
@@ -107,6 +107,7 @@ func (p *Plan) takePage(ctx context.Context, covered *pb.Span, q *pb.ChainsQuery
 		p.summary.AddSummary(page.Summary)
 		p.located += int64(p.summary.Bytes())
 	}
+	p.located += p.trends.take(covered, page.Trends)
 	grown := p.census.bytes.Load() + p.graph.bytes() + p.ledgers.bytes + p.located - p.held
 	p.held += grown
 	held := p.held

@@ -37,6 +37,8 @@ type coordinator struct {
 
 	// matched says that the job is known to find something.
 	matched bool
+	// notCounters are the request's. Below cluster version 4 the record lacks them, so a coordinator that takes over may refuse the job.
+	notCounters []*pb.Span
 	// plan is a selective rewind's, and staged names the attempt of which the ranges may have pieces.
 	plan    *repair.Plan
 	staged  *pb.Stage

@@ -2,6 +2,7 @@ package rewind
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/ebbkv/ebb/internal/base/keys"
@@ -136,7 +137,11 @@ func (c *coordinator) solve(ctx context.Context, err error) error {
 	if refusal := c.plan.Refusal(c.job.MaxDiscards); refusal != nil {
 		return refusal
 	}
-	return nil
+	lowered, err := c.plan.LoweredCounters(ctx, keys.Normalize(slices.Concat(c.job.NotCounters, c.notCounters)))
+	if err == nil && len(lowered) > 0 {
+		return repair.CounterRefusal(lowered)
+	}
+	return err
 }
 
 // decide is the last round, inside the fences of the ranges that have been written since the one before.

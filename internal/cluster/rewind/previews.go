@@ -161,6 +161,10 @@ func (p *previews) answer(ctx context.Context, req *pb.PreviewRewind) (*pb.Previ
 		if result.Account, result.Refusal = plan.Account().CloneVT(), plan.Refusal(req.MaxDiscards); spec.Rule.Selective() {
 			result.Page, err = plan.Summary(ctx)
 		}
+		if err == nil && result.Refusal == nil {
+			result.Counters, err = plan.LoweredCounters(ctx, req.NotCounters)
+			result.Refusal = repair.CounterRefusal(result.Counters)
+		}
 	}
 	return result, err
 }

@@ -30,6 +30,9 @@ func (j *Jobs) record(ctx context.Context, tx *meta.Tx, plan *pb.Job, number fun
 		Undoes: plan.Undoes, User: plan.User, Reason: plan.Reason, List: plan.List, Seen: plan.Seen,
 		Requested: tx.Now(), Phase: pb.Job_ARMING, Coordinator: j.cfg.Node, Attempt: 1,
 	}
+	if j.cfg.Policy().ClusterVersion() >= pb.Version4 {
+		job.NotCounters = plan.NotCounters
+	}
 	putSpans(tx, job, plan.Spans)
 	if job.List != nil {
 		if err := claimList(tx, job); err != nil {

@@ -115,7 +115,7 @@ func (j *Jobs) start(ctx context.Context, user string, req *pb.StartRewind) (*pb
 		}
 		return job, j.checkSamePlan(ctx, job, plan)
 	}
-	j.launch(&coordinator{job: job, asked: plan.Spans, matched: matched})
+	j.launch(&coordinator{job: job, asked: plan.Spans, matched: matched, notCounters: plan.NotCounters})
 	return job, nil
 }
 
@@ -177,6 +177,7 @@ func (j *Jobs) plan(ctx context.Context, req *pb.StartRewind) (*pb.Job, error) {
 	}
 	if req.Undoes == 0 {
 		job := &pb.Job{Spans: req.Spans, To: req.To, Leave: req.Leave, MaxDiscards: req.MaxDiscards, Reason: req.Reason, List: req.List, Seen: req.Seen}
+		job.NotCounters = req.NotCounters
 		job.Rule = &pb.Rule{Filter: filterWith(req.Filter, req.OnlyTag), Dependents: req.Dependents, Listed: req.List != nil}
 		return job, nil
 	}

@@ -60,6 +60,7 @@ func (l *ledgerDrill) find(ctx context.Context, from client.Timestamp) (plan cli
 		Spans: []client.Span{l.everything()}, Filter: client.Filter{Tags: []string{ledger.BadTag}},
 		Leave: []client.Span{client.Prefix(l.service.Counters())}, Dependents: l.Dependents, Reason: "drill: repair the bad deploy",
 	}
+	plan.NotCounters = plan.Spans // in a short drill, no balance may have fallen yet
 	l.activity, err = l.activityOf(ctx, ledger.BadTag, plan.Spans, from)
 	plan.To = l.activity.FirstWrite - 1
 	return plan, err

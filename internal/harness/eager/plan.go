@@ -11,7 +11,7 @@ var (
 	ErrOutside  = errors.New("a transaction to be taken back also wrote outside the spans")
 	ErrDiscards = errors.New("too many good transactions would be discarded")
 	// ErrNothing means that no write after To, on or off, matches the filter in the spans. Without
-	// a filter, it means that the spans had no key at To and have had no version since.
+	// a filter, it means that the spans had no key at To and have had no version since, and that no span delete is switched.
 	ErrNothing = errors.New("nothing matches")
 )
 

@@ -9,6 +9,8 @@ import (
 // Report is what a store says of a rewind, in a preview or afterwards. A part that is nil was not asked for.
 type Report struct {
 	Preview bool `json:",omitzero"`
+	// Stamped says that the After of each rewound key must be the rewind's own version.
+	Stamped bool `json:",omitzero"`
 	// Refused says that a preview expects a refusal.
 	Refused bool    `json:",omitzero"`
 	Counts  *Counts `json:",omitzero"`
@@ -21,8 +23,8 @@ type Report struct {
 // Counts are the sizes of an Account's lists. Outside counts transactions.
 type Counts struct{ Undone, Kept, Cut, Discarded, Outside, Negative int }
 
-// Totals count the changed keys by whether they exist before and after, the conflicts, and the versions that are discarded.
-type Totals struct{ Changed, Created, Deleted, Conflicts, Discarded int }
+// Totals count the changed keys by whether they exist before and after, those that end as they were, the conflicts, and the versions that are discarded.
+type Totals struct{ Changed, Created, Deleted, Unchanged, Conflicts, Discarded int }
 
 // KeyReport is a key that is rewound, or a conflict, or both.
 type KeyReport struct {
@@ -83,7 +85,7 @@ func (j *Job) Verify(r Report, same func(got, want Version) bool) error {
 		err = errors.Join(err, fmt.Errorf("its summary has %+v, and should have %+v: %v", *r.Totals, want, j.Account))
 	}
 	if r.Keys != nil {
-		err = errors.Join(err, j.verifyKeys(r.Keys, same))
+		err = errors.Join(err, j.verifyKeys(r.Keys, r.Stamped, same))
 	}
 	if r.Txns != nil && !j.plain() && !j.Refused() {
 		err = errors.Join(err, j.verifyTxns(r.Txns))
@@ -128,6 +130,8 @@ func (j *Job) totals() Totals {
 	t := Totals{Conflicts: len(j.Conflicts)}
 	for _, c := range j.Changes {
 		switch {
+		case c.Before.Exists == c.After.Exists && c.Before.Value == c.After.Value:
+			t.Unchanged++
 		case c.Before.Exists == c.After.Exists:
 			t.Changed++
 		case c.After.Exists:
@@ -144,7 +148,7 @@ func (j *Job) totals() Totals {
 	return t
 }
 
-func (j *Job) verifyKeys(got []KeyReport, same func(got, want Version) bool) error {
+func (j *Job) verifyKeys(got []KeyReport, stamped bool, same func(got, want Version) bool) error {
 	keys, after := slices.Clone(j.Conflicts), map[string]Version{}
 	for _, c := range j.Changes {
 		keys, after[c.Key] = append(keys, c.Key), c.After
@@ -164,7 +168,9 @@ func (j *Job) verifyKeys(got []KeyReport, same func(got, want Version) bool) err
 			wrong = fmt.Sprint("it held ", before)
 		case rewound && (k.After.Exists != want.Exists || k.After.Value != want.Value):
 			wrong = fmt.Sprint("it should get ", want)
-		case j.plain() && !same(k.After, j.store.Get(k.Key, j.To)):
+		case stamped && rewound && k.After != j.store.Get(k.Key, j.At):
+			wrong = fmt.Sprint("the rewind made ", j.store.Get(k.Key, j.At))
+		case !stamped && j.plain() && !same(k.After, j.store.Get(k.Key, j.To)):
 			wrong = fmt.Sprint("it should go back to ", j.store.Get(k.Key, j.To))
 		case k.Conflict && j.Undoes == nil && !same(k.Undamaged, j.store.Get(k.Key, first-1)):
 			wrong = fmt.Sprint("before the damage it held ", j.store.Get(k.Key, first-1))

@@ -122,7 +122,7 @@ func (s *Store) planPlain(j *Job) (found bool) {
 				j.on[w] = true
 			}
 			if j.off[w] || j.on[w] {
-				j.floor = min(j.floor, w.at()-1)
+				j.floor, found = min(j.floor, w.at()-1), true
 			}
 		}
 	}

@@ -101,7 +101,7 @@ func (r *Replica) checkHistory(q *Request, at int64) error {
 		}
 		return nil
 	} else if r.env.Window.Policy != nil && at < r.env.Window.Policy.Horizon {
-		return tooOld(at, earliest)
+		return r.tooOld(at, earliest)
 	}
 	// Only below the horizon is the node's list of pins sure to be complete.
 	return r.unknownPins(at)
@@ -129,13 +129,11 @@ func (q *Request) refuse(err error) (answered bool) {
 // checkThreshold refuses a time whose history some of spans have lost, or are about to.
 func (r *Replica) checkThreshold(at int64, t mvcc.Thresholds, spans []*pb.Span) error {
 	if threshold := t.Of(spans...); at < threshold {
-		return tooOld(at, max(threshold, r.earliest(spans)))
+		return r.tooOld(at, max(threshold, r.earliest(spans)))
 	}
 	return nil
 }
 
-func tooOld(at, earliest int64) error {
-	err := pb.Errorf(pb.Code_TOO_OLD, "%s is older than the history kept: the earliest readable time is %s", hlc.Format(at), hlc.Format(earliest))
-	err.Earliest = earliest
-	return err
+func (r *Replica) tooOld(at, edge int64) error {
+	return keys.TooOld(at, edge, r.env.Window.Policy.GetBegan())
 }

@@ -100,6 +100,7 @@ func (u *User) seesJobsIn() []*pb.Span {
 func (u *User) shown(job *pb.Job, spans []*pb.Span, allSpans bool) *pb.Job {
 	job, visible := job.CloneVT(), u.seesJobsIn()
 	u.hideOutside(job.Account)
+	job.NotCounters = keys.Common(job.NotCounters, visible)
 	hidden := keys.Subtract(spans, visible)
 	if job.Partial, job.PartialLeave = len(hidden) > 0, len(keys.Subtract(job.Leave, visible)) > 0; !job.Partial && !job.PartialLeave {
 		return job

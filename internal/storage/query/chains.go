@@ -179,7 +179,9 @@ func (c *chainsPage) visit(cursor *mvcc.Cursor) bool {
 		return false
 	}
 	q := c.query
-	c.begun = true
+	if c.begun = true; c.totals != nil {
+		c.totals.prior.take(cursor.Load(cursor.Newest()))
+	}
 	form, writes := c.read(cursor)
 	if form&chain.Stale != 0 {
 		c.pack(chain.Stale, &chain.Chain{})
@@ -192,7 +194,10 @@ func (c *chainsPage) visit(cursor *mvcc.Cursor) bool {
 	resumed := q.Skip > 0 && bytes.Equal(cursor.Key(), c.request.Spans[0].Start)
 	if c.totals != nil && !resumed {
 		chain.Guess(writes.Writes)
-		c.totals.summarize(writes, q, 1)
+		c.totals.summarize(cursor, writes, q, 1)
+	}
+	if !c.countsOnly() && !q.Locate && q.Rule.Undoes == 0 && form&chain.Continued == 0 && !resumed {
+		c.surveyTrend(writes)
 	}
 	long := len(writes.Writes) > c.LongChain && !c.countsOnly()
 	if c.gather(writes, form); long {

@@ -19,6 +19,7 @@ type changes struct {
 	summary *pb.Summary // nil for a list
 	tags    map[string]*pb.TagSummary
 	last    *pb.TagSummary // saves a look-up for each key of a run with one tag
+	prior   priorValue     // of the present key
 }
 
 func (p *page) newChanges(summary bool) *changes {
@@ -36,7 +37,9 @@ func (c *changes) wantsChange() bool {
 
 func (c *changes) add(change *pb.Change) {
 	if c.summary != nil {
-		c.summary.Samples = append(c.summary.Samples, rows.Sample(change))
+		if !change.Unchanged || change.Conflict {
+			c.summary.Samples = append(c.summary.Samples, rows.Sample(change))
+		}
 		return
 	}
 	c.result.Changes = append(c.result.Changes, change)
@@ -46,20 +49,24 @@ func (c *changes) add(change *pb.Change) {
 	}
 }
 
-// count notes a key whose newest version has the given tag and timestamp, and whether it exists
-// before and after the change.
-func (c *changes) count(tag string, at int64, before, after bool) {
+// effect says whether a key exists before and after a change, and whether it holds the same.
+type effect struct{ before, after, unchanged bool }
+
+// count notes a key whose newest version has the given tag and timestamp.
+func (c *changes) count(tag string, at int64, e effect) {
 	c.result.Count++
 	if c.summary != nil {
-		c.countKind(tag, at, before, after, 1)
+		c.countKind(tag, at, e, 1)
 	}
 }
 
-func (c *changes) countKind(tag string, at int64, before, after bool, n uint64) {
+func (c *changes) countKind(tag string, at int64, e effect, n uint64) {
 	switch t := c.written(tag, at); {
-	case before == after:
+	case e.unchanged:
+		t.Unchanged += n
+	case e.before == e.after:
 		t.Changed += n
-	case after:
+	case e.after:
 		t.Created += n
 	default:
 		t.Deleted += n

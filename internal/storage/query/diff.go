@@ -37,7 +37,7 @@ func (p *page) diff(q *pb.DiffQuery) error {
 				return true
 			}
 		}
-		out.count(is.Tag, after.At, was.Exists, is.Exists)
+		out.count(is.Tag, after.At, effect{before: was.Exists, after: is.Exists})
 		if out.wantsChange() {
 			is.Value = append([]byte(nil), value...)
 			out.add(&pb.Change{Key: bytes.Clone(c.Key()), Before: c.Copy(before), After: is.Version(after.At)})

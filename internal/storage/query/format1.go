@@ -18,7 +18,7 @@ func (p *page) format1(q *pb.PlanQuery) error {
 }
 
 func (p *page) revivals(q *pb.PlanQuery) error {
-	r := &repair{page: p, query: q, exceptions: chain.ExceptionsOf(q.Exceptions)}
+	r := &repair{page: p, out: p.newChanges(false), query: q, exceptions: chain.ExceptionsOf(q.Exceptions)}
 	var doubt *pb.Error
 	err := p.eachWritten(q.To, func(c *mvcc.Cursor) bool {
 		if p.full() {

@@ -143,6 +143,7 @@ func (a modelAnswer) plan(key string, list []version, q *pb.PlanQuery) {
 		return
 	}
 	change.After, change.Rewound = a.show(list[n]), true
+	change.Unchanged = list[0].exists == list[n].exists && bytes.Equal(list[0].value, list[n].value)
 	for _, v := range list[:n] {
 		if a.Summary != nil {
 			tags := []*pb.TagSummary{{Tag: v.tag, Discarded: 1, FirstWrite: v.at, LastWrite: v.at}}
@@ -164,6 +165,10 @@ func (a modelAnswer) change(c *pb.Change, newest version) {
 	switch {
 	case c.Conflict:
 		t.Conflicts = 1
+	case c.Unchanged:
+		t.Unchanged = 1
+		rows.AddSummary(a.Summary, &pb.Summary{Tags: []*pb.TagSummary{t}})
+		return
 	case c.Before.Exists && !c.After.Exists:
 		t.Deleted = 1
 	case !c.Before.Exists && c.After.Exists:

@@ -61,6 +61,7 @@ func (pl *planner) restore(c *mvcc.Cursor, v mvcc.Version) bool {
 		return false
 	}
 	newest, newestAt := *c.Load(v), v.At
+	pl.out.prior.take(&newest)
 	var change *pb.Change
 	if pl.out.wantsChange() {
 		change = &pb.Change{Key: bytes.Clone(c.Key()), Before: c.Copy(v), Rewound: true}
@@ -86,9 +87,13 @@ func (pl *planner) restore(c *mvcc.Cursor, v mvcc.Version) bool {
 		}
 		discard(v)
 	}
-	pl.out.count(newest.Tag, newestAt, newest.Exists, c.Load(v).Exists)
+	unchanged := pl.out.prior.equals(c.Load(v))
+	if unchanged && pl.query.GetSkipUnchanged() {
+		return true
+	}
+	pl.out.count(newest.Tag, newestAt, effect{newest.Exists, c.Load(v).Exists, unchanged})
 	if change != nil {
-		change.After = c.Copy(v)
+		change.After, change.Unchanged = c.Copy(v), unchanged
 		pl.out.add(change)
 	}
 	if summary && pl.onlyTag == "" {

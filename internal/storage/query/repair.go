@@ -29,7 +29,22 @@ func (p *page) repair(q *pb.PlanQuery) error {
 	if q.Correction && q.Summary {
 		return p.eachWritten(q.To, r.correct, only...)
 	}
+	if q.Counters {
+		return p.eachWritten(q.To, r.findCounter, only...)
+	}
 	return p.eachWritten(q.To, r.visit, only...)
+}
+
+// findCounter adds the key to the page's trends if it may be a counter, and the rewind would lower it.
+func (r *repair) findCounter(c *mvcc.Cursor) bool {
+	if r.full() {
+		return false
+	}
+	writes := r.decide(c)
+	if t := trendOf(writes); t.lowers(writes.Replay(r.query.To)) {
+		r.addTrend(writes.Key, t)
+	}
+	return true
 }
 
 // correct adds to the summary what the exceptions change in a key's share of it, which the planner has guessed from the key alone.
@@ -38,18 +53,27 @@ func (r *repair) correct(c *mvcc.Cursor) bool {
 		return false
 	}
 	q, writes := r.query, r.decide(c)
-	r.out.summarize(writes, q, 1)
+	r.out.summarize(c, writes, q, 1)
 	chain.Guess(writes.Writes)
-	r.out.summarize(writes, q, minusOne)
+	r.out.summarize(c, writes, q, minusOne)
 	return true
 }
 
 // minusOne is what a count wraps around to.
 const minusOne = math.MaxUint64
 
+// before returns the present key's version just before the rewind.
+func (r *repair) before(c *mvcc.Cursor) mvcc.Version {
+	if r.query.Committed {
+		return c.AsOf(r.request.At - 1)
+	}
+	return c.Newest()
+}
+
 // decide returns the present key's chain as it is just before the rewind, with Flips set.
 func (r *repair) decide(c *mvcc.Cursor) *chain.Chain {
 	q := r.query
+	r.out.prior.take(c.Load(r.before(c)))
 	writes := c.Chain(q.To, r.request.At)
 	if q.Committed {
 		writes.Reopen(r.request.At)
@@ -75,21 +99,22 @@ func (r *repair) visit(c *mvcc.Cursor) bool {
 		c.Miss()
 		return true
 	}
+	unchanged := rewound && r.out.prior.equalsReplay(c, value)
+	if unchanged && staying < 0 && q.SkipUnchanged {
+		return true
+	}
 	if r.full() {
 		return false
 	}
 	if r.result.Count++; q.Summary {
-		r.out.summarize(writes, q, 1)
+		r.out.summarize(c, writes, q, 1)
 	}
 	if !r.out.wantsChange() {
 		return true
 	}
-	before := c.Newest()
-	if q.Committed {
-		before = c.AsOf(r.request.At - 1)
-	}
 	change := &pb.Change{
-		Key: bytes.Clone(c.Key()), Before: c.Copy(before), Rewound: rewound, Conflict: staying >= 0, Negative: negative, AddsOnly: addsOnly,
+		Key: bytes.Clone(c.Key()), Before: c.Copy(r.before(c)), Rewound: rewound, Unchanged: unchanged,
+		Conflict: staying >= 0, Negative: negative, AddsOnly: addsOnly,
 	}
 	if change.Conflict {
 		undamaged := q.To
@@ -131,17 +156,14 @@ type rewind interface {
 }
 
 // summarize adds a decided chain to the summary, n times. It counts a changed key under the tag of the newest write switched, since
-// good adds may lie above that, and a conflict under that of the newest write. It uses only the chain: going back to a version would cost a seek.
+// good adds may lie above that, and a conflict under that of the newest write. The key's prior value must have been taken.
 //
 // A tag's first and last times cannot be taken back, so they include every write that the rewind sets out to switch.
-func (c *changes) summarize(writes *chain.Chain, q rewind, n uint64) {
+func (c *changes) summarize(cursor *mvcc.Cursor, writes *chain.Chain, q rewind, n uint64) {
 	var newest, switched *chain.Write
-	rule, conflict, existed := q.GetRule(), false, writes.Base.Kind != chain.Absent
+	rule, conflict := q.GetRule(), false
 	for i := range writes.Writes {
 		w := &writes.Writes[i]
-		if w.On {
-			existed = w.Kind != chain.Absent
-		}
 		if newest = w; w.Flips {
 			switched = w
 		}
@@ -160,7 +182,7 @@ func (c *changes) summarize(writes *chain.Chain, q rewind, n uint64) {
 		c.written(newest.By.Tag, newest.At).Conflicts += n
 	}
 	if switched != nil {
-		c.countKind(switched.By.Tag, switched.At, existed, after.Kind != chain.Absent, n)
+		c.countKind(switched.By.Tag, switched.At, effect{c.prior.exists, after.Kind != chain.Absent, c.prior.equalsReplay(cursor, after)}, n)
 	}
 	if rule.Undoes == 0 {
 		c.noteTrend(writes, after, n)

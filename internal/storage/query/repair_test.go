@@ -261,8 +261,10 @@ func (l *ledger) listKeys(plan *repair.Plan, report *eager.Report) error {
 	t := new(eager.Totals)
 	for _, tag := range page.Summary.Tags {
 		t.Changed, t.Created, t.Deleted = t.Changed+int(tag.Changed), t.Created+int(tag.Created), t.Deleted+int(tag.Deleted)
+		t.Unchanged += int(tag.Unchanged)
 		t.Conflicts, t.Discarded = t.Conflicts+int(tag.Conflicts), t.Discarded+int(tag.Discarded)
 	}
+	changes = slices.DeleteFunc(changes, func(c *pb.Change) bool { return c.Unchanged && !c.Conflict })
 	if report.Totals = t; !slices.EqualFunc(page.Summary.Samples, changes[:min(len(changes), rows.MaxSamples)], alike) {
 		return fmt.Errorf("the summary's samples are %v, and the list has %v", page.Summary.Samples, changes)
 	}

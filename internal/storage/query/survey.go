@@ -2,6 +2,7 @@ package query
 
 import (
 	"bytes"
+	"errors"
 
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
@@ -80,6 +81,11 @@ func (p *page) vacant(q *pb.VacantQuery) error {
 	if err := p.reader.Readable(q.From); err != nil {
 		return err
 	}
+	if q.SpanDeletes {
+		if err := p.findSwitchedSpanDelete(q.From); err != nil {
+			return err
+		}
+	}
 	for i, span := range p.request.Spans {
 		if p.size >= p.Bytes || p.request.Limit > 0 && p.result.Count > 0 {
 			p.result.More, p.result.Resume = true, span.Start
@@ -103,4 +109,19 @@ func (p *page) vacant(q *pb.VacantQuery) error {
 		}
 	}
 	return nil
+}
+
+// findSwitchedSpanDelete notes whether a plain rewind to a time would take back a span delete, or put one back in force.
+// One that found no key leaves no version to show it. Yet it matters: while it is in force, no repair revives a key beneath it.
+func (p *page) findSwitchedSpanDelete(to int64) error {
+	err := p.reader.VisitSpanDeletes(p.request.Spans, to, p.request.At, nil, func(d mvcc.SpanDelete) error {
+		if d.Assign(to, nil); d.Decide(nil, nil) {
+			return errFound
+		}
+		return nil
+	})
+	if p.result.SwitchesSpanDelete = errors.Is(err, errFound); p.result.SwitchesSpanDelete {
+		return nil
+	}
+	return err
 }

@@ -1,6 +1,10 @@
 package query
 
 import (
+	"bytes"
+	"slices"
+
+	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/storage/chain"
 	"github.com/ebbkv/ebb/internal/storage/mvcc"
 )
@@ -9,12 +13,15 @@ import (
 type trend struct {
 	// rose says that each of the writes raised a number, and steady that all did so by the same step.
 	rose, steady, fell bool
-	// byOne says that some write raised it by 1, and shared that some write is not one to be taken back.
-	byOne, shared bool
+	// shared says that some write is not one to be taken back.
+	shared bool
+	// stepped says that some write took the number to the next: it added 1, or put a number's successor.
+	stepped bool
 	// rewritten says that something other than a number was put over a value.
 	rewritten bool
-	writes    int
-	last      int64
+	// writes counts those that moved the value, and ones those that raised it by 1.
+	writes, ones int
+	last         int64
 }
 
 func trendOf(writes *chain.Chain) trend {
@@ -23,10 +30,15 @@ func trendOf(writes *chain.Chain) trend {
 		if w, before := &writes.Writes[i], v; w.On {
 			v.Apply(w.Kind, w.At, w.Number, false)
 			numbers := v.Kind == chain.Number && before.Kind != chain.Text
+			if numbers && v.Number == before.Number { // such as a counter being created at 0
+				continue
+			}
 			t.rose, t.fell = t.rose && numbers && v.Number > before.Number, t.fell || numbers && v.Number < before.Number
 			t.steady = t.steady && (t.writes == 0 || v.Number-before.Number == step)
 			t.writes, t.last, step = t.writes+1, v.Number, v.Number-before.Number
-			t.byOne, t.shared = t.byOne || step == 1, t.shared || w.Role == chain.StaysOn || w.Role == chain.Returns
+			if t.shared = t.shared || w.Role == chain.StaysOn || w.Role == chain.Returns; step == 1 {
+				t.ones, t.stepped = t.ones+1, t.stepped || w.Kind == chain.Add || before.Kind == chain.Number
+			}
 			t.rewritten = t.rewritten || w.Kind == chain.Text && before.Kind != chain.Absent
 		}
 	}
@@ -35,7 +47,44 @@ func trendOf(writes *chain.Chain) trend {
 
 // counts reports whether a number that only rose moved as counters do: by one, or by a step that good writes take too.
 // A balance that a bad deploy has charged alike several times does neither.
-func (t trend) counts() bool { return t.byOne || t.steady && t.shared }
+func (t trend) counts() bool { return t.ones > 0 || t.steady && t.shared }
+
+// rising reports whether the key may be a counter. One write is no trend, unless it took the number to the next.
+func (t trend) rising() bool { return t.rose && (t.writes > 1 || t.stepped) }
+
+// lowers reports whether a value would take what may be a counter back to a number that it has passed.
+func (t trend) lowers(after chain.Value) bool { return t.rising() && after.Number < t.last }
+
+// addTrend counts a key in the page's trends. Keys come in order.
+func (p *page) addTrend(key []byte, t trend) {
+	prefix, list := chain.Prefix(key), &p.result.Trends
+	if len(*list) == 0 || !bytes.Equal((*list)[len(*list)-1].Prefix, prefix) {
+		*list, p.size = append(*list, &pb.Trend{Prefix: bytes.Clone(prefix)}), p.size+itemBytes+len(prefix)
+	}
+	switch sum := (*list)[len(*list)-1]; {
+	case t.fell:
+		sum.Fallen++
+	case t.ones > 1 && 2*t.ones > t.writes:
+		if sum.Counting++; sum.Counting == 1 {
+			sum.FirstCounting, p.size = bytes.Clone(key), p.size+len(key)
+		}
+	default:
+		sum.Rising++
+	}
+}
+
+// surveyTrend tells the planner of a filtered rewind about a key that the rewind may change, if its number fell or only rose.
+func (p *page) surveyTrend(writes *chain.Chain) {
+	if n := len(writes.Writes); n == 0 || writes.Writes[n-1].Kind == chain.Text && writes.Writes[n-1].On { // most keys
+		return
+	}
+	if !slices.ContainsFunc(writes.Writes, func(w chain.Write) bool { return w.Role == chain.Goes || w.Role.Open() }) {
+		return
+	}
+	if t := trendOf(writes); t.fell || t.rising() {
+		p.addTrend(writes.Key, t)
+	}
+}
 
 // noteTrend adds a decided chain that a rewind concerns to the summary's lists of prefixes, n times. after is its value afterwards.
 func (c *changes) noteTrend(writes *chain.Chain, after chain.Value, n uint64) {
@@ -45,9 +94,8 @@ func (c *changes) noteTrend(writes *chain.Chain, after chain.Value, n uint64) {
 	} else if t.rewritten || t.rose && t.writes > 1 && !t.counts() {
 		s.Data = countUnder(s.Data, prefix, n)
 	}
-	// One write is no trend, but one that took a number to the next is worth a warning.
-	switch rising := t.rose && (t.writes > 1 || t.byOne && writes.Base.Kind == chain.Number); {
-	case !rising || after.Number >= t.last:
+	switch {
+	case !t.lowers(after):
 	case t.writes > 1 && t.counts():
 		s.Lowered = countUnder(s.Lowered, prefix, n)
 	default:

@@ -52,7 +52,8 @@ func (v *visit) conflicts(r client.Rewind) (*changeList, error) {
 	if next := list.Pager.Next; next != nil {
 		list.Ticks.Next = next.query.Get("start")
 	}
-	if r.Undoes == 0 && len(r.Spans) <= linkedSpans {
+	open := list.Pager != pager{} || slices.ContainsFunc(list.Rows, func(row changeRow) bool { return !row.Prospect.Settled })
+	if open && r.Undoes == 0 && len(r.Spans) <= linkedSpans {
 		list.Ticks.All = new(planLink(view.Settling(r, r.Spans)))
 	}
 	return list, nil

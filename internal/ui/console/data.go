@@ -92,12 +92,18 @@ func (v *visit) data() error {
 		})
 		exact := v.Here().Without("until").With("at", listing.At().String())
 		pages := v.pagerOf("start", "")
+		if pages.First != nil { // with no moment picked, the first page is the present
+			*pages.First = pages.First.Without("until")
+		}
 		if next != nil && at[0] == 0 {
 			pages.Next = new(v.Here().With("until", listing.At().String()).With("start", text.Value(next.Key)))
 		} else if next != nil {
 			pages.Next = new(exact.With("start", text.Value(next.Key)))
 		}
-		return map[string]any{"Scope": view.Spans(spans, len(spans)), "At": v.moment(listing.At()), "Past": at[0] != 0, "Rows": rows, "Pager": pages, "Exact": exact}, err
+		return map[string]any{
+			"Scope": view.Spans(spans, len(spans)), "At": v.moment(listing.At()), "Past": at[0] != 0, "Continued": at[0] == 0 && at[1] != 0,
+			"Rows": rows, "Pager": pages, "Exact": exact,
+		}, err
 	})
 }
 

@@ -1,6 +1,8 @@
 package console
 
 import (
+	"errors"
+	"slices"
 	"strings"
 	"time"
 
@@ -30,10 +32,26 @@ func (v *visit) freezes() error {
 			rows[i].Release = new(v.Carry("freezes/release").With("name", text.Value(f.Name)))
 		}
 	}
-	return v.add("freezeList", map[string]any{"Rows": rows, "Whole": v.mayRewind([]client.Span{client.All()}), "Longer": v.Param("longer") != ""})
+	err = v.add("freezeList", map[string]any{"Rows": rows, "Whole": v.mayRewind([]client.Span{client.All()}), "Longer": v.Param("longer") != ""})
+	added := slices.IndexFunc(freezes, func(f client.Freeze) bool { return f.Name == v.Param("added") })
+	if err != nil || added < 0 {
+		return err
+	}
+	return v.section("freezeDoubt", "Checking that those writers exist", func() (any, error) {
+		return view.FreezeDoubt(v.ctx, v.db, freezes[added].Spans, freezes[added].Filter), nil
+	})
 }
 
+// freeze shows the list even if the form is refused, since someone may need to see what is frozen, or release it.
 func (v *visit) freeze() error {
+	err := v.addFreeze()
+	if err != nil && !errors.Is(err, client.ErrUnavailable) {
+		_ = v.freezes()
+	}
+	return err
+}
+
+func (v *visit) addFreeze() error {
 	spans, err := v.chosenSpans()
 	if err != nil {
 		return err
@@ -54,7 +72,7 @@ func (v *visit) freeze() error {
 	if err != nil {
 		return err
 	}
-	list := v.Carry("freezes")
+	list := v.Carry("freezes").With("added", f.Name)
 	if now, err := v.db.Clock(v.ctx); err == nil && f.Expires > now.Add(length+time.Second) {
 		list = list.With("longer", "1")
 	}

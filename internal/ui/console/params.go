@@ -72,7 +72,7 @@ func (v *visit) Link(path string, keep ...string) link {
 // picks are the parameters that say which keys, moment and writers someone is looking into. Every
 // link and form carries them on, so that what is picked on one page is there on the next. A plan's end and its
 // choice for dependents are not among them: each is made for one plan, and must not slip into the next.
-var picks = []string{"prefix", "key", "range", "all", "at", "tag", "tagprefix", "untagged", "user", "leave", "leaverange"}
+var picks = []string{"prefix", "key", "range", "all", "at", "tag", "tagprefix", "untagged", "user", "leave", "leaverange", "notcounter"}
 
 // Carry returns the address of a page, with what has been picked but for some parameters.
 func (v *visit) Carry(path string, but ...string) link {
@@ -183,10 +183,10 @@ func zoneOf(r *http.Request) *time.Location {
 	return time.UTC
 }
 
-// awaitsZone reports whether this is a browser's first page, after which its script gives the zone and asks again.
+// awaitsZone reports whether a browser's address does not say which zone its times are in. The cookie cannot say either, since
+// the browser may have moved since it was set. The page's script then asks again, with the zone.
 func (v *visit) awaitsZone() bool {
-	_, err := v.r.Cookie(zoneCookie)
-	return err != nil && v.Param("zone") == "" && strings.Contains(v.r.Header.Get("Accept"), "text/html")
+	return v.Param("zone") == "" && strings.Contains(v.r.Header.Get("Accept"), "text/html")
 }
 
 // typedZone returns the zone of the page that a time was typed on. Another tab may have changed the cookie since.
@@ -237,7 +237,7 @@ func (v *visit) Typeable(at client.Timestamp) string {
 func (v *visit) times(names ...string) (at []client.Timestamp, ok bool, err error) {
 	exact, ok := v.Here().Without("zone"), true
 	for _, name := range names {
-		if when.IsDated(v.Param(name)) && v.awaitsZone() {
+		if when.NeedsZone(v.Param(name)) && v.awaitsZone() {
 			return nil, false, v.add("zoneless", v.Here().With("zone", "UTC"))
 		}
 		t, err := v.time(v.Param(name))
@@ -246,6 +246,12 @@ func (v *visit) times(names ...string) (at []client.Timestamp, ok bool, err erro
 		}
 		if at = append(at, t); t != 0 && t.String() != v.Param(name) {
 			exact, ok = exact.With(name, t.String()), false
+		}
+		if zone, _ := v.typedZone(); when.IsTimeOfDay(v.Param(name)) && t.Time().In(zone).Day() != v.clock().In(zone).Day() {
+			exact = exact.With("yesterday", t.String())
+		}
+		if t != 0 && v.Param("yesterday") == t.String() {
+			_ = v.add("yesterday", v.moment(t)) // the template cannot fail on a moment
 		}
 	}
 	if !ok {
@@ -288,7 +294,7 @@ func (v *visit) time(typed string) (client.Timestamp, error) {
 // asOf refuses to show the keys of a time before the cluster: whoever asks has the wrong time or the wrong cluster.
 func (v *visit) asOf(at client.Timestamp) error {
 	if began := view.BeganAfter(v.ctx, v.db, at); began != 0 {
-		return &client.Error{Kind: client.ErrTooOld, Message: fmt.Sprintf("This cluster did not exist at %s. It began at %s.", v.show(at), v.show(began))}
+		return &client.Error{Kind: client.ErrTooOld, BeforeCluster: true, Message: fmt.Sprintf("This cluster did not exist at %s. It began at %s.", v.show(at), v.show(began))}
 	}
 	return nil
 }

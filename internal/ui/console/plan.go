@@ -112,8 +112,8 @@ func (v *visit) describePreview(p *client.Preview) (d previewed, err error) {
 	if _, ok := view.WorthFreezing(p); ok && d.Allowed {
 		d.Freeze = new(self.To("freezes"))
 	}
-	if most := p.Plan.MaxDiscards; most != nil {
-		d.Form = d.Form.With("most", strconv.FormatUint(*most, 10))
+	if p.Plan.Undo != 0 {
+		d.Form = d.Form.With("previewed", p.At.String())
 	}
 	if seen := p.Confirmed().Seen; seen != nil {
 		d.Form = d.Form.With("seen", seen.At.String()).With("unseen", strconv.FormatUint(seen.MostUnseen, 10))
@@ -127,7 +127,7 @@ func (v *visit) describePreview(p *client.Preview) (d previewed, err error) {
 		}
 	}
 	// The preview's own samples are cut short, and may differ only after that.
-	changes := p.Changes(v.ctx, client.ChangeOptions{Limit: shownSamples})
+	changes := p.Changes(v.ctx, client.ChangeOptions{Limit: shownSamples, SkipUnchanged: true})
 	d.Examples, _, err = paginate(changes.All(), pageRows, func(c client.Change) changeRow { return v.rowOf(c, rewindStyle, p.To, d.Keys) })
 	return d, err
 }
@@ -211,6 +211,20 @@ func (v *visit) seen() (*client.Seen, error) {
 	return &client.Seen{At: at, MostUnseen: most}, nil
 }
 
+// overtakingUndo returns the id of an undo of the same rewind that has committed since the form's preview, or 0.
+// The form is then stale or sent twice, and its user is shown that undo instead.
+func (v *visit) overtakingUndo(plan client.RewindPlan) (uint64, error) {
+	previewed, err := v.exact("previewed")
+	if previewed == 0 || plan.Undo == 0 {
+		return 0, err
+	}
+	undos, err := view.Undos(v.ctx, v.db, client.Rewind{ID: plan.Undo})
+	if i := slices.IndexFunc(undos, func(u view.Undo) bool { return u.Undoes == plan.Undo && u.At > previewed }); i >= 0 {
+		return undos[i].ID, nil
+	}
+	return 0, err
+}
+
 func (v *visit) start() error {
 	plan, err := v.plan()
 	if err != nil {
@@ -219,12 +233,20 @@ func (v *visit) start() error {
 	switch plan.Reason = strings.TrimSpace(v.Param("reason")); {
 	case v.Param("nonce") == "" || plan.Undo == 0 && plan.To == 0:
 		return mistakef("start a rewind from its preview")
+	case plan.Dependents == client.UndoDependents && plan.MaxDiscards == nil:
+		return mistakef("say how many other transactions it may discard; nothing was changed")
 	case plan.Reason == "":
 		return mistakef("give a reason; nothing was changed")
 	case v.Param("confirm") != phrase(plan):
 		return mistakef("type %s to confirm; nothing was changed", phrase(plan))
 	}
 	if plan.Seen, err = v.seen(); err != nil {
+		return err
+	}
+	if undo, err := v.overtakingUndo(plan); err != nil || undo != 0 {
+		if err == nil {
+			v.redirect(v.jobLink(undo))
+		}
 		return err
 	}
 	// A form that is sent twice starts one rewind.

@@ -170,8 +170,8 @@ func (v *visit) result(r client.Rewind, head jobHead) error {
 		return err
 	}
 	account := map[string]any{"Outcome": outcome, "Listed": self.With("transactions", "1"), "Keys": self.With("keys", "1")}
-	if head.Allowed && view.SeenWhole(r) && !head.Undone {
-		account["Alternatives"] = alternatives(outcome.Alternatives(nil))
+	if head.Allowed {
+		account["Alternatives"] = alternatives(view.FollowUps(v.ctx, v.db, r, outcome.Plan))
 	}
 	if err := v.add("account", account); err != nil {
 		return err

@@ -86,6 +86,14 @@ type mark struct {
 }
 
 func (v *visit) timeline() error {
+	err := v.showChart()
+	if err != nil && v.Param("at") != "" { // the moment's field is part of the chart, and every link would carry the mistake on
+		_ = v.add("momentAlone", v)
+	}
+	return err
+}
+
+func (v *visit) showChart() error {
 	spans, err := v.spans()
 	if err != nil {
 		return err

@@ -197,6 +197,8 @@ type failure struct {
 	Early *moment
 	// Mild is set if the user has done nothing wrong.
 	Mild bool
+	// Down is set if nodes did not answer. Message is then for an operator.
+	Down bool
 }
 
 var failures = []failure{
@@ -220,16 +222,17 @@ func (v *visit) explain(err error) failure {
 			break
 		}
 	}
-	f.Message = text.Message(err.Error())
+	f.Message, f.Down = text.Message(err.Error()), f.status == http.StatusServiceUnavailable && !errors.Is(err, client.ErrOverloaded) && !errors.Is(err, client.ErrClocksDisagree)
 	if v.unscoped && errors.Is(err, client.ErrDenied) { // as on the first page that most users see
 		f.Title, f.Message, f.Mild = "Start with a prefix", "You do not have the right to look at every key. Type a prefix that you have been granted.", true
 	}
-	if e, ok := errors.AsType[*client.Error](err); ok && e.Earliest > 0 {
+	if e, ok := errors.AsType[*client.Error](err); ok && e.BeforeCluster {
+		if f.Title = "That is before this cluster began"; e.Earliest > 0 {
+			f.Message = fmt.Sprintf("This cluster did not exist at that time. It began at %s.", v.show(e.Earliest))
+		}
+	} else if ok && e.Earliest > 0 {
 		f.Message = fmt.Sprintf("History is kept from %s, and that edge moves on.", when.FormatSecond(int64(e.Earliest), v.zone))
 		f.Early = v.moment(view.Readable(e.Earliest, v.now))
-		if began := view.BeganAfter(v.ctx, v.db, e.Earliest); began != 0 {
-			f.Message, f.Early = fmt.Sprintf("This cluster did not exist at that time. It began at %s.", v.show(began)), v.moment(began)
-		}
 	}
 	return f
 }

@@ -73,3 +73,14 @@ func TestSlowPagesArriveInPartsAndDoNotHoldUpCancelling(t *testing.T) {
 	}
 	readUntil(visit(http.MethodGet, "health"), "Healthy.")
 }
+
+func TestAnUnavailableClusterLeadsToHealth(t *testing.T) {
+	v := new(visit)
+	if err := v.add("failure", v.explain(&client.Error{Kind: client.ErrUnavailable, Message: "dial tcp"})); err != nil {
+		t.Fatal(err)
+	}
+	shown, folded, _ := strings.Cut(v.ready.String(), "<details>")
+	if !strings.Contains(shown, Path+"health") || !strings.Contains(folded, "dial tcp") {
+		t.Errorf("the page has %s", &v.ready)
+	}
+}

@@ -1,16 +1,15 @@
 package console
 
 import (
-	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/ebbkv/ebb/client"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/sched"
-	"github.com/ebbkv/ebb/internal/harness/knownbug"
 )
 
 // onTime is a cluster that has only a clock.
@@ -28,7 +27,7 @@ func (onTime) Send(_ string, req *pb.Request, done func(*pb.Response)) {
 }
 
 // The browser has left Tokyo, which only a page's script can report.
-func TestAddressIsReadInTheZoneThatTheBrowserHasLeft(t *testing.T) {
+func TestNoAddressIsReadInTheZoneThatTheBrowserHasLeft(t *testing.T) {
 	mux := http.NewServeMux()
 	for _, route := range Routes(func(*http.Request) Login {
 		return Login{DB: client.Over(sched.Real, onTime{}, client.Options{})}
@@ -40,9 +39,7 @@ func TestAddressIsReadInTheZoneThatTheBrowserHasLeft(t *testing.T) {
 	req.Header.Set("Cookie", zoneCookie+"=Asia/Tokyo")
 	page := httptest.NewRecorder()
 	mux.ServeHTTP(page, req)
-	var verdict error
-	if to := page.Header().Get("Location"); to != "" {
-		verdict = fmt.Errorf("before any script has run, the browser is sent to %s", to)
+	if to := page.Header().Get("Location"); to != "" || !strings.Contains(page.Body.String(), `id="zoneless"`) {
+		t.Errorf("the page does not wait for its script, and sends the browser to %q", to)
 	}
-	knownbug.Shows(t, fmt.Sprint("at=", time.Date(2020, 2, 2, 6, 50, 0, 0, time.UTC).UnixMicro()), verdict)
 }

@@ -11,7 +11,7 @@ import (
 // Change is one key of a diff or of a rewind.
 type Change struct {
 	Key
-	Change    string    `json:"change" doc:"In a diff: changed, created or deleted. In a rewind: restored, revived, deleted or conflict."`
+	Change    string    `json:"change" doc:"In a diff: changed, created or deleted. In a rewind: restored, revived, deleted, unchanged or conflict."`
 	Before    Version   `json:"before"`
 	After     Version   `json:"after"`
 	Negative  bool      `json:"negative,omitzero" doc:"The adds that stay leave the key below zero."`
@@ -116,6 +116,7 @@ type RewindCounts struct {
 	Restored  uint64 `json:"restored"`
 	Deleted   uint64 `json:"deleted"`
 	Revived   uint64 `json:"revived"`
+	Unchanged uint64 `json:"unchanged" doc:"The keys whose writes are discarded, but that hold the same afterwards."`
 	Conflicts uint64 `json:"conflicts" doc:"The keys in which a chosen write stays."`
 	Discarded uint64 `json:"discarded" doc:"The versions that are taken back. One key may have several."`
 }
@@ -137,7 +138,7 @@ type RewindSummary struct {
 // RewindSummaryOf converts the summary of a rewind or of a preview.
 func RewindSummaryOf(s client.Summary) RewindSummary {
 	counts := func(c client.Counts) RewindCounts {
-		return RewindCounts{Restored: c.Changed, Deleted: c.Deleted, Revived: c.Created, Conflicts: c.Conflicts, Discarded: c.Discarded}
+		return RewindCounts{Restored: c.Changed, Deleted: c.Deleted, Revived: c.Created, Unchanged: c.Unchanged, Conflicts: c.Conflicts, Discarded: c.Discarded}
 	}
 	return RewindSummary{
 		RewindCounts: counts(s.Total), Samples: samplesOf(s, AppendRewindChange),

@@ -30,12 +30,16 @@ type Plan struct {
 	Filter
 	OnlyTag     string  `json:"only_tag" doc:"The filter's tag, if it tests nothing else."`
 	Leave       []Span  `json:"leave"`
+	NotCounters []Span  `json:"not_counters" doc:"The keys that are said to be no counters."`
 	Dependents  string  `json:"dependents" enum:"keep,undo,cut"`
 	MaxDiscards *uint64 `json:"max_discards,omitzero"`
 }
 
 func planOf(plan client.RewindPlan, onlyTag string) Plan {
-	return Plan{Filter: FilterOf(plan.Filter), OnlyTag: onlyTag, Leave: Each(plan.Leave, SpanOf), Dependents: plan.Dependents.String(), MaxDiscards: plan.MaxDiscards}
+	return Plan{
+		Filter: FilterOf(plan.Filter), OnlyTag: onlyTag, Leave: Each(plan.Leave, SpanOf), NotCounters: Each(plan.NotCounters, SpanOf),
+		Dependents: plan.Dependents.String(), MaxDiscards: plan.MaxDiscards,
+	}
 }
 
 // Account says what became of a rewind's transactions.
@@ -98,6 +102,7 @@ type Preview struct {
 	Earlier   uint64        `json:"earlier" doc:"The chosen writes that came at or before the time to go back to, and so would stay."`
 	Unmatched []Span        `json:"unmatched" doc:"The spans that hold nothing."`
 	Lowered   []PrefixCount `json:"lowered" doc:"The prefixes in which what may be counters would be lowered."`
+	Counters  []PrefixCount `json:"counters" doc:"Those for which the rewind would be refused. Each must be left, or said to hold no counters."`
 }
 
 // PreviewOf converts a preview.
@@ -105,6 +110,7 @@ func PreviewOf(p *client.Preview) Preview {
 	preview := Preview{
 		DryRun: true, To: p.To, AsOf: p.At, Plan: planOf(p.Plan, p.OnlyTag), Account: accountOf(p.Account), RewindSummary: RewindSummaryOf(p.Summary),
 		Warnings: Each(p.Warnings, WarningOf), Earlier: p.Earlier, Unmatched: Each(p.Unmatched, SpanOf), Lowered: Each(p.Lowered, prefixCountOf),
+		Counters: Each(p.Counters, prefixCountOf),
 	}
 	if p.Refusal != nil {
 		preview.Refusal = p.Refusal.Error()

@@ -143,11 +143,16 @@ func Shown(activity client.Activity, earlier Earlier, n int) (tags, newest []cli
 		last := deployOf(slices.MaxFunc(newest, byOnset))
 		newest = slices.DeleteFunc(newest, func(tag client.TagActivity) bool { return deployOf(tag) != last })
 	}
-	for i, tag := range activity.Tags {
-		if i < n || HasTag(newest[:min(len(newest), n)], tag.Tag) {
+	// A rewind writes as much as the damage that it repairs, so its line gets only the room that clients' tags leave.
+	var rewinds []client.TagActivity
+	for _, tag := range activity.Tags {
+		if IsRewindTag(tag.Tag) {
+			rewinds = append(rewinds, tag)
+		} else if len(tags) < n || HasTag(newest[:min(len(newest), n)], tag.Tag) {
 			tags = append(tags, tag)
 		}
 	}
+	tags = append(tags, rewinds[:min(len(rewinds), max(n-len(tags), 0))]...)
 	slices.SortStableFunc(tags, byOnset)
 	return tags, newest
 }

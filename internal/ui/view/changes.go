@@ -81,7 +81,7 @@ type Count struct {
 // Counts returns the figures that apply, in the order that they are shown.
 func (s Style) Counts(c client.Counts) []Count {
 	if s.Rewind {
-		return []Count{{"restored", c.Changed}, {"deleted", c.Deleted}, {"revived", c.Created}, {"conflicts", c.Conflicts}, {"discarded", c.Discarded}}
+		return []Count{{"restored", c.Changed}, {"deleted", c.Deleted}, {"revived", c.Created}, {"unchanged", c.Unchanged}, {"conflicts", c.Conflicts}, {"discarded", c.Discarded}}
 	}
 	return []Count{{"changed", c.Changed}, {"created", c.Created}, {"deleted", c.Deleted}}
 }

@@ -23,7 +23,9 @@ func Settling(r client.Rewind, spans []client.Span) client.RewindPlan {
 	if r.Undoes != 0 { // its damage is the rewind that it undid, and its time is just before that
 		return client.RewindPlan{Spans: spans, To: r.To}
 	}
-	return client.RewindPlan{Spans: spans, To: r.To, Filter: r.Filter, Leave: r.Leave, Dependents: client.UndoDependents}
+	plan := SameWrites(r, PlanOf(r))
+	plan.Spans, plan.Dependents = spans, client.UndoDependents
+	return plan
 }
 
 // Conflict is a key in which a rewind leaves a chosen write, and what can still be done about it.

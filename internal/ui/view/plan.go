@@ -16,7 +16,7 @@ func PlanOf(r client.Rewind) client.RewindPlan {
 	if r.Undoes != 0 {
 		return client.RewindPlan{Undo: r.Undoes, Dependents: r.Dependents}
 	}
-	return client.RewindPlan{Spans: r.Spans, To: r.To, Filter: r.Filter, Leave: r.Leave, Dependents: r.Dependents}
+	return client.RewindPlan{Spans: r.Spans, To: r.To, Filter: r.Filter, Leave: r.Leave, NotCounters: r.NotCounters, Dependents: r.Dependents}
 }
 
 // SeenWhole reports whether a rewind's record hides none of its plan, so that another can be made from it.
@@ -223,7 +223,7 @@ func (o Outcome) Alternatives(p *client.Preview) (all []Alternative) {
 		return all
 	}
 	// Any other refusal but for its discards says that history is too scant to keep transactions whole.
-	if limit := o.Plan.MaxDiscards; p != nil && p.Refusal != nil && o.Account.Outside == 0 && (limit == nil || o.Account.Discarded <= *limit) {
+	if limit := o.Plan.MaxDiscards; p != nil && p.Refusal != nil && len(p.Counters) == 0 && o.Account.Outside == 0 && (limit == nil || o.Account.Discarded <= *limit) {
 		offer("Decide each key by itself, which may cut transactions", func(plan *client.RewindPlan) { plan.Dependents = client.CutTransactions })
 		return all
 	}
@@ -234,6 +234,10 @@ func (o Outcome) Alternatives(p *client.Preview) (all []Alternative) {
 	default:
 		offer(fmt.Sprintf("If %s holds only counters or outboxes, and no balances or other data to repair, leave it as it is", strings.Join(prefixNames(spans), " or ")),
 			func(plan *client.RewindPlan) { plan.Leave = slices.Concat(plan.Leave, spans) })
+	}
+	if spans := worthClearing(p); len(spans) > 0 {
+		offer(fmt.Sprintf("If no counter is in %s, say so, and the numbers there are lowered", strings.Join(prefixNames(spans), " or ")),
+			func(plan *client.RewindPlan) { plan.NotCounters = slices.Concat(plan.NotCounters, spans) })
 	}
 	if o.Account.Kept > 0 {
 		offer("Take back those that stay too, and discard the transactions that build on them", func(plan *client.RewindPlan) {
@@ -255,11 +259,42 @@ func (o Outcome) worthLeaving(p *client.Preview) []client.Span {
 		counts = slices.DeleteFunc(slices.Clone(a.Holding), func(c client.PrefixCount) bool { return 2*c.Count <= a.Holding[0].Count })
 	}
 	if p != nil {
-		counts = slices.DeleteFunc(append(counts, p.Lowered...), func(c client.PrefixCount) bool {
+		counts = slices.DeleteFunc(slices.Concat(counts, lowered(p)), func(c client.PrefixCount) bool {
 			return mayList(p.Fallen, c.Prefix) || mayList(p.Data, c.Prefix)
 		})
 	}
 	return prefixSpans(counts)
+}
+
+// lowered returns the prefixes in which a preview lowers what may be counters, other than those that are said to be none.
+func lowered(p *client.Preview) []client.PrefixCount {
+	return slices.DeleteFunc(slices.Concat(p.Lowered, p.Counters), func(c client.PrefixCount) bool {
+		return Covers(p.Plan.NotCounters, []client.Span{client.Prefix(c.Prefix)})
+	})
+}
+
+// worthClearing returns the prefixes that a preview is refused for and that look like data. If none does, it returns them all.
+func worthClearing(p *client.Preview) []client.Span {
+	if p == nil {
+		return nil
+	}
+	if data := slices.DeleteFunc(slices.Clone(p.Counters), func(c client.PrefixCount) bool { return !mayList(p.Data, c.Prefix) }); len(data) > 0 {
+		return prefixSpans(data)
+	}
+	return prefixSpans(p.Counters)
+}
+
+// NotCounters returns a plan's NotCounters as prefixes are typed, or that they are all keys. It leaves out any other span,
+// as a program may give, so that a plan made from the result is refused rather than allowed more.
+func NotCounters(plan client.RewindPlan) (prefixes []string, all bool) {
+	for _, span := range plan.NotCounters {
+		if kind, arg := SpanWords(span); span.IsAll() {
+			return nil, true
+		} else if kind == "prefix" {
+			prefixes = append(prefixes, arg)
+		}
+	}
+	return prefixes, false
 }
 
 // mayList reports whether a summary's list has a prefix or one under it, or is full before it gets that far.
@@ -284,9 +319,11 @@ func prefixNames(spans []client.Span) (names []string) {
 	return names
 }
 
-// Cautions returns the warnings of a preview that its Outcome does not give.
+// Cautions returns the warnings of a preview that its Outcome and its Refusal do not give.
 func Cautions(p *client.Preview) []client.Warning {
-	return slices.DeleteFunc(slices.Clone(p.Warnings), func(w client.Warning) bool { return w.Kind == client.DoubtfulKeys })
+	return slices.DeleteFunc(slices.Clone(p.Warnings), func(w client.Warning) bool {
+		return w.Kind == client.DoubtfulKeys || w.Kind == client.LowersCounters && len(p.Counters) > 0
+	})
 }
 
 // WorthFreezing returns the filter of a freeze, if the chosen writers are still at work.
@@ -306,7 +343,7 @@ func FreezeState(f client.Freeze) string {
 	return "frozen"
 }
 
-// Extent says how much a preview's rewind changes, or returns "" if there is nothing to do. A transaction counts even if
+// Extent says how much a preview's rewind changes, or returns "" if there is nothing to do. A write counts even if
 // no key changes with it: whether it is in force decides what a later repair revives.
 func Extent(p *client.Preview) string {
 	switch n := p.Account.Undone + p.Account.Cut + p.Account.Discarded; {
@@ -314,6 +351,10 @@ func Extent(p *client.Preview) string {
 		return text.Count(p.Total.Keys(), "key")
 	case n > 0:
 		return text.Count(n, "transaction")
+	case p.Total.Discarded+p.BroughtBack > 0:
+		return text.Count(p.Total.Discarded+p.BroughtBack, "write")
+	case p.SwitchesSpanDelete:
+		return "the deletion of a span"
 	}
 	return ""
 }

@@ -27,8 +27,13 @@ func (u Undo) Effect() string {
 }
 
 // Undos returns those of a rewind that changed anything, in commit order. The last says whether the rewind stands.
-func Undos(ctx context.Context, db *client.Client, r client.Rewind) (undos []Undo, _ error) {
-	var later []client.Rewind
+func Undos(ctx context.Context, db *client.Client, r client.Rewind) ([]Undo, error) {
+	later, err := laterRewinds(ctx, db, r)
+	return undosAmong(later, r), err
+}
+
+// laterRewinds returns those that were started after one and have committed, in commit order.
+func laterRewinds(ctx context.Context, db *client.Client, r client.Rewind) (later []client.Rewind, _ error) {
 	for other, err := range db.Rewinds(ctx) { // newest first
 		if err != nil {
 			return nil, err
@@ -36,11 +41,15 @@ func Undos(ctx context.Context, db *client.Client, r client.Rewind) (undos []Und
 		if other.ID <= r.ID {
 			break
 		}
-		if other.Undoes != 0 && other.Committed() {
+		if other.Committed() {
 			later = append(later, other)
 		}
 	}
 	slices.SortFunc(later, func(a, b client.Rewind) int { return cmp.Compare(a.At, b.At) })
+	return later, nil
+}
+
+func undosAmong(later []client.Rewind, r client.Rewind) (undos []Undo) {
 	inForce := map[uint64]bool{r.ID: true} // after each of the rewinds that descend from r
 	for _, u := range later {
 		idle := u.Counted && u.Account.Undone+u.Account.Cut == 0
@@ -48,5 +57,5 @@ func Undos(ctx context.Context, db *client.Client, r client.Rewind) (undos []Und
 			inForce[u.ID], undos = !was, append(undos, Undo{u, !was})
 		}
 	}
-	return undos, nil
+	return undos
 }

@@ -56,6 +56,9 @@ func (c Client) Plan(p eager.Plan, undoes uint64, reason string) client.RewindPl
 	for _, prefix := range p.Leave {
 		plan.Leave = append(plan.Leave, client.Prefix([]byte(c.Prefix+prefix)))
 	}
+	if p.Given() { // the model takes back any add
+		plan.NotCounters = []client.Span{client.All()}
+	}
 	if p.MaxDiscards != nil {
 		plan.MaxDiscards = new(uint64(*p.MaxDiscards))
 	}
@@ -70,7 +73,8 @@ func (c Client) Previewed(ctx context.Context, plan client.RewindPlan) (r eager.
 	}
 	defer p.Close()
 	r = eager.Report{Preview: true, Refused: p.Refusal != nil, Counts: Counts(p.Account), Totals: &eager.Totals{
-		Changed: int(p.Total.Changed), Created: int(p.Total.Created), Deleted: int(p.Total.Deleted), Conflicts: int(p.Total.Conflicts), Discarded: int(p.Total.Discarded),
+		Changed: int(p.Total.Changed), Created: int(p.Total.Created), Deleted: int(p.Total.Deleted), Unchanged: int(p.Total.Unchanged),
+		Conflicts: int(p.Total.Conflicts), Discarded: int(p.Total.Discarded),
 	}}
 	if len(plan.Spans) > client.MaxRewindSpans && slices.ContainsFunc(p.Warnings, func(w client.Warning) bool { return w.Kind == client.CutsTransactions }) {
 		r.Counts = nil // the preview of a list warns that it has not counted what was written outside
@@ -86,6 +90,7 @@ func (c Client) Previewed(ctx context.Context, plan client.RewindPlan) (r eager.
 
 // Accounted returns the keys of a committed rewind, and its transactions unless it is plain.
 func (c Client) Accounted(ctx context.Context, id uint64, plain bool) (r eager.Report, err error) {
+	r.Stamped = true
 	if r.Keys, err = c.keys(c.RewindChanges(ctx, id, client.ChangeOptions{})); err == nil && !plain {
 		r.Txns, err = c.txns(c.RewindTransactions(ctx, id, client.TransactionOptions{}))
 	}

@@ -5,14 +5,18 @@ const pollMs = 500;
 const localZone = Intl.DateTimeFormat().resolvedOptions().timeZone;
 const shownZone = document.documentElement.dataset.zone;
 
-/** @param {string} zone */
+/**
+ * Sets the zone that times are shown in, and notes the browser's own. That tells a choice of UTC from having once been there.
+ * @param {string} zone
+ */
 function showTimesIn(zone) {
-  document.cookie = `ebb_zone=${zone}; path=/console/; max-age=31536000; samesite=lax`;
-  if (zone !== shownZone && hasZone()) location.reload();
+  for (const cookie of [`ebb_zone=${zone}`, `ebb_local_zone=${localZone}`]) document.cookie = `${cookie}; path=/console/; max-age=31536000; samesite=lax`;
+  if (zone !== shownZone && hasCookie(`ebb_zone=${zone}`)) location.reload();
 }
 
-function hasZone() {
-  return /(^|; )ebb_zone=/.test(document.cookie);
+/** @param {string} cookie */
+function hasCookie(cookie) {
+  return document.cookie.split("; ").includes(cookie);
 }
 
 /**
@@ -37,6 +41,8 @@ function carry(params) {
     params.delete(name);
     for (const value of values) params.append(name, value);
   }
+  // On a page without the box, a prefix replaces "Every key".
+  if (params.has("prefix") && !picks().has("all")) params.delete("all");
 }
 
 /**
@@ -148,6 +154,7 @@ document.addEventListener("input", ({ target }) => {
   const { phrase } = target.dataset;
   if (phrase) target.setCustomValidity(target.value === phrase ? "" : `Type ${phrase}`);
   if ("ticks" in target.dataset) fields("[name=tick][type=checkbox]").forEach((box) => (box.checked = target.checked));
+  if (target.name === "prefix" && target.value !== "") fields("[name=all][type=checkbox]").forEach((box) => (box.checked = false));
   if ("pick" in target.dataset) updateLinks();
   checkStale();
 });
@@ -191,13 +198,17 @@ async function follow(status) {
 }
 
 function start() {
-  if (document.querySelector("#zoneless") && hasZone()) location.reload(); // the zone is UTC, which needs no reload otherwise
+  if (document.querySelector("#zoneless")) {
+    const here = new URL(location.href);
+    here.searchParams.set("zone", hasCookie("ebb_zone=UTC") ? "UTC" : localZone);
+    location.replace(here);
+  }
   checkStale();
   const status = document.querySelector("[data-progress]");
   if (status instanceof HTMLElement) follow(status);
 }
 
 // The browser may have moved to another zone since the cookie was set.
-if (![`ebb_zone=${localZone}`, "ebb_zone=UTC"].some((cookie) => document.cookie.split("; ").includes(cookie))) showTimesIn(localZone);
+if (!hasCookie(`ebb_local_zone=${localZone}`) || ![`ebb_zone=${localZone}`, "ebb_zone=UTC"].some(hasCookie)) showTimesIn(localZone);
 if (document.readyState === "loading") document.addEventListener("DOMContentLoaded", start);
 else start();
