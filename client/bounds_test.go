@@ -55,7 +55,7 @@ func TestOneOfSeveralTransactionsWithATimestampIsTakenBack(t *testing.T) {
 	s.same([]any{len(kept), kept[0].At}, []any{3, kept[2].At})
 	second := kept[slices.IndexFunc(kept, func(txn client.Transaction) bool { return s.number(txn.Writes[0].Key) == 2 })]
 
-	plan.Dependents, plan.NotCounters = client.UndoDependents, s.all()
+	plan.Dependents = client.UndoDependents
 	byTime := plan
 	byTime.To, byTime.Filter.Until = second.At-1, second.At
 	s.fails(s.preview(byTime).Refusal, client.ErrRefused)

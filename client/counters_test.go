@@ -49,7 +49,8 @@ func TestNodeRefusesToLowerWhatMayBeACounter(t *testing.T) {
 		"by a discarded one": {writes: [][]write{{{"bad", "x", 0, "bad"}}, {{"app", "x", 0, "good"}, {"app", "n/a", 1, ""}}}, dependents: client.UndoDependents, refused: "n/"},
 		"kept":               {writes: [][]write{{{"bad", "n/a", 1, ""}, {"bad", "x", 0, "bad"}}, {{"app", "x", 0, "good"}}}},
 		"unrelated":          {writes: [][]write{{{"bad", "x", 0, "bad"}}, {{"app", "n/a", 1, ""}}}, dependents: client.UndoDependents},
-		"balances":           {writes: [][]write{{{"bad", "n/ada", 50, ""}, {"bad", "n/bob", 50, ""}}, {{"app", "n/ada", -20, ""}, {"app", "n/bob", 20, ""}}}},
+		"only charged":       {writes: [][]write{{{"bad", "n/a", 50, ""}, {"bad", "x", 0, "due"}}, {{"app", "n/a", 20, ""}, {"app", "y", 0, "due"}}}},
+		"balances":           {writes: [][]write{{{"bad", "n/ada", 50, ""}, {"bad", "n/bob", 50, ""}}, {{"app", "n/ada", -20, ""}, {"app", "n/bob", 50, ""}}}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newSpace(t, c)

@@ -58,7 +58,6 @@ func TestPinningTheDamageIsEnoughToRepairIt(t *testing.T) {
 	last := s.txn("worse", client.Add(s.key(account), 100), client.Add(s.key(counter), 1), s.putOf(receipt, "sent"))
 	plan := s.repairOf(to, "bad")
 	plan.Spans, plan.Leave = []client.Span{one(invoice), one(account)}, []client.Span{one(counter), one(receipt)}
-	plan.NotCounters = []client.Span{one(account)}
 	_, err := s.Pin(ctx, "damage", plan.Spans, to, time.Hour)
 	s.ok(err)
 	s.outliveWindow(s.key(counter), last)

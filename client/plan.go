@@ -34,7 +34,7 @@ type RewindPlan struct {
 	// nothing, and a transaction may be taken back though it also wrote there.
 	Leave []Span
 	// NotCounters holds keys that are known to be no counters, such as balances. Anywhere else, a filtered rewind that
-	// would lower a number which only ever rose ends in ErrRefused, since a counter would then issue numbers twice.
+	// would lower a number which has moved like a counter ends in ErrRefused, since numbers could be issued twice.
 	NotCounters []Span
 	Dependents  Dependents
 	// MaxDiscards, if set, refuses a rewind that would discard more transactions when it commits.

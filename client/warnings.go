@@ -45,7 +45,7 @@ const (
 	// BringsBack is a rewind without a filter that would bring back writes which an earlier one took back.
 	BringsBack
 	// LowersCounters is a rewind that would lower numbers which only ever rose. See Summary.Lowered.
-	// With a filter it is refused too: see Preview.Counters.
+	// With a filter it may be refused too: see Preview.Counters.
 	LowersCounters
 	// DoubtfulKeys is a rewind that would leave keys below zero, or existing only through adds. See Account.Negative.
 	DoubtfulKeys
@@ -107,9 +107,11 @@ func (p *Preview) warn(ctx context.Context, uncounted bool) {
 		}
 		add(BringsBack, "%s that an earlier rewind took back would be brought back%s", text.Count(p.BroughtBack, "write"), inPart)
 	}
-	lowered := p.Lowered
-	if p.meant.selective() && (p.Refusal == nil || len(p.Counters) > 0) { // the node has looked, and knows the plan's NotCounters
-		lowered = p.Counters
+	lowered := p.Counters
+	if len(lowered) == 0 {
+		lowered = slices.DeleteFunc(slices.Clone(p.Lowered), func(c PrefixCount) bool {
+			return len(keys.Subtract([]*pb.Span{keys.Prefix(c.Prefix)}, p.meant.NotCounters)) == 0
+		})
 	}
 	if len(lowered) > 0 {
 		add(LowersCounters, "numbers that only ever rose would be lowered in %s: leave them if they are counters, or numbers will be issued twice", listPrefixes(lowered))

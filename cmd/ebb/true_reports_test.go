@@ -67,7 +67,7 @@ func TestAFreezeWarnsOfAWriterThatNeverWrote(t *testing.T) {
 func TestARepairThatLowersACounterIsRefused(t *testing.T) {
 	t.Parallel()
 	s, _ := startCluster(t)
-	s.run("for i in 1 2; do ebb txn --tag bad add counter/invoice 1 add account/ada 500 put invoice/$i 500; done; ebb add counter/invoice 1")
+	s.run("for i in 1 2; do ebb txn --tag bad add counter/invoice 1 put invoice/$i 500; ebb add account/ada 500 --tag bad; done; ebb add counter/invoice 1; ebb add account/ada 20")
 	s.exits(2, "ebb rewind --all --only-tag bad --yes --no-preview").says(`"account/", "counter/"`)
 	refused := s.exits(2, "ebb rewind --all --only-tag bad --yes").says("--leave counter/", "--not-counter account/")
 	if strings.Contains(refused.stdout, "--not-counter counter/") || strings.Contains(refused.stdout, "--dependents cut") {
@@ -75,5 +75,23 @@ func TestARepairThatLowersACounterIsRefused(t *testing.T) {
 	}
 	s.exits(2, "ebb rewind --all --only-tag bad --not-counter account/ --yes").says(`lowered in "counter/",`)
 	s.run("ebb rewind --all --only-tag bad --not-counter account/ --leave counter/ --yes")
-	s.run("ebb scan --all").prints("counter/invoice\t3\n")
+	s.run("ebb scan --all").prints("account/ada\t20\ncounter/invoice\t3\n")
+}
+
+func TestWholeTransactionsThatAnUndoTakesForCutAreUnchecked(t *testing.T) {
+	t.Parallel()
+	s, _ := startCluster(t)
+	before := s.now()
+	s.run("ebb pin add held --prefix a/; for i in 1 2; do ebb txn put a/$i paid put b/$i paid; done; ebb put c/1 slip")
+	s.run("ebb rewind --prefix a/ --to %s --yes; ebb rewind --prefix c/ --to %[1]s --yes", before)
+	after := s.now()
+	s.run("ebb retention 3s --yes")
+	s.awaitExpiry(after)
+	s.eventually("(ebb undo 1 --dry-run 2>&1 || true) | grep 'later rewind may have'")
+	// A replica that still has the history counts both as whole.
+	cut := s.run("ebb undo 1 --dependents cut --yes --json").field("transactions_cut")
+	t.Logf("%s of 2 whole transactions are taken for cut", cut)
+	s.run("ebb rewinds 3 --json").has("transactions_unchecked", cut)
+	s.run("! ebb rewinds 3 | grep 'It cut'")
+	s.run("ebb scan --all --keys-only").prints("a/1\na/2\nb/1\nb/2\n")
 }

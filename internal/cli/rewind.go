@@ -42,7 +42,7 @@ the chosen one wrote. --dependents says what happens then:
   cut    Each key is decided by itself, which can leave part of a transaction.
 
 Name counters and outboxes with --leave, or they tie every transaction to the next. A counter that is
-lowered issues its numbers twice, so a filtered rewind that would lower numbers which only ever rose is
+lowered issues its numbers twice, so a filtered rewind that would lower numbers which move like counters is
 refused until you leave them, or name them with --not-counter.
 
 ` + spansHelp + "\n" + filterHelp + "\n" + timeHelp,

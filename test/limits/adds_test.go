@@ -41,6 +41,7 @@ func TestRepairOfAMillionAdds(t *testing.T) {
 
 	// The first request after a rewind finds nothing in the cache.
 	want, plan := 100+good.Load(), client.RewindPlan{Spans: []client.Span{client.Key(key)}, To: to, Filter: client.Filter{Tags: []string{"bad"}}}
+	plan.NotCounters = plan.Spans
 	for _, first := range []string{"read", "add"} {
 		began := time.Now()
 		job, err := r.Rewind(ctx, plan)

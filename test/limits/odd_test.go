@@ -92,6 +92,7 @@ func TestOddRequestsStopNoNode(t *testing.T) {
 		r.must(err)
 		if o.times = append(o.times, int64(result.At)); i%20 == 19 {
 			plan := client.RewindPlan{Spans: []client.Span{client.All()}, To: client.Timestamp(o.times[len(o.times)-15]), OnlyTag: oneOf(o, "", "bad", "good")}
+			plan.NotCounters = plan.Spans
 			job, err := r.Rewind(ctx, plan)
 			r.must(err)
 			o.times = append(o.times, int64(job.At), int64(job.At), int64(job.At))

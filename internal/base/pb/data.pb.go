@@ -2171,7 +2171,7 @@ type PlanQuery struct {
 	Format1    PlanQuery_Format1 `protobuf:"varint,13,opt,name=format1,proto3,enum=ebb.v1.PlanQuery_Format1" json:"format1,omitempty"`
 	// Leaves out of a list the keys that are unchanged, unless they are conflicts.
 	SkipUnchanged bool `protobuf:"varint,150,opt,name=skip_unchanged,json=skipUnchanged,proto3" json:"skip_unchanged,omitempty"`
-	// The answer is instead the trends of the keys that only ever rose, and that the rewind lowers.
+	// The answer is instead the trends of the keys that moved like a counter, and that the rewind lowers.
 	Counters      bool `protobuf:"varint,151,opt,name=counters,proto3" json:"counters,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3409,7 +3409,7 @@ func (x *PrefixCount) GetCount() uint64 {
 type Trend struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Prefix []byte                 `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
-	// Those that only rose, and mostly by one; the others that only rose; and those that fell.
+	// Those that only rose, and mostly by one; the others that moved like a counter; and those that fell.
 	Counting      uint64 `protobuf:"varint,2,opt,name=counting,proto3" json:"counting,omitempty"`
 	Rising        uint64 `protobuf:"varint,3,opt,name=rising,proto3" json:"rising,omitempty"`
 	Fallen        uint64 `protobuf:"varint,4,opt,name=fallen,proto3" json:"fallen,omitempty"`

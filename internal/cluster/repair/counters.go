@@ -16,7 +16,7 @@ import (
 // A filtered rewind must not lower a counter, since the numbers above its new value have been issued, some of them to writes
 // that stay. Ebb has no schema, so it goes by how a number has moved since the rewind's time. A key may be a counter if
 //
-//   - it only rose, and nothing under the same prefix fell, as balances do; or
+//   - it only rose, by one, by a steady step or in a transaction of its own, and nothing under its prefix fell, as balances do; or
 //   - it only rose, and mostly by one, whatever its neighbours did.
 //
 // The check has two steps, so that the usual repair pays for no second reading. As the ranges are read, they say which prefixes

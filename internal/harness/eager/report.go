@@ -21,7 +21,8 @@ type Report struct {
 }
 
 // Counts are the sizes of an Account's lists. Outside counts transactions.
-type Counts struct{ Undone, Kept, Cut, Discarded, Outside, Negative int }
+// Unchecked is how many the store admits that it could not check. The model, which loses no history, has none.
+type Counts struct{ Undone, Kept, Cut, Discarded, Outside, Negative, Unchecked int }
 
 // Totals count the changed keys by whether they exist before and after, those that end as they were, the conflicts, and the versions that are discarded.
 type Totals struct{ Changed, Created, Deleted, Unchanged, Conflicts, Discarded int }
@@ -78,8 +79,10 @@ func (j *Job) Verify(r Report, same func(got, want Version) bool) error {
 		return fmt.Errorf("refused is %t, and the model discards %v and finds %q outside", r.Refused, j.Discarded, j.Outside)
 	}
 	var err error
-	if want := j.counts(r); r.Counts != nil && *r.Counts != want {
-		err = fmt.Errorf("it counts %+v, and should count %+v: %v", *r.Counts, want, j.Account)
+	if want := j.counts(r); r.Counts != nil {
+		if want.Unchecked = min(r.Counts.Unchecked, max(r.Counts.Cut, r.Counts.Outside)); *r.Counts != want {
+			err = fmt.Errorf("it counts %+v, and should count %+v: %v", *r.Counts, want, j.Account)
+		}
 	}
 	if want := j.totals(); r.Totals != nil && *r.Totals != want {
 		err = errors.Join(err, fmt.Errorf("its summary has %+v, and should have %+v: %v", *r.Totals, want, j.Account))

@@ -3,7 +3,8 @@ package eager
 import "slices"
 
 // A store that has lost some history may be unable to show that a transaction is switched whole. It must then take it
-// for cut: it counts and lists it so if told to cut, and otherwise refuses. It never takes a cut transaction for whole.
+// for cut: it counts and lists it so if told to cut, and otherwise refuses. It never takes a cut transaction for whole,
+// and it counts as unchecked every whole one that it takes for cut.
 
 // doubts reports whether a store that has lost the history up to a timestamp may fail to see the rest of a transaction.
 // For an undo, that takes a later rewind which had committed by then. For any other, a write to the left keys.
@@ -39,12 +40,13 @@ func (j *Job) VerifyUnchecked(r Report, gone int64, same func(got, want Version)
 	if r.Counts != nil {
 		got, want := *r.Counts, j.counts(r)
 		outside, cut := got.Outside-want.Outside, got.Cut-want.Cut
-		if j.Undoes == nil && 0 < outside && outside <= len(j.doubted(gone, j.Undone, j.Discarded, j.Cut)) {
+		if j.Undoes == nil && 0 < outside && outside <= min(got.Unchecked, len(j.doubted(gone, j.Undone, j.Discarded, j.Cut))) {
 			got.Outside = want.Outside
 		}
-		if j.Dependents == Cut && 0 < cut && cut <= len(j.doubted(gone, j.Undone)) && (j.Undoes != nil || cut <= outside) {
+		if j.Dependents == Cut && 0 < cut && cut <= min(got.Unchecked, len(j.doubted(gone, j.Undone))) && (j.Undoes != nil || cut <= outside) {
 			got.Cut, got.Undone = want.Cut, got.Undone+cut
 		}
+		got.Unchecked -= max(r.Counts.Outside-got.Outside, r.Counts.Cut-got.Cut)
 		r.Counts = &got
 	}
 	if j.Dependents == Cut {

@@ -38,7 +38,12 @@ func TestUncheckedReportMayOnlyDoubtWhatWroteElsewhere(t *testing.T) {
 		{"d", Cut, 20, false, Counts{Undone: 3}, false},
 	} {
 		job, _ := s.Preview(Plan{Spans: []Span{{Start: "a", End: c.end}}, To: 5, Filter: Filter{Tags: []string{"bad"}}, Leave: []string{"left"}, Dependents: c.dependents})
-		if err := job.VerifyUnchecked(Report{Refused: c.refused, Counts: &c.counts}, c.gone, nil); (err == nil) != c.right {
+		report := Report{Refused: c.refused, Counts: &c.counts}
+		if c.counts.Outside > 0 && job.VerifyUnchecked(report, c.gone, nil) == nil {
+			t.Errorf("case %d passes, though it counts nothing as unchecked", i)
+		}
+		c.counts.Unchecked = c.counts.Outside
+		if err := job.VerifyUnchecked(report, c.gone, nil); (err == nil) != c.right {
 			t.Errorf("case %d: %v", i, err)
 		}
 	}

@@ -148,7 +148,7 @@ func TestConsoleStartsARewindOnlyWhenMeantAndOnlyOnce(t *testing.T) {
 		{"prefix=a/", "prefix=a/&tag=" + url.QueryEscape(`""`), "without a tag"},
 		{"at=T", "at=-5m", "what time"},
 		{"at=T", "at=%zz", "damaged"},
-		{"at=T", "at=1000000000000000", "no longer kept"},
+		{"at=T", "at=1000000000000000", "before this cluster began"},
 	} {
 		wantText(t, b.visit(t, auth.Root, strings.Replace(startRewind, test.from, test.to, 1)), test.want)
 	}

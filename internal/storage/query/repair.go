@@ -41,7 +41,7 @@ func (r *repair) findCounter(c *mvcc.Cursor) bool {
 		return false
 	}
 	writes := r.decide(c)
-	if t := trendOf(writes); t.lowers(writes.Replay(r.query.To)) {
+	if t := trendOf(writes); t.likeCounter() && t.lowers(writes.Replay(r.query.To)) {
 		r.addTrend(writes.Key, t)
 	}
 	return true

@@ -83,7 +83,10 @@ func versionOf(v *pb.Version) eager.Version {
 }
 
 func countsOf(a *pb.Account) *eager.Counts {
-	return &eager.Counts{Undone: int(a.Undone), Kept: int(a.Kept), Cut: int(a.Cut), Discarded: int(a.Discarded), Outside: int(a.Outside), Negative: int(a.Negative)}
+	return &eager.Counts{
+		Undone: int(a.Undone), Kept: int(a.Kept), Cut: int(a.Cut), Discarded: int(a.Discarded),
+		Outside: int(a.Outside), Negative: int(a.Negative), Unchecked: int(a.Unchecked),
+	}
 }
 
 // same allows for a deletion that reads as never written.

@@ -17,6 +17,8 @@ type trend struct {
 	shared bool
 	// stepped says that some write took the number to the next: it added 1, or put a number's successor.
 	stepped bool
+	// lone says that some chosen write was all of its transaction. That is how a number is drawn, since what uses it must wait for it.
+	lone bool
 	// rewritten says that something other than a number was put over a value.
 	rewritten bool
 	// writes counts those that moved the value, and ones those that raised it by 1.
@@ -39,6 +41,7 @@ func trendOf(writes *chain.Chain) trend {
 			if t.shared = t.shared || w.Role == chain.StaysOn || w.Role == chain.Returns; step == 1 {
 				t.ones, t.stepped = t.ones+1, t.stepped || w.Kind == chain.Add || before.Kind == chain.Number
 			}
+			t.lone = t.lone || w.Count == 1 && (w.Role == chain.Goes || w.Role == chain.Leaves)
 			t.rewritten = t.rewritten || w.Kind == chain.Text && before.Kind != chain.Absent
 		}
 	}
@@ -49,10 +52,14 @@ func trendOf(writes *chain.Chain) trend {
 // A balance that a bad deploy has charged alike several times does neither.
 func (t trend) counts() bool { return t.ones > 0 || t.steady && t.shared }
 
-// rising reports whether the key may be a counter. One write is no trend, unless it took the number to the next.
+// rising reports whether a number only rose. One write is no trend, unless it took the number to the next.
 func (t trend) rising() bool { return t.rose && (t.writes > 1 || t.stepped) }
 
-// lowers reports whether a value would take what may be a counter back to a number that it has passed.
+// likeCounter reports whether a filtered rewind must not lower the key unasked. A balance that has only been charged
+// rises too, but by uneven amounts, and in the transactions that write its invoices.
+func (t trend) likeCounter() bool { return t.rising() && (t.counts() || t.lone) }
+
+// lowers reports whether a value would take a number that only rose back to one that it has passed.
 func (t trend) lowers(after chain.Value) bool { return t.rising() && after.Number < t.last }
 
 // addTrend counts a key in the page's trends. Keys come in order.
@@ -73,7 +80,7 @@ func (p *page) addTrend(key []byte, t trend) {
 	}
 }
 
-// surveyTrend tells the planner of a filtered rewind about a key that the rewind may change, if its number fell or only rose.
+// surveyTrend tells the planner of a filtered rewind about a key that the rewind may change, if its number fell or moved like a counter.
 func (p *page) surveyTrend(writes *chain.Chain) {
 	if n := len(writes.Writes); n == 0 || writes.Writes[n-1].Kind == chain.Text && writes.Writes[n-1].On { // most keys
 		return
@@ -81,7 +88,7 @@ func (p *page) surveyTrend(writes *chain.Chain) {
 	if !slices.ContainsFunc(writes.Writes, func(w chain.Write) bool { return w.Role == chain.Goes || w.Role.Open() }) {
 		return
 	}
-	if t := trendOf(writes); t.fell || t.rising() {
+	if t := trendOf(writes); t.fell || t.likeCounter() {
 		p.addTrend(writes.Key, t)
 	}
 }

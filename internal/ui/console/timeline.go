@@ -1,6 +1,7 @@
 package console
 
 import (
+	"cmp"
 	"slices"
 	"strconv"
 	"time"
@@ -83,6 +84,19 @@ type tick struct {
 type mark struct {
 	record
 	X, BackTo float64
+	// Circle is where its number is, which is at X unless another's is.
+	Circle float64
+}
+
+// spreadCircles moves apart the circles of rewinds that committed close together, and keeps them on the chart.
+func spreadCircles(marks []mark) {
+	const width = 2.5
+	slices.SortStableFunc(marks, func(a, b mark) int { return cmp.Compare(b.X, a.X) })
+	right := 100.0
+	for i := range marks {
+		marks[i].Circle = max(min(marks[i].X, right), width*float64(len(marks)-1-i))
+		right = marks[i].Circle - width
+	}
 }
 
 func (v *visit) timeline() error {
@@ -115,6 +129,7 @@ func (v *visit) showChart() error {
 		c.Scope, c.Clipped = view.Spans(spans, len(spans)), at[0] != 0 && at[0] == window.From && activity.From > at[0]
 		// The data can be read while the log cannot, and then the chart is still of use.
 		c.Unmarked = v.markRewinds(c, spans)
+		spreadCircles(c.Marks)
 		return c, nil
 	})
 }
@@ -256,7 +271,7 @@ func (v *visit) markRewinds(c *chart, spans []client.Span) error {
 			break
 		}
 		if marked {
-			c.Marks = append(c.Marks, mark{v.record(r), c.place(r.At), c.place(r.To)})
+			c.Marks = append(c.Marks, mark{record: v.record(r), X: c.place(r.At), BackTo: c.place(r.To)})
 		}
 	}
 	return nil

@@ -43,3 +43,13 @@ func TestChartSkipsOnlyBlankTime(t *testing.T) {
 		t.Errorf("got %+v", tags)
 	}
 }
+
+func TestRewindsTakeNoClientsLine(t *testing.T) {
+	var activity client.Activity
+	for _, tag := range []string{"rewind:1", "rewind:2", "web", "billing"} {
+		activity.Tags = append(activity.Tags, client.TagActivity{Tag: tag, Writes: []uint64{1}})
+	}
+	if tags, _ := view.Shown(activity, view.Earlier{}, 3); len(tags) != 3 || view.HasTag(tags, "rewind:2") {
+		t.Errorf("the lines are %v", tags)
+	}
+}

@@ -30,7 +30,10 @@ func Filter(f eager.Filter) client.Filter {
 
 // Counts converts an account.
 func Counts(a client.Account) *eager.Counts {
-	return &eager.Counts{Undone: int(a.Undone), Kept: int(a.Kept), Cut: int(a.Cut), Discarded: int(a.Discarded), Outside: int(a.Outside), Negative: int(a.Negative)}
+	return &eager.Counts{
+		Undone: int(a.Undone), Kept: int(a.Kept), Cut: int(a.Cut), Discarded: int(a.Discarded),
+		Outside: int(a.Outside), Negative: int(a.Negative), Unchecked: int(a.Unchecked),
+	}
 }
 
 // Spans converts spans. With a Prefix, each needs an End.

@@ -1,0 +1,33 @@
+# Refusing to lower a counter
+
+## The problem
+
+A filtered repair takes a bad add out from under good ones. That is right for a balance and ruinous for a counter: in one trial the next 50 invoices overwrote others.
+The preview warned, but a script, `--no-preview` and the Go client all went ahead.
+
+## What counts as a counter
+
+| Rule | Result |
+|---|---|
+| Only steps of one | It misses services that draw blocks. |
+| All that the preview warned of: any number that only rose, among none that fell | Built first, in the commit "rewind: refuse to lower counters, and make reports and offers true". It refused ordinary repairs of balances that had only been charged: three of the first 16 older scenarios tried, and three of the project's tests. |
+| The same, if it rose by one, by a step that good writes take too, or in a transaction of its own | One lone good deposit was enough to refuse the repair that the upgrade tests make with the last release's program. |
+| **The same, but the lone write must be a chosen one** | Chosen. All those pass again, and uneven blocks are still refused. |
+
+The last sign is what separates them. A number must be known before the write that uses it, so it is nearly always drawn in a transaction of its own. A charge is posted with its invoice.
+A number that rose mostly by one is refused even among balances that fell, and the refusal then names the key, since leaving its prefix would leave the balances unrepaired.
+
+It is still a judgement from behaviour. A value that one bad put took from 0 to 1 is refused, and needs `--not-counter`. A counter inside JSON, a single block, or uneven blocks drawn beside other writes are not refused.
+
+## Where it is checked
+
+| Option | Why not |
+|---|---|
+| In the client, from the preview | Other clients and `--no-preview` go round it, and a preview may be ten minutes old. |
+| The node sums up every rewind as a preview does | Every repair would pay for the correcting pass, and the summary keeps only 256 prefixes and no later write. |
+| Send such keys' chains to the planner | Every subscription balance would cross the network and stay in its memory. |
+
+So the ranges name suspect prefixes in the pages that the planner reads anyway, in every round. Only those that are neither left, declared nor explained by a fallen number are read again, with the exceptions.
+The usual repair has none, and asks nothing more. One that has suspects and lowers none of them asks in each round, inside the fence too.
+
+The declaration is no part of the plan, so a refused preview's work is reused once it is given. It is stored with the job from cluster version 4. Before that only the first coordinator has it, and one that takes over refuses the job.
