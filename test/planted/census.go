@@ -33,7 +33,7 @@ func init() {
 		inRule("a batch's exceptions are not told", "cluster/repair/census.go", "page.GetAlone()...)", "[]uint32{}...)"),
 
 		// Describing.
-		inRule("a summary is not corrected", "storage/query/repair.go", "r.out.summarize(writes, q, minusOne)", ""),
+		inRule("a summary is not corrected", "storage/query/repair.go", "r.out.summarize(c, writes, q, minusOne)", ""),
 		inRule("a summary is not corrected for a span delete", "storage/chain/rule.go", " && w.Kind != Add && w.Kind != Pass", " && w.Kind != Add"),
 		inRule("a write that its key holds is not told", "cluster/repair/parts.go", "allWrites    = chain.HeldBit - 1", "allWrites = 1<<32 - 1"),
 		inRule("a key of several pages is summarized twice", chains, "c.totals != nil && !resumed", "c.totals != nil"),

@@ -37,6 +37,7 @@ type RewindPlan struct {
 	Until           Time                  `json:"until,omitzero" doc:"Only the writes made at or before this time."`
 	OnlyTransaction *client.TransactionID `json:"only_transaction,omitzero" doc:"Only this transaction. It takes the place of to and until."`
 	Leave           []SpanChoice          `json:"leave,omitzero" doc:"Keys that the rewind never changes, such as counters and outboxes."`
+	NotCounters     []SpanChoice          `json:"not_counters,omitzero" doc:"Keys that are no counters. Elsewhere, a filtered rewind is refused if it would lower a number that has moved like one."`
 	Dependents      string                `json:"dependents,omitzero" enum:"keep,undo,cut" doc:"What to do with a chosen transaction that a later one builds on. The default is keep."`
 	MaxDiscards     *uint64               `json:"max_discards,omitzero" doc:"Refuse the rewind if it would discard more transactions than this."`
 	Seen            *Seen                 `json:"seen,omitzero"`
@@ -58,11 +59,12 @@ func (c *call) plan(in *RewindPlan) (client.RewindPlan, error) {
 	if plan.Dependents, known = dependents[in.Dependents]; !known {
 		return plan, invalid("dependents must be keep, undo or cut")
 	}
-	var errs [4]error
+	var errs [5]error
 	plan.Spans, errs[0] = convertAll("spans", in.Spans, (*SpanChoice).span)
 	plan.Leave, errs[1] = convertAll("leave", in.Leave, (*SpanChoice).span)
 	plan.To, errs[2] = c.fixedInstant("to", in.To)
 	plan.Filter.Until, errs[3] = c.fixedInstant("until", in.Until)
+	plan.NotCounters, errs[4] = convertAll("not_counters", in.NotCounters, (*SpanChoice).span)
 	if id := in.OnlyTransaction; id != nil {
 		if !id.Given() || in.To != "" || in.Until != "" {
 			return plan, invalid("only_transaction needs the id of a transaction, and goes without to and until")
