@@ -38,6 +38,23 @@ func (e *Epoch) Quorum(restarted bool) int {
 	return n/2 + 1
 }
 
+// Before returns the epoch that must be sealed for this one to open, or nil if there is none.
+func (e *Epoch) Before() *Epoch {
+	p := e.GetPrevious()
+	if p == nil {
+		return nil
+	}
+	return &Epoch{Number: e.Number - 1, Keepers: p.Keepers, Small: p.Small, Floor: p.Floor}
+}
+
+// Next returns an epoch, with no keepers yet, to follow this one, which may be nil.
+func (e *Epoch) Next() *Epoch {
+	if e == nil {
+		return &Epoch{Number: 1}
+	}
+	return &Epoch{Number: e.Number + 1, Previous: &Epoch_Previous{Keepers: e.Keepers, Small: e.Small, Floor: e.Floor}}
+}
+
 // After reports whether the epoch is news to a node that has another, which may be nil.
 func (e *Epoch) After(other *Epoch) bool {
 	return e.GetNumber() > other.GetNumber() || e.GetNumber() == other.GetNumber() && e.Open() && !other.Open()
@@ -45,10 +62,10 @@ func (e *Epoch) After(other *Epoch) bool {
 
 // Admits reports whether a node may be given replicas. In a small epoch, any two quorums of ranges must share a node.
 func (e *Epoch) Admits(node uint32) bool {
-	return e != nil && (!e.Small || e.Keeper(node) != nil) && (e.Open() || e.Previous.Admits(node))
+	return e != nil && (!e.Small || e.Keeper(node) != nil) && (e.Open() || e.Before().Admits(node))
 }
 
 // Needs reports whether removing a node would take a timekeeper away from the epoch, or from one that has yet to be sealed.
 func (e *Epoch) Needs(node uint32) bool {
-	return e != nil && (!e.Small && e.Keeper(node) != nil || e.Previous.Needs(node))
+	return e != nil && (!e.Small && e.Keeper(node) != nil || e.Before().Needs(node))
 }

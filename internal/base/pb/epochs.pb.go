@@ -38,7 +38,7 @@ type Epoch struct {
 	// Nodes that open an epoch at the same time may find different floors, and any of them will do.
 	Floor int64 `protobuf:"varint,5,opt,name=floor,proto3" json:"floor,omitempty"`
 	// Until the epoch is open, the one before it. The first epoch has none.
-	Previous      *Epoch `protobuf:"bytes,6,opt,name=previous,proto3" json:"previous,omitempty"`
+	Previous      *Epoch_Previous `protobuf:"bytes,6,opt,name=previous,proto3" json:"previous,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -108,7 +108,7 @@ func (x *Epoch) GetFloor() int64 {
 	return 0
 }
 
-func (x *Epoch) GetPrevious() *Epoch {
+func (x *Epoch) GetPrevious() *Epoch_Previous {
 	if x != nil {
 		return x.Previous
 	}
@@ -385,21 +385,86 @@ func (x *Epoch_Keeper) GetLife() uint64 {
 	return 0
 }
 
+// Previous is what sealing an epoch needs of it. It is no Epoch, since a packet must not be able to nest without bound.
+type Epoch_Previous struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Keepers       []*Epoch_Keeper        `protobuf:"bytes,1,rep,name=keepers,proto3" json:"keepers,omitempty"`
+	Small         bool                   `protobuf:"varint,2,opt,name=small,proto3" json:"small,omitempty"`
+	Floor         int64                  `protobuf:"varint,3,opt,name=floor,proto3" json:"floor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Epoch_Previous) Reset() {
+	*x = Epoch_Previous{}
+	mi := &file_epochs_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Epoch_Previous) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Epoch_Previous) ProtoMessage() {}
+
+func (x *Epoch_Previous) ProtoReflect() protoreflect.Message {
+	mi := &file_epochs_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Epoch_Previous.ProtoReflect.Descriptor instead.
+func (*Epoch_Previous) Descriptor() ([]byte, []int) {
+	return file_epochs_proto_rawDescGZIP(), []int{0, 1}
+}
+
+func (x *Epoch_Previous) GetKeepers() []*Epoch_Keeper {
+	if x != nil {
+		return x.Keepers
+	}
+	return nil
+}
+
+func (x *Epoch_Previous) GetSmall() bool {
+	if x != nil {
+		return x.Small
+	}
+	return false
+}
+
+func (x *Epoch_Previous) GetFloor() int64 {
+	if x != nil {
+		return x.Floor
+	}
+	return 0
+}
+
 var File_epochs_proto protoreflect.FileDescriptor
 
 const file_epochs_proto_rawDesc = "" +
 	"\n" +
-	"\fepochs.proto\x12\x06ebb.v1\"\xee\x01\n" +
+	"\fepochs.proto\x12\x06ebb.v1\"\xdf\x02\n" +
 	"\x05Epoch\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12.\n" +
 	"\akeepers\x18\x02 \x03(\v2\x14.ebb.v1.Epoch.KeeperR\akeepers\x12\x14\n" +
 	"\x05small\x18\x03 \x01(\bR\x05small\x12\x14\n" +
 	"\x05dated\x18\x04 \x01(\bR\x05dated\x12\x14\n" +
-	"\x05floor\x18\x05 \x01(\x03R\x05floor\x12)\n" +
-	"\bprevious\x18\x06 \x01(\v2\r.ebb.v1.EpochR\bprevious\x1a0\n" +
+	"\x05floor\x18\x05 \x01(\x03R\x05floor\x122\n" +
+	"\bprevious\x18\x06 \x01(\v2\x16.ebb.v1.Epoch.PreviousR\bprevious\x1a0\n" +
 	"\x06Keeper\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x12\n" +
-	"\x04life\x18\x02 \x01(\x06R\x04life\"E\n" +
+	"\x04life\x18\x02 \x01(\x06R\x04life\x1af\n" +
+	"\bPrevious\x12.\n" +
+	"\akeepers\x18\x01 \x03(\v2\x14.ebb.v1.Epoch.KeeperR\akeepers\x12\x14\n" +
+	"\x05small\x18\x02 \x01(\bR\x05small\x12\x14\n" +
+	"\x05floor\x18\x03 \x01(\x03R\x05floor\"E\n" +
 	"\n" +
 	"ShareEpoch\x12#\n" +
 	"\x05epoch\x18\x01 \x01(\v2\r.ebb.v1.EpochR\x05epoch\x12\x12\n" +
@@ -429,24 +494,26 @@ func file_epochs_proto_rawDescGZIP() []byte {
 	return file_epochs_proto_rawDescData
 }
 
-var file_epochs_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_epochs_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_epochs_proto_goTypes = []any{
 	(*Epoch)(nil),          // 0: ebb.v1.Epoch
 	(*ShareEpoch)(nil),     // 1: ebb.v1.ShareEpoch
 	(*KeeperState)(nil),    // 2: ebb.v1.KeeperState
 	(*ReplaceKeepers)(nil), // 3: ebb.v1.ReplaceKeepers
 	(*Epoch_Keeper)(nil),   // 4: ebb.v1.Epoch.Keeper
+	(*Epoch_Previous)(nil), // 5: ebb.v1.Epoch.Previous
 }
 var file_epochs_proto_depIdxs = []int32{
 	4, // 0: ebb.v1.Epoch.keepers:type_name -> ebb.v1.Epoch.Keeper
-	0, // 1: ebb.v1.Epoch.previous:type_name -> ebb.v1.Epoch
+	5, // 1: ebb.v1.Epoch.previous:type_name -> ebb.v1.Epoch.Previous
 	0, // 2: ebb.v1.ShareEpoch.epoch:type_name -> ebb.v1.Epoch
 	0, // 3: ebb.v1.KeeperState.later:type_name -> ebb.v1.Epoch
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	4, // 4: ebb.v1.Epoch.Previous.keepers:type_name -> ebb.v1.Epoch.Keeper
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_epochs_proto_init() }
@@ -460,7 +527,7 @@ func file_epochs_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_epochs_proto_rawDesc), len(file_epochs_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

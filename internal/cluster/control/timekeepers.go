@@ -43,7 +43,7 @@ func (d *diagnosis) timekeepers(f Facts) {
 		return
 	}
 	if !e.Open() {
-		e = e.Previous
+		e = e.Before()
 	}
 	down := slices.DeleteFunc(e.KeeperIDs(), func(id uint32) bool { return d.live[id] })
 	restarted := slices.ContainsFunc(d.status.Nodes, func(s *pb.NodeStatus) bool {

@@ -158,7 +158,7 @@ func (s *Steward) review(ctx context.Context, off []uint32) error {
 func (s *Steward) finish(ctx context.Context, off []uint32) error {
 	for e := s.holder.Current(); e != nil && e.Number != s.recorded; e = s.holder.Current() {
 		if !e.Open() {
-			o, err := s.planSeal(ctx, e.Previous, off)
+			o, err := s.planSeal(ctx, e.Before(), off)
 			if err == nil {
 				err = s.holder.open(ctx, e, o)
 			}

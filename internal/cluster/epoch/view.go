@@ -77,7 +77,7 @@ type facts struct {
 // propose returns the epoch that should follow the current one, which may be nil. It returns nil if there is no reason for a change.
 func (v view) propose(current *pb.Epoch, f facts) *pb.Epoch {
 	answering := v.answering(f.members)
-	next := &pb.Epoch{Number: current.GetNumber() + 1, Previous: current}
+	next := current.Next()
 	if current == nil || current.Dated {
 		next.Dated = 2*answering.agreeing(hlc.DateError) > len(answering)
 	} else { // the clocks that contradicted the time may be among the silent ones

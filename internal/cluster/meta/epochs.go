@@ -32,7 +32,7 @@ func (tx *Tx) checkSmall(next *pb.Epoch) error {
 	}
 	nodes, err := tx.nodes()
 	for _, n := range nodes {
-		if !n.Gone() && next.Keeper(n.Id) == nil && (next.Previous == nil || next.Previous.Admits(n.Id)) {
+		if !n.Gone() && next.Keeper(n.Id) == nil && (next.Previous == nil || next.Before().Admits(n.Id)) {
 			return pb.Errorf(pb.Code_CONFLICT, "epoch %d leaves out node %d", next.Number, n.Id)
 		}
 	}
