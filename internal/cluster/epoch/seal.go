@@ -80,6 +80,9 @@ func (h *Holder) open(ctx context.Context, named *pb.Epoch, o *override) error {
 	defer enough()
 	var mu sync.Mutex
 	sealed, floor := answers{}, old.Floor
+	// A small epoch is ended only by one of its own nodes. That one knows of the new epoch before any other is sealed, and
+	// tells one that forgets its seal with an old disk. Otherwise two of the three could be unaware when the last seal came.
+	suffice := func() bool { return sealed.seal(old, o) && (!old.Small || sealed[h.cfg.Self] != nil) }
 	sched.Parallel(h.cfg.Runtime, len(asked), len(asked), func(i int) {
 		state, clock, err := h.share(sealing, asked[i], &pb.ShareEpoch{Epoch: named, Seal: true})
 		mu.Lock()
@@ -87,14 +90,14 @@ func (h *Holder) open(ctx context.Context, named *pb.Epoch, o *override) error {
 		if err == nil {
 			sealed[asked[i]], floor = state, max(floor, clock)
 		}
-		if h.Current().After(named) || sealed.seal(old, o) {
+		if h.Current().After(named) || suffice() {
 			enough()
 		}
 	})
 	switch {
 	case h.Current().After(named): // another node was quicker
 		return nil
-	case !sealed.seal(old, o):
+	case !suffice():
 		return pb.Errorf(pb.Code_UNAVAILABLE, "too few of the timekeepers, %s, could be sealed", text.Nodes(old.KeeperIDs()))
 	case old.Small:
 		// A sealed node may have an old disk, and so a low clock. But a read of the meta range hears the clocks of a quorum
