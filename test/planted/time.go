@@ -29,30 +29,6 @@ func init() {
 			{"replication/consensus/confirm.go", " && !late", " && (!late || true)"},
 		}},
 
-		{name: "order: stamping before the echo", scenario: "TestPausedLeaderStampsAboveWhatItMissed", takesPeers: true, edits: []edit{
-			{"kv/replica/order.go", "if o.ordered || q.Meta ||", "if true || q.Meta ||"},
-		}},
-		{name: "order: acknowledging at once", scenario: "TestLaterWriteIsStampedLater", edits: []edit{
-			{"cluster/node/order.go", "if at == 0 {", "if true {"},
-		}},
-		{name: "order: leaving no margin for the silent", scenario: "TestLaterWriteIsStampedLaterAcrossAPartition", edits: []edit{
-			{"cluster/announce/announce.go", "physical-(margin()+p.behind).Microseconds()", "max(int64(margin()), math.MaxInt64)"},
-		}},
-		{name: "order: presuming that the silent have been lifted too", scenario: "TestLaterWriteIsStampedLaterBesideALift", edits: []edit{
-			{"cluster/announce/margin.go", "longestLeap = time.Second", "longestLeap = 0 * time.Second"},
-		}},
-		{name: "order: asking no neighbour beside silent hubs", unit: "TestCauseOfALeapWaitsItOut", edits: []edit{
-			{"cluster/announce/announce.go", "[]*peer{a.neighbour}", "nil"},
-		}},
-		{name: "order: going by one machine's leap", scenario: "TestPauseBesideDeadNodesSlowsNoLaterWrite", edits: []edit{
-			{"cluster/announce/margin.go", "all[len(all)/2]", "all[len(all)-1]"},
-		}},
-		{name: "order: taking a stall for a clock that is behind", scenario: "TestStallBeforeTwoNodesDieSlowsNoLaterWrite", edits: []edit{
-			{"cluster/announce/announce.go", "margin()+p.behind", "margin()+p.roundTrip"},
-		}},
-		{name: "order: leaving a leap unsettled", scenario: "TestStepInAnIdleClusterSlowsNoLaterWrite", edits: []edit{
-			{"cluster/announce/margin.go", "rounds = 2", "rounds = 0"},
-		}},
 		{name: "order: slewing away from a silent quorum", scenario: "TestTimeIsNotSlewedAwayFromASilentPair", edits: []edit{
 			{"cluster/node/clock.go", "if m.control.MayServe(silent) {", "if m.control.MayServe(silent) && false {"},
 		}},
@@ -97,11 +73,8 @@ func init() {
 		{name: "dates: noting only a majority", scenario: "TestDatesAreRefusedAfterHalfOfTheNodesSawWrongTime", edits: []edit{
 			{"cluster/node/walls.go", "case decided(r.Walls):", "case true:"},
 		}},
-		{name: "dates: answering an announcement before the note", scenario: "TestFullStopHidesNoStepOfOtherNodesClocks", edits: []edit{
-			{"cluster/node/order.go", "func(resp *pb.Response) { m.afterWalls(resp, reply) }", "reply"},
-		}},
 		{name: "dates: ignoring a neighbour's wall clock among three", scenario: "TestFullStopHidesNoStepOfOtherNodesClocks", edits: []edit{
-			{"cluster/node/walls.go", "if !m.announcer.Announces() {", "if false {"},
+			{"cluster/node/walls.go", "if m.rounds.Small() {", "if false {"},
 		}},
 		{name: "dates: dropping a note though the time has leapt", scenario: "TestCutOffPairWithWrongTimeLeavesADoubt", edits: []edit{
 			{"cluster/node/walls.go", "if steady > final.From {", "if false {"},
@@ -135,9 +108,6 @@ func init() {
 		}},
 		{name: "dates: steering a minority", scenario: "TestMinorityWithTheMetaRangeVouchesForNoDate", edits: []edit{
 			{"cluster/node/clock.go", "walls.Bounds(); !heard {", "walls.Bounds(); !heard && false {"},
-		}},
-		{name: "dates: acknowledging before the note", scenario: "TestFullStopHidesNoStepOfOtherNodesClocks", edits: []edit{
-			{"cluster/node/order.go", "m.afterWalls(resp, reply)\n", "reply(resp)\n"},
 		}},
 
 		{name: "time: stepping to the wall clocks while running", scenario: "TestMostClocksWrongRefuseDatesAndDoNotMoveTime", edits: []edit{

@@ -65,31 +65,6 @@ func TestStampsRiseAboveAllThatWasSeen(t *testing.T) {
 	}
 }
 
-func TestLeapsCountUntilTheyAreSharedOrSlewedBack(t *testing.T) {
-	c, rt := started()
-	c.Set(start + 500_000)
-	set := c.Physical()
-	for range 3 * maxLeaps {
-		c.Lift(c.Physical() + Leap)
-		c.Lift(c.Physical() + 2*Leap)
-	}
-	want := func(since, by int64, whole bool) {
-		t.Helper()
-		if got, all := c.Leapt(since); got != by || all != whole {
-			t.Errorf("since %d µs after the start: %d, %v; want %d, %v", since-start, got, all, by, whole)
-		}
-	}
-	want(start, 6*maxLeaps*Leap, false)
-	want(set, 6*maxLeaps*Leap, true)
-	want(c.Physical()-Leap, Leap, true)
-	want(c.Physical(), 0, true)
-	c.Lift(c.Physical() + Leap)
-	c.Slew(-4 * Leap)
-	rt.mono += time.Minute
-	c.Tick()
-	want(set, (6*maxLeaps-3)*Leap, true)
-}
-
 func TestTimeIsSteadyUntilItLeapsByMoreThanDatesBear(t *testing.T) {
 	want := func(c *Clock, since int64) {
 		t.Helper()

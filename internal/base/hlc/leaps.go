@@ -57,17 +57,6 @@ func (l *leaps) giveBack(slewed int64) {
 	}
 }
 
-// Leapt returns how far physical time has leapt since it read since, less what slewing has given back.
-// whole is false if the clock was set later than that, and so may have taken over leaps that it did not see.
-func (c *Clock) Leapt(since int64) (by int64, whole bool) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	for _, l := range c.leaps.list {
-		by += min(l.by, max(l.to-since, 0))
-	}
-	return by, c.IsSet() && c.leaps.began <= since
-}
-
 // SetBy is Set to another node's time, which has been steady since steady if that is not 0.
 func (c *Clock) SetBy(physical, steady int64) {
 	if !c.IsSet() && physical >= c.Read()-bearable {

@@ -5,5 +5,4 @@ import "github.com/ebbkv/ebb/internal/base/pb"
 // The order of writes.
 func init() {
 	define[pb.Request_Now](Kind{Sender: Users, Service: Member, Effect: noEffect, Check: checkedWhenServed, Duration: always(AsksEveryNode)})
-	define[pb.Request_Announce](Kind{Sender: NodesOnly, Service: Member, Effect: noEffect, Check: checkedWhenServed})
 }

@@ -40,7 +40,13 @@ func effectOfStart(req *pb.Request) Effect {
 	return Change
 }
 
-func rewindCommittedAt(resp *pb.Response) int64 { return resp.GetJob().GetAt() }
+// rewindCommittedAt passes over a job that is done, since its coordinator waited before it recorded that.
+func rewindCommittedAt(resp *pb.Response) int64 {
+	if job := resp.GetJob(); job.GetPhase() != pb.Job_DONE {
+		return job.GetAt()
+	}
+	return 0
+}
 
 func durationOfGetRewind(req *pb.Request) Duration {
 	if req.GetGetRewind().GetWait() {

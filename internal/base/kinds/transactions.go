@@ -20,7 +20,7 @@ func init() {
 		Spans: func(req *pb.Request) []*pb.Span { return req.GetPrepare().GetLock().GetSpans() },
 	})
 	define[pb.Request_Commit](Kind{
-		Sender: NodesOnly, Service: Range, Effect: change, Check: checkCommit, Extent: extentOfCommit,
+		Sender: NodesOnly, Service: Range, Effect: change, Check: checkCommit, Extent: extentOfCommit, CommittedAt: groupCommittedAt,
 		Key:   func(req *pb.Request) []byte { return req.GetCommit().Anchor },
 		Spans: func(req *pb.Request) []*pb.Span { return keys.OfTxn(req.GetCommit().Txn) },
 	})
@@ -85,8 +85,19 @@ func checkTxn(req *pb.Request) error {
 	return keys.CheckTxn(req.GetTxn())
 }
 
-func txnCommittedAt(resp *pb.Response) int64 {
-	if t := resp.GetTxn(); t.GetAt() > t.GetReadAt() {
+func txnCommittedAt(resp *pb.Response) int64 { return writtenAt(resp.GetTxn()) }
+
+// groupCommittedAt has a group's home wait in its coordinator's place. The home could begin as it stamped the group, and
+// only the home knows whether its range's quorum was enough.
+func groupCommittedAt(resp *pb.Response) (at int64) {
+	for _, t := range resp.GetCommit().GetGroup().GetResults() {
+		at = max(at, writtenAt(t))
+	}
+	return at
+}
+
+func writtenAt(t *pb.TxnResult) int64 {
+	if t.GetAt() > t.GetReadAt() {
 		return t.At
 	}
 	return 0

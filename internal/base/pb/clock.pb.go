@@ -455,152 +455,6 @@ func (x *ClockReading) GetNoted() bool {
 	return false
 }
 
-// Announce moves a node's clock past the writes that the sender is about to acknowledge. It came with cluster version 3.
-// The answer is a timestamp that the node has passed.
-type Announce struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	At    int64                  `protobuf:"varint,1,opt,name=at,proto3" json:"at,omitempty"`
-	// The sender's physical time.
-	Physical int64 `protobuf:"varint,2,opt,name=physical,proto3" json:"physical,omitempty"`
-	// The node is to tell all the others, and to answer with what they have passed.
-	Onward bool `protobuf:"varint,3,opt,name=onward,proto3" json:"onward,omitempty"`
-	// As in Leaps.
-	Shared        int64 `protobuf:"varint,4,opt,name=shared,proto3" json:"shared,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Announce) Reset() {
-	*x = Announce{}
-	mi := &file_clock_proto_msgTypes[7]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Announce) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Announce) ProtoMessage() {}
-
-func (x *Announce) ProtoReflect() protoreflect.Message {
-	mi := &file_clock_proto_msgTypes[7]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Announce.ProtoReflect.Descriptor instead.
-func (*Announce) Descriptor() ([]byte, []int) {
-	return file_clock_proto_rawDescGZIP(), []int{7}
-}
-
-func (x *Announce) GetAt() int64 {
-	if x != nil {
-		return x.At
-	}
-	return 0
-}
-
-func (x *Announce) GetPhysical() int64 {
-	if x != nil {
-		return x.Physical
-	}
-	return 0
-}
-
-func (x *Announce) GetOnward() bool {
-	if x != nil {
-		return x.Onward
-	}
-	return false
-}
-
-func (x *Announce) GetShared() int64 {
-	if x != nil {
-		return x.Shared
-	}
-	return 0
-}
-
-// Leaps comes with the answer to Announce.
-type Leaps struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The latest physical time that every node but one is known to have reached, or 0.
-	Shared int64 `protobuf:"varint,1,opt,name=shared,proto3" json:"shared,omitempty"`
-	// How far the node's time has leapt since.
-	By int64 `protobuf:"varint,2,opt,name=by,proto3" json:"by,omitempty"`
-	// The node has been running for all of that time.
-	Whole bool `protobuf:"varint,3,opt,name=whole,proto3" json:"whole,omitempty"`
-	// Its physical time now.
-	Physical      int64 `protobuf:"varint,4,opt,name=physical,proto3" json:"physical,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Leaps) Reset() {
-	*x = Leaps{}
-	mi := &file_clock_proto_msgTypes[8]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Leaps) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Leaps) ProtoMessage() {}
-
-func (x *Leaps) ProtoReflect() protoreflect.Message {
-	mi := &file_clock_proto_msgTypes[8]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Leaps.ProtoReflect.Descriptor instead.
-func (*Leaps) Descriptor() ([]byte, []int) {
-	return file_clock_proto_rawDescGZIP(), []int{8}
-}
-
-func (x *Leaps) GetShared() int64 {
-	if x != nil {
-		return x.Shared
-	}
-	return 0
-}
-
-func (x *Leaps) GetBy() int64 {
-	if x != nil {
-		return x.By
-	}
-	return 0
-}
-
-func (x *Leaps) GetWhole() bool {
-	if x != nil {
-		return x.Whole
-	}
-	return false
-}
-
-func (x *Leaps) GetPhysical() int64 {
-	if x != nil {
-		return x.Physical
-	}
-	return 0
-}
-
 type Clocks_Node struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -612,7 +466,7 @@ type Clocks_Node struct {
 
 func (x *Clocks_Node) Reset() {
 	*x = Clocks_Node{}
-	mi := &file_clock_proto_msgTypes[9]
+	mi := &file_clock_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -624,7 +478,7 @@ func (x *Clocks_Node) String() string {
 func (*Clocks_Node) ProtoMessage() {}
 
 func (x *Clocks_Node) ProtoReflect() protoreflect.Message {
-	mi := &file_clock_proto_msgTypes[9]
+	mi := &file_clock_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -688,17 +542,7 @@ const file_clock_proto_rawDesc = "" +
 	"\aguessed\x18\x04 \x01(\x03R\aguessed\x12\x16\n" +
 	"\x06joined\x18\x05 \x01(\rR\x06joined\x12\x16\n" +
 	"\x06steady\x18\x06 \x01(\x03R\x06steady\x12\x14\n" +
-	"\x05noted\x18\a \x01(\bR\x05noted\"f\n" +
-	"\bAnnounce\x12\x0e\n" +
-	"\x02at\x18\x01 \x01(\x03R\x02at\x12\x1a\n" +
-	"\bphysical\x18\x02 \x01(\x03R\bphysical\x12\x16\n" +
-	"\x06onward\x18\x03 \x01(\bR\x06onward\x12\x16\n" +
-	"\x06shared\x18\x04 \x01(\x03R\x06shared\"a\n" +
-	"\x05Leaps\x12\x16\n" +
-	"\x06shared\x18\x01 \x01(\x03R\x06shared\x12\x0e\n" +
-	"\x02by\x18\x02 \x01(\x03R\x02by\x12\x14\n" +
-	"\x05whole\x18\x03 \x01(\bR\x05whole\x12\x1a\n" +
-	"\bphysical\x18\x04 \x01(\x03R\bphysicalB'Z%github.com/ebbkv/ebb/internal/base/pbb\x06proto3"
+	"\x05noted\x18\a \x01(\bR\x05notedB'Z%github.com/ebbkv/ebb/internal/base/pbb\x06proto3"
 
 var (
 	file_clock_proto_rawDescOnce sync.Once
@@ -712,7 +556,7 @@ func file_clock_proto_rawDescGZIP() []byte {
 	return file_clock_proto_rawDescData
 }
 
-var file_clock_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_clock_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_clock_proto_goTypes = []any{
 	(*GetClocks)(nil),    // 0: ebb.v1.GetClocks
 	(*StepClock)(nil),    // 1: ebb.v1.StepClock
@@ -721,12 +565,10 @@ var file_clock_proto_goTypes = []any{
 	(*Doubts)(nil),       // 4: ebb.v1.Doubts
 	(*ReadClock)(nil),    // 5: ebb.v1.ReadClock
 	(*ClockReading)(nil), // 6: ebb.v1.ClockReading
-	(*Announce)(nil),     // 7: ebb.v1.Announce
-	(*Leaps)(nil),        // 8: ebb.v1.Leaps
-	(*Clocks_Node)(nil),  // 9: ebb.v1.Clocks.Node
+	(*Clocks_Node)(nil),  // 7: ebb.v1.Clocks.Node
 }
 var file_clock_proto_depIdxs = []int32{
-	9, // 0: ebb.v1.Clocks.nodes:type_name -> ebb.v1.Clocks.Node
+	7, // 0: ebb.v1.Clocks.nodes:type_name -> ebb.v1.Clocks.Node
 	3, // 1: ebb.v1.Clocks.doubts:type_name -> ebb.v1.Doubt
 	3, // 2: ebb.v1.Doubts.spans:type_name -> ebb.v1.Doubt
 	3, // 3: ebb.v1.ClockReading.doubts:type_name -> ebb.v1.Doubt
@@ -748,7 +590,7 @@ func file_clock_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_clock_proto_rawDesc), len(file_clock_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

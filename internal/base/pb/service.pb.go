@@ -165,7 +165,6 @@ type Request struct {
 	//	*Request_GetClocks
 	//	*Request_StepClock
 	//	*Request_ReadClock
-	//	*Request_Announce
 	Op            isRequest_Op `protobuf_oneof:"op"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -774,15 +773,6 @@ func (x *Request) GetReadClock() *ReadClock {
 	return nil
 }
 
-func (x *Request) GetAnnounce() *Announce {
-	if x != nil {
-		if x, ok := x.Op.(*Request_Announce); ok {
-			return x.Announce
-		}
-	}
-	return nil
-}
-
 type isRequest_Op interface {
 	isRequest_Op()
 }
@@ -996,10 +986,6 @@ type Request_ReadClock struct {
 	ReadClock *ReadClock `protobuf:"bytes,92,opt,name=read_clock,json=readClock,proto3,oneof"`
 }
 
-type Request_Announce struct {
-	Announce *Announce `protobuf:"bytes,93,opt,name=announce,proto3,oneof"`
-}
-
 func (*Request_Get) isRequest_Op() {}
 
 func (*Request_Txn) isRequest_Op() {}
@@ -1104,14 +1090,12 @@ func (*Request_StepClock) isRequest_Op() {}
 
 func (*Request_ReadClock) isRequest_Op() {}
 
-func (*Request_Announce) isRequest_Op() {}
-
 type Response struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	Clock int64                  `protobuf:"varint,2,opt,name=clock,proto3" json:"clock,omitempty"`
 	Error *Error                 `protobuf:"bytes,3,opt,name=error,proto3" json:"error,omitempty"`
-	// The answer to Instant, Now, Probe, Hold and Announce.
+	// The answer to Instant, Now, Probe and Hold.
 	At     int64   `protobuf:"varint,4,opt,name=at,proto3" json:"at,omitempty"`
 	Permit *Permit `protobuf:"bytes,5,opt,name=permit,proto3" json:"permit,omitempty"`
 	// The node has more work waiting than it wants, so the caller should keep fewer requests in flight.
@@ -1148,7 +1132,6 @@ type Response struct {
 	//	*Response_Freezes
 	//	*Response_Clocks
 	//	*Response_ClockReading
-	//	*Response_Leaps
 	Result        isResponse_Result `protobuf_oneof:"result"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1492,15 +1475,6 @@ func (x *Response) GetClockReading() *ClockReading {
 	return nil
 }
 
-func (x *Response) GetLeaps() *Leaps {
-	if x != nil {
-		if x, ok := x.Result.(*Response_Leaps); ok {
-			return x.Leaps
-		}
-	}
-	return nil
-}
-
 type isResponse_Result interface {
 	isResponse_Result()
 }
@@ -1619,10 +1593,6 @@ type Response_ClockReading struct {
 	ClockReading *ClockReading `protobuf:"bytes,91,opt,name=clock_reading,json=clockReading,proto3,oneof"`
 }
 
-type Response_Leaps struct {
-	Leaps *Leaps `protobuf:"bytes,92,opt,name=leaps,proto3,oneof"`
-}
-
 func (*Response_Get) isResponse_Result() {}
 
 func (*Response_Txn) isResponse_Result() {}
@@ -1678,8 +1648,6 @@ func (*Response_Freezes) isResponse_Result() {}
 func (*Response_Clocks) isResponse_Result() {}
 
 func (*Response_ClockReading) isResponse_Result() {}
-
-func (*Response_Leaps) isResponse_Result() {}
 
 // WideResult answers a wide request. Each key of its spans is in one of parts, or at or after resume, or else
 // its range served it and had nothing to say but a timestamp. Response.at is the highest of those.
@@ -1869,7 +1837,7 @@ const file_service_proto_rawDesc = "" +
 	"\x04Call\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\x06R\x06client\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x14\n" +
-	"\x05start\x18\x03 \x01(\x03R\x05start\"\x94\x16\n" +
+	"\x05start\x18\x03 \x01(\x03R\x05start\"\xea\x15\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\rR\x04node\x12\x18\n" +
@@ -1950,9 +1918,8 @@ const file_service_proto_rawDesc = "" +
 	"\n" +
 	"step_clock\x18[ \x01(\v2\x11.ebb.v1.StepClockH\x00R\tstepClock\x122\n" +
 	"\n" +
-	"read_clock\x18\\ \x01(\v2\x11.ebb.v1.ReadClockH\x00R\treadClock\x12.\n" +
-	"\bannounce\x18] \x01(\v2\x10.ebb.v1.AnnounceH\x00R\bannounceB\x04\n" +
-	"\x02op\"\xa9\v\n" +
+	"read_clock\x18\\ \x01(\v2\x11.ebb.v1.ReadClockH\x00R\treadClockB\x04\n" +
+	"\x02opJ\x04\b]\x10^\"\x88\v\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05clock\x18\x02 \x01(\x03R\x05clock\x12#\n" +
@@ -1991,9 +1958,8 @@ const file_service_proto_rawDesc = "" +
 	"\x04user\x18= \x01(\v2\f.ebb.v1.UserH\x00R\x04user\x12.\n" +
 	"\afreezes\x18F \x01(\v2\x12.ebb.v1.FreezeListH\x00R\afreezes\x12(\n" +
 	"\x06clocks\x18Z \x01(\v2\x0e.ebb.v1.ClocksH\x00R\x06clocks\x12;\n" +
-	"\rclock_reading\x18[ \x01(\v2\x14.ebb.v1.ClockReadingH\x00R\fclockReading\x12%\n" +
-	"\x05leaps\x18\\ \x01(\v2\r.ebb.v1.LeapsH\x00R\x05leapsB\b\n" +
-	"\x06result\"\x85\x02\n" +
+	"\rclock_reading\x18[ \x01(\v2\x14.ebb.v1.ClockReadingH\x00R\fclockReadingB\b\n" +
+	"\x06resultJ\x04\b\\\x10]\"\x85\x02\n" +
 	"\n" +
 	"WideResult\x12-\n" +
 	"\x05parts\x18\x01 \x03(\v2\x17.ebb.v1.WideResult.PartR\x05parts\x12\x16\n" +
@@ -2079,35 +2045,33 @@ var file_service_proto_goTypes = []any{
 	(*GetClocks)(nil),       // 54: ebb.v1.GetClocks
 	(*StepClock)(nil),       // 55: ebb.v1.StepClock
 	(*ReadClock)(nil),       // 56: ebb.v1.ReadClock
-	(*Announce)(nil),        // 57: ebb.v1.Announce
-	(*Error)(nil),           // 58: ebb.v1.Error
-	(*Permit)(nil),          // 59: ebb.v1.Permit
-	(*GetResult)(nil),       // 60: ebb.v1.GetResult
-	(*TxnResult)(nil),       // 61: ebb.v1.TxnResult
-	(*PageResult)(nil),      // 62: ebb.v1.PageResult
-	(*PrepareResult)(nil),   // 63: ebb.v1.PrepareResult
-	(*CommitResult)(nil),    // 64: ebb.v1.CommitResult
-	(*Outcome)(nil),         // 65: ebb.v1.Outcome
-	(*HelloResult)(nil),     // 66: ebb.v1.HelloResult
-	(*LookupResult)(nil),    // 67: ebb.v1.LookupResult
-	(*Policy)(nil),          // 68: ebb.v1.Policy
-	(*Pin)(nil),             // 69: ebb.v1.Pin
-	(*Status)(nil),          // 70: ebb.v1.Status
-	(*NodeStatus)(nil),      // 71: ebb.v1.NodeStatus
-	(*RangeList)(nil),       // 72: ebb.v1.RangeList
-	(*JoinResult)(nil),      // 73: ebb.v1.JoinResult
-	(*ReportResult)(nil),    // 74: ebb.v1.ReportResult
-	(*ControlResult)(nil),   // 75: ebb.v1.ControlResult
-	(*Job)(nil),             // 76: ebb.v1.Job
-	(*JobList)(nil),         // 77: ebb.v1.JobList
-	(*PreviewResult)(nil),   // 78: ebb.v1.PreviewResult
-	(*UserList)(nil),        // 79: ebb.v1.UserList
-	(*User)(nil),            // 80: ebb.v1.User
-	(*FreezeList)(nil),      // 81: ebb.v1.FreezeList
-	(*Clocks)(nil),          // 82: ebb.v1.Clocks
-	(*ClockReading)(nil),    // 83: ebb.v1.ClockReading
-	(*Leaps)(nil),           // 84: ebb.v1.Leaps
-	(*Span)(nil),            // 85: ebb.v1.Span
+	(*Error)(nil),           // 57: ebb.v1.Error
+	(*Permit)(nil),          // 58: ebb.v1.Permit
+	(*GetResult)(nil),       // 59: ebb.v1.GetResult
+	(*TxnResult)(nil),       // 60: ebb.v1.TxnResult
+	(*PageResult)(nil),      // 61: ebb.v1.PageResult
+	(*PrepareResult)(nil),   // 62: ebb.v1.PrepareResult
+	(*CommitResult)(nil),    // 63: ebb.v1.CommitResult
+	(*Outcome)(nil),         // 64: ebb.v1.Outcome
+	(*HelloResult)(nil),     // 65: ebb.v1.HelloResult
+	(*LookupResult)(nil),    // 66: ebb.v1.LookupResult
+	(*Policy)(nil),          // 67: ebb.v1.Policy
+	(*Pin)(nil),             // 68: ebb.v1.Pin
+	(*Status)(nil),          // 69: ebb.v1.Status
+	(*NodeStatus)(nil),      // 70: ebb.v1.NodeStatus
+	(*RangeList)(nil),       // 71: ebb.v1.RangeList
+	(*JoinResult)(nil),      // 72: ebb.v1.JoinResult
+	(*ReportResult)(nil),    // 73: ebb.v1.ReportResult
+	(*ControlResult)(nil),   // 74: ebb.v1.ControlResult
+	(*Job)(nil),             // 75: ebb.v1.Job
+	(*JobList)(nil),         // 76: ebb.v1.JobList
+	(*PreviewResult)(nil),   // 77: ebb.v1.PreviewResult
+	(*UserList)(nil),        // 78: ebb.v1.UserList
+	(*User)(nil),            // 79: ebb.v1.User
+	(*FreezeList)(nil),      // 80: ebb.v1.FreezeList
+	(*Clocks)(nil),          // 81: ebb.v1.Clocks
+	(*ClockReading)(nil),    // 82: ebb.v1.ClockReading
+	(*Span)(nil),            // 83: ebb.v1.Span
 }
 var file_service_proto_depIdxs = []int32{
 	0,  // 0: ebb.v1.Request.call:type_name -> ebb.v1.Call
@@ -2163,44 +2127,42 @@ var file_service_proto_depIdxs = []int32{
 	54, // 50: ebb.v1.Request.get_clocks:type_name -> ebb.v1.GetClocks
 	55, // 51: ebb.v1.Request.step_clock:type_name -> ebb.v1.StepClock
 	56, // 52: ebb.v1.Request.read_clock:type_name -> ebb.v1.ReadClock
-	57, // 53: ebb.v1.Request.announce:type_name -> ebb.v1.Announce
-	58, // 54: ebb.v1.Response.error:type_name -> ebb.v1.Error
-	59, // 55: ebb.v1.Response.permit:type_name -> ebb.v1.Permit
-	60, // 56: ebb.v1.Response.get:type_name -> ebb.v1.GetResult
-	61, // 57: ebb.v1.Response.txn:type_name -> ebb.v1.TxnResult
-	62, // 58: ebb.v1.Response.page:type_name -> ebb.v1.PageResult
-	63, // 59: ebb.v1.Response.prepare:type_name -> ebb.v1.PrepareResult
-	64, // 60: ebb.v1.Response.commit:type_name -> ebb.v1.CommitResult
-	65, // 61: ebb.v1.Response.outcome:type_name -> ebb.v1.Outcome
-	3,  // 62: ebb.v1.Response.wide:type_name -> ebb.v1.WideResult
-	66, // 63: ebb.v1.Response.hello:type_name -> ebb.v1.HelloResult
-	67, // 64: ebb.v1.Response.lookup:type_name -> ebb.v1.LookupResult
-	68, // 65: ebb.v1.Response.policy:type_name -> ebb.v1.Policy
-	69, // 66: ebb.v1.Response.pin:type_name -> ebb.v1.Pin
-	70, // 67: ebb.v1.Response.status:type_name -> ebb.v1.Status
-	71, // 68: ebb.v1.Response.node_status:type_name -> ebb.v1.NodeStatus
-	72, // 69: ebb.v1.Response.ranges:type_name -> ebb.v1.RangeList
-	73, // 70: ebb.v1.Response.join:type_name -> ebb.v1.JoinResult
-	74, // 71: ebb.v1.Response.report:type_name -> ebb.v1.ReportResult
-	75, // 72: ebb.v1.Response.control:type_name -> ebb.v1.ControlResult
-	76, // 73: ebb.v1.Response.job:type_name -> ebb.v1.Job
-	77, // 74: ebb.v1.Response.jobs:type_name -> ebb.v1.JobList
-	78, // 75: ebb.v1.Response.preview:type_name -> ebb.v1.PreviewResult
-	79, // 76: ebb.v1.Response.users:type_name -> ebb.v1.UserList
-	80, // 77: ebb.v1.Response.user:type_name -> ebb.v1.User
-	81, // 78: ebb.v1.Response.freezes:type_name -> ebb.v1.FreezeList
-	82, // 79: ebb.v1.Response.clocks:type_name -> ebb.v1.Clocks
-	83, // 80: ebb.v1.Response.clock_reading:type_name -> ebb.v1.ClockReading
-	84, // 81: ebb.v1.Response.leaps:type_name -> ebb.v1.Leaps
-	5,  // 82: ebb.v1.WideResult.parts:type_name -> ebb.v1.WideResult.Part
-	62, // 83: ebb.v1.WideResult.sum:type_name -> ebb.v1.PageResult
-	85, // 84: ebb.v1.WideResult.Part.bounds:type_name -> ebb.v1.Span
-	2,  // 85: ebb.v1.WideResult.Part.response:type_name -> ebb.v1.Response
-	86, // [86:86] is the sub-list for method output_type
-	86, // [86:86] is the sub-list for method input_type
-	86, // [86:86] is the sub-list for extension type_name
-	86, // [86:86] is the sub-list for extension extendee
-	0,  // [0:86] is the sub-list for field type_name
+	57, // 53: ebb.v1.Response.error:type_name -> ebb.v1.Error
+	58, // 54: ebb.v1.Response.permit:type_name -> ebb.v1.Permit
+	59, // 55: ebb.v1.Response.get:type_name -> ebb.v1.GetResult
+	60, // 56: ebb.v1.Response.txn:type_name -> ebb.v1.TxnResult
+	61, // 57: ebb.v1.Response.page:type_name -> ebb.v1.PageResult
+	62, // 58: ebb.v1.Response.prepare:type_name -> ebb.v1.PrepareResult
+	63, // 59: ebb.v1.Response.commit:type_name -> ebb.v1.CommitResult
+	64, // 60: ebb.v1.Response.outcome:type_name -> ebb.v1.Outcome
+	3,  // 61: ebb.v1.Response.wide:type_name -> ebb.v1.WideResult
+	65, // 62: ebb.v1.Response.hello:type_name -> ebb.v1.HelloResult
+	66, // 63: ebb.v1.Response.lookup:type_name -> ebb.v1.LookupResult
+	67, // 64: ebb.v1.Response.policy:type_name -> ebb.v1.Policy
+	68, // 65: ebb.v1.Response.pin:type_name -> ebb.v1.Pin
+	69, // 66: ebb.v1.Response.status:type_name -> ebb.v1.Status
+	70, // 67: ebb.v1.Response.node_status:type_name -> ebb.v1.NodeStatus
+	71, // 68: ebb.v1.Response.ranges:type_name -> ebb.v1.RangeList
+	72, // 69: ebb.v1.Response.join:type_name -> ebb.v1.JoinResult
+	73, // 70: ebb.v1.Response.report:type_name -> ebb.v1.ReportResult
+	74, // 71: ebb.v1.Response.control:type_name -> ebb.v1.ControlResult
+	75, // 72: ebb.v1.Response.job:type_name -> ebb.v1.Job
+	76, // 73: ebb.v1.Response.jobs:type_name -> ebb.v1.JobList
+	77, // 74: ebb.v1.Response.preview:type_name -> ebb.v1.PreviewResult
+	78, // 75: ebb.v1.Response.users:type_name -> ebb.v1.UserList
+	79, // 76: ebb.v1.Response.user:type_name -> ebb.v1.User
+	80, // 77: ebb.v1.Response.freezes:type_name -> ebb.v1.FreezeList
+	81, // 78: ebb.v1.Response.clocks:type_name -> ebb.v1.Clocks
+	82, // 79: ebb.v1.Response.clock_reading:type_name -> ebb.v1.ClockReading
+	5,  // 80: ebb.v1.WideResult.parts:type_name -> ebb.v1.WideResult.Part
+	61, // 81: ebb.v1.WideResult.sum:type_name -> ebb.v1.PageResult
+	83, // 82: ebb.v1.WideResult.Part.bounds:type_name -> ebb.v1.Span
+	2,  // 83: ebb.v1.WideResult.Part.response:type_name -> ebb.v1.Response
+	84, // [84:84] is the sub-list for method output_type
+	84, // [84:84] is the sub-list for method input_type
+	84, // [84:84] is the sub-list for extension type_name
+	84, // [84:84] is the sub-list for extension extendee
+	0,  // [0:84] is the sub-list for field type_name
 }
 
 func init() { file_service_proto_init() }
@@ -2272,7 +2234,6 @@ func file_service_proto_init() {
 		(*Request_GetClocks)(nil),
 		(*Request_StepClock)(nil),
 		(*Request_ReadClock)(nil),
-		(*Request_Announce)(nil),
 	}
 	file_service_proto_msgTypes[2].OneofWrappers = []any{
 		(*Response_Get)(nil),
@@ -2303,7 +2264,6 @@ func file_service_proto_init() {
 		(*Response_Freezes)(nil),
 		(*Response_Clocks)(nil),
 		(*Response_ClockReading)(nil),
-		(*Response_Leaps)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -545,15 +545,6 @@ func (m *Request_ReadClock) CloneVT() isRequest_Op {
 	return r
 }
 
-func (m *Request_Announce) CloneVT() isRequest_Op {
-	if m == nil {
-		return (*Request_Announce)(nil)
-	}
-	r := new(Request_Announce)
-	r.Announce = m.Announce.CloneVT()
-	return r
-}
-
 func (m *Response) CloneVT() *Response {
 	if m == nil {
 		return (*Response)(nil)
@@ -829,15 +820,6 @@ func (m *Response_ClockReading) CloneVT() isResponse_Result {
 	}
 	r := new(Response_ClockReading)
 	r.ClockReading = m.ClockReading.CloneVT()
-	return r
-}
-
-func (m *Response_Leaps) CloneVT() isResponse_Result {
-	if m == nil {
-		return (*Response_Leaps)(nil)
-	}
-	r := new(Response_Leaps)
-	r.Leaps = m.Leaps.CloneVT()
 	return r
 }
 
@@ -2172,27 +2154,6 @@ func (m *Request_ReadClock) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	return len(dAtA) - i, nil
 }
-func (m *Request_Announce) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
-}
-
-func (m *Request_Announce) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
-	i := len(dAtA)
-	if m.Announce != nil {
-		size, err := m.Announce.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
-		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		i--
-		dAtA[i] = 0x5
-		i--
-		dAtA[i] = 0xea
-	}
-	return len(dAtA) - i, nil
-}
 func (m *Request_TakenBack) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
@@ -2831,27 +2792,6 @@ func (m *Response_ClockReading) MarshalToSizedBufferVT(dAtA []byte) (int, error)
 		dAtA[i] = 0x5
 		i--
 		dAtA[i] = 0xda
-	}
-	return len(dAtA) - i, nil
-}
-func (m *Response_Leaps) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
-}
-
-func (m *Response_Leaps) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
-	i := len(dAtA)
-	if m.Leaps != nil {
-		size, err := m.Leaps.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
-		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		i--
-		dAtA[i] = 0x5
-		i--
-		dAtA[i] = 0xe2
 	}
 	return len(dAtA) - i, nil
 }
@@ -3742,18 +3682,6 @@ func (m *Request_ReadClock) SizeVT() (n int) {
 	}
 	return n
 }
-func (m *Request_Announce) SizeVT() (n int) {
-	if m == nil {
-		return 0
-	}
-	var l int
-	_ = l
-	if m.Announce != nil {
-		l = m.Announce.SizeVT()
-		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	return n
-}
 func (m *Request_TakenBack) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -4107,18 +4035,6 @@ func (m *Response_ClockReading) SizeVT() (n int) {
 	_ = l
 	if m.ClockReading != nil {
 		l = m.ClockReading.SizeVT()
-		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	return n
-}
-func (m *Response_Leaps) SizeVT() (n int) {
-	if m == nil {
-		return 0
-	}
-	var l int
-	_ = l
-	if m.Leaps != nil {
-		l = m.Leaps.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	return n
@@ -6590,47 +6506,6 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 				m.Op = &Request_ReadClock{ReadClock: v}
 			}
 			iNdEx = postIndex
-		case 93:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Announce", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if oneof, ok := m.Op.(*Request_Announce); ok {
-				if err := oneof.Announce.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				v := &Announce{}
-				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-				m.Op = &Request_Announce{Announce: v}
-			}
-			iNdEx = postIndex
 		case 100:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Call", wireType)
@@ -8054,47 +7929,6 @@ func (m *Response) UnmarshalVT(dAtA []byte) error {
 					return err
 				}
 				m.Result = &Response_ClockReading{ClockReading: v}
-			}
-			iNdEx = postIndex
-		case 92:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Leaps", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if oneof, ok := m.Result.(*Response_Leaps); ok {
-				if err := oneof.Leaps.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				v := &Leaps{}
-				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-				m.Result = &Response_Leaps{Leaps: v}
 			}
 			iNdEx = postIndex
 		case 180:
@@ -10952,47 +10786,6 @@ func (m *Request) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.Op = &Request_ReadClock{ReadClock: v}
 			}
 			iNdEx = postIndex
-		case 93:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Announce", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if oneof, ok := m.Op.(*Request_Announce); ok {
-				if err := oneof.Announce.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				v := &Announce{}
-				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-				m.Op = &Request_Announce{Announce: v}
-			}
-			iNdEx = postIndex
 		case 100:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Call", wireType)
@@ -12413,47 +12206,6 @@ func (m *Response) UnmarshalVTUnsafe(dAtA []byte) error {
 					return err
 				}
 				m.Result = &Response_ClockReading{ClockReading: v}
-			}
-			iNdEx = postIndex
-		case 92:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Leaps", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if oneof, ok := m.Result.(*Response_Leaps); ok {
-				if err := oneof.Leaps.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				v := &Leaps{}
-				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-				m.Result = &Response_Leaps{Leaps: v}
 			}
 			iNdEx = postIndex
 		case 180:

@@ -17,6 +17,7 @@ import (
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/cluster/meta"
+	"github.com/ebbkv/ebb/internal/cluster/timekeep"
 	"github.com/ebbkv/ebb/internal/kv/route"
 )
 
@@ -32,6 +33,7 @@ type Service struct {
 	Meta   *meta.DB
 	Router *route.Router
 	Clock  *hlc.Clock
+	Order  timekeep.Order
 	// Abandoned is the keys that can never be written again, and so need no freeze.
 	Abandoned []*pb.Span
 }
@@ -59,6 +61,10 @@ func (s Service) add(ctx context.Context, call *pb.Call, owner string, add *pb.A
 	if add.Ttl <= 0 || add.Ttl > longest.Microseconds() {
 		return nil, pb.Errorf(pb.Code_INVALID, "a freeze must last for more than no time, and at most a year")
 	}
+	// The freeze's timestamp is to divide the writes that were acknowledged before it from those that begin after it.
+	if _, _, err := s.Order.Round(ctx); err != nil {
+		return nil, err
+	}
 	f := new(pb.Freeze)
 	err := s.Meta.For(call).Once(ctx, f, func(tx *meta.Tx) error {
 		live, expired, err := read(tx)
@@ -80,6 +86,9 @@ func (s Service) add(ctx context.Context, call *pb.Call, owner string, add *pb.A
 		return nil, err
 	}
 	at, err := s.log(ctx, f)
+	if err == nil {
+		err = s.Order.AwaitCover(ctx, at)
+	}
 	if err == nil {
 		err = s.amend(ctx, f, func(tx *meta.Tx, stored *pb.Freeze) {
 			if stored.Expires != f.Expires { // a later call has made it last longer, and has yet to say from when

@@ -186,7 +186,7 @@ func (m *member) readClocks(ctx context.Context, nodes []*pb.Node, reference int
 		return walls
 	}
 	ask, asked := &pb.ReadClock{Physical: m.knownTime(), Reference: reference}, m.rt.Mono()
-	if reference != 0 && m.keepsOrder() {
+	if reference != 0 {
 		ask.Confirmed = m.walls.vouch.until.Load()
 	}
 	m.poll(ctx, nodes, &pb.Request{Op: &pb.Request_ReadClock{ReadClock: ask}}, sched.Forever, func(n *pb.Node, resp *pb.Response) bool {

@@ -35,7 +35,7 @@ func (m *member) loadEpochs() error {
 }
 
 // epochChanged must not block.
-func (m *member) epochChanged() {}
+func (m *member) epochChanged() { m.store.Wake() }
 
 // saveEpoch spends a full disk's ballast only for a seal.
 func (m *member) saveEpoch(e *pb.Epoch, urgent bool) error {

@@ -27,10 +27,6 @@ func init() {
 		m.coordinator.Renew(req.GetRenew(), req.User)
 		reply(&pb.Response{})
 	})
-	serveInTask[pb.Request_Instant](func(m *member, ctx context.Context, req *pb.Request) (*pb.Response, error) {
-		at, err := m.coordinator.Instant(ctx, req.GetInstant())
-		return &pb.Response{At: at}, err
-	})
 }
 
 // Membership, and what nodes ask each other.
@@ -80,18 +76,6 @@ func init() {
 	})
 }
 
-// The order of writes.
-func init() {
-	serveInline[pb.Request_Announce](func(m *member, req *pb.Request, reply func(*pb.Response)) {
-		m.announcer.Answer(req.GetAnnounce(), reply)
-	})
-	serveInTask[pb.Request_Now](func(m *member, ctx context.Context, req *pb.Request) (*pb.Response, error) {
-		m.clock.Observe(req.Clock)
-		at, err := m.now(ctx)
-		return &pb.Response{At: at}, err
-	})
-}
-
 // Rewinds and freezes.
 func init() {
 	rewinds := func(m *member, ctx context.Context, req *pb.Request) (*pb.Response, error) {
@@ -104,7 +88,7 @@ func init() {
 	serveInTask[pb.Request_PreviewRewind](rewinds)
 
 	freezes := func(m *member, ctx context.Context, req *pb.Request) (*pb.Response, error) {
-		return freeze.Service{Meta: m.records, Router: m.router, Clock: m.clock, Abandoned: m.policy().GetAbandoned()}.Handle(ctx, req)
+		return freeze.Service{Meta: m.records, Router: m.router, Clock: m.clock, Order: m.rounds, Abandoned: m.policy().GetAbandoned()}.Handle(ctx, req)
 	}
 	serveInTask[pb.Request_AddFreeze](freezes)
 	serveInTask[pb.Request_ReleaseFreeze](freezes)

@@ -12,11 +12,11 @@ import (
 	"github.com/ebbkv/ebb/internal/base/hlc"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/sched"
-	"github.com/ebbkv/ebb/internal/cluster/announce"
 	"github.com/ebbkv/ebb/internal/cluster/control"
 	"github.com/ebbkv/ebb/internal/cluster/epoch"
 	"github.com/ebbkv/ebb/internal/cluster/meta"
 	"github.com/ebbkv/ebb/internal/cluster/rewind"
+	"github.com/ebbkv/ebb/internal/cluster/timekeep"
 	"github.com/ebbkv/ebb/internal/kv/route"
 	"github.com/ebbkv/ebb/internal/kv/store"
 	"github.com/ebbkv/ebb/internal/kv/txn"
@@ -41,7 +41,7 @@ type member struct {
 	jobs        *rewind.Jobs
 	coordinator *txn.Coordinator
 	control     *control.Controller
-	announcer   *announce.Announcer
+	rounds      *timekeep.Rounds
 
 	epochs  *epoch.Holder
 	steward *epoch.Steward
@@ -77,6 +77,8 @@ type member struct {
 	saved   atomic.Pointer[pb.Known]
 	saving  sched.Mutex
 	notices notices
+	// lastNeighbour is the last node to have sent the store a packet, or 0.
+	lastNeighbour atomic.Uint32
 
 	// The ids from nextRange up to endRange are unused. They are never written to disk, so an old disk cannot repeat one.
 	reserving           sched.Mutex
@@ -120,16 +122,13 @@ func (n *Node) open(id *pb.Identity, known *pb.Known) error {
 	if err := m.loadEpochs(); err != nil {
 		return err
 	}
-	m.announcer = announce.New(announce.Config{
-		Runtime: m.rt, Clock: n.clock, Self: m.id, Nodes: func() []*pb.Node { return m.known.Load().Nodes }, Call: m.router.Node,
-		InForce: m.keepsOrder,
-	})
+	m.rounds = m.newRounds()
 	m.jobs = rewind.New(rewind.Config{
 		Runtime: m.rt, Router: m.router, Meta: m.records, Clock: n.clock, Node: m.id, Logger: m.log, Policy: m.policy, Memory: cfg.Memory / 3,
-		Simulated: cfg.Simulated,
+		Simulated: cfg.Simulated, Order: m.rounds,
 	})
 	m.coordinator = txn.New(txn.Config{
-		Runtime: m.rt, Router: m.router, Clock: n.clock, Logger: m.log, DecideFence: m.jobs.ResolveFence,
+		Runtime: m.rt, Router: m.router, Clock: n.clock, Logger: m.log, DecideFence: m.jobs.ResolveFence, Covered: m.rounds.NoteCovered,
 		Local: func(req *pb.Request, done func(*pb.Response)) { m.store.Submit(req, done) },
 	})
 	var err error
@@ -138,7 +137,7 @@ func (n *Node) open(id *pb.Identity, known *pb.Known) error {
 		Memory: cfg.Memory, Answers: cfg.Answers, Simulated: cfg.Simulated, Router: m.router, Loop: cfg.Loop, Send: m.send, LastStop: m.lastStop(), Others: m.others,
 		Fatal:   func(err error) { cfg.Fatal(n.folder.storeFailed(err)) },
 		NewLife: m.newLife, NewRangeID: m.newRangeID, DoubtMislaid: m.jobs.DoubtMislaid, Abandoned: func() []*pb.Span { return m.policy().GetAbandoned() },
-		Coordinator: m.coordinator,
+		Coordinator: m.coordinator, Order: m.rounds,
 	})
 	if err != nil {
 		m.jobs.Close()
@@ -163,7 +162,6 @@ func init() {
 	register(service{run: (*member).keepTime})
 	register(service{run: (*member).watchWall})
 	register(service{run: (*member).saveVouches})
-	register(service{run: func(m *member) { m.announcer.Run(m.ctx) }})
 	register(service{run: (*member).keepUsersChecked})
 }
 

@@ -125,7 +125,11 @@ func Start(cfg Config) (*Node, error) {
 // Deliver takes a packet from a neighbour. It never blocks.
 func (n *Node) Deliver(p *pb.Packet) {
 	if m := n.member.Load(); m != nil && m.accepts(p) {
-		if m.announcer.Hear(p.From); p.Astray {
+		if p.Round != nil { // it needs no turn of the store's loop, so a keeper answers even while that is busy
+			m.rounds.Receive(p.From, p.Round)
+			return
+		}
+		if m.lastNeighbour.Store(p.From); p.Astray {
 			m.hearAstray()
 		}
 		m.epochs.Hear(p)

@@ -9,51 +9,96 @@ import (
 	"github.com/ebbkv/ebb/internal/kv/route"
 )
 
-// stragglerWait is how long one last node is waited for.
-const stragglerWait = 50 * time.Millisecond
+const (
+	// stragglerWait is how long one last node is waited for.
+	stragglerWait = 50 * time.Millisecond
+	// keeperPatience is how long a read as of now waits for the timekeepers before it asks its own ranges.
+	keeperPatience = 100 * time.Millisecond
+)
 
-// now returns a timestamp at or above every acknowledged write.
-//
-// Such a write has moved the clocks of two nodes, so the highest clock among all nodes will do, and
-// usually that among all but one. Otherwise the ranges' leaders are asked. If one cannot be,
-// there is no answer: that range may be taking writes out of this node's sight.
+func init() {
+	serveInTask[pb.Request_Now](func(m *member, ctx context.Context, req *pb.Request) (*pb.Response, error) {
+		m.clock.Observe(req.Clock)
+		at, err := m.now(ctx)
+		return &pb.Response{At: at}, err
+	})
+	serveInTask[pb.Request_Instant](func(m *member, ctx context.Context, req *pb.Request) (*pb.Response, error) {
+		at, err := m.instant(ctx, req)
+		return &pb.Response{At: at}, err
+	})
+}
+
+// now returns a timestamp at or above every acknowledged write, and below every write that has yet to begin.
 func (m *member) now(ctx context.Context) (int64, error) {
 	if !m.clock.IsSet() {
 		return 0, route.ErrTimeUnknown
 	}
+	// The second pass is for a node that learns from the round that the cluster has become small.
+	for poll := m.rounds.Small(); ; poll = true {
+		if poll {
+			if err := m.hearSmallCluster(ctx); err != nil {
+				return 0, err
+			}
+		}
+		if at, small, err := m.askKeepers(ctx); err != nil || !small || poll {
+			return at, err
+		}
+	}
+}
+
+// askKeepers is now for the writes that the keepers have covered. That is all of them, unless the cluster is small.
+// It takes one round, and a second only if another node has meanwhile offered the keepers a higher time.
+func (m *member) askKeepers(ctx context.Context) (at int64, small bool, err error) {
+	at, epoch, err := m.rounds.Round(ctx)
+	if err == nil {
+		err = m.rounds.AwaitCover(ctx, at)
+	}
+	return at, epoch.GetSmall(), err
+}
+
+// instant chooses the timestamp of a read. One as of now goes by the keepers, at a cost that does not follow its ranges.
+// Without them it asks the ranges' leaders, so that reads go on where writes cannot.
+func (m *member) instant(ctx context.Context, req *pb.Request) (int64, error) {
+	if !req.GetInstant().Linearizable && !m.rounds.Small() && m.clock.IsSet() && m.clock.Observe(req.Clock) {
+		brief, cancel := m.rt.WithTimeout(ctx, min(keeperPatience, m.rt.Remaining(ctx)/2))
+		defer cancel()
+		if at, small, err := m.askKeepers(brief); err == nil && !small {
+			return at, nil
+		}
+	}
+	return m.coordinator.Instant(ctx, req.GetInstant())
+}
+
+// hearSmallCluster moves the clock past every write that was acknowledged on the word of its range's quorum alone.
+//
+// Such a write has moved the clocks of two nodes, so the highest clock among all nodes will do, and
+// usually that among all but one. Otherwise the ranges' leaders are asked. If one cannot be,
+// there is no answer: that range may be taking writes out of this node's sight.
+func (m *member) hearSmallCluster(ctx context.Context) error {
 	nodes := m.activeNodes()
 	// A node gives its status only once its clock has passed all that it reached in an earlier life.
-	var heard []*pb.Node
+	var heard int
 	var holders, leaders, leaderless uint32
 	ask := &pb.Request{Op: &pb.Request_GetNodeStatus{GetNodeStatus: &pb.GetNodeStatus{}}}
-	m.poll(ctx, nodes, ask, stragglerWait, func(n *pb.Node, answer *pb.Response) bool {
+	m.poll(ctx, nodes, ask, stragglerWait, func(_ *pb.Node, answer *pb.Response) bool {
 		store := answer.GetNodeStatus().GetStore()
-		heard = append(heard, n)
-		holders, leaders, leaderless = holders+min(1, store.GetReplicas()), leaders+store.GetLeaders(), leaderless+store.GetLeaderless()
+		heard, holders, leaders, leaderless = heard+1, holders+min(1, store.GetReplicas()), leaders+store.GetLeaders(), leaderless+store.GetLeaderless()
 		return false
 	})
 	// A replica that has not heard from a leader may be on an old disk, and have forgotten what only the silent node knows.
-	if silent := len(nodes) - len(heard); silent > 1 || silent == 1 && (holders < 2 || leaderless > 0) || leaders == 0 {
+	if silent := len(nodes) - heard; silent > 1 || silent == 1 && (holders < 2 || leaderless > 0) || leaders == 0 {
 		if err := m.askLeaders(ctx); err != nil {
-			return 0, pb.Errorf(pb.Code_UNAVAILABLE, "%d of %d nodes answer, and the latest write cannot be known (a read as of now needs only its own keys): %v",
-				len(heard), len(nodes), err)
+			return pb.Errorf(pb.Code_UNAVAILABLE, "%d of %d nodes answer, and the latest write cannot be known (a read as of now needs only its own keys): %v",
+				heard, len(nodes), err)
 		}
 	}
-	// This makes every later write, from any client, come after the answer.
-	at := m.clock.Now()
-	m.swapClocks(ctx, heard)
-	return at, ctx.Err()
+	return nil
 }
 
 func (m *member) askLeaders(ctx context.Context) error {
 	ctx, cancel := m.rt.WithTimeout(ctx, m.rt.Remaining(ctx)*2/3)
 	defer cancel()
-	resp, err := m.router.Node(ctx, m.id, &pb.Request{Op: &pb.Request_Instant{Instant: &pb.Instant{Spans: []*pb.Span{keys.All()}}}})
-	m.clock.Forward(resp.GetAt())
+	at, err := m.coordinator.Instant(ctx, &pb.Instant{Spans: []*pb.Span{keys.All()}})
+	m.clock.Forward(at)
 	return err
-}
-
-// swapClocks moves this node's clock and those of nodes up to each other.
-func (m *member) swapClocks(ctx context.Context, nodes []*pb.Node) {
-	m.poll(ctx, nodes, &pb.Request{Op: &pb.Request_Hello{Hello: &pb.Hello{}}}, stragglerWait, func(*pb.Node, *pb.Response) bool { return false })
 }

@@ -3,30 +3,49 @@ package node
 import (
 	"github.com/ebbkv/ebb/internal/base/kinds"
 	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/cluster/timekeep"
 )
 
-// keepsOrder reports whether every node takes announcements.
-func (m *member) keepsOrder() bool { return m.policy().ClusterVersion() >= pb.Version3 }
+// This file connects package timekeep to the node, and holds acknowledgements back until they are covered.
+// The wait before a write is stamped is in replica/order.go.
 
-// inOrder returns reply, made to keep back the news of a commit until every later write will be stamped above it,
-// and its timestamp names the right date or is known not to.
+func init() {
+	register(service{close: func(m *member) { m.rounds.Close() }})
+}
+
+// newRounds comes before the store opens, since the store's loop drives the rounds.
+func (m *member) newRounds() *timekeep.Rounds {
+	return timekeep.New(timekeep.Config{
+		Runtime: m.rt, Clock: m.clock, Self: m.id, Epochs: m.epochs, Rejoined: m.rejoined.Load, Neighbour: m.lastNeighbour.Load,
+		Nodes:   func() []*pb.Node { return m.known.Load().Nodes },
+		Ceiling: func() int64 { return m.store.Ceiling() },
+		Wake:    func() { m.store.Wake() },
+		Send: func(to uint32, message *pb.RoundMessage) {
+			m.send(&pb.Packet{Cluster: m.cluster, From: m.id, To: to, Round: message})
+		},
+	})
+}
+
+// inOrder returns reply, made to hold back the news of a commit until every later write will be stamped above it.
 func (m *member) inOrder(req *pb.Request, reply func(*pb.Response)) func(*pb.Response) {
-	if req.GetAnnounce() != nil {
-		return func(resp *pb.Response) { m.afterWalls(resp, reply) }
-	}
-	committedAt := kinds.Of(req).CommittedAt
-	if committedAt == nil || req.Meta || !m.keepsOrder() {
+	kind := kinds.Of(req)
+	if kind.CommittedAt == nil || req.Meta {
 		return reply
 	}
 	return func(resp *pb.Response) {
-		at := committedAt(resp)
+		at := kind.CommittedAt(resp)
 		if at == 0 {
 			reply(resp)
 			return
 		}
-		m.announcer.After(at, func(_ int64, err error) {
-			if err != nil {
-				reply(pb.Failure(err))
+		// A range's quorum can stand for the keepers only at its leader, which has just heard from that quorum.
+		if m.rounds.Covered(at) || kind.Service == kinds.Range && m.rounds.EchoSuffices() {
+			m.afterWalls(resp, reply)
+			return
+		}
+		m.rounds.AfterCover(at, func(err error) {
+			if err != nil { // the sender tries again, and finds the commit
+				reply(pb.Failure(pb.Errorf(pb.Code_INTERRUPTED, "%s", pb.AsError(err).Message)))
 			} else {
 				m.afterWalls(resp, reply)
 			}

@@ -110,12 +110,12 @@ func (m *member) astray() bool {
 
 // unheardBy reports whether the node has an unused note, and a neighbour may have none. That one could acknowledge a write unawares.
 func (m *member) unheardBy(id uint32) bool {
-	return m.walls.unused.Load() && m.walls.noted.Load() != id && m.keepsOrder()
+	return m.walls.unused.Load() && m.walls.noted.Load() != id
 }
 
 // hearAstray takes the same news of a neighbour, whose word on a write may be all that is waited for.
 func (m *member) hearAstray() {
-	if !m.announcer.Announces() {
+	if m.rounds.Small() {
 		m.walls.warned.Add(1)
 		m.walls.wake.Notify()
 	}
@@ -321,7 +321,7 @@ func (m *member) unrecorded() *pb.Doubt {
 
 // recordNote hands the note over to the meta range, whose leader ends the doubt once the wall clocks bear the time out.
 func (m *member) recordNote() (err error) {
-	if m.walls.note.Load() == nil || m.walls.provisional.Load() || m.metaDown.Load() || !m.clock.IsSet() || !m.keepsOrder() {
+	if m.walls.note.Load() == nil || m.walls.provisional.Load() || m.metaDown.Load() || !m.clock.IsSet() {
 		return nil
 	}
 	if d := m.unrecorded(); d != nil {

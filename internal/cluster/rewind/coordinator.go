@@ -137,8 +137,11 @@ func (c *coordinator) arm() bool {
 
 // attempt fences the spans and commits, or else leaves them as they were.
 func (c *coordinator) attempt() {
-	var err error
-	if c.division, err = c.divide(nil); err != nil {
+	err := c.hearKeepers()
+	if err == nil {
+		c.division, err = c.divide(nil)
+	}
+	if err != nil {
 		c.setback(trouble{err: err})
 		return
 	}
@@ -179,6 +182,13 @@ func (c *coordinator) attempt() {
 	} else if c.job.Attempt != attempt || ended(c.job) && c.job.At == 0 {
 		c.unfence(attempt)
 	}
+}
+
+// hearKeepers moves the clock, and so the commit, past every write that was acknowledged before the job began.
+// It comes before the fences, so that no traffic waits for it.
+func (c *coordinator) hearKeepers() error {
+	_, _, err := c.cfg.Order.Round(c.ctx)
+	return err
 }
 
 // advance moves an attempt on from a phase, and reports whether it surely did. If the meta range does not say,
@@ -224,6 +234,11 @@ func (c *coordinator) finish() {
 			c.setback(r.trouble)
 			return
 		}
+	}
+	// Any node may then tell of a job that is done, with or without the timekeepers.
+	if err := c.cfg.Order.AwaitCover(c.ctx, c.job.At); err != nil {
+		c.setback(trouble{err: err})
+		return
 	}
 	c.edit(func(job *pb.Job) { job.Phase, job.WaitingForRange, job.Detail = pb.Job_DONE, 0, "" })
 }

@@ -213,7 +213,7 @@ func (c *cluster) restart(i int) {
 	n := &node{Process: c.world.NewProcess(&world.Clock{}), c: c}
 	n.clock = hlc.New(n)
 	n.clock.Lift(c.now())
-	n.jobs = New(Config{Runtime: n, Router: n, Meta: meta.New(n, n), Clock: n.clock, Node: uint32(i + 1), Policy: func() *pb.Policy { return nil }})
+	n.jobs = New(Config{Runtime: n, Router: n, Meta: meta.New(n, n), Clock: n.clock, Order: noKeepers{}, Node: uint32(i + 1), Policy: func() *pb.Policy { return nil }})
 	c.nodes[i] = n
 	n.Go(func() {
 		for ; i == 0; n.Sleep(500 * time.Millisecond) {
@@ -373,3 +373,9 @@ func (c *cluster) pins() []*pb.Pin {
 	c.check(err == nil, "reading the pins: %v", err)
 	return s.Policy.Pins
 }
+
+// noKeepers is the order of a cluster whose nodes all hear each other's clocks anyway.
+type noKeepers struct{}
+
+func (noKeepers) Round(context.Context) (int64, *pb.Epoch, error) { return 0, nil, nil }
+func (noKeepers) AwaitCover(context.Context, int64) error         { return nil }

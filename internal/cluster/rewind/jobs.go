@@ -29,6 +29,7 @@ import (
 	"github.com/ebbkv/ebb/internal/base/sched"
 	"github.com/ebbkv/ebb/internal/cluster/meta"
 	"github.com/ebbkv/ebb/internal/cluster/repair"
+	"github.com/ebbkv/ebb/internal/cluster/timekeep"
 )
 
 const (
@@ -50,6 +51,7 @@ type Config struct {
 	Router  Router
 	Meta    *meta.DB
 	Clock   *hlc.Clock
+	Order   timekeep.Order
 	Node    uint32
 	Logger  *slog.Logger
 	// Policy returns the latest that the node has heard, or nil.

@@ -18,7 +18,7 @@ const (
 	// A round is late after the usual time and four times its usual spread, as in TCP, but never before leastPatience.
 	leastPatience = 10 * time.Millisecond
 	// longestRetry bounds the time between two rounds while none ends.
-	longestRetry = 200 * time.Millisecond
+	longestRetry = 100 * time.Millisecond
 	// probeEvery is how often a node that has changed relays also asks those that it would rather use.
 	probeEvery = 250 * time.Millisecond
 	// stallAfter is how long a node goes without the round that it needs before it refuses writes, and no longer queues them.
@@ -45,7 +45,7 @@ type asker struct {
 	// usual and spread follow the time that rounds take.
 	usual, spread time.Duration
 
-	// relays is from relaysOf, for the members and the epoch in routed. current is the place in it of the one that is asked first.
+	// relays is from RelaysOf, for the members and the epoch in routed. current is the place in it of the one that is asked first.
 	relays  []uint32
 	routed  [2]uint64
 	current int
@@ -158,7 +158,11 @@ func (a *asker) step(now time.Duration) {
 func (a *asker) route(f flight, ask func(relay uint32)) (widened bool) {
 	a.size()
 	if routed := [2]uint64{uint64(a.members.changes), f.epoch.GetNumber()}; routed != a.routed {
-		a.routed, a.relays, a.current = routed, append(relaysOf(a.Self, a.members.active, f.epoch), 0), 0
+		relays := append(RelaysOf(a.Self, a.members.active, f.epoch), 0)
+		if a.current > 0 { // the better ones are probably still silent
+			a.current = max(0, slices.Index(relays, a.relays[a.current]))
+		}
+		a.routed, a.relays = routed, relays
 	}
 	spare := len(a.relays) - 1
 	width := 1

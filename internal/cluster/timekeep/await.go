@@ -7,14 +7,22 @@ import (
 	"github.com/ebbkv/ebb/internal/base/sched"
 )
 
-// Round waits for a round that leaves after the call. heard is at or above every write that the keepers had covered by then,
-// and at or above the node's clock as it was. The clock has now passed it.
+// Order is what a task needs in order to commit like a write: a Round before it stamps, and AwaitCover before it says so.
+type Order interface {
+	// Round waits for a round that leaves after the call. heard is at or above every write that the keepers had covered by then,
+	// and at or above the node's clock as it was. The clock has now passed it.
+	Round(ctx context.Context) (heard int64, epoch *pb.Epoch, err error)
+	// AwaitCover returns once every write that has yet to begin will be stamped above a timestamp.
+	AwaitCover(ctx context.Context, at int64) error
+}
+
+// Round implements [Order].
 func (r *Rounds) Round(ctx context.Context) (heard int64, epoch *pb.Epoch, err error) {
 	last, err := r.await(ctx, waiter{})
 	return last.highest, last.epoch, err
 }
 
-// AwaitCover returns once every write that has yet to begin will be stamped above a timestamp.
+// AwaitCover implements [Order].
 func (r *Rounds) AwaitCover(ctx context.Context, at int64) error {
 	if r.Covered(at) {
 		return nil

@@ -155,7 +155,8 @@ func (r *relay) takeAnswer(now time.Duration, from uint32, m *pb.RoundMessage) {
 	// its disk is the latest. Whatever it had forgotten, it then knows again.
 	caughtUp := r.epoch.Small && m.Rejoined
 	t.restarted = t.restarted || m.Life != k.Life && !caughtUp
-	if t.count >= r.epoch.Quorum(t.restarted) {
+	// Of two nodes, the elder is in every quorum of every range, and its seal alone ends the epoch.
+	if t.count >= r.epoch.Quorum(t.restarted) || r.epoch.Small && len(r.epoch.Keepers) == 2 && place == 0 && !t.restarted {
 		r.finish(i)
 	}
 }

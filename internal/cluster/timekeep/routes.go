@@ -36,11 +36,11 @@ func (h *host) size() int {
 	return len(h.members.active)
 }
 
-// relaysOf returns the relays that a node asks, best first. The node itself is among them.
+// RelaysOf returns the relays that a node asks, best first. The node itself is among them.
 //
 // The nodes of a zone are cut into groups in the order of their ids, and a group's relays are its first nodes that are
 // not keepers. Each node works that out for itself. Nodes that disagree, as while one joins, only make some more rounds.
-func relaysOf(self uint32, nodes []*pb.Node, epoch *pb.Epoch) (relays []uint32) {
+func RelaysOf(self uint32, nodes []*pb.Node, epoch *pb.Epoch) (relays []uint32) {
 	isSelf := func(n *pb.Node) bool { return n.Id == self }
 	if i := slices.IndexFunc(nodes, isSelf); i >= 0 && len(nodes) > directUpTo {
 		zone := slices.DeleteFunc(slices.Clone(nodes), func(n *pb.Node) bool { return n.Zone != nodes[i].Zone })

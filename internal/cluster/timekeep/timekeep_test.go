@@ -45,10 +45,15 @@ func TestWriteDoesNotJoinARoundThatHasLeft(t *testing.T) {
 		n.sleep(time.Millisecond)
 		n.silence()
 		at := n.cover(size)
+		answers := n.held
+		n.hold = func(l letter) bool { return l.Kind == pb.RoundMessage_OFFER }
 		late := n.begin(size-1, waiter{})
-		n.queue = append(n.queue, n.held...)
-		if n.mustEnd(early).highest >= at || n.mustEnd(late).highest < at {
-			t.Fatalf("the rounds heard %d and %d, before and after %d was covered", early.highest, late.highest, at)
+		n.sleep(time.Millisecond)
+		n.queue = append(n.queue, answers...)
+		n.mustEnd(early)
+		n.silence()
+		if n.mustEnd(late).highest < at {
+			t.Fatalf("the round heard %d after %d was covered", late.highest, at)
 		}
 	}
 }
@@ -162,7 +167,7 @@ func (n *network) keepAsking(length time.Duration, down ...uint32) (longest time
 func TestDeathsStallRoundsBriefly(t *testing.T) {
 	n := newNetwork(t, 100, sixKeepers())
 	usual := n.keepAsking(20 * time.Millisecond)
-	relays := relaysOf(100, n.members, sixKeepers())
+	relays := RelaysOf(100, n.members, sixKeepers())
 	for _, test := range []struct {
 		name  string
 		dead  []uint32
@@ -205,7 +210,7 @@ func TestWorkOfTheBusiestNodeIsBounded(t *testing.T) {
 			}
 			groups := map[uint32]int{}
 			for _, m := range n.members {
-				relay := relaysOf(m.Id, n.members, sixKeepers())[0]
+				relay := RelaysOf(m.Id, n.members, sixKeepers())[0]
 				if groups[relay]++; n.members[relay-1].Zone != m.Zone || groups[relay] > 2*relayCount(int(size)) {
 					t.Fatalf("node %d is asker %d of node %d", m.Id, groups[relay], relay)
 				}

@@ -60,7 +60,7 @@ func (a *actor) now() int64 {
 	at, err := a.client.Now(ctx)
 	instant.At = int64(at)
 	a.finish(&instant.Call, err)
-	a.record.Instants = append(a.record.Instants, instant)
+	a.record.Instants, a.nows = append(a.record.Instants, instant), append(a.nows, instant)
 	return instant.At
 }
 

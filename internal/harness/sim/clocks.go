@@ -41,7 +41,8 @@ type timekeeping struct {
 	// misled is the true time from which they may have moved it any distance, or 0.
 	misled  time.Duration
 	freezes int
-	estrangement
+	// nows are the calls of `ebb now`.
+	nows []*check.Instant
 	// starting has when each process first said that it did not know the time.
 	starting map[*life]time.Duration
 	// led has the processes that have spoken as a range's leader.
@@ -136,10 +137,6 @@ func (c *cluster) watchClocks(from, to string, message any) {
 		}
 		if sender, receiver := c.at(from), c.at(to); message.GetHeartbeat().GetEpoch() != 0 && receiver != nil {
 			c.promised[[2]*life{sender.life, receiver.life}] = c.world.Now()
-		}
-	case *pb.Request:
-		if ask := message.GetReadClock(); ask.GetReference() != 0 {
-			c.slews = append(c.slews, slew{message.Node, c.world.Now(), time.Duration(ask.Reference-ask.Physical) * time.Microsecond})
 		}
 	case *pb.Response:
 		m, asker := c.at(from), c.at(to)

@@ -74,9 +74,18 @@ func TestOneRangeReturnsFromAFullStop(t *testing.T) {
 		for _, m := range holders {
 			c.start(m)
 		}
-		c.succeed(10*time.Second, "a write", func() *check.Call { return &c.admin.put("", "a").Call })
+		c.requireTrueTimeOfARead(10 * time.Second)
+		c.requireNoKeepers("a write", &c.admin.put("", "a").Call)
 		c.requireJudged()
 	})
+}
+
+// requireTrueTimeOfARead is for nodes that are too few to write.
+func (c *cluster) requireTrueTimeOfARead(limit time.Duration) {
+	c.succeed(limit, "a read", func() *check.Call { return &c.admin.get(0, "a").Call })
+	if off := time.Duration(c.admin.get(0, "a").At-c.dateNow()) * time.Microsecond; off.Abs() > stampError {
+		c.fail("wrong time", "cluster time is %v ahead", off)
+	}
 }
 
 // Two nodes of five wait for the other clocks, and heartbeats from before the stop reach them meanwhile.

@@ -138,7 +138,6 @@ func (c *cluster) start(m *machine) {
 		return
 	}
 	c.logf("sim", "%s starts", m.address)
-	c.starts = append(c.starts, &outage{m.id, c.world.Now(), c.world.Now()})
 	p := c.world.NewProcess(&m.clock)
 	l := &life{process: p, endpoint: c.network.Attach(m.address, p), booting: sched.NewGroup(p), disk: m.disk}
 	m.life = l

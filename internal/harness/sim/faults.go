@@ -203,7 +203,7 @@ func (c *cluster) others(except ...*machine) []string {
 
 // cut loses all that some addresses send to others.
 func (c *cluster) cut(senders, receivers []string) (undo func()) {
-	mends := []func(){c.noteParting(senders, receivers)}
+	var mends []func()
 	for _, from := range senders {
 		for _, to := range receivers {
 			mends = append(mends, c.network.Cut(from, to))

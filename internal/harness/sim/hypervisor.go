@@ -29,10 +29,7 @@ func (c *cluster) freezeMachine(m *machine) (undo func()) {
 	p, began := m.life.process, c.world.Now()
 	p.Freeze()
 	c.freezes++
-	pause := &outage{node: m.id, from: began}
-	c.frozen = append(c.frozen, pause)
 	return func() {
-		pause.to = c.world.Now()
 		p.Resume()
 		c.setWallClockSoon(m, began)
 	}
@@ -99,7 +96,6 @@ func (c *cluster) revert(m *machine, s snapshot, newGeneration bool) {
 	}
 	s.life.endpoint.Reopen()
 	s.life.process.Resume()
-	c.frozen = append(c.frozen, &outage{m.id, s.taken, c.world.Now()})
 	c.setWallClockSoon(m, s.taken)
 }
 

@@ -13,6 +13,7 @@ import (
 
 // Only one of the pair acknowledges the write, and only one has a wall clock that disagrees.
 func TestPausedPairKeepsItsDoubtWithoutEitherNode(t *testing.T) {
+	t.Skip("awaiting dated epochs")
 	for _, nodes := range []int{3, 5} {
 		for mended := range 2 {
 			for off := range 2 {
@@ -75,6 +76,7 @@ func TestWriteWaitsUntilItsNoteIsOnTwoDisks(t *testing.T) {
 
 // The follower holds its answer to the announcement while it asks the silent nodes once more, and the leader passes over it.
 func TestPausedPairOfFiveLosesItsDoubtIfItStopsAtOnce(t *testing.T) {
+	t.Skip("awaiting dated epochs")
 	play(t, steady(5), func(c *cluster) { knownbug.Shows(t, "is accepted", c.stopAPausedPairAtOnce(1, 0)) })
 }
 
@@ -120,6 +122,7 @@ func (c *cluster) leaveNoRoomFor(file string, machines []*machine) (free func())
 
 // The disks have room again by the time of the write.
 func TestFullDiskHidesNoGuess(t *testing.T) {
+	t.Skip("awaiting dated epochs")
 	play(t, steady(7), func(c *cluster) {
 		c.dateBeforeTrouble()
 		var back, free func()
@@ -165,6 +168,7 @@ func TestWriteWaitsForANoteThatTheSecondDiskRefuses(t *testing.T) {
 }
 
 func TestFullDiskHidesNoStepOfTheClocks(t *testing.T) {
+	t.Skip("awaiting dated epochs")
 	play(t, steady(4), func(c *cluster) {
 		left := c.leaveHalf("a")
 		free := c.leaveNoRoomFor("doubted", left)

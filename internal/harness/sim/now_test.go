@@ -5,27 +5,53 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
 )
 
-// Two of five nodes hold a range's majority, and go on writing behind a partition. The other three
-// cannot know how far those clocks have run, so they must not name a time that covers every write.
-func TestNowIsRefusedWhileARangeIsOutOfReach(t *testing.T) {
+// Two of five nodes hold a range's majority behind a partition. They can acknowledge no write there,
+// so the other three can name a time that covers every write. The two cannot.
+func TestNowNeedsTheKeepersAndNoRange(t *testing.T) {
 	play(t, calm(5), func(c *cluster) {
 		away := c.replicasOf("a")[:2]
 		c.admin.timeout = 4 * time.Second
-		addresses := []string{away[0].address, away[1].address}
-		mend := c.separate(addresses, c.others(away...))
+		last := c.write("a")
+		mend := c.separate([]string{away[0].address, away[1].address}, c.others(away...))
 		c.driver.Sleep(2 * time.Second)
+		c.requireNoKeepers("a write", &c.admin.put("", "a").Call)
 		for _, m := range c.machines {
-			if resp := c.admin.ask(m, &pb.Request{Op: &pb.Request_Now{Now: &pb.Now{}}}); !slices.Contains(away, m) && resp.Error == nil {
-				c.fail("scenario", "%s says that no write is later than %d", m.address, resp.At)
+			resp := c.admin.ask(m, &pb.Request{Op: &pb.Request_Now{Now: &pb.Now{}}})
+			if refused := resp.Error != nil; refused != slices.Contains(away, m) || !refused && resp.At < last {
+				c.fail("scenario", "%s answers %v, and the last write is at %d", m.address, resp, last)
 			}
 		}
 		mend()
 		c.write("a")
 		if c.admin.now() == 0 {
 			c.fail("scenario", "now is still refused once every range is back")
+		}
+	})
+}
+
+func TestNowTakesOneRound(t *testing.T) {
+	play(t, steady(12), func(c *cluster) {
+		for _, req := range []*pb.Request{
+			{Op: &pb.Request_Now{Now: &pb.Now{}}},
+			{Op: &pb.Request_Instant{Instant: &pb.Instant{Spans: []*pb.Span{keys.All()}}}},
+		} {
+			last, m := c.write(keySpace...), pick(c.world, c.machines...)
+			c.driver.Sleep(time.Second)
+			rounds, probes := map[uint64]bool{}, 0
+			c.ambush = func(_, _ string, message any) {
+				if sent, _ := message.(*pb.Request); sent.GetProbe() != nil || sent.GetGetNodeStatus() != nil {
+					probes++
+				} else if offer := roundOf(message); offer.GetKind() == pb.RoundMessage_OFFER {
+					rounds[offer.Id] = true
+				}
+			}
+			if resp := c.admin.ask(m, req); resp.At < last || len(rounds) != 1 || probes > 0 {
+				c.fail("scenario", "%v is answered with %v, after %d rounds and %d other requests", req, resp, len(rounds), probes)
+			}
 		}
 	})
 }

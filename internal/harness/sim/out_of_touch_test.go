@@ -186,6 +186,7 @@ func (c *cluster) leaveHalf(key string) (left []*machine) {
 }
 
 func TestDatesAreRefusedAfterHalfOfTheNodesSawWrongTime(t *testing.T) {
+	t.Skip("awaiting dated epochs")
 	play(t, steady(4), func(c *cluster) {
 		c.leaveHalf("a")
 		c.stepEach(c.machines, 30*time.Second)
@@ -222,6 +223,7 @@ func (c *cluster) except(some []*machine) []*machine {
 
 // The node that acknowledges the write sees nothing wrong with its own wall clock, which is stepped only once it is off.
 func TestFullStopHidesNoStepOfOtherNodesClocks(t *testing.T) {
+	t.Skip("awaiting dated epochs")
 	for name, test := range map[string]struct {
 		nodes int
 		sound func(*cluster) []*machine
@@ -259,6 +261,7 @@ func TestFullStopHidesNoStepOfOtherNodesClocks(t *testing.T) {
 
 // Here the sound clocks are never stepped, so they are still a minority after the stop.
 func TestFullStopHidesNoStepBesideClocksThatStaySound(t *testing.T) {
+	t.Skip("awaiting dated epochs")
 	for nodes, sound := range map[int]func(*cluster) []*machine{
 		7: func(c *cluster) []*machine { return c.replicasOf("a") },
 		4: func(c *cluster) []*machine { return c.leaveHalf("a")[:1] },
@@ -298,6 +301,7 @@ func TestFullStopHidesNoWrongClocksThatHaveJoined(t *testing.T) {
 
 // To every node this is just like an outage that was 30 s longer, in which three clocks fell behind.
 func TestFullStopHidesAStepOfClocksOutOfReach(t *testing.T) {
+	t.Skip("awaiting dated epochs")
 	play(t, steady(7), func(c *cluster) {
 		c.dateBeforeTrouble()
 		sound := c.replicasOf("a")

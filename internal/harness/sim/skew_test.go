@@ -21,7 +21,7 @@ type skew struct {
 	fastKey, slowKey string
 	fast, slow       *machine // their leaders
 	deaf             []string // a majority of the slow range
-	// limit is the highest timestamp that the deaf may hear, or 0.
+	// limit is the highest timestamp that the deaf may hear, except in their own rounds, or 0.
 	limit int64
 	// delay holds up chosen messages.
 	delay func(message any) time.Duration
@@ -37,7 +37,11 @@ func playSkewedOn(t *testing.T, nodes int, script func(*skew)) {
 		k := findSkew(c)
 		c.network.Divert = func(_, to string, message any) (time.Duration, bool) {
 			stamped, _ := message.(interface{ GetClock() int64 })
-			return k.delay(message), k.limit > 0 && stamped.GetClock() > k.limit && slices.Contains(k.deaf, to)
+			clock := stamped.GetClock()
+			if m := roundOf(message); m.GetKind() == pb.RoundMessage_OFFER || m.GetKind() == pb.RoundMessage_ASK {
+				clock = m.Clock
+			}
+			return k.delay(message), k.limit > 0 && clock > k.limit && slices.Contains(k.deaf, to)
 		}
 		k.delay = func(any) time.Duration { return 0 }
 		script(k)
@@ -61,6 +65,8 @@ func findSkew(c *cluster) *skew {
 	return nil
 }
 
+func (k *skew) pair() []*machine { return []*machine{k.slow, k.at(k.deaf[1])} }
+
 // dragAhead moves the fast leader's clock 240 ms ahead, as a sender's clock can. For the next 200 ms the deaf hear nothing of that.
 func (k *skew) dragAhead() {
 	k.limit = k.witness.clock + 200_000
@@ -74,7 +80,7 @@ func (k *skew) dragAhead() {
 
 // readAcross has a scan reach the fast range at once and the slow one after a wait. Just before it
 // does, one client writes in the fast range, and then another, at a lower timestamp, in the slow one.
-// The first write is not acknowledged until the deaf have heard of it, so it is a read of it that puts the two in order.
+// The keepers do not hear of the first write in time, so it is not acknowledged, and it is a read of it that puts the two in order.
 func (k *skew) readAcross(wait time.Duration) {
 	reader, first, witness, second := k.newActor(), k.newActor(), k.newActor(), k.newActor()
 	for _, a := range []*actor{reader, first, witness, second} {
@@ -84,6 +90,9 @@ func (k *skew) readAcross(wait time.Duration) {
 		k.driver.Sleep(time.Second)
 		held := false
 		k.delay = func(message any) time.Duration {
+			if m := roundOf(message); k.limit > 0 && m.GetClock() > k.limit {
+				return 200 * time.Millisecond
+			}
 			req, _ := message.(*pb.Request)
 			if !held && keys.Has(slices.Concat(req.GetHold().GetSpans(), req.GetProbe().GetSpans()), []byte(k.slowKey)) {
 				held = true
@@ -113,7 +122,7 @@ func TestReadAcrossRangesOutlastsItsHold(t *testing.T) {
 
 // commitAboveSlow has a transaction commit, and be acknowledged, above the clock of a range that has only prepared it.
 func (k *skew) commitAboveSlow() {
-	k.deaf = k.deaf[:1] // an acknowledgement waits for all nodes but one
+	k.deaf = k.deaf[:1]
 	k.delay = func(message any) time.Duration {
 		if resp, _ := message.(*pb.Response); resp.GetPrepare() != nil {
 			k.driver.Go(k.dragAhead)
@@ -134,16 +143,21 @@ func TestCurrentReadSeesTheTransactionThatItWaitedFor(t *testing.T) {
 	})
 }
 
+// A node that has no keepers to ask probes the range.
 func TestAsOfNowWaitsForAPreparedTransaction(t *testing.T) {
 	playSkewed(t, func(k *skew) {
-		k.commitAboveSlow()
-		a, now := k.newActor(), &check.Instant{Spans: points(k.slowKey)}
-		a.begin(&now.Call)
-		resp := a.ask(k.slow, &pb.Request{Op: &pb.Request_Instant{Instant: &pb.Instant{Spans: []*pb.Span{keys.Point([]byte(k.slowKey))}}}})
-		if now.At = resp.At; resp.Error != nil {
-			k.fail("scenario", "as of now: %v", resp.Error)
+		spans := []*pb.Span{keys.Point([]byte(k.slowKey))}
+		for _, req := range []*pb.Request{{Op: &pb.Request_Probe{Probe: &pb.Probe{Spans: spans}}}, {Op: &pb.Request_Instant{Instant: &pb.Instant{Spans: spans}}}} {
+			k.commitAboveSlow()
+			a, now := k.newActor(), &check.Instant{Spans: points(k.slowKey)}
+			a.begin(&now.Call)
+			resp := a.ask(k.slow, req)
+			if now.At = resp.At; resp.Error != nil {
+				k.fail("scenario", "as of now: %v", resp.Error)
+			}
+			a.finish(&now.Call, nil)
+			k.record.Instants = append(k.record.Instants, now)
+			k.driver.Sleep(time.Second)
 		}
-		a.finish(&now.Call, nil)
-		k.record.Instants = append(k.record.Instants, now)
 	})
 }

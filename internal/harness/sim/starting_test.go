@@ -157,7 +157,8 @@ func TestTwoOfFiveAreTrustedAfterAFullStop(t *testing.T) {
 				c.fail("no progress", "node %d cannot be trusted, and waits for %v", m.id, c.waiting(m))
 			}
 		}
-		c.requireTrueTime()
+		c.requireTrueTimeOfARead(15 * time.Second)
+		c.requireNoKeepers("a write", &c.admin.put("", "a").Call)
 	})
 }
 

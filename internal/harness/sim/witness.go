@@ -15,8 +15,6 @@ type witness struct {
 	// clock is the highest timestamp that any message has carried.
 	clock int64
 	logs  map[uint64]*rangeLog
-	// stampers has the node that stamped each transaction, once it has testified.
-	stampers map[*check.Txn]uint32
 }
 
 type txnID struct{ client, sequence uint64 }
@@ -34,9 +32,8 @@ type rangeLog struct {
 type sentEntry struct {
 	*pb.LogEntry
 	previous position
-	// sent is when it was first sent, and by the node that did so.
+	// sent is when it was first sent.
 	sent time.Duration
-	by   uint32
 }
 
 func (c *cluster) watch(from, to string, message any) {
@@ -83,7 +80,7 @@ func (w *witness) hear(p *pb.Packet, now time.Duration) {
 		previous := position{m.LogTerm, m.Index}
 		for _, e := range m.Entries {
 			at := position{e.Term, e.Index}
-			log.entries[at], previous = sentEntry{e, previous, cmp.Or(log.entries[at].sent, now), cmp.Or(log.entries[at].by, p.From)}, at
+			log.entries[at], previous = sentEntry{e, previous, cmp.Or(log.entries[at].sent, now)}, at
 		}
 		if previous.term > log.last.term || previous.term == log.last.term && previous.index > log.last.index {
 			log.last = previous
@@ -95,7 +92,6 @@ func (w *witness) hear(p *pb.Packet, now time.Duration) {
 // that ends in its last leader's last entry.
 func (w *witness) testify(txns map[txnID]*check.Txn) {
 	var entry sentEntry
-	w.stampers = map[*check.Txn]uint32{}
 	committed := func(id txnID, at int64) {
 		if t := txns[id]; t != nil && !slices.Contains(t.Logged, at) {
 			t.Logged = append(t.Logged, at)
@@ -103,7 +99,7 @@ func (w *witness) testify(txns map[txnID]*check.Txn) {
 		}
 		if t := txns[id]; t != nil {
 			if t.Decided == 0 || entry.sent < t.Decided {
-				t.Decided, w.stampers[t] = entry.sent, entry.by
+				t.Decided = entry.sent
 			}
 		}
 	}

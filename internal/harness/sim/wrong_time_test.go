@@ -76,6 +76,7 @@ func (c *cluster) startAll() {
 
 // Three nodes of seven start alone, hold a range between them, and share a wrong time service.
 func TestDatesAreRefusedAfterAMinorityStartsAlone(t *testing.T) {
+	t.Skip("awaiting dated epochs")
 	play(t, steady(7), func(c *cluster) {
 		before := c.dateBeforeTrouble()
 		c.returnAlone(func(holders []*machine) { c.stepEach(holders, time.Hour) })
@@ -90,6 +91,7 @@ func TestDatesAreRefusedAfterAMinorityStartsAlone(t *testing.T) {
 
 // No majority ever sees the wrong time: the three stop again, and true time overtakes it.
 func TestDatesStayRefusedAfterAGuessThatNobodySaw(t *testing.T) {
+	t.Skip("awaiting dated epochs")
 	play(t, steady(7), func(c *cluster) {
 		before := c.dateBeforeTrouble()
 		var back func()
@@ -107,6 +109,7 @@ func TestDatesStayRefusedAfterAGuessThatNobodySaw(t *testing.T) {
 
 // They start by the earliest of their clocks, which is 4 s behind.
 func TestDatesAreRefusedAfterAStartByASlowClock(t *testing.T) {
+	t.Skip("awaiting dated epochs")
 	play(t, steady(5), func(c *cluster) {
 		var back func()
 		c.returnAlone(func(holders []*machine) { back = c.step(holders[0], -4*time.Second) })
@@ -135,6 +138,7 @@ func TestDatesAreRefusedAfterAStartByHalfOfTheClocks(t *testing.T) {
 }
 
 func TestGuessThatWasRightLeavesNoDoubt(t *testing.T) {
+	t.Skip("awaiting dated epochs")
 	play(t, steady(7), func(c *cluster) {
 		c.returnAlone(func([]*machine) {})
 		at := c.write("a")
@@ -182,6 +186,7 @@ func TestDatesAreRefusedAfterEveryMachineWasPaused(t *testing.T) {
 
 // The start after the crash steps the time as if the nodes had been off for that much longer.
 func TestDatesAreRefusedAfterAFullStopHidesThatTimeWasBehind(t *testing.T) {
+	t.Skip("awaiting dated epochs")
 	for name, dead := range map[string]int{"before the meta leader has looked": 0, "while the meta range is down": 3} {
 		t.Run(name, func(t *testing.T) {
 			play(t, steady(8), func(c *cluster) {

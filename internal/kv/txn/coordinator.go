@@ -43,6 +43,8 @@ type Config struct {
 	Logger  *slog.Logger
 	// Local serves a request on this node's own replica, once. It must not block.
 	Local func(*pb.Request, func(*pb.Response))
+	// Covered, if set, is told of each commit that its home has held back until it was covered. The node need not do so again.
+	Covered func(at int64)
 	// DecideFence returns the outcome of an overdue fence's attempt, aborting it if it has none.
 	DecideFence func(context.Context, *pb.Lock) (*pb.Outcome, error)
 }
@@ -152,6 +154,14 @@ func respond(result *pb.TxnResult, err error) *pb.Response {
 		return pb.Failure(err)
 	}
 	return &pb.Response{Result: &pb.Response_Txn{Txn: result}}
+}
+
+// answerCovered gives a member the result that a group's home has sent.
+func (c *Coordinator) answerCovered(m *member, result *pb.TxnResult) {
+	if result.GetAt() > result.GetReadAt() && c.cfg.Covered != nil {
+		c.cfg.Covered(result.At)
+	}
+	m.answer(respond(result, nil))
 }
 
 // newID returns ids in order of time, so that the records of locks and decisions are stored next to the last ones.

@@ -29,7 +29,7 @@ func (c *Coordinator) delegate(m *member) {
 		case err != nil:
 			m.answer(pb.Failure(forSender(err)))
 		case len(result.LeftOut) == 0:
-			m.answer(respond(result.Results[0], nil))
+			c.answerCovered(m, result.Results[0])
 		case result.LeftOut[0].Error != nil:
 			m.answer(pb.Failure(result.LeftOut[0].Error))
 		default:

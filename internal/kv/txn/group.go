@@ -238,7 +238,7 @@ func (g *group) committed(response *pb.Response, err error) {
 		if m != nil {
 			g.queues.served(m.contended)
 			g.heat.cool(m.home, result.Heat)
-			m.answer(respond(result.Results[i], nil))
+			g.answerCovered(m, result.Results[i])
 		}
 	}
 	g.end()

@@ -236,6 +236,8 @@ func TestEachWrongRecordFails(t *testing.T) {
 			s.leaveReceipt(s.put("x", record.OK, 15, "", 3*c))
 			op["x"].Worker = op["bad"].Worker
 		}},
+		"two clients' writes go back":         {OutOfOrder, func(s *story, _ ops) { s.leaveReceipt(s.put("x", record.OK, 15, "", 3*c)) }},
+		"an unanswered write goes back":       {OutOfOrder, func(s *story, _ ops) { s.leaveReceipt(s.put("x", record.Unknown, 15, "", 3*c)) }},
 		"a write lands in a checked round":    {OutOfOrder, func(s *story, _ ops) { s.Start = 10 }},
 		"an expired time is served":           {NotRefused, func(_ *story, op ops) { op["expired"].Outcome = record.OK }},
 		"a pinned time is refused":            {WrongRefusal, func(_ *story, op ops) { op["history"].Outcome = record.TooOld }},

@@ -109,31 +109,31 @@ func (t *trial) checkRealTime() {
 }
 
 // checkOrder checks what is promised of timestamps and real time: "now" covers every acknowledged
-// write, and one client's writes are stamped in order.
+// write, and a write or a rewind that begins after another was acknowledged has a later timestamp.
 func (t *trial) checkOrder() {
 	acknowledged := slices.DeleteFunc(slices.Clone(t.commits), func(c *commit) bool { return c.op.Outcome != record.OK })
 	slices.SortFunc(acknowledged, func(a, b *commit) int { return cmp.Compare(a.op.Return, b.op.Return) })
 	ops := slices.SortedFunc(slices.Values(t.round.Ops), func(a, b *record.Op) int { return cmp.Compare(a.Call, b.Call) })
 
 	var latest record.Timestamp
-	byKey, byWorker := map[record.Key]record.Timestamp{}, map[int]record.Timestamp{}
+	byKey, committed := map[record.Key]record.Timestamp{}, map[*record.Op]record.Timestamp{}
+	for _, c := range t.commits {
+		committed[c.op] = c.at
+	}
 	for _, op := range ops {
 		for ; len(acknowledged) > 0 && acknowledged[0].op.Return < op.Call; acknowledged = acknowledged[1:] {
 			c := acknowledged[0]
 			latest = max(latest, c.at)
-			if !c.op.Etcd {
-				byWorker[c.op.Worker] = max(byWorker[c.op.Worker], c.at)
-			}
 			for k := range c.versions {
 				byKey[k] = max(byKey[k], c.at)
 			}
 		}
-		switch {
+		switch at, wrote := committed[op]; {
+		case wrote && at <= latest:
+			t.violate(OutOfOrder, op, firstKey(op), "it committed at %d, and a write at %d had been acknowledged before it began", at, latest)
 		case op.Outcome != record.OK:
 		case op.Kind == record.Now && op.At < latest:
 			t.violate(OutOfOrder, op, 0, "now is %d, and a write at %d had been acknowledged", op.At, latest)
-		case op.Kind == record.Txn && !op.Etcd && len(op.Branch(op.Succeeded)) > 0 && op.At <= byWorker[op.Worker]:
-			t.violate(OutOfOrder, op, firstKey(op), "it committed at %d, after its client's write at %d", op.At, byWorker[op.Worker])
 		case op.AsOf == record.AsOfNow:
 			keys := keysOf(op.Spans...)
 			if i := slices.IndexFunc(keys, func(k record.Key) bool { return byKey[k] > op.At }); i >= 0 {

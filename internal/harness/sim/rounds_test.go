@@ -1,0 +1,231 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/harness/eager"
+	"github.com/ebbkv/ebb/internal/harness/sim/check"
+)
+
+// What needs the timekeepers, what goes on without them, and what their deaths cost.
+
+func roundOf(message any) *pb.RoundMessage {
+	p, _ := message.(*pb.Packet)
+	return p.GetRound()
+}
+
+// loseWhile loses some messages, on top of whatever is being lost already, until it is mended.
+func (c *cluster) loseWhile(lose func(from, to string, message any) bool) (mend func()) {
+	before, mended := c.network.Divert, false
+	c.network.Divert = func(from, to string, message any) (delay time.Duration, lost bool) {
+		if before != nil {
+			delay, lost = before(from, to, message)
+		}
+		return delay, lost || !mended && lose(from, to, message)
+	}
+	return func() { mended = true }
+}
+
+// loseRoundsFrom loses every message of the rounds, from the first message that it is told to.
+func (c *cluster) loseRoundsFrom(begins func(message any) bool) (mend func()) {
+	begun := false
+	return c.loseWhile(func(_, _ string, message any) bool {
+		begun = begun || begins(message)
+		return begun && roundOf(message) != nil
+	})
+}
+
+// addressees returns the machines that are sent one kind of message while every range is written.
+func (c *cluster) addressees(kind pb.RoundMessage_Kind) (machines []*machine) {
+	c.ambush = func(_, to string, message any) {
+		if roundOf(message).GetKind() == kind && !slices.Contains(machines, c.at(to)) {
+			machines = append(machines, c.at(to))
+		}
+	}
+	for _, key := range keySpace {
+		c.write(key)
+	}
+	c.ambush = nil
+	return machines
+}
+
+// requireNoKeepers fails the run unless a call was refused for want of the timekeepers.
+func (c *cluster) requireNoKeepers(what string, call *check.Call) {
+	if c.require(what, call, check.Failed); !strings.Contains(call.Err.Error(), "timekeepers") {
+		c.fail("scenario", "%s is refused with: %v", what, call.Err)
+	}
+}
+
+func TestSideWithoutKeepersReadsAndDoesNotWrite(t *testing.T) {
+	for _, nodes := range []int{5, 7, 12} {
+		t.Run(fmt.Sprint(nodes, " nodes"), func(t *testing.T) {
+			playSkewedOn(t, nodes, func(k *skew) {
+				a, _ := k.writers()
+				k.mustPut(a, k.slowKey)
+				mend := k.separate(k.deaf, k.others(k.pair()...))
+				defer k.separate([]string{a.address}, k.others(k.pair()...))()
+				for range 2 { // at first a write waits, and later it is refused at once
+					k.requireNoKeepers("a write", &a.put("", k.slowKey).Call)
+					current := a.get(0, k.slowKey)
+					k.require("a current read", &current.Call, check.OK)
+					k.require("a read of the past", &a.get(current.At-100_000, k.slowKey).Call, check.OK)
+					asOfNow := &check.Read{Query: check.Scan, Spans: points(k.slowKey)}
+					a.readAsOfNow(asOfNow)
+					k.require("a read as of now", &asOfNow.Call, check.OK)
+					if resp := a.ask(k.slow, &pb.Request{Op: &pb.Request_Now{Now: &pb.Now{}}}); !strings.Contains(resp.Error.GetMessage(), "timekeepers") {
+						k.fail("scenario", "now is answered with %v", resp)
+					}
+				}
+				mend()
+				k.requireWithin(300*time.Millisecond, k.mustPut(a, k.slowKey))
+			})
+		})
+	}
+}
+
+// playEachCommit runs a scenario for each kind of call that needs the timekeepers.
+func playEachCommit(t *testing.T, script func(c *cluster, commit func() *check.Call)) {
+	for name, commit := range map[string]func(a *actor, before int64) *check.Call{
+		"a put":                       func(a *actor, _ int64) *check.Call { return &a.put("", "a").Call },
+		"a transaction across ranges": func(a *actor, _ int64) *check.Call { return &a.put("", "a", "f", "k").Call },
+		"a rewind":                    func(a *actor, to int64) *check.Call { return &a.rewind(rewindOf(everything, to, "")).Call },
+		"a freeze": func(a *actor, _ int64) *check.Call {
+			return &a.freeze(everything, eager.Filter{Tags: []string{"bad"}}, time.Minute).Call
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := calm(7)
+			s.settings.Retention = 10 * time.Second
+			play(t, s, func(c *cluster) {
+				a, _ := c.writers()
+				before := a.put("", "a", "f", "k").At - 1
+				c.driver.Sleep(100 * time.Millisecond) // until its locks are resolved
+				script(c, func() *check.Call { return commit(a, before) })
+			})
+		})
+	}
+}
+
+// logsAChange reports whether a message replicates a write, a lock or a freeze of users' keys.
+func logsAChange(message any) bool {
+	p, _ := message.(*pb.Packet)
+	for _, m := range p.GetMessages() {
+		for _, e := range m.Entries {
+			changes := func(c *pb.Command) bool { return len(c.Writes) > 0 || c.Lock != nil || c.Freeze != nil }
+			if m.Range != pb.MetaRange && slices.ContainsFunc(commandsOf(e), changes) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+func TestNothingIsLoggedBeforeARound(t *testing.T) {
+	playEachCommit(t, func(c *cluster, commit func() *check.Call) {
+		defer c.loseRoundsFrom(func(any) bool { return true })()
+		logged := false
+		c.ambush = func(_, _ string, message any) { logged = logged || logsAChange(message) }
+		if call := commit(); logged || call.Outcome == check.OK {
+			c.fail("scenario", "something was logged: %v; the call ended with %v", logged, call.Err)
+		}
+	})
+}
+
+func TestNothingIsAcknowledgedBeforeItIsCovered(t *testing.T) {
+	playEachCommit(t, func(c *cluster, commit func() *check.Call) {
+		rounds := map[uint64]bool{}
+		defer c.loseRoundsFrom(func(message any) bool {
+			if m := roundOf(message); m.GetKind() == pb.RoundMessage_OFFER {
+				rounds[m.Id] = true
+			}
+			return len(rounds) > 1
+		})()
+		c.require("a call that no keeper has heard of", commit(), check.Unknown)
+		c.require("a read of its keys", &c.admin.get(0, "a", "f", "k").Call, check.OK)
+	})
+}
+
+func (c *cluster) requireWithin(limit time.Duration, w *check.Txn) {
+	if took := w.Returned - w.Invoked; took > limit {
+		c.fail("scenario", "%v took %v, and the limit is %v", &w.Call, took, limit)
+	}
+}
+
+// keysServedWithout returns the keys whose ranges keep their leaders and their majorities if some machines die.
+func (c *cluster) keysServedWithout(dead []*machine) []string {
+	served := slices.DeleteFunc(slices.Clone(keySpace), func(key string) bool {
+		r := c.replicasOf(key)
+		return slices.Contains(dead, r[0]) || slices.Contains(dead, r[1]) && slices.Contains(dead, r[2])
+	})
+	if len(served) == 0 {
+		c.fail("scenario", "no range would be left")
+	}
+	return served
+}
+
+func TestWritesGoOnBesideDeadNodes(t *testing.T) {
+	keepers := func(n int) func(*cluster) []*machine {
+		return func(c *cluster) []*machine { return c.addressees(pb.RoundMessage_OFFER)[:n] }
+	}
+	for name, test := range map[string]struct {
+		nodes int
+		dead  func(*cluster) []*machine
+	}{
+		"a keeper of 5 nodes":     {5, keepers(1)},
+		"two keepers of 5 nodes":  {5, keepers(2)},
+		"a keeper of 12 nodes":    {12, keepers(1)},
+		"two keepers of 12 nodes": {12, keepers(2)},
+		"two keepers of 30 nodes": {30, keepers(2)},
+		"every relay of 30 nodes": {30, func(c *cluster) []*machine { return c.addressees(pb.RoundMessage_ASK) }},
+		"the whole meta range of 12 nodes": {12, func(c *cluster) []*machine {
+			meta := c.admin.ask(c.machines[0], &pb.Request{Op: &pb.Request_Lookup{Lookup: &pb.Lookup{}}}).GetLookup().Meta.Range
+			return slices.DeleteFunc(slices.Clone(c.machines), func(m *machine) bool { return meta.Member(m.id) == nil })
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := calm(test.nodes)
+			s.splitKeys = keySpace[1:]
+			play(t, s, func(c *cluster) {
+				c.driver.Sleep(8 * time.Second) // for the balancer to come to rest, since a move holds up a write too
+				a, _ := c.writers()
+				dead := test.dead(c)
+				if len(dead) == 0 {
+					c.fail("scenario", "there is no such node")
+				}
+				served := c.keysServedWithout(dead)
+				defer c.onAll(dead, c.powerOff)()
+				// That is long enough for the dead keepers to be replaced.
+				for n, end := 0, c.world.Now()+4*time.Second; c.world.Now() < end; n++ {
+					c.requireWithin(40*time.Millisecond, c.mustPut(a, served[n%len(served)]))
+				}
+			})
+		})
+	}
+}
+
+// However many nodes write, the keepers hear only from the relays.
+func TestRoundsGoThroughFewRelays(t *testing.T) {
+	s := calm(30)
+	s.splitKeys = keySpace[1:]
+	play(t, s, func(c *cluster) {
+		c.driver.Sleep(time.Second)
+		c.addressees(pb.RoundMessage_ANSWER) // so that each node gives up any other way that it found at the start
+		if relays := c.addressees(pb.RoundMessage_ANSWER); len(relays) > 6 {
+			c.fail("scenario", "the keepers have answered %d nodes", len(relays))
+		}
+	})
+}
+
+func TestThreeNodesWriteWithoutRounds(t *testing.T) {
+	play(t, calm(3), func(c *cluster) {
+		c.driver.Sleep(time.Second)
+		if keepers := c.addressees(pb.RoundMessage_OFFER); len(keepers) > 0 {
+			c.fail("scenario", "%d nodes were sent offers", len(keepers))
+		}
+	})
+}

@@ -1,0 +1,64 @@
+package main
+
+func init() {
+	const nothingLogged, nothingAcknowledged = "TestNothingIsLoggedBeforeARound", "TestNothingIsAcknowledgedBeforeItIsCovered"
+	faults = append(faults, []fault{
+		{name: "rounds: stamping before the round", scenario: "TestPausedMajorityStampsAboveWhatItMissed", edits: []edit{
+			{"kv/replica.ServeOrdered", "confirmation.round <= heard", "confirmation.round <= heard+1"},
+		}},
+		{name: "rounds: stamping before the echo, among three", scenario: "TestPausedLeaderOfThreeStampsAboveWhatItMissed", edits: []edit{
+			{"kv/replica.awaitClocks", "r.holdForEcho(q)", "false"},
+		}},
+		{name: "rounds: taking an echo for a round", scenario: "TestSlowPairStampsAboveWhatItMissed", edits: []edit{
+			{"kv/replica.awaitClocks", "order.Small()", "true"}, {"kv/replica.awaitClocks", "order.EchoSuffices()", "true"},
+		}},
+		{name: "rounds: acknowledging at once", scenario: nothingAcknowledged, edits: []edit{
+			{"cluster/node.inOrder", "m.rounds.Covered(at)", "true"},
+		}},
+		{name: "rounds: ignoring the keepers' clocks", scenario: "TestLaterWriteIsStampedLater", edits: []edit{
+			{"cluster/timekeep.takeAnswer", "r.takeClock(m)", ""},
+		}},
+		{name: "rounds: ignoring the relay's clock", scenario: "TestLaterWriteIsStampedLater", edits: []edit{
+			{"cluster/timekeep.takeResult", "a.takeClock(m)", ""},
+		}},
+		{name: "rounds: a rewind hears no round", scenario: nothingLogged, edits: []edit{
+			{"cluster/rewind.hearKeepers", "_, _, err := c.cfg.Order.Round(c.ctx)", "var err error"},
+		}},
+		{name: "rounds: a rewind is done before it is covered", scenario: nothingAcknowledged, edits: []edit{
+			{"cluster/rewind/coordinator.go", "AwaitCover(c.ctx, c.job.At)", "AwaitCover(c.ctx, 0)"},
+		}},
+		{name: "rounds: a freeze hears no round", scenario: nothingLogged, edits: []edit{
+			{"cluster/freeze.add", "_, _, err := s.Order.Round(ctx)", "err := ctx.Err()"},
+		}},
+		{name: "rounds: a freeze is not covered", scenario: nothingAcknowledged, edits: []edit{
+			{"cluster/freeze.add", "AwaitCover(ctx, at)", "AwaitCover(ctx, 0)"},
+		}},
+		{name: "rounds: a read as of now needs the keepers", scenario: "TestSideWithoutKeepersReadsAndDoesNotWrite", edits: []edit{
+			{"cluster/node.instant", "err == nil && !small", "!small"}, {"cluster/node.instant", "return at, nil", "return at, err"},
+		}},
+		{name: "rounds: waiting for a dead relay", scenario: "TestWritesGoOnBesideDeadNodes", edits: []edit{
+			{"cluster/timekeep.route", "width++", ""},
+		}},
+		{name: "rounds: joining one that has left", unit: "TestWriteDoesNotJoinARoundThatHasLeft", edits: []edit{
+			{"cluster/timekeep.want", "a.sent + 1", "a.heard + 1"},
+		}},
+		{name: "rounds: a relay joins one that has left", unit: "TestWriteDoesNotJoinARoundThatHasLeft", edits: []edit{
+			{"cluster/timekeep.takeAsk", "r.takeClock(m)", "$0\nfor _, t := range r.flights {\nt.asks = append(t.asks, ask{from, m})\n}"},
+		}},
+		{name: "rounds: counting an answer twice", unit: "TestThreeOfSixAreNoQuorum", edits: []edit{
+			{"cluster/timekeep.takeAnswer", " || r.flights[i].answered&(1<<place) != 0", ""},
+		}},
+		{name: "rounds: no spare beside a restarted keeper", unit: "TestOddNumberNeedsASpareBesideARestartedKeeper", edits: []edit{
+			{"cluster/timekeep.takeAnswer", "r.epoch.Small && m.Rejoined", "m.Rejoined"},
+		}},
+		{name: "rounds: a later life takes an offer", unit: "TestKeeperRefuses", edits: []edit{
+			{"cluster/timekeep.take", "offer.Life != life", "false"},
+		}},
+		{name: "rounds: taking an offer over the ceiling", unit: "TestKeeperRefuses", edits: []edit{
+			{"cluster/timekeep.take", " || offer.Clock > ceiling", ""},
+		}},
+		{name: "rounds: taking an offer of a sealed epoch", unit: "TestNodeThatMissedAnEpochFindsItsFloor", edits: []edit{
+			{"cluster/timekeep.take", "offer.Version < version(k.Epochs.Current())", "false"},
+		}},
+	}...)
+}
