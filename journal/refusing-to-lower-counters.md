@@ -10,7 +10,7 @@ The preview warned, but a script, `--no-preview` and the Go client all went ahea
 | Rule | Result |
 |---|---|
 | Only steps of one | It misses services that draw blocks. |
-| All that the preview warned of: any number that only rose, among none that fell | Built first, in the commit "rewind: refuse to lower counters, and make reports and offers true". It refused ordinary repairs of balances that had only been charged: three of the first 16 older scenarios tried, and three of the project's tests. |
+| All that the preview warned of: any number that only rose, among none that fell | Built first, in `a03fe1af`. It refused ordinary repairs of balances that had only been charged: three of about 35 older scenarios, and three of the project's tests. |
 | The same, if it rose by one, by a step that good writes take too, or in a transaction of its own | One lone good deposit was enough to refuse the repair that the upgrade tests make with the last release's program. |
 | **The same, but the lone write must be a chosen one** | Chosen. All those pass again, and uneven blocks are still refused. |
 
@@ -31,3 +31,9 @@ So the ranges name suspect prefixes in the pages that the planner reads anyway, 
 The usual repair has none, and asks nothing more. One that has suspects and lowers none of them asks in each round, inside the fence too.
 
 The declaration is no part of the plan, so a refused preview's work is reused once it is given. It is stored with the job from cluster version 4. Before that only the first coordinator has it, and one that takes over refuses the job.
+
+## Cost
+
+In `BenchmarkIncident`, a preview of 300,000 bad invoices took 3.6 and 3.6 s of CPU before this and the count of unchanged keys, and 3.8 and 2.5 s after. The machine was crowded, so that shows only that there is no large cost.
+
+An older scenario made a filtered rewind lower a counter, and expected the warning. It is outdated, since that rewind is now refused. A copy that expects the refusal, and then no number issued twice under `--leave`, passes.

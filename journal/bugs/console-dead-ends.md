@@ -10,6 +10,7 @@
 | "Every key" collided with a prefix brought from Data. | The script carried both. | A prefix replaces it. |
 | Rewinds' lanes pushed clients' tags off the chart. | The busiest tags got the lanes. | Rewinds get the lanes that are left. |
 | Rewinds' circles covered each other. | Each lay at its commit. | They move aside along the top. |
+| A preview named `ebb rewinds ID` before there was an id. | One table serves both pages. | It names only the flag. |
 | A stale Undo form committed an empty rewind. | The form did not say when it was previewed. | It leads to the undo that has committed since. |
 
 **Tests.** The last ones in `test/console/truth.test.js`, `TestAnUnavailableClusterLeadsToHealth`, `TestRewindsTakeNoClientsLine` and `TestCirclesDoNotCoverEachOther`.
