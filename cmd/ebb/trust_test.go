@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -8,7 +9,7 @@ import (
 	"github.com/ebbkv/ebb/internal/harness/devcluster"
 )
 
-// crashBesideADeadNode kills the third process and then restarts the second, and returns their ids.
+// crashBesideADeadNode kills the third process and then crashes the machine of the second, and returns their ids.
 func crashBesideADeadNode(t *testing.T) (s *shell, cluster *devcluster.Cluster, restarted, dead string) {
 	s, cluster = startCluster(t)
 	s.run("ebb put k v")
@@ -19,7 +20,7 @@ func crashBesideADeadNode(t *testing.T) (s *shell, cluster *devcluster.Cluster, 
 	s.run("ebb nodes trust %s", restarted).says("nothing was done")
 	cluster.Kill(2)
 	cluster.Kill(1)
-	if err := cluster.Restart(1); err != nil {
+	if err := errors.Join(devcluster.Reboot(cluster.DataDir(1)), cluster.Restart(1)); err != nil {
 		t.Fatal(err)
 	}
 	s.eventually(fmt.Sprintf("ebb status | grep 'cannot reach node %s,.*ebb nodes trust %s'", dead, restarted))

@@ -51,6 +51,7 @@ It logs to standard error, as JSON with --json.`,
 	}
 	flags := cmd.Flags()
 	flags.StringVar(&config.Dir, "data", "", "the `folder` for this node's data")
+	flags.StringVar(&config.RunDir, "run-dir", "", "a `folder` on a tmpfs, by which the node rejoins after a crash (default: $RUNTIME_DIRECTORY, or one in /dev/shm)")
 	flags.StringVar(&config.Listen, "listen", defaultEndpoint, "the `address` to listen on")
 	flags.StringVar(&config.Advertise, "advertise", "", "the `address` that nodes and clients dial (default: the one listened on)")
 	flags.StringSliceVar(&config.Join, "join", nil, "`addresses` of any other nodes, with commas")
@@ -62,6 +63,7 @@ It logs to standard error, as JSON with --json.`,
 	flags.BoolVar(&lifeline, devcluster.LifelineFlag, false, "stop when standard input ends")
 	_ = flags.MarkHidden(devcluster.LifelineFlag)
 	_ = cmd.MarkFlagDirname("data")
+	_ = cmd.MarkFlagDirname("run-dir")
 	_ = cmd.MarkFlagDirname("certs")
 	return cmd
 }

@@ -151,3 +151,15 @@ func TestCleanRestartBesideADeadNode(t *testing.T) {
 	}
 	p.finish()
 }
+
+func TestKillsBesideADeadNode(t *testing.T) {
+	p := startPuts(t, 800, 5000)
+	time.Sleep(10 * time.Second)
+	p.Kill(2)
+	for i := range 6 {
+		time.Sleep(5 * time.Second)
+		p.Kill(i % 2)
+		t.Logf("every range served again %v after the start", p.restart(5000, i%2))
+	}
+	p.finish()
+}

@@ -83,7 +83,7 @@ func init() {
 
 		// Tokens.
 		{name: "restart: a token below the floor", scenario: "TestNoTokenBelowTheFloor", edits: []edit{
-			{recallFile, "\tif !g.caughtUp() {", "if !g.recall.admitted {"},
+			{"replication/consensus.deservesToken", "g.caughtUp()", "g.recall.admitted"},
 		}},
 		{name: "restart: a token is good twice", scenario: "TestTokenIsGoodOnce", edits: []edit{
 			{recallFile, " || a.previous != token.Life", ""},
@@ -95,7 +95,7 @@ func init() {
 			{lifetimeFile, "r == nil || !r.Has(then)", "r == nil"},
 		}},
 		{name: "restart: a token whatever has become of the members", unit: "TestToken", edits: []edit{
-			{recallFile, "return !votesAs(desc, token.Holder) || !quorum(desc, g.accounted)", "return false"},
+			{recallFile, "return !votesAs(desc, holder) || !quorum(desc, g.accounted)", "return false"},
 		}},
 		{name: "restart: a token after any split", unit: "TestWhichReplicasHaveTokens", takesPeers: true, edits: []edit{
 			{tokensFile, " && me.Born == t.stop.Life", ""},

@@ -23,7 +23,7 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// CleanStop is the file that a node writes as it stops, after its last sync.
+// CleanStop is the file that a node writes as it stops, after its last sync. Each part of a run record is one too.
 type CleanStop struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The boot id of the life that stopped.
@@ -32,8 +32,10 @@ type CleanStop struct {
 	// Its last turn. A holder that has heard a later one knows that the life was reverted before it stopped.
 	Turn uint64 `protobuf:"varint,3,opt,name=turn,proto3" json:"turn,omitempty"`
 	// The wall clock at the stop, in nanoseconds, and the holders' monotonic clocks then. They came with cluster version 3.
-	Wall          int64        `protobuf:"varint,4,opt,name=wall,proto3" json:"wall,omitempty"`
-	Clocks        []*PeerClock `protobuf:"bytes,5,rep,name=clocks,proto3" json:"clocks,omitempty"`
+	Wall   int64        `protobuf:"varint,4,opt,name=wall,proto3" json:"wall,omitempty"`
+	Clocks []*PeerClock `protobuf:"bytes,5,rep,name=clocks,proto3" json:"clocks,omitempty"`
+	// A run record has the machine's monotonic clock in place of wall.
+	Monotonic     int64 `protobuf:"varint,220,opt,name=monotonic,proto3" json:"monotonic,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -101,6 +103,13 @@ func (x *CleanStop) GetClocks() []*PeerClock {
 		return x.Clocks
 	}
 	return nil
+}
+
+func (x *CleanStop) GetMonotonic() int64 {
+	if x != nil {
+		return x.Monotonic
+	}
+	return 0
 }
 
 // PeerClock bounds the monotonic clock of one life of a neighbour.
@@ -181,9 +190,11 @@ type StoppedReplica struct {
 	Member uint64 `protobuf:"varint,3,opt,name=member,proto3" json:"member,omitempty"`
 	Holder uint64 `protobuf:"varint,4,opt,name=holder,proto3" json:"holder,omitempty"`
 	// The replica's term and the end of its log, which show that the other files are no older than this one.
-	Term          uint64 `protobuf:"varint,5,opt,name=term,proto3" json:"term,omitempty"`
-	LogTerm       uint64 `protobuf:"varint,6,opt,name=log_term,json=logTerm,proto3" json:"log_term,omitempty"`
-	LogIndex      uint64 `protobuf:"varint,7,opt,name=log_index,json=logIndex,proto3" json:"log_index,omitempty"`
+	Term     uint64 `protobuf:"varint,5,opt,name=term,proto3" json:"term,omitempty"`
+	LogTerm  uint64 `protobuf:"varint,6,opt,name=log_term,json=logTerm,proto3" json:"log_term,omitempty"`
+	LogIndex uint64 `protobuf:"varint,7,opt,name=log_index,json=logIndex,proto3" json:"log_index,omitempty"`
+	// A run record has all the other voters in place of holder, and any of them may vouch.
+	Voters        []uint64 `protobuf:"varint,220,rep,packed,name=voters,proto3" json:"voters,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -265,6 +276,13 @@ func (x *StoppedReplica) GetLogIndex() uint64 {
 		return x.LogIndex
 	}
 	return 0
+}
+
+func (x *StoppedReplica) GetVoters() []uint64 {
+	if x != nil {
+		return x.Voters
+	}
+	return nil
 }
 
 // Waiting describes a node whose replicas may not vote freely until they hear from others.
@@ -397,18 +415,19 @@ var File_restart_proto protoreflect.FileDescriptor
 const file_restart_proto_rawDesc = "" +
 	"\n" +
 	"\rrestart.proto\x12\x06ebb.v1\x1a\n" +
-	"data.proto\"\xa6\x01\n" +
+	"data.proto\"\xc5\x01\n" +
 	"\tCleanStop\x12\x12\n" +
 	"\x04life\x18\x01 \x01(\x06R\x04life\x122\n" +
 	"\breplicas\x18\x02 \x03(\v2\x16.ebb.v1.StoppedReplicaR\breplicas\x12\x12\n" +
 	"\x04turn\x18\x03 \x01(\x04R\x04turn\x12\x12\n" +
 	"\x04wall\x18\x04 \x01(\x03R\x04wall\x12)\n" +
-	"\x06clocks\x18\x05 \x03(\v2\x11.ebb.v1.PeerClockR\x06clocks\"g\n" +
+	"\x06clocks\x18\x05 \x03(\v2\x11.ebb.v1.PeerClockR\x06clocks\x12\x1d\n" +
+	"\tmonotonic\x18\xdc\x01 \x01(\x03R\tmonotonic\"g\n" +
 	"\tPeerClock\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x12\n" +
 	"\x04life\x18\x02 \x01(\x06R\x04life\x12\x19\n" +
 	"\bat_least\x18\x03 \x01(\x03R\aatLeast\x12\x17\n" +
-	"\aat_most\x18\x04 \x01(\x03R\x06atMost\"\xc4\x01\n" +
+	"\aat_most\x18\x04 \x01(\x03R\x06atMost\"\xdd\x01\n" +
 	"\x0eStoppedReplica\x12\x14\n" +
 	"\x05range\x18\x01 \x01(\x04R\x05range\x12 \n" +
 	"\x04span\x18\x02 \x01(\v2\f.ebb.v1.SpanR\x04span\x12\x16\n" +
@@ -416,7 +435,8 @@ const file_restart_proto_rawDesc = "" +
 	"\x06holder\x18\x04 \x01(\x04R\x06holder\x12\x12\n" +
 	"\x04term\x18\x05 \x01(\x04R\x04term\x12\x19\n" +
 	"\blog_term\x18\x06 \x01(\x04R\alogTerm\x12\x1b\n" +
-	"\tlog_index\x18\a \x01(\x04R\blogIndex\"p\n" +
+	"\tlog_index\x18\a \x01(\x04R\blogIndex\x12\x17\n" +
+	"\x06voters\x18\xdc\x01 \x03(\x04R\x06voters\"p\n" +
 	"\aWaiting\x12\x12\n" +
 	"\x04life\x18\x01 \x01(\x06R\x04life\x12\x1a\n" +
 	"\breplicas\x18\x02 \x01(\rR\breplicas\x12 \n" +

@@ -22,6 +22,7 @@ import (
 	"github.com/ebbkv/ebb/internal/base/sched"
 	"github.com/ebbkv/ebb/internal/kv/replica"
 	"github.com/ebbkv/ebb/internal/kv/route"
+	"github.com/ebbkv/ebb/internal/storage/runrecord"
 )
 
 // Config describes a node and the world that it runs in.
@@ -49,6 +50,8 @@ type Config struct {
 	SendPacket func(address string, p *pb.Packet)
 	// Loop, if set, runs the store's turns on the threads that serve the network.
 	Loop sched.Loop
+	// RunRecord, if set, lets the node rejoin by itself after a crash of its process.
+	RunRecord runrecord.Record
 	// Usage, if set, measures the process.
 	Usage func() (cpuSeconds float64, peakMemory uint64)
 	// CertExpires, if set, returns when the node's certificate runs out.

@@ -13,6 +13,7 @@ import (
 	"github.com/ebbkv/ebb/internal/harness/sim/disk"
 	"github.com/ebbkv/ebb/internal/harness/sim/simnet"
 	"github.com/ebbkv/ebb/internal/harness/sim/world"
+	"github.com/ebbkv/ebb/internal/storage/runrecord"
 )
 
 const (
@@ -52,6 +53,8 @@ type machine struct {
 	life                    *life // nil while it is down
 	// original is a process that runs on at the address, on the disk that this machine's was cloned from.
 	original *life
+	// remains is set from when its process is killed until it starts another or loses power.
+	remains *remains
 }
 
 // life is one process of a machine.
@@ -62,6 +65,7 @@ type life struct {
 	booting  *sched.Group
 	stopping bool
 	disk     *disk.Disk
+	record   *runrecord.Memory
 	// failed is set once the node has asked to end because that disk is failing.
 	failed atomic.Bool
 	// cloned is set if the process has run beside another copy of its folder.
@@ -139,7 +143,7 @@ func (c *cluster) start(m *machine) {
 	}
 	c.logf("sim", "%s starts", m.address)
 	p := c.world.NewProcess(&m.clock)
-	l := &life{process: p, endpoint: c.network.Attach(m.address, p), booting: sched.NewGroup(p), disk: m.disk}
+	l := &life{process: p, endpoint: c.network.Attach(m.address, p), booting: sched.NewGroup(p), disk: m.disk, record: m.takeRemains(p)}
 	m.life = l
 	m.disk.BeforeSync = func() {
 		c.counts["log syncs"]++
@@ -157,7 +161,7 @@ func (c *cluster) start(m *machine) {
 		}
 	}
 	config := node.Config{
-		Runtime: p, FS: m.disk, Dir: dataDir, Logger: c.nodeLogger(m, l), Address: m.address, Version: "simulated",
+		Runtime: p, FS: m.disk, Dir: dataDir, RunRecord: l.record, Logger: c.nodeLogger(m, l), Address: m.address, Version: "simulated",
 		Join: c.joinList(m), Memory: 4 << 20, Simulated: true, Network: l.endpoint, SendPacket: l.endpoint.SendPacket,
 		Usage: func() (float64, uint64) { return 0, 0 }, Loop: newBeatingLoop(p), Fatal: fatal,
 	}
@@ -174,7 +178,7 @@ func (c *cluster) start(m *machine) {
 
 // crash cuts a machine's power.
 func (c *cluster) crash(m *machine) {
-	if m.life != nil {
+	if m.remains = nil; m.life != nil {
 		c.logf("sim", "%s loses power", m.address)
 		c.end(m, m.disk.AfterPowerLoss(c.world.Rand))
 	}

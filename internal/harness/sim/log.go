@@ -26,6 +26,9 @@ func (c *cluster) nodeLogger(m *machine, l *life) *slog.Logger {
 		if l.revertNoticed == "" && strings.Contains(line, "may have been reverted") {
 			l.revertNoticed = line
 		}
+		if strings.Contains(line, "its run record shows") {
+			c.counts["starts with a run record"]++
+		}
 		if c.opts.Log != nil && m.life == l {
 			c.logf(m.address, "%s", line)
 		}

@@ -211,9 +211,13 @@ func start(env *Env, s state, indexRecord []byte) (*Replica, error) {
 		return nil, err
 	}
 	me := s.desc.Member(env.Node)
-	r.group = consensus.New(&env.Env, owner{r}, me, env.Tokens.of(s.desc, me))
+	token, misfit := env.Tokens.of(s.desc, me), env.Log.Strands(s.desc.Id, consensus.ID(me), s.applied.Index, s.applied.Term)
+	if misfit {
+		token = consensus.Token{}
+	}
+	r.group = consensus.New(&env.Env, owner{r}, me, token)
 	// Any other replica drops such a log, and gets back from its peers what that had.
-	if r.group.AloneIn(s.desc) && env.Log.Strands(s.desc.Id, r.group.ID(), s.applied.Index, s.applied.Term) {
+	if r.group.AloneIn(s.desc) && misfit {
 		return nil, ErrMisfit
 	}
 	return r, r.run(r.claimLog())

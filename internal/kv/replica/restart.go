@@ -10,7 +10,7 @@ import (
 	"github.com/ebbkv/ebb/internal/replication/consensus"
 )
 
-// Tokens is the record of the node's last clean stop, by range. The zero value has none.
+// Tokens is the record of the node's last clean stop, or its run record, by range. The zero value has none.
 type Tokens struct {
 	stop *pb.CleanStop
 	byID map[uint64]*pb.StoppedReplica
@@ -28,9 +28,18 @@ func NewTokens(stop *pb.CleanStop) Tokens {
 // Holders returns the nodes that might vouch for some replica.
 func (t Tokens) Holders() (nodes []uint32) {
 	for _, r := range t.stop.GetReplicas() {
-		nodes = append(nodes, consensus.NodeOf(r.Holder))
+		for _, holder := range holdersOf(r) {
+			nodes = append(nodes, consensus.NodeOf(holder))
+		}
 	}
 	return nodes
+}
+
+func holdersOf(r *pb.StoppedReplica) []uint64 {
+	if r.Holder != 0 {
+		return []uint64{r.Holder}
+	}
+	return r.Voters
 }
 
 // of returns the token of a member. A half that the record does not list has the holder of its keys, but only
@@ -47,7 +56,7 @@ func (t Tokens) of(desc *pb.Range, me *pb.Member) consensus.Token {
 	if stopped.GetMember() != consensus.ID(me) {
 		return consensus.Token{}
 	}
-	return consensus.Token{Life: t.stop.Life, Turn: t.stop.Turn, Holder: stopped.Holder}
+	return consensus.Token{Life: t.stop.Life, Turn: t.stop.Turn, Holders: holdersOf(stopped)}
 }
 
 // Recall makes the replica start over as after a restart of the node, with its token if it has one.
@@ -76,6 +85,15 @@ func (r *Replica) AtStop() *pb.StoppedReplica {
 	return &pb.StoppedReplica{
 		Range: r.desc.Id, Span: r.desc.Span, Member: r.group.ID(), Holder: holder, Term: log.HardState().GetTerm(), LogTerm: term, LogIndex: index,
 	}
+}
+
+// AtCrash returns the replica's entry in the run record, or nil if it may have no token. It is true once the log has been synced.
+func (r *Replica) AtCrash() *pb.StoppedReplica {
+	voters := r.group.Vouchers()
+	if len(voters) == 0 {
+		return nil
+	}
+	return &pb.StoppedReplica{Range: r.desc.Id, Span: r.desc.Span, Member: r.group.ID(), Voters: voters}
 }
 
 // Has reports whether the replica has all that it had at a clean stop.

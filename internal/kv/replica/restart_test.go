@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"reflect"
 	"testing"
 
 	"github.com/ebbkv/ebb/internal/base/pb"
@@ -31,10 +32,10 @@ func TestWhichReplicasHaveTokens(t *testing.T) {
 	} {
 		var want consensus.Token
 		if c.has {
-			want = consensus.Token{Life: stopped, Holder: holder}
+			want = consensus.Token{Life: stopped, Holders: []uint64{holder}}
 		}
 		desc := &pb.Range{Id: c.id, Span: &pb.Span{Start: []byte(c.start), End: []byte(c.end)}}
-		if got := tokens.of(desc, &pb.Member{Node: 1, Since: c.since, Born: c.born}); got != want {
+		if got := tokens.of(desc, &pb.Member{Node: 1, Since: c.since, Born: c.born}); !reflect.DeepEqual(got, want) {
 			t.Errorf("%s has the token %v, want %v", name, got, want)
 		}
 	}

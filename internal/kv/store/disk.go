@@ -96,6 +96,7 @@ func (s *Store) syncLog() {
 			s.fail(err)
 			return
 		}
+		s.running.counters.Synced.Store(uint64(s.log.Synced()))
 		s.disk.synced.Store(sequence)
 		s.disk.syncs.Add(1)
 		took := s.rt.Mono() - began

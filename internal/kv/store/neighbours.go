@@ -123,6 +123,7 @@ func (s *Store) flushPackets() {
 func (s *Store) flushPacket(n *neighbour) {
 	if n.packet != nil && s.ctx.Err() == nil && !s.aside() {
 		s.env.Leases.Stamp(n.Peer, n.packet)
+		s.running.counters.Turn.Store(s.env.Leases.Turn())
 		s.cfg.Send(n.packet)
 		s.neighbours.sent++
 	}

@@ -48,12 +48,13 @@ func (s *Store) takeTokens(stop *pb.CleanStop) error {
 		return nil
 	}
 	s.env.Tokens = replica.NewTokens(stop)
-	s.recallClocks(stop)
+	s.recallClocks(stop, s.wallAt(s.now()-s.env.Leases.Uptime()).Sub(time.Unix(0, stop.Wall)))
 	return s.recallAll()
 }
 
 // prepareStop runs after the loop has ended, and before the log's last sync.
 func (s *Store) prepareStop() {
+	s.running.begin(0)
 	// The next life need not wait for bounds that this one never used.
 	s.log.SetCeiling(min(s.log.Ceiling(), max(s.env.Leases.Promised(), s.cfg.Clock.Now())))
 	stop := &pb.CleanStop{Life: s.boot, Turn: s.env.Leases.Turn()}

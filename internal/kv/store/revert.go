@@ -29,12 +29,13 @@ func (s *Store) noticeRevert(packets ...*pb.Packet) {
 	}
 }
 
-// lastStop is what the record of a clean stop says of the holders' clocks.
+// lastStop is what the record of a clean stop, or a run record, says of the holders' clocks.
 type lastStop struct {
 	// clocks has those that have yet to be compared.
 	clocks map[uint32]*pb.PeerClock
-	// lasted is the time from the stop to the start of this life, by the wall clock.
-	lasted time.Duration
+	// lasted is the time from the stop to the start of this life. It is by the wall clock, or for a run record by the monotonic one.
+	lasted    time.Duration
+	monotonic bool
 }
 
 // recordClocks completes the record of a clean stop.
@@ -50,9 +51,8 @@ func (s *Store) recordClocks(stop *pb.CleanStop) {
 
 func (s *Store) wallAt(mono time.Duration) time.Time { return s.rt.Wall().Add(mono - s.rt.Mono()) }
 
-func (s *Store) recallClocks(stop *pb.CleanStop) {
-	began := s.wallAt(s.now() - s.env.Leases.Uptime())
-	s.neighbours.lastStop = lastStop{clocks: map[uint32]*pb.PeerClock{}, lasted: began.Sub(time.Unix(0, stop.Wall))}
+func (s *Store) recallClocks(stop *pb.CleanStop, lasted time.Duration) {
+	s.neighbours.lastStop = lastStop{clocks: map[uint32]*pb.PeerClock{}, lasted: lasted, monotonic: stop.Monotonic != 0}
 	for _, clock := range stop.Clocks {
 		s.neighbours.lastStop.clocks[clock.Node] = clock
 	}
@@ -66,5 +66,5 @@ func (s *Store) revertedAcrossStop(p *pb.Packet) (evidence string) {
 		return ""
 	}
 	delete(last.clocks, p.From)
-	return s.env.Leases.RevertedAcrossStop(then, last.lasted, p)
+	return s.env.Leases.RevertedAcrossStop(then, last.lasted, last.monotonic, p)
 }

@@ -36,6 +36,7 @@ import (
 	"github.com/ebbkv/ebb/internal/storage/mvcc"
 	"github.com/ebbkv/ebb/internal/storage/query"
 	"github.com/ebbkv/ebb/internal/storage/raftlog"
+	"github.com/ebbkv/ebb/internal/storage/runrecord"
 )
 
 // Config is what a store needs from its node.
@@ -57,6 +58,8 @@ type Config struct {
 	Router    *route.Router
 	// LastStop is what CleanStop last returned for this folder, or nil.
 	LastStop *pb.CleanStop
+	// RunRecord, if set, is kept outside the disk and outlasts the process.
+	RunRecord runrecord.Record
 	// Others is consensus.Env's. It must not block.
 	Others func() (nodes []uint32, mayHaveGrown bool)
 	// Loop, if set, runs the turns. Otherwise they have a task of their own.
@@ -127,6 +130,7 @@ type Store struct {
 	health                health
 	strays                strays
 	cleanStop             *pb.CleanStop
+	running               runState
 	disk                  disk
 	snapshots             snapshots
 	absences              absences
@@ -224,7 +228,9 @@ func Open(cfg Config) (*Store, error) {
 	if err := s.openFiles(); err != nil {
 		return nil, err
 	}
+	lastRun := s.openRunRecord()
 	s.env, s.committer.batch, s.committer.handed = s.newEnv(), s.engine.NewBatch(), rt.NewSignal()
+	s.takeRunTokens(lastRun)
 	if err := s.load(); err != nil {
 		return nil, errors.Join(err, s.log.Close(), s.engine.Close())
 	}

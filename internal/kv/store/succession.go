@@ -18,6 +18,7 @@ func (s *Store) nextLife(rival uint64) uint64 {
 	// After a revert the random numbers have gone back too, and a second revert could draw the same.
 	life := lease.NextLife(max(s.log.Life(s.cfg.Node), rival), s.rt.Uint64()^uint64(s.cfg.Clock.Now()))
 	s.log.SetLife(s.cfg.Node, life)
+	s.running.begin(life)
 	return life
 }
 

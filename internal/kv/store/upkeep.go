@@ -52,6 +52,7 @@ type note struct {
 func (s *Store) lookOver() {
 	s.checkHealth()
 	s.checkLog()
+	s.saveRunRecord()
 	s.expireSnapshots()
 	s.forgetStrays()
 	if u := &s.upkeep; u.position == 0 {
@@ -88,6 +89,7 @@ func (s *Store) lookAt(r *replica.Replica) {
 	r.RaiseThreshold()
 	r.HandOverIfUnfit()
 	s.offerSmaller(r)
+	s.listInRunRecord(r)
 	s.keepDividing(r)
 	if r.NeedsMaintenance() { // it may have waited for room, or for a lock to go
 		host{s}.QueueMaintenance(r)

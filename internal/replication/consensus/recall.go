@@ -11,13 +11,16 @@ import (
 )
 
 // A node cannot tell whether its disk is the one that it stopped with or an older copy. So in each life
-// of the node, a replica votes, stands and acknowledges only once it has been admitted, in one of four ways.
+// of the node, a replica votes, stands and acknowledges only once it has been admitted, in one of five ways.
 //
 //   - Birth. The split or addition that created it names this life, so no earlier life had it.
 //   - Recall. Every other voter has told this life its term and the end of its log. The best of those ends is
 //     the replica's floor, and until its own log reaches that, it votes only for a log as good.
 //   - Token. The node stopped cleanly and recorded one voter as holder, and the holder has seen no life
 //     between that one and this. Any life that was admitted in between would have had to meet the holder.
+//   - Run record. The process crashed, and a record in the machine's memory shows that the disk is as it left it. That is a token
+//     for which any voter that the replica knew may vouch. It is used once and is never copied with the disk, so a life in between
+//     could only have been admitted on another machine, by a recall, which would have met that voter.
 //   - Trust. An operator attests that the disk is the latest, and that some neighbours have stopped. It is a recall without those.
 //
 // The voters meant are those of the newest membership that anyone has applied, and of all logged after it.
@@ -50,10 +53,11 @@ type recall struct {
 	callers []uint32
 }
 
-// Token is what a clean stop left for a replica. The zero value is none.
+// Token is what a clean stop or a run record left for a replica. The zero value is none.
 type Token struct {
-	// Life is the one that stopped, in Turn. Holder is the Raft id of the member that may vouch for it.
-	Life, Turn, Holder uint64
+	// Life is the one that stopped, in Turn. Holders has the Raft ids of the members that may vouch for it.
+	Life, Turn uint64
+	Holders    []uint64
 }
 
 // answer is what another node has said of its replica, if it has one.
@@ -146,10 +150,12 @@ func (g *Group) unheard() []uint32 {
 // excused reports whether an operator has said that a node has stopped.
 func (g *Group) excused(node uint32) bool { return slices.Contains(g.env.Trust.GetStopped(), node) }
 
-// vouched reports whether the token's holder has vouched for it, and may.
-func (g *Group) vouched() bool {
+func (g *Group) vouched() bool { return slices.ContainsFunc(g.recall.token.Holders, g.vouchedBy) }
+
+// vouchedBy reports whether a holder of the token has vouched for it, and may.
+func (g *Group) vouchedBy(holder uint64) bool {
 	token := g.recall.token
-	a := g.answerFrom(NodeOf(token.Holder))
+	a := g.answerFrom(NodeOf(holder))
 	if a == nil || a.previous != token.Life {
 		return false
 	}
@@ -157,7 +163,7 @@ func (g *Group) vouched() bool {
 		return false // that life had been reverted with its memory when it stopped
 	}
 	return !slices.ContainsFunc(g.memberships(), func(desc *pb.Range) bool {
-		return !votesAs(desc, token.Holder) || !quorum(desc, g.accounted)
+		return !votesAs(desc, holder) || !quorum(desc, g.accounted)
 	})
 }
 
@@ -246,10 +252,27 @@ func (g *Group) hearAnswer(node uint32, m *pb.RangeMessage) {
 	g.decide()
 }
 
+// deservesToken reports whether the log alone shows all that an earlier life may have done. A token does away with the recall, so the
+// log must have not only the entries that the recall found, but also its term, in which such a life may have voted.
+func (g *Group) deservesToken() bool {
+	return g.caughtUp() && g.log.HardState().GetTerm() >= g.recall.term
+}
+
+// Vouchers returns the Raft ids of the voters that may vouch for this replica after a crash, or none if it may not have a token.
+// A voter that is added later may not: a life elsewhere could have been admitted without it.
+func (g *Group) Vouchers() (ids []uint64) {
+	for _, f := range g.others {
+		if votesAs(g.desc, f.id) && g.deservesToken() {
+			ids = append(ids, f.id)
+		}
+	}
+	return ids
+}
+
 // Holder returns the Raft id of the voter that is to vouch for this replica after a clean stop, or 0 if
 // the replica may not have a token. Only one may hold it, so that every later life has to meet that one.
 func (g *Group) Holder() (id uint64) {
-	if !g.caughtUp() {
+	if !g.deservesToken() {
 		return 0
 	}
 	memberships, least := g.memberships(), time.Duration(math.MaxInt64)

@@ -35,7 +35,7 @@ func restart(t *testing.T, desc *pb.Range, holder uint32) *restarted {
 	old := leaderless(t, 1, terms{2}, 0, &r.wire)
 	var token Token
 	if holder != 0 {
-		token = Token{Life: stoppedLife, Turn: stoppedTurn, Holder: member(holder)}
+		token = Token{Life: stoppedLife, Turn: stoppedTurn, Holders: []uint64{member(holder)}}
 	}
 	r.Group = New(old.env, idleOwner{}, desc.Members[0], token)
 	if err := r.Start(old.log, desc, 1, 1); err != nil {
@@ -204,6 +204,18 @@ func TestBirthAdmitsOnlyTheLifeThatItNames(t *testing.T) {
 		desc := voters(1, 1, 2, 3)
 		desc.Members[0].Born = born
 		restart(t, desc, 0).wantVote(5, 2, admitted)
+	}
+}
+
+func TestNoTokenUntilTheLogHasTheRecalledTerm(t *testing.T) {
+	r := restart(t, voters(1, 1, 2, 3), 0)
+	r.hear(2, &pb.RangeMessage{})
+	r.hearAnswer(3, &pb.RangeMessage{Term: 9, Nonce: r.recall.nonce, Descriptors: []*pb.Range{r.desc}})
+	if !r.caughtUp() || r.deservesToken() {
+		t.Error("a token would let the next life vote in term 9 again")
+	}
+	if r.log.Append(&raftpb.HardState{Term: new(uint64(9))}, nil); len(r.Vouchers()) != 2 {
+		t.Error("there is no token")
 	}
 }
 

@@ -97,13 +97,17 @@ func (t *Table) PeerClock(p *Peer) *pb.PeerClock {
 }
 
 // RevertedAcrossStop is Reverted for the peer's clock as it was at the last stop, which was so long before this life began.
-// The packet must echo this life, so that it cannot have been sent any earlier.
-func (t *Table) RevertedAcrossStop(then *pb.PeerClock, stopped time.Duration, packet *pb.Packet) (evidence string) {
-	sent := time.Duration(packet.Sent)
+// The packet must echo this life, so that it cannot have been sent any earlier. monotonic says that the machine
+// ran on meanwhile, so that its monotonic clock timed the stop.
+func (t *Table) RevertedAcrossStop(then *pb.PeerClock, stopped time.Duration, monotonic bool, packet *pb.Packet) (evidence string) {
+	sent, clock, most := time.Duration(packet.Sent), "the wall clock", restartLeap
+	if monotonic {
+		clock, most = "this machine's clock", leap
+	}
 	lost := reading{peer: time.Duration(then.AtLeast)}.atLeast(stopped) - sent
 	gained := sent - reading{peer: time.Duration(then.AtMost)}.atMost(stopped+t.Uptime())
-	if off := max(lost, gained); packet.Boot == then.Life && off > restartLeap {
-		return fmt.Sprintf("across the restart, the wall clock and the monotonic clock of node %d have come %v apart", then.Node, off.Round(time.Millisecond))
+	if off := max(lost, gained); packet.Boot == then.Life && off > most {
+		return fmt.Sprintf("across the restart, %s and the monotonic clock of node %d have come %v apart", clock, then.Node, off.Round(time.Millisecond))
 	}
 	return ""
 }

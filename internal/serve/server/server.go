@@ -26,6 +26,7 @@ import (
 // Config is the flags of `ebb node`.
 type Config struct {
 	Dir       string
+	RunDir    string // a folder in memory for the run record; the default is runrecord.DefaultDir
 	Listen    string
 	Advertise string // the default is the address listened on
 	Join      []string
@@ -47,6 +48,8 @@ type Server struct {
 	pool   *transport.Pool
 	node   *node.Node
 	front  *front
+	// closeRecord must follow the close of the node.
+	closeRecord func() error
 	// unwatch stops watching the machine's generation id.
 	unwatch func()
 	// unshare stops lending the block cache's memory to the heap.
@@ -85,6 +88,11 @@ func Start(config Config) (_ *Server, err error) {
 	if s.poller, err = socket.NewPoller(runtime.GOMAXPROCS(0)); err != nil {
 		return nil, errors.Join(err, listener.Close(), s.folder.Close())
 	}
+	record, closeRecord, err := openRunRecord(config)
+	if s.closeRecord = closeRecord; err != nil {
+		s.poller.Close()
+		return nil, errors.Join(err, listener.Close(), s.folder.Close())
+	}
 	peers.Poller = s.poller
 	s.pool = transport.NewPool(peers)
 	heap, _ := heapLimit(config.Memory)
@@ -92,14 +100,14 @@ func Start(config Config) (_ *Server, err error) {
 	advertise := cmp.Or(config.Advertise, listener.Addr().String())
 	requests := transport.NewMemory(requestMemory(config.Memory))
 	s.node, err = node.Start(node.Config{
-		Runtime: sched.Real, FS: blocking.FS, Dir: config.Dir, Logger: config.Logger,
+		Runtime: sched.Real, FS: blocking.FS, Dir: config.Dir, RunRecord: record, Logger: config.Logger,
 		Address: advertise, Listens: acceptsAt(listener), Zone: config.Zone, Version: config.Version, Join: config.Join, Memory: config.Memory, Answers: requests,
 		Network: s.pool, SendPacket: s.pool.SendPacket, Loop: s.poller, Usage: usage, CertExpires: certExpires, Fatal: config.Fatal,
 	})
 	if err != nil {
 		s.pool.Close()
 		s.poller.Close()
-		return nil, errors.Join(err, listener.Close(), s.folder.Close())
+		return nil, errors.Join(err, closeRecord(), listener.Close(), s.folder.Close())
 	}
 	s.unwatch = watchGeneration(s.logger, s.node.Reverted)
 	s.unshare = shareMemory(config.Memory, s.node.LendCache)
@@ -195,7 +203,7 @@ func (s *Server) Close() error {
 	s.unshare()
 	s.front.close()
 	s.pool.Close()
-	err := errors.Join(s.node.Close(), s.folder.Close())
+	err := errors.Join(s.node.Close(), s.closeRecord(), s.folder.Close())
 	s.poller.Close()
 	s.logger.Info("stopped")
 	return err

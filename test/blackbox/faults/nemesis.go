@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/ebbkv/ebb/internal/harness/devcluster"
 	"github.com/ebbkv/ebb/test/blackbox/record"
 )
 
@@ -182,6 +183,9 @@ func (l *lane) bounce(nodes []int) error {
 func (l *lane) kill(nodes []int) error {
 	l.cluster.Crash(nodes...)
 	err := l.copyDisk(nodes[0])
+	if l.rand.IntN(2) == 0 {
+		err = errors.Join(err, devcluster.Reboot(l.cluster.DataDir(nodes[0])))
+	}
 	l.linger()
 	return errors.Join(err, l.cluster.Revive(nodes...))
 }

@@ -6,6 +6,8 @@ import (
 	"path/filepath"
 	"sync"
 	"time"
+
+	"github.com/ebbkv/ebb/internal/harness/devcluster"
 )
 
 // powerFaults need each node to have a volume of its own.
@@ -71,7 +73,8 @@ func (c *Cluster) keepFiles(node int) error {
 // lives to see its disk go. That syncs nothing.
 func (c *Cluster) CutPower(nodes ...int) error {
 	c.Crash(nodes...)
-	if err := c.eachVolume(nodes, volume.cutPower); err != nil {
+	forget := func(i int) error { return devcluster.Reboot(c.DataDir(i)) }
+	if err := errors.Join(c.eachVolume(nodes, volume.cutPower), together(nodes, forget)); err != nil {
 		return err
 	}
 	return c.eachVolume(nodes, volume.restorePower)

@@ -28,7 +28,7 @@ const (
 func trials(all int, volumes bool) []trial {
 	list := []trial{
 		{"one cut link", 2, (*lane).cutLink},
-		{"a clean restart beside a dead node", 2, (*lane).restartBesideDead},
+		{"a clean restart beside a dead node", 2, besideDead((*lane).terminate)},
 		{"all crash, and one stays down", all, stopAll(1, false)},
 		{"one link cut one way", 2, (*lane).cutLinkOneWay},
 		{"all crash, and two stay down", all, stopAll(2, false)},
@@ -36,6 +36,7 @@ func trials(all int, volumes bool) []trial {
 		{"one link drops large packets", 2, (*lane).dropLarge},
 		{"one node's links drop large packets", 1, (*lane).dropLarge},
 		{"one node loses packets", 1, slowNode((*Cluster).LoseFrom)},
+		{"a kill beside a dead node", 2, besideDead((*lane).bounce)},
 	}
 	if volumes {
 		list = slices.Insert(list, 0, trial{"a full disk", 1, (*lane).fillDisk}, trial{"a hung disk", 1, (*lane).hangDisk},
@@ -83,15 +84,17 @@ func (l *lane) dropLarge(nodes []int, serve func() error) error {
 	return serve()
 }
 
-// restartBesideDead has no operator.
-func (l *lane) restartBesideDead(nodes []int, serve func() error) error {
-	l.cluster.Crash(nodes[0])
-	time.Sleep(bite + l.upTo(RepairAfter))
-	err := l.terminate(nodes[1:])
-	if err == nil {
-		err = serve()
+// besideDead has no operator.
+func besideDead(restart func(*lane, []int) error) func(*lane, []int, func() error) error {
+	return func(l *lane, nodes []int, serve func() error) error {
+		l.cluster.Crash(nodes[0])
+		time.Sleep(bite + l.upTo(RepairAfter))
+		err := restart(l, nodes[1:])
+		if err == nil {
+			err = serve()
+		}
+		return errors.Join(err, l.cluster.Revive(nodes[0]))
 	}
-	return errors.Join(err, l.cluster.Revive(nodes[0]))
 }
 
 // stopAll stops every node for some seconds, and starts all but a few. An operator trusts those that then wait.

@@ -42,6 +42,9 @@ func (w *World) NewProcess(clock *Clock) *Process {
 	return &Process{world: w, clock: clock, origin: w.Spread(time.Second, 1000*time.Hour)}
 }
 
+// Succeed gives a new process the monotonic clock of an earlier one, as on a machine that has not rebooted in between.
+func (p *Process) Succeed(earlier *Process) { p.origin, p.missed = earlier.origin, earlier.missed }
+
 // World returns the world that the process is in.
 func (p *Process) World() *World { return p.world }
 

@@ -1,0 +1,169 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/replication/consensus"
+)
+
+// killAndRestart demands a write to every range within three seconds of the start.
+func (c *cluster) killAndRestart(m *machine) {
+	c.kill(m)()
+	began := c.world.Now()
+	c.within(3*time.Second, "a write to every range", c.admin.writeEverywhere)
+	if took := c.world.Now() - began; took > 3*time.Second {
+		c.fail("scenario", "writes came back after %v", took)
+	}
+}
+
+func TestKillsBesideADeadNode(t *testing.T) {
+	play(t, calm(3), func(c *cluster) {
+		defer c.transfers()()
+		r := c.replicasOf("a")
+		c.crash(r[2])
+		for i := range 4 {
+			c.driver.Sleep(2500 * time.Millisecond)
+			c.killAndRestart(r[i/2])
+		}
+	})
+}
+
+func TestKillJustAfterASplit(t *testing.T) {
+	play(t, calm(3), func(c *cluster) {
+		r := c.replicasOf("a")
+		c.crash(r[2])
+		for i, key := range []string{"b", "c", "d"} {
+			c.driver.Sleep(2500 * time.Millisecond)
+			c.eventually("a split", func() error { return c.admin.split(key) })
+			c.driver.Sleep(time.Duration(i) * time.Second)
+			c.killAndRestart(r[1])
+		}
+	})
+}
+
+// withholdEntries keeps the entries and the snapshots of the range of "a" from some machines.
+func (c *cluster) withholdEntries(from ...*machine) {
+	id := c.routeOf("a").Range.Id
+	c.network.Divert = func(_, to string, message any) (time.Duration, bool) {
+		p, _ := message.(*pb.Packet)
+		req, _ := message.(*pb.Request)
+		for _, starved := range from {
+			for _, m := range p.GetMessages() {
+				if m.Range == id && len(m.Entries) > 0 && consensus.NodeOf(m.To) == starved.id {
+					return 0, true
+				}
+			}
+			if to == starved.address && req.GetSnapshotChunk().GetRange().GetId() == id {
+				return 0, true
+			}
+		}
+		return 0, false
+	}
+}
+
+// playForgetting has a leader and one follower commit a write. The leader then dies, and the follower forgets the write.
+func playForgetting(t *testing.T, prepare func(c *cluster, follower *machine) (forget func())) {
+	play(t, calm(3), func(c *cluster) {
+		c.driver.Sleep(5 * time.Second) // for the balancer to come to rest
+		r := c.replicasOf("a")
+		c.drain(r[1])
+		c.drain(r[2])
+		c.driver.Sleep(2 * time.Second)
+		forget := prepare(c, r[1])
+		c.driver.Sleep(2 * time.Second)
+		c.withholdEntries(r[2])
+		c.write("a")
+		c.pause(r[0])
+		forget()
+		c.crash(r[0])
+		c.network.Divert = nil
+		c.refuses("a")
+	})
+}
+
+func TestRunRecordBesideAnOlderDisk(t *testing.T) {
+	playForgetting(t, (*cluster).rollBackWithoutRebootLater)
+}
+
+func TestRunRecordOfANodeThatHasRunElsewhere(t *testing.T) {
+	playForgetting(t, (*cluster).runElsewhereForAWhile)
+}
+
+// The log is the latest, but no longer reaches back to the engine's files.
+func TestRunRecordBesideAnOlderEngine(t *testing.T) {
+	const engineDir = dataDir + "/store/data"
+	play(t, calm(3), func(c *cluster) {
+		c.driver.Sleep(5 * time.Second)
+		r := c.replicasOf("a")
+		old := r[1].disk.Synced()
+		c.withholdEntries(r[2])
+		c.write("a")
+		c.during(c.meanwhile(20*time.Millisecond, func(a *actor) { a.putLarge("f") }), 4*time.Second)
+		c.crash(r[0])
+		start := c.kill(r[1])
+		_ = r[1].disk.RemoveAll(engineDir)
+		if _, err := vfs.Clone(old, r[1].disk, engineDir, engineDir, vfs.CloneSync); err != nil {
+			c.fail("scenario", "copying the engine: %v", err)
+		}
+		c.forgot, c.restored, c.network.Divert = true, r[1], nil
+		start()
+		c.refuses("a")
+	})
+}
+
+func TestNoRunRecordBelowTheFloor(t *testing.T) {
+	play(t, calm(3), func(c *cluster) {
+		r := c.replicasOf("a")
+		restore := c.rollBackLater(r[1])
+		c.withholdEntries(r[2])
+		c.write("a")
+		c.withholdEntries(r[1], r[2])
+		restore()
+		c.driver.Sleep(5 * time.Second)
+		c.crash(r[0])
+		c.kill(r[1])()
+		c.network.Divert = nil
+		c.refuses("a")
+	})
+}
+
+// Otherwise the run record could admit one later life by one voter, and a copy of the disk another by its holder.
+func TestCleanStopVoidsTheRunRecord(t *testing.T) {
+	play(t, calm(3), func(c *cluster) {
+		m := c.machines[1]
+		life := &m.life.record.Counters().Life
+		before := life.Load()
+		if c.stopCleanly(m); before == 0 || life.Load() != 0 {
+			c.fail("scenario", "the record named life %x, and now names %x", before, life.Load())
+		}
+	})
+}
+
+// A snapshot of the machine has the run record too, so a revert lets a second life use it. The first has met only the node that then dies.
+func TestRunRecordThatIsRevertedWithItsMachine(t *testing.T) {
+	play(t, calm(3), func(c *cluster) {
+		c.driver.Sleep(5 * time.Second)
+		r := c.replicasOf("a")
+		mend := c.isolate(r[2])
+		c.driver.Sleep(time.Second)
+		snapshot := &remains{copyOf(r[1].life.record), c.world.NewProcess(new(r[1].clock))}
+		snapshot.process.Succeed(r[1].life.process)
+		snapshot.process.Freeze()
+		start := c.kill(r[1])
+		old := r[1].disk.Synced()
+		start()
+		c.write("a")
+
+		c.crash(r[0])
+		start = c.replaceDisk(r[1], old)
+		snapshot.process.Resume()
+		r[1].remains = snapshot
+		start()
+		mend()
+		c.refuses("a")
+	})
+}

@@ -1,0 +1,3 @@
+package runrecord
+
+func inMemory(string) bool { return false }

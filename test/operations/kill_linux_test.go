@@ -1,0 +1,36 @@
+package operations
+
+import (
+	"errors"
+	"os"
+	"testing"
+	"time"
+
+	"github.com/ebbkv/ebb/client"
+	"github.com/ebbkv/ebb/internal/harness/devcluster"
+)
+
+// listing is longer than a node takes to list a replica in its run record.
+const listing = 3 * time.Second
+
+func TestKilledProcessRejoinsOnlyWithItsOwnDisk(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, devcluster.Options{})
+	patient, key, copied := s.connect(time.Minute, s.Endpoints()...), []byte("k"), t.TempDir()
+	s.await(time.Minute, healthy(3))
+	s.Kill(2)
+	time.Sleep(listing)
+	s.Kill(1)
+	s.must(os.RemoveAll(s.DataDir(1) + "/store/ballast"))
+	s.must(os.CopyFS(copied, os.DirFS(s.DataDir(1))))
+	s.must(s.Restart(1))
+	_, err := patient.Put(s.ctx, key, nil)
+	s.must(err)
+
+	time.Sleep(listing)
+	s.Kill(1)
+	s.must(errors.Join(os.RemoveAll(s.DataDir(1)), os.CopyFS(s.DataDir(1), os.DirFS(copied)), s.Restart(1)))
+	if _, err := s.connect(5*time.Second, s.Endpoints()...).Get(s.ctx, key); !errors.Is(err, client.ErrUnavailable) {
+		t.Errorf("beside an old disk, a read gives %v", err)
+	}
+}

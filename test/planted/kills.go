@@ -1,0 +1,31 @@
+package main
+
+func init() {
+	faults = append(faults, []fault{
+		{name: "kill: a run record is ignored", scenario: "TestKillsBesideADeadNode", edits: []edit{
+			{"kv/store.takeRunTokens", "if last != nil {", "if false {"},
+		}},
+		{name: "kill: the log's length is not checked", scenario: "TestRunRecordBesideAnOlderDisk", edits: []edit{
+			{"kv/store.openRunRecord", " || uint64(s.log.Appended()) < s.running.counters.Synced.Load()", ""},
+		}},
+		{name: "kill: nobody need vouch", scenario: "TestRunRecordOfANodeThatHasRunElsewhere", edits: []edit{
+			{"replication/consensus.vouchedBy", " || a.previous != token.Life", ""},
+			{"replication/consensus.vouchedBy", "a.previousTurn > token.Turn", "token.Life == 0"},
+		}},
+		{name: "kill: an older engine keeps its token", scenario: "TestRunRecordBesideAnOlderEngine", takesPeers: true, edits: []edit{
+			{"kv/replica.start", "token = consensus.Token{}", ""},
+		}},
+		{name: "kill: a replica below its floor is listed", scenario: "TestNoRunRecordBelowTheFloor", edits: []edit{
+			{"replication/consensus.Vouchers", " && g.deservesToken()", ""},
+		}},
+		{name: "kill: a token before the recalled term is logged", unit: "TestNoTokenUntilTheLogHasTheRecalledTerm", edits: []edit{
+			{"replication/consensus.deservesToken", " && g.log.HardState().GetTerm() >= g.recall.term", ""},
+		}},
+		{name: "kill: a clean stop leaves the run record", scenario: "TestCleanStopVoidsTheRunRecord", edits: []edit{
+			{"kv/store.prepareStop", "s.running.begin(0)", ""},
+		}},
+		{name: "kill: the neighbours' clocks are not recorded", scenario: "TestRunRecordThatIsRevertedWithItsMachine", edits: []edit{
+			{"kv/store.saveRunRecord", "clock != nil {", "clock != nil && false {"},
+		}},
+	}...)
+}
