@@ -180,7 +180,7 @@ func (p *peer) run() {
 	p.dialled.Store(true)
 	for lost := now(); ; {
 		greeting := new(pb.Greeting)
-		if p.pool.config.Node {
+		if p.pool.config.Node && !p.pool.forUsers {
 			greeting.Role = pb.Greeting_PEER
 		}
 		c := p.conn // only this goroutine replaces it

@@ -70,7 +70,9 @@ type Pool struct {
 	home        atomic.Pointer[home]
 	// cluster is the one that a client's requests name, once they do.
 	cluster atomic.Uint64
-	permits *Permits // nil in a node's pool, which carries many users' requests
+	// forUsers is set by ForUsers.
+	forUsers bool
+	permits  *Permits // nil in a node's pool, which carries many users' requests
 }
 
 // NewPool returns a pool with no connections.
@@ -85,6 +87,14 @@ func NewPool(config Config) *Pool {
 
 // Close drops every connection. Waiting calls fail, and so do later ones.
 func (p *Pool) Close() { p.close(errClosed) }
+
+// ForUsers returns a pool of its own for the requests that a node sends on its users' behalf. It connects as a client,
+// so that other nodes read those requests together with their clients', and never ahead of the cluster's own work.
+func (p *Pool) ForUsers() *Pool {
+	users := NewPool(p.config)
+	users.forUsers = true
+	return users
+}
 
 // Send sends req and calls done exactly once, perhaps before it returns. It never blocks, and done
 // must not. It neither modifies req nor keeps it.

@@ -68,7 +68,7 @@ func (l *apiLogins) of(session auth.Session) httpapi.Login {
 			delete(l.byToken, other)
 		}
 	}
-	network := &userNetwork{peers: l.front.peers, session: session}
+	network := &userNetwork{peers: l.front.onBehalf, session: session}
 	login = httpapi.Login{DB: client.Over(sched.Real, network, client.Options{Endpoints: []string{l.front.address}}), Permits: &network.permits}
 	l.byToken[string(token)] = login
 	return login

@@ -54,9 +54,11 @@ type frontConfig struct {
 // front is everything between the port and the node.
 type front struct {
 	frontConfig
-	guard    *auth.Guard
-	native   *transport.Service
-	etcd     *etcdapi.Service
+	guard  *auth.Guard
+	native *transport.Service
+	etcd   *etcdapi.Service
+	// onBehalf carries the requests of the HTTP API's users.
+	onBehalf *transport.Pool
 	stalls   *stalls
 	port     *port
 	rpc      *grpc.Server
@@ -86,6 +88,7 @@ func openFront(listener net.Listener, config frontConfig) *front {
 	f.native = transport.NewService(transport.ServiceConfig{Memory: f.requests, Accept: f.admitNative, Poller: f.poller})
 	if f.peers != nil {
 		f.native.Share(f.peers, f.address, f.asNeighbour())
+		f.onBehalf = f.peers.ForUsers()
 	}
 	f.port = newPort(listener, secure, f.native, f.stalls, f.memory, f.logger)
 	f.contact.Store(newEpoch(time.Now()))
@@ -102,7 +105,9 @@ func openFront(listener net.Listener, config frontConfig) *front {
 func (f *front) close() {
 	f.stop()
 	_ = f.port.listener.Close()
-	f.closeWeb()
+	if f.closeWeb(); f.onBehalf != nil {
+		f.onBehalf.Close()
+	}
 	// etcd's clients cannot ask what became of a write that was cut off, so they are told to go
 	// elsewhere, and their calls finish.
 	drained := make(chan struct{})
