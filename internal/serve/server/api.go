@@ -28,7 +28,7 @@ func (f *front) apiHandler() http.Handler {
 	route := webRoute{pattern: httpapi.Prefix, audience: users}
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		r, err := f.logIn(route, w, r)
-		if err = cmp.Or(f.checkHost(r.Host), httpapi.CheckOrigin(r), err); err == nil && !f.node.Ready() && !f.draining.Load() {
+		if err = cmp.Or(f.checkHost(r.Host), httpapi.CheckOrigin(r), err); err == nil && !f.servesAPI() {
 			err = errNotReady
 		}
 		if f.draining.Load() {
@@ -40,6 +40,11 @@ func (f *front) apiHandler() http.Handler {
 		}
 		api.ServeHTTP(w, r)
 	})
+}
+
+// servesAPI is true of a node that is stopping too, since a load balancer takes a while to notice that.
+func (f *front) servesAPI() bool {
+	return f.node.Router() != nil && (f.node.Ready() || f.draining.Load())
 }
 
 // maxAPILogins bounds the clients that a node keeps, each of which caches the routes that its user has needed.
@@ -69,7 +74,8 @@ func (l *apiLogins) of(session auth.Session) httpapi.Login {
 		}
 	}
 	network := &userNetwork{peers: l.front.onBehalf, session: session}
-	login = httpapi.Login{DB: client.Over(sched.Real, network, client.Options{Endpoints: []string{l.front.address}}), Permits: &network.permits}
+	options := client.Options{Endpoints: []string{l.front.address}, Cluster: l.front.node.Router().Directory().Cluster()}
+	login = httpapi.Login{DB: client.Over(sched.Real, network, options), Permits: &network.permits}
 	l.byToken[string(token)] = login
 	return login
 }

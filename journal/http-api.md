@@ -1,0 +1,70 @@
+# The HTTP API
+
+**Problem.** A service that was not in Go had only etcd's protocol, which has no add. Its balances were puts, so each posting built on
+the last. In one incident, 49 of its 1,000 bad transactions could be taken back, against 837 of Go's.
+
+**Result.** In `test/clients`, Go, TypeScript and Python make the same 3,525 postings. Each repair takes back 785 of the 1,000 bad
+invoices, which is all that are unpaid, and the ledgers end up equal byte for byte. [Idempotency keys](idempotency-keys.md) have their own entry.
+
+## What the handlers call
+
+| Option | Outcome |
+|---|---|
+| The node's router, as the etcd service does | It saves a hop for keys that the node leads. But previews, plans and listings are logic of the Go client, and rights would be checked in a second place. |
+| **The Go client, once for each token** | Chosen. A handler only converts, and the node that has the data checks the user's rights. |
+
+A user without the right to history may read at a time only with a permit for it. The node that served the first page has that, and
+the next page may go to another, so a cursor carries the permit.
+
+## The library
+
+Huma was the choice for all of it, until I read how it takes input. It treats an empty parameter as absent, so `as_of=$UNSET` would read the
+present. It also decodes a body once to validate it and again to use it. Generating a server from a written document would have left the commands' `--json` with types of their own.
+
+So Huma builds the OpenAPI document from the Go types, and validates every response in the tests. Bodies are decoded by the JSON v2
+package, which refuses unknown and repeated members and bad UTF-8, and 90 lines bind the query. Both clients' types are generated
+from the document when they are built, so there is no copy to go stale.
+
+JSON decoders take `null` for "not given". For `only_tags`, that turns a repair of one deploy into a rewind of everyone's writes. So `null` is refused
+everywhere, and the TypeScript client sends an `undefined` member of a plan as `null`.
+
+One bug nearly got through. A preview returns its plan for the caller to post back, and keys in it were encoded as bare base64, which reads
+back as other keys. The first test used `all`, and passed.
+
+## Pages or streams
+
+A stream of lines can end early and look whole to `curl | jq`. A page is one object that is built before it is sent, so a failure is a
+status, and a cut connection is a syntax error. The same reasoning made rows that an expression cannot judge an error, where the command only warns.
+
+## Dates
+
+The Go client's writes carry the last time that it heard, so a write that was held up cannot land after a repair. The etcd service gets
+the same from HTTP/2 pings, which HTTP/1.1 lacks. Dating every request at its arrival, with no renewal, would fail a plain `curl` at each election. So the strict
+rule is there for callers that send `Ebb-Sent`, as both clients do, and the others are retried while their connection stays open.
+
+## Leaving a dead node
+
+A limit on each try would have to be short for a get and minutes for a preview. The clients have none. After a second of silence they ask the
+node's `/healthz`, and leave it if that takes two more.
+
+## Cost
+
+The target was twice the servers' CPU of the Go client, for the billing mix. I expected parsing HTTP and JSON to be the cost, and so
+added `/v1/batch`, whose answers stream so that one slow call holds up no other. That was only a part. In a profile the handlers were a
+quarter of a node's time. The store and the sockets had grown more, because the requests came over the nodes' own connections, which are
+read at once and not on the beat.
+
+Three nodes of two cores served 20,000 calls a second, on a shared machine. Each figure is the servers' CPU for one call, over runs of 2 to 6 s.
+
+| Change | µs a call | Kept |
+|---|---|---|
+| The Go client | 72-145 | |
+| A request for each call | 190-240 | |
+| Batches | 175-193 | Yes |
+| And the node's client connects as a client | 150-166 | Yes |
+| That, with a pool of goroutines for a batch's calls, as growing stacks was 5% of the profile | 154-162 | No |
+| The pool, and batches a fixed 1 ms apart | 146-154 | No |
+| Without either, and without idempotency keys | 141-150 | No |
+
+The last three are within the noise of the one before, or nearly. So receipts are at most a tenth of the cost. The pool and the spacing were
+a few lines each, and were not committed.
