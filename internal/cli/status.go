@@ -14,6 +14,7 @@ import (
 	"github.com/ebbkv/ebb/client"
 	"github.com/ebbkv/ebb/internal/base/text"
 	"github.com/ebbkv/ebb/internal/base/when"
+	"github.com/ebbkv/ebb/internal/ui/result"
 	"github.com/ebbkv/ebb/internal/ui/view"
 )
 
@@ -39,7 +40,7 @@ func statusCommand(a *app) *cobra.Command {
 				return err
 			}
 			harmful := slices.DeleteFunc(slices.Clone(status.Problems), client.Problem.Harmless)
-			if err = a.printStatus(status); err == nil && check && len(harmful) > 0 {
+			if err = a.printStatus(status, a.feedsFor(ctx, status)); err == nil && check && len(harmful) > 0 {
 				err = errors.New(text.Count(len(harmful), "problem"))
 			}
 			return err
@@ -49,7 +50,7 @@ func statusCommand(a *app) *cobra.Command {
 	return cmd
 }
 
-func statusJSON(s client.Status) object {
+func statusJSON(s client.Status, feeds []client.NamedFeed) object {
 	problems, nodes := []object{}, []object{}
 	for _, p := range s.Problems {
 		problems = append(problems, object{"kind": p.Kind, "message": p.Message, "range": p.Range, "node": p.Node})
@@ -60,12 +61,13 @@ func statusJSON(s client.Status) object {
 	return addSettings(object{
 		"healthy": len(problems) == 0, "problems": problems, "nodes": nodes, "now": s.Now, "earliest": s.Earliest, "pins": len(s.Policy.Pins),
 		"ranges": s.Ranges, "unavailable": s.Unavailable, "under_replicated": s.UnderReplicated, "cluster_version": s.ClusterVersion,
+		"feeds": result.Each(feeds, result.FeedOf),
 	}, s.Policy.Settings)
 }
 
-func (a *app) printStatus(s client.Status) error {
+func (a *app) printStatus(s client.Status, feeds []client.NamedFeed) error {
 	if a.json {
-		return a.printJSON(statusJSON(s))
+		return a.printJSON(statusJSON(s, feeds))
 	}
 	a.setClock(s.Now)
 	a.printProblems(s.Problems)
@@ -83,6 +85,9 @@ func (a *app) printStatus(s client.Status) error {
 	if pins := s.Policy.Pins; len(pins) > 0 {
 		oldest := slices.MinFunc(pins, func(x, y client.Pin) int { return cmp.Compare(x.At, y.At) })
 		t.row("Pins", fmt.Sprintf("%s; the oldest, %s, holds %s", text.Number(len(pins)), text.Value(oldest.Name), a.describe(s.Policy.HeldFrom(oldest))))
+	}
+	if len(feeds) > 0 {
+		t.row("Feeds", feedsSummary(feeds))
 	}
 	t.row("Version", fmt.Sprintf("cluster version %d", s.ClusterVersion))
 	t.row("Closed lag", view.Lag(all.Laggard))

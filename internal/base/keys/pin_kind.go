@@ -7,17 +7,18 @@ import (
 	"github.com/ebbkv/ebb/internal/base/pb"
 )
 
-// The kinds of pin. Scans, previews and rewinds take their own, whose names start with the kind and a slash.
+// The kinds of pin. Scans, previews, rewinds and named feeds take their own, whose names start with the kind and a slash.
 const (
 	ScanPin    = "scan"
 	PreviewPin = "preview"
 	RewindPin  = "rewind"
+	FeedPin    = "change-feed"
 	NamedPin   = "named"
 )
 
 // PinKind returns the kind of the pin with some name.
 func PinKind(name string) string {
-	if kind, _, found := strings.Cut(name, "/"); found && (kind == ScanPin || kind == PreviewPin || kind == RewindPin) {
+	if kind, _, found := strings.Cut(name, "/"); found && (kind == ScanPin || kind == PreviewPin || kind == RewindPin || kind == FeedPin) {
 		return kind
 	}
 	return NamedPin

@@ -162,6 +162,11 @@ type Request struct {
 	//	*Request_ReleaseFreeze
 	//	*Request_ListFreezes
 	//	*Request_Freeze
+	//	*Request_AddFeed
+	//	*Request_RemoveFeed
+	//	*Request_ListFeeds
+	//	*Request_ClaimFeed
+	//	*Request_SaveFeed
 	//	*Request_GetClocks
 	//	*Request_StepClock
 	//	*Request_ReadClock
@@ -746,6 +751,51 @@ func (x *Request) GetFreeze() *Freeze {
 	return nil
 }
 
+func (x *Request) GetAddFeed() *AddFeed {
+	if x != nil {
+		if x, ok := x.Op.(*Request_AddFeed); ok {
+			return x.AddFeed
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetRemoveFeed() *RemoveFeed {
+	if x != nil {
+		if x, ok := x.Op.(*Request_RemoveFeed); ok {
+			return x.RemoveFeed
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetListFeeds() *ListFeeds {
+	if x != nil {
+		if x, ok := x.Op.(*Request_ListFeeds); ok {
+			return x.ListFeeds
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetClaimFeed() *ClaimFeed {
+	if x != nil {
+		if x, ok := x.Op.(*Request_ClaimFeed); ok {
+			return x.ClaimFeed
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetSaveFeed() *SaveFeed {
+	if x != nil {
+		if x, ok := x.Op.(*Request_SaveFeed); ok {
+			return x.SaveFeed
+		}
+	}
+	return nil
+}
+
 func (x *Request) GetGetClocks() *GetClocks {
 	if x != nil {
 		if x, ok := x.Op.(*Request_GetClocks); ok {
@@ -974,6 +1024,26 @@ type Request_Freeze struct {
 	Freeze *Freeze `protobuf:"bytes,73,opt,name=freeze,proto3,oneof"`
 }
 
+type Request_AddFeed struct {
+	AddFeed *AddFeed `protobuf:"bytes,200,opt,name=add_feed,json=addFeed,proto3,oneof"`
+}
+
+type Request_RemoveFeed struct {
+	RemoveFeed *RemoveFeed `protobuf:"bytes,201,opt,name=remove_feed,json=removeFeed,proto3,oneof"`
+}
+
+type Request_ListFeeds struct {
+	ListFeeds *ListFeeds `protobuf:"bytes,202,opt,name=list_feeds,json=listFeeds,proto3,oneof"`
+}
+
+type Request_ClaimFeed struct {
+	ClaimFeed *ClaimFeed `protobuf:"bytes,203,opt,name=claim_feed,json=claimFeed,proto3,oneof"`
+}
+
+type Request_SaveFeed struct {
+	SaveFeed *SaveFeed `protobuf:"bytes,204,opt,name=save_feed,json=saveFeed,proto3,oneof"`
+}
+
 type Request_GetClocks struct {
 	GetClocks *GetClocks `protobuf:"bytes,90,opt,name=get_clocks,json=getClocks,proto3,oneof"`
 }
@@ -1084,6 +1154,16 @@ func (*Request_ListFreezes) isRequest_Op() {}
 
 func (*Request_Freeze) isRequest_Op() {}
 
+func (*Request_AddFeed) isRequest_Op() {}
+
+func (*Request_RemoveFeed) isRequest_Op() {}
+
+func (*Request_ListFeeds) isRequest_Op() {}
+
+func (*Request_ClaimFeed) isRequest_Op() {}
+
+func (*Request_SaveFeed) isRequest_Op() {}
+
 func (*Request_GetClocks) isRequest_Op() {}
 
 func (*Request_StepClock) isRequest_Op() {}
@@ -1130,6 +1210,7 @@ type Response struct {
 	//	*Response_Users
 	//	*Response_User
 	//	*Response_Freezes
+	//	*Response_Feeds
 	//	*Response_Clocks
 	//	*Response_ClockReading
 	Result        isResponse_Result `protobuf_oneof:"result"`
@@ -1457,6 +1538,15 @@ func (x *Response) GetFreezes() *FreezeList {
 	return nil
 }
 
+func (x *Response) GetFeeds() *FeedList {
+	if x != nil {
+		if x, ok := x.Result.(*Response_Feeds); ok {
+			return x.Feeds
+		}
+	}
+	return nil
+}
+
 func (x *Response) GetClocks() *Clocks {
 	if x != nil {
 		if x, ok := x.Result.(*Response_Clocks); ok {
@@ -1585,6 +1675,10 @@ type Response_Freezes struct {
 	Freezes *FreezeList `protobuf:"bytes,70,opt,name=freezes,proto3,oneof"`
 }
 
+type Response_Feeds struct {
+	Feeds *FeedList `protobuf:"bytes,200,opt,name=feeds,proto3,oneof"`
+}
+
 type Response_Clocks struct {
 	Clocks *Clocks `protobuf:"bytes,90,opt,name=clocks,proto3,oneof"`
 }
@@ -1644,6 +1738,8 @@ func (*Response_Users) isResponse_Result() {}
 func (*Response_User) isResponse_Result() {}
 
 func (*Response_Freezes) isResponse_Result() {}
+
+func (*Response_Feeds) isResponse_Result() {}
 
 func (*Response_Clocks) isResponse_Result() {}
 
@@ -1833,11 +1929,11 @@ var File_service_proto protoreflect.FileDescriptor
 const file_service_proto_rawDesc = "" +
 	"\n" +
 	"\rservice.proto\x12\x06ebb.v1\x1a\vclock.proto\x1a\rcluster.proto\x1a\fcommit.proto\x1a\rcontrol.proto\x1a\n" +
-	"data.proto\x1a\ffreeze.proto\x1a\frepair.proto\x1a\x11replication.proto\x1a\rrestart.proto\x1a\frewind.proto\x1a\vusers.proto\"P\n" +
+	"data.proto\x1a\vfeeds.proto\x1a\ffreeze.proto\x1a\frepair.proto\x1a\x11replication.proto\x1a\rrestart.proto\x1a\frewind.proto\x1a\vusers.proto\"P\n" +
 	"\x04Call\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\x06R\x06client\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x14\n" +
-	"\x05start\x18\x03 \x01(\x03R\x05start\"\xea\x15\n" +
+	"\x05start\x18\x03 \x01(\x03R\x05start\"\xed\x17\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\rR\x04node\x12\x18\n" +
@@ -1912,14 +2008,22 @@ const file_service_proto_rawDesc = "" +
 	"add_freeze\x18F \x01(\v2\x11.ebb.v1.AddFreezeH\x00R\taddFreeze\x12>\n" +
 	"\x0erelease_freeze\x18G \x01(\v2\x15.ebb.v1.ReleaseFreezeH\x00R\rreleaseFreeze\x128\n" +
 	"\flist_freezes\x18H \x01(\v2\x13.ebb.v1.ListFreezesH\x00R\vlistFreezes\x12(\n" +
-	"\x06freeze\x18I \x01(\v2\x0e.ebb.v1.FreezeH\x00R\x06freeze\x122\n" +
+	"\x06freeze\x18I \x01(\v2\x0e.ebb.v1.FreezeH\x00R\x06freeze\x12-\n" +
+	"\badd_feed\x18\xc8\x01 \x01(\v2\x0f.ebb.v1.AddFeedH\x00R\aaddFeed\x126\n" +
+	"\vremove_feed\x18\xc9\x01 \x01(\v2\x12.ebb.v1.RemoveFeedH\x00R\n" +
+	"removeFeed\x123\n" +
+	"\n" +
+	"list_feeds\x18\xca\x01 \x01(\v2\x11.ebb.v1.ListFeedsH\x00R\tlistFeeds\x123\n" +
+	"\n" +
+	"claim_feed\x18\xcb\x01 \x01(\v2\x11.ebb.v1.ClaimFeedH\x00R\tclaimFeed\x120\n" +
+	"\tsave_feed\x18\xcc\x01 \x01(\v2\x10.ebb.v1.SaveFeedH\x00R\bsaveFeed\x122\n" +
 	"\n" +
 	"get_clocks\x18Z \x01(\v2\x11.ebb.v1.GetClocksH\x00R\tgetClocks\x122\n" +
 	"\n" +
 	"step_clock\x18[ \x01(\v2\x11.ebb.v1.StepClockH\x00R\tstepClock\x122\n" +
 	"\n" +
 	"read_clock\x18\\ \x01(\v2\x11.ebb.v1.ReadClockH\x00R\treadClockB\x04\n" +
-	"\x02opJ\x04\b]\x10^\"\x88\v\n" +
+	"\x02opJ\x04\b]\x10^\"\xb3\v\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05clock\x18\x02 \x01(\x03R\x05clock\x12#\n" +
@@ -1956,7 +2060,8 @@ const file_service_proto_rawDesc = "" +
 	"\x06ticket\x18; \x01(\x06H\x00R\x06ticket\x12(\n" +
 	"\x05users\x18< \x01(\v2\x10.ebb.v1.UserListH\x00R\x05users\x12\"\n" +
 	"\x04user\x18= \x01(\v2\f.ebb.v1.UserH\x00R\x04user\x12.\n" +
-	"\afreezes\x18F \x01(\v2\x12.ebb.v1.FreezeListH\x00R\afreezes\x12(\n" +
+	"\afreezes\x18F \x01(\v2\x12.ebb.v1.FreezeListH\x00R\afreezes\x12)\n" +
+	"\x05feeds\x18\xc8\x01 \x01(\v2\x10.ebb.v1.FeedListH\x00R\x05feeds\x12(\n" +
 	"\x06clocks\x18Z \x01(\v2\x0e.ebb.v1.ClocksH\x00R\x06clocks\x12;\n" +
 	"\rclock_reading\x18[ \x01(\v2\x14.ebb.v1.ClockReadingH\x00R\fclockReadingB\b\n" +
 	"\x06resultJ\x04\b\\\x10]\"\x85\x02\n" +
@@ -2042,36 +2147,42 @@ var file_service_proto_goTypes = []any{
 	(*ReleaseFreeze)(nil),   // 51: ebb.v1.ReleaseFreeze
 	(*ListFreezes)(nil),     // 52: ebb.v1.ListFreezes
 	(*Freeze)(nil),          // 53: ebb.v1.Freeze
-	(*GetClocks)(nil),       // 54: ebb.v1.GetClocks
-	(*StepClock)(nil),       // 55: ebb.v1.StepClock
-	(*ReadClock)(nil),       // 56: ebb.v1.ReadClock
-	(*Error)(nil),           // 57: ebb.v1.Error
-	(*Permit)(nil),          // 58: ebb.v1.Permit
-	(*GetResult)(nil),       // 59: ebb.v1.GetResult
-	(*TxnResult)(nil),       // 60: ebb.v1.TxnResult
-	(*PageResult)(nil),      // 61: ebb.v1.PageResult
-	(*PrepareResult)(nil),   // 62: ebb.v1.PrepareResult
-	(*CommitResult)(nil),    // 63: ebb.v1.CommitResult
-	(*Outcome)(nil),         // 64: ebb.v1.Outcome
-	(*HelloResult)(nil),     // 65: ebb.v1.HelloResult
-	(*LookupResult)(nil),    // 66: ebb.v1.LookupResult
-	(*Policy)(nil),          // 67: ebb.v1.Policy
-	(*Pin)(nil),             // 68: ebb.v1.Pin
-	(*Status)(nil),          // 69: ebb.v1.Status
-	(*NodeStatus)(nil),      // 70: ebb.v1.NodeStatus
-	(*RangeList)(nil),       // 71: ebb.v1.RangeList
-	(*JoinResult)(nil),      // 72: ebb.v1.JoinResult
-	(*ReportResult)(nil),    // 73: ebb.v1.ReportResult
-	(*ControlResult)(nil),   // 74: ebb.v1.ControlResult
-	(*Job)(nil),             // 75: ebb.v1.Job
-	(*JobList)(nil),         // 76: ebb.v1.JobList
-	(*PreviewResult)(nil),   // 77: ebb.v1.PreviewResult
-	(*UserList)(nil),        // 78: ebb.v1.UserList
-	(*User)(nil),            // 79: ebb.v1.User
-	(*FreezeList)(nil),      // 80: ebb.v1.FreezeList
-	(*Clocks)(nil),          // 81: ebb.v1.Clocks
-	(*ClockReading)(nil),    // 82: ebb.v1.ClockReading
-	(*Span)(nil),            // 83: ebb.v1.Span
+	(*AddFeed)(nil),         // 54: ebb.v1.AddFeed
+	(*RemoveFeed)(nil),      // 55: ebb.v1.RemoveFeed
+	(*ListFeeds)(nil),       // 56: ebb.v1.ListFeeds
+	(*ClaimFeed)(nil),       // 57: ebb.v1.ClaimFeed
+	(*SaveFeed)(nil),        // 58: ebb.v1.SaveFeed
+	(*GetClocks)(nil),       // 59: ebb.v1.GetClocks
+	(*StepClock)(nil),       // 60: ebb.v1.StepClock
+	(*ReadClock)(nil),       // 61: ebb.v1.ReadClock
+	(*Error)(nil),           // 62: ebb.v1.Error
+	(*Permit)(nil),          // 63: ebb.v1.Permit
+	(*GetResult)(nil),       // 64: ebb.v1.GetResult
+	(*TxnResult)(nil),       // 65: ebb.v1.TxnResult
+	(*PageResult)(nil),      // 66: ebb.v1.PageResult
+	(*PrepareResult)(nil),   // 67: ebb.v1.PrepareResult
+	(*CommitResult)(nil),    // 68: ebb.v1.CommitResult
+	(*Outcome)(nil),         // 69: ebb.v1.Outcome
+	(*HelloResult)(nil),     // 70: ebb.v1.HelloResult
+	(*LookupResult)(nil),    // 71: ebb.v1.LookupResult
+	(*Policy)(nil),          // 72: ebb.v1.Policy
+	(*Pin)(nil),             // 73: ebb.v1.Pin
+	(*Status)(nil),          // 74: ebb.v1.Status
+	(*NodeStatus)(nil),      // 75: ebb.v1.NodeStatus
+	(*RangeList)(nil),       // 76: ebb.v1.RangeList
+	(*JoinResult)(nil),      // 77: ebb.v1.JoinResult
+	(*ReportResult)(nil),    // 78: ebb.v1.ReportResult
+	(*ControlResult)(nil),   // 79: ebb.v1.ControlResult
+	(*Job)(nil),             // 80: ebb.v1.Job
+	(*JobList)(nil),         // 81: ebb.v1.JobList
+	(*PreviewResult)(nil),   // 82: ebb.v1.PreviewResult
+	(*UserList)(nil),        // 83: ebb.v1.UserList
+	(*User)(nil),            // 84: ebb.v1.User
+	(*FreezeList)(nil),      // 85: ebb.v1.FreezeList
+	(*FeedList)(nil),        // 86: ebb.v1.FeedList
+	(*Clocks)(nil),          // 87: ebb.v1.Clocks
+	(*ClockReading)(nil),    // 88: ebb.v1.ClockReading
+	(*Span)(nil),            // 89: ebb.v1.Span
 }
 var file_service_proto_depIdxs = []int32{
 	0,  // 0: ebb.v1.Request.call:type_name -> ebb.v1.Call
@@ -2124,45 +2235,51 @@ var file_service_proto_depIdxs = []int32{
 	51, // 47: ebb.v1.Request.release_freeze:type_name -> ebb.v1.ReleaseFreeze
 	52, // 48: ebb.v1.Request.list_freezes:type_name -> ebb.v1.ListFreezes
 	53, // 49: ebb.v1.Request.freeze:type_name -> ebb.v1.Freeze
-	54, // 50: ebb.v1.Request.get_clocks:type_name -> ebb.v1.GetClocks
-	55, // 51: ebb.v1.Request.step_clock:type_name -> ebb.v1.StepClock
-	56, // 52: ebb.v1.Request.read_clock:type_name -> ebb.v1.ReadClock
-	57, // 53: ebb.v1.Response.error:type_name -> ebb.v1.Error
-	58, // 54: ebb.v1.Response.permit:type_name -> ebb.v1.Permit
-	59, // 55: ebb.v1.Response.get:type_name -> ebb.v1.GetResult
-	60, // 56: ebb.v1.Response.txn:type_name -> ebb.v1.TxnResult
-	61, // 57: ebb.v1.Response.page:type_name -> ebb.v1.PageResult
-	62, // 58: ebb.v1.Response.prepare:type_name -> ebb.v1.PrepareResult
-	63, // 59: ebb.v1.Response.commit:type_name -> ebb.v1.CommitResult
-	64, // 60: ebb.v1.Response.outcome:type_name -> ebb.v1.Outcome
-	3,  // 61: ebb.v1.Response.wide:type_name -> ebb.v1.WideResult
-	65, // 62: ebb.v1.Response.hello:type_name -> ebb.v1.HelloResult
-	66, // 63: ebb.v1.Response.lookup:type_name -> ebb.v1.LookupResult
-	67, // 64: ebb.v1.Response.policy:type_name -> ebb.v1.Policy
-	68, // 65: ebb.v1.Response.pin:type_name -> ebb.v1.Pin
-	69, // 66: ebb.v1.Response.status:type_name -> ebb.v1.Status
-	70, // 67: ebb.v1.Response.node_status:type_name -> ebb.v1.NodeStatus
-	71, // 68: ebb.v1.Response.ranges:type_name -> ebb.v1.RangeList
-	72, // 69: ebb.v1.Response.join:type_name -> ebb.v1.JoinResult
-	73, // 70: ebb.v1.Response.report:type_name -> ebb.v1.ReportResult
-	74, // 71: ebb.v1.Response.control:type_name -> ebb.v1.ControlResult
-	75, // 72: ebb.v1.Response.job:type_name -> ebb.v1.Job
-	76, // 73: ebb.v1.Response.jobs:type_name -> ebb.v1.JobList
-	77, // 74: ebb.v1.Response.preview:type_name -> ebb.v1.PreviewResult
-	78, // 75: ebb.v1.Response.users:type_name -> ebb.v1.UserList
-	79, // 76: ebb.v1.Response.user:type_name -> ebb.v1.User
-	80, // 77: ebb.v1.Response.freezes:type_name -> ebb.v1.FreezeList
-	81, // 78: ebb.v1.Response.clocks:type_name -> ebb.v1.Clocks
-	82, // 79: ebb.v1.Response.clock_reading:type_name -> ebb.v1.ClockReading
-	5,  // 80: ebb.v1.WideResult.parts:type_name -> ebb.v1.WideResult.Part
-	61, // 81: ebb.v1.WideResult.sum:type_name -> ebb.v1.PageResult
-	83, // 82: ebb.v1.WideResult.Part.bounds:type_name -> ebb.v1.Span
-	2,  // 83: ebb.v1.WideResult.Part.response:type_name -> ebb.v1.Response
-	84, // [84:84] is the sub-list for method output_type
-	84, // [84:84] is the sub-list for method input_type
-	84, // [84:84] is the sub-list for extension type_name
-	84, // [84:84] is the sub-list for extension extendee
-	0,  // [0:84] is the sub-list for field type_name
+	54, // 50: ebb.v1.Request.add_feed:type_name -> ebb.v1.AddFeed
+	55, // 51: ebb.v1.Request.remove_feed:type_name -> ebb.v1.RemoveFeed
+	56, // 52: ebb.v1.Request.list_feeds:type_name -> ebb.v1.ListFeeds
+	57, // 53: ebb.v1.Request.claim_feed:type_name -> ebb.v1.ClaimFeed
+	58, // 54: ebb.v1.Request.save_feed:type_name -> ebb.v1.SaveFeed
+	59, // 55: ebb.v1.Request.get_clocks:type_name -> ebb.v1.GetClocks
+	60, // 56: ebb.v1.Request.step_clock:type_name -> ebb.v1.StepClock
+	61, // 57: ebb.v1.Request.read_clock:type_name -> ebb.v1.ReadClock
+	62, // 58: ebb.v1.Response.error:type_name -> ebb.v1.Error
+	63, // 59: ebb.v1.Response.permit:type_name -> ebb.v1.Permit
+	64, // 60: ebb.v1.Response.get:type_name -> ebb.v1.GetResult
+	65, // 61: ebb.v1.Response.txn:type_name -> ebb.v1.TxnResult
+	66, // 62: ebb.v1.Response.page:type_name -> ebb.v1.PageResult
+	67, // 63: ebb.v1.Response.prepare:type_name -> ebb.v1.PrepareResult
+	68, // 64: ebb.v1.Response.commit:type_name -> ebb.v1.CommitResult
+	69, // 65: ebb.v1.Response.outcome:type_name -> ebb.v1.Outcome
+	3,  // 66: ebb.v1.Response.wide:type_name -> ebb.v1.WideResult
+	70, // 67: ebb.v1.Response.hello:type_name -> ebb.v1.HelloResult
+	71, // 68: ebb.v1.Response.lookup:type_name -> ebb.v1.LookupResult
+	72, // 69: ebb.v1.Response.policy:type_name -> ebb.v1.Policy
+	73, // 70: ebb.v1.Response.pin:type_name -> ebb.v1.Pin
+	74, // 71: ebb.v1.Response.status:type_name -> ebb.v1.Status
+	75, // 72: ebb.v1.Response.node_status:type_name -> ebb.v1.NodeStatus
+	76, // 73: ebb.v1.Response.ranges:type_name -> ebb.v1.RangeList
+	77, // 74: ebb.v1.Response.join:type_name -> ebb.v1.JoinResult
+	78, // 75: ebb.v1.Response.report:type_name -> ebb.v1.ReportResult
+	79, // 76: ebb.v1.Response.control:type_name -> ebb.v1.ControlResult
+	80, // 77: ebb.v1.Response.job:type_name -> ebb.v1.Job
+	81, // 78: ebb.v1.Response.jobs:type_name -> ebb.v1.JobList
+	82, // 79: ebb.v1.Response.preview:type_name -> ebb.v1.PreviewResult
+	83, // 80: ebb.v1.Response.users:type_name -> ebb.v1.UserList
+	84, // 81: ebb.v1.Response.user:type_name -> ebb.v1.User
+	85, // 82: ebb.v1.Response.freezes:type_name -> ebb.v1.FreezeList
+	86, // 83: ebb.v1.Response.feeds:type_name -> ebb.v1.FeedList
+	87, // 84: ebb.v1.Response.clocks:type_name -> ebb.v1.Clocks
+	88, // 85: ebb.v1.Response.clock_reading:type_name -> ebb.v1.ClockReading
+	5,  // 86: ebb.v1.WideResult.parts:type_name -> ebb.v1.WideResult.Part
+	66, // 87: ebb.v1.WideResult.sum:type_name -> ebb.v1.PageResult
+	89, // 88: ebb.v1.WideResult.Part.bounds:type_name -> ebb.v1.Span
+	2,  // 89: ebb.v1.WideResult.Part.response:type_name -> ebb.v1.Response
+	90, // [90:90] is the sub-list for method output_type
+	90, // [90:90] is the sub-list for method input_type
+	90, // [90:90] is the sub-list for extension type_name
+	90, // [90:90] is the sub-list for extension extendee
+	0,  // [0:90] is the sub-list for field type_name
 }
 
 func init() { file_service_proto_init() }
@@ -2175,6 +2292,7 @@ func file_service_proto_init() {
 	file_commit_proto_init()
 	file_control_proto_init()
 	file_data_proto_init()
+	file_feeds_proto_init()
 	file_freeze_proto_init()
 	file_repair_proto_init()
 	file_replication_proto_init()
@@ -2231,6 +2349,11 @@ func file_service_proto_init() {
 		(*Request_ReleaseFreeze)(nil),
 		(*Request_ListFreezes)(nil),
 		(*Request_Freeze)(nil),
+		(*Request_AddFeed)(nil),
+		(*Request_RemoveFeed)(nil),
+		(*Request_ListFeeds)(nil),
+		(*Request_ClaimFeed)(nil),
+		(*Request_SaveFeed)(nil),
 		(*Request_GetClocks)(nil),
 		(*Request_StepClock)(nil),
 		(*Request_ReadClock)(nil),
@@ -2262,6 +2385,7 @@ func file_service_proto_init() {
 		(*Response_Users)(nil),
 		(*Response_User)(nil),
 		(*Response_Freezes)(nil),
+		(*Response_Feeds)(nil),
 		(*Response_Clocks)(nil),
 		(*Response_ClockReading)(nil),
 	}

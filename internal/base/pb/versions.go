@@ -62,3 +62,11 @@ func (p *Partition) Has(key []byte, at int64) bool {
 	}
 	return xxhash.Sum64(key)%uint64(p.Count) == uint64(p.Index)
 }
+
+// Version returns v as users see it. A nil one is a key that was never written.
+func (v *KeyVersion) Version() *Version {
+	if v == nil {
+		return nil
+	}
+	return &Version{At: v.At, Exists: v.Exists, Value: v.Value, Tag: v.Tag, User: v.User, Added: v.Added, Amount: v.Amount}
+}

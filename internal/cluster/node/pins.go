@@ -85,6 +85,9 @@ func (m *member) dropPin(ctx context.Context, req *pb.Request, drop *pb.DropPin)
 }
 
 func checkPinName(name string) error {
+	if strings.HasPrefix(name, meta.FeedPinPrefix) {
+		return pb.Errorf(pb.Code_INVALID, "pins named %s… belong to named feeds; `ebb feeds remove` releases one", meta.FeedPinPrefix)
+	}
 	if strings.HasPrefix(name, meta.RewindPinPrefix) {
 		return pb.Errorf(pb.Code_INVALID, "pins named %s… belong to rewinds, and end with them; cancel the rewind to release one", meta.RewindPinPrefix)
 	}

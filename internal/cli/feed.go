@@ -1,0 +1,197 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ebbkv/ebb/client"
+	"github.com/ebbkv/ebb/internal/ui/bulk"
+	"github.com/ebbkv/ebb/internal/ui/result"
+	"github.com/ebbkv/ebb/internal/ui/view"
+)
+
+func init() { register(groupData, feedCommand) }
+
+type feedFlags struct {
+	spans        spanFlags
+	from, until  timeFlag
+	cursor, name string
+	partition    int
+	partitions   countFlag
+	byKey        bool
+	interval     durationFlag
+}
+
+func feedCommand(a *app) *cobra.Command {
+	f := feedFlags{interval: durationFlag(client.DefaultFeedInterval)}
+	cmd := &cobra.Command{
+		Use:   "feed (SPANS [--from T | --cursor C] | --name NAME) [--until T]",
+		Short: "Print every change as it commits, in order",
+		Long: `Print every committed change to some keys once, in the order of their timestamps. Without --until, it goes on
+until it is interrupted, and waits out any outage.
+
+As text, each write is a line: key, kind of change, value before, value after, time and tag. With --json, each line
+is a whole transaction, a part of a rewind, or a watermark, and has a cursor from which to resume.
+
+With --name, it consumes a feed that "ebb feeds add" has made. It starts at that feed's cursor, and every second it
+saves the cursor of what it has printed.
+
+` + spansHelp + "\n" + timeHelp,
+		Example: `  ebb feed --prefix invoice/
+  ebb feed --all --from -10m --until now --json > changes.jsonl
+  ebb feed --all --cursor "$(tail -1 changes.jsonl | jq -r .cursor)" --json
+  ebb feed --name warehouse --json >> changes.jsonl`,
+		Args: arguments(0, 0),
+	}
+	cmd.RunE = a.connected(func(ctx context.Context, _ []string) error {
+		given := cmd.Flags().Changed
+		switch {
+		case given("cursor") && f.cursor == "":
+			return usagef("--cursor is empty; to start without one, give --from")
+		case f.partition < 0:
+			return usagef("--partition counts from 0")
+		case !given("name") && (given("partition") != given("partitions") || f.byKey && !given("partitions")):
+			return usagef("give --partition and --partitions together, as in --partition 0 --partitions 4")
+		case !given("name"):
+			return a.feed(ctx, &f)
+		case f.spans.all || f.spans.some():
+			return usagef("a named feed has its own spans; type either --name or the spans, not both")
+		case !given("partition"):
+			f.partition = client.WholeFeed
+		}
+		return a.consumeFeed(ctx, &f)
+	})
+	flags := cmd.Flags()
+	f.spans.add(cmd)
+	f.from.add(cmd, "from", "start with the changes after the time `T` (default now)")
+	f.until.add(cmd, "until", "end with the changes up to the time `T`")
+	flags.StringVar(&f.cursor, "cursor", "", "resume after the event that had the cursor `C`")
+	flags.StringVar(&f.name, "name", "", "consume the named feed `NAME`")
+	flags.IntVar(&f.partition, "partition", 0, "print only partition `I`, counting from 0")
+	addPartitionFlags(cmd, &f.partitions, &f.byKey)
+	flags.Var(&f.interval, "interval", "how often to look for changes")
+	cmd.MarkFlagsMutuallyExclusive("from", "cursor", "name")
+	cmd.MarkFlagsMutuallyExclusive("partitions", "name")
+	cmd.MarkFlagsMutuallyExclusive("by-key", "name")
+	return cmd
+}
+
+func addPartitionFlags(cmd *cobra.Command, partitions *countFlag, byKey *bool) {
+	cmd.Flags().Var(partitions, "partitions", "divide the transactions among this many consumers")
+	cmd.Flags().BoolVar(byKey, "by-key", false, "divide the keys among them instead")
+}
+
+func (a *app) feedOptions(ctx context.Context, f *feedFlags) (opts client.FeedOptions, err error) {
+	opts.Interval = time.Duration(f.interval)
+	opts.Stalled = func(err error) { a.notef("Still waiting: %v", err) }
+	opts.Until, err = a.instant(ctx, f.until)
+	return opts, err
+}
+
+func (a *app) feed(ctx context.Context, f *feedFlags) error {
+	cursor, err := client.ParseFeedCursor(f.cursor)
+	if err != nil {
+		return err
+	}
+	spans, err := a.spans(&f.spans)
+	if err != nil {
+		return err
+	}
+	opts, err := a.feedOptions(ctx, f)
+	if err != nil {
+		return err
+	}
+	if opts.From, err = a.instant(ctx, f.from); err != nil {
+		return err
+	}
+	opts.Cursor, opts.Partition = cursor, client.FeedPartition{Index: f.partition, Count: int(f.partitions), ByKey: f.byKey}
+	last, err := a.printFeed(a.client.Feed(ctx, spans, opts), func(client.FeedCursor) error { return nil })
+	if !a.json && !last.IsZero() && a.stdout.Flush() == nil {
+		a.notef("To go on from here, give the same spans and --cursor %s", last)
+	}
+	return endOfFeed(ctx, opts, err)
+}
+
+// consumeFeed saves a cursor only once the events before it have left the process, so a crash repeats events and loses none.
+func (a *app) consumeFeed(ctx context.Context, f *feedFlags) error {
+	opts, err := a.feedOptions(ctx, f)
+	if err != nil {
+		return err
+	}
+	consumer, err := a.client.OpenFeed(ctx, f.name, f.partition)
+	if err != nil {
+		return err
+	}
+	save := func(cursor client.FeedCursor) error {
+		if err := a.deliver(); err != nil {
+			return err
+		}
+		return consumer.Save(context.WithoutCancel(ctx), cursor)
+	}
+	last, err := a.printFeed(consumer.Events(ctx, opts), func(cursor client.FeedCursor) error {
+		if !consumer.SaveDue() {
+			return nil
+		}
+		err := save(cursor)
+		if errors.Is(err, client.ErrUnavailable) || errors.Is(err, client.ErrUnknownOutcome) {
+			a.notef("The cursor will be saved later: %v", err)
+			return nil
+		}
+		return err
+	})
+	if err = endOfFeed(ctx, opts, err); last.IsZero() {
+		return err
+	}
+	if failed := save(last); err == nil && failed != nil {
+		return fmt.Errorf("the last cursor may not have been saved, so some events may be printed again: %w", failed)
+	}
+	return err
+}
+
+// endOfFeed returns a feed's error, unless that is the interrupt by which one without --until is meant to end.
+func endOfFeed(ctx context.Context, opts client.FeedOptions, err error) error {
+	if opts.Until == 0 && ctx.Err() != nil && errors.Is(err, context.Canceled) {
+		return nil
+	}
+	return err
+}
+
+// printFeed calls printed after each event, and returns the last one's cursor.
+func (a *app) printFeed(events iter.Seq2[client.FeedEvent, error], printed func(client.FeedCursor) error) (last client.FeedCursor, _ error) {
+	for event, err := range events {
+		if err == nil {
+			_, err = a.stdout.Write(a.appendFeedEvent(a.stdout.AvailableBuffer(), event))
+		}
+		if err == nil && event.Kind == client.FeedResolved { // the feed may now wait
+			err = a.stdout.Flush()
+		}
+		if err == nil {
+			last, err = event.Cursor, printed(event.Cursor)
+		}
+		if err != nil {
+			return last, err
+		}
+	}
+	return last, nil
+}
+
+func (a *app) appendFeedEvent(dst []byte, event client.FeedEvent) []byte {
+	if a.json {
+		return append(result.AppendFeedEvent(dst, event), '\n')
+	}
+	at := a.showTime(event.At)
+	for _, w := range event.Writes {
+		start := len(dst)
+		dst = append(append(appendKey(dst, w.Key), '\t'), view.Style{}.Kind(w)...)
+		dst = appendVersionValue(append(dst, '\t'), w.Before)
+		dst = appendAmount(appendVersionValue(append(dst, "\t->\t"...), w.After), w.After)
+		dst = append(append(append(dst, '\t'), at...), '\t')
+		dst = append(bulk.Unmistakable(append(dst, view.Tag(w.After.Tag)...), start), '\n')
+	}
+	return dst
+}
