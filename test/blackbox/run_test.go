@@ -31,7 +31,7 @@ func pass(t *testing.T, o options, things ...string) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	for _, thing := range append(things, "transactions committed", "as-of reads", "operations in a serial order") {
+	for _, thing := range append(things, "transactions committed", "as-of reads", "operations in a serial order", "feed: transactions") {
 		if totals[thing] == 0 {
 			t.Errorf("the run had no %s", thing)
 		}

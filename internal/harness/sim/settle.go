@@ -167,6 +167,8 @@ func (c *cluster) dropPins() error {
 	for _, p := range policy.Pins {
 		if strings.HasPrefix(p.Name, "rewind") {
 			err = errors.Join(err, fmt.Errorf("%+v is still there", p))
+		} else if name, isFeeds := strings.CutPrefix(p.Name, "change-feed/"); isFeeds {
+			err = errors.Join(err, c.admin.client.RemoveFeed(ctx, name))
 		} else {
 			err = errors.Join(err, c.admin.client.Unpin(ctx, p.Name))
 		}

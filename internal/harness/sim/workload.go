@@ -128,6 +128,7 @@ func (c *cluster) traffic(until time.Duration) *sched.Group {
 		start(repairing, 400*time.Millisecond)
 	}
 	start(probing, 25*time.Millisecond)
+	c.followFeeds(clients, until)
 	if keyed := writing; c.world.OneIn(2) {
 		if c.keepsBooks {
 			keyed = bookkeeping

@@ -33,6 +33,7 @@ const (
 	WrongRead       Rule = "wrong read"
 	WrongHistory    Rule = "wrong history"
 	WrongChanges    Rule = "wrong changes"
+	WrongFeed       Rule = "wrong change feed"
 	WrongSum        Rule = "wrong sum"
 	WrongAccount    Rule = "wrong account of a rewind"
 	Groundless      Rule = "refused for no reason"
@@ -122,6 +123,7 @@ func (c *Checker) Check(round *record.Round) *Verdict {
 	t.checkRights()
 	t.checkNumbers()
 	t.checkFreezes()
+	t.checkFeeds()
 	t.checkAdmins()
 	t.checkRealTime()
 	t.checkOrder()

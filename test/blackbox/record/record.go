@@ -165,6 +165,8 @@ const (
 	Rewind  Kind = "rewind"
 	// Activity counts the versions after Since.
 	Activity Kind = "activity"
+	// Feed follows the changes after Since.
+	Feed Kind = "feed"
 	// Plan is a preview of a rewind that would commit just after At, or the account of Job.
 	Plan Kind = "plan"
 	// Freeze holds from At until Expires or its Release. ReadAt, unless it is 0, was read before the release was sent.
@@ -259,6 +261,7 @@ type Op struct {
 	Job       uint64           `json:",omitzero"`
 	Sums      []int64          `json:",omitzero"`
 	Report    eager.Report     `json:",omitzero"`
+	Feed      *eager.Feed      `json:",omitzero"`
 	Expires   Timestamp        `json:",omitzero"`
 	// Release has no Return unless it was acknowledged.
 	Release Interval `json:",omitzero"`

@@ -115,7 +115,7 @@ func (t *Traffic) Finish(ctx context.Context) (*record.Round, error) {
 	defer cancel()
 	round := t.round
 	var err error
-	for _, step := range []func(context.Context) error{t.useEveryGroup, t.awaitRewinds, t.pinEnd, t.readReplicas, t.readHistories, t.readReceipts, t.readJobs} {
+	for _, step := range []func(context.Context) error{t.useEveryGroup, t.awaitRewinds, t.pinEnd, t.readReplicas, t.readHistories, t.readFeed, t.readReceipts, t.readJobs} {
 		if err == nil {
 			err = step(ctx)
 		}

@@ -181,6 +181,9 @@ func (t *Traffic) hireStaff() {
 	for i := range administrators {
 		t.hire(t.admins[i%teamSize], 0, administer(adminShelves[min(i/3, 1)]), 100*time.Millisecond)
 	}
+	for _, c := range t.admins[:feedFollowers] {
+		t.hire(c, 0, (*worker).followFeed, 100*time.Millisecond)
+	}
 	for i := range inspectors {
 		t.hire(t.admins[i%teamSize], 0, nil, 0)
 	}

@@ -25,6 +25,7 @@ type Record struct {
 	Instants []*Instant
 	Freezes  []*Freeze
 	Pins     []*Pin
+	Feeds    []*Feed
 	Copies   []*Copy
 
 	// Retention is in microseconds, like timestamps.
@@ -232,7 +233,7 @@ func (c *Call) acknowledgedBefore(other *Call) bool {
 // Check returns the first Violation in the record, or nil.
 func (r *Record) Check() error {
 	j := &judge{Record: r, model: model{}, store: eager.New(r.Keys), taken: map[*Txn]Branch{}, jobs: map[*Rewind]*eager.Job{}}
-	for _, step := range []func() error{j.replay, j.checkReads, j.checkInstants, j.checkRetention, j.checkOrder, j.checkLogs, j.checkNumbers, j.checkFreezes, j.checkCopies} {
+	for _, step := range []func() error{j.replay, j.checkReads, j.checkInstants, j.checkRetention, j.checkOrder, j.checkLogs, j.checkNumbers, j.checkFreezes, j.checkFeeds, j.checkCopies} {
 		if err := step(); err != nil {
 			return err
 		}
