@@ -173,9 +173,7 @@ func testRefusals(t *testing.T, kv *clientv3.Client, _ *client.Client) {
 		return errorOf(kv.Txn(ctx).If(compare).Then(write).Else(write).Commit())
 	}
 	with := func(op clientv3.Op) error { return errorOf(kv.Txn(ctx).Then(write, op).Commit()) }
-	watch := <-kv.Watch(ctx, "k")
 	for name, err := range map[string]error{
-		"Watch/Watch":                  watch.Err(),
 		"Lease/LeaseGrant":             errorOf(kv.Grant(ctx, 10)),
 		"Auth/UserAdd":                 errorOf(kv.UserAdd(ctx, "ann", "secret")),
 		"changing an alarm":            errorOf(kv.AlarmDisarm(ctx, &clientv3.AlarmMember{MemberID: 1, Alarm: etcd.AlarmType_NOSPACE})),

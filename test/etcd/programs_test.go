@@ -1,6 +1,7 @@
 package etcd_test
 
 import (
+	"bufio"
 	"encoding/json"
 	"fmt"
 	"os"
@@ -52,12 +53,23 @@ func TestEtcdctl(t *testing.T) {
 			t.Errorf("etcdctl %s printed %q, not %q", step.args, got, step.want)
 		}
 	}
+	watch := etcdctl("", fmt.Sprint("watch a/ --prefix --rev ", first.Header.Revision))
+	words := bufio.NewScanner(must(watch.StdoutPipe()))
+	words.Split(bufio.ScanWords)
+	check(t, watch.Start())
+	for want := range strings.FieldsSeq("PUT a/1 old PUT a/1 new PUT a/8 other PUT a/1 swapped DELETE a/1 DELETE a/8") {
+		if !words.Scan() || words.Text() != want {
+			t.Fatalf("etcdctl watch printed %q, not %q", words.Text(), want)
+		}
+	}
+	check(t, watch.Process.Kill())
+	_ = watch.Wait()
 	for args, each := range map[string]string{"endpoint health --cluster": "is healthy", "endpoint status": "3.7.0", "member list": "started"} {
 		if out := run(t, etcdctl("", args)); strings.Count(out, each) != 3 {
 			t.Errorf("etcdctl %s printed:\n%s", args, out)
 		}
 	}
-	for args, want := range map[string]string{"get a/1 --rev 1": "has been compacted", "lease grant 10": "does not offer", "watch a/1": "does not offer"} {
+	for args, want := range map[string]string{"get a/1 --rev 1": "has been compacted", "lease grant 10": "does not offer", "watch a/1 --rev 1": "has been compacted"} {
 		if out, err := etcdctl("", args).CombinedOutput(); err == nil || !strings.Contains(string(out), want) {
 			t.Errorf("etcdctl %s ended with %v and printed:\n%s", args, err, out)
 		}

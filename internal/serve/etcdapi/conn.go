@@ -17,7 +17,7 @@ import (
 
 // Accepted prepares a connection for the server. It goes above TLS. Once welcome ends, the client is told to make no more calls on it.
 func Accepted(welcome context.Context, conn net.Conn) net.Conn {
-	c := &acceptedConn{Conn: conn, in: frames{preface: clientPrefaceBytes}}
+	c := &acceptedConn{Conn: conn, welcome: welcome, in: frames{preface: clientPrefaceBytes}}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	stop := context.AfterFunc(welcome, func() { c.insert(goAway) })
 	context.AfterFunc(c.ctx, func() { stop() })
@@ -26,6 +26,7 @@ func Accepted(welcome context.Context, conn net.Conn) net.Conn {
 
 type acceptedConn struct {
 	net.Conn
+	welcome context.Context
 	ctx     context.Context // ends when the connection is closed
 	cancel  context.CancelFunc
 	backlog atomic.Int64 // bytes of answers not yet sent

@@ -18,6 +18,7 @@ import (
 const (
 	// maxStrangerRequest bounds the request of a caller who has not logged in.
 	maxStrangerRequest = 1 << 10
+	maxWatchRequest    = 16 << 10
 	// A call that has yet to say how long its request is counts as one of openCallBytes.
 	openCallBytes = 2 << 10
 	// pieceBytes is how much of a request must arrive to count as progress.
@@ -33,6 +34,14 @@ type rawStream interface {
 	Read(n int) (mem.BufferSlice, error)
 }
 
+func rawStreamIn(ctx context.Context) (rawStream, error) {
+	stream, ok := grpc.ServerTransportStreamFromContext(ctx).(rawStream)
+	if !ok {
+		return nil, pb.Errorf(pb.Code_INTERNAL, "this version of gRPC does not show the size of a request")
+	}
+	return stream, nil
+}
+
 // loan is the part of the node's memory that a call holds. It is for one goroutine.
 type loan struct {
 	memory  *transport.Memory
@@ -45,9 +54,9 @@ type loan struct {
 // there is no room for it. The loan must be repaid even after an error.
 func receive(ctx context.Context, memory *transport.Memory, m proto.Message, loggedIn bool) (*loan, error) {
 	l := &loan{memory: memory, conn: connIn(ctx)}
-	stream, ok := grpc.ServerTransportStreamFromContext(ctx).(rawStream)
-	if !ok {
-		return l, pb.Errorf(pb.Code_INTERNAL, "this version of gRPC does not show the size of a request")
+	stream, err := rawStreamIn(ctx)
+	if err != nil {
+		return l, err
 	}
 	size, err := l.readSize(ctx, stream, loggedIn)
 	switch {
@@ -61,14 +70,38 @@ func receive(ctx context.Context, memory *transport.Memory, m proto.Message, log
 	case size > maxStrangerRequest:
 		return l, pb.Errorf(pb.Code_LIMIT, "a login may have at most %d bytes", maxStrangerRequest)
 	}
+	return l, l.readMessage(ctx, stream, size, m)
+}
+
+// receiveNext reads the next request of a Watch call, however long that takes to begin. It is too small to need a loan.
+func receiveNext(ctx context.Context, memory *transport.Memory, m proto.Message) error {
+	stream, err := rawStreamIn(ctx)
+	if err != nil {
+		return err
+	}
+	var prefix messagePrefix
+	if err := stream.ReadMessageHeader(prefix[:]); err != nil {
+		return err
+	}
+	size, err := prefix.size()
+	if err != nil {
+		return err
+	}
+	if size > maxWatchRequest {
+		return pb.Errorf(pb.Code_LIMIT, "a request to watch may have at most %d bytes", maxWatchRequest)
+	}
+	return (&loan{memory: memory, conn: connIn(ctx)}).readMessage(ctx, stream, size, m)
+}
+
+func (l *loan) readMessage(ctx context.Context, stream rawStream, size int, m proto.Message) error {
 	data, err := l.readBody(ctx, stream, size)
 	if err != nil {
-		return l, err
+		return err
 	}
 	defer data.Free()
 	buf := data.MaterializeToBuffer(transport.Buffers)
 	defer buf.Free()
-	return l, decode(buf.ReadOnlyData(), m)
+	return decode(buf.ReadOnlyData(), m)
 }
 
 func (l *loan) readSize(ctx context.Context, stream rawStream, loggedIn bool) (int, error) {
@@ -80,10 +113,17 @@ func (l *loan) readSize(ctx context.Context, stream rawStream, loggedIn bool) (i
 		defer l.memory.Release(grant)
 	}
 	defer l.conn.watchRequest(ctx, l.memory, new(atomic.Uint64))()
-	var prefix [5]byte
+	var prefix messagePrefix
 	if err := stream.ReadMessageHeader(prefix[:]); err != nil {
 		return 0, unreceived(err)
 	}
+	return prefix.size()
+}
+
+// messagePrefix is what gRPC puts before each message.
+type messagePrefix [5]byte
+
+func (prefix messagePrefix) size() (int, error) {
 	if prefix[0] != 0 {
 		return 0, pb.Errorf(pb.Code_INVALID, "compressed requests are not supported")
 	}

@@ -1,4 +1,4 @@
-// Package etcdapi serves etcd's v3 KV protocol over a node's router, for clients in any language.
+// Package etcdapi serves etcd's v3 KV and Watch protocols over a node's router, for clients in any language.
 //
 // A revision is a timestamp. Every KV call is compiled to a plan (plan.go), which checks it, and
 // its caller's rights, before anything runs. The plan's writes and compares are one pb.Txn (run.go).
@@ -62,6 +62,7 @@ type Service struct {
 
 	hello      atomic.Pointer[pb.HelloResult] // set once the node has joined
 	remainders remainders
+	watches    *watchHub
 	// serving ends once the node can wait no longer for its calls.
 	serving   context.Context
 	interrupt context.CancelFunc
@@ -69,7 +70,7 @@ type Service struct {
 
 // Register adds the service to a server from NewServer. The server must check each call's login, and put its auth.Session in its context.
 func Register(server *grpc.Server, node Node, guard *auth.Guard, memory *transport.Memory, port Port) *Service {
-	s := &Service{node: node, guard: guard, memory: memory, port: port}
+	s := &Service{node: node, guard: guard, memory: memory, port: port, watches: newWatchHub(node)}
 	s.serving, s.interrupt = context.WithCancel(context.Background())
 	for name, methods := range map[string][]grpc.StreamDesc{
 		etcd.KV_ServiceDesc.ServiceName: {
@@ -79,6 +80,7 @@ func Register(server *grpc.Server, node Node, guard *auth.Guard, memory *transpo
 			method(s, "Txn", (*call).txn),
 			method(s, "Compact", (*call).compact),
 		},
+		etcd.Watch_ServiceDesc.ServiceName:       {{StreamName: "Watch", Handler: s.serveWatch, ServerStreams: true, ClientStreams: true}},
 		etcd.Cluster_ServiceDesc.ServiceName:     {method(s, "MemberList", (*call).memberList)},
 		etcd.Maintenance_ServiceDesc.ServiceName: {method(s, "Status", (*call).status), method(s, "Alarm", (*call).alarm)},
 		etcd.Auth_ServiceDesc.ServiceName:        {method(s, "Authenticate", (*call).authenticate)},
@@ -91,6 +93,7 @@ func Register(server *grpc.Server, node Node, guard *auth.Guard, memory *transpo
 // Finish waits until the server has drained: every client has been told to go elsewhere, and has had its answers.
 // gRPC gives up on a client that does not reply within 5 s.
 func (s *Service) Finish(drained <-chan struct{}) {
+	s.watches.stop()
 	for _, limit := range []time.Duration{finishLimit, answerLimit} {
 		select {
 		case <-drained:

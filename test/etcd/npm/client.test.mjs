@@ -1,5 +1,6 @@
 // Runs the etcd3 client against the cluster that TestNpmClient has started.
 import assert from 'node:assert/strict';
+import { on } from 'node:events';
 import { readFileSync } from 'node:fs';
 import { after, test } from 'node:test';
 import etcd3 from 'etcd3';
@@ -70,6 +71,33 @@ test('errors have their own classes', async () => {
   const stranger = connect({ auth: { username: 'root', password: 'guess' } });
   await assert.rejects(stranger.get('b').string(), etcd3.EtcdAuthenticationFailedError);
   stranger.close();
+});
+
+test('watches a prefix, from now and from a revision', async () => {
+  /**
+   * @param {etcd3.Watcher} watcher
+   * @returns {Promise<string[]>} its first three events
+   */
+  async function threeEvents(watcher) {
+    /** @type {string[]} */
+    const seen = [];
+    for await (const [response] of on(watcher, 'data')) {
+      for (const event of /** @type {etcd3.IWatchResponse} */ (response).events) {
+        seen.push(`${event.type} ${event.kv.key} ${event.prev_kv?.value ?? ''}>${event.kv.value}`);
+      }
+      if (seen.length >= 3) break;
+    }
+    await watcher.cancel();
+    return seen;
+  }
+  const want = ['Put w/1 >a', 'Put w/1 a>b', 'Delete w/1 b>'];
+  const live = threeEvents(await client.watch().prefix('w/').withPreviousKV().create());
+  const first = await client.put('w/1').value('a');
+  await client.put('x').value('elsewhere');
+  await client.put('w/1').value('b');
+  await client.delete().prefix('w/');
+  const past = threeEvents(client.watch().prefix('w/').withPreviousKV().startRevision(first.header.revision).watcher());
+  assert.deepEqual(await Promise.all([live, past]), [want, want]);
 });
 
 test('a write whose outcome is unknown is not sent again', async () => {

@@ -1,0 +1,251 @@
+package etcdapi
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+
+	"github.com/ebbkv/ebb/internal/base/keys"
+	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/base/sched"
+	"github.com/ebbkv/ebb/internal/kv/feed"
+	"github.com/ebbkv/ebb/internal/kv/route"
+)
+
+const (
+	// A watcher takes about watcherBytes besides its keys, and a node's watchers may take maxWatcherBytes.
+	watcherBytes, maxWatcherBytes = 512, 32 << 20
+
+	// Between polls the live watchers rest for four times as long as the last one took, within these bounds.
+	shortestRest, longestRest = 20 * time.Millisecond, feed.DefaultInterval
+	// liveLag is how far behind a watcher may be and join the live ones, in microseconds.
+	liveLag = int64(time.Second / time.Microsecond)
+	// catchUpWidth is how many watchers may catch up at once.
+	catchUpWidth = 4
+	// A read that has made no progress for stallAfter looks for the ranges that do not answer within probeTimeout.
+	stallAfter, probeTimeout = time.Second, time.Second
+)
+
+// A node has less memory for a window than a client does. Watchers put the parts of a commit together again.
+var watchLimits = feed.Limits{Window: 4 << 20, Transaction: 1 << 20, Rewind: 1 << 20}
+
+// watchHub reads the changes for all of a node's watchers. Each watcher is in one of four places:
+//
+//   - Live. These share one change feed of all their spans, so a thousand watchers cost the ranges no more than one.
+//   - Catching up from the past, with a feed of its own.
+//   - Stalled, because one of its ranges does not answer. It is kept out of the shared feed, which it would stop.
+//   - Parked in its stream, because its client is slow.
+//
+// All that passes from one place to the next is the watcher's position, so a read can be abandoned at any moment.
+type watchHub struct {
+	node Node
+	// ctx ends when the node stops.
+	ctx  context.Context
+	stop context.CancelFunc
+	// bytes is the cost of all the watchers.
+	bytes    atomic.Int64
+	catching chan struct{}
+
+	live, stalled watcherPool
+}
+
+func newWatchHub(node Node) *watchHub {
+	h := &watchHub{node: node, catching: make(chan struct{}, catchUpWidth)}
+	h.ctx, h.stop = context.WithCancel(context.Background())
+	h.live.round, h.stalled.round = h.poll, h.retryStalled
+	return h
+}
+
+// watcherPool has a goroutine for as long as it has watchers, which repeats a round of work for them.
+type watcherPool struct {
+	// round returns the watchers that stay in the pool.
+	round func(*watcherSet) []*watcher
+
+	mu      sync.Mutex
+	joining []*watcher
+	running bool
+}
+
+func (p *watcherPool) add(w *watcher) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.joining = append(p.joining, w); !p.running {
+		p.running = true
+		go p.run()
+	}
+}
+
+func (p *watcherPool) run() {
+	set, staying := new(watcherSet), []*watcher(nil)
+	for {
+		p.mu.Lock()
+		joining := p.joining
+		p.joining, p.running = nil, len(staying)+len(joining) > 0
+		p.mu.Unlock()
+		if len(staying)+len(joining) == 0 {
+			return
+		}
+		if len(joining) > 0 || len(staying) < len(set.watchers) {
+			set = newWatcherSet(append(staying, joining...))
+		}
+		staying = slices.DeleteFunc(p.round(set), func(w *watcher) bool { return w.ended.Load() })
+	}
+}
+
+// place starts reading for a watcher that is in none of the four places.
+func (h *watchHub) place(w *watcher) {
+	if w.position >= h.node.Router().Seen()-liveLag {
+		h.live.add(w)
+	} else if !w.ended.Load() {
+		go h.catchUp(w)
+	}
+}
+
+func (h *watchHub) poll(set *watcherSet) []*watcher {
+	began := time.Now()
+	staying, err := h.read(set)
+	if err != nil { // each finds out by itself whether the error is its own
+		for _, w := range staying {
+			go h.catchUp(w)
+		}
+		staying = nil
+	}
+	took := time.Since(began)
+	time.Sleep(min(max(4*took, shortestRest), longestRest-took))
+	return staying
+}
+
+func (h *watchHub) catchUp(w *watcher) {
+	h.catching <- struct{}{}
+	staying, err := h.read(newWatcherSet([]*watcher{w}))
+	<-h.catching
+	switch {
+	case len(staying) == 0:
+	case pb.Is(err, pb.Code_TOO_OLD):
+		w.compact(max(pb.AsError(err).Earliest, w.position+1)+1, rpctypes.ErrCompacted.Error())
+	case err != nil:
+		h.stalled.add(w)
+	default:
+		h.place(w)
+	}
+}
+
+func (h *watchHub) retryStalled(set *watcherSet) (staying []*watcher) {
+	time.Sleep(longestRest)
+	silent := h.silent(h.ctx, set.spans)
+	for _, w := range set.watchers {
+		if len(keys.Overlapping(silent, w.span)) > 0 {
+			staying = append(staying, w)
+		} else {
+			h.place(w)
+		}
+	}
+	return staying
+}
+
+// stall is why a read was given up.
+type stall struct{ spans []*pb.Span }
+
+func (*stall) Error() string { return "some ranges do not answer" }
+
+// read brings a set of watchers towards the present, and returns those that have not gone elsewhere.
+func (h *watchHub) read(set *watcherSet) (staying []*watcher, err error) {
+	ctx, cancel := context.WithCancelCause(h.ctx)
+	defer cancel(nil)
+	var events atomic.Int64
+	guard := time.AfterFunc(stallAfter, func() {
+		for seen := int64(0); ctx.Err() == nil; sched.Sleep(ctx, sched.Real, stallAfter) {
+			if now := events.Load(); now != seen {
+				seen = now
+			} else if silent := h.silent(ctx, set.spans); len(silent) > 0 {
+				cancel(&stall{silent})
+			}
+		}
+	})
+	defer guard.Stop()
+	left, err := h.dispatch(ctx, set, &events)
+	stalled, isStall := errors.AsType[*stall](context.Cause(ctx))
+	for _, w := range set.watchers {
+		if left[w] {
+			continue
+		}
+		if w.pending, w.pendingBytes = nil, 0; isStall && len(keys.Overlapping(stalled.spans, w.span)) > 0 {
+			h.stalled.add(w)
+		} else {
+			staying = append(staying, w)
+		}
+	}
+	if isStall {
+		err = nil
+	}
+	return staying, err
+}
+
+// dispatch gives the watchers their changes up to now, and counts the feed's events. It returns the watchers that have
+// ended or been parked. Another goroutine may be reading for those already.
+func (h *watchHub) dispatch(ctx context.Context, set *watcherSet, events *atomic.Int64) (left map[*watcher]bool, _ error) {
+	cfg := feed.Config{Runtime: sched.Real, Router: h.node.Router(), Limits: watchLimits, Spans: set.spans}
+	cfg.Until = cfg.Router.Seen()
+	cfg.Start, left = feed.Watermark(cfg.Until), map[*watcher]bool{}
+	for _, w := range set.watchers {
+		cfg.Start.At = min(cfg.Start.At, w.position)
+	}
+	for event, err := range feed.Events(ctx, cfg) {
+		if events.Add(1); err != nil {
+			return left, err
+		}
+		hadLeft := len(left)
+		for _, v := range event.Writes {
+			set.eachWatching(v.Key, func(w *watcher) {
+				if !left[w] && !w.take(v) {
+					left[w] = true
+				}
+			})
+		}
+		for i := 0; event.IsWatermark() && i < len(set.watchers); i++ {
+			if w := set.watchers[i]; !left[w] && !w.advance(event.At) {
+				left[w] = true
+			}
+		}
+		// The rest of a large commit may be of use only to a watcher that has just left.
+		if len(left) == len(set.watchers) || len(left) > hadLeft && event.InsideCommit() {
+			break
+		}
+	}
+	return left, nil
+}
+
+// silent returns the part of some spans that cannot be read just now.
+func (h *watchHub) silent(ctx context.Context, spans []*pb.Span) (silent []*pb.Span) {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	router := h.node.Router()
+	division, err := router.Divide(ctx, spans)
+	if err != nil {
+		return spans
+	}
+	var mu sync.Mutex
+	now := router.Seen()
+	err = router.Ask(ctx, division, route.Question{
+		Request: func(spans []*pb.Span) *pb.Request {
+			return &pb.Request{Op: &pb.Request_Page{Page: &pb.Page{Spans: spans, At: now, Query: &pb.Page_Versions{Versions: &pb.VersionsQuery{From: now}}}}}
+		},
+		Take: func(a route.Answer) error {
+			if a.Err != nil {
+				mu.Lock()
+				defer mu.Unlock()
+				silent = append(silent, a.Spans...)
+			}
+			return nil
+		},
+	})
+	if err != nil {
+		return spans
+	}
+	return keys.Normalize(silent)
+}
