@@ -131,8 +131,8 @@ func TestPartitionsTogetherListEveryChangeOnce(t *testing.T) {
 			for _, e := range events {
 				s.same(byKey || len(e.Writes) == 2, true)
 				for _, w := range e.Writes {
-					seen[fmt.Sprint(w.Key, e.At)]++
-					s.same(seen[fmt.Sprint(w.Key, e.At)], 1)
+					seen[fmt.Sprint(e.At, string(w.Key))]++
+					s.same(seen[fmt.Sprint(e.At, string(w.Key))], 1)
 					owner, known := owners[string(w.Key)]
 					s.same(byKey && known && owner != index, false)
 					owners[string(w.Key)] = index

@@ -1,6 +1,7 @@
 package etcdapi
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -128,22 +129,31 @@ func (ws *watchStream) receiveAll() error {
 		if err := receiveNext(ws.ctx, ws.memory, req); err != nil {
 			return err
 		}
-		if create := req.GetCreateRequest(); create != nil {
-			if err := ws.create(create); err != nil {
-				return err
-			}
-			continue
+		if err := ws.handle(req); err != nil {
+			return err
 		}
-		ws.mu.Lock()
-		if req.GetProgressRequest() != nil && ws.progressWanted == 0 {
-			ws.progressWanted = ws.router.Seen()
-			ws.wakeSender()
-		} else if w := ws.watchers[req.GetCancelRequest().GetWatchId()]; w != nil && req.GetCancelRequest() != nil {
-			w.cancel(&etcd.WatchResponse{})
-		}
-		ws.mu.Unlock()
 	}
 	return context.Cause(ws.ctx)
+}
+
+func (ws *watchStream) handle(req *etcd.WatchRequest) error {
+	if create := req.GetCreateRequest(); create != nil {
+		return ws.create(create)
+	}
+	ws.mu.Lock()
+	defer ws.mu.Unlock()
+	switch {
+	case req.GetProgressRequest() != nil:
+		ws.progressWanted = cmp.Or(ws.progressWanted, ws.router.Seen())
+		ws.wakeSender()
+	case req.GetCancelRequest() != nil:
+		if w := ws.watchers[req.GetCancelRequest().WatchId]; w != nil {
+			w.cancel(&etcd.WatchResponse{})
+		}
+	default:
+		return unsupported("that kind of request to Watch")
+	}
+	return nil
 }
 
 // create starts a watcher, or refuses it. It returns an error only if the whole stream must end.

@@ -170,6 +170,7 @@ func TestEveryRPCRefusesWhoItShould(t *testing.T) {
 		etcd.KV_DeleteRange_FullMethodName:     users,
 		etcd.KV_Txn_FullMethodName:             users,
 		etcd.KV_Compact_FullMethodName:         administrators,
+		etcd.Watch_Watch_FullMethodName:        users,
 		etcd.Cluster_MemberList_FullMethodName: users,
 		etcd.Maintenance_Status_FullMethodName: users,
 		etcd.Maintenance_Alarm_FullMethodName:  users,
