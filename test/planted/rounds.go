@@ -12,6 +12,9 @@ func init() {
 		{name: "rounds: taking an echo for a round", scenario: "TestSlowPairStampsAboveWhatItMissed", edits: []edit{
 			{"kv/replica.awaitClocks", "order.Small()", "true"}, {"kv/replica.awaitClocks", "order.EchoSuffices()", "true"},
 		}},
+		{name: "rounds: none after a wait for the lease", scenario: nothingLogged + "AfterAWaitForTheLease", edits: []edit{
+			{"kv/replica.passOn", "r.awaitClocks(q)", "false"},
+		}},
 		{name: "rounds: acknowledging at once", scenario: nothingAcknowledged, edits: []edit{
 			{"cluster/node.inOrder", "m.rounds.Covered(at)", "true"},
 		}},

@@ -30,6 +30,9 @@ func (q *Request) crosses(span *pb.Span) bool {
 // A retry first concludes here, as if its conditions had failed. After that no leader of the anchor
 // accepts an earlier try, so the coordinator can treat it as a first.
 func (r *Replica) passOn(q *Request, t *pb.Txn, safe int64) (answered bool) {
+	if r.awaitClocks(q) { // it has not if the range had no lease when it arrived
+		return true
+	}
 	if err := r.checkOrder(t); err != nil {
 		return q.fail(err)
 	}
