@@ -4,7 +4,6 @@ import (
 	"context"
 
 	"github.com/ebbkv/ebb/internal/base/pb"
-	"github.com/ebbkv/ebb/internal/base/sched"
 )
 
 // Order is what a task needs in order to commit like a write: a Round before it stamps, and AwaitCover before it says so.
@@ -39,7 +38,10 @@ func (r *Rounds) await(ctx context.Context, w waiter) (result, error) {
 		last, err = got, failure
 		ended.Notify()
 	})
-	if !ended.Wait(ctx, sched.Forever) {
+	// Only retries are left to the loop, so that a node whose loop hangs on its disk can still tell the time.
+	r.Clock.Tick()
+	r.Flush()
+	if !ended.Wait(ctx, flightLife) {
 		return result{}, r.Unavailable()
 	}
 	return last, err

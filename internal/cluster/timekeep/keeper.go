@@ -17,6 +17,8 @@ type keeper struct {
 	// stands still between offers, which lets one round show that nothing above its own offer has been acknowledged.
 	highest int64
 	life    uint64
+	// firstLife is the one in which the process started. Config.Rejoined says nothing of a later one.
+	firstLife uint64
 }
 
 func (k *keeper) answer(offer *pb.RoundMessage) *pb.RoundMessage {
@@ -25,7 +27,7 @@ func (k *keeper) answer(offer *pb.RoundMessage) *pb.RoundMessage {
 	if a.Version = version(k.Epochs.Current()); a.Refusal != pb.RoundMessage_NONE {
 		return a
 	}
-	a.Clock, a.Physical, a.Rejoined = k.Clock.Now(), k.Clock.Physical(), k.Rejoined()
+	a.Clock, a.Physical, a.Rejoined = k.Clock.Now(), k.Clock.Physical(), k.Rejoined() && a.Life == k.firstLife
 	if k.life != a.Life {
 		k.life, k.highest = a.Life, a.Clock
 	}

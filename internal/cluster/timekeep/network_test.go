@@ -15,12 +15,13 @@ var began = time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
 // network is some nodes' rounds, whose messages and time a test moves by hand.
 type network struct {
 	sched.Runtime
-	t       *testing.T
+	t       testing.TB
 	now     time.Duration
 	draws   uint64
 	members []*pb.Node
 	nodes   []*node // by id, from 1
 	queue   []letter
+	latency time.Duration
 	// hold chooses the messages that go to held, and not to their addressee.
 	hold func(letter) bool
 	held []letter
@@ -30,6 +31,7 @@ type network struct {
 
 type letter struct {
 	from, to uint32
+	arrives  time.Duration
 	*pb.RoundMessage
 }
 
@@ -67,7 +69,7 @@ func epochOf(number uint64, keepers ...uint32) *pb.Epoch {
 	return e
 }
 
-func newNetwork(t *testing.T, size uint32, epoch *pb.Epoch) *network {
+func newNetwork(t testing.TB, size uint32, epoch *pb.Epoch) *network {
 	n := &network{t: t, now: time.Second, nodes: make([]*node, size+1), received: map[uint32]int{}, hold: func(letter) bool { return false }}
 	for id := uint32(1); id <= size; id++ {
 		n.members = append(n.members, &pb.Node{Id: id, Zone: string('a' + rune(id%3))})
@@ -82,13 +84,13 @@ func (n *network) start(id uint32, life uint64, epoch *pb.Epoch) *node {
 	self.Rounds = New(Config{
 		Runtime: n, Clock: clock, Self: id, Epochs: self, Nodes: func() []*pb.Node { return n.members },
 		Ceiling: func() int64 { return self.ceiling }, Rejoined: func() bool { return self.rejoined }, Neighbour: func() uint32 { return self.neighbour },
-		Send: func(to uint32, m *pb.RoundMessage) { n.queue = append(n.queue, letter{id, to, m}) }, Wake: func() { self.due = 0 },
+		Send: func(to uint32, m *pb.RoundMessage) { n.queue = append(n.queue, letter{id, to, n.now + n.latency, m}) }, Wake: func() { self.due = 0 },
 	})
 	n.nodes[id] = self
 	return self
 }
 
-// hop is how long each message takes.
+// hop is the step in which time moves, and so the least that a message takes.
 const hop = 100 * time.Microsecond
 
 // run calls Flush only when a node has asked for that, so a missing Wake shows as a wait.
@@ -97,9 +99,12 @@ func (n *network) run(limit time.Duration, done func() bool) {
 		arrived := n.queue
 		n.queue = nil
 		for _, l := range arrived {
-			if n.hold(l) {
+			switch {
+			case l.arrives > n.now:
+				n.queue = append(n.queue, l)
+			case n.hold(l):
 				n.held = append(n.held, l)
-			} else {
+			default:
 				n.deliver(l)
 			}
 		}

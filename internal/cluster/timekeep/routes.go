@@ -7,12 +7,13 @@ import (
 	"github.com/ebbkv/ebb/internal/base/pb"
 )
 
-const (
-	// directUpTo is the largest cluster in which every node is its own relay. journal/relays.md has the measurements.
-	directUpTo = 20
-	// standIns is how many relays a group has. The later ones serve only while the earlier are late.
-	standIns = 3
-)
+// directUpTo is the largest cluster in which every node is its own relay. With more, keeperShare would not leave each
+// a round at every beat of its loop. journal/relays.md has the measurements.
+// Only a benchmark changes it.
+var directUpTo = 32
+
+// standIns is how many relays a group has. The later ones serve only while the earlier are late.
+const standIns = 3
 
 // relayCount returns about how many relays a cluster has. The square root gives a keeper as many to answer as each has askers.
 func relayCount(nodes int) int {

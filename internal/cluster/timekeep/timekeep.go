@@ -53,7 +53,7 @@ type Config struct {
 	Nodes func() []*pb.Node
 	// Ceiling returns a time that the node's clock will pass after any restart, or 0 while it must take no offer.
 	Ceiling func() int64
-	// Rejoined reports whether the node's replicas have rejoined their ranges in this life.
+	// Rejoined reports whether the node's replicas have rejoined their ranges since the process started.
 	Rejoined func() bool
 	// Neighbour returns the node that last sent this one a packet, or 0.
 	Neighbour func() uint32
@@ -100,7 +100,7 @@ func (h *host) takeClock(m *pb.RoundMessage) {
 func New(cfg Config) *Rounds {
 	r := &Rounds{host: host{Config: cfg}}
 	r.keeper.host, r.relay.host, r.asker.host = &r.host, &r.host, &r.host
-	r.relay.lives = map[uint32]uint64{}
+	r.keeper.firstLife, r.relay.lives = cfg.Epochs.Life(), map[uint32]uint64{}
 	return r
 }
 

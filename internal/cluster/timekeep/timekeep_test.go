@@ -107,6 +107,8 @@ func TestSmallClusterCountsAKeeperThatHasRejoined(t *testing.T) {
 	n.nodes[2].rejoined = true
 	n.sleep(2 * longestRetry)
 	n.round(1)
+	n.nodes[2].life++ // it notices a revert
+	n.mustFail(n.begin(1, waiter{}), "node 3")
 }
 
 func TestKeeperRefuses(t *testing.T) {
@@ -200,7 +202,7 @@ func TestNeighbourRelaysForANodeThatReachesNoOther(t *testing.T) {
 }
 
 func TestWorkOfTheBusiestNodeIsBounded(t *testing.T) {
-	for _, size := range []uint32{directUpTo, 300, 1000} {
+	for _, size := range []uint32{uint32(directUpTo), 300, 1000} {
 		t.Run(fmt.Sprint(size), func(t *testing.T) {
 			n := newNetwork(t, size, sixKeepers())
 			const length = 50 * time.Millisecond

@@ -125,14 +125,26 @@ func logsAChange(message any) bool {
 	return false
 }
 
+// requireNothingLogged makes a call while every round is lost.
+func (c *cluster) requireNothingLogged(commit func() *check.Call) {
+	defer c.loseRoundsFrom(func(any) bool { return true })()
+	logged := false
+	c.ambush = func(_, _ string, message any) { logged = logged || logsAChange(message) }
+	if call := commit(); logged || call.Outcome == check.OK {
+		c.fail("scenario", "something was logged: %v; the call ended with %v", logged, call.Err)
+	}
+}
+
 func TestNothingIsLoggedBeforeARound(t *testing.T) {
+	playEachCommit(t, (*cluster).requireNothingLogged)
+}
+
+// A request that finds its leader without a lease joins the range's queue, and must still hear a round when it leaves that.
+func TestNothingIsLoggedBeforeARoundAfterAWaitForTheLease(t *testing.T) {
 	playEachCommit(t, func(c *cluster, commit func() *check.Call) {
-		defer c.loseRoundsFrom(func(any) bool { return true })()
-		logged := false
-		c.ambush = func(_, _ string, message any) { logged = logged || logsAChange(message) }
-		if call := commit(); logged || call.Outcome == check.OK {
-			c.fail("scenario", "something was logged: %v; the call ended with %v", logged, call.Err)
-		}
+		c.during(c.onAll(c.machines, c.pause), time.Second)
+		c.driver.After(20*time.Millisecond, c.onAll(c.machines, c.isolate))
+		c.requireNothingLogged(commit)
 	})
 }
 
@@ -180,8 +192,8 @@ func TestWritesGoOnBesideDeadNodes(t *testing.T) {
 		"two keepers of 5 nodes":  {5, keepers(2)},
 		"a keeper of 12 nodes":    {12, keepers(1)},
 		"two keepers of 12 nodes": {12, keepers(2)},
-		"two keepers of 30 nodes": {30, keepers(2)},
-		"every relay of 30 nodes": {30, func(c *cluster) []*machine { return c.addressees(pb.RoundMessage_ASK) }},
+		"two keepers of 36 nodes": {36, keepers(2)},
+		"every relay of 36 nodes": {36, func(c *cluster) []*machine { return c.addressees(pb.RoundMessage_ASK) }},
 		"the whole meta range of 12 nodes": {12, func(c *cluster) []*machine {
 			meta := c.admin.ask(c.machines[0], &pb.Request{Op: &pb.Request_Lookup{Lookup: &pb.Lookup{}}}).GetLookup().Meta.Range
 			return slices.DeleteFunc(slices.Clone(c.machines), func(m *machine) bool { return meta.Member(m.id) == nil })
@@ -210,7 +222,7 @@ func TestWritesGoOnBesideDeadNodes(t *testing.T) {
 
 // However many nodes write, the keepers hear only from the relays.
 func TestRoundsGoThroughFewRelays(t *testing.T) {
-	s := calm(30)
+	s := calm(36)
 	s.splitKeys = keySpace[1:]
 	play(t, s, func(c *cluster) {
 		c.driver.Sleep(time.Second)

@@ -27,6 +27,8 @@ const maxEvents = 20_000_000
 // Options choose a run and what it shows. Showing does not change the run.
 type Options struct {
 	Seed uint64
+	// Nodes, if set, is how many the cluster starts with, in the runs that do not need a certain number.
+	Nodes int
 	// Log, if set, gets the faults, the clients' calls and the nodes' logs, in true time.
 	Log io.Writer
 	// Messages adds every request, response and packet to Log.
@@ -69,6 +71,7 @@ func Run(opts Options) Result {
 	}
 	w.HiccupOdds = pick(w, 0, 0, 5000, 500)
 	s := randomShape(w)
+	s.nodes = cmp.Or(opts.Nodes, s.nodes)
 	if opts.Seed%8 == 4 {
 		s.nodes = pick(w, 2, 2, 3, 3, 4, 5)
 		return run(w, opts, s, func(c *cluster) { c.reshuffle(length, pick(w, gap, length)) })

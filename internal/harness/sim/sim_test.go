@@ -19,6 +19,19 @@ func TestSeeds(t *testing.T) {
 	}
 }
 
+// No seed by itself has enough nodes for relays.
+func TestSeedsWithRelays(t *testing.T) {
+	const nodes = 36
+	for seed := range share(4) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			if err := Run(Options{Seed: seed, Nodes: nodes}).Err; err != nil {
+				t.Fatalf("%v\nto see it: go run ./internal/harness/sim/seeds -v -nodes %d -seed %d", err, nodes, seed)
+			}
+		})
+	}
+}
+
 func TestASeedReplaysAndLeavesNothingRunning(t *testing.T) {
 	before, traces := runtime.NumGoroutine(), map[uint64]bool{}
 	for seed := range share(3) {

@@ -28,7 +28,7 @@ func (c *cluster) mustPut(a *actor, key string) *check.Txn {
 }
 
 func TestLaterWriteIsStampedLater(t *testing.T) {
-	for _, nodes := range []int{4, 5, 6, 12, 30} {
+	for _, nodes := range []int{4, 5, 6, 12, 36} {
 		t.Run(fmt.Sprint(nodes, " nodes"), func(t *testing.T) {
 			playSkewedOn(t, nodes, func(k *skew) {
 				first, second := k.writers()
@@ -200,7 +200,7 @@ func TestPausedLeaderOfThreeStampsAboveWhatItMissed(t *testing.T) {
 
 // Two of a range's three machines wake together, and nothing that they can see says that time has passed.
 func TestPausedMajorityStampsAboveWhatItMissed(t *testing.T) {
-	for _, nodes := range []int{5, 6, 30} {
+	for _, nodes := range []int{5, 6, 36} {
 		t.Run(fmt.Sprint(nodes, " nodes"), func(t *testing.T) {
 			playSkewedOn(t, nodes, func(k *skew) { k.wakeToAWrite(k.pair()...) })
 		})

@@ -22,6 +22,7 @@ import (
 var (
 	first       = flag.Uint64("seed", 1, "the first seed")
 	count       = flag.Uint64("n", 1, "how many seeds to run")
+	nodes       = flag.Int("nodes", 0, "how many nodes to start with, as a rule (default 2 to 7, by the seed)")
 	workers     = flag.Int("workers", runtime.GOMAXPROCS(0), "how many processes to run them in")
 	maxFailures = flag.Int("failures", 20, "stop after this many seeds have failed")
 	twice       = flag.Bool("twice", false, "run each seed twice, and fail unless it replays exactly")
@@ -70,7 +71,7 @@ func runHere(t *tally) error {
 	}
 	out := bufio.NewWriter(os.Stdout)
 	for seed := *first; seed < *first+*count && t.failed < *maxFailures; seed++ {
-		opts := sim.Options{Seed: seed, Messages: *messages}
+		opts := sim.Options{Seed: seed, Nodes: *nodes, Messages: *messages}
 		if *verbose || *messages {
 			opts.Log = out
 		}

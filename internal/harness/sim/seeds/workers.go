@@ -55,7 +55,7 @@ func startProcess() (*process, error) {
 	if err != nil {
 		return nil, err
 	}
-	p := &process{cmd: exec.Command(self, "-worker", fmt.Sprint("-twice=", *twice))}
+	p := &process{cmd: exec.Command(self, "-worker", fmt.Sprint("-twice=", *twice), fmt.Sprint("-nodes=", *nodes))}
 	p.cmd.Env, p.cmd.Stderr = append(os.Environ(), "GOMAXPROCS=1"), &p.stderr
 	if p.seeds, err = p.cmd.StdinPipe(); err != nil {
 		return nil, err
@@ -87,7 +87,7 @@ func (p *process) stop() {
 func serve() error {
 	seeds, reports := json.NewDecoder(os.Stdin), json.NewEncoder(os.Stdout)
 	for seeds.More() {
-		var opts sim.Options
+		opts := sim.Options{Nodes: *nodes}
 		if err := seeds.Decode(&opts.Seed); err != nil {
 			return err
 		}
