@@ -19,12 +19,8 @@ import (
 	"github.com/ebbkv/ebb/internal/harness/drill/traffic"
 )
 
-const (
-	// feedRate is the writes a second at which a feed's lag and its cost in latency are measured.
-	feedRate = 20_000
-	// feedRounds is how often the traffic is timed without a feed and then with one.
-	feedRounds = 3
-)
+// feedRounds is how often the traffic is timed without a feed and then with one.
+const feedRounds = 3
 
 var (
 	everyKey   = []client.Span{client.All()}
@@ -44,7 +40,7 @@ func (t *trial) feed(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(t.feedBesideWrites(ctx), t.watchLag(ctx), t.feedCatchUp(ctx, "scattered writes", from)); err != nil {
+	if err := errors.Join(t.feedBesideWrites(ctx, 20_000), t.feedBesideWrites(ctx, 50_000), t.watchLag(ctx), t.feedCatchUp(ctx, "scattered writes", from)); err != nil {
 		return err
 	}
 	if from, err = db.Now(ctx); err == nil {
@@ -61,11 +57,12 @@ func (t *trial) feed(ctx context.Context) error {
 }
 
 // feedBesideWrites alternates steps without a feed and with a feed of every key, under the same writes.
-func (t *trial) feedBesideWrites(ctx context.Context) error {
+func (t *trial) feedBesideWrites(ctx context.Context, rate float64) error {
 	var lag latency.Stats
 	cores := map[string]float64{}
-	run := t.checked.Start(ctx, offered(onlyWrites, feedRate), "warming")
+	run := t.checked.Start(ctx, offered(onlyWrites, rate), "warming")
 	defer run.Stop()
+	_ = traffic.Sleep(ctx, t.step)
 	for round := range 2 * feedRounds {
 		phase := []string{"without", "with"}[round%2]
 		following, stop := context.WithCancel(ctx)
@@ -83,13 +80,13 @@ func (t *trial) feedBesideWrites(ctx context.Context) error {
 	}
 	log := run.Stop()
 	for _, phase := range []string{"without", "with"} {
-		name := fmt.Sprintf("%d writes/s %s a feed: ", feedRate, phase)
+		name := fmt.Sprintf("%.0f writes/s %s a feed: ", rate, phase)
 		t.report(name+"p50, ms", log.Phase(phase).Writes.Millis(50))
 		t.report(name+"p99, ms", log.Phase(phase).Writes.Millis(99))
 		t.report(name+"the nodes' cores", cores[phase])
 	}
-	t.report("Feed: the watermark's lag at p50, ms", lag.Reads.Millis(50))
-	t.report("Feed: the watermark's lag at p99, ms", lag.Reads.Millis(99))
+	t.report(fmt.Sprintf("%.0f writes/s: the watermark's lag at p50, ms", rate), lag.Reads.Millis(50))
+	t.report(fmt.Sprintf("%.0f writes/s: the watermark's lag at p99, ms", rate), lag.Reads.Millis(99))
 	return nil
 }
 
