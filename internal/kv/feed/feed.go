@@ -30,6 +30,7 @@ const retryPause = 200 * time.Millisecond
 // Limits are sizes in bytes, as Size counts them.
 type Limits struct {
 	// Window is what a window aims to hold. It may hold twice as much while it is read.
+	// With less than the usual, a commit that is too large for a window is read a page at a time.
 	Window int
 	// A transaction or a rewind is divided into events of about these sizes.
 	Transaction, Rewind int
@@ -174,7 +175,7 @@ func (r *reader) stream(ctx context.Context, commit pb.CommitKey) error {
 	}
 	if len(spans) > 0 {
 		q := &pb.VersionsQuery{From: commit.At - 1, Previous: true, Partition: r.Partition}
-		for page, err := range r.Router.Versions(ctx, spans, commit.At, q) {
+		for page, err := range r.Router.Versions(ctx, spans, commit.At, q, route.ReadOptions{Narrow: r.Limits.Window < UsualLimits.Window}) {
 			for _, v := range page.GetKeyVersions().GetVersions() {
 				if order := v.Commit().Compare(commit); order > 0 {
 					lastAtItsTime = false
