@@ -39,8 +39,6 @@ type detours struct {
 	byNode map[uint32]*detour
 	// latest is the relay that was last found. One that reaches a node often reaches the others.
 	latest target
-	// onLoss, if set, is told when a node goes out of reach.
-	onLoss func()
 }
 
 type detour struct {
@@ -75,13 +73,6 @@ func lostTouch(resp *pb.Response, relayed bool) bool {
 	return resp.Error != nil && (resp.Clock == 0 || relayed) && (misaddressed(resp.Error) || resp.Error.Code == pb.Code_INTERRUPTED)
 }
 
-// OnLostTouch has f called whenever a node that was in reach fails to answer. f must neither block nor use the router.
-func (r *Router) OnLostTouch(f func()) {
-	r.detours.mu.Lock()
-	defer r.detours.mu.Unlock()
-	r.detours.onLoss = f
-}
-
 // seekPath looks for a path to a node, in the background. It reports whether the last search found none.
 // peers are the other replicas of a range that the node may lead, for then it is in touch with one of them.
 func (r *Router) seekPath(node uint32, peers []*pb.Member) (foundNone bool) {
@@ -94,9 +85,7 @@ func (r *Router) seekPath(node uint32, peers []*pb.Member) (foundNone bool) {
 			ds.byNode = map[uint32]*detour{}
 		}
 		ds.byNode[node] = d
-		if ds.count.Add(1); ds.onLoss != nil {
-			ds.onLoss()
-		}
+		ds.count.Add(1)
 	}
 	if r.rt.Mono() >= d.nextSearch {
 		r.startSearch(node, d, peers)

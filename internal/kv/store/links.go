@@ -137,10 +137,6 @@ type linkWatch struct {
 	known   links
 	testing map[uint32]bool
 
-	// alarmed says that a request has been lost. Those have every link tested, but not before nextAlarm.
-	alarmed   atomic.Bool
-	nextAlarm time.Duration
-
 	ended   sched.Signal
 	mu      sync.Mutex
 	results []linkResult
@@ -153,17 +149,9 @@ type linkResult struct {
 
 func (s *Store) watchLinks() {
 	w := &linkWatch{Store: s, testing: map[uint32]bool{}, ended: s.rt.NewSignal()}
-	s.cfg.Router.OnLostTouch(func() {
-		w.alarmed.Store(true)
-		w.ended.Notify()
-	})
 	for turn, due := int(s.cfg.Node), s.rt.Mono()+testEvery; s.ctx.Err() == nil; {
 		if w.ended.Wait(s.ctx, max(0, due-s.rt.Mono())) {
 			w.takeResults()
-		}
-		if w.alarmed.Swap(false) && s.rt.Mono() >= w.nextAlarm {
-			w.nextAlarm = s.rt.Mono() + 2*testEvery
-			w.start(s.testLink, slices.DeleteFunc(slices.Clone(w.nodes), func(node uint32) bool { return !w.known[node].quiet() })...)
 		}
 		if s.rt.Mono() < due {
 			continue
