@@ -124,14 +124,14 @@ func (p *Pool) dial(ctx context.Context, address string) (dialled, error) {
 }
 
 func (p *Pool) dialTCP(ctx context.Context, address string) (dialled, error) {
-	dialer := net.Dialer{KeepAlive: -1}
+	dialer := net.Dialer{KeepAlive: -1, Control: p.segmentControl(address)}
 	if p.config.Source != nil {
 		dialer.LocalAddr = &net.TCPAddr{IP: p.config.Source}
 	}
 	d, _, err := firstOf(ctx, math.MaxInt, synEvery, func(ctx context.Context, _ int) (dialled, error) {
 		conn, err := dialer.DialContext(ctx, "tcp", address)
 		if _, mismatch := errors.AsType[*net.AddrError](err); mismatch { // one end is IPv4 and the other IPv6, so the kernel picks the source
-			conn, err = (&net.Dialer{KeepAlive: -1}).DialContext(ctx, "tcp", address)
+			conn, err = (&net.Dialer{KeepAlive: -1, Control: dialer.Control}).DialContext(ctx, "tcp", address)
 		}
 		tcp, _ := conn.(*net.TCPConn)
 		return dialled{TCPConn: tcp}, err

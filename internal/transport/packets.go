@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"context"
 	"sync"
 	"time"
 
@@ -109,6 +110,7 @@ func (n *neighbour) run() {
 				home.service.watch(l.conn, func() {})
 			}
 			closeWhenIdle(l.conn)
+			n.pool.noteEnd(n.address, context.Cause(l.conn.ctx))
 		} else {
 			time.Sleep(redialAfter)
 		}

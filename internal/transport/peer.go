@@ -192,6 +192,7 @@ func (p *peer) run() {
 			time.Sleep(p.pool.redialPause(now() - lost))
 		} else if cause := p.serve(c); cause != nil {
 			lost = now()
+			p.pool.noteEnd(p.address, cause)
 			p.disconnect(p.pool.refusal(p.address, cause), errors.Is(cause, errSilent), false)
 		}
 		if p.retire() {

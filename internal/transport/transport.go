@@ -66,6 +66,7 @@ type Pool struct {
 	neighbours  sync.Map // address to *neighbour
 	accepted    sync.Map // address to the *link that the neighbour there has dialled
 	narrow      sync.Map // the addresses that were last reached in lockstep
+	stalled     sync.Map // address to when its connection last fell silent
 	dialLimiter dialLimiter
 	home        atomic.Pointer[home]
 	// cluster is the one that a client's requests name, once they do.
