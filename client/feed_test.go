@@ -186,6 +186,8 @@ func TestNamedFeedHoldsItsHistoryUntilItIsConsumed(t *testing.T) {
 	s.fails(err, client.ErrConflict)
 	_, err = s.AddFeed(ctx, client.FeedSettings{Name: "warehouse", Spans: s.all()}, 0)
 	s.fails(err, client.ErrConflict)
+	_, err = s.AddFeed(ctx, client.FeedSettings{Name: "early", Spans: s.all()}, last.Add(time.Hour))
+	s.fails(err, client.ErrFuture)
 	_, err = s.OpenFeed(ctx, "warehouse", client.WholeFeed)
 	s.fails(err, client.ErrInvalid)
 	s.fails(s.Unpin(ctx, "change-feed/warehouse"), client.ErrInvalid)

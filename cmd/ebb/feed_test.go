@@ -38,6 +38,11 @@ func TestFeed(t *testing.T) {
 		t.Error("no node reports the feed's lag")
 	}
 
+	s.run("ebb feeds remove copy; ebb put invoice/1 5")
+	s.run("%s", strings.Replace(blocks(t, "feed.md", "sh")[0], "jq -r .resolved", `sed 's/.*"resolved":"\([0-9]*\)".*/\1/'`, 1))
+	s.run("cat invoices.jsonl changes.jsonl").says("invoice/1", `"type":"resolved"`)
+	s.run("ebb feeds remove copy; ebb feeds add copy --all")
+
 	// An interrupt is how a feed without an end is meant to stop, and it saves the cursor.
 	s.run(`ebb feed --name copy > live & ebb put c 3; until grep -q ^c live; do sleep 0.05; done; kill -TERM $!; wait $!`)
 	s.run("ebb feed --name copy --until now").prints("")

@@ -165,7 +165,7 @@ func endOfFeed(ctx context.Context, opts client.FeedOptions, err error) error {
 func (a *app) printFeed(events iter.Seq2[client.FeedEvent, error], printed func(client.FeedCursor) error) (last client.FeedCursor, _ error) {
 	for event, err := range events {
 		if err == nil {
-			_, err = a.stdout.Write(a.appendFeedEvent(a.stdout.AvailableBuffer(), event))
+			err = a.printFeedEvent(event)
 		}
 		if err == nil && event.Kind == client.FeedResolved { // the feed may now wait
 			err = a.stdout.Flush()
@@ -178,6 +178,16 @@ func (a *app) printFeed(events iter.Seq2[client.FeedEvent, error], printed func(
 		}
 	}
 	return last, nil
+}
+
+// printFeedEvent never leaves half of an event in the buffer, so a kill does not cut a line that the next run would append to.
+func (a *app) printFeedEvent(event client.FeedEvent) error {
+	lines := a.appendFeedEvent(a.stdout.AvailableBuffer(), event)
+	if len(lines) > a.stdout.Available() {
+		_ = a.stdout.Flush() // an error sticks, and Write returns it
+	}
+	_, err := a.stdout.Write(lines)
+	return err
 }
 
 func (a *app) appendFeedEvent(dst []byte, event client.FeedEvent) []byte {

@@ -57,6 +57,8 @@ func (tx *Tx) createFeed(f *pb.Feed) error {
 		return err
 	case len(others) >= keys.MaxFeeds:
 		return pb.Errorf(pb.Code_LIMIT, "the cluster has its limit of %d named feeds; remove some", keys.MaxFeeds)
+	case f.Resolved > tx.Now()+time.Second.Microseconds():
+		return pb.Errorf(pb.Code_FUTURE, "%s is in the future: the cluster's time is %s", hlc.Format(f.Resolved), hlc.Format(tx.Now()))
 	case f.Resolved+f.MaxLag < tx.Now():
 		return pb.Errorf(pb.Code_INVALID, "a feed that starts at %s is already past its greatest lag; allow a longer one", hlc.Format(f.Resolved))
 	}

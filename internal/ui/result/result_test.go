@@ -37,6 +37,7 @@ func TestAppendedItemsMatchTheirTypes(t *testing.T) {
 		if err := id.UnmarshalText([]byte("9-00000000000000a2")); err != nil {
 			t.Fatal(err)
 		}
+		describes[FeedEvent](t, AppendFeedEvent(nil, client.FeedEvent{At: 9, Writes: []client.Change{change}, More: true, Transaction: id, Total: 3, Rewind: 4, RewoundTo: 5}))
 		describes[Transaction](t, AppendTransaction(nil, client.Transaction{ID: id, At: 9, Tag: "v2", Writes: []client.TransactionWrite{
 			{Key: b, Version: add, InForce: true, Cause: add}, {Span: &client.Span{Start: b, End: b}},
 		}}))
