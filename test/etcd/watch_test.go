@@ -142,6 +142,17 @@ func TestWatch(t *testing.T) {
 			}
 		}
 	})
+	t.Run("more watchers of one revision than there is memory for", func(t *testing.T) {
+		var watches []clientv3.WatchChan
+		for range 40 {
+			watches = append(watches, watching(t, kv, "popular"))
+		}
+		must(kv.Put(ctx, "popular", strings.Repeat("x", 1<<20)))
+		must(kv.Put(ctx, "popular", "y"))
+		for _, watch := range watches {
+			wantEvents(t, watch, "CREATE popular >xxxxxxxxx", "PUT popular >y")
+		}
+	})
 	t.Run("many watchers", func(t *testing.T) {
 		var watches []clientv3.WatchChan
 		var ops []clientv3.Op

@@ -174,7 +174,7 @@ func (h *watchHub) read(set *watcherSet) (staying []*watcher, err error) {
 		if left[w] {
 			continue
 		}
-		if w.pending, w.pendingBytes = nil, 0; isStall && len(keys.Overlapping(stalled.spans, w.span)) > 0 {
+		if w.pending.drain(); isStall && len(keys.Overlapping(stalled.spans, w.span)) > 0 {
 			h.stalled.add(w)
 		} else {
 			staying = append(staying, w)
@@ -192,8 +192,9 @@ func (h *watchHub) dispatch(ctx context.Context, set *watcherSet, events *atomic
 	cfg := feed.Config{Runtime: sched.Real, Router: h.node.Router(), Limits: watchLimits, Spans: set.spans}
 	cfg.Until = cfg.Router.Seen()
 	cfg.Start, left = feed.Watermark(cfg.Until), map[*watcher]bool{}
+	var pendingBytes int64
 	for _, w := range set.watchers {
-		cfg.Start.At = min(cfg.Start.At, w.position)
+		cfg.Start.At, w.pending = min(cfg.Start.At, w.position), pendingEvents{shared: &pendingBytes}
 	}
 	for event, err := range feed.Events(ctx, cfg) {
 		if events.Add(1); err != nil {

@@ -35,9 +35,39 @@ type watcher struct {
 	// Only the watcher's reader changes them, with the stream's mutex held.
 	position, told int64
 
-	// pending has the events after position that have been read so far, and pendingBytes their size.
-	pending      []*mvccpb.Event
-	pendingBytes int64
+	pending pendingEvents
+}
+
+// pendingEvents are those after a watcher's position that have been read so far.
+//
+// A thousand watchers of one prefix would each gather the whole of a large rewind. So the watchers of one read share a
+// limit. One that finds it reached drops its events and only counts them, to learn whether they could ever be sent.
+type pendingEvents struct {
+	events []*mvccpb.Event
+	// bytes is their size, and revision the last one's, even if they have been dropped.
+	bytes, revision int64
+	dropped         bool
+	// shared is the size of the events that all the read's watchers hold.
+	shared *int64
+}
+
+func (p *pendingEvents) add(e *mvccpb.Event, sharedLimit int64) {
+	if p.bytes, p.revision = p.bytes+sizeOfEvent(e), e.Kv.ModRevision; p.dropped {
+		return
+	}
+	p.events, *p.shared = append(p.events, e), *p.shared+sizeOfEvent(e)
+	if *p.shared > sharedLimit {
+		p.events, p.dropped, *p.shared = nil, true, *p.shared-p.bytes
+	}
+}
+
+// drain returns what is pending, and leaves nothing.
+func (p *pendingEvents) drain() pendingEvents {
+	drained := *p
+	if *p = (pendingEvents{shared: p.shared}); !drained.dropped {
+		*p.shared -= drained.bytes
+	}
+	return drained
 }
 
 func (ws *watchStream) newWatcher(req *etcd.WatchCreateRequest) (*watcher, error) {
@@ -85,13 +115,15 @@ func (w *watcher) take(v *pb.KeyVersion) bool {
 	if event == nil {
 		return true
 	}
-	if w.pendingBytes >= responseBytes && w.pending[len(w.pending)-1].Kv.ModRevision < v.At && !w.advance(v.At-1) {
+	if w.pending.bytes >= responseBytes && w.pending.revision < v.At && !w.advance(v.At-1) {
 		return false
 	}
-	w.pending, w.pendingBytes = append(w.pending, event), w.pendingBytes+sizeOfEvent(event)
+	largest := w.stream.memory.LargestAnswer()
+	w.pending.add(event, largest)
 	// A client can resume only between revisions, so one must be sent whole. A rewind's may be of any size.
 	// Clients answer "compacted" by reading their keys afresh, which is the right thing to do then.
-	if w.pendingBytes > w.stream.memory.LargestAnswer() {
+	if w.pending.bytes > largest {
+		w.pending.drain()
 		w.compact(v.At+1, "ebb: the revision has too many changes to send; read the keys again, and watch from there")
 		return false
 	}
@@ -123,26 +155,25 @@ func sizeOfEvent(e *mvccpb.Event) int64 {
 	return int64(eventBytes + len(e.Kv.Key) + len(e.Kv.Value) + len(e.PrevKv.GetKey()) + len(e.PrevKv.GetValue()))
 }
 
-// advance queues the pending events, which are all that the watcher has up to a timestamp. If its client is too slow for
+// advance queues the pending events, which are all that the watcher has up to a timestamp. If there is no room for
 // them, it is parked where it was instead, to read them again later. So a slow client holds up no other, and loses nothing.
 func (w *watcher) advance(to int64) bool {
-	ws, events, size := w.stream, w.pending, w.pendingBytes
-	w.pending, w.pendingBytes = nil, 0
+	ws, pending := w.stream, w.pending.drain()
 	ws.mu.Lock()
 	defer ws.mu.Unlock()
 	switch {
 	case w.ended.Load():
 		return false
-	case len(events) == 0:
+	case pending.bytes == 0:
 		if w.ProgressNotify && to-w.told >= progressEvery && len(ws.outbox) < maxOutboxResponses {
 			w.post(&etcd.WatchResponse{}, to, 0)
 		}
-	case ws.outboxBytes >= maxOutboxBytes || !ws.memory.GrowAnswer(0, size):
+	case pending.dropped || ws.outboxBytes >= maxOutboxBytes || !ws.memory.GrowAnswer(0, pending.bytes):
 		ws.parked = append(ws.parked, w)
 		ws.wakeSender()
 		return false
 	default:
-		w.postEvents(events, to)
+		w.postEvents(pending.events, to)
 	}
 	w.position = max(w.position, to)
 	return true
