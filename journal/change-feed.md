@@ -1,0 +1,64 @@
+# The change feed polls windows of time
+
+## The problem
+
+Nothing told a cache, a warehouse or a mailer what had been written. After a repair, the database was right and every copy of it was wrong.
+`diff` could not serve: it gives only each key's first and last version in an interval, with no order and no transactions.
+
+The targets were 100,000 changes a second for one consumer and 250,000 for four, a watermark under 500 ms behind at p99, and a cost to writes of under 5%.
+
+## Push or poll
+
+**Pushing from each range's leader** was not built. It needs a registration for each consumer on each range, which must survive splits, moves and elections. It needs a scan to catch up
+as well as the stream, and a rule for joining the two. It needs a watermark for each range that accounts for prepared transactions. A rewind logs one marker and no versions, so its changes
+would have to be read anyway. So would each write's previous value.
+
+**Polling** reads the versions in (A, B] as an ordinary read as of B. Everything that makes such a read right already exists and is tested: it waits for locks, refuses collected history, and succeeds only
+if its pages cover every key. Catching up and following are one piece of code, and nodes keep nothing. It costs half an interval of lag, and a seek for each change.
+The index of changes finds the keys, one request covers all of a node's ranges, and a range with no write since A answers without opening a reader.
+
+Polling met the targets for rate and lag at its first measurement, so there was no reason to build the other. [Performance](../docs/performance.md#change-feeds) has the figures.
+
+`Replica.Closed` looks like a watermark and is not one: it counts time that no follower has confirmed, and a lock may still commit below it. The end of a read that succeeded has neither fault.
+
+## Order by time from storage that is ordered by key
+
+Nothing in a window can be yielded until every range has answered, so a window must fit in memory. Its size is not known beforehand.
+
+| Option | Why or why not |
+|---|---|
+| Halve a window that overflows, and read it again | A rewind of 3 million keys is at one microsecond. From a window of a second that is 20 halvings, each reading a full budget. |
+| Have the nodes page by time | The index has gaps after a restart, a split or a rewind, and the fallback is by key. It would need two readers. |
+| **Keep the earliest commits as pages arrive** | Chosen. On overflow the window sorts, drops its later half, and asks from then on only for commits before the first one dropped. Nothing that is kept is read twice. |
+
+A commit that is too large by itself is then known to be the next one, and is streamed in key order. That takes two passes over it on the nodes, of which the first sends almost nothing.
+A third would be needed to find commits that share its timestamp, unless the second has seen that there are none, so the stream notes that.
+
+Commits with one timestamp are ordered by client and sequence. Ordering them by first key would save the first pass. But a cursor inside such a commit could then be resumed only by reading it again from its
+start, which is quadratic for a consumer that resumes after every page.
+
+A commit is divided into events by the size of its writes alone, and never where a window or a page ended. So every resumption gives the same events.
+
+## Sharing a feed
+
+Giving each consumer a span of keys needs split points, and follows skew badly. Dealing out windows in turn makes a consumer that is a day behind read each slice of its own apart.
+A hash of the timestamp, or of the key, is tested in the index before any seek. So four consumers do no more seeks than one, and windows stay free to grow.
+With the hash of the timestamp, a rewind goes to one consumer, so four read it no faster than one does.
+
+## Named feeds
+
+Cursors are stored outside the records that every node hears of, because they change every second. The pin is among those records, so it moves at most once a minute.
+
+The first draft of the pin's expiry had a fault, found while writing the simulator's consumer. The expiry counts from the time that the pin holds, so that a slow consumer cannot fill the disks.
+After an outage longer than the greatest lag, the consumer's first save would have replaced a pin that paced time was keeping alive with one that had already expired. A pin now stays due no sooner than it was.
+
+## The versions reader, and copies
+
+The reader also gives what a backup needs. Its test replaces a replica with a copy in the middle of a random run of filtered rewinds and undos, and compares every later plan with the model.
+
+It failed at once. `History.Load` was known to leave out the writes that a rewind switched while the marker is unsettled. It also leaves them out for a *settled* version, if a later marker has put the key's
+versions in the cache. The copy then held a filtered rewind that looked like a plain one, and a later repair was wrong by one add. `LoadSettled` reads past the cache.
+
+## Checks
+
+The simulator seldom gives two commits one timestamp, so `TestResumingAnywhereGivesTheSameEvents` uses a made-up history in which most timestamps have several.
