@@ -97,15 +97,18 @@ func (p *pager) fix(at *client.Timestamp, member string, t Time) (err error) {
 func (p *pager) wanted() int { return p.limit + 1 }
 
 // fill makes a page of Ts from the items of a listing. resume notes in the cursor the item that the next page starts with.
+// An item for which encode appends nothing is left out, but counts towards the limit.
+//
+// The listing must have the limit p.wanted(). Without one it reads far ahead, and would take much of the node's memory.
 func fill[T, Item any](p *pager, items iter.Seq2[Item, error], encode func([]byte, Item) []byte, resume func(Item)) (*Page[T], error) {
 	page, size, held := &Page[T]{Complete: true}, int64(0), int64(0)
 	defer func() { p.Memory.HoldAnswer(-held) }()
-	var buf []byte
+	buf, left := []byte(nil), p.limit
 	for item, err := range items {
 		if err != nil {
 			return nil, err
 		}
-		if len(page.Items) == p.limit || size >= pageBytes {
+		if left--; left < 0 || size >= pageBytes {
 			resume(item)
 			page.Complete = false
 			break
@@ -117,7 +120,9 @@ func fill[T, Item any](p *pager, items iter.Seq2[Item, error], encode func([]byt
 			held, buf = size, make([]byte, 0, pieceBytes+pieceBytes/8)
 		}
 		start := len(buf)
-		buf = encode(buf, item)
+		if buf = encode(buf, item); len(buf) == start {
+			continue
+		}
 		page.Items, size = append(page.Items, buf[start:len(buf):len(buf)]), size+int64(len(buf)-start)
 	}
 	if page.AsOf = p.At; page.Complete {

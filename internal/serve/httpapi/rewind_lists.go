@@ -111,19 +111,23 @@ func (in *PreviewListRequest) lists(c *call) (*rewindLists, error) {
 }
 
 func (p *pager) changes(s *rewindLists, opts client.ChangeOptions) (*Page[result.Change], error) {
-	opts.Start = p.Key
-	return fill[result.Change](p, view.Rewound(s.changes(opts).All()), result.AppendRewindChange, func(next client.Change) { p.Key = next.Key })
+	opts.Start, opts.Limit = p.Key, p.wanted()
+	return fill[result.Change](p, s.changes(opts).All(), func(dst []byte, c client.Change) []byte {
+		if c, listed := view.Rewound(c); listed {
+			return result.AppendRewindChange(dst, c)
+		}
+		return dst
+	}, func(next client.Change) { p.Key = next.Key })
 }
 
 func (p *pager) conflicts(s *rewindLists) (*Page[result.Conflict], error) {
-	unsettled := func(yield func(view.Conflict, error) bool) {
-		for c, err := range s.conflicts(s.changes(client.ChangeOptions{ConflictsOnly: true, Start: p.Key}).All()) {
-			if (err != nil || !c.Settled) && !yield(c, err) {
-				return
-			}
+	all := s.conflicts(s.changes(client.ChangeOptions{ConflictsOnly: true, Start: p.Key, Limit: p.wanted()}).All())
+	return fill[result.Conflict](p, all, func(dst []byte, c view.Conflict) []byte {
+		if c.Settled {
+			return dst
 		}
-	}
-	return fill[result.Conflict](p, unsettled, result.AppendConflict, func(next view.Conflict) { p.Key = next.Key })
+		return result.AppendConflict(dst, c)
+	}, func(next view.Conflict) { p.Key = next.Key })
 }
 
 func (p *pager) transactions(s *rewindLists) (*Page[result.Transaction], error) {

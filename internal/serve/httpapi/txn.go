@@ -133,7 +133,7 @@ func (c *call) txn(in *TxnRequest, key string) (*TxnResult, error) {
 	out := &TxnResult{Txn: result.TxnOf(done, added), Replayed: done.Replayed}
 	if done.Reads != nil {
 		var readErr error
-		out.Reads, readErr = c.collect(done.Reads)
+		out.Reads, readErr = c.collect(t.Reads, done.ReadAt)
 		err = cmp.Or(err, readErr)
 	}
 	if err == nil {
@@ -147,13 +147,15 @@ func (c *call) txn(in *TxnRequest, key string) (*TxnResult, error) {
 }
 
 // collect returns the rows that a transaction has read, which must fit one page.
-func (c *call) collect(rows *client.Listing[client.Row]) ([]result.Encoded[result.Row], error) {
-	page, err := fill[result.Row](&pager{call: c, limit: longestPage}, rows.All(), result.AppendRow, func(client.Row) {})
+func (c *call) collect(spans []client.Span, at client.Timestamp) ([]result.Encoded[result.Row], error) {
+	p := &pager{call: c, limit: longestPage}
+	rows := c.DB.Scan(c.ctx, spans, client.ScanOptions{At: at, Limit: p.wanted()})
+	page, err := fill[result.Row](p, rows.All(), result.AppendRow, func(client.Row) {})
 	if err != nil {
 		return nil, err
 	}
 	if !page.Complete {
-		return nil, problemf(codeLimit, "the transaction's reads are too many for one answer; scan them as of %v", rows.At())
+		return nil, problemf(codeLimit, "the transaction's reads are too many for one answer; scan them as of %v", at)
 	}
 	return append([]result.Encoded[result.Row]{}, page.Items...), nil
 }
