@@ -132,6 +132,8 @@ type FeedOptions struct {
 	Partition FeedPartition
 	// Interval replaces DefaultFeedInterval.
 	Interval time.Duration
+	// WindowBytes, if positive, replaces the 32 MiB of changes that the feed aims to read at a time. It may hold twice that.
+	WindowBytes int
 	// Stalled, if set, is told each time that the feed goes on waiting for ranges that did not answer in time.
 	Stalled func(error)
 }
@@ -174,6 +176,8 @@ func (c *Client) feedConfig(ctx context.Context, spans []Span, opts FeedOptions)
 	cfg = feed.Config{Runtime: c.rt, Router: c.router, Limits: feed.UsualLimits, Interval: cmp.Or(opts.Interval, DefaultFeedInterval)}
 	if c.rt != sched.Real {
 		cfg.Limits = feed.SmallLimits
+	} else if opts.WindowBytes > 0 {
+		cfg.Limits.Window = opts.WindowBytes
 	}
 	if opts.Interval < 0 || opts.From.wire() < 0 || opts.Until.wire() < 0 {
 		return cfg, 0, errorf(ErrInvalid, "a feed's start, end or interval is negative")

@@ -50,8 +50,23 @@ def load() -> None:
             done.set()
 
     threading.Thread(target=await_end, daemon=True).start()
-    with ThreadPoolExecutor(8) as pool:
-        list(pool.map(work, [f"load/{worker}" for worker in range(8)]))
+    with ThreadPoolExecutor(9) as pool:
+        following = pool.submit(follow, db.timestamp())
+        try:
+            list(pool.map(work, [f"load/{worker}" for worker in range(8)]))
+        finally:
+            db.put("end", "")
+        following.result()
+
+
+def follow(since: str) -> None:
+    """Want the feed to have each add once, until the key "end" is written."""
+    writes = (write for event in db.feed(since, key=["end", "total"]) for write in event.get("writes", []))
+    for adds, write in enumerate(writes):
+        if write["key"] == "end":
+            assert db.get("total")["value"] == str(adds)
+            return
+        assert write["after"]["value"] == str(adds + 1)
 
 
 {"incident": incident, "load": load}[sys.argv[1]]()

@@ -1,9 +1,9 @@
 import { randomUUID } from "node:crypto";
 import { Batcher } from "./batch.js";
 import { withQuery } from "./bytes.js";
-import { EbbError } from "./error.js";
+import { EbbError, unanswered } from "./error.js";
 import { type Connection, Nodes, type Request } from "./nodes.js";
-import { resend } from "./resend.js";
+import { mayPass, resend } from "./resend.js";
 import type {
   Bytes,
   Change,
@@ -144,6 +144,55 @@ export class Ebb {
     return this.#read("/v1/activity", query);
   }
 
+  /**
+   * Yields every committed change once, in order, and resumes at another node if one fails. It ends only at `until`.
+   * If no node serves it within the client's timeout it throws, and can be started again from the last cursor.
+   */
+  async *feed(query: Query<"feed">): AsyncGenerator<Schemas["FeedEvent"]> {
+    const rest = { ...query }; // every try must name the same moments
+    if (!rest.name && rest.cursor === undefined) rest.from = await this.timestamp(rest.from);
+    if (rest.until) rest.until = await this.timestamp(rest.until);
+    for (;;) {
+      const { events, first } = await resend(this.#timeoutMs, false, async () => {
+        const events = this.#feedOnce(rest);
+        return { events, first: await events.next() };
+      });
+      try {
+        for (let next = first; !next.done; next = await events.next()) {
+          rest.cursor = next.value.cursor;
+          yield next.value;
+        }
+        return;
+      } catch (error) {
+        if (!mayPass(error)) throw error;
+      } finally {
+        await events.return(undefined);
+      }
+    }
+  }
+
+  addFeed(feed: Schemas["FeedRequest"]): Promise<Schemas["Feed"]> {
+    return this.#ask(true, post("/v1/feeds", feed));
+  }
+
+  feeds(): AsyncGenerator<Schemas["Feed"]> {
+    return this.#list("/v1/feeds", {});
+  }
+
+  removeFeed(name: string): Promise<void> {
+    return this.#release("/v1/feeds", name);
+  }
+
+  /** Becomes the consumer of a named feed. An earlier consumer can then no longer save. */
+  openFeed(feed: Schemas["OpenFeedRequest"]): Promise<Schemas["FeedProgress"]> {
+    return this.#ask(true, post("/v1/feeds/open", feed));
+  }
+
+  /** Records that the events of an opened feed have been dealt with, up to a cursor. */
+  async saveFeed(opened: Schemas["FeedProgress"], cursor: string): Promise<void> {
+    await this.#ask(true, post("/v1/feeds/save", { ...opened, cursor }));
+  }
+
   freeze(freeze: Schemas["FreezeRequest"]): Promise<Schemas["Freeze"]> {
     return this.#ask(true, post("/v1/freezes", freeze));
   }
@@ -213,6 +262,17 @@ export class Ebb {
   /** Yields one of the lists of a preview. */
   previewList<List extends keyof RewindLists>({ plan, as_of }: Preview, list: List): AsyncGenerator<RewindLists[List]> {
     return pages((next) => this.#ask(false, post(`/v1/previews/${list}`, { plan, as_of, ...next })));
+  }
+
+  async *#feedOnce(query: Query<"feed">): AsyncGenerator<Schemas["FeedEvent"]> {
+    const request: Request = { method: "GET", path: withQuery("/v1/feed", query) };
+    for await (const lines of this.#nodes.stream<Schemas["FeedEvent"] | Schemas["Failure"]>(request)) {
+      for (const line of lines) {
+        if ("error" in line) throw new EbbError(line.error);
+        yield line;
+      }
+    }
+    if (!query.until) throw unanswered("the feed ended", true);
   }
 
   #ask<Answer>(changes: boolean, request: Request): Promise<Answer> {

@@ -142,3 +142,16 @@ test("an incident is frozen, previewed, repaired and undone", async (t) => {
   await Promise.all([db.unfreeze("inc"), db.unpin("inc")]);
   assert.deepEqual(await all(db.freezes()), []);
 });
+
+test("a named feed goes on from the cursor that was saved", async (t) => {
+  const db = open(t);
+  await db.addFeed({ name: "mailer", spans: [{ prefix: "outbox/" }] });
+  const opened = await db.openFeed({ name: "mailer" });
+  const mails = async (until: string) => (await all(db.feed({ name: "mailer", until }))).filter((e) => e.writes);
+  await db.saveFeed(opened, `${(await mails(await db.put("outbox/1", "a")))[0]?.cursor}`);
+  assert.deepEqual(
+    (await mails(await db.put("outbox/2", "b"))).map((e) => e.writes?.[0]?.key),
+    ["outbox/2"],
+  );
+  await db.removeFeed("mailer");
+});

@@ -38,6 +38,7 @@ async function incident(): Promise<void> {
 /** Adds, reads and scans until standard input ends, and prints a line for each round that it has made. */
 async function load(): Promise<void> {
   process.stdin.resume();
+  const following = follow(await db.timestamp());
   await together(8, async (worker) => {
     for (let round = 1; !process.stdin.readableEnded; round++) {
       const { sums } = await db.txn({
@@ -53,6 +54,19 @@ async function load(): Promise<void> {
       console.log("ok");
     }
   });
+  await db.put("end", "");
+  await following;
+}
+
+/** Wants the feed to have each add once, until the key "end" is written. */
+async function follow(from: string): Promise<void> {
+  let adds = 0;
+  for await (const { writes = [] } of db.feed({ key: ["end", "total"], from })) {
+    for (const { key, after } of writes) {
+      if (key === "end" && (await db.get("total")).value === `${adds}`) return;
+      if (after.value !== `${++adds}`) throw new Error(`the feed's change ${adds} was ${key}=${after.value}`);
+    }
+  }
 }
 
 await (process.argv[2] === "incident" ? incident() : load());

@@ -67,6 +67,8 @@ type call struct {
 	// origin is set if the call is a change that a node makes for someone else, and barred once that has refused a try.
 	origin *Origin
 	barred bool
+	// permits is nil unless the context has them.
+	permits Permits
 	// peers are the replicas of the call's range, if it has one.
 	peers []*pb.Member
 	// began is set while the router's own timeout applies and is not yet part of ctx.
@@ -110,7 +112,7 @@ func (c *call) init(ctx context.Context, r *Router, req *pb.Request) {
 }
 
 func (c *call) begin() {
-	c.age = c.r.clock.Now()
+	c.age, c.permits = c.r.clock.Now(), permitsOf(c.ctx)
 	if c.txn != nil {
 		c.begun, c.effect = c.r.rt.Mono(), kinds.EffectOfTxn(c.txn)
 	} else if c.req.GetGet() == nil {
@@ -281,6 +283,9 @@ type outgoing struct {
 // address makes a try, or returns why none can be sent.
 func (c *call) address(to target, timeout time.Duration) (t outgoing, refusal *pb.Response) {
 	r, req := c.r, c.message(to, timeout)
+	if c.permits != nil {
+		req = c.permits.Attach(req)
+	}
 	if refusal := c.origin.vouch(req); refusal != nil {
 		c.barred = true
 		return t, &pb.Response{Error: refusal}
@@ -320,7 +325,9 @@ func (c *call) send(t outgoing, done func(*pb.Response)) {
 // receive learns from a try's response. It blocks only after a failure.
 func (c *call) receive(t outgoing, resp *pb.Response) *pb.Response {
 	r := c.r
-	r.hear(resp)
+	if r.hear(resp); c.permits != nil {
+		c.permits.Learn(resp)
+	}
 	if t.mayRelay && lostTouch(resp, t.relayed) && r.seekPath(t.to.node, c.peers) {
 		return pb.Failure(pb.Errorf(resp.Error.Code, "%s, and no other node that was asked reaches it", resp.Error.Message))
 	}

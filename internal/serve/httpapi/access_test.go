@@ -82,6 +82,9 @@ func TestUsersHaveTheirOwnRightsAndKeys(t *testing.T) {
 	rest := "/v1/scan?prefix=account/&prefix=invoice/&cursor=" + head.Cursor
 	a.want(a.do("GET", rest, "", ann), http.StatusOK, `"value":"2"`, `"complete":true`)
 	a.want(a.do("GET", rest, "", bob), http.StatusForbidden)
+	for range a.Endpoints() { // only the cursor opens that time, and not a node that has served it
+		a.want(a.do("GET", "/v1/get?key=account/ada&as_of="+head.AsOf, "", ann), http.StatusForbidden)
+	}
 
 	check(t, a.db.DropUser(t.Context(), "ann"))
 	a.want(a.do("GET", "/v1/get?key=account/ada", "", ann), http.StatusUnauthorized)

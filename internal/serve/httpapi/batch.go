@@ -53,11 +53,11 @@ func (c *call) batch(in *BatchRequest, out *stream) error {
 	if len(in.Calls) == 0 || len(in.Calls) > maxBatch {
 		return problemf(codeLimit, "a batch has from 1 to %d calls", maxBatch)
 	}
-	grant, refusal := c.Memory.Admit(c.ctx, len(in.Calls)*callBytes/2) // which counts each byte twice
+	grant, refusal := c.Bodies.Admit(c.ctx, len(in.Calls)*callBytes/2) // which counts each byte twice
 	if refusal != nil {
 		return refusal
 	}
-	defer c.Memory.Release(grant)
+	defer c.Bodies.Release(grant)
 	var cancel context.CancelFunc
 	c.ctx, cancel = context.WithCancel(c.ctx)
 	defer cancel()

@@ -23,6 +23,8 @@ const (
 	codeNoSuchOperation Code = "no_such_operation"
 	codeUnauthenticated Code = "unauthenticated"
 	codeDenied          Code = "denied"
+	codeNotFound        Code = "not_found"
+	codeOverloaded      Code = "overloaded"
 	codeTooOld          Code = "too_old"
 	codeUnavailable     Code = "unavailable"
 	codeUnknownOutcome  Code = "unknown_outcome"
@@ -48,7 +50,7 @@ var codes = []struct {
 	{codeNoSuchOperation, http.StatusNotFound, nil, noWire},
 	{codeUnauthenticated, http.StatusUnauthorized, client.ErrUnauthenticated, pb.Code_UNAUTHENTICATED},
 	{codeDenied, http.StatusForbidden, client.ErrDenied, pb.Code_DENIED},
-	{"not_found", http.StatusNotFound, client.ErrNotFound, noWire},
+	{codeNotFound, http.StatusNotFound, client.ErrNotFound, noWire},
 	{codeTooOld, http.StatusGone, client.ErrTooOld, noWire},
 	{"future", http.StatusBadRequest, client.ErrFuture, noWire},
 	{"frozen", http.StatusLocked, client.ErrFrozen, noWire},
@@ -58,7 +60,7 @@ var codes = []struct {
 	{"rewind_cancelled", http.StatusConflict, client.ErrRewindCancelled, noWire},
 	{"rewind_failed", http.StatusConflict, client.ErrRewindFailed, noWire},
 	{"disk_full", http.StatusInsufficientStorage, client.ErrDiskFull, noWire},
-	{"overloaded", http.StatusTooManyRequests, client.ErrOverloaded, pb.Code_OVERLOADED},
+	{codeOverloaded, http.StatusTooManyRequests, client.ErrOverloaded, pb.Code_OVERLOADED},
 	{codeUnavailable, http.StatusServiceUnavailable, client.ErrUnavailable, pb.Code_UNAVAILABLE},
 	{codeInternal, http.StatusInternalServerError, nil, noWire},
 }

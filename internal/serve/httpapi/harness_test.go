@@ -144,4 +144,5 @@ type page struct {
 	Items    []json.RawMessage
 	Complete bool
 	Cursor   string
+	AsOf     string `json:"as_of"`
 }

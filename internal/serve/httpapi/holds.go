@@ -4,14 +4,10 @@ import (
 	"cmp"
 	"time"
 
-	"github.com/ebbkv/ebb/client"
 	"github.com/ebbkv/ebb/internal/ui/result"
 )
 
 func init() {
-	change := func(pattern, id, summary string) operation {
-		return operation{pattern: pattern, id: id, summary: summary, changes: true, timeout: client.DefaultTimeout}
-	}
 	register(operation{pattern: "GET /v1/freezes", id: "freezes", summary: "List the freezes"}, (*call).freezes)
 	register(change("POST /v1/freezes", "freeze", "Refuse some writes, or make such a freeze last longer"), (*call).freeze)
 	register(change("DELETE /v1/freezes", "unfreeze", "Release a freeze"), func(c *call, in *nameParams) (result.Released, error) {

@@ -12,34 +12,31 @@ import (
 	"net/http"
 	"reflect"
 	"strconv"
+	"sync/atomic"
 	"time"
 
 	"github.com/go-json-experiment/json"
 
 	"github.com/ebbkv/ebb/client"
+	"github.com/ebbkv/ebb/internal/kv/route"
 	"github.com/ebbkv/ebb/internal/transport"
 )
 
 // Prefix begins every path of the API.
 const Prefix = "/v1/"
 
-// Login is the cluster as one user may use it.
-type Login struct {
-	DB *client.Client
-	// Permits are those that DB has been given. A cursor carries one, so that any node can serve the next page.
-	Permits *transport.Permits
-}
-
 // Config is what the API needs from its node.
 type Config struct {
-	// Connect returns the login of a request that has been admitted.
-	Connect func(*http.Request) Login
+	// Connect returns the cluster as the user of an admitted request may use it.
+	Connect func(*http.Request) *client.Client
 	// DateOf returns cluster time, unless the node has been paused since the request's connection was made.
 	DateOf func(*http.Request) (int64, error)
 	// Now returns the node's clock, and CutOff whether it is out of touch with the cluster.
 	Now    func() int64
 	CutOff func() bool
-	Memory *transport.Memory
+	// Memory is the node's, and counts the answers. Bodies counts the requests, and must be apart from it: a write goes on
+	// to a node, often this one, where it would otherwise wait for the room that its own body holds.
+	Memory, Bodies *transport.Memory
 	// Version is that of the build.
 	Version string
 }
@@ -57,6 +54,11 @@ type operation struct {
 	// lines says that the response has one out on each line.
 	lines bool
 	serve func(*call) error
+}
+
+// change describes an operation that makes one quick change to the cluster's records.
+func change(pattern, id, summary string) operation {
+	return operation{pattern: pattern, id: id, summary: summary, changes: true, timeout: client.DefaultTimeout}
 }
 
 var operations []operation
@@ -94,11 +96,12 @@ func registerStream[In, Line any](op operation, run func(*call, *In, *stream) er
 
 // Handler returns the API. Its caller must first check the login, the host and [CheckOrigin].
 func Handler(config Config) http.Handler {
-	mux := http.NewServeMux()
+	mux, feeds := http.NewServeMux(), new(atomic.Int64)
 	for i := range operations {
 		op := &operations[i]
 		mux.HandleFunc(op.pattern, func(w http.ResponseWriter, r *http.Request) {
-			c := &call{Config: &config, Login: config.Connect(r), op: op, w: w, r: r, ctx: r.Context(), began: time.Now()}
+			c := &call{Config: &config, DB: config.Connect(r), op: op, w: w, r: r, began: time.Now(), feeds: feeds}
+			c.ctx = route.WithPermits(r.Context(), &c.Permits)
 			defer c.release()
 			err := c.limit()
 			if err == nil {
@@ -131,19 +134,23 @@ func CheckOrigin(r *http.Request) error {
 // call is one request on its way through an operation.
 type call struct {
 	*Config
-	Login
-	op    *operation
-	w     http.ResponseWriter
-	r     *http.Request
-	ctx   context.Context
-	began time.Time
+	DB *client.Client
+	// Permits are those that this request has been given. A cursor carries one on to the next page, at any node.
+	Permits transport.Permits
+	op      *operation
+	w       http.ResponseWriter
+	r       *http.Request
+	ctx     context.Context
+	began   time.Time
+	// feeds counts those that the node is serving.
+	feeds *atomic.Int64
 
 	cancel context.CancelFunc
 	grant  transport.Grant
 }
 
 func (c *call) release() {
-	if c.Memory.Release(c.grant); c.cancel != nil {
+	if c.Bodies.Release(c.grant); c.cancel != nil {
 		c.cancel()
 	}
 }

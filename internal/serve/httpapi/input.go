@@ -98,6 +98,10 @@ type SpanParams struct {
 	All    bool    `json:"all,omitzero" doc:"Every key."`
 }
 
+func (p *SpanParams) given() bool {
+	return len(p.Prefix)+len(p.Key)+len(p.Start)+len(p.End) > 0 || p.All
+}
+
 func (p *SpanParams) spans() (spans []client.Span, _ error) {
 	// Beside a prefix, start could as well mean to narrow it as to add to it.
 	switch bounded := p.Start != nil || p.End != nil; {

@@ -18,7 +18,7 @@ import (
 
 func TestLargestRequestsPassAndLargerAreRefused(t *testing.T) {
 	t.Parallel()
-	a := start(t, false, devcluster.Options{Nodes: 1})
+	a := start(t, false, devcluster.Options{Nodes: 1, NodeArgs: func(int) []string { return []string{"--memory", "512MiB"} }})
 	puts := func(n, size int) string {
 		value := base64.StdEncoding.EncodeToString(bytes.Repeat([]byte{0xff}, size))
 		var all []string

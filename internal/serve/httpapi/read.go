@@ -168,8 +168,8 @@ func unreceived(err error) error {
 
 // receiveMore reads on from the start of a body, until it has size bytes or has ended.
 func (c *call) receiveMore(start []byte, size int) ([]byte, error) {
-	c.Memory.Release(c.grant)
-	grant, refusal := c.Memory.Admit(c.ctx, min(size, client.MaxTxnBytes))
+	c.Bodies.Release(c.grant)
+	grant, refusal := c.Bodies.Admit(c.ctx, min(size, client.MaxTxnBytes))
 	if c.grant = grant; refusal != nil {
 		return nil, refusal
 	}

@@ -23,9 +23,7 @@ func init() {
 	register(operation{pattern: "GET /v1/rewinds", id: "rewinds", summary: "List rewinds, newest first"}, (*call).rewinds)
 	register(operation{pattern: "GET /v1/rewinds/{id}", id: "getRewind", summary: "Get a rewind's record", timeout: rewindTimeout}, (*call).getRewind)
 	register(operation{pattern: "GET /v1/rewinds/{id}/summary", id: "rewindSummary", summary: "Count what a rewind changed"}, (*call).rewindSummary)
-	register(operation{
-		pattern: "POST /v1/rewinds/{id}/cancel", id: "cancelRewind", summary: "Stop a rewind that has not committed", changes: true, timeout: client.DefaultTimeout,
-	}, (*call).cancelRewind)
+	register(change("POST /v1/rewinds/{id}/cancel", "cancelRewind", "Stop a rewind that has not committed"), (*call).cancelRewind)
 }
 
 // RewindPlan says what to rewind. Without a filter, every key in the spans goes back to what it held.

@@ -15,15 +15,6 @@ type stream struct {
 	begun   bool
 }
 
-// add queues a line.
-func (s *stream) add(line any) error {
-	encoded, err := json.Marshal(line)
-	if err == nil {
-		s.pending = append(append(s.pending, encoded...), '\n')
-	}
-	return err
-}
-
 // flush sends the queued lines now.
 func (s *stream) flush() error {
 	if err := s.write(); err != nil {
@@ -46,13 +37,17 @@ func (s *stream) write() error {
 	return err
 }
 
-// end finishes the response. It returns a failure that can still be given as the status, and otherwise sends it as the last line.
+// end finishes the response. It returns a failure that can still be given as the status. Any other is sent as the last
+// line, and the connection is then broken off, so that even a caller who ignores that line sees the response as incomplete.
 func (s *stream) end(failure error) error {
 	if failure != nil && !s.begun && len(s.pending) == 0 {
 		return failure
 	}
 	if failure != nil {
-		_ = s.add(Failure{problemOf(failure, s.op.changes)})
+		line, _ := json.Marshal(Failure{problemOf(failure, s.op.changes)}) // all its text is UTF-8
+		s.pending = append(append(s.pending, line...), '\n')
+		_ = s.flush()
+		panic(http.ErrAbortHandler)
 	}
 	_ = s.write() // the caller has gone
 	return nil

@@ -19,11 +19,11 @@ var errNotReady = pb.Errorf(pb.Code_UNAVAILABLE, "this node is starting, or has 
 func (f *front) apiHandler() http.Handler {
 	logins := &apiLogins{front: f}
 	api := httpapi.Handler(httpapi.Config{
-		Connect: func(r *http.Request) httpapi.Login { return logins.of(auth.SessionOf(r.Context())) },
+		Connect: func(r *http.Request) *client.Client { return logins.of(auth.SessionOf(r.Context())) },
 		DateOf: func(r *http.Request) (int64, error) {
 			return dateOf(r.Context().Value(http.LocalAddrContextKey).(net.Addr))
 		},
-		Now: f.clusterTime, CutOff: f.node.CutOff, Memory: f.requests, Version: f.version,
+		Now: f.clusterTime, CutOff: f.node.CutOff, Memory: f.requests, Bodies: f.bodies, Version: f.version,
 	})
 	route := webRoute{pattern: httpapi.Prefix, audience: users}
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -54,10 +54,10 @@ const maxAPILogins = 64
 type apiLogins struct {
 	front   *front
 	mu      sync.Mutex
-	byToken map[string]httpapi.Login
+	byToken map[string]*client.Client
 }
 
-func (l *apiLogins) of(session auth.Session) httpapi.Login {
+func (l *apiLogins) of(session auth.Session) *client.Client {
 	token := session.Login()
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -66,7 +66,7 @@ func (l *apiLogins) of(session auth.Session) httpapi.Login {
 		return login
 	}
 	if l.byToken == nil {
-		l.byToken = map[string]httpapi.Login{}
+		l.byToken = map[string]*client.Client{}
 	}
 	for other := range l.byToken { // in no order, so that more users than that do not all miss
 		if len(l.byToken) >= maxAPILogins {
@@ -75,7 +75,7 @@ func (l *apiLogins) of(session auth.Session) httpapi.Login {
 	}
 	network := &userNetwork{peers: l.front.onBehalf, session: session}
 	options := client.Options{Endpoints: []string{l.front.address}, Cluster: l.front.node.Router().Directory().Cluster()}
-	login = httpapi.Login{DB: client.Over(sched.Real, network, options), Permits: &network.permits}
+	login = client.Over(sched.Real, network, options)
 	l.byToken[string(token)] = login
 	return login
 }

@@ -57,8 +57,9 @@ type front struct {
 	guard  *auth.Guard
 	native *transport.Service
 	etcd   *etcdapi.Service
-	// onBehalf carries the requests of the HTTP API's users.
+	// onBehalf carries the requests of the HTTP API's users, and bodies is the memory for them as they arrive.
 	onBehalf *transport.Pool
+	bodies   *transport.Memory
 	stalls   *stalls
 	port     *port
 	rpc      *grpc.Server
@@ -85,6 +86,7 @@ func openFront(listener net.Listener, config frontConfig) *front {
 	if f.requests == nil {
 		f.requests = transport.NewMemory(f.memory)
 	}
+	f.bodies = transport.NewMemory(f.memory)
 	f.native = transport.NewService(transport.ServiceConfig{Memory: f.requests, Accept: f.admitNative, Poller: f.poller})
 	if f.peers != nil {
 		f.native.Share(f.peers, f.address, f.asNeighbour())
@@ -181,14 +183,14 @@ func (f *front) ask(ctx context.Context, req *pb.Request) *pb.Response {
 
 // networkFor returns the cluster as a session may use it, for a Go client inside this process (client.Over).
 func (f *front) networkFor(session auth.Session) route.Network {
-	return &userNetwork{peers: f.peers, session: session}
+	return &userNetwork{peers: f.peers, session: session, permits: new(transport.Permits)}
 }
 
 // userNetwork sends each request as the node, with the user's login, so the receiver checks it as the user's own.
 type userNetwork struct {
 	peers   route.Network
 	session auth.Session
-	permits transport.Permits
+	permits *transport.Permits // nil if each call keeps its own
 }
 
 func (n *userNetwork) Send(address string, req *pb.Request, done func(*pb.Response)) {

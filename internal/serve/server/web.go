@@ -140,7 +140,7 @@ func probe(ok func() bool) http.Handler {
 func (f *front) measure(ctx context.Context) metrics.State {
 	state := metrics.State{
 		Version: f.version, Ready: f.ready(),
-		Connections: int64(f.port.seats.open()), HeldBytes: f.native.Memory.Held(), Refused: f.native.Memory.Refused(),
+		Connections: int64(f.port.seats.open()), HeldBytes: f.native.Memory.Held() + f.bodies.Held(), Refused: f.native.Memory.Refused() + f.bodies.Refused(),
 	}
 	state.Timings, state.Budget = f.node.Timings()
 	if f.certs != nil {

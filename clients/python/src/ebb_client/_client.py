@@ -1,13 +1,15 @@
 import re
 import uuid
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Generator, Iterator, Mapping, Sequence
+from contextlib import closing
+from itertools import chain, islice
 from typing import Any, Self, Unpack, cast
 
 from . import queries, schema
 from ._encoding import binary, with_query
-from ._error import EbbError
+from ._error import EbbError, unanswered
 from ._nodes import Nodes, Request
-from ._resend import resend
+from ._resend import may_pass, resend
 
 # How long one node may take over a get or a transaction before the next is asked.
 TRY = 5.0
@@ -107,6 +109,51 @@ class Ebb:
     def activity(self, since: str | None = None, **query: Unpack[queries.Activity]) -> schema.Activity:
         return cast(schema.Activity, self._read("/v1/activity", {"from": since, **query}))
 
+    def feed(self, since: str | None = None, **query: Unpack[queries.Feed]) -> Iterator[schema.FeedEvent]:
+        """Yield every committed change once, in order, and resume at another node if one fails.
+
+        It ends only at `until`. If no node serves it within the client's timeout it raises an error, and can be started
+        again from the last cursor.
+        """
+        rest: dict[str, Any] = {"from": since, **query}  # every try must name the same moments
+        if "name" not in query and query.get("cursor") is None:
+            rest["from"] = self.timestamp("now" if since is None else since)
+        if query.get("until"):
+            rest["until"] = self.timestamp(query["until"])
+
+        def start(_: bool) -> tuple[list[Any], Generator[Any, None, None]]:
+            events = self._feed_once(rest)
+            return list(islice(events, 1)), events
+
+        while True:
+            first, events = resend(self._timeout, start, changes=False)
+            try:
+                with closing(events):
+                    for event in chain(first, events):
+                        rest["cursor"] = event["cursor"]
+                        yield event
+                return
+            except EbbError as error:
+                if not may_pass(error):
+                    raise
+
+    def add_feed(self, feed: schema.FeedRequest) -> schema.Feed:
+        return cast(schema.Feed, self._ask(Request("POST", "/v1/feeds", feed), changes=True))
+
+    def feeds(self) -> Iterator[schema.Feed]:
+        return self._list("/v1/feeds", {})
+
+    def remove_feed(self, name: str) -> None:
+        self._release("/v1/feeds", name)
+
+    def open_feed(self, feed: schema.OpenFeedRequest) -> schema.FeedProgress:
+        """Become the consumer of a named feed. An earlier consumer can then no longer save."""
+        return cast(schema.FeedProgress, self._ask(Request("POST", "/v1/feeds/open", feed), changes=True))
+
+    def save_feed(self, opened: schema.FeedProgress, cursor: str) -> None:
+        """Record that the events of an opened feed have been dealt with, up to a cursor."""
+        self._ask(Request("POST", "/v1/feeds/save", {**opened, "cursor": cursor}), changes=True)
+
     def freeze(self, freeze: schema.FreezeRequest) -> schema.Freeze:
         return cast(schema.Freeze, self._ask(Request("POST", "/v1/freezes", freeze), changes=True))
 
@@ -164,6 +211,15 @@ class Ebb:
 
     def transactions_of(self, of: int | schema.PreviewResult) -> Iterator[schema.Transaction]:
         return self._list_of(of, "transactions")
+
+    def _feed_once(self, query: Mapping[str, object]) -> Generator[Any, None, None]:
+        with closing(self._nodes.stream(Request("GET", with_query("/v1/feed", query)))) as lines:
+            for line in lines:
+                if "error" in line:
+                    raise EbbError(line["error"])
+                yield line
+        if not query.get("until"):
+            raise unanswered("the feed ended", may_have_arrived=True)
 
     def _ask(self, request: Request, *, changes: bool = False) -> Any:
         return resend(self._timeout, lambda _: self._nodes.ask(request), changes=changes)

@@ -8,7 +8,7 @@ import socket
 import ssl
 import time
 from collections import deque
-from collections.abc import Callable, Generator, Sequence
+from collections.abc import Callable, Generator, Iterator, Sequence
 from contextlib import closing
 from dataclasses import dataclass
 from typing import Any
@@ -64,6 +64,19 @@ class _Watched(io.RawIOBase):
 
     def makefile(self, _mode: str) -> io.BufferedIOBase:
         return io.BufferedReader(self)
+
+
+def _lines(response: http.client.HTTPResponse) -> Iterator[bytes]:
+    """Yield the lines of a response. Its own iterator would take a connection that is cut between lines for the end."""
+    start: list[bytes] = []
+    while piece := response.read1(1 << 16):
+        *ends, rest = piece.split(b"\n")
+        for end in ends:
+            yield b"".join([*start, end])
+            start = []
+        start.append(rest)
+    if any(start) or response.length:
+        raise http.client.IncompleteRead(b"")
 
 
 class _Node:
@@ -147,7 +160,7 @@ class Nodes:
             with connection.getresponse() as response:
                 self._seen = max(self._seen, int(response.headers.get("Ebb-Time", 0)))
                 if response.status == 200:
-                    yield from map(json.loads, response)
+                    yield from map(json.loads, _lines(response))
                 else:
                     failure = EbbError(json.load(response)["error"])
             if connection.sock:

@@ -53,3 +53,12 @@ class AggregateDiff(Changes, Totals, total=False):
 class Activity(Spans, total=False):
     to: str
     bucket: str
+
+
+class Feed(Spans, total=False):
+    name: str
+    cursor: str
+    until: str
+    partition: int
+    partitions: int
+    by_key: bool
