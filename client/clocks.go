@@ -25,8 +25,8 @@ type Clocks struct {
 	Asked int
 	// Doubts are in order.
 	Doubts []Doubt
-	// steady is since when cluster time has run on without a step or a full stop.
-	steady Timestamp
+	// unsure says that the timekeepers have not just agreed with the time.
+	unsure bool
 }
 
 // Doubt is a span in which cluster time was, or may have been, over a second from most wall clocks. To is 0 while it lasts.
@@ -127,7 +127,7 @@ func (c Clocks) upsets(d Doubt, at Timestamp) bool {
 		return d.Has(at)
 	}
 	disputed := slices.ContainsFunc(c.Nodes, func(w WallClock) bool { return w.Ahead.Abs() > hlc.DateError })
-	return d.Has(at) || disputed || c.steady > d.From
+	return d.Has(at) || disputed || c.unsure
 }
 
 const (
@@ -200,6 +200,6 @@ func clocksOf(clocks *pb.Clocks) Clocks {
 	return Clocks{
 		Now: Timestamp(clocks.GetNow()), Asked: int(clocks.GetAsked()), Doubts: each(clocks.GetDoubts(), doubtOf),
 		Nodes:  each(clocks.GetNodes(), func(n *pb.Clocks_Node) WallClock { return WallClock{n.Id, micros(n.Ahead)} }),
-		steady: Timestamp(clocks.GetSteady()),
+		unsure: clocks.GetSteady() != 0,
 	}
 }

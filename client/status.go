@@ -21,13 +21,14 @@ type Status struct {
 	Ranges, Unavailable, UnderReplicated int
 	// ClusterVersion rises once every node runs a build that has the next. Problems say what holds it back.
 	ClusterVersion int
+	Timekeepers    Timekeepers
 }
 
 // Problem is something wrong with the cluster.
 type Problem struct {
 	// Kind is range_unavailable, node_down, disk_full, under_replicated, node_slow, rewind_stuck, closed_lag,
 	// clock_offset, collection_held, version_held, copy_failing, decommission_stuck, freeze_unfinished, fragile,
-	// link_failing, certificate_expiring or range_abandoned.
+	// link_failing, certificate_expiring, range_abandoned or timekeepers_unavailable.
 	Kind    string
 	Message string
 	// Range and Node are 0 unless the problem is with one.
@@ -99,7 +100,7 @@ func (c *Client) Status(ctx context.Context) (Status, error) {
 		Problems: each(s.GetProblems(), problemOf), Nodes: each(s.GetNodes(), nodeStatusOf), Policy: policyOf(s.GetPolicy()),
 		Now: Timestamp(s.GetNow()), Earliest: Timestamp(s.GetEarliest()),
 		Ranges: int(s.GetRanges()), Unavailable: int(s.GetUnavailable()), UnderReplicated: int(s.GetUnderReplicated()),
-		ClusterVersion: int(s.GetPolicy().ClusterVersion()),
+		ClusterVersion: int(s.GetPolicy().ClusterVersion()), Timekeepers: timekeepersOf(s.GetEpoch()),
 	}
 	if status.MayBeStale() {
 		c.router.MoveOn()

@@ -19,6 +19,18 @@ groups:
         labels: {severity: page}
         annotations: {summary: "No node leads the meta range: rewinds, repairs and changes to users wait"}
 
+      - alert: EbbTimekeepersUnavailable
+        expr: max by (job) (ebb_cluster_problems{kind="timekeepers_unavailable"}) > 0
+        for: 30s
+        labels: {severity: page}
+        annotations: {summary: "Too few timekeepers are up, so no write can be made; ebb status names them"}
+
+      - alert: EbbWritesUndated
+        expr: max by (job) (ebb_cluster_dated) == 0
+        for: 2m
+        labels: {severity: ticket}
+        annotations: {summary: "The wall clocks do not bear out cluster time, so dates cannot name new writes"}
+
       - alert: EbbRewindStuck
         expr: max by (job) (ebb_cluster_problems{kind="rewind_stuck"}) > 0
         for: 1m

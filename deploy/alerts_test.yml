@@ -118,3 +118,22 @@ tests:
         exp_alerts:
           - exp_labels: {job: ebb, kind: node_down, severity: ticket}
             exp_annotations: {summary: ebb status has listed node_down for 10 minutes}
+
+  - name: three timekeepers are down for five minutes, and then the clocks disagree
+    interval: 1m
+    input_series:
+      - {series: 'ebb_cluster_problems{job="ebb",instance="a",kind="timekeepers_unavailable"}', values: 1x4 0x6}
+      - {series: 'ebb_cluster_dated{job="ebb",instance="a"}', values: 1x4 0x6}
+    alert_rule_test:
+      - eval_time: 2m
+        alertname: EbbTimekeepersUnavailable
+        exp_alerts:
+          - exp_labels: {job: ebb, severity: page}
+            exp_annotations: {summary: "Too few timekeepers are up, so no write can be made; ebb status names them"}
+      - {eval_time: 4m, alertname: EbbWritesUndated}
+      - {eval_time: 9m, alertname: EbbTimekeepersUnavailable}
+      - eval_time: 9m
+        alertname: EbbWritesUndated
+        exp_alerts:
+          - exp_labels: {job: ebb, severity: ticket}
+            exp_annotations: {summary: "The wall clocks do not bear out cluster time, so dates cannot name new writes"}

@@ -1,4 +1,4 @@
-# A full stop hid that cluster time had been behind (open in part)
+# A full stop hid that cluster time had been behind
 
 **Found by** an independent model's test of the core.
 
@@ -51,3 +51,5 @@ Every disk and clock is then as after a longer outage, so the only fixes are to 
 
 **Cost.** One reading of the wall clock for each acknowledgement, announcement and packet. When a node's wall clock is stepped by over a second, writes wait once for a majority of the clocks: as a rule a round trip, and beside dead nodes 100 ms and a sync.
 A full stop or a step while a note is provisional leaves a doubt, though the one wrong clock may have been all that was wrong.
+
+**Closed by [dated epochs](../dated-epochs.md),** which replace the notes described above. A write needs a quorum of the timekeepers, whose wall clocks define its date. The clocks of machines that are off no longer count. `TestClocksOutOfReachDateNoWrite` checks both halves.

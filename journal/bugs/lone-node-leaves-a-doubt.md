@@ -1,4 +1,4 @@
-# One returning node has the dates of its whole absence refused (open)
+# One returning node has the dates of its whole absence refused
 
 **Found by** an independent model's test of the fixes to dates.
 
@@ -12,3 +12,5 @@ A node behind a dead relay hears only itself, and a writer passes over it after 
 **Not tried.** Dropping the note once the node has been alone for some seconds, or ending the doubt at the first confirmation after the full stop.
 
 **Test.** `TestFullStopInTheAbsenceOfANodeWithAWrongClockLeavesADoubt` is expected to fail.
+
+**Closed by [dated epochs](../dated-epochs.md),** which replace the notes described above. A minority writes nothing, and so records nothing: `TestFullStopInTheAbsenceOfANodeWithAWrongClockLeavesNoDoubt`, `TestRestartInACutOffPairWithWrongClocksLeavesNoDoubt`. Of three nodes, one wrong clock beside a dead node does leave a doubt, since it looks just like a paused pair. An operator can remove it: `TestDoubtOfARestartedPairCanBeAttested`.

@@ -1,4 +1,4 @@
-# Notes of wrong time spend a full disk's ballast (open)
+# Notes of wrong time spend a full disk's ballast
 
 **Found by** an independent model's test of the operator's tools, on a real disk that another program kept full. It came with the fix that lets notes draw on the ballast.
 
@@ -10,3 +10,5 @@ The write takes a piece, the note is removed once it is on record, and the other
 **Why it is open.** No fix has been tried. The lead is to write no note that a saved doubt covers. A mistake there would lose a doubt and give a wrong date, which is worse than this.
 
 **Test.** `TestNoteIsWrittenAgainWhileTimeSlews` is expected to fail. It counts the writes of the note, since the simulator has no ballast for another program to take.
+
+**Closed by [dated epochs](../dated-epochs.md),** which replace the notes described above. An undated epoch is stored once, however long it lasts: `TestNoFileIsWrittenAgainWhileTimeSlews`.

@@ -1,4 +1,4 @@
-# A paused pair dropped its notes, though its time had leapt (open in part)
+# A paused pair dropped its notes, though its time had leapt
 
 **Found by** an independent model's test of the fixes to dates.
 
@@ -20,3 +20,5 @@ So the first acknowledgement under such a note waits until the note on disk is o
 **Cost.** One write can wait up to 2 s. If a node restarts after it has acknowledged a write beside one wrong clock, with too few in reach to tell, sound dates stay refused. `TestRestartInAPairThatWroteBesideAWrongClockLeavesADoubt` is expected to fail.
 
 **What is left.** Until the third node is back, the pair accepts those dates, and ages. It sees just what it would with one wrong wall clock, which must refuse nothing. `TestPausedPairWithOneRightClockAcceptsDatesMeanwhile` is expected to fail.
+
+**Closed by [dated epochs](../dated-epochs.md),** which replace the notes described above. A pair of three records an undated epoch before it writes, so it refuses the dates at once: `TestPausedPairWithOneRightClockRefusesDatesMeanwhile`.

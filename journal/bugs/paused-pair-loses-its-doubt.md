@@ -1,4 +1,4 @@
-# A paused pair's doubt went with the node that acknowledged its write (open in part)
+# A paused pair's doubt went with the node that acknowledged its write
 
 **Found by** an independent model's last check of the clients' record, which also read [the fix before](paused-pair-drops-its-notes.md).
 
@@ -32,3 +32,5 @@ On three real processes, with the clocks shifted in place of a pause, the date w
 
 **What is left.** From four nodes on, a follower whose wall clock disagrees asks the silent nodes once more before it marks its note, and the leader passes over it after a quarter of a second. If it stops within about 2 s of that write, the doubt is lost.
 Not tried: marking without asking, which would have a node that returns refuse the dates of its absence, and waiting longer for a node that is heard. `TestPausedPairOfFiveLosesItsDoubtIfItStopsAtOnce` is expected to fail.
+
+**Closed by [dated epochs](../dated-epochs.md),** which replace the notes described above. A pair of five cannot write: `TestPausedPairOfFiveTakesNoWrite`. A pair of three has the doubt in the meta range first: `TestWriteWaitsUntilItsDoubtIsOnTwoDisks`.

@@ -1,4 +1,4 @@
-# A revert with memory can go unnoticed (open in part)
+# A revert with memory can go unnoticed (now an assumption)
 
 **Found by** independent models' readings of [reverts](../reverts.md) and of the kernel's driver.
 
@@ -11,7 +11,7 @@ But C is then in just the state of a machine that was paused with its clocks at 
 | C is stopped cleanly before any packet has reached it | Closed by the same comparison, unless its wall clock is put right between the stop and the start. `TestRestartedNodeSeesThatItHadLostTime` |
 | The generation id's device is named by a device tree | Closed. The pattern matched only ACPI's names. `TestGenerationDeviceIsFoundUnderAnyName` checks a copy of the layout, and no such machine was tried. |
 | B crashes meanwhile | It already waited for A. |
-| B loses as much time as C, the hypervisor corrects C's monotonic clock, or under 0.7 s is lost; and the generation id stays | Open. `TestRevertBesideAPausedMachineGoesUnnoticed` |
+| B loses as much time as C, the hypervisor corrects C's monotonic clock, or under 0.7 s is lost; and the generation id stays | Narrowed by [the timekeepers' clocks](../epochs.md#reverts), in clusters of over three nodes. `TestRevertBesideAPausedMachineIsNoticedByTheKeepersClocks`. The rest takes faults on two of a range's three nodes, and is listed with the assumptions. |
 
 **Why the rest cannot be closed.** In those cases B and C have the same memory, disks and clocks as in a run in which A simply died, and nothing was written. There they must elect a leader, or no range survives one node's death.
 Only A knows better. Writing to all three before acknowledging would tell B, but then one slow node stops every write, or is left out, which is this case again.

@@ -6,9 +6,6 @@ var withoutEcho = edit{"kv/replica/confirm.go", "case r.group.Confirmed() >= c.t
 // blindToLostTime is likewise part of those that a long pause would give away first.
 var blindToLostTime = edit{"replication/lease/revert.go", "lost > leap {", "lost > leap && false {"}
 
-// withoutNotes is likewise part of those that a node's own note of wrong time would make up for.
-var withoutNotes = edit{"cluster/node/walls.go", "func (m *member) keepNote(note *pb.Doubt, provisional bool) {", "$0\nif true {\nreturn\n}"}
-
 func init() {
 	const frozen = "TestFrozenLeaderAnswersNothingFromItsLease"
 	faults = append(faults, []fault{
@@ -29,15 +26,6 @@ func init() {
 			{"replication/consensus/confirm.go", " && !late", " && (!late || true)"},
 		}},
 
-		{name: "order: slewing away from a silent quorum", scenario: "TestTimeIsNotSlewedAwayFromASilentPair", edits: []edit{
-			{"cluster/node/clock.go", "if m.control.MayServe(silent) {", "if m.control.MayServe(silent) && false {"},
-		}},
-		{name: "order: slewing back from two silent nodes", scenario: "TestTimeIsNotSlewedBackFromSeveralSilentNodes", edits: []edit{
-			{"cluster/node/clock.go", "return quartzSlew, longestSlew", "return longestSlew, longestSlew"},
-		}},
-		{name: "order: stepping beside two silent nodes", scenario: "TestStepIsRefusedBesideTwoSilentNodes", edits: []edit{
-			{"cluster/node/clock.go", "walls.Asked-len(walls.Ahead) > 1", "false"},
-		}},
 
 		{name: "revert: ignoring lost time", scenario: "TestRevertedFollowerSeesThatItHasLostTime", edits: []edit{blindToLostTime}},
 		{name: "revert: closing time without an echo", scenario: "TestLeaderClosesNoTimeForItselfWithoutAnEcho", takesPeers: true, edits: []edit{
@@ -55,59 +43,6 @@ func init() {
 		}},
 		{name: "revert: committing with a forgotten round", unit: "TestRevertedCoordinatorCommitsNoPieceThatItHasForgotten", edits: []edit{
 			{"cluster/rewind/coordinator.go", "forgot = job.Rounds != c.counted.in(attempt)", "forgot = false"},
-		}},
-
-		{name: "dates: forgetting a guess at a restart", scenario: "TestDatesStayRefusedAfterAGuessThatNobodySaw", edits: []edit{
-			{"cluster/node/doubts.go", "m.guess.from.Store(d.From)", ""},
-		}},
-		{name: "dates: stepping without a record", scenario: "TestDatesAreRefusedAfterEveryMachineWasPaused", edits: []edit{
-			{"cluster/node/clock.go", "if walls.Refute() && m.policy()", "if false && m.policy()"}, withoutNotes,
-		}},
-		{name: "dates: slewing without a record", scenario: "TestDatesAreRefusedAfterEveryMachineWasPaused", edits: []edit{
-			{"cluster/node/doubts.go", "case walls.Refute():", "case false:"}, withoutNotes,
-		}},
-		{name: "dates: leaving the record to the meta leader", scenario: "TestDatesAreRefusedAfterAFullStopHidesThatTimeWasBehind", edits: []edit{withoutNotes}},
-		{name: "dates: ending a doubt by older readings", scenario: "TestLateConfirmationEndsNoNewDoubt", edits: []edit{
-			{"cluster/meta/doubts.go", "recorded.At < asked", "recorded.At > 0"},
-		}},
-		{name: "dates: noting only a majority", scenario: "TestDatesAreRefusedAfterHalfOfTheNodesSawWrongTime", edits: []edit{
-			{"cluster/node/walls.go", "case decided(r.Walls):", "case true:"},
-		}},
-		{name: "dates: ignoring a neighbour's wall clock among three", scenario: "TestFullStopHidesNoStepOfOtherNodesClocks", edits: []edit{
-			{"cluster/node/walls.go", "if m.rounds.Small() {", "if false {"},
-		}},
-		{name: "dates: dropping a note though the time has leapt", scenario: "TestCutOffPairWithWrongTimeLeavesADoubt", edits: []edit{
-			{"cluster/node/walls.go", "if steady > final.From {", "if false {"},
-		}},
-		{name: "dates: going by another node's steady time", scenario: "TestPausedPairWithOneRightClockLeavesADoubt", edits: []edit{
-			{"cluster/node/walls.go", "m.walls.company || !m.walls.unused.Load() ||", ""},
-		}},
-		{name: "dates: dropping a used note after a restart", scenario: "TestRestartHidesNoWrongTimeOfAPausedPair", edits: []edit{
-			{"cluster/node/walls.go", "From, To: now}", "From, To: 0}"},
-		}},
-		{name: "dates: keeping a used note on one disk", scenario: "TestPausedPairKeepsItsDoubtWithoutEitherNode", edits: []edit{
-			{"cluster/node/walls.go", "unshared = m.shareNote()\n", "\n"},
-		}},
-		{name: "dates: warning a neighbour only while the news is fresh", scenario: "TestPausedPairThatMeetsLateKeepsItsDoubt", edits: []edit{
-			{"cluster/node/member.go", " || m.unheardBy(p.To)", ""},
-		}},
-		{name: "dates: giving up a note that found no room", scenario: "TestFullDiskHidesNoGuess", edits: []edit{
-			{"cluster/node/notes.go", "m.notes.unwritten[name] = note", ""},
-		}},
-		{name: "dates: acknowledging though the note found no room", scenario: "TestFullDiskHidesNoStepOfTheClocks", edits: []edit{
-			{"cluster/node/walls.go", " && !m.notes.owed.Load()", ""},
-		}},
-		{name: "dates: sparing an age across a full stop", scenario: "TestAgeAcrossAFullStopWhileHalfOfTheNodesAreDown", edits: []edit{
-			{"../client/clocks.go", "|| c.steady > d.From", ""},
-		}},
-		{name: "dates: counting an age across a pause", scenario: "TestAgeDoesNotCountFromWrongTime", edits: []edit{
-			{"../client/clocks.go", "|| disputed", "|| disputed && false"},
-		}},
-		{name: "dates: vouching while cut off", scenario: "TestNodesThatAreCutOffVouchForNoDate", edits: []edit{
-			{"cluster/node/clock.go", "get.GetUntilAgreed() && !most {", "!most && false {"},
-		}},
-		{name: "dates: steering a minority", scenario: "TestMinorityWithTheMetaRangeVouchesForNoDate", edits: []edit{
-			{"cluster/node/clock.go", "walls.Bounds(); !heard {", "walls.Bounds(); !heard && false {"},
 		}},
 
 		{name: "time: stepping to the wall clocks while running", scenario: "TestMostClocksWrongRefuseDatesAndDoNotMoveTime", edits: []edit{

@@ -38,7 +38,6 @@ type Clock struct {
 	base, ticked int64
 	// slew is the correction still to be made. The time up to slewed has had its share.
 	slew, slewed int64
-	leaps        leaps
 }
 
 // New returns a clock that knows no time until Set gives it one.
@@ -58,7 +57,6 @@ func (c *Clock) Tick() time.Duration {
 		most := (c.ticked - c.slewed) / SlewShare
 		by := min(max(c.slew, -most), most)
 		c.base, c.slew, c.slewed = c.base+by, c.slew-by, c.slewed+most*SlewShare
-		c.leaps.giveBack(-by)
 	}
 	c.setPhysical(c.ticked + c.base)
 	return mono
@@ -126,7 +124,6 @@ func (c *Clock) Lift(physical int64) {
 	defer c.mu.Unlock()
 	if ahead := physical - (c.ticked + c.base); ahead > 0 {
 		c.base += ahead
-		c.leaps.note(leap{to: physical, by: ahead}, c.IsSet())
 		c.slew = min(c.slew, max(0, c.slew-ahead))
 		c.setPhysical(physical)
 	}

@@ -64,25 +64,3 @@ func TestStampsRiseAboveAllThatWasSeen(t *testing.T) {
 		t.Fatalf("stamped %d and %d", first-start, second-start)
 	}
 }
-
-func TestTimeIsSteadyUntilItLeapsByMoreThanDatesBear(t *testing.T) {
-	want := func(c *Clock, since int64) {
-		t.Helper()
-		if got := c.Steady(); got != since {
-			t.Errorf("steady since %d, want %d", got, since)
-		}
-	}
-	c := New(&manual{})
-	want(c, 0)
-	c.SetBy(start, start-7)
-	c.SetBy(start, start-9)
-	c.Lift(start + bearable)
-	want(c, start-7)
-	c.Lift(start + 2*bearable)
-	want(c, start+bearable)
-
-	lifted := New(&manual{})
-	lifted.Lift(start + 2*bearable)
-	lifted.SetBy(start, start-7)
-	want(lifted, start+2*bearable)
-}

@@ -122,9 +122,10 @@ type Clocks struct {
 	// The nodes that answered, and how many were asked.
 	Nodes []*Clocks_Node `protobuf:"bytes,2,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	Asked uint32         `protobuf:"varint,3,opt,name=asked,proto3" json:"asked,omitempty"`
-	// All that those nodes know of, in order.
+	// In order. With GetClocks.until_agreed they also cover the time for which the node cannot rule a doubt out.
 	Doubts []*Doubt `protobuf:"bytes,4,rep,name=doubts,proto3" json:"doubts,omitempty"`
-	// The earliest of those nodes' ClockReading.steady, or 0 if none says.
+	// 0 if the timekeepers have just agreed with the time, and otherwise now. An age is then refused beside any doubt that lasts,
+	// unless most wall clocks agree.
 	Steady        int64 `protobuf:"varint,5,opt,name=steady,proto3" json:"steady,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -299,9 +300,7 @@ type ReadClock struct {
 	// The sender's cluster time, or 0 if it does not know it yet.
 	Physical int64 `protobuf:"varint,1,opt,name=physical,proto3" json:"physical,omitempty"`
 	// From the meta range's leader, the time by the wall clocks of the whole cluster. Otherwise 0.
-	Reference int64 `protobuf:"varint,2,opt,name=reference,proto3" json:"reference,omitempty"`
-	// With that, when most wall clocks last bore the time out, or 0. It came with cluster version 3.
-	Confirmed     int64 `protobuf:"varint,3,opt,name=confirmed,proto3" json:"confirmed,omitempty"`
+	Reference     int64 `protobuf:"varint,2,opt,name=reference,proto3" json:"reference,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -350,28 +349,15 @@ func (x *ReadClock) GetReference() int64 {
 	return 0
 }
 
-func (x *ReadClock) GetConfirmed() int64 {
-	if x != nil {
-		return x.Confirmed
-	}
-	return 0
-}
-
 type ClockReading struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// As in ReadClock.
 	Physical int64 `protobuf:"varint,1,opt,name=physical,proto3" json:"physical,omitempty"`
 	Wall     int64 `protobuf:"varint,2,opt,name=wall,proto3" json:"wall,omitempty"`
-	// Those of the node's policy.
+	// Those that an earlier release left in the node's folder, until they are on record.
 	Doubts []*Doubt `protobuf:"bytes,3,rep,name=doubts,proto3" json:"doubts,omitempty"`
-	// Since when its time has rested on too few wall clocks, or 0.
-	Guessed int64 `protobuf:"varint,4,opt,name=guessed,proto3" json:"guessed,omitempty"`
-	// How many nodes it knows to have ever joined. It came with cluster version 3.
-	Joined uint32 `protobuf:"varint,5,opt,name=joined,proto3" json:"joined,omitempty"`
-	// Since when its time has run on without a leap or a full stop, or 0. It came with cluster version 3.
-	Steady int64 `protobuf:"varint,6,opt,name=steady,proto3" json:"steady,omitempty"`
-	// It keeps a note of wrong time. It came with cluster version 3.
-	Noted         bool `protobuf:"varint,7,opt,name=noted,proto3" json:"noted,omitempty"`
+	// How many nodes it knows to have ever joined.
+	Joined        uint32 `protobuf:"varint,5,opt,name=joined,proto3" json:"joined,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -427,32 +413,11 @@ func (x *ClockReading) GetDoubts() []*Doubt {
 	return nil
 }
 
-func (x *ClockReading) GetGuessed() int64 {
-	if x != nil {
-		return x.Guessed
-	}
-	return 0
-}
-
 func (x *ClockReading) GetJoined() uint32 {
 	if x != nil {
 		return x.Joined
 	}
 	return 0
-}
-
-func (x *ClockReading) GetSteady() int64 {
-	if x != nil {
-		return x.Steady
-	}
-	return 0
-}
-
-func (x *ClockReading) GetNoted() bool {
-	if x != nil {
-		return x.Noted
-	}
-	return false
 }
 
 type Clocks_Node struct {
@@ -530,19 +495,15 @@ const file_clock_proto_rawDesc = "" +
 	"\x04from\x18\x01 \x01(\x03R\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x03R\x02to\"-\n" +
 	"\x06Doubts\x12#\n" +
-	"\x05spans\x18\x01 \x03(\v2\r.ebb.v1.DoubtR\x05spans\"c\n" +
+	"\x05spans\x18\x01 \x03(\v2\r.ebb.v1.DoubtR\x05spans\"K\n" +
 	"\tReadClock\x12\x1a\n" +
 	"\bphysical\x18\x01 \x01(\x03R\bphysical\x12\x1c\n" +
-	"\treference\x18\x02 \x01(\x03R\treference\x12\x1c\n" +
-	"\tconfirmed\x18\x03 \x01(\x03R\tconfirmed\"\xc5\x01\n" +
+	"\treference\x18\x02 \x01(\x03R\treferenceJ\x04\b\x03\x10\x04\"\x8f\x01\n" +
 	"\fClockReading\x12\x1a\n" +
 	"\bphysical\x18\x01 \x01(\x03R\bphysical\x12\x12\n" +
 	"\x04wall\x18\x02 \x01(\x03R\x04wall\x12%\n" +
-	"\x06doubts\x18\x03 \x03(\v2\r.ebb.v1.DoubtR\x06doubts\x12\x18\n" +
-	"\aguessed\x18\x04 \x01(\x03R\aguessed\x12\x16\n" +
-	"\x06joined\x18\x05 \x01(\rR\x06joined\x12\x16\n" +
-	"\x06steady\x18\x06 \x01(\x03R\x06steady\x12\x14\n" +
-	"\x05noted\x18\a \x01(\bR\x05notedB'Z%github.com/ebbkv/ebb/internal/base/pbb\x06proto3"
+	"\x06doubts\x18\x03 \x03(\v2\r.ebb.v1.DoubtR\x06doubts\x12\x16\n" +
+	"\x06joined\x18\x05 \x01(\rR\x06joinedJ\x04\b\x04\x10\x05J\x04\b\x06\x10\aJ\x04\b\a\x10\bB'Z%github.com/ebbkv/ebb/internal/base/pbb\x06proto3"
 
 var (
 	file_clock_proto_rawDescOnce sync.Once

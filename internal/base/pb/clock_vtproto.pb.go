@@ -152,7 +152,6 @@ func (m *ReadClock) CloneVT() *ReadClock {
 	r := new(ReadClock)
 	r.Physical = m.Physical
 	r.Reference = m.Reference
-	r.Confirmed = m.Confirmed
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -171,10 +170,7 @@ func (m *ClockReading) CloneVT() *ClockReading {
 	r := new(ClockReading)
 	r.Physical = m.Physical
 	r.Wall = m.Wall
-	r.Guessed = m.Guessed
 	r.Joined = m.Joined
-	r.Steady = m.Steady
-	r.Noted = m.Noted
 	if rhs := m.Doubts; rhs != nil {
 		tmpContainer := make([]*Doubt, len(rhs))
 		for k, v := range rhs {
@@ -507,11 +503,6 @@ func (m *ReadClock) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Confirmed != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Confirmed))
-		i--
-		dAtA[i] = 0x18
-	}
 	if m.Reference != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Reference))
 		i--
@@ -555,30 +546,10 @@ func (m *ClockReading) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Noted {
-		i--
-		if m.Noted {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x38
-	}
-	if m.Steady != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Steady))
-		i--
-		dAtA[i] = 0x30
-	}
 	if m.Joined != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Joined))
 		i--
 		dAtA[i] = 0x28
-	}
-	if m.Guessed != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Guessed))
-		i--
-		dAtA[i] = 0x20
 	}
 	if len(m.Doubts) > 0 {
 		for iNdEx := len(m.Doubts) - 1; iNdEx >= 0; iNdEx-- {
@@ -722,9 +693,6 @@ func (m *ReadClock) SizeVT() (n int) {
 	if m.Reference != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Reference))
 	}
-	if m.Confirmed != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Confirmed))
-	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -747,17 +715,8 @@ func (m *ClockReading) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-	if m.Guessed != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Guessed))
-	}
 	if m.Joined != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Joined))
-	}
-	if m.Steady != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Steady))
-	}
-	if m.Noted {
-		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1410,25 +1369,6 @@ func (m *ReadClock) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 3:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Confirmed", wireType)
-			}
-			m.Confirmed = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Confirmed |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1552,25 +1492,6 @@ func (m *ClockReading) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 4:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Guessed", wireType)
-			}
-			m.Guessed = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Guessed |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 5:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Joined", wireType)
@@ -1590,45 +1511,6 @@ func (m *ClockReading) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 6:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Steady", wireType)
-			}
-			m.Steady = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Steady |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 7:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Noted", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.Noted = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2298,25 +2180,6 @@ func (m *ReadClock) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-		case 3:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Confirmed", wireType)
-			}
-			m.Confirmed = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Confirmed |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2440,25 +2303,6 @@ func (m *ClockReading) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 4:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Guessed", wireType)
-			}
-			m.Guessed = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Guessed |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 5:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Joined", wireType)
@@ -2478,45 +2322,6 @@ func (m *ClockReading) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-		case 6:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Steady", wireType)
-			}
-			m.Steady = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Steady |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 7:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Noted", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.Noted = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -362,12 +362,15 @@ func (x *Edition) GetUsers() uint64 {
 
 // Update brings a node from the edition it named to a later one. Whatever has not changed is left out.
 type Update struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Edition       *Edition               `protobuf:"bytes,1,opt,name=edition,proto3" json:"edition,omitempty"`
-	Horizon       int64                  `protobuf:"varint,2,opt,name=horizon,proto3" json:"horizon,omitempty"`
-	Rules         *Policy                `protobuf:"bytes,3,opt,name=rules,proto3" json:"rules,omitempty"`
-	Nodes         []*Node                `protobuf:"bytes,4,rep,name=nodes,proto3" json:"nodes,omitempty"`
-	Users         *UserList              `protobuf:"bytes,5,opt,name=users,proto3" json:"users,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Edition *Edition               `protobuf:"bytes,1,opt,name=edition,proto3" json:"edition,omitempty"`
+	Horizon int64                  `protobuf:"varint,2,opt,name=horizon,proto3" json:"horizon,omitempty"`
+	Rules   *Policy                `protobuf:"bytes,3,opt,name=rules,proto3" json:"rules,omitempty"`
+	Nodes   []*Node                `protobuf:"bytes,4,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	Users   *UserList              `protobuf:"bytes,5,opt,name=users,proto3" json:"users,omitempty"`
+	// When most wall clocks last agreed with cluster time, and the number of the latest epoch. Both are always set.
+	Confirmed     int64  `protobuf:"varint,130,opt,name=confirmed,proto3" json:"confirmed,omitempty"`
+	Epoch         uint64 `protobuf:"varint,131,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -435,6 +438,20 @@ func (x *Update) GetUsers() *UserList {
 		return x.Users
 	}
 	return nil
+}
+
+func (x *Update) GetConfirmed() int64 {
+	if x != nil {
+		return x.Confirmed
+	}
+	return 0
+}
+
+func (x *Update) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
 }
 
 // Report is a node's periodic word to the meta range's leader.
@@ -616,7 +633,6 @@ type Control struct {
 	//	*Control_Reserve_
 	//	*Control_TestLink_
 	//	*Control_CompareUsers_
-	//	*Control_ShareNote
 	Op            isControl_Op `protobuf_oneof:"op"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -731,15 +747,6 @@ func (x *Control) GetCompareUsers() *Control_CompareUsers {
 	return nil
 }
 
-func (x *Control) GetShareNote() *Doubt {
-	if x != nil {
-		if x, ok := x.Op.(*Control_ShareNote); ok {
-			return x.ShareNote
-		}
-	}
-	return nil
-}
-
 type isControl_Op interface {
 	isControl_Op()
 }
@@ -776,12 +783,6 @@ type Control_CompareUsers_ struct {
 	CompareUsers *Control_CompareUsers `protobuf:"bytes,7,opt,name=compare_users,json=compareUsers,proto3,oneof"`
 }
 
-type Control_ShareNote struct {
-	// Asks a node to keep the sender's provisional note of wrong time too. It is answered once the disk has one with an end.
-	// It came with cluster version 3.
-	ShareNote *Doubt `protobuf:"bytes,8,opt,name=share_note,json=shareNote,proto3,oneof"`
-}
-
 func (*Control_Nudge_) isControl_Op() {}
 
 func (*Control_ShareEpoch) isControl_Op() {}
@@ -797,8 +798,6 @@ func (*Control_Reserve_) isControl_Op() {}
 func (*Control_TestLink_) isControl_Op() {}
 
 func (*Control_CompareUsers_) isControl_Op() {}
-
-func (*Control_ShareNote) isControl_Op() {}
 
 type ControlResult struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -1530,7 +1529,7 @@ var File_control_proto protoreflect.FileDescriptor
 
 const file_control_proto_rawDesc = "" +
 	"\n" +
-	"\rcontrol.proto\x12\x06ebb.v1\x1a\vclock.proto\x1a\rcluster.proto\x1a\n" +
+	"\rcontrol.proto\x12\x06ebb.v1\x1a\rcluster.proto\x1a\n" +
 	"data.proto\x1a\fepochs.proto\x1a\vusers.proto\"\xc6\x02\n" +
 	"\tBootstrap\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x12\n" +
@@ -1557,13 +1556,15 @@ const file_control_proto_rawDesc = "" +
 	"\x02at\x18\x01 \x01(\x03R\x02at\x12\x14\n" +
 	"\x05nodes\x18\x02 \x01(\x03R\x05nodes\x12\x14\n" +
 	"\x05rules\x18\x03 \x01(\x06R\x05rules\x12\x14\n" +
-	"\x05users\x18\x04 \x01(\x06R\x05users\"\xbf\x01\n" +
+	"\x05users\x18\x04 \x01(\x06R\x05users\"\xf5\x01\n" +
 	"\x06Update\x12)\n" +
 	"\aedition\x18\x01 \x01(\v2\x0f.ebb.v1.EditionR\aedition\x12\x18\n" +
 	"\ahorizon\x18\x02 \x01(\x03R\ahorizon\x12$\n" +
 	"\x05rules\x18\x03 \x01(\v2\x0e.ebb.v1.PolicyR\x05rules\x12\"\n" +
 	"\x05nodes\x18\x04 \x03(\v2\f.ebb.v1.NodeR\x05nodes\x12&\n" +
-	"\x05users\x18\x05 \x01(\v2\x10.ebb.v1.UserListR\x05users\"\xc7\x01\n" +
+	"\x05users\x18\x05 \x01(\v2\x10.ebb.v1.UserListR\x05users\x12\x1d\n" +
+	"\tconfirmed\x18\x82\x01 \x01(\x03R\tconfirmed\x12\x15\n" +
+	"\x05epoch\x18\x83\x01 \x01(\x04R\x05epoch\"\xc7\x01\n" +
 	"\x06Report\x12*\n" +
 	"\x06status\x18\x01 \x01(\v2\x12.ebb.v1.NodeStatusR\x06status\x12*\n" +
 	"\x06ranges\x18\x02 \x03(\v2\x12.ebb.v1.RangeStateR\x06ranges\x12\x12\n" +
@@ -1576,7 +1577,7 @@ const file_control_proto_rawDesc = "" +
 	"\x06orders\x18\x02 \x03(\v2\r.ebb.v1.OrderR\x06orders\x12!\n" +
 	"\x04meta\x18\x03 \x01(\v2\r.ebb.v1.RouteR\x04meta\x12\x16\n" +
 	"\x06resend\x18\x04 \x01(\bR\x06resend\x12$\n" +
-	"\x05epoch\x18\x82\x01 \x01(\v2\r.ebb.v1.EpochR\x05epoch\"\xd5\b\n" +
+	"\x05epoch\x18\x82\x01 \x01(\v2\r.ebb.v1.EpochR\x05epoch\"\xab\b\n" +
 	"\aControl\x12-\n" +
 	"\x05nudge\x18\x01 \x01(\v2\x15.ebb.v1.Control.NudgeH\x00R\x05nudge\x126\n" +
 	"\vshare_epoch\x18\x82\x01 \x01(\v2\x12.ebb.v1.ShareEpochH\x00R\n" +
@@ -1586,9 +1587,7 @@ const file_control_proto_rawDesc = "" +
 	"\apublish\x18\x04 \x01(\v2\x17.ebb.v1.Control.PublishH\x00R\apublish\x123\n" +
 	"\areserve\x18\x05 \x01(\v2\x17.ebb.v1.Control.ReserveH\x00R\areserve\x127\n" +
 	"\ttest_link\x18\x06 \x01(\v2\x18.ebb.v1.Control.TestLinkH\x00R\btestLink\x12C\n" +
-	"\rcompare_users\x18\a \x01(\v2\x1c.ebb.v1.Control.CompareUsersH\x00R\fcompareUsers\x12.\n" +
-	"\n" +
-	"share_note\x18\b \x01(\v2\r.ebb.v1.DoubtH\x00R\tshareNote\x1aR\n" +
+	"\rcompare_users\x18\a \x01(\v2\x1c.ebb.v1.Control.CompareUsersH\x00R\fcompareUsers\x1aR\n" +
 	"\x05Nudge\x12\x12\n" +
 	"\x04wait\x18\x01 \x01(\bR\x04wait\x12!\n" +
 	"\x04meta\x18\x02 \x01(\v2\r.ebb.v1.RouteR\x04meta\x12\x12\n" +
@@ -1614,7 +1613,7 @@ const file_control_proto_rawDesc = "" +
 	"\apadding\x18\x01 \x01(\fR\apadding\x12\x18\n" +
 	"\asuspect\x18\x02 \x01(\bR\asuspect\x12\x16\n" +
 	"\x06passed\x18\x03 \x01(\x04R\x06passedB\x04\n" +
-	"\x02op\"\x98\x02\n" +
+	"\x02opJ\x04\b\b\x10\t\"\x98\x02\n" +
 	"\rControlResult\x12(\n" +
 	"\x04meet\x18\x01 \x01(\v2\x14.ebb.v1.Control.MeetR\x04meet\x12&\n" +
 	"\x06survey\x18\x02 \x01(\v2\x0e.ebb.v1.ReportR\x06survey\x12\x1f\n" +
@@ -1688,10 +1687,9 @@ var file_control_proto_goTypes = []any{
 	(*Order)(nil),                // 29: ebb.v1.Order
 	(*Epoch)(nil),                // 30: ebb.v1.Epoch
 	(*ShareEpoch)(nil),           // 31: ebb.v1.ShareEpoch
-	(*Doubt)(nil),                // 32: ebb.v1.Doubt
-	(*KeeperState)(nil),          // 33: ebb.v1.KeeperState
-	(*Pin)(nil),                  // 34: ebb.v1.Pin
-	(*User)(nil),                 // 35: ebb.v1.User
+	(*KeeperState)(nil),          // 32: ebb.v1.KeeperState
+	(*Pin)(nil),                  // 33: ebb.v1.Pin
+	(*User)(nil),                 // 34: ebb.v1.User
 }
 var file_control_proto_depIdxs = []int32{
 	21, // 0: ebb.v1.Bootstrap.nodes:type_name -> ebb.v1.Node
@@ -1721,29 +1719,28 @@ var file_control_proto_depIdxs = []int32{
 	19, // 24: ebb.v1.Control.reserve:type_name -> ebb.v1.Control.Reserve
 	20, // 25: ebb.v1.Control.test_link:type_name -> ebb.v1.Control.TestLink
 	18, // 26: ebb.v1.Control.compare_users:type_name -> ebb.v1.Control.CompareUsers
-	32, // 27: ebb.v1.Control.share_note:type_name -> ebb.v1.Doubt
-	14, // 28: ebb.v1.ControlResult.meet:type_name -> ebb.v1.Control.Meet
-	6,  // 29: ebb.v1.ControlResult.survey:type_name -> ebb.v1.Report
-	20, // 30: ebb.v1.ControlResult.test_link:type_name -> ebb.v1.Control.TestLink
-	5,  // 31: ebb.v1.ControlResult.later_users:type_name -> ebb.v1.Update
-	33, // 32: ebb.v1.ControlResult.keeper:type_name -> ebb.v1.KeeperState
-	34, // 33: ebb.v1.PinRecord.pin:type_name -> ebb.v1.Pin
-	4,  // 34: ebb.v1.Known.edition:type_name -> ebb.v1.Edition
-	25, // 35: ebb.v1.Known.policy:type_name -> ebb.v1.Policy
-	21, // 36: ebb.v1.Known.nodes:type_name -> ebb.v1.Node
-	35, // 37: ebb.v1.Known.users:type_name -> ebb.v1.User
-	24, // 38: ebb.v1.Known.meta:type_name -> ebb.v1.Route
-	24, // 39: ebb.v1.Control.Nudge.meta:type_name -> ebb.v1.Route
-	21, // 40: ebb.v1.Control.Meet.nodes:type_name -> ebb.v1.Node
-	24, // 41: ebb.v1.Control.Meet.meta:type_name -> ebb.v1.Route
-	15, // 42: ebb.v1.Control.Meet.notice:type_name -> ebb.v1.Control.Notice
-	15, // 43: ebb.v1.Control.Meet.notices:type_name -> ebb.v1.Control.Notice
-	4,  // 44: ebb.v1.Control.CompareUsers.edition:type_name -> ebb.v1.Edition
-	45, // [45:45] is the sub-list for method output_type
-	45, // [45:45] is the sub-list for method input_type
-	45, // [45:45] is the sub-list for extension type_name
-	45, // [45:45] is the sub-list for extension extendee
-	0,  // [0:45] is the sub-list for field type_name
+	14, // 27: ebb.v1.ControlResult.meet:type_name -> ebb.v1.Control.Meet
+	6,  // 28: ebb.v1.ControlResult.survey:type_name -> ebb.v1.Report
+	20, // 29: ebb.v1.ControlResult.test_link:type_name -> ebb.v1.Control.TestLink
+	5,  // 30: ebb.v1.ControlResult.later_users:type_name -> ebb.v1.Update
+	32, // 31: ebb.v1.ControlResult.keeper:type_name -> ebb.v1.KeeperState
+	33, // 32: ebb.v1.PinRecord.pin:type_name -> ebb.v1.Pin
+	4,  // 33: ebb.v1.Known.edition:type_name -> ebb.v1.Edition
+	25, // 34: ebb.v1.Known.policy:type_name -> ebb.v1.Policy
+	21, // 35: ebb.v1.Known.nodes:type_name -> ebb.v1.Node
+	34, // 36: ebb.v1.Known.users:type_name -> ebb.v1.User
+	24, // 37: ebb.v1.Known.meta:type_name -> ebb.v1.Route
+	24, // 38: ebb.v1.Control.Nudge.meta:type_name -> ebb.v1.Route
+	21, // 39: ebb.v1.Control.Meet.nodes:type_name -> ebb.v1.Node
+	24, // 40: ebb.v1.Control.Meet.meta:type_name -> ebb.v1.Route
+	15, // 41: ebb.v1.Control.Meet.notice:type_name -> ebb.v1.Control.Notice
+	15, // 42: ebb.v1.Control.Meet.notices:type_name -> ebb.v1.Control.Notice
+	4,  // 43: ebb.v1.Control.CompareUsers.edition:type_name -> ebb.v1.Edition
+	44, // [44:44] is the sub-list for method output_type
+	44, // [44:44] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_control_proto_init() }
@@ -1751,7 +1748,6 @@ func file_control_proto_init() {
 	if File_control_proto != nil {
 		return
 	}
-	file_clock_proto_init()
 	file_cluster_proto_init()
 	file_data_proto_init()
 	file_epochs_proto_init()
@@ -1765,7 +1761,6 @@ func file_control_proto_init() {
 		(*Control_Reserve_)(nil),
 		(*Control_TestLink_)(nil),
 		(*Control_CompareUsers_)(nil),
-		(*Control_ShareNote)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

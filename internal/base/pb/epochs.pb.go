@@ -187,8 +187,10 @@ type KeeperState struct {
 	// An operator has attested in this life that its disk is the latest.
 	Trusted bool `protobuf:"varint,6,opt,name=trusted,proto3" json:"trusted,omitempty"`
 	// Its time, and how far its wall clock is ahead of that.
-	Now           int64 `protobuf:"varint,7,opt,name=now,proto3" json:"now,omitempty"`
-	Ahead         int64 `protobuf:"varint,8,opt,name=ahead,proto3" json:"ahead,omitempty"`
+	Now   int64 `protobuf:"varint,7,opt,name=now,proto3" json:"now,omitempty"`
+	Ahead int64 `protobuf:"varint,8,opt,name=ahead,proto3" json:"ahead,omitempty"`
+	// Its monotonic clock, in nanoseconds.
+	Mono          int64 `protobuf:"varint,10,opt,name=mono,proto3" json:"mono,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -282,6 +284,13 @@ func (x *KeeperState) GetNow() int64 {
 func (x *KeeperState) GetAhead() int64 {
 	if x != nil {
 		return x.Ahead
+	}
+	return 0
+}
+
+func (x *KeeperState) GetMono() int64 {
+	if x != nil {
+		return x.Mono
 	}
 	return 0
 }
@@ -468,7 +477,7 @@ const file_epochs_proto_rawDesc = "" +
 	"\n" +
 	"ShareEpoch\x12#\n" +
 	"\x05epoch\x18\x01 \x01(\v2\r.ebb.v1.EpochR\x05epoch\x12\x12\n" +
-	"\x04seal\x18\x02 \x01(\bR\x04seal\"\xe2\x01\n" +
+	"\x04seal\x18\x02 \x01(\bR\x04seal\"\xf6\x01\n" +
 	"\vKeeperState\x12#\n" +
 	"\x05later\x18\x01 \x01(\v2\r.ebb.v1.EpochR\x05later\x12\x14\n" +
 	"\x05saved\x18\x02 \x01(\x04R\x05saved\x12\x12\n" +
@@ -478,7 +487,9 @@ const file_epochs_proto_rawDesc = "" +
 	"\tunwilling\x18\x05 \x01(\bR\tunwilling\x12\x18\n" +
 	"\atrusted\x18\x06 \x01(\bR\atrusted\x12\x10\n" +
 	"\x03now\x18\a \x01(\x03R\x03now\x12\x14\n" +
-	"\x05ahead\x18\b \x01(\x03R\x05ahead\"\"\n" +
+	"\x05ahead\x18\b \x01(\x03R\x05ahead\x12\x12\n" +
+	"\x04mono\x18\n" +
+	" \x01(\x03R\x04mono\"\"\n" +
 	"\x0eReplaceKeepers\x12\x10\n" +
 	"\x03off\x18\x01 \x03(\rR\x03offB'Z%github.com/ebbkv/ebb/internal/base/pbb\x06proto3"
 

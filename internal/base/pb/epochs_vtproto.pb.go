@@ -123,6 +123,7 @@ func (m *KeeperState) CloneVT() *KeeperState {
 	r.Trusted = m.Trusted
 	r.Now = m.Now
 	r.Ahead = m.Ahead
+	r.Mono = m.Mono
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -427,6 +428,11 @@ func (m *KeeperState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Mono != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Mono))
+		i--
+		dAtA[i] = 0x50
+	}
 	if m.Open != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Open))
 		i--
@@ -669,6 +675,9 @@ func (m *KeeperState) SizeVT() (n int) {
 	}
 	if m.Open != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Open))
+	}
+	if m.Mono != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Mono))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1408,6 +1417,25 @@ func (m *KeeperState) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Open |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Mono", wireType)
+			}
+			m.Mono = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Mono |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -2278,6 +2306,25 @@ func (m *KeeperState) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Open |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Mono", wireType)
+			}
+			m.Mono = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Mono |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

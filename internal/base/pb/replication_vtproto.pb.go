@@ -43,7 +43,6 @@ func (m *Packet) CloneVT() *Packet {
 	r.WallDisagrees = m.WallDisagrees
 	r.Round = m.Round.CloneVT()
 	r.Ping = m.Ping
-	r.Astray = m.Astray
 	if rhs := m.Messages; rhs != nil {
 		tmpContainer := make([]*RangeMessage, len(rhs))
 		for k, v := range rhs {
@@ -459,16 +458,6 @@ func (m *Packet) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x7
 		i--
 		dAtA[i] = 0xc2
-	}
-	if m.Astray {
-		i--
-		if m.Astray {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x78
 	}
 	if m.Ping {
 		i--
@@ -1766,9 +1755,6 @@ func (m *Packet) SizeVT() (n int) {
 	if m.Ping {
 		n += 2
 	}
-	if m.Astray {
-		n += 2
-	}
 	if m.Round != nil {
 		l = m.Round.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -2560,26 +2546,6 @@ func (m *Packet) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Ping = bool(v != 0)
-		case 15:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Astray", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.Astray = bool(v != 0)
 		case 120:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Round", wireType)
@@ -5922,26 +5888,6 @@ func (m *Packet) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Ping = bool(v != 0)
-		case 15:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Astray", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.Astray = bool(v != 0)
 		case 120:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Round", wireType)

@@ -112,7 +112,7 @@ func (h *Holder) Learn(e *pb.Epoch) {
 // State describes the node as a timekeeper. It never blocks.
 func (h *Holder) State() *pb.KeeperState {
 	state := h.cfg.Health()
-	h.cfg.Clock.Tick()
+	state.Mono = int64(h.cfg.Clock.Tick())
 	state.Life, state.Saved, state.Now = h.Life(), h.saved.Load().GetNumber(), h.cfg.Clock.Now()
 	state.Ahead = h.cfg.Runtime.Wall().UnixMicro() - state.Now
 	if e := h.Current(); e.Open() && state.Now >= e.Floor {

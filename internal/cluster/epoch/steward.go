@@ -18,6 +18,8 @@ const (
 	watchEvery = 250 * time.Millisecond
 	// firstWatch takes the place of watchEvery while there is no epoch, since no write can be made.
 	firstWatch = 25 * time.Millisecond
+	// confirmEvery is how often the meta leader records that the time is right. A later doubt reaches back to that record.
+	confirmEvery = 2 * time.Second
 	// reviewTimeout bounds one look, with the change that it leads to.
 	reviewTimeout = 2 * sealTimeout
 )
@@ -35,10 +37,13 @@ type Steward struct {
 	calls     *sched.Group
 	wake      sched.Signal
 
-	// reviewing is held for a whole look, and guards the next field.
+	// reviewing is held for a whole look, and guards the next three fields.
 	reviewing sched.Mutex
 	// recorded is the last epoch that this leader knows to be open in the meta range.
 	recorded uint64
+	// confirmedIn is the epoch in which it last confirmed the time, and confirmedAt when.
+	confirmedIn uint64
+	confirmedAt time.Duration
 
 	mu   sync.Mutex
 	view view
@@ -115,13 +120,29 @@ func (s *Steward) look(ctx context.Context) error {
 	s.ask(ctx, s.due(), false)
 	if current := s.holder.Current(); current.Open() && s.recorded == current.Number {
 		if s.propose(current) == nil || !s.answering().seal(current, &override{nodes: s.Nodes()}) {
-			return nil
+			return s.confirm(ctx, current)
 		}
 	}
 	s.ask(ctx, s.members(), false)
 	ctx, cancel := s.Runtime.WithTimeout(ctx, reviewTimeout)
 	defer cancel()
 	return s.review(ctx, nil)
+}
+
+// confirm records that the time is right, if it is and a record is due.
+func (s *Steward) confirm(ctx context.Context, e *pb.Epoch) error {
+	now := s.Runtime.Mono()
+	if !e.Dated || s.confirmedIn == e.Number && now-s.confirmedAt < confirmEvery {
+		return nil
+	}
+	at := s.answering().confirmed(e, len(s.members()))
+	if at == 0 {
+		return nil
+	}
+	s.confirmedIn, s.confirmedAt = e.Number, now
+	ctx, cancel := s.Runtime.WithTimeout(ctx, confirmEvery)
+	defer cancel()
+	return s.Meta.ConfirmTime(ctx, e.Number, at)
 }
 
 // review finishes a change that is under way, and makes another if the view calls for one.

@@ -64,6 +64,21 @@ func (a answers) agreeing(limit time.Duration) (count int) {
 	return count
 }
 
+// confirmed returns the latest time that a majority of so many nodes have reached with an epoch open and their wall clocks in agreement, or 0.
+func (a answers) confirmed(e *pb.Epoch, nodes int) int64 {
+	var times []int64
+	for _, state := range a {
+		if state.Open == e.Number && within(state.Ahead, hlc.DateError) {
+			times = append(times, state.Now)
+		}
+	}
+	if majority := nodes/2 + 1; len(times) >= majority {
+		slices.Sort(times)
+		return times[len(times)-majority]
+	}
+	return 0
+}
+
 // facts is the rest of what decides the next epoch.
 type facts struct {
 	now time.Duration

@@ -14,7 +14,7 @@ func TestDoubtsStayFewAndForgetNothing(t *testing.T) {
 		if i == 2*maxDoubts {
 			d = &pb.Doubt{From: 900}
 		}
-		doubts, all = withDoubt(doubts, d), append(all, d)
+		doubts, all = bounded(pb.MergeDoubts(doubts, []*pb.Doubt{d})), append(all, d)
 		for _, old := range all {
 			covers := func(d *pb.Doubt) bool { return d.From <= old.From && (d.To == 0 || old.To != 0 && d.To >= old.To) }
 			if len(doubts) > maxDoubts || !slices.ContainsFunc(doubts, covers) {

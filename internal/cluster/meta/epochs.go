@@ -12,7 +12,7 @@ const epochKey = clusterPrefix + "time/epoch"
 // Epoch returns the latest epoch, or nil before the first.
 func (db *DB) Epoch(ctx context.Context) (*pb.Epoch, error) { return db.begin(ctx).epoch() }
 
-// NameEpoch records the next epoch, unless another has taken its number. It returns the latest either way.
+// NameEpoch records the next epoch, with a doubt if it is undated, unless another has taken its number. It returns the latest either way.
 func (db *DB) NameEpoch(ctx context.Context, next *pb.Epoch) (latest *pb.Epoch, err error) {
 	err = db.Update(ctx, func(tx *Tx) (err error) {
 		if latest, err = tx.epoch(); err != nil || latest.GetNumber() >= next.Number {
@@ -20,7 +20,10 @@ func (db *DB) NameEpoch(ctx context.Context, next *pb.Epoch) (latest *pb.Epoch, 
 		}
 		latest = next
 		tx.PutMessage(epochKey, next)
-		return tx.checkSmall(next)
+		if err := tx.checkSmall(next); err != nil || next.Dated {
+			return err
+		}
+		return tx.beginDoubt(0)
 	})
 	return latest, err
 }

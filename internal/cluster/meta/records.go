@@ -95,6 +95,7 @@ type Snapshot struct {
 	Users   []*pb.User // by name, with their token hashes
 	Epoch   *pb.Epoch  // nil before the first
 
+	confirmed     int64
 	nodeWrittenAt []int64
 	expired       []Entry // pins whose time is up
 }
@@ -125,6 +126,9 @@ func (db *DB) Snapshot(ctx context.Context) (*Snapshot, error) {
 			return nil, err
 		}
 		s.Policy.Doubts = doubts.Spans
+	}
+	for _, e := range under(entries, confirmedKey) {
+		s.confirmed = intOf(e)
 	}
 	for _, e := range under(entries, epochKey) {
 		if s.Epoch, err = Decode[pb.Epoch](e); err != nil {
@@ -164,7 +168,7 @@ func (db *DB) Snapshot(ctx context.Context) (*Snapshot, error) {
 // Since returns what a node that has seen an edition needs in order to catch up. While nothing
 // but the horizon changes, neither its size nor its cost depends on the size of the cluster.
 func (s *Snapshot) Since(seen *pb.Edition) *pb.Update {
-	u := &pb.Update{Edition: s.Edition, Horizon: s.Policy.Horizon}
+	u := &pb.Update{Edition: s.Edition, Horizon: s.Policy.Horizon, Confirmed: s.confirmed, Epoch: s.Epoch.GetNumber()}
 	if seen.GetRules() != s.Edition.Rules {
 		u.Rules = s.Policy
 	}

@@ -28,8 +28,6 @@ const (
 	steerEvery = 3 * time.Second
 	// longestSlew is what can be slewed in two of those, so that slewing ends when they do.
 	longestSlew = 2 * steerEvery / hlc.SlewShare
-	// quartzSlew is what two quartz clocks can drift apart in one. The margin for silent nodes allows for that much again.
-	quartzSlew = steerEvery / 10_000
 )
 
 // keepTime sets the node's clock, and then steers the cluster's whenever the node leads the meta range.
@@ -37,50 +35,23 @@ func (m *member) keepTime() {
 	m.setClock()
 	// reference is the time by the wall clocks less the monotonic clock, or 0.
 	var reference int64
-	disagreed, back, forth := false, longestSlew, longestSlew
+	disagreed := false
 	for sched.Sleep(m.ctx, m.rt, steerEvery) {
-		if m.guess.from.Load() != 0 {
-			_ = m.settleGuess(m.readClocks(m.ctx, m.activeNodes(), 0, nil).Walls) // it is tried again
-		}
 		if _, leading := m.store.MetaRoute(); !leading {
 			reference = 0
 			continue
 		}
 		if reference != 0 {
-			now := m.clock.Read()
-			reference = min(max(reference+m.rt.Mono().Microseconds(), now-back.Microseconds()), now+forth.Microseconds())
+			now, most := m.clock.Read(), longestSlew.Microseconds()
+			reference = min(max(reference+m.rt.Mono().Microseconds(), now-most), now+most)
 		}
-		asked := m.clock.Read()
-		r := m.readClocks(m.ctx, m.activeNodes(), reference, nil)
-		walls := r.Walls
+		walls := m.readClocks(m.ctx, m.activeNodes(), reference, nil).Walls
 		reference = walls.At + walls.Correction().Microseconds() - m.rt.Mono().Microseconds()
-		back, forth = m.mostSlew(r)
-		if _, _, heard := walls.Bounds(); !heard { // nodes that are steered take themselves to be in touch with the cluster
-			reference = 0
-		}
 		if walls.Disagree() && !disagreed {
 			m.log.Warn("most wall clocks disagree with cluster time, so dates and times of day are refused; see `ebb clock`", "ahead", walls.Median())
 		}
 		disagreed = walls.Disagree()
-		_ = m.judgeTime(asked, walls) // likewise
 	}
-}
-
-// mostSlew bounds the next slew. Silent nodes would not follow, so it is next to nothing while they may be taking writes.
-// A slew back would leave any two with the same lead, which the margin misses if they then make up most of one side of a partition.
-func (m *member) mostSlew(r readings) (back, forth time.Duration) {
-	if r.Asked-len(r.ids) <= 1 {
-		return longestSlew, longestSlew
-	}
-	ids := slices.Sorted(slices.Values(r.ids))
-	silent := func(id uint32) bool {
-		_, answered := slices.BinarySearch(ids, id)
-		return !answered
-	}
-	if m.control.MayServe(silent) {
-		return quartzSlew, quartzSlew
-	}
-	return quartzSlew, longestSlew
 }
 
 // setClock returns once the node knows the time: from any node that does, or else from the wall clocks.
@@ -105,8 +76,6 @@ func (m *member) setClock() {
 			most, grew, anyway = len(walls.Ahead), m.rt.Mono(), false
 		}
 		by, ok := walls.Start()
-		atLeast, atMost, _ := walls.Bounds()
-		guessed := !ok || atMost-atLeast > hlc.DateError // the latter if the clocks are split in two halves
 		if !ok && anyway {
 			if by, ok = walls.StartAnyway(alone); !ok && len(walls.Ahead) > 1 && m.rt.Mono()-complained > complainEvery {
 				complained = m.rt.Mono()
@@ -114,9 +83,6 @@ func (m *member) setClock() {
 			}
 		}
 		if ok && walls.Asked >= len(nodes) && believed && !m.clock.IsSet() {
-			if guessed { // physical time has run on from the ceiling on the disk
-				m.noteGuess(max(1, walls.At-(m.rt.Mono()-m.started).Microseconds()), walls.At+max(by, 0).Microseconds())
-			}
 			m.clock.Set(walls.At + by.Microseconds())
 			m.log.Info("cluster time is set by the wall clocks", "clocks", len(walls.Ahead), "of", walls.Asked)
 		} else if !m.clock.IsSet() {
@@ -129,11 +95,7 @@ func (m *member) setClock() {
 func (m *member) askTime(nodes []*pb.Node, limit time.Duration) hlc.Walls {
 	ctx, cancel := m.rt.WithTimeout(m.ctx, limit)
 	defer cancel()
-	r := m.readClocks(ctx, nodes, 0, func(hlc.Walls) bool { return m.clock.IsSet() })
-	if r.guessed != 0 { // the time that it has taken over is no better
-		m.noteGuess(r.guessed, m.clock.Read())
-	}
-	return r.Walls
+	return m.readClocks(ctx, nodes, 0, func(hlc.Walls) bool { return m.clock.IsSet() }).Walls
 }
 
 // hasBeenElected reports whether some range has made this node its leader, and so could serve.
@@ -163,12 +125,6 @@ type readings struct {
 	// ids goes with Ahead.
 	ids    []uint32
 	doubts []*pb.Doubt
-	// guessed is the earliest timestamp since which one's time has been a guess, or 0.
-	guessed int64
-	// steady is the earliest since which one's time has run on by itself, or 0.
-	steady int64
-	// noted is another node that keeps a note of wrong time, or 0.
-	noted uint32
 }
 
 // readClocks exchanges physical time with nodes, and reads their wall clocks until enough, if given, is satisfied.
@@ -186,9 +142,6 @@ func (m *member) readClocks(ctx context.Context, nodes []*pb.Node, reference int
 		return walls
 	}
 	ask, asked := &pb.ReadClock{Physical: m.knownTime(), Reference: reference}, m.rt.Mono()
-	if reference != 0 {
-		ask.Confirmed = m.walls.vouch.until.Load()
-	}
 	m.poll(ctx, nodes, &pb.Request{Op: &pb.Request_ReadClock{ReadClock: ask}}, sched.Forever, func(n *pb.Node, resp *pb.Response) bool {
 		reading := resp.GetClockReading()
 		if all {
@@ -202,17 +155,13 @@ func (m *member) readClocks(ctx context.Context, nodes []*pb.Node, reference int
 			if !m.clock.IsSet() {
 				physical = onArrival(physical, waited, own)
 			}
-			m.clock.SetBy(physical, reading.Steady)
+			m.clock.Set(physical)
 			// A slow answer would make the wall clock seem behind, but not compared with its own node's time.
 			// A difference beyond the time that the answer took is no delay, but a step of this node's clock.
 			wall += min(m.clock.Read()-reading.Physical, waited)
 		}
 		r.ids, leads = append(r.ids, n.Id), append(leads, wall-m.rt.Mono().Microseconds())
 		r.doubts = pb.MergeDoubts(r.doubts, reading.GetDoubts())
-		r.guessed, r.steady = earlier(r.guessed, reading.GetGuessed()), earlier(r.steady, reading.GetSteady())
-		if reading.GetNoted() && n.Id != m.id {
-			r.noted = n.Id
-		}
 		return enough != nil && enough(read())
 	})
 	r.Walls = read()
@@ -246,19 +195,10 @@ func (m *member) readClock(ask *pb.ReadClock) *pb.Response {
 	if ask.GetReference() != 0 {
 		// Both of the sender's times are equally late, so their difference is not.
 		most := longestSlew.Microseconds()
-		// A leader that steers heard most nodes in its last round, and has recorded any doubt that began in the round before.
-		m.vouchUntil(max(ask.Confirmed, ask.Physical-2*steerEvery.Microseconds()))
 		m.clock.Slew(min(max(ask.Reference-ask.Physical, -most), most))
 	}
 	reading := &pb.ClockReading{
-		Physical: m.knownTime(), Wall: m.rt.Wall().UnixMicro(), Doubts: m.policy().GetDoubts(), Joined: uint32(len(m.known.Load().Nodes)),
-		Steady: m.clock.Steady(), Noted: m.walls.note.Load() != nil,
-	}
-	if d := m.unrecorded(); d != nil {
-		reading.Doubts = pb.MergeDoubts(reading.Doubts, []*pb.Doubt{d})
-	}
-	if reading.Physical != 0 {
-		reading.Guessed = m.guess.from.Load()
+		Physical: m.knownTime(), Wall: m.rt.Wall().UnixMicro(), Doubts: m.unrecordedDoubts(), Joined: uint32(len(m.known.Load().Nodes)),
 	}
 	return &pb.Response{Result: &pb.Response_ClockReading{ClockReading: reading}}
 }
@@ -274,24 +214,22 @@ func (m *member) clocks(ctx context.Context, get *pb.GetClocks) (*pb.Response, e
 	r := m.readClocks(asking, m.activeNodes(), 0, func(w hlc.Walls) bool {
 		if get.GetUntilAgreed() && !agreed && w.Confirm() {
 			agreed = true
-			m.node.tasks.Go(func() { // the rest may still know of a guess
+			m.node.tasks.Go(func() { // the rest may still have an unrecorded doubt
 				sched.Sleep(asking, m.rt, stragglerWait)
 				cancel()
 			})
 		}
 		return false
 	})
-	if r.guessed != 0 {
-		r.doubts = pb.MergeDoubts(r.doubts, []*pb.Doubt{{From: r.guessed}})
+	unsure := get.GetUntilAgreed() && (r.Refute() || !m.knowsAllDoubts(ctx))
+	// If most nodes are out of reach, their clocks could yet outvote the keepers', and the doubt would then reach back.
+	if _, _, most := r.Bounds(); unsure || get.GetUntilAgreed() && !most {
+		r.doubts = append(r.doubts, &pb.Doubt{From: m.dates.confirmed.Load()})
 	}
-	if r.Refute() && !slices.ContainsFunc(r.doubts, func(d *pb.Doubt) bool { return d.To == 0 }) {
-		r.doubts = slices.Insert(r.doubts, 0, &pb.Doubt{}) // since when is not on record yet; merged, it would hide those that have ended
+	clocks := &pb.Clocks{Now: m.clock.Read(), Asked: uint32(r.Asked), Doubts: pb.MergeDoubts(r.doubts, m.policy().GetDoubts())}
+	if unsure {
+		clocks.Steady = clocks.Now
 	}
-	if _, _, most := r.Bounds(); get.GetUntilAgreed() && !most {
-		// The others may have recorded a doubt since the meta range's leader was last heard.
-		r.doubts = pb.MergeDoubts(r.doubts, []*pb.Doubt{{From: m.walls.vouch.until.Load()}})
-	}
-	clocks := &pb.Clocks{Now: m.clock.Read(), Asked: uint32(r.Asked), Doubts: r.doubts, Steady: r.steady}
 	for i, id := range r.ids {
 		clocks.Nodes = append(clocks.Nodes, &pb.Clocks_Node{Id: id, Ahead: r.Ahead[i].Microseconds()})
 	}
@@ -310,19 +248,11 @@ func (m *member) stepClock(ctx context.Context, step *pb.StepClock) (*pb.Respons
 	switch {
 	case !ok:
 		return nil, pb.Errorf(pb.Code_UNAVAILABLE, "a step needs the wall clocks of most nodes, and %d of %d answer", len(walls.Ahead), walls.Asked)
-	case walls.Asked-len(walls.Ahead) > 1:
-		return nil, pb.Errorf(pb.Code_UNAVAILABLE, "a step must reach every node but one, or those out of reach could stamp writes out of order, and %d of %d answer; "+
-			"start the others, or declare them lost", len(walls.Ahead), walls.Asked)
 	case by-hlc.Tolerance > agreed:
 		return nil, pb.Errorf(pb.Code_CONFLICT, "most wall clocks are now %v ahead of cluster time, not %v; nothing was changed",
 			by.Round(time.Millisecond), agreed.Round(time.Millisecond))
 	case by > 0:
 		to := walls.At + by.Microseconds()
-		if walls.Refute() && m.policy().ClusterVersion() >= pb.Version3 {
-			if err := m.recordDoubt(ctx, 0, to); err != nil {
-				return nil, pb.Errorf(pb.Code_UNAVAILABLE, "a step needs the meta range, to record which dates it skips: %v", err)
-			}
-		}
 		if err := m.store.PrepareStep(ctx, to); err != nil {
 			return nil, err
 		}

@@ -16,6 +16,7 @@ const epochFile = "epoch"
 func init() {
 	register(service{run: func(m *member) { m.epochs.Run(m.ctx) }})
 	register(service{run: func(m *member) { m.steward.Run(m.ctx) }})
+	register(service{run: func(m *member) { m.reverts.Run(m.ctx) }})
 }
 
 // loadEpochs connects package epoch to the node. It comes before the store opens.
@@ -31,6 +32,7 @@ func (m *member) loadEpochs() error {
 		Nodes: func() []*pb.Node { return m.known.Load().Nodes }, Save: m.saveEpoch, Health: m.keeperHealth, Changed: m.epochChanged, Report: m.wake.Notify,
 	}, stored)
 	m.steward = epoch.NewSteward(m.epochs, func() (*pb.Route, bool) { return m.store.MetaRoute() }, m.hasSoleVoter)
+	m.reverts = epoch.NewRevertWatch(m.epochs, m.node.Reverted)
 	return nil
 }
 

@@ -45,6 +45,7 @@ type member struct {
 
 	epochs  *epoch.Holder
 	steward *epoch.Steward
+	reverts *epoch.RevertWatch
 
 	// ctx ends when the node closes, or learns that it has left the cluster.
 	ctx    context.Context
@@ -65,9 +66,9 @@ type member struct {
 	rejoined atomic.Bool
 	started  time.Duration
 
-	guess guess
-	walls wallWatch
-	notes noteFiles
+	dates dates
+	// oldDoubt is the start of a doubt that an earlier release left in the folder, or 0.
+	oldDoubt atomic.Int64
 
 	// known is replaced under mu, and never modified.
 	known   atomic.Pointer[pb.Known]
@@ -94,7 +95,6 @@ func (n *Node) open(id *pb.Identity, known *pb.Known) error {
 		node: n, rt: cfg.Runtime, log: cfg.Logger.With("node", id.Node), clock: n.clock, cluster: id.Cluster, id: id.Node,
 		started: cfg.Runtime.Mono(), wake: cfg.Runtime.NewSignal(), reserving: sched.NewMutex(cfg.Runtime),
 		saving: sched.NewMutex(cfg.Runtime), notices: notices{lock: sched.NewMutex(cfg.Runtime)},
-		notes: noteFiles{lock: sched.NewMutex(cfg.Runtime), unwritten: map[string]*pb.Doubt{}},
 	}
 	m.known.Store(known)
 	m.saved.Store(known)
@@ -116,8 +116,6 @@ func (n *Node) open(id *pb.Identity, known *pb.Known) error {
 		n.member.Store(m)
 		return nil
 	}
-	m.loadGuess()
-	m.loadWallWatch()
 	m.records = meta.New(m.rt, m.router)
 	if err := m.loadEpochs(); err != nil {
 		return err
@@ -137,7 +135,7 @@ func (n *Node) open(id *pb.Identity, known *pb.Known) error {
 		Memory: cfg.Memory, Answers: cfg.Answers, Simulated: cfg.Simulated, Router: m.router, Loop: cfg.Loop, Send: m.send, LastStop: m.lastStop(), Others: m.others,
 		RunRecord: cfg.RunRecord, Fatal: func(err error) { cfg.Fatal(n.folder.storeFailed(err)) },
 		NewLife: m.newLife, NewRangeID: m.newRangeID, DoubtMislaid: m.jobs.DoubtMislaid, Abandoned: func() []*pb.Span { return m.policy().GetAbandoned() },
-		Coordinator: m.coordinator, Order: m.rounds,
+		Coordinator: m.coordinator, NeighbourSilent: m.reverts.Look, Order: m.rounds,
 	})
 	if err != nil {
 		m.jobs.Close()
@@ -160,8 +158,6 @@ func (n *Node) open(id *pb.Identity, known *pb.Known) error {
 
 func init() {
 	register(service{run: (*member).keepTime})
-	register(service{run: (*member).watchWall})
-	register(service{run: (*member).saveVouches})
 	register(service{run: (*member).keepUsersChecked})
 }
 
@@ -205,7 +201,6 @@ func (m *member) peer(id uint32) *pb.Node {
 func (m *member) send(p *pb.Packet) {
 	// A copy of the folder that is started at another address must not displace a node that runs: see claimAddress.
 	if peer := m.peer(p.To); peer != nil && m.self().Address == m.node.cfg.Address {
-		p.Astray = m.astray() || m.unheardBy(p.To)
 		m.epochs.Mark(p)
 		m.node.cfg.SendPacket(peer.Address, p)
 	}

@@ -132,9 +132,7 @@ func (n *Node) Deliver(p *pb.Packet) {
 			m.rounds.Receive(p.From, p.Round)
 			return
 		}
-		if m.lastNeighbour.Store(p.From); p.Astray {
-			m.hearAstray()
-		}
+		m.lastNeighbour.Store(p.From)
 		m.epochs.Hear(p)
 		m.store.Deliver(p)
 	}

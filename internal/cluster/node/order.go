@@ -40,14 +40,14 @@ func (m *member) inOrder(req *pb.Request, reply func(*pb.Response)) func(*pb.Res
 		}
 		// A range's quorum can stand for the keepers only at its leader, which has just heard from that quorum.
 		if m.rounds.Covered(at) || kind.Service == kinds.Range && m.rounds.EchoSuffices() {
-			m.afterWalls(resp, reply)
+			reply(resp)
 			return
 		}
 		m.rounds.AfterCover(at, func(err error) {
 			if err != nil { // the sender tries again, and finds the commit
 				reply(pb.Failure(pb.Errorf(pb.Code_INTERRUPTED, "%s", pb.AsError(err).Message)))
 			} else {
-				m.afterWalls(resp, reply)
+				reply(resp)
 			}
 		})
 	}

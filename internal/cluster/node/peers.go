@@ -38,8 +38,6 @@ func (m *member) answerPeer(ctx context.Context, c *pb.Control) (*pb.ControlResu
 		return &pb.ControlResult{Meet: news}, nil
 	case *pb.Control_CompareUsers_:
 		return &pb.ControlResult{LaterUsers: m.laterUsers(op.CompareUsers.GetEdition())}, nil
-	case *pb.Control_ShareNote:
-		return &pb.ControlResult{}, m.takeNote(op.ShareNote)
 	case *pb.Control_ShareEpoch:
 		state, err := m.epochs.Answer(ctx, op.ShareEpoch)
 		return &pb.ControlResult{Keeper: state}, err

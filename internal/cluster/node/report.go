@@ -205,6 +205,7 @@ func (r *reporter) report() (again bool, err error) {
 		next.Unrecorded = slices.DeleteFunc(slices.Clone(k.Unrecorded), func(id uint32) bool { return slices.Contains(next.Policy.Lost, id) })
 		return next
 	})
+	r.dates.hear(result.Update)
 	r.node.usersCheck.passed(sent)
 	r.node.leaderCheck.passed(sent)
 	if len(result.Orders) > 0 {

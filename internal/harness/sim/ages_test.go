@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/ebbkv/ebb/client"
-	"github.com/ebbkv/ebb/internal/harness/knownbug"
 )
 
 func (a *actor) checkAge(age time.Duration) error {
@@ -215,15 +214,16 @@ func TestAgeAcrossAFullStopWhileHalfOfTheNodesAreDown(t *testing.T) {
 		written, then := c.write("a"), c.world.Now()
 		c.during(c.onAll(c.machines, c.powerOff), time.Second)
 		c.driver.Sleep(30 * time.Second)
-		c.onAll(c.except(left), c.powerOff)
+		c.powerOffInTurn(c.except(left))
 		c.driver.Sleep(5 * time.Second) // so that no question goes through a dead relay
 		a := c.askingFirst(left[0])
 		if err := errors.Join(a.checkAge(c.world.Now()-then), a.checkAgeOf(written, c.world.Now()-then)); err != nil {
 			c.fail("scenario", "a sound age gives %v", err)
 		}
 		c.mislead()
-		c.onAll(left, c.powerOff)
 		c.stepEach(c.machines, 10*time.Second)
+		written, then = c.write("a"), c.world.Now()
+		c.onAll(left, c.powerOff)
 		c.startAll()
 		c.driver.Sleep(2 * time.Second)
 		c.onAll(c.except(left), c.powerOff)
@@ -273,20 +273,18 @@ func TestPausedPairWithOneRightClockLeavesADoubt(t *testing.T) {
 	}
 }
 
-// Until the third node is back, this is just like TestOneWrongClockBesideADeadNodeRefusesNoDate.
-func TestPausedPairWithOneRightClockAcceptsDatesMeanwhile(t *testing.T) {
+// Until the third node is back, this is just like TestOneWrongClockBesideADeadNodeLeavesADoubtThatCanBeAttested.
+func TestPausedPairWithOneRightClockRefusesDatesMeanwhile(t *testing.T) {
 	play(t, steady(3), func(c *cluster) {
-		var err error
 		_ = c.writeInAPausedPair(0, func(pair []*machine, _ func()) {
 			if c.askingFirst(pair[0]).checkDate(c.dateNow()-13_000_000) == nil {
-				err = errors.New("a date from before the write is accepted")
+				c.fail("wrong time", "a date from before the write is accepted")
 			}
 		})
-		knownbug.Shows(t, "is accepted", err)
 	})
 }
 
-// No leap is left to show that it was the time that was wrong, and not the one wall clock.
+// Nothing in memory is left to show that it was the time that was wrong, and not the one wall clock.
 func TestRestartHidesNoWrongTimeOfAPausedPair(t *testing.T) {
 	play(t, steady(3), func(c *cluster) {
 		if err := c.writeInAPausedPair(0, func(pair []*machine, _ func()) { c.onAll(pair, c.powerOff) }); err != nil {
@@ -312,8 +310,7 @@ func TestNodeThatWasPausedAloneLeavesNoDoubt(t *testing.T) {
 	})
 }
 
-// No node's time has run on since the note.
-func TestFullStopInTheAbsenceOfANodeWithAWrongClockLeavesADoubt(t *testing.T) {
+func TestFullStopInTheAbsenceOfANodeWithAWrongClockLeavesNoDoubt(t *testing.T) {
 	play(t, steady(5), func(c *cluster) {
 		c.dateBeforeTrouble()
 		absent := c.machines[0]
@@ -329,7 +326,9 @@ func TestFullStopInTheAbsenceOfANodeWithAWrongClockLeavesADoubt(t *testing.T) {
 		c.driver.Sleep(15 * time.Second)
 		c.startAll()
 		c.driver.Sleep(15 * time.Second)
-		knownbug.Shows(t, "do not bear out", c.checkDate(date))
+		if err := c.checkDate(date); err != nil {
+			c.fail("scenario", "a sound date is refused: %v", err)
+		}
 	})
 }
 
@@ -374,34 +373,16 @@ func TestCutOffPairWithWrongClocksLeavesNoDoubt(t *testing.T) {
 	}
 }
 
-// The node has lost the time that it stamped by, and cannot tell whether that or its wall clock was wrong.
-func TestRestartInACutOffPairWithWrongClocksLeavesADoubt(t *testing.T) {
+func TestRestartInACutOffPairWithWrongClocksLeavesNoDoubt(t *testing.T) {
 	play(t, steady(5), func(c *cluster) {
-		knownbug.Shows(t, "do not bear out", c.checkAfterACutOffPair(2, func(pair []*machine) { c.powerOff(pair[0]) }))
-	})
-}
-
-// The same goes for one wrong clock, once the pair has acknowledged a write.
-func TestRestartInAPairThatWroteBesideAWrongClockLeavesADoubt(t *testing.T) {
-	play(t, steady(3), func(c *cluster) {
-		c.dateBeforeTrouble()
-		pair := c.replicasOf("a")[:2]
-		c.powerOff(c.except(pair)[0])
-		defer c.step(pair[0], 3*time.Second)()
-		c.driver.Sleep(5 * time.Second)
-		date := c.write("a")
-		for _, m := range pair {
-			c.during(c.powerOff(m), time.Second)
-			c.driver.Sleep(3 * time.Second)
+		if err := c.checkAfterACutOffPair(2, func(pair []*machine) { c.powerOff(pair[0]) }); err != nil {
+			c.fail("scenario", "a sound date is refused: %v", err)
 		}
-		c.startAll()
-		c.driver.Sleep(15 * time.Second)
-		knownbug.Shows(t, "do not bear out", c.checkDate(date))
 	})
 }
 
 // The pair sees what it would if its wall clocks were wrong, until the others lift its time.
-func TestCutOffPairWithWrongTimeLeavesADoubt(t *testing.T) {
+func TestCutOffPairWithWrongTimeStampsNothing(t *testing.T) {
 	play(t, steady(5), func(c *cluster) {
 		c.dateBeforeTrouble()
 		pair := c.replicasOf("a")[:2]
@@ -412,26 +393,8 @@ func TestCutOffPairWithWrongTimeLeavesADoubt(t *testing.T) {
 		for _, m := range pair {
 			m.clock.Missed = 0
 		}
-		c.driver.Sleep(5 * time.Second)
+		c.requireNoWrite("by two nodes of five", "a")
 		heal()
-		c.driver.Sleep(10 * time.Second)
-		c.awaitAccepted(c.dateNow)
-		c.requireRefused("once they are back", date)
-	})
-}
-
-// Two of three nodes are up, and cannot tell which of their clocks is right.
-func TestOneWrongClockBesideADeadNodeRefusesNoDate(t *testing.T) {
-	play(t, steady(3), func(c *cluster) {
-		c.dateBeforeTrouble()
-		start := c.powerOff(c.machines[0])
-		defer c.step(c.machines[1], 20*time.Second)()
-		c.driver.Sleep(5 * time.Second)
-		date := c.write("a")
-		c.awaitAccepted(fixed(date))
-		start()
-		c.driver.Sleep(10 * time.Second)
-		c.during(c.onAll(c.machines, c.powerOff), time.Second)
 		c.driver.Sleep(10 * time.Second)
 		c.awaitAccepted(fixed(date))
 	})

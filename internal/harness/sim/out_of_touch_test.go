@@ -9,7 +9,6 @@ import (
 
 	"github.com/ebbkv/ebb/client"
 	"github.com/ebbkv/ebb/internal/base/pb"
-	"github.com/ebbkv/ebb/internal/harness/knownbug"
 )
 
 // askingFirst returns a client that m has just answered, and so is asked first.
@@ -176,17 +175,24 @@ func (c *cluster) hideByAFullStop(key string, late ...*machine) (date int64) {
 	return date
 }
 
+// powerOffInTurn leaves the timekeepers the time to change after each machine.
+func (c *cluster) powerOffInTurn(machines []*machine) {
+	for _, m := range machines {
+		c.powerOff(m)
+		c.driver.Sleep(4 * time.Second)
+	}
+}
+
 // leaveHalf powers off all but two replicas of a range, in a cluster of four.
 func (c *cluster) leaveHalf(key string) (left []*machine) {
 	c.dateBeforeTrouble()
 	left = c.replicasOf(key)[:2]
-	c.onAll(slices.DeleteFunc(slices.Clone(c.machines), func(m *machine) bool { return slices.Contains(left, m) }), c.powerOff)
+	c.powerOffInTurn(c.except(left))
 	c.mislead()
 	return left
 }
 
 func TestDatesAreRefusedAfterHalfOfTheNodesSawWrongTime(t *testing.T) {
-	t.Skip("awaiting dated epochs")
 	play(t, steady(4), func(c *cluster) {
 		c.leaveHalf("a")
 		c.stepEach(c.machines, 30*time.Second)
@@ -194,24 +200,23 @@ func TestDatesAreRefusedAfterHalfOfTheNodesSawWrongTime(t *testing.T) {
 	})
 }
 
-// The wall clocks step while the meta range's leader waits for a dead node, with readings that bear the time out.
+// The wall clocks step while reports that bear the time out are on their way to the meta range's leader.
 func TestLateConfirmationEndsNoNewDoubt(t *testing.T) {
 	play(t, steady(5), func(c *cluster) {
 		c.dateBeforeTrouble()
-		leader := c.admin.ask(c.machines[0], &pb.Request{Op: &pb.Request_Lookup{Lookup: &pb.Lookup{}}}).GetLookup().Meta.Leader
-		slow := c.machines[slices.IndexFunc(c.machines, func(m *machine) bool { return m.id != leader })]
-		c.network.Divert = func(_, to string, message any) (time.Duration, bool) {
-			if req, _ := message.(*pb.Request); req.GetReadClock().GetReference() != 0 && to == slow.address {
+		c.network.Divert = func(_, _ string, message any) (time.Duration, bool) {
+			if req, _ := message.(*pb.Request); req.GetReport() != nil {
 				return 900 * time.Millisecond, false
 			}
 			return 0, false
 		}
-		c.await(10*time.Second, func(req *pb.Request) bool { return req.GetReadClock().GetReference() != 0 })
+		c.await(10*time.Second, func(req *pb.Request) bool { return req.GetReport() != nil })
 		c.driver.Sleep(50 * time.Millisecond)
 		c.mislead()
 		c.stepEach(c.machines, 30*time.Second)
 		c.write(keySpace...)
 		c.driver.Sleep(2500 * time.Millisecond)
+		c.network.Divert = nil
 		c.requireRefused("after the restart", c.hideByAFullStop("a"))
 	})
 }
@@ -223,7 +228,6 @@ func (c *cluster) except(some []*machine) []*machine {
 
 // The node that acknowledges the write sees nothing wrong with its own wall clock, which is stepped only once it is off.
 func TestFullStopHidesNoStepOfOtherNodesClocks(t *testing.T) {
-	t.Skip("awaiting dated epochs")
 	for name, test := range map[string]struct {
 		nodes int
 		sound func(*cluster) []*machine
@@ -244,7 +248,7 @@ func TestFullStopHidesNoStepOfOtherNodesClocks(t *testing.T) {
 				sound := test.sound(c)
 				c.network.Sturdy = true
 				c.network.Divert = func(_, _ string, message any) (time.Duration, bool) { // so that a write that did not wait would come first
-					if req, _ := message.(*pb.Request); req.GetReadClock() != nil {
+					if req, _ := message.(*pb.Request); req.GetReport() != nil || req.GetControl().GetShareEpoch() != nil {
 						return 50 * time.Millisecond, false
 					}
 					return 0, false
@@ -261,7 +265,6 @@ func TestFullStopHidesNoStepOfOtherNodesClocks(t *testing.T) {
 
 // Here the sound clocks are never stepped, so they are still a minority after the stop.
 func TestFullStopHidesNoStepBesideClocksThatStaySound(t *testing.T) {
-	t.Skip("awaiting dated epochs")
 	for nodes, sound := range map[int]func(*cluster) []*machine{
 		7: func(c *cluster) []*machine { return c.replicasOf("a") },
 		4: func(c *cluster) []*machine { return c.leaveHalf("a")[:1] },
@@ -299,19 +302,29 @@ func TestFullStopHidesNoWrongClocksThatHaveJoined(t *testing.T) {
 	})
 }
 
-// To every node this is just like an outage that was 30 s longer, in which three clocks fell behind.
-func TestFullStopHidesAStepOfClocksOutOfReach(t *testing.T) {
-	t.Skip("awaiting dated epochs")
-	play(t, steady(7), func(c *cluster) {
-		c.dateBeforeTrouble()
-		sound := c.replicasOf("a")
-		c.onAll(c.except(sound), c.powerOff)
-		c.mislead()
-		c.stepEach(c.except(sound), 30*time.Second)
-		var err error
-		if c.checkDate(c.hideByAFullStop("a")) == nil {
-			err = errors.New("a date from before the write is accepted")
-		}
-		knownbug.Shows(t, "is accepted", err)
-	})
+// To every node, a step of the four clocks that are off is just like an outage that was 30 s longer.
+// So a write is dated only by the clocks that witness it, and is not made unless those are a quorum of the timekeepers.
+func TestClocksOutOfReachDateNoWrite(t *testing.T) {
+	for name, atOnce := range map[string]bool{"four of seven go at once": true, "they go in turn": false} {
+		t.Run(name, func(t *testing.T) {
+			play(t, steady(7), func(c *cluster) {
+				c.dateBeforeTrouble()
+				off := c.except(c.replicasOf("a"))
+				if c.mislead(); atOnce {
+					c.onAll(off, c.powerOff)
+					c.stepEach(off, 30*time.Second)
+					c.requireNoWrite("by three nodes of seven", "a")
+					return
+				}
+				c.powerOffInTurn(off)
+				c.stepEach(off, 30*time.Second)
+				if err := c.stampIsTrue(); err != nil {
+					c.fail("wrong time", "%v", err)
+				}
+				date := c.dateNow()
+				c.hideByAFullStop("a")
+				c.awaitAccepted(fixed(date))
+			})
+		})
+	}
 }

@@ -1,49 +1,59 @@
 package sim
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/ebbkv/ebb/internal/base/pb"
-	"github.com/ebbkv/ebb/internal/harness/sim/check"
 )
 
-// The two could be taking writes out of earshot, and would stamp them a day early.
-func TestStepIsRefusedBesideTwoSilentNodes(t *testing.T) {
+// requireOrderAcross fails unless a side without timekeepers takes no write, and stamps above the other side's once it is back.
+func (c *cluster) requireOrderAcross(first, second *actor, key, cutOffKey string, mend func()) {
+	earlier := c.mustPut(first, key)
+	if second.put("", cutOffKey).Err == nil {
+		c.fail("stamps reversed", "a side without timekeepers acknowledges a write")
+	}
+	mend()
+	c.eventually("a write once the sides have met", func() error {
+		later := second.put("", cutOffKey)
+		if later.Err == nil && later.At <= earlier.At {
+			c.fail("stamps reversed", "the second write is stamped %d µs before the first", earlier.At-later.At)
+		}
+		return later.Err
+	})
+}
+
+// The two would stamp their writes a day early.
+func TestStepBesideTwoSilentNodesReversesNothing(t *testing.T) {
 	playSkewedOn(t, 5, func(k *skew) {
+		first, second := k.writers()
 		mend := k.separate(k.deaf, k.others(k.slow, k.at(k.deaf[1])))
-		defer mend()
 		k.driver.Sleep(2 * time.Second)
-		defer k.stepWalls(k.machines, day)()
-		resp := k.admin.ask(k.fast, &pb.Request{Op: &pb.Request_StepClock{StepClock: &pb.StepClock{By: day.Microseconds()}}})
-		if resp.Error.GetCode() != pb.Code_UNAVAILABLE {
+		k.mislead()
+		k.stepEach(k.machines, day)
+		if resp := k.admin.ask(k.fast, &pb.Request{Op: &pb.Request_StepClock{StepClock: &pb.StepClock{By: day.Microseconds()}}}); resp.Error != nil {
 			k.fail("scenario", "the step is answered with %v", resp)
 		}
+		k.requireOrderAcross(first, second, k.fastKey, k.slowKey, mend)
 	})
 }
 
 // Only the meta leader's side could follow the wall clocks.
-func TestTimeIsNotSlewedAwayFromASilentPair(t *testing.T) {
-	t.Skip("awaiting dated epochs")
+func TestSlewAwayFromASilentPairReversesNothing(t *testing.T) {
 	playSkewedOn(t, 5, func(k *skew) {
 		k.setDrift(0, 0)
 		first, second := k.writers()
-		defer k.separate(k.deaf, k.others(k.slow, k.at(k.deaf[1])))()
+		mend := k.separate(k.deaf, k.others(k.slow, k.at(k.deaf[1])))
 		k.driver.Sleep(3 * time.Second)
 		defer k.stepWalls(k.machines, 3*time.Second)()
 		k.driver.Sleep(15 * time.Second)
-		k.mustPut(first, k.fastKey)
-		k.mustPut(second, k.slowKey)
-		if err := reversal(k.mustPut(first, k.fastKey), k.mustPut(second, k.slowKey)); err != nil {
-			k.fail("stamps reversed", "%v", err)
-		}
+		k.requireOrderAcross(first, second, k.fastKey, k.slowKey, mend)
 	})
 }
 
 // The two die while time is being slewed back, and the meta leader lives.
-func TestSlewingEndsBesideASilentPair(t *testing.T) {
+func TestSlewingGoesOnBesideASilentPair(t *testing.T) {
 	playSkewedOn(t, 5, func(k *skew) {
 		k.setDrift(0, 0)
 		defer k.stepWalls(k.machines, -3*time.Second)()
@@ -51,15 +61,13 @@ func TestSlewingEndsBesideASilentPair(t *testing.T) {
 		meta := k.admin.ask(k.fast, &pb.Request{Op: &pb.Request_Lookup{Lookup: &pb.Lookup{}}}).GetLookup().Meta
 		pair := slices.DeleteFunc(k.replicasOf(k.slowKey), func(m *machine) bool { return m.id == meta.Leader })[:2]
 		defer k.onAll(pair, k.powerOff)()
-		k.driver.Sleep(10 * time.Second)
+		k.driver.Sleep(70 * time.Second)
 		lead := func() time.Duration {
 			now := k.admin.ask(k.at(k.others(pair...)[0]), &pb.Request{Op: &pb.Request_ReadClock{ReadClock: &pb.ReadClock{}}}).GetClockReading().GetPhysical()
 			return time.Duration(now-k.dateNow()) * time.Microsecond
 		}
-		for first, n := lead(), 0; n < 10; n++ {
-			if k.driver.Sleep(time.Second); (lead() - first).Abs() > 10*time.Millisecond {
-				k.fail("wrong time", "cluster time has moved by %v", lead()-first)
-			}
+		if off := lead() + 3*time.Second; off.Abs() > stampError {
+			k.fail("wrong time", "cluster time is %v from the wall clocks", off)
 		}
 	})
 }
@@ -81,9 +89,8 @@ func TestTimeIsSlewedBesideDeadNodesThatShareNoRange(t *testing.T) {
 }
 
 // Two nodes that share no range are cut off while the wall clocks call for a slew back. They then meet each other and a third,
-// just as that is cut off too. Most of that side would have a lead, and have made no leap.
-func TestTimeIsNotSlewedBackFromSeveralSilentNodes(t *testing.T) {
-	t.Skip("awaiting dated epochs")
+// just as that is cut off too. That side then has a lead.
+func TestSlewBackFromSeveralSilentNodesReversesNothing(t *testing.T) {
 	s := steady(12)
 	s.splitKeys = keySpace[1:2]
 	play(t, s, func(c *cluster) {
@@ -100,21 +107,10 @@ func TestTimeIsNotSlewedBackFromSeveralSilentNodes(t *testing.T) {
 		defer c.stepWalls(c.machines, -900*time.Millisecond)()
 		c.driver.Sleep(25 * time.Second)
 		side := slices.Concat(ahead, own[1:2])
-		defer c.separate(c.others(c.except(side)...), c.others(side...))()
+		mend := c.separate(c.others(c.except(side)...), c.others(side...))
 		rejoin()
 		c.driver.Sleep(5 * time.Second)
-		for range 5 {
-			if err := reversal(c.mustPut(first, keySpace[0]), c.mustPut(second, keySpace[1])); err != nil {
-				c.fail("stamps reversed", "%v", err)
-			}
-		}
+		c.requireOrderAcross(second, first, keySpace[1], keySpace[0], mend)
+		c.mustPut(second, keySpace[1])
 	})
-}
-
-// reversal returns an error if the second of two writes was not stamped later.
-func reversal(a, b *check.Txn) error {
-	if b.At <= a.At {
-		return fmt.Errorf("the second write is stamped %d µs before the first", a.At-b.At)
-	}
-	return nil
 }

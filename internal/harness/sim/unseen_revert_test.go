@@ -1,11 +1,10 @@
 package sim
 
 import (
-	"errors"
+	"slices"
 	"testing"
 	"time"
 
-	"github.com/ebbkv/ebb/internal/harness/knownbug"
 	"github.com/ebbkv/ebb/internal/harness/sim/check"
 )
 
@@ -62,15 +61,25 @@ func TestLongStopLosesNoToken(t *testing.T) {
 	})
 }
 
-// Both clocks have lost the same time, and the hypervisor says nothing.
-func TestRevertBesideAPausedMachineGoesUnnoticed(t *testing.T) {
-	play(t, calm(3), func(c *cluster) {
-		var verdict error
-		if c.servesAfter(func(holder, other *machine) {
-			c.during(c.onAll([]*machine{holder, other}, c.freezeMachine), 10*time.Second)
-		}) {
-			verdict = errors.New("the range serves, though one of its two nodes may have been reverted")
+// The two have no other neighbour, and have lost the same time. Only the timekeepers' clocks have run on.
+func TestRevertBesideAPausedMachineIsNoticedByTheKeepersClocks(t *testing.T) {
+	s := calm(12)
+	s.splitKeys = nil
+	play(t, s, func(c *cluster) {
+		c.driver.Sleep(10 * time.Second)
+		meta, holders := c.metaMachines(), c.replicasOf("a")
+		pair := slices.DeleteFunc(slices.Clone(holders), func(m *machine) bool { return slices.Contains(meta, m) })
+		if len(pair) < 2 {
+			c.fail("scenario", "the range shares two nodes with the meta range")
 		}
-		knownbug.Shows(t, "may have been reverted", verdict)
+		pair = pair[len(pair)-2:]
+		elections := c.electionsOn(pair)
+		thaw := c.onAll(pair, c.freezeMachine)
+		c.crash(holders[slices.IndexFunc(holders, func(m *machine) bool { return !slices.Contains(pair, m) })])
+		c.during(thaw, 10*time.Second)
+		c.driver.Sleep(5 * time.Second)
+		if c.admin.put("", "a").Outcome == check.OK || c.electionsOn(pair) != elections {
+			c.fail("wrong answer", "the range serves, though one of its two nodes may have been reverted")
+		}
 	})
 }

@@ -3,13 +3,11 @@ package sim
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"testing"
 	"time"
 
 	"github.com/ebbkv/ebb/client"
 	"github.com/ebbkv/ebb/internal/base/hlc"
-	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/harness/sim/world"
 )
 
@@ -46,6 +44,15 @@ func (c *cluster) awaitAccepted(date func() int64) {
 	c.within(15*time.Second, "a date to be accepted", func() error { return c.checkDate(date()) })
 }
 
+// requireNoWrite fails the run if a write is acknowledged in the time that write would allow it.
+func (c *cluster) requireNoWrite(why, key string) {
+	for began := c.world.Now(); c.world.Now()-began < 5*time.Second; c.driver.Sleep(100 * time.Millisecond) {
+		if c.admin.put("", key).Err == nil {
+			c.fail("wrong time", "a write is acknowledged %s", why)
+		}
+	}
+}
+
 func fixed(date int64) func() int64 { return func() int64 { return date } }
 
 // dateBeforeTrouble returns a date that no later fault may bring into doubt.
@@ -76,11 +83,11 @@ func (c *cluster) startAll() {
 
 // Three nodes of seven start alone, hold a range between them, and share a wrong time service.
 func TestDatesAreRefusedAfterAMinorityStartsAlone(t *testing.T) {
-	t.Skip("awaiting dated epochs")
 	play(t, steady(7), func(c *cluster) {
 		before := c.dateBeforeTrouble()
 		c.returnAlone(func(holders []*machine) { c.stepEach(holders, time.Hour) })
-		at, date := c.write("a"), c.dateNow()
+		c.requireNoWrite("by the three alone", "a")
+		at, date := c.dateNow()+time.Hour.Microseconds(), c.dateNow()
 		c.requireRefused("while the three are alone", at, date)
 		c.awaitAccepted(before)
 		c.startAll()
@@ -90,36 +97,35 @@ func TestDatesAreRefusedAfterAMinorityStartsAlone(t *testing.T) {
 }
 
 // No majority ever sees the wrong time: the three stop again, and true time overtakes it.
-func TestDatesStayRefusedAfterAGuessThatNobodySaw(t *testing.T) {
-	t.Skip("awaiting dated epochs")
+func TestWrongStartThatNobodySawStampsNothing(t *testing.T) {
 	play(t, steady(7), func(c *cluster) {
 		before := c.dateBeforeTrouble()
 		var back func()
 		holders := c.returnAlone(func(holders []*machine) { back = c.stepEach(holders, 30*time.Second) })
-		at, date := c.write("a"), c.dateNow()
+		c.requireNoWrite("by three wrong clocks of seven", "a")
 		c.onAll(holders, c.powerOff)
 		back()
 		c.driver.Sleep(time.Minute)
 		c.startAll()
 		c.awaitAccepted(c.dateNow)
-		c.requireRefused("after a sound start", at, date)
 		c.awaitAccepted(before)
 	})
 }
 
 // They start by the earliest of their clocks, which is 4 s behind.
 func TestDatesAreRefusedAfterAStartByASlowClock(t *testing.T) {
-	t.Skip("awaiting dated epochs")
 	play(t, steady(5), func(c *cluster) {
 		var back func()
 		c.returnAlone(func(holders []*machine) { back = c.step(holders[0], -4*time.Second) })
+		c.requireNoWrite("by three restarted keepers of five", "a")
+		c.requireRefused("while two are off", c.dateNow())
+		back()
+		c.startAll()
+		c.write("a")
 		date := c.dateNow() - 1
 		if at := c.write("a"); at > date {
 			c.fail("scenario", "the write is not stamped early")
 		}
-		c.requireRefused("while two are off", date)
-		back()
-		c.startAll()
 		c.driver.Sleep(90 * time.Second)
 		c.awaitAccepted(c.dateNow)
 		c.requireRefused("once the time has caught up", date)
@@ -138,12 +144,11 @@ func TestDatesAreRefusedAfterAStartByHalfOfTheClocks(t *testing.T) {
 }
 
 func TestGuessThatWasRightLeavesNoDoubt(t *testing.T) {
-	t.Skip("awaiting dated epochs")
 	play(t, steady(7), func(c *cluster) {
 		c.returnAlone(func([]*machine) {})
-		at := c.write("a")
+		date := c.dateNow()
 		c.startAll()
-		c.awaitAccepted(fixed(at))
+		c.awaitAccepted(fixed(date))
 	})
 }
 
@@ -186,30 +191,35 @@ func TestDatesAreRefusedAfterEveryMachineWasPaused(t *testing.T) {
 
 // The start after the crash steps the time as if the nodes had been off for that much longer.
 func TestDatesAreRefusedAfterAFullStopHidesThatTimeWasBehind(t *testing.T) {
-	t.Skip("awaiting dated epochs")
-	for name, dead := range map[string]int{"before the meta leader has looked": 0, "while the meta range is down": 3} {
-		t.Run(name, func(t *testing.T) {
-			play(t, steady(8), func(c *cluster) {
-				before := c.dateBeforeTrouble()
-				meta := c.admin.ask(c.machines[0], &pb.Request{Op: &pb.Request_Lookup{Lookup: &pb.Lookup{}}}).GetLookup().Meta.Range
-				down := slices.DeleteFunc(slices.Clone(c.machines), func(m *machine) bool { return meta.Member(m.id) == nil })[:dead]
-				key := keySpace[slices.IndexFunc(keySpace, func(key string) bool {
-					r := c.replicasOf(key)
-					return !slices.Contains(down, r[0]) && (!slices.Contains(down, r[1]) || !slices.Contains(down, r[2]))
-				})]
-				c.onAll(down, c.powerOff)
-				c.mislead()
-				c.stepEach(c.machines, 20*time.Second)
-				date := c.write(key) + 10_000_000
-				c.during(c.onAll(c.machines, c.powerOff), time.Second)
-				c.driver.Sleep(time.Second)
-				c.requireRefused("at once", date)
-				c.awaitAccepted(func() int64 { return c.dateNow() + 20_000_000 })
-				c.requireRefused("once the doubt has ended", date)
-				c.awaitAccepted(before)
-			})
-		})
-	}
+	play(t, steady(8), func(c *cluster) {
+		before := c.dateBeforeTrouble()
+		c.mislead()
+		c.stepEach(c.machines, 20*time.Second)
+		date := c.write("a") + 10_000_000
+		c.during(c.onAll(c.machines, c.powerOff), time.Second)
+		c.driver.Sleep(time.Second)
+		c.requireRefused("at once", date)
+		c.awaitAccepted(func() int64 { return c.dateNow() + 20_000_000 })
+		c.requireRefused("once the doubt has ended", date)
+		c.awaitAccepted(before)
+	})
+}
+
+// Nothing could record the doubt.
+func TestWritesWaitWhileTheClocksAreWrongAndTheMetaRangeIsDown(t *testing.T) {
+	play(t, steady(12), func(c *cluster) {
+		c.dateBeforeTrouble()
+		down := c.metaMachines()[:3]
+		key := c.keyWithout(down)
+		start := c.onAll(down, c.powerOff)
+		c.write(key)
+		c.mislead()
+		c.stepEach(c.machines, 20*time.Second)
+		c.requireNoWrite("with no doubt on record", key)
+		start()
+		c.driver.Sleep(5 * time.Second)
+		c.requireRefused("after the restart", c.hideByAFullStop(key))
+	})
 }
 
 func TestOneWrongClockLeavesNoDoubtAfterAFullStop(t *testing.T) {

@@ -33,6 +33,8 @@ type neighbours struct {
 	sent   uint64
 	// reverted is evidence from outside that the loop has yet to act on.
 	reverted atomic.Pointer[string]
+	// silent counts those that were silent at the last heartbeat.
+	silent   int
 	lastStop lastStop
 }
 
@@ -240,6 +242,7 @@ func (s *Store) heartbeat() {
 		}
 	}
 	s.timeEchoes()
+	s.noticeSilence()
 	for _, p := range leases.Prune() {
 		delete(s.neighbours.byNode, p.Node)
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/replication/consensus"
+	"github.com/ebbkv/ebb/internal/replication/lease"
 )
 
 // Reverted tells the store of evidence that its machine has gone back to a snapshot. It never blocks.
@@ -26,6 +27,20 @@ func (s *Store) noticeRevert(packets ...*pb.Packet) {
 			s.cfg.Clock.Forward(p.Clock)
 			s.newLife(evidence)
 		}
+	}
+}
+
+// noticeSilence gives the node the time to look for other evidence of a revert, before any range elects a leader without the silent neighbour.
+func (s *Store) noticeSilence() {
+	before := s.neighbours.silent
+	s.neighbours.silent = 0
+	for _, p := range s.env.Leases.Peers() {
+		if p.Shared > 0 && s.now()-p.Heard() > lease.Interval*5/2 {
+			s.neighbours.silent++
+		}
+	}
+	if s.neighbours.silent > before && s.cfg.NeighbourSilent != nil {
+		s.cfg.NeighbourSilent()
 	}
 }
 

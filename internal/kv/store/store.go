@@ -70,6 +70,8 @@ type Config struct {
 	Fatal func(error)
 	// NewLife is told that the node's memory may have gone back, so that it may already have used what it holds in reserve.
 	NewLife func()
+	// NeighbourSilent, if set, is told when a neighbour has missed two heartbeats. It must not block.
+	NeighbourSilent func()
 	// NewRangeID returns an id that no range has had.
 	NewRangeID func(context.Context) (uint64, error)
 	// DoubtMislaid sets the UnsureUntil of mislaid span deletes that rewinds should perhaps have switched.

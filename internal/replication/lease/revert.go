@@ -41,6 +41,14 @@ func (r reading) atLeast(now time.Duration) time.Duration {
 	return r.peer + (now - r.own) - (now-r.own)/driftShare
 }
 
+// LostTime returns how much this node's monotonic clock has lost if it ran for own while another's ran for other, or 0 if that is too little to count.
+func LostTime(own, other time.Duration) time.Duration {
+	if lost := other - (reading{}).atMost(own); lost > leap {
+		return lost
+	}
+	return 0
+}
+
 // Reverted returns the evidence in a packet that this node has gone back in time, or "". If there is any,
 // the node must begin a new life before it acts on the packet.
 func (t *Table) Reverted(p *Peer, packet *pb.Packet) (evidence string) {
@@ -48,7 +56,7 @@ func (t *Table) Reverted(p *Peer, packet *pb.Packet) (evidence string) {
 		return fmt.Sprintf("node %d has heard later messages from this process than it remembers sending", p.Node)
 	}
 	if upper := p.pace.upper; packet.Boot == p.boot && upper != (reading{}) {
-		if lost := time.Duration(packet.Sent) - upper.atMost(t.now); lost > leap {
+		if lost := LostTime(t.now-upper.own, time.Duration(packet.Sent)-upper.peer); lost > 0 {
 			return fmt.Sprintf("the monotonic clock has lost %v against that of node %d", lost.Round(time.Millisecond), p.Node)
 		}
 	}

@@ -163,6 +163,7 @@ func (out sink) cluster(s *pb.Status) {
 	out.add("cluster_ranges", "Ranges in the cluster.", float64(s.Ranges))
 	out.add("cluster_unavailable_ranges", "Ranges that cannot serve.", float64(s.Unavailable))
 	out.add("cluster_under_replicated_ranges", "Ranges with too few live replicas.", float64(s.UnderReplicated))
+	out.timekeepers(s)
 
 	oldest := s.Now
 	for _, pin := range s.GetPolicy().GetPins() {
@@ -177,4 +178,18 @@ func (out sink) cluster(s *pb.Status) {
 	for kind, name := range pb.Problem_Kind_name {
 		out.add("cluster_problems", "Problems that ebb status lists.", problems[kind], "kind", strings.ToLower(name))
 	}
+}
+
+func (out sink) timekeepers(s *pb.Status) {
+	live := 0
+	for _, n := range s.Nodes {
+		if n.Live && s.Epoch.Keeper(n.GetNode().GetId()) != nil {
+			live++
+		}
+	}
+	const help = "Nodes that put writes in order."
+	out.add("cluster_timekeepers", help, float64(live), "state", "live")
+	out.add("cluster_timekeepers", help, float64(len(s.Epoch.GetKeepers())-live), "state", "down")
+	out.add("cluster_epoch", "A number that rises whenever the timekeepers change.", float64(s.Epoch.GetNumber()))
+	out.add("cluster_dated", "1 while the timekeepers check writes against their wall clocks, so that dates can name them.", oneIf(s.Epoch.GetDated()))
 }

@@ -7,33 +7,28 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
-
-	"github.com/ebbkv/ebb/internal/harness/knownbug"
 )
 
 // Only one of the pair acknowledges the write, and only one has a wall clock that disagrees.
 func TestPausedPairKeepsItsDoubtWithoutEitherNode(t *testing.T) {
-	t.Skip("awaiting dated epochs")
-	for _, nodes := range []int{3, 5} {
-		for mended := range 2 {
-			for off := range 2 {
-				t.Run(fmt.Sprintf("of %d, clock %d is mended and node %d stays off", nodes, mended, off), func(t *testing.T) {
-					play(t, steady(nodes), func(c *cluster) {
-						if err := c.writeInAPausedPair(mended, func(pair []*machine, heal func()) {
-							date := c.dateNow() - 13_000_000
-							c.onAll(pair, c.powerOff)
-							heal()
-							c.start(pair[1-off])
-							c.driver.Sleep(15 * time.Second)
-							if c.askingFirst(pair[1-off]).checkDate(date) == nil {
-								c.fail("wrong time", "a date from before the write is accepted")
-							}
-						}); err != nil {
-							c.fail("wrong time", "%v", err)
+	for mended := range 2 {
+		for off := range 2 {
+			t.Run(fmt.Sprintf("clock %d is mended and node %d stays off", mended, off), func(t *testing.T) {
+				play(t, steady(3), func(c *cluster) {
+					if err := c.writeInAPausedPair(mended, func(pair []*machine, heal func()) {
+						date := c.dateNow() - 13_000_000
+						c.onAll(pair, c.powerOff)
+						heal()
+						c.start(pair[1-off])
+						c.driver.Sleep(15 * time.Second)
+						if c.askingFirst(pair[1-off]).checkDate(date) == nil {
+							c.fail("wrong time", "a date from before the write is accepted")
 						}
-					})
+					}); err != nil {
+						c.fail("wrong time", "%v", err)
+					}
 				})
-			}
+			})
 		}
 	}
 }
@@ -62,7 +57,7 @@ func (c *cluster) stopAPausedPairAtOnce(mended, off int) (err error) {
 	return nil
 }
 
-func TestWriteWaitsUntilItsNoteIsOnTwoDisks(t *testing.T) {
+func TestWriteWaitsUntilItsDoubtIsOnTwoDisks(t *testing.T) {
 	for off := range 2 {
 		t.Run(fmt.Sprint("node ", off, " stays off"), func(t *testing.T) {
 			play(t, steady(3), func(c *cluster) {
@@ -74,13 +69,29 @@ func TestWriteWaitsUntilItsNoteIsOnTwoDisks(t *testing.T) {
 	}
 }
 
-// The follower holds its answer to the announcement while it asks the silent nodes once more, and the leader passes over it.
-func TestPausedPairOfFiveLosesItsDoubtIfItStopsAtOnce(t *testing.T) {
-	t.Skip("awaiting dated epochs")
-	play(t, steady(5), func(c *cluster) { knownbug.Shows(t, "is accepted", c.stopAPausedPairAtOnce(1, 0)) })
+func TestPausedPairOfFiveTakesNoWrite(t *testing.T) {
+	for mended := range 2 {
+		t.Run(fmt.Sprint("clock ", mended), func(t *testing.T) {
+			play(t, steady(5), func(c *cluster) {
+				c.dateBeforeTrouble()
+				pair := c.replicasOf("a")[:2]
+				a := c.askingFirst(pair[0])
+				defer c.separate(c.others(pair...), append(c.others(c.except(pair)...), a.address))()
+				c.driver.Sleep(5 * time.Second)
+				c.mislead()
+				defer c.pauseAndMend(pair, pair[1-mended:][:1])()
+				date := c.dateNow() - 10_000_000
+				for range 3 {
+					if a.put("", "a").Err == nil || a.checkDate(date) == nil {
+						c.fail("wrong time", "the pair acknowledges a write, or accepts a date from its pause")
+					}
+				}
+			})
+		})
+	}
 }
 
-// The one whose wall clock is put right makes its note before the other can hear of it.
+// The one whose wall clock is put right sees that before the other can hear of it.
 func TestPausedPairThatMeetsLateKeepsItsDoubt(t *testing.T) {
 	for mended := range 2 {
 		t.Run(fmt.Sprint("clock ", mended), func(t *testing.T) {
@@ -120,41 +131,21 @@ func (c *cluster) leaveNoRoomFor(file string, machines []*machine) (free func())
 	return func() { freed.Store(true) }
 }
 
-// The disks have room again by the time of the write.
-func TestFullDiskHidesNoGuess(t *testing.T) {
-	t.Skip("awaiting dated epochs")
-	play(t, steady(7), func(c *cluster) {
-		c.dateBeforeTrouble()
-		var back, free func()
-		holders := c.returnAlone(func(holders []*machine) {
-			back, free = c.stepEach(holders, 30*time.Second), c.leaveNoRoomFor("guessed", holders)
-		})
-		free()
-		at, date := c.write("a"), c.dateNow()
-		c.onAll(holders, c.powerOff)
-		back()
-		c.driver.Sleep(time.Minute)
-		c.startAll()
-		c.awaitAccepted(c.dateNow)
-		c.requireRefused("after a sound start", at, date)
-	})
-}
-
-func TestWriteWaitsForANoteThatTheSecondDiskRefuses(t *testing.T) {
+func TestWriteWaitsForASealThatTheSecondDiskRefuses(t *testing.T) {
 	for full := range 2 {
 		t.Run(fmt.Sprint("disk ", full), func(t *testing.T) {
 			play(t, steady(3), func(c *cluster) {
 				c.dateBeforeTrouble()
 				pair := c.replicasOf("a")[:2]
 				defer c.separate(c.others(pair...), c.others(c.except(pair)...))()
-				free := c.leaveNoRoomFor("doubted", pair[full:][:1])
+				free := c.leaveNoRoomFor("epoch", pair[full:][:1])
 				c.driver.Sleep(5 * time.Second)
 				c.mislead()
 				defer c.pauseAndMend(pair, pair[full:][:1])()
 				c.driver.Sleep(3 * time.Second)
 				for _, key := range "abcdefghijklm" { // so that either node is asked first, and the other after it
 					if c.admin.put("", string(key)).Err == nil {
-						c.fail("wrong time", "a write of %c is acknowledged while only one disk has the note", key)
+						c.fail("wrong time", "a write of %c is acknowledged while only one disk has the undated epoch", key)
 					}
 				}
 				free()
@@ -168,14 +159,13 @@ func TestWriteWaitsForANoteThatTheSecondDiskRefuses(t *testing.T) {
 }
 
 func TestFullDiskHidesNoStepOfTheClocks(t *testing.T) {
-	t.Skip("awaiting dated epochs")
 	play(t, steady(4), func(c *cluster) {
 		left := c.leaveHalf("a")
-		free := c.leaveNoRoomFor("doubted", left)
+		free := c.leaveNoRoomFor("epoch", left)
 		c.stepEach(c.except(left[1:]), 30*time.Second)
 		c.driver.Sleep(3 * time.Second)
 		if c.admin.put("", "a").Err == nil {
-			c.fail("wrong time", "a write is acknowledged while no disk has the note")
+			c.fail("wrong time", "a write is acknowledged while no disk has the undated epoch")
 		}
 		free()
 		c.requireRefused("after the restart", c.hideByAFullStop("a", left[1]))
@@ -183,25 +173,23 @@ func TestFullDiskHidesNoStepOfTheClocks(t *testing.T) {
 }
 
 // On a disk that another program keeps full, each of these writes costs a piece of the ballast.
-func TestNoteIsWrittenAgainWhileTimeSlews(t *testing.T) {
+func TestNoFileIsWrittenAgainWhileTimeSlews(t *testing.T) {
 	play(t, steady(1), func(c *cluster) {
-		var notes atomic.Int64
+		var writes atomic.Int64
 		c.machines[0].disk.NoRoom = func(name string) bool {
-			if strings.HasPrefix(name, dataDir+"/doubted") {
-				notes.Add(1)
+			if !strings.HasPrefix(name, dataDir+"/store") && !strings.HasPrefix(name, dataDir+"/cluster") {
+				writes.Add(1)
 			}
 			return false
 		}
 		c.write("a")
 		back := c.stepEach(c.machines, time.Minute)
 		c.driver.Sleep(15 * time.Second)
-		notes.Store(0)
+		writes.Store(0)
 		c.driver.Sleep(time.Minute)
-		var verdict error
-		if n := notes.Load(); n > 2 {
-			verdict = fmt.Errorf("the note was written %d more times in a minute", n)
+		if n := writes.Load(); n > 2 {
+			c.fail("scenario", "small files were written %d more times in a minute", n)
 		}
 		back()
-		knownbug.Shows(t, "more times", verdict)
 	})
 }

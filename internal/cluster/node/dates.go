@@ -1,0 +1,74 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"sync/atomic"
+	"time"
+
+	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/base/sched"
+)
+
+// A timestamp names a date only if cluster time was right when it was issued. In a dated epoch the timekeepers check that for
+// every write. An undated epoch is named together with a doubt, a span of cluster time in which dates are refused (meta/doubts.go).
+//
+// So a node may accept a date if it knows of every doubt that could include it. That holds for a date up to the last confirmation
+// of the time that it has heard of, since no later doubt begins before that. For a more recent date it makes a round, which shows
+// which epoch is the latest.
+
+const (
+	// confirmedFile holds dates.confirmed, as the start of a doubt. If it is stale or missing, the node only refuses more.
+	confirmedFile = "vouched"
+	saveEvery     = time.Second
+	// roundPatience is how long a check of a date waits for the timekeepers.
+	roundPatience = time.Second
+)
+
+// dates is what came with the node's policy. The reporter sets both after the policy, so they must be read before it.
+type dates struct {
+	// confirmed is when most wall clocks last agreed with cluster time, or 0.
+	confirmed atomic.Int64
+	// epoch is the latest whose doubts the policy is known to have.
+	epoch atomic.Uint64
+}
+
+func init() {
+	register(service{open: (*member).loadConfirmed, run: (*member).saveConfirmed})
+}
+
+func (d *dates) hear(u *pb.Update) {
+	d.confirmed.Store(max(d.confirmed.Load(), u.Confirmed))
+	d.epoch.Store(max(d.epoch.Load(), u.Epoch))
+}
+
+func (m *member) loadConfirmed() error {
+	var d pb.Doubt
+	if err := m.node.folder.read(confirmedFile, &d); err == nil {
+		m.dates.confirmed.Store(d.From)
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		m.log.Warn("cannot read until when dates were sound, so all are refused until the meta range answers", "error", err)
+	}
+	return nil
+}
+
+func (m *member) saveConfirmed() {
+	for saved := m.dates.confirmed.Load(); sched.Sleep(m.ctx, m.rt, saveEvery); {
+		// The doubts go first. A failure is a full or failing disk, which the store reports.
+		if at := m.dates.confirmed.Load(); at > saved && m.saveKnown() == nil && m.node.folder.write(confirmedFile, &pb.Doubt{From: at}) == nil {
+			saved = at
+		}
+	}
+}
+
+// knowsAllDoubts reports whether a write could be made now in a dated epoch, and the policy has the doubts of all epochs up to that one.
+func (m *member) knowsAllDoubts(ctx context.Context) bool {
+	ctx, cancel := m.rt.WithTimeout(ctx, min(roundPatience, m.rt.Remaining(ctx)/2))
+	defer cancel()
+	_, epoch, err := m.rounds.Round(ctx)
+	if err == nil && m.dates.epoch.Load() < epoch.Number {
+		_ = m.awaitReport(ctx) // a failure shows in the next line
+	}
+	return err == nil && epoch.Dated && m.dates.epoch.Load() >= epoch.Number
+}

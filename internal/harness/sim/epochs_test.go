@@ -1,0 +1,173 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/ebbkv/ebb/client"
+	"github.com/ebbkv/ebb/internal/base/pb"
+)
+
+// having returns the machines of some nodes.
+func (c *cluster) having(ids []uint32) []*machine {
+	return slices.DeleteFunc(slices.Clone(c.machines), func(m *machine) bool { return !slices.Contains(ids, m.id) })
+}
+
+func (c *cluster) metaRoute() *pb.Route {
+	running := c.machines[slices.IndexFunc(c.machines, func(m *machine) bool { return m.life != nil })]
+	return c.admin.ask(running, &pb.Request{Op: &pb.Request_Lookup{Lookup: &pb.Lookup{}}}).GetLookup().Meta
+}
+
+func (c *cluster) metaMachines() []*machine { return c.having(c.metaRoute().Range.Voters()) }
+
+// keyWithout returns a key whose range keeps its leader and a majority without some machines.
+func (c *cluster) keyWithout(down []*machine) string {
+	i := slices.IndexFunc(keySpace, func(key string) bool {
+		r := c.replicasOf(key)
+		return !slices.Contains(down, r[0]) && (!slices.Contains(down, r[1]) || !slices.Contains(down, r[2]))
+	})
+	if i < 0 {
+		c.fail("scenario", "every range needs those machines")
+	}
+	return keySpace[i]
+}
+
+// epochOn returns the epoch that a machine has.
+func (c *cluster) epochOn(m *machine) *pb.Epoch {
+	share := &pb.Control{Op: &pb.Control_ShareEpoch{ShareEpoch: &pb.ShareEpoch{}}}
+	return c.admin.ask(m, &pb.Request{Op: &pb.Request_Control{Control: share}}).GetControl().GetKeeper().GetLater()
+}
+
+// awaitEpoch waits until a machine has an open epoch that is as wanted.
+func (c *cluster) awaitEpoch(m *machine, limit time.Duration, wanted func(*pb.Epoch) bool) (e *pb.Epoch) {
+	c.within(limit, "another epoch", func() error {
+		if e = c.epochOn(m); !e.Open() || !wanted(e) {
+			return fmt.Errorf("it is %v", e)
+		}
+		return nil
+	})
+	return e
+}
+
+// keepersOutsideMeta returns so many timekeepers that the meta range can do without.
+func (c *cluster) keepersOutsideMeta(count int) []*machine {
+	meta := c.metaMachines()
+	return slices.DeleteFunc(c.having(c.epochOn(meta[0]).KeeperIDs()), func(m *machine) bool { return slices.Contains(meta, m) })[:count]
+}
+
+// orderedWriters has two clients write all over the keys, so that the checker has many pairs of writes to compare.
+func (c *cluster) orderedWriters() (stop func()) {
+	write := func(a *actor) { a.put("", a.keys(1)...) }
+	return together(c.meanwhile(20*time.Millisecond, write), c.meanwhile(20*time.Millisecond, write))
+}
+
+func (c *cluster) problemsOf(kind string) []client.Problem {
+	ctx, cancel := c.admin.context()
+	defer cancel()
+	status, err := c.admin.client.Status(ctx)
+	if err != nil {
+		c.fail("scenario", "status: %v", err)
+	}
+	return slices.DeleteFunc(status.Problems, func(p client.Problem) bool { return p.Kind != kind })
+}
+
+func TestKeepersAreReplacedTwoAtATime(t *testing.T) {
+	play(t, steady(14), func(c *cluster) {
+		defer c.orderedWriters()()
+		for _, fail := range []func(*machine) func(){c.powerOff, c.isolate, c.freezeMachine} {
+			pair := c.keepersOutsideMeta(2)
+			defer c.onAll(pair, fail)()
+			c.awaitEpoch(c.metaMachines()[0], 4*time.Second, func(e *pb.Epoch) bool {
+				return len(e.Keepers) == 6 && e.Keeper(pair[0].id) == nil && e.Keeper(pair[1].id) == nil
+			})
+		}
+	})
+}
+
+func TestKeeperWithAWrongClockIsReplacedAndLeavesNoDoubt(t *testing.T) {
+	play(t, steady(12), func(c *cluster) {
+		wrong := c.keepersOutsideMeta(3)
+		defer c.stepEach(wrong, time.Minute)()
+		date := c.write("a")
+		c.awaitEpoch(wrong[0], time.Second, func(e *pb.Epoch) bool {
+			return e.Dated && !slices.ContainsFunc(wrong, func(m *machine) bool { return e.Keeper(m.id) != nil })
+		})
+		c.awaitAccepted(fixed(date))
+	})
+}
+
+// A check that passed sooner would let the operator restore a second keeper while the first could still count with what it has forgotten.
+func TestCheckPassesOnlyOnceARestoredKeeperIsInALaterEpoch(t *testing.T) {
+	play(t, calm(7), func(c *cluster) {
+		keeper := c.keepersOutsideMeta(1)[0]
+		restore := c.rollBackLater(keeper)
+		c.write(keySpace...)
+		before := c.epochOn(keeper)
+		c.loseRequests(func(_ string, req *pb.Request) bool { return req.GetControl().GetShareEpoch().GetSeal() })
+		restore()
+		for range 10 {
+			if c.driver.Sleep(time.Second); len(c.problemsOf("under_replicated"))+len(c.problemsOf("node_down"))+len(c.problemsOf("range_unavailable")) == 0 {
+				c.fail("scenario", "the check passes in epoch %v", c.epochOn(keeper))
+			}
+		}
+		c.network.Divert = nil
+		c.awaitEpoch(keeper, 15*time.Second, func(e *pb.Epoch) bool { return e.Number > before.Number })
+	})
+}
+
+func TestEpochOpensThoughTheMetaRangeDiesWhileSealing(t *testing.T) {
+	play(t, steady(14), func(c *cluster) {
+		leader := c.having([]uint32{c.metaRoute().Leader})
+		down := append(slices.DeleteFunc(c.metaMachines(), func(m *machine) bool { return m == leader[0] })[:2], leader...)
+		silent := c.keepersOutsideMeta(1)
+		key := c.keyWithout(slices.Concat(down, silent))
+		c.powerOff(silent[0])
+		c.await(10*time.Second, func(req *pb.Request) bool { return req.GetControl().GetShareEpoch().GetSeal() })
+		c.network.Divert = func(_, to string, _ any) (time.Duration, bool) { return 0, to == leader[0].address }
+		c.driver.Sleep(20 * time.Millisecond)
+		c.onAll(down, c.powerOff)
+		c.network.Divert = nil
+		c.write(key)
+	})
+}
+
+func TestThreeNodesGrowBesideADeadOne(t *testing.T) {
+	play(t, steady(3), func(c *cluster) {
+		defer c.orderedWriters()()
+		start := c.powerOff(c.machines[2])
+		for range 2 {
+			c.start(c.addMachine())
+		}
+		c.awaitEpoch(c.machines[0], 10*time.Second, func(e *pb.Epoch) bool { return !e.Small && e.Keeper(c.machines[2].id) == nil })
+		c.write(keySpace...)
+		start()
+		c.awaitEpoch(c.machines[0], 10*time.Second, func(e *pb.Epoch) bool { return len(e.Keepers) == 5 })
+	})
+}
+
+// The third node leads ranges, and no request tells it of the new epoch. Only its neighbours' packets do.
+func TestLeaderThatMissesTheEndOfASmallEpochStopsGoingByEchoes(t *testing.T) {
+	play(t, steady(3), func(c *cluster) {
+		meta := c.metaRoute().Leader
+		key := keySpace[slices.IndexFunc(keySpace, func(key string) bool { return c.routeOf(key).Leader != meta })]
+		unaware := c.replicasOf(key)[0]
+		c.network.Divert = func(from, to string, message any) (time.Duration, bool) {
+			req, _ := message.(*pb.Request)
+			p, _ := message.(*pb.Packet)
+			return 0, (from == unaware.address || to == unaware.address && c.at(from) != nil) &&
+				(req.GetControl() != nil || req.GetReport() != nil || p.GetRound() != nil)
+		}
+		c.start(c.addMachine())
+		c.awaitEpoch(c.having([]uint32{meta})[0], 15*time.Second, func(e *pb.Epoch) bool { return !e.Small })
+		if !c.epochOn(unaware).Small || c.storeOf(unaware).Leaders == 0 {
+			c.fail("scenario", "the node has heard of the epoch, or leads nothing")
+		}
+		if c.admin.put("", key).Err == nil {
+			c.fail("stamps reversed", "a write is acknowledged in an epoch that has ended")
+		}
+		c.network.Divert = nil
+		c.write(key)
+	})
+}
