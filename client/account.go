@@ -1,6 +1,10 @@
 package client
 
-import "github.com/ebbkv/ebb/internal/base/pb"
+import (
+	"strings"
+
+	"github.com/ebbkv/ebb/internal/base/pb"
+)
 
 // Dependents says what a rewind does with a chosen transaction that a later one builds on, by putting
 // or deleting a key that it wrote. Adds, conditions and reads build on nothing.
@@ -64,11 +68,14 @@ const (
 	Kept      = Fate(pb.Transaction_KEPT)
 	Discarded = Fate(pb.Transaction_DISCARDED)
 	Cut       = Fate(pb.Transaction_CUT)
+	Undone    = Fate(pb.Transaction_UNDONE)
+	// Committed is for one that Client.Transactions finds in force.
+	Committed = Fate(pb.Transaction_COMMITTED)
 )
 
-func (f Fate) String() string { return name(f, "kept", "discarded", "cut") }
+func (f Fate) String() string { return strings.ToLower(pb.Transaction_Fate(f).String()) }
 
-// Transaction is one that a rewind keeps, discards or cuts.
+// Transaction is one that a rewind or Client.Transactions lists.
 type Transaction struct {
 	ID        TransactionID
 	At        Timestamp

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -32,7 +33,7 @@ func BenchmarkSum(b *testing.B) {
 		}
 	}
 	b.Run("nodes", func(b *testing.B) {
-		defer reportBytesRead(b)()
+		defer reportTraffic(b)()
 		for b.Loop() {
 			sum(b)
 		}
@@ -52,7 +53,7 @@ func BenchmarkSum(b *testing.B) {
 		})
 	}
 	b.Run("client", func(b *testing.B) {
-		defer reportBytesRead(b)()
+		defer reportTraffic(b)()
 		for b.Loop() {
 			sums := map[string]float64{}
 			for row, err := range s.Scan(ctx, s.all(), client.ScanOptions{At: client.AsOfNow, Unordered: true}).Borrow() {
@@ -75,15 +76,16 @@ func BenchmarkSum(b *testing.B) {
 	})
 }
 
-// reportBytesRead reports, on Linux, how much the process reads until the result is called.
-func reportBytesRead(b *testing.B) func() {
+// reportTraffic reports, on Linux, the bytes that cross the loopback interface until the result is called.
+func reportTraffic(b *testing.B) func() {
 	read := func() (n float64) {
-		counts, _ := os.ReadFile("/proc/self/io")
-		_, _ = fmt.Sscanf(string(counts), "rchar: %f", &n)
+		counts, _ := os.ReadFile("/proc/net/dev")
+		_, loopback, _ := strings.Cut(string(counts), "lo:")
+		_, _ = fmt.Sscan(loopback, &n)
 		return n
 	}
 	before := read()
-	return func() { b.ReportMetric((read()-before)/float64(b.N), "read-B/op") }
+	return func() { b.ReportMetric((read()-before)/float64(b.N), "net-B/op") }
 }
 
 // timeSmallWrites makes 500 puts a second, each timed from when it was due. An iteration is one second of them.

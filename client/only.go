@@ -12,6 +12,16 @@ type TransactionID struct {
 	name uint64
 }
 
+func transactionID(at int64, name uint64) TransactionID {
+	if name == 0 {
+		return TransactionID{}
+	}
+	return TransactionID{Timestamp(at), name}
+}
+
+// At returns when the transaction committed.
+func (id TransactionID) At() Timestamp { return id.at }
+
 // Given reports whether the id is not the zero one.
 func (id TransactionID) Given() bool { return id.name != 0 }
 
@@ -22,16 +32,16 @@ func (id TransactionID) MarshalText() ([]byte, error) { return []byte(id.String(
 
 // UnmarshalText reads what String returns.
 func (id *TransactionID) UnmarshalText(b []byte) error {
-	if string(b) == (TransactionID{}).String() {
+	if string(b) == "0-0000000000000000" {
 		*id = TransactionID{}
 		return nil
 	}
 	digits, hex, _ := strings.Cut(string(b), "-")
-	at, _ := strconv.ParseInt(digits, 10, 64)
-	name, _ := strconv.ParseUint(hex, 16, 64)
+	at, badTime := strconv.ParseUint(digits, 10, 63)
+	name, badName := strconv.ParseUint(hex, 16, 64)
 	read := TransactionID{Timestamp(at), name}
-	if at <= 1 || !read.Given() || read.String() != string(b) {
-		return errorf(ErrInvalid, "%.60q is not the id of a transaction; a rewind's list of transactions has them", b)
+	if badTime != nil || badName != nil || at <= 1 || !read.Given() || len(hex) != 16 {
+		return errorf(ErrInvalid, "%.60q is not the id of a transaction; lists of transactions and histories have them", b)
 	}
 	*id = read
 	return nil

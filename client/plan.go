@@ -33,6 +33,8 @@ type RewindPlan struct {
 	// Leave holds keys that the rewind never changes, such as counters and outboxes. Writes there build on
 	// nothing, and a transaction may be taken back though it also wrote there.
 	Leave []Span
+	// A filtered rewind also leaves Policy.AlwaysLeave, unless IgnoreAlwaysLeave is set.
+	IgnoreAlwaysLeave bool
 	// NotCounters holds keys that are known to be no counters, such as balances. Anywhere else, a filtered rewind that
 	// would lower a number which has moved like a counter ends in ErrRefused, since numbers could be issued twice.
 	NotCounters []Span
@@ -79,7 +81,7 @@ func (p RewindPlan) start() (*pb.StartRewind, error) {
 		To: int64(p.To), Dependents: pb.Rule_Dependents(p.Dependents), MaxDiscards: p.MaxDiscards, Undoes: p.Undo, Reason: p.Reason, Token: []byte(p.Token),
 	}
 	if f := p.filter(); !f.Empty() {
-		start.Filter = f.message()
+		start.Filter, start.IgnoreAlwaysLeave = f.message(), p.IgnoreAlwaysLeave
 	}
 	if p.Seen != nil {
 		start.Seen = &pb.Seen{At: int64(p.Seen.At), MostUnseen: p.Seen.MostUnseen}
@@ -109,11 +111,20 @@ type holder func(ctx context.Context, kind string, spans []*pb.Span, at int64) (
 // complete checks a plan, and gives it its To if it has none. That may be at the very edge of the window, so the
 // pin then holds it until the caller has a hold of its own. The caller releases the pin, which may be nil.
 func (c *Client) complete(ctx context.Context, plan RewindPlan, hold holder) (_ RewindPlan, _ *pb.StartRewind, pin *route.Pin, err error) {
+	if plan.To == 0 && plan.Filter.List != nil {
+		plan.To = Timestamp(plan.Filter.List.message().First - 1)
+	}
 	find := plan.To == 0 && plan.Undo == 0 && plan.filter().NamesTags()
 	if find {
 		plan.To = 1
 	}
 	start, err := plan.start()
+	if err == nil && start.Filter != nil {
+		start.Leave, err = c.leftBy(ctx, plan, start.Spans)
+	}
+	if err == nil {
+		err = c.sendList(ctx, plan.Filter.List, start.Spans)
+	}
 	if err != nil || !find {
 		return plan, start, nil, failure(ctx, err)
 	}

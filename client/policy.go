@@ -81,6 +81,8 @@ type Policy struct {
 	// Began is when the cluster was started. A read as of an earlier time finds no keys.
 	Began Timestamp
 	Pins  []Pin
+	// AlwaysLeave has the prefixes that every filtered rewind leaves, such as those of counters and outboxes.
+	AlwaysLeave [][]byte
 	// Doubts are those on record. CheckDate also asks the nodes for theirs.
 	Doubts []Doubt
 	// Stale is set if the node that answered could not reach the meta range, and gave what it last heard.
@@ -104,6 +106,8 @@ func policyOf(p *pb.Policy) Policy {
 		Pins:     each(p.GetPins(), pinOf),
 		Doubts:   each(p.GetDoubts(), doubtOf),
 		Stale:    p.GetStale(),
+
+		AlwaysLeave: s.GetAlwaysLeave(),
 	}
 }
 

@@ -26,6 +26,8 @@ type Preview struct {
 	To      Timestamp
 	Filter  Filter
 	OnlyTag string
+	// AlwaysLeft is what Policy.AlwaysLeave adds to Plan.Leave.
+	AlwaysLeft []Span
 	Summary
 	Account Account
 	// Refusal, if not nil, is the ErrRefused that the rewind would end in.
@@ -186,6 +188,8 @@ func (c *Client) openPreview(ctx context.Context, plan RewindPlan) (*Preview, er
 		plan.Spans, record.Spans = given, given
 	}
 	p := &Preview{Plan: plan, Spans: record.Spans, To: record.To, Filter: record.Filter, OnlyTag: record.OnlyTag, client: c, meant: meant, givenTo: givenTo}
+	asked, _ := wireSpans(plan.Leave) // complete has checked them
+	p.AlwaysLeft = spansOf(keys.Subtract(start.Leave, asked))
 	p.hold(ctx)
 	return p, nil
 }

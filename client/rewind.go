@@ -60,6 +60,9 @@ type Rewind struct {
 	NotCounters []Span
 	Dependents  Dependents
 	MaxDiscards *uint64
+	// AlwaysLeft is the part of Leave that Policy.AlwaysLeave added.
+	AlwaysLeft        []Span
+	IgnoreAlwaysLeave bool
 	// Account is set once the rewind has committed or been refused.
 	// Counted says that there is one: a record of the first release has none, and nor has a Partial one.
 	Account Account
@@ -116,6 +119,7 @@ func rewindOf(j *pb.Job) Rewind {
 		MaxDiscards: j.MaxDiscards, Account: accountOf(j.Account), Counted: j.Account != nil, failure: j.Failure,
 		Undoes: j.Undoes, User: j.User, Reason: j.Reason, Requested: Timestamp(j.Requested), At: Timestamp(j.At),
 		Phase: Phase(j.Phase), Ranges: int(j.Ranges), Fenced: int(j.Fenced), WaitingForRange: j.WaitingForRange, Detail: j.Detail,
+		AlwaysLeft: spansOf(j.AlwaysLeft), IgnoreAlwaysLeave: j.IgnoreAlwaysLeave,
 		Coordinator: j.Coordinator, Attempt: j.Attempt, Setbacks: each(j.Setbacks, setbackOf),
 	}
 	if j.Rule == nil && j.OnlyTag != "" {
@@ -162,6 +166,9 @@ func (c *Client) StartRewind(ctx context.Context, plan RewindPlan) (Rewind, erro
 	}
 	for search := 1; ; search++ {
 		completed, start, pin, err := c.complete(ctx, plan, c.router.HoldPatiently)
+		if start != nil { // the node adds what is always left
+			start.Leave, _ = wireSpans(plan.Leave)
+		}
 		if errors.Is(err, ErrNotFound) && plan.Token != "" && start.GetFoundTo() { // the writes may have expired since the token was used
 			start.To = 1
 			if r, err := c.start(ctx, start); !errors.Is(err, ErrNotFound) && !errors.Is(err, ErrTooOld) {

@@ -200,12 +200,14 @@ type HistoryOptions struct {
 	At Timestamp
 	// Limit is the most versions to return, if it is not 0.
 	Limit int
+	// Transactions fills in Version.Transaction.
+	Transactions bool
 }
 
 // History lists a key's versions, newest first, back to the one in force at the earliest readable
 // time. Deletions and the versions that rewinds made are included.
 func (c *Client) History(ctx context.Context, key []byte, opts HistoryOptions) *Listing[Version] {
-	q := query{spans: []Span{Key(key)}, at: opts.At, limit: opts.Limit, kind: &pb.Page{Query: &pb.Page_History{History: &pb.HistoryQuery{}}}}
+	q := query{spans: []Span{Key(key)}, at: opts.At, limit: opts.Limit, kind: &pb.Page{Query: &pb.Page_History{History: &pb.HistoryQuery{Transactions: opts.Transactions}}}}
 	return &Listing[Version]{unpack: unpackList((*pb.PageResult).GetVersions, versionOf), pages: c.pages(ctx, q)}
 }
 

@@ -195,7 +195,7 @@ func (p *Preview) choosesAny(ctx context.Context, at Timestamp, filter *pb.Filte
 // countEarlier counts the chosen writes that come before To. If To was found from the tags, they can only be in keys
 // that pins hold for longer than the rest. It then looks for those that are older still.
 func (p *Preview) countEarlier(ctx context.Context) error {
-	if len(p.Filter.Tags)+len(p.Filter.TagPrefixes) == 0 || p.Filter.Transaction.Given() {
+	if len(p.Filter.Tags)+len(p.Filter.TagPrefixes) == 0 || p.Filter.ByID() {
 		return nil
 	}
 	policy, err := p.client.ask(ctx, &pb.Request{Op: &pb.Request_GetPolicy{GetPolicy: &pb.GetPolicy{}}})

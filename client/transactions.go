@@ -12,6 +12,9 @@ import (
 type TransactionOptions struct {
 	// Skip leaves out the first so many. Limit is the most to return, if it is not 0.
 	Skip, Limit int
+	// TakenBack lists instead the transactions after the rewind's To of which it takes anything back: those that are
+	// Undone, Discarded or Cut. An undo, and a rewind of a long list of keys, have no such list.
+	TakenBack bool
 }
 
 // Transactions lists the transactions that the rewind would keep, discard or cut, in commit order.
@@ -56,6 +59,10 @@ func (c *Client) transactions(ctx context.Context, opts TransactionOptions, whic
 		question, recorded, err := which()
 		if opts.Skip < 0 || opts.Limit < 0 {
 			err = errorf(ErrInvalid, "a number of transactions to skip or list is negative")
+		}
+		if err == nil && opts.TakenBack {
+			c.takenBack(ctx, question, opts, yield)
+			return
 		}
 		for skip, left, more := uint64(opts.Skip), uint64(opts.Limit), err == nil && question.Rule.Selective(); more; {
 			question = question.CloneVT()

@@ -145,12 +145,15 @@ type Version struct {
 	Exists bool
 	// Pending is set only for Update's function. It marks a write that has not committed yet, and may not.
 	Pending bool
+	// Transaction is set only with HistoryOptions.Transactions, and not for a version that a rewind made.
+	Transaction TransactionID
 }
 
 func versionOf(v *pb.Version) Version {
 	return Version{
 		Value: slices.Clip(v.GetValue()), At: Timestamp(v.GetAt()), Tag: v.GetTag(), User: v.GetUser(),
 		Added: v.GetAdded(), Amount: v.GetAmount(), Exists: v.GetExists(), Pending: v.GetPending(),
+		Transaction: transactionID(v.GetAt(), v.GetTransaction()),
 	}
 }
 

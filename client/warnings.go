@@ -100,6 +100,10 @@ func (p *Preview) warn(ctx context.Context, uncounted bool) {
 		add(CutsTransactions, "%s after that time also wrote outside the spans, and would be undone only in part%s", text.Count(a.Outside, "transaction"), outsideIn(a))
 	}
 	p.Warnings = append(p.Warnings, p.slips()...)
+	if a, listed := p.Account, uint64(p.Filter.List.Len()); a.Undone+a.Kept+a.Cut < listed {
+		add(UnmatchedNames, "%s of the %s would not be touched: taken back already, or not found with a write that the spans and the filter choose",
+			text.Number(listed-a.Undone-a.Kept-a.Cut), text.Count(listed, "listed transaction"))
+	}
 	if p.BroughtBack > 0 {
 		var inPart string
 		if !p.meant.coversAll() {

@@ -1,6 +1,9 @@
 package main
 
-import "testing"
+import (
+	"strings"
+	"testing"
+)
 
 func TestFiltersAndTotals(t *testing.T) {
 	t.Parallel()
@@ -29,4 +32,74 @@ func TestFiltersAndTotals(t *testing.T) {
 	s.exits(2, "ebb scan --all --where ''").says("--where is empty")
 	s.exits(2, "ebb scan --all --sum value.total --limit 1")
 	s.exits(2, "ebb export --all --where 'value.' -o bad.csv; code=$?; test -e bad.csv || exit $code")
+}
+
+// issueInvoices has an untagged service issue four, of which the two in euros are wrong.
+func issueInvoices(s *shell) {
+	s.run("ebb txn put account/ada 5 put counter/invoice 0; ebb add account/ada -5")
+	for i, currency := range []string{"EUR", "USD", "EUR", "USD"} {
+		s.run(`ebb txn put invoice/%d '{"currency":"%s"}' add account/ada %d add counter/invoice 1`, i+1, currency, 10<<i)
+	}
+}
+
+const (
+	wrongInvoices  = `'key.startsWith("invoice/") && after.currency == "EUR"'`
+	mendedInvoices = `account/ada=100 counter/invoice=4 invoice/2={"currency":"USD"} invoice/4={"currency":"USD"} `
+)
+
+func TestChoosingTransactions(t *testing.T) {
+	t.Parallel()
+	s, _ := startCluster(t, "counter/", "invoice/3")
+	issueInvoices(s)
+	s.run("ebb transactions --prefix invoice/ --limit 3 --json").has("writes.0.key", "invoice/1 invoice/2 invoice/3").has("elsewhere", "2 2 2")
+	s.run("ebb transactions --all --where %s --json | tee wrong.jsonl", wrongInvoices).has("writes.0.amount", "10 40").has("fate", "committed committed")
+	s.run(`ebb transactions --all --where 'after.currency == "EUR"' >wrong.txt`).says("4 transactions could not be judged")
+	ids := s.run("ebb history invoice/1 --json; ebb history invoice/3 --json").field("transaction")
+	s.run("cat wrong.jsonl").has("id", ids)
+	s.write("ids.txt", "\ufeff"+strings.ReplaceAll(ids, " ", " \r\n\r\n"))
+	s.write("ids.csv", "Note;ID\nx;"+strings.ReplaceAll(ids, " ", "\ny;")+"\n")
+	for _, file := range []string{"wrong.jsonl", "wrong.txt", "ids.txt", "ids.csv", "- <ids.txt", "ids.txt --transactions-from wrong.txt"} {
+		s.run("ebb rewind --all --leave counter/ --dry-run --taken-back --json --transactions-from %s", file).has("id", ids)
+	}
+	for content, complaint := range map[string]string{"": "no transactions", "invoice/1\n": "line 1", ids[:33] + "\n" + ids[34:60]: "line 2", `{"key":"a"}`: "line 1"} {
+		s.write("bad", content)
+		s.exits(2, "ebb rewind --all --transactions-from bad --yes").says(complaint)
+	}
+	s.exits(2, "ebb rewind --all --transactions-from wrong.jsonl --dry-run >advice").says("counter/")
+	advised := s.run("grep 'ebb rewind.*--leave' advice").stdout
+	s.run("%s", strings.Replace(advised, "--dry-run", "--yes --json", 1)).has("transactions_undone", "2").has("listed_transactions", "2")
+	s.run(everything).prints(mendedInvoices)
+	s.run("ebb rewinds 1 --taken-back --json").has("id", ids).has("fate", "undone undone")
+	s.run("ebb rewinds 1 --changes --json").has("key", "account/ada invoice/1 invoice/3")
+
+	s.run("ebb undo 1 --yes; ebb get invoice/1; ebb rewind --all --leave counter/ --where %s --yes", wrongInvoices)
+	s.run(everything).prints(mendedInvoices)
+	s.exits(3, "ebb rewind --all --where false --yes")
+}
+
+func TestWhatIsAlwaysLeft(t *testing.T) {
+	t.Parallel()
+	s := startSecure(t)
+	issueInvoices(s)
+	s.run("ebb users add support >token; ebb users grant support history,rewind --prefix invoice/ --prefix account/")
+	s.exits(1, "ebb settings --always-leave counter/ --token-file token")
+	s.exits(1, "ebb transactions --all --token-file token")
+	s.exits(1, "ebb scan --prefix counter/ --sum value --token-file token")
+	s.run("ebb settings --always-leave outbox/ --always-leave typo/; ebb settings --always-leave counter/ --stop-leaving typo/").says("counter/, outbox/")
+	s.exits(3, "ebb settings --stop-leaving typo/")
+
+	repair := "ebb rewind --prefix invoice/ --prefix account/ --token-file token --where " + wrongInvoices
+	s.run("%s --dry-run", repair).says("leaving", "counter/", "outbox/")
+	s.run("%s --dry-run --json", repair).has("always_left.0.start", "counter/").has("leave.0.start", "counter/")
+	s.exits(2, "%s --ignore-always-leave --yes", repair).says("outside the spans")
+	s.run("%s --yes --no-preview --json", repair).has("always_left.0.start", "counter/")
+	s.run(everything).prints(mendedInvoices)
+	s.run("ebb rewinds 1 --taken-back --json").has("writes.1.key", "counter/invoice counter/invoice")
+	s.run("ebb rewinds 1 --taken-back --json --token-file token").has("writes.1.key", "invoice/1 invoice/3").has("elsewhere", "1 1")
+
+	before := s.now()
+	s.run("ebb put counter/invoice 0 --tag bad")
+	s.exits(2, "ebb rewind --prefix counter/ --only-tag bad --yes").says("--ignore-always-leave")
+	s.run("ebb rewind --prefix counter/ --only-tag bad --yes --ignore-always-leave; ebb put counter/other 1; ebb rewind --all --to %s --yes", before)
+	s.run(everything).prints(mendedInvoices)
 }

@@ -14,7 +14,7 @@ import (
 const spelledSpans = 20
 
 // planArgs returns the arguments of the command that runs a plan.
-func planArgs(plan client.RewindPlan) []string {
+func (a *app) planArgs(plan client.RewindPlan) []string {
 	var args []string
 	switch {
 	case plan.Undo != 0:
@@ -26,6 +26,12 @@ func planArgs(plan client.RewindPlan) []string {
 	}
 	if plan.Undo == 0 {
 		args = append(args, filterArgs(plan.Filter)...)
+	}
+	if plan.Filter.List != nil {
+		args = append(args, a.chosen.args()...)
+	}
+	if plan.IgnoreAlwaysLeave {
+		args = append(args, "--ignore-always-leave")
 	}
 	if plan.Undo == 0 && !plan.Filter.Transaction.Given() {
 		args = append(args, "--to", plan.To.String())
@@ -56,12 +62,12 @@ func planArgs(plan client.RewindPlan) []string {
 }
 
 func (a *app) previewCommand(plan client.RewindPlan) string {
-	return a.command(append(planArgs(plan), "--dry-run")...)
+	return a.command(append(a.planArgs(plan), "--dry-run")...)
 }
 
 // refusedCommand is previewCommand for a plan that was refused, perhaps for its limit on discards.
 func (a *app) refusedCommand(plan client.RewindPlan) string {
-	args := planArgs(plan)
+	args := a.planArgs(plan)
 	if plan.MaxDiscards != nil && plan.Undo == 0 {
 		args = append(args, "--max-discards", strconv.FormatUint(*plan.MaxDiscards, 10))
 	}

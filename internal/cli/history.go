@@ -22,8 +22,8 @@ func historyCommand(a *app) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "history KEY",
 		Short: "List a key's versions, newest first",
-		Long: `List a key's versions with their timestamp, time, tag, user and value, newest first, back to the
-earliest readable time. An add shows its result and its amount. Deletions and rewinds are versions too.
+		Long: `List a key's versions with their timestamp, time, tag, user, value and transaction, newest first, back to
+the earliest readable time. An add shows its result and its amount. Deletions and rewinds are versions too.
 
 ` + timeHelp,
 		Example: `  ebb history invoice/42
@@ -41,7 +41,7 @@ earliest readable time. An add shows its result and its amount. Deletions and re
 			if limit == 0 && isTerminal(a.rawStdout) {
 				limit = historyScreenful
 			}
-			return a.history(ctx, key, client.HistoryOptions{At: at, Limit: int(limit)})
+			return a.history(ctx, key, client.HistoryOptions{At: at, Limit: int(limit), Transactions: true})
 		}),
 	}
 	asOf.add(cmd, "as-of", "start from time `T`")
@@ -58,7 +58,10 @@ func (a *app) history(ctx context.Context, key []byte, opts client.HistoryOption
 			return result.AppendKeyVersion(dst, key, v)
 		}
 		dst = appendVersionValue(fmt.Appendf(dst, "%s  %s  %-24s  ", v.At, a.showTime(v.At), view.Writer(v.Tag, v.User)), v)
-		return appendAmount(dst, v)
+		if dst = appendAmount(dst, v); v.Transaction.Given() {
+			dst = fmt.Appendf(dst, "  (transaction %s)", v.Transaction)
+		}
+		return dst
 	})
 	switch {
 	case err != nil:

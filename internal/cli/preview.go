@@ -18,19 +18,20 @@ import (
 )
 
 // changeFlags ask for a rewind's keys or transactions instead of its counts.
-type changeFlags struct{ changes, conflicts, doubtful, transactions bool }
+type changeFlags struct{ changes, conflicts, doubtful, transactions, takenBack bool }
 
 func (f *changeFlags) add(cmd *cobra.Command, when string) {
 	cmd.Flags().BoolVar(&f.changes, "changes", false, when+"list each key changed, with the values discarded")
 	cmd.Flags().BoolVar(&f.conflicts, "conflicts", false, when+"list the keys in which a chosen write stays, in a form that --keys-from reads")
 	cmd.Flags().BoolVar(&f.doubtful, "doubtful", false, when+"list the keys left below zero, or in existence only through adds")
 	cmd.Flags().BoolVar(&f.transactions, "transactions", false, when+"list the transactions kept, discarded or cut, with their writes")
-	cmd.MarkFlagsMutuallyExclusive("changes", "conflicts", "doubtful", "transactions")
+	cmd.Flags().BoolVar(&f.takenBack, "taken-back", false, when+"list the transactions taken back, with their writes")
+	cmd.MarkFlagsMutuallyExclusive("changes", "conflicts", "doubtful", "transactions", "taken-back")
 }
 
 // name returns the flag that was given, or "".
 func (f *changeFlags) name() string {
-	for name, given := range map[string]bool{"changes": f.changes, "conflicts": f.conflicts, "doubtful": f.doubtful, "transactions": f.transactions} {
+	for name, given := range map[string]bool{"changes": f.changes, "conflicts": f.conflicts, "doubtful": f.doubtful, "transactions": f.transactions, "taken-back": f.takenBack} {
 		if given {
 			return name
 		}
@@ -50,7 +51,7 @@ func (f *changeFlags) fit(plan client.RewindPlan) error {
 
 // listRewound lists what the flags ask for, other than conflicts.
 func (a *app) listRewound(f changeFlags, changes func(client.ChangeOptions) *client.Listing[client.Change], transactions iter.Seq2[client.Transaction, error]) error {
-	if f.transactions {
+	if f.transactions || f.takenBack {
 		return a.listTransactions(transactions)
 	}
 	all := changes(client.ChangeOptions{DoubtfulOnly: f.doubtful, Discarded: f.changes}).All()
@@ -77,7 +78,7 @@ func (a *app) dryRun(ctx context.Context, p *client.Preview, f changeFlags) (err
 		err = a.listConflicts(view.PlanConflicts(ctx, a.client, p.Plan, p.At, p.Changes(ctx, client.ChangeOptions{ConflictsOnly: true}).All()))
 	case f.wanted():
 		changes := func(opts client.ChangeOptions) *client.Listing[client.Change] { return p.Changes(ctx, opts) }
-		err = a.listRewound(f, changes, p.Transactions(ctx, client.TransactionOptions{}))
+		err = a.listRewound(f, changes, p.Transactions(ctx, client.TransactionOptions{TakenBack: f.takenBack}))
 	case a.json:
 		err = a.printJSON(result.PreviewOf(p))
 	default:
@@ -129,6 +130,9 @@ func (a *app) printPreview(ctx context.Context, p *client.Preview) {
 	}
 	if leave := p.Plan.Leave; len(leave) > 0 {
 		a.printf("  but not %s", view.Spans(leave, len(leave)))
+	}
+	if left := p.AlwaysLeft; len(left) > 0 {
+		a.printf("  leaving %s, as ebb settings says to always do", view.Spans(left, len(left)))
 	}
 	a.printf("  to %s", a.describe(p.To))
 	if !p.Plan.Filter.Empty() {

@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -55,7 +56,7 @@ for good, so it asks first, or needs --yes. A longer one fills as time passes.`,
 					return usagef("retention: %w", err)
 				}
 			}
-			return a.configure(ctx, f.settings(), yes, false)
+			return a.configure(ctx, f.settings(), alwaysLeaveFlags{}, yes, false)
 		}),
 	}
 	addShorten(cmd, &yes)
@@ -68,18 +69,21 @@ func addShorten(cmd *cobra.Command, yes *bool) {
 
 func settingsCommand(a *app) *cobra.Command {
 	var f settingsFlags
+	var leave alwaysLeaveFlags
 	var yes bool
 	cmd := &cobra.Command{
 		Use:   "settings",
 		Short: "Show or change the cluster's settings",
 		Example: `  ebb settings
-  ebb settings --repair-after 30m`,
+  ebb settings --repair-after 30m
+  ebb settings --always-leave counter/ --always-leave outbox/`,
 		Args: arguments(0, 0),
-		RunE: a.connected(func(ctx context.Context, _ []string) error { return a.configure(ctx, f.settings(), yes, true) }),
+		RunE: a.connected(func(ctx context.Context, _ []string) error { return a.configure(ctx, f.settings(), leave, yes, true) }),
 	}
 	cmd.Flags().BoolVarP(&yes, "yes", "y", false, "do not ask before a change that cannot be undone")
 	f.add(cmd)
 	f.addSingleNode(cmd)
+	leave.add(cmd)
 	return cmd
 }
 
@@ -116,10 +120,13 @@ func (a *app) confirmSingleNode(ctx context.Context) error {
 	return a.confirm(ctx, "This cannot be undone: no node can then ever join the cluster. Mark it as a single node?")
 }
 
-func (a *app) configure(ctx context.Context, changes client.Settings, yes, showAll bool) error {
+func (a *app) configure(ctx context.Context, changes client.Settings, leave alwaysLeaveFlags, yes, showAll bool) error {
 	policy, err := a.client.Policy(ctx)
 	if err == nil && changes != (client.Settings{}) {
 		policy, err = a.changeSettings(ctx, changes, policy.Retention, yes)
+	}
+	if err == nil && leave.given() {
+		policy, err = a.changeAlwaysLeave(ctx, leave)
 	}
 	if err != nil {
 		return err
@@ -136,7 +143,7 @@ func (a *app) configure(ctx context.Context, changes client.Settings, yes, showA
 	a.setClock(now)
 	earliest := policy.Earliest(now)
 	if a.json {
-		return a.printJSON(addSettings(object{"earliest": earliest, "cluster": fmt.Sprintf("%016x", cluster)}, policy.Settings))
+		return a.printJSON(addSettings(object{"earliest": earliest, "cluster": fmt.Sprintf("%016x", cluster), "always_leave": alwaysLeft(policy)}, policy.Settings))
 	}
 	t := a.table()
 	t.row("Retention", when.Duration(policy.Retention))
@@ -144,6 +151,9 @@ func (a *app) configure(ctx context.Context, changes client.Settings, yes, showA
 	if showAll {
 		t.row("Range size", text.Bytes(policy.RangeBytes))
 		t.row("Repair after", when.Duration(policy.RepairAfter))
+		if left := alwaysLeft(policy); len(left) > 0 {
+			t.row("Always leave", strings.Join(left, ", "))
+		}
 		if policy.SingleNode {
 			t.row("Single node", "for good: no node can join")
 		}

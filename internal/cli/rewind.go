@@ -22,6 +22,8 @@ type rewindFlags struct {
 	dependents         client.Dependents
 	maxDiscards        uint64
 	only               client.TransactionID
+	chosen             chosenFlags
+	ignoreAlwaysLeave  bool
 }
 
 func rewindCommand(a *app) *cobra.Command {
@@ -45,9 +47,11 @@ Name counters and outboxes with --leave, or they tie every transaction to the ne
 lowered issues its numbers twice, so a filtered rewind that would lower numbers which move like counters is
 refused until you leave them, or name them with --not-counter.
 
-` + spansHelp + "\n" + filterHelp + "\n" + timeHelp,
+` + spansHelp + "\n" + filterHelp + "\n" + timeHelp + "\n" + exprHelp,
 		Example: `  ebb rewind --prefix invoice/ --to 14:01 --dry-run
   ebb rewind --all --only-tag deploy-4711 --leave counter/ --leave outbox/ --reason INC-88
+  ebb rewind --all --transactions-from wrong.jsonl
+  ebb rewind --all --only-tag deploy-4711 --where 'key.startsWith("invoice/") && after.currency == "EUR"'
   ebb rewind --all --only-user billing --to 14:01 --until 14:04 --dependents undo --max-discards 50`,
 		Args: arguments(0, 0),
 	}
@@ -72,6 +76,9 @@ refused until you leave them, or name them with --not-counter.
 			return usagef("--until is %s, which is not after --to, %s", a.describe(until), a.describe(plan.To))
 		}
 		a.noteSince(ctx, plan.To)
+		if err := a.choose(ctx, &plan, &what.chosen); err != nil {
+			return err
+		}
 		return a.rewind(ctx, plan, how)
 	})
 	what.spans.add(cmd)
@@ -83,6 +90,8 @@ refused until you leave them, or name them with --not-counter.
 	})
 	cmd.MarkFlagsMutuallyExclusive("only-transaction", "to")
 	cmd.MarkFlagsMutuallyExclusive("only-transaction", "until")
+	what.chosen.add(cmd)
+	cmd.Flags().BoolVar(&what.ignoreAlwaysLeave, "ignore-always-leave", false, "do not leave the prefixes that ebb settings says to")
 	cmd.Flags().StringArrayVar(&what.leave, "leave", nil, "never change the keys that start with `P` (repeatable)")
 	cmd.Flags().StringArrayVar(&what.leaveRanges, "leave-range", nil, "never change the keys in `START..END` (repeatable)")
 	cmd.Flags().StringArrayVar(&what.notCounters, "not-counter", nil, "the keys that start with `P` are no counters, and may be lowered (repeatable)")
@@ -99,7 +108,7 @@ func (a *app) plan(f *rewindFlags, given func(flag string) bool) (plan client.Re
 		return plan, err
 	}
 	switch {
-	case f.only.Given():
+	case f.only.Given(), f.chosen.given():
 	case !f.to.given() && !f.filter.writers().NamesTags():
 		return plan, usagef("say what time to go back to, as in --to 14:01 or --to -10m; `ebb activity` helps to find it")
 	case f.filter.writers().Empty() && !f.filter.until.given() && (given("dependents") || given("max-discards")):
@@ -118,6 +127,7 @@ func (a *app) plan(f *rewindFlags, given func(flag string) bool) (plan client.Re
 	}
 	ranges, err := a.parseSpans("leave-range", "range", f.leaveRanges)
 	plan.Leave, plan.Dependents = slices.Concat(prefixes, ranges), f.dependents
+	plan.IgnoreAlwaysLeave = f.ignoreAlwaysLeave
 	if given("max-discards") {
 		plan.MaxDiscards = &f.maxDiscards
 	}

@@ -140,7 +140,7 @@ func (a *app) showRewind(ctx context.Context, id uint64, f changeFlags, wait boo
 		return err
 	}
 	if f.wanted() {
-		if job.Partial && !f.transactions {
+		if job.Partial && !f.transactions && !f.takenBack {
 			a.notef("WARNING: this is only part of the list, since rewind %d also covers keys that you may not see.", id)
 		}
 		if f.conflicts {
@@ -148,7 +148,7 @@ func (a *app) showRewind(ctx context.Context, id uint64, f changeFlags, wait boo
 		}
 		return a.listRewound(f, func(opts client.ChangeOptions) *client.Listing[client.Change] {
 			return a.client.RewindChanges(ctx, id, opts)
-		}, a.client.RewindTransactions(ctx, id, client.TransactionOptions{}))
+		}, a.client.RewindTransactions(ctx, id, client.TransactionOptions{TakenBack: f.takenBack}))
 	}
 	report := &result.RewindReport{Rewind: result.RewindOf(job)}
 	if !a.json {

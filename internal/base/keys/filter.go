@@ -15,8 +15,13 @@ const (
 
 // CheckFilter refuses an empty name, such as an unset variable gives, since an empty prefix would choose every tag.
 func CheckFilter(f *pb.Filter) error {
-	if f.GetTransaction() != 0 && f.Until == 0 {
+	if f.ByID() && f.Until == 0 {
 		return invalid("a filter that names a transaction must end at its timestamp")
+	}
+	if f.GetList() != nil {
+		if err := checkTransactionList(f.List); err != nil {
+			return err
+		}
 	}
 	err := cmp.Or(
 		checkTime(f.GetUntil()),

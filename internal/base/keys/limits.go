@@ -317,6 +317,8 @@ func CheckPage(p *pb.Page) error {
 		return cmp.Or(checkPast(p.GetChosen().From, p.At), checkTime(p.GetChosen().HeldAfter), CheckFilter(p.GetChosen().Filter))
 	case p.GetVersions() != nil:
 		return checkVersions(p.GetVersions(), p.At)
+	case p.GetWritesIn() != nil:
+		return cmp.Or(checkPast(p.GetWritesIn().After, p.At), CheckFilter(p.GetWritesIn().Filter), checkExpressions(p.GetWritesIn().Where, nil))
 	case p.GetVacant() != nil:
 		return checkPast(p.GetVacant().From, p.At)
 	case p.GetChains() != nil:

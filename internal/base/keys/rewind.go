@@ -89,7 +89,7 @@ func CheckPreview(p *pb.PreviewRewind) error {
 	if p.GetAt() <= 0 {
 		return invalid("a preview needs a timestamp")
 	}
-	if err := cmp.Or(CheckSpans(p.Spans), checkPast(p.To, p.At), checkRule(p.Rule), checkNotCounters(p.NotCounters)); err != nil {
+	if err := cmp.Or(CheckSpans(p.Spans), checkPast(p.To, p.At), checkSearch(p), checkRule(p.Rule), checkNotCounters(p.NotCounters)); err != nil {
 		return err
 	}
 	if changes := p.GetChanges(); changes != nil {
@@ -125,7 +125,9 @@ func FormatFilter(f *pb.Filter) string {
 		tags = append(tags, "without a tag")
 	}
 	tests := []string{strings.Join(tags, " or "), strings.Join(quoted("by", f.GetUsers()), " or ")}
-	if f.GetUntil() != 0 {
+	if f.GetList() != nil {
+		tests = append(tests, "of a listed transaction")
+	} else if f.GetUntil() != 0 {
 		tests = append(tests, "up to "+hlc.Format(f.Until))
 	}
 	return strings.Join(slices.DeleteFunc(tests, func(test string) bool { return test == "" }), ", ")
@@ -136,6 +138,6 @@ func Oldest(p *pb.Page) int64 {
 	if p.GetChains().GetRemains() {
 		return 0
 	}
-	return max(p.GetDiff().GetFrom(), p.GetPlan().GetTo(), p.GetActivity().GetFrom(), p.GetChosen().GetFrom(), p.GetVacant().GetFrom(), p.GetChains().GetTo(),
+	return max(p.GetDiff().GetFrom(), p.GetPlan().GetTo(), p.GetActivity().GetFrom(), p.GetChosen().GetFrom(), p.GetVacant().GetFrom(), p.GetWritesIn().GetAfter(), p.GetChains().GetTo(),
 		p.GetVersions().GetFrom())
 }

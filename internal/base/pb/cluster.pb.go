@@ -322,6 +322,8 @@ type Settings struct {
 	MendedAt int64 `protobuf:"varint,40,opt,name=mended_at,json=mendedAt,proto3" json:"mended_at,omitempty"`
 	// The horizon at mended_at. A span delete that was mislaid before it may have been collected first.
 	MendedHorizon int64 `protobuf:"varint,41,opt,name=mended_horizon,json=mendedHorizon,proto3" json:"mended_horizon,omitempty"`
+	// Sorted prefixes that every filtered rewind leaves, unless it says otherwise. Since cluster version 4.
+	AlwaysLeave [][]byte `protobuf:"bytes,160,rep,name=always_leave,json=alwaysLeave,proto3" json:"always_leave,omitempty"`
 	// No node may join, so the one that there is needs no operator when it restarts. It is never cleared.
 	SingleNode    bool `protobuf:"varint,140,opt,name=single_node,json=singleNode,proto3" json:"single_node,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -398,6 +400,13 @@ func (x *Settings) GetMendedHorizon() int64 {
 		return x.MendedHorizon
 	}
 	return 0
+}
+
+func (x *Settings) GetAlwaysLeave() [][]byte {
+	if x != nil {
+		return x.AlwaysLeave
+	}
+	return nil
 }
 
 func (x *Settings) GetSingleNode() bool {
@@ -1268,8 +1277,11 @@ type Configure struct {
 	Settings *Settings              `protobuf:"bytes,1,opt,name=settings,proto3" json:"settings,omitempty"`
 	// If set, the change is refused with CONFLICT while the retention is longer than this, in microseconds.
 	ReplacesAtMost int64 `protobuf:"varint,2,opt,name=replaces_at_most,json=replacesAtMost,proto3" json:"replaces_at_most,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Prefixes to add to Settings.always_leave, and to remove from it. That field of settings is ignored.
+	AlwaysLeave   [][]byte `protobuf:"bytes,160,rep,name=always_leave,json=alwaysLeave,proto3" json:"always_leave,omitempty"`
+	StopLeaving   [][]byte `protobuf:"bytes,161,rep,name=stop_leaving,json=stopLeaving,proto3" json:"stop_leaving,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Configure) Reset() {
@@ -1314,6 +1326,20 @@ func (x *Configure) GetReplacesAtMost() int64 {
 		return x.ReplacesAtMost
 	}
 	return 0
+}
+
+func (x *Configure) GetAlwaysLeave() [][]byte {
+	if x != nil {
+		return x.AlwaysLeave
+	}
+	return nil
+}
+
+func (x *Configure) GetStopLeaving() [][]byte {
+	if x != nil {
+		return x.StopLeaving
+	}
+	return nil
 }
 
 // PutPin adds a pin, or extends the one of that name, and returns it. A pin never comes to hold less.
@@ -2623,7 +2649,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\bDRAINING\x10\x01\x12\x13\n" +
 	"\x0fDECOMMISSIONING\x10\x02\x12\v\n" +
 	"\aREMOVED\x10\x03\x12\b\n" +
-	"\x04LOST\x10\x04J\x04\b\a\x10\b\"\xec\x01\n" +
+	"\x04LOST\x10\x04J\x04\b\a\x10\b\"\x90\x02\n" +
 	"\bSettings\x12\x1c\n" +
 	"\tretention\x18\x01 \x01(\x03R\tretention\x12\x1f\n" +
 	"\vrange_bytes\x18\x02 \x01(\x04R\n" +
@@ -2631,7 +2657,8 @@ const file_cluster_proto_rawDesc = "" +
 	"\frepair_after\x18\x03 \x01(\x03R\vrepairAfter\x12\x18\n" +
 	"\aversion\x18\x0f \x01(\rR\aversion\x12\x1b\n" +
 	"\tmended_at\x18( \x01(\x03R\bmendedAt\x12%\n" +
-	"\x0emended_horizon\x18) \x01(\x03R\rmendedHorizon\x12 \n" +
+	"\x0emended_horizon\x18) \x01(\x03R\rmendedHorizon\x12\"\n" +
+	"\falways_leave\x18\xa0\x01 \x03(\fR\valwaysLeave\x12 \n" +
 	"\vsingle_node\x18\x8c\x01 \x01(\bR\n" +
 	"singleNode\":\n" +
 	"\bVersions\x12\x16\n" +
@@ -2702,10 +2729,12 @@ const file_cluster_proto_rawDesc = "" +
 	"\tretention\x18\x05 \x01(\x03R\tretention\"\x19\n" +
 	"\x05Split\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\"\x05\n" +
-	"\x03Now\"c\n" +
+	"\x03Now\"\xab\x01\n" +
 	"\tConfigure\x12,\n" +
 	"\bsettings\x18\x01 \x01(\v2\x10.ebb.v1.SettingsR\bsettings\x12(\n" +
-	"\x10replaces_at_most\x18\x02 \x01(\x03R\x0ereplacesAtMost\"}\n" +
+	"\x10replaces_at_most\x18\x02 \x01(\x03R\x0ereplacesAtMost\x12\"\n" +
+	"\falways_leave\x18\xa0\x01 \x03(\fR\valwaysLeave\x12\"\n" +
+	"\fstop_leaving\x18\xa1\x01 \x03(\fR\vstopLeaving\"}\n" +
 	"\x06PutPin\x12\x1d\n" +
 	"\x03pin\x18\x01 \x01(\v2\v.ebb.v1.PinR\x03pin\x12\x10\n" +
 	"\x03ttl\x18\x02 \x01(\x03R\x03ttl\x12\x17\n" +

@@ -369,6 +369,55 @@ func (PlanQuery_Format1) EnumDescriptor() ([]byte, []int) {
 	return file_data_proto_rawDescGZIP(), []int{21, 0}
 }
 
+type ListedWrite_Verdict int32
+
+const (
+	ListedWrite_MATCHED   ListedWrite_Verdict = 0
+	ListedWrite_UNMATCHED ListedWrite_Verdict = 1
+	ListedWrite_UNJUDGED  ListedWrite_Verdict = 2
+)
+
+// Enum value maps for ListedWrite_Verdict.
+var (
+	ListedWrite_Verdict_name = map[int32]string{
+		0: "MATCHED",
+		1: "UNMATCHED",
+		2: "UNJUDGED",
+	}
+	ListedWrite_Verdict_value = map[string]int32{
+		"MATCHED":   0,
+		"UNMATCHED": 1,
+		"UNJUDGED":  2,
+	}
+)
+
+func (x ListedWrite_Verdict) Enum() *ListedWrite_Verdict {
+	p := new(ListedWrite_Verdict)
+	*p = x
+	return p
+}
+
+func (x ListedWrite_Verdict) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (ListedWrite_Verdict) Descriptor() protoreflect.EnumDescriptor {
+	return file_data_proto_enumTypes[5].Descriptor()
+}
+
+func (ListedWrite_Verdict) Type() protoreflect.EnumType {
+	return &file_data_proto_enumTypes[5]
+}
+
+func (x ListedWrite_Verdict) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use ListedWrite_Verdict.Descriptor instead.
+func (ListedWrite_Verdict) EnumDescriptor() ([]byte, []int) {
+	return file_data_proto_rawDescGZIP(), []int{32, 0}
+}
+
 // Span is the keys from start up to but excluding end. An empty end means "to the last key".
 // Every list of spans on the wire is sorted and disjoint.
 type Span struct {
@@ -805,8 +854,10 @@ type Version struct {
 	// Who wrote it. Empty in a cluster without logins, and in disk format 1.
 	User string `protobuf:"bytes,7,opt,name=user,proto3" json:"user,omitempty"`
 	// The write added amount to the key's number, and value is the result.
-	Added         bool  `protobuf:"varint,8,opt,name=added,proto3" json:"added,omitempty"`
-	Amount        int64 `protobuf:"zigzag64,9,opt,name=amount,proto3" json:"amount,omitempty"`
+	Added  bool  `protobuf:"varint,8,opt,name=added,proto3" json:"added,omitempty"`
+	Amount int64 `protobuf:"zigzag64,9,opt,name=amount,proto3" json:"amount,omitempty"`
+	// Only in a history: the hash that names its transaction, or 0 for a rewind's version.
+	Transaction   uint64 `protobuf:"fixed64,160,opt,name=transaction,proto3" json:"transaction,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -900,6 +951,13 @@ func (x *Version) GetAdded() bool {
 func (x *Version) GetAmount() int64 {
 	if x != nil {
 		return x.Amount
+	}
+	return 0
+}
+
+func (x *Version) GetTransaction() uint64 {
+	if x != nil {
+		return x.Transaction
 	}
 	return 0
 }
@@ -1749,6 +1807,7 @@ type Page struct {
 	//	*Page_Chosen
 	//	*Page_Vacant
 	//	*Page_Chains
+	//	*Page_WritesIn
 	//	*Page_Versions
 	Query         isPage_Query `protobuf_oneof:"query"`
 	unknownFields protoimpl.UnknownFields
@@ -1885,6 +1944,15 @@ func (x *Page) GetChains() *ChainsQuery {
 	return nil
 }
 
+func (x *Page) GetWritesIn() *WritesInQuery {
+	if x != nil {
+		if x, ok := x.Query.(*Page_WritesIn); ok {
+			return x.WritesIn
+		}
+	}
+	return nil
+}
+
 func (x *Page) GetVersions() *VersionsQuery {
 	if x != nil {
 		if x, ok := x.Query.(*Page_Versions); ok {
@@ -1930,6 +1998,10 @@ type Page_Chains struct {
 	Chains *ChainsQuery `protobuf:"bytes,22,opt,name=chains,proto3,oneof"`
 }
 
+type Page_WritesIn struct {
+	WritesIn *WritesInQuery `protobuf:"bytes,160,opt,name=writes_in,json=writesIn,proto3,oneof"`
+}
+
 type Page_Versions struct {
 	Versions *VersionsQuery `protobuf:"bytes,200,opt,name=versions,proto3,oneof"`
 }
@@ -1949,6 +2021,8 @@ func (*Page_Chosen) isPage_Query() {}
 func (*Page_Vacant) isPage_Query() {}
 
 func (*Page_Chains) isPage_Query() {}
+
+func (*Page_WritesIn) isPage_Query() {}
 
 func (*Page_Versions) isPage_Query() {}
 
@@ -2034,7 +2108,9 @@ func (x *RowsQuery) GetAggregate() *Aggregate {
 type HistoryQuery struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Set by the node, unless the request is pinned from this time.
-	Earliest      int64 `protobuf:"varint,1,opt,name=earliest,proto3" json:"earliest,omitempty"`
+	Earliest int64 `protobuf:"varint,1,opt,name=earliest,proto3" json:"earliest,omitempty"`
+	// Sets Version.transaction.
+	Transactions  bool `protobuf:"varint,160,opt,name=transactions,proto3" json:"transactions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2074,6 +2150,13 @@ func (x *HistoryQuery) GetEarliest() int64 {
 		return x.Earliest
 	}
 	return 0
+}
+
+func (x *HistoryQuery) GetTransactions() bool {
+	if x != nil {
+		return x.Transactions
+	}
+	return false
 }
 
 // DiffQuery finds the keys whose value or existence differs between from and Page.at.
@@ -2391,6 +2474,95 @@ func (x *WritesQuery) GetMarked() []byte {
 	return nil
 }
 
+// WritesInQuery lists the writes in (after, up_to] that a filter chooses, in PageResult.writes and in no order.
+// Whether each is on is as of Page.at.
+type WritesInQuery struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	After  int64                  `protobuf:"varint,1,opt,name=after,proto3" json:"after,omitempty"`
+	UpTo   int64                  `protobuf:"varint,2,opt,name=up_to,json=upTo,proto3" json:"up_to,omitempty"`
+	Filter *Filter                `protobuf:"bytes,3,opt,name=filter,proto3" json:"filter,omitempty"`
+	// Lists the other writes too, as UNMATCHED.
+	Unchosen bool `protobuf:"varint,4,opt,name=unchosen,proto3" json:"unchosen,omitempty"`
+	// If set, it gives each chosen write its verdict. It is CEL, over key, before and after.
+	Where string `protobuf:"bytes,5,opt,name=where,proto3" json:"where,omitempty"`
+	// Gives only the transaction, time and verdict of a write, and may leave out one that is UNMATCHED.
+	IdsOnly       bool `protobuf:"varint,6,opt,name=ids_only,json=idsOnly,proto3" json:"ids_only,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WritesInQuery) Reset() {
+	*x = WritesInQuery{}
+	mi := &file_data_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WritesInQuery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WritesInQuery) ProtoMessage() {}
+
+func (x *WritesInQuery) ProtoReflect() protoreflect.Message {
+	mi := &file_data_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WritesInQuery.ProtoReflect.Descriptor instead.
+func (*WritesInQuery) Descriptor() ([]byte, []int) {
+	return file_data_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *WritesInQuery) GetAfter() int64 {
+	if x != nil {
+		return x.After
+	}
+	return 0
+}
+
+func (x *WritesInQuery) GetUpTo() int64 {
+	if x != nil {
+		return x.UpTo
+	}
+	return 0
+}
+
+func (x *WritesInQuery) GetFilter() *Filter {
+	if x != nil {
+		return x.Filter
+	}
+	return nil
+}
+
+func (x *WritesInQuery) GetUnchosen() bool {
+	if x != nil {
+		return x.Unchosen
+	}
+	return false
+}
+
+func (x *WritesInQuery) GetWhere() string {
+	if x != nil {
+		return x.Where
+	}
+	return ""
+}
+
+func (x *WritesInQuery) GetIdsOnly() bool {
+	if x != nil {
+		return x.IdsOnly
+	}
+	return false
+}
+
 // ChosenQuery counts the writes after from that a filter chooses, even those that a rewind has taken back.
 // With Page.limit it stops at the first.
 type ChosenQuery struct {
@@ -2408,7 +2580,7 @@ type ChosenQuery struct {
 
 func (x *ChosenQuery) Reset() {
 	*x = ChosenQuery{}
-	mi := &file_data_proto_msgTypes[23]
+	mi := &file_data_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2420,7 +2592,7 @@ func (x *ChosenQuery) String() string {
 func (*ChosenQuery) ProtoMessage() {}
 
 func (x *ChosenQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[23]
+	mi := &file_data_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2433,7 +2605,7 @@ func (x *ChosenQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChosenQuery.ProtoReflect.Descriptor instead.
 func (*ChosenQuery) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{23}
+	return file_data_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ChosenQuery) GetFrom() int64 {
@@ -2476,7 +2648,7 @@ type VacantQuery struct {
 
 func (x *VacantQuery) Reset() {
 	*x = VacantQuery{}
-	mi := &file_data_proto_msgTypes[24]
+	mi := &file_data_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2488,7 +2660,7 @@ func (x *VacantQuery) String() string {
 func (*VacantQuery) ProtoMessage() {}
 
 func (x *VacantQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[24]
+	mi := &file_data_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2501,7 +2673,7 @@ func (x *VacantQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VacantQuery.ProtoReflect.Descriptor instead.
 func (*VacantQuery) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{24}
+	return file_data_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *VacantQuery) GetFrom() int64 {
@@ -2553,7 +2725,7 @@ type ChainsQuery struct {
 
 func (x *ChainsQuery) Reset() {
 	*x = ChainsQuery{}
-	mi := &file_data_proto_msgTypes[25]
+	mi := &file_data_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2565,7 +2737,7 @@ func (x *ChainsQuery) String() string {
 func (*ChainsQuery) ProtoMessage() {}
 
 func (x *ChainsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[25]
+	mi := &file_data_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2578,7 +2750,7 @@ func (x *ChainsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChainsQuery.ProtoReflect.Descriptor instead.
 func (*ChainsQuery) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{25}
+	return file_data_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ChainsQuery) GetTo() int64 {
@@ -2692,7 +2864,7 @@ type Undated struct {
 
 func (x *Undated) Reset() {
 	*x = Undated{}
-	mi := &file_data_proto_msgTypes[26]
+	mi := &file_data_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2704,7 +2876,7 @@ func (x *Undated) String() string {
 func (*Undated) ProtoMessage() {}
 
 func (x *Undated) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[26]
+	mi := &file_data_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2717,7 +2889,7 @@ func (x *Undated) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Undated.ProtoReflect.Descriptor instead.
 func (*Undated) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{26}
+	return file_data_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Undated) GetSwitched() []int64 {
@@ -2751,7 +2923,7 @@ type Census struct {
 
 func (x *Census) Reset() {
 	*x = Census{}
-	mi := &file_data_proto_msgTypes[27]
+	mi := &file_data_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2763,7 +2935,7 @@ func (x *Census) String() string {
 func (*Census) ProtoMessage() {}
 
 func (x *Census) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[27]
+	mi := &file_data_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2776,7 +2948,7 @@ func (x *Census) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Census.ProtoReflect.Descriptor instead.
 func (*Census) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{27}
+	return file_data_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Census) GetWrites() []byte {
@@ -2829,7 +3001,7 @@ type ActivityQuery struct {
 
 func (x *ActivityQuery) Reset() {
 	*x = ActivityQuery{}
-	mi := &file_data_proto_msgTypes[28]
+	mi := &file_data_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2841,7 +3013,7 @@ func (x *ActivityQuery) String() string {
 func (*ActivityQuery) ProtoMessage() {}
 
 func (x *ActivityQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[28]
+	mi := &file_data_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2854,7 +3026,7 @@ func (x *ActivityQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActivityQuery.ProtoReflect.Descriptor instead.
 func (*ActivityQuery) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{28}
+	return file_data_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ActivityQuery) GetFrom() int64 {
@@ -2928,7 +3100,7 @@ type PageResult struct {
 
 func (x *PageResult) Reset() {
 	*x = PageResult{}
-	mi := &file_data_proto_msgTypes[29]
+	mi := &file_data_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2940,7 +3112,7 @@ func (x *PageResult) String() string {
 func (*PageResult) ProtoMessage() {}
 
 func (x *PageResult) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[29]
+	mi := &file_data_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2953,7 +3125,7 @@ func (x *PageResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PageResult.ProtoReflect.Descriptor instead.
 func (*PageResult) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{29}
+	return file_data_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *PageResult) GetAt() int64 {
@@ -3143,7 +3315,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_data_proto_msgTypes[30]
+	mi := &file_data_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3155,7 +3327,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[30]
+	mi := &file_data_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3168,7 +3340,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{30}
+	return file_data_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Change) GetKey() []byte {
@@ -3262,14 +3434,16 @@ type ListedWrite struct {
 	// The write is on after the rewind.
 	On bool `protobuf:"varint,7,opt,name=on,proto3" json:"on,omitempty"`
 	// A write to the same key that is why the transaction is kept or discarded, without its value.
-	Cause         *Version `protobuf:"bytes,8,opt,name=cause,proto3" json:"cause,omitempty"`
+	Cause *Version `protobuf:"bytes,8,opt,name=cause,proto3" json:"cause,omitempty"`
+	// Only for a WritesInQuery.
+	Verdict       ListedWrite_Verdict `protobuf:"varint,160,opt,name=verdict,proto3,enum=ebb.v1.ListedWrite_Verdict" json:"verdict,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListedWrite) Reset() {
 	*x = ListedWrite{}
-	mi := &file_data_proto_msgTypes[31]
+	mi := &file_data_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3281,7 +3455,7 @@ func (x *ListedWrite) String() string {
 func (*ListedWrite) ProtoMessage() {}
 
 func (x *ListedWrite) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[31]
+	mi := &file_data_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3294,7 +3468,7 @@ func (x *ListedWrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListedWrite.ProtoReflect.Descriptor instead.
 func (*ListedWrite) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{31}
+	return file_data_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ListedWrite) GetTransaction() uint64 {
@@ -3353,6 +3527,13 @@ func (x *ListedWrite) GetCause() *Version {
 	return nil
 }
 
+func (x *ListedWrite) GetVerdict() ListedWrite_Verdict {
+	if x != nil {
+		return x.Verdict
+	}
+	return ListedWrite_MATCHED
+}
+
 type PrefixCount struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Prefix        []byte                 `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
@@ -3363,7 +3544,7 @@ type PrefixCount struct {
 
 func (x *PrefixCount) Reset() {
 	*x = PrefixCount{}
-	mi := &file_data_proto_msgTypes[32]
+	mi := &file_data_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3375,7 +3556,7 @@ func (x *PrefixCount) String() string {
 func (*PrefixCount) ProtoMessage() {}
 
 func (x *PrefixCount) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[32]
+	mi := &file_data_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3388,7 +3569,7 @@ func (x *PrefixCount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrefixCount.ProtoReflect.Descriptor instead.
 func (*PrefixCount) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{32}
+	return file_data_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *PrefixCount) GetPrefix() []byte {
@@ -3420,7 +3601,7 @@ type Trend struct {
 
 func (x *Trend) Reset() {
 	*x = Trend{}
-	mi := &file_data_proto_msgTypes[33]
+	mi := &file_data_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3432,7 +3613,7 @@ func (x *Trend) String() string {
 func (*Trend) ProtoMessage() {}
 
 func (x *Trend) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[33]
+	mi := &file_data_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3445,7 +3626,7 @@ func (x *Trend) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trend.ProtoReflect.Descriptor instead.
 func (*Trend) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{33}
+	return file_data_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Trend) GetPrefix() []byte {
@@ -3504,7 +3685,7 @@ type Summary struct {
 
 func (x *Summary) Reset() {
 	*x = Summary{}
-	mi := &file_data_proto_msgTypes[34]
+	mi := &file_data_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3516,7 +3697,7 @@ func (x *Summary) String() string {
 func (*Summary) ProtoMessage() {}
 
 func (x *Summary) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[34]
+	mi := &file_data_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3529,7 +3710,7 @@ func (x *Summary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Summary.ProtoReflect.Descriptor instead.
 func (*Summary) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{34}
+	return file_data_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Summary) GetTags() []*TagSummary {
@@ -3601,7 +3782,7 @@ type TagSummary struct {
 
 func (x *TagSummary) Reset() {
 	*x = TagSummary{}
-	mi := &file_data_proto_msgTypes[35]
+	mi := &file_data_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3613,7 +3794,7 @@ func (x *TagSummary) String() string {
 func (*TagSummary) ProtoMessage() {}
 
 func (x *TagSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[35]
+	mi := &file_data_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3626,7 +3807,7 @@ func (x *TagSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TagSummary.ProtoReflect.Descriptor instead.
 func (*TagSummary) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{35}
+	return file_data_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *TagSummary) GetTag() string {
@@ -3707,7 +3888,7 @@ type Bucket struct {
 
 func (x *Bucket) Reset() {
 	*x = Bucket{}
-	mi := &file_data_proto_msgTypes[36]
+	mi := &file_data_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3719,7 +3900,7 @@ func (x *Bucket) String() string {
 func (*Bucket) ProtoMessage() {}
 
 func (x *Bucket) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[36]
+	mi := &file_data_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3732,7 +3913,7 @@ func (x *Bucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bucket.ProtoReflect.Descriptor instead.
 func (*Bucket) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{36}
+	return file_data_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Bucket) GetIndex() uint32 {
@@ -3814,7 +3995,7 @@ const file_data_proto_rawDesc = "" +
 	"\x06routes\x18\x03 \x03(\v2\r.ebb.v1.RouteR\x06routes\x12\x1a\n" +
 	"\bearliest\x18\x04 \x01(\x03R\bearliest\x12&\n" +
 	"\x0ebefore_cluster\x18\x96\x01 \x01(\bR\rbeforeCluster\x12\x18\n" +
-	"\asettled\x18\t \x01(\bR\asettled\"\xcd\x01\n" +
+	"\asettled\x18\t \x01(\bR\asettled\"\xf0\x01\n" +
 	"\aVersion\x12\x0e\n" +
 	"\x02at\x18\x01 \x01(\x03R\x02at\x12\x16\n" +
 	"\x06exists\x18\x02 \x01(\bR\x06exists\x12\x14\n" +
@@ -3824,7 +4005,8 @@ const file_data_proto_rawDesc = "" +
 	"\x06claims\x18\x06 \x01(\rR\x06claims\x12\x12\n" +
 	"\x04user\x18\a \x01(\tR\x04user\x12\x14\n" +
 	"\x05added\x18\b \x01(\bR\x05added\x12\x16\n" +
-	"\x06amount\x18\t \x01(\x12R\x06amount\"q\n" +
+	"\x06amount\x18\t \x01(\x12R\x06amount\x12!\n" +
+	"\vtransaction\x18\xa0\x01 \x01(\x06R\vtransaction\"q\n" +
 	"\x03Get\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\fR\x04keys\x12\x0e\n" +
 	"\x02at\x18\x02 \x01(\x03R\x02at\x12#\n" +
@@ -3914,7 +4096,7 @@ const file_data_proto_rawDesc = "" +
 	"\x02at\x18\x02 \x01(\x03R\x02at\"Q\n" +
 	"\aInstant\x12\"\n" +
 	"\x05spans\x18\x01 \x03(\v2\f.ebb.v1.SpanR\x05spans\x12\"\n" +
-	"\flinearizable\x18\x02 \x01(\bR\flinearizable\"\xfe\x03\n" +
+	"\flinearizable\x18\x02 \x01(\bR\flinearizable\"\xb5\x04\n" +
 	"\x04Page\x12\"\n" +
 	"\x05spans\x18\x01 \x03(\v2\f.ebb.v1.SpanR\x05spans\x12\x0e\n" +
 	"\x02at\x18\x02 \x01(\x03R\x02at\x12\x14\n" +
@@ -3926,7 +4108,8 @@ const file_data_proto_rawDesc = "" +
 	"\bactivity\x18\b \x01(\v2\x15.ebb.v1.ActivityQueryH\x00R\bactivity\x12-\n" +
 	"\x06chosen\x18\x14 \x01(\v2\x13.ebb.v1.ChosenQueryH\x00R\x06chosen\x12-\n" +
 	"\x06vacant\x18\x15 \x01(\v2\x13.ebb.v1.VacantQueryH\x00R\x06vacant\x12-\n" +
-	"\x06chains\x18\x16 \x01(\v2\x13.ebb.v1.ChainsQueryH\x00R\x06chains\x124\n" +
+	"\x06chains\x18\x16 \x01(\v2\x13.ebb.v1.ChainsQueryH\x00R\x06chains\x125\n" +
+	"\twrites_in\x18\xa0\x01 \x01(\v2\x15.ebb.v1.WritesInQueryH\x00R\bwritesIn\x124\n" +
 	"\bversions\x18\xc8\x01 \x01(\v2\x15.ebb.v1.VersionsQueryH\x00R\bversionsB\a\n" +
 	"\x05query\"\xaa\x01\n" +
 	"\tRowsQuery\x12\x18\n" +
@@ -3935,9 +4118,10 @@ const file_data_proto_rawDesc = "" +
 	"\n" +
 	"count_only\x18\x03 \x01(\bR\tcountOnly\x12\x15\n" +
 	"\x05where\x18\xa0\x01 \x01(\tR\x05where\x120\n" +
-	"\taggregate\x18\xa1\x01 \x01(\v2\x11.ebb.v1.AggregateR\taggregate\"*\n" +
+	"\taggregate\x18\xa1\x01 \x01(\v2\x11.ebb.v1.AggregateR\taggregate\"O\n" +
 	"\fHistoryQuery\x12\x1a\n" +
-	"\bearliest\x18\x01 \x01(\x03R\bearliest\"\x82\x01\n" +
+	"\bearliest\x18\x01 \x01(\x03R\bearliest\x12#\n" +
+	"\ftransactions\x18\xa0\x01 \x01(\bR\ftransactions\"\x82\x01\n" +
 	"\tDiffQuery\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x03R\x04from\x12\x18\n" +
 	"\asummary\x18\x02 \x01(\bR\asummary\x12\x15\n" +
@@ -3974,7 +4158,14 @@ const file_data_proto_rawDesc = "" +
 	"\x05first\x18\x02 \x01(\x03R\x05first\x12\x12\n" +
 	"\x04last\x18\x03 \x01(\x03R\x04last\x12\x12\n" +
 	"\x04left\x18\x04 \x01(\bR\x04left\x12\x16\n" +
-	"\x06marked\x18\x05 \x01(\fR\x06marked\"\x83\x01\n" +
+	"\x06marked\x18\x05 \x01(\fR\x06marked\"\xaf\x01\n" +
+	"\rWritesInQuery\x12\x14\n" +
+	"\x05after\x18\x01 \x01(\x03R\x05after\x12\x13\n" +
+	"\x05up_to\x18\x02 \x01(\x03R\x04upTo\x12&\n" +
+	"\x06filter\x18\x03 \x01(\v2\x0e.ebb.v1.FilterR\x06filter\x12\x1a\n" +
+	"\bunchosen\x18\x04 \x01(\bR\bunchosen\x12\x14\n" +
+	"\x05where\x18\x05 \x01(\tR\x05where\x12\x19\n" +
+	"\bids_only\x18\x06 \x01(\bR\aidsOnly\"\x83\x01\n" +
 	"\vChosenQuery\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x03R\x04from\x12&\n" +
 	"\x06filter\x18\x02 \x01(\v2\x0e.ebb.v1.FilterR\x06filter\x12\x19\n" +
@@ -4053,7 +4244,7 @@ const file_data_proto_rawDesc = "" +
 	"\bnegative\x18\t \x01(\bR\bnegative\x12\x1b\n" +
 	"\tadds_only\x18\n" +
 	" \x01(\bR\baddsOnly\x12\x1d\n" +
-	"\tunchanged\x18\x96\x01 \x01(\bR\tunchanged\"\xdf\x01\n" +
+	"\tunchanged\x18\x96\x01 \x01(\bR\tunchanged\"\xcc\x02\n" +
 	"\vListedWrite\x12 \n" +
 	"\vtransaction\x18\x01 \x01(\x06R\vtransaction\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x12\n" +
@@ -4062,7 +4253,12 @@ const file_data_proto_rawDesc = "" +
 	"\aversion\x18\x05 \x01(\v2\x0f.ebb.v1.VersionR\aversion\x12\x14\n" +
 	"\x05count\x18\x06 \x01(\x04R\x05count\x12\x0e\n" +
 	"\x02on\x18\a \x01(\bR\x02on\x12%\n" +
-	"\x05cause\x18\b \x01(\v2\x0f.ebb.v1.VersionR\x05cause\";\n" +
+	"\x05cause\x18\b \x01(\v2\x0f.ebb.v1.VersionR\x05cause\x126\n" +
+	"\averdict\x18\xa0\x01 \x01(\x0e2\x1b.ebb.v1.ListedWrite.VerdictR\averdict\"3\n" +
+	"\aVerdict\x12\v\n" +
+	"\aMATCHED\x10\x00\x12\r\n" +
+	"\tUNMATCHED\x10\x01\x12\f\n" +
+	"\bUNJUDGED\x10\x02\";\n" +
 	"\vPrefixCount\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\fR\x06prefix\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\x04R\x05count\"\x92\x01\n" +
@@ -4147,126 +4343,131 @@ func file_data_proto_rawDescGZIP() []byte {
 	return file_data_proto_rawDescData
 }
 
-var file_data_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_data_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
+var file_data_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
+var file_data_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
 var file_data_proto_goTypes = []any{
 	(Code)(0),                 // 0: ebb.v1.Code
 	(Condition_Target)(0),     // 1: ebb.v1.Condition.Target
 	(Condition_Comparison)(0), // 2: ebb.v1.Condition.Comparison
 	(Write_Kind)(0),           // 3: ebb.v1.Write.Kind
 	(PlanQuery_Format1)(0),    // 4: ebb.v1.PlanQuery.Format1
-	(*Span)(nil),              // 5: ebb.v1.Span
-	(*Member)(nil),            // 6: ebb.v1.Member
-	(*Range)(nil),             // 7: ebb.v1.Range
-	(*Swap)(nil),              // 8: ebb.v1.Swap
-	(*Route)(nil),             // 9: ebb.v1.Route
-	(*Error)(nil),             // 10: ebb.v1.Error
-	(*Version)(nil),           // 11: ebb.v1.Version
-	(*Get)(nil),               // 12: ebb.v1.Get
-	(*Claim)(nil),             // 13: ebb.v1.Claim
-	(*GetResult)(nil),         // 14: ebb.v1.GetResult
-	(*Condition)(nil),         // 15: ebb.v1.Condition
-	(*Write)(nil),             // 16: ebb.v1.Write
-	(*Txn)(nil),               // 17: ebb.v1.Txn
-	(*Renew)(nil),             // 18: ebb.v1.Renew
-	(*TxnResult)(nil),         // 19: ebb.v1.TxnResult
-	(*TakenBack)(nil),         // 20: ebb.v1.TakenBack
-	(*Instant)(nil),           // 21: ebb.v1.Instant
-	(*Page)(nil),              // 22: ebb.v1.Page
-	(*RowsQuery)(nil),         // 23: ebb.v1.RowsQuery
-	(*HistoryQuery)(nil),      // 24: ebb.v1.HistoryQuery
-	(*DiffQuery)(nil),         // 25: ebb.v1.DiffQuery
-	(*PlanQuery)(nil),         // 26: ebb.v1.PlanQuery
-	(*WritesQuery)(nil),       // 27: ebb.v1.WritesQuery
-	(*ChosenQuery)(nil),       // 28: ebb.v1.ChosenQuery
-	(*VacantQuery)(nil),       // 29: ebb.v1.VacantQuery
-	(*ChainsQuery)(nil),       // 30: ebb.v1.ChainsQuery
-	(*Undated)(nil),           // 31: ebb.v1.Undated
-	(*Census)(nil),            // 32: ebb.v1.Census
-	(*ActivityQuery)(nil),     // 33: ebb.v1.ActivityQuery
-	(*PageResult)(nil),        // 34: ebb.v1.PageResult
-	(*Change)(nil),            // 35: ebb.v1.Change
-	(*ListedWrite)(nil),       // 36: ebb.v1.ListedWrite
-	(*PrefixCount)(nil),       // 37: ebb.v1.PrefixCount
-	(*Trend)(nil),             // 38: ebb.v1.Trend
-	(*Summary)(nil),           // 39: ebb.v1.Summary
-	(*TagSummary)(nil),        // 40: ebb.v1.TagSummary
-	(*Bucket)(nil),            // 41: ebb.v1.Bucket
-	(*Idempotency)(nil),       // 42: ebb.v1.Idempotency
-	(*VersionsQuery)(nil),     // 43: ebb.v1.VersionsQuery
-	(*Aggregate)(nil),         // 44: ebb.v1.Aggregate
-	(*Rule)(nil),              // 45: ebb.v1.Rule
-	(*Exceptions)(nil),        // 46: ebb.v1.Exceptions
-	(*Filter)(nil),            // 47: ebb.v1.Filter
-	(*GroupTotal)(nil),        // 48: ebb.v1.GroupTotal
-	(*Unjudged)(nil),          // 49: ebb.v1.Unjudged
-	(*VersionsResult)(nil),    // 50: ebb.v1.VersionsResult
+	(ListedWrite_Verdict)(0),  // 5: ebb.v1.ListedWrite.Verdict
+	(*Span)(nil),              // 6: ebb.v1.Span
+	(*Member)(nil),            // 7: ebb.v1.Member
+	(*Range)(nil),             // 8: ebb.v1.Range
+	(*Swap)(nil),              // 9: ebb.v1.Swap
+	(*Route)(nil),             // 10: ebb.v1.Route
+	(*Error)(nil),             // 11: ebb.v1.Error
+	(*Version)(nil),           // 12: ebb.v1.Version
+	(*Get)(nil),               // 13: ebb.v1.Get
+	(*Claim)(nil),             // 14: ebb.v1.Claim
+	(*GetResult)(nil),         // 15: ebb.v1.GetResult
+	(*Condition)(nil),         // 16: ebb.v1.Condition
+	(*Write)(nil),             // 17: ebb.v1.Write
+	(*Txn)(nil),               // 18: ebb.v1.Txn
+	(*Renew)(nil),             // 19: ebb.v1.Renew
+	(*TxnResult)(nil),         // 20: ebb.v1.TxnResult
+	(*TakenBack)(nil),         // 21: ebb.v1.TakenBack
+	(*Instant)(nil),           // 22: ebb.v1.Instant
+	(*Page)(nil),              // 23: ebb.v1.Page
+	(*RowsQuery)(nil),         // 24: ebb.v1.RowsQuery
+	(*HistoryQuery)(nil),      // 25: ebb.v1.HistoryQuery
+	(*DiffQuery)(nil),         // 26: ebb.v1.DiffQuery
+	(*PlanQuery)(nil),         // 27: ebb.v1.PlanQuery
+	(*WritesQuery)(nil),       // 28: ebb.v1.WritesQuery
+	(*WritesInQuery)(nil),     // 29: ebb.v1.WritesInQuery
+	(*ChosenQuery)(nil),       // 30: ebb.v1.ChosenQuery
+	(*VacantQuery)(nil),       // 31: ebb.v1.VacantQuery
+	(*ChainsQuery)(nil),       // 32: ebb.v1.ChainsQuery
+	(*Undated)(nil),           // 33: ebb.v1.Undated
+	(*Census)(nil),            // 34: ebb.v1.Census
+	(*ActivityQuery)(nil),     // 35: ebb.v1.ActivityQuery
+	(*PageResult)(nil),        // 36: ebb.v1.PageResult
+	(*Change)(nil),            // 37: ebb.v1.Change
+	(*ListedWrite)(nil),       // 38: ebb.v1.ListedWrite
+	(*PrefixCount)(nil),       // 39: ebb.v1.PrefixCount
+	(*Trend)(nil),             // 40: ebb.v1.Trend
+	(*Summary)(nil),           // 41: ebb.v1.Summary
+	(*TagSummary)(nil),        // 42: ebb.v1.TagSummary
+	(*Bucket)(nil),            // 43: ebb.v1.Bucket
+	(*Idempotency)(nil),       // 44: ebb.v1.Idempotency
+	(*VersionsQuery)(nil),     // 45: ebb.v1.VersionsQuery
+	(*Aggregate)(nil),         // 46: ebb.v1.Aggregate
+	(*Rule)(nil),              // 47: ebb.v1.Rule
+	(*Exceptions)(nil),        // 48: ebb.v1.Exceptions
+	(*Filter)(nil),            // 49: ebb.v1.Filter
+	(*GroupTotal)(nil),        // 50: ebb.v1.GroupTotal
+	(*Unjudged)(nil),          // 51: ebb.v1.Unjudged
+	(*VersionsResult)(nil),    // 52: ebb.v1.VersionsResult
 }
 var file_data_proto_depIdxs = []int32{
-	5,  // 0: ebb.v1.Range.span:type_name -> ebb.v1.Span
-	6,  // 1: ebb.v1.Range.members:type_name -> ebb.v1.Member
-	8,  // 2: ebb.v1.Range.swap:type_name -> ebb.v1.Swap
-	7,  // 3: ebb.v1.Route.range:type_name -> ebb.v1.Range
+	6,  // 0: ebb.v1.Range.span:type_name -> ebb.v1.Span
+	7,  // 1: ebb.v1.Range.members:type_name -> ebb.v1.Member
+	9,  // 2: ebb.v1.Range.swap:type_name -> ebb.v1.Swap
+	8,  // 3: ebb.v1.Route.range:type_name -> ebb.v1.Range
 	0,  // 4: ebb.v1.Error.code:type_name -> ebb.v1.Code
-	9,  // 5: ebb.v1.Error.routes:type_name -> ebb.v1.Route
-	13, // 6: ebb.v1.Get.claim:type_name -> ebb.v1.Claim
-	11, // 7: ebb.v1.GetResult.versions:type_name -> ebb.v1.Version
+	10, // 5: ebb.v1.Error.routes:type_name -> ebb.v1.Route
+	14, // 6: ebb.v1.Get.claim:type_name -> ebb.v1.Claim
+	12, // 7: ebb.v1.GetResult.versions:type_name -> ebb.v1.Version
 	1,  // 8: ebb.v1.Condition.target:type_name -> ebb.v1.Condition.Target
 	2,  // 9: ebb.v1.Condition.comparison:type_name -> ebb.v1.Condition.Comparison
 	3,  // 10: ebb.v1.Write.kind:type_name -> ebb.v1.Write.Kind
-	15, // 11: ebb.v1.Txn.conditions:type_name -> ebb.v1.Condition
-	16, // 12: ebb.v1.Txn.then:type_name -> ebb.v1.Write
-	16, // 13: ebb.v1.Txn.otherwise:type_name -> ebb.v1.Write
-	5,  // 14: ebb.v1.Txn.reads:type_name -> ebb.v1.Span
-	42, // 15: ebb.v1.Txn.idempotency:type_name -> ebb.v1.Idempotency
-	5,  // 16: ebb.v1.TakenBack.spans:type_name -> ebb.v1.Span
-	5,  // 17: ebb.v1.Instant.spans:type_name -> ebb.v1.Span
-	5,  // 18: ebb.v1.Page.spans:type_name -> ebb.v1.Span
-	23, // 19: ebb.v1.Page.rows:type_name -> ebb.v1.RowsQuery
-	24, // 20: ebb.v1.Page.history:type_name -> ebb.v1.HistoryQuery
-	25, // 21: ebb.v1.Page.diff:type_name -> ebb.v1.DiffQuery
-	26, // 22: ebb.v1.Page.plan:type_name -> ebb.v1.PlanQuery
-	33, // 23: ebb.v1.Page.activity:type_name -> ebb.v1.ActivityQuery
-	28, // 24: ebb.v1.Page.chosen:type_name -> ebb.v1.ChosenQuery
-	29, // 25: ebb.v1.Page.vacant:type_name -> ebb.v1.VacantQuery
-	30, // 26: ebb.v1.Page.chains:type_name -> ebb.v1.ChainsQuery
-	43, // 27: ebb.v1.Page.versions:type_name -> ebb.v1.VersionsQuery
-	44, // 28: ebb.v1.RowsQuery.aggregate:type_name -> ebb.v1.Aggregate
-	44, // 29: ebb.v1.DiffQuery.aggregate:type_name -> ebb.v1.Aggregate
-	45, // 30: ebb.v1.PlanQuery.rule:type_name -> ebb.v1.Rule
-	46, // 31: ebb.v1.PlanQuery.exceptions:type_name -> ebb.v1.Exceptions
-	27, // 32: ebb.v1.PlanQuery.writes:type_name -> ebb.v1.WritesQuery
-	4,  // 33: ebb.v1.PlanQuery.format1:type_name -> ebb.v1.PlanQuery.Format1
-	47, // 34: ebb.v1.ChosenQuery.filter:type_name -> ebb.v1.Filter
-	45, // 35: ebb.v1.ChainsQuery.rule:type_name -> ebb.v1.Rule
-	11, // 36: ebb.v1.PageResult.versions:type_name -> ebb.v1.Version
-	35, // 37: ebb.v1.PageResult.changes:type_name -> ebb.v1.Change
-	39, // 38: ebb.v1.PageResult.summary:type_name -> ebb.v1.Summary
-	41, // 39: ebb.v1.PageResult.buckets:type_name -> ebb.v1.Bucket
-	36, // 40: ebb.v1.PageResult.writes:type_name -> ebb.v1.ListedWrite
-	32, // 41: ebb.v1.PageResult.census:type_name -> ebb.v1.Census
-	31, // 42: ebb.v1.PageResult.undated:type_name -> ebb.v1.Undated
-	48, // 43: ebb.v1.PageResult.groups:type_name -> ebb.v1.GroupTotal
-	49, // 44: ebb.v1.PageResult.unjudged:type_name -> ebb.v1.Unjudged
-	38, // 45: ebb.v1.PageResult.trends:type_name -> ebb.v1.Trend
-	50, // 46: ebb.v1.PageResult.key_versions:type_name -> ebb.v1.VersionsResult
-	11, // 47: ebb.v1.Change.before:type_name -> ebb.v1.Version
-	11, // 48: ebb.v1.Change.after:type_name -> ebb.v1.Version
-	11, // 49: ebb.v1.Change.discarded:type_name -> ebb.v1.Version
-	11, // 50: ebb.v1.Change.undamaged:type_name -> ebb.v1.Version
-	11, // 51: ebb.v1.ListedWrite.version:type_name -> ebb.v1.Version
-	11, // 52: ebb.v1.ListedWrite.cause:type_name -> ebb.v1.Version
-	40, // 53: ebb.v1.Summary.tags:type_name -> ebb.v1.TagSummary
-	35, // 54: ebb.v1.Summary.samples:type_name -> ebb.v1.Change
-	37, // 55: ebb.v1.Summary.lowered:type_name -> ebb.v1.PrefixCount
-	37, // 56: ebb.v1.Summary.fallen:type_name -> ebb.v1.PrefixCount
-	37, // 57: ebb.v1.Summary.risen:type_name -> ebb.v1.PrefixCount
-	37, // 58: ebb.v1.Summary.data:type_name -> ebb.v1.PrefixCount
-	59, // [59:59] is the sub-list for method output_type
-	59, // [59:59] is the sub-list for method input_type
-	59, // [59:59] is the sub-list for extension type_name
-	59, // [59:59] is the sub-list for extension extendee
-	0,  // [0:59] is the sub-list for field type_name
+	16, // 11: ebb.v1.Txn.conditions:type_name -> ebb.v1.Condition
+	17, // 12: ebb.v1.Txn.then:type_name -> ebb.v1.Write
+	17, // 13: ebb.v1.Txn.otherwise:type_name -> ebb.v1.Write
+	6,  // 14: ebb.v1.Txn.reads:type_name -> ebb.v1.Span
+	44, // 15: ebb.v1.Txn.idempotency:type_name -> ebb.v1.Idempotency
+	6,  // 16: ebb.v1.TakenBack.spans:type_name -> ebb.v1.Span
+	6,  // 17: ebb.v1.Instant.spans:type_name -> ebb.v1.Span
+	6,  // 18: ebb.v1.Page.spans:type_name -> ebb.v1.Span
+	24, // 19: ebb.v1.Page.rows:type_name -> ebb.v1.RowsQuery
+	25, // 20: ebb.v1.Page.history:type_name -> ebb.v1.HistoryQuery
+	26, // 21: ebb.v1.Page.diff:type_name -> ebb.v1.DiffQuery
+	27, // 22: ebb.v1.Page.plan:type_name -> ebb.v1.PlanQuery
+	35, // 23: ebb.v1.Page.activity:type_name -> ebb.v1.ActivityQuery
+	30, // 24: ebb.v1.Page.chosen:type_name -> ebb.v1.ChosenQuery
+	31, // 25: ebb.v1.Page.vacant:type_name -> ebb.v1.VacantQuery
+	32, // 26: ebb.v1.Page.chains:type_name -> ebb.v1.ChainsQuery
+	29, // 27: ebb.v1.Page.writes_in:type_name -> ebb.v1.WritesInQuery
+	45, // 28: ebb.v1.Page.versions:type_name -> ebb.v1.VersionsQuery
+	46, // 29: ebb.v1.RowsQuery.aggregate:type_name -> ebb.v1.Aggregate
+	46, // 30: ebb.v1.DiffQuery.aggregate:type_name -> ebb.v1.Aggregate
+	47, // 31: ebb.v1.PlanQuery.rule:type_name -> ebb.v1.Rule
+	48, // 32: ebb.v1.PlanQuery.exceptions:type_name -> ebb.v1.Exceptions
+	28, // 33: ebb.v1.PlanQuery.writes:type_name -> ebb.v1.WritesQuery
+	4,  // 34: ebb.v1.PlanQuery.format1:type_name -> ebb.v1.PlanQuery.Format1
+	49, // 35: ebb.v1.WritesInQuery.filter:type_name -> ebb.v1.Filter
+	49, // 36: ebb.v1.ChosenQuery.filter:type_name -> ebb.v1.Filter
+	47, // 37: ebb.v1.ChainsQuery.rule:type_name -> ebb.v1.Rule
+	12, // 38: ebb.v1.PageResult.versions:type_name -> ebb.v1.Version
+	37, // 39: ebb.v1.PageResult.changes:type_name -> ebb.v1.Change
+	41, // 40: ebb.v1.PageResult.summary:type_name -> ebb.v1.Summary
+	43, // 41: ebb.v1.PageResult.buckets:type_name -> ebb.v1.Bucket
+	38, // 42: ebb.v1.PageResult.writes:type_name -> ebb.v1.ListedWrite
+	34, // 43: ebb.v1.PageResult.census:type_name -> ebb.v1.Census
+	33, // 44: ebb.v1.PageResult.undated:type_name -> ebb.v1.Undated
+	50, // 45: ebb.v1.PageResult.groups:type_name -> ebb.v1.GroupTotal
+	51, // 46: ebb.v1.PageResult.unjudged:type_name -> ebb.v1.Unjudged
+	40, // 47: ebb.v1.PageResult.trends:type_name -> ebb.v1.Trend
+	52, // 48: ebb.v1.PageResult.key_versions:type_name -> ebb.v1.VersionsResult
+	12, // 49: ebb.v1.Change.before:type_name -> ebb.v1.Version
+	12, // 50: ebb.v1.Change.after:type_name -> ebb.v1.Version
+	12, // 51: ebb.v1.Change.discarded:type_name -> ebb.v1.Version
+	12, // 52: ebb.v1.Change.undamaged:type_name -> ebb.v1.Version
+	12, // 53: ebb.v1.ListedWrite.version:type_name -> ebb.v1.Version
+	12, // 54: ebb.v1.ListedWrite.cause:type_name -> ebb.v1.Version
+	5,  // 55: ebb.v1.ListedWrite.verdict:type_name -> ebb.v1.ListedWrite.Verdict
+	42, // 56: ebb.v1.Summary.tags:type_name -> ebb.v1.TagSummary
+	37, // 57: ebb.v1.Summary.samples:type_name -> ebb.v1.Change
+	39, // 58: ebb.v1.Summary.lowered:type_name -> ebb.v1.PrefixCount
+	39, // 59: ebb.v1.Summary.fallen:type_name -> ebb.v1.PrefixCount
+	39, // 60: ebb.v1.Summary.risen:type_name -> ebb.v1.PrefixCount
+	39, // 61: ebb.v1.Summary.data:type_name -> ebb.v1.PrefixCount
+	62, // [62:62] is the sub-list for method output_type
+	62, // [62:62] is the sub-list for method input_type
+	62, // [62:62] is the sub-list for extension type_name
+	62, // [62:62] is the sub-list for extension extendee
+	0,  // [0:62] is the sub-list for field type_name
 }
 
 func init() { file_data_proto_init() }
@@ -4288,6 +4489,7 @@ func file_data_proto_init() {
 		(*Page_Chosen)(nil),
 		(*Page_Vacant)(nil),
 		(*Page_Chains)(nil),
+		(*Page_WritesIn)(nil),
 		(*Page_Versions)(nil),
 	}
 	type x struct{}
@@ -4295,8 +4497,8 @@ func file_data_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_data_proto_rawDesc), len(file_data_proto_rawDesc)),
-			NumEnums:      5,
-			NumMessages:   37,
+			NumEnums:      6,
+			NumMessages:   38,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

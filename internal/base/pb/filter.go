@@ -13,6 +13,9 @@ func (f *Filter) ByTag() bool {
 	return len(f.GetTags())+len(f.GetTagPrefixes()) > 0 || f.GetUntagged()
 }
 
+// ByID reports whether the filter names transactions.
+func (f *Filter) ByID() bool { return f.GetTransaction() != 0 || f.GetList() != nil }
+
 // Matches reports whether the filter chooses a write with this tag, by this user, committed at this timestamp.
 func (f *Filter) Matches(tag, user string, at int64) bool {
 	if f == nil {
@@ -21,7 +24,7 @@ func (f *Filter) Matches(tag, user string, at int64) bool {
 	return (f.Until == 0 || at <= f.Until) && (len(f.Users) == 0 || slices.Contains(f.Users, user)) && f.matchesTag(tag)
 }
 
-// Names reports whether a transaction passes the one test that Matches leaves out.
+// Names reports whether a transaction is the one that the filter names, if it names one.
 func (f *Filter) Names(txn uint64) bool { return f.GetTransaction() == 0 || f.Transaction == txn }
 
 func (f *Filter) matchesTag(tag string) bool {

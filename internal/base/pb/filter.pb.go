@@ -37,7 +37,9 @@ type Filter struct {
 	Until int64 `protobuf:"varint,5,opt,name=until,proto3" json:"until,omitempty"`
 	// If set, only the one transaction with this chain.Write.Txn, which committed at until.
 	// Only a chain can test it. Whatever tests less just reads more.
-	Transaction   uint64 `protobuf:"fixed64,6,opt,name=transaction,proto3" json:"transaction,omitempty"`
+	Transaction uint64 `protobuf:"fixed64,6,opt,name=transaction,proto3" json:"transaction,omitempty"`
+	// If set, only the transactions in this list. until is then set too. It needs cluster version 4.
+	List          *TransactionList `protobuf:"bytes,160,opt,name=list,proto3" json:"list,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -114,18 +116,112 @@ func (x *Filter) GetTransaction() uint64 {
 	return 0
 }
 
+func (x *Filter) GetList() *TransactionList {
+	if x != nil {
+		return x.List
+	}
+	return nil
+}
+
+// TransactionList names a set of transactions whose ids PutTransactionList has stored.
+type TransactionList struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The SHA-256 of the ids, as one keys.TransactionSet.
+	Digest []byte `protobuf:"bytes,1,opt,name=digest,proto3" json:"digest,omitempty"`
+	Count  uint64 `protobuf:"varint,2,opt,name=count,proto3" json:"count,omitempty"`
+	// When the first and the last committed. Only clients use these.
+	First int64 `protobuf:"varint,3,opt,name=first,proto3" json:"first,omitempty"`
+	Last  int64 `protobuf:"varint,4,opt,name=last,proto3" json:"last,omitempty"`
+	// Never sent or stored. A node fills it in for its own use, with keys.TransactionSets.
+	Ids           [][]byte `protobuf:"bytes,5,rep,name=ids,proto3" json:"ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TransactionList) Reset() {
+	*x = TransactionList{}
+	mi := &file_filter_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TransactionList) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TransactionList) ProtoMessage() {}
+
+func (x *TransactionList) ProtoReflect() protoreflect.Message {
+	mi := &file_filter_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TransactionList.ProtoReflect.Descriptor instead.
+func (*TransactionList) Descriptor() ([]byte, []int) {
+	return file_filter_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *TransactionList) GetDigest() []byte {
+	if x != nil {
+		return x.Digest
+	}
+	return nil
+}
+
+func (x *TransactionList) GetCount() uint64 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
+func (x *TransactionList) GetFirst() int64 {
+	if x != nil {
+		return x.First
+	}
+	return 0
+}
+
+func (x *TransactionList) GetLast() int64 {
+	if x != nil {
+		return x.Last
+	}
+	return 0
+}
+
+func (x *TransactionList) GetIds() [][]byte {
+	if x != nil {
+		return x.Ids
+	}
+	return nil
+}
+
 var File_filter_proto protoreflect.FileDescriptor
 
 const file_filter_proto_rawDesc = "" +
 	"\n" +
-	"\ffilter.proto\x12\x06ebb.v1\"\xa9\x01\n" +
+	"\ffilter.proto\x12\x06ebb.v1\"\xd7\x01\n" +
 	"\x06Filter\x12\x12\n" +
 	"\x04tags\x18\x01 \x03(\tR\x04tags\x12!\n" +
 	"\ftag_prefixes\x18\x02 \x03(\tR\vtagPrefixes\x12\x1a\n" +
 	"\buntagged\x18\x03 \x01(\bR\buntagged\x12\x14\n" +
 	"\x05users\x18\x04 \x03(\tR\x05users\x12\x14\n" +
 	"\x05until\x18\x05 \x01(\x03R\x05until\x12 \n" +
-	"\vtransaction\x18\x06 \x01(\x06R\vtransactionB'Z%github.com/ebbkv/ebb/internal/base/pbb\x06proto3"
+	"\vtransaction\x18\x06 \x01(\x06R\vtransaction\x12,\n" +
+	"\x04list\x18\xa0\x01 \x01(\v2\x17.ebb.v1.TransactionListR\x04list\"{\n" +
+	"\x0fTransactionList\x12\x16\n" +
+	"\x06digest\x18\x01 \x01(\fR\x06digest\x12\x14\n" +
+	"\x05count\x18\x02 \x01(\x04R\x05count\x12\x14\n" +
+	"\x05first\x18\x03 \x01(\x03R\x05first\x12\x12\n" +
+	"\x04last\x18\x04 \x01(\x03R\x04last\x12\x10\n" +
+	"\x03ids\x18\x05 \x03(\fR\x03idsB'Z%github.com/ebbkv/ebb/internal/base/pbb\x06proto3"
 
 var (
 	file_filter_proto_rawDescOnce sync.Once
@@ -139,16 +235,18 @@ func file_filter_proto_rawDescGZIP() []byte {
 	return file_filter_proto_rawDescData
 }
 
-var file_filter_proto_msgTypes = make([]protoimpl.MessageInfo, 1)
+var file_filter_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
 var file_filter_proto_goTypes = []any{
-	(*Filter)(nil), // 0: ebb.v1.Filter
+	(*Filter)(nil),          // 0: ebb.v1.Filter
+	(*TransactionList)(nil), // 1: ebb.v1.TransactionList
 }
 var file_filter_proto_depIdxs = []int32{
-	0, // [0:0] is the sub-list for method output_type
-	0, // [0:0] is the sub-list for method input_type
-	0, // [0:0] is the sub-list for extension type_name
-	0, // [0:0] is the sub-list for extension extendee
-	0, // [0:0] is the sub-list for field type_name
+	1, // 0: ebb.v1.Filter.list:type_name -> ebb.v1.TransactionList
+	1, // [1:1] is the sub-list for method output_type
+	1, // [1:1] is the sub-list for method input_type
+	1, // [1:1] is the sub-list for extension type_name
+	1, // [1:1] is the sub-list for extension extendee
+	0, // [0:1] is the sub-list for field type_name
 }
 
 func init() { file_filter_proto_init() }
@@ -162,7 +260,7 @@ func file_filter_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_filter_proto_rawDesc), len(file_filter_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   1,
+			NumMessages:   2,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

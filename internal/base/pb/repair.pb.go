@@ -29,19 +29,26 @@ const (
 	Transaction_KEPT      Transaction_Fate = 0
 	Transaction_DISCARDED Transaction_Fate = 1
 	Transaction_CUT       Transaction_Fate = 2
+	// Only a search lists these: one that is taken back whole, and one that no rewind has touched.
+	Transaction_UNDONE    Transaction_Fate = 160
+	Transaction_COMMITTED Transaction_Fate = 161
 )
 
 // Enum value maps for Transaction_Fate.
 var (
 	Transaction_Fate_name = map[int32]string{
-		0: "KEPT",
-		1: "DISCARDED",
-		2: "CUT",
+		0:   "KEPT",
+		1:   "DISCARDED",
+		2:   "CUT",
+		160: "UNDONE",
+		161: "COMMITTED",
 	}
 	Transaction_Fate_value = map[string]int32{
 		"KEPT":      0,
 		"DISCARDED": 1,
 		"CUT":       2,
+		"UNDONE":    160,
+		"COMMITTED": 161,
 	}
 )
 
@@ -240,6 +247,7 @@ type PreviewRewind struct {
 	//
 	//	*PreviewRewind_Changes
 	//	*PreviewRewind_Transactions
+	//	*PreviewRewind_Search
 	Listing       isPreviewRewind_Listing `protobuf_oneof:"listing"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -349,6 +357,15 @@ func (x *PreviewRewind) GetTransactions() *TransactionsQuery {
 	return nil
 }
 
+func (x *PreviewRewind) GetSearch() *TransactionSearch {
+	if x != nil {
+		if x, ok := x.Listing.(*PreviewRewind_Search); ok {
+			return x.Search
+		}
+	}
+	return nil
+}
+
 type isPreviewRewind_Listing interface {
 	isPreviewRewind_Listing()
 }
@@ -362,9 +379,15 @@ type PreviewRewind_Transactions struct {
 	Transactions *TransactionsQuery `protobuf:"bytes,7,opt,name=transactions,proto3,oneof"`
 }
 
+type PreviewRewind_Search struct {
+	Search *TransactionSearch `protobuf:"bytes,160,opt,name=search,proto3,oneof"`
+}
+
 func (*PreviewRewind_Changes) isPreviewRewind_Listing() {}
 
 func (*PreviewRewind_Transactions) isPreviewRewind_Listing() {}
+
+func (*PreviewRewind_Search) isPreviewRewind_Listing() {}
 
 // TransactionsQuery lists the transactions that are kept, discarded or cut, in commit order.
 type TransactionsQuery struct {
@@ -436,6 +459,9 @@ type PreviewResult struct {
 	Counters []*PrefixCount `protobuf:"bytes,150,rep,name=counters,proto3" json:"counters,omitempty"`
 	// The refusal lasts only until an upgrade has ended, whatever becomes of the dependents.
 	AwaitsUpgrade bool `protobuf:"varint,40,opt,name=awaits_upgrade,json=awaitsUpgrade,proto3" json:"awaits_upgrade,omitempty"`
+	// For a search: the next one, unless it has ended, and the transactions that its expression could not judge.
+	Next          *TransactionSearch `protobuf:"bytes,160,opt,name=next,proto3" json:"next,omitempty"`
+	Unjudged      *Unjudged          `protobuf:"bytes,161,opt,name=unjudged,proto3" json:"unjudged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -531,6 +557,20 @@ func (x *PreviewResult) GetAwaitsUpgrade() bool {
 		return x.AwaitsUpgrade
 	}
 	return false
+}
+
+func (x *PreviewResult) GetNext() *TransactionSearch {
+	if x != nil {
+		return x.Next
+	}
+	return nil
+}
+
+func (x *PreviewResult) GetUnjudged() *Unjudged {
+	if x != nil {
+		return x.Unjudged
+	}
+	return nil
 }
 
 type Transaction struct {
@@ -926,8 +966,8 @@ var File_repair_proto protoreflect.FileDescriptor
 const file_repair_proto_rawDesc = "" +
 	"\n" +
 	"\frepair.proto\x12\x06ebb.v1\x1a\n" +
-	"data.proto\x1a\n" +
-	"rule.proto\"\xb1\x03\n" +
+	"data.proto\x1a\vquery.proto\x1a\n" +
+	"rule.proto\x1a\x12transactions.proto\"\xb1\x03\n" +
 	"\aAccount\x12\x16\n" +
 	"\x06undone\x18\x01 \x01(\x04R\x06undone\x12\x12\n" +
 	"\x04kept\x18\x02 \x01(\x04R\x04kept\x12\x10\n" +
@@ -943,7 +983,7 @@ const file_repair_proto_rawDesc = "" +
 	"\x0eadds_only_keys\x18\v \x03(\fR\faddsOnlyKeys\x12\x1f\n" +
 	"\vlast_chosen\x18\f \x01(\x03R\n" +
 	"lastChosen\x12\x1c\n" +
-	"\tunchecked\x18\r \x01(\x04R\tunchecked\"\xfa\x02\n" +
+	"\tunchecked\x18\r \x01(\x04R\tunchecked\"\xb0\x03\n" +
 	"\rPreviewRewind\x12\"\n" +
 	"\x05spans\x18\x01 \x03(\v2\f.ebb.v1.SpanR\x05spans\x12\"\n" +
 	"\x05leave\x18\x02 \x03(\v2\f.ebb.v1.SpanR\x05leave\x12\x0e\n" +
@@ -953,12 +993,13 @@ const file_repair_proto_rawDesc = "" +
 	"\fmax_discards\x18\b \x01(\x04H\x01R\vmaxDiscards\x88\x01\x01\x120\n" +
 	"\fnot_counters\x18\x96\x01 \x03(\v2\f.ebb.v1.SpanR\vnotCounters\x12(\n" +
 	"\achanges\x18\x06 \x01(\v2\f.ebb.v1.PageH\x00R\achanges\x12?\n" +
-	"\ftransactions\x18\a \x01(\v2\x19.ebb.v1.TransactionsQueryH\x00R\ftransactionsB\t\n" +
+	"\ftransactions\x18\a \x01(\v2\x19.ebb.v1.TransactionsQueryH\x00R\ftransactions\x124\n" +
+	"\x06search\x18\xa0\x01 \x01(\v2\x19.ebb.v1.TransactionSearchH\x00R\x06searchB\t\n" +
 	"\alistingB\x0f\n" +
 	"\r_max_discards\"=\n" +
 	"\x11TransactionsQuery\x12\x12\n" +
 	"\x04skip\x18\x01 \x01(\x04R\x04skip\x12\x14\n" +
-	"\x05limit\x18\x02 \x01(\x04R\x05limit\"\xf4\x02\n" +
+	"\x05limit\x18\x02 \x01(\x04R\x05limit\"\xd3\x03\n" +
 	"\rPreviewResult\x12\x18\n" +
 	"\aworking\x18\x01 \x01(\bR\aworking\x12)\n" +
 	"\aaccount\x18\x02 \x01(\v2\x0f.ebb.v1.AccountR\aaccount\x12'\n" +
@@ -968,16 +1009,20 @@ const file_repair_proto_rawDesc = "" +
 	"\x04more\x18\x06 \x01(\bR\x04more\x12'\n" +
 	"\asetback\x18\a \x01(\v2\r.ebb.v1.ErrorR\asetback\x120\n" +
 	"\bcounters\x18\x96\x01 \x03(\v2\x13.ebb.v1.PrefixCountR\bcounters\x12%\n" +
-	"\x0eawaits_upgrade\x18( \x01(\bR\rawaitsUpgrade\"\xbf\x01\n" +
+	"\x0eawaits_upgrade\x18( \x01(\bR\rawaitsUpgrade\x12.\n" +
+	"\x04next\x18\xa0\x01 \x01(\v2\x19.ebb.v1.TransactionSearchR\x04next\x12-\n" +
+	"\bunjudged\x18\xa1\x01 \x01(\v2\x10.ebb.v1.UnjudgedR\bunjudged\"\xdc\x01\n" +
 	"\vTransaction\x12\x0e\n" +
 	"\x02at\x18\x01 \x01(\x03R\x02at\x12,\n" +
 	"\x04fate\x18\x02 \x01(\x0e2\x18.ebb.v1.Transaction.FateR\x04fate\x12+\n" +
 	"\x06writes\x18\x03 \x03(\v2\x13.ebb.v1.ListedWriteR\x06writes\x12\x1b\n" +
-	"\tleft_gone\x18\x04 \x01(\bR\bleftGone\"(\n" +
+	"\tleft_gone\x18\x04 \x01(\bR\bleftGone\"E\n" +
 	"\x04Fate\x12\b\n" +
 	"\x04KEPT\x10\x00\x12\r\n" +
 	"\tDISCARDED\x10\x01\x12\a\n" +
-	"\x03CUT\x10\x02\"\xa5\x01\n" +
+	"\x03CUT\x10\x02\x12\v\n" +
+	"\x06UNDONE\x10\xa0\x01\x12\x0e\n" +
+	"\tCOMMITTED\x10\xa1\x01\"\xa5\x01\n" +
 	"\x05Stage\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\x04R\aattempt\x12\"\n" +
@@ -1035,10 +1080,12 @@ var file_repair_proto_goTypes = []any{
 	(*Span)(nil),              // 11: ebb.v1.Span
 	(*Rule)(nil),              // 12: ebb.v1.Rule
 	(*Page)(nil),              // 13: ebb.v1.Page
-	(*Error)(nil),             // 14: ebb.v1.Error
-	(*PageResult)(nil),        // 15: ebb.v1.PageResult
-	(*ListedWrite)(nil),       // 16: ebb.v1.ListedWrite
-	(*Exceptions)(nil),        // 17: ebb.v1.Exceptions
+	(*TransactionSearch)(nil), // 14: ebb.v1.TransactionSearch
+	(*Error)(nil),             // 15: ebb.v1.Error
+	(*PageResult)(nil),        // 16: ebb.v1.PageResult
+	(*Unjudged)(nil),          // 17: ebb.v1.Unjudged
+	(*ListedWrite)(nil),       // 18: ebb.v1.ListedWrite
+	(*Exceptions)(nil),        // 19: ebb.v1.Exceptions
 }
 var file_repair_proto_depIdxs = []int32{
 	10, // 0: ebb.v1.Account.outside_prefixes:type_name -> ebb.v1.PrefixCount
@@ -1049,25 +1096,28 @@ var file_repair_proto_depIdxs = []int32{
 	11, // 5: ebb.v1.PreviewRewind.not_counters:type_name -> ebb.v1.Span
 	13, // 6: ebb.v1.PreviewRewind.changes:type_name -> ebb.v1.Page
 	3,  // 7: ebb.v1.PreviewRewind.transactions:type_name -> ebb.v1.TransactionsQuery
-	1,  // 8: ebb.v1.PreviewResult.account:type_name -> ebb.v1.Account
-	14, // 9: ebb.v1.PreviewResult.refusal:type_name -> ebb.v1.Error
-	15, // 10: ebb.v1.PreviewResult.page:type_name -> ebb.v1.PageResult
-	5,  // 11: ebb.v1.PreviewResult.transactions:type_name -> ebb.v1.Transaction
-	14, // 12: ebb.v1.PreviewResult.setback:type_name -> ebb.v1.Error
-	10, // 13: ebb.v1.PreviewResult.counters:type_name -> ebb.v1.PrefixCount
-	0,  // 14: ebb.v1.Transaction.fate:type_name -> ebb.v1.Transaction.Fate
-	16, // 15: ebb.v1.Transaction.writes:type_name -> ebb.v1.ListedWrite
-	11, // 16: ebb.v1.Stage.spans:type_name -> ebb.v1.Span
-	17, // 17: ebb.v1.Stage.exceptions:type_name -> ebb.v1.Exceptions
-	9,  // 18: ebb.v1.SpanDelete.parts:type_name -> ebb.v1.SpanDelete.Part
-	11, // 19: ebb.v1.Mend.span:type_name -> ebb.v1.Span
-	7,  // 20: ebb.v1.Mend.records:type_name -> ebb.v1.SpanDelete
-	11, // 21: ebb.v1.SpanDelete.Part.spans:type_name -> ebb.v1.Span
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	14, // 8: ebb.v1.PreviewRewind.search:type_name -> ebb.v1.TransactionSearch
+	1,  // 9: ebb.v1.PreviewResult.account:type_name -> ebb.v1.Account
+	15, // 10: ebb.v1.PreviewResult.refusal:type_name -> ebb.v1.Error
+	16, // 11: ebb.v1.PreviewResult.page:type_name -> ebb.v1.PageResult
+	5,  // 12: ebb.v1.PreviewResult.transactions:type_name -> ebb.v1.Transaction
+	15, // 13: ebb.v1.PreviewResult.setback:type_name -> ebb.v1.Error
+	10, // 14: ebb.v1.PreviewResult.counters:type_name -> ebb.v1.PrefixCount
+	14, // 15: ebb.v1.PreviewResult.next:type_name -> ebb.v1.TransactionSearch
+	17, // 16: ebb.v1.PreviewResult.unjudged:type_name -> ebb.v1.Unjudged
+	0,  // 17: ebb.v1.Transaction.fate:type_name -> ebb.v1.Transaction.Fate
+	18, // 18: ebb.v1.Transaction.writes:type_name -> ebb.v1.ListedWrite
+	11, // 19: ebb.v1.Stage.spans:type_name -> ebb.v1.Span
+	19, // 20: ebb.v1.Stage.exceptions:type_name -> ebb.v1.Exceptions
+	9,  // 21: ebb.v1.SpanDelete.parts:type_name -> ebb.v1.SpanDelete.Part
+	11, // 22: ebb.v1.Mend.span:type_name -> ebb.v1.Span
+	7,  // 23: ebb.v1.Mend.records:type_name -> ebb.v1.SpanDelete
+	11, // 24: ebb.v1.SpanDelete.Part.spans:type_name -> ebb.v1.Span
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_repair_proto_init() }
@@ -1076,10 +1126,13 @@ func file_repair_proto_init() {
 		return
 	}
 	file_data_proto_init()
+	file_query_proto_init()
 	file_rule_proto_init()
+	file_transactions_proto_init()
 	file_repair_proto_msgTypes[1].OneofWrappers = []any{
 		(*PreviewRewind_Changes)(nil),
 		(*PreviewRewind_Transactions)(nil),
+		(*PreviewRewind_Search)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -104,8 +104,11 @@ type Job struct {
 	Setbacks        []*Setback             `protobuf:"bytes,17,rep,name=setbacks,proto3" json:"setbacks,omitempty"` // oldest first: the first and the latest few
 	Rule            *Rule                  `protobuf:"bytes,21,opt,name=rule,proto3" json:"rule,omitempty"`
 	// Keys that are never switched. spans include them.
-	Leave       []*Span `protobuf:"bytes,22,rep,name=leave,proto3" json:"leave,omitempty"`
-	MaxDiscards *uint64 `protobuf:"varint,23,opt,name=max_discards,json=maxDiscards,proto3,oneof" json:"max_discards,omitempty"`
+	Leave []*Span `protobuf:"bytes,22,rep,name=leave,proto3" json:"leave,omitempty"`
+	// The part of leave that Settings.always_leave added, and whether the request said to ignore that. Since cluster version 4.
+	AlwaysLeft        []*Span `protobuf:"bytes,160,rep,name=always_left,json=alwaysLeft,proto3" json:"always_left,omitempty"`
+	IgnoreAlwaysLeave bool    `protobuf:"varint,161,opt,name=ignore_always_leave,json=ignoreAlwaysLeave,proto3" json:"ignore_always_leave,omitempty"`
+	MaxDiscards       *uint64 `protobuf:"varint,23,opt,name=max_discards,json=maxDiscards,proto3,oneof" json:"max_discards,omitempty"`
 	// Set as a job that is not plain commits, or is refused.
 	Account *Account `protobuf:"bytes,24,opt,name=account,proto3" json:"account,omitempty"`
 	// The kind of error that the job failed with.
@@ -293,6 +296,20 @@ func (x *Job) GetLeave() []*Span {
 		return x.Leave
 	}
 	return nil
+}
+
+func (x *Job) GetAlwaysLeft() []*Span {
+	if x != nil {
+		return x.AlwaysLeft
+	}
+	return nil
+}
+
+func (x *Job) GetIgnoreAlwaysLeave() bool {
+	if x != nil {
+		return x.IgnoreAlwaysLeave
+	}
+	return false
 }
 
 func (x *Job) GetMaxDiscards() uint64 {
@@ -641,12 +658,14 @@ type StartRewind struct {
 	To      int64   `protobuf:"varint,3,opt,name=to,proto3" json:"to,omitempty"`
 	OnlyTag string  `protobuf:"bytes,4,opt,name=only_tag,json=onlyTag,proto3" json:"only_tag,omitempty"`
 	// If set, the spans, the time and the filter come from that job.
-	Undoes      uint64          `protobuf:"varint,5,opt,name=undoes,proto3" json:"undoes,omitempty"`
-	Reason      string          `protobuf:"bytes,6,opt,name=reason,proto3" json:"reason,omitempty"`
-	Filter      *Filter         `protobuf:"bytes,7,opt,name=filter,proto3" json:"filter,omitempty"`
-	Dependents  Rule_Dependents `protobuf:"varint,8,opt,name=dependents,proto3,enum=ebb.v1.Rule_Dependents" json:"dependents,omitempty"`
-	Leave       []*Span         `protobuf:"bytes,9,rep,name=leave,proto3" json:"leave,omitempty"`
-	MaxDiscards *uint64         `protobuf:"varint,10,opt,name=max_discards,json=maxDiscards,proto3,oneof" json:"max_discards,omitempty"`
+	Undoes     uint64          `protobuf:"varint,5,opt,name=undoes,proto3" json:"undoes,omitempty"`
+	Reason     string          `protobuf:"bytes,6,opt,name=reason,proto3" json:"reason,omitempty"`
+	Filter     *Filter         `protobuf:"bytes,7,opt,name=filter,proto3" json:"filter,omitempty"`
+	Dependents Rule_Dependents `protobuf:"varint,8,opt,name=dependents,proto3,enum=ebb.v1.Rule_Dependents" json:"dependents,omitempty"`
+	Leave      []*Span         `protobuf:"bytes,9,rep,name=leave,proto3" json:"leave,omitempty"`
+	// Without this, the node adds Settings.always_leave to what a filtered rewind leaves.
+	IgnoreAlwaysLeave bool    `protobuf:"varint,160,opt,name=ignore_always_leave,json=ignoreAlwaysLeave,proto3" json:"ignore_always_leave,omitempty"`
+	MaxDiscards       *uint64 `protobuf:"varint,10,opt,name=max_discards,json=maxDiscards,proto3,oneof" json:"max_discards,omitempty"`
 	// The rewind covers only these keys of the spans. With piece, the request starts nothing, and only stores that part of them.
 	List  *KeyList   `protobuf:"bytes,11,opt,name=list,proto3" json:"list,omitempty"`
 	Piece *ListPiece `protobuf:"bytes,12,opt,name=piece,proto3" json:"piece,omitempty"`
@@ -754,6 +773,13 @@ func (x *StartRewind) GetLeave() []*Span {
 		return x.Leave
 	}
 	return nil
+}
+
+func (x *StartRewind) GetIgnoreAlwaysLeave() bool {
+	if x != nil {
+		return x.IgnoreAlwaysLeave
+	}
+	return false
 }
 
 func (x *StartRewind) GetMaxDiscards() uint64 {
@@ -1014,7 +1040,7 @@ const file_rewind_proto_rawDesc = "" +
 	"\n" +
 	"\frewind.proto\x12\x06ebb.v1\x1a\n" +
 	"data.proto\x1a\ffilter.proto\x1a\frepair.proto\x1a\n" +
-	"rule.proto\"\xd2\b\n" +
+	"rule.proto\"\xb3\t\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\"\n" +
 	"\x05spans\x18\x02 \x03(\v2\f.ebb.v1.SpanR\x05spans\x12\x1d\n" +
@@ -1036,7 +1062,10 @@ const file_rewind_proto_rawDesc = "" +
 	"\aattempt\x18\x10 \x01(\x04R\aattempt\x12+\n" +
 	"\bsetbacks\x18\x11 \x03(\v2\x0f.ebb.v1.SetbackR\bsetbacks\x12 \n" +
 	"\x04rule\x18\x15 \x01(\v2\f.ebb.v1.RuleR\x04rule\x12\"\n" +
-	"\x05leave\x18\x16 \x03(\v2\f.ebb.v1.SpanR\x05leave\x12&\n" +
+	"\x05leave\x18\x16 \x03(\v2\f.ebb.v1.SpanR\x05leave\x12.\n" +
+	"\valways_left\x18\xa0\x01 \x03(\v2\f.ebb.v1.SpanR\n" +
+	"alwaysLeft\x12/\n" +
+	"\x13ignore_always_leave\x18\xa1\x01 \x01(\bR\x11ignoreAlwaysLeave\x12&\n" +
 	"\fmax_discards\x18\x17 \x01(\x04H\x00R\vmaxDiscards\x88\x01\x01\x12)\n" +
 	"\aaccount\x18\x18 \x01(\v2\x0f.ebb.v1.AccountR\aaccount\x12&\n" +
 	"\afailure\x18\x19 \x01(\x0e2\f.ebb.v1.CodeR\afailure\x12\x18\n" +
@@ -1076,7 +1105,7 @@ const file_rewind_proto_rawDesc = "" +
 	"\x02at\x18\x01 \x01(\x03R\x02at\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\x04R\aattempt\x12'\n" +
 	"\x05phase\x18\x03 \x01(\x0e2\x11.ebb.v1.Job.PhaseR\x05phase\x12\x10\n" +
-	"\x03why\x18\x04 \x01(\tR\x03why\"\xb5\x04\n" +
+	"\x03why\x18\x04 \x01(\tR\x03why\"\xe6\x04\n" +
 	"\vStartRewind\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\fR\x05token\x12\"\n" +
 	"\x05spans\x18\x02 \x03(\v2\f.ebb.v1.SpanR\x05spans\x12\x0e\n" +
@@ -1088,7 +1117,8 @@ const file_rewind_proto_rawDesc = "" +
 	"\n" +
 	"dependents\x18\b \x01(\x0e2\x17.ebb.v1.Rule.DependentsR\n" +
 	"dependents\x12\"\n" +
-	"\x05leave\x18\t \x03(\v2\f.ebb.v1.SpanR\x05leave\x12&\n" +
+	"\x05leave\x18\t \x03(\v2\f.ebb.v1.SpanR\x05leave\x12/\n" +
+	"\x13ignore_always_leave\x18\xa0\x01 \x01(\bR\x11ignoreAlwaysLeave\x12&\n" +
 	"\fmax_discards\x18\n" +
 	" \x01(\x04H\x00R\vmaxDiscards\x88\x01\x01\x12#\n" +
 	"\x04list\x18\v \x01(\v2\x0f.ebb.v1.KeyListR\x04list\x12'\n" +
@@ -1149,26 +1179,27 @@ var file_rewind_proto_depIdxs = []int32{
 	5,  // 2: ebb.v1.Job.setbacks:type_name -> ebb.v1.Setback
 	12, // 3: ebb.v1.Job.rule:type_name -> ebb.v1.Rule
 	11, // 4: ebb.v1.Job.leave:type_name -> ebb.v1.Span
-	13, // 5: ebb.v1.Job.account:type_name -> ebb.v1.Account
-	14, // 6: ebb.v1.Job.failure:type_name -> ebb.v1.Code
-	3,  // 7: ebb.v1.Job.list:type_name -> ebb.v1.KeyList
-	2,  // 8: ebb.v1.Job.seen:type_name -> ebb.v1.Seen
-	11, // 9: ebb.v1.Job.not_counters:type_name -> ebb.v1.Span
-	0,  // 10: ebb.v1.Setback.phase:type_name -> ebb.v1.Job.Phase
-	11, // 11: ebb.v1.StartRewind.spans:type_name -> ebb.v1.Span
-	15, // 12: ebb.v1.StartRewind.filter:type_name -> ebb.v1.Filter
-	16, // 13: ebb.v1.StartRewind.dependents:type_name -> ebb.v1.Rule.Dependents
-	11, // 14: ebb.v1.StartRewind.leave:type_name -> ebb.v1.Span
-	3,  // 15: ebb.v1.StartRewind.list:type_name -> ebb.v1.KeyList
-	4,  // 16: ebb.v1.StartRewind.piece:type_name -> ebb.v1.ListPiece
-	2,  // 17: ebb.v1.StartRewind.seen:type_name -> ebb.v1.Seen
-	11, // 18: ebb.v1.StartRewind.not_counters:type_name -> ebb.v1.Span
-	1,  // 19: ebb.v1.JobList.jobs:type_name -> ebb.v1.Job
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	11, // 5: ebb.v1.Job.always_left:type_name -> ebb.v1.Span
+	13, // 6: ebb.v1.Job.account:type_name -> ebb.v1.Account
+	14, // 7: ebb.v1.Job.failure:type_name -> ebb.v1.Code
+	3,  // 8: ebb.v1.Job.list:type_name -> ebb.v1.KeyList
+	2,  // 9: ebb.v1.Job.seen:type_name -> ebb.v1.Seen
+	11, // 10: ebb.v1.Job.not_counters:type_name -> ebb.v1.Span
+	0,  // 11: ebb.v1.Setback.phase:type_name -> ebb.v1.Job.Phase
+	11, // 12: ebb.v1.StartRewind.spans:type_name -> ebb.v1.Span
+	15, // 13: ebb.v1.StartRewind.filter:type_name -> ebb.v1.Filter
+	16, // 14: ebb.v1.StartRewind.dependents:type_name -> ebb.v1.Rule.Dependents
+	11, // 15: ebb.v1.StartRewind.leave:type_name -> ebb.v1.Span
+	3,  // 16: ebb.v1.StartRewind.list:type_name -> ebb.v1.KeyList
+	4,  // 17: ebb.v1.StartRewind.piece:type_name -> ebb.v1.ListPiece
+	2,  // 18: ebb.v1.StartRewind.seen:type_name -> ebb.v1.Seen
+	11, // 19: ebb.v1.StartRewind.not_counters:type_name -> ebb.v1.Span
+	1,  // 20: ebb.v1.JobList.jobs:type_name -> ebb.v1.Job
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_rewind_proto_init() }

@@ -161,7 +161,9 @@ type Exceptions struct {
 	// Sorted by key.
 	Values []*Replayed `protobuf:"bytes,4,rep,name=values,proto3" json:"values,omitempty"`
 	// For a listed rewind, instead of the rest: some of its keys, as a keys.List.
-	Keys          []byte `protobuf:"bytes,10,opt,name=keys,proto3" json:"keys,omitempty"`
+	Keys []byte `protobuf:"bytes,10,opt,name=keys,proto3" json:"keys,omitempty"`
+	// If the filter names a list, instead of the rest: some of the listed transactions that wrote in the range, as a keys.TransactionSet.
+	Chosen        []byte `protobuf:"bytes,160,opt,name=chosen,proto3" json:"chosen,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -241,6 +243,13 @@ func (x *Exceptions) GetValues() []*Replayed {
 func (x *Exceptions) GetKeys() []byte {
 	if x != nil {
 		return x.Keys
+	}
+	return nil
+}
+
+func (x *Exceptions) GetChosen() []byte {
+	if x != nil {
+		return x.Chosen
 	}
 	return nil
 }
@@ -333,7 +342,7 @@ const file_rule_proto_rawDesc = "" +
 	"Dependents\x12\b\n" +
 	"\x04KEEP\x10\x00\x12\b\n" +
 	"\x04UNDO\x10\x01\x12\a\n" +
-	"\x03CUT\x10\x02\"\xe7\x01\n" +
+	"\x03CUT\x10\x02\"\x80\x02\n" +
 	"\n" +
 	"Exceptions\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\"\n" +
@@ -343,7 +352,8 @@ const file_rule_proto_rawDesc = "" +
 	"\x0fwithdrawn_times\x18\x06 \x01(\fR\x0ewithdrawnTimes\x12(\n" +
 	"\x06values\x18\x04 \x03(\v2\x10.ebb.v1.ReplayedR\x06values\x12\x12\n" +
 	"\x04keys\x18\n" +
-	" \x01(\fR\x04keys\"d\n" +
+	" \x01(\fR\x04keys\x12\x17\n" +
+	"\x06chosen\x18\xa0\x01 \x01(\fR\x06chosen\"d\n" +
 	"\bReplayed\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x1a\n" +
 	"\bswitched\x18\x02 \x01(\bR\bswitched\x12\x12\n" +

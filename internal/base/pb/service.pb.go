@@ -154,6 +154,7 @@ type Request struct {
 	//	*Request_PreviewRewind
 	//	*Request_Stage
 	//	*Request_Mend
+	//	*Request_PutTransactionList
 	//	*Request_PutUser
 	//	*Request_DropUser
 	//	*Request_ListUsers
@@ -679,6 +680,15 @@ func (x *Request) GetMend() *Mend {
 	return nil
 }
 
+func (x *Request) GetPutTransactionList() *PutTransactionList {
+	if x != nil {
+		if x, ok := x.Op.(*Request_PutTransactionList); ok {
+			return x.PutTransactionList
+		}
+	}
+	return nil
+}
+
 func (x *Request) GetPutUser() *PutUser {
 	if x != nil {
 		if x, ok := x.Op.(*Request_PutUser); ok {
@@ -991,6 +1001,10 @@ type Request_Mend struct {
 	Mend *Mend `protobuf:"bytes,56,opt,name=mend,proto3,oneof"`
 }
 
+type Request_PutTransactionList struct {
+	PutTransactionList *PutTransactionList `protobuf:"bytes,160,opt,name=put_transaction_list,json=putTransactionList,proto3,oneof"`
+}
+
 type Request_PutUser struct {
 	PutUser *PutUser `protobuf:"bytes,60,opt,name=put_user,json=putUser,proto3,oneof"`
 }
@@ -1138,6 +1152,8 @@ func (*Request_Stage) isRequest_Op() {}
 
 func (*Request_Mend) isRequest_Op() {}
 
+func (*Request_PutTransactionList) isRequest_Op() {}
+
 func (*Request_PutUser) isRequest_Op() {}
 
 func (*Request_DropUser) isRequest_Op() {}
@@ -1207,6 +1223,7 @@ type Response struct {
 	//	*Response_Jobs
 	//	*Response_Preview
 	//	*Response_Ticket
+	//	*Response_TransactionList
 	//	*Response_Users
 	//	*Response_User
 	//	*Response_Freezes
@@ -1511,6 +1528,15 @@ func (x *Response) GetTicket() uint64 {
 	return 0
 }
 
+func (x *Response) GetTransactionList() *StoredTransactionList {
+	if x != nil {
+		if x, ok := x.Result.(*Response_TransactionList); ok {
+			return x.TransactionList
+		}
+	}
+	return nil
+}
+
 func (x *Response) GetUsers() *UserList {
 	if x != nil {
 		if x, ok := x.Result.(*Response_Users); ok {
@@ -1663,6 +1689,10 @@ type Response_Ticket struct {
 	Ticket uint64 `protobuf:"fixed64,59,opt,name=ticket,proto3,oneof"`
 }
 
+type Response_TransactionList struct {
+	TransactionList *StoredTransactionList `protobuf:"bytes,160,opt,name=transaction_list,json=transactionList,proto3,oneof"`
+}
+
 type Response_Users struct {
 	Users *UserList `protobuf:"bytes,60,opt,name=users,proto3,oneof"`
 }
@@ -1732,6 +1762,8 @@ func (*Response_Jobs) isResponse_Result() {}
 func (*Response_Preview) isResponse_Result() {}
 
 func (*Response_Ticket) isResponse_Result() {}
+
+func (*Response_TransactionList) isResponse_Result() {}
 
 func (*Response_Users) isResponse_Result() {}
 
@@ -1929,11 +1961,11 @@ var File_service_proto protoreflect.FileDescriptor
 const file_service_proto_rawDesc = "" +
 	"\n" +
 	"\rservice.proto\x12\x06ebb.v1\x1a\vclock.proto\x1a\rcluster.proto\x1a\fcommit.proto\x1a\rcontrol.proto\x1a\n" +
-	"data.proto\x1a\vfeeds.proto\x1a\ffreeze.proto\x1a\frepair.proto\x1a\x11replication.proto\x1a\rrestart.proto\x1a\frewind.proto\x1a\vusers.proto\"P\n" +
+	"data.proto\x1a\vfeeds.proto\x1a\ffreeze.proto\x1a\frepair.proto\x1a\x11replication.proto\x1a\rrestart.proto\x1a\frewind.proto\x1a\x12transactions.proto\x1a\vusers.proto\"P\n" +
 	"\x04Call\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\x06R\x06client\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x14\n" +
-	"\x05start\x18\x03 \x01(\x03R\x05start\"\xed\x17\n" +
+	"\x05start\x18\x03 \x01(\x03R\x05start\"\xbe\x18\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\rR\x04node\x12\x18\n" +
@@ -1997,7 +2029,8 @@ const file_service_proto_rawDesc = "" +
 	"\flist_rewinds\x185 \x01(\v2\x13.ebb.v1.ListRewindsH\x00R\vlistRewinds\x12>\n" +
 	"\x0epreview_rewind\x186 \x01(\v2\x15.ebb.v1.PreviewRewindH\x00R\rpreviewRewind\x12%\n" +
 	"\x05stage\x187 \x01(\v2\r.ebb.v1.StageH\x00R\x05stage\x12\"\n" +
-	"\x04mend\x188 \x01(\v2\f.ebb.v1.MendH\x00R\x04mend\x12,\n" +
+	"\x04mend\x188 \x01(\v2\f.ebb.v1.MendH\x00R\x04mend\x12O\n" +
+	"\x14put_transaction_list\x18\xa0\x01 \x01(\v2\x1a.ebb.v1.PutTransactionListH\x00R\x12putTransactionList\x12,\n" +
 	"\bput_user\x18< \x01(\v2\x0f.ebb.v1.PutUserH\x00R\aputUser\x12/\n" +
 	"\tdrop_user\x18= \x01(\v2\x10.ebb.v1.DropUserH\x00R\bdropUser\x122\n" +
 	"\n" +
@@ -2023,7 +2056,7 @@ const file_service_proto_rawDesc = "" +
 	"step_clock\x18[ \x01(\v2\x11.ebb.v1.StepClockH\x00R\tstepClock\x122\n" +
 	"\n" +
 	"read_clock\x18\\ \x01(\v2\x11.ebb.v1.ReadClockH\x00R\treadClockB\x04\n" +
-	"\x02opJ\x04\b]\x10^\"\xb3\v\n" +
+	"\x02opJ\x04\b]\x10^\"\x80\f\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05clock\x18\x02 \x01(\x03R\x05clock\x12#\n" +
@@ -2057,7 +2090,8 @@ const file_service_proto_rawDesc = "" +
 	"\x03job\x182 \x01(\v2\v.ebb.v1.JobH\x00R\x03job\x12%\n" +
 	"\x04jobs\x183 \x01(\v2\x0f.ebb.v1.JobListH\x00R\x04jobs\x121\n" +
 	"\apreview\x184 \x01(\v2\x15.ebb.v1.PreviewResultH\x00R\apreview\x12\x18\n" +
-	"\x06ticket\x18; \x01(\x06H\x00R\x06ticket\x12(\n" +
+	"\x06ticket\x18; \x01(\x06H\x00R\x06ticket\x12K\n" +
+	"\x10transaction_list\x18\xa0\x01 \x01(\v2\x1d.ebb.v1.StoredTransactionListH\x00R\x0ftransactionList\x12(\n" +
 	"\x05users\x18< \x01(\v2\x10.ebb.v1.UserListH\x00R\x05users\x12\"\n" +
 	"\x04user\x18= \x01(\v2\f.ebb.v1.UserH\x00R\x04user\x12.\n" +
 	"\afreezes\x18F \x01(\v2\x12.ebb.v1.FreezeListH\x00R\afreezes\x12)\n" +
@@ -2093,96 +2127,98 @@ func file_service_proto_rawDescGZIP() []byte {
 
 var file_service_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_service_proto_goTypes = []any{
-	(*Call)(nil),            // 0: ebb.v1.Call
-	(*Request)(nil),         // 1: ebb.v1.Request
-	(*Response)(nil),        // 2: ebb.v1.Response
-	(*WideResult)(nil),      // 3: ebb.v1.WideResult
-	(*FindLeader)(nil),      // 4: ebb.v1.FindLeader
-	(*WideResult_Part)(nil), // 5: ebb.v1.WideResult.Part
-	(*Get)(nil),             // 6: ebb.v1.Get
-	(*Txn)(nil),             // 7: ebb.v1.Txn
-	(*Page)(nil),            // 8: ebb.v1.Page
-	(*Prepare)(nil),         // 9: ebb.v1.Prepare
-	(*Commit)(nil),          // 10: ebb.v1.Commit
-	(*Resolve)(nil),         // 11: ebb.v1.Resolve
-	(*Decide)(nil),          // 12: ebb.v1.Decide
-	(*Forget)(nil),          // 13: ebb.v1.Forget
-	(*Probe)(nil),           // 14: ebb.v1.Probe
-	(*Hold)(nil),            // 15: ebb.v1.Hold
-	(*Release)(nil),         // 16: ebb.v1.Release
-	(*Split)(nil),           // 17: ebb.v1.Split
-	(*SnapshotChunk)(nil),   // 18: ebb.v1.SnapshotChunk
-	(*Instant)(nil),         // 19: ebb.v1.Instant
-	(*Renew)(nil),           // 20: ebb.v1.Renew
-	(*TakenBack)(nil),       // 21: ebb.v1.TakenBack
-	(*Hello)(nil),           // 22: ebb.v1.Hello
-	(*Init)(nil),            // 23: ebb.v1.Init
-	(*Lookup)(nil),          // 24: ebb.v1.Lookup
-	(*Now)(nil),             // 25: ebb.v1.Now
-	(*Configure)(nil),       // 26: ebb.v1.Configure
-	(*PutPin)(nil),          // 27: ebb.v1.PutPin
-	(*DropPin)(nil),         // 28: ebb.v1.DropPin
-	(*GetPolicy)(nil),       // 29: ebb.v1.GetPolicy
-	(*SetNode)(nil),         // 30: ebb.v1.SetNode
-	(*GetStatus)(nil),       // 31: ebb.v1.GetStatus
-	(*GetNodeStatus)(nil),   // 32: ebb.v1.GetNodeStatus
-	(*ListRanges)(nil),      // 33: ebb.v1.ListRanges
-	(*Bootstrap)(nil),       // 34: ebb.v1.Bootstrap
-	(*Join)(nil),            // 35: ebb.v1.Join
-	(*Report)(nil),          // 36: ebb.v1.Report
-	(*Control)(nil),         // 37: ebb.v1.Control
-	(*Trust)(nil),           // 38: ebb.v1.Trust
-	(*StartRewind)(nil),     // 39: ebb.v1.StartRewind
-	(*GetRewind)(nil),       // 40: ebb.v1.GetRewind
-	(*CancelRewind)(nil),    // 41: ebb.v1.CancelRewind
-	(*ListRewinds)(nil),     // 42: ebb.v1.ListRewinds
-	(*PreviewRewind)(nil),   // 43: ebb.v1.PreviewRewind
-	(*Stage)(nil),           // 44: ebb.v1.Stage
-	(*Mend)(nil),            // 45: ebb.v1.Mend
-	(*PutUser)(nil),         // 46: ebb.v1.PutUser
-	(*DropUser)(nil),        // 47: ebb.v1.DropUser
-	(*ListUsers)(nil),       // 48: ebb.v1.ListUsers
-	(*ChangeUser)(nil),      // 49: ebb.v1.ChangeUser
-	(*AddFreeze)(nil),       // 50: ebb.v1.AddFreeze
-	(*ReleaseFreeze)(nil),   // 51: ebb.v1.ReleaseFreeze
-	(*ListFreezes)(nil),     // 52: ebb.v1.ListFreezes
-	(*Freeze)(nil),          // 53: ebb.v1.Freeze
-	(*AddFeed)(nil),         // 54: ebb.v1.AddFeed
-	(*RemoveFeed)(nil),      // 55: ebb.v1.RemoveFeed
-	(*ListFeeds)(nil),       // 56: ebb.v1.ListFeeds
-	(*ClaimFeed)(nil),       // 57: ebb.v1.ClaimFeed
-	(*SaveFeed)(nil),        // 58: ebb.v1.SaveFeed
-	(*GetClocks)(nil),       // 59: ebb.v1.GetClocks
-	(*StepClock)(nil),       // 60: ebb.v1.StepClock
-	(*ReadClock)(nil),       // 61: ebb.v1.ReadClock
-	(*Error)(nil),           // 62: ebb.v1.Error
-	(*Permit)(nil),          // 63: ebb.v1.Permit
-	(*GetResult)(nil),       // 64: ebb.v1.GetResult
-	(*TxnResult)(nil),       // 65: ebb.v1.TxnResult
-	(*PageResult)(nil),      // 66: ebb.v1.PageResult
-	(*PrepareResult)(nil),   // 67: ebb.v1.PrepareResult
-	(*CommitResult)(nil),    // 68: ebb.v1.CommitResult
-	(*Outcome)(nil),         // 69: ebb.v1.Outcome
-	(*HelloResult)(nil),     // 70: ebb.v1.HelloResult
-	(*LookupResult)(nil),    // 71: ebb.v1.LookupResult
-	(*Policy)(nil),          // 72: ebb.v1.Policy
-	(*Pin)(nil),             // 73: ebb.v1.Pin
-	(*Status)(nil),          // 74: ebb.v1.Status
-	(*NodeStatus)(nil),      // 75: ebb.v1.NodeStatus
-	(*RangeList)(nil),       // 76: ebb.v1.RangeList
-	(*JoinResult)(nil),      // 77: ebb.v1.JoinResult
-	(*ReportResult)(nil),    // 78: ebb.v1.ReportResult
-	(*ControlResult)(nil),   // 79: ebb.v1.ControlResult
-	(*Job)(nil),             // 80: ebb.v1.Job
-	(*JobList)(nil),         // 81: ebb.v1.JobList
-	(*PreviewResult)(nil),   // 82: ebb.v1.PreviewResult
-	(*UserList)(nil),        // 83: ebb.v1.UserList
-	(*User)(nil),            // 84: ebb.v1.User
-	(*FreezeList)(nil),      // 85: ebb.v1.FreezeList
-	(*FeedList)(nil),        // 86: ebb.v1.FeedList
-	(*Clocks)(nil),          // 87: ebb.v1.Clocks
-	(*ClockReading)(nil),    // 88: ebb.v1.ClockReading
-	(*Span)(nil),            // 89: ebb.v1.Span
+	(*Call)(nil),                  // 0: ebb.v1.Call
+	(*Request)(nil),               // 1: ebb.v1.Request
+	(*Response)(nil),              // 2: ebb.v1.Response
+	(*WideResult)(nil),            // 3: ebb.v1.WideResult
+	(*FindLeader)(nil),            // 4: ebb.v1.FindLeader
+	(*WideResult_Part)(nil),       // 5: ebb.v1.WideResult.Part
+	(*Get)(nil),                   // 6: ebb.v1.Get
+	(*Txn)(nil),                   // 7: ebb.v1.Txn
+	(*Page)(nil),                  // 8: ebb.v1.Page
+	(*Prepare)(nil),               // 9: ebb.v1.Prepare
+	(*Commit)(nil),                // 10: ebb.v1.Commit
+	(*Resolve)(nil),               // 11: ebb.v1.Resolve
+	(*Decide)(nil),                // 12: ebb.v1.Decide
+	(*Forget)(nil),                // 13: ebb.v1.Forget
+	(*Probe)(nil),                 // 14: ebb.v1.Probe
+	(*Hold)(nil),                  // 15: ebb.v1.Hold
+	(*Release)(nil),               // 16: ebb.v1.Release
+	(*Split)(nil),                 // 17: ebb.v1.Split
+	(*SnapshotChunk)(nil),         // 18: ebb.v1.SnapshotChunk
+	(*Instant)(nil),               // 19: ebb.v1.Instant
+	(*Renew)(nil),                 // 20: ebb.v1.Renew
+	(*TakenBack)(nil),             // 21: ebb.v1.TakenBack
+	(*Hello)(nil),                 // 22: ebb.v1.Hello
+	(*Init)(nil),                  // 23: ebb.v1.Init
+	(*Lookup)(nil),                // 24: ebb.v1.Lookup
+	(*Now)(nil),                   // 25: ebb.v1.Now
+	(*Configure)(nil),             // 26: ebb.v1.Configure
+	(*PutPin)(nil),                // 27: ebb.v1.PutPin
+	(*DropPin)(nil),               // 28: ebb.v1.DropPin
+	(*GetPolicy)(nil),             // 29: ebb.v1.GetPolicy
+	(*SetNode)(nil),               // 30: ebb.v1.SetNode
+	(*GetStatus)(nil),             // 31: ebb.v1.GetStatus
+	(*GetNodeStatus)(nil),         // 32: ebb.v1.GetNodeStatus
+	(*ListRanges)(nil),            // 33: ebb.v1.ListRanges
+	(*Bootstrap)(nil),             // 34: ebb.v1.Bootstrap
+	(*Join)(nil),                  // 35: ebb.v1.Join
+	(*Report)(nil),                // 36: ebb.v1.Report
+	(*Control)(nil),               // 37: ebb.v1.Control
+	(*Trust)(nil),                 // 38: ebb.v1.Trust
+	(*StartRewind)(nil),           // 39: ebb.v1.StartRewind
+	(*GetRewind)(nil),             // 40: ebb.v1.GetRewind
+	(*CancelRewind)(nil),          // 41: ebb.v1.CancelRewind
+	(*ListRewinds)(nil),           // 42: ebb.v1.ListRewinds
+	(*PreviewRewind)(nil),         // 43: ebb.v1.PreviewRewind
+	(*Stage)(nil),                 // 44: ebb.v1.Stage
+	(*Mend)(nil),                  // 45: ebb.v1.Mend
+	(*PutTransactionList)(nil),    // 46: ebb.v1.PutTransactionList
+	(*PutUser)(nil),               // 47: ebb.v1.PutUser
+	(*DropUser)(nil),              // 48: ebb.v1.DropUser
+	(*ListUsers)(nil),             // 49: ebb.v1.ListUsers
+	(*ChangeUser)(nil),            // 50: ebb.v1.ChangeUser
+	(*AddFreeze)(nil),             // 51: ebb.v1.AddFreeze
+	(*ReleaseFreeze)(nil),         // 52: ebb.v1.ReleaseFreeze
+	(*ListFreezes)(nil),           // 53: ebb.v1.ListFreezes
+	(*Freeze)(nil),                // 54: ebb.v1.Freeze
+	(*AddFeed)(nil),               // 55: ebb.v1.AddFeed
+	(*RemoveFeed)(nil),            // 56: ebb.v1.RemoveFeed
+	(*ListFeeds)(nil),             // 57: ebb.v1.ListFeeds
+	(*ClaimFeed)(nil),             // 58: ebb.v1.ClaimFeed
+	(*SaveFeed)(nil),              // 59: ebb.v1.SaveFeed
+	(*GetClocks)(nil),             // 60: ebb.v1.GetClocks
+	(*StepClock)(nil),             // 61: ebb.v1.StepClock
+	(*ReadClock)(nil),             // 62: ebb.v1.ReadClock
+	(*Error)(nil),                 // 63: ebb.v1.Error
+	(*Permit)(nil),                // 64: ebb.v1.Permit
+	(*GetResult)(nil),             // 65: ebb.v1.GetResult
+	(*TxnResult)(nil),             // 66: ebb.v1.TxnResult
+	(*PageResult)(nil),            // 67: ebb.v1.PageResult
+	(*PrepareResult)(nil),         // 68: ebb.v1.PrepareResult
+	(*CommitResult)(nil),          // 69: ebb.v1.CommitResult
+	(*Outcome)(nil),               // 70: ebb.v1.Outcome
+	(*HelloResult)(nil),           // 71: ebb.v1.HelloResult
+	(*LookupResult)(nil),          // 72: ebb.v1.LookupResult
+	(*Policy)(nil),                // 73: ebb.v1.Policy
+	(*Pin)(nil),                   // 74: ebb.v1.Pin
+	(*Status)(nil),                // 75: ebb.v1.Status
+	(*NodeStatus)(nil),            // 76: ebb.v1.NodeStatus
+	(*RangeList)(nil),             // 77: ebb.v1.RangeList
+	(*JoinResult)(nil),            // 78: ebb.v1.JoinResult
+	(*ReportResult)(nil),          // 79: ebb.v1.ReportResult
+	(*ControlResult)(nil),         // 80: ebb.v1.ControlResult
+	(*Job)(nil),                   // 81: ebb.v1.Job
+	(*JobList)(nil),               // 82: ebb.v1.JobList
+	(*PreviewResult)(nil),         // 83: ebb.v1.PreviewResult
+	(*StoredTransactionList)(nil), // 84: ebb.v1.StoredTransactionList
+	(*UserList)(nil),              // 85: ebb.v1.UserList
+	(*User)(nil),                  // 86: ebb.v1.User
+	(*FreezeList)(nil),            // 87: ebb.v1.FreezeList
+	(*FeedList)(nil),              // 88: ebb.v1.FeedList
+	(*Clocks)(nil),                // 89: ebb.v1.Clocks
+	(*ClockReading)(nil),          // 90: ebb.v1.ClockReading
+	(*Span)(nil),                  // 91: ebb.v1.Span
 }
 var file_service_proto_depIdxs = []int32{
 	0,  // 0: ebb.v1.Request.call:type_name -> ebb.v1.Call
@@ -2227,59 +2263,61 @@ var file_service_proto_depIdxs = []int32{
 	43, // 39: ebb.v1.Request.preview_rewind:type_name -> ebb.v1.PreviewRewind
 	44, // 40: ebb.v1.Request.stage:type_name -> ebb.v1.Stage
 	45, // 41: ebb.v1.Request.mend:type_name -> ebb.v1.Mend
-	46, // 42: ebb.v1.Request.put_user:type_name -> ebb.v1.PutUser
-	47, // 43: ebb.v1.Request.drop_user:type_name -> ebb.v1.DropUser
-	48, // 44: ebb.v1.Request.list_users:type_name -> ebb.v1.ListUsers
-	49, // 45: ebb.v1.Request.change_user:type_name -> ebb.v1.ChangeUser
-	50, // 46: ebb.v1.Request.add_freeze:type_name -> ebb.v1.AddFreeze
-	51, // 47: ebb.v1.Request.release_freeze:type_name -> ebb.v1.ReleaseFreeze
-	52, // 48: ebb.v1.Request.list_freezes:type_name -> ebb.v1.ListFreezes
-	53, // 49: ebb.v1.Request.freeze:type_name -> ebb.v1.Freeze
-	54, // 50: ebb.v1.Request.add_feed:type_name -> ebb.v1.AddFeed
-	55, // 51: ebb.v1.Request.remove_feed:type_name -> ebb.v1.RemoveFeed
-	56, // 52: ebb.v1.Request.list_feeds:type_name -> ebb.v1.ListFeeds
-	57, // 53: ebb.v1.Request.claim_feed:type_name -> ebb.v1.ClaimFeed
-	58, // 54: ebb.v1.Request.save_feed:type_name -> ebb.v1.SaveFeed
-	59, // 55: ebb.v1.Request.get_clocks:type_name -> ebb.v1.GetClocks
-	60, // 56: ebb.v1.Request.step_clock:type_name -> ebb.v1.StepClock
-	61, // 57: ebb.v1.Request.read_clock:type_name -> ebb.v1.ReadClock
-	62, // 58: ebb.v1.Response.error:type_name -> ebb.v1.Error
-	63, // 59: ebb.v1.Response.permit:type_name -> ebb.v1.Permit
-	64, // 60: ebb.v1.Response.get:type_name -> ebb.v1.GetResult
-	65, // 61: ebb.v1.Response.txn:type_name -> ebb.v1.TxnResult
-	66, // 62: ebb.v1.Response.page:type_name -> ebb.v1.PageResult
-	67, // 63: ebb.v1.Response.prepare:type_name -> ebb.v1.PrepareResult
-	68, // 64: ebb.v1.Response.commit:type_name -> ebb.v1.CommitResult
-	69, // 65: ebb.v1.Response.outcome:type_name -> ebb.v1.Outcome
-	3,  // 66: ebb.v1.Response.wide:type_name -> ebb.v1.WideResult
-	70, // 67: ebb.v1.Response.hello:type_name -> ebb.v1.HelloResult
-	71, // 68: ebb.v1.Response.lookup:type_name -> ebb.v1.LookupResult
-	72, // 69: ebb.v1.Response.policy:type_name -> ebb.v1.Policy
-	73, // 70: ebb.v1.Response.pin:type_name -> ebb.v1.Pin
-	74, // 71: ebb.v1.Response.status:type_name -> ebb.v1.Status
-	75, // 72: ebb.v1.Response.node_status:type_name -> ebb.v1.NodeStatus
-	76, // 73: ebb.v1.Response.ranges:type_name -> ebb.v1.RangeList
-	77, // 74: ebb.v1.Response.join:type_name -> ebb.v1.JoinResult
-	78, // 75: ebb.v1.Response.report:type_name -> ebb.v1.ReportResult
-	79, // 76: ebb.v1.Response.control:type_name -> ebb.v1.ControlResult
-	80, // 77: ebb.v1.Response.job:type_name -> ebb.v1.Job
-	81, // 78: ebb.v1.Response.jobs:type_name -> ebb.v1.JobList
-	82, // 79: ebb.v1.Response.preview:type_name -> ebb.v1.PreviewResult
-	83, // 80: ebb.v1.Response.users:type_name -> ebb.v1.UserList
-	84, // 81: ebb.v1.Response.user:type_name -> ebb.v1.User
-	85, // 82: ebb.v1.Response.freezes:type_name -> ebb.v1.FreezeList
-	86, // 83: ebb.v1.Response.feeds:type_name -> ebb.v1.FeedList
-	87, // 84: ebb.v1.Response.clocks:type_name -> ebb.v1.Clocks
-	88, // 85: ebb.v1.Response.clock_reading:type_name -> ebb.v1.ClockReading
-	5,  // 86: ebb.v1.WideResult.parts:type_name -> ebb.v1.WideResult.Part
-	66, // 87: ebb.v1.WideResult.sum:type_name -> ebb.v1.PageResult
-	89, // 88: ebb.v1.WideResult.Part.bounds:type_name -> ebb.v1.Span
-	2,  // 89: ebb.v1.WideResult.Part.response:type_name -> ebb.v1.Response
-	90, // [90:90] is the sub-list for method output_type
-	90, // [90:90] is the sub-list for method input_type
-	90, // [90:90] is the sub-list for extension type_name
-	90, // [90:90] is the sub-list for extension extendee
-	0,  // [0:90] is the sub-list for field type_name
+	46, // 42: ebb.v1.Request.put_transaction_list:type_name -> ebb.v1.PutTransactionList
+	47, // 43: ebb.v1.Request.put_user:type_name -> ebb.v1.PutUser
+	48, // 44: ebb.v1.Request.drop_user:type_name -> ebb.v1.DropUser
+	49, // 45: ebb.v1.Request.list_users:type_name -> ebb.v1.ListUsers
+	50, // 46: ebb.v1.Request.change_user:type_name -> ebb.v1.ChangeUser
+	51, // 47: ebb.v1.Request.add_freeze:type_name -> ebb.v1.AddFreeze
+	52, // 48: ebb.v1.Request.release_freeze:type_name -> ebb.v1.ReleaseFreeze
+	53, // 49: ebb.v1.Request.list_freezes:type_name -> ebb.v1.ListFreezes
+	54, // 50: ebb.v1.Request.freeze:type_name -> ebb.v1.Freeze
+	55, // 51: ebb.v1.Request.add_feed:type_name -> ebb.v1.AddFeed
+	56, // 52: ebb.v1.Request.remove_feed:type_name -> ebb.v1.RemoveFeed
+	57, // 53: ebb.v1.Request.list_feeds:type_name -> ebb.v1.ListFeeds
+	58, // 54: ebb.v1.Request.claim_feed:type_name -> ebb.v1.ClaimFeed
+	59, // 55: ebb.v1.Request.save_feed:type_name -> ebb.v1.SaveFeed
+	60, // 56: ebb.v1.Request.get_clocks:type_name -> ebb.v1.GetClocks
+	61, // 57: ebb.v1.Request.step_clock:type_name -> ebb.v1.StepClock
+	62, // 58: ebb.v1.Request.read_clock:type_name -> ebb.v1.ReadClock
+	63, // 59: ebb.v1.Response.error:type_name -> ebb.v1.Error
+	64, // 60: ebb.v1.Response.permit:type_name -> ebb.v1.Permit
+	65, // 61: ebb.v1.Response.get:type_name -> ebb.v1.GetResult
+	66, // 62: ebb.v1.Response.txn:type_name -> ebb.v1.TxnResult
+	67, // 63: ebb.v1.Response.page:type_name -> ebb.v1.PageResult
+	68, // 64: ebb.v1.Response.prepare:type_name -> ebb.v1.PrepareResult
+	69, // 65: ebb.v1.Response.commit:type_name -> ebb.v1.CommitResult
+	70, // 66: ebb.v1.Response.outcome:type_name -> ebb.v1.Outcome
+	3,  // 67: ebb.v1.Response.wide:type_name -> ebb.v1.WideResult
+	71, // 68: ebb.v1.Response.hello:type_name -> ebb.v1.HelloResult
+	72, // 69: ebb.v1.Response.lookup:type_name -> ebb.v1.LookupResult
+	73, // 70: ebb.v1.Response.policy:type_name -> ebb.v1.Policy
+	74, // 71: ebb.v1.Response.pin:type_name -> ebb.v1.Pin
+	75, // 72: ebb.v1.Response.status:type_name -> ebb.v1.Status
+	76, // 73: ebb.v1.Response.node_status:type_name -> ebb.v1.NodeStatus
+	77, // 74: ebb.v1.Response.ranges:type_name -> ebb.v1.RangeList
+	78, // 75: ebb.v1.Response.join:type_name -> ebb.v1.JoinResult
+	79, // 76: ebb.v1.Response.report:type_name -> ebb.v1.ReportResult
+	80, // 77: ebb.v1.Response.control:type_name -> ebb.v1.ControlResult
+	81, // 78: ebb.v1.Response.job:type_name -> ebb.v1.Job
+	82, // 79: ebb.v1.Response.jobs:type_name -> ebb.v1.JobList
+	83, // 80: ebb.v1.Response.preview:type_name -> ebb.v1.PreviewResult
+	84, // 81: ebb.v1.Response.transaction_list:type_name -> ebb.v1.StoredTransactionList
+	85, // 82: ebb.v1.Response.users:type_name -> ebb.v1.UserList
+	86, // 83: ebb.v1.Response.user:type_name -> ebb.v1.User
+	87, // 84: ebb.v1.Response.freezes:type_name -> ebb.v1.FreezeList
+	88, // 85: ebb.v1.Response.feeds:type_name -> ebb.v1.FeedList
+	89, // 86: ebb.v1.Response.clocks:type_name -> ebb.v1.Clocks
+	90, // 87: ebb.v1.Response.clock_reading:type_name -> ebb.v1.ClockReading
+	5,  // 88: ebb.v1.WideResult.parts:type_name -> ebb.v1.WideResult.Part
+	67, // 89: ebb.v1.WideResult.sum:type_name -> ebb.v1.PageResult
+	91, // 90: ebb.v1.WideResult.Part.bounds:type_name -> ebb.v1.Span
+	2,  // 91: ebb.v1.WideResult.Part.response:type_name -> ebb.v1.Response
+	92, // [92:92] is the sub-list for method output_type
+	92, // [92:92] is the sub-list for method input_type
+	92, // [92:92] is the sub-list for extension type_name
+	92, // [92:92] is the sub-list for extension extendee
+	0,  // [0:92] is the sub-list for field type_name
 }
 
 func init() { file_service_proto_init() }
@@ -2298,6 +2336,7 @@ func file_service_proto_init() {
 	file_replication_proto_init()
 	file_restart_proto_init()
 	file_rewind_proto_init()
+	file_transactions_proto_init()
 	file_users_proto_init()
 	file_service_proto_msgTypes[1].OneofWrappers = []any{
 		(*Request_Get)(nil),
@@ -2341,6 +2380,7 @@ func file_service_proto_init() {
 		(*Request_PreviewRewind)(nil),
 		(*Request_Stage)(nil),
 		(*Request_Mend)(nil),
+		(*Request_PutTransactionList)(nil),
 		(*Request_PutUser)(nil),
 		(*Request_DropUser)(nil),
 		(*Request_ListUsers)(nil),
@@ -2382,6 +2422,7 @@ func file_service_proto_init() {
 		(*Response_Jobs)(nil),
 		(*Response_Preview)(nil),
 		(*Response_Ticket)(nil),
+		(*Response_TransactionList)(nil),
 		(*Response_Users)(nil),
 		(*Response_User)(nil),
 		(*Response_Freezes)(nil),

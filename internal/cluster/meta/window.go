@@ -105,6 +105,9 @@ func (db *DB) Configure(ctx context.Context, req *pb.Configure) error {
 			}
 		}
 		settings := overlay(change, w.settings)
+		if err := changeAlwaysLeave(settings, req); err != nil {
+			return err
+		}
 		tx.PutMessage(settingsKey, settings)
 		if settings.Retention < w.settings.Retention {
 			tx.putInt(horizonKey, max(w.horizon, w.now-settings.Retention))
@@ -117,7 +120,8 @@ func (db *DB) Configure(ctx context.Context, req *pb.Configure) error {
 func WithDefaults(settings *pb.Settings) *pb.Settings {
 	return overlay(settings, &pb.Settings{
 		Retention: defaultRetention.Microseconds(), RangeBytes: defaultRangeBytes, RepairAfter: defaultRepairAfter.Microseconds(),
-		Version: settings.GetVersion(), MendedAt: settings.GetMendedAt(), MendedHorizon: settings.GetMendedHorizon(),
+		AlwaysLeave: settings.GetAlwaysLeave(),
+		Version:     settings.GetVersion(), MendedAt: settings.GetMendedAt(), MendedHorizon: settings.GetMendedHorizon(),
 	})
 }
 
@@ -127,6 +131,7 @@ func overlay(top, base *pb.Settings) *pb.Settings {
 		RangeBytes:    cmp.Or(top.GetRangeBytes(), base.RangeBytes),
 		RepairAfter:   cmp.Or(top.GetRepairAfter(), base.RepairAfter),
 		SingleNode:    top.GetSingleNode() || base.SingleNode,
+		AlwaysLeave:   base.AlwaysLeave,
 		Version:       base.Version,
 		MendedAt:      base.MendedAt,
 		MendedHorizon: base.MendedHorizon,

@@ -52,6 +52,8 @@ type Env struct {
 	Policy func() *pb.Policy
 	// HasSplit, if set, reports whether the cluster has ever split a range.
 	HasSplit func(context.Context) (bool, error)
+	// LoadList returns the ids of a list that a filter names.
+	LoadList func(context.Context, *pb.TransactionList) (keys.TransactionSet, error)
 	// Memory bounds the plans together, in bytes. Reclaim, if set, is asked to close some before one fails for lack of it.
 	Memory  int64
 	Reclaim func()

@@ -218,5 +218,5 @@ func (p *Plan) Refusal(maxDiscards *uint64) *pb.Error {
 // namesByTime reports whether the rewind asks for "the transaction at" a timestamp, with all that builds on it.
 func (p *Plan) namesByTime() bool {
 	f := p.Rule.GetFilter()
-	return p.discards() && f.GetUntil() == p.To+1 && f.GetTransaction() == 0
+	return p.discards() && f.GetUntil() == p.To+1 && !f.ByID()
 }

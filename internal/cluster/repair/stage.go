@@ -45,7 +45,11 @@ func (p *Plan) Stage(ctx context.Context, attempt *pb.Stage) error {
 	values := slices.DeleteFunc(slices.Clone(p.sortedLong()), func(l *ledger) bool {
 		return l.staged != nil && l.staged.Switched == l.result.Switched && l.staged.From == l.result.From && l.staged.Number == l.result.Number
 	})
-	var spans []*pb.Span
+	shares, err := p.untoldShares(ctx)
+	if err != nil {
+		return err
+	}
+	spans := shares.spans
 	for _, part := range untold {
 		spans = append(spans, part.span)
 	}
@@ -60,7 +64,7 @@ func (p *Plan) Stage(ctx context.Context, attempt *pb.Stage) error {
 	// However many pieces a round took before a revert, those of the next come after them.
 	p.sequence.Store((p.sequence.Load()>>32 + 1) << 32)
 	nodes := newAtlas(untold)
-	err := p.env.Router.Each(ctx, keys.Common(p.Spans, keys.Normalize(spans)), stagers, func(ctx context.Context, _ *pb.Range, spans []*pb.Span) error {
+	err = p.env.Router.Each(ctx, keys.Common(p.Spans, keys.Normalize(spans)), stagers, func(ctx context.Context, _ *pb.Range, spans []*pb.Span) error {
 		hull := keys.Hull(spans)
 		var added, withdrawn []chain.Exception
 		for _, n := range nodes.within(hull) {
@@ -70,7 +74,7 @@ func (p *Plan) Stage(ctx context.Context, attempt *pb.Stage) error {
 				withdrawn = append(withdrawn, p.nodes.at(n).exception())
 			}
 		}
-		for _, piece := range p.env.pieces(chain.Sort(added), chain.Sort(withdrawn), within(values, hull)) {
+		for _, piece := range append(shares.pieces(hull, p.env.PieceBytes), p.env.pieces(chain.Sort(added), chain.Sort(withdrawn), within(values, hull))...) {
 			piece.Sequence = p.sequence.Add(1)
 			stage := &pb.Stage{Job: attempt.Job, Attempt: attempt.Attempt, Expires: attempt.Expires, Spans: []*pb.Span{hull}, Exceptions: piece}
 			if _, err := p.env.do(ctx, &pb.Request{Op: &pb.Request_Stage{Stage: stage}}); err != nil {

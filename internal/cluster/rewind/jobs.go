@@ -16,6 +16,7 @@
 package rewind
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -76,6 +77,7 @@ type Jobs struct {
 	// crowded and swept are monotonic times: until which ids are reserved, and after which tickets are next looked over.
 	crowded, swept atomic.Int64
 	keeping        keeping
+	loaded         listCache
 
 	mu sync.Mutex
 	// unclaimed has when this node first saw each list that awaits its start. It is replaced, never changed.
@@ -93,7 +95,7 @@ func New(cfg Config) *Jobs {
 	j.ctx, j.cancel = j.rt.WithCancel(context.Background())
 	j.previews = &previews{Jobs: j}
 	j.plans = &repair.Env{
-		Runtime: j.rt, Router: cfg.Router, Policy: cfg.Policy, HasSplit: cfg.Meta.HasSplit,
+		Runtime: j.rt, Router: cfg.Router, Policy: cfg.Policy, HasSplit: cfg.Meta.HasSplit, LoadList: j.LoadList,
 		Memory: max(cfg.Memory, leastMemory), Reclaim: j.previews.reclaim, Limits: repair.NodeLimits,
 	}
 	if cfg.Simulated {
@@ -210,7 +212,7 @@ func (j *Jobs) Adopt(ctx context.Context) ([]*pb.Problem, error) {
 			problems = append(problems, stuck(job, now))
 		}
 	}
-	return problems, j.dropAbandoned(ctx)
+	return problems, cmp.Or(j.dropAbandoned(ctx), j.dropExpiredLists(ctx))
 }
 
 // longestQuiet returns for how long a job's coordinator may go without a beat.

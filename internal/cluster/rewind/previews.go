@@ -129,6 +129,12 @@ func (p *previews) work(ctx context.Context, q *question, req *pb.PreviewRewind)
 
 func (p *previews) answer(ctx context.Context, req *pb.PreviewRewind) (*pb.PreviewResult, error) {
 	spec := repair.Spec{Spans: req.Spans, Leave: req.Leave, To: req.To, Rule: req.Rule, Later: p.later}
+	search := req.GetSearch()
+	if search != nil && !search.TakenBack {
+		return p.plans.Search(ctx, spec, req.At, search)
+	} else if search != nil && !spec.Rule.Selective() {
+		return repair.New(p.plans, spec).TakenBack(ctx, req.At, search)
+	}
 	kept := p.hold(spec, req.At)
 	defer p.release(kept, spec.Rule.Selective())
 	plan, err := sched.WithLock(ctx, kept.making, func() (*repair.Plan, error) {
@@ -151,6 +157,8 @@ func (p *previews) answer(ctx context.Context, req *pb.PreviewRewind) (*pb.Previ
 	result := new(pb.PreviewResult)
 	switch {
 	case err != nil:
+	case search != nil:
+		return plan.TakenBack(ctx, req.At, search)
 	case req.GetChanges() != nil:
 		result.Page, err = plan.Changes(ctx, req.GetChanges())
 	case req.GetTransactions() != nil:

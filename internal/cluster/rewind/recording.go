@@ -26,7 +26,7 @@ func (j *Jobs) record(ctx context.Context, tx *meta.Tx, plan *pb.Job, number fun
 		return nil, err
 	}
 	job := &pb.Job{
-		Id: id, To: plan.To, Rule: plan.Rule, Leave: plan.Leave, MaxDiscards: plan.MaxDiscards,
+		Id: id, To: plan.To, Rule: plan.Rule, Leave: plan.Leave, AlwaysLeft: plan.AlwaysLeft, IgnoreAlwaysLeave: plan.IgnoreAlwaysLeave, MaxDiscards: plan.MaxDiscards,
 		Undoes: plan.Undoes, User: plan.User, Reason: plan.Reason, List: plan.List, Seen: plan.Seen,
 		Requested: tx.Now(), Phase: pb.Job_ARMING, Coordinator: j.cfg.Node, Attempt: 1,
 	}
@@ -38,6 +38,9 @@ func (j *Jobs) record(ctx context.Context, tx *meta.Tx, plan *pb.Job, number fun
 		if err := claimList(tx, job); err != nil {
 			return nil, err
 		}
+	}
+	if err := useTransactionList(tx, job); err != nil {
+		return nil, err
 	}
 	putJob(tx, job)
 	pinned := plan.Spans

@@ -69,6 +69,9 @@ func (j *Jobs) start(ctx context.Context, user string, req *pb.StartRewind) (*pb
 		return nil, errNoTicket
 	}
 	plan, err := j.plan(ctx, req)
+	if err == nil {
+		err = j.applyAlwaysLeave(ctx, plan, req)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -150,7 +153,7 @@ func (j *Jobs) checkSamePlan(ctx context.Context, job, plan *pb.Job) error {
 
 // meaning encodes what a job does, in whichever disk format it was recorded.
 func meaning(job *pb.Job, spans []*pb.Span) []byte {
-	meant := &pb.Job{Spans: spans, To: job.To, Undoes: job.Undoes, Leave: job.Leave, MaxDiscards: job.MaxDiscards}
+	meant := &pb.Job{Spans: spans, To: job.To, Undoes: job.Undoes, Leave: keys.Subtract(job.Leave, job.AlwaysLeft), IgnoreAlwaysLeave: job.IgnoreAlwaysLeave, MaxDiscards: job.MaxDiscards}
 	if job.List != nil { // its spans are only an outline, which depends on the pins
 		meant.Spans, meant.List = nil, &pb.KeyList{Digest: job.List.Digest}
 	}

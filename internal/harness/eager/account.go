@@ -52,6 +52,8 @@ type Entry struct {
 	HeldBy []*Txn
 	// partial says that it has writes besides those of Keys, and left that some are in left keys.
 	partial, left bool
+	// chosen says that the rewind's filter chooses it.
+	chosen bool
 }
 
 // accountFor sorts the transactions with a write that the job was asked to switch, or does switch.
@@ -89,12 +91,12 @@ func (s *Store) accountFor(j *Job, concerned func(*write) bool, m marks) {
 			}
 			stayed, e.Outside, outside[w.Key] = true, takenBack || !j.plain(), true
 		}
-		switch {
+		switch e.chosen = j.choosesWrite(e.Txn, writes[0].Key); {
 		case !moved:
 			j.Kept = append(j.Kept, e)
 		case stayed:
 			j.Cut = append(j.Cut, e)
-		case j.Undoes == nil && !j.Chooses(e.Txn):
+		case j.Undoes == nil && !e.chosen:
 			j.Discarded = append(j.Discarded, e)
 		default:
 			j.Undone = append(j.Undone, e)

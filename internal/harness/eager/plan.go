@@ -21,6 +21,8 @@ type Filter struct {
 	Untagged          bool
 	Users             []string
 	Until             int64
+	// Only, if not nil, names the transactions that may be chosen. Until is then set too. Chooses does not test it.
+	Only []Named `json:",omitzero"`
 }
 
 func (f Filter) byTag() bool { return len(f.Tags)+len(f.TagPrefixes) > 0 || f.Untagged }

@@ -118,7 +118,7 @@ func (j *Job) counts(r Report) (c Counts) {
 	if j.Dependents != Cut { // it is refused, and counted as if it had been given wider spans
 		c.Cut = 0
 		for _, e := range j.Cut {
-			if j.Chooses(e.Txn) {
+			if e.chosen {
 				c.Undone++
 			} else {
 				c.Discarded++

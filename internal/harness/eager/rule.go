@@ -97,7 +97,7 @@ func undo(groups [][]*write, bad func(*write) bool, m marks) set {
 }
 
 func (s *Store) planFiltered(j *Job) (found bool) {
-	bad := func(w *write) bool { return w.at() > j.To && j.Chooses(w.unit.Txn) }
+	bad := func(w *write) bool { return w.at() > j.To && j.choosesWrite(w.unit.Txn, w.Key) }
 	groups := s.groups(j.To, j.Dependents == Cut, func(w *write) bool { return w.on() && j.reaches(w.Key) })
 	rule := keep
 	if j.Dependents == Undo {

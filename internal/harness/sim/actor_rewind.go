@@ -15,6 +15,8 @@ type rewind struct {
 	check.Rewind
 	id     uint64 // 0 until known
 	undoes *rewind
+	// list has the ids of the transactions that the plan's filter names.
+	list *client.TransactionList
 }
 
 func undoOf(r *rewind) *rewind { return &rewind{Rewind: check.Rewind{Undoes: &r.Rewind}, undoes: r} }
@@ -33,7 +35,9 @@ func (a *actor) planOf(r *rewind) client.RewindPlan {
 	if r.undoes != nil {
 		return a.asker().Plan(r.Plan, r.undoes.id, r.Name)
 	}
-	return a.asker().Plan(r.Plan, 0, r.Name)
+	plan := a.asker().Plan(r.Plan, 0, r.Name)
+	plan.Filter.List = r.list
+	return plan
 }
 
 // finishRewind records how a request for a rewind ended.

@@ -135,7 +135,7 @@ func (r *Replica) read(q *Request, at int64, current bool) (answered bool) {
 		if earliest <= 0 || !q.Pinned {
 			earliest = r.earliest(q.keys())
 		}
-		page.Query = &pb.Page_History{History: &pb.HistoryQuery{Earliest: min(at, earliest)}}
+		page.Query = &pb.Page_History{History: &pb.HistoryQuery{Earliest: min(at, earliest), Transactions: p.GetHistory().Transactions}}
 	}
 	return r.offload(q, laneOf(p), func(reader *mvcc.Reader) (*pb.Response, error) {
 		result, err := query.Run(reader, page, r.env.PageLimits)

@@ -161,7 +161,7 @@ func (s *scan) history(ctx context.Context) error {
 			// The window's edge moves meanwhile, so the pin is from whatever is still held. Without one, the ranges decide.
 			s.pin, _ = s.r.Hold(ctx, "scan", s.query.Spans, 0)
 			earliest = max(page.Earliest, s.pin.from.Load())
-			s.query = &pb.Page{Spans: s.query.Spans, Query: &pb.Page_History{History: &pb.HistoryQuery{Earliest: earliest}}}
+			s.query = &pb.Page{Spans: s.query.Spans, Query: &pb.Page_History{History: &pb.HistoryQuery{Earliest: earliest, Transactions: s.query.GetHistory().Transactions}}}
 		}
 		if !s.deliver(&pb.PageResult{At: s.at, Count: page.Count, Versions: page.Versions}) {
 			return nil

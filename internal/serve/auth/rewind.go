@@ -15,10 +15,9 @@ func checkRewind(u *User, req *pb.Request) error {
 	return cmp.Or(u.Need(pb.Grant_REWIND, start.GetSpans()...), u.Need(pb.Grant_HISTORY, unseen...))
 }
 
-// checkPreview asks for the keys that are left too, since a listing of transactions shows their writes there.
+// checkPreview leaves the keys that are left to passPreview.
 func checkPreview(u *User, req *pb.Request) error {
-	p := req.GetPreviewRewind()
-	return u.Need(pb.Grant_HISTORY, slices.Concat(p.GetSpans(), p.GetLeave())...)
+	return u.Need(pb.Grant_HISTORY, req.GetPreviewRewind().GetSpans()...)
 }
 
 // mayTouch reports whether u has one of rights over all the spans of a job. They never change, so
@@ -65,8 +64,8 @@ func vetCancel(u *User, req *pb.Request, node asker) (*pb.Response, error) {
 	return u.withoutOutside(passIfMayTouch(u, req.GetCancelRewind().GetId(), node, pb.Grant_REWIND))
 }
 
-func vetPreview(u *User, _ *pb.Request, node asker) (*pb.Response, error) {
-	return u.withoutOutside(node.pass())
+func vetPreview(u *User, req *pb.Request, node asker) (*pb.Response, error) {
+	return u.withoutOutside(passPreview(u, req.GetPreviewRewind(), node))
 }
 
 // withoutOutside hides what an answer says of keys outside its rewind's spans, over all of which u has a right.
@@ -102,6 +101,7 @@ func (u *User) shown(job *pb.Job, spans []*pb.Span, allSpans bool) *pb.Job {
 	u.hideOutside(job.Account)
 	job.NotCounters = keys.Common(job.NotCounters, visible)
 	hidden := keys.Subtract(spans, visible)
+	visible = keys.Normalize(slices.Concat(visible, job.AlwaysLeft)) // the settings show those to everyone
 	if job.Partial, job.PartialLeave = len(hidden) > 0, len(keys.Subtract(job.Leave, visible)) > 0; !job.Partial && !job.PartialLeave {
 		return job
 	}

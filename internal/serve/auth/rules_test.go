@@ -168,6 +168,8 @@ func keyed(spans []*pb.Span) map[*pb.Request][]pb.Grant_Right {
 		request(&pb.PutPin{Pin: &pb.Pin{Name: "new", Spans: spans}}):                           historians,
 		request(&pb.PreviewRewind{Spans: spans}):                                               historians,
 		request(&pb.PreviewRewind{Spans: spans[:1], Leave: spans[len(spans)-1:]}):              historians,
+		request(&pb.Page{Spans: spans, Query: new(pb.Page_WritesIn)}):                          historians,
+		request(&pb.PutTransactionList{Spans: spans}):                                          {history, rewind},
 		request(&pb.StartRewind{Spans: spans}):                                                 {rewind},
 		request(&pb.AddFreeze{Spans: spans}):                                                   {rewind},
 		request(&pb.Split{Key: key}):                                                           nil,

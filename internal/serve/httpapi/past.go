@@ -30,7 +30,7 @@ func (c *call) history(in *historyParams) (*Page[result.KeyVersion], error) {
 	if err != nil {
 		return nil, err
 	}
-	listing := c.DB.History(c.ctx, in.Key, client.HistoryOptions{At: cmp.Or(client.Timestamp(p.Next), p.At), Limit: p.wanted()})
+	listing := c.DB.History(c.ctx, in.Key, client.HistoryOptions{Transactions: true, At: cmp.Or(client.Timestamp(p.Next), p.At), Limit: p.wanted()})
 	versions := listing.All()
 	if !p.resumed {
 		versions = timed(p, listing)

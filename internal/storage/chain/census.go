@@ -71,6 +71,9 @@ func staying(writes []Write) (sum uint64) {
 // It leaves HeldBit clear.
 func Fingerprint(txn uint64) uint32 { return uint32(txn >> 33) }
 
+// LowestWith returns the lowest hash that has a fingerprint.
+func LowestWith(fingerprint uint32) uint64 { return uint64(fingerprint) << 33 }
+
 // HeldBit is set beside the fingerprint of a write that is Held.
 const HeldBit = 1 << 31
 

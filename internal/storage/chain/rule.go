@@ -67,7 +67,7 @@ func (c *Chain) assignFiltered(to int64, r *pb.Rule) {
 	}
 	for i := c.After(to); i < len(c.Writes); i++ {
 		w, role := &c.Writes[i], chosenRole
-		if !Chooses(r.Filter, w.By, w.At) || !r.Filter.Names(w.Txn) {
+		if !w.Chosen(r.Filter) {
 			if !discards {
 				continue
 			}

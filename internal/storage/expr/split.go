@@ -14,7 +14,9 @@ const invalid = 1 << 30
 
 // split reports whether text is one JSON value, with no space around it. If that is a list, it passes each item to take.
 // If it is an object, it passes each member, with its name in quotes. take may be nil.
-func split(text []byte, take func(name, value []byte)) bool { return skipValue(text, 0, 0, take) == len(text) }
+func split(text []byte, take func(name, value []byte)) bool {
+	return skipValue(text, 0, 0, take) == len(text)
+}
 
 // skipValue returns where the value that starts at i ends.
 func skipValue(text []byte, i, depth int, take func(name, value []byte)) int {

@@ -56,6 +56,8 @@ type memo struct {
 	// These are the marker's, whatever the key.
 	tag        string
 	exceptions chain.Exceptions
+	// rule is the marker's, with the ids of its list. It is set with exceptions.
+	rule *pb.Rule
 }
 
 func (h *History) init(it *pebble.Iterator, view *View) {

@@ -85,6 +85,7 @@ func (h *History) exceptions(i int) chain.Exceptions {
 	memo := &h.memos[i]
 	if memo.exceptions == nil {
 		memo.exceptions = h.view.exceptions(h.view.Markers[i])
+		memo.rule = memo.exceptions.WithIDs(h.view.Markers[i].Rule)
 	}
 	return memo.exceptions
 }
@@ -231,7 +232,8 @@ func (h *History) forward() {
 		switch {
 		case s.marker != 0:
 			memo, m := &h.memos[s.marker-1], h.view.Markers[s.marker-1]
-			memo.judged, memo.switched = true, p.Rewind(m.At, m.To, m.Rule, h.exceptions(s.marker-1))
+			exceptions := h.exceptions(s.marker - 1)
+			memo.judged, memo.switched = true, p.Rewind(m.At, m.To, memo.rule, exceptions)
 			memo.value = p.Replay(m.To)
 		case len(s.switched) == 0:
 			p.Rewind(s.at, s.to, nil, nil)
@@ -261,6 +263,12 @@ func (h *History) scratch() *replayer {
 		h.replayer = new(replayer)
 	}
 	return h.replayer
+}
+
+// WriteOf returns a version as a link of the key's chain, unless it is a rewind's.
+func (h *History) WriteOf(v Version) (_ chain.Write, isWrite bool) {
+	s := h.Load(v)
+	return h.writeOf(v.At, s), s.RewoundTo == 0
 }
 
 func (h *History) writeOf(at int64, s *Stored) chain.Write {

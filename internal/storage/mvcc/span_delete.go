@@ -255,8 +255,8 @@ func (r *Reader) applyMarker(d *pb.SpanDelete, parts *[]part, m *pb.Marker) (cha
 		if slices.Contains(p.switched, m.At) || !keys.Meet(p.bounds, m.Spans) {
 			continue
 		}
-		c := chainOfPart(d, p, m.At)
-		if c.Assign(m.To, m.Rule); !c.Decide(m.Rule, r.view.exceptions(m)) {
+		c, exceptions := chainOfPart(d, p, m.At), r.view.exceptions(m)
+		if c.Assign(m.To, exceptions.WithIDs(m.Rule)); !c.Decide(m.Rule, exceptions) {
 			continue
 		}
 		inside, outside := r.cut(p, m)

@@ -48,6 +48,8 @@ func (p *page) evaluate(scope expr.Scope, where string, aggregate *pb.Aggregate)
 	return e, e.err
 }
 
+func (e *evaluation) failed() bool { return e != nil && e.err != nil }
+
 // exhausted reports whether the page must end, even if no row has matched.
 func (e *evaluation) exhausted() bool {
 	return e != nil && (e.err != nil || e.row.Spent()/exprStepsPerWork > e.page.Work)

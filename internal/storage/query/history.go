@@ -2,6 +2,7 @@ package query
 
 import (
 	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/storage/chain"
 	"github.com/ebbkv/ebb/internal/storage/mvcc"
 )
 
@@ -26,6 +27,9 @@ func (p *page) history(q *pb.HistoryQuery) error {
 			if p.full() {
 				p.result.More = true
 				return
+			}
+			if w, isWrite := h.WriteOf(v); q.GetTransactions() && isWrite && chain.Chooses(nil, w.By, w.At) {
+				version.Transaction = w.Txn
 			}
 			p.result.Versions = append(p.result.Versions, version)
 			p.result.Count++

@@ -42,6 +42,9 @@ func Run(r *mvcc.Reader, request *pb.Page, l Limits) (*pb.PageResult, error) {
 	if err := r.Readable(request.At); err != nil {
 		return nil, err
 	}
+	if list := keys.TransactionListOf(request); list != nil && len(list.Ids) == 0 { // it would choose nothing
+		return nil, pb.Errorf(pb.Code_INVALID, "the page's list of transactions has not been loaded")
+	}
 	r.BoundChains()
 	p := &page{Limits: l, reader: r, request: request, result: &pb.PageResult{At: request.At}}
 	var err error
@@ -58,6 +61,8 @@ func Run(r *mvcc.Reader, request *pb.Page, l Limits) (*pb.PageResult, error) {
 		err = p.activity(q.Activity)
 	case *pb.Page_Chosen:
 		err = p.chosen(q.Chosen)
+	case *pb.Page_WritesIn:
+		err = p.writesIn(q.WritesIn)
 	case *pb.Page_Vacant:
 		err = p.vacant(q.Vacant)
 	case *pb.Page_Chains:

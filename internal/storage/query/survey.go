@@ -28,9 +28,9 @@ func (p *page) chosen(q *pb.ChosenQuery) error {
 	}
 	var whole bool
 	var err error
-	named := q.Filter.GetTransaction() != 0 // only a chain tells apart the transactions of one timestamp
+	named := q.Filter.ByID() // only a chain tells apart the transactions of one timestamp
 	counts := func(w *chain.Write) bool {
-		return w.At > q.From && (w.On || !q.InForce) && q.Filter.Names(w.Txn&^chain.Returning)
+		return w.At > q.From && (w.On || !q.InForce) && w.Named(q.Filter)
 	}
 	if until := q.Filter.GetUntil(); !named && (!q.InForce || p.reader.NoRewind(p.request.Spans, q.From, p.request.At)) {
 		whole, err = p.reader.Tally(p.request.Spans, q.From, p.request.At, true, func(first, last int64) bool { return last <= until || until < first }, func(run mvcc.Run) bool {

@@ -39,6 +39,7 @@ type Version struct {
 	Value
 	Amount *Amount `json:"amount,omitzero" doc:"What the write added, if it was an add. The value is the result."`
 	Writer
+	Transaction client.TransactionID `json:"transaction,omitzero" doc:"The id of its transaction. Only a history has it, and not for a version that a rewind made."`
 }
 
 // KeyVersion is a version with its key.
@@ -58,7 +59,10 @@ func AppendKeyVersion(dst, key []byte, v client.Version) []byte {
 // closeWithVersion appends a version's members, and closes their object.
 func closeWithVersion(dst []byte, v client.Version) []byte {
 	dst = strconv.AppendBool(append(dst, `"exists":`...), v.Exists)
-	return append(appendWriter(appendContent(dst, v), v), '}')
+	if dst = appendWriter(appendContent(dst, v), v); v.Transaction.Given() {
+		dst = append(append(append(dst, `,"transaction":"`...), v.Transaction.String()...), '"')
+	}
+	return append(dst, '}')
 }
 
 // appendContent appends a version's value and amount, if it has them. Like those below, it begins with a comma.

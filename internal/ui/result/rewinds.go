@@ -1,25 +1,28 @@
 package result
 
 import (
+	"slices"
+
 	"github.com/ebbkv/ebb/client"
 	"github.com/ebbkv/ebb/internal/ui/view"
 )
 
 // Filter says which writes a rewind or a freeze chooses.
 type Filter struct {
-	OnlyTags        []string         `json:"only_tags"`
-	TagPrefixes     []string         `json:"tag_prefixes"`
-	Untagged        bool             `json:"untagged"`
-	OnlyUsers       []string         `json:"only_users"`
-	Until           client.Timestamp `json:"until" doc:"It is 0 if there is no such bound."`
-	OnlyTransaction string           `json:"only_transaction,omitzero"`
+	OnlyTags           []string         `json:"only_tags"`
+	TagPrefixes        []string         `json:"tag_prefixes"`
+	Untagged           bool             `json:"untagged"`
+	OnlyUsers          []string         `json:"only_users"`
+	Until              client.Timestamp `json:"until" doc:"It is 0 if there is no such bound."`
+	OnlyTransaction    string           `json:"only_transaction,omitzero"`
+	ListedTransactions int              `json:"listed_transactions,omitzero" doc:"How many transactions it lists by their ids."`
 }
 
 // FilterOf converts a filter.
 func FilterOf(f client.Filter) Filter {
 	list := func(names []string) []string { return append([]string{}, names...) }
 	filter := Filter{OnlyTags: list(f.Tags), TagPrefixes: list(f.TagPrefixes), Untagged: f.Untagged, OnlyUsers: list(f.Users), Until: f.Until}
-	if f.Transaction.Given() {
+	if filter.ListedTransactions = f.List.Len(); f.Transaction.Given() {
 		filter.OnlyTransaction = f.Transaction.String()
 	}
 	return filter
@@ -30,14 +33,15 @@ type Plan struct {
 	Filter
 	OnlyTag     string  `json:"only_tag" doc:"The filter's tag, if it tests nothing else."`
 	Leave       []Span  `json:"leave"`
+	AlwaysLeft  []Span  `json:"always_left" doc:"The part of leave that comes from the cluster's settings."`
 	NotCounters []Span  `json:"not_counters" doc:"The keys that are said to be no counters."`
 	Dependents  string  `json:"dependents" enum:"keep,undo,cut"`
 	MaxDiscards *uint64 `json:"max_discards,omitzero"`
 }
 
-func planOf(plan client.RewindPlan, onlyTag string) Plan {
+func planOf(plan client.RewindPlan, onlyTag string, leave, alwaysLeft []client.Span) Plan {
 	return Plan{
-		Filter: FilterOf(plan.Filter), OnlyTag: onlyTag, Leave: Each(plan.Leave, SpanOf), NotCounters: Each(plan.NotCounters, SpanOf),
+		Filter: FilterOf(plan.Filter), OnlyTag: onlyTag, Leave: Each(leave, SpanOf), AlwaysLeft: Each(alwaysLeft, SpanOf), NotCounters: Each(plan.NotCounters, SpanOf),
 		Dependents: plan.Dependents.String(), MaxDiscards: plan.MaxDiscards,
 	}
 }
@@ -108,7 +112,7 @@ type Preview struct {
 // PreviewOf converts a preview.
 func PreviewOf(p *client.Preview) Preview {
 	preview := Preview{
-		DryRun: true, To: p.To, AsOf: p.At, Plan: planOf(p.Plan, p.OnlyTag), Account: accountOf(p.Account), RewindSummary: RewindSummaryOf(p.Summary),
+		DryRun: true, To: p.To, AsOf: p.At, Plan: planOf(p.Plan, p.OnlyTag, slices.Concat(p.Plan.Leave, p.AlwaysLeft), p.AlwaysLeft), Account: accountOf(p.Account), RewindSummary: RewindSummaryOf(p.Summary),
 		Warnings: Each(p.Warnings, WarningOf), Earlier: p.Earlier, Unmatched: Each(p.Unmatched, SpanOf), Lowered: Each(p.Lowered, prefixCountOf),
 		Counters: Each(p.Counters, prefixCountOf),
 	}
@@ -157,7 +161,7 @@ func RewindOf(r client.Rewind) Rewind {
 	rewind := Rewind{
 		ID: r.ID, Phase: r.Phase.String(), To: r.To, Requested: r.Requested, User: r.User, Reason: r.Reason, Undoes: r.Undoes,
 		Spans: Each(r.Spans, SpanOf), SpanCount: r.SpanCount, ListedKeys: r.ListedKeys, Ranges: r.Ranges, Partial: r.Partial, PartialLeave: r.PartialLeave,
-		Plan: planOf(plan, r.OnlyTag), Account: accountOf(r.Account), WaitingForRange: r.WaitingForRange, Detail: r.Detail, Attempts: r.Attempt,
+		Plan: planOf(plan, r.OnlyTag, plan.Leave, r.AlwaysLeft), Account: accountOf(r.Account), WaitingForRange: r.WaitingForRange, Detail: r.Detail, Attempts: r.Attempt,
 		Setbacks: Each(r.Setbacks, func(s client.Setback) Setback { return Setback{s.At, s.Attempt, s.Phase.String(), s.Why} }),
 	}
 	if r.Committed() {

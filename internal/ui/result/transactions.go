@@ -9,10 +9,10 @@ import (
 	"github.com/ebbkv/ebb/internal/ui/view"
 )
 
-// Transaction is one that a rewind keeps, discards or cuts.
+// Transaction is one in a listing of transactions.
 type Transaction struct {
 	ID   client.TransactionID `json:"id"`
-	Fate string               `json:"fate"`
+	Fate string               `json:"fate" enum:"committed,undone,kept,discarded,cut"`
 	Writer
 	Elsewhere uint64             `json:"elsewhere" doc:"How many keys it wrote outside the spans."`
 	Unlisted  uint64             `json:"unlisted" doc:"How many of its writes cannot be listed, because left keys have lost their history."`
@@ -26,7 +26,7 @@ type TransactionWrite struct {
 	Span *Span `json:"span,omitzero"`
 	Value
 	Amount  *Amount `json:"amount,omitzero"`
-	InForce bool    `json:"in_force" doc:"Whether the write counts after the rewind."`
+	InForce bool    `json:"in_force" doc:"Whether the write counts after the rewind, or as of the listing."`
 	Cause   *Writer `json:"cause,omitzero" doc:"The other write to the key that is why the transaction is kept or discarded."`
 }
 

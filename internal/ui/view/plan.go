@@ -16,7 +16,7 @@ func PlanOf(r client.Rewind) client.RewindPlan {
 	if r.Undoes != 0 {
 		return client.RewindPlan{Undo: r.Undoes, Dependents: r.Dependents}
 	}
-	return client.RewindPlan{Spans: r.Spans, To: r.To, Filter: r.Filter, Leave: r.Leave, NotCounters: r.NotCounters, Dependents: r.Dependents}
+	return client.RewindPlan{Spans: r.Spans, To: r.To, Filter: r.Filter, Leave: r.Leave, IgnoreAlwaysLeave: r.IgnoreAlwaysLeave, NotCounters: r.NotCounters, Dependents: r.Dependents}
 }
 
 // SeenWhole reports whether a rewind's record hides none of its plan, so that another can be made from it.
@@ -56,6 +56,9 @@ func Chosen(f client.Filter, show func(client.Timestamp) string) string {
 	}
 	if len(f.Users) > 0 {
 		tests = append(tests, "by "+either(f.Users))
+	}
+	if f.List != nil {
+		tests = append(tests, "of "+text.Count(f.List.Len(), "listed transaction"))
 	}
 	if f.Until != 0 {
 		tests = append(tests, "up to "+show(f.Until))
@@ -216,7 +219,7 @@ func (o Outcome) Alternatives(p *client.Preview) (all []Alternative) {
 		offer("Include the other keys that those transactions wrote", func(plan *client.RewindPlan) { plan.Spans = slices.Concat(plan.Spans, outside) })
 		return all // only then can a preview tell their counters from their balances
 	}
-	if p != nil && p.Refusal != nil && o.Plan.Dependents == client.UndoDependents && o.Plan.Filter.Until == p.To+1 && !o.Plan.Filter.Transaction.Given() {
+	if p != nil && p.Refusal != nil && o.Plan.Dependents == client.UndoDependents && o.Plan.Filter.Until == p.To+1 && !o.Plan.Filter.ByID() {
 		return all // the refusal says how to name one transaction, or all
 	}
 	if p != nil && p.AwaitsUpgrade {
@@ -242,7 +245,7 @@ func (o Outcome) Alternatives(p *client.Preview) (all []Alternative) {
 	if o.Account.Kept > 0 {
 		offer("Take back those that stay too, and discard the transactions that build on them", func(plan *client.RewindPlan) {
 			// A window of one timestamp would be taken for the name of one transaction.
-			if plan.Dependents = client.UndoDependents; p != nil && p.Earlier == 0 && plan.Filter.Until == plan.To+1 && !plan.Filter.Transaction.Given() {
+			if plan.Dependents = client.UndoDependents; p != nil && p.Earlier == 0 && plan.Filter.Until == plan.To+1 && !plan.Filter.ByID() {
 				plan.To--
 			}
 		})

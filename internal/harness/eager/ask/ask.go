@@ -118,13 +118,18 @@ func (c Client) txns(listing iter.Seq2[client.Transaction, error]) ([]eager.TxnR
 		if err != nil {
 			return nil, err
 		}
-		txn := eager.TxnReport{At: int64(t.At), Tag: t.Tag, User: t.User, Fate: eager.Fate(t.Fate.String())}
-		for _, w := range t.Writes {
-			if w.Span == nil {
-				txn.Writes = append(txn.Writes, eager.WriteReport{Key: c.key(w.Key), Version: Version(w.Version), InForce: w.InForce, Cause: int64(w.Cause.At)})
-			}
-		}
-		txns = append(txns, txn)
+		txns = append(txns, c.Report(t))
 	}
 	return txns, nil
+}
+
+// Report converts a transaction.
+func (c Client) Report(t client.Transaction) eager.TxnReport {
+	txn := eager.TxnReport{At: int64(t.At), Tag: t.Tag, User: t.User, Fate: eager.Fate(t.Fate.String())}
+	for _, w := range t.Writes {
+		if w.Span == nil {
+			txn.Writes = append(txn.Writes, eager.WriteReport{Key: c.key(w.Key), Version: Version(w.Version), InForce: w.InForce, Cause: int64(w.Cause.At)})
+		}
+	}
+	return txn
 }

@@ -29,6 +29,10 @@ func (j *judge) checkReads() error {
 			mismatch = j.compareChanges(r, keys)
 		case Activity:
 			mismatch = j.compareActivity(r, keys)
+		case Transactions:
+			if err := j.store.VerifyListing(r.Report.Txns, r.Spans, r.Since, r.At, r.Filter); err != nil {
+				mismatch = err.Error()
+			}
 		case Plan: // the replay has checked it
 		}
 		if mismatch != "" {

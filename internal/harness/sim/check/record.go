@@ -147,17 +147,18 @@ type Query int
 
 // The queries.
 const (
-	Get      Query = iota // Rows has one for each span, which is a Point
-	Scan                  // Rows has the live keys
-	Count                 // Count counts them
-	History               // Rows has the versions of one key, newest first
-	Diff                  // Changes has the keys that differ from what they held at Since
-	Plan                  // Report has what the rewind Of would do, or did
-	Activity              // Writes counts the versions after Since, by tag
+	Get          Query = iota // Rows has one for each span, which is a Point
+	Scan                      // Rows has the live keys
+	Count                     // Count counts them
+	History                   // Rows has the versions of one key, newest first
+	Diff                      // Changes has the keys that differ from what they held at Since
+	Plan                      // Report has what the rewind Of would do, or did
+	Activity                  // Writes counts the versions after Since, by tag
+	Transactions              // Report.Txns has those after Since that Filter chooses
 )
 
 func (q Query) String() string {
-	return [...]string{"get", "scan", "count", "history", "diff", "plan", "activity"}[q]
+	return [...]string{"get", "scan", "count", "history", "diff", "plan", "activity", "transactions"}[q]
 }
 
 // Row is a key and one of its versions.
@@ -181,6 +182,7 @@ type Read struct {
 	AsOf    int64
 	Since   int64
 	Of      *Rewind
+	Filter  eager.Filter
 	Limit   int
 	Reverse bool
 	// Pin is a pin that the reader believes to cover the read.

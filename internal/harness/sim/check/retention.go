@@ -11,7 +11,7 @@ func (r *Record) horizon(c *Call) int64 { return c.Clock - r.Retention }
 
 // oldest returns the earliest timestamp that a read needs, or 0 if it needs only the present.
 func (r *Read) oldest() int64 {
-	if r.Query == Diff || r.Query == Plan || r.Query == Activity {
+	if r.Query == Diff || r.Query == Plan || r.Query == Activity || r.Query == Transactions {
 		return r.Since
 	}
 	return r.AsOf

@@ -1,0 +1,44 @@
+package auth
+
+import (
+	"slices"
+
+	"github.com/ebbkv/ebb/internal/base/keys"
+	"github.com/ebbkv/ebb/internal/base/pb"
+)
+
+func init() { allow[pb.Request_PutTransactionList](rule{check: checkPutTransactionList}) }
+
+// checkPutTransactionList lets whoever may preview or start some rewind store a list. Using it takes the rights of that rewind.
+func checkPutTransactionList(u *User, req *pb.Request) error {
+	spans := req.GetPutTransactionList().GetSpans()
+	if u.Can(pb.Grant_REWIND, spans...) {
+		return nil
+	}
+	return u.Need(pb.Grant_HISTORY, spans...)
+}
+
+// passPreview passes on a preview if u may read the history of the keys that it leaves, since a listing of transactions
+// shows their writes there. The keys that the cluster always leaves are not u's choice, so u needs no right over
+// them. The listing then lacks those writes.
+func passPreview(u *User, p *pb.PreviewRewind, node asker) (*pb.Response, error) {
+	hidden := keys.Subtract(keys.Normalize(slices.Clone(p.GetLeave())), u.spans[pb.Grant_HISTORY])
+	if len(hidden) == 0 {
+		return node.pass()
+	}
+	policy, err := node.ask(&pb.Request{Op: &pb.Request_GetPolicy{GetPolicy: &pb.GetPolicy{}}})
+	if err == nil {
+		err = u.Need(pb.Grant_HISTORY, keys.Subtract(hidden, keys.AlwaysLeft(policy.GetPolicy().GetSettings().GetAlwaysLeave()))...)
+	}
+	if err != nil {
+		return nil, err
+	}
+	resp, err := node.pass()
+	resp = resp.CloneVT()
+	for _, t := range resp.GetPreview().GetTransactions() {
+		t.Writes = slices.DeleteFunc(t.Writes, func(w *pb.ListedWrite) bool {
+			return keys.Has(hidden, w.Key) || w.Span && keys.Meet(hidden, []*pb.Span{{Start: w.Key, End: w.End}})
+		})
+	}
+	return resp, err
+}
