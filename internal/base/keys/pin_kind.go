@@ -7,18 +7,19 @@ import (
 	"github.com/ebbkv/ebb/internal/base/pb"
 )
 
-// The kinds of pin. Scans, previews, rewinds and named feeds take their own, whose names start with the kind and a slash.
+// The kinds of pin. Scans, previews, rewinds, named feeds and backups take their own, whose names start with the kind and a slash.
 const (
 	ScanPin    = "scan"
 	PreviewPin = "preview"
 	RewindPin  = "rewind"
 	FeedPin    = "change-feed"
+	BackupPin  = "backup-job"
 	NamedPin   = "named"
 )
 
 // PinKind returns the kind of the pin with some name.
 func PinKind(name string) string {
-	if kind, _, found := strings.Cut(name, "/"); found && (kind == ScanPin || kind == PreviewPin || kind == RewindPin || kind == FeedPin) {
+	if kind, _, found := strings.Cut(name, "/"); found && (kind == ScanPin || kind == PreviewPin || kind == RewindPin || kind == FeedPin || kind == BackupPin) {
 		return kind
 	}
 	return NamedPin

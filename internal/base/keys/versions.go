@@ -11,8 +11,11 @@ const MaxPartitions = 64
 
 func checkVersions(q *pb.VersionsQuery, at int64) error {
 	narrowed := q.Filter != nil || q.After != nil || q.Before != nil || q.Partition != nil
-	if q.Copy && (narrowed || q.Previous || q.NoValues) || q.Unchanged && !q.Copy {
-		return invalid("a copy lists whole versions and leaves none out, and only a copy lists unchanged keys")
+	if q.Copy && (narrowed || q.Previous || q.NoValues) || (q.Unchanged || q.Receipts) && !q.Copy {
+		return invalid("a copy lists whole versions and leaves none out, and only a copy lists unchanged keys or receipts")
+	}
+	if r := q.FromReceipt; r != nil && len(r.Id) != HashBytes {
+		return invalid("the receipt to go on from has a malformed id")
 	}
 	return cmp.Or(checkPast(q.From, at), checkTime(q.UpTo), CheckFilter(q.Filter), CheckPartition(q.Partition))
 }

@@ -21,7 +21,7 @@ const backupSlack = time.Minute
 
 // Age returns how old the job's newest backup is, in microseconds. Until it has one, that counts from when it was asked for.
 func (j *BackupJob) Age(now int64) int64 {
-	for _, since := range []int64{j.GetChain().GetNewest().GetAt(), j.Scheduled, j.Run.GetStarted()} {
+	for _, since := range []int64{j.Latest, j.Scheduled, j.Run.GetStarted()} {
 		if since != 0 {
 			return max(0, now-since)
 		}
@@ -29,10 +29,10 @@ func (j *BackupJob) Age(now int64) int64 {
 	return 0
 }
 
-// Late reports whether a job has a schedule and has fallen behind it. A full backup may take many periods, and is not late while it makes progress.
+// Late reports whether a job has a schedule and has fallen behind it. The first backup may take many periods, and is not late while it makes progress.
 func (j *BackupJob) Late(now int64) bool {
 	slack := backupSlack.Microseconds()
-	if id := j.Run.GetId(); id != nil && id.IsFull() && j.Error == "" && now-j.Run.Progressed < slack {
+	if j.Latest == 0 && j.Run != nil && j.Error == "" && now-j.Run.Progressed < slack {
 		return false
 	}
 	return j.Every > 0 && j.Age(now) > 2*j.Every+slack

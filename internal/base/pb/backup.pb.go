@@ -391,7 +391,7 @@ type BackupChain struct {
 	Increments uint64 `protobuf:"varint,3,opt,name=increments,proto3" json:"increments,omitempty"`
 	// The size of its data files.
 	Bytes uint64 `protobuf:"varint,4,opt,name=bytes,proto3" json:"bytes,omitempty"`
-	// Only in an answer: why the newest manifest cannot be read. The other fields but newest are then unknown.
+	// Only in an answer: why the newest manifest cannot be read. The other fields then come from the latest that can, if any.
 	Damage        string `protobuf:"bytes,5,opt,name=damage,proto3" json:"damage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -733,7 +733,11 @@ type BackupJob struct {
 	// Rises whenever the job gets a coordinator, which tells apart two on one node.
 	Takeovers uint64 `protobuf:"varint,14,opt,name=takeovers,proto3" json:"takeovers,omitempty"`
 	// Why the present backup is held up, or why the last one failed.
-	Error         string `protobuf:"bytes,15,opt,name=error,proto3" json:"error,omitempty"`
+	Error string `protobuf:"bytes,15,opt,name=error,proto3" json:"error,omitempty"`
+	// A full backup that has made way for run, which is an increment of the chain before.
+	Paused *BackupRun `protobuf:"bytes,16,opt,name=paused,proto3" json:"paused,omitempty"`
+	// The latest moment that can be restored. Just after a full backup, that is still in the chain before.
+	Latest        int64 `protobuf:"varint,17,opt,name=latest,proto3" json:"latest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -871,6 +875,20 @@ func (x *BackupJob) GetError() string {
 		return x.Error
 	}
 	return ""
+}
+
+func (x *BackupJob) GetPaused() *BackupRun {
+	if x != nil {
+		return x.Paused
+	}
+	return nil
+}
+
+func (x *BackupJob) GetLatest() int64 {
+	if x != nil {
+		return x.Latest
+	}
+	return 0
 }
 
 type BackupRun struct {
@@ -1467,7 +1485,9 @@ type RestoreProgress struct {
 	Replicas     uint64 `protobuf:"varint,5,opt,name=replicas,proto3" json:"replicas,omitempty"`
 	ReplicasDone uint64 `protobuf:"varint,6,opt,name=replicas_done,json=replicasDone,proto3" json:"replicas_done,omitempty"`
 	// Read from the destination, by all nodes together.
-	Bytes         uint64 `protobuf:"varint,7,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	Bytes uint64 `protobuf:"varint,7,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	// Why some node is waiting for the store.
+	Trouble       string `protobuf:"bytes,8,opt,name=trouble,proto3" json:"trouble,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1549,6 +1569,13 @@ func (x *RestoreProgress) GetBytes() uint64 {
 		return x.Bytes
 	}
 	return 0
+}
+
+func (x *RestoreProgress) GetTrouble() string {
+	if x != nil {
+		return x.Trouble
+	}
+	return ""
 }
 
 // RestoreSource tells a founder what to fill its replicas with.
@@ -1763,7 +1790,7 @@ const file_backup_proto_rawDesc = "" +
 	"\n" +
 	"MetaRecord\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value\"\xc8\x03\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\"\x8b\x04\n" +
 	"\tBackupJob\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12\x14\n" +
 	"\x05every\x18\x02 \x01(\x03R\x05every\x12\x1d\n" +
@@ -1782,7 +1809,9 @@ const file_backup_proto_rawDesc = "" +
 	"\x03run\x18\f \x01(\v2\x11.ebb.v1.BackupRunR\x03run\x12 \n" +
 	"\vcoordinator\x18\r \x01(\rR\vcoordinator\x12\x1c\n" +
 	"\ttakeovers\x18\x0e \x01(\x04R\ttakeovers\x12\x14\n" +
-	"\x05error\x18\x0f \x01(\tR\x05error\"\xae\x02\n" +
+	"\x05error\x18\x0f \x01(\tR\x05error\x12)\n" +
+	"\x06paused\x18\x10 \x01(\v2\x11.ebb.v1.BackupRunR\x06paused\x12\x16\n" +
+	"\x06latest\x18\x11 \x01(\x03R\x06latest\"\xae\x02\n" +
 	"\tBackupRun\x12\x18\n" +
 	"\astarted\x18\x01 \x01(\x03R\astarted\x12\x1e\n" +
 	"\n" +
@@ -1835,7 +1864,7 @@ const file_backup_proto_rawDesc = "" +
 	"\x04init\x18\x01 \x01(\v2\f.ebb.v1.InitR\x04init\x12\x10\n" +
 	"\x03url\x18\x02 \x01(\tR\x03url\x12\x0e\n" +
 	"\x02at\x18\x03 \x01(\x03R\x02at\x12\x17\n" +
-	"\aby_date\x18\x04 \x01(\bR\x06byDate\"\xbb\x01\n" +
+	"\aby_date\x18\x04 \x01(\bR\x06byDate\"\xd5\x01\n" +
 	"\x0fRestoreProgress\x12\x12\n" +
 	"\x04done\x18\x01 \x01(\bR\x04done\x12\x0e\n" +
 	"\x02at\x18\x02 \x01(\x03R\x02at\x12\x12\n" +
@@ -1843,7 +1872,8 @@ const file_backup_proto_rawDesc = "" +
 	"\busers_at\x18\x04 \x01(\x03R\ausersAt\x12\x1a\n" +
 	"\breplicas\x18\x05 \x01(\x04R\breplicas\x12#\n" +
 	"\rreplicas_done\x18\x06 \x01(\x04R\freplicasDone\x12\x14\n" +
-	"\x05bytes\x18\a \x01(\x04R\x05bytes\"\x93\x01\n" +
+	"\x05bytes\x18\a \x01(\x04R\x05bytes\x12\x18\n" +
+	"\atrouble\x18\b \x01(\tR\atrouble\"\x93\x01\n" +
 	"\rRestoreSource\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12 \n" +
 	"\x02id\x18\x02 \x01(\v2\x10.ebb.v1.BackupIDR\x02id\x12\x0e\n" +
@@ -1916,26 +1946,27 @@ var file_backup_proto_depIdxs = []int32{
 	9,  // 14: ebb.v1.BackupBlock.records:type_name -> ebb.v1.MetaRecord
 	5,  // 15: ebb.v1.BackupJob.chain:type_name -> ebb.v1.BackupChain
 	11, // 16: ebb.v1.BackupJob.run:type_name -> ebb.v1.BackupRun
-	2,  // 17: ebb.v1.BackupRun.id:type_name -> ebb.v1.BackupID
-	22, // 18: ebb.v1.BackupRun.pinned:type_name -> ebb.v1.Pinned
-	1,  // 19: ebb.v1.SetBackup.action:type_name -> ebb.v1.SetBackup.Action
-	10, // 20: ebb.v1.BackupJobs.jobs:type_name -> ebb.v1.BackupJob
-	2,  // 21: ebb.v1.WriteBackup.id:type_name -> ebb.v1.BackupID
-	25, // 22: ebb.v1.WriteBackup.span:type_name -> ebb.v1.Span
-	2,  // 23: ebb.v1.InspectBackup.manifest:type_name -> ebb.v1.BackupID
-	6,  // 24: ebb.v1.InspectBackup.verify:type_name -> ebb.v1.BackupFile
-	5,  // 25: ebb.v1.BackupInspection.chains:type_name -> ebb.v1.BackupChain
-	4,  // 26: ebb.v1.BackupInspection.manifest:type_name -> ebb.v1.BackupManifest
-	29, // 27: ebb.v1.Restore.init:type_name -> ebb.v1.Init
-	2,  // 28: ebb.v1.RestoreSource.id:type_name -> ebb.v1.BackupID
-	30, // 29: ebb.v1.RestoreSource.freezes:type_name -> ebb.v1.Freeze
-	0,  // 30: ebb.v1.BackupIndex.Entry.kind:type_name -> ebb.v1.BackupIndex.Kind
-	25, // 31: ebb.v1.BackupIndex.Entry.span:type_name -> ebb.v1.Span
-	32, // [32:32] is the sub-list for method output_type
-	32, // [32:32] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	11, // 17: ebb.v1.BackupJob.paused:type_name -> ebb.v1.BackupRun
+	2,  // 18: ebb.v1.BackupRun.id:type_name -> ebb.v1.BackupID
+	22, // 19: ebb.v1.BackupRun.pinned:type_name -> ebb.v1.Pinned
+	1,  // 20: ebb.v1.SetBackup.action:type_name -> ebb.v1.SetBackup.Action
+	10, // 21: ebb.v1.BackupJobs.jobs:type_name -> ebb.v1.BackupJob
+	2,  // 22: ebb.v1.WriteBackup.id:type_name -> ebb.v1.BackupID
+	25, // 23: ebb.v1.WriteBackup.span:type_name -> ebb.v1.Span
+	2,  // 24: ebb.v1.InspectBackup.manifest:type_name -> ebb.v1.BackupID
+	6,  // 25: ebb.v1.InspectBackup.verify:type_name -> ebb.v1.BackupFile
+	5,  // 26: ebb.v1.BackupInspection.chains:type_name -> ebb.v1.BackupChain
+	4,  // 27: ebb.v1.BackupInspection.manifest:type_name -> ebb.v1.BackupManifest
+	29, // 28: ebb.v1.Restore.init:type_name -> ebb.v1.Init
+	2,  // 29: ebb.v1.RestoreSource.id:type_name -> ebb.v1.BackupID
+	30, // 30: ebb.v1.RestoreSource.freezes:type_name -> ebb.v1.Freeze
+	0,  // 31: ebb.v1.BackupIndex.Entry.kind:type_name -> ebb.v1.BackupIndex.Kind
+	25, // 32: ebb.v1.BackupIndex.Entry.span:type_name -> ebb.v1.Span
+	33, // [33:33] is the sub-list for method output_type
+	33, // [33:33] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_backup_proto_init() }

@@ -44,6 +44,10 @@ type VersionsQuery struct {
 	Copy bool `protobuf:"varint,5,opt,name=copy,proto3" json:"copy,omitempty"`
 	// With copy, also lists what every key held as of from. That makes a full copy, and not an increment.
 	Unchanged bool `protobuf:"varint,6,opt,name=unchanged,proto3" json:"unchanged,omitempty"`
+	// With copy, lists the receipts of idempotency keys in place of versions and span deletes.
+	Receipts bool `protobuf:"varint,240,opt,name=receipts,proto3" json:"receipts,omitempty"`
+	// Continues a page that had unfinished_receipt. The spans must be that receipt's anchor alone.
+	FromReceipt *KeyReceipt `protobuf:"bytes,241,opt,name=from_receipt,json=fromReceipt,proto3" json:"from_receipt,omitempty"`
 	// The writes that the filter chooses. It chooses no rewind's version, and its transaction is not tested.
 	Filter *Filter `protobuf:"bytes,7,opt,name=filter,proto3" json:"filter,omitempty"`
 	// Those of the commits that sort after one, or before one.
@@ -124,6 +128,20 @@ func (x *VersionsQuery) GetUnchanged() bool {
 		return x.Unchanged
 	}
 	return false
+}
+
+func (x *VersionsQuery) GetReceipts() bool {
+	if x != nil {
+		return x.Receipts
+	}
+	return false
+}
+
+func (x *VersionsQuery) GetFromReceipt() *KeyReceipt {
+	if x != nil {
+		return x.FromReceipt
+	}
+	return nil
 }
 
 func (x *VersionsQuery) GetFilter() *Filter {
@@ -286,8 +304,12 @@ type VersionsResult struct {
 	// The same query of that key alone, with up_to, lists them. PageResult.resume is already past the key.
 	UnfinishedKey []byte `protobuf:"bytes,3,opt,name=unfinished_key,json=unfinishedKey,proto3" json:"unfinished_key,omitempty"`
 	UnfinishedAt  int64  `protobuf:"varint,4,opt,name=unfinished_at,json=unfinishedAt,proto3" json:"unfinished_at,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// By anchor.
+	Receipts []*KeyReceipt `protobuf:"bytes,240,rep,name=receipts,proto3" json:"receipts,omitempty"`
+	// If set, this receipt and the later ones of its anchor have not been listed. PageResult.resume is already past the anchor.
+	UnfinishedReceipt *KeyReceipt `protobuf:"bytes,241,opt,name=unfinished_receipt,json=unfinishedReceipt,proto3" json:"unfinished_receipt,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *VersionsResult) Reset() {
@@ -346,6 +368,20 @@ func (x *VersionsResult) GetUnfinishedAt() int64 {
 		return x.UnfinishedAt
 	}
 	return 0
+}
+
+func (x *VersionsResult) GetReceipts() []*KeyReceipt {
+	if x != nil {
+		return x.Receipts
+	}
+	return nil
+}
+
+func (x *VersionsResult) GetUnfinishedReceipt() *KeyReceipt {
+	if x != nil {
+		return x.UnfinishedReceipt
+	}
+	return nil
 }
 
 // KeyVersion is a version with all that is stored about it. Version and mvcc.Stored describe the fields.
@@ -638,14 +674,16 @@ var File_versions_proto protoreflect.FileDescriptor
 
 const file_versions_proto_rawDesc = "" +
 	"\n" +
-	"\x0eversions.proto\x12\x06ebb.v1\x1a\ffilter.proto\"\xce\x02\n" +
+	"\x0eversions.proto\x12\x06ebb.v1\x1a\ffilter.proto\x1a\x11idempotency.proto\"\xa3\x03\n" +
 	"\rVersionsQuery\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x03R\x04from\x12\x13\n" +
 	"\x05up_to\x18\x02 \x01(\x03R\x04upTo\x12\x1a\n" +
 	"\bprevious\x18\x03 \x01(\bR\bprevious\x12\x1b\n" +
 	"\tno_values\x18\x04 \x01(\bR\bnoValues\x12\x12\n" +
 	"\x04copy\x18\x05 \x01(\bR\x04copy\x12\x1c\n" +
-	"\tunchanged\x18\x06 \x01(\bR\tunchanged\x12&\n" +
+	"\tunchanged\x18\x06 \x01(\bR\tunchanged\x12\x1b\n" +
+	"\breceipts\x18\xf0\x01 \x01(\bR\breceipts\x126\n" +
+	"\ffrom_receipt\x18\xf1\x01 \x01(\v2\x12.ebb.v1.KeyReceiptR\vfromReceipt\x12&\n" +
 	"\x06filter\x18\a \x01(\v2\x0e.ebb.v1.FilterR\x06filter\x12&\n" +
 	"\x05after\x18\b \x01(\v2\x10.ebb.v1.CommitIDR\x05after\x12(\n" +
 	"\x06before\x18\t \x01(\v2\x10.ebb.v1.CommitIDR\x06before\x12/\n" +
@@ -658,12 +696,14 @@ const file_versions_proto_rawDesc = "" +
 	"\tPartition\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\rR\x05count\x12\x15\n" +
-	"\x06by_key\x18\x03 \x01(\bR\x05byKey\"\xc6\x01\n" +
+	"\x06by_key\x18\x03 \x01(\bR\x05byKey\"\xbb\x02\n" +
 	"\x0eVersionsResult\x12.\n" +
 	"\bversions\x18\x01 \x03(\v2\x12.ebb.v1.KeyVersionR\bversions\x128\n" +
 	"\rdeleted_spans\x18\x02 \x03(\v2\x13.ebb.v1.DeletedSpanR\fdeletedSpans\x12%\n" +
 	"\x0eunfinished_key\x18\x03 \x01(\fR\runfinishedKey\x12#\n" +
-	"\runfinished_at\x18\x04 \x01(\x03R\funfinishedAt\"\xf4\x03\n" +
+	"\runfinished_at\x18\x04 \x01(\x03R\funfinishedAt\x12/\n" +
+	"\breceipts\x18\xf0\x01 \x03(\v2\x12.ebb.v1.KeyReceiptR\breceipts\x12B\n" +
+	"\x12unfinished_receipt\x18\xf1\x01 \x01(\v2\x12.ebb.v1.KeyReceiptR\x11unfinishedReceipt\"\xf4\x03\n" +
 	"\n" +
 	"KeyVersion\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x0e\n" +
@@ -716,22 +756,26 @@ var file_versions_proto_goTypes = []any{
 	(*VersionsResult)(nil), // 3: ebb.v1.VersionsResult
 	(*KeyVersion)(nil),     // 4: ebb.v1.KeyVersion
 	(*DeletedSpan)(nil),    // 5: ebb.v1.DeletedSpan
-	(*Filter)(nil),         // 6: ebb.v1.Filter
+	(*KeyReceipt)(nil),     // 6: ebb.v1.KeyReceipt
+	(*Filter)(nil),         // 7: ebb.v1.Filter
 }
 var file_versions_proto_depIdxs = []int32{
-	6, // 0: ebb.v1.VersionsQuery.filter:type_name -> ebb.v1.Filter
-	1, // 1: ebb.v1.VersionsQuery.after:type_name -> ebb.v1.CommitID
-	1, // 2: ebb.v1.VersionsQuery.before:type_name -> ebb.v1.CommitID
-	2, // 3: ebb.v1.VersionsQuery.partition:type_name -> ebb.v1.Partition
-	4, // 4: ebb.v1.VersionsResult.versions:type_name -> ebb.v1.KeyVersion
-	5, // 5: ebb.v1.VersionsResult.deleted_spans:type_name -> ebb.v1.DeletedSpan
-	4, // 6: ebb.v1.KeyVersion.previous:type_name -> ebb.v1.KeyVersion
-	4, // 7: ebb.v1.DeletedSpan.by:type_name -> ebb.v1.KeyVersion
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	6,  // 0: ebb.v1.VersionsQuery.from_receipt:type_name -> ebb.v1.KeyReceipt
+	7,  // 1: ebb.v1.VersionsQuery.filter:type_name -> ebb.v1.Filter
+	1,  // 2: ebb.v1.VersionsQuery.after:type_name -> ebb.v1.CommitID
+	1,  // 3: ebb.v1.VersionsQuery.before:type_name -> ebb.v1.CommitID
+	2,  // 4: ebb.v1.VersionsQuery.partition:type_name -> ebb.v1.Partition
+	4,  // 5: ebb.v1.VersionsResult.versions:type_name -> ebb.v1.KeyVersion
+	5,  // 6: ebb.v1.VersionsResult.deleted_spans:type_name -> ebb.v1.DeletedSpan
+	6,  // 7: ebb.v1.VersionsResult.receipts:type_name -> ebb.v1.KeyReceipt
+	6,  // 8: ebb.v1.VersionsResult.unfinished_receipt:type_name -> ebb.v1.KeyReceipt
+	4,  // 9: ebb.v1.KeyVersion.previous:type_name -> ebb.v1.KeyVersion
+	4,  // 10: ebb.v1.DeletedSpan.by:type_name -> ebb.v1.KeyVersion
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_versions_proto_init() }
@@ -740,6 +784,7 @@ func file_versions_proto_init() {
 		return
 	}
 	file_filter_proto_init()
+	file_idempotency_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

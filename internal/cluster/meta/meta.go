@@ -100,9 +100,10 @@ func Below(key string) Option {
 }
 
 type listing struct {
-	span    *pb.Span
-	limit   int // 0 for none
-	reverse bool
+	span     *pb.Span
+	limit    int // 0 for none
+	reverse  bool
+	keysOnly bool
 }
 
 func newListing(prefix string, opts []Option) listing {
@@ -131,7 +132,7 @@ func (tx *Tx) Peek(key string) (Entry, error) {
 func (tx *Tx) scan(l listing) ([]Entry, error) {
 	var entries []Entry
 	for span := l.span; keys.Below(span.Start, span.End); {
-		page := &pb.Page{Spans: []*pb.Span{span}, At: tx.at, Query: &pb.Page_Rows{Rows: &pb.RowsQuery{Reverse: l.reverse}}}
+		page := &pb.Page{Spans: []*pb.Span{span}, At: tx.at, Query: &pb.Page_Rows{Rows: &pb.RowsQuery{Reverse: l.reverse, KeysOnly: l.keysOnly}}}
 		if l.limit > 0 {
 			page.Limit = uint64(l.limit - len(entries))
 		}

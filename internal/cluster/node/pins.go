@@ -85,6 +85,9 @@ func (m *member) dropPin(ctx context.Context, req *pb.Request, drop *pb.DropPin)
 }
 
 func checkPinName(name string) error {
+	if keys.PinKind(name) == keys.BackupPin {
+		return pb.Errorf(pb.Code_INVALID, "pins named %s/… belong to backups; `ebb backup stop` releases one", keys.BackupPin)
+	}
 	if strings.HasPrefix(name, meta.FeedPinPrefix) {
 		return pb.Errorf(pb.Code_INVALID, "pins named %s… belong to named feeds; `ebb feeds remove` releases one", meta.FeedPinPrefix)
 	}

@@ -154,6 +154,9 @@ type timeMapper struct{}
 func (timeMapper) MapPointKey(key sstable.InternalKey, _ []byte) (sstable.BlockInterval, error) {
 	_, at, ok := splitVersion(key.UserKey)
 	if !ok {
+		at, ok = receiptTime(key.UserKey)
+	}
+	if !ok {
 		return sstable.BlockInterval{}, nil
 	}
 	return sstable.BlockInterval{Lower: uint64(at), Upper: uint64(at) + 1}, nil

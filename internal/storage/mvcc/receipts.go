@@ -47,6 +47,14 @@ func decodeReceipt(key, value []byte) *pb.KeyReceipt {
 	}
 }
 
+// receiptTime returns the timestamp in a Pebble key, if that is a receipt's.
+func receiptTime(key []byte) (at int64, ok bool) {
+	if len(key) < receiptSuffixBytes+2 || key[0] != regionReceipts || key[len(key)-1] != receiptSuffixBytes {
+		return 0, false
+	}
+	return int64(^binary.BigEndian.Uint64(key[len(key)-suffixBytes:])), true
+}
+
 // receiptBounds returns the Pebble keys that enclose the receipts whose anchors are in a span.
 func receiptBounds(span *pb.Span) (lower, upper []byte) { return regionBounds(regionReceipts, span) }
 
@@ -85,14 +93,29 @@ func receiptAt(it *pebble.Iterator) (*pb.KeyReceipt, error) {
 // EachReceipt visits the receipts whose anchors are in a span, in order, until visit returns false. A receipt is valid only
 // during its visit. A pass starts with from nil. If it was stopped, it can go on from resume, with the receipt that stopped it.
 func (r *Reader) EachReceipt(span *pb.Span, from []byte, visit func(*pb.KeyReceipt) bool) (resume []byte, err error) {
-	if r.view.Space != User {
-		return nil, nil
-	}
 	lower, upper := receiptBounds(span)
 	if from != nil {
 		lower = from
 	}
-	it, err := r.clone(lower, upper)
+	return r.eachReceipt(&pebble.IterOptions{LowerBound: lower, UpperBound: upper}, visit)
+}
+
+// EachReceiptBetween is EachReceipt for those decided after one timestamp and up to another. It skips the blocks that have
+// none, but may still visit others. Unless from is nil, it starts with that receipt of the span's first key.
+func (r *Reader) EachReceiptBetween(span *pb.Span, from *pb.KeyReceipt, after, upTo int64, visit func(*pb.KeyReceipt) bool) error {
+	lower, upper := receiptBounds(span)
+	if from != nil {
+		lower = appendReceiptKey(nil, span.Start, from.Id, from.At)
+	}
+	_, err := r.eachReceipt(&pebble.IterOptions{LowerBound: lower, UpperBound: upper, PointKeyFilters: timeFilter(after, upTo)}, visit)
+	return err
+}
+
+func (r *Reader) eachReceipt(options *pebble.IterOptions, visit func(*pb.KeyReceipt) bool) (resume []byte, err error) {
+	if r.view.Space != User || !r.begin() {
+		return nil, r.key.err
+	}
+	it, err := r.it.Clone(pebble.CloneOptions{IterOptions: options})
 	if err != nil {
 		return nil, err
 	}

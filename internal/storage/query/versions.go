@@ -21,6 +21,9 @@ func (p *page) versions(q *pb.VersionsQuery) error {
 	if err := p.reader.Readable(q.From); err != nil {
 		return err
 	}
+	if q.Receipts {
+		return p.receipts(q)
+	}
 	l := versionsPage{p, q, new(pb.VersionsResult)}
 	// A page that continues a key has no span deletes, since the page that began the key had them.
 	if q.Copy && q.UpTo == 0 {
