@@ -15,7 +15,7 @@ const (
 	Conflict
 	// Storage is a read off the loop, with its wait for a worker and for the budget.
 	Storage
-	// Confirmation is a read's wait for its echo.
+	// Confirmation is a read's wait for its echo, or a write's for its first round.
 	Confirmation
 	// Replication is a command's wait to be proposed, synced by a majority and applied.
 	Replication
