@@ -87,8 +87,8 @@ func (o *options) validate(args []string) error {
 	switch {
 	case len(args) > 0:
 		return fmt.Errorf("unexpected argument %q", args[0])
-	case o.nodes < 5 || o.nodes > 100:
-		return errors.New("--nodes must be from 5 to 100")
+	case o.nodes < 3 || o.nodes > 100:
+		return errors.New("--nodes must be from 3 to 100")
 	case o.ranges < 1 || o.ranges > 10_000:
 		return errors.New("--ranges must be from 1 to 10000")
 	case o.rate < 1 || o.rate > 1e6:

@@ -40,7 +40,7 @@ func init() {
 			{"cluster/node.instant", "err == nil && !small", "!small"}, {"cluster/node.instant", "return at, nil", "return at, err"},
 		}},
 		{name: "rounds: waiting for a dead relay", scenario: "TestWritesGoOnBesideDeadNodes", edits: []edit{
-			{"cluster/timekeep.route", "width++", ""},
+			{"cluster/timekeep.route", "rank < width", "rank < 1"},
 		}},
 		{name: "rounds: joining one that has left", unit: "TestWriteDoesNotJoinARoundThatHasLeft", edits: []edit{
 			{"cluster/timekeep.want", "a.sent + 1", "a.heard + 1"},

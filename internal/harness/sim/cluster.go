@@ -108,6 +108,9 @@ func (c *cluster) found() {
 	if err := c.admin.client.Init(ctx, client.InitOptions{SplitKeys: toBytes(c.splitKeys), Settings: c.settings}); err != nil {
 		c.fail("no progress", "init: %v", err)
 	}
+	for _, m := range c.machines { // one without replicas sends no packet that would show its id
+		m.id = m.registered().GetId()
+	}
 	c.eventually("the first write", func() error { return c.admin.writeEverywhere() })
 	if c.firstWrite = c.commits[0]; c.counts["log syncs"] == 0 {
 		c.fail("simulator", "the Raft log is not in %s, so no fault would reach it", logDir)

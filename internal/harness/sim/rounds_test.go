@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/harness/eager"
 	"github.com/ebbkv/ebb/internal/harness/sim/check"
@@ -74,9 +75,10 @@ func TestSideWithoutKeepersReadsAndDoesNotWrite(t *testing.T) {
 					current := a.get(0, k.slowKey)
 					k.require("a current read", &current.Call, check.OK)
 					k.require("a read of the past", &a.get(current.At-100_000, k.slowKey).Call, check.OK)
-					asOfNow := &check.Read{Query: check.Scan, Spans: points(k.slowKey)}
-					a.readAsOfNow(asOfNow)
-					k.require("a read as of now", &asOfNow.Call, check.OK)
+					asOfNow := &pb.Request{Op: &pb.Request_Instant{Instant: &pb.Instant{Spans: []*pb.Span{keys.Point([]byte(k.slowKey))}}}}
+					if resp := a.ask(k.slow, asOfNow); resp.At < current.At {
+						k.fail("scenario", "a read as of now is answered with %v", resp)
+					}
 					if resp := a.ask(k.slow, &pb.Request{Op: &pb.Request_Now{Now: &pb.Now{}}}); !strings.Contains(resp.Error.GetMessage(), "timekeepers") {
 						k.fail("scenario", "now is answered with %v", resp)
 					}

@@ -69,8 +69,10 @@ func NewNemesis(c *Cluster, seed uint64, clock func() time.Duration) *Nemesis {
 		{"pause", 1, (*lane).pause},
 		{"pause two", 2, (*lane).pause},
 		{"drain", 1, (*lane).drain},
-		{"decommission, and join afresh", 1, (*lane).decommission},
 	}}
+	if len(c.Endpoints()) > 3 { // or its replicas would have nowhere to go
+		n.lanes[0].kinds = append(n.lanes[0].kinds, fault{"decommission, and join afresh", 1, (*lane).decommission})
+	}
 	if c.volumes != nil {
 		n.lanes[0].kinds = append(n.lanes[0].kinds, powerFaults(len(c.volumes))...)
 	}
