@@ -120,7 +120,7 @@ func TestCheckPassesOnlyOnceARestoredKeeperIsInALaterEpoch(t *testing.T) {
 func TestEpochOpensThoughTheMetaRangeDiesWhileSealing(t *testing.T) {
 	play(t, steady(14), func(c *cluster) {
 		leader := c.having([]uint32{c.metaRoute().Leader})
-		down := append(slices.DeleteFunc(c.metaMachines(), func(m *machine) bool { return m == leader[0] })[:2], leader...)
+		down := slices.Concat(slices.DeleteFunc(c.metaMachines(), func(m *machine) bool { return m == leader[0] })[:2], leader)
 		silent := c.keepersOutsideMeta(1)
 		key := c.keyWithout(slices.Concat(down, silent))
 		c.powerOff(silent[0])

@@ -66,7 +66,7 @@ func TestRevertBesideAPausedMachineIsNoticedByTheKeepersClocks(t *testing.T) {
 	s := calm(12)
 	s.splitKeys = nil
 	play(t, s, func(c *cluster) {
-		c.driver.Sleep(10 * time.Second)
+		c.driver.Sleep(40 * time.Second) // until each node has read every keeper's clock
 		meta, holders := c.metaMachines(), c.replicasOf("a")
 		pair := slices.DeleteFunc(slices.Clone(holders), func(m *machine) bool { return slices.Contains(meta, m) })
 		if len(pair) < 2 {
