@@ -188,6 +188,13 @@ func (c *Client) StepClock(ctx context.Context, by time.Duration) (Clocks, error
 	return c.clocks(ctx, &pb.Request{Op: &pb.Request_StepClock{StepClock: &pb.StepClock{By: by.Microseconds()}}})
 }
 
+// AttestDates has dates in a span accepted again, on the caller's word that cluster time was right throughout it. If it was not, those
+// dates name the wrong writes. It fails with ErrConflict while the doubt lasts, and with ErrNotFound if none overlaps the span.
+func (c *Client) AttestDates(ctx context.Context, span Doubt) error {
+	_, err := c.ask(ctx, &pb.Request{Op: &pb.Request_AttestDates{AttestDates: &pb.Doubt{From: int64(span.From), To: int64(span.To)}}})
+	return err
+}
+
 func (c *Client) clocks(ctx context.Context, req *pb.Request) (Clocks, error) {
 	resp, err := c.ask(ctx, req)
 	if err != nil {

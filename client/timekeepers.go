@@ -1,6 +1,8 @@
 package client
 
 import (
+	"context"
+
 	"github.com/ebbkv/ebb/internal/base/pb"
 )
 
@@ -15,4 +17,14 @@ type Timekeepers struct {
 
 func timekeepersOf(e *pb.Epoch) Timekeepers {
 	return Timekeepers{Epoch: e.GetNumber(), Nodes: e.KeeperIDs(), Dated: e.GetDated()}
+}
+
+// ReplaceTimekeepers lets writes resume when too few timekeepers are left for the cluster to replace the others by itself.
+//
+// off must name every node that is down and has not been declared lost. The caller attests that those have stopped, and that no
+// running node has a restored disk that has yet to catch up. If that is untrue, a write may be stamped before an earlier one.
+// It fails with ErrConflict if a node in off answers, if another does not, or if the timekeepers in off are a quorum by themselves.
+func (c *Client) ReplaceTimekeepers(ctx context.Context, off []uint32) error {
+	_, err := c.ask(ctx, &pb.Request{Op: &pb.Request_ReplaceKeepers{ReplaceKeepers: &pb.ReplaceKeepers{Off: off}}})
+	return err
 }

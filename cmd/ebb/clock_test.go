@@ -38,6 +38,11 @@ func TestDatesStayRefusedFromWhenTheTimeWasWrong(t *testing.T) {
 	}
 	s.run("ebb get k --as-of %s", written).says("new")
 	s.eventually("ebb get k --as-of $(date -u +%FT%TZ)")
+
+	s.exits(2, "ebb clock attest 1 %s", s.now()).says("add --yes")
+	s.exits(2, "ebb clock attest yesterday now --yes").says("is not a timestamp")
+	s.run("ebb clock attest 1 %s --yes", s.now())
+	s.run("ebb get k --as-of=%s", dated.UTC().Format(time.RFC3339Nano))
 }
 
 func TestDatesAreRefusedWhileTheClocksDisagree(t *testing.T) {

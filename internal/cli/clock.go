@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"fmt"
+	"strconv"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -20,13 +21,7 @@ func clockCommand(a *app) *cobra.Command {
 		Example: `  ebb clock
   ebb clock step`,
 		Args: arguments(0, 0),
-		RunE: a.connected(func(ctx context.Context, _ []string) error {
-			clocks, err := a.client.Clocks(ctx)
-			if err != nil {
-				return err
-			}
-			return a.printClocks(clocks)
-		}),
+		RunE: a.connected(func(ctx context.Context, _ []string) error { return a.showClocks(ctx) }),
 	}
 	var yes bool
 	step := &cobra.Command{
@@ -39,8 +34,51 @@ Check first that they are right. Cluster time never steps back: it gives up one 
 		RunE:    a.connected(func(ctx context.Context, _ []string) error { return a.stepClock(ctx, yes) }),
 	}
 	step.Flags().BoolVarP(&yes, "yes", "y", false, "do not ask")
-	cmd.AddCommand(step)
+	cmd.AddCommand(step, attestCommand(a))
 	return cmd
+}
+
+func attestCommand(a *app) *cobra.Command {
+	var yes bool
+	cmd := &cobra.Command{
+		Use:   "attest FROM TO",
+		Short: "Have dates in a span that is in doubt accepted again",
+		Long: `Have dates in a span that is in doubt accepted again. FROM and TO are timestamps, as "ebb clock" lists them.
+
+Do this only if you know that cluster time was right throughout, and that it was the wall clocks that were wrong.
+Otherwise a read or a rewind to one of those dates will go to the wrong moment. It cannot be undone.`,
+		Example: "  ebb clock attest 1772366400000000 1772366520000000",
+		Args:    arguments(2, 2),
+		RunE: a.connected(func(ctx context.Context, args []string) error {
+			var bounds [2]client.Timestamp
+			for i, arg := range args {
+				n, err := strconv.ParseInt(arg, 10, 64)
+				if err != nil {
+					return usagef("%q is not a timestamp; `ebb clock` lists those of each span that is in doubt", arg)
+				}
+				bounds[i] = client.Timestamp(n)
+			}
+			span := client.Doubt{From: bounds[0], To: bounds[1]}
+			if err := a.takeWord(ctx, yes, fmt.Sprintf("dates may name the wrong moment unless cluster time was right %v", span), "Attest it?"); err != nil {
+				return err
+			}
+			if err := a.client.AttestDates(ctx, span); err != nil {
+				return err
+			}
+			a.done()
+			return a.showClocks(ctx)
+		}),
+	}
+	cmd.Flags().BoolVarP(&yes, "yes", "y", false, "do not ask")
+	return cmd
+}
+
+func (a *app) showClocks(ctx context.Context) error {
+	clocks, err := a.client.Clocks(ctx)
+	if err != nil {
+		return err
+	}
+	return a.printClocks(clocks)
 }
 
 func (a *app) stepClock(ctx context.Context, yes bool) error {

@@ -61,7 +61,8 @@ func statusJSON(s client.Status, feeds []client.NamedFeed) object {
 	return addSettings(object{
 		"healthy": len(problems) == 0, "problems": problems, "nodes": nodes, "now": s.Now, "earliest": s.Earliest, "pins": len(s.Policy.Pins),
 		"ranges": s.Ranges, "unavailable": s.Unavailable, "under_replicated": s.UnderReplicated, "cluster_version": s.ClusterVersion,
-		"feeds": result.Each(feeds, result.FeedOf),
+		"feeds":       result.Each(feeds, result.FeedOf),
+		"timekeepers": timekeepersJSON(s.Timekeepers),
 	}, s.Policy.Settings)
 }
 
@@ -89,6 +90,7 @@ func (a *app) printStatus(s client.Status, feeds []client.NamedFeed) error {
 	if len(feeds) > 0 {
 		t.row("Feeds", feedsSummary(feeds))
 	}
+	t.row("Timekeepers", describeTimekeepers(s.Timekeepers))
 	t.row("Version", fmt.Sprintf("cluster version %d", s.ClusterVersion))
 	t.row("Closed lag", view.Lag(all.Laggard))
 	if all.Markers > 0 {

@@ -80,14 +80,18 @@ func haveStopped(nodes []uint32) string {
 
 // attest gets the operator's word for something.
 func (a *app) attest(ctx context.Context, yes bool, word, question string) error {
-	const risk = "acknowledged writes may be lost unless "
+	return a.takeWord(ctx, yes, "acknowledged writes may be lost unless "+word, question)
+}
+
+// takeWord has the operator confirm the condition that a warning ends with.
+func (a *app) takeWord(ctx context.Context, yes bool, warning, question string) error {
 	switch {
 	case yes:
 		return nil
 	case !isTerminal(a.stdin):
-		return usagef("%s; if that is so, add --yes", risk+word)
+		return usagef("%s; if that is so, add --yes", warning)
 	}
-	return a.confirm(ctx, fmt.Sprintf("Take care: %s. %s", risk+word, question))
+	return a.confirm(ctx, fmt.Sprintf("Take care: %s. %s", warning, question))
 }
 
 func (a *app) trust(ctx context.Context, w client.Waiting, yes bool) error {

@@ -30,6 +30,12 @@ func init() {
 		{name: "epochs: passing the check before the keepers have changed", scenario: "TestCheckPassesOnlyOnceARestoredKeeperIsInALaterEpoch", edits: []edit{
 			{"cluster/control/rounds.go", "found = append(found, l.settleKeepers(ctx, l.likelyLive(records))...)", ""},
 		}},
+		{name: "epochs: overriding a whole quorum", scenario: "TestFourKeepersAreReplacedOnlyOnceOneIsLost", edits: []edit{
+			{"cluster/epoch.check", "excess > 0", "false"},
+		}},
+		{name: "epochs: overriding beside a node that may run", scenario: "TestOperatorReplacesThreeKeepers", edits: []edit{
+			{"cluster/epoch.check", "len(silent) > 0", "false"},
+		}},
 		{name: "revert: asking the keepers only after the election", scenario: "TestRevertBesideAPausedMachineIsNoticedByTheKeepersClocks", edits: []edit{
 			{"kv/store.noticeSilence", "s.cfg.NeighbourSilent()", ""}, {"cluster/epoch/reverts.go", "lead-before > lease.Duration", "lead-before > lease.Duration*1e6"},
 		}},

@@ -170,6 +170,8 @@ type Request struct {
 	//	*Request_SaveFeed
 	//	*Request_GetClocks
 	//	*Request_StepClock
+	//	*Request_ReplaceKeepers
+	//	*Request_AttestDates
 	//	*Request_ReadClock
 	Op            isRequest_Op `protobuf_oneof:"op"`
 	unknownFields protoimpl.UnknownFields
@@ -824,6 +826,24 @@ func (x *Request) GetStepClock() *StepClock {
 	return nil
 }
 
+func (x *Request) GetReplaceKeepers() *ReplaceKeepers {
+	if x != nil {
+		if x, ok := x.Op.(*Request_ReplaceKeepers); ok {
+			return x.ReplaceKeepers
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetAttestDates() *Doubt {
+	if x != nil {
+		if x, ok := x.Op.(*Request_AttestDates); ok {
+			return x.AttestDates
+		}
+	}
+	return nil
+}
+
 func (x *Request) GetReadClock() *ReadClock {
 	if x != nil {
 		if x, ok := x.Op.(*Request_ReadClock); ok {
@@ -1066,6 +1086,15 @@ type Request_StepClock struct {
 	StepClock *StepClock `protobuf:"bytes,91,opt,name=step_clock,json=stepClock,proto3,oneof"`
 }
 
+type Request_ReplaceKeepers struct {
+	ReplaceKeepers *ReplaceKeepers `protobuf:"bytes,130,opt,name=replace_keepers,json=replaceKeepers,proto3,oneof"`
+}
+
+type Request_AttestDates struct {
+	// Takes a span out of the doubts, on an operator's word that cluster time was right in it.
+	AttestDates *Doubt `protobuf:"bytes,131,opt,name=attest_dates,json=attestDates,proto3,oneof"`
+}
+
 type Request_ReadClock struct {
 	ReadClock *ReadClock `protobuf:"bytes,92,opt,name=read_clock,json=readClock,proto3,oneof"`
 }
@@ -1183,6 +1212,10 @@ func (*Request_SaveFeed) isRequest_Op() {}
 func (*Request_GetClocks) isRequest_Op() {}
 
 func (*Request_StepClock) isRequest_Op() {}
+
+func (*Request_ReplaceKeepers) isRequest_Op() {}
+
+func (*Request_AttestDates) isRequest_Op() {}
 
 func (*Request_ReadClock) isRequest_Op() {}
 
@@ -1961,11 +1994,11 @@ var File_service_proto protoreflect.FileDescriptor
 const file_service_proto_rawDesc = "" +
 	"\n" +
 	"\rservice.proto\x12\x06ebb.v1\x1a\vclock.proto\x1a\rcluster.proto\x1a\fcommit.proto\x1a\rcontrol.proto\x1a\n" +
-	"data.proto\x1a\vfeeds.proto\x1a\ffreeze.proto\x1a\frepair.proto\x1a\x11replication.proto\x1a\rrestart.proto\x1a\frewind.proto\x1a\x12transactions.proto\x1a\vusers.proto\"P\n" +
+	"data.proto\x1a\fepochs.proto\x1a\vfeeds.proto\x1a\ffreeze.proto\x1a\frepair.proto\x1a\x11replication.proto\x1a\rrestart.proto\x1a\frewind.proto\x1a\x12transactions.proto\x1a\vusers.proto\"P\n" +
 	"\x04Call\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\x06R\x06client\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x14\n" +
-	"\x05start\x18\x03 \x01(\x03R\x05start\"\xbe\x18\n" +
+	"\x05start\x18\x03 \x01(\x03R\x05start\"\xb7\x19\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\rR\x04node\x12\x18\n" +
@@ -2053,7 +2086,9 @@ const file_service_proto_rawDesc = "" +
 	"\n" +
 	"get_clocks\x18Z \x01(\v2\x11.ebb.v1.GetClocksH\x00R\tgetClocks\x122\n" +
 	"\n" +
-	"step_clock\x18[ \x01(\v2\x11.ebb.v1.StepClockH\x00R\tstepClock\x122\n" +
+	"step_clock\x18[ \x01(\v2\x11.ebb.v1.StepClockH\x00R\tstepClock\x12B\n" +
+	"\x0freplace_keepers\x18\x82\x01 \x01(\v2\x16.ebb.v1.ReplaceKeepersH\x00R\x0ereplaceKeepers\x123\n" +
+	"\fattest_dates\x18\x83\x01 \x01(\v2\r.ebb.v1.DoubtH\x00R\vattestDates\x122\n" +
 	"\n" +
 	"read_clock\x18\\ \x01(\v2\x11.ebb.v1.ReadClockH\x00R\treadClockB\x04\n" +
 	"\x02opJ\x04\b]\x10^\"\x80\f\n" +
@@ -2189,36 +2224,38 @@ var file_service_proto_goTypes = []any{
 	(*SaveFeed)(nil),              // 59: ebb.v1.SaveFeed
 	(*GetClocks)(nil),             // 60: ebb.v1.GetClocks
 	(*StepClock)(nil),             // 61: ebb.v1.StepClock
-	(*ReadClock)(nil),             // 62: ebb.v1.ReadClock
-	(*Error)(nil),                 // 63: ebb.v1.Error
-	(*Permit)(nil),                // 64: ebb.v1.Permit
-	(*GetResult)(nil),             // 65: ebb.v1.GetResult
-	(*TxnResult)(nil),             // 66: ebb.v1.TxnResult
-	(*PageResult)(nil),            // 67: ebb.v1.PageResult
-	(*PrepareResult)(nil),         // 68: ebb.v1.PrepareResult
-	(*CommitResult)(nil),          // 69: ebb.v1.CommitResult
-	(*Outcome)(nil),               // 70: ebb.v1.Outcome
-	(*HelloResult)(nil),           // 71: ebb.v1.HelloResult
-	(*LookupResult)(nil),          // 72: ebb.v1.LookupResult
-	(*Policy)(nil),                // 73: ebb.v1.Policy
-	(*Pin)(nil),                   // 74: ebb.v1.Pin
-	(*Status)(nil),                // 75: ebb.v1.Status
-	(*NodeStatus)(nil),            // 76: ebb.v1.NodeStatus
-	(*RangeList)(nil),             // 77: ebb.v1.RangeList
-	(*JoinResult)(nil),            // 78: ebb.v1.JoinResult
-	(*ReportResult)(nil),          // 79: ebb.v1.ReportResult
-	(*ControlResult)(nil),         // 80: ebb.v1.ControlResult
-	(*Job)(nil),                   // 81: ebb.v1.Job
-	(*JobList)(nil),               // 82: ebb.v1.JobList
-	(*PreviewResult)(nil),         // 83: ebb.v1.PreviewResult
-	(*StoredTransactionList)(nil), // 84: ebb.v1.StoredTransactionList
-	(*UserList)(nil),              // 85: ebb.v1.UserList
-	(*User)(nil),                  // 86: ebb.v1.User
-	(*FreezeList)(nil),            // 87: ebb.v1.FreezeList
-	(*FeedList)(nil),              // 88: ebb.v1.FeedList
-	(*Clocks)(nil),                // 89: ebb.v1.Clocks
-	(*ClockReading)(nil),          // 90: ebb.v1.ClockReading
-	(*Span)(nil),                  // 91: ebb.v1.Span
+	(*ReplaceKeepers)(nil),        // 62: ebb.v1.ReplaceKeepers
+	(*Doubt)(nil),                 // 63: ebb.v1.Doubt
+	(*ReadClock)(nil),             // 64: ebb.v1.ReadClock
+	(*Error)(nil),                 // 65: ebb.v1.Error
+	(*Permit)(nil),                // 66: ebb.v1.Permit
+	(*GetResult)(nil),             // 67: ebb.v1.GetResult
+	(*TxnResult)(nil),             // 68: ebb.v1.TxnResult
+	(*PageResult)(nil),            // 69: ebb.v1.PageResult
+	(*PrepareResult)(nil),         // 70: ebb.v1.PrepareResult
+	(*CommitResult)(nil),          // 71: ebb.v1.CommitResult
+	(*Outcome)(nil),               // 72: ebb.v1.Outcome
+	(*HelloResult)(nil),           // 73: ebb.v1.HelloResult
+	(*LookupResult)(nil),          // 74: ebb.v1.LookupResult
+	(*Policy)(nil),                // 75: ebb.v1.Policy
+	(*Pin)(nil),                   // 76: ebb.v1.Pin
+	(*Status)(nil),                // 77: ebb.v1.Status
+	(*NodeStatus)(nil),            // 78: ebb.v1.NodeStatus
+	(*RangeList)(nil),             // 79: ebb.v1.RangeList
+	(*JoinResult)(nil),            // 80: ebb.v1.JoinResult
+	(*ReportResult)(nil),          // 81: ebb.v1.ReportResult
+	(*ControlResult)(nil),         // 82: ebb.v1.ControlResult
+	(*Job)(nil),                   // 83: ebb.v1.Job
+	(*JobList)(nil),               // 84: ebb.v1.JobList
+	(*PreviewResult)(nil),         // 85: ebb.v1.PreviewResult
+	(*StoredTransactionList)(nil), // 86: ebb.v1.StoredTransactionList
+	(*UserList)(nil),              // 87: ebb.v1.UserList
+	(*User)(nil),                  // 88: ebb.v1.User
+	(*FreezeList)(nil),            // 89: ebb.v1.FreezeList
+	(*FeedList)(nil),              // 90: ebb.v1.FeedList
+	(*Clocks)(nil),                // 91: ebb.v1.Clocks
+	(*ClockReading)(nil),          // 92: ebb.v1.ClockReading
+	(*Span)(nil),                  // 93: ebb.v1.Span
 }
 var file_service_proto_depIdxs = []int32{
 	0,  // 0: ebb.v1.Request.call:type_name -> ebb.v1.Call
@@ -2279,45 +2316,47 @@ var file_service_proto_depIdxs = []int32{
 	59, // 55: ebb.v1.Request.save_feed:type_name -> ebb.v1.SaveFeed
 	60, // 56: ebb.v1.Request.get_clocks:type_name -> ebb.v1.GetClocks
 	61, // 57: ebb.v1.Request.step_clock:type_name -> ebb.v1.StepClock
-	62, // 58: ebb.v1.Request.read_clock:type_name -> ebb.v1.ReadClock
-	63, // 59: ebb.v1.Response.error:type_name -> ebb.v1.Error
-	64, // 60: ebb.v1.Response.permit:type_name -> ebb.v1.Permit
-	65, // 61: ebb.v1.Response.get:type_name -> ebb.v1.GetResult
-	66, // 62: ebb.v1.Response.txn:type_name -> ebb.v1.TxnResult
-	67, // 63: ebb.v1.Response.page:type_name -> ebb.v1.PageResult
-	68, // 64: ebb.v1.Response.prepare:type_name -> ebb.v1.PrepareResult
-	69, // 65: ebb.v1.Response.commit:type_name -> ebb.v1.CommitResult
-	70, // 66: ebb.v1.Response.outcome:type_name -> ebb.v1.Outcome
-	3,  // 67: ebb.v1.Response.wide:type_name -> ebb.v1.WideResult
-	71, // 68: ebb.v1.Response.hello:type_name -> ebb.v1.HelloResult
-	72, // 69: ebb.v1.Response.lookup:type_name -> ebb.v1.LookupResult
-	73, // 70: ebb.v1.Response.policy:type_name -> ebb.v1.Policy
-	74, // 71: ebb.v1.Response.pin:type_name -> ebb.v1.Pin
-	75, // 72: ebb.v1.Response.status:type_name -> ebb.v1.Status
-	76, // 73: ebb.v1.Response.node_status:type_name -> ebb.v1.NodeStatus
-	77, // 74: ebb.v1.Response.ranges:type_name -> ebb.v1.RangeList
-	78, // 75: ebb.v1.Response.join:type_name -> ebb.v1.JoinResult
-	79, // 76: ebb.v1.Response.report:type_name -> ebb.v1.ReportResult
-	80, // 77: ebb.v1.Response.control:type_name -> ebb.v1.ControlResult
-	81, // 78: ebb.v1.Response.job:type_name -> ebb.v1.Job
-	82, // 79: ebb.v1.Response.jobs:type_name -> ebb.v1.JobList
-	83, // 80: ebb.v1.Response.preview:type_name -> ebb.v1.PreviewResult
-	84, // 81: ebb.v1.Response.transaction_list:type_name -> ebb.v1.StoredTransactionList
-	85, // 82: ebb.v1.Response.users:type_name -> ebb.v1.UserList
-	86, // 83: ebb.v1.Response.user:type_name -> ebb.v1.User
-	87, // 84: ebb.v1.Response.freezes:type_name -> ebb.v1.FreezeList
-	88, // 85: ebb.v1.Response.feeds:type_name -> ebb.v1.FeedList
-	89, // 86: ebb.v1.Response.clocks:type_name -> ebb.v1.Clocks
-	90, // 87: ebb.v1.Response.clock_reading:type_name -> ebb.v1.ClockReading
-	5,  // 88: ebb.v1.WideResult.parts:type_name -> ebb.v1.WideResult.Part
-	67, // 89: ebb.v1.WideResult.sum:type_name -> ebb.v1.PageResult
-	91, // 90: ebb.v1.WideResult.Part.bounds:type_name -> ebb.v1.Span
-	2,  // 91: ebb.v1.WideResult.Part.response:type_name -> ebb.v1.Response
-	92, // [92:92] is the sub-list for method output_type
-	92, // [92:92] is the sub-list for method input_type
-	92, // [92:92] is the sub-list for extension type_name
-	92, // [92:92] is the sub-list for extension extendee
-	0,  // [0:92] is the sub-list for field type_name
+	62, // 58: ebb.v1.Request.replace_keepers:type_name -> ebb.v1.ReplaceKeepers
+	63, // 59: ebb.v1.Request.attest_dates:type_name -> ebb.v1.Doubt
+	64, // 60: ebb.v1.Request.read_clock:type_name -> ebb.v1.ReadClock
+	65, // 61: ebb.v1.Response.error:type_name -> ebb.v1.Error
+	66, // 62: ebb.v1.Response.permit:type_name -> ebb.v1.Permit
+	67, // 63: ebb.v1.Response.get:type_name -> ebb.v1.GetResult
+	68, // 64: ebb.v1.Response.txn:type_name -> ebb.v1.TxnResult
+	69, // 65: ebb.v1.Response.page:type_name -> ebb.v1.PageResult
+	70, // 66: ebb.v1.Response.prepare:type_name -> ebb.v1.PrepareResult
+	71, // 67: ebb.v1.Response.commit:type_name -> ebb.v1.CommitResult
+	72, // 68: ebb.v1.Response.outcome:type_name -> ebb.v1.Outcome
+	3,  // 69: ebb.v1.Response.wide:type_name -> ebb.v1.WideResult
+	73, // 70: ebb.v1.Response.hello:type_name -> ebb.v1.HelloResult
+	74, // 71: ebb.v1.Response.lookup:type_name -> ebb.v1.LookupResult
+	75, // 72: ebb.v1.Response.policy:type_name -> ebb.v1.Policy
+	76, // 73: ebb.v1.Response.pin:type_name -> ebb.v1.Pin
+	77, // 74: ebb.v1.Response.status:type_name -> ebb.v1.Status
+	78, // 75: ebb.v1.Response.node_status:type_name -> ebb.v1.NodeStatus
+	79, // 76: ebb.v1.Response.ranges:type_name -> ebb.v1.RangeList
+	80, // 77: ebb.v1.Response.join:type_name -> ebb.v1.JoinResult
+	81, // 78: ebb.v1.Response.report:type_name -> ebb.v1.ReportResult
+	82, // 79: ebb.v1.Response.control:type_name -> ebb.v1.ControlResult
+	83, // 80: ebb.v1.Response.job:type_name -> ebb.v1.Job
+	84, // 81: ebb.v1.Response.jobs:type_name -> ebb.v1.JobList
+	85, // 82: ebb.v1.Response.preview:type_name -> ebb.v1.PreviewResult
+	86, // 83: ebb.v1.Response.transaction_list:type_name -> ebb.v1.StoredTransactionList
+	87, // 84: ebb.v1.Response.users:type_name -> ebb.v1.UserList
+	88, // 85: ebb.v1.Response.user:type_name -> ebb.v1.User
+	89, // 86: ebb.v1.Response.freezes:type_name -> ebb.v1.FreezeList
+	90, // 87: ebb.v1.Response.feeds:type_name -> ebb.v1.FeedList
+	91, // 88: ebb.v1.Response.clocks:type_name -> ebb.v1.Clocks
+	92, // 89: ebb.v1.Response.clock_reading:type_name -> ebb.v1.ClockReading
+	5,  // 90: ebb.v1.WideResult.parts:type_name -> ebb.v1.WideResult.Part
+	69, // 91: ebb.v1.WideResult.sum:type_name -> ebb.v1.PageResult
+	93, // 92: ebb.v1.WideResult.Part.bounds:type_name -> ebb.v1.Span
+	2,  // 93: ebb.v1.WideResult.Part.response:type_name -> ebb.v1.Response
+	94, // [94:94] is the sub-list for method output_type
+	94, // [94:94] is the sub-list for method input_type
+	94, // [94:94] is the sub-list for extension type_name
+	94, // [94:94] is the sub-list for extension extendee
+	0,  // [0:94] is the sub-list for field type_name
 }
 
 func init() { file_service_proto_init() }
@@ -2330,6 +2369,7 @@ func file_service_proto_init() {
 	file_commit_proto_init()
 	file_control_proto_init()
 	file_data_proto_init()
+	file_epochs_proto_init()
 	file_feeds_proto_init()
 	file_freeze_proto_init()
 	file_repair_proto_init()
@@ -2396,6 +2436,8 @@ func file_service_proto_init() {
 		(*Request_SaveFeed)(nil),
 		(*Request_GetClocks)(nil),
 		(*Request_StepClock)(nil),
+		(*Request_ReplaceKeepers)(nil),
+		(*Request_AttestDates)(nil),
 		(*Request_ReadClock)(nil),
 	}
 	file_service_proto_msgTypes[2].OneofWrappers = []any{

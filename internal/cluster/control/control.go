@@ -62,7 +62,7 @@ func New(ctx context.Context, tasks *sched.Group, cfg Config) *Controller {
 	return &Controller{cfg: cfg, ctx: ctx, tasks: tasks, survey: survey{mu: sched.NewMutex(cfg.Runtime)}}
 }
 
-// Handle serves a request to the meta leader: Report, Join, Lookup, ListRanges, GetStatus, Publish or Reserve.
+// Handle serves a request to the meta leader: Report, Join, Lookup, ListRanges, GetStatus, ReplaceKeepers, Publish or Reserve.
 func (c *Controller) Handle(ctx context.Context, req *pb.Request) (*pb.Response, error) {
 	l, err := c.leader()
 	if err != nil {
@@ -88,6 +88,8 @@ func (c *Controller) Handle(ctx context.Context, req *pb.Request) (*pb.Response,
 	case req.GetGetStatus() != nil:
 		status, err := l.status(ctx, records)
 		return &pb.Response{Result: &pb.Response_Status{Status: status}}, err
+	case req.GetReplaceKeepers() != nil:
+		return &pb.Response{}, l.replaceKeepers(ctx, req.GetReplaceKeepers().Off)
 	case req.GetControl().GetPublish().GetKeepsRights():
 		return &pb.Response{}, l.confirm(ctx)
 	case req.GetControl().GetPublish() != nil:

@@ -68,6 +68,7 @@ type idleSteward struct{}
 
 func (idleSteward) Hear(uint32, *pb.KeeperState)             {}
 func (idleSteward) Settle(context.Context, []*pb.Node) error { return nil }
+func (idleSteward) Replace(context.Context, []uint32) error  { return nil }
 
 func (r *rig) report(report *pb.Report) *pb.ReportResult {
 	r.t.Helper()

@@ -14,6 +14,16 @@ type Steward interface {
 	Hear(node uint32, state *pb.KeeperState)
 	// Settle makes any change that is due, and returns why the timekeepers cannot yet spare one of the live nodes.
 	Settle(ctx context.Context, live []*pb.Node) error
+	// Replace changes the timekeepers without a quorum of them, given the nodes that are attested to be off.
+	Replace(ctx context.Context, off []uint32) error
+}
+
+func (l *leader) replaceKeepers(ctx context.Context, off []uint32) error {
+	if err := l.Steward.Replace(ctx, off); err != nil {
+		return err
+	}
+	_, _ = l.refresh(ctx) // so that the next status names them, as it otherwise would a second later
+	return nil
 }
 
 // settleKeepers is the last step of a status that has found nothing wrong, so that the operator may stop or restore the next node.

@@ -36,6 +36,13 @@ type dates struct {
 
 func init() {
 	register(service{open: (*member).loadConfirmed, run: (*member).saveConfirmed})
+	serveInTask[pb.Request_AttestDates](func(m *member, ctx context.Context, req *pb.Request) (*pb.Response, error) {
+		if err := m.publish(ctx, m.records.For(req.Call).AttestTime(ctx, req.GetAttestDates())); err != nil {
+			return nil, err
+		}
+		m.log.Warn("an operator has attested that cluster time was right", "from", req.GetAttestDates().From, "to", req.GetAttestDates().To)
+		return &pb.Response{}, nil
+	})
 }
 
 func (d *dates) hear(u *pb.Update) {

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"errors"
 	"io/fs"
 	"slices"
@@ -17,6 +18,11 @@ func init() {
 	register(service{run: func(m *member) { m.epochs.Run(m.ctx) }})
 	register(service{run: func(m *member) { m.steward.Run(m.ctx) }})
 	register(service{run: func(m *member) { m.reverts.Run(m.ctx) }})
+	serveInTask[pb.Request_ReplaceKeepers](func(m *member, ctx context.Context, req *pb.Request) (*pb.Response, error) {
+		replace := &pb.ReplaceKeepers{Off: req.GetReplaceKeepers().GetOff()}
+		_, err := m.router.Meta(ctx, &pb.Request{Op: &pb.Request_ReplaceKeepers{ReplaceKeepers: replace}})
+		return &pb.Response{}, err
+	})
 }
 
 // loadEpochs connects package epoch to the node. It comes before the store opens.

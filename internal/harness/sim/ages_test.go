@@ -381,6 +381,40 @@ func TestRestartInACutOffPairWithWrongClocksLeavesNoDoubt(t *testing.T) {
 	})
 }
 
+// attest is the operator's `ebb clock attest` for the doubt that has a date, which must be refused before and accepted after.
+func (c *cluster) attest(date int64) {
+	c.requireRefused("before it is attested", date)
+	ctx, cancel := c.admin.context()
+	defer cancel()
+	clocks, err := c.admin.client.Clocks(ctx)
+	for _, d := range clocks.Doubts {
+		if d.Has(client.Timestamp(date)) {
+			err = c.admin.client.AttestDates(ctx, d)
+		}
+	}
+	if err := errors.Join(err, c.checkDate(date)); err != nil {
+		c.fail("scenario", "an attested date gives %v", err)
+	}
+}
+
+func TestDoubtOfARestartedPairCanBeAttested(t *testing.T) {
+	play(t, steady(3), func(c *cluster) {
+		c.dateBeforeTrouble()
+		pair := c.replicasOf("a")[:2]
+		c.powerOff(c.except(pair)[0])
+		defer c.step(pair[0], 3*time.Second)()
+		c.driver.Sleep(5 * time.Second)
+		date := c.write("a")
+		for _, m := range pair {
+			c.during(c.powerOff(m), time.Second)
+			c.driver.Sleep(3 * time.Second)
+		}
+		c.startAll()
+		c.driver.Sleep(15 * time.Second)
+		c.attest(date)
+	})
+}
+
 // The pair sees what it would if its wall clocks were wrong, until the others lift its time.
 func TestCutOffPairWithWrongTimeStampsNothing(t *testing.T) {
 	play(t, steady(5), func(c *cluster) {
@@ -395,6 +429,28 @@ func TestCutOffPairWithWrongTimeStampsNothing(t *testing.T) {
 		}
 		c.requireNoWrite("by two nodes of five", "a")
 		heal()
+		c.driver.Sleep(10 * time.Second)
+		c.awaitAccepted(fixed(date))
+	})
+}
+
+// Two of three nodes are up, and cannot tell which of their clocks is right.
+func TestOneWrongClockBesideADeadNodeLeavesADoubtThatCanBeAttested(t *testing.T) {
+	play(t, steady(3), func(c *cluster) {
+		c.dateBeforeTrouble()
+		start := c.powerOff(c.machines[0])
+		defer c.step(c.machines[1], 20*time.Second)()
+		c.driver.Sleep(5 * time.Second)
+		date := c.write("a")
+		ctx, cancel := c.admin.context()
+		defer cancel()
+		if err := c.admin.client.AttestDates(ctx, client.Doubt{From: 1, To: client.Timestamp(date)}); !errors.Is(err, client.ErrConflict) {
+			c.fail("wrong time", "attesting a doubt that lasts gives %v", err)
+		}
+		start()
+		c.driver.Sleep(10 * time.Second)
+		c.attest(date)
+		c.during(c.onAll(c.machines, c.powerOff), time.Second)
 		c.driver.Sleep(10 * time.Second)
 		c.awaitAccepted(fixed(date))
 	})

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -133,6 +134,56 @@ func TestEpochOpensThoughTheMetaRangeDiesWhileSealing(t *testing.T) {
 	})
 }
 
+func TestOperatorReplacesThreeKeepers(t *testing.T) {
+	play(t, steady(12), func(c *cluster) {
+		off := c.keepersOutsideMeta(3)
+		key, ids := c.keyWithout(off), []uint32{off[0].id, off[1].id, off[2].id}
+		defer c.orderedWriters()()
+		c.driver.Sleep(time.Second)
+		start := c.onAll(off, c.powerOff)
+		c.requireNoWrite("by three keepers of six", key)
+		for _, wrong := range [][]uint32{nil, ids[:2], append(ids[:3:3], c.metaMachines()[0].id)} {
+			if err := c.replaceWithout(wrong); !errors.Is(err, client.ErrConflict) {
+				c.fail("scenario", "replacing the keepers with %v off gives %v", wrong, err)
+			}
+		}
+		if !c.replaceKeepers(c.stopped) {
+			c.fail("no progress", "the operator cannot replace the keepers")
+		}
+		c.write(key)
+		start()
+		c.driver.Sleep(5 * time.Second)
+	})
+}
+
+func (c *cluster) replaceWithout(off []uint32) error {
+	ctx, cancel := c.admin.context()
+	defer cancel()
+	return c.admin.client.ReplaceTimekeepers(ctx, off)
+}
+
+// If the four returned out of the others' reach, they could go on in the old epoch.
+func TestFourKeepersAreReplacedOnlyOnceOneIsLost(t *testing.T) {
+	s := calm(14)
+	s.splitKeys = nil
+	play(t, s, func(c *cluster) {
+		holders := c.replicasOf("a")
+		off := slices.DeleteFunc(c.keepersOutsideMeta(6), func(m *machine) bool { return slices.Contains(holders[:2], m) })[:4]
+		c.onAll(off, c.powerOff)
+		c.driver.Sleep(4 * time.Second)
+		if c.replaceKeepers(c.stopped) || len(c.problemsOf("timekeepers_unavailable")) == 0 {
+			c.fail("stamps reversed", "a quorum of the old keepers is left unsealed")
+		}
+		lost := off[3].id
+		c.wipe(off[3])
+		c.eventually("the loss", func() error { return c.setState(lost, client.Lost) })
+		if !c.replaceKeepers(c.stopped) {
+			c.fail("no progress", "the operator cannot replace the keepers")
+		}
+		c.write("a")
+	})
+}
+
 func TestThreeNodesGrowBesideADeadOne(t *testing.T) {
 	play(t, steady(3), func(c *cluster) {
 		defer c.orderedWriters()()
@@ -157,7 +208,7 @@ func TestLeaderThatMissesTheEndOfASmallEpochStopsGoingByEchoes(t *testing.T) {
 			req, _ := message.(*pb.Request)
 			p, _ := message.(*pb.Packet)
 			return 0, (from == unaware.address || to == unaware.address && c.at(from) != nil) &&
-				(req.GetControl() != nil || req.GetReport() != nil || p.GetRound() != nil)
+ (req.GetControl() != nil || req.GetReport() != nil || p.GetRound() != nil)
 		}
 		c.start(c.addMachine())
 		c.awaitEpoch(c.having([]uint32{meta})[0], 15*time.Second, func(e *pb.Epoch) bool { return !e.Small })

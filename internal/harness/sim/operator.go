@@ -26,6 +26,9 @@ func (c *cluster) attend() {
 				c.trust(m, c.goneForGood)
 			}
 		}
+		if c.forgot || len(c.lost) > 0 {
+			c.replaceKeepers(c.goneForGood)
+		}
 	}
 }
 
@@ -65,6 +68,33 @@ func (c *cluster) trust(m *machine, stopped func(node uint32) bool) bool {
 		c.counts["nodes trusted"]++
 	}
 	return resp.Error == nil
+}
+
+// replaceKeepers is `ebb timekeepers replace`, and reports whether it has succeeded. Too few timekeepers must be up,
+// no disk may be an old one, and every node that is down must satisfy stopped.
+func (c *cluster) replaceKeepers(stopped func(node uint32) bool) bool {
+	ctx, cancel := c.admin.context()
+	defer cancel()
+	status, err := c.admin.client.Status(ctx)
+	if err != nil || !slices.ContainsFunc(status.Problems, func(p client.Problem) bool { return p.Kind == "timekeepers_unavailable" }) {
+		return false
+	}
+	var off []uint32
+	for _, n := range status.Nodes {
+		if !n.Live && n.State != client.Lost && n.State != client.Removed {
+			off = append(off, n.ID)
+		}
+	}
+	if slices.ContainsFunc(c.machines, c.hasOldDisk) || slices.ContainsFunc(off, func(node uint32) bool { return !stopped(node) }) {
+		return false
+	}
+	ctx, cancel = c.admin.context()
+	defer cancel()
+	err = c.admin.client.ReplaceTimekeepers(ctx, off)
+	if c.logf("sim", "the operator replaces the timekeepers, without %v: %v", off, err); err == nil {
+		c.counts["timekeepers replaced by the operator"]++
+	}
+	return err == nil
 }
 
 // hasOldDisk reports whether a machine has gone back to an earlier state since the cluster last settled.

@@ -52,6 +52,8 @@ func init() {
 
 	allow[pb.Request_Split](rule{check: checkSplit})
 	allow[pb.Request_StepClock](rule{check: admin})
+	allow[pb.Request_ReplaceKeepers](rule{check: admin})
+	allow[pb.Request_AttestDates](rule{check: admin})
 	allow[pb.Request_Init](rule{check: admin})
 	allow[pb.Request_Configure](rule{check: admin})
 	allow[pb.Request_Trust](rule{check: admin})
