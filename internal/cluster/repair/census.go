@@ -65,9 +65,9 @@ const (
 	oneWrite
 )
 
-// short reports whether the rewind concerns a transaction, and has not seen all of it.
+// short reports whether the rewind concerns a transaction, and has not seen all of it. e is nil for one that the census lacks.
 func (e *entry) short() bool {
-	return e.flags&isConcerned != 0 && (e.lacks(e.missing) || e.flags&wasFound != 0)
+	return e != nil && e.flags&isConcerned != 0 && (e.lacks(e.missing) || e.flags&wasFound != 0)
 }
 
 // lacks reports whether a value of missing would leave any of the transaction unseen.
