@@ -11,7 +11,6 @@ import (
 
 	"github.com/ebbkv/ebb/client"
 	"github.com/ebbkv/ebb/internal/harness/devcluster"
-	"github.com/ebbkv/ebb/internal/harness/devcluster/devtest"
 )
 
 // commits returns a feed's events other than watermarks, having checked that its cursors rise.
@@ -165,7 +164,12 @@ func TestFeedRefusesWhatItCannotList(t *testing.T) {
 
 func TestNamedFeedHoldsItsHistoryUntilItIsConsumed(t *testing.T) {
 	t.Parallel()
-	own, err := client.Open(client.Options{Endpoints: devtest.Start(t, devcluster.Options{}).Endpoints(), Timeout: time.Minute})
+	cluster, err := devcluster.Start(ctx, devcluster.Options{Dir: t.TempDir()})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer cluster.Stop()
+	own, err := client.Open(client.Options{Endpoints: cluster.Endpoints(), Timeout: time.Minute})
 	if err != nil {
 		t.Fatal(err)
 	}
