@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"os/exec"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -20,7 +21,7 @@ import (
 )
 
 // feedRounds is how often the traffic is timed without a feed and then with one.
-const feedRounds = 3
+const feedRounds = 6
 
 var (
 	everyKey   = []client.Span{client.All()}
@@ -28,7 +29,9 @@ var (
 )
 
 func init() {
-	scenarios = append(scenarios, scenario{"feed", "a change feed's lag, its cost to writes, and how fast it catches up", (*trial).feed, false, true})
+	scenarios = append(scenarios,
+		scenario{"feed", "how fast a change feed catches up", (*trial).feed, false, true},
+		scenario{"feed-cost", "a change feed's lag and its cost to writes, and the lag of etcd's Watch", (*trial).feedCost, false, true})
 }
 
 func (t *trial) feed(ctx context.Context) error {
@@ -40,7 +43,10 @@ func (t *trial) feed(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(t.feedBesideWrites(ctx, 20_000), t.feedBesideWrites(ctx, 50_000), t.watchLag(ctx), t.feedCatchUp(ctx, "scattered writes", from)); err != nil {
+	run := t.checked.Start(ctx, offered(onlyWrites, 50_000), "writing")
+	_ = traffic.Sleep(ctx, 8*t.step)
+	run.Stop()
+	if err := t.feedCatchUp(ctx, "scattered writes", from); err != nil {
 		return err
 	}
 	if from, err = db.Now(ctx); err == nil {
@@ -56,44 +62,54 @@ func (t *trial) feed(ctx context.Context) error {
 	return t.feedCatchUp(ctx, "a rewind", rewind.At-1)
 }
 
-// feedBesideWrites alternates steps without a feed and with a feed of every key, under the same writes.
+func (t *trial) feedCost(ctx context.Context) error {
+	if err := t.start(ctx, 0, 0); err != nil {
+		return err
+	}
+	return errors.Join(t.feedBesideWrites(ctx, 20_000), t.feedBesideWrites(ctx, 50_000), t.watchLag(ctx))
+}
+
+// feedBesideWrites takes turns, under the same writes, without a feed and with feeds of every key.
 func (t *trial) feedBesideWrites(ctx context.Context, rate float64) error {
-	var lag latency.Stats
-	cores := map[string]float64{}
+	phases := []*struct {
+		name     string
+		interval time.Duration
+		lag      latency.Stats
+		cores    float64
+	}{{name: "no feed"}, {name: "a poll every 100 ms", interval: 100 * time.Millisecond}, {name: "a poll every 25 ms", interval: 25 * time.Millisecond}}
 	run := t.checked.Start(ctx, offered(onlyWrites, rate), "warming")
 	defer run.Stop()
 	_ = traffic.Sleep(ctx, t.step)
-	for round := range 2 * feedRounds {
-		phase := []string{"without", "with"}[round%2]
+	for _, phase := range slices.Repeat(phases, feedRounds) {
 		following, stop := context.WithCancel(ctx)
 		var follower errgroup.Group
-		if phase == "with" {
-			follower.Go(func() error { return t.followFeed(following, &lag) })
+		if phase.interval > 0 {
+			follower.Go(func() error { return t.followFeed(following, phase.interval, &phase.lag) })
 		}
-		run.SetPhase(phase)
-		used, err := t.cpuDuring(ctx, 2*t.step)
-		cores[phase] += used / (2 * feedRounds * t.step).Seconds()
+		run.SetPhase(phase.name)
+		used, err := t.cpuDuring(ctx, t.step)
+		phase.cores += used / (feedRounds * t.step).Seconds()
 		stop()
 		if err := errors.Join(err, follower.Wait()); err != nil {
 			return err
 		}
 	}
 	log := run.Stop()
-	for _, phase := range []string{"without", "with"} {
-		name := fmt.Sprintf("%.0f writes/s %s a feed: ", rate, phase)
-		t.report(name+"p50, ms", log.Phase(phase).Writes.Millis(50))
-		t.report(name+"p99, ms", log.Phase(phase).Writes.Millis(99))
-		t.report(name+"the nodes' cores", cores[phase])
+	for _, phase := range phases {
+		name := fmt.Sprintf("%.0f writes/s, %s: ", rate, phase.name)
+		t.report(name+"p50, ms", log.Phase(phase.name).Writes.Millis(50))
+		t.report(name+"p99, ms", log.Phase(phase.name).Writes.Millis(99))
+		if t.report(name+"the nodes' cores", phase.cores); phase.interval > 0 {
+			t.report(name+"the watermark's lag at p99, ms", phase.lag.Reads.Millis(99))
+		}
 	}
-	t.report(fmt.Sprintf("%.0f writes/s: the watermark's lag at p50, ms", rate), lag.Reads.Millis(50))
-	t.report(fmt.Sprintf("%.0f writes/s: the watermark's lag at p99, ms", rate), lag.Reads.Millis(99))
 	return nil
 }
 
 // followFeed records how old each watermark has become by the time that the next arrives.
-func (t *trial) followFeed(ctx context.Context, lag *latency.Stats) error {
+func (t *trial) followFeed(ctx context.Context, interval time.Duration, lag *latency.Stats) error {
 	var last client.Timestamp
-	for event, err := range t.ebb().client.Feed(ctx, everyKey, client.FeedOptions{}) {
+	for event, err := range t.ebb().client.Feed(ctx, everyKey, client.FeedOptions{Interval: interval}) {
 		if err != nil && ctx.Err() == nil {
 			return err
 		}
