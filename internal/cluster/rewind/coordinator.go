@@ -54,6 +54,9 @@ type coordinator struct {
 	setbacks int
 	timeouts int // the attempts that ran out of time to fence
 	lateArms int // the times that ranges missed a sweep of them all, and then said that they could be fenced
+	// overruns counts the attempts in which too many transactions changed sides inside the fence. Each doubles how many
+	// may in the next, or traffic that always changes that many would keep the job from ever committing.
+	overruns int
 	// needed is the patience that the pace of an earlier attempt calls for.
 	needed time.Duration
 }

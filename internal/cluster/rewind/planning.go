@@ -163,7 +163,8 @@ func (c *coordinator) decide(fenced []repair.Reading, commit int64) error {
 	switch {
 	case err != nil && (trouble{err: err}).final():
 		err = pb.Errorf(pb.Code_CONFLICT, "inside the fence: %v", err)
-	case err == nil && c.plan.Untold() > c.plans.MaxUntold:
+	case err == nil && c.plan.Untold()>>c.overruns > c.plans.MaxUntold:
+		c.overruns++
 		err = errTooManyChanged
 	case err == nil:
 		err = c.plan.Stage(ctx, c.staged)
