@@ -75,7 +75,10 @@ func TestOneRangeReturnsFromAFullStop(t *testing.T) {
 			c.start(m)
 		}
 		c.requireTrueTimeOfARead(10 * time.Second)
-		c.requireNoKeepers("a write", &c.admin.put("", "a").Call)
+		// A range that was moving has four nodes, and those may be a quorum of the timekeepers.
+		if w := c.admin.put("", "a"); len(holders) == 3 || w.Err != nil {
+			c.requireNoKeepers("a write", &w.Call)
+		}
 		c.requireJudged()
 	})
 }

@@ -19,12 +19,13 @@ func playGroups(t *testing.T, script func(c *cluster)) {
 		}))
 		c.driver.Sleep(500 * time.Millisecond)
 		script(c)
-		stop()
+		// The traffic goes on until it has had each kind of group. The rarest comes only every few seconds.
 		for _, what := range []string{groupsOfSeveral, groupsAwayFromAnchor, groupsThatWaited, delegated} {
-			if c.counts[what] == 0 {
+			if c.await(time.Minute, func(*pb.Request) bool { return c.counts[what] > 0 }); c.counts[what] == 0 {
 				c.fail("scenario", "there were no %s", what)
 			}
 		}
+		stop()
 	})
 }
 
