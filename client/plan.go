@@ -45,6 +45,9 @@ type RewindPlan struct {
 	Seen *Seen
 	// Undo is the id of a rewind whose changes to put back. Of the fields above, it goes only with Dependents.
 	Undo uint64
+	// AcceptOldHistory lets a filtered rewind or an undo reach writes of releases before 0.3.0, and accepts that it may then bring
+	// back a key that a span delete erased, or leave such a transaction half in force. Without it, the error is ErrRefused.
+	AcceptOldHistory bool
 	// Reason is kept in the rewind's record.
 	Reason string
 	// Token, if set, makes starting the plan again harmless: a user who has used the token before gets the
@@ -79,6 +82,7 @@ func (f Filter) onlyTag() string {
 func (p RewindPlan) start() (*pb.StartRewind, error) {
 	start := &pb.StartRewind{
 		To: int64(p.To), Dependents: pb.Rule_Dependents(p.Dependents), MaxDiscards: p.MaxDiscards, Undoes: p.Undo, Reason: p.Reason, Token: []byte(p.Token),
+		AcceptOldHistory: p.AcceptOldHistory,
 	}
 	if f := p.filter(); !f.Empty() {
 		start.Filter, start.IgnoreAlwaysLeave = f.message(), p.IgnoreAlwaysLeave

@@ -39,6 +39,8 @@ type Preview struct {
 	SwitchesSpanDelete bool
 	// AwaitsUpgrade says that this refusal ends with the cluster's upgrade, and that cutting transactions does not lift it.
 	AwaitsUpgrade bool
+	// OldHistory says that the rewind reaches back to when the cluster may have run a release before 0.3.0. See RewindPlan.AcceptOldHistory.
+	OldHistory bool
 	// Earlier counts the writes in the retention window that a filter of tags chooses, but that lie at or before
 	// To and so would stay. FirstEarlier is the time of the first.
 	Earlier      uint64
@@ -245,7 +247,7 @@ func (p *Preview) compute(ctx context.Context) error {
 		return err
 	}
 	var uncounted bool
-	var errs [3]error
+	var errs [4]error
 	sched.Parallel(c.rt, len(errs), len(errs), func(i int) {
 		switch {
 		case i == 0:
@@ -256,6 +258,8 @@ func (p *Preview) compute(ctx context.Context) error {
 			p.Summary, errs[i] = c.summarizeList(ctx, meant.list, q)
 		case i == 2:
 			errs[i] = p.countEarlier(ctx)
+		case i == 3 && !meant.selective():
+			errs[i] = p.findOldHistory(ctx)
 		}
 	})
 	if err = cmp.Or(errs[:]...); err == nil {
@@ -284,7 +288,9 @@ func (p *Preview) count(ctx context.Context, at Timestamp) (tooMany bool, err er
 	if p.meant.list != nil {
 		return true, nil
 	}
-	result, err := p.client.askPreview(ctx, p.meant.question(at))
+	question := p.meant.question(at)
+	question.AcceptOldHistory = p.Plan.AcceptOldHistory
+	result, err := p.client.askPreview(ctx, question)
 	if errors.Is(err, ErrLimit) && !p.meant.selective() {
 		return true, nil
 	}
@@ -294,7 +300,7 @@ func (p *Preview) count(ctx context.Context, at Timestamp) (tooMany bool, err er
 		p.Refusal, p.AwaitsUpgrade = refusal(result.Refusal.Message, p.Account), result.AwaitsUpgrade
 	}
 	if result.GetPage() != nil {
-		p.format1Revivals = result.Page.Format1Revivals
+		p.format1Revivals, p.OldHistory = result.Page.Format1Revivals, result.OldHistory
 		p.Summary, err = summarize(func(yield func(*pb.PageResult, error) bool) { yield(result.Page, nil) })
 	}
 	return false, err

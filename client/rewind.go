@@ -64,7 +64,7 @@ type Rewind struct {
 	AlwaysLeft        []Span
 	IgnoreAlwaysLeave bool
 	// Account is set once the rewind has committed or been refused.
-	// Counted says that there is one: a record of the first release has none, and nor has a Partial one.
+	// Counted says that there is one: a record of release 0.1.0 has none, and nor has a Partial one.
 	Account Account
 	Counted bool
 	// Undoes is the rewind that this one undoes, or 0.

@@ -51,17 +51,20 @@ const (
 	DoubtfulKeys
 	// UnmatchedNames is a filter with some tags or users that choose nothing. See Preview.UnmatchedNames.
 	UnmatchedNames
-	// RevivesOldKeys is a filtered rewind that would revive keys which the first release deleted. That release kept no
+	// RevivesOldKeys is a filtered rewind that would revive keys which release 0.1.0 deleted. That release kept no
 	// record of span deletes, so a later one may have been meant for them too.
 	RevivesOldKeys
 	// EarlierUnchecked is a filter of tags whose spans could not all be searched, in two seconds, for chosen writes from before the history kept,
 	// or have values from then whose writers are not known: sums, and what rewinds restored.
 	EarlierUnchecked
+	// ReachesOldHistory is a rewind that is not refused for Preview.OldHistory, and states the risk.
+	ReachesOldHistory
 )
 
 func (k WarningKind) String() string {
 	return name(k, "discards_other_tags", "still_writing", "cuts_transactions",
-		"earlier_writes", "unmatched_spans", "brings_back", "lowers_counters", "doubtful_keys", "unmatched_names", "revives_old_keys", "earlier_unchecked")
+		"earlier_writes", "unmatched_spans", "brings_back", "lowers_counters", "doubtful_keys", "unmatched_names", "revives_old_keys", "earlier_unchecked",
+		"reaches_old_history")
 }
 
 // warn is told if the transactions of a rewind without a filter were too many to count.
@@ -120,8 +123,9 @@ func (p *Preview) warn(ctx context.Context, uncounted bool) {
 	if len(lowered) > 0 {
 		add(LowersCounters, "numbers that only ever rose would be lowered in %s: leave them if they are counters, or numbers will be issued twice", listPrefixes(lowered))
 	}
+	p.warnOfOldHistory()
 	if p.format1Revivals > 0 {
-		add(RevivesOldKeys, "%s that the first release deleted would be revived, even if a later span delete of that release was meant for them too",
+		add(RevivesOldKeys, "%s that release 0.1.0 deleted would be revived, even if a later span delete of that release was meant for them too",
 			text.Count(p.format1Revivals, "key"))
 	}
 	if a := p.Account; a.Negative > 0 {

@@ -55,6 +55,9 @@ func (a *app) planArgs(plan client.RewindPlan) []string {
 			args = append(args, "--quoted")
 		}
 	}
+	if plan.AcceptOldHistory {
+		args = append(args, "--accept-old-history")
+	}
 	if plan.Dependents != client.KeepDependents {
 		args = append(args, "--dependents", plan.Dependents.String())
 	}

@@ -26,6 +26,7 @@ var rewindStyle = changeStyle{view.Style{Rewind: true}}
 type planFlags struct {
 	dryRun, yes, noPreview bool
 	reason                 string
+	acceptOldHistory       bool
 	changeFlags
 }
 
@@ -35,6 +36,7 @@ func (f *planFlags) add(cmd *cobra.Command) {
 	flags.BoolVarP(&f.yes, "yes", "y", false, "do not ask")
 	flags.BoolVar(&f.noPreview, "no-preview", false, "with --yes: skip counting the changes, which takes longer than the rewind")
 	flags.StringVar(&f.reason, "reason", "", "why, for the record in ebb rewinds")
+	flags.BoolVar(&f.acceptOldHistory, "accept-old-history", false, "repair or undo writes of releases before 0.3.0, which may revive erased keys or cut transactions")
 	f.changeFlags.add(cmd, "with --dry-run: ")
 	cmd.MarkFlagsMutuallyExclusive("dry-run", "no-preview")
 }
@@ -56,7 +58,7 @@ func (a *app) rewind(ctx context.Context, plan client.RewindPlan, f planFlags) e
 	if err := f.fit(plan); err != nil {
 		return err
 	}
-	plan.Reason = f.reason
+	plan.Reason, plan.AcceptOldHistory = f.reason, f.acceptOldHistory
 	given, report := plan, &result.RewindReport{}
 	if !f.noPreview {
 		progress := a.busy("Counting what would change")
@@ -168,7 +170,7 @@ func (a *app) follow(ctx context.Context, job client.Rewind) (client.Rewind, err
 // reportRewind says that a job has committed. Writes go on during a preview, so it counts again.
 func (a *app) reportRewind(ctx context.Context, job client.Rewind, plan client.RewindPlan, report *result.RewindReport, count bool) error {
 	id := strconv.FormatUint(job.ID, 10)
-	undo := a.command("undo", id)
+	undo := a.command(a.planArgs(client.RewindPlan{Undo: job.ID, AcceptOldHistory: plan.AcceptOldHistory})...)
 	switch {
 	case !a.json && job.Account.Kept > 0:
 		a.printf("Rewind %s committed, all but %s, at %s", id, text.Count(job.Account.Kept, "transaction"), a.describe(job.At))

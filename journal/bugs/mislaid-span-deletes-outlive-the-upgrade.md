@@ -1,4 +1,4 @@
-# Span deletes that the second release mislaid outlived the upgrade (partly open)
+# Span deletes that the second release mislaid outlived the upgrade
 
 **Found by** an independent model's test of upgrades and the operator's tools.
 
@@ -23,8 +23,10 @@ A repair of a key beneath it is then refused, and so is an undo of those rewinds
 and `TestRepairIsRefusedUnderASpanDeleteThatARewindMayHaveSwitched` are deterministic. The first case now gives 0 of 200.
 
 **What is left.** The second release destroyed the trace if it split the left half again within the record, or replaced every replica that had it from one that did not.
-What remains equals a deletion of a shorter span, so no fix can find it. `TestSpanDeleteThatTwoSplitsLostHoldsNothing` is expected to fail.
+What remains equals a deletion of a shorter span, so no fix can find it.
 A [repair before the mending](repair-before-the-mending.md) is refused, unless a node of the second release plans it. So is one for which [the record may have been collected](mislaid-span-delete-is-collected.md).
 
 **Cost.** Each start reads the node's records of span deletes in the background, and logs the mislaid ones again until they are collected.
 Applying one reads the names of its range's later records on the loop. There is a new request, command and stored field, from cluster version 3.
+
+**Closed** by [asking for consent](../old-history.md): a filtered rewind or an undo that reaches this history is refused unless it accepts the risk. `TestRepairsOfOldHistoryNeedConsent` and `TestOldHistoryIsFoundAfterTwoUpgrades` test that.

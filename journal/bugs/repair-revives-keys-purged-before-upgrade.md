@@ -19,9 +19,10 @@ It refuses if it finds a later deletion by a client that the rewind does not tak
 
 **What remains.** A span delete that found no key at all stored nothing, so no reading can find it. A preview warns whenever it revives a key from a deletion of format 1, with `cut` too.
 The history leaves the same bytes with that span delete and without it, so only refusing every such repair could cover it. The way past that refusal would be `cut`, which revives the same key and also halves transactions.
-`TestSpanDeleteOfFormat1ThatFoundNoKeyHoldsNothing` is expected to fail.
 A plain delete of a neighbour cannot be told from a span delete, and is refused alike.
 
 **Cost.** Two more round trips for each gap, one after another, only for a repair that revives keys from before the upgrade.
 
 **Tests.** `TestRepairIsRefusedWhereFormat1SaysTooLittle`, `TestALateWriteCanKeepADeletionOfFormat1`.
+
+**Closed** by [asking for consent](../old-history.md): a filtered rewind or an undo that reaches this history is refused unless it accepts the risk. `TestUnfinishedWorkOpensWhole` tests that on release 0.1.0's folders.

@@ -1,4 +1,4 @@
-# An undo overlooked a later rewind of a span delete that found no key (partly open)
+# An undo overlooked a later rewind of a span delete that found no key
 
 **Found by** reading, and then shown on three real nodes, of this build and of the second release.
 
@@ -31,4 +31,6 @@ A mark of one bit would have had the second result for every transaction with a 
 
 The preview of a plain rewind had the same gap, and [was fixed later](plain-preview-overlooks-a-span-delete.md).
 
-**Still open.** What was written below cluster version 3 has no sum, and only the failed fixes could help it (`TestUndoOverlooksASpanDeleteOfTheSecondReleaseThatFoundNoKey`).
+**What was written below cluster version 3** has no sum, and only the failed fixes could help it.
+
+**Closed** by [asking for consent](../old-history.md): a filtered rewind or an undo that reaches this history is refused unless it accepts the risk. A plain preview warns. `TestRepairsOfOldHistoryNeedConsent` plays this story on release 0.2.0's writes.

@@ -4,6 +4,7 @@ import (
 	"archive/zip"
 	"bytes"
 	"crypto/sha256"
+	"errors"
 	"flag"
 	"fmt"
 	"os"
@@ -36,9 +37,21 @@ func TestFoldersOpenWhole(t *testing.T) {
 			if got := answers(t, c); got != want {
 				t.Errorf("the folder now answers\n%s\nbut once answered\n%s", got, want)
 			}
-			must(c.Undo(t.Context(), 1, "it still takes writes"))(t)
+			must(rewind(t, c, client.RewindPlan{Undo: 1, Reason: "it still takes writes"}))(t)
 		})
 	}
+}
+
+// rewind runs a plan that reaches an archive's writes. Those from before release 0.3.0 must be refused until it accepts the risk, and no others.
+func rewind(t *testing.T, c *client.Client, plan client.RewindPlan) (client.Rewind, error) {
+	t.Helper()
+	if strings.Contains(t.Name(), "/format") {
+		if _, err := c.Rewind(t.Context(), plan); !errors.Is(err, client.ErrRefused) || !strings.Contains(err.Error(), "--accept-old-history") {
+			t.Fatalf("without consent, %+v ends with %v", plan, err)
+		}
+		plan.AcceptOldHistory = true
+	}
+	return c.Rewind(t.Context(), plan)
 }
 
 // TestSave leaves some writes in tables and the rest only in the Raft log.

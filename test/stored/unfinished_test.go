@@ -102,26 +102,26 @@ func repair(t *testing.T, c *client.Client) {
 	}
 
 	// A good write builds on the second invoice's transaction, so that stays whole.
-	kept := must(c.Rewind(ctx, client.RewindPlan{Spans: all, To: good, Filter: client.Filter{Tags: []string{"unrepaired"}}}))(t)
+	kept := must(rewind(t, c, client.RewindPlan{Spans: all, To: good, Filter: client.Filter{Tags: []string{"unrepaired"}}}))(t)
 	expect(t, c, "invoice/1=10", "total/1=10", "invoice/2=2000", "total/2=2005", "draft/1=d", "draft/2=d", "total/drafts=2")
 	if a := kept.Account; a.Undone != 2 || a.Kept != 1 || a.Cut != 0 {
 		t.Errorf("the repair's account is %+v", a)
 	}
-	must(c.Undo(ctx, kept.ID, ""))(t)
+	must(rewind(t, c, client.RewindPlan{Undo: kept.ID}))(t)
 	expect(t, c, damaged...)
 
-	whole := must(c.Rewind(ctx, client.RewindPlan{Spans: all, To: good, OnlyTag: "unrepaired", Dependents: client.UndoDependents}))(t)
+	whole := must(rewind(t, c, client.RewindPlan{Spans: all, To: good, OnlyTag: "unrepaired", Dependents: client.UndoDependents}))(t)
 	expect(t, c, "invoice/1=10", "total/1=10", "invoice/2=20", "total/2=20", "draft/1=d", "draft/2=d", "total/drafts=2")
-	must(c.Undo(ctx, whole.ID, ""))(t)
+	must(rewind(t, c, client.RewindPlan{Undo: whole.ID}))(t)
 	expect(t, c, damaged...)
 
-	if _, err := c.Rewind(ctx, client.RewindPlan{Spans: prefix("invoice/"), To: good, OnlyTag: "unrepaired"}); !errors.Is(err, client.ErrRefused) {
+	if _, err := rewind(t, c, client.RewindPlan{Spans: prefix("invoice/"), To: good, OnlyTag: "unrepaired"}); !errors.Is(err, client.ErrRefused) {
 		t.Errorf("a rewind of half of each transaction ended with %v", err)
 	}
 
-	cut := must(c.Rewind(ctx, client.RewindPlan{Spans: all, To: good, OnlyTag: "unrepaired", Dependents: client.CutTransactions}))(t)
+	cut := must(rewind(t, c, client.RewindPlan{Spans: all, To: good, OnlyTag: "unrepaired", Dependents: client.CutTransactions}))(t)
 	expect(t, c, "invoice/1=10", "total/1=10", "invoice/2=20", "total/2=2005", "draft/1=d", "draft/2=d", "total/drafts=2")
-	must(c.Undo(ctx, cut.ID, ""))(t)
+	must(rewind(t, c, client.RewindPlan{Undo: cut.ID}))(t)
 	expect(t, c, damaged...)
 
 	// An empty list would say that it cut none.
@@ -133,8 +133,8 @@ func repair(t *testing.T, c *client.Client) {
 			t.Errorf("listing the transactions of a rewind without an account ended with %v", refusal)
 		}
 	}
-	must(c.Undo(ctx, filteredRewind, ""))(t)
-	must(c.Undo(ctx, plainRewind, ""))(t)
+	must(rewind(t, c, client.RewindPlan{Undo: filteredRewind}))(t)
+	must(rewind(t, c, client.RewindPlan{Undo: plainRewind}))(t)
 	expect(t, c, "filtered/0=good", "filtered/51=bad", "plain/0=good", "plain/51=bad")
 
 	if sum, _, err := c.Add(ctx, []byte("total/2"), 5); sum != 2010 || must(c.Status(ctx))(t).ClusterVersion != int(pb.BuildVersions().Newest) {

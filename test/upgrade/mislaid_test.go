@@ -23,7 +23,7 @@ func TestMislaidSpanDeletesHoldAfterTheUpgrade(t *testing.T) {
 
 	// The repair is asked for as soon as the nodes listen. It is refused until the mending has ended.
 	c, ctx, all := s.client(), t.Context(), []client.Span{client.Prefix([]byte("tenant"))}
-	plan := client.RewindPlan{Spans: all, Filter: client.Filter{Tags: []string{"bad"}}}
+	plan := client.RewindPlan{Spans: all, Filter: client.Filter{Tags: []string{"bad"}}, AcceptOldHistory: true}
 	eventually(t, func() error {
 		_, err := c.Rewind(ctx, plan)
 		if !errors.Is(err, client.ErrRefused) && !errors.Is(err, client.ErrUnavailable) {

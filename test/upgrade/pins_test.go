@@ -25,6 +25,6 @@ func TestAnOldPinKeepsItsUndoAfterTheUpgrade(t *testing.T) {
 		current.run("txn", "put", "a/other", "1", "put", "b/other", "1")
 		time.Sleep(time.Second)
 	}
-	current.run("undo", "1", "--yes")
+	current.run("undo", "1", "--yes", accept)
 	current.want("30", "get", "a/invoice")
 }

@@ -325,9 +325,11 @@ type Settings struct {
 	// Sorted prefixes that every filtered rewind leaves, unless it says otherwise. Since cluster version 4.
 	AlwaysLeave [][]byte `protobuf:"bytes,160,rep,name=always_leave,json=alwaysLeave,proto3" json:"always_leave,omitempty"`
 	// No node may join, so the one that there is needs no operator when it restarts. It is never cleared.
-	SingleNode    bool `protobuf:"varint,140,opt,name=single_node,json=singleNode,proto3" json:"single_node,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	SingleNode bool `protobuf:"varint,140,opt,name=single_node,json=singleNode,proto3" json:"single_node,omitempty"`
+	// Writes up to this timestamp may be from before cluster version 3. Read it with Policy.OldHistoryUntil.
+	OldHistoryUntil *int64 `protobuf:"varint,141,opt,name=old_history_until,json=oldHistoryUntil,proto3,oneof" json:"old_history_until,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Settings) Reset() {
@@ -414,6 +416,13 @@ func (x *Settings) GetSingleNode() bool {
 		return x.SingleNode
 	}
 	return false
+}
+
+func (x *Settings) GetOldHistoryUntil() int64 {
+	if x != nil && x.OldHistoryUntil != nil {
+		return *x.OldHistoryUntil
+	}
+	return 0
 }
 
 // Versions is the cluster versions at which a build can run.
@@ -2649,7 +2658,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\bDRAINING\x10\x01\x12\x13\n" +
 	"\x0fDECOMMISSIONING\x10\x02\x12\v\n" +
 	"\aREMOVED\x10\x03\x12\b\n" +
-	"\x04LOST\x10\x04J\x04\b\a\x10\b\"\x90\x02\n" +
+	"\x04LOST\x10\x04J\x04\b\a\x10\b\"\xd8\x02\n" +
 	"\bSettings\x12\x1c\n" +
 	"\tretention\x18\x01 \x01(\x03R\tretention\x12\x1f\n" +
 	"\vrange_bytes\x18\x02 \x01(\x04R\n" +
@@ -2660,7 +2669,9 @@ const file_cluster_proto_rawDesc = "" +
 	"\x0emended_horizon\x18) \x01(\x03R\rmendedHorizon\x12\"\n" +
 	"\falways_leave\x18\xa0\x01 \x03(\fR\valwaysLeave\x12 \n" +
 	"\vsingle_node\x18\x8c\x01 \x01(\bR\n" +
-	"singleNode\":\n" +
+	"singleNode\x120\n" +
+	"\x11old_history_until\x18\x8d\x01 \x01(\x03H\x00R\x0foldHistoryUntil\x88\x01\x01B\x14\n" +
+	"\x12_old_history_until\":\n" +
 	"\bVersions\x12\x16\n" +
 	"\x06oldest\x18\x01 \x01(\rR\x06oldest\x12\x16\n" +
 	"\x06newest\x18\x02 \x01(\rR\x06newest\"\xb6\x01\n" +
@@ -2985,6 +2996,7 @@ func file_cluster_proto_init() {
 	file_data_proto_init()
 	file_epochs_proto_init()
 	file_restart_proto_init()
+	file_cluster_proto_msgTypes[1].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

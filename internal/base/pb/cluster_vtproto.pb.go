@@ -65,6 +65,10 @@ func (m *Settings) CloneVT() *Settings {
 		}
 		r.AlwaysLeave = tmpContainer
 	}
+	if rhs := m.OldHistoryUntil; rhs != nil {
+		tmpVal := *rhs
+		r.OldHistoryUntil = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -937,6 +941,13 @@ func (m *Settings) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i--
 			dAtA[i] = 0x82
 		}
+	}
+	if m.OldHistoryUntil != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.OldHistoryUntil))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xe8
 	}
 	if m.SingleNode {
 		i--
@@ -3116,6 +3127,9 @@ func (m *Settings) SizeVT() (n int) {
 	if m.SingleNode {
 		n += 3
 	}
+	if m.OldHistoryUntil != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.OldHistoryUntil))
+	}
 	if len(m.AlwaysLeave) > 0 {
 		for _, b := range m.AlwaysLeave {
 			l = len(b)
@@ -4277,6 +4291,26 @@ func (m *Settings) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.SingleNode = bool(v != 0)
+		case 141:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OldHistoryUntil", wireType)
+			}
+			var v int64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OldHistoryUntil = &v
 		case 160:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field AlwaysLeave", wireType)
@@ -9652,6 +9686,26 @@ func (m *Settings) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.SingleNode = bool(v != 0)
+		case 141:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OldHistoryUntil", wireType)
+			}
+			var v int64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OldHistoryUntil = &v
 		case 160:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field AlwaysLeave", wireType)

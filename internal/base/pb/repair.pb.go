@@ -248,9 +248,11 @@ type PreviewRewind struct {
 	//	*PreviewRewind_Changes
 	//	*PreviewRewind_Transactions
 	//	*PreviewRewind_Search
-	Listing       isPreviewRewind_Listing `protobuf_oneof:"listing"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Listing isPreviewRewind_Listing `protobuf_oneof:"listing"`
+	// As in StartRewind.
+	AcceptOldHistory bool `protobuf:"varint,140,opt,name=accept_old_history,json=acceptOldHistory,proto3" json:"accept_old_history,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *PreviewRewind) Reset() {
@@ -366,6 +368,13 @@ func (x *PreviewRewind) GetSearch() *TransactionSearch {
 	return nil
 }
 
+func (x *PreviewRewind) GetAcceptOldHistory() bool {
+	if x != nil {
+		return x.AcceptOldHistory
+	}
+	return false
+}
+
 type isPreviewRewind_Listing interface {
 	isPreviewRewind_Listing()
 }
@@ -460,8 +469,10 @@ type PreviewResult struct {
 	// The refusal lasts only until an upgrade has ended, whatever becomes of the dependents.
 	AwaitsUpgrade bool `protobuf:"varint,40,opt,name=awaits_upgrade,json=awaitsUpgrade,proto3" json:"awaits_upgrade,omitempty"`
 	// For a search: the next one, unless it has ended, and the transactions that its expression could not judge.
-	Next          *TransactionSearch `protobuf:"bytes,160,opt,name=next,proto3" json:"next,omitempty"`
-	Unjudged      *Unjudged          `protobuf:"bytes,161,opt,name=unjudged,proto3" json:"unjudged,omitempty"`
+	Next     *TransactionSearch `protobuf:"bytes,160,opt,name=next,proto3" json:"next,omitempty"`
+	Unjudged *Unjudged          `protobuf:"bytes,161,opt,name=unjudged,proto3" json:"unjudged,omitempty"`
+	// A filtered rewind or an undo reaches before cluster version 3.
+	OldHistory    bool `protobuf:"varint,140,opt,name=old_history,json=oldHistory,proto3" json:"old_history,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -571,6 +582,13 @@ func (x *PreviewResult) GetUnjudged() *Unjudged {
 		return x.Unjudged
 	}
 	return nil
+}
+
+func (x *PreviewResult) GetOldHistory() bool {
+	if x != nil {
+		return x.OldHistory
+	}
+	return false
 }
 
 type Transaction struct {
@@ -834,7 +852,7 @@ func (x *SpanDelete) GetSpanSum() uint32 {
 	return 0
 }
 
-// Mend gives a range's replicas the records of span deletes that a split of the second release may have left elsewhere.
+// Mend gives a range's replicas the records of span deletes that a split of release 0.2.0 may have left elsewhere.
 // Repeating it is harmless. Since cluster version 3.
 type Mend struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -983,7 +1001,7 @@ const file_repair_proto_rawDesc = "" +
 	"\x0eadds_only_keys\x18\v \x03(\fR\faddsOnlyKeys\x12\x1f\n" +
 	"\vlast_chosen\x18\f \x01(\x03R\n" +
 	"lastChosen\x12\x1c\n" +
-	"\tunchecked\x18\r \x01(\x04R\tunchecked\"\xb0\x03\n" +
+	"\tunchecked\x18\r \x01(\x04R\tunchecked\"\xdf\x03\n" +
 	"\rPreviewRewind\x12\"\n" +
 	"\x05spans\x18\x01 \x03(\v2\f.ebb.v1.SpanR\x05spans\x12\"\n" +
 	"\x05leave\x18\x02 \x03(\v2\f.ebb.v1.SpanR\x05leave\x12\x0e\n" +
@@ -994,12 +1012,13 @@ const file_repair_proto_rawDesc = "" +
 	"\fnot_counters\x18\x96\x01 \x03(\v2\f.ebb.v1.SpanR\vnotCounters\x12(\n" +
 	"\achanges\x18\x06 \x01(\v2\f.ebb.v1.PageH\x00R\achanges\x12?\n" +
 	"\ftransactions\x18\a \x01(\v2\x19.ebb.v1.TransactionsQueryH\x00R\ftransactions\x124\n" +
-	"\x06search\x18\xa0\x01 \x01(\v2\x19.ebb.v1.TransactionSearchH\x00R\x06searchB\t\n" +
+	"\x06search\x18\xa0\x01 \x01(\v2\x19.ebb.v1.TransactionSearchH\x00R\x06search\x12-\n" +
+	"\x12accept_old_history\x18\x8c\x01 \x01(\bR\x10acceptOldHistoryB\t\n" +
 	"\alistingB\x0f\n" +
 	"\r_max_discards\"=\n" +
 	"\x11TransactionsQuery\x12\x12\n" +
 	"\x04skip\x18\x01 \x01(\x04R\x04skip\x12\x14\n" +
-	"\x05limit\x18\x02 \x01(\x04R\x05limit\"\xd3\x03\n" +
+	"\x05limit\x18\x02 \x01(\x04R\x05limit\"\xf5\x03\n" +
 	"\rPreviewResult\x12\x18\n" +
 	"\aworking\x18\x01 \x01(\bR\aworking\x12)\n" +
 	"\aaccount\x18\x02 \x01(\v2\x0f.ebb.v1.AccountR\aaccount\x12'\n" +
@@ -1011,7 +1030,9 @@ const file_repair_proto_rawDesc = "" +
 	"\bcounters\x18\x96\x01 \x03(\v2\x13.ebb.v1.PrefixCountR\bcounters\x12%\n" +
 	"\x0eawaits_upgrade\x18( \x01(\bR\rawaitsUpgrade\x12.\n" +
 	"\x04next\x18\xa0\x01 \x01(\v2\x19.ebb.v1.TransactionSearchR\x04next\x12-\n" +
-	"\bunjudged\x18\xa1\x01 \x01(\v2\x10.ebb.v1.UnjudgedR\bunjudged\"\xdc\x01\n" +
+	"\bunjudged\x18\xa1\x01 \x01(\v2\x10.ebb.v1.UnjudgedR\bunjudged\x12 \n" +
+	"\vold_history\x18\x8c\x01 \x01(\bR\n" +
+	"oldHistory\"\xdc\x01\n" +
 	"\vTransaction\x12\x0e\n" +
 	"\x02at\x18\x01 \x01(\x03R\x02at\x12,\n" +
 	"\x04fate\x18\x02 \x01(\x0e2\x18.ebb.v1.Transaction.FateR\x04fate\x12+\n" +

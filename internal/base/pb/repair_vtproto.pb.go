@@ -86,6 +86,7 @@ func (m *PreviewRewind) CloneVT() *PreviewRewind {
 	r.To = m.To
 	r.Rule = m.Rule.CloneVT()
 	r.At = m.At
+	r.AcceptOldHistory = m.AcceptOldHistory
 	if rhs := m.Spans; rhs != nil {
 		tmpContainer := make([]*Span, len(rhs))
 		for k, v := range rhs {
@@ -186,6 +187,7 @@ func (m *PreviewResult) CloneVT() *PreviewResult {
 	r.AwaitsUpgrade = m.AwaitsUpgrade
 	r.Next = m.Next.CloneVT()
 	r.Unjudged = m.Unjudged.CloneVT()
+	r.OldHistory = m.OldHistory
 	if rhs := m.Transactions; rhs != nil {
 		tmpContainer := make([]*Transaction, len(rhs))
 		for k, v := range rhs {
@@ -526,6 +528,18 @@ func (m *PreviewRewind) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0xb2
 		}
 	}
+	if m.AcceptOldHistory {
+		i--
+		if m.AcceptOldHistory {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.MaxDiscards != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.MaxDiscards))
 		i--
@@ -747,6 +761,18 @@ func (m *PreviewResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i--
 			dAtA[i] = 0xb2
 		}
+	}
+	if m.OldHistory {
+		i--
+		if m.OldHistory {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xe0
 	}
 	if m.AwaitsUpgrade {
 		i--
@@ -1304,6 +1330,9 @@ func (m *PreviewRewind) SizeVT() (n int) {
 	if m.MaxDiscards != nil {
 		n += 1 + protohelpers.SizeOfVarint(uint64(*m.MaxDiscards))
 	}
+	if m.AcceptOldHistory {
+		n += 3
+	}
 	if len(m.NotCounters) > 0 {
 		for _, e := range m.NotCounters {
 			l = e.SizeVT()
@@ -1401,6 +1430,9 @@ func (m *PreviewResult) SizeVT() (n int) {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.AwaitsUpgrade {
+		n += 3
+	}
+	if m.OldHistory {
 		n += 3
 	}
 	if len(m.Counters) > 0 {
@@ -2197,6 +2229,26 @@ func (m *PreviewRewind) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.MaxDiscards = &v
+		case 140:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AcceptOldHistory", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AcceptOldHistory = bool(v != 0)
 		case 150:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field NotCounters", wireType)
@@ -2650,6 +2702,26 @@ func (m *PreviewResult) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.AwaitsUpgrade = bool(v != 0)
+		case 140:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OldHistory", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OldHistory = bool(v != 0)
 		case 150:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Counters", wireType)
@@ -4337,6 +4409,26 @@ func (m *PreviewRewind) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.MaxDiscards = &v
+		case 140:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AcceptOldHistory", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AcceptOldHistory = bool(v != 0)
 		case 150:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field NotCounters", wireType)
@@ -4790,6 +4882,26 @@ func (m *PreviewResult) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.AwaitsUpgrade = bool(v != 0)
+		case 140:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OldHistory", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OldHistory = bool(v != 0)
 		case 150:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Counters", wireType)

@@ -677,9 +677,11 @@ type StartRewind struct {
 	Ticket uint64 `protobuf:"fixed64,20,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	// Keys that the user says are no counters. Elsewhere, a filtered rewind is refused if it would lower a number that has moved like one.
 	// It is no part of the plan that the token names.
-	NotCounters   []*Span `protobuf:"bytes,150,rep,name=not_counters,json=notCounters,proto3" json:"not_counters,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	NotCounters []*Span `protobuf:"bytes,150,rep,name=not_counters,json=notCounters,proto3" json:"not_counters,omitempty"`
+	// The user accepts the risk of reaching before cluster version 3. It is no part of the plan that the token names.
+	AcceptOldHistory bool `protobuf:"varint,140,opt,name=accept_old_history,json=acceptOldHistory,proto3" json:"accept_old_history,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *StartRewind) Reset() {
@@ -829,6 +831,13 @@ func (x *StartRewind) GetNotCounters() []*Span {
 		return x.NotCounters
 	}
 	return nil
+}
+
+func (x *StartRewind) GetAcceptOldHistory() bool {
+	if x != nil {
+		return x.AcceptOldHistory
+	}
+	return false
 }
 
 type GetRewind struct {
@@ -1105,7 +1114,7 @@ const file_rewind_proto_rawDesc = "" +
 	"\x02at\x18\x01 \x01(\x03R\x02at\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\x04R\aattempt\x12'\n" +
 	"\x05phase\x18\x03 \x01(\x0e2\x11.ebb.v1.Job.PhaseR\x05phase\x12\x10\n" +
-	"\x03why\x18\x04 \x01(\tR\x03why\"\xe6\x04\n" +
+	"\x03why\x18\x04 \x01(\tR\x03why\"\x95\x05\n" +
 	"\vStartRewind\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\fR\x05token\x12\"\n" +
 	"\x05spans\x18\x02 \x03(\v2\f.ebb.v1.SpanR\x05spans\x12\x0e\n" +
@@ -1126,7 +1135,8 @@ const file_rewind_proto_rawDesc = "" +
 	"\bfound_to\x18\r \x01(\bR\afoundTo\x12 \n" +
 	"\x04seen\x18\x13 \x01(\v2\f.ebb.v1.SeenR\x04seen\x12\x16\n" +
 	"\x06ticket\x18\x14 \x01(\x06R\x06ticket\x120\n" +
-	"\fnot_counters\x18\x96\x01 \x03(\v2\f.ebb.v1.SpanR\vnotCountersB\x0f\n" +
+	"\fnot_counters\x18\x96\x01 \x03(\v2\f.ebb.v1.SpanR\vnotCounters\x12-\n" +
+	"\x12accept_old_history\x18\x8c\x01 \x01(\bR\x10acceptOldHistoryB\x0f\n" +
 	"\r_max_discards\"L\n" +
 	"\tGetRewind\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +

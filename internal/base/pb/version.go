@@ -65,3 +65,11 @@ func (p *Policy) MendedAt() int64 {
 	}
 	return p.Settings.MendedAt
 }
+
+// OldHistoryUntil returns a timestamp after every write from before Version3: 0 if there is none, and the highest there is if that is not known yet.
+func (p *Policy) OldHistoryUntil() int64 {
+	if s := p.GetSettings(); p.ClusterVersion() < Version4 && (s == nil || s.OldHistoryUntil == nil) {
+		return math.MaxInt64
+	}
+	return p.Settings.GetOldHistoryUntil()
+}

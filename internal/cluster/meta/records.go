@@ -119,6 +119,7 @@ func (db *DB) Snapshot(ctx context.Context) (*Snapshot, error) {
 	}
 	for _, seeded := range under(entries, seededByKey) { // written once, by Seed
 		s.Policy.Began = seeded.At
+		w.findOldHistory(seeded.At)
 	}
 	for _, e := range under(entries, doubtsKey) {
 		doubts, err := Decode[pb.Doubts](e)

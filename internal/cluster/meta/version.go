@@ -33,6 +33,7 @@ func (db *DB) RaiseVersion(ctx context.Context, version uint32, able []uint32) (
 			return nil
 		}
 		if w.settings.Version < pb.Version3 && version >= pb.Version3 {
+			w.settings.OldHistoryUntil = new(tx.at) // every node has reported, and so has stopped running the old build
 			if split, err := tx.hasSplit(); err != nil {
 				return err
 			} else if split {

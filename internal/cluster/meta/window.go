@@ -28,7 +28,8 @@ const horizonSlack = maxSpeed * 2_000_000
 
 // window is the records that decide how much history there is.
 type window struct {
-	settings *pb.Settings
+	settings        *pb.Settings
+	settingsWritten int64
 	// horizon follows now minus retention, and never falls.
 	horizon int64
 	// paced follows now. It lags after the clocks jump ahead or the whole cluster has been stopped.
@@ -45,6 +46,7 @@ func windowOf(entries []Entry, now int64) (w window, err error) {
 		case pacedKey:
 			w.paced = intOf(e)
 		case settingsKey:
+			w.settingsWritten = e.At
 			w.settings, err = Decode[pb.Settings](e)
 		}
 	}
@@ -60,7 +62,13 @@ func (tx *Tx) window() (window, error) {
 	if err != nil {
 		return window{}, err
 	}
-	return windowOf(entries, tx.at)
+	w, err := windowOf(entries, tx.at)
+	if err != nil || w.settings.Version != pb.Version3 {
+		return w, err
+	}
+	seeded, err := tx.Peek(seededByKey)
+	w.findOldHistory(seeded.At)
+	return w, err
 }
 
 // Earliest returns the oldest timestamp that can be read without a pin, under a policy that is fresh at now.
@@ -127,14 +135,15 @@ func WithDefaults(settings *pb.Settings) *pb.Settings {
 
 func overlay(top, base *pb.Settings) *pb.Settings {
 	return &pb.Settings{
-		Retention:     cmp.Or(top.GetRetention(), base.Retention),
-		RangeBytes:    cmp.Or(top.GetRangeBytes(), base.RangeBytes),
-		RepairAfter:   cmp.Or(top.GetRepairAfter(), base.RepairAfter),
-		SingleNode:    top.GetSingleNode() || base.SingleNode,
-		AlwaysLeave:   base.AlwaysLeave,
-		Version:       base.Version,
-		MendedAt:      base.MendedAt,
-		MendedHorizon: base.MendedHorizon,
+		Retention:       cmp.Or(top.GetRetention(), base.Retention),
+		RangeBytes:      cmp.Or(top.GetRangeBytes(), base.RangeBytes),
+		RepairAfter:     cmp.Or(top.GetRepairAfter(), base.RepairAfter),
+		SingleNode:      top.GetSingleNode() || base.SingleNode,
+		AlwaysLeave:     base.AlwaysLeave,
+		Version:         base.Version,
+		MendedAt:        base.MendedAt,
+		MendedHorizon:   base.MendedHorizon,
+		OldHistoryUntil: base.OldHistoryUntil,
 	}
 }
 

@@ -40,7 +40,7 @@ func repairAsTheUpgradeEnds(t *testing.T, run func(*client.Client, client.Rewind
 		l.must(c.Init(ctx, client.InitOptions{}))
 		l.atVersion(c, pb.Version2, 3)
 		l.must(c.Split(ctx, []byte("f")))
-		plan := client.RewindPlan{Spans: []client.Span{client.All()}, To: l.put(c, "k", "good"), Filter: client.Filter{Tags: []string{"bad"}}}
+		plan := client.RewindPlan{Spans: []client.Span{client.All()}, To: l.put(c, "k", "good"), Filter: client.Filter{Tags: []string{"bad"}}, AcceptOldHistory: true}
 		_, err := c.Txn(ctx, client.Txn{Tag: "bad", Then: []client.Write{client.Delete([]byte("k"))}})
 		l.must(err)
 

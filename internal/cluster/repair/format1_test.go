@@ -1,13 +1,11 @@
 package repair
 
 import (
-	"errors"
 	"slices"
 	"strings"
 	"testing"
 
 	"github.com/ebbkv/ebb/internal/base/pb"
-	"github.com/ebbkv/ebb/internal/harness/knownbug"
 	"github.com/ebbkv/ebb/internal/storage/mvcc"
 )
 
@@ -105,22 +103,6 @@ func TestALateWriteCanKeepADeletionOfFormat1(t *testing.T) {
 	if s.round(p, 1); p.Refusal(nil) != errSpanDelete {
 		t.Errorf("the refusal is %v", p.Refusal(nil))
 	}
-}
-
-// Release 0.1.0 stored nothing for a span delete that found no key, so this history leaves the same bytes with it and without.
-func TestSpanDeleteOfFormat1ThatFoundNoKeyHoldsNothing(t *testing.T) {
-	s := newStore(t)
-	s.commitFormat1("", "cart/1=0")
-	p := s.plan(s.now, pb.Rule_KEEP)
-	s.commitFormat1("bad", "cart/1")
-	s.commitFormat1("erasure") // of the prefix cart/
-	var verdict error
-	if s.round(p, 1); p.Refusal(nil) == nil {
-		if s.mark(p, 1); s.get("cart/1") != "" {
-			verdict = errors.New("the erased key is revived")
-		}
-	}
-	knownbug.Shows(t, "^the erased key", verdict)
 }
 
 func TestUndoBringsBackNothingThatARewindOfFormat1Repaired(t *testing.T) {

@@ -2,13 +2,11 @@ package repair
 
 import (
 	"context"
-	"errors"
 	"strings"
 	"testing"
 
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
-	"github.com/ebbkv/ebb/internal/harness/knownbug"
 	"github.com/ebbkv/ebb/internal/storage/mvcc"
 )
 
@@ -166,14 +164,4 @@ func TestRepairIsRefusedUnderASpanDeleteThatARewindMayHaveSwitched(t *testing.T)
 			t.Errorf("%s: %v", c.name, err)
 		}
 	}
-}
-
-// When release 0.2.0 split the left half again, it cut the record to that range. A deletion of just c..m leaves the same bytes.
-func TestSpanDeleteThatTwoSplitsLostHoldsNothing(t *testing.T) {
-	s, before := mislay(t, spanOf("c", "m"))
-	var verdict error
-	if s.mend(); s.revives(before) {
-		verdict = errors.New("the erased key is revived")
-	}
-	knownbug.Shows(t, "^the erased key", verdict)
 }

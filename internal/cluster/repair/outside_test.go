@@ -7,7 +7,6 @@ import (
 
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
-	"github.com/ebbkv/ebb/internal/harness/knownbug"
 	"github.com/ebbkv/ebb/internal/storage/mvcc"
 )
 
@@ -123,17 +122,4 @@ func TestAnUndoNoticesALateRewindOfItsSpanDelete(t *testing.T) {
 	if err := p.Confirm(t.Context(), nil, s.now+1); !errors.Is(err, ErrStale) {
 		t.Errorf("it ends with %v", err)
 	}
-}
-
-func TestUndoOverlooksASpanDeleteOfTheSecondReleaseThatFoundNoKey(t *testing.T) {
-	s := newStore(t, "d")
-	to := s.now
-	s.erase(pb.Version2, under("cart/"))
-	first := s.rewindPlainly(1, under("erased/"), to)
-	s.rewindPlainly(2, under("cart/"), to)
-	var verdict error
-	if s.apply(3, undoOfJob(first)); s.get("erased/1") != "" {
-		verdict = errors.New("the record of the erasure is back without its span delete")
-	}
-	knownbug.Shows(t, "is back without its span delete", verdict)
 }

@@ -63,7 +63,11 @@ func simulateAt(t *testing.T, version uint32, seed uint64, n int, test func(c *c
 	synctest.Test(t, func(t *testing.T) {
 		c := &cluster{t: t, world: world.New(seed), epoch: time.Now().UnixMicro(), fencedBy: map[[2]uint64]*node{}}
 		c.main = c.world.NewProcess(&world.Clock{})
-		if _, err := c.meta.Seeded(t).RaiseVersion(t.Context(), version, []uint32{1, 2, 3}); err != nil {
+		records := c.meta.Seeded(t)
+		if _, err := records.RaiseVersion(t.Context(), version, []uint32{1, 2, 3}); err != nil {
+			t.Fatal(err)
+		}
+		if err := records.NoteNoOldHistory(t.Context()); err != nil {
 			t.Fatal(err)
 		}
 		c.ranges = []*fakeRange{{Range: &pb.Range{Id: 2, Span: keys.All()}}}

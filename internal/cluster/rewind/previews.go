@@ -173,6 +173,9 @@ func (p *previews) answer(ctx context.Context, req *pb.PreviewRewind) (*pb.Previ
 			result.Counters, err = plan.LoweredCounters(ctx, req.NotCounters)
 			result.Refusal = repair.CounterRefusal(result.Counters)
 		}
+		if err == nil {
+			err = p.noteOldHistory(ctx, req, result)
+		}
 	}
 	return result, err
 }

@@ -80,9 +80,13 @@ func (j *Jobs) start(ctx context.Context, user string, req *pb.StartRewind) (*pb
 	var job *pb.Job
 	var isNew bool
 	var matched bool
-	var unmatched error
+	var refusal error
 	matching := sched.NewGroup(j.rt) // beside the reads of the records, so that it adds no round trip
-	matching.Go(func() { matched, unmatched = j.match(ctx, plan) })
+	matching.Go(func() {
+		if matched, refusal = j.match(ctx, plan); refusal == nil {
+			refusal = j.checkOldHistory(ctx, req, plan)
+		}
+	})
 	defer matching.Wait()
 	number := numbering{Jobs: j}
 	err = j.cfg.Meta.Update(ctx, func(tx *meta.Tx) error {
@@ -99,8 +103,8 @@ func (j *Jobs) start(ctx context.Context, user string, req *pb.StartRewind) (*pb
 			return err
 		}
 		job, err = j.record(ctx, tx, plan, func() (uint64, error) {
-			if matching.Wait(); unmatched != nil {
-				return 0, unmatched
+			if matching.Wait(); refusal != nil {
+				return 0, refusal
 			}
 			return number.next(ctx, tx)
 		})

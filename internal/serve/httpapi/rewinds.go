@@ -32,15 +32,16 @@ type RewindPlan struct {
 	Spans []SpanChoice `json:"spans,omitzero"`
 	To    Time         `json:"to,omitzero" doc:"The time to go back to. With tags, the default is just before their first write."`
 	Writers
-	Until           Time                  `json:"until,omitzero" doc:"Only the writes made at or before this time."`
-	OnlyTransaction *client.TransactionID `json:"only_transaction,omitzero" doc:"Only this transaction. It takes the place of to and until."`
-	Leave           []SpanChoice          `json:"leave,omitzero" doc:"Keys that the rewind never changes, such as counters and outboxes."`
-	NotCounters     []SpanChoice          `json:"not_counters,omitzero" doc:"Keys that are no counters. Elsewhere, a filtered rewind is refused if it would lower a number that has moved like one."`
-	Dependents      string                `json:"dependents,omitzero" enum:"keep,undo,cut" doc:"What to do with a chosen transaction that a later one builds on. The default is keep."`
-	MaxDiscards     *uint64               `json:"max_discards,omitzero" doc:"Refuse the rewind if it would discard more transactions than this."`
-	Seen            *Seen                 `json:"seen,omitzero"`
-	Undo            uint64                `json:"undo,omitzero" doc:"The id of a rewind to undo. It goes only with dependents and reason."`
-	Reason          string                `json:"reason,omitzero" doc:"Why, for the rewind's record."`
+	Until            Time                  `json:"until,omitzero" doc:"Only the writes made at or before this time."`
+	OnlyTransaction  *client.TransactionID `json:"only_transaction,omitzero" doc:"Only this transaction. It takes the place of to and until."`
+	Leave            []SpanChoice          `json:"leave,omitzero" doc:"Keys that the rewind never changes, such as counters and outboxes."`
+	NotCounters      []SpanChoice          `json:"not_counters,omitzero" doc:"Keys that are no counters. Elsewhere, a filtered rewind is refused if it would lower a number that has moved like one."`
+	Dependents       string                `json:"dependents,omitzero" enum:"keep,undo,cut" doc:"What to do with a chosen transaction that a later one builds on. The default is keep."`
+	MaxDiscards      *uint64               `json:"max_discards,omitzero" doc:"Refuse the rewind if it would discard more transactions than this."`
+	Seen             *Seen                 `json:"seen,omitzero"`
+	Undo             uint64                `json:"undo,omitzero" doc:"The id of a rewind to undo. It goes only with dependents, accept_old_history and reason."`
+	AcceptOldHistory bool                  `json:"accept_old_history,omitzero" doc:"Repair or undo writes of releases before 0.3.0, which may revive erased keys or cut transactions."`
+	Reason           string                `json:"reason,omitzero" doc:"Why, for the rewind's record."`
 }
 
 // Seen refuses a rewind without a filter if its spans have been written much since a preview.
@@ -53,6 +54,7 @@ var dependents = map[string]client.Dependents{"": client.KeepDependents, "keep":
 
 func (c *call) plan(in *RewindPlan) (client.RewindPlan, error) {
 	plan := client.RewindPlan{Filter: in.filter(), MaxDiscards: in.MaxDiscards, Seen: (*client.Seen)(in.Seen), Undo: in.Undo, Reason: in.Reason}
+	plan.AcceptOldHistory = in.AcceptOldHistory
 	var known bool
 	if plan.Dependents, known = dependents[in.Dependents]; !known {
 		return plan, invalid("dependents must be keep, undo or cut")

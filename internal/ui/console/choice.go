@@ -77,6 +77,7 @@ func (v *visit) plan() (plan client.RewindPlan, err error) {
 	if plan.Dependents, err = v.dependents(); err != nil {
 		return plan, err
 	}
+	plan.AcceptOldHistory = v.Param("acceptold") == "1"
 	if v.Param("undo") != "" {
 		plan.Undo, err = rewindID(v.Param("undo"))
 		return plan, err
@@ -161,6 +162,9 @@ func planLink(plan client.RewindPlan) link {
 	}
 	if plan.Filter.Untagged {
 		query.Add("untagged", "1")
+	}
+	if plan.AcceptOldHistory {
+		query.Add("acceptold", "1")
 	}
 	if plan.Dependents != client.KeepDependents {
 		query.Add("dependents", plan.Dependents.String())

@@ -199,6 +199,11 @@ type Alternative struct {
 // Alternatives returns the plans that would answer what the account and the preview have found,
 // the most pressing first. Once the rewind has committed there is no preview, and each repairs what is left.
 func (o Outcome) Alternatives(p *client.Preview) (all []Alternative) {
+	if p != nil && p.NeedsConsent() {
+		accepted := o.Plan
+		accepted.AcceptOldHistory, accepted.MaxDiscards = true, nil
+		return []Alternative{{"If no span of keys was deleted in that time, or you have checked the keys, accept that risk", accepted}}
+	}
 	if o.Plan.Undo != 0 {
 		return nil
 	}

@@ -1,0 +1,134 @@
+package upgrade
+
+import (
+	"encoding/json"
+	"html"
+	"io"
+	"net/http"
+	"net/url"
+	"regexp"
+	"strings"
+	"testing"
+)
+
+const accept = "--accept-old-history"
+
+// eraseNothing records the erasure of a cart that is empty by then, and returns a time at which it was not.
+// Release 0.2.0 stores nothing that ties the record to the span delete.
+func (p program) eraseNothing(tenant string) (before string) {
+	p.run("put", "cart/"+tenant, "full")
+	before = p.run("now")
+	p.run("del", "cart/"+tenant, "--tag", "bad")
+	p.run("txn", "--tag", "erasure", "put", "record/"+tenant, "erased", "del-prefix", "cart/"+tenant)
+	return before
+}
+
+func TestRepairsOfOldHistoryNeedConsent(t *testing.T) {
+	s := startRelease(t, release2, nodes)
+	before := s.old.eraseNothing("old")
+	s.upgrade()
+	ebb := s.next
+	ebb.awaitHealth(newest)
+	ebb.wantRefusal("rewind", "--prefix", "cart/", "--only-tag", "bad")
+
+	// The undo of the first of these would put the record back beside the cart that the second has revived.
+	if preview := ebb.run("rewind", "--prefix", "record/", "--to", before, "--dry-run", "--json"); !strings.Contains(preview, "reaches_old_history") {
+		t.Errorf("the plain preview does not warn: %s", preview)
+	}
+	between := ebb.run("now")
+	first := ebb.commit("rewind", "--prefix", "record/", "--to", before)
+	ebb.commit("rewind", "--prefix", "cart/", "--to", before)
+	ebb.wantRefusal("undo", first)
+	ebb.wantFailure("", "get", "record/old")
+
+	// This rewind stays within new history, but switches the old transaction all the same.
+	again := ebb.commit("rewind", "--prefix", "record/", "--to", between)
+	ebb.wantRefusal("undo", again)
+	ebb.commit("undo", again, accept)
+	ebb.wantFailure("", "get", "record/old")
+
+	if preview := ebb.run("rewind", "--key", "record/new", "--to", ebb.eraseNothing("new"), "--dry-run", "--json"); strings.Contains(preview, "reaches_old_history") {
+		t.Errorf("a plain preview of new history warns: %s", preview)
+	}
+}
+
+// wantRefusal wants a rewind or an undo to be refused for its old history, however it is started.
+func (p program) wantRefusal(args ...string) {
+	p.Helper()
+	for _, how := range [][]string{{"--dry-run"}, {"--yes"}, {"--yes", "--no-preview"}, {"--yes", "--no-preview", "--dependents", "cut"}} {
+		p.wantFailure(accept, append(args, how...)...)
+	}
+}
+
+// Release 0.3.0 did not record when the cluster reached its version, and a change of the settings overwrites the only trace.
+func TestOldHistoryIsFoundAfterTwoUpgrades(t *testing.T) {
+	s := startRelease(t, release2, nodes)
+	s.old.eraseNothing("old")
+	last := s.next
+	s.next.path = release3.path(t, "ebb")
+	s.upgrade()
+	s.next.awaitHealth(3)
+	s.next.run("retention", "48h")
+	s.next = last
+	s.upgrade()
+	s.next.awaitHealth(newest)
+	s.next.wantRefusal("rewind", "--prefix", "cart/", "--only-tag", "bad")
+}
+
+func TestClusterThatBeganWithRelease3HasNoOldHistory(t *testing.T) {
+	s := startRelease(t, release3, nodes)
+	s.old.run("put", "k", "good")
+	s.old.run("put", "k", "bad", "--tag", "bad")
+	s.old.run("retention", "48h")
+	s.upgrade()
+	s.next.awaitHealth(newest)
+	s.old.commit("rewind", "--key", "k", "--only-tag", "bad")
+	s.next.want("good", "get", "k")
+}
+
+func TestConsoleAndHTTPTakeConsent(t *testing.T) {
+	s := startRelease(t, release2, nodes)
+	for _, key := range []string{"console", "http"} {
+		s.old.run("put", key, "good")
+		s.old.run("put", key, "bad", "--tag", "bad")
+	}
+	s.upgrade()
+	s.next.awaitHealth(newest)
+	node := "http://" + s.Endpoints()[0]
+	read := func(resp *http.Response, err error) string {
+		t.Helper()
+		check(t, err)
+		defer resp.Body.Close()
+		body, err := io.ReadAll(resp.Body)
+		check(t, err)
+		return string(body)
+	}
+
+	page := read(http.Get(node + "/console/rewind?key=console&tag=bad"))
+	offer := regexp.MustCompile(`href="([^"]*acceptold=1[^"]*)"`).FindStringSubmatch(page)
+	if offer == nil || !strings.Contains(page, "would be refused") || strings.Contains(page, "card confirm") {
+		t.Fatalf("the preview is not refused with an offer:\n%s", page)
+	}
+	_, confirm, _ := strings.Cut(read(http.Get(node+html.UnescapeString(offer[1]))), "card confirm")
+	form := url.Values{"reason": {"a test"}, "confirm": {"console"}}
+	for _, field := range regexp.MustCompile(`type="hidden" name="([^"]*)" value="([^"]*)"`).FindAllStringSubmatch(confirm, -1) {
+		form.Add(field[1], html.UnescapeString(field[2]))
+	}
+	t.Log(read(http.PostForm(node+"/console/rewinds", form)))
+	s.next.run("rewinds", "1", "--wait")
+	s.next.want("good", "get", "console")
+
+	post := func(plan map[string]any) string {
+		body, err := json.Marshal(plan)
+		check(t, err)
+		return read(http.Post(node+"/v1/rewinds", "application/json", strings.NewReader(string(body))))
+	}
+	plan := map[string]any{"spans": []any{map[string]string{"key": "http"}}, "only_tags": []string{"bad"}}
+	if answer := post(plan); !strings.Contains(answer, accept) {
+		t.Fatalf("the rewind is not refused: %s", answer)
+	}
+	plan["accept_old_history"] = true
+	t.Log(post(plan))
+	s.next.run("rewinds", "2", "--wait")
+	s.next.want("good", "get", "http")
+}
