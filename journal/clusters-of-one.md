@@ -22,3 +22,5 @@ The mark is a setting in the meta range, and not part of the node's identity. On
 
 An existing cluster of one waits at its first start on this build. A node that crashes while its cluster grows waits too, if any range has yet to gain a second voter; before, it went on once every node had answered. Keeping that would have kept the search for news.
 A node that was joined by hand to a folder of `ebb dev` is unknown to that command, which can then trust an old copy.
+
+Scripts that restart a cluster of one in order to copy its folder now need `ebb nodes trust 1` in their set-up. With that one line added, those that restore the copy after growth all pass: behind a partition, first after a full stop, and at a new address with and without `--join`.

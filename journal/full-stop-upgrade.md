@@ -30,4 +30,4 @@ The version itself stays, for later releases that can roll. `TestRollingUpgrade`
 
 The change is `dfb5639a`. Four known issues and half of a fifth went with it.
 
-`test/upgrade` took 261 s, because its tests ran in turn and each built the old release again. They now share one build of each release and run in parallel. On a machine that eight other jobs shared, the longest took 63 s, with its two builds.
+`test/upgrade` took 261 s, because its tests ran in turn and each built the old release again. They now share one build of each release and run in parallel. On a machine that eight other jobs shared, the package took 41 s with a warm build cache, and 77 s once it had five more tests.

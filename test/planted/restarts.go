@@ -114,7 +114,7 @@ func init() {
 		{name: "restart: a sole voter needs no operator", scenario: "TestCopyFromOneNodeWaitsOutOfReach", edits: []edit{
 			{"replication/consensus.AwaitsTrust", "return mayHaveGrown", "return mayHaveGrown && false"},
 		}},
-		{name: "restart: a single node takes joins", unit: "TestSingleNodeTakesNoJoins", edits: []edit{
+		{name: "restart: a single node takes joins", unit: "TestSingleNodeTakesNoJoins", unitIn: "cluster/node", edits: []edit{
 			{"cluster/meta.checkMayGrow", "settings.GetSingleNode()", "settings == nil"},
 		}},
 		{name: "restart: a sole voter keeps what it wrote alone", scenario: "TestCopyThatRanAloneIsRebuilt", edits: []edit{

@@ -8,7 +8,6 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"sync"
 	"testing"
 	"time"
 
@@ -21,9 +20,7 @@ import (
 	"github.com/ebbkv/ebb/internal/transport"
 )
 
-// This file uses only what release 0.1.0 had too, so that a copy of it in that tree writes format 1.
-
-var saveUnfinished = flag.String("save-unfinished", "", "write two new archives of unfinished work, whose names start with this `prefix`")
+var saveUnfinished = flag.String("save-unfinished", "", "write a new archive of unfinished work, whose name starts with this `prefix`")
 
 const (
 	// The rewinds of an archive of unfinished work, by id.
@@ -36,38 +33,28 @@ const (
 	boundary = "m"
 )
 
-// TestSaveUnfinished stops a node amid all that a range can have under way. The stopped one has it in
-// its tables, and the killed one only in its log.
+// TestSaveUnfinished kills a node amid all that a range can have under way, which is then only in its log.
 func TestSaveUnfinished(t *testing.T) {
 	if *saveUnfinished == "" {
 		t.Skip("needs -save-unfinished")
 	}
-	for _, how := range []string{"stopped", "killed"} {
-		cluster := devtest.Start(t, devcluster.Options{
-			Nodes: 1, SplitKeys: [][]byte{[]byte(boundary)}, Settings: &pb.Settings{Retention: (10 * 365 * 24 * time.Hour).Microseconds()},
-		})
-		c := open(t, cluster)
-		good := writeLedger(t, c)
-		cluster.Terminate(0)
-		check(t, cluster.Restart(0))
-		writeDamage(t, c)
-		var stopping sync.WaitGroup
-		if how == "stopped" {
-			// A node serves for 300 ms after it is told to stop, which would be time enough to settle.
-			stopping.Go(func() { cluster.Terminate(0) })
-			time.Sleep(250 * time.Millisecond)
-		}
-		leaveUnfinished(t, cluster, c, good)
-		stopping.Wait()
-		cluster.Kill(0)
+	cluster := devtest.Start(t, devcluster.Options{
+		Nodes: 1, SplitKeys: [][]byte{[]byte(boundary)}, Settings: &pb.Settings{Retention: (10 * 365 * 24 * time.Hour).Microseconds()},
+	})
+	c := open(t, cluster)
+	good := writeLedger(t, c)
+	cluster.Terminate(0)
+	check(t, cluster.Restart(0))
+	writeDamage(t, c)
+	leaveUnfinished(t, cluster, c, good)
+	cluster.Kill(0)
 
-		// The answers are those of the same build, once it has finished that work on a copy.
-		dir := t.TempDir()
-		check(t, os.CopyFS(filepath.Join(dir, "n0"), os.DirFS(cluster.DataDir(0))))
-		c = open(t, devtest.Start(t, devcluster.Options{Dir: dir, Nodes: 1}))
-		must(c.WaitRewind(t.Context(), fencedRewind, nil))(t)
-		pack(t, cluster.DataDir(0), ledgerAnswers(t, c), filepath.Join("testdata", "unfinished", *saveUnfinished+"-"+how+".zip"))
-	}
+	// The answers are those of the same build, once it has finished that work on a copy.
+	dir := t.TempDir()
+	check(t, os.CopyFS(filepath.Join(dir, "n0"), os.DirFS(cluster.DataDir(0))))
+	c = open(t, devtest.Start(t, devcluster.Options{Dir: dir, Nodes: 1}))
+	must(c.WaitRewind(t.Context(), fencedRewind, nil))(t)
+	pack(t, cluster.DataDir(0), ledgerAnswers(t, c), filepath.Join("testdata", "unfinished", *saveUnfinished+"-killed.zip"))
 }
 
 func put(key, value string) client.Write { return client.Put([]byte(key), []byte(value)) }
@@ -141,10 +128,10 @@ func leaveUnfinished(t *testing.T, cluster *devcluster.Cluster, c *client.Client
 		}
 	}
 	for deadline := time.Now().Add(time.Second); ; time.Sleep(time.Millisecond) {
-		if n := must(c.NodeStatus(ctx, 1))(t); n.Markers == 2 && n.Locks == 3 {
+		if n := must(c.NodeStatus(ctx, 1))(t); n.Locks == 3 {
 			return
 		} else if time.Now().After(deadline) {
-			t.Fatalf("the node has %d markers and %d locks; try again", n.Markers, n.Locks)
+			t.Fatalf("the node has %d locks; try again", n.Locks)
 		}
 	}
 }

@@ -95,8 +95,12 @@ func TestConsoleAndHTTPTakeConsent(t *testing.T) {
 	s.upgrade()
 	s.next.awaitHealth(newest)
 	node := "http://" + s.Endpoints()[0]
-	read := func(resp *http.Response, err error) string {
+	fetch := func(method, path, kind, content string) string {
 		t.Helper()
+		req, err := http.NewRequestWithContext(t.Context(), method, node+path, strings.NewReader(content))
+		check(t, err)
+		req.Header.Set("Content-Type", kind)
+		resp, err := http.DefaultClient.Do(req)
 		check(t, err)
 		defer resp.Body.Close()
 		body, err := io.ReadAll(resp.Body)
@@ -104,24 +108,24 @@ func TestConsoleAndHTTPTakeConsent(t *testing.T) {
 		return string(body)
 	}
 
-	page := read(http.Get(node + "/console/rewind?key=console&tag=bad"))
+	page := fetch("GET", "/console/rewind?key=console&tag=bad", "", "")
 	offer := regexp.MustCompile(`href="([^"]*acceptold=1[^"]*)"`).FindStringSubmatch(page)
 	if offer == nil || !strings.Contains(page, "would be refused") || strings.Contains(page, "card confirm") {
 		t.Fatalf("the preview is not refused with an offer:\n%s", page)
 	}
-	_, confirm, _ := strings.Cut(read(http.Get(node+html.UnescapeString(offer[1]))), "card confirm")
+	_, confirm, _ := strings.Cut(fetch("GET", html.UnescapeString(offer[1]), "", ""), "card confirm")
 	form := url.Values{"reason": {"a test"}, "confirm": {"console"}}
 	for _, field := range regexp.MustCompile(`type="hidden" name="([^"]*)" value="([^"]*)"`).FindAllStringSubmatch(confirm, -1) {
 		form.Add(field[1], html.UnescapeString(field[2]))
 	}
-	t.Log(read(http.PostForm(node+"/console/rewinds", form)))
+	t.Log(fetch("POST", "/console/rewinds", "application/x-www-form-urlencoded", form.Encode()))
 	s.next.run("rewinds", "1", "--wait")
 	s.next.want("good", "get", "console")
 
 	post := func(plan map[string]any) string {
 		body, err := json.Marshal(plan)
 		check(t, err)
-		return read(http.Post(node+"/v1/rewinds", "application/json", strings.NewReader(string(body))))
+		return fetch("POST", "/v1/rewinds", "application/json", string(body))
 	}
 	plan := map[string]any{"spans": []any{map[string]string{"key": "http"}}, "only_tags": []string{"bad"}}
 	if answer := post(plan); !strings.Contains(answer, accept) {
