@@ -22,7 +22,7 @@ func TestClientLinksNoStorageOrConsensus(t *testing.T) {
 	if err != nil || !bytes.Contains(out, []byte("google.golang.org/protobuf")) {
 		t.Fatalf("go list: %v\n%s", err, out)
 	}
-	for _, banned := range []string{"cockroachdb/pebble", "go.etcd.io/raft", "google.golang.org/grpc"} {
+	for _, banned := range []string{"cockroachdb/pebble", "go.etcd.io/raft", "google.golang.org/grpc", "minio"} {
 		if bytes.Contains(out, []byte(banned)) {
 			t.Errorf("the client links %s", banned)
 		}

@@ -37,6 +37,12 @@ groups:
         labels: {severity: page}
         annotations: {summary: "A rewind cannot finish"}
 
+      - alert: EbbBackupLate
+        expr: max by (job) (ebb_cluster_problems{kind="backup_late"}) > 0
+        for: 5m
+        labels: {severity: page}
+        annotations: {summary: "Scheduled backups have fallen behind; ebb backup says why"}
+
       - alert: EbbRangesUnderReplicated
         expr: max by (job) (ebb_cluster_under_replicated_ranges) > 0
         for: 30m

@@ -91,6 +91,19 @@ tests:
           - exp_labels: {job: ebb, severity: ticket}
             exp_annotations: {summary: The failure of one node or zone would stop some ranges}
 
+  - name: the store of the backups is down
+    interval: 1m
+    input_series:
+      - {series: 'ebb_cluster_problems{job="ebb",instance="a",kind="backup_late"}', values: 0x4 1x20}
+    alert_rule_test:
+      - eval_time: 7m
+        alertname: EbbBackupLate
+      - eval_time: 12m
+        alertname: EbbBackupLate
+        exp_alerts:
+          - exp_labels: {job: ebb, severity: page}
+            exp_annotations: {summary: Scheduled backups have fallen behind; ebb backup says why}
+
   - name: a link fails, and an upgrade is left half done
     interval: 1m
     input_series:

@@ -27,6 +27,7 @@ func devCommand(a *app) *cobra.Command {
 		settings    settingsFlags
 		memory      sizeFlag
 		yes         bool
+		roots       backupRootsFlag
 	)
 	cmd := &cobra.Command{
 		Use:   "dev",
@@ -60,9 +61,17 @@ The same --dir resumes the cluster, with its nodes, ports and settings.`,
 				options.Settings = &pb.Settings{Retention: s.Retention.Microseconds(), RangeBytes: s.RangeBytes, RepairAfter: s.RepairAfter.Microseconds()}
 				s = client.Settings{}
 			}
-			if memory > 0 {
-				options.NodeArgs = func(int) []string { return []string{"--memory", strconv.FormatUint(uint64(memory), 10)} }
+			if _, err := roots.opener(); err != nil {
+				return err
 			}
+			var nodeArgs []string
+			for _, root := range roots {
+				nodeArgs = append(nodeArgs, "--backup-root", root)
+			}
+			if memory > 0 {
+				nodeArgs = append(nodeArgs, "--memory", strconv.FormatUint(uint64(memory), 10))
+			}
+			options.NodeArgs = func(int) []string { return nodeArgs }
 			return a.runDev(cmd.Context(), options, s, yes)
 		},
 	}
@@ -72,6 +81,7 @@ The same --dir resumes the cluster, with its nodes, ports and settings.`,
 	flags.Var(&port, "port", "the first node's port")
 	settings.add(cmd)
 	addShorten(cmd, &yes)
+	roots.add(cmd)
 	flags.Var(&memory, "memory", "the memory that each node aims to stay within (default 2GiB)")
 	_ = cmd.MarkFlagDirname("dir")
 	return cmd

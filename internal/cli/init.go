@@ -17,6 +17,8 @@ func initCommand(a *app) *cobra.Command {
 	var f settingsFlags
 	var splitKeys, splitsFrom []string
 	var input bulk.ReadOptions
+	var backup string
+	var at timeFlag
 	cmd := &cobra.Command{
 		Use:   "init",
 		Short: "Start a new cluster on empty nodes, once",
@@ -26,10 +28,14 @@ Ranges split by themselves as they grow. Split keys only spread a large first lo
 A host name counts for all its addresses, and every node must answer. If one belongs to a cluster already,
 nothing is changed, so it is safe to run this again.
 
-A cluster of one node waits for ebb nodes trust whenever it restarts, unless it is marked with --single-node.`,
+A cluster of one node waits for ebb nodes trust whenever it restarts, unless it is marked with --single-node.
+
+With --restore, the cluster starts with the data, history, users, rewinds and settings of the backups at a URL, on any
+number of nodes. That goes on if the command is interrupted, and the same command follows it again.`,
 		Example: `  ebb init --endpoints 10.0.0.1:7100,10.0.0.2:7100,10.0.0.3:7100
   ebb init --split account/ --split invoice/ --retention 48h
-  ebb init --single-node`,
+  ebb init --single-node
+  ebb init --restore s3://backups/billing --at 14:00`,
 		Args: arguments(0, 0),
 		PreRun: func(cmd *cobra.Command, _ []string) {
 			if !cmd.Flags().Changed("timeout") {
@@ -41,8 +47,14 @@ A cluster of one node waits for ebb nodes trust whenever it restarts, unless it 
 			if err != nil {
 				return err
 			}
+			opts := client.InitOptions{SplitKeys: keys, Settings: f.settings()}
+			if backup != "" {
+				return a.restore(ctx, backup, at, opts)
+			} else if at.given() {
+				return usagef("--at goes with --restore")
+			}
 			progress := a.busy("Starting the cluster")
-			err = a.client.Init(ctx, client.InitOptions{SplitKeys: keys, Settings: f.settings()})
+			err = a.client.Init(ctx, opts)
 			progress.stop()
 			if err != nil {
 				return err
@@ -67,6 +79,8 @@ A cluster of one node waits for ebb nodes trust whenever it restarts, unless it 
 	cmd.Flags().StringArrayVar(&splitKeys, "split", nil, "start a range at `KEY`; may be repeated")
 	filesFlag(cmd, &splitsFrom, "splits-from", "a `file` of split keys, one a line")
 	addInputFlags(cmd, &input)
+	cmd.Flags().StringVar(&backup, "restore", "", "start with the data of the backups at `URL`")
+	at.add(cmd, "at", "with --restore, the moment `T` to restore (default the latest)")
 	return cmd
 }
 

@@ -65,17 +65,7 @@ func (a *app) instant(ctx context.Context, t timeFlag) (client.Timestamp, error)
 	case when.IsNow(t.typed):
 		return client.AsOfNow, nil
 	}
-	if _, err := localZone(); err != nil && a.zone.loc == nil && when.IsLocal(t.typed) {
-		return 0, usagef("%s: %s has no zone, and %w; correct it, or add --tz", t.name, t.typed, err)
-	}
-	parse := func(now time.Time) (client.Timestamp, error) {
-		at, err := when.Parse(t.typed, now.In(a.location()))
-		if err != nil {
-			return 0, usagef("%s: %w", t.name, err)
-		}
-		return client.Timestamp(at), nil
-	}
-	if _, err := parse(a.clock()); err != nil { // a typing mistake needs no cluster
+	if _, err := a.parseInstant(t, a.clock()); err != nil { // a typing mistake needs no cluster
 		return 0, err
 	}
 	now, err := view.ClockFor(ctx, a.client, t.typed, a.began, a.location())
@@ -88,7 +78,19 @@ func (a *app) instant(ctx context.Context, t timeFlag) (client.Timestamp, error)
 	if a.setClock(now); when.IsAge(t.typed) { // which counts from when it was typed
 		a.skew += time.Since(a.began)
 	}
-	return parse(now.Time())
+	return a.parseInstant(t, now.Time())
+}
+
+// parseInstant reads a flag's time, given the present one.
+func (a *app) parseInstant(t timeFlag, now time.Time) (client.Timestamp, error) {
+	if _, err := localZone(); err != nil && a.zone.loc == nil && when.IsLocal(t.typed) {
+		return 0, usagef("%s: %s has no zone, and %w; correct it, or add --tz", t.name, t.typed, err)
+	}
+	at, err := when.Parse(t.typed, now.In(a.location()))
+	if err != nil {
+		return 0, usagef("%s: %w", t.name, err)
+	}
+	return client.Timestamp(at), nil
 }
 
 // asOf is instant for a time whose keys are asked for. "None" is true of the time before the cluster,

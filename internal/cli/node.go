@@ -25,6 +25,7 @@ func nodeCommand(a *app) *cobra.Command {
 		memory   = sizeFlag(server.DefaultMemory)
 		level    slog.Level
 		lifeline bool
+		roots    backupRootsFlag
 	)
 	cmd := &cobra.Command{
 		Use:   "node --data DIR --listen ADDRESS",
@@ -37,7 +38,10 @@ It logs to standard error, as JSON with --json.`,
 		Example: `  ebb node --data n0 --listen 127.0.0.1:7100
   ebb node --data /var/lib/ebb --listen 10.0.0.4:7100 --join 10.0.0.1:7100 --zone a --certs /etc/ebb/node`,
 		Args: arguments(0, 0),
-		RunE: func(cmd *cobra.Command, _ []string) error {
+		RunE: func(cmd *cobra.Command, _ []string) (err error) {
+			if config.Backups, err = roots.opener(); err != nil {
+				return err
+			}
 			config.Memory, config.Version, config.Logger = int64(memory), version(), a.nodeLogger(level)
 			config.Fatal = func(err error) {
 				config.Logger.Error("stopping at once", "error", err)
@@ -58,6 +62,7 @@ It logs to standard error, as JSON with --json.`,
 	flags.StringVar(&config.Zone, "zone", "", "the `name` of what fails together, such as a rack; a range's replicas go in different zones")
 	flags.StringVar(&config.Certs, "certs", "", "the nodes' `folder` from ebb certs; turns on TLS and logins")
 	flags.BoolVar(&config.Insecure, "insecure", false, "listen beyond loopback without TLS or logins")
+	roots.add(cmd)
 	flags.Var(&memory, "memory", "the memory that the process aims to stay within")
 	flags.TextVar(&level, "log-level", slog.LevelInfo, "the least `level` to log: debug, info, warn or error")
 	flags.BoolVar(&lifeline, devcluster.LifelineFlag, false, "stop when standard input ends")

@@ -40,7 +40,7 @@ func statusCommand(a *app) *cobra.Command {
 				return err
 			}
 			harmful := slices.DeleteFunc(slices.Clone(status.Problems), client.Problem.Harmless)
-			if err = a.printStatus(status, a.feedsFor(ctx, status)); err == nil && check && len(harmful) > 0 {
+			if err = a.printStatus(status, a.feedsFor(ctx, status), a.backupsFor(ctx, status)); err == nil && check && len(harmful) > 0 {
 				err = errors.New(text.Count(len(harmful), "problem"))
 			}
 			return err
@@ -50,7 +50,7 @@ func statusCommand(a *app) *cobra.Command {
 	return cmd
 }
 
-func statusJSON(s client.Status, feeds []client.NamedFeed) object {
+func statusJSON(s client.Status, feeds []client.NamedFeed, backups []client.BackupJob) object {
 	problems, nodes := []object{}, []object{}
 	for _, p := range s.Problems {
 		problems = append(problems, object{"kind": p.Kind, "message": p.Message, "range": p.Range, "node": p.Node})
@@ -61,14 +61,14 @@ func statusJSON(s client.Status, feeds []client.NamedFeed) object {
 	return addSettings(object{
 		"healthy": len(problems) == 0, "problems": problems, "nodes": nodes, "now": s.Now, "earliest": s.Earliest, "pins": len(s.Policy.Pins),
 		"ranges": s.Ranges, "unavailable": s.Unavailable, "under_replicated": s.UnderReplicated, "cluster_version": s.ClusterVersion,
-		"feeds":       result.Each(feeds, result.FeedOf),
+		"feeds": result.Each(feeds, result.FeedOf), "backups": result.Each(backups, result.BackupJobOf),
 		"timekeepers": timekeepersJSON(s.Timekeepers),
 	}, s.Policy.Settings)
 }
 
-func (a *app) printStatus(s client.Status, feeds []client.NamedFeed) error {
+func (a *app) printStatus(s client.Status, feeds []client.NamedFeed, backups []client.BackupJob) error {
 	if a.json {
-		return a.printJSON(statusJSON(s, feeds))
+		return a.printJSON(statusJSON(s, feeds, backups))
 	}
 	a.setClock(s.Now)
 	a.printProblems(s.Problems)
@@ -91,6 +91,9 @@ func (a *app) printStatus(s client.Status, feeds []client.NamedFeed) error {
 		t.row("Feeds", feedsSummary(feeds))
 	}
 	t.row("Timekeepers", describeTimekeepers(s.Timekeepers))
+	for _, job := range backups {
+		t.row("Backup", fmt.Sprintf("%s: %s; %s", job.URL, backupAge(job), backupState(job)))
+	}
 	t.row("Version", fmt.Sprintf("cluster version %d", s.ClusterVersion))
 	t.row("Closed lag", view.Lag(all.Laggard))
 	if all.Markers > 0 {

@@ -56,6 +56,9 @@ type runner struct {
 	checker *check.Checker
 	totals  report.Totals
 	census  report.Census
+	// backupURL is where the cluster takes backups to, and heir describes the nodes that they are restored onto.
+	backupURL string
+	heir      devcluster.Options
 	// previous is kept because a wrong answer may have its cause in the round before.
 	previous *record.Round
 }
@@ -119,6 +122,9 @@ func (r *runner) open(ctx context.Context) (err error) {
 			return err
 		}
 	}
+	if err := r.startBackups(ctx); err != nil {
+		return err
+	}
 	r.traffic, err = traffic.Open(ctx, traffic.Config{
 		Client: r.client, Space: space, Seed: r.seed, Rate: r.rate, Etcd: r.etcd, HTTP: r.http, Patience: r.patience, Clock: r.clock, RightClocks: r.cluster != nil,
 	})
@@ -146,6 +152,9 @@ func (r *runner) startCluster(ctx context.Context, splits [][]byte) (err error) 
 		}
 		cluster.NodeArgs = func(int) []string { return []string{"--certs", filepath.Join(certs, "node")} }
 		cluster.Admin.TLS, cluster.Admin.Token = r.client.TLS, r.client.Token
+	}
+	if err := r.allowBackups(&cluster); err != nil {
+		return err
 	}
 	if r.powerLoss {
 		if r.volumes, err = faults.NewVolumes(r.dir, r.nodes); err != nil {
@@ -189,6 +198,9 @@ func (r *runner) runRound(ctx context.Context, isLast func() bool) (last bool, e
 	}
 	if err == nil && r.cluster != nil && (last || round.Number%tidyEvery == 0) {
 		err = r.await(ctx, "tidy up", func(ctx context.Context) error { return r.cluster.Tidy(ctx, r.traffic.Space.Prefix) })
+		if err == nil {
+			err = r.checkRestore(ctx, round)
+		}
 	}
 	if err == nil {
 		r.census.Take(ctx, r.admin, r.totals)

@@ -20,9 +20,12 @@ type PinIndex struct {
 const unpinned = math.MaxInt64
 
 // IndexPins returns the index of some pins.
+//
+// A backup's pin holds collection back, but opens the past to nobody else. Otherwise how far back
+// users can read would depend on whether the backups' store happens to be down.
 func IndexPins(pins []*pb.Pin) PinIndex {
-	x := indexPins(pins, (*pb.Pin).GetAt)
-	if slices.ContainsFunc(pins, func(pin *pb.Pin) bool { return pin.KeepsFrom != 0 }) {
+	x := indexPins(slices.DeleteFunc(slices.Clone(pins), IsBackupPin), (*pb.Pin).GetAt)
+	if slices.ContainsFunc(pins, func(pin *pb.Pin) bool { return pin.KeepsFrom != 0 || IsBackupPin(pin) }) {
 		x.oldest = indexPins(pins, KeptFrom).oldest
 	}
 	return x

@@ -25,6 +25,9 @@ func PinKind(name string) string {
 	return NamedPin
 }
 
+// IsBackupPin reports whether a pin is a backup's.
+func IsBackupPin(pin *pb.Pin) bool { return PinKind(pin.Name) == BackupPin }
+
 // PinnedByName returns the keys that people's pins keep readable at a timestamp. The other kinds may let go at any moment.
 func PinnedByName(pins []*pb.Pin, at int64) []*pb.Span { return Pinned(pins, at, NamedPin) }
 

@@ -1586,8 +1586,10 @@ type RestoreSource struct {
 	Id *BackupID `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
 	At int64     `protobuf:"varint,3,opt,name=at,proto3" json:"at,omitempty"`
 	// The new cluster's clock starts above it.
-	Clock         int64     `protobuf:"varint,4,opt,name=clock,proto3" json:"clock,omitempty"`
-	Freezes       []*Freeze `protobuf:"bytes,5,rep,name=freezes,proto3" json:"freezes,omitempty"`
+	Clock   int64     `protobuf:"varint,4,opt,name=clock,proto3" json:"clock,omitempty"`
+	Freezes []*Freeze `protobuf:"bytes,5,rep,name=freezes,proto3" json:"freezes,omitempty"`
+	// A random number for each try at the restore.
+	Attempt       uint64 `protobuf:"fixed64,6,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1655,6 +1657,13 @@ func (x *RestoreSource) GetFreezes() []*Freeze {
 		return x.Freezes
 	}
 	return nil
+}
+
+func (x *RestoreSource) GetAttempt() uint64 {
+	if x != nil {
+		return x.Attempt
+	}
+	return 0
 }
 
 type BackupIndex_Entry struct {
@@ -1873,13 +1882,14 @@ const file_backup_proto_rawDesc = "" +
 	"\breplicas\x18\x05 \x01(\x04R\breplicas\x12#\n" +
 	"\rreplicas_done\x18\x06 \x01(\x04R\freplicasDone\x12\x14\n" +
 	"\x05bytes\x18\a \x01(\x04R\x05bytes\x12\x18\n" +
-	"\atrouble\x18\b \x01(\tR\atrouble\"\x93\x01\n" +
+	"\atrouble\x18\b \x01(\tR\atrouble\"\xad\x01\n" +
 	"\rRestoreSource\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12 \n" +
 	"\x02id\x18\x02 \x01(\v2\x10.ebb.v1.BackupIDR\x02id\x12\x0e\n" +
 	"\x02at\x18\x03 \x01(\x03R\x02at\x12\x14\n" +
 	"\x05clock\x18\x04 \x01(\x03R\x05clock\x12(\n" +
-	"\afreezes\x18\x05 \x03(\v2\x0e.ebb.v1.FreezeR\afreezesB'Z%github.com/ebbkv/ebb/internal/base/pbb\x06proto3"
+	"\afreezes\x18\x05 \x03(\v2\x0e.ebb.v1.FreezeR\afreezes\x12\x18\n" +
+	"\aattempt\x18\x06 \x01(\x06R\aattemptB'Z%github.com/ebbkv/ebb/internal/base/pbb\x06proto3"
 
 var (
 	file_backup_proto_rawDescOnce sync.Once

@@ -149,6 +149,7 @@ const (
 	Problem_CERTIFICATE_EXPIRING    Problem_Kind = 15
 	Problem_RANGE_ABANDONED         Problem_Kind = 16
 	Problem_TIMEKEEPERS_UNAVAILABLE Problem_Kind = 130
+	Problem_BACKUP_LATE             Problem_Kind = 240
 )
 
 // Enum value maps for Problem_Kind.
@@ -172,6 +173,7 @@ var (
 		15:  "CERTIFICATE_EXPIRING",
 		16:  "RANGE_ABANDONED",
 		130: "TIMEKEEPERS_UNAVAILABLE",
+		240: "BACKUP_LATE",
 	}
 	Problem_Kind_value = map[string]int32{
 		"RANGE_UNAVAILABLE":       0,
@@ -192,6 +194,7 @@ var (
 		"CERTIFICATE_EXPIRING":    15,
 		"RANGE_ABANDONED":         16,
 		"TIMEKEEPERS_UNAVAILABLE": 130,
+		"BACKUP_LATE":             240,
 	}
 )
 
@@ -2780,12 +2783,12 @@ const file_cluster_proto_rawDesc = "" +
 	"\x04span\x18\x01 \x01(\v2\f.ebb.v1.SpanR\x04span\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\"7\n" +
 	"\tRangeList\x12*\n" +
-	"\x06ranges\x18\x01 \x03(\v2\x12.ebb.v1.RangeStateR\x06ranges\"\xe2\x03\n" +
+	"\x06ranges\x18\x01 \x03(\v2\x12.ebb.v1.RangeStateR\x06ranges\"\xf4\x03\n" +
 	"\aProblem\x12(\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x14.ebb.v1.Problem.KindR\x04kind\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x14\n" +
 	"\x05range\x18\x03 \x01(\x04R\x05range\x12\x12\n" +
-	"\x04node\x18\x04 \x01(\rR\x04node\"\xe8\x02\n" +
+	"\x04node\x18\x04 \x01(\rR\x04node\"\xfa\x02\n" +
 	"\x04Kind\x12\x15\n" +
 	"\x11RANGE_UNAVAILABLE\x10\x00\x12\r\n" +
 	"\tNODE_DOWN\x10\x01\x12\r\n" +
@@ -2806,7 +2809,8 @@ const file_cluster_proto_rawDesc = "" +
 	"\fLINK_FAILING\x10\x0e\x12\x18\n" +
 	"\x14CERTIFICATE_EXPIRING\x10\x0f\x12\x13\n" +
 	"\x0fRANGE_ABANDONED\x10\x10\x12\x1c\n" +
-	"\x17TIMEKEEPERS_UNAVAILABLE\x10\x82\x01\"\xca\a\n" +
+	"\x17TIMEKEEPERS_UNAVAILABLE\x10\x82\x01\x12\x10\n" +
+	"\vBACKUP_LATE\x10\xf0\x01\"\xca\a\n" +
 	"\n" +
 	"StoreState\x12\x1a\n" +
 	"\breplicas\x18\x01 \x01(\rR\breplicas\x12\x18\n" +

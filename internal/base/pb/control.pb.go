@@ -31,19 +31,23 @@ const (
 	Bootstrap_RESERVE Bootstrap_Step = 1
 	// Fail with NOT_FOUND unless this node is starting the cluster, or belongs to it.
 	Bootstrap_INQUIRE Bootstrap_Step = 2
+	// Fill the replicas from a backup, and say how far that has got.
+	Bootstrap_LOAD Bootstrap_Step = 240
 )
 
 // Enum value maps for Bootstrap_Step.
 var (
 	Bootstrap_Step_name = map[int32]string{
-		0: "ENTER",
-		1: "RESERVE",
-		2: "INQUIRE",
+		0:   "ENTER",
+		1:   "RESERVE",
+		2:   "INQUIRE",
+		240: "LOAD",
 	}
 	Bootstrap_Step_value = map[string]int32{
 		"ENTER":   0,
 		"RESERVE": 1,
 		"INQUIRE": 2,
+		"LOAD":    240,
 	}
 )
 
@@ -85,6 +89,7 @@ type Bootstrap struct {
 	Settings      *Settings              `protobuf:"bytes,6,opt,name=settings,proto3" json:"settings,omitempty"`
 	Step          Bootstrap_Step         `protobuf:"varint,7,opt,name=step,proto3,enum=ebb.v1.Bootstrap_Step" json:"step,omitempty"`
 	Leader        string                 `protobuf:"bytes,8,opt,name=leader,proto3" json:"leader,omitempty"`
+	Restore       *RestoreSource         `protobuf:"bytes,240,opt,name=restore,proto3" json:"restore,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -173,6 +178,13 @@ func (x *Bootstrap) GetLeader() string {
 		return x.Leader
 	}
 	return ""
+}
+
+func (x *Bootstrap) GetRestore() *RestoreSource {
+	if x != nil {
+		return x.Restore
+	}
+	return nil
 }
 
 // Join registers an empty node.
@@ -1529,8 +1541,8 @@ var File_control_proto protoreflect.FileDescriptor
 
 const file_control_proto_rawDesc = "" +
 	"\n" +
-	"\rcontrol.proto\x12\x06ebb.v1\x1a\rcluster.proto\x1a\n" +
-	"data.proto\x1a\fepochs.proto\x1a\vusers.proto\"\xc6\x02\n" +
+	"\rcontrol.proto\x12\x06ebb.v1\x1a\fbackup.proto\x1a\rcluster.proto\x1a\n" +
+	"data.proto\x1a\fepochs.proto\x1a\vusers.proto\"\x83\x03\n" +
 	"\tBootstrap\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\rR\x04node\x12\"\n" +
@@ -1539,11 +1551,13 @@ const file_control_proto_rawDesc = "" +
 	"\x06ranges\x18\x05 \x03(\v2\r.ebb.v1.RangeR\x06ranges\x12,\n" +
 	"\bsettings\x18\x06 \x01(\v2\x10.ebb.v1.SettingsR\bsettings\x12*\n" +
 	"\x04step\x18\a \x01(\x0e2\x16.ebb.v1.Bootstrap.StepR\x04step\x12\x16\n" +
-	"\x06leader\x18\b \x01(\tR\x06leader\"+\n" +
+	"\x06leader\x18\b \x01(\tR\x06leader\x120\n" +
+	"\arestore\x18\xf0\x01 \x01(\v2\x15.ebb.v1.RestoreSourceR\arestore\"6\n" +
 	"\x04Step\x12\t\n" +
 	"\x05ENTER\x10\x00\x12\v\n" +
 	"\aRESERVE\x10\x01\x12\v\n" +
-	"\aINQUIRE\x10\x02\"(\n" +
+	"\aINQUIRE\x10\x02\x12\t\n" +
+	"\x04LOAD\x10\xf0\x01\"(\n" +
 	"\x04Join\x12 \n" +
 	"\x04node\x18\x01 \x01(\v2\f.ebb.v1.NodeR\x04node\"\x85\x01\n" +
 	"\n" +
@@ -1679,17 +1693,18 @@ var file_control_proto_goTypes = []any{
 	(*Node)(nil),                 // 21: ebb.v1.Node
 	(*Range)(nil),                // 22: ebb.v1.Range
 	(*Settings)(nil),             // 23: ebb.v1.Settings
-	(*Route)(nil),                // 24: ebb.v1.Route
-	(*Policy)(nil),               // 25: ebb.v1.Policy
-	(*UserList)(nil),             // 26: ebb.v1.UserList
-	(*NodeStatus)(nil),           // 27: ebb.v1.NodeStatus
-	(*RangeState)(nil),           // 28: ebb.v1.RangeState
-	(*Order)(nil),                // 29: ebb.v1.Order
-	(*Epoch)(nil),                // 30: ebb.v1.Epoch
-	(*ShareEpoch)(nil),           // 31: ebb.v1.ShareEpoch
-	(*KeeperState)(nil),          // 32: ebb.v1.KeeperState
-	(*Pin)(nil),                  // 33: ebb.v1.Pin
-	(*User)(nil),                 // 34: ebb.v1.User
+	(*RestoreSource)(nil),        // 24: ebb.v1.RestoreSource
+	(*Route)(nil),                // 25: ebb.v1.Route
+	(*Policy)(nil),               // 26: ebb.v1.Policy
+	(*UserList)(nil),             // 27: ebb.v1.UserList
+	(*NodeStatus)(nil),           // 28: ebb.v1.NodeStatus
+	(*RangeState)(nil),           // 29: ebb.v1.RangeState
+	(*Order)(nil),                // 30: ebb.v1.Order
+	(*Epoch)(nil),                // 31: ebb.v1.Epoch
+	(*ShareEpoch)(nil),           // 32: ebb.v1.ShareEpoch
+	(*KeeperState)(nil),          // 33: ebb.v1.KeeperState
+	(*Pin)(nil),                  // 34: ebb.v1.Pin
+	(*User)(nil),                 // 35: ebb.v1.User
 }
 var file_control_proto_depIdxs = []int32{
 	21, // 0: ebb.v1.Bootstrap.nodes:type_name -> ebb.v1.Node
@@ -1697,50 +1712,51 @@ var file_control_proto_depIdxs = []int32{
 	22, // 2: ebb.v1.Bootstrap.ranges:type_name -> ebb.v1.Range
 	23, // 3: ebb.v1.Bootstrap.settings:type_name -> ebb.v1.Settings
 	0,  // 4: ebb.v1.Bootstrap.step:type_name -> ebb.v1.Bootstrap.Step
-	21, // 5: ebb.v1.Join.node:type_name -> ebb.v1.Node
-	24, // 6: ebb.v1.JoinResult.meta:type_name -> ebb.v1.Route
-	5,  // 7: ebb.v1.JoinResult.update:type_name -> ebb.v1.Update
-	4,  // 8: ebb.v1.Update.edition:type_name -> ebb.v1.Edition
-	25, // 9: ebb.v1.Update.rules:type_name -> ebb.v1.Policy
-	21, // 10: ebb.v1.Update.nodes:type_name -> ebb.v1.Node
-	26, // 11: ebb.v1.Update.users:type_name -> ebb.v1.UserList
-	27, // 12: ebb.v1.Report.status:type_name -> ebb.v1.NodeStatus
-	28, // 13: ebb.v1.Report.ranges:type_name -> ebb.v1.RangeState
-	4,  // 14: ebb.v1.Report.edition:type_name -> ebb.v1.Edition
-	5,  // 15: ebb.v1.ReportResult.update:type_name -> ebb.v1.Update
-	29, // 16: ebb.v1.ReportResult.orders:type_name -> ebb.v1.Order
-	24, // 17: ebb.v1.ReportResult.meta:type_name -> ebb.v1.Route
-	30, // 18: ebb.v1.ReportResult.epoch:type_name -> ebb.v1.Epoch
-	13, // 19: ebb.v1.Control.nudge:type_name -> ebb.v1.Control.Nudge
-	31, // 20: ebb.v1.Control.share_epoch:type_name -> ebb.v1.ShareEpoch
-	14, // 21: ebb.v1.Control.meet:type_name -> ebb.v1.Control.Meet
-	16, // 22: ebb.v1.Control.survey:type_name -> ebb.v1.Control.Survey
-	17, // 23: ebb.v1.Control.publish:type_name -> ebb.v1.Control.Publish
-	19, // 24: ebb.v1.Control.reserve:type_name -> ebb.v1.Control.Reserve
-	20, // 25: ebb.v1.Control.test_link:type_name -> ebb.v1.Control.TestLink
-	18, // 26: ebb.v1.Control.compare_users:type_name -> ebb.v1.Control.CompareUsers
-	14, // 27: ebb.v1.ControlResult.meet:type_name -> ebb.v1.Control.Meet
-	6,  // 28: ebb.v1.ControlResult.survey:type_name -> ebb.v1.Report
-	20, // 29: ebb.v1.ControlResult.test_link:type_name -> ebb.v1.Control.TestLink
-	5,  // 30: ebb.v1.ControlResult.later_users:type_name -> ebb.v1.Update
-	32, // 31: ebb.v1.ControlResult.keeper:type_name -> ebb.v1.KeeperState
-	33, // 32: ebb.v1.PinRecord.pin:type_name -> ebb.v1.Pin
-	4,  // 33: ebb.v1.Known.edition:type_name -> ebb.v1.Edition
-	25, // 34: ebb.v1.Known.policy:type_name -> ebb.v1.Policy
-	21, // 35: ebb.v1.Known.nodes:type_name -> ebb.v1.Node
-	34, // 36: ebb.v1.Known.users:type_name -> ebb.v1.User
-	24, // 37: ebb.v1.Known.meta:type_name -> ebb.v1.Route
-	24, // 38: ebb.v1.Control.Nudge.meta:type_name -> ebb.v1.Route
-	21, // 39: ebb.v1.Control.Meet.nodes:type_name -> ebb.v1.Node
-	24, // 40: ebb.v1.Control.Meet.meta:type_name -> ebb.v1.Route
-	15, // 41: ebb.v1.Control.Meet.notice:type_name -> ebb.v1.Control.Notice
-	15, // 42: ebb.v1.Control.Meet.notices:type_name -> ebb.v1.Control.Notice
-	4,  // 43: ebb.v1.Control.CompareUsers.edition:type_name -> ebb.v1.Edition
-	44, // [44:44] is the sub-list for method output_type
-	44, // [44:44] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	24, // 5: ebb.v1.Bootstrap.restore:type_name -> ebb.v1.RestoreSource
+	21, // 6: ebb.v1.Join.node:type_name -> ebb.v1.Node
+	25, // 7: ebb.v1.JoinResult.meta:type_name -> ebb.v1.Route
+	5,  // 8: ebb.v1.JoinResult.update:type_name -> ebb.v1.Update
+	4,  // 9: ebb.v1.Update.edition:type_name -> ebb.v1.Edition
+	26, // 10: ebb.v1.Update.rules:type_name -> ebb.v1.Policy
+	21, // 11: ebb.v1.Update.nodes:type_name -> ebb.v1.Node
+	27, // 12: ebb.v1.Update.users:type_name -> ebb.v1.UserList
+	28, // 13: ebb.v1.Report.status:type_name -> ebb.v1.NodeStatus
+	29, // 14: ebb.v1.Report.ranges:type_name -> ebb.v1.RangeState
+	4,  // 15: ebb.v1.Report.edition:type_name -> ebb.v1.Edition
+	5,  // 16: ebb.v1.ReportResult.update:type_name -> ebb.v1.Update
+	30, // 17: ebb.v1.ReportResult.orders:type_name -> ebb.v1.Order
+	25, // 18: ebb.v1.ReportResult.meta:type_name -> ebb.v1.Route
+	31, // 19: ebb.v1.ReportResult.epoch:type_name -> ebb.v1.Epoch
+	13, // 20: ebb.v1.Control.nudge:type_name -> ebb.v1.Control.Nudge
+	32, // 21: ebb.v1.Control.share_epoch:type_name -> ebb.v1.ShareEpoch
+	14, // 22: ebb.v1.Control.meet:type_name -> ebb.v1.Control.Meet
+	16, // 23: ebb.v1.Control.survey:type_name -> ebb.v1.Control.Survey
+	17, // 24: ebb.v1.Control.publish:type_name -> ebb.v1.Control.Publish
+	19, // 25: ebb.v1.Control.reserve:type_name -> ebb.v1.Control.Reserve
+	20, // 26: ebb.v1.Control.test_link:type_name -> ebb.v1.Control.TestLink
+	18, // 27: ebb.v1.Control.compare_users:type_name -> ebb.v1.Control.CompareUsers
+	14, // 28: ebb.v1.ControlResult.meet:type_name -> ebb.v1.Control.Meet
+	6,  // 29: ebb.v1.ControlResult.survey:type_name -> ebb.v1.Report
+	20, // 30: ebb.v1.ControlResult.test_link:type_name -> ebb.v1.Control.TestLink
+	5,  // 31: ebb.v1.ControlResult.later_users:type_name -> ebb.v1.Update
+	33, // 32: ebb.v1.ControlResult.keeper:type_name -> ebb.v1.KeeperState
+	34, // 33: ebb.v1.PinRecord.pin:type_name -> ebb.v1.Pin
+	4,  // 34: ebb.v1.Known.edition:type_name -> ebb.v1.Edition
+	26, // 35: ebb.v1.Known.policy:type_name -> ebb.v1.Policy
+	21, // 36: ebb.v1.Known.nodes:type_name -> ebb.v1.Node
+	35, // 37: ebb.v1.Known.users:type_name -> ebb.v1.User
+	25, // 38: ebb.v1.Known.meta:type_name -> ebb.v1.Route
+	25, // 39: ebb.v1.Control.Nudge.meta:type_name -> ebb.v1.Route
+	21, // 40: ebb.v1.Control.Meet.nodes:type_name -> ebb.v1.Node
+	25, // 41: ebb.v1.Control.Meet.meta:type_name -> ebb.v1.Route
+	15, // 42: ebb.v1.Control.Meet.notice:type_name -> ebb.v1.Control.Notice
+	15, // 43: ebb.v1.Control.Meet.notices:type_name -> ebb.v1.Control.Notice
+	4,  // 44: ebb.v1.Control.CompareUsers.edition:type_name -> ebb.v1.Edition
+	45, // [45:45] is the sub-list for method output_type
+	45, // [45:45] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_control_proto_init() }
@@ -1748,6 +1764,7 @@ func file_control_proto_init() {
 	if File_control_proto != nil {
 		return
 	}
+	file_backup_proto_init()
 	file_cluster_proto_init()
 	file_data_proto_init()
 	file_epochs_proto_init()

@@ -173,6 +173,11 @@ type Request struct {
 	//	*Request_ReplaceKeepers
 	//	*Request_AttestDates
 	//	*Request_ReadClock
+	//	*Request_SetBackup
+	//	*Request_ListBackupJobs
+	//	*Request_WriteBackup
+	//	*Request_InspectBackup
+	//	*Request_Restore
 	Op            isRequest_Op `protobuf_oneof:"op"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -853,6 +858,51 @@ func (x *Request) GetReadClock() *ReadClock {
 	return nil
 }
 
+func (x *Request) GetSetBackup() *SetBackup {
+	if x != nil {
+		if x, ok := x.Op.(*Request_SetBackup); ok {
+			return x.SetBackup
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetListBackupJobs() *ListBackupJobs {
+	if x != nil {
+		if x, ok := x.Op.(*Request_ListBackupJobs); ok {
+			return x.ListBackupJobs
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetWriteBackup() *WriteBackup {
+	if x != nil {
+		if x, ok := x.Op.(*Request_WriteBackup); ok {
+			return x.WriteBackup
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetInspectBackup() *InspectBackup {
+	if x != nil {
+		if x, ok := x.Op.(*Request_InspectBackup); ok {
+			return x.InspectBackup
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetRestore() *Restore {
+	if x != nil {
+		if x, ok := x.Op.(*Request_Restore); ok {
+			return x.Restore
+		}
+	}
+	return nil
+}
+
 type isRequest_Op interface {
 	isRequest_Op()
 }
@@ -1099,6 +1149,26 @@ type Request_ReadClock struct {
 	ReadClock *ReadClock `protobuf:"bytes,92,opt,name=read_clock,json=readClock,proto3,oneof"`
 }
 
+type Request_SetBackup struct {
+	SetBackup *SetBackup `protobuf:"bytes,240,opt,name=set_backup,json=setBackup,proto3,oneof"`
+}
+
+type Request_ListBackupJobs struct {
+	ListBackupJobs *ListBackupJobs `protobuf:"bytes,241,opt,name=list_backup_jobs,json=listBackupJobs,proto3,oneof"`
+}
+
+type Request_WriteBackup struct {
+	WriteBackup *WriteBackup `protobuf:"bytes,242,opt,name=write_backup,json=writeBackup,proto3,oneof"`
+}
+
+type Request_InspectBackup struct {
+	InspectBackup *InspectBackup `protobuf:"bytes,243,opt,name=inspect_backup,json=inspectBackup,proto3,oneof"`
+}
+
+type Request_Restore struct {
+	Restore *Restore `protobuf:"bytes,244,opt,name=restore,proto3,oneof"`
+}
+
 func (*Request_Get) isRequest_Op() {}
 
 func (*Request_Txn) isRequest_Op() {}
@@ -1219,6 +1289,16 @@ func (*Request_AttestDates) isRequest_Op() {}
 
 func (*Request_ReadClock) isRequest_Op() {}
 
+func (*Request_SetBackup) isRequest_Op() {}
+
+func (*Request_ListBackupJobs) isRequest_Op() {}
+
+func (*Request_WriteBackup) isRequest_Op() {}
+
+func (*Request_InspectBackup) isRequest_Op() {}
+
+func (*Request_Restore) isRequest_Op() {}
+
 type Response struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -1263,6 +1343,10 @@ type Response struct {
 	//	*Response_Feeds
 	//	*Response_Clocks
 	//	*Response_ClockReading
+	//	*Response_BackupJobs
+	//	*Response_BackupFile
+	//	*Response_BackupInspection
+	//	*Response_RestoreProgress
 	Result        isResponse_Result `protobuf_oneof:"result"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1624,6 +1708,42 @@ func (x *Response) GetClockReading() *ClockReading {
 	return nil
 }
 
+func (x *Response) GetBackupJobs() *BackupJobs {
+	if x != nil {
+		if x, ok := x.Result.(*Response_BackupJobs); ok {
+			return x.BackupJobs
+		}
+	}
+	return nil
+}
+
+func (x *Response) GetBackupFile() *BackupFile {
+	if x != nil {
+		if x, ok := x.Result.(*Response_BackupFile); ok {
+			return x.BackupFile
+		}
+	}
+	return nil
+}
+
+func (x *Response) GetBackupInspection() *BackupInspection {
+	if x != nil {
+		if x, ok := x.Result.(*Response_BackupInspection); ok {
+			return x.BackupInspection
+		}
+	}
+	return nil
+}
+
+func (x *Response) GetRestoreProgress() *RestoreProgress {
+	if x != nil {
+		if x, ok := x.Result.(*Response_RestoreProgress); ok {
+			return x.RestoreProgress
+		}
+	}
+	return nil
+}
+
 type isResponse_Result interface {
 	isResponse_Result()
 }
@@ -1750,6 +1870,22 @@ type Response_ClockReading struct {
 	ClockReading *ClockReading `protobuf:"bytes,91,opt,name=clock_reading,json=clockReading,proto3,oneof"`
 }
 
+type Response_BackupJobs struct {
+	BackupJobs *BackupJobs `protobuf:"bytes,240,opt,name=backup_jobs,json=backupJobs,proto3,oneof"`
+}
+
+type Response_BackupFile struct {
+	BackupFile *BackupFile `protobuf:"bytes,242,opt,name=backup_file,json=backupFile,proto3,oneof"`
+}
+
+type Response_BackupInspection struct {
+	BackupInspection *BackupInspection `protobuf:"bytes,243,opt,name=backup_inspection,json=backupInspection,proto3,oneof"`
+}
+
+type Response_RestoreProgress struct {
+	RestoreProgress *RestoreProgress `protobuf:"bytes,244,opt,name=restore_progress,json=restoreProgress,proto3,oneof"`
+}
+
 func (*Response_Get) isResponse_Result() {}
 
 func (*Response_Txn) isResponse_Result() {}
@@ -1809,6 +1945,14 @@ func (*Response_Feeds) isResponse_Result() {}
 func (*Response_Clocks) isResponse_Result() {}
 
 func (*Response_ClockReading) isResponse_Result() {}
+
+func (*Response_BackupJobs) isResponse_Result() {}
+
+func (*Response_BackupFile) isResponse_Result() {}
+
+func (*Response_BackupInspection) isResponse_Result() {}
+
+func (*Response_RestoreProgress) isResponse_Result() {}
 
 // WideResult answers a wide request. Each key of its spans is in one of parts, or at or after resume, or else
 // its range served it and had nothing to say but a timestamp. Response.at is the highest of those.
@@ -1993,12 +2137,12 @@ var File_service_proto protoreflect.FileDescriptor
 
 const file_service_proto_rawDesc = "" +
 	"\n" +
-	"\rservice.proto\x12\x06ebb.v1\x1a\vclock.proto\x1a\rcluster.proto\x1a\fcommit.proto\x1a\rcontrol.proto\x1a\n" +
+	"\rservice.proto\x12\x06ebb.v1\x1a\fbackup.proto\x1a\vclock.proto\x1a\rcluster.proto\x1a\fcommit.proto\x1a\rcontrol.proto\x1a\n" +
 	"data.proto\x1a\fepochs.proto\x1a\vfeeds.proto\x1a\ffreeze.proto\x1a\frepair.proto\x1a\x11replication.proto\x1a\rrestart.proto\x1a\frewind.proto\x1a\x12transactions.proto\x1a\vusers.proto\"P\n" +
 	"\x04Call\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\x06R\x06client\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x14\n" +
-	"\x05start\x18\x03 \x01(\x03R\x05start\"\xb7\x19\n" +
+	"\x05start\x18\x03 \x01(\x03R\x05start\"\xdb\x1b\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\rR\x04node\x12\x18\n" +
@@ -2090,8 +2234,14 @@ const file_service_proto_rawDesc = "" +
 	"\x0freplace_keepers\x18\x82\x01 \x01(\v2\x16.ebb.v1.ReplaceKeepersH\x00R\x0ereplaceKeepers\x123\n" +
 	"\fattest_dates\x18\x83\x01 \x01(\v2\r.ebb.v1.DoubtH\x00R\vattestDates\x122\n" +
 	"\n" +
-	"read_clock\x18\\ \x01(\v2\x11.ebb.v1.ReadClockH\x00R\treadClockB\x04\n" +
-	"\x02opJ\x04\b]\x10^\"\x80\f\n" +
+	"read_clock\x18\\ \x01(\v2\x11.ebb.v1.ReadClockH\x00R\treadClock\x123\n" +
+	"\n" +
+	"set_backup\x18\xf0\x01 \x01(\v2\x11.ebb.v1.SetBackupH\x00R\tsetBackup\x12C\n" +
+	"\x10list_backup_jobs\x18\xf1\x01 \x01(\v2\x16.ebb.v1.ListBackupJobsH\x00R\x0elistBackupJobs\x129\n" +
+	"\fwrite_backup\x18\xf2\x01 \x01(\v2\x13.ebb.v1.WriteBackupH\x00R\vwriteBackup\x12?\n" +
+	"\x0einspect_backup\x18\xf3\x01 \x01(\v2\x15.ebb.v1.InspectBackupH\x00R\rinspectBackup\x12,\n" +
+	"\arestore\x18\xf4\x01 \x01(\v2\x0f.ebb.v1.RestoreH\x00R\arestoreB\x04\n" +
+	"\x02opJ\x04\b]\x10^\"\x81\x0e\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05clock\x18\x02 \x01(\x03R\x05clock\x12#\n" +
@@ -2132,7 +2282,13 @@ const file_service_proto_rawDesc = "" +
 	"\afreezes\x18F \x01(\v2\x12.ebb.v1.FreezeListH\x00R\afreezes\x12)\n" +
 	"\x05feeds\x18\xc8\x01 \x01(\v2\x10.ebb.v1.FeedListH\x00R\x05feeds\x12(\n" +
 	"\x06clocks\x18Z \x01(\v2\x0e.ebb.v1.ClocksH\x00R\x06clocks\x12;\n" +
-	"\rclock_reading\x18[ \x01(\v2\x14.ebb.v1.ClockReadingH\x00R\fclockReadingB\b\n" +
+	"\rclock_reading\x18[ \x01(\v2\x14.ebb.v1.ClockReadingH\x00R\fclockReading\x126\n" +
+	"\vbackup_jobs\x18\xf0\x01 \x01(\v2\x12.ebb.v1.BackupJobsH\x00R\n" +
+	"backupJobs\x126\n" +
+	"\vbackup_file\x18\xf2\x01 \x01(\v2\x12.ebb.v1.BackupFileH\x00R\n" +
+	"backupFile\x12H\n" +
+	"\x11backup_inspection\x18\xf3\x01 \x01(\v2\x18.ebb.v1.BackupInspectionH\x00R\x10backupInspection\x12E\n" +
+	"\x10restore_progress\x18\xf4\x01 \x01(\v2\x17.ebb.v1.RestoreProgressH\x00R\x0frestoreProgressB\b\n" +
 	"\x06resultJ\x04\b\\\x10]\"\x85\x02\n" +
 	"\n" +
 	"WideResult\x12-\n" +
@@ -2227,136 +2383,154 @@ var file_service_proto_goTypes = []any{
 	(*ReplaceKeepers)(nil),        // 62: ebb.v1.ReplaceKeepers
 	(*Doubt)(nil),                 // 63: ebb.v1.Doubt
 	(*ReadClock)(nil),             // 64: ebb.v1.ReadClock
-	(*Error)(nil),                 // 65: ebb.v1.Error
-	(*Permit)(nil),                // 66: ebb.v1.Permit
-	(*GetResult)(nil),             // 67: ebb.v1.GetResult
-	(*TxnResult)(nil),             // 68: ebb.v1.TxnResult
-	(*PageResult)(nil),            // 69: ebb.v1.PageResult
-	(*PrepareResult)(nil),         // 70: ebb.v1.PrepareResult
-	(*CommitResult)(nil),          // 71: ebb.v1.CommitResult
-	(*Outcome)(nil),               // 72: ebb.v1.Outcome
-	(*HelloResult)(nil),           // 73: ebb.v1.HelloResult
-	(*LookupResult)(nil),          // 74: ebb.v1.LookupResult
-	(*Policy)(nil),                // 75: ebb.v1.Policy
-	(*Pin)(nil),                   // 76: ebb.v1.Pin
-	(*Status)(nil),                // 77: ebb.v1.Status
-	(*NodeStatus)(nil),            // 78: ebb.v1.NodeStatus
-	(*RangeList)(nil),             // 79: ebb.v1.RangeList
-	(*JoinResult)(nil),            // 80: ebb.v1.JoinResult
-	(*ReportResult)(nil),          // 81: ebb.v1.ReportResult
-	(*ControlResult)(nil),         // 82: ebb.v1.ControlResult
-	(*Job)(nil),                   // 83: ebb.v1.Job
-	(*JobList)(nil),               // 84: ebb.v1.JobList
-	(*PreviewResult)(nil),         // 85: ebb.v1.PreviewResult
-	(*StoredTransactionList)(nil), // 86: ebb.v1.StoredTransactionList
-	(*UserList)(nil),              // 87: ebb.v1.UserList
-	(*User)(nil),                  // 88: ebb.v1.User
-	(*FreezeList)(nil),            // 89: ebb.v1.FreezeList
-	(*FeedList)(nil),              // 90: ebb.v1.FeedList
-	(*Clocks)(nil),                // 91: ebb.v1.Clocks
-	(*ClockReading)(nil),          // 92: ebb.v1.ClockReading
-	(*Span)(nil),                  // 93: ebb.v1.Span
+	(*SetBackup)(nil),             // 65: ebb.v1.SetBackup
+	(*ListBackupJobs)(nil),        // 66: ebb.v1.ListBackupJobs
+	(*WriteBackup)(nil),           // 67: ebb.v1.WriteBackup
+	(*InspectBackup)(nil),         // 68: ebb.v1.InspectBackup
+	(*Restore)(nil),               // 69: ebb.v1.Restore
+	(*Error)(nil),                 // 70: ebb.v1.Error
+	(*Permit)(nil),                // 71: ebb.v1.Permit
+	(*GetResult)(nil),             // 72: ebb.v1.GetResult
+	(*TxnResult)(nil),             // 73: ebb.v1.TxnResult
+	(*PageResult)(nil),            // 74: ebb.v1.PageResult
+	(*PrepareResult)(nil),         // 75: ebb.v1.PrepareResult
+	(*CommitResult)(nil),          // 76: ebb.v1.CommitResult
+	(*Outcome)(nil),               // 77: ebb.v1.Outcome
+	(*HelloResult)(nil),           // 78: ebb.v1.HelloResult
+	(*LookupResult)(nil),          // 79: ebb.v1.LookupResult
+	(*Policy)(nil),                // 80: ebb.v1.Policy
+	(*Pin)(nil),                   // 81: ebb.v1.Pin
+	(*Status)(nil),                // 82: ebb.v1.Status
+	(*NodeStatus)(nil),            // 83: ebb.v1.NodeStatus
+	(*RangeList)(nil),             // 84: ebb.v1.RangeList
+	(*JoinResult)(nil),            // 85: ebb.v1.JoinResult
+	(*ReportResult)(nil),          // 86: ebb.v1.ReportResult
+	(*ControlResult)(nil),         // 87: ebb.v1.ControlResult
+	(*Job)(nil),                   // 88: ebb.v1.Job
+	(*JobList)(nil),               // 89: ebb.v1.JobList
+	(*PreviewResult)(nil),         // 90: ebb.v1.PreviewResult
+	(*StoredTransactionList)(nil), // 91: ebb.v1.StoredTransactionList
+	(*UserList)(nil),              // 92: ebb.v1.UserList
+	(*User)(nil),                  // 93: ebb.v1.User
+	(*FreezeList)(nil),            // 94: ebb.v1.FreezeList
+	(*FeedList)(nil),              // 95: ebb.v1.FeedList
+	(*Clocks)(nil),                // 96: ebb.v1.Clocks
+	(*ClockReading)(nil),          // 97: ebb.v1.ClockReading
+	(*BackupJobs)(nil),            // 98: ebb.v1.BackupJobs
+	(*BackupFile)(nil),            // 99: ebb.v1.BackupFile
+	(*BackupInspection)(nil),      // 100: ebb.v1.BackupInspection
+	(*RestoreProgress)(nil),       // 101: ebb.v1.RestoreProgress
+	(*Span)(nil),                  // 102: ebb.v1.Span
 }
 var file_service_proto_depIdxs = []int32{
-	0,  // 0: ebb.v1.Request.call:type_name -> ebb.v1.Call
-	6,  // 1: ebb.v1.Request.get:type_name -> ebb.v1.Get
-	7,  // 2: ebb.v1.Request.txn:type_name -> ebb.v1.Txn
-	8,  // 3: ebb.v1.Request.page:type_name -> ebb.v1.Page
-	9,  // 4: ebb.v1.Request.prepare:type_name -> ebb.v1.Prepare
-	10, // 5: ebb.v1.Request.commit:type_name -> ebb.v1.Commit
-	11, // 6: ebb.v1.Request.resolve:type_name -> ebb.v1.Resolve
-	12, // 7: ebb.v1.Request.decide:type_name -> ebb.v1.Decide
-	13, // 8: ebb.v1.Request.forget:type_name -> ebb.v1.Forget
-	14, // 9: ebb.v1.Request.probe:type_name -> ebb.v1.Probe
-	15, // 10: ebb.v1.Request.hold:type_name -> ebb.v1.Hold
-	16, // 11: ebb.v1.Request.release:type_name -> ebb.v1.Release
-	17, // 12: ebb.v1.Request.split:type_name -> ebb.v1.Split
-	18, // 13: ebb.v1.Request.snapshot_chunk:type_name -> ebb.v1.SnapshotChunk
-	19, // 14: ebb.v1.Request.instant:type_name -> ebb.v1.Instant
-	4,  // 15: ebb.v1.Request.find_leader:type_name -> ebb.v1.FindLeader
-	20, // 16: ebb.v1.Request.renew:type_name -> ebb.v1.Renew
-	21, // 17: ebb.v1.Request.taken_back:type_name -> ebb.v1.TakenBack
-	22, // 18: ebb.v1.Request.hello:type_name -> ebb.v1.Hello
-	23, // 19: ebb.v1.Request.init:type_name -> ebb.v1.Init
-	24, // 20: ebb.v1.Request.lookup:type_name -> ebb.v1.Lookup
-	25, // 21: ebb.v1.Request.now:type_name -> ebb.v1.Now
-	26, // 22: ebb.v1.Request.configure:type_name -> ebb.v1.Configure
-	27, // 23: ebb.v1.Request.put_pin:type_name -> ebb.v1.PutPin
-	28, // 24: ebb.v1.Request.drop_pin:type_name -> ebb.v1.DropPin
-	29, // 25: ebb.v1.Request.get_policy:type_name -> ebb.v1.GetPolicy
-	30, // 26: ebb.v1.Request.set_node:type_name -> ebb.v1.SetNode
-	31, // 27: ebb.v1.Request.get_status:type_name -> ebb.v1.GetStatus
-	32, // 28: ebb.v1.Request.get_node_status:type_name -> ebb.v1.GetNodeStatus
-	33, // 29: ebb.v1.Request.list_ranges:type_name -> ebb.v1.ListRanges
-	34, // 30: ebb.v1.Request.bootstrap:type_name -> ebb.v1.Bootstrap
-	35, // 31: ebb.v1.Request.join:type_name -> ebb.v1.Join
-	36, // 32: ebb.v1.Request.report:type_name -> ebb.v1.Report
-	37, // 33: ebb.v1.Request.control:type_name -> ebb.v1.Control
-	38, // 34: ebb.v1.Request.trust:type_name -> ebb.v1.Trust
-	39, // 35: ebb.v1.Request.start_rewind:type_name -> ebb.v1.StartRewind
-	40, // 36: ebb.v1.Request.get_rewind:type_name -> ebb.v1.GetRewind
-	41, // 37: ebb.v1.Request.cancel_rewind:type_name -> ebb.v1.CancelRewind
-	42, // 38: ebb.v1.Request.list_rewinds:type_name -> ebb.v1.ListRewinds
-	43, // 39: ebb.v1.Request.preview_rewind:type_name -> ebb.v1.PreviewRewind
-	44, // 40: ebb.v1.Request.stage:type_name -> ebb.v1.Stage
-	45, // 41: ebb.v1.Request.mend:type_name -> ebb.v1.Mend
-	46, // 42: ebb.v1.Request.put_transaction_list:type_name -> ebb.v1.PutTransactionList
-	47, // 43: ebb.v1.Request.put_user:type_name -> ebb.v1.PutUser
-	48, // 44: ebb.v1.Request.drop_user:type_name -> ebb.v1.DropUser
-	49, // 45: ebb.v1.Request.list_users:type_name -> ebb.v1.ListUsers
-	50, // 46: ebb.v1.Request.change_user:type_name -> ebb.v1.ChangeUser
-	51, // 47: ebb.v1.Request.add_freeze:type_name -> ebb.v1.AddFreeze
-	52, // 48: ebb.v1.Request.release_freeze:type_name -> ebb.v1.ReleaseFreeze
-	53, // 49: ebb.v1.Request.list_freezes:type_name -> ebb.v1.ListFreezes
-	54, // 50: ebb.v1.Request.freeze:type_name -> ebb.v1.Freeze
-	55, // 51: ebb.v1.Request.add_feed:type_name -> ebb.v1.AddFeed
-	56, // 52: ebb.v1.Request.remove_feed:type_name -> ebb.v1.RemoveFeed
-	57, // 53: ebb.v1.Request.list_feeds:type_name -> ebb.v1.ListFeeds
-	58, // 54: ebb.v1.Request.claim_feed:type_name -> ebb.v1.ClaimFeed
-	59, // 55: ebb.v1.Request.save_feed:type_name -> ebb.v1.SaveFeed
-	60, // 56: ebb.v1.Request.get_clocks:type_name -> ebb.v1.GetClocks
-	61, // 57: ebb.v1.Request.step_clock:type_name -> ebb.v1.StepClock
-	62, // 58: ebb.v1.Request.replace_keepers:type_name -> ebb.v1.ReplaceKeepers
-	63, // 59: ebb.v1.Request.attest_dates:type_name -> ebb.v1.Doubt
-	64, // 60: ebb.v1.Request.read_clock:type_name -> ebb.v1.ReadClock
-	65, // 61: ebb.v1.Response.error:type_name -> ebb.v1.Error
-	66, // 62: ebb.v1.Response.permit:type_name -> ebb.v1.Permit
-	67, // 63: ebb.v1.Response.get:type_name -> ebb.v1.GetResult
-	68, // 64: ebb.v1.Response.txn:type_name -> ebb.v1.TxnResult
-	69, // 65: ebb.v1.Response.page:type_name -> ebb.v1.PageResult
-	70, // 66: ebb.v1.Response.prepare:type_name -> ebb.v1.PrepareResult
-	71, // 67: ebb.v1.Response.commit:type_name -> ebb.v1.CommitResult
-	72, // 68: ebb.v1.Response.outcome:type_name -> ebb.v1.Outcome
-	3,  // 69: ebb.v1.Response.wide:type_name -> ebb.v1.WideResult
-	73, // 70: ebb.v1.Response.hello:type_name -> ebb.v1.HelloResult
-	74, // 71: ebb.v1.Response.lookup:type_name -> ebb.v1.LookupResult
-	75, // 72: ebb.v1.Response.policy:type_name -> ebb.v1.Policy
-	76, // 73: ebb.v1.Response.pin:type_name -> ebb.v1.Pin
-	77, // 74: ebb.v1.Response.status:type_name -> ebb.v1.Status
-	78, // 75: ebb.v1.Response.node_status:type_name -> ebb.v1.NodeStatus
-	79, // 76: ebb.v1.Response.ranges:type_name -> ebb.v1.RangeList
-	80, // 77: ebb.v1.Response.join:type_name -> ebb.v1.JoinResult
-	81, // 78: ebb.v1.Response.report:type_name -> ebb.v1.ReportResult
-	82, // 79: ebb.v1.Response.control:type_name -> ebb.v1.ControlResult
-	83, // 80: ebb.v1.Response.job:type_name -> ebb.v1.Job
-	84, // 81: ebb.v1.Response.jobs:type_name -> ebb.v1.JobList
-	85, // 82: ebb.v1.Response.preview:type_name -> ebb.v1.PreviewResult
-	86, // 83: ebb.v1.Response.transaction_list:type_name -> ebb.v1.StoredTransactionList
-	87, // 84: ebb.v1.Response.users:type_name -> ebb.v1.UserList
-	88, // 85: ebb.v1.Response.user:type_name -> ebb.v1.User
-	89, // 86: ebb.v1.Response.freezes:type_name -> ebb.v1.FreezeList
-	90, // 87: ebb.v1.Response.feeds:type_name -> ebb.v1.FeedList
-	91, // 88: ebb.v1.Response.clocks:type_name -> ebb.v1.Clocks
-	92, // 89: ebb.v1.Response.clock_reading:type_name -> ebb.v1.ClockReading
-	5,  // 90: ebb.v1.WideResult.parts:type_name -> ebb.v1.WideResult.Part
-	69, // 91: ebb.v1.WideResult.sum:type_name -> ebb.v1.PageResult
-	93, // 92: ebb.v1.WideResult.Part.bounds:type_name -> ebb.v1.Span
-	2,  // 93: ebb.v1.WideResult.Part.response:type_name -> ebb.v1.Response
-	94, // [94:94] is the sub-list for method output_type
-	94, // [94:94] is the sub-list for method input_type
-	94, // [94:94] is the sub-list for extension type_name
-	94, // [94:94] is the sub-list for extension extendee
-	0,  // [0:94] is the sub-list for field type_name
+	0,   // 0: ebb.v1.Request.call:type_name -> ebb.v1.Call
+	6,   // 1: ebb.v1.Request.get:type_name -> ebb.v1.Get
+	7,   // 2: ebb.v1.Request.txn:type_name -> ebb.v1.Txn
+	8,   // 3: ebb.v1.Request.page:type_name -> ebb.v1.Page
+	9,   // 4: ebb.v1.Request.prepare:type_name -> ebb.v1.Prepare
+	10,  // 5: ebb.v1.Request.commit:type_name -> ebb.v1.Commit
+	11,  // 6: ebb.v1.Request.resolve:type_name -> ebb.v1.Resolve
+	12,  // 7: ebb.v1.Request.decide:type_name -> ebb.v1.Decide
+	13,  // 8: ebb.v1.Request.forget:type_name -> ebb.v1.Forget
+	14,  // 9: ebb.v1.Request.probe:type_name -> ebb.v1.Probe
+	15,  // 10: ebb.v1.Request.hold:type_name -> ebb.v1.Hold
+	16,  // 11: ebb.v1.Request.release:type_name -> ebb.v1.Release
+	17,  // 12: ebb.v1.Request.split:type_name -> ebb.v1.Split
+	18,  // 13: ebb.v1.Request.snapshot_chunk:type_name -> ebb.v1.SnapshotChunk
+	19,  // 14: ebb.v1.Request.instant:type_name -> ebb.v1.Instant
+	4,   // 15: ebb.v1.Request.find_leader:type_name -> ebb.v1.FindLeader
+	20,  // 16: ebb.v1.Request.renew:type_name -> ebb.v1.Renew
+	21,  // 17: ebb.v1.Request.taken_back:type_name -> ebb.v1.TakenBack
+	22,  // 18: ebb.v1.Request.hello:type_name -> ebb.v1.Hello
+	23,  // 19: ebb.v1.Request.init:type_name -> ebb.v1.Init
+	24,  // 20: ebb.v1.Request.lookup:type_name -> ebb.v1.Lookup
+	25,  // 21: ebb.v1.Request.now:type_name -> ebb.v1.Now
+	26,  // 22: ebb.v1.Request.configure:type_name -> ebb.v1.Configure
+	27,  // 23: ebb.v1.Request.put_pin:type_name -> ebb.v1.PutPin
+	28,  // 24: ebb.v1.Request.drop_pin:type_name -> ebb.v1.DropPin
+	29,  // 25: ebb.v1.Request.get_policy:type_name -> ebb.v1.GetPolicy
+	30,  // 26: ebb.v1.Request.set_node:type_name -> ebb.v1.SetNode
+	31,  // 27: ebb.v1.Request.get_status:type_name -> ebb.v1.GetStatus
+	32,  // 28: ebb.v1.Request.get_node_status:type_name -> ebb.v1.GetNodeStatus
+	33,  // 29: ebb.v1.Request.list_ranges:type_name -> ebb.v1.ListRanges
+	34,  // 30: ebb.v1.Request.bootstrap:type_name -> ebb.v1.Bootstrap
+	35,  // 31: ebb.v1.Request.join:type_name -> ebb.v1.Join
+	36,  // 32: ebb.v1.Request.report:type_name -> ebb.v1.Report
+	37,  // 33: ebb.v1.Request.control:type_name -> ebb.v1.Control
+	38,  // 34: ebb.v1.Request.trust:type_name -> ebb.v1.Trust
+	39,  // 35: ebb.v1.Request.start_rewind:type_name -> ebb.v1.StartRewind
+	40,  // 36: ebb.v1.Request.get_rewind:type_name -> ebb.v1.GetRewind
+	41,  // 37: ebb.v1.Request.cancel_rewind:type_name -> ebb.v1.CancelRewind
+	42,  // 38: ebb.v1.Request.list_rewinds:type_name -> ebb.v1.ListRewinds
+	43,  // 39: ebb.v1.Request.preview_rewind:type_name -> ebb.v1.PreviewRewind
+	44,  // 40: ebb.v1.Request.stage:type_name -> ebb.v1.Stage
+	45,  // 41: ebb.v1.Request.mend:type_name -> ebb.v1.Mend
+	46,  // 42: ebb.v1.Request.put_transaction_list:type_name -> ebb.v1.PutTransactionList
+	47,  // 43: ebb.v1.Request.put_user:type_name -> ebb.v1.PutUser
+	48,  // 44: ebb.v1.Request.drop_user:type_name -> ebb.v1.DropUser
+	49,  // 45: ebb.v1.Request.list_users:type_name -> ebb.v1.ListUsers
+	50,  // 46: ebb.v1.Request.change_user:type_name -> ebb.v1.ChangeUser
+	51,  // 47: ebb.v1.Request.add_freeze:type_name -> ebb.v1.AddFreeze
+	52,  // 48: ebb.v1.Request.release_freeze:type_name -> ebb.v1.ReleaseFreeze
+	53,  // 49: ebb.v1.Request.list_freezes:type_name -> ebb.v1.ListFreezes
+	54,  // 50: ebb.v1.Request.freeze:type_name -> ebb.v1.Freeze
+	55,  // 51: ebb.v1.Request.add_feed:type_name -> ebb.v1.AddFeed
+	56,  // 52: ebb.v1.Request.remove_feed:type_name -> ebb.v1.RemoveFeed
+	57,  // 53: ebb.v1.Request.list_feeds:type_name -> ebb.v1.ListFeeds
+	58,  // 54: ebb.v1.Request.claim_feed:type_name -> ebb.v1.ClaimFeed
+	59,  // 55: ebb.v1.Request.save_feed:type_name -> ebb.v1.SaveFeed
+	60,  // 56: ebb.v1.Request.get_clocks:type_name -> ebb.v1.GetClocks
+	61,  // 57: ebb.v1.Request.step_clock:type_name -> ebb.v1.StepClock
+	62,  // 58: ebb.v1.Request.replace_keepers:type_name -> ebb.v1.ReplaceKeepers
+	63,  // 59: ebb.v1.Request.attest_dates:type_name -> ebb.v1.Doubt
+	64,  // 60: ebb.v1.Request.read_clock:type_name -> ebb.v1.ReadClock
+	65,  // 61: ebb.v1.Request.set_backup:type_name -> ebb.v1.SetBackup
+	66,  // 62: ebb.v1.Request.list_backup_jobs:type_name -> ebb.v1.ListBackupJobs
+	67,  // 63: ebb.v1.Request.write_backup:type_name -> ebb.v1.WriteBackup
+	68,  // 64: ebb.v1.Request.inspect_backup:type_name -> ebb.v1.InspectBackup
+	69,  // 65: ebb.v1.Request.restore:type_name -> ebb.v1.Restore
+	70,  // 66: ebb.v1.Response.error:type_name -> ebb.v1.Error
+	71,  // 67: ebb.v1.Response.permit:type_name -> ebb.v1.Permit
+	72,  // 68: ebb.v1.Response.get:type_name -> ebb.v1.GetResult
+	73,  // 69: ebb.v1.Response.txn:type_name -> ebb.v1.TxnResult
+	74,  // 70: ebb.v1.Response.page:type_name -> ebb.v1.PageResult
+	75,  // 71: ebb.v1.Response.prepare:type_name -> ebb.v1.PrepareResult
+	76,  // 72: ebb.v1.Response.commit:type_name -> ebb.v1.CommitResult
+	77,  // 73: ebb.v1.Response.outcome:type_name -> ebb.v1.Outcome
+	3,   // 74: ebb.v1.Response.wide:type_name -> ebb.v1.WideResult
+	78,  // 75: ebb.v1.Response.hello:type_name -> ebb.v1.HelloResult
+	79,  // 76: ebb.v1.Response.lookup:type_name -> ebb.v1.LookupResult
+	80,  // 77: ebb.v1.Response.policy:type_name -> ebb.v1.Policy
+	81,  // 78: ebb.v1.Response.pin:type_name -> ebb.v1.Pin
+	82,  // 79: ebb.v1.Response.status:type_name -> ebb.v1.Status
+	83,  // 80: ebb.v1.Response.node_status:type_name -> ebb.v1.NodeStatus
+	84,  // 81: ebb.v1.Response.ranges:type_name -> ebb.v1.RangeList
+	85,  // 82: ebb.v1.Response.join:type_name -> ebb.v1.JoinResult
+	86,  // 83: ebb.v1.Response.report:type_name -> ebb.v1.ReportResult
+	87,  // 84: ebb.v1.Response.control:type_name -> ebb.v1.ControlResult
+	88,  // 85: ebb.v1.Response.job:type_name -> ebb.v1.Job
+	89,  // 86: ebb.v1.Response.jobs:type_name -> ebb.v1.JobList
+	90,  // 87: ebb.v1.Response.preview:type_name -> ebb.v1.PreviewResult
+	91,  // 88: ebb.v1.Response.transaction_list:type_name -> ebb.v1.StoredTransactionList
+	92,  // 89: ebb.v1.Response.users:type_name -> ebb.v1.UserList
+	93,  // 90: ebb.v1.Response.user:type_name -> ebb.v1.User
+	94,  // 91: ebb.v1.Response.freezes:type_name -> ebb.v1.FreezeList
+	95,  // 92: ebb.v1.Response.feeds:type_name -> ebb.v1.FeedList
+	96,  // 93: ebb.v1.Response.clocks:type_name -> ebb.v1.Clocks
+	97,  // 94: ebb.v1.Response.clock_reading:type_name -> ebb.v1.ClockReading
+	98,  // 95: ebb.v1.Response.backup_jobs:type_name -> ebb.v1.BackupJobs
+	99,  // 96: ebb.v1.Response.backup_file:type_name -> ebb.v1.BackupFile
+	100, // 97: ebb.v1.Response.backup_inspection:type_name -> ebb.v1.BackupInspection
+	101, // 98: ebb.v1.Response.restore_progress:type_name -> ebb.v1.RestoreProgress
+	5,   // 99: ebb.v1.WideResult.parts:type_name -> ebb.v1.WideResult.Part
+	74,  // 100: ebb.v1.WideResult.sum:type_name -> ebb.v1.PageResult
+	102, // 101: ebb.v1.WideResult.Part.bounds:type_name -> ebb.v1.Span
+	2,   // 102: ebb.v1.WideResult.Part.response:type_name -> ebb.v1.Response
+	103, // [103:103] is the sub-list for method output_type
+	103, // [103:103] is the sub-list for method input_type
+	103, // [103:103] is the sub-list for extension type_name
+	103, // [103:103] is the sub-list for extension extendee
+	0,   // [0:103] is the sub-list for field type_name
 }
 
 func init() { file_service_proto_init() }
@@ -2364,6 +2538,7 @@ func file_service_proto_init() {
 	if File_service_proto != nil {
 		return
 	}
+	file_backup_proto_init()
 	file_clock_proto_init()
 	file_cluster_proto_init()
 	file_commit_proto_init()
@@ -2439,6 +2614,11 @@ func file_service_proto_init() {
 		(*Request_ReplaceKeepers)(nil),
 		(*Request_AttestDates)(nil),
 		(*Request_ReadClock)(nil),
+		(*Request_SetBackup)(nil),
+		(*Request_ListBackupJobs)(nil),
+		(*Request_WriteBackup)(nil),
+		(*Request_InspectBackup)(nil),
+		(*Request_Restore)(nil),
 	}
 	file_service_proto_msgTypes[2].OneofWrappers = []any{
 		(*Response_Get)(nil),
@@ -2471,6 +2651,10 @@ func file_service_proto_init() {
 		(*Response_Feeds)(nil),
 		(*Response_Clocks)(nil),
 		(*Response_ClockReading)(nil),
+		(*Response_BackupJobs)(nil),
+		(*Response_BackupFile)(nil),
+		(*Response_BackupInspection)(nil),
+		(*Response_RestoreProgress)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -101,17 +101,24 @@ func InheritSettings(wanted, old *pb.Settings) *pb.Settings {
 	return settings
 }
 
-// storeRecords comes before the transaction that seeds the cluster, since one could not hold them all.
-// Until that has committed, no node learns of any user and no rewind can start. Afterwards this changes nothing.
-func (h *Inheritance) storeRecords(ctx context.Context, db *DB) error {
+// Inherit stores a restored cluster's records, in as many transactions as they need. It must come before Seed.
+// Until then no node learns of any user, no history is collected and no rewind can start. Afterwards this changes nothing.
+func (db *DB) Inherit(ctx context.Context, h Inheritance) error {
+	unlessSeeded := func(change func(*Tx) error) error {
+		return db.Update(ctx, func(tx *Tx) error {
+			if seeded, err := tx.Get(settingsKey); err != nil || seeded.At != 0 {
+				return err
+			}
+			return change(tx)
+		})
+	}
 	for rest := h.Records; len(rest) > 0; {
 		n := 0
 		for size := 0; n < len(rest) && size < inheritedBatch; n++ {
 			size += len(rest[n].Key) + len(rest[n].Value) + 1<<10
 		}
-		err := db.Update(ctx, func(tx *Tx) error {
-			seeded, err := tx.Get(settingsKey)
-			for i := 0; i < n && err == nil && seeded.At == 0; i++ {
+		err := unlessSeeded(func(tx *Tx) (err error) {
+			for i := 0; i < n && err == nil; i++ {
 				err = tx.inherit(Entry{Key: string(rest[i].Key), Value: rest[i].Value})
 			}
 			return err
@@ -120,7 +127,7 @@ func (h *Inheritance) storeRecords(ctx context.Context, db *DB) error {
 			return err
 		}
 	}
-	return nil
+	return unlessSeeded(h.storeWindow)
 }
 
 func (tx *Tx) inherit(e Entry) error {
@@ -143,8 +150,8 @@ func (tx *Tx) putRestoredPin(pin *pb.Pin) {
 	tx.PutMessage(pinPrefix+pin.Name, &pb.PinRecord{Pin: pin, Due: pin.Expires})
 }
 
-// seed is the inheritance's part of the transaction that seeds the cluster.
-func (h *Inheritance) seed(tx *Tx) error {
+// storeWindow records which history the cluster has, and pins it.
+func (h Inheritance) storeWindow(tx *Tx) error {
 	// The old cluster may have been restored itself, and still have its pin.
 	old, err := tx.pinToChange(RestorePin, nil)
 	pin := &pb.Pin{Name: RestorePin, Spans: []*pb.Span{keys.All()}, At: h.From, Expires: tx.at}
@@ -160,3 +167,8 @@ func (h *Inheritance) seed(tx *Tx) error {
 
 // beganKey holds when the history of a restored cluster began. Any other began when it was seeded.
 const beganKey = clusterPrefix + "began"
+
+func (tx *Tx) restored() (bool, error) {
+	began, err := tx.Peek(beganKey)
+	return began.At != 0, err
+}

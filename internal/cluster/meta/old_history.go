@@ -42,6 +42,9 @@ func (db *DB) OldHistoryUntil(ctx context.Context) (int64, error) {
 // NoteNoOldHistory records a founder's knowledge that the cluster began at version 3 or later.
 func (db *DB) NoteNoOldHistory(ctx context.Context) error {
 	return db.Update(ctx, func(tx *Tx) error {
+		if restored, err := tx.restored(); restored || err != nil { // its founders know nothing of where its history began
+			return err
+		}
 		w, err := tx.window()
 		if err == nil && w.settings.GetOldHistoryUntil() != 0 {
 			w.settings.OldHistoryUntil = new(int64(0))

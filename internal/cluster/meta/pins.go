@@ -1,6 +1,7 @@
 package meta
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -197,7 +198,8 @@ func (tx *Tx) tooOld(at, edge int64) error {
 	if err != nil {
 		return err
 	}
-	return keys.TooOld(at, edge, seeded.At)
+	began, err := tx.Peek(beganKey)
+	return cmp.Or(err, error(keys.TooOld(at, edge, cmp.Or(intOf(began), seeded.At))))
 }
 
 // putPin stores a pin, which does not expire before paced time has reached due, and returns what it stored.
@@ -210,7 +212,7 @@ func (tx *Tx) putPin(w window, pin *pb.Pin, due int64) (*pb.Pin, error) {
 	var err error
 	if earliest := w.edgeFor(pin.Name); pin.At >= earliest {
 		tx.needHorizonBy(pin.At)
-	} else if held, err = tx.heldAt(pin.At, pin.Spans); err != nil {
+	} else if held, err = tx.heldFor(pin); err != nil {
 		return nil, err
 	} else if len(keys.Subtract(pin.Spans, held)) > 0 {
 		return nil, tx.tooOld(pin.At, earliest)
@@ -229,8 +231,9 @@ func (tx *Tx) needHorizonBy(at int64) {
 	})
 }
 
-// heldAt returns the keys that pins which meet spans keep readable at a timestamp, and makes the commit depend on those pins.
-func (tx *Tx) heldAt(at int64, spans []*pb.Span) ([]*pb.Span, error) {
+// heldFor returns the keys that pins which meet a new one keep readable at its timestamp, and makes the commit depend on those pins.
+// A backup's pin counts only for another backup's: see keys.IndexPins.
+func (tx *Tx) heldFor(pin *pb.Pin) ([]*pb.Span, error) {
 	entries, err := tx.peekPins()
 	if err != nil {
 		return nil, err
@@ -238,7 +241,7 @@ func (tx *Tx) heldAt(at int64, spans []*pb.Span) ([]*pb.Span, error) {
 	records, err := DecodeAll[pb.PinRecord](entries)
 	var held []*pb.Span
 	for i, r := range records {
-		if r.Pin.At <= at && keys.Meet(r.Pin.Spans, spans) {
+		if r.Pin.At <= pin.At && keys.Meet(r.Pin.Spans, pin.Spans) && (!keys.IsBackupPin(r.Pin) || keys.IsBackupPin(pin)) {
 			held = append(held, r.Pin.Spans...)
 			tx.dependOn(entries[i])
 		}

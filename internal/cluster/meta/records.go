@@ -121,6 +121,9 @@ func (db *DB) Snapshot(ctx context.Context) (*Snapshot, error) {
 		s.Policy.Began = seeded.At
 		w.findOldHistory(seeded.At)
 	}
+	for _, e := range under(entries, beganKey) {
+		s.Policy.Began = intOf(e)
+	}
 	for _, e := range under(entries, doubtsKey) {
 		doubts, err := Decode[pb.Doubts](e)
 		if err != nil {

@@ -58,6 +58,9 @@ func (db *DB) HasSplit(ctx context.Context) (split bool, err error) {
 
 // hasSplit goes by whether any range id has been reserved since Seed.
 func (tx *Tx) hasSplit() (bool, error) {
+	if restored, err := tx.restored(); restored || err != nil {
+		return true, err
+	}
 	seeded, err := tx.Get(seededByKey)
 	if err != nil {
 		return false, err

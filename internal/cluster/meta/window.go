@@ -128,8 +128,8 @@ func (db *DB) Configure(ctx context.Context, req *pb.Configure) error {
 func WithDefaults(settings *pb.Settings) *pb.Settings {
 	return overlay(settings, &pb.Settings{
 		Retention: defaultRetention.Microseconds(), RangeBytes: defaultRangeBytes, RepairAfter: defaultRepairAfter.Microseconds(),
-		AlwaysLeave: settings.GetAlwaysLeave(),
-		Version:     settings.GetVersion(), MendedAt: settings.GetMendedAt(), MendedHorizon: settings.GetMendedHorizon(),
+		AlwaysLeave: settings.GetAlwaysLeave(), OldHistoryUntil: cmp.Or(settings, new(pb.Settings)).OldHistoryUntil,
+		Version: settings.GetVersion(), MendedAt: settings.GetMendedAt(), MendedHorizon: settings.GetMendedHorizon(),
 	})
 }
 

@@ -38,15 +38,20 @@ func (n *Node) found(ctx context.Context, req *pb.Request) (*pb.Response, error)
 	if err := checkInit(init); err != nil {
 		return nil, err
 	}
-	m, err := sched.WithLock(ctx, n.founding, func() (*member, error) { return n.startCluster(ctx, init) })
-	if init.GetRepeated() && pb.Is(err, pb.Code_CONFLICT) {
+	return &pb.Response{}, n.foundCluster(ctx, init, nil)
+}
+
+// foundCluster does the work of found, for an empty cluster or else for one that is being restored.
+func (n *Node) foundCluster(ctx context.Context, init *pb.Init, from *restore) error {
+	m, err := sched.WithLock(ctx, n.founding, func() (*member, error) { return n.startCluster(ctx, init, from) })
+	if (init.GetRepeated() || from != nil) && pb.Is(err, pb.Code_CONFLICT) {
 		m, err = n.startedBy(ctx, init.Call, err)
 	}
 	if err != nil {
-		return nil, err
+		return err
 	}
 	_, ranges := placement.Initial([]*pb.Node{m.self()}, init.GetSplitKeys()) // only to count them
-	return &pb.Response{}, m.awaitLeaders(ctx, len(ranges))
+	return m.awaitLeaders(ctx, len(ranges))
 }
 
 // startCluster chooses the founders, bootstraps each, and seeds the meta range.
@@ -54,7 +59,7 @@ func (n *Node) found(ctx context.Context, req *pb.Request) (*pb.Response, error)
 // No step before the last is recorded. The cluster's id is a hash of the founders' tokens and the split keys,
 // so repeating an interrupted Init, at any node, recognises the same plan and finishes it. A wiped
 // founder has a new token, and so can never be handed its old replicas afresh.
-func (n *Node) startCluster(ctx context.Context, init *pb.Init) (*member, error) {
+func (n *Node) startCluster(ctx context.Context, init *pb.Init, from *restore) (*member, error) {
 	n.cfg.Logger.Info("asked to start a cluster", "again", init.GetRepeated())
 	patience := n.cfg.Runtime.Remaining(ctx)
 	if !init.GetRepeated() { // nothing is begun, and a silent address may be a mistyped one
@@ -74,9 +79,9 @@ func (n *Node) startCluster(ctx context.Context, init *pb.Init) (*member, error)
 		}
 	}
 	metaRange, ranges := placement.Initial(founders, init.GetSplitKeys())
-	cluster := clusterID(founders, ranges)
+	cluster := from.clusterID(clusterID(founders, ranges))
 	if begun != 0 && begun != cluster {
-		return nil, pb.Errorf(pb.Code_CONFLICT, "an earlier `ebb init` began cluster %016x with other split keys; repeat it as it was, or empty every data folder", begun)
+		return nil, pb.Errorf(pb.Code_CONFLICT, "an earlier `ebb init` began cluster %016x with other split keys or another backup; repeat it as it was, or empty every data folder", begun)
 	}
 	plan := &pb.Bootstrap{Cluster: cluster, Nodes: founders, Meta: metaRange, Ranges: ranges, Settings: meta.WithDefaults(init.GetSettings())}
 	if plan.Settings.Version, err = foundingVersion(hellos); err != nil {
@@ -92,11 +97,17 @@ func (n *Node) startCluster(ctx context.Context, init *pb.Init) (*member, error)
 		own := slices.IndexFunc(order, func(f *pb.Node) bool { return f.Token == n.token })
 		order[0], order[own] = order[own], order[0]
 	}
+	if err := from.loadAll(ctx, n, plan); err != nil {
+		return nil, err
+	}
 	if err := n.bootstrapAll(ctx, plan, order); err != nil {
 		return nil, err
 	}
 	m, err := n.active()
 	if err != nil {
+		return nil, err
+	}
+	if err := from.inheritRecords(ctx, m.records); err != nil {
 		return nil, err
 	}
 	if err := m.records.Seed(ctx, init.GetCall(), founders, plan.Settings, ranges[len(ranges)-1].Id+1); pb.Is(err, pb.Code_CONFLICT) {
@@ -145,34 +156,44 @@ func clusterID(founders []*pb.Node, ranges []*pb.Range) uint64 {
 	return max(1, xxhash.Sum64(plan))
 }
 
-// bootstrapAll gives each founder its share of a plan that lists every range. The first in order enters before the rest.
-func (n *Node) bootstrapAll(ctx context.Context, plan *pb.Bootstrap, order []*pb.Node) error {
-	own := map[uint32][]*pb.Range{}
+// sharesOf returns each founder's part, by id, of a plan that lists every range.
+func sharesOf(plan *pb.Bootstrap, step pb.Bootstrap_Step) map[uint32]*pb.Bootstrap {
+	shares := map[uint32]*pb.Bootstrap{}
+	for _, f := range plan.Nodes {
+		shares[f.Id] = &pb.Bootstrap{Step: step, Cluster: plan.Cluster, Node: f.Id, Nodes: plan.Nodes, Meta: plan.Meta, Settings: plan.Settings, Restore: plan.Restore}
+	}
 	for _, r := range plan.Ranges {
 		for _, member := range r.Members {
-			own[member.Node] = append(own[member.Node], r)
+			shares[member.Node].Ranges = append(shares[member.Node].Ranges, r)
 		}
 	}
-	return inTwoSteps(n.cfg.Runtime, order, 1, func(f *pb.Node) error {
-		return n.startFounder(ctx, f.Address, &pb.Bootstrap{
-			Cluster: plan.Cluster, Node: f.Id, Nodes: plan.Nodes, Meta: plan.Meta, Ranges: own[f.Id], Settings: plan.Settings,
-		})
-	})
+	return shares
 }
 
-// startFounder gives a silent founder all the time that there is, for a half-started cluster is of no use to anyone.
+// bootstrapAll has each founder enter the cluster. The first in order does so before the rest.
+func (n *Node) bootstrapAll(ctx context.Context, plan *pb.Bootstrap, order []*pb.Node) error {
+	shares := sharesOf(plan, pb.Bootstrap_ENTER)
+	return inTwoSteps(n.cfg.Runtime, order, 1, func(f *pb.Node) error { return n.startFounder(ctx, f.Address, shares[f.Id]) })
+}
+
 func (n *Node) startFounder(ctx context.Context, address string, share *pb.Bootstrap) error {
+	_, err := n.askFounder(ctx, address, share)
+	return err
+}
+
+// askFounder gives a silent founder all the time that there is, for a half-started cluster is of no use to anyone.
+func (n *Node) askFounder(ctx context.Context, address string, share *pb.Bootstrap) (*pb.Response, error) {
 	for {
-		_, err := n.strangers.Address(ctx, address, &pb.Request{Op: &pb.Request_Bootstrap{Bootstrap: share}})
+		resp, err := n.strangers.Address(ctx, address, &pb.Request{Op: &pb.Request_Bootstrap{Bootstrap: share}})
 		if err == nil || pb.Is(err, pb.Code_CONFLICT) {
-			return err
+			return resp, err
 		}
 		code := pb.AsError(err).Code
 		if code == pb.Code_UNREACHABLE || code == pb.Code_INTERRUPTED {
 			code = pb.Code_UNAVAILABLE
 		}
 		if code != pb.Code_UNAVAILABLE || !sched.Sleep(ctx, n.cfg.Runtime, 5*foundingPause) {
-			return pb.Errorf(code, "starting the node at %s: %v; put that right and run `ebb init` again", address, err)
+			return nil, pb.Errorf(code, "starting the node at %s: %v; put that right and run `ebb init` again", address, err)
 		}
 	}
 }
@@ -193,8 +214,16 @@ func (n *Node) bootstrap(ctx context.Context, req *pb.Request) (*pb.Response, er
 	if b.Meta.Member(b.Node) != nil {
 		ranges = append([]*pb.Range{b.Meta}, ranges...)
 	}
+	makeStore := n.createStore(ranges)
+	if b.Restore != nil || b.Step == pb.Bootstrap_LOAD {
+		// A founder that has restarted since it loaded its replicas begins again here.
+		progress, err := n.loadReplicas(ctx, b, ranges)
+		if makeStore = n.useLoadedStore(b.Cluster); err != nil || b.Step == pb.Bootstrap_LOAD {
+			return &pb.Response{Result: &pb.Response_RestoreProgress{RestoreProgress: progress}}, err
+		}
+	}
 	known := &pb.Known{Policy: &pb.Policy{Settings: meta.WithDefaults(b.Settings)}, Nodes: b.Nodes, Meta: &pb.Route{Range: b.Meta}}
-	err := n.enter(ctx, &pb.Identity{Token: n.token, Cluster: b.Cluster, Node: b.Node}, known, ranges)
+	err := n.enter(ctx, &pb.Identity{Token: n.token, Cluster: b.Cluster, Node: b.Node}, known, makeStore)
 	return &pb.Response{}, cameSecond(err)
 }
 

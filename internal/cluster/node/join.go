@@ -2,13 +2,13 @@ package node
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 	"time"
 
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/sched"
-	"github.com/ebbkv/ebb/internal/kv/store"
 )
 
 const (
@@ -125,7 +125,7 @@ func (n *Node) join(address string) error {
 	result := resp.GetJoin()
 	n.clock.Forward(resp.Clock)
 	id := &pb.Identity{Token: n.token, Cluster: result.Cluster, Node: result.Node}
-	return n.enter(n.ctx, id, updated(&pb.Known{Meta: result.Meta}, result.Update), nil)
+	return n.enter(n.ctx, id, updated(&pb.Known{Meta: result.Meta}, result.Update), n.createStore(nil))
 }
 
 // sponsor passes an empty node's request to the meta leader.
@@ -142,15 +142,17 @@ func (m *member) sponsor(ctx context.Context, join *pb.Join) (*pb.Response, erro
 	return &pb.Response{Result: &pb.Response_Join{Join: result}}, nil
 }
 
-// enter makes an empty node a member, with first replicas of ranges. Repeating it does nothing.
-func (n *Node) enter(ctx context.Context, id *pb.Identity, known *pb.Known, ranges []*pb.Range) error {
+// enter makes an empty node a member, with the store that a function makes. Repeating it does nothing.
+func (n *Node) enter(ctx context.Context, id *pb.Identity, known *pb.Known, makeStore func() error) error {
 	m, err := sched.WithLock(ctx, n.entering, func() (*member, error) {
 		if n.member.Load() == nil && n.ctx.Err() == nil {
 			if err := n.checkFree(ctx, id.Cluster); err != nil {
 				return nil, err
 			}
-			err := n.writeMembership(id, known, ranges)
-			if err == nil {
+			err := n.writeMembership(id, known, makeStore)
+			if errors.Is(err, errStillLoading) {
+				return nil, err
+			} else if err == nil {
 				n.enteredNow.Store(true)
 				err = n.open(id, known)
 			}
@@ -173,11 +175,8 @@ func (n *Node) taken(m *member) error {
 	return pb.Errorf(pb.Code_CONFLICT, "%s is already node %d of cluster %016x", n.cfg.Address, m.id, m.cluster)
 }
 
-func (n *Node) writeMembership(id *pb.Identity, known *pb.Known, ranges []*pb.Range) error {
-	if err := n.folder.emptyStore(); err != nil {
-		return err
-	}
-	if err := store.Bootstrap(n.cfg.FS, n.folder.path(storeFolder), ranges); err != nil {
+func (n *Node) writeMembership(id *pb.Identity, known *pb.Known, makeStore func() error) error {
+	if err := makeStore(); err != nil {
 		return err
 	}
 	if err := n.folder.write(knownFile, known); err != nil {

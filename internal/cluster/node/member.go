@@ -12,6 +12,7 @@ import (
 	"github.com/ebbkv/ebb/internal/base/hlc"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/sched"
+	"github.com/ebbkv/ebb/internal/cluster/backup"
 	"github.com/ebbkv/ebb/internal/cluster/control"
 	"github.com/ebbkv/ebb/internal/cluster/epoch"
 	"github.com/ebbkv/ebb/internal/cluster/meta"
@@ -39,6 +40,7 @@ type member struct {
 	records     *meta.DB
 	store       *store.Store
 	jobs        *rewind.Jobs
+	backups     *backup.Jobs
 	coordinator *txn.Coordinator
 	control     *control.Controller
 	rounds      *timekeep.Rounds
@@ -143,7 +145,7 @@ func (n *Node) open(id *pb.Identity, known *pb.Known) error {
 	}
 	m.control = control.New(m.ctx, n.tasks, control.Config{
 		Runtime: m.rt, Logger: m.log, Clock: n.clock, Meta: m.records, MetaRoute: m.store.MetaRoute, MetaBehind: m.store.MetaBehind,
-		Call: m.router.Node, Greet: n.greet, Adopt: m.jobs.Adopt, Steward: m.steward,
+		Call: m.router.Node, Greet: n.greet, Adopt: m.adoptJobs, Steward: m.steward,
 	})
 	m.store.SetPolicy(m.policy())
 	if err := m.openServices(); err != nil {

@@ -22,6 +22,7 @@ import (
 	"github.com/ebbkv/ebb/internal/base/sched"
 	"github.com/ebbkv/ebb/internal/kv/replica"
 	"github.com/ebbkv/ebb/internal/kv/route"
+	"github.com/ebbkv/ebb/internal/storage/object"
 	"github.com/ebbkv/ebb/internal/storage/runrecord"
 )
 
@@ -45,6 +46,8 @@ type Config struct {
 	Simulated bool
 	// Answers, if set, is the memory in which large answers must find room.
 	Answers replica.Answers
+	// Backups, if set, opens the places where backups may be.
+	Backups object.Opener
 
 	Network    route.Network
 	SendPacket func(address string, p *pb.Packet)
@@ -84,6 +87,7 @@ type Node struct {
 	starting atomic.Uint64
 	// reserved, under entering, is the inquiry into the cluster that the node was last reserved for.
 	reserved *pb.Bootstrap
+	restores restores
 	// stranded is set while nothing in --join leads anywhere.
 	stranded atomic.Pointer[pb.Error]
 	// usersCheck counts every check of the users, and leaderCheck only those with the meta leader.

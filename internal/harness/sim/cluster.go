@@ -39,6 +39,7 @@ type cluster struct {
 	witness witness
 	counts  map[string]int
 	memory  // what clients have learned and may come back to
+	heritage
 	trouble // what the faults have done that healing must know of
 }
 
@@ -166,7 +167,7 @@ func (c *cluster) start(m *machine) {
 	config := node.Config{
 		Runtime: p, FS: m.disk, Dir: dataDir, RunRecord: l.record, Logger: c.nodeLogger(m, l), Address: m.address, Version: "simulated",
 		Join: c.joinList(m), Memory: 4 << 20, Simulated: true, Network: l.endpoint, SendPacket: l.endpoint.SendPacket,
-		Usage: func() (float64, uint64) { return 0, 0 }, Loop: newBeatingLoop(p), Fatal: fatal,
+		Usage: func() (float64, uint64) { return 0, 0 }, Loop: newBeatingLoop(p), Fatal: fatal, Backups: c.openVault(m, l),
 	}
 	l.booting.Go(func() {
 		n, err := node.Start(config)

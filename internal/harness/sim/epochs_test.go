@@ -208,7 +208,7 @@ func TestLeaderThatMissesTheEndOfASmallEpochStopsGoingByEchoes(t *testing.T) {
 			req, _ := message.(*pb.Request)
 			p, _ := message.(*pb.Packet)
 			return 0, (from == unaware.address || to == unaware.address && c.at(from) != nil) &&
- (req.GetControl() != nil || req.GetReport() != nil || p.GetRound() != nil)
+				(req.GetControl() != nil || req.GetReport() != nil || p.GetRound() != nil)
 		}
 		c.start(c.addMachine())
 		c.awaitEpoch(c.having([]uint32{meta})[0], 15*time.Second, func(e *pb.Epoch) bool { return !e.Small })

@@ -25,10 +25,11 @@ type State struct {
 	Version     string
 	Ready       bool
 	Store       *pb.StoreState
-	Now         int64        // the cluster's clock
-	Retention   int64        // microseconds
-	Cluster     *pb.Status   // only on the meta range's leader
-	Feeds       *pb.FeedList // likewise
+	Now         int64          // the cluster's clock
+	Retention   int64          // microseconds
+	Cluster     *pb.Status     // only on the meta range's leader
+	Feeds       *pb.FeedList   // likewise
+	Backups     *pb.BackupJobs // likewise
 	Connections int64
 	HeldBytes   int64
 	Refused     uint64
@@ -72,6 +73,7 @@ func (read collector) Collect(metrics chan<- prometheus.Metric) {
 	if s.Cluster != nil {
 		out.cluster(s.Cluster)
 	}
+	out.backups(s.Backups)
 	for _, f := range s.Feeds.GetFeeds() {
 		out.add("cluster_feed_lag_seconds", "How far a named feed's slowest saved cursor trails the clock.", seconds(max(s.Feeds.At-f.Resolved, 0)), "feed", f.Name)
 	}

@@ -19,6 +19,7 @@ import (
 	"github.com/ebbkv/ebb/internal/cluster/node"
 	"github.com/ebbkv/ebb/internal/serve/auth"
 	"github.com/ebbkv/ebb/internal/storage/blocking"
+	"github.com/ebbkv/ebb/internal/storage/object"
 	"github.com/ebbkv/ebb/internal/transport"
 	"github.com/ebbkv/ebb/internal/transport/socket"
 )
@@ -31,9 +32,10 @@ type Config struct {
 	Advertise string // the default is the address listened on
 	Join      []string
 	Zone      string
-	Certs     string // a node's folder from auth.Issue; without it there is no TLS and no login
-	Insecure  bool   // allows listening beyond loopback without Certs
-	Memory    int64  // for the whole process; the default is DefaultMemory
+	Certs     string        // a node's folder from auth.Issue; without it there is no TLS and no login
+	Insecure  bool          // allows listening beyond loopback without Certs
+	Memory    int64         // for the whole process; the default is DefaultMemory
+	Backups   object.Opener // opens the places under --backup-root; without it there are none
 	Version   string
 	Logger    *slog.Logger
 	// Fatal is told of a failure, such as a disk's, after which the node must do nothing more. It should end the process.
@@ -101,7 +103,7 @@ func Start(config Config) (_ *Server, err error) {
 	requests := transport.NewMemory(requestMemory(config.Memory))
 	s.node, err = node.Start(node.Config{
 		Runtime: sched.Real, FS: blocking.FS, Dir: config.Dir, RunRecord: record, Logger: config.Logger,
-		Address: advertise, Listens: acceptsAt(listener), Zone: config.Zone, Version: config.Version, Join: config.Join, Memory: config.Memory, Answers: requests,
+		Address: advertise, Listens: acceptsAt(listener), Zone: config.Zone, Version: config.Version, Join: config.Join, Memory: config.Memory, Answers: requests, Backups: config.Backups,
 		Network: s.pool, SendPacket: s.pool.SendPacket, Loop: s.poller, Usage: usage, CertExpires: certExpires, Fatal: config.Fatal,
 	})
 	if err != nil {

@@ -154,6 +154,7 @@ func (f *front) measure(ctx context.Context) metrics.State {
 	state.Store, state.Now, state.Retention = status.Store, known.Clock, known.GetLookup().GetRetention()
 	if known.GetLookup().GetMeta().GetLeader() == status.Node.Id {
 		state.Cluster = f.ask(ctx, &pb.Request{Op: &pb.Request_GetStatus{GetStatus: new(pb.GetStatus)}}).GetStatus()
+		state.Backups = f.ask(ctx, &pb.Request{Op: &pb.Request_ListBackupJobs{ListBackupJobs: new(pb.ListBackupJobs)}}).GetBackupJobs()
 		state.Feeds = f.ask(ctx, &pb.Request{Op: &pb.Request_ListFeeds{ListFeeds: new(pb.ListFeeds)}}).GetFeeds()
 	}
 	return state

@@ -54,7 +54,7 @@ func inRoot[T any](ctx context.Context, s folder, name string, f func(root *os.R
 		if err != nil {
 			return none, refusal{fmt.Errorf("the backup root cannot be opened: %w", err)}
 		}
-		defer root.Close() //nolint:errcheck // nothing is written through it
+		defer root.Close()
 		return f(root, path.Join(s.below, name))
 	})
 }

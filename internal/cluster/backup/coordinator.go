@@ -1,0 +1,354 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/ebbkv/ebb/internal/base/keys"
+	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/base/sched"
+	"github.com/ebbkv/ebb/internal/cluster/meta"
+	"github.com/ebbkv/ebb/internal/cluster/runner"
+	"github.com/ebbkv/ebb/internal/storage/mvcc"
+)
+
+const (
+	metaTimeout = 5 * time.Second
+	// The pause after a setback doubles between these.
+	firstPause, longestPause = 50 * time.Millisecond, 5 * time.Second
+	// giveUpAfter is how long a backup without a schedule goes on failing without any progress. One with a schedule never gives up.
+	giveUpAfter = time.Minute
+	// sweepTimeout bounds the deleting of expired backups. What is left goes after the next full backup.
+	sweepTimeout = time.Hour
+	maxError     = 500
+)
+
+var errReplaced = errors.New("the backup has been stopped or taken over")
+
+// errLateEdit ends an attempt that finds the record changed by an earlier edit, which had seemed to fail.
+var errLateEdit = pb.Errorf(pb.Code_UNAVAILABLE, "an earlier change of the backup's record has arrived late")
+
+// coordinator drives one backup until it ends or is taken over. Each attempt goes on from what the job's record says is done.
+type coordinator struct {
+	*Jobs
+	ctx       context.Context
+	log       *slog.Logger
+	url       string
+	takeovers uint64 // as in the record that gave it the job
+	to        Destination
+	// record is the job's, as last seen. It is replaced, never changed.
+	record *pb.BackupJob
+	// setbacks counts the failed attempts since progressed, a monotonic time.
+	setbacks   int
+	progressed time.Duration
+	// failures counts, for each node, its failed requests in a row.
+	failures map[uint32]int
+	// noIncrements is set once the full backup under way has made way in vain.
+	noIncrements bool
+}
+
+func (j *Jobs) launch(record *pb.BackupJob) {
+	c := &coordinator{
+		Jobs: j, log: j.cfg.Logger.With("backup", record.Url), url: record.Url, takeovers: record.Takeovers, record: record,
+		progressed: j.rt.Mono(), failures: map[uint32]int{},
+	}
+	ctx, cancel := j.rt.WithCancel(j.Context())
+	c.ctx = ctx
+	j.Launch(runner.Coordinator{
+		ID: idOf(c.url),
+		Run: func() {
+			defer cancel()
+			c.run()
+		},
+		Owns: func(tx *meta.Tx) (bool, time.Duration, error) {
+			record, err := getJob(tx, c.url)
+			if err == nil && !c.owns(record) {
+				cancel()
+			}
+			return c.owns(record), longestQuiet, err
+		},
+	})
+}
+
+func (c *coordinator) owns(record *pb.BackupJob) bool {
+	return record.GetRun() != nil && record.Takeovers == c.takeovers
+}
+
+func (c *coordinator) run() {
+	for c.record.Run != nil && c.ctx.Err() == nil {
+		if err := c.attempt(); errors.Is(err, errReplaced) {
+			return
+		} else if err != nil && c.ctx.Err() == nil {
+			c.setback(err)
+		}
+	}
+}
+
+// edit changes the job's record, if the job is still this coordinator's. change may run more than once.
+func (c *coordinator) edit(change func(*meta.Tx, *pb.BackupJob) error) error {
+	ctx, cancel := c.rt.WithTimeout(c.ctx, metaTimeout)
+	defer cancel()
+	var record *pb.BackupJob
+	err := c.cfg.Meta.Update(ctx, func(tx *meta.Tx) (err error) {
+		if record, err = getJob(tx, c.url); err != nil {
+			return err
+		}
+		if !c.owns(record) {
+			return errReplaced
+		}
+		err = change(tx, record)
+		tx.PutMessage(jobKey(c.url), record)
+		return err
+	})
+	if err == nil {
+		c.record = record
+	}
+	return err
+}
+
+// setback records why an attempt failed. It then pauses, or ends a backup that nobody wants to wait for any longer.
+func (c *coordinator) setback(cause error) {
+	why := cause.Error()
+	why = strings.ToValidUTF8(why[:min(len(why), maxError)], "")
+	if c.setbacks == 0 {
+		c.log.Warn("backup held up", "cause", why)
+	}
+	_ = c.edit(func(tx *meta.Tx, record *pb.BackupJob) error { // if this fails, the next attempt meets the same cause
+		switch record.Error = why; {
+		case record.Every == 0 && (Final(cause) || c.setbacks > 0 && c.rt.Mono()-c.progressed > giveUpAfter):
+			endRun(tx, record)
+		case pb.Is(cause, pb.Code_TOO_OLD), isDamage(cause): // a pin has gone, or a file that the backup builds on
+			forgetFiles(tx, record)
+		}
+		return nil
+	})
+	if c.record.Run != nil {
+		sched.Sleep(c.ctx, c.rt, sched.Jitter(c.rt, min(firstPause<<min(c.setbacks, 16), longestPause)))
+	}
+	c.setbacks++
+}
+
+func (c *coordinator) attempt() (err error) {
+	if c.to, err = c.open(c.url); err != nil {
+		return err
+	}
+	if err := c.checkCluster(); err != nil {
+		return err
+	}
+	if c.setbacks > 0 { // an edit that seemed to fail may have been made
+		if err := c.edit(func(*meta.Tx, *pb.BackupJob) error { return nil }); err != nil {
+			return err
+		}
+	}
+	if c.record.Run.Id == nil {
+		if err := c.begin(); err != nil {
+			return err
+		}
+	}
+	ranges, err := c.ranges()
+	if err != nil {
+		return err
+	}
+	files, err := c.copyAll(ranges)
+	if errors.Is(err, errIncrementDue) {
+		return c.pause()
+	} else if err != nil {
+		return err
+	}
+	return c.finish(files, ranges)
+}
+
+// A full backup of a large cluster takes many periods of its schedule. If it ran alone, a disaster meanwhile would lose all that time.
+// So it makes way whenever the chain before it is due an increment.
+var errIncrementDue = errors.New("an increment is due")
+
+// shouldMakeWay reports whether that is so, for a backup that has been running for some time. A full one gets at least half of each period.
+func (c *coordinator) shouldMakeWay(running time.Duration) bool {
+	r := c.record
+	return r.Run.Id.IsFull() && r.Every > 0 && r.Chain != nil && !c.noIncrements && c.cfg.Clock.Now()-r.Latest >= r.Every && running.Microseconds() >= r.Every/2
+}
+
+func (c *coordinator) pause() error {
+	return c.edit(func(tx *meta.Tx, record *pb.BackupJob) error {
+		if record.Paused == nil {
+			record.Paused, record.Run = record.Run, &pb.BackupRun{Started: tx.Now(), Progressed: tx.Now()}
+		}
+		return nil
+	})
+}
+
+func (c *coordinator) policy() (*pb.Policy, error) {
+	ctx, cancel := c.rt.WithTimeout(c.ctx, metaTimeout)
+	defer cancel()
+	records, err := c.cfg.Meta.Snapshot(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return records.Policy, nil
+}
+
+// checkCluster refuses to back up a cluster that cannot give all of its history.
+func (c *coordinator) checkCluster() error {
+	switch policy, err := c.policy(); {
+	case err != nil:
+		return err
+	case len(policy.Abandoned) > 0: // a backup without them would supersede the ones that still have those keys
+		return pb.Errorf(pb.Code_CONFLICT, "the keys %s are in abandoned ranges, so no backup can be whole", keys.Format(keys.Hull(policy.Abandoned)))
+	case policy.MendedAt() == pb.Unmended:
+		return pb.Errorf(pb.Code_UNAVAILABLE, "the upgrade from release 0.2.0 has not finished")
+	}
+	return nil
+}
+
+// begin decides between a full backup and an increment, fixes its timestamps, and pins the history that it will read.
+func (c *coordinator) begin() error {
+	base, err := c.findBase()
+	if err != nil {
+		return err
+	}
+	ctx, cancel := c.rt.WithTimeout(c.ctx, metaTimeout)
+	defer cancel()
+	return c.edit(func(tx *meta.Tx, record *pb.BackupJob) error {
+		// This comes after the transaction's first read, so it is later than the horizon, and than every request that the record counts.
+		at, err := c.cfg.Now(ctx)
+		if err != nil || record.Run.Id != nil {
+			return err
+		}
+		run := record.Run
+		run.Answers = record.Requested
+		// A base from the future means that the whole cluster has gone back to copies of its disks.
+		if base != nil && !fullIsDue(record, base, at) && base.At < at {
+			run.Id, run.From = &pb.BackupID{Full: base.Full, At: at}, base.At
+			if err := holdHistory(tx, record, run.From); !pb.Is(err, pb.Code_TOO_OLD) {
+				return err
+			}
+		}
+		if record.Paused != nil {
+			resume(tx, record)
+			c.noIncrements = true
+			return nil
+		}
+		horizon, pins, err := tx.History()
+		if err != nil {
+			return err
+		}
+		kept := mvcc.Thresholds{}.Raise(keys.All(), min(horizon, at), pins)
+		run.Id, run.From, run.Pinned = &pb.BackupID{Full: at, At: at}, kept.Highest, &pb.Pinned{Parts: kept.Pinned}
+		if base != nil && base.At < run.From { // the old chain is to get increments meanwhile
+			if err := holdHistory(tx, record, base.At); !pb.Is(err, pb.Code_TOO_OLD) {
+				return err
+			}
+		}
+		return holdHistory(tx, record, run.From)
+	})
+}
+
+// fullIsDue reports whether a backup at a timestamp should start a new chain. A schedule never takes two full backups in a row:
+// if each took longer than their period, no increment would ever bring a chain up to date.
+func fullIsDue(record *pb.BackupJob, base *pb.BackupID, at int64) bool {
+	scheduled := record.FullEvery > 0 && at-base.Full >= record.FullEvery && !base.IsFull()
+	return record.Paused == nil && (scheduled || record.FullRequested > record.Answered)
+}
+
+// findBase returns the backup that an increment can build on, or nil.
+//
+// That must be the newest both in the destination and in the job's record. If the destination has a newer one, the cluster may
+// have gone back to copies of its disks. An increment would then join two histories that never existed together.
+func (c *coordinator) findBase() (*pb.BackupID, error) {
+	found, err := c.to.claim(c.ctx, c.cfg.Cluster)
+	base := c.record.Chain.GetNewest()
+	if err != nil || base == nil || found.newest().GetAt() != base.At {
+		return nil, err
+	}
+	m, err := c.to.manifest(c.ctx, base)
+	if isDamage(err) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	ats, err := c.to.timestamps(c.ctx, chainPath(manifestFolder, base.Full))
+	if uint64(len(ats)) <= m.Chain.Increments { // some have been deleted
+		return nil, err
+	}
+	return base, nil
+}
+
+// finish writes the manifest and the catalog, and ends the run.
+func (c *coordinator) finish(files []*pb.BackupFile, ranges []*pb.Range) error {
+	found, err := c.to.claim(c.ctx, c.cfg.Cluster)
+	if err != nil {
+		return err
+	}
+	m, size, err := c.describe(files, ranges)
+	if err != nil {
+		return err
+	}
+	if err := c.to.writeSealed(c.ctx, backupPath(manifestFolder, m.Id), m); err != nil {
+		return err
+	}
+	note(found.BackupCatalog, m.Id)
+	expired := c.record.Keep > 0 && expire(found.BackupCatalog, m.Id.At-c.record.Keep)
+	if err := c.to.writeSealed(c.ctx, catalogFile, found); err != nil {
+		return err
+	}
+	if to := c.to; expired || m.Id.IsFull() {
+		c.Spawn(func() { c.sweep(to, found) })
+	}
+	c.log.Debug("backup written", "at", m.Id.At, "full", m.Id.IsFull(), "bytes", size)
+	return c.edit(func(tx *meta.Tx, record *pb.BackupJob) error {
+		if record.Run.Id.GetAt() != m.Id.At {
+			return errLateEdit
+		}
+		if record.Chain, record.Latest, record.LastBytes, record.Error = m.Chain, max(record.Latest, m.Id.At), size, ""; record.Paused != nil {
+			resume(tx, record)
+			return nil
+		}
+		record.Succeeded = record.Run.Answers
+		if endRun(tx, record); record.Every == 0 {
+			record.Keep = 0
+		} else if err := holdHistory(tx, record, m.Id.At); !pb.Is(err, pb.Code_TOO_OLD) {
+			return err
+		}
+		return nil
+	})
+}
+
+// describe returns the manifest of a backup whose data files have all been written, and their size.
+func (c *coordinator) describe(files []*pb.BackupFile, ranges []*pb.Range) (m *pb.BackupManifest, size uint64, err error) {
+	run, folder := c.record.Run, backupPath(dataFolder, c.record.Run.Id)
+	names, err := retry(c.ctx, c.to, folder, func(ctx context.Context) ([]string, error) { return c.to.store.List(ctx, folder) })
+	for _, f := range files {
+		// A network file system may list a folder from its cache, so only a failed read proves that a file is not there.
+		if _, listed := slices.BinarySearch(names, strings.TrimPrefix(f.Name, folder+"/")); err == nil && !listed && f.Name != "" {
+			_, err = c.to.read(c.ctx, f.Name, 0, 1)
+		}
+		size += f.Size
+	}
+	m = &pb.BackupManifest{
+		Cluster: c.cfg.Cluster, Id: run.Id, From: run.From, Pinned: run.Pinned, Files: files,
+		Chain: &pb.BackupChain{Newest: run.Id, From: run.From, Bytes: size},
+	}
+	var base *pb.BackupManifest
+	if err == nil && !run.Id.IsFull() {
+		base, err = c.to.manifest(c.ctx, &pb.BackupID{Full: run.Id.Full, At: run.From})
+	}
+	if err == nil {
+		err = c.addRecords(m, base, ranges)
+	}
+	if m.Chain.From = max(m.From, m.Began); base != nil {
+		m.Chain.From, m.Chain.Increments, m.Chain.Bytes = base.Chain.From, base.Chain.Increments+1, base.Chain.Bytes+size
+	}
+	return m, size, err
+}
+
+func (j *Jobs) sweep(to Destination, found contents) {
+	ctx, cancel := j.rt.WithTimeout(j.Context(), sweepTimeout)
+	defer cancel()
+	if err := to.sweep(ctx, found); err != nil && j.Context().Err() == nil {
+		j.cfg.Logger.Warn("expired backups could not all be deleted; the next full backup tries again", "backup", to.url, "error", err)
+	}
+}

@@ -1,0 +1,77 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+
+	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/base/sched"
+)
+
+// inspectWidth is how many files one request reads at a time.
+const inspectWidth = 4
+
+// Inspect serves InspectBackup. Damage is part of the answer. An error means that the store could not be read.
+func (d Destination) Inspect(ctx context.Context, req *pb.InspectBackup) (*pb.BackupInspection, error) {
+	out := new(pb.BackupInspection)
+	errs := make([]error, max(1, len(req.Verify)))
+	switch {
+	case req.Manifest != nil:
+		out.Manifest, errs[0] = d.manifest(ctx, req.Manifest)
+	case len(req.Verify) > 0:
+		sched.Parallel(d.rt, len(req.Verify), inspectWidth, func(i int) { errs[i] = d.verify(ctx, req.Verify[i]) })
+	default:
+		found, err := d.contents(ctx)
+		if err != nil {
+			return nil, err
+		}
+		out.Chains, err = d.chains(ctx, found)
+		out.Cluster, errs[0] = found.Cluster, cmp.Or(err, found.catalogDamage)
+	}
+	for _, err := range errs {
+		if isDamage(err) {
+			out.Damage = append(out.Damage, err.Error())
+		} else if err != nil {
+			return nil, err
+		}
+	}
+	return out, nil
+}
+
+// chains describes each chain by its newest manifest.
+func (d Destination) chains(ctx context.Context, found contents) ([]*pb.BackupChain, error) {
+	chains, errs := make([]*pb.BackupChain, len(found.Newest)), make([]error, len(found.Newest))
+	sched.Parallel(d.rt, len(chains), inspectWidth, func(i int) { chains[i], errs[i] = d.chain(ctx, found.Newest[i]) })
+	return chains, cmp.Or(errs...)
+}
+
+// chain describes a chain. If its newest manifest is damaged, it says so, and goes by the one before.
+func (d Destination) chain(ctx context.Context, newest *pb.BackupID) (*pb.BackupChain, error) {
+	m, damage := d.manifest(ctx, newest)
+	if !isDamage(damage) {
+		return m.GetChain(), damage
+	}
+	ats, err := d.timestamps(ctx, chainPath(manifestFolder, newest.Full))
+	for i := len(ats) - 1; i >= 0 && m == nil && err == nil; i-- {
+		if m, err = d.manifest(ctx, &pb.BackupID{Full: newest.Full, At: ats[i]}); isDamage(err) {
+			err = nil
+		}
+	}
+	chain := cmp.Or(m.GetChain(), &pb.BackupChain{Newest: &pb.BackupID{Full: newest.Full}})
+	chain.Damage = damage.Error()
+	return chain, err
+}
+
+// verify reads every byte of a file, and checks it against its checksum.
+func (d Destination) verify(ctx context.Context, f *pb.BackupFile) error {
+	file, err := d.openFile(ctx, f)
+	if err != nil {
+		return err
+	}
+	for _, err := range file.packedBlocks(ctx, everyBlock) {
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,138 @@
+package backup
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/ebbkv/ebb/internal/base/hlc"
+	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/cluster/freeze"
+	"github.com/ebbkv/ebb/internal/cluster/meta"
+	"github.com/ebbkv/ebb/internal/cluster/rewind"
+)
+
+// Plan is what the node that leads a restore needs in order to found the new cluster.
+type Plan struct {
+	Source      *pb.RestoreSource
+	Settings    *pb.Settings
+	SplitKeys   [][]byte
+	Inheritance meta.Inheritance
+	// UsersAt is when the users were as they will be restored.
+	UsersAt int64
+}
+
+// Plan finds the backup that holds a moment, which is the latest if it is 0, and reads the cluster's records from it.
+func (d Destination) Plan(ctx context.Context, at int64, byDate bool) (*Plan, error) {
+	found, err := d.contents(ctx)
+	switch {
+	case err != nil:
+		return nil, err
+	case found.catalogDamage != nil && (at == 0 || found.newest() == nil):
+		return nil, pb.Errorf(pb.Code_CONFLICT, "%v, so the latest backup is not known; `ebb backup list` shows what is left, and --at restores a moment of that", found.catalogDamage)
+	case found.newest() == nil:
+		return nil, pb.Errorf(pb.Code_NOT_FOUND, "there is no backup at %s", d.url)
+	case at == 0:
+		at = found.byAge()[0].At
+	}
+	m, err := d.covering(ctx, found, at)
+	if err != nil {
+		return nil, err
+	}
+	latest, err := d.latestPresent(ctx, found)
+	if err != nil {
+		return nil, err
+	}
+	if byDate && slices.ContainsFunc(latest.Doubts, func(d *pb.Doubt) bool { return d.From <= at && (d.To == 0 || at <= d.To) }) {
+		return nil, pb.Errorf(pb.Code_CONFLICT, "the old cluster's clocks may have been wrong at %s, so that date may name the wrong moment; give a timestamp", hlc.Format(at))
+	}
+	p := &Plan{
+		Source:   &pb.RestoreSource{Url: d.url, Id: m.Id, At: at, Attempt: d.rt.Uint64(), Clock: max(latest.RecordsAt, found.byAge()[0].At)},
+		Settings: m.Settings, UsersAt: latest.RecordsAt,
+		Inheritance: meta.Inheritance{Began: m.Began, Doubts: latest.Doubts},
+	}
+	full, err := d.manifest(ctx, &pb.BackupID{Full: m.Id.Full, At: m.Id.Full})
+	if err != nil {
+		return nil, err
+	}
+	p.Inheritance.From = full.From
+	return p, d.inherit(ctx, p, m, latest)
+}
+
+// covering returns the first manifest that reaches a moment. It prefers the latest chain whose full backup is
+// no later, since that has a whole retention window of history before the moment.
+func (d Destination) covering(ctx context.Context, found contents, at int64) (*pb.BackupManifest, error) {
+	for _, newest := range found.Newest {
+		if newest.At < at {
+			continue
+		}
+		ats, err := d.timestamps(ctx, chainPath(manifestFolder, newest.Full))
+		if err != nil {
+			return nil, err
+		}
+		id := newest
+		if i, _ := slices.BinarySearch(ats, at); i < len(ats) {
+			id = &pb.BackupID{Full: newest.Full, At: ats[i]}
+		}
+		if m, err := d.manifest(ctx, id); err != nil || m.Chain.From <= at {
+			return m, err
+		}
+	}
+	chains, err := d.chains(ctx, found)
+	if err != nil {
+		return nil, err
+	}
+	var held []string
+	for _, c := range chains[max(0, len(chains)-3):] {
+		held = append(held, fmt.Sprintf("%s to %s", hlc.Format(c.From), hlc.Format(c.Newest.At)))
+	}
+	return nil, pb.Errorf(pb.Code_CONFLICT, "no backup at %s holds the moment %s; the latest hold %s", d.url, hlc.Format(at), strings.Join(held, ", and "))
+}
+
+// latestPresent returns the newest manifest that has not gone missing.
+func (d Destination) latestPresent(ctx context.Context, found contents) (*pb.BackupManifest, error) {
+	for _, newest := range found.byAge() {
+		if ats, err := d.timestamps(ctx, chainPath(manifestFolder, newest.Full)); err != nil {
+			return nil, err
+		} else if len(ats) > 0 {
+			return d.manifest(ctx, &pb.BackupID{Full: newest.Full, At: ats[len(ats)-1]})
+		}
+	}
+	return d.manifest(ctx, found.newest())
+}
+
+// inherit gives a plan the records of one backup, but the users of the latest. Going back in time must not
+// bring back a token that was revoked.
+func (d Destination) inherit(ctx context.Context, p *Plan, m, latest *pb.BackupManifest) error {
+	records, err := d.records(ctx, m)
+	if err != nil {
+		return err
+	}
+	users, err := d.records(ctx, latest)
+	if err != nil {
+		return err
+	}
+	users = slices.DeleteFunc(users, func(r *pb.MetaRecord) bool { return !meta.IsUser(r) })
+	for _, r := range slices.Concat(slices.DeleteFunc(records, meta.IsUser), users) {
+		if key, ok := bytes.CutPrefix(r.Key, []byte(splitPrefix)); ok {
+			p.SplitKeys = append(p.SplitKeys, key)
+			continue
+		}
+		if bytes.HasPrefix(r.Key, []byte(freeze.BackedUp)) {
+			f := new(pb.Freeze)
+			if err := pb.DecodeStored(f, r.Value); err != nil {
+				return d.undecodable(m.Records.Name, err)
+			} else if f.Released {
+				continue
+			}
+			p.Source.Freezes = append(p.Source.Freezes, f)
+		}
+		if err := rewind.RestoreRecord(r, p.Source.At); err != nil {
+			return d.undecodable(m.Records.Name, err)
+		}
+		p.Inheritance.Records = append(p.Inheritance.Records, r)
+	}
+	return nil
+}

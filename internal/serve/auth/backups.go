@@ -1,0 +1,11 @@
+package auth
+
+import "github.com/ebbkv/ebb/internal/base/pb"
+
+// A backup holds every key and every user, so only an administrator of all keys may touch one.
+func init() {
+	allow[pb.Request_SetBackup](rule{check: admin})
+	allow[pb.Request_ListBackupJobs](rule{check: admin})
+	allow[pb.Request_InspectBackup](rule{check: admin})
+	allow[pb.Request_Restore](rule{check: admin})
+}
