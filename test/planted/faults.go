@@ -118,7 +118,7 @@ var faults = []fault{
 		{"kv/replica.safeTime", "return max(safe, r.applied.Stamp), true", "return safe, true"},
 	}},
 	{name: "a read across ranges takes no locks", scenario: "TestReadAcrossRangesWhoseClocksDisagree", edits: []edit{
-		{"kv/route.Instant", "&pb.Instant{Spans: spans, Linearizable: linearizable}", "&pb.Instant{Spans: spans}"},
+		{"kv/txn.Instant", "!in.Linearizable", "true"},
 	}},
 	{name: "a hold passes writes in flight and locks", edits: []edit{
 		{"kv/replica.hold", "holding: true}); !ok {", "holding: true}); !ok && answered {"},

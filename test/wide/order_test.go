@@ -119,7 +119,9 @@ func (r *rig) timeDeaths() {
 		}
 		return slices.Max(r.timePuts(served, 4*time.Second)) // by when they have been replaced
 	}
-	r.report("relay-dies-max-ms", stall(timekeep.RelaysOf(uint32(len(members)), members, status.Epoch)[0]))
+	if relays := timekeep.RelaysOf(1, members, status.Epoch); len(relays) > 1 {
+		r.report("relay-dies-max-ms", stall(relays[0]))
+	}
 	r.report("keepers-die-max-ms", stall(status.Epoch.KeeperIDs()[:2]...))
 	served := r.rangesServedWithout(dead...)
 	r.timePuts(served, *deadFor)

@@ -137,7 +137,10 @@ func TestNodeThatMissedAnEpochFindsItsFloor(t *testing.T) {
 		for _, id := range []uint32{4, 5, 6} {
 			n.nodes[id].Learn(next)
 		}
+		n.hold = func(l letter) bool { return l.Kind == pb.RoundMessage_NEWS }
 		waiting := n.begin(size, waiter{})
+		n.sleep(time.Millisecond)
+		n.silence()
 		if n.sleep(100 * time.Millisecond); waiting.ended {
 			t.Fatal("a round has ended between the epochs")
 		}

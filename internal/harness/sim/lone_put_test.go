@@ -12,15 +12,19 @@ import (
 // BenchmarkLonePut reports how long one client's puts take in simulated time, where a round trip takes 0.5 ms and a sync
 // 1.25 ms on average. It counts no processor time. Run it with -benchtime 1x; 1,000 nodes take minutes and several GB.
 func BenchmarkLonePut(b *testing.B) {
-	for _, nodes := range []int{3, 5, 12, 30, 300, 1000} {
-		b.Run(fmt.Sprint("nodes=", nodes), func(b *testing.B) {
-			s := calm(nodes)
+	for _, size := range []struct{ nodes, dead int }{{3, 0}, {5, 0}, {9, 0}, {9, 2}, {12, 0}, {30, 0}, {300, 0}, {1000, 0}} {
+		b.Run(fmt.Sprintf("nodes=%d/dead=%d", size.nodes, size.dead), func(b *testing.B) {
+			s := calm(size.nodes)
 			s.splitKeys, s.weather.Latency, s.syncTime, s.maxDrift = keySpace[1:], 200*time.Microsecond, time.Millisecond, 100
 			var took []time.Duration
 			for seed := uint64(0); b.Loop(); seed++ {
 				c := newCluster(world.New(seed), Options{Seed: seed}, s)
 				err := c.world.Run(c.driver, 100*maxEvents, func() {
 					c.found()
+					for _, m := range c.machines[:size.dead] { // one at a time, so that no range loses its majority
+						c.crash(m)
+						c.driver.Sleep(10 * time.Minute)
+					}
 					a, _ := c.writers()
 					for i := range 320 {
 						w := c.mustPut(a, keySpace[i%len(keySpace)])

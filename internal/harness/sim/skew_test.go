@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -86,12 +87,22 @@ func (k *skew) readAcross(wait time.Duration) {
 	for _, a := range []*actor{reader, first, witness, second} {
 		a.scan(0, 0) // learns the routes
 	}
+	// All but a majority of the fast range are deaf, which makes a quorum of the keepers.
+	hearing := slices.DeleteFunc(k.replicasOf(k.fastKey), func(m *machine) bool { return slices.Contains(k.deaf, m.address) })
+	k.deaf = k.others(hearing[:2]...)
 	for range 4 {
 		k.driver.Sleep(time.Second)
-		held := false
+		held, writing := false, false
 		k.delay = func(message any) time.Duration {
-			if m := roundOf(message); k.limit > 0 && m.GetClock() > k.limit {
+			switch m := roundOf(message); {
+			case k.limit > 0 && m.GetClock() > k.limit:
 				return 200 * time.Millisecond
+			case writing && m.GetKind() == pb.RoundMessage_OFFER: // the clock moves between the first write's round and its stamp
+				if k.limit == 0 {
+					k.limit = math.MaxInt64
+					k.driver.Go(func() { writing = false; k.dragAhead() })
+				}
+				return 2 * time.Millisecond
 			}
 			req, _ := message.(*pb.Request)
 			if !held && keys.Has(slices.Concat(req.GetHold().GetSpans(), req.GetProbe().GetSpans()), []byte(k.slowKey)) {
@@ -103,7 +114,7 @@ func (k *skew) readAcross(wait time.Duration) {
 		reading := sched.NewGroup(k.driver)
 		reading.Go(func() { reader.read(&check.Read{Query: check.Scan, Spans: points(k.fastKey, k.slowKey)}, 0) })
 		k.driver.Sleep(wait - 40*time.Millisecond)
-		k.dragAhead()
+		writing = true
 		reading.Go(func() { first.put("", k.fastKey) })
 		k.driver.Sleep(15 * time.Millisecond)
 		witness.get(0, k.fastKey)
