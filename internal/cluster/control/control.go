@@ -89,7 +89,7 @@ func (c *Controller) Handle(ctx context.Context, req *pb.Request) (*pb.Response,
 		status, err := l.status(ctx, records)
 		return &pb.Response{Result: &pb.Response_Status{Status: status}}, err
 	case req.GetReplaceKeepers() != nil:
-		return &pb.Response{}, l.replaceKeepers(ctx, req.GetReplaceKeepers().Off)
+		return &pb.Response{}, l.Steward.Replace(ctx, req.GetReplaceKeepers().Off)
 	case req.GetControl().GetPublish().GetKeepsRights():
 		return &pb.Response{}, l.confirm(ctx)
 	case req.GetControl().GetPublish() != nil:

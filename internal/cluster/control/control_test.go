@@ -66,6 +66,7 @@ var firstEpoch = &pb.Epoch{Number: 1, Keepers: []*pb.Epoch_Keeper{{Node: 1}, {No
 
 type idleSteward struct{}
 
+func (idleSteward) Current() *pb.Epoch                       { return nil }
 func (idleSteward) Hear(uint32, *pb.KeeperState)             {}
 func (idleSteward) Settle(context.Context, []*pb.Node) error { return nil }
 func (idleSteward) Replace(context.Context, []uint32) error  { return nil }

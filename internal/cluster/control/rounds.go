@@ -52,7 +52,7 @@ func (l *leader) diagnose(ctx context.Context, records *meta.Snapshot, found []*
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	return l.picture.diagnose(l.Runtime.Mono(), Facts{
-		Now: l.Clock.Now(), Nodes: l.records.Nodes, Policy: l.records.Policy, Meta: route, Epoch: l.records.Epoch,
+		Now: l.Clock.Now(), Nodes: l.records.Nodes, Policy: l.records.Policy, Meta: route, Epoch: l.epoch(),
 		Problems: slices.Concat(l.stuck, found), failures: failures, metaBehind: behind,
 	}), nil
 }

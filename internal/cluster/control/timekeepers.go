@@ -10,6 +10,8 @@ import (
 
 // Steward chooses the timekeepers. *epoch.Steward is one.
 type Steward interface {
+	// Current returns this node's epoch, which may be a second ahead of its reading of the records.
+	Current() *pb.Epoch
 	// Hear takes the state that a node has reported.
 	Hear(node uint32, state *pb.KeeperState)
 	// Settle makes any change that is due, and returns why the timekeepers cannot yet spare one of the live nodes.
@@ -18,12 +20,12 @@ type Steward interface {
 	Replace(ctx context.Context, off []uint32) error
 }
 
-func (l *leader) replaceKeepers(ctx context.Context, off []uint32) error {
-	if err := l.Steward.Replace(ctx, off); err != nil {
-		return err
+// epoch returns the latest that the leader knows of. The caller holds l.mu.
+func (l *leader) epoch() *pb.Epoch {
+	if own := l.Steward.Current(); own.After(l.records.Epoch) {
+		return own
 	}
-	_, _ = l.refresh(ctx) // so that the next status names them, as it otherwise would a second later
-	return nil
+	return l.records.Epoch
 }
 
 // settleKeepers is the last step of a status that has found nothing wrong, so that the operator may stop or restore the next node.
@@ -35,9 +37,6 @@ func (l *leader) settleKeepers(ctx context.Context, live []*pb.Node) []*pb.Probl
 		err = l.Steward.Settle(ctx, live)
 		return err == nil
 	})
-	if err == nil {
-		_, err = l.refresh(ctx) // for the status to name the new keepers
-	}
 	if err != nil {
 		return []*pb.Problem{{Kind: pb.Problem_UNDER_REPLICATED, Message: err.Error() + "; stop no node"}}
 	}

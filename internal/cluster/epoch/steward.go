@@ -86,6 +86,9 @@ func (s *Steward) Run(ctx context.Context) {
 	}
 }
 
+// Current returns the node's epoch.
+func (s *Steward) Current() *pb.Epoch { return s.holder.Current() }
+
 // Hear takes the state that a node has reported. It never blocks.
 func (s *Steward) Hear(node uint32, state *pb.KeeperState) {
 	s.mu.Lock()

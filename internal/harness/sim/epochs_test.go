@@ -80,9 +80,13 @@ func TestKeepersAreReplacedTwoAtATime(t *testing.T) {
 		for _, fail := range []func(*machine) func(){c.powerOff, c.isolate, c.freezeMachine} {
 			pair := c.keepersOutsideMeta(2)
 			defer c.onAll(pair, fail)()
-			c.awaitEpoch(c.metaMachines()[0], 4*time.Second, func(e *pb.Epoch) bool {
+			e := c.awaitEpoch(c.metaMachines()[0], 4*time.Second, func(e *pb.Epoch) bool {
 				return len(e.Keepers) == 6 && e.Keeper(pair[0].id) == nil && e.Keeper(pair[1].id) == nil
 			})
+			status := c.admin.ask(c.metaMachines()[0], &pb.Request{Op: &pb.Request_GetStatus{GetStatus: &pb.GetStatus{}}}).GetStatus()
+			if status != nil && e.After(status.Epoch) {
+				c.fail("scenario", "the status names epoch %d after %d has opened", status.Epoch.GetNumber(), e.Number)
+			}
 		}
 	})
 }
