@@ -8,7 +8,6 @@ import (
 	"github.com/go-json-experiment/json"
 
 	"github.com/ebbkv/ebb/client"
-	"github.com/ebbkv/ebb/internal/transport"
 )
 
 func init() {
@@ -62,46 +61,51 @@ func (c *call) batch(in *BatchRequest, out *stream) error {
 	c.ctx, cancel = context.WithCancel(c.ctx)
 	defer cancel()
 
-	answers := make(chan []byte, len(in.Calls))
+	type answer struct {
+		line []byte
+		loan
+	}
+	answers := make(chan *answer, len(in.Calls))
 	for i := range in.Calls {
 		go func() {
-			line := c.runOne(i, &in.Calls[i])
-			c.Memory.HoldAnswer(int64(len(line)))
-			answers <- line
+			a := &answer{loan: loan{memory: c.Memory}}
+			a.line = c.runOne(i, &in.Calls[i], &a.loan)
+			answers <- a
 		}()
 	}
 	var due <-chan time.Time
-	for left := len(in.Calls); left > 0; {
-		select {
-		case line := <-answers:
-			c.Memory.HoldAnswer(-int64(len(line)))
-			if left--; due == nil {
-				due = time.After(batchLinger)
-			}
-			if out.pending = append(append(out.pending, line...), '\n'); len(out.pending) < pieceBytes {
-				continue
-			}
-		case <-due:
-		}
+	flush := func() {
 		if due = nil; out.flush() != nil {
 			cancel()
+		}
+	}
+	for left := len(in.Calls); left > 0; {
+		select {
+		case a := <-answers:
+			if out.pending = append(append(out.pending, a.line...), '\n'); len(out.pending) >= pieceBytes {
+				flush()
+			} else if due == nil {
+				due = time.After(batchLinger)
+			}
+			a.repay()
+			left--
+		case <-due:
+			flush()
 		}
 	}
 	return nil
 }
 
 // runOne returns the BatchAnswer of a call.
-func (c *call) runOne(index int, in *BatchCall) (line []byte) {
+func (c *call) runOne(index int, in *BatchCall, room *loan) (line []byte) {
 	answer := BatchAnswer{Index: index}
 	var err error
 	switch {
 	case given(in.Get != nil, in.Txn != nil) != 1:
 		err = invalid("a call has either get or txn")
 	case in.Get != nil:
-		line, err = c.appendGet(append(strconv.AppendInt([]byte(`{"index":`), int64(index), 10), `,"get":`...), in.Get)
-		if len(line) >= transport.SmallResponse && !c.Memory.RoomToAnswer(int64(len(line)), 0) {
-			err = transport.ErrNoMemory
-		} else if err == nil {
+		line, err = c.appendGet(append(strconv.AppendInt([]byte(`{"index":`), int64(index), 10), `,"get":`...), in.Get, room)
+		if err == nil {
 			return append(line, '}')
 		}
 	case in.IdempotencyKey == nil:

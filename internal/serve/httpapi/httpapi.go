@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/ebbkv/ebb/client"
 	"github.com/ebbkv/ebb/internal/kv/route"
@@ -72,10 +73,10 @@ func register[In, Out any](op operation, run func(*call, *In) (Out, error)) {
 			return err
 		}
 		out, err := run(c, &in)
-		if err != nil {
-			return err
+		if err == nil {
+			c.answer(out)
 		}
-		return c.answer(out)
+		return err
 	}
 	operations = append(operations, op)
 }
@@ -101,7 +102,7 @@ func Handler(config Config) http.Handler {
 		op := &operations[i]
 		mux.HandleFunc(op.pattern, func(w http.ResponseWriter, r *http.Request) {
 			c := &call{Config: &config, DB: config.Connect(r), op: op, w: w, r: r, began: time.Now(), feeds: feeds}
-			c.ctx = route.WithPermits(r.Context(), &c.Permits)
+			c.ctx, c.loan.memory = route.WithPermits(r.Context(), &c.Permits), config.Memory
 			defer c.release()
 			err := c.limit()
 			if err == nil {
@@ -147,9 +148,11 @@ type call struct {
 
 	cancel context.CancelFunc
 	grant  transport.Grant
+	loan   loan
 }
 
 func (c *call) release() {
+	c.loan.repay()
 	if c.Bodies.Release(c.grant); c.cancel != nil {
 		c.cancel()
 	}
@@ -157,31 +160,21 @@ func (c *call) release() {
 
 func (c *call) tellTime() { c.w.Header()[timeHeader] = []string{strconv.FormatInt(c.Now(), 10)} }
 
-func (c *call) answer(out any) error {
-	body, err := json.Marshal(out)
-	if err != nil {
-		return err
-	}
-	// The answer to a change is never refused: the change has been made.
-	if len(body) >= transport.SmallResponse && !c.op.changes && !c.Memory.RoomToAnswer(int64(len(body)), 0) {
-		return transport.ErrNoMemory
-	}
-	body = append(body, '\n')
+func (c *call) answer(out any) {
 	c.tellTime()
-	setHeaders(c.w, jsonType).Set("Content-Length", strconv.Itoa(len(body)))
-	_ = c.send(body) // the caller has gone, so there is nobody to tell
-	return nil
+	setHeaders(c.w, jsonType)
+	// Either the caller has gone or the answer cannot be encoded. Part of it may have been sent, and must not pass for all.
+	if json.MarshalEncode(jsontext.NewEncoder(c), out) != nil {
+		panic(http.ErrAbortHandler)
+	}
 }
 
-// send writes part of a response. A large one counts against the node's memory until the caller has taken it.
-func (c *call) send(body []byte) error {
-	if len(body) < transport.SmallResponse {
-		_, err := c.w.Write(body)
-		return err
+// Write sends part of a response.
+func (c *call) Write(body []byte) (int, error) {
+	if len(body) < transport.SmallResponse/4 { // which the connection's buffer takes
+		return c.w.Write(body)
 	}
-	c.Memory.HoldAnswer(int64(len(body)))
-	defer c.Memory.HoldAnswer(-int64(len(body)))
-	return inPieces(body, http.NewResponseController(c.w).SetWriteDeadline, c.w.Write)
+	return len(body), inPieces(body, http.NewResponseController(c.w).SetWriteDeadline, c.w.Write)
 }
 
 // A caller that takes longer than pieceTime to send or take pieceBytes loses its connection, and the memory that it holds.

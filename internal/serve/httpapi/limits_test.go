@@ -27,7 +27,7 @@ func TestLargestRequestsPassAndLargerAreRefused(t *testing.T) {
 		}
 		return `{"then":[` + strings.Join(all, ",") + `]}`
 	}
-	for _, body := range []string{puts(1, client.MaxValue+1), puts(client.MaxTxnOps+1, 1), `{"then":[` + strings.Repeat("{},", 1<<20) + `{}]}`} {
+	for _, body := range []string{puts(1, client.MaxValue+1), puts(6, client.MaxValue), puts(client.MaxTxnOps+1, 1), `{"then":[` + strings.Repeat("{},", 1<<20) + `{}]}`} {
 		a.want(a.do("POST", "/v1/txn", body), http.StatusRequestEntityTooLarge, `"outcome":"not_applied"`)
 	}
 	a.want(a.do("POST", "/v1/txn", addOne, "Idempotency-Key: "+strings.Repeat("k", client.MaxIdempotencyKey+1)), http.StatusRequestEntityTooLarge)
@@ -35,6 +35,7 @@ func TestLargestRequestsPassAndLargerAreRefused(t *testing.T) {
 	chunked, err := a.try(0, "POST", "/v1/txn", io.MultiReader(strings.NewReader(puts(4, client.MaxValue-len("k00000")))), "Idempotency-Key: large")
 	check(t, err)
 	a.want(chunked, http.StatusOK)
+	a.want(a.do("POST", "/v1/get", `{"keys":[`+strings.Repeat(`"k00000",`, 1000)+`"k00001"]}`), http.StatusRequestEntityTooLarge)
 
 	rows, pages := 0, 0
 	for next := (page{}); !next.Complete; pages++ {

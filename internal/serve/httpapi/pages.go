@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"cmp"
+	"context"
 	"encoding/base64"
 	"iter"
 
@@ -10,7 +11,6 @@ import (
 
 	"github.com/ebbkv/ebb/client"
 	"github.com/ebbkv/ebb/internal/base/pb"
-	"github.com/ebbkv/ebb/internal/transport"
 	"github.com/ebbkv/ebb/internal/ui/result"
 )
 
@@ -53,6 +53,8 @@ type cursor struct {
 // pager makes one page.
 type pager struct {
 	*call
+	// ctx is the call's, for the listing itself. It counts what is read against the node's memory.
+	ctx context.Context
 	cursor
 	resumed bool
 	limit   int
@@ -70,7 +72,7 @@ func (c *call) pager(in interface{ paging() *Paging }) (*pager, error) {
 		return nil, invalid("a parameter that must be text is not UTF-8")
 	}
 	request := xxhash.Sum64(append(arguments, c.r.URL.Path...))
-	p := &pager{call: c, resumed: asked.Cursor != "", limit: int(cmp.Or(asked.Limit, usualPage))}
+	p := &pager{call: c, ctx: c.metered(), resumed: asked.Cursor != "", limit: int(cmp.Or(asked.Limit, usualPage))}
 	if !p.resumed {
 		p.Request = request
 		return p, nil
@@ -101,29 +103,25 @@ func (p *pager) wanted() int { return p.limit + 1 }
 //
 // The listing must have the limit p.wanted(). Without one it reads far ahead, and would take much of the node's memory.
 func fill[T, Item any](p *pager, items iter.Seq2[Item, error], encode func([]byte, Item) []byte, resume func(Item)) (*Page[T], error) {
-	page, size, held := &Page[T]{Complete: true}, int64(0), int64(0)
-	defer func() { p.Memory.HoldAnswer(-held) }()
+	page, size := &Page[T]{Complete: true}, 0
 	buf, left := []byte(nil), p.limit
 	for item, err := range items {
 		if err != nil {
-			return nil, err
+			return nil, p.loan.explain(err)
 		}
 		if left--; left < 0 || size >= pageBytes {
 			resume(item)
 			page.Complete = false
 			break
 		}
-		if size-held >= pieceBytes {
-			if !p.Memory.GrowAnswer(held, size-held) {
-				return nil, transport.ErrNoMemory
-			}
-			held, buf = size, make([]byte, 0, pieceBytes+pieceBytes/8)
+		if len(buf) >= pieceBytes {
+			buf = make([]byte, 0, pieceBytes+pieceBytes/8)
 		}
 		start := len(buf)
 		if buf = encode(buf, item); len(buf) == start {
 			continue
 		}
-		page.Items, size = append(page.Items, buf[start:len(buf):len(buf)]), size+int64(len(buf)-start)
+		page.Items, size = append(page.Items, buf[start:len(buf):len(buf)]), size+len(buf)-start
 	}
 	if page.AsOf = p.At; page.Complete {
 		return page, nil

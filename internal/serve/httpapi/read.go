@@ -11,6 +11,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
@@ -127,6 +128,9 @@ func parseInto(target reflect.Value, text string) (err error) {
 
 func (c *call) readBody(in any) error {
 	body, err := c.receive()
+	if err != nil && problemOf(err, false).Code != codeUnavailable {
+		c.discardBody()
+	}
 	if err != nil || len(body) == 0 {
 		return err
 	}
@@ -158,6 +162,15 @@ func (c *call) receive() ([]byte, error) {
 		err = errLongBody
 	}
 	return body, err
+}
+
+// discardBody reads a body that has been refused. Most callers look for the answer only once they have
+// sent it all, and would take a reset connection for an unknown outcome.
+func (c *call) discardBody() {
+	if c.r.Header.Get("Expect") == "" {
+		_ = http.NewResponseController(c.w).SetReadDeadline(time.Now().Add(pieceTime))
+		_, _ = io.Copy(io.Discard, c.r.Body)
+	}
 }
 
 var errLongBody = problemf(codeLimit, "a request may have %d MiB, and a transaction %d MiB of keys and values", maxBody>>20, client.MaxTxnBytes>>20)

@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"cmp"
+	"context"
 	"slices"
 	"strconv"
 
@@ -30,11 +31,16 @@ type GetResult struct {
 	AsOf client.Timestamp `json:"as_of" doc:"The time that it was read at."`
 }
 
-func (c *call) get(in *GetRequest) (result.Encoded[GetResult], error) { return c.appendGet(nil, in) }
+func (c *call) get(in *GetRequest) (result.Encoded[GetResult], error) {
+	return c.appendGet(nil, in, &c.loan)
+}
 
 // appendGet reads a key, and appends its GetResult.
-func (c *call) appendGet(dst []byte, in *GetRequest) ([]byte, error) {
-	versions, readAt, err := c.versions([][]byte{in.Key}, in.AsOf)
+func (c *call) appendGet(dst []byte, in *GetRequest, room *loan) ([]byte, error) {
+	versions, readAt, err := c.versions(c.ctx, [][]byte{in.Key}, in.AsOf)
+	if err == nil {
+		err = room.cover(len(versions[0].Value))
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -44,12 +50,12 @@ func (c *call) appendGet(dst []byte, in *GetRequest) ([]byte, error) {
 	return append(strconv.AppendInt(dst, int64(readAt), 10), `"}`...), nil
 }
 
-func (c *call) versions(keys [][]byte, asOf Time) ([]client.Version, client.Timestamp, error) {
+func (c *call) versions(ctx context.Context, keys [][]byte, asOf Time) ([]client.Version, client.Timestamp, error) {
 	at, err := c.instant("as_of", asOf)
 	if err != nil {
 		return nil, 0, err
 	}
-	versions, readAt, err := c.DB.GetMany(c.ctx, keys, at)
+	versions, readAt, err := c.DB.GetMany(ctx, keys, at)
 	if err == nil && !slices.ContainsFunc(versions, func(v client.Version) bool { return v.At != 0 }) {
 		err = c.checkBegun(at)
 	}
@@ -69,7 +75,20 @@ type GetManyResult struct {
 }
 
 func (c *call) getMany(in *GetManyRequest) (*GetManyResult, error) {
-	versions, readAt, err := c.versions(result.Each(in.Keys, func(key Bytes) []byte { return key }), in.AsOf)
+	versions, readAt, err := c.versions(c.metered(), result.Each(in.Keys, func(key Bytes) []byte { return key }), in.AsOf)
+	if err != nil {
+		return nil, c.loan.explain(err)
+	}
+	size := 0
+	for _, v := range versions { // a key that is asked for again takes room in the answer again
+		size += len(v.Value)
+	}
+	if most := c.Memory.LargestAnswer(); int64(size) > most {
+		return nil, problemf(codeLimit, "with this node's memory an answer may have %d MiB of values: ask for fewer keys", most>>20)
+	}
+	if err := c.loan.cover(size / copies); err != nil {
+		return nil, err
+	}
 	out := &GetManyResult{AsOf: readAt}
 	for i, v := range versions {
 		out.Versions = append(out.Versions, result.AppendKeyVersion(nil, in.Keys[i], v))
@@ -113,7 +132,7 @@ func (c *call) scan(in *scanParams) (*Page[result.Row], error) {
 	if in.KeysOnly {
 		encode = result.AppendRowKey
 	}
-	rows := c.DB.Scan(c.ctx, spans, client.ScanOptions{At: in.orPresent(asked), Limit: p.wanted(), Start: p.Key, Reverse: in.Reverse, KeysOnly: in.KeysOnly, Where: in.Where})
+	rows := c.DB.Scan(p.ctx, spans, client.ScanOptions{At: in.orPresent(asked), Limit: p.wanted(), Start: p.Key, Reverse: in.Reverse, KeysOnly: in.KeysOnly, Where: in.Where})
 	page, err := fill[result.Row](p, timed(p, rows), encode, func(next client.Row) { p.Key = next.Key })
 	if err == nil && len(page.Items) == 0 {
 		err = c.checkBegun(asked)

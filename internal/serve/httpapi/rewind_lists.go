@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"context"
 	"iter"
 
 	"github.com/ebbkv/ebb/client"
@@ -30,7 +31,7 @@ var errNoSuchList = invalid("a rewind without a filter discards every write, and
 // rewindLists is where the lists of one rewind or preview come from.
 type rewindLists struct {
 	selective    bool
-	changes      func(client.ChangeOptions) *client.Listing[client.Change]
+	changes      func(context.Context, client.ChangeOptions) *client.Listing[client.Change]
 	conflicts    func(iter.Seq2[client.Change, error]) iter.Seq2[view.Conflict, error]
 	transactions func(client.TransactionOptions) iter.Seq2[client.Transaction, error]
 }
@@ -79,8 +80,8 @@ func (in *rewindListParams) lists(c *call) (*rewindLists, error) {
 	}
 	return &rewindLists{
 		selective: job.Undoes != 0 || !job.Filter.Empty(),
-		changes: func(opts client.ChangeOptions) *client.Listing[client.Change] {
-			return c.DB.RewindChanges(c.ctx, in.ID, opts)
+		changes: func(ctx context.Context, opts client.ChangeOptions) *client.Listing[client.Change] {
+			return c.DB.RewindChanges(ctx, in.ID, opts)
 		},
 		conflicts: func(listed iter.Seq2[client.Change, error]) iter.Seq2[view.Conflict, error] {
 			return view.Conflicts(c.ctx, c.DB, job, listed)
@@ -98,8 +99,8 @@ func (in *PreviewListRequest) lists(c *call) (*rewindLists, error) {
 	plan, err := c.plan(&in.Plan)
 	return &rewindLists{
 		selective: plan.Undo != 0 || !plan.Filter.Empty(),
-		changes: func(opts client.ChangeOptions) *client.Listing[client.Change] {
-			return c.DB.PlanChanges(c.ctx, plan, in.AsOf, opts)
+		changes: func(ctx context.Context, opts client.ChangeOptions) *client.Listing[client.Change] {
+			return c.DB.PlanChanges(ctx, plan, in.AsOf, opts)
 		},
 		conflicts: func(listed iter.Seq2[client.Change, error]) iter.Seq2[view.Conflict, error] {
 			return view.PlanConflicts(c.ctx, c.DB, plan, in.AsOf, listed)
@@ -112,7 +113,7 @@ func (in *PreviewListRequest) lists(c *call) (*rewindLists, error) {
 
 func (p *pager) changes(s *rewindLists, opts client.ChangeOptions) (*Page[result.Change], error) {
 	opts.Start, opts.Limit = p.Key, p.wanted()
-	return fill[result.Change](p, s.changes(opts).All(), func(dst []byte, c client.Change) []byte {
+	return fill[result.Change](p, s.changes(p.ctx, opts).All(), func(dst []byte, c client.Change) []byte {
 		if c, listed := view.Rewound(c); listed {
 			return result.AppendRewindChange(dst, c)
 		}
@@ -121,7 +122,7 @@ func (p *pager) changes(s *rewindLists, opts client.ChangeOptions) (*Page[result
 }
 
 func (p *pager) conflicts(s *rewindLists) (*Page[result.Conflict], error) {
-	all := s.conflicts(s.changes(client.ChangeOptions{ConflictsOnly: true, Start: p.Key, Limit: p.wanted()}).All())
+	all := s.conflicts(s.changes(p.ctx, client.ChangeOptions{ConflictsOnly: true, Start: p.Key, Limit: p.wanted()}).All())
 	return fill[result.Conflict](p, all, func(dst []byte, c view.Conflict) []byte {
 		if c.Settled {
 			return dst

@@ -17,7 +17,7 @@ type stream struct {
 
 // flush sends the queued lines now.
 func (s *stream) flush() error {
-	if err := s.write(); err != nil {
+	if err := s.sendPending(); err != nil {
 		return err
 	}
 	conn := http.NewResponseController(s.w)
@@ -26,13 +26,13 @@ func (s *stream) flush() error {
 	return conn.Flush()
 }
 
-func (s *stream) write() error {
+func (s *stream) sendPending() error {
 	if !s.begun {
 		s.begun = true
 		s.tellTime()
 		setHeaders(s.w, linesType)
 	}
-	err := s.send(s.pending)
+	_, err := s.Write(s.pending)
 	s.pending = s.pending[:0]
 	return err
 }
@@ -49,6 +49,6 @@ func (s *stream) end(failure error) error {
 		_ = s.flush()
 		panic(http.ErrAbortHandler)
 	}
-	_ = s.write() // the caller has gone
+	_ = s.sendPending() // the caller has gone
 	return nil
 }

@@ -148,8 +148,8 @@ func (c *call) txn(in *TxnRequest, key string) (*TxnResult, error) {
 
 // collect returns the rows that a transaction has read, which must fit one page.
 func (c *call) collect(spans []client.Span, at client.Timestamp) ([]result.Encoded[result.Row], error) {
-	p := &pager{call: c, limit: longestPage}
-	rows := c.DB.Scan(c.ctx, spans, client.ScanOptions{At: at, Limit: p.wanted()})
+	p := &pager{call: c, ctx: c.metered(), limit: longestPage}
+	rows := c.DB.Scan(p.ctx, spans, client.ScanOptions{At: at, Limit: p.wanted()})
 	page, err := fill[result.Row](p, rows.All(), result.AppendRow, func(client.Row) {})
 	if err != nil {
 		return nil, err
