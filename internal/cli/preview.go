@@ -57,11 +57,7 @@ func (a *app) listRewound(f changeFlags, changes func(client.ChangeOptions) *cli
 	all := changes(client.ChangeOptions{DoubtfulOnly: f.doubtful, Discarded: f.changes}).All()
 	n, err := a.listChanges(func(yield func(client.Change, error) bool) {
 		for c, err := range all {
-			// A conflict that is not rewound is no change: whoever replays the list must not apply it.
-			if err == nil && c.Conflict && !c.Rewound {
-				continue
-			}
-			if c.Conflict = false; !yield(c, err) {
+			if c, listed := view.Rewound(c); listed && !yield(c, err) {
 				return
 			}
 		}

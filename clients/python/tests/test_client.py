@@ -89,6 +89,8 @@ class ClientTest(unittest.TestCase):
         with self.assertRaises(EbbError) as raised:
             bad.put("i/3", "300")
         self.assertEqual((raised.exception.code, raised.exception.outcome), ("frozen", "not_applied"))
+        self.assertEqual(len(list(db.transactions(prefix="i/", only_tags=["bad"]))), 2)
+        self.assertRaises(EbbError, list, db.transactions(prefix="i/", only_tags=[]))
         self.assertEqual(db.activity(prefix="i/")["tags"][0]["tag"], "bad")
         self.assertEqual(len(list(db.diff(before, prefix="i/", limit=1))), 2)
         self.assertEqual(next(db.aggregate(prefix="i/", sum="value"))["sum"], "300")

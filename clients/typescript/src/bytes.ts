@@ -18,9 +18,11 @@ export function valueBytes(item: { value?: string; value_base64?: string }): Buf
 
 /** Returns a path with a query. An array repeats its parameter. */
 export function withQuery(path: string, query: object): string {
-  const pairs = Object.entries(query).flatMap(([name, values]: [string, unknown]) =>
-    values === undefined ? [] : [values].flat().map((value) => `${name}=${percentEncode(value)}`),
-  );
+  const pairs = Object.entries(query).flatMap(([name, given]: [string, unknown]) => {
+    if (given === undefined) return [];
+    // An empty array goes as an empty parameter, which the node refuses. Left out, only_tags would choose every tag.
+    return [`${name}=${[given].flat().map(percentEncode).join(`&${name}=`)}`];
+  });
   return `${path}?${pairs.join("&")}`;
 }
 

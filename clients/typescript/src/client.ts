@@ -140,6 +140,11 @@ export class Ebb {
     return this.#list("/v1/diff/aggregate", query);
   }
 
+  /** Yields the transactions that wrote in some spans, in commit order. */
+  transactions(query: Query<"transactions">): AsyncGenerator<Schemas["Transaction"]> {
+    return this.#list("/v1/transactions", query);
+  }
+
   activity(query: Query<"activity">): Promise<Schemas["Activity"]> {
     return this.#read("/v1/activity", query);
   }

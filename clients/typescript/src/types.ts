@@ -26,6 +26,7 @@ export interface RewindLists {
   doubtful: Change;
   conflicts: Schemas["Conflict"];
   transactions: Schemas["Transaction"];
+  taken_back: Schemas["Transaction"];
 }
 
 type WithBytes<Query> = {

@@ -124,6 +124,7 @@ test("an incident is frozen, previewed, repaired and undone", async (t) => {
   await db.pin({ name: "inc", spans });
   await db.freeze({ name: "inc", spans, only_tags: ["bad"] });
   await assert.rejects(bad.put("i/3", "300"), { code: "frozen", outcome: "not_applied" });
+  assert.equal((await all(db.transactions({ prefix: "i/", only_tags: ["bad"] }))).length, 2);
   assert.equal((await db.activity({ prefix: "i/" })).tags[0]?.tag, "bad");
   assert.equal((await all(db.diff({ prefix: "i/", from: before, limit: 1 }))).length, 2);
   assert.equal((await all(db.aggregate({ prefix: "i/", sum: "value" })))[0]?.sum, "300");

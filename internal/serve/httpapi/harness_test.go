@@ -146,3 +146,13 @@ type page struct {
 	Cursor   string
 	AsOf     string `json:"as_of"`
 }
+
+// list follows a listing's cursors to its end.
+func (a *api) list(path string) (items []json.RawMessage, pages int) {
+	for next := path; ; {
+		p := decode[page](a.t, a.want(a.do("GET", next, ""), http.StatusOK))
+		if items, pages, next = append(items, p.Items...), pages+1, path+"&cursor="+p.Cursor; p.Complete {
+			return items, pages
+		}
+	}
+}

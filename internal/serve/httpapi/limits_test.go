@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"reflect"
 	"strings"
 	"sync"
 	"testing"
@@ -37,17 +38,26 @@ func TestLargestRequestsPassAndLargerAreRefused(t *testing.T) {
 	a.want(chunked, http.StatusOK)
 	a.want(a.do("POST", "/v1/get", `{"keys":[`+strings.Repeat(`"k00000",`, 1000)+`"k00001"]}`), http.StatusRequestEntityTooLarge)
 
-	rows, pages := 0, 0
-	for next := (page{}); !next.Complete; pages++ {
-		path := "/v1/scan?all=true&limit=100000"
-		if next.Cursor != "" {
-			path += "&cursor=" + next.Cursor
-		}
-		next = decode[page](t, a.want(a.do("GET", path, ""), http.StatusOK))
-		rows += len(next.Items)
+	if rows, pages := a.list("/v1/scan?all=true&limit=100000"); len(rows) != client.MaxTxnOps || pages != 5 {
+		t.Errorf("%d rows in %d pages", len(rows), pages)
 	}
-	if rows != client.MaxTxnOps || pages != 5 {
-		t.Errorf("%d rows in %d pages", rows, pages)
+}
+
+// The rows of a batch are transactions of their own, with one timestamp.
+func TestPagesDivideTransactionsOfOneTimestamp(t *testing.T) {
+	t.Parallel()
+	a := start(t, false, devcluster.Options{Nodes: 1})
+	var writes []client.Write
+	for key := range byte(26) {
+		writes = append(writes, client.Put([]byte{'a' + key}, nil))
+	}
+	for range 2 {
+		_, err := a.db.Batch(t.Context(), writes)
+		check(t, err)
+	}
+	whole, _ := a.list("/v1/transactions?all=true")
+	if paged, _ := a.list("/v1/transactions?all=true&limit=5"); len(whole) != 2*len(writes) || !reflect.DeepEqual(paged, whole) {
+		t.Errorf("one page has %d transactions, and small ones have %d", len(whole), len(paged))
 	}
 }
 

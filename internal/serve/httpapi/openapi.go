@@ -18,12 +18,13 @@ import (
 
 // scalars describes the types that have an encoding of their own. Errors use the same words.
 var scalars = map[reflect.Type]*huma.Schema{
-	reflect.TypeFor[client.Timestamp]():     {Type: huma.TypeString, Pattern: `^[0-9]+$`, Description: `a timestamp: Unix microseconds in a string, such as "1799157660000000"`},
-	reflect.TypeFor[result.Amount]():        {Type: huma.TypeString, Pattern: `^[-+]?[0-9]+$`, Description: `a signed 64-bit integer in a string, such as "-50"`},
-	reflect.TypeFor[client.TransactionID](): {Type: huma.TypeString, Description: "the id of a transaction, from a list of them"},
-	reflect.TypeFor[Time]():                 {Type: huma.TypeString, Description: `a time in a string: a timestamp, "now", "-5m" or "2027-01-05T14:01:00Z"`},
-	reflect.TypeFor[Duration]():             {Type: huma.TypeString, Description: `a length of time, such as "90s", "1h30m" or "3d"`},
-	reflect.TypeFor[Code]():                 {Type: huma.TypeString, Enum: codeNames(), Description: "the kind of an error"},
+	reflect.TypeFor[client.Timestamp]():       {Type: huma.TypeString, Pattern: `^[0-9]+$`, Description: `a timestamp: Unix microseconds in a string, such as "1799157660000000"`},
+	reflect.TypeFor[result.Amount]():          {Type: huma.TypeString, Pattern: `^[-+]?[0-9]+$`, Description: `a signed 64-bit integer in a string, such as "-50"`},
+	reflect.TypeFor[client.TransactionID]():   {Type: huma.TypeString, Description: "the id of a transaction, from a list of them"},
+	reflect.TypeFor[client.TransactionList](): {Type: huma.TypeString, Description: "a reference to a list of transactions, from a preview"},
+	reflect.TypeFor[Time]():                   {Type: huma.TypeString, Description: `a time in a string: a timestamp, "now", "-5m" or "2027-01-05T14:01:00Z"`},
+	reflect.TypeFor[Duration]():               {Type: huma.TypeString, Description: `a length of time, such as "90s", "1h30m" or "3d"`},
+	reflect.TypeFor[Code]():                   {Type: huma.TypeString, Enum: codeNames(), Description: "the kind of an error"},
 	reflect.TypeFor[Bytes](): {Description: `a string, or {"base64":"..."} for bytes that are not UTF-8`, OneOf: []*huma.Schema{
 		{Type: huma.TypeString},
 		{Type: huma.TypeObject, Required: []string{"base64"}, Properties: map[string]*huma.Schema{"base64": {Type: huma.TypeString, ContentEncoding: "base64"}}},

@@ -30,7 +30,7 @@ func (c *call) history(in *historyParams) (*Page[result.KeyVersion], error) {
 	if err != nil {
 		return nil, err
 	}
-	listing := c.DB.History(c.ctx, in.Key, client.HistoryOptions{Transactions: true, At: cmp.Or(client.Timestamp(p.Next), p.At), Limit: p.wanted()})
+	listing := c.DB.History(p.ctx, in.Key, client.HistoryOptions{Transactions: true, At: cmp.Or(client.Timestamp(p.Next), p.At), Limit: p.wanted()})
 	versions := listing.All()
 	if !p.resumed {
 		versions = timed(p, listing)
@@ -59,10 +59,14 @@ func (in *IntervalParams) fixIn(p *pager) ([]client.Span, error) {
 	if err != nil {
 		return nil, err
 	}
+	return spans, p.fixInterval(in.From, in.To)
+}
+
+func (p *pager) fixInterval(from, to Time) (err error) {
 	if !p.resumed {
-		p.From, err = p.fixedInstant("from", in.From)
+		p.From, err = p.fixedInstant("from", from)
 	}
-	return spans, cmp.Or(err, p.fix(&p.At, "to", in.To))
+	return cmp.Or(err, p.fix(&p.At, "to", to))
 }
 
 type diffParams struct {
@@ -79,7 +83,7 @@ func (c *call) diff(in *diffParams) (*Page[result.Change], error) {
 	if err != nil {
 		return nil, err
 	}
-	changes := c.DB.Diff(c.ctx, spans, client.DiffOptions{From: p.From, To: p.At, Limit: p.wanted(), Start: p.Key, Where: in.Where})
+	changes := c.DB.Diff(p.ctx, spans, client.DiffOptions{From: p.From, To: p.At, Limit: p.wanted(), Start: p.Key, Where: in.Where})
 	page, err := fill[result.Change](p, timed(p, changes), result.AppendDiffChange, func(next client.Change) { p.Key = next.Key })
 	return page, cmp.Or(err, in.check(changes.Unjudged()))
 }

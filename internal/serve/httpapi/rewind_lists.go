@@ -9,7 +9,7 @@ import (
 	"github.com/ebbkv/ebb/internal/ui/view"
 )
 
-// A rewind and a preview have the same four lists.
+// A rewind and a preview have the same lists.
 
 func init() {
 	registerList("changes", "Changes", "each key changed, with the versions discarded", func(p *pager, s *rewindLists) (*Page[result.Change], error) {
@@ -22,7 +22,12 @@ func init() {
 		return p.changes(s, client.ChangeOptions{DoubtfulOnly: true})
 	})
 	registerList("conflicts", "Conflicts", "the keys in which a chosen write stays", (*pager).conflicts)
-	registerList("transactions", "Transactions", "the transactions kept, discarded or cut", (*pager).transactions)
+	registerList("transactions", "Transactions", "the transactions kept, discarded or cut", func(p *pager, s *rewindLists) (*Page[result.Transaction], error) {
+		return p.transactions(s, client.TransactionOptions{})
+	})
+	registerList("taken_back", "TakenBack", "the transactions of which anything is taken back", func(p *pager, s *rewindLists) (*Page[result.Transaction], error) {
+		return p.transactions(s, client.TransactionOptions{TakenBack: true})
+	})
 }
 
 // An empty list would pass for one that says that nothing is discarded.
@@ -131,8 +136,12 @@ func (p *pager) conflicts(s *rewindLists) (*Page[result.Conflict], error) {
 	}, func(next view.Conflict) { p.Key = next.Key })
 }
 
-func (p *pager) transactions(s *rewindLists) (*Page[result.Transaction], error) {
-	all := s.transactions(client.TransactionOptions{Skip: int(p.Next), Limit: p.wanted()})
+func (p *pager) transactions(s *rewindLists, opts client.TransactionOptions) (*Page[result.Transaction], error) {
+	if !s.selective && !opts.TakenBack {
+		return nil, errNoSuchList
+	}
+	opts.Skip, opts.Limit = int(p.Next), p.wanted()
+	all := s.transactions(opts)
 	return fill[result.Transaction](p, all, func(dst []byte, t client.Transaction) []byte {
 		p.Next++
 		return result.AppendTransaction(dst, t)

@@ -32,16 +32,18 @@ type RewindPlan struct {
 	Spans []SpanChoice `json:"spans,omitzero"`
 	To    Time         `json:"to,omitzero" doc:"The time to go back to. With tags, the default is just before their first write."`
 	Writers
-	Until            Time                  `json:"until,omitzero" doc:"Only the writes made at or before this time."`
-	OnlyTransaction  *client.TransactionID `json:"only_transaction,omitzero" doc:"Only this transaction. It takes the place of to and until."`
-	Leave            []SpanChoice          `json:"leave,omitzero" doc:"Keys that the rewind never changes, such as counters and outboxes."`
-	NotCounters      []SpanChoice          `json:"not_counters,omitzero" doc:"Keys that are no counters. Elsewhere, a filtered rewind is refused if it would lower a number that has moved like one."`
-	Dependents       string                `json:"dependents,omitzero" enum:"keep,undo,cut" doc:"What to do with a chosen transaction that a later one builds on. The default is keep."`
-	MaxDiscards      *uint64               `json:"max_discards,omitzero" doc:"Refuse the rewind if it would discard more transactions than this."`
-	Seen             *Seen                 `json:"seen,omitzero"`
-	Undo             uint64                `json:"undo,omitzero" doc:"The id of a rewind to undo. It goes only with dependents, accept_old_history and reason."`
-	AcceptOldHistory bool                  `json:"accept_old_history,omitzero" doc:"Repair or undo writes of releases before 0.3.0, which may revive erased keys or cut transactions."`
-	Reason           string                `json:"reason,omitzero" doc:"Why, for the rewind's record."`
+	Until           Time                  `json:"until,omitzero" doc:"Only the writes made at or before this time."`
+	OnlyTransaction *client.TransactionID `json:"only_transaction,omitzero" doc:"Only this transaction. It takes the place of to and until."`
+	ChosenTransactions
+	Leave             []SpanChoice `json:"leave,omitzero" doc:"Keys that the rewind never changes, such as counters and outboxes."`
+	IgnoreAlwaysLeave bool         `json:"ignore_always_leave,omitzero" doc:"Also rewind the keys that the settings always leave."`
+	NotCounters       []SpanChoice `json:"not_counters,omitzero" doc:"Keys that are no counters. Elsewhere, a filtered rewind is refused if it would lower a number that has moved like one."`
+	Dependents        string       `json:"dependents,omitzero" enum:"keep,undo,cut" doc:"What to do with a chosen transaction that a later one builds on. The default is keep."`
+	MaxDiscards       *uint64      `json:"max_discards,omitzero" doc:"Refuse the rewind if it would discard more transactions than this."`
+	Seen              *Seen        `json:"seen,omitzero"`
+	Undo              uint64       `json:"undo,omitzero" doc:"The id of a rewind to undo. It goes only with dependents, accept_old_history and reason."`
+	AcceptOldHistory  bool         `json:"accept_old_history,omitzero" doc:"Repair or undo writes of releases before 0.3.0, which may revive erased keys or cut transactions."`
+	Reason            string       `json:"reason,omitzero" doc:"Why, for the rewind's record."`
 }
 
 // Seen refuses a rewind without a filter if its spans have been written much since a preview.
@@ -59,12 +61,14 @@ func (c *call) plan(in *RewindPlan) (client.RewindPlan, error) {
 	if plan.Dependents, known = dependents[in.Dependents]; !known {
 		return plan, invalid("dependents must be keep, undo or cut")
 	}
-	var errs [5]error
+	var errs [6]error
 	plan.Spans, errs[0] = convertAll("spans", in.Spans, (*SpanChoice).span)
 	plan.Leave, errs[1] = convertAll("leave", in.Leave, (*SpanChoice).span)
 	plan.To, errs[2] = c.fixedInstant("to", in.To)
 	plan.Filter.Until, errs[3] = c.fixedInstant("until", in.Until)
 	plan.NotCounters, errs[4] = convertAll("not_counters", in.NotCounters, (*SpanChoice).span)
+	plan.Filter.List, errs[5] = in.list()
+	plan.IgnoreAlwaysLeave = in.IgnoreAlwaysLeave
 	if id := in.OnlyTransaction; id != nil {
 		if !id.Given() || in.To != "" || in.Until != "" {
 			return plan, invalid("only_transaction needs the id of a transaction, and goes without to and until")
@@ -81,7 +85,12 @@ type PreviewResult struct {
 }
 
 func (c *call) preview(in *RewindPlan) (*PreviewResult, error) {
+	chosen := in.ChosenTransactions
+	in.Where = nil
 	plan, err := c.plan(in)
+	if err == nil {
+		plan, err = c.narrow(plan, chosen)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -91,6 +100,7 @@ func (c *call) preview(in *RewindPlan) (*PreviewResult, error) {
 	}
 	defer preview.Close()
 	plan = preview.Confirmed()
+	in.ChosenTransactions = ChosenTransactions{TransactionList: plan.Filter.List}
 	if in.MaxDiscards, in.Seen = plan.MaxDiscards, (*Seen)(plan.Seen); in.Undo == 0 && in.OnlyTransaction == nil {
 		in.To = Time(plan.To.String())
 	}

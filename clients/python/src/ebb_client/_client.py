@@ -106,6 +106,12 @@ class Ebb:
     def aggregate_diff(self, since: str, **query: Unpack[queries.AggregateDiff]) -> Iterator[schema.Group]:
         return self._list("/v1/diff/aggregate", {"from": since, **query})
 
+    def transactions(
+        self, since: str | None = None, **query: Unpack[queries.Transactions]
+    ) -> Iterator[schema.Transaction]:
+        """Yield the transactions that wrote in some spans, in commit order."""
+        return self._list("/v1/transactions", {"from": since, **query})
+
     def activity(self, since: str | None = None, **query: Unpack[queries.Activity]) -> schema.Activity:
         return cast(schema.Activity, self._read("/v1/activity", {"from": since, **query}))
 
@@ -211,6 +217,9 @@ class Ebb:
 
     def transactions_of(self, of: int | schema.PreviewResult) -> Iterator[schema.Transaction]:
         return self._list_of(of, "transactions")
+
+    def taken_back_by(self, of: int | schema.PreviewResult) -> Iterator[schema.Transaction]:
+        return self._list_of(of, "taken_back")
 
     def _feed_once(self, query: Mapping[str, object]) -> Generator[Any, None, None]:
         with closing(self._nodes.stream(Request("GET", with_query("/v1/feed", query)))) as lines:

@@ -29,4 +29,6 @@ def _member(item: Mapping[str, Any], name: str) -> bytes | None:
 
 def with_query(path: str, query: Mapping[str, object]) -> str:
     """Return a path with a query. A list repeats its parameter, and None leaves it out."""
-    return f"{path}?{urlencode({name: value for name, value in query.items() if value is not None}, doseq=True)}"
+    # An empty list goes as an empty parameter, which the node refuses. Left out, only_tags would choose every tag.
+    given = {name: "" if value == [] else value for name, value in query.items() if value is not None}
+    return f"{path}?{urlencode(given, doseq=True)}"

@@ -35,6 +35,13 @@ class Diff(Changes, total=False):
     limit: int
 
 
+class Transactions(Diff, total=False):
+    only_tags: list[str]
+    tag_prefixes: list[str]
+    untagged: bool
+    only_users: list[str]
+
+
 class Totals(TypedDict, total=False):
     sum: str
     min: str
