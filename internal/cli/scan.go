@@ -26,7 +26,7 @@ func scanCommand(a *app) *cobra.Command {
 		Use:   "scan SPANS",
 		Short: "List keys and values in order, now or as of a past time",
 		Long: `List keys and values in key order, all at one timestamp. If the scan cannot finish, the exit code is not 0.
-A current scan covers at most 256 ranges. Past that use --as-of now, as --all does by itself.
+A current scan covers at most 256 ranges. Past that use --as-of now, as --all and any EXPR do by themselves.
 
 ` + spansHelp + "\n" + timeHelp + "\n" + exprHelp,
 		Example: `  ebb scan --prefix invoice/ --limit 20
@@ -67,7 +67,7 @@ func (a *app) snapshot(ctx context.Context, spans *spanFlags, asOf timeFlag, wid
 }
 
 func (a *app) scan(ctx context.Context, f *scanFlags) error {
-	s, err := a.snapshot(ctx, &f.spans, f.asOf, f.spans.all)
+	s, err := a.snapshot(ctx, &f.spans, f.asOf, f.spans.all || f.Aggregate != client.Aggregate{})
 	if err != nil {
 		return err
 	}

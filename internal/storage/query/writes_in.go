@@ -51,13 +51,35 @@ func (p *page) writesIn(q *pb.WritesInQuery) (err error) {
 }
 
 func (w *writesPage) visit(c *mvcc.Cursor) bool {
-	const versionsPerYield = 256
 	if w.size >= w.Bytes || w.eval.exhausted() {
 		return false
 	}
-	q, key, found, steps := w.query, bytes.Clone(c.Key()), w.gather(), 0
-	for v := c.AsOf(w.upTo); v.At > q.After && !w.eval.failed(); v = c.Before(v) {
-		if steps++; steps%versionsPerYield == 0 {
+	// Versions are stored newest first, and a counter may have a day's worth above the oldest ones, which are wanted first.
+	found, whole := w.ofKey(c, w.upTo)
+	for !whole {
+		found, whole = w.ofKey(c, w.query.After+(found.UpTo-w.query.After+1)/2)
+	}
+	if len(found.Writes) == 0 {
+		c.Miss()
+	} else if w.rewound {
+		all := c.Chain(w.query.After, w.request.At)
+		for _, listed := range found.Writes {
+			i := all.After(listed.Version.At - 1)
+			listed.On = i < len(all.Writes) && all.Writes[i].On // the chain is empty if reading it has failed the page
+		}
+	}
+	w.add(found)
+	return true
+}
+
+// ofKey returns the present key's writes up to a timestamp. It gives up if they are more than a page's work.
+func (w *writesPage) ofKey(c *mvcc.Cursor, upTo int64) (found rows.OldestWrites, whole bool) {
+	const versionsPerYield = 256
+	q, key, found, steps := w.query, bytes.Clone(c.Key()), w.gather(upTo), 0
+	for v := c.AsOf(upTo); v.At > q.After && !w.eval.failed(); v = c.Before(v) {
+		if steps++; steps > max(w.Work, 1) {
+			return found, false
+		} else if steps%versionsPerYield == 0 {
 			w.reader.Yield()
 		}
 		write, isWrite := c.WriteOf(v)
@@ -73,17 +95,7 @@ func (w *writesPage) visit(c *mvcc.Cursor) bool {
 		}
 		found.Add(listed)
 	}
-	if len(found.Writes) == 0 {
-		c.Miss()
-	} else if w.rewound {
-		all := c.Chain(q.After, w.request.At)
-		for _, listed := range found.Writes {
-			i := all.After(listed.Version.At - 1)
-			listed.On = i < len(all.Writes) && all.Writes[i].On // the chain is empty if reading it has failed the page
-		}
-	}
-	w.add(found)
-	return true
+	return found, true
 }
 
 // judge applies the query's expression to a write, and to the value that it replaced.
@@ -108,7 +120,7 @@ func (w *writesPage) judge(c *mvcc.Cursor, v mvcc.Version, chosen bool) pb.Liste
 
 // listSpanDeletes lists their pieces as far as the page has gone. No expression matches one: each key that it deleted is a write of its own.
 func (w *writesPage) listSpanDeletes(all []mvcc.SpanDelete) {
-	found := w.gather()
+	found := w.gather(w.upTo)
 	for _, d := range all {
 		write, verdict := d.Writes[0], pb.ListedWrite_UNMATCHED
 		if w.eval == nil && write.Chosen(w.query.Filter) {
@@ -124,8 +136,8 @@ func (w *writesPage) listSpanDeletes(all []mvcc.SpanDelete) {
 	w.add(found)
 }
 
-func (w *writesPage) gather() rows.OldestWrites {
-	return rows.OldestWrites{Bytes: 2 * w.Bytes, UpTo: w.upTo}
+func (w *writesPage) gather(upTo int64) rows.OldestWrites {
+	return rows.OldestWrites{Bytes: 2 * w.Bytes, UpTo: upTo}
 }
 
 func (w *writesPage) add(found rows.OldestWrites) {
