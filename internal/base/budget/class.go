@@ -9,6 +9,9 @@ type Class int
 const (
 	// Repair is the reading for a rewind's plan or a preview.
 	Repair Class = iota
+	// Query is a read that evaluates expressions or lists transactions. Unlike the other reads it saves nothing up, since
+	// no network holds it back: a burst would take every core. journal/filters-and-sums.md has the figures.
+	Query
 	// Scan is any other long read.
 	Scan
 	// Batch is a write of many keys, such as a piece of an import.
@@ -34,6 +37,7 @@ var terms = [Classes]struct {
 	floor float64
 }{
 	Repair:      {"repair", 0, 0.25},
+	Query:       {"query", 1, 0.1},
 	Scan:        {"scan", 1, 0.1},
 	Batch:       {"batch", 2, 0.02},
 	Snapshot:    {"snapshot", 2, 0.05},

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"github.com/ebbkv/ebb/internal/base/budget"
+	"github.com/ebbkv/ebb/internal/base/rows"
 	"github.com/ebbkv/ebb/internal/storage/mvcc"
 )
 
@@ -14,6 +15,8 @@ func (q *Request) pace(b *budget.Budget, lane Lane, reader *mvcc.Reader) *budget
 	class := budget.Scan
 	if lane == Plans {
 		class = budget.Repair
+	} else if page := q.GetPage(); rows.Evaluates(page) || page.GetWritesIn() != nil {
+		class = budget.Query
 	}
 	work := b.BeginRead(class, q.arrived+(q.Deadline-q.arrived)/2)
 	reader.Pace(work.Step)
