@@ -121,7 +121,7 @@ func (v *visit) diff() error {
 	}
 	err = v.section("interval", "Comparing", func() (any, error) {
 		list, err := v.listChanges(view.Style{}, from, func(o client.ChangeOptions) *client.Listing[client.Change] {
-			return v.db.Diff(v.ctx, spans, client.DiffOptions{From: from, To: until, Start: o.Start, Limit: o.Limit})
+			return v.db.Diff(v.ctx, spans, client.DiffOptions{From: from, To: until, Where: v.expression("where"), Start: o.Start, Limit: o.Limit})
 		})
 		if err != nil {
 			return nil, err
@@ -137,7 +137,7 @@ func (v *visit) diff() error {
 	}
 	// The totals read every change, so they come last. The style sheet shows them first.
 	return v.section("totals", "Counting", func() (any, error) {
-		summary, err := v.db.DiffSummary(v.ctx, spans, from, until)
-		return v.tally(summary, view.Style{}), err
+		summary, err := v.db.DiffSummaryWhere(v.ctx, spans, from, until, v.expression("where"))
+		return map[string]any{"Tally": v.tally(summary, view.Style{}), "Unjudged": unjudgedNotice(summary.Unjudged, "row")}, err
 	})
 }

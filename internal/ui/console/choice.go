@@ -82,7 +82,7 @@ func (v *visit) plan() (plan client.RewindPlan, err error) {
 		plan.Undo, err = rewindID(v.Param("undo"))
 		return plan, err
 	}
-	var errs [7]error
+	var errs [8]error
 	var prefixes, ranges []client.Span
 	plan.Spans, errs[0] = v.chosenSpans()
 	plan.Filter, errs[1] = v.writers()
@@ -93,7 +93,8 @@ func (v *visit) plan() (plan client.RewindPlan, err error) {
 	if plan.NotCounters, errs[6] = v.spansOf("notcounter", "prefix"); v.Param("nocounters") != "" {
 		plan.NotCounters = []client.Span{client.All()}
 	}
-	plan.Leave = slices.Concat(prefixes, ranges)
+	plan.Filter.List, errs[7] = v.list()
+	plan.Leave, plan.IgnoreAlwaysLeave = slices.Concat(prefixes, ranges), v.Param("ignorealwaysleave") != ""
 	if typed := strings.TrimSpace(v.Param("transaction")); typed != "" {
 		var id client.TransactionID
 		if err := id.UnmarshalText([]byte(typed)); err != nil {
@@ -104,6 +105,9 @@ func (v *visit) plan() (plan client.RewindPlan, err error) {
 	switch f := plan.Filter; {
 	case cmp.Or(errs[:]...) != nil:
 		return plan, cmp.Or(errs[:]...)
+	case v.expression("where") != "" && v.Page.Name != "plan": // only that page applies it
+		return plan, mistakef("start a rewind from its preview")
+	case f.List != nil || v.expression("where") != "":
 	case plan.To == 0 && !f.NamesTags():
 		return plan, errNoTime
 	case f.Until != 0 && f.Until <= plan.To:
@@ -159,6 +163,12 @@ func planLink(plan client.RewindPlan) link {
 		query.Add("transaction", id.String())
 		query.Del("upto")
 		query.Del("at")
+	}
+	if list := plan.Filter.List; list != nil {
+		query.Add("list", list.String())
+	}
+	if plan.IgnoreAlwaysLeave {
+		query.Add("ignorealwaysleave", "1")
 	}
 	if plan.Filter.Untagged {
 		query.Add("untagged", "1")

@@ -86,7 +86,7 @@ func (v *visit) data() error {
 		return err
 	}
 	return v.section("rows", "Reading", func() (any, error) {
-		listing := v.db.Scan(v.ctx, spans, client.ScanOptions{At: cmp.Or(at[0], at[1], client.AsOfNow), Start: start, Limit: pageRows + 1})
+		listing := v.db.Scan(v.ctx, spans, client.ScanOptions{At: cmp.Or(at[0], at[1], client.AsOfNow), Where: v.expression("where"), Start: start, Limit: pageRows + 1})
 		rows, next, err := paginate(listing.All(), pageRows, func(r client.Row) dataRow {
 			return dataRow{text.Short(r.Key, previewBytes), text.Short(r.Value, room(r.Value)), r.Tag, v.keyLink(r.Key, at[0]), v.moment(r.At)}
 		})
@@ -102,14 +102,15 @@ func (v *visit) data() error {
 		}
 		return map[string]any{
 			"Scope": view.Spans(spans, len(spans)), "At": v.moment(listing.At()), "Past": at[0] != 0, "Continued": at[0] == 0 && at[1] != 0,
-			"Rows": rows, "Pager": pages, "Exact": exact,
+			"Rows": rows, "Pager": pages, "Exact": exact, "Unjudged": unjudgedNotice(listing.Unjudged(), "row"),
 		}, err
 	})
 }
 
 type versionRow struct {
-	Written   *moment
-	Tag, User string
+	Written     *moment
+	Tag, User   string
+	Transaction client.TransactionID
 	// Amount is set for an add.
 	Amount string
 	// Kind is empty for the oldest version that is kept, if what it replaced is not known.
@@ -173,7 +174,7 @@ func (v *visit) versions(key []byte, picked, from client.Timestamp) (any, error)
 			replaced = from + 1
 		}
 		rows = append(rows, versionRow{
-			Written: v.moment(older.At), Tag: older.Tag, User: older.User, Show: v.Here().With("at", older.At.String()),
+			Written: v.moment(older.At), Tag: older.Tag, User: older.User, Transaction: older.Transaction, Show: v.Here().With("at", older.At.String()),
 			InForce: picked >= older.At && (replaced == 0 || picked < replaced),
 		})
 		if older.Added {

@@ -43,10 +43,13 @@ func (v *visit) preview() error {
 		return err
 	}
 	named := len(v.Link("", "prefix", "key", "range", "all").query) > 0
-	if v.Param("undo") == "" && (!named || len(v.Link("", "at", "tag", "tagprefix", "transaction").query) == 0) {
+	if v.Param("undo") == "" && (!named || len(v.Link("", "at", "tag", "tagprefix", "transaction", "list", "where").query) == 0) {
 		return v.add("hint", "Say which keys, and which tag or what time to go back to. A preview changes nothing.")
 	}
 	plan, err := v.plan()
+	if err == nil {
+		err = v.narrowPlan(&plan)
+	}
 	if err != nil {
 		return err
 	}

@@ -23,6 +23,8 @@ type transactionRow struct {
 	TakeBack *link
 	// Gone says that a later rewind has taken it back.
 	Gone bool
+	// Tickable says that it can be chosen for a rewind, and Ticked that it has been.
+	Tickable, Ticked bool
 }
 
 type writeRow struct {
@@ -80,7 +82,7 @@ func (v *visit) listTransactions(again *client.RewindPlan, list func(client.Tran
 		return mistakef("%q is not a number of transactions", v.Param("skip"))
 	}
 	return v.section("transactions", "Listing", func() (any, error) {
-		rows, err := v.transactionRows(list(client.TransactionOptions{Skip: skip, Limit: pageRows + 1}), again)
+		rows, err := v.transactionRows(list(client.TransactionOptions{Skip: skip, Limit: pageRows + 1, TakenBack: v.Param("takenback") != ""}), again)
 		next := ""
 		if len(rows) > pageRows {
 			rows, next = rows[:pageRows], strconv.Itoa(skip+pageRows)

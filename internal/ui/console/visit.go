@@ -85,7 +85,11 @@ func (c *console) handler(p page) http.Handler {
 
 func (v *visit) serve() error {
 	_ = http.NewResponseController(v.w).SetReadDeadline(time.Now().Add(pageTimeout))
-	v.r.Body = http.MaxBytesReader(v.w, v.r.Body, maxForm)
+	limit := int64(maxForm)
+	if v.r.Pattern == uploadRoute {
+		limit = maxUpload
+	}
+	v.r.Body = http.MaxBytesReader(v.w, v.r.Body, limit)
 	if err := v.r.ParseForm(); err != nil {
 		return mistakef("the address or the form is damaged: %v", err)
 	}

@@ -1,0 +1,80 @@
+// Totals, and choosing the transactions to take back, in a real browser.
+import assert from "node:assert/strict";
+import { after, test } from "node:test";
+import { confirm, openConsole, press, screenshot, see, startBrowser } from "./browser.js";
+import { startCluster } from "./cluster.js";
+
+const browser = await startBrowser();
+const cluster = await startCluster(1);
+after(() => Promise.all([browser.close(), cluster.stop()]));
+
+/** @param {string} prefix */
+const keys = (prefix) => cluster.json("scan", "--prefix", prefix).map((row) => row.key.slice(prefix.length));
+
+test("sums invoices, and takes back those that an expression picks", async (t) => {
+  cluster.ebb(["settings", "--always-leave", "counter/"]);
+  [["EUR", 0.1], ["USD", 5], ["EUR", 0.2]].forEach(([currency, total], i) =>
+    cluster.ebb(["txn", "put", `invoice/${i}`, JSON.stringify({ tenant: "<b>a</b>", currency, total }), "add", "counter/invoice", "1"]));
+  cluster.ebb(["put", "invoice/note", "lost"]);
+
+  const page = await openConsole(t, browser, cluster.url);
+  await press(page, "Totals");
+  await page.getByLabel("Prefix", { exact: true }).fill("invoice/");
+  await page.getByLabel("Only where").fill('value.currency == "EUR"');
+  await page.getByLabel("Group by").fill("value.tenant");
+  await page.getByLabel("Sum of").fill("value.total");
+  await page.keyboard.press("Enter");
+  await see(page, "there is no total, since 1 row could not be judged");
+  await page.getByLabel("Skip rows").check();
+  await page.getByRole("button", { name: "Total" }).click();
+  await see(page, "Left out:");
+  assert.match(await page.locator("tbody tr").innerText(), /^<b>a<\/b>\s+2\s+0\.3$/);
+  await screenshot(page, "totals");
+  await press(page, "List these keys");
+  await see(page, "invoice/2");
+  assert.equal(await page.locator("tbody tr").count(), 2);
+
+  await page.goto(new URL("/console/transactions", cluster.url).href);
+  await page.getByLabel("Only where").fill('key.startsWith("invoice/") && after.currency == "EUR"');
+  await page.keyboard.press("Enter");
+  await see(page, "1 transaction could not be judged");
+  await screenshot(page, "transactions");
+  await press(page, "Take back all of these…");
+  await see(page, "as the settings say to always do");
+  await screenshot(page, "narrowed");
+  await confirm(page, "wrong currency", "rewind");
+  await see(page, "It took back all 2 chosen transactions.");
+  assert.deepEqual(keys("invoice/"), ["1", "note"]);
+  assert.equal(cluster.ebb(["get", "counter/invoice"]).trim(), "3");
+  await press(page, "See what is taken back");
+  await see(page, "invoice/2");
+  assert.equal(await page.locator(".pill.undone").count(), 2);
+});
+
+test("takes back transactions ticked on two pages, and those in a file", async (t) => {
+  cluster.ebb(["import", "--tag", "rows"], Array.from({ length: 60 }, (_, i) => JSON.stringify({ key: `row/${i}`, value: `${i}` })).join("\n"));
+  const listed = cluster.json("transactions", "--prefix", "row/");
+  const page = await openConsole(t, browser, new URL("/console/transactions?prefix=row/&tag=rows", cluster.url).href);
+  await page.getByLabel(`Tick ${listed[3].id}`).check();
+  await press(page, "Next page");
+  await page.getByLabel(`Tick ${listed[50].id}`).check();
+  assert.equal(await page.locator("tbody tr").count(), 10);
+  await press(page, "Take back the ticked…");
+  await confirm(page, "two rows", "row/");
+  await see(page, "It took back all 2 chosen transactions.");
+  assert.deepEqual(cluster.json("rewinds", "2", "--taken-back").map((t) => t.id), [listed[3].id, listed[50].id]);
+
+  await page.goto(new URL("/console/transactions?prefix=row/", cluster.url).href);
+  /** @param {string} content */
+  const upload = async (content) => {
+    await page.getByLabel("in a file").setInputFiles({ name: "ids.txt", mimeType: "text/plain", buffer: Buffer.from(content) });
+    await press(page, "Preview the file's rewind…");
+  };
+  await upload(`${listed[0].id}\n17`);
+  await see(page, "line 2");
+  await press(page, "Go back");
+  await upload(listed.slice(10, 20).map((t) => t.id).join("\r\n"));
+  await confirm(page, "ten rows", "row/");
+  await see(page, "It took back all 10 chosen transactions.");
+  assert.equal(keys("row/").length, 48);
+});
