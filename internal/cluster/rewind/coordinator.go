@@ -62,12 +62,7 @@ type coordinator struct {
 }
 
 func (c *coordinator) run() {
-	beating, stop := c.rt.WithCancel(c.ctx)
-	defer stop()
 	defer c.dropPlan()
-	id := c.job.Id
-	c.tasks.Go(func() { c.beat(beating, id) })
-
 	if !c.persist(c.loadSpans) {
 		return
 	}
@@ -97,22 +92,16 @@ func (c *coordinator) owns(job *pb.Job) bool {
 	return !ended(job) && job.Coordinator == c.cfg.Node && job.Takeovers == c.takeovers
 }
 
-// beat shows that a job's coordinator is alive. It writes a record of its own, so it never delays a decision.
-func (c *coordinator) beat(ctx context.Context, id uint64) {
-	for limit := orphanAfter; sched.Sleep(ctx, c.rt, beatEvery); {
-		ctx, cancel := c.rt.WithTimeout(ctx, limit)
-		_ = c.cfg.Meta.Update(ctx, func(tx *meta.Tx) error { // a beat that fails is a beat missed
-			job, err := getJob(tx, id)
-			if err == nil && c.owns(job) {
-				putBeat(tx, id)
-				limit = longestQuiet(job)
-			} else if interrupt := c.interrupt.Load(); err == nil && interrupt != nil {
-				(*interrupt)()
-			}
-			return err
-		})
-		cancel()
+// stillOwns is asked at each beat. If the job has been cancelled or taken over, it interrupts the work under way.
+func (c *coordinator) stillOwns(tx *meta.Tx, id uint64) (bool, time.Duration, error) {
+	job, err := getJob(tx, id)
+	if err != nil {
+		return false, 0, err
 	}
+	if interrupt := c.interrupt.Load(); interrupt != nil && !c.owns(job) {
+		(*interrupt)()
+	}
+	return c.owns(job), longestQuiet(job), nil
 }
 
 func (c *coordinator) loadSpans(ctx context.Context) (err error) {

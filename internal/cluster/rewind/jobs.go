@@ -20,7 +20,6 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -30,15 +29,12 @@ import (
 	"github.com/ebbkv/ebb/internal/base/sched"
 	"github.com/ebbkv/ebb/internal/cluster/meta"
 	"github.com/ebbkv/ebb/internal/cluster/repair"
+	"github.com/ebbkv/ebb/internal/cluster/runner"
 	"github.com/ebbkv/ebb/internal/cluster/timekeep"
 )
 
 const (
-	// A coordinator shows that it is alive every beatEvery, and loses its job after orphanAfter without doing so.
-	// Taking a job from a live one costs an attempt and nothing else, so a clock that jumps does no harm.
-	beatEvery   = 400 * time.Millisecond
-	orphanAfter = 1400 * time.Millisecond
-	// Fencing very many ranges slows the beats too. So each range adds quietPerRange, and as much again for each takeover, up to maxStretch times.
+	// Fencing very many ranges slows a coordinator's beats too. So each range adds quietPerRange, and as much again for each takeover, up to maxStretch times.
 	quietPerRange = 100 * time.Microsecond
 	// stuckAfter is the age at which a job that has met trouble is named in the cluster's status.
 	stuckAfter = 3 * time.Second
@@ -68,8 +64,7 @@ type Jobs struct {
 	cfg    Config
 	rt     sched.Runtime
 	ctx    context.Context
-	cancel context.CancelFunc
-	tasks  *sched.Group
+	runner *runner.Runner
 
 	plans                  *repair.Env
 	previews               *previews
@@ -82,8 +77,6 @@ type Jobs struct {
 	mu sync.Mutex
 	// unclaimed has when this node first saw each list that awaits its start. It is replaced, never changed.
 	unclaimed map[uint64]time.Duration
-	running   map[uint64]bool           // the jobs that have a coordinator here
-	waiters   map[uint64][]sched.Signal // notified when this node ends the job
 }
 
 // New returns a node's Jobs. It runs nothing until it is asked to start or adopt a job.
@@ -91,8 +84,8 @@ func New(cfg Config) *Jobs {
 	if cfg.Logger == nil {
 		cfg.Logger = slog.New(slog.DiscardHandler)
 	}
-	j := &Jobs{cfg: cfg, maxRunning: maxRunning, maxUploads: maxUploads, rt: cfg.Runtime, tasks: sched.NewGroup(cfg.Runtime), running: map[uint64]bool{}, waiters: map[uint64][]sched.Signal{}}
-	j.ctx, j.cancel = j.rt.WithCancel(context.Background())
+	j := &Jobs{cfg: cfg, maxRunning: maxRunning, maxUploads: maxUploads, rt: cfg.Runtime, runner: runner.New(cfg.Runtime, cfg.Meta, beats)}
+	j.ctx = j.runner.Context()
 	j.previews = &previews{Jobs: j}
 	j.plans = &repair.Env{
 		Runtime: j.rt, Router: cfg.Router, Policy: cfg.Policy, HasSplit: cfg.Meta.HasSplit, LoadList: j.LoadList,
@@ -104,70 +97,14 @@ func New(cfg Config) *Jobs {
 	return j
 }
 
-// spawn starts a task, unless the node is closing.
-func (j *Jobs) spawn(task func()) bool {
-	j.mu.Lock()
-	defer j.mu.Unlock()
-	if j.ctx.Err() != nil {
-		return false
-	}
-	j.tasks.Go(task)
-	return true
-}
-
 // Close stops this node's coordinators. Their jobs are left for others to adopt.
-func (j *Jobs) Close() {
-	j.mu.Lock()
-	j.cancel()
-	j.mu.Unlock()
-	j.tasks.Wait()
-}
+func (j *Jobs) Close() { j.runner.Close() }
 
 // launch coordinates a job whose record names this node. c has the record, and whatever else is known of it.
 func (j *Jobs) launch(c *coordinator) {
-	job := c.job
-	c.Jobs, c.log, c.takeovers = j, j.cfg.Logger.With("rewind", job.Id), job.Takeovers
-	j.mu.Lock()
-	defer j.mu.Unlock()
-	if j.running[job.Id] || j.ctx.Err() != nil {
-		return
-	}
-	j.running[job.Id] = true
-	j.tasks.Go(func() {
-		c.run()
-		j.mu.Lock()
-		defer j.mu.Unlock()
-		delete(j.running, job.Id)
-	})
-}
-
-func (j *Jobs) coordinates(id uint64) bool {
-	j.mu.Lock()
-	defer j.mu.Unlock()
-	return j.running[id]
-}
-
-// watch returns a signal that is notified when this node ends a job, and a function that stops that.
-func (j *Jobs) watch(id uint64) (sched.Signal, func()) {
-	signal := j.rt.NewSignal()
-	j.mu.Lock()
-	defer j.mu.Unlock()
-	j.waiters[id] = append(j.waiters[id], signal)
-	return signal, func() {
-		j.mu.Lock()
-		defer j.mu.Unlock()
-		if j.waiters[id] = slices.DeleteFunc(j.waiters[id], func(s sched.Signal) bool { return s == signal }); len(j.waiters[id]) == 0 {
-			delete(j.waiters, id)
-		}
-	}
-}
-
-func (j *Jobs) wake(id uint64) {
-	j.mu.Lock()
-	defer j.mu.Unlock()
-	for _, signal := range j.waiters[id] {
-		signal.Notify()
-	}
+	id := c.job.Id
+	c.Jobs, c.log, c.takeovers = j, j.cfg.Logger.With("rewind", id), c.job.Takeovers
+	j.runner.Launch(runner.Coordinator{ID: id, Run: c.run, Owns: func(tx *meta.Tx) (bool, time.Duration, error) { return c.stillOwns(tx, id) }})
 }
 
 // ResolveFence returns the outcome of an overdue fence's attempt, and aborts the attempt if it has none.
@@ -193,17 +130,16 @@ func (j *Jobs) abort(ctx context.Context, id, attempt uint64, why string) (*pb.J
 // Adopt takes over the jobs whose coordinator has gone quiet, and names those that are stuck. It also sees to what pins keep for undos.
 func (j *Jobs) Adopt(ctx context.Context) ([]*pb.Problem, error) {
 	j.keepIfDue()
-	beats, err := j.cfg.Meta.List(ctx, beatPrefix)
+	active, err := j.runner.Active(ctx)
 	if err != nil {
 		return nil, err
 	}
 	now := j.cfg.Clock.Now()
 	var problems []*pb.Problem
-	for _, beat := range beats {
-		id := decodeID(beat.Value)
-		job, err := j.read(ctx, id)
-		if err == nil && now-beat.At > longestQuiet(job).Microseconds() && !j.coordinates(id) {
-			job, err = j.takeOver(ctx, id)
+	for _, a := range active {
+		job, err := j.read(ctx, a.ID)
+		if err == nil && j.runner.Orphaned(a, now, longestQuiet(job)) {
+			job, err = j.takeOver(ctx, a.ID)
 		}
 		if err != nil {
 			return nil, err
@@ -217,7 +153,7 @@ func (j *Jobs) Adopt(ctx context.Context) ([]*pb.Problem, error) {
 
 // longestQuiet returns for how long a job's coordinator may go without a beat.
 func longestQuiet(job *pb.Job) time.Duration {
-	return orphanAfter + quietPerRange*time.Duration(job.Ranges*min(1+job.Takeovers, maxStretch))
+	return runner.OrphanAfter + quietPerRange*time.Duration(job.Ranges*min(1+job.Takeovers, maxStretch))
 }
 
 func (j *Jobs) takeOver(ctx context.Context, id uint64) (*pb.Job, error) {

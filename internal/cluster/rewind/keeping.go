@@ -68,7 +68,7 @@ func (j *Jobs) startKeeping() {
 	if j.keeping.wanted.Add(1) > 1 {
 		return
 	}
-	j.spawn(func() {
+	j.runner.Spawn(func() {
 		for n := int64(1); n > 0; n = j.keeping.wanted.Add(-n) {
 			ctx, cancel := j.rt.WithTimeout(j.ctx, keepPatience)
 			if err := j.keep(ctx, j.keepingPins()); err != nil && j.ctx.Err() == nil {

@@ -83,7 +83,7 @@ func (j *Jobs) cacheList(list *pb.TransactionList) (*cachedList, error) {
 		cache.lists = slices.Delete(cache.lists, i, i+1)
 	} else {
 		c = &cachedList{name: name, bytes: size, loading: sched.NewMutex(j.rt)}
-		j.spawn(func() { j.forgetWhenIdle(name) })
+		j.runner.Spawn(func() { j.forgetWhenIdle(name) })
 	}
 	for i, other := range slices.Backward(cache.lists) {
 		if size += other.bytes; size > j.plans.Memory {

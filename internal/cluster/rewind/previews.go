@@ -91,12 +91,12 @@ func (p *previews) join(req *pb.PreviewRewind, signal sched.Signal) (*question, 
 		}
 		ctx, cancel := p.rt.WithCancel(p.ctx)
 		q := &question{digest: digest, cancel: cancel}
-		if !p.spawn(func() { p.work(ctx, q, req) }) {
+		if !p.runner.Spawn(func() { p.work(ctx, q, req) }) {
 			cancel()
 			return nil, errStopping
 		}
 		if i, p.questions = len(p.questions), append(p.questions, q); !p.sweeping {
-			p.sweeping = p.spawn(p.sweep)
+			p.sweeping = p.runner.Spawn(p.sweep)
 		}
 	}
 	q := p.questions[i]

@@ -67,7 +67,7 @@ const queueFor = 2 * time.Second
 func (c *coordinator) queue(earlier uint64) {
 	ctx, cancel := c.rt.WithTimeout(c.ctx, queueFor)
 	defer cancel()
-	signal, stop := c.watch(earlier)
+	signal, stop := c.runner.Watch(earlier)
 	defer stop()
 	for ctx.Err() == nil {
 		if other, err := c.read(ctx, earlier); err == nil && !other.Priority {

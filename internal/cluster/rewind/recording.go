@@ -91,9 +91,7 @@ func (j *Jobs) countRunning() (n int) {
 			n++
 		}
 	}
-	j.mu.Lock()
-	defer j.mu.Unlock()
-	return max(n, len(j.running))
+	return max(n, j.runner.Count())
 }
 
 // crowdedFor is how long after losing a race a node reserves ids.

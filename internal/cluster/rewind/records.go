@@ -9,6 +9,7 @@ import (
 
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/cluster/meta"
+	"github.com/ebbkv/ebb/internal/cluster/runner"
 )
 
 // A job's records in the meta range. All but its beat, its priority and its pin are kept for ever.
@@ -17,8 +18,9 @@ const (
 	jobPrefix   = "rewind/job/"   // + id: the pb.Job, with only its first spans, since it is rewritten often
 	spansPrefix = "rewind/spans/" // + id + chunk: a pb.Job with nothing but spans, if the first are not all
 	tokenPrefix = "rewind/token/" // + user + token: the id
-	beatPrefix  = "rewind/beat/"  // + id: the id, rewritten by the coordinator until the job ends
 )
+
+const beats runner.Beats = "rewind/beat/"
 
 const (
 	listedSpans = 4
@@ -82,17 +84,15 @@ func getJob(tx *meta.Tx, id uint64) (*pb.Job, error) {
 func putJob(tx *meta.Tx, job *pb.Job) {
 	tx.PutMessage(keyOf(jobPrefix, job.Id), job)
 	if ended(job) {
-		tx.Delete(keyOf(beatPrefix, job.Id))
+		beats.Delete(tx, job.Id)
 		tx.DropPin(pinName(job.Id))
 		if job.List != nil {
 			dropList(tx, job.List)
 		}
 	} else {
-		putBeat(tx, job.Id)
+		beats.Put(tx, job.Id)
 	}
 }
-
-func putBeat(tx *meta.Tx, id uint64) { tx.Put(keyOf(beatPrefix, id), encodeID(id)) }
 
 // putSpans gives a new job its spans.
 func putSpans(tx *meta.Tx, job *pb.Job, spans []*pb.Span) {
@@ -147,7 +147,7 @@ func (j *Jobs) change(ctx context.Context, id uint64, edit func(*pb.Job)) (job *
 		return nil, err
 	}
 	if changed && ended(job) {
-		j.wake(id)
+		j.runner.Wake(id)
 	}
 	return job, nil
 }

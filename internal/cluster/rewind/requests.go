@@ -220,7 +220,7 @@ func (j *Jobs) get(ctx context.Context, req *pb.GetRewind, timeout time.Duration
 
 // await returns a job's record once it has ended, or when patience runs out.
 func (j *Jobs) await(ctx context.Context, id uint64, patience time.Duration) (*pb.Job, error) {
-	signal, stop := j.watch(id)
+	signal, stop := j.runner.Watch(id)
 	defer stop()
 	for began := j.rt.Mono(); ; {
 		job, err := j.read(ctx, id)
@@ -229,7 +229,7 @@ func (j *Jobs) await(ctx context.Context, id uint64, patience time.Duration) (*p
 			return job, err
 		}
 		poll := longestPoll
-		if !j.coordinates(id) { // or it will be told
+		if !j.runner.Coordinates(id) { // or it will be told
 			poll = min(max(waited/10, shortestPoll), poll)
 		}
 		signal.Wait(ctx, min(poll, patience-waited))
