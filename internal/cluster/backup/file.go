@@ -7,7 +7,7 @@ import (
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
-	"github.com/klauspost/compress/zstd"
+	"github.com/klauspost/compress/s2"
 
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/storage/object"
@@ -25,11 +25,6 @@ const (
 	readBytes = 4 << 20
 	// smallFile is the size up to which a file is fetched whole along with its index.
 	smallFile = 256 << 10
-)
-
-var (
-	encoder, _ = zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderCRC(false))
-	decoder, _ = zstd.NewReader(nil)
 )
 
 // fileWriter writes one data file. It creates none unless it is given a block.
@@ -61,7 +56,7 @@ func (w *fileWriter) add(kind pb.BackupIndex_Kind, span *pb.Span, block *pb.Back
 	size := block.SizeVT()
 	w.raw = slices.Grow(w.raw[:0], size)[:size]
 	_, _ = block.MarshalToSizedBufferVT(w.raw) // generated marshalling has no failing path
-	w.packed = encoder.EncodeAll(w.raw, w.packed[:0])
+	w.packed = s2.Encode(w.packed[:cap(w.packed)], w.raw)
 	w.index.Blocks = append(w.index.Blocks, &pb.BackupIndex_Entry{Kind: kind, Size: uint64(len(w.packed)), Checksum: xxhash.Sum64(w.packed), Span: span.CloneVT()})
 	w.size, w.plain = w.size+uint64(len(w.packed)), w.plain+uint64(size)
 	return w.to.failure(w.name, w.out.Write(w.packed))
@@ -171,7 +166,7 @@ func (r *fileReader) eachBlock(ctx context.Context, wanted func(*pb.BackupIndex_
 			return err
 		}
 		block := new(pb.BackupBlock)
-		if raw, err = decoder.DecodeAll(packed, raw[:0]); err == nil {
+		if raw, err = s2.Decode(raw[:cap(raw)], packed); err == nil {
 			err = pb.CheckKnown(block, raw)
 		}
 		if err == nil {
