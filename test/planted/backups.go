@@ -33,6 +33,9 @@ func init() {
 		{name: "backup: a busy anchor loses its later receipts", scenario: "TestRestoredReceiptsAnswerResentWrites", edits: []edit{
 			{"cluster/backup.copyReceipts", "next != nil {", "next != nil && from == nil {"},
 		}},
+		{name: "backup: a restored range denies the rewinds before its history", scenario: "TestRestoredReceiptDoesNotVouchForForgottenHistory", edits: []edit{
+			{"cluster/backup.loadRange", "max(out.Rewound, full.From)", "max(out.Rewound, 0)"},
+		}},
 		{name: "backup: pinned history is claimed but not copied", scenario: "TestFullBackupHasPinnedHistory", edits: []edit{
 			{"cluster/backup.firstStretch", "parts[0].Threshold", "t.Highest"},
 		}},

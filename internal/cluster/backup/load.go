@@ -98,6 +98,9 @@ func (l *Loader) loadRange(ctx context.Context, desc *pb.Range) error {
 		return err
 	}
 	full := l.chain[0]
+	// Rewinds from before the backup's history may have left no trace. The range must not claim that there were none,
+	// or it would tell the sender of an old idempotency key that a write which was taken back is still in force.
+	out.Rewound = max(out.Rewound, full.From)
 	replica.BootstrapRestored(batch, desc, out, l.Source.At, mvcc.Thresholds{Highest: full.From, Pinned: full.Pinned.GetParts()}, l.Source.Freezes)
 	l.done.Add(1)
 	return batch.Commit()

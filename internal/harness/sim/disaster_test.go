@@ -239,3 +239,16 @@ func TestBackupDoesNotBuildOnWhatIsGone(t *testing.T) {
 		expect("without the history", 0)
 	})
 }
+
+// A receipt outlives a short retention window, and so the rewind that took its write back.
+func TestRestoredReceiptDoesNotVouchForForgottenHistory(t *testing.T) {
+	playDisaster(t, time.Second, func(c *cluster) {
+		a := c.newActor()
+		a.becomeResender()
+		c.mustRewind(rewindOf(everything, a.put("bad", "a", "k").At-1, "bad"))
+		c.admin.put("", "a", "k")
+		c.driver.Sleep(5 * time.Second)
+		c.backUp()
+		c.inRestored(0, func(*cluster) {}) // which resends it
+	})
+}
