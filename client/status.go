@@ -39,7 +39,9 @@ type Problem struct {
 // NodeStatus is what a node last said of itself. Counters run from the start of its process.
 type NodeStatus struct {
 	Node
-	Live bool
+	// Maintenance is how much is left of the time given to Maintain. It is set only in a Status.
+	Maintenance time.Duration
+	Live        bool
 	// Stopping is set while it hands its leaderships over to shut down.
 	Stopping bool
 	// Waiting is nil unless some of its replicas wait to hear from others after a restart.
@@ -93,14 +95,19 @@ func nodeStatusOf(n *pb.NodeStatus) NodeStatus {
 }
 
 // Status returns the state of the cluster, from the reports that nodes make every moment or so.
-func (c *Client) Status(ctx context.Context) (Status, error) {
-	resp, err := c.ask(ctx, &pb.Request{Op: &pb.Request_GetStatus{GetStatus: &pb.GetStatus{}}})
+func (c *Client) Status(ctx context.Context) (Status, error) { return c.status(ctx, &pb.GetStatus{}) }
+
+func (c *Client) status(ctx context.Context, get *pb.GetStatus) (Status, error) {
+	resp, err := c.ask(ctx, &pb.Request{Op: &pb.Request_GetStatus{GetStatus: get}})
 	s := resp.GetStatus()
 	status := Status{
 		Problems: each(s.GetProblems(), problemOf), Nodes: each(s.GetNodes(), nodeStatusOf), Policy: policyOf(s.GetPolicy()),
 		Now: Timestamp(s.GetNow()), Earliest: Timestamp(s.GetEarliest()),
 		Ranges: int(s.GetRanges()), Unavailable: int(s.GetUnavailable()), UnderReplicated: int(s.GetUnderReplicated()),
 		ClusterVersion: int(s.GetPolicy().ClusterVersion()), Timekeepers: timekeepersOf(s.GetEpoch()),
+	}
+	for i, n := range s.GetNodes() {
+		status.Nodes[i].Maintenance = micros(max(0, n.GetNode().GetMaintainedUntil()-s.Now))
 	}
 	if status.MayBeStale() {
 		c.router.MoveOn()

@@ -110,7 +110,7 @@ func arguments(least, most int) cobra.PositionalArgs {
 
 // mayBeEmpty holds the flags that refuseSlips lets be empty. The shipped unit passes --join and --zone whether or not they
 // are set, and a reason is only a note. An empty --prefix is refused with advice where it names a span, and a drill may have none.
-var mayBeEmpty = []string{"join", "zone", "reason", "prefix"}
+var mayBeEmpty = []string{"join", "node zone", "reason", "prefix"}
 
 // refuseSlips refuses a flag that holds one value and is given two, of which pflag would keep the last. It also refuses
 // an empty value, which would pass for no flag: an unset variable in --only-tag "$TAG" must not make a rewind a plain one.
@@ -122,7 +122,7 @@ func refuseSlips(cmd *cobra.Command, args []string) error {
 	flags.AddFlagSet(cmd.Flags())
 	given := map[string]string{}
 	return flags.ParseAll(args, func(f *pflag.Flag, value string) error {
-		if value == "" && !slices.Contains(mayBeEmpty, f.Name) {
+		if value == "" && !slices.Contains(mayBeEmpty, f.Name) && !slices.Contains(mayBeEmpty, cmd.Name()+" "+f.Name) {
 			return fmt.Errorf("--%s is empty; give it a value, or leave it out", f.Name)
 		}
 		if _, many := f.Value.(pflag.SliceValue); many {

@@ -44,7 +44,7 @@ func nodesCommand(a *app) *cobra.Command {
 	})
 	cmd := &cobra.Command{
 		Use:   "nodes",
-		Short: "List nodes, or drain, decommission, trust or give up on one",
+		Short: "List nodes, or drain, maintain, decommission, trust or give up on one",
 		Example: `  ebb nodes
   ebb nodes drain 3 --wait
   ebb nodes decommission 10.0.0.7:7100`,
@@ -55,7 +55,7 @@ func nodesCommand(a *app) *cobra.Command {
 	for _, action := range nodeActions {
 		cmd.AddCommand(nodeActionCommand(a, action))
 	}
-	cmd.AddCommand(trustCommand(a))
+	cmd.AddCommand(trustCommand(a), maintainCommand(a), rebuildCommand(a))
 	return cmd
 }
 
@@ -169,19 +169,23 @@ func nodeJSON(n client.NodeStatus) object {
 		"replicas": n.Replicas, "leaders": n.Leaders, "neighbours": n.Neighbours, "ops_per_s": n.Load,
 		"bytes": n.Bytes, "disk_bytes": n.DiskBytes, "disk_free": n.DiskFree, "cpu_s": n.CPUSeconds, "peak_memory": n.PeakMemory,
 		"clock_offset_s": n.ClockOffset.Seconds(), "closed_lag_s": n.ClosedLag.Seconds(),
-		"markers": n.Markers, "locks": n.Locks, "collection_backlog": n.CollectionBacklog,
+		"markers": n.Markers, "locks": n.Locks, "collection_backlog": n.CollectionBacklog, "maintenance_s": n.Maintenance.Seconds(),
 	}
 }
 
 func (a *app) printNodes(nodes []client.NodeStatus) error {
 	header := []any{"NODE", "ADDRESS", "ZONE", "STATE", "REPLICAS", "LEADERS", "DISK", "FREE", "OPS/S", "VERSION"}
 	return printAll(a, nodes, nodeJSON, header, func(n client.NodeStatus) []any {
-		row := []any{n.ID, n.Address, cmp.Or(n.Zone, "-"), n.State.String()}
+		state := n.State.String()
+		if n.Maintenance > 0 {
+			state += ", in maintenance"
+		}
+		row := []any{n.ID, n.Address, cmp.Or(n.Zone, "-"), state}
 		if n.Live {
 			return append(row, text.Number(n.Replicas), text.Number(n.Leaders), text.Bytes(n.DiskBytes), text.Bytes(n.DiskFree), text.Number(n.Load), n.Version)
 		}
 		if !view.Gone(n.Node) {
-			row[3] = "DOWN, " + n.State.String()
+			row[3] = "DOWN, " + state
 		}
 		return append(row, "-", "-", "-", "-", "-", "-")
 	})

@@ -28,14 +28,16 @@ const (
 
 func statusCommand(a *app) *cobra.Command {
 	var check bool
+	var zone string
 	cmd := &cobra.Command{
 		Use:   "status",
 		Short: "Show what is wrong with the cluster, then its size and its window",
 		Example: `  ebb status
-  ebb status --check --json || page-someone`,
+  ebb status --check --json || page-someone
+  ebb status --check --zone a`,
 		Args: arguments(0, 0),
 		RunE: a.connected(func(ctx context.Context, _ []string) error {
-			status, err := a.client.Status(ctx)
+			status, err := a.client.ZoneStatus(ctx, zone)
 			if err != nil {
 				return err
 			}
@@ -47,6 +49,7 @@ func statusCommand(a *app) *cobra.Command {
 		}),
 	}
 	cmd.Flags().BoolVar(&check, "check", false, "exit with 1 unless it is safe to stop or restore a node")
+	cmd.Flags().StringVar(&zone, "zone", "", "list, and check for, what stands in the way of stopping every node in the zone of this `name`")
 	return cmd
 }
 

@@ -81,6 +81,7 @@ func TestLoseAZone(t *testing.T) {
 		s.Kill(i)
 	}
 	time.Sleep(5 * time.Second)
+	s.must(s.command("nodes", "rebuild", "--zone", "z0").Run())
 	t.Logf("rebuilt in the other zones %v after the loss", 5*time.Second+s.await(2*time.Minute, func(status client.Status) error {
 		// With two zones left, one of them has two of each range's three replicas.
 		if slices.ContainsFunc(status.Problems, func(p client.Problem) bool { return p.Kind != "node_down" && p.Kind != "fragile" }) {

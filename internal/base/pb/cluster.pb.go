@@ -235,7 +235,11 @@ type Node struct {
 	// Drawn when the folder was made, so that joining twice gives one id.
 	Token uint64 `protobuf:"fixed64,5,opt,name=token,proto3" json:"token,omitempty"`
 	// Grows when the node returns with another address or zone.
-	Revision      uint32 `protobuf:"varint,6,opt,name=revision,proto3" json:"revision,omitempty"`
+	Revision uint32 `protobuf:"varint,6,opt,name=revision,proto3" json:"revision,omitempty"`
+	// Until this timestamp, its replicas stay in place however long it is silent.
+	MaintainedUntil int64 `protobuf:"varint,220,opt,name=maintained_until,json=maintainedUntil,proto3" json:"maintained_until,omitempty"`
+	// An operator has asked for its replicas to be rebuilt without waiting. This ends when it next reports.
+	Rebuild       bool `protobuf:"varint,221,opt,name=rebuild,proto3" json:"rebuild,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -310,6 +314,20 @@ func (x *Node) GetRevision() uint32 {
 		return x.Revision
 	}
 	return 0
+}
+
+func (x *Node) GetMaintainedUntil() int64 {
+	if x != nil {
+		return x.MaintainedUntil
+	}
+	return 0
+}
+
+func (x *Node) GetRebuild() bool {
+	if x != nil {
+		return x.Rebuild
+	}
+	return false
 }
 
 type Settings struct {
@@ -1636,7 +1654,9 @@ func (x *SetNode) GetAbandonRanges() bool {
 }
 
 type GetStatus struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// If set, the problems are those that stand in the way of stopping every node of this zone.
+	Zone          string `protobuf:"bytes,220,opt,name=zone,proto3" json:"zone,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1669,6 +1689,13 @@ func (x *GetStatus) ProtoReflect() protoreflect.Message {
 // Deprecated: Use GetStatus.ProtoReflect.Descriptor instead.
 func (*GetStatus) Descriptor() ([]byte, []int) {
 	return file_cluster_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *GetStatus) GetZone() string {
+	if x != nil {
+		return x.Zone
+	}
+	return ""
 }
 
 // RangeState is what a leader says of its range.
@@ -2647,14 +2674,16 @@ var File_cluster_proto protoreflect.FileDescriptor
 const file_cluster_proto_rawDesc = "" +
 	"\n" +
 	"\rcluster.proto\x12\x06ebb.v1\x1a\vclock.proto\x1a\n" +
-	"data.proto\x1a\fepochs.proto\x1a\rrestart.proto\"\xf5\x01\n" +
+	"data.proto\x1a\fepochs.proto\x1a\rrestart.proto\"\xbc\x02\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
 	"\x04zone\x18\x03 \x01(\tR\x04zone\x12(\n" +
 	"\x05state\x18\x04 \x01(\x0e2\x12.ebb.v1.Node.StateR\x05state\x12\x14\n" +
 	"\x05token\x18\x05 \x01(\x06R\x05token\x12\x1a\n" +
-	"\brevision\x18\x06 \x01(\rR\brevision\"M\n" +
+	"\brevision\x18\x06 \x01(\rR\brevision\x12*\n" +
+	"\x10maintained_until\x18\xdc\x01 \x01(\x03R\x0fmaintainedUntil\x12\x19\n" +
+	"\arebuild\x18\xdd\x01 \x01(\bR\arebuild\"M\n" +
 	"\x05State\x12\n" +
 	"\n" +
 	"\x06ACTIVE\x10\x00\x12\f\n" +
@@ -2765,8 +2794,9 @@ const file_cluster_proto_rawDesc = "" +
 	"\aSetNode\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12(\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x12.ebb.v1.Node.StateR\x05state\x12%\n" +
-	"\x0eabandon_ranges\x18\x03 \x01(\bR\rabandonRanges\"\v\n" +
-	"\tGetStatus\"\x80\x02\n" +
+	"\x0eabandon_ranges\x18\x03 \x01(\bR\rabandonRanges\" \n" +
+	"\tGetStatus\x12\x13\n" +
+	"\x04zone\x18\xdc\x01 \x01(\tR\x04zone\"\x80\x02\n" +
 	"\n" +
 	"RangeState\x12#\n" +
 	"\x05route\x18\x01 \x01(\v2\r.ebb.v1.RouteR\x05route\x12\x14\n" +

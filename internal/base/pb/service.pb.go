@@ -139,6 +139,7 @@ type Request struct {
 	//	*Request_DropPin
 	//	*Request_GetPolicy
 	//	*Request_SetNode
+	//	*Request_Maintain
 	//	*Request_GetStatus
 	//	*Request_GetNodeStatus
 	//	*Request_ListRanges
@@ -547,6 +548,15 @@ func (x *Request) GetSetNode() *SetNode {
 	if x != nil {
 		if x, ok := x.Op.(*Request_SetNode); ok {
 			return x.SetNode
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetMaintain() *Maintain {
+	if x != nil {
+		if x, ok := x.Op.(*Request_Maintain); ok {
+			return x.Maintain
 		}
 	}
 	return nil
@@ -1011,6 +1021,10 @@ type Request_SetNode struct {
 	SetNode *SetNode `protobuf:"bytes,38,opt,name=set_node,json=setNode,proto3,oneof"`
 }
 
+type Request_Maintain struct {
+	Maintain *Maintain `protobuf:"bytes,221,opt,name=maintain,proto3,oneof"`
+}
+
 type Request_GetStatus struct {
 	GetStatus *GetStatus `protobuf:"bytes,39,opt,name=get_status,json=getStatus,proto3,oneof"`
 }
@@ -1220,6 +1234,8 @@ func (*Request_DropPin) isRequest_Op() {}
 func (*Request_GetPolicy) isRequest_Op() {}
 
 func (*Request_SetNode) isRequest_Op() {}
+
+func (*Request_Maintain) isRequest_Op() {}
 
 func (*Request_GetStatus) isRequest_Op() {}
 
@@ -2138,11 +2154,11 @@ var File_service_proto protoreflect.FileDescriptor
 const file_service_proto_rawDesc = "" +
 	"\n" +
 	"\rservice.proto\x12\x06ebb.v1\x1a\fbackup.proto\x1a\vclock.proto\x1a\rcluster.proto\x1a\fcommit.proto\x1a\rcontrol.proto\x1a\n" +
-	"data.proto\x1a\fepochs.proto\x1a\vfeeds.proto\x1a\ffreeze.proto\x1a\frepair.proto\x1a\x11replication.proto\x1a\rrestart.proto\x1a\frewind.proto\x1a\x12transactions.proto\x1a\vusers.proto\"P\n" +
+	"data.proto\x1a\fepochs.proto\x1a\vfeeds.proto\x1a\ffreeze.proto\x1a\x11maintenance.proto\x1a\frepair.proto\x1a\x11replication.proto\x1a\rrestart.proto\x1a\frewind.proto\x1a\x12transactions.proto\x1a\vusers.proto\"P\n" +
 	"\x04Call\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\x06R\x06client\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x14\n" +
-	"\x05start\x18\x03 \x01(\x03R\x05start\"\xdb\x1b\n" +
+	"\x05start\x18\x03 \x01(\x03R\x05start\"\x8c\x1c\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\rR\x04node\x12\x18\n" +
@@ -2188,7 +2204,8 @@ const file_service_proto_rawDesc = "" +
 	"\bdrop_pin\x18$ \x01(\v2\x0f.ebb.v1.DropPinH\x00R\adropPin\x122\n" +
 	"\n" +
 	"get_policy\x18% \x01(\v2\x11.ebb.v1.GetPolicyH\x00R\tgetPolicy\x12,\n" +
-	"\bset_node\x18& \x01(\v2\x0f.ebb.v1.SetNodeH\x00R\asetNode\x122\n" +
+	"\bset_node\x18& \x01(\v2\x0f.ebb.v1.SetNodeH\x00R\asetNode\x12/\n" +
+	"\bmaintain\x18\xdd\x01 \x01(\v2\x10.ebb.v1.MaintainH\x00R\bmaintain\x122\n" +
 	"\n" +
 	"get_status\x18' \x01(\v2\x11.ebb.v1.GetStatusH\x00R\tgetStatus\x12?\n" +
 	"\x0fget_node_status\x18( \x01(\v2\x15.ebb.v1.GetNodeStatusH\x00R\rgetNodeStatus\x125\n" +
@@ -2349,78 +2366,79 @@ var file_service_proto_goTypes = []any{
 	(*DropPin)(nil),               // 28: ebb.v1.DropPin
 	(*GetPolicy)(nil),             // 29: ebb.v1.GetPolicy
 	(*SetNode)(nil),               // 30: ebb.v1.SetNode
-	(*GetStatus)(nil),             // 31: ebb.v1.GetStatus
-	(*GetNodeStatus)(nil),         // 32: ebb.v1.GetNodeStatus
-	(*ListRanges)(nil),            // 33: ebb.v1.ListRanges
-	(*Bootstrap)(nil),             // 34: ebb.v1.Bootstrap
-	(*Join)(nil),                  // 35: ebb.v1.Join
-	(*Report)(nil),                // 36: ebb.v1.Report
-	(*Control)(nil),               // 37: ebb.v1.Control
-	(*Trust)(nil),                 // 38: ebb.v1.Trust
-	(*StartRewind)(nil),           // 39: ebb.v1.StartRewind
-	(*GetRewind)(nil),             // 40: ebb.v1.GetRewind
-	(*CancelRewind)(nil),          // 41: ebb.v1.CancelRewind
-	(*ListRewinds)(nil),           // 42: ebb.v1.ListRewinds
-	(*PreviewRewind)(nil),         // 43: ebb.v1.PreviewRewind
-	(*Stage)(nil),                 // 44: ebb.v1.Stage
-	(*Mend)(nil),                  // 45: ebb.v1.Mend
-	(*PutTransactionList)(nil),    // 46: ebb.v1.PutTransactionList
-	(*PutUser)(nil),               // 47: ebb.v1.PutUser
-	(*DropUser)(nil),              // 48: ebb.v1.DropUser
-	(*ListUsers)(nil),             // 49: ebb.v1.ListUsers
-	(*ChangeUser)(nil),            // 50: ebb.v1.ChangeUser
-	(*AddFreeze)(nil),             // 51: ebb.v1.AddFreeze
-	(*ReleaseFreeze)(nil),         // 52: ebb.v1.ReleaseFreeze
-	(*ListFreezes)(nil),           // 53: ebb.v1.ListFreezes
-	(*Freeze)(nil),                // 54: ebb.v1.Freeze
-	(*AddFeed)(nil),               // 55: ebb.v1.AddFeed
-	(*RemoveFeed)(nil),            // 56: ebb.v1.RemoveFeed
-	(*ListFeeds)(nil),             // 57: ebb.v1.ListFeeds
-	(*ClaimFeed)(nil),             // 58: ebb.v1.ClaimFeed
-	(*SaveFeed)(nil),              // 59: ebb.v1.SaveFeed
-	(*GetClocks)(nil),             // 60: ebb.v1.GetClocks
-	(*StepClock)(nil),             // 61: ebb.v1.StepClock
-	(*ReplaceKeepers)(nil),        // 62: ebb.v1.ReplaceKeepers
-	(*Doubt)(nil),                 // 63: ebb.v1.Doubt
-	(*ReadClock)(nil),             // 64: ebb.v1.ReadClock
-	(*SetBackup)(nil),             // 65: ebb.v1.SetBackup
-	(*ListBackupJobs)(nil),        // 66: ebb.v1.ListBackupJobs
-	(*WriteBackup)(nil),           // 67: ebb.v1.WriteBackup
-	(*InspectBackup)(nil),         // 68: ebb.v1.InspectBackup
-	(*Restore)(nil),               // 69: ebb.v1.Restore
-	(*Error)(nil),                 // 70: ebb.v1.Error
-	(*Permit)(nil),                // 71: ebb.v1.Permit
-	(*GetResult)(nil),             // 72: ebb.v1.GetResult
-	(*TxnResult)(nil),             // 73: ebb.v1.TxnResult
-	(*PageResult)(nil),            // 74: ebb.v1.PageResult
-	(*PrepareResult)(nil),         // 75: ebb.v1.PrepareResult
-	(*CommitResult)(nil),          // 76: ebb.v1.CommitResult
-	(*Outcome)(nil),               // 77: ebb.v1.Outcome
-	(*HelloResult)(nil),           // 78: ebb.v1.HelloResult
-	(*LookupResult)(nil),          // 79: ebb.v1.LookupResult
-	(*Policy)(nil),                // 80: ebb.v1.Policy
-	(*Pin)(nil),                   // 81: ebb.v1.Pin
-	(*Status)(nil),                // 82: ebb.v1.Status
-	(*NodeStatus)(nil),            // 83: ebb.v1.NodeStatus
-	(*RangeList)(nil),             // 84: ebb.v1.RangeList
-	(*JoinResult)(nil),            // 85: ebb.v1.JoinResult
-	(*ReportResult)(nil),          // 86: ebb.v1.ReportResult
-	(*ControlResult)(nil),         // 87: ebb.v1.ControlResult
-	(*Job)(nil),                   // 88: ebb.v1.Job
-	(*JobList)(nil),               // 89: ebb.v1.JobList
-	(*PreviewResult)(nil),         // 90: ebb.v1.PreviewResult
-	(*StoredTransactionList)(nil), // 91: ebb.v1.StoredTransactionList
-	(*UserList)(nil),              // 92: ebb.v1.UserList
-	(*User)(nil),                  // 93: ebb.v1.User
-	(*FreezeList)(nil),            // 94: ebb.v1.FreezeList
-	(*FeedList)(nil),              // 95: ebb.v1.FeedList
-	(*Clocks)(nil),                // 96: ebb.v1.Clocks
-	(*ClockReading)(nil),          // 97: ebb.v1.ClockReading
-	(*BackupJobs)(nil),            // 98: ebb.v1.BackupJobs
-	(*BackupFile)(nil),            // 99: ebb.v1.BackupFile
-	(*BackupInspection)(nil),      // 100: ebb.v1.BackupInspection
-	(*RestoreProgress)(nil),       // 101: ebb.v1.RestoreProgress
-	(*Span)(nil),                  // 102: ebb.v1.Span
+	(*Maintain)(nil),              // 31: ebb.v1.Maintain
+	(*GetStatus)(nil),             // 32: ebb.v1.GetStatus
+	(*GetNodeStatus)(nil),         // 33: ebb.v1.GetNodeStatus
+	(*ListRanges)(nil),            // 34: ebb.v1.ListRanges
+	(*Bootstrap)(nil),             // 35: ebb.v1.Bootstrap
+	(*Join)(nil),                  // 36: ebb.v1.Join
+	(*Report)(nil),                // 37: ebb.v1.Report
+	(*Control)(nil),               // 38: ebb.v1.Control
+	(*Trust)(nil),                 // 39: ebb.v1.Trust
+	(*StartRewind)(nil),           // 40: ebb.v1.StartRewind
+	(*GetRewind)(nil),             // 41: ebb.v1.GetRewind
+	(*CancelRewind)(nil),          // 42: ebb.v1.CancelRewind
+	(*ListRewinds)(nil),           // 43: ebb.v1.ListRewinds
+	(*PreviewRewind)(nil),         // 44: ebb.v1.PreviewRewind
+	(*Stage)(nil),                 // 45: ebb.v1.Stage
+	(*Mend)(nil),                  // 46: ebb.v1.Mend
+	(*PutTransactionList)(nil),    // 47: ebb.v1.PutTransactionList
+	(*PutUser)(nil),               // 48: ebb.v1.PutUser
+	(*DropUser)(nil),              // 49: ebb.v1.DropUser
+	(*ListUsers)(nil),             // 50: ebb.v1.ListUsers
+	(*ChangeUser)(nil),            // 51: ebb.v1.ChangeUser
+	(*AddFreeze)(nil),             // 52: ebb.v1.AddFreeze
+	(*ReleaseFreeze)(nil),         // 53: ebb.v1.ReleaseFreeze
+	(*ListFreezes)(nil),           // 54: ebb.v1.ListFreezes
+	(*Freeze)(nil),                // 55: ebb.v1.Freeze
+	(*AddFeed)(nil),               // 56: ebb.v1.AddFeed
+	(*RemoveFeed)(nil),            // 57: ebb.v1.RemoveFeed
+	(*ListFeeds)(nil),             // 58: ebb.v1.ListFeeds
+	(*ClaimFeed)(nil),             // 59: ebb.v1.ClaimFeed
+	(*SaveFeed)(nil),              // 60: ebb.v1.SaveFeed
+	(*GetClocks)(nil),             // 61: ebb.v1.GetClocks
+	(*StepClock)(nil),             // 62: ebb.v1.StepClock
+	(*ReplaceKeepers)(nil),        // 63: ebb.v1.ReplaceKeepers
+	(*Doubt)(nil),                 // 64: ebb.v1.Doubt
+	(*ReadClock)(nil),             // 65: ebb.v1.ReadClock
+	(*SetBackup)(nil),             // 66: ebb.v1.SetBackup
+	(*ListBackupJobs)(nil),        // 67: ebb.v1.ListBackupJobs
+	(*WriteBackup)(nil),           // 68: ebb.v1.WriteBackup
+	(*InspectBackup)(nil),         // 69: ebb.v1.InspectBackup
+	(*Restore)(nil),               // 70: ebb.v1.Restore
+	(*Error)(nil),                 // 71: ebb.v1.Error
+	(*Permit)(nil),                // 72: ebb.v1.Permit
+	(*GetResult)(nil),             // 73: ebb.v1.GetResult
+	(*TxnResult)(nil),             // 74: ebb.v1.TxnResult
+	(*PageResult)(nil),            // 75: ebb.v1.PageResult
+	(*PrepareResult)(nil),         // 76: ebb.v1.PrepareResult
+	(*CommitResult)(nil),          // 77: ebb.v1.CommitResult
+	(*Outcome)(nil),               // 78: ebb.v1.Outcome
+	(*HelloResult)(nil),           // 79: ebb.v1.HelloResult
+	(*LookupResult)(nil),          // 80: ebb.v1.LookupResult
+	(*Policy)(nil),                // 81: ebb.v1.Policy
+	(*Pin)(nil),                   // 82: ebb.v1.Pin
+	(*Status)(nil),                // 83: ebb.v1.Status
+	(*NodeStatus)(nil),            // 84: ebb.v1.NodeStatus
+	(*RangeList)(nil),             // 85: ebb.v1.RangeList
+	(*JoinResult)(nil),            // 86: ebb.v1.JoinResult
+	(*ReportResult)(nil),          // 87: ebb.v1.ReportResult
+	(*ControlResult)(nil),         // 88: ebb.v1.ControlResult
+	(*Job)(nil),                   // 89: ebb.v1.Job
+	(*JobList)(nil),               // 90: ebb.v1.JobList
+	(*PreviewResult)(nil),         // 91: ebb.v1.PreviewResult
+	(*StoredTransactionList)(nil), // 92: ebb.v1.StoredTransactionList
+	(*UserList)(nil),              // 93: ebb.v1.UserList
+	(*User)(nil),                  // 94: ebb.v1.User
+	(*FreezeList)(nil),            // 95: ebb.v1.FreezeList
+	(*FeedList)(nil),              // 96: ebb.v1.FeedList
+	(*Clocks)(nil),                // 97: ebb.v1.Clocks
+	(*ClockReading)(nil),          // 98: ebb.v1.ClockReading
+	(*BackupJobs)(nil),            // 99: ebb.v1.BackupJobs
+	(*BackupFile)(nil),            // 100: ebb.v1.BackupFile
+	(*BackupInspection)(nil),      // 101: ebb.v1.BackupInspection
+	(*RestoreProgress)(nil),       // 102: ebb.v1.RestoreProgress
+	(*Span)(nil),                  // 103: ebb.v1.Span
 }
 var file_service_proto_depIdxs = []int32{
 	0,   // 0: ebb.v1.Request.call:type_name -> ebb.v1.Call
@@ -2450,87 +2468,88 @@ var file_service_proto_depIdxs = []int32{
 	28,  // 24: ebb.v1.Request.drop_pin:type_name -> ebb.v1.DropPin
 	29,  // 25: ebb.v1.Request.get_policy:type_name -> ebb.v1.GetPolicy
 	30,  // 26: ebb.v1.Request.set_node:type_name -> ebb.v1.SetNode
-	31,  // 27: ebb.v1.Request.get_status:type_name -> ebb.v1.GetStatus
-	32,  // 28: ebb.v1.Request.get_node_status:type_name -> ebb.v1.GetNodeStatus
-	33,  // 29: ebb.v1.Request.list_ranges:type_name -> ebb.v1.ListRanges
-	34,  // 30: ebb.v1.Request.bootstrap:type_name -> ebb.v1.Bootstrap
-	35,  // 31: ebb.v1.Request.join:type_name -> ebb.v1.Join
-	36,  // 32: ebb.v1.Request.report:type_name -> ebb.v1.Report
-	37,  // 33: ebb.v1.Request.control:type_name -> ebb.v1.Control
-	38,  // 34: ebb.v1.Request.trust:type_name -> ebb.v1.Trust
-	39,  // 35: ebb.v1.Request.start_rewind:type_name -> ebb.v1.StartRewind
-	40,  // 36: ebb.v1.Request.get_rewind:type_name -> ebb.v1.GetRewind
-	41,  // 37: ebb.v1.Request.cancel_rewind:type_name -> ebb.v1.CancelRewind
-	42,  // 38: ebb.v1.Request.list_rewinds:type_name -> ebb.v1.ListRewinds
-	43,  // 39: ebb.v1.Request.preview_rewind:type_name -> ebb.v1.PreviewRewind
-	44,  // 40: ebb.v1.Request.stage:type_name -> ebb.v1.Stage
-	45,  // 41: ebb.v1.Request.mend:type_name -> ebb.v1.Mend
-	46,  // 42: ebb.v1.Request.put_transaction_list:type_name -> ebb.v1.PutTransactionList
-	47,  // 43: ebb.v1.Request.put_user:type_name -> ebb.v1.PutUser
-	48,  // 44: ebb.v1.Request.drop_user:type_name -> ebb.v1.DropUser
-	49,  // 45: ebb.v1.Request.list_users:type_name -> ebb.v1.ListUsers
-	50,  // 46: ebb.v1.Request.change_user:type_name -> ebb.v1.ChangeUser
-	51,  // 47: ebb.v1.Request.add_freeze:type_name -> ebb.v1.AddFreeze
-	52,  // 48: ebb.v1.Request.release_freeze:type_name -> ebb.v1.ReleaseFreeze
-	53,  // 49: ebb.v1.Request.list_freezes:type_name -> ebb.v1.ListFreezes
-	54,  // 50: ebb.v1.Request.freeze:type_name -> ebb.v1.Freeze
-	55,  // 51: ebb.v1.Request.add_feed:type_name -> ebb.v1.AddFeed
-	56,  // 52: ebb.v1.Request.remove_feed:type_name -> ebb.v1.RemoveFeed
-	57,  // 53: ebb.v1.Request.list_feeds:type_name -> ebb.v1.ListFeeds
-	58,  // 54: ebb.v1.Request.claim_feed:type_name -> ebb.v1.ClaimFeed
-	59,  // 55: ebb.v1.Request.save_feed:type_name -> ebb.v1.SaveFeed
-	60,  // 56: ebb.v1.Request.get_clocks:type_name -> ebb.v1.GetClocks
-	61,  // 57: ebb.v1.Request.step_clock:type_name -> ebb.v1.StepClock
-	62,  // 58: ebb.v1.Request.replace_keepers:type_name -> ebb.v1.ReplaceKeepers
-	63,  // 59: ebb.v1.Request.attest_dates:type_name -> ebb.v1.Doubt
-	64,  // 60: ebb.v1.Request.read_clock:type_name -> ebb.v1.ReadClock
-	65,  // 61: ebb.v1.Request.set_backup:type_name -> ebb.v1.SetBackup
-	66,  // 62: ebb.v1.Request.list_backup_jobs:type_name -> ebb.v1.ListBackupJobs
-	67,  // 63: ebb.v1.Request.write_backup:type_name -> ebb.v1.WriteBackup
-	68,  // 64: ebb.v1.Request.inspect_backup:type_name -> ebb.v1.InspectBackup
-	69,  // 65: ebb.v1.Request.restore:type_name -> ebb.v1.Restore
-	70,  // 66: ebb.v1.Response.error:type_name -> ebb.v1.Error
-	71,  // 67: ebb.v1.Response.permit:type_name -> ebb.v1.Permit
-	72,  // 68: ebb.v1.Response.get:type_name -> ebb.v1.GetResult
-	73,  // 69: ebb.v1.Response.txn:type_name -> ebb.v1.TxnResult
-	74,  // 70: ebb.v1.Response.page:type_name -> ebb.v1.PageResult
-	75,  // 71: ebb.v1.Response.prepare:type_name -> ebb.v1.PrepareResult
-	76,  // 72: ebb.v1.Response.commit:type_name -> ebb.v1.CommitResult
-	77,  // 73: ebb.v1.Response.outcome:type_name -> ebb.v1.Outcome
-	3,   // 74: ebb.v1.Response.wide:type_name -> ebb.v1.WideResult
-	78,  // 75: ebb.v1.Response.hello:type_name -> ebb.v1.HelloResult
-	79,  // 76: ebb.v1.Response.lookup:type_name -> ebb.v1.LookupResult
-	80,  // 77: ebb.v1.Response.policy:type_name -> ebb.v1.Policy
-	81,  // 78: ebb.v1.Response.pin:type_name -> ebb.v1.Pin
-	82,  // 79: ebb.v1.Response.status:type_name -> ebb.v1.Status
-	83,  // 80: ebb.v1.Response.node_status:type_name -> ebb.v1.NodeStatus
-	84,  // 81: ebb.v1.Response.ranges:type_name -> ebb.v1.RangeList
-	85,  // 82: ebb.v1.Response.join:type_name -> ebb.v1.JoinResult
-	86,  // 83: ebb.v1.Response.report:type_name -> ebb.v1.ReportResult
-	87,  // 84: ebb.v1.Response.control:type_name -> ebb.v1.ControlResult
-	88,  // 85: ebb.v1.Response.job:type_name -> ebb.v1.Job
-	89,  // 86: ebb.v1.Response.jobs:type_name -> ebb.v1.JobList
-	90,  // 87: ebb.v1.Response.preview:type_name -> ebb.v1.PreviewResult
-	91,  // 88: ebb.v1.Response.transaction_list:type_name -> ebb.v1.StoredTransactionList
-	92,  // 89: ebb.v1.Response.users:type_name -> ebb.v1.UserList
-	93,  // 90: ebb.v1.Response.user:type_name -> ebb.v1.User
-	94,  // 91: ebb.v1.Response.freezes:type_name -> ebb.v1.FreezeList
-	95,  // 92: ebb.v1.Response.feeds:type_name -> ebb.v1.FeedList
-	96,  // 93: ebb.v1.Response.clocks:type_name -> ebb.v1.Clocks
-	97,  // 94: ebb.v1.Response.clock_reading:type_name -> ebb.v1.ClockReading
-	98,  // 95: ebb.v1.Response.backup_jobs:type_name -> ebb.v1.BackupJobs
-	99,  // 96: ebb.v1.Response.backup_file:type_name -> ebb.v1.BackupFile
-	100, // 97: ebb.v1.Response.backup_inspection:type_name -> ebb.v1.BackupInspection
-	101, // 98: ebb.v1.Response.restore_progress:type_name -> ebb.v1.RestoreProgress
-	5,   // 99: ebb.v1.WideResult.parts:type_name -> ebb.v1.WideResult.Part
-	74,  // 100: ebb.v1.WideResult.sum:type_name -> ebb.v1.PageResult
-	102, // 101: ebb.v1.WideResult.Part.bounds:type_name -> ebb.v1.Span
-	2,   // 102: ebb.v1.WideResult.Part.response:type_name -> ebb.v1.Response
-	103, // [103:103] is the sub-list for method output_type
-	103, // [103:103] is the sub-list for method input_type
-	103, // [103:103] is the sub-list for extension type_name
-	103, // [103:103] is the sub-list for extension extendee
-	0,   // [0:103] is the sub-list for field type_name
+	31,  // 27: ebb.v1.Request.maintain:type_name -> ebb.v1.Maintain
+	32,  // 28: ebb.v1.Request.get_status:type_name -> ebb.v1.GetStatus
+	33,  // 29: ebb.v1.Request.get_node_status:type_name -> ebb.v1.GetNodeStatus
+	34,  // 30: ebb.v1.Request.list_ranges:type_name -> ebb.v1.ListRanges
+	35,  // 31: ebb.v1.Request.bootstrap:type_name -> ebb.v1.Bootstrap
+	36,  // 32: ebb.v1.Request.join:type_name -> ebb.v1.Join
+	37,  // 33: ebb.v1.Request.report:type_name -> ebb.v1.Report
+	38,  // 34: ebb.v1.Request.control:type_name -> ebb.v1.Control
+	39,  // 35: ebb.v1.Request.trust:type_name -> ebb.v1.Trust
+	40,  // 36: ebb.v1.Request.start_rewind:type_name -> ebb.v1.StartRewind
+	41,  // 37: ebb.v1.Request.get_rewind:type_name -> ebb.v1.GetRewind
+	42,  // 38: ebb.v1.Request.cancel_rewind:type_name -> ebb.v1.CancelRewind
+	43,  // 39: ebb.v1.Request.list_rewinds:type_name -> ebb.v1.ListRewinds
+	44,  // 40: ebb.v1.Request.preview_rewind:type_name -> ebb.v1.PreviewRewind
+	45,  // 41: ebb.v1.Request.stage:type_name -> ebb.v1.Stage
+	46,  // 42: ebb.v1.Request.mend:type_name -> ebb.v1.Mend
+	47,  // 43: ebb.v1.Request.put_transaction_list:type_name -> ebb.v1.PutTransactionList
+	48,  // 44: ebb.v1.Request.put_user:type_name -> ebb.v1.PutUser
+	49,  // 45: ebb.v1.Request.drop_user:type_name -> ebb.v1.DropUser
+	50,  // 46: ebb.v1.Request.list_users:type_name -> ebb.v1.ListUsers
+	51,  // 47: ebb.v1.Request.change_user:type_name -> ebb.v1.ChangeUser
+	52,  // 48: ebb.v1.Request.add_freeze:type_name -> ebb.v1.AddFreeze
+	53,  // 49: ebb.v1.Request.release_freeze:type_name -> ebb.v1.ReleaseFreeze
+	54,  // 50: ebb.v1.Request.list_freezes:type_name -> ebb.v1.ListFreezes
+	55,  // 51: ebb.v1.Request.freeze:type_name -> ebb.v1.Freeze
+	56,  // 52: ebb.v1.Request.add_feed:type_name -> ebb.v1.AddFeed
+	57,  // 53: ebb.v1.Request.remove_feed:type_name -> ebb.v1.RemoveFeed
+	58,  // 54: ebb.v1.Request.list_feeds:type_name -> ebb.v1.ListFeeds
+	59,  // 55: ebb.v1.Request.claim_feed:type_name -> ebb.v1.ClaimFeed
+	60,  // 56: ebb.v1.Request.save_feed:type_name -> ebb.v1.SaveFeed
+	61,  // 57: ebb.v1.Request.get_clocks:type_name -> ebb.v1.GetClocks
+	62,  // 58: ebb.v1.Request.step_clock:type_name -> ebb.v1.StepClock
+	63,  // 59: ebb.v1.Request.replace_keepers:type_name -> ebb.v1.ReplaceKeepers
+	64,  // 60: ebb.v1.Request.attest_dates:type_name -> ebb.v1.Doubt
+	65,  // 61: ebb.v1.Request.read_clock:type_name -> ebb.v1.ReadClock
+	66,  // 62: ebb.v1.Request.set_backup:type_name -> ebb.v1.SetBackup
+	67,  // 63: ebb.v1.Request.list_backup_jobs:type_name -> ebb.v1.ListBackupJobs
+	68,  // 64: ebb.v1.Request.write_backup:type_name -> ebb.v1.WriteBackup
+	69,  // 65: ebb.v1.Request.inspect_backup:type_name -> ebb.v1.InspectBackup
+	70,  // 66: ebb.v1.Request.restore:type_name -> ebb.v1.Restore
+	71,  // 67: ebb.v1.Response.error:type_name -> ebb.v1.Error
+	72,  // 68: ebb.v1.Response.permit:type_name -> ebb.v1.Permit
+	73,  // 69: ebb.v1.Response.get:type_name -> ebb.v1.GetResult
+	74,  // 70: ebb.v1.Response.txn:type_name -> ebb.v1.TxnResult
+	75,  // 71: ebb.v1.Response.page:type_name -> ebb.v1.PageResult
+	76,  // 72: ebb.v1.Response.prepare:type_name -> ebb.v1.PrepareResult
+	77,  // 73: ebb.v1.Response.commit:type_name -> ebb.v1.CommitResult
+	78,  // 74: ebb.v1.Response.outcome:type_name -> ebb.v1.Outcome
+	3,   // 75: ebb.v1.Response.wide:type_name -> ebb.v1.WideResult
+	79,  // 76: ebb.v1.Response.hello:type_name -> ebb.v1.HelloResult
+	80,  // 77: ebb.v1.Response.lookup:type_name -> ebb.v1.LookupResult
+	81,  // 78: ebb.v1.Response.policy:type_name -> ebb.v1.Policy
+	82,  // 79: ebb.v1.Response.pin:type_name -> ebb.v1.Pin
+	83,  // 80: ebb.v1.Response.status:type_name -> ebb.v1.Status
+	84,  // 81: ebb.v1.Response.node_status:type_name -> ebb.v1.NodeStatus
+	85,  // 82: ebb.v1.Response.ranges:type_name -> ebb.v1.RangeList
+	86,  // 83: ebb.v1.Response.join:type_name -> ebb.v1.JoinResult
+	87,  // 84: ebb.v1.Response.report:type_name -> ebb.v1.ReportResult
+	88,  // 85: ebb.v1.Response.control:type_name -> ebb.v1.ControlResult
+	89,  // 86: ebb.v1.Response.job:type_name -> ebb.v1.Job
+	90,  // 87: ebb.v1.Response.jobs:type_name -> ebb.v1.JobList
+	91,  // 88: ebb.v1.Response.preview:type_name -> ebb.v1.PreviewResult
+	92,  // 89: ebb.v1.Response.transaction_list:type_name -> ebb.v1.StoredTransactionList
+	93,  // 90: ebb.v1.Response.users:type_name -> ebb.v1.UserList
+	94,  // 91: ebb.v1.Response.user:type_name -> ebb.v1.User
+	95,  // 92: ebb.v1.Response.freezes:type_name -> ebb.v1.FreezeList
+	96,  // 93: ebb.v1.Response.feeds:type_name -> ebb.v1.FeedList
+	97,  // 94: ebb.v1.Response.clocks:type_name -> ebb.v1.Clocks
+	98,  // 95: ebb.v1.Response.clock_reading:type_name -> ebb.v1.ClockReading
+	99,  // 96: ebb.v1.Response.backup_jobs:type_name -> ebb.v1.BackupJobs
+	100, // 97: ebb.v1.Response.backup_file:type_name -> ebb.v1.BackupFile
+	101, // 98: ebb.v1.Response.backup_inspection:type_name -> ebb.v1.BackupInspection
+	102, // 99: ebb.v1.Response.restore_progress:type_name -> ebb.v1.RestoreProgress
+	5,   // 100: ebb.v1.WideResult.parts:type_name -> ebb.v1.WideResult.Part
+	75,  // 101: ebb.v1.WideResult.sum:type_name -> ebb.v1.PageResult
+	103, // 102: ebb.v1.WideResult.Part.bounds:type_name -> ebb.v1.Span
+	2,   // 103: ebb.v1.WideResult.Part.response:type_name -> ebb.v1.Response
+	104, // [104:104] is the sub-list for method output_type
+	104, // [104:104] is the sub-list for method input_type
+	104, // [104:104] is the sub-list for extension type_name
+	104, // [104:104] is the sub-list for extension extendee
+	0,   // [0:104] is the sub-list for field type_name
 }
 
 func init() { file_service_proto_init() }
@@ -2547,6 +2566,7 @@ func file_service_proto_init() {
 	file_epochs_proto_init()
 	file_feeds_proto_init()
 	file_freeze_proto_init()
+	file_maintenance_proto_init()
 	file_repair_proto_init()
 	file_replication_proto_init()
 	file_restart_proto_init()
@@ -2580,6 +2600,7 @@ func file_service_proto_init() {
 		(*Request_DropPin)(nil),
 		(*Request_GetPolicy)(nil),
 		(*Request_SetNode)(nil),
+		(*Request_Maintain)(nil),
 		(*Request_GetStatus)(nil),
 		(*Request_GetNodeStatus)(nil),
 		(*Request_ListRanges)(nil),

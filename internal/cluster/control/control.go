@@ -86,7 +86,7 @@ func (c *Controller) Handle(ctx context.Context, req *pb.Request) (*pb.Response,
 		states := l.ranges(ctx, records, req.GetListRanges().Span, req.GetListRanges().Limit)
 		return &pb.Response{Result: &pb.Response_Ranges{Ranges: &pb.RangeList{Ranges: states}}}, nil
 	case req.GetGetStatus() != nil:
-		status, err := l.status(ctx, records)
+		status, err := l.status(ctx, records, req.GetGetStatus().Zone)
 		return &pb.Response{Result: &pb.Response_Status{Status: status}}, err
 	case req.GetReplaceKeepers() != nil:
 		return &pb.Response{}, l.Steward.Replace(ctx, req.GetReplaceKeepers().Off)

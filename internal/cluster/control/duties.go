@@ -118,7 +118,7 @@ func (l *leader) tick(ctx context.Context, elapsed time.Duration) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(l.Meta.ExpirePins(ctx, records), l.raiseVersion(ctx, records), l.noteMended(ctx, records), l.keyUsers(ctx, records))
+	return errors.Join(l.Meta.ExpirePins(ctx, records), l.raiseVersion(ctx, records), l.noteMended(ctx, records), l.keyUsers(ctx, records), l.endRebuilds(ctx, records))
 }
 
 func (l *leader) keyUsers(ctx context.Context, records *meta.Snapshot) error {
@@ -189,11 +189,12 @@ func (l *leader) layout(records *meta.Snapshot) (nodes []placement.Node, ranges 
 	metaRoute := l.route()
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	now, grace := l.Runtime.Mono(), micros(records.Policy.Settings.RepairAfter)
+	now := l.Runtime.Mono()
+	absent := l.picture.absences(now, l.Clock.Now(), records.Nodes, records.Policy)
 	for _, n := range records.Nodes {
 		h := l.picture.heardFrom(now, n.Id)
 		node := placement.Node{Node: n, Live: l.picture.live(now, n)}
-		node.Dead = !node.Live && (n.Gone() || now-h.at > grace)
+		node.Dead = !node.Live && (n.Gone() || absent.graceLeft(n) == 0)
 		node.Barred = !records.Epoch.Admits(n.Id)
 		node.Short = h.status.GetStore().GetShortOfRoom() || node.Barred
 		node.Full, node.Ailing = h.status.GetStore().Has(pb.Problem_DISK_FULL), h.status.GetStore().Has(pb.Problem_NODE_SLOW)

@@ -50,12 +50,14 @@ type leader struct {
 	orders map[uint32][]*pb.Order // waiting for each node's next report
 	stuck  []*pb.Problem
 	spread spread
+	// rebuildSeen is when this leader first saw each request to rebuild a node.
+	rebuildSeen map[uint32]time.Duration
 }
 
 func newLeader(ctx context.Context, cfg Config, term uint64) *leader {
 	l := &leader{
 		Config: cfg, term: term, began: cfg.Runtime.Mono(), replan: cfg.Runtime.NewSignal(), counters: sched.NewMutex(cfg.Runtime),
-		planner: placement.NewPlanner(), picture: newPicture(), orders: map[uint32][]*pb.Order{},
+		planner: placement.NewPlanner(), picture: newPicture(), orders: map[uint32][]*pb.Order{}, rebuildSeen: map[uint32]time.Duration{},
 		readError: pb.Errorf(pb.Code_UNAVAILABLE, "the meta range's new leader has not read its records yet"),
 	}
 	l.ctx, l.end = cfg.Runtime.WithCancel(ctx)

@@ -17,6 +17,8 @@ const maxListed = 4096
 type picture struct {
 	directory
 	nodes map[uint32]*heard
+	// zoneDownAt is when each zone was last seen to be down.
+	zoneDownAt map[string]time.Duration
 }
 
 type heard struct {
@@ -27,7 +29,7 @@ type heard struct {
 
 // newPicture returns a picture in which no node has reported.
 func newPicture() *picture {
-	return &picture{directory: newDirectory(), nodes: map[uint32]*heard{}}
+	return &picture{directory: newDirectory(), nodes: map[uint32]*heard{}, zoneDownAt: map[string]time.Duration{}}
 }
 
 // take enters a report, and reports whether any route changed.

@@ -17,7 +17,7 @@ import (
 // changePatience is how long a status waits for ranges that are changing their leaders or members.
 const changePatience = 500 * time.Millisecond
 
-func (l *leader) status(ctx context.Context, records *meta.Snapshot) (*pb.Status, error) {
+func (l *leader) status(ctx context.Context, records *meta.Snapshot, zone string) (*pb.Status, error) {
 	l.await(ctx, roundTimeout, func() bool {
 		l.mu.Lock()
 		defer l.mu.Unlock()
@@ -29,7 +29,7 @@ func (l *leader) status(ctx context.Context, records *meta.Snapshot) (*pb.Status
 	}
 	var d *diagnosis
 	look := func() (over bool) {
-		d, err = l.diagnose(ctx, records, found)
+		d, err = l.diagnose(ctx, records, zone, found)
 		return err != nil || !d.changing || d.nodeInDoubt
 	}
 	if l.await(ctx, changePatience, look); err == nil && !slices.ContainsFunc(d.status.Problems, func(p *pb.Problem) bool { return !p.Kind.Harmless() }) {
@@ -42,7 +42,7 @@ func (l *leader) status(ctx context.Context, records *meta.Snapshot) (*pb.Status
 	return d.status, nil
 }
 
-func (l *leader) diagnose(ctx context.Context, records *meta.Snapshot, found []*pb.Problem) (*diagnosis, error) {
+func (l *leader) diagnose(ctx context.Context, records *meta.Snapshot, zone string, found []*pb.Problem) (*diagnosis, error) {
 	failures := l.askForReports(ctx, l.likelyLive(records), false)
 	behind, err := l.MetaBehind()
 	if err != nil {
@@ -53,6 +53,6 @@ func (l *leader) diagnose(ctx context.Context, records *meta.Snapshot, found []*
 	defer l.mu.Unlock()
 	return l.picture.diagnose(l.Runtime.Mono(), Facts{
 		Now: l.Clock.Now(), Nodes: l.records.Nodes, Policy: l.records.Policy, Meta: route, Epoch: l.epoch(),
-		Problems: slices.Concat(l.stuck, found), failures: failures, metaBehind: behind,
+		Problems: slices.Concat(l.stuck, found), failures: failures, metaBehind: behind, zone: zone,
 	}), nil
 }

@@ -30,6 +30,8 @@ type Facts struct {
 	Policy *pb.Policy
 	Meta   *pb.Route
 	Epoch  *pb.Epoch
+	// zone is that of a GetStatus.
+	zone string
 	// metaDown says that the other facts are the last ones known.
 	metaDown bool
 	// metaBehind is RangeState.Behind of the meta range.
@@ -46,6 +48,7 @@ func (p *picture) diagnose(now time.Duration, f Facts) *diagnosis {
 		status: &pb.Status{Policy: f.Policy, Now: f.Now, Epoch: f.Epoch},
 		live:   map[uint32]bool{}, wanted: min(meta.Replicas, members),
 		counts: map[pb.Problem_Kind]int{}, told: map[subject]bool{}, reasons: map[uint64]string{},
+		absences: p.absences(now, f.Now, f.Nodes, f.Policy), stopping: nodesIn(f.zone, f.Nodes),
 	}
 	if f.Policy.IsRead() {
 		d.status.Earliest = meta.Earliest(f.Policy, f.Now)
@@ -65,6 +68,7 @@ func (p *picture) diagnose(now time.Duration, f Facts) *diagnosis {
 	}
 	d.nodeInDoubt = len(d.status.Problems) > 0
 	d.metaRange(f)
+	d.rangeNeedsZone(f.Meta.GetRange())
 	d.timekeepers(f)
 	d.superseded(f.Meta.GetRange())
 	zones := newZoneTally(f.Nodes)
@@ -74,6 +78,7 @@ func (p *picture) diagnose(now time.Duration, f Facts) *diagnosis {
 			return true
 		}
 		d.userRange(state, settled)
+		d.rangeNeedsZone(state.Route.Range)
 		d.superseded(state.Route.Range)
 		zones.count(state.Route.Range)
 		return true
@@ -99,6 +104,8 @@ type diagnosis struct {
 	status     *pb.Status
 	live       map[uint32]bool
 	successors map[uint32]uint32
+	absences   absences
+	stopping   stopping
 	wanted     int // live voters that a range should have
 	counts     map[pb.Problem_Kind]int
 	told       map[subject]bool
@@ -130,7 +137,7 @@ func (d *diagnosis) add(p *pb.Problem) {
 	if p.Range == 0 {
 		about.node = p.Node
 	}
-	if d.told[about] && (p.Range != 0 || p.Node != 0) {
+	if d.told[about] && (p.Range != 0 || p.Node != 0) || d.stopping.hides(p) {
 		return
 	}
 	d.told[about] = true
@@ -166,7 +173,6 @@ func (d *diagnosis) node(n *pb.Node, last *pb.NodeStatus, silent time.Duration, 
 	s.Starting, s.Stopping, s.Versions = last.GetStarting(), last.GetStopping(), last.GetVersions()
 	s.Keeper = last.GetKeeper()
 	d.certificate(n, last.GetCertExpires(), f.Now)
-	grace := micros(f.Policy.GetSettings().GetRepairAfter())
 	switch _, failed := f.failures[n.Id]; {
 	case s.Live && failed:
 		d.addf(pb.Problem_NODE_DOWN, 0, n.Id, "node %d (%s) is slow to answer", n.Id, n.Address)
@@ -186,12 +192,8 @@ func (d *diagnosis) node(n *pb.Node, last *pb.NodeStatus, silent time.Duration, 
 	case d.successors[n.Id] != 0: // see superseded
 	case f.metaDown:
 		d.addf(pb.Problem_NODE_DOWN, 0, n.Id, "node %d (%s) does not answer", n.Id, n.Address)
-	case silent < grace:
-		d.addf(pb.Problem_NODE_DOWN, 0, n.Id, "node %d (%s) is down; its replicas will be rebuilt elsewhere in %v",
-			n.Id, n.Address, (grace - silent).Round(time.Second))
 	default:
-		d.addf(pb.Problem_NODE_DOWN, 0, n.Id, "node %d (%s) has been down for at least %v; its replicas are rebuilt wherever there is a node for them",
-			n.Id, n.Address, silent.Round(time.Second))
+		d.absent(n, silent)
 	}
 }
 
@@ -223,8 +225,8 @@ func (d *diagnosis) voters(rg *pb.Range) (up int, down []uint32) {
 
 // short reports whether a range has too few voters, or a member that is down. If a learner was a voter, the followers may still count on it.
 func (d *diagnosis) short(rg *pb.Range) bool {
-	up, _ := d.voters(rg)
-	return up < d.wanted || slices.ContainsFunc(rg.GetMembers(), func(m *pb.Member) bool { return !d.live[m.Node] })
+	up, down := d.voters(rg)
+	return up+len(down) < d.wanted || slices.ContainsFunc(rg.GetMembers(), func(m *pb.Member) bool { return !d.live[m.Node] && !d.stopping[m.Node] })
 }
 
 func (d *diagnosis) metaRange(f Facts) {
@@ -235,7 +237,7 @@ func (d *diagnosis) metaRange(f Facts) {
 			"ranges that have a majority serve, but rewinds, pins, settings, joins, repair and collection wait", why, up, up+len(down))
 	} else if rg := f.Meta.GetRange(); d.short(rg) {
 		d.addf(pb.Problem_UNDER_REPLICATED, pb.MetaRange, 0, "the meta range has %d of %d replicas up", up, max(d.wanted, len(rg.GetMembers())))
-	} else if len(f.metaBehind) > 0 {
+	} else if len(d.stopping.others(f.metaBehind)) > 0 {
 		d.inChange(pb.MetaRange, "the meta range has yet to catch up on %s", text.Nodes(f.metaBehind))
 	}
 }
@@ -270,7 +272,7 @@ func (d *diagnosis) userRange(state *pb.RangeState, settled bool) {
 		d.addf(pb.Problem_UNDER_REPLICATED, rg.Id, 0, "range %d has %d of %d replicas up", rg.Id, up, max(d.wanted, len(rg.Members)))
 	case !settled:
 		d.inChange(rg.Id, "range %d is splitting or changing its leader", rg.Id)
-	case len(state.Behind) > 0:
+	case len(d.stopping.others(state.Behind)) > 0:
 		d.status.UnderReplicated++
 		d.inChange(rg.Id, "range %d has yet to catch up on %s", rg.Id, text.Nodes(state.Behind))
 	}

@@ -54,6 +54,7 @@ func (d *diagnosis) timekeepers(f Facts) {
 	if !e.Open() {
 		e = e.Before()
 	}
+	d.timekeepersNeedZone(e)
 	down := slices.DeleteFunc(e.KeeperIDs(), func(id uint32) bool { return d.live[id] })
 	restarted := slices.ContainsFunc(d.status.Nodes, func(s *pb.NodeStatus) bool {
 		return s.Live && e.Keeper(s.Node.Id).Restarted(s.Keeper)
@@ -63,7 +64,7 @@ func (d *diagnosis) timekeepers(f Facts) {
 	case up < needed:
 		d.addf(pb.Problem_TIMEKEEPERS_UNAVAILABLE, 0, 0, "%d of %d timekeepers are up and %d are needed, so no write can be made; start %s, or see `ebb timekeepers replace --help`",
 			up, len(e.Keepers), needed, text.Nodes(down))
-	case len(down) > 0:
+	case len(d.stopping.others(down)) > 0:
 		d.addf(pb.Problem_UNDER_REPLICATED, 0, 0, "%d of %d timekeepers are up", up, len(e.Keepers))
 	}
 }

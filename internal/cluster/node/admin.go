@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"slices"
 
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/sched"
@@ -11,8 +12,8 @@ import (
 
 // The requests that read or change the cluster's records.
 func init() {
-	serveInTask[pb.Request_GetStatus](func(m *member, ctx context.Context, _ *pb.Request) (*pb.Response, error) {
-		return m.clusterStatus(ctx)
+	serveInTask[pb.Request_GetStatus](func(m *member, ctx context.Context, req *pb.Request) (*pb.Response, error) {
+		return m.clusterStatus(ctx, req.GetGetStatus().GetZone())
 	})
 	serveInTask[pb.Request_ListRanges](func(m *member, ctx context.Context, req *pb.Request) (*pb.Response, error) {
 		return m.listRanges(ctx, req.GetListRanges())
@@ -62,8 +63,11 @@ func (m *member) announce(ctx context.Context, how *pb.Control_Publish) error {
 	return err
 }
 
-func (m *member) clusterStatus(ctx context.Context) (*pb.Response, error) {
-	if resp, err := m.askMeta(ctx, metaPatience, &pb.Request{Op: &pb.Request_GetStatus{GetStatus: &pb.GetStatus{}}}); err == nil {
+func (m *member) clusterStatus(ctx context.Context, zone string) (*pb.Response, error) {
+	if zone != "" && !slices.ContainsFunc(m.known.Load().Nodes, func(n *pb.Node) bool { return n.Zone == zone && !n.Gone() }) {
+		return nil, pb.Errorf(pb.Code_NOT_FOUND, "no node is in the zone %q", zone)
+	}
+	if resp, err := m.askMeta(ctx, metaPatience, &pb.Request{Op: &pb.Request_GetStatus{GetStatus: &pb.GetStatus{Zone: zone}}}); err == nil {
 		return &pb.Response{Result: resp.Result}, nil
 	}
 	known := m.known.Load()
