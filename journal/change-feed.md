@@ -17,7 +17,7 @@ would have to be read anyway. So would each write's previous value.
 if its pages cover every key. Catching up and following are one piece of code, and nodes keep nothing. It costs half an interval of lag, and a seek for each change.
 The index of changes finds the keys, one request covers all of a node's ranges, and a range with no write since A answers without opening a reader.
 
-Polling met the targets for rate and lag at its first measurement, so there was no reason to build the other. [Performance](../docs/performance.md#change-feeds) has the figures.
+Polling met the targets for rate and lag at its first measurement, and [missed the one for cost](#what-it-costs-writes). [Performance](../docs/performance.md#change-feeds) has the figures.
 
 `Replica.Closed` looks like a watermark and is not one: it counts time that no follower has confirmed, and a lock may still commit below it. The end of a read that succeeded has neither fault.
 
@@ -39,11 +39,31 @@ start, which is quadratic for a consumer that resumes after every page.
 
 A commit is divided into events by the size of its writes alone, and never where a window or a page ended. So every resumption gives the same events.
 
+## What it costs writes
+
+The guess was that a feed which adds nothing to the write path would cost writes under 5%. That holds only for the median at moderate load. These are the changes within each of three runs, at 20,000 writes a second on three nodes of two cores:
+
+| A poll every | p50 | p99 | The nodes' CPU |
+|---|---|---|---|
+| 100 ms | 0%, +3%, +4% | +38%, +54%, +66% | -6%, +9%, +7% |
+| 25 ms | +1%, +3%, +5% | -7%, +22%, +25% | 0%, +15%, +14% |
+
+At 50,000 a second and 100 ms, the p50 rose by 30%, 7% and 29%. Two earlier runs with longer steps showed +1% and -7% there, so that figure is noisy.
+
+In a profile, about 70% of the reader's time is the one seek for each changed key, through every level of Pebble. The previous value needs that seek, so pushing would pay it too, unless the leader had the value cached.
+
+The tail seems to come from bursts. A poll starts up to eight pages on a node at once, and a page pays nothing to the budget until its first step. A shorter interval fits that: it more than halves the rise in p99, but doubles the CPU,
+and an idle range costs about 6 µs for each poll (0.18 cores for 3,000 ranges, in one run). So the default stays at 100 ms, and `--interval` offers the other.
+
+Two things have not been tried. A node could run one poll's pages one at a time, which should leave a core to the loop. And a feed without previous values could be answered from a buffer of recent writes, with no seek.
+
+The rates of catching up are from two runs over 2 million changes. A third run was cut off by its time limit before it had printed anything.
+
 ## Sharing a feed
 
 Giving each consumer a span of keys needs split points, and follows skew badly. Dealing out windows in turn makes a consumer that is a day behind read each slice of its own apart.
 A hash of the timestamp, or of the key, is tested in the index before any seek. So four consumers do no more seeks than one, and windows stay free to grow.
-With the hash of the timestamp, a rewind goes to one consumer, so four read it no faster than one does.
+With the hash of the timestamp, a rewind goes to one consumer, so the others do not share its work.
 
 ## Named feeds
 

@@ -38,4 +38,4 @@ Those past it go on counting without keeping anything, so one pass still cancels
 
 ## Result
 
-At 1,000 writes a second an event reached etcd's Go client 15 ms after its timestamp at p50, and 29 ms at p99, on a crowded machine. etcd pushes, and is quicker. A poll every 20 ms was chosen as a bound on what an idle watcher costs; no other interval was tried.
+At 1,000 writes a second an event reached etcd's Go client 16 ms after its timestamp at p50, and 44 ms at p99. etcd pushes, so it should be quicker; it was not measured. A poll every 20 ms was chosen as a bound on what an idle watcher costs; no other interval was tried.
