@@ -1,0 +1,55 @@
+# Filters and sums on the nodes
+
+## The problem
+
+Summing a million invoices by tenant moved 383 MB of JSON to the client, and took 20 s with `jq`. Support could not ask for the invoices with a total of 0 at all.
+The target was five times quicker than a client that scans and sums, in a thousandth of the bytes, with small writes' p99 within twice the calm's.
+
+## Exact numbers in CEL
+
+CEL has `int`, `uint` and `double`, does not mix them in arithmetic, and reads JSON numbers as doubles. Money must never pass through one.
+
+| Option | Result |
+|---|---|
+| Doubles in expressions, and decimals only in sums | `value.tax + 0.2 == 0.3` is false, and 9007199254740993 equals its neighbour. Not built. |
+| A decimal type that users ask for | The plain expression would be the wrong one. Not built. |
+| One new type for every number | Indexes, `size` and the string functions all want CEL's `int`. Not built. |
+| **`int` if whole and small enough, and otherwise a decimal in the place of `double`** | Each number has one form, so CEL's equality, `in` and indexing are right unchanged. Only nine operators are replaced. |
+
+Two details took thought. The parser has rounded a literal before anyone sees it, so its digits are read again from the source. And the checker refuses `1 + 0.5`, so it checks a copy of the tree in which every number is an integer.
+One form for each number drops trailing zeros: 10.50 + 10.50 is `21`. In return a minimum does not depend on which of `10.0` and `10.00` a range met first.
+
+## Bounding the cost
+
+CEL's cost limit charges after each call, so one regular expression over a 4 MB value runs to its end. An earlier trial also found that it added 0.3 µs to every row.
+Instead the tree is rewritten so that loops, and arguments whose size matters, are charged beforehand. A comparison with a literal gets no meter at all. The same meter yields to traffic and ends a page.
+The allowance follows the row's size. A fixed one large enough for a 4 MB value would let a silly expression spend it on each of a million small rows.
+
+My first rewrite also wrapped the call with which `map` grows its result. cel-go recognizes that call by its shape, and otherwise builds a chain of concatenations. One loop over 50,000 items then took 42 s, none of it charged. It showed only as a slow test.
+
+## Reading JSON
+
+For an invoice of 296 bytes, on a crowded machine:
+
+| | µs |
+|---|---|
+| `jsontext`, member by member (commit `4c9654b7`) | about 1.2 |
+| `jsontext`, only validating | 0.47 |
+| `gjson`: validating, and then three fields | 0.34 + 0.28 |
+| `fastjson` | 0.57 |
+| **A scanner that validates and splits the top level in one pass** | about 0.5 |
+| A whole row with a filter, a sum and a group: before and after that change alone | 1.73–2.07, and 1.16–1.37 |
+
+The two libraries are about as quick as the scanner. But a filter must judge a value as the services' own parsers do, and I would have had to check each library's idea of validity, of repeated names and of depth. The scanner is 160 lines, and is fuzzed against `encoding/json`.
+A path such as `value.total` skips the interpreter. What remains is a floor of about 0.35 µs for the walk and 0.5 for the scan, against 1.6 in all. The rest is CEL's attribute lookup and six small allocations.
+
+## Results
+
+`BenchmarkSum`, with three nodes and the client on eight idle cores, at `c5f2c71c`, in three runs:
+
+| A million invoices in 12 ranges, a third of them summed into 50 groups | Seconds | Bytes on the network |
+|---|---|---|
+| A client scans, and decodes three fields with `encoding/json` on one goroutine | 3.65–4.29 | 290 MB |
+| The nodes sum | 0.28–0.40 | 45–70 KB |
+
+A client that decoded on all eight cores would close much of the gap in time, and none of that in bytes. On a crowded machine, 100,001 groups among 10 million rows were refused in 0.17 s.
