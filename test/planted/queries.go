@@ -11,7 +11,9 @@ func init() {
 		one("a diff is judged with its sides swapped", "storage/query/diff.go", "was.Value, was.Exists, value, is.Exists", "value, is.Exists, was.Value, was.Exists"),
 
 		one("a stretch of transactions ends inside one", "base/rows/oldest.go", " || o.Writes[n].Version.At == o.UpTo", ""),
-		one("a listing overlooks that a range cut its stretch short", "cluster/repair.readStretch", "page.FirstWrite != 0", "false"),
+		fault{name: "query: a listing overlooks that a range cut its stretch short", scenario: "TestTransactionsAreListedFromABusyKey", edits: []edit{
+			{"cluster/repair.readStretch", "page.FirstWrite != 0", "false"},
+		}},
 		one("a listing takes every write to be in force", "storage/query.writesIn", "!q.IdsOnly && ", "false && "),
 
 		one("a marker has no ids", "storage/chain.WithIDs", "len(piece.Chosen) > 0", "false && $0"),

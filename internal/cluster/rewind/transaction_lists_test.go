@@ -71,7 +71,7 @@ func TestUnusedListsOfTransactionsGiveWayAndExpire(t *testing.T) {
 		c.check(put(999) == nil, "idle lists kept their places")
 		wantKept(1 + maxUnusedLists)
 
-		c.main.Sleep(listLife + listSweepEvery)
+		jobs.cfg.Clock.Forward(c.now() + 2*listLife.Microseconds())
 		policy := &pb.Policy{Horizon: c.now(), Pins: []*pb.Pin{{At: c.epoch}}}
 		jobs.cfg.Policy = func() *pb.Policy { return policy }
 		c.main.Sleep(listSweepEvery)

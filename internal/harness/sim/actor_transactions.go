@@ -24,19 +24,23 @@ func init() {
 
 // transactions lists some recent ones, for the record. It returns nil if that fails.
 func (a *actor) transactions(spans []check.Span) (*check.Read, []client.Transaction) {
-	ctx, cancel := a.context()
-	defer cancel()
 	at := pick(a.world, a.timestamp(), recent(a.world, a.commits))
 	r := &check.Read{Query: check.Transactions, Spans: spans, Since: at - a.world.Between(time.Microsecond, time.Second).Microseconds(), AsOf: at, Filter: a.filter()}
+	return r, a.listTransactions(r)
+}
+
+func (a *actor) listTransactions(r *check.Read) []client.Transaction {
+	ctx, cancel := a.context()
+	defer cancel()
 	a.beginRead(r)
-	listing := a.client.Transactions(ctx, spansOf(spans), queryOf(r))
+	listing := a.client.Transactions(ctx, spansOf(r.Spans), queryOf(r))
 	all, err := listing.Collect()
 	r.At = int64(listing.At())
 	for _, t := range all {
 		r.Report.Txns = append(r.Report.Txns, a.asker().Report(t))
 	}
 	a.finishRead(r, err)
-	return r, all
+	return all
 }
 
 func queryOf(r *check.Read) client.TransactionQuery {
