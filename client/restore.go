@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/ebbkv/ebb/internal/base/hlc"
 	"github.com/ebbkv/ebb/internal/base/kinds"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/sched"
@@ -43,6 +44,7 @@ type Restored struct {
 //
 // The client's timeout bounds each request and not the wait. If ctx ends the restore goes on, and the same call follows it again.
 // If a file is missing or damaged, the error is ErrConflict and names it, and the nodes stay empty.
+// It is ErrConflict too if they have a cluster. If that was restored, the result says to when.
 func (c *Client) Restore(ctx context.Context, url string, opts RestoreOptions) (Restored, error) {
 	if len(opts.Addresses) == 0 {
 		opts.Addresses = c.endpoints
@@ -61,6 +63,8 @@ func (c *Client) Restore(ctx context.Context, url string, opts RestoreOptions) (
 			Timestamp(p.GetAt()), Timestamp(p.GetFrom()), Timestamp(p.GetUsersAt()), int(p.GetReplicas()), int(p.GetReplicasDone()), p.GetBytes(), p.GetTrouble(),
 		}
 		switch {
+		case p.GetDone() && p.Earlier:
+			return restored, errorf(ErrConflict, "the cluster is already initialized, so nothing was changed: an earlier restore has finished, with the data as of %s", hlc.Format(p.At))
 		case p.GetDone():
 			return restored, nil
 		case outOfTouch(err) || err != nil && ctx.Err() != nil:

@@ -51,7 +51,7 @@ func TestBackupAndRestore(t *testing.T) {
 	latest.exits(1, "ebb init --restore $ROOT/b --at %s", s.now()).says("holds the moment", "the latest hold")
 	latest.exits(1, "ebb init --restore $ROOT/b --at -2d").says("holds the moment")
 	latest.run("ebb init --restore $ROOT/b").says("ready, with 4 nodes", "ebb pin release restored")
-	latest.exits(1, "ebb init --restore $ROOT/b").says("already initialized")
+	latest.exits(1, "ebb init --restore $ROOT/b").says("already initialized", "an earlier restore has finished")
 	for _, line := range []string{"ebb history a --json", "ebb history x --json", "ebb scan --all --json --as-of " + damaged} {
 		latest.run("%s", line).prints(s.run("%s", line).stdout)
 	}

@@ -1487,7 +1487,9 @@ type RestoreProgress struct {
 	// Read from the destination, by all nodes together.
 	Bytes uint64 `protobuf:"varint,7,opt,name=bytes,proto3" json:"bytes,omitempty"`
 	// Why some node is waiting for the store.
-	Trouble       string `protobuf:"bytes,8,opt,name=trouble,proto3" json:"trouble,omitempty"`
+	Trouble string `protobuf:"bytes,8,opt,name=trouble,proto3" json:"trouble,omitempty"`
+	// The cluster had already been restored, by another call, and this describes that restore.
+	Earlier       bool `protobuf:"varint,9,opt,name=earlier,proto3" json:"earlier,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1576,6 +1578,13 @@ func (x *RestoreProgress) GetTrouble() string {
 		return x.Trouble
 	}
 	return ""
+}
+
+func (x *RestoreProgress) GetEarlier() bool {
+	if x != nil {
+		return x.Earlier
+	}
+	return false
 }
 
 // RestoreSource tells a founder what to fill its replicas with.
@@ -1873,7 +1882,7 @@ const file_backup_proto_rawDesc = "" +
 	"\x04init\x18\x01 \x01(\v2\f.ebb.v1.InitR\x04init\x12\x10\n" +
 	"\x03url\x18\x02 \x01(\tR\x03url\x12\x0e\n" +
 	"\x02at\x18\x03 \x01(\x03R\x02at\x12\x17\n" +
-	"\aby_date\x18\x04 \x01(\bR\x06byDate\"\xd5\x01\n" +
+	"\aby_date\x18\x04 \x01(\bR\x06byDate\"\xef\x01\n" +
 	"\x0fRestoreProgress\x12\x12\n" +
 	"\x04done\x18\x01 \x01(\bR\x04done\x12\x0e\n" +
 	"\x02at\x18\x02 \x01(\x03R\x02at\x12\x12\n" +
@@ -1882,7 +1891,8 @@ const file_backup_proto_rawDesc = "" +
 	"\breplicas\x18\x05 \x01(\x04R\breplicas\x12#\n" +
 	"\rreplicas_done\x18\x06 \x01(\x04R\freplicasDone\x12\x14\n" +
 	"\x05bytes\x18\a \x01(\x04R\x05bytes\x12\x18\n" +
-	"\atrouble\x18\b \x01(\tR\atrouble\"\xad\x01\n" +
+	"\atrouble\x18\b \x01(\tR\atrouble\x12\x18\n" +
+	"\aearlier\x18\t \x01(\bR\aearlier\"\xad\x01\n" +
 	"\rRestoreSource\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12 \n" +
 	"\x02id\x18\x02 \x01(\v2\x10.ebb.v1.BackupIDR\x02id\x12\x0e\n" +

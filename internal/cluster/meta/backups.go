@@ -92,6 +92,8 @@ type Inheritance struct {
 	From, Began int64
 	Doubts      []*pb.Doubt
 	Records     []*pb.MetaRecord
+	// Restore is kept for whoever asks for it again.
+	Restore *pb.RestoreProgress
 }
 
 // InheritSettings returns a backup's settings, changed by those of wanted that are not zero.
@@ -161,12 +163,29 @@ func (h Inheritance) storeWindow(tx *Tx) error {
 	}
 	tx.putRestoredPin(pin)
 	tx.putInt(beganKey, h.Began)
+	tx.PutMessage(restoreKey, h.Restore)
 	tx.PutMessage(doubtsKey, &pb.Doubts{Spans: h.Doubts})
 	return err
 }
 
 // beganKey holds when the history of a restored cluster began. Any other began when it was seeded.
 const beganKey = clusterPrefix + "began"
+
+const restoreKey = clusterPrefix + "restore"
+
+// Restore describes the restore that founded the cluster. It returns nil if none has, or it has not finished.
+func (db *DB) Restore(ctx context.Context) (*pb.RestoreProgress, error) {
+	tx := db.begin(ctx)
+	seeded, err := tx.Peek(seededByKey)
+	if err != nil || seeded.At == 0 {
+		return nil, err
+	}
+	e, err := tx.Peek(restoreKey)
+	if err != nil || e.At == 0 {
+		return nil, err
+	}
+	return Decode[pb.RestoreProgress](e)
+}
 
 func (tx *Tx) restored() (bool, error) {
 	began, err := tx.Peek(beganKey)

@@ -114,7 +114,15 @@ func (n *Node) leadRestore(r *restore, call uint64) error {
 	n.cfg.Logger.Info("restoring a cluster", "from", r.asked.Url, "at", r.plan.Source.At)
 	init := r.asked.Init.CloneVT()
 	init.Call, init.SplitKeys, init.Settings = call, append(init.SplitKeys, r.plan.SplitKeys...), meta.InheritSettings(init.Settings, r.plan.Settings)
-	return n.foundCluster(ctx, init, r)
+	err = n.foundCluster(ctx, init, r)
+	// Someone whose command was interrupted, and who repeats it after the end, must learn that the restore succeeded.
+	if m, _ := n.active(); m != nil && pb.Is(err, pb.Code_CONFLICT) {
+		if earlier, _ := m.records.Restore(ctx); earlier != nil { // otherwise the refusal stands as it is
+			earlier.Earlier, err = true, nil
+			r.progress.Store(earlier)
+		}
+	}
+	return err
 }
 
 // report adds up what the founders have said.
@@ -143,6 +151,7 @@ func (r *restore) inheritRecords(ctx context.Context, records *meta.DB) error {
 	if r == nil {
 		return nil
 	}
+	r.plan.Inheritance.Restore = r.progress.Load()
 	return records.Inherit(ctx, r.plan.Inheritance)
 }
 

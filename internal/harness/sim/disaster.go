@@ -176,7 +176,9 @@ func (c *cluster) restore(old *cluster, at client.Timestamp, faulty bool) {
 	}
 	var restored client.Restored
 	c.within(2*patience, "the restore", func() (err error) {
-		restored, err = c.admin.client.Restore(context.Background(), backupURL, client.RestoreOptions{At: at})
+		if restored, err = c.admin.client.Restore(context.Background(), backupURL, client.RestoreOptions{At: at}); restored.At != 0 {
+			return nil // perhaps by an earlier try, whose answer was lost
+		}
 		return err
 	})
 	harm.Wait()

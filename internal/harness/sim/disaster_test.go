@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/ebbkv/ebb/client"
 	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/harness/eager"
 	"github.com/ebbkv/ebb/internal/harness/sim/check"
 )
 
@@ -250,5 +252,47 @@ func TestRestoredReceiptDoesNotVouchForForgottenHistory(t *testing.T) {
 		c.driver.Sleep(5 * time.Second)
 		c.backUp()
 		c.inRestored(0, func(*cluster) {}) // which resends it
+	})
+}
+
+func TestBackupRefusesAStoreThatIsNotShared(t *testing.T) {
+	playDisaster(t, time.Second, func(c *cluster) {
+		c.ambush = func(_, _ string, message any) {
+			if req, _ := message.(*pb.Request); req.GetWriteBackup() != nil {
+				c.vault = new(vault)
+			}
+		}
+		_, err := c.admin.client.StartBackups(context.Background(), backupURL, client.BackupSchedule{})
+		if c.ambush = nil; err == nil || !strings.Contains(err.Error(), "must share") {
+			c.fail("scenario", "starting backups ended in %v", err)
+		}
+	})
+}
+
+func TestBackupGoesOnFromItsCoordinatorsLastCheckpoint(t *testing.T) {
+	playDisaster(t, 10*time.Second, func(c *cluster) {
+		for _, key := range keySpace { // each makes a file
+			c.admin.putBytes(key, 2<<10)
+		}
+		c.vault.latency = 700 * time.Millisecond
+		var first string
+		var again []check.Span
+		c.ambush = func(from, _ string, message any) {
+			req, _ := message.(*pb.Request)
+			if span := req.GetWriteBackup().GetSpan(); span != nil {
+				if first = cmp.Or(first, from); from != first {
+					again = append(again, check.Span{Start: string(span.Start), End: string(span.End)})
+				}
+			}
+		}
+		_, err := c.admin.client.StartBackups(context.Background(), backupURL, client.BackupSchedule{Every: time.Hour})
+		c.awaitBackups("a checkpoint", func(job client.BackupJob) bool { return job.Running != nil && job.Running.RangesDone > 0 })
+		c.crash(c.at(first))
+		c.awaitBackups("the backup", func(job client.BackupJob) bool { return job.Chain.To != 0 })
+		repeated := slices.DeleteFunc(slices.Clone(keySpace), func(key string) bool { return !eager.Covers(again, key) })
+		if c.ambush = nil; err != nil || len(repeated) > len(keySpace)/2 {
+			c.fail("scenario", "the next coordinator asked for %q: %v", repeated, err)
+		}
+		c.inRestored(0, func(*cluster) {})
 	})
 }

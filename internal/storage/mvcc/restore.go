@@ -21,7 +21,7 @@ type Restorer struct {
 	// Bytes estimates the range's size. LastWrite and Rewound are the latest timestamps of any change, and of any rewind.
 	Bytes              uint64
 	LastWrite, Rewound int64
-	// Deletions counts those that came after the sorted part, which have not been looked at for dead spans.
+	// Deletions counts those that have not been looked at for dead spans.
 	Deletions int
 
 	engine     *Engine
@@ -43,6 +43,9 @@ func (r *Restorer) AddVersion(v *pb.KeyVersion) error {
 	if r.LastWrite = max(r.LastWrite, v.At); v.RewoundTo != 0 {
 		r.Rewound = max(r.Rewound, v.At)
 	}
+	if !v.Exists {
+		r.Deletions++
+	}
 	r.key = appendSuffix(appendPrefix(r.key[:0], regionUser, v.Key), v.At)
 	r.value = append(stored.appendHeader(r.value[:0]), v.Value...)
 	if r.Bytes += uint64(len(r.key) + len(r.value)); r.sorted != nil {
@@ -55,9 +58,6 @@ func (r *Restorer) AddVersion(v *pb.KeyVersion) error {
 		} else if !errors.Is(err, pebble.ErrNotFound) {
 			return err
 		}
-	}
-	if !v.Exists {
-		r.Deletions++
 	}
 	r.batch.check(r.batch.batch.Set(r.key, r.value, nil))
 	return r.commitIfFull()
@@ -93,11 +93,16 @@ func (r *Restorer) commitIfFull() error {
 // EndCopy makes what has been added visible. It must follow each copy, and the first call ends the sorted part.
 func (r *Restorer) EndCopy() error {
 	in := r.sorted
-	if r.sorted = nil; in == nil || r.Bytes == 0 {
-		return r.batch.Commit()
+	switch r.sorted = nil; {
+	case in == nil:
+	case len(in.paths) > 0:
+		r.Deletions = 0
+		_, err := in.Commit(r.desc.Span)
+		return err
+	default: // Commit would flush the engine for each small range
+		r.batch.check(errors.Join(r.batch.batch.Apply(&in.small, nil), r.batch.batch.Apply(&in.receipts, nil)))
 	}
-	_, err := in.Commit(r.desc.Span)
-	return err
+	return r.batch.Commit()
 }
 
 // Close discards whatever EndCopy has not been called for.
