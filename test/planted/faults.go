@@ -91,7 +91,7 @@ var faults = []fault{
 
 	// Closed timestamps and reads.
 	{name: "closing past a prepared transaction", edits: []edit{
-		{"kv/replica.readAsOf", "r.lockBelow(q, at); l != nil", "r.lockBelow(q, at); l != nil && false"},
+		{"kv/replica.readAsOf", "r.locks.below(q, at); l != nil", "r.locks.below(q, at); l != nil && false"},
 	}},
 	{name: "closing past a write in flight", edits: []edit{
 		{"kv/replica.safeTime", "safe = min(safe, r.lead.inflight[0].command.Stamp-1)", ""},
@@ -106,13 +106,13 @@ var faults = []fault{
 		{"replication/closedts.Receive", "m.Full || m.Sequence != s.sequence+1", "m.Full"},
 	}},
 	{name: "a current read passes a prepared transaction", edits: []edit{
-		{"kv/replica.readCurrent", "r.lockBelow(q, math.MaxInt64); l != nil", "r.lockBelow(q, math.MinInt64); l != nil"},
+		{"kv/replica.readCurrent", "r.locks.below(q, math.MaxInt64); l != nil", "r.locks.below(q, math.MinInt64); l != nil"},
 	}},
 	{name: "a current read picks its timestamp before waiting", scenario: "TestCurrentReadSeesTheTransactionThatItWaitedFor", edits: []edit{
 		{"kv/replica.readCurrent", "return r.read(q, at, true)", "return r.read(q, min(at, q.age), q.age >= at)"},
 	}},
 	{name: "as of now passes a prepared transaction", scenario: "TestAsOfNowWaitsForAPreparedTransaction", edits: []edit{
-		{"kv/replica.probe", "r.lockBelow(q, q.age+1); l != nil", "r.lockBelow(q, 0); l != nil"},
+		{"kv/replica.probe", "r.locks.below(q, q.age+1); l != nil", "r.locks.below(q, 0); l != nil"},
 	}},
 	{name: "reading below the last applied stamp", script: true, edits: []edit{
 		{"kv/replica.safeTime", "return max(safe, r.applied.Stamp), true", "return safe, true"},
@@ -168,7 +168,7 @@ var faults = []fault{
 		{"kv/replica.commitsBy", "outcome.GetAt() > l.Stamp", "outcome.GetAt() > 0"},
 	}},
 	{name: "a split leaves locks with the left half", edits: []edit{
-		{"kv/replica.divide", "half.addLock(b, part)", "if half != right { half.addLock(b, part) }"},
+		{"kv/replica.split", "right.addPart(toRight, l.Lock)", ""},
 	}},
 
 	// Rewinds.
@@ -176,7 +176,7 @@ var faults = []fault{
 		{"cluster/rewind.fence", "lock := &pb.Lock{Id: id,", "if len(part) > 1 { part = part[1:] }\n$0"},
 	}},
 	{name: "a split leaves markers with the left half", edits: []edit{
-		{"kv/replica.divideRewinds", "keys.Clip(m.Spans, half.desc.Span); len(spans) > 0", "$0 && half != right"},
+		{"kv/replica.split", "right.addPart(toRight, m)", ""},
 	}},
 	{name: "a rewind leaves the cache as it was", edits: []edit{
 		{"kv/replica.commitFence", "r.lead.cacheEpoch = r.env.newEpoch()", ""},

@@ -10,10 +10,10 @@ func init() {
 			{coordinator, "case r.At >= r.commit:", "case r.At >= r.commit:\nr.commit = c.cfg.Clock.Stamp()\ncase false:"},
 		}},
 		{name: "fences: a hold that has lapsed is taken to stand", scenario: late, edits: []edit{
-			{replica, "r.held(p.Lock.Id, p.Spare.At) ||", "true ||"},
+			{replica, "r.lead.holds.held(p.Lock.Id, p.Spare.At, r.now()) ||", "true ||"},
 		}},
 		{name: "fences: a prepared transaction disturbs no range", script: true, edits: []edit{
-			{replica, "r.lockBelow(q, math.MaxInt64) == nil", "math.MaxInt64 > 0"},
+			{replica, "r.locks.below(q, math.MaxInt64) == nil", "math.MaxInt64 > 0"},
 		}},
 		{name: "fences: a write in flight disturbs no range", script: true, edits: []edit{
 			{replica, " && !r.changedInFlight(q)", ""},

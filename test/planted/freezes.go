@@ -6,10 +6,10 @@ func init() {
 			{"kv/replica.freeze", "r.mayStillCommit(asked)", "false"},
 		}},
 		{name: "a split leaves a freeze with the left half", edits: []edit{
-			{"kv/replica.divideFreezes", "len(part.Spans) > 0 {", "len(part.Spans) > 0 && half == halves[0] {"},
+			{"kv/replica.split", "right.addPart(toRight, f)", ""},
 		}},
 		{name: "a freeze is kept only in memory", edits: []edit{
-			{"kv/replica.addFreeze", "b.SetRecord(s.desc.Id, keyOfFreeze(f), encode(f))", ""},
+			{"kv/replica.add", "w.set(keyOfFreeze(f), f)", ""},
 		}},
 	}...)
 }

@@ -33,7 +33,7 @@ func init() {
 			{"kv/replica.seal", " && !gathered[i-1].bound", " && i > 0"},
 		}},
 		{name: "a split drops the members of a group's lock", edits: []edit{
-			{"kv/replica.divide", "range l.Members {", "range l.Members[:min(1, len(l.Members))] {"},
+			{"kv/replica.addPart", "range l.Members {", "range l.Members[:min(1, len(l.Members))] {"},
 		}},
 		{name: "a group's commit is taken for lost when it is interrupted", edits: []edit{
 			{"kv/txn.committed", "forSender(err); pb.Is(err, pb.Code_INTERRUPTED)", "$0 && false"},

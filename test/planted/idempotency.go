@@ -3,7 +3,7 @@ package main
 func init() {
 	faults = append(faults, []fault{
 		{name: "a copy does not wait for a lock that will leave its receipt", edits: []edit{
-			{"kv/replica.mayLeaveReceipt", "return slices.ContainsFunc(r.locks, holds)", "return false"},
+			{"kv/replica.mayLeaveReceipt", "return r.locks.contains(holds)", "return false"},
 		}},
 		{name: "a failed condition leaves no receipt", edits: []edit{
 			{"kv/replica.commitMember", " && t.Idempotency == nil", ""},

@@ -22,10 +22,10 @@ func init() {
 			{"storage/mvcc.Store", "return keys.Overlap(span, r.view.Span)", "return keys.Overlap(span, r.view.Span) && false"},
 		}},
 		{name: "pins: a split loses the pinned spans", scenario: scenario, takesPeers: true, edits: []edit{
-			{"kv/replica.divide", "right.setPinned(b, r.thresholds())", ""},
+			{"kv/replica.split", "right.set(toRight, *s)", ""},
 		}},
 		{name: "pins: a restart loses the pinned spans", scenario: scenario, takesPeers: true, edits: []edit{
-			{"kv/replica.decodeState", "s.pinned = p.Parts", ""},
+			{"kv/replica.load", "*s = p.Parts", ""},
 		}},
 		{name: "pins: a released pin's history stays", scenario: scenario, takesPeers: true, edits: []edit{
 			{"kv/replica.applyThresholds", "r.collectAgain(from)", "_ = from"},

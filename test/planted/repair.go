@@ -70,10 +70,10 @@ func init() {
 		inCluster("the rule holds only before the fence", "cluster/rewind/planning.go", "c.plan.Finish(ctx, fenced)", "nil"),
 		inCluster("the discards are not limited", "cluster/rewind/planning.go", "c.plan.Refusal(c.job.MaxDiscards)", "c.plan.Refusal(nil)"),
 		inCluster("a new attempt relies on the old one's pieces", "cluster/rewind/planning.go", "c.plan.Restart()", ""),
-		inCluster("a split leaves exceptions with the left half", "kv/replica/rewind.go", "if keys.Meet(s.Spans, []*pb.Span{half.desc.Span}) {", "if half != right {"),
+		inCluster("a split leaves exceptions with the left half", "kv/replica.split", "right.add(toRight, piece)", "s.add(toLeft, piece)"),
 		fault{name: "repair: a crash after a split forgets the last rewind", unit: "TestACrashJustAfterASplitLosesNoState", unitIn: "kv/replica", edits: []edit{
 			{"kv/replica.applySplit", "right.saveApplied(b)", "a.Rewound = 0\n\tright.saveApplied(b)\n\ta.Rewound = whole.Rewound"},
 		}},
-		inCluster("a restart loses exceptions", "kv/replica/state.go", "s.staged = append(s.staged, piece)", ""),
+		inCluster("a restart loses exceptions", "kv/replica.load", "*s = append(*s, piece)", ""),
 	)
 }

@@ -26,7 +26,6 @@ func init() {
 			{"replication/consensus/confirm.go", " && !late", " && (!late || true)"},
 		}},
 
-
 		{name: "revert: ignoring lost time", scenario: "TestRevertedFollowerSeesThatItHasLostTime", edits: []edit{blindToLostTime}},
 		{name: "revert: closing time without an echo", scenario: "TestLeaderClosesNoTimeForItselfWithoutAnEcho", takesPeers: true, edits: []edit{
 			{"kv/replica/closed.go", "min(safe, r.group.Witnessed())", "safe"},

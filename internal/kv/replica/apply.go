@@ -25,12 +25,12 @@ func (o owner) Apply(index, term uint64, data []byte, change *raftpb.ConfChangeV
 	if len(data) == 0 {
 		return
 	}
-	r.stirred = true
+	r.queue.needsRetry = true
 	if own {
 		for _, p := range r.lead.land() {
 			r.applyCommand(p.command, change)
 			if p.takes != nil && p.request.listed {
-				r.lock(p.takes.Id).unlisted = false
+				r.locks.find(p.takes.Id).unlisted = false
 			}
 			p.answer()
 		}
@@ -62,28 +62,27 @@ func (r *Replica) applyCommand(c *pb.Command, change *raftpb.ConfChangeV2) {
 	}
 	r.applied.Stamp = c.Stamp
 	r.env.Clock.Forward(c.Stamp)
-	b := r.env.Batch
 
 	r.expireStaged()
 	r.write(writeSetOf(c))
 	r.storeReceipt(c.KeyReceipt)
 	switch {
 	case c.Decision != nil:
-		r.addDecision(b, c.Decision.CloneVT())
+		r.decisions.add(r.records(), c.Decision.CloneVT())
 	case c.Lock != nil:
-		r.addLock(b, c.Lock)
+		r.locks.add(r.records(), c.Lock)
 	case c.Resolve != nil:
 		r.applyResolve(c.Resolve)
 	case c.Deletion != nil:
 		r.applyDeletion(c.Deletion)
 	case len(c.Forget) > 0:
-		r.dropDecisions(b, c.Forget)
+		r.decisions.drop(r.records(), c.Forget)
 	case c.Stage != nil:
-		r.addStaged(b, c.Stage.CloneVT()) // it points into its entry
+		r.staged.add(r.records(), c.Stage.CloneVT()) // it points into its entry
 	case c.Mend != nil:
 		r.applyMend(c.Mend)
 	case c.Freeze != nil:
-		r.applyFreeze(c.Freeze)
+		r.freezes.apply(r.records(), c.Freeze, r.applied.Stamp)
 	case c.Threshold != 0:
 		r.applyThresholds(c)
 	case c.Right != nil:
@@ -98,13 +97,13 @@ func (l *lock) commitsBy(outcome *pb.Outcome) bool { return outcome.GetAt() > l.
 
 func (r *Replica) applyResolve(res *pb.Resolve) {
 	if r.abandons(res) {
-		r.dropStaged(r.env.Batch, stagedBy(res.Id))
+		r.staged.drop(r.records(), stagedBy(res.Id))
 	}
-	l := r.lock(res.Id)
+	l := r.locks.find(res.Id)
 	if l == nil {
 		return
 	}
-	r.dropLock(r.env.Batch, l)
+	r.locks.drop(r.records(), l)
 	if !l.commitsBy(res.Outcome) {
 		return
 	}

@@ -5,8 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/cespare/xxhash/v2"
-
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
 )
@@ -51,8 +49,8 @@ func (r *Replica) claim(q *Request, c *pb.Claim, safe int64) (answered bool) {
 
 // behindOlderTurn reports whether a claim waits for an older turn, or for an older request that waits for any.
 func (r *Replica) behindOlderTurn(q *Request, c *pb.Claim) bool {
-	w := r.ahead(q, access{claims: true})
-	return w != nil && w.behindClaim || r.hasRival(q.keys(), c.Owner, c.Age)
+	w := r.queue.ahead(q, access{claims: true})
+	return w != nil && w.behindClaim || r.lead.holds.hasRival(q.keys(), c.Owner, c.Age, r.now())
 }
 
 // reserveTurn shortens a claim's wait, since a turn is lost on a caller that is about to give up, and the oldest go first.
@@ -90,11 +88,15 @@ func (r *Replica) withdraw(t *pb.Txn) {
 
 // dismiss has some of the claims in the queue refused.
 func (r *Replica) dismiss(chosen func(*Request) bool) {
-	for i := range r.waiters {
-		if w := &r.waiters[i]; w.claims && chosen(w.Request) {
-			w.dismissed, w.behind, w.restUntil, r.stirred = true, nil, 0, true
-			r.env.Host.Wake(r)
+	mark := func(w *waiter) bool {
+		if !w.claims || !chosen(w.Request) {
+			return false
 		}
+		w.dismissed = true
+		return true
+	}
+	if r.queue.unblock(mark) {
+		r.retrySoon()
 	}
 }
 
@@ -121,19 +123,7 @@ func (r *Replica) foresee(q *Request) *pb.Version {
 func (r *Replica) countClaims(q *Request) {
 	var counts []uint32
 	for i, key := range q.GetGet().Keys {
-		var n uint32
-		for _, h := range r.lead.holds {
-			if h.owner != 0 && r.now() < h.expires && keys.Has(h.spans, key) {
-				n++
-			}
-		}
-		hash := xxhash.Sum64(key)
-		for _, w := range r.waiters {
-			if w.only == hash && w.claims {
-				n++
-			}
-		}
-		if n > 0 {
+		if n := r.lead.holds.claimsOn(key, r.now()) + r.queue.claimsOn(key); n > 0 {
 			if counts == nil {
 				counts = make([]uint32, len(q.GetGet().Keys))
 			}
@@ -155,27 +145,20 @@ func (q *Request) hasTurn() bool {
 	return q.txn().GetClaim() != 0 || q.GetGet().GetClaim().GetHolding()
 }
 
-// hasRival reports whether anyone but owner, and at least as old as age, has a turn at any of some keys.
-func (r *Replica) hasRival(spans []*pb.Span, owner uint64, age int64) bool {
-	return slices.ContainsFunc(r.lead.holds, func(h hold) bool {
-		return h.owner != 0 && h.owner != owner && h.age <= age && r.now() < h.expires && keys.Meet(h.spans, spans)
-	})
-}
-
 // awaitsTurn reports whether another's turn stands in a request's way: any for owner's claim, and an older one for a write.
 func (r *Replica) awaitsTurn(q *Request, owner uint64) bool {
 	switch {
-	case len(r.lead.holds) == 0:
+	case r.lead.holds.len() == 0:
 		return false
 	case owner != 0:
-		return r.hasRival(q.keys(), owner, math.MaxInt64)
+		return r.lead.holds.hasRival(q.keys(), owner, math.MaxInt64, r.now())
 	}
-	return r.hasRival(q.written(), 0, q.age)
+	return r.lead.holds.hasRival(q.written(), 0, q.age, r.now())
 }
 
 // takeTurn uses up a transaction's claims, and reports whether it may go on or must yield to another's.
 func (r *Replica) takeTurn(q *Request, t *pb.Txn) bool {
-	ok := !t.GetYields() || !r.hasRival(q.keys(), t.Claim, math.MaxInt64)
+	ok := !t.GetYields() || !r.lead.holds.hasRival(q.keys(), t.Claim, math.MaxInt64, r.now())
 	r.unclaim(t.GetClaim())
 	return ok
 }

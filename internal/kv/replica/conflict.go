@@ -64,7 +64,7 @@ func (r *Replica) admit(q *Request, a access) (ok, answered bool) {
 	if o.lock != nil {
 		answered = r.awaitLock(q, o.lock)
 		if yields {
-			q.rest.until = min(cmp.Or(q.rest.until, q.Deadline), q.arrived+grace)
+			q.blocker.until = min(cmp.Or(q.blocker.until, q.Deadline), q.arrived+grace)
 		}
 		return false, answered
 	}
@@ -79,13 +79,13 @@ func (r *Replica) obstacle(q *Request, a access) (o obstacle) {
 	// Only a request that may have to give way needs to know more than the first thing in its way.
 	settled := func() bool { return o.why != "" && (o.older || !a.holding) }
 
-	if w := r.ahead(q, a); w != nil {
+	if w := r.queue.ahead(q, a); w != nil {
 		return obstacle{why: "older requests for the same keys", older: true, claim: w.behindClaim, hopeless: w.GetGet().GetClaim() != nil, waiter: w}
 	}
 	if a.claims && r.awaitsTurn(q, a.owner) {
 		return obstacle{why: "another client's turn at the key", older: true, claim: true, hopeless: true}
 	}
-	for _, l := range r.locks {
+	for _, l := range r.locks.all {
 		if r.stands(l) && l.blocks(q) {
 			o.lock, o.hopeless = cmp.Or(o.lock, l), r.patienceWith(l, q) <= 0 || keys.Has(q.elsewhere(), l.Anchor)
 			if o.add(describe(l.Lock), l.Age, q); settled() {
@@ -102,37 +102,13 @@ func (r *Replica) obstacle(q *Request, a access) (o obstacle) {
 			}
 		}
 	}
-	for _, h := range r.lead.holds {
+	for _, h := range r.lead.holds.all {
 		if a.holds && h.owner == 0 && r.now() < h.expires && keys.Meet(h.spans, q.written()) {
 			o.add(h.why, h.age, q)
 			o.hopeless = o.hopeless || h.age <= q.age && keys.Meet(h.whole, q.elsewhere())
 		}
 	}
 	return o
-}
-
-// ahead returns the last request that is queued before q, and that q could keep waiting by going first, or nil.
-func (r *Replica) ahead(q *Request, a access) *Request {
-	if len(r.waiters) == 0 {
-		return nil
-	}
-	// A transaction's commit is done with its keys as soon as it is logged.
-	mine, fleeting := q.sketched(), q.GetTxn() != nil || q.GetCommit() != nil
-	for i := len(r.waiters) - 1; i >= 0; i-- {
-		w := &r.waiters[i]
-		if w.mayMeet(mine) && (w.excludes || !fleeting) && a.heeds(w) && w.queued && w.age <= q.age && q.conflicts(w.Request) {
-			return w.Request
-		}
-	}
-	return nil
-}
-
-// heeds reports whether a waiter's place in the queue counts.
-func (a access) heeds(w *waiter) bool {
-	if w.claims {
-		return a.claims
-	}
-	return a.claims && !a.holding || !w.behindClaim
 }
 
 // elsewhere returns the keys that a request's attempt is known to have locked or held, or to be about to.

@@ -206,7 +206,7 @@ func (r *Replica) noteDeleted(bytes uint64, at int64) {
 func (e *Env) uncollectedBytes() (sum uint64) {
 	for _, r := range e.deletedIn {
 		r.deleted.forget(r.applied.Collected)
-		stalled := r.now()-r.deleted.stepped > stalledAfter && slices.ContainsFunc(r.locks, func(l *lock) bool { return l.unlisted })
+		stalled := r.now()-r.deleted.stepped > stalledAfter && r.locks.contains(func(l *lock) bool { return l.unlisted })
 		switch {
 		case !r.uncollected() || stalled:
 		case r.deleted.at <= r.applied.Threshold:
@@ -231,7 +231,7 @@ func (r *Replica) claimRoomToDelete(id *pb.LockID, then, otherwise effect) error
 	if bytes == 0 {
 		return nil
 	}
-	lead.doomed = slices.DeleteFunc(lead.doomed, func(d doomed) bool { return r.lock(d.lock) == nil && !r.locking(d.lock) })
+	lead.doomed = slices.DeleteFunc(lead.doomed, func(d doomed) bool { return r.locks.find(d.lock) == nil && !r.locking(d.lock) })
 	all := bytes
 	for _, d := range lead.doomed {
 		all += d.bytes
@@ -284,7 +284,7 @@ func (r *Replica) startDeletion(q *Request, l *lock, outcome *pb.Outcome) (ok bo
 
 // applyDeletion writes versions that nobody can read yet, since the lock stands.
 func (r *Replica) applyDeletion(d *pb.Deletion) {
-	l := r.lock(d.Id)
+	l := r.locks.find(d.Id)
 	if l == nil {
 		return
 	}

@@ -86,7 +86,7 @@ func TestShortDiskDeletesOneRangeAtATimeAndASpentOneWaits(t *testing.T) {
 		t.Fatalf("on a spent disk, %v became %v", before, h.left())
 	}
 	h.env.Room = pb.Room_FULL
-	if h.run(1000); h.left() != [2]int{} || len(h.replicas[0].locks)+len(h.replicas[1].locks) > 0 {
+	if h.run(1000); h.left() != [2]int{} || h.replicas[0].locks.len()+h.replicas[1].locks.len() > 0 {
 		t.Errorf("with room again, %v are left, or locks", h.left())
 	}
 }
@@ -105,7 +105,7 @@ func TestCrampedDiskBeginsNoRangeUntilTheLastHasGivenItsRoomBack(t *testing.T) {
 	h := newDeletions(t)
 	h.env.Settling, h.env.Cramped, h.env.MostUncollected = SettleNone, true, 400
 	h.commitBoth()
-	if h.run(1000); h.left() != [2]int{0, 100} || len(h.replicas[0].locks) > 0 {
+	if h.run(1000); h.left() != [2]int{0, 100} || h.replicas[0].locks.len() > 0 {
 		t.Fatalf("before the first range was collected, %v are left, or its lock", h.left())
 	}
 	h.replicas[0].applied.Collected, h.env.MostUncollected = h.env.Clock.Stamp(), 0
@@ -117,7 +117,7 @@ func TestCrampedDiskBeginsNoRangeUntilTheLastHasGivenItsRoomBack(t *testing.T) {
 		t.Fatal("the second range has not begun")
 	}
 	h.env.MostUncollected = 0
-	if h.run(1000); h.left() != [2]int{} || len(h.replicas[1].locks) > 0 {
+	if h.run(1000); h.left() != [2]int{} || h.replicas[1].locks.len() > 0 {
 		t.Errorf("of a range that had begun, %v are left, or its lock", h.left())
 	}
 }
@@ -206,8 +206,8 @@ func TestCrampedDiskHoldsNoDeletionBackWhileARewindWaitsForIt(t *testing.T) {
 	if h.run(100); h.left()[0] != 100 {
 		t.Fatalf("on a spent disk, %v are left", h.left())
 	}
-	h.env.Room, h.replicas[0].locks[0].deleting.awaitedUntil = pb.Room_FULL, 0
-	if !h.replicas[0].holdsBack(h.replicas[0].locks[0]) {
+	h.env.Room, h.replicas[0].locks.all[0].deleting.awaitedUntil = pb.Room_FULL, 0
+	if !h.replicas[0].holdsBack(h.replicas[0].locks.all[0]) {
 		t.Error("a deletion goes on for a rewind that no longer waits")
 	}
 }

@@ -13,7 +13,7 @@ func (r *Replica) fence(q *Request, p *pb.Prepare) (answered bool) {
 	if r.locking(asked.Id) {
 		return q.wait("a write in flight")
 	}
-	if l := r.lock(asked.Id); l != nil {
+	if l := r.locks.find(asked.Id); l != nil {
 		return q.reply(fenced(p, l.Stamp, r.applied.LastWrite > max(p.Since, p.Watched)))
 	}
 	if err := r.checkWanted(asked.Id); err != nil {
@@ -73,15 +73,15 @@ func (r *Replica) holdWriters(q *Request, p *pb.Prepare) (answered bool) {
 	l := p.Lock
 	r.dropHoldOf(l.Id)
 	// The range is not woken to watch the hold expire, since thousands are held at once. A writer that waits wakes it.
-	r.lead.holds = append(r.lead.holds, hold{id: idOf(l.Id), spans: l.Spans, age: l.Age, since: r.env.Clock.Now(), expires: r.now() + holdLife, why: "a rewind"})
+	r.lead.holds.add(hold{id: idOf(l.Id), spans: l.Spans, age: l.Age, since: r.env.Clock.Now(), expires: r.now() + holdLife, why: "a rewind"})
 	return q.reply(&pb.Response{})
 }
 
 // undisturbed reports whether the keys are as they were when the range was spared: its hold still stands, or else
 // nothing has been written since before it was asked for, under this leader or another.
 func (r *Replica) undisturbed(q *Request, p *pb.Prepare) bool {
-	return r.held(p.Lock.Id, p.Spare.At) ||
-		r.applied.LastWrite <= p.Spare.Began && !r.concerns(p) && r.lockBelow(q, math.MaxInt64) == nil && !r.changedInFlight(q)
+	return r.lead.holds.held(p.Lock.Id, p.Spare.At, r.now()) ||
+		r.applied.LastWrite <= p.Spare.Began && !r.concerns(p) && r.locks.below(q, math.MaxInt64) == nil && !r.changedInFlight(q)
 }
 
 // letWritersGo promises that every later write is stamped above the rewind, and was sent after it.

@@ -6,7 +6,6 @@ import (
 	"github.com/ebbkv/ebb/internal/base/hlc"
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
-	"github.com/ebbkv/ebb/internal/storage/mvcc"
 )
 
 // A freeze goes through the range's log, so every later leader enforces it, whatever it has heard from
@@ -16,14 +15,14 @@ import (
 // freeze logs a freeze or its release. It answers once no write that the freeze chooses can still
 // commit, with a timestamp at or above all those that did.
 func (r *Replica) freeze(q *Request, asked *pb.Freeze) (answered bool) {
-	if asked.Expires > r.applied.Stamp && !subsumes(r.findFreeze(asked), asked) {
+	if asked.Expires > r.applied.Stamp && !subsumes(r.freezes.find(asked), asked) {
 		if !slices.ContainsFunc(r.lead.inflight, func(p proposal) bool { return subsumes(p.command.Freeze, asked) }) {
 			logged := &pb.Freeze{Name: asked.Name, Added: asked.Added, Spans: asked.Spans, Filter: asked.Filter, Expires: asked.Expires, Released: asked.Released}
 			r.log(&pb.Command{Stamp: r.env.Clock.Stamp(), Freeze: logged}, nil, nil)
 		}
 		return q.wait("the freeze to replicate")
 	}
-	if !r.findFreeze(asked).GetReleased() && r.mayStillCommit(asked) {
+	if !r.freezes.find(asked).GetReleased() && r.mayStillCommit(asked) {
 		return q.wait("writes that began before the freeze")
 	}
 	return q.reply(&pb.Response{At: r.applied.Stamp})
@@ -44,7 +43,7 @@ func (r *Replica) inForce(f *pb.Freeze) bool {
 // That holds even if f has expired on its way here. Writes admitted since then are no concern of its.
 func (r *Replica) mayStillCommit(f *pb.Freeze) bool {
 	prepared := func(l *lock) bool { return !r.stranded(l) && choosesLock(f, l.Lock) }
-	return slices.ContainsFunc(r.locks, prepared) ||
+	return r.locks.contains(prepared) ||
 		slices.ContainsFunc(r.lead.inflight, func(p proposal) bool {
 			if l := p.command.Lock; l != nil {
 				return choosesLock(f, l)
@@ -101,67 +100,4 @@ func frozenWrite(f *pb.Freeze, t *pb.Txn, branches ...[]*pb.Write) *pb.Write {
 		}
 	}
 	return nil
-}
-
-// applyFreeze merges a copy of a freeze into the range's own, and drops those that have expired.
-func (r *Replica) applyFreeze(logged *pb.Freeze) {
-	b, f := r.env.Batch, logged.CloneVT() // logged points into its entry
-	if old := r.findFreeze(f); old != nil {
-		f.Spans = keys.Normalize(slices.Concat(f.Spans, old.Spans))
-		f.Expires, f.Released = max(f.Expires, old.Expires), f.Released || old.Released
-		r.dropFreeze(b, old)
-	}
-	r.dropExpiredFreezes()
-	r.addFreeze(b, f)
-}
-
-func (r *Replica) dropExpiredFreezes() {
-	for _, f := range slices.Clone(r.freezes) {
-		if f.Expires <= r.applied.Stamp {
-			r.dropFreeze(r.env.Batch, f)
-		}
-	}
-}
-
-// divideFreezes gives each half of a split its part of the freezes.
-func (r *Replica) divideFreezes(halves []*state) {
-	for _, f := range slices.Clone(r.freezes) {
-		r.dropFreeze(r.env.Batch, f)
-		for _, half := range halves {
-			part := f.CloneVT()
-			if part.Spans = keys.Clip(part.Spans, half.desc.Span); len(part.Spans) > 0 {
-				half.addFreeze(r.env.Batch, part)
-			}
-		}
-	}
-}
-
-func keyOfFreeze(f *pb.Freeze) string { return keyOf(freezeKey, uint64(f.Added), 0) + f.Name }
-
-func (s *state) findFreeze(like *pb.Freeze) *pb.Freeze {
-	for _, f := range s.freezes {
-		if sameFreeze(f, like) {
-			return f
-		}
-	}
-	return nil
-}
-
-// kept returns what a range keeps of a freeze. A released one is there only to win over late copies, whatever their keys.
-func kept(f *pb.Freeze) *pb.Freeze {
-	if !f.Released {
-		return f
-	}
-	return &pb.Freeze{Name: f.Name, Added: f.Added, Expires: f.Expires, Released: true, Spans: []*pb.Span{keys.All()}}
-}
-
-func (s *state) addFreeze(b *mvcc.Batch, f *pb.Freeze) {
-	f = kept(f)
-	s.freezes = append(s.freezes, f)
-	b.SetRecord(s.desc.Id, keyOfFreeze(f), encode(f))
-}
-
-func (s *state) dropFreeze(b *mvcc.Batch, f *pb.Freeze) {
-	s.freezes = slices.DeleteFunc(s.freezes, func(other *pb.Freeze) bool { return other == f })
-	b.DeleteRecord(s.desc.Id, keyOfFreeze(f))
 }

@@ -102,7 +102,7 @@ func (r *Replica) leaveReceipts(l *lock, outcome *pb.Outcome) {
 		case t.Idempotency != nil:
 			r.storeReceipt(keyReceiptOf(t, t.Anchor, own.At, own.Succeeded))
 		default:
-			r.addDecision(r.env.Batch, receiptOf(t, t.Anchor, own).CloneVT())
+			r.decisions.add(r.records(), receiptOf(t, t.Anchor, own).CloneVT())
 		}
 	}
 }

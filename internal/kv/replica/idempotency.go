@@ -111,7 +111,7 @@ func (r *Replica) mayLeaveReceipt(t *pb.Txn, name receiptName) bool {
 			return true
 		}
 	}
-	return slices.ContainsFunc(r.locks, holds)
+	return r.locks.contains(holds)
 }
 
 func (r *Replica) lookUpReceipt(q *Request, name receiptName) *lookup {
@@ -158,8 +158,8 @@ func (r *Replica) receiptsFrom() int64 {
 // takenBack answers whether a committed transaction's writes in this range are still in force.
 func (r *Replica) takenBack(q *Request, _ int64) (answered bool) {
 	// A fence may be that of a rewind which has been acknowledged. Other locks take nothing back, and at a hot key they never end.
-	if i := slices.IndexFunc(r.locks, func(l *lock) bool { return l.Fence != nil && l.mayWrite(q) }); i >= 0 {
-		return r.awaitLock(q, r.locks[i])
+	if l := r.locks.first(func(l *lock) bool { return l.Fence != nil && l.mayWrite(q) }); l != nil {
+		return r.awaitLock(q, l)
 	}
 	asked := q.GetTakenBack()
 	if r.applied.Rewound < asked.At {

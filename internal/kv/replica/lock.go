@@ -5,75 +5,25 @@ import (
 	"slices"
 	"time"
 
-	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
 )
 
 // stuckAfter is how long a lock may stand before those who find it stop keeping others waiting behind them.
 const stuckAfter = 100 * time.Millisecond
 
-// lock is a prepared transaction or rewind. It keeps everyone off the keys that it may write, and
-// only writers off those that it shares.
-type lock struct {
-	*pb.Lock
-	sketch
-	exclusive []*pb.Span
-	// sets is what the lock writes under the outcome replayed.
-	sets     []writeSet
-	replayed *pb.Outcome
-	// freedBy is the leadership that has logged its resolve, if any.
-	freedBy *leadership
-	// dropped tells the requests that wait for the lock that it has gone.
-	dropped bool
-	// unlisted says that it may lack the keys in the spans that it deletes.
-	unlisted bool
-	deleting deleting
-	// pushed is when this leader last set out to learn the outcome; pushing, whether it still is.
-	pushed  time.Duration
-	pushing bool
-}
-
-func newLock(l *pb.Lock) *lock {
-	exclusive := l.Spans
-	if len(l.Shared) > 0 {
-		exclusive = keys.Subtract(l.Spans, l.Shared)
-	}
-	return &lock{Lock: l, sketch: sketchOf(l.Spans), exclusive: exclusive, unlisted: listsNone(l.Txn)}
-}
-
-// mayWrite reports whether a lock's owner may write any of a request's keys.
-func (l *lock) mayWrite(q *Request) bool {
-	return l.mayMeet(q.sketched()) && keys.Meet(l.exclusive, q.keys())
-}
-
-// blocks reports whether one of a lock and a request may write a key of the other.
-func (l *lock) blocks(q *Request) bool {
-	return l.mayWrite(q) || len(l.Shared) > 0 && l.mayMeet(q.sketched()) && keys.Meet(l.Shared, q.written())
-}
-
 // stands reports whether a lock keeps writers waiting.
 func (r *Replica) stands(l *lock) bool { return !l.dropped && l.freedBy != r.lead }
-
-// lockBelow returns a lock that may write a request's keys at or below at.
-func (r *Replica) lockBelow(q *Request, at int64) *lock {
-	for _, l := range r.locks {
-		if l.mayWrite(q) && l.Stamp < at {
-			return l
-		}
-	}
-	return nil
-}
 
 // free lets writers past a transaction's lock as its first resolve is logged, since they apply after
 // that. It returns the lock, or nil if they must wait for it to go.
 func (r *Replica) free(id *pb.LockID) *lock {
-	l := r.lock(id)
+	l := r.locks.find(id)
 	if l == nil || l.Fence != nil || slices.ContainsFunc(r.lead.inflight, func(p proposal) bool {
 		return p.command.Resolve != nil && idOf(p.command.Resolve.Id) == idOf(id)
 	}) {
 		return nil
 	}
-	l.freedBy, r.stirred = r.lead, true
+	l.freedBy, r.queue.needsRetry = r.lead, true
 	return l
 }
 
@@ -84,11 +34,12 @@ func (r *Replica) turnAway(id *pb.LockID) {
 	if r.lead.unwanted = append(r.lead.unwanted, idOf(id)); len(r.lead.unwanted) > remembered {
 		r.lead.unwanted = r.lead.unwanted[1:]
 	}
-	for i, w := range r.waiters {
-		if asked := cmp.Or(w.GetPrepare().GetLock().GetId(), w.GetHold().GetId()); asked != nil && idOf(asked) == idOf(id) {
-			w.behind, r.waiters[i].restUntil, r.stirred = nil, 0, true
-			r.env.Host.Wake(r)
-		}
+	asks := func(w *waiter) bool {
+		asked := cmp.Or(w.GetPrepare().GetLock().GetId(), w.GetHold().GetId())
+		return asked != nil && idOf(asked) == idOf(id)
+	}
+	if r.queue.unblock(asks) {
+		r.retrySoon()
 	}
 }
 
@@ -113,16 +64,16 @@ func (r *Replica) ageOf(l *lock) time.Duration {
 
 // noteLockEnded is called as a request is tried again.
 func (r *Replica) noteLockEnded(q *Request) {
-	if l := q.rest.lock; l != nil && l.Stamp > q.since && !r.stands(l) {
+	if l := q.blocker.lock; l != nil && l.Stamp > q.since && !r.stands(l) {
 		q.slowestLock = max(q.slowestLock, r.ageOf(l))
 	}
 }
 
 // awaitLock makes a request wait for a lock, and keeps new locks off its keys meanwhile.
 func (r *Replica) awaitLock(q *Request, l *lock) (answered bool) {
-	q.rest.lock = l
+	q.blocker.lock = l
 	if patience := r.patienceWith(l, q); patience > 0 {
-		q.queued, q.rest.until = true, r.now()+patience
+		q.queued, q.blocker.until = true, r.now()+patience
 	}
 	return q.wait(describe(l.Lock))
 }

@@ -64,7 +64,7 @@ func (r *Replica) lookUp(q *Request, bulk bool, read func(*mvcc.Reader, *lookup)
 				then()
 			}
 			if r.lead == l.lead {
-				r.stirred = true
+				r.queue.needsRetry = true
 				host.Wake(r)
 			}
 		})
@@ -78,7 +78,7 @@ func (r *Replica) lookUp(q *Request, bulk bool, read func(*mvcc.Reader, *lookup)
 }
 
 func (q *Request) await(l *lookup) (answered bool) {
-	q.queued, q.exclusive, q.rest.lookup = l.exclusive, l.exclusive, l
+	q.queued, q.exclusive, q.blocker.lookup = l.exclusive, l.exclusive, l
 	q.why, q.Timeline.stage = "a read from its disk", Storage
 	return false
 }

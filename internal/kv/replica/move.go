@@ -104,7 +104,7 @@ func (r *Replica) advanceMove() {
 }
 
 func (r *Replica) endMove() {
-	r.lead.move, r.stirred = move{}, true
+	r.lead.move, r.queue.needsRetry = move{}, true
 	r.env.Host.Wake(r)
 }
 

@@ -97,8 +97,8 @@ func (r *Replica) earlier(q *Request, t *pb.Txn) (result *pb.TxnResult, ok, answ
 	if r.replicating(t) {
 		return nil, false, q.wait("a write in flight")
 	}
-	if i := slices.IndexFunc(r.locks, func(l *lock) bool { return l.holdsTry(t) }); i >= 0 {
-		return nil, false, q.wait(describe(r.locks[i].Lock))
+	if l := r.locks.first(func(l *lock) bool { return l.holdsTry(t) }); l != nil {
+		return nil, false, q.wait(describe(l.Lock))
 	}
 	if logged := r.lead.retries[requestID{t.Client, t.Sequence}].logged; s.lookup == nil || s.lead != r.lead || s.logged != logged {
 		*s = search{lookup: r.searchEarlier(q), logged: logged}

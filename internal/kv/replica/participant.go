@@ -21,7 +21,7 @@ func (r *Replica) prepare(q *Request, p *pb.Prepare, safe int64) (answered bool)
 	if r.locking(asked.Id) {
 		return q.wait("a write in flight")
 	}
-	if l := r.lock(asked.Id); l != nil && l.unlisted {
+	if l := r.locks.find(asked.Id); l != nil && l.unlisted {
 		return q.fail(pb.Errorf(pb.Code_CONFLICT, "range %d has already answered the prepare, and has not kept its count of keys", r.desc.Id))
 	} else if l != nil {
 		return q.reply(prepared(l.Lock))
@@ -101,14 +101,14 @@ func (r *Replica) deciding(id *pb.LockID) bool {
 
 func (r *Replica) resolve(q *Request, res *pb.Resolve) (answered bool) {
 	r.dropHoldOf(res.Id)
-	if r.lock(res.Id) == nil && !r.locking(res.Id) && !r.abandons(res) {
+	if r.locks.find(res.Id) == nil && !r.locking(res.Id) && !r.abandons(res) {
 		r.turnAway(res.Id)
 		return q.reply(&pb.Response{})
 	}
-	if l := r.lock(res.Id); l != nil && l.Fence != nil {
+	if l := r.locks.find(res.Id); l != nil && l.Fence != nil {
 		r.turnAway(res.Id) // or a late copy would stop its spans again, until it was overdue
 	}
-	if ok, answered := r.deleteUnlisted(q, r.lock(res.Id), res.Outcome); !ok {
+	if ok, answered := r.deleteUnlisted(q, r.locks.find(res.Id), res.Outcome); !ok {
 		return answered
 	}
 	// The keys unlock only with the clock past the commit timestamp, so later writes come after it.
@@ -119,7 +119,7 @@ func (r *Replica) resolve(q *Request, res *pb.Resolve) (answered bool) {
 
 // decide returns an attempt's outcome, and aborts it if it has none.
 func (r *Replica) decide(q *Request, d *pb.Decide) (answered bool) {
-	if known := r.decided[idOf(d.Id)]; known != nil {
+	if known := r.decisions.find(d.Id); known != nil {
 		return q.reply(&pb.Response{Result: &pb.Response_Outcome{Outcome: known.Outcome}})
 	}
 	if r.deciding(d.Id) {
@@ -131,7 +131,7 @@ func (r *Replica) decide(q *Request, d *pb.Decide) (answered bool) {
 }
 
 func (r *Replica) forget(q *Request, f *pb.Forget) (answered bool) {
-	if d := r.decided[idOf(f.Id)]; d != nil {
+	if d := r.decisions.find(f.Id); d != nil {
 		d.resolved = true
 	}
 	q.confirmation.by = nil // the answer says nothing, so it needs no echo

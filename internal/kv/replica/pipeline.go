@@ -181,8 +181,8 @@ func (r *Replica) conclude(q *Request, safe int64, respond func(at int64) *pb.Re
 // The meta range has too few writes to gain by gathering them, and one of them decides a rewind.
 func (r *Replica) isUrgent(c *pb.Command, q *Request) bool {
 	if c.Resolve != nil {
-		l := r.lock(c.Resolve.Id)
-		return len(r.waiters) > 0 || l != nil && l.Fence != nil
+		l := r.locks.find(c.Resolve.Id)
+		return r.queue.len() > 0 || l != nil && l.Fence != nil
 	}
 	return q.hasTurn() || q.group().GetUrgent() || q.isFence() || c.Stage != nil || q.Meta
 }

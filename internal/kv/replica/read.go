@@ -17,7 +17,7 @@ const (
 // readCurrent answers with what has been applied. It does not queue behind writers, and nobody has
 // been told of a write in flight. It does wait for locks: their transactions may have been acknowledged.
 func (r *Replica) readCurrent(q *Request, safe int64) (answered bool) {
-	if l := r.lockBelow(q, math.MaxInt64); l != nil {
+	if l := r.locks.below(q, math.MaxInt64); l != nil {
 		return r.awaitLock(q, l)
 	}
 	at, ok := r.readTime(q, safe)
@@ -44,7 +44,7 @@ func (r *Replica) readTime(q *Request, safe int64) (at int64, ok bool) {
 			if p.command.Stamp > q.Clock {
 				break
 			}
-			q.rest.stamp = p.command.Stamp
+			q.blocker.stamp = p.command.Stamp
 			return 0, false
 		}
 	}
@@ -63,7 +63,7 @@ func (r *Replica) readAsOf(q *Request, at int64) (answered bool) {
 		return r.awaitClock(q, at)
 	}
 	why := "earlier writes to replicate"
-	if l := r.lockBelow(q, at); l != nil {
+	if l := r.locks.below(q, at); l != nil {
 		why = describe(l.Lock)
 	} else if at <= r.closedTime() {
 		return r.read(q, at, false)
@@ -80,7 +80,7 @@ func (r *Replica) readAsOf(q *Request, at int64) (answered bool) {
 func (r *Replica) probe(q *Request, p *pb.Probe, safe int64) (answered bool) {
 	if p.Arm == 0 {
 		// Locks taken since the probe arrived belong to transactions that had not been acknowledged.
-		if l := r.lockBelow(q, q.age+1); l != nil {
+		if l := r.locks.below(q, q.age+1); l != nil {
 			return q.wait(describe(l.Lock))
 		}
 		if safe < q.Clock {
@@ -89,7 +89,7 @@ func (r *Replica) probe(q *Request, p *pb.Probe, safe int64) (answered bool) {
 		return q.reply(&pb.Response{At: safe})
 	}
 	// The fence would wait for these with other ranges already stopped. Later ones get their chance then.
-	for _, l := range r.locks {
+	for _, l := range r.locks.all {
 		if l.Stamp <= q.since && keys.Meet(l.Spans, p.Spans) {
 			l.deleting.awaitedUntil = max(l.deleting.awaitedUntil, q.Deadline)
 			return q.wait(describe(l.Lock))
@@ -101,7 +101,7 @@ func (r *Replica) probe(q *Request, p *pb.Probe, safe int64) (answered bool) {
 	if err := r.env.rewinds.checkRespite(p.Spans, r.env.Clock.Now()); err != nil {
 		return q.fail(err)
 	}
-	if r.tooManyMarkers(p.Spans) {
+	if r.markers.full(p.Spans) {
 		return q.fail(pb.Errorf(pb.Code_OVERLOADED, "range %d is still settling %d earlier rewinds", r.desc.Id, len(r.markers)))
 	}
 	if !r.env.Clock.Observe(p.Arm) {

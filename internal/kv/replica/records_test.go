@@ -18,7 +18,7 @@ func TestRetriesFindTheirReceiptsAmongAMillion(t *testing.T) {
 		return &pb.Txn{Client: 7, Sequence: uint64(i), Attempt: 1, Start: now, Sent: now, Anchor: []byte("k"), Otherwise: []*pb.Write{{Key: []byte("k")}}}
 	}
 	for i := 1; i <= receipts; i++ {
-		r.remember(receiptOf(txn(i), []byte("k"), &pb.Outcome{At: int64(i)}))
+		r.decisions.remember(receiptOf(txn(i), []byte("k"), &pb.Outcome{At: int64(i)}))
 	}
 	began, found := time.Now(), 0
 	for i := receipts; i > receipts-retries; i-- {
@@ -45,7 +45,7 @@ func TestReleasedFreezeKeepsNoKeysAndStillWins(t *testing.T) {
 	released := f.CloneVT()
 	released.Released = true
 	for _, arrived := range []*pb.Freeze{f, released, f} {
-		r.applyFreeze(arrived)
+		r.freezes.apply(r.records(), arrived, r.applied.Stamp)
 	}
 	h.splitAt("04000")
 	for _, half := range h.replicas {
@@ -59,7 +59,7 @@ func TestExpiredFreezesGoWhenTheThresholdRises(t *testing.T) {
 	r := newTestHost(t, &pb.Member{Node: 1, Since: 1}).replicas[0]
 	now := r.applied.Stamp
 	for i, released := range []bool{true, false, true} {
-		r.applyFreeze(&pb.Freeze{Name: "f", Added: int64(1 + i), Spans: []*pb.Span{keys.All()}, Expires: now + int64(1+i), Released: released})
+		r.freezes.apply(r.records(), &pb.Freeze{Name: "f", Added: int64(1 + i), Spans: []*pb.Span{keys.All()}, Expires: now + int64(1+i), Released: released}, r.applied.Stamp)
 	}
 	r.applied.Stamp += 2
 	if r.applyThresholds(&pb.Command{Threshold: 1}); len(r.freezes) != 1 || r.freezes[0].Added != 3 {

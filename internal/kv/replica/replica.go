@@ -146,10 +146,8 @@ type Replica struct {
 	idleWith *pb.Range
 
 	// lead is nil unless this replica leads and has applied an entry of its own term.
-	lead    *leadership
-	waiters []waiter // by age
-	// stirred says that a waiter may now get through.
-	stirred bool
+	lead  *leadership
+	queue waitQueue
 
 	changes     changes
 	maintenance maintenance
@@ -168,7 +166,7 @@ type leadership struct {
 	// unconfirmed are the requests whose answers wait for an echo, in the order of their turns.
 	unconfirmed []*Request
 
-	holds []hold
+	holds holdTable
 	// doomed has the deletions that this leader has accepted. Some may have ended.
 	doomed []doomed
 	// unwanted are the last attempts that ended before their lock or hold was granted.
@@ -258,15 +256,15 @@ func (r *Replica) Restore(records []mvcc.Record) (err error) {
 	return r.run(r.claimLog())
 }
 
-// MayOweAHalf reports whether a later descriptor shows a split that may be among the committed entries which the replica has yet to
+// MayHaveUnappliedSplit reports whether a later descriptor shows a split that may be among the committed entries which the replica has yet to
 // apply, as after a crash. Its span then includes the right half's, which it must not be destroyed or replaced along with.
-func (r *Replica) MayOweAHalf(later *pb.Range) bool {
+func (r *Replica) MayHaveUnappliedSplit(later *pb.Range) bool {
 	return !keys.Encloses(later.Span, r.desc.Span) && r.applied.Index < r.group.Log().HardState().GetCommit()
 }
 
-// Remove destroys a replica that a later descriptor leaves out, unless it may owe a half. It will be told again.
+// Remove destroys a replica that a later descriptor leaves out, unless it may have a split to apply. It will be told again.
 func (r *Replica) Remove(by *pb.Range) {
-	if !r.MayOweAHalf(by) {
+	if !r.MayHaveUnappliedSplit(by) {
 		r.env.Host.Remove(r, by)
 	}
 }
@@ -318,7 +316,7 @@ func (r *Replica) Advance() (more bool) {
 	r.save()
 	r.sealIfFull()
 	r.noticeTerm()
-	if r.stirred || len(r.waiters) > 0 && r.waiters[0].awaitsLeader {
+	if r.queue.retryDue() {
 		r.retryWaiters()
 	}
 	if r.lead != nil && r.moving() {
@@ -339,7 +337,7 @@ func (r *Replica) Tick() (awake bool) {
 		awake = r.sweep() || r.moving() || len(r.lead.inflight) > 0 || awake
 		r.advanceMove()
 	}
-	return awake || len(r.waiters) > 0
+	return awake || r.queue.len() > 0
 }
 
 // noticeTerm starts or ends the leadership to match the group.
@@ -347,7 +345,7 @@ func (r *Replica) noticeTerm() {
 	leading := r.group.Leading() && r.applied.Term == r.group.Term()
 	if r.lead != nil && (!leading || r.lead.term != r.group.Term()) {
 		lead := r.lead
-		r.lead, r.stirred = nil, true
+		r.lead, r.queue.needsRetry = nil, true
 		lead.abandon(r.NotLeader())
 		r.refuseUnconfirmed(lead)
 		r.env.Host.Republish(r)
@@ -356,7 +354,7 @@ func (r *Replica) noticeTerm() {
 		r.lead = &leadership{
 			term: r.group.Term(), began: r.env.Clock.Stamp(), cacheEpoch: r.env.newEpoch(),
 		}
-		r.stirred = true
+		r.queue.needsRetry = true
 		r.env.Host.Republish(r)
 	}
 }
@@ -375,6 +373,6 @@ func (o owner) Removed(by *pb.Range)   { o.Remove(by) }
 func (o owner) Outgrown()              { o.env.Host.Discard(o.Replica) }
 
 func (o owner) Republish() {
-	o.stirred = true
+	o.queue.needsRetry = true
 	o.env.Host.Republish(o.Replica)
 }

@@ -21,7 +21,7 @@ func (r *Replica) State() *pb.RangeState {
 	closed, _ := r.Closed()
 	return &pb.RangeState{
 		Route: r.Route(), Bytes: r.applied.Bytes, Load: r.load.rate, Closed: closed,
-		Threshold: r.applied.Threshold, Markers: uint32(len(r.markers)), Locks: uint32(len(r.locks)), Behind: r.group.Behind(),
+		Threshold: r.applied.Threshold, Markers: uint32(len(r.markers)), Locks: uint32(r.locks.len()), Behind: r.group.Behind(),
 		LearnerSilent: r.group.LearnerSilent(),
 	}
 }
@@ -42,7 +42,7 @@ func (r *Replica) closed(withStranded bool) (at int64, cause string) {
 	case r.lead != nil:
 		cause = "writes to replicate"
 	}
-	for _, l := range r.locks {
+	for _, l := range r.locks.all {
 		if l.Stamp < at && (withStranded || !r.stranded(l)) {
 			at, cause = l.Stamp, describe(l.Lock)
 		}
@@ -77,8 +77,8 @@ func (r *Replica) Census() Census {
 	if r.Abandoned() {
 		return Census{Abandoned: 1}
 	}
-	c := Census{Bytes: r.applied.Bytes, Load: r.load.rate, Markers: uint32(len(r.markers)), Locks: uint32(len(r.locks))}
-	for _, d := range r.decisions {
+	c := Census{Bytes: r.applied.Bytes, Load: r.load.rate, Markers: uint32(len(r.markers)), Locks: uint32(r.locks.len())}
+	for _, d := range r.decisions.all {
 		if d.Client == 0 {
 			c.Decisions++
 		}

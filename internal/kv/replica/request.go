@@ -2,8 +2,6 @@ package replica
 
 import (
 	"cmp"
-	"slices"
-	"sort"
 	"time"
 
 	"github.com/ebbkv/ebb/internal/base/hlc"
@@ -50,8 +48,8 @@ type Request struct {
 	// dismissed says that a claim is to leave the queue without a turn.
 	dismissed bool
 	// behind is a request that must leave the queue before this one is worth trying again.
-	behind *Request
-	rest   rest
+	behind  *Request
+	blocker blocker
 	// slowestLock is the longest life of a lock that was taken after the request arrived, and that it waited out.
 	slowestLock time.Duration
 	// lookup is the latest evaluation off the loop, and search the latest for an earlier attempt.
@@ -61,43 +59,13 @@ type Request struct {
 	confirmation confirmation
 }
 
-// rest names a lock that must go, a lookup that must finish, or else the stamp of a command that must
-// apply, before a request is worth trying again. If until is set, it ends then at the latest.
-type rest struct {
-	lock   *lock
-	lookup *lookup
-	stamp  int64
-	until  time.Duration
-}
-
-func (r *Replica) resting(on rest) bool {
+// stillBlocks reports whether what a request waits for is still there.
+func (r *Replica) stillBlocks(b blocker) bool {
 	if r.lead == nil {
 		return false
 	}
-	return on.lock != nil && r.stands(on.lock) || on.lookup != nil && !on.lookup.done && on.lookup.lead == r.lead ||
-		len(r.lead.inflight) > 0 && r.lead.inflight[0].command.Stamp <= on.stamp
-}
-
-// waiter is a request in a range's queue. Every write looks through the queue, which at a hot key is
-// long, so what tells its keys apart is here and not behind a pointer.
-type waiter struct {
-	*Request
-	sketch
-	claims, excludes bool
-	// answered is set between the two passes of retryWaiters.
-	answered bool
-	// The waiter is left alone until restUntil, for as long as its rest lasts or, if it follows another,
-	// nobody with its keys leaves the queue.
-	restUntil time.Duration
-	rest      rest
-	follows   bool
-}
-
-func waiterOf(q *Request) waiter {
-	return waiter{
-		Request: q, sketch: q.sketched(), claims: q.GetGet().GetClaim() != nil, excludes: q.exclusive,
-		restUntil: min(q.Deadline, cmp.Or(q.rest.until, q.Deadline)), rest: q.rest, follows: q.behind != nil,
-	}
+	return b.lock != nil && r.stands(b.lock) || b.lookup != nil && !b.lookup.done && b.lookup.lead == r.lead ||
+		len(r.lead.inflight) > 0 && r.lead.inflight[0].command.Stamp <= b.stamp
 }
 
 // keys returns the set of keys that the request touches. Most requests meet no conflict and never need it.
@@ -187,21 +155,21 @@ func (r *Replica) Submit(q *Request) {
 	if r.serve(q) {
 		return
 	}
-	at := sort.Search(len(r.waiters), func(i int) bool { return r.waiters[i].age > q.age })
+	at := r.queue.placeFor(q)
 	// Claimants keep their age when they try again, so they could fill the queue from its front.
-	crowding := claims && q.behindClaim && at >= maxClaimants || len(r.waiters) >= maxWaiters/2 && r.mayWaitLong(q)
-	if (crowding || len(r.waiters) >= maxWaiters) && q.GetResolve() == nil && !q.isFence() {
+	crowding := claims && q.behindClaim && at >= maxClaimants || r.queue.len() >= maxWaiters/2 && r.mayWaitLong(q)
+	if (crowding || r.queue.len() >= maxWaiters) && q.GetResolve() == nil && !q.isFence() {
 		r.env.Refused++
 		q.fail(pb.Errorf(pb.Code_OVERLOADED, "too many requests wait in range %d for %s", r.desc.Id, q.why))
 		return
 	}
-	r.waiters = slices.Insert(r.waiters, at, waiterOf(q))
+	r.queue.insert(at, q)
 	r.env.Host.Wake(r)
 }
 
 // mayWaitLong reports whether a request waits for a stuck lock, or for a turn when it has none itself.
 func (r *Replica) mayWaitLong(q *Request) bool {
-	return q.behindClaim && !q.hasTurn() || slices.ContainsFunc(r.locks, func(l *lock) bool { return r.ageOf(l) > stuckAfter && l.blocks(q) })
+	return q.behindClaim && !q.hasTurn() || r.locks.contains(func(l *lock) bool { return r.ageOf(l) > stuckAfter && l.blocks(q) })
 }
 
 // ageOf places a request in the queue. Retries keep their age, so nobody starves.
@@ -229,60 +197,26 @@ func (r *Replica) retryWaiters() {
 	if r.lead != nil {
 		r.expireHolds()
 	}
-	r.stirred = false
-	// freed has the keys of those that no longer hold anyone up.
-	freed := r.retryCommits()
-	waiting := r.waiters
-	// As each is tried, r.waiters holds just those ahead of it.
-	r.waiters = waiting[:0]
-	now := r.now()
-	for _, w := range waiting {
-		if w.answered {
-			continue
-		}
-		if w.follows && w.behind != nil && w.behind.queued {
-			w.behindClaim = w.behind.behindClaim
-		}
-		if now < w.restUntil && (w.follows && w.mask&freed == 0 || r.resting(w.rest)) {
-			r.waiters = append(r.waiters, w)
-			continue
-		}
-		q := w.Request
-		switch {
-		case (q.behind == nil || !q.behind.queued) && (now < q.Deadline || !q.behindClaim) && r.serve(q):
-		case now >= q.Deadline:
-			q.queued, q.behind = false, nil
-			q.fail(pb.Errorf(pb.Code_UNAVAILABLE, "range %d is waiting for %s", r.desc.Id, q.why))
-		default:
-			r.waiters = append(r.waiters, waiterOf(q))
-		}
-		if !q.queued {
-			freed |= w.mask
-		}
-	}
-	clear(waiting[len(r.waiters):])
+	r.queue.retry(r, r.now())
 	if r.lead != nil {
 		r.lead.retireLookups()
 	}
 }
 
-// retryCommits tries the commits whose lock has gone, before an older request can take the next. That
-// delays nobody, since they take none, and it frees the locks that they have in other ranges.
-func (r *Replica) retryCommits() (freed uint64) {
-	for i := range r.waiters {
-		if w := &r.waiters[i]; w.rest.lock != nil && !r.resting(w.rest) && w.GetCommit() != nil {
-			answered := r.serve(w.Request)
-			*w = waiterOf(w.Request)
-			w.answered, freed = answered, freed|w.mask
-		}
-	}
-	return freed
+// retrySoon has the waiters tried again in this turn.
+func (r *Replica) retrySoon() {
+	r.queue.needsRetry = true
+	r.env.Host.Wake(r)
+}
+
+func (r *Replica) timeOut(q *Request) {
+	q.fail(pb.Errorf(pb.Code_UNAVAILABLE, "range %d is waiting for %s", r.desc.Id, q.why))
 }
 
 // serve answers a request or logs its effect, or else reports that it must wait.
 func (r *Replica) serve(q *Request) (answered bool) {
 	r.noteLockEnded(q)
-	q.queued, q.behindClaim, q.awaitsLeader, q.behind, q.rest = false, false, false, nil, rest{}
+	q.queued, q.behindClaim, q.awaitsLeader, q.behind, q.blocker = false, false, false, nil, blocker{}
 	q.exclusive, q.confirmation.by = false, nil
 	q.noteTry(r.now())
 	if r.stopped {

@@ -17,11 +17,11 @@ func BootstrapRestored(b *mvcc.Batch, desc *pb.Range, data *mvcc.Restorer, at in
 		a.FirstWrite = a.Threshold
 	}
 	s.setRange(b, desc)
-	s.setPinned(b, t)
+	s.pinned.set(s.writer(b), t.Pinned)
 	s.saveApplied(b)
 	for _, f := range freezes {
 		if spans := keys.Clip(f.Spans, desc.Span); len(spans) > 0 {
-			s.addFreeze(b, &pb.Freeze{Name: f.Name, Added: f.Added, Spans: spans, Filter: f.Filter, Expires: f.Expires})
+			s.freezes.add(s.writer(b), &pb.Freeze{Name: f.Name, Added: f.Added, Spans: spans, Filter: f.Filter, Expires: f.Expires})
 		}
 	}
 }

@@ -71,7 +71,7 @@ func (s *script) run(t *testing.T, input string) string {
 
 func (s *script) showOpen() {
 	for _, q := range s.open {
-		if slices.ContainsFunc(s.find(kinds.FirstKey(q.Request.Request)).waiters, func(w waiter) bool { return w.Request == q.Request }) {
+		if s.find(kinds.FirstKey(q.Request.Request)).queue.contains(func(w waiter) bool { return w.Request == q.Request }) {
 			s.printf("%s waits for %s", q.name, q.why)
 		} else if r := s.find(kinds.FirstKey(q.Request.Request)); r.lead != nil && len(r.lead.inflight) > 0 {
 			s.printf("%s is in the log", q.name)
@@ -280,7 +280,7 @@ func (s *script) event(name string, l *kvtest.Line) {
 	case "format-1-lock": // ID SPAN KEY VALUE, as release 0.1.0 stored it
 		lock := &pb.Lock{Id: &pb.LockID{Low: uint64(l.Number())}, Spans: []*pb.Span{l.Span()}, Stamp: s.env.Clock.Stamp(), Deadline: math.MaxInt64}
 		lock.Txn = &pb.Txn{Client: 1, Sequence: 1, Then: []*pb.Write{{Key: l.Key(), Value: l.Key()}}}
-		first.addLock(s.env.Batch, lock)
+		first.locks.add(first.records(), lock)
 	case "stored": // KEY...
 		for l.More() {
 			s.showStored(l.Key())

@@ -74,7 +74,7 @@ func (r *Replica) describeTry(t *pb.Txn) soughtTry {
 	s := soughtTry{txn: t, byReceipt: keys.NeedsReceipt(t), complete: r.applied.Threshold <= t.Start, within: keys.TxnWithin(t, r.desc.Span)}
 	if s.byReceipt {
 		s.complete = r.env.Clock.Now() <= t.Start+receiptLife
-		if d := r.receipts[requestID{t.Client, t.Sequence}]; d != nil {
+		if d := r.decisions.byRequest[requestID{t.Client, t.Sequence}]; d != nil {
 			s.receipt = d.Outcome
 		}
 	}

@@ -2,9 +2,7 @@ package replica
 
 import (
 	"bytes"
-	"slices"
 
-	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/storage/mvcc"
 )
@@ -37,7 +35,7 @@ func (r *Replica) split(q *Request, key []byte) (answered bool) {
 func (r *Replica) applySplit(c *pb.Command) {
 	r.env.Host.AwaitCommits() // the records of span deletes are read from the engine
 	r.env.FinishDivision(r.desc.Id)
-	// Whatever the right half logs follows this, so a restart knows to apply the split again: see MayOweAHalf.
+	// Whatever the right half logs follows this, so a restart knows to apply the split again: see MayHaveUnappliedSplit.
 	r.group.Log().SaveCommit()
 	b, whole := r.env.Batch, r.applied
 	right := newState(c.Right.CloneVT())
@@ -50,7 +48,10 @@ func (r *Replica) applySplit(c *pb.Command) {
 	a.Bytes = uint64(float64(whole.Bytes) * (1 - float64(c.LeftShare)))
 	whole.Bytes -= min(whole.Bytes, a.Bytes)
 	right.saveApplied(b)
-	r.divide(&right)
+	for _, kind := range recordKinds {
+		kind.split(b, &r.state, &right)
+	}
+	r.env.beginDivision(r.desc, right.desc)
 
 	r.maintenance, r.load = maintenance{epoch: r.maintenance.epoch + 1}, load{}
 	r.group.SetRange(r.desc)
@@ -74,39 +75,4 @@ func (r *Replica) applySplit(c *pb.Command) {
 	} else {
 		child.group.Defer()
 	}
-}
-
-// divide gives each half its part of the locks, markers, freezes and decisions.
-func (r *Replica) divide(right *state) {
-	b, halves := r.env.Batch, []*state{&r.state, right}
-	for _, l := range slices.Clone(r.locks) {
-		r.dropLock(b, l)
-		for _, half := range halves {
-			part := &pb.Lock{
-				Id: l.Id, Stamp: l.Stamp, Deadline: l.Deadline, Age: l.Age, Anchor: l.Anchor, Fence: l.Fence, Failed: l.Failed,
-				Shared: keys.Clip(l.Shared, half.desc.Span), ThenError: l.ThenError, OtherwiseError: l.OtherwiseError,
-			}
-			if l.Txn != nil {
-				part.Txn = keys.ClipTxn(l.Txn, half.desc.Span)
-			}
-			for _, t := range l.Members {
-				part.Members = append(part.Members, keys.ClipTxn(t, half.desc.Span))
-			}
-			if part.Spans = keys.Clip(l.Spans, half.desc.Span); len(part.Spans) > 0 {
-				half.addLock(b, part)
-			}
-		}
-	}
-	right.setPinned(b, r.thresholds())
-	r.setPinned(b, r.thresholds())
-	r.divideRewinds(right)
-	r.divideFreezes(halves)
-	var moved []*pb.LockID
-	for _, d := range r.decisions {
-		if keys.Contains(right.desc.Span, d.Anchor) {
-			right.addDecision(b, d.Decision)
-			moved = append(moved, d.Id)
-		}
-	}
-	r.dropDecisions(b, moved)
 }

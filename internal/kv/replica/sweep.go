@@ -24,7 +24,7 @@ const (
 // sweep finishes what dead coordinators have left, and reports whether anything is left to watch.
 func (r *Replica) sweep() (awake bool) {
 	lead := r.lead
-	for _, l := range r.locks {
+	for _, l := range r.locks.all {
 		if l.pushing || r.now()-l.pushed < pushEvery {
 			continue
 		}
@@ -35,16 +35,16 @@ func (r *Replica) sweep() (awake bool) {
 	}
 	if r.now() >= lead.nextSweep && r.mayLog() {
 		lead.nextSweep = r.now() + sweepEvery
-		r.sweepDecisions(r.decisions)
+		r.sweepDecisions(r.decisions.all)
 		r.forgetRetries()
 		r.forgetReservations()
-	} else if len(r.decisions) >= manyDecisions && r.mayLog() {
+	} else if r.decisions.len() >= manyDecisions && r.mayLog() {
 		now := r.env.Clock.Now()
-		if kept := slices.IndexFunc(r.decisions, func(d *decision) bool { return now <= d.KeepUntil }); kept > 0 {
-			r.sweepDecisions(r.decisions[:kept])
+		if kept := slices.IndexFunc(r.decisions.all, func(d *decision) bool { return now <= d.KeepUntil }); kept > 0 {
+			r.sweepDecisions(r.decisions.all[:kept])
 		}
 	}
-	return len(r.locks)+len(r.decisions)+len(lead.holds)+len(lead.retries)+len(lead.reservations) > 0
+	return r.locks.len()+r.decisions.len()+lead.holds.len()+len(lead.retries)+len(lead.reservations) > 0
 }
 
 // onLoop returns a function that any task may call to have f run on the loop.
@@ -66,13 +66,13 @@ func (r *Replica) overdue(l *lock) (overdue, patient bool) {
 	if l.Fence != nil {
 		return now >= l.Deadline, false
 	}
-	fenced := slices.ContainsFunc(r.waiters, func(w waiter) bool { return w.mayMeet(l.sketch) && w.isFence() && keys.Meet(w.keys(), l.Spans) })
+	fenced := r.queue.contains(func(w waiter) bool { return w.mayMeet(l.sketch) && w.isFence() && keys.Meet(w.keys(), l.Spans) })
 	due := min(l.Stamp+pushAfter, l.Deadline)
 	if len(l.Members) > 0 {
 		// A group's coordinator need not be at its home, to be asked. It asks for time by its deadline.
 		due = max(due, l.Stamp+(l.Deadline-l.Stamp)/4)
 	}
-	urgent := fenced || r.ageOf(l) >= repairPatience && slices.ContainsFunc(r.waiters, func(w waiter) bool { return w.repairAwaits(l) })
+	urgent := fenced || r.ageOf(l) >= repairPatience && r.queue.contains(func(w waiter) bool { return w.repairAwaits(l) })
 	return urgent || now >= due, !urgent
 }
 

@@ -53,7 +53,7 @@ func (r *Replica) collectable() (limit, step int64, pins []*pb.Pin) {
 			limit = min(limit, l.Fence.To)
 		}
 	}
-	for _, l := range r.locks {
+	for _, l := range r.locks.all {
 		hold(l.Lock)
 	}
 	for _, p := range r.lead.inflight {
@@ -107,17 +107,32 @@ func (r *Replica) applyThresholds(c *pb.Command) {
 	if a.LastWrite <= next.Highest {
 		a.FirstWrite = 0
 	}
-	r.setPinned(r.env.Batch, next)
-	r.dropExpiredFreezes()
+	r.pinned.set(r.records(), next.Pinned)
+	r.freezes.dropExpired(r.records(), r.applied.Stamp)
 	r.checkMaintenance()
 }
 
-// setPinned keeps the pinned parts that are within the range.
-func (s *state) setPinned(b *mvcc.Batch, t mvcc.Thresholds) {
-	had := len(s.pinned) > 0
-	if s.pinned = t.Clip(s.desc.Span).Pinned; len(s.pinned) > 0 {
-		b.SetRecord(s.desc.Id, pinnedKey, encode(&pb.Pinned{Parts: s.pinned}))
+// pinnedSet is the spans whose thresholds are below the one in Applied. It is stored as one record. Readers share the slice.
+type pinnedSet []*pb.Pinned_Part
+
+// set keeps the parts that are within the writer's range.
+func (s *pinnedSet) set(w recordWriter, parts []*pb.Pinned_Part) {
+	had := len(*s) > 0
+	if *s = (mvcc.Thresholds{Pinned: parts}).Clip(w.desc.Span).Pinned; len(*s) > 0 {
+		w.set(pinnedKey, &pb.Pinned{Parts: *s})
 	} else if had {
-		b.DeleteRecord(s.desc.Id, pinnedKey)
+		w.delete(pinnedKey)
 	}
+}
+
+func (s *pinnedSet) load(value []byte) error {
+	p := &pb.Pinned{}
+	err := pb.DecodeStored(p, value)
+	*s = p.Parts
+	return err
+}
+
+func (s *pinnedSet) split(right *pinnedSet, toLeft, toRight recordWriter) {
+	right.set(toRight, *s)
+	s.set(toLeft, *s)
 }

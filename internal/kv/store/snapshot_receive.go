@@ -138,7 +138,7 @@ func (s *Store) checkOffer(offer *pb.SnapshotChunk) error {
 	r := s.replicas.byID[desc.Id]
 	switch {
 	case r == nil:
-	case r.MayOweAHalf(desc):
+	case r.MayHaveUnappliedSplit(desc):
 		return refuse("it has yet to apply its own log")
 	case !r.Stopped() && consensus.Excludes(desc, r.Group().ID()):
 		r.Remove(desc)

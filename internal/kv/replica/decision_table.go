@@ -1,0 +1,94 @@
+package replica
+
+import (
+	"slices"
+
+	"github.com/ebbkv/ebb/internal/base/keys"
+	"github.com/ebbkv/ebb/internal/base/pb"
+)
+
+// decision is a transaction record: the outcome of one attempt, kept in the range of its anchor key.
+type decision struct {
+	*pb.Decision
+	// resolved says that no lock can still need the decision. It is a leader's knowledge, not logged.
+	resolved  bool
+	finishing bool
+	dropped   bool
+	// sweptBy is the leadership that has logged its removal, if any.
+	sweptBy *leadership
+}
+
+// decisionTable is a range's decisions. There may be a million.
+type decisionTable struct {
+	// all is in the order in which they were added or loaded.
+	all  []*decision
+	byID map[lockID]*decision
+	// byRequest has those by which retries find their earlier tries.
+	byRequest map[requestID]*decision
+}
+
+func (t *decisionTable) len() int { return len(t.all) }
+
+// find returns an attempt's decision, or nil.
+func (t *decisionTable) find(id *pb.LockID) *decision { return t.byID[idOf(id)] }
+
+func keyOfDecision(d *pb.Decision) string { return keyOf(decisionKey, d.Id.GetHigh(), d.Id.GetLow()) }
+
+func (t *decisionTable) remember(d *pb.Decision) {
+	if t.byID == nil {
+		t.byID, t.byRequest = map[lockID]*decision{}, map[requestID]*decision{}
+	}
+	known := &decision{Decision: d, resolved: len(d.Prepared) == 0}
+	if old := t.find(d.Id); old != nil {
+		old.dropped = true
+	}
+	t.all = append(t.all, known)
+	if t.byID[idOf(d.Id)] = known; d.Client != 0 {
+		t.byRequest[requestID{d.Client, d.Sequence}] = known
+	}
+}
+
+// add takes d over, so d must not point into a log entry, all of which it would keep in memory.
+func (t *decisionTable) add(w recordWriter, d *pb.Decision) {
+	t.remember(d)
+	w.set(keyOfDecision(d), d)
+}
+
+func (t *decisionTable) drop(w recordWriter, ids []*pb.LockID) {
+	for _, id := range ids {
+		if d := t.find(id); d != nil {
+			d.dropped = true
+			delete(t.byID, idOf(id))
+			if request := (requestID{d.Client, d.Sequence}); t.byRequest[request] == d {
+				delete(t.byRequest, request)
+			}
+			w.delete(keyOfDecision(d.Decision))
+		}
+	}
+	// Usually just the oldest of very many have gone.
+	for len(t.all) > 0 && t.all[0].dropped {
+		t.all[0], t.all = nil, t.all[1:]
+	}
+	if len(t.all) > len(t.byID) {
+		t.all = slices.DeleteFunc(t.all, func(d *decision) bool { return d.dropped })
+	}
+}
+
+func (t *decisionTable) load(value []byte) error {
+	d := &pb.Decision{}
+	err := pb.DecodeStored(d, value)
+	t.remember(d)
+	return err
+}
+
+// split moves each decision with its anchor, which is where locks and retries will ask for it.
+func (t *decisionTable) split(right *decisionTable, toLeft, toRight recordWriter) {
+	var moved []*pb.LockID
+	for _, d := range t.all {
+		if keys.Contains(toRight.desc.Span, d.Anchor) {
+			right.add(toRight, d.Decision)
+			moved = append(moved, d.Id)
+		}
+	}
+	t.drop(toLeft, moved)
+}

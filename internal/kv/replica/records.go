@@ -1,0 +1,80 @@
+package replica
+
+import (
+	"strings"
+
+	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/storage/mvcc"
+)
+
+// Besides versions, a replica stores records: its descriptor, its applied state, and one set for each of the kinds below.
+// Each set keeps its records in memory, and puts every change in the batch that holds the entry's other effects.
+
+// recordSet is the records of one kind in one range. T is the implementing type.
+type recordSet[T any] interface {
+	// load adds a stored record. Records are loaded in key order.
+	load(value []byte) error
+	// split moves or copies into right, which is empty, what belongs to the right half of a split, and keeps the left half's.
+	split(right T, toLeft, toRight recordWriter)
+}
+
+// recordKinds lists the sets. To add one, give it a field in state, a key prefix, and a line here.
+var recordKinds = []recordKind{
+	kindOf(lockKey, func(s *state) *lockTable { return &s.locks }),
+	kindOf(pinnedKey, func(s *state) *pinnedSet { return &s.pinned }),
+	kindOf(markerKey, func(s *state) *markerSet { return &s.markers }),
+	kindOf(stagedKey, func(s *state) *stagedSet { return &s.staged }),
+	kindOf(freezeKey, func(s *state) *freezeSet { return &s.freezes }),
+	kindOf(decisionKey, func(s *state) *decisionTable { return &s.decisions }),
+}
+
+// recordKind applies the methods of recordSet to one field of state.
+type recordKind struct {
+	prefix string
+	load   func(s *state, value []byte) error
+	split  func(b *mvcc.Batch, left, right *state)
+}
+
+func kindOf[T recordSet[T]](prefix string, field func(*state) T) recordKind {
+	return recordKind{
+		prefix: prefix,
+		load:   func(s *state, value []byte) error { return field(s).load(value) },
+		split: func(b *mvcc.Batch, left, right *state) {
+			field(left).split(field(right), left.writer(b), right.writer(b))
+		},
+	}
+}
+
+// recordWriter puts one range's records in a batch.
+type recordWriter struct {
+	batch *mvcc.Batch
+	desc  *pb.Range
+}
+
+func (s *state) writer(b *mvcc.Batch) recordWriter { return recordWriter{b, s.desc} }
+func (r *Replica) records() recordWriter           { return r.writer(r.env.Batch) }
+
+func (w recordWriter) set(key string, m record) { w.batch.SetRecord(w.desc.Id, key, encode(m)) }
+func (w recordWriter) delete(key string)        { w.batch.DeleteRecord(w.desc.Id, key) }
+
+type record interface{ MarshalVT() ([]byte, error) }
+
+func encode(m record) []byte {
+	data, err := m.MarshalVT()
+	if err != nil {
+		panic("replica: encoding a record: " + err.Error())
+	}
+	return data
+}
+
+func keyOf(kind string, high, low uint64) string {
+	var b strings.Builder
+	b.Grow(len(kind) + 16)
+	b.WriteString(kind)
+	for _, n := range [...]uint64{high, low} {
+		for shift := 56; shift >= 0; shift -= 8 {
+			b.WriteByte(byte(n >> shift))
+		}
+	}
+	return b.String()
+}
