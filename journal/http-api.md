@@ -68,3 +68,16 @@ Three nodes of two cores served 20,000 calls a second, on a shared machine. Each
 
 The last three are within the noise of the one before, or nearly. So receipts are at most a tenth of the cost. The pool and the spacing were
 a few lines each, and were not committed.
+
+The commits before and after the change of connection were then run alternately, three times each, with nothing else on the machine. Batches went from 184-194 µs to 156-184,
+and single requests from 222-266 to 203-216, while the Go client took 77-125 and 80-117. Other changes lie between those commits, the timekeepers among them.
+So batches meet the target narrowly, and a request for each call misses it in some runs. What is left is the extra hop, and that its
+requests seldom put a node on the beat. A client that knew the ranges' leaders would save the hop, and would not be thin.
+
+## Memory, and what a page costs
+
+The first version counted an answer only once it was built. Two dozen large reads at once took a node of 512 MiB to 3.2 GB. Responses are now counted as they
+arrive, and the same reads peak at 503 MB. Batches of 768 gets of one 4 MB value still take a node to 888 MB, but the Go client takes it to 1.6 GB with the same gets.
+
+A search for transactions reads its whole interval before it yields the first. Among 200,000, each page of 1,000 took half a second. The cursor now
+carries a length of time, which follows the last page's, and these pages are long by default.

@@ -30,7 +30,7 @@ type Page[T any] struct {
 
 // Paging says which page of a listing is wanted.
 type Paging struct {
-	Limit  uint64 `json:"limit,omitzero" doc:"The most items in the page: 1,000 by default, and 100,000 at most. A page also ends at about 4 MiB."`
+	Limit  uint64 `json:"limit,omitzero" doc:"The most items in the page: up to 100,000. The default is 1,000, but for lists of transactions. A page also ends at about 4 MiB."`
 	Cursor string `json:"cursor,omitzero" doc:"From the page before. All else but the limit must be as it was."`
 }
 
@@ -58,6 +58,8 @@ type pager struct {
 	cursor
 	resumed bool
 	limit   int
+	// limited says that the caller chose the limit.
+	limited bool
 }
 
 // pager reads the cursor in a listing's input.
@@ -72,7 +74,7 @@ func (c *call) pager(in interface{ paging() *Paging }) (*pager, error) {
 		return nil, invalid("a parameter that must be text is not UTF-8")
 	}
 	request := xxhash.Sum64(append(arguments, c.r.URL.Path...))
-	p := &pager{call: c, ctx: c.metered(), resumed: asked.Cursor != "", limit: int(cmp.Or(asked.Limit, usualPage))}
+	p := &pager{call: c, ctx: c.metered(), resumed: asked.Cursor != "", limited: asked.Limit != 0, limit: int(cmp.Or(asked.Limit, usualPage))}
 	if !p.resumed {
 		p.Request = request
 		return p, nil
@@ -93,6 +95,13 @@ func (p *pager) fix(at *client.Timestamp, member string, t Time) (err error) {
 		*at, err = p.instant(member, t)
 	}
 	return err
+}
+
+// preferLong is for a listing in which a page costs about as much whatever its length.
+func (p *pager) preferLong() {
+	if !p.limited {
+		p.limit = longestPage
+	}
 }
 
 // wanted is how many items to ask for. The one past the page shows that there is another page, and where it starts.
@@ -123,13 +132,18 @@ func fill[T, Item any](p *pager, items iter.Seq2[Item, error], encode func([]byt
 		}
 		page.Items, size = append(page.Items, buf[start:len(buf):len(buf)]), size+len(buf)-start
 	}
+	return page, page.seal(p)
+}
+
+// seal gives a page its time and, unless it is complete, its cursor.
+func (page *Page[T]) seal(p *pager) error {
 	if page.AsOf = p.At; page.Complete {
-		return page, nil
+		return nil
 	}
 	p.Permit = p.Permits.Signature(int64(p.At))
 	encoded, err := json.Marshal(p.cursor)
 	page.Cursor = base64.RawURLEncoding.EncodeToString(encoded)
-	return page, err
+	return err
 }
 
 // timed yields a listing's items, and notes in the cursor the time that it reads at.

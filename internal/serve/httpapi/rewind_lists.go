@@ -140,6 +140,7 @@ func (p *pager) transactions(s *rewindLists, opts client.TransactionOptions) (*P
 	if !s.selective && !opts.TakenBack {
 		return nil, errNoSuchList
 	}
+	p.preferLong() // since each makes the rewind's plan again
 	opts.Skip, opts.Limit = int(p.Next), p.wanted()
 	all := s.transactions(opts)
 	return fill[result.Transaction](p, all, func(dst []byte, t client.Transaction) []byte {

@@ -29,17 +29,31 @@ func (c *call) findTransactions(in *transactionParams) (*Page[result.Transaction
 	if err = cmp.Or(err, p.fixInterval(in.From, in.To)); err != nil {
 		return nil, err
 	}
-	listing := c.DB.Transactions(p.ctx, spans, client.TransactionQuery{From: p.From, To: p.At, Filter: in.filter(), Where: in.Where})
+	// A search reads its whole interval before it yields anything. So a later page searches only the
+	// length of time in the cursor, which follows how long the last page's transactions took.
+	from, to := p.From, p.At
+	if p.Next != 0 && p.Next < uint64(to-from) {
+		to = from + client.Timestamp(p.Next)
+	}
+	listing := c.DB.Transactions(p.ctx, spans, client.TransactionQuery{From: from, To: to, Filter: in.filter(), Where: in.Where})
 	// A later page starts with all the transactions of its first one's timestamp. Those with lower ids have been listed.
-	first := string(p.Key)
+	firstID, began := string(p.Key), client.Timestamp(0)
 	rest := func(yield func(client.Transaction, error) bool) {
-		for t, err := range timed(p, listing) {
-			if (err != nil || t.ID.String() >= first) && !yield(t, err) {
-				return
+		for t, err := range listing.All() {
+			if began = cmp.Or(began, t.At); (err != nil || t.ID.String() >= firstID) && !yield(t, err) {
+				break
 			}
 		}
+		p.At = max(p.At, listing.At())
 	}
-	page, err := fill[result.Transaction](p, rest, result.AppendTransaction, func(next client.Transaction) { p.From, p.Key = next.At-1, []byte(next.ID.String()) })
+	p.preferLong()
+	page, err := fill[result.Transaction](p, rest, result.AppendTransaction, func(next client.Transaction) {
+		p.From, p.Key, p.Next = next.At-1, []byte(next.ID.String()), uint64(next.At-began)*5/4+1
+	})
+	if err == nil && page.Complete && p.resumed && to < p.At {
+		page.Complete, p.From, p.Next = false, to, 4*p.Next
+		err = page.seal(p)
+	}
 	return page, cmp.Or(err, in.check(listing.Unjudged()))
 }
 
