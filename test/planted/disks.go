@@ -14,7 +14,7 @@ func init() {
 			{"replication/consensus.send", "kind == raftpb.MsgApp && g.Cramped(NodeOf(m.GetTo()))", "false"},
 		}},
 		{name: "a full disk that was left behind never shrinks", scenario: oneBadDisk, edits: []edit{
-			{"kv/store.lookAt", "s.offerSmaller(r)", ""},
+			{"kv/store.checkReplica", "s.offerSmaller(r)", ""},
 		}},
 		{name: "a full disk keeps its replicas beside a spare node", edits: []edit{
 			{"cluster/placement.leaver", " || n.Live && n.Full", ""},

@@ -17,8 +17,8 @@ var (
 func excusing(condition string) []edit {
 	return []edit{
 		{recallFile, "&& m.Node != g.env.Node", "$0 && !g.env.Excused(m.Node)"},
-		{"replication/consensus.Env", "\tTrust *pb.Trust", "$0\nExcused func(uint32) bool"},
-		{"kv/store.newEnv", "AfterSync: s.afterSync,", "$0 Excused: s.cfg.Excused,"},
+		{"replication/consensus.Env", "\t*NodeState", "$0\nExcused func(uint32) bool"},
+		{"kv/store.newEnv", "AfterSync: l.afterSync,", "$0 Excused: s.cfg.Excused,"},
 		{"kv/store.Config", "\tLastStop *pb.CleanStop", "$0\nExcused func(uint32) bool"},
 		{"cluster/node.open", "LastStop: m.lastStop(),", "$0 Excused: m.excused,"},
 		{"cluster/node/known.go", "// sameNodes tells", "func (m *member) excused(id uint32) bool {\n" +
@@ -136,7 +136,7 @@ func init() {
 		}},
 		{name: "restart: trust beside a holder that is cut off", scenario: "TestTrustBesideAHolderThatIsCutOff", edits: []edit{
 			{lifetimeFile, "case len(unnamed) > 0:", "case len(unnamed) < 0:"},
-			{lifetimeFile, "s.env.Trust.GetStopped(), word.GetStopped()", "$0, unnamed"}, // or else it excuses nobody
+			{lifetimeFile, "s.state.Trust.GetStopped(), word.GetStopped()", "$0, unnamed"}, // or else it excuses nobody
 		}},
 		{name: "restart: committing what the leader has not synced", scenario: "TestNothingIsCommittedBeforeTheLeaderHasSyncedIt", edits: []edit{
 			{"replication/consensus.send", "g.announced(m.GetCommit())", "m.GetCommit()"},

@@ -78,7 +78,7 @@ func init() {
 			{"cluster/node/clock.go", "(m.rt.Mono() - asked).Microseconds()", "int64(asked) | 1<<62"},
 		}},
 		{name: "time: passing the ceiling by the wall clock", scenario: "TestQuickRestartWithAWrongClock", edits: []edit{
-			{"kv/store/loop.go", "clock.Read() < ceiling &&", "s.rt.Wall().UnixMicro() < ceiling &&"},
+			{"kv/store.passCeiling", "clock.Read() < ceiling &&", "s.rt.Wall().UnixMicro() < ceiling &&"},
 		}},
 		{name: "time: jumping to a restarted neighbour's bound", edits: []edit{
 			{"replication/lease/lease.go", "if p.given.bound > t.clock.Now() &&", "if false &&"},

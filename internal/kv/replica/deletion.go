@@ -203,8 +203,8 @@ func (r *Replica) noteDeleted(bytes uint64, at int64) {
 // uncollectedBytes returns what deletions have yet to give back. It leaves out the ranges where one has stalled,
 // or two leaders that each missed the beginning of their own would wait for each other.
 // What was deleted while there was room took none from compactions, and counts only once its collection is due.
-func (e *Env) uncollectedBytes() (sum uint64) {
-	for _, r := range e.deletedIn {
+func (s *Shared) uncollectedBytes() (sum uint64) {
+	for _, r := range s.deletedIn {
 		r.deleted.forget(r.applied.Collected)
 		stalled := r.now()-r.deleted.stepped > stalledAfter && r.locks.contains(func(l *lock) bool { return l.unlisted })
 		switch {

@@ -58,7 +58,7 @@ func newTestHost(t *testing.T, members ...*pb.Member) *testHost {
 		h.Fatal(h.env.Log.Close())
 		h.Fatal(h.engine.Close())
 	})
-	h.env = &Env{Clock: hlc.New(h), Log: log, Batch: h.engine.NewBatch()}
+	h.env = &Env{Shared: &Shared{Clock: hlc.New(h), Log: log}, Batch: h.engine.NewBatch()}
 	h.env.Clock.Set(0)
 	h.env.Window.Policy = &pb.Policy{Settings: &pb.Settings{Version: pb.BuildVersions().Newest, Retention: time.Hour.Microseconds()}}
 	Bootstrap(h.env.Batch, &pb.Range{Id: 2, Span: keys.All(), Generation: 1, Members: members})
@@ -72,11 +72,13 @@ func (h *testHost) start() {
 	old := h.env
 	h.Fatal(old.Batch.Commit())
 	h.unsynced, h.replicas = nil, nil
-	h.env = &Env{Host: h, Coordinator: h, Clock: old.Clock, Log: old.Log, Batch: old.Batch, Window: old.Window, Cache: cache.New(1 << 20), PageLimits: query.NodeLimits, ChunkBytes: 256, FoundBytes: 32}
+	h.env = &Env{Host: h, Batch: old.Batch, Cache: cache.New(1 << 20), Shared: &Shared{
+		Registry: h, Coordinator: h, Clock: old.Clock, Log: old.Log, Window: old.Window, Limits: Limits{PageLimits: query.NodeLimits, ChunkBytes: 256, FoundBytes: 32},
+	}}
 	h.env.Env = consensus.Env{
 		Node: 1, Leases: lease.NewTable(old.Clock, uint64(h.mono), h.mono, func(*lease.Peer) {}), Logger: slog.New(slog.DiscardHandler),
 		Random: func() uint64 { return 1 }, Send: func(*pb.RangeMessage) {}, AfterSync: func(f func()) { h.unsynced = append(h.unsynced, f) },
-		Others: func() ([]uint32, bool) { return nil, false },
+		NodeState: &consensus.NodeState{}, Others: func() ([]uint32, bool) { return nil, false },
 	}
 	h.env.Leases.SetCeiling(math.MaxInt64 / 2)
 	records, err := h.engine.Records()

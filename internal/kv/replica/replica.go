@@ -15,112 +15,13 @@ import (
 	"errors"
 	"time"
 
-	"github.com/ebbkv/ebb/internal/base/budget"
-	"github.com/ebbkv/ebb/internal/base/hlc"
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/replication/closedts"
 	"github.com/ebbkv/ebb/internal/replication/consensus"
-	"github.com/ebbkv/ebb/internal/storage/cache"
 	"github.com/ebbkv/ebb/internal/storage/mvcc"
-	"github.com/ebbkv/ebb/internal/storage/query"
 	"github.com/ebbkv/ebb/internal/storage/raftlog"
 )
-
-// Env is what a node's replicas share.
-type Env struct {
-	consensus.Env
-	Host   Host
-	Clock  *hlc.Clock
-	Log    *raftlog.Log
-	Batch  *mvcc.Batch
-	Cache  *cache.Cache
-	Window Window
-	Tokens Tokens
-	// Coordinator is the node's.
-	Coordinator Coordinator
-	// Order is the node's too. Without one, writes wait only for an echo.
-	Order Order
-	// PageLimits bounds the size and the work of one page.
-	PageLimits query.Limits
-	// ChunkBytes is the size of the changes that make a chunk of the index.
-	ChunkBytes int
-	// ListedBytes is the most memory that a lock gives to the keys in the spans that it deletes. If they need more, they are deleted in steps of DeletionBytes.
-	ListedBytes, DeletionBytes int
-	// Answers, if set, is where large gets take room as they read.
-	Answers Answers
-	// FoundBytes is the most of those keys that one command lists for a transaction's home. With more, it takes a lock.
-	FoundBytes int
-	// Gather asks leaders to keep their commands for a later turn, unless someone is waiting on them.
-	Gather bool
-	// Overloaded makes leaders refuse users' writes.
-	Overloaded bool
-	// Settling says which markers the disk has room to settle.
-	Settling Settling
-	// MostDeleted is the most bytes of keys that the disk has room for one range to delete, or 0 for any.
-	MostDeleted uint64
-	// Cramped says that a compaction may not fit. A deletion then begins in a range only while the keys of
-	// earlier ones that await collection are under MostUncollected bytes.
-	Cramped         bool
-	MostUncollected uint64
-	// Stamped is the size of the commands that leaders have made since the store last advanced them.
-	Stamped int64
-	// Reads, Writes, Refused, Collected (bytes) and Settled (bytes) are counters.
-	Reads, Writes, Refused, Collected, Settled uint64
-
-	epochs  uint64
-	heat    heat
-	rewinds recentRewinds
-	// deletions counts the steps under way of locks that do not list their keys.
-	deletions int
-	// deleter is the one of those locks that goes on while the disk is short.
-	deleter deleter
-	// deletedIn has every replica whose deletions await collection, and some whose no longer do.
-	deletedIn []*Replica
-	// confirming are the leaders that have answers waiting for an echo.
-	confirming []*Replica
-	unordered  unordered
-	// divisions are oldest first.
-	divisions []*division
-}
-
-// Host is the store, as its replicas see it. Only Budget, Later and Soon may be called from outside the loop.
-type Host interface {
-	// Wake asks for Advance in this turn, and for Tick until that returns false.
-	Wake(*Replica)
-	// Gathering asks for Advance in the next turn that has Env.Gather unset.
-	Gathering(*Replica)
-	// Republish asks for Publish before the next heartbeat.
-	Republish(*Replica)
-	// Reader opens a view of everything applied so far.
-	Reader(mvcc.View) (*mvcc.Reader, error)
-	// Offload runs a read outside the loop, or reports that too many are waiting.
-	Offload(lane Lane, read func()) bool
-	// Budget paces long reads. It may be nil.
-	Budget() *budget.Budget
-	// Later runs f on the loop, some time.
-	Later(f func())
-	// Soon is Later, and starts a turn for it.
-	Soon(f func())
-
-	// AwaitCommits returns once the engine has all that was applied before Env.Batch was begun.
-	AwaitCommits()
-
-	// Born adds the right half of a split.
-	Born(*Replica)
-	// Tombstone returns the descriptor that removed the node's replica of a range, or nil.
-	Tombstone(rangeID uint64) *pb.Range
-	// Remove destroys a replica that a newer descriptor leaves out. Only Replica.Remove may call it.
-	Remove(r *Replica, by *pb.Range)
-	// Discard destroys a replica whose range has gone on without it, and leaves the node a member.
-	Discard(*Replica)
-	// SendSnapshot copies a replica to a member.
-	SendSnapshot(r *Replica, to uint64)
-	// QueueMaintenance says that the replica has markers to settle or history to collect.
-	QueueMaintenance(*Replica)
-	// Fatal stops the node.
-	Fatal(error)
-}
 
 // Replica is one node's copy of one range.
 type Replica struct {
@@ -265,7 +166,7 @@ func (r *Replica) MayHaveUnappliedSplit(later *pb.Range) bool {
 // Remove destroys a replica that a later descriptor leaves out, unless it may have a split to apply. It will be told again.
 func (r *Replica) Remove(by *pb.Range) {
 	if !r.MayHaveUnappliedSplit(by) {
-		r.env.Host.Remove(r, by)
+		r.env.Registry.Remove(r, by)
 	}
 }
 
@@ -359,18 +260,13 @@ func (r *Replica) noticeTerm() {
 	}
 }
 
-func (e *Env) newEpoch() uint64 {
-	e.epochs++
-	return e.epochs
-}
-
 // owner is the replica as its group sees it.
 type owner struct{ *Replica }
 
 func (o owner) Wake()                  { o.env.Host.Wake(o.Replica) }
-func (o owner) SendSnapshot(to uint64) { o.env.Host.SendSnapshot(o.Replica, to) }
+func (o owner) SendSnapshot(to uint64) { o.env.Registry.SendSnapshot(o.Replica, to) }
 func (o owner) Removed(by *pb.Range)   { o.Remove(by) }
-func (o owner) Outgrown()              { o.env.Host.Discard(o.Replica) }
+func (o owner) Outgrown()              { o.env.Registry.Discard(o.Replica) }
 
 func (o owner) Republish() {
 	o.queue.needsRetry = true

@@ -58,7 +58,7 @@ func (r *Replica) applySplit(c *pb.Command) {
 	r.changed()
 
 	// The half can have come and gone by a snapshot of its own, while one from before the split was on its way.
-	if by := r.env.Host.Tombstone(right.desc.Id); by != nil {
+	if by := r.env.Registry.Tombstone(right.desc.Id); by != nil {
 		r.env.FinishDivision(right.desc.Id)
 		WriteTombstone(b, right.desc, by)
 		return
@@ -69,7 +69,7 @@ func (r *Replica) applySplit(c *pb.Command) {
 		r.env.Host.Fatal(err)
 		return
 	}
-	r.env.Host.Born(child)
+	r.env.Registry.Born(child)
 	if r.group.Leading() {
 		child.group.Stand()
 	} else {

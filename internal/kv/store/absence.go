@@ -72,7 +72,7 @@ func (s *Store) planBacklogCopy() *backlogCopy {
 		return nil
 	}
 	a, excerpt, wanted := &s.absences, s.log.Excerpt(s.logKeep()), false
-	for r := range s.replicas.all() {
+	for r := range s.loop.replicas.all() {
 		id := r.Range().Id
 		if after, ok := s.lacked(r); ok && !a.givenUp[id] {
 			// A live voter always lacks the last few entries, which are in no danger.
@@ -123,7 +123,7 @@ func (s *Store) backlogRoom() int64 {
 func (s *Store) trimBacklog() {
 	a := &s.absences
 	for id := range a.backlog.Ranges() {
-		if r := s.replicas.byID[id]; r != nil {
+		if r := s.loop.replicas.byID[id]; r != nil {
 			s.trimBacklogOf(r)
 		} else {
 			a.backlog.Drop(id)
@@ -138,7 +138,7 @@ func (s *Store) trimBacklog() {
 	}
 	maps.DeleteFunc(a.missed, func(id uint64, _ time.Duration) bool { return a.backlog.Last(id) == 0 })
 	maps.DeleteFunc(a.givenUp, func(id uint64, _ bool) bool {
-		return s.replicas.byID[id] == nil || s.replicas.byID[id].Group().Away() == 0
+		return s.loop.replicas.byID[id] == nil || s.loop.replicas.byID[id].Group().Away() == 0
 	})
 	if unused := a.backlog.Unused(); len(unused) > 0 {
 		s.tasks.Go(func() {

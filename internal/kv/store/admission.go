@@ -56,35 +56,35 @@ type heldWrite struct {
 }
 
 // admit dispatches a request, unless it is a write that should wait its turn.
-func (s *Store) admit(q *replica.Request) {
-	q.Deadline = s.now() + patience(q.Request)
+func (l *loop) admit(q *replica.Request) {
+	q.Deadline = l.now() + patience(q.Request)
 	if q.Wide {
-		q.Timeline.Enter(replica.Coordination, s.now())
-		s.spreadOut(q)
+		q.Timeline.Enter(replica.Coordination, l.now())
+		l.spreadOut(q)
 		return
 	}
-	if l := s.lineFor(q); l != nil {
-		if r := s.replicas.find(kinds.FirstKey(q.Request)); r != nil && r.Leading() {
-			l.add(q, s.now())
+	if line := l.lineFor(q); line != nil {
+		if r := l.replicas.find(kinds.FirstKey(q.Request)); r != nil && r.Leading() {
+			line.add(q, l.now())
 			return
 		}
 	}
-	s.dispatch(q)
+	l.dispatch(q)
 }
 
 // lineFor returns where a request waits, or nil. It counts those that other work should give way to.
-func (s *Store) lineFor(q *replica.Request) *line {
+func (l *loop) lineFor(q *replica.Request) *line {
 	t := q.GetTxn()
 	switch {
 	case q.Meta || t == nil && q.GetGet() == nil:
 		return nil
-	case t != nil && isBatch(t, s.sizes.batchWrites):
-		return &s.admission.batches
+	case t != nil && isBatch(t, l.sizes.batchWrites):
+		return &l.admission.batches
 	}
-	s.traffic.requests++
+	l.traffic.requests++
 	// Others may be queueing for the keys of an update's last step.
-	if t != nil && !t.Yields && s.budget.Behind() {
-		return &s.admission.small
+	if t != nil && !t.Yields && l.budget.Behind() {
+		return &l.admission.small
 	}
 	return nil
 }

@@ -63,7 +63,7 @@ func TestBatchesGoInOrderAsTheBudgetAllows(t *testing.T) {
 }
 
 func TestWhichRequestsWait(t *testing.T) {
-	s := &Store{budget: budget.New(t.Context(), budget.Config{Runtime: &steppedClock{}, Cores: 1}), sizes: sizes{batchWrites: 2}}
+	s := &loop{resources: &resources{budget: budget.New(t.Context(), budget.Config{Runtime: &steppedClock{}, Cores: 1}), sizes: sizes{batchWrites: 2}}}
 	small, batches := &s.admission.small, &s.admission.batches
 	one, two := make([]*pb.Write, 1), make([]*pb.Write, 2)
 	txn := func(t *pb.Txn) *pb.Request { return &pb.Request{Op: &pb.Request_Txn{Txn: t}} }

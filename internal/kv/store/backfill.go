@@ -35,7 +35,7 @@ func (s *Store) backfill(t transfer) (applied uint64, err error) {
 	for {
 		var chunk *pb.SnapshotChunk
 		var run *backlog.Run
-		if stopped := s.onLoop(func() { chunk, run, err = s.nextBackfill(t, applied) }); stopped != nil || chunk == nil {
+		if stopped := s.loop.onLoop(func() { chunk, run, err = s.nextBackfill(t, applied) }); stopped != nil || chunk == nil {
 			return applied, cmp.Or(stopped, err)
 		}
 		if m := chunk.Backfill; run != nil {
@@ -85,12 +85,12 @@ func (s *Store) nextBackfill(t transfer, applied uint64) (*pb.SnapshotChunk, *ba
 func (s *Store) receiveBackfill(ctx context.Context, chunk *pb.SnapshotChunk) (applied uint64, err error) {
 	m := chunk.Backfill
 	var r *replica.Replica
-	if stopped := s.onLoop(func() {
+	if stopped := s.loop.onLoop(func() {
 		if len(m.Entries) == 0 {
 			// This keeps the half of a missed split waiting until the split is applied here, after which it needs no snapshot.
 			err = s.checkOffer(chunk)
 		}
-		if r = s.replicas.byID[chunk.Range.Id]; err == nil && r != nil && !r.Group().Backfill(m) {
+		if r = s.loop.replicas.byID[chunk.Range.Id]; err == nil && r != nil && !r.Group().Backfill(m) {
 			err = pb.Errorf(pb.Code_CONFLICT, "node %d does not follow that leader of range %d", s.cfg.Node, chunk.Range.Id)
 		}
 	}); stopped != nil || err != nil || r == nil {
@@ -98,7 +98,7 @@ func (s *Store) receiveBackfill(ctx context.Context, chunk *pb.SnapshotChunk) (a
 	}
 	for {
 		var stopped bool
-		if err := s.onLoop(func() { applied, stopped = r.Index(), r.Stopped() }); err != nil {
+		if err := s.loop.onLoop(func() { applied, stopped = r.Index(), r.Stopped() }); err != nil {
 			return 0, err
 		}
 		if applied >= m.Index+uint64(len(m.Entries)) {

@@ -29,56 +29,56 @@ type committer struct {
 }
 
 // commit makes all that has been applied visible to readers.
-func (s *Store) commit() {
-	c := &s.committer
+func (l *loop) commit() {
+	c := &l.committer
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	s.commitInOrder(c.batch)
-	s.commitInOrder(s.env.Batch)
+	l.commitInOrder(c.batch)
+	l.commitInOrder(l.env.Batch)
 }
 
 // commitInOrder needs the committer's mutex.
-func (s *Store) commitInOrder(batch *mvcc.Batch) {
-	if c := &s.committer; !c.broken && !batch.Empty() {
+func (l *loop) commitInOrder(batch *mvcc.Batch) {
+	if c := &l.committer; !c.broken && !batch.Empty() {
 		err := batch.Commit()
 		c.broken = err != nil
-		s.fail(err)
+		l.fail(err)
 	}
 }
 
 // commitSoon ends a turn. It waits for the engine only if that has not kept up.
-func (s *Store) commitSoon() {
-	c, filled := &s.committer, s.env.Batch
+func (l *loop) commitSoon() {
+	c, filled := &l.committer, l.env.Batch
 	switch {
 	case filled.Empty():
-	case int64(filled.Len()) >= s.sizes.turn/4:
-		s.commit() // so that the next turn sees whether large entries have flooded the engine
-	case filled.Len() >= s.sizes.commitBytes || s.now()-c.last >= commitWithin:
+	case int64(filled.Len()) >= l.sizes.turn/4:
+		l.commit() // so that the next turn sees whether large entries have flooded the engine
+	case filled.Len() >= l.sizes.commitBytes || l.now()-c.last >= commitWithin:
 		c.mu.Lock()
-		s.commitInOrder(c.batch)
-		s.env.Batch, c.batch = c.batch, filled
+		l.commitInOrder(c.batch)
+		l.env.Batch, c.batch = c.batch, filled
 		c.mu.Unlock()
 		c.handed.Notify()
 	default:
 		return
 	}
-	c.last = s.now()
+	c.last = l.now()
 }
 
 // runCommitter commits each batch that the loop hands over, unless the loop has needed it first.
-func (s *Store) runCommitter() {
-	for s.committer.handed.Wait(s.ctx, sched.Forever) {
-		if s.cfg.Simulated {
-			sched.Sleep(s.ctx, s.rt, sched.Jitter(s.rt, simulatedCommit))
+func (l *loop) runCommitter() {
+	for l.committer.handed.Wait(l.ctx, sched.Forever) {
+		if l.cfg.Simulated {
+			sched.Sleep(l.ctx, l.rt, sched.Jitter(l.rt, simulatedCommit))
 		}
-		s.commitHanded()
+		l.commitHanded()
 	}
 }
 
 // commitHanded commits the batch that the loop is not filling. That has only whole entries.
-func (s *Store) commitHanded() {
-	c := &s.committer
+func (l *loop) commitHanded() {
+	c := &l.committer
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	s.commitInOrder(c.batch)
+	l.commitInOrder(c.batch)
 }

@@ -23,9 +23,9 @@ func (s *Store) SetPolicy(p *pb.Policy) {
 		s.indexed = indexedPins{p.Pins, keys.IndexPins(p.Pins)}
 	}
 	index := s.indexed.index
-	s.soon(func() {
-		if p.Horizon >= s.env.Window.Policy.GetHorizon() || s.env.Window.Policy == nil {
-			w := &s.env.Window
+	s.loop.soon(func() {
+		if p.Horizon >= s.shared.Window.Policy.GetHorizon() || s.shared.Window.Policy == nil {
+			w := &s.shared.Window
 			w.Policy, w.Pins, w.Heard, w.Saved = p, index, s.now(), w.Policy == nil
 		}
 	})
@@ -36,9 +36,9 @@ func (s *Store) Order(orders []*pb.Order) {
 	if len(orders) == 0 {
 		return
 	}
-	s.soon(func() {
+	s.loop.soon(func() {
 		for _, o := range orders {
-			if r := s.replicas.byID[o.Range]; r != nil {
+			if r := s.loop.replicas.byID[o.Range]; r != nil {
 				r.Order(o)
 			}
 		}
@@ -50,9 +50,9 @@ func (s *Store) Order(orders []*pb.Order) {
 func (s *Store) Drain(ctx context.Context) error {
 	for {
 		pending := false
-		err := s.onLoop(func() {
-			s.health.stopping, s.env.Reluctant, pending = true, true, s.awaitsHalves()
-			for r := range s.replicas.all() {
+		err := s.loop.onLoop(func() {
+			s.health.stopping, s.state.Reluctant, pending = true, true, s.awaitsHalves()
+			for r := range s.loop.replicas.all() {
 				pending = r.TransferLeadership() || pending
 			}
 		})
@@ -73,7 +73,7 @@ type statusSnapshot struct {
 
 func (s *Store) renewStatusSnapshot() {
 	g := &statusSnapshot{}
-	if meta := s.replicas.meta; meta != nil {
+	if meta := s.loop.replicas.meta; meta != nil {
 		g.meta, g.leadingMeta = meta.Route(), meta.Leading()
 	}
 	s.statusSnapshot.Store(g)
@@ -81,8 +81,8 @@ func (s *Store) renewStatusSnapshot() {
 
 // MetaBehind returns consensus.Group.Behind of the meta range, if this node leads it.
 func (s *Store) MetaBehind() (nodes []uint32, err error) {
-	err = s.onLoop(func() {
-		if meta := s.replicas.meta; meta != nil && meta.Leading() {
+	err = s.loop.onLoop(func() {
+		if meta := s.loop.replicas.meta; meta != nil && meta.Leading() {
 			nodes = meta.Group().Behind()
 		}
 	})
@@ -97,8 +97,8 @@ func (s *Store) MetaRoute() (route *pb.Route, leading bool) {
 
 // HandOverMeta begins to give the meta range to another voter, if this node leads it and one is fit to.
 func (s *Store) HandOverMeta() {
-	s.soon(func() {
-		if meta := s.replicas.meta; meta != nil {
+	s.loop.soon(func() {
+		if meta := s.loop.replicas.meta; meta != nil {
 			meta.TransferLeadership()
 		}
 	})

@@ -2,7 +2,6 @@ package store
 
 import (
 	"context"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -20,21 +19,14 @@ const (
 	// ceilingSlack is how long the disk may stall before promises can no longer be renewed in full.
 	// The ceiling is logged again each time half as long has passed.
 	ceilingSlack = time.Second
+	// ceilingLead is the furthest that the ceiling is ahead of physical time.
+	ceilingLead = lease.Longest + ceilingSlack*3/2
 	// buriedLogWait is how long a removed replica's log may wait for a flush that comes anyway.
 	buriedLogWait = 10 * time.Second
 )
 
 // disk tracks what is durable.
 type disk struct {
-	sealed sched.Signal
-	// synced is the log's highest durable sequence number.
-	synced   atomic.Uint64
-	syncs    atomic.Uint64
-	lastSeal uint64
-	// waiting is in order of sequence number. The last unsealed of them have none yet.
-	waiting  []afterSync
-	unsealed int
-
 	ceiling int64 // the highest logged, durable or not
 	// durableCeiling is what Ceiling returns.
 	durableCeiling atomic.Int64
@@ -57,70 +49,18 @@ type disk struct {
 	buriedSince time.Duration
 }
 
-type afterSync struct {
-	sequence uint64
-	run      func()
-}
-
 type buriedLog struct {
 	rangeID uint64
 	log     *raftlog.Group
-}
-
-func (s *Store) afterSync(f func()) {
-	s.disk.waiting = append(s.disk.waiting, afterSync{run: f})
-	s.disk.unsealed++
-}
-
-// seal hands the turn's appends to the task that syncs.
-func (s *Store) seal() {
-	d := &s.disk
-	sequence := s.log.Seal()
-	for i := len(d.waiting) - d.unsealed; i < len(d.waiting); i++ {
-		d.waiting[i].sequence = sequence
-	}
-	if sequence != d.lastSeal {
-		d.sealed.Notify()
-	} else if d.unsealed > 0 && sequence <= d.synced.Load() {
-		s.loop.Wake()
-	}
-	d.lastSeal, d.unsealed = sequence, 0
-}
-
-// syncLog makes each fsync cover all that was sealed during the one before.
-func (s *Store) syncLog() {
-	for s.disk.sealed.Wait(s.ctx, sched.Forever) {
-		began, before := s.rt.Mono(), s.log.Synced()
-		sequence, err := s.log.Sync()
-		if err != nil {
-			s.fail(err)
-			return
-		}
-		s.running.counters.Synced.Store(uint64(s.log.Synced()))
-		s.disk.synced.Store(sequence)
-		s.disk.syncs.Add(1)
-		took := s.rt.Mono() - began
-		s.noteSync(took)
-		s.health.judge.Synced(took, s.log.Synced()-before)
-		s.loop.WakeHere()
-	}
-}
-
-func (s *Store) releaseSynced() {
-	d, synced, n := &s.disk, s.disk.synced.Load(), 0
-	for ; n < len(d.waiting)-d.unsealed && d.waiting[n].sequence <= synced; n++ {
-		d.waiting[n].run()
-	}
-	d.waiting = slices.Delete(d.waiting, 0, n)
 }
 
 // PrepareStep returns once a restart would start the clock at or past a time that it is about to be stepped to.
 // Otherwise a crash could leave clients with timestamps that the cluster will not reach for as long as the step was.
 func (s *Store) PrepareStep(ctx context.Context, to int64) error {
 	synced := s.rt.NewSignal()
-	if err := s.onLoop(func() {
+	if err := s.loop.onLoop(func() {
 		s.raiseCeiling(to)
-		s.afterSync(synced.Notify)
+		s.loop.afterSync(synced.Notify)
 	}); err != nil {
 		return err
 	}
@@ -139,11 +79,11 @@ func (s *Store) raiseCeiling(physical int64) {
 	ceiling := needed + (ceilingSlack / 2).Microseconds()
 	s.disk.ceiling = ceiling
 	s.log.SetCeiling(ceiling)
-	s.afterSync(func() { s.ceilingIsDurable(ceiling) })
+	s.loop.afterSync(func() { s.ceilingIsDurable(ceiling) })
 }
 
 func (s *Store) ceilingIsDurable(ceiling int64) {
-	s.env.Leases.SetCeiling(ceiling)
+	s.leases.SetCeiling(ceiling)
 	s.disk.durableCeiling.Store(ceiling)
 }
 
@@ -178,7 +118,7 @@ func (s *Store) checkLog() {
 }
 
 // logGivesWay reports whether the work that gets a disk its room back needs the log's share. Members that are behind then take snapshots.
-func (s *Store) logGivesWay() bool { return s.env.Room == pb.Room_SPENT || s.disk.room.starved }
+func (s *Store) logGivesWay() bool { return s.state.Room == pb.Room_SPENT || s.disk.room.starved }
 
 // logKeep returns how much of the log is kept for members that are behind.
 func (s *Store) logKeep() int64 {
@@ -191,13 +131,13 @@ func (s *Store) logKeep() int64 {
 // shortenLog flushes the engine and then drops old entries. The log is the engine's only
 // write-ahead log, so an entry may go only once its effects are in a table.
 func (s *Store) shortenLog() {
-	s.commit()
+	s.loop.commit()
 	type mark struct {
 		log   *raftlog.Group
 		index uint64
 	}
 	var marks []mark
-	for r := range s.replicas.all() {
+	for r := range s.loop.replicas.all() {
 		marks = append(marks, mark{r.Group().Log(), r.Index()})
 	}
 	buried, missed := s.disk.buried, s.planBacklogCopy()
@@ -208,13 +148,13 @@ func (s *Store) shortenLog() {
 			s.fail(err)
 			return
 		}
-		_ = s.onLoop(func() { // a store that has stopped needs no shorter log
+		_ = s.loop.onLoop(func() { // a store that has stopped needs no shorter log
 			s.disk.flushing = false
 			for _, m := range marks {
 				m.log.Flushed(m.index)
 			}
 			for _, b := range buried {
-				if s.replicas.byID[b.rangeID] == nil && s.log.Find(b.rangeID) == b.log {
+				if s.loop.replicas.byID[b.rangeID] == nil && s.log.Find(b.rangeID) == b.log {
 					s.log.Remove(b.rangeID, b.log.Member())
 				}
 			}

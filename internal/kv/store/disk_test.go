@@ -1,7 +1,6 @@
 package store
 
 import (
-	"context"
 	"log/slog"
 	"strings"
 	"sync/atomic"
@@ -28,14 +27,15 @@ func TestLogIsShortenedOnlyAfterAFlushHasSucceeded(t *testing.T) {
 			return nil
 		}))
 		rt := sched.Real
-		s := &Store{cfg: Config{Fatal: func(error) {}, Logger: slog.New(slog.DiscardHandler)}, rt: rt, loop: sched.NewLoop(rt), tasks: sched.NewGroup(rt), replicas: newIndex()}
-		s.ctx, s.cancel = context.WithCancel(t.Context())
+		s := &Store{resources: newResources(Config{Runtime: sched.Real, Fatal: func(error) {}, Logger: slog.New(slog.DiscardHandler)})}
+		s.loop = newLoop(s.resources, s, nil)
+		defer s.cancel()
 		var err error
 		if s.log, s.engine, err = openPair("store", raftlog.Options{FS: fs}, mvcc.Options{FS: fs}); err != nil {
 			t.Fatal(err)
 		}
-		s.env, s.committer.batch = &replica.Env{Batch: s.engine.NewBatch()}, s.engine.NewBatch()
-		s.env.Batch.SetRecord(2, "removed", nil)
+		s.loop.env, s.loop.committer.batch = &replica.Env{Batch: s.engine.NewBatch()}, s.engine.NewBatch()
+		s.loop.env.Batch.SetRecord(2, "removed", nil)
 		s.disk.buried = []buriedLog{{2, s.log.Group(2, 1, 0, 0)}}
 
 		failing.Store(fails)
@@ -43,7 +43,7 @@ func TestLogIsShortenedOnlyAfterAFlushHasSucceeded(t *testing.T) {
 		var ended atomic.Bool
 		go func() { s.tasks.Wait(); ended.Store(true) }()
 		for m := new(mail); !ended.Load(); rt.Yield() {
-			s.inbox.swap(m)
+			s.loop.inbox.swap(m)
 			for _, call := range m.calls {
 				call()
 			}

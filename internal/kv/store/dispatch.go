@@ -27,7 +27,7 @@ func (s *Store) Submit(req *pb.Request, done func(*pb.Response)) {
 	switch op := req.Op.(type) {
 	case *pb.Request_Split:
 		task = func(ctx context.Context) (*pb.Response, error) {
-			return &pb.Response{}, s.split(ctx, op.Split.Key, 0.5)
+			return &pb.Response{}, s.loop.split(ctx, op.Split.Key, 0.5)
 		}
 	case *pb.Request_SnapshotChunk:
 		task = func(ctx context.Context) (*pb.Response, error) {
@@ -39,11 +39,11 @@ func (s *Store) Submit(req *pb.Request, done func(*pb.Response)) {
 		}
 	}
 	if task == nil {
-		s.enqueue(s.timed(req, done))
+		s.loop.enqueue(s.loop.timed(req, done))
 		return
 	}
 	// Only the loop starts tasks, so that none starts after Close has waited for them all.
-	queued := s.soon(func() {
+	queued := s.loop.soon(func() {
 		s.spawn(patience(req), func(ctx context.Context) {
 			response, err := task(ctx)
 			if err != nil {
@@ -58,18 +58,18 @@ func (s *Store) Submit(req *pb.Request, done func(*pb.Response)) {
 }
 
 // await serves a request on this node's replica, and waits for the answer.
-func (s *Store) await(ctx context.Context, q *replica.Request) (*pb.Response, error) {
+func (l *loop) await(ctx context.Context, q *replica.Request) (*pb.Response, error) {
 	var response *pb.Response
-	answered := s.rt.NewSignal()
-	q.Clock = s.cfg.Clock.Now()
-	q.TimeoutMs = uint32(max(1, min(s.rt.Remaining(ctx), time.Hour).Milliseconds()))
+	answered := l.rt.NewSignal()
+	q.Clock = l.cfg.Clock.Now()
+	q.TimeoutMs = uint32(max(1, min(l.rt.Remaining(ctx), time.Hour).Milliseconds()))
 	q.Done = func(r *pb.Response) {
 		response = r
 		answered.Notify()
 	}
-	s.enqueue(q)
+	l.enqueue(q)
 	if !answered.Wait(ctx, sched.Forever) {
-		return nil, pb.Errorf(pb.Code_INTERRUPTED, "node %d did not finish the request in time", s.cfg.Node)
+		return nil, pb.Errorf(pb.Code_INTERRUPTED, "node %d did not finish the request in time", l.cfg.Node)
 	}
 	if response.Error != nil {
 		return nil, response.Error
@@ -77,22 +77,22 @@ func (s *Store) await(ctx context.Context, q *replica.Request) (*pb.Response, er
 	return response, nil
 }
 
-func (s *Store) dispatch(q *replica.Request) {
-	r := s.replicas.meta
+func (l *loop) dispatch(q *replica.Request) {
+	r := l.replicas.meta
 	if !q.Meta {
-		r = s.replicas.find(kinds.FirstKey(q.Request))
+		r = l.replicas.find(kinds.FirstKey(q.Request))
 	}
 	if r == nil {
-		q.Done(pb.Failure(s.wrongRange(q.Request)))
+		q.Done(pb.Failure(l.wrongRange(q.Request)))
 		return
 	}
 	r.Submit(q)
 }
 
 // wrongRange says what this node knows of a key that it has no replica of.
-func (s *Store) wrongRange(req *pb.Request) *pb.Error {
-	err := pb.Errorf(pb.Code_WRONG_RANGE, "node %d has no replica of that range", s.cfg.Node)
-	directory := s.cfg.Router.Directory()
+func (res *resources) wrongRange(req *pb.Request) *pb.Error {
+	err := pb.Errorf(pb.Code_WRONG_RANGE, "node %d has no replica of that range", res.cfg.Node)
+	directory := res.cfg.Router.Directory()
 	if !req.Meta {
 		err.Routes = directory.Routes(keys.Point(kinds.FirstKey(req)), 1)
 	} else if meta := directory.Meta(); meta != nil {

@@ -9,21 +9,21 @@ import (
 const divisionPause = tickEvery / 2
 
 // keepDividing starts the task that works through the divisions, if a replica is in one and there is none.
-func (s *Store) keepDividing(r *replica.Replica) {
-	if s.upkeep.dividing || !s.env.Dividing(r.Range().Id) {
+func (l *loop) keepDividing(r *replica.Replica) {
+	if l.upkeep.dividing || !l.env.Dividing(r.Range().Id) {
 		return
 	}
-	s.upkeep.dividing = true
-	s.tasks.Go(func() {
+	l.upkeep.dividing = true
+	l.tasks.Go(func() {
 		more := true
 		step := func() {
-			if s.snapshots.ingesting == 0 && !s.engine.Flooded() {
-				more = s.env.Divide()
-				s.upkeep.dividing = more
+			if l.ingesting == 0 && !l.engine.Flooded() {
+				more = l.env.Divide()
+				l.upkeep.dividing = more
 			}
 		}
-		for more && sched.Sleep(s.ctx, s.rt, divisionPause) {
-			if s.onLoop(step) != nil {
+		for more && sched.Sleep(l.ctx, l.rt, divisionPause) {
+			if l.onLoop(step) != nil {
 				return
 			}
 		}

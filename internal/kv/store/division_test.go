@@ -21,9 +21,9 @@ func whileDividing(t *testing.T, test func(l *lone)) {
 		split := false
 		l.do(func() {
 			for range manySpanDeletes {
-				l.env.Batch.NoteSpanDelete(2, keys.All(), l.cfg.Clock.Stamp(), mvcc.Stored{})
+				l.loop.env.Batch.NoteSpanDelete(2, keys.All(), l.cfg.Clock.Stamp(), mvcc.Stored{})
 			}
-			l.replicas.byID[2].Submit(&replica.Request{
+			l.loop.replicas.byID[2].Submit(&replica.Request{
 				Request: &pb.Request{Op: &pb.Request_Split{Split: &pb.Split{Key: []byte("m")}}}, RightID: 3, Deadline: l.now() + time.Minute,
 				Done: func(*pb.Response) { split = true },
 			})
@@ -40,7 +40,7 @@ func whileDividing(t *testing.T, test func(l *lone)) {
 
 func (l *lone) spanDeletes(rangeID uint64) (count int) {
 	l.do(func() {
-		reader, err := host{l.Store}.Reader(mvcc.View{Range: rangeID})
+		reader, err := host{l.loop}.Reader(mvcc.View{Range: rangeID})
 		l.check(err)
 		found, err := reader.SpanDeletes([]*pb.Span{keys.All()}, 0, math.MaxInt64-1)
 		l.check(err)
@@ -51,15 +51,15 @@ func (l *lone) spanDeletes(rangeID uint64) (count int) {
 }
 
 func TestHalfThatLeavesInADivisionTakesOnlyItsOwnRecords(t *testing.T) {
-	for name, leave := range map[string]func(host, *replica.Replica){
-		"removed": func(h host, r *replica.Replica) {
+	for name, leave := range map[string]func(registry, *replica.Replica){
+		"removed": func(h registry, r *replica.Replica) {
 			h.Remove(r, &pb.Range{Id: r.Range().Id, Span: r.Range().Span, Generation: 9})
 		},
-		"discarded": host.Discard,
+		"discarded": registry.Discard,
 	} {
 		for gone, stays := range map[uint64]uint64{2: 3, 3: 2} {
 			whileDividing(t, func(l *lone) {
-				l.do(func() { leave(host{l.Store}, l.replicas.byID[gone]) })
+				l.do(func() { leave(registry{l.Store}, l.loop.replicas.byID[gone]) })
 				l.process.Sleep(5 * time.Second)
 				if left, kept := l.spanDeletes(gone), l.spanDeletes(stays); left > 0 || kept != manySpanDeletes {
 					t.Errorf("range %d was %s: it has %d records, and the other %d", gone, name, left, kept)
@@ -74,8 +74,8 @@ func TestRemovalInADivisionMovesEveryRecordAtOnce(t *testing.T) {
 	var verdict error
 	whileDividing(t, func(l *lone) {
 		l.do(func() {
-			r := l.replicas.byID[2]
-			if (host{l.Store}).Remove(r, &pb.Range{Id: 2, Span: r.Range().Span, Generation: 9}); !l.env.Dividing(3) {
+			r := l.loop.replicas.byID[2]
+			if (registry{l.Store}).Remove(r, &pb.Range{Id: 2, Span: r.Range().Span, Generation: 9}); !l.loop.env.Dividing(3) {
 				verdict = errors.New("the division ended in one step")
 			}
 		})
@@ -87,7 +87,7 @@ func TestSnapshotOfAHalfWaitsForTheDivision(t *testing.T) {
 	whileDividing(t, func(l *lone) {
 		for _, dividing := range []bool{true, false} {
 			l.do(func() {
-				for r := range l.replicas.all() {
+				for r := range l.loop.replicas.all() {
 					err := l.checkOffer(&pb.SnapshotChunk{Range: r.Range(), Index: r.Index() + 100})
 					if dividing && !pb.Is(err, pb.Code_OVERLOADED) || !dividing && err != nil {
 						t.Errorf("an offer of range %d gives %v, and whether it divides is %t", r.Range().Id, err, dividing)
@@ -120,10 +120,10 @@ func TestDivisionGoesOnAfterARestart(t *testing.T) {
 func TestDivisionMissesNoRecordThatIsBeingCommitted(t *testing.T) {
 	whileDividing(t, func(l *lone) {
 		l.do(func() {
-			l.env.Batch.NoteSpanDelete(2, keys.All(), l.cfg.Clock.Stamp(), mvcc.Stored{})
-			l.committer.last -= commitWithin
-			l.commitSoon()
-			l.env.FinishDivision(2)
+			l.loop.env.Batch.NoteSpanDelete(2, keys.All(), l.cfg.Clock.Stamp(), mvcc.Stored{})
+			l.loop.committer.last -= commitWithin
+			l.loop.commitSoon()
+			l.loop.env.FinishDivision(2)
 		})
 		if n := l.spanDeletes(3); n != manySpanDeletes+1 {
 			t.Errorf("the new half has %d records", n)

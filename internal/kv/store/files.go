@@ -104,8 +104,8 @@ func (s *Store) openFiles() (err error) {
 	return err
 }
 
-func (s *Store) together(a, b func()) {
-	other := sched.NewGroup(s.rt)
+func (res *resources) together(a, b func()) {
+	other := sched.NewGroup(res.rt)
 	other.Go(b)
 	a()
 	other.Wait()

@@ -51,11 +51,10 @@ type ailment struct {
 	why string
 }
 
+// health is the node's judgement of its own speed. All but trusted is used only on the loop.
 type health struct {
-	// ailments are each set by one task.
-	ailments [watches]atomic.Pointer[ailment]
-	// The rest belongs to the loop. stopping makes the node reluctant too.
-	judge    slow.Judge
+	judge slow.Judge
+	// stopping makes the node reluctant to lead.
 	stopping bool
 	pace     outpacing
 	trusted  atomic.Bool
@@ -63,14 +62,14 @@ type health struct {
 
 // ail records what a watch has found, or with nil that it has found nothing.
 func (s *Store) ail(w watch, is *ailment) {
-	switch was := s.health.ailments[w].Swap(is); {
+	switch was := s.ailments[w].Swap(is); {
 	case is == nil && was != nil:
 		s.cfg.Logger.Info("the node has recovered", "from", was.why)
 	case is == nil || was != nil && was.retreat == is.retreat:
 	case is.retreat == standAside:
 		s.cfg.Logger.Error("the node stands aside until it has recovered", "why", is.why)
-		s.rescueAnswers()
-		for _, q := range s.inbox.takeRequests() {
+		s.loop.rescueAnswers()
+		for _, q := range s.loop.inbox.takeRequests() {
 			q.Done(s.notServing())
 		}
 	case is.retreat == leadNothing:
@@ -81,9 +80,9 @@ func (s *Store) ail(w watch, is *ailment) {
 }
 
 // ailment returns the node's worst, or the zero value.
-func (s *Store) ailment() (worst ailment) {
+func (res *resources) ailment() (worst ailment) {
 	for w := range watches {
-		if a := s.health.ailments[w].Load(); a != nil && a.retreat >= worst.retreat {
+		if a := res.ailments[w].Load(); a != nil && a.retreat >= worst.retreat {
 			worst = *a
 		}
 	}
@@ -91,7 +90,7 @@ func (s *Store) ailment() (worst ailment) {
 }
 
 // aside reports whether the node is playing dead.
-func (s *Store) aside() bool { return s.ailment().retreat == standAside }
+func (res *resources) aside() bool { return res.ailment().retreat == standAside }
 
 // Serving reports whether the node takes requests, and is not playing dead.
 func (s *Store) Serving() bool { return !s.aside() }
@@ -100,9 +99,9 @@ func (s *Store) Serving() bool { return !s.aside() }
 func (s *Store) Ailing() bool { return s.ailment().why != "" }
 
 // checkAside returns an error while the node is playing dead.
-func (s *Store) checkAside() *pb.Error {
-	if a := s.ailment(); a.retreat == standAside {
-		return pb.Errorf(pb.Code_NOT_LEADER, "node %d %s", s.cfg.Node, a.why)
+func (res *resources) checkAside() *pb.Error {
+	if a := res.ailment(); a.retreat == standAside {
+		return pb.Errorf(pb.Code_NOT_LEADER, "node %d %s", res.cfg.Node, a.why)
 	}
 	return nil
 }
@@ -127,7 +126,7 @@ func (s *Store) watchDisk() {
 			hung = &ailment{standAside, fmt.Sprintf("has a disk that does not answer (%s)", path)}
 		}
 		// Every leader waits for a node that is swamped, but none should for one that is slow.
-		pressure, was := s.engine.Pressure(), s.health.ailments[swampedEngine].Load()
+		pressure, was := s.engine.Pressure(), s.ailments[swampedEngine].Load()
 		if s.slow() && pressure >= swampedAt || was != nil && pressure >= 1 {
 			swamped = &ailment{standAside, "is slow, and has fallen far behind with its writes"}
 		}
@@ -136,7 +135,7 @@ func (s *Store) watchDisk() {
 	}
 }
 
-func (s *Store) slow() bool { return s.health.ailments[slowness].Load() != nil }
+func (s *Store) slow() bool { return s.ailments[slowness].Load() != nil }
 
 // checkHealth runs on the loop, once a second.
 func (s *Store) checkHealth() {
@@ -147,6 +146,6 @@ func (s *Store) checkHealth() {
 		found = &ailment{leadNothing, "is slow: " + why}
 	}
 	s.ail(slowness, found)
-	s.env.SlowestSync = h.judge.SlowestSync()
-	s.env.Reluctant = h.stopping || h.pace.outpaced || s.ailment().retreat >= leadNothing
+	s.state.SlowestSync = h.judge.SlowestSync()
+	s.state.Reluctant = h.stopping || h.pace.outpaced || s.ailment().retreat >= leadNothing
 }

@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/base/budget"
 	"github.com/ebbkv/ebb/internal/kv/replica"
 	"github.com/ebbkv/ebb/internal/storage/mvcc"
 )
@@ -12,8 +12,10 @@ import (
 // errandLimit bounds one attempt at a job that will be started again if it fails.
 const errandLimit = 5 * time.Second
 
-// host is the store as its replicas see it.
-type host struct{ *Store }
+// host is a loop as its replicas see it.
+type host struct{ *loop }
+
+func (h host) Budget() *budget.Budget { return h.budget }
 
 func (h host) Wake(r *replica.Replica) {
 	h.ready.add(r)
@@ -45,38 +47,6 @@ func (h host) Offload(lane replica.Lane, read func()) bool {
 	}
 }
 
-func (h host) Born(r *replica.Replica) {
-	h.replicas.add(r)
-	h.keepDividing(r)
-	h.cfg.Router.Directory().Learn(r.Route())
-}
-
-func (h host) Tombstone(rangeID uint64) *pb.Range { return h.replicas.tombstones[rangeID] }
-
-func (h host) Discard(r *replica.Replica) {
-	desc := r.Range()
-	h.cfg.Logger.Warn("the range has gained voters that this copy of the folder never knew, so its replica is thrown away and rebuilt", "range", desc.Id)
-	r.Stop()
-	h.log.Remove(desc.Id, r.Group().ID())
-	h.absences.backlog.Drop(desc.Id)
-	h.env.FinishDivision(desc.Id)
-	h.env.Batch.Clear(desc.Id, replica.Space(desc.Id), desc.Span)
-	h.replicas.remove(r)
-}
-
-func (h host) Remove(r *replica.Replica, by *pb.Range) {
-	h.cfg.Logger.Debug("replica removed", "range", by.Id, "generation", by.Generation)
-	r.Stop()
-	h.env.FinishDivision(by.Id)
-	replica.WriteTombstone(h.env.Batch, r.Range(), by)
-	h.replicas.remove(r)
-	h.replicas.tombstones[by.Id] = by
-	h.dropLog(by.Id)
-	h.cfg.Router.Directory().Learn(&pb.Route{Range: by})
-}
-
-func (h host) SendSnapshot(r *replica.Replica, to uint64) { h.offerSnapshot(r, to) }
-
 func (h host) QueueMaintenance(r *replica.Replica) {
 	h.maintainer.queue.add(r)
 	if hasLongChain(r) {
@@ -86,11 +56,11 @@ func (h host) QueueMaintenance(r *replica.Replica) {
 }
 
 // errand runs a job outside the loop, then done on it.
-func (s *Store) errand(what string, done func(), job func(context.Context) error) {
-	s.spawn(errandLimit, func(ctx context.Context) {
+func (l *loop) errand(what string, done func(), job func(context.Context) error) {
+	l.spawn(errandLimit, func(ctx context.Context) {
 		if err := job(ctx); err != nil {
-			s.cfg.Logger.Debug(what, "error", err)
+			l.cfg.Logger.Debug(what, "error", err)
 		}
-		s.later(done)
+		l.later(done)
 	})
 }

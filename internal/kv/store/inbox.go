@@ -59,15 +59,15 @@ func (in *inbox) swap(m *mail) {
 
 // noteBacklog looks at what a turn finds waiting for the CPU or the disk. Requests that wait for
 // locks or for other nodes do not count: fewer requests for other keys would not help them.
-func (s *Store) noteBacklog(m *mail) {
-	busy := len(m.requests)+s.gets.waiting() >= s.sizes.busyAt || s.loop.Backlog() >= busyAfter
-	if s.inbox.busy.Store(busy); busy {
-		s.inbox.busyTurns++
+func (l *loop) noteBacklog(m *mail) {
+	busy := len(m.requests)+l.gets.waiting() >= l.sizes.busyAt || l.runner.Backlog() >= busyAfter
+	if l.inbox.busy.Store(busy); busy {
+		l.inbox.busyTurns++
 	}
 }
 
 // Busy reports whether callers should be told to keep fewer requests in flight.
-func (s *Store) Busy() bool { return s.inbox.busy.Load() }
+func (s *Store) Busy() bool { return s.loop.inbox.busy.Load() }
 
 func (in *inbox) setState(open, closed bool) {
 	in.mu.Lock()
@@ -76,12 +76,12 @@ func (in *inbox) setState(open, closed bool) {
 }
 
 // enqueue passes a request to the loop, or refuses it.
-func (s *Store) enqueue(q *replica.Request) {
-	in := &s.inbox
+func (l *loop) enqueue(q *replica.Request) {
+	in := &l.inbox
 	// The later steps of a commit release locks, so shedding them would only add to the load.
 	sheddable := !q.Meta && (q.GetGet() != nil || q.GetTxn() != nil || q.GetPage() != nil)
 	in.mu.Lock()
-	open, full := in.open && !s.aside(), sheddable && len(in.requests) >= maxQueuedRequests
+	open, full := in.open && !l.aside(), sheddable && len(in.requests) >= maxQueuedRequests
 	first := len(in.requests) == 0
 	if full {
 		in.refused.Add(1)
@@ -91,11 +91,11 @@ func (s *Store) enqueue(q *replica.Request) {
 	in.mu.Unlock()
 	switch {
 	case !open:
-		q.Done(s.notServing())
+		q.Done(l.notServing())
 	case full:
-		q.Done(pb.Failure(pb.Errorf(pb.Code_OVERLOADED, "node %d has too many requests waiting", s.cfg.Node)))
+		q.Done(pb.Failure(pb.Errorf(pb.Code_OVERLOADED, "node %d has too many requests waiting", l.cfg.Node)))
 	case first:
-		s.loop.Wake()
+		l.runner.Wake()
 	}
 }
 
@@ -106,11 +106,11 @@ func (in *inbox) takeRequests() (requests []*replica.Request) {
 	return requests
 }
 
-func (s *Store) notServing() *pb.Response {
-	if err := s.checkAside(); err != nil {
+func (res *resources) notServing() *pb.Response {
+	if err := res.checkAside(); err != nil {
 		return pb.Failure(err)
 	}
-	return pb.Failure(pb.Errorf(pb.Code_NOT_LEADER, "node %d is starting or stopping", s.cfg.Node))
+	return pb.Failure(pb.Errorf(pb.Code_NOT_LEADER, "node %d is starting or stopping", res.cfg.Node))
 }
 
 // Deliver takes a packet from a neighbour. It never blocks.
@@ -118,18 +118,18 @@ func (s *Store) Deliver(p *pb.Packet) {
 	if p.Cluster != s.cfg.Cluster || p.To != s.cfg.Node || s.aside() {
 		return
 	}
-	in := &s.inbox
+	in := &s.loop.inbox
 	in.mu.Lock()
 	if in.open && len(in.packets) < maxQueuedPackets {
 		in.packets = append(in.packets, s.admitEntries(p))
 	}
 	in.mu.Unlock()
-	s.loop.Wake()
+	s.loop.runner.Wake()
 }
 
 // later queues f for the loop's next turn, and reports whether there will be one.
-func (s *Store) later(f func()) bool {
-	in := &s.inbox
+func (l *loop) later(f func()) bool {
+	in := &l.inbox
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	if !in.closed {
@@ -139,16 +139,16 @@ func (s *Store) later(f func()) bool {
 }
 
 // soon is later, and starts that turn.
-func (s *Store) soon(f func()) bool {
-	defer s.loop.Wake()
-	return s.later(f)
+func (l *loop) soon(f func()) bool {
+	defer l.runner.Wake()
+	return l.later(f)
 }
 
 // onLoop runs f on the loop and waits for it. It fails, without running f, if the store has stopped.
-func (s *Store) onLoop(f func()) error {
-	done, ran := s.rt.NewSignal(), false
-	queued := s.soon(func() {
-		if ran = s.ctx.Err() == nil; ran {
+func (l *loop) onLoop(f func()) error {
+	done, ran := l.rt.NewSignal(), false
+	queued := l.soon(func() {
+		if ran = l.ctx.Err() == nil; ran {
 			f()
 		}
 		done.Notify()
@@ -157,7 +157,7 @@ func (s *Store) onLoop(f func()) error {
 		done.Wait(context.Background(), sched.Forever)
 	}
 	if !ran {
-		return s.notServing().Error
+		return l.notServing().Error
 	}
 	return nil
 }

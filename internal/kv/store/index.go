@@ -33,7 +33,7 @@ type placed struct {
 
 func newIndex() index {
 	return index{byID: map[uint64]*replica.Replica{}, tombstones: map[uint64]*pb.Range{},
-		uncounted: worklist{mark: 128}, unreported: worklist{mark: 256}, troubled: worklist{mark: 512}}
+		uncounted: worklist{mark: uncountedMark}, unreported: worklist{mark: unreportedMark}, troubled: worklist{mark: troubledMark}}
 }
 
 // after returns the position of the first replica that starts after key.
@@ -139,54 +139,4 @@ func (x *index) startingIn(desc *pb.Range) (found []*replica.Replica) {
 // all yields every replica in a fixed order. None may be added or removed meanwhile.
 func (x *index) all() iter.Seq[*replica.Replica] {
 	return x.slice(new(int), len(x.user))
-}
-
-// worklist is a set of replicas in order of arrival. Each list has its own bit of Replica.Marks.
-type worklist struct {
-	mark            uint16
-	replicas, spare []*replica.Replica
-}
-
-func (w *worklist) has(r *replica.Replica) bool { return r != nil && r.Marks&w.mark != 0 }
-
-func (w *worklist) add(r *replica.Replica) {
-	if r.Marks&w.mark == 0 {
-		r.Marks |= w.mark
-		w.replicas = append(w.replicas, r)
-	}
-}
-
-// each takes every replica off the list and visits it. Those for which visit returns true go back on.
-func (w *worklist) each(visit func(*replica.Replica) bool) {
-	w.eachWhile(func() bool { return true }, visit)
-}
-
-// eachWhile is each, but stops when more returns false. Those that it did not reach are then first on the list.
-func (w *worklist) eachWhile(more func() bool, visit func(*replica.Replica) bool) {
-	taken := w.replicas
-	w.replicas = w.spare[:0]
-	for i, r := range taken {
-		if !more() {
-			w.replicas = slices.Insert(w.replicas, 0, taken[i:]...)
-			break
-		}
-		r.Marks &^= w.mark
-		if visit(r) {
-			w.add(r)
-		}
-	}
-	clear(taken)
-	w.spare = taken
-}
-
-// first drops replicas from the front of the list until it finds one that is wanted, and returns that one or nil.
-func (w *worklist) first(wanted func(*replica.Replica) bool) *replica.Replica {
-	for len(w.replicas) > 0 {
-		if wanted(w.replicas[0]) {
-			return w.replicas[0]
-		}
-		w.replicas[0].Marks &^= w.mark
-		w.replicas[0], w.replicas = nil, w.replicas[1:]
-	}
-	return nil
 }

@@ -19,8 +19,6 @@ type intake struct {
 	missed []uint64
 	// large is held by the one large packet that is on its way to disk.
 	large sched.Mutex
-	// postponed are the replicas that have much to apply, and wait for a flush.
-	postponed worklist
 }
 
 func entryBytes(p *pb.Packet) (bytes int64) {
@@ -53,12 +51,12 @@ func (s *Store) releaseEntries(bytes int64) {
 	if s.intake.bytes.Add(-bytes) > s.sizes.intake/2 {
 		return
 	}
-	s.inbox.mu.Lock()
+	s.loop.inbox.mu.Lock()
 	missed := s.intake.missed
 	s.intake.missed = nil
-	s.inbox.mu.Unlock()
+	s.loop.inbox.mu.Unlock()
 	for _, id := range missed {
-		if r := s.replicas.byID[id]; r != nil {
+		if r := s.loop.replicas.byID[id]; r != nil {
 			r.Group().PokeLeader()
 		}
 	}
@@ -66,37 +64,37 @@ func (s *Store) releaseEntries(bytes int64) {
 
 // receiveAll takes a turn's packets.
 func (s *Store) receiveAll(packets []*pb.Packet) {
-	r := s.newRation(hearing)
+	r := s.loop.newRation(hearing)
 	s.hearParcels(&r)
 	for _, p := range packets {
 		var stored func()
 		if bytes := entryBytes(p); bytes > 0 {
 			stored = func() { s.releaseEntries(bytes) }
 		}
-		s.traffic.noteEntries(p)
+		s.loop.traffic.noteEntries(p)
 		s.receive(p, false, &r, stored)
 	}
-	s.lag.messages.note(r.steps, s.neighbours.unheard.messages)
+	s.loop.lag.messages.note(r.steps, s.neighbours.unheard.messages)
 }
 
 // flooded reports whether large entries should wait for a flush. A full disk may never flush, so then none waits.
-func (s *Store) flooded() bool { return s.engine.Flooded() && !s.diskFull() }
+func (l *loop) flooded() bool { return l.engine.Flooded() && l.env.Room == pb.Room_AMPLE }
 
 // advanceOne is Advance, unless the replica would pour much more into a flooded engine, or anything into one that is
 // ingesting. The entries of several leaders can commit at once, however slowly they came.
-func (s *Store) advanceOne(r *replica.Replica) (more bool) {
-	if s.flooded() && r.Group().CanPutOff(s.sizes.turn/2) || s.snapshots.ingesting > 0 && r.Group().CanPutOff(0) {
-		s.intake.postponed.add(r)
+func (l *loop) advanceOne(r *replica.Replica) (more bool) {
+	if l.flooded() && r.Group().CanPutOff(l.sizes.turn/2) || l.ingesting > 0 && r.Group().CanPutOff(0) {
+		l.postponed.add(r)
 		return false
 	}
 	return r.Advance()
 }
 
 // resumePostponed gives the postponed replicas another try, in their order.
-func (s *Store) resumePostponed() {
-	if !s.flooded() && s.snapshots.ingesting == 0 {
-		s.intake.postponed.each(func(r *replica.Replica) bool {
-			host{s}.Wake(r)
+func (l *loop) resumePostponed() {
+	if !l.flooded() && l.ingesting == 0 {
+		l.postponed.each(func(r *replica.Replica) bool {
+			host{l}.Wake(r)
 			return false
 		})
 	}
@@ -114,9 +112,9 @@ func (s *Store) DeliverLarge(ctx context.Context, p *pb.Packet) {
 			}
 		}
 		synced := s.rt.NewSignal()
-		err := s.onLoop(func() {
+		err := s.loop.onLoop(func() {
 			s.noticeRevert(p)
-			r := s.newRation(hearing)
+			r := s.loop.newRation(hearing)
 			s.receive(p, true, &r, synced.Notify)
 		})
 		return err == nil && synced.Wait(s.ctx, sched.Forever), nil

@@ -20,15 +20,15 @@ type lane struct {
 	idle  []sched.Signal
 }
 
-func (s *Store) newLane(workers int, l *lane) *lane {
+func (res *resources) newLane(workers int, l *lane) *lane {
 	for range workers {
-		wake := s.rt.NewSignal()
-		s.tasks.Go(func() {
-			for s.ctx.Err() == nil {
+		wake := res.rt.NewSignal()
+		res.tasks.Go(func() {
+			for res.ctx.Err() == nil {
 				if read := l.take(wake); read != nil {
 					read()
 				} else {
-					wake.Wait(s.ctx, sched.Forever)
+					wake.Wait(res.ctx, sched.Forever)
 				}
 			}
 		})

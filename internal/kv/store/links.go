@@ -220,8 +220,8 @@ func (w *linkWatch) takeResults() {
 
 // nodesToTest returns the neighbours, and a few other nodes if they are too few.
 func (s *Store) nodesToTest() (nodes []uint32) {
-	_ = s.onLoop(func() { // it fails only as the store closes
-		for _, p := range s.env.Leases.Peers() {
+	_ = s.loop.onLoop(func() { // it fails only as the store closes
+		for _, p := range s.leases.Peers() {
 			if p.Shared > 0 {
 				nodes = append(nodes, p.Node)
 			}
@@ -274,8 +274,8 @@ func (s *Store) AnswerLinkTest(test *pb.Control_TestLink) *pb.Control_TestLink {
 func (s *Store) judgeLinks(known links) {
 	choked, needed := known.mostFailed(narrowAfter), false
 	if choked {
-		_ = s.onLoop(func() { // it fails only as the store closes
-			for r := range s.replicas.all() {
+		_ = s.loop.onLoop(func() { // it fails only as the store closes
+			for r := range s.loop.replicas.all() {
 				needed = needed || known.needs(r.Range(), s.cfg.Node)
 			}
 		})
@@ -301,7 +301,7 @@ func (s *Store) judgeLinks(known links) {
 // failingLinks names the neighbours that are hard to reach. It runs on the loop. Only the meta leader knows which of them are up.
 func (s *Store) failingLinks() (problems []*pb.Problem) {
 	narrow := s.links.narrow.Load()
-	for _, p := range s.env.Leases.Peers() {
+	for _, p := range s.leases.Peers() {
 		var how string
 		switch {
 		case p.Shared == 0:

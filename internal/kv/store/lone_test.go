@@ -58,4 +58,4 @@ func (l *lone) check(err error) {
 }
 
 // do runs f on the loop.
-func (l *lone) do(f func()) { l.check(l.onLoop(f)) }
+func (l *lone) do(f func()) { l.check(l.loop.onLoop(f)) }

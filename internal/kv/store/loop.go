@@ -3,6 +3,7 @@ package store
 import (
 	"time"
 
+	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/sched"
 	"github.com/ebbkv/ebb/internal/kv/replica"
 	"github.com/ebbkv/ebb/internal/replication/lease"
@@ -15,177 +16,229 @@ const (
 	upkeepEvery = time.Second
 	// maxRounds bounds the Raft work of one turn. A replica with more left gets the next at once.
 	maxRounds = 4
-	// ceilingLead is the furthest that the ceiling is ahead of physical time.
-	ceilingLead = lease.Longest + ceilingSlack*3/2
 )
 
-// timers holds when each periodic job is next due.
-type timers struct {
-	tick, heartbeat, upkeep, rounds time.Duration
-	// unticked counts the replicas that the present round of ticks has yet to reach.
-	unticked int
+// loop runs a set of replicas, one turn at a time. Other tasks reach it only through its inbox, outbox and committer.
+type loop struct {
+	*resources
+	node   nodeWork
+	runner sched.Loop
+	env    *replica.Env
+
+	replicas index
+	// worklist.go says which replicas each list has.
+	ready, awake, changed, untold, postponed worklist
+	// leasesChanged says that a neighbour's promise has changed since untold was last filled.
+	leasesChanged bool
+	// ingesting counts the snapshots whose tables the engine is taking in. A commit would block meanwhile, so the loop puts off writing.
+	ingesting int
+
+	inbox       inbox
+	outbox      outbox
+	admission   admission
+	batching    proposalBatching
+	syncWaiters syncWaiters
+	committer   committer
+	pings       pings
+	timers      timers
+	lag         lag
+	traffic     traffic
+	maintainer  maintainer
+	upkeep      upkeep
 }
 
-func (s *Store) run() {
+// nodeWork is the part of a turn that concerns the whole node. The methods are in the order in which a turn calls them.
+type nodeWork interface {
+	// beginTurn sets the turn's time, and passes the packets' messages to the replicas.
+	beginTurn([]*pb.Packet)
+	everySecond()
+	// checkReplica is called for each replica about once a second.
+	checkReplica(*replica.Replica)
+	// receiveStrays deals with the turn's messages that found no replica.
+	receiveStrays()
+	// ping asks a neighbour for an echo in this turn's packet.
+	ping(*lease.Peer)
+	// renewLeases adds heartbeats to the packets if they are due.
+	renewLeases()
+	flushPackets()
+	// nextDue returns when the node next needs a turn.
+	nextDue() time.Duration
+}
+
+// newLoop leaves env and the committer's batch to be set once the engine is open. Without a runner, the turns get a task of their own.
+func newLoop(res *resources, node nodeWork, runner sched.Loop) *loop {
+	if runner == nil {
+		runner = sched.NewLoop(res.rt)
+	}
+	return &loop{
+		resources: res, node: node, runner: runner, replicas: newIndex(),
+		ready: worklist{mark: readyMark}, awake: worklist{mark: awakeMark}, changed: worklist{mark: changedMark},
+		untold: worklist{mark: untoldMark}, postponed: worklist{mark: postponedMark},
+		admission:  newAdmission(res.budget, max(int(res.cfg.Memory/128), 1<<20)),
+		batching:   proposalBatching{gathering: worklist{mark: gatheringMark}},
+		committer:  committer{handed: res.rt.NewSignal()},
+		maintainer: maintainer{queue: worklist{mark: maintenanceMark}, urgent: worklist{mark: urgentMark}, work: res.rt.NewSignal()},
+		upkeep:     upkeep{reported: map[uint64]*pb.RangeState{}},
+	}
+}
+
+// now returns the monotonic time at which the turn began.
+func (l *loop) now() time.Duration { return l.env.Leases.Now() }
+
+// serve runs turns until the store closes or fails.
+func (l *loop) serve() {
 	var m mail
-	s.passCeiling()
-	s.inbox.setState(true, false)
-	s.loop.Run(s.ctx, func(late time.Duration) time.Duration {
-		if s.ctx.Err() != nil {
+	l.inbox.setState(true, false)
+	l.runner.Run(l.ctx, func(late time.Duration) time.Duration {
+		if l.ctx.Err() != nil {
 			return sched.Forever
 		}
-		s.inbox.swap(&m)
-		s.noteBacklog(&m)
-		s.turn(&m)
-		took := s.rt.Mono() - s.now()
-		s.noteDelay(late + took)
-		s.env.Lag = s.lag.endTurn(s.now(), took)
-		return s.untilDue()
+		l.inbox.swap(&m)
+		l.noteBacklog(&m)
+		l.turn(&m)
+		took := l.rt.Mono() - l.now()
+		l.noteDelay(late + took)
+		l.env.Lag = l.lag.endTurn(l.now(), took)
+		return l.untilDue()
 	})
+}
 
-	s.disk.durableCeiling.Store(0)
-	s.inbox.setState(false, true)
-	s.inbox.swap(&m)
+// stop refuses the requests that still wait, runs the calls that do, and stops the replicas.
+func (l *loop) stop() {
+	var m mail
+	l.inbox.setState(false, true)
+	l.inbox.swap(&m)
 	for _, q := range m.requests {
-		q.Done(s.notServing())
+		q.Done(l.notServing())
 	}
-	s.admission.release(sched.Forever-1, func(q *replica.Request) { q.Done(s.notServing()) })
-	s.env.RefuseUnordered(s.notServing)
+	l.admission.release(sched.Forever-1, func(q *replica.Request) { q.Done(l.notServing()) })
+	l.env.RefuseUnordered(l.notServing)
 	for _, call := range m.calls {
 		call()
 	}
-	if !s.failed.Load() && !s.diskFull() {
-		s.sealIndexes() // so that the next life has no gaps
-		s.commit()
+	if !l.failed.Load() && l.env.Room == pb.Room_AMPLE {
+		l.sealIndexes() // so that the next life has no gaps
+		l.commit()
 	}
-	for r := range s.replicas.all() {
+	for r := range l.replicas.all() {
 		r.Stop()
 	}
 }
 
-// passCeiling starts the clock above every bound that an earlier life promised. After a quick
-// restart that is still in the future, and jumping there would drag the whole cluster's time along.
-// So the node waits until cluster time has passed it or, if it cannot learn the time, must have.
-// Meanwhile it applies what its log knows to be committed, which after a crash takes about as long.
-func (s *Store) passCeiling() {
-	clock, ceiling := s.cfg.Clock, s.log.Ceiling()
-	for began := s.rt.Mono(); clock.Read() < ceiling && s.rt.Mono()-began < ceilingLead; {
-		s.advance()
-		s.commit()
-		if s.ctx.Err() != nil || len(s.ready.replicas) == 0 && !sched.Sleep(s.ctx, s.rt, tickEvery) {
-			break
-		}
-	}
-	clock.Lift(ceiling)
-	s.disk.ceiling = ceiling
-	s.ceilingIsDurable(ceiling)
+// timers holds when each periodic job is next due.
+type timers struct {
+	tick, upkeep, rounds time.Duration
+	// unticked counts the replicas that the present round of ticks has yet to reach.
+	unticked int
 }
 
-// Wake asks for a turn. It never blocks.
-func (s *Store) Wake() { s.loop.Wake() }
-
-func (s *Store) untilDue() time.Duration {
-	if len(s.ready.replicas)+len(s.neighbours.untold.replicas)+s.timers.unticked+s.neighbours.unheard.messages > 0 {
+func (l *loop) untilDue() time.Duration {
+	if len(l.ready.replicas)+len(l.untold.replicas)+l.timers.unticked > 0 {
 		return 0
 	}
-	due := min(s.env.Leases.NextLapse(s.timers.heartbeat), s.timers.rounds, s.pingsDue(), s.batchingDue(), s.admission.due())
-	if len(s.awake.replicas) > 0 || s.env.CandidatesWait() {
-		due = min(due, s.timers.tick)
+	due := min(l.node.nextDue(), l.timers.rounds, l.pingsDue(), l.batchingDue(), l.admission.due())
+	if len(l.awake.replicas) > 0 || l.env.CandidatesWait() {
+		due = min(due, l.timers.tick)
 	}
-	return max(0, due-s.now())
+	return max(0, due-l.now())
 }
 
-// turn takes its number and reads the clock once, after taking the mail. So its packets leave after
-// every request in the mail was sent, however long the turn takes.
-func (s *Store) turn(m *mail) {
-	s.env.Leases.Advance(s.cfg.Clock.Tick())
-	s.collectAnswers()
-	s.noticeRevert(m.packets...)
-	s.receiveAll(m.packets)
+// turn handles the mail, and then does what that and time have made due.
+func (l *loop) turn(m *mail) {
+	l.collectAnswers()
+	l.node.beginTurn(m.packets)
 	for _, call := range m.calls {
 		call()
 	}
-	s.tellReplicas()
+	l.tellReplicas()
 	if len(m.packets) > 0 {
-		s.sendConfirmed()
+		l.sendConfirmed()
 	}
-	s.env.ServeOrdered()
-	s.sendAnswers()
-	s.collectAnswers()
-	s.releaseSynced()
+	l.env.ServeOrdered()
+	l.sendAnswers()
+	l.collectAnswers()
+	l.releaseSynced()
 	for _, q := range m.requests {
-		s.admit(q)
+		l.admit(q)
 	}
-	s.admission.release(s.now(), s.dispatch)
-	s.runTimers()
-	s.releaseProposals()
-	s.advance()
-	s.receiveStrays()
-	s.sendPings()
-	if s.now() >= s.timers.heartbeat {
-		// Neighbours beat at the same moments of cluster time, so an idle node wakes once for them all.
-		past := time.Duration(s.cfg.Clock.Physical()) * time.Microsecond % lease.Interval
-		s.timers.heartbeat = s.now() + (lease.Interval*3/2-past)%lease.Interval + lease.Interval/2
-		s.heartbeat()
-		s.loop.Align(time.Duration(s.cfg.Clock.Read()) * time.Microsecond)
-	}
-
-	s.keepSuccession()
-	s.sealUnlessEarly()
-	s.flushPackets()
-	s.timers.rounds = s.now() + min(s.env.FlushRounds(), upkeepEvery)
-	s.gets.start()
-	s.scans.start()
-	s.plans.start()
-	s.sendAnswers()
-	s.commitSoon()
+	l.admission.release(l.now(), l.dispatch)
+	l.runTimers()
+	l.releaseProposals()
+	l.advance()
+	l.node.receiveStrays()
+	l.sendPings()
+	l.node.renewLeases()
+	l.sealUnlessEarly()
+	l.node.flushPackets()
+	l.timers.rounds = l.now() + min(l.env.FlushRounds(), upkeepEvery)
+	l.gets.start()
+	l.scans.start()
+	l.plans.start()
+	l.sendAnswers()
+	l.commitSoon()
 }
 
-func (s *Store) runTimers() {
-	now := s.now()
-	if now >= s.timers.upkeep {
-		s.timers.upkeep = now + upkeepEvery
-		s.lookOver()
-	} else if s.upkeep.position > 0 && now >= s.upkeep.nextSlice {
-		s.lookAtSlice()
+func (l *loop) runTimers() {
+	now := l.now()
+	if now >= l.timers.upkeep {
+		l.timers.upkeep = now + upkeepEvery
+		l.lookOver()
+	} else if l.upkeep.position > 0 && now >= l.upkeep.nextSlice {
+		l.lookAtSlice()
 	}
-	s.tick()
+	l.tick()
 }
 
 // tick starts a round of ticks if one is due, or goes on with the last.
-func (s *Store) tick() {
-	t := &s.timers
-	if t.unticked == 0 && s.now() >= t.tick {
-		s.env.CallCandidates()
-		t.tick, t.unticked = s.now()+tickEvery, len(s.awake.replicas)
+func (l *loop) tick() {
+	t := &l.timers
+	if t.unticked == 0 && l.now() >= t.tick {
+		l.env.CallCandidates()
+		t.tick, t.unticked = l.now()+tickEvery, len(l.awake.replicas)
 	}
-	share := s.newRation(ticking)
+	share := l.newRation(ticking)
 	if t.unticked > 0 {
 		// Work that has been left for a later turn may need ticks once it is done.
-		s.awake.eachWhile(func() bool { return share.steps < t.unticked && share.take() }, func(r *replica.Replica) bool {
-			s.replicas.touch(r)
-			return r.Tick() || s.ready.has(r)
+		l.awake.eachWhile(func() bool { return share.steps < t.unticked && share.take() }, func(r *replica.Replica) bool {
+			l.replicas.touch(r)
+			return r.Tick() || l.ready.has(r)
 		})
 	}
 	t.unticked -= share.steps
-	if meta := s.replicas.meta; t.unticked > 0 && s.awake.has(meta) {
+	if meta := l.replicas.meta; t.unticked > 0 && l.awake.has(meta) {
 		meta.Tick()
 	}
-	s.lag.ticks.note(share.steps, t.unticked)
+	l.lag.ticks.note(share.steps, t.unticked)
 }
 
 // advance does the turn's Raft work. It leaves the rest for the next turn once its ration is spent or it has copied many bytes, or
 // large entries in several ranges would together hold up the heartbeats, and all be in memory at once.
-func (s *Store) advance() {
-	copied := func() int64 { return s.log.Appended() + s.env.Batch.Written() }
-	limit, share := copied()+s.sizes.turn, s.newRation(advancing)
-	s.resumePostponed()
-	for round := 0; round < maxRounds && len(s.ready.replicas) > 0; round++ {
-		s.ready.eachWhile(func() bool { return copied() < limit && share.take() }, s.advanceOne)
+func (l *loop) advance() {
+	copied := func() int64 { return l.log.Appended() + l.env.Batch.Written() }
+	limit, share := copied()+l.sizes.turn, l.newRation(advancing)
+	l.resumePostponed()
+	for round := 0; round < maxRounds && len(l.ready.replicas) > 0; round++ {
+		l.ready.eachWhile(func() bool { return copied() < limit && share.take() }, l.advanceOne)
 	}
-	if meta := s.replicas.meta; share.spent && s.ready.has(meta) {
-		s.advanceOne(meta)
+	if meta := l.replicas.meta; share.spent && l.ready.has(meta) {
+		l.advanceOne(meta)
 	}
-	s.lag.ready.note(share.steps, len(s.ready.replicas))
-	s.env.Stamped = 0
+	l.lag.ready.note(share.steps, len(l.ready.replicas))
+	l.env.Stamped = 0
+}
+
+// tellReplicas has the replicas notice a change in the leases, for as long as a ration lasts.
+func (l *loop) tellReplicas() {
+	if l.leasesChanged {
+		l.leasesChanged = false
+		for r := range l.replicas.all() {
+			l.untold.add(r)
+		}
+	}
+	share := l.newRation(telling)
+	l.untold.eachWhile(share.take, func(r *replica.Replica) bool {
+		r.Group().NoticePeers()
+		return false
+	})
+	l.lag.untold.note(share.steps, len(l.untold.replicas))
 }

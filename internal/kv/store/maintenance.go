@@ -25,12 +25,12 @@ type maintainer struct {
 
 // maintain works through the queue in small steps, as fast as the budget allows.
 func (s *Store) maintain() {
-	for s.maintainer.work.Wait(s.ctx, sched.Forever) {
+	for s.loop.maintainer.work.Wait(s.ctx, sched.Forever) {
 		began, work := s.rt.Mono(), s.budget.Begin(budget.Maintenance)
 		var step *replica.MaintenanceStep
 		var waiting bool
 		next := func() {
-			if waiting = s.snapshots.ingesting > 0; waiting {
+			if waiting = s.loop.ingesting > 0; waiting {
 				return
 			}
 			if step != nil {
@@ -40,7 +40,7 @@ func (s *Store) maintain() {
 				step = s.nextStep(s.now() - began)
 			}
 		}
-		for s.onLoop(next) == nil && (step != nil || waiting) {
+		for s.loop.onLoop(next) == nil && (step != nil || waiting) {
 			if waiting {
 				sched.Sleep(s.ctx, s.rt, tickEvery)
 				work.Resume()
@@ -60,15 +60,15 @@ func (s *Store) maintain() {
 // nextStep takes a step of the first replica in the queue, or returns nil. Staying with one until it is done keeps
 // its blocks in the cache and frees its reads from markers soonest.
 func (s *Store) nextStep(backlog time.Duration) *replica.MaintenanceStep {
-	s.env.Settling = max(s.env.Settling, s.roomToSettle()) // setRoom lowers it
-	r := s.maintainer.urgent.first(hasLongChain)
+	s.shared.Settling = max(s.shared.Settling, s.roomToSettle()) // setRoom lowers it
+	r := s.loop.maintainer.urgent.first(hasLongChain)
 	if r == nil {
-		r = s.maintainer.queue.first((*replica.Replica).NeedsMaintenance)
+		r = s.loop.maintainer.queue.first((*replica.Replica).NeedsMaintenance)
 	}
 	if r == nil {
 		return nil
 	}
-	s.budget.SetDebt(budget.Maintenance, maintenanceDebt(r.Markers(), s.disk.room.short(), backlog, s.env.Window.CollectEvery()))
+	s.budget.SetDebt(budget.Maintenance, maintenanceDebt(r.Markers(), s.disk.room.short(), backlog, s.shared.Window.CollectEvery()))
 	step, err := r.BeginMaintenance()
 	if err != nil {
 		s.fail(err)

@@ -44,11 +44,11 @@ func (s *Store) findMislaid() (batches [][]*pb.SpanDelete) {
 	var ranges []*pb.Range
 	var reader *mvcc.Reader
 	var err error
-	if s.onLoop(func() {
-		for r := range s.replicas.all() {
+	if s.loop.onLoop(func() {
+		for r := range s.loop.replicas.all() {
 			ranges = append(ranges, r.Reach())
 		}
-		reader, err = host{s}.Reader(mvcc.View{})
+		reader, err = host{s.loop}.Reader(mvcc.View{})
 	}) != nil || err != nil {
 		s.fail(err)
 		return nil

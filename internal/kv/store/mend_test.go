@@ -31,18 +31,18 @@ func TestMislaidRecordOutlivesItsReplicaAndARestart(t *testing.T) {
 			l.process.Sleep(3 * time.Second)
 		}
 		l.do(func() {
-			l.replicas.byID[2].Submit(&replica.Request{
+			l.loop.replicas.byID[2].Submit(&replica.Request{
 				Request: &pb.Request{Op: &pb.Request_Split{Split: &pb.Split{Key: []byte("m")}}}, RightID: 3, Deadline: l.now() + time.Minute,
 				Done: func(*pb.Response) {},
 			})
 		})
 		l.process.Sleep(time.Second)
-		l.do(func() { l.env.Batch.NoteSpanDelete(2, keys.All(), l.cfg.Clock.Stamp(), mvcc.Stored{}) })
+		l.do(func() { l.loop.env.Batch.NoteSpanDelete(2, keys.All(), l.cfg.Clock.Stamp(), mvcc.Stored{}) })
 		restart()
 		restart()
 		l.do(func() {
-			r := l.replicas.byID[2]
-			host{l.Store}.Remove(r, &pb.Range{Id: 2, Span: r.Range().Span, Generation: 9})
+			r := l.loop.replicas.byID[2]
+			registry{l.Store}.Remove(r, &pb.Range{Id: 2, Span: r.Range().Span, Generation: 9})
 		})
 		if restart(); len(l.findMislaid()) > 0 {
 			l.check(errors.New("a replica still has the record"))

@@ -2,6 +2,7 @@ package store
 
 import (
 	"sync/atomic"
+	"time"
 
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/kv/replica"
@@ -21,11 +22,9 @@ const (
 type neighbours struct {
 	byNode map[uint32]*neighbour
 	// addressed have something to be sent in this turn.
-	addressed []*neighbour
-	unheard   unheard
-	// changed says that a promise has, in this turn. untold are the replicas that may not have noticed an earlier change.
-	changed bool
-	untold  worklist
+	addressed     []*neighbour
+	unheard       unheard
+	nextHeartbeat time.Duration
 	// closedAt is the time that the last heartbeat closed.
 	closedAt int64
 	// strays are this turn's messages for ranges with no replica here.
@@ -56,11 +55,11 @@ type stray struct {
 }
 
 func (s *Store) newLeases() *lease.Table {
-	s.neighbours.byNode, s.neighbours.untold = map[uint32]*neighbour{}, worklist{mark: 1024}
+	s.neighbours.byNode = map[uint32]*neighbour{}
 	s.boot = s.nextLife(0)
 	leases := lease.NewTable(s.cfg.Clock, s.boot, s.rt.Mono(), func(p *lease.Peer) {
-		s.env.PeerChanged(p)
-		s.neighbours.changed = true
+		s.loop.env.PeerChanged(p)
+		s.loop.leasesChanged = true
 	})
 	for node, life := range s.log.Lives() {
 		leases.SetRecorded(lease.Life{Node: node, ID: life})
@@ -68,27 +67,10 @@ func (s *Store) newLeases() *lease.Table {
 	return leases
 }
 
-// tellReplicas has the replicas notice the promises that have changed, for as long as a ration lasts.
-func (s *Store) tellReplicas() {
-	n := &s.neighbours
-	if n.changed {
-		n.changed = false
-		for r := range s.replicas.all() {
-			n.untold.add(r)
-		}
-	}
-	share := s.newRation(telling)
-	n.untold.eachWhile(share.take, func(r *replica.Replica) bool {
-		r.Group().NoticePeers()
-		return false
-	})
-	s.lag.untold.note(share.steps, len(n.untold.replicas))
-}
-
 func (s *Store) neighbour(node uint32) *neighbour {
 	n := s.neighbours.byNode[node]
 	if n == nil {
-		n = &neighbour{Peer: s.env.Leases.Peer(node), closing: closedts.NewSender(uint64(s.now().Microseconds()))}
+		n = &neighbour{Peer: s.leases.Peer(node), closing: closedts.NewSender(uint64(s.now().Microseconds()))}
 		s.neighbours.byNode[node] = n
 	}
 	return n
@@ -124,8 +106,8 @@ func (s *Store) flushPackets() {
 
 func (s *Store) flushPacket(n *neighbour) {
 	if n.packet != nil && s.ctx.Err() == nil && !s.aside() {
-		s.env.Leases.Stamp(n.Peer, n.packet)
-		s.running.counters.Turn.Store(s.env.Leases.Turn())
+		s.leases.Stamp(n.Peer, n.packet)
+		s.running.counters.Turn.Store(s.leases.Turn())
 		s.cfg.Send(n.packet)
 		s.neighbours.sent++
 	}
@@ -139,27 +121,27 @@ func (s *Store) receive(p *pb.Packet, large bool, r *ration, stored func()) {
 	n := s.neighbour(p.From)
 	if h := p.Heartbeat; h != nil {
 		room := n.Room
-		if s.env.Leases.Receive(n.Peer, p.Boot, h) {
+		if s.leases.Receive(n.Peer, p.Boot, h) {
 			s.greet(n)
 		}
 		if h.EchoBoot == s.boot && n.Is(p.Boot) && !large {
 			s.health.judge.Hear(n.Node, p.Boot, h, s.now())
 		}
 		if n.Room != room {
-			s.roomChanged()
+			s.loop.roomChanged()
 		}
 		if h.ResendClosed {
 			n.closing.Resend()
 		}
 	}
-	if !s.env.Leases.Heeds(n.Peer, p.Boot) {
+	if !s.leases.Heeds(n.Peer, p.Boot) {
 		s.endParcel(parcel{stored: stored})
 		return
 	}
-	if s.env.Leases.Hear(n.Peer, p); p.Ping {
+	if s.leases.Hear(n.Peer, p); p.Ping {
 		s.packetFor(n)
 	}
-	late := !large && s.env.Leases.Late(n.Peer, p)
+	late := !large && s.leases.Late(n.Peer, p)
 	s.queueParcel(parcel{p.From, p.Boot, p.Messages, late, stored})
 	s.hearParcels(r)
 	if p.Closed != nil && !late {
@@ -172,7 +154,7 @@ func (s *Store) receive(p *pb.Packet, large bool, r *ration, stored func()) {
 func (s *Store) receiveStrays() {
 	for _, st := range s.neighbours.strays {
 		m := st.message
-		if r := s.replicas.byID[m.Range]; r != nil {
+		if r := s.loop.replicas.byID[m.Range]; r != nil {
 			r.Group().Receive(st.from.Peer, m)
 		} else if !s.snapshots.installing(m.Range) {
 			s.answerStray(st.from, m)
@@ -188,15 +170,15 @@ func (s *Store) receiveClosed(n *neighbour, p *pb.Packet) {
 		n.closed.Reset()
 	}
 	n.closed.Receive(p.Closed, func(news *pb.ClosedRange) {
-		if r := s.replicas.byID[news.Range]; r != nil {
+		if r := s.loop.replicas.byID[news.Range]; r != nil {
 			r.HearClosed(&n.closed, news)
 		}
 	})
 	if p.Closed.Full {
 		// A replica that the new set leaves out must find out why.
-		for r := range s.replicas.all() {
+		for r := range s.loop.replicas.all() {
 			if r.Group().Leader() == n.Node {
-				s.awake.add(r)
+				s.loop.awake.add(r)
 			}
 		}
 	}
@@ -204,7 +186,7 @@ func (s *Store) receiveClosed(n *neighbour, p *pb.Packet) {
 
 // greet puts a heartbeat in a neighbour's packet, and reports whether the pair still exchanges them.
 func (s *Store) greet(n *neighbour) bool {
-	h := s.env.Leases.Heartbeat(n.Peer)
+	h := s.leases.Heartbeat(n.Peer)
 	if h == nil {
 		return false
 	}
@@ -212,8 +194,8 @@ func (s *Store) greet(n *neighbour) bool {
 		h.Bound, h.Duration = 0, 0
 	}
 	h.ResendClosed = !n.closed.Synced() || !n.Is(n.boot)
-	h.Room, h.Overloaded, h.Swamped = s.env.Room, s.env.Overloaded, s.engine.Pressure() >= swampedAt && !s.slow()
-	h.Reluctant, h.Lag, h.Pace = s.env.Reluctant, int64(s.env.Lag), s.health.judge.Tell(n.Node, s.now())
+	h.Room, h.Overloaded, h.Swamped = s.state.Room, s.shared.Overloaded, s.engine.Pressure() >= swampedAt && !s.slow()
+	h.Reluctant, h.Lag, h.Pace = s.state.Reluctant, int64(s.loop.env.Lag), s.health.judge.Tell(n.Node, s.now())
 	s.packetFor(n).Heartbeat = h
 	return true
 }
@@ -221,22 +203,22 @@ func (s *Store) greet(n *neighbour) bool {
 // heartbeat renews the promises and closes time. Its cost follows the neighbours and the ranges
 // that have changed, not the ranges held.
 func (s *Store) heartbeat() {
-	leases := s.env.Leases
-	s.env.Window.Advance(s.cfg.Clock.Now(), s.now())
+	leases := s.leases
+	s.shared.Window.Advance(s.cfg.Clock.Now(), s.now())
 	s.raiseCeiling(s.cfg.Clock.Physical())
-	s.env.Overloaded = s.engine.Pressure() >= 1
-	s.health.pace.judge(s.now(), s.env.Lag, leases.Peers())
+	s.shared.Overloaded = s.engine.Pressure() >= 1
+	s.health.pace.judge(s.now(), s.loop.env.Lag, leases.Peers())
 
 	tell := func(node uint32, news *pb.ClosedRange) { s.neighbour(node).closing.Change(news) }
-	s.changed.each(func(r *replica.Replica) bool { return r.Publish(tell) })
+	s.loop.changed.each(func(r *replica.Replica) bool { return r.Publish(tell) })
 	at := min(s.cfg.Clock.Now(), leases.Bound())
-	if s.neighbours.changed || len(s.neighbours.untold.replicas) > 0 { // the set may hold a range that has lost its lease
+	if s.loop.leasesChanged || len(s.loop.untold.replicas) > 0 { // the set may hold a range that has lost its lease
 		at = min(at, s.neighbours.closedAt)
 	}
 	s.neighbours.closedAt = at
 	for _, p := range leases.Peers() {
 		n := s.neighbour(p.Node)
-		set := n.closing.Next(at, func() []*pb.ClosedRange { return s.idleWith(n.Node) })
+		set := n.closing.Next(at, func() []*pb.ClosedRange { return s.loop.idleWith(n.Node) })
 		if s.greet(n) {
 			n.packet.Closed = set
 		}
@@ -250,8 +232,8 @@ func (s *Store) heartbeat() {
 }
 
 // idleWith lists this node's closed set for one neighbour.
-func (s *Store) idleWith(node uint32) (set []*pb.ClosedRange) {
-	for r := range s.replicas.all() {
+func (l *loop) idleWith(node uint32) (set []*pb.ClosedRange) {
+	for r := range l.replicas.all() {
 		if r.Idle() != nil && r.Range().Member(node) != nil {
 			set = append(set, r.Idle())
 		}

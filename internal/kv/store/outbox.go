@@ -22,59 +22,59 @@ type answer struct {
 	response *pb.Response
 }
 
-func (s *Store) sendAll(answers []answer) {
+func (res *resources) sendAll(answers []answer) {
 	for _, a := range answers {
-		s.finish(a.to, a.response)
+		res.finish(a.to, a.response)
 	}
 }
 
 // post sends an answer now, or by the end of the turn. A node that stands aside may never reach that.
-func (s *Store) post(a answer) {
-	o := &s.outbox
+func (l *loop) post(a answer) {
+	o := &l.outbox
 	o.mu.Lock()
-	open := o.open && !s.aside()
+	open := o.open && !l.aside()
 	var full []answer
 	if open {
-		if o.answers = append(o.answers, a); len(o.answers) >= s.sizes.sharedAnswers {
-			full, o.answers = o.answers, make([]answer, 0, s.sizes.sharedAnswers)
+		if o.answers = append(o.answers, a); len(o.answers) >= l.sizes.sharedAnswers {
+			full, o.answers = o.answers, make([]answer, 0, l.sizes.sharedAnswers)
 		}
 	}
 	o.mu.Unlock()
 	if !open {
-		s.finish(a.to, a.response)
+		l.finish(a.to, a.response)
 	} else if full != nil {
-		s.share(full)
+		l.share(full)
 	}
 }
 
-func (s *Store) share(answers []answer) { s.loop.Share(func() { s.sendAll(answers) }) }
+func (l *loop) share(answers []answer) { l.runner.Share(func() { l.sendAll(answers) }) }
 
 // collectAnswers begins a part of a turn.
-func (s *Store) collectAnswers() {
-	s.outbox.mu.Lock()
-	defer s.outbox.mu.Unlock()
-	s.outbox.open = true
+func (l *loop) collectAnswers() {
+	l.outbox.mu.Lock()
+	defer l.outbox.mu.Unlock()
+	l.outbox.open = true
 }
 
 // sendAnswers ends it.
-func (s *Store) sendAnswers() {
-	o := &s.outbox
+func (l *loop) sendAnswers() {
+	o := &l.outbox
 	o.mu.Lock()
 	o.open = false
 	o.mu.Unlock()
-	s.sendAll(o.answers)
+	l.sendAll(o.answers)
 	clear(o.answers)
 	o.answers = o.answers[:0]
 }
 
 // rescueAnswers sends what a turn has collected so far, for a task that has found that the turn may hang.
-func (s *Store) rescueAnswers() {
-	o := &s.outbox
+func (l *loop) rescueAnswers() {
+	o := &l.outbox
 	var answers []answer
 	o.mu.Lock()
 	if o.open {
 		answers, o.answers = o.answers, nil
 	}
 	o.mu.Unlock()
-	s.sendAll(answers)
+	l.sendAll(answers)
 }

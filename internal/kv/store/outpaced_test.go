@@ -42,13 +42,13 @@ func TestOutpacedNodeAsksForNoPromises(t *testing.T) {
 			for _, node := range []uint32{2, 3} {
 				p := l.neighbour(node).Peer
 				p.Shared = 1
-				l.env.Leases.Receive(p, 1, &pb.Heartbeat{Sent: 1})
+				l.leases.Receive(p, 1, &pb.Heartbeat{Sent: 1})
 			}
-			l.env.Lag, l.health.pace.kept = longestLag, l.now()-outpacedAfter
+			l.loop.env.Lag, l.health.pace.kept = longestLag, l.now()-outpacedAfter
 			l.heartbeat()
 			l.checkHealth()
-			if h := l.neighbour(2).packet.GetHeartbeat(); h.GetLag() == 0 || h.GetBound() != 0 || !l.env.Reluctant {
-				t.Errorf("the heartbeat is %v, and whether the node is reluctant is %t", h, l.env.Reluctant)
+			if h := l.neighbour(2).packet.GetHeartbeat(); h.GetLag() == 0 || h.GetBound() != 0 || !l.state.Reluctant {
+				t.Errorf("the heartbeat is %v, and whether the node is reluctant is %t", h, l.state.Reluctant)
 			}
 		})
 	})

@@ -25,48 +25,48 @@ type pings struct {
 }
 
 // sendConfirmed lets go the answers that the turn's packets have confirmed.
-func (s *Store) sendConfirmed() {
-	earliest := s.env.SendConfirmed()
-	s.pings.out = earliest != 0 && earliest <= s.pings.turn
+func (l *loop) sendConfirmed() {
+	earliest := l.env.SendConfirmed()
+	l.pings.out = earliest != 0 && earliest <= l.pings.turn
 }
 
 // sendPings starts a round, if one is due.
-func (s *Store) sendPings() {
-	p := &s.pings
-	if !s.env.Confirming() || p.out && s.now() < p.sent+pingGap {
+func (l *loop) sendPings() {
+	p := &l.pings
+	if !l.env.Confirming() || p.out && l.now() < p.sent+pingGap {
 		return
 	}
 	if p.out {
-		s.sendConfirmed() // no packet may come to show that a leader has stood down
+		l.sendConfirmed() // no packet may come to show that a leader has stood down
 	}
-	*p = pings{turn: s.env.Leases.Turn(), sent: s.now(), out: true, recent: true}
-	s.env.AskForEchoes(s.ping)
+	*p = pings{turn: l.env.Leases.Turn(), sent: l.now(), out: true, recent: true}
+	l.env.AskForEchoes(l.node.ping)
 }
 
 func (s *Store) ping(p *lease.Peer) {
-	s.env.Leases.Ping(p)
+	s.leases.Ping(p)
 	s.packetFor(s.neighbour(p.Node))
 }
 
 // timeEchoes makes this turn's heartbeats pings, if answers have needed any since the last. A neighbour
 // that was once slow would otherwise never be asked again.
 func (s *Store) timeEchoes() {
-	if s.pings.recent {
-		s.pings.recent = false
+	if s.loop.pings.recent {
+		s.loop.pings.recent = false
 		for _, n := range s.neighbours.addressed {
-			s.env.Leases.Ping(n.Peer)
+			s.leases.Ping(n.Peer)
 		}
 	}
 }
 
 // pingsDue returns when sendPings may next have work.
-func (s *Store) pingsDue() time.Duration {
+func (l *loop) pingsDue() time.Duration {
 	switch {
-	case !s.env.Confirming():
+	case !l.env.Confirming():
 		return sched.Forever
-	case s.loop.Beat() != 0: // the next beat comes sooner than this, so the timer is set only once for each
-		return s.now() + sched.BeatEvery
+	case l.runner.Beat() != 0: // the next beat comes sooner than this, so the timer is set only once for each
+		return l.now() + sched.BeatEvery
 	default:
-		return s.pings.sent + pingGap
+		return l.pings.sent + pingGap
 	}
 }

@@ -30,36 +30,36 @@ type proposalBatching struct {
 }
 
 // releaseProposals decides whether this turn proposes what has gathered.
-func (s *Store) releaseProposals() {
-	b, beat := &s.batching, s.loop.Beat()
+func (l *loop) releaseProposals() {
+	b, beat := &l.batching, l.runner.Beat()
 	batch := int64(beat / proposeEvery)
-	if s.env.Gather = beat != 0 && batch == b.batch; s.env.Gather {
+	if l.env.Gather = beat != 0 && batch == b.batch; l.env.Gather {
 		return
 	}
 	if b.batch = batch; beat != 0 {
-		since := time.Duration(s.cfg.Clock.Physical())*time.Microsecond - beat
-		b.syncAt = s.now() + syncAfter - max(0, since)
+		since := time.Duration(l.cfg.Clock.Physical())*time.Microsecond - beat
+		b.syncAt = l.now() + syncAfter - max(0, since)
 	}
 	b.gathering.each(func(r *replica.Replica) bool {
-		s.ready.add(r)
+		l.ready.add(r)
 		return false
 	})
 }
 
 // sealUnlessEarly leaves the log open for the neighbours' entries of the same batch.
-func (s *Store) sealUnlessEarly() {
-	if s.now() >= s.batching.syncAt {
-		s.seal()
+func (l *loop) sealUnlessEarly() {
+	if l.now() >= l.batching.syncAt {
+		l.seal()
 	}
 }
 
 // batchingDue returns when a turn must next come, whether or not a beat brings one.
-func (s *Store) batchingDue() time.Duration {
-	switch b := &s.batching; {
-	case s.disk.unsealed > 0:
+func (l *loop) batchingDue() time.Duration {
+	switch b := &l.batching; {
+	case l.syncWaiters.unsealed > 0:
 		return b.syncAt
 	case len(b.gathering.replicas) > 0:
-		return s.now() + sched.BeatEvery
+		return l.now() + sched.BeatEvery
 	default:
 		return sched.Forever
 	}

@@ -49,14 +49,14 @@ type ration struct {
 	spent        bool
 }
 
-func (s *Store) newRation(p part) ration {
-	r := ration{rt: s.rt, least: leastSteps}
+func (l *loop) newRation(p part) ration {
+	r := ration{rt: l.rt, least: leastSteps}
 	switch {
-	case s.cfg.Simulated: // where work takes no time
-		r.least = max(6, len(s.replicas.byID)/8)
-	case s.env.Lag <= lease.Interval:
+	case l.cfg.Simulated: // where work takes no time
+		r.least = max(6, len(l.replicas.byID)/8)
+	case l.env.Lag <= lease.Interval:
 		r.length = fullRation
-	case s.env.Leases.Turn()%uint64(parts) == uint64(p):
+	case l.env.Leases.Turn()%uint64(parts) == uint64(p):
 		r.length = shortRation
 	}
 	return r
@@ -75,10 +75,10 @@ func (r *ration) take() bool {
 }
 
 // inRations calls step in one turn after another, until it reports that it has finished. It fails if the store stops first.
-func (s *Store) inRations(step func(*ration) (finished bool)) (err error) {
+func (l *loop) inRations(step func(*ration) (finished bool)) (err error) {
 	for finished := false; !finished && err == nil; {
-		err = s.onLoop(func() {
-			share := s.newRation(reporting)
+		err = l.onLoop(func() {
+			share := l.newRation(reporting)
 			finished = step(&share)
 		})
 	}
@@ -86,14 +86,14 @@ func (s *Store) inRations(step func(*ration) (finished bool)) (err error) {
 }
 
 // visitAll visits, on the loop, each replica that the node has from the call's first turn until it is reached.
-func (s *Store) visitAll(visit func(*replica.Replica)) error {
+func (l *loop) visitAll(visit func(*replica.Replica)) error {
 	var left []*replica.Replica
-	return s.inRations(func(share *ration) bool {
+	return l.inRations(func(share *ration) bool {
 		if left == nil {
-			left = slices.Collect(s.replicas.all())
+			left = slices.Collect(l.replicas.all())
 		}
 		for ; len(left) > 0 && share.take(); left = left[1:] {
-			if s.replicas.has(left[0]) {
+			if l.replicas.has(left[0]) {
 				visit(left[0])
 			}
 		}
@@ -102,9 +102,9 @@ func (s *Store) visitAll(visit func(*replica.Replica)) error {
 }
 
 // drain visits the replicas that are on a list in the call's first turn, or leaves them to another caller that gets there first.
-func (s *Store) drain(list *worklist, visit func(*replica.Replica)) error {
+func (l *loop) drain(list *worklist, visit func(*replica.Replica)) error {
 	left := -1
-	return s.inRations(func(share *ration) bool {
+	return l.inRations(func(share *ration) bool {
 		if left < 0 {
 			left = len(list.replicas)
 		}

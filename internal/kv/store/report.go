@@ -23,11 +23,11 @@ func (s *Store) State(context.Context) (*pb.StoreState, error) {
 	}
 	state := &pb.StoreState{DiskBytes: s.engine.DiskBytes(), Mended: s.mended.Load()}
 	var anyWaits bool
-	if err := s.drain(&s.replicas.uncounted, func(r *replica.Replica) { s.countOne(r, state) }); err != nil {
+	if err := s.loop.drain(&s.loop.replicas.uncounted, func(r *replica.Replica) { s.loop.countOne(r, state) }); err != nil {
 		return nil, err
 	}
-	err := s.onLoop(func() {
-		env, clock := s.env, s.cfg.Clock
+	err := s.loop.onLoop(func() {
+		env, clock := s.loop.env, s.cfg.Clock
 		if s.diskFull() {
 			state.Problems = append(state.Problems, &pb.Problem{
 				Kind: pb.Problem_DISK_FULL, Node: s.cfg.Node, Message: s.disk.room.whyFull() + ", so the node takes no more data; ranges with a majority of such nodes refuse all writes but deletes",
@@ -36,8 +36,8 @@ func (s *Store) State(context.Context) (*pb.StoreState, error) {
 		if p := s.ailing(); p != nil {
 			state.Problems = append(state.Problems, p)
 		}
-		s.count(state)
-		anyWaits = s.replicas.census.Waiting > 0
+		s.loop.count(state)
+		anyWaits = s.loop.replicas.census.Waiting > 0
 		state.Problems = append(state.Problems, s.failingCopies()...)
 		state.Problems = append(state.Problems, s.failingLinks()...)
 		if state.Replicas > 0 {
@@ -51,34 +51,34 @@ func (s *Store) State(context.Context) (*pb.StoreState, error) {
 		state.DiskFree, state.DiskBytes = s.disk.room.free, state.DiskBytes+uint64(s.log.Bytes()+s.log.AsideBytes())
 		state.Reads, state.Writes, state.CollectedBytes = env.Reads, env.Writes, env.Collected
 		state.Elections, state.Handovers = env.Elections, env.Handovers
-		state.PacketsSent, state.LogSyncs, state.Snapshots = s.neighbours.sent, s.disk.syncs.Load(), s.snapshots.installed
-		state.Refused, state.Busy = env.Refused+s.inbox.refused.Load(), s.inbox.busyTurns
+		state.PacketsSent, state.LogSyncs, state.Snapshots = s.neighbours.sent, s.logSync.syncs.Load(), s.snapshots.installed
+		state.Refused, state.Busy = env.Refused+s.loop.inbox.refused.Load(), s.loop.inbox.busyTurns
 	})
 	if err != nil || !anyWaits {
 		return state, err
 	}
 	var w waiters
-	if err := s.visitAll(w.add); err != nil {
+	if err := s.loop.visitAll(w.add); err != nil {
 		return nil, err
 	}
-	return state, s.onLoop(func() { state.Waiting = s.waiting(w) })
+	return state, s.loop.onLoop(func() { state.Waiting = s.waiting(w) })
 }
 
 // count adds the replicas to a node's state. It follows a visit to those that have changed, and visits some
 // of those in trouble and a slice of the rest: idle ranges that have a leader all close time together.
-func (s *Store) count(state *pb.StoreState) {
-	x := &s.replicas
-	for r := range x.slice(&s.upkeep.sampled, s.sliceLength()) {
-		s.countOne(r, state)
+func (l *loop) count(state *pb.StoreState) {
+	x := &l.replicas
+	for r := range x.slice(&l.upkeep.sampled, l.sliceLength()) {
+		l.countOne(r, state)
 	}
 	seen := 0
 	var stranded []*pb.Problem // kept apart, so that they crowd out nothing that needs an operator
 	x.troubled.eachWhile(func() bool { return seen < maxTroubled }, func(r *replica.Replica) bool {
 		seen++
-		s.countOne(r, state)
-		if n := s.upkeep.notes[r]; n != nil && n.leaderless != 0 && x.has(r) && !r.Group().Led() && !r.Abandoned() && len(state.Problems) < maxProblems {
+		l.countOne(r, state)
+		if n := l.upkeep.notes[r]; n != nil && n.leaderless != 0 && x.has(r) && !r.Group().Led() && !r.Abandoned() && len(state.Problems) < maxProblems {
 			state.Problems = append(state.Problems, &pb.Problem{
-				Kind: pb.Problem_RANGE_UNAVAILABLE, Node: s.cfg.Node, Range: r.Range().Id, Message: r.WhyLeaderless(),
+				Kind: pb.Problem_RANGE_UNAVAILABLE, Node: l.cfg.Node, Range: r.Range().Id, Message: r.WhyLeaderless(),
 			})
 		}
 		if len(stranded) < maxProblems && x.has(r) && r.Leading() {
@@ -96,8 +96,8 @@ func (s *Store) count(state *pb.StoreState) {
 }
 
 // countOne brings a replica's part of the census up to date, and notes how far behind it closes time.
-func (s *Store) countOne(r *replica.Replica, state *pb.StoreState) {
-	x, now := &s.replicas, s.cfg.Clock.Now()
+func (l *loop) countOne(r *replica.Replica, state *pb.StoreState) {
+	x, now := &l.replicas, l.cfg.Clock.Now()
 	if x.recount(r); !x.has(r) || r.Abandoned() {
 		return
 	}
@@ -112,7 +112,7 @@ func (s *Store) countOne(r *replica.Replica, state *pb.StoreState) {
 
 // Led returns the users' ranges that this node leads: all, or those that have changed much since the last call.
 func (s *Store) Led(_ context.Context, all bool) (states []*pb.RangeState, err error) {
-	u := &s.upkeep
+	u := &s.loop.upkeep
 	visit := func(r *replica.Replica) {
 		id := r.Range().Id
 		switch last := u.reported[id]; {
@@ -126,9 +126,9 @@ func (s *Store) Led(_ context.Context, all bool) (states []*pb.RangeState, err e
 		}
 	}
 	if all {
-		err = s.visitAll(visit)
+		err = s.loop.visitAll(visit)
 	} else {
-		err = s.drain(&s.replicas.unreported, visit)
+		err = s.loop.drain(&s.loop.replicas.unreported, visit)
 	}
 	return states, err
 }
@@ -138,8 +138,8 @@ func differs(was, is, noise uint64) bool { return max(was, is)-min(was, is) > ma
 
 // Routes returns the routes of the users' ranges that have replicas here: all, or those that know no leader.
 func (s *Store) Routes(_ context.Context, all bool) (routes []*pb.Route, err error) {
-	err = s.visitAll(func(r *replica.Replica) {
-		if r != s.replicas.meta && (all || !r.Group().Led()) {
+	err = s.loop.visitAll(func(r *replica.Replica) {
+		if r != s.loop.replicas.meta && (all || !r.Group().Led()) {
 			routes = append(routes, r.Route())
 		}
 	})

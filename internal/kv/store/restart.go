@@ -16,20 +16,20 @@ import (
 // It must not be called while the lease table is at work.
 func (s *Store) newLife(why string) {
 	s.cfg.Logger.Warn("the node may have been reverted, so its replicas rejoin their ranges as after a restart", "why", why)
-	s.boot = s.nextLife(s.env.Leases.Rival())
+	s.boot = s.nextLife(s.leases.Rival())
 	for _, n := range s.neighbours.addressed {
 		n.packet, n.bytes = nil, 0 // it names the old life
 	}
 	s.cfg.NewLife()
-	s.env.Leases.NewLife(s.boot)
+	s.leases.NewLife(s.boot)
 	s.health.trusted.Store(false)
-	s.env.Trust, s.env.Tokens, s.neighbours.lastStop = nil, replica.Tokens{}, lastStop{}
-	s.fail(s.recallAll())
+	s.state.Trust, s.shared.Tokens, s.neighbours.lastStop = nil, replica.Tokens{}, lastStop{}
+	s.fail(s.loop.recallAll())
 }
 
-func (s *Store) recallAll() error {
-	for r := range s.replicas.all() {
-		s.replicas.touch(r)
+func (l *loop) recallAll() error {
+	for r := range l.replicas.all() {
+		l.replicas.touch(r)
 		if err := r.Recall(); err != nil {
 			return err
 		}
@@ -41,24 +41,24 @@ func (s *Store) recallAll() error {
 // was written for: copying a backup over a folder can leave the newer record beside older files.
 func (s *Store) takeTokens(stop *pb.CleanStop) error {
 	behind := func(then *pb.StoppedReplica) bool {
-		r := s.replicas.byID[then.Range]
+		r := s.loop.replicas.byID[then.Range]
 		return r == nil || !r.Has(then)
 	}
 	if stop == nil || slices.ContainsFunc(stop.Replicas, behind) {
 		return nil
 	}
-	s.env.Tokens = replica.NewTokens(stop)
-	s.recallClocks(stop, s.wallAt(s.now()-s.env.Leases.Uptime()).Sub(time.Unix(0, stop.Wall)))
-	return s.recallAll()
+	s.shared.Tokens = replica.NewTokens(stop)
+	s.recallClocks(stop, s.wallAt(s.now()-s.leases.Uptime()).Sub(time.Unix(0, stop.Wall)))
+	return s.loop.recallAll()
 }
 
 // prepareStop runs after the loop has ended, and before the log's last sync.
 func (s *Store) prepareStop() {
 	s.running.begin(0)
 	// The next life need not wait for bounds that this one never used.
-	s.log.SetCeiling(min(s.log.Ceiling(), max(s.env.Leases.Promised(), s.cfg.Clock.Now())))
-	stop := &pb.CleanStop{Life: s.boot, Turn: s.env.Leases.Turn()}
-	for r := range s.replicas.all() {
+	s.log.SetCeiling(min(s.log.Ceiling(), max(s.leases.Promised(), s.cfg.Clock.Now())))
+	stop := &pb.CleanStop{Life: s.boot, Turn: s.leases.Turn()}
+	for r := range s.loop.replicas.all() {
 		if entry := r.AtStop(); entry != nil {
 			stop.Replicas = append(stop.Replicas, entry)
 		}
@@ -101,15 +101,15 @@ func (s *Store) waiting(found waiters) *pb.Waiting {
 	w, nodes := &pb.Waiting{Life: s.boot, Replicas: found.replicas, Sole: found.sole}, found.awaited
 	// Trust also covers the halves that are still to come. A neighbour that never meets this life
 	// could vouch for a copy of the disk from before it.
-	nodes = append(nodes, s.env.Tokens.Holders()...)
-	for _, p := range s.env.Leases.Peers() {
+	nodes = append(nodes, s.shared.Tokens.Holders()...)
+	for _, p := range s.leases.Peers() {
 		if p.Shared > 0 {
 			nodes = append(nodes, p.Node)
 		}
 	}
 	slices.Sort(nodes)
 	w.Unreachable = slices.DeleteFunc(slices.Compact(nodes), func(node uint32) bool {
-		return s.env.Leases.Peer(node).InTouch(s.now()) || slices.Contains(s.env.Trust.GetStopped(), node)
+		return s.leases.Peer(node).InTouch(s.now()) || slices.Contains(s.state.Trust.GetStopped(), node)
 	})
 	return w
 }
@@ -117,9 +117,9 @@ func (s *Store) waiting(found waiters) *pb.Waiting {
 // Trust lets the replicas that wait, and those still to come in this life, do without the nodes that an operator names.
 // If none waits, it does nothing.
 func (s *Store) Trust(word *pb.Trust) (refusal error) {
-	stopped := s.onLoop(func() {
+	stopped := s.loop.onLoop(func() {
 		var found waiters
-		for r := range s.replicas.all() {
+		for r := range s.loop.replicas.all() {
 			found.add(r)
 		}
 		w := s.waiting(found)
@@ -132,7 +132,7 @@ func (s *Store) Trust(word *pb.Trust) (refusal error) {
 			refusal = pb.Errorf(pb.Code_CONFLICT, "node %d cannot reach %s either; look again", s.cfg.Node, text.Nodes(unnamed))
 		default:
 			s.cfg.Logger.Warn("an operator has vouched for this node's disk", "replicas", w.Replicas, "stopped", word.GetStopped())
-			s.env.Trust = &pb.Trust{Stopped: slices.Concat(s.env.Trust.GetStopped(), word.GetStopped())}
+			s.state.Trust = &pb.Trust{Stopped: slices.Concat(s.state.Trust.GetStopped(), word.GetStopped())}
 			s.health.trusted.Store(true)
 		}
 	})
@@ -156,7 +156,7 @@ func (s *Store) awaitsHalves() bool {
 		learners[in.offer.Range.Id] = in.offer.Range.Member(s.cfg.Node).GetLearner()
 	}
 	for id, at := range s.strays.missing {
-		if s.now()-at < missingFor && s.replicas.byID[id] == nil && !learners[id] {
+		if s.now()-at < missingFor && s.loop.replicas.byID[id] == nil && !learners[id] {
 			return true
 		}
 	}

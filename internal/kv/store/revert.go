@@ -13,7 +13,7 @@ import (
 // Reverted tells the store of evidence that its machine has gone back to a snapshot. It never blocks.
 func (s *Store) Reverted(evidence string) {
 	s.neighbours.reverted.Store(&evidence)
-	s.loop.Wake()
+	s.loop.runner.Wake()
 }
 
 // noticeRevert begins a new life if there is such evidence, from Reverted or in any of the packets.
@@ -23,7 +23,7 @@ func (s *Store) noticeRevert(packets ...*pb.Packet) {
 		s.newLife(*s.neighbours.reverted.Swap(nil))
 	}
 	for _, p := range packets {
-		if evidence := cmp.Or(s.env.Leases.Reverted(s.neighbour(p.From).Peer, p), s.revertedAcrossStop(p)); evidence != "" {
+		if evidence := cmp.Or(s.leases.Reverted(s.neighbour(p.From).Peer, p), s.revertedAcrossStop(p)); evidence != "" {
 			s.cfg.Clock.Forward(p.Clock)
 			s.newLife(evidence)
 		}
@@ -34,7 +34,7 @@ func (s *Store) noticeRevert(packets ...*pb.Packet) {
 func (s *Store) noticeSilence() {
 	before := s.neighbours.silent
 	s.neighbours.silent = 0
-	for _, p := range s.env.Leases.Peers() {
+	for _, p := range s.leases.Peers() {
 		if p.Shared > 0 && s.now()-p.Heard() > lease.Interval*5/2 {
 			s.neighbours.silent++
 		}
@@ -56,9 +56,9 @@ type lastStop struct {
 // recordClocks completes the record of a clean stop.
 func (s *Store) recordClocks(stop *pb.CleanStop) {
 	stop.Wall = s.wallAt(s.now()).UnixNano()
-	for _, p := range s.env.Leases.Peers() {
+	for _, p := range s.leases.Peers() {
 		holds := func(r *pb.StoppedReplica) bool { return consensus.NodeOf(r.Holder) == p.Node }
-		if clock := s.env.Leases.PeerClock(p); clock != nil && slices.ContainsFunc(stop.Replicas, holds) {
+		if clock := s.leases.PeerClock(p); clock != nil && slices.ContainsFunc(stop.Replicas, holds) {
 			stop.Clocks = append(stop.Clocks, clock)
 		}
 	}
@@ -81,5 +81,5 @@ func (s *Store) revertedAcrossStop(p *pb.Packet) (evidence string) {
 		return ""
 	}
 	delete(last.clocks, p.From)
-	return s.env.Leases.RevertedAcrossStop(then, last.lasted, last.monotonic, p)
+	return s.leases.RevertedAcrossStop(then, last.lasted, last.monotonic, p)
 }

@@ -123,7 +123,7 @@ func (r room) fits(snapshot, replica, others uint64) bool {
 func (s *Store) watchRoom() {
 	for sched.Sleep(s.ctx, s.rt, lookEvery) {
 		if measured, ok := s.measureRoom(); ok {
-			s.later(func() { s.setRoom(measured) })
+			s.loop.later(func() { s.setRoom(measured) })
 		}
 	}
 }
@@ -179,28 +179,28 @@ func (s *Store) fillBallast(r room) error {
 func (s *Store) MakeRoom(err error) bool { return s.disk.ballast != nil && s.disk.ballast.Draw(err) }
 
 func (s *Store) setRoom(measured room) {
-	d, was := &s.disk, s.env.Room
-	d.room, s.env.Room = measured, measured.level(was)
-	s.env.MostDeleted = measured.mostDeleted()
-	s.env.Cramped, s.env.MostUncollected = measured.cramped(), measured.mostUncollected(s.engine.Reclaiming())
-	if s.env.Room != was {
+	d, was := &s.disk, s.state.Room
+	d.room, s.state.Room = measured, measured.level(was)
+	s.shared.MostDeleted = measured.mostDeleted()
+	s.shared.Cramped, s.shared.MostUncollected = measured.cramped(), measured.mostUncollected(s.engine.Reclaiming())
+	if s.state.Room != was {
 		if was == pb.Room_AMPLE {
 			s.cfg.Logger.Warn(measured.whyFull()+", so the node takes no more data", "free", measured.free)
-		} else if s.env.Room == pb.Room_AMPLE {
+		} else if s.state.Room == pb.Room_AMPLE {
 			s.cfg.Logger.Info("the disk has room again", "free", measured.free)
 		}
-		s.roomChanged()
+		s.loop.roomChanged()
 	}
 	copy(d.settled[:], d.settled[1:])
-	d.settled[len(d.settled)-1] = s.env.Settled
-	s.env.Settling = s.roomToSettle()
+	d.settled[len(d.settled)-1] = s.shared.Settled
+	s.shared.Settling = s.roomToSettle()
 }
 
 // roomToSettle counts what has lately been settled as used. It may not be on the disk yet, and between two
 // measurements settling could take the room that deletes need.
 func (s *Store) roomToSettle() replica.Settling {
 	r := s.disk.room
-	r.free -= min(r.free, s.env.Settled-s.disk.settled[0])
+	r.free -= min(r.free, s.shared.Settled-s.disk.settled[0])
 	return r.settling(s.engine.Reclaiming())
 }
 
@@ -209,16 +209,16 @@ func (s *Store) roomToSettle() replica.Settling {
 func (s *Store) awaitsReclaiming() bool {
 	d := &s.disk
 	if !d.room.cramped() || !s.engine.Reclaiming() {
-		d.reclaimed = s.env.Collected
+		d.reclaimed = s.shared.Collected
 	}
-	return s.env.Collected-d.reclaimed > d.room.reserve/32
+	return s.shared.Collected-d.reclaimed > d.room.reserve/32
 }
 
-func (s *Store) diskFull() bool { return s.env.Room != pb.Room_AMPLE }
+func (s *Store) diskFull() bool { return s.state.Room != pb.Room_AMPLE }
 
 // roomChanged follows a change in the room of this node or a neighbour, which may change who is left behind.
-func (s *Store) roomChanged() {
-	for r := range s.replicas.all() {
+func (l *loop) roomChanged() {
+	for r := range l.replicas.all() {
 		r.RoomChanged()
 	}
 }
@@ -226,7 +226,7 @@ func (s *Store) roomChanged() {
 // offerSmaller now and then offers a snapshot to each member that a leader has left behind. Such a member sees neither
 // deletes nor the threshold, so it can shrink only by taking the range again once that has. It refuses until then.
 func (s *Store) offerSmaller(r *replica.Replica) {
-	if (s.upkeep.looks+r.Range().Id)%reofferEvery == 0 {
+	if (s.loop.upkeep.looks+r.Range().Id)%reofferEvery == 0 {
 		for _, member := range r.Group().LeftBehind() {
 			s.offerSnapshot(r, member)
 		}

@@ -34,7 +34,7 @@ func (steadyDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
 }
 
 func TestWhatIsNotYetFlushedCountsAsUsed(t *testing.T) {
-	s := &Store{disk: disk{fs: steadyDisk{vfs.NewMem()}}}
+	s := &Store{resources: &resources{}, disk: disk{fs: steadyDisk{vfs.NewMem()}}}
 	var err error
 	if s.engine, err = mvcc.Open(mvcc.Options{FS: s.disk.fs, Dir: "data", Memory: 256 << 20}); err != nil {
 		t.Fatal(err)
@@ -102,8 +102,8 @@ func TestReplicasAreToldOfACrampedDisk(t *testing.T) {
 	alone(t, pb.Version3, func(l *lone) {
 		l.do(func() {
 			for free, cramped := range map[uint64]bool{leastReserve: false, leastReserve / 3: true} {
-				if l.setRoom(room{free: free, reserve: leastReserve}); l.env.Cramped != cramped || l.env.MostUncollected != leastReserve/32 {
-					t.Errorf("with %d bytes free, cramped is %t, and %d bytes may await collection", free, l.env.Cramped, l.env.MostUncollected)
+				if l.setRoom(room{free: free, reserve: leastReserve}); l.shared.Cramped != cramped || l.shared.MostUncollected != leastReserve/32 {
+					t.Errorf("with %d bytes free, cramped is %t, and %d bytes may await collection", free, l.shared.Cramped, l.shared.MostUncollected)
 				}
 			}
 		})

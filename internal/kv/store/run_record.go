@@ -62,8 +62,8 @@ func (run *runState) begin(life uint64) {
 func (s *Store) takeRunTokens(last *pb.CleanStop) {
 	if last != nil {
 		s.cfg.Logger.Info("the last process crashed, and its run record shows that the disk is as it left it", "replicas", len(last.Replicas))
-		s.env.Tokens, s.cfg.LastStop = replica.NewTokens(last), nil
-		s.recallClocks(last, s.now()-s.env.Leases.Uptime()-time.Duration(last.Monotonic))
+		s.shared.Tokens, s.cfg.LastStop = replica.NewTokens(last), nil
+		s.recallClocks(last, s.now()-s.leases.Uptime()-time.Duration(last.Monotonic))
 	}
 }
 
@@ -74,7 +74,7 @@ func (s *Store) listInRunRecord(r *replica.Replica) {
 		return
 	}
 	if entry := r.AtCrash(); entry != nil {
-		s.afterSync(func() {
+		s.loop.afterSync(func() {
 			if s.boot == life {
 				run.listed[desc.Id], run.unsaved = listing{desc, entry}, true
 			}
@@ -86,14 +86,14 @@ func (s *Store) listInRunRecord(r *replica.Replica) {
 func (s *Store) saveRunRecord() {
 	run := &s.running
 	clocks := &pb.CleanStop{Monotonic: int64(s.now())}
-	for _, p := range s.env.Leases.Peers() {
-		if clock := s.env.Leases.PeerClock(p); clock != nil {
+	for _, p := range s.leases.Peers() {
+		if clock := s.leases.PeerClock(p); clock != nil {
 			clocks.Clocks = append(clocks.Clocks, clock)
 		}
 	}
 	err := s.saveRunPart(runrecord.Clocks, clocks)
 	if err == nil && run.unsaved {
-		maps.DeleteFunc(run.listed, func(id uint64, _ listing) bool { return s.replicas.byID[id] == nil })
+		maps.DeleteFunc(run.listed, func(id uint64, _ listing) bool { return s.loop.replicas.byID[id] == nil })
 		list := new(pb.CleanStop)
 		for _, id := range slices.Sorted(maps.Keys(run.listed)) {
 			list.Replicas = append(list.Replicas, run.listed[id].entry)

@@ -49,14 +49,14 @@ func (n *snapshots) largeIncoming() (count int) {
 
 func (s *Store) receiveChunk(chunk *pb.SnapshotChunk) (err error) {
 	var in *incoming
-	if stopped := s.onLoop(func() { in, err = s.admitChunk(chunk) }); stopped != nil || in == nil {
+	if stopped := s.loop.onLoop(func() { in, err = s.admitChunk(chunk) }); stopped != nil || in == nil {
 		return cmp.Or(stopped, err)
 	}
 	if err = in.data.Add(chunk.Data); err == nil && chunk.Last {
 		err = s.install(in)
 	}
 	failed := err != nil
-	return cmp.Or(err, s.onLoop(func() {
+	return cmp.Or(err, s.loop.onLoop(func() {
 		if in.busy, in.heard = false, s.now(); failed || chunk.Last {
 			s.dropIncoming(func(other *incoming) bool { return other == in })
 		}
@@ -103,7 +103,7 @@ func (s *Store) admitChunk(chunk *pb.SnapshotChunk) (*incoming, error) {
 
 func (s *Store) hasRoomFor(offer *pb.SnapshotChunk) bool {
 	var replaced, others uint64
-	if r := s.replicas.byID[offer.Range.Id]; r != nil {
+	if r := s.loop.replicas.byID[offer.Range.Id]; r != nil {
 		replaced = r.Bytes()
 	}
 	for _, in := range s.snapshots.incoming {
@@ -123,19 +123,19 @@ func (s *Store) checkOffer(offer *pb.SnapshotChunk) error {
 		return pb.Errorf(pb.Code_CONFLICT, "node %d refuses a snapshot of range %d: %s", s.cfg.Node, desc.Id, why)
 	}
 	me := desc.Member(s.cfg.Node)
-	if by := s.replicas.tombstones[desc.Id]; me == nil || by != nil && consensus.Excludes(by, consensus.ID(me)) {
+	if by := s.loop.replicas.tombstones[desc.Id]; me == nil || by != nil && consensus.Excludes(by, consensus.ID(me)) {
 		return refuse("it is not a member")
 	}
-	if s.env.Dividing(desc.Id) {
+	if s.loop.env.Dividing(desc.Id) {
 		return mvcc.Dividing(desc.Id)
 	}
 	// This also finds the halves that a copy of the folder split off while it ran alone, and that no other node knows of.
-	for _, r := range s.replicas.startingIn(desc) {
+	for _, r := range s.loop.replicas.startingIn(desc) {
 		if !r.Stopped() && r.Group().OutgrownBy(desc) {
-			host{s}.Discard(r)
+			registry{s}.Discard(r)
 		}
 	}
-	r := s.replicas.byID[desc.Id]
+	r := s.loop.replicas.byID[desc.Id]
 	switch {
 	case r == nil:
 	case r.MayHaveUnappliedSplit(desc):
@@ -145,7 +145,7 @@ func (s *Store) checkOffer(offer *pb.SnapshotChunk) error {
 	case r.Index() >= offer.Index:
 		return pb.Errorf(pb.Code_STALE, "node %d has no need of a snapshot of range %d", s.cfg.Node, desc.Id)
 	}
-	if s.replicas.intruder(desc) != nil {
+	if s.loop.replicas.intruder(desc) != nil {
 		return refuse("another replica still holds some of the keys")
 	}
 	for _, in := range s.snapshots.incoming {
@@ -160,16 +160,16 @@ func (s *Store) checkOffer(offer *pb.SnapshotChunk) error {
 func (s *Store) install(in *incoming) (err error) {
 	var old *replica.Replica
 	desc := in.offer.Range
-	stopped := s.onLoop(func() {
+	stopped := s.loop.onLoop(func() {
 		if err = s.checkOffer(in.offer); err != nil {
 			return
 		}
 		in.clearing = desc.Span
-		if old = s.replicas.byID[desc.Id]; old != nil {
+		if old = s.loop.replicas.byID[desc.Id]; old != nil {
 			in.clearing = old.Range().Span
 			old.Stop()
 		}
-		s.commit()
+		s.loop.commit()
 	})
 	if stopped != nil || err != nil {
 		return cmp.Or(stopped, err)
@@ -181,10 +181,10 @@ func (s *Store) install(in *incoming) (err error) {
 	var refusal error
 	if errors.Is(err, mvcc.ErrNoRoomForSnapshot) {
 		if refusal, err = s.noRoom(), nil; old != nil {
-			stopped = s.onLoop(func() { err = old.Resume() })
+			stopped = s.loop.onLoop(func() { err = old.Resume() })
 		}
 	} else if err == nil {
-		stopped = s.onLoop(func() { err = s.restore(old, records) })
+		stopped = s.loop.onLoop(func() { err = s.restore(old, records) })
 	}
 	s.fail(err)
 	return cmp.Or(stopped, err, refusal)
@@ -196,13 +196,13 @@ func (s *Store) commitSnapshot(in *incoming) ([]mvcc.Record, error) {
 	if ingests, err := in.data.Prepare(); err != nil {
 		return nil, err
 	} else if ingests {
-		if err := s.onLoop(func() {
-			s.commit()
-			s.snapshots.ingesting++
+		if err := s.loop.onLoop(func() {
+			s.loop.commit()
+			s.loop.ingesting++
 		}); err != nil {
 			return nil, err
 		}
-		defer s.soon(func() { s.snapshots.ingesting-- })
+		defer s.loop.soon(func() { s.loop.ingesting-- })
 	}
 	return in.data.Commit(in.clearing)
 }
@@ -212,9 +212,9 @@ func (s *Store) restore(old *replica.Replica, records []mvcc.Record) error {
 	if old != nil {
 		return old.Restore(records)
 	}
-	r, err := replica.Load(s.env, records)
+	r, err := replica.Load(s.loop.env, records)
 	if err == nil {
-		s.replicas.add(r)
+		s.loop.replicas.add(r)
 	}
 	return err
 }

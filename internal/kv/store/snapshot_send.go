@@ -42,8 +42,6 @@ type snapshots struct {
 
 	incoming  []*incoming
 	installed uint64
-	// ingesting counts the snapshots whose tables the engine is taking in.
-	ingesting int
 }
 
 type transfer struct {
@@ -55,7 +53,7 @@ func (s *Store) offerSnapshot(r *replica.Replica, to uint64) {
 	n, t := &s.snapshots, transfer{r, to}
 	if _, sending := n.sending[t]; !sending && !slices.Contains(n.waiting, t) {
 		n.waiting = append(n.waiting, t)
-		s.soon(s.startSnapshots)
+		s.loop.soon(s.startSnapshots)
 	}
 }
 
@@ -103,7 +101,7 @@ func (s *Store) runTransfer(t transfer) {
 		s.cfg.Logger.Debug("sending a snapshot", "to", consensus.NodeOf(t.to), "error", err)
 		sched.Sleep(s.ctx, s.rt, snapshotRetry)
 	}
-	s.soon(func() {
+	s.loop.soon(func() {
 		delete(s.snapshots.sending, t)
 		s.noteTransfer(t, err)
 		t.replica.Group().SnapshotSent(t.to, index, err == nil)
@@ -120,14 +118,14 @@ func (s *Store) sendSnapshot(t transfer) (index uint64, err error) {
 	}
 	var out *mvcc.Outgoing
 	var offer *pb.SnapshotChunk
-	stopped := s.onLoop(func() {
+	stopped := s.loop.onLoop(func() {
 		r := t.replica
 		if desc := r.Range(); r.Stopped() || consensus.Excludes(desc, t.to) {
 			err = r.NotLeader()
-		} else if s.env.Dividing(desc.Id) {
+		} else if s.loop.env.Dividing(desc.Id) {
 			err = mvcc.Dividing(desc.Id)
 		} else {
-			s.commit()
+			s.loop.commit()
 			offer = &pb.SnapshotChunk{Stream: s.rt.Uint64(), Range: desc, Index: r.Index(), Bytes: r.Bytes(), Large: s.isLarge(int64(r.Bytes()))}
 			s.snapshots.chasers = append(s.snapshots.chasers, &chaser{transfer: t, copying: true, match: offer.Index})
 			out, err = s.engine.NewOutgoing(desc.Id, replica.Space(desc.Id), desc.Span)
@@ -169,7 +167,7 @@ func (s *Store) sendChunks(t transfer, offer *pb.SnapshotChunk, out *mvcc.Outgoi
 
 func (s *Store) sendChunk(t transfer, chunk *pb.SnapshotChunk) (*pb.Response, error) {
 	var wait time.Duration
-	if err := s.onLoop(func() {
+	if err := s.loop.onLoop(func() {
 		n := &s.snapshots
 		wait = max(0, n.paidUntil-s.now())
 		n.paidUntil = s.now() + wait + time.Duration(len(chunk.Data)+chunk.Backfill.SizeVT())*time.Second/snapshotRate

@@ -18,7 +18,7 @@ type strays struct {
 
 // answerStray answers a message for a range that has no replica here.
 func (s *Store) answerStray(from *neighbour, m *pb.RangeMessage) {
-	st, tombstone := &s.strays, s.replicas.tombstones[m.Range]
+	st, tombstone := &s.strays, s.loop.replicas.tombstones[m.Range]
 	if st.missing == nil {
 		st.missing, st.changes = map[uint64]time.Duration{}, map[uint64]*consensus.LoggedChanges{}
 	}
@@ -46,6 +46,6 @@ func (s *Store) answerStray(from *neighbour, m *pb.RangeMessage) {
 func (s *Store) forgetStrays() {
 	maps.DeleteFunc(s.strays.missing, func(_ uint64, at time.Duration) bool { return s.now()-at >= missingFor })
 	maps.DeleteFunc(s.strays.changes, func(id uint64, _ *consensus.LoggedChanges) bool {
-		return s.replicas.byID[id] != nil || s.log.Find(id) == nil
+		return s.loop.replicas.byID[id] != nil || s.log.Find(id) == nil
 	})
 }

@@ -24,10 +24,10 @@ func (s *Store) nextLife(rival uint64) uint64 {
 
 // keepSuccession logs the lives that the turn has heard of, and deals with a higher life of this node.
 func (s *Store) keepSuccession() {
-	leases := s.env.Leases
+	leases := s.leases
 	for _, l := range leases.Unrecorded() {
 		s.log.SetLife(l.Node, l.ID)
-		s.afterSync(func() { leases.SetRecorded(l) })
+		s.loop.afterSync(func() { leases.SetRecorded(l) })
 	}
 	switch {
 	case leases.Superseded():

@@ -81,19 +81,19 @@ type timedRequest struct {
 	done      func(*pb.Response)
 }
 
-func (s *Store) timed(req *pb.Request, done func(*pb.Response)) *replica.Request {
-	q := &timedRequest{Request: replica.Request{Request: req}, arrived: s.rt.Mono(), operation: operationOf(req), done: done}
+func (l *loop) timed(req *pb.Request, done func(*pb.Response)) *replica.Request {
+	q := &timedRequest{Request: replica.Request{Request: req}, arrived: l.rt.Mono(), operation: operationOf(req), done: done}
 	q.Timeline.Enter(replica.Queue, q.arrived)
-	q.Done = func(response *pb.Response) { s.post(answer{q, response}) }
+	q.Done = func(response *pb.Response) { l.post(answer{q, response}) }
 	return &q.Request
 }
 
-func (s *Store) finish(q *timedRequest, response *pb.Response) {
-	now := s.rt.Mono()
-	if s.timings.requests[q.operation].Observe((now - q.arrived).Seconds()); now-q.arrived >= slowRequest {
-		s.timings.noteStages(q.Timeline, now)
+func (res *resources) finish(q *timedRequest, response *pb.Response) {
+	now := res.rt.Mono()
+	if res.timings.requests[q.operation].Observe((now - q.arrived).Seconds()); now-q.arrived >= slowRequest {
+		res.timings.noteStages(q.Timeline, now)
 	}
-	response.ClusterVersion = s.version.Load()
+	response.ClusterVersion = res.version.Load()
 	q.done(response)
 }
 

@@ -22,7 +22,7 @@ func (c *steppedClock) Mono() time.Duration { return c.now }
 
 func TestOnlySlowRequestsHaveTheirStagesRecorded(t *testing.T) {
 	clock := &steppedClock{now: time.Hour}
-	s := &Store{rt: clock, timings: newTimings()}
+	s := &loop{resources: &resources{rt: clock, timings: newTimings()}}
 	serve := func(req *pb.Request, unit time.Duration) {
 		q := s.timed(req, func(*pb.Response) {})
 		for _, stage := range []replica.Stage{replica.Conflict, replica.Conflict, replica.Replication} {
@@ -36,7 +36,7 @@ func TestOnlySlowRequestsHaveTheirStagesRecorded(t *testing.T) {
 	serve(&pb.Request{Op: &pb.Request_Txn{}}, time.Second)
 
 	registry, got := prometheus.NewRegistry(), map[string]float64{}
-	registry.MustRegister(s.Timings()...)
+	registry.MustRegister(s.timings.all...)
 	families, err := registry.Gather()
 	for _, family := range families {
 		for _, m := range family.Metric {
@@ -51,7 +51,7 @@ func TestOnlySlowRequestsHaveTheirStagesRecorded(t *testing.T) {
 }
 
 func BenchmarkTimedRequest(b *testing.B) {
-	s, req, resp := &Store{rt: sched.Real, timings: newTimings()}, &pb.Request{Op: &pb.Request_Get{}}, &pb.Response{}
+	s, req, resp := &loop{resources: &resources{rt: sched.Real, timings: newTimings()}}, &pb.Request{Op: &pb.Request_Get{}}, &pb.Response{}
 	for b.Loop() {
 		s.timed(req, func(*pb.Response) {}).Done(resp)
 	}

@@ -22,8 +22,6 @@ const (
 type traffic struct {
 	// requests counts the turn's gets and small writes, as leader or as follower.
 	requests int
-	// usualSync belongs to the task that syncs.
-	usualSync quartile
 }
 
 // noteEntries counts the small writes that a neighbour leads, since they wait for this node too.
@@ -38,22 +36,22 @@ func (t *traffic) noteEntries(p *pb.Packet) {
 }
 
 // noteDelay ends a turn. delay is the time since the oldest of its work was ready, unless clients waited longer to be read.
-func (s *Store) noteDelay(delay time.Duration) {
-	delay = max(delay, s.loop.Backlog())
-	s.timings.loopDelay.Observe(delay.Seconds())
-	if s.traffic.requests > 0 {
-		s.budget.Served(s.traffic.requests)
-		s.traffic.requests = 0
+func (l *loop) noteDelay(delay time.Duration) {
+	delay = max(delay, l.runner.Backlog())
+	l.timings.loopDelay.Observe(delay.Seconds())
+	if l.traffic.requests > 0 {
+		l.budget.Served(l.traffic.requests)
+		l.traffic.requests = 0
 	}
 	if delay > promptTurn {
-		s.budget.Late(delay - promptTurn)
+		l.budget.Late(delay - promptTurn)
 	}
 }
 
 // noteSync is told how long a sync of the log took.
 func (s *Store) noteSync(took time.Duration) {
 	s.timings.sync.Observe(took.Seconds())
-	if late := took - promptTurn - slowSync*s.traffic.usualSync.follow(took); late > 0 {
+	if late := took - promptTurn - slowSync*s.logSync.usual.follow(took); late > 0 {
 		s.budget.Late(late)
 	}
 }

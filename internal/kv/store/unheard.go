@@ -41,7 +41,7 @@ func (s *Store) queueParcel(p parcel) {
 		}
 		p.messages = slices.DeleteFunc(slices.Clone(p.messages), isMeta)
 	}
-	if u.messages >= unheardBase+unheardEach*len(s.replicas.byID) {
+	if u.messages >= unheardBase+unheardEach*len(s.loop.replicas.byID) {
 		p.messages = nil
 	}
 	if len(p.messages) == 0 {
@@ -53,7 +53,7 @@ func (s *Store) queueParcel(p parcel) {
 
 func (s *Store) endParcel(p parcel) {
 	if p.stored != nil {
-		s.afterSync(p.stored)
+		s.loop.afterSync(p.stored)
 	}
 }
 
@@ -62,7 +62,7 @@ func (s *Store) hearParcels(r *ration) {
 	for u := &s.neighbours.unheard; len(u.parcels) > 0; u.parcels[0], u.parcels = (parcel{}), u.parcels[1:] {
 		p := &u.parcels[0]
 		n := s.neighbour(p.from)
-		for heeded := s.env.Leases.Heeds(n.Peer, p.boot); len(p.messages) > 0; p.messages = p.messages[1:] {
+		for heeded := s.leases.Heeds(n.Peer, p.boot); len(p.messages) > 0; p.messages = p.messages[1:] {
 			if !r.take() {
 				return
 			}
@@ -78,10 +78,10 @@ func (s *Store) hear(n *neighbour, p *parcel, m *pb.RangeMessage) {
 	if p.late && m.Kind == pb.RangeMessage_RAFT && len(m.Entries) > 0 {
 		return
 	}
-	if m.Kind == pb.RangeMessage_RECALL && !s.env.Leases.Recorded(lease.Life{Node: p.from, ID: p.boot}) {
+	if m.Kind == pb.RangeMessage_RECALL && !s.leases.Recorded(lease.Life{Node: p.from, ID: p.boot}) {
 		return // the answer is a promise to refuse lower lives, and the question will be repeated
 	}
-	if r := s.replicas.byID[m.Range]; r != nil {
+	if r := s.loop.replicas.byID[m.Range]; r != nil {
 		r.Group().Receive(n.Peer, m)
 	} else {
 		s.neighbours.strays = append(s.neighbours.strays, stray{n, m})

@@ -49,53 +49,48 @@ type note struct {
 }
 
 // lookOver does the chores of each second, and starts or continues a look at every replica.
-func (s *Store) lookOver() {
-	s.checkHealth()
-	s.checkLog()
-	s.saveRunRecord()
-	s.expireSnapshots()
-	s.forgetStrays()
-	if u := &s.upkeep; u.position == 0 {
-		u.looks, u.sealAll, u.indexTails = u.looks+1, u.indexTails > s.sizes.indexTails, 0
+func (l *loop) lookOver() {
+	l.node.everySecond()
+	if u := &l.upkeep; u.position == 0 {
+		u.looks, u.sealAll, u.indexTails = u.looks+1, u.indexTails > l.sizes.indexTails, 0
 		if u.notes == nil {
 			u.notes = map[*replica.Replica]*note{}
 		}
-		maps.DeleteFunc(u.notes, func(r *replica.Replica, _ *note) bool { return !s.replicas.has(r) })
+		maps.DeleteFunc(u.notes, func(r *replica.Replica, _ *note) bool { return !l.replicas.has(r) })
 	}
-	s.lookAtSlice()
+	l.lookAtSlice()
 }
 
 // lookAtSlice visits the next replicas. Each takes over a microsecond, since it is in no cache, so thousands at once would hold up requests.
-func (s *Store) lookAtSlice() {
-	s.upkeep.nextSlice = s.now() + sliceEvery
-	for r := range s.replicas.slice(&s.upkeep.position, s.sliceLength()) {
-		s.lookAt(r)
+func (l *loop) lookAtSlice() {
+	l.upkeep.nextSlice = l.now() + sliceEvery
+	for r := range l.replicas.slice(&l.upkeep.position, l.sliceLength()) {
+		l.lookAt(r)
 	}
 }
 
-func (s *Store) sliceLength() int {
-	if s.cfg.Simulated {
+func (l *loop) sliceLength() int {
+	if l.cfg.Simulated {
 		return 8
 	}
 	return 512
 }
 
-func (s *Store) lookAt(r *replica.Replica) {
-	u, now := &s.upkeep, s.now()
-	if s.snapshots.ingesting == 0 {
+func (l *loop) lookAt(r *replica.Replica) {
+	u, now := &l.upkeep, l.now()
+	if l.ingesting == 0 {
 		u.indexTails += r.SealIfOld(u.sealAll)
 	}
 	plan, split := r.PlanSplit()
 	r.RaiseThreshold()
 	r.HandOverIfUnfit()
-	s.offerSmaller(r)
-	s.listInRunRecord(r)
-	s.keepDividing(r)
+	l.node.checkReplica(r)
+	l.keepDividing(r)
 	if r.NeedsMaintenance() { // it may have waited for room, or for a lock to go
-		host{s}.QueueMaintenance(r)
+		host{l}.QueueMaintenance(r)
 	}
 	if r.Census() != r.Counted { // its load, or by maintenance
-		s.replicas.touch(r)
+		l.replicas.touch(r)
 	}
 	led, n := r.Group().Led(), u.notes[r]
 	if n == nil && led && !split {
@@ -105,7 +100,7 @@ func (s *Store) lookAt(r *replica.Replica) {
 		n = &note{}
 	}
 	if split && now >= n.splitAfter && u.splitting < maxSplitting {
-		s.startSplit(r, plan, n)
+		l.startSplit(r, plan, n)
 	}
 	switch {
 	case led:
@@ -114,7 +109,7 @@ func (s *Store) lookAt(r *replica.Replica) {
 		n.leaderless = now
 	case now-n.leaderless >= checkRemovedAfter && u.doubting < maxDoubting:
 		n.leaderless = now
-		s.checkRemoved(r)
+		l.checkRemoved(r)
 	}
 	if u.notes[r] = n; now >= n.splitAfter && led {
 		delete(u.notes, r)
@@ -122,26 +117,26 @@ func (s *Store) lookAt(r *replica.Replica) {
 }
 
 // sealIndexes stores all the changes that are only in memory.
-func (s *Store) sealIndexes() {
-	if s.snapshots.ingesting > 0 {
+func (l *loop) sealIndexes() {
+	if l.ingesting > 0 {
 		return
 	}
-	for r := range s.replicas.all() {
+	for r := range l.replicas.all() {
 		r.SealIfOld(true)
 	}
 }
 
 // checkRemoved removes a replica that missed its own removal and whose fellow members have all moved on.
-func (s *Store) checkRemoved(r *replica.Replica) {
-	desc, router := r.Range(), s.cfg.Router
-	s.upkeep.doubting++
-	s.errand("checking a replica against the directory", func() { s.upkeep.doubting-- }, func(ctx context.Context) error {
+func (l *loop) checkRemoved(r *replica.Replica) {
+	desc, router := r.Range(), l.cfg.Router
+	l.upkeep.doubting++
+	l.errand("checking a replica against the directory", func() { l.upkeep.doubting-- }, func(ctx context.Context) error {
 		lookup := &pb.Lookup{Span: keys.Point(desc.Span.GetStart()), Limit: 1, Fresh: true}
 		response, err := router.Any(ctx, &pb.Request{Op: &pb.Request_Lookup{Lookup: lookup}})
 		if err != nil {
 			return err
 		}
-		return s.onLoop(func() {
+		return l.onLoop(func() {
 			for _, route := range append([]*pb.Route{response.GetLookup().GetMeta()}, response.GetLookup().GetRoutes()...) {
 				if by := route.GetRange(); by.GetId() == desc.Id && !r.Stopped() && consensus.Excludes(by, r.Group().ID()) {
 					r.Remove(by)
@@ -151,37 +146,37 @@ func (s *Store) checkRemoved(r *replica.Replica) {
 	})
 }
 
-func (s *Store) startSplit(r *replica.Replica, plan replica.SplitPlan, n *note) {
-	s.upkeep.splitting++
+func (l *loop) startSplit(r *replica.Replica, plan replica.SplitPlan, n *note) {
+	l.upkeep.splitting++
 	n.splitAfter = sched.Forever
-	s.spawn(splitLimit, func(ctx context.Context) {
-		began := s.rt.Mono()
-		key, share, err := s.chooseSplit(r, plan)
+	l.spawn(splitLimit, func(ctx context.Context) {
+		began := l.rt.Mono()
+		key, share, err := l.chooseSplit(r, plan)
 		// A range that cannot split, such as one key's long history, is measured again only rarely.
-		rest := 100 * (s.rt.Mono() - began)
+		rest := 100 * (l.rt.Mono() - began)
 		if err == nil && key != nil {
-			err, rest = s.split(ctx, key, share), 0
+			err, rest = l.split(ctx, key, share), 0
 		}
 		if err != nil {
-			s.cfg.Logger.Debug("splitting", "error", err)
+			l.cfg.Logger.Debug("splitting", "error", err)
 		}
-		s.soon(func() {
-			s.upkeep.splitting--
-			if n.splitAfter = s.now() + rest; err == nil && key != nil {
-				s.timers.upkeep = min(s.timers.upkeep, s.now()+tickEvery) // the halves may be too large as well
+		l.soon(func() {
+			l.upkeep.splitting--
+			if n.splitAfter = l.now() + rest; err == nil && key != nil {
+				l.timers.upkeep = min(l.timers.upkeep, l.now()+tickEvery) // the halves may be too large as well
 			}
 		})
 	})
 }
 
 // chooseSplit returns the key to split at, or nil, and the share of the bytes below it.
-func (s *Store) chooseSplit(r *replica.Replica, plan replica.SplitPlan) (key []byte, share float32, err error) {
+func (l *loop) chooseSplit(r *replica.Replica, plan replica.SplitPlan) (key []byte, share float32, err error) {
 	if plan.Limit == 0 {
 		return plan.Key, 0.5, nil
 	}
 	var reader *mvcc.Reader
 	var estimate uint64
-	if stopped := s.onLoop(func() {
+	if stopped := l.onLoop(func() {
 		estimate = r.Bytes()
 		reader, err = r.Reader()
 	}); stopped != nil {
@@ -197,7 +192,7 @@ func (s *Store) chooseSplit(r *replica.Replica, plan replica.SplitPlan) (key []b
 		return nil, 0, err
 	}
 	var still bool
-	err = s.onLoop(func() {
+	err = l.onLoop(func() {
 		r.Measured(estimate, total)
 		again, _ := r.PlanSplit()
 		still = again.Limit != 0
@@ -209,12 +204,12 @@ func (s *Store) chooseSplit(r *replica.Replica, plan replica.SplitPlan) (key []b
 }
 
 // split makes key the first of a range, if this node leads the range that holds it.
-func (s *Store) split(ctx context.Context, key []byte, leftShare float32) error {
-	id, err := s.cfg.NewRangeID(ctx)
+func (l *loop) split(ctx context.Context, key []byte, leftShare float32) error {
+	id, err := l.cfg.NewRangeID(ctx)
 	if err != nil {
 		return err
 	}
 	req := &pb.Request{Op: &pb.Request_Split{Split: &pb.Split{Key: key}}}
-	_, err = s.await(ctx, &replica.Request{Request: req, RightID: id, LeftShare: leftShare})
+	_, err = l.await(ctx, &replica.Request{Request: req, RightID: id, LeftShare: leftShare})
 	return err
 }

@@ -30,7 +30,7 @@ const (
 
 // spread is a wide request that is being served.
 type spread struct {
-	*Store
+	*loop
 	request  *replica.Request
 	deadline time.Duration
 	// turn is that of its arrival. The echoes that the first ranges ask for serve the later ones too.
@@ -55,8 +55,8 @@ type spread struct {
 }
 
 // spreadOut starts on a wide request.
-func (s *Store) spreadOut(q *replica.Request) {
-	w := &spread{Store: s, request: q, turn: s.env.Leases.Turn(), deadline: s.now() + patience(q.Request), window: 1 << 30, rest: kinds.Spans(q.Request), result: new(pb.WideResult), stepping: true}
+func (l *loop) spreadOut(q *replica.Request) {
+	w := &spread{loop: l, request: q, turn: l.env.Leases.Turn(), deadline: l.now() + patience(q.Request), window: 1 << 30, rest: kinds.Spans(q.Request), result: new(pb.WideResult), stepping: true}
 	if w.response = (&pb.Response{Result: &pb.Response_Wide{Wide: w.result}}); q.GetPage() != nil {
 		w.window = widePages
 	}

@@ -24,7 +24,7 @@ import (
 // messageBytes is the size at which a message takes no more entries.
 const messageBytes = 1 << 20
 
-// Env is what a node's groups share.
+// Env is what the groups of one loop share.
 type Env struct {
 	Node   uint32
 	Leases *lease.Table
@@ -36,14 +36,7 @@ type Env struct {
 	AfterSync func(f func())
 	// Others returns the other nodes that this one knows of, and whether the cluster may have more than its disk has heard of.
 	Others func() (nodes []uint32, mayHaveGrown bool)
-	// Trust is an operator's word for this life of the node, or nil: see recall.go.
-	Trust *pb.Trust
-	// Room is what this node's disk can take.
-	Room pb.Room
-	// Reluctant says that this node ails or is about to stop. Its replicas are then slow to stand for election.
-	Reluctant bool
-	// SlowestSync is how long a vote may take to reach a disk, here or on a neighbour.
-	SlowestSync time.Duration
+	*NodeState
 	// Lag is how long the groups' work waits on this node.
 	Lag time.Duration
 	// Elections counts the elections won, and Handovers those of them that a leader asked for.
@@ -52,6 +45,18 @@ type Env struct {
 	campaigns campaigns
 	// peerChanges counts the calls of PeerChanged.
 	peerChanges uint64
+}
+
+// NodeState is the condition of the whole node. The store sets it, and groups only read it.
+type NodeState struct {
+	// Trust is an operator's word for this life of the node, or nil: see recall.go.
+	Trust *pb.Trust
+	// Room is what this node's disk can take.
+	Room pb.Room
+	// Reluctant says that this node ails or is about to stop. Its replicas are then slow to stand for election.
+	Reluctant bool
+	// SlowestSync is how long a vote may take to reach a disk, here or on a neighbour.
+	SlowestSync time.Duration
 }
 
 // Owner is the state machine above a group.

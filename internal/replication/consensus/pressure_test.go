@@ -21,7 +21,7 @@ func (stoppedClock) Mono() time.Duration { return time.Hour }
 func leaderOf(followers string, room pb.Room) *Group {
 	const boot, now = 1, time.Hour
 	leases := lease.NewTable(hlc.New(stoppedClock{}), boot, now, func(*lease.Peer) {})
-	g := &Group{env: &Env{Node: 1, Room: room}, desc: &pb.Range{Id: 2, Members: []*pb.Member{{Node: 1}}}}
+	g := &Group{env: &Env{NodeState: &NodeState{Room: room}, Node: 1}, desc: &pb.Range{Id: 2, Members: []*pb.Member{{Node: 1}}}}
 	for i, letter := range followers {
 		peer, state := leases.Peer(uint32(i+2)), letter|0x20
 		h := &pb.Heartbeat{

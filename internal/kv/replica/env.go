@@ -1,0 +1,137 @@
+package replica
+
+import (
+	"github.com/ebbkv/ebb/internal/base/budget"
+	"github.com/ebbkv/ebb/internal/base/hlc"
+	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/replication/consensus"
+	"github.com/ebbkv/ebb/internal/storage/cache"
+	"github.com/ebbkv/ebb/internal/storage/mvcc"
+	"github.com/ebbkv/ebb/internal/storage/query"
+	"github.com/ebbkv/ebb/internal/storage/raftlog"
+)
+
+// Env is the state that the replicas of one loop share. Only that loop changes it.
+type Env struct {
+	consensus.Env
+	*Shared
+	Host Host
+	// Batch gathers what the loop's replicas have applied.
+	Batch *mvcc.Batch
+	// Cache has the latest values of the loop's leaders.
+	Cache *cache.Cache
+	// Gather asks leaders to keep their commands for a later turn, unless someone is waiting on them.
+	Gather bool
+	// Stamped is the size of the commands that leaders have made since the loop last advanced them.
+	Stamped int64
+	// Reads, Writes and Refused count requests.
+	Reads, Writes, Refused uint64
+
+	// epochs is the last epoch of the cache that was given out.
+	epochs  uint64
+	heat    heat
+	rewinds recentRewinds
+	// confirming are the leaders that have answers waiting for an echo.
+	confirming []*Replica
+	unordered  unordered
+	// divisions are oldest first.
+	divisions []*division
+}
+
+// Shared is the state that all of a node's replicas share, whichever loop runs them.
+// It has no lock, since a node has one loop. A second would need one for all but the first group of fields.
+type Shared struct {
+	// These never change.
+	Limits
+	Clock       *hlc.Clock
+	Coordinator Coordinator
+	// Answers, if set, is where large gets reserve memory as they read.
+	Answers Answers
+
+	// Replicas call these on the loop.
+	Registry Registry
+	Log      *raftlog.Log
+	// Order may be nil. Writes then wait only for an echo.
+	Order Order
+
+	// The store sets these, and replicas only read them.
+	Window Window
+	Tokens Tokens
+	// Overloaded makes leaders refuse users' writes.
+	Overloaded bool
+	// Settling says which markers the disk has room to settle.
+	Settling Settling
+	// MostDeleted is the most bytes of keys that the disk has room for one range to delete, or 0 for any.
+	MostDeleted uint64
+	// Cramped says that a compaction may not fit. A deletion then begins in a range only while the keys of
+	// earlier ones that await collection are under MostUncollected bytes.
+	Cramped         bool
+	MostUncollected uint64
+
+	// Replicas change the rest. Collected and Settled count the bytes that maintenance has freed and added.
+	Collected, Settled uint64
+	// deletions counts the steps under way of locks that do not list their keys.
+	deletions int
+	// deleter is the one of those locks that goes on while the disk is short.
+	deleter deleter
+	// deletedIn has every replica whose deletions await collection, and some whose no longer do.
+	deletedIn []*Replica
+}
+
+// Limits are the sizes that bound a replica's work.
+type Limits struct {
+	// PageLimits bounds the size and the work of one page.
+	PageLimits query.Limits
+	// ChunkBytes is the size of the changes that make a chunk of the index.
+	ChunkBytes int
+	// ListedBytes is the most memory that a lock gives to the keys in the spans that it deletes. If they need more, they are deleted in steps of DeletionBytes.
+	ListedBytes, DeletionBytes int
+	// FoundBytes is the most of those keys that one command lists for a transaction's home. With more, it takes a lock.
+	FoundBytes int
+}
+
+// Host is a loop of the store, as its replicas see it. Only Budget, Later and Soon may be called from outside the loop.
+type Host interface {
+	// Wake asks for Advance in this turn, and for Tick until that returns false.
+	Wake(*Replica)
+	// Gathering asks for Advance in the next turn that has Env.Gather unset.
+	Gathering(*Replica)
+	// Republish asks for Publish before the next heartbeat.
+	Republish(*Replica)
+	// Reader opens a view of everything applied so far.
+	Reader(mvcc.View) (*mvcc.Reader, error)
+	// Offload runs a read outside the loop, or reports that too many are waiting.
+	Offload(lane Lane, read func()) bool
+	// Budget paces long reads. It may be nil.
+	Budget() *budget.Budget
+	// Later runs f on the loop, some time.
+	Later(f func())
+	// Soon is Later, and starts a turn for it.
+	Soon(f func())
+
+	// AwaitCommits returns once the engine has all that was applied before Env.Batch was begun.
+	AwaitCommits()
+	// QueueMaintenance says that the replica has markers to settle or history to collect.
+	QueueMaintenance(*Replica)
+	// Fatal stops the node.
+	Fatal(error)
+}
+
+// Registry adds, removes and copies a node's replicas.
+type Registry interface {
+	// Born adds the right half of a split.
+	Born(*Replica)
+	// Tombstone returns the descriptor that removed the node's replica of a range, or nil.
+	Tombstone(rangeID uint64) *pb.Range
+	// Remove destroys a replica that a newer descriptor leaves out. Only Replica.Remove may call it.
+	Remove(r *Replica, by *pb.Range)
+	// Discard destroys a replica whose range has gone on without it, and leaves the node a member.
+	Discard(*Replica)
+	// SendSnapshot copies a replica to a member.
+	SendSnapshot(r *Replica, to uint64)
+}
+
+func (e *Env) newEpoch() uint64 {
+	e.epochs++
+	return e.epochs
+}

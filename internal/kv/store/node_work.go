@@ -1,0 +1,79 @@
+package store
+
+import (
+	"time"
+
+	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/base/sched"
+	"github.com/ebbkv/ebb/internal/kv/replica"
+	"github.com/ebbkv/ebb/internal/replication/lease"
+)
+
+// This file has the whole node's work that is done on the loop: before it serves, in each turn, and after it has stopped.
+
+func (s *Store) run() {
+	s.passCeiling()
+	s.loop.serve()
+	s.disk.durableCeiling.Store(0)
+	s.loop.stop()
+}
+
+// passCeiling starts the clock above every bound that an earlier life promised. After a quick
+// restart that is still in the future, and jumping there would drag the whole cluster's time along.
+// So the node waits until cluster time has passed it or, if it cannot learn the time, must have.
+// Meanwhile it applies what its log knows to be committed, which after a crash takes about as long.
+func (s *Store) passCeiling() {
+	clock, ceiling := s.cfg.Clock, s.log.Ceiling()
+	for began := s.rt.Mono(); clock.Read() < ceiling && s.rt.Mono()-began < ceilingLead; {
+		s.loop.advance()
+		s.loop.commit()
+		if s.ctx.Err() != nil || len(s.loop.ready.replicas) == 0 && !sched.Sleep(s.ctx, s.rt, tickEvery) {
+			break
+		}
+	}
+	clock.Lift(ceiling)
+	s.disk.ceiling = ceiling
+	s.ceilingIsDurable(ceiling)
+}
+
+// Wake asks for a turn. It never blocks.
+func (s *Store) Wake() { s.loop.runner.Wake() }
+
+// beginTurn takes the turn's number and reads the clock once. The loop has taken its mail by then, so the turn's
+// packets leave after every request in that mail was sent, however long the turn takes. Reads rely on that: see package lease.
+func (s *Store) beginTurn(packets []*pb.Packet) {
+	s.leases.Advance(s.cfg.Clock.Tick())
+	s.noticeRevert(packets...)
+	s.receiveAll(packets)
+}
+
+func (s *Store) everySecond() {
+	s.checkHealth()
+	s.checkLog()
+	s.saveRunRecord()
+	s.expireSnapshots()
+	s.forgetStrays()
+}
+
+func (s *Store) checkReplica(r *replica.Replica) {
+	s.offerSmaller(r)
+	s.listInRunRecord(r)
+}
+
+func (s *Store) renewLeases() {
+	if s.now() >= s.neighbours.nextHeartbeat {
+		// Neighbours beat at the same moments of cluster time, so an idle node wakes once for them all.
+		past := time.Duration(s.cfg.Clock.Physical()) * time.Microsecond % lease.Interval
+		s.neighbours.nextHeartbeat = s.now() + (lease.Interval*3/2-past)%lease.Interval + lease.Interval/2
+		s.heartbeat()
+		s.loop.runner.Align(time.Duration(s.cfg.Clock.Read()) * time.Microsecond)
+	}
+	s.keepSuccession()
+}
+
+func (s *Store) nextDue() time.Duration {
+	if s.neighbours.unheard.messages > 0 {
+		return 0
+	}
+	return s.leases.NextLapse(s.neighbours.nextHeartbeat)
+}

@@ -1,0 +1,72 @@
+package store
+
+import (
+	"slices"
+
+	"github.com/ebbkv/ebb/internal/kv/replica"
+)
+
+// Each work list has one bit of Replica.Marks, which is set while the replica is on that list.
+const (
+	readyMark       uint16 = 1 << iota // has Raft work for this turn
+	awakeMark                          // needs ticks
+	changedMark                        // has news for the closed set
+	untoldMark                         // may not have noticed a change in the leases
+	gatheringMark                      // has commands for the next batch of proposals
+	postponedMark                      // has much to apply, and waits for a flush
+	maintenanceMark                    // has background work
+	urgentMark                         // has a long chain of markers to settle
+	uncountedMark                      // may have changed since the census counted it
+	unreportedMark                     // may have changed since it was reported to the meta leader
+	troubledMark                       // was in some trouble when it was last counted
+)
+
+// worklist is a set of replicas in order of arrival.
+type worklist struct {
+	mark            uint16
+	replicas, spare []*replica.Replica
+}
+
+func (w *worklist) has(r *replica.Replica) bool { return r != nil && r.Marks&w.mark != 0 }
+
+func (w *worklist) add(r *replica.Replica) {
+	if r.Marks&w.mark == 0 {
+		r.Marks |= w.mark
+		w.replicas = append(w.replicas, r)
+	}
+}
+
+// each takes every replica off the list and visits it. Those for which visit returns true go back on.
+func (w *worklist) each(visit func(*replica.Replica) bool) {
+	w.eachWhile(func() bool { return true }, visit)
+}
+
+// eachWhile is each, but stops when more returns false. Those that it did not reach are then first on the list.
+func (w *worklist) eachWhile(more func() bool, visit func(*replica.Replica) bool) {
+	taken := w.replicas
+	w.replicas = w.spare[:0]
+	for i, r := range taken {
+		if !more() {
+			w.replicas = slices.Insert(w.replicas, 0, taken[i:]...)
+			break
+		}
+		r.Marks &^= w.mark
+		if visit(r) {
+			w.add(r)
+		}
+	}
+	clear(taken)
+	w.spare = taken
+}
+
+// first drops replicas from the front of the list until it finds one that is wanted, and returns that one or nil.
+func (w *worklist) first(wanted func(*replica.Replica) bool) *replica.Replica {
+	for len(w.replicas) > 0 {
+		if wanted(w.replicas[0]) {
+			return w.replicas[0]
+		}
+		w.replicas[0].Marks &^= w.mark
+		w.replicas[0], w.replicas = nil, w.replicas[1:]
+	}
+	return nil
+}
