@@ -53,3 +53,12 @@ A path such as `value.total` skips the interpreter. What remains is a floor of a
 | The nodes sum | 0.28–0.40 | 45–70 KB |
 
 A client that decoded on all eight cores would close much of the gap in time, and none of that in bytes. On a crowded machine, 100,001 groups among 10 million rows were refused in 0.17 s.
+
+With nodes of one thread and 24 ranges, on a crowded machine, a like sum took 1.6–2.2 s on one node, 0.9–1.1 s on three and 0.8–1.4 s on six. The last shows no gain. The machine had three times as much work as cores, and I did not check that the replicas had spread.
+
+## Small writes beside a sum
+
+In the same benchmark, 500 writes a second had a p99 of 2.4–3.2 ms alone, and **12.8–14.9 ms beside sums that ran back to back.** That misses the target of twice.
+There are two suspects. The three nodes each take all eight cores for their own. And a scan may spend ten seconds of its unused floor at once, which is longer than the measurement. A plain scan is held back by its reader, and a sum is not.
+Commit `25389600` gives filters and sums a class in the budget that saves nothing up.
+Its gain has not been measured.
