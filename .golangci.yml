@@ -1,7 +1,7 @@
 version: "2"
 run:
   timeout: 10m
-  build-tags: [long]
+  build-tags: [long, clients]
 linters:
   default: standard
   enable:
