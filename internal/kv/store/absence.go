@@ -6,6 +6,7 @@ import (
 
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/kv/replica"
+	"github.com/ebbkv/ebb/internal/replication/lease"
 	"github.com/ebbkv/ebb/internal/storage/backlog"
 	"github.com/ebbkv/ebb/internal/storage/raftlog"
 )
@@ -20,7 +21,13 @@ const (
 	diskPerBacklog, memoryPerBacklog = 10, 32
 )
 
+// absences keeps the backlog: the entries that absent voters will need, and that the log no longer has.
 type absences struct {
+	*resources
+	replicas *index
+	leases   *lease.Table
+	space    *diskSpace
+
 	backlog *backlog.Backlog
 	// missed is when each range with a backlog last had a silent voter.
 	missed map[uint64]time.Duration
@@ -28,15 +35,15 @@ type absences struct {
 	givenUp map[uint64]bool
 }
 
-func (s *Store) openBacklog() (err error) {
-	s.absences = absences{missed: map[uint64]time.Duration{}, givenUp: map[uint64]bool{}}
+func (a *absences) openBacklog() (err error) {
+	a.missed, a.givenUp = map[uint64]time.Duration{}, map[uint64]bool{}
 	// It never draws on the ballast, and a slow read of it is no stall of the disk.
-	s.absences.backlog, err = backlog.Open(s.cfg.FS, s.cfg.FS.PathJoin(s.cfg.Dir, backlogFolder))
+	a.backlog, err = backlog.Open(a.cfg.FS, a.cfg.FS.PathJoin(a.cfg.Dir, backlogFolder))
 	return err
 }
 
 // lacked reports whether some voter of a range may lack entries that this replica has applied, and if so an index before all of them.
-func (s *Store) lacked(r *replica.Replica) (after uint64, ok bool) {
+func (a *absences) lacked(r *replica.Replica) (after uint64, ok bool) {
 	g := r.Group()
 	switch away := g.Away(); {
 	case r.Stopped() || away > longestAbsence:
@@ -47,13 +54,13 @@ func (s *Store) lacked(r *replica.Replica) (after uint64, ok bool) {
 	case away > 0:
 		return 0, true
 	}
-	at, ok := s.absences.missed[r.Range().Id]
-	return 0, ok && s.now()-at < s.catchUpTime()
+	at, ok := a.missed[r.Range().Id]
+	return 0, ok && a.leases.Now()-at < a.catchUpTime()
 }
 
 // catchUpTime is how long a follower goes on with a backlog once no voter is silent. Only the leader knows who has caught up.
-func (s *Store) catchUpTime() time.Duration {
-	if s.cfg.Simulated {
+func (a *absences) catchUpTime() time.Duration {
+	if a.cfg.Simulated {
 		return 5 * time.Second
 	}
 	return 10 * time.Minute
@@ -66,15 +73,15 @@ type backlogCopy struct {
 	runs    []backlog.Run
 }
 
-// planBacklogCopy chooses them. It returns nil if no voter lacks any.
-func (s *Store) planBacklogCopy() *backlogCopy {
-	if s.backlogRoom() == 0 || s.version.Load() < pb.Version4 {
+// planBacklogCopy chooses them from all but the last logKeep bytes of the log. It returns nil if no voter lacks any.
+func (a *absences) planBacklogCopy(logKeep int64) *backlogCopy {
+	if a.backlogRoom() == 0 || a.version.Load() < pb.Version4 {
 		return nil
 	}
-	a, excerpt, wanted := &s.absences, s.log.Excerpt(s.logKeep()), false
-	for r := range s.loop.replicas.all() {
+	excerpt, wanted := a.log.Excerpt(logKeep), false
+	for r := range a.replicas.all() {
 		id := r.Range().Id
-		if after, ok := s.lacked(r); ok && !a.givenUp[id] {
+		if after, ok := a.lacked(r); ok && !a.givenUp[id] {
 			// A live voter always lacks the last few entries, which are in no danger.
 			wanted = excerpt.Add(r.Group().Log(), max(after, a.backlog.Last(id)), r.Index()) || r.Group().Away() > 0 || a.backlog.Last(id) > 0 || wanted
 		}
@@ -86,77 +93,76 @@ func (s *Store) planBacklogCopy() *backlogCopy {
 }
 
 // writeBacklogCopy runs outside the loop.
-func (s *Store) writeBacklogCopy(c *backlogCopy) {
+func (a *absences) writeBacklogCopy(c *backlogCopy) {
 	if c == nil {
 		return
 	}
 	var err error
-	if c.runs, err = c.file.Write(c.excerpt.Each, s.sizes.snapshotChunk); err != nil {
-		s.cfg.Logger.Warn("cannot keep the log for replicas that are behind, so they will need snapshots", "error", err)
+	if c.runs, err = c.file.Write(c.excerpt.Each, a.sizes.snapshotChunk); err != nil {
+		a.cfg.Logger.Warn("cannot keep the log for replicas that are behind, so they will need snapshots", "error", err)
 	}
 }
 
 // endBacklogCopy returns how much of the log must stay because it has not been copied.
-func (s *Store) endBacklogCopy(c *backlogCopy) (keepBytes int64) {
+func (a *absences) endBacklogCopy(c *backlogCopy) (keepBytes int64) {
 	if c == nil {
 		return 0
 	}
-	if s.absences.backlog.Add(c.file, c.runs); s.backlogRoom() == 0 {
+	if a.backlog.Add(c.file, c.runs); a.backlogRoom() == 0 {
 		return 0
 	}
 	return c.excerpt.BytesAfter()
 }
 
 // backlogRoom returns how large the backlog may be. It leaves free as much as it takes, and is gone before the disk counts as full.
-func (s *Store) backlogRoom() int64 {
-	r := s.disk.room
+func (a *absences) backlogRoom() int64 {
+	r := a.space.room
 	switch {
 	case r.short() || r.starved:
 		return 0
-	case s.cfg.Simulated || r == room{}:
-		return 4 * s.sizes.logLimit
+	case a.cfg.Simulated || r == room{}:
+		return 4 * a.sizes.logLimit
 	}
 	return int64(min(r.total/diskPerBacklog, r.free))
 }
 
 // trimBacklog drops what no voter needs, and then the oldest entries until the rest fits.
-func (s *Store) trimBacklog() {
-	a := &s.absences
+func (a *absences) trimBacklog() {
 	for id := range a.backlog.Ranges() {
-		if r := s.loop.replicas.byID[id]; r != nil {
-			s.trimBacklogOf(r)
+		if r := a.replicas.byID[id]; r != nil {
+			a.trimBacklogOf(r)
 		} else {
 			a.backlog.Drop(id)
 		}
 	}
-	for disk, memory := a.backlog.Size(); disk > s.backlogRoom() || memory > s.cfg.Memory/memoryPerBacklog; disk, memory = a.backlog.Size() {
+	for disk, memory := a.backlog.Size(); disk > a.backlogRoom() || memory > a.cfg.Memory/memoryPerBacklog; disk, memory = a.backlog.Size() {
 		oldest := a.backlog.Oldest()
-		s.cfg.Logger.Warn("there is no room to keep the log for replicas that are behind, so they will need snapshots", "ranges", len(oldest), "kept", disk)
+		a.cfg.Logger.Warn("there is no room to keep the log for replicas that are behind, so they will need snapshots", "ranges", len(oldest), "kept", disk)
 		for _, id := range oldest {
 			a.giveUp(id)
 		}
 	}
 	maps.DeleteFunc(a.missed, func(id uint64, _ time.Duration) bool { return a.backlog.Last(id) == 0 })
 	maps.DeleteFunc(a.givenUp, func(id uint64, _ bool) bool {
-		return s.loop.replicas.byID[id] == nil || s.loop.replicas.byID[id].Group().Away() == 0
+		return a.replicas.byID[id] == nil || a.replicas.byID[id].Group().Away() == 0
 	})
 	if unused := a.backlog.Unused(); len(unused) > 0 {
-		s.tasks.Go(func() {
+		a.tasks.Go(func() {
 			for _, file := range unused {
 				if err := file.Remove(); err != nil {
-					s.cfg.Logger.Warn("cannot remove a file of the backlog; the next start will try again", "error", err)
+					a.cfg.Logger.Warn("cannot remove a file of the backlog; the next start will try again", "error", err)
 				}
 			}
 		})
 	}
 }
 
-func (s *Store) trimBacklogOf(r *replica.Replica) {
-	a, id := &s.absences, r.Range().Id
+func (a *absences) trimBacklogOf(r *replica.Replica) {
+	id := r.Range().Id
 	if _, known := a.missed[id]; !known || r.Group().Away() > 0 {
-		a.missed[id] = s.now()
+		a.missed[id] = a.leases.Now()
 	}
-	switch after, ok := s.lacked(r); {
+	switch after, ok := a.lacked(r); {
 	case !ok:
 		a.backlog.Drop(id)
 	case a.backlog.RangeBytes(id, after) > int64(r.Bytes()): // a snapshot is smaller

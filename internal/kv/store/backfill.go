@@ -23,14 +23,14 @@ const applyPoll = 2 * time.Millisecond
 var errNeedsSnapshot = errors.New("the member needs a snapshot")
 
 // bringUpToDate sends a member entries or else a snapshot, and returns the index that it has applied.
-func (s *Store) bringUpToDate(t transfer) (index uint64, err error) {
+func (s *snapshotSender) bringUpToDate(t transfer) (index uint64, err error) {
 	if index, err = s.backfill(t); errors.Is(err, errNeedsSnapshot) {
 		return s.sendSnapshot(t)
 	}
 	return index, err
 }
 
-func (s *Store) backfill(t transfer) (applied uint64, err error) {
+func (s *snapshotSender) backfill(t transfer) (applied uint64, err error) {
 	work := s.budget.Begin(budget.Snapshot)
 	for {
 		var chunk *pb.SnapshotChunk
@@ -58,8 +58,8 @@ func (s *Store) backfill(t transfer) (applied uint64, err error) {
 
 // nextBackfill returns the piece for a member that has applied an index, and the run to fill it from. With an index
 // of 0 the piece stays empty, and only asks. There is no piece once the log has all the rest, which Raft then sends.
-func (s *Store) nextBackfill(t transfer, applied uint64) (*pb.SnapshotChunk, *backlog.Run, error) {
-	r, kept := t.replica, s.absences.backlog
+func (s *snapshotSender) nextBackfill(t transfer, applied uint64) (*pb.SnapshotChunk, *backlog.Run, error) {
+	r, kept := t.replica, s.backlog
 	chunk := &pb.SnapshotChunk{Range: r.Range(), Index: r.Index(), Backfill: r.Group().NewBackfill(t.to, applied)}
 	first, _ := r.Group().Log().FirstIndex()
 	id := chunk.Range.Id
@@ -82,7 +82,7 @@ func (s *Store) nextBackfill(t transfer, applied uint64) (*pb.SnapshotChunk, *ba
 }
 
 // receiveBackfill applies a piece, and returns how far the replica has applied, or 0 if there is no replica.
-func (s *Store) receiveBackfill(ctx context.Context, chunk *pb.SnapshotChunk) (applied uint64, err error) {
+func (s *snapshotReceiver) receiveBackfill(ctx context.Context, chunk *pb.SnapshotChunk) (applied uint64, err error) {
 	m := chunk.Backfill
 	var r *replica.Replica
 	if stopped := s.loop.onLoop(func() {

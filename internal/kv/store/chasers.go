@@ -42,25 +42,25 @@ func (c *chaser) needsLog(now time.Duration, match, last uint64) bool {
 }
 
 // endCopy is told whether a snapshot has arrived.
-func (n *snapshots) endCopy(t transfer, arrived bool) {
-	i := slices.IndexFunc(n.chasers, func(c *chaser) bool { return c.copying && c.transfer == t })
+func (s *snapshotSender) endCopy(t transfer, arrived bool) {
+	i := slices.IndexFunc(s.chasers, func(c *chaser) bool { return c.copying && c.transfer == t })
 	if i >= 0 && arrived {
-		n.chasers[i].copying = false
+		s.chasers[i].copying = false
 	} else if i >= 0 {
-		n.chasers = slices.Delete(n.chasers, i, i+1)
+		s.chasers = slices.Delete(s.chasers, i, i+1)
 	}
 }
 
 // holdForChasers has the log keep what the chasers need, and forgets those that have caught up or stopped.
 // It gives them all up once that takes half of the room that the disk would have, or too much memory.
-func (s *Store) holdForChasers() {
-	n, holds, entries := &s.snapshots, map[*raftlog.Group]uint64{}, uint64(0)
-	n.chasers = slices.DeleteFunc(n.chasers, func(c *chaser) bool {
+func (s *snapshotSender) holdForChasers() {
+	holds, entries := map[*raftlog.Group]uint64{}, uint64(0)
+	s.chasers = slices.DeleteFunc(s.chasers, func(c *chaser) bool {
 		if c.replica.Stopped() {
 			return true
 		}
 		match, last := c.replica.Group().Progress(c.to)
-		if !c.copying && !c.needsLog(s.now(), match, last) {
+		if !c.copying && !c.needsLog(s.loop.now(), match, last) {
 			return true
 		}
 		log := c.replica.Group().Log()
@@ -70,9 +70,9 @@ func (s *Store) holdForChasers() {
 		entries += last - min(c.match, last)
 		return false
 	})
-	r := s.disk.room
+	r := s.space.room
 	if r.short() || r.reserve > 0 && uint64(s.log.AsideBytes()) > r.free || entries > uint64(s.cfg.Memory/memoryPerHeldEntry) {
-		n.chasers, holds = nil, nil
+		s.chasers, holds = nil, nil
 	}
 	s.log.Hold(holds)
 }

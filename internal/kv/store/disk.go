@@ -5,12 +5,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/sched"
 	"github.com/ebbkv/ebb/internal/replication/lease"
-	"github.com/ebbkv/ebb/internal/storage/ballast"
 	"github.com/ebbkv/ebb/internal/storage/raftlog"
 	"github.com/ebbkv/ebb/internal/storage/stall"
 )
@@ -31,17 +28,8 @@ type disk struct {
 	// durableCeiling is what Ceiling returns.
 	durableCeiling atomic.Int64
 
-	fs    vfs.FS
-	calls stall.Watch
-	room  room
-	// settled is how much settling had stored at each of the last few measurements of room, oldest first.
-	settled [8]uint64
-	// reclaimed is how much had been collected when the disk last had room, or all that it could get back.
-	reclaimed uint64
-	// ballast is nil in a simulation. filled belongs to the task that measures the room.
-	ballast *ballast.FS
-	filled  bool
-	opened  atomic.Bool
+	calls  stall.Watch
+	opened atomic.Bool
 
 	flushing bool
 	// buried are the logs of removed replicas. Each must outlive its replica's data on disk.
@@ -103,12 +91,12 @@ func (s *Store) dropLog(rangeID uint64) {
 // checkLog shortens the log when it is due.
 func (s *Store) checkLog() {
 	d := &s.disk
-	s.holdForChasers()
-	s.trimBacklog()
+	s.sender.holdForChasers()
+	s.absences.trimBacklog()
 	limit := s.sizes.logLimit
 	if s.log.SetFrugal(s.logGivesWay()); s.logGivesWay() {
 		// What has been flushed goes first, which may make room for a flush of the rest.
-		if s.fail(s.log.Reclaim(s.logKeep())); d.room.free > 0 {
+		if s.fail(s.log.Reclaim(s.logKeep())); s.space.room.free > 0 {
 			limit = 2 * s.sizes.segment
 		}
 	}
@@ -118,7 +106,7 @@ func (s *Store) checkLog() {
 }
 
 // logGivesWay reports whether the work that gets a disk its room back needs the log's share. Members that are behind then take snapshots.
-func (s *Store) logGivesWay() bool { return s.state.Room == pb.Room_SPENT || s.disk.room.starved }
+func (s *Store) logGivesWay() bool { return s.state.Room == pb.Room_SPENT || s.space.room.starved }
 
 // logKeep returns how much of the log is kept for members that are behind.
 func (s *Store) logKeep() int64 {
@@ -140,10 +128,10 @@ func (s *Store) shortenLog() {
 	for r := range s.loop.replicas.all() {
 		marks = append(marks, mark{r.Group().Log(), r.Index()})
 	}
-	buried, missed := s.disk.buried, s.planBacklogCopy()
+	buried, missed := s.disk.buried, s.absences.planBacklogCopy(s.logKeep())
 	s.disk.flushing, s.disk.buried = true, nil
 	s.tasks.Go(func() {
-		s.writeBacklogCopy(missed)
+		s.absences.writeBacklogCopy(missed)
 		if err := s.engine.FlushSeldom(); err != nil {
 			s.fail(err)
 			return
@@ -158,8 +146,8 @@ func (s *Store) shortenLog() {
 					s.log.Remove(b.rangeID, b.log.Member())
 				}
 			}
-			s.holdForChasers()
-			s.fail(s.log.Reclaim(max(s.logKeep(), s.endBacklogCopy(missed))))
+			s.sender.holdForChasers()
+			s.fail(s.log.Reclaim(max(s.logKeep(), s.absences.endBacklogCopy(missed))))
 		})
 	})
 }

@@ -27,8 +27,7 @@ func TestLogIsShortenedOnlyAfterAFlushHasSucceeded(t *testing.T) {
 			return nil
 		}))
 		rt := sched.Real
-		s := &Store{resources: newResources(Config{Runtime: sched.Real, Fatal: func(error) {}, Logger: slog.New(slog.DiscardHandler)})}
-		s.loop = newLoop(s.resources, s, nil)
+		s := newStore(Config{Runtime: sched.Real, Fatal: func(error) {}, Logger: slog.New(slog.DiscardHandler)})
 		defer s.cancel()
 		var err error
 		if s.log, s.engine, err = openPair("store", raftlog.Options{FS: fs}, mvcc.Options{FS: fs}); err != nil {

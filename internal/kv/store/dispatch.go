@@ -32,10 +32,10 @@ func (s *Store) Submit(req *pb.Request, done func(*pb.Response)) {
 	case *pb.Request_SnapshotChunk:
 		task = func(ctx context.Context) (*pb.Response, error) {
 			if op.SnapshotChunk.Backfill != nil {
-				applied, err := s.receiveBackfill(ctx, op.SnapshotChunk)
+				applied, err := s.receiver.receiveBackfill(ctx, op.SnapshotChunk)
 				return &pb.Response{Result: &pb.Response_Applied{Applied: applied}}, err
 			}
-			return &pb.Response{}, s.receiveChunk(op.SnapshotChunk)
+			return &pb.Response{}, s.receiver.receiveChunk(op.SnapshotChunk)
 		}
 	}
 	if task == nil {

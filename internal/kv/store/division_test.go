@@ -88,7 +88,7 @@ func TestSnapshotOfAHalfWaitsForTheDivision(t *testing.T) {
 		for _, dividing := range []bool{true, false} {
 			l.do(func() {
 				for r := range l.loop.replicas.all() {
-					err := l.checkOffer(&pb.SnapshotChunk{Range: r.Range(), Index: r.Index() + 100})
+					err := l.receiver.checkOffer(&pb.SnapshotChunk{Range: r.Range(), Index: r.Index() + 100})
 					if dividing && !pb.Is(err, pb.Code_OVERLOADED) || !dividing && err != nil {
 						t.Errorf("an offer of range %d gives %v, and whether it divides is %t", r.Range().Id, err, dividing)
 					}
@@ -101,7 +101,7 @@ func TestSnapshotOfAHalfWaitsForTheDivision(t *testing.T) {
 
 func TestRecordsThatAwaitTheDivisionAreNotMislaid(t *testing.T) {
 	whileDividing(t, func(l *lone) {
-		if batches := l.findMislaid(); len(batches) > 0 {
+		if batches := l.mender.findMislaid(); len(batches) > 0 {
 			t.Errorf("%d batches would be mended", len(batches))
 		}
 	})

@@ -82,25 +82,25 @@ func Bootstrap(fs vfs.FS, dir string, ranges []*pb.Range) error {
 }
 
 func (s *Store) openFiles() (err error) {
-	if err := s.openBacklog(); err != nil {
+	if err := s.absences.openBacklog(); err != nil {
 		return err
 	}
-	d := &s.disk
+	d := &s.space
 	// A simulated engine works outside simulated time, so only its log is watched.
-	d.fs = d.calls.FS(s.cfg.FS)
+	d.fs = s.disk.calls.FS(s.cfg.FS)
 	engineFS := s.cfg.FS
 	if !s.cfg.Simulated {
 		d.ballast = ballast.New(s.cfg.FS, s.cfg.FS.PathJoin(s.cfg.Dir, ballastFolder), mvcc.IsDataFile, func() bool {
 			// A node that is still starting could not be told to stop, so it fails instead.
-			return d.opened.Load() && sched.Sleep(s.ctx, s.rt, roomRetry)
+			return s.disk.opened.Load() && sched.Sleep(s.ctx, s.rt, roomRetry)
 		})
-		d.fs = d.calls.FS(d.ballast)
+		d.fs = s.disk.calls.FS(d.ballast)
 		engineFS = d.fs
 	}
 	s.log, s.engine, err = openPair(s.cfg.Dir,
 		raftlog.Options{FS: d.fs, SegmentBytes: s.sizes.segment, CacheBytes: s.sizes.logCache, Fatal: s.cfg.Fatal, Together: s.together},
 		mvcc.Options{FS: engineFS, Memory: s.sizes.engine, Logger: s.cfg.Logger, ManualFlush: s.cfg.Simulated, Budget: s.budget, Fatal: s.cfg.Fatal})
-	d.opened.Store(true)
+	s.disk.opened.Store(true)
 	return err
 }
 

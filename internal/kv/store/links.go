@@ -132,7 +132,12 @@ func (ls links) needs(rg *pb.Range, self uint32) bool {
 
 // linkWatch is the task that tests the links. Each test has a task of its own, so that a slow link holds up no other.
 type linkWatch struct {
-	*Store
+	*resources
+	loop *loop
+	// links and ail take its findings.
+	links *linkState
+	ail   func(watch, *ailment)
+
 	nodes   []uint32
 	known   links
 	testing map[uint32]bool
@@ -147,30 +152,33 @@ type linkResult struct {
 	empty, padded *pb.Response
 }
 
-func (s *Store) watchLinks() {
-	w := &linkWatch{Store: s, testing: map[uint32]bool{}, ended: s.rt.NewSignal()}
-	for turn, due := int(s.cfg.Node), s.rt.Mono()+testEvery; s.ctx.Err() == nil; {
-		if w.ended.Wait(s.ctx, max(0, due-s.rt.Mono())) {
+func (s *Store) newLinkWatch() *linkWatch {
+	return &linkWatch{resources: s.resources, loop: s.loop, links: &s.links, ail: s.ail, testing: map[uint32]bool{}, ended: s.rt.NewSignal()}
+}
+
+func (w *linkWatch) watchLinks() {
+	for turn, due := int(w.cfg.Node), w.rt.Mono()+testEvery; w.ctx.Err() == nil; {
+		if w.ended.Wait(w.ctx, max(0, due-w.rt.Mono())) {
 			w.takeResults()
 		}
-		if s.rt.Mono() < due {
+		if w.rt.Mono() < due {
 			continue
 		}
-		w.nodes, turn, due = s.nodesToTest(), turn+1, s.rt.Mono()+testEvery
+		w.nodes, turn, due = w.nodesToTest(), turn+1, w.rt.Mono()+testEvery
 		w.known = w.known.only(w.nodes)
-		s.judgeLinks(w.known)
+		w.judgeLinks(w.known)
 		// A neighbour that is choked waits for this node's tests to pass. Those that fail stall a connection, so are rarer.
 		working := slices.DeleteFunc(slices.Clone(w.nodes), func(node uint32) bool { return w.known[node].failures > 0 })
-		if s.aside() {
-			w.start(s.testLink, w.nodes...)
+		if w.aside() {
+			w.start(w.testLink, w.nodes...)
 		} else if len(working) < len(w.nodes) {
-			w.start(s.testLink, working...)
+			w.start(w.testLink, working...)
 		}
 		if turn%2 == 0 && len(w.nodes) > 0 {
 			if node := w.nodes[turn/2%len(w.nodes)]; w.known[node].quiet() {
-				w.start(s.tryLink, node)
+				w.start(w.tryLink, node)
 			} else {
-				w.start(s.testLink, node)
+				w.start(w.testLink, node)
 			}
 		}
 	}
@@ -219,17 +227,17 @@ func (w *linkWatch) takeResults() {
 }
 
 // nodesToTest returns the neighbours, and a few other nodes if they are too few.
-func (s *Store) nodesToTest() (nodes []uint32) {
-	_ = s.loop.onLoop(func() { // it fails only as the store closes
-		for _, p := range s.leases.Peers() {
+func (w *linkWatch) nodesToTest() (nodes []uint32) {
+	_ = w.loop.onLoop(func() { // it fails only as the store closes
+		for _, p := range w.loop.env.Leases.Peers() {
 			if p.Shared > 0 {
 				nodes = append(nodes, p.Node)
 			}
 		}
 	})
 	if len(nodes) < fewestLinks {
-		for _, n := range s.cfg.Router.Directory().Nodes() {
-			if len(nodes) < fewestLinks && n.Id != s.cfg.Node && !n.Gone() && !slices.Contains(nodes, n.Id) {
+		for _, n := range w.cfg.Router.Directory().Nodes() {
+			if len(nodes) < fewestLinks && n.Id != w.cfg.Node && !n.Gone() && !slices.Contains(nodes, n.Id) {
 				nodes = append(nodes, n.Id)
 			}
 		}
@@ -239,26 +247,26 @@ func (s *Store) nodesToTest() (nodes []uint32) {
 
 var padding = make([]byte, linkPadding)
 
-func (s *Store) sendLinkTest(node uint32, padding []byte) *pb.Response {
+func (w *linkWatch) sendLinkTest(node uint32, padding []byte) *pb.Response {
 	test := &pb.Control{Op: &pb.Control_TestLink_{TestLink: &pb.Control_TestLink{Padding: padding}}}
-	return s.cfg.Router.Direct(s.ctx, node, &pb.Request{Op: &pb.Request_Control{Control: test}}, linkTestTimeout)
+	return w.cfg.Router.Direct(w.ctx, node, &pb.Request{Op: &pb.Request_Control{Control: test}}, linkTestTimeout)
 }
 
 // tryLink is testLink in one message, for a link that is likely to pass. Any failure counts as silence.
-func (s *Store) tryLink(node uint32) (empty, padded *pb.Response) {
-	if resp := s.sendLinkTest(node, padding); resp.Error == nil {
+func (w *linkWatch) tryLink(node uint32) (empty, padded *pb.Response) {
+	if resp := w.sendLinkTest(node, padding); resp.Error == nil {
 		return resp, resp
 	}
 	return nil, nil
 }
 
 // testLink returns the answers to an empty message and to a padded one, which is sent only if the first arrives.
-func (s *Store) testLink(node uint32) (empty, padded *pb.Response) {
-	for end := s.rt.Mono() + greetFor; ; {
-		if empty = s.sendLinkTest(node, nil); empty.Error == nil {
-			return empty, s.sendLinkTest(node, padding)
+func (w *linkWatch) testLink(node uint32) (empty, padded *pb.Response) {
+	for end := w.rt.Mono() + greetFor; ; {
+		if empty = w.sendLinkTest(node, nil); empty.Error == nil {
+			return empty, w.sendLinkTest(node, padding)
 		}
-		if s.rt.Mono() >= end || !sched.Sleep(s.ctx, s.rt, greetEvery) {
+		if w.rt.Mono() >= end || !sched.Sleep(w.ctx, w.rt, greetEvery) {
 			return empty, nil
 		}
 	}
@@ -271,23 +279,23 @@ func (s *Store) AnswerLinkTest(test *pb.Control_TestLink) *pb.Control_TestLink {
 	}
 }
 
-func (s *Store) judgeLinks(known links) {
+func (w *linkWatch) judgeLinks(known links) {
 	choked, needed := known.mostFailed(narrowAfter), false
 	if choked {
-		_ = s.loop.onLoop(func() { // it fails only as the store closes
-			for r := range s.loop.replicas.all() {
-				needed = needed || known.needs(r.Range(), s.cfg.Node)
+		_ = w.loop.onLoop(func() { // it fails only as the store closes
+			for r := range w.loop.replicas.all() {
+				needed = needed || known.needs(r.Range(), w.cfg.Node)
 			}
 		})
 	}
-	s.links.suspect.Store(known.mostFailed(1))
+	w.links.suspect.Store(known.mostFailed(1))
 	var narrow []uint32
 	for node, l := range known {
 		if l.failures >= narrowAfter {
 			narrow = append(narrow, node)
 		}
 	}
-	s.links.narrow.Store(&narrow)
+	w.links.narrow.Store(&narrow)
 	var found *ailment
 	if choked {
 		found = &ailment{serveOn, "exchanges only small messages with most of its neighbours; check the MTU of its network"}
@@ -295,7 +303,7 @@ func (s *Store) judgeLinks(known links) {
 	if aside := choked && !needed; aside {
 		found.retreat = standAside
 	}
-	s.ail(narrowLinks, found)
+	w.ail(narrowLinks, found)
 }
 
 // failingLinks names the neighbours that are hard to reach. It runs on the loop. Only the meta leader knows which of them are up.

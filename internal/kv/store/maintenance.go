@@ -36,7 +36,7 @@ func (s *Store) maintain() {
 			if step != nil {
 				step.End()
 			}
-			if step, waiting = nil, s.awaitsReclaiming(); !waiting {
+			if step, waiting = nil, s.space.awaitsReclaiming(); !waiting {
 				step = s.nextStep(s.now() - began)
 			}
 		}
@@ -60,7 +60,7 @@ func (s *Store) maintain() {
 // nextStep takes a step of the first replica in the queue, or returns nil. Staying with one until it is done keeps
 // its blocks in the cache and frees its reads from markers soonest.
 func (s *Store) nextStep(backlog time.Duration) *replica.MaintenanceStep {
-	s.shared.Settling = max(s.shared.Settling, s.roomToSettle()) // setRoom lowers it
+	s.shared.Settling = max(s.shared.Settling, s.space.roomToSettle()) // setRoom lowers it
 	r := s.loop.maintainer.urgent.first(hasLongChain)
 	if r == nil {
 		r = s.loop.maintainer.queue.first((*replica.Replica).NeedsMaintenance)
@@ -68,7 +68,7 @@ func (s *Store) nextStep(backlog time.Duration) *replica.MaintenanceStep {
 	if r == nil {
 		return nil
 	}
-	s.budget.SetDebt(budget.Maintenance, maintenanceDebt(r.Markers(), s.disk.room.short(), backlog, s.shared.Window.CollectEvery()))
+	s.budget.SetDebt(budget.Maintenance, maintenanceDebt(r.Markers(), s.space.room.short(), backlog, s.shared.Window.CollectEvery()))
 	step, err := r.BeginMaintenance()
 	if err != nil {
 		s.fail(err)

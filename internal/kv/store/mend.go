@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/ebbkv/ebb/internal/base/keys"
@@ -19,54 +20,62 @@ const (
 	mendRecords = 16
 )
 
+// mender repairs stored data of release 0.2.0, on a task of its own.
+type mender struct {
+	*resources
+	loop *loop
+	// mended says that it has finished.
+	mended atomic.Bool
+}
+
 // mendSpanDeletes sends the records that splits of release 0.2.0 left with this node's replicas to the ranges that
 // have their keys. It does so after each start, until the records have been collected.
-func (s *Store) mendSpanDeletes() {
-	batches := s.keepMislaid(s.findMislaid())
-	for len(batches) > 0 && !s.doubt(slices.Concat(batches...)) {
-		if !sched.Sleep(s.ctx, s.rt, mendEvery) {
+func (m *mender) mendSpanDeletes() {
+	batches := m.keepMislaid(m.findMislaid())
+	for len(batches) > 0 && !m.doubt(slices.Concat(batches...)) {
+		if !sched.Sleep(m.ctx, m.rt, mendEvery) {
 			return
 		}
 	}
 	for len(batches) > 0 {
-		if batches = slices.DeleteFunc(batches, s.sendMislaid); len(batches) == 0 {
-			s.cfg.Logger.Info("the span deletes that an earlier build's splits mislaid on this node have reached their ranges")
-			s.forgetMislaid()
-		} else if !sched.Sleep(s.ctx, s.rt, mendEvery) {
+		if batches = slices.DeleteFunc(batches, m.sendMislaid); len(batches) == 0 {
+			m.cfg.Logger.Info("the span deletes that an earlier build's splits mislaid on this node have reached their ranges")
+			m.forgetMislaid()
+		} else if !sched.Sleep(m.ctx, m.rt, mendEvery) {
 			return
 		}
 	}
-	s.mended.Store(s.ctx.Err() == nil) // a search that was cut short finds too few
+	m.mended.Store(m.ctx.Err() == nil) // a search that was cut short finds too few
 }
 
 // findMislaid returns the records in batches, each from one range.
-func (s *Store) findMislaid() (batches [][]*pb.SpanDelete) {
+func (m *mender) findMislaid() (batches [][]*pb.SpanDelete) {
 	var ranges []*pb.Range
 	var reader *mvcc.Reader
 	var err error
-	if s.loop.onLoop(func() {
-		for r := range s.loop.replicas.all() {
+	if m.loop.onLoop(func() {
+		for r := range m.loop.replicas.all() {
 			ranges = append(ranges, r.Reach())
 		}
-		reader, err = host{s.loop}.Reader(mvcc.View{})
+		reader, err = host{m.loop}.Reader(mvcc.View{})
 	}) != nil || err != nil {
-		s.fail(err)
+		m.fail(err)
 		return nil
 	}
-	for i := 0; i < len(ranges) && err == nil && s.ctx.Err() == nil; i++ {
+	for i := 0; i < len(ranges) && err == nil && m.ctx.Err() == nil; i++ {
 		var found []*pb.SpanDelete
 		found, err = reader.Mislaid(ranges[i])
 		batches = slices.AppendSeq(batches, slices.Chunk(found, mendRecords))
 	}
-	s.fail(errors.Join(err, reader.Close()))
+	m.fail(errors.Join(err, reader.Close()))
 	return batches
 }
 
 // doubt reports whether the records have been checked against those of the rewinds.
-func (s *Store) doubt(records []*pb.SpanDelete) (done bool) {
-	err := s.cfg.DoubtMislaid(s.ctx, records)
+func (m *mender) doubt(records []*pb.SpanDelete) (done bool) {
+	err := m.cfg.DoubtMislaid(m.ctx, records)
 	if err != nil {
-		s.cfg.Logger.Debug("mending span deletes", "error", err)
+		m.cfg.Logger.Debug("mending span deletes", "error", err)
 	}
 	return err == nil
 }
@@ -83,16 +92,16 @@ func hullsOf(records []*pb.SpanDelete) []*pb.Span {
 }
 
 // sendMislaid reports whether every range with keys of some records has logged them, but for those that are abandoned.
-func (s *Store) sendMislaid(records []*pb.SpanDelete) (sent bool) {
-	router := s.cfg.Router
-	err := router.Each(s.ctx, keys.Subtract(hullsOf(records), s.cfg.Abandoned()), 1, func(ctx context.Context, _ *pb.Range, part []*pb.Span) error {
-		ctx, cancel := s.rt.WithTimeout(ctx, errandLimit)
+func (m *mender) sendMislaid(records []*pb.SpanDelete) (sent bool) {
+	router := m.cfg.Router
+	err := router.Each(m.ctx, keys.Subtract(hullsOf(records), m.cfg.Abandoned()), 1, func(ctx context.Context, _ *pb.Range, part []*pb.Span) error {
+		ctx, cancel := m.rt.WithTimeout(ctx, errandLimit)
 		defer cancel()
 		_, err := router.Do(ctx, &pb.Request{Op: &pb.Request_Mend{Mend: &pb.Mend{Span: keys.Hull(part), Records: records}}})
 		return err
 	})
 	if err != nil {
-		s.cfg.Logger.Debug("mending span deletes", "error", err)
+		m.cfg.Logger.Debug("mending span deletes", "error", err)
 	}
 	return err == nil
 }

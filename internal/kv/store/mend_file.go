@@ -19,8 +19,8 @@ import (
 //	hash of the rest (8 bytes) | pb.Mend
 
 // keepMislaid adds batches to the file, and returns all that it has. The replicas nearly always have the same, so a failure is only logged.
-func (s *Store) keepMislaid(batches [][]*pb.SpanDelete) [][]*pb.SpanDelete {
-	kept, err := s.readMislaid()
+func (m *mender) keepMislaid(batches [][]*pb.SpanDelete) [][]*pb.SpanDelete {
+	kept, err := m.readMislaid()
 	had, seen := len(kept), map[string]bool{}
 	all := slices.DeleteFunc(append(kept, slices.Concat(batches...)...), func(d *pb.SpanDelete) (repeats bool) {
 		encoded, _ := d.MarshalVT() // generated marshalling has no failing path
@@ -28,21 +28,21 @@ func (s *Store) keepMislaid(batches [][]*pb.SpanDelete) [][]*pb.SpanDelete {
 		return repeats
 	})
 	if len(all) > had {
-		err = errors.Join(err, s.writeMislaid(all))
+		err = errors.Join(err, m.writeMislaid(all))
 	}
 	if err != nil {
-		s.cfg.Logger.Warn("keeping the span deletes that an earlier build's splits mislaid", "error", err)
+		m.cfg.Logger.Warn("keeping the span deletes that an earlier build's splits mislaid", "error", err)
 	}
 	return slices.Collect(slices.Chunk(all, mendRecords))
 }
 
 // forgetMislaid removes the file. If it stays, the next start mends its records again.
-func (s *Store) forgetMislaid() { _ = s.cfg.FS.Remove(s.mislaidPath()) }
+func (m *mender) forgetMislaid() { _ = m.cfg.FS.Remove(m.mislaidPath()) }
 
-func (s *Store) mislaidPath() string { return s.cfg.FS.PathJoin(s.cfg.Dir, mislaidFile) }
+func (m *mender) mislaidPath() string { return m.cfg.FS.PathJoin(m.cfg.Dir, mislaidFile) }
 
-func (s *Store) readMislaid() ([]*pb.SpanDelete, error) {
-	file, err := s.cfg.FS.Open(s.mislaidPath())
+func (m *mender) readMislaid() ([]*pb.SpanDelete, error) {
+	file, err := m.cfg.FS.Open(m.mislaidPath())
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	} else if err != nil {
@@ -54,26 +54,26 @@ func (s *Store) readMislaid() ([]*pb.SpanDelete, error) {
 	}
 	kept := new(pb.Mend)
 	if len(data) < 8 || binary.BigEndian.Uint64(data) != xxhash.Sum64(data[8:]) || pb.DecodeStored(kept, data[8:]) != nil {
-		return nil, errors.New(s.mislaidPath() + " is damaged")
+		return nil, errors.New(m.mislaidPath() + " is damaged")
 	}
 	return kept.Records, nil
 }
 
-func (s *Store) writeMislaid(records []*pb.SpanDelete) error {
+func (m *mender) writeMislaid(records []*pb.SpanDelete) error {
 	data, _ := (&pb.Mend{Records: records}).MarshalVT() // generated marshalling has no failing path
-	next := s.mislaidPath() + ".new"
-	file, err := s.cfg.FS.Create(next, vfs.WriteCategoryUnspecified)
+	next := m.mislaidPath() + ".new"
+	file, err := m.cfg.FS.Create(next, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
 	_, err = file.Write(append(binary.BigEndian.AppendUint64(nil, xxhash.Sum64(data)), data...))
 	if err = errors.Join(err, file.Sync(), file.Close()); err == nil {
-		err = s.cfg.FS.Rename(next, s.mislaidPath())
+		err = m.cfg.FS.Rename(next, m.mislaidPath())
 	}
 	if err != nil {
-		return errors.Join(err, s.cfg.FS.Remove(next))
+		return errors.Join(err, m.cfg.FS.Remove(next))
 	}
-	dir, err := s.cfg.FS.OpenDir(s.cfg.Dir)
+	dir, err := m.cfg.FS.OpenDir(m.cfg.Dir)
 	if err != nil {
 		return err
 	}

@@ -44,15 +44,15 @@ func TestMislaidRecordOutlivesItsReplicaAndARestart(t *testing.T) {
 			r := l.loop.replicas.byID[2]
 			registry{l.Store}.Remove(r, &pb.Range{Id: 2, Span: r.Range().Span, Generation: 9})
 		})
-		if restart(); len(l.findMislaid()) > 0 {
+		if restart(); len(l.mender.findMislaid()) > 0 {
 			l.check(errors.New("a replica still has the record"))
 		}
 		l.check(l.Close())
 		metaDown = false
 		l.open(cfg)
 		for range 2 { // a later start has nothing left to mend
-			if restart(); len(sent) != 1 || string(sent[0].Parts[0].Spans[0].Start) != "m" || !l.mended.Load() {
-				t.Errorf("it has mended %v, and whether it has finished is %t", sent, l.mended.Load())
+			if restart(); len(sent) != 1 || string(sent[0].Parts[0].Spans[0].Start) != "m" || !l.mender.mended.Load() {
+				t.Errorf("it has mended %v, and whether it has finished is %t", sent, l.mender.mended.Load())
 			}
 		}
 	})

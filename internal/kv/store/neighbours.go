@@ -156,7 +156,7 @@ func (s *Store) receiveStrays() {
 		m := st.message
 		if r := s.loop.replicas.byID[m.Range]; r != nil {
 			r.Group().Receive(st.from.Peer, m)
-		} else if !s.snapshots.installing(m.Range) {
+		} else if !s.receiver.installing(m.Range) {
 			s.answerStray(st.from, m)
 		}
 	}

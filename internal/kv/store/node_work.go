@@ -51,7 +51,7 @@ func (s *Store) everySecond() {
 	s.checkHealth()
 	s.checkLog()
 	s.saveRunRecord()
-	s.expireSnapshots()
+	s.receiver.expireSnapshots()
 	s.forgetStrays()
 }
 

@@ -10,8 +10,7 @@ import (
 
 // A hung disk is the usual reason to stand aside, and it may have stopped a turn halfway.
 func TestNodeThatStandsAsideAnswersThoughItsTurnHangs(t *testing.T) {
-	s := &Store{resources: newResources(Config{Runtime: sched.Real, Logger: slog.New(slog.DiscardHandler)})}
-	s.loop = newLoop(s.resources, s, nil)
+	s := newStore(Config{Runtime: sched.Real, Logger: slog.New(slog.DiscardHandler)})
 	defer s.cancel()
 	s.loop.inbox.setState(true, false)
 	req, answered := &pb.Request{Op: &pb.Request_Get{}}, 0

@@ -38,4 +38,4 @@ func (s registry) Remove(r *replica.Replica, by *pb.Range) {
 	s.cfg.Router.Directory().Learn(&pb.Route{Range: by})
 }
 
-func (s registry) SendSnapshot(r *replica.Replica, to uint64) { s.offerSnapshot(r, to) }
+func (s registry) SendSnapshot(r *replica.Replica, to uint64) { s.sender.offerSnapshot(r, to) }

@@ -21,7 +21,7 @@ func (s *Store) State(context.Context) (*pb.StoreState, error) {
 	if err := s.checkAside(); err != nil {
 		return nil, err
 	}
-	state := &pb.StoreState{DiskBytes: s.engine.DiskBytes(), Mended: s.mended.Load()}
+	state := &pb.StoreState{DiskBytes: s.engine.DiskBytes(), Mended: s.mender.mended.Load()}
 	var anyWaits bool
 	if err := s.loop.drain(&s.loop.replicas.uncounted, func(r *replica.Replica) { s.loop.countOne(r, state) }); err != nil {
 		return nil, err
@@ -30,7 +30,7 @@ func (s *Store) State(context.Context) (*pb.StoreState, error) {
 		env, clock := s.loop.env, s.cfg.Clock
 		if s.diskFull() {
 			state.Problems = append(state.Problems, &pb.Problem{
-				Kind: pb.Problem_DISK_FULL, Node: s.cfg.Node, Message: s.disk.room.whyFull() + ", so the node takes no more data; ranges with a majority of such nodes refuse all writes but deletes",
+				Kind: pb.Problem_DISK_FULL, Node: s.cfg.Node, Message: s.space.room.whyFull() + ", so the node takes no more data; ranges with a majority of such nodes refuse all writes but deletes",
 			})
 		}
 		if p := s.ailing(); p != nil {
@@ -38,7 +38,7 @@ func (s *Store) State(context.Context) (*pb.StoreState, error) {
 		}
 		s.loop.count(state)
 		anyWaits = s.loop.replicas.census.Waiting > 0
-		state.Problems = append(state.Problems, s.failingCopies()...)
+		state.Problems = append(state.Problems, s.sender.failingCopies()...)
 		state.Problems = append(state.Problems, s.failingLinks()...)
 		if state.Replicas > 0 {
 			state.ClockOffset = s.rt.Wall().UnixMicro() - clock.Physical()
@@ -47,11 +47,11 @@ func (s *Store) State(context.Context) (*pb.StoreState, error) {
 		if env.Window.Policy.IsRead() {
 			state.Earliest = env.Window.Earliest(clock.Now(), s.now())
 		}
-		state.ShortOfRoom = s.disk.room.short()
-		state.DiskFree, state.DiskBytes = s.disk.room.free, state.DiskBytes+uint64(s.log.Bytes()+s.log.AsideBytes())
+		state.ShortOfRoom = s.space.room.short()
+		state.DiskFree, state.DiskBytes = s.space.room.free, state.DiskBytes+uint64(s.log.Bytes()+s.log.AsideBytes())
 		state.Reads, state.Writes, state.CollectedBytes = env.Reads, env.Writes, env.Collected
 		state.Elections, state.Handovers = env.Elections, env.Handovers
-		state.PacketsSent, state.LogSyncs, state.Snapshots = s.neighbours.sent, s.logSync.syncs.Load(), s.snapshots.installed
+		state.PacketsSent, state.LogSyncs, state.Snapshots = s.neighbours.sent, s.logSync.syncs.Load(), s.receiver.installed
 		state.Refused, state.Busy = env.Refused+s.loop.inbox.refused.Load(), s.loop.inbox.busyTurns
 	})
 	if err != nil || !anyWaits {

@@ -152,7 +152,7 @@ const missingFor = 1500 * time.Millisecond
 // missed split does. A stop waits for those, since it can leave tokens only for the keys that the node holds.
 func (s *Store) awaitsHalves() bool {
 	learners := map[uint64]bool{}
-	for _, in := range s.snapshots.incoming {
+	for _, in := range s.receiver.incoming {
 		learners[in.offer.Range.Id] = in.offer.Range.Member(s.cfg.Node).GetLearner()
 	}
 	for id, at := range s.strays.missing {

@@ -5,9 +5,12 @@ import (
 	"fmt"
 	"syscall"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/sched"
 	"github.com/ebbkv/ebb/internal/kv/replica"
+	"github.com/ebbkv/ebb/internal/storage/ballast"
 )
 
 // A node keeps a reserve of free space, for the work that gets its room back. As the disk fills, each
@@ -119,44 +122,60 @@ func (r room) fits(snapshot, replica, others uint64) bool {
 	return snapshot < replica-replica/8 || snapshot+others+r.reserve <= r.free+min(replica, snapshot)
 }
 
+// diskSpace measures the node's free space, and keeps its ballast.
+type diskSpace struct {
+	*resources
+	fs vfs.FS
+	// ballast is nil in a simulation. filled belongs to the task that measures.
+	ballast *ballast.FS
+	filled  bool
+
+	// The rest is used only on the loop. room is the last measurement.
+	room   room
+	shared *replica.Shared
+	// settled is how much settling had stored at each of the last few measurements, oldest first.
+	settled [8]uint64
+	// reclaimed is how much had been collected when the disk last had room, or all that it could get back.
+	reclaimed uint64
+}
+
 // watchRoom measures the disk outside the loop, which must not wait for it.
 func (s *Store) watchRoom() {
 	for sched.Sleep(s.ctx, s.rt, lookEvery) {
-		if measured, ok := s.measureRoom(); ok {
+		if measured, ok := s.space.measureRoom(); ok {
 			s.loop.later(func() { s.setRoom(measured) })
 		}
 	}
 }
 
-func (s *Store) measureRoom() (r room, ok bool) {
-	usage, err := s.disk.fs.GetDiskUsage(s.cfg.Dir)
+func (d *diskSpace) measureRoom() (r room, ok bool) {
+	usage, err := d.fs.GetDiskUsage(d.cfg.Dir)
 	if err != nil {
 		return r, false
 	}
-	r.data, r.total = s.engine.DiskBytes(), usage.TotalBytes
+	r.data, r.total = d.engine.DiskBytes(), usage.TotalBytes
 	r.free, r.reserve = usage.AvailBytes, min(max(r.data/dataPerReserve, leastReserve), mostReserve, usage.TotalBytes/4)
 	if r.short() {
-		r.free += s.engine.TransientBytes()
+		r.free += d.engine.TransientBytes()
 	}
-	r.free -= min(r.free, s.engine.UnflushedBytes())
-	if r.stuck = s.engine.Stuck(); r.stuck == nil {
-		r.stuck = s.fillBallast(r)
+	r.free -= min(r.free, d.engine.UnflushedBytes())
+	if r.stuck = d.engine.Stuck(); r.stuck == nil {
+		r.stuck = d.fillBallast(r)
 	}
 	if r.stuck != nil {
 		r.free = 0
 	}
-	r.starved = r.short() && s.engine.Starved()
-	s.engine.SetRoom(r.reserve/8, r.short())
-	if s.disk.ballast != nil {
+	r.starved = r.short() && d.engine.Starved()
+	d.engine.SetRoom(r.reserve/8, r.short())
+	if d.ballast != nil {
 		// With less data than that, no deleting could get the reserve back.
-		s.disk.ballast.Reserve(min(r.reserve/2, 2*r.data))
+		d.ballast.Reserve(min(r.reserve/2, 2*r.data))
 	}
 	return r, true
 }
 
 // fillBallast sets space aside whenever there is room again. It returns an error only for a quota, which the free bytes do not show.
-func (s *Store) fillBallast(r room) error {
-	d := &s.disk
+func (d *diskSpace) fillBallast(r room) error {
 	if r.level(pb.Room_FULL) != pb.Room_AMPLE {
 		d.filled = false
 		return nil
@@ -169,17 +188,17 @@ func (s *Store) fillBallast(r room) error {
 		return err
 	}
 	if err != nil {
-		s.cfg.Logger.Warn("cannot set space aside for a full disk", "error", err)
+		d.cfg.Logger.Warn("cannot set space aside for a full disk", "error", err)
 	}
 	return nil
 }
 
 // MakeRoom draws on the ballast for a small file beside the store, whose write has ended with err. It reports whether to try again.
 // It may be called from any task, and after Close.
-func (s *Store) MakeRoom(err error) bool { return s.disk.ballast != nil && s.disk.ballast.Draw(err) }
+func (s *Store) MakeRoom(err error) bool { return s.space.ballast != nil && s.space.ballast.Draw(err) }
 
 func (s *Store) setRoom(measured room) {
-	d, was := &s.disk, s.state.Room
+	d, was := &s.space, s.state.Room
 	d.room, s.state.Room = measured, measured.level(was)
 	s.shared.MostDeleted = measured.mostDeleted()
 	s.shared.Cramped, s.shared.MostUncollected = measured.cramped(), measured.mostUncollected(s.engine.Reclaiming())
@@ -193,25 +212,24 @@ func (s *Store) setRoom(measured room) {
 	}
 	copy(d.settled[:], d.settled[1:])
 	d.settled[len(d.settled)-1] = s.shared.Settled
-	s.shared.Settling = s.roomToSettle()
+	s.shared.Settling = s.space.roomToSettle()
 }
 
 // roomToSettle counts what has lately been settled as used. It may not be on the disk yet, and between two
 // measurements settling could take the room that deletes need.
-func (s *Store) roomToSettle() replica.Settling {
-	r := s.disk.room
-	r.free -= min(r.free, s.shared.Settled-s.disk.settled[0])
-	return r.settling(s.engine.Reclaiming())
+func (d *diskSpace) roomToSettle() replica.Settling {
+	r := d.room
+	r.free -= min(r.free, d.shared.Settled-d.settled[0])
+	return r.settling(d.engine.Reclaiming())
 }
 
 // awaitsReclaiming reports whether maintenance must wait for compactions. Collection writes a deletion for each version, with
 // its key, so on a cramped disk it goes only a little ahead of them.
-func (s *Store) awaitsReclaiming() bool {
-	d := &s.disk
-	if !d.room.cramped() || !s.engine.Reclaiming() {
-		d.reclaimed = s.shared.Collected
+func (d *diskSpace) awaitsReclaiming() bool {
+	if !d.room.cramped() || !d.engine.Reclaiming() {
+		d.reclaimed = d.shared.Collected
 	}
-	return s.shared.Collected-d.reclaimed > d.room.reserve/32
+	return d.shared.Collected-d.reclaimed > d.room.reserve/32
 }
 
 func (s *Store) diskFull() bool { return s.state.Room != pb.Room_AMPLE }
@@ -228,7 +246,7 @@ func (l *loop) roomChanged() {
 func (s *Store) offerSmaller(r *replica.Replica) {
 	if (s.loop.upkeep.looks+r.Range().Id)%reofferEvery == 0 {
 		for _, member := range r.Group().LeftBehind() {
-			s.offerSnapshot(r, member)
+			s.sender.offerSnapshot(r, member)
 		}
 	}
 }

@@ -34,9 +34,9 @@ func (steadyDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
 }
 
 func TestWhatIsNotYetFlushedCountsAsUsed(t *testing.T) {
-	s := &Store{resources: &resources{}, disk: disk{fs: steadyDisk{vfs.NewMem()}}}
+	s := &diskSpace{resources: &resources{}, fs: steadyDisk{vfs.NewMem()}}
 	var err error
-	if s.engine, err = mvcc.Open(mvcc.Options{FS: s.disk.fs, Dir: "data", Memory: 256 << 20}); err != nil {
+	if s.engine, err = mvcc.Open(mvcc.Options{FS: s.fs, Dir: "data", Memory: 256 << 20}); err != nil {
 		t.Fatal(err)
 	}
 	defer s.engine.Close()

@@ -25,18 +25,18 @@ type failingTransfer struct {
 }
 
 // noteTransfer is told how each transfer ends. A member that is added again has another id, so it goes by the node.
-func (s *Store) noteTransfer(t transfer, err error) {
-	n, node := &s.snapshots, consensus.NodeOf(t.to)
+func (s *snapshotSender) noteTransfer(t transfer, err error) {
+	node := consensus.NodeOf(t.to)
 	same := func(f *failingTransfer) bool { return f.replica == t.replica && consensus.NodeOf(f.to) == node }
 	if err == nil {
-		n.failing = slices.DeleteFunc(n.failing, same)
+		s.failing = slices.DeleteFunc(s.failing, same)
 		return
 	}
-	if !slices.ContainsFunc(n.failing, same) {
-		n.failing = append(n.failing, &failingTransfer{transfer: t, first: s.now()})
+	if !slices.ContainsFunc(s.failing, same) {
+		s.failing = append(s.failing, &failingTransfer{transfer: t, first: s.loop.now()})
 	}
-	f, patience := n.failing[slices.IndexFunc(n.failing, same)], failingFor
-	if f.transfer, f.last = t, s.now(); pb.Is(err, pb.Code_OVERLOADED) {
+	f, patience := s.failing[slices.IndexFunc(s.failing, same)], failingFor
+	if f.transfer, f.last = t, s.loop.now(); pb.Is(err, pb.Code_OVERLOADED) {
 		patience = turnedAwayFor
 	}
 	if f.last-f.first < patience {
@@ -52,13 +52,12 @@ func (s *Store) noteTransfer(t transfer, err error) {
 }
 
 // failingCopies returns a few of the transfers that keep failing, and forgets those that nobody tries any more.
-func (s *Store) failingCopies() (problems []*pb.Problem) {
-	n := &s.snapshots
-	n.failing = slices.DeleteFunc(n.failing, func(f *failingTransfer) bool {
-		_, sending := n.sending[f.transfer]
-		return !sending && s.now()-f.last > forgetFailureAfter && !slices.Contains(n.waiting, f.transfer)
+func (s *snapshotSender) failingCopies() (problems []*pb.Problem) {
+	s.failing = slices.DeleteFunc(s.failing, func(f *failingTransfer) bool {
+		_, sending := s.sending[f.transfer]
+		return !sending && s.loop.now()-f.last > forgetFailureAfter && !slices.Contains(s.waiting, f.transfer)
 	})
-	for _, f := range n.failing {
+	for _, f := range s.failing {
 		if f.problem != nil && len(problems) < maxProblems {
 			problems = append(problems, f.problem)
 		}

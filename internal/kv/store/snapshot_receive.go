@@ -22,6 +22,16 @@ const (
 	simulatedInstall = 250 * time.Millisecond
 )
 
+// snapshotReceiver takes in snapshots and installs them. Its state is used only on the loop.
+type snapshotReceiver struct {
+	*resources
+	loop  *loop
+	space *diskSpace
+
+	incoming  []*incoming
+	installed uint64
+}
+
 // incoming is a snapshot on its way in.
 type incoming struct {
 	offer *pb.SnapshotChunk
@@ -34,12 +44,12 @@ type incoming struct {
 	clearing *pb.Span
 }
 
-func (n *snapshots) installing(rangeID uint64) bool {
-	return slices.ContainsFunc(n.incoming, func(in *incoming) bool { return in.clearing != nil && in.offer.Range.Id == rangeID })
+func (s *snapshotReceiver) installing(rangeID uint64) bool {
+	return slices.ContainsFunc(s.incoming, func(in *incoming) bool { return in.clearing != nil && in.offer.Range.Id == rangeID })
 }
 
-func (n *snapshots) largeIncoming() (count int) {
-	for _, in := range n.incoming {
+func (s *snapshotReceiver) largeIncoming() (count int) {
+	for _, in := range s.incoming {
 		if in.offer.Large {
 			count++
 		}
@@ -47,7 +57,7 @@ func (n *snapshots) largeIncoming() (count int) {
 	return count
 }
 
-func (s *Store) receiveChunk(chunk *pb.SnapshotChunk) (err error) {
+func (s *snapshotReceiver) receiveChunk(chunk *pb.SnapshotChunk) (err error) {
 	var in *incoming
 	if stopped := s.loop.onLoop(func() { in, err = s.admitChunk(chunk) }); stopped != nil || in == nil {
 		return cmp.Or(stopped, err)
@@ -57,17 +67,16 @@ func (s *Store) receiveChunk(chunk *pb.SnapshotChunk) (err error) {
 	}
 	failed := err != nil
 	return cmp.Or(err, s.loop.onLoop(func() {
-		if in.busy, in.heard = false, s.now(); failed || chunk.Last {
+		if in.busy, in.heard = false, s.loop.now(); failed || chunk.Last {
 			s.dropIncoming(func(other *incoming) bool { return other == in })
 		}
 	}))
 }
 
 // admitChunk accepts an offer, or a piece that it has had before, or returns the snapshot that a new piece continues.
-func (s *Store) admitChunk(chunk *pb.SnapshotChunk) (*incoming, error) {
-	n := &s.snapshots
+func (s *snapshotReceiver) admitChunk(chunk *pb.SnapshotChunk) (*incoming, error) {
 	if chunk.Sequence > 0 {
-		for _, in := range n.incoming {
+		for _, in := range s.incoming {
 			switch {
 			case in.offer.Stream != chunk.Stream:
 			case in.busy:
@@ -87,37 +96,37 @@ func (s *Store) admitChunk(chunk *pb.SnapshotChunk) (*incoming, error) {
 	if err := s.checkOffer(chunk); err != nil {
 		return nil, err
 	}
-	full := !s.hasRoomFor(chunk) || chunk.Large && n.largeIncoming() >= s.sizes.largeSnapshots
-	if full && desc.Id != pb.MetaRange || len(n.incoming) >= maxReceiving {
+	full := !s.hasRoomFor(chunk) || chunk.Large && s.largeIncoming() >= s.sizes.largeSnapshots
+	if full && desc.Id != pb.MetaRange || len(s.incoming) >= maxReceiving {
 		return nil, s.noRoom()
 	}
 	data, err := s.engine.NewIncoming(desc.Id, replica.Space(desc.Id), desc.Span)
 	if err == nil {
-		if s.disk.room.cramped() {
+		if s.space.room.cramped() {
 			data.Cramped()
 		}
-		n.incoming = append(n.incoming, &incoming{offer: chunk, data: data, next: 1, heard: s.now()})
+		s.incoming = append(s.incoming, &incoming{offer: chunk, data: data, next: 1, heard: s.loop.now()})
 	}
 	return nil, err
 }
 
-func (s *Store) hasRoomFor(offer *pb.SnapshotChunk) bool {
+func (s *snapshotReceiver) hasRoomFor(offer *pb.SnapshotChunk) bool {
 	var replaced, others uint64
 	if r := s.loop.replicas.byID[offer.Range.Id]; r != nil {
 		replaced = r.Bytes()
 	}
-	for _, in := range s.snapshots.incoming {
+	for _, in := range s.incoming {
 		others += in.offer.Bytes
 	}
-	return s.disk.room.fits(offer.Bytes, replaced, others)
+	return s.space.room.fits(offer.Bytes, replaced, others)
 }
 
-func (s *Store) noRoom() error {
+func (s *snapshotReceiver) noRoom() error {
 	return pb.Errorf(pb.Code_OVERLOADED, "node %d has no room for a snapshot", s.cfg.Node)
 }
 
 // checkOffer refuses a snapshot that would set a replica back, or overwrite another's keys.
-func (s *Store) checkOffer(offer *pb.SnapshotChunk) error {
+func (s *snapshotReceiver) checkOffer(offer *pb.SnapshotChunk) error {
 	desc := offer.Range
 	refuse := func(why string) error {
 		return pb.Errorf(pb.Code_CONFLICT, "node %d refuses a snapshot of range %d: %s", s.cfg.Node, desc.Id, why)
@@ -132,7 +141,7 @@ func (s *Store) checkOffer(offer *pb.SnapshotChunk) error {
 	// This also finds the halves that a copy of the folder split off while it ran alone, and that no other node knows of.
 	for _, r := range s.loop.replicas.startingIn(desc) {
 		if !r.Stopped() && r.Group().OutgrownBy(desc) {
-			registry{s}.Discard(r)
+			s.loop.env.Registry.Discard(r)
 		}
 	}
 	r := s.loop.replicas.byID[desc.Id]
@@ -148,7 +157,7 @@ func (s *Store) checkOffer(offer *pb.SnapshotChunk) error {
 	if s.loop.replicas.intruder(desc) != nil {
 		return refuse("another replica still holds some of the keys")
 	}
-	for _, in := range s.snapshots.incoming {
+	for _, in := range s.incoming {
 		if in.clearing != nil && replica.Space(in.offer.Range.Id) == replica.Space(desc.Id) && keys.Overlap(in.clearing, desc.Span) {
 			return refuse("another snapshot of the keys is being installed")
 		}
@@ -157,7 +166,7 @@ func (s *Store) checkOffer(offer *pb.SnapshotChunk) error {
 }
 
 // install replaces the replica. It is stopped meanwhile, so that no read sees the new data under the old threshold.
-func (s *Store) install(in *incoming) (err error) {
+func (s *snapshotReceiver) install(in *incoming) (err error) {
 	var old *replica.Replica
 	desc := in.offer.Range
 	stopped := s.loop.onLoop(func() {
@@ -192,7 +201,7 @@ func (s *Store) install(in *incoming) (err error) {
 
 // commitSnapshot puts the data in the engine. Pebble makes every batch wait while it takes in tables, which reads and
 // syncs files. So the replicas put off applying for that moment, and the loop has no batch to wait with.
-func (s *Store) commitSnapshot(in *incoming) ([]mvcc.Record, error) {
+func (s *snapshotReceiver) commitSnapshot(in *incoming) ([]mvcc.Record, error) {
 	if ingests, err := in.data.Prepare(); err != nil {
 		return nil, err
 	} else if ingests {
@@ -207,8 +216,8 @@ func (s *Store) commitSnapshot(in *incoming) ([]mvcc.Record, error) {
 	return in.data.Commit(in.clearing)
 }
 
-func (s *Store) restore(old *replica.Replica, records []mvcc.Record) error {
-	s.snapshots.installed++
+func (s *snapshotReceiver) restore(old *replica.Replica, records []mvcc.Record) error {
+	s.installed++
 	if old != nil {
 		return old.Restore(records)
 	}
@@ -219,8 +228,8 @@ func (s *Store) restore(old *replica.Replica, records []mvcc.Record) error {
 	return err
 }
 
-func (s *Store) dropIncoming(drop func(*incoming) bool) {
-	s.snapshots.incoming = slices.DeleteFunc(s.snapshots.incoming, func(in *incoming) bool {
+func (s *snapshotReceiver) dropIncoming(drop func(*incoming) bool) {
+	s.incoming = slices.DeleteFunc(s.incoming, func(in *incoming) bool {
 		if !drop(in) {
 			return false
 		}
@@ -229,12 +238,12 @@ func (s *Store) dropIncoming(drop func(*incoming) bool) {
 	})
 }
 
-func (s *Store) expireSnapshots() {
-	s.dropIncoming(func(in *incoming) bool { return !in.busy && s.now()-in.heard > abandonAfter })
+func (s *snapshotReceiver) expireSnapshots() {
+	s.dropIncoming(func(in *incoming) bool { return !in.busy && s.loop.now()-in.heard > abandonAfter })
 }
 
-func (s *Store) abortSnapshots() {
-	for _, in := range s.snapshots.incoming {
+func (s *snapshotReceiver) abortSnapshots() {
+	for _, in := range s.incoming {
 		in.data.Abort()
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/ebbkv/ebb/internal/base/sched"
 	"github.com/ebbkv/ebb/internal/kv/replica"
 	"github.com/ebbkv/ebb/internal/replication/consensus"
+	"github.com/ebbkv/ebb/internal/storage/backlog"
 	"github.com/ebbkv/ebb/internal/storage/mvcc"
 )
 
@@ -30,7 +31,13 @@ const (
 	floodPatience = 2 * time.Second
 )
 
-type snapshots struct {
+// snapshotSender brings members up to date that the log cannot, by snapshots or from the backlog. Its state is used only on the loop.
+type snapshotSender struct {
+	*resources
+	loop    *loop
+	space   *diskSpace
+	backlog *backlog.Backlog
+
 	waiting []transfer
 	// sending has the size of each snapshot that is under way.
 	sending map[transfer]int64
@@ -39,9 +46,6 @@ type snapshots struct {
 	// paidUntil is when the bytes sent so far will have been earned at snapshotRate.
 	paidUntil time.Duration
 	chasers   []*chaser
-
-	incoming  []*incoming
-	installed uint64
 }
 
 type transfer struct {
@@ -49,10 +53,10 @@ type transfer struct {
 	to      uint64
 }
 
-func (s *Store) offerSnapshot(r *replica.Replica, to uint64) {
-	n, t := &s.snapshots, transfer{r, to}
-	if _, sending := n.sending[t]; !sending && !slices.Contains(n.waiting, t) {
-		n.waiting = append(n.waiting, t)
+func (s *snapshotSender) offerSnapshot(r *replica.Replica, to uint64) {
+	t := transfer{r, to}
+	if _, sending := s.sending[t]; !sending && !slices.Contains(s.waiting, t) {
+		s.waiting = append(s.waiting, t)
 		s.loop.soon(s.startSnapshots)
 	}
 }
@@ -62,27 +66,27 @@ func (s *Store) offerSnapshot(r *replica.Replica, to uint64) {
 // it the time for which that must be kept.
 //
 // Small ones may overtake. They can take only a quarter of the room, and none counts for more than the rest, so each gets its turn.
-func (s *Store) startSnapshots() {
-	n, budget := &s.snapshots, sendingPerLog*s.sizes.logKeep
+func (s *snapshotSender) startSnapshots() {
+	budget := sendingPerLog * s.sizes.logKeep
 	room, queued, places := budget, false, s.sizes.largeSnapshots
 	take := func(bytes int64) {
 		if room -= bytes; s.isLarge(bytes) {
 			places--
 		}
 	}
-	for _, bytes := range n.sending {
+	for _, bytes := range s.sending {
 		take(bytes)
 	}
-	n.waiting = slices.DeleteFunc(n.waiting, func(t transfer) bool {
+	s.waiting = slices.DeleteFunc(s.waiting, func(t transfer) bool {
 		bytes := min(int64(t.replica.Bytes()), budget-budget/4)
 		queued = queued || bytes > room
-		if small := bytes <= budget/(4*maxSending); queued && !small || len(n.sending) >= maxSending || s.ctx.Err() != nil {
+		if small := bytes <= budget/(4*maxSending); queued && !small || len(s.sending) >= maxSending || s.ctx.Err() != nil {
 			return false
 		}
 		if s.isLarge(bytes) && places <= 0 {
 			return false
 		}
-		n.sending[t] = bytes
+		s.sending[t] = bytes
 		take(bytes)
 		s.tasks.Go(func() { s.runTransfer(t) })
 		return true
@@ -91,9 +95,9 @@ func (s *Store) startSnapshots() {
 
 // isLarge reports whether a snapshot is of the kind that a node takes part in only a few of at once. Its
 // sender keeps memtables and blocks alive throughout, and its receiver builds tables.
-func (s *Store) isLarge(bytes int64) bool { return bytes > 2*int64(s.sizes.snapshotChunk) }
+func (s *snapshotSender) isLarge(bytes int64) bool { return bytes > 2*int64(s.sizes.snapshotChunk) }
 
-func (s *Store) runTransfer(t transfer) {
+func (s *snapshotSender) runTransfer(t transfer) {
 	index, err := s.bringUpToDate(t)
 	if pb.Is(err, pb.Code_STALE) {
 		err = nil // the member has all that the snapshot would bring
@@ -102,16 +106,16 @@ func (s *Store) runTransfer(t transfer) {
 		sched.Sleep(s.ctx, s.rt, snapshotRetry)
 	}
 	s.loop.soon(func() {
-		delete(s.snapshots.sending, t)
+		delete(s.sending, t)
 		s.noteTransfer(t, err)
 		t.replica.Group().SnapshotSent(t.to, index, err == nil)
-		s.snapshots.endCopy(t, err == nil)
+		s.endCopy(t, err == nil)
 		s.startSnapshots()
 	})
 }
 
 // sendSnapshot copies the replica as it is now, and returns the index that it has applied.
-func (s *Store) sendSnapshot(t transfer) (index uint64, err error) {
+func (s *snapshotSender) sendSnapshot(t transfer) (index uint64, err error) {
 	// The copy keeps in memory whatever awaits a flush as it begins, until it ends.
 	for end := s.rt.Mono() + floodPatience; s.engine.Flooded() && s.rt.Mono() < end && s.ctx.Err() == nil; {
 		sched.Sleep(s.ctx, s.rt, time.Millisecond)
@@ -127,7 +131,7 @@ func (s *Store) sendSnapshot(t transfer) (index uint64, err error) {
 		} else {
 			s.loop.commit()
 			offer = &pb.SnapshotChunk{Stream: s.rt.Uint64(), Range: desc, Index: r.Index(), Bytes: r.Bytes(), Large: s.isLarge(int64(r.Bytes()))}
-			s.snapshots.chasers = append(s.snapshots.chasers, &chaser{transfer: t, copying: true, match: offer.Index})
+			s.chasers = append(s.chasers, &chaser{transfer: t, copying: true, match: offer.Index})
 			out, err = s.engine.NewOutgoing(desc.Id, replica.Space(desc.Id), desc.Span)
 		}
 	})
@@ -141,7 +145,7 @@ func (s *Store) sendSnapshot(t transfer) (index uint64, err error) {
 	return offer.Index, s.sendChunks(t, offer, out)
 }
 
-func (s *Store) sendChunks(t transfer, offer *pb.SnapshotChunk, out *mvcc.Outgoing) error {
+func (s *snapshotSender) sendChunks(t transfer, offer *pb.SnapshotChunk, out *mvcc.Outgoing) error {
 	work := s.budget.Begin(budget.Snapshot)
 	// The offer carries no data, so that a refusal costs nothing.
 	for chunk := offer; ; {
@@ -165,12 +169,11 @@ func (s *Store) sendChunks(t transfer, offer *pb.SnapshotChunk, out *mvcc.Outgoi
 	}
 }
 
-func (s *Store) sendChunk(t transfer, chunk *pb.SnapshotChunk) (*pb.Response, error) {
+func (s *snapshotSender) sendChunk(t transfer, chunk *pb.SnapshotChunk) (*pb.Response, error) {
 	var wait time.Duration
 	if err := s.loop.onLoop(func() {
-		n := &s.snapshots
-		wait = max(0, n.paidUntil-s.now())
-		n.paidUntil = s.now() + wait + time.Duration(len(chunk.Data)+chunk.Backfill.SizeVT())*time.Second/snapshotRate
+		wait = max(0, s.paidUntil-s.loop.now())
+		s.paidUntil = s.loop.now() + wait + time.Duration(len(chunk.Data)+chunk.Backfill.SizeVT())*time.Second/snapshotRate
 		t.replica.Prolong()
 	}); err != nil {
 		return nil, err
@@ -183,7 +186,7 @@ func (s *Store) sendChunk(t transfer, chunk *pb.SnapshotChunk) (*pb.Response, er
 	return s.deliverChunk(ctx, consensus.NodeOf(t.to), chunk)
 }
 
-func (s *Store) deliverChunk(ctx context.Context, node uint32, chunk *pb.SnapshotChunk) (*pb.Response, error) {
+func (s *snapshotSender) deliverChunk(ctx context.Context, node uint32, chunk *pb.SnapshotChunk) (*pb.Response, error) {
 	req := &pb.Request{Op: &pb.Request_SnapshotChunk{SnapshotChunk: chunk}}
 	if chunk.Last || len(chunk.Backfill.GetEntries()) > 0 {
 		req.TimeoutMs = uint32(chunkLimit.Milliseconds())

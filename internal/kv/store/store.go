@@ -98,8 +98,6 @@ type Store struct {
 	boot uint64
 
 	indexed indexedPins // belongs to the caller of SetPolicy
-	// mended says that mendSpanDeletes has finished.
-	mended atomic.Bool
 	// statusSnapshot is renewed with every heartbeat, for callers that cannot wait for the loop.
 	statusSnapshot atomic.Pointer[statusSnapshot]
 
@@ -111,23 +109,36 @@ type Store struct {
 	cleanStop  *pb.CleanStop
 	running    runState
 	disk       disk
-	snapshots  snapshots
+	space      diskSpace
+	sender     snapshotSender
+	receiver   snapshotReceiver
+	mender     mender
 	absences   absences
 }
 
-// Open loads a node's replicas and starts its loop.
-func Open(cfg Config) (*Store, error) {
+// newStore connects the parts of a store whose files are not yet open.
+func newStore(cfg Config) *Store {
 	s := &Store{resources: newResources(cfg)}
 	s.loop = newLoop(s.resources, s, cfg.Loop)
 	s.intake.large = sched.NewMutex(s.rt)
 	s.statusSnapshot.Store(&statusSnapshot{})
-	s.snapshots.sending = map[transfer]int64{}
+	s.space = diskSpace{resources: s.resources, shared: &s.shared}
+	s.absences = absences{resources: s.resources, replicas: &s.loop.replicas, space: &s.space}
+	s.sender = snapshotSender{resources: s.resources, loop: s.loop, space: &s.space, sending: map[transfer]int64{}}
+	s.receiver = snapshotReceiver{resources: s.resources, loop: s.loop, space: &s.space}
+	s.mender = mender{resources: s.resources, loop: s.loop}
+	return s
+}
 
+// Open loads a node's replicas and starts its loop.
+func Open(cfg Config) (*Store, error) {
+	s := newStore(cfg)
 	if err := s.openFiles(); err != nil {
 		return nil, err
 	}
 	lastRun := s.openRunRecord()
 	s.leases = s.newLeases()
+	s.absences.leases, s.sender.backlog = s.leases, s.absences.backlog
 	s.shared = replica.Shared{
 		Limits:   replica.Limits{PageLimits: s.sizes.page, ChunkBytes: s.sizes.indexChunk, ListedBytes: s.sizes.listed, DeletionBytes: s.sizes.deletion, FoundBytes: s.sizes.found},
 		Registry: registry{s}, Order: cfg.Order, Answers: cfg.Answers, Coordinator: cfg.Coordinator, Clock: cfg.Clock, Log: s.log,
@@ -140,17 +151,17 @@ func Open(cfg Config) (*Store, error) {
 	s.gets = s.newLane(s.sizes.getters, &lane{limit: 8192})
 	s.scans = s.newLane(s.sizes.pagers, &lane{limit: 256, slow: true})
 	s.plans = s.newLane(s.sizes.scanners, &lane{limit: 256, slow: true})
-	if measured, ok := s.measureRoom(); ok {
+	if measured, ok := s.space.measureRoom(); ok {
 		s.setRoom(measured)
 	}
 	s.tasks.Go(s.run)
 	s.tasks.Go(s.watchDisk)
-	s.tasks.Go(s.watchLinks)
+	s.tasks.Go(s.newLinkWatch().watchLinks)
 	s.tasks.Go(s.watchRoom)
 	s.tasks.Go(s.syncLog)
 	s.tasks.Go(s.loop.runCommitter)
 	s.tasks.Go(s.maintain)
-	s.tasks.Go(s.mendSpanDeletes)
+	s.tasks.Go(s.mender.mendSpanDeletes)
 	return s, nil
 }
 
@@ -170,7 +181,6 @@ func (s *Store) load() error {
 	if err != nil {
 		return err
 	}
-	s.loop.replicas = newIndex()
 	for _, id := range slices.Sorted(maps.Keys(records)) {
 		by, err := replica.Tombstone(records[id])
 		if by != nil {
@@ -198,7 +208,7 @@ func (s *Store) Close() error {
 	s.gets.drain()
 	s.scans.drain()
 	s.plans.drain()
-	s.abortSnapshots()
+	s.receiver.abortSnapshots()
 	if sound {
 		s.prepareStop()
 	}
