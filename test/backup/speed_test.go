@@ -69,6 +69,10 @@ func benchmark(b *testing.B, root string) {
 	ctx, url, schema := b.Context(), newURL(root), ledger.Schema{Prefix: "ledger/", Invoices: *invoices}
 	old, c := start(b, root, devcluster.Options{Nodes: benchNodes, SplitKeys: schema.Splits(24), Wrap: onTwoCores})
 	service := ledger.New(ledger.Options{Schema: schema, InvoiceSize: 500, Client: func() *client.Client { return c }, Check: checker(b)})
+	report := func(value float64, unit string) {
+		b.Logf("after %v: %.1f %s", b.Elapsed().Round(time.Second), value, unit)
+		b.ReportMetric(value, unit)
+	}
 	var next atomic.Int64
 	var loading errgroup.Group
 	for range 16 {
@@ -96,32 +100,32 @@ func benchmark(b *testing.B, root string) {
 	bytes, before := usage(b, c)
 	megabytes, took := bytes/benchNodes/1e6, backUp(true)
 	_, after := usage(b, c)
-	b.ReportMetric(megabytes, "data-MB")
-	b.ReportMetric(float64(job.LastBytes)/1e6, "backup-MB")
-	b.ReportMetric(megabytes/benchNodes/took, "backup-MB/s")
-	b.ReportMetric(megabytes/(after-before), "backup-MB/cpu-s")
-	b.ReportMetric(1e3*backUp(false), "empty-increment-ms")
+	report(megabytes, "data-MB")
+	report(float64(job.LastBytes)/1e6, "backup-MB")
+	report(megabytes/benchNodes/took, "backup-MB/s")
+	report(megabytes/(after-before), "backup-MB/cpu-s")
+	report(1e3*backUp(false), "empty-increment-ms")
 
-	calm := p99During(b, service, func() { time.Sleep(10 * time.Second) })
-	b.ReportMetric(1e3*backUp(false), "increment-ms")
-	b.ReportMetric(float64(job.LastBytes)/1e6, "increment-MB")
+	calm := p99During(b, service, func() { time.Sleep(5 * time.Second) })
+	report(1e3*backUp(false), "increment-ms")
+	report(float64(job.LastBytes)/1e6, "increment-MB")
 	busy := p99During(b, service, func() { took = backUp(true) })
-	b.ReportMetric(megabytes/benchNodes/took, "busy-backup-MB/s")
-	b.ReportMetric(1e3*calm.Seconds(), "calm-p99-ms")
-	b.ReportMetric(1e3*busy.Seconds(), "busy-p99-ms")
+	report(megabytes/benchNodes/took, "busy-backup-MB/s")
+	report(1e3*calm.Seconds(), "calm-p99-ms")
+	report(1e3*busy.Seconds(), "busy-p99-ms")
 	want := must(service.Books(ctx, job.Chain.To))(b)
 	destroy(b, old)
 
 	_, c = start(b, root, devcluster.Options{Nodes: benchNodes, Unformed: true, Wrap: onTwoCores})
 	began := time.Now()
 	must(c.VerifyBackups(ctx, url, client.VerifyOptions{Latest: true}))(b)
-	b.ReportMetric(megabytes/benchNodes/time.Since(began).Seconds(), "verify-MB/s")
+	report(megabytes/benchNodes/time.Since(began).Seconds(), "verify-MB/s")
 	began = time.Now()
 	restored := must(c.Restore(ctx, url, client.RestoreOptions{}))(b)
 	took = time.Since(began).Seconds()
 	bytes, after = usage(b, c)
-	b.ReportMetric(bytes/benchNodes/1e6/took, "restore-MB/s")
-	b.ReportMetric(bytes/1e6/after, "restore-MB/cpu-s")
+	report(bytes/benchNodes/1e6/took, "restore-MB/s")
+	report(bytes/1e6/after, "restore-MB/cpu-s")
 	if got := must(service.Books(ctx, restored.At))(b); got.Rows != want.Rows || got.Checksum != want.Checksum {
 		b.Errorf("restored %d rows with checksum %x, want %d with %x", got.Rows, got.Checksum, want.Rows, want.Checksum)
 	}
