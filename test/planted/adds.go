@@ -16,7 +16,7 @@ func init() {
 			{"kv/replica.free", "return p.command.Resolve != nil &&", "return false &&"},
 		}},
 		{name: "an add is refused before the writes that it saw commit", edits: []edit{
-			{"kv/replica.conclude", "ok && !r.changedInFlight(q) {", "ok {"},
+			{"kv/replica.conclude", "ok && !r.lead.changedInFlight(q) {", "ok {"},
 		}},
 		{name: "an add passes a lock in flight", edits: []edit{
 			{"kv/replica.obstacle", "p.takes != nil && p.takes.blocks(q) || ", ""},
@@ -39,7 +39,7 @@ func init() {
 			{"kv/replica.log", "\tp.outdate(&next)\n", ""},
 		}},
 		{name: "a lookup misses a write already in flight", script: true, edits: []edit{
-			{"kv/replica.evaluate", "= exclusive, r.changedInFlight(q)", "= exclusive, false"},
+			{"kv/replica.evaluate", "= exclusive, r.lead.changedInFlight(q)", "= exclusive, false"},
 		}},
 		{name: "a lookup is used after it is no longer watched", script: true, edits: []edit{
 			{"kv/replica.retireLookups", "l.stale, l.verdict = true, verdict{}", ""},

@@ -141,7 +141,7 @@ var faults = []fault{
 		{"kv/replica.newest", "v, _, err := r.lead.pending(key)", "v, _, err := new(pipeline).pending(key)"},
 	}},
 	{name: "a retry passes its first try in flight", scenario: "TestRetryMeetsItsFirstTryInFlight", edits: []edit{
-		{"kv/replica.earlier", "if r.replicating(t) {", "if false {"},
+		{"kv/replica.earlier", "if r.lead.replicating(t) {", "if false {"},
 	}},
 	{name: "showing a claimant a write above the lease's bound", scenario: "TestTimestampShownToAClaimantIsNeverReused", edits: []edit{
 		{"kv/replica.foresee", "next.Pending && next.At > bound", "$0 && false"},

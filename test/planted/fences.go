@@ -16,7 +16,7 @@ func init() {
 			{replica, "r.locks.below(q, math.MaxInt64) == nil", "math.MaxInt64 > 0"},
 		}},
 		{name: "fences: a write in flight disturbs no range", script: true, edits: []edit{
-			{replica, " && !r.changedInFlight(q)", ""},
+			{replica, " && !r.lead.changedInFlight(q)", ""},
 		}},
 		{name: "fences: a write that is not chosen disturbs no range", script: true, edits: []edit{
 			{replica, "r.applied.LastWrite <= p.Spare.Began && ", ""},

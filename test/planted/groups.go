@@ -30,7 +30,7 @@ func init() {
 			{"kv/replica.commitGroup", "r.checkUndecided(c, r.env.Clock.Now()); err != nil", "$0 && false"},
 		}},
 		{name: "a group's decision goes in an entry of its own", unit: "TestAGroupIsNeverCutBetweenEntries", takesPeers: true, edits: []edit{
-			{"kv/replica.seal", " && !gathered[i-1].bound", " && i > 0"},
+			{"kv/replica.nextEntry", " && !gathered[i-1].bound", " && i > 0"},
 		}},
 		{name: "a split drops the members of a group's lock", edits: []edit{
 			{"kv/replica.addPart", "range l.Members {", "range l.Members[:min(1, len(l.Members))] {"},

@@ -7,7 +7,7 @@ func init() {
 			{"kv/replica.ServeOrdered", "confirmation.round <= heard", "confirmation.round <= heard+1"},
 		}},
 		{name: "rounds: stamping before the echo, among three", scenario: "TestPausedLeaderOfThreeStampsAboveWhatItMissed", edits: []edit{
-			{"kv/replica.awaitClocks", "r.holdForEcho(q)", "false"},
+			{"kv/replica.awaitClocks", "r.deferUntilEcho(q)", "false"},
 		}},
 		{name: "rounds: taking an echo for a round", scenario: "TestSlowPairStampsAboveWhatItMissed", edits: []edit{
 			{"kv/replica.awaitClocks", "order.Small()", "true"}, {"kv/replica.awaitClocks", "order.EchoSuffices()", "true"},

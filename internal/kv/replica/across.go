@@ -53,14 +53,14 @@ func (r *Replica) passOn(q *Request, t *pb.Txn, safe int64) (answered bool) {
 		case earlier != nil:
 			coordinator.Run(t, home, earlier, q.Deadline, answer)
 		default:
-			coordinator.Run(t, home, nil, q.Deadline, func(response *pb.Response) { answer(settled(t, response)) })
+			coordinator.Run(t, home, nil, q.Deadline, func(response *pb.Response) { answer(finalRefusal(t, response)) })
 		}
 	}
 	return r.conclude(q, safe, func(int64) *pb.Response { return &pb.Response{} })
 }
 
-// settled marks a refusal of a retry as true of the whole request. The anchor must have found no earlier try, and have concluded.
-func settled(t *pb.Txn, response *pb.Response) *pb.Response {
+// finalRefusal marks a refusal of a retry as true of the whole request. The anchor must have found no earlier try, and have concluded.
+func finalRefusal(t *pb.Txn, response *pb.Response) *pb.Response {
 	if code := response.Error.GetCode(); t.Attempt > 0 && (code == pb.Code_FROZEN || code == pb.Code_INVALID || code == pb.Code_LIMIT || code == pb.Code_DISK_FULL) {
 		return pb.Failure(&pb.Error{Code: code, Message: response.Error.Message, Settled: true})
 	}

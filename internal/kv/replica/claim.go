@@ -30,7 +30,7 @@ func (r *Replica) claim(q *Request, c *pb.Claim, safe int64) (answered bool) {
 	if q.dismissed || slices.ContainsFunc(r.lead.withdrawn, func(w withdrawal) bool { return w.owner == c.Owner && q.Clock <= w.sent }) {
 		return q.fail(pb.Errorf(pb.Code_CONFLICT, "range %d is waiting for another client's turn at the key", r.desc.Id))
 	}
-	if c.Holding && r.now()-q.arrived >= grace && r.behindOlderTurn(q, c) {
+	if c.Holding && r.now()-q.arrived >= grace && r.behindOlderClaim(q, c) {
 		// That one may be waiting for this one's other key.
 		return r.readCurrent(q, safe)
 	}
@@ -47,14 +47,14 @@ func (r *Replica) claim(q *Request, c *pb.Claim, safe int64) (answered bool) {
 	return q.reply(&pb.Response{Result: &pb.Response_Get{Get: &pb.GetResult{Versions: []*pb.Version{next}, At: safe}}})
 }
 
-// behindOlderTurn reports whether a claim waits for an older turn, or for an older request that waits for any.
-func (r *Replica) behindOlderTurn(q *Request, c *pb.Claim) bool {
+// behindOlderClaim reports whether a claim waits for an older turn, or for an older request that waits for any.
+func (r *Replica) behindOlderClaim(q *Request, c *pb.Claim) bool {
 	w := r.queue.ahead(q, access{claims: true})
 	return w != nil && w.behindClaim || r.lead.holds.hasRival(q.keys(), c.Owner, c.Age, r.now())
 }
 
-// reserveTurn shortens a claim's wait, since a turn is lost on a caller that is about to give up, and the oldest go first.
-func (q *Request) reserveTurn(c *pb.Claim) {
+// shortenClaimWait shortens a claim's wait, since a turn is lost on a caller that is about to give up, and the oldest go first.
+func (q *Request) shortenClaimWait(c *pb.Claim) {
 	waited := time.Duration(min(max(q.since-c.Age, 0), 4*claimLife.Microseconds())) * time.Microsecond
 	q.Deadline -= min(claimLife, (waited+q.Deadline-q.arrived)/4)
 }
@@ -140,13 +140,13 @@ func (r *Replica) countClaims(q *Request) {
 	}
 }
 
-// hasTurn reports whether a request's caller holds a claim, here or elsewhere.
-func (q *Request) hasTurn() bool {
+// hasClaim reports whether a request's caller holds a claim, here or elsewhere.
+func (q *Request) hasClaim() bool {
 	return q.txn().GetClaim() != 0 || q.GetGet().GetClaim().GetHolding()
 }
 
-// awaitsTurn reports whether another's turn stands in a request's way: any for owner's claim, and an older one for a write.
-func (r *Replica) awaitsTurn(q *Request, owner uint64) bool {
+// awaitsClaim reports whether another's turn stands in a request's way: any for owner's claim, and an older one for a write.
+func (r *Replica) awaitsClaim(q *Request, owner uint64) bool {
 	switch {
 	case r.lead.holds.len() == 0:
 		return false
@@ -156,8 +156,8 @@ func (r *Replica) awaitsTurn(q *Request, owner uint64) bool {
 	return r.lead.holds.hasRival(q.written(), 0, q.age, r.now())
 }
 
-// takeTurn uses up a transaction's claims, and reports whether it may go on or must yield to another's.
-func (r *Replica) takeTurn(q *Request, t *pb.Txn) bool {
+// useClaims uses up a transaction's claims, and reports whether it may go on or must yield to another's.
+func (r *Replica) useClaims(q *Request, t *pb.Txn) bool {
 	ok := !t.GetYields() || !r.lead.holds.hasRival(q.keys(), t.Claim, math.MaxInt64, r.now())
 	r.unclaim(t.GetClaim())
 	return ok

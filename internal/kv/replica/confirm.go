@@ -101,8 +101,8 @@ func (q *Request) awaitEcho() {
 	}
 }
 
-// holdForEcho reports whether a request that has yet to be served must wait for an echo. It is then submitted again, or refused.
-func (r *Replica) holdForEcho(q *Request) bool {
+// deferUntilEcho reports whether a request that has yet to be served must wait for an echo. It is then submitted again, or refused.
+func (r *Replica) deferUntilEcho(q *Request) bool {
 	c := &q.confirmation
 	q.Timeline.Enter(Confirmation, r.now())
 	c.by, c.lead, c.unserved = r, r.lead, true

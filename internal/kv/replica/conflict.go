@@ -69,7 +69,7 @@ func (r *Replica) admit(q *Request, a access) (ok, answered bool) {
 		return false, answered
 	}
 	// One that holds something is tried at every pass, since the waiter ahead may come to wait for just that.
-	if q.queued = true; !a.holding && !q.hasTurn() {
+	if q.queued = true; !a.holding && !q.hasClaim() {
 		q.behind = o.waiter
 	}
 	return false, q.wait(o.why)
@@ -82,7 +82,7 @@ func (r *Replica) obstacle(q *Request, a access) (o obstacle) {
 	if w := r.queue.ahead(q, a); w != nil {
 		return obstacle{why: "older requests for the same keys", older: true, claim: w.behindClaim, hopeless: w.GetGet().GetClaim() != nil, waiter: w}
 	}
-	if a.claims && r.awaitsTurn(q, a.owner) {
+	if a.claims && r.awaitsClaim(q, a.owner) {
 		return obstacle{why: "another client's turn at the key", older: true, claim: true, hopeless: true}
 	}
 	for _, l := range r.locks.all {

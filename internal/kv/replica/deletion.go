@@ -231,7 +231,7 @@ func (r *Replica) claimRoomToDelete(id *pb.LockID, then, otherwise effect) error
 	if bytes == 0 {
 		return nil
 	}
-	lead.doomed = slices.DeleteFunc(lead.doomed, func(d doomed) bool { return r.locks.find(d.lock) == nil && !r.locking(d.lock) })
+	lead.doomed = slices.DeleteFunc(lead.doomed, func(d doomed) bool { return r.locks.find(d.lock) == nil && !r.lead.locking(d.lock) })
 	all := bytes
 	for _, d := range lead.doomed {
 		all += d.bytes

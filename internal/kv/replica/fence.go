@@ -10,7 +10,7 @@ import (
 // fence locks this range's part of a rewind, unless the range may be spared and the rewind would change nothing in it.
 func (r *Replica) fence(q *Request, p *pb.Prepare) (answered bool) {
 	asked := p.Lock
-	if r.locking(asked.Id) {
+	if r.lead.locking(asked.Id) {
 		return q.wait("a write in flight")
 	}
 	if l := r.locks.find(asked.Id); l != nil {
@@ -81,7 +81,7 @@ func (r *Replica) holdWriters(q *Request, p *pb.Prepare) (answered bool) {
 // nothing has been written since before it was asked for, under this leader or another.
 func (r *Replica) undisturbed(q *Request, p *pb.Prepare) bool {
 	return r.lead.holds.held(p.Lock.Id, p.Spare.At, r.now()) ||
-		r.applied.LastWrite <= p.Spare.Began && !r.concerns(p) && r.locks.below(q, math.MaxInt64) == nil && !r.changedInFlight(q)
+		r.applied.LastWrite <= p.Spare.Began && !r.concerns(p) && r.locks.below(q, math.MaxInt64) == nil && !r.lead.changedInFlight(q)
 }
 
 // letWritersGo promises that every later write is stamped above the rewind, and was sent after it.

@@ -103,7 +103,7 @@ func (r *Replica) screen(m *Request, holding bool) *pb.LeftOut {
 // prepareGroup locks the keys of the members that nothing stands in the way of.
 func (r *Replica) prepareGroup(q *Request, p *pb.Prepare) (answered bool) {
 	asked, g := p.Lock, p.Group
-	if r.locking(asked.Id) || r.locks.find(asked.Id) != nil {
+	if r.lead.locking(asked.Id) || r.locks.find(asked.Id) != nil {
 		return q.fail(pb.Errorf(pb.Code_CONFLICT, "range %d has already answered the group", r.desc.Id))
 	}
 	if err := r.checkWanted(asked.Id); err != nil {

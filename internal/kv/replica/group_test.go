@@ -39,7 +39,7 @@ func TestAGroupIsNeverCutBetweenEntries(t *testing.T) {
 	for _, bound := range []bool{false, true, true, false, false} {
 		p.inflight = append(p.inflight, proposal{command: &pb.Command{}, bytes: entryBytes / 2, bound: bound})
 	}
-	if p.seal(); p.proposed != 4 {
+	if p.nextEntry(); p.proposed != 4 {
 		t.Errorf("the entry has %d commands", p.proposed)
 	}
 }

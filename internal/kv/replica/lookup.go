@@ -107,14 +107,14 @@ func (r *Replica) evaluate(q *Request, t *pb.Txn) (v verdict, ok, answered bool)
 		return v, false, q.fail(r.explain(t, l.err))
 	case l != nil && !l.stale:
 		return l.verdict, true, false
-	case exclusive && r.changedInFlight(q):
+	case exclusive && r.lead.changedInFlight(q):
 		q.queued, q.exclusive = true, true
 		return v, false, q.wait("a write in flight")
 	default:
 		if q.lookup = r.evaluateStored(q, t, few); q.lookup == nil {
 			return v, false, true
 		}
-		q.lookup.exclusive, q.lookup.stale = exclusive, r.changedInFlight(q)
+		q.lookup.exclusive, q.lookup.stale = exclusive, r.lead.changedInFlight(q)
 		r.lead.lookups = append(r.lead.lookups, q.lookup)
 		return v, false, q.await(q.lookup)
 	}

@@ -193,13 +193,13 @@ func (r *Replica) changeMember(kind raftpb.ConfChangeType, member *pb.Member) {
 func (r *Replica) logMembers(members []*pb.Member, swap *pb.Swap) []byte {
 	p := &r.lead.pipeline
 	for p.proposed < len(p.inflight) {
-		r.mustPropose(r.group.Propose(p.seal()))
+		r.mustPropose(r.group.Propose(p.nextEntry()))
 	}
 	desc := &pb.Range{Id: r.desc.Id, Span: r.desc.Span, Generation: r.desc.Generation + 1, Members: r.group.WithLives(members), Swap: swap}
 	r.lead.changing = true
 	r.log(&pb.Command{Stamp: r.env.Clock.Stamp(), Range: desc}, nil, nil)
 	r.Prolong()
-	return p.seal()
+	return p.nextEntry()
 }
 
 // advanceHandover lets what is in flight land first, so that no write is left in doubt.

@@ -2,7 +2,6 @@ package replica
 
 import (
 	"maps"
-	"slices"
 	"time"
 
 	"github.com/ebbkv/ebb/internal/base/pb"
@@ -71,14 +70,6 @@ func (r *Replica) noteLogged(t *pb.Txn) {
 	}
 }
 
-// replicating reports whether an earlier attempt is in flight, where a retry would not find it.
-// A retry waits for no other write: after a failover there are hundreds for a hot key.
-func (r *Replica) replicating(t *pb.Txn) bool {
-	return slices.ContainsFunc(r.lead.inflight, func(p proposal) bool {
-		return p.command.Client == t.Client && p.command.Sequence == t.Sequence || p.takes != nil && p.takes.holdsTry(t)
-	})
-}
-
 func (r *Replica) forgetRetries() {
 	horizon := r.env.Clock.Now() - memory
 	maps.DeleteFunc(r.lead.retries, func(_ requestID, seen retry) bool { return seen.sent < horizon })
@@ -94,7 +85,7 @@ func (r *Replica) earlier(q *Request, t *pb.Txn) (result *pb.TxnResult, ok, answ
 	if t.Attempt == 0 || len(t.Then)+len(t.Otherwise) == 0 {
 		return nil, true, false
 	}
-	if r.replicating(t) {
+	if r.lead.replicating(t) {
 		return nil, false, q.wait("a write in flight")
 	}
 	if l := r.locks.first(func(l *lock) bool { return l.holdsTry(t) }); l != nil {

@@ -61,7 +61,7 @@ func (r *Replica) awaitClocks(q *Request) bool {
 		return false // it will be sent elsewhere, or come here again
 	}
 	if !o.echoed && (order == nil || order.Small()) {
-		if o.echoed = true; r.holdForEcho(q) {
+		if o.echoed = true; r.deferUntilEcho(q) {
 			return true
 		}
 	}

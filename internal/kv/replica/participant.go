@@ -2,7 +2,6 @@ package replica
 
 import (
 	"cmp"
-	"slices"
 
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
@@ -18,7 +17,7 @@ func (r *Replica) prepare(q *Request, p *pb.Prepare, safe int64) (answered bool)
 	if asked.Fence != nil {
 		return r.fence(q, p)
 	}
-	if r.locking(asked.Id) {
+	if r.lead.locking(asked.Id) {
 		return q.wait("a write in flight")
 	}
 	if l := r.locks.find(asked.Id); l != nil && l.unlisted {
@@ -36,7 +35,7 @@ func (r *Replica) prepare(q *Request, p *pb.Prepare, safe int64) (answered bool)
 	if !ok {
 		return answered
 	}
-	succeeded := r.takeTurn(q, asked.Txn) && v.holds
+	succeeded := r.useClaims(q, asked.Txn) && v.holds
 	if !succeeded && p.FailFast {
 		return r.conclude(q, safe, func(at int64) *pb.Response { return prepared(&pb.Lock{Stamp: at, Failed: true}) })
 	}
@@ -85,23 +84,9 @@ func preparedAs(l *pb.Lock, then, otherwise effect) *pb.Response {
 	}}}
 }
 
-// locking reports whether a lock is in flight.
-func (r *Replica) locking(id *pb.LockID) bool {
-	return r.lead.preparing > 0 && slices.ContainsFunc(r.lead.inflight, func(p proposal) bool {
-		return p.command.Lock != nil && idOf(p.command.Lock.Id) == idOf(id)
-	})
-}
-
-// deciding reports whether a decision is in flight.
-func (r *Replica) deciding(id *pb.LockID) bool {
-	return slices.ContainsFunc(r.lead.inflight, func(p proposal) bool {
-		return p.command.Decision != nil && idOf(p.command.Decision.Id) == idOf(id)
-	})
-}
-
 func (r *Replica) resolve(q *Request, res *pb.Resolve) (answered bool) {
 	r.dropHoldOf(res.Id)
-	if r.locks.find(res.Id) == nil && !r.locking(res.Id) && !r.abandons(res) {
+	if r.locks.find(res.Id) == nil && !r.lead.locking(res.Id) && !r.abandons(res) {
 		r.turnAway(res.Id)
 		return q.reply(&pb.Response{})
 	}
@@ -122,7 +107,7 @@ func (r *Replica) decide(q *Request, d *pb.Decide) (answered bool) {
 	if known := r.decisions.find(d.Id); known != nil {
 		return q.reply(&pb.Response{Result: &pb.Response_Outcome{Outcome: known.Outcome}})
 	}
-	if r.deciding(d.Id) {
+	if r.lead.deciding(d.Id) {
 		return q.wait("a write in flight")
 	}
 	aborted := &pb.Decision{Id: d.Id, Anchor: d.Anchor, Outcome: &pb.Outcome{}, KeepUntil: d.Deadline}

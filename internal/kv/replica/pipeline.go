@@ -80,10 +80,32 @@ func (p *proposal) written() []*pb.Span {
 	return p.request.written()
 }
 
+// locking reports whether a lock is in flight.
+func (p *pipeline) locking(id *pb.LockID) bool {
+	return p.preparing > 0 && slices.ContainsFunc(p.inflight, func(next proposal) bool {
+		return next.command.Lock != nil && idOf(next.command.Lock.Id) == idOf(id)
+	})
+}
+
+// deciding reports whether a decision is in flight.
+func (p *pipeline) deciding(id *pb.LockID) bool {
+	return slices.ContainsFunc(p.inflight, func(next proposal) bool {
+		return next.command.Decision != nil && idOf(next.command.Decision.Id) == idOf(id)
+	})
+}
+
+// replicating reports whether an earlier attempt is in flight, where a retry would not find it.
+// A retry waits for no other write: after a failover there are hundreds for a hot key.
+func (p *pipeline) replicating(t *pb.Txn) bool {
+	return slices.ContainsFunc(p.inflight, func(next proposal) bool {
+		return next.command.Client == t.Client && next.command.Sequence == t.Sequence || next.takes != nil && next.takes.holdsTry(t)
+	})
+}
+
 // changedInFlight reports whether any command in flight changes a request's keys.
-func (r *Replica) changedInFlight(q *Request) bool {
-	for i := range r.lead.inflight {
-		if r.lead.inflight[i].changes(q) {
+func (p *pipeline) changedInFlight(q *Request) bool {
+	for i := range p.inflight {
+		if p.inflight[i].changes(q) {
 			return true
 		}
 	}
@@ -168,7 +190,7 @@ func (r *Replica) log(c *pb.Command, q *Request, response *pb.Response) {
 // as of which the answer holds. If the answer may rest on writes in flight, it follows them through the log.
 func (r *Replica) conclude(q *Request, safe int64, respond func(at int64) *pb.Response) (answered bool) {
 	r.env.Reads++
-	if at, ok := r.readTime(q, safe); ok && !r.changedInFlight(q) {
+	if at, ok := r.readTime(q, safe); ok && !r.lead.changedInFlight(q) {
 		return q.reply(respond(at))
 	}
 	at := r.env.Clock.Stamp()
@@ -184,7 +206,7 @@ func (r *Replica) isUrgent(c *pb.Command, q *Request) bool {
 		l := r.locks.find(c.Resolve.Id)
 		return r.queue.len() > 0 || l != nil && l.Fence != nil
 	}
-	return q.hasTurn() || q.group().GetUrgent() || q.isFence() || c.Stage != nil || q.Meta
+	return q.hasClaim() || q.group().GetUrgent() || q.isFence() || c.Stage != nil || q.Meta
 }
 
 // propose passes gathered commands to Raft if it is their turn, and reports whether it did.
@@ -198,14 +220,14 @@ func (r *Replica) propose() (did bool) {
 			r.env.Host.Gathering(r)
 			break
 		}
-		r.mustPropose(r.group.Propose(p.seal()))
+		r.mustPropose(r.group.Propose(p.nextEntry()))
 		did = true
 	}
 	return did
 }
 
-// seal encodes the next entry, of about entryBytes.
-func (p *pipeline) seal() []byte {
+// nextEntry encodes the next entry, of about entryBytes.
+func (p *pipeline) nextEntry() []byte {
 	gathered := p.inflight[p.proposed:]
 	entry, size := pb.Commands{Commands: make([]*pb.Command, 0, len(gathered))}, 0
 	for i, next := range gathered {

@@ -148,7 +148,7 @@ func (r *Replica) Submit(q *Request) {
 	}
 	claims := q.GetGet().GetClaim() != nil && !q.GetGet().Claim.Holding
 	if claims {
-		q.reserveTurn(q.GetGet().Claim)
+		q.shortenClaimWait(q.GetGet().Claim)
 	} else if t := q.txn(); t.GetClaim() != 0 && r.lead != nil {
 		r.withdraw(t)
 	}
@@ -169,7 +169,7 @@ func (r *Replica) Submit(q *Request) {
 
 // mayWaitLong reports whether a request waits for a stuck lock, or for a turn when it has none itself.
 func (r *Replica) mayWaitLong(q *Request) bool {
-	return q.behindClaim && !q.hasTurn() || r.locks.contains(func(l *lock) bool { return r.ageOf(l) > stuckAfter && l.blocks(q) })
+	return q.behindClaim && !q.hasClaim() || r.locks.contains(func(l *lock) bool { return r.ageOf(l) > stuckAfter && l.blocks(q) })
 }
 
 // ageOf places a request in the queue. Retries keep their age, so nobody starves.

@@ -50,7 +50,7 @@ func (r *Replica) commit(q *Request, c *pb.Commit, safe int64) (answered bool) {
 	} else if !v.listed() {
 		return q.fail(pb.ErrNeedsLock)
 	}
-	turn := r.takeTurn(q, t)
+	turn := r.useClaims(q, t)
 	succeeded := v.holds && turn && c.PreparedSucceeded
 	wrote := succeeded && c.ThenWrites || !succeeded && c.OtherwiseWrites
 	here, elsewhere := v.taken(succeeded), c.PreparedOtherwise
@@ -61,7 +61,7 @@ func (r *Replica) commit(q *Request, c *pb.Commit, safe int64) (answered bool) {
 		// The other ranges may have changed since they were read, unless their locks still stand.
 		failure := pb.Failure(cmp.Or[error](r.checkUndecided(c, r.env.Clock.Now()), err))
 		if c.Id == nil {
-			failure = settled(t, failure)
+			failure = finalRefusal(t, failure)
 		}
 		return r.conclude(q, safe, func(int64) *pb.Response { return failure })
 	}
@@ -71,7 +71,7 @@ func (r *Replica) commit(q *Request, c *pb.Commit, safe int64) (answered bool) {
 		})
 	}
 	if err := r.checkWrite(t, keys.Branch(t, succeeded)); pb.Is(err, pb.Code_DISK_FULL) && c.Id == nil && t.Attempt > 0 {
-		return r.conclude(q, safe, func(int64) *pb.Response { return settled(t, pb.Failure(err)) })
+		return r.conclude(q, safe, func(int64) *pb.Response { return finalRefusal(t, pb.Failure(err)) })
 	} else if err != nil {
 		return q.fail(err)
 	}
@@ -80,7 +80,7 @@ func (r *Replica) commit(q *Request, c *pb.Commit, safe int64) (answered bool) {
 
 // checkUndecided refuses an attempt that may have been aborted by the time at.
 func (r *Replica) checkUndecided(c *pb.Commit, at int64) error {
-	if c.Id != nil && (at > c.Deadline || r.decisions.find(c.Id) != nil || r.deciding(c.Id)) {
+	if c.Id != nil && (at > c.Deadline || r.decisions.find(c.Id) != nil || r.lead.deciding(c.Id)) {
 		return pb.Errorf(pb.Code_CONFLICT, "the transaction was aborted while it waited")
 	}
 	return nil

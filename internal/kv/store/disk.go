@@ -22,7 +22,7 @@ const (
 	buriedLogWait = 10 * time.Second
 )
 
-// disk tracks what is durable.
+// disk is the state of the clock's ceiling, of shortening the log, and of the watch for calls that hang.
 type disk struct {
 	ceiling int64 // the highest logged, durable or not
 	// durableCeiling is what Ceiling returns.

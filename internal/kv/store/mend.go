@@ -32,7 +32,7 @@ type mender struct {
 // have their keys. It does so after each start, until the records have been collected.
 func (m *mender) mendSpanDeletes() {
 	batches := m.keepMislaid(m.findMislaid())
-	for len(batches) > 0 && !m.doubt(slices.Concat(batches...)) {
+	for len(batches) > 0 && !m.checkAgainstRewinds(slices.Concat(batches...)) {
 		if !sched.Sleep(m.ctx, m.rt, mendEvery) {
 			return
 		}
@@ -71,8 +71,8 @@ func (m *mender) findMislaid() (batches [][]*pb.SpanDelete) {
 	return batches
 }
 
-// doubt reports whether the records have been checked against those of the rewinds.
-func (m *mender) doubt(records []*pb.SpanDelete) (done bool) {
+// checkAgainstRewinds reports whether the records have been checked against those of the rewinds.
+func (m *mender) checkAgainstRewinds(records []*pb.SpanDelete) (done bool) {
 	err := m.cfg.DoubtMislaid(m.ctx, records)
 	if err != nil {
 		m.cfg.Logger.Debug("mending span deletes", "error", err)

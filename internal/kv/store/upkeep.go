@@ -14,9 +14,9 @@ import (
 )
 
 const (
-	// maxSplitting and maxDoubting bound the tasks that upkeep has running.
-	maxSplitting = 4
-	maxDoubting  = 4
+	// maxSplitting and maxRemovalChecks bound the tasks that upkeep has running.
+	maxSplitting     = 4
+	maxRemovalChecks = 4
 	// sliceEvery is less than the time between heartbeats, so that a look goes on at each and wakes no idle node.
 	sliceEvery = 50 * time.Millisecond
 	// splitLimit allows for reading a whole range to find its middle.
@@ -26,9 +26,9 @@ const (
 )
 
 type upkeep struct {
-	splitting, doubting int
-	dividing            bool
-	looks               uint64
+	splitting, removalChecks int
+	dividing                 bool
+	looks                    uint64
 	// position is where the present look goes on, at nextSlice, or 0 between looks. sampled is the same for State.
 	position, sampled int
 	nextSlice         time.Duration
@@ -44,7 +44,7 @@ type upkeep struct {
 type note struct {
 	// splitAfter is when to consider a split again.
 	splitAfter time.Duration
-	// leaderless is when the replica was first seen without a leader, or last doubted; 0 if it has one.
+	// leaderless is when the replica was first seen without a leader, or last checked for removal; 0 if it has one.
 	leaderless time.Duration
 }
 
@@ -107,7 +107,7 @@ func (l *loop) lookAt(r *replica.Replica) {
 		n.leaderless = 0
 	case n.leaderless == 0:
 		n.leaderless = now
-	case now-n.leaderless >= checkRemovedAfter && u.doubting < maxDoubting:
+	case now-n.leaderless >= checkRemovedAfter && u.removalChecks < maxRemovalChecks:
 		n.leaderless = now
 		l.checkRemoved(r)
 	}
@@ -129,8 +129,8 @@ func (l *loop) sealIndexes() {
 // checkRemoved removes a replica that missed its own removal and whose fellow members have all moved on.
 func (l *loop) checkRemoved(r *replica.Replica) {
 	desc, router := r.Range(), l.cfg.Router
-	l.upkeep.doubting++
-	l.errand("checking a replica against the directory", func() { l.upkeep.doubting-- }, func(ctx context.Context) error {
+	l.upkeep.removalChecks++
+	l.errand("checking a replica against the directory", func() { l.upkeep.removalChecks-- }, func(ctx context.Context) error {
 		lookup := &pb.Lookup{Span: keys.Point(desc.Span.GetStart()), Limit: 1, Fresh: true}
 		response, err := router.Any(ctx, &pb.Request{Op: &pb.Request_Lookup{Lookup: lookup}})
 		if err != nil {
