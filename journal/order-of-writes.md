@@ -1,5 +1,7 @@
 # The order of writes
 
+[Timekeepers](timekeepers.md) have replaced this design. Release 0.3.0, at `32b9b05b`, has its code.
+
 **Problem.** A write that begins after another was acknowledged must get a later timestamp, whichever clients and ranges. The two ranges may share no node.
 
 | Option | Verdict |
