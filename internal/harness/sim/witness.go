@@ -92,16 +92,17 @@ func (w *witness) hear(p *pb.Packet, now time.Duration) {
 // that ends in its last leader's last entry.
 func (w *witness) testify(txns map[txnID]*check.Txn) {
 	var entry sentEntry
+	decided := func(id txnID) {
+		if t := txns[id]; t != nil && (t.Decided == 0 || entry.sent < t.Decided) {
+			t.Decided = entry.sent
+		}
+	}
 	committed := func(id txnID, at int64) {
 		if t := txns[id]; t != nil && !slices.Contains(t.Logged, at) {
 			t.Logged = append(t.Logged, at)
 			slices.Sort(t.Logged)
 		}
-		if t := txns[id]; t != nil {
-			if t.Decided == 0 || entry.sent < t.Decided {
-				t.Decided = entry.sent
-			}
-		}
+		decided(id)
 	}
 	for _, log := range w.logs {
 		for e, ok := log.entries[log.last]; ok; e, ok = log.entries[e.previous] {
@@ -109,6 +110,9 @@ func (w *witness) testify(txns map[txnID]*check.Txn) {
 			for _, command := range commandsOf(e.LogEntry) {
 				if len(command.Writes) > 0 || command.Count > 0 {
 					committed(txnID{command.Client, command.Sequence}, command.Stamp)
+				}
+				if command.KeyReceipt != nil { // which is all that shows of a span delete that found no key
+					decided(txnID{command.Client, command.Sequence})
 				}
 				if d := command.Decision; d.GetOutcome().GetAt() > 0 {
 					committed(txnID{d.Client, d.Sequence}, d.Outcome.At)
