@@ -49,7 +49,8 @@ Three more runs, of `ece6f531`, killed a relay and then two timekeepers. They co
 
 The first three runs had killed the same nodes after only 9 s of traffic, when the balancer was probably still at work. Their longest puts were 53, 45 and 55 ms as the relay died, which misses the target, but also 50, 37 and 53 ms while nothing died. The later runs waited 25 s.
 
-TENMINUTES
+Nine processes with two dead for ten minutes were run on a crowded machine. Alone, the p50 went from 1.8 to 3.0 ms, but the machine's load had changed too. So a second try ran beside a cluster in which nothing died: 2.4 became 4.0 ms with the dead nodes, and 4.3 ms without.
+In the simulator, a lone put on nine nodes takes 3.3 ms beside two long dead ones, and 3.5 ms beside none.
 
 ## Choices within the design
 
@@ -61,7 +62,7 @@ While other nodes write it usually takes two. Running the second beside the read
 **Rounds are packets, and not requests.** A packet costs no task or timer, and is answered on the thread that read it, without a turn of the store's loop. A request would also be retried through another node, and could then reach a later life of the timekeeper, which the model forbids.
 
 **A transaction across ranges makes its first round before its prepares.** Running the two together would save a round trip. But a side without timekeepers would then log locks, and hold them against readers until the round timed out. On three nodes, each prepare's answer would also have to say whether its quorum still believed in the same epoch.
-With the wait at the anchor, one rule serves every write. On three nodes the wait is an echo, which such transactions did not need before. ECHOCOST
+With the wait at the anchor, one rule serves every write. On three nodes the wait is an echo, which such transactions did not need before. That costs one more round trip, which a crowded machine could not resolve: at 500 requests a second a transfer's p50 was 7.3, 4.8 and 5.1 ms at `dfb5639a`, and 7.2, 6.4 and 4.6 ms at `f7f0d059`. It has not been measured on an idle one.
 
 **A group's home waits for its cover, and not its coordinator.** The home can start the round as it stamps, so it overlaps replication. The coordinator could start only when the answer came. The price is that the group's locks last until the cover if that is slower than replication, and until they are overdue if the timekeepers vanish just then.
 
@@ -77,3 +78,12 @@ Scenarios that wrote on both sides of a partition could have been made to expect
 
 Random seeds are weak here. Nodes talk so much that a missing round seldom reverses a stamp, and 8,000 seeds missed [a real one](bugs/transaction-skips-its-round.md). The tests that find such faults lose every round, and fail if anything is logged or acknowledged.
 Two of the 20 planted faults survived at first. One test's read as of now never reached the node's choice of a timestamp. In the other, news of the new epoch overtook the answer that a sealed timekeeper should not have given.
+
+Two older planted faults, in reads across ranges, also went unseen once rounds were in, though their scenario still passed. It needs two stamps to be reversed, and the second write's round now heard of the first. It now keeps a quorum of timekeepers from hearing.
+
+| Run | Result |
+|---|---|
+| 8,000 fresh seeds of `89100bcd` | None failed. |
+| 500 seeds on 36 nodes, of `ece6f531` | Four failed because the simulator did not know the id of a node without replicas. |
+| 400 seeds on 36 nodes, 150 on 30 and 600 on 7, of `f48bcfa3` | None failed. |
+| The black-box test, two minutes each on 5, 7, 30 and 36 nodes, and five on 3 | No violation. |
