@@ -80,3 +80,20 @@ func TestNodeRefusesToLowerWhatMayBeACounter(t *testing.T) {
 		})
 	}
 }
+
+func TestCounterIsFoundAmongMorePrefixesThanThePlannerKeeps(t *testing.T) {
+	s := newSpace(t, c)
+	plan := s.repairOf(s.set("app", map[int]string{0: "good"}), "bad")
+	var refunds []client.Write
+	for i := range 26 * 26 * 26 { // a digit would end the prefix
+		refunds = append(refunds, client.Add(fmt.Appendf(nil, "%s%c%c%c/owed", s.prefix, 'a'+i/676, 'a'+i/26%26, 'a'+i%26), -5))
+	}
+	for writes := range slices.Chunk(refunds, 5000) {
+		s.txn("bad", writes...)
+	}
+	s.ok(s.preview(plan).Refusal)
+	s.txn("bad", client.Add([]byte(s.prefix+"~/next"), 1))
+	_, err := s.Rewind(ctx, plan)
+	s.fails(err, client.ErrRefused)
+	s.same(s.preview(plan).Counters, []client.PrefixCount{{Prefix: []byte(s.prefix + "~/"), Count: 1}})
+}

@@ -17,7 +17,8 @@ The preview warned, but a script, `--no-preview` and the Go client all went ahea
 The last sign is what separates them. A number must be known before the write that uses it, so it is nearly always drawn in a transaction of its own. A charge is posted with its invoice.
 A number that rose mostly by one is refused even among balances that fell, and the refusal then names the key, since leaving its prefix would leave the balances unrepaired.
 
-It is still a judgement from behaviour. A value that one bad put took from 0 to 1 is refused, and needs `--not-counter`. A counter inside JSON, a single block, or uneven blocks drawn beside other writes are not refused.
+It is still a judgement from behaviour. A value that one bad put took from 0 to 1 is refused, and needs `--not-counter`. A counter inside JSON, a single block of a new size, or uneven blocks drawn beside other writes are not refused.
+[Two more cases](bugs/counter-check-misses-late-and-single-draws.md) were missed at first.
 
 ## Where it is checked
 

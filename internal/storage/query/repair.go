@@ -41,8 +41,9 @@ func (r *repair) findCounter(c *mvcc.Cursor) bool {
 		return false
 	}
 	writes := r.decide(c)
-	if t := trendOf(writes); t.likeCounter() && t.lowers(writes.Replay(r.query.To)) {
-		r.addTrend(writes.Key, t)
+	after := writes.Replay(r.query.To)
+	if t := r.withEarlierDraw(c, trendOf(writes), r.query.To); t.likeCounter() && t.lowers(after) {
+		r.addTrend(c.Key(), t)
 	}
 	return true
 }

@@ -23,26 +23,64 @@ type trend struct {
 	rewritten bool
 	// writes counts those that moved the value, and ones those that raised it by 1.
 	writes, ones int
-	last         int64
+	// last is the latest number, and step what the latest write added to reach it.
+	last, step int64
 }
 
-func trendOf(writes *chain.Chain) trend {
-	v, t, step := writes.Base, trend{rose: true, steady: true}, int64(0)
-	for i := range writes.Writes {
-		if w, before := &writes.Writes[i], v; w.On {
+// noTrend is that of no writes.
+var noTrend = trend{rose: true, steady: true}
+
+func trendOf(writes *chain.Chain) trend { return noTrend.followedBy(writes.Base, writes.Writes) }
+
+// followedBy extends a trend by the writes that came after the key held v.
+func (t trend) followedBy(v chain.Value, writes []chain.Write) trend {
+	for i := range writes {
+		if w, before := &writes[i], v; w.On {
 			v.Apply(w.Kind, w.At, w.Number, false)
 			numbers := v.Kind == chain.Number && before.Kind != chain.Text
 			if numbers && v.Number == before.Number { // such as a counter being created at 0
 				continue
 			}
 			t.rose, t.fell = t.rose && numbers && v.Number > before.Number, t.fell || numbers && v.Number < before.Number
-			t.steady = t.steady && (t.writes == 0 || v.Number-before.Number == step)
-			t.writes, t.last, step = t.writes+1, v.Number, v.Number-before.Number
-			if t.shared = t.shared || w.Role == chain.StaysOn || w.Role == chain.Returns; step == 1 {
+			t.steady = t.steady && (t.writes == 0 || v.Number-before.Number == t.step)
+			t.writes, t.last, t.step = t.writes+1, v.Number, v.Number-before.Number
+			if t.shared = t.shared || w.Role == chain.StaysOn || w.Role == chain.Returns; t.step == 1 {
 				t.ones, t.stepped = t.ones+1, t.stepped || w.Kind == chain.Add || before.Kind == chain.Number
 			}
 			t.lone = t.lone || w.Count == 1 && (w.Role == chain.Goes || w.Role == chain.Leaves)
 			t.rewritten = t.rewritten || w.Kind == chain.Text && before.Kind != chain.Absent
+		}
+	}
+	return t
+}
+
+// trendAt returns what the present key held at a timestamp, and the trend of the one write that made it so. That counts as a good write.
+// It moves the cursor in time, which spoils any chain that the cursor has returned.
+func (p *page) trendAt(cursor *mvcc.Cursor, at int64) (held chain.Value, _ trend) {
+	version := cursor.AsOf(at)
+	stored := cursor.Load(version)
+	held.Kind, held.Number = chain.KindOf(stored.Exists, stored.Value)
+	var before chain.Value
+	switch {
+	case held.Kind != chain.Number || stored.RewoundTo != 0:
+	case stored.Added:
+		before = chain.Value{Kind: chain.Number, Number: held.Number - stored.Amount}
+	case version.At > p.reader.Threshold(): // otherwise the one before it may have been collected
+		stored = cursor.Load(cursor.Before(version))
+		before.Kind, before.Number = chain.KindOf(stored.Exists, stored.Value)
+	}
+	if before.Kind != chain.Number {
+		return held, noTrend
+	}
+	return held, noTrend.followedBy(before, []chain.Write{{Kind: chain.Number, Number: held.Number, On: true, Role: chain.StaysOn}})
+}
+
+// withEarlierDraw completes the trend of a key from which one block may have been drawn since to. One write shows
+// nothing by itself, but a service draws blocks of one size, so the write before it then took the same step.
+func (p *page) withEarlierDraw(cursor *mvcc.Cursor, t trend, to int64) trend {
+	if t.rose && t.lone && !t.rising() {
+		if _, earlier := p.trendAt(cursor, to); earlier.step == t.step {
+			t.writes++
 		}
 	}
 	return t
@@ -80,16 +118,28 @@ func (p *page) addTrend(key []byte, t trend) {
 	}
 }
 
-// surveyTrend tells the planner of a filtered rewind about a key that the rewind may change, if its number fell or moved like a counter.
-func (p *page) surveyTrend(writes *chain.Chain) {
-	if n := len(writes.Writes); n == 0 || writes.Writes[n-1].Kind == chain.Text && writes.Writes[n-1].On { // most keys
-		return
+// mayLower reports whether a filtered rewind may take back a write of a key that may hold a number.
+func mayLower(writes []chain.Write) bool {
+	if n := len(writes); n == 0 || writes[n-1].Kind == chain.Text && writes[n-1].On { // most keys
+		return false
 	}
-	if !slices.ContainsFunc(writes.Writes, func(w chain.Write) bool { return w.Role == chain.Goes || w.Role.Open() }) {
-		return
+	return slices.ContainsFunc(writes, func(w chain.Write) bool { return w.Role == chain.Goes || w.Role.Open() })
+}
+
+// trendOfRound returns the trend of a chain as a round has read it. A continued chain has only the key's new writes, which may be
+// its first chosen ones. They are judged with the one write before them, since a fence has no time to read a busy key whole.
+func (c *chainsPage) trendOfRound(cursor *mvcc.Cursor, form chain.Form, writes *chain.Chain) trend {
+	if form&chain.Continued == 0 {
+		return trendOf(writes)
 	}
-	if t := trendOf(writes); t.fell || t.likeCounter() {
-		p.addTrend(writes.Key, t)
+	held, t := c.trendAt(cursor, c.query.Since) // such a chain is a copy, and survives this
+	return t.followedBy(held, writes.Writes)
+}
+
+// surveyTrend tells the planner of a filtered rewind about the present key, if its number fell or moved like a counter.
+func (c *chainsPage) surveyTrend(cursor *mvcc.Cursor, t trend) {
+	if t = c.withEarlierDraw(cursor, t, c.query.To); t.fell || t.likeCounter() {
+		c.addTrend(cursor.Key(), t)
 	}
 }
 
