@@ -79,12 +79,14 @@ func (n *Node) greetSeed(ctx context.Context, seed string) (reply seedReply) {
 		}
 		return seedReply{hellos: []*pb.HelloResult{h}, forwarded: !n.isAddressOf(ctx, seed, h)}
 	}
-	// The nodes may listen in only one family. All addresses must answer of each family in which any does.
+	// The nodes may listen in only one family, so one in which nothing answers is taken for their other addresses.
+	// That cannot be so if it has more: some are then those of other machines, which may have a cluster.
 	reply.silent = slices.Concat(families[:]...)[0]
-	for _, addresses := range families {
+	for i, addresses := range families {
 		hellos := n.greetAll(ctx, addresses, foundingWidth)
 		silent := slices.Index(hellos, nil)
-		if hellos = slices.DeleteFunc(hellos, func(h *pb.HelloResult) bool { return h == nil }); len(hellos) == 0 {
+		hellos = slices.DeleteFunc(hellos, func(h *pb.HelloResult) bool { return h == nil })
+		if len(hellos) == 0 && len(addresses) <= len(families[1-i]) {
 			continue
 		}
 		if reply.hellos, reply.silent = append(reply.hellos, hellos...), ""; silent >= 0 {

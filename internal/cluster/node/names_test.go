@@ -102,3 +102,16 @@ func TestNodesAndClientsFollowANameToNewAddresses(t *testing.T) {
 		l.expect(c, "k", "v")
 	})
 }
+
+func TestInitWaitsForNodesOfTheOtherAddressFamily(t *testing.T) {
+	inLab(t, func(l *lab) {
+		machines := l.behindOneName()
+		l.must(l.clientOfTheName().Init(ctx, client.InitOptions{}))
+		l.stop(machines...)
+		l.hosts[oneName] = [2][]string{addresses(machines[:1]), addresses(machines[1:])}
+		machines[0].disk = vfs.NewMem()
+		l.start(machines[0])
+		l.refused(l.clientOfTheName().Init(ctx, client.InitOptions{}), client.ErrUnavailable)
+		l.check(machines[0].node.Router() == nil, "the new disk has a second cluster")
+	})
+}
