@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -19,6 +20,7 @@ func initCommand(a *app) *cobra.Command {
 	var input bulk.ReadOptions
 	var backup string
 	var at timeFlag
+	var ifNeeded bool
 	cmd := &cobra.Command{
 		Use:   "init",
 		Short: "Start a new cluster on empty nodes, once",
@@ -26,7 +28,8 @@ func initCommand(a *app) *cobra.Command {
 Ranges split by themselves as they grow. Split keys only spread a large first load from the start.
 
 A host name counts for all its addresses, and every node must answer. If one belongs to a cluster already,
-nothing is changed, so it is safe to run this again.
+nothing is changed, so it is safe to run this again. That counts as a failure, so that a script does not go on
+to load its first data again. With --if-needed it is a success, which suits a job that runs at every deploy.
 
 A cluster of one node waits for ebb nodes trust whenever it restarts, unless it is marked with --single-node.
 
@@ -48,7 +51,9 @@ number of nodes. That goes on if the command is interrupted, and the same comman
 				return err
 			}
 			opts := client.InitOptions{SplitKeys: keys, Settings: f.settings()}
-			if backup != "" {
+			if backup != "" && ifNeeded {
+				return usagef("--if-needed does not go with --restore, since it would succeed with nothing restored")
+			} else if backup != "" {
 				return a.restore(ctx, backup, at, opts)
 			} else if at.given() {
 				return usagef("--at goes with --restore")
@@ -56,6 +61,9 @@ number of nodes. That goes on if the command is interrupted, and the same comman
 			progress := a.busy("Starting the cluster")
 			err = a.client.Init(ctx, opts)
 			progress.stop()
+			if ifNeeded && errors.Is(err, client.ErrConflict) {
+				return a.confirmInitialized(ctx, err)
+			}
 			if err != nil {
 				return err
 			}
@@ -81,7 +89,23 @@ number of nodes. That goes on if the command is interrupted, and the same comman
 	addInputFlags(cmd, &input)
 	cmd.Flags().StringVar(&backup, "restore", "", "start with the data of the backups at `URL`")
 	at.add(cmd, "at", "with --restore, the moment `T` to restore (default the latest)")
+	cmd.Flags().BoolVar(&ifNeeded, "if-needed", false, "succeed, and change nothing, if the nodes have a cluster already")
 	return cmd
+}
+
+// confirmInitialized follows a refused Init. Runs that have clashed and left no cluster are refused alike, so the cluster must answer.
+func (a *app) confirmInitialized(ctx context.Context, refusal error) error {
+	nodes, err := a.client.Nodes(ctx)
+	if err != nil {
+		a.notef("%v", refusal)
+		return err
+	}
+	a.done()
+	if a.json {
+		return a.printJSON(object{"nodes": len(nodes), "already_initialized": true})
+	}
+	a.printf("The cluster is already initialized, with %s. Its settings and ranges were left as they are.", text.Count(len(nodes), "node"))
+	return nil
 }
 
 func (a *app) explainOneNode(marked bool) {

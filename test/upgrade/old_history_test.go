@@ -136,3 +136,27 @@ func TestConsoleAndHTTPTakeConsent(t *testing.T) {
 	s.next.run("rewinds", "2", "--wait")
 	s.next.want("good", "get", "http")
 }
+
+// Each undo switches the old transaction again, though its own time is after the upgrade.
+func TestEveryUndoInAChainFromRelease2NeedsConsent(t *testing.T) {
+	s := startRelease(t, release2, nodes)
+	s.old.run("txn", "put", "a/invoice", "good", "add", "k/owed", "50")
+	s.old.run("txn", "--tag", "bad", "put", "a/invoice", "bad", "add", "k/owed", "-20")
+	id := s.old.commit("undo", s.old.commit("rewind", "--all", "--only-tag", "bad"))
+	s.upgrade()
+	ebb := s.next
+	ebb.awaitHealth(newest)
+	for _, want := range [][2]string{{"good", "57"}, {"bad", "44"}, {"good", "71"}} {
+		ebb.run("add", "k/owed", "7")
+		ebb.wantRefusal("undo", id)
+		id = ebb.commit("undo", id, accept)
+		ebb.want(want[0], "get", "a/invoice")
+		ebb.want(want[1], "get", "k/owed")
+	}
+
+	// New damage to the same keys needs none.
+	before := ebb.run("now")
+	ebb.run("put", "a/invoice", "worse", "--tag", "worse")
+	ebb.commit("undo", ebb.commit("undo", ebb.commit("rewind", "--all", "--to", before, "--only-tag", "worse")))
+	ebb.want("good", "get", "a/invoice")
+}
