@@ -84,6 +84,7 @@ Two older planted faults, in reads across ranges, also went unseen once rounds w
 | Run | Result |
 |---|---|
 | 8,000 fresh seeds of `89100bcd` | None failed. |
+| 10,000 of `e1cc2bd7` | One failed, because the checker took a write after a freeze's release for one before it. |
 | 500 seeds on 36 nodes, of `ece6f531` | Four failed because the simulator did not know the id of a node without replicas. |
 | 400 seeds on 36 nodes, 150 on 30 and 600 on 7, of `f48bcfa3` | None failed. |
 | The black-box test, two minutes each on 5, 7, 30 and 36 nodes, and five on 3 | No violation. |
