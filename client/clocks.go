@@ -25,7 +25,7 @@ type Clocks struct {
 	Asked int
 	// Doubts are in order.
 	Doubts []Doubt
-	// unsure says that the timekeepers have not just agreed with the time.
+	// unsure says that the timekeepers have not just agreed with the time, or most wall clocks have not since the node started.
 	unsure bool
 }
 

@@ -55,6 +55,9 @@ func init() {
 		{name: "dates: accepting a recent one while cut off", scenario: "TestNodesThatAreCutOffVouchForNoDate", edits: []edit{
 			{"cluster/node.clocks", "unsure || get.GetUntilAgreed() && !most {", "!most && false {"},
 		}},
+		{name: "dates: accepting an age after a start by half of the clocks", scenario: "TestAgeIsRefusedAfterHalfOfTheNodesStartAlone", edits: []edit{
+			{"cluster/node.clocks", " || !m.dates.confirmedSinceStart()", ""},
+		}},
 		{name: "dates: passing over an earlier release's note", unit: "TestNotesOfAnEarlierReleaseBecomeDoubts", edits: []edit{
 			{"cluster/node.loadOldDoubt", "m.oldDoubt.Store(earlier(m.oldDoubt.Load(), note.From))", ""},
 		}},

@@ -124,8 +124,8 @@ type Clocks struct {
 	Asked uint32         `protobuf:"varint,3,opt,name=asked,proto3" json:"asked,omitempty"`
 	// In order. With GetClocks.until_agreed they also cover the time for which the node cannot rule a doubt out.
 	Doubts []*Doubt `protobuf:"bytes,4,rep,name=doubts,proto3" json:"doubts,omitempty"`
-	// 0 if the timekeepers have just agreed with the time, and otherwise now. An age is then refused beside any doubt that lasts,
-	// unless most wall clocks agree.
+	// 0 if the timekeepers have just agreed with the time, and most wall clocks have since the node started. Otherwise it is now,
+	// and an age is refused beside any doubt that lasts, unless most wall clocks agree.
 	Steady        int64 `protobuf:"varint,5,opt,name=steady,proto3" json:"steady,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -33,6 +33,7 @@ const (
 // keepTime sets the node's clock, and then steers the cluster's whenever the node leads the meta range.
 func (m *member) keepTime() {
 	m.setClock()
+	m.dates.started.Store(m.clock.Read())
 	// reference is the time by the wall clocks less the monotonic clock, or 0.
 	var reference int64
 	disagreed := false
@@ -227,7 +228,7 @@ func (m *member) clocks(ctx context.Context, get *pb.GetClocks) (*pb.Response, e
 		r.doubts = append(r.doubts, &pb.Doubt{From: m.dates.confirmed.Load()})
 	}
 	clocks := &pb.Clocks{Now: m.clock.Read(), Asked: uint32(r.Asked), Doubts: pb.MergeDoubts(r.doubts, m.policy().GetDoubts())}
-	if unsure {
+	if unsure || !m.dates.confirmedSinceStart() {
 		clocks.Steady = clocks.Now
 	}
 	for i, id := range r.ids {

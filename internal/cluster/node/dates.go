@@ -26,12 +26,14 @@ const (
 	roundPatience = time.Second
 )
 
-// dates is what came with the node's policy. The reporter sets both after the policy, so they must be read before it.
+// dates is what a node judges dates by. The reporter sets confirmed and epoch after the policy, so they must be read before it.
 type dates struct {
 	// confirmed is when most wall clocks last agreed with cluster time, or 0.
 	confirmed atomic.Int64
 	// epoch is the latest whose doubts the policy is known to have.
 	epoch atomic.Uint64
+	// started is the time when this process first knew it, or 0 until then.
+	started atomic.Int64
 }
 
 func init() {
@@ -48,6 +50,13 @@ func init() {
 func (d *dates) hear(u *pb.Update) {
 	d.confirmed.Store(max(d.confirmed.Load(), u.Confirmed))
 	d.epoch.Store(max(d.epoch.Load(), u.Epoch))
+}
+
+// confirmedSinceStart reports whether most wall clocks have agreed with the time that this process runs on. If not, it may
+// have been set after a full stop by half of the clocks, all wrong. Those could be the timekeepers', so a round proves nothing.
+func (d *dates) confirmedSinceStart() bool {
+	started := d.started.Load()
+	return started != 0 && d.confirmed.Load() >= started
 }
 
 func (m *member) loadConfirmed() error {

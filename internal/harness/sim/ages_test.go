@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/ebbkv/ebb/client"
+	"github.com/ebbkv/ebb/internal/base/pb"
 )
 
 func (a *actor) checkAge(age time.Duration) error {
@@ -206,7 +207,7 @@ func TestNoAgeMissesAPauseThatTheWallClocksShow(t *testing.T) {
 	}
 }
 
-// A full stop before the others went down lies before the doubt. One since the last confirmation may hide a step.
+// A full stop before the others went down lies before the doubt. A second one follows a step of every clock.
 func TestAgeAcrossAFullStopWhileHalfOfTheNodesAreDown(t *testing.T) {
 	play(t, steady(4), func(c *cluster) {
 		c.dateBeforeTrouble()
@@ -231,6 +232,68 @@ func TestAgeAcrossAFullStopWhileHalfOfTheNodesAreDown(t *testing.T) {
 			c.fail("wrong time", "%v", err)
 		}
 	})
+}
+
+// The two are all the timekeepers, and start by their own clocks. Those agree with the time, but the other half could outvote them.
+func TestAgeIsRefusedAfterHalfOfTheNodesStartAlone(t *testing.T) {
+	play(t, steady(4), func(c *cluster) {
+		c.dateBeforeTrouble()
+		left := c.replicasOf("a")[:2]
+		written, then := c.write("a"), c.world.Now()
+		c.driver.Sleep(30 * time.Second)
+		c.powerOffInTurn(c.except(left))
+		c.mislead()
+		start := c.onAll(left, c.powerOff)
+		c.stepEach(left, 10*time.Second)
+		start()
+		c.driver.Sleep(5 * time.Second)
+		for _, m := range left {
+			c.trust(m, c.stopped)
+		}
+		a := c.askingFirst(left[0])
+		for range 10 {
+			c.driver.Sleep(time.Second)
+			if err := a.checkAgeOf(written, c.world.Now()-then); err != nil {
+				c.fail("wrong time", "%v", err)
+			}
+		}
+	})
+}
+
+// No node can tell a step of every clock during a full stop from a stop that was so much longer. Once most clocks have
+// confirmed the time, an age therefore names the date that they give it. Before that it must be refused.
+func TestAgeGoesByClocksThatAllStepInAFullStop(t *testing.T) {
+	for name, confirmed := range map[string]bool{"confirmed": true, "unconfirmed": false} {
+		t.Run(name, func(t *testing.T) {
+			play(t, steady(4), func(c *cluster) {
+				const step = 10 * time.Second
+				c.dateBeforeTrouble()
+				left := c.replicasOf("a")[:2]
+				wanted, then := c.write("a"), c.world.Now()
+				c.driver.Sleep(30 * time.Second)
+				c.powerOffInTurn(c.except(left))
+				a := c.askingFirst(left[0])
+				c.mislead()
+				c.onAll(left, c.powerOff)
+				c.stepEach(c.machines, step)
+				if confirmed {
+					wanted += step.Microseconds()
+				} else { // the time is confirmed only in an open epoch
+					c.loseRequests(func(_ string, req *pb.Request) bool { return req.GetControl().GetShareEpoch().GetSeal() })
+				}
+				c.startAll()
+				c.driver.Sleep(2 * time.Second)
+				c.onAll(c.except(left), c.powerOff)
+				c.network.Divert = nil
+				for range 10 {
+					if err := a.checkAgeOf(wanted, c.world.Now()-then); err != nil {
+						c.fail("wrong time", "%v", err)
+					}
+					c.driver.Sleep(time.Second)
+				}
+			})
+		})
+	}
 }
 
 // writeInAPausedPair cuts off and pauses two replicas of a range, puts one's wall clock right, and has them write.
