@@ -108,6 +108,15 @@ func TestFullStopLeavesSixKeepers(t *testing.T) {
 	}
 }
 
+// A cluster may be upgraded from a release without epochs while it grows from one node to three.
+func TestFirstEpochIsNotSmallWhileARangeHasASoleVoter(t *testing.T) {
+	s, sole := newSite("aaa"), true
+	s.soleVoter = func() bool { return sole }
+	s.expect(t, "[1 2 3]")
+	sole = false
+	s.expect(t, "[1 2 3] small")
+}
+
 func TestClusterGrowsFromOneNodeAndShrinksToThree(t *testing.T) {
 	s, sole := newSite("a"), true
 	s.soleVoter = func() bool { return sole }

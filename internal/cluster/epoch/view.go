@@ -145,7 +145,8 @@ func smallKeepers(current *pb.Epoch, f facts, all []candidate, answering answers
 	// A node that has joined a small epoch's cluster holds no replica yet. Unless it is running, it would only raise the quorum.
 	all = slices.DeleteFunc(all, func(c candidate) bool { return current.GetSmall() && !c.incumbent && answering[c.Id] == nil })
 	// While a cluster grows from one node to three, a range that is still on the first alone shares no node with the other two.
-	settled := current == nil || current.Small && !slices.ContainsFunc(all, func(c candidate) bool { return !c.incumbent })
+	// It may have been upgraded in that state, so the first epoch is no exception.
+	settled := current.GetSmall() && !slices.ContainsFunc(all, func(c candidate) bool { return !c.incumbent })
 	if len(all) == smallCluster && !settled && f.soleVoter() {
 		return nil
 	}

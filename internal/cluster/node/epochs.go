@@ -28,7 +28,7 @@ func init() {
 // loadEpochs connects package epoch to the node. It comes before the store opens.
 func (m *member) loadEpochs() error {
 	stored := &pb.Epoch{}
-	if err := m.node.folder.read(epochFile, stored); errors.Is(err, fs.ErrNotExist) {
+	if err := m.node.folder.readInPlace(epochFile, stored); errors.Is(err, fs.ErrNotExist) {
 		stored = nil
 	} else if err != nil {
 		return err
@@ -45,12 +45,14 @@ func (m *member) loadEpochs() error {
 // epochChanged must not block.
 func (m *member) epochChanged() { m.store.Wake() }
 
-// saveEpoch spends a full disk's ballast only for a seal.
+// saveEpoch writes in place, since keepers with full disks that could not be sealed would stop every write in the cluster.
+// Where that takes room all the same, it spends the ballast only for a seal.
 func (m *member) saveEpoch(e *pb.Epoch, urgent bool) error {
-	if urgent {
-		return m.write(epochFile, e)
+	for {
+		if err := m.node.folder.writeInPlace(epochFile, e); !urgent || !m.store.MakeRoom(err) {
+			return err
+		}
 	}
-	return m.node.folder.write(epochFile, e)
 }
 
 func (m *member) keeperHealth() *pb.KeeperState {
@@ -59,7 +61,12 @@ func (m *member) keeperHealth() *pb.KeeperState {
 	}
 }
 
+// hasSoleVoter reports whether a single node may be a quorum of some range. A range that has yet to report counts as such.
 func (m *member) hasSoleVoter() bool {
+	// A cluster that was just founded need not wait for the reports, since no replica moves before the first epoch.
+	if route, _ := m.store.MetaRoute(); m.epochs.Current() == nil && m.node.enteredNow.Load() {
+		return len(route.GetRange().Voters()) < 3
+	}
 	return slices.ContainsFunc(m.activeNodes(), func(n *pb.Node) bool {
 		return m.control.MayServe(func(id uint32) bool { return id == n.Id })
 	})

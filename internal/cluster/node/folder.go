@@ -148,23 +148,41 @@ func (f *folder) read(name string, m pb.Stored) error {
 }
 
 func (f *folder) readFormat(name string, m pb.Stored) (format byte, err error) {
+	data, err := f.contents(name)
+	if err != nil {
+		return 0, err
+	}
+	return f.decode(name, data, m)
+}
+
+func (f *folder) contents(name string) ([]byte, error) {
 	file, err := f.fs.Open(f.path(name))
 	if err != nil {
-		return 0, err
+		return nil, err
 	}
 	defer file.Close()
-	data, err := io.ReadAll(file)
-	if err != nil {
-		return 0, err
-	}
+	return io.ReadAll(file)
+}
+
+func frame(m marshaler) ([]byte, error) {
+	body, err := m.MarshalVT()
+	data := append(append([]byte(magic), formatVersion), body...)
+	return binary.BigEndian.AppendUint32(data, crc32.ChecksumIEEE(data)), err
+}
+
+func isFrame(data []byte) bool {
 	end := len(data) - crc32.Size
-	if end <= len(magic) || !bytes.HasPrefix(data, []byte(magic)) || binary.BigEndian.Uint32(data[end:]) != crc32.ChecksumIEEE(data[:end]) {
+	return end > len(magic) && bytes.HasPrefix(data, []byte(magic)) && binary.BigEndian.Uint32(data[end:]) == crc32.ChecksumIEEE(data[:end])
+}
+
+func (f *folder) decode(name string, data []byte, m pb.Stored) (format byte, err error) {
+	if !isFrame(data) {
 		return 0, f.damaged(name, "is corrupt")
 	}
 	if format = data[len(magic)]; format > formatVersion {
 		return 0, fmt.Errorf("%s has disk format %d, and this build reads up to format %d: %w", f.path(name), format, formatVersion, pb.ErrUnknown)
 	}
-	if err := pb.DecodeStored(m, data[len(magic)+1:end]); err != nil {
+	if err := pb.DecodeStored(m, data[len(magic)+1:len(data)-crc32.Size]); err != nil {
 		return 0, fmt.Errorf("%s: %w", f.path(name), err)
 	}
 	return format, nil
@@ -172,12 +190,14 @@ func (f *folder) readFormat(name string, m pb.Stored) (format byte, err error) {
 
 // write replaces a small file, atomically and durably.
 func (f *folder) write(name string, m marshaler) error {
-	body, err := m.MarshalVT()
+	data, err := frame(m)
 	if err != nil {
 		return err
 	}
-	data := append(append([]byte(magic), formatVersion), body...)
-	data = binary.BigEndian.AppendUint32(data, crc32.ChecksumIEEE(data))
+	return f.replace(name, data)
+}
+
+func (f *folder) replace(name string, data []byte) error {
 	file, err := f.fs.Create(f.path(name+".new"), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err

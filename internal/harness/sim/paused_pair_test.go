@@ -127,6 +127,7 @@ func (c *cluster) leaveNoRoomFor(file string, machines []*machine) (free func())
 	var freed atomic.Bool
 	for _, m := range machines {
 		m.disk.NoRoom = func(name string) bool { return !freed.Load() && strings.HasPrefix(name, dataDir+"/"+file) }
+		m.disk.NoRoomInPlace = m.disk.NoRoom
 	}
 	return func() { freed.Store(true) }
 }

@@ -31,6 +31,8 @@ type Disk struct {
 	Failing atomic.Bool
 	// NoRoom, if set, is asked before each file is made, from any goroutine, and makes that fail as on a full disk.
 	NoRoom func(name string) bool
+	// NoRoomInPlace does the same for a file that is opened to be overwritten, as on a copy-on-write file system.
+	NoRoomInPlace func(name string) bool
 	// NoBacklog does the same for the files of the backlog.
 	NoBacklog atomic.Bool
 	logDir    string
@@ -53,6 +55,9 @@ func (d *Disk) Create(name string, category vfs.DiskWriteCategory) (vfs.File, er
 
 // OpenReadWrite implements vfs.FS.
 func (d *Disk) OpenReadWrite(name string, category vfs.DiskWriteCategory, opts ...vfs.OpenOption) (vfs.File, error) {
+	if d.NoRoomInPlace != nil && d.NoRoomInPlace(name) {
+		return nil, syscall.ENOSPC
+	}
 	f, err := d.MemFS.OpenReadWrite(name, category, opts...)
 	return d.wrap(name, f), err
 }
