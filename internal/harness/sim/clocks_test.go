@@ -68,17 +68,26 @@ func TestMostClocksWrongRefuseDatesAndDoNotMoveTime(t *testing.T) {
 
 func TestOneRangeReturnsFromAFullStop(t *testing.T) {
 	play(t, steady(7), func(c *cluster) {
-		holders := c.replicasOf("a")
+		var holders []*machine
+		c.eventually("the range to be on three nodes", func() error { // the four of a move may be a quorum of the timekeepers
+			if holders = c.replicasOf("a"); len(holders) != 3 {
+				return errors.New("it is moving")
+			}
+			return nil
+		})
 		c.onAll(c.machines, c.powerOff)
 		c.driver.Sleep(40 * time.Second)
 		for _, m := range holders {
 			c.start(m)
 		}
 		c.requireTrueTimeOfARead(10 * time.Second)
-		// A range that was moving has four nodes, and those may be a quorum of the timekeepers.
-		if w := c.admin.put("", "a"); len(holders) == 3 || w.Err != nil {
-			c.requireNoKeepers("a write", &w.Call)
+		c.requireNoKeepers("a write", &c.admin.put("", "a").Call)
+		// With the fourth timekeeper, the range writes within the same limit, though others stay off.
+		off := slices.DeleteFunc(c.having(c.epochOn(holders[0]).KeeperIDs()), func(m *machine) bool { return m.life != nil })
+		for _, m := range off[2:] {
+			c.start(m)
 		}
+		c.succeed(10*time.Second, "a write", func() *check.Call { return &c.admin.put("", "a").Call })
 		c.requireJudged()
 	})
 }
