@@ -37,8 +37,10 @@ type leader struct {
 	replan sched.Signal
 	// counters is held to change a counter, which a thousand nodes would otherwise fight over.
 	counters sched.Mutex
-	planner  *placement.Planner
-	watchdog *watchdog
+	// rereading lets all the reports that name a new epoch share one reading of the records.
+	rereading sched.Mutex
+	planner   *placement.Planner
+	watchdog  *watchdog
 
 	mu        sync.Mutex
 	records   *meta.Snapshot
@@ -58,7 +60,7 @@ func newLeader(ctx context.Context, cfg Config, term uint64) *leader {
 	l := &leader{
 		Config: cfg, term: term, began: cfg.Runtime.Mono(), replan: cfg.Runtime.NewSignal(), counters: sched.NewMutex(cfg.Runtime),
 		planner: placement.NewPlanner(), picture: newPicture(), orders: map[uint32][]*pb.Order{}, rebuildSeen: map[uint32]time.Duration{},
-		readError: pb.Errorf(pb.Code_UNAVAILABLE, "the meta range's new leader has not read its records yet"),
+		readError: pb.Errorf(pb.Code_UNAVAILABLE, "the meta range's new leader has not read its records yet"), rereading: sched.NewMutex(cfg.Runtime),
 	}
 	l.ctx, l.end = cfg.Runtime.WithCancel(ctx)
 	return l
@@ -139,6 +141,7 @@ func (l *leader) report(ctx context.Context, records *meta.Snapshot, r *pb.Repor
 			return nil, err
 		}
 	}
+	records = l.withEpoch(ctx, records, r.Status.Keeper.GetOpen())
 	result := &pb.ReportResult{Update: records.Since(r.Edition), Meta: l.route()}
 	if l.Steward.Hear(sender.Id, r.Status.Keeper); r.Status.Keeper.GetOpen() < records.Epoch.GetNumber() {
 		result.Epoch = records.Epoch

@@ -1,11 +1,14 @@
 package control
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
 	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/base/sched"
 	"github.com/ebbkv/ebb/internal/base/text"
+	"github.com/ebbkv/ebb/internal/cluster/meta"
 )
 
 // Steward chooses the timekeepers. *epoch.Steward is one.
@@ -26,6 +29,21 @@ func (l *leader) epoch() *pb.Epoch {
 		return own
 	}
 	return l.records.Epoch
+}
+
+// withEpoch returns records that have an epoch which a node reports, or the given ones if no newer can be read.
+// The node refuses recent dates until it has such records, since the epoch may have come with a doubt.
+func (l *leader) withEpoch(ctx context.Context, records *meta.Snapshot, number uint64) *meta.Snapshot {
+	if records.Epoch.GetNumber() >= number {
+		return records
+	}
+	newer, _ := sched.WithLock(ctx, l.rereading, func() (*meta.Snapshot, error) {
+		if latest, err := l.recent(); err != nil || latest.Epoch.GetNumber() >= number {
+			return latest, err
+		}
+		return l.refresh(ctx)
+	})
+	return cmp.Or(newer, records)
 }
 
 // settleKeepers is the last step of a status that has found nothing wrong, so that the operator may stop or restore the next node.

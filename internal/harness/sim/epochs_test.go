@@ -9,6 +9,7 @@ import (
 
 	"github.com/ebbkv/ebb/client"
 	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/harness/knownbug"
 )
 
 // having returns the machines of some nodes.
@@ -100,6 +101,37 @@ func TestKeeperWithAWrongClockIsReplacedAndLeavesNoDoubt(t *testing.T) {
 			return e.Dated && !slices.ContainsFunc(wrong, func(m *machine) bool { return e.Keeper(m.id) != nil })
 		})
 		c.awaitAccepted(fixed(date))
+	})
+}
+
+func TestChangeOfKeepersRefusesNoRecentAge(t *testing.T) {
+	play(t, steady(9), func(c *cluster) {
+		keeper, asked := c.keepersOutsideMeta(1)[0], c.metaMachines()[0]
+		a := c.askingFirst(asked)
+		defer c.powerOff(keeper)()
+		for began := c.world.Now(); c.world.Now()-began < 5*time.Second; c.driver.Sleep(20 * time.Millisecond) {
+			if err := a.checkAge(time.Millisecond); err != nil {
+				c.fail("scenario", "a sound age is refused: %v", err)
+			}
+		}
+		c.awaitEpoch(asked, 0, func(e *pb.Epoch) bool { return e.Keeper(keeper.id) == nil })
+	})
+}
+
+// The restarted keeper's run record shows that its disk is the latest. Its ranges accept that, but the epoch does not.
+func TestKeeperThatIsKilledJustAfterAnotherDiesStopsWritesOnFourNodes(t *testing.T) {
+	play(t, steady(4), func(c *cluster) {
+		c.driver.Sleep(5 * time.Second)
+		keepers := c.having(c.epochOn(c.machines[0]).KeeperIDs())
+		c.powerOff(keepers[0])
+		c.driver.Sleep(time.Second)
+		c.during(c.kill(keepers[1]), 100*time.Millisecond)
+		c.driver.Sleep(15 * time.Second)
+		knownbug.Shows(t, "3 of the 3 timekeepers", c.admin.put("", "a").Err)
+		if !c.replaceKeepers(c.stopped) {
+			c.fail("no progress", "the operator cannot replace the keepers")
+		}
+		c.write("a")
 	})
 }
 
