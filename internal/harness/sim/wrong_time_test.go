@@ -208,7 +208,7 @@ func TestDatesAreRefusedAfterAFullStopHidesThatTimeWasBehind(t *testing.T) {
 // Nothing could record the doubt.
 func TestWritesWaitWhileTheClocksAreWrongAndTheMetaRangeIsDown(t *testing.T) {
 	play(t, steady(12), func(c *cluster) {
-		c.dateBeforeTrouble()
+		before := c.dateBeforeTrouble()
 		down := c.metaMachines()[:3]
 		key := c.keyWithout(down)
 		start := c.onAll(down, c.powerOff)
@@ -219,6 +219,7 @@ func TestWritesWaitWhileTheClocksAreWrongAndTheMetaRangeIsDown(t *testing.T) {
 		start()
 		c.driver.Sleep(5 * time.Second)
 		c.requireRefused("after the restart", c.hideByAFullStop(key))
+		c.awaitAccepted(before)
 	})
 }
 
