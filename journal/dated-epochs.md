@@ -28,7 +28,7 @@ Every acknowledged write is now either within a second of a quorum of wall clock
 **Among three nodes** there are no rounds to refuse. Each packet says whether its sender's wall clock disagrees, and a leader that hears so, or sees it of its own, makes real rounds.
 The other option was to stall until the meta leader changed the epoch. That would have made one wrong clock stop writes for a moment, and for good while the meta range had no leader.
 
-**What went with it.** Slews and steps no longer have to reach every node but one, since the order of writes rests on no clock. A step needs no record either: any write by the old time is already in a doubt.
+**What went with it.** Slews and steps no longer have to reach every node but one, since the order of writes rests on no clock. A step needs no record of its own, but [must wait for an undated epoch](bugs/step-leaves-no-doubt.md).
 
 **Costs.**
 

@@ -58,6 +58,9 @@ func init() {
 		{name: "dates: accepting an age after a start by half of the clocks", scenario: "TestAgeIsRefusedAfterHalfOfTheNodesStartAlone", edits: []edit{
 			{"cluster/node.clocks", " || !m.dates.confirmedSinceStart()", ""},
 		}},
+		{name: "dates: stepping the time with no doubt on record", scenario: "TestStepWaitsForItsDoubtWhileTheMetaRangeIsDown", edits: []edit{
+			{"cluster/node.stepClock", "!m.awaitUndated(ctx)", "false"},
+		}},
 		{name: "dates: passing over an earlier release's note", unit: "TestNotesOfAnEarlierReleaseBecomeDoubts", edits: []edit{
 			{"cluster/node.loadOldDoubt", "m.oldDoubt.Store(earlier(m.oldDoubt.Load(), note.From))", ""},
 		}},

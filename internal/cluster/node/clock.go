@@ -244,6 +244,7 @@ func (m *member) stepClock(ctx context.Context, step *pb.StepClock) (*pb.Respons
 		return nil, route.ErrTimeUnknown
 	}
 	walls := m.readClocks(ctx, m.activeNodes(), 0, nil).Walls
+	read := m.rt.Mono()
 	by, _, ok := walls.Bounds()
 	agreed := time.Duration(step.GetBy()) * time.Microsecond
 	switch {
@@ -252,8 +253,11 @@ func (m *member) stepClock(ctx context.Context, step *pb.StepClock) (*pb.Respons
 	case by-hlc.Tolerance > agreed:
 		return nil, pb.Errorf(pb.Code_CONFLICT, "most wall clocks are now %v ahead of cluster time, not %v; nothing was changed",
 			by.Round(time.Millisecond), agreed.Round(time.Millisecond))
+	case by > hlc.DateError && !m.awaitUndated(ctx):
+		return nil, pb.Errorf(pb.Code_CONFLICT, "the cluster has yet to record that its time is in doubt, which needs the meta range and the timekeepers; "+
+			"nothing was changed; see `ebb status`")
 	case by > 0:
-		to := walls.At + by.Microseconds()
+		to := walls.At + (by + m.rt.Mono() - read).Microseconds()
 		if err := m.store.PrepareStep(ctx, to); err != nil {
 			return nil, err
 		}

@@ -24,6 +24,8 @@ const (
 	saveEvery     = time.Second
 	// roundPatience is how long a check of a date waits for the timekeepers.
 	roundPatience = time.Second
+	// undatedPatience is how long a step waits for the meta leader to notice the clocks.
+	undatedPatience = 2 * time.Second
 )
 
 // dates is what a node judges dates by. The reporter sets confirmed and epoch after the policy, so they must be read before it.
@@ -87,4 +89,17 @@ func (m *member) knowsAllDoubts(ctx context.Context) bool {
 		_ = m.awaitReport(ctx) // a failure shows in the next line
 	}
 	return err == nil && epoch.Dated && m.dates.epoch.Load() >= epoch.Number
+}
+
+// awaitUndated reports whether the epoch is undated, or soon becomes so. Only then may cluster time be stepped, since that epoch's
+// doubt covers the dates that the step skips. Afterwards the clocks agree with the time, and nothing would show that they had not.
+func (m *member) awaitUndated(ctx context.Context) bool {
+	ctx, cancel := m.rt.WithTimeout(ctx, min(undatedPatience, m.rt.Remaining(ctx)/2))
+	defer cancel()
+	for e := m.epochs.Current(); e == nil || e.Dated; e = m.epochs.Current() {
+		if !sched.Sleep(ctx, m.rt, askPause) {
+			return false
+		}
+	}
+	return true
 }

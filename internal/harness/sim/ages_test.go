@@ -51,6 +51,28 @@ func TestAgeIsRefusedJustAfterAStep(t *testing.T) {
 	})
 }
 
+// Nothing could record a doubt. After the step the clocks would agree with the time, so none would be recorded later either.
+func TestStepWaitsForItsDoubtWhileTheMetaRangeIsDown(t *testing.T) {
+	play(t, steady(12), func(c *cluster) {
+		c.dateBeforeTrouble()
+		start := c.onAll(c.metaMachines()[:3], c.powerOff)
+		c.mislead()
+		c.stepEach(c.machines, time.Minute)
+		c.driver.Sleep(2 * time.Second)
+		skipped := c.dateNow() + 30_000_000
+		if err := c.stepClock(time.Minute); err == nil || !strings.Contains(err.Error(), "meta range") {
+			c.fail("wrong time", "a step with no doubt on record gives %v", err)
+		}
+		start()
+		c.eventually("the operator's step", func() error { return c.stepClock(time.Minute) })
+		c.driver.Sleep(5 * time.Second)
+		c.requireRefused("after the step", skipped)
+		if err := c.admin.checkAge(20 * time.Second); !errors.Is(err, client.ErrClocksDisagree) {
+			c.fail("wrong time", "an age that the step has skipped gives %v", err)
+		}
+	})
+}
+
 func TestAgeStaysRefusedWhileHalfOfTheNodesAreDown(t *testing.T) {
 	play(t, steady(4), func(c *cluster) {
 		c.stepAfterAWhile()
