@@ -61,4 +61,11 @@ With nodes of one thread and 24 ranges, on a crowded machine, a like sum took 1.
 In the same benchmark, 500 writes a second had a p99 of 2.4–3.2 ms alone, and **12.8–14.9 ms beside sums that ran back to back.** That misses the target of twice.
 There are two suspects. The three nodes each take all eight cores for their own. And a scan may spend ten seconds of its unused floor at once, which is longer than the measurement. A plain scan is held back by its reader, and a sum is not.
 Commit `25389600` gives filters and sums a class in the budget that saves nothing up.
-Its gain has not been measured.
+
+| That commit alone; p99 in ms, calm and then beside sums | Before | After |
+|---|---|---|
+| Each process has two threads, so none shares a core | 3.2 and 11.8; 3.1 and 8.6 | 3.6 and 9.3; 2.6 and 6.5; 2.4 and 6.4 |
+| Each has eight | 3.2 and 14.3; 3.1 and 15.6 | 2.3 and 7.2; 2.4 and 8.2; 2.4 and 7.6 |
+
+A third run of the earlier commit timed out on a busy host. The later commit's calm runs were mostly quicker too, which the change does not explain, so trust the ratios: 2.8–3.7 fell to 2.5–2.6, and 4.5–5.1 to 3.1–3.4.
+A sum without traffic was no slower. **The target is still missed.** The next things to try are a floor below 10% for this class, and fewer allocations for each row, since the garbage collector's time is outside the budget.
