@@ -13,7 +13,7 @@ func init() {
 			{thresholds, "max(thresholds[i], t.OfKey(start))", "thresholds[i] + 0*t.OfKey(start)"},
 		}, unit: "TestThresholdsEqualOneForEachKey"},
 		{name: "pins: a pinned deletion reads as never written", edits: []edit{
-			{"storage/mvcc.Copy", "v.At <= h.threshold() {", "v.At <= h.view.Threshold {"},
+			{"storage/mvcc.copyLoaded", "v.At <= h.threshold() {", "v.At <= h.view.Threshold {"},
 		}, unit: "TestAPinHoldsOnlyItsOwnKeys"},
 		{name: "pins: settling skips a version that only a pin shows", edits: []edit{
 			{"storage/mvcc.buried", "h.cover(h.threshold())", "h.cover(h.view.Threshold)"},

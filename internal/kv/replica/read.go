@@ -174,20 +174,24 @@ func (r *Replica) get(q *Request, keys [][]byte, at int64, current bool) (answer
 	}
 	return r.offload(q, getsUnless(len(keys) > smallPage), func(reader *mvcc.Reader) (_ *pb.Response, err error) {
 		size, room := 0, loan{from: env.Answers, to: q}
-		for i, key := range keys {
-			if versions[i] == nil {
-				if versions[i], err = reader.Get(key, at); err != nil {
-					return nil, err
-				}
-				if current && size <= smallAnswer {
-					env.Host.Later(func() { env.Cache.Fill(ticket, epoch, key, versions[i]) })
-				}
-			}
-			if size += len(versions[i].Value); size > maxGetBytes {
-				return nil, pb.Errorf(pb.Code_LIMIT, "the values of one get are limited to %d MiB in a range: ask for fewer keys", maxGetBytes>>20)
+		// Room comes before the copy. Refused gets are sent again at once, and their copies would pile up faster than they are collected.
+		reserve := func(bytes int) error {
+			if size += bytes; size > maxGetBytes {
+				return pb.Errorf(pb.Code_LIMIT, "the values of one get are limited to %d MiB in a range: ask for fewer keys", maxGetBytes>>20)
 			}
 			if !room.cover(size) {
-				return nil, pb.Errorf(pb.Code_OVERLOADED, "node %d is out of memory for answers", env.Node)
+				return pb.Errorf(pb.Code_OVERLOADED, "node %d is out of memory for answers", env.Node)
+			}
+			return nil
+		}
+		for i, key := range keys {
+			if fills := current && size <= smallAnswer; versions[i] != nil {
+				err = reserve(len(versions[i].Value))
+			} else if versions[i], err = reader.GetReserved(key, at, reserve); err == nil && fills {
+				env.Host.Later(func() { env.Cache.Fill(ticket, epoch, key, versions[i]) })
+			}
+			if err != nil {
+				return nil, err
 			}
 		}
 		return &out.response, nil

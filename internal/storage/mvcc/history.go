@@ -208,8 +208,9 @@ func (h *History) source(v Version) *Stored {
 
 // Copy returns a version as users see it. A deletion at or below the threshold reads as never
 // written, because another replica may have collected it.
-func (h *History) Copy(v Version) *pb.Version {
-	s := h.Load(v)
+func (h *History) Copy(v Version) *pb.Version { return h.copyLoaded(v, h.Load(v)) }
+
+func (h *History) copyLoaded(v Version, s *Stored) *pb.Version {
 	if !s.Exists && v.At <= h.threshold() {
 		return &pb.Version{}
 	}

@@ -159,11 +159,24 @@ func (r *Reader) Visit(key []byte, f func(*History)) error {
 
 // Get returns a key's logical version as of at.
 func (r *Reader) Get(key []byte, at int64) (*pb.Version, error) {
+	return r.GetReserved(key, at, func(int) error { return nil })
+}
+
+// GetReserved is Get for a caller that may have no memory for the value. It copies the value only if reserve accepts its length.
+func (r *Reader) GetReserved(key []byte, at int64, reserve func(bytes int) error) (*pb.Version, error) {
 	if err := cmp.Or(readable(at, r.view.thresholds().OfKey(key)), r.checkRation()); err != nil {
 		return nil, err
 	}
 	var v *pb.Version
-	if err := r.Visit(key, func(h *History) { v = h.Copy(h.AsOf(at)) }); err != nil {
+	var refusal error
+	err := r.Visit(key, func(h *History) {
+		found := h.AsOf(at)
+		loaded := h.Load(found)
+		if refusal = reserve(len(loaded.Value)); refusal == nil {
+			v = h.copyLoaded(found, loaded)
+		}
+	})
+	if err = cmp.Or(err, refusal); err != nil {
 		return nil, err
 	}
 	r.ration -= len(v.Value) / bytesPerStep
