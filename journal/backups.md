@@ -64,3 +64,24 @@ Of the first 1,000 seeds, three found [a wrong answer](bugs/restored-range-denie
 
 A test that damages each file in turn found that a node reported its failure of one try to the next, after the file had been put right. Failures now belong to one try.
 
+## Compression
+
+Each ran once, on a crowded machine, with a ledger of 319 MB. The sizes are exact, and the rates are rough.
+
+| | Backup's size | Backup, MB for each CPU second | Restore, likewise |
+|---|---|---|---|
+| S2 | 154 MB | 115 | 102 |
+| Zstandard at its fastest (18375c52) | 83 MB | 68 | 94 |
+
+S2 stays, since two cores could not reach 150 MB/s with the other. It costs nearly twice the storage, so the choice deserves another look if that matters more.
+With S2, one run against SeaweedFS on the same machine gave 130 and 89.
+
+## What is still missed
+
+[The manual](../docs/backup.md#speed) has the figures. The median rates are just under their target, and a full backup raises the p99 of writes five to eight times, against a target of 1.5.
+
+The wrong guess was that the budget for long reads would be enough, since the rest of the work can go no faster than the reading. There are three suspects, and none has been tried:
+
+- The pages count as scans, which may spend ten seconds of saved time in one burst. Queries had the same trouble, and were given a class that saves nothing.
+- Encoding and compressing are not charged to the budget, and never yield within a block.
+- In the benchmark, the syncs of large files share a disk with the Raft logs.
