@@ -1,6 +1,7 @@
 """test/clients runs this against a cluster with TLS and logins."""
 
 import contextlib
+import http.server
 import os
 import select
 import socket
@@ -64,6 +65,23 @@ class ClientTest(unittest.TestCase):
         losing = False
         self.assertEqual(db.add("lost", 5, idempotency_key=raised.exception.idempotency_key), 5)
         self.assertEqual(direct.get("lost")["value"], "5")
+
+    def test_large_write_is_dated_too(self) -> None:
+        dates = []
+
+        class Node(http.server.BaseHTTPRequestHandler):
+            def do_POST(self) -> None:
+                dates.append(self.headers["Ebb-Sent"])
+                self.rfile.read(int(self.headers["Content-Length"]))
+                self.wfile.write(b'HTTP/1.0 200 OK\r\nEbb-Time: 7\r\n\r\n{"at":"7"}\n')
+
+        node = self.enterContext(socketserver.TCPServer(("127.0.0.1", 0), Node))
+        threading.Thread(target=node.serve_forever).start()
+        self.addCleanup(node.shutdown)
+        with Ebb([f"http://127.0.0.1:{node.server_address[1]}"]) as db:
+            db.put("k", "v")
+            db.put("k", "v" * (2 << 20))
+        self.assertEqual(dates, ["1", "7"])
 
     def test_node_that_hangs_is_left(self) -> None:
         hung = f"127.0.0.1:{self.enterContext(socket.create_server(('127.0.0.1', 0))).getsockname()[1]}"

@@ -51,14 +51,14 @@ export class Ebb {
   // Reads are quicker than writes, so their batches follow each other sooner.
   readonly #gets: Batcher;
   readonly #txns: Batcher;
-  readonly #tag: string | undefined;
+  readonly #tag: string;
   readonly #timeoutMs: number;
 
   constructor(options: Options) {
     this.#nodes = new Nodes(options);
     this.#gets = new Batcher(this.#nodes);
     this.#txns = new Batcher(this.#nodes);
-    this.#tag = options.tag;
+    this.#tag = options.tag ?? "";
     this.#timeoutMs = options.timeoutMs ?? 30_000;
   }
 
@@ -82,7 +82,7 @@ export class Ebb {
   /** Runs a transaction. If a condition fails and there is no `else`, it throws the code "condition_failed". */
   txn(txn: Txn, options: WriteOptions = {}): Promise<TxnResult> {
     return keyed(options, async (key) => {
-      const json = JSON.stringify({ txn: { ...txn, tag: txn.tag ?? this.#tag }, idempotency_key: key });
+      const json = strictJson({ txn: { ...txn, tag: txn.tag ?? this.#tag }, idempotency_key: key });
       const answer = await resend(this.#timeoutMs, true, (left) => this.#txns.call(json, Math.min(left, TRY_MS)));
       return answer.txn as TxnResult;
     });
@@ -303,9 +303,16 @@ export class Ebb {
   }
 }
 
-/** A member that is undefined goes as null, which the node refuses. Left out, `only_tags` would choose everyone's writes. */
+/**
+ * A member that is undefined goes as null, which the node refuses. Left out, `only_tags` would choose everyone's writes,
+ * `if` would let a transaction always write, and `end` would let a span run to the last key.
+ */
+function strictJson(body: object): string {
+  return JSON.stringify(body, (_, value: unknown) => value ?? null);
+}
+
 function post(path: string, body: object): Request {
-  return { method: "POST", path, body: JSON.stringify(body, (_, value: unknown) => value ?? null) };
+  return { method: "POST", path, body: strictJson(body) };
 }
 
 async function* pages<Item>(fetch: (next: { cursor?: string }) => Promise<Page<Item>>): AsyncGenerator<Item> {

@@ -27,8 +27,6 @@ const SILENCE_MS = 1000;
 const PROBE_MS = 2000;
 /** How long a node that has failed gets requests only if all the others have too. */
 const SHUN_MS = 2000;
-/** A larger body carries no date, since it may take longer to send than a date lasts. */
-const LARGE_BODY = 1 << 20;
 
 interface Node {
   url: URL;
@@ -119,10 +117,9 @@ export class Nodes {
   }
 
   #headers({ body, idempotencyKey, timeoutMs }: Request): http.OutgoingHttpHeaders {
-    const headers: http.OutgoingHttpHeaders = {};
+    const headers: http.OutgoingHttpHeaders = { "ebb-sent": `${this.#seen}` };
     if (this.connection.token) headers.authorization = `Bearer ${this.connection.token.trim()}`;
     if (body !== undefined) headers["content-type"] = "application/json";
-    if ((body?.length ?? 0) < LARGE_BODY) headers["ebb-sent"] = `${this.#seen}`;
     if (idempotencyKey !== undefined) headers["idempotency-key"] = idempotencyKey;
     if (timeoutMs !== undefined) headers["ebb-timeout-ms"] = Math.max(1, Math.ceil(timeoutMs));
     return headers;

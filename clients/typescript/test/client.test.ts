@@ -2,6 +2,7 @@
 import assert from "node:assert/strict";
 import { once } from "node:events";
 import { readFileSync } from "node:fs";
+import http from "node:http";
 import { type AddressInfo, connect, createServer, type Socket } from "node:net";
 import { type TestContext, test } from "node:test";
 import { bytes, Ebb, EbbError, keyOf, type Options, valueBytes } from "ebb-client";
@@ -155,4 +156,26 @@ test("a named feed goes on from the cursor that was saved", async (t) => {
     ["outbox/2"],
   );
   await db.removeFeed("mailer");
+});
+
+test("a member that is undefined does not widen a transaction", async (t) => {
+  const db = open(t);
+  await db.put("~kept", "1");
+  await assert.rejects(db.txn({ then: [{ delete_span: { start: "~", end: undefined } }] }), { code: "invalid" });
+  await assert.rejects(db.txn({ if: undefined, then: [{ delete: "~kept" }] }), { code: "invalid" });
+  assert.equal((await db.get("~kept")).value, "1");
+});
+
+test("a large write is dated too", async (t) => {
+  const dates: unknown[] = [];
+  const node = http.createServer((request, response) => {
+    dates.push(request.headers["ebb-sent"]);
+    request.resume().on("end", () => response.setHeader("ebb-time", "7").end('{"index":0,"txn":{"at":"7"}}\n'));
+  });
+  t.after(() => node.close());
+  await once(node.listen(0, "127.0.0.1"), "listening");
+  const db = open(t, { endpoints: [`http://127.0.0.1:${(node.address() as AddressInfo).port}`], token: undefined });
+  await db.put("k", "v");
+  await db.put("k", "v".repeat(2 << 20));
+  assert.deepEqual(dates, ["1", "7"]);
 });

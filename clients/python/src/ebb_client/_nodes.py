@@ -21,10 +21,8 @@ SILENCE = 1.0
 PROBE = 2.0
 # For so long, a node that has failed gets requests only if all the others have too.
 SHUN = 2.0
-# A larger body carries no date, since it may take longer to send than a date lasts.
-LARGE_BODY = 1 << 20
-# The time that is allowed for sending that much.
-PER_LARGE_BODY = 20.0
+# The time that is allowed for sending each byte of a body.
+PER_BYTE = 20.0 / (1 << 20)
 
 
 @dataclass(frozen=True)
@@ -155,7 +153,7 @@ class Nodes:
         connection, failure = None, None
         try:
             connection = node.take()
-            connection.sock.settimeout(PROBE + PER_LARGE_BODY * len(body or b"") / LARGE_BODY)
+            connection.sock.settimeout(PROBE + PER_BYTE * len(body or b""))
             connection.request(request.method, request.path, body, self._headers(request, body))
             with connection.getresponse() as response:
                 self._seen = max(self._seen, int(response.headers.get("Ebb-Time", 0)))
@@ -180,8 +178,7 @@ class Nodes:
         headers = {"Content-Type": "application/json"} if body else {}
         if self._token:
             headers["Authorization"] = f"Bearer {self._token.strip()}"
-        if len(body or b"") < LARGE_BODY:
-            headers["Ebb-Sent"] = str(self._seen)
+        headers["Ebb-Sent"] = str(self._seen)
         if request.idempotency_key is not None:
             headers["Idempotency-Key"] = request.idempotency_key
         if request.timeout is not None:
