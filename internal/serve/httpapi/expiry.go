@@ -71,6 +71,11 @@ func (c *call) origin() (*route.Origin, error) {
 	return &route.Origin{
 		Expires: expires, FixedDate: sent != 0,
 		Allowed: func() error {
+			// A request that has waited for the node may have the end of its connection right behind it. The
+			// request's context shows that only once another goroutine has read so far, which can be too late.
+			if c.HungUp(c.r) {
+				return errCallerGone
+			}
 			_, err := c.DateOf(c.r)
 			return err
 		},

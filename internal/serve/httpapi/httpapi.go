@@ -32,6 +32,8 @@ type Config struct {
 	Connect func(*http.Request) *client.Client
 	// DateOf returns cluster time, unless the node has been paused since the request's connection was made.
 	DateOf func(*http.Request) (int64, error)
+	// HungUp reports whether the caller is known to have closed the request's connection.
+	HungUp func(*http.Request) bool
 	// Now returns the node's clock, and CutOff whether it is out of touch with the cluster.
 	Now    func() int64
 	CutOff func() bool

@@ -85,6 +85,8 @@ func (s *SpanChoice) span() (client.Span, error) {
 		return client.Key(s.Key), nil
 	case s.All:
 		return client.All(), nil
+	case s.Start != nil && len(s.Start) == 0, s.End != nil && len(s.End) == 0:
+		return client.Span{}, errors.New("start or end is empty; for a span without that bound, leave the member out")
 	}
 	return client.Span{Start: s.Start, End: s.End}, nil
 }

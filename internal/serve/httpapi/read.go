@@ -190,6 +190,7 @@ func (c *call) receiveMore(start []byte, size int) ([]byte, error) {
 	n := copy(body, start)
 	err := inPieces(body[n:], http.NewResponseController(c.w).SetReadDeadline, func(piece []byte) (got int, err error) {
 		var more int
+		err = c.ctx.Err() // or a slow body would hold its memory long after the request had run out of time
 		for ; got < len(piece) && err == nil; got += more {
 			more, err = c.r.Body.Read(piece[got:])
 		}

@@ -33,7 +33,9 @@ func (s *stream) sendPending() error {
 		setHeaders(s.w, linesType)
 	}
 	_, err := s.Write(s.pending)
-	s.pending = s.pending[:0]
+	if s.pending = s.pending[:0]; cap(s.pending) > 4*pieceBytes {
+		s.pending = nil // or a feed would keep room for its longest line for as long as it ran
+	}
 	return err
 }
 

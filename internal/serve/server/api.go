@@ -11,6 +11,7 @@ import (
 	"github.com/ebbkv/ebb/internal/base/sched"
 	"github.com/ebbkv/ebb/internal/serve/auth"
 	"github.com/ebbkv/ebb/internal/serve/httpapi"
+	"github.com/ebbkv/ebb/internal/transport/socket"
 )
 
 var errNotReady = pb.Errorf(pb.Code_UNAVAILABLE, "this node is starting, or has not joined a cluster")
@@ -22,6 +23,9 @@ func (f *front) apiHandler() http.Handler {
 		Connect: func(r *http.Request) *client.Client { return logins.of(auth.SessionOf(r.Context())) },
 		DateOf: func(r *http.Request) (int64, error) {
 			return dateOf(r.Context().Value(http.LocalAddrContextKey).(net.Addr))
+		},
+		HungUp: func(r *http.Request) bool {
+			return socket.HungUp(r.Context().Value(connKey{}).(*sortedConn).tcp)
 		},
 		Now: f.clusterTime, CutOff: f.node.CutOff, Memory: f.requests, Bodies: f.bodies, Version: f.version,
 	})

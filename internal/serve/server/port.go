@@ -88,7 +88,7 @@ func (p *port) sort(tcp *net.TCPConn, seat *seat) {
 		_ = raw.Close()
 		return
 	}
-	switch conn.seat = seat; {
+	switch conn.seat, conn.tcp = seat, tcp; {
 	case string(conn.head) == transport.Preface:
 		p.native.Serve(tcp, conn.secure, seat)
 	case string(conn.head) == http2Preface && p.tls == nil && p.logInRPC(seat) != nil: // there are no logins to wait for
@@ -141,6 +141,7 @@ type sortedConn struct {
 	net.Conn
 	head []byte
 	seat *seat
+	tcp  *net.TCPConn
 	// These are nil in plain text.
 	secure *transport.Secure
 	tls    *tls.ConnectionState
