@@ -146,7 +146,7 @@ func init() {
 		}},
 
 		// Addresses.
-		{name: "restart: two moves under one revision", edits: []edit{
+		{name: "restart: two moves under one revision", unit: "TestBackupMovesAgainBesideANodeThatMissedTheFirstMove", edits: []edit{
 			{"cluster/node.claimAddress", "max(self.Revision+1, uint32(r.rt.Wall().Unix()))", "self.Revision+1"},
 			{"cluster/node.claimAddress", "\tr.save()", ""},
 			{"cluster/node.hear", "news[i].Revision++", ""},

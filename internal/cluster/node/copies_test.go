@@ -209,3 +209,24 @@ func TestBackupOfASoleNodeFromBeforeAMoveLeavesItRunning(t *testing.T) {
 		l.expect(l.client(m), "k", "after the move")
 	})
 }
+
+// The backup has forgotten the first move, and at first can reach only a node that missed it too. Counting moves would give both the same revision.
+func TestBackupMovesAgainBesideANodeThatMissedTheFirstMove(t *testing.T) {
+	inLab(t, func(l *lab) {
+		machines, _ := l.cluster(5, client.Settings{}, "k")
+		m, unaware, rest := machines[3], machines[4], machines[:3]
+		c := l.client(rest...)
+		l.stop(unaware)
+		backup := l.move(m, nil)
+		l.driver.Sleep(10 * time.Second)
+		l.check(l.status(c).Nodes[3].Address == m.address, "the first move is not registered")
+		l.stop(machines...) // so that the meta range needs every node, and cannot settle the matter
+		m.address, m.disk = "third:7100", backup.disk
+		heal := l.part([]*machine{m, unaware}, rest)
+		l.start(machines...)
+		l.driver.Sleep(20 * time.Second)
+		heal()
+		l.healthy(c, active(5)...)
+		l.check(l.status(c).Nodes[3].Address == m.address, "the node is registered at %s", l.status(c).Nodes[3].Address)
+	})
+}

@@ -126,3 +126,32 @@ func TestZoneWithAMajorityMayNotStop(t *testing.T) {
 		l.mayStop(c, "b", true)
 	})
 }
+
+// A cluster in one zone grows into two more, so that its replicas and timekeepers are on the move while the check is polled.
+func TestZoneStopsAsSoonAsItsCheckPasses(t *testing.T) {
+	for _, zone := range []string{"a", "b"} {
+		t.Run(zone, func(t *testing.T) {
+			inLab(t, func(l *lab) {
+				machines, _ := l.zoned("aaa")
+				for i, m := range l.add(4, machines[0].address) {
+					l.stop(m)
+					m.zone = "bbcc"[i : i+1]
+					l.start(m)
+				}
+				c := l.client(l.machines...)
+				l.asSoonAs(func() bool { return len(l.status(c).Nodes) == 7 })
+				l.within(5*time.Minute, func() error {
+					status, err := c.ZoneStatus(ctx, zone)
+					if harmful := slices.DeleteFunc(status.Problems, client.Problem.Harmless); len(harmful) > 0 {
+						return fmt.Errorf("problems %v", harmful)
+					}
+					return err
+				})
+				l.stop(slices.DeleteFunc(slices.Clone(l.machines), func(m *machine) bool { return m.zone != zone })...)
+				for _, key := range "abcdefgh" {
+					l.put(c, string(key), "without the zone")
+				}
+			})
+		})
+	}
+}
