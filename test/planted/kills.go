@@ -15,6 +15,9 @@ func init() {
 		{name: "kill: an older engine keeps its token", scenario: "TestRunRecordBesideAnOlderEngine", takesPeers: true, edits: []edit{
 			{"kv/replica.start", "token = consensus.Token{}", ""},
 		}},
+		{name: "kill: a removed replica stays listed", scenario: "TestRunRecordDoesNotReviveARemovedReplica", edits: []edit{
+			{"kv/store.strikeFromRunRecord", "listing{entry: &pb.StoppedReplica{Range: id}}", "run.listed[id]"},
+		}},
 		{name: "kill: a replica below its floor is listed", scenario: "TestNoRunRecordBelowTheFloor", edits: []edit{
 			{"replication/consensus.Vouchers", " && g.deservesToken()", ""},
 		}},

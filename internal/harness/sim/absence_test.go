@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"context"
 	"fmt"
 	"testing"
 	"time"
@@ -162,4 +163,45 @@ func TestDamagedBacklogCostsOnlyASnapshot(t *testing.T) {
 		}
 		a.comeBack(true)
 	})
+}
+
+// Each fault strikes as the first piece of the backlog is sent. The node may then get entries or a snapshot.
+func TestFaultsWhileCatchingUp(t *testing.T) {
+	for name, strike := range map[string]func(a *absence){
+		"a split":                func(a *absence) { a.eventually("a split", func() error { return a.admin.split("e") }) },
+		"the sender is killed":   func(a *absence) { a.kill(a.others[0])() },
+		"the receiver is killed": func(a *absence) { a.kill(a.away)() },
+		"the receiver's disk fills": func(a *absence) {
+			a.away.disk.Free.Store(1 << 20)
+			a.driver.Sleep(3 * time.Second)
+			a.away.disk.Free.Store(0)
+		},
+		"the backlog is deleted": func(a *absence) {
+			for _, m := range a.others {
+				_ = m.disk.RemoveAll(backlogDir)
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			playAbsence(t, func(a *absence) {
+				a.miss(40)
+				a.miss(40)
+				begun := a.driver.NewSignal()
+				a.network.Divert = func(_, _ string, message any) (time.Duration, bool) {
+					if req, _ := message.(*pb.Request); len(req.GetSnapshotChunk().GetBackfill().GetEntries()) > 0 {
+						begun.Notify()
+						return 200 * time.Millisecond, false
+					}
+					return 0, false
+				}
+				if a.start(a.away); !begun.Wait(context.Background(), 10*time.Second) {
+					a.fail("scenario", "no backlog was sent")
+				}
+				strike(a)
+				a.network.Divert = nil
+				a.miss(20)
+				a.within(10*time.Second, "the node to catch up", func() error { return a.caughtUp(a.away, "c", "m") })
+			})
+		})
+	}
 }

@@ -1,12 +1,16 @@
 package sim
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/ebbkv/ebb/client"
 	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/harness/sim/disk"
 	"github.com/ebbkv/ebb/internal/replication/consensus"
 )
 
@@ -95,7 +99,6 @@ func TestRunRecordOfANodeThatHasRunElsewhere(t *testing.T) {
 
 // The log is the latest, but no longer reaches back to the engine's files.
 func TestRunRecordBesideAnOlderEngine(t *testing.T) {
-	const engineDir = dataDir + "/store/data"
 	play(t, calm(3), func(c *cluster) {
 		c.driver.Sleep(5 * time.Second)
 		r := c.replicasOf("a")
@@ -104,14 +107,60 @@ func TestRunRecordBesideAnOlderEngine(t *testing.T) {
 		c.write("a")
 		c.during(c.meanwhile(20*time.Millisecond, func(a *actor) { a.putLarge("f") }), 4*time.Second)
 		c.crash(r[0])
-		start := c.kill(r[1])
-		_ = r[1].disk.RemoveAll(engineDir)
-		if _, err := vfs.Clone(old, r[1].disk, engineDir, engineDir, vfs.CloneSync); err != nil {
-			c.fail("scenario", "copying the engine: %v", err)
-		}
-		c.forgot, c.restored, c.network.Divert = true, r[1], nil
-		start()
+		c.network.Divert = nil
+		c.restartWithEngineOf(old, r[1])
 		c.refuses("a")
+	})
+}
+
+func (c *cluster) restartWithEngineOf(old *disk.Disk, m *machine) {
+	const engineDir = dataDir + "/store/data"
+	start := c.kill(m)
+	_ = m.disk.RemoveAll(engineDir)
+	if _, err := vfs.Clone(old, m.disk, engineDir, engineDir, vfs.CloneSync); err != nil {
+		c.fail("scenario", "copying the engine: %v", err)
+	}
+	c.forgot, c.restored = true, m
+	start()
+}
+
+// The older engine has a replica that has since moved away, and whose log has been deleted. A voter that missed the move could vouch for it.
+func TestRunRecordDoesNotReviveARemovedReplica(t *testing.T) {
+	s := calm(5)
+	s.splitKeys, s.settings.RepairAfter = nil, 5*time.Second
+	play(t, s, func(c *cluster) {
+		c.write("a")
+		c.driver.Sleep(5 * time.Second)
+		r := c.replicasOf("a")
+		leaver, cutOff := r[1], r[2]
+		c.restartCleanly(leaver) // which flushes its engine
+		c.driver.Sleep(5 * time.Second)
+		old := leaver.disk.Synced()
+		mend := c.isolate(cutOff)
+		leaver.disk.Free.Store(900 << 20) // so that the replica does not move back
+		c.eventually("a decommission", func() error { return c.setState(leaver.id, client.Decommissioning) })
+		c.within(time.Minute, "the replica to move", func() error {
+			if desc := c.routeOf("a").Range; desc.Member(leaver.id) != nil {
+				return fmt.Errorf("the range is %v", desc)
+			}
+			return nil
+		})
+		c.eventually("an end to the decommission", func() error { return c.setState(leaver.id, client.Active) })
+		c.driver.Sleep(15 * time.Second) // until its log has been deleted, and the other replica rebuilt
+		last := c.write("a")
+		rest := slices.DeleteFunc(c.others(leaver), func(address string) bool { return address == cutOff.address })
+		mend()
+		c.separate([]string{leaver.address, cutOff.address}, rest)
+		c.restartWithEngineOf(old, leaver)
+		for range 10 {
+			c.driver.Sleep(time.Second)
+			for _, m := range r[1:] {
+				resp := c.admin.ask(m, &pb.Request{Op: &pb.Request_Get{Get: &pb.Get{Keys: toBytes([]string{"a"})}}})
+				if resp.Error == nil && resp.GetGet().Versions[0].At < last {
+					c.fail("scenario", "%s has answered without the last write: %v", m.address, resp)
+				}
+			}
+		}
 	})
 }
 

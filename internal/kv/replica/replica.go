@@ -110,7 +110,7 @@ func start(env *Env, s state, indexRecord []byte) (*Replica, error) {
 		return nil, err
 	}
 	me := s.desc.Member(env.Node)
-	token, misfit := env.Tokens.of(s.desc, me), env.Log.Strands(s.desc.Id, consensus.ID(me), s.applied.Index, s.applied.Term)
+	token, misfit := env.Tokens.take(s.desc, me), env.Log.Strands(s.desc.Id, consensus.ID(me), s.applied.Index, s.applied.Term)
 	if misfit {
 		token = consensus.Token{}
 	}

@@ -48,7 +48,7 @@ func (t Tokens) of(desc *pb.Range, me *pb.Member) consensus.Token {
 	stopped := t.byID[desc.Id]
 	if stopped == nil && t.stop != nil && me.Born == t.stop.Life && desc.Id != pb.MetaRange {
 		for _, whole := range t.stop.Replicas {
-			if whole.Range != pb.MetaRange && keys.Overlap(whole.Span, desc.Span) {
+			if whole.Range != pb.MetaRange && whole.Member != 0 && keys.Overlap(whole.Span, desc.Span) {
 				stopped = whole
 			}
 		}
@@ -57,6 +57,16 @@ func (t Tokens) of(desc *pb.Range, me *pb.Member) consensus.Token {
 		return consensus.Token{}
 	}
 	return consensus.Token{Life: t.stop.Life, Turn: t.stop.Turn, Holders: holdersOf(stopped)}
+}
+
+// take is of for a replica that is starting, and leaves no token for a later one of that range.
+// A token stands for the log as the last life left it, and starting may replace or empty that log.
+func (t Tokens) take(desc *pb.Range, me *pb.Member) consensus.Token {
+	token := t.of(desc, me)
+	if t.stop != nil {
+		t.byID[desc.Id] = &pb.StoppedReplica{Range: desc.Id}
+	}
+	return token
 }
 
 // Recall makes the replica start over as after a restart of the node, with its token if it has one.

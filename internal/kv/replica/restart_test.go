@@ -58,3 +58,20 @@ func TestDemotedMemberIsNotPromotedEvenInAHalf(t *testing.T) {
 		}
 	}
 }
+
+// Older engine files bring back range 2 from before it split and moved away, and range 3 as an earlier member.
+func TestNoTokenForAReplicaWhoseLogIsGone(t *testing.T) {
+	const killed = 77
+	first, later := &pb.Member{Node: 1, Since: 1, Born: killed}, &pb.Member{Node: 1, Since: 5, Born: killed}
+	whole, right := &pb.Range{Id: 2, Span: &pb.Span{}}, &pb.Range{Id: 3, Span: &pb.Span{Start: []byte("m")}}
+	tokens := NewTokens(&pb.CleanStop{Life: killed, Replicas: []*pb.StoppedReplica{{Range: 3, Span: right.Span, Member: consensus.ID(later)}, {Range: 2}}})
+	if tokens.take(whole, later).Life != 0 {
+		t.Error("a removed replica has passed for a new half")
+	}
+	if tokens.take(&pb.Range{Id: 4, Span: right.Span}, later).Life == 0 {
+		t.Error("a new half has no token")
+	}
+	if tokens.take(right, first).Life != 0 || tokens.take(right, later).Life != 0 {
+		t.Error("a token has outlasted its member's log")
+	}
+}

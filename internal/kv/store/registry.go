@@ -20,6 +20,7 @@ func (s registry) Discard(r *replica.Replica) {
 	desc := r.Range()
 	s.cfg.Logger.Warn("the range has gained voters that this copy of the folder never knew, so its replica is thrown away and rebuilt", "range", desc.Id)
 	r.Stop()
+	s.strikeFromRunRecord(r)
 	s.log.Remove(desc.Id, r.Group().ID())
 	s.absences.backlog.Drop(desc.Id)
 	s.loop.env.FinishDivision(desc.Id)
@@ -30,6 +31,7 @@ func (s registry) Discard(r *replica.Replica) {
 func (s registry) Remove(r *replica.Replica, by *pb.Range) {
 	s.cfg.Logger.Debug("replica removed", "range", by.Id, "generation", by.Generation)
 	r.Stop()
+	s.strikeFromRunRecord(r)
 	s.loop.env.FinishDivision(by.Id)
 	replica.WriteTombstone(s.loop.env.Batch, r.Range(), by)
 	s.loop.replicas.remove(r)

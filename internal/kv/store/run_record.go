@@ -15,13 +15,14 @@ import (
 //
 //   - A replica is listed only after the sync that follows its catching up. Otherwise an old disk could catch up in memory alone.
 //   - The log's length is stored before anything in it is acknowledged. So a log that is as long has all that this life promised.
+//   - A replica is struck off before its log is deleted. Older engine files would bring it back, with no log to show that they are old.
 //   - A life voids the last one's record before it says anything. If two lives used one record, each could find its own voter to vouch.
 //   - For the same reason a clean stop voids the record, before it leaves its own tokens on the disk.
 
 type runState struct {
 	record   runrecord.Record
 	counters *runrecord.Counters
-	// listed has each replica's entry, and the descriptor that it was made from.
+	// listed has each replica's entry, and the descriptor that it was made from. A removed replica's entry has no member and no descriptor.
 	listed map[uint64]listing
 	// unsaved says that listed has changed, and failing that the last save failed.
 	unsaved, failing bool
@@ -75,14 +76,24 @@ func (s *Store) listInRunRecord(r *replica.Replica) {
 	}
 	if entry := r.AtCrash(); entry != nil {
 		s.loop.afterSync(func() {
-			if s.boot == life {
+			if s.boot == life && s.loop.replicas.has(r) {
 				run.listed[desc.Id], run.unsaved = listing{desc, entry}, true
 			}
 		})
 	}
 }
 
-// saveRunRecord is called every second.
+// strikeFromRunRecord denies a replica that is being removed any token. An entry stays in its place,
+// since a range that is not listed at all could pass for the new half of one that is.
+func (s *Store) strikeFromRunRecord(r *replica.Replica) {
+	run, id := &s.running, r.Range().Id
+	run.listed[id], run.unsaved = listing{entry: &pb.StoppedReplica{Range: id}}, true
+	if s.saveRunRecord(); run.unsaved {
+		run.counters.Life.Store(0)
+	}
+}
+
+// saveRunRecord is called at least every second.
 func (s *Store) saveRunRecord() {
 	run := &s.running
 	clocks := &pb.CleanStop{Monotonic: int64(s.now())}
@@ -93,7 +104,6 @@ func (s *Store) saveRunRecord() {
 	}
 	err := s.saveRunPart(runrecord.Clocks, clocks)
 	if err == nil && run.unsaved {
-		maps.DeleteFunc(run.listed, func(id uint64, _ listing) bool { return s.loop.replicas.byID[id] == nil })
 		list := new(pb.CleanStop)
 		for _, id := range slices.Sorted(maps.Keys(run.listed)) {
 			list.Replicas = append(list.Replicas, run.listed[id].entry)
