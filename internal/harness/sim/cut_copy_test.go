@@ -41,9 +41,16 @@ func TestWritesOutrunASnapshot(t *testing.T) {
 		follower := c.replicasOf("a")[1]
 		c.succeed(5*time.Second, "a write", func() *check.Call { return &c.admin.putBytes("b", 900<<10).Call })
 		defer c.meanwhile(15*time.Millisecond, func(a *actor) { a.putLarge("a") })()
+		// Only a snapshot's offer names its range, and that may be sent the instant that the link is back.
+		copies := &copies{streams: map[uint64]uint64{}}
+		c.network.Divert = func(_, _ string, message any) (time.Duration, bool) {
+			req, _ := message.(*pb.Request)
+			copies.see(req)
+			return 0, false
+		}
 		c.during(c.isolate(follower), 4*time.Second)
 		c.network.Sturdy = true
-		copies := c.countCopies("a")
+		copies.of = c.routeOf("a").Range.Id
 		c.network.Divert = func(_, _ string, message any) (time.Duration, bool) {
 			req, _ := message.(*pb.Request)
 			copies.see(req)
@@ -69,7 +76,7 @@ func TestLogIsKeptUntilAReceiverHasCaughtUp(t *testing.T) {
 		copying, free := true, time.Duration(0)
 		c.network.Divert = func(_, to string, message any) (time.Duration, bool) {
 			req, _ := message.(*pb.Request)
-			if copies.see(req); copying && copies.streams[req.GetSnapshotChunk().GetStream()] {
+			if copies.see(req); copying && copies.has(req) {
 				return time.Second, false
 			}
 			if p, ok := message.(*pb.Packet); ok && to == follower.address && slices.ContainsFunc(p.Messages, func(m *pb.RangeMessage) bool { return m.Range == copies.of && len(m.Entries) > 0 }) {
@@ -80,7 +87,7 @@ func TestLogIsKeptUntilAReceiverHasCaughtUp(t *testing.T) {
 			}
 			return 0, false
 		}
-		c.await(5*time.Second, func(req *pb.Request) bool { return copies.streams[req.GetSnapshotChunk().GetStream()] })
+		c.await(5*time.Second, func(req *pb.Request) bool { return copies.has(req) })
 		for range 48 {
 			c.succeed(5*time.Second, "a write", func() *check.Call { return &c.admin.putBytes("b", 512<<10).Call })
 		}
@@ -95,18 +102,23 @@ func TestLogIsKeptUntilAReceiverHasCaughtUp(t *testing.T) {
 // copies counts the snapshots of one range.
 type copies struct {
 	of      uint64
-	streams map[uint64]bool
+	streams map[uint64]uint64 // the range of each
 	whole   int
 }
 
 func (c *cluster) countCopies(key string) *copies {
-	return &copies{of: c.routeOf(key).Range.Id, streams: map[uint64]bool{}}
+	return &copies{of: c.routeOf(key).Range.Id, streams: map[uint64]uint64{}}
+}
+
+func (n *copies) has(req *pb.Request) bool {
+	id, known := n.streams[req.GetSnapshotChunk().GetStream()]
+	return known && id == n.of
 }
 
 func (n *copies) see(req *pb.Request) {
-	if chunk := req.GetSnapshotChunk(); chunk.GetRange().GetId() == n.of && chunk.Backfill == nil {
-		n.streams[chunk.Stream] = true
-	} else if chunk.GetLast() && n.streams[chunk.Stream] {
+	if chunk := req.GetSnapshotChunk(); chunk.GetRange() != nil && chunk.Backfill == nil {
+		n.streams[chunk.Stream] = chunk.Range.Id
+	} else if chunk.GetLast() && n.has(req) {
 		n.whole++
 	}
 }
