@@ -137,7 +137,7 @@ func TestRunRecordDoesNotReviveARemovedReplica(t *testing.T) {
 		c.driver.Sleep(5 * time.Second)
 		old := leaver.disk.Synced()
 		mend := c.isolate(cutOff)
-		leaver.disk.Free.Store(900 << 20) // so that the replica does not move back
+		leaver.disk.Free.Store(100 << 20) // so that the replica does not move back
 		c.eventually("a decommission", func() error { return c.setState(leaver.id, client.Decommissioning) })
 		c.within(time.Minute, "the replica to move", func() error {
 			if desc := c.routeOf("a").Range; desc.Member(leaver.id) != nil {
@@ -147,6 +147,7 @@ func TestRunRecordDoesNotReviveARemovedReplica(t *testing.T) {
 		})
 		c.eventually("an end to the decommission", func() error { return c.setState(leaver.id, client.Active) })
 		c.driver.Sleep(15 * time.Second) // until its log has been deleted, and the other replica rebuilt
+		leaver.disk.Free.Store(0)
 		last := c.write("a")
 		rest := slices.DeleteFunc(c.others(leaver), func(address string) bool { return address == cutOff.address })
 		mend()
@@ -213,6 +214,31 @@ func TestRunRecordThatIsRevertedWithItsMachine(t *testing.T) {
 		r[1].remains = snapshot
 		start()
 		mend()
+		c.refuses("a")
+	})
+}
+
+// The reverted process runs cut off, and keeps its run record up to date. It is killed before any neighbour can show it the revert.
+func TestKillAfterAnUnnoticedRevert(t *testing.T) {
+	play(t, calm(3), func(c *cluster) {
+		c.driver.Sleep(5 * time.Second)
+		r := c.replicasOf("a")
+		mendOther := c.isolate(r[2])
+		s := c.takeSnapshot(r[1])
+		c.kill(r[1])
+		// The machine goes on from the run record, so that the node which is cut off knows no later life.
+		r[1].remains = &remains{copyOf(s.life.record), r[1].remains.process}
+		r[1].disk = s.disk.Synced()
+		r[1].remains.process.Succeed(s.life.process)
+		c.start(r[1])
+		c.write("a")
+		c.driver.Sleep(2 * time.Second)
+
+		c.crash(r[0])
+		c.revert(r[1], s, false)
+		c.driver.Sleep(2 * time.Second)
+		c.kill(r[1])()
+		mendOther()
 		c.refuses("a")
 	})
 }
