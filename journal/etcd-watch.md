@@ -36,6 +36,8 @@ A client can resume only between revisions, so a rewind of millions of keys woul
 The first version bounded that for each watcher only. A thousand watchers of one prefix would each have gathered 64 MiB of the same rewind. The watchers of a read now share the bound.
 Those past it go on counting without keeping anything, so one pass still cancels them all.
 
+That still built every event for every watcher, which [stalled the node's other watches](bugs/many-watchers-stall-the-rest.md). Watchers of one span now share their events.
+
 ## Result
 
 At 1,000 writes a second an event reached etcd's Go client 16 ms after its timestamp at p50, and 44 ms at p99. etcd pushes, so it should be quicker; it was not measured. A poll every 20 ms was chosen as a bound on what an idle watcher costs; no other interval was tried.

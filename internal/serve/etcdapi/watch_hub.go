@@ -168,16 +168,15 @@ func (h *watchHub) read(set *watcherSet) (staying []*watcher, err error) {
 		}
 	})
 	defer guard.Stop()
-	left, err := h.dispatch(ctx, set, &events)
+	err = h.dispatch(ctx, set, &events)
 	stalled, isStall := errors.AsType[*stall](context.Cause(ctx))
-	for _, w := range set.watchers {
-		if left[w] {
+	for _, g := range set.groups {
+		if g.pending.drain(); !isStall || len(keys.Overlapping(stalled.spans, g.span)) == 0 {
+			staying = append(staying, g.watchers...)
 			continue
 		}
-		if w.pending.drain(); isStall && len(keys.Overlapping(stalled.spans, w.span)) > 0 {
+		for _, w := range g.watchers {
 			h.stalled.add(w)
-		} else {
-			staying = append(staying, w)
 		}
 	}
 	if isStall {
@@ -186,39 +185,42 @@ func (h *watchHub) read(set *watcherSet) (staying []*watcher, err error) {
 	return staying, err
 }
 
-// dispatch gives the watchers their changes up to now, and counts the feed's events. It returns the watchers that have
-// ended or been parked. Another goroutine may be reading for those already.
-func (h *watchHub) dispatch(ctx context.Context, set *watcherSet, events *atomic.Int64) (left map[*watcher]bool, _ error) {
+// dispatch gives the watchers their changes up to now, and counts the feed's events.
+// Those that end or are parked leave their groups.
+func (h *watchHub) dispatch(ctx context.Context, set *watcherSet, events *atomic.Int64) error {
 	cfg := feed.Config{Runtime: sched.Real, Router: h.node.Router(), Limits: watchLimits, Spans: set.spans}
 	cfg.Until = cfg.Router.Seen()
-	cfg.Start, left = feed.Watermark(cfg.Until), map[*watcher]bool{}
-	var pendingBytes int64
-	for _, w := range set.watchers {
-		cfg.Start.At, w.pending = min(cfg.Start.At, w.position), pendingEvents{shared: &pendingBytes}
+	cfg.Start = feed.Watermark(cfg.Until)
+	for _, g := range set.groups {
+		cfg.Start.At = min(cfg.Start.At, g.position)
+	}
+	emptied := 0
+	give := func(g *watcherGroup, step func()) {
+		if len(g.watchers) > 0 {
+			if step(); len(g.watchers) == 0 {
+				emptied++
+			}
+		}
 	}
 	for event, err := range feed.Events(ctx, cfg) {
 		if events.Add(1); err != nil {
-			return left, err
+			return err
 		}
-		hadLeft := len(left)
+		emptiedBefore := emptied
 		for _, v := range event.Writes {
-			set.eachWatching(v.Key, func(w *watcher) {
-				if !left[w] && !w.take(v) {
-					left[w] = true
-				}
-			})
+			set.eachWatching(v.Key, func(g *watcherGroup) { give(g, func() { g.take(v) }) })
 		}
-		for i := 0; event.IsWatermark() && i < len(set.watchers); i++ {
-			if w := set.watchers[i]; !left[w] && !w.advance(event.At) {
-				left[w] = true
+		if event.IsWatermark() {
+			for _, g := range set.groups {
+				give(g, func() { g.advance(event.At) })
 			}
 		}
-		// The rest of a large commit may be of use only to a watcher that has just left.
-		if len(left) == len(set.watchers) || len(left) > hadLeft && event.InsideCommit() {
+		// The rest of a large commit may be of use only to watchers that have just left.
+		if emptied == len(set.groups) || emptied > emptiedBefore && event.InsideCommit() {
 			break
 		}
 	}
-	return left, nil
+	return nil
 }
 
 // silent returns the part of some spans that cannot be read just now.

@@ -3,7 +3,6 @@ package etcdapi
 import (
 	"cmp"
 	"context"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -34,40 +33,6 @@ type watcher struct {
 	// Every event up to position has been queued, and told is the revision in the last response.
 	// Only the watcher's reader changes them, with the stream's mutex held.
 	position, told int64
-
-	pending pendingEvents
-}
-
-// pendingEvents are those after a watcher's position that have been read so far.
-//
-// A thousand watchers of one prefix would each gather the whole of a large rewind. So the watchers of one read share a
-// limit. One that finds it reached drops its events and only counts them, to learn whether they could ever be sent.
-type pendingEvents struct {
-	events []*mvccpb.Event
-	// bytes is their size, and revision the last one's, even if they have been dropped.
-	bytes, revision int64
-	dropped         bool
-	// shared is the size of the events that all the read's watchers hold.
-	shared *int64
-}
-
-func (p *pendingEvents) add(e *mvccpb.Event, sharedLimit int64) {
-	if p.bytes, p.revision = p.bytes+sizeOfEvent(e), e.Kv.ModRevision; p.dropped {
-		return
-	}
-	p.events, *p.shared = append(p.events, e), *p.shared+sizeOfEvent(e)
-	if *p.shared > sharedLimit {
-		p.events, p.dropped, *p.shared = nil, true, *p.shared-p.bytes
-	}
-}
-
-// drain returns what is pending, and leaves nothing.
-func (p *pendingEvents) drain() pendingEvents {
-	drained := *p
-	if *p = (pendingEvents{shared: p.shared}); !drained.dropped {
-		*p.shared -= drained.bytes
-	}
-	return drained
 }
 
 func (ws *watchStream) newWatcher(req *etcd.WatchCreateRequest) (*watcher, error) {
@@ -109,56 +74,11 @@ func (ws *watchStream) present(span *pb.Span) (int64, error) {
 // cost is what the watcher counts for in maxWatcherBytes.
 func (w *watcher) cost() int64 { return int64(watcherBytes + len(w.Key) + len(w.span.End)) }
 
-// take is given the changes in the watcher's span, in order. Like advance, it reports whether to go on reading for it.
-func (w *watcher) take(v *pb.KeyVersion) bool {
-	event := w.eventOf(v)
-	if event == nil {
-		return true
-	}
-	if w.pending.bytes >= responseBytes && w.pending.revision < v.At && !w.advance(v.At-1) {
-		return false
-	}
-	largest := w.stream.memory.LargestAnswer()
-	w.pending.add(event, largest)
-	// A client can resume only between revisions, so one must be sent whole. A rewind's may be of any size.
-	// Clients answer "compacted" by reading their keys afresh, which is the right thing to do then.
-	if w.pending.bytes > largest {
-		w.pending.drain()
-		w.compact(v.At+1, "ebb: the revision has too many changes to send; read the keys again, and watch from there")
-		return false
-	}
-	return true
-}
-
-// eventOf returns nil for a change that the watcher is not to be told of.
-func (w *watcher) eventOf(v *pb.KeyVersion) *mvccpb.Event {
-	existed, filter := v.Previous.GetExists(), etcd.WatchCreateRequest_NOPUT
-	if !v.Exists {
-		filter = etcd.WatchCreateRequest_NODELETE
-	}
-	if v.At <= w.position || !v.Exists && !existed || slices.Contains(w.Filters, filter) {
-		return nil
-	}
-	event := &mvccpb.Event{Kv: keyValue(v.Key, v.Value, v.At)}
-	if !v.Exists {
-		event.Type, event.Kv.CreateRevision, event.Kv.Version = mvccpb.Event_DELETE, 0, 0
-	} else if !existed {
-		event.Kv.CreateRevision = v.At // by which clients tell a creation
-	}
-	if w.PrevKv && existed {
-		event.PrevKv = keyValue(v.Key, v.Previous.Value, v.Previous.At)
-	}
-	return event
-}
-
-func sizeOfEvent(e *mvccpb.Event) int64 {
-	return int64(eventBytes + len(e.Kv.Key) + len(e.Kv.Value) + len(e.PrevKv.GetKey()) + len(e.PrevKv.GetValue()))
-}
-
 // advance queues the pending events, which are all that the watcher has up to a timestamp. If there is no room for
 // them, it is parked where it was instead, to read them again later. So a slow client holds up no other, and loses nothing.
-func (w *watcher) advance(to int64) bool {
-	ws, pending := w.stream, w.pending.drain()
+// It reports whether to go on reading for the watcher.
+func (w *watcher) advance(to int64, pending pendingEvents) bool {
+	ws := w.stream
 	ws.mu.Lock()
 	defer ws.mu.Unlock()
 	switch {

@@ -8,11 +8,14 @@ import (
 	"github.com/ebbkv/ebb/internal/base/pb"
 )
 
-// watcherSet finds the watchers of a key without looking at all the others. It does not change once it is made.
+// watcherSet finds the watchers of a key without looking at all the others. It is made again once a watcher has joined or left.
 //
 // It is an interval tree laid over a sorted list: the middle of any part of the list is the root of that part.
 type watcherSet struct {
-	watchers []*watcher // by the start of their spans
+	watchers []*watcher
+	groups   []*watcherGroup // by the start of their spans
+	// pendingBytes is what the groups share as pendingEvents.shared.
+	pendingBytes int64
 	// lastEnd has, for each root, the furthest end of any span in its part.
 	lastEnd [][]byte
 	// spans is the union of their spans.
@@ -20,13 +23,19 @@ type watcherSet struct {
 }
 
 func newWatcherSet(watchers []*watcher) *watcherSet {
-	slices.SortFunc(watchers, func(a, b *watcher) int { return bytes.Compare(a.span.Start, b.span.Start) })
-	s := &watcherSet{watchers: watchers, lastEnd: make([][]byte, len(watchers))}
+	s, groups := &watcherSet{watchers: watchers}, map[interest]*watcherGroup{}
 	for _, w := range watchers {
-		s.spans = append(s.spans, w.span)
+		interest := w.interest()
+		g := groups[interest]
+		if g == nil {
+			g = &watcherGroup{interest: interest, span: w.span, position: w.position, pending: pendingEvents{shared: &s.pendingBytes}}
+			groups[interest], s.groups, s.spans = g, append(s.groups, g), append(s.spans, w.span)
+		}
+		g.watchers, g.position = append(g.watchers, w), min(g.position, w.position)
 	}
-	s.spans = keys.Normalize(s.spans)
-	s.findLastEnds(0, len(watchers))
+	slices.SortFunc(s.groups, func(a, b *watcherGroup) int { return bytes.Compare(a.span.Start, b.span.Start) })
+	s.spans, s.lastEnd = keys.Normalize(s.spans), make([][]byte, len(s.groups))
+	s.findLastEnds(0, len(s.groups))
 	return s
 }
 
@@ -36,7 +45,7 @@ func (s *watcherSet) findLastEnds(from, to int) []byte {
 		return []byte{0} // no key is below it
 	}
 	root := (from + to) / 2
-	last := s.watchers[root].span.End
+	last := s.groups[root].span.End
 	for _, end := range [][]byte{s.findLastEnds(from, root), s.findLastEnds(root+1, to)} {
 		if len(last) > 0 && keys.Below(last, end) {
 			last = end
@@ -46,19 +55,19 @@ func (s *watcherSet) findLastEnds(from, to int) []byte {
 	return last
 }
 
-func (s *watcherSet) eachWatching(key []byte, visit func(*watcher)) {
-	s.search(0, len(s.watchers), key, visit)
+func (s *watcherSet) eachWatching(key []byte, visit func(*watcherGroup)) {
+	s.search(0, len(s.groups), key, visit)
 }
 
-func (s *watcherSet) search(from, to int, key []byte, visit func(*watcher)) {
+func (s *watcherSet) search(from, to int, key []byte, visit func(*watcherGroup)) {
 	root := (from + to) / 2
 	if from == to || !keys.Below(key, s.lastEnd[root]) {
 		return
 	}
 	s.search(from, root, key, visit)
-	if w := s.watchers[root]; bytes.Compare(w.span.Start, key) <= 0 {
-		if keys.Below(key, w.span.End) {
-			visit(w)
+	if g := s.groups[root]; bytes.Compare(g.span.Start, key) <= 0 {
+		if keys.Below(key, g.span.End) {
+			visit(g)
 		}
 		s.search(root+1, to, key, visit)
 	}
