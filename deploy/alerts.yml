@@ -67,6 +67,18 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "A node has kept the cluster version back for a day"}
 
+      - alert: EbbFeedBehind
+        expr: max by (job, feed) (ebb_cluster_feed_lag_seconds) > 15 * 60
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "The feed {{ $labels.feed }} lags by {{ $value | humanizeDuration }}"}
+
+      - alert: EbbFeedNearMaxLag
+        expr: max by (job, feed) (ebb_cluster_feed_lag_seconds / ebb_cluster_feed_max_lag_seconds) > 0.5
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "The feed {{ $labels.feed }} is at {{ $value | humanizePercentage }} of the lag at which it stops holding history"}
+
       - alert: EbbOldPin
         expr: max by (job) (ebb_cluster_oldest_pin_seconds) > 4 * max by (job) (ebb_retention_seconds)
         for: 1h

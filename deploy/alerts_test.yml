@@ -150,3 +150,24 @@ tests:
         exp_alerts:
           - exp_labels: {job: ebb, severity: ticket}
             exp_annotations: {summary: "The wall clocks do not bear out cluster time, so dates cannot name new writes"}
+
+  - name: one feed keeps up, and the consumer of another has stopped
+    interval: 1m
+    input_series:
+      - {series: 'ebb_cluster_feed_lag_seconds{job="ebb",instance="a",feed="cache"}', values: 1x50}
+      - {series: 'ebb_cluster_feed_max_lag_seconds{job="ebb",instance="a",feed="cache"}', values: 3600x50}
+      - {series: 'ebb_cluster_feed_lag_seconds{job="ebb",instance="a",feed="mailer"}', values: 0+60x50}
+      - {series: 'ebb_cluster_feed_max_lag_seconds{job="ebb",instance="a",feed="mailer"}', values: 3600x50}
+    alert_rule_test:
+      - {eval_time: 15m, alertname: EbbFeedBehind}
+      - eval_time: 25m
+        alertname: EbbFeedBehind
+        exp_alerts:
+          - exp_labels: {job: ebb, feed: mailer, severity: ticket}
+            exp_annotations: {summary: The feed mailer lags by 25m 0s}
+      - {eval_time: 25m, alertname: EbbFeedNearMaxLag}
+      - eval_time: 45m
+        alertname: EbbFeedNearMaxLag
+        exp_alerts:
+          - exp_labels: {job: ebb, feed: mailer, severity: page}
+            exp_annotations: {summary: The feed mailer is at 75% of the lag at which it stops holding history}

@@ -76,6 +76,7 @@ func (read collector) Collect(metrics chan<- prometheus.Metric) {
 	out.backups(s.Backups)
 	for _, f := range s.Feeds.GetFeeds() {
 		out.add("cluster_feed_lag_seconds", "How far a named feed's slowest saved cursor trails the clock.", seconds(max(s.Feeds.At-f.Resolved, 0)), "feed", f.Name)
+		out.add("cluster_feed_max_lag_seconds", "The lag past which a named feed stops holding history.", seconds(f.MaxLag), "feed", f.Name)
 	}
 }
 
