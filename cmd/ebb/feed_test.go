@@ -34,8 +34,10 @@ func TestFeed(t *testing.T) {
 		_, _ = io.Copy(&metrics, resp.Body)
 		resp.Body.Close()
 	}
-	if !strings.Contains(metrics.String(), `ebb_cluster_feed_lag_seconds{feed="copy"}`) {
-		t.Error("no node reports the feed's lag")
+	for _, want := range []string{`ebb_cluster_feed_lag_seconds{feed="copy"}`, `ebb_cluster_feed_max_lag_seconds{feed="copy"} 604800`} {
+		if !strings.Contains(metrics.String(), want) {
+			t.Errorf("no node reports %s", want)
+		}
 	}
 
 	s.run("ebb feeds remove copy; ebb put invoice/1 5")
@@ -46,6 +48,13 @@ func TestFeed(t *testing.T) {
 	// An interrupt is how a feed without an end is meant to stop, and it saves the cursor.
 	s.run(`ebb feed --name copy > live & ebb put c 3; until grep -q ^c live; do sleep 0.05; done; kill -TERM $!; wait $!`)
 	s.run("ebb feed --name copy --until now").prints("")
+
+	// A reader that stores its own cursors can go back behind the saved one.
+	s.run("ebb feed --name copy --until now --cursor %s", strings.Fields(listed.field("cursor"))[0]).says("\trewind:1\n")
+
+	// A full disk has cut the last run's line short.
+	s.run(`printf '{"type":"tra' > cut; ebb put d 4; ebb feed --name copy --json --until now >> cut`).says("middle of a line")
+	s.run(`ebb feed --name copy --json --until now >> cut; sed 1d cut | grep -v '"type":"resolved"'`).has("writes.0.key", "d")
 
 	for line, phrase := range map[string]string{
 		"feed":                                         "say which keys",

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"os"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -30,7 +31,7 @@ type feedFlags struct {
 func feedCommand(a *app) *cobra.Command {
 	f := feedFlags{interval: durationFlag(client.DefaultFeedInterval)}
 	cmd := &cobra.Command{
-		Use:   "feed (SPANS [--from T | --cursor C] | --name NAME) [--until T]",
+		Use:   "feed (SPANS [--from T] | --name NAME) [--cursor C] [--until T]",
 		Short: "Print every change as it commits, in order",
 		Long: `Print every committed change to some keys once, in the order of their timestamps. Without --until, it goes on
 until it is interrupted, and waits out any outage.
@@ -38,8 +39,8 @@ until it is interrupted, and waits out any outage.
 As text, each write is a line: key, kind of change, value before, value after, time and tag. With --json, each line
 is a whole transaction, a part of a rewind, or a watermark, and has a cursor from which to resume.
 
-With --name, it consumes a feed that "ebb feeds add" has made. It starts at that feed's cursor, and every second it
-saves the cursor of what it has printed.
+With --name, it consumes a feed that "ebb feeds add" has made. It starts at that feed's cursor, unless --cursor
+gives another, and every second it saves the cursor of what it has printed.
 
 ` + spansHelp + "\n" + timeHelp,
 		Example: `  ebb feed --prefix invoice/
@@ -75,7 +76,8 @@ saves the cursor of what it has printed.
 	flags.IntVar(&f.partition, "partition", 0, "print only partition `I`, counting from 0")
 	addPartitionFlags(cmd, &f.partitions, &f.byKey)
 	flags.Var(&f.interval, "interval", "how often to look for changes")
-	cmd.MarkFlagsMutuallyExclusive("from", "cursor", "name")
+	cmd.MarkFlagsMutuallyExclusive("from", "cursor")
+	cmd.MarkFlagsMutuallyExclusive("from", "name")
 	cmd.MarkFlagsMutuallyExclusive("partitions", "name")
 	cmd.MarkFlagsMutuallyExclusive("by-key", "name")
 	return cmd
@@ -87,6 +89,9 @@ func addPartitionFlags(cmd *cobra.Command, partitions *countFlag, byKey *bool) {
 }
 
 func (a *app) feedOptions(ctx context.Context, f *feedFlags) (opts client.FeedOptions, err error) {
+	if opts.Cursor, err = client.ParseFeedCursor(f.cursor); err != nil {
+		return opts, err
+	}
 	opts.Interval = time.Duration(f.interval)
 	opts.Stalled = func(err error) { a.notef("Still waiting: %v", err) }
 	opts.Until, err = a.instant(ctx, f.until)
@@ -94,10 +99,6 @@ func (a *app) feedOptions(ctx context.Context, f *feedFlags) (opts client.FeedOp
 }
 
 func (a *app) feed(ctx context.Context, f *feedFlags) error {
-	cursor, err := client.ParseFeedCursor(f.cursor)
-	if err != nil {
-		return err
-	}
 	spans, err := a.spans(&f.spans)
 	if err != nil {
 		return err
@@ -109,7 +110,7 @@ func (a *app) feed(ctx context.Context, f *feedFlags) error {
 	if opts.From, err = a.instant(ctx, f.from); err != nil {
 		return err
 	}
-	opts.Cursor, opts.Partition = cursor, client.FeedPartition{Index: f.partition, Count: int(f.partitions), ByKey: f.byKey}
+	opts.Partition = client.FeedPartition{Index: f.partition, Count: int(f.partitions), ByKey: f.byKey}
 	last, err := a.printFeed(a.client.Feed(ctx, spans, opts), func(client.FeedCursor) error { return nil })
 	if !a.json && !last.IsZero() && a.stdout.Flush() == nil {
 		a.notef("To go on from here, give the same spans and --cursor %s", last)
@@ -163,6 +164,7 @@ func endOfFeed(ctx context.Context, opts client.FeedOptions, err error) error {
 
 // printFeed calls printed after each event, and returns the last one's cursor.
 func (a *app) printFeed(events iter.Seq2[client.FeedEvent, error], printed func(client.FeedCursor) error) (last client.FeedCursor, _ error) {
+	a.endUnfinishedLine()
 	for event, err := range events {
 		if err == nil {
 			err = a.printFeedEvent(event)
@@ -180,7 +182,32 @@ func (a *app) printFeed(events iter.Seq2[client.FeedEvent, error], printed func(
 	return last, nil
 }
 
-// printFeedEvent never leaves half of an event in the buffer, so a kill does not cut a line that the next run would append to.
+// endUnfinishedLine starts a new line if the output is appended to a file that ends in the middle of one, as a full disk or a
+// kill can leave it. Otherwise the first event would be joined to that fragment, and no reader could parse it.
+//
+// It does not remove the fragment, which may be a line that the consumer of another partition is writing just now.
+func (a *app) endUnfinishedLine() {
+	out, isFile := a.rawStdout.(*os.File)
+	if !isFile {
+		return
+	}
+	info, err := out.Stat()
+	if err != nil || !info.Mode().IsRegular() || info.Size() == 0 {
+		return
+	}
+	in, err := os.Open(out.Name()) // the shell opened it only for writing
+	if err != nil {
+		return
+	}
+	defer in.Close()
+	var last [1]byte
+	if _, err := in.ReadAt(last[:], info.Size()-1); err == nil && last[0] != '\n' {
+		_ = a.stdout.WriteByte('\n') // an error sticks
+		a.notef("The output file ended in the middle of a line. Skip that line when you read it.")
+	}
+}
+
+// printFeedEvent never leaves half of an event in the buffer, so only a kill during a write can cut a line.
 func (a *app) printFeedEvent(event client.FeedEvent) error {
 	lines := a.appendFeedEvent(a.stdout.AvailableBuffer(), event)
 	if len(lines) > a.stdout.Available() {
