@@ -52,6 +52,10 @@ func (stubNode) Handle(req *pb.Request, done func(*pb.Response)) {
 		resp.Result = &pb.Response_Lookup{Lookup: &pb.LookupResult{Cluster: 1, Meta: &pb.Route{Leader: 1}, Retention: 1}}
 	case *pb.Request_GetStatus:
 		resp.Result = &pb.Response_Status{Status: new(pb.Status)}
+	case *pb.Request_ListFeeds:
+		resp.Result = &pb.Response_Feeds{Feeds: &pb.FeedList{Feeds: []*pb.Feed{{Name: "warehouse"}}}}
+	case *pb.Request_ListBackupJobs:
+		resp.Result = &pb.Response_BackupJobs{BackupJobs: &pb.BackupJobs{Jobs: []*pb.BackupJob{{Url: "file:///backups"}}}}
 	}
 	done(resp)
 }
