@@ -155,6 +155,12 @@ type closable struct {
 	closed atomic.Bool
 }
 
+// The router finds these by type assertions, and would silently do without them.
+var (
+	_ route.Uploader = (*closable)(nil)
+	_ route.Resolver = (*closable)(nil)
+)
+
 func (n *closable) Send(address string, req *pb.Request, done func(*pb.Response)) {
 	if n.closed.Load() {
 		done(pb.Failure(pb.Errorf(pb.Code_INVALID, "the client is closed")))

@@ -8,4 +8,4 @@
 
 **Fix.** The wrapper uploads if the network beneath it does.
 
-**Test.** `TestLongWritesAreStillUploaded`.
+**Test.** `TestLongWritesAreStillUploaded`, which went with that wrapper. The compiler checks the one that remains, `closable`.
