@@ -26,10 +26,12 @@ func TestExpiredLeaveHalvesNoTransaction(t *testing.T) {
 	s.run("ebb txn put account/1 100 put ledger/1 0; ebb pin add damage --prefix account/")
 	to := s.now()
 	s.run("ebb txn --tag bad add account/1 -30 add ledger/1 30")
-	s.run("ebb txn --tag worse add account/1 -5 add counter/1 1; ebb add counter/1 1")
+	s.run("ebb txn --tag worse add account/1 -5 add counter/1 1")
+	replaced := s.run("ebb add counter/1 1 --json").field("at")
 	after := s.now()
 	s.run("ebb retention 3s --yes")
 	s.awaitExpiry(after)
+	s.awaitCollection(replaced)
 	repair := "ebb rewind --prefix account/ --leave counter/ --to " + to
 	s.eventually("(" + repair + " --only-tag worse --dry-run 2>&1 || true) | grep 'is gone'")
 	for _, how := range []string{"", "--no-preview", "--dependents undo"} {
