@@ -1,0 +1,22 @@
+# Which older scenarios release 0.4.0 outdates
+
+127 scenarios on real processes, each of which once showed a bug, were run at `03df7579`. 120 passed. The other seven rely on behaviour that was changed on purpose.
+For each, a copy passes that keeps the original's checks.
+
+| Scenario | What has changed | The copy |
+|---|---|---|
+| A copy of a sole node's folder is restored, or diverges (two) | A cluster of one waits for trust | Trusts the true folder in the set-up, and never the copy |
+| A node is stopped and copied while the cluster grows | The same | The same |
+| The last synced frame of a sole node's log is damaged | The same | Trusts the node, or marks it as single. The write survives a flipped bit and a short file, and a missing file stops the start |
+| A blob file's rewrite fails; the count of blob bytes wraps (two) | The same | Uses `init --single-node`. The first also had a race, in reading the memory of a node that was exiting as it should |
+| A repair lowers a counter | That is refused | Requires the refusal, and then no number issued twice under `--leave` |
+
+Two random checkers needed their filtered plans to declare no counters, and their models to count unchanged keys apart.
+
+| Run | Result |
+|---|---|
+| Dense rewinds and span deletes under faults on five nodes, two seeds, 12,042 calls | No promise broken |
+| 388 random histories under restarts, and 94 with history being collected, of which three were abandoned | No invariant broken |
+| Random histories whose rewinds name single keys | The checker objects that a repair is refused when a chosen span delete reaches beyond those keys. The refusal is right, and release 0.3.0 gives it too |
+| 18 clusters growing from one node to between two and five, with kills under writes | No write lost. Twelve needed `nodes trust 1`, as their status said |
+| The coordinator of a repair that lowers a counter is killed, three times | The next one refuses it, unless the plan declared no counters |
