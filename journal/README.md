@@ -8,6 +8,9 @@ as it was when it was written, and may use older names. [The manual](../README.m
 
 ## Rewinds and repairs
 
+- [chosen-transactions](chosen-transactions.md): Listing transactions in commit order, where a list of 10 million ids lives, and prefixes that are always left.
+- [refusing-to-lower-counters](refusing-to-lower-counters.md): Three rules for what a counter is, and why the node checks in two steps.
+- [old-history](old-history.md): Repairs of what early releases wrote need consent, and finding when that history ends.
 - [whole-transactions](whole-transactions.md): The rule that keeps transactions whole, and the planner that carries it out.
 - [repair-at-its-limits](repair-at-its-limits.md): What reading and large inputs found in the repair that its checkers had not.
 - [plans-from-the-index](plans-from-the-index.md): Ranges find the damage in their index, and send the planner a census.
@@ -21,6 +24,7 @@ as it was when it was written, and may use older names. [The manual](../README.m
 
 ## Commands and the console
 
+- [one-reader](one-reader.md): Why import and key lists refuse a row that two dialects read differently.
 - [command-line](command-line.md): What the commands refuse, and why.
 - [exit-codes](exit-codes.md): An exit code describes the change, and not the output.
 - [choosing-a-repair](choosing-a-repair.md): How a preview offers the next plan to try.
@@ -30,6 +34,11 @@ as it was when it was written, and may use older names. [The manual](../README.m
 
 ## Serving
 
+- [filters-and-sums](filters-and-sums.md): Exact decimals in CEL, bounding the cost of an expression, and pacing sums.
+- [http-api](http-api.md): What the HTTP API's handlers call, its library, and its cost.
+- [idempotency-keys](idempotency-keys.md): Where receipts are stored, and what a resent write is told.
+- [change-feed](change-feed.md): Why the feed polls windows of time, and what it costs writes.
+- [etcd-watch](etcd-watch.md): One feed for all of a node's watchers.
 - [rights-and-permits](rights-and-permits.md): Reading the present across ranges without the right to the past.
 - [etcd-protocol](etcd-protocol.md): etcd's calls on top of Ebb's transactions. **Partly superseded:** versions, counts and resends by [etcd-versions](etcd-versions.md).
 - [etcd-versions](etcd-versions.md): What etcd's clients are told of versions and counts.
@@ -38,6 +47,13 @@ as it was when it was written, and may use older names. [The manual](../README.m
 
 ## The cluster
 
+- [backups](backups.md): A backup as a read of versions, a store without locks, and loading replicas before they exist.
+- [full-stop-upgrade](full-stop-upgrade.md): Why this release does not roll, and how older builds are refused.
+- [clusters-of-one](clusters-of-one.md): A lone node waits for trust, or is marked as alone for good.
+- [stalled-meta-leader](stalled-meta-leader.md): A watchdog for the meta leader's duties.
+- [maintenance](maintenance.md): Putting off rebuilds, and leaving alone a zone that is down.
+- [request-kinds](request-kinds.md): One table of request kinds, in place of some twenty switches.
+- [splitting-store-and-replica](splitting-store-and-replica.md): Which state is a loop's and which a node's, and what still stands in the way of several loops.
 - [membership](membership.md): Founding, joining and leaving. **Partly superseded:** lost disks by [addresses](addresses.md).
 - [clones](clones.md): Ordering a node's lives, so that two copies of it never both count.
 - [addresses](addresses.md): Why an address says nothing final about a node.
@@ -72,6 +88,12 @@ as it was when it was written, and may use older names. [The manual](../README.m
 
 ## Replication and time
 
+- [timekeepers](timekeepers.md): Why a minority no longer writes, and what the order of writes costs.
+- [relays](relays.md): Where direct rounds give way to relayed ones.
+- [epochs](epochs.md): Choosing and changing the timekeepers, the operator's way out, and what their models found.
+- [dated-epochs](dated-epochs.md): Dates that the timekeepers witness, in place of notes of wrong time.
+- [long-absences](long-absences.md): A backlog on disk takes a snapshot's place.
+- [run-records](run-records.md): Rejoining after a crash on evidence kept in memory.
 - [restart-rule](restart-rule.md): When a restarted replica may vote: birth, recall, token and trust.
 - [old-disks](old-disks.md): Recall in place of a counter of restarts. **Partly superseded:** its majority and its splits by [restart-rule](restart-rule.md).
 - [excusing-the-lost](excusing-the-lost.md): Doing without a lost voter. **Superseded** by [restart-rule](restart-rule.md).
@@ -83,7 +105,7 @@ as it was when it was written, and may use older names. [The manual](../README.m
 - [confirming-reads](confirming-reads.md): Confirming reads by echo, and what that costs.
 - [cluster-time](cluster-time.md): Cluster time, and what a lease's promise is worth. **Partly superseded:** its steering and its wait at a start by [wall-clocks](wall-clocks.md).
 - [wall-clocks](wall-clocks.md): Cluster time that a few wall clocks cannot move.
-- [order-of-writes](order-of-writes.md): Stamping a write above all that were acknowledged before it, and the case that cannot be closed.
+- [order-of-writes](order-of-writes.md): Stamping a write above all that were acknowledged before it, and the case that cannot be closed. **Superseded** by [timekeepers](timekeepers.md).
 - [now](now.md): A timestamp above every acknowledged write.
 
 ## Storage
@@ -101,6 +123,7 @@ as it was when it was written, and may use older names. [The manual](../README.m
 
 ## Transport
 
+- [small-segments](small-segments.md): Redialling with small packets beat judging the node sooner.
 - [serving-thread](serving-thread.md): Serving a request on the thread that read it, and what more cores give.
 - [frames](frames.md): Frames in place of gRPC, with chunks and credit for long messages.
 - [transport-cost](transport-cost.md): What a request cost to carry over gRPC. **Superseded** by [frames](frames.md).
