@@ -111,10 +111,5 @@ func TestKeyOutlivesAShortRetention(t *testing.T) {
 func TestAgeCountsBackFromTheRequest(t *testing.T) {
 	t.Parallel()
 	a := start(t, false, devcluster.Options{Nodes: 1})
-	// A new cluster refuses ages until it has compared its clocks.
-	r := a.do("GET", "/v1/get?key=k&as_of=-1h", "")
-	for deadline := time.Now().Add(time.Minute); strings.Contains(r.body, "clocks_disagree") && time.Now().Before(deadline); {
-		r = a.do("GET", "/v1/get?key=k&as_of=-1h", "")
-	}
-	a.want(r, http.StatusGone, "before this cluster existed")
+	a.want(a.do("GET", "/v1/get?key=k&as_of=-1h", ""), http.StatusGone, "before this cluster existed")
 }
