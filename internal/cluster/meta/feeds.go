@@ -62,6 +62,12 @@ func (tx *Tx) createFeed(f *pb.Feed) error {
 	case f.Resolved+f.MaxLag < tx.Now():
 		return pb.Errorf(pb.Code_INVALID, "a feed that starts at %s is already past its greatest lag; allow a longer one", hlc.Format(f.Resolved))
 	}
+	// Earlier releases let users choose such a name. Their pin may hold other keys, so the feed cannot rely on it, or move it.
+	if pin, err := tx.pinToChange(FeedPinPrefix+f.Name, nil); err != nil {
+		return err
+	} else if pin != nil {
+		return pb.Errorf(pb.Code_CONFLICT, "a pin from an earlier release is named %q; choose another name, or release it with `ebb feeds remove`", pin.Pin.Name)
+	}
 	tx.PutMessage(feedPrefix+f.Name, f)
 	return tx.advanceFeedPin(f)
 }
@@ -105,9 +111,16 @@ func (tx *Tx) feedToChange(name string, rights *pb.FeedRights) (*pb.Feed, error)
 }
 
 // RemoveFeed removes a named feed and its pin, or fails with NOT_FOUND.
+// It also releases an earlier release's pin that is named like a feed's, since nothing else can.
 func (db *DB) RemoveFeed(ctx context.Context, remove *pb.RemoveFeed) error {
 	return db.Once(ctx, nil, func(tx *Tx) error {
 		_, err := tx.feedToChange(remove.Name, remove.Rights)
+		if pb.Is(err, pb.Code_NOT_FOUND) {
+			pin, failed := tx.pinToChange(FeedPinPrefix+remove.Name, nil)
+			if failed != nil || pin != nil && mayUseFeed(&pb.Feed{Owner: pin.Pin.Owner, Spans: pin.Pin.Spans}, remove.Rights) {
+				err = failed
+			}
+		}
 		tx.Delete(feedPrefix + remove.Name)
 		tx.DropPin(FeedPinPrefix + remove.Name)
 		return err
