@@ -83,7 +83,7 @@ func testStrangers(t *testing.T, c *cluster) {
 			wantError(t, try(secure, method, theirs.rootToken), rpctypes.ErrInvalidAuthToken)
 		}
 	}
-	if offered != 9 {
+	if offered != 10 { // the rights of Watch have a test of their own
 		t.Errorf("%d methods are offered: give a new one its lines in testOperations, and count it here", offered)
 	}
 }

@@ -151,7 +151,7 @@ func (ws *watchStream) handle(req *etcd.WatchRequest) error {
 			w.cancel(&etcd.WatchResponse{})
 		}
 	default:
-		return unsupported("that kind of request to Watch")
+		return status.Error(codes.InvalidArgument, "a request to Watch must create a watcher, cancel one, or ask for progress")
 	}
 	return nil
 }
