@@ -47,6 +47,7 @@ as it was when it was written, and may use older names. [The manual](../README.m
 
 ## The cluster
 
+- [repeating-init](repeating-init.md): Why a repeated `init` fails unless it is given `--if-needed`.
 - [backups](backups.md): A backup as a read of versions, a store without locks, and loading replicas before they exist.
 - [full-stop-upgrade](full-stop-upgrade.md): Why this release does not roll, and how older builds are refused.
 - [clusters-of-one](clusters-of-one.md): A lone node waits for trust, or is marked as alone for good.
@@ -132,6 +133,7 @@ as it was when it was written, and may use older names. [The manual](../README.m
 
 ## Testing
 
+- [outdated-scenarios](outdated-scenarios.md): Which older scenarios release 0.4.0 outdates, and their copies.
 - [simulator](simulator.md): Whole nodes under faults, repeatably.
 - [black-box-test](black-box-test.md): Testing real processes from outside.
 - [operators-and-clouds](operators-and-clouds.md): The ordinary events that the black-box test lacked.
