@@ -13,18 +13,14 @@ func (c *Client) AlwaysLeave(ctx context.Context, add, remove [][]byte) (Policy,
 	return policyOf(resp.GetPolicy()), err
 }
 
-// leftBy returns all that a filtered rewind of spans leaves. The node that starts the rewind works that out for itself.
-// A preview has to know it beforehand, to pin and search the right keys.
+// leftBy asks a node for all that a filtered rewind of spans leaves. A preview has to know that first, to pin and search the right keys.
 func (c *Client) leftBy(ctx context.Context, plan RewindPlan, spans []*pb.Span) ([]*pb.Span, error) {
 	leave, err := wireSpans(plan.Leave)
 	if err != nil || plan.IgnoreAlwaysLeave {
 		return leave, err
 	}
-	resp, err := c.ask(ctx, &pb.Request{Op: &pb.Request_GetPolicy{GetPolicy: &pb.GetPolicy{}}})
-	if err == nil {
-		leave, err = keys.WithAlwaysLeft(spans, leave, resp.GetPolicy().GetSettings().GetAlwaysLeave())
-	}
-	return leave, failure(ctx, err)
+	resp, err := c.ask(ctx, &pb.Request{Op: &pb.Request_GetLeftKeys{GetLeftKeys: &pb.GetLeftKeys{Spans: spans, Leave: leave}}})
+	return resp.GetLeftKeys().GetLeave(), err
 }
 
 // switchedBy returns the keys that a filtered rewind may change.

@@ -72,7 +72,7 @@ func (p RewindPlan) filter() Filter {
 
 // onlyTag returns a filter's tag if it tests nothing else.
 func (f Filter) onlyTag() string {
-	if rest := (Filter{TagPrefixes: f.TagPrefixes, Untagged: f.Untagged, Users: f.Users, Until: f.Until}); len(f.Tags) == 1 && rest.Empty() {
+	if rest := (Filter{TagPrefixes: f.TagPrefixes, Untagged: f.Untagged, Users: f.Users, Until: f.Until, List: f.List}); len(f.Tags) == 1 && rest.Empty() {
 		return f.Tags[0]
 	}
 	return ""

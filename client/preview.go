@@ -96,7 +96,9 @@ func (r rewinding) query(at Timestamp, opts ChangeOptions, summary bool) query {
 
 // question asks a node the same. Only a node can work out which transactions a selective rewind keeps.
 func (r rewinding) question(at Timestamp) *pb.PreviewRewind {
-	return &pb.PreviewRewind{Spans: r.switched, Leave: r.Leave, To: r.To, Rule: r.Rule, At: int64(at), MaxDiscards: r.MaxDiscards, NotCounters: r.NotCounters}
+	return &pb.PreviewRewind{
+		Spans: r.switched, Leave: r.Leave, LeaveIsComplete: true, To: r.To, Rule: r.Rule, At: int64(at), MaxDiscards: r.MaxDiscards, NotCounters: r.NotCounters,
+	}
 }
 
 // askPreview waits for as long as the node is at work. Past the timeout, it ends when the node gives up on a range.

@@ -62,5 +62,5 @@ I first had it refuse if any transaction could not be judged. But an expression 
 
 ## Prefixes that are always left
 
-The node adds them as it records the job, from the meta range and not from the policy that it last heard. So an old client or a raw request gets them too. The Go client adds them to its previews as well, since it decides what a preview pins.
+The node adds them as it records the job, from the meta range and not from the policy that it last heard. So an old client or a raw request gets them too. The Go client asks a node for them before a preview, since it decides what a preview pins. At first it worked them out itself, and [older clients got wrong previews](bugs/old-preview-ignores-always-leave.md).
 The flag adds to the list and does not replace it: a second team that names its outbox must not drop the first team's counter. A user needs no right over those prefixes, or the setting would lock out everyone with narrow rights.

@@ -34,6 +34,14 @@ func WithAlwaysLeft(spans, leave []*pb.Span, prefixes [][]byte) ([]*pb.Span, err
 	return all, checkLeave(spans, all)
 }
 
+// CheckGetLeftKeys refuses that request if it is malformed or past a limit.
+func CheckGetLeftKeys(req *pb.GetLeftKeys) error {
+	if err := CheckSpans(req.GetSpans()); err != nil {
+		return err
+	}
+	return checkLeave(req.GetSpans(), req.GetLeave())
+}
+
 // ChangeAlwaysLeft returns Settings.always_leave with some prefixes added and others removed.
 func ChangeAlwaysLeft(prefixes, add, remove [][]byte) (changed [][]byte, err error) {
 	changed = slices.Clone(prefixes)

@@ -22,6 +22,10 @@ func init() {
 		Sender: Users, Service: Member, Effect: noEffect,
 		Check: func(req *pb.Request) error { return keys.CheckPreview(req.GetPreviewRewind()) },
 	})
+	define[pb.Request_GetLeftKeys](Kind{
+		Sender: Users, Service: Member, Effect: noEffect,
+		Check: func(req *pb.Request) error { return keys.CheckGetLeftKeys(req.GetGetLeftKeys()) },
+	})
 	define[pb.Request_Stage](Kind{
 		Sender: NodesOnly, Service: Range, Effect: noEffect, Check: checkStage,
 		Spans: func(req *pb.Request) []*pb.Span { return req.GetStage().GetSpans() },

@@ -76,7 +76,7 @@ func (x Transaction_Fate) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Transaction_Fate.Descriptor instead.
 func (Transaction_Fate) EnumDescriptor() ([]byte, []int) {
-	return file_repair_proto_rawDescGZIP(), []int{4, 0}
+	return file_repair_proto_rawDescGZIP(), []int{6, 0}
 }
 
 // Account counts the transactions of a rewind.
@@ -251,8 +251,10 @@ type PreviewRewind struct {
 	Listing isPreviewRewind_Listing `protobuf_oneof:"listing"`
 	// As in StartRewind.
 	AcceptOldHistory bool `protobuf:"varint,140,opt,name=accept_old_history,json=acceptOldHistory,proto3" json:"accept_old_history,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// leave has all that the rewind leaves, as from GetLeftKeys or from its record. Without this, the node adds Settings.always_leave.
+	LeaveIsComplete bool `protobuf:"varint,161,opt,name=leave_is_complete,json=leaveIsComplete,proto3" json:"leave_is_complete,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *PreviewRewind) Reset() {
@@ -375,6 +377,13 @@ func (x *PreviewRewind) GetAcceptOldHistory() bool {
 	return false
 }
 
+func (x *PreviewRewind) GetLeaveIsComplete() bool {
+	if x != nil {
+		return x.LeaveIsComplete
+	}
+	return false
+}
+
 type isPreviewRewind_Listing interface {
 	isPreviewRewind_Listing()
 }
@@ -398,6 +407,103 @@ func (*PreviewRewind_Transactions) isPreviewRewind_Listing() {}
 
 func (*PreviewRewind_Search) isPreviewRewind_Listing() {}
 
+// GetLeftKeys asks which keys a filtered rewind would leave if it started now, given those that it is told to leave.
+type GetLeftKeys struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Spans         []*Span                `protobuf:"bytes,1,rep,name=spans,proto3" json:"spans,omitempty"`
+	Leave         []*Span                `protobuf:"bytes,2,rep,name=leave,proto3" json:"leave,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetLeftKeys) Reset() {
+	*x = GetLeftKeys{}
+	mi := &file_repair_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetLeftKeys) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetLeftKeys) ProtoMessage() {}
+
+func (x *GetLeftKeys) ProtoReflect() protoreflect.Message {
+	mi := &file_repair_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetLeftKeys.ProtoReflect.Descriptor instead.
+func (*GetLeftKeys) Descriptor() ([]byte, []int) {
+	return file_repair_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *GetLeftKeys) GetSpans() []*Span {
+	if x != nil {
+		return x.Spans
+	}
+	return nil
+}
+
+func (x *GetLeftKeys) GetLeave() []*Span {
+	if x != nil {
+		return x.Leave
+	}
+	return nil
+}
+
+type LeftKeys struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Leave         []*Span                `protobuf:"bytes,1,rep,name=leave,proto3" json:"leave,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LeftKeys) Reset() {
+	*x = LeftKeys{}
+	mi := &file_repair_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LeftKeys) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LeftKeys) ProtoMessage() {}
+
+func (x *LeftKeys) ProtoReflect() protoreflect.Message {
+	mi := &file_repair_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LeftKeys.ProtoReflect.Descriptor instead.
+func (*LeftKeys) Descriptor() ([]byte, []int) {
+	return file_repair_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *LeftKeys) GetLeave() []*Span {
+	if x != nil {
+		return x.Leave
+	}
+	return nil
+}
+
 // TransactionsQuery lists the transactions that are kept, discarded or cut, in commit order.
 type TransactionsQuery struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -409,7 +515,7 @@ type TransactionsQuery struct {
 
 func (x *TransactionsQuery) Reset() {
 	*x = TransactionsQuery{}
-	mi := &file_repair_proto_msgTypes[2]
+	mi := &file_repair_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -421,7 +527,7 @@ func (x *TransactionsQuery) String() string {
 func (*TransactionsQuery) ProtoMessage() {}
 
 func (x *TransactionsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_repair_proto_msgTypes[2]
+	mi := &file_repair_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -434,7 +540,7 @@ func (x *TransactionsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransactionsQuery.ProtoReflect.Descriptor instead.
 func (*TransactionsQuery) Descriptor() ([]byte, []int) {
-	return file_repair_proto_rawDescGZIP(), []int{2}
+	return file_repair_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *TransactionsQuery) GetSkip() uint64 {
@@ -479,7 +585,7 @@ type PreviewResult struct {
 
 func (x *PreviewResult) Reset() {
 	*x = PreviewResult{}
-	mi := &file_repair_proto_msgTypes[3]
+	mi := &file_repair_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -491,7 +597,7 @@ func (x *PreviewResult) String() string {
 func (*PreviewResult) ProtoMessage() {}
 
 func (x *PreviewResult) ProtoReflect() protoreflect.Message {
-	mi := &file_repair_proto_msgTypes[3]
+	mi := &file_repair_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -504,7 +610,7 @@ func (x *PreviewResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PreviewResult.ProtoReflect.Descriptor instead.
 func (*PreviewResult) Descriptor() ([]byte, []int) {
-	return file_repair_proto_rawDescGZIP(), []int{3}
+	return file_repair_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *PreviewResult) GetWorking() bool {
@@ -605,7 +711,7 @@ type Transaction struct {
 
 func (x *Transaction) Reset() {
 	*x = Transaction{}
-	mi := &file_repair_proto_msgTypes[4]
+	mi := &file_repair_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -617,7 +723,7 @@ func (x *Transaction) String() string {
 func (*Transaction) ProtoMessage() {}
 
 func (x *Transaction) ProtoReflect() protoreflect.Message {
-	mi := &file_repair_proto_msgTypes[4]
+	mi := &file_repair_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -630,7 +736,7 @@ func (x *Transaction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transaction.ProtoReflect.Descriptor instead.
 func (*Transaction) Descriptor() ([]byte, []int) {
-	return file_repair_proto_rawDescGZIP(), []int{4}
+	return file_repair_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Transaction) GetAt() int64 {
@@ -678,7 +784,7 @@ type Stage struct {
 
 func (x *Stage) Reset() {
 	*x = Stage{}
-	mi := &file_repair_proto_msgTypes[5]
+	mi := &file_repair_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -690,7 +796,7 @@ func (x *Stage) String() string {
 func (*Stage) ProtoMessage() {}
 
 func (x *Stage) ProtoReflect() protoreflect.Message {
-	mi := &file_repair_proto_msgTypes[5]
+	mi := &file_repair_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -703,7 +809,7 @@ func (x *Stage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stage.ProtoReflect.Descriptor instead.
 func (*Stage) Descriptor() ([]byte, []int) {
-	return file_repair_proto_rawDescGZIP(), []int{5}
+	return file_repair_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Stage) GetJob() uint64 {
@@ -761,7 +867,7 @@ type SpanDelete struct {
 
 func (x *SpanDelete) Reset() {
 	*x = SpanDelete{}
-	mi := &file_repair_proto_msgTypes[6]
+	mi := &file_repair_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -773,7 +879,7 @@ func (x *SpanDelete) String() string {
 func (*SpanDelete) ProtoMessage() {}
 
 func (x *SpanDelete) ProtoReflect() protoreflect.Message {
-	mi := &file_repair_proto_msgTypes[6]
+	mi := &file_repair_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -786,7 +892,7 @@ func (x *SpanDelete) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpanDelete.ProtoReflect.Descriptor instead.
 func (*SpanDelete) Descriptor() ([]byte, []int) {
-	return file_repair_proto_rawDescGZIP(), []int{6}
+	return file_repair_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SpanDelete) GetAt() int64 {
@@ -865,7 +971,7 @@ type Mend struct {
 
 func (x *Mend) Reset() {
 	*x = Mend{}
-	mi := &file_repair_proto_msgTypes[7]
+	mi := &file_repair_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -877,7 +983,7 @@ func (x *Mend) String() string {
 func (*Mend) ProtoMessage() {}
 
 func (x *Mend) ProtoReflect() protoreflect.Message {
-	mi := &file_repair_proto_msgTypes[7]
+	mi := &file_repair_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -890,7 +996,7 @@ func (x *Mend) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mend.ProtoReflect.Descriptor instead.
 func (*Mend) Descriptor() ([]byte, []int) {
-	return file_repair_proto_rawDescGZIP(), []int{7}
+	return file_repair_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Mend) GetSpan() *Span {
@@ -923,7 +1029,7 @@ type SpanDelete_Part struct {
 
 func (x *SpanDelete_Part) Reset() {
 	*x = SpanDelete_Part{}
-	mi := &file_repair_proto_msgTypes[8]
+	mi := &file_repair_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -935,7 +1041,7 @@ func (x *SpanDelete_Part) String() string {
 func (*SpanDelete_Part) ProtoMessage() {}
 
 func (x *SpanDelete_Part) ProtoReflect() protoreflect.Message {
-	mi := &file_repair_proto_msgTypes[8]
+	mi := &file_repair_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -948,7 +1054,7 @@ func (x *SpanDelete_Part) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpanDelete_Part.ProtoReflect.Descriptor instead.
 func (*SpanDelete_Part) Descriptor() ([]byte, []int) {
-	return file_repair_proto_rawDescGZIP(), []int{6, 0}
+	return file_repair_proto_rawDescGZIP(), []int{8, 0}
 }
 
 func (x *SpanDelete_Part) GetSpans() []*Span {
@@ -1001,7 +1107,7 @@ const file_repair_proto_rawDesc = "" +
 	"\x0eadds_only_keys\x18\v \x03(\fR\faddsOnlyKeys\x12\x1f\n" +
 	"\vlast_chosen\x18\f \x01(\x03R\n" +
 	"lastChosen\x12\x1c\n" +
-	"\tunchecked\x18\r \x01(\x04R\tunchecked\"\xdf\x03\n" +
+	"\tunchecked\x18\r \x01(\x04R\tunchecked\"\x8c\x04\n" +
 	"\rPreviewRewind\x12\"\n" +
 	"\x05spans\x18\x01 \x03(\v2\f.ebb.v1.SpanR\x05spans\x12\"\n" +
 	"\x05leave\x18\x02 \x03(\v2\f.ebb.v1.SpanR\x05leave\x12\x0e\n" +
@@ -1013,9 +1119,15 @@ const file_repair_proto_rawDesc = "" +
 	"\achanges\x18\x06 \x01(\v2\f.ebb.v1.PageH\x00R\achanges\x12?\n" +
 	"\ftransactions\x18\a \x01(\v2\x19.ebb.v1.TransactionsQueryH\x00R\ftransactions\x124\n" +
 	"\x06search\x18\xa0\x01 \x01(\v2\x19.ebb.v1.TransactionSearchH\x00R\x06search\x12-\n" +
-	"\x12accept_old_history\x18\x8c\x01 \x01(\bR\x10acceptOldHistoryB\t\n" +
+	"\x12accept_old_history\x18\x8c\x01 \x01(\bR\x10acceptOldHistory\x12+\n" +
+	"\x11leave_is_complete\x18\xa1\x01 \x01(\bR\x0fleaveIsCompleteB\t\n" +
 	"\alistingB\x0f\n" +
-	"\r_max_discards\"=\n" +
+	"\r_max_discards\"U\n" +
+	"\vGetLeftKeys\x12\"\n" +
+	"\x05spans\x18\x01 \x03(\v2\f.ebb.v1.SpanR\x05spans\x12\"\n" +
+	"\x05leave\x18\x02 \x03(\v2\f.ebb.v1.SpanR\x05leave\".\n" +
+	"\bLeftKeys\x12\"\n" +
+	"\x05leave\x18\x01 \x03(\v2\f.ebb.v1.SpanR\x05leave\"=\n" +
 	"\x11TransactionsQuery\x12\x12\n" +
 	"\x04skip\x18\x01 \x01(\x04R\x04skip\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\x04R\x05limit\"\xf5\x03\n" +
@@ -1085,60 +1197,65 @@ func file_repair_proto_rawDescGZIP() []byte {
 }
 
 var file_repair_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_repair_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_repair_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_repair_proto_goTypes = []any{
 	(Transaction_Fate)(0),     // 0: ebb.v1.Transaction.Fate
 	(*Account)(nil),           // 1: ebb.v1.Account
 	(*PreviewRewind)(nil),     // 2: ebb.v1.PreviewRewind
-	(*TransactionsQuery)(nil), // 3: ebb.v1.TransactionsQuery
-	(*PreviewResult)(nil),     // 4: ebb.v1.PreviewResult
-	(*Transaction)(nil),       // 5: ebb.v1.Transaction
-	(*Stage)(nil),             // 6: ebb.v1.Stage
-	(*SpanDelete)(nil),        // 7: ebb.v1.SpanDelete
-	(*Mend)(nil),              // 8: ebb.v1.Mend
-	(*SpanDelete_Part)(nil),   // 9: ebb.v1.SpanDelete.Part
-	(*PrefixCount)(nil),       // 10: ebb.v1.PrefixCount
-	(*Span)(nil),              // 11: ebb.v1.Span
-	(*Rule)(nil),              // 12: ebb.v1.Rule
-	(*Page)(nil),              // 13: ebb.v1.Page
-	(*TransactionSearch)(nil), // 14: ebb.v1.TransactionSearch
-	(*Error)(nil),             // 15: ebb.v1.Error
-	(*PageResult)(nil),        // 16: ebb.v1.PageResult
-	(*Unjudged)(nil),          // 17: ebb.v1.Unjudged
-	(*ListedWrite)(nil),       // 18: ebb.v1.ListedWrite
-	(*Exceptions)(nil),        // 19: ebb.v1.Exceptions
+	(*GetLeftKeys)(nil),       // 3: ebb.v1.GetLeftKeys
+	(*LeftKeys)(nil),          // 4: ebb.v1.LeftKeys
+	(*TransactionsQuery)(nil), // 5: ebb.v1.TransactionsQuery
+	(*PreviewResult)(nil),     // 6: ebb.v1.PreviewResult
+	(*Transaction)(nil),       // 7: ebb.v1.Transaction
+	(*Stage)(nil),             // 8: ebb.v1.Stage
+	(*SpanDelete)(nil),        // 9: ebb.v1.SpanDelete
+	(*Mend)(nil),              // 10: ebb.v1.Mend
+	(*SpanDelete_Part)(nil),   // 11: ebb.v1.SpanDelete.Part
+	(*PrefixCount)(nil),       // 12: ebb.v1.PrefixCount
+	(*Span)(nil),              // 13: ebb.v1.Span
+	(*Rule)(nil),              // 14: ebb.v1.Rule
+	(*Page)(nil),              // 15: ebb.v1.Page
+	(*TransactionSearch)(nil), // 16: ebb.v1.TransactionSearch
+	(*Error)(nil),             // 17: ebb.v1.Error
+	(*PageResult)(nil),        // 18: ebb.v1.PageResult
+	(*Unjudged)(nil),          // 19: ebb.v1.Unjudged
+	(*ListedWrite)(nil),       // 20: ebb.v1.ListedWrite
+	(*Exceptions)(nil),        // 21: ebb.v1.Exceptions
 }
 var file_repair_proto_depIdxs = []int32{
-	10, // 0: ebb.v1.Account.outside_prefixes:type_name -> ebb.v1.PrefixCount
-	10, // 1: ebb.v1.Account.holding:type_name -> ebb.v1.PrefixCount
-	11, // 2: ebb.v1.PreviewRewind.spans:type_name -> ebb.v1.Span
-	11, // 3: ebb.v1.PreviewRewind.leave:type_name -> ebb.v1.Span
-	12, // 4: ebb.v1.PreviewRewind.rule:type_name -> ebb.v1.Rule
-	11, // 5: ebb.v1.PreviewRewind.not_counters:type_name -> ebb.v1.Span
-	13, // 6: ebb.v1.PreviewRewind.changes:type_name -> ebb.v1.Page
-	3,  // 7: ebb.v1.PreviewRewind.transactions:type_name -> ebb.v1.TransactionsQuery
-	14, // 8: ebb.v1.PreviewRewind.search:type_name -> ebb.v1.TransactionSearch
-	1,  // 9: ebb.v1.PreviewResult.account:type_name -> ebb.v1.Account
-	15, // 10: ebb.v1.PreviewResult.refusal:type_name -> ebb.v1.Error
-	16, // 11: ebb.v1.PreviewResult.page:type_name -> ebb.v1.PageResult
-	5,  // 12: ebb.v1.PreviewResult.transactions:type_name -> ebb.v1.Transaction
-	15, // 13: ebb.v1.PreviewResult.setback:type_name -> ebb.v1.Error
-	10, // 14: ebb.v1.PreviewResult.counters:type_name -> ebb.v1.PrefixCount
-	14, // 15: ebb.v1.PreviewResult.next:type_name -> ebb.v1.TransactionSearch
-	17, // 16: ebb.v1.PreviewResult.unjudged:type_name -> ebb.v1.Unjudged
-	0,  // 17: ebb.v1.Transaction.fate:type_name -> ebb.v1.Transaction.Fate
-	18, // 18: ebb.v1.Transaction.writes:type_name -> ebb.v1.ListedWrite
-	11, // 19: ebb.v1.Stage.spans:type_name -> ebb.v1.Span
-	19, // 20: ebb.v1.Stage.exceptions:type_name -> ebb.v1.Exceptions
-	9,  // 21: ebb.v1.SpanDelete.parts:type_name -> ebb.v1.SpanDelete.Part
-	11, // 22: ebb.v1.Mend.span:type_name -> ebb.v1.Span
-	7,  // 23: ebb.v1.Mend.records:type_name -> ebb.v1.SpanDelete
-	11, // 24: ebb.v1.SpanDelete.Part.spans:type_name -> ebb.v1.Span
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	12, // 0: ebb.v1.Account.outside_prefixes:type_name -> ebb.v1.PrefixCount
+	12, // 1: ebb.v1.Account.holding:type_name -> ebb.v1.PrefixCount
+	13, // 2: ebb.v1.PreviewRewind.spans:type_name -> ebb.v1.Span
+	13, // 3: ebb.v1.PreviewRewind.leave:type_name -> ebb.v1.Span
+	14, // 4: ebb.v1.PreviewRewind.rule:type_name -> ebb.v1.Rule
+	13, // 5: ebb.v1.PreviewRewind.not_counters:type_name -> ebb.v1.Span
+	15, // 6: ebb.v1.PreviewRewind.changes:type_name -> ebb.v1.Page
+	5,  // 7: ebb.v1.PreviewRewind.transactions:type_name -> ebb.v1.TransactionsQuery
+	16, // 8: ebb.v1.PreviewRewind.search:type_name -> ebb.v1.TransactionSearch
+	13, // 9: ebb.v1.GetLeftKeys.spans:type_name -> ebb.v1.Span
+	13, // 10: ebb.v1.GetLeftKeys.leave:type_name -> ebb.v1.Span
+	13, // 11: ebb.v1.LeftKeys.leave:type_name -> ebb.v1.Span
+	1,  // 12: ebb.v1.PreviewResult.account:type_name -> ebb.v1.Account
+	17, // 13: ebb.v1.PreviewResult.refusal:type_name -> ebb.v1.Error
+	18, // 14: ebb.v1.PreviewResult.page:type_name -> ebb.v1.PageResult
+	7,  // 15: ebb.v1.PreviewResult.transactions:type_name -> ebb.v1.Transaction
+	17, // 16: ebb.v1.PreviewResult.setback:type_name -> ebb.v1.Error
+	12, // 17: ebb.v1.PreviewResult.counters:type_name -> ebb.v1.PrefixCount
+	16, // 18: ebb.v1.PreviewResult.next:type_name -> ebb.v1.TransactionSearch
+	19, // 19: ebb.v1.PreviewResult.unjudged:type_name -> ebb.v1.Unjudged
+	0,  // 20: ebb.v1.Transaction.fate:type_name -> ebb.v1.Transaction.Fate
+	20, // 21: ebb.v1.Transaction.writes:type_name -> ebb.v1.ListedWrite
+	13, // 22: ebb.v1.Stage.spans:type_name -> ebb.v1.Span
+	21, // 23: ebb.v1.Stage.exceptions:type_name -> ebb.v1.Exceptions
+	11, // 24: ebb.v1.SpanDelete.parts:type_name -> ebb.v1.SpanDelete.Part
+	13, // 25: ebb.v1.Mend.span:type_name -> ebb.v1.Span
+	9,  // 26: ebb.v1.Mend.records:type_name -> ebb.v1.SpanDelete
+	13, // 27: ebb.v1.SpanDelete.Part.spans:type_name -> ebb.v1.Span
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_repair_proto_init() }
@@ -1161,7 +1278,7 @@ func file_repair_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_repair_proto_rawDesc), len(file_repair_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   9,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

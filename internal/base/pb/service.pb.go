@@ -156,6 +156,7 @@ type Request struct {
 	//	*Request_Stage
 	//	*Request_Mend
 	//	*Request_PutTransactionList
+	//	*Request_GetLeftKeys
 	//	*Request_PutUser
 	//	*Request_DropUser
 	//	*Request_ListUsers
@@ -706,6 +707,15 @@ func (x *Request) GetPutTransactionList() *PutTransactionList {
 	return nil
 }
 
+func (x *Request) GetGetLeftKeys() *GetLeftKeys {
+	if x != nil {
+		if x, ok := x.Op.(*Request_GetLeftKeys); ok {
+			return x.GetLeftKeys
+		}
+	}
+	return nil
+}
+
 func (x *Request) GetPutUser() *PutUser {
 	if x != nil {
 		if x, ok := x.Op.(*Request_PutUser); ok {
@@ -1089,6 +1099,10 @@ type Request_PutTransactionList struct {
 	PutTransactionList *PutTransactionList `protobuf:"bytes,160,opt,name=put_transaction_list,json=putTransactionList,proto3,oneof"`
 }
 
+type Request_GetLeftKeys struct {
+	GetLeftKeys *GetLeftKeys `protobuf:"bytes,161,opt,name=get_left_keys,json=getLeftKeys,proto3,oneof"`
+}
+
 type Request_PutUser struct {
 	PutUser *PutUser `protobuf:"bytes,60,opt,name=put_user,json=putUser,proto3,oneof"`
 }
@@ -1269,6 +1283,8 @@ func (*Request_Mend) isRequest_Op() {}
 
 func (*Request_PutTransactionList) isRequest_Op() {}
 
+func (*Request_GetLeftKeys) isRequest_Op() {}
+
 func (*Request_PutUser) isRequest_Op() {}
 
 func (*Request_DropUser) isRequest_Op() {}
@@ -1353,6 +1369,7 @@ type Response struct {
 	//	*Response_Preview
 	//	*Response_Ticket
 	//	*Response_TransactionList
+	//	*Response_LeftKeys
 	//	*Response_Users
 	//	*Response_User
 	//	*Response_Freezes
@@ -1670,6 +1687,15 @@ func (x *Response) GetTransactionList() *StoredTransactionList {
 	return nil
 }
 
+func (x *Response) GetLeftKeys() *LeftKeys {
+	if x != nil {
+		if x, ok := x.Result.(*Response_LeftKeys); ok {
+			return x.LeftKeys
+		}
+	}
+	return nil
+}
+
 func (x *Response) GetUsers() *UserList {
 	if x != nil {
 		if x, ok := x.Result.(*Response_Users); ok {
@@ -1862,6 +1888,10 @@ type Response_TransactionList struct {
 	TransactionList *StoredTransactionList `protobuf:"bytes,160,opt,name=transaction_list,json=transactionList,proto3,oneof"`
 }
 
+type Response_LeftKeys struct {
+	LeftKeys *LeftKeys `protobuf:"bytes,161,opt,name=left_keys,json=leftKeys,proto3,oneof"`
+}
+
 type Response_Users struct {
 	Users *UserList `protobuf:"bytes,60,opt,name=users,proto3,oneof"`
 }
@@ -1949,6 +1979,8 @@ func (*Response_Preview) isResponse_Result() {}
 func (*Response_Ticket) isResponse_Result() {}
 
 func (*Response_TransactionList) isResponse_Result() {}
+
+func (*Response_LeftKeys) isResponse_Result() {}
 
 func (*Response_Users) isResponse_Result() {}
 
@@ -2158,7 +2190,7 @@ const file_service_proto_rawDesc = "" +
 	"\x04Call\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\x06R\x06client\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x14\n" +
-	"\x05start\x18\x03 \x01(\x03R\x05start\"\x8c\x1c\n" +
+	"\x05start\x18\x03 \x01(\x03R\x05start\"\xc8\x1c\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\rR\x04node\x12\x18\n" +
@@ -2224,7 +2256,8 @@ const file_service_proto_rawDesc = "" +
 	"\x0epreview_rewind\x186 \x01(\v2\x15.ebb.v1.PreviewRewindH\x00R\rpreviewRewind\x12%\n" +
 	"\x05stage\x187 \x01(\v2\r.ebb.v1.StageH\x00R\x05stage\x12\"\n" +
 	"\x04mend\x188 \x01(\v2\f.ebb.v1.MendH\x00R\x04mend\x12O\n" +
-	"\x14put_transaction_list\x18\xa0\x01 \x01(\v2\x1a.ebb.v1.PutTransactionListH\x00R\x12putTransactionList\x12,\n" +
+	"\x14put_transaction_list\x18\xa0\x01 \x01(\v2\x1a.ebb.v1.PutTransactionListH\x00R\x12putTransactionList\x12:\n" +
+	"\rget_left_keys\x18\xa1\x01 \x01(\v2\x13.ebb.v1.GetLeftKeysH\x00R\vgetLeftKeys\x12,\n" +
 	"\bput_user\x18< \x01(\v2\x0f.ebb.v1.PutUserH\x00R\aputUser\x12/\n" +
 	"\tdrop_user\x18= \x01(\v2\x10.ebb.v1.DropUserH\x00R\bdropUser\x122\n" +
 	"\n" +
@@ -2258,7 +2291,7 @@ const file_service_proto_rawDesc = "" +
 	"\fwrite_backup\x18\xf2\x01 \x01(\v2\x13.ebb.v1.WriteBackupH\x00R\vwriteBackup\x12?\n" +
 	"\x0einspect_backup\x18\xf3\x01 \x01(\v2\x15.ebb.v1.InspectBackupH\x00R\rinspectBackup\x12,\n" +
 	"\arestore\x18\xf4\x01 \x01(\v2\x0f.ebb.v1.RestoreH\x00R\arestoreB\x04\n" +
-	"\x02opJ\x04\b]\x10^\"\x81\x0e\n" +
+	"\x02opJ\x04\b]\x10^\"\xb3\x0e\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05clock\x18\x02 \x01(\x03R\x05clock\x12#\n" +
@@ -2293,7 +2326,8 @@ const file_service_proto_rawDesc = "" +
 	"\x04jobs\x183 \x01(\v2\x0f.ebb.v1.JobListH\x00R\x04jobs\x121\n" +
 	"\apreview\x184 \x01(\v2\x15.ebb.v1.PreviewResultH\x00R\apreview\x12\x18\n" +
 	"\x06ticket\x18; \x01(\x06H\x00R\x06ticket\x12K\n" +
-	"\x10transaction_list\x18\xa0\x01 \x01(\v2\x1d.ebb.v1.StoredTransactionListH\x00R\x0ftransactionList\x12(\n" +
+	"\x10transaction_list\x18\xa0\x01 \x01(\v2\x1d.ebb.v1.StoredTransactionListH\x00R\x0ftransactionList\x120\n" +
+	"\tleft_keys\x18\xa1\x01 \x01(\v2\x10.ebb.v1.LeftKeysH\x00R\bleftKeys\x12(\n" +
 	"\x05users\x18< \x01(\v2\x10.ebb.v1.UserListH\x00R\x05users\x12\"\n" +
 	"\x04user\x18= \x01(\v2\f.ebb.v1.UserH\x00R\x04user\x12.\n" +
 	"\afreezes\x18F \x01(\v2\x12.ebb.v1.FreezeListH\x00R\afreezes\x12)\n" +
@@ -2383,62 +2417,64 @@ var file_service_proto_goTypes = []any{
 	(*Stage)(nil),                 // 45: ebb.v1.Stage
 	(*Mend)(nil),                  // 46: ebb.v1.Mend
 	(*PutTransactionList)(nil),    // 47: ebb.v1.PutTransactionList
-	(*PutUser)(nil),               // 48: ebb.v1.PutUser
-	(*DropUser)(nil),              // 49: ebb.v1.DropUser
-	(*ListUsers)(nil),             // 50: ebb.v1.ListUsers
-	(*ChangeUser)(nil),            // 51: ebb.v1.ChangeUser
-	(*AddFreeze)(nil),             // 52: ebb.v1.AddFreeze
-	(*ReleaseFreeze)(nil),         // 53: ebb.v1.ReleaseFreeze
-	(*ListFreezes)(nil),           // 54: ebb.v1.ListFreezes
-	(*Freeze)(nil),                // 55: ebb.v1.Freeze
-	(*AddFeed)(nil),               // 56: ebb.v1.AddFeed
-	(*RemoveFeed)(nil),            // 57: ebb.v1.RemoveFeed
-	(*ListFeeds)(nil),             // 58: ebb.v1.ListFeeds
-	(*ClaimFeed)(nil),             // 59: ebb.v1.ClaimFeed
-	(*SaveFeed)(nil),              // 60: ebb.v1.SaveFeed
-	(*GetClocks)(nil),             // 61: ebb.v1.GetClocks
-	(*StepClock)(nil),             // 62: ebb.v1.StepClock
-	(*ReplaceKeepers)(nil),        // 63: ebb.v1.ReplaceKeepers
-	(*Doubt)(nil),                 // 64: ebb.v1.Doubt
-	(*ReadClock)(nil),             // 65: ebb.v1.ReadClock
-	(*SetBackup)(nil),             // 66: ebb.v1.SetBackup
-	(*ListBackupJobs)(nil),        // 67: ebb.v1.ListBackupJobs
-	(*WriteBackup)(nil),           // 68: ebb.v1.WriteBackup
-	(*InspectBackup)(nil),         // 69: ebb.v1.InspectBackup
-	(*Restore)(nil),               // 70: ebb.v1.Restore
-	(*Error)(nil),                 // 71: ebb.v1.Error
-	(*Permit)(nil),                // 72: ebb.v1.Permit
-	(*GetResult)(nil),             // 73: ebb.v1.GetResult
-	(*TxnResult)(nil),             // 74: ebb.v1.TxnResult
-	(*PageResult)(nil),            // 75: ebb.v1.PageResult
-	(*PrepareResult)(nil),         // 76: ebb.v1.PrepareResult
-	(*CommitResult)(nil),          // 77: ebb.v1.CommitResult
-	(*Outcome)(nil),               // 78: ebb.v1.Outcome
-	(*HelloResult)(nil),           // 79: ebb.v1.HelloResult
-	(*LookupResult)(nil),          // 80: ebb.v1.LookupResult
-	(*Policy)(nil),                // 81: ebb.v1.Policy
-	(*Pin)(nil),                   // 82: ebb.v1.Pin
-	(*Status)(nil),                // 83: ebb.v1.Status
-	(*NodeStatus)(nil),            // 84: ebb.v1.NodeStatus
-	(*RangeList)(nil),             // 85: ebb.v1.RangeList
-	(*JoinResult)(nil),            // 86: ebb.v1.JoinResult
-	(*ReportResult)(nil),          // 87: ebb.v1.ReportResult
-	(*ControlResult)(nil),         // 88: ebb.v1.ControlResult
-	(*Job)(nil),                   // 89: ebb.v1.Job
-	(*JobList)(nil),               // 90: ebb.v1.JobList
-	(*PreviewResult)(nil),         // 91: ebb.v1.PreviewResult
-	(*StoredTransactionList)(nil), // 92: ebb.v1.StoredTransactionList
-	(*UserList)(nil),              // 93: ebb.v1.UserList
-	(*User)(nil),                  // 94: ebb.v1.User
-	(*FreezeList)(nil),            // 95: ebb.v1.FreezeList
-	(*FeedList)(nil),              // 96: ebb.v1.FeedList
-	(*Clocks)(nil),                // 97: ebb.v1.Clocks
-	(*ClockReading)(nil),          // 98: ebb.v1.ClockReading
-	(*BackupJobs)(nil),            // 99: ebb.v1.BackupJobs
-	(*BackupFile)(nil),            // 100: ebb.v1.BackupFile
-	(*BackupInspection)(nil),      // 101: ebb.v1.BackupInspection
-	(*RestoreProgress)(nil),       // 102: ebb.v1.RestoreProgress
-	(*Span)(nil),                  // 103: ebb.v1.Span
+	(*GetLeftKeys)(nil),           // 48: ebb.v1.GetLeftKeys
+	(*PutUser)(nil),               // 49: ebb.v1.PutUser
+	(*DropUser)(nil),              // 50: ebb.v1.DropUser
+	(*ListUsers)(nil),             // 51: ebb.v1.ListUsers
+	(*ChangeUser)(nil),            // 52: ebb.v1.ChangeUser
+	(*AddFreeze)(nil),             // 53: ebb.v1.AddFreeze
+	(*ReleaseFreeze)(nil),         // 54: ebb.v1.ReleaseFreeze
+	(*ListFreezes)(nil),           // 55: ebb.v1.ListFreezes
+	(*Freeze)(nil),                // 56: ebb.v1.Freeze
+	(*AddFeed)(nil),               // 57: ebb.v1.AddFeed
+	(*RemoveFeed)(nil),            // 58: ebb.v1.RemoveFeed
+	(*ListFeeds)(nil),             // 59: ebb.v1.ListFeeds
+	(*ClaimFeed)(nil),             // 60: ebb.v1.ClaimFeed
+	(*SaveFeed)(nil),              // 61: ebb.v1.SaveFeed
+	(*GetClocks)(nil),             // 62: ebb.v1.GetClocks
+	(*StepClock)(nil),             // 63: ebb.v1.StepClock
+	(*ReplaceKeepers)(nil),        // 64: ebb.v1.ReplaceKeepers
+	(*Doubt)(nil),                 // 65: ebb.v1.Doubt
+	(*ReadClock)(nil),             // 66: ebb.v1.ReadClock
+	(*SetBackup)(nil),             // 67: ebb.v1.SetBackup
+	(*ListBackupJobs)(nil),        // 68: ebb.v1.ListBackupJobs
+	(*WriteBackup)(nil),           // 69: ebb.v1.WriteBackup
+	(*InspectBackup)(nil),         // 70: ebb.v1.InspectBackup
+	(*Restore)(nil),               // 71: ebb.v1.Restore
+	(*Error)(nil),                 // 72: ebb.v1.Error
+	(*Permit)(nil),                // 73: ebb.v1.Permit
+	(*GetResult)(nil),             // 74: ebb.v1.GetResult
+	(*TxnResult)(nil),             // 75: ebb.v1.TxnResult
+	(*PageResult)(nil),            // 76: ebb.v1.PageResult
+	(*PrepareResult)(nil),         // 77: ebb.v1.PrepareResult
+	(*CommitResult)(nil),          // 78: ebb.v1.CommitResult
+	(*Outcome)(nil),               // 79: ebb.v1.Outcome
+	(*HelloResult)(nil),           // 80: ebb.v1.HelloResult
+	(*LookupResult)(nil),          // 81: ebb.v1.LookupResult
+	(*Policy)(nil),                // 82: ebb.v1.Policy
+	(*Pin)(nil),                   // 83: ebb.v1.Pin
+	(*Status)(nil),                // 84: ebb.v1.Status
+	(*NodeStatus)(nil),            // 85: ebb.v1.NodeStatus
+	(*RangeList)(nil),             // 86: ebb.v1.RangeList
+	(*JoinResult)(nil),            // 87: ebb.v1.JoinResult
+	(*ReportResult)(nil),          // 88: ebb.v1.ReportResult
+	(*ControlResult)(nil),         // 89: ebb.v1.ControlResult
+	(*Job)(nil),                   // 90: ebb.v1.Job
+	(*JobList)(nil),               // 91: ebb.v1.JobList
+	(*PreviewResult)(nil),         // 92: ebb.v1.PreviewResult
+	(*StoredTransactionList)(nil), // 93: ebb.v1.StoredTransactionList
+	(*LeftKeys)(nil),              // 94: ebb.v1.LeftKeys
+	(*UserList)(nil),              // 95: ebb.v1.UserList
+	(*User)(nil),                  // 96: ebb.v1.User
+	(*FreezeList)(nil),            // 97: ebb.v1.FreezeList
+	(*FeedList)(nil),              // 98: ebb.v1.FeedList
+	(*Clocks)(nil),                // 99: ebb.v1.Clocks
+	(*ClockReading)(nil),          // 100: ebb.v1.ClockReading
+	(*BackupJobs)(nil),            // 101: ebb.v1.BackupJobs
+	(*BackupFile)(nil),            // 102: ebb.v1.BackupFile
+	(*BackupInspection)(nil),      // 103: ebb.v1.BackupInspection
+	(*RestoreProgress)(nil),       // 104: ebb.v1.RestoreProgress
+	(*Span)(nil),                  // 105: ebb.v1.Span
 }
 var file_service_proto_depIdxs = []int32{
 	0,   // 0: ebb.v1.Request.call:type_name -> ebb.v1.Call
@@ -2485,71 +2521,73 @@ var file_service_proto_depIdxs = []int32{
 	45,  // 41: ebb.v1.Request.stage:type_name -> ebb.v1.Stage
 	46,  // 42: ebb.v1.Request.mend:type_name -> ebb.v1.Mend
 	47,  // 43: ebb.v1.Request.put_transaction_list:type_name -> ebb.v1.PutTransactionList
-	48,  // 44: ebb.v1.Request.put_user:type_name -> ebb.v1.PutUser
-	49,  // 45: ebb.v1.Request.drop_user:type_name -> ebb.v1.DropUser
-	50,  // 46: ebb.v1.Request.list_users:type_name -> ebb.v1.ListUsers
-	51,  // 47: ebb.v1.Request.change_user:type_name -> ebb.v1.ChangeUser
-	52,  // 48: ebb.v1.Request.add_freeze:type_name -> ebb.v1.AddFreeze
-	53,  // 49: ebb.v1.Request.release_freeze:type_name -> ebb.v1.ReleaseFreeze
-	54,  // 50: ebb.v1.Request.list_freezes:type_name -> ebb.v1.ListFreezes
-	55,  // 51: ebb.v1.Request.freeze:type_name -> ebb.v1.Freeze
-	56,  // 52: ebb.v1.Request.add_feed:type_name -> ebb.v1.AddFeed
-	57,  // 53: ebb.v1.Request.remove_feed:type_name -> ebb.v1.RemoveFeed
-	58,  // 54: ebb.v1.Request.list_feeds:type_name -> ebb.v1.ListFeeds
-	59,  // 55: ebb.v1.Request.claim_feed:type_name -> ebb.v1.ClaimFeed
-	60,  // 56: ebb.v1.Request.save_feed:type_name -> ebb.v1.SaveFeed
-	61,  // 57: ebb.v1.Request.get_clocks:type_name -> ebb.v1.GetClocks
-	62,  // 58: ebb.v1.Request.step_clock:type_name -> ebb.v1.StepClock
-	63,  // 59: ebb.v1.Request.replace_keepers:type_name -> ebb.v1.ReplaceKeepers
-	64,  // 60: ebb.v1.Request.attest_dates:type_name -> ebb.v1.Doubt
-	65,  // 61: ebb.v1.Request.read_clock:type_name -> ebb.v1.ReadClock
-	66,  // 62: ebb.v1.Request.set_backup:type_name -> ebb.v1.SetBackup
-	67,  // 63: ebb.v1.Request.list_backup_jobs:type_name -> ebb.v1.ListBackupJobs
-	68,  // 64: ebb.v1.Request.write_backup:type_name -> ebb.v1.WriteBackup
-	69,  // 65: ebb.v1.Request.inspect_backup:type_name -> ebb.v1.InspectBackup
-	70,  // 66: ebb.v1.Request.restore:type_name -> ebb.v1.Restore
-	71,  // 67: ebb.v1.Response.error:type_name -> ebb.v1.Error
-	72,  // 68: ebb.v1.Response.permit:type_name -> ebb.v1.Permit
-	73,  // 69: ebb.v1.Response.get:type_name -> ebb.v1.GetResult
-	74,  // 70: ebb.v1.Response.txn:type_name -> ebb.v1.TxnResult
-	75,  // 71: ebb.v1.Response.page:type_name -> ebb.v1.PageResult
-	76,  // 72: ebb.v1.Response.prepare:type_name -> ebb.v1.PrepareResult
-	77,  // 73: ebb.v1.Response.commit:type_name -> ebb.v1.CommitResult
-	78,  // 74: ebb.v1.Response.outcome:type_name -> ebb.v1.Outcome
-	3,   // 75: ebb.v1.Response.wide:type_name -> ebb.v1.WideResult
-	79,  // 76: ebb.v1.Response.hello:type_name -> ebb.v1.HelloResult
-	80,  // 77: ebb.v1.Response.lookup:type_name -> ebb.v1.LookupResult
-	81,  // 78: ebb.v1.Response.policy:type_name -> ebb.v1.Policy
-	82,  // 79: ebb.v1.Response.pin:type_name -> ebb.v1.Pin
-	83,  // 80: ebb.v1.Response.status:type_name -> ebb.v1.Status
-	84,  // 81: ebb.v1.Response.node_status:type_name -> ebb.v1.NodeStatus
-	85,  // 82: ebb.v1.Response.ranges:type_name -> ebb.v1.RangeList
-	86,  // 83: ebb.v1.Response.join:type_name -> ebb.v1.JoinResult
-	87,  // 84: ebb.v1.Response.report:type_name -> ebb.v1.ReportResult
-	88,  // 85: ebb.v1.Response.control:type_name -> ebb.v1.ControlResult
-	89,  // 86: ebb.v1.Response.job:type_name -> ebb.v1.Job
-	90,  // 87: ebb.v1.Response.jobs:type_name -> ebb.v1.JobList
-	91,  // 88: ebb.v1.Response.preview:type_name -> ebb.v1.PreviewResult
-	92,  // 89: ebb.v1.Response.transaction_list:type_name -> ebb.v1.StoredTransactionList
-	93,  // 90: ebb.v1.Response.users:type_name -> ebb.v1.UserList
-	94,  // 91: ebb.v1.Response.user:type_name -> ebb.v1.User
-	95,  // 92: ebb.v1.Response.freezes:type_name -> ebb.v1.FreezeList
-	96,  // 93: ebb.v1.Response.feeds:type_name -> ebb.v1.FeedList
-	97,  // 94: ebb.v1.Response.clocks:type_name -> ebb.v1.Clocks
-	98,  // 95: ebb.v1.Response.clock_reading:type_name -> ebb.v1.ClockReading
-	99,  // 96: ebb.v1.Response.backup_jobs:type_name -> ebb.v1.BackupJobs
-	100, // 97: ebb.v1.Response.backup_file:type_name -> ebb.v1.BackupFile
-	101, // 98: ebb.v1.Response.backup_inspection:type_name -> ebb.v1.BackupInspection
-	102, // 99: ebb.v1.Response.restore_progress:type_name -> ebb.v1.RestoreProgress
-	5,   // 100: ebb.v1.WideResult.parts:type_name -> ebb.v1.WideResult.Part
-	75,  // 101: ebb.v1.WideResult.sum:type_name -> ebb.v1.PageResult
-	103, // 102: ebb.v1.WideResult.Part.bounds:type_name -> ebb.v1.Span
-	2,   // 103: ebb.v1.WideResult.Part.response:type_name -> ebb.v1.Response
-	104, // [104:104] is the sub-list for method output_type
-	104, // [104:104] is the sub-list for method input_type
-	104, // [104:104] is the sub-list for extension type_name
-	104, // [104:104] is the sub-list for extension extendee
-	0,   // [0:104] is the sub-list for field type_name
+	48,  // 44: ebb.v1.Request.get_left_keys:type_name -> ebb.v1.GetLeftKeys
+	49,  // 45: ebb.v1.Request.put_user:type_name -> ebb.v1.PutUser
+	50,  // 46: ebb.v1.Request.drop_user:type_name -> ebb.v1.DropUser
+	51,  // 47: ebb.v1.Request.list_users:type_name -> ebb.v1.ListUsers
+	52,  // 48: ebb.v1.Request.change_user:type_name -> ebb.v1.ChangeUser
+	53,  // 49: ebb.v1.Request.add_freeze:type_name -> ebb.v1.AddFreeze
+	54,  // 50: ebb.v1.Request.release_freeze:type_name -> ebb.v1.ReleaseFreeze
+	55,  // 51: ebb.v1.Request.list_freezes:type_name -> ebb.v1.ListFreezes
+	56,  // 52: ebb.v1.Request.freeze:type_name -> ebb.v1.Freeze
+	57,  // 53: ebb.v1.Request.add_feed:type_name -> ebb.v1.AddFeed
+	58,  // 54: ebb.v1.Request.remove_feed:type_name -> ebb.v1.RemoveFeed
+	59,  // 55: ebb.v1.Request.list_feeds:type_name -> ebb.v1.ListFeeds
+	60,  // 56: ebb.v1.Request.claim_feed:type_name -> ebb.v1.ClaimFeed
+	61,  // 57: ebb.v1.Request.save_feed:type_name -> ebb.v1.SaveFeed
+	62,  // 58: ebb.v1.Request.get_clocks:type_name -> ebb.v1.GetClocks
+	63,  // 59: ebb.v1.Request.step_clock:type_name -> ebb.v1.StepClock
+	64,  // 60: ebb.v1.Request.replace_keepers:type_name -> ebb.v1.ReplaceKeepers
+	65,  // 61: ebb.v1.Request.attest_dates:type_name -> ebb.v1.Doubt
+	66,  // 62: ebb.v1.Request.read_clock:type_name -> ebb.v1.ReadClock
+	67,  // 63: ebb.v1.Request.set_backup:type_name -> ebb.v1.SetBackup
+	68,  // 64: ebb.v1.Request.list_backup_jobs:type_name -> ebb.v1.ListBackupJobs
+	69,  // 65: ebb.v1.Request.write_backup:type_name -> ebb.v1.WriteBackup
+	70,  // 66: ebb.v1.Request.inspect_backup:type_name -> ebb.v1.InspectBackup
+	71,  // 67: ebb.v1.Request.restore:type_name -> ebb.v1.Restore
+	72,  // 68: ebb.v1.Response.error:type_name -> ebb.v1.Error
+	73,  // 69: ebb.v1.Response.permit:type_name -> ebb.v1.Permit
+	74,  // 70: ebb.v1.Response.get:type_name -> ebb.v1.GetResult
+	75,  // 71: ebb.v1.Response.txn:type_name -> ebb.v1.TxnResult
+	76,  // 72: ebb.v1.Response.page:type_name -> ebb.v1.PageResult
+	77,  // 73: ebb.v1.Response.prepare:type_name -> ebb.v1.PrepareResult
+	78,  // 74: ebb.v1.Response.commit:type_name -> ebb.v1.CommitResult
+	79,  // 75: ebb.v1.Response.outcome:type_name -> ebb.v1.Outcome
+	3,   // 76: ebb.v1.Response.wide:type_name -> ebb.v1.WideResult
+	80,  // 77: ebb.v1.Response.hello:type_name -> ebb.v1.HelloResult
+	81,  // 78: ebb.v1.Response.lookup:type_name -> ebb.v1.LookupResult
+	82,  // 79: ebb.v1.Response.policy:type_name -> ebb.v1.Policy
+	83,  // 80: ebb.v1.Response.pin:type_name -> ebb.v1.Pin
+	84,  // 81: ebb.v1.Response.status:type_name -> ebb.v1.Status
+	85,  // 82: ebb.v1.Response.node_status:type_name -> ebb.v1.NodeStatus
+	86,  // 83: ebb.v1.Response.ranges:type_name -> ebb.v1.RangeList
+	87,  // 84: ebb.v1.Response.join:type_name -> ebb.v1.JoinResult
+	88,  // 85: ebb.v1.Response.report:type_name -> ebb.v1.ReportResult
+	89,  // 86: ebb.v1.Response.control:type_name -> ebb.v1.ControlResult
+	90,  // 87: ebb.v1.Response.job:type_name -> ebb.v1.Job
+	91,  // 88: ebb.v1.Response.jobs:type_name -> ebb.v1.JobList
+	92,  // 89: ebb.v1.Response.preview:type_name -> ebb.v1.PreviewResult
+	93,  // 90: ebb.v1.Response.transaction_list:type_name -> ebb.v1.StoredTransactionList
+	94,  // 91: ebb.v1.Response.left_keys:type_name -> ebb.v1.LeftKeys
+	95,  // 92: ebb.v1.Response.users:type_name -> ebb.v1.UserList
+	96,  // 93: ebb.v1.Response.user:type_name -> ebb.v1.User
+	97,  // 94: ebb.v1.Response.freezes:type_name -> ebb.v1.FreezeList
+	98,  // 95: ebb.v1.Response.feeds:type_name -> ebb.v1.FeedList
+	99,  // 96: ebb.v1.Response.clocks:type_name -> ebb.v1.Clocks
+	100, // 97: ebb.v1.Response.clock_reading:type_name -> ebb.v1.ClockReading
+	101, // 98: ebb.v1.Response.backup_jobs:type_name -> ebb.v1.BackupJobs
+	102, // 99: ebb.v1.Response.backup_file:type_name -> ebb.v1.BackupFile
+	103, // 100: ebb.v1.Response.backup_inspection:type_name -> ebb.v1.BackupInspection
+	104, // 101: ebb.v1.Response.restore_progress:type_name -> ebb.v1.RestoreProgress
+	5,   // 102: ebb.v1.WideResult.parts:type_name -> ebb.v1.WideResult.Part
+	76,  // 103: ebb.v1.WideResult.sum:type_name -> ebb.v1.PageResult
+	105, // 104: ebb.v1.WideResult.Part.bounds:type_name -> ebb.v1.Span
+	2,   // 105: ebb.v1.WideResult.Part.response:type_name -> ebb.v1.Response
+	106, // [106:106] is the sub-list for method output_type
+	106, // [106:106] is the sub-list for method input_type
+	106, // [106:106] is the sub-list for extension type_name
+	106, // [106:106] is the sub-list for extension extendee
+	0,   // [0:106] is the sub-list for field type_name
 }
 
 func init() { file_service_proto_init() }
@@ -2617,6 +2655,7 @@ func file_service_proto_init() {
 		(*Request_Stage)(nil),
 		(*Request_Mend)(nil),
 		(*Request_PutTransactionList)(nil),
+		(*Request_GetLeftKeys)(nil),
 		(*Request_PutUser)(nil),
 		(*Request_DropUser)(nil),
 		(*Request_ListUsers)(nil),
@@ -2666,6 +2705,7 @@ func file_service_proto_init() {
 		(*Response_Preview)(nil),
 		(*Response_Ticket)(nil),
 		(*Response_TransactionList)(nil),
+		(*Response_LeftKeys)(nil),
 		(*Response_Users)(nil),
 		(*Response_User)(nil),
 		(*Response_Freezes)(nil),

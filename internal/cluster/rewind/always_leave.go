@@ -2,6 +2,7 @@ package rewind
 
 import (
 	"context"
+	"time"
 
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
@@ -22,4 +23,50 @@ func (j *Jobs) applyAlwaysLeave(ctx context.Context, plan *pb.Job, req *pb.Start
 		plan.AlwaysLeft = keys.Subtract(plan.Leave, req.Leave)
 	}
 	return err
+}
+
+// prefixesForPreview returns Settings.always_leave. A preview changes nothing and works without the meta range, so if
+// that is slow it goes by what this node last heard.
+func (j *Jobs) prefixesForPreview(ctx context.Context) [][]byte {
+	ctx, cancel := j.rt.WithTimeout(ctx, min(time.Second, j.rt.Remaining(ctx)/2))
+	defer cancel()
+	prefixes, err := j.cfg.Meta.AlwaysLeave(ctx)
+	if err != nil {
+		return j.cfg.Policy().GetSettings().GetAlwaysLeave()
+	}
+	return prefixes
+}
+
+func (j *Jobs) leftKeys(ctx context.Context, req *pb.GetLeftKeys) (*pb.Response, error) {
+	leave, err := keys.WithAlwaysLeft(req.GetSpans(), req.GetLeave(), j.prefixesForPreview(ctx))
+	return &pb.Response{Result: &pb.Response_LeftKeys{LeftKeys: &pb.LeftKeys{Leave: leave}}}, err
+}
+
+// withAlwaysLeft completes the question of a client that does not know the setting, such as one of release 0.3.0.
+// Its rewind will leave those keys, so its preview must too.
+//
+// Such a client lists the transactions of a committed rewind with the same question, as of just before the commit.
+// That already has all that the rewind left, which today's setting must not change.
+func (j *Jobs) withAlwaysLeft(ctx context.Context, req *pb.PreviewRewind) (*pb.PreviewRewind, error) {
+	onlyLists := req.GetSearch() != nil && !req.GetSearch().TakenBack
+	if req.LeaveIsComplete || onlyLists || req.Rule.GetUndoes() != 0 || !req.Rule.Selective() {
+		return req, nil
+	}
+	prefixes := j.prefixesForPreview(ctx)
+	if len(prefixes) == 0 {
+		return req, nil
+	}
+	if req.GetTransactions() != nil {
+		var committed bool
+		err := j.eachUndoable(ctx, req.At+1, func(job *pb.Job, _ int64, _ bool) {
+			committed = committed || job.At == req.At+1 && job.To == req.To
+		})
+		if err != nil || committed {
+			return req, err
+		}
+	}
+	leave, err := keys.WithAlwaysLeft(req.Spans, req.Leave, prefixes)
+	req = req.CloneVT()
+	req.Spans, req.Leave = keys.Subtract(req.Spans, leave), leave
+	return req, err
 }

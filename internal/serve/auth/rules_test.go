@@ -86,6 +86,10 @@ func (c *cluster) handle(req *pb.Request, done func(*pb.Response)) {
 		resp.Result = &pb.Response_Job{Job: &pb.Job{Spans: jobs[op.GetRewind.GetId()], Account: &pb.Account{
 			OutsidePrefixes: []*pb.PrefixCount{{Prefix: []byte("a/9")}, {Prefix: []byte("b/")}},
 		}}}
+	case *pb.Request_PreviewRewind: // as if b/ were always left
+		resp.Result = &pb.Response_Preview{Preview: &pb.PreviewResult{Transactions: []*pb.Transaction{{Writes: []*pb.ListedWrite{
+			{Key: []byte("a/1")}, {Key: []byte("a/2"), End: []byte("b0"), Span: true}, {Key: []byte("b/1")},
+		}}}}}
 	case *pb.Request_ListRewinds:
 		list := new(pb.JobList)
 		for id, spans := range slices.Backward(jobs) {
@@ -191,6 +195,13 @@ func ofJob(id uint64) map[*pb.Request][]pb.Grant_Right {
 	}
 }
 
+func TestAPreviewHidesWritesToKeysThatTheNodeLeavesUnasked(t *testing.T) {
+	resp := newCluster(t).as(record("u", "a/", history))(request(&pb.PreviewRewind{Spans: prefixes("a/")}))
+	if listed := resp.GetPreview().GetTransactions(); len(listed) != 1 || len(listed[0].Writes) != 1 || string(listed[0].Writes[0].Key) != "a/1" {
+		t.Errorf("got %v, want only the write to a/1", resp)
+	}
+}
+
 func TestRightsOverKeys(t *testing.T) {
 	c := newCluster(t)
 	for name, test := range map[string]struct {
@@ -230,7 +241,7 @@ func TestUnboundedAndMalformedSpansAreNotWithinAPrefix(t *testing.T) {
 
 // This fails when an operation is added, until it has both a rule and a place here.
 func TestEveryOperationHasARule(t *testing.T) {
-	forAnyUser := []string{"hello", "lookup", "now", "get_policy", "drop_pin", "list_rewinds", "list_freezes", "release_freeze", "get_clocks", "find_leader", "renew",
+	forAnyUser := []string{"hello", "lookup", "now", "get_policy", "get_left_keys", "drop_pin", "list_rewinds", "list_freezes", "release_freeze", "get_clocks", "find_leader", "renew",
 		"list_feeds", "remove_feed", "claim_feed", "save_feed"}
 	onKeys := map[reflect.Type]bool{reflect.TypeFor[*pb.Request_GetRewind](): true}
 	for _, requests := range []map[*pb.Request][]pb.Grant_Right{keyed(prefixes("a/")), ofJob(1)} {

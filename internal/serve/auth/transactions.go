@@ -7,7 +7,10 @@ import (
 	"github.com/ebbkv/ebb/internal/base/pb"
 )
 
-func init() { allow[pb.Request_PutTransactionList](rule{check: checkPutTransactionList}) }
+func init() {
+	allow[pb.Request_PutTransactionList](rule{check: checkPutTransactionList})
+	allow[pb.Request_GetLeftKeys](rule{check: anyUser}) // the settings show those to everyone
+}
 
 // checkPutTransactionList lets whoever may preview or start some rewind store a list. Using it takes the rights of that rewind.
 func checkPutTransactionList(u *User, req *pb.Request) error {
@@ -22,23 +25,29 @@ func checkPutTransactionList(u *User, req *pb.Request) error {
 // shows their writes there. The keys that the cluster always leaves are not u's choice, so u needs no right over
 // them. The listing then lacks those writes.
 func passPreview(u *User, p *pb.PreviewRewind, node asker) (*pb.Response, error) {
-	hidden := keys.Subtract(keys.Normalize(slices.Clone(p.GetLeave())), u.spans[pb.Grant_HISTORY])
-	if len(hidden) == 0 {
-		return node.pass()
-	}
-	policy, err := node.ask(&pb.Request{Op: &pb.Request_GetPolicy{GetPolicy: &pb.GetPolicy{}}})
-	if err == nil {
-		err = u.Need(pb.Grant_HISTORY, keys.Subtract(hidden, keys.AlwaysLeft(policy.GetPolicy().GetSettings().GetAlwaysLeave()))...)
-	}
-	if err != nil {
-		return nil, err
+	readable := u.spans[pb.Grant_HISTORY]
+	if hidden := keys.Subtract(keys.Normalize(slices.Clone(p.GetLeave())), readable); len(hidden) > 0 {
+		policy, err := node.ask(&pb.Request{Op: &pb.Request_GetPolicy{GetPolicy: &pb.GetPolicy{}}})
+		if err == nil {
+			err = u.Need(pb.Grant_HISTORY, keys.Subtract(hidden, keys.AlwaysLeft(policy.GetPolicy().GetSettings().GetAlwaysLeave()))...)
+		}
+		if err != nil {
+			return nil, err
+		}
 	}
 	resp, err := node.pass()
-	resp = resp.CloneVT()
-	for _, t := range resp.GetPreview().GetTransactions() {
-		t.Writes = slices.DeleteFunc(t.Writes, func(w *pb.ListedWrite) bool {
-			return keys.Has(hidden, w.Key) || w.Span && keys.Meet(hidden, []*pb.Span{{Start: w.Key, End: w.End}})
-		})
+	// This goes by the answer, since the node may leave keys that the question does not name.
+	isHidden := func(w *pb.ListedWrite) bool {
+		if w.Span {
+			return len(keys.Subtract([]*pb.Span{{Start: w.Key, End: w.End}}, readable)) > 0
+		}
+		return len(w.Key) > 0 && !keys.Has(readable, w.Key) // a search for ids gives no keys
+	}
+	if slices.ContainsFunc(resp.GetPreview().GetTransactions(), func(t *pb.Transaction) bool { return slices.ContainsFunc(t.Writes, isHidden) }) {
+		resp = resp.CloneVT()
+		for _, t := range resp.GetPreview().Transactions {
+			t.Writes = slices.DeleteFunc(t.Writes, isHidden)
+		}
 	}
 	return resp, err
 }
