@@ -1,10 +1,8 @@
 package expr
 
 import (
-	"errors"
 	"fmt"
 	"regexp"
-	"strings"
 	"sync"
 
 	"cel.dev/cel-go/cel"
@@ -61,10 +59,15 @@ type cacheKey struct {
 // cache spares each page of a query the compiling, which takes as long as several hundred rows.
 var cache struct {
 	sync.Mutex
-	compiled map[cacheKey]*Expr
+	compiled    map[cacheKey]*Expr
+	sourceBytes int
 }
 
-const maxCached = 256
+// The cache is emptied at either limit. A pattern can take a thousand times the memory of its source.
+const (
+	maxCached            = 256
+	maxCachedSourceBytes = 128 << 10
+)
 
 // Compile returns nil for an empty source. Its error is INVALID, and says what is wrong and where.
 func Compile(source string, scope Scope, result Result) (*Expr, error) {
@@ -84,10 +87,10 @@ func Compile(source string, scope Scope, result Result) (*Expr, error) {
 	}
 	cache.Lock()
 	defer cache.Unlock()
-	if cache.compiled == nil || len(cache.compiled) >= maxCached {
-		cache.compiled = map[cacheKey]*Expr{}
+	if cache.compiled == nil || len(cache.compiled) >= maxCached || cache.sourceBytes >= maxCachedSourceBytes {
+		cache.compiled, cache.sourceBytes = map[cacheKey]*Expr{}, 0
 	}
-	cache.compiled[key] = e
+	cache.compiled[key], cache.sourceBytes = e, cache.sourceBytes+len(source)
 	return e, nil
 }
 
@@ -144,38 +147,13 @@ func compile(source string, scope Scope, result Result) (*Expr, error) {
 					return newBinary(step, func(_ *interpreter.ExecutionFrame, a, b ref.Val) ref.Val { return operator(a, b) }), nil
 				} else if metered := meters[step.Function()]; metered != nil {
 					return newBinary(step, metered), nil
+				} else if function := unaryFunctions[step.Function()]; function != nil {
+					return &unary{step.ID(), step.Args()[0], function}, nil
 				}
 			}
 			return step, nil
 		}))
 	return e, err
-}
-
-// check has CEL's checker judge an expression as if all its numbers were integers. It would refuse 1 + 0.5.
-func check(environment *cel.Env, source string, scope Scope, result Result) error {
-	tree, issues := environment.Parse(source)
-	if issues.Err() == nil {
-		for _, literal := range inexactLiterals(tree.NativeRep()) {
-			literal.SetKindCase(ast.NewExprFactory().NewLiteral(literal.ID(), types.IntOne))
-		}
-		tree, issues = environment.Check(tree)
-	}
-	if issues.Err() != nil {
-		first := issues.Errors()[0]
-		message := strings.TrimSuffix(first.Message, " (in container '')")
-		if strings.HasPrefix(message, "undeclared reference") {
-			message += fmt.Sprintf("; the variables are key, %s", strings.Join(scope.values(), ", "))
-		}
-		return fmt.Errorf("at column %d, %s", max(first.Location.Column(), 0)+1, message)
-	}
-	switch kind := tree.OutputType().Kind(); {
-	case kind == types.DynKind:
-	case result == Condition && kind != types.BoolKind:
-		return errors.New("it must be true or false")
-	case result == Number && kind != types.IntKind:
-		return errors.New("it must be a number")
-	}
-	return nil
 }
 
 // nodesOf returns the nodes of an expression, each after those inside it.
@@ -226,6 +204,25 @@ func pathOf(e ast.Expr) []string {
 		}
 	}
 	return nil
+}
+
+// unary is a step of a program that takes the place of a call with one argument.
+type unary struct {
+	id       int64
+	argument interpreter.InterpretableV2
+	apply    func(ref.Val) ref.Val
+}
+
+func (u *unary) ID() int64 { return u.id }
+
+func (u *unary) Eval(a interpreter.Activation) ref.Val { return interpreter.EvalActivation(a, u.Exec) }
+
+func (u *unary) Exec(frame *interpreter.ExecutionFrame) ref.Val {
+	v := u.argument.Exec(frame)
+	if types.IsError(v) {
+		return v
+	}
+	return u.apply(v)
 }
 
 // binary is a step of a program that takes the place of a call with two arguments.

@@ -30,6 +30,8 @@ type Row struct {
 	key []byte
 	// A scan's value is after.
 	before, after document
+	// unreadable is set once a number in the row turns out to be past the limits.
+	unreadable error
 }
 
 // SetValue moves to a row of a scan. The Row uses the bytes until it moves again.
@@ -37,7 +39,7 @@ func (r *Row) SetValue(key, value []byte) { r.SetChange(key, nil, false, value, 
 
 // SetChange moves to a change of a key. A value that does not exist is null.
 func (r *Row) SetChange(key, before []byte, existed bool, after []byte, exists bool) {
-	r.key = key
+	r.key, r.unreadable = key, nil
 	r.before.reset(before, existed)
 	r.after.reset(after, exists)
 	r.allow(len(key) + len(before) + len(after))
@@ -74,6 +76,8 @@ func (r *Row) eval(e *Expr) (ref.Val, error) {
 	v, _, err := e.program.Eval(r)
 	if r.overspent() { // CEL's || and && would hide the error
 		return nil, ErrTooCostly
+	} else if r.unreadable != nil { // CEL takes an error in a list to equal anything
+		return nil, r.unreadable
 	}
 	return v, err
 }

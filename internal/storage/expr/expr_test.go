@@ -90,6 +90,43 @@ func TestValuesAreReadAsJSON(t *testing.T) {
 	}
 }
 
+func TestAwkwardAmounts(t *testing.T) {
+	const (
+		value = `{"text":"0.00","none":"n/a","whole":5.00,"least":-9223372036854775808,"huge":[1e999],` +
+			`"long":123456789012345678901234567890123456789012345678901234567891}`
+		spelled = "! a string cannot be compared with a number; decimal(x) reads a number from a string"
+		tooLong = "! a number has over 100 digits, or reaches over 400 places from the decimal point"
+	)
+	for source, want := range map[string]string{
+		`value.text == 0`:      spelled,
+		`0 != value.text`:      spelled,
+		`value.whole == "5"`:   spelled,
+		`value.text in [1, 0]`: spelled,
+		`[value.text == 1, value.whole != value.none, value.text in [0, "0.00"], decimal(value.text) == 0]`: `[false,true,true,true]`,
+		`[value.whole, 0.5, value.text].map(x, type(x) == double)`:                                          `[true,true,false]`,
+		`-value.least`:                         `9223372036854775808`,
+		`value.long / 100 * 100 == value.long`: `true`,
+		`2 / 3`:                                "0." + strings.Repeat("6", 49) + "7",
+		`value.huge == [1]`:                    tooLong,
+		`value != value`:                       tooLong,
+		`{"n/a": 0.5, 5: 2}[value.none] * {5: 2}[?value.whole].orValue(0)`: `1`,
+	} {
+		if got := group(t, source, value); got != want {
+			t.Errorf("%s is %s, want %s", source, got, want)
+		}
+	}
+}
+
+// Checked as they stand, these take hours.
+func TestDeepTypesAreCompiled(t *testing.T) {
+	for before, after := range map[string]string{"[": "]", `{"":`: "}", "type(": ")", "optional.of(": ")"} {
+		nest := ".map(x," + strings.Repeat(before, 50) + "x" + strings.Repeat(after, 50) + ")"
+		if _, err := Compile("[1]"+strings.Repeat(nest, 16_000/len(nest)), Values, Anything); err != nil {
+			t.Error(err)
+		}
+	}
+}
+
 func TestArithmeticIsExact(t *testing.T) {
 	number := rapid.StringMatching(`-?(0|[1-9][0-9]{0,22})\.[0-9]{1,22}(e-?[0-9])?`)
 	rapid.Check(t, func(t *rapid.T) {
@@ -118,8 +155,13 @@ func TestBadExpressionsAreRefused(t *testing.T) {
 		`size(key)`:                "must be true or false",
 		`key.matches("(")`:         "missing closing )",
 		`key.matches(value.regex)`: "must be literals",
-		`value == 1e-999`:          "400 places",
-		` `:                        "Syntax error",
+		`type(value) == int`:       "x == int(x)",
+		`value in {0.19: 1}`:       "literal strings or integers",
+		`[1].map(l, {l: l}) == []`: "literal strings or integers",
+		`[1, total] == []`:         "column 5",
+		`key.matches("` + strings.Repeat("(.?){1000}", 700) + `")`: "too large",
+		`value == 1e-999`: "400 places",
+		` `:               "Syntax error",
 	} {
 		if _, err := Compile(source, Values, Condition); !pb.Is(err, pb.Code_INVALID) || !strings.Contains(err.Error(), want) {
 			t.Errorf("%s: got %v, want %q", source, err, want)
@@ -135,6 +177,7 @@ func TestCostlyExpressionsAreRefused(t *testing.T) {
 		"[key]" + strings.Repeat(".map(s, s + s)", 50) + " == []",
 		"[[1]]" + strings.Repeat(".map(l, [l, l])", 50) + ".all(l, l == l)",
 		"key" + strings.Repeat(`.replace("", "0123456789")`, 20) + ` == ""`,
+		ten + ".all(x, " + ten + `.all(y, timestamp(value.issued).getHours("America/New_York") > 0))`,
 		`(value.id + value.issued).matches("(.?){1000}(.?){1000}(.?){1000}x")`,
 	} {
 		e, err := Compile(source, Values, Condition)
@@ -164,7 +207,7 @@ func TestALoopOverALargeValueIsAffordedAndYields(t *testing.T) {
 
 func FuzzEvaluation(f *testing.F) {
 	f.Add(`value.lines.map(l, l.price / 3)[0] + 1.5`, invoice)
-	f.Add(`{value: -value}`, `1e-7`)
+	f.Add(`{"a": -value}`, `1e-7`)
 	f.Fuzz(func(t *testing.T, source, value string) {
 		if _, err := Compile(source, Values, Anything); err != nil {
 			return

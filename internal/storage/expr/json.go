@@ -73,7 +73,11 @@ func (r *Row) convert(raw []byte) ref.Val {
 		}
 		return types.NewRefValList(types.DefaultTypeAdapter, items)
 	}
-	return parseNumber(raw)
+	n := parseNumber(raw)
+	if err, failed := n.(*types.Err); failed {
+		r.unreadable = err
+	}
+	return n
 }
 
 func unquote(quoted []byte) []byte {

@@ -1,6 +1,7 @@
 package expr
 
 import (
+	"errors"
 	"fmt"
 	"regexp/syntax"
 	"slices"
@@ -29,6 +30,10 @@ const (
 	maxSteps     = 10_000_000
 	// yieldSteps is about a tenth of a millisecond.
 	yieldSteps = 2048
+	// maxPatternSize bounds the instructions of an expression's regular expressions, which take memory before any row is charged.
+	maxPatternSize = 20_000
+	// zonePasses charges a few hundred steps for the name of a time zone, whose file CEL reads at every call.
+	zonePasses = 256
 )
 
 // ErrTooCostly ends a query. It is not about one row: the expression would take too long over many.
@@ -115,6 +120,7 @@ func addMeters(tree *ast.AST) error {
 		node.SetKindCase(factory.NewCall(0, meter, inner, factory.NewLiteral(id+2, types.Int(factor))))
 		id += 2
 	}
+	patterns := 0
 	for _, node := range nodesOf(tree.Expr()) {
 		switch node.Kind() {
 		case ast.ComprehensionKind:
@@ -126,6 +132,11 @@ func addMeters(tree *ast.AST) error {
 			arguments, passes, err := costlyArguments(node.AsCall())
 			if err != nil {
 				return err
+			}
+			if node.AsCall().FunctionName() == "matches" {
+				if patterns += passes; patterns > maxPatternSize {
+					return errors.New("its regular expressions are too large; repeat less")
+				}
 			}
 			for _, argument := range arguments {
 				wrap(argument, meterArgument, passes)
@@ -144,9 +155,13 @@ func costlyArguments(call ast.CallExpr) (arguments []ast.Expr, passes int, _ err
 	isLiteral := func(e ast.Expr) bool { return e.Kind() == ast.LiteralKind }
 	switch name := call.FunctionName(); name {
 	case celoperators.LogicalAnd, celoperators.LogicalOr, celoperators.LogicalNot, celoperators.NotStrictlyFalse, celoperators.Conditional,
-		celoperators.Index, celoperators.OptIndex, celoperators.OptSelect, "or", "orValue", "hasValue", "value", "of", "ofNonZeroValue", "none", "unwrap",
+		celoperators.OptSelect, "or", "orValue", "hasValue", "value", "of", "ofNonZeroValue", "none", "unwrap",
 		celoperators.Negate, celoperators.Subtract, celoperators.Multiply, celoperators.Divide, celoperators.Modulo, "type", "dyn":
 		return nil, 0, nil
+	case celoperators.Index, celoperators.OptIndex: // a name is hashed
+		return slices.DeleteFunc(arguments[1:], isLiteral), 1, nil
+	case "getFullYear", "getMonth", "getDayOfYear", "getDayOfMonth", "getDate", "getDayOfWeek", "getHours", "getMinutes", "getSeconds", "getMilliseconds":
+		return arguments[1:], zonePasses, nil
 	case celoperators.Equals, celoperators.NotEquals, celoperators.Less, celoperators.LessEquals, celoperators.Greater, celoperators.GreaterEquals:
 		if slices.ContainsFunc(arguments, isLiteral) {
 			return nil, 0, nil
@@ -183,9 +198,21 @@ func patternSize(function, pattern string) (int, error) {
 	if err != nil {
 		return 0, err
 	}
-	program, err := syntax.Compile(parsed.Simplify())
-	if err != nil {
-		return 0, err
+	return instructions(parsed), nil
+}
+
+// instructions estimates the size of a compiled pattern. Compiling it to find out could take a second and 100 MB.
+func instructions(re *syntax.Regexp) int {
+	n := 1
+	for _, sub := range re.Sub {
+		n += instructions(sub)
 	}
-	return len(program.Inst), nil
+	switch re.Op {
+	case syntax.OpLiteral:
+		return len(re.Rune)
+	case syntax.OpRepeat:
+		return n * max(re.Min, re.Max, 1)
+	default:
+		return n
+	}
 }

@@ -14,8 +14,8 @@ import (
 	"github.com/ebbkv/ebb/internal/base/decimal"
 )
 
-// Every number has exactly one form: CEL's own int if it is whole and fits, and otherwise an *exact. So CEL's equality,
-// its `in` and its indexing are right as they are, and only ordering and arithmetic have to be replaced.
+// Every number has exactly one form: CEL's own int if it is whole and fits, and otherwise an *exact. So CEL's equality of
+// lists and maps and its indexing are right as they are. No expression may be able to tell the two forms apart.
 
 // exact stands where CEL has double.
 type exact struct{ apd.Decimal }
@@ -98,17 +98,90 @@ func (n *exact) Equal(other ref.Val) ref.Val {
 	return types.Bool(ok && n.Cmp(&m.Decimal) == 0)
 }
 
-func (n *exact) Negate() ref.Val {
-	negated := new(exact)
-	negated.Neg(&n.Decimal)
-	return negated.canonical()
+// unaryFunctions replace CEL's.
+var unaryFunctions = map[string]func(ref.Val) ref.Val{
+	celoperators.Negate: negate,
+	"type":              typeOf,
+}
+
+func negate(v ref.Val) ref.Val {
+	if n := new(exact); toDecimal(&n.Decimal, v) {
+		n.Neg(&n.Decimal)
+		return n.canonical()
+	} else if d, ok := v.(types.Duration); ok {
+		return d.Negate()
+	}
+	return types.NewErr("- does not apply to %s", describe(v))
+}
+
+// typeOf calls every number a double, as standard CEL does those of JSON.
+func typeOf(v ref.Val) ref.Val {
+	if _, whole := v.(types.Int); whole {
+		return types.DoubleType
+	}
+	return v.ConvertToType(types.TypeType)
 }
 
 // quotientDigits is where a division that does not come out is rounded. Nothing else ever is.
 const quotientDigits = 50
 
+func divide(result, x, y *apd.Decimal) (apd.Condition, error) {
+	var quotient apd.Decimal
+	condition, err := apd.BaseContext.WithPrecision(decimal.MaxDigits).Quo(&quotient, x, y)
+	if err != nil || condition.Inexact() {
+		return apd.BaseContext.WithPrecision(quotientDigits).Quo(result, x, y)
+	}
+	result.Set(&quotient)
+	return condition, nil
+}
+
+// equal has no result for a number and a string that spells it. CEL says that they differ, so a filter for a total of 0
+// would pass over "0.00" without a word. Any other string does differ, which lets a filter exclude a total of "n/a".
+func equal(a, b ref.Val) ref.Val {
+	if spells(a, b) || spells(b, a) {
+		return types.NewErr("a string cannot be compared with a number; decimal(x) reads a number from a string")
+	}
+	return types.Equal(a, b)
+}
+
+func spells(text, number ref.Val) bool {
+	switch number.(type) {
+	case types.Int, *exact:
+		s, ok := text.(types.String)
+		return ok && number.Equal(parseNumber(string(s))) == types.True
+	}
+	return false
+}
+
+func notEqual(a, b ref.Val) ref.Val {
+	result := equal(a, b)
+	if same, ok := result.(types.Bool); ok {
+		return !same
+	}
+	return result
+}
+
+func isIn(item, container ref.Val) ref.Val {
+	switch container := container.(type) {
+	case traits.Lister:
+		var result ref.Val = types.False
+		for it := container.Iterator(); result != types.True && it.HasNext() == types.True; {
+			if same := equal(item, it.Next()); same != types.False {
+				result = same
+			}
+		}
+		return result
+	case traits.Mapper:
+		return container.Contains(item)
+	}
+	return types.NewErr("in does not apply to %s", describe(container))
+}
+
 // operators replace CEL's.
 var operators = map[string]func(a, b ref.Val) ref.Val{
+	celoperators.Equals:        equal,
+	celoperators.NotEquals:     notEqual,
+	celoperators.In:            isIn,
 	celoperators.Less:          ordering(func(order int) bool { return order < 0 }),
 	celoperators.LessEquals:    ordering(func(order int) bool { return order <= 0 }),
 	celoperators.Greater:       ordering(func(order int) bool { return order > 0 }),
@@ -116,7 +189,7 @@ var operators = map[string]func(a, b ref.Val) ref.Val{
 	celoperators.Add:           arithmetic("+", apd.BaseContext.Add, traits.Adder.Add),
 	celoperators.Subtract:      arithmetic("-", apd.BaseContext.Sub, traits.Subtractor.Subtract),
 	celoperators.Multiply:      arithmetic("*", apd.BaseContext.Mul, traits.Multiplier.Multiply),
-	celoperators.Divide:        arithmetic("/", apd.BaseContext.WithPrecision(quotientDigits).Quo, traits.Divider.Divide),
+	celoperators.Divide:        arithmetic("/", divide, traits.Divider.Divide),
 	celoperators.Modulo:        arithmetic("%", apd.BaseContext.WithPrecision(2*decimal.MaxPlaces).Rem, traits.Modder.Modulo),
 }
 
