@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"iter"
+	"regexp"
 
 	"github.com/ebbkv/ebb/client"
 )
@@ -24,7 +25,9 @@ func AppendTransactionIDs(ids []client.TransactionID, r io.Reader) ([]client.Tra
 	}
 	rows, before := Read(in, ReadOptions{KeyColumn: "id", KeysOnly: true}), len(ids)
 	if first := bytes.TrimLeft(head, " \t\r\n\""); len(first) > 0 && '0' <= first[0] && first[0] <= '9' {
-		rows = lastCells(in)
+		rows = idsWithoutHeader(in)
+	} else if bytes.HasPrefix(first, []byte("{")) && bytes.Contains(first, []byte("}\n")) && !bytes.Contains(bytes.ToLower(first), []byte(`"id"`)) {
+		return nil, &InputError{1, errors.New(`there is no member "id"; for a history, jq -r .transaction gives the ids`)}
 	} else if len(first) > 0 && !startsJSON(first) && checkIsText(head) == nil && !bytes.Contains(bytes.ToLower(head), []byte("id")) {
 		return nil, &InputError{1, errors.New("this is neither the id of a transaction, nor JSON, nor a header with a column named id")}
 	}
@@ -46,14 +49,17 @@ func AppendTransactionIDs(ids []client.TransactionID, r io.Reader) ([]client.Tra
 	return ids, nil
 }
 
-// lastCells yields what follows the last tab of each line that is not blank.
-func lastCells(in io.Reader) iter.Seq2[Row, error] {
+// idsWithoutHeader yields the id on each line that is not blank.
+func idsWithoutHeader(in io.Reader) iter.Seq2[Row, error] {
 	return func(yield func(Row, error) bool) {
 		lines := bufio.NewScanner(in)
 		lines.Buffer(nil, maxListedLine)
 		for n := 1; lines.Scan(); n++ {
-			line := bytes.TrimSpace(lines.Bytes())
-			if len(line) > 0 && !yield(Row{Key: line[bytes.LastIndexByte(line, '\t')+1:], Line: n}, nil) {
+			id, err := idCell(bytes.Trim(lines.Bytes(), " \t\r,;\"")) // spreadsheets pad rows with empty cells
+			if err != nil {
+				yield(Row{}, &InputError{n, err})
+				return
+			} else if len(id) > 0 && !yield(Row{Key: id, Line: n}, nil) {
 				return
 			}
 		}
@@ -62,3 +68,28 @@ func lastCells(in io.Reader) iter.Seq2[Row, error] {
 		}
 	}
 }
+
+// idCell returns a line's first cell if that is an id, and otherwise its last. It refuses a line with several ids, since
+// a repair that took only one would look complete.
+func idCell(line []byte) ([]byte, error) {
+	const delimiters = "\t,;"
+	end := bytes.IndexAny(line, delimiters)
+	if bytes.IndexByte(line, '\r') >= 0 {
+		return nil, errLoneReturn
+	} else if end < 0 {
+		return line, nil
+	}
+	// A listing's line starts with the timestamp that its id starts with. Its tag and values may hold anything, even other ids.
+	first, last := bytes.Trim(line[:end], ` "`), bytes.Trim(line[bytes.LastIndexAny(line, delimiters)+1:], ` "`)
+	if at, _, _ := bytes.Cut(last, []byte("-")); bytes.Equal(at, first) {
+		return last, nil
+	}
+	if len(idPattern.FindAllIndex(line, 2)) > 1 {
+		return nil, errors.New("there are several ids; put one on each line, or add a header that names their column id")
+	} else if idPattern.Match(first) {
+		return first, nil
+	}
+	return last, nil
+}
+
+var idPattern = regexp.MustCompile(`[0-9]-[0-9a-fA-F]{16}`)
