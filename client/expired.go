@@ -63,6 +63,7 @@ func (p *Preview) findExpired(ctx context.Context, policy *pb.Policy, edges []ed
 // countHeld adds the keys whose value as of To rests on a chosen write of (after, upTo], or may.
 func (p *Preview) countHeld(ctx context.Context, spans []*pb.Span, after, upTo Timestamp) error {
 	filter := p.meant.Rule.Filter.CloneVT()
+	filter.List = nil // no listing shows these writes, so no list has them
 	if filter.Until = rows.Earlier(filter.Until, int64(upTo)); len(spansOf(spans)) == 0 || filter.Until <= int64(after) {
 		return nil
 	}

@@ -194,8 +194,10 @@ func (p *Preview) choosesAny(ctx context.Context, at Timestamp, filter *pb.Filte
 
 // countEarlier counts the chosen writes that come before To. If To was found from the tags, they can only be in keys
 // that pins hold for longer than the rest. It then looks for those that are older still.
+//
+// With a list of transactions it looks only for those. Whoever made the list has passed over the others, but could not see these.
 func (p *Preview) countEarlier(ctx context.Context) error {
-	if len(p.Filter.Tags)+len(p.Filter.TagPrefixes) == 0 || p.Filter.ByID() {
+	if len(p.Filter.Tags)+len(p.Filter.TagPrefixes) == 0 || p.Filter.Transaction.Given() {
 		return nil
 	}
 	policy, err := p.client.ask(ctx, &pb.Request{Op: &pb.Request_GetPolicy{GetPolicy: &pb.GetPolicy{}}})
@@ -203,7 +205,12 @@ func (p *Preview) countEarlier(ctx context.Context) error {
 		return err
 	}
 	searched := p.To
-	if p.givenTo {
+	if p.Filter.List != nil {
+		return p.client.fromEarliest(ctx, p.meant.switched, false, func(from Timestamp, _ bool) error {
+			p.findExpired(ctx, policy.GetPolicy(), []edge{{p.meant.switched, min(from, p.To)}})
+			return nil
+		})
+	} else if p.givenTo {
 		err = p.client.fromEarliest(ctx, p.meant.switched, false, func(from Timestamp, _ bool) (err error) {
 			searched = min(from, p.To)
 			p.Earlier, p.FirstEarlier, err = p.chosenBetween(ctx, p.meant.switched, from, p.To)

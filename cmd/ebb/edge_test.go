@@ -139,7 +139,7 @@ func TestDamageBeforeTheWindowIsMentioned(t *testing.T) {
 	s.run("ebb retention 1h")
 	to := s.now()
 	s.run("for k in a/old a/new b/new c/new; do ebb put $k worse --tag bad; done")
-	for _, how := range []string{"", "--to " + to} {
+	for _, how := range []string{"", "--to " + to, "--where true"} {
 		s.run("ebb rewind --all --only-tag bad --dry-run %s", how).says("at least 2 keys held a write that the filter chooses from before the history kept")
 		if said := s.run("ebb rewind --prefix b/ --only-tag bad --dry-run --json %s", how).stdout; strings.Contains(said, `"earlier_`) {
 			t.Errorf("keys that hold no old damage are warned of: %s", said)
