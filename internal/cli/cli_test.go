@@ -108,13 +108,13 @@ func TestTokenMistakesAreNamed(t *testing.T) {
 }
 
 func TestEveryCommandIsDocumented(t *testing.T) {
-	reference, err := os.ReadFile("../../docs/commands.md")
+	reference, err := os.ReadFile(referencePath)
 	if err != nil {
 		t.Fatal(err)
 	}
 	for _, cmd := range new(app).root().Commands() {
 		if !bytes.Contains(reference, []byte("`"+cmd.Name())) {
-			t.Errorf("docs/commands.md does not have %s", cmd.Name())
+			t.Errorf("docs/command-reference.md does not have %s", cmd.Name())
 		}
 		checkExamples(t, cmd)
 	}
