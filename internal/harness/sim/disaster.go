@@ -280,7 +280,7 @@ func (c *cluster) finishAsHeir(old *cluster) {
 	c.conclude()
 	c.shutDown()
 	c.witness.testify(c.txns)
-	if err := c.record.Check(); err != nil {
+	if err := errors.Join(c.record.Check(), c.checkStampOrder()); err != nil {
 		old.fail("restored cluster", "%v", err)
 	}
 }
