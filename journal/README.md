@@ -24,6 +24,8 @@ as it was when it was written, and may use older names. [The manual](../README.m
 
 ## Commands and the console
 
+- [containers](containers.md): Testing the Kubernetes files without Kubernetes, and why they do not roll updates.
+- [command-reference](command-reference.md): One generated page, and a check of the manual's links.
 - [one-reader](one-reader.md): Why import and key lists refuse a row that two dialects read differently.
 - [command-line](command-line.md): What the commands refuse, and why.
 - [exit-codes](exit-codes.md): An exit code describes the change, and not the output.
