@@ -16,8 +16,8 @@ func init() {
 	define[pb.Request_GetRewind](Kind{
 		Sender: Users, Service: Member, Effect: noEffect, Check: checkedWhenServed, CommittedAt: rewindCommittedAt, Duration: durationOfGetRewind,
 	})
-	define[pb.Request_CancelRewind](Kind{Sender: Users, Service: Member, Effect: change, Check: checkedWhenServed, CommittedAt: rewindCommittedAt})
-	define[pb.Request_ListRewinds](Kind{Sender: Users, Service: Member, Effect: noEffect, Check: checkedWhenServed})
+	define[pb.Request_CancelRewind](Kind{Sender: Users, Service: Member, Effect: change, Check: checkedWhenServed})
+	define[pb.Request_ListRewinds](Kind{Sender: Users, Service: Member, Effect: noEffect, Check: checkedWhenServed, CommittedAt: rewindCommittedAt})
 	define[pb.Request_PreviewRewind](Kind{
 		Sender: Users, Service: Member, Effect: noEffect,
 		Check: func(req *pb.Request) error { return keys.CheckPreview(req.GetPreviewRewind()) },
@@ -45,11 +45,13 @@ func effectOfStart(req *pb.Request) Effect {
 }
 
 // rewindCommittedAt passes over a job that is done, since its coordinator waited before it recorded that.
-func rewindCommittedAt(resp *pb.Response) int64 {
-	if job := resp.GetJob(); job.GetPhase() != pb.Job_DONE {
-		return job.GetAt()
+func rewindCommittedAt(resp *pb.Response) (at int64) {
+	for _, job := range append([]*pb.Job{resp.GetJob()}, resp.GetJobs().GetJobs()...) {
+		if job.GetPhase() != pb.Job_DONE {
+			at = max(at, job.GetAt())
+		}
 	}
-	return 0
+	return at
 }
 
 func durationOfGetRewind(req *pb.Request) Duration {

@@ -251,10 +251,16 @@ func (j *Jobs) cancelJob(ctx context.Context, user string, id uint64) (*pb.Job, 
 			}
 		}
 	})
-	if err == nil && job.At != 0 {
-		return nil, pb.Errorf(pb.Code_CONFLICT, "rewind %d has committed, so it cannot be cancelled; undo it instead", id)
+	if err != nil || job.At == 0 {
+		return job, err
 	}
-	return job, err
+	// The refusal tells of the commit, so it waits as an acknowledgement does. A job that is done has waited already.
+	if job.Phase != pb.Job_DONE {
+		if err := j.cfg.Order.AwaitCover(ctx, job.At); err != nil {
+			return nil, err
+		}
+	}
+	return nil, pb.Errorf(pb.Code_CONFLICT, "rewind %d has committed, so it cannot be cancelled; undo it instead", id)
 }
 
 func (j *Jobs) list(ctx context.Context, req *pb.ListRewinds) (*pb.Response, error) {

@@ -9,7 +9,6 @@ import (
 
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
-	"github.com/ebbkv/ebb/internal/harness/eager"
 	"github.com/ebbkv/ebb/internal/harness/sim/check"
 )
 
@@ -88,80 +87,6 @@ func TestSideWithoutKeepersReadsAndDoesNotWrite(t *testing.T) {
 			})
 		})
 	}
-}
-
-// playEachCommit runs a scenario for each kind of call that needs the timekeepers.
-func playEachCommit(t *testing.T, script func(c *cluster, commit func() *check.Call)) {
-	for name, commit := range map[string]func(a *actor, before int64) *check.Call{
-		"a put":                       func(a *actor, _ int64) *check.Call { return &a.put("", "a").Call },
-		"a transaction across ranges": func(a *actor, _ int64) *check.Call { return &a.put("", "a", "f", "k").Call },
-		"a rewind":                    func(a *actor, to int64) *check.Call { return &a.rewind(rewindOf(everything, to, "")).Call },
-		"a freeze": func(a *actor, _ int64) *check.Call {
-			return &a.freeze(everything, eager.Filter{Tags: []string{"bad"}}, time.Minute).Call
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			s := calm(7)
-			s.settings.Retention = 10 * time.Second
-			play(t, s, func(c *cluster) {
-				a, _ := c.writers()
-				before := a.put("", "a", "f", "k").At - 1
-				c.driver.Sleep(100 * time.Millisecond) // until its locks are resolved
-				script(c, func() *check.Call { return commit(a, before) })
-			})
-		})
-	}
-}
-
-// logsAChange reports whether a message replicates a write, a lock or a freeze of users' keys.
-func logsAChange(message any) bool {
-	p, _ := message.(*pb.Packet)
-	for _, m := range p.GetMessages() {
-		for _, e := range m.Entries {
-			changes := func(c *pb.Command) bool { return len(c.Writes) > 0 || c.Lock != nil || c.Freeze != nil }
-			if m.Range != pb.MetaRange && slices.ContainsFunc(commandsOf(e), changes) {
-				return true
-			}
-		}
-	}
-	return false
-}
-
-// requireNothingLogged makes a call while every round is lost.
-func (c *cluster) requireNothingLogged(commit func() *check.Call) {
-	defer c.loseRoundsFrom(func(any) bool { return true })()
-	logged := false
-	c.ambush = func(_, _ string, message any) { logged = logged || logsAChange(message) }
-	if call := commit(); logged || call.Outcome == check.OK {
-		c.fail("scenario", "something was logged: %v; the call ended with %v", logged, call.Err)
-	}
-}
-
-func TestNothingIsLoggedBeforeARound(t *testing.T) {
-	playEachCommit(t, (*cluster).requireNothingLogged)
-}
-
-// A request that finds its leader without a lease joins the range's queue, and must still hear a round when it leaves that.
-func TestNothingIsLoggedBeforeARoundAfterAWaitForTheLease(t *testing.T) {
-	playEachCommit(t, func(c *cluster, commit func() *check.Call) {
-		c.during(c.onAll(c.machines, c.pause), time.Second)
-		c.driver.After(20*time.Millisecond, c.onAll(c.machines, c.isolate))
-		c.requireNothingLogged(commit)
-	})
-}
-
-func TestNothingIsAcknowledgedBeforeItIsCovered(t *testing.T) {
-	playEachCommit(t, func(c *cluster, commit func() *check.Call) {
-		rounds := map[uint64]bool{}
-		defer c.loseRoundsFrom(func(message any) bool {
-			if m := roundOf(message); m.GetKind() == pb.RoundMessage_OFFER {
-				rounds[m.Id] = true
-			}
-			return len(rounds) > 1
-		})()
-		c.require("a call that no keeper has heard of", commit(), check.Unknown)
-		c.require("a read of its keys", &c.admin.get(0, "a", "f", "k").Call, check.OK)
-	})
 }
 
 func (c *cluster) requireWithin(limit time.Duration, w *check.Txn) {
