@@ -120,7 +120,7 @@ var faults = []fault{
 	{name: "a read across ranges takes no locks", scenario: "TestReadAcrossRangesWhoseClocksDisagree", edits: []edit{
 		{"kv/txn.Instant", "!in.Linearizable", "true"},
 	}},
-	{name: "a hold passes writes in flight and locks", edits: []edit{
+	{name: "a hold passes writes in flight and locks", scenario: "TestHoldWaitsForAPreparedTransaction", edits: []edit{
 		{"kv/replica.hold", "holding: true}); !ok {", "holding: true}); !ok && answered {"},
 	}},
 	{name: "releasing a broken hold", scenario: "TestReadAcrossRangesOutlastsItsHold", edits: []edit{

@@ -139,8 +139,8 @@ func TestNobodyIsToldOfARewindBeforeItIsCovered(t *testing.T) {
 			return job.At != 0
 		},
 		"listing it": func(ctx context.Context, db *client.Client, id uint64) (committed bool) {
-			for job := range db.Rewinds(ctx) {
-				committed = committed || job.ID == id && job.At != 0
+			for job, err := range db.Rewinds(ctx) {
+				committed = committed || err == nil && job.ID == id && job.At != 0
 			}
 			return committed
 		},

@@ -154,21 +154,32 @@ func TestCurrentReadSeesTheTransactionThatItWaitedFor(t *testing.T) {
 	})
 }
 
+// askAfterACommit has the slow leader choose a time to read its key at, which must include a transaction that it has only prepared.
+func (k *skew) askAfterACommit(req *pb.Request) {
+	k.commitAboveSlow()
+	a, now := k.newActor(), &check.Instant{Spans: points(k.slowKey)}
+	a.begin(&now.Call)
+	resp := a.ask(k.slow, req)
+	if now.At = resp.At; resp.Error != nil {
+		k.fail("scenario", "choosing a time: %v", resp.Error)
+	}
+	a.finish(&now.Call, nil)
+	k.record.Instants = append(k.record.Instants, now)
+	k.driver.Sleep(time.Second)
+}
+
 // A node that has no keepers to ask probes the range.
 func TestAsOfNowWaitsForAPreparedTransaction(t *testing.T) {
 	playSkewed(t, func(k *skew) {
 		spans := []*pb.Span{keys.Point([]byte(k.slowKey))}
-		for _, req := range []*pb.Request{{Op: &pb.Request_Probe{Probe: &pb.Probe{Spans: spans}}}, {Op: &pb.Request_Instant{Instant: &pb.Instant{Spans: spans}}}} {
-			k.commitAboveSlow()
-			a, now := k.newActor(), &check.Instant{Spans: points(k.slowKey)}
-			a.begin(&now.Call)
-			resp := a.ask(k.slow, req)
-			if now.At = resp.At; resp.Error != nil {
-				k.fail("scenario", "as of now: %v", resp.Error)
-			}
-			a.finish(&now.Call, nil)
-			k.record.Instants = append(k.record.Instants, now)
-			k.driver.Sleep(time.Second)
-		}
+		k.askAfterACommit(&pb.Request{Op: &pb.Request_Probe{Probe: &pb.Probe{Spans: spans}}})
+		k.askAfterACommit(&pb.Request{Op: &pb.Request_Instant{Instant: &pb.Instant{Spans: spans}}})
+	})
+}
+
+func TestHoldWaitsForAPreparedTransaction(t *testing.T) {
+	playSkewed(t, func(k *skew) {
+		spans := []*pb.Span{keys.Point([]byte(k.slowKey))}
+		k.askAfterACommit(&pb.Request{Op: &pb.Request_Instant{Instant: &pb.Instant{Spans: spans, Linearizable: true}}})
 	})
 }
