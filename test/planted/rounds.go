@@ -48,6 +48,9 @@ func init() {
 		{name: "rounds: a read as of now needs the keepers", scenario: "TestSideWithoutKeepersReadsAndDoesNotWrite", edits: []edit{
 			{"cluster/node.instant", "err == nil && !small", "!small"}, {"cluster/node.instant", "return at, nil", "return at, err"},
 		}},
+		{name: "rounds: now goes by the keepers alone, among three", scenario: "TestNowAmongThreeIncludesAWriteThatTheNodeMissed", edits: []edit{
+			{"cluster/node.now", "m.hearSmallCluster(ctx)", "ctx.Err()"},
+		}},
 		{name: "rounds: waiting for a dead relay", scenario: "TestWritesGoOnBesideDeadNodes", edits: []edit{
 			{"cluster/timekeep.route", "rank < width", "rank < 1"},
 		}},

@@ -19,9 +19,13 @@ func playGroups(t *testing.T, script func(c *cluster)) {
 		}))
 		c.driver.Sleep(500 * time.Millisecond)
 		script(c)
-		// The traffic goes on until it has had each kind of group. The rarest comes only every few seconds.
+		// The rarest kind comes only every few seconds. The script is repeated meanwhile, so that its faults go on too.
+		end := c.world.Now() + time.Minute
 		for _, what := range []string{groupsOfSeveral, groupsAwayFromAnchor, groupsThatWaited, delegated} {
-			if c.await(time.Minute, func(*pb.Request) bool { return c.counts[what] > 0 }); c.counts[what] == 0 {
+			for c.counts[what] == 0 && c.world.Now() < end {
+				script(c)
+			}
+			if c.counts[what] == 0 {
 				c.fail("scenario", "there were no %s", what)
 			}
 		}

@@ -55,3 +55,30 @@ func TestNowTakesOneRound(t *testing.T) {
 		}
 	})
 }
+
+// Among three nodes the keepers are not told of writes, so a round alone would miss the one that the node has slept through.
+func TestNowAmongThreeIncludesAWriteThatTheNodeMissed(t *testing.T) {
+	play(t, calm(3), func(c *cluster) {
+		for _, req := range []*pb.Request{
+			{Op: &pb.Request_Now{Now: &pb.Now{}}},
+			{Op: &pb.Request_Instant{Instant: &pb.Instant{Spans: []*pb.Span{keys.All()}}}},
+		} {
+			c.driver.Sleep(2 * time.Second)
+			writer, asker := c.writers()
+			m := c.replicasOf("a")[2]
+			thaw, mend := c.freezeMachine(m), c.separate([]string{m.address}, c.others(m))
+			c.driver.Sleep(100 * time.Millisecond)
+			last := c.mustPut(writer, "a").At
+			hear := c.loseWhile(func(_, to string, message any) bool {
+				p, _ := message.(*pb.Packet)
+				return to == m.address && p != nil && p.Round == nil
+			})
+			thaw()
+			mend()
+			if resp := asker.ask(m, req); resp.At < last {
+				c.fail("stale now", "%v is answered with %v, and a write at %d has been acknowledged", req, resp, last)
+			}
+			hear()
+		}
+	})
+}

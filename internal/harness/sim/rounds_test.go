@@ -147,6 +147,35 @@ func TestWritesGoOnBesideDeadNodes(t *testing.T) {
 	}
 }
 
+// The nodes with the lowest ids die, except a third keeper. The balancer is still at work, so some limits allow for a move.
+func TestWritesGoOnBesideNodesThatDieInANewCluster(t *testing.T) {
+	for _, test := range []struct {
+		nodes, dead  int
+		first, later time.Duration
+	}{
+		{5, 1, 40 * time.Millisecond, 40 * time.Millisecond},
+		{5, 2, 300 * time.Millisecond, 50 * time.Millisecond},
+		{12, 1, 40 * time.Millisecond, 40 * time.Millisecond},
+		{12, 2, 600 * time.Millisecond, 150 * time.Millisecond},
+		{12, 5, 600 * time.Millisecond, 150 * time.Millisecond},
+	} {
+		t.Run(fmt.Sprint(test.dead, " of ", test.nodes), func(t *testing.T) {
+			s := calm(test.nodes)
+			s.splitKeys = keySpace[1:]
+			play(t, s, func(c *cluster) {
+				a, _ := c.writers()
+				needed := c.having(slices.Sorted(slices.Values(c.epochOn(c.replicasOf("a")[0]).KeeperIDs()))[2:])
+				dead := slices.SortedFunc(slices.Values(c.except(needed)), func(a, b *machine) int { return int(a.id) - int(b.id) })[:test.dead]
+				key := c.keysServedWithout(dead)[0]
+				defer c.onAll(dead, c.powerOff)()
+				for n, limit := 0, test.first; n < 40; n, limit = n+1, test.later {
+					c.requireWithin(limit, c.mustPut(a, key))
+				}
+			})
+		})
+	}
+}
+
 // However many nodes write, the keepers hear only from the relays.
 func TestRoundsGoThroughFewRelays(t *testing.T) {
 	s := calm(36)

@@ -90,6 +90,7 @@ func (k *skew) readAcross(wait time.Duration) {
 	// All but a majority of the fast range are deaf, which makes a quorum of the keepers.
 	hearing := slices.DeleteFunc(k.replicasOf(k.fastKey), func(m *machine) bool { return slices.Contains(k.deaf, m.address) })
 	k.deaf = k.others(hearing[:2]...)
+	reversed := false
 	for range 4 {
 		k.driver.Sleep(time.Second)
 		held, writing := false, false
@@ -115,11 +116,16 @@ func (k *skew) readAcross(wait time.Duration) {
 		reading.Go(func() { reader.read(&check.Read{Query: check.Scan, Spans: points(k.fastKey, k.slowKey)}, 0) })
 		k.driver.Sleep(wait - 40*time.Millisecond)
 		writing = true
-		reading.Go(func() { first.put("", k.fastKey) })
+		var earlier *check.Txn
+		reading.Go(func() { earlier = first.put("", k.fastKey) })
 		k.driver.Sleep(15 * time.Millisecond)
 		witness.get(0, k.fastKey)
-		second.put("", k.slowKey)
+		later := second.put("", k.slowKey)
 		reading.Wait()
+		reversed = reversed || later.At > 0 && later.At < earlier.At
+	}
+	if !reversed {
+		k.fail("scenario", "the second write never had the lower timestamp")
 	}
 }
 
