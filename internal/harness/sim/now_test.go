@@ -66,15 +66,16 @@ func TestNowAmongThreeIncludesAWriteThatTheNodeMissed(t *testing.T) {
 			c.driver.Sleep(2 * time.Second)
 			writer, asker := c.writers()
 			m := c.replicasOf("a")[2]
-			thaw, mend := c.freezeMachine(m), c.separate([]string{m.address}, c.others(m))
-			c.driver.Sleep(100 * time.Millisecond)
-			last := c.mustPut(writer, "a").At
+			asker.ask(m, req) // a keeper's first answer gives its clock, and later ones only the highest offer
+			c.driver.Sleep(10 * time.Millisecond)
 			hear := c.loseWhile(func(_, to string, message any) bool {
 				p, _ := message.(*pb.Packet)
 				return to == m.address && p != nil && p.Round == nil
 			})
+			thaw := c.freezeMachine(m)
+			c.driver.Sleep(100 * time.Millisecond)
+			last := c.mustPut(writer, "a").At
 			thaw()
-			mend()
 			if resp := asker.ask(m, req); resp.At < last {
 				c.fail("stale now", "%v is answered with %v, and a write at %d has been acknowledged", req, resp, last)
 			}
