@@ -35,7 +35,9 @@ func (c *call) findTransactions(in *transactionParams) (*Page[result.Transaction
 	if p.Next != 0 && p.Next < uint64(to-from) {
 		to = from + client.Timestamp(p.Next)
 	}
-	listing := c.DB.Transactions(p.ctx, spans, client.TransactionQuery{From: from, To: to, Filter: in.filter(), Where: in.Where})
+	query := client.TransactionQuery{From: from, To: p.At, Filter: in.filter(), Where: in.Where}
+	query.Filter.Until = to // an earlier To would hide the rewinds that came after it
+	listing := c.DB.Transactions(p.ctx, spans, query)
 	// A later page starts with all the transactions of its first one's timestamp. Those with lower ids have been listed.
 	firstID, began := string(p.Key), client.Timestamp(0)
 	rest := func(yield func(client.Transaction, error) bool) {
