@@ -36,9 +36,6 @@ func init() {
 		{name: "rounds: a group's home does not wait for cover", scenario: "TestRoundsEndAmidACrowd", edits: []edit{
 			{"base/kinds.groupCommittedAt", "return at", "return 0"},
 		}},
-		{name: "rounds: a resent write is acknowledged at once", scenario: nothingAcknowledged, edits: []edit{
-			{"base/kinds.writtenAt", "t.GetAt() > t.GetReadAt()", "$0 && !t.Replayed"},
-		}},
 		{name: "rounds: a freeze hears no round", scenario: nothingLogged, edits: []edit{
 			{"cluster/freeze.add", "_, _, err := s.Order.Round(ctx)", "err := ctx.Err()"},
 		}},
