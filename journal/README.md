@@ -147,6 +147,7 @@ as it was when it was written, and may use older names. [The manual](../README.m
 
 ## Measurements
 
+- [cost-of-the-features](cost-of-the-features.md): What timekeepers and the features of 0.4.0 cost ordinary requests.
 - [runs-on-one-machine](runs-on-one-machine.md): The first release's benchmarks, with their commits.
 - [runs-on-many-machines](runs-on-many-machines.md): The first release's runs on up to 180 machines.
 - [runs-of-operations](runs-of-operations.md): Timings of operations, storage and the console.
