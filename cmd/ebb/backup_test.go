@@ -63,6 +63,7 @@ func TestBackupAndRestore(t *testing.T) {
 	latest.run("ebb freeze release stop; ebb put f/1 v; ebb undo 1 --yes")
 	latest.run("ebb get a").prints("2\n")
 	latest.exits(1, "ebb backup run $ROOT/b").says("holds the backups of cluster")
+	latest.run("ebb backup run $ROOT/next") // its retention reaches back further than its history
 
 	earlier, _ := startWithRoot(t, root, devcluster.Options{Nodes: 1, Unformed: true})
 	earlier.run("ebb init --restore $ROOT/b --at %s --retention 1h --single-node --json", damaged).has("at", damaged)
@@ -111,7 +112,7 @@ func TestEveryDamagedFileIsNamed(t *testing.T) {
 	s, _ = startWithRoot(t, root, devcluster.Options{Unformed: true})
 	files := 0
 	err := filepath.WalkDir(root, func(path string, entry fs.DirEntry, err error) error {
-		if err != nil || entry.IsDir() {
+		if err != nil || entry.IsDir() || filepath.Dir(path) == root+"/b/claims" { // an empty file that only writers look for
 			return err
 		}
 		sound, err := os.ReadFile(path)
@@ -166,4 +167,13 @@ func TestRestoreHasTheLatestUsers(t *testing.T) {
 	s.run("ebb init --restore $ROOT/b --at %s", then)
 	s.run("EBB_TOKEN=%s ebb get a", tokens["stays"]).prints("1\n")
 	s.exits(1, "EBB_TOKEN=%s ebb get a", tokens["leaves"]).says("token")
+}
+
+func TestBackupLeavesFoldersThatItDidNotWrite(t *testing.T) {
+	t.Parallel()
+	s, _ := startWithRoot(t, t.TempDir(), devcluster.Options{Nodes: 1})
+	abandoned := s.now()
+	s.run("mkdir -p $ROOT/data/2025 $ROOT/data/%s; echo kept >$ROOT/data/2025/taxes; ebb backup run $ROOT", abandoned)
+	s.eventually("test ! -e $ROOT/data/" + abandoned) // folders are deleted in order
+	s.run("cat $ROOT/data/2025/taxes").prints("kept\n")
 }

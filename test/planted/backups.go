@@ -49,5 +49,11 @@ func init() {
 		{name: "backup: a schedule holds no history", scenario: "TestScheduleOutlastsAnOutageOfTheStore", edits: []edit{
 			{"cluster/backup.holdHistory", " + record.Every + longestOutage.Microseconds()", ""},
 		}},
+		{name: "backup: a failed backup's keep applies to the next", scenario: "TestFailedBackupLeavesNoKeepBehind", edits: []edit{
+			{"cluster/backup.endRun", "record.Every == 0 &&", "false &&"},
+		}},
+		{name: "backup: chains expire by a clock that has jumped", scenario: "TestClockStepDeletesNoBackup", edits: []edit{
+			{"cluster/backup.expire", "min(at, paced)", "max(at, paced)"},
+		}},
 	}...)
 }

@@ -23,6 +23,8 @@ type site struct {
 	installed string
 	// old has the commands of the build that the cluster began with, and next those of the build that it goes to.
 	old, next program
+	// nodeArgs are given to each node that starts from now on.
+	nodeArgs []string
 }
 
 // watchesProcesses begins every test here.
@@ -42,7 +44,7 @@ func startRelease(t *testing.T, r release, nodes int) *site {
 func start(t *testing.T, old, next string, nodes int) *site {
 	s := &site{t: t, installed: filepath.Join(t.TempDir(), "ebb")}
 	check(t, os.Symlink(old, s.installed))
-	s.Cluster = devtest.Start(t, devcluster.Options{Binary: s.installed, Nodes: nodes, Unformed: true})
+	s.Cluster = devtest.Start(t, devcluster.Options{Binary: s.installed, Nodes: nodes, Unformed: true, NodeArgs: func(int) []string { return s.nodeArgs }})
 	s.old, s.next = program{t, "old", old, s.Endpoints()}, program{t, "new", next, s.Endpoints()}
 	s.old.run("init", "--split", "b", "--split", "j")
 	s.old.awaitHealth(0)

@@ -11,7 +11,8 @@
 // once its manifest does. No data file's name is ever used twice, and each manifest is a true statement about an interval
 // of time, whoever wrote it. So a node that wakes from a pause and finishes old work can do no harm, and the store needs no locks.
 //
-// destination.go and file.go are the format. jobs.go, coordinator.go and copy.go run a backup, and write.go is each node's part.
+// destination.go and file.go are the format. jobs.go, coordinator.go, begin.go and copy.go run a backup, and write.go is each node's part.
+// claim.go keeps other clusters out, and expire.go deletes old backups.
 // plan.go decides what a restore needs, and load.go is each founder's part. inspect.go lists and verifies.
 package backup
 

@@ -13,7 +13,6 @@ import (
 	"github.com/ebbkv/ebb/internal/base/sched"
 	"github.com/ebbkv/ebb/internal/cluster/meta"
 	"github.com/ebbkv/ebb/internal/cluster/runner"
-	"github.com/ebbkv/ebb/internal/storage/mvcc"
 )
 
 const (
@@ -22,9 +21,7 @@ const (
 	firstPause, longestPause = 50 * time.Millisecond, 5 * time.Second
 	// giveUpAfter is how long a backup without a schedule goes on failing without any progress. One with a schedule never gives up.
 	giveUpAfter = time.Minute
-	// sweepTimeout bounds the deleting of expired backups. What is left goes after the next full backup.
-	sweepTimeout = time.Hour
-	maxError     = 500
+	maxError    = 500
 )
 
 var errReplaced = errors.New("the backup has been stopped or taken over")
@@ -204,79 +201,6 @@ func (c *coordinator) checkCluster() error {
 	return nil
 }
 
-// begin decides between a full backup and an increment, fixes its timestamps, and pins the history that it will read.
-func (c *coordinator) begin() error {
-	base, err := c.findBase()
-	if err != nil {
-		return err
-	}
-	ctx, cancel := c.rt.WithTimeout(c.ctx, metaTimeout)
-	defer cancel()
-	return c.edit(func(tx *meta.Tx, record *pb.BackupJob) error {
-		// This comes after the transaction's first read, so it is later than the horizon, and than every request that the record counts.
-		at, err := c.cfg.Now(ctx)
-		if err != nil || record.Run.Id != nil {
-			return err
-		}
-		run := record.Run
-		run.Answers = record.Requested
-		// A base from the future means that the whole cluster has gone back to copies of its disks.
-		if base != nil && !fullIsDue(record, base, at) && base.At < at {
-			run.Id, run.From = &pb.BackupID{Full: base.Full, At: at}, base.At
-			if err := holdHistory(tx, record, run.From); !pb.Is(err, pb.Code_TOO_OLD) {
-				return err
-			}
-		}
-		if record.Paused != nil {
-			resume(tx, record)
-			c.noIncrements = true
-			return nil
-		}
-		horizon, pins, err := tx.History()
-		if err != nil {
-			return err
-		}
-		kept := mvcc.Thresholds{}.Raise(keys.All(), min(horizon, at), pins)
-		run.Id, run.From, run.Pinned = &pb.BackupID{Full: at, At: at}, kept.Highest, &pb.Pinned{Parts: kept.Pinned}
-		if base != nil && base.At < run.From { // the old chain is to get increments meanwhile
-			if err := holdHistory(tx, record, base.At); !pb.Is(err, pb.Code_TOO_OLD) {
-				return err
-			}
-		}
-		return holdHistory(tx, record, run.From)
-	})
-}
-
-// fullIsDue reports whether a backup at a timestamp should start a new chain. A schedule never takes two full backups in a row:
-// if each took longer than their period, no increment would ever bring a chain up to date.
-func fullIsDue(record *pb.BackupJob, base *pb.BackupID, at int64) bool {
-	scheduled := record.FullEvery > 0 && at-base.Full >= record.FullEvery && !base.IsFull()
-	return record.Paused == nil && (scheduled || record.FullRequested > record.Answered)
-}
-
-// findBase returns the backup that an increment can build on, or nil.
-//
-// That must be the newest both in the destination and in the job's record. If the destination has a newer one, the cluster may
-// have gone back to copies of its disks. An increment would then join two histories that never existed together.
-func (c *coordinator) findBase() (*pb.BackupID, error) {
-	found, err := c.to.claim(c.ctx, c.cfg.Cluster)
-	base := c.record.Chain.GetNewest()
-	if err != nil || base == nil || found.newest().GetAt() != base.At {
-		return nil, err
-	}
-	m, err := c.to.manifest(c.ctx, base)
-	if isDamage(err) {
-		return nil, nil
-	} else if err != nil {
-		return nil, err
-	}
-	ats, err := c.to.timestamps(c.ctx, chainPath(manifestFolder, base.Full))
-	if uint64(len(ats)) <= m.Chain.Increments { // some have been deleted
-		return nil, err
-	}
-	return base, nil
-}
-
 // finish writes the manifest and the catalog, and ends the run.
 func (c *coordinator) finish(files []*pb.BackupFile, ranges []*pb.Range) error {
 	found, err := c.to.claim(c.ctx, c.cfg.Cluster)
@@ -291,12 +215,15 @@ func (c *coordinator) finish(files []*pb.BackupFile, ranges []*pb.Range) error {
 		return err
 	}
 	note(found.BackupCatalog, m.Id)
-	expired := c.record.Keep > 0 && expire(found.BackupCatalog, m.Id.At-c.record.Keep)
+	expired, err := c.expire(found.BackupCatalog, m.Id.At)
+	if err != nil {
+		return err
+	}
 	if err := c.to.writeSealed(c.ctx, catalogFile, found); err != nil {
 		return err
 	}
 	if to := c.to; expired || m.Id.IsFull() {
-		c.Spawn(func() { c.sweep(to, found) })
+		c.Spawn(func() { c.sweep(to, found, m.Began) })
 	}
 	c.log.Debug("backup written", "at", m.Id.At, "full", m.Id.IsFull(), "bytes", size)
 	return c.edit(func(tx *meta.Tx, record *pb.BackupJob) error {
@@ -309,8 +236,9 @@ func (c *coordinator) finish(files []*pb.BackupFile, ranges []*pb.Range) error {
 		}
 		record.Succeeded = record.Run.Answers
 		if endRun(tx, record); record.Every == 0 {
-			record.Keep = 0
-		} else if err := holdHistory(tx, record, m.Id.At); !pb.Is(err, pb.Code_TOO_OLD) {
+			return nil
+		}
+		if err := holdHistory(tx, record, m.Id.At); !pb.Is(err, pb.Code_TOO_OLD) {
 			return err
 		}
 		return nil
@@ -320,7 +248,7 @@ func (c *coordinator) finish(files []*pb.BackupFile, ranges []*pb.Range) error {
 // describe returns the manifest of a backup whose data files have all been written, and their size.
 func (c *coordinator) describe(files []*pb.BackupFile, ranges []*pb.Range) (m *pb.BackupManifest, size uint64, err error) {
 	run, folder := c.record.Run, backupPath(dataFolder, c.record.Run.Id)
-	names, err := retry(c.ctx, c.to, folder, func(ctx context.Context) ([]string, error) { return c.to.store.List(ctx, folder) })
+	names, err := c.to.list(c.ctx, folder)
 	for _, f := range files {
 		// A network file system may list a folder from its cache, so only a failed read proves that a file is not there.
 		if _, listed := slices.BinarySearch(names, strings.TrimPrefix(f.Name, folder+"/")); err == nil && !listed && f.Name != "" {
@@ -343,12 +271,4 @@ func (c *coordinator) describe(files []*pb.BackupFile, ranges []*pb.Range) (m *p
 		m.Chain.From, m.Chain.Increments, m.Chain.Bytes = base.Chain.From, base.Chain.Increments+1, base.Chain.Bytes+size
 	}
 	return m, size, err
-}
-
-func (j *Jobs) sweep(to Destination, found contents) {
-	ctx, cancel := j.rt.WithTimeout(j.Context(), sweepTimeout)
-	defer cancel()
-	if err := to.sweep(ctx, found); err != nil && j.Context().Err() == nil {
-		j.cfg.Logger.Warn("expired backups could not all be deleted; the next full backup tries again", "backup", to.url, "error", err)
-	}
 }

@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"context"
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"slices"
 	"strconv"
@@ -22,6 +21,7 @@ import (
 // A destination holds one cluster's backups:
 //
 //	catalog                   a pb.BackupCatalog
+//	claims/CLUSTER            empty: see claim.go
 //	manifests/FULL/AT         a pb.BackupManifest
 //	data/FULL/AT/NODE-RANDOM  see file.go
 //
@@ -30,6 +30,7 @@ import (
 //	magic | format (1 byte) | message | xxHash64 of all that (8 bytes, big-endian)
 const (
 	catalogFile    = "catalog"
+	claimFolder    = "claims"
 	manifestFolder = "manifests"
 	dataFolder     = "data"
 
@@ -68,6 +69,10 @@ func (d Destination) read(ctx context.Context, name string, offset, length uint6
 	return retry(ctx, d, name, func(ctx context.Context) ([]byte, error) {
 		return d.store.Read(ctx, name, int64(offset), int64(length))
 	})
+}
+
+func (d Destination) list(ctx context.Context, folder string) ([]string, error) {
+	return retry(ctx, d, folder, func(ctx context.Context) ([]string, error) { return d.store.List(ctx, folder) })
 }
 
 type marshaler interface{ MarshalVT() ([]byte, error) }
@@ -155,7 +160,7 @@ func (d Destination) manifestsUpTo(ctx context.Context, id *pb.BackupID, keep fu
 
 // timestamps lists the names in a folder that are timestamps, in order.
 func (d Destination) timestamps(ctx context.Context, folder string) (found []int64, _ error) {
-	names, err := retry(ctx, d, folder, func(ctx context.Context) ([]string, error) { return d.store.List(ctx, folder) })
+	names, err := d.list(ctx, folder)
 	for _, name := range names {
 		if at, err := strconv.ParseInt(name, 10, 64); err == nil {
 			found = append(found, at)
@@ -232,49 +237,4 @@ func (c contents) newest() *pb.BackupID {
 		return nil
 	}
 	return c.Newest[len(c.Newest)-1]
-}
-
-// claim returns the contents of a destination that a cluster may write to: one that is its own, or has no backups.
-func (d Destination) claim(ctx context.Context, cluster uint64) (contents, error) {
-	c, err := d.contents(ctx)
-	if err != nil || c.Cluster == cluster {
-		return c, err
-	}
-	if c.newest() != nil {
-		if c.catalogDamage != nil {
-			m, err := d.manifest(ctx, c.newest())
-			if err != nil {
-				return c, err
-			}
-			c.Cluster = m.Cluster
-		}
-		if c.Cluster != cluster {
-			return c, pb.Errorf(pb.Code_CONFLICT, "%s holds the backups of cluster %016x, and this is cluster %016x; use another path", d.url, c.Cluster, cluster)
-		}
-	}
-	c.Cluster = cluster
-	return c, d.writeSealed(ctx, catalogFile, c)
-}
-
-// expire drops from a catalog the chains that are not needed to restore any moment from a timestamp on. The newest always stays.
-func expire(c *pb.BackupCatalog, from int64) (dropped bool) {
-	for len(c.Newest) > 1 && c.Newest[0].At < from {
-		c.Newest, c.KeptFrom, dropped = c.Newest[1:], c.Newest[1].Full, true
-	}
-	return dropped
-}
-
-// sweep deletes the chains that have expired, and the files of full backups that were given up before the newest began.
-func (d Destination) sweep(ctx context.Context, c contents) error {
-	var failures []error
-	for _, folder := range []string{manifestFolder, dataFolder} {
-		fulls, err := d.timestamps(ctx, folder)
-		failures = append(failures, err)
-		for _, full := range fulls {
-			if _, kept := slices.BinarySearchFunc(c.Newest, &pb.BackupID{Full: full}, byChain); !kept && full < c.newest().GetFull() {
-				failures = append(failures, d.store.RemoveAll(ctx, chainPath(folder, full)))
-			}
-		}
-	}
-	return errors.Join(failures...)
 }

@@ -128,6 +128,10 @@ func endRun(tx *meta.Tx, record *pb.BackupJob) {
 	beats.Delete(tx, idOf(record.Url))
 	tx.DropPin(pinName(record.Url))
 	record.Answered, record.Run = max(record.Answered, record.Run.GetAnswers()), nil
+	// Without a schedule, Keep belongs to the requests that are waiting. It must not make a later one delete anything.
+	if record.Every == 0 && record.Answered >= record.Requested {
+		record.Keep = 0
+	}
 }
 
 // Set serves SetBackup, which has passed kinds.Check.

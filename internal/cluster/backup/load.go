@@ -101,9 +101,14 @@ func (l *Loader) loadRange(ctx context.Context, desc *pb.Range) error {
 	// Rewinds from before the backup's history may have left no trace. The range must not claim that there were none,
 	// or it would tell the sender of an old idempotency key that a write which was taken back is still in force.
 	out.Rewound = max(out.Rewound, full.From)
-	replica.BootstrapRestored(batch, desc, out, l.Source.At, mvcc.Thresholds{Highest: full.From, Pinned: full.Pinned.GetParts()}, l.Source.Freezes)
+	replica.BootstrapRestored(batch, desc, out, l.Source.At, thresholdsOf(full), l.Source.Freezes)
 	l.done.Add(1)
 	return batch.Commit()
+}
+
+// thresholdsOf returns where each key's history starts in a full backup.
+func thresholdsOf(full *pb.BackupManifest) mvcc.Thresholds {
+	return mvcc.Thresholds{Highest: full.From, Pinned: full.Pinned.GetParts()}
 }
 
 // run loads the full backup's versions and receipts first, since only the first copy can go straight to tables. The increments

@@ -57,12 +57,11 @@ func (d Destination) Plan(ctx context.Context, at int64, byDate bool) (*Plan, er
 	if err != nil {
 		return nil, err
 	}
-	p.Inheritance.From = full.From
+	p.Inheritance.From, p.Inheritance.HistoryOf = full.From, thresholdsOf(full).Of
 	return p, d.inherit(ctx, p, m, latest)
 }
 
-// covering returns the first manifest that reaches a moment. It prefers the latest chain whose full backup is
-// no later, since that has a whole retention window of history before the moment.
+// covering returns the first manifest that reaches a moment. It prefers the oldest chain, which has the most history before it.
 func (d Destination) covering(ctx context.Context, found contents, at int64) (*pb.BackupManifest, error) {
 	for _, newest := range found.Newest {
 		if newest.At < at {

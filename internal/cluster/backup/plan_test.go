@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"context"
 	"errors"
 	"strings"
 	"testing"
@@ -70,5 +71,24 @@ func TestAnotherClusterCannotClaimADestination(t *testing.T) {
 	}
 	if found, err := d.claim(t.Context(), 7); err != nil || len(found.Newest) != 2 || files.Swap(catalogFile, nil) == nil {
 		t.Errorf("its own cluster did not write the catalog again: %v, %v", found, err)
+	}
+}
+
+// One cluster's whole claim comes between each two steps of another's in turn.
+func TestOnlyOneClusterClaimsAnEmptyDestination(t *testing.T) {
+	for step, overtaken := 1, true; overtaken; step++ {
+		files, calls := new(objecttest.Memory), 0
+		var second error
+		overtaken = false
+		_, first := Destination{rt: sched.Real, store: files.Through(func(ctx context.Context) error {
+			if calls++; calls == step {
+				overtaken = true
+				_, second = Destination{rt: sched.Real, store: files.Through(nil)}.claim(ctx, 8)
+			}
+			return nil
+		})}.claim(t.Context(), 7)
+		if overtaken && (first == nil) == (second == nil) {
+			t.Errorf("at step %d, the claims ended in %v and %v", step, first, second)
+		}
 	}
 }

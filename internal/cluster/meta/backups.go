@@ -90,8 +90,10 @@ const (
 type Inheritance struct {
 	// From is where the restored history starts, for keys that no pin holds.
 	From, Began int64
-	Doubts      []*pb.Doubt
-	Records     []*pb.MetaRecord
+	// HistoryOf, if set, says where the restored history of some spans starts.
+	HistoryOf func(...*pb.Span) int64
+	Doubts    []*pb.Doubt
+	Records   []*pb.MetaRecord
 	// Restore is kept for whoever asks for it again.
 	Restore *pb.RestoreProgress
 }
@@ -121,7 +123,7 @@ func (db *DB) Inherit(ctx context.Context, h Inheritance) error {
 		}
 		err := unlessSeeded(func(tx *Tx) (err error) {
 			for i := 0; i < n && err == nil; i++ {
-				err = tx.inherit(Entry{Key: string(rest[i].Key), Value: rest[i].Value})
+				err = h.store(tx, Entry{Key: string(rest[i].Key), Value: rest[i].Value})
 			}
 			return err
 		})
@@ -132,16 +134,21 @@ func (db *DB) Inherit(ctx context.Context, h Inheritance) error {
 	return unlessSeeded(h.storeWindow)
 }
 
-func (tx *Tx) inherit(e Entry) error {
+func (h Inheritance) store(tx *Tx, e Entry) error {
 	if !strings.HasPrefix(e.Key, pinPrefix) {
 		tx.Put(e.Key, e.Value)
 		return nil
 	}
 	r, err := Decode[pb.PinRecord](e)
-	if err == nil {
-		tx.putRestoredPin(r.Pin)
+	if err != nil {
+		return err
 	}
-	return err
+	// A pin that was added after the full backup may hold history that the backup lacks, such as what a feed had kept.
+	if h.HistoryOf != nil {
+		r.Pin.At = max(r.Pin.At, h.HistoryOf(r.Pin.Spans...))
+	}
+	tx.putRestoredPin(r.Pin)
+	return nil
 }
 
 // putRestoredPin stores a pin that may lie beneath the horizon. If it expires, that is no sooner than restorePinLife from now.
@@ -162,6 +169,8 @@ func (h Inheritance) storeWindow(tx *Tx) error {
 		tx.putRestoredPin(old.Pin)
 	}
 	tx.putRestoredPin(pin)
+	// Pins and backups rely on every key being readable from the horizon, however long the new retention is.
+	tx.putInt(horizonKey, h.From)
 	tx.putInt(beganKey, h.Began)
 	tx.PutMessage(restoreKey, h.Restore)
 	tx.PutMessage(doubtsKey, &pb.Doubts{Spans: h.Doubts})

@@ -44,8 +44,12 @@ func (db *DB) Seed(ctx context.Context, call uint64, nodes []*pb.Node, settings 
 		} else if e.At != 0 {
 			return checkSeeded(e, settings)
 		}
+		inherited, err := tx.Get(horizonKey) // only a restored cluster has one yet
+		if err != nil {
+			return err
+		}
 		tx.PutMessage(settingsKey, settings)
-		tx.putInt(horizonKey, max(0, tx.at-settings.Retention))
+		tx.putInt(horizonKey, max(intOf(inherited), tx.at-settings.Retention))
 		tx.putInt(pacedKey, tx.at)
 		tx.putInt(nextRangeKey, int64(nextRange))
 		tx.putInt(seededByKey, int64(call))

@@ -91,6 +91,12 @@ func (db *DB) Advance(ctx context.Context, elapsed time.Duration) error {
 	})
 }
 
+// Paced returns paced time, which follows the clock but does not jump with it.
+func (db *DB) Paced(ctx context.Context) (int64, error) {
+	w, err := db.begin(ctx).peekWindow()
+	return w.paced, err
+}
+
 // Configure changes the settings that are not zero in change. A shorter retention moves the horizon
 // at once. A longer one leaves it where it is, so the window grows only as time passes.
 func (db *DB) Configure(ctx context.Context, req *pb.Configure) error {

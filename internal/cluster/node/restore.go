@@ -87,7 +87,8 @@ func (n *Node) findOrBeginRestore(asked *pb.Restore) (*restore, error) {
 		state.led, state.calls = r, nil
 		n.tasks.Go(func() { r.outcome.Store(new(n.leadRestore(r, call))) })
 	case !proto.Equal(r.asked, asked):
-		return nil, pb.Errorf(pb.Code_CONFLICT, "%s is already restoring %s with other arguments; repeat those to follow it, or restart that node to end it", n.cfg.Address, r.asked.Url)
+		return nil, pb.Errorf(pb.Code_CONFLICT, "%s is already restoring %s as of %d, with other arguments; repeat those to follow it, or restart that node to end it",
+			n.cfg.Address, r.asked.Url, cmp.Or(r.asked.At, r.progress.Load().At))
 	}
 	state.calls = append(state.calls, call)
 	return state.led, nil

@@ -1,0 +1,59 @@
+package backup
+
+import (
+	"context"
+	"fmt"
+	"strconv"
+
+	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/storage/object"
+)
+
+// Only one cluster may ever write to a destination. A second would take the first one's files for leftovers
+// and delete them, and a restore could give either cluster's data.
+
+// claim returns the contents of a destination that a cluster may write to: one that has its backups, or that it was the first to use.
+func (d Destination) claim(ctx context.Context, cluster uint64) (contents, error) {
+	c, err := d.contents(ctx)
+	switch {
+	case err != nil || c.Cluster == cluster:
+		return c, err
+	case c.newest() == nil:
+		c.Cluster, err = cluster, d.claimEmpty(ctx, cluster)
+	case c.catalogDamage != nil:
+		var m *pb.BackupManifest
+		m, err = d.manifest(ctx, c.newest())
+		c.Cluster = m.GetCluster()
+	}
+	if err != nil {
+		return c, err
+	}
+	if c.Cluster != cluster {
+		return c, pb.Errorf(pb.Code_CONFLICT, "%s holds the backups of cluster %016x, and this is cluster %016x; use another path", d.url, c.Cluster, cluster)
+	}
+	return c, d.writeSealed(ctx, catalogFile, c)
+}
+
+// claimEmpty succeeds for at most one cluster, though the store has no locks. Each writes a file with its id, and only then
+// looks for the others' files. Of two that try at once, at least one therefore sees the other. Both may be refused.
+func (d Destination) claimEmpty(ctx context.Context, cluster uint64) error {
+	// A cluster that is plainly second leaves no file, which would only get in the first one's way.
+	if err := d.checkNoOtherClaim(ctx, cluster); err != nil {
+		return err
+	}
+	name := fmt.Sprintf("%s/%016x", claimFolder, cluster)
+	if _, err := retry(ctx, d, name, func(ctx context.Context) (bool, error) { return true, object.Put(ctx, d.store, name, nil) }); err != nil {
+		return err
+	}
+	return d.checkNoOtherClaim(ctx, cluster)
+}
+
+func (d Destination) checkNoOtherClaim(ctx context.Context, cluster uint64) error {
+	names, err := d.list(ctx, claimFolder)
+	for _, name := range names {
+		if other, err := strconv.ParseUint(name, 16, 64); err == nil && len(name) == 16 && other != cluster {
+			return pb.Errorf(pb.Code_CONFLICT, "cluster %016x has begun to back up to %s, and this is cluster %016x; use another path", other, d.url, cluster)
+		}
+	}
+	return err
+}
