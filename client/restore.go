@@ -165,9 +165,17 @@ func (c *Client) VerifyBackups(ctx context.Context, url string, opts VerifyOptio
 		v.total += chain.Bytes
 	}
 	for _, chain := range slices.Backward(found.Chains) {
+		known := len(v.found.Damage)
 		if err := v.chain(ctx, chain.Newest); err != nil {
 			return v.found, err
 		}
+		if full := Timestamp(chain.Newest.GetFull()); len(v.found.Damage) > known && v.hasExpired(ctx, full) {
+			v.found.Damage = v.found.Damage[:known]
+			v.found.Chains = slices.DeleteFunc(v.found.Chains, func(c BackupChain) bool { return c.Full == full })
+		}
+	}
+	if len(v.found.Chains)+len(v.found.Damage) == 0 { // all have expired, so nothing has been verified
+		return c.VerifyBackups(ctx, url, opts)
 	}
 	if damage := v.found.Damage; len(damage) > 1 {
 		err = errorf(ErrConflict, "%s, and %d more are damaged", damage[0], len(damage)-1)
@@ -188,6 +196,12 @@ type verification struct {
 
 	mu    sync.Mutex
 	found Backups
+}
+
+// hasExpired reports whether a chain has been deleted on purpose since it was listed. One that is lost stays in the catalog.
+func (v *verification) hasExpired(ctx context.Context, full Timestamp) bool {
+	now, err := v.ListBackups(ctx, v.url)
+	return err == nil && len(now.Damage) == 0 && full < now.Chains[0].Full
 }
 
 // chain verifies a backup and all that it rests on.

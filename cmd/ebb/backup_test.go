@@ -84,7 +84,7 @@ func TestScheduledBackups(t *testing.T) {
 	s.exits(2, "ebb pin release %s", s.run("ebb pin --json").field("name")).says("ebb backup stop")
 	s.run("ebb backup stop $ROOT/b; ebb pin").says("There are no pins")
 	s.exits(3, "ebb backup stop $ROOT/b")
-	s.eventually("ebb backup verify $ROOT/b") // a chain may be expiring
+	s.run("ebb backup verify $ROOT/b")
 }
 
 func TestBackupNeedsAFolderThatAllNodesShare(t *testing.T) {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/ebbkv/ebb/client"
+	"github.com/ebbkv/ebb/internal/base/pb"
 )
 
 func (c *cluster) backUpInFull(keep time.Duration) error {
@@ -42,5 +43,26 @@ func TestClockStepDeletesNoBackup(t *testing.T) {
 		c.mislead()
 		c.eventually("the step", func() error { return c.stepClock(24 * time.Hour) })
 		c.requireChainsAfter(time.Hour, 2)
+	})
+}
+
+func TestChainThatExpiresDuringVerifyIsNoDamage(t *testing.T) {
+	playDisaster(t, 10*time.Second, func(c *cluster) {
+		c.backUp()
+		first := c.backUp().Chain.Full
+		before := c.copyVault()
+		c.driver.Sleep(5 * time.Second)
+		c.requireChainsAfter(time.Second, 1)
+		c.driver.Sleep(time.Second) // for its files to go
+		after := c.vault
+		c.vault, c.ambush = before, func(_, _ string, message any) {
+			if req, _ := message.(*pb.Request); req.GetInspectBackup().GetManifest() != nil {
+				c.vault = after
+			}
+		}
+		found, err := c.admin.client.VerifyBackups(context.Background(), backupURL, client.VerifyOptions{})
+		if err != nil || len(found.Chains) != 1 || found.Chains[0].Full == first {
+			c.fail("scenario", "verifying found %+v: %v", found, err)
+		}
 	})
 }

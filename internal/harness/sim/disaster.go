@@ -277,6 +277,9 @@ func (c *cluster) lookBack() {
 // finishAsHeir ends the run of a restored cluster, and judges its record.
 func (c *cluster) finishAsHeir(old *cluster) {
 	c.settle()
+	c.vault = new(vault) // it must be able to take backups of its own
+	c.backUp()
+	c.stopBackups()
 	c.conclude()
 	c.shutDown()
 	c.witness.testify(c.txns)
