@@ -164,6 +164,10 @@ func TestRestoreHasTheLatestUsers(t *testing.T) {
 	}
 
 	s = secure(devcluster.Options{Unformed: true})
+	for _, command := range []string{"backup list", "backup verify"} {
+		s.exits(5, "EBB_TOKEN=%s ebb %s $ROOT/b --timeout 500ms", tokens["stays"], command)
+	}
+	s.run("! EBB_TOKEN=%s ebb init --restore $ROOT/b --timeout 500ms", tokens["stays"])
 	s.run("ebb init --restore $ROOT/b --at %s", then)
 	s.run("EBB_TOKEN=%s ebb get a", tokens["stays"]).prints("1\n")
 	s.exits(1, "EBB_TOKEN=%s ebb get a", tokens["leaves"]).says("token")

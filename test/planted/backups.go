@@ -55,5 +55,8 @@ func init() {
 		{name: "backup: chains expire by a clock that has jumped", scenario: "TestClockStepDeletesNoBackup", edits: []edit{
 			{"cluster/backup.expire", "min(at, paced)", "max(at, paced)"},
 		}},
+		{name: "backup: a sweep deletes another job's files", scenario: "TestBackupLeavesTheFilesOfAnotherJob", edits: []edit{
+			{"cluster/backup.sweepAfter", "job.Url != to.url", "false"},
+		}},
 	}...)
 }

@@ -223,7 +223,7 @@ func (c *coordinator) finish(files []*pb.BackupFile, ranges []*pb.Range) error {
 		return err
 	}
 	if to := c.to; expired || m.Id.IsFull() {
-		c.Spawn(func() { c.sweep(to, found, m.Began) })
+		c.Spawn(func() { c.sweepAfter(to, m) })
 	}
 	c.log.Debug("backup written", "at", m.Id.At, "full", m.Id.IsFull(), "bytes", size)
 	return c.edit(func(tx *meta.Tx, record *pb.BackupJob) error {

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -31,23 +32,40 @@ func (c *coordinator) expire(catalog *pb.BackupCatalog, at int64) (dropped bool,
 	return dropped, err
 }
 
-func (j *Jobs) sweep(to Destination, found contents, began int64) {
+// sweepAfter sweeps a destination that has just got a backup.
+func (j *Jobs) sweepAfter(to Destination, m *pb.BackupManifest) {
 	ctx, cancel := j.rt.WithTimeout(j.Context(), sweepTimeout)
 	defer cancel()
-	if err := to.sweep(ctx, found, began); err != nil && j.Context().Err() == nil {
+	// Another job may reach the same folder by another URL, as through a symbolic link. Its unfinished backup is no leftover.
+	// The jobs are read before the destination, so a backup that finishes meanwhile is seen in one or the other.
+	list, err := j.List(ctx)
+	before := m.Id.Full
+	for _, job := range list.GetJobs() {
+		if run := cmp.Or(job.Paused, job.Run); run != nil && job.Url != to.url {
+			before = min(before, run.Started)
+		}
+	}
+	if err == nil {
+		err = to.sweep(ctx, m.Began, before)
+	}
+	if err != nil && j.Context().Err() == nil {
 		j.cfg.Logger.Warn("expired backups could not all be deleted; the next full backup tries again", "backup", to.url, "error", err)
 	}
 }
 
-// sweep deletes the chains that have expired, and the files of full backups that were given up before the newest began.
-// It leaves any folder that is not named for a timestamp since the cluster began, such as somebody's data/2025.
-func (d Destination) sweep(ctx context.Context, c contents, began int64) error {
+// sweep deletes the chains that have expired, and the files of full backups that were given up, between two timestamps.
+// The first is when the cluster began, so it leaves a folder that only looks like a backup's, such as somebody's data/2025.
+func (d Destination) sweep(ctx context.Context, began, before int64) error {
+	c, err := d.contents(ctx)
+	if err != nil {
+		return err
+	}
 	var failures []error
 	for _, folder := range []string{manifestFolder, dataFolder} {
 		fulls, err := d.timestamps(ctx, folder)
 		failures = append(failures, err)
 		for _, full := range fulls {
-			if _, kept := slices.BinarySearchFunc(c.Newest, &pb.BackupID{Full: full}, byChain); !kept && began <= full && full < c.newest().GetFull() {
+			if _, kept := slices.BinarySearchFunc(c.Newest, &pb.BackupID{Full: full}, byChain); !kept && began <= full && full < before {
 				failures = append(failures, d.store.RemoveAll(ctx, chainPath(folder, full)))
 			}
 		}

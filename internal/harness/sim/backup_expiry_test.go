@@ -3,6 +3,8 @@ package sim
 import (
 	"context"
 	"errors"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -64,5 +66,32 @@ func TestChainThatExpiresDuringVerifyIsNoDamage(t *testing.T) {
 		if err != nil || len(found.Chains) != 1 || found.Chains[0].Full == first {
 			c.fail("scenario", "verifying found %+v: %v", found, err)
 		}
+	})
+}
+
+// Every URL leads to the same simulated store.
+func TestBackupLeavesTheFilesOfAnotherJob(t *testing.T) {
+	playDisaster(t, 10*time.Second, func(c *cluster) {
+		const alias = backupURL + "-alias"
+		var written string
+		c.network.Divert = func(_, _ string, message any) (time.Duration, bool) {
+			if resp, _ := message.(*pb.Response); written == "" && resp.GetBackupFile().GetName() != "" {
+				written = strings.Clone(resp.GetBackupFile().Name)
+				return 5 * time.Second, false
+			}
+			return 0, false
+		}
+		c.eventually("the first job to write a file", func() error {
+			_, err := c.admin.client.StartBackups(context.Background(), alias, client.BackupSchedule{Every: time.Hour})
+			if written == "" {
+				err = errors.Join(err, errors.New("it has not"))
+			}
+			return err
+		})
+		c.backUp()
+		if c.driver.Sleep(time.Second); !slices.Contains(c.vault.Names(), written) {
+			c.fail("scenario", "%s has been deleted", written)
+		}
+		c.eventually("the first job to stop", func() error { return c.admin.client.StopBackups(context.Background(), alias) })
 	})
 }
