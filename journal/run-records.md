@@ -34,7 +34,7 @@ The clean stop had a gap of the same kind, since the term reaches the log only i
 Three things came from the code and not from the model.
 
 - **A clean stop voids the record first.** Otherwise the record could admit one life through any voter, and a copy of the disk another through the holder.
-- **An older engine beside the latest log** passes every check above. A replica whose log no longer reaches back to its engine gets no token.
+- **An older engine beside the latest log** passes every check above. A replica whose log no longer reaches back to its engine gets no token. [Other partial restores](bugs/part-of-a-folder-goes-back.md) needed more.
 - **A snapshot with memory does copy the record.** So it has the last turn and the neighbours' clocks, and the next life looks for the [signs of a revert](reverts.md) as the running process would have. The monotonic clock runs on across a crash, so the limit is the same 0.6 s.
 
 ## What it rests on

@@ -6,7 +6,19 @@ func init() {
 			{"kv/store.takeRunTokens", "if last != nil {", "if false {"},
 		}},
 		{name: "kill: the log's length is not checked", scenario: "TestRunRecordBesideAnOlderDisk", edits: []edit{
-			{"kv/store.openRunRecord", " || uint64(s.log.Appended()) < s.running.counters.Synced.Load()", ""},
+			{"kv/store.olderThan", "uint64(s.log.Appended()) < record.GetLogLength() || ", ""},
+		}},
+		{name: "kill: an older epoch file keeps the tokens", scenario: "TestOlderEpochFileGetsNoToken", edits: []edit{
+			{"kv/store.olderThan", " || s.cfg.Epoch < record.GetEpoch()", ""},
+		}},
+		{name: "kill: a node with an unused token ends a small epoch", scenario: "TestSealIsNotForgottenWithATokenThatWasNeverUsed", edits: []edit{
+			{"cluster/node.keeperHealth", " && !m.couldForgetSeal()", ""},
+		}},
+		{name: "kill: an older engine's tombstone leaves the token", scenario: "TestOlderEngineWithATombstoneGetsNoToken", edits: []edit{
+			{"kv/store/store.go", "s.shared.Tokens.Void(id)", ""},
+		}},
+		{name: "kill: dates are confirmed beside an older cluster file", scenario: "TestOlderClusterFileHidesNoDoubt", edits: []edit{
+			{"cluster/node.loadConfirmed", " && d.To <= m.saved.Load().Edition.GetAt()", ""},
 		}},
 		{name: "kill: nobody need vouch", scenario: "TestRunRecordOfANodeThatHasRunElsewhere", edits: []edit{
 			{"replication/consensus.vouchedBy", " || a.previous != token.Life", ""},

@@ -35,7 +35,10 @@ type CleanStop struct {
 	Wall   int64        `protobuf:"varint,4,opt,name=wall,proto3" json:"wall,omitempty"`
 	Clocks []*PeerClock `protobuf:"bytes,5,rep,name=clocks,proto3" json:"clocks,omitempty"`
 	// A run record has the machine's monotonic clock in place of wall.
-	Monotonic     int64 `protobuf:"varint,220,opt,name=monotonic,proto3" json:"monotonic,omitempty"`
+	Monotonic int64 `protobuf:"varint,220,opt,name=monotonic,proto3" json:"monotonic,omitempty"`
+	// The length of the Raft log, and the number of the epoch that the node had stored. Beside less of either, the record is void.
+	LogLength     uint64 `protobuf:"varint,221,opt,name=log_length,json=logLength,proto3" json:"log_length,omitempty"`
+	Epoch         uint64 `protobuf:"varint,222,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -108,6 +111,20 @@ func (x *CleanStop) GetClocks() []*PeerClock {
 func (x *CleanStop) GetMonotonic() int64 {
 	if x != nil {
 		return x.Monotonic
+	}
+	return 0
+}
+
+func (x *CleanStop) GetLogLength() uint64 {
+	if x != nil {
+		return x.LogLength
+	}
+	return 0
+}
+
+func (x *CleanStop) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
 	}
 	return 0
 }
@@ -415,14 +432,17 @@ var File_restart_proto protoreflect.FileDescriptor
 const file_restart_proto_rawDesc = "" +
 	"\n" +
 	"\rrestart.proto\x12\x06ebb.v1\x1a\n" +
-	"data.proto\"\xc5\x01\n" +
+	"data.proto\"\xfc\x01\n" +
 	"\tCleanStop\x12\x12\n" +
 	"\x04life\x18\x01 \x01(\x06R\x04life\x122\n" +
 	"\breplicas\x18\x02 \x03(\v2\x16.ebb.v1.StoppedReplicaR\breplicas\x12\x12\n" +
 	"\x04turn\x18\x03 \x01(\x04R\x04turn\x12\x12\n" +
 	"\x04wall\x18\x04 \x01(\x03R\x04wall\x12)\n" +
 	"\x06clocks\x18\x05 \x03(\v2\x11.ebb.v1.PeerClockR\x06clocks\x12\x1d\n" +
-	"\tmonotonic\x18\xdc\x01 \x01(\x03R\tmonotonic\"g\n" +
+	"\tmonotonic\x18\xdc\x01 \x01(\x03R\tmonotonic\x12\x1e\n" +
+	"\n" +
+	"log_length\x18\xdd\x01 \x01(\x04R\tlogLength\x12\x15\n" +
+	"\x05epoch\x18\xde\x01 \x01(\x04R\x05epoch\"g\n" +
 	"\tPeerClock\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x12\n" +
 	"\x04life\x18\x02 \x01(\x06R\x04life\x12\x19\n" +

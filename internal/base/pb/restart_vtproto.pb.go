@@ -29,6 +29,8 @@ func (m *CleanStop) CloneVT() *CleanStop {
 	r.Turn = m.Turn
 	r.Wall = m.Wall
 	r.Monotonic = m.Monotonic
+	r.LogLength = m.LogLength
+	r.Epoch = m.Epoch
 	if rhs := m.Replicas; rhs != nil {
 		tmpContainer := make([]*StoppedReplica, len(rhs))
 		for k, v := range rhs {
@@ -177,6 +179,20 @@ func (m *CleanStop) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Epoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Epoch))
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0xf0
+	}
+	if m.LogLength != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LogLength))
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0xe8
 	}
 	if m.Monotonic != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Monotonic))
@@ -542,6 +558,12 @@ func (m *CleanStop) SizeVT() (n int) {
 	if m.Monotonic != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Monotonic))
 	}
+	if m.LogLength != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LogLength))
+	}
+	if m.Epoch != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Epoch))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -813,6 +835,44 @@ func (m *CleanStop) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Monotonic |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 221:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LogLength", wireType)
+			}
+			m.LogLength = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LogLength |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 222:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Epoch", wireType)
+			}
+			m.Epoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Epoch |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -1707,6 +1767,44 @@ func (m *CleanStop) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Monotonic |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 221:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LogLength", wireType)
+			}
+			m.LogLength = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LogLength |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 222:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Epoch", wireType)
+			}
+			m.Epoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Epoch |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -20,6 +20,7 @@ import (
 
 const (
 	// confirmedFile holds dates.confirmed, as the start of a doubt. If it is stale or missing, the node only refuses more.
+	// The doubt's end is the edition of knownFile that has the doubts until then. Beside an older one, the file is ignored.
 	confirmedFile = "vouched"
 	saveEvery     = time.Second
 	// roundPatience is how long a check of a date waits for the timekeepers.
@@ -63,9 +64,9 @@ func (d *dates) confirmedSinceStart() bool {
 
 func (m *member) loadConfirmed() error {
 	var d pb.Doubt
-	if err := m.node.folder.read(confirmedFile, &d); err == nil {
+	if err := m.node.folder.read(confirmedFile, &d); err == nil && d.To <= m.saved.Load().Edition.GetAt() {
 		m.dates.confirmed.Store(d.From)
-	} else if !errors.Is(err, fs.ErrNotExist) {
+	} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		m.log.Warn("cannot read until when dates were sound, so all are refused until the meta range answers", "error", err)
 	}
 	return nil
@@ -74,7 +75,8 @@ func (m *member) loadConfirmed() error {
 func (m *member) saveConfirmed() {
 	for saved := m.dates.confirmed.Load(); sched.Sleep(m.ctx, m.rt, saveEvery); {
 		// The doubts go first. A failure is a full or failing disk, which the store reports.
-		if at := m.dates.confirmed.Load(); at > saved && m.saveKnown() == nil && m.node.folder.write(confirmedFile, &pb.Doubt{From: at}) == nil {
+		if at := m.dates.confirmed.Load(); at > saved && m.saveKnown() == nil &&
+			m.node.folder.write(confirmedFile, &pb.Doubt{From: at, To: m.saved.Load().Edition.GetAt()}) == nil {
 			saved = at
 		}
 	}

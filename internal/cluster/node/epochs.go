@@ -49,7 +49,12 @@ func (m *member) epochChanged() { m.store.Wake() }
 // Where that takes room all the same, it spends the ballast only for a seal.
 func (m *member) saveEpoch(e *pb.Epoch, urgent bool) error {
 	for {
-		if err := m.node.folder.writeInPlace(epochFile, e); !urgent || !m.store.MakeRoom(err) {
+		err := m.node.folder.writeInPlace(epochFile, e)
+		if err == nil {
+			m.store.SavedEpoch(e.Number)
+			return m.ctx.Err() // a node that is stopping may have written its record without this epoch
+		}
+		if !urgent || !m.store.MakeRoom(err) {
 			return err
 		}
 	}
@@ -57,8 +62,19 @@ func (m *member) saveEpoch(e *pb.Epoch, urgent bool) error {
 
 func (m *member) keeperHealth() *pb.KeeperState {
 	return &pb.KeeperState{
-		Fit: m.clock.IsSet() && m.store.Ceiling() != 0 && m.store.Serving(), Unwilling: m.stopping.Load() || m.store.Ailing(), Trusted: m.store.Trusted(),
+		Fit:       m.clock.IsSet() && m.store.Ceiling() != 0 && m.store.Serving() && !m.couldForgetSeal(),
+		Unwilling: m.stopping.Load() || m.store.Ailing(), Trusted: m.store.Trusted(),
 	}
+}
+
+// couldForgetSeal reports whether the node must not yet help to end a small epoch. If it did, and then went back to an old disk,
+// it would have to be reminded by recalling from both neighbours. But a token that is still unused needs only its holder, who may never have heard.
+func (m *member) couldForgetSeal() bool {
+	e := m.epochs.Current()
+	if !e.Open() {
+		e = e.Before()
+	}
+	return e.GetSmall() && e.Keeper(m.id) != nil && !m.store.Admitted()
 }
 
 // hasSoleVoter reports whether a single node may be a quorum of some range. A range that has yet to report counts as such.

@@ -41,6 +41,7 @@ func copyOf(original *runrecord.Memory) *runrecord.Memory {
 	to.Life.Store(from.Life.Load())
 	to.Synced.Store(from.Synced.Load())
 	to.Turn.Store(from.Turn.Load())
+	to.Epoch.Store(from.Epoch.Load())
 	for _, part := range []runrecord.Part{runrecord.Clocks, runrecord.Replicas} {
 		_ = record.Save(part, original.Load(part)) // which cannot fail
 	}

@@ -1,14 +1,10 @@
 package sim
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
-	"github.com/ebbkv/ebb/client"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/harness/sim/disk"
 	"github.com/ebbkv/ebb/internal/replication/consensus"
@@ -114,13 +110,8 @@ func TestRunRecordBesideAnOlderEngine(t *testing.T) {
 }
 
 func (c *cluster) restartWithEngineOf(old *disk.Disk, m *machine) {
-	const engineDir = dataDir + "/store/data"
 	start := c.kill(m)
-	_ = m.disk.RemoveAll(engineDir)
-	if _, err := vfs.Clone(old, m.disk, engineDir, engineDir, vfs.CloneSync); err != nil {
-		c.fail("scenario", "copying the engine: %v", err)
-	}
-	c.forgot, c.restored = true, m
+	c.restoreParts(m, old, "store/data")
 	start()
 }
 
@@ -137,15 +128,7 @@ func TestRunRecordDoesNotReviveARemovedReplica(t *testing.T) {
 		c.driver.Sleep(5 * time.Second)
 		old := leaver.disk.Synced()
 		mend := c.isolate(cutOff)
-		leaver.disk.Free.Store(100 << 20) // so that the replica does not move back
-		c.eventually("a decommission", func() error { return c.setState(leaver.id, client.Decommissioning) })
-		c.within(time.Minute, "the replica to move", func() error {
-			if desc := c.routeOf("a").Range; desc.Member(leaver.id) != nil {
-				return fmt.Errorf("the range is %v", desc)
-			}
-			return nil
-		})
-		c.eventually("an end to the decommission", func() error { return c.setState(leaver.id, client.Active) })
+		c.moveOff(leaver, "a")
 		c.driver.Sleep(15 * time.Second) // until its log has been deleted, and the other replica rebuilt
 		leaver.disk.Free.Store(0)
 		last := c.write("a")

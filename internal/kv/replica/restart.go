@@ -63,10 +63,15 @@ func (t Tokens) of(desc *pb.Range, me *pb.Member) consensus.Token {
 // A token stands for the log as the last life left it, and starting may replace or empty that log.
 func (t Tokens) take(desc *pb.Range, me *pb.Member) consensus.Token {
 	token := t.of(desc, me)
-	if t.stop != nil {
-		t.byID[desc.Id] = &pb.StoppedReplica{Range: desc.Id}
-	}
+	t.Void(desc.Id)
 	return token
+}
+
+// Void leaves no token for a range. It must come before anything that may drop the range's log.
+func (t Tokens) Void(rangeID uint64) {
+	if t.stop != nil {
+		t.byID[rangeID] = &pb.StoppedReplica{Range: rangeID}
+	}
 }
 
 // Recall makes the replica start over as after a restart of the node, with its token if it has one.

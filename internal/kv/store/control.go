@@ -69,10 +69,11 @@ func (s *Store) Drain(ctx context.Context) error {
 type statusSnapshot struct {
 	meta        *pb.Route
 	leadingMeta bool
+	admitted    bool
 }
 
 func (s *Store) renewStatusSnapshot() {
-	g := &statusSnapshot{}
+	g := &statusSnapshot{admitted: s.Admitted() || s.loop.allAdmitted()}
 	if meta := s.loop.replicas.meta; meta != nil {
 		g.meta, g.leadingMeta = meta.Route(), meta.Leading()
 	}

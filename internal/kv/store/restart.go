@@ -37,6 +37,31 @@ func (l *loop) recallAll() error {
 	return nil
 }
 
+// olderThan reports whether the log or the stored epoch is from before a record, as when only part of a folder is restored.
+// It must be called before the log is written to. The engine may be older, since each replica checks that its log makes up for that.
+func (s *Store) olderThan(record *pb.CleanStop) bool {
+	return uint64(s.log.Appended()) < record.GetLogLength() || s.cfg.Epoch < record.GetEpoch()
+}
+
+// SavedEpoch must be told of each epoch that the node stores, before the node says so. It never blocks.
+//
+// A node that has forgotten the end of a small epoch learns of it again when its replicas recall. Tokens spare them the
+// recall, so with tokens it could carry on in that epoch beside a neighbour that never heard.
+func (s *Store) SavedEpoch(number uint64) { s.running.counters.Epoch.Store(number) }
+
+// Admitted reports whether all replicas have been admitted at some time since the store opened. The node has then met the holder
+// of each token on its disk, and so none would vouch for a copy of that disk. It never blocks.
+func (s *Store) Admitted() bool { return s.statusSnapshot.Load().admitted }
+
+func (l *loop) allAdmitted() bool {
+	for r := range l.replicas.all() {
+		if !r.Group().Admitted() && !r.Abandoned() {
+			return false
+		}
+	}
+	return true
+}
+
 // takeTokens gives the loaded replicas what the last clean stop left them. The record counts only with the files that it
 // was written for: copying a backup over a folder can leave the newer record beside older files.
 func (s *Store) takeTokens(stop *pb.CleanStop) error {
@@ -57,7 +82,7 @@ func (s *Store) prepareStop() {
 	s.running.begin(0)
 	// The next life need not wait for bounds that this one never used.
 	s.log.SetCeiling(min(s.log.Ceiling(), max(s.leases.Promised(), s.cfg.Clock.Now())))
-	stop := &pb.CleanStop{Life: s.boot, Turn: s.leases.Turn()}
+	stop := &pb.CleanStop{Life: s.boot, Turn: s.leases.Turn(), LogLength: uint64(s.log.Appended())}
 	for r := range s.loop.replicas.all() {
 		if entry := r.AtStop(); entry != nil {
 			stop.Replicas = append(stop.Replicas, entry)
@@ -71,7 +96,12 @@ func (s *Store) prepareStop() {
 
 // CleanStop returns the record for the next life, or nil if there is nothing to record.
 // It is true only once Close has succeeded.
-func (s *Store) CleanStop() *pb.CleanStop { return s.cleanStop }
+func (s *Store) CleanStop() *pb.CleanStop {
+	if s.cleanStop != nil {
+		s.cleanStop.Epoch = s.running.counters.Epoch.Load()
+	}
+	return s.cleanStop
+}
 
 // waiters gathers the replicas that a restart still holds back, and the nodes that they await.
 type waiters struct {

@@ -33,7 +33,7 @@ type listing struct {
 	entry *pb.StoppedReplica
 }
 
-// openRunRecord returns what the last life left, or nil unless the log is the very one that it left. It must come before the log is written to.
+// openRunRecord returns what the last life left, or nil unless the log and the epoch are those that it left. It must come before the log is written to.
 func (s *Store) openRunRecord() *pb.CleanStop {
 	if s.running.record = s.cfg.RunRecord; s.running.record == nil {
 		s.running.record = new(runrecord.Memory)
@@ -41,7 +41,7 @@ func (s *Store) openRunRecord() *pb.CleanStop {
 	record, last := s.running.record, new(pb.CleanStop)
 	s.running.counters = record.Counters()
 	life := s.running.counters.Life.Load()
-	if life == 0 || life != s.log.Life(s.cfg.Node) || uint64(s.log.Appended()) < s.running.counters.Synced.Load() {
+	if life == 0 || life != s.log.Life(s.cfg.Node) {
 		return nil
 	}
 	for _, part := range []runrecord.Part{runrecord.Clocks, runrecord.Replicas} {
@@ -49,7 +49,11 @@ func (s *Store) openRunRecord() *pb.CleanStop {
 			return nil
 		}
 	}
-	last.Turn = s.running.counters.Turn.Load()
+	counters := s.running.counters
+	last.Turn, last.LogLength, last.Epoch = counters.Turn.Load(), counters.Synced.Load(), counters.Epoch.Load()
+	if s.olderThan(last) {
+		return nil
+	}
 	return last
 }
 

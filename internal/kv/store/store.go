@@ -60,6 +60,8 @@ type Config struct {
 	LastStop *pb.CleanStop
 	// RunRecord, if set, is kept outside the disk and outlasts the process.
 	RunRecord runrecord.Record
+	// Epoch is the number of the timekeepers' epoch that the node's folder has. See SavedEpoch.
+	Epoch uint64
 	// Others is consensus.Env's. It must not block.
 	Others func() (nodes []uint32, mayHaveGrown bool)
 	// Loop, if set, runs the turns. Otherwise they have a task of their own.
@@ -137,7 +139,11 @@ func Open(cfg Config) (*Store, error) {
 		return nil, err
 	}
 	lastRun := s.openRunRecord()
+	if s.olderThan(cfg.LastStop) {
+		s.cfg.LastStop = nil
+	}
 	s.leases = s.newLeases()
+	s.SavedEpoch(cfg.Epoch) // only now that the last life's run record is void
 	s.absences.leases, s.sender.backlog = s.leases, s.absences.backlog
 	s.shared = replica.Shared{
 		Limits:   replica.Limits{PageLimits: s.sizes.page, ChunkBytes: s.sizes.indexChunk, ListedBytes: s.sizes.listed, DeletionBytes: s.sizes.deletion, FoundBytes: s.sizes.found},
@@ -185,6 +191,7 @@ func (s *Store) load() error {
 		by, err := replica.Tombstone(records[id])
 		if by != nil {
 			s.loop.replicas.tombstones[id] = by
+			s.shared.Tokens.Void(id) // the tombstone may be an older engine's, and the log a later member's
 			s.dropLog(id)
 		} else if err == nil {
 			var r *replica.Replica

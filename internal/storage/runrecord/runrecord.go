@@ -18,6 +18,8 @@ type Counters struct {
 	Synced atomic.Uint64
 	// Turn is the last turn in which a packet may have left.
 	Turn atomic.Uint64
+	// Epoch is the number of the timekeepers' epoch on the disk. It is stored before the node says that it has that one.
+	Epoch atomic.Uint64
 }
 
 // Part names a part of the record that is replaced whole.
