@@ -57,6 +57,7 @@ func TestUndoThatCutsCallsNoHalfWhole(t *testing.T) {
 	s.run("ebb retention 3s --yes")
 	s.awaitExpiry(after)
 	s.eventually("(ebb undo 1 --dry-run 2>&1 || true) | grep 'later rewind may have'")
+	s.awaitCollection(s.run("ebb rewinds 2 --json").field("at"))
 	s.run("ebb undo 1 --dependents cut --yes --json").has("transactions_cut", "1").has("transactions_unchecked", "1").has("transactions_undone", "1")
 	s.run("ebb rewinds 3 --transactions --json").has("fate", "cut")
 	s.run("ebb scan --all").prints("a/1\tpaid\na/2\tpaid\na/3\tpaid\n")
@@ -73,6 +74,7 @@ func TestPinnedUndoOutlastsOtherTenantsRewinds(t *testing.T) {
 	s.run("ebb retention 3s --yes")
 	s.awaitExpiry(after)
 	s.eventually("(ebb undo 2 --dry-run 2>&1 || true) | grep 'later rewind may have'")
+	s.awaitCollection(s.run("ebb rewinds 4 --json").field("at"))
 	s.run("ebb undo 1 --yes --json").has("transactions_undone", "1")
 	s.run("ebb scan --all").prints("t1/account\t30\nt1/invoice\t30\n")
 }
@@ -91,6 +93,7 @@ func (s *shell) outliveOtherTenant(to string) {
 	from := s.now()
 	s.run("ebb pin add probe --prefix c/; ebb txn put c/x 1 put d/x 1; for p in c/ d/; do ebb rewind --prefix $p --to %s --yes; done; ebb retention 3s --yes", from)
 	s.eventually("(ebb undo 3 --dry-run 2>&1 || true) | grep 'later rewind may have'")
+	s.awaitCollection(s.run("ebb rewinds 4 --json").field("at"))
 }
 
 func TestPinAtACommitKeepsItsUndoBesideOtherTenantsRewinds(t *testing.T) {

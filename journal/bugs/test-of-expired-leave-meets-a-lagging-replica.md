@@ -10,3 +10,6 @@ Three got the refusal that names the keys outside, and the fourth got no advice 
 **Fix.** The test first asks each replica until it has given up that history. Its commands and checks are the same. Under the same pauses, all of 137 runs pass.
 
 **Wrong guess.** Waiting for a time after the last write hung in 5 of 137 runs: an idle range need not give that time up.
+
+**Its neighbours.** The tests that waited for one refusal of an undo now wait for every replica too. This was found by reading, and not reproduced.
+A lagging replica could fail `TestUndoThatCutsCallsNoHalfWhole`, and could let the tests of pins pass on history that no pin had kept.
