@@ -19,17 +19,12 @@ func playGroups(t *testing.T, script func(c *cluster)) {
 		}))
 		c.driver.Sleep(500 * time.Millisecond)
 		script(c)
-		// The rarest kind comes only every few seconds. The script is repeated meanwhile, so that its faults go on too.
-		end := c.world.Now() + time.Minute
+		stop()
 		for _, what := range []string{groupsOfSeveral, groupsAwayFromAnchor, groupsThatWaited, delegated} {
-			for c.counts[what] == 0 && c.world.Now() < end {
-				script(c)
-			}
 			if c.counts[what] == 0 {
 				c.fail("scenario", "there were no %s", what)
 			}
 		}
-		stop()
 	})
 }
 
