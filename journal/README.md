@@ -135,6 +135,7 @@ as it was when it was written, and may use older names. [The manual](../README.m
 
 ## Testing
 
+- [starved-black-box](starved-black-box.md): Why the black-box test misses its demands for progress on a starved machine.
 - [outdated-scenarios](outdated-scenarios.md): Which older scenarios release 0.4.0 outdates, and their copies.
 - [simulator](simulator.md): Whole nodes under faults, repeatably.
 - [black-box-test](black-box-test.md): Testing real processes from outside.
