@@ -69,6 +69,8 @@ type Sample struct {
 	Took     time.Duration // from when it was due
 	Write    bool
 	Transfer bool
+	List     bool
+	Create   bool
 	Inside   bool // the damaged spans
 	Failed   bool
 }
@@ -77,8 +79,10 @@ type Sample struct {
 type Stats struct {
 	Reads, Writes   Histogram
 	Inside, Outside Histogram
-	Transfers       Histogram // also among the writes
-	Failed          int64
+	// These divide the same requests by their kind.
+	Gets, Lists, Puts, Creates, Transfers Histogram
+
+	Failed int64
 	// Ended counts the requests that succeeded during a phase, whenever they were sent. Under overload it is far
 	// below the number sent, and it is what to divide by the phase's time or CPU.
 	Ended int64
@@ -96,8 +100,17 @@ func (s *Stats) Record(x Sample) {
 	} else {
 		s.Outside.Record(x.Took)
 	}
-	if x.Transfer {
+	switch {
+	case x.Transfer:
 		s.Transfers.Record(x.Took)
+	case x.Create:
+		s.Creates.Record(x.Took)
+	case x.Write:
+		s.Puts.Record(x.Took)
+	case x.List:
+		s.Lists.Record(x.Took)
+	default:
+		s.Gets.Record(x.Took)
 	}
 	if x.Failed {
 		s.Failed++
@@ -113,6 +126,10 @@ func (s *Stats) Add(other *Stats) {
 	s.Writes.Add(other.Writes)
 	s.Inside.Add(other.Inside)
 	s.Outside.Add(other.Outside)
+	s.Gets.Add(other.Gets)
+	s.Lists.Add(other.Lists)
+	s.Puts.Add(other.Puts)
+	s.Creates.Add(other.Creates)
 	s.Transfers.Add(other.Transfers)
 	s.Failed += other.Failed
 	s.Ended += other.Ended

@@ -3,8 +3,10 @@ package traffic
 import (
 	"context"
 	"math/rand/v2"
+	"time"
 
 	"github.com/ebbkv/ebb/internal/harness/drill/dataset"
+	"github.com/ebbkv/ebb/internal/harness/drill/latency"
 	"github.com/ebbkv/ebb/internal/harness/drill/record"
 )
 
@@ -50,6 +52,11 @@ type Request struct {
 
 // IsWrite reports whether the request writes.
 func (r Request) IsWrite() bool { return r.Kind >= Overwrite }
+
+// Sample describes the request's outcome.
+func (r Request) Sample(took time.Duration, err error) latency.Sample {
+	return latency.Sample{Took: took, Write: r.IsWrite(), Transfer: r.Kind == Transfer, List: r.Kind == List, Create: r.Kind == Create, Failed: err != nil}
+}
 
 // Chooser draws a mix's requests.
 type Chooser struct {

@@ -210,7 +210,8 @@ func (r *Run) finish(l *lane, j job, err error) time.Duration {
 	if err != nil {
 		r.firstError.CompareAndSwap(nil, new(err))
 	}
-	sample := latency.Sample{Took: now - j.due, Write: j.IsWrite(), Transfer: j.Kind == Transfer, Inside: r.server.Inside(j.Request), Failed: err != nil}
+	sample := j.Sample(now-j.due, err)
+	sample.Inside = r.server.Inside(j.Request)
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.log.Record(j.phase, now, sample)
