@@ -2718,7 +2718,16 @@ type ChainsQuery struct {
 	SpanDeleteSieve []byte `protobuf:"bytes,13,opt,name=span_delete_sieve,json=spanDeleteSieve,proto3" json:"span_delete_sieve,omitempty"`
 	// For a rewind without a filter: the census is of the span deletes that have a span_sum, and not of the keys. If they are many,
 	// it lacks those from PageResult.first_write on. It needs cluster version 3.
-	SpanDeletes   bool `protobuf:"varint,14,opt,name=span_deletes,json=spanDeletes,proto3" json:"span_deletes,omitempty"`
+	SpanDeletes bool `protobuf:"varint,14,opt,name=span_deletes,json=spanDeletes,proto3" json:"span_deletes,omitempty"`
+	// If slice_up_to is set, the page has only the census, and only of the writes in (slice_after, slice_up_to]. None is marked as held.
+	SliceAfter int64 `protobuf:"varint,320,opt,name=slice_after,json=sliceAfter,proto3" json:"slice_after,omitempty"`
+	SliceUpTo  int64 `protobuf:"varint,321,opt,name=slice_up_to,json=sliceUpTo,proto3" json:"slice_up_to,omitempty"`
+	// The planner counts transactions in slices. The census then has only last_chosen, and how many writes the slices will find.
+	NoCensus bool `protobuf:"varint,322,opt,name=no_census,json=noCensus,proto3" json:"no_census,omitempty"`
+	// A chain of nothing but adds may be sent as its sum: see chain.Folded.
+	FoldAdds bool `protobuf:"varint,323,opt,name=fold_adds,json=foldAdds,proto3" json:"fold_adds,omitempty"`
+	// If set, the page has only the adds that were made at these timestamps, and whose fate is open. They are sorted.
+	AddsAt        []int64 `protobuf:"varint,324,rep,packed,name=adds_at,json=addsAt,proto3" json:"adds_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2851,6 +2860,41 @@ func (x *ChainsQuery) GetSpanDeletes() bool {
 	return false
 }
 
+func (x *ChainsQuery) GetSliceAfter() int64 {
+	if x != nil {
+		return x.SliceAfter
+	}
+	return 0
+}
+
+func (x *ChainsQuery) GetSliceUpTo() int64 {
+	if x != nil {
+		return x.SliceUpTo
+	}
+	return 0
+}
+
+func (x *ChainsQuery) GetNoCensus() bool {
+	if x != nil {
+		return x.NoCensus
+	}
+	return false
+}
+
+func (x *ChainsQuery) GetFoldAdds() bool {
+	if x != nil {
+		return x.FoldAdds
+	}
+	return false
+}
+
+func (x *ChainsQuery) GetAddsAt() []int64 {
+	if x != nil {
+		return x.AddsAt
+	}
+	return nil
+}
+
 // Undated is a span delete that an undo sets out to switch, and that a later rewind may have overruled. The range cannot tell,
 // since it stored some switch without the time that its rewind went back to.
 type Undated struct {
@@ -2916,7 +2960,11 @@ type Census struct {
 	Concerned uint64 `protobuf:"varint,3,opt,name=concerned,proto3" json:"concerned,omitempty"`
 	Returning uint64 `protobuf:"varint,4,opt,name=returning,proto3" json:"returning,omitempty"`
 	// When the last write was made that it sets out to take back.
-	LastChosen    int64 `protobuf:"varint,5,opt,name=last_chosen,json=lastChosen,proto3" json:"last_chosen,omitempty"`
+	LastChosen int64 `protobuf:"varint,5,opt,name=last_chosen,json=lastChosen,proto3" json:"last_chosen,omitempty"`
+	// With ChainsQuery.no_census: how many writes count, and when the first and the last of them were made.
+	Entered       uint64 `protobuf:"varint,320,opt,name=entered,proto3" json:"entered,omitempty"`
+	FirstEntered  int64  `protobuf:"varint,321,opt,name=first_entered,json=firstEntered,proto3" json:"first_entered,omitempty"`
+	LastEntered   int64  `protobuf:"varint,322,opt,name=last_entered,json=lastEntered,proto3" json:"last_entered,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2982,6 +3030,27 @@ func (x *Census) GetReturning() uint64 {
 func (x *Census) GetLastChosen() int64 {
 	if x != nil {
 		return x.LastChosen
+	}
+	return 0
+}
+
+func (x *Census) GetEntered() uint64 {
+	if x != nil {
+		return x.Entered
+	}
+	return 0
+}
+
+func (x *Census) GetFirstEntered() int64 {
+	if x != nil {
+		return x.FirstEntered
+	}
+	return 0
+}
+
+func (x *Census) GetLastEntered() int64 {
+	if x != nil {
+		return x.LastEntered
 	}
 	return 0
 }
@@ -3093,7 +3162,9 @@ type PageResult struct {
 	// With the chains of a filtered rewind, those of the keys that it may change. A prefix may come more than once.
 	Trends []*Trend `protobuf:"bytes,151,rep,name=trends,proto3" json:"trends,omitempty"`
 	// For a VersionsQuery, unless it found nothing.
-	KeyVersions   *VersionsResult `protobuf:"bytes,200,opt,name=key_versions,json=keyVersions,proto3" json:"key_versions,omitempty"`
+	KeyVersions *VersionsResult `protobuf:"bytes,200,opt,name=key_versions,json=keyVersions,proto3" json:"key_versions,omitempty"`
+	// With more: keys above resume, in order, that divide the rest of a large range into parts worth reading at the same time.
+	Cuts          [][]byte `protobuf:"bytes,320,rep,name=cuts,proto3" json:"cuts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3285,6 +3356,13 @@ func (x *PageResult) GetTrends() []*Trend {
 func (x *PageResult) GetKeyVersions() *VersionsResult {
 	if x != nil {
 		return x.KeyVersions
+	}
+	return nil
+}
+
+func (x *PageResult) GetCuts() [][]byte {
+	if x != nil {
+		return x.Cuts
 	}
 	return nil
 }
@@ -4174,7 +4252,7 @@ const file_data_proto_rawDesc = "" +
 	"held_after\x18\x04 \x01(\x03R\theldAfter\"E\n" +
 	"\vVacantQuery\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x03R\x04from\x12\"\n" +
-	"\fspan_deletes\x18\x96\x01 \x01(\bR\vspanDeletes\"\x9c\x03\n" +
+	"\fspan_deletes\x18\x96\x01 \x01(\bR\vspanDeletes\"\xb5\x04\n" +
 	"\vChainsQuery\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\x03R\x02to\x12 \n" +
 	"\x04rule\x18\x02 \x01(\v2\f.ebb.v1.RuleR\x04rule\x12\x14\n" +
@@ -4190,22 +4268,31 @@ const file_data_proto_rawDesc = "" +
 	"\x11first_span_delete\x18\v \x01(\x03R\x0ffirstSpanDelete\x12(\n" +
 	"\x10last_span_delete\x18\f \x01(\x03R\x0elastSpanDelete\x12*\n" +
 	"\x11span_delete_sieve\x18\r \x01(\fR\x0fspanDeleteSieve\x12!\n" +
-	"\fspan_deletes\x18\x0e \x01(\bR\vspanDeletes\";\n" +
+	"\fspan_deletes\x18\x0e \x01(\bR\vspanDeletes\x12 \n" +
+	"\vslice_after\x18\xc0\x02 \x01(\x03R\n" +
+	"sliceAfter\x12\x1f\n" +
+	"\vslice_up_to\x18\xc1\x02 \x01(\x03R\tsliceUpTo\x12\x1c\n" +
+	"\tno_census\x18\xc2\x02 \x01(\bR\bnoCensus\x12\x1c\n" +
+	"\tfold_adds\x18\xc3\x02 \x01(\bR\bfoldAdds\x12\x18\n" +
+	"\aadds_at\x18\xc4\x02 \x03(\x03R\x06addsAt\";\n" +
 	"\aUndated\x12\x1a\n" +
 	"\bswitched\x18\x01 \x03(\x03R\bswitched\x12\x14\n" +
-	"\x05chain\x18\x02 \x01(\fR\x05chain\"\x93\x01\n" +
+	"\x05chain\x18\x02 \x01(\fR\x05chain\"\xf8\x01\n" +
 	"\x06Census\x12\x16\n" +
 	"\x06writes\x18\x01 \x01(\fR\x06writes\x12\x14\n" +
 	"\x05alone\x18\x02 \x03(\aR\x05alone\x12\x1c\n" +
 	"\tconcerned\x18\x03 \x01(\x04R\tconcerned\x12\x1c\n" +
 	"\treturning\x18\x04 \x01(\x04R\treturning\x12\x1f\n" +
 	"\vlast_chosen\x18\x05 \x01(\x03R\n" +
-	"lastChosen\"e\n" +
+	"lastChosen\x12\x19\n" +
+	"\aentered\x18\xc0\x02 \x01(\x04R\aentered\x12$\n" +
+	"\rfirst_entered\x18\xc1\x02 \x01(\x03R\ffirstEntered\x12\"\n" +
+	"\flast_entered\x18\xc2\x02 \x01(\x03R\vlastEntered\"e\n" +
 	"\rActivityQuery\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x03R\x04from\x12\x14\n" +
 	"\x05width\x18\x02 \x01(\x03R\x05width\x12\x10\n" +
 	"\x03job\x18\x03 \x01(\x04R\x03job\x12\x18\n" +
-	"\aattempt\x18\x04 \x01(\x04R\aattempt\"\xd1\x06\n" +
+	"\aattempt\x18\x04 \x01(\x04R\aattempt\"\xe6\x06\n" +
 	"\n" +
 	"PageResult\x12\x0e\n" +
 	"\x02at\x18\x01 \x01(\x03R\x02at\x12\x12\n" +
@@ -4231,7 +4318,8 @@ const file_data_proto_rawDesc = "" +
 	"\bunjudged\x18\xa1\x01 \x01(\v2\x10.ebb.v1.UnjudgedR\bunjudged\x121\n" +
 	"\x14switches_span_delete\x18\x96\x01 \x01(\bR\x12switchesSpanDelete\x12&\n" +
 	"\x06trends\x18\x97\x01 \x03(\v2\r.ebb.v1.TrendR\x06trends\x12:\n" +
-	"\fkey_versions\x18\xc8\x01 \x01(\v2\x16.ebb.v1.VersionsResultR\vkeyVersions\"\xf0\x02\n" +
+	"\fkey_versions\x18\xc8\x01 \x01(\v2\x16.ebb.v1.VersionsResultR\vkeyVersions\x12\x13\n" +
+	"\x04cuts\x18\xc0\x02 \x03(\fR\x04cuts\"\xf0\x02\n" +
 	"\x06Change\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12'\n" +
 	"\x06before\x18\x02 \x01(\v2\x0f.ebb.v1.VersionR\x06before\x12%\n" +
