@@ -1,6 +1,7 @@
 package socket
 
 import (
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -20,8 +21,9 @@ type beat struct {
 	read time.Duration
 	// waiting says that the clients' set has events. busy keeps out a second worker.
 	waiting, busy bool
-	// unanswered says that some client has been read since any was written.
-	unanswered bool
+	// unanswered says that some client has been read since any was written. It is set before a request is served, and
+	// cleared before an answer leaves, so a caller who waits for each answer never finds it set. It needs no mutex.
+	unanswered atomic.Bool
 	// held are the events that have been taken from the set and not yet acted on.
 	held []unix.EpollEvent
 }
@@ -111,12 +113,19 @@ func unread(events []unix.EpollEvent) (bytes int) {
 	return bytes
 }
 
-// heardClients notes that so many clients have just been read.
-func (p *Poller) heardClients(now time.Duration, n int) {
-	b := &p.beat
-	if n > 0 && !b.unanswered {
-		b.unanswered, n = true, n-1
+// asked notes that a client has been read, and reports whether an earlier request is still unanswered.
+func (b *beat) asked() (overlaps bool) { return b.unanswered.Load() || b.unanswered.Swap(true) }
+
+// answering notes that a client is about to be written to.
+func (b *beat) answering() {
+	if b.unanswered.Load() {
+		b.unanswered.Store(false)
 	}
+}
+
+// heardOverlaps notes that so many clients have just been read while a request was unanswered.
+func (p *Poller) heardOverlaps(now time.Duration, n int) {
+	b := &p.beat
 	if last := b.last(now); n > 0 && !b.busy && b.overlap(last, n) {
 		p.watchClients(0)
 		b.await(last + 1)

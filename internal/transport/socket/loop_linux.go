@@ -134,7 +134,7 @@ func (p *Poller) Share(f func()) { p.join(&p.shared, task(f)) }
 
 type task func()
 
-func (f task) do(*worker) (read bool) {
+func (f task) do(*worker) (overlaps bool) {
 	f()
 	return false
 }

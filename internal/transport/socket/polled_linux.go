@@ -201,12 +201,16 @@ func (c *polled) release() {
 // reader gives the protocol what has arrived.
 type reader struct{ *polled }
 
-func (c reader) do(w *worker) (read bool) {
+func (c reader) do(w *worker) (overlaps bool) {
 	if w.in == nil {
 		w.in = make([]byte, mostRead)
 	}
 	c.reading.begin()
 	n, err := c.receive(w.in)
+	if n > 0 {
+		overlaps = !c.urgent && c.poller.beat.asked()
+		err = c.protocol.Receive(w.in[:n])
+	}
 	if err != nil {
 		c.Close(err)
 	}
@@ -220,7 +224,7 @@ func (c reader) do(w *worker) (read bool) {
 	if c.reading.end(n == len(w.in) || n > 0 && c.ending.Load()) {
 		c.poller.join(&c.poller.urgentReads, c)
 	}
-	return n > 0
+	return overlaps
 }
 
 func (c *polled) receive(buf []byte) (int, error) {
@@ -241,14 +245,14 @@ func (c *polled) receive(buf []byte) (int, error) {
 	case n == 0:
 		return 0, io.EOF
 	default:
-		return n, c.protocol.Receive(buf[:n])
+		return n, nil
 	}
 }
 
 // writer gives the kernel the protocol's output.
 type writer struct{ *polled }
 
-func (c writer) do(w *worker) (read bool) {
+func (c writer) do(w *worker) (overlaps bool) {
 	c.writing.begin()
 	more, err := c.send(&w.out)
 	if err != nil {
@@ -273,6 +277,9 @@ func (c *polled) send(buf *[]byte) (more bool, err error) {
 			if len(data) == 0 {
 				return false, nil
 			}
+		}
+		if !c.urgent {
+			c.poller.beat.answering()
 		}
 		n, errno := kernel.Write(c.fd, data)
 		switch {

@@ -105,3 +105,23 @@ func TestLoneCallerIsNeverHeld(t *testing.T) {
 		}
 	}
 }
+
+// Whichever way an answer leaves, and however late its sender is then scheduled, the caller's next request overlaps nothing.
+func TestLoneCallerIsNotHeldWhenItsAnswersPassTheQueue(t *testing.T) {
+	p, _, _ := gathering(t)
+	_, far := connect(t, Options{Poller: p}, func(m *mirror, data []byte) {
+		p.mu.Lock()
+		held := p.beat.holding
+		p.mu.Unlock()
+		if held {
+			t.Error("the clients are being held")
+		}
+		m.add(data)
+		m.conn.FlushNow()
+	})
+	for end := time.Now().Add(5 * sampleEvery * beatEvery); time.Now().Before(end) && !t.Failed(); {
+		if err := roundTrip(far, noise(10)); err != nil {
+			t.Fatal(err)
+		}
+	}
+}

@@ -2,8 +2,8 @@ package socket
 
 import "time"
 
-// chore is a read or a write of one connection, or a task. It reports whether it has read anything.
-type chore interface{ do(*worker) (read bool) }
+// chore is a read or a write of one connection, or a task. It reports whether it has read a client's request while another was unanswered.
+type chore interface{ do(*worker) (overlaps bool) }
 
 // queue is waiting chores of one kind.
 type queue struct {

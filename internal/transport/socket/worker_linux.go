@@ -123,11 +123,11 @@ func (w *worker) serve(q *queue) {
 	batch := q.take(w.batch, serveFor)
 	w.staff()
 	w.mu.Unlock()
-	moved := 0
+	overlaps := 0
 	w.began, w.leastUnread = w.now(), sched.Forever
 	for _, c := range batch {
 		if c.do(w) {
-			moved++
+			overlaps++
 		}
 	}
 	ended := w.now()
@@ -135,10 +135,7 @@ func (w *worker) serve(q *queue) {
 	q.cost.learn((ended - w.began) / time.Duration(len(batch)))
 	clear(batch)
 	w.loop.leastUnread = min(w.loop.leastUnread, w.leastUnread)
-	switch q {
-	case &w.clientReads:
-		w.heardClients(ended, moved)
-	case &w.clientWrites:
-		w.beat.unanswered = false
+	if q == &w.clientReads {
+		w.heardOverlaps(ended, overlaps)
 	}
 }
