@@ -8,7 +8,7 @@
 **Cause.** The system dials the first address that accepts a connection, and the pool keeps that connection. Every list of seeds took one entry for one node.
 
 **Fix.** Clients, joining nodes and nodes that look for their peers expand a name to all its addresses, and again after failures (`route/seeds.go`). `init` must hear from every one (`node/founders.go`).
-A name with one address of each family stays a name, since `localhost` is not two nodes. For `init`, a family in which nothing answers is passed over.
+A name with one address of each family stays a name, since `localhost` is not two nodes. `init` [passes over](init-passes-over-an-address-family.md) only a running node's own unused address.
 
 A load balancer hides its nodes altogether. Callers now hang up on one that has led to an empty node. `init` compares each seed with the addresses at which the answering node listens and advertises,
 and refuses one that matches neither, unless at least two founders were named directly and the answer came from one of them.

@@ -901,7 +901,9 @@ type HelloResult struct {
 	Founding bool      `protobuf:"varint,5,opt,name=founding,proto3" json:"founding,omitempty"`
 	Versions *Versions `protobuf:"bytes,15,opt,name=versions,proto3" json:"versions,omitempty"`
 	// Until it has joined: the IP addresses and port at which the process listens.
-	Listens       []string `protobuf:"bytes,140,rep,name=listens,proto3" json:"listens,omitempty"`
+	Listens []string `protobuf:"bytes,140,rep,name=listens,proto3" json:"listens,omitempty"`
+	// Likewise: all the IP addresses of its machine, with that port, whether or not the process listens there.
+	Machine       []string `protobuf:"bytes,420,rep,name=machine,proto3" json:"machine,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -981,6 +983,13 @@ func (x *HelloResult) GetVersions() *Versions {
 func (x *HelloResult) GetListens() []string {
 	if x != nil {
 		return x.Listens
+	}
+	return nil
+}
+
+func (x *HelloResult) GetMachine() []string {
+	if x != nil {
+		return x.Machine
 	}
 	return nil
 }
@@ -2736,7 +2745,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\x06rewind\x18\x02 \x03(\v2\f.ebb.v1.SpanR\x06rewind\"/\n" +
 	"\tAbandoned\x12\"\n" +
 	"\x05spans\x18\x01 \x03(\v2\f.ebb.v1.SpanR\x05spans\"\a\n" +
-	"\x05Hello\"\xdc\x01\n" +
+	"\x05Hello\"\xf7\x01\n" +
 	"\vHelloResult\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12 \n" +
 	"\x04node\x18\x02 \x01(\v2\f.ebb.v1.NodeR\x04node\x12\x12\n" +
@@ -2744,7 +2753,8 @@ const file_cluster_proto_rawDesc = "" +
 	"\aversion\x18\x04 \x01(\tR\aversion\x12\x1a\n" +
 	"\bfounding\x18\x05 \x01(\bR\bfounding\x12,\n" +
 	"\bversions\x18\x0f \x01(\v2\x10.ebb.v1.VersionsR\bversions\x12\x19\n" +
-	"\alistens\x18\x8c\x01 \x03(\tR\alistens\"\xa1\x01\n" +
+	"\alistens\x18\x8c\x01 \x03(\tR\alistens\x12\x19\n" +
+	"\amachine\x18\xa4\x03 \x03(\tR\amachine\"\xa1\x01\n" +
 	"\x04Init\x12\x1c\n" +
 	"\taddresses\x18\x01 \x03(\tR\taddresses\x12\x1d\n" +
 	"\n" +

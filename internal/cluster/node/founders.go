@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/ebbkv/ebb/internal/base/pb"
@@ -72,29 +73,32 @@ func (n *Node) greetSeed(ctx context.Context, seed string) (reply seedReply) {
 		return seedReply{hellos: []*pb.HelloResult{n.hello()}}
 	}
 	families := n.strangers.Resolve(ctx, seed)
-	if !route.NamesSeveral(families) {
-		h, _ := n.greet(ctx, seed)
-		if h.GetNode() == nil || len(families[0])+len(families[1]) == 0 { // a name that has only just appeared may list others too
-			return seedReply{silent: seed}
-		}
-		return seedReply{hellos: []*pb.HelloResult{h}, forwarded: !n.isAddressOf(ctx, seed, h)}
+	addresses := slices.Concat(families[:]...)
+	if len(addresses) == 0 { // a name that appears while it is being greeted may list others too
+		return seedReply{silent: seed}
 	}
-	// The nodes may listen in only one family, so one in which nothing answers is taken for their other addresses.
-	// That cannot be so if it has more: some are then those of other machines, which may have a cluster.
-	reply.silent = slices.Concat(families[:]...)[0]
-	for i, addresses := range families {
-		hellos := n.greetAll(ctx, addresses, foundingWidth)
-		silent := slices.Index(hellos, nil)
-		hellos = slices.DeleteFunc(hellos, func(h *pb.HelloResult) bool { return h == nil })
-		if len(hellos) == 0 && len(addresses) <= len(families[1-i]) {
-			continue
-		}
-		if reply.hellos, reply.silent = append(reply.hellos, hellos...), ""; silent >= 0 {
-			reply.silent = addresses[silent]
-			break
+	if len(addresses) == 1 {
+		addresses = []string{seed}
+	}
+	answers := n.greetAll(ctx, addresses, foundingWidth)
+	reply.hellos = slices.DeleteFunc(slices.Clone(answers), func(h *pb.HelloResult) bool { return h.GetNode() == nil })
+	// A node may listen in only one family. So a silent address is passed over if a node that has answered says that it is
+	// its own machine's. Any other could be that of a node that is off, and has a cluster.
+	for i, address := range addresses {
+		if answers[i].GetNode() == nil && !slices.ContainsFunc(reply.hellos, func(h *pb.HelloResult) bool { return isUnusedAddress(address, h) }) {
+			reply.silent = address
+			return reply
 		}
 	}
+	reply.forwarded = !route.NamesSeveral(families) && !n.isAddressOf(ctx, seed, reply.hellos[0])
 	return reply
+}
+
+// isUnusedAddress reports whether a silent address can be no other node's than this one's: it listens there, or the address is
+// its machine's in the family that it does not use. Within one family, a machine may run several nodes on one port.
+func isUnusedAddress(address string, h *pb.HelloResult) bool {
+	sameFamily := func(a string) bool { return strings.HasPrefix(a, "[") == strings.HasPrefix(address, "[") }
+	return slices.Contains(h.Listens, address) || slices.Contains(h.Machine, address) && !slices.ContainsFunc(h.Listens, sameFamily)
 }
 
 // isAddressOf reports whether an address is that of the node which answered at it, and so can lead to no other.

@@ -34,6 +34,7 @@ type lab struct {
 
 // machine is what a test may change between two lives of a node.
 type machine struct {
+	unused  []string // addresses at which its node does not listen
 	address string
 	zone    string
 	join    []string
@@ -169,7 +170,7 @@ func (l *lab) boot(m *machine) (err error) {
 	m.endpoint, m.fatal = l.network.Attach(m.address, p), nil
 	m.node, err = node.Start(node.Config{
 		Runtime: p, FS: fillable{m.disk, m}, Dir: "data", Logger: logger, Address: m.address, Join: m.join, Memory: 4 << 20, Simulated: true,
-		Versions: m.versions, Zone: m.zone, CertExpires: m.certExpires,
+		Machine: m.unused, Versions: m.versions, Zone: m.zone, CertExpires: m.certExpires,
 		Network: l.withNames(m.endpoint), SendPacket: m.endpoint.SendPacket, Fatal: func(err error) { m.fatal = err },
 	})
 	if err != nil {

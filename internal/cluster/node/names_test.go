@@ -3,6 +3,7 @@ package node_test
 import (
 	"context"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -50,12 +51,13 @@ func (l *lab) behindOneName() []*machine {
 	l.hosts = map[string][2][]string{oneName: {}}
 	machines := l.add(3)
 	l.stop(machines...)
-	for _, m := range machines {
-		m.join = []string{oneName}
+	unused := []string{"[::a]:7100", "[::b]:7100", "[::c]:7100"}
+	for i, m := range machines {
+		m.join, m.unused = []string{oneName}, unused[i:i+1]
 	}
 	l.start(machines...)
 	l.driver.Sleep(15 * time.Second)
-	l.hosts[oneName] = [2][]string{addresses(machines), {"[::a]:7100", "[::b]:7100", "[::c]:7100"}}
+	l.hosts[oneName] = [2][]string{addresses(machines), unused}
 	return machines
 }
 
@@ -114,4 +116,28 @@ func TestInitWaitsForNodesOfTheOtherAddressFamily(t *testing.T) {
 		l.refused(l.clientOfTheName().Init(ctx, client.InitOptions{}), client.ErrUnavailable)
 		l.check(machines[0].node.Router() == nil, "the new disk has a second cluster")
 	})
+}
+
+// However the name divides its addresses between the families, one that no running node owns may be a node that is off.
+func TestInitWaitsForAsManyNodesInTheOtherFamilyAsHaveAnswered(t *testing.T) {
+	t.Parallel()
+	for _, each := range []int{1, 2} {
+		t.Run(strconv.Itoa(each), func(t *testing.T) {
+			inLab(t, func(l *lab) {
+				l.hosts = map[string][2][]string{oneName: {}}
+				machines := l.add(2 * each)
+				l.stop(machines...)
+				for _, m := range machines {
+					m.join = []string{oneName}
+				}
+				l.hosts[oneName] = [2][]string{addresses(machines[:each]), addresses(machines[each:])}
+				l.start(machines[:each]...)
+				err := l.clientOfTheName().Init(ctx, client.InitOptions{})
+				l.refused(err, client.ErrUnavailable)
+				l.check(strings.Contains(err.Error(), machines[each].address), "the refusal is %v", err)
+				l.start(machines[each:]...)
+				l.must(l.clientOfTheName().Init(ctx, client.InitOptions{}))
+			})
+		})
+	}
 }

@@ -37,6 +37,8 @@ type Config struct {
 	Zone, Version string
 	// Listens are the IP addresses and port at which the process accepts connections.
 	Listens []string
+	// Machine has all the IP addresses of the machine, with that port.
+	Machine []string
 	// Versions is the cluster versions that the node can run at. Only a test needs other than the build's.
 	Versions *pb.Versions
 	// Join lists nodes of the cluster, or of the cluster to be. It may include Address, and names of several nodes.
@@ -239,7 +241,7 @@ func (n *Node) hello() *pb.HelloResult {
 		h.Node.Id, h.Node.State = m.id, m.self().State
 	}
 	if h.Cluster == 0 || h.Founding {
-		h.Listens = n.cfg.Listens
+		h.Listens, h.Machine = n.cfg.Listens, n.cfg.Machine
 	}
 	return h
 }

@@ -103,7 +103,7 @@ func Start(config Config) (_ *Server, err error) {
 	requests := transport.NewMemory(requestMemory(config.Memory))
 	s.node, err = node.Start(node.Config{
 		Runtime: sched.Real, FS: blocking.FS, Dir: config.Dir, RunRecord: record, Logger: config.Logger,
-		Address: advertise, Listens: acceptsAt(listener), Zone: config.Zone, Version: config.Version, Join: config.Join, Memory: config.Memory, Answers: requests, Backups: config.Backups,
+		Address: advertise, Listens: acceptsAt(listener), Machine: machineAddresses(listener), Zone: config.Zone, Version: config.Version, Join: config.Join, Memory: config.Memory, Answers: requests, Backups: config.Backups,
 		Network: s.pool, SendPacket: s.pool.SendPacket, Loop: s.poller, Usage: usage, CertExpires: certExpires, Fatal: config.Fatal,
 	})
 	if err != nil {
