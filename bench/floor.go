@@ -30,19 +30,30 @@ const (
 
 // runFloor runs the chosen scenarios of package rates on three such servers.
 func (t *trial) runFloor(ctx context.Context, chosen []string) error {
-	addresses, err := freeAddresses(nodes)
-	if err = errors.Join(err, t.newData(0)); err != nil {
-		return err
-	}
 	var c commands
 	defer c.Stop()
+	connect, err := t.startFloor(ctx, &c)
+	if err != nil {
+		return err
+	}
+	target := t.target(&c, connect)
+	for _, s := range rates.Scenarios {
+		if slices.Contains(chosen, s.Name) && s.Name != "shared" && s.Name != "few" { // its connections carry one request at a time
+			err = errors.Join(err, s.Run(target, ctx))
+		}
+	}
+	return err
+}
+
+func (t *trial) startFloor(ctx context.Context, c *commands) (connector, error) {
+	addresses, err := freeAddresses(nodes)
+	if err = errors.Join(err, t.newData(0)); err != nil {
+		return nil, err
+	}
 	for i, address := range addresses {
 		c.lines[i] = append(t.pinned(i), t.system.binary, floorFlag, address)
 	}
-	if err := c.startAll(); err != nil {
-		return err
-	}
-	target := t.target(&c, func(clients int) (traffic.Server, func(), error) {
+	return func(clients int) (traffic.Server, func(), error) {
 		dialled := 0
 		conns, closeAll, err := rates.OpenAll(clients*nodes, func() (*floorConn, error) {
 			conn := &floorConn{}
@@ -53,13 +64,7 @@ func (t *trial) runFloor(ctx context.Context, chosen []string) error {
 			})
 		})
 		return floorClients(conns), closeAll, err
-	})
-	for _, s := range rates.Scenarios {
-		if slices.Contains(chosen, s.Name) && s.Name != "shared" && s.Name != "few" { // its connections carry one request at a time
-			err = errors.Join(err, s.Run(target, ctx))
-		}
-	}
-	return err
+	}, c.startAll()
 }
 
 type floorConn struct {

@@ -25,14 +25,16 @@ import (
 type options struct {
 	ebb, baseline, etcd, oldEtcd string
 	systems, older               string
-	cores                        string
+	cores, profiles              string
 	etcdLeader                   bool
-	runs                         int
-	scale, from                  float64
+	runs, ranges, callers        int
+	scale, from, rate            float64
 	step, hold, soak, apart      time.Duration
 
 	dir       string   // for binaries and data
+	allCores  []string // that this process had at its start
 	nodeCores []string // for each node, as taskset takes them
+	points    []point
 }
 
 func main() {
@@ -56,6 +58,10 @@ func main() {
 	flag.DurationVar(&o.hold, "hold", time.Minute, "how long a rate must last to count as held")
 	flag.DurationVar(&o.apart, "apart", 0, "a rest before each kill, pause or cut; within 20 s of one, nodes wait longer for a silent leader")
 	flag.DurationVar(&o.soak, "soak", 10*time.Minute, "the length of the elections scenario")
+	flag.IntVar(&o.ranges, "ranges", 200, "about how many ranges a point's cluster has")
+	flag.Float64Var(&o.rate, "rate", 4167, "requests a second for each node, in a point's steady and pausing loads")
+	flag.IntVar(&o.callers, "callers", 1024, "requests in flight, in a point's saturated load")
+	flag.StringVar(&o.profiles, "profiles", "", "a `folder` for profiles of the first node's CPU and allocations at each point")
 	flag.Usage = usage
 	flag.Parse()
 	collectSeldom()
@@ -78,21 +84,24 @@ func collectSeldom() {
 }
 
 func usage() {
-	fmt.Fprintln(os.Stderr, "usage: go run -C bench . [flags] [scenario ...]\n\nWith no scenario, all but the long ones run.")
+	fmt.Fprintln(os.Stderr, "usage: go run -C bench . [flags] [scenario ...] [point ...]\n\nWith no scenario or point, all but the long ones run.")
 	for _, s := range scenarios {
 		fmt.Fprintf(os.Stderr, "  %-12s %s\n", s.name, s.about)
 	}
-	fmt.Fprintln(os.Stderr)
+	fmt.Fprintln(os.Stderr, pointUsage())
 	flag.PrintDefaults()
 }
 
 func (o *options) run(ctx context.Context, names []string) (err error) {
-	chosen, err := choose(names)
+	chosen, err := o.choose(names)
 	if err != nil {
 		return err
 	}
-	if o.runs < 1 || !(o.scale >= 0.01 && o.scale <= 100) || o.step <= 0 || o.hold <= 0 || !(o.from >= 1) {
-		return errors.New("-runs, -step, -hold and -from must be positive, and -scale from 0.01 to 100")
+	if o.runs < 1 || !(o.scale >= 0.01 && o.scale <= 100) || o.step <= 0 || o.hold <= 0 || !(o.from >= 1) || o.ranges < 1 || o.callers < 1 || !(o.rate >= 1) {
+		return errors.New("-runs, -step, -hold, -from, -ranges, -callers and -rate must be positive, and -scale from 0.01 to 100")
+	}
+	if o.allCores, err = ownCores(); err != nil {
+		return err
 	}
 	if o.nodeCores, err = claimCores(o.cores); err != nil {
 		return err
@@ -122,6 +131,7 @@ func (o *options) run(ctx context.Context, names []string) (err error) {
 type system struct {
 	name, binary string
 	isEbb        bool
+	isFloor      bool
 	scanOnly     bool
 	// ratesOnly runs a system that has only the scenarios of package rates, and generator is an older build's.
 	ratesOnly func(t *trial, ctx context.Context, chosen []string) error
@@ -148,7 +158,7 @@ func (o *options) findSystems(ctx context.Context) (systems []*system, err error
 				systems = append(systems, older)
 			}
 		case "floor":
-			s.ratesOnly = (*trial).runFloor
+			s.ratesOnly, s.isFloor = (*trial).runFloor, true
 			s.binary, err = os.Executable()
 		case "etcd":
 			s.binary, err = o.build(ctx, o.etcd, ".", "go.etcd.io/etcd/server/v3")
@@ -190,9 +200,16 @@ func compile(ctx context.Context, dir, pkg, binary string) error {
 	return nil
 }
 
-func choose(names []string) ([]scenario, error) {
+// choose returns the named scenarios, and notes the named points.
+func (o *options) choose(names []string) ([]scenario, error) {
 	for _, name := range names {
-		if !slices.ContainsFunc(scenarios, func(s scenario) bool { return s.name == name }) {
+		if strings.Contains(name, "/") {
+			points, err := parsePoints(name)
+			if err != nil {
+				return nil, err
+			}
+			o.points = append(o.points, points...)
+		} else if !slices.ContainsFunc(scenarios, func(s scenario) bool { return s.name == name }) {
 			return nil, fmt.Errorf("there is no scenario %q: -help lists them, and flags come first", name)
 		}
 	}

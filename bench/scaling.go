@@ -92,7 +92,7 @@ func (t *trial) lonePeak(ctx context.Context, what string, sets [][]string) (err
 			return err
 		}
 	}
-	return target.Closed(ctx, what, scalingClients, scalingCallers)
+	return target.Closed(ctx, what, traffic.Plain, scalingClients, scalingCallers)
 }
 
 // anyOf sends each request to one of several clusters.

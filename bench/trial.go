@@ -67,12 +67,13 @@ type trial struct {
 // run goes on after a scenario fails, on a fresh cluster, and returns every failure.
 func (t *trial) run(ctx context.Context, chosen []scenario) (failures error) {
 	defer t.reportSteal(machineTime())
-	if t.system.ratesOnly != nil {
+	failures = t.measurePoints(ctx)
+	if t.system.ratesOnly != nil && len(chosen) > 0 {
 		var names []string
 		for _, s := range chosen {
 			names = append(names, s.name)
 		}
-		return t.system.ratesOnly(t, ctx, names)
+		return errors.Join(failures, t.system.ratesOnly(t, ctx, names))
 	}
 	for _, s := range chosen {
 		if ctx.Err() != nil || s.ebbOnly && !t.system.isEbb || t.system.scanOnly && s.name != "scan" {

@@ -11,12 +11,15 @@ import (
 	"errors"
 	"fmt"
 	"log"
+	"maps"
 	"math/rand/v2"
 	"runtime"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/prometheus/procfs"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/ebbkv/ebb/internal/harness/drill/dataset"
 	"github.com/ebbkv/ebb/internal/harness/drill/latency"
@@ -47,6 +50,10 @@ type Target struct {
 	Step, Hold time.Duration
 	// From is the first rate of a ladder.
 	From float64
+	// Count, if set, waits for some time, and returns what else was used meanwhile. Each is reported for one operation.
+	Count func(context.Context, time.Duration) (map[string]float64, error)
+
+	counted map[string]float64 // in the latest measurement
 }
 
 // Scenario is one measurement of a target.
@@ -58,10 +65,10 @@ type Scenario struct {
 // Scenarios run in this order.
 var Scenarios = []Scenario{
 	{"lone-reads", "reads alone at 12,000 a second, from 256 clients", func(t *Target, ctx context.Context) error {
-		return t.cost(ctx, "Lone reads", traffic.Mix{})
+		return t.Cost(ctx, "Lone reads", traffic.Mix{}, everyday)
 	}},
 	{"lone-mix", "the plain mix at 12,000 a second, from 256 clients", func(t *Target, ctx context.Context) error {
-		return t.cost(ctx, "Lone plain mix", traffic.Plain)
+		return t.Cost(ctx, "Lone plain mix", traffic.Plain, everyday)
 	}},
 	{"held", "the highest rate of the plain mix from 256 clients that lasts for -hold", func(t *Target, ctx context.Context) error {
 		return t.Held(ctx, "Plain mix held", traffic.Plain)
@@ -69,7 +76,7 @@ var Scenarios = []Scenario{
 	{"shared", "the plain mix in a closed loop, from 1,024 callers on five clients", (*Target).shared},
 	{"few", "the same from 1, 16 and 128 callers, whom any wait slows down", func(t *Target, ctx context.Context) (err error) {
 		for _, callers := range []int{1, 16, 128} {
-			err = errors.Join(err, t.Closed(ctx, fmt.Sprintf("Closed loop of %d", callers), sharers, callers))
+			err = errors.Join(err, t.Closed(ctx, fmt.Sprintf("Closed loop of %d", callers), traffic.Plain, sharers, callers))
 		}
 		return err
 	}},
@@ -111,13 +118,26 @@ func Quiet(ctx context.Context, pids []int) error {
 	return nil
 }
 
+// measure waits for d, and returns the CPU time that the servers used meanwhile.
+func (t *Target) measure(ctx context.Context, d time.Duration) (float64, error) {
+	var counting errgroup.Group
+	if t.Count != nil {
+		counting.Go(func() (err error) {
+			t.counted, err = t.Count(ctx, d)
+			return err
+		})
+	}
+	cpu, err := CPUDuring(ctx, t.Pids, d)
+	return cpu, errors.Join(err, counting.Wait())
+}
+
 // Offer measures one load for d, after a warm-up.
 func (t *Target) Offer(ctx context.Context, s traffic.Server, load traffic.Load, d time.Duration) (traffic.Step, *latency.Stats, error) {
 	run := traffic.Start(ctx, s, t.Data, load, "warmup")
 	_ = traffic.Sleep(ctx, t.Step/4)
 	run.SetPhase("measured")
 	start := time.Now()
-	cpu, err := CPUDuring(ctx, t.Pids, d)
+	cpu, err := t.measure(ctx, d)
 	took := time.Since(start)
 	stats := run.Stop().Phase("measured")
 	step := traffic.NewStep(load.Rate, stats, took, cpu)
@@ -139,8 +159,9 @@ func (t *Target) connect(ctx context.Context, clients int, mix traffic.Mix) (tra
 	if err != nil {
 		return nil, nil, err
 	}
-	run := traffic.Start(ctx, s, t.Data, poisson(mix, everyday), "warmup")
-	err = traffic.Sleep(ctx, 3*time.Second)
+	// Writes alone at this rate could swamp the cluster.
+	run := traffic.Start(ctx, s, t.Data, poisson(mix, everyday*(1-0.8*(mix.Creates+mix.Transfers))), "warmup")
+	err = traffic.Sleep(ctx, min(3*time.Second, 3*t.Step/2))
 	run.Stop()
 	if err = errors.Join(err, Quiet(ctx, t.Pids)); err != nil {
 		closeAll()
@@ -150,10 +171,13 @@ func (t *Target) connect(ctx context.Context, clients int, mix traffic.Mix) (tra
 
 func (t *Target) reportStep(what string, step traffic.Step, stats *latency.Stats) {
 	t.Report(what+": server CPU, µs an operation", 1e6/step.OpsPerCPU)
+	for _, name := range slices.Sorted(maps.Keys(t.counted)) {
+		t.Report(what+": "+name+" an operation", t.counted[name]/float64(stats.Ended))
+	}
 	for _, kind := range []struct {
 		name string
 		took latency.Histogram
-	}{{"read", stats.Reads}, {"write", stats.Writes}, {"transfer", stats.Transfers}} {
+	}{{"get", stats.Gets}, {"list", stats.Lists}, {"put", stats.Puts}, {"creation", stats.Creates}, {"transfer", stats.Transfers}} {
 		if kind.took.Count() > 0 {
 			t.Report(what+": "+kind.name+" p50, ms", kind.took.Millis(50))
 			t.Report(what+": "+kind.name+" p99, ms", kind.took.Millis(99))
@@ -161,13 +185,14 @@ func (t *Target) reportStep(what string, step traffic.Step, stats *latency.Stats
 	}
 }
 
-func (t *Target) cost(ctx context.Context, what string, mix traffic.Mix) error {
+// Cost measures a mix at one rate.
+func (t *Target) Cost(ctx context.Context, what string, mix traffic.Mix, rate float64) error {
 	s, closeAll, err := t.connect(ctx, Independent, mix)
 	if err != nil {
 		return err
 	}
 	defer closeAll()
-	step, stats, err := t.Offer(ctx, s, poisson(mix, everyday), 2*t.Step)
+	step, stats, err := t.Offer(ctx, s, poisson(mix, rate), 2*t.Step)
 	if err != nil {
 		return err
 	}
@@ -208,23 +233,36 @@ func (t *Target) Held(ctx context.Context, what string, mix traffic.Mix) error {
 }
 
 func (t *Target) shared(ctx context.Context) error {
-	return t.Closed(ctx, "Five shared clients", sharers, manyCallers)
+	return t.Closed(ctx, "Five shared clients", traffic.Plain, sharers, manyCallers)
 }
 
-// Closed measures the plain mix from callers that each send a request as soon as their last is answered.
-func (t *Target) Closed(ctx context.Context, what string, clients, callers int) error {
-	s, closeAll, err := t.connect(ctx, clients, traffic.Plain)
+// Closed measures a mix from callers that each send a request as soon as their last is answered.
+func (t *Target) Closed(ctx context.Context, what string, mix traffic.Mix, clients, callers int) error {
+	s, closeAll, err := t.connect(ctx, clients, mix)
 	if err != nil {
 		return err
 	}
 	defer closeAll()
+	step, stats, err := t.saturate(ctx, s, mix, callers)
+	if err == nil {
+		t.Report(what+": ops/s", step.Served)
+		t.reportStep(what, step, stats)
+	}
+	return err
+}
+
+func (t *Target) saturate(ctx context.Context, s traffic.Server, mix traffic.Mix, callers int) (traffic.Step, *latency.Stats, error) {
 	ctx, cancel := context.WithTimeout(ctx, 3*t.Step+requestTimeout)
 	defer cancel()
-	chooser, start := traffic.NewChooser(t.Data, traffic.Plain, 1), time.Now()
+	chooser, start := traffic.NewChooser(t.Data, mix, 1), time.Now()
 	from, to := t.Step, 3*t.Step
-	each := make([]latency.Stats, callers)
+	// Callers share histograms, of which thousands would fill the generator's caches.
+	var each [64]struct {
+		sync.Mutex
+		latency.Stats
+	}
 	var running sync.WaitGroup
-	for n := range each {
+	for n := range callers {
 		running.Go(func() {
 			random := rand.New(rand.NewPCG(t.Data.Seed, uint64(n)))
 			for sent := time.Since(start); sent < to && ctx.Err() == nil; {
@@ -232,25 +270,25 @@ func (t *Target) Closed(ctx context.Context, what string, clients, callers int) 
 				err := s.Do(ctx, request)
 				now := time.Since(start)
 				if now >= from && now < to || err != nil {
-					each[n].Record(latency.Sample{Took: now - sent, Write: request.IsWrite(), Failed: err != nil})
+					stats := &each[n%len(each)]
+					stats.Lock()
+					stats.Record(request.Sample(now-sent, err))
+					stats.Unlock()
 				}
 				sent = now
 			}
 		})
 	}
 	_ = traffic.Sleep(ctx, from-time.Since(start))
-	cpu, err := CPUDuring(ctx, t.Pids, to-from)
+	cpu, err := t.measure(ctx, to-from)
 	running.Wait()
 	var stats latency.Stats
 	for n := range each {
-		stats.Add(&each[n])
+		stats.Add(&each[n].Stats)
 	}
 	if err != nil || stats.Failed > 0 {
-		return errors.Join(err, fmt.Errorf("%d requests failed", stats.Failed))
+		return traffic.Step{}, nil, errors.Join(err, fmt.Errorf("%d requests failed", stats.Failed))
 	}
 	stats.Ended = stats.Served()
-	step := traffic.NewStep(0, &stats, to-from, cpu)
-	t.Report(what+": ops/s", step.Served)
-	t.reportStep(what, step, &stats)
-	return nil
+	return traffic.NewStep(0, &stats, to-from, cpu), &stats, nil
 }

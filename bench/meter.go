@@ -1,0 +1,90 @@
+//go:build linux
+
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/prometheus/procfs"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/ebbkv/ebb/bench/rates"
+	"github.com/ebbkv/ebb/internal/harness/drill/traffic"
+)
+
+// meter returns a function for rates.Target.Count.
+func (r *rig) meter(p point) func(context.Context, time.Duration) (map[string]float64, error) {
+	return func(ctx context.Context, d time.Duration) (map[string]float64, error) {
+		var profiling errgroup.Group
+		if r.options.profiles != "" && r.isEbb {
+			for _, kind := range []string{"profile", "allocs"} {
+				profiling.Go(func() error { return r.saveProfile(ctx, p, kind, d) })
+			}
+		}
+		wait := time.Now().Add(d)
+		before, beforeErr := r.counters(ctx)
+		sleepErr := traffic.Sleep(ctx, time.Until(wait))
+		used, err := r.counters(ctx)
+		for name := range used {
+			used[name] -= before[name]
+		}
+		return used, errors.Join(beforeErr, sleepErr, err, profiling.Wait())
+	}
+}
+
+// counters returns what the generator and the servers have used since they started.
+func (r *rig) counters(ctx context.Context) (map[string]float64, error) {
+	own, err := rates.CPUSeconds([]int{os.Getpid()})
+	used := map[string]float64{"the clients' and generator's CPU, µs": 1e6 * own}
+	for _, pid := range r.Pids {
+		threads, threadsErr := procfs.AllThreads(pid)
+		err = errors.Join(err, threadsErr)
+		for _, thread := range threads {
+			if status, err := thread.NewStatus(); err == nil { // unless it has ended
+				used["server threads' sleeps"] += float64(status.VoluntaryCtxtSwitches)
+			}
+		}
+	}
+	for _, endpoint := range r.endpoints {
+		page, pageErr := get(ctx, "http://"+endpoint+"/metrics")
+		_, line, _ := strings.Cut(string(page), "\ngo_memstats_mallocs_total ")
+		line, _, _ = strings.Cut(line, "\n")
+		allocations, parseErr := strconv.ParseFloat(line, 64)
+		used["server allocations"] += allocations
+		err = errors.Join(err, pageErr, parseErr)
+	}
+	return used, err
+}
+
+func (r *rig) saveProfile(ctx context.Context, p point, kind string, d time.Duration) error {
+	profile, err := get(ctx, fmt.Sprintf("http://%s/debug/pprof/%s?seconds=%d", r.endpoints[0], kind, max(1, d/time.Second-1)))
+	if err = errors.Join(err, os.MkdirAll(r.options.profiles, 0o755)); err != nil {
+		return err
+	}
+	return os.WriteFile(filepath.Join(r.options.profiles, strings.ReplaceAll(p.String(), "/", "-")+"."+kind), profile, 0o644)
+}
+
+func get(ctx context.Context, url string) ([]byte, error) {
+	req, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
+	if err != nil {
+		return nil, err
+	}
+	resp, err := http.DefaultClient.Do(req)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { _ = resp.Body.Close() }()
+	if resp.StatusCode != http.StatusOK {
+		return nil, fmt.Errorf("%s: %s", url, resp.Status)
+	}
+	return io.ReadAll(resp.Body)
+}
