@@ -2722,8 +2722,12 @@ type ChainsQuery struct {
 	// If slice_up_to is set, the page has only the census, and only of the writes in (slice_after, slice_up_to]. None is marked as held.
 	SliceAfter int64 `protobuf:"varint,320,opt,name=slice_after,json=sliceAfter,proto3" json:"slice_after,omitempty"`
 	SliceUpTo  int64 `protobuf:"varint,321,opt,name=slice_up_to,json=sliceUpTo,proto3" json:"slice_up_to,omitempty"`
-	// The planner counts transactions in slices. The census then has only last_chosen, and how many writes the slices will find.
-	NoCensus bool `protobuf:"varint,322,opt,name=no_census,json=noCensus,proto3" json:"no_census,omitempty"`
+	// If set, the slice has only the writes that were made at these timestamps. They are sorted.
+	SliceTimes []int64 `protobuf:"varint,325,rep,packed,name=slice_times,json=sliceTimes,proto3" json:"slice_times,omitempty"`
+	// If set, a page with more writes than this may leave them out of its census, if slices of them would be cheap to read.
+	CensusLimit uint64 `protobuf:"varint,322,opt,name=census_limit,json=censusLimit,proto3" json:"census_limit,omitempty"`
+	// The page may be empty, and have PageResult.cuts instead.
+	MayCut bool `protobuf:"varint,326,opt,name=may_cut,json=mayCut,proto3" json:"may_cut,omitempty"`
 	// A chain of nothing but adds may be sent as its sum: see chain.Folded.
 	FoldAdds bool `protobuf:"varint,323,opt,name=fold_adds,json=foldAdds,proto3" json:"fold_adds,omitempty"`
 	// If set, the page has only the adds that were made at these timestamps, and whose fate is open. They are sorted.
@@ -2874,9 +2878,23 @@ func (x *ChainsQuery) GetSliceUpTo() int64 {
 	return 0
 }
 
-func (x *ChainsQuery) GetNoCensus() bool {
+func (x *ChainsQuery) GetSliceTimes() []int64 {
 	if x != nil {
-		return x.NoCensus
+		return x.SliceTimes
+	}
+	return nil
+}
+
+func (x *ChainsQuery) GetCensusLimit() uint64 {
+	if x != nil {
+		return x.CensusLimit
+	}
+	return 0
+}
+
+func (x *ChainsQuery) GetMayCut() bool {
+	if x != nil {
+		return x.MayCut
 	}
 	return false
 }
@@ -2961,10 +2979,14 @@ type Census struct {
 	Returning uint64 `protobuf:"varint,4,opt,name=returning,proto3" json:"returning,omitempty"`
 	// When the last write was made that it sets out to take back.
 	LastChosen int64 `protobuf:"varint,5,opt,name=last_chosen,json=lastChosen,proto3" json:"last_chosen,omitempty"`
-	// With ChainsQuery.no_census: how many writes count, and when the first and the last of them were made.
-	Entered       uint64 `protobuf:"varint,320,opt,name=entered,proto3" json:"entered,omitempty"`
-	FirstEntered  int64  `protobuf:"varint,321,opt,name=first_entered,json=firstEntered,proto3" json:"first_entered,omitempty"`
-	LastEntered   int64  `protobuf:"varint,322,opt,name=last_entered,json=lastEntered,proto3" json:"last_entered,omitempty"`
+	// How many writes count, and when the first and the last of them were made.
+	Entered      uint64 `protobuf:"varint,320,opt,name=entered,proto3" json:"entered,omitempty"`
+	FirstEntered int64  `protobuf:"varint,321,opt,name=first_entered,json=firstEntered,proto3" json:"first_entered,omitempty"`
+	LastEntered  int64  `protobuf:"varint,322,opt,name=last_entered,json=lastEntered,proto3" json:"last_entered,omitempty"`
+	// The timestamps of about one of them in chain.SampleEvery, in no order.
+	Samples []int64 `protobuf:"varint,323,rep,packed,name=samples,proto3" json:"samples,omitempty"`
+	// They are more than ChainsQuery.census_limit, so writes, alone, concerned and returning are left empty.
+	Omitted       bool `protobuf:"varint,324,opt,name=omitted,proto3" json:"omitted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3053,6 +3075,20 @@ func (x *Census) GetLastEntered() int64 {
 		return x.LastEntered
 	}
 	return 0
+}
+
+func (x *Census) GetSamples() []int64 {
+	if x != nil {
+		return x.Samples
+	}
+	return nil
+}
+
+func (x *Census) GetOmitted() bool {
+	if x != nil {
+		return x.Omitted
+	}
+	return false
 }
 
 // ActivityQuery counts the versions written after from, in buckets of width microseconds, by tag and in no order.
@@ -4252,7 +4288,7 @@ const file_data_proto_rawDesc = "" +
 	"held_after\x18\x04 \x01(\x03R\theldAfter\"E\n" +
 	"\vVacantQuery\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x03R\x04from\x12\"\n" +
-	"\fspan_deletes\x18\x96\x01 \x01(\bR\vspanDeletes\"\xb5\x04\n" +
+	"\fspan_deletes\x18\x96\x01 \x01(\bR\vspanDeletes\"\xf7\x04\n" +
 	"\vChainsQuery\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\x03R\x02to\x12 \n" +
 	"\x04rule\x18\x02 \x01(\v2\f.ebb.v1.RuleR\x04rule\x12\x14\n" +
@@ -4271,13 +4307,16 @@ const file_data_proto_rawDesc = "" +
 	"\fspan_deletes\x18\x0e \x01(\bR\vspanDeletes\x12 \n" +
 	"\vslice_after\x18\xc0\x02 \x01(\x03R\n" +
 	"sliceAfter\x12\x1f\n" +
-	"\vslice_up_to\x18\xc1\x02 \x01(\x03R\tsliceUpTo\x12\x1c\n" +
-	"\tno_census\x18\xc2\x02 \x01(\bR\bnoCensus\x12\x1c\n" +
+	"\vslice_up_to\x18\xc1\x02 \x01(\x03R\tsliceUpTo\x12 \n" +
+	"\vslice_times\x18\xc5\x02 \x03(\x03R\n" +
+	"sliceTimes\x12\"\n" +
+	"\fcensus_limit\x18\xc2\x02 \x01(\x04R\vcensusLimit\x12\x18\n" +
+	"\amay_cut\x18\xc6\x02 \x01(\bR\x06mayCut\x12\x1c\n" +
 	"\tfold_adds\x18\xc3\x02 \x01(\bR\bfoldAdds\x12\x18\n" +
 	"\aadds_at\x18\xc4\x02 \x03(\x03R\x06addsAt\";\n" +
 	"\aUndated\x12\x1a\n" +
 	"\bswitched\x18\x01 \x03(\x03R\bswitched\x12\x14\n" +
-	"\x05chain\x18\x02 \x01(\fR\x05chain\"\xf8\x01\n" +
+	"\x05chain\x18\x02 \x01(\fR\x05chain\"\xae\x02\n" +
 	"\x06Census\x12\x16\n" +
 	"\x06writes\x18\x01 \x01(\fR\x06writes\x12\x14\n" +
 	"\x05alone\x18\x02 \x03(\aR\x05alone\x12\x1c\n" +
@@ -4287,7 +4326,9 @@ const file_data_proto_rawDesc = "" +
 	"lastChosen\x12\x19\n" +
 	"\aentered\x18\xc0\x02 \x01(\x04R\aentered\x12$\n" +
 	"\rfirst_entered\x18\xc1\x02 \x01(\x03R\ffirstEntered\x12\"\n" +
-	"\flast_entered\x18\xc2\x02 \x01(\x03R\vlastEntered\"e\n" +
+	"\flast_entered\x18\xc2\x02 \x01(\x03R\vlastEntered\x12\x19\n" +
+	"\asamples\x18\xc3\x02 \x03(\x03R\asamples\x12\x19\n" +
+	"\aomitted\x18\xc4\x02 \x01(\bR\aomitted\"e\n" +
 	"\rActivityQuery\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x03R\x04from\x12\x14\n" +
 	"\x05width\x18\x02 \x01(\x03R\x05width\x12\x10\n" +
