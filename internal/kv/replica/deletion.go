@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"math"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/ebbkv/ebb/internal/base/keys"
@@ -105,10 +107,37 @@ func (r *Replica) deleteUnlisted(q *Request, l *lock, outcome *pb.Outcome) (ok, 
 	if len(d.left) == 0 {
 		return true, false
 	}
-	if !d.busy && r.env.deletions < maxDeletions && r.mayLog() && !r.storingBulk() && r.hasRoomToDelete(l) && !r.startDeletion(q, l, outcome) {
+	if !d.busy && r.env.deletions.steps.Load() < maxDeletions && r.mayLog() && !r.storingBulk() && r.hasRoomToDelete(l) && !r.startDeletion(q, l, outcome) {
 		return false, true
 	}
 	return false, q.wait("a transaction's keys to be deleted")
+}
+
+// nodeDeletions is what a node's replicas know of each other's deletions. They may be running at once, so none looks at another.
+// ReviewDeletions does that for them before each turn.
+type nodeDeletions struct {
+	// steps counts those under way.
+	steps atomic.Int32
+	// in has every replica whose deletions await collection, and some whose no longer do. On a cramped disk, uncollected is their size.
+	in          []*Replica
+	uncollected uint64
+
+	mu sync.Mutex
+	// deleter is the one lock that may take steps while the disk is short, for as long as it goes on.
+	deleter deleter
+	goesOn  bool
+}
+
+// ReviewDeletions must be called in each turn, before the stripes run.
+func (s *Shared) ReviewDeletions() {
+	d := &s.deletions
+	if s.Cramped {
+		d.uncollected = s.uncollectedBytes()
+	}
+	if d.deleter.l != nil && d.deleter.l.dropped {
+		d.deleter = deleter{}
+	}
+	d.goesOn = d.deleter.l != nil && d.deleter.goesOn()
 }
 
 type deleter struct {
@@ -122,10 +151,13 @@ func (r *Replica) hasRoomToDelete(l *lock) bool {
 	if r.group.Room() == pb.Room_SPENT || r.holdsBack(l) {
 		return false
 	}
-	if d := r.env.deleter; r.env.Settling.short() && d.l != nil && d.l != l && d.goesOn() {
+	d := &r.env.deletions
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if r.env.Settling.short() && d.goesOn && d.deleter.l != l {
 		return false
 	}
-	r.env.deleter = deleter{r, l}
+	d.deleter, d.goesOn = deleter{r, l}, true
 	return true
 }
 
@@ -152,7 +184,7 @@ func sizeOfKeys(all [][]byte) (bytes uint64) {
 // mayBeginDeleting keeps a deletion from taking the room that earlier ones need for their collection and compactions.
 // The meta range is spared, since making room takes its records.
 func (r *Replica) mayBeginDeleting() bool {
-	return !r.env.Cramped || r.desc.Id == pb.MetaRange || r.env.uncollectedBytes() < r.env.MostUncollected
+	return !r.env.Cramped || r.desc.Id == pb.MetaRange || r.env.deletions.uncollected < r.env.MostUncollected
 }
 
 func (d deleter) goesOn() bool {
@@ -187,8 +219,10 @@ func (d *deleted) forget(collected int64) {
 func (r *Replica) uncollected() bool { return !r.stopped && r.deleted.at > r.applied.Collected }
 
 func (r *Replica) noteDeleted(bytes uint64, at int64) {
-	if e := r.env; !r.uncollected() {
-		e.deletedIn = append(slices.DeleteFunc(e.deletedIn, func(r *Replica) bool { return !r.uncollected() }), r)
+	if all := &r.env.deletions; !r.uncollected() {
+		r.env.Host.Defer(func() {
+			all.in = append(slices.DeleteFunc(all.in, func(other *Replica) bool { return other == r || !other.uncollected() }), r)
+		})
 		r.deleted = deleted{}
 	}
 	d := &r.deleted
@@ -204,7 +238,7 @@ func (r *Replica) noteDeleted(bytes uint64, at int64) {
 // or two leaders that each missed the beginning of their own would wait for each other.
 // What was deleted while there was room took none from compactions, and counts only once its collection is due.
 func (s *Shared) uncollectedBytes() (sum uint64) {
-	for _, r := range s.deletedIn {
+	for _, r := range s.deletions.in {
 		r.deleted.forget(r.applied.Collected)
 		stalled := r.now()-r.deleted.stepped > stalledAfter && r.locks.contains(func(l *lock) bool { return l.unlisted })
 		switch {
@@ -248,7 +282,10 @@ func (r *Replica) claimRoomToDelete(id *pb.LockID, then, otherwise effect) error
 // The step counts until it has applied, so the pace is that of the range's replicas.
 func (r *Replica) startDeletion(q *Request, l *lock, outcome *pb.Outcome) (ok bool) {
 	d, lead, left, most := &l.deleting, r.lead, l.deleting.left, r.env.DeletionBytes
-	end := func(*pb.Response) { d.busy, r.env.deletions = false, r.env.deletions-1 }
+	end := func(*pb.Response) {
+		d.busy = false
+		r.env.deletions.steps.Add(-1)
+	}
 	started := r.lookUp(q, true, func(reader *mvcc.Reader, found *lookup) func() {
 		var live [][]byte
 		size := 0
@@ -277,7 +314,8 @@ func (r *Replica) startDeletion(q *Request, l *lock, outcome *pb.Outcome) (ok bo
 		}
 	})
 	if started != nil {
-		d.busy, r.env.deletions = true, r.env.deletions+1
+		d.busy = true
+		r.env.deletions.steps.Add(1)
 	}
 	return started != nil
 }

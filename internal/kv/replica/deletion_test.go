@@ -136,18 +136,25 @@ func TestDeletionsInOneRangeShareItsRoom(t *testing.T) {
 	h.Fatal(h.prepareSpan(r, 3, high))
 }
 
+// mayBegin asks a replica in the next turn.
+func (h *testHost) mayBegin(r *Replica) bool {
+	run(&h.deferred)
+	h.env.ReviewDeletions()
+	return r.mayBeginDeleting()
+}
+
 func TestCrampedDiskWaitsForNoStalledDeletionAndHoldsNoRecordsUp(t *testing.T) {
 	h := newDeletions(t)
 	h.env.Cramped, h.env.MostUncollected = true, 400
 	stalled, next := h.replicas[0], h.replicas[1]
 	h.Fatal(h.prepare(stalled))
-	if stalled.noteDeleted(400, h.env.Clock.Stamp()); next.mayBeginDeleting() {
+	if stalled.noteDeleted(400, h.env.Clock.Stamp()); h.mayBegin(next) {
 		t.Error("a range may begin beside one that has just taken a step")
 	}
 	if meta := (&Replica{env: h.env, state: newState(&pb.Range{Id: pb.MetaRange})}); !meta.mayBeginDeleting() {
 		t.Error("the meta range waits")
 	}
-	if stalled.deleted.stepped -= stalledAfter + 1; !next.mayBeginDeleting() {
+	if stalled.deleted.stepped -= stalledAfter + 1; !h.mayBegin(next) {
 		t.Error("a range waits for one whose deletion has stalled")
 	}
 }
@@ -179,10 +186,10 @@ func TestDeletionFromWhenThereWasRoomCountsOnlyOnceItIsDue(t *testing.T) {
 	h := newDeletions(t)
 	earlier, next, at := h.replicas[0], h.replicas[1], h.env.Clock.Stamp()
 	earlier.noteDeleted(400, at)
-	if h.env.Cramped, h.env.MostUncollected = true, 400; !next.mayBeginDeleting() {
+	if h.env.Cramped, h.env.MostUncollected = true, 400; !h.mayBegin(next) {
 		t.Error("a range waits for the window to pass")
 	}
-	if earlier.applied.Threshold = at; next.mayBeginDeleting() {
+	if earlier.applied.Threshold = at; h.mayBegin(next) {
 		t.Error("a range may begin ahead of collection")
 	}
 }
@@ -241,6 +248,7 @@ func TestSteadyDeletionsDoNotKeepACollectedOneCounted(t *testing.T) {
 	r.noteDeleted(purge, began)
 	for i := int64(1); i < 10*window; i++ {
 		r.noteDeleted(trim, began+i)
+		run(&h.deferred)
 		r.applied.Collected = began + i - window
 		least, most := trim*min(i, window), int64(2*window*trim)
 		if i < window {

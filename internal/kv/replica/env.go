@@ -11,14 +11,15 @@ import (
 	"github.com/ebbkv/ebb/internal/storage/raftlog"
 )
 
-// Env is the state that the replicas of one loop share. Only that loop changes it.
+// Env is the state that the replicas of one stripe share. A stripe is the part of a node's replicas that one core works on at a time.
+// Other stripes may be running meanwhile, so a replica touches no other replica, and changes only its Env.
 type Env struct {
 	consensus.Env
 	*Shared
 	Host Host
-	// Batch gathers what the loop's replicas have applied.
+	// Batch gathers what the stripe's replicas have applied. Stripes commit their batches in any order.
 	Batch *mvcc.Batch
-	// Cache has the latest values of the loop's leaders.
+	// Cache has the latest values of the stripe's leaders.
 	Cache *cache.Cache
 	// Gather asks leaders to keep their commands for a later turn, unless someone is waiting on them.
 	Gather bool
@@ -34,12 +35,10 @@ type Env struct {
 	// confirming are the leaders that have answers waiting for an echo.
 	confirming []*Replica
 	unordered  unordered
-	// divisions are oldest first.
-	divisions []*division
 }
 
-// Shared is the state that all of a node's replicas share, whichever loop runs them.
-// It has no lock, since a node has one loop. A second would need one for all but the first group of fields.
+// Shared is the state that all of a node's replicas share. While stripes run, they only read it, unless a field
+// has a lock of its own. A change goes through Host.Defer.
 type Shared struct {
 	// These never change.
 	Limits
@@ -48,7 +47,7 @@ type Shared struct {
 	// Answers, if set, is where large gets reserve memory as they read.
 	Answers Answers
 
-	// Replicas call these on the loop.
+	// Replicas of any stripe may call these.
 	Registry Registry
 	Log      *raftlog.Log
 	// Order may be nil. Writes then wait only for an echo.
@@ -68,14 +67,11 @@ type Shared struct {
 	Cramped         bool
 	MostUncollected uint64
 
-	// Replicas change the rest. Collected and Settled count the bytes that maintenance has freed and added.
+	// Collected and Settled count the bytes that maintenance has freed and added.
 	Collected, Settled uint64
-	// deletions counts the steps under way of locks that do not list their keys.
-	deletions int
-	// deleter is the one of those locks that goes on while the disk is short.
-	deleter deleter
-	// deletedIn has every replica whose deletions await collection, and some whose no longer do.
-	deletedIn []*Replica
+
+	deletions nodeDeletions
+	divisions divisions
 }
 
 // Limits are the sizes that bound a replica's work.
@@ -90,7 +86,7 @@ type Limits struct {
 	FoundBytes int
 }
 
-// Host is a loop of the store, as its replicas see it. Only Budget, Later and Soon may be called from outside the loop.
+// Host is a stripe of the store, as its replicas see it. Only Budget, Later and Soon may be called from outside the loop.
 type Host interface {
 	// Wake asks for Advance in this turn, and for Tick until that returns false.
 	Wake(*Replica)
@@ -108,9 +104,15 @@ type Host interface {
 	Later(f func())
 	// Soon is Later, and starts a turn for it.
 	Soon(f func())
+	// Defer runs f in this turn, once no stripe is running. It may change any replica, and Shared.
+	Defer(f func())
 
 	// AwaitCommits returns once the engine has all that was applied before Env.Batch was begun.
 	AwaitCommits()
+	// Commit gives the engine Env.Batch as well, which must not end within an entry.
+	Commit()
+	// CommitApart gives the engine a batch of its own at once, ahead of Env.Batch.
+	CommitApart(fill func(*mvcc.Batch))
 	// QueueMaintenance says that the replica has markers to settle or history to collect.
 	QueueMaintenance(*Replica)
 	// Fatal stops the node.
@@ -119,7 +121,9 @@ type Host interface {
 
 // Registry adds, removes and copies a node's replicas.
 type Registry interface {
-	// Born adds the right half of a split.
+	// EnvOf returns that of a range's stripe.
+	EnvOf(rangeID uint64) *Env
+	// Born adds the right half of a split. No stripe may be running.
 	Born(*Replica)
 	// Tombstone returns the descriptor that removed the node's replica of a range, or nil.
 	Tombstone(rangeID uint64) *pb.Range

@@ -40,10 +40,12 @@ type testHost struct {
 	replicas []*Replica
 	woken    bool
 	// unsynced wait for the log, reads for a worker, and calls for the loop.
-	unsynced, reads, calls []func()
+	unsynced, reads, calls, deferred []func()
 	// holdReads keeps reads waiting.
-	holdReads  bool
-	tombstones map[uint64]*pb.Range
+	holdReads bool
+	// skipCommits leaves in the batch what a crash would take from the engine.
+	skipCommits bool
+	tombstones  map[uint64]*pb.Range
 }
 
 func newTestHost(t *testing.T, members ...*pb.Member) *testHost {
@@ -71,7 +73,7 @@ func newTestHost(t *testing.T, members ...*pb.Member) *testHost {
 func (h *testHost) start() {
 	old := h.env
 	h.Fatal(old.Batch.Commit())
-	h.unsynced, h.replicas = nil, nil
+	h.unsynced, h.deferred, h.replicas = nil, nil, nil
 	h.env = &Env{Host: h, Batch: old.Batch, Cache: cache.New(1 << 20), Shared: &Shared{
 		Registry: h, Coordinator: h, Clock: old.Clock, Log: old.Log, Window: old.Window, Limits: Limits{PageLimits: query.NodeLimits, ChunkBytes: 256, FoundBytes: 32},
 	}}
@@ -110,6 +112,7 @@ func (h *testHost) wait(d time.Duration) {
 	for ; d > 0; d -= 20 * time.Millisecond {
 		h.mono += min(d, 20*time.Millisecond)
 		h.env.Leases.Advance(h.env.Clock.Tick())
+		h.env.ReviewDeletions()
 		for _, r := range h.replicas {
 			r.Tick()
 		}
@@ -121,11 +124,13 @@ func (h *testHost) wait(d time.Duration) {
 func (h *testHost) turn() {
 	for h.woken = true; h.woken; {
 		h.woken = false
+		h.env.ReviewDeletions()
 		run(&h.calls)
 		for _, r := range h.replicas {
 			h.woken = r.Advance() || h.woken
 		}
 		h.env.Stamped = 0
+		run(&h.deferred)
 		if !h.holdReads {
 			run(&h.reads)
 		}
@@ -177,6 +182,21 @@ func (h *testHost) Tombstone(id uint64) *pb.Range { return h.tombstones[id] }
 func (h *testHost) SendSnapshot(*Replica, uint64) {}
 func (h *testHost) QueueMaintenance(*Replica)     {}
 func (h *testHost) Budget() *budget.Budget        { return nil }
+
+func (h *testHost) Defer(f func())    { h.deferred = append(h.deferred, f) }
+func (h *testHost) EnvOf(uint64) *Env { return h.env }
+
+func (h *testHost) Commit() {
+	if !h.skipCommits {
+		h.Fatal(h.env.Batch.Commit())
+	}
+}
+
+func (h *testHost) CommitApart(fill func(*mvcc.Batch)) {
+	batch := h.engine.NewBatch()
+	fill(batch)
+	h.Fatal(batch.Commit())
+}
 
 func (h *testHost) Remove(r *Replica, by *pb.Range) {
 	r.Stop()

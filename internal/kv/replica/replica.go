@@ -99,7 +99,7 @@ func Load(env *Env, records []mvcc.Record) (*Replica, error) {
 		return nil, err
 	}
 	if s.dividingWith != nil {
-		env.divisions = append(env.divisions, &division{left: s.desc, right: s.dividingWith})
+		env.divisions.add(&division{left: s.desc, right: s.dividingWith, stored: true})
 	}
 	return start(env, s, index)
 }

@@ -39,8 +39,9 @@ func (h *testHost) splitAt(key string) {
 func TestRemovalWaitsForASplitToBeAppliedAgain(t *testing.T) {
 	h := newTestHost(t, &pb.Member{Node: 1, Since: 1})
 	h.Fatal(h.env.Batch.Commit())
+	h.skipCommits = true
 	h.splitAt("m")
-	h.env.Batch = h.engine.NewBatch()
+	h.env.Batch, h.skipCommits = h.engine.NewBatch(), false
 	h.reopenLog()
 	h.start()
 	whole, by := h.replicas[0], &pb.Range{Id: 2, Span: &pb.Span{End: []byte("m")}, Generation: 9, Members: []*pb.Member{{Node: 2, Since: 3}}}

@@ -34,7 +34,17 @@ func (h host) Reader(view mvcc.View) (*mvcc.Reader, error) {
 	return h.engine.NewReader(view)
 }
 
-func (h host) AwaitCommits() { h.commitHanded() }
+func (h host) AwaitCommits()  { h.commitHanded() }
+func (h host) Commit()        { h.commit() }
+func (h host) Defer(f func()) { h.deferred = append(h.deferred, f) }
+
+func (h host) CommitApart(fill func(*mvcc.Batch)) {
+	batch := h.engine.NewBatch()
+	fill(batch)
+	h.committer.mu.Lock()
+	defer h.committer.mu.Unlock()
+	h.commitInOrder(batch)
+}
 
 func (h host) Offload(lane replica.Lane, read func()) bool {
 	switch lane {

@@ -32,6 +32,8 @@ type loop struct {
 	leasesChanged bool
 	// ingesting counts the snapshots whose tables the engine is taking in. A commit would block meanwhile, so the loop puts off writing.
 	ingesting int
+	// deferred are run once the replicas have advanced.
+	deferred []func()
 
 	inbox       inbox
 	outbox      outbox
@@ -150,6 +152,7 @@ func (l *loop) turn(m *mail) {
 	for _, call := range m.calls {
 		call()
 	}
+	l.env.ReviewDeletions()
 	l.tellReplicas()
 	if len(m.packets) > 0 {
 		l.sendConfirmed()
@@ -225,6 +228,11 @@ func (l *loop) advance() {
 	}
 	l.lag.ready.note(share.steps, len(l.ready.replicas))
 	l.env.Stamped = 0
+	for len(l.deferred) > 0 {
+		f := l.deferred[0]
+		l.deferred = l.deferred[1:]
+		f()
+	}
 }
 
 // tellReplicas has the replicas notice a change in the leases, for as long as a ration lasts.

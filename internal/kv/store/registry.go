@@ -8,6 +8,8 @@ import (
 // registry is the store as replicas see it when one is made, removed or copied.
 type registry struct{ *Store }
 
+func (s registry) EnvOf(uint64) *replica.Env { return s.loop.env }
+
 func (s registry) Born(r *replica.Replica) {
 	s.loop.replicas.add(r)
 	s.loop.keepDividing(r)

@@ -24,7 +24,7 @@ import (
 // messageBytes is the size at which a message takes no more entries.
 const messageBytes = 1 << 20
 
-// Env is what the groups of one loop share.
+// Env is what some of a node's groups share. They run on one core at a time, perhaps beside those of another Env.
 type Env struct {
 	Node   uint32
 	Leases *lease.Table
@@ -37,14 +37,10 @@ type Env struct {
 	// Others returns the other nodes that this one knows of, and whether the cluster may have more than its disk has heard of.
 	Others func() (nodes []uint32, mayHaveGrown bool)
 	*NodeState
-	// Lag is how long the groups' work waits on this node.
-	Lag time.Duration
 	// Elections counts the elections won, and Handovers those of them that a leader asked for.
 	Elections, Handovers uint64
 
 	campaigns campaigns
-	// peerChanges counts the calls of PeerChanged.
-	peerChanges uint64
 }
 
 // NodeState is the condition of the whole node. The store sets it, and groups only read it.
@@ -57,6 +53,11 @@ type NodeState struct {
 	Reluctant bool
 	// SlowestSync is how long a vote may take to reach a disk, here or on a neighbour.
 	SlowestSync time.Duration
+	// Lag is how long the groups' work waits on this node.
+	Lag time.Duration
+
+	// peerChanges counts the calls of PeerChanged.
+	peerChanges uint64
 }
 
 // Owner is the state machine above a group.

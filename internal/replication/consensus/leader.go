@@ -56,11 +56,11 @@ func (g *Group) setOthers(members []*pb.Member) {
 			f = &follower{id: ID(m), peer: g.env.Leases.Peer(m.Node)}
 		}
 		f.voter = !m.Learner
-		f.peer.Shared++
+		g.env.Leases.Share(f.peer, 1)
 		others = append(others, f)
 	}
 	for _, f := range g.others {
-		f.peer.Shared--
+		g.env.Leases.Share(f.peer, -1)
 	}
 	g.others = others
 }

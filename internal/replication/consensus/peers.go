@@ -12,7 +12,7 @@ import (
 // numbered. Leases and support follow from the numbers at once, and each group does the rest when it next runs.
 
 // PeerChanged must be called when a promise to or from a peer starts or ends. Then NoticePeers is due for every group.
-func (e *Env) PeerChanged(peer *lease.Peer) {
+func (e *NodeState) PeerChanged(peer *lease.Peer) {
 	e.peerChanges++
 	if peer.Changed = e.peerChanges; !peer.Holds() {
 		peer.Broken = e.peerChanges

@@ -17,6 +17,7 @@ package lease
 import (
 	"cmp"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/ebbkv/ebb/internal/base/hlc"
@@ -45,7 +46,8 @@ const (
 	linger = 3 * time.Second
 )
 
-// Table is a node's side of all its pairs.
+// Table is a node's side of all its pairs. While replicas run on several cores, they may all read it and its peers. They change it only
+// through the methods that take mu, and Peer.Use. Every other change is made while none of them runs.
 type Table struct {
 	clock *hlc.Clock
 	boot  uint64
@@ -62,7 +64,10 @@ type Table struct {
 	// promised is the highest bound that this process has asked for or promised.
 	promised int64
 	// owed is the highest bound promised before NewLife, which the clock must pass before Quiet ends, or 0.
-	owed   int64
+	owed int64
+
+	// mu guards the rest, and each peer's Shared.
+	mu     *sync.Mutex
 	byNode map[uint32]*Peer
 	peers  []*Peer
 	lives  succession
@@ -71,7 +76,7 @@ type Table struct {
 // NewTable returns the table of a process that started at now and calls itself boot.
 func NewTable(clock *hlc.Clock, boot uint64, now time.Duration, changed func(*Peer)) *Table {
 	return &Table{
-		clock: clock, boot: boot, changed: changed, started: now, now: now, byNode: map[uint32]*Peer{},
+		clock: clock, boot: boot, changed: changed, started: now, now: now, mu: new(sync.Mutex), byNode: map[uint32]*Peer{},
 		lives: succession{highest: map[uint32]uint64{}, recorded: map[uint32]uint64{}},
 	}
 }
@@ -99,6 +104,8 @@ func (t *Table) Peers() []*Peer { return t.peers }
 
 // Peer returns a neighbour, adding it if it is new.
 func (t *Table) Peer(node uint32) *Peer {
+	t.mu.Lock()
+	defer t.mu.Unlock()
 	p := t.byNode[node]
 	if p == nil {
 		p = &Peer{Node: node, heard: t.now, needed: t.now}
@@ -106,6 +113,13 @@ func (t *Table) Peer(node uint32) *Peer {
 		t.peers = append(t.peers, p)
 	}
 	return p
+}
+
+// Share changes the number of ranges that this node shares with a peer.
+func (t *Table) Share(p *Peer, by int) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	p.Shared += by
 }
 
 // Advance moves time on and ends the promises that have run out. Whatever arrived before now
@@ -189,7 +203,7 @@ func (t *Table) Prune() (gone []*Peer) {
 
 // Heartbeat returns the next heartbeat for a peer, or nil if the pair is winding down.
 func (t *Table) Heartbeat(p *Peer) *pb.Heartbeat {
-	wanted := p.Shared > 0 || t.now < p.usedUntil
+	wanted := p.Shared > 0 || t.now < time.Duration(p.usedUntil)
 	if wanted {
 		p.needed = t.now
 	} else if t.now-p.needed >= linger {

@@ -1,6 +1,7 @@
 package lease
 
 import (
+	"sync/atomic"
 	"time"
 
 	"github.com/ebbkv/ebb/internal/base/pb"
@@ -9,7 +10,7 @@ import (
 // Peer is one neighbour.
 type Peer struct {
 	Node uint32
-	// Shared counts the ranges that the two nodes share. Their replicas keep it.
+	// Shared counts the ranges that the two nodes share. Their replicas keep it, through Table.Share.
 	Shared int
 	// Changed numbers the last change of a promise to or from the peer, and Broken the last that left none in force. They keep these too.
 	Changed, Broken uint64
@@ -39,7 +40,7 @@ type Peer struct {
 
 	heard     time.Duration
 	needed    time.Duration // when either side last wanted the other
-	usedUntil time.Duration
+	usedUntil int64         // replicas set it atomically
 }
 
 type promise struct {
@@ -71,4 +72,4 @@ func (p *Peer) Backs(epoch uint64) int64 {
 func (p *Peer) Silent(now time.Duration) bool { return now-p.heard >= Duration }
 
 // Use keeps heartbeats going for a while to a peer that this node must talk to, though it may share no range.
-func (p *Peer) Use(now time.Duration) { p.usedUntil = now + linger }
+func (p *Peer) Use(now time.Duration) { atomic.StoreInt64(&p.usedUntil, int64(now+linger)) }

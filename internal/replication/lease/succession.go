@@ -53,13 +53,19 @@ type standing struct {
 
 // HearOf makes this node refuse a peer's lives below one.
 func (t *Table) HearOf(l Life) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
 	if s := &t.lives; l.ID > s.highest[l.Node] {
 		s.highest[l.Node], s.unrecorded = l.ID, append(s.unrecorded, l)
 	}
 }
 
 // Highest returns the highest life of a peer that this node has heard of, or 0.
-func (t *Table) Highest(node uint32) uint64 { return t.lives.highest[node] }
+func (t *Table) Highest(node uint32) uint64 {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.lives.highest[node]
+}
 
 // Unrecorded returns the lives that must be written to disk, each only once.
 func (t *Table) Unrecorded() (lives []Life) {
@@ -78,11 +84,15 @@ func (t *Table) Recorded(l Life) bool { return t.lives.recorded[l.Node] >= l.ID 
 
 // Heeds reports whether a packet from a life of a peer may be acted on.
 func (t *Table) Heeds(p *Peer, boot uint64) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
 	return boot == p.boot && boot >= t.lives.highest[p.Node] && t.lives.rival == 0
 }
 
 // HearOfOwn takes word of a life of this node. If it is a higher one, this life heeds nobody from then on.
 func (t *Table) HearOfOwn(life uint64) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
 	if s := &t.lives; life > max(t.boot, s.rival) {
 		s.rival, s.since, s.running = life, t.now, t.now
 	}

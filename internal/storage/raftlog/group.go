@@ -60,7 +60,6 @@ func (g *Group) Append(hs *raftpb.HardState, entries []*raftpb.Entry) {
 	g.truncate(first - 1)
 	g.write(entries)
 	g.recent = append(g.recent, entries...)
-	g.log.evict()
 }
 
 // SaveCommit logs the commit index, which Append does only along with something else.
@@ -69,12 +68,15 @@ func (g *Group) SaveCommit() { g.write(nil) }
 // write buffers a record of the group's state and of entries that follow its last, and indexes them.
 func (g *Group) write(entries []*raftpb.Entry) {
 	l, last := g.log, g.last()
+	l.mu.Lock()
+	defer l.mu.Unlock()
 	l.record(groupRecord, g.rangeID, g.member, g.state.term, g.state.vote, g.state.commit,
 		last, g.termAt(last), uint64(len(entries)))
 	g.written = l.end() - 1
 	data := l.open.data
 	for _, e := range entries {
 		data = appendFields(data, e.GetTerm(), uint64(1+len(e.Data)))
+		l.entryBytes.Add(int64(len(e.Data)))
 		at := len(data)
 		data = append(append(data, byte(e.GetType())), e.Data...)
 		g.slots = append(g.slots, newSlot(e.GetTerm(), l.open.start+uint64(at), data[at:]))

@@ -11,13 +11,16 @@
 // its group completely (member, hard state, and the entry that its own entries follow), so the log can be
 // replayed from the start of any segment, and dropping the oldest one needs no checkpoint of busy groups.
 //
-// Sync may run on one other task. All other methods belong to the store's loop.
+// Sync may run on one other task. All other methods belong to the store's loop. In one part of a turn, several cores may
+// call Unsynced, EntryBytes and the methods of different Groups at once, while nothing else but Sync is called.
 package raftlog
 
 import (
 	"cmp"
 	"errors"
 	"fmt"
+	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -50,6 +53,10 @@ type Log struct {
 	groups  map[uint64]*Group // by range id
 	ceiling int64
 	lives   map[uint32]uint64 // by node
+
+	// mu guards the stream against Groups that are used at once.
+	mu         sync.Mutex
+	entryBytes atomic.Int64
 
 	segments []*segment // not reclaimed, oldest first
 	current  *segment   // takes new frames; nil after Open, since a crash may have left anything in the last file
@@ -152,6 +159,7 @@ func (l *Log) Ceiling() int64 { return l.ceiling }
 
 // Seal hands what is buffered to Sync and returns its sequence number: the last one again if nothing is.
 func (l *Log) Seal() uint64 {
+	l.evict()
 	if len(l.open.data) > 0 {
 		setFrameLength(l.open.data)
 	}
@@ -182,8 +190,13 @@ func (l *Log) Close() error {
 // Appended returns the bytes that the log has ever been given.
 func (l *Log) Appended() int64 { return int64(l.end()) }
 
-// Unsynced returns how many of them are not yet durable.
+// EntryBytes returns the size of the data of all entries appended since Open.
+func (l *Log) EntryBytes() int64 { return l.entryBytes.Load() }
+
+// Unsynced returns how many of the bytes appended are not yet durable.
 func (l *Log) Unsynced() int64 {
+	l.mu.Lock()
+	defer l.mu.Unlock()
 	l.writer.mu.Lock()
 	defer l.writer.mu.Unlock()
 	return int64(l.end() - l.writer.writing.start)
@@ -226,6 +239,8 @@ func (l *Log) evict() {
 
 // readAt fills p from the stream, wherever that part of it has got to.
 func (l *Log) readAt(p []byte, position uint64) error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
 	if l.open.readAt(p, position) || l.writer.readAt(p, position) {
 		return nil
 	}
