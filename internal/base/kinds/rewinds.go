@@ -26,6 +26,7 @@ func init() {
 		Sender: Users, Service: Member, Effect: noEffect,
 		Check: func(req *pb.Request) error { return keys.CheckGetLeftKeys(req.GetGetLeftKeys()) },
 	})
+	define[pb.Request_CountSlice](Kind{Sender: NodesOnly, Service: Member, Effect: noEffect, Check: checkCountSlice, Duration: always(Long)})
 	define[pb.Request_Stage](Kind{
 		Sender: NodesOnly, Service: Range, Effect: noEffect, Check: checkStage,
 		Spans: func(req *pb.Request) []*pb.Span { return req.GetStage().GetSpans() },
@@ -59,6 +60,12 @@ func durationOfGetRewind(req *pb.Request) Duration {
 		return Long
 	}
 	return Brief
+}
+
+func checkCountSlice(req *pb.Request) error {
+	c := req.GetCountSlice()
+	isMalformed := func(s *pb.CountSlice_Source) bool { return !isSet(s.GetSpans()...) }
+	return require(req, c.GetAfter() < c.GetUpTo() && c.UpTo <= c.At && len(c.Wanted) == len(c.WantedTimes) && !slices.ContainsFunc(c.Sources, isMalformed))
 }
 
 func checkStage(req *pb.Request) error {

@@ -87,6 +87,7 @@ func init() {
 	serveInTask[pb.Request_ListRewinds](rewinds)
 	serveInTask[pb.Request_PreviewRewind](rewinds)
 	serveInTask[pb.Request_GetLeftKeys](rewinds)
+	serveInTask[pb.Request_CountSlice](rewinds)
 
 	freezes := func(m *member, ctx context.Context, req *pb.Request) (*pb.Response, error) {
 		return freeze.Service{Meta: m.records, Router: m.router, Clock: m.clock, Order: m.rounds, Abandoned: m.policy().GetAbandoned()}.Handle(ctx, req)
