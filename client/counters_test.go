@@ -97,3 +97,28 @@ func TestCounterIsFoundAmongMorePrefixesThanThePlannerKeeps(t *testing.T) {
 	s.fails(err, client.ErrRefused)
 	s.same(s.preview(plan).Counters, []client.PrefixCount{{Prefix: []byte(s.prefix + "~/"), Count: 1}})
 }
+
+// A service's first block of numbers and a customer's first deposit are the same write. So are uneven blocks that are drawn
+// beside other writes, and charges. No check can refuse one and repair the other, so both are warned of, and a setting decides.
+func TestCounterThatHasABalancesHistoryIsWarnedOf(t *testing.T) {
+	for name, writes := range map[string]func(key, other []byte) [][]client.Write{
+		"once": func(key, _ []byte) [][]client.Write { return [][]client.Write{{client.Add(key, 500)}} },
+		"beside other writes": func(key, other []byte) [][]client.Write {
+			return [][]client.Write{{client.Add(key, 500), client.Put(other, nil)}, {client.Add(key, 70), client.Put(other, nil)}}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newSpace(t, c)
+			plan := s.repairOf(s.set("app", map[int]string{0: "good"}), "bad")
+			for _, kind := range []string{"numbers/", "owed/"} {
+				for _, txn := range writes([]byte(s.prefix+kind+"a"), s.key(1)) {
+					s.txn("bad", txn...)
+				}
+			}
+			p := s.preview(plan)
+			s.ok(p.Refusal)
+			s.same(p.Lowered, []client.PrefixCount{{Prefix: []byte(s.prefix + "numbers/"), Count: 1}, {Prefix: []byte(s.prefix + "owed/"), Count: 1}})
+			s.same(slices.ContainsFunc(p.Warnings, func(w client.Warning) bool { return w.Kind == client.LowersCounters }), true)
+		})
+	}
+}

@@ -2,6 +2,7 @@ package repair
 
 import (
 	"strconv"
+	"strings"
 	"testing"
 
 	"github.com/ebbkv/ebb/internal/base/pb"
@@ -10,10 +11,10 @@ import (
 
 // draws are ways to take a counter's n-th number or block.
 var draws = map[string]func(n int) op{
-	"adds of one":    func(int) op { return op{key: "next/invoice", amount: 1} },
-	"adds of blocks": func(int) op { return op{key: "next/invoice", amount: 100} },
-	"puts of one":    func(n int) op { return put("next/invoice", strconv.Itoa(n)) },
-	"puts of blocks": func(n int) op { return put("next/invoice", strconv.Itoa(100*n)) },
+	"adds of one":    func(int) op { return op{key: "n/invoice", amount: 1} },
+	"adds of blocks": func(int) op { return op{key: "n/invoice", amount: 100} },
+	"puts of one":    func(n int) op { return put("n/invoice", strconv.Itoa(n)) },
+	"puts of blocks": func(n int) op { return put("n/invoice", strconv.Itoa(100*n)) },
 }
 
 func (s *store) lowersCounters(p *Plan) bool {
@@ -79,5 +80,76 @@ func TestChargesAreNotTakenForDraws(t *testing.T) {
 		if s.round(p, 1); len(p.trends.suspects()) > 0 {
 			t.Errorf("%v would be read again", p.trends.suspects())
 		}
+	}
+}
+
+// history is a key's writes, each "tag value", where a value with a sign is an add. Each trailing * is another key that the
+// transaction wrote. The rewind goes back to the bar, and takes back the tag b.
+func (s *store) history(key, history string) *Plan {
+	var p *Plan
+	for i, write := range strings.Fields(history) {
+		if write == "|" {
+			p = s.plan(s.now, pb.Rule_KEEP)
+			continue
+		}
+		tag, value := map[byte]string{'g': "good", 'b': "bad"}[write[0]], strings.TrimRight(write[1:], "*")
+		ops := []op{put(key, strings.TrimPrefix(value, "="))}
+		if value[0] != '=' {
+			amount, err := strconv.ParseInt(value, 10, 64)
+			s.must(err)
+			ops[0] = op{key: key, amount: amount}
+		}
+		for j := range strings.Count(write, "*") {
+			ops = append(ops, put(numbered("record/", 100*i+j), "due"))
+		}
+		s.commit(tag, ops...)
+	}
+	s.round(p, 1)
+	return p
+}
+
+func TestCountersAreToldFromData(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		key, history string
+		counter      bool
+	}{
+		"inside JSON":               {"a/x", `g={"n":7,"of":"eu"} | b={"n":8,"of":"eu"}`, true},
+		"inside JSON, in quotes":    {"a/x", `g={"n":"99"} | b={"n":"100"}*`, true},
+		"blocks inside JSON":        {"a/x", `g={"n":100} g={"n":200} | b={"n":300}`, true},
+		"two inside JSON":           {"a/x", `g=[1,50] | b=[2,50] b=[2,51]`, true},
+		"beside a date":             {"a/x", `g={"next_id":7,"at":"09:00"} | b={"next_id":8,"at":"09:01"}`, true},
+		"given back":                {"a/x", `| b+1 g+1 g-1 g+1`, true},
+		"given back at once":        {"a/x", `g+1 g+1 | b+1 g-1`, true},
+		"reset":                     {"a/x", `g+500 | g=0 b+1 g+1`, true},
+		"reset, then blocks":        {"a/x", `g+500 | g=0 b+20 g+35`, true},
+		"part of a block returned":  {"a/x", `| b+100 g+100 g-37 g+100`, true},
+		"a block of a new size":     {"a/x", `g+100 g+100 | b+500`, true},
+		"a block after single ones": {"a/x", `g+1* g+1* | b+50*`, true},
+		"after uneven blocks":       {"a/x", `g+10 g+35 g+20 | b+500`, true},
+		"one for each record":       {"a/x", `| b+3*** g+5*****`, true},
+		"one for each two keys":     {"a/x", `| b+3****** g+2****`, true},
+		"by its name":               {"seq/x", `| b+30* g+45*`, true},
+
+		"a deposit":                {"a/x", `g=100 | b+9000`, false},
+		"a deposit after another":  {"a/x", `g+100 | b+9000`, false},
+		"a deposit after a refund": {"a/x", `g-5 g+10 g+35 g+20 | b+9000`, false},
+		"charges":                  {"a/x", `g+30* g+30* | b+3000* g+45*`, false},
+		"a subscription":           {"a/x", `| b+30* g+30* g-30 g+30*`, false},
+		"deposits and a payment":   {"a/x", `| b+9000 g+50 g-20 g+75`, false},
+		"a total":                  {"a/x", `g={"total":100} | b={"total":10000}`, false},
+		"a revision":               {"a/x", `g={"rev":1,"total":5} | b={"rev":2,"total":0} b={"rev":3,"total":9}`, false},
+		"a name":                   {"a/x", `g={"by":"v1"} | b={"by":"v2"}`, false},
+		"a price":                  {"a/x", `g={"price":1.1} | b={"price":1.2}`, false},
+		"a counterparty":           {"counterparty/x", `| b+30* g+45*`, false},
+		"a reset taken back":       {"seq/x", `g+500 | b=0 g+1 g+1`, false},
+		"JSON that stays":          {"a/x", `g={"n":7} | b={"n":8} g={"n":9}`, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newStore(t)
+			if got := s.lowersCounters(s.history(c.key, c.history)); got != c.counter {
+				t.Errorf("%s: refused is %v", c.history, got)
+			}
+		})
 	}
 }

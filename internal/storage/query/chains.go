@@ -196,8 +196,8 @@ func (c *chainsPage) visit(cursor *mvcc.Cursor) bool {
 		chain.Guess(writes.Writes)
 		c.totals.summarize(cursor, writes, q, 1)
 	}
-	if !c.countsOnly() && !q.Locate && q.Rule.Undoes == 0 && !resumed && mayLower(writes.Writes) {
-		defer c.surveyTrend(cursor, c.trendOfRound(cursor, form, writes)) // last, since it may spoil the chain
+	if !c.countsOnly() && !q.Locate && q.Rule.Undoes == 0 && !resumed && mayLower(form, writes) {
+		defer c.surveyTrend(cursor, form, writes)() // last, since it may spoil the chain
 	}
 	long := len(writes.Writes) > c.LongChain && !c.countsOnly()
 	if c.gather(writes, form); long {

@@ -35,19 +35,6 @@ func (p *page) repair(q *pb.PlanQuery) error {
 	return p.eachWritten(q.To, r.visit, only...)
 }
 
-// findCounter adds the key to the page's trends if it may be a counter, and the rewind would lower it.
-func (r *repair) findCounter(c *mvcc.Cursor) bool {
-	if r.full() {
-		return false
-	}
-	writes := r.decide(c)
-	after := writes.Replay(r.query.To)
-	if t := r.withEarlierDraw(c, trendOf(writes), r.query.To); t.likeCounter() && t.lowers(after) {
-		r.addTrend(c.Key(), t)
-	}
-	return true
-}
-
 // correct adds to the summary what the exceptions change in a key's share of it, which the planner has guessed from the key alone.
 func (r *repair) correct(c *mvcc.Cursor) bool {
 	if r.full() {

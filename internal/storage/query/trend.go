@@ -9,151 +9,223 @@ import (
 	"github.com/ebbkv/ebb/internal/storage/mvcc"
 )
 
-// trend is how a key's writes have moved its value. It tells counters, which a rewind should leave, from data to repair.
+// trend is how a key's writes have moved its number. It tells counters, which a rewind should leave, from data to repair.
 type trend struct {
-	// rose says that each of the writes raised a number, and steady that all did so by the same step.
-	rose, steady, fell bool
-	// shared says that some write is not one to be taken back.
-	shared bool
-	// stepped says that some write took the number to the next: it added 1, or put a number's successor.
-	stepped bool
-	// lone says that some chosen write was all of its transaction. That is how a number is drawn, since what uses it must wait for it.
-	lone bool
-	// rewritten says that something other than a number was put over a value.
-	rewritten bool
-	// writes counts those that moved the value, and ones those that raised it by 1.
-	writes, ones int
-	// last is the latest number, and step what the latest write added to reach it.
-	last, step int64
+	// rises and falls count the writes that moved the number, and resets the falls that were puts.
+	rises, falls, resets int
+	// ones counts the rises by 1, numbering those that were move.numbering, and alone those that were move.lone.
+	ones, numbering, alone int
+	// step is that of the latest rise, and uneven says that another took a different one.
+	step   int64
+	uneven bool
+	// shared says that some rise is not one to be taken back, and lone that some chosen one was move.lone.
+	shared, lone bool
+	// added says that some rise was an add, and stepped that some write took the number to the next: it added 1, or put a number's successor.
+	added, stepped bool
+	// mixed says that some write left no number, or replaced something else. rewritten says that it put something else over a value.
+	mixed, rewritten bool
+	// last is the latest number.
+	last int64
 }
 
-// noTrend is that of no writes.
-var noTrend = trend{rose: true, steady: true}
+func trendOf(writes *chain.Chain) trend { return trendFrom(writes.Base, writes.Writes) }
 
-func trendOf(writes *chain.Chain) trend { return noTrend.followedBy(writes.Base, writes.Writes) }
-
-// followedBy extends a trend by the writes that came after the key held v.
-func (t trend) followedBy(v chain.Value, writes []chain.Write) trend {
+// trendFrom returns the trend of the writes that came after a key held v.
+func trendFrom(v chain.Value, writes []chain.Write) (t trend) {
 	for i := range writes {
 		if w, before := &writes[i], v; w.On {
-			v.Apply(w.Kind, w.At, w.Number, false)
-			numbers := v.Kind == chain.Number && before.Kind != chain.Text
-			if numbers && v.Number == before.Number { // such as a counter being created at 0
-				continue
+			if v.Apply(w.Kind, w.At, w.Number, false); v.Kind == chain.Number && before.Kind != chain.Text {
+				t.take(w, v.Number-before.Number, before.Kind == chain.Number)
+			} else {
+				t.mixed, t.rewritten = true, t.rewritten || w.Kind == chain.Text && before.Kind != chain.Absent
 			}
-			t.rose, t.fell = t.rose && numbers && v.Number > before.Number, t.fell || numbers && v.Number < before.Number
-			t.steady = t.steady && (t.writes == 0 || v.Number-before.Number == t.step)
-			t.writes, t.last, t.step = t.writes+1, v.Number, v.Number-before.Number
-			if t.shared = t.shared || w.Role == chain.StaysOn || w.Role == chain.Returns; t.step == 1 {
-				t.ones, t.stepped = t.ones+1, t.stepped || w.Kind == chain.Add || before.Kind == chain.Number
-			}
-			t.lone = t.lone || w.Count == 1 && (w.Role == chain.Goes || w.Role == chain.Leaves)
-			t.rewritten = t.rewritten || w.Kind == chain.Text && before.Kind != chain.Absent
+			t.last = v.Number
 		}
 	}
 	return t
 }
 
-// trendAt returns what the present key held at a timestamp, and the trend of the one write that made it so. That counts as a good write.
-// It moves the cursor in time, which spoils any chain that the cursor has returned.
-func (p *page) trendAt(cursor *mvcc.Cursor, at int64) (held chain.Value, _ trend) {
-	version := cursor.AsOf(at)
-	stored := cursor.Load(version)
-	held.Kind, held.Number = chain.KindOf(stored.Exists, stored.Value)
-	var before chain.Value
+// take adds a write that moved the number by a step. existed says that there was a number before it.
+func (t *trend) take(w *chain.Write, step int64, existed bool) {
+	m, add := move{step, int64(w.Count) - 1}, w.Kind == chain.Add
 	switch {
-	case held.Kind != chain.Number || stored.RewoundTo != 0:
-	case stored.Added:
-		before = chain.Value{Kind: chain.Number, Number: held.Number - stored.Amount}
-	case version.At > p.reader.Threshold(): // otherwise the one before it may have been collected
-		stored = cursor.Load(cursor.Before(version))
-		before.Kind, before.Number = chain.KindOf(stored.Exists, stored.Value)
+	case step < 0:
+		t.falls, t.resets = t.falls+1, t.resets+one(!add)
+	case step > 0:
+		t.uneven = t.uneven || t.rises > 0 && step != t.step
+		t.rises, t.step = t.rises+1, step
+		t.ones, t.numbering, t.alone = t.ones+one(step == 1), t.numbering+one(m.numbering()), t.alone+one(m.lone())
+		t.added, t.stepped = t.added || add, t.stepped || step == 1 && (add || existed)
+		t.shared = t.shared || w.Role == chain.StaysOn || w.Role == chain.Returns
+		t.lone = t.lone || m.lone() && (w.Role == chain.Goes || w.Role == chain.Leaves)
 	}
-	if before.Kind != chain.Number {
-		return held, noTrend
-	}
-	return held, noTrend.followedBy(before, []chain.Write{{Kind: chain.Number, Number: held.Number, On: true, Role: chain.StaysOn}})
 }
 
-// withEarlierDraw completes the trend of a key from which one block may have been drawn since to. One write shows
-// nothing by itself, but a service draws blocks of one size, so the write before it then took the same step.
-func (p *page) withEarlierDraw(cursor *mvcc.Cursor, t trend, to int64) trend {
-	if t.rose && t.lone && !t.rising() {
-		if _, earlier := p.trendAt(cursor, to); earlier.step == t.step {
-			t.writes++
-		}
+func one(is bool) int {
+	if is {
+		return 1
 	}
-	return t
+	return 0
 }
 
-// counts reports whether a number that only rose moved as counters do: by one, or by a step that good writes take too.
+// counts reports whether a number moved as counters do: by one, or by a step that good writes take too.
 // A balance that a bad deploy has charged alike several times does neither.
-func (t trend) counts() bool { return t.ones > 0 || t.steady && t.shared }
+func (t trend) counts() bool { return t.ones > 0 || !t.uneven && t.shared }
 
-// rising reports whether a number only rose. One write is no trend, unless it took the number to the next.
-func (t trend) rising() bool { return t.rose && (t.writes > 1 || t.stepped) }
+// rose reports whether every write raised a number.
+func (t trend) rose() bool { return t.rises > 0 && t.falls == 0 && !t.mixed }
 
-// likeCounter reports whether a filtered rewind must not lower the key unasked. A balance that has only been charged
-// rises too, but by uneven amounts, and in the transactions that write its invoices.
-func (t trend) likeCounter() bool { return t.rising() && (t.counts() || t.lone) }
+// repeats reports whether there is a trend at all. One write is none, unless it took the number to the next.
+func (t trend) repeats() bool { return t.rises > 1 || t.stepped }
 
-// lowers reports whether a value would take a number that only rose back to one that it has passed.
-func (t trend) lowers(after chain.Value) bool { return t.rising() && after.Number < t.last }
+// likeness is how much a key is like a counter.
+type likeness uint8
+
+const (
+	unlike likeness = iota
+	// rising may be a counter, unless others under its prefix have fallen, as balances do.
+	rising
+	// counting is taken for one, whatever its neighbours did.
+	counting
+)
+
+// judge says whether a filtered rewind must not lower the present key unasked. t is the trend of its writes since a timestamp.
+// A balance that has only been charged rises too, but by uneven amounts, and in the transactions that write its invoices.
+//
+// A few writes show little, so those before the timestamp may be read too. That spoils any chain that the cursor has returned.
+func (p *page) judge(cursor *mvcc.Cursor, t trend, since int64) likeness {
+	mostly := func(numbering, writes int) bool { return numbering > 1 && 2*numbering > writes }
+	switch writes := t.rises + t.falls; {
+	case t.rises == 0:
+		return unlike
+	case mostly(t.numbering, writes) && !t.rewritten, t.falls <= t.rises && namedAsCounter(cursor.Key()):
+		return counting
+	case t.rewritten || t.falls > 1 && t.rises < 4*t.falls:
+		return unlike
+	}
+	var like likeness
+	switch {
+	case t.falls == 0 && !t.mixed && t.repeats() && (t.counts() || t.lone),
+		t.falls == 0 && t.added && t.numbering == t.rises,
+		t.falls == t.resets && t.added && t.rises > 1 && t.alone == t.rises && t.lone, // blocks, and a new start
+		t.rises > 2 && !t.uneven && t.shared && t.alone == t.rises:                    // blocks, of which some part was given back
+		like = rising
+	}
+	switch d := p.drawsUpTo(cursor, since); {
+	case d.numbering > 1 && mostly(d.numbering+t.numbering, d.count+t.rises+t.falls):
+		return counting
+	case !t.lone:
+	case t.falls > t.resets:
+		if d.steady && !t.uneven && d.step == t.step {
+			return rising
+		}
+	case d.count > 0 && (d.step == t.step || d.numbering == d.count), d.steady, d.count > 2 && !d.broken:
+		return rising
+	}
+	return like
+}
 
 // addTrend counts a key in the page's trends. Keys come in order.
-func (p *page) addTrend(key []byte, t trend) {
+func (p *page) addTrend(key []byte, like likeness) {
 	prefix, list := chain.Prefix(key), &p.result.Trends
 	if len(*list) == 0 || !bytes.Equal((*list)[len(*list)-1].Prefix, prefix) {
 		*list, p.size = append(*list, &pb.Trend{Prefix: bytes.Clone(prefix)}), p.size+itemBytes+len(prefix)
 	}
-	switch sum := (*list)[len(*list)-1]; {
-	case t.fell:
+	switch sum := (*list)[len(*list)-1]; like {
+	case unlike:
 		sum.Fallen++
-	case t.ones > 1 && 2*t.ones > t.writes:
+	case counting:
 		if sum.Counting++; sum.Counting == 1 {
 			sum.FirstCounting, p.size = bytes.Clone(key), p.size+len(key)
 		}
-	default:
+	case rising:
 		sum.Rising++
 	}
 }
 
-// mayLower reports whether a filtered rewind may take back a write of a key that may hold a number.
-func mayLower(writes []chain.Write) bool {
-	if n := len(writes); n == 0 || writes[n-1].Kind == chain.Text && writes[n-1].On { // most keys
+// holdsText reports whether a chain's key now holds something other than a number.
+func holdsText(writes []chain.Write) bool {
+	for i := len(writes) - 1; i >= 0; i-- {
+		if w := &writes[i]; w.On && w.Kind != chain.Pass {
+			return w.Kind == chain.Text
+		}
+	}
+	return false
+}
+
+// mayLower reports whether a filtered rewind may take back a write that moved a number.
+func mayLower(form chain.Form, c *chain.Chain) bool {
+	if len(c.Writes) == 1 && c.Writes[0].Kind == chain.Text && c.Base.Kind == chain.Absent && form&chain.Continued == 0 { // a new record
 		return false
 	}
-	return slices.ContainsFunc(writes, func(w chain.Write) bool { return w.Role == chain.Goes || w.Role.Open() })
+	return slices.ContainsFunc(c.Writes, func(w chain.Write) bool { return w.Role == chain.Goes || w.Role.Open() })
 }
 
-// trendOfRound returns the trend of a chain as a round has read it. A continued chain has only the key's new writes, which may be
-// its first chosen ones. They are judged with the one write before them, since a fence has no time to read a busy key whole.
-func (c *chainsPage) trendOfRound(cursor *mvcc.Cursor, form chain.Form, writes *chain.Chain) trend {
-	if form&chain.Continued == 0 {
-		return trendOf(writes)
+// surveyTrend returns what tells the planner of a filtered rewind about the present key, if its number fell or moved like a counter.
+// It is called once the chain has been used, since reading earlier versions spoils that.
+//
+// A continued chain has only the key's new writes, which may be its first chosen ones. They are judged with the
+// few before them, since a fence has no time to read a busy key whole.
+func (c *chainsPage) surveyTrend(cursor *mvcc.Cursor, form chain.Form, writes *chain.Chain) (finish func()) {
+	since, base, text := c.query.To, writes.Base, holdsText(writes.Writes)
+	if form&chain.Continued != 0 { // such a chain is a copy, and survives the reading
+		since = c.query.Since
+		held := cursor.Load(cursor.AsOf(since))
+		base = chain.Value{From: since}
+		base.Kind, base.Number = chain.KindOf(held.Exists, held.Value)
 	}
-	held, t := c.trendAt(cursor, c.query.Since) // such a chain is a copy, and survives this
-	return t.followedBy(held, writes.Writes)
+	t, latest := trendFrom(base, writes.Writes), latestOf(writes.Writes, base)
+	return func() {
+		if text {
+			t, _ = latest.documentTrend(cursor)
+		}
+		like := c.judge(cursor, t, since)
+		if like == unlike && form&chain.Continued != 0 && t.rose() && !t.uneven && c.repeatsStep(cursor, t, since) {
+			like = rising
+		}
+		if like != unlike || t.falls > 0 {
+			c.addTrend(cursor.Key(), like)
+		}
+	}
 }
 
-// surveyTrend tells the planner of a filtered rewind about the present key, if its number fell or moved like a counter.
-func (c *chainsPage) surveyTrend(cursor *mvcc.Cursor, t trend) {
-	if t = c.withEarlierDraw(cursor, t, c.query.To); t.fell || t.likeCounter() {
-		c.addTrend(cursor.Key(), t)
+// repeatsStep reports whether the write as of a timestamp took the trend's step too.
+func (p *page) repeatsStep(cursor *mvcc.Cursor, t trend, at int64) bool {
+	m, known, _ := p.moveOf(cursor, cursor.AsOf(at))
+	return known && m.step == t.step
+}
+
+// findCounter adds the key to the page's trends if it may be a counter, and the rewind would lower it.
+func (r *repair) findCounter(c *mvcc.Cursor) bool {
+	if r.full() {
+		return false
 	}
+	writes := r.decide(c)
+	t := trendOf(writes)
+	lowered := t.last - writes.Replay(r.query.To).Number
+	if holdsText(writes.Writes) {
+		latest := latestOf(writes.Writes, writes.Base)
+		t, lowered = latest.documentTrend(c)
+	}
+	if lowered > 0 {
+		if like := r.judge(c, t, r.query.To); like != unlike {
+			r.addTrend(c.Key(), like)
+		}
+	}
+	return true
 }
 
 // noteTrend adds a decided chain that a rewind concerns to the summary's lists of prefixes, n times. after is its value afterwards.
 func (c *changes) noteTrend(writes *chain.Chain, after chain.Value, n uint64) {
 	s, t, prefix := c.summary, trendOf(writes), chain.Prefix(writes.Key)
-	if t.fell {
+	if t.falls > 0 {
 		s.Fallen = countUnder(s.Fallen, prefix, n)
-	} else if t.rewritten || t.rose && t.writes > 1 && !t.counts() {
+	} else if t.rewritten || t.rose() && t.rises > 1 && !t.counts() {
 		s.Data = countUnder(s.Data, prefix, n)
 	}
 	switch {
-	case !t.lowers(after):
-	case t.writes > 1 && t.counts():
+	case !t.rose() || !t.repeats() && !t.added || after.Number >= t.last:
+	case t.rises > 1 && t.counts():
 		s.Lowered = countUnder(s.Lowered, prefix, n)
 	default:
 		s.Risen = countUnder(s.Risen, prefix, n)
