@@ -35,7 +35,8 @@ type NarrowOptions struct {
 }
 
 // Narrow returns a plan that chooses, of the transactions that the given one does, those for which an expression holds.
-// It judges them once, now, and puts their ids in Filter.List. So the rewind takes back none that commits later.
+// It judges them once, now, and puts their ids in Filter.List. So the rewind takes back none that commits later. Its preview
+// and its record warn of those, as LateMatches, and the preview warns of matches before the plan's To.
 // Those that it cannot judge stay too, and the caller should report them. If none is left, the error is ErrNotFound.
 func (c *Client) Narrow(ctx context.Context, plan RewindPlan, opts NarrowOptions) (_ RewindPlan, _ Unjudged, err error) {
 	if opts.Where == "" || plan.Undo != 0 {
@@ -59,8 +60,10 @@ func (c *Client) Narrow(ctx context.Context, plan RewindPlan, opts NarrowOptions
 	}
 	if len(ids) == 0 {
 		err = errorf(ErrNotFound, "no transaction that the plan chooses has a write for which the expression is true")
-	} else {
+	} else if plan.Filter.ByID() { // no other transaction could have been chosen
 		plan.Filter.List, err = NewTransactionList(ids)
+	} else if plan.Filter.List, err = NewTransactionList(ids); err == nil {
+		plan.Filter.List.narrowing = &pb.Narrowing{Where: opts.Where, From: int64(plan.To), At: int64(listing.At()), Until: int64(plan.Filter.Until)}
 	}
 	if err != nil { // the given plan would take back too much
 		plan = RewindPlan{}

@@ -87,6 +87,9 @@ func (p RewindPlan) start() (*pb.StartRewind, error) {
 	if f := p.filter(); !f.Empty() {
 		start.Filter, start.IgnoreAlwaysLeave = f.message(), p.IgnoreAlwaysLeave
 	}
+	if list := p.Filter.List; list != nil {
+		start.Narrowing = list.narrowing
+	}
 	if p.Seen != nil {
 		start.Seen = &pb.Seen{At: int64(p.Seen.At), MostUnseen: p.Seen.MostUnseen}
 	}
@@ -250,7 +253,8 @@ func (r rewinding) coversAll() bool {
 func (c *Client) meaning(ctx context.Context, start *pb.StartRewind) (rewinding, error) {
 	if start.Undoes == 0 {
 		rule := &pb.Rule{Filter: start.Filter, Dependents: start.Dependents}
-		return rewindingOf(&pb.Job{Spans: start.Spans, Leave: start.Leave, To: start.To, Rule: rule, MaxDiscards: start.MaxDiscards, NotCounters: start.NotCounters}), nil
+		return rewindingOf(&pb.Job{Spans: start.Spans, Leave: start.Leave, To: start.To, Rule: rule, MaxDiscards: start.MaxDiscards, NotCounters: start.NotCounters,
+			Narrowing: start.Narrowing}), nil
 	}
 	undone, err := c.whole(ctx, start.Undoes)
 	if err != nil {

@@ -64,6 +64,8 @@ type Preview struct {
 	pin        *route.Pin
 	givenTo    bool
 	lastChosen Timestamp
+	// earlierMatches and lateMatches warn of what a narrowed list lacks.
+	earlierMatches, lateMatches []Warning
 	// format1Revivals counts the keys that come back from a deletion of disk format 1.
 	format1Revivals uint64
 }
@@ -249,7 +251,7 @@ func (p *Preview) compute(ctx context.Context) error {
 		return err
 	}
 	var uncounted bool
-	var errs [4]error
+	var errs [5]error
 	sched.Parallel(c.rt, len(errs), len(errs), func(i int) {
 		switch {
 		case i == 0:
@@ -260,6 +262,8 @@ func (p *Preview) compute(ctx context.Context) error {
 			p.Summary, errs[i] = c.summarizeList(ctx, meant.list, q)
 		case i == 2:
 			errs[i] = p.countEarlier(ctx)
+		case i == 4:
+			p.lateMatches = c.warnOfLateMatches(ctx, meant.Job, at)
 		case i == 3 && !meant.selective():
 			errs[i] = p.findOldHistory(ctx)
 		}

@@ -84,6 +84,10 @@ type Rewind struct {
 	Attempt     uint64
 	// Setbacks are what ended its earlier attempts or held it up, oldest first. Of many, the first and the latest are kept.
 	Setbacks []Setback
+	// Where is the expression that made Filter.List, if one did.
+	Where string
+	// Warnings say what a committed rewind has missed, and is still in force. Rewind, WaitRewind and GetRewind set them.
+	Warnings []Warning
 
 	failure pb.Code
 }
@@ -119,7 +123,7 @@ func rewindOf(j *pb.Job) Rewind {
 		MaxDiscards: j.MaxDiscards, Account: accountOf(j.Account), Counted: j.Account != nil, failure: j.Failure,
 		Undoes: j.Undoes, User: j.User, Reason: j.Reason, Requested: Timestamp(j.Requested), At: Timestamp(j.At),
 		Phase: Phase(j.Phase), Ranges: int(j.Ranges), Fenced: int(j.Fenced), WaitingForRange: j.WaitingForRange, Detail: j.Detail,
-		AlwaysLeft: spansOf(j.AlwaysLeft), IgnoreAlwaysLeave: j.IgnoreAlwaysLeave,
+		AlwaysLeft: spansOf(j.AlwaysLeft), IgnoreAlwaysLeave: j.IgnoreAlwaysLeave, Where: j.Narrowing.GetWhere(),
 		Coordinator: j.Coordinator, Attempt: j.Attempt, Setbacks: each(j.Setbacks, setbackOf),
 	}
 	if j.Rule == nil && j.OnlyTag != "" {
@@ -245,7 +249,7 @@ func (c *Client) await(ctx context.Context, last Rewind, progress func(Rewind)) 
 	}
 	switch {
 	case last.Committed():
-		return last, nil
+		return c.withWarnings(ctx, last), nil
 	case last.Phase == Cancelled:
 		return last, errorf(ErrRewindCancelled, "rewind %d was cancelled, and changed nothing", last.ID)
 	case last.failure == pb.Code_REFUSED:
@@ -258,7 +262,8 @@ func (c *Client) await(ctx context.Context, last Rewind, progress func(Rewind)) 
 
 // GetRewind returns a rewind's record, with all its spans.
 func (c *Client) GetRewind(ctx context.Context, id uint64) (Rewind, error) {
-	return c.askRewind(ctx, &pb.Request{Op: &pb.Request_GetRewind{GetRewind: &pb.GetRewind{Id: id, AllSpans: true}}})
+	r, err := c.askRewind(ctx, &pb.Request{Op: &pb.Request_GetRewind{GetRewind: &pb.GetRewind{Id: id, AllSpans: true}}})
+	return c.withWarnings(ctx, r), err
 }
 
 // CancelRewind stops a rewind so that it changes nothing. Once it has committed, the error is ErrConflict.

@@ -45,6 +45,7 @@ func (p *Preview) slips() (warnings []Warning) {
 	if p.Earlier > 0 {
 		add(EarlierWrites, "%s that the filter chooses came at or before the time to go back to, and would stay", text.Count(p.Earlier, "write"))
 	}
+	warnings = slices.Concat(warnings, p.earlierMatches, p.lateMatches)
 	if p.pinnedEarlier > 0 {
 		add(EarlierWrites, "%s that the filter chooses came earlier in %s, which pins hold, and would stay: rewind those keys by themselves",
 			text.Count(p.pinnedEarlier, "write"), listFew(p.pinnedSpans, describeSpan))
@@ -195,8 +196,10 @@ func (p *Preview) choosesAny(ctx context.Context, at Timestamp, filter *pb.Filte
 // countEarlier counts the chosen writes that come before To. If To was found from the tags, they can only be in keys
 // that pins hold for longer than the rest. It then looks for those that are older still.
 //
-// With a list of transactions it looks only for those. Whoever made the list has passed over the others, but could not see these.
+// With a list of transactions it looks only for those, and for earlier matches of an expression that made the list.
+// Whoever made it has passed over the others, but could not see these.
 func (p *Preview) countEarlier(ctx context.Context) error {
+	p.earlierMatches = p.client.warnOfEarlierMatches(ctx, p.meant.Job)
 	if len(p.Filter.Tags)+len(p.Filter.TagPrefixes) == 0 || p.Filter.Transaction.Given() {
 		return nil
 	}

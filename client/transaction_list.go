@@ -4,8 +4,10 @@ import (
 	"cmp"
 	"context"
 	"crypto/sha256"
+	"encoding/base64"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
@@ -19,6 +21,8 @@ type TransactionList struct {
 	wire *pb.TransactionList
 	// ids is nil for a list that only the cluster has, such as one in a rewind's record.
 	ids keys.TransactionSet
+	// narrowing is set if Narrow made it.
+	narrowing *pb.Narrowing
 }
 
 // NewTransactionList makes a list from ids in any order, which may repeat.
@@ -62,10 +66,15 @@ func (l *TransactionList) message() *pb.TransactionList {
 
 const listReference = "%d-%d-%d-%x"
 
-// String returns a short reference to the list, without its ids.
+// String returns a reference to the list, without its ids.
 func (l *TransactionList) String() string {
 	w := l.message()
-	return fmt.Sprintf(listReference, w.GetCount(), w.GetFirst(), w.GetLast(), w.GetDigest())
+	reference := fmt.Sprintf(listReference, w.GetCount(), w.GetFirst(), w.GetLast(), w.GetDigest())
+	if l != nil && l.narrowing != nil {
+		encoded, _ := l.narrowing.MarshalVT() // it cannot fail
+		reference += "." + base64.RawURLEncoding.EncodeToString(encoded)
+	}
+	return reference
 }
 
 // MarshalText returns what String does.
@@ -75,10 +84,18 @@ func (l *TransactionList) MarshalText() ([]byte, error) { return []byte(l.String
 // last use. Afterwards a preview or a rewind with it fails with ErrTooOld.
 func (l *TransactionList) UnmarshalText(text []byte) error {
 	w := new(pb.TransactionList)
-	if _, err := fmt.Sscanf(string(text), listReference, &w.Count, &w.First, &w.Last, &w.Digest); err != nil {
+	reference, suffix, narrowed := strings.Cut(string(text), ".")
+	_, err := fmt.Sscanf(reference, listReference, &w.Count, &w.First, &w.Last, &w.Digest)
+	var narrowing *pb.Narrowing
+	if narrowed {
+		encoded, malformed := base64.RawURLEncoding.DecodeString(suffix)
+		narrowing = new(pb.Narrowing)
+		err = cmp.Or(err, malformed, narrowing.UnmarshalVT(encoded))
+	}
+	if err != nil {
 		return errorf(ErrInvalid, "%.60q does not refer to a list of transactions", text)
 	}
-	*l = TransactionList{wire: w}
+	*l = TransactionList{wire: w, narrowing: narrowing}
 	return nil
 }
 

@@ -59,12 +59,14 @@ const (
 	EarlierUnchecked
 	// ReachesOldHistory is a rewind that is not refused for Preview.OldHistory, and states the risk.
 	ReachesOldHistory
+	// LateMatches is a plan from Narrow whose expression also matches transactions that committed after it was judged.
+	LateMatches
 )
 
 func (k WarningKind) String() string {
 	return name(k, "discards_other_tags", "still_writing", "cuts_transactions",
 		"earlier_writes", "unmatched_spans", "brings_back", "lowers_counters", "doubtful_keys", "unmatched_names", "revives_old_keys", "earlier_unchecked",
-		"reaches_old_history")
+		"reaches_old_history", "late_matches")
 }
 
 // warn is told if the transactions of a rewind without a filter were too many to count.

@@ -38,3 +38,23 @@ The declaration is no part of the plan, so a refused preview's work is reused on
 In `BenchmarkIncident`, a preview of 300,000 bad invoices took 3.6 and 3.6 s of CPU before this and the count of unchanged keys, and 3.8 and 2.5 s after. The machine was crowded, so that shows only that there is no large cost.
 
 An older scenario made a filtered rewind lower a counter, and expected the warning. It is outdated, since that rewind is now refused. A copy that expects the refusal, and then no number issued twice under `--leave`, passes.
+
+## Closing what history can tell apart
+
+The rule above missed a counter inside JSON, one that had fallen once, a single block of a new size, and uneven blocks beside other writes.
+Refusing every rise would close them all, and make one bad deposit need a flag. So each got the sign that a balance or a document lacks.
+
+| Missed | The sign | What still passes |
+|---|---|---|
+| Inside JSON | One integer is all that changed, or its field is named like `next`. It is then judged as a plain number is. | A revision number, a total that jumped, a decimal, digits in a name |
+| A fall | Most writes are still by one; or the fall was a put; or the rises are steady blocks | Deposits and a payment; a subscription that is charged and paid |
+| A block of a new size | Up to eight earlier writes: steady, by one, or three and more lone rises with nothing else | A deposit after an opening balance, after one other, or after a refund |
+| Uneven blocks beside other writes | The step is the number of records that the transaction wrote | Charges |
+| Any of them | The key has a word such as `counter` or `seq` | `counterparty/` |
+
+Comparing documents needs no parser: the common head and tail of two values must leave one run of digits between JSON's punctuation.
+Treating any text that way was rejected unbuilt, since `v1` to `v2` and one date to the next would be draws.
+The reading backwards stops at the first write that is no draw, so a balance pays for one version.
+
+What is left is identical, write for write, to a balance: `TestCounterThatHasABalancesHistoryIsWarnedOf` has two such pairs. That is now an assumption in the promises.
+The preview used to say nothing of a single add, and now warns. The price of the rest is that an account with three lone deposits and nothing else needs `--not-counter`, if no neighbour fell.

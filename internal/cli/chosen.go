@@ -54,7 +54,7 @@ func (a *app) choose(ctx context.Context, plan *client.RewindPlan, f *chosenFlag
 	progress.stop()
 	a.noteUnjudged(unjudged, "transaction")
 	if *plan = narrowed; err == nil {
-		a.notef("--where matches %s so far. Any that commit later will stay.", text.Count(plan.Filter.List.Len(), "transaction"))
+		a.notef("--where matches %s so far. Any that commit later will stay, and be reported.", text.Count(plan.Filter.List.Len(), "transaction"))
 	}
 	return err
 }

@@ -184,6 +184,9 @@ func (a *app) reportRewind(ctx context.Context, job client.Rewind, plan client.R
 		out.printAccount(ctx, job, plan)
 		_ = out.stdout.Flush()
 	}
+	for _, w := range job.Warnings {
+		a.notef("WARNING: %s", w.Message)
+	}
 	if count {
 		a.countRewound(ctx, job, report)
 	}

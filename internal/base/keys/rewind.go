@@ -19,7 +19,8 @@ const maxLeaveBytes = 64 << 10
 // CheckRewind refuses a rewind that is malformed or past a limit.
 func CheckRewind(r *pb.StartRewind) error {
 	r = cmp.Or(r, new(pb.StartRewind))
-	err := cmp.Or(within("the token", len(r.GetToken()), "bytes", maxToken), checkText("the reason", r.GetReason(), MaxReason), checkNotCounters(r.NotCounters))
+	err := cmp.Or(within("the token", len(r.GetToken()), "bytes", maxToken), checkText("the reason", r.GetReason(), MaxReason), checkNotCounters(r.NotCounters),
+		within("the expression", len(r.Narrowing.GetWhere()), "bytes", maxLeaveBytes))
 	if err != nil {
 		return err
 	}

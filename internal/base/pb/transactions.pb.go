@@ -249,6 +249,78 @@ func (x *StoredTransactionList) GetRewoundTo() int64 {
 	return 0
 }
 
+// Narrowing is how an expression made a rewind's list of transactions. It shows which matches the list cannot have.
+// It is only in the record: no marker has it, and no read depends on it.
+type Narrowing struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Where string                 `protobuf:"bytes,1,opt,name=where,proto3" json:"where,omitempty"`
+	// The transactions after from and up to at were judged. A from of 0 is the earliest readable time.
+	From int64 `protobuf:"varint,2,opt,name=from,proto3" json:"from,omitempty"`
+	At   int64 `protobuf:"varint,3,opt,name=at,proto3" json:"at,omitempty"`
+	// Filter.until as it was given, before the list's last transaction lowered it.
+	Until         int64 `protobuf:"varint,4,opt,name=until,proto3" json:"until,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Narrowing) Reset() {
+	*x = Narrowing{}
+	mi := &file_transactions_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Narrowing) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Narrowing) ProtoMessage() {}
+
+func (x *Narrowing) ProtoReflect() protoreflect.Message {
+	mi := &file_transactions_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Narrowing.ProtoReflect.Descriptor instead.
+func (*Narrowing) Descriptor() ([]byte, []int) {
+	return file_transactions_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Narrowing) GetWhere() string {
+	if x != nil {
+		return x.Where
+	}
+	return ""
+}
+
+func (x *Narrowing) GetFrom() int64 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+func (x *Narrowing) GetAt() int64 {
+	if x != nil {
+		return x.At
+	}
+	return 0
+}
+
+func (x *Narrowing) GetUntil() int64 {
+	if x != nil {
+		return x.Until
+	}
+	return 0
+}
+
 var File_transactions_proto protoreflect.FileDescriptor
 
 const file_transactions_proto_rawDesc = "" +
@@ -272,7 +344,12 @@ const file_transactions_proto_rawDesc = "" +
 	"\x03ids\x18\x02 \x01(\x04R\x03ids\x12\x16\n" +
 	"\x06pieces\x18\x03 \x01(\rR\x06pieces\x12\x1d\n" +
 	"\n" +
-	"rewound_to\x18\x04 \x01(\x03R\trewoundToB'Z%github.com/ebbkv/ebb/internal/base/pbb\x06proto3"
+	"rewound_to\x18\x04 \x01(\x03R\trewoundTo\"[\n" +
+	"\tNarrowing\x12\x14\n" +
+	"\x05where\x18\x01 \x01(\tR\x05where\x12\x12\n" +
+	"\x04from\x18\x02 \x01(\x03R\x04from\x12\x0e\n" +
+	"\x02at\x18\x03 \x01(\x03R\x02at\x12\x14\n" +
+	"\x05until\x18\x04 \x01(\x03R\x05untilB'Z%github.com/ebbkv/ebb/internal/base/pbb\x06proto3"
 
 var (
 	file_transactions_proto_rawDescOnce sync.Once
@@ -286,18 +363,19 @@ func file_transactions_proto_rawDescGZIP() []byte {
 	return file_transactions_proto_rawDescData
 }
 
-var file_transactions_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_transactions_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_transactions_proto_goTypes = []any{
 	(*TransactionSearch)(nil),     // 0: ebb.v1.TransactionSearch
 	(*PutTransactionList)(nil),    // 1: ebb.v1.PutTransactionList
 	(*StoredTransactionList)(nil), // 2: ebb.v1.StoredTransactionList
-	(*TransactionList)(nil),       // 3: ebb.v1.TransactionList
-	(*Span)(nil),                  // 4: ebb.v1.Span
+	(*Narrowing)(nil),             // 3: ebb.v1.Narrowing
+	(*TransactionList)(nil),       // 4: ebb.v1.TransactionList
+	(*Span)(nil),                  // 5: ebb.v1.Span
 }
 var file_transactions_proto_depIdxs = []int32{
-	3, // 0: ebb.v1.PutTransactionList.list:type_name -> ebb.v1.TransactionList
-	4, // 1: ebb.v1.PutTransactionList.spans:type_name -> ebb.v1.Span
-	3, // 2: ebb.v1.StoredTransactionList.list:type_name -> ebb.v1.TransactionList
+	4, // 0: ebb.v1.PutTransactionList.list:type_name -> ebb.v1.TransactionList
+	5, // 1: ebb.v1.PutTransactionList.spans:type_name -> ebb.v1.Span
+	4, // 2: ebb.v1.StoredTransactionList.list:type_name -> ebb.v1.TransactionList
 	3, // [3:3] is the sub-list for method output_type
 	3, // [3:3] is the sub-list for method input_type
 	3, // [3:3] is the sub-list for extension type_name
@@ -318,7 +396,7 @@ func file_transactions_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_transactions_proto_rawDesc), len(file_transactions_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -31,7 +31,7 @@ func (j *Jobs) record(ctx context.Context, tx *meta.Tx, plan *pb.Job, number fun
 		Requested: tx.Now(), Phase: pb.Job_ARMING, Coordinator: j.cfg.Node, Attempt: 1,
 	}
 	if j.cfg.Policy().ClusterVersion() >= pb.Version4 {
-		job.NotCounters = plan.NotCounters
+		job.NotCounters, job.Narrowing = plan.NotCounters, plan.Narrowing
 	}
 	putSpans(tx, job, plan.Spans)
 	if job.List != nil {

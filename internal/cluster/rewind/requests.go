@@ -186,7 +186,7 @@ func (j *Jobs) plan(ctx context.Context, req *pb.StartRewind) (*pb.Job, error) {
 	}
 	if req.Undoes == 0 {
 		job := &pb.Job{Spans: req.Spans, To: req.To, Leave: req.Leave, MaxDiscards: req.MaxDiscards, Reason: req.Reason, List: req.List, Seen: req.Seen}
-		job.NotCounters = req.NotCounters
+		job.NotCounters, job.Narrowing = req.NotCounters, req.Narrowing
 		job.Rule = &pb.Rule{Filter: filterWith(req.Filter, req.OnlyTag), Dependents: req.Dependents, Listed: req.List != nil}
 		return job, nil
 	}

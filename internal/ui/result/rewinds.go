@@ -144,6 +144,8 @@ type Rewind struct {
 	Detail          string    `json:"detail,omitzero" doc:"What holds the rewind up, or why it failed."`
 	Attempts        uint64    `json:"attempts"`
 	Setbacks        []Setback `json:"setbacks"`
+	Where           string    `json:"where,omitzero" doc:"The expression that chose its transactions."`
+	Missed          []Warning `json:"missed,omitzero" doc:"Warnings of matches of that expression which came too late for the rewind."`
 }
 
 // Setback is something that ended an attempt at a rewind, or held it up.
@@ -163,6 +165,9 @@ func RewindOf(r client.Rewind) Rewind {
 		Spans: Each(r.Spans, SpanOf), SpanCount: r.SpanCount, ListedKeys: r.ListedKeys, Ranges: r.Ranges, Partial: r.Partial, PartialLeave: r.PartialLeave,
 		Plan: planOf(plan, r.OnlyTag, plan.Leave, r.AlwaysLeft), Account: accountOf(r.Account), WaitingForRange: r.WaitingForRange, Detail: r.Detail, Attempts: r.Attempt,
 		Setbacks: Each(r.Setbacks, func(s client.Setback) Setback { return Setback{s.At, s.Attempt, s.Phase.String(), s.Why} }),
+	}
+	if rewind.Where = r.Where; len(r.Warnings) > 0 {
+		rewind.Missed = Each(r.Warnings, WarningOf)
 	}
 	if r.Committed() {
 		rewind.At = r.At
