@@ -45,10 +45,10 @@ func TestSlipsBesideWhatMatchesAreNamed(t *testing.T) {
 	s, _ := startCluster(t, "c")
 	s.run("ebb put a 1 --tag bad")
 	late := s.now()
-	s.run("ebb txn --tag bad put b 1 put counter/n 1")
+	s.run("ebb txn --tag bad put b 1 put count/n 1")
 	for _, how := range []string{"--dry-run", "--yes --no-preview"} {
-		s.run("ebb rewind --range a..d --prefix typo/ --only-tag bad --only-tag bda --leave countre/ --to %s %s --json", late, how).
-			says("earlier_writes", `no write tagged \"bda\"`, `nothing to leave in the prefix \"countre/\"`, `in the prefix \"typo/\"`)
+		s.run("ebb rewind --range a..d --prefix typo/ --only-tag bad --only-tag bda --leave cuont/ --to %s %s --json", late, how).
+			says("earlier_writes", `no write tagged \"bda\"`, `nothing to leave in the prefix \"cuont/\"`, `in the prefix \"typo/\"`)
 	}
 	s.exits(2, `ebb rewind --all --to "$(date -d '+30 seconds' +%%T)" --yes`).says("ahead by the cluster's clock")
 	s.run(everything).prints("a=1 ")
