@@ -1079,9 +1079,13 @@ type Lookup struct {
 	Span  *Span                  `protobuf:"bytes,1,opt,name=span,proto3" json:"span,omitempty"`
 	Limit uint32                 `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"`
 	// The caller's routes have failed: read the meta range rather than a cache, if it is up.
-	Fresh         bool          `protobuf:"varint,3,opt,name=fresh,proto3" json:"fresh,omitempty"`
-	WithNodes     bool          `protobuf:"varint,4,opt,name=with_nodes,json=withNodes,proto3" json:"with_nodes,omitempty"`
-	Source        Lookup_Source `protobuf:"varint,5,opt,name=source,proto3,enum=ebb.v1.Lookup_Source" json:"source,omitempty"`
+	Fresh     bool          `protobuf:"varint,3,opt,name=fresh,proto3" json:"fresh,omitempty"`
+	WithNodes bool          `protobuf:"varint,4,opt,name=with_nodes,json=withNodes,proto3" json:"with_nodes,omitempty"`
+	Source    Lookup_Source `protobuf:"varint,5,opt,name=source,proto3,enum=ebb.v1.Lookup_Source" json:"source,omitempty"`
+	// Answer with LookupResult.packed, not with routes. A client sets it only once it has seen LookupResult.packs.
+	Packed bool `protobuf:"varint,360,opt,name=packed,proto3" json:"packed,omitempty"`
+	// Answer only with the descriptors that replicas have reported, whole. Those from a node's cache lack some fields.
+	Exact         bool `protobuf:"varint,361,opt,name=exact,proto3" json:"exact,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1151,6 +1155,20 @@ func (x *Lookup) GetSource() Lookup_Source {
 	return Lookup_ANYWHERE
 }
 
+func (x *Lookup) GetPacked() bool {
+	if x != nil {
+		return x.Packed
+	}
+	return false
+}
+
+func (x *Lookup) GetExact() bool {
+	if x != nil {
+		return x.Exact
+	}
+	return false
+}
+
 type LookupResult struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Cluster uint64                 `protobuf:"fixed64,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
@@ -1158,7 +1176,11 @@ type LookupResult struct {
 	Meta    *Route                 `protobuf:"bytes,3,opt,name=meta,proto3" json:"meta,omitempty"`
 	Nodes   []*Node                `protobuf:"bytes,4,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	// The retention window in microseconds, as the node last heard it; 0 if it has not.
-	Retention     int64 `protobuf:"varint,5,opt,name=retention,proto3" json:"retention,omitempty"`
+	Retention int64 `protobuf:"varint,5,opt,name=retention,proto3" json:"retention,omitempty"`
+	// The routes, in the form that package rangemap describes.
+	Packed []byte `protobuf:"bytes,360,opt,name=packed,proto3" json:"packed,omitempty"`
+	// The node understands Lookup.packed.
+	Packs         bool `protobuf:"varint,361,opt,name=packs,proto3" json:"packs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1226,6 +1248,20 @@ func (x *LookupResult) GetRetention() int64 {
 		return x.Retention
 	}
 	return 0
+}
+
+func (x *LookupResult) GetPacked() []byte {
+	if x != nil {
+		return x.Packed
+	}
+	return nil
+}
+
+func (x *LookupResult) GetPacks() bool {
+	if x != nil {
+		return x.Packs
+	}
+	return false
 }
 
 // Split makes key the first of a range. It goes to the key's leader, and does nothing if it already is.
@@ -2761,25 +2797,29 @@ const file_cluster_proto_rawDesc = "" +
 	"split_keys\x18\x02 \x03(\fR\tsplitKeys\x12,\n" +
 	"\bsettings\x18\x03 \x01(\v2\x10.ebb.v1.SettingsR\bsettings\x12\x12\n" +
 	"\x04call\x18\x04 \x01(\x06R\x04call\x12\x1a\n" +
-	"\brepeated\x18\x05 \x01(\bR\brepeated\"\xd2\x01\n" +
+	"\brepeated\x18\x05 \x01(\bR\brepeated\"\x82\x02\n" +
 	"\x06Lookup\x12 \n" +
 	"\x04span\x18\x01 \x01(\v2\f.ebb.v1.SpanR\x04span\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x14\n" +
 	"\x05fresh\x18\x03 \x01(\bR\x05fresh\x12\x1d\n" +
 	"\n" +
 	"with_nodes\x18\x04 \x01(\bR\twithNodes\x12-\n" +
-	"\x06source\x18\x05 \x01(\x0e2\x15.ebb.v1.Lookup.SourceR\x06source\",\n" +
+	"\x06source\x18\x05 \x01(\x0e2\x15.ebb.v1.Lookup.SourceR\x06source\x12\x17\n" +
+	"\x06packed\x18\xe8\x02 \x01(\bR\x06packed\x12\x15\n" +
+	"\x05exact\x18\xe9\x02 \x01(\bR\x05exact\",\n" +
 	"\x06Source\x12\f\n" +
 	"\bANYWHERE\x10\x00\x12\b\n" +
 	"\x04META\x10\x01\x12\n" +
 	"\n" +
-	"\x06SURVEY\x10\x02\"\xb4\x01\n" +
+	"\x06SURVEY\x10\x02\"\xe4\x01\n" +
 	"\fLookupResult\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12%\n" +
 	"\x06routes\x18\x02 \x03(\v2\r.ebb.v1.RouteR\x06routes\x12!\n" +
 	"\x04meta\x18\x03 \x01(\v2\r.ebb.v1.RouteR\x04meta\x12\"\n" +
 	"\x05nodes\x18\x04 \x03(\v2\f.ebb.v1.NodeR\x05nodes\x12\x1c\n" +
-	"\tretention\x18\x05 \x01(\x03R\tretention\"\x19\n" +
+	"\tretention\x18\x05 \x01(\x03R\tretention\x12\x17\n" +
+	"\x06packed\x18\xe8\x02 \x01(\fR\x06packed\x12\x15\n" +
+	"\x05packs\x18\xe9\x02 \x01(\bR\x05packs\"\x19\n" +
 	"\x05Split\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\"\x05\n" +
 	"\x03Now\"\xab\x01\n" +
