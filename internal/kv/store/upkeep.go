@@ -131,7 +131,8 @@ func (l *loop) checkRemoved(r *replica.Replica) {
 	desc, router := r.Range(), l.cfg.Router
 	l.upkeep.removalChecks++
 	l.errand("checking a replica against the directory", func() { l.upkeep.removalChecks-- }, func(ctx context.Context) error {
-		lookup := &pb.Lookup{Span: keys.Point(desc.Span.GetStart()), Limit: 1, Fresh: true}
+		// A cached route does not say since when each node has been a member, and so would seem to exclude this replica.
+		lookup := &pb.Lookup{Span: keys.Point(desc.Span.GetStart()), Limit: 1, Fresh: true, Exact: true}
 		response, err := router.Any(ctx, &pb.Request{Op: &pb.Request_Lookup{Lookup: lookup}})
 		if err != nil {
 			return err
