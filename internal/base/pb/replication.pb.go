@@ -1354,7 +1354,10 @@ type Applied struct {
 	// The latest rewind that has a rule. Until the threshold passes it, collection looks for history that such rewinds hold.
 	Rewound int64 `protobuf:"varint,30,opt,name=rewound,proto3" json:"rewound,omitempty"`
 	// Many deletions have yet to be surveyed for dead spans. It is local to the replica.
-	Unsurveyed    bool `protobuf:"varint,45,opt,name=unsurveyed,proto3" json:"unsurveyed,omitempty"`
+	Unsurveyed bool `protobuf:"varint,45,opt,name=unsurveyed,proto3" json:"unsurveyed,omitempty"`
+	// Short-lived locks and decisions, which have no records of their own. From cluster version 4.
+	Locks         []*Lock     `protobuf:"bytes,280,rep,name=locks,proto3" json:"locks,omitempty"`
+	Decisions     []*Decision `protobuf:"bytes,281,rep,name=decisions,proto3" json:"decisions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1457,6 +1460,20 @@ func (x *Applied) GetUnsurveyed() bool {
 		return x.Unsurveyed
 	}
 	return false
+}
+
+func (x *Applied) GetLocks() []*Lock {
+	if x != nil {
+		return x.Locks
+	}
+	return nil
+}
+
+func (x *Applied) GetDecisions() []*Decision {
+	if x != nil {
+		return x.Decisions
+	}
+	return nil
 }
 
 // SnapshotChunk is one piece of a replica on its way to another node.
@@ -1706,7 +1723,7 @@ const file_replication_proto_rawDesc = "" +
 	"\bDeletion\x12\x1e\n" +
 	"\x02id\x18\x01 \x01(\v2\x0e.ebb.v1.LockIDR\x02id\x12)\n" +
 	"\aoutcome\x18\x02 \x01(\v2\x0f.ebb.v1.OutcomeR\aoutcome\x12\x12\n" +
-	"\x04keys\x18\x03 \x03(\fR\x04keys\"\x95\x02\n" +
+	"\x04keys\x18\x03 \x03(\fR\x04keys\"\xeb\x02\n" +
 	"\aApplied\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
@@ -1721,7 +1738,9 @@ const file_replication_proto_rawDesc = "" +
 	"\arewound\x18\x1e \x01(\x03R\arewound\x12\x1e\n" +
 	"\n" +
 	"unsurveyed\x18- \x01(\bR\n" +
-	"unsurveyed\"\x85\x02\n" +
+	"unsurveyed\x12#\n" +
+	"\x05locks\x18\x98\x02 \x03(\v2\f.ebb.v1.LockR\x05locks\x12/\n" +
+	"\tdecisions\x18\x99\x02 \x03(\v2\x10.ebb.v1.DecisionR\tdecisions\"\x85\x02\n" +
 	"\rSnapshotChunk\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\x06R\x06stream\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\rR\bsequence\x12#\n" +
@@ -1807,13 +1826,15 @@ var file_replication_proto_depIdxs = []int32{
 	25, // 23: ebb.v1.Command.mend:type_name -> ebb.v1.Mend
 	20, // 24: ebb.v1.Deletion.id:type_name -> ebb.v1.LockID
 	26, // 25: ebb.v1.Deletion.outcome:type_name -> ebb.v1.Outcome
-	15, // 26: ebb.v1.SnapshotChunk.range:type_name -> ebb.v1.Range
-	7,  // 27: ebb.v1.SnapshotChunk.backfill:type_name -> ebb.v1.RangeMessage
-	28, // [28:28] is the sub-list for method output_type
-	28, // [28:28] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	17, // 26: ebb.v1.Applied.locks:type_name -> ebb.v1.Lock
+	19, // 27: ebb.v1.Applied.decisions:type_name -> ebb.v1.Decision
+	15, // 28: ebb.v1.SnapshotChunk.range:type_name -> ebb.v1.Range
+	7,  // 29: ebb.v1.SnapshotChunk.backfill:type_name -> ebb.v1.RangeMessage
+	30, // [30:30] is the sub-list for method output_type
+	30, // [30:30] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_replication_proto_init() }
