@@ -190,7 +190,7 @@ func (t *trial) overload(ctx context.Context) error {
 func servedIn(l *latency.Log, from, to time.Duration) (rate float64) {
 	seconds := l.Seconds[from/time.Second : to/time.Second]
 	for _, s := range seconds {
-		rate += float64(s.All.Count()-s.Failed) / float64(len(seconds))
+		rate += float64(s.All().Count()-s.Failed) / float64(len(seconds))
 	}
 	return rate
 }
@@ -202,8 +202,8 @@ func backToNormal(l *latency.Log, from time.Duration, calm float64) float64 {
 	limit, good, n := 2*calm, 0, int(from/time.Second)+1
 	for ; n < len(l.Seconds) && good < lasting; n++ {
 		s := l.Seconds[n]
-		log.Printf("    second %d afterwards: p99 %.1f ms, %d failed", n-int(from/time.Second), s.All.Millis(99), s.Failed)
-		if good++; s.Failed > 0 || s.All.Count() == 0 || s.All.Millis(99) > limit {
+		log.Printf("    second %d afterwards: p99 %.1f ms, %d failed", n-int(from/time.Second), s.All().Millis(99), s.Failed)
+		if good++; s.Failed > 0 || s.All().Count() == 0 || s.All().Millis(99) > limit {
 			good = 0
 		}
 	}

@@ -80,6 +80,7 @@ func (f *drillFlags) define(cmd *cobra.Command) {
 	flags.DurationVar(&f.Duration, "duration", f.Duration, "length of the calm traffic before the incident")
 	flags.Float64Var(&f.HotKeyCap, "hot-key-cap", 0, "most operations a second for one key (default no cap)")
 	flags.IntVar(&f.Clients, "clients", f.Clients, "independent clients that send the traffic; with more than one, requests arrive at random")
+	flags.DurationVar(&f.NewClients, "restart-clients", 0, "after the calm, replace all the clients at once, and measure for this long")
 	flags.BoolVar(&f.ladder, "ladder", false, "first find the peak rate within --p99, starting from --rate")
 	flags.DurationVar(&f.LadderLimit, "p99", f.LadderLimit, "the highest p99 at which the ladder counts a rate as served")
 	flags.Var(&f.step, "step", "how long the ladder measures each rate")
@@ -99,6 +100,8 @@ func (f *drillFlags) define(cmd *cobra.Command) {
 	flags.StringVar(&f.Transfers, "transfers", f.Transfers, "how transfers change balances: add or update")
 	addDependents(cmd, &f.Dependents, client.KeepDependents, client.UndoDependents)
 	flags.Float64Var(&f.Paid, "paid", f.Paid, "the share of a ledger's bad invoices that are paid at once")
+	flags.IntVar(&f.DeployWidth, "deploy-width", f.DeployWidth, "transactions that a ledger's bad deploy has in flight, on each worker")
+	flags.IntVar(&f.DeployRun, "deploy-run", f.DeployRun, "neighbouring tenants that a ledger's bad deploy bills together; long runs stage large damage sooner")
 	flags.BoolVar(&f.Chained, "chained", false, "make each of a ledger's invoices build on its tenant's last")
 
 	flags.IntVar(&f.Cluster.Nodes, "nodes", f.Cluster.Nodes, "nodes to start")
@@ -126,7 +129,7 @@ func (f *drillFlags) resolve(flags *pflag.FlagSet, running bool) error {
 			return usagef("--%s is for a cluster that the drill starts: leave out it or --endpoints", name)
 		}
 	}
-	for _, name := range []string{"dependents", "paid", "chained"} {
+	for _, name := range []string{"dependents", "paid", "chained", "deploy-width", "deploy-run"} {
 		if !f.Ledger && flags.Changed(name) {
 			return usagef("--%s needs --ledger", name)
 		}

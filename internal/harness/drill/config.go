@@ -27,6 +27,8 @@ type Config struct {
 	// Clients is how many independent clients send the traffic. With Client, Open makes each beyond the first.
 	Clients int
 	Open    func() (*client.Client, error)
+	// NewClients, if set, replaces all those clients at once after the calm, and measures the traffic for so long.
+	NewClients time.Duration
 
 	dataset.Shape // with Corrupt 0, there is traffic and no incident
 	Worker        int
@@ -54,7 +56,9 @@ type Config struct {
 	Ledger     bool
 	Dependents client.Dependents
 	Paid       float64 // the share of bad invoices that are paid at once
-	Chained    bool    // each invoice builds on its tenant's last
+	// The bad deploy has DeployWidth transactions in flight on each worker, and takes the tenants in runs of DeployRun.
+	DeployWidth, DeployRun int
+	Chained                bool // each invoice builds on its tenant's last
 
 	Filtered   bool         // repair only the bad deploy's writes
 	RepairOnly bool         // leave out the undo and the second rewind
@@ -75,7 +79,7 @@ func Default() Config {
 	return Config{
 		Cluster: devcluster.Options{Nodes: 3},
 		Shape:   dataset.Shape{Prefix: "drill/", Invoices: 200_000, Corrupt: 100_000, Spans: 1, ValueSize: 256, Workers: 1},
-		Ranges:  200, Clients: 1, Transfers: "add", Paid: 0.01,
+		Ranges:  200, Clients: 1, Transfers: "add", Paid: 0.01, DeployWidth: 512, DeployRun: 1,
 		Mix: "billing", Rate: 5000, DeployRate: 100_000, Timeout: 10 * time.Second, Warmup: time.Second, Duration: 5 * time.Second, OfPeak: 0.5,
 		LadderLimit: traffic.LatencyLimit,
 		Tell:        func(string) {}, Progress: func(func() string) func() { return func() {} },
@@ -117,7 +121,9 @@ func (c Config) Check() error {
 		return errors.New("the share of the peak must be 0.01 to 2")
 	case c.Clients < 1 || c.Clients > maxClients:
 		return fmt.Errorf("there must be 1 to %d clients", maxClients)
-	case c.Duration <= 0 || c.Timeout <= 0 || c.LadderStep < 0 || c.LadderLimit <= 0 || c.Warmup < 0:
+	case c.NewClients > 0 && c.Clients < 2:
+		return errors.New("restarting the clients needs at least two: give --clients")
+	case c.Duration <= 0 || c.NewClients < 0 || c.Timeout <= 0 || c.LadderStep < 0 || c.LadderLimit <= 0 || c.Warmup < 0:
 		return errors.New("durations must be positive")
 	case c.Corrupt == 0 && (c.Kill || c.Filtered || c.RepairOnly || c.Split || !c.RewindAt.IsZero()):
 		return errors.New("killing, splitting, filtering and timing the rewind are parts of the incident, and this run has none")
@@ -132,8 +138,12 @@ func (c Config) checkLedger() error {
 		return errors.New("a repair that cuts transactions does not leave the books balanced: choose keep or undo")
 	case !(c.Paid >= 0 && c.Paid <= 1):
 		return errors.New("the share of bad invoices that are paid must be 0 to 1")
-	case c.Workers > 1 || c.RecordFile != "":
-		return errors.New("a ledger's journal is kept in one process, so it takes neither several workers nor a saved record")
+	case c.DeployWidth < 1 || c.DeployWidth > maxClients || c.DeployRun < 1 || c.DeployRun > maxClients:
+		return fmt.Errorf("the deploy's width and its runs must each be 1 to %d", maxClients)
+	case c.RecordFile != "":
+		return errors.New("a ledger's journal cannot be saved, so it takes no --record")
+	case c.schema().Tenants() < c.Workers:
+		return errors.New("a ledger needs 100 invoices for each worker")
 	case c.Filtered || c.Split || c.Checksum || c.Spans > 1 || c.OtherRanges > 0 || !c.RewindAt.IsZero():
 		return errors.New("a ledger takes none of --filtered, --split, --checksum, --spans, --other-ranges and --rewind-at")
 	}

@@ -35,6 +35,7 @@ type drill struct {
 	Config
 	cluster  *devcluster.Cluster // nil if the drill did not start it
 	store    Store
+	callers  *callers // nil if all traffic goes through Client
 	team     *team.Team
 	data     *dataset.Set
 	record   *record.Record
@@ -79,13 +80,13 @@ func Run(ctx context.Context, config Config) (*report.Report, error) {
 // join runs this worker's part, among the others.
 func (d *drill) join(ctx context.Context) (err error) {
 	d.store = Store{Client: d.Client.WithTag("")}
-	for len(d.store.Callers) < d.Clients && d.Clients > 1 {
-		c, err := d.Open()
-		if err != nil {
+	if d.Clients > 1 {
+		d.callers = &callers{open: d.Open, count: d.Clients, done: make(chan struct{})}
+		defer d.callers.close()
+		if err := d.callers.replace(0); err != nil {
 			return err
 		}
-		defer func() { _ = c.Close() }()
-		d.store.Callers = append(d.store.Callers, c.WithTag(""))
+		d.store.Pick = d.callers.pick
 	}
 	d.usage = newUsage(d.Client, d.Worker == 0)
 	if d.Workers > 1 {
@@ -102,6 +103,9 @@ func (d *drill) join(ctx context.Context) (err error) {
 
 func (d *drill) run(ctx context.Context) error {
 	d.report = report.Report{Seed: d.Seed, Workers: d.Workers, Mix: d.Mix, Invoices: d.Invoices, Corrupt: d.data.Harmed()}
+	if err := d.agree(ctx); err != nil {
+		return err
+	}
 	incident, verify := d.incident, d.verifyEverything
 	if d.Ledger {
 		l, err := d.prepareLedger(ctx)
@@ -110,9 +114,6 @@ func (d *drill) run(ctx context.Context) error {
 		}
 		incident, verify = l.incident, l.audit
 	} else if err := d.prepare(ctx); err != nil {
-		return err
-	}
-	if err := d.warmCallers(ctx); err != nil {
 		return err
 	}
 	defer func() { d.afterAudit() }()
@@ -153,6 +154,11 @@ func (d *drill) story(ctx, interrupt context.Context, incident func(context.Cont
 	_ = traffic.Sleep(interrupt, d.Duration)
 	stop()
 	d.calmCPU = d.usage.sample(ctx).CPUSeconds - before.CPUSeconds
+	if d.NewClients > 0 {
+		if err := d.restartClients(ctx, interrupt); err != nil {
+			return err
+		}
+	}
 	if d.Checksum {
 		if err := d.checksums(ctx); err != nil {
 			return err
@@ -176,7 +182,7 @@ func (d *drill) offer(ctx context.Context, rate float64, f func() error) (measur
 	if err := d.team.Meet(ctx); err != nil {
 		return measured{}, err
 	}
-	load := traffic.Load{Mix: d.mix(), Rate: rate / float64(d.Workers), HotKeyCap: d.HotKeyCap, Timeout: d.Timeout, Poisson: d.Clients > 1}
+	load := traffic.Load{Mix: d.mix(), Rate: rate, HotKeyCap: d.HotKeyCap, Timeout: d.Timeout, Poisson: d.Clients > 1}
 	running, cancel := context.WithCancel(ctx)
 	defer cancel()
 	d.traffic = traffic.Start(running, d.server, d.data, load, report.Warmup)
@@ -209,6 +215,7 @@ func (d *drill) underTraffic(ctx context.Context, f func() error) error {
 	if err != nil {
 		return err
 	}
+	r.Began = d.traffic.Began()
 	r.Usage, r.Nodes = since(before, d.usage.sample(ctx)), d.usage.nodes()
 	r.DurationS, r.FirstError = report.Seconds(m.Took), m.FirstError
 	r.SetTraffic(m.Log)

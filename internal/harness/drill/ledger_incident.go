@@ -3,47 +3,58 @@ package drill
 import (
 	"context"
 	"fmt"
-	"slices"
+	"strconv"
 
 	"github.com/ebbkv/ebb/client"
 	"github.com/ebbkv/ebb/internal/base/text"
 	"github.com/ebbkv/ebb/internal/harness/drill/ledger"
 	"github.com/ebbkv/ebb/internal/harness/drill/report"
+	"github.com/ebbkv/ebb/internal/harness/drill/team"
 	"github.com/ebbkv/ebb/internal/harness/drill/traffic"
 )
 
-// ledgerRewind is a committed rewind: what the drill meant by it, and what the store says that it did.
+// ledgerRewind is a committed rewind: what the drill meant by it, and, on the leader, what the store says that it did.
 type ledgerRewind struct {
 	ledger.Rewind
 	job client.Rewind
-	// listed has the commit timestamps of the transactions that the store lists, by their fate.
-	listed map[client.Fate][]int64
+	// listed has the transactions that the store lists, by their fate.
+	listed map[client.Fate]digest
 }
 
 // incident is the story on a ledger: a bad deploy, a freeze, a repair by tag, an undo, and the repair again.
+// Support's steps are the leader's. All workers write the damage, and read the books.
 func (l *ledgerDrill) incident(ctx context.Context) error {
 	before, unpin, err := l.pin(ctx)
 	if err != nil {
 		return err
 	}
 	l.afterAudit = unpin
-	defer func() { _ = l.Client.Unfreeze(context.WithoutCancel(ctx), l.freezeName()) }() // it expires anyway
+	if l.team.Leads() {
+		defer func() { _ = l.Client.Unfreeze(context.WithoutCancel(ctx), l.freezeName()) }() // it expires anyway
+	}
 	if err := l.deploy(ctx); err != nil {
 		return err
 	}
-	plan, err := l.find(ctx, before)
-	if err != nil {
-		return err
-	}
+	l.enter(report.Find)
+	var plan, previewed client.RewindPlan
 	r := &l.report.Repair
-	preview, err := timed(&r.PreviewS, func() (*client.Preview, error) { return l.Client.Preview(ctx, plan) })
-	if err != nil {
-		return fmt.Errorf("preview: %w", err)
+	if l.team.Leads() {
+		if plan, err = l.find(ctx, before); err != nil {
+			return err
+		}
+		preview, err := timed(&r.PreviewS, func() (*client.Preview, error) { return l.Client.Preview(ctx, plan) })
+		if err != nil {
+			return fmt.Errorf("preview: %w", err)
+		}
+		defer preview.Close()
+		previewed = preview.Plan
+		l.tell("The preview took %s: %s.", report.Duration(r.PreviewS), describeAccount(preview.Account))
 	}
-	defer preview.Close()
-	l.tell("The preview took %s: %s.", report.Duration(r.PreviewS), describeAccount(preview.Account))
-	repair, err := l.rewind(ctx, report.Rewind, &r.RewindS, "Repaired it", preview.Plan)
+	repair, err := l.rewind(ctx, report.Rewind, &r.RewindS, "Repaired it", previewed)
 	r.Filtered, r.DamagedRanges, r.DamagedSpans, r.RepairS = true, repair.Ranges, 1, r.PreviewS+r.RewindS
+	if err == nil {
+		err = l.readInvoices(ctx, l.books[len(l.books)-1])
+	}
 	if err != nil || l.RepairOnly {
 		return err
 	}
@@ -55,7 +66,6 @@ func (l *ledgerDrill) incident(ctx context.Context) error {
 
 // find returns the plan that support would make from the activity.
 func (l *ledgerDrill) find(ctx context.Context, from client.Timestamp) (plan client.RewindPlan, err error) {
-	l.enter(report.Find)
 	plan = client.RewindPlan{
 		Spans: []client.Span{l.everything()}, Filter: client.Filter{Tags: []string{ledger.BadTag}},
 		Leave: []client.Span{client.Prefix(l.service.Counters())}, Dependents: l.Dependents, Reason: "drill: repair the bad deploy",
@@ -66,33 +76,47 @@ func (l *ledgerDrill) find(ctx context.Context, from client.Timestamp) (plan cli
 	return plan, err
 }
 
-// rewind runs a plan, and reads the books just below its timestamp and at it, before replicas can have settled much.
-func (l *ledgerDrill) rewind(ctx context.Context, phase string, seconds *float64, verb string, plan client.RewindPlan) (client.Rewind, error) {
+// rewind has the leader run a plan. All read the books at its timestamp and just below, before replicas can have settled much.
+func (l *ledgerDrill) rewind(ctx context.Context, phase string, seconds *float64, verb string, plan client.RewindPlan) (job client.Rewind, _ error) {
+	if err := l.team.Meet(ctx); err != nil {
+		return job, err
+	}
 	l.enter(phase)
-	job, err := l.timeRewind(ctx, l.Kill, seconds, plan, func(job client.Rewind) {
-		l.tell("%s in %s: %s.", verb, report.Duration(*seconds), describeAccount(job.Account))
+	at, err := team.Lead(ctx, l.team, func() (_ client.Timestamp, err error) {
+		job, err = l.timeRewind(ctx, l.Kill, seconds, plan, func(job client.Rewind) {
+			l.tell("%s in %s: %s.", verb, report.Duration(*seconds), describeAccount(job.Account))
+		})
+		return job.At, err
 	})
 	if err != nil {
 		return job, fmt.Errorf("%s: %w", phase, err)
 	}
 	l.enter(report.Verify)
-	for _, at := range []client.Timestamp{job.At, job.At - 1} {
+	for _, at := range []client.Timestamp{at, at - 1} {
 		if err := l.readBooks(ctx, at); err != nil {
 			return job, err
 		}
 	}
-	done := ledgerRewind{
-		Rewind: ledger.Rewind{At: int64(job.At), Undo: plan.Undo != 0, Dependents: plan.Dependents == client.UndoDependents},
-		job:    job, listed: map[client.Fate][]int64{},
-	}
-	for t, err := range l.Client.RewindTransactions(ctx, job.ID, client.TransactionOptions{}) {
-		if err != nil {
-			return job, fmt.Errorf("listing the transactions of rewind %d: %w", job.ID, err)
-		}
-		done.listed[t.Fate] = append(done.listed[t.Fate], int64(t.At))
+	done := ledgerRewind{Rewind: ledger.Rewind{At: int64(at), Undo: phase == report.Undo, Dependents: l.Dependents == client.UndoDependents}, job: job}
+	if l.team.Leads() {
+		done.listed, err = l.listed(ctx, job.ID)
 	}
 	l.rewinds = append(l.rewinds, done)
-	return job, nil
+	return job, err
+}
+
+func (l *ledgerDrill) listed(ctx context.Context, rewind uint64) (map[client.Fate]digest, error) {
+	byFate, last := map[client.Fate]digest{}, map[client.Fate]client.Timestamp{}
+	for t, err := range l.Client.RewindTransactions(ctx, rewind, client.TransactionOptions{}) {
+		if err != nil {
+			return nil, fmt.Errorf("listing the transactions of rewind %d: %w", rewind, err)
+		}
+		if t.At < last[t.Fate] {
+			l.record.Check(false, "rewind %d lists the transaction at %v after that at %v", rewind, t.At, last[t.Fate])
+		}
+		byFate[t.Fate], last[t.Fate] = byFate[t.Fate].plus(digestOf(int64(t.At))), t.At
+	}
+	return byFate, nil
 }
 
 func describeAccount(a client.Account) string {
@@ -110,44 +134,38 @@ func (l *ledgerDrill) readBooks(ctx context.Context, at client.Timestamp) error 
 	})
 }
 
-// audit judges everything against the service's journal, once traffic has stopped.
-func (l *ledgerDrill) audit(ctx context.Context) error {
-	l.tell("Auditing the books against the service's journal.")
-	now, err := l.Client.Now(ctx)
-	if err == nil {
-		err = l.readBooks(ctx, now)
-	}
-	if err == nil {
-		err = l.service.Resolve(ctx, l.Client)
-	}
+// readInvoices has the leader sum all invoices on the nodes, and then read them all, as of a time at which each worker has read its books.
+func (l *ledgerDrill) readInvoices(ctx context.Context, books *ledger.Books) error {
+	all, err := team.Exchange(ctx, l.team, books)
 	if err != nil {
 		return err
 	}
-	var rewinds []ledger.Rewind
-	for _, r := range l.rewinds {
-		rewinds = append(rewinds, r.Rewind)
+	var count, billed int64
+	for _, b := range all {
+		count, billed = count+b.Invoices, billed+b.Billed
 	}
-	v, out := l.service.Replay(rewinds, l.books), l.report.Ledger
-	l.report.Corrupt, out.Reissued = v.Bad, v.Reissued
-	for _, b := range l.books {
-		out.Unbalanced += b.Unbalanced
-	}
-	if len(l.rewinds) == 0 {
-		return nil
-	}
-	l.record.Check(v.LastBad <= int64(l.frozenAt), "a bad invoice committed at %d, after the freeze at %v", v.LastBad, l.frozenAt)
-	l.record.Check(int64(l.activity.FirstWrite) == v.FirstBad && int64(l.activity.LastWrite) == v.LastBad,
-		"the activity shows bad writes from %v to %v, want %d to %d", l.activity.FirstWrite, l.activity.LastWrite, v.FirstBad, v.LastBad)
-	for i, r := range l.rewinds {
-		want, got := v.Effects[i], r.job.Account
-		l.record.Check(got.Undone == uint64(want.Undone) && got.Kept == uint64(len(want.Kept)) && got.Discarded == uint64(len(want.Discarded)) && got.Cut == 0,
-			"rewind %d reports %s; the journal gives %d undone, %d kept and %d discarded", r.job.ID, describeAccount(got), want.Undone, len(want.Kept), len(want.Discarded))
-		for fate, times := range map[client.Fate][]int64{client.Kept: want.Kept, client.Discarded: want.Discarded, client.Cut: nil} {
-			l.record.Check(slices.Equal(r.listed[fate], times), "rewind %d lists %d transactions as %v, not the journal's %d", r.job.ID, len(r.listed[fate]), fate, len(times))
+	l.enter(report.Read)
+	defer l.enter(report.Verify)
+	_, err = team.Lead(ctx, l.team, func() (bool, error) {
+		out, at, spans := l.report.Ledger, client.Timestamp(books.At), []client.Span{client.Prefix(l.service.InvoiceTable())}
+		totals, err := timed(&out.SumS, func() (client.Totals, error) {
+			return l.Client.Aggregate(ctx, spans, at, client.Aggregate{Sum: "value.total"})
+		})
+		if err != nil {
+			return false, fmt.Errorf("summing the invoices: %w", err)
 		}
-		out.Cut += got.Cut
-	}
-	first := v.Effects[0]
-	out.Undone, out.Kept, out.Discarded = first.Undone, len(first.Kept), len(first.Discarded)
-	return nil
+		sum := totals.Groups[0]
+		l.record.Check(int64(sum.Count) == count && string(sum.Sum) == strconv.FormatInt(billed, 10),
+			"the nodes sum %d invoices to %s, and the books %d to %d", sum.Count, sum.Sum, count, billed)
+		_, err = timed(&out.ReadS, func() (int64, error) {
+			return Store{Client: l.Client}.scan(ctx, spans, client.ScanOptions{At: at}, func(traffic.Row) { out.Summed++ })
+		})
+		if err != nil {
+			return false, fmt.Errorf("reading the invoices: %w", err)
+		}
+		l.record.Check(out.Summed == count, "one scan has %d invoices, and the books %d", out.Summed, count)
+		l.tell("Summed %s as they were in %s, and read them in %s.", text.Count(count, "invoice"), report.Duration(out.SumS), report.Duration(out.ReadS))
+		return true, nil
+	})
+	return err
 }

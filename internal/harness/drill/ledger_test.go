@@ -1,10 +1,16 @@
 package drill
 
 import (
+	"errors"
+	"slices"
+	"sync"
 	"testing"
+	"time"
 
 	"github.com/ebbkv/ebb/client"
+	"github.com/ebbkv/ebb/internal/harness/devcluster"
 	"github.com/ebbkv/ebb/internal/harness/devcluster/devtest"
+	"github.com/ebbkv/ebb/internal/harness/drill/report"
 )
 
 func smallLedger(t *testing.T) Config {
@@ -30,5 +36,33 @@ func TestLedgerUndoesChainsThoughItsCoordinatorsDie(t *testing.T) {
 	r := mustPass(t, c)
 	if r.Undone != r.Corrupt || r.Discarded == 0 || len(r.Kills) != 3 {
 		t.Errorf("of %d bad invoices: %+v, with the kills %+v", r.Corrupt, r.Ledger, r.Kills)
+	}
+}
+
+func TestThreeWorkersStageAndAuditOneLedger(t *testing.T) {
+	t.Parallel()
+	cluster := devtest.Start(t, devcluster.Options{})
+	reports, errs := make([]*report.Report, 3), make([]error, 3)
+	var workers sync.WaitGroup
+	for worker := range reports {
+		c := small(t)
+		c.Client, c.Worker, c.Workers, c.Ledger, c.Paid, c.DeployRun = connect(t, cluster), worker, 3, true, 0.05, 3
+		c.Clients, c.NewClients = 4, 200*time.Millisecond
+		c.Open = func() (*client.Client, error) {
+			return client.Open(client.Options{Endpoints: cluster.Endpoints(), Timeout: c.Timeout})
+		}
+		workers.Go(func() { reports[worker], errs[worker] = Run(t.Context(), c) })
+	}
+	workers.Wait()
+	if err := errors.Join(errs...); err != nil {
+		t.Fatal(err)
+	}
+	for _, r := range reports {
+		if r.Wrong > 0 || r.Corrupt < 1000 || r.Undone+r.Kept != r.Corrupt || r.Kept == 0 || r.Checked != reports[0].Checked {
+			t.Errorf("%v\n%+v", r, r.Ledger)
+		}
+	}
+	if r := reports[0]; r.Summed < int64(r.Invoices+r.Corrupt) || !slices.ContainsFunc(r.Phases, func(p report.Phase) bool { return p.Name == report.NewClients }) {
+		t.Errorf("%d invoices were summed, in the phases %+v", r.Summed, r.Phases)
 	}
 }

@@ -28,13 +28,6 @@ const bulkWidth = 64
 func (d *drill) prepare(ctx context.Context) error {
 	d.checked = &traffic.Client{Store: d.store, Data: d.data, Record: d.record}
 	d.server = d.checked
-	all, err := team.Exchange(ctx, d.team, agreement{d.shared(), d.restored})
-	if err != nil {
-		return err
-	}
-	if i := slices.IndexFunc(all, func(a agreement) bool { return a != all[0] }); i >= 0 {
-		return fmt.Errorf("workers must have the same options, and all or none a saved record:\nworker 0 has %+v\nworker %d has %+v", all[0], i, all[i])
-	}
 	if !d.restored {
 		if err := d.clear(ctx); err != nil {
 			return err
@@ -45,32 +38,18 @@ func (d *drill) prepare(ctx context.Context) error {
 	}
 	if d.restored {
 		d.tell("Carrying on from the record in %s.", d.RecordFile)
-		if err := d.learnRoutes(ctx, d.Client); err != nil {
-			return err
-		}
 		return os.Remove(d.RecordFile) // it is out of date from the first write, until it is saved again
 	}
 	return d.load(ctx)
 }
 
-// learnRoutes fills a client's directory, as a long life would have.
-func (d *drill) learnRoutes(ctx context.Context, c *client.Client) error {
-	keys, err := d.SplitKeys()
-	for _, key := range keys {
-		if _, err := c.Locate(ctx, key); err != nil {
-			return err
-		}
+// agree checks that all workers are about to run the same drill.
+func (d *drill) agree(ctx context.Context) error {
+	all, err := team.Exchange(ctx, d.team, agreement{d.shared(), d.restored})
+	if i := slices.IndexFunc(all, func(a agreement) bool { return a != all[0] }); i >= 0 {
+		return fmt.Errorf("workers must have the same options, and all or none a saved record:\nworker 0 has %+v\nworker %d has %+v", all[0], i, all[i])
 	}
 	return err
-}
-
-func (d *drill) warmCallers(ctx context.Context) error {
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(bulkWidth)
-	for _, c := range d.store.Callers {
-		group.Go(func() error { return d.learnRoutes(ctx, c) })
-	}
-	return group.Wait()
 }
 
 type agreement struct {
@@ -80,8 +59,8 @@ type agreement struct {
 
 // shared lists the options on which the order of the team's meetings, or the data, depends.
 func (d *drill) shared() string {
-	return fmt.Sprintf("%+v Mix:%s Rate:%v Duration:%v Ladder:%v Limit:%v OfPeak:%v Filtered:%v RepairOnly:%v Checksum:%v",
-		d.Shape, d.Mix, d.Rate, d.Duration, d.LadderStep, d.LadderLimit, d.OfPeak, d.Filtered, d.RepairOnly, d.Checksum)
+	return fmt.Sprintf("%+v Mix:%s Rate:%v Duration:%v Ladder:%v Limit:%v OfPeak:%v Filtered:%v RepairOnly:%v Checksum:%v NewClients:%v HotKeyCap:%v Ledger:%v Dependents:%v",
+		d.Shape, d.Mix, d.Rate, d.Duration, d.LadderStep, d.LadderLimit, d.OfPeak, d.Filtered, d.RepairOnly, d.Checksum, d.NewClients, d.HotKeyCap, d.Ledger, d.Dependents)
 }
 
 // split makes the ranges that are missing.

@@ -15,9 +15,14 @@ type Store struct {
 	Client *client.Client
 	// Callers, if there are any, take the requests in Client's place, each one at random.
 	Callers []*client.Client
+	// Pick, if set, chooses the client of each request instead.
+	Pick func() *client.Client
 }
 
 func (s Store) caller() *client.Client {
+	if s.Pick != nil {
+		return s.Pick()
+	}
 	if len(s.Callers) == 0 {
 		return s.Client
 	}

@@ -67,6 +67,7 @@ func (h *Histogram) UnmarshalText(text []byte) (err error) {
 // Sample is one finished request.
 type Sample struct {
 	Took     time.Duration // from when it was due
+	Late     time.Duration // how much of that passed before the generator had sent it
 	Write    bool
 	Transfer bool
 	List     bool
@@ -75,12 +76,51 @@ type Sample struct {
 	Failed   bool
 }
 
+// Kinds divides some requests by their kind.
+type Kinds struct {
+	Gets, Lists, Puts, Creates, Transfers Histogram
+	// Late is the generator's own share of all their latencies.
+	Late Histogram
+}
+
+func (k *Kinds) record(x Sample) {
+	switch {
+	case x.Transfer:
+		k.Transfers.Record(x.Took)
+	case x.Create:
+		k.Creates.Record(x.Took)
+	case x.Write:
+		k.Puts.Record(x.Took)
+	case x.List:
+		k.Lists.Record(x.Took)
+	default:
+		k.Gets.Record(x.Took)
+	}
+	k.Late.Record(x.Late)
+}
+
+func (k *Kinds) add(other Kinds) {
+	k.Gets.Add(other.Gets)
+	k.Lists.Add(other.Lists)
+	k.Puts.Add(other.Puts)
+	k.Creates.Add(other.Creates)
+	k.Transfers.Add(other.Transfers)
+	k.Late.Add(other.Late)
+}
+
+// All returns the latencies of every kind together.
+func (k *Kinds) All() (all Histogram) {
+	for _, h := range []Histogram{k.Gets, k.Lists, k.Puts, k.Creates, k.Transfers} {
+		all.Add(h)
+	}
+	return all
+}
+
 // Stats describes a set of requests. The histograms include those that failed.
 type Stats struct {
 	Reads, Writes   Histogram
 	Inside, Outside Histogram
-	// These divide the same requests by their kind.
-	Gets, Lists, Puts, Creates, Transfers Histogram
+	Kinds
 
 	Failed int64
 	// Ended counts the requests that succeeded during a phase, whenever they were sent. Under overload it is far
@@ -100,18 +140,7 @@ func (s *Stats) Record(x Sample) {
 	} else {
 		s.Outside.Record(x.Took)
 	}
-	switch {
-	case x.Transfer:
-		s.Transfers.Record(x.Took)
-	case x.Create:
-		s.Creates.Record(x.Took)
-	case x.Write:
-		s.Puts.Record(x.Took)
-	case x.List:
-		s.Lists.Record(x.Took)
-	default:
-		s.Gets.Record(x.Took)
-	}
+	s.record(x)
 	if x.Failed {
 		s.Failed++
 	}
@@ -126,20 +155,9 @@ func (s *Stats) Add(other *Stats) {
 	s.Writes.Add(other.Writes)
 	s.Inside.Add(other.Inside)
 	s.Outside.Add(other.Outside)
-	s.Gets.Add(other.Gets)
-	s.Lists.Add(other.Lists)
-	s.Puts.Add(other.Puts)
-	s.Creates.Add(other.Creates)
-	s.Transfers.Add(other.Transfers)
+	s.add(other.Kinds)
 	s.Failed += other.Failed
 	s.Ended += other.Ended
-}
-
-// All returns the latencies of reads and writes together.
-func (s *Stats) All() (all Histogram) {
-	all.Add(s.Reads)
-	all.Add(s.Writes)
-	return all
 }
 
 // Served returns how many requests succeeded.
@@ -147,7 +165,7 @@ func (s *Stats) Served() int64 { return s.Reads.Count() + s.Writes.Count() - s.F
 
 // Second describes the requests that ended in one second.
 type Second struct {
-	All    Histogram
+	Kinds
 	Failed int64
 }
 
@@ -161,7 +179,7 @@ type Log struct {
 func (l *Log) Record(phase string, ended time.Duration, x Sample) {
 	l.Phase(phase).Record(x)
 	s := l.second(int(ended / time.Second))
-	s.All.Record(x.Took)
+	s.record(x)
 	if x.Failed {
 		s.Failed++
 	}
@@ -193,7 +211,7 @@ func (l *Log) Add(other *Log) {
 		l.Phase(name).Add(s)
 	}
 	for n, s := range other.Seconds {
-		l.second(n).All.Add(s.All)
+		l.second(n).add(s.Kinds)
 		l.second(n).Failed += s.Failed
 	}
 }

@@ -12,7 +12,7 @@ import (
 	"github.com/ebbkv/ebb/client"
 )
 
-// Books is what one reading of the whole ledger adds up to.
+// Books is what one reading of a service's tenants adds up to.
 type Books struct {
 	At int64
 	// Rows and Checksum describe every row, for Replay.
@@ -20,6 +20,11 @@ type Books struct {
 	// Unbalanced counts the accounts whose balance, invoices, index and postings disagree, each a sign of a cut transaction.
 	Unbalanced int
 
+	// Invoices counts the invoices, and Billed sums their totals.
+	Invoices, Billed int64
+
+	// accounts begins with the account first.
+	first    int
 	accounts []account
 }
 
@@ -33,19 +38,13 @@ type account struct {
 
 // Books reads the ledger as of a time, and checks every account against its own rows.
 func (s *Service) Books(ctx context.Context, at client.Timestamp) (*Books, error) {
-	const readers = 8
-	parts, splits := make([]Books, readers), s.Splits(100*readers)
+	readers := min(8, len(s.tenants))
+	parts := make([]Books, readers)
 	group, ctx := errgroup.WithContext(ctx)
 	for n := range parts {
-		span := s.Span()
-		if n > 0 {
-			span.Start = splits[len(splits)*n/readers]
-		}
-		if n < readers-1 {
-			span.End = splits[len(splits)*(n+1)/readers]
-		}
-		parts[n].accounts = make([]account, s.accounts())
-		group.Go(func() error { return s.read(ctx, span, at, &parts[n]) })
+		spans := s.spansOf(s.first+len(s.tenants)*n/readers, s.first+len(s.tenants)*(n+1)/readers)
+		parts[n].first, parts[n].accounts = s.first*accountsPerTenant, make([]account, len(s.floors))
+		group.Go(func() error { return s.read(ctx, spans, at, &parts[n]) })
 	}
 	if err := group.Wait(); err != nil {
 		return nil, fmt.Errorf("reading the ledger as of %v: %w", at, err)
@@ -53,11 +52,8 @@ func (s *Service) Books(ctx context.Context, at client.Timestamp) (*Books, error
 	return s.total(int64(at), parts), nil
 }
 
-func (s *Service) read(ctx context.Context, span client.Span, at client.Timestamp, b *Books) error {
-	if bytes.Equal(span.Start, span.End) {
-		return nil
-	}
-	for row, err := range s.Client().Scan(ctx, []client.Span{span}, client.ScanOptions{At: at}).Borrow() {
+func (s *Service) read(ctx context.Context, spans []client.Span, at client.Timestamp, b *Books) error {
+	for row, err := range s.Client().Scan(ctx, spans, client.ScanOptions{At: at}).Borrow() {
 		if err != nil {
 			return err
 		}
@@ -72,11 +68,11 @@ func (s *Service) read(ctx context.Context, span client.Span, at client.Timestam
 // enter adds one row to the accounts that it concerns.
 func (b *Books) enter(key, value []byte) (err error) {
 	of := func(n int) *account {
-		if n < 0 || n >= len(b.accounts) {
+		if n < b.first || n >= b.first+len(b.accounts) {
 			err = fmt.Errorf("there is no account %d", n)
 			return new(account)
 		}
-		return &b.accounts[n]
+		return &b.accounts[n-b.first]
 	}
 	fields := append(bytes.Split(key, []byte("/")), nil, nil)
 	first, _ := strconv.Atoi(string(fields[1])) // a malformed key is caught by the checksum
@@ -89,6 +85,7 @@ func (b *Books) enter(key, value []byte) (err error) {
 	case invoices:
 		var row invoice
 		err = json.Unmarshal(value, &row)
+		b.Invoices, b.Billed = b.Invoices+1, b.Billed+row.Total
 		a, id := of(row.Account), rowID(uint64(row.Number), row.Total)
 		if a.unexplained, a.unindexed = a.unexplained-row.Total, a.unindexed+id; row.Paid {
 			a.unpaid += id
@@ -109,8 +106,9 @@ func (s *Service) total(at int64, parts []Books) *Books {
 	b := &Books{At: at}
 	for _, part := range parts {
 		b.Rows, b.Checksum = b.Rows+part.Rows, b.Checksum+part.Checksum
+		b.Invoices, b.Billed = b.Invoices+part.Invoices, b.Billed+part.Billed
 	}
-	for n := range s.accounts() {
+	for n := range s.floors {
 		var sum account
 		for _, part := range parts {
 			a := part.accounts[n]
@@ -120,7 +118,7 @@ func (s *Service) total(at int64, parts []Books) *Books {
 			b.Unbalanced++
 		}
 		s.Check(sum == account{}, "as of %d account %d does not balance: its balance is off by %d; its index agrees: %t; its payments agree: %t",
-			at, n, sum.unexplained, sum.unindexed == 0, sum.unpaid == 0)
+			at, parts[0].first+n, sum.unexplained, sum.unindexed == 0, sum.unpaid == 0)
 	}
 	return b
 }

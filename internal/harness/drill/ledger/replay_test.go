@@ -81,7 +81,7 @@ func TestBooksNoticeEachPartOfACutTransaction(t *testing.T) {
 	}
 	for missing := -1; missing < len(rows); missing++ {
 		s, wrong := audited()
-		part := Books{accounts: make([]account, s.accounts())}
+		part := Books{accounts: make([]account, len(s.floors))}
 		for i, row := range rows {
 			if i == missing {
 				continue

@@ -11,6 +11,8 @@
 // The service keeps a journal of what was acknowledged and what it read. The audit has two independent
 // halves. Books checks that one reading of the store balances, from the rows alone. Replay works out from
 // the journal what every read and every rewind should have given.
+//
+// Several workers each serve and audit one block of the tenants. No transaction crosses two blocks.
 package ledger
 
 import (
@@ -45,14 +47,25 @@ const (
 	postings = "post/"
 )
 
+// table says whether a table's keys begin with a tenant's number or an account's, and gives its share of the ranges.
+type table struct {
+	name               string
+	perTenant, percent int
+}
+
+var tables = []table{
+	{balances, accountsPerTenant, 10}, {counters, 1, 5}, {index, accountsPerTenant, 25}, {invoices, 1, 50},
+	{latest, 1, 3}, {notes, accountsPerTenant, 2}, {postings, accountsPerTenant, 5},
+}
+
 // Schema names a ledger's keys.
 type Schema struct {
 	Prefix   string
 	Invoices int // at the start, rounded up to whole tenants
 }
 
-func (s Schema) tenants() int  { return (s.Invoices + invoicesPerTenant - 1) / invoicesPerTenant }
-func (s Schema) accounts() int { return s.tenants() * accountsPerTenant }
+// Tenants returns how many tenants the whole ledger has.
+func (s Schema) Tenants() int { return (s.Invoices + invoicesPerTenant - 1) / invoicesPerTenant }
 
 func (s Schema) ofAccount(table string, account int) []byte {
 	return fmt.Appendf(nil, "%s%s%09d", s.Prefix, table, account)
@@ -60,6 +73,31 @@ func (s Schema) ofAccount(table string, account int) []byte {
 
 func (s Schema) ofTenant(table string, tenant int) []byte {
 	return fmt.Appendf(nil, "%s%s%08d", s.Prefix, table, tenant)
+}
+
+func (s Schema) row(t table, n int) []byte {
+	if t.perTenant == 1 {
+		return s.ofTenant(t.name, n)
+	}
+	return s.ofAccount(t.name, n)
+}
+
+// spansOf returns the keys of the tenants from first up to end. The spans of consecutive blocks of tenants
+// leave no gap in Span, so that a stray row is in one of them.
+func (s Schema) spansOf(first, end int) (spans []client.Span) {
+	for i, t := range tables {
+		span := client.Span{Start: s.row(t, first*t.perTenant), End: s.row(t, end*t.perTenant)}
+		if i == 0 && first == 0 {
+			span.Start = s.Span().Start
+		}
+		if end == s.Tenants() && i+1 < len(tables) {
+			span.End = s.row(tables[i+1], 0)
+		} else if end == s.Tenants() {
+			span.End = s.Span().End
+		}
+		spans = append(spans, span)
+	}
+	return spans
 }
 
 func (s Schema) invoiceKey(tenant, number int) []byte {
@@ -77,6 +115,9 @@ func (s Schema) postingKey(account int, id uint64) []byte {
 // Counters returns the prefix that a repair must leave, or numbers would be issued again.
 func (s Schema) Counters() []byte { return []byte(s.Prefix + counters) }
 
+// InvoiceTable returns the prefix of all the invoices.
+func (s Schema) InvoiceTable() []byte { return []byte(s.Prefix + invoices) }
+
 // Span returns all the ledger's keys.
 func (s Schema) Span() client.Span {
 	return client.Span{Start: []byte(s.Prefix), End: []byte(s.Prefix + "~")}
@@ -84,23 +125,10 @@ func (s Schema) Span() client.Span {
 
 // Splits returns where ranges should start so that about this many hold the ledger, in proportion to each table's bytes and load.
 func (s Schema) Splits(ranges int) (splits [][]byte) {
-	for _, t := range []struct {
-		table   string
-		key     func(string, int) []byte
-		rows    int
-		percent int
-	}{
-		{balances, s.ofAccount, s.accounts(), 10},
-		{counters, s.ofTenant, s.tenants(), 5},
-		{index, s.ofAccount, s.accounts(), 25},
-		{invoices, s.ofTenant, s.tenants(), 50},
-		{latest, s.ofTenant, s.tenants(), 3},
-		{notes, s.ofAccount, s.accounts(), 2},
-		{postings, s.ofAccount, s.accounts(), 5},
-	} {
+	for _, t := range tables {
 		parts := max(1, ranges*t.percent/100)
 		for part := range parts {
-			splits = append(splits, t.key(t.table, t.rows*part/parts))
+			splits = append(splits, s.row(t, s.Tenants()*t.perTenant*part/parts))
 		}
 	}
 	return slices.CompactFunc(splits, bytes.Equal)

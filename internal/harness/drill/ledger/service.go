@@ -17,6 +17,8 @@ import (
 // Options describe a service.
 type Options struct {
 	Schema
+	// The service has the block of tenants of this worker, among so many. Without workers it has them all.
+	Worker, Workers int
 	// InvoiceSize is the least size of an invoice's JSON, about.
 	InvoiceSize int
 	// Chained makes each invoice build on its tenant's last, by a put that the repair does not leave.
@@ -34,7 +36,9 @@ type Service struct {
 	Options
 	Journal
 
-	lastID  atomic.Uint64
+	lastID atomic.Uint64
+	// tenants has the block that begins with the tenant first.
+	first   int
 	tenants []tenant
 	// floors has, for each account, a timestamp of its balance that has been acknowledged or read.
 	floors []atomic.Int64
@@ -48,7 +52,15 @@ type tenant struct {
 
 // New returns a service whose ledger has yet to be loaded.
 func New(o Options) *Service {
-	return &Service{Options: o, tenants: make([]tenant, o.tenants()), floors: make([]atomic.Int64, o.accounts())}
+	workers := max(1, o.Workers)
+	first, end := o.Tenants()*o.Worker/workers, o.Tenants()*(o.Worker+1)/workers
+	return &Service{Options: o, first: first, tenants: make([]tenant, end-first), floors: make([]atomic.Int64, (end-first)*accountsPerTenant)}
+}
+
+func (s *Service) tenant(n int) *tenant { return &s.tenants[n-s.first] }
+
+func (s *Service) floor(account int) *atomic.Int64 {
+	return &s.floors[account-s.first*accountsPerTenant]
 }
 
 // draft is a transaction being put together, both to send and to journal.
@@ -108,7 +120,7 @@ func (s *Service) ended(d *draft, at client.Timestamp, err error) {
 		d.at = int64(at)
 		s.committed(d.txn)
 		for _, account := range d.accounts {
-			raise(&s.floors[account], d.at)
+			raise(s.floor(account), d.at)
 		}
 	case errors.Is(err, client.ErrUnknownOutcome):
 		s.doubt(doubt{d.txn, d.key, d.value})
@@ -121,8 +133,8 @@ func raise(floor *atomic.Int64, to int64) {
 	}
 }
 
-// Tenants returns how many tenants there are.
-func (s *Service) Tenants() int { return len(s.tenants) }
+// Own returns the first of the service's tenants, and how many it has.
+func (s *Service) Own() (first, count int) { return s.first, len(s.tenants) }
 
 // Open writes a tenant's accounts and first invoices, in one transaction.
 func (s *Service) Open(ctx context.Context, tenant int) error {
@@ -135,14 +147,14 @@ func (s *Service) Open(ctx context.Context, tenant int) error {
 		d.put(put, s.ofAccount(balances, account), decimal(owed))
 	}
 	d.put(left, s.ofTenant(counters, tenant), decimal(invoicesPerTenant))
-	s.tenants[tenant].count.Store(invoicesPerTenant)
+	s.tenant(tenant).count.Store(invoicesPerTenant)
 	_, err := s.send(ctx, d)
 	return err
 }
 
 // Issue bills one of a tenant's accounts under the tenant's next number, and returns that. A bad invoice is a hundred times too large.
 func (s *Service) Issue(ctx context.Context, tenant int, bad bool) (number int, err error) {
-	t, counter := &s.tenants[tenant], s.ofTenant(counters, tenant)
+	t, counter := s.tenant(tenant), s.ofTenant(counters, tenant)
 	t.issuing.Lock()
 	defer t.issuing.Unlock()
 	for {
@@ -262,13 +274,13 @@ func (s *Service) get(ctx context.Context, key []byte) (client.Version, client.T
 }
 
 func (s *Service) balance(ctx context.Context, account int) error {
-	floor := s.floors[account].Load()
+	floor := s.floor(account).Load()
 	v, at, err := s.get(ctx, s.ofAccount(balances, account))
 	if err == nil {
 		if int64(at) < floor {
 			s.Check(false, "account %d was read at %d, though it was known up to %d", account, at, floor)
 		}
-		raise(&s.floors[account], int64(v.At))
+		raise(s.floor(account), int64(v.At))
 	}
 	return err
 }

@@ -11,10 +11,11 @@ import (
 	"github.com/ebbkv/ebb/internal/harness/drill/traffic"
 )
 
-// The phases of a run. The incident is every phase but Warmup, Calm, Checksum, Wait and Verify, which is the drill's own work.
+// The phases of a run. The incident is every phase but Warmup, Calm, NewClients, Checksum, Wait and Verify, which is the drill's own work.
 const (
 	Warmup      = "warmup"
 	Calm        = "calm"
+	NewClients  = "new clients"
 	Checksum    = "checksum"
 	Deploy      = "deploy"
 	Find        = "find"
@@ -44,12 +45,13 @@ type Report struct {
 
 	record.Verdict
 
-	Offered    float64 `json:"offered_per_s"`
-	DurationS  float64 `json:"duration_s"`
-	Ops        int64   `json:"ops"` // served
-	Failed     int64   `json:"failed"`
-	FirstError string  `json:"first_error,omitempty"`
-	OpsPerS    float64 `json:"ops_per_s"`
+	Began      time.Time `json:"began"` // the start of the timeline
+	Offered    float64   `json:"offered_per_s"`
+	DurationS  float64   `json:"duration_s"`
+	Ops        int64     `json:"ops"` // served
+	Failed     int64     `json:"failed"`
+	FirstError string    `json:"first_error,omitempty"`
+	OpsPerS    float64   `json:"ops_per_s"`
 
 	CalmP50       float64 `json:"calm_p50_ms"`
 	CalmP99       float64 `json:"calm_p99_ms"`
@@ -113,6 +115,10 @@ type Ledger struct {
 	Dependents string  `json:"dependents"`
 	DeployS    float64 `json:"deploy_s"`
 	FreezeS    float64 `json:"freeze_s"`
+	// Summing the invoices on the nodes as they were before the first repair, and reading them all through one client.
+	Summed int64   `json:"invoices_summed"`
+	SumS   float64 `json:"sum_s"`
+	ReadS  float64 `json:"read_invoices_s"`
 	// Of the first repair.
 	Undone    int `json:"transactions_undone"`
 	Kept      int `json:"transactions_kept"`
@@ -165,6 +171,7 @@ type Phase struct {
 	OutsideP99  float64 `json:"outside_p99_ms"`
 	InsideMax   float64 `json:"inside_max_ms"`
 	Max         float64 `json:"max_ms"`
+	Kinds
 }
 
 // Second describes the requests that ended in one second.
@@ -173,6 +180,28 @@ type Second struct {
 	Failed int64   `json:"failed"`
 	P99    float64 `json:"p99_ms"`
 	Max    float64 `json:"max_ms"`
+	Kinds
+}
+
+// Kinds has the latency of each kind of request, and how late the generator itself was in sending them.
+type Kinds struct {
+	Get      Percentiles `json:"get"`
+	List     Percentiles `json:"list"`
+	Put      Percentiles `json:"put"`
+	Create   Percentiles `json:"create"`
+	Transfer Percentiles `json:"transfer"`
+	Late     Percentiles `json:"generator_late"`
+}
+
+// Percentiles are zero if there was no such request.
+type Percentiles struct {
+	P50 float64 `json:"p50_ms"`
+	P99 float64 `json:"p99_ms"`
+}
+
+func kindsOf(k latency.Kinds) Kinds {
+	of := func(h latency.Histogram) Percentiles { return Percentiles{h.Millis(50), h.Millis(99)} }
+	return Kinds{of(k.Gets), of(k.Lists), of(k.Puts), of(k.Creates), of(k.Transfers), of(k.Late)}
 }
 
 // Seconds gives a duration to the microsecond.
@@ -201,7 +230,8 @@ func (r *Report) SetTraffic(log *latency.Log) {
 	}
 	r.OpsPerS = math.Round(float64(r.Ops) / r.DurationS)
 	for _, s := range log.Seconds {
-		r.Timeline = append(r.Timeline, Second{s.All.Count() - s.Failed, s.Failed, s.All.Millis(99), s.All.Millis(100)})
+		all := s.All()
+		r.Timeline = append(r.Timeline, Second{all.Count() - s.Failed, s.Failed, all.Millis(99), all.Millis(100), kindsOf(s.Kinds)})
 	}
 }
 
@@ -219,6 +249,6 @@ func describe(name string, s *latency.Stats) Phase {
 		P99: s.All().Millis(99), Max: s.All().Millis(100),
 		ReadP50: s.Reads.Millis(50), WriteP50: s.Writes.Millis(50), ReadP99: s.Reads.Millis(99), WriteP99: s.Writes.Millis(99),
 		TransferP50: s.Transfers.Millis(50), TransferP99: s.Transfers.Millis(99),
-		OutsideP99: s.Outside.Millis(99), InsideMax: s.Inside.Millis(100),
+		OutsideP99: s.Outside.Millis(99), InsideMax: s.Inside.Millis(100), Kinds: kindsOf(s.Kinds),
 	}
 }

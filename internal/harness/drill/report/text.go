@@ -62,6 +62,14 @@ func (r *Report) String() string {
 	} else {
 		line("Latency", "p50 %s, p99 %s", Millis(r.CalmP50), Millis(r.CalmP99))
 	}
+	for _, p := range r.Phases {
+		if p.Name == Calm && p.Late.P99 > p.P99/2 && p.Late.P99 > 5 {
+			line("Generator", "itself sent requests up to %s late (p99), so give it more cores or machines", Millis(p.Late.P99))
+		}
+		if p.Name == NewClients {
+			line("New clients", "p99 %s, slowest %s, %s failed", Millis(p.P99), Millis(p.Max), text.Number(p.Failed))
+		}
+	}
 	var memory uint64
 	for _, n := range r.Nodes {
 		memory = max(memory, n.PeakMemory)
@@ -99,6 +107,7 @@ func (r *Report) ledgerLines(line func(label, format string, args ...any)) {
 	line("Repair", "%s for %s in %s", Duration(r.RepairS), text.Count(r.Corrupt, "bad invoice"), text.Count(r.DamagedRanges, "range"))
 	line("  preview", "%s", Duration(r.PreviewS))
 	r.rewindLines(line)
+	line("As they were", "%s summed in %s, and read in %s", text.Count(r.Summed, "invoice"), Duration(r.SumS), Duration(r.ReadS))
 	line("Transactions", "%s undone, %s kept, %s discarded (--dependents %s)", text.Number(r.Undone), text.Number(r.Kept), text.Number(r.Discarded), r.Dependents)
 }
 

@@ -24,6 +24,7 @@ const (
 	poll = 20 * time.Millisecond
 	// patience is how long a worker waits for the others, or for a store that is down.
 	patience = 30 * time.Minute
+	partSize = 1 << 20
 )
 
 // Team is one worker's place among the others. Every worker must make the same calls in the same order.
@@ -129,12 +130,12 @@ func Exchange[T any](ctx context.Context, t *Team, mine T) ([]T, error) {
 	}
 	meeting := t.meeting()
 	t.step++
-	if err := t.put(ctx, fmt.Sprintf("%s%04d", meeting, t.worker), value); err != nil {
+	if err := t.bring(ctx, fmt.Sprintf("%s%04d", meeting, t.worker), value); err != nil {
 		return nil, err
 	}
 	all := make([]T, t.size)
 	for worker := range all {
-		if value, err = t.await(ctx, fmt.Sprintf("%s%04d", meeting, worker)); err == nil {
+		if value, err = t.collect(ctx, fmt.Sprintf("%s%04d", meeting, worker)); err == nil {
 			err = json.Unmarshal(value, &all[worker])
 		}
 		if err != nil {
@@ -142,6 +143,26 @@ func Exchange[T any](ctx context.Context, t *Team, mine T) ([]T, error) {
 		}
 	}
 	return all, nil
+}
+
+// bring stores a value of any size. A part with a plus sign past its full size is followed by another, whose key has one more.
+func (t *Team) bring(ctx context.Context, key string, value []byte) error {
+	for ; len(value) > partSize; key, value = key+"+", value[partSize:] {
+		if err := t.put(ctx, key, append(value[:partSize:partSize], '+')); err != nil {
+			return err
+		}
+	}
+	return t.put(ctx, key, value)
+}
+
+// collect waits for what bring stores.
+func (t *Team) collect(ctx context.Context, key string) (value []byte, _ error) {
+	for ; ; key += "+" {
+		part, err := t.await(ctx, key)
+		if value = append(value, part[:min(len(part), partSize)]...); err != nil || len(part) <= partSize {
+			return value, err
+		}
+	}
 }
 
 // Lead runs f on the leader alone, and gives every worker its result.

@@ -99,3 +99,19 @@ func TestAFailedWorkerReleasesTheOthers(t *testing.T) {
 		})
 	})
 }
+
+func TestValuesLargerThanOneKeyHolds(t *testing.T) {
+	store := &flaky{rows: map[string][]byte{}}
+	sizes := []int{partSize - 2, 2*partSize - 2, 5 * partSize} // with their quotes, two fill their last part exactly
+	together(t, store, func(worker int, team *Team) {
+		all, err := Exchange(t.Context(), team, strings.Repeat("x", sizes[worker]))
+		if err != nil || !slices.EqualFunc(all, sizes, func(s string, size int) bool { return s == strings.Repeat("x", size) }) {
+			t.Errorf("worker %d got other values, or %v", worker, err)
+		}
+	})
+	for key, value := range store.rows {
+		if len(value) > partSize+1 {
+			t.Errorf("%s holds %d bytes", key, len(value))
+		}
+	}
+}

@@ -58,31 +58,42 @@ func (r Request) Sample(took time.Duration, err error) latency.Sample {
 	return latency.Sample{Took: took, Write: r.IsWrite(), Transfer: r.Kind == Transfer, List: r.Kind == List, Create: r.Kind == Create, Failed: err != nil}
 }
 
-// Chooser draws a mix's requests.
+// Chooser draws one worker's share of a mix's requests.
 type Chooser struct {
+	// mix has the shares among this worker's requests.
 	mix            Mix
+	share          float64
 	data           *dataset.Set
 	keys, accounts *zipf
-	// The largest share of the draws that one key, or one account, may get.
-	mostForKey, mostForAccount float64
 }
 
-// NewChooser returns a chooser that gives no key more than the share `hottest` of the requests (1 for no cap).
+// NewChooser returns a chooser that gives no key more than the share `hottest` of all workers' requests (1 for no cap).
 func NewChooser(data *dataset.Set, mix Mix, hottest float64) *Chooser {
-	seed := dataset.Mix(data.Seed + uint64(data.Worker))
-	c := &Chooser{
-		mix: mix, data: data, mostForKey: hottest, mostForAccount: 1,
-		keys: newZipf(data.OwnAccounts()*dataset.Slots, seed), accounts: newZipf(data.OwnAccounts(), dataset.Mix(seed)),
-	}
+	seed, hottestAccount := dataset.Mix(data.Seed+uint64(data.Worker)), 1.0
 	if mix.Transfers > 0 {
-		c.mostForAccount = hottest / (2 * mix.Transfers)
+		hottestAccount = hottest / (2 * mix.Transfers)
+	}
+	c := &Chooser{
+		data:     data,
+		keys:     newZipf(data.OwnAccounts()*dataset.Slots, data.Worker, data.Workers, hottest, seed),
+		accounts: newZipf(data.OwnAccounts(), data.Worker, data.Workers, hottestAccount, dataset.Mix(seed)),
+	}
+	// A worker that owns hotter keys than the others sends more requests about keys.
+	keys, accounts, even := c.keys.weight(), c.accounts.weight(), 1/float64(data.Workers)
+	c.share = mix.Creates*even + (mix.Lists+mix.Transfers)*accounts + (1-mix.Creates-mix.Lists-mix.Transfers)*keys
+	c.mix = Mix{
+		Puts: mix.Puts * keys / c.share, Creates: mix.Creates * even / c.share,
+		Lists: mix.Lists * accounts / c.share, Transfers: mix.Transfers * accounts / c.share, ByUpdate: mix.ByUpdate,
 	}
 	return c
 }
 
+// Share returns this worker's share of all workers' requests.
+func (c *Chooser) Share() float64 { return c.share }
+
 // Draw returns the next request.
 func (c *Chooser) Draw(random *rand.Rand) Request {
-	account := func() dataset.Key { return c.data.OwnAccount(c.accounts.draw(random, c.mostForAccount)) }
+	account := func() dataset.Key { return c.data.OwnAccount(c.accounts.draw(random)) }
 	r, u := Request{Kind: Get}, random.Float64()
 	switch m := c.mix; {
 	case u < m.Creates:
@@ -98,7 +109,7 @@ func (c *Chooser) Draw(random *rand.Rand) Request {
 	case u < m.Creates+m.Lists+m.Transfers+m.Puts:
 		r.Kind = Overwrite
 	}
-	r.Key = c.data.OwnLoaded(c.keys.draw(random, c.mostForKey))
+	r.Key = c.data.OwnLoaded(c.keys.draw(random))
 	return r
 }
 

@@ -29,7 +29,7 @@ var errNeverSent = errors.New("a request was given up unsent after half its time
 // Load describes offered traffic.
 type Load struct {
 	Mix       Mix
-	Rate      float64 // requests a second
+	Rate      float64 // requests a second, from all workers together
 	HotKeyCap float64 // requests a second for one key; 0 for no cap
 	Timeout   time.Duration
 	// Poisson spaces requests at random, as independent callers do, instead of evenly.
@@ -72,6 +72,7 @@ type job struct {
 	Request
 	ctx   context.Context
 	due   time.Duration
+	late  time.Duration // how long after that it was sent
 	phase string
 }
 
@@ -87,8 +88,9 @@ func Start(ctx context.Context, server Server, data *dataset.Set, load Load, pha
 		hottest = load.HotKeyCap / load.Rate
 	}
 	r := &Run{server: server, data: data, load: load, chooser: NewChooser(data, load.Mix, hottest), start: time.Now()}
+	r.load.Rate *= r.chooser.Share()
 	r.SetPhase(phase)
-	for range min(runtime.GOMAXPROCS(0), int(load.Rate/laneRate)+1) {
+	for range min(runtime.GOMAXPROCS(0), int(r.load.Rate/laneRate)+1) {
 		r.lanes = append(r.lanes, &lane{idle: make(chan job)})
 	}
 	for n := range r.lanes {
@@ -99,6 +101,9 @@ func Start(ctx context.Context, server Server, data *dataset.Set, load Load, pha
 
 // SetPhase names the phase under which requests are counted from now on.
 func (r *Run) SetPhase(name string) { r.phase.Store(&name) }
+
+// Began returns when the first request was due.
+func (r *Run) Began() time.Time { return r.start }
 
 // Elapsed returns the time since the first request was due.
 func (r *Run) Elapsed() time.Duration { return time.Since(r.start) }
@@ -143,7 +148,7 @@ func (r *Run) pace(ctx context.Context, n int) {
 			sharedUntil = due + deadlineGrain
 			shared = expiring(ctx, r.start.Add(sharedUntil+r.load.Timeout))
 		}
-		j := job{r.chooser.Draw(random), shared, due, *r.phase.Load()}
+		j := job{r.chooser.Draw(random), shared, due, now - due, *r.phase.Load()}
 		if now > due+r.load.Timeout/2 { // sending it with no time left would only waste the store's
 			r.finish(l, j, errNeverSent)
 		} else {
@@ -197,6 +202,7 @@ func (r *Run) send(l *lane, j job) {
 	const keep, longIdle = 64, 50 * time.Millisecond
 	for idleSince, ok := j.due, true; ok; j, ok = <-l.idle {
 		spare := j.due-idleSince > longIdle
+		j.late = r.Elapsed() - j.due
 		idleSince = r.finish(l, j, r.server.Do(j.ctx, j.Request))
 		if n := l.senders.Load(); spare && n > keep && l.senders.CompareAndSwap(n, n-1) {
 			return
@@ -211,7 +217,7 @@ func (r *Run) finish(l *lane, j job, err error) time.Duration {
 		r.firstError.CompareAndSwap(nil, new(err))
 	}
 	sample := j.Sample(now-j.due, err)
-	sample.Inside = r.server.Inside(j.Request)
+	sample.Inside, sample.Late = r.server.Inside(j.Request), j.late
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.log.Record(j.phase, now, sample)

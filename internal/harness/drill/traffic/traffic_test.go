@@ -3,6 +3,7 @@ package traffic
 import (
 	"context"
 	"errors"
+	"maps"
 	"math"
 	"math/rand/v2"
 	"runtime"
@@ -216,5 +217,35 @@ func BenchmarkRequest(b *testing.B) {
 	runtime.GC()
 	for b.Loop() {
 		_ = c.Do(context.Background(), chooser.Draw(random))
+	}
+}
+
+func TestWorkersTogetherDrawFromOneDistribution(t *testing.T) {
+	const draws = 1_000_000
+	hottest := func(workers int, most float64) (counts []float64, total float64) {
+		byKey := map[dataset.Key]float64{}
+		for worker := range workers {
+			data, _ := dataset.New(dataset.Shape{Prefix: "d/", Invoices: 1_000_000, Spans: 1, ValueSize: 8, Workers: workers}, worker)
+			chooser, random := NewChooser(data, Plain, most), rand.New(rand.NewPCG(1, uint64(worker)))
+			for range int(draws * chooser.Share()) {
+				byKey[chooser.Draw(random).Key]++
+				total++
+			}
+		}
+		counts = slices.Sorted(maps.Values(byKey))
+		slices.Reverse(counts)
+		return counts, total
+	}
+	for _, most := range []float64{1, 0.004} {
+		one, _ := hottest(1, most)
+		many, total := hottest(20, most)
+		if math.Abs(total/draws-1) > 0.001 || math.Abs(float64(len(many))/float64(len(one))-1) > 0.02 {
+			t.Errorf("20 workers drew %v times from %d keys, and one from %d", total, len(many), len(one))
+		}
+		for _, rank := range []int{0, 1, 5, 30, 200, 2000} {
+			if math.Abs(many[rank]/one[rank]-1) > 0.1 {
+				t.Errorf("under a cap of %v, 20 workers drew the key of rank %d %v times, and one %v", most, rank, many[rank], one[rank])
+			}
+		}
 	}
 }
