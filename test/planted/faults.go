@@ -1,7 +1,7 @@
 package main
 
 var ackBeforeSync = fault{name: "acknowledging before fsync", edits: []edit{
-	{"kv/store.releaseSynced", " && d.waiting[n].sequence <= synced", " && synced >= 0"},
+	{"kv/store.release", " && d.waiting[n].sequence <= synced", " && synced >= 0"},
 }}
 
 var leaseThroughTransfer = []edit{

@@ -18,7 +18,7 @@ func excusing(condition string) []edit {
 	return []edit{
 		{recallFile, "&& m.Node != g.env.Node", "$0 && !g.env.Excused(m.Node)"},
 		{"replication/consensus.Env", "\t*NodeState", "$0\nExcused func(uint32) bool"},
-		{"kv/store.newEnv", "AfterSync: l.afterSync,", "$0 Excused: s.cfg.Excused,"},
+		{"kv/store.newEnv", "AfterSync: st.syncWaiters.add,", "$0 Excused: s.cfg.Excused,"},
 		{"kv/store.Config", "\tLastStop *pb.CleanStop", "$0\nExcused func(uint32) bool"},
 		{"cluster/node.open", "LastStop: m.lastStop(),", "$0 Excused: m.excused,"},
 		{"cluster/node/known.go", "// sameNodes tells", "func (m *member) excused(id uint32) bool {\n" +

@@ -12,7 +12,7 @@ func init() {
 			{"storage/mvcc.eachRecord", "if r.view.Dividing {", "if false {"},
 		}},
 		{name: "split: a snapshot without the span deletes that have yet to arrive", scenario: "TestSnapshotJustAfterASplitOfManySpanDeletes", takesPeers: true, edits: []edit{
-			{"kv/store.sendSnapshot", "s.loop.env.Dividing(desc.Id)", "false"},
+			{"kv/store.sendSnapshot", "s.loop.shared.Dividing(desc.Id)", "false"},
 		}},
 		{name: "split: removing a replica that owes a half", unit: "TestRemovalWaitsForASplitToBeAppliedAgain", takesPeers: true, edits: []edit{
 			{"kv/replica.Remove", "if !r.MayHaveUnappliedSplit(by) {", "if true {"},

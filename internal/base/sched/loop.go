@@ -22,6 +22,9 @@ type Loop interface {
 	WakeHere()
 	// Share has a task run soon, perhaps beside the turn. The task must not block.
 	Share(task func())
+	// Each, called in a turn, runs part(0) to part(n-1) and returns once all have ended. They begin in that order,
+	// on as many cores as are free and worth waking.
+	Each(n int, part func(i int))
 	// Align gives the time on a clock that all nodes share, so that their beats fall together.
 	Align(shared time.Duration)
 	// Beat, called in a turn, returns the shared time of the last beat, if clients' requests are being brought on
@@ -51,6 +54,8 @@ func (l taskLoop) Run(ctx context.Context, turn Turn) {
 
 func (l taskLoop) Wake()     { l.wanted.Notify() }
 func (l taskLoop) WakeHere() { l.wanted.Notify() }
+
+func (l taskLoop) Each(n int, part func(int)) { Parallel(l.rt, n, n, part) }
 
 func (taskLoop) Share(task func())      { task() }
 func (taskLoop) Align(time.Duration)    {}

@@ -21,15 +21,11 @@ type Env struct {
 	Batch *mvcc.Batch
 	// Cache has the latest values of the stripe's leaders.
 	Cache *cache.Cache
-	// Gather asks leaders to keep their commands for a later turn, unless someone is waiting on them.
-	Gather bool
 	// Stamped is the size of the commands that leaders have made since the loop last advanced them.
 	Stamped int64
 	// Reads, Writes and Refused count requests.
 	Reads, Writes, Refused uint64
 
-	// epochs is the last epoch of the cache that was given out.
-	epochs  uint64
 	heat    heat
 	rewinds recentRewinds
 	// confirming are the leaders that have answers waiting for an echo.
@@ -56,6 +52,8 @@ type Shared struct {
 	// The store sets these, and replicas only read them.
 	Window Window
 	Tokens Tokens
+	// Gather asks leaders to keep their commands for a later turn, unless someone is waiting on them.
+	Gather bool
 	// Overloaded makes leaders refuse users' writes.
 	Overloaded bool
 	// Settling says which markers the disk has room to settle.
@@ -90,7 +88,7 @@ type Limits struct {
 type Host interface {
 	// Wake asks for Advance in this turn, and for Tick until that returns false.
 	Wake(*Replica)
-	// Gathering asks for Advance in the next turn that has Env.Gather unset.
+	// Gathering asks for Advance in the next turn that has Shared.Gather unset.
 	Gathering(*Replica)
 	// Republish asks for Publish before the next heartbeat.
 	Republish(*Replica)
@@ -104,7 +102,7 @@ type Host interface {
 	Later(f func())
 	// Soon is Later, and starts a turn for it.
 	Soon(f func())
-	// Defer runs f in this turn, once no stripe is running. It may change any replica, and Shared.
+	// Defer runs f as soon as no stripe is running, which is within this turn. It may change any replica, and Shared.
 	Defer(f func())
 
 	// AwaitCommits returns once the engine has all that was applied before Env.Batch was begun.
@@ -135,7 +133,4 @@ type Registry interface {
 	SendSnapshot(r *Replica, to uint64)
 }
 
-func (e *Env) newEpoch() uint64 {
-	e.epochs++
-	return e.epochs
-}
+func (e *Env) newEpoch() uint64 { return e.Cache.NewEpoch() }

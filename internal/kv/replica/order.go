@@ -129,18 +129,22 @@ func (e *Env) noteStamp(c *pb.Command, q *Request) {
 	}
 }
 
-// FlushRounds ends a turn. It returns how long the next may wait, as far as the rounds are concerned.
-func (e *Env) FlushRounds() time.Duration {
-	u := &e.unordered
-	if e.Order == nil {
+// AwaitsRounds reports whether ServeOrdered may have anything to do.
+func (e *Env) AwaitsRounds() bool { return len(e.unordered.writes) > 0 }
+
+// FlushRounds ends a turn of all the stripes. It returns how long the next may wait, as far as the rounds are concerned.
+func (s *Shared) FlushRounds(stripes []*Env) time.Duration {
+	if s.Order == nil {
 		return sched.Forever
 	}
-	if u.uncovered != 0 && !e.Order.EchoSuffices() {
-		e.Order.WantCover(u.uncovered)
+	uncovered, wait := int64(0), sched.Forever
+	for _, e := range stripes {
+		if uncovered, e.unordered.uncovered = max(uncovered, e.unordered.uncovered), 0; e.AwaitsRounds() {
+			wait = expireEvery
+		}
 	}
-	wait := e.Order.Flush()
-	if u.uncovered = 0; len(u.writes) > 0 {
-		return min(wait, expireEvery)
+	if uncovered != 0 && !s.Order.EchoSuffices() {
+		s.Order.WantCover(uncovered)
 	}
-	return wait
+	return min(wait, s.Order.Flush())
 }

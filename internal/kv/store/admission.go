@@ -63,6 +63,7 @@ func (l *loop) admit(q *replica.Request) {
 		l.spreadOut(q)
 		return
 	}
+	l.noteRequest(&l.traffic, q)
 	if line := l.lineFor(q); line != nil {
 		if r := l.replicas.find(kinds.FirstKey(q.Request)); r != nil && r.Leading() {
 			line.add(q, l.now())
@@ -72,18 +73,15 @@ func (l *loop) admit(q *replica.Request) {
 	l.dispatch(q)
 }
 
-// lineFor returns where a request waits, or nil. It counts those that other work should give way to.
+// lineFor returns where a request waits, or nil. Any task may call it.
 func (l *loop) lineFor(q *replica.Request) *line {
 	t := q.GetTxn()
 	switch {
-	case q.Meta || t == nil && q.GetGet() == nil:
+	case q.Meta || t == nil:
 		return nil
-	case t != nil && isBatch(t, l.sizes.batchWrites):
+	case isBatch(t, l.sizes.batchWrites):
 		return &l.admission.batches
-	}
-	l.traffic.requests++
-	// Others may be queueing for the keys of an update's last step.
-	if t != nil && !t.Yields && l.budget.Behind() {
+	case !t.Yields && l.budget.Behind(): // others may be queueing for the keys of an update's last step
 		return &l.admission.small
 	}
 	return nil

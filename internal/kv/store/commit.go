@@ -17,68 +17,82 @@ const commitWithin = 20 * time.Millisecond
 // simulatedCommit stands for the time that a commit takes, so that later turns can run before it has ended.
 const simulatedCommit = 10 * time.Millisecond
 
+// committer is a stripe's.
 type committer struct {
 	handed sched.Signal
-	// last is when a turn last left the loop's batch empty.
+	// last is when a turn last left the stripe's batch empty.
 	last time.Duration
-	// mu is held during every commit, and guards the rest. batch is the one that the loop is not filling.
+	// mu is held during every commit, and guards the rest. batch is the one that the stripe is not filling.
 	mu    sync.Mutex
 	batch *mvcc.Batch
-	// broken says that a batch was lost. No later one may follow it, or the engine would have a gap.
-	broken bool
 }
 
 // commit makes all that has been applied visible to readers.
 func (l *loop) commit() {
-	c := &l.committer
+	for _, s := range l.stripes {
+		s.commit()
+	}
+}
+
+// commit does so for one stripe.
+func (s *stripe) commit() {
+	c := &s.committer
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	l.commitInOrder(c.batch)
-	l.commitInOrder(l.env.Batch)
+	s.commitInOrder(c.batch)
+	s.commitInOrder(s.env.Batch)
 }
 
 // commitInOrder needs the committer's mutex.
-func (l *loop) commitInOrder(batch *mvcc.Batch) {
-	if c := &l.committer; !c.broken && !batch.Empty() {
-		err := batch.Commit()
-		c.broken = err != nil
-		l.fail(err)
+func (s *stripe) commitInOrder(batch *mvcc.Batch) {
+	if batch.Empty() || s.batchLost.Load() {
+		return
+	}
+	if err := batch.Commit(); err != nil {
+		s.batchLost.Store(true)
+		s.fail(err)
+	}
+}
+
+// commitIfLarge lets the next turn see whether large entries have flooded the engine.
+func (s *stripe) commitIfLarge() {
+	if int64(s.env.Batch.Len()) >= s.sizes.turn/4 {
+		s.commit()
 	}
 }
 
 // commitSoon ends a turn. It waits for the engine only if that has not kept up.
-func (l *loop) commitSoon() {
-	c, filled := &l.committer, l.env.Batch
+func (s *stripe) commitSoon() {
+	s.commitIfLarge()
+	c, filled := &s.committer, s.env.Batch
 	switch {
 	case filled.Empty():
-	case int64(filled.Len()) >= l.sizes.turn/4:
-		l.commit() // so that the next turn sees whether large entries have flooded the engine
-	case filled.Len() >= l.sizes.commitBytes || l.now()-c.last >= commitWithin:
+	case filled.Len() >= s.sizes.commitBytes || s.loop.now()-c.last >= commitWithin:
 		c.mu.Lock()
-		l.commitInOrder(c.batch)
-		l.env.Batch, c.batch = c.batch, filled
+		s.commitInOrder(c.batch)
+		s.env.Batch, c.batch = c.batch, filled
 		c.mu.Unlock()
 		c.handed.Notify()
 	default:
 		return
 	}
-	c.last = l.now()
+	c.last = s.loop.now()
 }
 
-// runCommitter commits each batch that the loop hands over, unless the loop has needed it first.
-func (l *loop) runCommitter() {
-	for l.committer.handed.Wait(l.ctx, sched.Forever) {
-		if l.cfg.Simulated {
-			sched.Sleep(l.ctx, l.rt, sched.Jitter(l.rt, simulatedCommit))
+// runCommitter commits each batch that the stripe hands over, unless the stripe has needed it first.
+func (s *stripe) runCommitter() {
+	for s.committer.handed.Wait(s.ctx, sched.Forever) {
+		if s.cfg.Simulated {
+			sched.Sleep(s.ctx, s.rt, sched.Jitter(s.rt, simulatedCommit))
 		}
-		l.commitHanded()
+		s.commitHanded()
 	}
 }
 
-// commitHanded commits the batch that the loop is not filling. That has only whole entries.
-func (l *loop) commitHanded() {
-	c := &l.committer
+// commitHanded commits the batch that the stripe is not filling. That has only whole entries.
+func (s *stripe) commitHanded() {
+	c := &s.committer
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	l.commitInOrder(c.batch)
+	s.commitInOrder(c.batch)
 }

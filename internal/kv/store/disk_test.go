@@ -11,7 +11,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/ebbkv/ebb/internal/base/sched"
-	"github.com/ebbkv/ebb/internal/kv/replica"
 	"github.com/ebbkv/ebb/internal/storage/mvcc"
 	"github.com/ebbkv/ebb/internal/storage/raftlog"
 )
@@ -33,8 +32,8 @@ func TestLogIsShortenedOnlyAfterAFlushHasSucceeded(t *testing.T) {
 		if s.log, s.engine, err = openPair("store", raftlog.Options{FS: fs}, mvcc.Options{FS: fs}); err != nil {
 			t.Fatal(err)
 		}
-		s.loop.env, s.loop.committer.batch = &replica.Env{Batch: s.engine.NewBatch()}, s.engine.NewBatch()
-		s.loop.env.Batch.SetRecord(2, "removed", nil)
+		s.openStripes()
+		s.loop.stripeFor(2).env.Batch.SetRecord(2, "removed", nil)
 		s.disk.buried = []buriedLog{{2, s.log.Group(2, 1, 0, 0)}}
 
 		failing.Store(fails)

@@ -3,6 +3,7 @@ package store
 import (
 	"cmp"
 	"context"
+	"slices"
 	"time"
 
 	"github.com/ebbkv/ebb/internal/base/keys"
@@ -39,7 +40,8 @@ func (s *Store) Submit(req *pb.Request, done func(*pb.Response)) {
 		}
 	}
 	if task == nil {
-		s.loop.enqueue(s.loop.timed(req, done))
+		st := s.loop.likelyStripe(req)
+		st.enqueue(st.timed(req, done))
 		return
 	}
 	// Only the loop starts tasks, so that none starts after Close has waited for them all.
@@ -67,7 +69,7 @@ func (l *loop) await(ctx context.Context, q *replica.Request) (*pb.Response, err
 		response = r
 		answered.Notify()
 	}
-	l.enqueue(q)
+	l.likelyStripe(q.Request).enqueue(q)
 	if !answered.Wait(ctx, sched.Forever) {
 		return nil, pb.Errorf(pb.Code_INTERRUPTED, "node %d did not finish the request in time", l.cfg.Node)
 	}
@@ -77,16 +79,53 @@ func (l *loop) await(ctx context.Context, q *replica.Request) (*pb.Response, err
 	return response, nil
 }
 
+// renewDirectory ends a turn.
+func (l *loop) renewDirectory() {
+	if x := &l.replicas; x.changed && len(l.stripes) > 1 {
+		x.changed = false
+		l.directory.Store(new(slices.Clone(x.user)))
+	}
+}
+
+// likelyStripe returns the stripe that had a request's range at the end of the last turn. Any task may call it.
+func (l *loop) likelyStripe(req *pb.Request) *stripe {
+	if len(l.stripes) == 1 || req.Wide {
+		return l.stripes[0]
+	}
+	s, _ := l.locate(req, *l.directory.Load())
+	return s
+}
+
+// locate returns the only one of some replicas that could hold a request's first key, or nil, and the stripe that may look at it.
+func (l *loop) locate(req *pb.Request, among []placed) (*stripe, *replica.Replica) {
+	if req.Meta {
+		return l.stripeFor(pb.MetaRange), nil
+	}
+	if i := placeAfter(among, kinds.FirstKey(req)) - 1; i >= 0 {
+		return l.stripes[among[i].stripe], among[i].Replica
+	}
+	return l.stripes[0], nil
+}
+
+// dispatch has a request served when the stripes next run.
 func (l *loop) dispatch(q *replica.Request) {
-	r := l.replicas.meta
-	if !q.Meta {
-		r = l.replicas.find(kinds.FirstKey(q.Request))
+	s, _ := l.locate(q.Request, l.replicas.user)
+	s.admitted = append(s.admitted, q)
+}
+
+// dispatch serves a request, unless a split or a move has taken its key to another stripe since it was queued.
+func (s *stripe) dispatch(q *replica.Request) {
+	l := s.loop
+	switch owner, r := l.locate(q.Request, l.replicas.user); {
+	case owner != s:
+		s.alone(func() { l.dispatch(q) })
+	case q.Meta && l.replicas.meta != nil:
+		l.replicas.meta.Submit(q)
+	case r != nil && keys.Below(kinds.FirstKey(q.Request), r.Range().Span.GetEnd()):
+		r.Submit(q)
+	default:
+		q.Done(pb.Failure(s.wrongRange(q.Request)))
 	}
-	if r == nil {
-		q.Done(pb.Failure(l.wrongRange(q.Request)))
-		return
-	}
-	r.Submit(q)
 }
 
 // wrongRange says what this node knows of a key that it has no replica of.

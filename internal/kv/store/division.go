@@ -10,7 +10,7 @@ const divisionPause = tickEvery / 2
 
 // keepDividing starts the task that works through the divisions, if a replica is in one and there is none.
 func (l *loop) keepDividing(r *replica.Replica) {
-	if l.upkeep.dividing || !l.env.Dividing(r.Range().Id) {
+	if l.upkeep.dividing || !l.shared.Dividing(r.Range().Id) {
 		return
 	}
 	l.upkeep.dividing = true
@@ -18,7 +18,7 @@ func (l *loop) keepDividing(r *replica.Replica) {
 		more := true
 		step := func() {
 			if l.ingesting == 0 && !l.engine.Flooded() {
-				more = l.env.Divide()
+				more = l.stripeOf(r).env.Divide()
 				l.upkeep.dividing = more
 			}
 		}

@@ -21,7 +21,7 @@ func whileDividing(t *testing.T, test func(l *lone)) {
 		split := false
 		l.do(func() {
 			for range manySpanDeletes {
-				l.loop.env.Batch.NoteSpanDelete(2, keys.All(), l.cfg.Clock.Stamp(), mvcc.Stored{})
+				l.env(2).Batch.NoteSpanDelete(2, keys.All(), l.cfg.Clock.Stamp(), mvcc.Stored{})
 			}
 			l.loop.replicas.byID[2].Submit(&replica.Request{
 				Request: &pb.Request{Op: &pb.Request_Split{Split: &pb.Split{Key: []byte("m")}}}, RightID: 3, Deadline: l.now() + time.Minute,
@@ -40,7 +40,7 @@ func whileDividing(t *testing.T, test func(l *lone)) {
 
 func (l *lone) spanDeletes(rangeID uint64) (count int) {
 	l.do(func() {
-		reader, err := host{l.loop}.Reader(mvcc.View{Range: rangeID})
+		reader, err := l.env(rangeID).Host.Reader(mvcc.View{Range: rangeID})
 		l.check(err)
 		found, err := reader.SpanDeletes([]*pb.Span{keys.All()}, 0, math.MaxInt64-1)
 		l.check(err)
@@ -75,7 +75,7 @@ func TestRemovalInADivisionMovesEveryRecordAtOnce(t *testing.T) {
 	whileDividing(t, func(l *lone) {
 		l.do(func() {
 			r := l.loop.replicas.byID[2]
-			if (registry{l.Store}).Remove(r, &pb.Range{Id: 2, Span: r.Range().Span, Generation: 9}); !l.loop.env.Dividing(3) {
+			if (registry{l.Store}).Remove(r, &pb.Range{Id: 2, Span: r.Range().Span, Generation: 9}); !l.shared.Dividing(3) {
 				verdict = errors.New("the division ended in one step")
 			}
 		})
@@ -120,10 +120,10 @@ func TestDivisionGoesOnAfterARestart(t *testing.T) {
 func TestDivisionMissesNoRecordThatIsBeingCommitted(t *testing.T) {
 	whileDividing(t, func(l *lone) {
 		l.do(func() {
-			l.loop.env.Batch.NoteSpanDelete(2, keys.All(), l.cfg.Clock.Stamp(), mvcc.Stored{})
-			l.loop.committer.last -= commitWithin
-			l.loop.commitSoon()
-			l.loop.env.FinishDivision(2)
+			l.env(2).Batch.NoteSpanDelete(2, keys.All(), l.cfg.Clock.Stamp(), mvcc.Stored{})
+			l.loop.stripeFor(2).committer.last -= commitWithin
+			l.loop.stripeFor(2).commitSoon()
+			l.env(2).FinishDivision(2)
 		})
 		if n := l.spanDeletes(3); n != manySpanDeletes+1 {
 			t.Errorf("the new half has %d records", n)

@@ -12,31 +12,35 @@ import (
 // errandLimit bounds one attempt at a job that will be started again if it fails.
 const errandLimit = 5 * time.Second
 
-// host is a loop as its replicas see it.
-type host struct{ *loop }
+// host is a stripe as its replicas see it.
+type host struct{ *stripe }
 
 func (h host) Budget() *budget.Budget { return h.budget }
 
 func (h host) Wake(r *replica.Replica) {
 	h.ready.add(r)
 	h.awake.add(r)
-	h.replicas.touch(r)
+	h.touched.add(r)
 }
 
 func (h host) Republish(r *replica.Replica) { h.changed.add(r) }
-func (h host) Gathering(r *replica.Replica) { h.batching.gathering.add(r) }
-func (h host) Later(f func())               { h.later(f) }
-func (h host) Soon(f func())                { h.soon(f) }
+func (h host) Gathering(r *replica.Replica) { h.gathering.add(r) }
+func (h host) Later(f func())               { h.inbox.addCall(f) }
+func (h host) Defer(f func())               { h.alone(f) }
 func (h host) Fatal(err error)              { h.fail(err) }
+
+func (h host) Soon(f func()) {
+	h.inbox.addCall(f)
+	h.loop.runner.Wake()
+}
 
 func (h host) Reader(view mvcc.View) (*mvcc.Reader, error) {
 	h.commit()
 	return h.engine.NewReader(view)
 }
 
-func (h host) AwaitCommits()  { h.commitHanded() }
-func (h host) Commit()        { h.commit() }
-func (h host) Defer(f func()) { h.deferred = append(h.deferred, f) }
+func (h host) AwaitCommits() { h.commitHanded() }
+func (h host) Commit()       { h.commit() }
 
 func (h host) CommitApart(fill func(*mvcc.Batch)) {
 	batch := h.engine.NewBatch()
@@ -57,13 +61,7 @@ func (h host) Offload(lane replica.Lane, read func()) bool {
 	}
 }
 
-func (h host) QueueMaintenance(r *replica.Replica) {
-	h.maintainer.queue.add(r)
-	if hasLongChain(r) {
-		h.maintainer.urgent.add(r)
-	}
-	h.maintainer.work.Notify()
-}
+func (h host) QueueMaintenance(r *replica.Replica) { h.alone(func() { h.loop.queueMaintenance(r) }) }
 
 // errand runs a job outside the loop, then done on it.
 func (l *loop) errand(what string, done func(), job func(context.Context) error) {

@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// maxQueuedRequests also bounds a turn, so that heartbeats keep their pace under overload.
+	// maxQueuedRequests is for each stripe. It also bounds a turn, so that heartbeats keep their pace under overload.
 	maxQueuedRequests = 8192
 	maxQueuedPackets  = 4096
 	// busyAt is about ten milliseconds of work. With less the node idles whenever its disk is slow; with
@@ -23,26 +23,26 @@ const (
 	busyAfter = 40 * time.Millisecond
 )
 
-// mail is what has arrived for the loop.
+// mail is what has arrived for the loop, or for a stripe. Packets all go to the loop.
 type mail struct {
 	requests []*replica.Request
-	packets  []*pb.Packet
+	packets  []arrival
 	calls    []func()
 }
 
 func (m *mail) empty() {
-	clear(m.requests)
-	clear(m.packets)
-	clear(m.calls)
-	m.requests, m.packets, m.calls = m.requests[:0], m.packets[:0], m.calls[:0]
+	m.requests, m.packets, m.calls = emptied(m.requests), emptied(m.packets), emptied(m.calls)
 }
 
-type inbox struct {
+// pressure is what the inboxes show of the node's load.
+type pressure struct {
 	refused atomic.Uint64
 	busy    atomic.Bool
 	// busyTurns belongs to the loop.
 	busyTurns uint64
+}
 
+type inbox struct {
 	mu sync.Mutex
 	mail
 	// open is set while the loop serves; closed, once it has taken its last mail.
@@ -57,34 +57,63 @@ func (in *inbox) swap(m *mail) {
 	in.mail, *m = *m, in.mail
 }
 
+// takeMail comes before the turn takes its number and reads the clock: see beginTurn.
+func (l *loop) takeMail(m *mail) {
+	l.inbox.swap(m)
+	for _, s := range l.stripes {
+		s.inbox.swap(&s.mail)
+	}
+}
+
 // noteBacklog looks at what a turn finds waiting for the CPU or the disk. Requests that wait for
 // locks or for other nodes do not count: fewer requests for other keys would not help them.
 func (l *loop) noteBacklog(m *mail) {
-	busy := len(m.requests)+l.gets.waiting() >= l.sizes.busyAt || l.runner.Backlog() >= busyAfter
-	if l.inbox.busy.Store(busy); busy {
-		l.inbox.busyTurns++
+	all, most := len(m.requests)+l.gets.waiting(), 0
+	for _, s := range l.stripes {
+		all, most = all+len(s.mail.requests), max(most, len(s.mail.requests))
+	}
+	busy := max(most, all/max(len(l.stripes)/stripesPerCore, 1)) >= l.sizes.busyAt || l.runner.Backlog() >= busyAfter
+	if l.pressure.busy.Load() != busy { // every answer reads it
+		l.pressure.busy.Store(busy)
+	}
+	if busy {
+		l.pressure.busyTurns++
 	}
 }
 
 // Busy reports whether callers should be told to keep fewer requests in flight.
-func (s *Store) Busy() bool { return s.loop.inbox.busy.Load() }
+func (s *Store) Busy() bool { return s.loop.pressure.busy.Load() }
 
-func (in *inbox) setState(open, closed bool) {
-	in.mu.Lock()
-	defer in.mu.Unlock()
-	in.open, in.closed = open, closed
+// inboxes returns the loop's and the stripes'.
+func (l *loop) inboxes() []*inbox {
+	all := []*inbox{&l.inbox}
+	for _, s := range l.stripes {
+		all = append(all, &s.inbox)
+	}
+	return all
 }
 
-// enqueue passes a request to the loop, or refuses it.
-func (l *loop) enqueue(q *replica.Request) {
-	in := &l.inbox
+func (l *loop) setInboxes(open, closed bool) {
+	for _, in := range l.inboxes() {
+		in.mu.Lock()
+		in.open, in.closed = open, closed
+		in.mu.Unlock()
+	}
+}
+
+// enqueue passes a request to the stripe, or to the loop if that must see it first, or refuses it.
+func (s *stripe) enqueue(q *replica.Request) {
+	l, in := s.loop, &s.inbox
+	if q.Wide || l.lineFor(q) != nil {
+		in = &l.inbox
+	}
 	// The later steps of a commit release locks, so shedding them would only add to the load.
 	sheddable := !q.Meta && (q.GetGet() != nil || q.GetTxn() != nil || q.GetPage() != nil)
 	in.mu.Lock()
 	open, full := in.open && !l.aside(), sheddable && len(in.requests) >= maxQueuedRequests
 	first := len(in.requests) == 0
 	if full {
-		in.refused.Add(1)
+		l.pressure.refused.Add(1)
 	} else if open {
 		in.requests = append(in.requests, q)
 	}
@@ -118,18 +147,19 @@ func (s *Store) Deliver(p *pb.Packet) {
 	if p.Cluster != s.cfg.Cluster || p.To != s.cfg.Node || s.aside() {
 		return
 	}
-	in := &s.loop.inbox
+	in, a := &s.loop.inbox, s.loop.sortMessages(p)
 	in.mu.Lock()
 	if in.open && len(in.packets) < maxQueuedPackets {
-		in.packets = append(in.packets, s.admitEntries(p))
+		in.packets = append(in.packets, s.admitEntries(a))
 	}
 	in.mu.Unlock()
 	s.loop.runner.Wake()
 }
 
 // later queues f for the loop's next turn, and reports whether there will be one.
-func (l *loop) later(f func()) bool {
-	in := &l.inbox
+func (l *loop) later(f func()) bool { return l.inbox.addCall(f) }
+
+func (in *inbox) addCall(f func()) bool {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	if !in.closed {

@@ -17,6 +17,9 @@ type index struct {
 	meta *replica.Replica
 	// user is in key order. A range's first key never changes.
 	user []placed
+	// changed is set when user changes. stripes is how many the loop has.
+	changed bool
+	stripes int
 	// tombstones has the descriptor that removed each replica that this node once had.
 	tombstones map[uint64]*pb.Range
 	// census totals the replicas' Counted. uncounted and unreported may have changed since they were last counted and reported.
@@ -27,18 +30,21 @@ type index struct {
 }
 
 type placed struct {
-	start []byte
+	start  []byte
+	stripe int
 	*replica.Replica
 }
 
-func newIndex() index {
-	return index{byID: map[uint64]*replica.Replica{}, tombstones: map[uint64]*pb.Range{},
+func newIndex(stripes int) index {
+	return index{stripes: stripes, byID: map[uint64]*replica.Replica{}, tombstones: map[uint64]*pb.Range{},
 		uncounted: worklist{mark: uncountedMark}, unreported: worklist{mark: unreportedMark}, troubled: worklist{mark: troubledMark}}
 }
 
 // after returns the position of the first replica that starts after key.
-func (x *index) after(key []byte) int {
-	return sort.Search(len(x.user), func(i int) bool { return bytes.Compare(x.user[i].start, key) > 0 })
+func (x *index) after(key []byte) int { return placeAfter(x.user, key) }
+
+func placeAfter(all []placed, key []byte) int {
+	return sort.Search(len(all), func(i int) bool { return bytes.Compare(all[i].start, key) > 0 })
 }
 
 func (x *index) add(r *replica.Replica) {
@@ -50,7 +56,8 @@ func (x *index) add(r *replica.Replica) {
 		x.meta = r
 		return
 	}
-	x.user = slices.Insert(x.user, x.after(desc.Span.GetStart()), placed{desc.Span.GetStart(), r})
+	x.user = slices.Insert(x.user, x.after(desc.Span.GetStart()), placed{desc.Span.GetStart(), stripeNumber(desc.Id, x.stripes), r})
+	x.changed = true
 }
 
 func (x *index) remove(r *replica.Replica) {
@@ -60,9 +67,10 @@ func (x *index) remove(r *replica.Replica) {
 		x.meta = nil
 	}
 	x.user = slices.DeleteFunc(x.user, func(p placed) bool { return p.Replica == r })
+	x.changed = true
 }
 
-// touch notes that a replica may have changed.
+// touch notes that a replica may have changed. Stripes keep lists of their own: see loop.collectTouched.
 func (x *index) touch(r *replica.Replica) {
 	x.uncounted.add(r)
 	x.unreported.add(r)

@@ -21,28 +21,19 @@ type intake struct {
 	large sched.Mutex
 }
 
-func entryBytes(p *pb.Packet) (bytes int64) {
-	for _, m := range p.Messages {
-		for _, e := range m.Entries {
-			bytes += int64(len(e.Data))
-		}
-	}
-	return bytes
-}
-
 // admitEntries counts a packet's entries. If there is no room it takes them out, as a network might
 // have lost them, and leaves the heartbeat and all else.
-func (s *Store) admitEntries(p *pb.Packet) *pb.Packet {
+func (s *Store) admitEntries(a arrival) arrival {
 	if s.intake.bytes.Load() < s.sizes.intake {
-		s.intake.bytes.Add(entryBytes(p))
-		return p
+		s.intake.bytes.Add(a.entryBytes)
+		return a
 	}
-	return p.With(slices.DeleteFunc(slices.Clone(p.Messages), func(m *pb.RangeMessage) bool {
+	return s.loop.sortMessages(a.With(slices.DeleteFunc(slices.Clone(a.Messages), func(m *pb.RangeMessage) bool {
 		if len(m.Entries) > 0 && !slices.Contains(s.intake.missed, m.Range) {
 			s.intake.missed = append(s.intake.missed, m.Range)
 		}
 		return len(m.Entries) > 0
-	}))
+	})))
 }
 
 // releaseEntries gives back the room of entries that are on disk. Once half is free, it asks for those that were
@@ -63,38 +54,35 @@ func (s *Store) releaseEntries(bytes int64) {
 }
 
 // receiveAll takes a turn's packets.
-func (s *Store) receiveAll(packets []*pb.Packet) {
-	r := s.loop.newRation(hearing)
-	s.hearParcels(&r)
+func (s *Store) receiveAll(packets []arrival) {
 	for _, p := range packets {
 		var stored func()
-		if bytes := entryBytes(p); bytes > 0 {
+		if bytes := p.entryBytes; bytes > 0 {
 			stored = func() { s.releaseEntries(bytes) }
 		}
-		s.loop.traffic.noteEntries(p)
-		s.receive(p, false, &r, stored)
+		s.loop.traffic.requests += p.traffic.requests
+		s.receive(p, false, stored)
 	}
-	s.loop.lag.messages.note(r.steps, s.neighbours.unheard.messages)
 }
 
 // flooded reports whether large entries should wait for a flush. A full disk may never flush, so then none waits.
-func (l *loop) flooded() bool { return l.engine.Flooded() && l.env.Room == pb.Room_AMPLE }
+func (l *loop) flooded() bool { return l.engine.Flooded() && l.state.Room == pb.Room_AMPLE }
 
 // advanceOne is Advance, unless the replica would pour much more into a flooded engine, or anything into one that is
 // ingesting. The entries of several leaders can commit at once, however slowly they came.
-func (l *loop) advanceOne(r *replica.Replica) (more bool) {
-	if l.flooded() && r.Group().CanPutOff(l.sizes.turn/2) || l.ingesting > 0 && r.Group().CanPutOff(0) {
-		l.postponed.add(r)
+func (s *stripe) advanceOne(r *replica.Replica) (more bool) {
+	if l := s.loop; l.flooded() && r.Group().CanPutOff(l.sizes.turn/2) || l.ingesting > 0 && r.Group().CanPutOff(0) {
+		s.postponed.add(r)
 		return false
 	}
 	return r.Advance()
 }
 
 // resumePostponed gives the postponed replicas another try, in their order.
-func (l *loop) resumePostponed() {
-	if !l.flooded() && l.ingesting == 0 {
-		l.postponed.each(func(r *replica.Replica) bool {
-			host{l}.Wake(r)
+func (s *stripe) resumePostponed() {
+	if !s.loop.flooded() && s.loop.ingesting == 0 {
+		s.postponed.each(func(r *replica.Replica) bool {
+			host{s}.Wake(r)
 			return false
 		})
 	}
@@ -111,11 +99,10 @@ func (s *Store) DeliverLarge(ctx context.Context, p *pb.Packet) {
 				return false, nil
 			}
 		}
-		synced := s.rt.NewSignal()
+		synced, a := s.rt.NewSignal(), s.loop.sortMessages(p)
 		err := s.loop.onLoop(func() {
-			s.noticeRevert(p)
-			r := s.loop.newRation(hearing)
-			s.receive(p, true, &r, synced.Notify)
+			s.noticeRevert(a)
+			s.receive(a, true, synced.Notify)
 		})
 		return err == nil && synced.Wait(s.ctx, sched.Forever), nil
 	})

@@ -229,7 +229,7 @@ func (w *linkWatch) takeResults() {
 // nodesToTest returns the neighbours, and a few other nodes if they are too few.
 func (w *linkWatch) nodesToTest() (nodes []uint32) {
 	_ = w.loop.onLoop(func() { // it fails only as the store closes
-		for _, p := range w.loop.env.Leases.Peers() {
+		for _, p := range w.loop.leases.Peers() {
 			if p.Shared > 0 {
 				nodes = append(nodes, p.Node)
 			}

@@ -16,14 +16,15 @@ type logSync struct {
 	sealed sched.Signal
 	// synced is the log's highest durable sequence number.
 	synced atomic.Uint64
-	syncs  atomic.Uint64
+	// lastSeal is the latest sequence number. It belongs to the loop.
+	lastSeal uint64
+	syncs    atomic.Uint64
 	// usual follows how long a sync takes. Only that task uses it.
 	usual quartile
 }
 
-// syncWaiters is a loop's side.
+// syncWaiters is the loop's side, or a stripe's.
 type syncWaiters struct {
-	lastSeal uint64
 	// waiting is in order of sequence number. The last unsealed of them have none yet.
 	waiting  []afterSync
 	unsealed int
@@ -35,24 +36,35 @@ type afterSync struct {
 }
 
 // afterSync runs f on the loop once all that has been appended so far is durable.
-func (l *loop) afterSync(f func()) {
-	l.syncWaiters.waiting = append(l.syncWaiters.waiting, afterSync{run: f})
-	l.syncWaiters.unsealed++
+func (l *loop) afterSync(f func()) { l.syncWaiters.add(f) }
+
+func (d *syncWaiters) add(f func()) {
+	d.waiting = append(d.waiting, afterSync{run: f})
+	d.unsealed++
+}
+
+// seal gives a sequence number to those that have none, and reports whether there were any.
+func (d *syncWaiters) seal(sequence uint64) (some bool) {
+	for i := len(d.waiting) - d.unsealed; i < len(d.waiting); i++ {
+		d.waiting[i].sequence = sequence
+	}
+	some, d.unsealed = d.unsealed > 0, 0
+	return some
 }
 
 // seal hands the turn's appends to the task that syncs.
 func (l *loop) seal() {
-	d := &l.syncWaiters
 	sequence := l.log.Seal()
-	for i := len(d.waiting) - d.unsealed; i < len(d.waiting); i++ {
-		d.waiting[i].sequence = sequence
+	awaited := l.syncWaiters.seal(sequence)
+	for _, s := range l.stripes {
+		awaited = s.syncWaiters.seal(sequence) || awaited
 	}
-	if sequence != d.lastSeal {
+	if sequence != l.logSync.lastSeal {
 		l.logSync.sealed.Notify()
-	} else if d.unsealed > 0 && sequence <= l.logSync.synced.Load() {
+	} else if awaited && sequence <= l.logSync.synced.Load() {
 		l.runner.Wake()
 	}
-	d.lastSeal, d.unsealed = sequence, 0
+	l.logSync.lastSeal = sequence
 }
 
 // syncLog makes each fsync cover all that was sealed during the one before.
@@ -74,8 +86,19 @@ func (s *Store) syncLog() {
 	}
 }
 
+// releaseSynced runs the loop's own waiters. The stripes run theirs by the same number.
 func (l *loop) releaseSynced() {
-	d, synced, n := &l.syncWaiters, l.logSync.synced.Load(), 0
+	l.synced = l.logSync.synced.Load()
+	l.syncWaiters.release(l.synced)
+}
+
+// due reports whether release has anything to run.
+func (d *syncWaiters) due(synced uint64) bool {
+	return len(d.waiting) > d.unsealed && d.waiting[0].sequence <= synced
+}
+
+func (d *syncWaiters) release(synced uint64) {
+	n := 0
 	for ; n < len(d.waiting)-d.unsealed && d.waiting[n].sequence <= synced; n++ {
 		d.waiting[n].run()
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/harness/sim/world"
+	"github.com/ebbkv/ebb/internal/kv/replica"
 	"github.com/ebbkv/ebb/internal/kv/route"
 )
 
@@ -32,7 +33,7 @@ func alone(t *testing.T, version uint32, test func(l *lone)) {
 		l, clock := &lone{t: t, process: p, version: version}, hlc.New(p)
 		clock.Set(time.Hour.Microseconds())
 		l.open(Config{
-			Runtime: p, FS: fs, Dir: "store", Logger: slog.New(slog.DiscardHandler), Node: 1, Clock: clock, Simulated: true,
+			Runtime: p, FS: fs, Dir: "store", Logger: slog.New(slog.DiscardHandler), Node: 1, Clock: clock, Simulated: true, Stripes: 4,
 			Router: route.New(route.Config{Runtime: p}), Others: func() ([]uint32, bool) { return nil, false },
 			Send: func(*pb.Packet) {}, Fatal: l.check,
 		})
@@ -56,6 +57,8 @@ func (l *lone) check(err error) {
 		l.t.Error(err)
 	}
 }
+
+func (l *lone) env(rangeID uint64) *replica.Env { return l.loop.stripeFor(rangeID).env }
 
 // do runs f on the loop.
 func (l *lone) do(f func()) { l.check(l.loop.onLoop(f)) }

@@ -23,6 +23,14 @@ type maintainer struct {
 	work   sched.Signal
 }
 
+func (l *loop) queueMaintenance(r *replica.Replica) {
+	l.maintainer.queue.add(r)
+	if hasLongChain(r) {
+		l.maintainer.urgent.add(r)
+	}
+	l.maintainer.work.Notify()
+}
+
 // maintain works through the queue in small steps, as fast as the budget allows.
 func (s *Store) maintain() {
 	for s.loop.maintainer.work.Wait(s.ctx, sched.Forever) {

@@ -57,7 +57,8 @@ func (m *mender) findMislaid() (batches [][]*pb.SpanDelete) {
 		for r := range m.loop.replicas.all() {
 			ranges = append(ranges, r.Reach())
 		}
-		reader, err = host{m.loop}.Reader(mvcc.View{})
+		m.loop.commit()
+		reader, err = m.engine.NewReader(mvcc.View{})
 	}) != nil || err != nil {
 		m.fail(err)
 		return nil

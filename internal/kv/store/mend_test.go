@@ -37,7 +37,7 @@ func TestMislaidRecordOutlivesItsReplicaAndARestart(t *testing.T) {
 			})
 		})
 		l.process.Sleep(time.Second)
-		l.do(func() { l.loop.env.Batch.NoteSpanDelete(2, keys.All(), l.cfg.Clock.Stamp(), mvcc.Stored{}) })
+		l.do(func() { l.env(2).Batch.NoteSpanDelete(2, keys.All(), l.cfg.Clock.Stamp(), mvcc.Stored{}) })
 		restart()
 		restart()
 		l.do(func() {

@@ -7,7 +7,6 @@ import (
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/kv/replica"
 	"github.com/ebbkv/ebb/internal/replication/closedts"
-	"github.com/ebbkv/ebb/internal/replication/consensus"
 	"github.com/ebbkv/ebb/internal/replication/lease"
 )
 
@@ -23,13 +22,10 @@ type neighbours struct {
 	byNode map[uint32]*neighbour
 	// addressed have something to be sent in this turn.
 	addressed     []*neighbour
-	unheard       unheard
 	nextHeartbeat time.Duration
 	// closedAt is the time that the last heartbeat closed.
 	closedAt int64
-	// strays are this turn's messages for ranges with no replica here.
-	strays []stray
-	sent   uint64
+	sent     uint64
 	// reverted is evidence from outside that the loop has yet to act on.
 	reverted atomic.Pointer[string]
 	// silent counts those that were silent at the last heartbeat.
@@ -49,16 +45,11 @@ type neighbour struct {
 	bytes  int
 }
 
-type stray struct {
-	from    *neighbour
-	message *pb.RangeMessage
-}
-
 func (s *Store) newLeases() *lease.Table {
 	s.neighbours.byNode = map[uint32]*neighbour{}
 	s.boot = s.nextLife(0)
 	leases := lease.NewTable(s.cfg.Clock, s.boot, s.rt.Mono(), func(p *lease.Peer) {
-		s.loop.env.PeerChanged(p)
+		s.state.PeerChanged(p)
 		s.loop.leasesChanged = true
 	})
 	for node, life := range s.log.Lives() {
@@ -85,14 +76,11 @@ func (s *Store) packetFor(n *neighbour) *pb.Packet {
 	return n.packet
 }
 
-func (s *Store) send(m *pb.RangeMessage) {
-	n := s.neighbour(consensus.NodeOf(m.To))
+func (s *Store) send(o outgoing) {
+	n := s.neighbour(o.node)
 	p := s.packetFor(n)
-	p.Messages = append(p.Messages, m)
-	for _, e := range m.Entries {
-		n.bytes += len(e.Data)
-	}
-	if n.bytes >= packetBytes {
+	p.Messages = append(p.Messages, o.message)
+	if n.bytes += o.bytes; n.bytes >= packetBytes {
 		s.flushPacket(n)
 	}
 }
@@ -116,7 +104,8 @@ func (s *Store) flushPacket(n *neighbour) {
 
 // receive takes a packet. A large one takes long to carry, so nothing follows from its being late.
 // stored, if set, is run once its entries are on disk.
-func (s *Store) receive(p *pb.Packet, large bool, r *ration, stored func()) {
+func (s *Store) receive(a arrival, large bool, stored func()) {
+	p := a.Packet
 	s.cfg.Clock.Forward(p.Clock)
 	n := s.neighbour(p.From)
 	if h := p.Heartbeat; h != nil {
@@ -135,15 +124,14 @@ func (s *Store) receive(p *pb.Packet, large bool, r *ration, stored func()) {
 		}
 	}
 	if !s.leases.Heeds(n.Peer, p.Boot) {
-		s.endParcel(parcel{stored: stored})
+		s.loop.whenStored(stored)
 		return
 	}
 	if s.leases.Hear(n.Peer, p); p.Ping {
 		s.packetFor(n)
 	}
 	late := !large && s.leases.Late(n.Peer, p)
-	s.queueParcel(parcel{p.From, p.Boot, p.Messages, late, stored})
-	s.hearParcels(r)
+	s.loop.queueParcels(a, n.Peer, late, stored)
 	if p.Closed != nil && !late {
 		s.receiveClosed(n, p)
 	}
@@ -152,16 +140,17 @@ func (s *Store) receive(p *pb.Packet, large bool, r *ration, stored func()) {
 // receiveStrays runs after the turn's entries have applied, since one of them may be the split
 // that makes the range.
 func (s *Store) receiveStrays() {
-	for _, st := range s.neighbours.strays {
-		m := st.message
-		if r := s.loop.replicas.byID[m.Range]; r != nil {
-			r.Group().Receive(st.from.Peer, m)
-		} else if !s.receiver.installing(m.Range) {
-			s.answerStray(st.from, m)
+	for _, stripe := range s.loop.stripes {
+		for _, st := range stripe.strays {
+			m := st.message
+			if r := s.loop.replicas.byID[m.Range]; r != nil {
+				r.Group().Receive(st.from, m)
+			} else if !s.receiver.installing(m.Range) {
+				s.answerStray(st.from, m)
+			}
 		}
+		stripe.strays = emptied(stripe.strays)
 	}
-	clear(s.neighbours.strays)
-	s.neighbours.strays = s.neighbours.strays[:0]
 }
 
 func (s *Store) receiveClosed(n *neighbour, p *pb.Packet) {
@@ -178,7 +167,7 @@ func (s *Store) receiveClosed(n *neighbour, p *pb.Packet) {
 		// A replica that the new set leaves out must find out why.
 		for r := range s.loop.replicas.all() {
 			if r.Group().Leader() == n.Node {
-				s.loop.awake.add(r)
+				s.loop.stripeOf(r).awake.add(r)
 			}
 		}
 	}
@@ -195,7 +184,7 @@ func (s *Store) greet(n *neighbour) bool {
 	}
 	h.ResendClosed = !n.closed.Synced() || !n.Is(n.boot)
 	h.Room, h.Overloaded, h.Swamped = s.state.Room, s.shared.Overloaded, s.engine.Pressure() >= swampedAt && !s.slow()
-	h.Reluctant, h.Lag, h.Pace = s.state.Reluctant, int64(s.loop.env.Lag), s.health.judge.Tell(n.Node, s.now())
+	h.Reluctant, h.Lag, h.Pace = s.state.Reluctant, int64(s.state.Lag), s.health.judge.Tell(n.Node, s.now())
 	s.packetFor(n).Heartbeat = h
 	return true
 }
@@ -207,12 +196,14 @@ func (s *Store) heartbeat() {
 	s.shared.Window.Advance(s.cfg.Clock.Now(), s.now())
 	s.raiseCeiling(s.cfg.Clock.Physical())
 	s.shared.Overloaded = s.engine.Pressure() >= 1
-	s.health.pace.judge(s.now(), s.loop.env.Lag, leases.Peers())
+	s.health.pace.judge(s.now(), s.state.Lag, leases.Peers())
 
 	tell := func(node uint32, news *pb.ClosedRange) { s.neighbour(node).closing.Change(news) }
-	s.loop.changed.each(func(r *replica.Replica) bool { return r.Publish(tell) })
+	for _, st := range s.loop.stripes {
+		st.changed.each(func(r *replica.Replica) bool { return r.Publish(tell) })
+	}
 	at := min(s.cfg.Clock.Now(), leases.Bound())
-	if s.loop.leasesChanged || len(s.loop.untold.replicas) > 0 { // the set may hold a range that has lost its lease
+	if !s.loop.allTold() { // the set may hold a range that has lost its lease
 		at = min(at, s.neighbours.closedAt)
 	}
 	s.neighbours.closedAt = at

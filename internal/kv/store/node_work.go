@@ -1,9 +1,9 @@
 package store
 
 import (
+	"slices"
 	"time"
 
-	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/sched"
 	"github.com/ebbkv/ebb/internal/kv/replica"
 	"github.com/ebbkv/ebb/internal/replication/lease"
@@ -25,9 +25,10 @@ func (s *Store) run() {
 func (s *Store) passCeiling() {
 	clock, ceiling := s.cfg.Clock, s.log.Ceiling()
 	for began := s.rt.Mono(); clock.Read() < ceiling && s.rt.Mono()-began < ceilingLead; {
-		s.loop.advance()
+		s.loop.runStripes((*stripe).advance)
 		s.loop.commit()
-		if s.ctx.Err() != nil || len(s.loop.ready.replicas) == 0 && !sched.Sleep(s.ctx, s.rt, tickEvery) {
+		more := slices.ContainsFunc(s.loop.stripes, func(st *stripe) bool { return len(st.ready.replicas) > 0 })
+		if s.ctx.Err() != nil || !more && !sched.Sleep(s.ctx, s.rt, tickEvery) {
 			break
 		}
 	}
@@ -41,7 +42,7 @@ func (s *Store) Wake() { s.loop.runner.Wake() }
 
 // beginTurn takes the turn's number and reads the clock once. The loop has taken its mail by then, so the turn's
 // packets leave after every request in that mail was sent, however long the turn takes. Reads rely on that: see package lease.
-func (s *Store) beginTurn(packets []*pb.Packet) {
+func (s *Store) beginTurn(packets []arrival) {
 	s.leases.Advance(s.cfg.Clock.Tick())
 	s.noticeRevert(packets...)
 	s.receiveAll(packets)
@@ -71,9 +72,4 @@ func (s *Store) renewLeases() {
 	s.keepSuccession()
 }
 
-func (s *Store) nextDue() time.Duration {
-	if s.neighbours.unheard.messages > 0 {
-		return 0
-	}
-	return s.leases.NextLapse(s.neighbours.nextHeartbeat)
-}
+func (s *Store) nextDue() time.Duration { return s.leases.NextLapse(s.neighbours.nextHeartbeat) }

@@ -10,14 +10,15 @@ import (
 
 // A hung disk is the usual reason to stand aside, and it may have stopped a turn halfway.
 func TestNodeThatStandsAsideAnswersThoughItsTurnHangs(t *testing.T) {
-	s := newStore(Config{Runtime: sched.Real, Logger: slog.New(slog.DiscardHandler)})
+	s := newStore(Config{Runtime: sched.Real, Stripes: 1, Logger: slog.New(slog.DiscardHandler)})
 	defer s.cancel()
-	s.loop.inbox.setState(true, false)
+	s.loop.setInboxes(true, false)
+	st := s.loop.stripes[0]
 	req, answered := &pb.Request{Op: &pb.Request_Get{}}, 0
 	done := func(*pb.Response) { answered++ }
 
-	s.loop.collectAnswers()
-	s.loop.timed(req, done).Done(new(pb.Response))
+	st.collectAnswers()
+	st.timed(req, done).Done(new(pb.Response))
 	s.Submit(req, done)
 	if s.ail(hungDisk, &ailment{retreat: standAside, why: "has a hung disk"}); answered != 2 {
 		t.Errorf("%d of the two earlier requests were answered", answered)
@@ -25,7 +26,7 @@ func TestNodeThatStandsAsideAnswersThoughItsTurnHangs(t *testing.T) {
 	if s.Submit(req, done); answered != 3 {
 		t.Error("a later request was not refused")
 	}
-	if s.loop.sendAnswers(); answered != 3 {
+	if st.sendAnswers(); answered != 3 {
 		t.Errorf("three requests had %d answers", answered)
 	}
 }

@@ -44,7 +44,7 @@ func TestOutpacedNodeAsksForNoPromises(t *testing.T) {
 				p.Shared = 1
 				l.leases.Receive(p, 1, &pb.Heartbeat{Sent: 1})
 			}
-			l.loop.env.Lag, l.health.pace.kept = longestLag, l.now()-outpacedAfter
+			l.state.Lag, l.health.pace.kept = longestLag, l.now()-outpacedAfter
 			l.heartbeat()
 			l.checkHealth()
 			if h := l.neighbour(2).packet.GetHeartbeat(); h.GetLag() == 0 || h.GetBound() != 0 || !l.state.Reluctant {

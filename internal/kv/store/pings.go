@@ -1,9 +1,11 @@
 package store
 
 import (
+	"slices"
 	"time"
 
 	"github.com/ebbkv/ebb/internal/base/sched"
+	"github.com/ebbkv/ebb/internal/kv/replica"
 	"github.com/ebbkv/ebb/internal/replication/lease"
 )
 
@@ -22,25 +24,32 @@ type pings struct {
 	out  bool
 	// recent says that there has been a round since the last heartbeat.
 	recent bool
+	// review has the stripes let go the answers that have been confirmed.
+	review bool
 }
 
-// sendConfirmed lets go the answers that the turn's packets have confirmed.
-func (l *loop) sendConfirmed() {
-	earliest := l.env.SendConfirmed()
-	l.pings.out = earliest != 0 && earliest <= l.pings.turn
+// planReview comes before the stripes run. While a round is overdue they look even without a packet,
+// since none may come to show that a leader has stood down.
+func (l *loop) planReview(packets bool) {
+	p := &l.pings
+	p.review = packets || p.out && l.now() >= p.sent+pingGap
 }
+
+func (l *loop) confirming() bool { return slices.ContainsFunc(l.envs, (*replica.Env).Confirming) }
 
 // sendPings starts a round, if one is due.
 func (l *loop) sendPings() {
 	p := &l.pings
-	if !l.env.Confirming() || p.out && l.now() < p.sent+pingGap {
+	if p.review {
+		p.out = slices.ContainsFunc(l.working, func(s *stripe) bool { return s.unconfirmed != 0 && s.unconfirmed <= p.turn })
+	}
+	if !l.confirming() || p.out && l.now() < p.sent+pingGap {
 		return
 	}
-	if p.out {
-		l.sendConfirmed() // no packet may come to show that a leader has stood down
+	*p = pings{turn: l.leases.Turn(), sent: l.now(), out: true, recent: true}
+	for _, env := range l.envs {
+		env.AskForEchoes(l.node.ping)
 	}
-	*p = pings{turn: l.env.Leases.Turn(), sent: l.now(), out: true, recent: true}
-	l.env.AskForEchoes(l.node.ping)
 }
 
 func (s *Store) ping(p *lease.Peer) {
@@ -62,7 +71,7 @@ func (s *Store) timeEchoes() {
 // pingsDue returns when sendPings may next have work.
 func (l *loop) pingsDue() time.Duration {
 	switch {
-	case !l.env.Confirming():
+	case !l.confirming():
 		return sched.Forever
 	case l.runner.Beat() != 0: // the next beat comes sooner than this, so the timer is set only once for each
 		return l.now() + sched.BeatEvery

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"slices"
 	"time"
 
 	"github.com/ebbkv/ebb/internal/base/sched"
@@ -25,25 +26,25 @@ type proposalBatching struct {
 	// batch is the number of the last batch, and syncAt is when the log may be synced after it.
 	batch  int64
 	syncAt time.Duration
-	// gathering have commands for the next batch.
-	gathering worklist
 }
 
 // releaseProposals decides whether this turn proposes what has gathered.
 func (l *loop) releaseProposals() {
 	b, beat := &l.batching, l.runner.Beat()
 	batch := int64(beat / proposeEvery)
-	if l.env.Gather = beat != 0 && batch == b.batch; l.env.Gather {
+	if l.shared.Gather = beat != 0 && batch == b.batch; l.shared.Gather {
 		return
 	}
 	if b.batch = batch; beat != 0 {
 		since := time.Duration(l.cfg.Clock.Physical())*time.Microsecond - beat
 		b.syncAt = l.now() + syncAfter - max(0, since)
 	}
-	b.gathering.each(func(r *replica.Replica) bool {
-		l.ready.add(r)
-		return false
-	})
+	for _, s := range l.stripes {
+		s.gathering.each(func(r *replica.Replica) bool {
+			s.ready.add(r)
+			return false
+		})
+	}
 }
 
 // sealUnlessEarly leaves the log open for the neighbours' entries of the same batch.
@@ -55,10 +56,10 @@ func (l *loop) sealUnlessEarly() {
 
 // batchingDue returns when a turn must next come, whether or not a beat brings one.
 func (l *loop) batchingDue() time.Duration {
-	switch b := &l.batching; {
-	case l.syncWaiters.unsealed > 0:
-		return b.syncAt
-	case len(b.gathering.replicas) > 0:
+	switch {
+	case l.syncWaiters.unsealed > 0 || slices.ContainsFunc(l.stripes, func(s *stripe) bool { return s.syncWaiters.unsealed > 0 }):
+		return l.batching.syncAt
+	case slices.ContainsFunc(l.stripes, func(s *stripe) bool { return len(s.gathering.replicas) > 0 }):
 		return l.now() + sched.BeatEvery
 	default:
 		return sched.Forever

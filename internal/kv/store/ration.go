@@ -54,11 +54,18 @@ func (l *loop) newRation(p part) ration {
 	switch {
 	case l.cfg.Simulated: // where work takes no time
 		r.least = max(6, len(l.replicas.byID)/8)
-	case l.env.Lag <= lease.Interval:
+	case l.state.Lag <= lease.Interval:
 		r.length = fullRation
-	case l.env.Leases.Turn()%uint64(parts) == uint64(p):
+	case l.leases.Turn()%uint64(parts) == uint64(p):
 		r.length = shortRation
 	}
+	return r
+}
+
+// newRation gives each stripe an equal part, since a node that is short of CPU runs one after another.
+func (s *stripe) newRation(p part) ration {
+	r, n := s.loop.newRation(p), len(s.loop.stripes)
+	r.length, r.least = r.length/time.Duration(n), (r.least+n-1)/n
 	return r
 }
 
@@ -106,6 +113,7 @@ func (l *loop) drain(list *worklist, visit func(*replica.Replica)) error {
 	left := -1
 	return l.inRations(func(share *ration) bool {
 		if left < 0 {
+			l.collectTouched()
 			left = len(list.replicas)
 		}
 		list.eachWhile(func() bool { return share.steps < left && share.take() }, func(r *replica.Replica) bool {
@@ -115,6 +123,16 @@ func (l *loop) drain(list *worklist, visit func(*replica.Replica)) error {
 		left -= share.steps
 		return left == 0 || len(list.replicas) == 0
 	})
+}
+
+// collectTouched tells the index which replicas the stripes have worked on.
+func (l *loop) collectTouched() {
+	for _, s := range l.stripes {
+		s.touched.each(func(r *replica.Replica) bool {
+			l.replicas.touch(r)
+			return false
+		})
+	}
 }
 
 // queueTimer follows the last item of a queue to its front, again and again.
@@ -140,7 +158,15 @@ func (q *queueTimer) pass(d time.Duration) (waited time.Duration) {
 	return waited
 }
 
-// lag measures how long the replicas' work waits on this node.
+// noteLag ends a turn. The node's lag is that of its slowest stripe.
+func (l *loop) noteLag(took time.Duration) {
+	l.state.Lag = 0
+	for _, s := range l.stripes {
+		l.state.Lag = max(l.state.Lag, s.lag.endTurn(l.now(), took))
+	}
+}
+
+// lag measures how long the work of a stripe's replicas waits.
 type lag struct {
 	messages, untold, ticks, ready queueTimer
 	// noted is when the last turn began, and behind when the last did that found work left over.

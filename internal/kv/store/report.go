@@ -27,7 +27,7 @@ func (s *Store) State(context.Context) (*pb.StoreState, error) {
 		return nil, err
 	}
 	err := s.loop.onLoop(func() {
-		env, clock := s.loop.env, s.cfg.Clock
+		window, clock := &s.shared.Window, s.cfg.Clock
 		if s.diskFull() {
 			state.Problems = append(state.Problems, &pb.Problem{
 				Kind: pb.Problem_DISK_FULL, Node: s.cfg.Node, Message: s.space.room.whyFull() + ", so the node takes no more data; ranges with a majority of such nodes refuse all writes but deletes",
@@ -43,16 +43,19 @@ func (s *Store) State(context.Context) (*pb.StoreState, error) {
 		if state.Replicas > 0 {
 			state.ClockOffset = s.rt.Wall().UnixMicro() - clock.Physical()
 		}
-		state.Neighbours = uint32(len(env.Leases.Peers()))
-		if env.Window.Policy.IsRead() {
-			state.Earliest = env.Window.Earliest(clock.Now(), s.now())
+		state.Neighbours = uint32(len(s.leases.Peers()))
+		if window.Policy.IsRead() {
+			state.Earliest = window.Earliest(clock.Now(), s.now())
 		}
 		state.ShortOfRoom = s.space.room.short()
 		state.DiskFree, state.DiskBytes = s.space.room.free, state.DiskBytes+uint64(s.log.Bytes()+s.log.AsideBytes())
-		state.Reads, state.Writes, state.CollectedBytes = env.Reads, env.Writes, env.Collected
-		state.Elections, state.Handovers = env.Elections, env.Handovers
+		state.CollectedBytes = s.shared.Collected
 		state.PacketsSent, state.LogSyncs, state.Snapshots = s.neighbours.sent, s.logSync.syncs.Load(), s.receiver.installed
-		state.Refused, state.Busy = env.Refused+s.loop.inbox.refused.Load(), s.loop.inbox.busyTurns
+		state.Refused, state.Busy = s.loop.pressure.refused.Load(), s.loop.pressure.busyTurns
+		for _, env := range s.loop.envs {
+			state.Reads, state.Writes, state.Refused = state.Reads+env.Reads, state.Writes+env.Writes, state.Refused+env.Refused
+			state.Elections, state.Handovers = state.Elections+env.Elections, state.Handovers+env.Handovers
+		}
 	})
 	if err != nil || !anyWaits {
 		return state, err

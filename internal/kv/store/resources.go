@@ -25,6 +25,8 @@ type resources struct {
 	cancel context.CancelFunc
 	failed atomic.Bool
 	tasks  *sched.Group
+	// batchLost says that the engine has refused a batch. No later one may follow it, or the engine would have a gap.
+	batchLost atomic.Bool
 
 	budget             *budget.Budget
 	timings            *timings

@@ -18,12 +18,12 @@ func (s *Store) Reverted(evidence string) {
 
 // noticeRevert begins a new life if there is such evidence, from Reverted or in any of the packets.
 // It comes before they are acted on, since the first of them may ask for a vote.
-func (s *Store) noticeRevert(packets ...*pb.Packet) {
+func (s *Store) noticeRevert(packets ...arrival) {
 	if s.neighbours.reverted.Load() != nil {
 		s.newLife(*s.neighbours.reverted.Swap(nil))
 	}
 	for _, p := range packets {
-		if evidence := cmp.Or(s.leases.Reverted(s.neighbour(p.From).Peer, p), s.revertedAcrossStop(p)); evidence != "" {
+		if evidence := cmp.Or(s.leases.Reverted(s.neighbour(p.From).Peer, p.Packet), s.revertedAcrossStop(p.Packet)); evidence != "" {
 			s.cfg.Clock.Forward(p.Clock)
 			s.newLife(evidence)
 		}

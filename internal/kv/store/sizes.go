@@ -69,6 +69,20 @@ func sizesFor(cfg Config) sizes {
 	}
 }
 
+// stripesPerCore lets cores that finish early take over from those with a hot range.
+const stripesPerCore = 2
+
+// stripesFor chooses the number of stripes for one life of a node. Nothing stored depends on it.
+func stripesFor(cfg Config) int {
+	switch {
+	case cfg.Stripes > 0:
+		return min(cfg.Stripes, maxStripes)
+	case cfg.Simulated:
+		return 1 + int(cfg.Runtime.Uint64()%4)
+	}
+	return 1
+}
+
 // simulatedBudget gives steps a cost, so that work pauses, and faults can land in it.
 func simulatedBudget(rt sched.Runtime) budget.Config {
 	const step = time.Millisecond

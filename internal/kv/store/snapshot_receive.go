@@ -135,13 +135,13 @@ func (s *snapshotReceiver) checkOffer(offer *pb.SnapshotChunk) error {
 	if by := s.loop.replicas.tombstones[desc.Id]; me == nil || by != nil && consensus.Excludes(by, consensus.ID(me)) {
 		return refuse("it is not a member")
 	}
-	if s.loop.env.Dividing(desc.Id) {
+	if s.loop.shared.Dividing(desc.Id) {
 		return mvcc.Dividing(desc.Id)
 	}
 	// This also finds the halves that a copy of the folder split off while it ran alone, and that no other node knows of.
 	for _, r := range s.loop.replicas.startingIn(desc) {
 		if !r.Stopped() && r.Group().OutgrownBy(desc) {
-			s.loop.env.Registry.Discard(r)
+			s.loop.shared.Registry.Discard(r)
 		}
 	}
 	r := s.loop.replicas.byID[desc.Id]
@@ -193,7 +193,7 @@ func (s *snapshotReceiver) install(in *incoming) (err error) {
 			stopped = s.loop.onLoop(func() { err = old.Resume() })
 		}
 	} else if err == nil {
-		stopped = s.loop.onLoop(func() { err = s.restore(old, records) })
+		stopped = s.loop.onLoop(func() { err = s.restore(desc.Id, old, records) })
 	}
 	s.fail(err)
 	return cmp.Or(stopped, err, refusal)
@@ -216,12 +216,12 @@ func (s *snapshotReceiver) commitSnapshot(in *incoming) ([]mvcc.Record, error) {
 	return in.data.Commit(in.clearing)
 }
 
-func (s *snapshotReceiver) restore(old *replica.Replica, records []mvcc.Record) error {
+func (s *snapshotReceiver) restore(rangeID uint64, old *replica.Replica, records []mvcc.Record) error {
 	s.installed++
 	if old != nil {
 		return old.Restore(records)
 	}
-	r, err := replica.Load(s.loop.env, records)
+	r, err := replica.Load(s.loop.stripeFor(rangeID).env, records)
 	if err == nil {
 		s.loop.replicas.add(r)
 	}

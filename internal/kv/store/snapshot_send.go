@@ -126,7 +126,7 @@ func (s *snapshotSender) sendSnapshot(t transfer) (index uint64, err error) {
 		r := t.replica
 		if desc := r.Range(); r.Stopped() || consensus.Excludes(desc, t.to) {
 			err = r.NotLeader()
-		} else if s.loop.env.Dividing(desc.Id) {
+		} else if s.loop.shared.Dividing(desc.Id) {
 			err = mvcc.Dividing(desc.Id)
 		} else {
 			s.loop.commit()

@@ -3,7 +3,7 @@
 // One loop owns every replica, so the protocol needs no locks. In each turn it takes all that has
 // arrived, steps the replicas concerned, and ends with one write to the log and one packet to each
 // neighbour. The busier the node, the more each of those carries.
-// A turn runs on whichever thread brought its mail: see sched.Loop.
+// A turn runs on whichever thread brought its mail (see sched.Loop), and shares its replicas out among the cores (see stripe.go).
 // Whatever can block runs on other tasks and reports back through the inbox:
 //
 //	requests, packets ─▶ inbox ─▶ loop ─▶ packets, responses
@@ -64,6 +64,8 @@ type Config struct {
 	Epoch uint64
 	// Others is consensus.Env's. It must not block.
 	Others func() (nodes []uint32, mayHaveGrown bool)
+	// Stripes, if set, is how many stripes the replicas are dealt into. Otherwise that follows the cores.
+	Stripes int
 	// Loop, if set, runs the turns. Otherwise they have a task of their own.
 	Loop sched.Loop
 	// Send must not block, and may drop the packet.
@@ -121,7 +123,7 @@ type Store struct {
 // newStore connects the parts of a store whose files are not yet open.
 func newStore(cfg Config) *Store {
 	s := &Store{resources: newResources(cfg)}
-	s.loop = newLoop(s.resources, s, cfg.Loop)
+	s.loop = newLoop(s, cfg.Loop)
 	s.intake.large = sched.NewMutex(s.rt)
 	s.statusSnapshot.Store(&statusSnapshot{})
 	s.space = diskSpace{resources: s.resources, shared: &s.shared}
@@ -144,12 +146,12 @@ func Open(cfg Config) (*Store, error) {
 	}
 	s.leases = s.newLeases()
 	s.SavedEpoch(cfg.Epoch) // only now that the last life's run record is void
-	s.absences.leases, s.sender.backlog = s.leases, s.absences.backlog
+	s.loop.leases, s.absences.leases, s.sender.backlog = s.leases, s.leases, s.absences.backlog
 	s.shared = replica.Shared{
 		Limits:   replica.Limits{PageLimits: s.sizes.page, ChunkBytes: s.sizes.indexChunk, ListedBytes: s.sizes.listed, DeletionBytes: s.sizes.deletion, FoundBytes: s.sizes.found},
 		Registry: registry{s}, Order: cfg.Order, Answers: cfg.Answers, Coordinator: cfg.Coordinator, Clock: cfg.Clock, Log: s.log,
 	}
-	s.loop.env, s.loop.committer.batch = s.newEnv(s.loop), s.engine.NewBatch()
+	s.openStripes()
 	s.takeRunTokens(lastRun)
 	if err := s.load(); err != nil {
 		return nil, errors.Join(err, s.log.Close(), s.engine.Close())
@@ -165,19 +167,29 @@ func Open(cfg Config) (*Store, error) {
 	s.tasks.Go(s.newLinkWatch().watchLinks)
 	s.tasks.Go(s.watchRoom)
 	s.tasks.Go(s.syncLog)
-	s.tasks.Go(s.loop.runCommitter)
+	for _, st := range s.loop.stripes {
+		s.tasks.Go(st.runCommitter)
+	}
 	s.tasks.Go(s.maintain)
 	s.tasks.Go(s.mender.mendSpanDeletes)
 	return s, nil
 }
 
-// newEnv returns what a loop's replicas share.
-func (s *Store) newEnv(l *loop) *replica.Env {
+func (s *Store) openStripes() {
+	latest := cache.New(int(s.sizes.cache))
+	for _, st := range s.loop.stripes {
+		st.env, st.committer.batch = s.newEnv(st, latest.Share()), s.engine.NewBatch()
+		s.loop.envs = append(s.loop.envs, st.env)
+	}
+}
+
+// newEnv returns what a stripe's replicas share.
+func (s *Store) newEnv(st *stripe, latest *cache.Cache) *replica.Env {
 	return &replica.Env{
-		Shared: &s.shared, Host: host{l}, Batch: s.engine.NewBatch(), Cache: cache.New(int(s.sizes.cache)),
+		Shared: &s.shared, Host: host{st}, Batch: s.engine.NewBatch(), Cache: latest,
 		Env: consensus.Env{
 			Node: s.cfg.Node, NodeState: &s.state, Leases: s.leases, Logger: s.cfg.Logger, Random: s.rt.Uint64,
-			Send: s.send, AfterSync: l.afterSync, Others: s.cfg.Others,
+			Send: st.send, AfterSync: st.syncWaiters.add, Others: s.cfg.Others,
 		},
 	}
 }
@@ -195,7 +207,7 @@ func (s *Store) load() error {
 			s.dropLog(id)
 		} else if err == nil {
 			var r *replica.Replica
-			if r, err = replica.Load(s.loop.env, records[id]); err == nil {
+			if r, err = replica.Load(s.loop.stripeFor(id).env, records[id]); err == nil {
 				s.loop.replicas.add(r)
 			}
 		}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/replication/consensus"
+	"github.com/ebbkv/ebb/internal/replication/lease"
 )
 
 // strays is what the store keeps about ranges that it hears of and has no replica of.
@@ -17,7 +18,7 @@ type strays struct {
 }
 
 // answerStray answers a message for a range that has no replica here.
-func (s *Store) answerStray(from *neighbour, m *pb.RangeMessage) {
+func (s *Store) answerStray(from *lease.Peer, m *pb.RangeMessage) {
 	st, tombstone := &s.strays, s.loop.replicas.tombstones[m.Range]
 	if st.missing == nil {
 		st.missing, st.changes = map[uint64]time.Duration{}, map[uint64]*consensus.LoggedChanges{}
@@ -27,7 +28,7 @@ func (s *Store) answerStray(from *neighbour, m *pb.RangeMessage) {
 		if log != nil && st.changes[m.Range] == nil {
 			st.changes[m.Range] = &consensus.LoggedChanges{}
 		}
-		s.send(consensus.AnswerRecall(from.Peer, m, log, st.changes[m.Range], tombstone))
+		s.send(outgoingOf(consensus.AnswerRecall(from, m, log, st.changes[m.Range], tombstone)))
 		return
 	}
 	reply := consensus.Missing(m)
@@ -39,7 +40,7 @@ func (s *Store) answerStray(from *neighbour, m *pb.RangeMessage) {
 	} else if reply.Kind == pb.RangeMessage_MISSING {
 		st.missing[m.Range] = s.now()
 	}
-	s.send(reply)
+	s.send(outgoingOf(reply))
 }
 
 // forgetStrays drops what is known of ranges that have arrived, or are no longer spoken of.

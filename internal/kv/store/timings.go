@@ -81,10 +81,10 @@ type timedRequest struct {
 	done      func(*pb.Response)
 }
 
-func (l *loop) timed(req *pb.Request, done func(*pb.Response)) *replica.Request {
-	q := &timedRequest{Request: replica.Request{Request: req}, arrived: l.rt.Mono(), operation: operationOf(req), done: done}
+func (s *stripe) timed(req *pb.Request, done func(*pb.Response)) *replica.Request {
+	q := &timedRequest{Request: replica.Request{Request: req}, arrived: s.rt.Mono(), operation: operationOf(req), done: done}
 	q.Timeline.Enter(replica.Queue, q.arrived)
-	q.Done = func(response *pb.Response) { l.post(answer{q, response}) }
+	q.Done = func(response *pb.Response) { s.post(answer{q, response}) }
 	return &q.Request
 }
 

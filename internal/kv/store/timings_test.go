@@ -22,7 +22,7 @@ func (c *steppedClock) Mono() time.Duration { return c.now }
 
 func TestOnlySlowRequestsHaveTheirStagesRecorded(t *testing.T) {
 	clock := &steppedClock{now: time.Hour}
-	s := &loop{resources: &resources{rt: clock, timings: newTimings()}}
+	s := &stripe{resources: &resources{rt: clock, timings: newTimings()}}
 	serve := func(req *pb.Request, unit time.Duration) {
 		q := s.timed(req, func(*pb.Response) {})
 		for _, stage := range []replica.Stage{replica.Conflict, replica.Conflict, replica.Replication} {
@@ -51,7 +51,7 @@ func TestOnlySlowRequestsHaveTheirStagesRecorded(t *testing.T) {
 }
 
 func BenchmarkTimedRequest(b *testing.B) {
-	s, req, resp := &loop{resources: &resources{rt: sched.Real, timings: newTimings()}}, &pb.Request{Op: &pb.Request_Get{}}, &pb.Response{}
+	s, req, resp := &stripe{resources: &resources{rt: sched.Real, timings: newTimings()}}, &pb.Request{Op: &pb.Request_Get{}}, &pb.Response{}
 	for b.Loop() {
 		s.timed(req, func(*pb.Response) {}).Done(resp)
 	}

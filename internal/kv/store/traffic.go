@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/kv/replica"
 )
 
 // The budget follows the two things that every request on a node waits for, and that other work can slow: the loop and
@@ -24,6 +25,13 @@ type traffic struct {
 	requests int
 }
 
+// noteRequest counts those that other work should give way to.
+func (res *resources) noteRequest(t *traffic, q *replica.Request) {
+	if txn := q.GetTxn(); !q.Meta && (q.GetGet() != nil || txn != nil && !isBatch(txn, res.sizes.batchWrites)) {
+		t.requests++
+	}
+}
+
 // noteEntries counts the small writes that a neighbour leads, since they wait for this node too.
 func (t *traffic) noteEntries(p *pb.Packet) {
 	for _, m := range p.Messages {
@@ -39,6 +47,9 @@ func (t *traffic) noteEntries(p *pb.Packet) {
 func (l *loop) noteDelay(delay time.Duration) {
 	delay = max(delay, l.runner.Backlog())
 	l.timings.loopDelay.Observe(delay.Seconds())
+	for _, s := range l.working {
+		l.traffic.requests, s.traffic.requests = l.traffic.requests+s.traffic.requests, 0
+	}
 	if l.traffic.requests > 0 {
 		l.budget.Served(l.traffic.requests)
 		l.traffic.requests = 0

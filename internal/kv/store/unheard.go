@@ -1,89 +1,146 @@
 package store
 
 import (
-	"slices"
+	"sync/atomic"
 
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/replication/lease"
 )
 
-// A packet's heartbeat is acted on in the turn that finds it. Its messages for the ranges may wait for a later ration,
-// in order. To the protocol they are then only slow or, if too many wait, lost.
+// A packet's heartbeat is acted on in the turn that finds it. Its messages for the ranges go to their stripes, where they may wait for
+// a later ration, in order. To the protocol they are then only slow or, if too many wait, lost.
 
 // At most unheardBase messages wait, and unheardEach more for each replica.
 const unheardBase, unheardEach = 16 << 10, 4
 
-// unheard is the messages that have yet to be given to their replicas.
+// arrival is a packet with its messages sorted. The task that has decoded them does that, so the loop need not touch them.
+type arrival struct {
+	*pb.Packet
+	// byStripe has each stripe's messages, but for the meta range's.
+	byStripe   [][]*pb.RangeMessage
+	meta       []*pb.RangeMessage
+	entryBytes int64
+	traffic    traffic
+}
+
+// sortMessages may be called by any task.
+func (l *loop) sortMessages(p *pb.Packet) arrival {
+	a, n := arrival{Packet: p}, len(l.stripes)
+	if len(p.Messages) == 0 {
+		return a
+	}
+	var counts [maxStripes]int
+	for _, m := range p.Messages {
+		counts[stripeNumber(m.Range, n)]++
+		for _, e := range m.Entries {
+			a.entryBytes += int64(len(e.Data))
+		}
+	}
+	a.traffic.noteEntries(p)
+	a.byStripe = make([][]*pb.RangeMessage, n)
+	room := make([]*pb.RangeMessage, len(p.Messages))
+	for i, count := range counts[:n] {
+		a.byStripe[i], room = room[:0:count], room[count:]
+	}
+	for _, m := range p.Messages {
+		if i := stripeNumber(m.Range, n); m.Range == pb.MetaRange {
+			a.meta = append(a.meta, m)
+		} else {
+			a.byStripe[i] = append(a.byStripe[i], m)
+		}
+	}
+	return a
+}
+
+// unheard is the messages that a stripe has yet to give to their replicas.
 type unheard struct {
 	parcels  []parcel
 	messages int
 }
 
-// parcel is what is left of one packet's messages.
-type parcel struct {
-	from     uint32
-	boot     uint64
-	messages []*pb.RangeMessage
+// delivery is what the parcels of one packet have in common.
+type delivery struct {
+	from uint32
+	boot uint64
 	// late says that their entries must be passed over: see lease.Table.Late.
 	late bool
-	// stored, if set, is run once all that they bring is on disk.
+	// stored, if set, is run once all that they bring is on disk. left counts the parcels that have yet to be heard.
 	stored func()
+	left   atomic.Int32
 }
 
-// queueParcel puts a packet's messages behind those that wait, but for the meta range's.
-func (s *Store) queueParcel(p parcel) {
-	u := &s.neighbours.unheard
-	if isMeta := func(m *pb.RangeMessage) bool { return m.Range == pb.MetaRange }; slices.ContainsFunc(p.messages, isMeta) {
-		for _, m := range p.messages {
-			if isMeta(m) {
-				s.hear(s.neighbour(p.from), &p, m)
-			}
-		}
-		p.messages = slices.DeleteFunc(slices.Clone(p.messages), isMeta)
-	}
-	if u.messages >= unheardBase+unheardEach*len(s.loop.replicas.byID) {
-		p.messages = nil
-	}
-	if len(p.messages) == 0 {
-		s.endParcel(p)
+// parcel is what is left of one packet's messages for one stripe.
+type parcel struct {
+	*delivery
+	messages []*pb.RangeMessage
+}
+
+type stray struct {
+	from    *lease.Peer
+	message *pb.RangeMessage
+}
+
+// queueParcels puts a packet's messages behind those that wait, but for the meta range's.
+func (l *loop) queueParcels(a arrival, from *lease.Peer, late bool, stored func()) {
+	if len(a.Messages) == 0 {
+		l.whenStored(stored)
 		return
 	}
-	u.parcels, u.messages = append(u.parcels, p), u.messages+len(p.messages)
+	d, waiting := &delivery{from: a.From, boot: a.Boot, late: late, stored: stored}, 0
+	for _, m := range a.meta {
+		l.stripeFor(pb.MetaRange).hear(from, d, m)
+	}
+	for _, s := range l.stripes {
+		waiting += s.unheard.messages
+	}
+	for i, messages := range a.byStripe {
+		if u := &l.stripes[i].unheard; len(messages) > 0 && waiting < unheardBase+unheardEach*len(l.replicas.byID) {
+			u.parcels, u.messages = append(u.parcels, parcel{d, messages}), u.messages+len(messages)
+			d.left.Add(1)
+		}
+	}
+	if d.left.Load() == 0 {
+		l.whenStored(stored)
+	}
 }
 
-func (s *Store) endParcel(p parcel) {
-	if p.stored != nil {
-		s.loop.afterSync(p.stored)
+func (l *loop) whenStored(f func()) {
+	if f != nil {
+		l.afterSync(f)
 	}
 }
 
 // hearParcels gives messages to their replicas for as long as a ration lasts.
-func (s *Store) hearParcels(r *ration) {
-	for u := &s.neighbours.unheard; len(u.parcels) > 0; u.parcels[0], u.parcels = (parcel{}), u.parcels[1:] {
+func (s *stripe) hearParcels() {
+	u, share, leases := &s.unheard, s.newRation(hearing), s.loop.leases
+	defer func() { s.lag.messages.note(share.steps, u.messages) }()
+	for ; len(u.parcels) > 0; u.parcels[0], u.parcels = (parcel{}), u.parcels[1:] {
 		p := &u.parcels[0]
-		n := s.neighbour(p.from)
-		for heeded := s.leases.Heeds(n.Peer, p.boot); len(p.messages) > 0; p.messages = p.messages[1:] {
-			if !r.take() {
+		peer := leases.Peer(p.from)
+		for heeded := leases.Heeds(peer, p.boot); len(p.messages) > 0; p.messages = p.messages[1:] {
+			if !share.take() {
 				return
 			}
 			if u.messages--; heeded {
-				s.hear(n, p, p.messages[0])
+				s.hear(peer, p.delivery, p.messages[0])
 			}
 		}
-		s.endParcel(*p)
+		if stored := p.stored; stored != nil && p.left.Add(-1) == 0 {
+			s.alone(func() { s.loop.afterSync(stored) })
+		}
 	}
 }
 
-func (s *Store) hear(n *neighbour, p *parcel, m *pb.RangeMessage) {
-	if p.late && m.Kind == pb.RangeMessage_RAFT && len(m.Entries) > 0 {
+func (s *stripe) hear(from *lease.Peer, d *delivery, m *pb.RangeMessage) {
+	if d.late && m.Kind == pb.RangeMessage_RAFT && len(m.Entries) > 0 {
 		return
 	}
-	if m.Kind == pb.RangeMessage_RECALL && !s.leases.Recorded(lease.Life{Node: p.from, ID: p.boot}) {
+	if m.Kind == pb.RangeMessage_RECALL && !s.loop.leases.Recorded(lease.Life{Node: d.from, ID: d.boot}) {
 		return // the answer is a promise to refuse lower lives, and the question will be repeated
 	}
 	if r := s.loop.replicas.byID[m.Range]; r != nil {
-		r.Group().Receive(n.Peer, m)
+		r.Group().Receive(from, m)
 	} else {
-		s.neighbours.strays = append(s.neighbours.strays, stray{n, m})
+		s.strays = append(s.strays, stray{from, m})
 	}
 }

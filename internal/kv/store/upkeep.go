@@ -87,7 +87,7 @@ func (l *loop) lookAt(r *replica.Replica) {
 	l.node.checkReplica(r)
 	l.keepDividing(r)
 	if r.NeedsMaintenance() { // it may have waited for room, or for a lock to go
-		host{l}.QueueMaintenance(r)
+		l.queueMaintenance(r)
 	}
 	if r.Census() != r.Counted { // its load, or by maintenance
 		l.replicas.touch(r)

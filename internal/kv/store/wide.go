@@ -56,7 +56,7 @@ type spread struct {
 
 // spreadOut starts on a wide request.
 func (l *loop) spreadOut(q *replica.Request) {
-	w := &spread{loop: l, request: q, turn: l.env.Leases.Turn(), deadline: l.now() + patience(q.Request), window: 1 << 30, rest: kinds.Spans(q.Request), result: new(pb.WideResult), stepping: true}
+	w := &spread{loop: l, request: q, turn: l.leases.Turn(), deadline: l.now() + patience(q.Request), window: 1 << 30, rest: kinds.Spans(q.Request), result: new(pb.WideResult), stepping: true}
 	if w.response = (&pb.Response{Result: &pb.Response_Wide{Wide: w.result}}); q.GetPage() != nil {
 		w.window = widePages
 	}

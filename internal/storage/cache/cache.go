@@ -8,6 +8,8 @@ package cache
 
 import (
 	"bytes"
+	"sync"
+	"sync/atomic"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -22,34 +24,67 @@ const (
 	// maxSweeps bounds the work of one insertion when every entry has been read.
 	maxSweeps = 4
 	putSlots  = 4096
+	// A shard is large enough that its last, unused part of a chunk hardly counts.
+	leastShardBytes, maxShards = 16 * chunkBytes, 256
 )
 
-// Cache maps (epoch, key) to a version. It is not safe for concurrent use.
+// Cache maps (epoch, key) to a version. One Cache is not safe for concurrent use, but those that Share returns may be used beside it.
 type Cache struct {
-	limit  int
-	chunks [][]byte
-	head   int // the chunk being filled
-	// index maps a hash to chunk*chunkBytes+offset. Two keys with one hash evict each other.
-	index map[uint64]int
+	*memory
 	// puts counts calls of Put, and lastPut has the count at the latest one for each class of hashes.
 	puts    uint64
 	lastPut [putSlots]uint64
 }
 
+// memory is divided by the keys' hashes, and not among its users, so that one busy user can fill it all.
+type memory struct {
+	shards []shard
+	epochs atomic.Uint64
+}
+
+type shard struct {
+	mu     sync.Mutex
+	limit  int
+	chunks [][]byte
+	head   int // the chunk being filled
+	// index maps a hash to chunk*chunkBytes+offset. Two keys with one hash evict each other.
+	index map[uint64]int
+	_     [8]byte // to fill a processor's cache line
+}
+
 // New returns a cache that grows to about the given size.
 func New(bytes int) *Cache {
-	return &Cache{limit: bytes, index: map[uint64]int{}}
+	shards := make([]shard, min(max(bytes/leastShardBytes, 1), maxShards))
+	for i := range shards {
+		shards[i].limit, shards[i].index = bytes/len(shards), map[uint64]int{}
+	}
+	return &Cache{memory: &memory{shards: shards}}
 }
+
+// Share returns another cache in the same memory. Each epoch must be used through only one of them.
+func (c *Cache) Share() *Cache { return &Cache{memory: c.memory} }
+
+// NewEpoch returns one that has no entries.
+func (m *memory) NewEpoch() uint64 { return m.epochs.Add(1) }
+
+func (m *memory) shardOf(h uint64) *shard { return &m.shards[h>>32*uint64(len(m.shards))>>32] }
 
 func hash(epoch uint64, key []byte) uint64 { return xxhash.Sum64(key) ^ epoch*0x9e3779b97f4a7c15 }
 
-func (c *Cache) entry(position int) entry {
+func (c *shard) entry(position int) entry {
 	return entry(c.chunks[position/chunkBytes][position%chunkBytes:])
 }
 
 // Get returns a copy of the key's version, or nil if it is not held.
 func (c *Cache) Get(epoch uint64, key []byte) *pb.Version {
-	position, ok := c.index[hash(epoch, key)]
+	h := hash(epoch, key)
+	return c.shardOf(h).get(h, epoch, key)
+}
+
+func (c *shard) get(h, epoch uint64, key []byte) *pb.Version {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	position, ok := c.index[h]
 	if !ok {
 		return nil
 	}
@@ -66,7 +101,7 @@ func (c *Cache) Put(epoch uint64, key []byte, v *pb.Version) {
 	h := hash(epoch, key)
 	c.puts++
 	c.lastPut[h%putSlots] = c.puts
-	c.set(h, epoch, key, v)
+	c.shardOf(h).set(h, epoch, key, v)
 }
 
 // Ticket returns a token for Fill. Take it no later than the view of storage that will be read.
@@ -75,11 +110,13 @@ func (c *Cache) Ticket() uint64 { return c.puts }
 // Fill records a version read from storage, unless the key may have been Put since the ticket was taken.
 func (c *Cache) Fill(ticket, epoch uint64, key []byte, v *pb.Version) {
 	if h := hash(epoch, key); c.lastPut[h%putSlots] <= ticket {
-		c.set(h, epoch, key, v)
+		c.shardOf(h).set(h, epoch, key, v)
 	}
 }
 
-func (c *Cache) set(h, epoch uint64, key []byte, v *pb.Version) {
+func (c *shard) set(h, epoch uint64, key []byte, v *pb.Version) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
 	size := entrySize(key, v)
 	if position, ok := c.index[h]; ok {
 		e := c.entry(position)
@@ -101,7 +138,7 @@ func (c *Cache) set(h, epoch uint64, key []byte, v *pb.Version) {
 }
 
 // allocate returns the position of size free bytes.
-func (c *Cache) allocate(size int) int {
+func (c *shard) allocate(size int) int {
 	for sweeps := 1; len(c.chunks) == 0 || len(c.chunks[c.head])+size > chunkBytes; sweeps++ {
 		if len(c.chunks) == 0 || (len(c.chunks)+1)*chunkBytes+len(c.index)*indexBytes <= c.limit {
 			c.head = len(c.chunks)
@@ -117,7 +154,7 @@ func (c *Cache) allocate(size int) int {
 }
 
 // sweep empties the head chunk. With spare, entries read since the last sweep move to its front instead.
-func (c *Cache) sweep(spare bool) {
+func (c *shard) sweep(spare bool) {
 	chunk, kept := c.chunks[c.head], 0
 	for offset := 0; offset < len(chunk); {
 		e := entry(chunk[offset:])

@@ -49,8 +49,8 @@ func TestHitIsAlwaysTheLatestWrite(t *testing.T) {
 				fills = fills[1:]
 			}
 		}
-		if hits < 1000 || len(c.chunks)*chunkBytes > max(limit, chunkBytes) {
-			t.Errorf("limit %d: %d hits from %d chunks", limit, hits, len(c.chunks))
+		if hits < 1000 || len(c.shards[0].chunks)*chunkBytes > max(limit, chunkBytes) {
+			t.Errorf("limit %d: %d hits from %d chunks", limit, hits, len(c.shards[0].chunks))
 		}
 	}
 }

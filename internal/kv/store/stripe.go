@@ -1,0 +1,291 @@
+package store
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/kv/replica"
+	"github.com/ebbkv/ebb/internal/replication/consensus"
+)
+
+// Nearly all of a turn is the work of single replicas, and no two depend on each other. So the replicas are dealt into
+// stripes by their ranges' ids, and the middle of each turn runs the stripes on as many cores as are free.
+//
+//	                      ┌─ stripe: messages, requests, Raft, applying ─┐
+//	clock, heartbeats ────┼─ stripe                                      ┼──── pings, heartbeats, seal, packets
+//	                      └─ stripe                                      ┘
+//
+// The turn keeps its one order, on which reads and acknowledgements rest. It has one number and one time, and all that its stripes
+// have logged or sent is in its seal and its packets. Two rules make the middle safe without locks:
+//
+//   - While stripes run, the node's state stands still. A stripe may read it, and has any change deferred until all have ended.
+//   - A stripe touches no replica but its own. The rest of the turn runs alone, and may touch any.
+
+// maxStripes is twice the cores that one turn can keep busy.
+const maxStripes = 64
+
+// stripe is some of a loop's replicas, and all that a turn does with them. Other tasks reach it only through its inbox, outbox and committer.
+type stripe struct {
+	*resources
+	loop *loop
+	env  *replica.Env
+
+	// worklist.go says which replicas each list has.
+	ready, awake, changed, untold, postponed, gathering, touched worklist
+	// unticked counts the replicas that the present round of ticks has yet to reach.
+	unticked int
+
+	inbox inbox
+	// mail is what the turn has taken from the inbox, and admitted are the requests that the loop has passed on.
+	mail     mail
+	admitted []*replica.Request
+	unheard  unheard
+
+	// The loop takes these once the stripes have ended.
+	outgoing []outgoing
+	strays   []stray
+	deferred []func()
+	// unconfirmed is the earliest turn whose echo an answer waits for, or 0.
+	unconfirmed uint64
+	traffic     traffic
+
+	outbox      outbox
+	syncWaiters syncWaiters
+	committer   committer
+	lag         lag
+	// load is how much the stripe has to do in this turn. waitingSince is the turn since which it has had Raft work left over.
+	load         int
+	waitingSince uint64
+}
+
+// outgoing is a message, with what its packet needs to know. The core that has just made it can tell that most cheaply.
+type outgoing struct {
+	message *pb.RangeMessage
+	node    uint32
+	bytes   int
+}
+
+func outgoingOf(m *pb.RangeMessage) outgoing {
+	o := outgoing{message: m, node: consensus.NodeOf(m.To)}
+	for _, e := range m.Entries {
+		o.bytes += len(e.Data)
+	}
+	return o
+}
+
+// newStripe leaves env and the committer's batch to be set once the engine is open.
+func newStripe(l *loop) *stripe {
+	return &stripe{
+		resources: l.resources, loop: l, committer: committer{handed: l.rt.NewSignal()}, waitingSince: math.MaxUint64,
+		ready: worklist{mark: readyMark}, awake: worklist{mark: awakeMark}, changed: worklist{mark: changedMark}, untold: worklist{mark: untoldMark},
+		postponed: worklist{mark: postponedMark}, gathering: worklist{mark: gatheringMark}, touched: worklist{mark: touchedMark},
+	}
+}
+
+// stripeNumber deals ranges evenly, even if a node has only every third id or the like.
+func stripeNumber(rangeID uint64, stripes int) int {
+	return int(rangeID * 0x9e3779b97f4a7c15 >> 32 * uint64(stripes) >> 32)
+}
+
+func (l *loop) stripeFor(rangeID uint64) *stripe {
+	return l.stripes[stripeNumber(rangeID, len(l.stripes))]
+}
+
+func (l *loop) stripeOf(r *replica.Replica) *stripe { return l.stripeFor(r.Range().Id) }
+
+// leftOver counts the work that the stripe would do even if nothing arrived.
+func (s *stripe) leftOver() int {
+	return len(s.ready.replicas) + len(s.untold.replicas) + s.unticked + s.unheard.messages + len(s.admitted)
+}
+
+// weigh returns about how many things the stripe has to do in this turn. It is 0 only if work would do nothing.
+func (s *stripe) weigh() int {
+	load := s.leftOver() + len(s.mail.requests) + len(s.mail.calls) + len(s.postponed.replicas)
+	if s.syncWaiters.due(s.loop.synced) {
+		load += len(s.syncWaiters.waiting)
+	}
+	if s.loop.pings.review && s.env.Confirming() || s.env.AwaitsRounds() {
+		load++
+	}
+	return load
+}
+
+// work is the stripe's part of a turn.
+func (s *stripe) work() {
+	s.collectAnswers()
+	s.hearParcels()
+	for _, call := range s.mail.calls {
+		call()
+	}
+	s.tellReplicas()
+	if s.loop.pings.review {
+		s.unconfirmed = s.env.SendConfirmed()
+	}
+	s.env.ServeOrdered()
+	s.sendAnswers()
+	s.collectAnswers()
+	s.syncWaiters.release(s.loop.synced)
+	for _, q := range s.mail.requests {
+		q.Deadline = s.loop.now() + patience(q.Request)
+		s.noteRequest(&s.traffic, q)
+		s.dispatch(q)
+	}
+	for _, q := range s.admitted {
+		s.dispatch(q)
+	}
+	s.admitted = emptied(s.admitted)
+	s.mail.empty()
+	s.tick()
+	s.advance()
+	s.sendAnswers()
+	s.commitIfLarge()
+}
+
+// runStripes does the middle of a turn, and then what the stripes have left to the loop.
+func (l *loop) runStripes(work func(*stripe)) {
+	l.shared.ReviewDeletions()
+	l.spreadLeaseNews()
+	l.chooseStripes()
+	l.logged = l.log.EntryBytes()
+	l.applied.Store(0)
+	l.striped = true
+	if len(l.working) > 1 && !l.cfg.Simulated {
+		l.runner.Each(len(l.working), func(i int) { work(l.working[i]) })
+	} else {
+		for _, s := range l.working {
+			work(s)
+		}
+	}
+	l.striped = false
+	for _, s := range l.working {
+		for _, o := range s.outgoing {
+			l.node.send(o)
+		}
+		s.outgoing = emptied(s.outgoing)
+	}
+	for _, s := range l.working {
+		for _, f := range s.deferred {
+			f()
+		}
+		s.deferred = emptied(s.deferred)
+	}
+}
+
+// chooseStripes lists those with work. Those that earlier turns have cut short go first, so that none starves.
+// Then come the busiest, so that the cores finish together.
+func (l *loop) chooseStripes() {
+	l.working = l.working[:0]
+	for _, s := range l.stripes {
+		if s.load = s.weigh(); s.load > 0 {
+			l.working = append(l.working, s)
+		}
+	}
+	if l.cfg.Simulated && len(l.working) > 1 { // where one runs after another, in any order that cores might give them
+		for _, s := range l.working {
+			s.load = int(l.rt.Uint64() >> 33)
+		}
+	}
+	slices.SortFunc(l.working, func(a, b *stripe) int {
+		return cmp.Or(cmp.Compare(a.waitingSince, b.waitingSince), cmp.Compare(b.load, a.load))
+	})
+}
+
+// alone runs f once no stripe is running: at once, or else before the turn goes on.
+func (s *stripe) alone(f func()) {
+	if s.loop.striped {
+		s.deferred = append(s.deferred, f)
+	} else {
+		f()
+	}
+}
+
+// send passes a message on to its packet.
+func (s *stripe) send(m *pb.RangeMessage) {
+	if o := outgoingOf(m); s.loop.striped {
+		s.outgoing = append(s.outgoing, o)
+	} else {
+		s.loop.node.send(o)
+	}
+}
+
+// tick goes on with the round of ticks, if there is one.
+func (s *stripe) tick() {
+	share := s.newRation(ticking)
+	if s.unticked > 0 {
+		// Work that has been left for a later turn may need ticks once it is done.
+		s.awake.eachWhile(func() bool { return share.steps < s.unticked && share.take() }, func(r *replica.Replica) bool {
+			s.touched.add(r)
+			return r.Tick() || s.ready.has(r)
+		})
+	}
+	s.unticked -= share.steps
+	if meta := s.meta(); s.unticked > 0 && s.awake.has(meta) {
+		meta.Tick()
+	}
+	s.lag.ticks.note(share.steps, s.unticked)
+}
+
+// meta returns the meta range's replica if this stripe has it, or else nil.
+func (s *stripe) meta() *replica.Replica {
+	if s.loop.stripeFor(pb.MetaRange) == s {
+		return s.loop.replicas.meta
+	}
+	return nil
+}
+
+// advance does the turn's Raft work. It leaves the rest for the next turn once its ration is spent or the stripes have copied many bytes, or
+// large entries in several ranges would together hold up the heartbeats, and all be in memory at once.
+func (s *stripe) advance() {
+	l, before, share := s.loop, s.env.Batch.Written(), s.newRation(advancing)
+	mayCopy := func() bool {
+		return l.log.EntryBytes()-l.logged+l.applied.Load()+s.env.Batch.Written()-before < s.sizes.turn
+	}
+	s.resumePostponed()
+	for round := 0; round < maxRounds && len(s.ready.replicas) > 0; round++ {
+		s.ready.eachWhile(func() bool { return mayCopy() && share.take() }, s.advanceOne)
+	}
+	if meta := s.meta(); share.spent && s.ready.has(meta) {
+		s.advanceOne(meta)
+	}
+	l.applied.Add(s.env.Batch.Written() - before)
+	if len(s.ready.replicas) == 0 {
+		s.waitingSince = math.MaxUint64
+	} else if share.steps > 0 || s.waitingSince == math.MaxUint64 {
+		s.waitingSince = l.leases.Turn()*2 + uint64(min(share.steps, 1)) // behind those that got nothing done
+	}
+	s.lag.ready.note(share.steps, len(s.ready.replicas))
+	s.env.Stamped = 0
+}
+
+// spreadLeaseNews has every replica told, if a neighbour's promise has changed.
+func (l *loop) spreadLeaseNews() {
+	if l.leasesChanged {
+		l.leasesChanged = false
+		for r := range l.replicas.all() {
+			l.stripeOf(r).untold.add(r)
+		}
+	}
+}
+
+// allTold reports whether every replica has noticed the last change in the leases.
+func (l *loop) allTold() bool {
+	return !l.leasesChanged && !slices.ContainsFunc(l.stripes, func(s *stripe) bool { return len(s.untold.replicas) > 0 })
+}
+
+// tellReplicas has the replicas notice a change in the leases, for as long as a ration lasts.
+func (s *stripe) tellReplicas() {
+	share := s.newRation(telling)
+	s.untold.eachWhile(share.take, func(r *replica.Replica) bool {
+		r.Group().NoticePeers()
+		return false
+	})
+	s.lag.untold.note(share.steps, len(s.untold.replicas))
+}
+
+// emptied returns a slice with no elements, whose array keeps nothing alive.
+func emptied[T any](s []T) []T {
+	clear(s)
+	return s[:0]
+}
