@@ -33,6 +33,8 @@ type Aggregate struct {
 	GroupBy string
 	// SkipUnjudged lets Sum, Min and Max leave out the rows that cannot be judged. Without it they fail with ErrInvalid.
 	SkipUnjudged bool
+	// AfterRewind is as in ScanOptions and DiffOptions.
+	AfterRewind *View
 }
 
 func (a Aggregate) message() *pb.Aggregate {
@@ -85,17 +87,17 @@ func (u Unjudged) Describe(noun string) string {
 // Aggregate totals the rows in spans, all as of one timestamp, which may be Current or AsOfNow. The nodes that hold the
 // rows do the work. If it fails for rows that cannot be judged, the result has Unjudged and no Groups.
 func (c *Client) Aggregate(ctx context.Context, spans []Span, at Timestamp, a Aggregate) (Totals, error) {
-	if a == (Aggregate{}) { // which need not read the values
-		n, readAt, err := c.Count(ctx, spans, at)
+	if a == (Aggregate{AfterRewind: a.AfterRewind}) { // which need not read the values
+		n, readAt, err := c.count(ctx, spans, at, a.AfterRewind)
 		return Totals{At: readAt, Groups: []Group{{Name: json.RawMessage("null"), Count: n}}}, err
 	}
 	kind := &pb.Page{Query: &pb.Page_Rows{Rows: &pb.RowsQuery{Where: a.Where, Aggregate: a.message()}}}
-	return a.total(c.pages(ctx, query{spans: spans, at: at, kind: kind}))
+	return a.total(c.pages(ctx, query{spans: spans, at: at, kind: kind, view: a.AfterRewind}))
 }
 
 // AggregateDiff is Aggregate for the keys that Diff lists. A to of 0 means AsOfNow.
 func (c *Client) AggregateDiff(ctx context.Context, spans []Span, from, to Timestamp, a Aggregate) (Totals, error) {
-	return a.total(c.diff(ctx, spans, DiffOptions{From: from, To: to}, &pb.DiffQuery{Where: a.Where, Aggregate: a.message()}))
+	return a.total(c.diff(ctx, spans, DiffOptions{From: from, To: to, AfterRewind: a.AfterRewind}, &pb.DiffQuery{Where: a.Where, Aggregate: a.message()}))
 }
 
 func (a Aggregate) total(pages iter.Seq2[*pb.PageResult, error]) (t Totals, _ error) {

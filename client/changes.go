@@ -189,6 +189,8 @@ func (c *Client) deferred(ctx context.Context, prepare func() (query, error)) it
 type DiffOptions struct {
 	// From is required. A To of 0 means AsOfNow.
 	From, To Timestamp
+	// AfterRewind, if set, is compared in place of To. From may then be 0, for the data just before that rewind.
+	AfterRewind *View
 	// Where is as in ScanOptions, over key, before and after. Those are null where the key does not exist.
 	Where string
 	// Limit, Start and Unordered are as in ScanOptions.
@@ -209,15 +211,24 @@ func (c *Client) DiffSummary(ctx context.Context, spans []Span, from, to Timesta
 
 // DiffSummaryWhere is DiffSummary with DiffOptions.Where.
 func (c *Client) DiffSummaryWhere(ctx context.Context, spans []Span, from, to Timestamp, where string) (Summary, error) {
-	return summarize(c.diff(ctx, spans, DiffOptions{From: from, To: to}, &pb.DiffQuery{Summary: true, Where: where}))
+	return c.SummarizeDiff(ctx, spans, DiffOptions{From: from, To: to, Where: where})
+}
+
+// SummarizeDiff is DiffSummary with all of a diff's options but Limit.
+func (c *Client) SummarizeDiff(ctx context.Context, spans []Span, opts DiffOptions) (Summary, error) {
+	opts.Limit = 0
+	return summarize(c.diff(ctx, spans, opts, &pb.DiffQuery{Summary: true, Where: opts.Where}))
 }
 
 func (c *Client) diff(ctx context.Context, spans []Span, opts DiffOptions, q *pb.DiffQuery) iter.Seq2[*pb.PageResult, error] {
+	if view := opts.AfterRewind; view != nil {
+		opts.From, opts.To = cmp.Or(opts.From, view.at), cmp.Or(Timestamp(opts.To.wire()), view.at)
+	}
 	q.From = int64(opts.From)
 	return c.deferred(ctx, func() (query, error) {
 		to, err := c.instant(ctx, spans, opts.To, opts.From)
 		return query{
-			spans: spans, at: to, limit: opts.Limit, start: opts.Start, opts: route.ReadOptions{Unordered: opts.Unordered},
+			spans: spans, at: to, view: opts.AfterRewind, limit: opts.Limit, start: opts.Start, opts: route.ReadOptions{Unordered: opts.Unordered},
 			kind: &pb.Page{Query: &pb.Page_Diff{Diff: q}},
 		}, err
 	})

@@ -43,6 +43,8 @@ type RewindPlan struct {
 	MaxDiscards *uint64
 	// Seen, if set, bounds a rewind without a filter by a preview of it. Preview.Confirmed sets it.
 	Seen *Seen
+	// Audit is set in the plan of a SavedPreview.
+	Audit *Audit
 	// Undo is the id of a rewind whose changes to put back. Of the fields above, it goes only with Dependents.
 	Undo uint64
 	// AcceptOldHistory lets a filtered rewind or an undo reach writes of releases before 0.3.0, and accepts that it may then bring
@@ -82,7 +84,7 @@ func (f Filter) onlyTag() string {
 func (p RewindPlan) start() (*pb.StartRewind, error) {
 	start := &pb.StartRewind{
 		To: int64(p.To), Dependents: pb.Rule_Dependents(p.Dependents), MaxDiscards: p.MaxDiscards, Undoes: p.Undo, Reason: p.Reason, Token: []byte(p.Token),
-		AcceptOldHistory: p.AcceptOldHistory,
+		AcceptOldHistory: p.AcceptOldHistory, Audit: p.Audit.message(),
 	}
 	if f := p.filter(); !f.Empty() {
 		start.Filter, start.IgnoreAlwaysLeave = f.message(), p.IgnoreAlwaysLeave

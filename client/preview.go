@@ -60,6 +60,7 @@ type Preview struct {
 	Warnings []Warning
 
 	client     *Client
+	id         string // once it is saved
 	meant      rewinding
 	pin        *route.Pin
 	givenTo    bool
@@ -243,7 +244,7 @@ func (r rewinding) within(spans []*pb.Span) bool {
 
 func (p *Preview) compute(ctx context.Context) error {
 	c, meant := p.client, p.meant
-	at, err := c.instant(ctx, spansOf(meant.Spans), AsOfNow, p.To)
+	at, err := c.instant(ctx, spansOf(meant.Spans), p.Plan.Audit.at(), p.To)
 	if err == nil {
 		err = p.findUnmatched(ctx, at)
 	}

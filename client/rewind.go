@@ -84,6 +84,9 @@ type Rewind struct {
 	Attempt     uint64
 	// Setbacks are what ended its earlier attempts or held it up, oldest first. Of many, the first and the latest are kept.
 	Setbacks []Setback
+	// Audit is set if it carries out a saved preview. Once it has committed, Drift says how far it differs from that.
+	Audit *Audit
+	Drift Drift
 	// Where is the expression that made Filter.List, if one did.
 	Where string
 	// Warnings say what a committed rewind has missed, and is still in force. Rewind, WaitRewind and GetRewind set them.
@@ -123,7 +126,7 @@ func rewindOf(j *pb.Job) Rewind {
 		MaxDiscards: j.MaxDiscards, Account: accountOf(j.Account), Counted: j.Account != nil, failure: j.Failure,
 		Undoes: j.Undoes, User: j.User, Reason: j.Reason, Requested: Timestamp(j.Requested), At: Timestamp(j.At),
 		Phase: Phase(j.Phase), Ranges: int(j.Ranges), Fenced: int(j.Fenced), WaitingForRange: j.WaitingForRange, Detail: j.Detail,
-		AlwaysLeft: spansOf(j.AlwaysLeft), IgnoreAlwaysLeave: j.IgnoreAlwaysLeave, Where: j.Narrowing.GetWhere(),
+		AlwaysLeft: spansOf(j.AlwaysLeft), IgnoreAlwaysLeave: j.IgnoreAlwaysLeave, Where: j.Narrowing.GetWhere(), Audit: auditOf(j.Audit), Drift: driftOf(j.Drift),
 		Coordinator: j.Coordinator, Attempt: j.Attempt, Setbacks: each(j.Setbacks, setbackOf),
 	}
 	if j.Rule == nil && j.OnlyTag != "" {

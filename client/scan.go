@@ -90,6 +90,8 @@ type query struct {
 	opts  route.ReadOptions
 	// kind has only its Query set.
 	kind *pb.Page
+	// view, if set, is what to read.
+	view *View
 }
 
 func (c *Client) pages(ctx context.Context, q query) iter.Seq2[*pb.PageResult, error] {
@@ -97,6 +99,10 @@ func (c *Client) pages(ctx context.Context, q query) iter.Seq2[*pb.PageResult, e
 		set, err := wireSpans(q.spans)
 		if q.limit < 0 || q.opts.Replica < 0 {
 			err = errorf(ErrInvalid, "a limit or a replica's number is negative")
+		}
+		q := q
+		if err == nil && len(set) > 0 {
+			err = q.view.apply(&q, set)
 		}
 		if err != nil {
 			yield(nil, err)
@@ -146,6 +152,8 @@ type Row struct {
 type ScanOptions struct {
 	// At is a timestamp, Current or AsOfNow.
 	At Timestamp
+	// AfterRewind, if set, is read in place of the real data.
+	AfterRewind *View
 	// Where, if set, has the nodes return only the rows for which it is true. It is an expression in CEL over key and
 	// value, such as `value.total > 100`. Values are parsed as JSON. Check Listing.Unjudged afterwards.
 	Where string
@@ -166,7 +174,7 @@ type ScanOptions struct {
 // Scan lists the rows in spans, all as of one timestamp. It reads ranges in parallel, in bounded memory.
 func (c *Client) Scan(ctx context.Context, spans []Span, opts ScanOptions) *Listing[Row] {
 	return &Listing[Row]{unpack: unpackRows, pages: c.pages(ctx, query{
-		spans: spans, at: opts.At, limit: opts.Limit, start: opts.Start,
+		spans: spans, at: opts.At, limit: opts.Limit, start: opts.Start, view: opts.AfterRewind,
 		opts: route.ReadOptions{Unordered: opts.Unordered, Replica: opts.Replica},
 		kind: &pb.Page{Query: &pb.Page_Rows{Rows: &pb.RowsQuery{Reverse: opts.Reverse, KeysOnly: opts.KeysOnly, Where: opts.Where}}},
 	})}
@@ -187,7 +195,11 @@ func unpackRows(page *pb.PageResult, yield func(Row, error) bool) bool {
 
 // Count returns the number of rows in spans, counted on the nodes, and the timestamp that it read at.
 func (c *Client) Count(ctx context.Context, spans []Span, at Timestamp) (n uint64, readAt Timestamp, err error) {
-	q := query{spans: spans, at: at, kind: &pb.Page{Query: &pb.Page_Rows{Rows: &pb.RowsQuery{CountOnly: true}}}}
+	return c.count(ctx, spans, at, nil)
+}
+
+func (c *Client) count(ctx context.Context, spans []Span, at Timestamp, view *View) (n uint64, readAt Timestamp, err error) {
+	q := query{spans: spans, at: at, view: view, kind: &pb.Page{Query: &pb.Page_Rows{Rows: &pb.RowsQuery{CountOnly: true}}}}
 	if readAt, err = total(c.pages(ctx, q), func(page *pb.PageResult) { n += page.Count }); err != nil {
 		return 0, 0, err
 	}

@@ -139,6 +139,9 @@ func Oldest(p *pb.Page) int64 {
 	if p.GetChains().GetRemains() {
 		return 0
 	}
+	if after := AfterRewindOf(p); after != nil {
+		return min(after.To, cmp.Or(p.GetDiff().GetFrom(), after.To))
+	}
 	return max(p.GetDiff().GetFrom(), p.GetPlan().GetTo(), p.GetActivity().GetFrom(), p.GetChosen().GetFrom(), p.GetVacant().GetFrom(), p.GetWritesIn().GetAfter(), p.GetChains().GetTo(),
 		p.GetVersions().GetFrom())
 }

@@ -70,9 +70,11 @@ func (s TransactionSet) Valid() bool {
 	return len(s)%TransactionBytes == 0
 }
 
-// TransactionListOf returns the list that a page's filter names, or nil.
-func TransactionListOf(p *pb.Page) *pb.TransactionList {
-	return cmp.Or(p.GetChains().GetRule().GetFilter(), p.GetPlan().GetRule().GetFilter(), p.GetChosen().GetFilter(), p.GetWritesIn().GetFilter()).GetList()
+// TransactionListsOf returns the list that a page's filter names, and that of a previewed rewind's exceptions. Either may be nil.
+func TransactionListsOf(p *pb.Page) [2]*pb.TransactionList {
+	after := AfterRewindOf(p)
+	filter := cmp.Or(after.GetRule().GetFilter(), p.GetChains().GetRule().GetFilter(), p.GetPlan().GetRule().GetFilter(), p.GetChosen().GetFilter(), p.GetWritesIn().GetFilter())
+	return [2]*pb.TransactionList{filter.GetList(), after.GetExceptions()}
 }
 
 func checkTransactionList(l *pb.TransactionList) error {

@@ -2032,8 +2032,9 @@ type RowsQuery struct {
 	KeysOnly  bool                   `protobuf:"varint,2,opt,name=keys_only,json=keysOnly,proto3" json:"keys_only,omitempty"`
 	CountOnly bool                   `protobuf:"varint,3,opt,name=count_only,json=countOnly,proto3" json:"count_only,omitempty"`
 	// If set, only the rows for which this is true. It is CEL, over key and value.
-	Where         string     `protobuf:"bytes,160,opt,name=where,proto3" json:"where,omitempty"`
-	Aggregate     *Aggregate `protobuf:"bytes,161,opt,name=aggregate,proto3" json:"aggregate,omitempty"`
+	Where         string       `protobuf:"bytes,160,opt,name=where,proto3" json:"where,omitempty"`
+	Aggregate     *Aggregate   `protobuf:"bytes,161,opt,name=aggregate,proto3" json:"aggregate,omitempty"`
+	AfterRewind   *AfterRewind `protobuf:"bytes,400,opt,name=after_rewind,json=afterRewind,proto3" json:"after_rewind,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2103,6 +2104,13 @@ func (x *RowsQuery) GetAggregate() *Aggregate {
 	return nil
 }
 
+func (x *RowsQuery) GetAfterRewind() *AfterRewind {
+	if x != nil {
+		return x.AfterRewind
+	}
+	return nil
+}
+
 // HistoryQuery lists the versions of the one key in spans, newest first, from Page.at back to
 // the one in force at the earliest readable time.
 type HistoryQuery struct {
@@ -2165,8 +2173,10 @@ type DiffQuery struct {
 	From    int64                  `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
 	Summary bool                   `protobuf:"varint,2,opt,name=summary,proto3" json:"summary,omitempty"`
 	// As in RowsQuery, over key, before and after.
-	Where         string     `protobuf:"bytes,160,opt,name=where,proto3" json:"where,omitempty"`
-	Aggregate     *Aggregate `protobuf:"bytes,161,opt,name=aggregate,proto3" json:"aggregate,omitempty"`
+	Where     string     `protobuf:"bytes,160,opt,name=where,proto3" json:"where,omitempty"`
+	Aggregate *Aggregate `protobuf:"bytes,161,opt,name=aggregate,proto3" json:"aggregate,omitempty"`
+	// If set, the diff ends at the data as this leaves it.
+	AfterRewind   *AfterRewind `protobuf:"bytes,400,opt,name=after_rewind,json=afterRewind,proto3" json:"after_rewind,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2225,6 +2235,13 @@ func (x *DiffQuery) GetWhere() string {
 func (x *DiffQuery) GetAggregate() *Aggregate {
 	if x != nil {
 		return x.Aggregate
+	}
+	return nil
+}
+
+func (x *DiffQuery) GetAfterRewind() *AfterRewind {
+	if x != nil {
+		return x.AfterRewind
 	}
 	return nil
 }
@@ -4072,6 +4089,78 @@ func (x *Bucket) GetUser() string {
 	return ""
 }
 
+// AfterRewind has a query read the data as a rewind would leave it, if that committed just after Page.at.
+// A value that the rewind gives is shown as written at Page.at.
+type AfterRewind struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The keys that it may switch, as far as the page has them.
+	Spans []*Span `protobuf:"bytes,1,rep,name=spans,proto3" json:"spans,omitempty"`
+	To    int64   `protobuf:"varint,2,opt,name=to,proto3" json:"to,omitempty"`
+	Rule  *Rule   `protobuf:"bytes,3,opt,name=rule,proto3" json:"rule,omitempty"`
+	// Its exceptions, unless it has none. See PreviewRewind.view.
+	Exceptions    *TransactionList `protobuf:"bytes,4,opt,name=exceptions,proto3" json:"exceptions,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AfterRewind) Reset() {
+	*x = AfterRewind{}
+	mi := &file_data_proto_msgTypes[38]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AfterRewind) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AfterRewind) ProtoMessage() {}
+
+func (x *AfterRewind) ProtoReflect() protoreflect.Message {
+	mi := &file_data_proto_msgTypes[38]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AfterRewind.ProtoReflect.Descriptor instead.
+func (*AfterRewind) Descriptor() ([]byte, []int) {
+	return file_data_proto_rawDescGZIP(), []int{38}
+}
+
+func (x *AfterRewind) GetSpans() []*Span {
+	if x != nil {
+		return x.Spans
+	}
+	return nil
+}
+
+func (x *AfterRewind) GetTo() int64 {
+	if x != nil {
+		return x.To
+	}
+	return 0
+}
+
+func (x *AfterRewind) GetRule() *Rule {
+	if x != nil {
+		return x.Rule
+	}
+	return nil
+}
+
+func (x *AfterRewind) GetExceptions() *TransactionList {
+	if x != nil {
+		return x.Exceptions
+	}
+	return nil
+}
+
 var File_data_proto protoreflect.FileDescriptor
 
 const file_data_proto_rawDesc = "" +
@@ -4225,22 +4314,24 @@ const file_data_proto_rawDesc = "" +
 	"\x06chains\x18\x16 \x01(\v2\x13.ebb.v1.ChainsQueryH\x00R\x06chains\x125\n" +
 	"\twrites_in\x18\xa0\x01 \x01(\v2\x15.ebb.v1.WritesInQueryH\x00R\bwritesIn\x124\n" +
 	"\bversions\x18\xc8\x01 \x01(\v2\x15.ebb.v1.VersionsQueryH\x00R\bversionsB\a\n" +
-	"\x05query\"\xaa\x01\n" +
+	"\x05query\"\xe3\x01\n" +
 	"\tRowsQuery\x12\x18\n" +
 	"\areverse\x18\x01 \x01(\bR\areverse\x12\x1b\n" +
 	"\tkeys_only\x18\x02 \x01(\bR\bkeysOnly\x12\x1d\n" +
 	"\n" +
 	"count_only\x18\x03 \x01(\bR\tcountOnly\x12\x15\n" +
 	"\x05where\x18\xa0\x01 \x01(\tR\x05where\x120\n" +
-	"\taggregate\x18\xa1\x01 \x01(\v2\x11.ebb.v1.AggregateR\taggregate\"O\n" +
+	"\taggregate\x18\xa1\x01 \x01(\v2\x11.ebb.v1.AggregateR\taggregate\x127\n" +
+	"\fafter_rewind\x18\x90\x03 \x01(\v2\x13.ebb.v1.AfterRewindR\vafterRewind\"O\n" +
 	"\fHistoryQuery\x12\x1a\n" +
 	"\bearliest\x18\x01 \x01(\x03R\bearliest\x12#\n" +
-	"\ftransactions\x18\xa0\x01 \x01(\bR\ftransactions\"\x82\x01\n" +
+	"\ftransactions\x18\xa0\x01 \x01(\bR\ftransactions\"\xbb\x01\n" +
 	"\tDiffQuery\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x03R\x04from\x12\x18\n" +
 	"\asummary\x18\x02 \x01(\bR\asummary\x12\x15\n" +
 	"\x05where\x18\xa0\x01 \x01(\tR\x05where\x120\n" +
-	"\taggregate\x18\xa1\x01 \x01(\v2\x11.ebb.v1.AggregateR\taggregate\"\xd8\x04\n" +
+	"\taggregate\x18\xa1\x01 \x01(\v2\x11.ebb.v1.AggregateR\taggregate\x127\n" +
+	"\fafter_rewind\x18\x90\x03 \x01(\v2\x13.ebb.v1.AfterRewindR\vafterRewind\"\xd8\x04\n" +
 	"\tPlanQuery\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\x03R\x02to\x12\x19\n" +
 	"\bonly_tag\x18\x02 \x01(\tR\aonlyTag\x12\x18\n" +
@@ -4427,7 +4518,14 @@ const file_data_proto_rawDesc = "" +
 	"firstWrite\x12\x1d\n" +
 	"\n" +
 	"last_write\x18\x05 \x01(\x03R\tlastWrite\x12\x12\n" +
-	"\x04user\x18\x06 \x01(\tR\x04user*\xd0\x02\n" +
+	"\x04user\x18\x06 \x01(\tR\x04user\"\x9c\x01\n" +
+	"\vAfterRewind\x12\"\n" +
+	"\x05spans\x18\x01 \x03(\v2\f.ebb.v1.SpanR\x05spans\x12\x0e\n" +
+	"\x02to\x18\x02 \x01(\x03R\x02to\x12 \n" +
+	"\x04rule\x18\x03 \x01(\v2\f.ebb.v1.RuleR\x04rule\x127\n" +
+	"\n" +
+	"exceptions\x18\x04 \x01(\v2\x17.ebb.v1.TransactionListR\n" +
+	"exceptions*\xd0\x02\n" +
 	"\x04Code\x12\f\n" +
 	"\bINTERNAL\x10\x00\x12\v\n" +
 	"\aINVALID\x10\x01\x12\t\n" +
@@ -4473,7 +4571,7 @@ func file_data_proto_rawDescGZIP() []byte {
 }
 
 var file_data_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
-var file_data_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
+var file_data_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
 var file_data_proto_goTypes = []any{
 	(Code)(0),                 // 0: ebb.v1.Code
 	(Condition_Target)(0),     // 1: ebb.v1.Condition.Target
@@ -4519,15 +4617,17 @@ var file_data_proto_goTypes = []any{
 	(*Summary)(nil),           // 41: ebb.v1.Summary
 	(*TagSummary)(nil),        // 42: ebb.v1.TagSummary
 	(*Bucket)(nil),            // 43: ebb.v1.Bucket
-	(*Idempotency)(nil),       // 44: ebb.v1.Idempotency
-	(*VersionsQuery)(nil),     // 45: ebb.v1.VersionsQuery
-	(*Aggregate)(nil),         // 46: ebb.v1.Aggregate
-	(*Rule)(nil),              // 47: ebb.v1.Rule
-	(*Exceptions)(nil),        // 48: ebb.v1.Exceptions
-	(*Filter)(nil),            // 49: ebb.v1.Filter
-	(*GroupTotal)(nil),        // 50: ebb.v1.GroupTotal
-	(*Unjudged)(nil),          // 51: ebb.v1.Unjudged
-	(*VersionsResult)(nil),    // 52: ebb.v1.VersionsResult
+	(*AfterRewind)(nil),       // 44: ebb.v1.AfterRewind
+	(*Idempotency)(nil),       // 45: ebb.v1.Idempotency
+	(*VersionsQuery)(nil),     // 46: ebb.v1.VersionsQuery
+	(*Aggregate)(nil),         // 47: ebb.v1.Aggregate
+	(*Rule)(nil),              // 48: ebb.v1.Rule
+	(*Exceptions)(nil),        // 49: ebb.v1.Exceptions
+	(*Filter)(nil),            // 50: ebb.v1.Filter
+	(*GroupTotal)(nil),        // 51: ebb.v1.GroupTotal
+	(*Unjudged)(nil),          // 52: ebb.v1.Unjudged
+	(*VersionsResult)(nil),    // 53: ebb.v1.VersionsResult
+	(*TransactionList)(nil),   // 54: ebb.v1.TransactionList
 }
 var file_data_proto_depIdxs = []int32{
 	6,  // 0: ebb.v1.Range.span:type_name -> ebb.v1.Span
@@ -4545,7 +4645,7 @@ var file_data_proto_depIdxs = []int32{
 	17, // 12: ebb.v1.Txn.then:type_name -> ebb.v1.Write
 	17, // 13: ebb.v1.Txn.otherwise:type_name -> ebb.v1.Write
 	6,  // 14: ebb.v1.Txn.reads:type_name -> ebb.v1.Span
-	44, // 15: ebb.v1.Txn.idempotency:type_name -> ebb.v1.Idempotency
+	45, // 15: ebb.v1.Txn.idempotency:type_name -> ebb.v1.Idempotency
 	6,  // 16: ebb.v1.TakenBack.spans:type_name -> ebb.v1.Span
 	6,  // 17: ebb.v1.Instant.spans:type_name -> ebb.v1.Span
 	6,  // 18: ebb.v1.Page.spans:type_name -> ebb.v1.Span
@@ -4558,45 +4658,50 @@ var file_data_proto_depIdxs = []int32{
 	31, // 25: ebb.v1.Page.vacant:type_name -> ebb.v1.VacantQuery
 	32, // 26: ebb.v1.Page.chains:type_name -> ebb.v1.ChainsQuery
 	29, // 27: ebb.v1.Page.writes_in:type_name -> ebb.v1.WritesInQuery
-	45, // 28: ebb.v1.Page.versions:type_name -> ebb.v1.VersionsQuery
-	46, // 29: ebb.v1.RowsQuery.aggregate:type_name -> ebb.v1.Aggregate
-	46, // 30: ebb.v1.DiffQuery.aggregate:type_name -> ebb.v1.Aggregate
-	47, // 31: ebb.v1.PlanQuery.rule:type_name -> ebb.v1.Rule
-	48, // 32: ebb.v1.PlanQuery.exceptions:type_name -> ebb.v1.Exceptions
-	28, // 33: ebb.v1.PlanQuery.writes:type_name -> ebb.v1.WritesQuery
-	4,  // 34: ebb.v1.PlanQuery.format1:type_name -> ebb.v1.PlanQuery.Format1
-	49, // 35: ebb.v1.WritesInQuery.filter:type_name -> ebb.v1.Filter
-	49, // 36: ebb.v1.ChosenQuery.filter:type_name -> ebb.v1.Filter
-	47, // 37: ebb.v1.ChainsQuery.rule:type_name -> ebb.v1.Rule
-	12, // 38: ebb.v1.PageResult.versions:type_name -> ebb.v1.Version
-	37, // 39: ebb.v1.PageResult.changes:type_name -> ebb.v1.Change
-	41, // 40: ebb.v1.PageResult.summary:type_name -> ebb.v1.Summary
-	43, // 41: ebb.v1.PageResult.buckets:type_name -> ebb.v1.Bucket
-	38, // 42: ebb.v1.PageResult.writes:type_name -> ebb.v1.ListedWrite
-	34, // 43: ebb.v1.PageResult.census:type_name -> ebb.v1.Census
-	33, // 44: ebb.v1.PageResult.undated:type_name -> ebb.v1.Undated
-	50, // 45: ebb.v1.PageResult.groups:type_name -> ebb.v1.GroupTotal
-	51, // 46: ebb.v1.PageResult.unjudged:type_name -> ebb.v1.Unjudged
-	40, // 47: ebb.v1.PageResult.trends:type_name -> ebb.v1.Trend
-	52, // 48: ebb.v1.PageResult.key_versions:type_name -> ebb.v1.VersionsResult
-	12, // 49: ebb.v1.Change.before:type_name -> ebb.v1.Version
-	12, // 50: ebb.v1.Change.after:type_name -> ebb.v1.Version
-	12, // 51: ebb.v1.Change.discarded:type_name -> ebb.v1.Version
-	12, // 52: ebb.v1.Change.undamaged:type_name -> ebb.v1.Version
-	12, // 53: ebb.v1.ListedWrite.version:type_name -> ebb.v1.Version
-	12, // 54: ebb.v1.ListedWrite.cause:type_name -> ebb.v1.Version
-	5,  // 55: ebb.v1.ListedWrite.verdict:type_name -> ebb.v1.ListedWrite.Verdict
-	42, // 56: ebb.v1.Summary.tags:type_name -> ebb.v1.TagSummary
-	37, // 57: ebb.v1.Summary.samples:type_name -> ebb.v1.Change
-	39, // 58: ebb.v1.Summary.lowered:type_name -> ebb.v1.PrefixCount
-	39, // 59: ebb.v1.Summary.fallen:type_name -> ebb.v1.PrefixCount
-	39, // 60: ebb.v1.Summary.risen:type_name -> ebb.v1.PrefixCount
-	39, // 61: ebb.v1.Summary.data:type_name -> ebb.v1.PrefixCount
-	62, // [62:62] is the sub-list for method output_type
-	62, // [62:62] is the sub-list for method input_type
-	62, // [62:62] is the sub-list for extension type_name
-	62, // [62:62] is the sub-list for extension extendee
-	0,  // [0:62] is the sub-list for field type_name
+	46, // 28: ebb.v1.Page.versions:type_name -> ebb.v1.VersionsQuery
+	47, // 29: ebb.v1.RowsQuery.aggregate:type_name -> ebb.v1.Aggregate
+	44, // 30: ebb.v1.RowsQuery.after_rewind:type_name -> ebb.v1.AfterRewind
+	47, // 31: ebb.v1.DiffQuery.aggregate:type_name -> ebb.v1.Aggregate
+	44, // 32: ebb.v1.DiffQuery.after_rewind:type_name -> ebb.v1.AfterRewind
+	48, // 33: ebb.v1.PlanQuery.rule:type_name -> ebb.v1.Rule
+	49, // 34: ebb.v1.PlanQuery.exceptions:type_name -> ebb.v1.Exceptions
+	28, // 35: ebb.v1.PlanQuery.writes:type_name -> ebb.v1.WritesQuery
+	4,  // 36: ebb.v1.PlanQuery.format1:type_name -> ebb.v1.PlanQuery.Format1
+	50, // 37: ebb.v1.WritesInQuery.filter:type_name -> ebb.v1.Filter
+	50, // 38: ebb.v1.ChosenQuery.filter:type_name -> ebb.v1.Filter
+	48, // 39: ebb.v1.ChainsQuery.rule:type_name -> ebb.v1.Rule
+	12, // 40: ebb.v1.PageResult.versions:type_name -> ebb.v1.Version
+	37, // 41: ebb.v1.PageResult.changes:type_name -> ebb.v1.Change
+	41, // 42: ebb.v1.PageResult.summary:type_name -> ebb.v1.Summary
+	43, // 43: ebb.v1.PageResult.buckets:type_name -> ebb.v1.Bucket
+	38, // 44: ebb.v1.PageResult.writes:type_name -> ebb.v1.ListedWrite
+	34, // 45: ebb.v1.PageResult.census:type_name -> ebb.v1.Census
+	33, // 46: ebb.v1.PageResult.undated:type_name -> ebb.v1.Undated
+	51, // 47: ebb.v1.PageResult.groups:type_name -> ebb.v1.GroupTotal
+	52, // 48: ebb.v1.PageResult.unjudged:type_name -> ebb.v1.Unjudged
+	40, // 49: ebb.v1.PageResult.trends:type_name -> ebb.v1.Trend
+	53, // 50: ebb.v1.PageResult.key_versions:type_name -> ebb.v1.VersionsResult
+	12, // 51: ebb.v1.Change.before:type_name -> ebb.v1.Version
+	12, // 52: ebb.v1.Change.after:type_name -> ebb.v1.Version
+	12, // 53: ebb.v1.Change.discarded:type_name -> ebb.v1.Version
+	12, // 54: ebb.v1.Change.undamaged:type_name -> ebb.v1.Version
+	12, // 55: ebb.v1.ListedWrite.version:type_name -> ebb.v1.Version
+	12, // 56: ebb.v1.ListedWrite.cause:type_name -> ebb.v1.Version
+	5,  // 57: ebb.v1.ListedWrite.verdict:type_name -> ebb.v1.ListedWrite.Verdict
+	42, // 58: ebb.v1.Summary.tags:type_name -> ebb.v1.TagSummary
+	37, // 59: ebb.v1.Summary.samples:type_name -> ebb.v1.Change
+	39, // 60: ebb.v1.Summary.lowered:type_name -> ebb.v1.PrefixCount
+	39, // 61: ebb.v1.Summary.fallen:type_name -> ebb.v1.PrefixCount
+	39, // 62: ebb.v1.Summary.risen:type_name -> ebb.v1.PrefixCount
+	39, // 63: ebb.v1.Summary.data:type_name -> ebb.v1.PrefixCount
+	6,  // 64: ebb.v1.AfterRewind.spans:type_name -> ebb.v1.Span
+	48, // 65: ebb.v1.AfterRewind.rule:type_name -> ebb.v1.Rule
+	54, // 66: ebb.v1.AfterRewind.exceptions:type_name -> ebb.v1.TransactionList
+	67, // [67:67] is the sub-list for method output_type
+	67, // [67:67] is the sub-list for method input_type
+	67, // [67:67] is the sub-list for extension type_name
+	67, // [67:67] is the sub-list for extension extendee
+	0,  // [0:67] is the sub-list for field type_name
 }
 
 func init() { file_data_proto_init() }
@@ -4627,7 +4732,7 @@ func file_data_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_data_proto_rawDesc), len(file_data_proto_rawDesc)),
 			NumEnums:      6,
-			NumMessages:   38,
+			NumMessages:   39,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -14,6 +14,9 @@ const MetaRange = 1
 // RewindTagPrefix starts the tag of every version that a rewind makes. Clients may not use it.
 const RewindTagPrefix = "rewind:"
 
+// PreviewTag stands for a rewind's tag in a read of what its preview would give.
+const PreviewTag = RewindTagPrefix + "preview"
+
 // RewindTag returns the tag of the versions that a rewind job makes.
 func RewindTag(job uint64) string { return RewindTagPrefix + strconv.FormatUint(job, 10) }
 

@@ -248,6 +248,7 @@ type PreviewRewind struct {
 	//	*PreviewRewind_Changes
 	//	*PreviewRewind_Transactions
 	//	*PreviewRewind_Search
+	//	*PreviewRewind_View
 	Listing isPreviewRewind_Listing `protobuf_oneof:"listing"`
 	// As in StartRewind.
 	AcceptOldHistory bool `protobuf:"varint,140,opt,name=accept_old_history,json=acceptOldHistory,proto3" json:"accept_old_history,omitempty"`
@@ -370,6 +371,15 @@ func (x *PreviewRewind) GetSearch() *TransactionSearch {
 	return nil
 }
 
+func (x *PreviewRewind) GetView() *ViewQuery {
+	if x != nil {
+		if x, ok := x.Listing.(*PreviewRewind_View); ok {
+			return x.View
+		}
+	}
+	return nil
+}
+
 func (x *PreviewRewind) GetAcceptOldHistory() bool {
 	if x != nil {
 		return x.AcceptOldHistory
@@ -401,11 +411,17 @@ type PreviewRewind_Search struct {
 	Search *TransactionSearch `protobuf:"bytes,160,opt,name=search,proto3,oneof"`
 }
 
+type PreviewRewind_View struct {
+	View *ViewQuery `protobuf:"bytes,400,opt,name=view,proto3,oneof"`
+}
+
 func (*PreviewRewind_Changes) isPreviewRewind_Listing() {}
 
 func (*PreviewRewind_Transactions) isPreviewRewind_Listing() {}
 
 func (*PreviewRewind_Search) isPreviewRewind_Listing() {}
+
+func (*PreviewRewind_View) isPreviewRewind_Listing() {}
 
 // GetLeftKeys asks which keys a filtered rewind would leave if it started now, given those that it is told to leave.
 type GetLeftKeys struct {
@@ -578,7 +594,9 @@ type PreviewResult struct {
 	Next     *TransactionSearch `protobuf:"bytes,160,opt,name=next,proto3" json:"next,omitempty"`
 	Unjudged *Unjudged          `protobuf:"bytes,161,opt,name=unjudged,proto3" json:"unjudged,omitempty"`
 	// A filtered rewind or an undo reaches before cluster version 3.
-	OldHistory    bool `protobuf:"varint,140,opt,name=old_history,json=oldHistory,proto3" json:"old_history,omitempty"`
+	OldHistory bool `protobuf:"varint,140,opt,name=old_history,json=oldHistory,proto3" json:"old_history,omitempty"`
+	// For a view. Its count is 0 if there are none.
+	Exceptions    *TransactionList `protobuf:"bytes,400,opt,name=exceptions,proto3" json:"exceptions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -695,6 +713,13 @@ func (x *PreviewResult) GetOldHistory() bool {
 		return x.OldHistory
 	}
 	return false
+}
+
+func (x *PreviewResult) GetExceptions() *TransactionList {
+	if x != nil {
+		return x.Exceptions
+	}
+	return nil
 }
 
 type Transaction struct {
@@ -1013,6 +1038,246 @@ func (x *Mend) GetRecords() []*SpanDelete {
 	return nil
 }
 
+// ViewQuery has the node store a rewind's exceptions as a list of transactions, for AfterRewind.
+type ViewQuery struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// If set, the saved preview that asks this question. It remembers the list, so that the next reader needs no plan.
+	Preview       string `protobuf:"bytes,1,opt,name=preview,proto3" json:"preview,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ViewQuery) Reset() {
+	*x = ViewQuery{}
+	mi := &file_repair_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ViewQuery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ViewQuery) ProtoMessage() {}
+
+func (x *ViewQuery) ProtoReflect() protoreflect.Message {
+	mi := &file_repair_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ViewQuery.ProtoReflect.Descriptor instead.
+func (*ViewQuery) Descriptor() ([]byte, []int) {
+	return file_repair_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *ViewQuery) GetPreview() string {
+	if x != nil {
+		return x.Preview
+	}
+	return ""
+}
+
+// Audit ties a rewind to the saved preview that it carries out.
+type Audit struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Preview string                 `protobuf:"bytes,1,opt,name=preview,proto3" json:"preview,omitempty"`
+	At      int64                  `protobuf:"varint,2,opt,name=at,proto3" json:"at,omitempty"`
+	// Refuses the rewind if its Drift adds up to more.
+	MaxChanged    *uint64 `protobuf:"varint,3,opt,name=max_changed,json=maxChanged,proto3,oneof" json:"max_changed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Audit) Reset() {
+	*x = Audit{}
+	mi := &file_repair_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Audit) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Audit) ProtoMessage() {}
+
+func (x *Audit) ProtoReflect() protoreflect.Message {
+	mi := &file_repair_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Audit.ProtoReflect.Descriptor instead.
+func (*Audit) Descriptor() ([]byte, []int) {
+	return file_repair_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *Audit) GetPreview() string {
+	if x != nil {
+		return x.Preview
+	}
+	return ""
+}
+
+func (x *Audit) GetAt() int64 {
+	if x != nil {
+		return x.At
+	}
+	return 0
+}
+
+func (x *Audit) GetMaxChanged() uint64 {
+	if x != nil && x.MaxChanged != nil {
+		return *x.MaxChanged
+	}
+	return 0
+}
+
+// Drift counts the transactions that a rewind treats otherwise than its preview did. For a plain rewind, later counts writes.
+type Drift struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Those that the preview took back and that stay, and the reverse.
+	Stay uint64 `protobuf:"varint,1,opt,name=stay,proto3" json:"stay,omitempty"`
+	Go   uint64 `protobuf:"varint,2,opt,name=go,proto3" json:"go,omitempty"`
+	// Those that committed after the preview, and are taken back.
+	Later uint64 `protobuf:"varint,3,opt,name=later,proto3" json:"later,omitempty"`
+	// The first few of stay and go.
+	First         []*ChangedSide `protobuf:"bytes,4,rep,name=first,proto3" json:"first,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Drift) Reset() {
+	*x = Drift{}
+	mi := &file_repair_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Drift) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Drift) ProtoMessage() {}
+
+func (x *Drift) ProtoReflect() protoreflect.Message {
+	mi := &file_repair_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Drift.ProtoReflect.Descriptor instead.
+func (*Drift) Descriptor() ([]byte, []int) {
+	return file_repair_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *Drift) GetStay() uint64 {
+	if x != nil {
+		return x.Stay
+	}
+	return 0
+}
+
+func (x *Drift) GetGo() uint64 {
+	if x != nil {
+		return x.Go
+	}
+	return 0
+}
+
+func (x *Drift) GetLater() uint64 {
+	if x != nil {
+		return x.Later
+	}
+	return 0
+}
+
+func (x *Drift) GetFirst() []*ChangedSide {
+	if x != nil {
+		return x.First
+	}
+	return nil
+}
+
+type ChangedSide struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	At            int64                  `protobuf:"varint,1,opt,name=at,proto3" json:"at,omitempty"`
+	Transaction   uint64                 `protobuf:"fixed64,2,opt,name=transaction,proto3" json:"transaction,omitempty"`
+	Stays         bool                   `protobuf:"varint,3,opt,name=stays,proto3" json:"stays,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ChangedSide) Reset() {
+	*x = ChangedSide{}
+	mi := &file_repair_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChangedSide) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChangedSide) ProtoMessage() {}
+
+func (x *ChangedSide) ProtoReflect() protoreflect.Message {
+	mi := &file_repair_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChangedSide.ProtoReflect.Descriptor instead.
+func (*ChangedSide) Descriptor() ([]byte, []int) {
+	return file_repair_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *ChangedSide) GetAt() int64 {
+	if x != nil {
+		return x.At
+	}
+	return 0
+}
+
+func (x *ChangedSide) GetTransaction() uint64 {
+	if x != nil {
+		return x.Transaction
+	}
+	return 0
+}
+
+func (x *ChangedSide) GetStays() bool {
+	if x != nil {
+		return x.Stays
+	}
+	return false
+}
+
 // Rewinds may have switched its keys differently.
 type SpanDelete_Part struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1029,7 +1294,7 @@ type SpanDelete_Part struct {
 
 func (x *SpanDelete_Part) Reset() {
 	*x = SpanDelete_Part{}
-	mi := &file_repair_proto_msgTypes[10]
+	mi := &file_repair_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1041,7 +1306,7 @@ func (x *SpanDelete_Part) String() string {
 func (*SpanDelete_Part) ProtoMessage() {}
 
 func (x *SpanDelete_Part) ProtoReflect() protoreflect.Message {
-	mi := &file_repair_proto_msgTypes[10]
+	mi := &file_repair_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1090,7 +1355,7 @@ var File_repair_proto protoreflect.FileDescriptor
 const file_repair_proto_rawDesc = "" +
 	"\n" +
 	"\frepair.proto\x12\x06ebb.v1\x1a\n" +
-	"data.proto\x1a\vquery.proto\x1a\n" +
+	"data.proto\x1a\ffilter.proto\x1a\vquery.proto\x1a\n" +
 	"rule.proto\x1a\x12transactions.proto\"\xb1\x03\n" +
 	"\aAccount\x12\x16\n" +
 	"\x06undone\x18\x01 \x01(\x04R\x06undone\x12\x12\n" +
@@ -1107,7 +1372,7 @@ const file_repair_proto_rawDesc = "" +
 	"\x0eadds_only_keys\x18\v \x03(\fR\faddsOnlyKeys\x12\x1f\n" +
 	"\vlast_chosen\x18\f \x01(\x03R\n" +
 	"lastChosen\x12\x1c\n" +
-	"\tunchecked\x18\r \x01(\x04R\tunchecked\"\x8c\x04\n" +
+	"\tunchecked\x18\r \x01(\x04R\tunchecked\"\xb6\x04\n" +
 	"\rPreviewRewind\x12\"\n" +
 	"\x05spans\x18\x01 \x03(\v2\f.ebb.v1.SpanR\x05spans\x12\"\n" +
 	"\x05leave\x18\x02 \x03(\v2\f.ebb.v1.SpanR\x05leave\x12\x0e\n" +
@@ -1118,7 +1383,8 @@ const file_repair_proto_rawDesc = "" +
 	"\fnot_counters\x18\x96\x01 \x03(\v2\f.ebb.v1.SpanR\vnotCounters\x12(\n" +
 	"\achanges\x18\x06 \x01(\v2\f.ebb.v1.PageH\x00R\achanges\x12?\n" +
 	"\ftransactions\x18\a \x01(\v2\x19.ebb.v1.TransactionsQueryH\x00R\ftransactions\x124\n" +
-	"\x06search\x18\xa0\x01 \x01(\v2\x19.ebb.v1.TransactionSearchH\x00R\x06search\x12-\n" +
+	"\x06search\x18\xa0\x01 \x01(\v2\x19.ebb.v1.TransactionSearchH\x00R\x06search\x12(\n" +
+	"\x04view\x18\x90\x03 \x01(\v2\x11.ebb.v1.ViewQueryH\x00R\x04view\x12-\n" +
 	"\x12accept_old_history\x18\x8c\x01 \x01(\bR\x10acceptOldHistory\x12+\n" +
 	"\x11leave_is_complete\x18\xa1\x01 \x01(\bR\x0fleaveIsCompleteB\t\n" +
 	"\alistingB\x0f\n" +
@@ -1130,7 +1396,7 @@ const file_repair_proto_rawDesc = "" +
 	"\x05leave\x18\x01 \x03(\v2\f.ebb.v1.SpanR\x05leave\"=\n" +
 	"\x11TransactionsQuery\x12\x12\n" +
 	"\x04skip\x18\x01 \x01(\x04R\x04skip\x12\x14\n" +
-	"\x05limit\x18\x02 \x01(\x04R\x05limit\"\xf5\x03\n" +
+	"\x05limit\x18\x02 \x01(\x04R\x05limit\"\xaf\x04\n" +
 	"\rPreviewResult\x12\x18\n" +
 	"\aworking\x18\x01 \x01(\bR\aworking\x12)\n" +
 	"\aaccount\x18\x02 \x01(\v2\x0f.ebb.v1.AccountR\aaccount\x12'\n" +
@@ -1144,7 +1410,10 @@ const file_repair_proto_rawDesc = "" +
 	"\x04next\x18\xa0\x01 \x01(\v2\x19.ebb.v1.TransactionSearchR\x04next\x12-\n" +
 	"\bunjudged\x18\xa1\x01 \x01(\v2\x10.ebb.v1.UnjudgedR\bunjudged\x12 \n" +
 	"\vold_history\x18\x8c\x01 \x01(\bR\n" +
-	"oldHistory\"\xdc\x01\n" +
+	"oldHistory\x128\n" +
+	"\n" +
+	"exceptions\x18\x90\x03 \x01(\v2\x17.ebb.v1.TransactionListR\n" +
+	"exceptions\"\xdc\x01\n" +
 	"\vTransaction\x12\x0e\n" +
 	"\x02at\x18\x01 \x01(\x03R\x02at\x12,\n" +
 	"\x04fate\x18\x02 \x01(\x0e2\x18.ebb.v1.Transaction.FateR\x04fate\x12+\n" +
@@ -1182,7 +1451,24 @@ const file_repair_proto_rawDesc = "" +
 	"\aback_to\x18\x04 \x03(\x03R\x06backTo\"V\n" +
 	"\x04Mend\x12 \n" +
 	"\x04span\x18\x01 \x01(\v2\f.ebb.v1.SpanR\x04span\x12,\n" +
-	"\arecords\x18\x02 \x03(\v2\x12.ebb.v1.SpanDeleteR\arecordsB'Z%github.com/ebbkv/ebb/internal/base/pbb\x06proto3"
+	"\arecords\x18\x02 \x03(\v2\x12.ebb.v1.SpanDeleteR\arecords\"%\n" +
+	"\tViewQuery\x12\x18\n" +
+	"\apreview\x18\x01 \x01(\tR\apreview\"g\n" +
+	"\x05Audit\x12\x18\n" +
+	"\apreview\x18\x01 \x01(\tR\apreview\x12\x0e\n" +
+	"\x02at\x18\x02 \x01(\x03R\x02at\x12$\n" +
+	"\vmax_changed\x18\x03 \x01(\x04H\x00R\n" +
+	"maxChanged\x88\x01\x01B\x0e\n" +
+	"\f_max_changed\"l\n" +
+	"\x05Drift\x12\x12\n" +
+	"\x04stay\x18\x01 \x01(\x04R\x04stay\x12\x0e\n" +
+	"\x02go\x18\x02 \x01(\x04R\x02go\x12\x14\n" +
+	"\x05later\x18\x03 \x01(\x04R\x05later\x12)\n" +
+	"\x05first\x18\x04 \x03(\v2\x13.ebb.v1.ChangedSideR\x05first\"U\n" +
+	"\vChangedSide\x12\x0e\n" +
+	"\x02at\x18\x01 \x01(\x03R\x02at\x12 \n" +
+	"\vtransaction\x18\x02 \x01(\x06R\vtransaction\x12\x14\n" +
+	"\x05stays\x18\x03 \x01(\bR\x05staysB'Z%github.com/ebbkv/ebb/internal/base/pbb\x06proto3"
 
 var (
 	file_repair_proto_rawDescOnce sync.Once
@@ -1197,7 +1483,7 @@ func file_repair_proto_rawDescGZIP() []byte {
 }
 
 var file_repair_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_repair_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_repair_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_repair_proto_goTypes = []any{
 	(Transaction_Fate)(0),     // 0: ebb.v1.Transaction.Fate
 	(*Account)(nil),           // 1: ebb.v1.Account
@@ -1210,52 +1496,60 @@ var file_repair_proto_goTypes = []any{
 	(*Stage)(nil),             // 8: ebb.v1.Stage
 	(*SpanDelete)(nil),        // 9: ebb.v1.SpanDelete
 	(*Mend)(nil),              // 10: ebb.v1.Mend
-	(*SpanDelete_Part)(nil),   // 11: ebb.v1.SpanDelete.Part
-	(*PrefixCount)(nil),       // 12: ebb.v1.PrefixCount
-	(*Span)(nil),              // 13: ebb.v1.Span
-	(*Rule)(nil),              // 14: ebb.v1.Rule
-	(*Page)(nil),              // 15: ebb.v1.Page
-	(*TransactionSearch)(nil), // 16: ebb.v1.TransactionSearch
-	(*Error)(nil),             // 17: ebb.v1.Error
-	(*PageResult)(nil),        // 18: ebb.v1.PageResult
-	(*Unjudged)(nil),          // 19: ebb.v1.Unjudged
-	(*ListedWrite)(nil),       // 20: ebb.v1.ListedWrite
-	(*Exceptions)(nil),        // 21: ebb.v1.Exceptions
+	(*ViewQuery)(nil),         // 11: ebb.v1.ViewQuery
+	(*Audit)(nil),             // 12: ebb.v1.Audit
+	(*Drift)(nil),             // 13: ebb.v1.Drift
+	(*ChangedSide)(nil),       // 14: ebb.v1.ChangedSide
+	(*SpanDelete_Part)(nil),   // 15: ebb.v1.SpanDelete.Part
+	(*PrefixCount)(nil),       // 16: ebb.v1.PrefixCount
+	(*Span)(nil),              // 17: ebb.v1.Span
+	(*Rule)(nil),              // 18: ebb.v1.Rule
+	(*Page)(nil),              // 19: ebb.v1.Page
+	(*TransactionSearch)(nil), // 20: ebb.v1.TransactionSearch
+	(*Error)(nil),             // 21: ebb.v1.Error
+	(*PageResult)(nil),        // 22: ebb.v1.PageResult
+	(*Unjudged)(nil),          // 23: ebb.v1.Unjudged
+	(*TransactionList)(nil),   // 24: ebb.v1.TransactionList
+	(*ListedWrite)(nil),       // 25: ebb.v1.ListedWrite
+	(*Exceptions)(nil),        // 26: ebb.v1.Exceptions
 }
 var file_repair_proto_depIdxs = []int32{
-	12, // 0: ebb.v1.Account.outside_prefixes:type_name -> ebb.v1.PrefixCount
-	12, // 1: ebb.v1.Account.holding:type_name -> ebb.v1.PrefixCount
-	13, // 2: ebb.v1.PreviewRewind.spans:type_name -> ebb.v1.Span
-	13, // 3: ebb.v1.PreviewRewind.leave:type_name -> ebb.v1.Span
-	14, // 4: ebb.v1.PreviewRewind.rule:type_name -> ebb.v1.Rule
-	13, // 5: ebb.v1.PreviewRewind.not_counters:type_name -> ebb.v1.Span
-	15, // 6: ebb.v1.PreviewRewind.changes:type_name -> ebb.v1.Page
+	16, // 0: ebb.v1.Account.outside_prefixes:type_name -> ebb.v1.PrefixCount
+	16, // 1: ebb.v1.Account.holding:type_name -> ebb.v1.PrefixCount
+	17, // 2: ebb.v1.PreviewRewind.spans:type_name -> ebb.v1.Span
+	17, // 3: ebb.v1.PreviewRewind.leave:type_name -> ebb.v1.Span
+	18, // 4: ebb.v1.PreviewRewind.rule:type_name -> ebb.v1.Rule
+	17, // 5: ebb.v1.PreviewRewind.not_counters:type_name -> ebb.v1.Span
+	19, // 6: ebb.v1.PreviewRewind.changes:type_name -> ebb.v1.Page
 	5,  // 7: ebb.v1.PreviewRewind.transactions:type_name -> ebb.v1.TransactionsQuery
-	16, // 8: ebb.v1.PreviewRewind.search:type_name -> ebb.v1.TransactionSearch
-	13, // 9: ebb.v1.GetLeftKeys.spans:type_name -> ebb.v1.Span
-	13, // 10: ebb.v1.GetLeftKeys.leave:type_name -> ebb.v1.Span
-	13, // 11: ebb.v1.LeftKeys.leave:type_name -> ebb.v1.Span
-	1,  // 12: ebb.v1.PreviewResult.account:type_name -> ebb.v1.Account
-	17, // 13: ebb.v1.PreviewResult.refusal:type_name -> ebb.v1.Error
-	18, // 14: ebb.v1.PreviewResult.page:type_name -> ebb.v1.PageResult
-	7,  // 15: ebb.v1.PreviewResult.transactions:type_name -> ebb.v1.Transaction
-	17, // 16: ebb.v1.PreviewResult.setback:type_name -> ebb.v1.Error
-	12, // 17: ebb.v1.PreviewResult.counters:type_name -> ebb.v1.PrefixCount
-	16, // 18: ebb.v1.PreviewResult.next:type_name -> ebb.v1.TransactionSearch
-	19, // 19: ebb.v1.PreviewResult.unjudged:type_name -> ebb.v1.Unjudged
-	0,  // 20: ebb.v1.Transaction.fate:type_name -> ebb.v1.Transaction.Fate
-	20, // 21: ebb.v1.Transaction.writes:type_name -> ebb.v1.ListedWrite
-	13, // 22: ebb.v1.Stage.spans:type_name -> ebb.v1.Span
-	21, // 23: ebb.v1.Stage.exceptions:type_name -> ebb.v1.Exceptions
-	11, // 24: ebb.v1.SpanDelete.parts:type_name -> ebb.v1.SpanDelete.Part
-	13, // 25: ebb.v1.Mend.span:type_name -> ebb.v1.Span
-	9,  // 26: ebb.v1.Mend.records:type_name -> ebb.v1.SpanDelete
-	13, // 27: ebb.v1.SpanDelete.Part.spans:type_name -> ebb.v1.Span
-	28, // [28:28] is the sub-list for method output_type
-	28, // [28:28] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	20, // 8: ebb.v1.PreviewRewind.search:type_name -> ebb.v1.TransactionSearch
+	11, // 9: ebb.v1.PreviewRewind.view:type_name -> ebb.v1.ViewQuery
+	17, // 10: ebb.v1.GetLeftKeys.spans:type_name -> ebb.v1.Span
+	17, // 11: ebb.v1.GetLeftKeys.leave:type_name -> ebb.v1.Span
+	17, // 12: ebb.v1.LeftKeys.leave:type_name -> ebb.v1.Span
+	1,  // 13: ebb.v1.PreviewResult.account:type_name -> ebb.v1.Account
+	21, // 14: ebb.v1.PreviewResult.refusal:type_name -> ebb.v1.Error
+	22, // 15: ebb.v1.PreviewResult.page:type_name -> ebb.v1.PageResult
+	7,  // 16: ebb.v1.PreviewResult.transactions:type_name -> ebb.v1.Transaction
+	21, // 17: ebb.v1.PreviewResult.setback:type_name -> ebb.v1.Error
+	16, // 18: ebb.v1.PreviewResult.counters:type_name -> ebb.v1.PrefixCount
+	20, // 19: ebb.v1.PreviewResult.next:type_name -> ebb.v1.TransactionSearch
+	23, // 20: ebb.v1.PreviewResult.unjudged:type_name -> ebb.v1.Unjudged
+	24, // 21: ebb.v1.PreviewResult.exceptions:type_name -> ebb.v1.TransactionList
+	0,  // 22: ebb.v1.Transaction.fate:type_name -> ebb.v1.Transaction.Fate
+	25, // 23: ebb.v1.Transaction.writes:type_name -> ebb.v1.ListedWrite
+	17, // 24: ebb.v1.Stage.spans:type_name -> ebb.v1.Span
+	26, // 25: ebb.v1.Stage.exceptions:type_name -> ebb.v1.Exceptions
+	15, // 26: ebb.v1.SpanDelete.parts:type_name -> ebb.v1.SpanDelete.Part
+	17, // 27: ebb.v1.Mend.span:type_name -> ebb.v1.Span
+	9,  // 28: ebb.v1.Mend.records:type_name -> ebb.v1.SpanDelete
+	14, // 29: ebb.v1.Drift.first:type_name -> ebb.v1.ChangedSide
+	17, // 30: ebb.v1.SpanDelete.Part.spans:type_name -> ebb.v1.Span
+	31, // [31:31] is the sub-list for method output_type
+	31, // [31:31] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_repair_proto_init() }
@@ -1264,6 +1558,7 @@ func file_repair_proto_init() {
 		return
 	}
 	file_data_proto_init()
+	file_filter_proto_init()
 	file_query_proto_init()
 	file_rule_proto_init()
 	file_transactions_proto_init()
@@ -1271,14 +1566,16 @@ func file_repair_proto_init() {
 		(*PreviewRewind_Changes)(nil),
 		(*PreviewRewind_Transactions)(nil),
 		(*PreviewRewind_Search)(nil),
+		(*PreviewRewind_View)(nil),
 	}
+	file_repair_proto_msgTypes[11].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_repair_proto_rawDesc), len(file_repair_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   11,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -109,7 +109,10 @@ type Job struct {
 	AlwaysLeft        []*Span    `protobuf:"bytes,160,rep,name=always_left,json=alwaysLeft,proto3" json:"always_left,omitempty"`
 	IgnoreAlwaysLeave bool       `protobuf:"varint,161,opt,name=ignore_always_leave,json=ignoreAlwaysLeave,proto3" json:"ignore_always_leave,omitempty"`
 	Narrowing         *Narrowing `protobuf:"bytes,400,opt,name=narrowing,proto3" json:"narrowing,omitempty"`
-	MaxDiscards       *uint64    `protobuf:"varint,23,opt,name=max_discards,json=maxDiscards,proto3,oneof" json:"max_discards,omitempty"`
+	// If it carries out a saved preview: that, and once it has committed, how far it differs.
+	Audit       *Audit  `protobuf:"bytes,401,opt,name=audit,proto3" json:"audit,omitempty"`
+	Drift       *Drift  `protobuf:"bytes,402,opt,name=drift,proto3" json:"drift,omitempty"`
+	MaxDiscards *uint64 `protobuf:"varint,23,opt,name=max_discards,json=maxDiscards,proto3,oneof" json:"max_discards,omitempty"`
 	// Set as a job that is not plain commits, or is refused.
 	Account *Account `protobuf:"bytes,24,opt,name=account,proto3" json:"account,omitempty"`
 	// The kind of error that the job failed with.
@@ -316,6 +319,20 @@ func (x *Job) GetIgnoreAlwaysLeave() bool {
 func (x *Job) GetNarrowing() *Narrowing {
 	if x != nil {
 		return x.Narrowing
+	}
+	return nil
+}
+
+func (x *Job) GetAudit() *Audit {
+	if x != nil {
+		return x.Audit
+	}
+	return nil
+}
+
+func (x *Job) GetDrift() *Drift {
+	if x != nil {
+		return x.Drift
 	}
 	return nil
 }
@@ -689,7 +706,9 @@ type StartRewind struct {
 	// The user accepts the risk of reaching before cluster version 3. It is no part of the plan that the token names.
 	AcceptOldHistory bool `protobuf:"varint,140,opt,name=accept_old_history,json=acceptOldHistory,proto3" json:"accept_old_history,omitempty"`
 	// Set if an expression made the filter's list. It is no part of the plan that the token names.
-	Narrowing     *Narrowing `protobuf:"bytes,400,opt,name=narrowing,proto3" json:"narrowing,omitempty"`
+	Narrowing *Narrowing `protobuf:"bytes,400,opt,name=narrowing,proto3" json:"narrowing,omitempty"`
+	// It is no part of the plan that the token names.
+	Audit         *Audit `protobuf:"bytes,401,opt,name=audit,proto3" json:"audit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -853,6 +872,13 @@ func (x *StartRewind) GetAcceptOldHistory() bool {
 func (x *StartRewind) GetNarrowing() *Narrowing {
 	if x != nil {
 		return x.Narrowing
+	}
+	return nil
+}
+
+func (x *StartRewind) GetAudit() *Audit {
+	if x != nil {
+		return x.Audit
 	}
 	return nil
 }
@@ -1066,7 +1092,8 @@ const file_rewind_proto_rawDesc = "" +
 	"\n" +
 	"\frewind.proto\x12\x06ebb.v1\x1a\n" +
 	"data.proto\x1a\ffilter.proto\x1a\frepair.proto\x1a\n" +
-	"rule.proto\x1a\x12transactions.proto\"\xe5\t\n" +
+	"rule.proto\x1a\x12transactions.proto\"\xb1\n" +
+	"\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\"\n" +
 	"\x05spans\x18\x02 \x03(\v2\f.ebb.v1.SpanR\x05spans\x12\x1d\n" +
@@ -1092,7 +1119,9 @@ const file_rewind_proto_rawDesc = "" +
 	"\valways_left\x18\xa0\x01 \x03(\v2\f.ebb.v1.SpanR\n" +
 	"alwaysLeft\x12/\n" +
 	"\x13ignore_always_leave\x18\xa1\x01 \x01(\bR\x11ignoreAlwaysLeave\x120\n" +
-	"\tnarrowing\x18\x90\x03 \x01(\v2\x11.ebb.v1.NarrowingR\tnarrowing\x12&\n" +
+	"\tnarrowing\x18\x90\x03 \x01(\v2\x11.ebb.v1.NarrowingR\tnarrowing\x12$\n" +
+	"\x05audit\x18\x91\x03 \x01(\v2\r.ebb.v1.AuditR\x05audit\x12$\n" +
+	"\x05drift\x18\x92\x03 \x01(\v2\r.ebb.v1.DriftR\x05drift\x12&\n" +
 	"\fmax_discards\x18\x17 \x01(\x04H\x00R\vmaxDiscards\x88\x01\x01\x12)\n" +
 	"\aaccount\x18\x18 \x01(\v2\x0f.ebb.v1.AccountR\aaccount\x12&\n" +
 	"\afailure\x18\x19 \x01(\x0e2\f.ebb.v1.CodeR\afailure\x12\x18\n" +
@@ -1132,7 +1161,7 @@ const file_rewind_proto_rawDesc = "" +
 	"\x02at\x18\x01 \x01(\x03R\x02at\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\x04R\aattempt\x12'\n" +
 	"\x05phase\x18\x03 \x01(\x0e2\x11.ebb.v1.Job.PhaseR\x05phase\x12\x10\n" +
-	"\x03why\x18\x04 \x01(\tR\x03why\"\xc7\x05\n" +
+	"\x03why\x18\x04 \x01(\tR\x03why\"\xed\x05\n" +
 	"\vStartRewind\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\fR\x05token\x12\"\n" +
 	"\x05spans\x18\x02 \x03(\v2\f.ebb.v1.SpanR\x05spans\x12\x0e\n" +
@@ -1155,7 +1184,8 @@ const file_rewind_proto_rawDesc = "" +
 	"\x06ticket\x18\x14 \x01(\x06R\x06ticket\x120\n" +
 	"\fnot_counters\x18\x96\x01 \x03(\v2\f.ebb.v1.SpanR\vnotCounters\x12-\n" +
 	"\x12accept_old_history\x18\x8c\x01 \x01(\bR\x10acceptOldHistory\x120\n" +
-	"\tnarrowing\x18\x90\x03 \x01(\v2\x11.ebb.v1.NarrowingR\tnarrowingB\x0f\n" +
+	"\tnarrowing\x18\x90\x03 \x01(\v2\x11.ebb.v1.NarrowingR\tnarrowing\x12$\n" +
+	"\x05audit\x18\x91\x03 \x01(\v2\r.ebb.v1.AuditR\x05auditB\x0f\n" +
 	"\r_max_discards\"L\n" +
 	"\tGetRewind\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
@@ -1198,10 +1228,12 @@ var file_rewind_proto_goTypes = []any{
 	(*Span)(nil),         // 11: ebb.v1.Span
 	(*Rule)(nil),         // 12: ebb.v1.Rule
 	(*Narrowing)(nil),    // 13: ebb.v1.Narrowing
-	(*Account)(nil),      // 14: ebb.v1.Account
-	(Code)(0),            // 15: ebb.v1.Code
-	(*Filter)(nil),       // 16: ebb.v1.Filter
-	(Rule_Dependents)(0), // 17: ebb.v1.Rule.Dependents
+	(*Audit)(nil),        // 14: ebb.v1.Audit
+	(*Drift)(nil),        // 15: ebb.v1.Drift
+	(*Account)(nil),      // 16: ebb.v1.Account
+	(Code)(0),            // 17: ebb.v1.Code
+	(*Filter)(nil),       // 18: ebb.v1.Filter
+	(Rule_Dependents)(0), // 19: ebb.v1.Rule.Dependents
 }
 var file_rewind_proto_depIdxs = []int32{
 	11, // 0: ebb.v1.Job.spans:type_name -> ebb.v1.Span
@@ -1211,27 +1243,30 @@ var file_rewind_proto_depIdxs = []int32{
 	11, // 4: ebb.v1.Job.leave:type_name -> ebb.v1.Span
 	11, // 5: ebb.v1.Job.always_left:type_name -> ebb.v1.Span
 	13, // 6: ebb.v1.Job.narrowing:type_name -> ebb.v1.Narrowing
-	14, // 7: ebb.v1.Job.account:type_name -> ebb.v1.Account
-	15, // 8: ebb.v1.Job.failure:type_name -> ebb.v1.Code
-	3,  // 9: ebb.v1.Job.list:type_name -> ebb.v1.KeyList
-	2,  // 10: ebb.v1.Job.seen:type_name -> ebb.v1.Seen
-	11, // 11: ebb.v1.Job.not_counters:type_name -> ebb.v1.Span
-	0,  // 12: ebb.v1.Setback.phase:type_name -> ebb.v1.Job.Phase
-	11, // 13: ebb.v1.StartRewind.spans:type_name -> ebb.v1.Span
-	16, // 14: ebb.v1.StartRewind.filter:type_name -> ebb.v1.Filter
-	17, // 15: ebb.v1.StartRewind.dependents:type_name -> ebb.v1.Rule.Dependents
-	11, // 16: ebb.v1.StartRewind.leave:type_name -> ebb.v1.Span
-	3,  // 17: ebb.v1.StartRewind.list:type_name -> ebb.v1.KeyList
-	4,  // 18: ebb.v1.StartRewind.piece:type_name -> ebb.v1.ListPiece
-	2,  // 19: ebb.v1.StartRewind.seen:type_name -> ebb.v1.Seen
-	11, // 20: ebb.v1.StartRewind.not_counters:type_name -> ebb.v1.Span
-	13, // 21: ebb.v1.StartRewind.narrowing:type_name -> ebb.v1.Narrowing
-	1,  // 22: ebb.v1.JobList.jobs:type_name -> ebb.v1.Job
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	14, // 7: ebb.v1.Job.audit:type_name -> ebb.v1.Audit
+	15, // 8: ebb.v1.Job.drift:type_name -> ebb.v1.Drift
+	16, // 9: ebb.v1.Job.account:type_name -> ebb.v1.Account
+	17, // 10: ebb.v1.Job.failure:type_name -> ebb.v1.Code
+	3,  // 11: ebb.v1.Job.list:type_name -> ebb.v1.KeyList
+	2,  // 12: ebb.v1.Job.seen:type_name -> ebb.v1.Seen
+	11, // 13: ebb.v1.Job.not_counters:type_name -> ebb.v1.Span
+	0,  // 14: ebb.v1.Setback.phase:type_name -> ebb.v1.Job.Phase
+	11, // 15: ebb.v1.StartRewind.spans:type_name -> ebb.v1.Span
+	18, // 16: ebb.v1.StartRewind.filter:type_name -> ebb.v1.Filter
+	19, // 17: ebb.v1.StartRewind.dependents:type_name -> ebb.v1.Rule.Dependents
+	11, // 18: ebb.v1.StartRewind.leave:type_name -> ebb.v1.Span
+	3,  // 19: ebb.v1.StartRewind.list:type_name -> ebb.v1.KeyList
+	4,  // 20: ebb.v1.StartRewind.piece:type_name -> ebb.v1.ListPiece
+	2,  // 21: ebb.v1.StartRewind.seen:type_name -> ebb.v1.Seen
+	11, // 22: ebb.v1.StartRewind.not_counters:type_name -> ebb.v1.Span
+	13, // 23: ebb.v1.StartRewind.narrowing:type_name -> ebb.v1.Narrowing
+	14, // 24: ebb.v1.StartRewind.audit:type_name -> ebb.v1.Audit
+	1,  // 25: ebb.v1.JobList.jobs:type_name -> ebb.v1.Job
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_rewind_proto_init() }

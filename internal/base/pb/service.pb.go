@@ -157,6 +157,8 @@ type Request struct {
 	//	*Request_Mend
 	//	*Request_PutTransactionList
 	//	*Request_GetLeftKeys
+	//	*Request_SavePreview
+	//	*Request_GetPreview
 	//	*Request_CountSlice
 	//	*Request_PutUser
 	//	*Request_DropUser
@@ -717,6 +719,24 @@ func (x *Request) GetGetLeftKeys() *GetLeftKeys {
 	return nil
 }
 
+func (x *Request) GetSavePreview() *SavePreview {
+	if x != nil {
+		if x, ok := x.Op.(*Request_SavePreview); ok {
+			return x.SavePreview
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetGetPreview() *GetPreview {
+	if x != nil {
+		if x, ok := x.Op.(*Request_GetPreview); ok {
+			return x.GetPreview
+		}
+	}
+	return nil
+}
+
 func (x *Request) GetCountSlice() *CountSlice {
 	if x != nil {
 		if x, ok := x.Op.(*Request_CountSlice); ok {
@@ -1113,6 +1133,14 @@ type Request_GetLeftKeys struct {
 	GetLeftKeys *GetLeftKeys `protobuf:"bytes,161,opt,name=get_left_keys,json=getLeftKeys,proto3,oneof"`
 }
 
+type Request_SavePreview struct {
+	SavePreview *SavePreview `protobuf:"bytes,400,opt,name=save_preview,json=savePreview,proto3,oneof"`
+}
+
+type Request_GetPreview struct {
+	GetPreview *GetPreview `protobuf:"bytes,401,opt,name=get_preview,json=getPreview,proto3,oneof"`
+}
+
 type Request_CountSlice struct {
 	CountSlice *CountSlice `protobuf:"bytes,340,opt,name=count_slice,json=countSlice,proto3,oneof"`
 }
@@ -1299,6 +1327,10 @@ func (*Request_PutTransactionList) isRequest_Op() {}
 
 func (*Request_GetLeftKeys) isRequest_Op() {}
 
+func (*Request_SavePreview) isRequest_Op() {}
+
+func (*Request_GetPreview) isRequest_Op() {}
+
 func (*Request_CountSlice) isRequest_Op() {}
 
 func (*Request_PutUser) isRequest_Op() {}
@@ -1386,6 +1418,7 @@ type Response struct {
 	//	*Response_Ticket
 	//	*Response_TransactionList
 	//	*Response_LeftKeys
+	//	*Response_SavedPreview
 	//	*Response_SliceCount
 	//	*Response_Users
 	//	*Response_User
@@ -1713,6 +1746,15 @@ func (x *Response) GetLeftKeys() *LeftKeys {
 	return nil
 }
 
+func (x *Response) GetSavedPreview() *SavedPreview {
+	if x != nil {
+		if x, ok := x.Result.(*Response_SavedPreview); ok {
+			return x.SavedPreview
+		}
+	}
+	return nil
+}
+
 func (x *Response) GetSliceCount() *SliceCount {
 	if x != nil {
 		if x, ok := x.Result.(*Response_SliceCount); ok {
@@ -1918,6 +1960,10 @@ type Response_LeftKeys struct {
 	LeftKeys *LeftKeys `protobuf:"bytes,161,opt,name=left_keys,json=leftKeys,proto3,oneof"`
 }
 
+type Response_SavedPreview struct {
+	SavedPreview *SavedPreview `protobuf:"bytes,400,opt,name=saved_preview,json=savedPreview,proto3,oneof"`
+}
+
 type Response_SliceCount struct {
 	SliceCount *SliceCount `protobuf:"bytes,340,opt,name=slice_count,json=sliceCount,proto3,oneof"`
 }
@@ -2011,6 +2057,8 @@ func (*Response_Ticket) isResponse_Result() {}
 func (*Response_TransactionList) isResponse_Result() {}
 
 func (*Response_LeftKeys) isResponse_Result() {}
+
+func (*Response_SavedPreview) isResponse_Result() {}
 
 func (*Response_SliceCount) isResponse_Result() {}
 
@@ -2218,11 +2266,11 @@ var File_service_proto protoreflect.FileDescriptor
 const file_service_proto_rawDesc = "" +
 	"\n" +
 	"\rservice.proto\x12\x06ebb.v1\x1a\fbackup.proto\x1a\vclock.proto\x1a\rcluster.proto\x1a\fcommit.proto\x1a\rcontrol.proto\x1a\n" +
-	"data.proto\x1a\fepochs.proto\x1a\vfeeds.proto\x1a\ffreeze.proto\x1a\x11maintenance.proto\x1a\frepair.proto\x1a\x11replication.proto\x1a\rrestart.proto\x1a\frewind.proto\x1a\fslices.proto\x1a\x12transactions.proto\x1a\vusers.proto\"P\n" +
+	"data.proto\x1a\fepochs.proto\x1a\vfeeds.proto\x1a\ffreeze.proto\x1a\x11maintenance.proto\x1a\x0epreviews.proto\x1a\frepair.proto\x1a\x11replication.proto\x1a\rrestart.proto\x1a\frewind.proto\x1a\fslices.proto\x1a\x12transactions.proto\x1a\vusers.proto\"P\n" +
 	"\x04Call\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\x06R\x06client\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x14\n" +
-	"\x05start\x18\x03 \x01(\x03R\x05start\"\x80\x1d\n" +
+	"\x05start\x18\x03 \x01(\x03R\x05start\"\xf3\x1d\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\rR\x04node\x12\x18\n" +
@@ -2289,7 +2337,10 @@ const file_service_proto_rawDesc = "" +
 	"\x05stage\x187 \x01(\v2\r.ebb.v1.StageH\x00R\x05stage\x12\"\n" +
 	"\x04mend\x188 \x01(\v2\f.ebb.v1.MendH\x00R\x04mend\x12O\n" +
 	"\x14put_transaction_list\x18\xa0\x01 \x01(\v2\x1a.ebb.v1.PutTransactionListH\x00R\x12putTransactionList\x12:\n" +
-	"\rget_left_keys\x18\xa1\x01 \x01(\v2\x13.ebb.v1.GetLeftKeysH\x00R\vgetLeftKeys\x126\n" +
+	"\rget_left_keys\x18\xa1\x01 \x01(\v2\x13.ebb.v1.GetLeftKeysH\x00R\vgetLeftKeys\x129\n" +
+	"\fsave_preview\x18\x90\x03 \x01(\v2\x13.ebb.v1.SavePreviewH\x00R\vsavePreview\x126\n" +
+	"\vget_preview\x18\x91\x03 \x01(\v2\x12.ebb.v1.GetPreviewH\x00R\n" +
+	"getPreview\x126\n" +
 	"\vcount_slice\x18\xd4\x02 \x01(\v2\x12.ebb.v1.CountSliceH\x00R\n" +
 	"countSlice\x12,\n" +
 	"\bput_user\x18< \x01(\v2\x0f.ebb.v1.PutUserH\x00R\aputUser\x12/\n" +
@@ -2325,7 +2376,7 @@ const file_service_proto_rawDesc = "" +
 	"\fwrite_backup\x18\xf2\x01 \x01(\v2\x13.ebb.v1.WriteBackupH\x00R\vwriteBackup\x12?\n" +
 	"\x0einspect_backup\x18\xf3\x01 \x01(\v2\x15.ebb.v1.InspectBackupH\x00R\rinspectBackup\x12,\n" +
 	"\arestore\x18\xf4\x01 \x01(\v2\x0f.ebb.v1.RestoreH\x00R\arestoreB\x04\n" +
-	"\x02opJ\x04\b]\x10^\"\xeb\x0e\n" +
+	"\x02opJ\x04\b]\x10^\"\xa9\x0f\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05clock\x18\x02 \x01(\x03R\x05clock\x12#\n" +
@@ -2361,7 +2412,8 @@ const file_service_proto_rawDesc = "" +
 	"\apreview\x184 \x01(\v2\x15.ebb.v1.PreviewResultH\x00R\apreview\x12\x18\n" +
 	"\x06ticket\x18; \x01(\x06H\x00R\x06ticket\x12K\n" +
 	"\x10transaction_list\x18\xa0\x01 \x01(\v2\x1d.ebb.v1.StoredTransactionListH\x00R\x0ftransactionList\x120\n" +
-	"\tleft_keys\x18\xa1\x01 \x01(\v2\x10.ebb.v1.LeftKeysH\x00R\bleftKeys\x126\n" +
+	"\tleft_keys\x18\xa1\x01 \x01(\v2\x10.ebb.v1.LeftKeysH\x00R\bleftKeys\x12<\n" +
+	"\rsaved_preview\x18\x90\x03 \x01(\v2\x14.ebb.v1.SavedPreviewH\x00R\fsavedPreview\x126\n" +
 	"\vslice_count\x18\xd4\x02 \x01(\v2\x12.ebb.v1.SliceCountH\x00R\n" +
 	"sliceCount\x12(\n" +
 	"\x05users\x18< \x01(\v2\x10.ebb.v1.UserListH\x00R\x05users\x12\"\n" +
@@ -2454,65 +2506,68 @@ var file_service_proto_goTypes = []any{
 	(*Mend)(nil),                  // 46: ebb.v1.Mend
 	(*PutTransactionList)(nil),    // 47: ebb.v1.PutTransactionList
 	(*GetLeftKeys)(nil),           // 48: ebb.v1.GetLeftKeys
-	(*CountSlice)(nil),            // 49: ebb.v1.CountSlice
-	(*PutUser)(nil),               // 50: ebb.v1.PutUser
-	(*DropUser)(nil),              // 51: ebb.v1.DropUser
-	(*ListUsers)(nil),             // 52: ebb.v1.ListUsers
-	(*ChangeUser)(nil),            // 53: ebb.v1.ChangeUser
-	(*AddFreeze)(nil),             // 54: ebb.v1.AddFreeze
-	(*ReleaseFreeze)(nil),         // 55: ebb.v1.ReleaseFreeze
-	(*ListFreezes)(nil),           // 56: ebb.v1.ListFreezes
-	(*Freeze)(nil),                // 57: ebb.v1.Freeze
-	(*AddFeed)(nil),               // 58: ebb.v1.AddFeed
-	(*RemoveFeed)(nil),            // 59: ebb.v1.RemoveFeed
-	(*ListFeeds)(nil),             // 60: ebb.v1.ListFeeds
-	(*ClaimFeed)(nil),             // 61: ebb.v1.ClaimFeed
-	(*SaveFeed)(nil),              // 62: ebb.v1.SaveFeed
-	(*GetClocks)(nil),             // 63: ebb.v1.GetClocks
-	(*StepClock)(nil),             // 64: ebb.v1.StepClock
-	(*ReplaceKeepers)(nil),        // 65: ebb.v1.ReplaceKeepers
-	(*Doubt)(nil),                 // 66: ebb.v1.Doubt
-	(*ReadClock)(nil),             // 67: ebb.v1.ReadClock
-	(*SetBackup)(nil),             // 68: ebb.v1.SetBackup
-	(*ListBackupJobs)(nil),        // 69: ebb.v1.ListBackupJobs
-	(*WriteBackup)(nil),           // 70: ebb.v1.WriteBackup
-	(*InspectBackup)(nil),         // 71: ebb.v1.InspectBackup
-	(*Restore)(nil),               // 72: ebb.v1.Restore
-	(*Error)(nil),                 // 73: ebb.v1.Error
-	(*Permit)(nil),                // 74: ebb.v1.Permit
-	(*GetResult)(nil),             // 75: ebb.v1.GetResult
-	(*TxnResult)(nil),             // 76: ebb.v1.TxnResult
-	(*PageResult)(nil),            // 77: ebb.v1.PageResult
-	(*PrepareResult)(nil),         // 78: ebb.v1.PrepareResult
-	(*CommitResult)(nil),          // 79: ebb.v1.CommitResult
-	(*Outcome)(nil),               // 80: ebb.v1.Outcome
-	(*HelloResult)(nil),           // 81: ebb.v1.HelloResult
-	(*LookupResult)(nil),          // 82: ebb.v1.LookupResult
-	(*Policy)(nil),                // 83: ebb.v1.Policy
-	(*Pin)(nil),                   // 84: ebb.v1.Pin
-	(*Status)(nil),                // 85: ebb.v1.Status
-	(*NodeStatus)(nil),            // 86: ebb.v1.NodeStatus
-	(*RangeList)(nil),             // 87: ebb.v1.RangeList
-	(*JoinResult)(nil),            // 88: ebb.v1.JoinResult
-	(*ReportResult)(nil),          // 89: ebb.v1.ReportResult
-	(*ControlResult)(nil),         // 90: ebb.v1.ControlResult
-	(*Job)(nil),                   // 91: ebb.v1.Job
-	(*JobList)(nil),               // 92: ebb.v1.JobList
-	(*PreviewResult)(nil),         // 93: ebb.v1.PreviewResult
-	(*StoredTransactionList)(nil), // 94: ebb.v1.StoredTransactionList
-	(*LeftKeys)(nil),              // 95: ebb.v1.LeftKeys
-	(*SliceCount)(nil),            // 96: ebb.v1.SliceCount
-	(*UserList)(nil),              // 97: ebb.v1.UserList
-	(*User)(nil),                  // 98: ebb.v1.User
-	(*FreezeList)(nil),            // 99: ebb.v1.FreezeList
-	(*FeedList)(nil),              // 100: ebb.v1.FeedList
-	(*Clocks)(nil),                // 101: ebb.v1.Clocks
-	(*ClockReading)(nil),          // 102: ebb.v1.ClockReading
-	(*BackupJobs)(nil),            // 103: ebb.v1.BackupJobs
-	(*BackupFile)(nil),            // 104: ebb.v1.BackupFile
-	(*BackupInspection)(nil),      // 105: ebb.v1.BackupInspection
-	(*RestoreProgress)(nil),       // 106: ebb.v1.RestoreProgress
-	(*Span)(nil),                  // 107: ebb.v1.Span
+	(*SavePreview)(nil),           // 49: ebb.v1.SavePreview
+	(*GetPreview)(nil),            // 50: ebb.v1.GetPreview
+	(*CountSlice)(nil),            // 51: ebb.v1.CountSlice
+	(*PutUser)(nil),               // 52: ebb.v1.PutUser
+	(*DropUser)(nil),              // 53: ebb.v1.DropUser
+	(*ListUsers)(nil),             // 54: ebb.v1.ListUsers
+	(*ChangeUser)(nil),            // 55: ebb.v1.ChangeUser
+	(*AddFreeze)(nil),             // 56: ebb.v1.AddFreeze
+	(*ReleaseFreeze)(nil),         // 57: ebb.v1.ReleaseFreeze
+	(*ListFreezes)(nil),           // 58: ebb.v1.ListFreezes
+	(*Freeze)(nil),                // 59: ebb.v1.Freeze
+	(*AddFeed)(nil),               // 60: ebb.v1.AddFeed
+	(*RemoveFeed)(nil),            // 61: ebb.v1.RemoveFeed
+	(*ListFeeds)(nil),             // 62: ebb.v1.ListFeeds
+	(*ClaimFeed)(nil),             // 63: ebb.v1.ClaimFeed
+	(*SaveFeed)(nil),              // 64: ebb.v1.SaveFeed
+	(*GetClocks)(nil),             // 65: ebb.v1.GetClocks
+	(*StepClock)(nil),             // 66: ebb.v1.StepClock
+	(*ReplaceKeepers)(nil),        // 67: ebb.v1.ReplaceKeepers
+	(*Doubt)(nil),                 // 68: ebb.v1.Doubt
+	(*ReadClock)(nil),             // 69: ebb.v1.ReadClock
+	(*SetBackup)(nil),             // 70: ebb.v1.SetBackup
+	(*ListBackupJobs)(nil),        // 71: ebb.v1.ListBackupJobs
+	(*WriteBackup)(nil),           // 72: ebb.v1.WriteBackup
+	(*InspectBackup)(nil),         // 73: ebb.v1.InspectBackup
+	(*Restore)(nil),               // 74: ebb.v1.Restore
+	(*Error)(nil),                 // 75: ebb.v1.Error
+	(*Permit)(nil),                // 76: ebb.v1.Permit
+	(*GetResult)(nil),             // 77: ebb.v1.GetResult
+	(*TxnResult)(nil),             // 78: ebb.v1.TxnResult
+	(*PageResult)(nil),            // 79: ebb.v1.PageResult
+	(*PrepareResult)(nil),         // 80: ebb.v1.PrepareResult
+	(*CommitResult)(nil),          // 81: ebb.v1.CommitResult
+	(*Outcome)(nil),               // 82: ebb.v1.Outcome
+	(*HelloResult)(nil),           // 83: ebb.v1.HelloResult
+	(*LookupResult)(nil),          // 84: ebb.v1.LookupResult
+	(*Policy)(nil),                // 85: ebb.v1.Policy
+	(*Pin)(nil),                   // 86: ebb.v1.Pin
+	(*Status)(nil),                // 87: ebb.v1.Status
+	(*NodeStatus)(nil),            // 88: ebb.v1.NodeStatus
+	(*RangeList)(nil),             // 89: ebb.v1.RangeList
+	(*JoinResult)(nil),            // 90: ebb.v1.JoinResult
+	(*ReportResult)(nil),          // 91: ebb.v1.ReportResult
+	(*ControlResult)(nil),         // 92: ebb.v1.ControlResult
+	(*Job)(nil),                   // 93: ebb.v1.Job
+	(*JobList)(nil),               // 94: ebb.v1.JobList
+	(*PreviewResult)(nil),         // 95: ebb.v1.PreviewResult
+	(*StoredTransactionList)(nil), // 96: ebb.v1.StoredTransactionList
+	(*LeftKeys)(nil),              // 97: ebb.v1.LeftKeys
+	(*SavedPreview)(nil),          // 98: ebb.v1.SavedPreview
+	(*SliceCount)(nil),            // 99: ebb.v1.SliceCount
+	(*UserList)(nil),              // 100: ebb.v1.UserList
+	(*User)(nil),                  // 101: ebb.v1.User
+	(*FreezeList)(nil),            // 102: ebb.v1.FreezeList
+	(*FeedList)(nil),              // 103: ebb.v1.FeedList
+	(*Clocks)(nil),                // 104: ebb.v1.Clocks
+	(*ClockReading)(nil),          // 105: ebb.v1.ClockReading
+	(*BackupJobs)(nil),            // 106: ebb.v1.BackupJobs
+	(*BackupFile)(nil),            // 107: ebb.v1.BackupFile
+	(*BackupInspection)(nil),      // 108: ebb.v1.BackupInspection
+	(*RestoreProgress)(nil),       // 109: ebb.v1.RestoreProgress
+	(*Span)(nil),                  // 110: ebb.v1.Span
 }
 var file_service_proto_depIdxs = []int32{
 	0,   // 0: ebb.v1.Request.call:type_name -> ebb.v1.Call
@@ -2560,74 +2615,77 @@ var file_service_proto_depIdxs = []int32{
 	46,  // 42: ebb.v1.Request.mend:type_name -> ebb.v1.Mend
 	47,  // 43: ebb.v1.Request.put_transaction_list:type_name -> ebb.v1.PutTransactionList
 	48,  // 44: ebb.v1.Request.get_left_keys:type_name -> ebb.v1.GetLeftKeys
-	49,  // 45: ebb.v1.Request.count_slice:type_name -> ebb.v1.CountSlice
-	50,  // 46: ebb.v1.Request.put_user:type_name -> ebb.v1.PutUser
-	51,  // 47: ebb.v1.Request.drop_user:type_name -> ebb.v1.DropUser
-	52,  // 48: ebb.v1.Request.list_users:type_name -> ebb.v1.ListUsers
-	53,  // 49: ebb.v1.Request.change_user:type_name -> ebb.v1.ChangeUser
-	54,  // 50: ebb.v1.Request.add_freeze:type_name -> ebb.v1.AddFreeze
-	55,  // 51: ebb.v1.Request.release_freeze:type_name -> ebb.v1.ReleaseFreeze
-	56,  // 52: ebb.v1.Request.list_freezes:type_name -> ebb.v1.ListFreezes
-	57,  // 53: ebb.v1.Request.freeze:type_name -> ebb.v1.Freeze
-	58,  // 54: ebb.v1.Request.add_feed:type_name -> ebb.v1.AddFeed
-	59,  // 55: ebb.v1.Request.remove_feed:type_name -> ebb.v1.RemoveFeed
-	60,  // 56: ebb.v1.Request.list_feeds:type_name -> ebb.v1.ListFeeds
-	61,  // 57: ebb.v1.Request.claim_feed:type_name -> ebb.v1.ClaimFeed
-	62,  // 58: ebb.v1.Request.save_feed:type_name -> ebb.v1.SaveFeed
-	63,  // 59: ebb.v1.Request.get_clocks:type_name -> ebb.v1.GetClocks
-	64,  // 60: ebb.v1.Request.step_clock:type_name -> ebb.v1.StepClock
-	65,  // 61: ebb.v1.Request.replace_keepers:type_name -> ebb.v1.ReplaceKeepers
-	66,  // 62: ebb.v1.Request.attest_dates:type_name -> ebb.v1.Doubt
-	67,  // 63: ebb.v1.Request.read_clock:type_name -> ebb.v1.ReadClock
-	68,  // 64: ebb.v1.Request.set_backup:type_name -> ebb.v1.SetBackup
-	69,  // 65: ebb.v1.Request.list_backup_jobs:type_name -> ebb.v1.ListBackupJobs
-	70,  // 66: ebb.v1.Request.write_backup:type_name -> ebb.v1.WriteBackup
-	71,  // 67: ebb.v1.Request.inspect_backup:type_name -> ebb.v1.InspectBackup
-	72,  // 68: ebb.v1.Request.restore:type_name -> ebb.v1.Restore
-	73,  // 69: ebb.v1.Response.error:type_name -> ebb.v1.Error
-	74,  // 70: ebb.v1.Response.permit:type_name -> ebb.v1.Permit
-	75,  // 71: ebb.v1.Response.get:type_name -> ebb.v1.GetResult
-	76,  // 72: ebb.v1.Response.txn:type_name -> ebb.v1.TxnResult
-	77,  // 73: ebb.v1.Response.page:type_name -> ebb.v1.PageResult
-	78,  // 74: ebb.v1.Response.prepare:type_name -> ebb.v1.PrepareResult
-	79,  // 75: ebb.v1.Response.commit:type_name -> ebb.v1.CommitResult
-	80,  // 76: ebb.v1.Response.outcome:type_name -> ebb.v1.Outcome
-	3,   // 77: ebb.v1.Response.wide:type_name -> ebb.v1.WideResult
-	81,  // 78: ebb.v1.Response.hello:type_name -> ebb.v1.HelloResult
-	82,  // 79: ebb.v1.Response.lookup:type_name -> ebb.v1.LookupResult
-	83,  // 80: ebb.v1.Response.policy:type_name -> ebb.v1.Policy
-	84,  // 81: ebb.v1.Response.pin:type_name -> ebb.v1.Pin
-	85,  // 82: ebb.v1.Response.status:type_name -> ebb.v1.Status
-	86,  // 83: ebb.v1.Response.node_status:type_name -> ebb.v1.NodeStatus
-	87,  // 84: ebb.v1.Response.ranges:type_name -> ebb.v1.RangeList
-	88,  // 85: ebb.v1.Response.join:type_name -> ebb.v1.JoinResult
-	89,  // 86: ebb.v1.Response.report:type_name -> ebb.v1.ReportResult
-	90,  // 87: ebb.v1.Response.control:type_name -> ebb.v1.ControlResult
-	91,  // 88: ebb.v1.Response.job:type_name -> ebb.v1.Job
-	92,  // 89: ebb.v1.Response.jobs:type_name -> ebb.v1.JobList
-	93,  // 90: ebb.v1.Response.preview:type_name -> ebb.v1.PreviewResult
-	94,  // 91: ebb.v1.Response.transaction_list:type_name -> ebb.v1.StoredTransactionList
-	95,  // 92: ebb.v1.Response.left_keys:type_name -> ebb.v1.LeftKeys
-	96,  // 93: ebb.v1.Response.slice_count:type_name -> ebb.v1.SliceCount
-	97,  // 94: ebb.v1.Response.users:type_name -> ebb.v1.UserList
-	98,  // 95: ebb.v1.Response.user:type_name -> ebb.v1.User
-	99,  // 96: ebb.v1.Response.freezes:type_name -> ebb.v1.FreezeList
-	100, // 97: ebb.v1.Response.feeds:type_name -> ebb.v1.FeedList
-	101, // 98: ebb.v1.Response.clocks:type_name -> ebb.v1.Clocks
-	102, // 99: ebb.v1.Response.clock_reading:type_name -> ebb.v1.ClockReading
-	103, // 100: ebb.v1.Response.backup_jobs:type_name -> ebb.v1.BackupJobs
-	104, // 101: ebb.v1.Response.backup_file:type_name -> ebb.v1.BackupFile
-	105, // 102: ebb.v1.Response.backup_inspection:type_name -> ebb.v1.BackupInspection
-	106, // 103: ebb.v1.Response.restore_progress:type_name -> ebb.v1.RestoreProgress
-	5,   // 104: ebb.v1.WideResult.parts:type_name -> ebb.v1.WideResult.Part
-	77,  // 105: ebb.v1.WideResult.sum:type_name -> ebb.v1.PageResult
-	107, // 106: ebb.v1.WideResult.Part.bounds:type_name -> ebb.v1.Span
-	2,   // 107: ebb.v1.WideResult.Part.response:type_name -> ebb.v1.Response
-	108, // [108:108] is the sub-list for method output_type
-	108, // [108:108] is the sub-list for method input_type
-	108, // [108:108] is the sub-list for extension type_name
-	108, // [108:108] is the sub-list for extension extendee
-	0,   // [0:108] is the sub-list for field type_name
+	49,  // 45: ebb.v1.Request.save_preview:type_name -> ebb.v1.SavePreview
+	50,  // 46: ebb.v1.Request.get_preview:type_name -> ebb.v1.GetPreview
+	51,  // 47: ebb.v1.Request.count_slice:type_name -> ebb.v1.CountSlice
+	52,  // 48: ebb.v1.Request.put_user:type_name -> ebb.v1.PutUser
+	53,  // 49: ebb.v1.Request.drop_user:type_name -> ebb.v1.DropUser
+	54,  // 50: ebb.v1.Request.list_users:type_name -> ebb.v1.ListUsers
+	55,  // 51: ebb.v1.Request.change_user:type_name -> ebb.v1.ChangeUser
+	56,  // 52: ebb.v1.Request.add_freeze:type_name -> ebb.v1.AddFreeze
+	57,  // 53: ebb.v1.Request.release_freeze:type_name -> ebb.v1.ReleaseFreeze
+	58,  // 54: ebb.v1.Request.list_freezes:type_name -> ebb.v1.ListFreezes
+	59,  // 55: ebb.v1.Request.freeze:type_name -> ebb.v1.Freeze
+	60,  // 56: ebb.v1.Request.add_feed:type_name -> ebb.v1.AddFeed
+	61,  // 57: ebb.v1.Request.remove_feed:type_name -> ebb.v1.RemoveFeed
+	62,  // 58: ebb.v1.Request.list_feeds:type_name -> ebb.v1.ListFeeds
+	63,  // 59: ebb.v1.Request.claim_feed:type_name -> ebb.v1.ClaimFeed
+	64,  // 60: ebb.v1.Request.save_feed:type_name -> ebb.v1.SaveFeed
+	65,  // 61: ebb.v1.Request.get_clocks:type_name -> ebb.v1.GetClocks
+	66,  // 62: ebb.v1.Request.step_clock:type_name -> ebb.v1.StepClock
+	67,  // 63: ebb.v1.Request.replace_keepers:type_name -> ebb.v1.ReplaceKeepers
+	68,  // 64: ebb.v1.Request.attest_dates:type_name -> ebb.v1.Doubt
+	69,  // 65: ebb.v1.Request.read_clock:type_name -> ebb.v1.ReadClock
+	70,  // 66: ebb.v1.Request.set_backup:type_name -> ebb.v1.SetBackup
+	71,  // 67: ebb.v1.Request.list_backup_jobs:type_name -> ebb.v1.ListBackupJobs
+	72,  // 68: ebb.v1.Request.write_backup:type_name -> ebb.v1.WriteBackup
+	73,  // 69: ebb.v1.Request.inspect_backup:type_name -> ebb.v1.InspectBackup
+	74,  // 70: ebb.v1.Request.restore:type_name -> ebb.v1.Restore
+	75,  // 71: ebb.v1.Response.error:type_name -> ebb.v1.Error
+	76,  // 72: ebb.v1.Response.permit:type_name -> ebb.v1.Permit
+	77,  // 73: ebb.v1.Response.get:type_name -> ebb.v1.GetResult
+	78,  // 74: ebb.v1.Response.txn:type_name -> ebb.v1.TxnResult
+	79,  // 75: ebb.v1.Response.page:type_name -> ebb.v1.PageResult
+	80,  // 76: ebb.v1.Response.prepare:type_name -> ebb.v1.PrepareResult
+	81,  // 77: ebb.v1.Response.commit:type_name -> ebb.v1.CommitResult
+	82,  // 78: ebb.v1.Response.outcome:type_name -> ebb.v1.Outcome
+	3,   // 79: ebb.v1.Response.wide:type_name -> ebb.v1.WideResult
+	83,  // 80: ebb.v1.Response.hello:type_name -> ebb.v1.HelloResult
+	84,  // 81: ebb.v1.Response.lookup:type_name -> ebb.v1.LookupResult
+	85,  // 82: ebb.v1.Response.policy:type_name -> ebb.v1.Policy
+	86,  // 83: ebb.v1.Response.pin:type_name -> ebb.v1.Pin
+	87,  // 84: ebb.v1.Response.status:type_name -> ebb.v1.Status
+	88,  // 85: ebb.v1.Response.node_status:type_name -> ebb.v1.NodeStatus
+	89,  // 86: ebb.v1.Response.ranges:type_name -> ebb.v1.RangeList
+	90,  // 87: ebb.v1.Response.join:type_name -> ebb.v1.JoinResult
+	91,  // 88: ebb.v1.Response.report:type_name -> ebb.v1.ReportResult
+	92,  // 89: ebb.v1.Response.control:type_name -> ebb.v1.ControlResult
+	93,  // 90: ebb.v1.Response.job:type_name -> ebb.v1.Job
+	94,  // 91: ebb.v1.Response.jobs:type_name -> ebb.v1.JobList
+	95,  // 92: ebb.v1.Response.preview:type_name -> ebb.v1.PreviewResult
+	96,  // 93: ebb.v1.Response.transaction_list:type_name -> ebb.v1.StoredTransactionList
+	97,  // 94: ebb.v1.Response.left_keys:type_name -> ebb.v1.LeftKeys
+	98,  // 95: ebb.v1.Response.saved_preview:type_name -> ebb.v1.SavedPreview
+	99,  // 96: ebb.v1.Response.slice_count:type_name -> ebb.v1.SliceCount
+	100, // 97: ebb.v1.Response.users:type_name -> ebb.v1.UserList
+	101, // 98: ebb.v1.Response.user:type_name -> ebb.v1.User
+	102, // 99: ebb.v1.Response.freezes:type_name -> ebb.v1.FreezeList
+	103, // 100: ebb.v1.Response.feeds:type_name -> ebb.v1.FeedList
+	104, // 101: ebb.v1.Response.clocks:type_name -> ebb.v1.Clocks
+	105, // 102: ebb.v1.Response.clock_reading:type_name -> ebb.v1.ClockReading
+	106, // 103: ebb.v1.Response.backup_jobs:type_name -> ebb.v1.BackupJobs
+	107, // 104: ebb.v1.Response.backup_file:type_name -> ebb.v1.BackupFile
+	108, // 105: ebb.v1.Response.backup_inspection:type_name -> ebb.v1.BackupInspection
+	109, // 106: ebb.v1.Response.restore_progress:type_name -> ebb.v1.RestoreProgress
+	5,   // 107: ebb.v1.WideResult.parts:type_name -> ebb.v1.WideResult.Part
+	79,  // 108: ebb.v1.WideResult.sum:type_name -> ebb.v1.PageResult
+	110, // 109: ebb.v1.WideResult.Part.bounds:type_name -> ebb.v1.Span
+	2,   // 110: ebb.v1.WideResult.Part.response:type_name -> ebb.v1.Response
+	111, // [111:111] is the sub-list for method output_type
+	111, // [111:111] is the sub-list for method input_type
+	111, // [111:111] is the sub-list for extension type_name
+	111, // [111:111] is the sub-list for extension extendee
+	0,   // [0:111] is the sub-list for field type_name
 }
 
 func init() { file_service_proto_init() }
@@ -2645,6 +2703,7 @@ func file_service_proto_init() {
 	file_feeds_proto_init()
 	file_freeze_proto_init()
 	file_maintenance_proto_init()
+	file_previews_proto_init()
 	file_repair_proto_init()
 	file_replication_proto_init()
 	file_restart_proto_init()
@@ -2697,6 +2756,8 @@ func file_service_proto_init() {
 		(*Request_Mend)(nil),
 		(*Request_PutTransactionList)(nil),
 		(*Request_GetLeftKeys)(nil),
+		(*Request_SavePreview)(nil),
+		(*Request_GetPreview)(nil),
 		(*Request_CountSlice)(nil),
 		(*Request_PutUser)(nil),
 		(*Request_DropUser)(nil),
@@ -2748,6 +2809,7 @@ func file_service_proto_init() {
 		(*Response_Ticket)(nil),
 		(*Response_TransactionList)(nil),
 		(*Response_LeftKeys)(nil),
+		(*Response_SavedPreview)(nil),
 		(*Response_SliceCount)(nil),
 		(*Response_Users)(nil),
 		(*Response_User)(nil),

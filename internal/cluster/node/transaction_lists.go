@@ -15,9 +15,9 @@ func init() {
 	})
 }
 
-// servePage passes a page to the store. If its filter names a list of transactions, it first gives that its ids.
+// servePage passes a page to the store. If it names lists of transactions, it first gives those their ids.
 func (m *member) servePage(req *pb.Request, reply func(*pb.Response)) {
-	if keys.TransactionListOf(req.GetPage()) == nil {
+	if keys.TransactionListsOf(req.GetPage()) == [2]*pb.TransactionList{} {
 		m.store.Submit(req, reply)
 		return
 	}
@@ -30,9 +30,16 @@ func (m *member) servePage(req *pb.Request, reply func(*pb.Response)) {
 		}
 	}
 	m.node.serve(m.ctx, loaded, submit, func(ctx context.Context, req *pb.Request) (*pb.Response, error) {
-		list := keys.TransactionListOf(req.GetPage())
-		ids, err := m.jobs.LoadList(ctx, list)
-		list.Ids = [][]byte{ids}
-		return &pb.Response{}, err
+		for _, list := range keys.TransactionListsOf(req.GetPage()) {
+			if list == nil {
+				continue
+			}
+			ids, err := m.jobs.LoadList(ctx, list)
+			if err != nil {
+				return nil, err
+			}
+			list.Ids = [][]byte{ids}
+		}
+		return &pb.Response{}, nil
 	})
 }

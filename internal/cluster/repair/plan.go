@@ -134,6 +134,7 @@ type Plan struct {
 	fates      map[transaction]pb.Transaction_Fate
 	described
 	staging
+	audited audited
 }
 
 // New returns a plan that has read nothing.

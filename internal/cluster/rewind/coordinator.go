@@ -163,6 +163,7 @@ func (c *coordinator) attempt() {
 	committed := c.advance(attempt, pb.Job_FENCING, func(job *pb.Job) {
 		job.Phase, job.At, job.Ranges, job.WaitingForRange, job.Detail = pb.Job_RESOLVING, r.commit, uint64(r.Ranges), 0, ""
 		job.Account, job.Fenced, job.Rounds = c.account(), uint64(r.Stamped), 0
+		job.Drift = c.drift()
 	})
 	if committed {
 		c.dropPlan()

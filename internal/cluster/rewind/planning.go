@@ -87,17 +87,14 @@ func (c *coordinator) checkMatch(ctx context.Context) error {
 
 func (c *coordinator) catchUp(ctx context.Context, attempt uint64) error {
 	if c.plan == nil {
-		spec := specOf(c.job, c.asked)
-		spec.Later = c.later
-		if c.plan = c.previews.take(spec); c.plan == nil {
-			c.plan = repair.New(c.plans, spec)
+		if err := c.beginPlan(ctx); err != nil {
+			return err
 		}
-		c.plan.Job = c.job.Id
 	}
 	return c.untilQuick(func() error {
 		c.cfg.Clock.Forward(max(c.plan.At(), c.job.To))
 		if err := c.solve(ctx, c.plan.Advance(ctx, c.cfg.Clock.Now())); err != nil {
-			return err
+			return c.voidingAudit(err)
 		}
 		if c.staged.GetAttempt() != attempt {
 			c.plan.Locate(ctx)
@@ -136,6 +133,9 @@ func (c *coordinator) solve(ctx context.Context, err error) error {
 	}
 	if refusal := c.plan.Refusal(c.job.MaxDiscards); refusal != nil {
 		return refusal
+	}
+	if err := c.refuseDrift(); err != nil {
+		return err
 	}
 	lowered, err := c.plan.LoweredCounters(ctx, keys.Normalize(slices.Concat(c.job.NotCounters, c.notCounters)))
 	if err == nil && len(lowered) > 0 {

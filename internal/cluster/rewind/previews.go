@@ -139,6 +139,9 @@ func (p *previews) answer(ctx context.Context, req *pb.PreviewRewind) (*pb.Previ
 	} else if search != nil && !spec.Rule.Selective() {
 		return repair.New(p.plans, spec).TakenBack(ctx, req.At, search)
 	}
+	if list, err := p.storedExceptions(ctx, req.GetView().GetPreview(), spec, req.At); list != nil || err != nil {
+		return &pb.PreviewResult{Exceptions: list}, err
+	}
 	kept := p.hold(spec, req.At)
 	defer p.release(kept, spec.Rule.Selective())
 	plan, err := sched.WithLock(ctx, kept.making, func() (*repair.Plan, error) {
@@ -163,6 +166,8 @@ func (p *previews) answer(ctx context.Context, req *pb.PreviewRewind) (*pb.Previ
 	case err != nil:
 	case search != nil:
 		return plan.TakenBack(ctx, req.At, search)
+	case req.GetView() != nil:
+		result.Exceptions, err = p.storeExceptions(ctx, req.GetView().Preview, plan)
 	case req.GetChanges() != nil:
 		result.Page, err = plan.Changes(ctx, req.GetChanges())
 	case req.GetTransactions() != nil:
@@ -227,13 +232,13 @@ func (p *previews) reclaim() {
 	p.drop(func(*keptPlan) bool { return true })
 }
 
-// take hands over the newest plan that has been made for a rewind, or returns nil.
-func (p *previews) take(spec repair.Spec) *repair.Plan {
+// take hands over the newest plan that has been made for a rewind, or returns nil. Unless at is 0, the plan is as of then.
+func (p *previews) take(spec repair.Spec, at int64) *repair.Plan {
 	digest := digestOfSpec(spec)
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for i, k := range slices.Backward(p.kept) {
-		if k.spec == digest && k.users == 0 {
+		if k.spec == digest && k.users == 0 && (at == 0 || k.at == at) {
 			p.kept = slices.Delete(p.kept, i, i+1)
 			return k.plan
 		}

@@ -27,7 +27,7 @@ func (j *Jobs) record(ctx context.Context, tx *meta.Tx, plan *pb.Job, number fun
 	}
 	job := &pb.Job{
 		Id: id, To: plan.To, Rule: plan.Rule, Leave: plan.Leave, AlwaysLeft: plan.AlwaysLeft, IgnoreAlwaysLeave: plan.IgnoreAlwaysLeave, MaxDiscards: plan.MaxDiscards,
-		Undoes: plan.Undoes, User: plan.User, Reason: plan.Reason, List: plan.List, Seen: plan.Seen,
+		Undoes: plan.Undoes, User: plan.User, Reason: plan.Reason, List: plan.List, Seen: plan.Seen, Audit: plan.Audit,
 		Requested: tx.Now(), Phase: pb.Job_ARMING, Coordinator: j.cfg.Node, Attempt: 1,
 	}
 	if j.cfg.Policy().ClusterVersion() >= pb.Version4 {

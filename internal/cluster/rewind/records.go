@@ -43,8 +43,8 @@ func decodeID(value []byte) uint64 {
 	return id
 }
 
-func encode(job *pb.Job) []byte {
-	value, _ := job.MarshalVT() // generated marshalling has no failing path
+func encode(m interface{ MarshalVT() ([]byte, error) }) []byte {
+	value, _ := m.MarshalVT() // generated marshalling has no failing path
 	return value
 }
 

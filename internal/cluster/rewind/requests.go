@@ -74,6 +74,9 @@ func (j *Jobs) start(ctx context.Context, user string, req *pb.StartRewind) (*pb
 	if err == nil {
 		err = j.applyAlwaysLeave(ctx, plan, req)
 	}
+	if err == nil {
+		err = j.applyAudit(ctx, plan, req.Audit)
+	}
 	if err != nil {
 		return nil, err
 	}

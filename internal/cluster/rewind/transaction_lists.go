@@ -128,9 +128,10 @@ func (j *Jobs) dropExpiredLists(ctx context.Context) error {
 		kept = min(kept, pin.At)
 	}
 	return j.cfg.Meta.Update(ctx, func(tx *meta.Tx) error {
-		return j.dropLists(tx, func(stored *pb.StoredTransactionList, age time.Duration) bool {
-			return age > listLife && (stored.RewoundTo == 0 || stored.RewoundTo < kept)
-		})
+		previewed, err := j.dropExpiredPreviews(tx)
+		return cmp.Or(err, j.dropLists(tx, func(stored *pb.StoredTransactionList, age time.Duration) bool {
+			return err == nil && age > listLife && (stored.RewoundTo == 0 || stored.RewoundTo < kept) && !previewed[nameOfList(stored.List)]
+		}))
 	})
 }
 

@@ -18,6 +18,8 @@ import (
 type unseen struct {
 	repair.Written
 	upTo int64
+	// fenced counts the further writes that the latest attempt found inside its fence.
+	fenced uint64
 }
 
 // checkUnseen refuses a job that would by now do much more than its preview showed.
@@ -45,7 +47,7 @@ func (c *coordinator) countUnseen(ctx context.Context) error {
 
 // checkFenced is checkUnseen inside the fence. As in decide, nothing that it finds is final.
 func (c *coordinator) checkFenced(fenced []repair.Reading) error {
-	if c.unseen.upTo == 0 || len(fenced) == 0 {
+	if c.unseen.fenced = 0; c.unseen.upTo == 0 || len(fenced) == 0 {
 		return nil
 	}
 	ctx, cancel := c.rt.WithTimeout(c.ctx, c.patience())
@@ -56,6 +58,7 @@ func (c *coordinator) checkFenced(fenced []repair.Reading) error {
 		err = c.refuseUnseen(written)
 	}
 	if err == nil {
+		c.unseen.fenced = written.Writes - c.unseen.Writes
 		return nil
 	}
 	if ctx.Err() != nil {

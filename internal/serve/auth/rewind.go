@@ -113,7 +113,7 @@ func (u *User) shown(job *pb.Job, spans []*pb.Span, allSpans bool) *pb.Job {
 	if !job.Partial {
 		return job
 	}
-	job.Narrowing = nil
+	job.Narrowing, job.Drift = nil, nil
 	job.Spans = keys.Subtract(spans, hidden)
 	job.List = nil // it counts keys that u may not see
 	if job.SpanCount = uint64(len(job.Spans)); !allSpans {

@@ -160,7 +160,7 @@ func checkGet(u *User, req *pb.Request) error {
 
 func checkPage(u *User, req *pb.Request) error {
 	page, right := req.GetPage(), pb.Grant_HISTORY
-	if page.GetRows() != nil {
+	if page.GetRows() != nil && page.GetRows().AfterRewind == nil {
 		u, right = u.asOf(page.At, req)
 	}
 	return u.Need(right, page.GetSpans()...)

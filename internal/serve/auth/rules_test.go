@@ -157,26 +157,28 @@ func keyed(spans []*pb.Span) map[*pb.Request][]pb.Grant_Right {
 	ks, ok := [][]byte{[]byte("a/0"), key}, &pb.Write{Key: []byte("w/")}
 	readers, historians, writers := []pb.Grant_Right{read, history}, []pb.Grant_Right{history}, []pb.Grant_Right{write}
 	return map[*pb.Request][]pb.Grant_Right{
-		request(&pb.Get{Keys: ks}):                                                             readers,
-		request(&pb.Get{Keys: ks, At: past}):                                                   historians,
-		request(&pb.Get{Keys: ks, Claim: new(pb.Claim)}):                                       nil, // needs two
-		request(&pb.Instant{Spans: spans}):                                                     readers,
-		request(&pb.Page{Spans: spans, Query: &pb.Page_Rows{Rows: &pb.RowsQuery{}}}):           readers,
-		request(&pb.Page{Spans: spans, At: past, Query: &pb.Page_Rows{Rows: &pb.RowsQuery{}}}): historians,
-		request(&pb.Page{Spans: spans, Query: new(pb.Page_History)}):                           historians,
-		request(&pb.Page{Spans: spans, Query: new(pb.Page_Diff)}):                              historians,
-		request(&pb.Page{Spans: spans, Query: new(pb.Page_Plan)}):                              historians,
-		request(&pb.Page{Spans: spans, Query: new(pb.Page_Activity)}):                          historians,
-		request(&pb.Page{Spans: spans, Query: new(pb.Page_Versions)}):                          historians,
-		request(&pb.AddFeed{Spans: spans}):                                                     historians,
-		request(&pb.PutPin{Pin: &pb.Pin{Name: "new", Spans: spans}}):                           historians,
-		request(&pb.PreviewRewind{Spans: spans}):                                               historians,
-		request(&pb.PreviewRewind{Spans: spans[:1], Leave: spans[len(spans)-1:]}):              historians,
-		request(&pb.Page{Spans: spans, Query: new(pb.Page_WritesIn)}):                          historians,
-		request(&pb.PutTransactionList{Spans: spans}):                                          {history, rewind},
-		request(&pb.StartRewind{Spans: spans}):                                                 {rewind},
-		request(&pb.AddFreeze{Spans: spans}):                                                   {rewind},
-		request(&pb.Split{Key: key}):                                                           nil,
+		request(&pb.Get{Keys: ks}):                                                                                   readers,
+		request(&pb.Get{Keys: ks, At: past}):                                                                         historians,
+		request(&pb.Get{Keys: ks, Claim: new(pb.Claim)}):                                                             nil, // needs two
+		request(&pb.Instant{Spans: spans}):                                                                           readers,
+		request(&pb.Page{Spans: spans, Query: &pb.Page_Rows{Rows: &pb.RowsQuery{}}}):                                 readers,
+		request(&pb.Page{Spans: spans, At: past, Query: &pb.Page_Rows{Rows: &pb.RowsQuery{}}}):                       historians,
+		request(&pb.Page{Spans: spans, Query: new(pb.Page_History)}):                                                 historians,
+		request(&pb.Page{Spans: spans, Query: new(pb.Page_Diff)}):                                                    historians,
+		request(&pb.Page{Spans: spans, Query: new(pb.Page_Plan)}):                                                    historians,
+		request(&pb.Page{Spans: spans, Query: new(pb.Page_Activity)}):                                                historians,
+		request(&pb.Page{Spans: spans, Query: new(pb.Page_Versions)}):                                                historians,
+		request(&pb.AddFeed{Spans: spans}):                                                                           historians,
+		request(&pb.PutPin{Pin: &pb.Pin{Name: "new", Spans: spans}}):                                                 historians,
+		request(&pb.PreviewRewind{Spans: spans}):                                                                     historians,
+		request(&pb.PreviewRewind{Spans: spans[:1], Leave: spans[len(spans)-1:]}):                                    historians,
+		request(&pb.Page{Spans: spans, Query: new(pb.Page_WritesIn)}):                                                historians,
+		request(&pb.SavePreview{Question: &pb.PreviewRewind{Spans: spans}}):                                          historians,
+		request(&pb.Page{Spans: spans, Query: &pb.Page_Rows{Rows: &pb.RowsQuery{AfterRewind: new(pb.AfterRewind)}}}): historians,
+		request(&pb.PutTransactionList{Spans: spans}):                                                                {history, rewind},
+		request(&pb.StartRewind{Spans: spans}):                                                                       {rewind},
+		request(&pb.AddFreeze{Spans: spans}):                                                                         {rewind},
+		request(&pb.Split{Key: key}):                                                                                 nil,
 
 		request(&pb.Txn{Then: []*pb.Write{ok, {Key: key}}}):                                                                   writers,
 		request(&pb.Txn{Otherwise: []*pb.Write{ok, {Kind: pb.Write_DELETE, Key: key}}}):                                       writers,
@@ -241,7 +243,7 @@ func TestUnboundedAndMalformedSpansAreNotWithinAPrefix(t *testing.T) {
 
 // This fails when an operation is added, until it has both a rule and a place here.
 func TestEveryOperationHasARule(t *testing.T) {
-	forAnyUser := []string{"hello", "lookup", "now", "get_policy", "get_left_keys", "drop_pin", "list_rewinds", "list_freezes", "release_freeze", "get_clocks", "find_leader", "renew",
+	forAnyUser := []string{"hello", "lookup", "now", "get_policy", "get_left_keys", "get_preview", "drop_pin", "list_rewinds", "list_freezes", "release_freeze", "get_clocks", "find_leader", "renew",
 		"list_feeds", "remove_feed", "claim_feed", "save_feed"}
 	onKeys := map[reflect.Type]bool{reflect.TypeFor[*pb.Request_GetRewind](): true}
 	for _, requests := range []map[*pb.Request][]pb.Grant_Right{keyed(prefixes("a/")), ofJob(1)} {

@@ -17,12 +17,17 @@ func (p *page) diff(q *pb.DiffQuery) error {
 	if err != nil {
 		return err
 	}
+	rewind, err := p.afterRewind(q.GetAfterRewind())
+	if err != nil {
+		return err
+	}
+	since, only := rewind.since(from)
 	out := p.newChanges(q.GetSummary())
 	defer out.finish()
 	var value []byte
-	err = p.eachWritten(from, func(c *mvcc.Cursor) bool {
-		after := c.Newest()
-		is := *c.Load(after)
+	err = p.eachWritten(since, func(c *mvcc.Cursor) bool {
+		held, at := rewind.value(c)
+		is := *held
 		value = append(value[:0], is.Value...)
 		before := c.AsOf(from)
 		was := c.Load(before)
@@ -37,12 +42,12 @@ func (p *page) diff(q *pb.DiffQuery) error {
 				return true
 			}
 		}
-		out.count(is.Tag, after.At, effect{before: was.Exists, after: is.Exists})
+		out.count(is.Tag, at, effect{before: was.Exists, after: is.Exists})
 		if out.wantsChange() {
 			is.Value = append([]byte(nil), value...)
-			out.add(&pb.Change{Key: bytes.Clone(c.Key()), Before: c.Copy(before), After: is.Version(after.At)})
+			out.add(&pb.Change{Key: bytes.Clone(c.Key()), Before: c.Copy(before), After: is.Version(at)})
 		}
 		return true
-	})
+	}, only...)
 	return eval.finish(err)
 }

@@ -42,8 +42,10 @@ func Run(r *mvcc.Reader, request *pb.Page, l Limits) (*pb.PageResult, error) {
 	if err := r.Readable(request.At); err != nil {
 		return nil, err
 	}
-	if list := keys.TransactionListOf(request); list != nil && len(list.Ids) == 0 { // it would choose nothing
-		return nil, pb.Errorf(pb.Code_INVALID, "the page's list of transactions has not been loaded")
+	for _, list := range keys.TransactionListsOf(request) {
+		if list != nil && len(list.Ids) == 0 { // it would pass for an empty one
+			return nil, pb.Errorf(pb.Code_INVALID, "the page's list of transactions has not been loaded")
+		}
 	}
 	r.BoundChains()
 	p := &page{Limits: l, reader: r, request: request, result: &pb.PageResult{At: request.At}}

@@ -20,12 +20,23 @@ func (p *page) rows(q *pb.RowsQuery) error {
 	if err != nil {
 		return err
 	}
-	err = p.each(mvcc.Walk{Live: true, Reverse: q.GetReverse()}, func(c *mvcc.Cursor) bool {
+	after, err := p.afterRewind(q.GetAfterRewind())
+	if err != nil {
+		return err
+	}
+	err = p.each(mvcc.Walk{Live: after == nil, Reverse: q.GetReverse()}, func(c *mvcc.Cursor) bool {
+		var v *mvcc.Stored
+		var at int64
+		if after != nil || eval != nil || !countOnly {
+			if v, at = after.value(c); !v.Exists {
+				return true
+			}
+		}
 		if p.full() || eval.exhausted() {
 			return false
 		}
 		if eval != nil {
-			if eval.row.SetValue(c.Key(), c.Load(c.Newest()).Value); !eval.lists(c.Key()) {
+			if eval.row.SetValue(c.Key(), v.Value); !eval.lists(c.Key()) {
 				return true
 			}
 		}
@@ -33,12 +44,11 @@ func (p *page) rows(q *pb.RowsQuery) error {
 		if countOnly {
 			return true
 		}
-		v := c.Load(c.Newest())
 		value := v.Value
 		if keysOnly {
 			value = nil
 		}
-		result.Rows = rows.Append(result.Rows, c.Key(), c.Newest().At, v.Tag, value)
+		result.Rows = rows.Append(result.Rows, c.Key(), at, v.Tag, value)
 		if size := len(result.Rows); p.size < longScan && size >= longScan && size < p.Bytes {
 			p.makeRoom()
 		}

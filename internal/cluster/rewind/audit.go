@@ -1,0 +1,92 @@
+package rewind
+
+import (
+	"context"
+	"errors"
+
+	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/base/text"
+	"github.com/ebbkv/ebb/internal/cluster/repair"
+)
+
+// An audit of a preview is of its timestamp, and the rewind commits later. So the coordinator of a job that carries one out
+// first plans as of the preview, and in every round compares with that. The last comparison is inside the fence.
+
+var errAuditVoid = pb.Errorf(pb.Code_REFUSED, "another rewind has changed its keys since the preview: preview it again")
+
+// applyAudit ties a new job to the saved preview that its request names, if any.
+func (j *Jobs) applyAudit(ctx context.Context, plan *pb.Job, audit *pb.Audit) error {
+	if audit == nil {
+		return nil
+	}
+	saved, err := j.GetPreview(ctx, audit.Preview)
+	if err != nil {
+		return err
+	} else if !previewed(saved, specOf(plan, plan.Spans), audit.At) {
+		return pb.Errorf(pb.Code_CONFLICT, "preview %s is of another plan, or the keys that repairs always leave have changed since: preview it again", audit.Preview)
+	} else if !j.cfg.Clock.Await(ctx, audit.At) { // its coordinators move their clocks there
+		return pb.Errorf(pb.Code_FUTURE, "the time of preview %s has yet to come", audit.Preview)
+	}
+	if plan.Audit = audit; !plan.Rule.Selective() {
+		if plan.Seen = saved.Plan.Seen; audit.MaxChanged != nil || plan.Seen.GetAt() != audit.At {
+			plan.Seen = &pb.Seen{At: audit.At, MostUnseen: audit.GetMaxChanged()}
+		}
+	}
+	return nil
+}
+
+// beginPlan gives the job a plan. That of an audited job is solved as of its preview.
+func (c *coordinator) beginPlan(ctx context.Context) error {
+	spec, at := specOf(c.job, c.asked), c.job.Audit.GetAt()
+	spec.Later = c.later
+	if c.plan = c.previews.take(spec, at); c.plan == nil {
+		c.plan = repair.New(c.plans, spec)
+	}
+	if c.plan.Job = c.job.Id; at == 0 {
+		return nil
+	}
+	if c.plan.At() == 0 {
+		err := c.plan.Advance(ctx, at)
+		if err == nil {
+			err = c.plan.Solve(ctx)
+		}
+		if err != nil {
+			c.dropPlan()
+			return err
+		}
+	}
+	c.plan.MarkAudited()
+	return nil
+}
+
+// voidingAudit makes final the error of a plan that another rewind has overtaken, if the job must start from its preview.
+func (c *coordinator) voidingAudit(err error) error {
+	if c.job.Audit != nil && errors.Is(err, repair.ErrStale) {
+		return errAuditVoid
+	}
+	return err
+}
+
+// drift says how far the job, as last worked out, differs from its preview. It is nil if it has none.
+func (c *coordinator) drift() *pb.Drift {
+	switch {
+	case c.job.Audit == nil:
+		return nil
+	case c.plan == nil:
+		return &pb.Drift{Later: c.unseen.Writes + c.unseen.fenced}
+	}
+	return c.plan.Drift()
+}
+
+// refuseDrift refuses a selective job that differs too much from its preview.
+func (c *coordinator) refuseDrift() error {
+	if c.job.Audit == nil || c.job.Audit.MaxChanged == nil {
+		return nil
+	}
+	d, most := c.drift(), *c.job.Audit.MaxChanged
+	if changed := d.Stay + d.Go + d.Later; changed > most {
+		return pb.Errorf(pb.Code_REFUSED, "%s would be treated otherwise than in the preview, and the limit is %d (%d would now stay, %d would now be taken back, "+
+			"and %d came later): freeze the keys, and preview it again", text.Count(changed, "transaction"), most, d.Stay, d.Go, d.Later)
+	}
+	return nil
+}

@@ -1,0 +1,77 @@
+package query
+
+import (
+	"github.com/ebbkv/ebb/internal/base/keys"
+	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/storage/chain"
+	"github.com/ebbkv/ebb/internal/storage/mvcc"
+)
+
+// afterRewind reads keys as a rewind would leave them, if it committed just after the page's timestamp. A nil one reads them as they are.
+//
+// It replays each key's chain by the rule that a marker would have. It invents no timestamp, so a real write just
+// after the page's cannot show through, and it replays a long chain itself, so it needs no value from a planner.
+type afterRewind struct {
+	*pb.AfterRewind
+	at         int64
+	exceptions keys.TransactionSet
+	held       mvcc.Stored
+}
+
+func (p *page) afterRewind(a *pb.AfterRewind) (*afterRewind, error) {
+	if a == nil || len(keys.Common(a.Spans, p.request.Spans)) == 0 {
+		return nil, nil
+	}
+	r := &afterRewind{AfterRewind: a, at: p.request.At}
+	if a.Exceptions != nil {
+		r.exceptions = a.Exceptions.Ids[0]
+	}
+	return r, p.reader.Readable(a.To)
+}
+
+// value returns what the present key would hold, and when that was written. It is valid until the cursor is next used.
+func (r *afterRewind) value(c *mvcc.Cursor) (_ *mvcc.Stored, at int64) {
+	v := c.Newest()
+	if r == nil || v.At <= r.To || !keys.Has(r.Spans, c.Key()) {
+		return c.Load(v), v.At
+	}
+	if !r.Rule.Selective() {
+		return r.rewound(c.Load(c.AsOf(r.To)))
+	}
+	// The usual key has one write since. Its value is copied while the cursor is there, which saves a seek back.
+	s := c.Load(v)
+	value := append(r.held.Value[:0], s.Value...)
+	r.held, r.held.Value = mvcc.Stored{Exists: s.Exists, Tag: s.Tag, User: s.User}, value
+	writes := c.Chain(r.To, r.at)
+	if writes.Assign(r.To, r.Rule); !r.decide(writes) {
+		return &r.held, v.At
+	}
+	return r.rewound(c.Load(c.Holding(writes.Replay(r.To))))
+}
+
+// decide is Chain.Decide, for exceptions that are one set and not a range's pieces.
+func (r *afterRewind) decide(c *chain.Chain) (switched bool) {
+	for i := range c.Writes {
+		w := &c.Writes[i]
+		w.Flips = w.On != w.Role.Ends(w.Role.Open() && r.exceptions.Has(w.Unit(c.Key, r.Rule), w.At))
+		switched = switched || w.Flips
+	}
+	return switched
+}
+
+func (r *afterRewind) rewound(s *mvcc.Stored) (*mvcc.Stored, int64) {
+	value := append(r.held.Value[:0], s.Value...)
+	r.held = mvcc.Stored{Exists: s.Exists, Value: value, Tag: pb.PreviewTag}
+	return &r.held, r.at
+}
+
+// since returns a timestamp after which every key that differs from how it was at from has a version.
+func (r *afterRewind) since(from int64) (int64, []mvcc.Selection) {
+	switch {
+	case r == nil || from <= r.To:
+		return from, nil
+	case from == r.at && r.Rule.Selective():
+		return r.To, []mvcc.Selection{mvcc.SwitchedBy(r.Rule, r.To, r.at)}
+	}
+	return r.To, nil
+}
