@@ -8,7 +8,7 @@ func init() {
 	)
 	faults = append(faults,
 		// Choosing the keys.
-		inRule("the index selects by a chunk's first writer", walk, "b.writers[b.writer])", "b.writers[0])"),
+		inRule("the index selects by a chunk's first writer", "storage/mvcc/index_merge.go", "b.writers[b.writer])", "b.writers[0])"),
 		inRule("discarding looks only at the bad keys", walk, " && rule.Dependents != pb.Rule_UNDO {", " {"),
 		inRule("an undo finds no keys under a marker", walk, "s = SwitchedBy(v.Markers[i].Rule, v.Markers[i].To, s.After)", "return s, true"),
 		inRule("a rebuild's gap is taken to have its writes", index, "x.onlyRewinds = false // the pass", "// the pass"),

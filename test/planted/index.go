@@ -11,11 +11,11 @@ func init() {
 		}},
 		{name: "the index is taken to come with a snapshot", takesPeers: true, edits: []edit{
 			{"storage/mvcc.addRecord", "if name == IndexRecord {", "if false {"},
-			{"kv/replica.Restore", "\tif r.state, err = decodeState(records); err == nil {\n\t\terr = r.openIndex(nil)",
-				"records, index := cutIndexRecord(records)\nif r.state, err = decodeState(records); err == nil {\nerr = r.openIndex(index)"},
+			{"kv/replica.Restore", "\tif r.state, err = decodeState(records); err == nil {\n\t\tr.changes, err = r.openIndex(nil)",
+				"records, index := cutIndexRecord(records)\nif r.state, err = decodeState(records); err == nil {\nr.changes, err = r.openIndex(index)"},
 		}},
 		{name: "the index leaves out a rewind's versions", takesPeers: true, edits: []edit{
-			{"kv/replica.commitFence", "r.indexRewind(at)", ""},
+			{"kv/replica.commitFence", "r.indexRewind(marker)", ""},
 		}},
 		{name: "the index is rebuilt while a lock can still commit in its gap", takesPeers: true, edits: []edit{
 			{"kv/replica.mayRebuild", " && end <= r.finalTime()", " && end > 0"},

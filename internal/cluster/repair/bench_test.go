@@ -252,6 +252,7 @@ func BenchmarkIncident(b *testing.B) {
 			for i := range l.views { // as mark does, but without storing anything
 				v := &l.views[i]
 				v.Markers, v.Rewound = []*pb.Marker{{Spans: keys.Clip(p.Spans, v.Span), At: l.now, To: p.To, Job: 1, Rule: p.Rule}}, l.now
+				v.Index.NoteRewind(v.Markers[0], v.Staged)
 				v.Index.SkipRewind(l.engine.NewBatch(), l.now, chunkBytes)
 			}
 			undo := New(p.env, Spec{Spans: p.Spans, To: l.now - 1, Rule: &pb.Rule{Undoes: l.now}})

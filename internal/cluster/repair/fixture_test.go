@@ -180,6 +180,7 @@ func (s *store) mark(p *Plan, job uint64) {
 		if v := &s.views[i]; keys.Meet(p.Spans, []*pb.Span{v.Span}) {
 			v.Markers = append(v.Markers, &pb.Marker{Spans: keys.Clip(p.Spans, v.Span), At: s.now, To: p.To, Job: job, Rule: p.Rule})
 			v.Rewound = s.now
+			v.Index.NoteRewind(v.Markers[len(v.Markers)-1], v.Staged)
 			v.Index.SkipRewind(s.batch, s.now, chunkBytes)
 		}
 	}

@@ -37,11 +37,18 @@ func cutIndexRecord(records []mvcc.Record) (state []mvcc.Record, index []byte) {
 	return slices.Concat(records[:i], records[i+1:]), records[i].Value
 }
 
-// openIndex starts the index from its record, which a snapshot or a split does not bring, and the replica's state.
-func (r *Replica) openIndex(record []byte) (err error) {
-	r.changes = changes{sealed: r.now()}
-	r.changes.Index, err = mvcc.OpenIndex(r.desc.Id, record, r.applied.Threshold, r.applied.LastWrite)
-	return err
+// openIndex starts the index from its record, which a snapshot does not bring, and the replica's state.
+func (s *state) openIndex(record []byte) (changes, error) {
+	x, err := mvcc.OpenIndex(s.desc.Id, record, s.applied.Threshold, s.applied.LastWrite)
+	if err == nil {
+		x.LastRewound(s.applied.Rewound)
+	}
+	return changes{Index: x}, err
+}
+
+// splitIndex returns the index of the new half of a split.
+func (r *Replica) splitIndex(right *pb.Range) changes {
+	return changes{Index: r.changes.Split(r.env.Batch, right, r.applied.Threshold), erased: r.changes.erased}
 }
 
 // indexed reports whether the range keeps an index. Nobody looks for the meta range's changes.
@@ -68,7 +75,7 @@ func (r *Replica) SealIfOld(atOnce bool) int {
 	if r.stopped {
 		return 0
 	}
-	if r.changes.TailBytes() == 0 {
+	if r.changes.ExpireRewinds(r.applied.Stamp); r.changes.TailBytes() == 0 {
 		r.changes.sealed = r.now()
 	} else if atOnce || r.now()-r.changes.sealed >= sealEvery {
 		r.seal(r.finalTime())
@@ -85,9 +92,12 @@ func (r *Replica) seal(final int64) {
 }
 
 // indexRewind leaves a rewind's versions to a rebuild. They have been noted as written.
-func (r *Replica) indexRewind(at int64) {
+func (r *Replica) indexRewind(m *pb.Marker) {
 	// The versions of a rewind of format 1 count as writes.
-	old := slices.ContainsFunc(r.markers, func(m *pb.Marker) bool { return m.At == at && m.Rule == nil })
+	at, old := m.At, m.Rule == nil
+	if !old {
+		r.changes.NoteRewind(m, r.staged)
+	}
 	if final := r.finalTime(); final >= at && !old {
 		r.changes.SkipRewind(r.env.Batch, at, r.env.ChunkBytes)
 	} else {

@@ -101,14 +101,16 @@ func Load(env *Env, records []mvcc.Record) (*Replica, error) {
 	if s.dividingWith != nil {
 		env.divisions.add(&division{left: s.desc, right: s.dividingWith, stored: true})
 	}
-	return start(env, s, index)
-}
-
-func start(env *Env, s state, indexRecord []byte) (*Replica, error) {
-	r := &Replica{env: env, state: s}
-	if err := r.openIndex(indexRecord); err != nil {
+	changes, err := s.openIndex(index)
+	if err != nil {
 		return nil, err
 	}
+	return start(env, s, changes)
+}
+
+func start(env *Env, s state, index changes) (*Replica, error) {
+	r := &Replica{env: env, state: s, changes: index}
+	r.changes.sealed = r.now()
 	me := s.desc.Member(env.Node)
 	token, misfit := env.Tokens.take(s.desc, me), env.Log.Strands(s.desc.Id, consensus.ID(me), s.applied.Index, s.applied.Term)
 	if misfit {
@@ -149,7 +151,8 @@ func (r *Replica) Stop() {
 // Restore restarts a stopped replica on the records of a snapshot.
 func (r *Replica) Restore(records []mvcc.Record) (err error) {
 	if r.state, err = decodeState(records); err == nil {
-		err = r.openIndex(nil)
+		r.changes, err = r.openIndex(nil)
+		r.changes.sealed = r.now()
 	}
 	if err != nil {
 		return err

@@ -58,9 +58,10 @@ func (r *Replica) commitFence(l *lock, at int64) {
 	if f.Rule != nil {
 		marker.Attempt, r.applied.Rewound = f.Attempt, max(r.applied.Rewound, at)
 	}
-	r.markers.add(r.records(), marker.CloneVT())
+	marker = marker.CloneVT()
+	r.markers.add(r.records(), marker)
 	r.noteWrite(at)
-	r.indexRewind(at)
+	r.indexRewind(marker)
 	if r.lead != nil {
 		r.lead.cacheEpoch = r.env.newEpoch()
 	}

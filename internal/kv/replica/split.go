@@ -63,17 +63,17 @@ func (r *Replica) applySplit(c *pb.Command) {
 		WriteTombstone(b, right.desc, by)
 		return
 	}
-	leading := r.group.Leading()
-	r.env.Host.Defer(func() { r.env.startHalf(right, leading) })
+	leading, index := r.group.Leading(), r.splitIndex(right.desc)
+	r.env.Host.Defer(func() { r.env.startHalf(right, index, leading) })
 }
 
 // startHalf starts the right half of a split that e has applied. The half may belong to another stripe, whose batches pass e's.
 // So the engine gets the split first. Otherwise the half could read without its data, or have its records overwritten by the split's.
-func (e *Env) startHalf(right state, stand bool) {
+func (e *Env) startHalf(right state, index changes, stand bool) {
 	e.Host.Commit()
 	e.divisions.splitStored(right.desc.Id)
 	// If the split is being replayed, the log gives the child its vote and entries back.
-	child, err := start(e.Registry.EnvOf(right.desc.Id), right, nil)
+	child, err := start(e.Registry.EnvOf(right.desc.Id), right, index)
 	if err != nil {
 		e.Host.Fatal(err)
 		return

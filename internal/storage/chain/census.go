@@ -18,6 +18,9 @@ import (
 
 const summedBit = 1 << 35
 
+// SampleEvery is how many writes of a census each of its samples stands for.
+const SampleEvery = 1024
+
 // Inert reports whether the planner can do without some writes that have been assigned their roles, and the value beneath them.
 // Then none builds on one that may be switched, and whichever are switched, the key is left with no add that fails, not below
 // zero, and not existing only through adds.
@@ -106,6 +109,10 @@ func Enter(c *pb.Census, writes []Write, origin int64) {
 			continue
 		}
 		concerned := bit(w.Role >= Goes)
+		c.Entered, c.FirstEntered, c.LastEntered = c.Entered+1, rows.Earlier(c.FirstEntered, w.At), max(c.LastEntered, w.At)
+		if w.Txn>>1%SampleEvery == 0 {
+			c.Samples = append(c.Samples, w.At)
+		}
 		if w.Role == Goes || w.Role == Leaves {
 			c.LastChosen = max(c.LastChosen, w.At)
 		}

@@ -225,6 +225,17 @@ func (c *Chain) Flip(packed []byte) bool {
 // Replay returns the value once the writes that have Flips set are switched. Adds after to are recent.
 func (c *Chain) Replay(to int64) Value { return replay(c.Base, c.Writes, to) }
 
+// Current returns the value as the writes are switched now, whatever their Flips.
+func (c *Chain) Current() Value {
+	v := c.Base
+	for i := range c.Writes {
+		if w := &c.Writes[i]; w.On {
+			v.Apply(w.Kind, w.At, w.Number, false)
+		}
+	}
+	return v
+}
+
 func replay(v Value, writes []Write, to int64) Value {
 	for i := range writes {
 		// The rule never leaves on an add that cannot be replayed.

@@ -28,8 +28,12 @@ type Walk struct {
 	// Budget ends the pass early, after about this many steps from one stored version to the next.
 	// The pass always gets past at least one key or span.
 	Budget int
+	// EndsIfLate lets the time end it early too. See Reader.EndWhen.
+	EndsIfLate bool
 	// StoredOnly leaves out the versions that markers make.
 	StoredOnly bool
+	// Chains says that the visits want each key's Chain from After as of UpTo, and little else.
+	Chains bool
 	// onlyLiveCount spares Budget and the reader's ration the keys that Live leaves out, and the values of the others.
 	onlyLiveCount bool
 }
@@ -65,6 +69,9 @@ type Cursor struct {
 	reader     *Reader
 	end        []byte
 	indexTried bool
+	ahead      readingAhead
+	// chains is set if the pass takes those from the index too.
+	chains *indexedChains
 
 	// timeFilteredIter skips the blocks that have nothing in the window.
 	timeFilteredIter *pebble.Iterator
@@ -119,7 +126,9 @@ func (r *Reader) Each(w Walk, visit func(*Cursor) bool) (resume []byte, err erro
 	if w.Live && r.view.Space == User {
 		c.finder = deadFinder{reverse: w.Reverse, least: r.deadIndex.least}
 	}
-	c.beginIndex()
+	if !c.beginChains() {
+		c.beginIndex()
+	}
 	for c.next() {
 		if !visit(c) {
 			c.stop()
@@ -129,20 +138,28 @@ func (r *Reader) Each(w Walk, visit func(*Cursor) bool) (resume []byte, err erro
 	if c.timeFilteredIter != nil {
 		c.fail(c.timeFilteredIter.Close())
 	}
+	c.fail(c.chains.close())
 	c.fail(it.Close())
 	r.ration -= c.work - c.spared
 	return c.resume, c.err
 }
 
 // Newest returns the present key's version as of Walk.UpTo.
-func (c *Cursor) Newest() Version { return c.newest }
+func (c *Cursor) Newest() Version {
+	if c.chains != nil && c.newest.At == 0 {
+		c.newest = c.AsOf(c.walk.UpTo)
+	}
+	return c.newest
+}
 
 // Spent reports whether the walk has used up its budget. A visit that reads many versions of one key calls it
 // between them, which also lets other work run.
 func (c *Cursor) Spent() bool {
 	if c.work >= c.yieldAt {
 		c.yieldAt = c.work + c.walk.step()
-		c.yield()
+		if c.yield(); c.walk.EndsIfLate && c.reader.late != nil && c.reader.late() {
+			c.walk.Budget = min(c.walk.Budget, c.work-c.spared)
+		}
 	}
 	return c.work-c.spared >= c.walk.Budget
 }
@@ -150,6 +167,9 @@ func (c *Cursor) Spent() bool {
 // next moves to the next key of the pass. It returns false at the end, once the budget is
 // spent, or after a failure.
 func (c *Cursor) next() bool {
+	if c.chains != nil {
+		return c.nextChain()
+	}
 	for c.err == nil && c.resume == nil {
 		before, spent := c.work, c.Spent()
 		if !c.inSpan && (len(c.spans) == 0 && c.rest == nil || spent) {

@@ -38,6 +38,9 @@ type Engine struct {
 	loan    loan
 	tables  atomic.Uint64 // names the tables of incoming snapshots
 
+	// slowReads says that the last walk to look was waiting for the disk. See readAhead.
+	slowReads atomic.Bool
+
 	dead            deadIndex
 	sharedIterators sharedIterators
 	commits         atomic.Uint64 // batches and ingestions, each counted once it is visible

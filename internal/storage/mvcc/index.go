@@ -14,7 +14,7 @@ import (
 //	threshold          whole              resumed        sealed
 //
 // Writes gather in the tail. Once no more can come at or below some time, those up to it are sealed into chunks.
-// The gap is time whose changes were not gathered: the tail's after a crash, all of it after a snapshot or in the
+// The gap is time whose changes were not gathered: the tail's after a crash, all of it after a snapshot, the older part in the
 // new half of a split, and the moment of a rewind, whose versions nobody has listed. A query that overlaps the gap
 // scans, unless it wants only writes and the gap has them, and a Rebuild closes it. Only whole is recorded, in the batch that has the chunks up to it.
 
@@ -30,11 +30,14 @@ type Index struct {
 	tail changeList
 	// onlyRewinds says that the gap has its writes, in chunks, and lacks only the versions that rewinds have made.
 	onlyRewinds bool
+	// rewinds has, oldest first, every rewind of format 2 that committed after forgotten. It is only replaced.
+	rewinds   []indexedRewind
+	forgotten int64
 }
 
 // OpenIndex returns a replica's index, given its IndexRecord or nil, its threshold, and its last write or rewind.
 func OpenIndex(rangeID uint64, record []byte, threshold, lastWrite int64) (*Index, error) {
-	x := &Index{rangeID: rangeID, whole: threshold}
+	x := &Index{rangeID: rangeID, whole: threshold, forgotten: lastWrite}
 	if len(record) == 8 {
 		x.whole = max(threshold, int64(binary.BigEndian.Uint64(record)))
 	} else if record != nil {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"math/bits"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -14,20 +15,22 @@ import (
 	"github.com/ebbkv/ebb/internal/base/rows"
 )
 
-// A chunk is some of a range's changes that are close in time. It is stored as a summary and a body, under
+// A chunk is some of a range's changes that are close in time. It is stored as a summary, a body and facts, under
 //
-//	regionOwn | 'i' | range (8 bytes) | 's' or 'b' | its latest time (8 bytes) | the key of a change at that time
+//	regionOwn | 'i' | range (8 bytes) | 's', 'b' or 'f' | its latest time (8 bytes) | the key of a change at that time
 //
 // Numbers in the values are uvarints, and text follows its length:
 //
 //	summary = earliest time, first key, last key, (writer, count, first time, last time)...
 //	writer  = tag, user, 1 if a rewind of format 2 made the version
 //	body    = (bytes shared with the key before, rest of the key, time, index of the writer)... in the order of keys
+//	facts   = (length, the facts of a change)... in the same order
 //
-// Times count from the earliest.
+// Times count from the earliest. A chunk of release 0.3.0 or before has no facts.
 const (
 	summaryPart = 's'
 	bodyPart    = 'b'
+	factsPart   = 'f'
 	// partOffset is where a chunk's key names the part, and timeOffset where it has the time.
 	partOffset = 2 + 8
 	timeOffset = partOffset + 1
@@ -52,36 +55,39 @@ func indexBounds(rangeID uint64) (lower, upper []byte) {
 	return chunkKey(rangeID, 0, 0, nil), chunkKey(rangeID, 0xff, 0, nil)
 }
 
-func bodyKey(summaryKey []byte) []byte {
+var chunkParts = []byte{summaryPart, bodyPart, factsPart}
+
+func partKey(summaryKey []byte, part byte) []byte {
 	key := bytes.Clone(summaryKey)
-	key[partOffset] = bodyPart
+	key[partOffset] = part
 	return key
 }
 
 // change is one logical version. writer is encoded as in a summary.
 type change struct {
-	key, writer []byte
-	at          int64
+	key, writer, facts []byte
+	at                 int64
 }
 
-// changeList is changes as they were found: for each its time (8 bytes), its key and its writer.
+// changeList is changes as they were found: for each its time (8 bytes), its key, its writer and its facts.
 type changeList []byte
 
 func (l changeList) with(key []byte, at int64, v *Stored) changeList {
 	var usual [128]byte
 	writer := append(rows.AppendField(rows.AppendField(usual[:0], v.Tag), v.User), byte(min(v.RewoundTo, 1)))
-	return l.append(change{key, writer, at})
+	var facts [48]byte
+	return l.append(change{key, writer, appendFacts(facts[:0], key, at, v), at})
 }
 
 func (l changeList) append(c change) changeList {
-	return rows.AppendField(rows.AppendField(binary.LittleEndian.AppendUint64(l, uint64(c.at)), c.key), c.writer)
+	return rows.AppendField(rows.AppendField(rows.AppendField(binary.LittleEndian.AppendUint64(l, uint64(c.at)), c.key), c.writer), c.facts)
 }
 
 func (l changeList) all() iter.Seq[change] {
 	return func(yield func(change) bool) {
 		for in := (rows.Fields{Rest: l}); len(in.Rest) > 0; {
 			at := int64(binary.LittleEndian.Uint64(in.Fixed(8)))
-			if !yield(change{in.Bytes(), in.Bytes(), at}) {
+			if !yield(change{in.Bytes(), in.Bytes(), in.Bytes(), at}) {
 				return
 			}
 		}
@@ -97,25 +103,33 @@ func putChunks(batch *pebble.Batch, rangeID uint64, changes []change, chunkBytes
 		n := 0
 		// The last chunk takes a short remainder with it.
 		for size := 0; n < len(changes) && (size < chunkBytes || len(changes) < n+n/2); n++ {
-			size += 8 + len(changes[n].key) + len(changes[n].writer)
+			size += 8 + len(changes[n].key) + len(changes[n].writer) + len(changes[n].facts)
 		}
 		key := chunkKey(rangeID, summaryPart, changes[n-1].at, changes[n-1].key)
-		summary, body := encodeChunk(changes[:n])
-		err, changes = errors.Join(batch.Set(key, summary, nil), batch.Set(bodyKey(key), body, nil)), changes[n:]
+		c := encodeChunk(changes[:n])
+		err = errors.Join(batch.Set(key, c.summary, nil), batch.Set(partKey(key, bodyPart), c.body, nil), batch.Set(partKey(key, factsPart), c.facts, nil))
+		changes = changes[n:]
 	}
 	return err
 }
 
-// encodeChunk takes changes in the order of time, and leaves them in that of keys.
-func encodeChunk(changes []change) (summary, body []byte) {
+type encodedChunk struct{ summary, body, facts []byte }
+
+// encodeChunk leaves the changes in the order of keys.
+func encodeChunk(changes []change) encodedChunk {
 	type tally struct {
 		writer             []byte
 		count, first, last uint64
 	}
 	var tallies []tally
-	indexes, earliest, index := map[string]int{}, changes[0].at, 0
-	slices.SortFunc(changes, func(a, b change) int { return bytes.Compare(a.key, b.key) })
-	body = make([]byte, 0, 16*len(changes))
+	indexes, earliest, index := map[string]int{}, slices.MinFunc(changes, compareTimes).at, 0
+	slices.SortFunc(changes, func(a, b change) int {
+		if order := bytes.Compare(a.key, b.key); order != 0 {
+			return order
+		}
+		return compareTimes(a, b)
+	})
+	body, facts := make([]byte, 0, 16*len(changes)), make([]byte, 0, 16*len(changes))
 	var last []byte
 	for _, c := range changes {
 		since := uint64(c.at - earliest)
@@ -131,16 +145,22 @@ func encodeChunk(changes []change) (summary, body []byte) {
 		shared := sharedBytes(last, c.key)
 		body = rows.AppendField(binary.AppendUvarint(body, uint64(shared)), c.key[shared:])
 		body, last = binary.AppendUvarint(binary.AppendUvarint(body, since), uint64(index)), c.key
+		facts = rows.AppendField(facts, c.facts)
 	}
-	summary = rows.AppendField(rows.AppendField(binary.AppendUvarint(nil, uint64(earliest)), changes[0].key), last)
+	summary := rows.AppendField(rows.AppendField(binary.AppendUvarint(nil, uint64(earliest)), changes[0].key), last)
 	for _, t := range tallies {
 		summary = binary.AppendUvarint(binary.AppendUvarint(binary.AppendUvarint(append(summary, t.writer...), t.count), t.first), t.last)
 	}
-	return summary, body
+	return encodedChunk{summary, body, facts}
 }
 
 // sharedBytes returns how many bytes two keys start with alike.
 func sharedBytes(a, b []byte) (n int) {
+	for ; n+8 <= min(len(a), len(b)); n += 8 {
+		if differ := binary.LittleEndian.Uint64(a[n:]) ^ binary.LittleEndian.Uint64(b[n:]); differ != 0 {
+			return n + bits.TrailingZeros64(differ)/8
+		}
+	}
 	for n < min(len(a), len(b)) && a[n] == b[n] {
 		n++
 	}
@@ -180,30 +200,43 @@ func (s *summary) decode(key, value []byte) bool {
 	return !in.Malformed
 }
 
-// bodyReader steps through the changes of a chunk's body.
+// bodyReader steps through the changes of a chunk's body, and through its facts unless those are nil.
 type bodyReader struct {
-	body      []byte
-	read      int
-	earliest  int64
-	malformed bool
+	body, facts []byte
+	// So many bytes of each have been read.
+	read, factsRead int
+	earliest        int64
+	malformed       bool
 
-	key    []byte
+	key []byte
+	// shared is how many bytes key has in common with the one before.
+	shared int
 	at     int64
 	writer uint64
+	fact   []byte
 }
 
 func (b *bodyReader) next() bool {
 	if b.read == len(b.body) {
 		return false
 	}
-	in := rows.Fields{Rest: b.body[b.read:]}
-	shared, rest := in.Uvarint(), in.Bytes()
-	b.at, b.writer = b.earliest+int64(in.Uvarint()), in.Uvarint()
-	b.read = len(b.body) - len(in.Rest)
-	if b.malformed = in.Malformed || shared > uint64(len(b.key)); b.malformed {
+	in := b.body[b.read:]
+	shared, i := uvarint(in)
+	length, j := uvarint(in[max(i, 0):])
+	if b.malformed = i <= 0 || j <= 0 || shared > uint64(len(b.key)) || length >= uint64(len(in)-i-j); b.malformed {
 		return false
 	}
-	b.key = b.key[:shared]
-	b.key = append(b.key, rest...)
-	return true
+	end := i + j + int(length)
+	b.key, b.shared = b.key[:shared], int(shared)
+	b.key = append(b.key, in[i+j:end]...)
+	since, i := binary.Uvarint(in[end:])
+	b.writer, j = uvarint(in[end+max(i, 0):])
+	b.at, b.read, b.malformed = b.earliest+int64(since), b.read+end+i+j, i <= 0 || j <= 0
+	if b.facts != nil && !b.malformed {
+		in = b.facts[b.factsRead:] // no facts are long enough for their length to take two bytes
+		if b.malformed = len(in) == 0 || int(in[0]) >= len(in); !b.malformed {
+			b.fact, b.factsRead = in[1:1+int(in[0])], b.factsRead+1+int(in[0])
+		}
+	}
+	return !b.malformed
 }

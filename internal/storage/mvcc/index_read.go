@@ -3,6 +3,7 @@ package mvcc
 import (
 	"bytes"
 	"errors"
+	"math"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -20,7 +21,10 @@ func (v *View) indexed(after, upTo int64, writesOnly bool) bool {
 // chunks reads the chunks of one replica.
 type chunks struct {
 	reader *Reader
-	bodies *pebble.Iterator // made when the first is read
+	// The iterators of the parts are made when they are first needed.
+	bodies, facts *pebble.Iterator
+	// reuses says that a body is not needed once the next has been asked for, which spares a copy.
+	reuses bool
 	err    error
 }
 
@@ -53,27 +57,36 @@ func (c *chunks) each(hull *pb.Span, after, upTo int64, visit func(*summary) boo
 
 // body returns a reader of the body of a chunk, given its summary's key.
 func (c *chunks) body(summaryKey []byte, earliest int64) *bodyReader {
-	b, key := &bodyReader{earliest: earliest}, bodyKey(summaryKey)
-	if c.bodies == nil && c.err == nil {
-		c.bodies, c.err = c.reader.clone(indexBounds(c.reader.view.Index.rangeID))
-	}
-	if c.err != nil {
-		return b
-	}
-	if c.bodies.SeekGE(key) && bytes.Equal(c.bodies.Key(), key) {
-		b.body, c.err = c.bodies.ValueAndErr()
-		b.body = bytes.Clone(b.body)
-	} else if c.err = c.bodies.Error(); c.err == nil {
+	b := &bodyReader{earliest: earliest, body: c.part(&c.bodies, summaryKey, bodyPart)}
+	if b.body == nil && c.err == nil {
 		c.err = errMalformedIndex
 	}
 	return b
 }
 
-func (c *chunks) close() error {
-	if c.bodies == nil {
-		return c.err
+// part returns one of a chunk's, or nil if it has none such.
+func (c *chunks) part(iterator **pebble.Iterator, summaryKey []byte, part byte) (value []byte) {
+	if *iterator == nil && c.err == nil {
+		*iterator, c.err = c.reader.clone(chunkBounds(c.reader.view.Index.rangeID, part, 0, math.MaxInt64))
 	}
-	return errors.Join(c.err, c.bodies.Close())
+	if c.err != nil {
+		return nil
+	}
+	if it, key := *iterator, partKey(summaryKey, part); !it.SeekGE(key) || !bytes.Equal(it.Key(), key) {
+		c.err = it.Error()
+	} else if value, c.err = it.ValueAndErr(); !c.reuses {
+		value = bytes.Clone(value)
+	}
+	return value
+}
+
+func (c *chunks) close() error {
+	for _, it := range []*pebble.Iterator{c.bodies, c.facts} {
+		if it != nil {
+			c.err = errors.Join(c.err, it.Close())
+		}
+	}
+	return c.err
 }
 
 // dropChunks adds to edits the deletion of the chunks whose latest time is in (after, upTo].
@@ -88,14 +101,16 @@ func (r *Reader) dropChunks(edits *Edits, after, upTo int64) error {
 		found = append(found, bytes.Clone(it.Key()))
 	}
 	if err = it.Close(); len(found) == longRun {
-		for _, part := range []byte{summaryPart, bodyPart} {
+		for _, part := range chunkParts {
 			lower, upper := chunkBounds(id, part, after, upTo)
 			err = errors.Join(err, edits.batch.DeleteRange(lower, upper, nil))
 		}
 		return err
 	}
 	for _, key := range found {
-		err = errors.Join(err, edits.batch.Delete(key, nil), edits.batch.Delete(bodyKey(key), nil))
+		for _, part := range chunkParts {
+			err = errors.Join(err, edits.batch.Delete(partKey(key, part), nil))
+		}
 	}
 	return err
 }
@@ -117,7 +132,7 @@ func (r *Reader) Tally(spans []*pb.Span, after, upTo int64, writesOnly bool, tog
 			all = all && add(run)
 		}
 	}
-	c := chunks{reader: r}
+	c := chunks{reader: r, reuses: true}
 	err = c.each(keys.Hull(spans), after, upTo, func(s *summary) bool {
 		whole := after < s.earliest && s.latest <= upTo && !slices.ContainsFunc(s.runs, func(run Run) bool { return !together(run.First, run.Last) })
 		if around := keys.Overlapping(spans, keys.Point(s.firstKey)); whole && len(around) > 0 && keys.Contains(around[0], s.lastKey) {

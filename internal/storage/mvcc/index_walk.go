@@ -3,7 +3,6 @@ package mvcc
 import (
 	"bytes"
 	"cmp"
-	"encoding/binary"
 	"math"
 	"slices"
 
@@ -26,6 +25,8 @@ type Selection struct {
 	Times []int64
 	// Partition, unless it is nil, leaves only the versions that it has.
 	Partition *pb.Partition
+	// Undone says that only the versions of a rewind at UpTo matter.
+	Undone bool
 }
 
 // WrittenAt selects the writes that have one of some timestamps, which are sorted and at least one.
@@ -37,7 +38,7 @@ func WrittenAt(times []int64) Selection {
 func SwitchedBy(rule *pb.Rule, to, upTo int64) Selection {
 	s := Selection{After: to, UpTo: upTo, Writes: !rule.GetFilter().Empty()}
 	if undone := rule.GetUndoes(); undone != 0 {
-		s.After, s.UpTo = undone-1, undone
+		s.After, s.UpTo, s.Undone = undone-1, undone, true
 	} else if s.Writes && rule.Dependents != pb.Rule_UNDO {
 		s.Filter = rule.Filter
 	}
@@ -53,6 +54,10 @@ func (s *Selection) hasTime(at int64) bool {
 	if s.Times == nil {
 		return s.After < at && at <= s.UpTo
 	}
+	return s.listsTime(at)
+}
+
+func (s *Selection) listsTime(at int64) bool {
 	_, found := slices.BinarySearch(s.Times, at)
 	return found
 }
@@ -90,15 +95,6 @@ type listing struct {
 	selected, size int
 	// last is no earlier than any of them.
 	last int64
-	// prefix starts every key of the chunks and of recent. It is nil until there is one.
-	prefix []byte
-}
-
-func (l *listing) enclose(key []byte) {
-	if l.prefix == nil {
-		l.prefix = append([]byte{}, key...)
-	}
-	l.prefix = l.prefix[:sharedBytes(l.prefix, key)]
 }
 
 type listedChunk struct {
@@ -131,8 +127,6 @@ func (r *Reader) list(s Selection, hull *pb.Span, mostSelected, mostSize int) (*
 			chunk.writers = append(chunk.writers, s.matches(&sum.runs[i]))
 		}
 		l.chunks, l.selected, l.size = append(l.chunks, chunk), l.selected+selected, l.size+sum.count
-		l.enclose(sum.firstKey)
-		l.enclose(sum.lastKey)
 		r.ration -= sum.count / changesPerStep
 		return fits()
 	})
@@ -145,7 +139,6 @@ func (r *Reader) list(s Selection, hull *pb.Span, mostSelected, mostSize int) (*
 			run := readWriter(&rows.Fields{Rest: change.writer})
 			if run.First, run.Last = change.at, change.at; s.matches(&run) {
 				l.recent, l.last = append(l.recent, change), max(l.last, change.at)
-				l.enclose(change.key)
 			}
 		}
 	}
@@ -153,124 +146,21 @@ func (r *Reader) list(s Selection, hull *pb.Span, mostSelected, mostSize int) (*
 	return l, nil
 }
 
-// changedKeys is the keys of a listing, in order. It merges the chunks' bodies, in a heap.
-type changedKeys struct {
-	bodies []placedBody
-	// shared is how many bytes all the keys start with.
-	shared    int
-	malformed bool
-	// ahead has the keys that have been merged, each after its length, of which so many bytes are passed. They are merged many at a time, since the
-	// blocks that a walk reads between two keys would push the bodies out of the processor's cache.
-	ahead         []byte
-	passed, batch int
-}
-
-// placedBody has beside a body the bytes of its key that follow those that all share, which decide most comparisons.
-type placedBody struct {
-	lead uint64
-	*selectedBody
-}
-
-func (k *changedKeys) place(b *selectedBody) placedBody {
-	var lead [8]byte
-	copy(lead[:], b.key[min(k.shared, len(b.key)):])
-	return placedBody{binary.BigEndian.Uint64(lead[:]), b}
-}
-
-func (a placedBody) before(b placedBody) bool {
-	return a.lead < b.lead || a.lead == b.lead && bytes.Compare(a.key, b.key) < 0
-}
-
-// selectedBody steps through the changes of a body that are selected.
-type selectedBody struct {
-	*bodyReader
-	Selection
-	writers []bool
-}
-
 // open reads a listing's bodies, and moves to its first key at or above from.
 func (r *Reader) open(l *listing, from []byte) (*changedKeys, error) {
-	k, c := &changedKeys{shared: len(l.prefix)}, chunks{reader: r}
-	add := func(b *selectedBody) {
-		if k.advance(b, from) {
-			k.bodies = append(k.bodies, k.place(b))
-		}
-	}
+	k, c := &changedKeys{yield: r.yield}, chunks{reader: r}
 	for i, chunk := range l.chunks {
 		if i%chunksPerYield == chunksPerYield-1 {
 			r.yield()
 		}
-		add(&selectedBody{c.body(chunk.summaryKey, chunk.earliest), l.during(chunk.earliest, chunk.latest), chunk.writers})
+		k.bodies = append(k.bodies, selectedBody{bodyReader: c.body(chunk.summaryKey, chunk.earliest), Selection: l.during(chunk.earliest, chunk.latest), writers: chunk.writers})
 	}
 	if len(l.recent) > 0 {
-		slices.SortStableFunc(l.recent, compareTimes)
-		b := &bodyReader{earliest: l.recent[0].at}
-		_, b.body = encodeChunk(l.recent)
-		add(&selectedBody{b, l.Selection, nil})
+		b := &bodyReader{body: encodeChunk(l.recent).body, earliest: slices.MinFunc(l.recent, compareTimes).at}
+		k.bodies = append(k.bodies, selectedBody{bodyReader: b, Selection: l.Selection})
 	}
-	for i := len(k.bodies)/2 - 1; i >= 0; i-- {
-		k.sink(i)
-	}
+	k.start(from, r.yield)
 	return k, c.close()
-}
-
-// advance moves a body to its next selected change whose key is at least from.
-func (k *changedKeys) advance(b *selectedBody, from []byte) bool {
-	for b.next() {
-		// A writer that the summary lacks is not trusted to be one that can be left out.
-		if (b.writer >= uint64(len(b.writers)) || b.writers[b.writer]) && b.hasTime(b.at) && bytes.Compare(b.key, from) >= 0 && b.Partition.Has(b.key, b.at) {
-			return true
-		}
-	}
-	k.malformed = k.malformed || b.malformed
-	return false
-}
-
-// sink restores the heap below a body whose key has risen. container/heap takes twice as long.
-func (k *changedKeys) sink(i int) {
-	for h := k.bodies; 2*i+1 < len(h); {
-		child := 2*i + 1
-		if child+1 < len(h) && h[child+1].before(h[child]) {
-			child++
-		}
-		if !h[child].before(h[i]) {
-			return
-		}
-		h[i], h[child], i = h[child], h[i], child
-	}
-}
-
-// seek returns the first key at or above from, which must not fall from one call to the next. It is valid until then.
-func (k *changedKeys) seek(from []byte) (key []byte, found bool) {
-	for k.passed < len(k.ahead) || k.merge(from) {
-		key, rest, _ := rows.CutField(k.ahead[k.passed:])
-		if bytes.Compare(key, from) >= 0 {
-			return key, true
-		}
-		k.passed = len(k.ahead) - len(rest)
-	}
-	return nil, false
-}
-
-// merge fills ahead with keys at or above from, and reports whether there are any. It takes twice as many each time.
-func (k *changedKeys) merge(from []byte) bool {
-	const fewest, most = 64, 4096 // changes
-	k.ahead, k.passed, k.batch = k.ahead[:0], 0, min(max(2*k.batch, fewest), most)
-	var last []byte
-	for left := k.batch; len(k.bodies) > 0 && (left > 0 || len(k.ahead) == 0); left-- {
-		b, end := k.bodies[0].selectedBody, len(k.bodies)-1
-		if last == nil && bytes.Compare(b.key, from) >= 0 || last != nil && !bytes.Equal(b.key, last) {
-			k.ahead = rows.AppendField(k.ahead, b.key)
-			last = k.ahead[len(k.ahead)-len(b.key):]
-		}
-		if k.advance(b, from) {
-			k.bodies[0] = k.place(b)
-		} else {
-			k.bodies[0], k.bodies = k.bodies[end], k.bodies[:end]
-		}
-		k.sink(0)
-	}
-	return len(k.ahead) > 0
 }
 
 // A walk merges its changes from the start if they are few. Otherwise it steps from key to key, which is quickest where
@@ -353,12 +243,15 @@ func (c *Cursor) LastSelected() int64 {
 
 // nextChanged puts in seekKey the prefix of the first changed key at or above from, if the present span has one.
 func (c *Cursor) nextChanged(from []byte) bool {
-	key, found := c.changed.seek(from)
+	next := c.changed.seek(from)
 	if c.changed.malformed {
 		c.fail(errMalformedIndex)
 	}
-	c.seekKey = appendPrefix(c.seekKey[:0], c.view.Space.region(), key)
-	return found && compare(c.seekKey, c.upper) < 0
+	if next == nil {
+		return false
+	}
+	c.seekKey = appendPrefix(c.seekKey[:0], c.view.Space.region(), next.key)
+	return compare(c.seekKey, c.upper) < 0
 }
 
 // followIndex moves the iterator to the next changed key of the present span.
@@ -366,7 +259,7 @@ func (c *Cursor) followIndex() bool {
 	if !c.nextChanged(c.prefix[1:]) { // the key and a zero byte, which is the next there can be
 		return false
 	}
-	if c.at != 0 {
+	if c.readAhead(); c.at != 0 {
 		c.it.NextPrefix()
 	}
 	if !c.it.Valid() || compare(c.it.Key(), c.seekKey) >= 0 {

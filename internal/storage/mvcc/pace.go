@@ -40,6 +40,9 @@ func classOf(category vfs.DiskWriteCategory) budget.Class {
 // Pace makes the reader call step between the short steps of its long passes.
 func (r *Reader) Pace(step func()) { r.yield = step }
 
+// EndWhen makes a pass with EndsIfLate end as if its budget were spent, once late reports true. A slow disk can make any number of steps take too long.
+func (r *Reader) EndWhen(late func() bool) { r.late = late }
+
 // Yield ends such a step, for a caller that has long work of its own to do at one key.
 func (r *Reader) Yield() { r.yield() }
 
@@ -70,4 +73,14 @@ func (u *upkeep) setDebts(m *pebble.Metrics, waiting float64) {
 	}
 	u.options.Budget.SetDebt(budget.Flush, flush)
 	u.options.Budget.SetDebt(budget.Compaction, compaction)
+}
+
+// Aside calls f, in which passes do not yield or end by time, and use the index only if told to. It is for checking the index.
+func (r *Reader) Aside(indexed bool, f func()) {
+	index, yield, late, ration := r.view.Index, r.yield, r.late, r.ration
+	if r.yield, r.late = func() {}, nil; !indexed {
+		r.view.Index = Index{}
+	}
+	f()
+	r.view.Index, r.yield, r.late, r.ration = index, yield, late, ration
 }

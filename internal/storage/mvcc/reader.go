@@ -52,6 +52,8 @@ type Reader struct {
 	ration int
 	// yield is called between the steps of a long pass.
 	yield func()
+	// late, if set, is asked then whether the pass must end.
+	late func() bool
 	// longestChain is set by BoundChains.
 	longestChain int
 	sets         spanSets

@@ -272,9 +272,16 @@ func (h *History) WriteOf(v Version) (_ chain.Write, isWrite bool) {
 }
 
 func (h *History) writeOf(at int64, s *Stored) chain.Write {
-	w := chain.Write{At: at, Txn: chain.TxnOf(at, s.Client, s.Sequence), By: h.scratch().writer(s), Count: countOf(s), SpanSum: s.SpanSum, On: true}
+	w := linkOf(h.Key(), at, s)
+	w.By = h.scratch().writer(s)
+	return w
+}
+
+// linkOf returns a key's stored write as a link of its chain, without its writer.
+func linkOf(key []byte, at int64, s *Stored) chain.Write {
+	w := chain.Write{At: at, Txn: chain.TxnOf(at, s.Client, s.Sequence), Count: countOf(s), SpanSum: s.SpanSum, On: true}
 	if s.Alone {
-		w.Txn, w.Alone = chain.Alone(w.Txn, h.Key()), w.Count == 1
+		w.Txn, w.Alone = chain.Alone(w.Txn, key), w.Count == 1
 	}
 	if w.Kind, w.Number = chain.Add, s.Amount; !s.Added {
 		w.Kind, w.Number = chain.KindOf(s.Exists, s.Value)

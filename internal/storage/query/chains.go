@@ -23,8 +23,11 @@ type chainsPage struct {
 	known  [][]byte
 	writes []chain.Write
 	begun  bool
-	older  *bool // hasSpanDeletes, once it is known
-	doubts doubts
+	// fromIndex says that the index had the page's writes.
+	fromIndex bool
+	older     *bool // hasSpanDeletes, once it is known
+	doubts    doubts
+	latest    latestWrites
 	// totals is set if the planner wants a summary.
 	totals *changes
 }
@@ -55,7 +58,7 @@ func (p *page) chains(q *pb.ChainsQuery) error {
 		return c.walk(nil)
 	}
 	// The planner already has all that earlier span deletes build on, and the reading inside the fence must not follow their number.
-	passes, err := p.spanDeletes(max(q.To, q.Since), q.To, q.Rule)
+	passes, err := p.spanDeletes(max(q.To, q.Since, q.SliceAfter), q.To, q.Rule)
 	if c.passes = passes; err != nil {
 		return err
 	}
@@ -76,7 +79,7 @@ func (p *page) chains(q *pb.ChainsQuery) error {
 		case w.At > q.Since && w.Role != chain.StaysOff:
 			erased = append(erased, d.Hull)
 		}
-		if w := d.Writes[0]; w.At > q.Since && w.Counted {
+		if w := d.Writes[0]; w.At > q.Since && w.Counted && c.inSlice(w.At) {
 			counted = append(counted, d)
 		}
 	}
@@ -92,8 +95,9 @@ func (p *page) chains(q *pb.ChainsQuery) error {
 		if w := &d.Writes[0]; w.SpanSum != 0 {
 			w.Number = int64(d.Sum(&pb.Span{End: p.result.Resume}))
 		}
-		c.count(d.Writes)
-		c.overrule(d)
+		if c.count(d.Writes); !c.sliced() {
+			c.overrule(d)
+		}
 	}
 	return err
 }
@@ -120,6 +124,9 @@ func (c *chainsPage) expired() bool { return c.result.Earliest != 0 }
 func (c *chainsPage) finish() {
 	if c.totals != nil {
 		c.totals.finish()
+	}
+	if census := c.result.Census; c.omits() {
+		census.Writes, census.Alone, census.Concerned, census.Returning, census.Omitted = nil, nil, 0, 0, true
 	}
 	if c.result.Census.SizeVT() == 0 {
 		c.result.Census = nil
@@ -152,9 +159,15 @@ func (c *chainsPage) only() []mvcc.Selection {
 
 // walk visits the keys written since the planner last read, and within erased all those written since To.
 func (c *chainsPage) walk(erased []*pb.Span) (err error) {
+	if done, err := c.countByTime(); done || err != nil {
+		return err
+	}
 	q, only := c.query, c.only()
+	if c.sliced() {
+		return c.each(mvcc.Walk{After: max(q.To, q.Since, c.slice().After), Only: append(only, c.slice())}, c.visit)
+	}
 	if q.Since == 0 || len(erased) == 0 {
-		return c.each(mvcc.Walk{After: max(q.To, q.Since), Only: only}, c.visit)
+		return c.each(mvcc.Walk{After: max(q.To, q.Since), Only: only, Chains: q.Since == 0 && !c.countsOnly()}, c.visit)
 	}
 	erased = keys.Normalize(erased)
 	spans := c.spans()
@@ -162,7 +175,7 @@ func (c *chainsPage) walk(erased []*pb.Span) (err error) {
 	slices.SortFunc(stretches, func(a, b *pb.Span) int { return bytes.Compare(a.Start, b.Start) })
 	var resume []byte
 	for _, stretch := range stretches {
-		w := mvcc.Walk{Spans: keys.Clip(spans, stretch), After: q.Since, UpTo: c.request.At, Only: only, Budget: c.Work}
+		w := mvcc.Walk{Spans: keys.Clip(spans, stretch), After: q.Since, UpTo: c.request.At, Only: only, Budget: c.Work, EndsIfLate: true}
 		if keys.Has(erased, stretch.Start) {
 			w.After = q.To
 		}
@@ -175,12 +188,12 @@ func (c *chainsPage) walk(erased []*pb.Span) (err error) {
 }
 
 func (c *chainsPage) visit(cursor *mvcc.Cursor) bool {
-	if c.begun && c.size >= c.Bytes {
+	if c.begun && c.filled() {
 		return false
 	}
 	q := c.query
-	if c.begun = true; c.totals != nil {
-		c.totals.prior.take(cursor.Load(cursor.Newest()))
+	if c.begun, c.fromIndex = true, cursor.FromIndex(); c.totals != nil {
+		c.totals.prior.takeAsOf(cursor, c.request.At)
 	}
 	form, writes := c.read(cursor)
 	if form&chain.Stale != 0 {
@@ -196,10 +209,10 @@ func (c *chainsPage) visit(cursor *mvcc.Cursor) bool {
 		chain.Guess(writes.Writes)
 		c.totals.summarize(cursor, writes, q, 1)
 	}
-	if !c.countsOnly() && !q.Locate && q.Rule.Undoes == 0 && !resumed && mayLower(form, writes) {
-		defer c.surveyTrend(cursor, form, writes)() // last, since it may spoil the chain
+	if !c.countsOnly() && !c.sliced() && !q.Locate && q.Rule.Undoes == 0 && !resumed && mayLower(form, writes) {
+		defer c.surveyTrend(cursor, c.surveyOf(cursor, form, writes)) // last, since it may spoil the chain
 	}
-	long := len(writes.Writes) > c.LongChain && !c.countsOnly()
+	long := len(writes.Writes) > c.LongChain && !c.countsOnly() && !c.sliced()
 	if c.gather(writes, form); long {
 		form |= chain.Long
 	}
@@ -220,7 +233,7 @@ func (c *chainsPage) visit(cursor *mvcc.Cursor) bool {
 		c.count(part.Writes)
 	}
 	switch {
-	case c.countsOnly() && !q.Locate:
+	case c.countsOnly() && !q.Locate, c.sliced():
 	case q.Locate || form != 0 || !chain.Inert(part.Base, part.Writes, q.To):
 		c.pack(form, part)
 	case q.Since != 0 && len(part.Writes) > 1: // the planner may have kept what it was before
@@ -272,36 +285,26 @@ func (c *chainsPage) hasSpanDeletes() bool {
 
 // gather sets c.writes to those of a chain that have a say, and the span deletes that build on them. It reuses the chain's memory.
 func (c *chainsPage) gather(writes *chain.Chain, form chain.Form) {
-	q, countsOnly := c.query, c.countsOnly()
+	q := c.query
 	c.writes = writes.Writes[:0]
 	c.passes.enter(writes)
-	for _, w := range writes.Writes {
-		w.Counted = w.Counted && w.At > q.Since
-		if q.Tally || countsOnly && (w.Role != chain.Goes || !w.Counted) {
-			w.Role, w.Moved = chain.StaysOff, false
-		}
-		if w.Role != chain.StaysOff || w.Moved || w.Counted {
-			c.writes = append(c.writes, w)
+	for i := range writes.Writes {
+		w := &writes.Writes[i]
+		if c.narrow(w); w.Role != chain.StaysOff || w.Moved || w.Counted {
+			c.writes = append(c.writes, *w)
 		}
 	}
 	var since int64
 	if form&chain.Continued != 0 {
 		since = q.Since
 	}
-	if !countsOnly && !q.Locate {
+	if !c.countsOnly() && !c.sliced() && !q.Locate {
 		c.writes = c.passes.buildingOn(writes.Key, c.writes, since)
 	}
 }
 
 // countsOnly reports whether the planner wants to know only which transactions wrote, and not what builds on what.
 func (c *chainsPage) countsOnly() bool { return c.query.Tally || !c.query.Rule.Selective() }
-
-func (c *chainsPage) count(writes []chain.Write) {
-	census := c.result.Census
-	c.size -= len(census.Writes) + 4*len(census.Alone)
-	chain.Enter(census, writes, c.query.To)
-	c.size += len(census.Writes) + 4*len(census.Alone)
-}
 
 func (c *chainsPage) pack(form chain.Form, writes *chain.Chain) {
 	c.size -= len(c.result.Chains)

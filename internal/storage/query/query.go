@@ -20,6 +20,8 @@ type Limits struct {
 	// LongChain is the number of writes past which a rewind's planner works out a key's new value, so that no reader has to.
 	// It is at most chain.Short.
 	LongChain int
+	// Audit has each page for a planner checked against the versions. It makes plans many times slower, so only the simulator and tests set it.
+	Audit bool
 }
 
 // NodeLimits are a real node's. The simulator has lower ones, so that little data still makes many pages.
@@ -48,6 +50,11 @@ func Run(r *mvcc.Reader, request *pb.Page, l Limits) (*pb.PageResult, error) {
 		}
 	}
 	r.BoundChains()
+	if l.Audit {
+		if err := audit(r, request); err != nil {
+			return nil, err
+		}
+	}
 	p := &page{Limits: l, reader: r, request: request, result: &pb.PageResult{At: request.At}}
 	var err error
 	switch q := request.Query.(type) {
@@ -88,7 +95,7 @@ func (p *page) full() bool {
 
 // each visits the keys of a pass over the page's spans, until visit declines one.
 func (p *page) each(w mvcc.Walk, visit func(*mvcc.Cursor) bool) (err error) {
-	w.Spans, w.UpTo, w.Budget = p.spans(), p.request.At, p.Work
+	w.Spans, w.UpTo, w.Budget, w.EndsIfLate = p.spans(), p.request.At, p.Work, true
 	resume, err := p.reader.Each(w, visit)
 	p.endAt(resume)
 	return err

@@ -26,19 +26,25 @@ func (p *page) repair(q *pb.PlanQuery) error {
 	if len(q.Times) > 0 {
 		only = append(only, mvcc.WrittenAt(q.Times))
 	}
+	visit := r.visit
 	if q.Correction && q.Summary {
-		return p.eachWritten(q.To, r.correct, only...)
+		visit = r.correct
+	} else if q.Counters {
+		visit = r.findCounter
 	}
-	if q.Counters {
-		return p.eachWritten(q.To, r.findCounter, only...)
+	if err := p.reader.Readable(q.To); err != nil {
+		return err
 	}
-	return p.eachWritten(q.To, r.visit, only...)
+	return p.each(mvcc.Walk{After: q.To, Only: only, Chains: true}, visit)
 }
 
 // correct adds to the summary what the exceptions change in a key's share of it, which the planner has guessed from the key alone.
 func (r *repair) correct(c *mvcc.Cursor) bool {
 	if r.full() {
 		return false
+	}
+	if writes := c.Peek(); writes != nil && r.foreseen(writes) {
+		return true
 	}
 	q, writes := r.query, r.decide(c)
 	r.out.summarize(c, writes, q, 1)
@@ -47,21 +53,36 @@ func (r *repair) correct(c *mvcc.Cursor) bool {
 	return true
 }
 
+// foreseen reports whether the guess was right about every write of a chain. It needs no base.
+func (r *repair) foreseen(writes *chain.Chain) bool {
+	q := r.query
+	writes.Assign(q.To, q.Rule)
+	chain.Guess(writes.Writes)
+	writes.Decide(q.Rule, r.exceptions)
+	wrong := slices.ContainsFunc(writes.Writes, func(w chain.Write) bool { return w.Flips != (w.On != w.Role.Ends(w.Held)) })
+	for i := range writes.Writes {
+		writes.Writes[i].Flips = false // which would count towards the base, if the chain is trimmed
+	}
+	return !wrong
+}
+
 // minusOne is what a count wraps around to.
 const minusOne = math.MaxUint64
 
 // before returns the present key's version just before the rewind.
-func (r *repair) before(c *mvcc.Cursor) mvcc.Version {
+func (r *repair) before(c *mvcc.Cursor) mvcc.Version { return c.AsOf(r.justBefore()) }
+
+func (r *repair) justBefore() int64 {
 	if r.query.Committed {
-		return c.AsOf(r.request.At - 1)
+		return r.request.At - 1
 	}
-	return c.Newest()
+	return r.request.At
 }
 
 // decide returns the present key's chain as it is just before the rewind, with Flips set.
 func (r *repair) decide(c *mvcc.Cursor) *chain.Chain {
 	q := r.query
-	r.out.prior.take(c.Load(r.before(c)))
+	r.out.prior.takeAsOf(c, r.justBefore())
 	writes := c.Chain(q.To, r.request.At)
 	if q.Committed {
 		writes.Reopen(r.request.At)
@@ -87,7 +108,7 @@ func (r *repair) visit(c *mvcc.Cursor) bool {
 		c.Miss()
 		return true
 	}
-	unchanged := rewound && r.out.prior.equalsReplay(c, value)
+	unchanged := rewound && r.out.prior.effectOf(c, writes, value).unchanged
 	if unchanged && staying < 0 && q.SkipUnchanged {
 		return true
 	}
@@ -170,7 +191,7 @@ func (c *changes) summarize(cursor *mvcc.Cursor, writes *chain.Chain, q rewind, 
 		c.written(newest.By.Tag, newest.At).Conflicts += n
 	}
 	if switched != nil {
-		c.countKind(switched.By.Tag, switched.At, effect{c.prior.exists, after.Kind != chain.Absent, c.prior.equalsReplay(cursor, after)}, n)
+		c.countKind(switched.By.Tag, switched.At, c.prior.effectOf(cursor, writes, after), n)
 	}
 	if rule.Undoes == 0 {
 		c.noteTrend(writes, after, n)

@@ -193,15 +193,17 @@ func (l *ledger) store(t *eager.Txn, format1 bool) {
 	if !t.Alone {
 		by.Count, by.SpanSum = uint64(len(written)), keys.Sum(keys.Subtract(wire(t.Clear...), keys.Normalize(named)))
 	}
-	for _, key := range written {
-		l.index([]byte(key), t.At, &by)
+	versions := make([]mvcc.Stored, len(written))
+	for i, key := range written {
+		v, stored := l.eager.Get(key, t.At), by
+		stored.Exists, stored.Value, stored.Added, stored.Amount = v.Exists, []byte(v.Value), v.Added, v.Amount
+		versions[i] = stored
+		l.index([]byte(key), t.At, &stored)
 	}
 	for _, n := range l.nodes {
 		l.commit(n, func(b *mvcc.Batch) {
-			for _, key := range written {
-				v, stored := l.eager.Get(key, t.At), by
-				stored.Exists, stored.Value, stored.Added, stored.Amount = v.Exists, []byte(v.Value), v.Added, v.Amount
-				b.Write(mvcc.User, []byte(key), t.At, stored)
+			for i, key := range written {
+				b.Write(mvcc.User, []byte(key), t.At, versions[i])
 			}
 			for _, r := range n.replicas {
 				for _, span := range keys.Clip(keys.Subtract(wire(t.Clear...), keys.Normalize(named)), r.span) {
@@ -254,10 +256,13 @@ func (l *ledger) Do(_ context.Context, req *pb.Request) (*pb.Response, error) {
 	if err := kinds.Check(req); err != nil {
 		return nil, err
 	}
+	if l.IntN(8) == 0 {
+		l.must(l.checkSlices(i, p))
+	}
 	var page *pb.PageResult
 	var err error
 	l.read(n, n.replicas[i], n.replicas[i].markers, func(reader *mvcc.Reader) {
-		page, err = query.Run(reader, p, query.Limits{Bytes: pick(l.world, 3, 60, 1<<20), Work: l.budget(), LongChain: l.longChain})
+		page, err = query.Run(reader, p, query.Limits{Bytes: pick(l.world, 3, 60, 1<<20), Work: l.budget(), LongChain: l.longChain, Audit: l.IntN(3) == 0})
 	})
 	if p.GetChains() != nil && page.GetCount() > 0 {
 		l.seen["a chain over several pages"]++

@@ -24,11 +24,18 @@ type trend struct {
 	added, stepped bool
 	// mixed says that some write left no number, or replaced something else. rewritten says that it put something else over a value.
 	mixed, rewritten bool
+	// fresh says that the key was absent before the writes.
+	fresh bool
 	// last is the latest number.
 	last int64
 }
 
 func trendOf(writes *chain.Chain) trend { return trendFrom(writes.Base, writes.Writes) }
+
+// createdAfter reports whether a chain shows that its key was absent at a timestamp.
+func createdAfter(ts int64, base chain.Value) bool {
+	return base.Kind == chain.Absent && base.From == ts
+}
 
 // trendFrom returns the trend of the writes that came after a key held v.
 func trendFrom(v chain.Value, writes []chain.Write) (t trend) {
@@ -111,6 +118,10 @@ func (p *page) judge(cursor *mvcc.Cursor, t trend, since int64) likeness {
 		t.rises > 2 && !t.uneven && t.shared && t.alone == t.rises:                    // blocks, of which some part was given back
 		like = rising
 	}
+	// Earlier draws are worth reading only if there are any, and if a full run of them would change the verdict.
+	if t.fresh || !t.lone && !mostly(lookBack+t.numbering, lookBack+t.rises+t.falls) {
+		return like
+	}
 	switch d := p.drawsUpTo(cursor, since); {
 	case d.numbering > 1 && mostly(d.numbering+t.numbering, d.count+t.rises+t.falls):
 		return counting
@@ -155,37 +166,54 @@ func holdsText(writes []chain.Write) bool {
 
 // mayLower reports whether a filtered rewind may take back a write that moved a number.
 func mayLower(form chain.Form, c *chain.Chain) bool {
-	if len(c.Writes) == 1 && c.Writes[0].Kind == chain.Text && c.Base.Kind == chain.Absent && form&chain.Continued == 0 { // a new record
-		return false
+	if n := len(c.Writes); n > 0 && c.Writes[n-1].Kind == chain.Text && c.Base.Kind == chain.Absent && form&chain.Continued == 0 {
+		// A new record has nothing to lower if it has one write, or if its last is a put that keeps all the others.
+		if n == 1 || c.Writes[n-1].Role == chain.StaysOn && !slices.ContainsFunc(c.Writes, func(w chain.Write) bool { return w.Role == chain.Goes }) {
+			return false
+		}
 	}
 	return slices.ContainsFunc(c.Writes, func(w chain.Write) bool { return w.Role == chain.Goes || w.Role.Open() })
 }
 
-// surveyTrend returns what tells the planner of a filtered rewind about the present key, if its number fell or moved like a counter.
-// It is called once the chain has been used, since reading earlier versions spoils that.
-//
-// A continued chain has only the key's new writes, which may be its first chosen ones. They are judged with the
-// few before them, since a fence has no time to read a busy key whole.
-func (c *chainsPage) surveyTrend(cursor *mvcc.Cursor, form chain.Form, writes *chain.Chain) (finish func()) {
-	since, base, text := c.query.To, writes.Base, holdsText(writes.Writes)
-	if form&chain.Continued != 0 { // such a chain is a copy, and survives the reading
-		since = c.query.Since
-		held := cursor.Load(cursor.AsOf(since))
-		base = chain.Value{From: since}
+// survey is what the trend of a key needs of its chain. It outlives the chain, which reading earlier versions spoils.
+type survey struct {
+	trend
+	since     int64
+	continued bool
+	// latest is set if the key holds text.
+	latest *latestWrites
+}
+
+// surveyOf starts on the present key. A continued chain has only the key's new writes, which may be its first chosen
+// ones. They are judged with the few before them, since a fence has no time to read a busy key whole.
+func (c *chainsPage) surveyOf(cursor *mvcc.Cursor, form chain.Form, writes *chain.Chain) survey {
+	s, base := survey{since: c.query.To, continued: form&chain.Continued != 0}, writes.Base
+	if s.continued { // such a chain is a copy, and survives the reading
+		s.since = c.query.Since
+		held := cursor.Load(cursor.AsOf(s.since))
+		base = chain.Value{From: s.since}
 		base.Kind, base.Number = chain.KindOf(held.Exists, held.Value)
 	}
-	t, latest := trendFrom(base, writes.Writes), latestOf(writes.Writes, base)
-	return func() {
-		if text {
-			t, _ = latest.documentTrend(cursor)
-		}
-		like := c.judge(cursor, t, since)
-		if like == unlike && form&chain.Continued != 0 && t.rose() && !t.uneven && c.repeatsStep(cursor, t, since) {
-			like = rising
-		}
-		if like != unlike || t.falls > 0 {
-			c.addTrend(cursor.Key(), like)
-		}
+	s.trend = trendFrom(base, writes.Writes)
+	if s.fresh = createdAfter(s.since, base); holdsText(writes.Writes) {
+		c.latest = latestOf(writes.Writes, base)
+		s.latest = &c.latest
+	}
+	return s
+}
+
+// surveyTrend tells the planner of a filtered rewind about the present key, if its number fell or moved like a counter.
+func (c *chainsPage) surveyTrend(cursor *mvcc.Cursor, s survey) {
+	t := s.trend
+	if s.latest != nil {
+		t, _ = s.latest.documentTrend(cursor)
+	}
+	like := c.judge(cursor, t, s.since)
+	if like == unlike && s.continued && t.rose() && !t.uneven && c.repeatsStep(cursor, t, s.since) {
+		like = rising
+	}
+	if like != unlike || t.falls > 0 {
+		c.addTrend(cursor.Key(), like)
 	}
 }
 
@@ -202,6 +230,7 @@ func (r *repair) findCounter(c *mvcc.Cursor) bool {
 	}
 	writes := r.decide(c)
 	t := trendOf(writes)
+	t.fresh = createdAfter(r.query.To, writes.Base)
 	lowered := t.last - writes.Replay(r.query.To).Number
 	if holdsText(writes.Writes) {
 		latest := latestOf(writes.Writes, writes.Base)

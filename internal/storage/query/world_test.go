@@ -206,9 +206,10 @@ func (w *world) write() {
 			v.value = bytes.Repeat([]byte{byte(w.IntN(2))}, pick(w, 0, 1, 1, 1, 1500))
 		}
 		w.model.versions[string(key)] = append(w.model.versions[string(key)], v)
-		w.index(key, v.at, &mvcc.Stored{Tag: v.tag})
+		stored := mvcc.Stored{Exists: v.exists, Value: v.value, Tag: v.tag, Share: v.share, Format1: true}
+		w.index(key, v.at, &stored)
 		for _, b := range batches {
-			b.Write(mvcc.User, key, v.at, mvcc.Stored{Exists: v.exists, Value: v.value, Tag: v.tag, Share: v.share, Format1: true})
+			b.Write(mvcc.User, key, v.at, stored)
 			// The other space must never show through.
 			b.Write(mvcc.Meta, key, v.at+1, mvcc.Stored{Exists: true})
 		}
@@ -241,6 +242,9 @@ func (w *world) mark(m *pb.Marker) {
 		for _, r := range n.replicas {
 			if r.markers = slices.Concat(r.markers, clipMarkers([]*pb.Marker{m}, r.span)); m.Rule != nil {
 				r.rewound = m.At
+			}
+			if r.index != nil && m.Rule != nil && w.fault != indexMissesARewind {
+				r.index.NoteRewind(m, r.staged)
 			}
 			switch {
 			case r.index == nil || w.fault == indexMissesARewind:
@@ -292,6 +296,11 @@ func (w *world) split() {
 			}
 		})
 		left.index, right.index = r.index, w.openIndex(n, right.id)
+		if r.index != nil && w.IntN(4) > 0 {
+			w.commit(n, func(b *mvcc.Batch) {
+				right.index = r.index.Split(b, &pb.Range{Id: right.id, Span: right.span}, w.model.threshold)
+			})
+		}
 		n.replicas = slices.Replace(n.replicas, i, i+1, left, right)
 	}
 }

@@ -1,0 +1,81 @@
+package mvcc
+
+import (
+	"encoding/binary"
+
+	"github.com/ebbkv/ebb/internal/base/rows"
+	"github.com/ebbkv/ebb/internal/storage/chain"
+)
+
+// The facts of a change are what a chain needs of it besides its time and its writer, so that a plan need not read the version:
+//
+//	facts = uvarint of (count + 1) << 4 | summed << 3 | alone << 2 | kind, transaction (8 bytes),
+//	        varint number unless it has none, varint result of an add, span sum (4 bytes) if summed
+//
+// A rewind's version is no write, and its facts are empty.
+const (
+	factKind = 1<<2 - 1
+
+	factAlone      = 1 << 2
+	factSummed     = 1 << 3
+	factCountShift = 4
+)
+
+func appendFacts(buf, key []byte, at int64, s *Stored) []byte {
+	if s.RewoundTo != 0 {
+		return buf
+	}
+	w := linkOf(key, at, s)
+	head := uint64(int64(w.Count)-chain.Unknown)<<factCountShift | uint64(w.Kind)
+	if w.Alone {
+		head |= factAlone
+	}
+	if w.SpanSum != 0 {
+		head |= factSummed
+	}
+	if buf = binary.LittleEndian.AppendUint64(binary.AppendUvarint(buf, head), w.Txn); w.Kind >= chain.Number {
+		buf = binary.AppendVarint(buf, w.Number)
+	}
+	if w.Kind == chain.Add {
+		_, result := chain.KindOf(s.Exists, s.Value)
+		buf = binary.AppendVarint(buf, result)
+	}
+	if w.SpanSum != 0 {
+		buf = binary.LittleEndian.AppendUint32(buf, w.SpanSum)
+	}
+	return buf
+}
+
+// readFacts overwrites w with a write that is on. It returns an add's result, and false if the facts are malformed.
+func readFacts(facts []byte, at int64, by *chain.Writer, w *chain.Write) (result int64, ok bool) {
+	head, n := uvarint(facts)
+	if n <= 0 || len(facts) < n+8 {
+		return 0, false
+	}
+	*w = chain.Write{
+		At: at, Txn: binary.LittleEndian.Uint64(facts[n:]), By: by, Count: int32(int64(head>>factCountShift) + chain.Unknown),
+		Kind: chain.Kind(head & factKind), On: true, Alone: head&factAlone != 0,
+	}
+	if w.Kind < chain.Number && head&factSummed == 0 {
+		return 0, true
+	}
+	in := rows.Fields{Rest: facts[n+8:]}
+	if w.Kind >= chain.Number {
+		w.Number = in.Varint()
+	}
+	if w.Kind == chain.Add {
+		result = in.Varint()
+	}
+	if head&factSummed != 0 {
+		w.SpanSum = binary.LittleEndian.Uint32(in.Fixed(4))
+	}
+	return result, !in.Malformed
+}
+
+// uvarint is binary.Uvarint, with no loop for a number of one byte.
+func uvarint(buf []byte) (uint64, int) {
+	if len(buf) > 0 && buf[0] < 0x80 {
+		return uint64(buf[0]), 1
+	}
+	return binary.Uvarint(buf)
+}

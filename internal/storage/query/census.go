@@ -1,0 +1,102 @@
+package query
+
+import (
+	"slices"
+
+	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/storage/chain"
+	"github.com/ebbkv/ebb/internal/storage/mvcc"
+)
+
+// A page that is only a census needs no chains, since whether a write counts does not depend on the key's other writes.
+// So it goes through the index by time, which takes no merging and reads no version. It answers for all its spans or not at all.
+
+// mostCounted bounds the changes that such a page decodes, to about half a second.
+const mostCounted = 8 << 20
+
+// sliced reports whether the page is the census of a slice of time.
+func (c *chainsPage) sliced() bool { return c.query.SliceUpTo != 0 }
+
+// inSlice reports whether a timestamp is in the page's slice, if it has one.
+func (c *chainsPage) inSlice(at int64) bool {
+	q := c.query
+	if !c.sliced() {
+		return true
+	}
+	_, listed := slices.BinarySearch(q.SliceTimes, at)
+	return q.SliceAfter < at && at <= q.SliceUpTo && (listed || len(q.SliceTimes) == 0)
+}
+
+// slice selects the writes of the page's slice.
+func (c *chainsPage) slice() mvcc.Selection {
+	s := mvcc.Selection{After: c.query.SliceAfter, UpTo: c.query.SliceUpTo, Writes: true}
+	if times := c.query.SliceTimes; len(times) > 0 {
+		s.After, s.UpTo, s.Times = max(s.After, times[0]-1), min(s.UpTo, times[len(times)-1]), times
+	}
+	return s
+}
+
+// countByTime reports whether it has made the page's census from the index. If not, it has changed nothing.
+func (c *chainsPage) countByTime() (done bool, err error) {
+	q, at := c.query, c.request.At
+	if !c.countsOnly() && !c.sliced() || q.Locate || q.Skip > 0 || c.expired() {
+		return false, nil
+	}
+	w := mvcc.WritesWalk{Spans: c.spans(), Most: mostCounted}
+	if w.Selection, done = c.reader.WritesSwitchedBy(q.Rule, q.To, at); !done {
+		return false, nil
+	}
+	if w.After = max(w.After, q.Since); q.Rule.GetUndoes() == 0 {
+		w.After = max(w.After, q.To)
+	}
+	if s := c.slice(); c.sliced() {
+		w.After, w.UpTo, w.Times = max(w.After, s.After), min(w.UpTo, s.UpTo), s.Times
+	}
+	if !q.Tally {
+		w.SwitchedAt = at
+	}
+	census := new(pb.Census)
+	done, err = c.reader.EachWrite(w, func(one *chain.Chain) bool {
+		one.Assign(q.To, q.Rule)
+		c.narrow(&one.Writes[0])
+		if chain.Enter(census, one.Writes, q.To); c.overLimit(census) {
+			census.Writes, census.Alone = census.Writes[:0], census.Alone[:0]
+		}
+		return censusBytes(census) < indexPages*c.Bytes
+	})
+	if done {
+		c.result.Census, c.fromIndex = census, true
+		c.endAt(nil)
+	}
+	return done, err
+}
+
+// narrow leaves a write that has its role only as much of a say as the page is about.
+func (c *chainsPage) narrow(w *chain.Write) {
+	w.Counted = w.Counted && w.At > c.query.Since && c.inSlice(w.At)
+	if c.query.Tally || c.sliced() && !w.Counted || c.countsOnly() && (w.Role != chain.Goes || !w.Counted) {
+		w.Role, w.Moved = chain.StaysOff, false
+	}
+}
+
+func (c *chainsPage) overLimit(census *pb.Census) bool {
+	return c.query.CensusLimit != 0 && census.Entered > c.query.CensusLimit && !c.sliced()
+}
+
+// omits reports whether the page is to leave its writes out of its census. The slices of its stretch will have all the writes
+// of each key, so a page that has only some of one key's must count them itself.
+func (c *chainsPage) omits() bool {
+	return c.fromIndex && c.overLimit(c.result.Census) && c.query.Skip == 0 && c.result.Count == 0
+}
+
+func censusBytes(c *pb.Census) int { return len(c.Writes) + 4*len(c.Alone) }
+
+func (c *chainsPage) count(writes []chain.Write) { chain.Enter(c.result.Census, writes, c.query.To) }
+
+// filled reports whether the page can take no more keys.
+func (c *chainsPage) filled() bool {
+	if c.omits() {
+		return c.size >= c.Bytes
+	}
+	return c.size+censusBytes(c.result.Census) >= c.Bytes
+}
