@@ -67,8 +67,9 @@ func checkPage(req *pb.Request) error {
 }
 
 // narrowPage divides only a read as of a timestamp, since each range would pick its own for a current one.
+// narrowPage needs one timestamp for all ranges, unless the page only asks whether any of them has something.
 func narrowPage(req, part *pb.Request, spans []*pb.Span) {
-	if page := req.GetPage(); page.GetAt() > 0 {
+	if page := req.GetPage(); page.GetAt() > 0 || page.GetLimit() == 1 && (page.GetChosen() != nil || page.GetVacant() != nil) {
 		part.Op = &pb.Request_Page{Page: &pb.Page{Spans: spans, At: page.At, Limit: page.Limit, Query: page.Query}}
 	}
 }

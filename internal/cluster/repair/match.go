@@ -44,7 +44,7 @@ func (e *Env) matchIn(ctx context.Context, spans []*pb.Span, to int64, filter *p
 			cancel()
 			return errEnough
 		},
-	}.run(ctx, spans, nil)
+	}.all(ctx, spans)
 	if found.Load() {
 		return true, nil
 	}

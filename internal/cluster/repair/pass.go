@@ -26,7 +26,7 @@ type pass struct {
 // all asks very many ranges through their leaders, so that those with nothing to say cost nothing, and goes on with those that have more.
 func (s pass) all(ctx context.Context, spans []*pb.Span) error {
 	router, ok := s.env.Router.(wideRouter)
-	if !ok || s.at == 0 {
+	if !ok {
 		return s.run(ctx, spans, nil)
 	}
 	watched, alive, stop := s.env.watch(ctx)

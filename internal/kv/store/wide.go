@@ -52,6 +52,8 @@ type spread struct {
 	// waiting counts the ranges under way. stepping says that a step is running or queued, and ended that none will be.
 	waiting         int
 	stepping, ended bool
+	// found says that a search of the present, which wants only one find, has had it.
+	found bool
 }
 
 // spreadOut starts on a wide request.
@@ -75,6 +77,7 @@ func (w *spread) step() {
 		w.mu.Lock()
 		begun := w.from != nil
 		full := w.bytes+w.sum.Bytes() >= room || w.request.GetPage() != nil && w.gathered.Load() >= w.sizes.gathered
+		full = full || w.found
 		w.ended = len(w.rest) == 0 || begun && (full || slow || w.now() >= w.deadline || w.ctx.Err() != nil)
 		if w.ended || started == limit || w.waiting >= w.window {
 			w.stepping = false
@@ -123,7 +126,9 @@ func (w *spread) start() {
 // take notes one range's answer. It may run off the loop.
 func (w *spread) take(bounds *pb.Span, response *pb.Response) {
 	w.mu.Lock()
-	if w.waiting--; fold(w.response, response) {
+	w.waiting--
+	quiet := fold(w.response, response)
+	if w.found = w.found || !quiet && response.GetPage() != nil && w.request.GetPage().At == 0; quiet {
 		w.result.Quiet++
 	} else if page := response.GetPage(); w.addsUp(page) {
 		w.result.Quiet++
