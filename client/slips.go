@@ -12,6 +12,7 @@ import (
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/rows"
+	"github.com/ebbkv/ebb/internal/base/sched"
 	"github.com/ebbkv/ebb/internal/base/text"
 	"github.com/ebbkv/ebb/internal/kv/route"
 )
@@ -75,7 +76,7 @@ func (p *Preview) slips() (warnings []Warning) {
 	return warnings
 }
 
-// findUnmatched also has every range check that To is within the window.
+// findUnmatched also fails if To is outside the window.
 func (p *Preview) findUnmatched(ctx context.Context, at Timestamp) error {
 	vacant := func(spans []Span) ([]Span, error) { return p.vacant(ctx, spans, at) }
 	var unmatched []Span
@@ -130,12 +131,22 @@ func (p *Preview) findSpanDeletes(ctx context.Context, at Timestamp) (err error)
 
 // vacant returns those of spans that had no key at To, and no write since.
 func (p *Preview) vacant(ctx context.Context, spans []Span, at Timestamp) ([]Span, error) {
-	// Spans that touch are merged on the wire, and are judged together.
-	var occupied [][]byte
-	q := query{spans: spans, at: at, opts: route.ReadOptions{Pinned: p.pin.Held(), Unordered: true}, kind: vacancies(p.meant.To)}
-	if _, err := total(p.client.pages(ctx, q), func(page *pb.PageResult) { occupied = append(occupied, page.Occupied...) }); err != nil {
+	// A search of many spans together asks all their ranges. One of a single span ends at the first that has a key.
+	const fewSpans = 32
+	queries := []query{{spans: spans}}
+	if len(spans) <= fewSpans {
+		queries = each(spans, func(span Span) query { return query{spans: []Span{span}, limit: 1} })
+	}
+	found, errs := make([][][]byte, len(queries)), make([]error, len(queries))
+	sched.Parallel(p.client.rt, len(queries), fewSpans, func(i int) {
+		q := queries[i]
+		q.at, q.opts, q.kind = at, route.ReadOptions{Pinned: p.pin.Held(), Unordered: true}, vacancies(p.meant.To)
+		_, errs[i] = total(p.client.pages(ctx, q), func(page *pb.PageResult) { found[i] = append(found[i], page.Occupied...) })
+	})
+	if err := cmp.Or(errs...); err != nil {
 		return nil, err
 	}
+	occupied := slices.Concat(found...)
 	slices.SortFunc(occupied, bytes.Compare)
 	return slices.DeleteFunc(slices.Clone(spans), func(span Span) bool {
 		i, _ := slices.BinarySearchFunc(occupied, span.Start, bytes.Compare)
