@@ -23,6 +23,62 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type Progress_Step int32
+
+const (
+	Progress_NONE Progress_Step = 0
+	// These count ranges, slices of time, stretches of keys, and ranges again.
+	Progress_READING  Progress_Step = 1
+	Progress_COUNTING Progress_Step = 2
+	Progress_SUMMING  Progress_Step = 3
+	Progress_STAGING  Progress_Step = 4
+)
+
+// Enum value maps for Progress_Step.
+var (
+	Progress_Step_name = map[int32]string{
+		0: "NONE",
+		1: "READING",
+		2: "COUNTING",
+		3: "SUMMING",
+		4: "STAGING",
+	}
+	Progress_Step_value = map[string]int32{
+		"NONE":     0,
+		"READING":  1,
+		"COUNTING": 2,
+		"SUMMING":  3,
+		"STAGING":  4,
+	}
+)
+
+func (x Progress_Step) Enum() *Progress_Step {
+	p := new(Progress_Step)
+	*p = x
+	return p
+}
+
+func (x Progress_Step) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Progress_Step) Descriptor() protoreflect.EnumDescriptor {
+	return file_repair_proto_enumTypes[0].Descriptor()
+}
+
+func (Progress_Step) Type() protoreflect.EnumType {
+	return &file_repair_proto_enumTypes[0]
+}
+
+func (x Progress_Step) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Progress_Step.Descriptor instead.
+func (Progress_Step) EnumDescriptor() ([]byte, []int) {
+	return file_repair_proto_rawDescGZIP(), []int{6, 0}
+}
+
 type Transaction_Fate int32
 
 const (
@@ -63,11 +119,11 @@ func (x Transaction_Fate) String() string {
 }
 
 func (Transaction_Fate) Descriptor() protoreflect.EnumDescriptor {
-	return file_repair_proto_enumTypes[0].Descriptor()
+	return file_repair_proto_enumTypes[1].Descriptor()
 }
 
 func (Transaction_Fate) Type() protoreflect.EnumType {
-	return &file_repair_proto_enumTypes[0]
+	return &file_repair_proto_enumTypes[1]
 }
 
 func (x Transaction_Fate) Number() protoreflect.EnumNumber {
@@ -76,7 +132,7 @@ func (x Transaction_Fate) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Transaction_Fate.Descriptor instead.
 func (Transaction_Fate) EnumDescriptor() ([]byte, []int) {
-	return file_repair_proto_rawDescGZIP(), []int{6, 0}
+	return file_repair_proto_rawDescGZIP(), []int{7, 0}
 }
 
 // Account counts the transactions of a rewind.
@@ -596,7 +652,9 @@ type PreviewResult struct {
 	// A filtered rewind or an undo reaches before cluster version 3.
 	OldHistory bool `protobuf:"varint,140,opt,name=old_history,json=oldHistory,proto3" json:"old_history,omitempty"`
 	// For a view. Its count is 0 if there are none.
-	Exceptions    *TransactionList `protobuf:"bytes,400,opt,name=exceptions,proto3" json:"exceptions,omitempty"`
+	Exceptions *TransactionList `protobuf:"bytes,400,opt,name=exceptions,proto3" json:"exceptions,omitempty"`
+	// With working.
+	Progress      *Progress `protobuf:"bytes,340,opt,name=progress,proto3" json:"progress,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -722,6 +780,75 @@ func (x *PreviewResult) GetExceptions() *TransactionList {
 	return nil
 }
 
+func (x *PreviewResult) GetProgress() *Progress {
+	if x != nil {
+		return x.Progress
+	}
+	return nil
+}
+
+// Progress says how far a node has got with a plan. A step comes again in each round.
+type Progress struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Step  Progress_Step          `protobuf:"varint,1,opt,name=step,proto3,enum=ebb.v1.Progress_Step" json:"step,omitempty"`
+	Done  uint64                 `protobuf:"varint,2,opt,name=done,proto3" json:"done,omitempty"`
+	// 0 if it is not known.
+	Total         uint64 `protobuf:"varint,3,opt,name=total,proto3" json:"total,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Progress) Reset() {
+	*x = Progress{}
+	mi := &file_repair_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Progress) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Progress) ProtoMessage() {}
+
+func (x *Progress) ProtoReflect() protoreflect.Message {
+	mi := &file_repair_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Progress.ProtoReflect.Descriptor instead.
+func (*Progress) Descriptor() ([]byte, []int) {
+	return file_repair_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Progress) GetStep() Progress_Step {
+	if x != nil {
+		return x.Step
+	}
+	return Progress_NONE
+}
+
+func (x *Progress) GetDone() uint64 {
+	if x != nil {
+		return x.Done
+	}
+	return 0
+}
+
+func (x *Progress) GetTotal() uint64 {
+	if x != nil {
+		return x.Total
+	}
+	return 0
+}
+
 type Transaction struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	At    int64                  `protobuf:"varint,1,opt,name=at,proto3" json:"at,omitempty"`
@@ -736,7 +863,7 @@ type Transaction struct {
 
 func (x *Transaction) Reset() {
 	*x = Transaction{}
-	mi := &file_repair_proto_msgTypes[6]
+	mi := &file_repair_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -748,7 +875,7 @@ func (x *Transaction) String() string {
 func (*Transaction) ProtoMessage() {}
 
 func (x *Transaction) ProtoReflect() protoreflect.Message {
-	mi := &file_repair_proto_msgTypes[6]
+	mi := &file_repair_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -761,7 +888,7 @@ func (x *Transaction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transaction.ProtoReflect.Descriptor instead.
 func (*Transaction) Descriptor() ([]byte, []int) {
-	return file_repair_proto_rawDescGZIP(), []int{6}
+	return file_repair_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Transaction) GetAt() int64 {
@@ -809,7 +936,7 @@ type Stage struct {
 
 func (x *Stage) Reset() {
 	*x = Stage{}
-	mi := &file_repair_proto_msgTypes[7]
+	mi := &file_repair_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -821,7 +948,7 @@ func (x *Stage) String() string {
 func (*Stage) ProtoMessage() {}
 
 func (x *Stage) ProtoReflect() protoreflect.Message {
-	mi := &file_repair_proto_msgTypes[7]
+	mi := &file_repair_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -834,7 +961,7 @@ func (x *Stage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stage.ProtoReflect.Descriptor instead.
 func (*Stage) Descriptor() ([]byte, []int) {
-	return file_repair_proto_rawDescGZIP(), []int{7}
+	return file_repair_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Stage) GetJob() uint64 {
@@ -892,7 +1019,7 @@ type SpanDelete struct {
 
 func (x *SpanDelete) Reset() {
 	*x = SpanDelete{}
-	mi := &file_repair_proto_msgTypes[8]
+	mi := &file_repair_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -904,7 +1031,7 @@ func (x *SpanDelete) String() string {
 func (*SpanDelete) ProtoMessage() {}
 
 func (x *SpanDelete) ProtoReflect() protoreflect.Message {
-	mi := &file_repair_proto_msgTypes[8]
+	mi := &file_repair_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -917,7 +1044,7 @@ func (x *SpanDelete) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpanDelete.ProtoReflect.Descriptor instead.
 func (*SpanDelete) Descriptor() ([]byte, []int) {
-	return file_repair_proto_rawDescGZIP(), []int{8}
+	return file_repair_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SpanDelete) GetAt() int64 {
@@ -996,7 +1123,7 @@ type Mend struct {
 
 func (x *Mend) Reset() {
 	*x = Mend{}
-	mi := &file_repair_proto_msgTypes[9]
+	mi := &file_repair_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1008,7 +1135,7 @@ func (x *Mend) String() string {
 func (*Mend) ProtoMessage() {}
 
 func (x *Mend) ProtoReflect() protoreflect.Message {
-	mi := &file_repair_proto_msgTypes[9]
+	mi := &file_repair_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1021,7 +1148,7 @@ func (x *Mend) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mend.ProtoReflect.Descriptor instead.
 func (*Mend) Descriptor() ([]byte, []int) {
-	return file_repair_proto_rawDescGZIP(), []int{9}
+	return file_repair_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Mend) GetSpan() *Span {
@@ -1049,7 +1176,7 @@ type ViewQuery struct {
 
 func (x *ViewQuery) Reset() {
 	*x = ViewQuery{}
-	mi := &file_repair_proto_msgTypes[10]
+	mi := &file_repair_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1061,7 +1188,7 @@ func (x *ViewQuery) String() string {
 func (*ViewQuery) ProtoMessage() {}
 
 func (x *ViewQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_repair_proto_msgTypes[10]
+	mi := &file_repair_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1074,7 +1201,7 @@ func (x *ViewQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ViewQuery.ProtoReflect.Descriptor instead.
 func (*ViewQuery) Descriptor() ([]byte, []int) {
-	return file_repair_proto_rawDescGZIP(), []int{10}
+	return file_repair_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ViewQuery) GetPreview() string {
@@ -1097,7 +1224,7 @@ type Audit struct {
 
 func (x *Audit) Reset() {
 	*x = Audit{}
-	mi := &file_repair_proto_msgTypes[11]
+	mi := &file_repair_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1109,7 +1236,7 @@ func (x *Audit) String() string {
 func (*Audit) ProtoMessage() {}
 
 func (x *Audit) ProtoReflect() protoreflect.Message {
-	mi := &file_repair_proto_msgTypes[11]
+	mi := &file_repair_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1122,7 +1249,7 @@ func (x *Audit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Audit.ProtoReflect.Descriptor instead.
 func (*Audit) Descriptor() ([]byte, []int) {
-	return file_repair_proto_rawDescGZIP(), []int{11}
+	return file_repair_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Audit) GetPreview() string {
@@ -1162,7 +1289,7 @@ type Drift struct {
 
 func (x *Drift) Reset() {
 	*x = Drift{}
-	mi := &file_repair_proto_msgTypes[12]
+	mi := &file_repair_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1174,7 +1301,7 @@ func (x *Drift) String() string {
 func (*Drift) ProtoMessage() {}
 
 func (x *Drift) ProtoReflect() protoreflect.Message {
-	mi := &file_repair_proto_msgTypes[12]
+	mi := &file_repair_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1187,7 +1314,7 @@ func (x *Drift) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Drift.ProtoReflect.Descriptor instead.
 func (*Drift) Descriptor() ([]byte, []int) {
-	return file_repair_proto_rawDescGZIP(), []int{12}
+	return file_repair_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Drift) GetStay() uint64 {
@@ -1229,7 +1356,7 @@ type ChangedSide struct {
 
 func (x *ChangedSide) Reset() {
 	*x = ChangedSide{}
-	mi := &file_repair_proto_msgTypes[13]
+	mi := &file_repair_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1241,7 +1368,7 @@ func (x *ChangedSide) String() string {
 func (*ChangedSide) ProtoMessage() {}
 
 func (x *ChangedSide) ProtoReflect() protoreflect.Message {
-	mi := &file_repair_proto_msgTypes[13]
+	mi := &file_repair_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1254,7 +1381,7 @@ func (x *ChangedSide) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangedSide.ProtoReflect.Descriptor instead.
 func (*ChangedSide) Descriptor() ([]byte, []int) {
-	return file_repair_proto_rawDescGZIP(), []int{13}
+	return file_repair_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ChangedSide) GetAt() int64 {
@@ -1294,7 +1421,7 @@ type SpanDelete_Part struct {
 
 func (x *SpanDelete_Part) Reset() {
 	*x = SpanDelete_Part{}
-	mi := &file_repair_proto_msgTypes[14]
+	mi := &file_repair_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1306,7 +1433,7 @@ func (x *SpanDelete_Part) String() string {
 func (*SpanDelete_Part) ProtoMessage() {}
 
 func (x *SpanDelete_Part) ProtoReflect() protoreflect.Message {
-	mi := &file_repair_proto_msgTypes[14]
+	mi := &file_repair_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1319,7 +1446,7 @@ func (x *SpanDelete_Part) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpanDelete_Part.ProtoReflect.Descriptor instead.
 func (*SpanDelete_Part) Descriptor() ([]byte, []int) {
-	return file_repair_proto_rawDescGZIP(), []int{8, 0}
+	return file_repair_proto_rawDescGZIP(), []int{9, 0}
 }
 
 func (x *SpanDelete_Part) GetSpans() []*Span {
@@ -1396,7 +1523,7 @@ const file_repair_proto_rawDesc = "" +
 	"\x05leave\x18\x01 \x03(\v2\f.ebb.v1.SpanR\x05leave\"=\n" +
 	"\x11TransactionsQuery\x12\x12\n" +
 	"\x04skip\x18\x01 \x01(\x04R\x04skip\x12\x14\n" +
-	"\x05limit\x18\x02 \x01(\x04R\x05limit\"\xaf\x04\n" +
+	"\x05limit\x18\x02 \x01(\x04R\x05limit\"\xde\x04\n" +
 	"\rPreviewResult\x12\x18\n" +
 	"\aworking\x18\x01 \x01(\bR\aworking\x12)\n" +
 	"\aaccount\x18\x02 \x01(\v2\x0f.ebb.v1.AccountR\aaccount\x12'\n" +
@@ -1413,7 +1540,18 @@ const file_repair_proto_rawDesc = "" +
 	"oldHistory\x128\n" +
 	"\n" +
 	"exceptions\x18\x90\x03 \x01(\v2\x17.ebb.v1.TransactionListR\n" +
-	"exceptions\"\xdc\x01\n" +
+	"exceptions\x12-\n" +
+	"\bprogress\x18\xd4\x02 \x01(\v2\x10.ebb.v1.ProgressR\bprogress\"\xa6\x01\n" +
+	"\bProgress\x12)\n" +
+	"\x04step\x18\x01 \x01(\x0e2\x15.ebb.v1.Progress.StepR\x04step\x12\x12\n" +
+	"\x04done\x18\x02 \x01(\x04R\x04done\x12\x14\n" +
+	"\x05total\x18\x03 \x01(\x04R\x05total\"E\n" +
+	"\x04Step\x12\b\n" +
+	"\x04NONE\x10\x00\x12\v\n" +
+	"\aREADING\x10\x01\x12\f\n" +
+	"\bCOUNTING\x10\x02\x12\v\n" +
+	"\aSUMMING\x10\x03\x12\v\n" +
+	"\aSTAGING\x10\x04\"\xdc\x01\n" +
 	"\vTransaction\x12\x0e\n" +
 	"\x02at\x18\x01 \x01(\x03R\x02at\x12,\n" +
 	"\x04fate\x18\x02 \x01(\x0e2\x18.ebb.v1.Transaction.FateR\x04fate\x12+\n" +
@@ -1482,74 +1620,78 @@ func file_repair_proto_rawDescGZIP() []byte {
 	return file_repair_proto_rawDescData
 }
 
-var file_repair_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_repair_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_repair_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_repair_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_repair_proto_goTypes = []any{
-	(Transaction_Fate)(0),     // 0: ebb.v1.Transaction.Fate
-	(*Account)(nil),           // 1: ebb.v1.Account
-	(*PreviewRewind)(nil),     // 2: ebb.v1.PreviewRewind
-	(*GetLeftKeys)(nil),       // 3: ebb.v1.GetLeftKeys
-	(*LeftKeys)(nil),          // 4: ebb.v1.LeftKeys
-	(*TransactionsQuery)(nil), // 5: ebb.v1.TransactionsQuery
-	(*PreviewResult)(nil),     // 6: ebb.v1.PreviewResult
-	(*Transaction)(nil),       // 7: ebb.v1.Transaction
-	(*Stage)(nil),             // 8: ebb.v1.Stage
-	(*SpanDelete)(nil),        // 9: ebb.v1.SpanDelete
-	(*Mend)(nil),              // 10: ebb.v1.Mend
-	(*ViewQuery)(nil),         // 11: ebb.v1.ViewQuery
-	(*Audit)(nil),             // 12: ebb.v1.Audit
-	(*Drift)(nil),             // 13: ebb.v1.Drift
-	(*ChangedSide)(nil),       // 14: ebb.v1.ChangedSide
-	(*SpanDelete_Part)(nil),   // 15: ebb.v1.SpanDelete.Part
-	(*PrefixCount)(nil),       // 16: ebb.v1.PrefixCount
-	(*Span)(nil),              // 17: ebb.v1.Span
-	(*Rule)(nil),              // 18: ebb.v1.Rule
-	(*Page)(nil),              // 19: ebb.v1.Page
-	(*TransactionSearch)(nil), // 20: ebb.v1.TransactionSearch
-	(*Error)(nil),             // 21: ebb.v1.Error
-	(*PageResult)(nil),        // 22: ebb.v1.PageResult
-	(*Unjudged)(nil),          // 23: ebb.v1.Unjudged
-	(*TransactionList)(nil),   // 24: ebb.v1.TransactionList
-	(*ListedWrite)(nil),       // 25: ebb.v1.ListedWrite
-	(*Exceptions)(nil),        // 26: ebb.v1.Exceptions
+	(Progress_Step)(0),        // 0: ebb.v1.Progress.Step
+	(Transaction_Fate)(0),     // 1: ebb.v1.Transaction.Fate
+	(*Account)(nil),           // 2: ebb.v1.Account
+	(*PreviewRewind)(nil),     // 3: ebb.v1.PreviewRewind
+	(*GetLeftKeys)(nil),       // 4: ebb.v1.GetLeftKeys
+	(*LeftKeys)(nil),          // 5: ebb.v1.LeftKeys
+	(*TransactionsQuery)(nil), // 6: ebb.v1.TransactionsQuery
+	(*PreviewResult)(nil),     // 7: ebb.v1.PreviewResult
+	(*Progress)(nil),          // 8: ebb.v1.Progress
+	(*Transaction)(nil),       // 9: ebb.v1.Transaction
+	(*Stage)(nil),             // 10: ebb.v1.Stage
+	(*SpanDelete)(nil),        // 11: ebb.v1.SpanDelete
+	(*Mend)(nil),              // 12: ebb.v1.Mend
+	(*ViewQuery)(nil),         // 13: ebb.v1.ViewQuery
+	(*Audit)(nil),             // 14: ebb.v1.Audit
+	(*Drift)(nil),             // 15: ebb.v1.Drift
+	(*ChangedSide)(nil),       // 16: ebb.v1.ChangedSide
+	(*SpanDelete_Part)(nil),   // 17: ebb.v1.SpanDelete.Part
+	(*PrefixCount)(nil),       // 18: ebb.v1.PrefixCount
+	(*Span)(nil),              // 19: ebb.v1.Span
+	(*Rule)(nil),              // 20: ebb.v1.Rule
+	(*Page)(nil),              // 21: ebb.v1.Page
+	(*TransactionSearch)(nil), // 22: ebb.v1.TransactionSearch
+	(*Error)(nil),             // 23: ebb.v1.Error
+	(*PageResult)(nil),        // 24: ebb.v1.PageResult
+	(*Unjudged)(nil),          // 25: ebb.v1.Unjudged
+	(*TransactionList)(nil),   // 26: ebb.v1.TransactionList
+	(*ListedWrite)(nil),       // 27: ebb.v1.ListedWrite
+	(*Exceptions)(nil),        // 28: ebb.v1.Exceptions
 }
 var file_repair_proto_depIdxs = []int32{
-	16, // 0: ebb.v1.Account.outside_prefixes:type_name -> ebb.v1.PrefixCount
-	16, // 1: ebb.v1.Account.holding:type_name -> ebb.v1.PrefixCount
-	17, // 2: ebb.v1.PreviewRewind.spans:type_name -> ebb.v1.Span
-	17, // 3: ebb.v1.PreviewRewind.leave:type_name -> ebb.v1.Span
-	18, // 4: ebb.v1.PreviewRewind.rule:type_name -> ebb.v1.Rule
-	17, // 5: ebb.v1.PreviewRewind.not_counters:type_name -> ebb.v1.Span
-	19, // 6: ebb.v1.PreviewRewind.changes:type_name -> ebb.v1.Page
-	5,  // 7: ebb.v1.PreviewRewind.transactions:type_name -> ebb.v1.TransactionsQuery
-	20, // 8: ebb.v1.PreviewRewind.search:type_name -> ebb.v1.TransactionSearch
-	11, // 9: ebb.v1.PreviewRewind.view:type_name -> ebb.v1.ViewQuery
-	17, // 10: ebb.v1.GetLeftKeys.spans:type_name -> ebb.v1.Span
-	17, // 11: ebb.v1.GetLeftKeys.leave:type_name -> ebb.v1.Span
-	17, // 12: ebb.v1.LeftKeys.leave:type_name -> ebb.v1.Span
-	1,  // 13: ebb.v1.PreviewResult.account:type_name -> ebb.v1.Account
-	21, // 14: ebb.v1.PreviewResult.refusal:type_name -> ebb.v1.Error
-	22, // 15: ebb.v1.PreviewResult.page:type_name -> ebb.v1.PageResult
-	7,  // 16: ebb.v1.PreviewResult.transactions:type_name -> ebb.v1.Transaction
-	21, // 17: ebb.v1.PreviewResult.setback:type_name -> ebb.v1.Error
-	16, // 18: ebb.v1.PreviewResult.counters:type_name -> ebb.v1.PrefixCount
-	20, // 19: ebb.v1.PreviewResult.next:type_name -> ebb.v1.TransactionSearch
-	23, // 20: ebb.v1.PreviewResult.unjudged:type_name -> ebb.v1.Unjudged
-	24, // 21: ebb.v1.PreviewResult.exceptions:type_name -> ebb.v1.TransactionList
-	0,  // 22: ebb.v1.Transaction.fate:type_name -> ebb.v1.Transaction.Fate
-	25, // 23: ebb.v1.Transaction.writes:type_name -> ebb.v1.ListedWrite
-	17, // 24: ebb.v1.Stage.spans:type_name -> ebb.v1.Span
-	26, // 25: ebb.v1.Stage.exceptions:type_name -> ebb.v1.Exceptions
-	15, // 26: ebb.v1.SpanDelete.parts:type_name -> ebb.v1.SpanDelete.Part
-	17, // 27: ebb.v1.Mend.span:type_name -> ebb.v1.Span
-	9,  // 28: ebb.v1.Mend.records:type_name -> ebb.v1.SpanDelete
-	14, // 29: ebb.v1.Drift.first:type_name -> ebb.v1.ChangedSide
-	17, // 30: ebb.v1.SpanDelete.Part.spans:type_name -> ebb.v1.Span
-	31, // [31:31] is the sub-list for method output_type
-	31, // [31:31] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	18, // 0: ebb.v1.Account.outside_prefixes:type_name -> ebb.v1.PrefixCount
+	18, // 1: ebb.v1.Account.holding:type_name -> ebb.v1.PrefixCount
+	19, // 2: ebb.v1.PreviewRewind.spans:type_name -> ebb.v1.Span
+	19, // 3: ebb.v1.PreviewRewind.leave:type_name -> ebb.v1.Span
+	20, // 4: ebb.v1.PreviewRewind.rule:type_name -> ebb.v1.Rule
+	19, // 5: ebb.v1.PreviewRewind.not_counters:type_name -> ebb.v1.Span
+	21, // 6: ebb.v1.PreviewRewind.changes:type_name -> ebb.v1.Page
+	6,  // 7: ebb.v1.PreviewRewind.transactions:type_name -> ebb.v1.TransactionsQuery
+	22, // 8: ebb.v1.PreviewRewind.search:type_name -> ebb.v1.TransactionSearch
+	13, // 9: ebb.v1.PreviewRewind.view:type_name -> ebb.v1.ViewQuery
+	19, // 10: ebb.v1.GetLeftKeys.spans:type_name -> ebb.v1.Span
+	19, // 11: ebb.v1.GetLeftKeys.leave:type_name -> ebb.v1.Span
+	19, // 12: ebb.v1.LeftKeys.leave:type_name -> ebb.v1.Span
+	2,  // 13: ebb.v1.PreviewResult.account:type_name -> ebb.v1.Account
+	23, // 14: ebb.v1.PreviewResult.refusal:type_name -> ebb.v1.Error
+	24, // 15: ebb.v1.PreviewResult.page:type_name -> ebb.v1.PageResult
+	9,  // 16: ebb.v1.PreviewResult.transactions:type_name -> ebb.v1.Transaction
+	23, // 17: ebb.v1.PreviewResult.setback:type_name -> ebb.v1.Error
+	18, // 18: ebb.v1.PreviewResult.counters:type_name -> ebb.v1.PrefixCount
+	22, // 19: ebb.v1.PreviewResult.next:type_name -> ebb.v1.TransactionSearch
+	25, // 20: ebb.v1.PreviewResult.unjudged:type_name -> ebb.v1.Unjudged
+	26, // 21: ebb.v1.PreviewResult.exceptions:type_name -> ebb.v1.TransactionList
+	8,  // 22: ebb.v1.PreviewResult.progress:type_name -> ebb.v1.Progress
+	0,  // 23: ebb.v1.Progress.step:type_name -> ebb.v1.Progress.Step
+	1,  // 24: ebb.v1.Transaction.fate:type_name -> ebb.v1.Transaction.Fate
+	27, // 25: ebb.v1.Transaction.writes:type_name -> ebb.v1.ListedWrite
+	19, // 26: ebb.v1.Stage.spans:type_name -> ebb.v1.Span
+	28, // 27: ebb.v1.Stage.exceptions:type_name -> ebb.v1.Exceptions
+	17, // 28: ebb.v1.SpanDelete.parts:type_name -> ebb.v1.SpanDelete.Part
+	19, // 29: ebb.v1.Mend.span:type_name -> ebb.v1.Span
+	11, // 30: ebb.v1.Mend.records:type_name -> ebb.v1.SpanDelete
+	16, // 31: ebb.v1.Drift.first:type_name -> ebb.v1.ChangedSide
+	19, // 32: ebb.v1.SpanDelete.Part.spans:type_name -> ebb.v1.Span
+	33, // [33:33] is the sub-list for method output_type
+	33, // [33:33] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_repair_proto_init() }
@@ -1568,14 +1710,14 @@ func file_repair_proto_init() {
 		(*PreviewRewind_Search)(nil),
 		(*PreviewRewind_View)(nil),
 	}
-	file_repair_proto_msgTypes[11].OneofWrappers = []any{}
+	file_repair_proto_msgTypes[12].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_repair_proto_rawDesc), len(file_repair_proto_rawDesc)),
-			NumEnums:      1,
-			NumMessages:   15,
+			NumEnums:      2,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -134,7 +134,9 @@ type Job struct {
 	// When the latest attempt began to fence, which is before any timestamp that it can commit at. It came with cluster version 3.
 	FencingSince int64 `protobuf:"varint,46,opt,name=fencing_since,json=fencingSince,proto3" json:"fencing_since,omitempty"`
 	// As in StartRewind. It is stored from cluster version 4.
-	NotCounters   []*Span `protobuf:"bytes,150,rep,name=not_counters,json=notCounters,proto3" json:"not_counters,omitempty"`
+	NotCounters []*Span `protobuf:"bytes,150,rep,name=not_counters,json=notCounters,proto3" json:"not_counters,omitempty"`
+	// Not stored: only its coordinator's node gives it, while the job arms.
+	Progress      *Progress `protobuf:"bytes,340,opt,name=progress,proto3" json:"progress,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -424,6 +426,13 @@ func (x *Job) GetFencingSince() int64 {
 func (x *Job) GetNotCounters() []*Span {
 	if x != nil {
 		return x.NotCounters
+	}
+	return nil
+}
+
+func (x *Job) GetProgress() *Progress {
+	if x != nil {
+		return x.Progress
 	}
 	return nil
 }
@@ -1092,7 +1101,7 @@ const file_rewind_proto_rawDesc = "" +
 	"\n" +
 	"\frewind.proto\x12\x06ebb.v1\x1a\n" +
 	"data.proto\x1a\ffilter.proto\x1a\frepair.proto\x1a\n" +
-	"rule.proto\x1a\x12transactions.proto\"\xb1\n" +
+	"rule.proto\x1a\x12transactions.proto\"\xe0\n" +
 	"\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\"\n" +
@@ -1134,7 +1143,8 @@ const file_rewind_proto_rawDesc = "" +
 	"\x06rounds\x18- \x01(\x04R\x06rounds\x12 \n" +
 	"\x04seen\x18( \x01(\v2\f.ebb.v1.SeenR\x04seen\x12#\n" +
 	"\rfencing_since\x18. \x01(\x03R\ffencingSince\x120\n" +
-	"\fnot_counters\x18\x96\x01 \x03(\v2\f.ebb.v1.SpanR\vnotCounters\"T\n" +
+	"\fnot_counters\x18\x96\x01 \x03(\v2\f.ebb.v1.SpanR\vnotCounters\x12-\n" +
+	"\bprogress\x18\xd4\x02 \x01(\v2\x10.ebb.v1.ProgressR\bprogress\"T\n" +
 	"\x05Phase\x12\n" +
 	"\n" +
 	"\x06ARMING\x10\x00\x12\v\n" +
@@ -1232,8 +1242,9 @@ var file_rewind_proto_goTypes = []any{
 	(*Drift)(nil),        // 15: ebb.v1.Drift
 	(*Account)(nil),      // 16: ebb.v1.Account
 	(Code)(0),            // 17: ebb.v1.Code
-	(*Filter)(nil),       // 18: ebb.v1.Filter
-	(Rule_Dependents)(0), // 19: ebb.v1.Rule.Dependents
+	(*Progress)(nil),     // 18: ebb.v1.Progress
+	(*Filter)(nil),       // 19: ebb.v1.Filter
+	(Rule_Dependents)(0), // 20: ebb.v1.Rule.Dependents
 }
 var file_rewind_proto_depIdxs = []int32{
 	11, // 0: ebb.v1.Job.spans:type_name -> ebb.v1.Span
@@ -1250,23 +1261,24 @@ var file_rewind_proto_depIdxs = []int32{
 	3,  // 11: ebb.v1.Job.list:type_name -> ebb.v1.KeyList
 	2,  // 12: ebb.v1.Job.seen:type_name -> ebb.v1.Seen
 	11, // 13: ebb.v1.Job.not_counters:type_name -> ebb.v1.Span
-	0,  // 14: ebb.v1.Setback.phase:type_name -> ebb.v1.Job.Phase
-	11, // 15: ebb.v1.StartRewind.spans:type_name -> ebb.v1.Span
-	18, // 16: ebb.v1.StartRewind.filter:type_name -> ebb.v1.Filter
-	19, // 17: ebb.v1.StartRewind.dependents:type_name -> ebb.v1.Rule.Dependents
-	11, // 18: ebb.v1.StartRewind.leave:type_name -> ebb.v1.Span
-	3,  // 19: ebb.v1.StartRewind.list:type_name -> ebb.v1.KeyList
-	4,  // 20: ebb.v1.StartRewind.piece:type_name -> ebb.v1.ListPiece
-	2,  // 21: ebb.v1.StartRewind.seen:type_name -> ebb.v1.Seen
-	11, // 22: ebb.v1.StartRewind.not_counters:type_name -> ebb.v1.Span
-	13, // 23: ebb.v1.StartRewind.narrowing:type_name -> ebb.v1.Narrowing
-	14, // 24: ebb.v1.StartRewind.audit:type_name -> ebb.v1.Audit
-	1,  // 25: ebb.v1.JobList.jobs:type_name -> ebb.v1.Job
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	18, // 14: ebb.v1.Job.progress:type_name -> ebb.v1.Progress
+	0,  // 15: ebb.v1.Setback.phase:type_name -> ebb.v1.Job.Phase
+	11, // 16: ebb.v1.StartRewind.spans:type_name -> ebb.v1.Span
+	19, // 17: ebb.v1.StartRewind.filter:type_name -> ebb.v1.Filter
+	20, // 18: ebb.v1.StartRewind.dependents:type_name -> ebb.v1.Rule.Dependents
+	11, // 19: ebb.v1.StartRewind.leave:type_name -> ebb.v1.Span
+	3,  // 20: ebb.v1.StartRewind.list:type_name -> ebb.v1.KeyList
+	4,  // 21: ebb.v1.StartRewind.piece:type_name -> ebb.v1.ListPiece
+	2,  // 22: ebb.v1.StartRewind.seen:type_name -> ebb.v1.Seen
+	11, // 23: ebb.v1.StartRewind.not_counters:type_name -> ebb.v1.Span
+	13, // 24: ebb.v1.StartRewind.narrowing:type_name -> ebb.v1.Narrowing
+	14, // 25: ebb.v1.StartRewind.audit:type_name -> ebb.v1.Audit
+	1,  // 26: ebb.v1.JobList.jobs:type_name -> ebb.v1.Job
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_rewind_proto_init() }
