@@ -7,7 +7,7 @@
 //
 // raft.go is Raft with changes of members, snapshots and a split; restart.go is the rule; faults.go has crashes, clean
 // stops, old disks and unsynced writes; kills.go has a process that ends while its machine runs on;
-// clones.go has two copies of a node that run at once; and liveness.go has scripted outages. An old disk is any state that the disk
+// two_disks.go lets followers commit what their leader has not synced; clones.go has two copies of a node that run at once; and liveness.go has scripted outages. An old disk is any state that the disk
 // could have had, or a copy with a stop record that someone can still vouch for. Trust is given whenever it is true.
 //
 // The model leaves out:

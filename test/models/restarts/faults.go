@@ -83,6 +83,7 @@ func (m *model) faultSteps(s *cluster, n uint8, e *emitter) {
 		t := e.begin()
 		m.endLife(t, n)
 		m.forgetLives(t, n, true)
+		t.node[n].answered = [3]uint8{}
 		t.node[n].replica[parent].stored, t.node[n].replica[child].stored, t.node[n].old = disk[parent], disk[child], true
 		swap := func(records *uint8) {
 			if *records &^= onDisk; fromCopy && *records&onCopy != 0 {

@@ -14,7 +14,7 @@ func TestNoWrongAnswerAfterAKill(t *testing.T) {
 		"a replica is listed before its sync": {recordUnsynced: true},
 	})
 	needs(t, "the leader's unsynced write", bounds(three, 2, 1, 1).killing().only(A, B).limit(2).standing(B).withUnsynced(), map[string]rule{
-		"the followers commit it": {commitUnsynced: true, noTrust: true},
+		"any two followers commit it": {commitUnsynced: true, noTrust: true},
 	})
 	needs(t, "a new voter", bounds(growToThree, 2, 2, 1).killing().only(B).limit(2), map[string]rule{"it vouches": {recordAnyVoter: true}})
 	needs(t, "a member that returns", bounds(leaveAndReturn, 2, 3, 1).killing().only(B).limit(2).standing(C), map[string]rule{

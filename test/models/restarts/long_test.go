@@ -31,6 +31,9 @@ func TestLongOneRange(t *testing.T) {
 func TestLongUnsyncedWrites(t *testing.T) {
 	needs(t, "any node", bounds(three, 2, 1, 1).limit(2).withUnsynced(), nil)
 	needs(t, "two entries", bounds(three, 2, 2, 2).only(A, B).limit(2).withUnsynced(), nil)
+	needs(t, "three faults", bounds(three, 2, 1, 1).limit(3).standing(B).withUnsynced(), map[string]rule{
+		"a follower forgets whom it has answered": {askersInMemory: true},
+	})
 	needs(t, "a new voter", bounds(growToThree, 2, 2, 1).only(A, C).limit(2).withUnsynced(), nil)
 }
 

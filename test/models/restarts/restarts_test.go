@@ -19,7 +19,7 @@ func TestNoWrongAnswer(t *testing.T) {
 		"acknowledging before a sync": {ackUnsynced: true},
 	})
 	needs(t, "the leader's unsynced write", bounds(three, 2, 1, 1).only(A, B).limit(2).standing(B).withUnsynced(), map[string]rule{
-		"the followers commit it": {commitUnsynced: true},
+		"any two followers commit it": {commitUnsynced: true},
 	})
 	needs(t, "an added member", bounds(growToThree, 2, 2, 1).adding(C).only(C).limit(2), map[string]rule{"it never recalls": {alwaysBorn: true}})
 	needs(t, "a member that returns", bounds(leaveAndReturn, 2, 3, 1).only(B).limit(2).standing(C), map[string]rule{

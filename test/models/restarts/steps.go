@@ -76,6 +76,9 @@ func (m *model) forget(s *cluster) {
 				if r.match[f] <= r.commit {
 					r.match[f] = 0
 				}
+				if f < 3 && (r.acks[f].index <= r.commit || !me.unsynced) {
+					r.acks[f] = ack{}
+				}
 			}
 		}
 	}
