@@ -40,8 +40,17 @@ func init() {
 		{name: "a node with a hung disk goes on reporting", edits: []edit{
 			{"kv/store.watchDisk", ">= hungAfter", ">= 1000*hungAfter"},
 		}},
+		{name: "log: a small write has no copy", unit: "TestDamageToTheLastSyncIsNotTakenForATornWrite", unitIn: "storage/raftlog", edits: []edit{
+			{"storage/raftlog.append", "s.slots.write(w.buffer)", "s.slots.write(w.buffer[:noteHeaderBytes])"},
+		}},
+		{name: "log: damage may take the notes along with the frames", unit: "TestDamageToTheLastSyncIsNotTakenForATornWrite", unitIn: "storage/raftlog", edits: []edit{
+			{"storage/raftlog.readHeader", " || !s.isFrameHeader(data[s.frames:], s.start)", ""},
+		}},
+		{name: "log: notes have no salt", unit: "TestNotesInARecycledFileDoNotCount", unitIn: "storage/raftlog", edits: []edit{
+			{"storage/raftlog.layOut", "salt: s.salt, ", ""},
+		}},
 		{name: "a failed sync of the disk counts as done", edits: []edit{
-			{"storage/raftlog.append", "return cmp.Or(synced, marked)", "_ = cmp.Or(synced, marked)\nreturn nil"},
+			{"storage/raftlog.append", "return s.file.SyncData()", "_ = s.file.SyncData()\nreturn nil"},
 		}},
 	}...)
 }

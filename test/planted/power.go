@@ -11,9 +11,7 @@ import (
 // syncFaults lose nothing that the kernel has been given, or only for an instant, so killing a process does not show them.
 var syncFaults = []fault{
 	{name: "acknowledging without fdatasync", edits: []edit{
-		{"storage/raftlog.append", "synced = s.file.SyncData()", "synced = nil"},
-		// A mark that was synced would have the node refuse its log, which loses no write.
-		{"storage/raftlog.setMark", "return m.file.SyncData()", "return nil"},
+		{"storage/raftlog.append", "return s.file.SyncData()", "return nil"},
 	}},
 	ackBeforeSync,
 }

@@ -98,15 +98,8 @@ func (s *Store) openFiles() (err error) {
 		engineFS = d.fs
 	}
 	s.log, s.engine, err = openPair(s.cfg.Dir,
-		raftlog.Options{FS: d.fs, SegmentBytes: s.sizes.segment, CacheBytes: s.sizes.logCache, Fatal: s.cfg.Fatal, Together: s.together},
+		raftlog.Options{FS: d.fs, SegmentBytes: s.sizes.segment, CacheBytes: s.sizes.logCache, Fatal: s.cfg.Fatal},
 		mvcc.Options{FS: engineFS, Memory: s.sizes.engine, Logger: s.cfg.Logger, ManualFlush: s.cfg.Simulated, Budget: s.budget, Fatal: s.cfg.Fatal})
 	s.disk.opened.Store(true)
 	return err
-}
-
-func (res *resources) together(a, b func()) {
-	other := sched.NewGroup(res.rt)
-	other.Go(b)
-	a()
-	other.Wait()
 }

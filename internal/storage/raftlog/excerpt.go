@@ -29,7 +29,7 @@ func (l *Log) Excerpt(keepBytes int64) *Excerpt {
 	x := &Excerpt{log: l}
 	durable := l.end() - uint64(l.Unsynced())
 	for i := 0; i < l.surplus(keepBytes) && l.segments[i+1].start <= durable; i++ {
-		x.segments, x.floor = append(x.segments, &segment{start: l.segments[i].start}), l.segments[i+1].start
+		x.segments, x.floor = append(x.segments, &segment{start: l.segments[i].start, frames: l.segments[i].frames}), l.segments[i+1].start
 	}
 	return x
 }

@@ -30,41 +30,48 @@ type segment struct {
 	start uint64
 
 	// The writer sets these before any of the segment is durable, and so before the loop reads the file.
-	file vfs.File
-	salt uint32
-	size int64 // of the file, which may go on past the frames
+	file          vfs.File
+	version, salt uint32
+	slots         slots
+	frames        int64 // the offset of the first
+	size          int64 // of the file, which may go on past the frames
 }
 
 func (s *segment) name() string { return fmt.Sprintf("%016x%s", s.start, segmentSuffix) }
 
 func (s *segment) spareName() string { return s.name() + spareSuffix }
 
-func (s *segment) offset(position uint64) int64 { return segmentHeaderBytes + int64(position-s.start) }
+func (s *segment) offset(position uint64) int64 { return s.frames + int64(position-s.start) }
 
 func (s *segment) corrupt(position uint64, what string) error {
-	return fmt.Errorf("%w: %s, byte %d: %s", ErrCorrupt, s.name(), s.offset(position), what)
+	return s.corruptAt(s.offset(position), what)
 }
 
-// writeAt writes frames and a trailer. When they grow the file it grows it further, up to limit: syncing blocks that
+func (s *segment) corruptAt(offset int64, what string) error {
+	return fmt.Errorf("%w: %s, byte %d: %s", ErrCorrupt, s.name(), offset, what)
+}
+
+// writeAt writes frames that end in a trailer. When they grow the file it grows it further, up to limit: syncing blocks that
 // already exist does not wait for the file system's own journal.
-func (s *segment) writeAt(frames []byte, position uint64, limit int64) error {
-	if _, err := s.file.WriteAt(frames, s.offset(position)); err != nil {
+func (s *segment) writeAt(data []byte, position uint64, limit int64) error {
+	if _, err := s.file.WriteAt(data, s.offset(position)); err != nil {
 		return err
 	}
-	position += uint64(len(frames))
-	if _, err := s.file.WriteAt(s.trailer(position), s.offset(position)); err != nil {
-		return err
-	}
-	end := s.offset(position) + frameHeaderBytes
+	end := s.offset(position) + int64(len(data))
 	if end <= s.size {
 		return nil
 	}
 	s.size = end
-	if len(frames) > fillBytes/4 { // writes this large would use up the zeros at once
+	if len(data) > fillBytes/4 { // writes this large would use up the zeros at once
 		return nil
 	}
-	for limit = min(limit, end+fillBytes); s.size < limit; {
-		n, err := s.file.WriteAt(zeros[:min(int64(len(zeros)), limit-s.size)], s.size)
+	return s.fill(min(s.frames+limit, end+fillBytes))
+}
+
+// fill grows the file to a size.
+func (s *segment) fill(size int64) error {
+	for s.size < size {
+		n, err := s.file.WriteAt(zeros[:min(int64(len(zeros)), size-s.size)], s.size)
 		if s.size += int64(n); err != nil {
 			return err
 		}
@@ -78,7 +85,9 @@ type folder struct {
 	handle   vfs.File
 	segments []*segment // those with an open file
 	spares   []string   // reclaimed files that wait to be written over
-	mark     mark
+	// mark is the name of the mark, or empty if there is none. oldMark is that file, if it has a segment's slots.
+	mark    string
+	oldMark vfs.File
 	// frugal is set by the loop, and says to keep no spares.
 	frugal atomic.Bool
 }
@@ -115,7 +124,7 @@ func (f *folder) load() error {
 		} else if strings.HasSuffix(name, spareSuffix) {
 			err = f.FS.Remove(f.path(name))
 		} else if strings.HasSuffix(name, markSuffix) {
-			f.mark.name = name
+			f.mark = name
 		}
 		if err != nil {
 			return err
@@ -148,8 +157,15 @@ func (f *folder) create(s *segment) error {
 	// The salt changes checksums and nothing else, so it does not disturb a simulation.
 	var salt [4]byte
 	_, _ = rand.Read(salt[:]) // never fails
-	s.salt = le.Uint32(salt[:])
+	s.version, s.salt = formatVersion, le.Uint32(salt[:])
+	s.layOut(slotBytesFor(f.SegmentBytes))
+	if err := s.fill(s.frames); err != nil {
+		return err
+	}
 	if _, err := s.file.WriteAt(s.header(), 0); err != nil {
+		return err
+	}
+	if err := s.writeAt(s.appendTrailer(nil, s.start), s.start, f.SegmentBytes); err != nil {
 		return err
 	}
 	if err := s.file.Sync(); err != nil {
@@ -158,7 +174,10 @@ func (f *folder) create(s *segment) error {
 	if err := f.FS.Rename(f.path(name), f.path(s.name())); err != nil {
 		return err
 	}
-	return f.handle.Sync()
+	if err := f.handle.Sync(); err != nil {
+		return err
+	}
+	return f.setMark(s)
 }
 
 // retire takes a segment out of the log. Each goes durably before the next, so a crash leaves no gap.
@@ -169,7 +188,7 @@ func (f *folder) retire(s *segment) error {
 
 // release recycles or deletes the file of a segment that has been retired.
 func (f *folder) release(s *segment) error {
-	if len(f.spares) < maxSpares && s.size <= 2*f.SegmentBytes {
+	if len(f.spares) < maxSpares && s.size-s.frames <= 2*f.SegmentBytes {
 		f.spares = append(f.spares, s.spareName())
 		return nil
 	}
@@ -186,8 +205,8 @@ func (f *folder) dropSpares() (err error) {
 
 func (f *folder) close() error {
 	err := f.handle.Close()
-	if f.mark.file != nil {
-		err = errors.Join(err, f.mark.file.Close())
+	if f.oldMark != nil {
+		err = errors.Join(err, f.oldMark.Close())
 	}
 	for _, s := range f.segments {
 		err = errors.Join(err, s.file.Close())

@@ -1,6 +1,7 @@
 package raftlog
 
 import (
+	"bytes"
 	"encoding/binary"
 	"fmt"
 	"hash/crc32"
@@ -9,7 +10,8 @@ import (
 
 // The disk format. Fixed fields are little-endian; the fields of records are unsigned varints.
 //
-//	segment = magic[8] version[4] salt[4] start[8] checksum[4] frame... trailer leftovers
+//	segment = header padding slot slot frame... trailer leftovers
+//	header  = magic[8] version[4] salt[4] start[8] slotBytes[4] checksum[4]
 //	frame   = headerChecksum[4] bodyChecksum[4] length[8] durable[8] record...
 //	record  = groupRecord range member term vote commit prevIndex prevTerm count entry...
 //	        | removeRecord range | ceilingRecord timestamp | floorRecord position | lifeRecord node life
@@ -20,12 +22,17 @@ import (
 // position up to which the log had been synced before it was written, which tells damage from a torn write.
 //
 // Each write ends in a trailer, which the next overwrites. It is the header of a frame that is too long to exist,
-// and shows that the file once ended there. A segment may lack one.
+// and shows that the file once ended there. The slots are described in notes.go.
+//
+// Version 1, which is only read, has no slotBytes, padding or slots, and may lack the trailer.
 const (
-	magic              = "ebb-raft"
-	formatVersion      = 1
-	segmentHeaderBytes = 28
-	frameHeaderBytes   = 24
+	magic            = "ebb-raft"
+	formatVersion    = 2
+	frameHeaderBytes = 24
+	// oldHeaderBytes is the length of a header of version 1.
+	oldHeaderBytes = 28
+	// pageBytes is the most that the header and its padding take. It keeps the header out of the blocks that are written again.
+	pageBytes = 4 << 10
 )
 
 const (
@@ -44,22 +51,38 @@ var (
 func checksum(p []byte) uint32 { return crc32.Checksum(p, castagnoli) }
 
 func (s *segment) header() []byte {
-	h := le.AppendUint32([]byte(magic), formatVersion)
+	h := le.AppendUint32([]byte(magic), s.version)
 	h = le.AppendUint64(le.AppendUint32(h, s.salt), s.start)
+	if s.version > 1 {
+		h = le.AppendUint32(h, uint32(s.slots.bytes))
+	}
 	return le.AppendUint32(h, checksum(h))
 }
 
-// readHeader checks the start of a segment's file and takes the salt from it.
-func (s *segment) readHeader(h []byte) error {
-	if len(h) < segmentHeaderBytes || string(h[:len(magic)]) != magic {
-		return s.corrupt(s.start, "the file is not a log segment")
+// layOut places a segment's slots, of a size, and its frames.
+func (s *segment) layOut(slotBytes int64) {
+	s.slots = slots{file: s.file, salt: s.salt, offset: min(slotBytes, pageBytes), bytes: slotBytes}
+	s.frames = s.slots.offset + 2*slotBytes
+}
+
+// readHeader checks the start of a segment's file, and takes the salt and the layout from it.
+func (s *segment) readHeader(data []byte) error {
+	if len(data) < oldHeaderBytes || string(data[:len(magic)]) != magic {
+		return s.corruptAt(0, "the file is not a log segment")
 	}
-	if v := le.Uint32(h[8:]); v != formatVersion {
-		return fmt.Errorf("%s has format version %d, and this build reads version %d", s.name(), v, formatVersion)
+	s.version, s.salt, s.frames = le.Uint32(data[8:]), le.Uint32(data[12:]), oldHeaderBytes
+	if s.version < 1 || s.version > formatVersion {
+		return fmt.Errorf("%s has format version %d, and this build reads versions up to %d", s.name(), s.version, formatVersion)
+	} else if s.version > 1 {
+		s.layOut(int64(le.Uint32(data[24:])))
 	}
-	s.salt = le.Uint32(h[12:])
-	if string(h[:segmentHeaderBytes]) != string(s.header()) {
-		return s.corrupt(s.start, "the file's header fails its checksum")
+	if !bytes.HasPrefix(data, s.header()) {
+		return s.corruptAt(0, "the file's header fails its checksum")
+	}
+	// Damage that reaches from a slot to the last frame would leave nothing to vouch for that frame. But it has to pass this place,
+	// which has had a trailer or a frame ever since the file got its name.
+	if s.version > 1 && (int64(len(data)) < s.frames || !s.isFrameHeader(data[s.frames:], s.start)) {
+		return s.corrupt(s.start, "the file's first frame is cut off or fails its checksum")
 	}
 	return nil
 }
@@ -83,11 +106,12 @@ func (s *segment) finishFrames(frames []byte, position uint64) {
 	}
 }
 
-func (s *segment) trailer(position uint64) []byte {
-	t := make([]byte, frameHeaderBytes)
+func (s *segment) appendTrailer(data []byte, position uint64) []byte {
+	data = append(data, make([]byte, frameHeaderBytes)...)
+	t := data[len(data)-frameHeaderBytes:]
 	le.PutUint64(t[8:], math.MaxUint64)
 	le.PutUint32(t, s.headerChecksum(t, position))
-	return t
+	return data
 }
 
 // isFrameHeader reports whether data, found at position, starts with a header that was written there.

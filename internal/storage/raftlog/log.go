@@ -43,8 +43,6 @@ type Options struct {
 	CacheBytes int64
 	// Fatal, if set, is told when an entry cannot be read back. Raft would only panic.
 	Fatal func(error)
-	// Together runs two syncs at once, and waits for both. The default runs one after the other.
-	Together func(a, b func())
 }
 
 // Log holds the entries and hard states of many Raft groups.
@@ -70,9 +68,6 @@ type Log struct {
 func Open(opts Options) (*Log, error) {
 	opts.SegmentBytes = cmp.Or(opts.SegmentBytes, defaultSegmentBytes)
 	opts.CacheBytes = cmp.Or(opts.CacheBytes, defaultCacheBytes)
-	if opts.Together == nil {
-		opts.Together = func(a, b func()) { a(); b() }
-	}
 	dir, err := openFolder(opts)
 	if err != nil {
 		return nil, fmt.Errorf("opening the Raft log: %w", err)

@@ -252,12 +252,13 @@ func FuzzOpen(f *testing.F) {
 	f.Add(append(appendFields(nil, uint64(groupRecord), 1, 1, 2, 0, 0, math.MaxUint64, 0, 1, 2, 2), 0, 'x'), []byte{})
 	f.Add([]byte("0"), []byte{})
 	f.Fuzz(func(t *testing.T, records, tail []byte) {
-		opts, s := small(vfs.NewMem()), new(segment)
+		opts, s := small(vfs.NewMem()), &segment{version: formatVersion}
+		s.layOut(slotBytesFor(opts.SegmentBytes))
 		frame := append(make([]byte, frameHeaderBytes), records...)
 		setFrameLength(frame)
 		s.finishFrames(frame, 0)
 		check(t, opts.FS.MkdirAll(opts.Dir, 0o700))
-		must(must(opts.FS.Create("log/"+s.name(), vfs.WriteCategoryUnspecified)).Write(slices.Concat(s.header(), frame, tail)))
+		must(must(opts.FS.Create("log/"+s.name(), vfs.WriteCategoryUnspecified)).Write(slices.Concat(s.header(), make([]byte, int(s.frames)-len(s.header())), frame, tail)))
 		l, err := Open(opts)
 		if errors.Is(err, ErrCorrupt) || errors.Is(err, pb.ErrUnknown) {
 			return

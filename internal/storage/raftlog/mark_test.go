@@ -6,9 +6,11 @@ import (
 	"io"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"go.etcd.io/raft/v3/raftpb"
 )
 
@@ -26,6 +28,7 @@ func replace(fs vfs.FS, file string, data []byte) {
 }
 
 func TestDamageToTheLastSyncIsNotTakenForATornWrite(t *testing.T) {
+	t.Parallel()
 	damages := map[string]func(data []byte, at int) []byte{
 		"a flipped bit": func(data []byte, at int) []byte { data[at] ^= 1; return data },
 		"a cut":         func(data []byte, at int) []byte { return data[:at] },
@@ -33,6 +36,7 @@ func TestDamageToTheLastSyncIsNotTakenForATornWrite(t *testing.T) {
 	}
 	for name, crash := range map[string]func(*vfs.MemFS) *vfs.MemFS{"killed": afterKill, "the power is cut": afterPowerCut} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			fs := vfs.NewCrashableMem()
 			l := must(Open(small(fs)))
 			g := l.Group(1, 1, 0, 0)
@@ -60,12 +64,16 @@ func TestDamageToTheLastSyncIsNotTakenForATornWrite(t *testing.T) {
 
 // Each sector of the log or the mark goes to zeros or to what it held before the last write, or its file ends there.
 func TestNoFaultInOneSectorLosesAWriteSilently(t *testing.T) {
-	const sector = 512
+	t.Parallel()
+	const sector, slotBytes = 512, pageBytes
 	fs := vfs.NewCrashableMem()
-	opts := Options{FS: fs, Dir: "log", SegmentBytes: 3 * slotBytes}
+	opts := Options{FS: fs, Dir: "log", SegmentBytes: 128 * slotBytes}
 	l := must(Open(opts))
 	g, other := l.Group(1, 1, 0, 0), l.Group(2, 1, 0, 0)
 	for _, padding := range []int{0, 3 * sector, slotBytes, 0, slotBytes, slotBytes, 3 * sector, 0} {
+		if g.last() == 4 {
+			l.current = nil // the next write begins a segment
+		}
 		before := map[string][]byte{}
 		for _, name := range must(fs.List("log")) {
 			before[name] = contents(fs, "log/"+name)
@@ -75,7 +83,7 @@ func TestNoFaultInOneSectorLosesAWriteSilently(t *testing.T) {
 		for _, name := range []string{l.current.name(), l.current.name() + markSuffix} {
 			data := contents(fs, "log/"+name)
 			old := slices.Concat(before[name], make([]byte, len(data)))
-			for at := 0; at < len(data); at += sector {
+			for at := 0; at < min(len(data), int(l.current.offset(l.end()))+2*sector); at += sector {
 				end := min(at+sector, len(data))
 				for fault, damaged := range map[string][]byte{
 					"zeros":        slices.Concat(data[:at], make([]byte, end-at), data[end:]),
@@ -95,7 +103,7 @@ func TestNoFaultInOneSectorLosesAWriteSilently(t *testing.T) {
 
 // A small write is read from its copy, and a large one is refused.
 func TestDamageToTheLastSyncBeforeAPowerCut(t *testing.T) {
-	for _, padding := range []int{0, maxCopyBytes} {
+	for _, padding := range []int{0, int(slotBytesFor(defaultSegmentBytes))} {
 		fs := vfs.NewCrashableMem()
 		l := must(Open(Options{FS: fs, Dir: "log"}))
 		g := l.Group(1, 1, 0, 0)
@@ -104,7 +112,7 @@ func TestDamageToTheLastSyncBeforeAPowerCut(t *testing.T) {
 		fill(g, 1)
 		fs = afterPowerCut(fs)
 		data := must(fs.UnsafeGetFileDataBuffer("log/" + l.current.name()))
-		data[bytes.Index(data, payload(2))]++
+		data[bytes.LastIndex(data, payload(2))]++
 		opened, err := Open(small(fs))
 		if padding > 0 && !errors.Is(err, ErrCorrupt) || padding == 0 && (err != nil || !holdsAll(opened, 2)) {
 			t.Fatalf("with %d bytes more, the entry is lost or the error is %v", padding, err)
@@ -122,12 +130,12 @@ func TestDamageBeforeATornSync(t *testing.T) {
 		l := must(Open(Options{FS: fs, Dir: "log"}))
 		g, file := l.Group(1, 1, 0, 0), "log/"+l.current.name()
 		fill(g, int(acknowledged))
-		end, slot := l.current.offset(l.end()), l.writer.folder.mark.slot
+		end, slots := l.current.offset(l.end()), l.current.slots
 		fill(g, 1)
 		fs = afterPowerCut(fs)
 		data := must(fs.UnsafeGetFileDataBuffer(file))
 		clear(data[end-1:])
-		clear(must(fs.UnsafeGetFileDataBuffer(file + markSuffix))[slot*slotBytes:][:noteHeaderBytes])
+		clear(data[slots.offset+slots.next*slots.bytes:][:noteHeaderBytes])
 		if opened, err := Open(small(fs)); !errors.Is(err, ErrCorrupt) && !holdsAll(opened, acknowledged) {
 			t.Errorf("entry %d was lost silently", acknowledged)
 		}
@@ -143,14 +151,14 @@ func TestDamageAfterARestartIsNoticed(t *testing.T) {
 	must(Open(small(fs)))
 	fs = afterPowerCut(fs)
 	data := must(fs.UnsafeGetFileDataBuffer("log/" + l.current.name()))
-	data[bytes.Index(data, payload(2))]++
+	data[bytes.LastIndex(data, payload(2))]++
 	if _, err := Open(small(fs)); !errors.Is(err, ErrCorrupt) {
 		t.Errorf("got %v", err)
 	}
 }
 
-// A copy of a running node's folder may have taken the segment before the mark.
-func TestOlderSegmentBesideALaterMarkOpens(t *testing.T) {
+// A copy of a running node's folder may have taken the frames before the notes.
+func TestOlderFramesBesideLaterNotesOpen(t *testing.T) {
 	fs := vfs.NewCrashableMem()
 	opts := Options{FS: fs, Dir: "log"}
 	l := must(Open(opts))
@@ -158,6 +166,7 @@ func TestOlderSegmentBesideALaterMarkOpens(t *testing.T) {
 	fill(g, 2)
 	older := contents(fs, file)
 	fill(g, 50)
+	copy(older, contents(fs, file)[:l.current.frames])
 	replace(fs, file, older)
 
 	l = must(Open(opts))
@@ -172,17 +181,70 @@ func TestOlderSegmentBesideALaterMarkOpens(t *testing.T) {
 	}
 }
 
-func TestDamagedMarkIsHarmless(t *testing.T) {
+func TestDamagedSlotIsHarmless(t *testing.T) {
 	fs, files := closedLog(t)
-	mark := files[len(files)-1] + markSuffix
-	for at := range contents(fs, mark) {
-		if at%slotBytes > 256 { // nothing has been written there
-			continue
-		}
+	var s segment
+	s.layOut(slotBytesFor(small(fs).SegmentBytes))
+	for at := s.slots.offset; at < s.frames; at++ {
 		disk := afterKill(fs)
-		must(disk.UnsafeGetFileDataBuffer(mark))[at] ^= 0x40
+		must(disk.UnsafeGetFileDataBuffer(files[len(files)-1]))[at] ^= 0x40
 		if !holdsAll(must(Open(small(disk))), 12) {
-			t.Errorf("damage to byte %d of the mark lost entries", at)
+			t.Errorf("damage to byte %d lost entries", at)
+		}
+	}
+}
+
+// The old file's notes are of a far later position, as a user's value in the same place could make them seem.
+func TestNotesInARecycledFileDoNotCount(t *testing.T) {
+	fs, files := closedLog(t)
+	leftovers := contents(fs, files[len(files)-2])
+	fs = vfs.NewCrashableMem()
+	l := must(Open(small(fs)))
+	replace(fs, "log/new"+spareSuffix, leftovers)
+	fill(l.Group(1, 1, 0, 0), 1)
+	file := "log/" + l.current.name()
+	replace(fs, file, contents(fs, file)[:l.current.offset(l.end())]) // the trailer is torn
+	if opened, err := Open(small(fs)); err != nil || !holdsAll(opened, 1) {
+		t.Errorf("the log did not open whole: %v", err)
+	}
+}
+
+func TestSmallWriteTakesOneSync(t *testing.T) {
+	syncs := 0
+	fs := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData {
+			syncs++
+		}
+		return nil
+	}))
+	g := must(Open(Options{FS: fs, Dir: "log"})).Group(1, 1, 0, 0)
+	fill(g, 1)
+	syncs = 0
+	if fill(g, 10); syncs != 10 {
+		t.Errorf("ten writes took %d syncs", syncs)
+	}
+}
+
+// The files are those of release 0.3.0, killed after six writes. Its notes are in the mark.
+func TestLogOfVersion1(t *testing.T) {
+	for _, damaged := range []bool{false, true} {
+		fs := vfs.NewCrashableMem()
+		if _, err := vfs.Clone(vfs.Default, fs, "testdata/version1", "log", vfs.CloneSync); err != nil {
+			t.Fatal(err)
+		}
+		for _, name := range must(fs.List("log")) {
+			data := must(fs.UnsafeGetFileDataBuffer("log/" + name))
+			if at := bytes.Index(data, payload(6)); damaged && at >= 0 && strings.HasSuffix(name, segmentSuffix) {
+				data[at]++
+			}
+		}
+		must(Open(small(fs)))
+		l := must(Open(small(fs)))
+		if !holdsAll(l, 6) {
+			t.Fatalf("with damage %t, entries are missing", damaged)
+		}
+		if fill(l.Group(1, 1, 0, 0), 6); !holdsAll(must(Open(small(afterPowerCut(fs)))), 12) {
+			t.Fatalf("with damage %t, entries are missing once both versions have some", damaged)
 		}
 	}
 }

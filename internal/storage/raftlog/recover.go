@@ -25,7 +25,7 @@ func (l *Log) recover() error {
 	if err := dir.load(); err != nil {
 		return err
 	}
-	notes, err := dir.readMark()
+	err := dir.checkMark()
 	if err != nil || len(dir.segments) == 0 {
 		return err
 	}
@@ -50,6 +50,10 @@ func (l *Log) recover() error {
 	if first.start > r.floor {
 		return fmt.Errorf("%w: the files before %s are missing", ErrCorrupt, first.name())
 	}
+	notes, err := dir.notesOf(last)
+	if err != nil {
+		return err
+	}
 	// The frames that have not been vouched for start here.
 	unsure := max(r.synced, last.start)
 	var marked uint64
@@ -64,8 +68,8 @@ func (l *Log) recover() error {
 		}
 		data = append(data[:last.offset(from)], slices.Concat(copied[:end-from], data[min(last.offset(end), int64(len(data))):])...)
 	}
-	// A file that ends in its trailer was copied before the mark was, and is merely an older log. But if it also has the
-	// trailer that the mark expects, the earlier one is in a block that the disk failed to overwrite.
+	// A file that ends in its trailer was copied before its notes were, and is merely an older log. But if it also has the
+	// trailer that a note expects, the earlier one is in a block that the disk failed to overwrite.
 	if end < marked && (!last.hasTrailer(data, end) || last.hasTrailer(data, marked)) {
 		return last.corrupt(end, "a frame that had been synced is cut short or fails its checksum")
 	}
@@ -79,9 +83,12 @@ func (l *Log) recover() error {
 			return err
 		}
 	}
-	// Both slots are written, since a later frame may take the place of one that a note has a copy of.
 	last = l.segments[len(l.segments)-1]
-	return cmp.Or(dir.setMark(last, note{synced: end}), dir.setMark(last, note{synced: end}))
+	if err := cmp.Or(dir.setMark(last), dir.openSlots(last)); err != nil {
+		return err
+	}
+	// Both slots are written, since a later frame may take the place of one that a note has a copy of.
+	return cmp.Or(last.slots.vouch(end), last.slots.vouch(end))
 }
 
 // segment replays one file, and returns the position after its last whole frame.
@@ -89,7 +96,7 @@ func (r *recovery) segment(s *segment, data []byte) (uint64, error) {
 	if err := s.readHeader(data); err != nil {
 		return 0, err
 	}
-	end, err := r.frames(s, data[segmentHeaderBytes:], s.start)
+	end, err := r.frames(s, data[s.frames:], s.start)
 	if err == nil && s.wasSynced(data[s.offset(end):], end) {
 		err = s.corrupt(end, "a frame that had been synced fails its checksum")
 	}
@@ -128,7 +135,7 @@ func (s *segment) rewrite(data []byte, from, to uint64) error {
 
 // hasTrailer reports whether a write ended at a position, given the file's contents.
 func (s *segment) hasTrailer(data []byte, position uint64) bool {
-	return position-s.start < uint64(len(data)-segmentHeaderBytes) && bytes.HasPrefix(data[s.offset(position):], s.trailer(position))
+	return position-s.start < uint64(int64(len(data))-s.frames) && bytes.HasPrefix(data[s.offset(position):], s.appendTrailer(nil, position))
 }
 
 // wasSynced looks in rest, which starts with a bad frame at position, for a frame written after that one was

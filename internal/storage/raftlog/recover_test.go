@@ -4,7 +4,6 @@ import (
 	"errors"
 	"maps"
 	"slices"
-	"strings"
 	"syscall"
 	"testing"
 
@@ -25,9 +24,6 @@ type cachingFS struct {
 
 func (c *cachingFS) OpenReadWrite(name string, category vfs.DiskWriteCategory, _ ...vfs.OpenOption) (vfs.File, error) {
 	f, err := c.MemFS.OpenReadWrite(name, category)
-	if strings.HasSuffix(name, markSuffix) {
-		return f, err
-	}
 	return cachedFile{f, c}, err
 }
 

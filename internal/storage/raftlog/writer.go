@@ -1,7 +1,6 @@
 package raftlog
 
 import (
-	"cmp"
 	"fmt"
 	"sync"
 )
@@ -61,6 +60,7 @@ type writer struct {
 	folder  *folder
 	current *segment
 	durable uint64 // the position where the synced stream ends
+	buffer  []byte
 	err     error
 }
 
@@ -132,23 +132,40 @@ func (w *writer) write(b *batch) error {
 	return nil
 }
 
-// append adds whole frames to the current segment, and syncs them and a note in the mark.
+// append adds whole frames to the current segment, and syncs them and a note that vouches for them.
 func (w *writer) append(frames []byte) error {
 	if len(frames) == 0 {
 		return nil
 	}
-	s, dir, start := w.current, w.folder, w.durable
+	s, start := w.current, w.durable
 	s.finishFrames(frames, start)
-	if err := s.writeAt(frames, start, dir.SegmentBytes); err != nil {
+	w.durable += uint64(len(frames))
+	if int64(len(frames)) > s.slots.room() {
+		return w.appendLarge(frames, start)
+	}
+	w.buffer = s.slots.encode(w.buffer[:0], note{start, frames})
+	if err := s.slots.write(w.buffer); err != nil {
 		return err
 	}
-	var synced, marked error
-	syncFrames := func() { synced = s.file.SyncData() }
-	if len(frames) <= maxCopyBytes && s == dir.mark.segment {
-		dir.Together(syncFrames, func() { marked = dir.setMark(s, note{start, frames}) })
-	} else if syncFrames(); synced == nil {
-		marked = dir.setMark(s, note{synced: start + uint64(len(frames))})
+	w.buffer = s.appendTrailer(w.buffer, w.durable)
+	if err := s.writeAt(w.buffer[noteHeaderBytes:], start, w.folder.SegmentBytes); err != nil {
+		return err
 	}
-	w.durable += uint64(len(frames))
-	return cmp.Or(synced, marked)
+	return s.file.SyncData()
+}
+
+// appendLarge is append for frames that fit no slot.
+func (w *writer) appendLarge(frames []byte, start uint64) error {
+	s := w.current
+	if _, err := s.file.WriteAt(frames, s.offset(start)); err != nil {
+		return err
+	}
+	if _, err := s.file.WriteAt(s.appendTrailer(w.buffer[:0], w.durable), s.offset(w.durable)); err != nil {
+		return err
+	}
+	s.size = max(s.size, s.offset(w.durable)+frameHeaderBytes)
+	if err := s.file.SyncData(); err != nil {
+		return err
+	}
+	return s.slots.vouch(w.durable)
 }
