@@ -195,8 +195,12 @@ func TestHiddenDamageHeals(t *testing.T) {
 	for name, damage := range map[string]func(r *rig, old string){
 		"old log":    func(r *rig, old string) { r.replaceFolder(r.largest("store/raft"), filepath.Join(old, "store/raft")) },
 		"old tables": func(r *rig, old string) { r.replaceFolder(r.largest("store/data"), filepath.Join(old, "store/data")) },
-		"log cut, and its mark too": func(r *rig, _ string) {
-			r.must(errors.Join(halve(r.largest("store/raft/*.log")), os.Truncate(r.largest("store/raft/*.newest"), 6)))
+		"log cut, and its notes too": func(r *rig, _ string) {
+			const slotsAt, slotsBytes = 4 * kib, 256 * kib
+			segment, err := os.OpenFile(r.largest("store/raft/*.log"), os.O_WRONLY, 0)
+			r.must(err)
+			_, err = segment.WriteAt(make([]byte, slotsBytes), slotsAt)
+			r.must(errors.Join(err, segment.Close(), halve(segment.Name())))
 		},
 		"manifest flipped, and its mark too": func(r *rig, _ string) {
 			r.must(errors.Join(flip(1)(r.largest("store/data/MANIFEST-*")), flip(1)(r.largest("store/data/synced-manifest"))))

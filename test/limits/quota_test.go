@@ -38,7 +38,7 @@ func (b *bench) refuseUntilBallastGoes(suffix string, err error) (written *atomi
 func TestQuotaIsNoWorseThanAFullDisk(t *testing.T) {
 	b := newBench(t, []byte("b"), []byte("c"))
 	b.load(10, kib, numbered("a"))
-	b.refuseUntilBallastGoes(".log", syscall.EDQUOT)
+	b.refuseUntilBallastGoes(".spare", syscall.EDQUOT) // the name under which a segment of the log is opened
 	b.load(10, kib, numbered("b"))
 	b.eventually(10*time.Second, func() error {
 		if err := b.healthy(); err == nil || !strings.Contains(err.Error(), syscall.EDQUOT.Error()) {

@@ -44,7 +44,7 @@ func init() {
 			{"storage/raftlog.append", "s.slots.write(w.buffer)", "s.slots.write(w.buffer[:noteHeaderBytes])"},
 		}},
 		{name: "log: damage may take the notes along with the frames", unit: "TestDamageToTheLastSyncIsNotTakenForATornWrite", unitIn: "storage/raftlog", edits: []edit{
-			{"storage/raftlog.readHeader", " || !s.isFrameHeader(data[s.frames:], s.start)", ""},
+			{"storage/raftlog.readHeader", " || !bytes.HasPrefix(data[s.frames-headerBytes:], s.header())", ""},
 		}},
 		{name: "log: notes have no salt", unit: "TestNotesInARecycledFileDoNotCount", unitIn: "storage/raftlog", edits: []edit{
 			{"storage/raftlog.layOut", "salt: s.salt, ", ""},

@@ -162,11 +162,10 @@ func (f *folder) create(s *segment) error {
 	if err := s.fill(s.frames); err != nil {
 		return err
 	}
-	if _, err := s.file.WriteAt(s.header(), 0); err != nil {
-		return err
-	}
-	if err := s.writeAt(s.appendTrailer(nil, s.start), s.start, f.SegmentBytes); err != nil {
-		return err
+	for _, offset := range []int64{0, s.frames - headerBytes} {
+		if _, err := s.file.WriteAt(s.header(), offset); err != nil {
+			return err
+		}
 	}
 	if err := s.file.Sync(); err != nil {
 		return err

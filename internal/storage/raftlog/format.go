@@ -10,7 +10,7 @@ import (
 
 // The disk format. Fixed fields are little-endian; the fields of records are unsigned varints.
 //
-//	segment = header padding slot slot frame... trailer leftovers
+//	segment = header padding slot slot header frame... trailer leftovers
 //	header  = magic[8] version[4] salt[4] start[8] slotBytes[4] checksum[4]
 //	frame   = headerChecksum[4] bodyChecksum[4] length[8] durable[8] record...
 //	record  = groupRecord range member term vote commit prevIndex prevTerm count entry...
@@ -24,11 +24,12 @@ import (
 // Each write ends in a trailer, which the next overwrites. It is the header of a frame that is too long to exist,
 // and shows that the file once ended there. The slots are described in notes.go.
 //
-// Version 1, which is only read, has no slotBytes, padding or slots, and may lack the trailer.
+// Version 1, which is only read, has no slotBytes, padding, slots or second header, and may lack the trailer.
 const (
 	magic            = "ebb-raft"
 	formatVersion    = 2
 	frameHeaderBytes = 24
+	headerBytes      = 32
 	// oldHeaderBytes is the length of a header of version 1.
 	oldHeaderBytes = 28
 	// pageBytes is the most that the header and its padding take. It keeps the header out of the blocks that are written again.
@@ -62,7 +63,7 @@ func (s *segment) header() []byte {
 // layOut places a segment's slots, of a size, and its frames.
 func (s *segment) layOut(slotBytes int64) {
 	s.slots = slots{file: s.file, salt: s.salt, offset: min(slotBytes, pageBytes), bytes: slotBytes}
-	s.frames = s.slots.offset + 2*slotBytes
+	s.frames = s.slots.offset + 2*slotBytes + headerBytes
 }
 
 // readHeader checks the start of a segment's file, and takes the salt and the layout from it.
@@ -79,10 +80,9 @@ func (s *segment) readHeader(data []byte) error {
 	if !bytes.HasPrefix(data, s.header()) {
 		return s.corruptAt(0, "the file's header fails its checksum")
 	}
-	// Damage that reaches from a slot to the last frame would leave nothing to vouch for that frame. But it has to pass this place,
-	// which has had a trailer or a frame ever since the file got its name.
-	if s.version > 1 && (int64(len(data)) < s.frames || !s.isFrameHeader(data[s.frames:], s.start)) {
-		return s.corrupt(s.start, "the file's first frame is cut off or fails its checksum")
+	// Damage that reaches from a slot to the last frame would leave nothing to vouch for that frame. But it has to pass the second header.
+	if s.version > 1 && (int64(len(data)) < s.frames || !bytes.HasPrefix(data[s.frames-headerBytes:], s.header())) {
+		return s.corruptAt(s.frames-headerBytes, "the file's second header is cut off or damaged")
 	}
 	return nil
 }

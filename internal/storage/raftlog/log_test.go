@@ -258,7 +258,7 @@ func FuzzOpen(f *testing.F) {
 		setFrameLength(frame)
 		s.finishFrames(frame, 0)
 		check(t, opts.FS.MkdirAll(opts.Dir, 0o700))
-		must(must(opts.FS.Create("log/"+s.name(), vfs.WriteCategoryUnspecified)).Write(slices.Concat(s.header(), make([]byte, int(s.frames)-len(s.header())), frame, tail)))
+		must(must(opts.FS.Create("log/"+s.name(), vfs.WriteCategoryUnspecified)).Write(slices.Concat(s.header(), make([]byte, s.frames-2*headerBytes), s.header(), frame, tail)))
 		l, err := Open(opts)
 		if errors.Is(err, ErrCorrupt) || errors.Is(err, pb.ErrUnknown) {
 			return

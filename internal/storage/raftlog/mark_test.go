@@ -185,7 +185,7 @@ func TestDamagedSlotIsHarmless(t *testing.T) {
 	fs, files := closedLog(t)
 	var s segment
 	s.layOut(slotBytesFor(small(fs).SegmentBytes))
-	for at := s.slots.offset; at < s.frames; at++ {
+	for at := s.slots.offset; at < s.frames-headerBytes; at++ {
 		disk := afterKill(fs)
 		must(disk.UnsafeGetFileDataBuffer(files[len(files)-1]))[at] ^= 0x40
 		if !holdsAll(must(Open(small(disk))), 12) {
