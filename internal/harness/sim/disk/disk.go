@@ -119,7 +119,11 @@ func (d *Disk) AfterPowerLoss(rng *rand.Rand) *Disk {
 		case 1:
 			return append(written[:cut], synced[min(cut, len(synced)):]...)
 		case 2:
-			clear(written[same:cut])
+			for i := same; i < cut; i++ {
+				if i >= len(synced) || synced[i] != written[i] { // one sync covers two places, and what lies between is untouched
+					written[i] = 0
+				}
+			}
 			return written
 		}
 		return synced
