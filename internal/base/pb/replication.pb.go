@@ -772,7 +772,12 @@ type RangeMessage struct {
 	// The last turn that the sender heard from that life.
 	PreviousTurn uint64 `protobuf:"varint,40,opt,name=previous_turn,json=previousTurn,proto3" json:"previous_turn,omitempty"`
 	// In RECALL, says that the sender has been waiting to be admitted for a while.
-	Stuck         bool `protobuf:"varint,19,opt,name=stuck,proto3" json:"stuck,omitempty"`
+	Stuck bool `protobuf:"varint,19,opt,name=stuck,proto3" json:"stuck,omitempty"`
+	// In an acknowledgement in a range of three voters: the life of the sender, the other follower, and the highest life of that
+	// one which the sender knows of. With these the two can stand in for the disk of their leader.
+	Life          uint64 `protobuf:"fixed64,300,opt,name=life,proto3" json:"life,omitempty"`
+	OtherNode     uint32 `protobuf:"varint,301,opt,name=other_node,json=otherNode,proto3" json:"other_node,omitempty"`
+	OtherLife     uint64 `protobuf:"fixed64,302,opt,name=other_life,json=otherLife,proto3" json:"other_life,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -938,6 +943,27 @@ func (x *RangeMessage) GetStuck() bool {
 		return x.Stuck
 	}
 	return false
+}
+
+func (x *RangeMessage) GetLife() uint64 {
+	if x != nil {
+		return x.Life
+	}
+	return 0
+}
+
+func (x *RangeMessage) GetOtherNode() uint32 {
+	if x != nil {
+		return x.OtherNode
+	}
+	return 0
+}
+
+func (x *RangeMessage) GetOtherLife() uint64 {
+	if x != nil {
+		return x.OtherLife
+	}
+	return 0
 }
 
 type LogEntry struct {
@@ -1652,7 +1678,7 @@ const file_replication_proto_rawDesc = "" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04idle\x18\x04 \x01(\bR\x04idle\x12\x0e\n" +
-	"\x02at\x18\x05 \x01(\x03R\x02at\"\xa1\x05\n" +
+	"\x02at\x18\x05 \x01(\x03R\x02at\"\xf6\x05\n" +
 	"\fRangeMessage\x12\x14\n" +
 	"\x05range\x18\x01 \x01(\x04R\x05range\x12-\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x19.ebb.v1.RangeMessage.KindR\x04kind\x12\x12\n" +
@@ -1674,7 +1700,12 @@ const file_replication_proto_rawDesc = "" +
 	"\x05nonce\x18\x10 \x01(\x06R\x05nonce\x12#\n" +
 	"\rprevious_life\x18\x12 \x01(\x06R\fpreviousLife\x12#\n" +
 	"\rprevious_turn\x18( \x01(\x04R\fpreviousTurn\x12\x14\n" +
-	"\x05stuck\x18\x13 \x01(\bR\x05stuck\"q\n" +
+	"\x05stuck\x18\x13 \x01(\bR\x05stuck\x12\x13\n" +
+	"\x04life\x18\xac\x02 \x01(\x06R\x04life\x12\x1e\n" +
+	"\n" +
+	"other_node\x18\xad\x02 \x01(\rR\totherNode\x12\x1e\n" +
+	"\n" +
+	"other_life\x18\xae\x02 \x01(\x06R\totherLife\"q\n" +
 	"\x04Kind\x12\b\n" +
 	"\x04RAFT\x10\x00\x12\n" +
 	"\n" +

@@ -188,6 +188,9 @@ func (m *RangeMessage) CloneVT() *RangeMessage {
 	r.PreviousLife = m.PreviousLife
 	r.PreviousTurn = m.PreviousTurn
 	r.Stuck = m.Stuck
+	r.Life = m.Life
+	r.OtherNode = m.OtherNode
+	r.OtherLife = m.OtherLife
 	if rhs := m.Entries; rhs != nil {
 		tmpContainer := make([]*LogEntry, len(rhs))
 		for k, v := range rhs {
@@ -979,6 +982,29 @@ func (m *RangeMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.OtherLife != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.OtherLife))
+		i--
+		dAtA[i] = 0x12
+		i--
+		dAtA[i] = 0xf1
+	}
+	if m.OtherNode != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OtherNode))
+		i--
+		dAtA[i] = 0x12
+		i--
+		dAtA[i] = 0xe8
+	}
+	if m.Life != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Life))
+		i--
+		dAtA[i] = 0x12
+		i--
+		dAtA[i] = 0xe1
 	}
 	if m.PreviousTurn != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PreviousTurn))
@@ -2024,6 +2050,15 @@ func (m *RangeMessage) SizeVT() (n int) {
 	}
 	if m.PreviousTurn != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.PreviousTurn))
+	}
+	if m.Life != 0 {
+		n += 10
+	}
+	if m.OtherNode != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.OtherNode))
+	}
+	if m.OtherLife != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4008,6 +4043,45 @@ func (m *RangeMessage) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 300:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Life", wireType)
+			}
+			m.Life = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Life = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 301:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OtherNode", wireType)
+			}
+			m.OtherNode = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OtherNode |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 302:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OtherLife", wireType)
+			}
+			m.OtherLife = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.OtherLife = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7415,6 +7489,45 @@ func (m *RangeMessage) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 300:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Life", wireType)
+			}
+			m.Life = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Life = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 301:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OtherNode", wireType)
+			}
+			m.OtherNode = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OtherNode |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 302:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OtherLife", wireType)
+			}
+			m.OtherLife = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.OtherLife = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
