@@ -25,6 +25,9 @@ type decisionTable struct {
 	byID map[lockID]*decision
 	// byRequest has those by which retries find their earlier tries.
 	byRequest map[requestID]*decision
+	// receipts counts those that serve retries.
+	receipts int
+	carried  carriedSet
 }
 
 func (t *decisionTable) len() int { return len(t.all) }
@@ -32,26 +35,26 @@ func (t *decisionTable) len() int { return len(t.all) }
 // find returns an attempt's decision, or nil.
 func (t *decisionTable) find(id *pb.LockID) *decision { return t.byID[idOf(id)] }
 
-func keyOfDecision(d *pb.Decision) string { return keyOf(decisionKey, d.Id.GetHigh(), d.Id.GetLow()) }
-
 func (t *decisionTable) remember(d *pb.Decision) {
 	if t.byID == nil {
 		t.byID, t.byRequest = map[lockID]*decision{}, map[requestID]*decision{}
 	}
 	known := &decision{Decision: d, resolved: len(d.Prepared) == 0}
-	if old := t.find(d.Id); old != nil {
-		old.dropped = true
-	}
 	t.all = append(t.all, known)
 	if t.byID[idOf(d.Id)] = known; d.Client != 0 {
 		t.byRequest[requestID{d.Client, d.Sequence}] = known
+		t.receipts++
 	}
 }
 
 // add takes d over, so d must not point into a log entry, all of which it would keep in memory.
 func (t *decisionTable) add(w recordWriter, d *pb.Decision) {
+	if t.find(d.Id) != nil {
+		t.drop(w, []*pb.LockID{d.Id})
+	}
 	t.remember(d)
-	w.set(keyOfDecision(d), d)
+	w.mayCarry = w.mayCarry && d.Client == 0 // a receipt lasts
+	t.carried.set(w, carriedDecisions, idOf(d.Id), d)
 }
 
 func (t *decisionTable) drop(w recordWriter, ids []*pb.LockID) {
@@ -62,7 +65,10 @@ func (t *decisionTable) drop(w recordWriter, ids []*pb.LockID) {
 			if request := (requestID{d.Client, d.Sequence}); t.byRequest[request] == d {
 				delete(t.byRequest, request)
 			}
-			w.delete(keyOfDecision(d.Decision))
+			if d.Client != 0 {
+				t.receipts--
+			}
+			t.carried.delete(w, carriedDecisions, idOf(id))
 		}
 	}
 	// Usually just the oldest of very many have gone.

@@ -53,7 +53,10 @@ func (l *lock) blocks(q *Request) bool {
 
 // lockTable is a range's replicated locks. Every replica has them, and they survive restarts and changes of leader.
 // A range seldom has many at once, so the table is a list.
-type lockTable struct{ all []*lock }
+type lockTable struct {
+	all     []*lock
+	carried carriedSet
+}
 
 func (t *lockTable) len() int { return len(t.all) }
 
@@ -79,23 +82,23 @@ func (t *lockTable) below(q *Request, at int64) *lock {
 	return t.first(func(l *lock) bool { return l.mayWrite(q) && l.Stamp < at })
 }
 
-func keyOfLock(l *pb.Lock) string { return keyOf(lockKey, l.Id.GetHigh(), l.Id.GetLow()) }
+func (t *lockTable) remember(l *pb.Lock) { t.all = append(t.all, newLock(l)) }
 
 func (t *lockTable) add(w recordWriter, l *pb.Lock) {
-	t.all = append(t.all, newLock(l))
-	w.set(keyOfLock(l), l)
+	t.remember(l)
+	t.carried.set(w, carriedLocks, idOf(l.Id), l)
 }
 
 func (t *lockTable) drop(w recordWriter, l *lock) {
 	l.dropped = true
 	t.all = slices.DeleteFunc(t.all, func(other *lock) bool { return other == l })
-	w.delete(keyOfLock(l.Lock))
+	t.carried.delete(w, carriedLocks, idOf(l.Id))
 }
 
 func (t *lockTable) load(value []byte) error {
 	l := &pb.Lock{}
 	err := pb.DecodeStored(l, value)
-	t.all = append(t.all, newLock(l))
+	t.remember(l)
 	return err
 }
 

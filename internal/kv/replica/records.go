@@ -49,22 +49,41 @@ func kindOf[T recordSet[T]](prefix string, field func(*state) T) recordKind {
 type recordWriter struct {
 	batch *mvcc.Batch
 	desc  *pb.Range
+	// stamp is that of the last command applied.
+	stamp int64
+	// mayCarry says that new locks and decisions may go in the applied record. See carried.go.
+	mayCarry bool
 }
 
-func (s *state) writer(b *mvcc.Batch) recordWriter { return recordWriter{b, s.desc} }
-func (r *Replica) records() recordWriter           { return r.writer(r.env.Batch) }
+func (s *state) writer(b *mvcc.Batch) recordWriter {
+	return recordWriter{batch: b, desc: s.desc, stamp: s.applied.Stamp}
+}
+
+func (r *Replica) records() recordWriter {
+	w := r.writer(r.env.Batch)
+	w.mayCarry = r.env.Window.Policy.ClusterVersion() >= pb.Version4
+	return w
+}
 
 func (w recordWriter) set(key string, m record) { w.batch.SetRecord(w.desc.Id, key, encode(m)) }
 func (w recordWriter) delete(key string)        { w.batch.DeleteRecord(w.desc.Id, key) }
 
-type record interface{ MarshalVT() ([]byte, error) }
+type record interface {
+	SizeVT() int
+	MarshalToSizedBufferVT([]byte) (int, error)
+}
 
 func encode(m record) []byte {
-	data, err := m.MarshalVT()
-	if err != nil {
+	data := make([]byte, m.SizeVT())
+	encodeInto(data, m)
+	return data
+}
+
+// encodeInto fills a buffer of just the record's size.
+func encodeInto(data []byte, m record) {
+	if _, err := m.MarshalToSizedBufferVT(data); err != nil {
 		panic("replica: encoding a record: " + err.Error())
 	}
-	return data
 }
 
 func keyOf(kind string, high, low uint64) string {

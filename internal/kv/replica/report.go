@@ -78,11 +78,7 @@ func (r *Replica) Census() Census {
 		return Census{Abandoned: 1}
 	}
 	c := Census{Bytes: r.applied.Bytes, Load: r.load.rate, Markers: uint32(len(r.markers)), Locks: uint32(r.locks.len())}
-	for _, d := range r.decisions.all {
-		if d.Client == 0 {
-			c.Decisions++
-		}
-	}
+	c.Decisions = uint32(r.decisions.len() - r.decisions.receipts)
 	if r.applied.Collected < r.applied.Threshold {
 		c.Uncollected++
 	}

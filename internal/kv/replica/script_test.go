@@ -280,7 +280,7 @@ func (s *script) event(name string, l *kvtest.Line) {
 	case "format-1-lock": // ID SPAN KEY VALUE, as release 0.1.0 stored it
 		lock := &pb.Lock{Id: &pb.LockID{Low: uint64(l.Number())}, Spans: []*pb.Span{l.Span()}, Stamp: s.env.Clock.Stamp(), Deadline: math.MaxInt64}
 		lock.Txn = &pb.Txn{Client: 1, Sequence: 1, Then: []*pb.Write{{Key: l.Key(), Value: l.Key()}}}
-		first.locks.add(first.records(), lock)
+		first.locks.add(first.writer(s.env.Batch), lock)
 	case "stored": // KEY...
 		for l.More() {
 			s.showStored(l.Key())

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/storage/mvcc"
@@ -81,7 +82,7 @@ func decodeState(records []mvcc.Record) (state, error) {
 func (s *state) loadRecord(prefix string, value []byte) error {
 	switch prefix {
 	case appliedKey:
-		return pb.DecodeStored(s.applied, value)
+		return s.loadApplied(value)
 	case rangeKey:
 		return pb.DecodeStored(s.desc, value)
 	case divisionKey:
@@ -100,7 +101,17 @@ func (s *state) loadRecord(prefix string, value []byte) error {
 	return fmt.Errorf("its kind is unknown: %w", pb.ErrUnknown)
 }
 
-func (s *state) saveApplied(b *mvcc.Batch) { b.SetRecord(s.desc.Id, appliedKey, encode(s.applied)) }
+// saveApplied stores the applied record, with the locks and decisions that it carries.
+func (s *state) saveApplied(b *mvcc.Batch) {
+	s.locks.carried.shed(s.writer(b), carriedLocks)
+	s.decisions.carried.shed(s.writer(b), carriedDecisions)
+	b.RewriteRecord(s.desc.Id, appliedKey, func(value []byte) []byte {
+		size := s.applied.SizeVT()
+		value = slices.Grow(value, size)[:size]
+		encodeInto(value, s.applied)
+		return append(append(value, s.locks.carried.fields...), s.decisions.carried.fields...)
+	})
+}
 
 func (s *state) setRange(b *mvcc.Batch, desc *pb.Range) {
 	s.desc = desc

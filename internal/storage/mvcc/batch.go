@@ -15,6 +15,7 @@ type Batch struct {
 	batch     *pebble.Batch
 	freed     uint64     // the bytes that its deletions cover
 	replaced  []*pb.Span // of users' keys, in which no dead span may stay
+	rewrites  rewrites
 	scratch   []byte
 	committed int64 // bytes
 	err       error // reported by Commit
@@ -71,6 +72,7 @@ func (b *Batch) DeleteRecord(rangeID uint64, key string) {
 
 // Clear removes all of a range's records, its index, and every version and receipt in span.
 func (b *Batch) Clear(rangeID uint64, s Space, span *pb.Span) {
+	b.rewrites.forget(rangeID)
 	lower, upper := recordBounds(rangeID)
 	b.check(b.batch.DeleteRange(lower, upper, nil))
 	lower, upper = indexBounds(rangeID)
@@ -102,9 +104,11 @@ func (b *Batch) Apply(edits *Edits) {
 }
 
 // Empty reports whether Commit has nothing to do.
-func (b *Batch) Empty() bool { return b.batch.Empty() && len(b.replaced) == 0 && b.err == nil }
+func (b *Batch) Empty() bool {
+	return b.batch.Empty() && len(b.rewrites.all) == 0 && len(b.replaced) == 0 && b.err == nil
+}
 
-// Len returns the size of the changes that have yet to be committed.
+// Len returns the size of the changes that have yet to be committed, but for those of RewriteRecord.
 func (b *Batch) Len() int { return b.batch.Len() }
 
 // Written returns the size of all the changes that the batch has been given, committed or not.
@@ -115,6 +119,7 @@ func (b *Batch) Written() int64 { return b.committed + int64(b.batch.Len()) }
 func (b *Batch) Commit() error { return b.commit(nil) }
 
 func (b *Batch) commit(unless func() bool) error {
+	b.storeRewrites()
 	err := b.err
 	if err == nil && !b.Empty() {
 		size := uint64(b.batch.Len())
