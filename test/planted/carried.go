@@ -18,5 +18,11 @@ func init() {
 		{name: "a removed replica keeps the applied record that it carried last", unit: "TestTombstoneReplacesTheAppliedRecordOfItsBatch", unitIn: "kv/replica", edits: []edit{
 			{"storage/mvcc.Clear", "b.rewrites.forget(rangeID)", ""},
 		}},
+		{name: "a forgotten decision lets a second copy of its commit through", script: true, edits: []edit{
+			{"kv/replica.checkUndecided", " || r.lead.hasForgotten(c.Id)", ""},
+		}},
+		{name: "a leader forgets a forgotten decision before its deadline", script: true, edits: []edit{
+			{"kv/replica.expireForgotten", "now > d.keepUntil", "now > d.at"},
+		}},
 	}...)
 }

@@ -66,6 +66,9 @@ func (r *Replica) applyCommand(c *pb.Command, change *raftpb.ConfChangeV2) {
 	r.expireStaged()
 	r.write(writeSetOf(c))
 	r.storeReceipt(c.KeyReceipt)
+	if len(c.Forget) > 0 {
+		r.decisions.drop(r.records(), c.Forget)
+	}
 	switch {
 	case c.Decision != nil:
 		r.decisions.add(r.records(), c.Decision.CloneVT())
@@ -75,8 +78,6 @@ func (r *Replica) applyCommand(c *pb.Command, change *raftpb.ConfChangeV2) {
 		r.applyResolve(c.Resolve)
 	case c.Deletion != nil:
 		r.applyDeletion(c.Deletion)
-	case len(c.Forget) > 0:
-		r.decisions.drop(r.records(), c.Forget)
 	case c.Stage != nil:
 		r.staged.add(r.records(), c.Stage.CloneVT()) // it points into its entry
 	case c.Mend != nil:

@@ -115,10 +115,3 @@ func (r *Replica) decide(q *Request, d *pb.Decide) (answered bool) {
 	return true
 }
 
-func (r *Replica) forget(q *Request, f *pb.Forget) (answered bool) {
-	if d := r.decisions.find(f.Id); d != nil {
-		d.resolved = true
-	}
-	q.confirmation.by = nil // the answer says nothing, so it needs no echo
-	return q.reply(&pb.Response{})
-}

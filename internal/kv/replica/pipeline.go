@@ -42,6 +42,7 @@ type pipeline struct {
 	urgent bool
 	// lookups are the evaluations off the loop that a new command may outdate.
 	lookups []*lookup
+	forgetting
 }
 
 type proposal struct {
@@ -159,6 +160,9 @@ func (r *Replica) log(c *pb.Command, q *Request, response *pb.Response) {
 	if size > maxCommandBytes && q != nil {
 		q.fail(pb.Errorf(pb.Code_LIMIT, "the transaction's keys, with those in the spans that it deletes, are too many bytes for one range"))
 		return
+	}
+	if r.lead.addRiders(c) {
+		size = c.SizeVT()
 	}
 	if len(p.inflight) == 0 {
 		r.env.Host.Republish(r)

@@ -285,6 +285,8 @@ func (s *script) event(name string, l *kvtest.Line) {
 		for l.More() {
 			s.showStored(l.Key())
 		}
+	case "decisions":
+		s.printf("decisions=%d", first.decisions.len())
 	case "staged":
 		for _, r := range s.replicas {
 			s.printf("range %d has %d pieces and %d markers", r.desc.Id, len(r.staged), len(r.markers))

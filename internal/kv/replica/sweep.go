@@ -36,6 +36,7 @@ func (r *Replica) sweep() (awake bool) {
 	if r.now() >= lead.nextSweep && r.mayLog() {
 		lead.nextSweep = r.now() + sweepEvery
 		r.sweepDecisions(r.decisions.all)
+		lead.expireForgotten(r.env.Clock.Now())
 		r.forgetRetries()
 		r.forgetReservations()
 	} else if r.decisions.len() >= manyDecisions && r.mayLog() {
@@ -44,7 +45,7 @@ func (r *Replica) sweep() (awake bool) {
 			r.sweepDecisions(r.decisions.all[:kept])
 		}
 	}
-	return r.locks.len()+r.decisions.len()+lead.holds.len()+len(lead.retries)+len(lead.reservations) > 0
+	return r.locks.len()+r.decisions.len()+lead.holds.len()+len(lead.retries)+len(lead.reservations)+len(lead.forgotten) > 0
 }
 
 // onLoop returns a function that any task may call to have f run on the loop.

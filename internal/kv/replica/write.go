@@ -80,7 +80,7 @@ func (r *Replica) commit(q *Request, c *pb.Commit, safe int64) (answered bool) {
 
 // checkUndecided refuses an attempt that may have been aborted by the time at.
 func (r *Replica) checkUndecided(c *pb.Commit, at int64) error {
-	if c.Id != nil && (at > c.Deadline || r.decisions.find(c.Id) != nil || r.lead.deciding(c.Id)) {
+	if c.Id != nil && (at > c.Deadline || r.decisions.find(c.Id) != nil || r.lead.deciding(c.Id) || r.lead.hasForgotten(c.Id)) {
 		return pb.Errorf(pb.Code_CONFLICT, "the transaction was aborted while it waited")
 	}
 	return nil

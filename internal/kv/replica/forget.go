@@ -1,0 +1,76 @@
+package replica
+
+import (
+	"slices"
+
+	"github.com/ebbkv/ebb/internal/base/pb"
+)
+
+// A decision has two jobs. It tells locks their outcome, and until its deadline it refuses a second copy of its commit.
+//
+// Once a group's locks are resolved only the second job is left, and the leader's memory can do that. No later leader
+// needs the memory, since it refuses every member that was sent before it began. So the removal of such a decision
+// rides on the range's next command, usually while the applied record still carries it. Otherwise sweep.go removes it.
+
+// maxRiders bounds the removals that one command takes along.
+const maxRiders = 1024
+
+// forgetting is a leader's part in that.
+type forgetting struct {
+	// spent are the decisions that await a command.
+	spent []*decision
+	// forgotten are those that have had one, in the order of their commands.
+	forgotten []forgotten
+}
+
+type forgotten struct {
+	id            lockID
+	at, keepUntil int64
+}
+
+// forget hears that all of a decision's locks have been resolved.
+func (r *Replica) forget(q *Request, f *pb.Forget) (answered bool) {
+	if d := r.decisions.find(f.Id); d != nil {
+		d.resolved = true
+		if len(d.Outcome.GetMembers()) > 0 && r.env.Window.Policy.ClusterVersion() >= pb.Version4 {
+			r.lead.spent = append(r.lead.spent, d)
+		}
+	}
+	q.confirmation.by = nil // the answer says nothing, so it needs no echo
+	return q.reply(&pb.Response{})
+}
+
+// addRiders has a command that is about to be logged remove the spent decisions, and reports whether there were any.
+func (lead *leadership) addRiders(c *pb.Command) bool {
+	n := min(len(lead.spent), maxRiders)
+	if n == 0 {
+		return false
+	}
+	c.Forget = slices.Grow(c.Forget, n)
+	for _, d := range lead.spent[:n] {
+		if !d.dropped && d.sweptBy != lead {
+			d.sweptBy, c.Forget = lead, append(c.Forget, d.Id)
+			lead.forgotten = append(lead.forgotten, forgotten{idOf(d.Id), c.Stamp, d.KeepUntil})
+		}
+	}
+	lead.spent = slices.Delete(lead.spent, 0, n)
+	return true
+}
+
+// hasForgotten reports whether an attempt's decision was removed before its deadline. An id begins with the time
+// at which it was made, and the search need go no further back.
+func (f *forgetting) hasForgotten(id *pb.LockID) bool {
+	for i := len(f.forgotten) - 1; i >= 0 && uint64(f.forgotten[i].at) >= id.High; i-- {
+		if f.forgotten[i].id == idOf(id) {
+			return true
+		}
+	}
+	return false
+}
+
+// expireForgotten drops those whose commits would be refused for being late.
+func (f *forgetting) expireForgotten(now int64) {
+	if f.forgotten = slices.DeleteFunc(f.forgotten, func(d forgotten) bool { return now > d.keepUntil }); len(f.forgotten) == 0 {
+		f.forgotten = nil
+	}
+}
