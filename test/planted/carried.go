@@ -24,5 +24,11 @@ func init() {
 		{name: "a leader forgets a forgotten decision before its deadline", script: true, edits: []edit{
 			{"kv/replica.expireForgotten", "now > d.keepUntil", "now > d.at"},
 		}},
+		{name: "a follower reads past a lock that it has left packed", unit: "TestFollowerWaitsForAPackedLock", takesPeers: true, edits: []edit{
+			{"kv/replica/lock_table.go", "t.carried.unpack(t)", ""},
+		}},
+		{name: "a new leader misses a decision that it has left packed", unit: "TestFollowerWaitsForAPackedLock", takesPeers: true, edits: []edit{
+			{"kv/replica/decision_table.go", "t.carried.unpack(t)\n\treturn t.byID", "return t.byID"},
+		}},
 	}...)
 }

@@ -7,10 +7,10 @@ func init() {
 			{"kv/replica.commitMember", "elsewhere[string(w.Key)] = &pb", "_ = &pb"},
 		}},
 		{name: "a group's adds all start from the value locked", edits: []edit{
-			{"kv/replica.replay", "if !written {", "if true || !written {"},
+			{"kv/replica/group_lock.go", "if !written {", "if true || !written {"},
 		}},
 		{name: "a group's resolve applies a member that was refused", edits: []edit{
-			{"kv/replica.replay", "if own.At == 0 {\n\t\t\tcontinue", "if own.At == 0 {\n\t\t\town = &pb.Outcome{At: outcome.At, Succeeded: true, Count: 2}"},
+			{"kv/replica/group_lock.go", "if own.At == 0 {\n\t\t\tcontinue", "if own.At == 0 {\n\t\t\town = &pb.Outcome{At: outcome.At, Succeeded: true, Count: 2}"},
 		}},
 		{name: "a group's members share a tag", edits: []edit{
 			{"kv/replica.lockedPart", "Sequence: t.Sequence, Tag: t.Tag,", "Sequence: t.Sequence,"},

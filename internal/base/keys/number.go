@@ -19,4 +19,7 @@ func Add(n, amount int64) (sum int64, ok bool) {
 }
 
 // NumberValue returns the value that an add leaves for its result.
-func NumberValue(n int64) []byte { return strconv.AppendInt(nil, n, 10) }
+func NumberValue(n int64) []byte { return AppendNumber(nil, n) }
+
+// AppendNumber appends a NumberValue.
+func AppendNumber(buf []byte, n int64) []byte { return strconv.AppendInt(buf, n, 10) }

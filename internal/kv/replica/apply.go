@@ -17,9 +17,14 @@ func (o owner) Apply(index, term uint64, data []byte, change *raftpb.ConfChangeV
 		// Raft refuses a change of members by logging an empty entry in its place, and reports no error.
 		panic(fmt.Sprintf("replica: Raft refused the change of members at entry %d of range %d", index, r.desc.Id))
 	}
-	var entry pb.Commands
-	if !own && !r.decodeEntry(&entry, index, data) {
-		return
+	var commands []pb.DecodedCommand
+	if !own {
+		var err error
+		defer r.env.scratch.decoder.Release()
+		if commands, err = r.env.scratch.decoder.Decode(data); err != nil {
+			r.refuseEntry(index, err)
+			return
+		}
 	}
 	r.applied.Index, r.applied.Term, r.unsaved = index, term, true
 	if len(data) == 0 {
@@ -28,7 +33,7 @@ func (o owner) Apply(index, term uint64, data []byte, change *raftpb.ConfChangeV
 	r.queue.needsRetry = true
 	if own {
 		for _, p := range r.lead.land() {
-			r.applyCommand(p.command, change)
+			r.applyCommand(pb.DecodedCommand{Command: p.command}, change)
 			if p.takes != nil && p.request.listed {
 				r.locks.find(p.takes.Id).unlisted = false
 			}
@@ -36,27 +41,22 @@ func (o owner) Apply(index, term uint64, data []byte, change *raftpb.ConfChangeV
 		}
 		return
 	}
-	for _, c := range entry.Commands {
+	for _, c := range commands {
 		r.applyCommand(c, change)
 	}
 }
 
-// decodeEntry stops the node at an entry that it does not wholly understand. The replica's data stays as
+// refuseEntry stops the node at an entry that it does not wholly understand. The replica's data stays as
 // of the entry before, so a build that understands it can go on from there.
-func (r *Replica) decodeEntry(entry *pb.Commands, index uint64, data []byte) bool {
-	err := pb.CheckKnown(entry, data)
-	if err == nil {
-		err = entry.UnmarshalVTUnsafe(data)
-	}
-	if err != nil {
-		r.save()
-		r.env.Host.Fatal(fmt.Errorf("cannot apply entry %d of range %d: %w", index, r.desc.Id, err))
-		r.Stop()
-	}
-	return err == nil
+func (r *Replica) refuseEntry(index uint64, err error) {
+	r.save()
+	r.env.Host.Fatal(fmt.Errorf("cannot apply entry %d of range %d: %w", index, r.desc.Id, err))
+	r.Stop()
 }
 
-func (r *Replica) applyCommand(c *pb.Command, change *raftpb.ConfChangeV2) {
+// applyCommand keeps none of a command's writes, resolve or ids, which may be the decoder's.
+func (r *Replica) applyCommand(decoded pb.DecodedCommand, change *raftpb.ConfChangeV2) {
+	c := decoded.Command
 	if c.Stamp <= r.applied.Stamp {
 		panic(fmt.Sprintf("replica: range %d entry %d is stamped %d, after %d", r.desc.Id, r.applied.Index, c.Stamp, r.applied.Stamp))
 	}
@@ -71,9 +71,9 @@ func (r *Replica) applyCommand(c *pb.Command, change *raftpb.ConfChangeV2) {
 	}
 	switch {
 	case c.Decision != nil:
-		r.decisions.add(r.records(), c.Decision.CloneVT())
+		r.applyDecision(c.Decision, decoded.Record)
 	case c.Lock != nil:
-		r.locks.add(r.records(), c.Lock)
+		r.applyLock(c.Lock, decoded.Record)
 	case c.Resolve != nil:
 		r.applyResolve(c.Resolve)
 	case c.Deletion != nil:
@@ -93,6 +93,25 @@ func (r *Replica) applyCommand(c *pb.Command, change *raftpb.ConfChangeV2) {
 	}
 }
 
+// applyLock takes l over, unless it is the decoder's and comes with its record.
+func (r *Replica) applyLock(l *pb.Lock, record []byte) {
+	if record == nil {
+		r.locks.add(r.records(), l)
+	} else if !r.locks.carried.pack(r.records(), carriedLocks, idOf(l.Id), record) {
+		r.locks.add(r.records(), l.CloneVT())
+	}
+}
+
+func (r *Replica) applyDecision(d *pb.Decision, record []byte) {
+	switch t := &r.decisions; {
+	case record != nil && t.byID[idOf(d.Id)] == nil && t.carried.pack(r.records(), carriedDecisions, idOf(d.Id), record):
+	case r.lead != nil && record == nil && len(d.Outcome.GetMembers()) > 0:
+		t.add(r.records(), d) // a group's is small, and soon goes
+	default:
+		t.add(r.records(), d.CloneVT())
+	}
+}
+
 // commitsBy is false for an abort, and for a late copy of a prepare whose first lock has been resolved.
 func (l *lock) commitsBy(outcome *pb.Outcome) bool { return outcome.GetAt() > l.Stamp }
 
@@ -100,19 +119,25 @@ func (r *Replica) applyResolve(res *pb.Resolve) {
 	if r.abandons(res) {
 		r.staged.drop(r.records(), stagedBy(res.Id))
 	}
-	l := r.locks.find(res.Id)
-	if l == nil {
-		return
+	var l *lock
+	if record := r.locks.carried.takePacked(idOf(res.Id)); record != nil {
+		l = &lock{Lock: r.env.scratch.decoder.Lock(record)}
+	} else if l = r.locks.find(res.Id); l != nil {
+		r.locks.drop(r.records(), l)
 	}
-	r.locks.drop(r.records(), l)
-	if !l.commitsBy(res.Outcome) {
+	if l == nil || !l.commitsBy(res.Outcome) {
 		return
 	}
 	if l.Fence != nil {
 		r.commitFence(l, res.Outcome.At)
 		return
 	}
-	for _, s := range l.writeSets(res.Outcome) {
+	sets := l.sets
+	if l.replayed != res.Outcome {
+		defer r.env.scratch.replay.reset()
+		sets = r.env.scratch.replay.run(l.Lock, res.Outcome)
+	}
+	for _, s := range sets {
 		r.write(s)
 	}
 	r.leaveReceipts(l, res.Outcome)

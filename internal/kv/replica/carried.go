@@ -15,6 +15,9 @@ import (
 //
 // Each is in exactly one of the two places after every batch. So the engine always holds a whole state of the
 // range, and a restart or a snapshot needs nothing else. Whatever changes a carried set must save the applied record.
+//
+// A follower seldom looks at a lock before its resolve, or at a decision at all. So it leaves them packed: they are
+// in the carried set and not in their table. A table unpacks them before it answers any question.
 
 const (
 	// The applied record carries at most carriedBytes of each kind, and nothing that is larger than a quarter of that.
@@ -38,6 +41,8 @@ type carriedSet struct {
 	// fields has them as they are appended to the applied record.
 	fields  []byte
 	records []carriedRecord
+	// packed counts the records that are.
+	packed int
 }
 
 type carriedRecord struct {
@@ -45,11 +50,59 @@ type carriedRecord struct {
 	// size is that of its field.
 	size  int
 	since int64
+	// packed is its encoding in its log entry, or nil if its table has it.
+	packed []byte
+}
+
+func (w recordWriter) carries(size int) bool { return w.mayCarry && size <= carriedBytes/4 }
+
+// pack stores a new record without its table's knowledge, unless it cannot be carried. value must never change.
+func (c *carriedSet) pack(w recordWriter, kind carriedKind, id lockID, value []byte) (ok bool) {
+	if i, _ := c.find(id); i >= 0 || !w.carries(len(value)) {
+		return false
+	}
+	copy(c.add(kind, id, len(value), w.stamp), value)
+	c.records[len(c.records)-1].packed = value
+	c.packed++
+	return true
+}
+
+// takePacked removes a record and returns its encoding, if it is packed.
+func (c *carriedSet) takePacked(id lockID) (value []byte) {
+	if c.packed == 0 {
+		return nil
+	}
+	if i, offset := c.find(id); i >= 0 && c.records[i].packed != nil {
+		value = c.records[i].packed
+		c.packed--
+		c.remove(i, offset)
+	}
+	return value
+}
+
+// loader is a table, as in recordSet.
+type loader interface{ load(value []byte) error }
+
+// unpack gives a table the records that it lacks.
+func (c *carriedSet) unpack(table loader) {
+	for i := 0; c.packed > 0; i++ {
+		c.unpackOne(i, table)
+	}
+}
+
+func (c *carriedSet) unpackOne(i int, table loader) {
+	if r := &c.records[i]; r.packed != nil {
+		if err := table.load(r.packed); err != nil {
+			panic("replica: a record no longer decodes: " + err.Error())
+		}
+		r.packed = nil
+		c.packed--
+	}
 }
 
 // set stores a record that has no stored version.
 func (c *carriedSet) set(w recordWriter, kind carriedKind, id lockID, m record) {
-	if size := m.SizeVT(); w.mayCarry && size <= carriedBytes/4 {
+	if size := m.SizeVT(); w.carries(size) {
 		encodeInto(c.add(kind, id, size, w.stamp), m)
 	} else {
 		w.set(kind.keyOf(id), m)
@@ -85,7 +138,7 @@ func (c *carriedSet) valueAt(offset int) []byte {
 
 func (c *carriedSet) remove(i, offset int) {
 	c.fields = append(c.fields[:offset], c.fields[offset+c.records[i].size:]...)
-	c.records = append(c.records[:i], c.records[i+1:]...)
+	c.records = slices.Delete(c.records, i, i+1)
 }
 
 // delete removes a record from wherever it is stored.
@@ -103,8 +156,9 @@ func (c *carriedSet) overfull(stamp int64) bool {
 }
 
 // shed moves those that should.
-func (c *carriedSet) shed(w recordWriter, kind carriedKind) {
+func (c *carriedSet) shed(w recordWriter, kind carriedKind, table loader) {
 	for c.overfull(w.stamp) {
+		c.unpackOne(0, table)
 		w.batch.SetRecord(w.desc.Id, kind.keyOf(c.records[0].id), c.valueAt(0))
 		c.remove(0, 0)
 	}

@@ -48,10 +48,10 @@ func (h *testHost) storedState(r *Replica) (s state, apart int) {
 }
 
 func listLocksAndDecisions(s *state) (list []string) {
-	for _, l := range s.locks.all {
+	for _, l := range s.locks.all() {
 		list = append(list, fmt.Sprint("lock ", l.Id.Low))
 	}
-	for _, d := range s.decisions.all {
+	for _, d := range s.decisions.all() {
 		list = append(list, fmt.Sprint("decision ", d.Id.Low))
 	}
 	slices.Sort(list)
@@ -127,5 +127,18 @@ func TestTombstoneReplacesTheAppliedRecordOfItsBatch(t *testing.T) {
 	h.Fatal(err)
 	if by, _ := Tombstone(stored[r.desc.Id]); by == nil {
 		t.Errorf("the removed replica has left %q", stored[r.desc.Id])
+	}
+}
+
+func TestFollowerWaitsForAPackedLock(t *testing.T) {
+	t.Parallel()
+	h := newTestHost(t, &pb.Member{Node: 1, Since: 1})
+	r, id := h.replicas[0], &pb.LockID{Low: 2}
+	h.follow(r, &pb.Command{Lock: groupLock(1, "k", nil)}, &pb.Command{Decision: &pb.Decision{Id: id, Outcome: &pb.Outcome{At: 7}}})
+	if r.locks.carried.packed != 1 || r.decisions.carried.packed != 1 {
+		t.Fatal("the follower has decoded them")
+	}
+	if r.locks.below(putOf("k"), r.applied.Stamp) == nil || r.decisions.find(id) == nil {
+		t.Error("the follower has overlooked its lock or its decision")
 	}
 }

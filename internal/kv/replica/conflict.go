@@ -85,7 +85,7 @@ func (r *Replica) obstacle(q *Request, a access) (o obstacle) {
 	if a.claims && r.awaitsClaim(q, a.owner) {
 		return obstacle{why: "another client's turn at the key", older: true, claim: true, hopeless: true}
 	}
-	for _, l := range r.locks.all {
+	for _, l := range r.locks.all() {
 		if r.stands(l) && l.blocks(q) {
 			o.lock, o.hopeless = cmp.Or(o.lock, l), r.patienceWith(l, q) <= 0 || keys.Has(q.elsewhere(), l.Anchor)
 			if o.add(describe(l.Lock), l.Age, q); settled() {

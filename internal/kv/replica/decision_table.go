@@ -20,8 +20,8 @@ type decision struct {
 
 // decisionTable is a range's decisions. There may be a million.
 type decisionTable struct {
-	// all is in the order in which they were added or loaded.
-	all  []*decision
+	// list is in about the order in which they were added or loaded. It and byID lack those that are packed.
+	list []*decision
 	byID map[lockID]*decision
 	// byRequest has those by which retries find their earlier tries.
 	byRequest map[requestID]*decision
@@ -30,17 +30,26 @@ type decisionTable struct {
 	carried  carriedSet
 }
 
-func (t *decisionTable) len() int { return len(t.all) }
+func (t *decisionTable) len() int { return len(t.byID) + t.carried.packed }
+
+func (t *decisionTable) all() []*decision {
+	t.carried.unpack(t)
+	t.compact()
+	return t.list
+}
 
 // find returns an attempt's decision, or nil.
-func (t *decisionTable) find(id *pb.LockID) *decision { return t.byID[idOf(id)] }
+func (t *decisionTable) find(id *pb.LockID) *decision {
+	t.carried.unpack(t)
+	return t.byID[idOf(id)]
+}
 
 func (t *decisionTable) remember(d *pb.Decision) {
 	if t.byID == nil {
 		t.byID, t.byRequest = map[lockID]*decision{}, map[requestID]*decision{}
 	}
 	known := &decision{Decision: d, resolved: len(d.Prepared) == 0}
-	t.all = append(t.all, known)
+	t.list = append(t.list, known)
 	if t.byID[idOf(d.Id)] = known; d.Client != 0 {
 		t.byRequest[requestID{d.Client, d.Sequence}] = known
 		t.receipts++
@@ -59,7 +68,10 @@ func (t *decisionTable) add(w recordWriter, d *pb.Decision) {
 
 func (t *decisionTable) drop(w recordWriter, ids []*pb.LockID) {
 	for _, id := range ids {
-		if d := t.find(id); d != nil {
+		if t.carried.takePacked(idOf(id)) != nil {
+			continue
+		}
+		if d := t.byID[idOf(id)]; d != nil {
 			d.dropped = true
 			delete(t.byID, idOf(id))
 			if request := (requestID{d.Client, d.Sequence}); t.byRequest[request] == d {
@@ -71,12 +83,19 @@ func (t *decisionTable) drop(w recordWriter, ids []*pb.LockID) {
 			t.carried.delete(w, carriedDecisions, idOf(id))
 		}
 	}
-	// Usually just the oldest of very many have gone.
-	for len(t.all) > 0 && t.all[0].dropped {
-		t.all[0], t.all = nil, t.all[1:]
+	if len(t.list) > 2*len(t.byID) { // a drop may come with every command, so it must not look at them all
+		t.compact()
 	}
-	if len(t.all) > len(t.byID) {
-		t.all = slices.DeleteFunc(t.all, func(d *decision) bool { return d.dropped })
+}
+
+// compact takes those that have been dropped out of the list.
+func (t *decisionTable) compact() {
+	// Usually just the oldest of very many have gone.
+	for len(t.list) > 0 && t.list[0].dropped {
+		t.list[0], t.list = nil, t.list[1:]
+	}
+	if len(t.list) > len(t.byID) {
+		t.list = slices.DeleteFunc(t.list, func(d *decision) bool { return d.dropped })
 	}
 }
 
@@ -90,7 +109,7 @@ func (t *decisionTable) load(value []byte) error {
 // split moves each decision with its anchor, which is where locks and retries will ask for it.
 func (t *decisionTable) split(right *decisionTable, toLeft, toRight recordWriter) {
 	var moved []*pb.LockID
-	for _, d := range t.all {
+	for _, d := range t.all() {
 		if keys.Contains(toRight.desc.Span, d.Anchor) {
 			right.add(toRight, d.Decision)
 			moved = append(moved, d.Id)

@@ -26,6 +26,7 @@ type Env struct {
 	// Reads, Writes and Refused count requests.
 	Reads, Writes, Refused uint64
 
+	scratch scratch
 	heat    heat
 	rewinds recentRewinds
 	// confirming are the leaders that have answers waiting for an echo.

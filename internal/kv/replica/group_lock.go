@@ -59,39 +59,77 @@ func transactions(l *pb.Lock) []*pb.Txn {
 // writeSets returns, in order, what the transactions of a lock write under an outcome by which it commits.
 func (l *lock) writeSets(outcome *pb.Outcome) []writeSet {
 	if l.replayed != outcome {
-		l.replayed, l.sets = outcome, l.replay(outcome)
+		l.replayed, l.sets = outcome, new(replay).run(l.Lock, outcome)
 	}
 	return l.sets
 }
 
-func (l *lock) replay(outcome *pb.Outcome) []writeSet {
+// replay is the room in which a lock's writes are worked out.
+type replay struct {
+	sets   []writeSet
+	writes []*pb.Write
+	adds   []pb.Write
+	digits []byte
+	// latest has what the members so far have left in each key.
+	latest map[string][]byte
+}
+
+// run is writeSets. The result is valid until reset.
+func (p *replay) run(l *pb.Lock, outcome *pb.Outcome) []writeSet {
 	if l.Txn != nil {
-		return []writeSet{writeSetOfPart(l.Txn, outcome)}
+		p.sets = append(p.sets, writeSetOfPart(l.Txn, outcome))
+		return p.sets
 	}
-	sets, latest := make([]writeSet, 0, len(l.Members)), make(map[string][]byte, len(l.exclusive))
-	for i, own := range outcome.Members[:min(len(outcome.Members), len(l.Members))] {
+	outcomes := outcome.Members[:min(len(outcome.Members), len(l.Members))]
+	for i, own := range outcomes {
 		if own.At == 0 {
 			continue
 		}
-		s := writeSetOfPart(l.Members[i], own)
-		s.writes = slices.Clone(s.writes)
-		for j, w := range s.writes {
+		s, start := writeSetOfPart(l.Members[i], own), len(p.writes)
+		for _, w := range s.writes {
 			if adds(w) {
-				before, written := latest[string(w.Key)]
-				if !written {
-					before = w.Value
-				}
-				// The home has seen that this is a number or absent, and that the sum fits.
-				n, _ := keys.Number(len(before) > 0, before)
-				s.writes[j] = &pb.Write{Kind: w.Kind, Key: w.Key, Amount: w.Amount, Value: keys.NumberValue(n + w.Amount)}
+				w = p.add(w)
 			}
-			if latest[string(w.Key)] = s.writes[j].Value; w.Kind == pb.Write_DELETE {
-				latest[string(w.Key)] = nil
+			if p.writes = append(p.writes, w); i < len(outcomes)-1 {
+				p.note(w)
 			}
 		}
-		sets = append(sets, s)
+		s.writes = p.writes[start:]
+		p.sets = append(p.sets, s)
 	}
-	return sets
+	return p.sets
+}
+
+// add returns an add with its result.
+func (p *replay) add(w *pb.Write) *pb.Write {
+	before, written := p.latest[string(w.Key)]
+	if !written {
+		before = w.Value
+	}
+	// The home has seen that this is a number or absent, and that the sum fits.
+	n, _ := keys.Number(len(before) > 0, before)
+	start := len(p.digits)
+	p.digits = keys.AppendNumber(p.digits, n+w.Amount)
+	p.adds = append(p.adds, pb.Write{Kind: w.Kind, Key: w.Key, Amount: w.Amount, Value: slices.Clip(p.digits[start:])})
+	return &p.adds[len(p.adds)-1]
+}
+
+func (p *replay) note(w *pb.Write) {
+	if p.latest == nil {
+		p.latest = map[string][]byte{}
+	}
+	if p.latest[nameOf(w.Key)] = w.Value; w.Kind == pb.Write_DELETE {
+		p.latest[nameOf(w.Key)] = nil
+	}
+}
+
+func (p *replay) reset() {
+	if len(p.writes) > fewWrites {
+		*p = replay{}
+		return
+	}
+	clear(p.latest)
+	p.sets, p.writes, p.adds, p.digits = emptied(p.sets), emptied(p.writes), emptied(p.adds), p.digits[:0]
 }
 
 // leaveReceipts lets retries find those of a lock's members that are anchored here, and may have left no version of their anchor.

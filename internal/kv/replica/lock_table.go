@@ -54,15 +54,21 @@ func (l *lock) blocks(q *Request) bool {
 // lockTable is a range's replicated locks. Every replica has them, and they survive restarts and changes of leader.
 // A range seldom has many at once, so the table is a list.
 type lockTable struct {
-	all     []*lock
+	// list lacks those that are packed. Only all may read it.
+	list    []*lock
 	carried carriedSet
 }
 
-func (t *lockTable) len() int { return len(t.all) }
+func (t *lockTable) len() int { return len(t.list) + t.carried.packed }
+
+func (t *lockTable) all() []*lock {
+	t.carried.unpack(t)
+	return t.list
+}
 
 // first returns the first lock that matches, or nil.
 func (t *lockTable) first(matches func(*lock) bool) *lock {
-	for _, l := range t.all {
+	for _, l := range t.all() {
 		if matches(l) {
 			return l
 		}
@@ -82,7 +88,7 @@ func (t *lockTable) below(q *Request, at int64) *lock {
 	return t.first(func(l *lock) bool { return l.mayWrite(q) && l.Stamp < at })
 }
 
-func (t *lockTable) remember(l *pb.Lock) { t.all = append(t.all, newLock(l)) }
+func (t *lockTable) remember(l *pb.Lock) { t.list = append(t.list, newLock(l)) }
 
 func (t *lockTable) add(w recordWriter, l *pb.Lock) {
 	t.remember(l)
@@ -91,7 +97,7 @@ func (t *lockTable) add(w recordWriter, l *pb.Lock) {
 
 func (t *lockTable) drop(w recordWriter, l *lock) {
 	l.dropped = true
-	t.all = slices.DeleteFunc(t.all, func(other *lock) bool { return other == l })
+	t.list = slices.DeleteFunc(t.list, func(other *lock) bool { return other == l })
 	t.carried.delete(w, carriedLocks, idOf(l.Id))
 }
 
@@ -104,7 +110,7 @@ func (t *lockTable) load(value []byte) error {
 
 // split replaces each lock with its part in either half. The old one counts as dropped, so its waiters are tried again.
 func (t *lockTable) split(right *lockTable, toLeft, toRight recordWriter) {
-	for _, l := range slices.Clone(t.all) {
+	for _, l := range slices.Clone(t.all()) {
 		t.drop(toLeft, l)
 		t.addPart(toLeft, l.Lock)
 		right.addPart(toRight, l.Lock)

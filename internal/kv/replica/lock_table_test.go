@@ -12,7 +12,7 @@ import (
 )
 
 func TestLockHoldsUpOnlyLaterReadsOfKeysThatItMayWrite(t *testing.T) {
-	locks := lockTable{all: []*lock{newLock(&pb.Lock{Stamp: 10, Spans: between("a", "f"), Shared: between("d", "f")})}}
+	locks := lockTable{list: []*lock{newLock(&pb.Lock{Stamp: 10, Spans: between("a", "f"), Shared: between("d", "f")})}}
 	for _, c := range []struct {
 		key   string
 		at    int64
@@ -55,7 +55,7 @@ func TestEveryKindOfRecordIsSplitOnDiskAsInMemory(t *testing.T) {
 	stored, err := h.engine.Records()
 	h.Fatal(err)
 	show := func(s *state) string {
-		return fmt.Sprint(s.locks.all, s.decisions.all, s.markers, s.staged, s.freezes, s.pinned)
+		return fmt.Sprint(s.locks.all(), s.decisions.all(), s.markers, s.staged, s.freezes, s.pinned)
 	}
 	for i, half := range h.replicas {
 		records := stored[half.desc.Id]

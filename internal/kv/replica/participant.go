@@ -114,4 +114,3 @@ func (r *Replica) decide(q *Request, d *pb.Decide) (answered bool) {
 	r.log(&pb.Command{Stamp: r.env.Clock.Stamp(), Decision: aborted}, q, &pb.Response{Result: &pb.Response_Outcome{Outcome: aborted.Outcome}})
 	return true
 }
-

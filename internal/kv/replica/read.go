@@ -89,7 +89,7 @@ func (r *Replica) probe(q *Request, p *pb.Probe, safe int64) (answered bool) {
 		return q.reply(&pb.Response{At: safe})
 	}
 	// The fence would wait for these with other ranges already stopped. Later ones get their chance then.
-	for _, l := range r.locks.all {
+	for _, l := range r.locks.all() {
 		if l.Stamp <= q.since && keys.Meet(l.Spans, p.Spans) {
 			l.deleting.awaitedUntil = max(l.deleting.awaitedUntil, q.Deadline)
 			return q.wait(describe(l.Lock))

@@ -103,8 +103,8 @@ func (s *state) loadRecord(prefix string, value []byte) error {
 
 // saveApplied stores the applied record, with the locks and decisions that it carries.
 func (s *state) saveApplied(b *mvcc.Batch) {
-	s.locks.carried.shed(s.writer(b), carriedLocks)
-	s.decisions.carried.shed(s.writer(b), carriedDecisions)
+	s.locks.carried.shed(s.writer(b), carriedLocks, &s.locks)
+	s.decisions.carried.shed(s.writer(b), carriedDecisions, &s.decisions)
 	b.RewriteRecord(s.desc.Id, appliedKey, func(value []byte) []byte {
 		size := s.applied.SizeVT()
 		value = slices.Grow(value, size)[:size]

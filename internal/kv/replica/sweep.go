@@ -24,7 +24,7 @@ const (
 // sweep finishes what dead coordinators have left, and reports whether anything is left to watch.
 func (r *Replica) sweep() (awake bool) {
 	lead := r.lead
-	for _, l := range r.locks.all {
+	for _, l := range r.locks.all() {
 		if l.pushing || r.now()-l.pushed < pushEvery {
 			continue
 		}
@@ -35,14 +35,14 @@ func (r *Replica) sweep() (awake bool) {
 	}
 	if r.now() >= lead.nextSweep && r.mayLog() {
 		lead.nextSweep = r.now() + sweepEvery
-		r.sweepDecisions(r.decisions.all)
+		r.sweepDecisions(r.decisions.all())
 		lead.expireForgotten(r.env.Clock.Now())
 		r.forgetRetries()
 		r.forgetReservations()
 	} else if r.decisions.len() >= manyDecisions && r.mayLog() {
-		now := r.env.Clock.Now()
-		if kept := slices.IndexFunc(r.decisions.all, func(d *decision) bool { return now <= d.KeepUntil }); kept > 0 {
-			r.sweepDecisions(r.decisions.all[:kept])
+		now, all := r.env.Clock.Now(), r.decisions.all()
+		if kept := slices.IndexFunc(all, func(d *decision) bool { return now <= d.KeepUntil }); kept > 0 {
+			r.sweepDecisions(all[:kept])
 		}
 	}
 	return r.locks.len()+r.decisions.len()+lead.holds.len()+len(lead.retries)+len(lead.reservations)+len(lead.forgotten) > 0

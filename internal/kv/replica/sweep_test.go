@@ -40,11 +40,11 @@ func TestRepairsLosePatienceWithALock(t *testing.T) {
 		submit(&pb.Request{Op: &pb.Request_Prepare{Prepare: &pb.Prepare{Lock: lock}}})
 		h.wait(time.Second)
 		submit(c.waiter)
-		if _, patient := r.overdue(r.locks.all[0]); !patient {
+		if _, patient := r.overdue(r.locks.all()[0]); !patient {
 			t.Errorf("%s has no patience with a new lock", name)
 		}
 		h.wait(repairPatience)
-		if _, patient := r.overdue(r.locks.all[0]); patient != c.patient {
+		if _, patient := r.overdue(r.locks.all()[0]); patient != c.patient {
 			t.Errorf("with %s and an old lock, patient is %t", name, patient)
 		}
 	}

@@ -53,7 +53,7 @@ func (r *Replica) collectable() (limit, step int64, pins []*pb.Pin) {
 			limit = min(limit, l.Fence.To)
 		}
 	}
-	for _, l := range r.locks.all {
+	for _, l := range r.locks.all() {
 		hold(l.Lock)
 	}
 	for _, p := range r.lead.inflight {
