@@ -25,6 +25,7 @@ import (
 
 var (
 	nodes  = flag.Int("nodes", 5, "how many nodes to run")
+	zones  = flag.Int("zones", 0, "how many zones they are in")
 	ranges = flag.Int("ranges", 4000, "how many ranges they hold")
 	memory = flag.String("memory", "2GiB", "each node's --memory")
 	procs  = flag.Int("procs", 4, "each node's GOMAXPROCS")
@@ -47,7 +48,7 @@ func invoice(inRange, n int) []byte { return fmt.Appendf(prefix(inRange), "invoi
 
 func newRig(b testing.TB, ranges int) *rig {
 	r := &rig{TB: b, ranges: ranges}
-	options := devcluster.Options{Nodes: *nodes, NodeArgs: func(int) []string { return []string{"--memory", *memory} }}
+	options := devcluster.Options{Nodes: *nodes, Zones: *zones, NodeArgs: func(int) []string { return []string{"--memory", *memory} }}
 	options.Wrap = func(int) []string { return []string{"env", fmt.Sprint("GOMAXPROCS=", *procs)} }
 	for i := 1; i < ranges; i++ {
 		options.SplitKeys = append(options.SplitKeys, prefix(i))
@@ -132,12 +133,7 @@ func (r *rig) digest(at client.Timestamp, all bool) (sum uint64) {
 // usage returns the nodes' processor time in all, and the most memory that any has had.
 func (r *rig) usage() (cpu time.Duration, peakMiB float64) {
 	for i := range *nodes {
-		stat, err := os.ReadFile(fmt.Sprintf("/proc/%d/stat", r.cluster.Pid(i)))
-		r.must(err)
-		for _, ticks := range strings.Fields(string(stat))[13:15] {
-			n, _ := strconv.Atoi(ticks)
-			cpu += time.Duration(n) * 10 * time.Millisecond
-		}
+		cpu += r.cpuOf(i)
 		status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", r.cluster.Pid(i)))
 		r.must(err)
 		_, peak, _ := strings.Cut(string(status), "VmHWM:")
@@ -145,6 +141,16 @@ func (r *rig) usage() (cpu time.Duration, peakMiB float64) {
 		peakMiB = max(peakMiB, float64(kib)/1024)
 	}
 	return cpu, peakMiB
+}
+
+func (r *rig) cpuOf(node int) (cpu time.Duration) {
+	stat, err := os.ReadFile(fmt.Sprintf("/proc/%d/stat", r.cluster.Pid(node)))
+	r.must(err)
+	for _, ticks := range strings.Fields(string(stat))[13:15] {
+		n, _ := strconv.Atoi(ticks)
+		cpu += time.Duration(n) * 10 * time.Millisecond
+	}
+	return cpu
 }
 
 // traffic reads and adds to a counter in each range, at Poisson arrivals that do not wait for answers.

@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"cmp"
 	"iter"
 	"math"
 	"math/rand/v2"
@@ -14,6 +15,7 @@ const (
 	visitsPerPlan    = 200
 	partingsPerPlan  = 50
 	replicasPerVisit = 12
+	heaviestPerVisit = 8
 	strangersPerTry  = 4
 )
 
@@ -36,10 +38,11 @@ func (p *Planner) balance() {
 	var replicasUneven, leadersUneven bool
 	for _, n := range p.listed {
 		if !b.takesPart(n) {
+			n.prolong(p.now, replicas, measures)
 			continue
 		}
 		b.ready = append(b.ready, n)
-		if n.deviation(replicas, 0) < -tolerance[replicas] {
+		if n.review(p.now); n.mending[replicas].active && n.deviation(replicas, 0) < 0 {
 			b.hungry = append(b.hungry, n)
 		}
 		if n.chooseClosing(); n.closing != nil {
@@ -63,9 +66,11 @@ func (p *Planner) balance() {
 		n := b.ready[p.cursor%len(b.ready)]
 		idle++
 		if replicasUneven && (b.shedReplica(n, n.shards) || b.exchange(n, replicaTrade)) {
+			n.prolong(p.now, replicas, leaders)
 			idle = 0
 		}
 		if leadersUneven && (b.shedLeader(n) || b.relay(n) || b.exchange(n, leaderTrade)) {
+			n.prolong(p.now, leaders, measures)
 			idle = 0
 		}
 	}
@@ -85,7 +90,9 @@ func (b *balancer) part(n *node) {
 	}
 }
 
-func (b *balancer) takesPart(n *node) bool { return n.leads() && !b.resting(n) }
+func (b *balancer) takesPart(n *node) bool {
+	return n.leads() && !b.resting(n) && b.now >= n.electsUntil
+}
 
 // movable reports whether the range is whole and at rest, and its leader can send a copy now.
 func (s *shard) movable() bool {
@@ -97,7 +104,7 @@ func (s *shard) movable() bool {
 func (b *balancer) shedReplica(from *node, shards []*shard) bool {
 	var best *shard
 	var target choice
-	for s := range sample(b.rng, shards, replicasPerVisit) {
+	for s := range b.offers(from, shards, replicasPerVisit, replicaLoad) {
 		if !s.movable() {
 			continue
 		}
@@ -168,6 +175,17 @@ func neighbourLimit(s *shard, from, to *node) int {
 		}
 	}
 	return limit
+}
+
+// offers yields count of a node's shards at random. If it has too much of a load, its few heaviest come first: a sample
+// would seldom have them, and the node would shed a hundred light ranges in place of one.
+func (b *balancer) offers(n *node, shards []*shard, count int, load measure) iter.Seq[*shard] {
+	if !n.burdened(load, load+1) {
+		return sample(b.rng, shards, count)
+	}
+	heavy := slices.DeleteFunc(slices.Clone(shards), func(s *shard) bool { return s.move != nil || load == leaderLoad && s.leader != n })
+	slices.SortFunc(heavy, func(a, b *shard) int { return cmp.Or(cmp.Compare(b.size[load], a.size[load]), cmp.Compare(a.id, b.id)) })
+	return slices.Values(slices.AppendSeq(heavy[:min(len(heavy), heaviestPerVisit)], sample(b.rng, shards, count)))
 }
 
 // sample yields all the items if there are at most count, or else count of them at random.

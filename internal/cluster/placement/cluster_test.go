@@ -215,7 +215,7 @@ func (c *cluster) settle(limit time.Duration) {
 
 // survey is the state of the nodes that should be in use, worked out without the planner.
 type survey struct {
-	worst          [measures]float64 // the largest departure from the mean, as a fraction
+	worst          [measures]float64 // the largest departure from the mean, as a fraction; for a load, upwards
 	neighbours     int               // the most, counting user ranges
 	meanNeighbours float64
 }
@@ -252,7 +252,11 @@ func (c *cluster) survey() (s survey) {
 	for _, n := range inUse {
 		for m := range measures {
 			if mean[m] > 0 {
-				s.worst[m] = max(s.worst[m], math.Abs(has[n.Id][m]/mean[m]-1))
+				departure := has[n.Id][m]/mean[m] - 1
+				if !m.isLoad() {
+					departure = math.Abs(departure)
+				}
+				s.worst[m] = max(s.worst[m], departure)
 			}
 		}
 	}

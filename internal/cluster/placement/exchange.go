@@ -7,7 +7,7 @@ const exchangeLooks = 48
 
 // trade is one kind of thing that two nodes can exchange: replicas or leaderships.
 type trade struct {
-	first, end measure // the measures that it changes; first is its count
+	first, end measure // the measures that it changes; first is its count, and the last its load
 	// takers lists nodes that might take from's part in s, and allows says whether one may.
 	takers func(b *balancer, s *shard, from *node) []*node
 	allows func(b *balancer, s *shard, from, to *node) bool
@@ -45,7 +45,7 @@ func (b *balancer) exchange(from *node, t trade) bool {
 	}
 	var heavy *shard
 	var partner choice
-	for s := range sample(b.rng, from.shards, exchangeLooks) {
+	for s := range b.offers(from, from.shards, exchangeLooks, t.end-1) {
 		relief := from.gain(&s.size, -1, t.first+1, t.end)
 		if relief <= max(leastGain, -partner.rank[0]) {
 			continue
@@ -96,7 +96,7 @@ func swapGain(from, to *node, change *amounts, t trade) float64 {
 // burdened reports whether the node has too much of any of the measures [from, to).
 func (n *node) burdened(from, to measure) bool {
 	for m := from; m < to; m++ {
-		if n.deviation(m, 0) > tolerance[m] {
+		if n.mending[m].active && n.deviation(m, 0) > 0 {
 			return true
 		}
 	}

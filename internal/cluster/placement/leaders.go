@@ -24,7 +24,7 @@ func (b *balancer) canHandOver(s *shard, to *node) bool {
 func (b *balancer) shedLeader(from *node) bool {
 	var best *shard
 	var transferee choice
-	for s := range sample(b.rng, from.shards, leadersPerVisit) {
+	for s := range b.offers(from, from.shards, leadersPerVisit, leaderLoad) {
 		if s.leader != from {
 			continue
 		}

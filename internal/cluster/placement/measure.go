@@ -41,6 +41,16 @@ const (
 
 func (m measure) isCount() bool { return m == replicas || m == leaders }
 
+func (m measure) isLoad() bool { return m == replicaLoad || m == leaderLoad }
+
+// count returns the count that goes with a measure.
+func (m measure) count() measure {
+	if m < leaders {
+		return replicas
+	}
+	return leaders
+}
+
 // deviation is the fraction by which the node would be over its fair share, given extra.
 func (n *node) deviation(m measure, extra float64) float64 {
 	return (n.has[m] + extra - n.fair[m]) / max(n.fair[m], leastShare[m])
@@ -60,9 +70,13 @@ func (n *node) cost(m measure, extra float64) float64 {
 }
 
 // gain is by how much the node's cost in the measures [from, to) falls if it takes on size (sign 1) or sheds it (-1).
+// Every loss counts, but only the gains that are worthwhile.
 func (n *node) gain(size *amounts, sign float64, from, to measure) (sum float64) {
 	for m := from; m < to; m++ {
 		gain := n.cost(m, 0) - n.cost(m, sign*size[m])
+		if gain > 0 && !n.worthwhile(m, size[m]) {
+			continue
+		}
 		if !m.isCount() {
 			gain -= doubt * math.Abs(gain)
 		}
@@ -76,14 +90,4 @@ func (n *node) replicaGain(s *shard, sign float64) float64 {
 }
 func (n *node) leaderGain(s *shard, sign float64) float64 {
 	return n.gain(&s.size, sign, leaders, measures)
-}
-
-// uneven reports whether the node is out of tolerance in any of the measures [from, to).
-func (n *node) uneven(from, to measure) bool {
-	for m := from; m < to; m++ {
-		if n.cost(m, 0) > 0 {
-			return true
-		}
-	}
-	return false
 }

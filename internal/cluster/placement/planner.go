@@ -43,9 +43,11 @@ type node struct {
 	Node
 	zone           *zone
 	restsUntil     time.Duration
-	partingsFailed int // since it last had few enough neighbours
+	electsUntil    time.Duration // see noticeElection
+	partingsFailed int           // since it last had few enough neighbours
 
 	has, fair amounts
+	mending   [measures]mending
 	links     []link
 	closing   *node    // the neighbour to part from, if there are too many
 	shards    []*shard // as the round began; one that has left since has a move in flight

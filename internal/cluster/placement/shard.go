@@ -10,6 +10,8 @@ import (
 const (
 	// loadMemory is the time constant over which a range's load is averaged, so that a burst moves nothing.
 	loadMemory = 30 * time.Second
+	// restAfterElection is longer than a dead node passes for a live one.
+	restAfterElection = 3 * time.Second
 	// refreshesPerPlan is about how many unchanged ranges have their average brought up to date in one Plan.
 	refreshesPerPlan = 2000
 )
@@ -91,6 +93,7 @@ func (p *Planner) refresh(s *shard, state *pb.RangeState) {
 	// and its swings would sway every node's share.
 	most := max(leastShare[leaderLoad], total/float64(2*len(p.listed)+1))
 	load := decay*s.size[replicaLoad] + (1-decay)*min(float64(s.GetLoad()), most)
+	p.noticeElection(s, state.Route)
 	s.RangeState, s.bytes, s.refreshed = state, state.Bytes, p.now
 	s.size = amounts{replicas: 1, replicaBytes: float64(s.bytes), replicaLoad: load, leaders: 1, leaderLoad: load}
 	s.voters, s.leader, s.learner = s.room[:0], nil, nil
@@ -109,6 +112,18 @@ func (p *Planner) refresh(s *shard, state *pb.RangeState) {
 		p.pursue(s)
 	}
 	p.tally(s, 1)
+}
+
+// noticeElection keeps balancing away from the nodes of a range that has lost or changed its leader unasked. Nodes are then
+// starting or dying, and the counts are half of what they will be. A dead node still passes for one that is short of leaders,
+// and a handover between the survivors would add to their callers' wait.
+func (p *Planner) noticeElection(s *shard, now *pb.Route) {
+	elected := s.RangeState != nil && s.Route.Leader != now.Leader || s.RangeState == nil && now.Leader == 0
+	if elected && s.move == nil && s.id != pb.MetaRange {
+		for _, m := range now.Range.Members {
+			p.node(m.Node).electsUntil = p.now + restAfterElection
+		}
+	}
 }
 
 // tally adds a range to the figures of its nodes, or with sign -1 takes it away.

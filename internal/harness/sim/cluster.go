@@ -46,6 +46,7 @@ type cluster struct {
 // machine is an address, with the clocks and the disk that stay there while processes come and go.
 type machine struct {
 	address string
+	zone    string
 	id      uint32 // of the node on its disk, once that has spoken
 	clock   world.Clock
 	disk    *disk.Disk
@@ -120,6 +121,9 @@ func (c *cluster) found() {
 
 func (c *cluster) addMachine() *machine {
 	m := &machine{address: fmt.Sprintf("n%d:7100", len(c.machines)+1), disk: disk.New(logDir), clock: c.newClock()}
+	if c.zones > 0 {
+		m.zone = fmt.Sprint("z", len(c.machines)%c.zones)
+	}
 	c.machines = append(c.machines, m)
 	return m
 }
@@ -165,7 +169,7 @@ func (c *cluster) start(m *machine) {
 		}
 	}
 	config := node.Config{
-		Runtime: p, FS: m.disk, Dir: dataDir, RunRecord: l.record, Logger: c.nodeLogger(m, l), Address: m.address, Version: "simulated",
+		Runtime: p, FS: m.disk, Dir: dataDir, RunRecord: l.record, Logger: c.nodeLogger(m, l), Address: m.address, Zone: m.zone, Version: "simulated",
 		Join: c.joinList(m), Memory: 4 << 20, Simulated: true, Network: l.endpoint, SendPacket: l.endpoint.SendPacket,
 		Usage: func() (float64, uint64) { return 0, 0 }, Loop: newBeatingLoop(p), Fatal: fatal, Backups: c.openVault(m, l),
 	}

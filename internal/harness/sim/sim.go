@@ -48,6 +48,7 @@ type Result struct {
 // shape is the cluster that a run starts with.
 type shape struct {
 	nodes     int
+	zones     int // which the machines take in turn, or 0 for none
 	splitKeys []string
 	settings  client.Settings
 	weather   simnet.Weather

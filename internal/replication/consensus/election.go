@@ -45,7 +45,8 @@ type election struct {
 	// invited says that this replica last stood because its leader asked it to.
 	invited bool
 	// queued says that it has a place in the node's queue for elections, which it may no longer want.
-	queued bool
+	queued     bool
+	precedence precedence
 }
 
 func (g *Group) supporting() bool {
@@ -59,6 +60,7 @@ func (g *Group) back(peer *lease.Peer) {
 	e.heard, e.candidacies, e.likely = g.now(), 0, 0
 	was := g.supporting()
 	e.support = support{leader: g.lead, term: g.term, peer: peer, epoch: peer.Given()}
+	e.precedence.over = e.precedence.over || g.supporting()
 	if was && !g.supporting() {
 		g.scheduleElection(g.lead)
 	}
@@ -169,13 +171,16 @@ func (g *Group) Stand() {
 		return
 	}
 	e := &g.election
+	e.precedence.over = true
 	e.began, e.next, e.likely, e.invited = g.now(), g.now()+g.jitter(retryCampaign), 0, false
 	_ = g.raw.Campaign()
 	g.observe()
 	g.owner.Wake()
 }
 
-func (g *Group) wantsToStand() bool { return !g.Led() && g.overdue(g.election.next) && g.mayStand() }
+func (g *Group) wantsToStand() bool {
+	return !g.Led() && g.overdue(g.election.next) && g.mayStand() && !g.givesWay()
+}
 
 func (g *Group) mayStand() bool {
 	return !g.desc.Member(g.env.Node).Learner && g.mayElect(lastOf(g.log)) && !g.leaving()
@@ -223,4 +228,7 @@ func (g *Group) mayVote(m *pb.RangeMessage) bool {
 }
 
 // Defer leaves the first election of a new range to the leader of the range that it split from.
-func (g *Group) Defer() { g.election.next += 2 * retryCampaign }
+func (g *Group) Defer() {
+	g.election.next += 2 * retryCampaign
+	g.election.precedence.over = true
+}

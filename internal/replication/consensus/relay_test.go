@@ -69,6 +69,7 @@ func leaderless(t *testing.T, node uint32, l terms, committed int, wire *[]*pb.R
 	if err := g.Start(log, desc, 1, 1); err != nil {
 		t.Fatal(err)
 	}
+	g.election.precedence.over = true
 	return g
 }
 

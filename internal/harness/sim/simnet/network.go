@@ -139,7 +139,7 @@ func (n *Network) carry(from, to string, delay time.Duration, arrive func(*Endpo
 				}
 			})
 		default:
-			arrive(e)
+			e.process.Charge(func() { arrive(e) })
 		}
 	})
 }

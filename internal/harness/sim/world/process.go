@@ -27,6 +27,7 @@ type Process struct {
 	clock  *Clock
 	origin time.Duration // as after a reboot, the monotonic clock says nothing across lives
 	tasks  int
+	busy   time.Duration
 	paused bool
 	killed bool
 	// frozen says that the clocks have stood still since frozenAt. missed is how long they did before.
@@ -134,6 +135,21 @@ func (p *Process) Resume() {
 
 // Tasks returns how many of the process's tasks have not returned.
 func (p *Process) Tasks() int { return p.tasks }
+
+// Charge calls f, and counts the real time that it takes as the process's work.
+func (p *Process) Charge(f func()) {
+	meter := p.world.Meter
+	if meter == nil {
+		f()
+		return
+	}
+	began := meter()
+	f()
+	p.busy += meter() - began
+}
+
+// Busy returns the real time that the process has worked while the world had a Meter.
+func (p *Process) Busy() time.Duration { return p.busy }
 
 // Kill ends the process. Nothing of it runs again until the end of the run unwinds its tasks.
 func (p *Process) Kill() { p.killed = true }

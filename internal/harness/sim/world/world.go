@@ -20,6 +20,8 @@ type World struct {
 	Rand *rand.Rand
 	// One wake-up in HiccupOdds is late by milliseconds instead of microseconds. 0 means none.
 	HiccupOdds int
+	// Meter, if set, reads a real clock, by which each process is charged for its events. It changes nothing in the run.
+	Meter func() time.Duration
 
 	now      time.Duration
 	queue    queue
@@ -118,7 +120,7 @@ func (w *World) step() {
 	}
 	w.events++
 	w.Mix(uint64(e.at))
-	e.run()
+	e.process.Charge(e.run)
 }
 
 // recovered turns a panic in simulated code into the run's failure.
