@@ -13,10 +13,13 @@ import (
 	"path/filepath"
 	"runtime"
 	"runtime/pprof"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"golang.org/x/sys/unix"
 
 	"github.com/ebbkv/ebb/internal/base/keys"
@@ -27,6 +30,8 @@ import (
 var (
 	badInvoices = flag.Int("bad", 300_000, "how many bad invoices BenchmarkIncident repairs")
 	memory      = flag.Int64("memory", 48, "its engine's memory, in MiB")
+	warm        = flag.Bool("warm", false, "leave its files in the kernel's cache")
+	readDelay   = flag.Duration("read-delay", 0, "how much longer each read of a table takes once it has its data")
 	keep        = flag.String("keep", "", "a folder in which it keeps its stores for the next run")
 )
 
@@ -40,6 +45,8 @@ type incident struct {
 	overwrites bool
 	// chained makes each invoice build on its tenant's last.
 	chained bool
+	// oneKey makes each invoice a write to one key: a put, or with adds an add. Every other one is bad.
+	oneKey, adds bool
 }
 
 // Each small incident is followed by the same damage with ten times the data and ten times the later writes.
@@ -52,6 +59,9 @@ var incidents = []incident{
 	{name: "scattered", old: 3.3, later: 1, parts: 1, overwrites: true},
 	{name: "scattered-deep", old: 33, later: 10, parts: 1, overwrites: true},
 	{name: "chained", old: 1, later: 0, parts: 1, chained: true},
+	{name: "sparse", old: 100, later: 1, parts: 1, overwrites: true},
+	{name: "one-key", old: 1, parts: 1, overwrites: true, oneKey: true},
+	{name: "one-balance", old: 1, parts: 1, overwrites: true, oneKey: true, adds: true},
 }
 
 // billing writes an incident in 200 ranges. An invoice is a transaction of four writes, and a payment one of three.
@@ -62,6 +72,8 @@ type billing struct {
 	tenants int
 	issued  []int
 	value   [256]byte
+	// reads counts those that have been delayed.
+	reads atomic.Int64
 }
 
 // truth is what a plan must find.
@@ -105,7 +117,9 @@ func newBilling(b *testing.B, in incident) *billing {
 
 func (l *billing) fill() {
 	times := func(multiple float64) int { return int(multiple * float64(*badInvoices)) }
-	if l.overwrites {
+	if l.oneKey {
+		l.hammer()
+	} else if l.overwrites {
 		l.overwrite(times(l.later))
 	} else {
 		l.bill(times(l.old), times(l.later))
@@ -147,6 +161,25 @@ func (l *billing) overwrite(later int) {
 			l.Kept, damaged[i] = l.Kept+1, false
 		}
 	}
+}
+
+func (l *billing) hammer() {
+	write := func(tag string) {
+		if l.adds {
+			l.commit(tag, op{key: "inv/", amount: 2 + l.random.Int64N(1000)})
+		} else {
+			l.commit(tag, op{key: "inv/", value: l.invoice()})
+		}
+	}
+	write("old")
+	l.To, l.Writes = l.now, uint64(*badInvoices)
+	for range *badInvoices {
+		write("good")
+		if write("bad"); !l.adds {
+			l.Kept++
+		}
+	}
+	l.Kept -= min(l.Kept, 1) // nothing builds on the last
 }
 
 func (l *billing) bill(old, later int) {
@@ -216,8 +249,20 @@ func (l *billing) chill() (size int64) {
 		}
 		end, err := f.Seek(0, 2)
 		size += end
+		if *warm {
+			return errors.Join(err, f.Close())
+		}
 		return errors.Join(err, f.Sync(), unix.Fadvise(int(f.Fd()), 0, 0, unix.FADV_DONTNEED), f.Close())
 	}))
+	if *readDelay > 0 {
+		l.options.FS = errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpFileReadAt {
+				l.reads.Add(1)
+				time.Sleep(*readDelay)
+			}
+			return nil
+		}))
+	}
 	l.open()
 	return size
 }
@@ -244,9 +289,12 @@ func BenchmarkIncident(b *testing.B) {
 			defer p.Close()
 			measure(b, "preview", func() { l.preview(p) })
 			b.ReportMetric(float64(usage().Inblock-read)*512/1e6, "read-MB")
+			b.ReportMetric(float64(l.reads.Load()), "delayed-reads")
 			b.ReportMetric(float64(l.pageBytes.Load())/1e6, "sent-MB")
 			b.ReportMetric(float64(p.held)/1e6, "held-MB")
-			measure(b, "list", func() { l.list(p) })
+			if !in.oneKey { // which has few transactions to a page
+				measure(b, "list", func() { l.list(p) })
+			}
 			measure(b, "stage", func() { l.must(p.Stage(b.Context(), &pb.Stage{Job: 1})) })
 			l.now++
 			for i := range l.views { // as mark does, but without storing anything

@@ -3,6 +3,7 @@ package chain
 import (
 	"encoding/binary"
 	"math"
+	"slices"
 
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/rows"
@@ -16,7 +17,10 @@ import (
 //
 // If the transaction has a SpanSum, that uvarint has summedBit too. The sum follows (4 bytes), and for a Pass that of its piece.
 
-const summedBit = 1 << 35
+const (
+	summedBit        = 1 << 35
+	mostCountedBytes = 32
+)
 
 // SampleEvery is how many writes of a census each of its samples stands for.
 const SampleEvery = 1024
@@ -101,6 +105,11 @@ func bit(set bool) uint64 {
 	return 0
 }
 
+// Omit drops a census's writes. From then on it only notes how many there are, and when they were made.
+func Omit(c *pb.Census) {
+	c.Writes, c.Alone, c.Concerned, c.Returning, c.Omitted = nil, nil, 0, 0, true
+}
+
 // Enter adds to a census those of some writes that count. Timestamps are counted from origin.
 func Enter(c *pb.Census, writes []Write, origin int64) {
 	for i := range writes {
@@ -116,10 +125,16 @@ func Enter(c *pb.Census, writes []Write, origin int64) {
 		if w.Role == Goes || w.Role == Leaves {
 			c.LastChosen = max(c.LastChosen, w.At)
 		}
+		if c.Omitted {
+			continue
+		}
 		if w.Alone {
 			c.Alone = append(c.Alone, Print(w.Txn, w.Held))
 			c.Concerned, c.Returning = c.Concerned+concerned, c.Returning+concerned&w.Txn&Returning
 			continue
+		}
+		if len(c.Writes)+mostCountedBytes > cap(c.Writes) { // append would grow it by only a quarter
+			c.Writes = slices.Grow(c.Writes, len(c.Writes)+mostCountedBytes)
 		}
 		c.Writes = binary.AppendVarint(binary.LittleEndian.AppendUint64(c.Writes, w.Txn), w.At-origin)
 		c.Writes = binary.AppendUvarint(c.Writes, bit(w.SpanSum != 0)*summedBit|uint64(int64(w.Count)-Unknown)<<3|bit(w.Held)<<2|bit(w.Kind == Pass)<<1|concerned)

@@ -139,6 +139,7 @@ func (r *Reader) Each(w Walk, visit func(*Cursor) bool) (resume []byte, err erro
 		c.fail(c.timeFilteredIter.Close())
 	}
 	c.fail(c.chains.close())
+	c.changed.release()
 	c.fail(it.Close())
 	r.ration -= c.work - c.spared
 	return c.resume, c.err

@@ -91,13 +91,13 @@ func (c *Cursor) beginChains() bool {
 	if l.wanted == 0 {
 		l.chunks = nil
 	}
-	k, store := &changedKeys{yield: c.yield}, chunks{reader: c.reader}
+	k, store := newChangedKeys(c.yield), chunks{reader: c.reader}
 	for i := 0; i < len(l.chunks) && store.err == nil; i++ {
 		if i%chunksPerYield == chunksPerYield-1 {
 			c.yield()
 		}
 		chunk := &l.chunks[i]
-		b := selectedBody{bodyReader: store.withFacts(chunk), Selection: Selection{After: chains.floor, UpTo: c.walk.UpTo}, chunk: chunk}
+		b := selectedBody{bodyReader: k.keep(store.withFacts(chunk)), Selection: Selection{After: chains.floor, UpTo: c.walk.UpTo}, chunk: chunk}
 		for _, w := range chunk.writers {
 			b.writers = append(b.writers, w.by != nil)
 		}

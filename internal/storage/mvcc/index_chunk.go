@@ -201,6 +201,7 @@ func (s *summary) decode(key, value []byte) bool {
 }
 
 // bodyReader steps through the changes of a chunk's body, and through its facts unless those are nil.
+// A step writes no pointer, which would cost the garbage collector's barrier.
 type bodyReader struct {
 	body, facts []byte
 	// So many bytes of each have been read.
@@ -213,30 +214,66 @@ type bodyReader struct {
 	shared int
 	at     int64
 	writer uint64
-	fact   []byte
+	// fact is where the change's facts start.
+	fact int
 }
 
 func (b *bodyReader) next() bool {
-	if b.read == len(b.body) {
-		return false
-	}
 	in := b.body[b.read:]
-	shared, i := uvarint(in)
-	length, j := uvarint(in[max(i, 0):])
-	if b.malformed = i <= 0 || j <= 0 || shared > uint64(len(b.key)) || length >= uint64(len(in)-i-j); b.malformed {
+	if len(in) == 0 {
 		return false
 	}
-	end := i + j + int(length)
-	b.key, b.shared = b.key[:shared], int(shared)
-	b.key = append(b.key, in[i+j:end]...)
-	since, i := binary.Uvarint(in[end:])
-	b.writer, j = uvarint(in[end+max(i, 0):])
-	b.at, b.read, b.malformed = b.earliest+int64(since), b.read+end+i+j, i <= 0 || j <= 0
-	if b.facts != nil && !b.malformed {
-		in = b.facts[b.factsRead:] // no facts are long enough for their length to take two bytes
-		if b.malformed = len(in) == 0 || int(in[0]) >= len(in); !b.malformed {
-			b.fact, b.factsRead = in[1:1+int(in[0])], b.factsRead+1+int(in[0])
-		}
+	var shared, length, start int
+	if len(in) > 2 && in[0]|in[1] < 0x80 {
+		shared, length, start = int(in[0]), int(in[1]), 2
+	} else {
+		long := rows.Fields{Rest: in}
+		shared, length = int(min(long.Uvarint(), farthest)), int(min(long.Uvarint(), farthest))
+		start, b.malformed = len(in)-len(long.Rest), long.Malformed
+	}
+	if b.malformed = b.malformed || shared > len(b.key) || start+length >= len(in); b.malformed {
+		return false
+	}
+	// Most keys differ from the one before in their last few bytes, which one move of a fixed size covers.
+	const short = 16
+	if shared+max(length, short) > cap(b.key) {
+		b.key = slices.Grow(b.key[:shared], length+2*short)
+	}
+	if b.key, b.shared = b.key[:shared+length], shared; length <= short && start+short <= len(in) {
+		*(*[short]byte)(b.key[shared : shared+short]) = *(*[short]byte)(in[start:])
+	} else {
+		copy(b.key[shared:], in[start:])
+	}
+	in = in[start+length:]
+	since, i := uvarint(in)
+	if b.malformed = i <= 0 || i == len(in); b.malformed {
+		return false
+	}
+	j := 1
+	if b.writer = uint64(in[i]); b.writer >= 0x80 {
+		b.writer, j = uvarint(in[i:])
+	}
+	b.at, b.read, b.malformed = b.earliest+int64(since), b.read+start+length+i+j, j <= 0
+	if b.factsRead < len(b.facts) { // no facts are long enough for their length to take two bytes
+		b.fact, b.factsRead = b.factsRead+1, b.factsRead+1+int(b.facts[b.factsRead])
+	} else if b.facts != nil {
+		b.malformed = true
 	}
 	return !b.malformed
+}
+
+// uvarint is binary.Uvarint. It has no loop for a number of up to eight bytes, whose length would be hard to predict.
+func uvarint(buf []byte) (uint64, int) {
+	if len(buf) < 8 {
+		return binary.Uvarint(buf)
+	}
+	x := binary.LittleEndian.Uint64(buf)
+	ends := ^x & 0x8080808080808080
+	if ends == 0 {
+		return binary.Uvarint(buf)
+	}
+	x &= (ends ^ (ends - 1)) & 0x7f7f7f7f7f7f7f7f
+	x = x&0x007f007f007f007f | x&0x7f007f007f007f00>>1
+	x = x&0x00003fff00003fff | x&0x3fff00003fff0000>>2
+	return x&0x0fffffff | x>>32<<28, bits.TrailingZeros64(ends)/8 + 1
 }

@@ -3,7 +3,6 @@ package mvcc
 import (
 	"encoding/binary"
 
-	"github.com/ebbkv/ebb/internal/base/rows"
 	"github.com/ebbkv/ebb/internal/storage/chain"
 )
 
@@ -46,36 +45,33 @@ func appendFacts(buf, key []byte, at int64, s *Stored) []byte {
 	return buf
 }
 
-// readFacts overwrites w with a write that is on. It returns an add's result, and false if the facts are malformed.
+// readFacts overwrites w with a write that is on, given bytes that start with its facts. It returns an add's result,
+// and false if the facts are malformed.
 func readFacts(facts []byte, at int64, by *chain.Writer, w *chain.Write) (result int64, ok bool) {
 	head, n := uvarint(facts)
 	if n <= 0 || len(facts) < n+8 {
 		return 0, false
 	}
-	*w = chain.Write{
-		At: at, Txn: binary.LittleEndian.Uint64(facts[n:]), By: by, Count: int32(int64(head>>factCountShift) + chain.Unknown),
-		Kind: chain.Kind(head & factKind), On: true, Alone: head&factAlone != 0,
+	if w.By != by { // see heldChange
+		w.By = by
 	}
-	if w.Kind < chain.Number && head&factSummed == 0 {
-		return 0, true
+	w.At, w.Txn, w.Number, w.SpanSum = at, binary.LittleEndian.Uint64(facts[n:]), 0, 0
+	w.Count, w.Kind, w.On, w.Alone = int32(int64(head>>factCountShift)+chain.Unknown), chain.Kind(head&factKind), true, head&factAlone != 0
+	w.Role, w.Moved, w.Counted, w.Flips, w.Held = chain.StaysOff, false, false, false, false
+	if facts = facts[n+8:]; w.Kind >= chain.Number {
+		if w.Number, n = varint(facts); n > 0 && w.Kind == chain.Add {
+			facts = facts[n:]
+			result, n = varint(facts)
+		}
+		facts = facts[max(n, 0):]
 	}
-	in := rows.Fields{Rest: facts[n+8:]}
-	if w.Kind >= chain.Number {
-		w.Number = in.Varint()
+	if head&factSummed != 0 && len(facts) >= 4 {
+		w.SpanSum = binary.LittleEndian.Uint32(facts)
 	}
-	if w.Kind == chain.Add {
-		result = in.Varint()
-	}
-	if head&factSummed != 0 {
-		w.SpanSum = binary.LittleEndian.Uint32(in.Fixed(4))
-	}
-	return result, !in.Malformed
+	return result, n > 0 && (head&factSummed == 0) == (w.SpanSum == 0)
 }
 
-// uvarint is binary.Uvarint, with no loop for a number of one byte.
-func uvarint(buf []byte) (uint64, int) {
-	if len(buf) > 0 && buf[0] < 0x80 {
-		return uint64(buf[0]), 1
-	}
-	return binary.Uvarint(buf)
+func varint(buf []byte) (int64, int) {
+	x, n := uvarint(buf)
+	return int64(x>>1) ^ -int64(x&1), n
 }

@@ -7,7 +7,7 @@ import (
 
 // selectedBody steps through the changes of a body that are selected.
 type selectedBody struct {
-	*bodyReader
+	bodyReader
 	Selection
 	// writers says which are selected, or is nil if all are.
 	writers []bool

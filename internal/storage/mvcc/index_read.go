@@ -23,9 +23,7 @@ type chunks struct {
 	reader *Reader
 	// The iterators of the parts are made when they are first needed.
 	bodies, facts *pebble.Iterator
-	// reuses says that a body is not needed once the next has been asked for, which spares a copy.
-	reuses bool
-	err    error
+	err           error
 }
 
 // each visits the summaries of the chunks that may have a change of some keys in (after, upTo], until visit returns false.
@@ -55,9 +53,9 @@ func (c *chunks) each(hull *pb.Span, after, upTo int64, visit func(*summary) boo
 	return errors.Join(c.err, it.Close())
 }
 
-// body returns a reader of the body of a chunk, given its summary's key.
-func (c *chunks) body(summaryKey []byte, earliest int64) *bodyReader {
-	b := &bodyReader{earliest: earliest, body: c.part(&c.bodies, summaryKey, bodyPart)}
+// body returns a reader of the body of a chunk, given its summary's key. It is valid until the next is asked for.
+func (c *chunks) body(summaryKey []byte, earliest int64) bodyReader {
+	b := bodyReader{earliest: earliest, body: c.part(&c.bodies, summaryKey, bodyPart)}
 	if b.body == nil && c.err == nil {
 		c.err = errMalformedIndex
 	}
@@ -74,8 +72,8 @@ func (c *chunks) part(iterator **pebble.Iterator, summaryKey []byte, part byte) 
 	}
 	if it, key := *iterator, partKey(summaryKey, part); !it.SeekGE(key) || !bytes.Equal(it.Key(), key) {
 		c.err = it.Error()
-	} else if value, c.err = it.ValueAndErr(); !c.reuses {
-		value = bytes.Clone(value)
+	} else {
+		value, c.err = it.ValueAndErr()
 	}
 	return value
 }
@@ -132,7 +130,7 @@ func (r *Reader) Tally(spans []*pb.Span, after, upTo int64, writesOnly bool, tog
 			all = all && add(run)
 		}
 	}
-	c := chunks{reader: r, reuses: true}
+	c := chunks{reader: r}
 	err = c.each(keys.Hull(spans), after, upTo, func(s *summary) bool {
 		whole := after < s.earliest && s.latest <= upTo && !slices.ContainsFunc(s.runs, func(run Run) bool { return !together(run.First, run.Last) })
 		if around := keys.Overlapping(spans, keys.Point(s.firstKey)); whole && len(around) > 0 && keys.Contains(around[0], s.lastKey) {

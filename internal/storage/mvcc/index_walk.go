@@ -148,15 +148,15 @@ func (r *Reader) list(s Selection, hull *pb.Span, mostSelected, mostSize int) (*
 
 // open reads a listing's bodies, and moves to its first key at or above from.
 func (r *Reader) open(l *listing, from []byte) (*changedKeys, error) {
-	k, c := &changedKeys{yield: r.yield}, chunks{reader: r}
+	k, c := newChangedKeys(r.yield), chunks{reader: r}
 	for i, chunk := range l.chunks {
 		if i%chunksPerYield == chunksPerYield-1 {
 			r.yield()
 		}
-		k.bodies = append(k.bodies, selectedBody{bodyReader: c.body(chunk.summaryKey, chunk.earliest), Selection: l.during(chunk.earliest, chunk.latest), writers: chunk.writers})
+		k.bodies = append(k.bodies, selectedBody{bodyReader: k.keep(c.body(chunk.summaryKey, chunk.earliest)), Selection: l.during(chunk.earliest, chunk.latest), writers: chunk.writers})
 	}
 	if len(l.recent) > 0 {
-		b := &bodyReader{body: encodeChunk(l.recent).body, earliest: slices.MinFunc(l.recent, compareTimes).at}
+		b := bodyReader{body: encodeChunk(l.recent).body, earliest: slices.MinFunc(l.recent, compareTimes).at}
 		k.bodies = append(k.bodies, selectedBody{bodyReader: b, Selection: l.Selection})
 	}
 	k.start(from, r.yield)

@@ -109,9 +109,9 @@ func (l *writesListing) writerOf(run *Run, wanted *Selection) chunkWriter {
 }
 
 // withFacts returns a reader of a listed chunk's body and facts.
-func (c *chunks) withFacts(chunk *writesChunk) *bodyReader {
+func (c *chunks) withFacts(chunk *writesChunk) bodyReader {
 	if chunk.body != nil {
-		return chunk.body
+		return *chunk.body
 	}
 	b := c.body(chunk.summaryKey, chunk.earliest)
 	if b.facts = c.part(&c.facts, chunk.summaryKey, factsPart); b.facts == nil && c.err == nil {
@@ -133,7 +133,7 @@ type WritesWalk struct {
 
 // EachWrite visits writes from the index alone, each as a chain that has no other write and no base. What a rewind sets out to do
 // with a write does not depend on the key's other writes. It reports whether it has visited them all, which it cannot if the index
-// lacks some, or if visit returns false. The chain is valid during the call, which may change it.
+// lacks some, or if visit returns false. The chain is valid during the call, which may change its write.
 func (r *Reader) EachWrite(w WritesWalk, visit func(*chain.Chain) bool) (all bool, err error) {
 	rewinds, known := r.view.rewindsIn(w.After, w.SwitchedAt)
 	if !known || w.After < w.UpTo && !r.view.indexed(w.After, w.UpTo, true) {
@@ -148,7 +148,7 @@ func (r *Reader) EachWrite(w WritesWalk, visit func(*chain.Chain) bool) (all boo
 		return false, err
 	}
 	one, all := chain.Chain{Writes: make([]chain.Write, 1)}, true
-	c := chunks{reader: r, reuses: true}
+	c := chunks{reader: r}
 	for i := 0; i < len(l.chunks) && c.err == nil && all; i++ {
 		r.yield()
 		chunk := &l.chunks[i]
@@ -158,10 +158,12 @@ func (r *Reader) EachWrite(w WritesWalk, visit func(*chain.Chain) bool) (all boo
 			if by != nil && (!by.wanted || b.at <= w.After || b.at > w.UpTo || !chunk.wanted.hasTime(b.at) || !chunk.inside && !keys.Has(spans, b.key)) {
 				continue
 			}
-			one.Reset(b.key, chain.Value{})
-			one.Writes = one.Writes[:1]
+			if one.Key = b.key; len(one.Switches) > 0 {
+				one.Reset(b.key, chain.Value{})
+				one.Writes = one.Writes[:1]
+			}
 			if b.malformed = by == nil; !b.malformed {
-				_, ok := readFacts(b.fact, b.at, by.by, &one.Writes[0])
+				_, ok := readFacts(b.facts[b.fact:], b.at, by.by, &one.Writes[0])
 				b.malformed = !ok
 			}
 			if b.malformed {

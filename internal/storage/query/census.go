@@ -59,13 +59,12 @@ func (c *chainsPage) countByTime() (done bool, err error) {
 	done, err = c.reader.EachWrite(w, func(one *chain.Chain) bool {
 		one.Assign(q.To, q.Rule)
 		c.narrow(&one.Writes[0])
-		if chain.Enter(census, one.Writes, q.To); c.overLimit(census) {
-			census.Writes, census.Alone = census.Writes[:0], census.Alone[:0]
-		}
+		chain.Enter(census, one.Writes, q.To)
+		c.omitIfLarge(census)
 		return censusBytes(census) < indexPages*c.Bytes
 	})
 	if done {
-		c.result.Census, c.fromIndex = census, true
+		c.result.Census = census
 		c.endAt(nil)
 	}
 	return done, err
@@ -79,14 +78,12 @@ func (c *chainsPage) narrow(w *chain.Write) {
 	}
 }
 
-func (c *chainsPage) overLimit(census *pb.Census) bool {
-	return c.query.CensusLimit != 0 && census.Entered > c.query.CensusLimit && !c.sliced()
-}
-
-// omits reports whether the page is to leave its writes out of its census. The slices of its stretch will have all the writes
-// of each key, so a page that has only some of one key's must count them itself.
-func (c *chainsPage) omits() bool {
-	return c.fromIndex && c.overLimit(c.result.Census) && c.query.Skip == 0 && c.result.Count == 0
+// omitIfLarge is for a census that comes from the index. The slices of the page's stretch will have all the writes of each key,
+// so a page that has only some of one key's must count them itself.
+func (c *chainsPage) omitIfLarge(census *pb.Census) {
+	if q := c.query; !census.Omitted && q.CensusLimit != 0 && census.Entered > q.CensusLimit && !c.sliced() && q.Skip == 0 {
+		chain.Omit(census)
+	}
 }
 
 func censusBytes(c *pb.Census) int { return len(c.Writes) + 4*len(c.Alone) }
@@ -94,9 +91,4 @@ func censusBytes(c *pb.Census) int { return len(c.Writes) + 4*len(c.Alone) }
 func (c *chainsPage) count(writes []chain.Write) { chain.Enter(c.result.Census, writes, c.query.To) }
 
 // filled reports whether the page can take no more keys.
-func (c *chainsPage) filled() bool {
-	if c.omits() {
-		return c.size >= c.Bytes
-	}
-	return c.size+censusBytes(c.result.Census) >= c.Bytes
-}
+func (c *chainsPage) filled() bool { return c.size+censusBytes(c.result.Census) >= c.Bytes }

@@ -23,11 +23,9 @@ type chainsPage struct {
 	known  [][]byte
 	writes []chain.Write
 	begun  bool
-	// fromIndex says that the index had the page's writes.
-	fromIndex bool
-	older     *bool // hasSpanDeletes, once it is known
-	doubts    doubts
-	latest    latestWrites
+	older  *bool // hasSpanDeletes, once it is known
+	doubts doubts
+	latest latestWrites
 	// totals is set if the planner wants a summary.
 	totals *changes
 }
@@ -125,9 +123,6 @@ func (c *chainsPage) finish() {
 	if c.totals != nil {
 		c.totals.finish()
 	}
-	if census := c.result.Census; c.omits() {
-		census.Writes, census.Alone, census.Concerned, census.Returning, census.Omitted = nil, nil, 0, 0, true
-	}
 	if c.result.Census.SizeVT() == 0 {
 		c.result.Census = nil
 	}
@@ -192,7 +187,7 @@ func (c *chainsPage) visit(cursor *mvcc.Cursor) bool {
 		return false
 	}
 	q := c.query
-	if c.begun, c.fromIndex = true, cursor.FromIndex(); c.totals != nil {
+	if c.begun = true; c.totals != nil {
 		c.totals.prior.takeAsOf(cursor, c.request.At)
 	}
 	form, writes := c.read(cursor)
@@ -203,7 +198,11 @@ func (c *chainsPage) visit(cursor *mvcc.Cursor) bool {
 	if c.doubts.meet(writes) {
 		return false
 	}
-	// One key's writes may fill several pages.
+	// One key's writes may fill several pages. The first of those must have its census.
+	mostWrites, omitted := max(c.Bytes, c.LongChain+1), c.result.Census.Omitted
+	if omitted && len(writes.Writes) > mostWrites {
+		return false
+	}
 	resumed := q.Skip > 0 && bytes.Equal(cursor.Key(), c.request.Spans[0].Start)
 	if c.totals != nil && !resumed {
 		chain.Guess(writes.Writes)
@@ -224,7 +223,10 @@ func (c *chainsPage) visit(cursor *mvcc.Cursor) bool {
 	if resumed {
 		skip, form = int(min(q.Skip, uint64(len(c.writes)))), form|chain.Continued
 	}
-	end := min(len(c.writes), skip+max(c.Bytes, c.LongChain+1))
+	end := len(c.writes)
+	if !omitted {
+		end = min(end, skip+mostWrites)
+	}
 	if end < len(c.writes) || skip > 0 {
 		form |= chain.Long
 	}
@@ -238,6 +240,9 @@ func (c *chainsPage) visit(cursor *mvcc.Cursor) bool {
 		c.pack(form, part)
 	case q.Since != 0 && len(part.Writes) > 1: // the planner may have kept what it was before
 		c.pack(0, &chain.Chain{Key: part.Key})
+	}
+	if end == len(c.writes) && cursor.FromIndex() {
+		c.omitIfLarge(c.result.Census)
 	}
 	// Another replica may have more remains of the key, so going on there could count a write twice.
 	if end == len(c.writes) || c.expired() {
