@@ -2747,8 +2747,8 @@ type ChainsQuery struct {
 	MayCut bool `protobuf:"varint,326,opt,name=may_cut,json=mayCut,proto3" json:"may_cut,omitempty"`
 	// A chain of nothing but adds may be sent as its sum: see chain.Folded.
 	FoldAdds bool `protobuf:"varint,323,opt,name=fold_adds,json=foldAdds,proto3" json:"fold_adds,omitempty"`
-	// If set, the page has only the adds that were made at these timestamps, and whose fate is open. They are sorted.
-	AddsAt        []int64 `protobuf:"varint,324,rep,packed,name=adds_at,json=addsAt,proto3" json:"adds_at,omitempty"`
+	// With a slice: instead of its census, the page has the chains of its adds whose fate is open.
+	OpenAdds      bool `protobuf:"varint,324,opt,name=open_adds,json=openAdds,proto3" json:"open_adds,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2923,11 +2923,11 @@ func (x *ChainsQuery) GetFoldAdds() bool {
 	return false
 }
 
-func (x *ChainsQuery) GetAddsAt() []int64 {
+func (x *ChainsQuery) GetOpenAdds() bool {
 	if x != nil {
-		return x.AddsAt
+		return x.OpenAdds
 	}
-	return nil
+	return false
 }
 
 // Undated is a span delete that an undo sets out to switch, and that a later rewind may have overruled. The range cannot tell,
@@ -4379,7 +4379,7 @@ const file_data_proto_rawDesc = "" +
 	"held_after\x18\x04 \x01(\x03R\theldAfter\"E\n" +
 	"\vVacantQuery\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x03R\x04from\x12\"\n" +
-	"\fspan_deletes\x18\x96\x01 \x01(\bR\vspanDeletes\"\xf7\x04\n" +
+	"\fspan_deletes\x18\x96\x01 \x01(\bR\vspanDeletes\"\xfb\x04\n" +
 	"\vChainsQuery\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\x03R\x02to\x12 \n" +
 	"\x04rule\x18\x02 \x01(\v2\f.ebb.v1.RuleR\x04rule\x12\x14\n" +
@@ -4403,8 +4403,8 @@ const file_data_proto_rawDesc = "" +
 	"sliceTimes\x12\"\n" +
 	"\fcensus_limit\x18\xc2\x02 \x01(\x04R\vcensusLimit\x12\x18\n" +
 	"\amay_cut\x18\xc6\x02 \x01(\bR\x06mayCut\x12\x1c\n" +
-	"\tfold_adds\x18\xc3\x02 \x01(\bR\bfoldAdds\x12\x18\n" +
-	"\aadds_at\x18\xc4\x02 \x03(\x03R\x06addsAt\";\n" +
+	"\tfold_adds\x18\xc3\x02 \x01(\bR\bfoldAdds\x12\x1c\n" +
+	"\topen_adds\x18\xc4\x02 \x01(\bR\bopenAdds\";\n" +
 	"\aUndated\x12\x1a\n" +
 	"\bswitched\x18\x01 \x03(\x03R\bswitched\x12\x14\n" +
 	"\x05chain\x18\x02 \x01(\fR\x05chain\"\xae\x02\n" +

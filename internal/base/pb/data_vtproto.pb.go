@@ -817,6 +817,7 @@ func (m *ChainsQuery) CloneVT() *ChainsQuery {
 	r.CensusLimit = m.CensusLimit
 	r.MayCut = m.MayCut
 	r.FoldAdds = m.FoldAdds
+	r.OpenAdds = m.OpenAdds
 	if rhs := m.Known; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -835,11 +836,6 @@ func (m *ChainsQuery) CloneVT() *ChainsQuery {
 		tmpContainer := make([]int64, len(rhs))
 		copy(tmpContainer, rhs)
 		r.SliceTimes = tmpContainer
-	}
-	if rhs := m.AddsAt; rhs != nil {
-		tmpContainer := make([]int64, len(rhs))
-		copy(tmpContainer, rhs)
-		r.AddsAt = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -3532,28 +3528,17 @@ func (m *ChainsQuery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xaa
 	}
-	if len(m.AddsAt) > 0 {
-		var pksize4 int
-		for _, num := range m.AddsAt {
-			pksize4 += protohelpers.SizeOfVarint(uint64(num))
+	if m.OpenAdds {
+		i--
+		if m.OpenAdds {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
 		}
-		i -= pksize4
-		j3 := i
-		for _, num1 := range m.AddsAt {
-			num := uint64(num1)
-			for num >= 1<<7 {
-				dAtA[j3] = uint8(uint64(num)&0x7f | 0x80)
-				num >>= 7
-				j3++
-			}
-			dAtA[j3] = uint8(num)
-			j3++
-		}
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize4))
 		i--
 		dAtA[i] = 0x14
 		i--
-		dAtA[i] = 0xa2
+		dAtA[i] = 0xa0
 	}
 	if m.FoldAdds {
 		i--
@@ -5823,12 +5808,8 @@ func (m *ChainsQuery) SizeVT() (n int) {
 	if m.FoldAdds {
 		n += 3
 	}
-	if len(m.AddsAt) > 0 {
-		l = 0
-		for _, e := range m.AddsAt {
-			l += protohelpers.SizeOfVarint(uint64(e))
-		}
-		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
+	if m.OpenAdds {
+		n += 3
 	}
 	if len(m.SliceTimes) > 0 {
 		l = 0
@@ -11840,81 +11821,25 @@ func (m *ChainsQuery) UnmarshalVT(dAtA []byte) error {
 			}
 			m.FoldAdds = bool(v != 0)
 		case 324:
-			if wireType == 0 {
-				var v int64
-				for shift := uint(0); ; shift += 7 {
-					if shift >= 64 {
-						return protohelpers.ErrIntOverflow
-					}
-					if iNdEx >= l {
-						return io.ErrUnexpectedEOF
-					}
-					b := dAtA[iNdEx]
-					iNdEx++
-					v |= int64(b&0x7F) << shift
-					if b < 0x80 {
-						break
-					}
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OpenAdds", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
 				}
-				m.AddsAt = append(m.AddsAt, v)
-			} else if wireType == 2 {
-				var packedLen int
-				for shift := uint(0); ; shift += 7 {
-					if shift >= 64 {
-						return protohelpers.ErrIntOverflow
-					}
-					if iNdEx >= l {
-						return io.ErrUnexpectedEOF
-					}
-					b := dAtA[iNdEx]
-					iNdEx++
-					packedLen |= int(b&0x7F) << shift
-					if b < 0x80 {
-						break
-					}
-				}
-				if packedLen < 0 {
-					return protohelpers.ErrInvalidLength
-				}
-				postIndex := iNdEx + packedLen
-				if postIndex < 0 {
-					return protohelpers.ErrInvalidLength
-				}
-				if postIndex > l {
+				if iNdEx >= l {
 					return io.ErrUnexpectedEOF
 				}
-				var elementCount int
-				var count int
-				for _, integer := range dAtA[iNdEx:postIndex] {
-					if integer < 128 {
-						count++
-					}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
 				}
-				elementCount = count
-				if elementCount != 0 && len(m.AddsAt) == 0 {
-					m.AddsAt = make([]int64, 0, elementCount)
-				}
-				for iNdEx < postIndex {
-					var v int64
-					for shift := uint(0); ; shift += 7 {
-						if shift >= 64 {
-							return protohelpers.ErrIntOverflow
-						}
-						if iNdEx >= l {
-							return io.ErrUnexpectedEOF
-						}
-						b := dAtA[iNdEx]
-						iNdEx++
-						v |= int64(b&0x7F) << shift
-						if b < 0x80 {
-							break
-						}
-					}
-					m.AddsAt = append(m.AddsAt, v)
-				}
-			} else {
-				return fmt.Errorf("proto: wrong wireType = %d for field AddsAt", wireType)
 			}
+			m.OpenAdds = bool(v != 0)
 		case 325:
 			if wireType == 0 {
 				var v int64
@@ -20710,81 +20635,25 @@ func (m *ChainsQuery) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.FoldAdds = bool(v != 0)
 		case 324:
-			if wireType == 0 {
-				var v int64
-				for shift := uint(0); ; shift += 7 {
-					if shift >= 64 {
-						return protohelpers.ErrIntOverflow
-					}
-					if iNdEx >= l {
-						return io.ErrUnexpectedEOF
-					}
-					b := dAtA[iNdEx]
-					iNdEx++
-					v |= int64(b&0x7F) << shift
-					if b < 0x80 {
-						break
-					}
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OpenAdds", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
 				}
-				m.AddsAt = append(m.AddsAt, v)
-			} else if wireType == 2 {
-				var packedLen int
-				for shift := uint(0); ; shift += 7 {
-					if shift >= 64 {
-						return protohelpers.ErrIntOverflow
-					}
-					if iNdEx >= l {
-						return io.ErrUnexpectedEOF
-					}
-					b := dAtA[iNdEx]
-					iNdEx++
-					packedLen |= int(b&0x7F) << shift
-					if b < 0x80 {
-						break
-					}
-				}
-				if packedLen < 0 {
-					return protohelpers.ErrInvalidLength
-				}
-				postIndex := iNdEx + packedLen
-				if postIndex < 0 {
-					return protohelpers.ErrInvalidLength
-				}
-				if postIndex > l {
+				if iNdEx >= l {
 					return io.ErrUnexpectedEOF
 				}
-				var elementCount int
-				var count int
-				for _, integer := range dAtA[iNdEx:postIndex] {
-					if integer < 128 {
-						count++
-					}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
 				}
-				elementCount = count
-				if elementCount != 0 && len(m.AddsAt) == 0 {
-					m.AddsAt = make([]int64, 0, elementCount)
-				}
-				for iNdEx < postIndex {
-					var v int64
-					for shift := uint(0); ; shift += 7 {
-						if shift >= 64 {
-							return protohelpers.ErrIntOverflow
-						}
-						if iNdEx >= l {
-							return io.ErrUnexpectedEOF
-						}
-						b := dAtA[iNdEx]
-						iNdEx++
-						v |= int64(b&0x7F) << shift
-						if b < 0x80 {
-							break
-						}
-					}
-					m.AddsAt = append(m.AddsAt, v)
-				}
-			} else {
-				return fmt.Errorf("proto: wrong wireType = %d for field AddsAt", wireType)
 			}
+			m.OpenAdds = bool(v != 0)
 		case 325:
 			if wireType == 0 {
 				var v int64

@@ -18,6 +18,7 @@ import (
 //	kind, role, moved, counted (1 byte) | varint step in time | if it has a say: txn (8 bytes) | if it has one: varint number
 //
 // A Spanning chain has its Extent at the end: uvarint length, end | sum (4 bytes) | total (4 bytes).
+// A Folded one has no writes, and ends in the fields of its Fold, as varints.
 
 // Form says how a packed chain relates to what the planner has.
 type Form uint8
@@ -32,6 +33,8 @@ const (
 	Stale
 	// Spanning is no key's chain, but a piece of a span delete that starts at the key. Its one write is a Pass.
 	Spanning
+	// Folded chains have a Fold in place of their writes.
+	Folded
 )
 
 // Extent is what a search tells of a piece of a span delete.
@@ -86,6 +89,15 @@ func AppendPiece(buf []byte, hull *pb.Span, sum uint32, pass Write, origin int64
 	return binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint32(buf, sum), uint32(pass.Count)+pass.SpanSum)
 }
 
+// AppendFold packs a chain that is Folded.
+func AppendFold(buf []byte, form Form, key []byte, base Value, f Fold, origin int64) []byte {
+	buf = Append(buf, form|Folded, key, base, nil, origin)
+	for _, n := range []int64{f.Sum, f.On, f.Early, f.Switched, int64(f.Magnitude)} {
+		buf = binary.AppendVarint(buf, n)
+	}
+	return buf
+}
+
 // Page is what Append has packed. Its writes have the fields that the planner needs.
 type Page struct {
 	Chains []Head
@@ -101,6 +113,8 @@ type Head struct {
 	End  int
 	// Piece is set if the form is Spanning.
 	Piece *Extent
+	// Fold is set if it is Folded.
+	Fold *Fold
 }
 
 // Unpack overwrites the page, and reuses its memory.
@@ -125,6 +139,9 @@ func (p *Page) Unpack(packed []byte, origin int64) error {
 		}
 		if head.End = len(p.Writes); head.Form&Spanning != 0 {
 			head.Piece = &Extent{End: in.Bytes(), Sum: binary.LittleEndian.Uint32(in.Fixed(4)), Total: binary.LittleEndian.Uint32(in.Fixed(4))}
+		}
+		if head.Form&Folded != 0 {
+			head.Fold = &Fold{Sum: in.Varint(), On: in.Varint(), Early: in.Varint(), Switched: in.Varint(), Magnitude: uint64(in.Varint())}
 		}
 		p.Chains = append(p.Chains, head)
 	}

@@ -55,16 +55,20 @@ func (c *chainsPage) countByTime() (done bool, err error) {
 	if !q.Tally {
 		w.SwitchedAt = at
 	}
+	var adds []byte
 	census := new(pb.Census)
 	done, err = c.reader.EachWrite(w, func(one *chain.Chain) bool {
 		one.Assign(q.To, q.Rule)
-		c.narrow(&one.Writes[0])
+		if c.narrow(&one.Writes[0]); q.OpenAdds {
+			adds = appendOpenAdds(adds, one.Key, one.Writes, q.To)
+			return len(adds) < indexPages*c.Bytes
+		}
 		chain.Enter(census, one.Writes, q.To)
 		c.omitIfLarge(census)
 		return censusBytes(census) < indexPages*c.Bytes
 	})
 	if done {
-		c.result.Census = census
+		c.result.Census, c.result.Chains = census, append(c.result.Chains, adds...)
 		c.endAt(nil)
 	}
 	return done, err
@@ -78,10 +82,14 @@ func (c *chainsPage) narrow(w *chain.Write) {
 	}
 }
 
-// omitIfLarge is for a census that comes from the index. The slices of the page's stretch will have all the writes of each key,
-// so a page that has only some of one key's must count them itself.
+// mayOmit reports whether a census of so many writes may be left out, if it comes from the index. The slices of the page's
+// stretch will have all the writes of each key, so a page that has only some of one key's must count them itself.
+func (c *chainsPage) mayOmit(entered uint64) bool {
+	return c.query.CensusLimit != 0 && entered > c.query.CensusLimit && !c.sliced() && c.query.Skip == 0
+}
+
 func (c *chainsPage) omitIfLarge(census *pb.Census) {
-	if q := c.query; !census.Omitted && q.CensusLimit != 0 && census.Entered > q.CensusLimit && !c.sliced() && q.Skip == 0 {
+	if !census.Omitted && c.mayOmit(census.Entered) {
 		chain.Omit(census)
 	}
 }

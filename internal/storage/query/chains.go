@@ -87,7 +87,7 @@ func (p *page) chains(q *pb.ChainsQuery) error {
 	}
 	// These come last, since they could fill the page and leave it room for only one key.
 	for _, d := range counted {
-		if !p.covered(d.Hull.Start) {
+		if !p.covered(d.Hull.Start) || len(p.result.Cuts) > 0 {
 			continue
 		}
 		if w := &d.Writes[0]; w.SpanSum != 0 {
@@ -162,7 +162,13 @@ func (c *chainsPage) walk(erased []*pb.Span) (err error) {
 		return c.each(mvcc.Walk{After: max(q.To, q.Since, c.slice().After), Only: append(only, c.slice())}, c.visit)
 	}
 	if q.Since == 0 || len(erased) == 0 {
-		return c.each(mvcc.Walk{After: max(q.To, q.Since), Only: only, Chains: q.Since == 0 && !c.countsOnly()}, c.visit)
+		w := mvcc.Walk{After: max(q.To, q.Since), Only: only, Chains: q.Since == 0 && !c.countsOnly()}
+		if w.Chains && q.MayCut && q.Skip == 0 && c.end == nil {
+			if cut, err := c.cut(w); cut || err != nil {
+				return err
+			}
+		}
+		return c.each(w, c.visit)
 	}
 	erased = keys.Normalize(erased)
 	spans := c.spans()
@@ -180,6 +186,15 @@ func (c *chainsPage) walk(erased []*pb.Span) (err error) {
 	}
 	c.endAt(resume)
 	return err
+}
+
+// cut reports whether it has left the page empty, and said how to share the walk among several cores.
+func (c *chainsPage) cut(w mvcc.Walk) (_ bool, err error) {
+	w.Spans, w.UpTo, w.Budget = c.request.Spans, c.request.At, max(c.Work, 1)
+	if c.result.Cuts, err = c.reader.Cuts(w); len(c.result.Cuts) > 0 {
+		c.result.More, c.result.Resume = true, w.Spans[0].Start
+	}
+	return c.result.More, err
 }
 
 func (c *chainsPage) visit(cursor *mvcc.Cursor) bool {
@@ -219,6 +234,9 @@ func (c *chainsPage) visit(cursor *mvcc.Cursor) bool {
 		cursor.Miss()
 		return true
 	}
+	if !resumed && c.fold(cursor, form, writes.Base, mostWrites) {
+		return true
+	}
 	var skip int
 	if resumed {
 		skip, form = int(min(q.Skip, uint64(len(c.writes)))), form|chain.Continued
@@ -231,10 +249,13 @@ func (c *chainsPage) visit(cursor *mvcc.Cursor) bool {
 		form |= chain.Long
 	}
 	part := &chain.Chain{Key: cursor.Key(), Base: writes.Base, Writes: c.writes[skip:end]}
-	if !q.Locate {
+	if !q.Locate && !q.OpenAdds {
 		c.count(part.Writes)
 	}
 	switch {
+	case q.OpenAdds:
+		c.result.Chains = appendOpenAdds(c.result.Chains, part.Key, part.Writes, q.To)
+		c.size = len(c.result.Chains)
 	case c.countsOnly() && !q.Locate, c.sliced():
 	case q.Locate || form != 0 || !chain.Inert(part.Base, part.Writes, q.To):
 		c.pack(form, part)

@@ -44,7 +44,7 @@ func (l *ledger) censusOf(i int, first *pb.Page, q *pb.ChainsQuery, into map[cha
 // checkSlices compares the census of a first reading with that of slices that tile time, on whichever replicas.
 func (l *ledger) checkSlices(i int, p *pb.Page) error {
 	q := p.GetChains()
-	if q == nil || q.Since != 0 || q.Skip != 0 || q.SliceUpTo != 0 || q.Locate || q.SpanDeletes || q.Remains || len(q.AddsAt) > 0 || q.Tally && q.Rule.GetUndoes() != 0 {
+	if q == nil || q.Since != 0 || q.Skip != 0 || q.SliceUpTo != 0 || q.Locate || q.SpanDeletes || q.Remains || q.Tally && q.Rule.GetUndoes() != 0 {
 		return nil
 	}
 	whole, sliced := map[chain.Counted]int{}, map[chain.Counted]int{}
