@@ -167,6 +167,7 @@ func TestDamagedBacklogCostsOnlyASnapshot(t *testing.T) {
 
 // Each fault strikes as the first piece of the backlog is sent. The node may then get entries or a snapshot.
 func TestFaultsWhileCatchingUp(t *testing.T) {
+	t.Parallel()
 	for name, strike := range map[string]func(a *absence){
 		"a split":                func(a *absence) { a.eventually("a split", func() error { return a.admin.split("e") }) },
 		"the sender is killed":   func(a *absence) { a.kill(a.others[0])() },

@@ -90,6 +90,7 @@ func TestAgeStaysRefusedWhileHalfOfTheNodesAreDown(t *testing.T) {
 
 // The second doubt begins where the first has ended, so the two are one on record.
 func TestOpenDoubtHidesNoEarlierStep(t *testing.T) {
+	t.Parallel()
 	for _, wait := range []time.Duration{0, 10 * time.Second} {
 		t.Run(fmt.Sprint("after ", wait), func(t *testing.T) {
 			play(t, steady(3), func(c *cluster) {
@@ -110,6 +111,7 @@ func TestOpenDoubtHidesNoEarlierStep(t *testing.T) {
 
 // The age lands where the time was right, but counts from where it is not.
 func TestAgeDoesNotCountFromWrongTime(t *testing.T) {
+	t.Parallel()
 	follow := func(how func(*cluster)) func(*cluster) {
 		return func(c *cluster) {
 			mend := c.stepEach(c.machines, time.Minute)
@@ -158,6 +160,7 @@ func TestAgeDoesNotCountFromWrongTime(t *testing.T) {
 
 // Every wall clock is an hour ahead throughout, so the time runs fast to follow them, and none of them can measure the age.
 func TestAgeInsideAnOpenDoubtIsNotOff(t *testing.T) {
+	t.Parallel()
 	for name, meanwhile := range map[string]func(*cluster){
 		"by the slew": func(c *cluster) { c.driver.Sleep(100 * time.Second) },
 		"by a pause":  func(c *cluster) { c.during(c.onAll(c.machines, c.freezeMachine), 40*time.Second) },
@@ -206,6 +209,7 @@ func (c *cluster) pauseAndMend(machines, late []*machine) (mendLate func()) {
 }
 
 func TestNoAgeMissesAPauseThatTheWallClocksShow(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct{ nodes, up, mended int }{
 		"all of them": {3, 3, 3}, "all but one": {3, 3, 2}, "while half are down": {4, 2, 2}, "one, while half are down": {4, 2, 1},
 	} {
@@ -285,6 +289,7 @@ func TestAgeIsRefusedAfterHalfOfTheNodesStartAlone(t *testing.T) {
 // No node can tell a step of every clock during a full stop from a stop that was so much longer. Once most clocks have
 // confirmed the time, an age therefore names the date that they give it. Before that it must be refused.
 func TestAgeGoesByClocksThatAllStepInAFullStop(t *testing.T) {
+	t.Parallel()
 	for name, confirmed := range map[string]bool{"confirmed": true, "unconfirmed": false} {
 		t.Run(name, func(t *testing.T) {
 			play(t, steady(4), func(c *cluster) {
@@ -347,6 +352,7 @@ func (c *cluster) writeInAPausedPair(mended int, meanwhile func(pair []*machine,
 }
 
 func TestPausedPairWithOneRightClockLeavesADoubt(t *testing.T) {
+	t.Parallel()
 	for mended := range 2 {
 		t.Run(fmt.Sprint("clock ", mended), func(t *testing.T) {
 			play(t, steady(3), func(c *cluster) {
@@ -436,6 +442,7 @@ func (c *cluster) checkAfterACutOffPair(wrong int, meanwhile func(pair []*machin
 }
 
 func TestCutOffPairWithWrongClocksLeavesNoDoubt(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct {
 		wrong   int
 		restart bool

@@ -52,6 +52,7 @@ func TestOldDiskWhoseWitnessesHaveLeft(t *testing.T) {
 // An old disk meets a replica that was replaced while it was down, and the third has left the
 // cluster. The two are a majority of a membership that is long gone.
 func TestOldDiskMeetsAReplacedReplica(t *testing.T) {
+	t.Parallel()
 	t.Run("decommissioned", func(t *testing.T) { meetReplaced(t, (*cluster).retire) })
 	t.Run("lost", func(t *testing.T) {
 		meetReplaced(t, func(c *cluster, m *machine) {
@@ -81,6 +82,7 @@ func meetReplaced(t *testing.T, leave func(*cluster, *machine)) {
 // An old disk meets a replica that was replaced while it was down, and the third has been lost and rebuilt.
 // Their first reports fail, so they hear of the loss from other nodes. That must not excuse the third.
 func TestOldDiskHearsOfALossFromAPeer(t *testing.T) {
+	t.Parallel()
 	for name, unreported := range map[string]time.Duration{"briefly": 300 * time.Millisecond, "for long": time.Minute} {
 		t.Run(name, func(t *testing.T) { hearOfALoss(t, unreported) })
 	}

@@ -29,6 +29,7 @@ func (a *actor) remove(key string) *check.Txn {
 }
 
 func TestOneBadDiskIsNoWorseThanADeadNode(t *testing.T) {
+	t.Parallel()
 	for name, harm := range map[string]func(*cluster, *machine) func(){
 		"full":    func(c *cluster, m *machine) func() { return c.leaveFree(m, fullDisk) },
 		"failing": (*cluster).failDisk,

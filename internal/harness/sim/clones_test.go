@@ -39,6 +39,7 @@ func (c *cluster) neverLacks(key string, written int64, machines ...*machine) {
 
 // The clone and one replica commit a write. The original and the third have the rest of the network to themselves.
 func TestOriginalOfACloneMakesNoSecondMajority(t *testing.T) {
+	t.Parallel()
 	for name, meanwhile := range map[string]func(c *cluster, third *machine){
 		"at once":           func(*cluster, *machine) {},
 		"the third crashes": func(c *cluster, third *machine) { c.powerOff(third)(); c.driver.Sleep(4 * time.Second) },

@@ -64,6 +64,7 @@ func (c *cluster) awaitBackups(what string, reached func(client.BackupJob) bool)
 // The span delete finds no key, so only its record keeps a repair of the earlier deletion from bringing "c" back.
 // A rewind in a later increment switches that record off.
 func TestRestoredSpanDeleteHasItsStateOfTheMoment(t *testing.T) {
+	t.Parallel()
 	for _, before := range []bool{true, false} {
 		t.Run(fmt.Sprint("before the rewind ", before), func(t *testing.T) {
 			playDisaster(t, 10*time.Second, func(c *cluster) {

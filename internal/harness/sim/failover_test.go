@@ -42,6 +42,7 @@ func TestRetriesOfAHotKeyShareAnEntry(t *testing.T) {
 
 // A cut-off leader that clients still reach is the slowest case, since it must send them away itself.
 func TestWritesResumeSoonAfterTheLease(t *testing.T) {
+	t.Parallel()
 	for name, harm := range map[string]func(*cluster, *machine) func(){
 		"crash": (*cluster).powerOff, "pause": (*cluster).pause, "isolation": (*cluster).isolate,
 	} {
@@ -59,6 +60,7 @@ func TestWritesResumeSoonAfterTheLease(t *testing.T) {
 
 // Promises lapse in each of these pauses, but no follower has reason to think its leader dead.
 func TestStallsThatNeedNoElection(t *testing.T) {
+	t.Parallel()
 	for name, tc := range map[string]struct {
 		from, to int // of the range's replicas, its leader first
 		length   time.Duration

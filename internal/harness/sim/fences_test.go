@@ -66,6 +66,7 @@ func (c *cluster) whileSpared(r *rewind, f func(key string)) {
 }
 
 func TestWriteReachesASparedRangeJustBeforeTheCommit(t *testing.T) {
+	t.Parallel()
 	done := func(c *cluster, call *check.Call) { c.require("the late change", call, check.OK) }
 	changes := map[string]func(c *cluster, key string, past int64){
 		"a put that is not chosen": func(c *cluster, key string, _ int64) { done(c, &c.admin.put("good", key).Call) },

@@ -100,11 +100,13 @@ func (c *cluster) requireNothingLogged(commit func() *check.Call) {
 }
 
 func TestNothingIsLoggedBeforeARound(t *testing.T) {
+	t.Parallel()
 	playEachCommit(t, (*cluster).requireNothingLogged)
 }
 
 // A request that finds its leader without a lease joins the range's queue, and must still hear a round when it leaves that.
 func TestNothingIsLoggedBeforeARoundAfterAWaitForTheLease(t *testing.T) {
+	t.Parallel()
 	playEachCommit(t, func(c *cluster, commit func() *check.Call) {
 		c.during(c.onAll(c.machines, c.pause), time.Second)
 		c.driver.After(20*time.Millisecond, c.onAll(c.machines, c.isolate))
@@ -124,6 +126,7 @@ func (c *cluster) loseRoundsAfterOne() (mend func()) {
 }
 
 func TestNothingIsAcknowledgedBeforeItIsCovered(t *testing.T) {
+	t.Parallel()
 	playEachCommit(t, func(c *cluster, commit func() *check.Call) {
 		defer c.loseRoundsAfterOne()()
 		c.require("a call that no keeper has heard of", commit(), check.Unknown)
@@ -133,6 +136,7 @@ func TestNothingIsAcknowledgedBeforeItIsCovered(t *testing.T) {
 
 // Whoever has lost the answer to a rewind asks what became of it, and takes "committed" for the acknowledgement.
 func TestNobodyIsToldOfARewindBeforeItIsCovered(t *testing.T) {
+	t.Parallel()
 	for name, saysCommitted := range map[string]func(context.Context, *client.Client, uint64) bool{
 		"asking for it": func(ctx context.Context, db *client.Client, id uint64) bool {
 			job, _ := db.GetRewind(ctx, id)

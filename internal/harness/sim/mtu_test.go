@@ -35,6 +35,7 @@ func (c *cluster) requireCalm(machines []*machine) {
 }
 
 func TestAWrongMTUIsNoWorseThanADeadNode(t *testing.T) {
+	t.Parallel()
 	for _, nodes := range []int{3, 5} {
 		t.Run(fmt.Sprint(nodes, " nodes"), func(t *testing.T) {
 			s := calm(nodes)

@@ -66,6 +66,7 @@ func TestAgesDoNotCountFromANodeThatMissedAStep(t *testing.T) {
 }
 
 func TestNodesThatAreCutOffVouchForNoDate(t *testing.T) {
+	t.Parallel()
 	for _, few := range []int{1, 2} {
 		t.Run(fmt.Sprint(few, " of 7"), func(t *testing.T) {
 			play(t, steady(7), func(c *cluster) {
@@ -228,6 +229,7 @@ func (c *cluster) except(some []*machine) []*machine {
 
 // The node that acknowledges the write sees nothing wrong with its own wall clock, which is stepped only once it is off.
 func TestFullStopHidesNoStepOfOtherNodesClocks(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct {
 		nodes int
 		sound func(*cluster) []*machine
@@ -265,6 +267,7 @@ func TestFullStopHidesNoStepOfOtherNodesClocks(t *testing.T) {
 
 // Here the sound clocks are never stepped, so they are still a minority after the stop.
 func TestFullStopHidesNoStepBesideClocksThatStaySound(t *testing.T) {
+	t.Parallel()
 	for nodes, sound := range map[int]func(*cluster) []*machine{
 		7: func(c *cluster) []*machine { return c.replicasOf("a") },
 		4: func(c *cluster) []*machine { return c.leaveHalf("a")[:1] },
@@ -305,6 +308,7 @@ func TestFullStopHidesNoWrongClocksThatHaveJoined(t *testing.T) {
 // To every node, a step of the four clocks that are off is just like an outage that was 30 s longer.
 // So a write is dated only by the clocks that witness it, and is not made unless those are a quorum of the timekeepers.
 func TestClocksOutOfReachDateNoWrite(t *testing.T) {
+	t.Parallel()
 	for name, atOnce := range map[string]bool{"four of seven go at once": true, "they go in turn": false} {
 		t.Run(name, func(t *testing.T) {
 			play(t, steady(7), func(c *cluster) {

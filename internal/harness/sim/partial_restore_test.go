@@ -39,6 +39,7 @@ func (c *cluster) restoreParts(m *machine, old *disk.Disk, parts ...string) {
 // A node is away while ranges split and move and the logs turn over. Another then gets back old files, each from one of two
 // copies or from neither, and those two nodes are left alone with each other.
 func TestAnyPartsOfAFolderGoBack(t *testing.T) {
+	t.Parallel()
 	for name, end := range endings {
 		for _, nodes := range []int{3, 4} {
 			t.Run(fmt.Sprint(name, " among ", nodes), func(t *testing.T) {
@@ -83,6 +84,7 @@ func (c *cluster) restoreAnyParts(end func(*cluster, *machine) func()) {
 
 // The node that is cut off never hears that the small epoch has ended, and could vouch for the one that forgets its seal.
 func TestOlderEpochFileGetsNoToken(t *testing.T) {
+	t.Parallel()
 	for name, end := range endings {
 		t.Run(name, func(t *testing.T) {
 			play(t, steady(3), func(c *cluster) {

@@ -11,6 +11,7 @@ import (
 
 // Only one of the pair acknowledges the write, and only one has a wall clock that disagrees.
 func TestPausedPairKeepsItsDoubtWithoutEitherNode(t *testing.T) {
+	t.Parallel()
 	for mended := range 2 {
 		for off := range 2 {
 			t.Run(fmt.Sprintf("clock %d is mended and node %d stays off", mended, off), func(t *testing.T) {
@@ -58,6 +59,7 @@ func (c *cluster) stopAPausedPairAtOnce(mended, off int) (err error) {
 }
 
 func TestWriteWaitsUntilItsDoubtIsOnTwoDisks(t *testing.T) {
+	t.Parallel()
 	for off := range 2 {
 		t.Run(fmt.Sprint("node ", off, " stays off"), func(t *testing.T) {
 			play(t, steady(3), func(c *cluster) {
@@ -70,6 +72,7 @@ func TestWriteWaitsUntilItsDoubtIsOnTwoDisks(t *testing.T) {
 }
 
 func TestPausedPairOfFiveTakesNoWrite(t *testing.T) {
+	t.Parallel()
 	for mended := range 2 {
 		t.Run(fmt.Sprint("clock ", mended), func(t *testing.T) {
 			play(t, steady(5), func(c *cluster) {
@@ -93,6 +96,7 @@ func TestPausedPairOfFiveTakesNoWrite(t *testing.T) {
 
 // The one whose wall clock is put right sees that before the other can hear of it.
 func TestPausedPairThatMeetsLateKeepsItsDoubt(t *testing.T) {
+	t.Parallel()
 	for mended := range 2 {
 		t.Run(fmt.Sprint("clock ", mended), func(t *testing.T) {
 			play(t, steady(3), func(c *cluster) {
@@ -133,6 +137,7 @@ func (c *cluster) leaveNoRoomFor(file string, machines []*machine) (free func())
 }
 
 func TestWriteWaitsForASealThatTheSecondDiskRefuses(t *testing.T) {
+	t.Parallel()
 	for full := range 2 {
 		t.Run(fmt.Sprint("disk ", full), func(t *testing.T) {
 			play(t, steady(3), func(c *cluster) {

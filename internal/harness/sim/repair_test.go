@@ -158,6 +158,7 @@ func TestANewAttemptStagesItsExceptionsAgain(t *testing.T) {
 }
 
 func TestRepairOutlivesItsCoordinatorInEveryStep(t *testing.T) {
+	t.Parallel()
 	for name, steps := range map[string][]func(*pb.Request) bool{
 		"reading": {isChains}, "staging": {isStage}, "fencing": {isFence}, "the last round": {isFence, isChains}, "resolving": {isFence, isResolve},
 	} {

@@ -62,6 +62,7 @@ func (c *cluster) requireNoKeepers(what string, call *check.Call) {
 }
 
 func TestSideWithoutKeepersReadsAndDoesNotWrite(t *testing.T) {
+	t.Parallel()
 	for _, nodes := range []int{5, 7, 12} {
 		t.Run(fmt.Sprint(nodes, " nodes"), func(t *testing.T) {
 			playSkewedOn(t, nodes, func(k *skew) {
@@ -108,6 +109,7 @@ func (c *cluster) keysServedWithout(dead []*machine) []string {
 }
 
 func TestWritesGoOnBesideDeadNodes(t *testing.T) {
+	t.Parallel()
 	keepers := func(n int) func(*cluster) []*machine {
 		return func(c *cluster) []*machine { return c.addressees(pb.RoundMessage_OFFER)[:n] }
 	}
@@ -149,6 +151,7 @@ func TestWritesGoOnBesideDeadNodes(t *testing.T) {
 
 // The nodes with the lowest ids die, except a third keeper. The balancer is still at work, so some limits allow for a move.
 func TestWritesGoOnBesideNodesThatDieInANewCluster(t *testing.T) {
+	t.Parallel()
 	for _, test := range []struct {
 		nodes, dead  int
 		first, later time.Duration

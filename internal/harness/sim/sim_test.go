@@ -9,6 +9,7 @@ import (
 )
 
 func TestSeeds(t *testing.T) {
+	t.Parallel()
 	for seed := range share(20) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
@@ -21,6 +22,7 @@ func TestSeeds(t *testing.T) {
 
 // No seed by itself has enough nodes for relays.
 func TestSeedsWithRelays(t *testing.T) {
+	t.Parallel()
 	const nodes = 36
 	for seed := range share(4) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {

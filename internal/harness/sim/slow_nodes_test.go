@@ -48,6 +48,7 @@ func (c *cluster) steadyWrites() (stop func()) {
 }
 
 func TestSlowNodeGivesUpItsLeaderships(t *testing.T) {
+	t.Parallel()
 	for name, harm := range slownesses {
 		for _, nodes := range []int{3, 5} {
 			t.Run(fmt.Sprint(name, nodes), func(t *testing.T) {
@@ -81,6 +82,7 @@ func TestSlowNodeGivesUpItsLeaderships(t *testing.T) {
 }
 
 func TestEvenlySlowClusterKeepsItsLeaders(t *testing.T) {
+	t.Parallel()
 	for name, harm := range map[string]func(*cluster, *machine) func(){
 		"disk": func(_ *cluster, m *machine) func() { m.extraSync = 100 * time.Millisecond; return func() {} },
 		"loss": func(c *cluster, _ *machine) func() {

@@ -12,6 +12,7 @@ import (
 // The range from "e" to "j" splits at "h", with every kind of record on both sides. A replay of the split, or a reading
 // of what it stored, must give each half its share.
 func TestRestartJustAfterASplitOfEveryKindOfRecord(t *testing.T) {
+	t.Parallel()
 	for name, end := range map[string]func(*cluster) (start func()){
 		"a power cut":  func(c *cluster) func() { return c.onAll(c.machines, c.powerOff) },
 		"a kill":       func(c *cluster) func() { return c.kill(c.replicasOf("f")[0]) },

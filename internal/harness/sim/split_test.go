@@ -32,6 +32,7 @@ func TestSplitJustAfterASpanDelete(t *testing.T) {
 
 // The record that keeps "k" erased is the last of many, so it is still with the left half when something else befalls the ranges.
 func TestSplitOfManySpanDeletes(t *testing.T) {
+	t.Parallel()
 	for name, befall := range map[string]func(c *cluster){
 		"nothing": func(*cluster) {},
 		"another split": func(c *cluster) {

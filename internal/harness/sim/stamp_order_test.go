@@ -28,6 +28,7 @@ func (c *cluster) mustPut(a *actor, key string) *check.Txn {
 }
 
 func TestLaterWriteIsStampedLater(t *testing.T) {
+	t.Parallel()
 	for _, nodes := range []int{4, 5, 6, 12, 36} {
 		t.Run(fmt.Sprint(nodes, " nodes"), func(t *testing.T) {
 			playSkewedOn(t, nodes, func(k *skew) {
@@ -91,6 +92,7 @@ func restartWithAFastWallClock(k *skew, m *machine) (leap func()) {
 }
 
 func TestLaterWriteIsStampedLaterBesideALift(t *testing.T) {
+	t.Parallel()
 	for name, lift := range map[string]liftOf{"a node rejoins": rejoinWithAFastClock, "a node restarts": restartWithAFastWallClock} {
 		for _, nodes := range []int{5, 7, 12} {
 			t.Run(fmt.Sprint(name, " among ", nodes), func(t *testing.T) {
@@ -200,6 +202,7 @@ func TestPausedLeaderOfThreeStampsAboveWhatItMissed(t *testing.T) {
 
 // Two of a range's three machines wake together, and nothing that they can see says that time has passed.
 func TestPausedMajorityStampsAboveWhatItMissed(t *testing.T) {
+	t.Parallel()
 	for _, nodes := range []int{5, 6, 36} {
 		t.Run(fmt.Sprint(nodes, " nodes"), func(t *testing.T) {
 			playSkewedOn(t, nodes, func(k *skew) { k.wakeToAWrite(k.pair()...) })
@@ -240,6 +243,7 @@ func TestSlowPairStampsAboveWhatItMissed(t *testing.T) {
 }
 
 func TestCheckOfStampsExcusesNothing(t *testing.T) {
+	t.Parallel()
 	type adder func(c *cluster, call check.Call, at int64)
 	kinds := map[string]adder{
 		"a write": func(c *cluster, call check.Call, at int64) {

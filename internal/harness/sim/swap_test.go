@@ -13,6 +13,7 @@ import (
 // Each of the four replicas in a swap loses its disk, or has it rolled back, at the swap's beginning and at its end,
 // with a write behind that entry. How much each had heard, and who else restarts or is silent, goes by the seed.
 func TestDiskIsLostInASwap(t *testing.T) {
+	t.Parallel()
 	for _, role := range []string{"leader", "stayer", "in", "out"} {
 		for _, atEnd := range []bool{false, true} {
 			t.Run(fmt.Sprint(role, ",atEnd=", atEnd), func(t *testing.T) {

@@ -13,6 +13,7 @@ import (
 
 // Each undo has only half of a transaction, and so asks about other keys from inside its fence.
 func TestUndosAtOnceNeverWaitForEachOthersFences(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct {
 		txns     [][]string
 		givesWay bool

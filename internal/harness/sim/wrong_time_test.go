@@ -154,6 +154,7 @@ func TestGuessThatWasRightLeavesNoDoubt(t *testing.T) {
 
 // The nodes see every wall clock jump ahead, just as if those had all been stepped wrongly.
 func TestDatesAreRefusedAfterEveryMachineWasPaused(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct {
 		pause, wait time.Duration
 		step        bool
