@@ -9,3 +9,30 @@ One machine cannot answer these, since its packets are nearly free, all its proc
 3. How long do the loss of a machine, the loss of a zone and a restart of every client disturb the others?
 
 Twenty-one servers are the fewest with which a node has as many neighbours as in a large cluster, and two nodes share each machine as they will there. Nine load machines keep the generator from being the limit.
+
+## The first rehearsal, at `ff06e432`
+
+Machines of eight cores, a round trip of 2 ms or more. 42 nodes held 11,209 ranges and 14 million keys, and nine load machines offered 175,000 operations a second from 1,008 clients, through `scripts/fleet`. Each figure is one run. No answer was wrong.
+
+| | p50; p99 of a read, ms | A put's p50 | A transfer's p50 |
+|---|---|---|---|
+| The bare server, seen from the five sound load machines | 14; 62 to 64 | 12 | 24 |
+| Ebb, in its quiet seconds | 11; 63 to 100 (all kinds) | 25 | 39 |
+
+**The machines were the first limit.** The host withheld half the CPU of one server and of two load machines. Through the worst load machine even the bare server had a p99 of 2.4 s.
+I first took the seconds-long p99 for Ebb's, because the report merged all workers. The generator's own lateness gave it away, and the report now has each worker's figures.
+A large run must test its machines first and replace the starved ones.
+
+**New clients were the second.** 112 of them used 6.4 cores for 6 to 8 s, on 42 handshakes and 11,000 routes each. Restarting all 1,008 failed 104,000 calls, while the servers were 45% idle.
+A starved load machine never recovered: it took its own lateness for the nodes' silence, hung up in mid-handshake, and dialled again.
+
+| Also seen | |
+|---|---|
+| A node's CPU | 0.8 of a core, 28% of it in system calls; 4,500 packets to other nodes and 660 syncs a second |
+| Leaders on a node after `init` | 26 to 483, and then 40 elections a second with no fault |
+| One machine killed, at 100,000 a second | p99 of 280 and 520 ms for two seconds; no failed call |
+| A zone killed, likewise | p99 of 733 ms for one second; no failed call |
+| A million bad transactions in 540 ranges, under the full load | staged in 33 s; freeze 0.40 s, activity 0.19, preview 1.55, rewind 0.77, undo 1.72; longest stall 379 ms; the books balanced |
+| Two million invoices as they were | summed in 0.44 s, and read by one client in 2.3 s |
+
+With a read at 11 ms and a write at 25, the rewind's time is its rounds in series, not its work.

@@ -102,6 +102,7 @@ func (f *drillFlags) define(cmd *cobra.Command) {
 	flags.Float64Var(&f.Paid, "paid", f.Paid, "the share of a ledger's bad invoices that are paid at once")
 	flags.IntVar(&f.DeployWidth, "deploy-width", f.DeployWidth, "transactions that a ledger's bad deploy has in flight, on each worker")
 	flags.IntVar(&f.DeployRun, "deploy-run", f.DeployRun, "neighbouring tenants that a ledger's bad deploy bills together; long runs stage large damage sooner")
+	flags.BoolVar(&f.Untagged, "untagged", false, "give a ledger's bad deploy no tag of its own: choose its damage by a predicate, and audit the preview")
 	flags.BoolVar(&f.Chained, "chained", false, "make each of a ledger's invoices build on its tenant's last")
 
 	flags.IntVar(&f.Cluster.Nodes, "nodes", f.Cluster.Nodes, "nodes to start")
@@ -129,7 +130,7 @@ func (f *drillFlags) resolve(flags *pflag.FlagSet, running bool) error {
 			return usagef("--%s is for a cluster that the drill starts: leave out it or --endpoints", name)
 		}
 	}
-	for _, name := range []string{"dependents", "paid", "chained", "deploy-width", "deploy-run"} {
+	for _, name := range []string{"dependents", "paid", "chained", "untagged", "deploy-width", "deploy-run"} {
 		if !f.Ledger && flags.Changed(name) {
 			return usagef("--%s needs --ledger", name)
 		}

@@ -58,6 +58,7 @@ type Config struct {
 	Paid       float64 // the share of bad invoices that are paid at once
 	// The bad deploy has DeployWidth transactions in flight on each worker, and takes the tenants in runs of DeployRun.
 	DeployWidth, DeployRun int
+	Untagged               bool // only a predicate picks out the damage, and the preview is audited
 	Chained                bool // each invoice builds on its tenant's last
 
 	Filtered   bool         // repair only the bad deploy's writes

@@ -175,6 +175,7 @@ type measured struct {
 	Log        *latency.Log
 	Took       time.Duration // until the last answer, which under overload is long after the last request was due
 	FirstError string
+	byWorker   []report.Phase
 }
 
 // offer runs traffic on every worker for as long as f takes, and returns the sum of their measurements.
@@ -197,7 +198,10 @@ func (d *drill) offer(ctx context.Context, rate float64, f func() error) (measur
 	}
 	all, err := team.Exchange(ctx, d.team, mine)
 	sum := measured{Log: &latency.Log{}}
-	for _, m := range all {
+	for worker, m := range all {
+		if d.Workers > 1 {
+			sum.byWorker = append(sum.byWorker, report.Describe(fmt.Sprint("worker ", worker), m.Log.Phase(report.Calm)))
+		}
 		sum.Log.Add(m.Log)
 		sum.Took, sum.FirstError = max(sum.Took, m.Took), cmp.Or(sum.FirstError, m.FirstError)
 	}
@@ -215,7 +219,7 @@ func (d *drill) underTraffic(ctx context.Context, f func() error) error {
 	if err != nil {
 		return err
 	}
-	r.Began = d.traffic.Began()
+	r.Began, r.Machines = d.traffic.Began(), m.byWorker
 	r.Usage, r.Nodes = since(before, d.usage.sample(ctx)), d.usage.nodes()
 	r.DurationS, r.FirstError = report.Seconds(m.Took), m.FirstError
 	r.SetTraffic(m.Log)

@@ -27,7 +27,9 @@ type ledgerDrill struct {
 	frozenAt client.Timestamp
 	activity client.TagActivity
 	rewinds  []ledgerRewind
-	books    []*ledger.Books
+	// previewed is the books as the next rewind's preview has shown them, if they were read.
+	previewed *ledger.Books
+	books     []*ledger.Books
 }
 
 func (c Config) schema() ledger.Schema { return ledger.Schema{Prefix: c.Prefix, Invoices: c.Invoices} }
@@ -35,7 +37,7 @@ func (c Config) schema() ledger.Schema { return ledger.Schema{Prefix: c.Prefix, 
 // prepareLedger leaves the cluster with the ledger's ranges and its opening books.
 func (d *drill) prepareLedger(ctx context.Context) (*ledgerDrill, error) {
 	l := &ledgerDrill{drill: d, service: ledger.New(ledger.Options{
-		Schema: d.schema(), Worker: d.Worker, Workers: d.Workers, InvoiceSize: d.ValueSize, Chained: d.Chained, ByUpdate: d.Transfers == "update",
+		Schema: d.schema(), Worker: d.Worker, Workers: d.Workers, InvoiceSize: d.ValueSize, Chained: d.Chained, Untagged: d.Untagged, ByUpdate: d.Transfers == "update",
 		Client: d.store.caller, Check: d.record.Check,
 	})}
 	d.server, d.report.Ledger = ledger.Traffic{Service: l.service, Data: d.data}, &report.Ledger{Dependents: d.Dependents.String()}
@@ -109,7 +111,11 @@ func patiently(ctx context.Context, f func(context.Context) error) error {
 // deploy issues bad invoices: each worker its share, and then all together until a freeze stops them.
 func (l *ledgerDrill) deploy(ctx context.Context) error {
 	l.enter(report.Deploy)
-	l.tell("A bad deploy, tagged %s, issues %s a hundred times too large.", ledger.BadTag, text.Count(l.Corrupt, "invoice"))
+	tagged := "tagged " + ledger.BadTag
+	if l.Untagged {
+		tagged = "with no tag of its own"
+	}
+	l.tell("A bad deploy, %s, issues %s a hundred times too large.", tagged, text.Count(l.Corrupt, "invoice"))
 	start, share := time.Now(), l.Corrupt*(l.Worker+1)/l.Workers-l.Corrupt*l.Worker/l.Workers
 	err := l.issueBad(ctx, func(n int) bool { return n < share }, func() error { return nil })
 	if err == nil {
@@ -119,6 +125,9 @@ func (l *ledgerDrill) deploy(ctx context.Context) error {
 		return err
 	}
 	l.report.DeployS = report.Seconds(time.Since(start))
+	if l.Untagged { // a freeze would stop the good invoices too
+		return nil
+	}
 	var asked atomic.Bool
 	err = l.issueBad(ctx, func(int) bool { return true }, func() error {
 		if l.team.Leads() && !asked.Swap(true) {

@@ -103,9 +103,11 @@ func (l *ledgerDrill) auditOwn(ctx context.Context) (audited, error) {
 
 // judgeSupport checks what the store told the leader during the incident.
 func (l *ledgerDrill) judgeSupport(found audited) {
-	l.record.Check(found.LastBad <= int64(l.frozenAt), "a bad invoice committed at %d, after the freeze at %v", found.LastBad, l.frozenAt)
-	l.record.Check(int64(l.activity.FirstWrite) == found.FirstBad && int64(l.activity.LastWrite) == found.LastBad,
-		"the activity shows bad writes from %v to %v, want %d to %d", l.activity.FirstWrite, l.activity.LastWrite, found.FirstBad, found.LastBad)
+	if !l.Untagged {
+		l.record.Check(found.LastBad <= int64(l.frozenAt), "a bad invoice committed at %d, after the freeze at %v", found.LastBad, l.frozenAt)
+		l.record.Check(int64(l.activity.FirstWrite) == found.FirstBad && int64(l.activity.LastWrite) == found.LastBad,
+			"the activity shows bad writes from %v to %v, want %d to %d", l.activity.FirstWrite, l.activity.LastWrite, found.FirstBad, found.LastBad)
+	}
 	for i, r := range l.rewinds {
 		want, got := found.Effects[i], r.job.Account
 		l.record.Check(got.Undone == uint64(want.Undone) && got.Kept == uint64(want.Kept.Count) && got.Discarded == uint64(want.Discarded.Count) && got.Cut == 0,

@@ -37,18 +37,24 @@ func (l *ledgerDrill) incident(ctx context.Context) error {
 	}
 	l.enter(report.Find)
 	var plan, previewed client.RewindPlan
+	var preview *client.Preview
 	r := &l.report.Repair
 	if l.team.Leads() {
 		if plan, err = l.find(ctx, before); err != nil {
 			return err
 		}
-		preview, err := timed(&r.PreviewS, func() (*client.Preview, error) { return l.Client.Preview(ctx, plan) })
+		preview, err = timed(&r.PreviewS, func() (*client.Preview, error) { return l.Client.Preview(ctx, plan) })
 		if err != nil {
 			return fmt.Errorf("preview: %w", err)
 		}
 		defer preview.Close()
 		previewed = preview.Plan
 		l.tell("The preview took %s: %s.", report.Duration(r.PreviewS), describeAccount(preview.Account))
+	}
+	if l.Untagged {
+		if previewed, err = l.auditPreview(ctx, preview); err != nil {
+			return fmt.Errorf("auditing the preview: %w", err)
+		}
 	}
 	repair, err := l.rewind(ctx, report.Rewind, &r.RewindS, "Repaired it", previewed)
 	r.Filtered, r.DamagedRanges, r.DamagedSpans, r.RepairS = true, repair.Ranges, 1, r.PreviewS+r.RewindS
@@ -71,6 +77,10 @@ func (l *ledgerDrill) find(ctx context.Context, from client.Timestamp) (plan cli
 		Leave: []client.Span{client.Prefix(l.service.Counters())}, Dependents: l.Dependents, Reason: "drill: repair the bad deploy",
 	}
 	plan.NotCounters = plan.Spans // in a short drill, no balance may have fallen yet
+	if l.Untagged {
+		plan.To, plan.Filter = from, client.Filter{}
+		return l.narrow(ctx, plan)
+	}
 	l.activity, err = l.activityOf(ctx, ledger.BadTag, plan.Spans, from)
 	plan.To = l.activity.FirstWrite - 1
 	return plan, err
@@ -98,6 +108,7 @@ func (l *ledgerDrill) rewind(ctx context.Context, phase string, seconds *float64
 		}
 	}
 	done := ledgerRewind{Rewind: ledger.Rewind{At: int64(at), Undo: phase == report.Undo, Dependents: l.Dependents == client.UndoDependents}, job: job}
+	done.Preview, l.previewed = l.previewed, nil
 	if l.team.Leads() {
 		done.listed, err = l.listed(ctx, job.ID)
 	}

@@ -66,3 +66,13 @@ func TestThreeWorkersStageAndAuditOneLedger(t *testing.T) {
 		t.Errorf("%d invoices were summed, in the phases %+v", r.Summed, r.Phases)
 	}
 }
+
+func TestLedgerRepairsUntaggedDamageAfterAuditingThePreview(t *testing.T) {
+	t.Parallel()
+	c := smallLedger(t)
+	c.Untagged = true
+	r := mustPass(t, c)
+	if r.Corrupt != c.Corrupt || r.Undone+r.Kept != r.Corrupt || r.Kept == 0 || r.Undone == 0 || r.AuditS == 0 {
+		t.Errorf("of %d bad invoices: %+v", r.Corrupt, r.Ledger)
+	}
+}

@@ -59,8 +59,8 @@ type agreement struct {
 
 // shared lists the options on which the order of the team's meetings, or the data, depends.
 func (d *drill) shared() string {
-	return fmt.Sprintf("%+v Mix:%s Rate:%v Duration:%v Ladder:%v Limit:%v OfPeak:%v Filtered:%v RepairOnly:%v Checksum:%v NewClients:%v HotKeyCap:%v Ledger:%v Dependents:%v",
-		d.Shape, d.Mix, d.Rate, d.Duration, d.LadderStep, d.LadderLimit, d.OfPeak, d.Filtered, d.RepairOnly, d.Checksum, d.NewClients, d.HotKeyCap, d.Ledger, d.Dependents)
+	return fmt.Sprintf("%+v Mix:%s Rate:%v Duration:%v Ladder:%v Limit:%v OfPeak:%v Filtered:%v RepairOnly:%v Checksum:%v NewClients:%v HotKeyCap:%v Ledger:%v Dependents:%v Untagged:%v",
+		d.Shape, d.Mix, d.Rate, d.Duration, d.LadderStep, d.LadderLimit, d.OfPeak, d.Filtered, d.RepairOnly, d.Checksum, d.NewClients, d.HotKeyCap, d.Ledger, d.Dependents, d.Untagged)
 }
 
 // split makes the ranges that are missing.

@@ -38,13 +38,22 @@ type account struct {
 
 // Books reads the ledger as of a time, and checks every account against its own rows.
 func (s *Service) Books(ctx context.Context, at client.Timestamp) (*Books, error) {
+	return s.books(ctx, at, client.ScanOptions{At: at})
+}
+
+// BooksAfter is Books for the ledger as a previewed rewind would leave it.
+func (s *Service) BooksAfter(ctx context.Context, view *client.View) (*Books, error) {
+	return s.books(ctx, view.At(), client.ScanOptions{AfterRewind: view})
+}
+
+func (s *Service) books(ctx context.Context, at client.Timestamp, options client.ScanOptions) (*Books, error) {
 	readers := min(8, len(s.tenants))
 	parts := make([]Books, readers)
 	group, ctx := errgroup.WithContext(ctx)
 	for n := range parts {
 		spans := s.spansOf(s.first+len(s.tenants)*n/readers, s.first+len(s.tenants)*(n+1)/readers)
 		parts[n].first, parts[n].accounts = s.first*accountsPerTenant, make([]account, len(s.floors))
-		group.Go(func() error { return s.read(ctx, spans, at, &parts[n]) })
+		group.Go(func() error { return s.read(ctx, spans, at, options, &parts[n]) })
 	}
 	if err := group.Wait(); err != nil {
 		return nil, fmt.Errorf("reading the ledger as of %v: %w", at, err)
@@ -52,8 +61,8 @@ func (s *Service) Books(ctx context.Context, at client.Timestamp) (*Books, error
 	return s.total(int64(at), parts), nil
 }
 
-func (s *Service) read(ctx context.Context, spans []client.Span, at client.Timestamp, b *Books) error {
-	for row, err := range s.Client().Scan(ctx, spans, client.ScanOptions{At: at}).Borrow() {
+func (s *Service) read(ctx context.Context, spans []client.Span, at client.Timestamp, options client.ScanOptions, b *Books) error {
+	for row, err := range s.Client().Scan(ctx, spans, options).Borrow() {
 		if err != nil {
 			return err
 		}

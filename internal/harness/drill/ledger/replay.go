@@ -13,6 +13,8 @@ type Rewind struct {
 	Undo bool
 	// Dependents says that a repair also takes back what builds on the bad transactions, instead of keeping those.
 	Dependents bool
+	// Preview, if set, is the books as the rewind's preview showed them.
+	Preview *Books
 }
 
 // Effect is what a rewind did, by the journal.
@@ -59,6 +61,9 @@ func (s *Service) Replay(rewinds []Rewind, books []*Books) (v Verdict) {
 	}
 	for len(rewinds)+len(books) > 0 {
 		if len(books) == 0 || len(rewinds) > 0 && rewinds[0].At <= books[0].At {
+			if shown := rewinds[0].Preview; shown != nil {
+				s.judgeBooks(r.imagine(rewinds[0], shown.At), shown)
+			}
 			judgeUpTo(rewinds[0].At - 1)
 			v.Effects, rewinds = append(v.Effects, r.rewind(rewinds[0])), rewinds[1:]
 		} else {
@@ -143,6 +148,15 @@ func (r *replay) rewind(w Rewind) (e Effect) {
 	r.done = 0
 	r.advance(w.At - 1)
 	return e
+}
+
+// imagine returns the ledger as it would be if a rewind had committed just after an earlier timestamp.
+func (r *replay) imagine(w Rewind, at int64) *replay {
+	other := &replay{txns: r.txns, off: slices.Clone(r.off), cells: map[uint64]int64{}, derived: map[uint64]int64{}}
+	other.advance(at)
+	w.At = at + 1
+	other.rewind(w)
+	return other
 }
 
 // keySet is some of the keys that a repair may switch.

@@ -71,6 +71,17 @@ func TestReplayNoticesWrongAnswers(t *testing.T) {
 	}
 }
 
+func TestReplayJudgesAPreviewAtItsOwnTime(t *testing.T) {
+	beforeThePayment := &Books{At: 35, Rows: 2, Checksum: rowID(balance, 5) + rowID(counter, 2)}
+	for at, wrongAnswers := range map[int64]int{35: 0, 45: 1} {
+		s, wrong := audited()
+		beforeThePayment.At = at
+		if v := s.Replay([]Rewind{{At: 60, Preview: beforeThePayment}}, nil); len(*wrong) != wrongAnswers || v.Effects[0].Undone != 1 {
+			t.Errorf("a preview at %d gave the wrong answers %q, and then the rewind %+v", at, *wrong, v.Effects)
+		}
+	}
+}
+
 func TestBooksNoticeEachPartOfACutTransaction(t *testing.T) {
 	rows := [][2]string{
 		{"bal/000000000", "70"}, {"bal/000000001", "30"},

@@ -32,6 +32,9 @@ const (
 	accountsPerTenant = 10
 	invoicesPerTenant = accountsPerTenant * dataset.InvoicesPerAccount
 
+	// Every good total is below every bad one.
+	leastTotal, leastBadTotal = 100, 10_000
+
 	// BadTag is on the bad deploy's invoices, and on nothing else.
 	BadTag = "deploy-4711/invoice"
 )
@@ -114,6 +117,11 @@ func (s Schema) postingKey(account int, id uint64) []byte {
 
 // Counters returns the prefix that a repair must leave, or numbers would be issued again.
 func (s Schema) Counters() []byte { return []byte(s.Prefix + counters) }
+
+// Inflated returns an expression that holds for the writes that issue bad invoices, and for no payment of one.
+func (s Schema) Inflated() string {
+	return fmt.Sprintf("key.startsWith(%q) && before == null && after.total >= %d", s.InvoiceTable(), leastBadTotal)
+}
 
 // InvoiceTable returns the prefix of all the invoices.
 func (s Schema) InvoiceTable() []byte { return []byte(s.Prefix + invoices) }

@@ -23,6 +23,8 @@ type Options struct {
 	InvoiceSize int
 	// Chained makes each invoice build on its tenant's last, by a put that the repair does not leave.
 	Chained bool
+	// Untagged gives bad invoices the tag of good ones, so that only Inflated picks them out.
+	Untagged bool
 	// ByUpdate makes transfers read both balances and put them, instead of adding.
 	ByUpdate bool
 	// Client returns the client for the next request.
@@ -90,9 +92,9 @@ func (s *Service) addToBalance(d *draft, account int, amount int64) {
 
 // putInvoice adds an invoice and its index entry to d, and returns its total.
 func (s *Service) putInvoice(d *draft, account, number int) int64 {
-	row := invoice{Account: account, Number: number, Total: 100 + rand.Int64N(9900), ID: s.lastID.Add(1)}
+	row := invoice{Account: account, Number: number, Total: leastTotal + rand.Int64N(leastBadTotal-leastTotal), ID: s.lastID.Add(1)}
 	if d.bad {
-		row.Total *= 100
+		row.Total *= leastBadTotal / leastTotal
 	}
 	const fields = 80 // the bytes of all but the memo
 	var memo strings.Builder
@@ -160,7 +162,7 @@ func (s *Service) Issue(ctx context.Context, tenant int, bad bool) (number int, 
 	for {
 		last, account := t.count.Load(), tenant*accountsPerTenant+rand.IntN(accountsPerTenant)
 		d := &draft{txn: txn{bad: bad}, sent: client.Txn{Tag: "billing/invoice", If: []client.Condition{client.ValueIs(counter, decimal(last))}}}
-		if bad {
+		if bad && !s.Untagged {
 			d.sent.Tag = BadTag
 		}
 		s.addToBalance(d, account, s.putInvoice(d, account, int(last+1)))

@@ -70,6 +70,8 @@ type Report struct {
 	PeakLimit float64        `json:"peak_p99_limit_ms,omitempty"`
 	Ladder    []traffic.Step `json:"ladder,omitempty"`
 
+	// Machines has each worker's own view of the calm, since one that is short of CPU can set the p99 of all.
+	Machines []Phase  `json:"calm_by_worker,omitempty"`
 	Phases   []Phase  `json:"phases"`
 	Marks    []Mark   `json:"marks"`
 	Timeline []Second `json:"timeline"`
@@ -115,6 +117,9 @@ type Ledger struct {
 	Dependents string  `json:"dependents"`
 	DeployS    float64 `json:"deploy_s"`
 	FreezeS    float64 `json:"freeze_s"`
+	// Where the deploy has no tag: choosing its transactions by a predicate, and reading the books as the preview would leave them.
+	ChooseS float64 `json:"choose_s,omitempty"`
+	AuditS  float64 `json:"preview_audit_s,omitempty"`
 	// Summing the invoices on the nodes as they were before the first repair, and reading them all through one client.
 	Summed int64   `json:"invoices_summed"`
 	SumS   float64 `json:"sum_s"`
@@ -223,7 +228,7 @@ func (r *Report) SetTraffic(log *latency.Log) {
 		n := slices.IndexFunc(r.Phases, func(p Phase) bool { return p.Name == mark.Phase })
 		if n < 0 {
 			s := over(mark.Phase)
-			n, r.Phases = len(r.Phases), append(r.Phases, describe(mark.Phase, s))
+			n, r.Phases = len(r.Phases), append(r.Phases, Describe(mark.Phase, s))
 			r.Ops, r.Failed = r.Ops+s.Served(), r.Failed+s.Failed
 		}
 		r.Phases[n].Seconds = math.Round((r.Phases[n].Seconds+r.end(i)-mark.AtS)*1e6) / 1e6
@@ -243,7 +248,8 @@ func (r *Report) end(i int) float64 {
 	return r.DurationS
 }
 
-func describe(name string, s *latency.Stats) Phase {
+// Describe returns a phase's figures, but for its length.
+func Describe(name string, s *latency.Stats) Phase {
 	return Phase{
 		Name: name, Reads: s.Reads.Count(), Writes: s.Writes.Count(), Failed: s.Failed,
 		P99: s.All().Millis(99), Max: s.All().Millis(100),

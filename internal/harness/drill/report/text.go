@@ -103,7 +103,11 @@ func (r *Report) repairLines(line func(label, format string, args ...any)) {
 func (r *Report) ledgerLines(line func(label, format string, args ...any)) {
 	line("Books", "%s out of balance, %s cut, %s issued twice",
 		text.Count(r.Unbalanced, "account"), text.Count(r.Cut, "transaction"), text.Count(r.Reissued, "invoice number"))
-	line("Finding it", "freeze %s, activity %s", Duration(r.FreezeS), Duration(r.ActivityS))
+	if r.ChooseS > 0 {
+		line("Finding it", "choosing by a predicate %s, auditing the preview %s", Duration(r.ChooseS), Duration(r.AuditS))
+	} else {
+		line("Finding it", "freeze %s, activity %s", Duration(r.FreezeS), Duration(r.ActivityS))
+	}
 	line("Repair", "%s for %s in %s", Duration(r.RepairS), text.Count(r.Corrupt, "bad invoice"), text.Count(r.DamagedRanges, "range"))
 	line("  preview", "%s", Duration(r.PreviewS))
 	r.rewindLines(line)
