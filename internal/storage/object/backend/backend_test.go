@@ -143,3 +143,21 @@ func TestNothingIsWrittenOutsideARoot(t *testing.T) {
 		t.Error("a file was written outside its store")
 	}
 }
+
+func TestPathThroughAFileOrOutOfTheRootIsRefusedForGood(t *testing.T) {
+	root, outside := t.TempDir(), t.TempDir()
+	if err := errors.Join(os.WriteFile(filepath.Join(root, "file"), nil, 0o600),
+		os.Symlink(outside, filepath.Join(root, "out")), os.Symlink("loop", filepath.Join(root, "loop"))); err != nil {
+		t.Fatal(err)
+	}
+	for _, below := range []string{"file", "file/more", "out", "out/more", "loop", strings.Repeat("n", 300)} {
+		store := folder{root, below}
+		_, listing := store.List(t.Context(), "claims")
+		_, reading := store.Read(t.Context(), "catalog", 0, 1)
+		for _, err := range []error{object.Put(t.Context(), store, "claims/1", nil), listing, reading} {
+			if !errors.Is(err, fs.ErrPermission) {
+				t.Errorf("under %.20s a call gave %v, which would be tried again", below, err)
+			}
+		}
+	}
+}

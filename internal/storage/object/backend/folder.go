@@ -10,6 +10,7 @@ import (
 	"os"
 	"path"
 	"slices"
+	"syscall"
 	"time"
 
 	"github.com/ebbkv/ebb/internal/storage/object"
@@ -55,8 +56,22 @@ func inRoot[T any](ctx context.Context, s folder, name string, f func(root *os.R
 			return none, refusal{fmt.Errorf("the backup root cannot be opened: %w", err)}
 		}
 		defer root.Close()
-		return f(root, path.Join(s.below, name))
+		result, err := f(root, path.Join(s.below, name))
+		if isBadPath(err) {
+			err = refusal{fmt.Errorf("the path cannot hold a backup: %w", err)}
+		}
+		return result, err
 	})
+}
+
+// isBadPath reports whether an error is about what a path leads through, which no further try will change.
+func isBadPath(err error) bool {
+	if errno, ok := errors.AsType[syscall.Errno](err); ok {
+		return slices.Contains([]syscall.Errno{syscall.ENOTDIR, syscall.EEXIST, syscall.ELOOP, syscall.ENAMETOOLONG}, errno)
+	}
+	// A root's own refusal of a link that leads out of it has no number, and no exported value.
+	_, aboutPath := errors.AsType[*fs.PathError](err)
+	return aboutPath && !errors.Is(err, fs.ErrClosed)
 }
 
 // refusal is an error that counts as fs.ErrPermission, and as nothing else.
