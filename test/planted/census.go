@@ -30,7 +30,7 @@ func init() {
 		inRule("a key that may fall below zero is inert", census, "return safe && (falls", "return safe || (falls"),
 		inPlan("a key that has become inert keeps its old value", "TestALateDepositCoversAnOverdraft", chains, "case q.Since != 0 && len(part.Writes) > 1:", "case false:"),
 		inRule("a batch's writes are not counted", census, "c.Concerned+concerned,", "c.Concerned,"),
-		inRule("a batch's exceptions are not told", "cluster/repair/census.go", "page.GetAlone()...)", "[]uint32{}...)"),
+		inRule("a batch's exceptions are not told", "cluster/repair/round.go", "p.addPrints(part, part.census.Alone)", ""),
 
 		// Describing.
 		inRule("a summary is not corrected", "storage/query/repair.go", "r.out.summarize(c, writes, q, minusOne)", ""),

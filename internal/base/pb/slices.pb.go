@@ -41,7 +41,7 @@ type CountSlice struct {
 	Writes uint64 `protobuf:"varint,8,opt,name=writes,proto3" json:"writes,omitempty"`
 	// The transactions of which the sender wants to know more than totals, each as a hash and a timestamp.
 	Wanted      []uint64 `protobuf:"fixed64,9,rep,packed,name=wanted,proto3" json:"wanted,omitempty"`
-	WantedTimes []uint64 `protobuf:"fixed64,10,rep,packed,name=wanted_times,json=wantedTimes,proto3" json:"wanted_times,omitempty"`
+	WantedTimes []int64  `protobuf:"fixed64,10,rep,packed,name=wanted_times,json=wantedTimes,proto3" json:"wanted_times,omitempty"`
 	// Only writes at the wanted timestamps are counted.
 	OnlyWanted    bool `protobuf:"varint,11,opt,name=only_wanted,json=onlyWanted,proto3" json:"only_wanted,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -141,7 +141,7 @@ func (x *CountSlice) GetWanted() []uint64 {
 	return nil
 }
 
-func (x *CountSlice) GetWantedTimes() []uint64 {
+func (x *CountSlice) GetWantedTimes() []int64 {
 	if x != nil {
 		return x.WantedTimes
 	}
@@ -478,7 +478,7 @@ const file_slices_proto_rawDesc = "" +
 	"\x06writes\x18\b \x01(\x04R\x06writes\x12\x16\n" +
 	"\x06wanted\x18\t \x03(\x06R\x06wanted\x12!\n" +
 	"\fwanted_times\x18\n" +
-	" \x03(\x06R\vwantedTimes\x12\x1f\n" +
+	" \x03(\x10R\vwantedTimes\x12\x1f\n" +
 	"\vonly_wanted\x18\v \x01(\bR\n" +
 	"onlyWanted\x1a\\\n" +
 	"\x06Source\x12\"\n" +

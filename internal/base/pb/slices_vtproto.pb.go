@@ -79,7 +79,7 @@ func (m *CountSlice) CloneVT() *CountSlice {
 		r.Wanted = tmpContainer
 	}
 	if rhs := m.WantedTimes; rhs != nil {
-		tmpContainer := make([]uint64, len(rhs))
+		tmpContainer := make([]int64, len(rhs))
 		copy(tmpContainer, rhs)
 		r.WantedTimes = tmpContainer
 	}
@@ -1134,11 +1134,11 @@ func (m *CountSlice) UnmarshalVT(dAtA []byte) error {
 			}
 		case 10:
 			if wireType == 1 {
-				var v uint64
+				var v int64
 				if (iNdEx + 8) > l {
 					return io.ErrUnexpectedEOF
 				}
-				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				v = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 				iNdEx += 8
 				m.WantedTimes = append(m.WantedTimes, v)
 			} else if wireType == 2 {
@@ -1170,14 +1170,14 @@ func (m *CountSlice) UnmarshalVT(dAtA []byte) error {
 				var elementCount int
 				elementCount = packedLen / 8
 				if elementCount != 0 && len(m.WantedTimes) == 0 {
-					m.WantedTimes = make([]uint64, 0, elementCount)
+					m.WantedTimes = make([]int64, 0, elementCount)
 				}
 				for iNdEx < postIndex {
-					var v uint64
+					var v int64
 					if (iNdEx + 8) > l {
 						return io.ErrUnexpectedEOF
 					}
-					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					v = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 					iNdEx += 8
 					m.WantedTimes = append(m.WantedTimes, v)
 				}
@@ -2219,11 +2219,11 @@ func (m *CountSlice) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 10:
 			if wireType == 1 {
-				var v uint64
+				var v int64
 				if (iNdEx + 8) > l {
 					return io.ErrUnexpectedEOF
 				}
-				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				v = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 				iNdEx += 8
 				m.WantedTimes = append(m.WantedTimes, v)
 			} else if wireType == 2 {
@@ -2255,14 +2255,14 @@ func (m *CountSlice) UnmarshalVTUnsafe(dAtA []byte) error {
 				var elementCount int
 				elementCount = packedLen / 8
 				if elementCount != 0 && len(m.WantedTimes) == 0 {
-					m.WantedTimes = make([]uint64, 0, elementCount)
+					m.WantedTimes = make([]int64, 0, elementCount)
 				}
 				for iNdEx < postIndex {
-					var v uint64
+					var v int64
 					if (iNdEx + 8) > l {
 						return io.ErrUnexpectedEOF
 					}
-					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					v = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 					iNdEx += 8
 					m.WantedTimes = append(m.WantedTimes, v)
 				}

@@ -3,257 +3,141 @@ package repair
 import (
 	"iter"
 	"math"
-	"sync"
-	"sync/atomic"
-	"unsafe"
+	"sort"
 
-	"github.com/ebbkv/ebb/internal/base/pb"
-	"github.com/ebbkv/ebb/internal/base/rows"
 	"github.com/ebbkv/ebb/internal/storage/chain"
 )
 
-// census counts a rewind's transactions, and the writes that have been seen of each. There may be tens of millions, and
-// every write comes here, so it takes pages from many tasks at once, and has no pointer for the garbage collector to follow.
+// census counts a rewind's transactions, and the writes that have been seen of each. All the writes of a transaction have
+// one timestamp, so time can be cut into slices that are counted apart, and on other nodes:
+//
+//	   summed        summed         held         summed        held
+//	─────────────┼─────────────┼─────────────┼─────────────┼─────────────▶ time
+//	            a long reading, cut into slices             small readings
+//
+// Of a slice that is summed, the plan has totals, and entries only for the exceptions and for the transactions that delete
+// spans. A slice that is held has an entry for every transaction. The last one always is, and takes the readings that
+// are too small to cut. Whoever needs other entries has their slices held first: see Plan.hold.
+//
+// It belongs to the plan, and is guarded in the same way.
 type census struct {
-	shards [shards]shard
-	bytes  atomic.Int64
-	// sieved is what sieve last returned, and of how many transactions.
-	sieved struct {
-		sync.Mutex
-		sieve chain.Sieve
-		sums  int
+	// slices tile all time, in order.
+	slices []*slice
+	// alone has the writes that are transactions by themselves, unless a slice has counted them. They need no entries.
+	alone totals
+	// lastChosen is when the last transaction was made that the rewind sets out to take back.
+	lastChosen int64
+	// sieved is what sieve last returned, and sievedSums of how many transactions.
+	sieved     chain.Sieve
+	sievedSums int
+}
+
+// slice is the transactions that committed in (after, upTo].
+type slice struct {
+	after, upTo int64
+	*table
+	// others is nil if the slice is held.
+	others *others
+
+	// The rest says how to count it again. round is nil if it has never been summed.
+	round *round
+	// given has those of its writes that ranges have sent, as in pb.CountSlice. writes is about how many it has in all.
+	given  [][]byte
+	writes uint64
+}
+
+// others are the short transactions of a summed slice that have no entry. None is an exception.
+type others struct {
+	// leaving leaves out those with chain.Returning.
+	short, leaving         uint64
+	whenShort, whenLeaving period
+}
+
+// take takes out one that has been given an entry.
+func (o *others) take(e entry) {
+	if o.short--; e.txn&chain.Returning == 0 && o.leaving > 0 {
+		o.leaving--
 	}
 }
 
-// shards divide the transactions by their highest bits.
-const (
-	shardBits = 6
-	shards    = 1 << shardBits
-)
+func (c *census) init() { c.slices = []*slice{{upTo: math.MaxInt64, table: new(table)}} }
 
-// shard is an open hash table, in which an entry without a timestamp is free.
-type shard struct {
-	sync.Mutex
-	entries []entry
-	used    int
-	totals
-	// fetched keeps the compiler from dropping the loads that fetch ahead.
-	fetched int64
+// open returns the last slice.
+func (c *census) open() *slice { return c.slices[len(c.slices)-1] }
+
+// cut puts some slices, which tile their time, in place of the end of the last one. That must have nothing so late.
+func (c *census) cut(slices []*slice) {
+	c.open().upTo = slices[0].after
+	c.slices = append(append(c.slices, slices...), &slice{after: slices[len(slices)-1].upTo, upTo: math.MaxInt64, table: new(table)})
 }
 
-type entry struct {
-	txn uint64
-	at  int64
-	// missing is how many of its writes have not been seen, as far as it recorded them. If it isSummed, the sum of
-	// the spans that have not been seen is added, and the total wraps around: it is 0 once nothing is missing.
-	missing int32
-	// flags also has, above them, how many of its writes the rewind sets out to switch.
-	flags uint32
+// sliceAt returns the slice that has a timestamp.
+func (c *census) sliceAt(at int64) *slice {
+	return c.slices[sort.Search(len(c.slices), func(i int) bool { return at <= c.slices[i].upTo })]
 }
 
-const (
-	// isConcerned marks a transaction with a write that the rewind sets out to switch.
-	isConcerned = 1 << iota
-	// wasFound marks one that a search has found outside the spans, or for an undo, among what later rewinds have switched.
-	wasFound
-	// switchesSpan marks one with a span delete that the rewind sets out to switch.
-	switchesSpan
-	// isUncounted marks one that the rewind concerns, and that did not record how many writes it has.
-	isUncounted
-	// isSummed marks one that recorded the sum of the spans that it deleted.
-	isSummed
-	oneWrite
-)
-
-// short reports whether the rewind concerns a transaction, and has not seen all of it. e is nil for one that the census lacks.
-func (e *entry) short() bool {
-	return e != nil && e.flags&isConcerned != 0 && (e.lacks(e.missing) || e.flags&wasFound != 0)
+// endOfWrites returns the end of the slice by which those from a timestamp on have about so many writes.
+func (c *census) endOfWrites(from int64, writes uint64) int64 {
+	for _, s := range c.slices {
+		if s.upTo >= from && s.writes >= writes {
+			return s.upTo
+		} else if s.upTo >= from {
+			writes -= s.writes
+		}
+	}
+	return math.MaxInt64
 }
 
-// lacks reports whether a value of missing would leave any of the transaction unseen.
-func (e *entry) lacks(missing int32) bool { return missing > 0 || missing < 0 && e.flags&isSummed != 0 }
-
-// totals are of the transactions that the rewind concerns.
-type totals struct {
-	// returning are those with chain.Returning.
-	concerned, returning uint64
-	short                int
-	// lastChosen is when the last was made that the rewind sets out to take back.
-	lastChosen int64
-	// uncounted is the time of those that did not record how many writes they have.
-	uncounted period
-	// summed is the time of those that recorded a sum of spans, and sums their number.
-	summed period
-	sums   int
+func (c *census) totals() totals {
+	sum := c.alone
+	for _, s := range c.slices {
+		if sum.add(s.totals); s.others != nil {
+			sum.short += int(s.others.short)
+		}
+	}
+	return sum
 }
 
-// period encloses some timestamps. Its last is 0 if there are none.
-type period struct{ first, last int64 }
-
-func (p *period) include(other period) {
-	p.first, p.last = rows.Earlier(p.first, other.first), max(p.last, other.last)
+// others totals those of all slices.
+func (c *census) others() (sum others) {
+	for _, s := range c.slices {
+		if o := s.others; o != nil && o.short > 0 {
+			sum.short, sum.leaving = sum.short+o.short, sum.leaving+o.leaving
+			if sum.whenShort.include(o.whenShort); o.leaving > 0 {
+				sum.whenLeaving.include(o.whenLeaving)
+			}
+		}
+	}
+	return sum
 }
 
-func (t *totals) add(more totals) {
-	t.concerned, t.returning, t.short = t.concerned+more.concerned, t.returning+more.returning, t.short+more.short
-	t.lastChosen = max(t.lastChosen, more.lastChosen)
-	t.uncounted.include(more.uncounted)
-	t.summed.include(more.summed)
-	t.sums += more.sums
-}
-
-func (c *census) totals() (sum totals) {
-	for i := range c.shards {
-		s := &c.shards[i]
-		s.Lock()
-		sum.add(s.totals)
-		s.Unlock()
+func (c *census) bytes() (sum int64) {
+	for _, s := range c.slices {
+		sum += s.table.bytes()
 	}
 	return sum
 }
 
 // sieve returns one of the transactions that recorded a sum of spans, or nil if none did. It must not be changed.
 func (c *census) sieve() chain.Sieve {
-	last := &c.sieved
-	last.Lock()
-	defer last.Unlock()
-	if sums := c.totals().sums; sums != last.sums {
-		last.sieve, last.sums = chain.NewSieve(sums), sums
-		for i := range c.shards {
-			s := &c.shards[i]
-			s.Lock()
-			for _, e := range s.entries {
-				if e.flags&isSummed != 0 {
-					last.sieve.Add(e.at)
-				}
+	if sums := c.totals().sums; sums != c.sievedSums {
+		c.sieved, c.sievedSums = chain.NewSieve(sums), sums
+		for e := range c.entries() {
+			if e.flags&isSummed != 0 {
+				c.sieved.Add(e.at)
 			}
-			s.Unlock()
 		}
 	}
-	return last.sieve
+	return c.sieved
 }
 
-// batches holds writes by shard, so that a shard is locked once for many.
-type batches [shards][]chain.Counted
+// entry returns a transaction's, or nil. A write that stands alone has none.
+func (c *census) entry(t transaction) *entry { return c.sliceAt(t.at).get(t) }
 
-const batchLength = 64
-
-var spareBatches = sync.Pool{New: func() any { return new(batches) }}
-
-// take counts a page's writes, and returns their transactions' fingerprints.
-func (c *census) take(page *pb.Census, origin int64) (prints []uint32, err error) {
-	const usualBytes = 13 // of a packed write
-	prints = append(make([]uint32, 0, len(page.GetAlone())+len(page.GetWrites())/usualBytes), page.GetAlone()...)
-	waiting, _ := spareBatches.Get().(*batches)
-	defer spareBatches.Put(waiting)
-	for rest := page.GetWrites(); len(rest) > 0; {
-		var w chain.Counted
-		if w, rest = chain.CutCounted(rest, origin); w.At <= 0 {
-			err = pb.Errorf(pb.Code_INTERNAL, "a range sent a malformed census")
-			break
-		}
-		i := w.Txn >> (64 - shardBits)
-		if prints, waiting[i] = append(prints, chain.Print(w.Txn, w.Held)), append(waiting[i], w); len(waiting[i]) == batchLength {
-			waiting[i] = c.count(&c.shards[i], waiting[i])
-		}
-	}
-	for i := range waiting {
-		waiting[i] = c.count(&c.shards[i], waiting[i])
-	}
-	s := &c.shards[0]
-	s.Lock()
-	defer s.Unlock()
-	s.add(totals{concerned: page.GetConcerned(), returning: page.GetReturning(), lastChosen: page.GetLastChosen()})
-	return prints, err
-}
-
-// count takes some of a shard's writes, and returns their list emptied.
-func (c *census) count(s *shard, writes []chain.Counted) []chain.Counted {
-	if len(writes) == 0 {
-		return writes
-	}
-	s.Lock()
-	defer s.Unlock()
-	if needed := s.used + len(writes); 5*needed > 4*len(s.entries) {
-		c.bytes.Add(s.grow(needed * 7 / 4))
-	}
-	// One look after another would each wait for memory. Loads that do not depend on each other wait once for many.
-	for i := range writes {
-		s.fetched += s.entries[s.home(writes[i].Txn)].at
-	}
-	for i := range writes {
-		s.note(&writes[i])
-	}
-	return writes[:0]
-}
-
-func (s *shard) note(w *chain.Counted) {
-	e := s.find(w.Txn, w.At)
-	if e.at == 0 {
-		*e, s.used = entry{txn: w.Txn, at: w.At, missing: max(w.Count, 0) + int32(w.SpanSum)}, s.used+1
-	} else if e.short() {
-		s.short--
-	}
-	if w.Concerned && e.flags&isConcerned == 0 {
-		e.flags, s.concerned, s.returning = e.flags|isConcerned, s.concerned+1, s.returning+w.Txn&chain.Returning
-		if w.Count == chain.Unknown {
-			e.flags |= isUncounted
-			s.uncounted.include(period{w.At, w.At})
-		}
-		if w.SpanSum != 0 {
-			e.flags, s.sums = e.flags|isSummed, s.sums+1
-			s.summed.include(period{w.At, w.At})
-		}
-	}
-	if e.missing -= int32(w.Piece); !w.Pass {
-		if e.missing--; w.Concerned && e.flags <= math.MaxUint32-oneWrite {
-			e.flags += oneWrite
-		}
-	} else if w.Concerned {
-		e.flags |= switchesSpan
-	}
-	if e.short() {
-		s.short++
-	}
-}
-
-// home returns where the search for a transaction starts. It keeps their order, so growing goes through memory once.
-func (s *shard) home(txn uint64) int { return int(uint64(uint32(txn)) * uint64(len(s.entries)) >> 32) }
-
-// find returns a transaction's entry, or else the free one where it belongs.
-func (s *shard) find(txn uint64, at int64) *entry {
-	for i := s.home(txn); ; i++ {
-		if i == len(s.entries) {
-			i = 0
-		}
-		if e := &s.entries[i]; e.at == 0 || e.txn == txn && e.at == at {
-			return e
-		}
-	}
-}
-
-// grow returns the bytes that it has added.
-func (s *shard) grow(size int) int64 {
-	const entriesInAPage = 4096 / int(unsafe.Sizeof(entry{}))
-	old := s.entries
-	s.entries = make([]entry, size+1)
-	for i := 0; i < len(s.entries); i += entriesInAPage { // fresh memory that is read before it is written faults twice
-		s.entries[i].flags = 0
-	}
-	for _, e := range old {
-		if e.at != 0 {
-			*s.find(e.txn, e.at) = e
-		}
-	}
-	return int64(len(s.entries)-len(old)) * int64(unsafe.Sizeof(entry{}))
-}
-
-// found notes a write outside the spans, and reports whether the rewind has met its transaction.
+// found notes a write outside the spans, and reports whether the rewind has met its transaction. Its slice must be held.
 func (c *census) found(t transaction) bool {
-	s := &c.shards[t.txn>>(64-shardBits)]
-	s.Lock()
-	defer s.Unlock()
-	e := c.entry(t)
+	s := c.sliceAt(t.at)
+	e := s.get(t)
 	if e != nil && !e.short() && e.flags&isConcerned != 0 {
 		s.short++
 	}
@@ -263,22 +147,11 @@ func (c *census) found(t transaction) bool {
 	return e != nil
 }
 
-// The rest is for one task, while no page is being taken.
-
-// entry returns a transaction's, or nil. A write that stands alone has none.
-func (c *census) entry(t transaction) *entry {
-	if s := &c.shards[t.txn>>(64-shardBits)]; s.used > 0 {
-		if e := s.find(t.txn, t.at); e.at != 0 {
-			return e
-		}
-	}
-	return nil
-}
-
-// complete notes that a short transaction, which has not been found, has no write left to find.
+// complete notes that a short transaction, which has not been found, has no write left to find. Its slice must be held.
 func (c *census) complete(t transaction) {
-	c.entry(t).missing = 0
-	c.shards[t.txn>>(64-shardBits)].short--
+	s := c.sliceAt(t.at)
+	s.get(t).missing = 0
+	s.short--
 }
 
 // switches returns how many of a transaction's writes the rewind sets out to switch. Its span deletes count as one more.
@@ -289,16 +162,26 @@ func (c *census) switches(t transaction) uint32 {
 	return 1
 }
 
-// short yields the transactions that the rewind concerns, and has not seen all of.
+// entries yields them all, and the free ones too.
+func (c *census) entries() iter.Seq[*entry] {
+	return func(yield func(*entry) bool) {
+		for _, s := range c.slices {
+			for i := range s.entries {
+				if !yield(&s.entries[i]) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// short yields the transactions that the rewind concerns, and has not seen all of, if they have entries.
 func (c *census) short() iter.Seq[transaction] {
 	return func(yield func(transaction) bool) {
-		for i := range c.shards {
-			s := &c.shards[i]
-			for j, left := 0, s.short; left > 0; j++ {
-				if e := &s.entries[j]; e.short() {
-					if left--; !yield(transaction{e.txn, e.at}) {
-						return
-					}
+		for _, s := range c.slices {
+			for e := range s.shortEntries() {
+				if !yield(e.transaction) {
+					return
 				}
 			}
 		}
@@ -306,13 +189,12 @@ func (c *census) short() iter.Seq[transaction] {
 }
 
 // uncounted yields those that it concerns, that are not short, and that did not record how many writes they have.
+// If there are any, every slice is held.
 func (c *census) uncounted() iter.Seq[transaction] {
 	return func(yield func(transaction) bool) {
-		for i := range c.shards {
-			for _, e := range c.shards[i].entries {
-				if e.flags&isUncounted != 0 && !e.short() && !yield(transaction{e.txn, e.at}) {
-					return
-				}
+		for e := range c.entries() {
+			if e.flags&isUncounted != 0 && !e.short() && !yield(e.transaction) {
+				return
 			}
 		}
 	}

@@ -101,6 +101,11 @@ func (p *Plan) locate(ctx context.Context, sets ...[]*pb.Span) (failure error) {
 	if p.census.totals().uncounted.last != 0 {
 		return nil
 	}
+	if err := p.holdShort(ctx); pb.Is(err, pb.Code_LIMIT) {
+		return nil
+	} else if err != nil {
+		return err
+	}
 	note := func(err error) {
 		if failure == nil && !pb.Is(err, pb.Code_TOO_OLD) && !pb.Is(err, pb.Code_LIMIT) {
 			failure = err
@@ -177,7 +182,9 @@ func outline(set []*pb.Span) (spans []*pb.Span) {
 
 // whenPartial returns the time of the transactions that the plan may not have seen all of.
 func (p *Plan) whenPartial() period {
-	return periodOf(p.census.short(), p.census.totals().uncounted)
+	when := p.census.totals().uncounted
+	when.include(p.census.others().whenShort)
+	return periodOf(p.census.short(), when)
 }
 
 // periodOf returns a period widened to enclose some transactions.
@@ -198,7 +205,7 @@ func (p *Plan) eachWrite(ctx context.Context, r Reading, when period, remains bo
 	q := p.withSpanDeletes(&pb.ChainsQuery{To: when.first - 1, Rule: every, Tally: true, Locate: true, Remains: remains})
 	ctx, cancel := p.env.Runtime.WithCancel(ctx)
 	defer cancel()
-	return p.readChains(ctx, r, q, func(_ *part, _ *pb.ChainsQuery, page *chain.Page) error {
+	return p.searchChains(ctx, r, q, func(page *chain.Page) error {
 		next := 0
 		for _, head := range page.Chains {
 			for ; next < head.End; next++ {

@@ -119,6 +119,15 @@ func (g *graph) unit(w *chain.Write, key []byte) uint32 {
 	return n
 }
 
+// transactionOf returns the transaction that a node is, or is a write of.
+func (g *graph) transactionOf(n uint32) transaction {
+	t := g.nodes.at(n).transaction
+	if g.cuts {
+		t.txn = cmp.Or(*g.owner.at(n), t.txn)
+	}
+	return t
+}
+
 func (g *graph) growIndex() {
 	g.index = make([]uint32, 2*len(g.index))
 	for n := uint32(1); int(n) < g.nodes.len; n++ {

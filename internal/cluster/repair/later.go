@@ -88,7 +88,7 @@ func (p *Plan) askSwitched(ctx context.Context, r Reading, after int64) error {
 	if after = max(after, p.switchedRead, p.Rule.Undoes); r.At <= after || len(r.Spans) == 0 {
 		return nil
 	}
-	return p.readChains(ctx, r, p.withSpanDeletes(&pb.ChainsQuery{To: after, Tally: true}), take)
+	return p.searchChains(ctx, r, p.withSpanDeletes(&pb.ChainsQuery{To: after, Tally: true}), take)
 }
 
 // readElsewhere is askSwitched for the extent.
@@ -162,7 +162,7 @@ func (p *Plan) askReached(ctx context.Context, jobs []*pb.Job, at int64) error {
 
 // takeSwitched makes an exception of each transaction of which a later rewind has switched a write the same way. If the undo
 // cuts, it only notes them.
-func (p *Plan) takeSwitched(_ *part, _ *pb.ChainsQuery, page *chain.Page) error {
+func (p *Plan) takeSwitched(page *chain.Page) error {
 	next := 0
 	for _, head := range page.Chains {
 		for ; next < head.End; next++ {
@@ -178,7 +178,7 @@ func (p *Plan) takeSwitched(_ *part, _ *pb.ChainsQuery, page *chain.Page) error 
 	return nil
 }
 
-func (p *Plan) noticeSwitched(_ *part, _ *pb.ChainsQuery, page *chain.Page) error {
+func (p *Plan) noticeSwitched(page *chain.Page) error {
 	if slices.ContainsFunc(page.Writes, func(w chain.Write) bool {
 		return p.census.found(transaction{w.Txn, w.At}) || p.census.found(transaction{w.Txn ^ chain.Returning, w.At})
 	}) {

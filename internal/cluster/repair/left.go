@@ -28,9 +28,11 @@ type left struct {
 	othersGone bool
 }
 
+func (p *Plan) readsLeft() bool { return len(p.Leave) > 0 && p.Rule.GetUndoes() == 0 }
+
 func (p *Plan) readLeft(ctx context.Context, at int64) error {
 	since := p.leftRead
-	if len(p.Leave) == 0 || p.Rule.GetUndoes() != 0 || at <= since {
+	if !p.readsLeft() || at <= since {
 		return nil
 	}
 	p.leftRead = at
@@ -38,7 +40,7 @@ func (p *Plan) readLeft(ctx context.Context, at int64) error {
 		if len(spans) == 0 {
 			return nil
 		}
-		return p.readChains(ctx, Reading{spans, at}, &pb.ChainsQuery{Since: since, Tally: true, Remains: remains}, p.take)
+		return p.readChains(ctx, Reading{spans, at}, &pb.ChainsQuery{Since: since, Tally: true, Remains: remains})
 	}
 	pinned := p.pinned()
 	if len(keys.Subtract(p.Spans, pinned)) > 0 { // if the left keys' history is going, so is that of the spans
@@ -69,6 +71,9 @@ func (p *Plan) listedLeft() []*pb.Span {
 func (p *Plan) checkOthers(ctx context.Context) (unchecked uint64, _ error) {
 	if !p.leftGone.Load() {
 		return 0, nil
+	}
+	if err := p.holdShort(ctx); err != nil {
+		return 0, err
 	}
 	found := func(t transaction) bool { return p.census.entry(t).flags&wasFound != 0 }
 	doubted := slices.DeleteFunc(slices.Collect(p.wroteOutside()), found)

@@ -69,9 +69,15 @@ type named struct {
 	exception bool
 }
 
-// whereabouts returns what the parts of the spans, and those of the keys left, must be told to list some transactions.
+// whereToList returns what the parts of the spans, and those of the keys left, must be told to list some transactions.
 // The exceptions are those of the same time, and for each the one that made it so, which may be its cause.
-func (p *Plan) whereabouts(page []transaction) (switched, left *atlas[named]) {
+func (p *Plan) whereToList(ctx context.Context, page []transaction) (switched, left *atlas[named], err error) {
+	more := new(whereabouts)
+	if p.account.Cut > 0 { // one that is cut by a write elsewhere is no exception, and has not been noted
+		if more, err = p.lookUp(ctx, page, func(entry) {}); err != nil {
+			return nil, nil, err
+		}
+	}
 	all, s := map[uint32][]named{}, newSieve(3*uint64(len(page)))
 	name := func(t transaction, exception bool) {
 		if print := chain.Fingerprint(t.txn); !slices.Contains(all[print], named{t, exception}) {
@@ -95,7 +101,7 @@ func (p *Plan) whereabouts(page []transaction) (switched, left *atlas[named]) {
 	where := func(parts []*part) *atlas[named] {
 		return newAtlas(sift(p.env.Runtime, parts, allWrites, s, func(list []named, print uint32) []named { return append(list, all[print]...) }))
 	}
-	return where(p.parts), where(p.leftParts)
+	return where(slices.Concat(p.parts, more.parts)), where(slices.Concat(p.leftParts, more.leftParts)), nil
 }
 
 // askWrites returns the query for the listed transactions of a stretch.
@@ -124,7 +130,10 @@ func (p *Plan) askWrites(stretch *pb.Span, found []named, left bool) *pb.PlanQue
 // withWrites lists the first few of some transactions, or fails with errEnough if they are too large together.
 func (p *Plan) withWrites(ctx context.Context, listed []transaction) ([]*pb.Transaction, error) {
 	byTxn, size, last := make(map[transaction][]*pb.ListedWrite, len(listed)), 0, listed[len(listed)-1].at
-	switched, left := p.whereabouts(listed)
+	switched, left, err := p.whereToList(ctx, listed)
+	if err != nil {
+		return nil, err
+	}
 	wanted := func(a *atlas[named], spans []*pb.Span) [][]*pb.Span {
 		return slices.DeleteFunc(a.stretches(spans, math.MaxInt), func(stretch []*pb.Span) bool {
 			return !slices.ContainsFunc(a.within(keys.Hull(stretch)), func(n named) bool { return !n.exception })
@@ -134,7 +143,7 @@ func (p *Plan) withWrites(ctx context.Context, listed []transaction) ([]*pb.Tran
 	if p.Rule.Undoes != 0 { // its census has only the writes that it sets out to switch
 		inSpans = [][]*pb.Span{p.Spans}
 	}
-	err := p.askAll(ctx, slices.Concat(inSpans, wanted(left, p.listedLeft())), func(i int, stretch *pb.Span) *pb.PlanQuery {
+	err = p.askAll(ctx, slices.Concat(inSpans, wanted(left, p.listedLeft())), func(i int, stretch *pb.Span) *pb.PlanQuery {
 		if i < len(inSpans) {
 			return p.askWrites(stretch, switched.within(stretch), false)
 		}

@@ -47,8 +47,13 @@ func (q *queue) place(p *Plan) (i, length int) {
 	return slices.Index(q.plans, p), len(q.plans)
 }
 
-// charge counts what a plan has grown by, and returns once it may go on. Only one that is too large by itself is refused for good.
-func (p *Plan) charge(ctx context.Context, grown, held int64) error {
+// recharge counts what a plan has grown by, and returns once it may go on. Only one that is too large by itself is refused for good.
+func (p *Plan) recharge(ctx context.Context) error {
+	p.mu.Lock()
+	held := p.census.bytes() + p.graph.bytes() + p.ledgers.bytes + p.located
+	grown := held - p.held
+	p.held = held
+	p.mu.Unlock()
 	e, limit := p.env, min(p.env.Memory, maxMemory)
 	if e.used.Add(grown) > limit && e.Reclaim != nil {
 		e.Reclaim()

@@ -91,7 +91,7 @@ func TestALongFilterIsRefusedOverManyRanges(t *testing.T) {
 		filter.Tags = append(filter.Tags, fmt.Sprintf("%064d", i))
 	}
 	for ranges, refused := range map[int]bool{1000: false, 2000: true} {
-		p := New(&Env{Runtime: sched.Real, Router: divided{s, ranges}}, Spec{Spans: everything, Rule: &pb.Rule{Filter: filter}})
+		p := New(&Env{Runtime: sched.Real, Router: divided{s, ranges}, Memory: 1 << 20}, Spec{Spans: everything, Rule: &pb.Rule{Filter: filter}})
 		for range 2000 {
 			p.parts = append(p.parts, &part{span: keys.All()})
 		}

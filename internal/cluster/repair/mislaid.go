@@ -85,7 +85,7 @@ func (p *Plan) siftAbsences(ctx context.Context, before int64) (found bool, _ er
 		p.sifted = min(p.sifted, r.At)
 	}
 	err := p.parallel(ctx, len(p.read), readers, func(ctx context.Context, i int) error {
-		return p.readChains(ctx, p.read[i], &pb.ChainsQuery{Since: since, Locate: true}, func(_ *part, _ *pb.ChainsQuery, page *chain.Page) error {
+		return p.searchChains(ctx, p.read[i], &pb.ChainsQuery{Since: since, Locate: true}, func(page *chain.Page) error {
 			start := 0
 			for _, head := range page.Chains {
 				if head.Form&chain.Stale != 0 {

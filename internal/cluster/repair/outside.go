@@ -35,6 +35,8 @@ type foundWrite struct {
 const (
 	// locateWindow is how much time, from the first transaction that wrote outside, is searched to say where.
 	locateWindow = int64(time.Second / time.Microsecond)
+	// locateWrites shortens that time, since the search holds its slices.
+	locateWrites = 1 << 18
 	// locateTimeout bounds that search, since it is only advice.
 	locateTimeout = 5 * time.Second
 	maxFound      = 1 << 20
@@ -63,6 +65,7 @@ func (p *Plan) countOutside(ctx context.Context) error {
 		return err
 	}
 	a := p.account
+	a.Outside = p.census.others().leaving // none is an exception, so all are taken back
 	for t := range p.wroteOutside() {
 		if _, listed := p.fates[t]; p.cuts && !listed {
 			a.Undone, a.Cut = a.Undone-1, a.Cut+1
@@ -73,7 +76,7 @@ func (p *Plan) countOutside(ctx context.Context) error {
 	return nil
 }
 
-// wroteOutside yields the transactions that are taken back, and of which the plan has not seen every write.
+// wroteOutside yields the transactions that are taken back, and of which the plan has not seen every write, if they have entries.
 func (p *Plan) wroteOutside() iter.Seq[transaction] {
 	return func(yield func(transaction) bool) {
 		for t := range p.census.short() {
@@ -84,7 +87,7 @@ func (p *Plan) wroteOutside() iter.Seq[transaction] {
 	}
 }
 
-func (p *Plan) whenOutside() period { return periodOf(p.wroteOutside(), period{}) }
+func (p *Plan) whenOutside() period { return periodOf(p.wroteOutside(), p.census.others().whenLeaving) }
 
 // Locate tries to add to the account where its transactions wrote outside the spans.
 func (p *Plan) Locate(ctx context.Context) {
@@ -94,7 +97,8 @@ func (p *Plan) Locate(ctx context.Context) {
 	ctx, cancel := p.env.Runtime.WithTimeout(ctx, locateTimeout)
 	defer cancel()
 	when := p.whenOutside()
-	_ = p.search(ctx, period{when.first, min(when.last, when.first+locateWindow)}) // what it has found by then is still true
+	when.last = min(when.last, when.first+locateWindow, p.census.endOfWrites(when.first, locateWrites))
+	_ = p.search(ctx, when) // what it has found by then is still true
 	p.nameOutside()
 }
 
@@ -134,7 +138,7 @@ func (p *Plan) searchIn(ctx context.Context, spans []*pb.Span, when period) erro
 		return nil
 	}
 	q := p.withSpanDeletes(&pb.ChainsQuery{To: when.first - 1, Tally: true, Locate: true})
-	return p.readChains(ctx, Reading{others, when.last}, q, func(_ *part, _ *pb.ChainsQuery, page *chain.Page) error {
+	return p.searchChains(ctx, Reading{others, when.last}, q, func(page *chain.Page) error {
 		start := 0
 		for _, head := range page.Chains {
 			for _, w := range page.Writes[start:head.End] {

@@ -15,12 +15,15 @@ import (
 // part is a stretch of keys that one page covered, and in which some write counts towards the rewind's transactions.
 type part struct {
 	span *pb.Span
-	// prints has the fingerprints of those transactions, and if the rewind cuts them, of the stretch's nodes. One that
+	// prints has the fingerprints of some of those transactions, and if the rewind cuts them, of the stretch's nodes. One that
 	// is also another's only has the stretch told of an exception that it does not need. Some have chain.HeldBit.
+	// Every write of a transaction that has been noted has one, in this part or in another that a slice has found.
 	prints []uint32
+	// gathering is zero in a part that a slice has found.
+	gathering
 }
 
-const partBytes = 200
+const partBytes = 250
 
 // sieve tells most fingerprints that they are not among some.
 type sieve bitset
@@ -63,7 +66,7 @@ func sift[T any](rt sched.Runtime, parts []*part, which uint32, s sieve, find fu
 	return slices.DeleteFunc(all, func(s sifted[T]) bool { return len(s.found) == 0 })
 }
 
-// nodesOf returns which of a set of nodes each of some parts has.
+// nodesOf returns which of a set of nodes each of some parts has. They must have been noted.
 func (p *Plan) nodesOf(parts []*part, which uint32, among bitset) []sifted[uint32] {
 	n := among.count()
 	if n == 0 || len(parts) == 0 {

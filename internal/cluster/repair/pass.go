@@ -17,6 +17,8 @@ import (
 type pass struct {
 	*Plan
 	at int64
+	// byNode has even a few ranges asked through their leaders, since each has little to do.
+	byNode bool
 	// query returns the query for some spans. last is the page that ended where they start, or nil.
 	query func(rest []*pb.Span, last *pb.PageResult) *pb.Page
 	// take is given each page once, with the stretch that it covers, from many tasks at once. It may be spared the empty ones.
@@ -34,7 +36,7 @@ func (s pass) all(ctx context.Context, spans []*pb.Span) error {
 	division, err := router.Divide(watched, spans)
 	if err != nil {
 		return err
-	} else if division.Ranges <= s.env.FewRanges {
+	} else if division.Ranges <= s.env.FewRanges && !s.byNode {
 		return s.run(ctx, spans, nil)
 	}
 	type unfinished struct {

@@ -9,8 +9,8 @@
 //	acct/1      bad add (A) ── bad add (C)        adds build on nothing, so C is taken back
 //
 // Each range finds in its index the keys that the rewind concerns, and reads their chains. Nearly all are inert, like
-// acct/1, and of those a Plan gets only a census: enough to count the transactions, and to know where each wrote.
-// It turns the other chains into a graph with a node for each transaction and an edge for each "if this is an
+// acct/1, and of those only a census is taken: enough to count the transactions, and to know where each wrote. Many nodes
+// share that work, in slices of time. A Plan turns the other chains into a graph with a node for each transaction and an edge for each "if this is an
 // exception, so is that". The exceptions are what can be reached from the writes that stay whatever happens.
 // Later writes only add to the graph, so a plan follows live traffic at the cost of that traffic, and the last
 // step, inside the rewind's fence, is short however large the damage is.
@@ -48,6 +48,7 @@ type wideRouter interface {
 type Env struct {
 	Runtime sched.Runtime
 	Router  Router
+	Node    uint32
 	// Policy, if set, returns the latest that the node has heard, or nil.
 	Policy func() *pb.Policy
 	// HasSplit, if set, reports whether the cluster has ever split a range.
@@ -74,12 +75,18 @@ type Limits struct {
 	MaxUntold uint64
 	// FewRanges is the most that a pass asks one by one, sharing the work among all their replicas. Of more it asks each leader once.
 	FewRanges int
+	// CensusWrites is the most writes of a page that come with it, if a slice could read them instead.
+	CensusWrites uint64
+	// SliceWrites is the size of the smallest slices. A round with no more writes is not cut.
+	SliceWrites uint64
+	// LookUps is the most transactions that are sought by their timestamps in one question.
+	LookUps int
 }
 
 // NodeLimits are a real node's. With SmallLimits, the little data of a simulation or a test reaches them all.
 var (
-	NodeLimits  = Limits{PieceBytes: 256 << 10, ListingLength: 8192, ListingBytes: 12 << 20, MaxUntold: 50_000, FewRanges: 512}
-	SmallLimits = Limits{PieceBytes: 32, ListingLength: 16, ListingBytes: 1 << 10, MaxUntold: 4, FewRanges: 3}
+	NodeLimits  = Limits{PieceBytes: 256 << 10, ListingLength: 8192, ListingBytes: 12 << 20, MaxUntold: 10_000, FewRanges: 512, CensusWrites: 1024, SliceWrites: 64 << 10, LookUps: 1024}
+	SmallLimits = Limits{PieceBytes: 32, ListingLength: 16, ListingBytes: 1 << 10, MaxUntold: 4, FewRanges: 3, CensusWrites: 2, SliceWrites: 4, LookUps: 2}
 )
 
 // Spec is a rewind, as far as its plan goes.
@@ -112,9 +119,15 @@ type Plan struct {
 	// unchecked is as in the account, whatever the cluster's version.
 	unchecked uint64
 
-	census census
+	// holder lets one task at a time hold slices.
+	holder sched.Mutex
 
 	mu sync.Mutex
+	// round is set while one is being read.
+	round  *round
+	census census
+	// noted has the nodes whose transactions the census has been asked for.
+	noted bitset
 	graph
 	ledgers
 	// summary, if it is wanted, is what the rewind would change if the only exceptions were those that each key shows by itself.
@@ -139,7 +152,8 @@ type Plan struct {
 
 // New returns a plan that has read nothing.
 func New(env *Env, spec Spec) *Plan {
-	p := &Plan{Spec: spec, env: env, read: []Reading{{Spans: spec.Spans}}}
+	p := &Plan{Spec: spec, env: env, read: []Reading{{Spans: spec.Spans}}, holder: sched.NewMutex(env.Runtime)}
+	p.census.init()
 	p.init(spec.Rule.ByKey())
 	return p
 }
@@ -173,14 +187,20 @@ const readers, wideReaders = 48, 64
 
 // Advance reads what has been written up to a timestamp, which is at least At.
 func (p *Plan) Advance(ctx context.Context, at int64) error {
-	old := p.read
-	p.read, p.firstRead = []Reading{{p.Spans, at}}, cmp.Or(p.firstRead, at)
+	if p.firstRead == 0 {
+		defer p.env.reading.join(p)()
+	}
+	old, round := p.read, p.beginRound(at)
+	p.read, p.round, p.firstRead = []Reading{{p.Spans, at}}, round, cmp.Or(p.firstRead, at)
 	err := p.parallel(route.Evenly(ctx), len(old)+1, readers, func(ctx context.Context, i int) error {
 		if i == len(old) {
 			return p.readLeft(ctx, at)
 		}
-		return p.readChains(ctx, Reading{old[i].Spans, at}, &pb.ChainsQuery{Since: old[i].At, Summary: p.summary != nil && old[i].At == 0}, p.take)
+		return p.readChains(ctx, Reading{old[i].Spans, at}, &pb.ChainsQuery{Since: old[i].At, Summary: p.summary != nil && old[i].At == 0})
 	})
+	if p.round = nil; err == nil && round != nil {
+		err = p.endRound(ctx, round)
+	}
 	if err != nil {
 		return err
 	}
@@ -211,7 +231,7 @@ func (p *Plan) Finish(ctx context.Context, fenced []Reading) error {
 		p.read = append(p.read, Reading{rest, since})
 	}
 	return p.parallel(ctx, len(fenced), len(fenced), func(ctx context.Context, i int) error {
-		return p.readChains(ctx, fenced[i], &pb.ChainsQuery{Since: since}, p.take)
+		return p.readChains(ctx, fenced[i], &pb.ChainsQuery{Since: since})
 	})
 }
 
@@ -221,12 +241,16 @@ func (p *Plan) Confirm(ctx context.Context, fenced []Reading, commit int64) erro
 	return p.readSwitched(ctx, fenced, commit-1, true)
 }
 
-// parallel calls f for 0 to n-1, and returns the first error. That ends the others.
 func (p *Plan) parallel(ctx context.Context, n, width int, f func(ctx context.Context, i int) error) error {
-	ctx, cancel := p.env.Runtime.WithCancel(ctx)
+	return p.env.parallel(ctx, n, width, f)
+}
+
+// parallel calls f for 0 to n-1, and returns the first error. That ends the others.
+func (e *Env) parallel(ctx context.Context, n, width int, f func(ctx context.Context, i int) error) error {
+	ctx, cancel := e.Runtime.WithCancel(ctx)
 	defer cancel()
 	var first atomic.Pointer[error]
-	sched.Parallel(p.env.Runtime, n, width, func(i int) {
+	sched.Parallel(e.Runtime, n, width, func(i int) {
 		if first.Load() != nil {
 			return
 		}

@@ -76,7 +76,7 @@ func TestPlansStayWithinTheirMemory(t *testing.T) {
 		t.Fatalf("a plan that another leaves no room: %v", err)
 	}
 	second.Close()
-	if err := New(&Env{Runtime: env.Runtime, Router: s, Memory: idle.held / 2}, idle.Spec).Advance(t.Context(), s.now); !pb.Is(err, pb.Code_LIMIT) {
+	if err := New(&Env{Runtime: env.Runtime, Router: s, Memory: idle.held / 2, Limits: NodeLimits}, idle.Spec).Advance(t.Context(), s.now); !pb.Is(err, pb.Code_LIMIT) {
 		t.Fatalf("a plan that is too large: %v", err)
 	}
 	env.Reclaim = idle.Close

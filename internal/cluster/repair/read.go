@@ -3,6 +3,7 @@ package repair
 import (
 	"cmp"
 	"context"
+	"slices"
 
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
@@ -12,24 +13,65 @@ import (
 // ErrStale ends a plan under which another rewind has committed. A new one will do.
 var ErrStale = pb.Errorf(pb.Code_CONFLICT, "another rewind changed the same keys meanwhile")
 
-// readChains completes a query and reads it. take is called for the chains of one page at a time.
-func (p *Plan) readChains(ctx context.Context, r Reading, q *pb.ChainsQuery, take func(*part, *pb.ChainsQuery, *chain.Page) error) error {
+// readChains completes a query, and adds what it reads to the plan.
+func (p *Plan) readChains(ctx context.Context, r Reading, q *pb.ChainsQuery) error {
+	if r.At <= q.Since {
+		return nil
+	}
+	q.Rule, q.To = p.Rule, p.To
+	if p.round != nil {
+		q.CensusLimit = p.env.CensusWrites
+	}
+	source := p.newSource(r, q)
+	err := p.eachPage(ctx, r, q, func(covered *pb.Span, page *pb.PageResult) error { return p.takePage(ctx, source, covered, q, page) })
+	if err != nil || q.Rule.Selective() {
+		return err
+	}
+	return p.readPieces(ctx, r, q, q.Since)
+}
+
+// searchChains completes a query that locates writes, and passes visit its chains, one page at a time.
+// Each of the plan's transactions among them then has an entry in the census.
+func (p *Plan) searchChains(ctx context.Context, r Reading, q *pb.ChainsQuery, visit func(*chain.Page) error) error {
 	if r.At <= q.Since {
 		return nil
 	}
 	q.Rule, q.To = cmp.Or(q.Rule, p.Rule), cmp.Or(q.To, p.To)
-	if q.Since == 0 && !q.Tally {
-		defer p.env.reading.join(p)()
-	}
+	return p.eachPage(ctx, r, q, func(_ *pb.Span, page *pb.PageResult) error {
+		var chains chain.Page
+		if err := chains.Unpack(page.Chains, q.To); err != nil || len(chains.Chains) == 0 {
+			return err
+		}
+		times := make([]int64, len(chains.Writes))
+		for i := range chains.Writes {
+			times[i] = chains.Writes[i].At
+		}
+		slices.Sort(times)
+		err := p.hold(ctx, func(s *slice) bool {
+			i, _ := slices.BinarySearch(times, s.after+1)
+			return i < len(times) && times[i] <= s.upTo
+		})
+		if err != nil {
+			return err
+		}
+		p.mu.Lock()
+		err = visit(&chains)
+		p.mu.Unlock()
+		return cmp.Or(err, p.recharge(ctx))
+	})
+}
+
+// eachPage passes take the pages of a query, from many tasks at once.
+func (p *Plan) eachPage(ctx context.Context, r Reading, q *pb.ChainsQuery, take func(covered *pb.Span, page *pb.PageResult) error) error {
 	p.mu.Lock()
 	known := p.sortedLong()
 	p.mu.Unlock()
-	err := pass{
+	return pass{
 		Plan: p, at: r.At,
 		query: func(rest []*pb.Span, last *pb.PageResult) *pb.Page {
 			query := &pb.ChainsQuery{To: q.To, Rule: q.Rule, Since: q.Since, Tally: q.Tally, Locate: q.Locate, Summary: q.Summary, Remains: q.Remains, Skip: last.GetCount()}
 			query.FirstSpanDelete, query.LastSpanDelete = q.FirstSpanDelete, q.LastSpanDelete
-			query.SpanDeleteSieve = q.SpanDeleteSieve
+			query.SpanDeleteSieve, query.CensusLimit = q.SpanDeleteSieve, q.CensusLimit
 			query.Dates = q.Rule.GetUndoes() != 0 && p.Later != nil
 			if q.Since != 0 && !q.Tally {
 				for _, l := range within(known, keys.Hull(rest)) {
@@ -48,18 +90,15 @@ func (p *Plan) readChains(ctx context.Context, r Reading, q *pb.ChainsQuery, tak
 			if err := p.judgeUndated(ctx, page); err != nil {
 				return err
 			}
-			return p.takePage(ctx, covered, q, page, take)
+			return take(covered, page)
 		},
 	}.all(ctx, r.Spans)
-	if err != nil || q.Rule.Selective() || q.Locate {
-		return err
-	}
-	return p.readPieces(ctx, r, q, q.Since)
 }
 
 // readPieces adds to a plain rewind's reading of the keys the span deletes that were made after a timestamp. Its pages go by time.
 func (p *Plan) readPieces(ctx context.Context, r Reading, q *pb.ChainsQuery, since int64) error {
 	query := &pb.ChainsQuery{To: q.To, Rule: q.Rule, Since: since, Tally: q.Tally, Remains: q.Remains, SpanDeletes: true}
+	source := p.newSource(r, query)
 	var unfinished []Reading
 	err := pass{
 		Plan: p, at: r.At,
@@ -73,7 +112,7 @@ func (p *Plan) readPieces(ctx context.Context, r Reading, q *pb.ChainsQuery, sin
 				unfinished = append(unfinished, Reading{keys.Clip(r.Spans, covered), page.FirstWrite - 1})
 				p.mu.Unlock()
 			}
-			return p.takePage(ctx, covered, query, page, p.take)
+			return p.takePage(ctx, source, covered, query, page)
 		},
 	}.all(ctx, r.Spans)
 	if err != nil {
@@ -86,37 +125,41 @@ func (p *Plan) readPieces(ctx context.Context, r Reading, q *pb.ChainsQuery, sin
 
 // withSpanDeletes makes a search also ask for the span deletes of the plan's transactions.
 func (p *Plan) withSpanDeletes(q *pb.ChainsQuery) *pb.ChainsQuery {
+	p.mu.Lock()
+	defer p.mu.Unlock()
 	when := p.census.totals().summed
 	q.FirstSpanDelete, q.LastSpanDelete, q.SpanDeleteSieve = when.first, when.last, p.census.sieve()
 	return q
 }
 
-// takePage counts a page's census and unpacks its chains, and only then needs the plan to itself. It counts what the plan has grown by.
-func (p *Plan) takePage(ctx context.Context, covered *pb.Span, q *pb.ChainsQuery, page *pb.PageResult, take func(*part, *pb.ChainsQuery, *chain.Page) error) error {
+// takePage unpacks a page's chains, and only then needs the plan to itself.
+func (p *Plan) takePage(ctx context.Context, source *source, covered *pb.Span, q *pb.ChainsQuery, page *pb.PageResult) error {
 	if page.Census == nil && page.Summary == nil && len(page.Chains) == 0 && len(page.Trends) == 0 {
 		return nil
 	}
 	var chains chain.Page
-	prints, err := p.census.take(page.Census, q.To)
-	if err = cmp.Or(err, chains.Unpack(page.Chains, q.To)); err != nil {
+	if err := chains.Unpack(page.Chains, q.To); err != nil {
 		return err
 	}
+	part := &part{span: covered}
 	p.mu.Lock()
-	if err = take(&part{covered, prints}, q, &chains); q.Summary {
+	err := p.takeChains(part, q, &chains)
+	if p.located += int64(4 * cap(part.prints)); err == nil {
+		err = p.gather(part, source, page.Census)
+		p.addPart(part)
+	}
+	if q.Summary {
 		p.located -= int64(p.summary.Bytes())
 		p.summary.AddSummary(page.Summary)
 		p.located += int64(p.summary.Bytes())
 	}
 	p.located += p.trends.take(covered, page.Trends)
-	grown := p.census.bytes.Load() + p.graph.bytes() + p.ledgers.bytes + p.located - p.held
-	p.held += grown
-	held := p.held
 	p.mu.Unlock()
-	return cmp.Or(err, p.charge(ctx, grown, held))
+	return cmp.Or(err, p.recharge(ctx))
 }
 
-// take adds a page's chains and its part to the plan.
-func (p *Plan) take(part *part, q *pb.ChainsQuery, page *chain.Page) error {
+// takeChains adds a page's chains to the graph.
+func (p *Plan) takeChains(part *part, q *pb.ChainsQuery, page *chain.Page) error {
 	next := 0
 	for c := range page.Chains {
 		head := &page.Chains[c]
@@ -141,13 +184,17 @@ func (p *Plan) take(part *part, q *pb.ChainsQuery, page *chain.Page) error {
 		}
 		p.close(l)
 	}
-	if len(part.prints) == 0 || !p.Rule.Selective() {
-		return nil
+	return nil
+}
+
+// addPart keeps a page's part, if the rewind concerns any write in it.
+func (p *Plan) addPart(part *part) {
+	if part.entered == 0 && len(part.prints) == 0 || !p.Rule.Selective() {
+		return
 	}
-	if p.located += int64(4*cap(part.prints) + partBytes); q.Tally {
+	if p.located += partBytes; part.source.tally {
 		p.leftParts = append(p.leftParts, part)
 	} else {
 		p.parts = append(p.parts, part)
 	}
-	return nil
 }

@@ -50,6 +50,15 @@ func (b bitset) xor(other bitset) bitset {
 	return result
 }
 
+// without returns a new set of the nodes that are in b and not in another.
+func (b bitset) without(other bitset) bitset {
+	result := slices.Clone(b)
+	for i := range min(len(b), len(other)) {
+		result[i] &^= other[i]
+	}
+	return result
+}
+
 // list is a slice that grows without being copied, which would double the plan's memory for a moment.
 type list[T any] struct {
 	chunks [][]T

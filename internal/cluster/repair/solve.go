@@ -31,6 +31,14 @@ func (p *Plan) Solve(ctx context.Context) error {
 		return err
 	}
 	p.exceptions.set(root, false)
+	if err := p.note(ctx, p.exceptions); err != nil {
+		return err
+	}
+	if p.cuts { // it names each transaction that it cuts
+		if err := p.holdCut(ctx); err != nil {
+			return err
+		}
+	}
 	p.account.Holding = p.prefixes.top(holding)
 	p.replayAll()
 	p.countTransactions()
@@ -132,7 +140,7 @@ func (p *Plan) discards() bool { return p.Rule.GetDependents() == pb.Rule_UNDO }
 // countTransactions totals the transactions by fate.
 func (p *Plan) countTransactions() {
 	a, all := p.account, p.census.totals()
-	a.LastChosen, p.fates = all.lastChosen, nil
+	a.LastChosen, p.fates = p.census.lastChosen, nil
 	switch {
 	case !p.Rule.Selective():
 	case p.discards():
@@ -148,16 +156,22 @@ func (p *Plan) countTransactions() {
 	}
 }
 
+// holdCut gives entries to the short transactions that a rewind may cut.
+func (p *Plan) holdCut(ctx context.Context) error {
+	switch {
+	case p.switchedGone:
+		return p.holdAll(ctx)
+	case p.Rule.Undoes != 0 && p.summary == nil: // it cuts only those that a search has found
+		return nil
+	}
+	return p.hold(ctx, func(s *slice) bool { return s.others.short > 0 })
+}
+
 // findCuts goes from the writes that stay to their transactions.
 func (p *Plan) findCuts() {
 	staying := make(map[transaction]uint32, p.exceptions.count())
 	for n := range p.exceptions.all() {
-		t := p.nodes.at(n).transaction
-		if owner := *p.owner.at(n); owner != 0 {
-			staying[transaction{owner, t.at}]++
-		} else {
-			staying[t]++
-		}
+		staying[p.transactionOf(n)]++
 	}
 	p.fates = make(map[transaction]pb.Transaction_Fate, len(staying))
 	for t, writes := range staying {

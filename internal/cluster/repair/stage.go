@@ -37,6 +37,10 @@ func (p *Plan) Restart() {
 // Untold returns how many transactions have changed sides since the ranges were last told.
 func (p *Plan) Untold() uint64 { return p.exceptions.xor(p.told).count() }
 
+// Unsolved returns how many of the transactions that have been read since the last Solve, or that they hold, are surely
+// new exceptions. The next Solve must ask the ranges where each of them wrote.
+func (p *Plan) Unsolved() uint64 { return p.firm.without(p.exceptions).count() - 1 } // less the root
+
 // Stage has each range log what has changed for it since it was last told, if anything has. attempt gives the pieces their job, attempt and expiry.
 // After an error the plan is still good, but the attempt is not.
 func (p *Plan) Stage(ctx context.Context, attempt *pb.Stage) error {
@@ -45,26 +49,26 @@ func (p *Plan) Stage(ctx context.Context, attempt *pb.Stage) error {
 	values := slices.DeleteFunc(slices.Clone(p.sortedLong()), func(l *ledger) bool {
 		return l.staged != nil && l.staged.Switched == l.result.Switched && l.staged.From == l.result.From && l.staged.Number == l.result.Number
 	})
-	shares, err := p.untoldShares(ctx)
-	if err != nil {
-		return err
-	}
-	spans := shares.spans
+	var spans []*pb.Span
 	for _, part := range untold {
 		spans = append(spans, part.span)
 	}
 	for _, l := range values {
 		spans = append(spans, keys.Point(l.key))
 	}
-	if len(spans) > 0 && p.Begin != nil {
+	unshared := p.unsharedParts()
+	if len(spans)+len(unshared) > 0 && p.Begin != nil {
 		if err := p.Begin(ctx); err != nil {
 			return err
 		}
 	}
 	// However many pieces a round took before a revert, those of the next come after them.
 	p.sequence.Store((p.sequence.Load()>>32 + 1) << 32)
+	if err := p.stageShares(ctx, attempt, unshared); err != nil {
+		return err
+	}
 	nodes := newAtlas(untold)
-	err = p.env.Router.Each(ctx, keys.Common(p.Spans, keys.Normalize(spans)), stagers, func(ctx context.Context, _ *pb.Range, spans []*pb.Span) error {
+	err := p.env.Router.Each(ctx, keys.Common(p.Spans, keys.Normalize(spans)), stagers, func(ctx context.Context, _ *pb.Range, spans []*pb.Span) error {
 		hull := keys.Hull(spans)
 		var added, withdrawn []chain.Exception
 		for _, n := range nodes.within(hull) {
@@ -74,20 +78,25 @@ func (p *Plan) Stage(ctx context.Context, attempt *pb.Stage) error {
 				withdrawn = append(withdrawn, p.nodes.at(n).exception())
 			}
 		}
-		for _, piece := range append(shares.pieces(hull, p.env.PieceBytes), p.env.pieces(chain.Sort(added), chain.Sort(withdrawn), within(values, hull))...) {
-			piece.Sequence = p.sequence.Add(1)
-			stage := &pb.Stage{Job: attempt.Job, Attempt: attempt.Attempt, Expires: attempt.Expires, Spans: []*pb.Span{hull}, Exceptions: piece}
-			if _, err := p.env.do(ctx, &pb.Request{Op: &pb.Request_Stage{Stage: stage}}); err != nil {
-				return err
-			}
-		}
-		return nil
+		return p.tell(ctx, attempt, hull, p.env.pieces(chain.Sort(added), chain.Sort(withdrawn), within(values, hull)))
 	})
 	p.told, p.toldParts = p.exceptions, len(p.parts)
 	for _, l := range values {
 		l.staged = l.result
 	}
 	return err
+}
+
+// tell has the range of some keys log some pieces. It numbers them.
+func (p *Plan) tell(ctx context.Context, attempt *pb.Stage, hull *pb.Span, pieces []*pb.Exceptions) error {
+	for _, piece := range pieces {
+		piece.Sequence = p.sequence.Add(1)
+		stage := &pb.Stage{Job: attempt.Job, Attempt: attempt.Attempt, Expires: attempt.Expires, Spans: []*pb.Span{hull}, Exceptions: piece}
+		if _, err := p.env.do(ctx, &pb.Request{Op: &pb.Request_Stage{Stage: stage}}); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // pieces divides what one range is to be told.

@@ -88,7 +88,7 @@ func New(cfg Config) *Jobs {
 	j.ctx = j.runner.Context()
 	j.previews = &previews{Jobs: j}
 	j.plans = &repair.Env{
-		Runtime: j.rt, Router: cfg.Router, Policy: cfg.Policy, HasSplit: cfg.Meta.HasSplit, LoadList: j.LoadList,
+		Runtime: j.rt, Router: cfg.Router, Node: cfg.Node, Policy: cfg.Policy, HasSplit: cfg.Meta.HasSplit, LoadList: j.LoadList,
 		Memory: max(cfg.Memory, leastMemory), Reclaim: j.previews.reclaim, Limits: repair.NodeLimits,
 	}
 	if cfg.Simulated {

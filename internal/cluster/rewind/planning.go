@@ -159,6 +159,10 @@ func (c *coordinator) decide(fenced []repair.Reading, commit int64) error {
 	} else if err == nil {
 		err = c.plan.Finish(ctx, fenced)
 	}
+	if err == nil && c.plan.Unsolved()>>c.overruns > c.plans.MaxUntold {
+		c.overruns++
+		return errTooManyChanged
+	}
 	err = c.solve(ctx, err)
 	switch {
 	case err != nil && (trouble{err: err}).final():

@@ -27,7 +27,7 @@ const (
 	longestMatch = 750 * time.Millisecond
 )
 
-// Handle serves StartRewind, GetRewind, CancelRewind, ListRewinds, PreviewRewind and GetLeftKeys. The request has passed kinds.Check.
+// Handle serves StartRewind, GetRewind, CancelRewind, ListRewinds, PreviewRewind, CountSlice and GetLeftKeys. The request has passed kinds.Check.
 func (j *Jobs) Handle(ctx context.Context, req *pb.Request) (*pb.Response, error) {
 	var job *pb.Job
 	var err error
@@ -52,6 +52,9 @@ func (j *Jobs) Handle(ctx context.Context, req *pb.Request) (*pb.Response, error
 		job, err = j.cancelJob(ctx, req.User, op.CancelRewind.GetId())
 	case *pb.Request_PreviewRewind:
 		return j.previews.ask(ctx, op.PreviewRewind)
+	case *pb.Request_CountSlice:
+		count, err := j.plans.CountSlice(ctx, op.CountSlice)
+		return &pb.Response{Result: &pb.Response_SliceCount{SliceCount: count}}, err
 	case *pb.Request_GetLeftKeys:
 		return j.leftKeys(ctx, op.GetLeftKeys)
 	case *pb.Request_ListRewinds:

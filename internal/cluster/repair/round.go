@@ -1,0 +1,295 @@
+package repair
+
+import (
+	"bytes"
+	"context"
+	"slices"
+	"sort"
+
+	"github.com/ebbkv/ebb/internal/base/keys"
+	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/base/sched"
+	"github.com/ebbkv/ebb/internal/storage/chain"
+)
+
+// A round reads the spans and the left keys from one timestamp to another, and counts their writes once all its pages are in.
+// A page brings its census along if that is small, or if the range could not cheaply find it again. Otherwise it says only
+// how many writes it has, and when.
+//
+// A round with few writes is counted here, in the census's last slice. A larger one is cut into slices, and each is counted
+// by some node. That node is given the slice's share of the censuses that came along, and reads the rest from the ranges.
+type round struct {
+	since, at int64
+	sources   []*source
+	// given has the parts whose censuses came along, as the slices number them.
+	given []*part
+	// helpers lead the ranges of the other parts.
+	helpers []uint32
+}
+
+// source is one reading of some spans, and the parts in which it found writes that count.
+type source struct {
+	Reading
+	since          int64
+	tally, remains bool
+	// spanDeletes says that it counts only those, and that a slice cannot read it again.
+	spanDeletes bool
+	parts       []*part
+}
+
+// gathering is what a part has for its round.
+type gathering struct {
+	source *source
+	// census is nil once the round has been counted.
+	census *pb.Census
+	// entered is how many writes count, and when is their time.
+	entered uint64
+	when    period
+	// omitted says that slices read its census from the ranges. whole says that prints has every write.
+	omitted, whole bool
+}
+
+// beginRound starts one that reads up to a timestamp. It returns nil if the last reading, which was inside a fence, has left the
+// keys at different timestamps. Some transactions have then been counted in part, so the census's last slice must take the rest.
+func (p *Plan) beginRound(at int64) *round {
+	since := p.read[0].At
+	if slices.ContainsFunc(p.read, func(r Reading) bool { return r.At != since }) || p.readsLeft() && p.leftRead != since {
+		return nil
+	}
+	if since == 0 && p.Rule.GetUndoes() == 0 { // the writes that an undo switches are older than its To
+		since = p.To
+	}
+	return &round{since: since, at: at}
+}
+
+// newSource notes a reading that has begun.
+func (p *Plan) newSource(r Reading, q *pb.ChainsQuery) *source {
+	s := &source{Reading: r, since: max(q.Since, q.To), tally: q.Tally, remains: q.Remains, spanDeletes: q.SpanDeletes}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.round != nil {
+		p.round.sources = append(p.round.sources, s)
+	}
+	return s
+}
+
+// gather takes a page's census. Outside a round it is counted at once.
+func (p *Plan) gather(part *part, s *source, c *pb.Census) error {
+	part.gathering = gathering{source: s, census: c, entered: c.GetEntered(), when: period{c.GetFirstEntered(), c.GetLastEntered()}, omitted: c.GetOmitted()}
+	if p.census.lastChosen = max(p.census.lastChosen, c.GetLastChosen()); part.entered == 0 {
+		return nil
+	}
+	if p.located += censusBytes(c); p.round == nil {
+		return p.countWhole(part)
+	}
+	// Reading a census again may be slow, but it is better than having no room for the plan.
+	if s.parts = append(s.parts, part); !s.spanDeletes && p.held > p.env.Memory/3 {
+		p.omit(part)
+	}
+	return nil
+}
+
+func censusBytes(c *pb.Census) int64 { return int64(len(c.Writes) + 4*len(c.Alone) + 8*len(c.Samples)) }
+
+// omit forgets the writes of a part's census.
+func (p *Plan) omit(part *part) {
+	p.located -= censusBytes(part.census)
+	part.census, part.omitted = &pb.Census{Samples: part.census.Samples}, true
+	p.located += censusBytes(part.census)
+}
+
+// keepAlone counts a part's writes that are transactions by themselves. A census has no times for those, so they are in no slice.
+func (p *Plan) keepAlone(part *part) {
+	p.census.alone.add(totals{concerned: part.census.Concerned, returning: part.census.Returning})
+	p.addPrints(part, part.census.Alone)
+}
+
+func (p *Plan) addPrints(part *part, prints []uint32) {
+	if p.Rule.Selective() {
+		p.located -= int64(4 * cap(part.prints))
+		part.prints = append(part.prints, prints...)
+		p.located += int64(4 * cap(part.prints))
+	}
+}
+
+func (p *Plan) dropCensus(part *part) {
+	p.located -= censusBytes(part.census)
+	part.census = nil
+}
+
+// countWhole counts a part in the census's last slice, and keeps a fingerprint of every write.
+func (p *Plan) countWhole(part *part) error {
+	defer p.dropCensus(part)
+	p.keepAlone(part)
+	prints := make([]uint32, 0, part.entered)
+	err := p.census.open().take(part.census.Writes, p.To, func(writes []chain.Counted) []chain.Counted {
+		for i := range writes {
+			prints = append(prints, chain.Print(writes[i].Txn, writes[i].Held))
+		}
+		return writes
+	})
+	p.addPrints(part, prints)
+	part.whole = true
+	return err
+}
+
+// endRound counts the writes of a round whose pages are all in.
+func (p *Plan) endRound(ctx context.Context, r *round) error {
+	var all []*part
+	var omitted []*pb.Span
+	var packed uint64
+	for _, s := range r.sources {
+		p.omitTogether(s.parts)
+		for _, part := range s.parts {
+			all, packed = append(all, part), packed+part.entered-uint64(len(part.census.Alone))
+			if part.omitted {
+				omitted = append(omitted, part.span)
+			}
+		}
+	}
+	if len(omitted) == 0 && packed <= p.env.SliceWrites {
+		for _, part := range all {
+			if err := p.countWhole(part); err != nil {
+				return err
+			}
+		}
+		return p.recharge(ctx)
+	}
+	size := p.env.SliceWrites
+	if len(omitted) > 0 {
+		var err error
+		if r.helpers, err = p.env.leadersOf(ctx, keys.Normalize(omitted)); err != nil {
+			return err
+		}
+		// Each slice asks every range again, so there are no more than keep the nodes busy, or than leave each page some work.
+		const pageWrites = 512
+		size = max(size, packed/uint64(slicesPerNode*(len(r.helpers)+1)), min(pageWrites, size)*uint64(len(omitted)))
+		size = min(size, p.env.mostSliceWrites())
+	}
+	cut := r.cut(all, packed, int((packed+size-1)/size))
+	p.census.cut(cut)
+	if err := p.deal(r, all, cut); err != nil {
+		return err
+	}
+	return p.sumSlices(ctx, r, cut)
+}
+
+// mostSliceWrites bounds a slice by the memory of the node that counts it, which is taken to be like this one.
+func (e *Env) mostSliceWrites() uint64 {
+	const memoryForAWrite, mostGrowth = 256, 32
+	return min(max(uint64(e.Memory)/memoryForAWrite, e.SliceWrites), mostGrowth*e.SliceWrites)
+}
+
+// leadersOf returns the other nodes that lead the ranges of some spans.
+func (e *Env) leadersOf(ctx context.Context, spans []*pb.Span) ([]uint32, error) {
+	router, ok := e.Router.(wideRouter)
+	if !ok {
+		return nil, nil
+	}
+	ctx, cancel := e.Runtime.WithTimeout(ctx, rangePatience)
+	defer cancel()
+	division, err := router.Divide(ctx, spans)
+	if err != nil {
+		return nil, err
+	}
+	return slices.DeleteFunc(division.Nodes(), func(node uint32) bool { return node == e.Node }), nil
+}
+
+// omitTogether sorts the parts of a source. Those that share a key, because its writes filled several pages, are then all omitted
+// or none is. Slices read whole keys, and would otherwise count some of its writes twice.
+func (p *Plan) omitTogether(parts []*part) {
+	slices.SortStableFunc(parts, func(a, b *part) int { return bytes.Compare(a.span.Start, b.span.Start) })
+	for len(parts) > 0 {
+		n, hull := 1, parts[0].span
+		for ; n < len(parts) && keys.Overlap(hull, parts[n].span); n++ {
+			if !keys.Encloses(hull, parts[n].span) {
+				hull = &pb.Span{Start: hull.Start, End: parts[n].span.End}
+			}
+		}
+		if slices.ContainsFunc(parts[:n], func(part *part) bool { return part.omitted }) {
+			for _, part := range parts[:n] {
+				p.omit(part)
+			}
+		}
+		parts = parts[n:]
+	}
+}
+
+// cut returns at most n slices that tile the round's time, with about as many writes each. It goes by the ranges' samples,
+// or if those are too few, takes the writes to be evenly spread.
+func (r *round) cut(parts []*part, writes uint64, n int) (cut []*slice) {
+	const samplesForASlice = 4
+	var samples []int64
+	var when period
+	for _, part := range parts {
+		samples = append(samples, part.census.Samples...)
+		when.include(part.when)
+	}
+	slices.Sort(samples)
+	for i, after := 1, r.since; i <= n; i++ {
+		upTo := when.first + int64(float64(when.last-when.first)*float64(i)/float64(n))
+		if i == n {
+			upTo = r.at
+		} else if len(samples) >= samplesForASlice*n {
+			upTo = samples[i*len(samples)/n]
+		}
+		if upTo = min(upTo, r.at); upTo > after {
+			cut, after = append(cut, &slice{after: after, upTo: upTo, table: new(table), round: r, writes: writes / uint64(n)}), upTo
+		}
+	}
+	return cut
+}
+
+// deal divides among some slices the censuses that came along. The sources keep only their other parts.
+func (p *Plan) deal(r *round, parts []*part, cut []*slice) error {
+	for _, part := range parts {
+		if !part.omitted {
+			p.keepAlone(part)
+			r.given = append(r.given, part)
+		}
+	}
+	hands, errs := make([][][]byte, min(sifters, len(r.given))), make([]error, sifters)
+	sched.Parallel(p.env.Runtime, len(hands), sifters, func(h int) {
+		hand, ofPart := make([][]byte, len(cut)), make([][]byte, len(cut))
+		for i := h; i < len(r.given) && errs[h] == nil; i += len(hands) {
+			p.env.Runtime.Yield()
+			errs[h] = dealWrites(ofPart, r.given[i].census.Writes, p.To, cut)
+			for j, writes := range ofPart {
+				if len(writes) > 0 {
+					hand[j], ofPart[j] = appendGiven(hand[j], i, writes), writes[:0]
+				}
+			}
+		}
+		hands[h] = hand
+	})
+	for h, hand := range hands {
+		if errs[h] != nil {
+			return errs[h]
+		}
+		for j, given := range hand {
+			if len(given) > 0 {
+				cut[j].given, p.located = append(cut[j].given, given), p.located+int64(cap(given))
+			}
+		}
+	}
+	for _, part := range parts {
+		p.dropCensus(part)
+	}
+	for _, s := range r.sources {
+		s.parts = slices.DeleteFunc(s.parts, func(part *part) bool { return !part.omitted })
+	}
+	return nil
+}
+
+// dealWrites adds each of some packed writes to the list of its slice.
+func dealWrites(lists [][]byte, packed []byte, origin int64, cut []*slice) error {
+	for len(packed) > 0 {
+		w, rest := chain.CutCounted(packed, origin)
+		i := sort.Search(len(cut), func(i int) bool { return w.At <= cut[i].upTo })
+		if i == len(cut) || w.At <= cut[0].after {
+			return errMalformedCensus
+		}
+		lists[i], packed = append(lists[i], packed[:len(packed)-len(rest)]...), rest
+	}
+	return nil
+}

@@ -1,0 +1,287 @@
+package repair
+
+import (
+	"context"
+	"slices"
+
+	"github.com/ebbkv/ebb/internal/base/keys"
+	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/base/sched"
+)
+
+// A slice is counted for one of three reasons:
+//
+//	to sum it       once, as its round ends. That gives its totals, and the entries and whereabouts of its exceptions so far.
+//	to look up      transactions that have become exceptions since. Only their timestamps are read.
+//	to hold it      if the plan must know of its other transactions. The new table replaces its totals and entries.
+//
+// Each time the ranges are read as of the round's timestamp, so the answers agree, and none waits for a fence. Only left keys
+// can differ, by losing their history. The plan is then told, and holds every slice in which that may matter: see checkOthers.
+
+// task is some neighbouring slices of a round, and the transactions that are wanted of them.
+type task struct {
+	slices []*slice
+	wanted []transaction
+	// onlyWanted is as in pb.CountSlice, and skipsLeft spares the left keys.
+	onlyWanted, skipsLeft bool
+	// sources are those of the request.
+	sources []*source
+}
+
+// request says how to count a task. It may be called from several tasks at once, after prepare.
+func (p *Plan) request(t *task) *pb.CountSlice {
+	first, last := t.slices[0], t.slices[len(t.slices)-1]
+	req := &pb.CountSlice{To: p.To, Rule: p.Rule, At: first.round.at, After: first.after, UpTo: last.upTo, Writes: first.writes, OnlyWanted: t.onlyWanted}
+	for _, s := range t.slices {
+		req.Given = append(req.Given, s.given...)
+	}
+	for _, txn := range t.wanted {
+		req.Wanted, req.WantedTimes = append(req.Wanted, txn.txn), append(req.WantedTimes, txn.at)
+	}
+	for _, s := range t.sources {
+		var spans []*pb.Span
+		for _, part := range s.parts {
+			if t.reaches(part) {
+				spans = append(spans, part.span)
+			}
+		}
+		req.Sources = append(req.Sources, &pb.CountSlice_Source{Spans: keys.Common(s.Spans, keys.Normalize(spans)), Tally: s.tally, Remains: s.remains})
+	}
+	return req
+}
+
+// prepare finds the sources that a task must read.
+func (t *task) prepare() *task {
+	for _, s := range t.slices[0].round.sources {
+		if !(s.tally && t.skipsLeft) && slices.ContainsFunc(s.parts, t.reaches) {
+			t.sources = append(t.sources, s)
+		}
+	}
+	return t
+}
+
+// reaches reports whether a part may have a write that the task counts.
+func (t *task) reaches(part *part) bool {
+	if t.onlyWanted {
+		return part.when.meets(t.wanted[0].at-1, t.wanted[len(t.wanted)-1].at)
+	}
+	return part.when.meets(t.slices[0].after, t.slices[len(t.slices)-1].upTo)
+}
+
+// whereabouts are the parts in which some wanted transactions wrote, in the spans and in the left keys.
+type whereabouts struct {
+	parts, leftParts []*part
+	// bySpan finds those of each kind, since every slice reports the same ranges.
+	bySpan map[place]*part
+}
+
+type place struct {
+	start, end string
+	left       bool
+}
+
+func (w *whereabouts) add(t *task, finds []*pb.SliceCount_Find) error {
+	given := t.slices[0].round.given
+	for _, find := range finds {
+		var span *pb.Span
+		var from *source
+		switch {
+		case find.Span != nil && int(find.Source) < len(t.sources):
+			span, from = find.Span, t.sources[find.Source]
+		case find.Span == nil && int(find.Part) < len(given):
+			span, from = given[find.Part].span, given[find.Part].source
+		default:
+			return errMalformedCensus
+		}
+		where := place{string(span.Start), string(span.End), from.tally}
+		found := w.bySpan[where]
+		if found == nil {
+			found = &part{span: span.CloneVT()}
+			if w.bySpan[where] = found; where.left {
+				w.leftParts = append(w.leftParts, found)
+			} else {
+				w.parts = append(w.parts, found)
+			}
+		}
+		found.prints = append(found.prints, find.Prints...)
+	}
+	return nil
+}
+
+// runTasks has some tasks of one round counted. take is given their counts, one at a time.
+func (p *Plan) runTasks(ctx context.Context, tasks []*task, where *whereabouts, take func(*task, *pb.SliceCount)) error {
+	if where.bySpan == nil {
+		where.bySpan = map[place]*part{}
+	}
+	return p.env.countAll(ctx, len(tasks), tasks[0].slices[0].round.helpers, func(i int) *pb.CountSlice { return p.request(tasks[i]) }, func(i int, count *pb.SliceCount) error {
+		if count.LeftGone {
+			p.leftGone.Store(true)
+		}
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		take(tasks[i], count)
+		return where.add(tasks[i], count.Finds)
+	})
+}
+
+// keep adds some whereabouts to the plan's parts.
+func (p *Plan) keep(ctx context.Context, where *whereabouts) error {
+	for _, part := range slices.Concat(where.parts, where.leftParts) {
+		p.located += int64(4*cap(part.prints) + partBytes)
+	}
+	p.parts, p.leftParts = append(p.parts, where.parts...), append(p.leftParts, where.leftParts...)
+	return p.recharge(ctx)
+}
+
+// unnoted returns the transactions of those of some nodes that have not been noted, in commit order, and takes them to be noted now.
+func (p *Plan) unnoted(nodes bitset) (txns []transaction) {
+	p.noted = append(p.noted, make(bitset, max(len(nodes)-len(p.noted), 0))...)
+	for n := range nodes.without(p.noted).all() {
+		if p.noted.set(n, true); n != root {
+			txns = append(txns, p.transactionOf(n))
+		}
+	}
+	slices.SortFunc(txns, inCommitOrder)
+	return slices.Compact(txns)
+}
+
+// cutAt divides transactions, which are in commit order, into those up to a timestamp and the rest.
+func cutAt(txns []transaction, at int64) (upTo, after []transaction) {
+	i, _ := slices.BinarySearchFunc(txns, at, func(t transaction, at int64) int {
+		if t.at <= at {
+			return -1
+		}
+		return 1
+	})
+	return txns[:i], txns[i:]
+}
+
+// sumSlices counts the slices of a round that has just ended.
+func (p *Plan) sumSlices(ctx context.Context, r *round, cut []*slice) error {
+	earlier, wanted := cutAt(p.unnoted(p.firm), r.since)
+	tasks := make([]*task, len(cut))
+	for i := range cut {
+		tasks[i] = (&task{slices: cut[i : i+1]}).prepare()
+		tasks[i].wanted, wanted = cutAt(wanted, cut[i].upTo)
+	}
+	var where whereabouts
+	err := p.runTasks(ctx, tasks, &where, func(t *task, count *pb.SliceCount) {
+		s := t.slices[0]
+		s.totals = totals{concerned: count.Concerned, returning: count.Returning, uncounted: periodFrom(count.Uncounted)}
+		s.others = &others{count.Short, count.ShortLeaving, periodFrom(count.WhenShort), periodFrom(count.WhenShortLeaving)}
+		s.reserve(len(count.Entries) / entryBytes)
+		for e := range unpackEntries(count.Entries) {
+			s.put(e)
+		}
+	})
+	if err == nil {
+		err = p.keep(ctx, &where)
+	}
+	if err == nil {
+		err = p.noteTransactions(ctx, earlier)
+	}
+	if err != nil || p.census.totals().uncounted.last == 0 {
+		return err
+	}
+	return p.holdAll(ctx) // what disk format 1 did not record is made up for by searches
+}
+
+// note gives the plan the entries and the whereabouts of some nodes' transactions. Until then, nodesOf may not find them.
+func (p *Plan) note(ctx context.Context, nodes bitset) error {
+	return p.noteTransactions(ctx, p.unnoted(nodes))
+}
+
+func (p *Plan) noteTransactions(ctx context.Context, txns []transaction) error {
+	where, err := p.lookUp(ctx, txns, func(e entry) {
+		s := p.census.sliceAt(e.at)
+		if s.others == nil || s.get(e.transaction) != nil {
+			return
+		}
+		if s.others.short == 0 { // it was whole when the slice was summed, though the left keys may have been spared now
+			e.missing = 0
+		} else if e.short() {
+			s.others.take(e)
+		}
+		s.put(e)
+	})
+	if err != nil {
+		return err
+	}
+	return p.keep(ctx, where)
+}
+
+// lookUp finds those of some transactions, which are in commit order, of which the plan has not kept every fingerprint.
+func (p *Plan) lookUp(ctx context.Context, txns []transaction, take func(entry)) (*whereabouts, error) {
+	where := new(whereabouts)
+	for tasks := p.lookUpTasks(txns); len(tasks) > 0; {
+		n := 1
+		for n < len(tasks) && tasks[n].slices[0].round == tasks[0].slices[0].round {
+			n++
+		}
+		err := p.runTasks(ctx, tasks[:n], where, func(_ *task, count *pb.SliceCount) {
+			for e := range unpackEntries(count.Entries) {
+				take(e)
+			}
+		})
+		if tasks = tasks[n:]; err != nil {
+			return nil, err
+		}
+	}
+	return where, nil
+}
+
+// lookUpTasks puts together the slices that have few of some transactions. One that has many is read whole.
+func (p *Plan) lookUpTasks(txns []transaction) (tasks []*task) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for len(txns) > 0 {
+		s := p.census.sliceAt(txns[0].at)
+		var wanted []transaction
+		if wanted, txns = cutAt(txns, s.upTo); s.round == nil {
+			continue
+		}
+		if n := len(tasks); n == 0 || tasks[n-1].slices[0].round != s.round || len(tasks[n-1].wanted)+len(wanted) > p.env.LookUps {
+			// A rewind lists nothing, so it needs the left keys only to tell whether a transaction is whole. They may be down.
+			tasks = append(tasks, &task{onlyWanted: len(wanted) <= p.env.LookUps, skipsLeft: p.Job != 0})
+		}
+		t := tasks[len(tasks)-1]
+		t.slices, t.wanted = append(t.slices, s), append(t.wanted, wanted...)
+		t.skipsLeft = t.skipsLeft && (s.others == nil || s.others.short == 0)
+	}
+	for _, t := range tasks {
+		t.prepare()
+	}
+	return tasks
+}
+
+func (p *Plan) holdAll(ctx context.Context) error {
+	return p.hold(ctx, func(*slice) bool { return true })
+}
+
+// holdShort gives every short transaction an entry, in a slice that is held.
+func (p *Plan) holdShort(ctx context.Context) error {
+	return p.hold(ctx, func(s *slice) bool { return s.short > 0 || s.others.short > 0 })
+}
+
+// hold counts some of the summed slices again, on this node, and keeps all their entries. Many tasks may call it at once.
+func (p *Plan) hold(ctx context.Context, wanted func(*slice) bool) error {
+	_, err := sched.WithLock(ctx, p.holder, func() (none struct{}, _ error) {
+		p.mu.Lock()
+		summed := slices.DeleteFunc(slices.Clone(p.census.slices), func(s *slice) bool { return s.others == nil || !wanted(s) })
+		p.mu.Unlock()
+		return none, p.env.parallel(ctx, len(summed), ownSlices, func(ctx context.Context, i int) error {
+			c, err := p.env.count(ctx, p.request((&task{slices: summed[i : i+1]}).prepare()))
+			if err != nil {
+				return err
+			}
+			if c.result.LeftGone {
+				p.leftGone.Store(true)
+			}
+			p.mu.Lock()
+			summed[i].table, summed[i].others = c.table, nil
+			p.mu.Unlock()
+			return p.recharge(ctx)
+		})
+	})
+	return err
+}

@@ -1,0 +1,22 @@
+package main
+
+// Faults in counting a plan's transactions in slices of time.
+func init() {
+	const count, round, slices, helpers = "cluster/repair/count.go", "cluster/repair/round.go", "cluster/repair/slices.go", "cluster/repair/helpers.go"
+	faults = append(faults,
+		inRule("slices leave a gap in time", slices, "After: first.after,", "After: first.after + 1,"),
+		inRule("a slice passes over a range that wrote in it", "cluster/repair/table.go", "p.first <= upTo }", "p.first < upTo }"),
+		inRule("a slice forgets the writes that it was given", slices, "req.Given = append(req.Given, s.given...)", "_ = s"),
+		inRule("a slice does not find a batch's exceptions", count, "range census.GetAlone() {", "range census.GetAlone()[:0] {"),
+		inRule("a late exception is not looked up", slices, "return p.noteTransactions(ctx, p.unnoted(nodes))", "return nil"),
+		inRule("a round does not look up the older exceptions", slices, "err = p.noteTransactions(ctx, earlier)", "_ = earlier"),
+		inRule("transactions without entries never wrote outside", "cluster/repair/outside.go", "a.Outside = p.census.others().leaving", "a.Outside = 0"),
+		inRule("an exception that wrote outside is counted twice", slices, "s.others.take(e)", ""),
+		inRule("a search misses the transactions of a summed slice", "cluster/repair/read.go", "return i < len(times) && times[i] <= s.upTo", "return i < 0"),
+		inRule("a key of several pages is counted twice", round, "p.omitTogether(s.parts)", ""),
+		inCluster("a round after a fence is cut into slices", round, "r.At != since }) || p.readsLeft() && p.leftRead != since {", "false }) {"),
+		inCluster("a listing lacks what an undo cuts", "cluster/repair/listing.go", "if p.account.Cut > 0 {", "if false {"),
+		inPlan("a slice that two nodes count is taken twice", "TestEachSliceIsCountedOnceWhateverBecomesOfItsHelper", helpers, "result != nil && !q.done[i]", "result != nil"),
+		inPlan("a late exception's left keys count as outside", "TestALateExceptionIsFoundByItsTimestamp", slices, "e.missing = 0", ""),
+	)
+}
