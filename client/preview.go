@@ -111,6 +111,7 @@ func (c *Client) askPreview(ctx context.Context, question *pb.PreviewRewind) (*p
 		if !resp.GetPreview().GetWorking() {
 			return resp.GetPreview(), err
 		}
+		reportProgress(ctx, resp.GetPreview().Progress)
 		if setback := resp.GetPreview().Setback; setback != nil && c.rt.Mono()-began >= c.timeout {
 			return nil, failure(ctx, setback)
 		}

@@ -79,6 +79,8 @@ type Rewind struct {
 	// WaitingForRange and Detail say what holds the rewind up, or why it failed.
 	WaitingForRange uint64
 	Detail          string
+	// Progress says how far a filtered rewind or an undo has been worked out, if the node that answered is the one doing so.
+	Progress Progress
 	// Coordinator is the node that runs it.
 	Coordinator uint32
 	Attempt     uint64
@@ -127,7 +129,7 @@ func rewindOf(j *pb.Job) Rewind {
 		Undoes: j.Undoes, User: j.User, Reason: j.Reason, Requested: Timestamp(j.Requested), At: Timestamp(j.At),
 		Phase: Phase(j.Phase), Ranges: int(j.Ranges), Fenced: int(j.Fenced), WaitingForRange: j.WaitingForRange, Detail: j.Detail,
 		AlwaysLeft: spansOf(j.AlwaysLeft), IgnoreAlwaysLeave: j.IgnoreAlwaysLeave, Where: j.Narrowing.GetWhere(), Audit: auditOf(j.Audit), Drift: driftOf(j.Drift),
-		Coordinator: j.Coordinator, Attempt: j.Attempt, Setbacks: each(j.Setbacks, setbackOf),
+		Coordinator: j.Coordinator, Attempt: j.Attempt, Setbacks: each(j.Setbacks, setbackOf), Progress: progressOf(j.Progress),
 	}
 	if j.Rule == nil && j.OnlyTag != "" {
 		r.Filter, r.Dependents = Filter{Tags: []string{j.OnlyTag}}, CutTransactions

@@ -61,7 +61,10 @@ func (p *Plan) askAll(ctx context.Context, stretches [][]*pb.Span, ask func(i in
 	var mu sync.Mutex
 	// Each stretch of a wide plan has little in it, so its time is a round trip's.
 	width := max(readers, min(len(stretches)/readers, stagers))
+	meter := meterOf(ctx)
+	meter.begin(pb.Progress_SUMMING, len(stretches))
 	return p.parallel(route.Evenly(ctx), len(stretches), width, func(ctx context.Context, i int) error {
+		defer meter.add(pb.Progress_SUMMING, 1, 0)
 		query := &pb.Page{Query: &pb.Page_Plan{Plan: ask(i, keys.Hull(stretches[i]))}}
 		return pass{
 			Plan: p, at: p.At(),

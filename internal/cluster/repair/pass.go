@@ -19,6 +19,8 @@ type pass struct {
 	at int64
 	// byNode has even a few ranges asked through their leaders, since each has little to do.
 	byNode bool
+	// meter, if set, counts the ranges as they are read.
+	meter *Meter
 	// query returns the query for some spans. last is the page that ended where they start, or nil.
 	query func(rest []*pb.Span, last *pb.PageResult) *pb.Page
 	// take is given each page once, with the stretch that it covers, from many tasks at once. It may be spared the empty ones.
@@ -36,7 +38,8 @@ func (s pass) all(ctx context.Context, spans []*pb.Span) error {
 	division, err := router.Divide(watched, spans)
 	if err != nil {
 		return err
-	} else if division.Ranges <= s.env.FewRanges && !s.byNode {
+	}
+	if s.meter.add(pb.Progress_READING, 0, division.Ranges); division.Ranges <= s.env.FewRanges && !s.byNode {
 		return s.run(ctx, spans, nil)
 	}
 	type unfinished struct {
@@ -50,7 +53,10 @@ func (s pass) all(ctx context.Context, spans []*pb.Span) error {
 		Request: func(spans []*pb.Span) *pb.Request { return pageRequest(spans, s.at, s.query(spans, nil)) },
 		Take: func(a route.Answer) error {
 			page := a.Response.GetPage()
-			if alive(); page == nil {
+			if alive(); !page.GetMore() {
+				s.meter.add(pb.Progress_READING, a.Ranges, 0)
+			}
+			if page == nil {
 				return a.Err
 			}
 			if page.More {
@@ -101,6 +107,7 @@ func (s pass) run(ctx context.Context, spans []*pb.Span, last *pb.PageResult) er
 			}
 			rest, last = remainder(rest, page), page
 		}
+		s.meter.add(pb.Progress_READING, 1, 0)
 		return nil
 	})
 }

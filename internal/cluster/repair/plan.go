@@ -190,6 +190,7 @@ func (p *Plan) Advance(ctx context.Context, at int64) error {
 	if p.firstRead == 0 {
 		defer p.env.reading.join(p)()
 	}
+	meterOf(ctx).begin(pb.Progress_READING, 0)
 	old, round := p.read, p.beginRound(at)
 	p.read, p.round, p.firstRead = []Reading{{p.Spans, at}}, round, cmp.Or(p.firstRead, at)
 	err := p.parallel(route.Evenly(ctx), len(old)+1, readers, func(ctx context.Context, i int) error {

@@ -67,7 +67,7 @@ func (p *Plan) eachPage(ctx context.Context, r Reading, q *pb.ChainsQuery, take 
 	known := p.sortedLong()
 	p.mu.Unlock()
 	return pass{
-		Plan: p, at: r.At,
+		Plan: p, at: r.At, meter: meterOf(ctx),
 		query: func(rest []*pb.Span, last *pb.PageResult) *pb.Page {
 			query := &pb.ChainsQuery{To: q.To, Rule: q.Rule, Since: q.Since, Tally: q.Tally, Locate: q.Locate, Summary: q.Summary, Remains: q.Remains, Skip: last.GetCount()}
 			query.FirstSpanDelete, query.LastSpanDelete = q.FirstSpanDelete, q.LastSpanDelete

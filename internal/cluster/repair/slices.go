@@ -113,8 +113,10 @@ func (p *Plan) runTasks(ctx context.Context, tasks []*task, where *whereabouts, 
 	if where.bySpan == nil {
 		where.bySpan = map[place]*part{}
 	}
+	meter := meterOf(ctx)
+	meter.begin(pb.Progress_COUNTING, len(tasks))
 	return p.env.countAll(ctx, len(tasks), tasks[0].slices[0].round.helpers, func(i int) *pb.CountSlice { return p.request(tasks[i]) }, func(i int, count *pb.SliceCount) error {
-		if count.LeftGone {
+		if meter.add(pb.Progress_COUNTING, 1, 0); count.LeftGone {
 			p.leftGone.Store(true)
 		}
 		p.mu.Lock()

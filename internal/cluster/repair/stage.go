@@ -62,6 +62,7 @@ func (p *Plan) Stage(ctx context.Context, attempt *pb.Stage) error {
 			return err
 		}
 	}
+	meterOf(ctx).begin(pb.Progress_STAGING, 0)
 	// However many pieces a round took before a revert, those of the next come after them.
 	p.sequence.Store((p.sequence.Load()>>32 + 1) << 32)
 	if err := p.stageShares(ctx, attempt, unshared); err != nil {
@@ -96,6 +97,7 @@ func (p *Plan) tell(ctx context.Context, attempt *pb.Stage, hull *pb.Span, piece
 			return err
 		}
 	}
+	meterOf(ctx).add(pb.Progress_STAGING, 1, 0)
 	return nil
 }
 

@@ -73,6 +73,8 @@ type Jobs struct {
 	crowded, swept atomic.Int64
 	keeping        keeping
 	loaded         listCache
+	// meters has a *repair.Meter for the id of each job that is being prepared here.
+	meters sync.Map
 
 	mu sync.Mutex
 	// unclaimed has when this node first saw each list that awaits its start. It is replaced, never changed.

@@ -38,7 +38,10 @@ func (c *coordinator) prepare() bool {
 	ctx, cancel := c.rt.WithCancel(c.ctx)
 	defer cancel()
 	c.interrupt.Store(&cancel)
-	id, attempt := c.job.Id, c.job.Attempt
+	id, attempt, meter := c.job.Id, c.job.Attempt, new(repair.Meter)
+	c.meters.Store(id, meter)
+	defer c.meters.CompareAndDelete(id, meter)
+	ctx = meter.Watch(ctx)
 	var err error
 	asking := sched.NewGroup(c.rt) // beside arming, so that it adds no round trip
 	asking.Go(func() { err = c.checkPriority(ctx, id) })

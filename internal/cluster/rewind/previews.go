@@ -48,6 +48,7 @@ type question struct {
 	cancel context.CancelFunc
 	asked  time.Duration
 	askers []sched.Signal
+	meter  repair.Meter
 	answer *pb.Response // nil while it is being worked out
 }
 
@@ -73,7 +74,7 @@ func (p *previews) ask(ctx context.Context, req *pb.PreviewRewind) (*pb.Response
 	defer p.mu.Unlock()
 	q.askers = slices.DeleteFunc(q.askers, func(s sched.Signal) bool { return s == signal })
 	if q.answer == nil {
-		return &pb.Response{Result: &pb.Response_Preview{Preview: &pb.PreviewResult{Working: true}}}, nil
+		return &pb.Response{Result: &pb.Response_Preview{Preview: &pb.PreviewResult{Working: true, Progress: q.meter.Progress()}}}, nil
 	}
 	p.questions = slices.DeleteFunc(p.questions, func(other *question) bool { return other == q })
 	return &pb.Response{Error: q.answer.Error, Result: q.answer.Result}, nil
@@ -110,7 +111,7 @@ var errStopping = pb.Errorf(pb.Code_UNREACHABLE, "the node is stopping")
 
 func (p *previews) work(ctx context.Context, q *question, req *pb.PreviewRewind) {
 	defer q.cancel()
-	result, err := p.answer(ctx, req)
+	result, err := p.answer(q.meter.Watch(ctx), req)
 	answer := &pb.Response{Result: &pb.Response_Preview{Preview: result}}
 	if ctx.Err() != nil {
 		answer = pb.Failure(errStopping)

@@ -13,6 +13,7 @@ import (
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/sched"
 	"github.com/ebbkv/ebb/internal/cluster/meta"
+	"github.com/ebbkv/ebb/internal/cluster/repair"
 )
 
 const (
@@ -219,6 +220,10 @@ func (j *Jobs) get(ctx context.Context, req *pb.GetRewind, timeout time.Duration
 		if err = j.voidTickets(ctx); err == nil {
 			job, err = j.read(ctx, req.GetId())
 		}
+	}
+	found, _ := j.meters.Load(req.GetId())
+	if meter, _ := found.(*repair.Meter); err == nil && meter != nil && job.Phase == pb.Job_ARMING {
+		job.Progress = meter.Progress()
 	}
 	if err == nil && req.GetAllSpans() {
 		job.Spans, err = j.allSpans(ctx, job)

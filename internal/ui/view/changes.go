@@ -29,6 +29,9 @@ func Writer(tag, user string) string {
 // Phase says how far a rewind has got, and what holds it up.
 func Phase(r client.Rewind) string {
 	s := r.Phase.String()
+	if r.Progress.Step != "" {
+		s += " (" + r.Progress.String() + ")"
+	}
 	if r.WaitingForRange != 0 && !r.Ended() && !strings.HasPrefix(r.Detail, "waiting for range") {
 		s += fmt.Sprintf(", waiting for range %d", r.WaitingForRange)
 	}
