@@ -11,7 +11,7 @@ func init() {
 			{"kv/replica.HandOverIfUnfit", "\t\tr.TransferLeadership()", ""},
 		}},
 		{name: "a full disk is sent more entries", scenario: oneBadDisk, edits: []edit{
-			{"replication/consensus.send", "kind == raftpb.MsgApp && g.Cramped(NodeOf(m.GetTo()))", "false"},
+			{"replication/consensus.send", "g.Cramped(NodeOf(m.To))", "false"},
 		}},
 		{name: "a full disk that was left behind never shrinks", scenario: oneBadDisk, edits: []edit{
 			{"kv/store.checkReplica", "s.offerSmaller(r)", ""},

@@ -33,8 +33,8 @@ func init() {
 		{name: "kill: a replica below its floor is listed", scenario: "TestNoRunRecordBelowTheFloor", edits: []edit{
 			{"replication/consensus.Vouchers", " && g.deservesToken()", ""},
 		}},
-		{name: "kill: a token before the recalled term is logged", unit: "TestNoTokenUntilTheLogHasTheRecalledTerm", edits: []edit{
-			{"replication/consensus.deservesToken", " && g.log.HardState().GetTerm() >= g.recall.term", ""},
+		{name: "kill: a token before the recalled term is logged", unit: "TestLogHasTheRecalledTermOnceThereIsAToken", edits: []edit{
+			{"replication/consensus.decide", "g.raiseTerm(r.term)", ""},
 		}},
 		{name: "kill: a clean stop leaves the run record", scenario: "TestCleanStopVoidsTheRunRecord", edits: []edit{
 			{"kv/store.prepareStop", "s.running.begin(0)", ""},

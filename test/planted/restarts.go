@@ -138,8 +138,24 @@ func init() {
 			{lifetimeFile, "case len(unnamed) > 0:", "case len(unnamed) < 0:"},
 			{lifetimeFile, "s.state.Trust.GetStopped(), word.GetStopped()", "$0, unnamed"}, // or else it excuses nobody
 		}},
-		{name: "restart: committing what the leader has not synced", scenario: "TestNothingIsCommittedBeforeTheLeaderHasSyncedIt", edits: []edit{
-			{"replication/consensus.send", "g.announced(m.GetCommit())", "m.GetCommit()"},
+		{name: "two disks: any two followers commit", unit: "TestWhenFollowersStandInForTheLeadersDisk", edits: []edit{
+			{"replication/consensus.bearsOut", " && a.otherLife <= other.life", ""},
+		}},
+		{name: "two disks: a follower may speak of another node", unit: "TestWhenFollowersStandInForTheLeadersDisk", edits: []edit{
+			{"replication/consensus.bearsOut", "a.otherNode == node && ", ""},
+		}},
+		{name: "two disks: a follower names no life", unit: "TestWhenFollowersStandInForTheLeadersDisk", edits: []edit{
+			{"replication/consensus.nameLives", "g.env.Leases.Highest(f.peer.Node)", "0"},
+		}},
+		{name: "two disks: a change of members commits without its leader", unit: "TestWhenFollowersStandInForTheLeadersDisk", edits: []edit{
+			{"replication/consensus.syncedByFollowers", " || n.lastChange > n.applied", ""},
+		}},
+		{name: "two disks: one follower is enough", unit: "TestWhenFollowersStandInForTheLeadersDisk", edits: []edit{
+			{"replication/consensus.maybeCommit", "return int64(n.synced.index)", "return int64(n.last().index)"},
+			{"replication/consensus.maybeCommit", "max(n.synced.index, ", "max(n.last().index, "},
+		}},
+		{name: "two disks: a leader waits for its own", scenario: "TestWritesGoOnWhileTheLeadersDiskPauses", edits: []edit{
+			{"replication/consensus.syncedByFollowers", "len(voters) != 2", "len(voters) != 7"},
 		}},
 		{name: "restart: trust outlives a restart", scenario: "TestTrustIsForOneLife", edits: []edit{
 			{lifetimeFile, "case word.GetLife() != s.boot:", "case false:"},

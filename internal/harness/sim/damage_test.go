@@ -8,8 +8,7 @@ import (
 	"strings"
 	"testing"
 
-	"go.etcd.io/raft/v3/raftpb"
-
+	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/harness/sim/check"
 	"github.com/ebbkv/ebb/internal/storage/raftlog"
 )
@@ -46,7 +45,7 @@ func damageAfterPowerLoss(t *testing.T, nodes int) {
 		first, _ := g.FirstIndex()
 		last, _ := g.LastIndex()
 		entries, err := g.Entries(first, last+1, math.MaxUint64)
-		if !slices.ContainsFunc(entries, func(e *raftpb.Entry) bool { return bytes.Contains(e.Data, []byte(tag)) }) {
+		if !slices.ContainsFunc(entries, func(e *pb.LogEntry) bool { return bytes.Contains(e.Data, []byte(tag)) }) {
 			c.fail("scenario", "the damaged log opened without the write (%v)", err)
 		}
 	})

@@ -301,9 +301,27 @@ func TestOldDiskOfAHalf(t *testing.T) {
 	})
 }
 
-// Both followers acknowledge an entry that the leader has yet to sync. If they took it for committed, then the leader's
-// crash and one old disk could leave it on the other follower alone, after that one had said that it lacked it.
-func TestNothingIsCommittedBeforeTheLeaderHasSyncedIt(t *testing.T) {
+// The power fails before the leader has synced any of the writes.
+func TestWritesGoOnWhileTheLeadersDiskPauses(t *testing.T) {
+	play(t, calm(3), func(c *cluster) {
+		c.write("a")
+		leader, usual := c.replicasOf("a")[0], c.admin.timeout
+		resume := c.stall(leader)
+		c.admin.timeout = 50 * time.Millisecond
+		for range 5 {
+			c.require("a write", &c.admin.put("", "a").Call, check.OK)
+		}
+		c.admin.timeout = usual
+		powerOn := c.powerOff(leader)
+		resume()
+		powerOn()
+		c.succeed(10*time.Second, "a read", func() *check.Call { return &c.admin.get(0, "a").Call })
+	})
+}
+
+// Both followers acknowledge an entry that the leader has yet to sync, but one knows of a later life of the other. If they took it for
+// committed, then the leader's crash and one old disk could leave it on one follower alone, after that one had said that it lacked it.
+func TestFollowerThatHasRestartedDoesNotStandInForTheLeadersDisk(t *testing.T) {
 	play(t, calm(3), func(c *cluster) {
 		c.write("a")
 		leader := c.replicasOf("a")[0]
@@ -313,7 +331,9 @@ func TestNothingIsCommittedBeforeTheLeaderHasSyncedIt(t *testing.T) {
 			case first == 0 && len(m.Entries) > 0:
 				first = m.Entries[0].Index
 			case first != 0 && raftpb.MessageType(m.Type) == raftpb.MsgAppResp && m.Index == first:
-				acks++
+				if acks++; acks > 1 {
+					m.OtherLife++
+				}
 			case first != 0 && m.Commit >= first:
 				c.world.Fail(&check.Violation{Rule: "committed too soon", Detail: m.String()})
 			}

@@ -163,7 +163,7 @@ func (r *Replica) Restore(records []mvcc.Record) (err error) {
 // MayHaveUnappliedSplit reports whether a later descriptor shows a split that may be among the committed entries which the replica has yet to
 // apply, as after a crash. Its span then includes the right half's, which it must not be destroyed or replaced along with.
 func (r *Replica) MayHaveUnappliedSplit(later *pb.Range) bool {
-	return !keys.Encloses(later.Span, r.desc.Span) && r.applied.Index < r.group.Log().HardState().GetCommit()
+	return !keys.Encloses(later.Span, r.desc.Span) && r.applied.Index < r.group.Log().HardState().Commit
 }
 
 // Remove destroys a replica that a later descriptor leaves out, unless it may have a split to apply. It will be told again.

@@ -98,7 +98,7 @@ func (r *Replica) AtStop() *pb.StoppedReplica {
 	index, _ := log.LastIndex()
 	term, _ := log.Term(index)
 	return &pb.StoppedReplica{
-		Range: r.desc.Id, Span: r.desc.Span, Member: r.group.ID(), Holder: holder, Term: log.HardState().GetTerm(), LogTerm: term, LogIndex: index,
+		Range: r.desc.Id, Span: r.desc.Span, Member: r.group.ID(), Holder: holder, Term: log.HardState().Term, LogTerm: term, LogIndex: index,
 	}
 }
 
@@ -116,7 +116,7 @@ func (r *Replica) Has(then *pb.StoppedReplica) bool {
 	log := r.group.Log()
 	index, _ := log.LastIndex()
 	term, _ := log.Term(index)
-	return r.group.ID() == then.Member && log.HardState().GetTerm() >= then.Term &&
+	return r.group.ID() == then.Member && log.HardState().Term >= then.Term &&
 		(term > then.LogTerm || term == then.LogTerm && index >= then.LogIndex)
 }
 

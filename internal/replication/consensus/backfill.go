@@ -56,9 +56,10 @@ func (g *Group) Backfill(m *pb.RangeMessage) bool {
 		return false
 	}
 	if len(m.Entries) > 0 {
-		msg := toRaft(m)
-		msg.Type, msg.Commit = raftpb.MsgApp.Enum(), new(m.Index+uint64(len(m.Entries)))
-		g.step(msg)
+		g.raw.step(&pb.RangeMessage{
+			Type: uint32(raftpb.MsgApp), From: m.From, Term: m.Term, LogTerm: m.LogTerm, Index: m.Index,
+			Entries: m.Entries, Commit: m.Index + uint64(len(m.Entries)),
+		})
 		g.owner.Wake()
 	}
 	return true

@@ -21,6 +21,10 @@ type LoggedChanges struct {
 
 // after returns the descriptors of the changes after applied, oldest first. The caller must not modify the list.
 func (c *LoggedChanges) after(log *raftlog.Group, applied uint64) []*pb.Range {
+	if !log.MayHaveChangeAfter(applied) {
+		*c = LoggedChanges{}
+		return nil
+	}
 	if term, err := log.Term(c.scanned.index); err != nil || term != c.scanned.term {
 		*c = LoggedChanges{}
 	}
@@ -32,9 +36,9 @@ func (c *LoggedChanges) after(log *raftlog.Group, applied uint64) []*pb.Range {
 			panic("consensus: reading unapplied entries: " + err.Error())
 		}
 		for _, e := range entries {
-			c.scanned = position{e.GetTerm(), e.GetIndex()}
+			c.scanned = position{e.Term, e.Index}
 			if desc := descriptorIn(e); desc != nil {
-				c.indexes, c.ranges = append(c.indexes, e.GetIndex()), append(c.ranges, desc)
+				c.indexes, c.ranges = append(c.indexes, e.Index), append(c.ranges, desc)
 			}
 		}
 	}

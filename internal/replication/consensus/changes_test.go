@@ -8,21 +8,22 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/storage/raftlog"
 )
 
 // logChange appends a change to a generation, or with 0 an ordinary entry.
 func logChange(t *testing.T, g *Group, term, index, generation uint64) {
-	e := &raftpb.Entry{Term: &term, Index: &index}
+	e := &pb.LogEntry{Term: term, Index: index}
 	if generation != 0 {
 		commands, err := (&pb.Commands{Commands: []*pb.Command{{Range: voters(generation, 1, 2, 3)}}}).MarshalVT()
 		if err == nil {
 			e.Data, err = proto.Marshal(&raftpb.ConfChange{Context: commands})
 		}
-		if e.Type = raftpb.EntryConfChange.Enum(); err != nil {
+		if e.Type = uint32(raftpb.EntryConfChange); err != nil {
 			t.Fatal(err)
 		}
 	}
-	g.log.Append(nil, []*raftpb.Entry{e})
+	g.log.Append(raftlog.HardState{}, []*pb.LogEntry{e})
 }
 
 func TestLoggedChangesFollowTheLog(t *testing.T) {
@@ -53,9 +54,10 @@ func TestLoggedChangesFollowTheLog(t *testing.T) {
 func TestWaitingReplicaReadsItsLogOnce(t *testing.T) {
 	const entries = 2000
 	r := restart(t, voters(1, 1, 2, 3), 0)
-	for i := range uint64(entries) {
+	for i := range uint64(entries - 1) {
 		logChange(t, r.Group, 2, 3+i, 0)
 	}
+	logChange(t, r.Group, 2, 2+entries, 1)
 	r.log.Release(2 + entries)
 	allocations := testing.AllocsPerRun(10, func() {
 		r.wantAwaits(2, 3)

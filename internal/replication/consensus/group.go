@@ -2,15 +2,13 @@
 // recovery after a restart. It knows nothing of what the entries mean, and has no clock, task or
 // I/O of its own.
 //
-// Raft's own timers are never used. A follower that supports a leader under a live promise
+// Raft has no timers of its own here. A follower that supports a leader under a live promise
 // (package lease) needs no timer, and a leader whose followers are all caught up has nothing to
 // say, so an idle group is not ticked at all.
 package consensus
 
 import (
-	"fmt"
 	"log/slog"
-	"math"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -20,9 +18,6 @@ import (
 	"github.com/ebbkv/ebb/internal/replication/lease"
 	"github.com/ebbkv/ebb/internal/storage/raftlog"
 )
-
-// messageBytes is the size at which a message takes no more entries.
-const messageBytes = 1 << 20
 
 // Env is what some of a node's groups share. They run on one core at a time, perhaps beside those of another Env.
 type Env struct {
@@ -84,7 +79,9 @@ type Group struct {
 	desc  *pb.Range // as applied
 	log   *raftlog.Group
 	// raw is nil while the group is stopped.
-	raw *raft.RawNode
+	raw *raftNode
+	// onSync is raw's syncHandler.
+	onSync func()
 
 	applied, appliedTerm uint64
 	// state, term and lead mirror Raft's.
@@ -93,12 +90,6 @@ type Group struct {
 	lead  uint64
 	// committed is an entry that the leader has said is committed, to act on once the log has it.
 	committed position
-	// led is the last term that this replica has led. unsynced has the first index of each batch of
-	// entries that it wrote as leader, and that is not yet durable here.
-	led      uint64
-	unsynced []uint64
-	// probing lets through the empty appends of the next Ready; see send.
-	probing bool
 	// noticed is Env.peerChanges as of the last NoticePeers.
 	noticed uint64
 
@@ -129,28 +120,9 @@ func New(env *Env, owner Owner, member *pb.Member, token Token) *Group {
 // Start runs the group from a state machine's position: at first, and again after a snapshot.
 func (g *Group) Start(log *raftlog.Group, desc *pb.Range, applied, appliedTerm uint64) error {
 	g.log, g.applied, g.appliedTerm = log, applied, appliedTerm
+	g.raw = newRaftNode(g.id, desc, log, &g.changes, applied)
+	g.onSync = g.syncHandler(g.raw)
 	g.SetRange(desc)
-	raw, err := raft.NewRawNode(&raft.Config{
-		ID:      g.id,
-		Storage: storage{log, g},
-		Applied: applied,
-		// Only leaders are ticked, to make them send a heartbeat.
-		HeartbeatTick: 1,
-		ElectionTick:  math.MaxInt32,
-		PreVote:       true,
-		// A forwarded proposal would enter the log out of timestamp order.
-		DisableProposalForwarding: true,
-		AsyncStorageWrites:        true,
-		MaxSizePerMsg:             messageBytes,
-		MaxCommittedSizePerReady:  4 << 20,
-		MaxInflightMsgs:           64,
-		MaxInflightBytes:          8 << 20,
-		Logger:                    quietLogger,
-	})
-	if err != nil {
-		return fmt.Errorf("starting range %d: %w", desc.Id, err)
-	}
-	g.raw = raw
 	g.observe()
 	g.scheduleElection(0)
 	g.owner.Wake()
@@ -168,6 +140,9 @@ func (g *Group) SetRange(desc *pb.Range) {
 	g.desc = desc
 	g.setOthers(desc.Members)
 	g.hearLives(desc)
+	if g.raw != nil {
+		g.raw.setRange(desc)
+	}
 }
 
 // ID returns this member's Raft id.
@@ -201,15 +176,14 @@ func (g *Group) Tick(covered bool) (awake bool) {
 }
 
 // Propose appends an entry to the leader's log.
-func (g *Group) Propose(data []byte) error { return g.raw.Propose(data) }
+func (g *Group) Propose(data []byte) error { return g.raw.propose(raftpb.EntryNormal, data) }
 
 // observe copies Raft's state after a step that may have changed it.
 func (g *Group) observe() {
-	s := g.raw.BasicStatus()
 	led := g.state == raft.StateLeader
-	sameTerm := s.GetTerm() == g.term
+	sameTerm := g.raw.Term == g.term
 	stood := g.state == raft.StateCandidate && sameTerm
-	g.state, g.term, g.lead = s.RaftState, s.GetTerm(), s.Lead
+	g.state, g.term, g.lead = g.raw.role, g.raw.Term, g.raw.lead
 	switch leads := g.state == raft.StateLeader; {
 	case leads && (!led || !sameTerm):
 		g.beginTenure()
@@ -223,5 +197,10 @@ func (g *Group) observe() {
 	}
 }
 
-// step ignores Raft's errors: they say that a message came from a stranger or was not needed.
-func (g *Group) step(m *raftpb.Message) { _ = g.raw.Step(m) }
+// raiseTerm makes Raft a follower of nobody in a later term.
+func (g *Group) raiseTerm(term uint64) {
+	if term > g.term {
+		g.raw.follow(term, 0)
+		g.observe()
+	}
+}

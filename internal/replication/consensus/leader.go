@@ -82,7 +82,7 @@ func (g *Group) other(id uint64) *follower {
 }
 
 func (g *Group) beginTenure() {
-	g.tenure, g.led = tenure{}, g.term
+	g.tenure = tenure{}
 	g.election.support, g.election.candidacies, g.election.likely = support{}, 0, 0
 	for _, f := range g.others {
 		f.backed, f.match, f.owed = 0, 0, 0
@@ -114,7 +114,7 @@ func (g *Group) Lease() (bound int64, ok bool) {
 // Announce sends every follower a heartbeat, and with it the commit index.
 func (g *Group) Announce() {
 	if g.Leading() {
-		g.raw.Tick()
+		g.raw.sendHeartbeats()
 	}
 }
 
@@ -212,8 +212,7 @@ func (g *Group) Progress(member uint64) (match, last uint64) {
 func (g *Group) Transfer(node uint32) {
 	g.tenure.resigned = g.now()
 	g.owner.Republish()
-	g.probing = true
-	g.raw.TransferLeader(g.otherOn(node).id)
+	g.raw.transferTo(g.otherOn(node).id)
 	g.owner.Wake()
 }
 
@@ -222,17 +221,11 @@ func (g *Group) SnapshotSent(to, index uint64, ok bool) {
 	if !g.Leading() {
 		return
 	}
-	if ok {
-		g.raw.ReportSnapshot(to, raft.SnapshotFinish)
-		// Raft would go on from the index at which it asked, which may have left the log while the
-		// snapshot waited its turn. The entry is committed already, so this commits nothing.
-		g.forgeAck(to, index)
+	if g.raw.snapshotEnded(to, index, ok); ok {
 		if f := g.other(to); f != nil {
 			f.match = max(f.match, index)
 		}
 		g.Announce()
-	} else {
-		g.raw.ReportSnapshot(to, raft.SnapshotFailure)
 	}
 	g.owner.Wake()
 }

@@ -36,7 +36,7 @@ func TestAcknowledgementOfAChangeCountsOnceItsLivesAreOnDisk(t *testing.T) {
 	clone := lease.Life{Node: 3, ID: 9}
 	follower.env.Leases.HearOf(clone)
 	logChange(t, follower, 6, 2, 1)
-	follower.send(&raftpb.Message{Type: raftpb.MsgAppResp.Enum(), To: new(uint64(1)), Term: new(uint64(6)), Index: new(uint64(2))})
+	follower.send(&pb.RangeMessage{Type: uint32(raftpb.MsgAppResp), To: 1, Term: 6, Index: 2})
 	ack := wire[0]
 	leader.env.Leases.SetRecorded(lease.Life{Node: 2, ID: 1})
 	if leader.deliver(ack); leader.term == ack.Term || leader.env.Leases.Highest(3) != clone.ID {

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
@@ -63,28 +64,21 @@ func quorum(desc *pb.Range, has func(node uint32) bool) bool {
 // QuorumOf is quorum, for those who judge a range from outside.
 func QuorumOf(desc *pb.Range, has func(node uint32) bool) bool { return quorum(desc, has) }
 
-// confState returns a descriptor's members as Raft has them.
-func confState(desc *pb.Range) *raftpb.ConfState {
-	conf := &raftpb.ConfState{AutoLeave: new(false)}
-	for _, m := range desc.Members {
-		switch {
-		case !m.Learner:
-			conf.Voters = append(conf.Voters, ID(m))
-		case votes(desc, m):
-			conf.LearnersNext = append(conf.LearnersNext, ID(m))
-		default:
-			conf.Learners = append(conf.Learners, ID(m))
-		}
-		if desc.Swap != nil && votes(desc, m) && m.Node != desc.Swap.In {
-			conf.VotersOutgoing = append(conf.VotersOutgoing, ID(m))
-		}
-	}
-	return conf
-}
-
 // ProposeChange appends a change of one member. data is handed to Apply with it.
 func (g *Group) ProposeChange(kind raftpb.ConfChangeType, member uint64, data []byte) error {
-	return g.raw.ProposeConfChange(&raftpb.ConfChange{Type: &kind, NodeId: &member, Context: data})
+	return g.proposeChange(&raftpb.ConfChange{Type: &kind, NodeId: &member, Context: data}, false)
+}
+
+// proposeChange logs a change as etcd's library would, which is the stored form. Only its context is acted on.
+func (g *Group) proposeChange(change raftpb.ConfChangeI, endsSwap bool) error {
+	kind, data, err := raftpb.MarshalConfChange(change)
+	if err != nil {
+		return err
+	}
+	if swapping := g.desc.Swap != nil; swapping != endsSwap {
+		return errors.New("a swap must end before any other change of members, and only a swap can")
+	}
+	return g.raw.propose(kind, data)
 }
 
 // ProposeSwap appends the beginning of a swap, or with nil its end. No other change may come between the two.
@@ -97,18 +91,15 @@ func (g *Group) ProposeSwap(swap *pb.Swap, data []byte) error {
 			{Type: raftpb.ConfChangeAddLearnerNode.Enum(), NodeId: new(ID(g.desc.Member(swap.Out)))},
 		}
 	}
-	return g.raw.ProposeConfChange(change)
+	return g.proposeChange(change, swap == nil)
 }
 
 // ApplyChange must be called from Apply for a membership change that leaves this replica in.
-func (g *Group) ApplyChange(change *raftpb.ConfChangeV2, desc *pb.Range) {
+func (g *Group) ApplyChange(_ *raftpb.ConfChangeV2, desc *pb.Range) {
 	for _, f := range g.others {
 		if g.Leading() && Excludes(desc, f.id) {
 			g.post(&pb.RangeMessage{Kind: pb.RangeMessage_REMOVED, To: f.id, Descriptors: []*pb.Range{desc}})
 		}
-	}
-	if err := g.raw.ApplyConfChange(change).Equivalent(confState(desc)); err != nil {
-		panic(fmt.Sprintf("consensus: Raft's members differ from those of range %d: %v", desc.Id, err))
 	}
 	g.SetRange(desc)
 }
@@ -134,9 +125,9 @@ func ChangeIn(kind raftpb.EntryType, data []byte) *raftpb.ConfChangeV2 {
 }
 
 // descriptorIn returns the descriptor that an entry gives the range by a change of members, or nil.
-func descriptorIn(e *raftpb.Entry) *pb.Range {
+func descriptorIn(e *pb.LogEntry) *pb.Range {
 	var commands pb.Commands
-	if change := ChangeIn(e.GetType(), e.Data); change != nil && commands.UnmarshalVT(change.Context) == nil {
+	if change := ChangeIn(raftpb.EntryType(e.Type), e.Data); change != nil && commands.UnmarshalVT(change.Context) == nil {
 		return commands.Commands[0].Range
 	}
 	return nil

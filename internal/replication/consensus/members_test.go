@@ -5,6 +5,7 @@ import (
 
 	"go.etcd.io/raft/v3/confchange"
 	raftquorum "go.etcd.io/raft/v3/quorum"
+	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/ebbkv/ebb/internal/base/pb"
@@ -33,4 +34,23 @@ func TestQuorumsAreRafts(t *testing.T) {
 			}
 		}
 	}
+}
+
+// confState returns a descriptor's members as Raft has them.
+func confState(desc *pb.Range) *raftpb.ConfState {
+	conf := &raftpb.ConfState{AutoLeave: new(false)}
+	for _, m := range desc.Members {
+		switch {
+		case !m.Learner:
+			conf.Voters = append(conf.Voters, ID(m))
+		case votes(desc, m):
+			conf.LearnersNext = append(conf.LearnersNext, ID(m))
+		default:
+			conf.Learners = append(conf.Learners, ID(m))
+		}
+		if desc.Swap != nil && votes(desc, m) && m.Node != desc.Swap.In {
+			conf.VotersOutgoing = append(conf.VotersOutgoing, ID(m))
+		}
+	}
+	return conf
 }

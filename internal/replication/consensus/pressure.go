@@ -43,5 +43,5 @@ func (g *Group) AnyBehind() bool {
 func (g *Group) CanPutOff(bytes int64) bool {
 	_, leased := g.Lease()
 	return g.raw != nil && (leased || g.state == raft.StateFollower) &&
-		g.log.Exceeds(g.applied, max(g.committed.index, g.raw.BasicStatus().GetCommit()), bytes)
+		g.log.Exceeds(g.applied, max(g.committed.index, g.raw.Commit), bytes)
 }

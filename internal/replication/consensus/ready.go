@@ -1,104 +1,75 @@
 package consensus
 
 import (
-	"slices"
-
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/ebbkv/ebb/internal/base/pb"
 )
 
-// Advance does one round of Raft's work: it appends to the log, sends, and applies. It reports
-// whether there may be more.
+// applyBytes is the size at which a round of Advance applies no more entries.
+const applyBytes = 4 << 20
+
+// Advance does one round of Raft's work: it sends, asks for a sync, and applies. It reports whether there may be more.
 func (g *Group) Advance() (more bool) {
 	raw := g.raw
 	if raw == nil {
 		return false
 	}
-	if !raw.HasReady() && !g.catchUp() && !g.adopt() {
-		return false
+	g.catchUp()
+	g.adopt()
+	g.flush()
+	if raw.askForSync() {
+		g.env.AfterSync(g.onSync)
 	}
-	var commit *raftpb.Message
-	for _, m := range raw.Ready().Messages {
-		switch m.GetTo() {
-		case raft.LocalAppendThread:
-			g.persist(m)
-		case raft.LocalApplyThread:
-			commit = m
-		default:
-			g.send(m)
-		}
-	}
-	g.probing = false
-	if commit != nil {
-		g.apply(commit)
-	}
-	return g.raw == raw && (raw.HasReady() || g.relay.received != nil || g.committed.index > g.applied && g.catchUp())
+	g.apply()
+	return g.raw == raw && (len(raw.outbox) > 0 || raw.dirty || g.applied < raw.applicable())
 }
 
-func (g *Group) persist(m *raftpb.Message) {
-	var state *raftpb.HardState
-	if m.Term != nil {
-		state = &raftpb.HardState{Term: m.Term, Vote: m.Vote, Commit: m.Commit}
-	}
-	g.log.Append(state, m.Entries)
-	// A pre-vote binds nobody. On a slow disk, answers that waited for one sync would make two candidates at once.
-	m.Responses = slices.DeleteFunc(m.Responses, func(r *raftpb.Message) bool {
-		if r.GetType() != raftpb.MsgPreVoteResp {
-			return false
-		}
-		g.respond(r)
-		return true
-	})
-	if len(m.Responses) == 0 {
-		return
-	}
-	raw, own := g.raw, len(m.Entries) > 0 && m.Entries[len(m.Entries)-1].GetTerm() == g.led
-	if own {
-		g.unsynced = append(g.unsynced, m.Entries[0].GetIndex())
-	}
-	g.env.AfterSync(func() {
-		if own {
-			g.unsynced = slices.Delete(g.unsynced, 0, 1)
-		}
+// syncHandler returns what is to run after each sync that a Raft node asks for. That node may have been stopped by then.
+func (g *Group) syncHandler(raw *raftNode) func() {
+	return func() {
 		if g.raw != raw {
 			return
 		}
-		for _, r := range m.Responses {
-			g.respond(r)
+		raw.takeSync()
+		changed := raw.role != g.state
+		if changed {
+			g.observe()
 		}
-		g.owner.Wake()
-	})
-}
-
-// respond delivers one of Raft's answers, which may be to itself.
-func (g *Group) respond(r *raftpb.Message) {
-	if r.GetTo() != g.id {
-		g.send(r)
-		return
-	}
-	g.step(r)
-	if g.state != raft.StateLeader && r.GetType() != raftpb.MsgStorageAppendResp {
-		g.observe()
+		// A follower has usually nothing left to do once it has acknowledged.
+		if g.flush(); changed || raw.dirty || g.applied < raw.applicable() || !g.Led() {
+			g.owner.Wake()
+		}
 	}
 }
 
-func (g *Group) apply(m *raftpb.Message) {
+func (g *Group) flush() {
 	raw := g.raw
-	for _, e := range m.Entries {
-		g.applied, g.appliedTerm = e.GetIndex(), e.GetTerm()
-		if change := ChangeIn(e.GetType(), e.Data); change != nil {
-			g.owner.Apply(g.applied, g.appliedTerm, change.Context, change)
+	for i := 0; i < len(raw.outbox); i++ {
+		g.send(raw.outbox[i])
+	}
+	clear(raw.outbox)
+	raw.outbox = raw.outbox[:0]
+}
+
+func (g *Group) apply() {
+	raw := g.raw
+	if raw == nil || g.applied >= raw.applicable() {
+		return
+	}
+	var room [4]*pb.LogEntry
+	entries, _ := g.log.AppendEntries(room[:0], g.applied+1, raw.applicable()+1, applyBytes) // after an error the log has stopped the node
+	for _, e := range entries {
+		g.applied, g.appliedTerm, raw.applied = e.Index, e.Term, e.Index
+		if change := ChangeIn(raftpb.EntryType(e.Type), e.Data); change != nil {
+			g.owner.Apply(e.Index, e.Term, change.Context, change)
 		} else {
-			g.owner.Apply(g.applied, g.appliedTerm, e.Data, nil)
+			g.owner.Apply(e.Index, e.Term, e.Data, nil)
 		}
 		if g.raw != raw {
 			return
 		}
-	}
-	for _, r := range m.Responses {
-		g.step(r)
 	}
 	g.log.Release(g.applied)
 }
@@ -111,108 +82,54 @@ func (g *Group) Committed(index, term uint64) {
 	}
 }
 
-// catchUp commits up to g.committed if the log has that very entry, and reports whether it did.
-// Raft must have no Ready pending, so that its log and g.log agree.
-func (g *Group) catchUp() bool {
+// catchUp commits up to g.committed if the log has that very entry. A candidate waits, since Raft counts an election by one set of members.
+func (g *Group) catchUp() {
 	c := g.committed
-	// The heartbeat would make a candidate a follower, and so throw its election away.
 	if c.index <= g.applied || g.state == raft.StateLeader || g.state == raft.StateCandidate || !g.has(c) {
-		return false
+		return
 	}
 	g.committed = position{}
-	g.forgeCommit(c.index)
-	return true
+	if g.raw.commitTo(c.index); g.state == raft.StatePreCandidate {
+		g.raw.follow(g.term, 0)
+		g.observe()
+	}
 }
 
 // has reports whether the log holds an entry that is known to be committed.
-func (g *Group) has(p position) bool { return p.index <= g.applied || g.holds(p) }
+func (g *Group) has(p position) bool { return p.index <= g.applied || g.raw.holds(p) }
 
-// holds reports whether an entry is in the log, or is the last that the log has dropped.
-func (g *Group) holds(p position) bool {
-	term, err := g.log.Term(p.index)
-	return err == nil && term == p.term
-}
-
-// send passes one of Raft's messages to the network.
-func (g *Group) send(m *raftpb.Message) {
-	kind := m.GetType()
-	switch {
-	case kind == raftpb.MsgSnap:
-		g.owner.SendSnapshot(m.GetTo())
+// send completes one of Raft's messages, and passes it to the network.
+func (g *Group) send(m *pb.RangeMessage) {
+	switch kind := raftpb.MessageType(m.Type); kind {
+	case raftpb.MsgSnap:
+		g.owner.SendSnapshot(m.To)
 		return
-	case kind == raftpb.MsgApp && g.Cramped(NodeOf(m.GetTo())):
-		return
-	case kind == raftpb.MsgApp && len(m.Entries) == 0 && !g.probing:
-		// It only announces a commit, and would double the messages for each entry.
-		// The next append or the closed set brings the same news.
-		return
-	case answersForgery(m):
-		return
-	}
-	out := &pb.RangeMessage{
-		To: m.GetTo(), Type: uint32(kind), Term: m.GetTerm(), LogTerm: m.GetLogTerm(), Index: m.GetIndex(),
-		Commit: g.announced(m.GetCommit()), Reject: m.GetReject(), RejectHint: m.GetRejectHint(), Context: m.Context,
-	}
-	switch kind {
 	case raftpb.MsgApp:
-		out.Entries = fromRaft(m.Entries)
+		if g.Cramped(NodeOf(m.To)) {
+			return
+		}
 	case raftpb.MsgHeartbeat:
 		// The follower checks that it has the entry, since its disk may be older than Raft believes.
 		var err error
-		if out.LogTerm, err = g.log.Term(out.Commit); err != nil {
-			out.Commit = 0
+		if m.LogTerm, err = g.log.Term(m.Commit); err != nil {
+			m.Commit = 0
 		}
 	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
-		if s := g.election.support; g.supporting() && s.leader == out.To && s.term == out.Term {
-			out.Support = s.epoch
+		if s := g.election.support; g.supporting() && s.leader == m.To && s.term == m.Term {
+			m.Support = s.epoch
 		}
-		if kind == raftpb.MsgAppResp && len(g.unapplied()) > 0 {
-			out.Descriptors = []*pb.Range{g.describeLives()}
+		if kind == raftpb.MsgHeartbeatResp {
+			break
+		}
+		if g.nameLives(m); len(g.unapplied()) > 0 {
+			m.Descriptors = []*pb.Range{g.describeLives()}
 		}
 	default:
 	}
-	g.post(out)
-}
-
-// announced returns how much of a commit index others may be told of: only what its leader has synced. Raft would
-// commit on the followers' word alone. But a follower with an old disk learns what it has forgotten from the leader,
-// which may be trusted after a crash. No answer waits longer for this, since a leader applies only what it has synced.
-func (g *Group) announced(commit uint64) uint64 {
-	if len(g.unsynced) > 0 {
-		return min(commit, g.unsynced[0]-1)
-	}
-	return commit
+	g.post(m)
 }
 
 func (g *Group) post(m *pb.RangeMessage) {
 	m.Range, m.From = g.desc.Id, g.id
 	g.env.Send(m)
-}
-
-// fromRaft converts entries for the network. The result points into them.
-func fromRaft(entries []*raftpb.Entry) []*pb.LogEntry {
-	converted, out := make([]pb.LogEntry, len(entries)), make([]*pb.LogEntry, len(entries))
-	for i, e := range entries {
-		converted[i] = pb.LogEntry{Term: e.GetTerm(), Index: e.GetIndex(), Type: uint32(e.GetType()), Data: e.Data}
-		out[i] = &converted[i]
-	}
-	return out
-}
-
-// toRaft converts a message from the network. The result points into m.
-func toRaft(m *pb.RangeMessage) *raftpb.Message {
-	out := &raftpb.Message{
-		Type: raftpb.MessageType(m.Type).Enum(), From: &m.From, To: &m.To, Term: &m.Term, LogTerm: &m.LogTerm,
-		Index: &m.Index, Commit: &m.Commit, Reject: &m.Reject, RejectHint: &m.RejectHint, Context: m.Context,
-	}
-	if len(m.Entries) > 0 {
-		out.Entries = make([]*raftpb.Entry, len(m.Entries))
-	}
-	for i, e := range m.Entries {
-		out.Entries[i] = &raftpb.Entry{Term: &e.Term, Index: &e.Index, Data: e.Data}
-		if e.Type != 0 {
-			out.Entries[i].Type = raftpb.EntryType(e.Type).Enum()
-		}
-	}
-	return out
 }

@@ -88,7 +88,7 @@ func answerRecall(asker *lease.Peer, ask *pb.RangeMessage, log *raftlog.Group, c
 	m.PreviousLife, m.PreviousTurn = asker.PreviousLife()
 	if log != nil {
 		last := lastOf(log)
-		m.Term, m.LogTerm, m.Index = log.HardState().GetTerm(), last.term, last.index
+		m.Term, m.LogTerm, m.Index = log.HardState().Term, last.term, last.index
 		m.Descriptors = append(m.Descriptors, changes.after(log, applied)...)
 	}
 	return m
@@ -252,11 +252,9 @@ func (g *Group) hearAnswer(node uint32, m *pb.RangeMessage) {
 	g.decide()
 }
 
-// deservesToken reports whether the log alone shows all that an earlier life may have done. A token does away with the recall, so the
-// log must have not only the entries that the recall found, but also its term, in which such a life may have voted.
-func (g *Group) deservesToken() bool {
-	return g.caughtUp() && g.log.HardState().GetTerm() >= g.recall.term
-}
+// deservesToken reports whether the log alone shows all that an earlier life may have done, since a token does away with the recall.
+// That takes the entries that the recall found, and its term, in which such a life may have voted. Admission has logged the term.
+func (g *Group) deservesToken() bool { return g.caughtUp() }
 
 // Vouchers returns the Raft ids of the voters that may vouch for this replica after a crash, or none if it may not have a token.
 // A voter that is added later may not: a life elsewhere could have been admitted without it.

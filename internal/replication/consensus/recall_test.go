@@ -8,6 +8,7 @@ import (
 
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/replication/lease"
+	"github.com/ebbkv/ebb/internal/storage/raftlog"
 )
 
 const stoppedLife, stoppedTurn = 77, 500
@@ -207,15 +208,12 @@ func TestBirthAdmitsOnlyTheLifeThatItNames(t *testing.T) {
 	}
 }
 
-func TestNoTokenUntilTheLogHasTheRecalledTerm(t *testing.T) {
+func TestLogHasTheRecalledTermOnceThereIsAToken(t *testing.T) {
 	r := restart(t, voters(1, 1, 2, 3), 0)
 	r.hear(2, &pb.RangeMessage{})
 	r.hearAnswer(3, &pb.RangeMessage{Term: 9, Nonce: r.recall.nonce, Descriptors: []*pb.Range{r.desc}})
-	if !r.caughtUp() || r.deservesToken() {
-		t.Error("a token would let the next life vote in term 9 again")
-	}
-	if r.log.Append(&raftpb.HardState{Term: new(uint64(9))}, nil); len(r.Vouchers()) != 2 {
-		t.Error("there is no token")
+	if len(r.Vouchers()) != 2 || r.log.HardState().Term != 9 {
+		t.Errorf("%v may vouch, for a log in term %d; the next life must not vote in term 9 again", r.Vouchers(), r.log.HardState().Term)
 	}
 }
 
@@ -233,6 +231,6 @@ func TestHolderIsNamedOnlyOnceTheFloorIsReached(t *testing.T) {
 	r.hear(2, &pb.RangeMessage{})
 	r.hear(3, &pb.RangeMessage{LogTerm: 2, Index: 3})
 	want("below its floor", 0)
-	r.log.Append(nil, []*raftpb.Entry{{Term: new(uint64(2)), Index: new(uint64(3))}})
+	r.log.Append(raftlog.HardState{}, []*pb.LogEntry{{Term: uint64(2), Index: uint64(3)}})
 	want("at its floor", member(2))
 }

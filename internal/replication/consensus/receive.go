@@ -98,13 +98,12 @@ func (g *Group) receiveRaft(peer *lease.Peer, m *pb.RangeMessage) {
 	default:
 		return
 	}
-	g.step(toRaft(m))
+	g.raw.step(m)
 	g.observe()
 }
 
 func (g *Group) hearLeader(peer *lease.Peer, m *pb.RangeMessage) {
-	msg := toRaft(m)
-	if msg.GetType() == raftpb.MsgHeartbeat {
+	if raftpb.MessageType(m.Type) == raftpb.MsgHeartbeat {
 		commit := position{m.LogTerm, m.Commit}
 		if m.Term >= g.term && !g.has(commit) {
 			// This replica acknowledged that entry once, so its disk has gone back.
@@ -112,9 +111,8 @@ func (g *Group) hearLeader(peer *lease.Peer, m *pb.RangeMessage) {
 			return
 		}
 		g.Committed(commit.index, commit.term)
-		msg.Commit = nil
 	}
-	g.step(msg)
+	g.raw.step(m)
 	if m.Term != g.term || m.From != g.lead {
 		g.observe()
 	}
@@ -156,10 +154,8 @@ func (g *Group) hearFollower(peer *lease.Peer, m *pb.RangeMessage) {
 		}
 		f.answered = g.now()
 	}
-	if heartbeat || m.Reject {
-		g.probing = true
-	} else {
+	if !heartbeat && !m.Reject {
 		f.match = max(f.match, m.Index)
 	}
-	g.step(toRaft(m))
+	g.raw.step(m)
 }

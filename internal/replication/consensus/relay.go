@@ -64,7 +64,7 @@ func (g *Group) hearFetch(m *pb.RangeMessage) {
 		// It has the better log, by which a restarted voter may go, and tickRelay does not ask a member whose addition is unapplied here.
 		g.fetch(node, last)
 	}
-	if g.Led() || !after.before(last) || len(g.unsynced) > 0 { // the last, since the commit index goes too: see announced
+	if g.Led() || !after.before(last) {
 		return
 	}
 	previous, ok := g.latestUpTo(after)
@@ -81,43 +81,40 @@ func (g *Group) hearFetch(m *pb.RangeMessage) {
 	// With the commit index, a log that holds two changes of members knows the first to be committed, as Raft requires.
 	g.post(&pb.RangeMessage{
 		Kind: pb.RangeMessage_RELAY, To: m.From, Type: uint32(raftpb.MsgApp), Term: last.term,
-		LogTerm: previous.term, Index: previous.index, Entries: fromRaft(entries), Commit: g.log.HardState().GetCommit(),
+		LogTerm: previous.term, Index: previous.index, Entries: entries, Commit: g.raw.Commit,
 	})
 }
 
 // latestUpTo returns the last entry whose term and index are both at most p's, unless the log has dropped it.
 func (g *Group) latestUpTo(p position) (latest position, ok bool) {
-	for index := min(p.index, lastOf(g.log).index); ; index-- {
-		if term, err := g.log.Term(index); err != nil || term <= p.term {
-			return position{term, index}, err == nil
-		}
-	}
+	latest = g.raw.latestUpTo(p)
+	return latest, g.raw.holds(latest)
 }
 
-// adopt appends relayed entries if they lead to a better log, and reports whether it did.
-// Raft must have no Ready pending, so that its log and g.log agree.
-func (g *Group) adopt() bool {
+// adopt appends relayed entries if they lead to a better log.
+func (g *Group) adopt() {
 	m := g.relay.received
 	g.relay.received = nil
 	if len(m.GetEntries()) == 0 || g.Led() || !g.recall.admitted || m.Term < lastOf(g.log).term {
-		return false
+		return
 	}
 	previous, first, last := position{m.LogTerm, m.Index}, m.Entries[0], m.Entries[len(m.Entries)-1]
-	if previous.index < g.log.HardState().GetCommit() || g.holds(position{first.Term, first.Index}) {
-		return false
+	if previous.index < g.raw.Commit || g.raw.holds(position{first.Term, first.Index}) {
+		return
 	}
-	if !g.holds(previous) {
+	if !g.raw.holds(previous) {
 		if earlier, ok := g.latestUpTo(previous); ok {
 			g.fetch(NodeOf(m.From), earlier)
 		}
-		return false
+		return
 	}
 	if previous.index < lastOf(g.log).index {
 		// Entries are replaced, which the leader of this term may believe that this replica has.
 		g.raiseTerm(g.term + 1)
 	}
 	g.raiseTerm(m.Term)
-	g.forgeAppend(m)
+	g.raw.follow(g.term, 0)
+	g.raw.accept(m)
+	g.observe()
 	g.fetch(NodeOf(m.From), position{last.Term, last.Index})
-	return true
 }

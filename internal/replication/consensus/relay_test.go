@@ -58,8 +58,8 @@ func leaderless(t *testing.T, node uint32, l terms, committed int, wire *[]*pb.R
 	desc := &pb.Range{Id: 2, Members: []*pb.Member{{Node: 1}, {Node: 2}, {Node: 3}}}
 	log := disk.Group(desc.Id, uint64(node), 1, 1)
 	for i, term := range l {
-		state := &raftpb.HardState{Term: new(uint64(5)), Commit: new(uint64(1 + min(committed, i+1)))}
-		log.Append(state, []*raftpb.Entry{{Term: &term, Index: new(uint64(i + 2))}})
+		state := raftlog.HardState{Term: uint64(5), Commit: uint64(1 + min(committed, i+1))}
+		log.Append(state, []*pb.LogEntry{{Term: term, Index: uint64(i + 2)}})
 	}
 	g := New(&Env{
 		NodeState: &NodeState{}, Node: node, Leases: lease.NewTable(hlc.New(stoppedClock{}), 1, time.Hour, func(*lease.Peer) {}),

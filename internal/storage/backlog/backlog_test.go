@@ -6,8 +6,8 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/storage/raftlog"
 )
 
@@ -30,7 +30,7 @@ func filled(fs vfs.FS, rounds int, keep func(round int, rangeID uint64) bool) *B
 		for range 20 {
 			last++
 			for i, g := range groups {
-				g.Append(nil, []*raftpb.Entry{{Index: new(last), Term: new(termOf(last)), Data: []byte(dataOf(uint64(i+1), last))}})
+				g.Append(raftlog.HardState{}, []*pb.LogEntry{{Index: last, Term: termOf(last), Data: []byte(dataOf(uint64(i+1), last))}})
 				g.Flushed(last)
 			}
 			log.Seal()

@@ -10,7 +10,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/ebbkv/ebb/internal/base/pb"
 )
 
 const (
@@ -33,15 +34,15 @@ func openFiles(dir string) *files {
 	return f
 }
 
-func (f *files) add(group int, hs *raftpb.HardState, e *raftpb.Entry) {
-	f.groups[group].Append(hs, []*raftpb.Entry{e})
-	f.groups[group].Release(hs.GetCommit())
+func (f *files) add(group int, hs HardState, e *pb.LogEntry) {
+	f.groups[group].Append(hs, []*pb.LogEntry{e})
+	f.groups[group].Release(hs.Commit)
 }
 
 // trim says that all is flushed, and drops what is older than benchKeepBytes.
 func (f *files) trim() {
 	for _, g := range f.groups {
-		g.Flushed(g.state.commit)
+		g.Flushed(g.state.Commit)
 	}
 	must(0, f.Reclaim(benchKeepBytes))
 }
@@ -83,7 +84,7 @@ func steady(b *testing.B, log *files, rate int) {
 		now := time.Now()
 		for ; n < int(now.Sub(start).Seconds()*float64(rate)); n++ {
 			e := entry(uint64(n/benchGroups+1), 1, noise[n*331%(len(noise)-benchEntryBytes):][:benchEntryBytes])
-			log.add(n%benchGroups, &raftpb.HardState{Term: e.Term, Commit: new(e.GetIndex() - 1)}, e)
+			log.add(n%benchGroups, HardState{Term: e.Term, Commit: e.Index - 1}, e)
 		}
 		if now.Sub(trimmed) > time.Second {
 			trimmed = now
@@ -121,10 +122,10 @@ func BenchmarkAppend(b *testing.B) {
 	f := openFiles(b.TempDir())
 	defer f.Close()
 	e := entry(0, 1, make([]byte, benchEntryBytes))
-	hs := &raftpb.HardState{Term: e.Term, Commit: e.Index}
+	hs := HardState{Term: e.Term, Commit: e.Index}
 	b.ReportAllocs()
 	for n := 0; b.Loop(); n++ {
-		*e.Index = uint64(n/benchGroups + 1)
+		e.Index = uint64(n/benchGroups + 1)
 		f.add(n%benchGroups, hs, e)
 		if n%8000 == 0 {
 			f.Seal()
@@ -141,7 +142,7 @@ func BenchmarkOpen(b *testing.B) {
 	dir := b.TempDir()
 	f := openFiles(dir)
 	for n := 0; f.Bytes() < 256<<20; n++ {
-		f.add(n%benchGroups, nil, entry(uint64(n/benchGroups+1), 1, make([]byte, benchEntryBytes)))
+		f.add(n%benchGroups, HardState{}, entry(uint64(n/benchGroups+1), 1, make([]byte, benchEntryBytes)))
 		if n%1000 == 0 {
 			f.Seal()
 			must(f.Sync())

@@ -6,12 +6,14 @@ import (
 	"sort"
 
 	"go.etcd.io/raft/v3"
-	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/ebbkv/ebb/internal/base/pb"
 )
 
 type entryID struct{ index, term uint64 }
 
-type hardState struct{ term, vote, commit uint64 }
+// HardState is what Raft must remember besides its entries.
+type HardState struct{ Term, Vote, Commit uint64 }
 
 // slot locates an entry's type and data in the stream. It has no pointers, so the collector skips the index.
 type slot struct {
@@ -19,41 +21,39 @@ type slot struct {
 	size, checksum uint32
 }
 
-func newSlot(term, position uint64, stored []byte) slot {
-	return slot{term: term, position: position, size: uint32(len(stored)), checksum: checksum(stored)}
-}
-
-// Group is one replica's part of the log. It has the log methods of raft.Storage.
+// Group is one replica's part of the log. Its errors for an index outside the log are those of etcd's library.
 type Group struct {
 	log             *Log
 	rangeID, member uint64
 	removed         bool
 
-	state   hardState
-	base    entryID         // the entry before the first
-	slots   []slot          // the entries after base; their positions rise
-	recent  []*raftpb.Entry // the last len(recent) of them
-	flushed uint64          // base.index <= flushed
-	written uint64          // the position of the group's newest record
+	state   HardState
+	base    entryID        // the entry before the first
+	slots   []slot         // the entries after base; their positions rise
+	recent  []*pb.LogEntry // the last len(recent) of them
+	flushed uint64         // base.index <= flushed
+	// lastChange is at or after the last entry that is not of the normal type.
+	lastChange uint64
+	written    uint64 // the position of the group's newest record
 }
 
-// Append buffers a hard state (nil or empty: unchanged) and entries, which replace those at and after their
+// Append buffers a hard state (zero: unchanged) and entries, which replace those at and after their
 // first index. Both can be read at once. A change of commit alone is not worth a write, and waits for the next.
-func (g *Group) Append(hs *raftpb.HardState, entries []*raftpb.Entry) {
+func (g *Group) Append(state HardState, entries []*pb.LogEntry) {
 	if g.removed {
 		panic(fmt.Sprintf("raftlog: append to removed member %d of range %d", g.member, g.rangeID))
 	}
 	before := g.state
-	if !raft.IsEmptyHardState(hs) {
-		g.state = hardState{hs.GetTerm(), hs.GetVote(), hs.GetCommit()}
+	if state != (HardState{}) {
+		g.state = state
 	}
 	if len(entries) == 0 {
-		if g.state.term != before.term || g.state.vote != before.vote {
+		if g.state.Term != before.Term || g.state.Vote != before.Vote {
 			g.write(nil)
 		}
 		return
 	}
-	first := entries[0].GetIndex()
+	first := entries[0].Index
 	if first <= g.base.index || first > g.last()+1 {
 		panic(fmt.Sprintf("raftlog: range %d appends at %d to entries (%d, %d]", g.rangeID, first, g.base.index, g.last()))
 	}
@@ -66,37 +66,45 @@ func (g *Group) Append(hs *raftpb.HardState, entries []*raftpb.Entry) {
 func (g *Group) SaveCommit() { g.write(nil) }
 
 // write buffers a record of the group's state and of entries that follow its last, and indexes them.
-func (g *Group) write(entries []*raftpb.Entry) {
+func (g *Group) write(entries []*pb.LogEntry) {
 	l, last := g.log, g.last()
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.record(groupRecord, g.rangeID, g.member, g.state.term, g.state.vote, g.state.commit,
+	l.record(groupRecord, g.rangeID, g.member, g.state.Term, g.state.Vote, g.state.Commit,
 		last, g.termAt(last), uint64(len(entries)))
 	g.written = l.end() - 1
 	data := l.open.data
 	for _, e := range entries {
-		data = appendFields(data, e.GetTerm(), uint64(1+len(e.Data)))
+		data = appendFields(data, e.Term, uint64(1+len(e.Data)))
 		l.entryBytes.Add(int64(len(e.Data)))
 		at := len(data)
-		data = append(append(data, byte(e.GetType())), e.Data...)
-		g.slots = append(g.slots, newSlot(e.GetTerm(), l.open.start+uint64(at), data[at:]))
+		data = append(append(data, byte(e.Type)), e.Data...)
+		g.index(e.Term, l.open.start+uint64(at), data[at:])
 	}
 	l.open.data = data
 }
 
-// HardState returns the group's term, vote and commit index.
-func (g *Group) HardState() *raftpb.HardState {
-	s := g.state
-	return &raftpb.HardState{Term: &s.term, Vote: &s.vote, Commit: &s.commit}
+// index adds an entry whose type and data are stored at a position.
+func (g *Group) index(term, position uint64, stored []byte) {
+	g.slots = append(g.slots, slot{term: term, position: position, size: uint32(len(stored)), checksum: checksum(stored)})
+	if len(stored) > 0 && stored[0] != 0 {
+		g.lastChange = g.last()
+	}
 }
 
-// FirstIndex implements raft.Storage.
+// MayHaveChangeAfter reports whether any entry after an index may be a change of members.
+func (g *Group) MayHaveChangeAfter(index uint64) bool { return g.lastChange > index }
+
+// HardState returns the group's term, vote and commit index.
+func (g *Group) HardState() HardState { return g.state }
+
+// FirstIndex returns the index after that of the last entry which has been dropped.
 func (g *Group) FirstIndex() (uint64, error) { return g.base.index + 1, nil }
 
-// LastIndex implements raft.Storage.
+// LastIndex returns the index of the last entry, even if that has been dropped.
 func (g *Group) LastIndex() (uint64, error) { return g.last(), nil }
 
-// Term implements raft.Storage, without I/O.
+// Term returns the term of an entry, or of the last that has been dropped, without I/O.
 func (g *Group) Term(index uint64) (uint64, error) {
 	switch {
 	case index < g.base.index:
@@ -107,26 +115,34 @@ func (g *Group) Term(index uint64) (uint64, error) {
 	return g.termAt(index), nil
 }
 
-// Entries implements raft.Storage. Entries that have left memory are read from disk and checked.
-func (g *Group) Entries(lo, hi, maxSize uint64) ([]*raftpb.Entry, error) {
+// Entries returns the entries of [lo, hi) that fit in about maxSize bytes, and at least one. They must not be changed.
+// Those that have left memory are read from disk and checked.
+func (g *Group) Entries(lo, hi, maxSize uint64) ([]*pb.LogEntry, error) {
+	return g.AppendEntries(nil, lo, hi, maxSize)
+}
+
+// AppendEntries is Entries into a list.
+func (g *Group) AppendEntries(entries []*pb.LogEntry, lo, hi, maxSize uint64) ([]*pb.LogEntry, error) {
 	switch {
 	case lo <= g.base.index:
 		return nil, raft.ErrCompacted
 	case hi > g.last()+1 || lo > hi:
 		return nil, raft.ErrUnavailable
 	}
-	entries := make([]*raftpb.Entry, g.fit(lo, hi, maxSize))
 	firstRecent := g.last() + 1 - uint64(len(g.recent))
-	for i := range entries {
-		var err error
-		if index := lo + uint64(i); index >= firstRecent {
-			entries[i] = g.recent[index-firstRecent]
-		} else if entries[i], err = g.load(index); err != nil {
+	for index, end := lo, lo+g.fit(lo, hi, maxSize); index < end; index++ {
+		if index >= firstRecent {
+			entries = append(entries, g.recent[index-firstRecent])
+			continue
+		}
+		e, err := g.load(index)
+		if err != nil {
 			if fatal := g.log.opts.Fatal; fatal != nil {
 				fatal(err)
 			}
 			return nil, err
 		}
+		entries = append(entries, e)
 	}
 	return entries, nil
 }
@@ -151,7 +167,7 @@ func (g *Group) Exceeds(after, upTo uint64, bytes int64) bool {
 	return bytes < 0
 }
 
-func (g *Group) load(index uint64) (*raftpb.Entry, error) {
+func (g *Group) load(index uint64) (*pb.LogEntry, error) {
 	s := g.slot(index)
 	stored := make([]byte, s.size)
 	if err := g.log.readAt(stored, s.position); err != nil {
@@ -160,14 +176,7 @@ func (g *Group) load(index uint64) (*raftpb.Entry, error) {
 	if checksum(stored) != s.checksum {
 		return nil, fmt.Errorf("%w: entry %d of range %d in %s fails its checksum", ErrCorrupt, index, g.rangeID, g.log.opts.Dir)
 	}
-	// One allocation holds the entry and the numbers that it points to.
-	box := &struct {
-		entry raftpb.Entry
-		id    entryID
-		kind  raftpb.EntryType
-	}{id: entryID{index, s.term}, kind: raftpb.EntryType(stored[0])}
-	e := &box.entry
-	e.Index, e.Term, e.Type = &box.id.index, &box.id.term, &box.kind
+	e := &pb.LogEntry{Term: s.term, Index: index, Type: uint32(stored[0])}
 	if len(stored) > 1 {
 		e.Data = stored[1:]
 	}

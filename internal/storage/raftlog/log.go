@@ -41,7 +41,7 @@ type Options struct {
 	SegmentBytes int64
 	// CacheBytes bounds the entries that are kept in memory while they wait for Release.
 	CacheBytes int64
-	// Fatal, if set, is told when an entry cannot be read back. Raft would only panic.
+	// Fatal, if set, is told when an entry cannot be read back.
 	Fatal func(error)
 }
 
@@ -88,14 +88,14 @@ func (l *Log) Group(rangeID, member, appliedIndex, appliedTerm uint64) *Group {
 	g, changed := l.claim(rangeID, member)
 	if applied := (entryID{appliedIndex, appliedTerm}); !g.holds(applied) {
 		g.restart(applied)
-		g.state.commit = appliedIndex
+		g.state.Commit = appliedIndex
 		changed = true
 	}
-	if g.state.term < appliedTerm {
-		g.state.term, g.state.vote = appliedTerm, 0
+	if g.state.Term < appliedTerm {
+		g.state.Term, g.state.Vote = appliedTerm, 0
 		changed = true
 	}
-	g.state.commit = max(g.state.commit, appliedIndex)
+	g.state.Commit = max(g.state.Commit, appliedIndex)
 	g.Flushed(appliedIndex)
 	if changed {
 		g.write(nil)

@@ -12,7 +12,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"go.etcd.io/raft/v3"
-	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/ebbkv/ebb/internal/base/pb"
 )
@@ -31,7 +30,7 @@ func payload(index uint64) []byte { return fmt.Appendf(nil, "the data of entry %
 // fill appends n entries to g, each with a sync of its own.
 func fill(g *Group, n int) {
 	for range n {
-		g.Append(nil, []*raftpb.Entry{entry(g.last()+1, 1, payload(g.last()+1))})
+		g.Append(HardState{}, []*pb.LogEntry{entry(g.last()+1, 1, payload(g.last()+1))})
 		g.log.Seal()
 		must(g.log.Sync())
 	}
@@ -54,7 +53,7 @@ func holdsAll(l *Log, n uint64) bool {
 	g := l.Group(1, 1, 0, 0)
 	entries, err := g.Entries(1, n+1, math.MaxUint64)
 	return err == nil && g.last() == n &&
-		!slices.ContainsFunc(entries, func(e *raftpb.Entry) bool { return !bytes.Equal(e.Data, payload(e.GetIndex())) })
+		!slices.ContainsFunc(entries, func(e *pb.LogEntry) bool { return !bytes.Equal(e.Data, payload(e.Index)) })
 }
 
 func TestEveryDamagedByteIsNoticedOrHarmless(t *testing.T) {
@@ -113,7 +112,7 @@ func TestFailedSyncIsFinalAndOpenSyncsWhatItRead(t *testing.T) {
 	l := must(Open(opts))
 	g := l.Group(1, 1, 0, 0)
 	fill(g, 1)
-	g.Append(nil, []*raftpb.Entry{entry(2, 1, payload(2))})
+	g.Append(HardState{}, []*pb.LogEntry{entry(2, 1, payload(2))})
 	l.Seal()
 	for _, failing = range []bool{true, false} {
 		if _, err := l.Sync(); !errors.Is(err, errorfs.ErrInjected) {
@@ -149,8 +148,8 @@ func TestStorageBounds(t *testing.T) {
 	}
 
 	sequence := l.Seal()
-	g.Append(&raftpb.HardState{Term: new(uint64(1)), Commit: new(uint64(8))}, nil)
-	if l.Group(1, 1, 7, 1).HardState().GetCommit() != 8 || l.Seal() != sequence {
+	g.Append(HardState{Term: uint64(1), Commit: uint64(8)}, nil)
+	if l.Group(1, 1, 7, 1).HardState().Commit != 8 || l.Seal() != sequence {
 		t.Error("a new commit index alone was forgotten, or cost a write")
 	}
 }
@@ -158,7 +157,7 @@ func TestStorageBounds(t *testing.T) {
 func TestLargestEntry(t *testing.T) {
 	opts, data := small(vfs.NewMem()), bytes.Repeat([]byte("0123456789abcdef"), 17<<16)
 	l := must(Open(opts))
-	l.Group(1, 1, 0, 0).Append(nil, []*raftpb.Entry{entry(1, 1, data)})
+	l.Group(1, 1, 0, 0).Append(HardState{}, []*pb.LogEntry{entry(1, 1, data)})
 	check(t, l.Close())
 	if got := must(must(Open(opts)).Group(1, 1, 0, 0).Entries(1, 2, 0)); !bytes.Equal(got[0].Data, data) {
 		t.Fatal("the entry changed")
@@ -179,7 +178,7 @@ func TestReclaimUnderTraffic(t *testing.T) {
 		}
 	}()
 	for index := uint64(1); index <= 3000; index++ {
-		busy.Append(nil, []*raftpb.Entry{entry(index, 1, payload(index))})
+		busy.Append(HardState{}, []*pb.LogEntry{entry(index, 1, payload(index))})
 		l.Seal()
 		sealed <- struct{}{}
 		old := max(index, 151) - 150
@@ -209,7 +208,7 @@ func TestReclaimWaitsForFlushed(t *testing.T) {
 	l := must(Open(Options{FS: vfs.NewMem(), Dir: "log", SegmentBytes: 1000}))
 	g := l.Group(1, 1, 0, 0)
 	for index := uint64(1); index <= 10; index++ {
-		g.Append(nil, []*raftpb.Entry{entry(index, 1, make([]byte, 1000))})
+		g.Append(HardState{}, []*pb.LogEntry{entry(index, 1, make([]byte, 1000))})
 		l.Seal()
 	}
 	end := l.end()
@@ -228,10 +227,10 @@ func TestReclaimWaitsForFlushed(t *testing.T) {
 func TestReclaimCopiesLittle(t *testing.T) {
 	l := must(Open(Options{FS: vfs.NewMem(), Dir: "log", SegmentBytes: 1000}))
 	stalled, busy := l.Group(1, 1, 0, 0), l.Group(2, 1, 0, 0)
-	stalled.Append(nil, []*raftpb.Entry{entry(1, 1, make([]byte, 1000))})
+	stalled.Append(HardState{}, []*pb.LogEntry{entry(1, 1, make([]byte, 1000))})
 	for index := uint64(1); index <= 40; index++ {
 		l.Seal()
-		busy.Append(nil, []*raftpb.Entry{entry(index, 1, make([]byte, 1000))})
+		busy.Append(HardState{}, []*pb.LogEntry{entry(index, 1, make([]byte, 1000))})
 	}
 	busy.Flushed(30)
 	end := l.end()

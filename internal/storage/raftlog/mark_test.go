@@ -11,7 +11,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
-	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/ebbkv/ebb/internal/base/pb"
 )
 
 // afterKill returns the disk as the end of the process leaves it, with all that was written.
@@ -78,7 +79,7 @@ func TestNoFaultInOneSectorLosesAWriteSilently(t *testing.T) {
 		for _, name := range must(fs.List("log")) {
 			before[name] = contents(fs, "log/"+name)
 		}
-		other.Append(nil, []*raftpb.Entry{entry(other.last()+1, 1, bytes.Repeat([]byte{1}, padding))})
+		other.Append(HardState{}, []*pb.LogEntry{entry(other.last()+1, 1, bytes.Repeat([]byte{1}, padding))})
 		fill(g, 1)
 		for _, name := range []string{l.current.name(), l.current.name() + markSuffix} {
 			data := contents(fs, "log/"+name)
@@ -108,7 +109,7 @@ func TestDamageToTheLastSyncBeforeAPowerCut(t *testing.T) {
 		l := must(Open(Options{FS: fs, Dir: "log"}))
 		g := l.Group(1, 1, 0, 0)
 		fill(g, 1)
-		l.Group(2, 1, 0, 0).Append(nil, []*raftpb.Entry{entry(1, 1, make([]byte, padding))})
+		l.Group(2, 1, 0, 0).Append(HardState{}, []*pb.LogEntry{entry(1, 1, make([]byte, padding))})
 		fill(g, 1)
 		fs = afterPowerCut(fs)
 		data := must(fs.UnsafeGetFileDataBuffer("log/" + l.current.name()))

@@ -11,15 +11,16 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
-	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/ebbkv/ebb/internal/base/pb"
 )
 
 // modelGroup is what one replica has been told, with no files and no reclaiming.
 type modelGroup struct {
 	member  uint64
-	state   hardState
+	state   HardState
 	base    entryID
-	entries []*raftpb.Entry // never changed in place
+	entries []*pb.LogEntry // never changed in place
 	flushed uint64
 }
 
@@ -49,7 +50,7 @@ func (m model) differs(l *Log) error {
 		if g == nil || g.member != want.member {
 			return fmt.Errorf("range %d lacks member %d", id, want.member)
 		}
-		if s := g.state; s.term != want.state.term || s.vote != want.state.vote || s.commit > want.state.commit {
+		if s := g.state; s.Term != want.state.Term || s.Vote != want.state.Vote || s.Commit > want.state.Commit {
 			return fmt.Errorf("range %d has state %v, want %v", id, s, want.state)
 		}
 		if g.last() != want.last() || g.base.index < want.base.index || g.base.index > want.flushed || g.base.term != want.term(g.base.index) {
@@ -66,12 +67,12 @@ func (m model) differs(l *Log) error {
 	return nil
 }
 
-func sameEntry(a, b *raftpb.Entry) bool {
+func sameEntry(a, b *pb.LogEntry) bool {
 	return a.GetIndex() == b.GetIndex() && a.GetTerm() == b.GetTerm() && a.GetType() == b.GetType() && bytes.Equal(a.Data, b.Data)
 }
 
-func entry(index, term uint64, data []byte) *raftpb.Entry {
-	return &raftpb.Entry{Index: &index, Term: &term, Data: data}
+func entry(index, term uint64, data []byte) *pb.LogEntry {
+	return &pb.LogEntry{Index: index, Term: term, Data: data}
 }
 
 func must[T any](v T, err error) T {
@@ -204,7 +205,7 @@ func (w *world) stepGroup(id uint64) {
 	g := w.log.groups[id]
 	switch n := w.rng.IntN(100); {
 	case !exists || n < 1: // a new member
-		m = modelGroup{member: w.rng.Uint64(), state: hardState{term: 1, commit: 5}, base: entryID{5, 1}, flushed: 5}
+		m = modelGroup{member: w.rng.Uint64(), state: HardState{Term: 1, Commit: 5}, base: entryID{5, 1}, flushed: 5}
 		w.log.Group(id, m.member, 5, 1)
 	case n < 2:
 		w.log.Remove(id, m.member+1)
@@ -213,13 +214,13 @@ func (w *world) stepGroup(id uint64) {
 		delete(w.now.groups, id)
 		return
 	case n < 6: // a snapshot from a later term, which may fall among the entries or past them
-		at := entryID{m.state.commit + 1 + w.rng.Uint64N(6), m.state.term + 1}
-		m = modelGroup{member: m.member, state: hardState{term: at.term, commit: at.index}, base: at, flushed: at.index}
+		at := entryID{m.state.Commit + 1 + w.rng.Uint64N(6), m.state.Term + 1}
+		m = modelGroup{member: m.member, state: HardState{Term: at.term, Commit: at.index}, base: at, flushed: at.index}
 		w.log.Group(id, m.member, at.index, at.term)
 	case n < 10: // a claim that agrees with the log
 		w.log.Group(id, m.member, m.flushed, m.term(m.flushed))
 	case n < 30:
-		m.flushed = m.state.commit
+		m.flushed = m.state.Commit
 		g.Flushed(m.flushed)
 	case n < 40:
 		g.Release(w.rng.Uint64N(m.last() + 2))
@@ -232,21 +233,21 @@ func (w *world) stepGroup(id uint64) {
 func (w *world) append(g *Group, m modelGroup) modelGroup {
 	prev, count := m.last(), w.rng.IntN(4)
 	if w.rng.IntN(5) == 0 { // a new leader, which may overwrite what is not committed
-		m.state.term, m.state.vote = m.state.term+1, w.rng.Uint64N(3)
+		m.state.Term, m.state.Vote = m.state.Term+1, w.rng.Uint64N(3)
 		if count > 0 {
-			prev -= w.rng.Uint64N(prev - m.state.commit + 1)
+			prev -= w.rng.Uint64N(prev - m.state.Commit + 1)
 		}
 	}
 	m.entries = slices.Clone(m.entries[:prev-m.base.index])
 	for range count {
 		data := bytes.Repeat([]byte{byte(w.rng.Uint32())}, w.rng.IntN(1<<w.rng.IntN(14)))
-		e := entry(m.last()+1, m.state.term, data)
-		e.Type = raftpb.EntryType(w.rng.IntN(3)).Enum()
+		e := entry(m.last()+1, m.state.Term, data)
+		e.Type = uint32(w.rng.IntN(3))
 		m.entries = append(m.entries, e)
 	}
-	m.state.commit += w.rng.Uint64N(m.last() - m.state.commit + 1)
+	m.state.Commit += w.rng.Uint64N(m.last() - m.state.Commit + 1)
 	s := m.state
-	g.Append(&raftpb.HardState{Term: &s.term, Vote: &s.vote, Commit: &s.commit}, m.entries[prev-m.base.index:])
+	g.Append(HardState{s.Term, s.Vote, s.Commit}, m.entries[prev-m.base.index:])
 	return m
 }
 

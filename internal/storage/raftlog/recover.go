@@ -174,7 +174,7 @@ func (r *recovery) record(kind uint64, d *decoder) bool {
 func (r *recovery) group(d *decoder) {
 	g, _ := r.log.claim(d.field(), d.field())
 	g.written = d.position()
-	g.state = hardState{term: d.field(), vote: d.field(), commit: d.field()}
+	g.state = HardState{Term: d.field(), Vote: d.field(), Commit: d.field()}
 	if prev := (entryID{index: d.field(), term: d.field()}); g.holds(prev) {
 		g.truncate(prev.index)
 	} else {
@@ -185,6 +185,6 @@ func (r *recovery) group(d *decoder) {
 	}
 	for n := d.field(); n > 0 && !d.failed; n-- {
 		term, size := d.field(), d.field()
-		g.slots = append(g.slots, newSlot(term, d.position(), d.bytes(size)))
+		g.index(term, d.position(), d.bytes(size))
 	}
 }

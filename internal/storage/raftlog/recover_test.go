@@ -8,7 +8,6 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/ebbkv/ebb/internal/base/pb"
 )
@@ -55,7 +54,7 @@ func TestFramesOfAFailedSyncAreWrittenAgain(t *testing.T) {
 	g := l.Group(1, 1, 0, 0)
 	fill(g, 2)
 	fs.failing = true
-	g.Append(nil, []*raftpb.Entry{entry(3, 1, payload(3))})
+	g.Append(HardState{}, []*pb.LogEntry{entry(3, 1, payload(3))})
 	l.Seal()
 	if _, err := l.Sync(); err == nil {
 		t.Fatal("the sync did not fail")
