@@ -26,6 +26,12 @@ func init() {
 			c.driver.Sleep(3 * time.Second) // long enough for the node to stand aside
 			return undo
 		}},
+		{2, "power loss behind a pausing disk", func(c *cluster, m *machine) func() {
+			resume := c.stall(m)
+			c.driver.Sleep(c.world.Between(10*time.Millisecond, 900*time.Millisecond)) // its followers commit for it meanwhile
+			defer resume()
+			return c.powerOff(m)
+		}},
 		{2, "disks short of room", func(c *cluster, _ *machine) func() {
 			return c.onAll(some(c.world, c.machines, 1+c.world.Rand.IntN(len(c.machines))), func(m *machine) func() {
 				return c.leaveFree(m, pick[uint64](c.world, shortOfRoom, shortOfRoom, fullDisk, fullDisk/2, spentDisk))
