@@ -36,7 +36,7 @@ func init() {
 
 		// Evaluation off the loop.
 		{name: "a lookup misses a write logged meanwhile", edits: []edit{
-			{"kv/replica.log", "\tp.outdate(&next)\n", ""},
+			{"kv/replica.logProposal", "\tp.outdate(&next)\n", ""},
 		}},
 		{name: "a lookup misses a write already in flight", script: true, edits: []edit{
 			{"kv/replica.evaluate", "= exclusive, r.lead.changedInFlight(q)", "= exclusive, false"},

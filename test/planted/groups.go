@@ -4,7 +4,13 @@ func init() {
 	faults = append(faults, []fault{
 		// What members see of each other.
 		{name: "a group's member misses an earlier one's write elsewhere", edits: []edit{
-			{"kv/replica.commitMember", "elsewhere[string(w.Key)] = &pb", "_ = &pb"},
+			{"kv/replica.commitMember", "\t\ts.note(w.Key,", "if !keys.Contains(span, w.Key) {\ncontinue\n}\n$0"},
+		}},
+		{name: "a group's member misses an earlier one's write at their home", script: true, edits: []edit{
+			{"kv/replica.commitMember", "command.Writes = append(command.Writes, w)", "$0\ncontinue"},
+		}},
+		{name: "a group reads what the one before it has seen", edits: []edit{
+			{"kv/replica/group_keys.go", "s.seen, s.keys = emptied(s.seen), emptied(s.keys)", "s.keys = emptied(s.keys)"},
 		}},
 		{name: "a group's adds all start from the value locked", edits: []edit{
 			{"kv/replica/group_lock.go", "if !written {", "if true || !written {"},
@@ -30,7 +36,7 @@ func init() {
 			{"kv/replica.commitGroup", "r.checkUndecided(c, r.env.Clock.Now()); err != nil", "$0 && false"},
 		}},
 		{name: "a group's decision goes in an entry of its own", unit: "TestAGroupIsNeverCutBetweenEntries", takesPeers: true, edits: []edit{
-			{"kv/replica.nextEntry", " && !gathered[i-1].bound", " && i > 0"},
+			{"kv/replica.nextEntry", " || gathered[n-1].bound", ""},
 		}},
 		{name: "a split drops the members of a group's lock", edits: []edit{
 			{"kv/replica.addPart", "range l.Members {", "range l.Members[:min(1, len(l.Members))] {"},

@@ -1,6 +1,7 @@
 package keys
 
 import (
+	"bytes"
 	"iter"
 	"slices"
 
@@ -58,11 +59,32 @@ func FilterTxn(t *pb.Txn, wanted func(key []byte) bool) *pb.Txn {
 	return part
 }
 
-// PartOf returns the part of a transaction that is within bounds. It names the anchor of the whole.
-func PartOf(t *pb.Txn, bounds *pb.Span) *pb.Txn {
-	part := ClipTxn(t, bounds)
-	part.Anchor = Anchor(t)
+// PartOf overwrites part with what is within bounds of a transaction, and returns it. The part names the anchor of the whole.
+func PartOf(t *pb.Txn, bounds *pb.Span, part *pb.Txn) *pb.Txn {
+	clipInto(part, t, bounds).Anchor = Anchor(t)
 	return part
+}
+
+// Points returns the set of some keys, which it sorts. It allocates three times, however many they are.
+func Points(some [][]byte) []*pb.Span {
+	slices.SortFunc(some, bytes.Compare)
+	some = slices.CompactFunc(some, bytes.Equal)
+	size := 0
+	for _, key := range some {
+		size += len(key) + 1
+	}
+	set, spans, ends := make([]*pb.Span, 0, len(some)), make([]pb.Span, len(some)), make([]byte, 0, size)
+	for i, key := range some {
+		ends = append(append(ends, key...), 0)
+		end := ends[len(ends)-len(key)-1 : len(ends) : len(ends)]
+		if n := len(set); n > 0 && bytes.Equal(set[n-1].End, key) {
+			set[n-1].End = end
+		} else {
+			spans[i].Start, spans[i].End = key, end
+			set = append(set, &spans[i])
+		}
+	}
+	return set
 }
 
 // Steps returns the number of a transaction's conditions and writes.

@@ -99,6 +99,10 @@ func OfCondition(c *pb.Condition) *pb.Span {
 
 // OfTxn returns the set of the keys that a transaction reads or may write.
 func OfTxn(t *pb.Txn) []*pb.Span {
+	if NamesOnlyKeys(t) {
+		var room [8][]byte
+		return Points(slices.AppendSeq(room[:0], NamedBy(t)))
+	}
 	spans := make([]*pb.Span, 0, len(t.Conditions)+len(t.Then)+len(t.Otherwise)+len(t.Reads))
 	for _, c := range t.Conditions {
 		spans = append(spans, OfCondition(c))
@@ -143,11 +147,15 @@ func TxnWithin(t *pb.Txn, span *pb.Span) bool {
 func Written(t *pb.Txn) []*pb.Span { return OfTxn(&pb.Txn{Then: t.Then, Otherwise: t.Otherwise}) }
 
 // ClipTxn returns the part of a transaction that is within bounds.
-func ClipTxn(t *pb.Txn, bounds *pb.Span) *pb.Txn {
-	part := &pb.Txn{
+func ClipTxn(t *pb.Txn, bounds *pb.Span) *pb.Txn { return clipInto(&pb.Txn{}, t, bounds) }
+
+// clipInto overwrites part, and uses its lists again.
+func clipInto(part, t *pb.Txn, bounds *pb.Span) *pb.Txn {
+	*part = pb.Txn{
 		Client: t.Client, Sequence: t.Sequence, Attempt: t.Attempt, Start: t.Start, Sent: t.Sent, Age: t.Age,
 		Tag: t.Tag, User: t.User, Alone: t.Alone, Anchor: t.Anchor, Claim: t.Claim, Yields: t.Yields, Idempotency: t.Idempotency,
-		Then: clipWrites(t.Then, bounds), Otherwise: clipWrites(t.Otherwise, bounds), Reads: Clip(t.Reads, bounds),
+		Then: clipWrites(part.Then[:0], t.Then, bounds), Otherwise: clipWrites(part.Otherwise[:0], t.Otherwise, bounds),
+		Conditions: part.Conditions[:0], Reads: Clip(t.Reads, bounds),
 	}
 	for _, c := range t.Conditions {
 		if c.Target != pb.Condition_UNCHANGED_SINCE {
@@ -162,8 +170,7 @@ func ClipTxn(t *pb.Txn, bounds *pb.Span) *pb.Txn {
 	return part
 }
 
-func clipWrites(writes []*pb.Write, bounds *pb.Span) []*pb.Write {
-	var part []*pb.Write
+func clipWrites(part, writes []*pb.Write, bounds *pb.Span) []*pb.Write {
 	for _, w := range writes {
 		if w.Kind != pb.Write_DELETE_SPAN {
 			if Contains(bounds, w.Key) {

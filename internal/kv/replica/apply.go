@@ -33,16 +33,16 @@ func (o owner) Apply(index, term uint64, data []byte, change *raftpb.ConfChangeV
 	r.queue.needsRetry = true
 	if own {
 		for _, p := range r.lead.land() {
-			r.applyCommand(pb.DecodedCommand{Command: p.command}, change)
 			if p.takes != nil && p.request.listed {
-				r.locks.find(p.takes.Id).unlisted = false
+				p.takes.unlisted = false
 			}
+			r.applyCommand(pb.DecodedCommand{Command: p.command}, p.takes, change)
 			p.answer()
 		}
 		return
 	}
 	for _, c := range commands {
-		r.applyCommand(c, change)
+		r.applyCommand(c, nil, change)
 	}
 }
 
@@ -54,8 +54,8 @@ func (r *Replica) refuseEntry(index uint64, err error) {
 	r.Stop()
 }
 
-// applyCommand keeps none of a command's writes, resolve or ids, which may be the decoder's.
-func (r *Replica) applyCommand(decoded pb.DecodedCommand, change *raftpb.ConfChangeV2) {
+// applyCommand keeps none of a command's writes, resolve or ids, which may be the decoder's. takes is set if this leader has logged a lock.
+func (r *Replica) applyCommand(decoded pb.DecodedCommand, takes *lock, change *raftpb.ConfChangeV2) {
 	c := decoded.Command
 	if c.Stamp <= r.applied.Stamp {
 		panic(fmt.Sprintf("replica: range %d entry %d is stamped %d, after %d", r.desc.Id, r.applied.Index, c.Stamp, r.applied.Stamp))
@@ -72,6 +72,8 @@ func (r *Replica) applyCommand(decoded pb.DecodedCommand, change *raftpb.ConfCha
 	switch {
 	case c.Decision != nil:
 		r.applyDecision(c.Decision, decoded.Record)
+	case takes != nil:
+		r.locks.take(r.records(), takes)
 	case c.Lock != nil:
 		r.applyLock(c.Lock, decoded.Record)
 	case c.Resolve != nil:

@@ -64,6 +64,9 @@ func (f effect) count() (versions uint64) {
 func (f effect) sums() (sums []int64) {
 	for _, w := range f.writes {
 		if adds(w) {
+			if sums == nil {
+				sums = make([]int64, 0, min(len(f.writes), 4))
+			}
 			sum, _ := keys.Number(true, w.Value)
 			sums = append(sums, sum)
 		}
@@ -183,7 +186,11 @@ func (e *evaluator) sum(writes []*pb.Write) ([]*pb.Write, error) {
 		if !ok {
 			return nil, pb.Errorf(pb.Code_INVALID, "adding %d to %q, which is %d, overflows a signed 64-bit integer", w.Amount, w.Key, n)
 		}
-		writes[i] = &pb.Write{Kind: w.Kind, Key: w.Key, Amount: w.Amount, Value: keys.NumberValue(sum)}
+		added := &struct {
+			pb.Write
+			digits [20]byte
+		}{Write: pb.Write{Kind: w.Kind, Key: w.Key, Amount: w.Amount}}
+		added.Value, writes[i] = keys.AppendNumber(added.digits[:0], sum), &added.Write
 	}
 	return writes, nil
 }

@@ -48,7 +48,7 @@ func (r *Replica) mayStillCommit(f *pb.Freeze) bool {
 			if l := p.command.Lock; l != nil {
 				return choosesLock(f, l)
 			}
-			return p.request != nil && p.command.Stamp < f.Expires && choosesTxn(f, p.request.txn())
+			return p.txn() != nil && p.command.Stamp < f.Expires && choosesTxn(f, p.txn())
 		})
 }
 

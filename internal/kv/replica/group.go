@@ -26,22 +26,35 @@ func (q *Request) group() *pb.Group {
 // hasLeft reports whether a member is only a placeholder.
 func hasLeft(member *pb.Txn) bool { return keys.Steps(member) == 0 }
 
+// nothing is such a placeholder.
+var nothing = &pb.Txn{}
+
 // awaitedPart returns what a group's request stands for in the queue.
 func awaitedPart(g *pb.Group) *pb.Txn {
+	if len(g.Awaited) == 0 {
+		return nothing
+	}
 	first := g.Members[slices.IndexFunc(g.Members, func(t *pb.Txn) bool { return !hasLeft(t) })]
 	return keys.FilterTxn(first, func(key []byte) bool {
 		return keys.Contains(g.Span, key) && slices.ContainsFunc(g.Awaited, func(k []byte) bool { return bytes.Equal(k, key) })
 	})
 }
 
-// standIn returns a request for a part of one of a group's members. It is never answered.
-func (q *Request) standIn(part *pb.Txn) *Request {
-	return &Request{Request: q.Request, Done: func(*pb.Response) {}, Deadline: q.Deadline, part: part, age: q.age, since: q.since}
+// standIn overwrites m with a request for a part of one of a group's members, and returns it. It is never answered.
+func (q *Request) standIn(m *Request, part *pb.Txn) *Request {
+	*m = Request{Request: q.Request, Deadline: q.Deadline, part: part, age: q.age, since: q.since}
+	return m
+}
+
+// memberOf returns a stand-in for a member's part in this range. It is valid until the next call.
+func (r *Replica) memberOf(q *Request, t *pb.Txn) *Request {
+	s := &r.env.scratch.group
+	return q.standIn(&s.member, keys.PartOf(t, q.group().Span, &s.part))
 }
 
 // admitGroup reports whether a group may go ahead, as admit does.
 func (r *Replica) admitGroup(q *Request, g *pb.Group, holding bool) (ok, answered bool) {
-	if ok, answered := r.fetch(q, g); !ok || len(q.keys()) == 0 {
+	if ok, answered := r.fetch(q, g); !ok || hasLeft(q.part) {
 		return ok, answered
 	}
 	return r.admit(q, writeAccess(q.part, holding))
@@ -53,26 +66,26 @@ func (r *Replica) fetch(q *Request, g *pb.Group) (ok, answered bool) {
 		return l.done, !l.done && q.await(l)
 	}
 	var missing [][]byte
-	var last []byte
 	for _, t := range g.Members {
 		for key := range keys.ReadBy(t) {
-			if keys.Contains(g.Span, key) && !bytes.Equal(key, last) {
-				if _, err := r.newest(key); err != nil {
-					missing = append(missing, key)
-				}
-				last = key
+			if keys.Contains(g.Span, key) && r.see(key) == nil && (missing == nil || !bytes.Equal(key, missing[len(missing)-1])) {
+				missing = append(missing, key)
 			}
 		}
 	}
 	if len(missing) == 0 {
 		return true, false
 	}
-	q.lookup = r.lookUpKeys(q, false, true, func(e *evaluator, l *lookup) {
+	q.lookup = r.lookUpMissing(q, missing)
+	return false, q.lookup == nil || q.await(q.lookup)
+}
+
+func (r *Replica) lookUpMissing(q *Request, missing [][]byte) *lookup {
+	return r.lookUpKeys(q, false, true, func(e *evaluator, l *lookup) {
 		for i := 0; i < len(missing) && l.err == nil; i++ {
 			_, l.err = e.newest(missing[i])
 		}
 	})
-	return false, q.lookup == nil || q.await(q.lookup)
 }
 
 // screen returns why a member must be left out before it is judged, or nil. m stands in for its part in this range.
@@ -93,7 +106,7 @@ func (r *Replica) screen(m *Request, holding bool) *pb.LeftOut {
 		return nil
 	}
 	for key := range keys.NamedBy(t) {
-		if r.obstacle(m.standIn(keys.FilterTxn(t, func(k []byte) bool { return bytes.Equal(k, key) })), a).why != "" {
+		if r.obstacle(m.standIn(&Request{}, keys.FilterTxn(t, func(k []byte) bool { return bytes.Equal(k, key) })), a).why != "" {
 			return &pb.LeftOut{Taken: key}
 		}
 	}
@@ -109,51 +122,61 @@ func (r *Replica) prepareGroup(q *Request, p *pb.Prepare) (answered bool) {
 	if err := r.checkWanted(asked.Id); err != nil {
 		return q.fail(err)
 	}
+	s := &r.env.scratch.group
+	defer s.reset()
 	if ok, answered := r.admitGroup(q, g, p.Holding); !ok {
 		return answered
 	}
-	l := &pb.Lock{Id: asked.Id, Deadline: asked.Deadline, Age: g.Age, Anchor: asked.Anchor, Members: make([]*pb.Txn, len(g.Members))}
-	result, read := &pb.GroupResult{Heat: r.heatOfGroup(g)}, lockedKeys{}
-	var written []*pb.Span
+	members, onlyRead := make([]*pb.Txn, len(g.Members)), false
+	response, result := newPrepareResponse()
+	result.Heat = r.heatOfGroup(g)
 	for i, t := range g.Members {
-		m := q.standIn(keys.PartOf(t, g.Span))
+		m := r.memberOf(q, t)
 		left := r.screen(m, p.Holding)
 		if left == nil {
-			left = r.readPart(m.part, &read)
+			left = r.readPart(m.part, result)
 		}
 		if left != nil {
-			left.Member, l.Members[i] = uint32(i), &pb.Txn{}
+			left.Member, members[i] = uint32(i), nothing
 			result.LeftOut = append(result.LeftOut, left)
 			continue
 		}
-		l.Members[i] = read.lockedPart(m.part, keys.NeedsReceipt(t))
-		l.Spans, written = append(l.Spans, m.keys()...), append(written, m.written()...)
+		members[i], s.keys = s.lockedPart(m.part, keys.NeedsReceipt(t)), slices.AppendSeq(s.keys, keys.NamedBy(m.part))
+		onlyRead = onlyRead || slices.ContainsFunc(m.part.Conditions, func(c *pb.Condition) bool { return !keys.WritesKey(m.part.Then, c.Key) })
 	}
-	if len(l.Spans) == 0 {
-		return q.reply(groupResponse(q, result, nil))
+	if len(s.keys) == 0 {
+		result.Locked = nil
+		return q.reply(response)
 	}
-	l.Spans, result.Locked = keys.Normalize(l.Spans), read.list
-	l.Shared, l.Stamp = keys.Subtract(l.Spans, keys.Normalize(written)), r.env.Clock.Stamp()
-	r.log(&pb.Command{Stamp: l.Stamp, Lock: l}, q, groupResponse(q, result, nil))
+	l := &pb.Lock{Id: asked.Id, Stamp: r.env.Clock.Stamp(), Deadline: asked.Deadline, Age: g.Age, Anchor: asked.Anchor, Members: members, Spans: keys.Points(s.keys)}
+	if onlyRead {
+		l.Shared = keys.Subtract(l.Spans, writtenBy(members))
+	}
+	r.log(&pb.Command{Stamp: l.Stamp, Lock: l}, q, response)
 	return true
 }
 
-// readPart reads what a member's part depends on, or returns why the member must be left out.
-func (r *Replica) readPart(t *pb.Txn, read *lockedKeys) *pb.LeftOut {
+// writtenBy returns the set of the keys that a lock's members may write.
+func writtenBy(members []*pb.Txn) []*pb.Span {
+	var written [][]byte
+	for _, t := range members {
+		written = slices.AppendSeq(written, keys.NamedBy(t)) // they have no conditions
+	}
+	return keys.Points(written)
+}
+
+// readPart adds what a member's part depends on to the result, or returns why the member must be left out.
+func (r *Replica) readPart(t *pb.Txn, result *pb.GroupResult) *pb.LeftOut {
 	if err := r.checkWrite(t, t.Then, t.Otherwise); err != nil {
 		return &pb.LeftOut{Error: pb.AsError(err)}
 	}
 	for key, needsValue := range keys.ReadBy(t) {
-		v := read.byKey[string(key)]
-		if v == nil {
-			var err error
-			if v, err = r.newest(key); err != nil {
-				return &pb.LeftOut{}
-			}
-			read.add(key, v)
-		}
-		if needsValue && len(v.Value) > maxLockedValue {
+		seen := r.see(key)
+		if seen == nil || needsValue && len(seen.value) > maxLockedValue {
 			return &pb.LeftOut{}
+		}
+		if !seen.told {
+			seen.told, result.Locked = true, append(result.Locked, seen.locked())
 		}
 	}
 	return nil
@@ -161,27 +184,28 @@ func (r *Replica) readPart(t *pb.Txn, read *lockedKeys) *pb.LeftOut {
 
 // commitGroup judges each member in turn. Their commands and the decision go in one entry.
 func (r *Replica) commitGroup(q *Request, c *pb.Commit) (answered bool) {
-	g := c.Group
+	g, s := c.Group, &r.env.scratch.group
+	defer s.reset()
 	if ok, answered := r.admitGroup(q, g, true); !ok {
 		return answered
 	}
 	if err := r.checkUndecided(c, r.env.Clock.Now()); err != nil {
 		return q.fail(err)
 	}
-	elsewhere := make(map[string]*pb.Version, len(g.Locked))
 	for _, locked := range g.Locked {
-		elsewhere[string(locked.Key)] = locked.Version
+		s.note(locked.Key, locked.Version.GetAt(), locked.Version.GetExists(), locked.Version.GetValue())
 	}
-	result := &pb.GroupResult{Results: make([]*pb.TxnResult, len(g.Members)), Heat: r.heatOfGroup(g)}
-	outcome, judged := &pb.Outcome{Members: make([]*pb.Outcome, len(g.Members))}, false
+	outcome, judged := &pb.Outcome{Members: newMessages[pb.Outcome](len(g.Members))}, false
+	response, result := newCommitResponse(outcome)
+	result.Results, result.Heat = newMessages[pb.TxnResult](len(g.Members)), r.heatOfGroup(g)
 	for i, t := range g.Members {
-		if result.Results[i], outcome.Members[i] = (&pb.TxnResult{}), (&pb.Outcome{}); hasLeft(t) {
+		if hasLeft(t) {
 			continue
 		}
-		m := q.standIn(keys.PartOf(t, g.Span))
+		m := r.memberOf(q, t)
 		left := r.screen(m, true)
 		if left == nil {
-			left, judged = r.commitMember(m, t, elsewhere, result.Results[i], outcome.Members[i]), true
+			left, judged = r.commitMember(m, t, result.Results[i], outcome.Members[i]), true
 		}
 		if left != nil {
 			left.Member = uint32(i)
@@ -189,26 +213,26 @@ func (r *Replica) commitGroup(q *Request, c *pb.Commit) (answered bool) {
 		}
 	}
 	if !judged {
-		return q.reply(groupResponse(q, result, &pb.Outcome{}))
+		outcome.Members = nil
+		return q.reply(response)
 	}
 	// Even if no member wrote, their answers rest on locks that must not have been aborted.
 	outcome.At = r.env.Clock.Stamp()
 	decision := &pb.Decision{Id: c.Id, Anchor: c.Anchor, Outcome: outcome, KeepUntil: c.Deadline, Prepared: c.Prepared}
-	r.log(&pb.Command{Stamp: outcome.At, Decision: decision}, q, groupResponse(q, result, outcome))
+	r.log(&pb.Command{Stamp: outcome.At, Decision: decision}, q, response)
 	return true
 }
 
-// commitMember judges a whole transaction, logs its writes in this range, and notes its others in elsewhere.
+// commitMember judges a whole transaction, logs its writes in this range, and notes them all for the later members.
 // It fills in result and outcome, or returns why the member is left out.
-func (r *Replica) commitMember(m *Request, t *pb.Txn, elsewhere map[string]*pb.Version, result *pb.TxnResult, outcome *pb.Outcome) *pb.LeftOut {
-	span := m.group().Span
+func (r *Replica) commitMember(m *Request, t *pb.Txn, result *pb.TxnResult, outcome *pb.Outcome) *pb.LeftOut {
+	span, s := m.group().Span, &r.env.scratch.group
 	e := evaluator{newest: func(key []byte) (*pb.Version, error) {
-		if keys.Contains(span, key) {
-			return r.newest(key)
-		} else if v := elsewhere[string(key)]; v != nil {
-			return v, nil
+		seen := s.find(key)
+		if seen == nil && keys.Contains(span, key) {
+			seen = r.see(key)
 		}
-		return nil, errNotInMemory
+		return s.versionOf(seen)
 	}}
 	v, err := e.evaluate(t)
 	if err != nil {
@@ -235,9 +259,8 @@ func (r *Replica) commitMember(m *Request, t *pb.Txn, elsewhere map[string]*pb.V
 	for _, w := range taken.writes {
 		if keys.Contains(span, w.Key) {
 			command.Writes = append(command.Writes, w)
-		} else {
-			elsewhere[string(w.Key)] = &pb.Version{At: outcome.At, Exists: w.Kind != pb.Write_DELETE, Value: w.Value}
 		}
+		s.note(w.Key, outcome.At, w.Kind != pb.Write_DELETE, w.Value)
 	}
 	if keys.NeedsReceipt(t) && keys.Contains(span, m.part.Anchor) {
 		command.Decision = receiptOf(t, m.part.Anchor, outcome)
@@ -246,14 +269,38 @@ func (r *Replica) commitMember(m *Request, t *pb.Txn, elsewhere map[string]*pb.V
 	}
 	r.env.Writes++
 	r.noteLogged(t)
-	r.log(command, m, nil)
-	r.lead.bindToNext()
+	r.logMember(command, t)
 	return nil
 }
 
-func groupResponse(q *Request, result *pb.GroupResult, outcome *pb.Outcome) *pb.Response {
-	if q.GetPrepare() != nil {
-		return &pb.Response{Result: &pb.Response_Prepare{Prepare: &pb.PrepareResult{Group: result}}}
+// newPrepareResponse returns an answer, and the part of it to fill in. They share one allocation.
+func newPrepareResponse() (*pb.Response, *pb.GroupResult) {
+	m := &struct {
+		response pb.Response
+		op       pb.Response_Prepare
+		prepare  pb.PrepareResult
+		result   pb.GroupResult
+	}{}
+	m.response.Result, m.op.Prepare, m.prepare.Group = &m.op, &m.prepare, &m.result
+	return &m.response, &m.result
+}
+
+func newCommitResponse(outcome *pb.Outcome) (*pb.Response, *pb.GroupResult) {
+	m := &struct {
+		response pb.Response
+		op       pb.Response_Commit
+		commit   pb.CommitResult
+		result   pb.GroupResult
+	}{}
+	m.response.Result, m.op.Commit, m.commit.Group, m.commit.Outcome = &m.op, &m.commit, &m.result, outcome
+	return &m.response, &m.result
+}
+
+// newMessages returns a list of empty messages.
+func newMessages[T any](n int) []*T {
+	list, messages := make([]*T, n), make([]T, n)
+	for i := range list {
+		list[i] = &messages[i]
 	}
-	return &pb.Response{Result: &pb.Response_Commit{Commit: &pb.CommitResult{Group: result, Outcome: outcome}}}
+	return list
 }

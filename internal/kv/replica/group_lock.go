@@ -10,34 +10,16 @@ import (
 // A group's lock cannot hold the results of its adds, which depend on the members that commit. Each add has the
 // value that its key held before the group instead, so that applying the resolve still reads no data.
 
-// lockedKeys is what a group's prepare has read.
-type lockedKeys struct {
-	byKey map[string]*pb.Version
-	// list is for the answer.
-	list []*pb.Locked
-}
-
-func (k *lockedKeys) add(key []byte, v *pb.Version) {
-	if k.byKey == nil {
-		k.byKey = map[string]*pb.Version{}
-	}
-	told := &pb.Version{At: v.At, Exists: v.Exists}
-	if len(v.Value) <= maxLockedValue {
-		told.Value = v.Value
-	}
-	k.byKey[string(key)], k.list = v, append(k.list, &pb.Locked{Key: key, Version: told})
-}
-
 // lockedPart returns what a lock keeps of a member's part, whose keys have been read.
-func (k *lockedKeys) lockedPart(t *pb.Txn, needsReceipt bool) *pb.Txn {
-	based := func(writes []*pb.Write) []*pb.Write {
-		writes = slices.Clone(writes)
-		for i, w := range writes {
+func (s *groupScratch) lockedPart(t *pb.Txn, needsReceipt bool) *pb.Txn {
+	based := func(writes []*pb.Write) (kept []*pb.Write) {
+		kept = append(kept, writes...)
+		for i, w := range kept {
 			if adds(w) {
-				writes[i] = &pb.Write{Kind: w.Kind, Key: w.Key, Amount: w.Amount, Value: k.byKey[string(w.Key)].Value}
+				kept[i] = &pb.Write{Kind: w.Kind, Key: w.Key, Amount: w.Amount, Value: s.find(w.Key).value}
 			}
 		}
-		return writes
+		return kept
 	}
 	kept := &pb.Txn{Client: t.Client, Sequence: t.Sequence, Tag: t.Tag, User: t.User, Alone: t.Alone, Then: based(t.Then), Otherwise: based(t.Otherwise)}
 	if needsReceipt {

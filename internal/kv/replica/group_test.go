@@ -36,8 +36,9 @@ func (s *script) groupRequest(op string, id *pb.LockID, span *pb.Span, l *kvtest
 
 func TestAGroupIsNeverCutBetweenEntries(t *testing.T) {
 	var p pipeline
+	c := &pb.Command{Writes: []*pb.Write{{Value: make([]byte, entryBytes/2)}}}
 	for _, bound := range []bool{false, true, true, false, false} {
-		p.inflight = append(p.inflight, proposal{command: &pb.Command{}, bytes: entryBytes / 2, bound: bound})
+		p.inflight = append(p.inflight, proposal{command: c, bytes: c.SizeVT(), bound: bound})
 	}
 	if p.nextEntry(); p.proposed != 4 {
 		t.Errorf("the entry has %d commands", p.proposed)

@@ -43,7 +43,7 @@ func newLock(l *pb.Lock) *lock {
 
 // mayWrite reports whether a lock's owner may write any of a request's keys.
 func (l *lock) mayWrite(q *Request) bool {
-	return l.mayMeet(q.sketched()) && keys.Meet(l.exclusive, q.keys())
+	return l.mayMeet(q.sketched()) && q.meets(l.exclusive)
 }
 
 // blocks reports whether one of a lock and a request may write a key of the other.
@@ -90,9 +90,11 @@ func (t *lockTable) below(q *Request, at int64) *lock {
 
 func (t *lockTable) remember(l *pb.Lock) { t.list = append(t.list, newLock(l)) }
 
-func (t *lockTable) add(w recordWriter, l *pb.Lock) {
-	t.remember(l)
-	t.carried.set(w, carriedLocks, idOf(l.Id), l)
+func (t *lockTable) add(w recordWriter, l *pb.Lock) { t.take(w, newLock(l)) }
+
+func (t *lockTable) take(w recordWriter, l *lock) {
+	t.list = append(t.list, l)
+	t.carried.set(w, carriedLocks, idOf(l.Id), l.Lock)
 }
 
 func (t *lockTable) drop(w recordWriter, l *lock) {

@@ -5,6 +5,8 @@ import (
 	"cmp"
 	"slices"
 
+	"google.golang.org/protobuf/encoding/protowire"
+
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
 )
@@ -46,9 +48,11 @@ type pipeline struct {
 }
 
 type proposal struct {
-	command  *pb.Command
-	bytes    int
-	request  *Request // nil for the leader's own housekeeping
+	command *pb.Command
+	bytes   int
+	request *Request // nil for the leader's own housekeeping, and for a member of a group
+	// member is the transaction in that last case. The command then writes only single keys.
+	member   *pb.Txn
 	response *pb.Response
 	// changed sketches the keys that the command writes or locks, or more. Every read looks through it.
 	changed sketch
@@ -60,23 +64,31 @@ type proposal struct {
 	bound bool
 }
 
-// bindToNext keeps the last command in one entry with the next, which must be logged before anything is proposed.
-func (p *pipeline) bindToNext() { p.inflight[len(p.inflight)-1].bound = true }
+// txn returns the transaction that the command carries out, or this range's part of it, or nil.
+func (p *proposal) txn() *pb.Txn {
+	if p.request == nil {
+		return p.member
+	}
+	return p.request.txn()
+}
 
 // changes reports whether a command in flight writes any of a request's keys, or locks one in order to.
 func (p *proposal) changes(q *Request) bool {
 	if !p.changed.mayMeet(q.sketched()) {
 		return false
 	}
-	if get, c := q.GetGet(), p.command; len(get.GetKeys()) == 1 && len(c.Writes) == 1 && !keys.DeletesSpan(c.Writes[0]) {
-		return bytes.Equal(get.Keys[0], c.Writes[0].Key)
+	if writes := p.command.Writes; p.member != nil || q.GetGet() != nil && len(writes) == 1 && !keys.DeletesSpan(writes[0]) {
+		return slices.ContainsFunc(writes, func(w *pb.Write) bool { return q.has(w.Key) })
 	}
-	return keys.Meet(p.written(), q.keys())
+	return q.meets(p.written())
 }
 
 func (p *proposal) written() []*pb.Span {
 	if l := cmp.Or(p.takes, p.frees); l != nil {
 		return l.exclusive
+	}
+	if p.member != nil {
+		return keys.Written(&pb.Txn{Then: p.command.Writes})
 	}
 	return p.request.written()
 }
@@ -156,7 +168,17 @@ func (p proposal) answer() {
 // log queues a stamped command. response goes to the request when the command has applied.
 // A request whose command is too large is refused.
 func (r *Replica) log(c *pb.Command, q *Request, response *pb.Response) {
-	p, size := &r.lead.pipeline, c.SizeVT()
+	r.logProposal(proposal{command: c, request: q, response: response})
+}
+
+// logMember queues the command of a group's member. It must commit with the group's decision or not at all,
+// so that must be logged before anything is proposed.
+func (r *Replica) logMember(c *pb.Command, t *pb.Txn) {
+	r.logProposal(proposal{command: c, member: t, bound: true})
+}
+
+func (r *Replica) logProposal(next proposal) {
+	p, c, q, size := &r.lead.pipeline, next.command, next.request, next.command.SizeVT()
 	if size > maxCommandBytes && q != nil {
 		q.fail(pb.Errorf(pb.Code_LIMIT, "the transaction's keys, with those in the spans that it deletes, are too many bytes for one range"))
 		return
@@ -167,8 +189,11 @@ func (r *Replica) log(c *pb.Command, q *Request, response *pb.Response) {
 	if len(p.inflight) == 0 {
 		r.env.Host.Republish(r)
 	}
-	next := proposal{command: c, bytes: size, request: q, response: response}
-	switch {
+	switch next.bytes = size; {
+	case next.member != nil:
+		for _, w := range c.Writes {
+			next.changed.add(w.Key)
+		}
 	case len(c.Writes) > 0:
 		next.changed = q.sketched()
 	case c.Lock != nil:
@@ -230,22 +255,24 @@ func (r *Replica) propose() (did bool) {
 	return did
 }
 
-// nextEntry encodes the next entry, of about entryBytes.
+// nextEntry encodes the next entry, a pb.Commands of about entryBytes.
 func (p *pipeline) nextEntry() []byte {
 	gathered := p.inflight[p.proposed:]
-	entry, size := pb.Commands{Commands: make([]*pb.Command, 0, len(gathered))}, 0
-	for i, next := range gathered {
-		if size >= entryBytes && !gathered[i-1].bound {
-			break
-		}
-		entry.Commands = append(entry.Commands, next.command)
-		size += next.bytes
+	n, size, heads := 0, 0, 0
+	for ; n < len(gathered) && (size < entryBytes || gathered[n-1].bound); n++ {
+		size, heads = size+gathered[n].bytes, heads+1+protowire.SizeVarint(uint64(gathered[n].bytes))
 	}
-	p.entries = append(p.entries, len(entry.Commands))
-	p.proposed += len(entry.Commands)
+	entry := make([]byte, 0, heads+size)
+	for i := range gathered[:n] {
+		head := protowire.AppendVarint(protowire.AppendTag(entry, 1, protowire.BytesType), uint64(gathered[i].bytes))
+		entry = head[:len(head)+gathered[i].bytes]
+		encodeInto(entry[len(head):], gathered[i].command)
+	}
+	p.entries = append(p.entries, n)
+	p.proposed += n
 	p.gathered -= size
 	p.urgent = p.urgent && p.gathered > 0
-	return encode(&entry)
+	return entry
 }
 
 // mustPropose stops the node if Raft drops a leader's entry, since later ones rely on it.

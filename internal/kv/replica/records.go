@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"fmt"
 	"strings"
 
 	"github.com/ebbkv/ebb/internal/base/pb"
@@ -81,8 +82,8 @@ func encode(m record) []byte {
 
 // encodeInto fills a buffer of just the record's size.
 func encodeInto(data []byte, m record) {
-	if _, err := m.MarshalToSizedBufferVT(data); err != nil {
-		panic("replica: encoding a record: " + err.Error())
+	if n, err := m.MarshalToSizedBufferVT(data); err != nil || n != len(data) {
+		panic(fmt.Sprintf("replica: encoding a record of %d bytes gave %d: %v", len(data), n, err))
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 type scratch struct {
 	decoder pb.EntryDecoder
 	replay  replay
+	group   groupScratch
 }
 
 // emptied returns a list's room, which no longer keeps its elements alive.

@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"bytes"
+	"cmp"
 	"math"
 
 	"github.com/cespare/xxhash/v2"
@@ -47,9 +49,52 @@ func (q *Request) sketched() sketch {
 func (q *Request) draw() {
 	if get := q.GetGet(); len(get.GetKeys()) == 1 {
 		q.outline = sketchOfKey(get.Keys[0])
-	} else if t := q.GetTxn(); t != nil && isBlind(t) && len(t.Then) == 1 {
-		q.outline = sketchOfKey(t.Then[0].Key)
+	} else if t := q.named(); t != nil {
+		for key := range keys.NamedBy(t) {
+			q.outline.add(key)
+		}
 	} else {
 		q.outline = sketchOf(q.keys())
 	}
+}
+
+func (k *sketch) add(key []byte) {
+	if one := sketchOfKey(key); k.mask == 0 || k.only == one.only {
+		*k = one
+	} else {
+		*k = sketch{mask: k.mask | one.mask}
+	}
+}
+
+// named returns a transaction that names all of a request's keys one by one, or nil. Most conflicts can be ruled out from that, without making the set.
+func (q *Request) named() *pb.Txn {
+	if t := cmp.Or(q.part, q.GetTxn()); t != nil && keys.Steps(t) <= fewWrites && keys.NamesOnlyKeys(t) {
+		return t
+	}
+	return nil
+}
+
+// meets reports whether any of a request's keys is in a set.
+func (q *Request) meets(set []*pb.Span) bool {
+	if get := q.GetGet(); len(get.GetKeys()) == 1 {
+		return keys.Has(set, get.Keys[0])
+	}
+	t := q.named()
+	if t == nil {
+		return keys.Meet(set, q.keys())
+	}
+	for key := range keys.NamedBy(t) {
+		if keys.Has(set, key) {
+			return true
+		}
+	}
+	return false
+}
+
+// has reports whether a key is one of a request's.
+func (q *Request) has(key []byte) bool {
+	if get := q.GetGet(); len(get.GetKeys()) == 1 {
+		return bytes.Equal(get.Keys[0], key)
+	}
+	return keys.Has(q.keys(), key)
 }

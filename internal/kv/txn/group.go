@@ -124,7 +124,7 @@ func (g *group) txnsFor(span *pb.Span) []*pb.Txn {
 	parts := slices.Clone(g.txns)
 	for i, t := range parts {
 		if !keys.NeedsReceipt(t) {
-			parts[i] = keys.PartOf(t, span)
+			parts[i] = keys.PartOf(t, span, &pb.Txn{})
 		}
 	}
 	return parts
