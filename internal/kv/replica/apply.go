@@ -121,11 +121,9 @@ func (r *Replica) applyResolve(res *pb.Resolve) {
 	if r.abandons(res) {
 		r.staged.drop(r.records(), stagedBy(res.Id))
 	}
-	var l *lock
-	if record := r.locks.carried.takePacked(idOf(res.Id)); record != nil {
+	l, record := r.locks.remove(r.records(), res.Id)
+	if record != nil {
 		l = &lock{Lock: r.env.scratch.decoder.Lock(record)}
-	} else if l = r.locks.find(res.Id); l != nil {
-		r.locks.drop(r.records(), l)
 	}
 	if l == nil || !l.commitsBy(res.Outcome) {
 		return

@@ -54,7 +54,7 @@ func (l *lock) blocks(q *Request) bool {
 // lockTable is a range's replicated locks. Every replica has them, and they survive restarts and changes of leader.
 // A range seldom has many at once, so the table is a list.
 type lockTable struct {
-	// list lacks those that are packed. Only all may read it.
+	// list lacks those that are packed. Questions go through all.
 	list    []*lock
 	carried carriedSet
 }
@@ -81,6 +81,18 @@ func (t *lockTable) contains(matches func(*lock) bool) bool { return t.first(mat
 // find returns an attempt's lock, or nil.
 func (t *lockTable) find(id *pb.LockID) *lock {
 	return t.first(func(l *lock) bool { return idOf(l.Id) == idOf(id) })
+}
+
+// remove drops an attempt's lock and returns it, or nil. A packed one is returned as its record alone.
+func (t *lockTable) remove(w recordWriter, id *pb.LockID) (l *lock, record []byte) {
+	if record = t.carried.takePacked(idOf(id)); record != nil {
+		return nil, record
+	}
+	if i := slices.IndexFunc(t.list, func(l *lock) bool { return idOf(l.Id) == idOf(id) }); i >= 0 {
+		l = t.list[i]
+		t.drop(w, l)
+	}
+	return l, nil
 }
 
 // below returns a lock that may write a request's keys at or below at. A lock always commits above its own stamp.
