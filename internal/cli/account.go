@@ -101,6 +101,7 @@ func (a *app) printRediscarded(outcome view.Outcome) {
 func (a *app) printAccount(ctx context.Context, job client.Rewind, plan client.RewindPlan) {
 	id := strconv.FormatUint(job.ID, 10)
 	outcome := a.outcomeOf(ctx, plan, job.Account, true)
+	a.printDrift(job)
 	if exceptions := outcome.Exceptions(); len(exceptions) > 0 {
 		a.printf("%s", strings.Join(exceptions, "\n"))
 	}

@@ -16,6 +16,7 @@ func init() { register(groupRecover, diffCommand) }
 type diffFlags struct {
 	spans    spanFlags
 	from, to timeFlag
+	after    afterFlag
 	limit    countFlag
 	summary  bool
 	aggregateFlags
@@ -29,6 +30,7 @@ func diffCommand(a *app) *cobra.Command {
 		Long: `List the keys whose value differs between two times: key, kind of change, value before,
 value after, and the tag of the last write. With --summary, count them by tag instead.
 In an expression, before is null for a key that was created, and after for one that was deleted.
+With --after-rewind, --from may be left out, to list what that rewind would change.
 
 ` + spansHelp + "\n" + timeHelp + "\n" + exprHelp,
 		Example: `  ebb diff --prefix invoice/ --from 14:01 --summary
@@ -40,6 +42,7 @@ In an expression, before is null for a key that was created, and after for one t
 	f.spans.add(cmd)
 	f.from.add(cmd, "from", "the earlier time `T`")
 	f.to.add(cmd, "to", "the later time `T` (default now)")
+	f.after.add(cmd, "to")
 	cmd.Flags().Var(&f.limit, "limit", "stop after this many keys")
 	cmd.Flags().BoolVar(&f.summary, "summary", false, "count the changes by tag, with samples")
 	f.add(cmd, overChanges, "limit", "summary")
@@ -68,40 +71,51 @@ func (a *app) diff(ctx context.Context, f *diffFlags) error {
 	if err != nil {
 		return err
 	}
-	if !f.from.given() {
-		return usagef("say since when, as in --from -10m or --from 14:01")
-	}
-	from, to, err := a.interval(ctx, f.from, f.to)
-	if err != nil {
+	if f.AfterRewind, err = a.openView(ctx, f.after); err != nil {
 		return err
 	}
+	var from, to client.Timestamp
+	switch {
+	case f.from.given():
+		from, to, err = a.interval(ctx, f.from, f.to)
+	case f.AfterRewind != nil:
+		from = f.AfterRewind.At()
+	default:
+		err = usagef("say since when, as in --from -10m or --from 14:01")
+	}
+	if err != nil {
+		return err
+	} else if f.AfterRewind != nil && from > f.AfterRewind.At() {
+		return usagef("--from is %s, which is after the preview, %s", a.describe(from), a.describe(f.AfterRewind.At()))
+	}
+	opts := client.DiffOptions{From: from, To: to, AfterRewind: f.AfterRewind, Where: f.Where, Limit: int(f.limit)}
 	if f.summary {
-		return a.diffSummary(ctx, spans, from, to, f.Where)
+		return a.diffSummary(ctx, spans, opts, f.after.why())
 	}
 	if f.wanted() {
-		return a.aggregate(&f.aggregateFlags, f.limit, "", func() (client.Totals, error) { return a.client.AggregateDiff(ctx, spans, from, to, f.Aggregate) })
+		return a.aggregate(&f.aggregateFlags, f.limit, f.after.why(), func() (client.Totals, error) { return a.client.AggregateDiff(ctx, spans, from, to, f.Aggregate) })
 	}
-	changes := a.client.Diff(ctx, spans, client.DiffOptions{From: from, To: to, Where: f.Where, Limit: int(f.limit)})
+	changes := a.client.Diff(ctx, spans, opts)
 	n, err := a.listChanges(changes.All(), changeStyle{})
 	if err == nil {
-		a.notef("%s between %s and %s", text.Count(n, "change"), a.describe(from), a.describe(changes.At()))
+		a.notef("%s between %s and %s%s", text.Count(n, "change"), a.describe(from), a.describe(changes.At()), f.after.why())
 		a.noteUnjudged(changes.Unjudged(), "row")
 	}
 	return err
 }
 
-func (a *app) diffSummary(ctx context.Context, spans []client.Span, from, to client.Timestamp, where string) error {
+func (a *app) diffSummary(ctx context.Context, spans []client.Span, opts client.DiffOptions, why string) error {
 	progress := a.busy("Comparing")
-	summary, err := a.client.DiffSummaryWhere(ctx, spans, from, to, where)
+	summary, err := a.client.SummarizeDiff(ctx, spans, opts)
 	progress.stop()
 	defer a.noteUnjudged(summary.Unjudged, "row")
 	if err != nil {
 		return err
 	}
 	if a.json {
-		return a.printJSON(result.DiffSummaryOf(from, summary))
+		return a.printJSON(result.DiffSummaryOf(opts.From, summary))
 	}
-	a.printf("Changes in %s\n  from %s\n  to   %s", view.Spans(spans, len(spans)), a.describe(from), a.describe(summary.At))
+	a.printf("Changes in %s\n  from %s\n  to   %s%s", view.Spans(spans, len(spans)), a.describe(opts.From), a.describe(summary.At), why)
 	if summary.Total.Keys() == 0 {
 		a.printf("\nNothing changed.")
 	}

@@ -42,6 +42,7 @@ func (f *formatFlag) add(cmd *cobra.Command, usage string) {
 type exportFlags struct {
 	spans  spanFlags
 	asOf   timeFlag
+	after  afterFlag
 	format formatFlag
 	output string
 	where  string
@@ -63,6 +64,7 @@ so that import refuses a file that was cut off. CSV is safe to open in a spreads
 	}
 	f.spans.add(cmd)
 	f.asOf.add(cmd, "as-of", "export as of time `T` (default now)")
+	f.after.add(cmd, "as-of")
 	addWhere(cmd, &f.where, "keys", overValues)
 	f.format.add(cmd, "the format (default csv if --output ends in .csv, otherwise jsonl)")
 	cmd.Flags().StringVarP(&f.output, "output", "o", "-", "the `file` to write, which appears only once it is whole")
@@ -71,11 +73,11 @@ so that import refuses a file that was cut off. CSV is safe to open in a spreads
 }
 
 func (a *app) export(ctx context.Context, f *exportFlags) error {
-	s, err := a.snapshot(ctx, &f.spans, f.asOf, true)
+	s, err := a.snapshot(ctx, &f.spans, f.asOf, f.after, true)
 	if err != nil {
 		return err
 	}
-	rows := a.client.Scan(ctx, s.spans, client.ScanOptions{At: s.at, Where: f.where})
+	rows := a.client.Scan(ctx, s.spans, client.ScanOptions{At: s.at, AfterRewind: s.view, Where: f.where})
 	var count atomic.Int64
 	write := func(w io.Writer) error {
 		if !isTerminal(w) {

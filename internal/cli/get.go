@@ -8,12 +8,14 @@ import (
 
 	"github.com/ebbkv/ebb/client"
 	"github.com/ebbkv/ebb/internal/base/text"
+	"github.com/ebbkv/ebb/internal/ui/view"
 )
 
 func init() { register(groupData, getCommand) }
 
 func getCommand(a *app) *cobra.Command {
 	var asOf timeFlag
+	var after afterFlag
 	var raw bool
 	cmd := &cobra.Command{
 		Use:   "get KEY...",
@@ -38,16 +40,21 @@ If any is absent, the exit code is 3.
 			if err != nil {
 				return err
 			}
-			return a.get(ctx, keys, at, raw)
+			return a.get(ctx, keys, at, after, raw)
 		}),
 	}
 	asOf.add(cmd, "as-of", "read as of time `T`")
+	after.add(cmd, "as-of")
 	cmd.Flags().BoolVar(&raw, "raw", false, "write the value's exact bytes and nothing else")
 	return cmd
 }
 
-func (a *app) get(ctx context.Context, keys [][]byte, at client.Timestamp, raw bool) error {
-	versions, readAt, err := a.client.GetMany(ctx, keys, at)
+func (a *app) get(ctx context.Context, keys [][]byte, at client.Timestamp, after afterFlag, raw bool) error {
+	rewound, err := a.openView(ctx, after)
+	if err != nil {
+		return err
+	}
+	versions, readAt, err := view.Get(ctx, a.client, keys, at, rewound)
 	if err != nil {
 		return err
 	}
@@ -65,8 +72,8 @@ func (a *app) get(ctx context.Context, keys [][]byte, at client.Timestamp, raw b
 		}
 	}
 	if len(absent) > 0 {
-		return exitf(exitNotFound, "not found as of %s: %s", a.describe(readAt), strings.Join(absent, ", "))
+		return exitf(exitNotFound, "not found as of %s%s: %s", a.describe(readAt), after.why(), strings.Join(absent, ", "))
 	}
-	a.notef("Read as of %s", a.describe(readAt))
+	a.notef("Read as of %s%s", a.describe(readAt), after.why())
 	return nil
 }

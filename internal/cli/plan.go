@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -58,7 +59,7 @@ func (a *app) rewind(ctx context.Context, plan client.RewindPlan, f planFlags) e
 	if err := f.fit(plan); err != nil {
 		return err
 	}
-	plan.Reason, plan.AcceptOldHistory = f.reason, f.acceptOldHistory
+	plan.Reason, plan.AcceptOldHistory = cmp.Or(f.reason, plan.Reason), f.acceptOldHistory || plan.AcceptOldHistory
 	given, report := plan, &result.RewindReport{}
 	if !f.noPreview {
 		progress := a.busy("Counting what would change")

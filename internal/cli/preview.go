@@ -76,11 +76,12 @@ func (a *app) dryRun(ctx context.Context, p *client.Preview, f changeFlags) (err
 		changes := func(opts client.ChangeOptions) *client.Listing[client.Change] { return p.Changes(ctx, opts) }
 		err = a.listRewound(f, changes, p.Transactions(ctx, client.TransactionOptions{TakenBack: f.takenBack}))
 	case a.json:
-		err = a.printJSON(result.PreviewOf(p))
+		err = a.printJSON(result.PreviewOf(p, a.savePreview(ctx, p)))
 	default:
 		a.printPreview(ctx, p)
 		a.printf("")
 		a.printAdvice(p)
+		a.printSaved(p, a.savePreview(ctx, p))
 		a.printf("This was a dry run. Nothing was changed.")
 	}
 	return cmp.Or(err, p.Refusal)

@@ -29,6 +29,8 @@ type rewindFlags struct {
 func rewindCommand(a *app) *cobra.Command {
 	var what rewindFlags
 	var how planFlags
+	var saved applyFlags
+	var ofPlan []string
 	cmd := &cobra.Command{
 		Use:   "rewind SPANS [FILTER] --to T",
 		Short: "Put keys back as they were, or take back some writers' transactions",
@@ -47,15 +49,22 @@ Name counters and outboxes with --leave, or they tie every transaction to the ne
 lowered issues its numbers twice, so a filtered rewind that would lower numbers which move like counters is
 refused until you leave them, or name them with --not-counter.
 
+--dry-run gives the preview an id. With --after-rewind ID, get, scan, export and diff show the data as it
+would be. --apply ID commits that plan, and reports the transactions that have changed sides since.
+
 ` + spansHelp + "\n" + filterHelp + "\n" + timeHelp + "\n" + exprHelp,
 		Example: `  ebb rewind --prefix invoice/ --to 14:01 --dry-run
   ebb rewind --all --only-tag deploy-4711 --leave counter/ --leave outbox/ --reason INC-88
   ebb rewind --all --transactions-from wrong.jsonl
   ebb rewind --all --only-tag deploy-4711 --where 'key.startsWith("invoice/") && after.currency == "EUR"'
-  ebb rewind --all --only-user billing --to 14:01 --until 14:04 --dependents undo --max-discards 50`,
+  ebb rewind --all --only-user billing --to 14:01 --until 14:04 --dependents undo --max-discards 50
+  ebb rewind --apply p3f9c01d2ab47 --max-changed 0 --reason INC-88`,
 		Args: arguments(0, 0),
 	}
 	cmd.RunE = a.connected(func(ctx context.Context, _ []string) error {
+		if given := cmd.Flags().Changed; given("apply") || given("max-changed") {
+			return a.apply(ctx, saved, how, ofPlan, given)
+		}
 		plan, err := a.plan(&what, cmd.Flags().Changed)
 		if err == nil {
 			err = how.check(a)
@@ -98,6 +107,7 @@ refused until you leave them, or name them with --not-counter.
 	cmd.Flags().BoolVar(&what.noCounters, "no-counters", false, "no key is a counter, other than those that are left")
 	addDependents(cmd, &what.dependents, client.KeepDependents, client.UndoDependents, client.CutTransactions)
 	cmd.Flags().Uint64Var(&what.maxDiscards, "max-discards", 0, "refuse to discard more than `N` other transactions (default after a preview: twice its count)")
+	ofPlan = saved.add(cmd)
 	how.add(cmd)
 	return cmd
 }

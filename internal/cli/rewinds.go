@@ -163,6 +163,7 @@ func (a *app) showRewind(ctx context.Context, id uint64, f changeFlags, wait boo
 				a.printf("Rewind %d %s.", undo.ID, undo.Effect())
 			}
 			a.printAccount(ctx, job, view.PlanOf(job))
+			a.printWarnings(job.Warnings)
 		}
 	}
 	if job.Committed() {
@@ -210,6 +211,12 @@ func (a *app) printRewind(r client.Rewind) {
 	}
 	if !r.Filter.Empty() || r.Undoes != 0 {
 		t.row("Dependents", r.Dependents)
+	}
+	if r.Where != "" {
+		t.row("Where", r.Where)
+	}
+	if r.Audit != nil {
+		t.row("Preview", r.Audit.Preview)
 	}
 	if r.Committed() {
 		t.row("Committed", a.describe(r.At))

@@ -15,6 +15,7 @@ func init() { register(groupData, scanCommand) }
 type scanFlags struct {
 	spans             spanFlags
 	asOf              timeFlag
+	after             afterFlag
 	limit             countFlag
 	reverse, keysOnly bool
 	aggregateFlags
@@ -33,12 +34,14 @@ A current scan covers at most 256 ranges. Past that use --as-of now, as --all an
   ebb scan --range invoice/100..invoice/200 --as-of -5m --json
   ebb scan --all --count
   ebb scan --prefix invoice/ --where 'value.total == 0'
-  ebb scan --prefix invoice/ --as-of 14:01 --where 'value.currency == "EUR"' --sum value.total --group-by value.tenant`,
+  ebb scan --prefix invoice/ --as-of 14:01 --where 'value.currency == "EUR"' --sum value.total --group-by value.tenant
+  ebb scan --prefix account/ --after-rewind p3f9c01d2ab47 --sum value`,
 		Args: arguments(0, 0),
 		RunE: a.connected(func(ctx context.Context, _ []string) error { return a.scan(ctx, &f) }),
 	}
 	f.spans.add(cmd)
 	f.asOf.add(cmd, "as-of", "read as of time `T`")
+	f.after.add(cmd, "as-of")
 	cmd.Flags().Var(&f.limit, "limit", "stop after this many keys")
 	cmd.Flags().BoolVar(&f.reverse, "reverse", false, "start from the last key")
 	cmd.Flags().BoolVar(&f.keysOnly, "keys-only", false, "leave the values out")
@@ -50,12 +53,17 @@ A current scan covers at most 256 ranges. Past that use --as-of now, as --all an
 type snapshot struct {
 	spans []client.Span
 	at    client.Timestamp
+	view  *client.View
 	why   string // explains a time that was not asked for
 }
 
 // snapshot reads the flags. Without a time, a wide read is as of now, which unlike a current one may cover any number of ranges.
-func (a *app) snapshot(ctx context.Context, spans *spanFlags, asOf timeFlag, wide bool) (s snapshot, err error) {
+func (a *app) snapshot(ctx context.Context, spans *spanFlags, asOf timeFlag, after afterFlag, wide bool) (s snapshot, err error) {
 	if s.spans, err = a.spans(spans); err != nil {
+		return s, err
+	}
+	if s.view, err = a.openView(ctx, after); s.view != nil || err != nil {
+		s.why = after.why()
 		return s, err
 	}
 	if wide && !asOf.given() {
@@ -67,18 +75,18 @@ func (a *app) snapshot(ctx context.Context, spans *spanFlags, asOf timeFlag, wid
 }
 
 func (a *app) scan(ctx context.Context, f *scanFlags) error {
-	s, err := a.snapshot(ctx, &f.spans, f.asOf, f.spans.all || f.Aggregate != client.Aggregate{})
+	s, err := a.snapshot(ctx, &f.spans, f.asOf, f.after, f.spans.all || f.Aggregate != client.Aggregate{})
 	if err != nil {
 		return err
 	}
-	if f.wanted() {
+	if f.AfterRewind = s.view; f.wanted() {
 		return a.aggregate(&f.aggregateFlags, f.limit, s.why, func() (client.Totals, error) { return a.client.Aggregate(ctx, s.spans, s.at, f.Aggregate) })
 	}
 	appendRow := a.appendRow
 	if f.keysOnly {
 		appendRow = a.appendRowKey
 	}
-	rows := a.client.Scan(ctx, s.spans, client.ScanOptions{At: s.at, Where: f.Where, Limit: int(f.limit), Reverse: f.reverse, KeysOnly: f.keysOnly})
+	rows := a.client.Scan(ctx, s.spans, client.ScanOptions{At: s.at, AfterRewind: s.view, Where: f.Where, Limit: int(f.limit), Reverse: f.reverse, KeysOnly: f.keysOnly})
 	n, err := list(a, rows.All(), bulk.RowSize, appendRow)
 	if err == nil {
 		a.notef("%s as of %s%s", text.Count(n, "key"), a.describe(rows.At()), s.why)

@@ -78,3 +78,42 @@ test("takes back transactions ticked on two pages, and those in a file", async (
   await see(page, "It took back all 10 chosen transactions.");
   assert.equal(keys("row/").length, 48);
 });
+
+test("audits the preview of a repair by an expression, and then commits it", async (t) => {
+  /** @type {(n: number, currency: string, total: number) => string} */
+  const issue = (n, currency, total) => cluster.ebb(["txn", "--tag", "v2", "put", `books/bill/${n}`, JSON.stringify({ currency, total }), "add", "books/owed", `${total}`]);
+  [["EUR", 9000], ["USD", 25], ["EUR", 7000], ["USD", 40]].forEach(([currency, total], i) => issue(i, String(currency), Number(total)));
+  const page = await openConsole(t, browser, new URL("/console/rewind?prefix=books/&tag=v2", cluster.url).href);
+  await page.getByLabel("Only where").fill('key.startsWith("books/bill/") && after.currency == "EUR"');
+  await page.keyboard.press("Enter");
+  await see(page, "this changes 3 keys");
+  await press(page, "see the data as it would be");
+  await see(page, "This is not the real data.");
+  await see(page, "rewind:preview");
+  assert.deepEqual(await page.locator("td.key").allInnerTexts(), ["books/bill/1", "books/bill/3", "books/owed"]);
+  await screenshot(page, "after-rewind");
+
+  await press(page, "Its totals");
+  await page.getByLabel("Only where").fill('key.startsWith("books/bill/")');
+  await page.getByLabel("Sum of").fill("value.total");
+  await page.keyboard.press("Enter");
+  await page.getByRole("cell", { name: "65", exact: true }).waitFor();
+  await press(page, "Its changes");
+  await see(page, "books/bill/2");
+  assert.equal(cluster.ebb(["get", "books/owed"]).trim(), "16065");
+
+  cluster.ebb(["put", "books/bill/2", "paid"]);
+  issue(4, "EUR", 3000);
+  await press(page, "Commit this preview…");
+  await page.getByLabel("may have changed sides").fill("0");
+  await confirm(page, "wrong currency", "books/");
+  await see(page, "1 would now stay");
+  await page.goBack();
+  await page.reload();
+  await page.getByLabel("may have changed sides").fill("1");
+  await confirm(page, "wrong currency", "books/");
+  await see(page, /It left 1 transaction that preview p\w+ took back/);
+  await see(page, "1 transaction that the expression matches committed after");
+  await screenshot(page, "applied");
+  assert.equal(cluster.ebb(["get", "books/owed"]).trim(), "10065");
+});

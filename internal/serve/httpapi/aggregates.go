@@ -34,8 +34,8 @@ type TotalParams struct {
 	GroupBy string `json:"group_by,omitzero"`
 }
 
-func (in *TotalParams) of(where WhereParams) client.Aggregate {
-	return client.Aggregate{Where: where.Where, Sum: in.Sum, Min: in.Min, Max: in.Max, GroupBy: in.GroupBy, SkipUnjudged: true}
+func (in *TotalParams) of(where WhereParams, after *client.View) client.Aggregate {
+	return client.Aggregate{Where: where.Where, Sum: in.Sum, Min: in.Min, Max: in.Max, GroupBy: in.GroupBy, SkipUnjudged: true, AfterRewind: after}
 }
 
 func groupsOf(totals client.Totals) *Page[result.Group] {
@@ -63,7 +63,11 @@ func (c *call) totals(in *aggregateParams) (totals client.Totals, _ error) {
 	if err != nil {
 		return totals, err
 	}
-	totals, err = c.DB.Aggregate(c.ctx, spans, in.orPresent(at), in.of(in.WhereParams))
+	after, err := c.view(in.AfterRewindParams, in.AsOf)
+	if err != nil {
+		return totals, err
+	}
+	totals, err = c.DB.Aggregate(c.ctx, spans, in.orPresent(at), in.of(in.WhereParams, after))
 	if err == nil && (len(totals.Groups) == 0 || totals.Groups[0].Count == 0) {
 		err = c.checkBegun(at)
 	}
@@ -81,6 +85,6 @@ func (c *call) aggregateDiff(in *aggregateDiffParams) (*Page[result.Group], erro
 	if err != nil {
 		return nil, err
 	}
-	totals, err := c.DB.AggregateDiff(c.ctx, spans, p.From, p.At, in.of(in.WhereParams))
+	totals, err := c.DB.AggregateDiff(c.ctx, spans, p.From, p.At, in.of(in.WhereParams, p.after))
 	return groupsOf(totals), cmp.Or(err, in.check(totals.Unjudged))
 }

@@ -60,6 +60,8 @@ type pager struct {
 	limit   int
 	// limited says that the caller chose the limit.
 	limited bool
+	// after is the view that a diff ends at, if any.
+	after *client.View
 }
 
 // pager reads the cursor in a listing's input.

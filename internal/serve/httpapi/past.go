@@ -45,15 +45,22 @@ func (c *call) history(in *historyParams) (*Page[result.KeyVersion], error) {
 // IntervalParams are some keys between two times.
 type IntervalParams struct {
 	SpanParams
-	From Time `json:"from" doc:"The earlier time."`
+	From Time `json:"from,omitzero" doc:"The earlier time. It is required, except that with after_rewind the default is just before that rewind."`
 	To   Time `json:"to,omitzero" doc:"The later time. The default is now."`
+	AfterRewindParams
 	WhereParams
 }
 
 // fixIn sets a cursor's times, and returns the spans.
 func (in *IntervalParams) fixIn(p *pager) ([]client.Span, error) {
 	spans, err := in.spans()
-	if err == nil && in.From == "" {
+	if err == nil {
+		p.after, err = p.view(in.AfterRewindParams, in.To)
+	}
+	if p.after != nil && in.From == "" {
+		p.From = p.after.At()
+		return spans, nil
+	} else if err == nil && in.From == "" {
 		err = invalid("say since when, as in from=-10m")
 	}
 	if err != nil {
@@ -83,7 +90,7 @@ func (c *call) diff(in *diffParams) (*Page[result.Change], error) {
 	if err != nil {
 		return nil, err
 	}
-	changes := c.DB.Diff(p.ctx, spans, client.DiffOptions{From: p.From, To: p.At, Limit: p.wanted(), Start: p.Key, Where: in.Where})
+	changes := c.DB.Diff(p.ctx, spans, client.DiffOptions{From: p.From, To: p.At, AfterRewind: p.after, Limit: p.wanted(), Start: p.Key, Where: in.Where})
 	page, err := fill[result.Change](p, timed(p, changes), result.AppendDiffChange, func(next client.Change) { p.Key = next.Key })
 	return page, cmp.Or(err, in.check(changes.Unjudged()))
 }
@@ -94,7 +101,7 @@ func (c *call) diffSummary(in *IntervalParams) (*result.DiffSummary, error) {
 	if err != nil {
 		return nil, err
 	}
-	summary, err := c.DB.DiffSummaryWhere(c.ctx, spans, p.From, p.At, in.Where)
+	summary, err := c.DB.SummarizeDiff(c.ctx, spans, client.DiffOptions{From: p.From, To: p.At, AfterRewind: p.after, Where: in.Where})
 	return new(result.DiffSummaryOf(p.From, summary)), cmp.Or(err, in.check(summary.Unjudged))
 }
 

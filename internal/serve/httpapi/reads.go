@@ -8,6 +8,7 @@ import (
 
 	"github.com/ebbkv/ebb/client"
 	"github.com/ebbkv/ebb/internal/ui/result"
+	"github.com/ebbkv/ebb/internal/ui/view"
 )
 
 func init() {
@@ -23,6 +24,7 @@ func init() {
 type GetRequest struct {
 	Key  Bytes `json:"key"`
 	AsOf Time  `json:"as_of,omitzero" doc:"The time to read at. Without it, the read is linearizable."`
+	AfterRewindParams
 }
 
 // GetResult is a key's version. A key that is absent is no error.
@@ -37,7 +39,7 @@ func (c *call) get(in *GetRequest) (result.Encoded[GetResult], error) {
 
 // appendGet reads a key, and appends its GetResult.
 func (c *call) appendGet(dst []byte, in *GetRequest, room *loan) ([]byte, error) {
-	versions, readAt, err := c.versions(c.ctx, [][]byte{in.Key}, in.AsOf)
+	versions, readAt, err := c.versions(c.ctx, [][]byte{in.Key}, in.AsOf, in.AfterRewindParams)
 	if err == nil {
 		err = room.cover(len(versions[0].Value))
 	}
@@ -50,12 +52,16 @@ func (c *call) appendGet(dst []byte, in *GetRequest, room *loan) ([]byte, error)
 	return append(strconv.AppendInt(dst, int64(readAt), 10), `"}`...), nil
 }
 
-func (c *call) versions(ctx context.Context, keys [][]byte, asOf Time) ([]client.Version, client.Timestamp, error) {
+func (c *call) versions(ctx context.Context, keys [][]byte, asOf Time, after AfterRewindParams) ([]client.Version, client.Timestamp, error) {
 	at, err := c.instant("as_of", asOf)
 	if err != nil {
 		return nil, 0, err
 	}
-	versions, readAt, err := c.DB.GetMany(ctx, keys, at)
+	rewound, err := c.view(after, asOf)
+	if err != nil {
+		return nil, 0, err
+	}
+	versions, readAt, err := view.Get(ctx, c.DB, keys, at, rewound)
 	if err == nil && !slices.ContainsFunc(versions, func(v client.Version) bool { return v.At != 0 }) {
 		err = c.checkBegun(at)
 	}
@@ -66,6 +72,7 @@ func (c *call) versions(ctx context.Context, keys [][]byte, asOf Time) ([]client
 type GetManyRequest struct {
 	Keys []Bytes `json:"keys"`
 	AsOf Time    `json:"as_of,omitzero" doc:"The time to read at. Without it, the read is linearizable."`
+	AfterRewindParams
 }
 
 // GetManyResult has a version for each key, in the same order.
@@ -75,7 +82,7 @@ type GetManyResult struct {
 }
 
 func (c *call) getMany(in *GetManyRequest) (*GetManyResult, error) {
-	versions, readAt, err := c.versions(c.metered(), result.Each(in.Keys, func(key Bytes) []byte { return key }), in.AsOf)
+	versions, readAt, err := c.versions(c.metered(), result.Each(in.Keys, func(key Bytes) []byte { return key }), in.AsOf, in.AfterRewindParams)
 	if err != nil {
 		return nil, c.loan.explain(err)
 	}
@@ -101,6 +108,7 @@ type RowParams struct {
 	SpanParams
 	AsOf         Time `json:"as_of,omitzero" doc:"The time to read at. The default is now, which includes every acknowledged write."`
 	Linearizable bool `json:"linearizable,omitzero" doc:"Without as_of, make the read linearizable. It may then cover at most 256 ranges, and holds their writers off for a moment."`
+	AfterRewindParams
 	WhereParams
 }
 
@@ -128,11 +136,15 @@ func (c *call) scan(in *scanParams) (*Page[result.Row], error) {
 	if err = cmp.Or(err, p.fix(&p.At, "as_of", in.AsOf)); err != nil {
 		return nil, err
 	}
+	after, err := c.view(in.AfterRewindParams, in.AsOf)
+	if err != nil {
+		return nil, err
+	}
 	asked, encode := p.At, result.AppendRow
 	if in.KeysOnly {
 		encode = result.AppendRowKey
 	}
-	rows := c.DB.Scan(p.ctx, spans, client.ScanOptions{At: in.orPresent(asked), Limit: p.wanted(), Start: p.Key, Reverse: in.Reverse, KeysOnly: in.KeysOnly, Where: in.Where})
+	rows := c.DB.Scan(p.ctx, spans, client.ScanOptions{At: in.orPresent(asked), AfterRewind: after, Limit: p.wanted(), Start: p.Key, Reverse: in.Reverse, KeysOnly: in.KeysOnly, Where: in.Where})
 	page, err := fill[result.Row](p, timed(p, rows), encode, func(next client.Row) { p.Key = next.Key })
 	if err == nil && len(page.Items) == 0 {
 		err = c.checkBegun(asked)

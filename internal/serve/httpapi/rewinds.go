@@ -9,6 +9,7 @@ import (
 
 	"github.com/ebbkv/ebb/client"
 	"github.com/ebbkv/ebb/internal/ui/result"
+	"github.com/ebbkv/ebb/internal/ui/view"
 )
 
 // rewindTimeout is how long a request waits for a rewind to commit, unless it asks for another time.
@@ -44,6 +45,7 @@ type RewindPlan struct {
 	Undo              uint64       `json:"undo,omitzero" doc:"The id of a rewind to undo. It goes only with dependents, accept_old_history and reason."`
 	AcceptOldHistory  bool         `json:"accept_old_history,omitzero" doc:"Repair or undo writes of releases before 0.3.0, which may revive erased keys or cut transactions."`
 	Reason            string       `json:"reason,omitzero" doc:"Why, for the rewind's record."`
+	SavedPlan
 }
 
 // Seen refuses a rewind without a filter if its spans have been written much since a preview.
@@ -55,6 +57,9 @@ type Seen struct {
 var dependents = map[string]client.Dependents{"": client.KeepDependents, "keep": client.KeepDependents, "undo": client.UndoDependents, "cut": client.CutTransactions}
 
 func (c *call) plan(in *RewindPlan) (client.RewindPlan, error) {
+	if in.SavedPlan != (SavedPlan{}) {
+		return c.savedPlan(in)
+	}
 	plan := client.RewindPlan{Filter: in.filter(), MaxDiscards: in.MaxDiscards, Seen: (*client.Seen)(in.Seen), Undo: in.Undo, Reason: in.Reason}
 	plan.AcceptOldHistory = in.AcceptOldHistory
 	var known bool
@@ -86,7 +91,9 @@ type PreviewResult struct {
 
 func (c *call) preview(in *RewindPlan) (*PreviewResult, error) {
 	chosen := in.ChosenTransactions
-	in.Where = nil
+	if in.Apply == nil {
+		in.Where = nil
+	}
 	plan, err := c.plan(in)
 	if err == nil {
 		plan, err = c.narrow(plan, chosen)
@@ -99,6 +106,10 @@ func (c *call) preview(in *RewindPlan) (*PreviewResult, error) {
 		return nil, err
 	}
 	defer preview.Close()
+	id, _ := view.Save(c.ctx, preview) // the plan in the answer serves without it
+	if in.Apply != nil {
+		return &PreviewResult{result.PreviewOf(preview, id), in}, nil
+	}
 	plan = preview.Confirmed()
 	in.ChosenTransactions = ChosenTransactions{TransactionList: plan.Filter.List}
 	if in.MaxDiscards, in.Seen = plan.MaxDiscards, (*Seen)(plan.Seen); in.Undo == 0 && in.OnlyTransaction == nil {
@@ -107,7 +118,7 @@ func (c *call) preview(in *RewindPlan) (*PreviewResult, error) {
 	if in.Until != "" {
 		in.Until = Time(plan.Filter.Until.String())
 	}
-	return &PreviewResult{result.PreviewOf(preview), in}, nil
+	return &PreviewResult{result.PreviewOf(preview, id), in}, nil
 }
 
 // RewindRequest starts a rewind.

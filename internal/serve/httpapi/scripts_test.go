@@ -24,7 +24,7 @@ var (
 // TestScripts runs each file in testdata on a new cluster. `go test -run Scripts -rewrite` records what they print.
 //
 // A line is "METHOD PATH BODY", then any " | Header: value", and then perhaps " => " and the only members to show. Each timestamp is
-// shown as Tn, in the order of appearance, and $Tn gives it back. A read's own time is shown as T. $CURSOR and $PLAN are the last ones seen.
+// shown as Tn, in the order of appearance, and $Tn gives it back. A read's own time is shown as T. $CURSOR, $PLAN and $PREVIEW are the last ones seen.
 func TestScripts(t *testing.T) {
 	t.Parallel()
 	datadriven.Walk(t, "testdata", func(t *testing.T, path string) {
@@ -40,14 +40,14 @@ func TestScripts(t *testing.T) {
 
 type script struct {
 	*api
-	times        []string
-	cursor, plan string
+	times                 []string
+	cursor, plan, preview string
 }
 
 var readTimes = regexp.MustCompile(`"as_of":"\d+"`)
 
 func (s *script) run(line string) string {
-	line = references.ReplaceAllStringFunc(strings.NewReplacer("$CURSOR", s.cursor, "$PLAN", s.plan).Replace(line), func(name string) string {
+	line = references.ReplaceAllStringFunc(strings.NewReplacer("$CURSOR", s.cursor, "$PLAN", s.plan, "$PREVIEW", s.preview).Replace(line), func(name string) string {
 		n, _ := strconv.Atoi(name[len("$T"):])
 		return s.times[n-1]
 	})
@@ -59,7 +59,7 @@ func (s *script) run(line string) string {
 		s.cursor = found[0][1]
 	}
 	if plan := member(r.body, "plan"); plan != "" {
-		s.plan = plan
+		s.plan, s.preview = plan, strings.Trim(member(r.body, "preview"), `"`)
 	}
 	lines := slices.Collect(strings.Lines(readTimes.ReplaceAllString(r.body, `"as_of":"T"`)))
 	if words[1] == "/v1/batch" {

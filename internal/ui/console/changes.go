@@ -1,6 +1,7 @@
 package console
 
 import (
+	"cmp"
 	"github.com/ebbkv/ebb/client"
 	"github.com/ebbkv/ebb/internal/base/text"
 	"github.com/ebbkv/ebb/internal/ui/view"
@@ -110,6 +111,12 @@ func (v *visit) diff() error {
 		return err
 	}
 	from, until := at[0], at[1]
+	after, err := v.view()
+	if err != nil {
+		return err
+	} else if after != nil {
+		from, until = cmp.Or(from, after.At()), after.At()
+	}
 	switch {
 	case from == 0:
 		return v.add("hint", "Say since when, or pick a moment on the timeline.")
@@ -121,7 +128,7 @@ func (v *visit) diff() error {
 	}
 	err = v.section("interval", "Comparing", func() (any, error) {
 		list, err := v.listChanges(view.Style{}, from, func(o client.ChangeOptions) *client.Listing[client.Change] {
-			return v.db.Diff(v.ctx, spans, client.DiffOptions{From: from, To: until, Where: v.expression("where"), Start: o.Start, Limit: o.Limit})
+			return v.db.Diff(v.ctx, spans, client.DiffOptions{From: from, To: until, AfterRewind: after, Where: v.expression("where"), Start: o.Start, Limit: o.Limit})
 		})
 		if err != nil {
 			return nil, err
@@ -137,7 +144,7 @@ func (v *visit) diff() error {
 	}
 	// The totals read every change, so they come last. The style sheet shows them first.
 	return v.section("totals", "Counting", func() (any, error) {
-		summary, err := v.db.DiffSummaryWhere(v.ctx, spans, from, until, v.expression("where"))
+		summary, err := v.db.SummarizeDiff(v.ctx, spans, client.DiffOptions{From: from, To: until, AfterRewind: after, Where: v.expression("where")})
 		return map[string]any{"Tally": v.tally(summary, view.Style{}), "Unjudged": unjudgedNotice(summary.Unjudged, "row")}, err
 	})
 }

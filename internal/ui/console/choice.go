@@ -74,6 +74,9 @@ func (v *visit) dependents() (client.Dependents, error) {
 }
 
 func (v *visit) plan() (plan client.RewindPlan, err error) {
+	if v.Param("preview") != "" {
+		return v.savedPlan()
+	}
 	if plan.Dependents, err = v.dependents(); err != nil {
 		return plan, err
 	}

@@ -85,8 +85,14 @@ func (v *visit) data() error {
 	if err := v.asOf(at[0]); err != nil {
 		return err
 	}
+	after, err := v.view()
+	if err != nil {
+		return err
+	} else if after != nil {
+		at[0], at[1] = after.At(), 0
+	}
 	return v.section("rows", "Reading", func() (any, error) {
-		listing := v.db.Scan(v.ctx, spans, client.ScanOptions{At: cmp.Or(at[0], at[1], client.AsOfNow), Where: v.expression("where"), Start: start, Limit: pageRows + 1})
+		listing := v.db.Scan(v.ctx, spans, client.ScanOptions{At: cmp.Or(at[0], at[1], client.AsOfNow), AfterRewind: after, Where: v.expression("where"), Start: start, Limit: pageRows + 1})
 		rows, next, err := paginate(listing.All(), pageRows, func(r client.Row) dataRow {
 			return dataRow{text.Short(r.Key, previewBytes), text.Short(r.Value, room(r.Value)), r.Tag, v.keyLink(r.Key, at[0]), v.moment(r.At)}
 		})
@@ -101,7 +107,7 @@ func (v *visit) data() error {
 			pages.Next = new(exact.With("start", text.Value(next.Key)))
 		}
 		return map[string]any{
-			"Scope": view.Spans(spans, len(spans)), "At": v.moment(listing.At()), "Past": at[0] != 0, "Continued": at[0] == 0 && at[1] != 0,
+			"Scope": view.Spans(spans, len(spans)), "At": v.moment(listing.At()), "Past": at[0] != 0 && after == nil, "Continued": at[0] == 0 && at[1] != 0,
 			"Rows": rows, "Pager": pages, "Exact": exact, "Unjudged": unjudgedNotice(listing.Unjudged(), "row"),
 		}, err
 	})

@@ -43,7 +43,7 @@ func (v *visit) preview() error {
 		return err
 	}
 	named := len(v.Link("", "prefix", "key", "range", "all").query) > 0
-	if v.Param("undo") == "" && (!named || len(v.Link("", "at", "tag", "tagprefix", "transaction", "list", "where").query) == 0) {
+	if v.Param("undo")+v.Param("preview") == "" && (!named || len(v.Link("", "at", "tag", "tagprefix", "transaction", "list", "where").query) == 0) {
 		return v.add("hint", "Say which keys, and which tag or what time to go back to. A preview changes nothing.")
 	}
 	plan, err := v.plan()
@@ -82,6 +82,9 @@ type previewed struct {
 	// Keys and Listed are the lists of keys and of transactions. Freeze is set if the writers are still at work.
 	Keys, Listed link
 	Freeze       *link
+	// Saved is the preview's id, if it has one, and After leads to the data as it would leave them.
+	Saved string
+	After link
 
 	// Allowed says that the user has the right to start it.
 	Allowed bool
@@ -114,6 +117,12 @@ func (v *visit) describePreview(p *client.Preview) (d previewed, err error) {
 	}
 	if _, ok := view.WorthFreezing(p); ok && d.Allowed {
 		d.Freeze = new(self.To("freezes"))
+	}
+	if d.Saved, _ = view.Save(v.ctx, p); d.Saved != "" { // without an id it can still be confirmed
+		d.After = v.Link("", "prefix", "key", "range").With("after", d.Saved)
+	}
+	if p.Plan.Audit != nil {
+		d.Form = d.Form.With("preview", d.Saved)
 	}
 	if p.Plan.Undo != 0 {
 		d.Form = d.Form.With("previewed", p.At.String())

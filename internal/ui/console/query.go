@@ -31,6 +31,12 @@ func (v *visit) sums() error {
 		Where: v.expression("where"), Sum: v.expression("sum"), Min: v.expression("min"), Max: v.expression("max"), GroupBy: v.expression("groupby"),
 		SkipUnjudged: v.Param("skipunjudged") != "",
 	}
+	after, err := v.view()
+	if err != nil {
+		return err
+	} else if after != nil {
+		at, from = after.At(), cmp.Or(from, after.At())
+	}
 	skip, err := strconv.ParseUint(cmp.Or(v.Param("skip"), "0"), 10, 31)
 	switch {
 	case err != nil:
@@ -43,6 +49,9 @@ func (v *visit) sums() error {
 	if err := v.asOf(at); err != nil {
 		return err
 	}
+	if a.AfterRewind = after; !changes {
+		from = 0
+	}
 	return v.section("groups", "Counting", func() (_ any, err error) {
 		var totals client.Totals
 		if changes {
@@ -53,6 +62,9 @@ func (v *visit) sums() error {
 		exact, rows := v.Here().With("until", totals.At.String()), v.Carry("data").With("at", totals.At.String())
 		if changes {
 			rows = v.Carry("diff").With("until", totals.At.String())
+		}
+		if after != nil {
+			rows = rows.With("after", v.Param("after"))
 		}
 		groups, pages := totals.Groups[min(int(skip), len(totals.Groups)):], v.pagerOf("skip", "")
 		if len(groups) > pageRows {

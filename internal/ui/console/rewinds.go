@@ -97,6 +97,8 @@ type jobHead struct {
 	Expired  bool
 	// Again is the preview of a rewind that was refused.
 	Again *link
+	// Drift says how it differs from the saved preview that it carried out.
+	Drift []string
 }
 
 // job shows a rewind's progress, or its result.
@@ -142,7 +144,7 @@ type undoRow struct {
 }
 
 func (v *visit) jobHead(r client.Rewind) (h jobHead, err error) {
-	h = jobHead{Job: v.record(r), Allowed: !r.Partial && v.mayRewind(r.Spans)}
+	h = jobHead{Job: v.record(r), Allowed: !r.Partial && v.mayRewind(r.Spans), Drift: view.Drift(r)}
 	h.Progress, h.Cancel = link{path: h.Job.Link.path + "/progress"}, h.Job.Link.To(h.Job.Link.path+"/cancel")
 	if r.Phase == client.Failed && view.SeenWhole(r) && len(r.Spans) <= linkedSpans && r.ListedKeys == 0 {
 		h.Again = new(planLink(view.PlanOf(r)))

@@ -96,6 +96,7 @@ func WarningOf(w client.Warning) Warning { return Warning{w.Kind.String(), w.Mes
 // Preview is what a rewind would do.
 type Preview struct {
 	DryRun bool             `json:"dry_run"`
+	ID     string           `json:"preview,omitzero" doc:"The id for after_rewind and apply. A preview has none if it is refused, has nothing to do or could not be saved."`
 	To     client.Timestamp `json:"to"`
 	AsOf   client.Timestamp `json:"as_of" doc:"The time as of which the preview was made."`
 	Plan
@@ -109,10 +110,10 @@ type Preview struct {
 	Counters  []PrefixCount `json:"counters" doc:"Those for which the rewind would be refused. Each must be left, or said to hold no counters."`
 }
 
-// PreviewOf converts a preview.
-func PreviewOf(p *client.Preview) Preview {
+// PreviewOf converts a preview that has been saved under an id, which may be empty.
+func PreviewOf(p *client.Preview, id string) Preview {
 	preview := Preview{
-		DryRun: true, To: p.To, AsOf: p.At, Plan: planOf(p.Plan, p.OnlyTag, slices.Concat(p.Plan.Leave, p.AlwaysLeft), p.AlwaysLeft), Account: accountOf(p.Account), RewindSummary: RewindSummaryOf(p.Summary),
+		DryRun: true, ID: id, To: p.To, AsOf: p.At, Plan: planOf(p.Plan, p.OnlyTag, slices.Concat(p.Plan.Leave, p.AlwaysLeft), p.AlwaysLeft), Account: accountOf(p.Account), RewindSummary: RewindSummaryOf(p.Summary),
 		Warnings: Each(p.Warnings, WarningOf), Earlier: p.Earlier, Unmatched: Each(p.Unmatched, SpanOf), Lowered: Each(p.Lowered, prefixCountOf),
 		Counters: Each(p.Counters, prefixCountOf),
 	}
@@ -146,6 +147,22 @@ type Rewind struct {
 	Setbacks        []Setback `json:"setbacks"`
 	Where           string    `json:"where,omitzero" doc:"The expression that chose its transactions."`
 	Missed          []Warning `json:"missed,omitzero" doc:"Warnings of matches of that expression which came too late for the rewind."`
+	Preview         string    `json:"preview,omitzero" doc:"The id of the preview that it applies."`
+	Changed         *Drift    `json:"changed_sides,omitzero" doc:"How it differs from that preview, once it has committed."`
+}
+
+// Drift counts the transactions that a rewind has treated otherwise than its preview did.
+type Drift struct {
+	Stayed    uint64        `json:"stayed" doc:"Those that the preview took back, and that stayed."`
+	TakenBack uint64        `json:"taken_back" doc:"Those that the preview left, and that were taken back."`
+	Later     uint64        `json:"later" doc:"Those that came after the preview, and were taken back. Without a filter, it counts writes."`
+	First     []ChangedSide `json:"first" doc:"The first hundred of stayed and taken_back."`
+}
+
+// ChangedSide is one of those transactions.
+type ChangedSide struct {
+	ID     client.TransactionID `json:"id"`
+	Stayed bool                 `json:"stayed"`
 }
 
 // Setback is something that ended an attempt at a rewind, or held it up.
@@ -171,6 +188,12 @@ func RewindOf(r client.Rewind) Rewind {
 	}
 	if r.Committed() {
 		rewind.At = r.At
+	}
+	if r.Audit != nil {
+		rewind.Preview = r.Audit.Preview
+	}
+	if d := r.Drift; r.Audit != nil && r.Committed() && !r.Partial {
+		rewind.Changed = &Drift{d.Stay, d.Go, d.Later, Each(d.First, func(c client.ChangedSide) ChangedSide { return ChangedSide{c.ID, c.Stays} })}
 	}
 	return rewind
 }
