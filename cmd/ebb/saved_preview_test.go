@@ -12,7 +12,7 @@ func TestPreviewIsAuditedAndThenAppliedByASecondPerson(t *testing.T) {
 	s.run("ebb users add clerk >clerk; ebb users grant clerk read --all; ebb users add tenant >tenant; ebb users grant tenant history,rewind --prefix invoice/")
 	before := damageLedger(s)
 	const plan = `ebb rewind --all --only-tag deploy-4711/issue --leave counter/ --where 'key.startsWith("invoice/") && after > 0' --token-file auditor`
-	s.run("%s --dry-run", plan).says("This is preview p", "--after-rewind p", "ebb rewind --apply p")
+	s.run("%s --dry-run", plan).says("This is preview p", "--after-rewind p", "--apply p")
 	id := s.run("%s --dry-run --json", plan).field("preview")
 	after := " --token-file auditor --after-rewind " + id
 

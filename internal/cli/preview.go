@@ -81,7 +81,7 @@ func (a *app) dryRun(ctx context.Context, p *client.Preview, f changeFlags) (err
 		a.printPreview(ctx, p)
 		a.printf("")
 		a.printAdvice(p)
-		a.printSaved(p, a.savePreview(ctx, p))
+		a.printSaved(a.savePreview(ctx, p))
 		a.printf("This was a dry run. Nothing was changed.")
 	}
 	return cmp.Or(err, p.Refusal)

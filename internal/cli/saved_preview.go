@@ -46,16 +46,11 @@ func (a *app) savePreview(ctx context.Context, p *client.Preview) string {
 	return id
 }
 
-func (a *app) printSaved(p *client.Preview, id string) {
-	if id == "" {
-		return
+func (a *app) printSaved(id string) {
+	if id != "" {
+		a.printf("This is preview %s. To read the data as it would be, give get, scan, export or diff --after-rewind %[1]s.\n"+
+			"To commit it, give rewind --apply %[1]s.", id)
 	}
-	spans := []string{"SPANS"}
-	if len(p.Spans) <= spelledSpans {
-		spans = spanArgs(p.Spans)
-	}
-	a.printf("This is preview %s. To read the data as it would be:\n  %s", id, a.command(append(append([]string{"scan"}, spans...), "--after-rewind", id)...))
-	a.printf("To commit it:\n  %s", a.command("rewind", "--apply", id))
 }
 
 // applyFlags commit a saved preview.

@@ -113,6 +113,10 @@ func (p param) set(in reflect.Value, values []string) error {
 }
 
 func parseInto(target reflect.Value, text string) (err error) {
+	if target.Kind() == reflect.Pointer { // it tells an empty parameter from none
+		target.Set(reflect.New(target.Type().Elem()))
+		target = target.Elem()
+	}
 	switch to := target.Addr().Interface().(type) {
 	case encoding.TextUnmarshaler:
 		err = to.UnmarshalText([]byte(text))

@@ -231,12 +231,14 @@ func (r *repair) findCounter(c *mvcc.Cursor) bool {
 	writes := r.decide(c)
 	t := trendOf(writes)
 	t.fresh = createdAfter(r.query.To, writes.Base)
-	lowered := t.last - writes.Replay(r.query.To).Number
+	lowered := writes.Replay(r.query.To).Number < t.last
 	if holdsText(writes.Writes) {
 		latest := latestOf(writes.Writes, writes.Base)
-		t, lowered = latest.documentTrend(c)
+		var takenBack int64
+		t, takenBack = latest.documentTrend(c)
+		lowered = takenBack > 0
 	}
-	if lowered > 0 {
+	if lowered {
 		if like := r.judge(c, t, r.query.To); like != unlike {
 			r.addTrend(c.Key(), like)
 		}
