@@ -129,6 +129,7 @@ func TestCountersAreToldFromData(t *testing.T) {
 		"after uneven blocks":       {"a/x", `g+10 g+35 g+20 | b+500`, true},
 		"one for each record":       {"a/x", `| b+3*** g+5*****`, true},
 		"one for each two keys":     {"a/x", `| b+3****** g+2****`, true},
+		"beyond what fits a step":   {"seq/x", `g=-9000000000000000000 | b+9000000000000000000 b+9000000000000000000`, true},
 		"by its name":               {"seq/x", `| b+30* g+45*`, true},
 
 		"a deposit":                {"a/x", `g=100 | b+9000`, false},
@@ -141,6 +142,7 @@ func TestCountersAreToldFromData(t *testing.T) {
 		"a revision":               {"a/x", `g={"rev":1,"total":5} | b={"rev":2,"total":0} b={"rev":3,"total":9}`, false},
 		"a name":                   {"a/x", `g={"by":"v1"} | b={"by":"v2"}`, false},
 		"a price":                  {"a/x", `g={"price":1.1} | b={"price":1.2}`, false},
+		"a date":                   {"next_due/x", `g=1800000000 | b=1802600000*`, false},
 		"a counterparty":           {"counterparty/x", `| b+30* g+45*`, false},
 		"a reset taken back":       {"seq/x", `g+500 | b=0 g+1 g+1`, false},
 		"JSON that stays":          {"a/x", `g={"n":7} | b={"n":8} g={"n":9}`, false},

@@ -177,7 +177,7 @@ func soleStep(before, after []byte) (step int64, ok bool) {
 
 var (
 	counterField = regexp.MustCompile(`^"(?:counter|(?:next|last)_?(?i:id|no|num|number|value)?)"\s*:\s*"?([0-9]+)"?\s*[,}]`)
-	counterWords = []string{"counter", "counters", "seq", "sequence", "sequences", "next"}
+	counterWords = []string{"counter", "counters", "seq", "sequence", "sequences"}
 )
 
 // namedInteger returns a document's first integer in a field such as "next" or "last_id".
@@ -196,10 +196,11 @@ func namedInteger(document []byte) (int64, bool) {
 	return 0, false
 }
 
-// namedAsCounter reports whether a key has a word such as "counter" or "seq".
-func namedAsCounter(key []byte) bool {
+// namedAsCounter reports whether a key has a word such as "counter" or "seq". The word "next" also names dates, which are put and not added to.
+func namedAsCounter(key []byte, added bool) bool {
 	for word := range bytes.FieldsFuncSeq(key, func(r rune) bool { return r|0x20 < 'a' || r|0x20 > 'z' }) {
-		if slices.ContainsFunc(counterWords, func(name string) bool { return len(name) == len(word) && bytes.EqualFold(word, []byte(name)) }) {
+		is := func(name string) bool { return len(name) == len(word) && bytes.EqualFold(word, []byte(name)) }
+		if slices.ContainsFunc(counterWords, is) || added && is("next") {
 			return true
 		}
 	}

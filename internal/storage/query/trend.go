@@ -105,7 +105,7 @@ func (p *page) judge(cursor *mvcc.Cursor, t trend, since int64) likeness {
 	switch writes := t.rises + t.falls; {
 	case t.rises == 0:
 		return unlike
-	case mostly(t.numbering, writes) && !t.rewritten, t.falls <= t.rises && namedAsCounter(cursor.Key()):
+	case mostly(t.numbering, writes) && !t.rewritten, t.falls <= t.rises && namedAsCounter(cursor.Key(), t.added):
 		return counting
 	case t.rewritten || t.falls > 1 && t.rises < 4*t.falls:
 		return unlike
