@@ -28,19 +28,19 @@ func init() {
 			{replica, "r.env.rewinds.note(", "_ = r.env.rewinds.note\nfunc(...any) {}("},
 		}},
 		{name: "fences: a late write does not concern a rewind", edits: []edit{
-			{replica, "r.changes.Chooses(rule.GetFilter(), p.Since)", "false"},
+			{replica, "r.changes.writers.mayConcern(p.Lock.Fence.Rule, p.Since)", "false"},
 		}},
 		{name: "fences: a late span delete does not", script: true, edits: []edit{
-			{replica, ", r.changes.erased > p.Since", ""},
+			{"kv/replica/write_set.go", "r.changes.writers.noteUnattributed(s.at)", ""},
 		}},
-		{name: "fences: a write that the index has forgotten does not", edits: []edit{
-			{replica, ", !r.changes.Recalls(p.Since)", ""},
+		{name: "fences: a write from before a restart does not", edits: []edit{
+			{"kv/replica/index.go", "writers{unattributed: s.applied.LastWrite}", "writers{}"},
 		}},
 		{name: "fences: what the plan found does not", edits: []edit{
 			{replica, "case keys.Meet(p.Spare.Concerned, p.Lock.Spans):", "case keys.Meet(nil, nil):"},
 		}},
 		{name: "fences: only chosen writes concern a rewind that discards", script: true, edits: []edit{
-			{replica, "rule.GetDependents() == pb.Rule_UNDO", "false"},
+			{"kv/replica/writers.go", "rule.GetDependents() == pb.Rule_UNDO", "false"},
 		}},
 		{name: "fences: a range that was written is not read again", scenario: "TestTheRuleHoldsAtTheCommit", edits: []edit{
 			{replica, "Written: written", "Written: false"},

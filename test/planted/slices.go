@@ -1,6 +1,6 @@
 package main
 
-// Faults in counting a plan's transactions in slices of time.
+// Faults in counting a plan's transactions in slices of time, and in passing over the ranges that it does not concern.
 func init() {
 	const count, round, slices, helpers = "cluster/repair/count.go", "cluster/repair/round.go", "cluster/repair/slices.go", "cluster/repair/helpers.go"
 	faults = append(faults,
@@ -18,5 +18,16 @@ func init() {
 		inCluster("a listing lacks what an undo cuts", "cluster/repair/listing.go", "if p.account.Cut > 0 {", "if false {"),
 		inPlan("a slice that two nodes count is taken twice", "TestEachSliceIsCountedOnceWhateverBecomesOfItsHelper", helpers, "result != nil && !q.done[i]", "result != nil"),
 		inPlan("a late exception's left keys count as outside", "TestALateExceptionIsFoundByItsTimestamp", slices, "e.missing = 0", ""),
+
+		inCluster("the new half of a split forgets its writers", "kv/replica/index.go", "r.changes.writers.clone()", "writers{}"),
+		inCluster("an undo passes over a range that was rewound", "kv/replica/rewind.go", "r.changes.writers.noteUnattributed(at)", ""),
+		inSummary("a writer for which there is no room is forgotten", "\t\t\ts.noteUnattributed(at)", ""),
+		inSummary("a quiet writer is forgotten", "s.noteUnattributed(s.list[quietest].last)", ""),
+		inSummary("writes are taken to be applied in order", "min(w.first, at), max(w.last, at)", "w.first, at"),
 	)
+}
+
+// inSummary is a fault in a replica's summary of its writers.
+func inSummary(name, old, replacement string) fault {
+	return fault{name: "repair: " + name, unit: "TestASummaryNeverHidesAWrite", edits: []edit{{"kv/replica/writers.go", old, replacement}}}
 }

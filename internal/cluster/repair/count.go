@@ -191,6 +191,8 @@ func (c *counting) sum() *pb.SliceCount {
 	return result
 }
 
-func (p period) wire() *pb.SliceCount_Period { return &pb.SliceCount_Period{First: p.first, Last: p.last} }
+func (p period) wire() *pb.SliceCount_Period {
+	return &pb.SliceCount_Period{First: p.first, Last: p.last}
+}
 
 func periodFrom(p *pb.SliceCount_Period) period { return period{p.GetFirst(), p.GetLast()} }

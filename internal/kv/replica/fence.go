@@ -48,21 +48,14 @@ func fenced(p *pb.Prepare, stamp int64, written bool) *pb.Response {
 }
 
 // concerns reports whether what has been applied might give a rewind a key to change here. It may err only towards yes.
-// A write that a filter does not choose matters only beside one that it does, unless dependents are discarded.
-// To an undo no new write matters, but another rewind does.
 func (r *Replica) concerns(p *pb.Prepare) bool {
-	rule := p.Lock.Fence.Rule
 	switch {
 	case keys.Meet(p.Spare.Concerned, p.Lock.Spans):
 		return true
 	case r.env.Window.Policy.MendedAt() == pb.Unmended: // a span delete that has yet to reach the range must learn what it missed
 		return true
-	case r.applied.LastWrite <= p.Since:
-		return false
-	case rule.GetDependents() == pb.Rule_UNDO, !r.changes.Recalls(p.Since), r.changes.erased > p.Since:
-		return true
 	}
-	return rule.GetUndoes() == 0 && r.changes.Chooses(rule.GetFilter(), p.Since)
+	return r.changes.writers.mayConcern(p.Lock.Fence.Rule, p.Since)
 }
 
 // holdWriters spares a range its fence. It waits as a fence would, and for writes in flight, so concerns has seen them all.

@@ -23,9 +23,7 @@ type changes struct {
 	// unsealable is the size that the tail was left with, and sealed when.
 	unsealable int
 	sealed     time.Duration
-	// erased is when a span was last deleted, which the index does not list. It need not be stored: an index that has
-	// been opened recalls nothing up to the last write, and the deletion of a span counts as one.
-	erased int64
+	writers    writers
 }
 
 // cutIndexRecord separates the index's record, if there is one, from those of the range's state.
@@ -43,12 +41,12 @@ func (s *state) openIndex(record []byte) (changes, error) {
 	if err == nil {
 		x.LastRewound(s.applied.Rewound)
 	}
-	return changes{Index: x}, err
+	return changes{Index: x, writers: writers{unattributed: s.applied.LastWrite}}, err
 }
 
 // splitIndex returns the index of the new half of a split.
 func (r *Replica) splitIndex(right *pb.Range) changes {
-	return changes{Index: r.changes.Split(r.env.Batch, right, r.applied.Threshold), erased: r.changes.erased}
+	return changes{Index: r.changes.Split(r.env.Batch, right, r.applied.Threshold), writers: r.changes.writers.clone()}
 }
 
 // indexed reports whether the range keeps an index. Nobody looks for the meta range's changes.

@@ -125,8 +125,7 @@ func (r *Replica) read(q *Request, at int64, current bool) (answered bool) {
 			return q.refuse(err)
 		}
 	}
-	// A change feed asks every range several times a second, and most have not been written since.
-	if v := p.GetVersions(); v != nil && !v.Copy && r.applied.LastWrite <= v.From {
+	if r.hasNothingFor(p) {
 		return q.reply(&pb.Response{Result: &pb.Response_Page{Page: &pb.PageResult{At: at}}})
 	}
 	page := &pb.Page{Spans: p.Spans, At: at, Limit: p.Limit, Query: p.Query}

@@ -61,6 +61,7 @@ func (r *Replica) commitFence(l *lock, at int64) {
 	marker = marker.CloneVT()
 	r.markers.add(r.records(), marker)
 	r.noteWrite(at)
+	r.changes.writers.noteUnattributed(at)
 	r.indexRewind(marker)
 	if r.lead != nil {
 		r.lead.cacheEpoch = r.env.newEpoch()

@@ -55,7 +55,7 @@ func (r *Replica) write(s writeSet) {
 	for _, w := range s.writes {
 		if keys.DeletesSpan(w) {
 			r.env.Batch.NoteSpanDelete(r.desc.Id, keys.OfWrite(w), s.at, s.by)
-			r.changes.erased = max(r.changes.erased, s.at)
+			r.changes.writers.noteUnattributed(s.at)
 			continue
 		}
 		stored := s.stored(w)
@@ -71,4 +71,5 @@ func (r *Replica) write(s writeSet) {
 		r.applied.Bytes += mvcc.Size(w.Key, stored)
 	}
 	r.noteWrite(s.at)
+	r.changes.writers.note(s.by.Tag, s.by.User, s.at)
 }
