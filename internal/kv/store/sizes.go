@@ -79,8 +79,10 @@ func stripesFor(cfg Config) int {
 		return min(cfg.Stripes, maxStripes)
 	case cfg.Simulated:
 		return 1 + int(cfg.Runtime.Uint64()%4)
+	case runtime.GOMAXPROCS(0) <= 2:
+		return 1
 	}
-	return 1
+	return min(stripesPerCore*runtime.GOMAXPROCS(0), maxStripes)
 }
 
 // simulatedBudget gives steps a cost, so that work pauses, and faults can land in it.

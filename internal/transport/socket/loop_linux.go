@@ -26,22 +26,31 @@ type role struct {
 	turns                 uint64
 	cost                  estimate
 	ended                 *sync.Cond
+	// holder runs the turn. fork is set while some of its parts may wait, and helpers counts the other workers that are running any.
+	holder   *worker
+	fork     *fork
+	helpers  int
+	partCost estimate
+	joined   *sync.Cond
 }
 
 func (r *role) ready() bool { return r.wanted && !r.running && r.turn != nil }
 
-func (r *role) work() time.Duration {
-	if r.ready() {
+func (p *Poller) loopWork() time.Duration {
+	switch r := &p.loop; {
+	case r.ready():
 		return r.cost.get()
+	case p.wantsHelp():
+		return time.Duration(r.fork.waiting()) * r.partCost.get()
 	}
 	return 0
 }
 
 func (r *role) workersInTurn() int {
 	if r.running && !r.guest {
-		return 1
+		return 1 + r.helpers
 	}
-	return 0
+	return r.helpers
 }
 
 func (r *role) next() time.Duration {
@@ -144,7 +153,7 @@ func (w *worker) turn() {
 	w.staff()
 	turn, late := r.turn, began-r.since
 	r.running, r.wanted, r.deadline, r.beat = true, false, sched.Forever, w.beat.read
-	r.turns++
+	r.turns, r.holder = r.turns+1, w
 	if r.leastUnread != sched.Forever {
 		r.backlog, r.leastUnread = max(0, r.leastUnread), sched.Forever
 	} else if w.clientReads.len()+w.urgentReads.len() == 0 && !w.beat.waiting && began < w.beat.next() {

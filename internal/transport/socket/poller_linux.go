@@ -65,6 +65,7 @@ const (
 func NewPoller(cores int) (*Poller, error) {
 	p := &Poller{cores: cores, opened: time.Now(), recruits: make(chan struct{}, cores+spareWorkers), conns: map[int32]*polled{}}
 	p.loop.deadline, p.loop.ended, p.alarm = sched.Forever, sync.NewCond(&p.mu), sched.Forever
+	p.loop.joined = sync.NewCond(&p.mu)
 	if err := p.open(); err != nil {
 		p.closeFiles()
 		return nil, fmt.Errorf("making a poller for sockets: %w", err)
@@ -124,7 +125,7 @@ func (p *Poller) now() time.Duration { return time.Since(p.opened) }
 
 // workWaiting returns how long the waiting work is likely to take. It is 0 only if there is none.
 func (p *Poller) workWaiting() time.Duration {
-	return p.urgentReads.work() + p.urgentWrites.work() + p.clientReads.work() + p.clientWrites.work() + p.shared.work() + p.loop.work()
+	return p.urgentReads.work() + p.urgentWrites.work() + p.clientReads.work() + p.clientWrites.work() + p.shared.work() + p.loopWork()
 }
 
 // join queues a chore.
@@ -139,7 +140,7 @@ func (p *Poller) join(q *queue, c chore) {
 func (p *Poller) staff() {
 	awake := p.active + p.guests
 	if p.loop.stuck {
-		awake--
+		awake -= 1 + p.loop.helpers
 	}
 	work := p.workWaiting()
 	if awake == 0 && (work > 0 || !p.watched) || awake < p.cores && work > worthAWorker*time.Duration(awake) {

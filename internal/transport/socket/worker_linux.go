@@ -117,7 +117,7 @@ func (w *worker) takeEvents(events []unix.EpollEvent, since time.Duration) {
 
 // serve does the first chores of a queue.
 func (w *worker) serve(q *queue) {
-	if q.len() == 0 {
+	if w.help(); q.len() == 0 {
 		return
 	}
 	batch := q.take(w.batch, serveFor)
