@@ -18,6 +18,7 @@ type host struct{ *stripe }
 func (h host) Budget() *budget.Budget { return h.budget }
 
 func (h host) Wake(r *replica.Replica) {
+	h.checkRunning()
 	h.ready.add(r)
 	h.awake.add(r)
 	h.touched.add(r)

@@ -35,6 +35,8 @@ type loop struct {
 	stripes, working []*stripe
 	envs             []*replica.Env
 	striped          bool
+	// only is the stripe that is running, if they run one after another.
+	only *stripe
 	// directory tells other tasks which stripe had each key at the end of the last turn.
 	directory atomic.Pointer[[]placed]
 

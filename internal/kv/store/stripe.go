@@ -154,11 +154,11 @@ func (l *loop) runStripes(work func(*stripe)) {
 	if len(l.working) > 1 && !l.cfg.Simulated {
 		l.runner.Each(len(l.working), func(i int) { work(l.working[i]) })
 	} else {
-		for _, s := range l.working {
-			work(s)
+		for _, l.only = range l.working {
+			work(l.only)
 		}
 	}
-	l.striped = false
+	l.striped, l.only = false, nil
 	for _, s := range l.working {
 		for _, o := range s.outgoing {
 			l.node.send(o)
@@ -192,9 +192,17 @@ func (l *loop) chooseStripes() {
 	})
 }
 
+// checkRunning stops a node in which one stripe works on another's replica. Where they run one after
+// another, as in the simulator, that would do no harm, and so would go unnoticed.
+func (s *stripe) checkRunning() {
+	if only := s.loop.only; only != nil && only != s {
+		panic("store: a stripe has touched a replica of another")
+	}
+}
+
 // alone runs f once no stripe is running: at once, or else before the turn goes on.
 func (s *stripe) alone(f func()) {
-	if s.loop.striped {
+	if s.checkRunning(); s.loop.striped {
 		s.deferred = append(s.deferred, f)
 	} else {
 		f()
@@ -203,6 +211,7 @@ func (s *stripe) alone(f func()) {
 
 // send passes a message on to its packet.
 func (s *stripe) send(m *pb.RangeMessage) {
+	s.checkRunning()
 	if o := outgoingOf(m); s.loop.striped {
 		s.outgoing = append(s.outgoing, o)
 	} else {

@@ -39,10 +39,14 @@ type deadIndex struct {
 	limit              int
 	// published is for readers. It is nil if there are no spans.
 	published atomic.Pointer[deadSet]
-	// visible is the latest batch that readers can see.
+	// visible is the latest batch that readers are sure to see, along with all before it in the list.
 	visible atomic.Pointer[written]
 
-	// mu guards the rest, and is held while a batch commits.
+	// commits is held while a batch commits, until it is in the list. Most batches share it, so that several cores can fill the memtable.
+	// Whoever needs the list to be complete takes it alone: learn, and a batch that replaces spans.
+	commits sync.RWMutex
+
+	// mu guards the rest.
 	mu      sync.Mutex
 	spans   deadSet
 	byWorth *btree.BTreeG[*deadSpan]
@@ -56,7 +60,6 @@ type deadIndex struct {
 	records *pebble.Batch
 	err     error
 	probe   deadSpan
-	scratch []byte
 }
 
 // written is the users' keys that one batch wrote. It is in a list that only readers of earlier states keep alive.
@@ -154,34 +157,62 @@ func (x *deadIndex) publish() error {
 }
 
 // commit commits a batch, which may be empty, once no dead span has a key that it writes or a span that it replaces.
-// If unless is set, and returns true at a moment when no other batch can commit, it fails with ErrReplaced.
+// If unless is set, and returns true at a moment when no batch that replaces spans can commit, it fails with ErrReplaced.
 func (x *deadIndex) commit(batch *pebble.Batch, replaced []*pb.Span, unless func() bool) error {
-	x.mu.Lock()
-	defer x.mu.Unlock()
+	w, latest, err := writtenBy(batch, replaced)
+	if err != nil {
+		return err
+	}
+	if len(replaced) > 0 {
+		x.commits.Lock()
+		defer x.commits.Unlock()
+	} else {
+		x.commits.RLock()
+		defer x.commits.RUnlock()
+	}
 	if unless != nil && unless() {
 		return ErrReplaced
 	}
-	x.scratch = x.scratch[:0]
+	if w == nil {
+		return batch.Commit(pebble.NoSync)
+	}
+	if err := x.makeWayFor(w, latest); err != nil {
+		return err
+	}
+	err = batch.Commit(pebble.NoSync)
+	x.visible.Swap(w).next.Store(w)
+	return err
+}
+
+var keyLists = sync.Pool{New: func() any { return new([]byte) }}
+
+// writtenBy returns what a batch changes of users' keys, or nil, and the latest timestamp that it writes.
+func writtenBy(batch *pebble.Batch, replaced []*pb.Span) (w *written, latest int64, err error) {
+	list := keyLists.Get().(*[]byte)
+	defer keyLists.Put(list)
+	*list = (*list)[:0]
 	for reader := batch.Reader(); len(reader) > 0; {
 		kind, key, _, _, err := reader.Next()
 		if err != nil {
-			return err
+			return nil, 0, err
 		}
 		if prefix, at, ok := splitVersion(key); ok && kind == pebble.InternalKeyKindSet && key[0] == regionUser {
-			x.scratch, x.now = rows.AppendField(x.scratch, nameOf(prefix)), max(x.now, at)
+			*list, latest = rows.AppendField(*list, nameOf(prefix)), max(latest, at)
 		}
 	}
-	if len(x.scratch) == 0 && len(replaced) == 0 {
-		return batch.Commit(pebble.NoSync)
+	if len(*list) == 0 && len(replaced) == 0 {
+		return nil, 0, nil
 	}
-	w := &written{keys: bytes.Clone(x.scratch), replaced: replaced}
+	return &written{keys: bytes.Clone(*list), replaced: replaced}, latest, nil
+}
+
+// makeWayFor takes a batch's keys out of the spans, and stores that ahead of the batch.
+func (x *deadIndex) makeWayFor(w *written, latest int64) error {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	x.now = max(x.now, latest)
 	w.eraseFrom(x, x.least, &x.probe)
-	if err := x.publish(); err != nil {
-		return err
-	}
-	err := batch.Commit(pebble.NoSync)
-	x.visible.Swap(w).next.Store(w)
-	return err
+	return x.publish()
 }
 
 // learn adds spans that were dead in a state of the engine with every batch up to seen.
@@ -199,6 +230,8 @@ func (x *deadIndex) learn(found []*deadSpan, seen *written) error {
 		}
 	}
 	catchUp() // most of them without holding up the next
+	x.commits.Lock()
+	defer x.commits.Unlock()
 	x.mu.Lock()
 	defer x.mu.Unlock()
 	if catchUp(); lesson.Len() == 0 {
