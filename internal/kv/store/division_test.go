@@ -39,15 +39,18 @@ func whileDividing(t *testing.T, test func(l *lone)) {
 }
 
 func (l *lone) spanDeletes(rangeID uint64) (count int) {
-	l.do(func() {
-		reader, err := l.env(rangeID).Host.Reader(mvcc.View{Range: rangeID})
-		l.check(err)
-		found, err := reader.SpanDeletes([]*pb.Span{keys.All()}, 0, math.MaxInt64-1)
-		l.check(err)
-		l.check(reader.Close())
-		count = len(found)
-	})
+	l.do(func() { count = l.spanDeletesNow(rangeID) })
 	return count
+}
+
+// spanDeletesNow runs on the loop.
+func (l *lone) spanDeletesNow(rangeID uint64) int {
+	reader, err := l.env(rangeID).Host.Reader(mvcc.View{Range: rangeID})
+	l.check(err)
+	found, err := reader.SpanDeletes([]*pb.Span{keys.All()}, 0, math.MaxInt64-1)
+	l.check(err)
+	l.check(reader.Close())
+	return len(found)
 }
 
 func TestHalfThatLeavesInADivisionTakesOnlyItsOwnRecords(t *testing.T) {
@@ -114,6 +117,17 @@ func TestDivisionGoesOnAfterARestart(t *testing.T) {
 		if l.process.Sleep(5 * time.Second); l.spanDeletes(3) != manySpanDeletes {
 			t.Errorf("the new half has %d records", l.spanDeletes(3))
 		}
+	})
+}
+
+func TestHalfSeesAtOnceWhatTheOtherHasDivided(t *testing.T) {
+	whileDividing(t, func(l *lone) {
+		l.do(func() {
+			l.env(2).FinishDivision(2)
+			if n := l.spanDeletesNow(3); n != manySpanDeletes {
+				t.Errorf("the new half has %d records", n)
+			}
+		})
 	})
 }
 

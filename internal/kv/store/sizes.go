@@ -50,7 +50,7 @@ func Caches(memory int64) (engine, latest int64) {
 func sizesFor(cfg Config) sizes {
 	if cfg.Simulated {
 		return sizes{
-			page: query.Limits{Bytes: 512, Work: 64, LongChain: 6}, cache: 64 << 10, logCache: 16 << 10,
+			page: query.Limits{Bytes: 512, Work: 64, LongChain: 6, Audit: true}, cache: 64 << 10, logCache: 16 << 10,
 			segment: 8 << 10, logLimit: 32 << 10, logKeep: 8 << 10, snapshotChunk: 1 << 10, maintenanceBudget: 16,
 			getters: 1, scanners: 1, batchWrites: 2, indexChunk: 128, indexTails: 512, listed: 200, deletion: 200, found: 5,
 			intake: 8 << 10, turn: 2 << 10, largeSnapshots: maxSending, sharedAnswers: 3, commitBytes: 256, gathered: 1 << 10,

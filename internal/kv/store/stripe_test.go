@@ -33,6 +33,7 @@ func (l *lone) split(applied, started func()) {
 	}
 	done := false
 	l.do(func() {
+		l.sizes.turn = 1 << 20 // or the stripe would commit for the batch's size
 		l.loop.replicas.byID[2].Submit(&replica.Request{
 			Request: &pb.Request{Op: &pb.Request_Split{Split: &pb.Split{Key: []byte("m")}}}, RightID: 3, Deadline: l.now() + time.Minute,
 			Done: func(*pb.Response) {
@@ -60,6 +61,20 @@ func TestNewHalfReadsWhatTheOldStripeHadApplied(t *testing.T) {
 				t.Errorf("the new half reads %v, %v", v, err)
 			}
 			l.check(reader.Close())
+		})
+	})
+}
+
+func TestLogIsShortenedOnlyOnceEveryStripeHasCommitted(t *testing.T) {
+	t.Parallel()
+	alone(t, pb.Version4, func(l *lone) {
+		l.do(func() {
+			for _, env := range l.loop.envs {
+				env.Batch.Write(mvcc.User, []byte("k"), l.cfg.Clock.Stamp(), mvcc.Stored{Exists: true, Count: 1})
+			}
+			if l.shortenLog(); slices.ContainsFunc(l.loop.envs, func(e *replica.Env) bool { return !e.Batch.Empty() }) {
+				t.Error("the flush will lack a stripe's batch")
+			}
 		})
 	})
 }
