@@ -22,7 +22,7 @@ type Loop interface {
 	WakeHere()
 	// Share has a task run soon, perhaps beside the turn. The task must not block.
 	Share(task func())
-	// Each, called in a turn, runs part(0) to part(n-1) and returns once all have ended. They begin in that order,
+	// Each, called in a turn or before Run, runs part(0) to part(n-1) and returns once all have ended. They begin in that order,
 	// on as many cores as are free and worth waking.
 	Each(n int, part func(i int))
 	// Align gives the time on a clock that all nodes share, so that their beats fall together.

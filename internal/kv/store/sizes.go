@@ -82,7 +82,8 @@ func stripesFor(cfg Config) int {
 	case runtime.GOMAXPROCS(0) <= 2:
 		return 1
 	}
-	return min(stripesPerCore*runtime.GOMAXPROCS(0), maxStripes)
+	// Each may have a large entry in its batch.
+	return max(1, min(stripesPerCore*runtime.GOMAXPROCS(0), maxStripes, int(cfg.Memory>>25)))
 }
 
 // simulatedBudget gives steps a cost, so that work pauses, and faults can land in it.

@@ -3,6 +3,8 @@ package socket
 import (
 	"sync/atomic"
 	"time"
+
+	"github.com/ebbkv/ebb/internal/base/sched"
 )
 
 // fork is the parts of a turn that may run side by side. The turn's own worker starts on them at once, and any other that
@@ -23,10 +25,14 @@ func (f *fork) waiting() int {
 
 // Each implements [sched.Loop].
 func (p *Poller) Each(n int, part func(int)) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
 	r := &p.loop
 	w := r.holder
+	if w == nil {
+		sched.Parallel(sched.Real, n, p.cores, part)
+		return
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
 	r.fork = &fork{part: part, parts: int32(n)}
 	w.runParts(r.fork)
 	for r.fork = nil; r.helpers > 0; {

@@ -57,6 +57,15 @@ func TestEveryPartRunsOnceAndLongOnesSideBySide(t *testing.T) {
 	}
 }
 
+// A node that starts applies its log before it takes any turn.
+func TestPartsRunBeforeTheFirstTurn(t *testing.T) {
+	t.Parallel()
+	var ran [3]bool
+	if pollerOf(t, 2).Each(len(ran), func(i int) { ran[i] = true }); ran != [3]bool{true, true, true} {
+		t.Errorf("the parts that ran are %v", ran)
+	}
+}
+
 // A hung disk stops every stripe that commits, and the node must still be able to say that it stands aside.
 func TestWorkIsDoneWhileEveryPartHangs(t *testing.T) {
 	t.Parallel()

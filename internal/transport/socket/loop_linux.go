@@ -26,7 +26,7 @@ type role struct {
 	turns                 uint64
 	cost                  estimate
 	ended                 *sync.Cond
-	// holder runs the turn. fork is set while some of its parts may wait, and helpers counts the other workers that are running any.
+	// holder runs the turn, and is nil before the first. fork is set while some of its parts may wait, and helpers counts the other workers that are running any.
 	holder   *worker
 	fork     *fork
 	helpers  int
