@@ -134,8 +134,6 @@ type traffic struct {
 	running   *sched.Group
 	calls     int
 	longest   time.Duration
-	// lastSlow is when the last call that took over 50 ms ended.
-	lastSlow time.Duration
 }
 
 // These are the share of the ranges that are about as busy as the busiest.
@@ -170,10 +168,7 @@ func (t *traffic) call(f *fleet, db *client.Client, key []byte) {
 	if err != nil {
 		f.fail("scenario", "a call failed: %v", err)
 	}
-	took := f.world.Now() - began
-	if t.calls, t.longest = t.calls+1, max(t.longest, took); took > 50*time.Millisecond {
-		t.lastSlow = f.world.Now()
-	}
+	t.calls, t.longest = t.calls+1, max(t.longest, f.world.Now()-began)
 }
 
 func (t *traffic) stop() {

@@ -102,6 +102,10 @@ func (e *Env) ServeOrdered() {
 	u.checked = now
 	refusal := stalled
 	u.writes = slices.DeleteFunc(u.writes, func(q *Request) bool {
+		if r := q.confirmation.by; !r.group.Leading() { // as when it is cut off, and the rest of the range has gone on without it
+			q.Done(pb.Failure(r.NotLeader()))
+			return true
+		}
 		if stalled == nil && now < q.Deadline {
 			return false
 		}

@@ -13,6 +13,9 @@ import (
 // maxWaiters bounds a range's queue. Those who may wait long cannot join once it is half full.
 const maxWaiters = 2048
 
+// probeWait is how long a FindLeader waits for an election. Another replica may know more by then.
+const probeWait = 400 * time.Millisecond
+
 // Request is an operation on its way through a replica.
 type Request struct {
 	*pb.Request
@@ -284,7 +287,10 @@ func (r *Replica) storingBulk() bool {
 
 // withoutLease keeps a request if this replica is about to get a lease or to learn who has it.
 func (r *Replica) withoutLease(q *Request) (answered bool) {
-	if r.group.Leading() || r.group.Standing() {
+	// Every client has a probe for each range of a dead node that it uses. If they were answered at once they would poll,
+	// and a lost zone's would swamp the survivors just as those hold their elections.
+	probeWaits := q.GetFindLeader() != nil && r.now()-q.arrived < probeWait && r.group.ExpectsElection()
+	if r.group.Leading() || r.group.Standing() || probeWaits {
 		q.awaitsLeader = true
 		return q.wait("a majority of its replicas")
 	}

@@ -20,6 +20,8 @@ const (
 	longestVote = 1500 * time.Millisecond
 	// pokeAfter is how long a follower that hears nothing of its range waits before it asks.
 	pokeAfter = time.Second
+	// A leader that has been silent for suspectAfter has missed a heartbeat. If it has no successor by electedWithin, none is near.
+	suspectAfter, electedWithin = lease.Interval * 5 / 4, 3 * time.Second
 	// transferContext is how Raft marks the votes that a departing leader has asked for.
 	transferContext = "CampaignTransfer"
 )
@@ -92,6 +94,16 @@ func (g *Group) Led() bool { return g.state == raft.StateLeader || g.supporting(
 func (g *Group) Standing() bool {
 	campaigning := g.state == raft.StateCandidate || g.state == raft.StatePreCandidate
 	return campaigning && !g.overdue(g.election.began+stagger) && !g.alone()
+}
+
+// ExpectsElection reports whether the last leader has just fallen silent, and the other voters are enough to replace it.
+func (g *Group) ExpectsElection() bool {
+	leader := g.election.support.peer
+	if leader == nil {
+		return false
+	}
+	silence := g.now() - leader.Heard()
+	return silence > suspectAfter && silence < electedWithin && !g.alone()
 }
 
 // alone reports whether so many voters are silent that the rest make no quorum.
@@ -178,8 +190,9 @@ func (g *Group) Stand() {
 	g.owner.Wake()
 }
 
+// wantsToStand is false for a replica that is out of touch with a quorum, or a node that was cut off would campaign in all its ranges without pause.
 func (g *Group) wantsToStand() bool {
-	return !g.Led() && g.overdue(g.election.next) && g.mayStand() && !g.givesWay()
+	return !g.Led() && g.overdue(g.election.next) && g.mayStand() && !g.alone() && !g.givesWay()
 }
 
 func (g *Group) mayStand() bool {
