@@ -30,15 +30,16 @@ func (c candidate) zone() string { return c.Zone }
 
 // choose returns the timekeepers, in the order of their ids.
 //
-// It takes six, five or three: the most that leave a quorum whichever zone fails or, in a single zone, whichever host.
-// Four would survive no more failures than three. With two zones no number will do, and an odd one survives the loss of one of them.
+// It takes three to six: the most that leave a quorum whichever zone fails or, in a single zone, whichever host. Four survive
+// no more deaths than three, but they survive a restart beside a death. With two zones no number will do, and an odd one
+// survives the loss of one of them.
 func choose(pool []candidate) []candidate {
 	domain := candidate.zone
 	if len(tally(pool, domain)) == 1 {
 		domain = candidate.host
 	}
 	ranked, size := rank(pool, 6), 0
-	for _, size = range []int{6, 5, 3} {
+	for _, size = range []int{6, 5, 4, 3} {
 		if size > len(ranked) {
 			continue
 		}

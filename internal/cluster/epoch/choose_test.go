@@ -50,7 +50,7 @@ func (s *site) expect(t *testing.T, want string) {
 
 func TestKeepersSurviveAnyZone(t *testing.T) {
 	for zones, want := range map[string]string{
-		"aaaa": "[3]", "aaaaa": "[5]", "aaaaaaaa": "[6]", "aaabbb": "[2 3]", "aabc": "[1 1 1]", "aabbc": "[1 2 2]",
+		"aaaa": "[4]", "abcd": "[1 1 1 1]", "aaaaa": "[5]", "aaaaaaaa": "[6]", "aaabbb": "[2 3]", "aabc": "[1 1 1]", "aabbc": "[1 2 2]",
 		"aaabc": "[1 1 1]", "aaabbbccc": "[2 2 2]", "aaaabbbbc": "[1 2 2]", "aaaabcde": "[1 1 1 1 2]",
 	} {
 		s := newSite(zones)
@@ -128,7 +128,7 @@ func TestClusterGrowsFromOneNodeAndShrinksToThree(t *testing.T) {
 	sole = false
 	s.expect(t, "[1 2 3] small")
 	s.add("a")
-	s.expect(t, "[1 2 3]")
+	s.expect(t, "[1 2 3 4]")
 	s.members = s.members[1:]
 	s.expect(t, "[2 3 4] small")
 }

@@ -47,12 +47,8 @@ func (m *member) now(ctx context.Context) (int64, error) {
 }
 
 // askKeepers is now for the writes that the keepers have covered. That is all of them, unless the cluster is small.
-// It takes one round, and a second only if another node has meanwhile offered the keepers a higher time.
 func (m *member) askKeepers(ctx context.Context) (at int64, small bool, err error) {
-	at, epoch, err := m.rounds.Round(ctx)
-	if err == nil {
-		err = m.rounds.AwaitCover(ctx, at)
-	}
+	at, epoch, err := m.rounds.Now(ctx)
 	return at, epoch.GetSmall(), err
 }
 

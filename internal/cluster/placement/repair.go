@@ -68,7 +68,9 @@ func (r *repairer) mend(s *shard, ideal shape) {
 
 // remedy returns the next move for an ailing range, if there is one that can start now.
 func (r *repairer) remedy(s *shard, ideal shape) (move, bool) {
-	if (!s.leader.leads() || s.unmet) && s.leader.traffic.handovers < repairPace.handovers {
+	// An ailing leader stays where every write needs it anyway.
+	needed := s.leader.Ailing && s.leader.State == pb.Node_ACTIVE && 2*(s.liveVoters()-1) <= len(s.voters)
+	if (!s.leader.leads() && !needed || s.unmet) && s.leader.traffic.handovers < repairPace.handovers {
 		if transferee := s.transferee(s.voters, repairPace); transferee != nil {
 			return move{leader: transferee}, true
 		}

@@ -2,9 +2,13 @@ package timekeep
 
 import (
 	"context"
+	"time"
 
 	"github.com/ebbkv/ebb/internal/base/pb"
 )
+
+// longestLead bounds how far Now moves the clock ahead of physical time, and with it the stamps of the next writes.
+const longestLead = 10 * time.Millisecond
 
 // Order is what a task needs in order to commit like a write: a Round before it stamps, and AwaitCover before it says so.
 type Order interface {
@@ -28,6 +32,25 @@ func (r *Rounds) AwaitCover(ctx context.Context, at int64) error {
 	}
 	_, err := r.await(ctx, waiter{cover: at})
 	return err
+}
+
+// Now returns a covered timestamp at or above every write that the keepers had covered before the call.
+//
+// What a round hears is covered already only if no keeper has had a higher offer than its own, and on a busy cluster some
+// node that offers a moment later always gets there first. So the node first moves its clock on by the time that a round
+// takes. A second round is then rare, unless other nodes are doing the same. Any node may move its clock forwards, and
+// this does not add up over many calls, since physical time stays as it is.
+func (r *Rounds) Now(ctx context.Context) (at int64, epoch *pb.Epoch, err error) {
+	r.mu.Lock()
+	lead := min(r.asker.usual, longestLead)
+	r.mu.Unlock()
+	if !r.Small() { // whose writes make no offers
+		r.Clock.Forward(r.Clock.Read() + lead.Microseconds())
+	}
+	if at, epoch, err = r.Round(ctx); err == nil {
+		err = r.AwaitCover(ctx, at)
+	}
+	return at, epoch, err
 }
 
 func (r *Rounds) await(ctx context.Context, w waiter) (result, error) {

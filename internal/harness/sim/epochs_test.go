@@ -118,14 +118,28 @@ func TestChangeOfKeepersRefusesNoRecentAge(t *testing.T) {
 	})
 }
 
-// The restarted keeper's run record shows that its disk is the latest. Its ranges accept that, but the epoch does not.
-func TestKeeperThatIsKilledJustAfterAnotherDiesStopsWritesOnFourNodes(t *testing.T) {
+// killAKeeperJustAfterAnotherDies leaves too little time in between for the dead one to be replaced.
+func (c *cluster) killAKeeperJustAfterAnotherDies() {
+	c.driver.Sleep(5 * time.Second)
+	keepers := c.having(c.epochOn(c.machines[0]).KeeperIDs())
+	c.powerOff(keepers[0])
+	c.driver.Sleep(time.Second)
+	c.during(c.kill(keepers[1]), 100*time.Millisecond)
+}
+
+func TestFourNodesWriteAfterAKeeperIsKilledJustAfterAnotherDies(t *testing.T) {
 	play(t, steady(4), func(c *cluster) {
-		c.driver.Sleep(5 * time.Second)
-		keepers := c.having(c.epochOn(c.machines[0]).KeeperIDs())
-		c.powerOff(keepers[0])
-		c.driver.Sleep(time.Second)
-		c.during(c.kill(keepers[1]), 100*time.Millisecond)
+		c.killAKeeperJustAfterAnotherDies()
+		c.write(keySpace...)
+	})
+}
+
+// The restarted keeper's run record shows that its disk is the latest. Its ranges accept that, but the epoch does not.
+func TestKeeperThatIsKilledJustAfterAnotherDiesStopsWritesAmongThree(t *testing.T) {
+	s := steady(4)
+	s.zones = 3
+	play(t, s, func(c *cluster) {
+		c.killAKeeperJustAfterAnotherDies()
 		c.driver.Sleep(15 * time.Second)
 		knownbug.Shows(t, "3 of the 3 timekeepers", c.admin.put("", "a").Err)
 		if !c.replaceKeepers(c.stopped) {

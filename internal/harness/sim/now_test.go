@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -82,4 +83,32 @@ func TestNowAmongThreeIncludesAWriteThatTheNodeMissed(t *testing.T) {
 			hear()
 		}
 	})
+}
+
+// Other nodes offer the keepers later times while the round is on its way. It is direct among 12 nodes, and relayed among 36.
+func TestNowTakesNoLongerWhileOthersWrite(t *testing.T) {
+	for _, nodes := range []int{12, 36} {
+		t.Run(fmt.Sprint(nodes), func(t *testing.T) {
+			t.Parallel()
+			inFleet(t, nodes, 2, 0, func(f *fleet) {
+				mean := func() time.Duration {
+					const calls = 100
+					began := f.world.Now()
+					for range calls {
+						if resp := f.admin.ask(f.machines[nodes-1], &pb.Request{Op: &pb.Request_Now{Now: &pb.Now{}}}); resp.Error != nil {
+							f.fail("scenario", "%v", resp.Error)
+						}
+					}
+					return (f.world.Now() - began) / calls
+				}
+				idle, traffic := mean(), f.offer(4, 20_000, even)
+				f.driver.Sleep(50 * time.Millisecond)
+				busy := mean()
+				traffic.stop()
+				if t.Logf("%v when idle, and %v when busy", idle, busy); busy > idle*115/100 {
+					f.fail("scenario", "it takes a second round")
+				}
+			})
+		})
+	}
 }

@@ -45,8 +45,9 @@ func (r *Replica) RoomChanged() {
 }
 
 // HandOverIfUnfit starts to hand over a range if this node is reluctant to lead, or the other members have more room.
+// If every write needs this node anyway, a handover would only stop the range for several of its slow syncs.
 func (r *Replica) HandOverIfUnfit() {
-	if r.lead != nil && (r.env.Reluctant || r.group.Cramped(r.env.Node)) {
+	if r.lead != nil && (r.env.Reluctant && !r.group.Indispensable() || r.group.Cramped(r.env.Node)) {
 		r.TransferLeadership()
 	}
 }

@@ -36,6 +36,8 @@ type support struct {
 
 type election struct {
 	support support
+	// last is the node that it last took for the leader, or nil. Unlike the support, that outlasts a promise.
+	last *lease.Peer
 	// heard is when the leader last spoke of this range, or was last poked.
 	heard time.Duration
 	// next is when to stand; began is when this replica last did.
@@ -59,7 +61,7 @@ func (g *Group) supporting() bool {
 // back supports the current leader, if there is a promise to do it under.
 func (g *Group) back(peer *lease.Peer) {
 	e := &g.election
-	e.heard, e.candidacies, e.likely = g.now(), 0, 0
+	e.last, e.heard, e.candidacies, e.likely = peer, g.now(), 0, 0
 	was := g.supporting()
 	e.support = support{leader: g.lead, term: g.term, peer: peer, epoch: peer.Given()}
 	e.precedence.over = e.precedence.over || g.supporting()
@@ -98,7 +100,7 @@ func (g *Group) Standing() bool {
 
 // ExpectsElection reports whether the last leader has just fallen silent, and the other voters are enough to replace it.
 func (g *Group) ExpectsElection() bool {
-	leader := g.election.support.peer
+	leader := g.election.last
 	if leader == nil {
 		return false
 	}
@@ -109,6 +111,11 @@ func (g *Group) ExpectsElection() bool {
 // alone reports whether so many voters are silent that the rest make no quorum.
 func (g *Group) alone() bool {
 	return !quorum(g.desc, func(node uint32) bool { return node == g.env.Node || !g.otherOn(node).peer.Silent(g.now()) })
+}
+
+// Indispensable reports whether so many voters are silent that the rest make no quorum without this replica.
+func (g *Group) Indispensable() bool {
+	return !quorum(g.desc, func(node uint32) bool { return node != g.env.Node && !g.otherOn(node).peer.Silent(g.now()) })
 }
 
 // scheduleElection sets the first campaign. Members stand in turn, starting after the one that led.
