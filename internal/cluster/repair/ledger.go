@@ -16,8 +16,10 @@ import (
 // Most keys give their edges and are forgotten. One is kept if its value matters: if an add may fail to replay,
 // the account may have to name it, or it is too long for a reader to replay.
 type ledger struct {
-	key   []byte
-	base  chain.Value
+	key  []byte
+	base chain.Value
+	// fold, if set, lies between them.
+	fold  *folded
 	steps []step
 	long  bool
 	// put says that it has a write that is no add.
@@ -62,7 +64,8 @@ type ledgers struct {
 	long     []*ledger
 	unsorted bool
 	scratch  ledger
-	bytes    int64
+	folds
+	bytes int64
 }
 
 const (
@@ -77,7 +80,10 @@ func (ls *ledgers) open(in *chain.Head) *ledger {
 		return l
 	}
 	ls.scratch = ledger{key: in.Key, base: in.Base, steps: ls.scratch.steps[:0], long: in.Form&chain.Long != 0}
-	ls.scratch.note(in.Base.Kind, in.Base.Number)
+	if ls.scratch.note(in.Base.Kind, in.Base.Number); in.Fold != nil {
+		ls.scratch.fold, ls.scratch.numeric, ls.scratch.magnitude = &folded{Fold: *in.Fold}, true, in.Fold.Magnitude
+		ls.bytes += foldedBytes
+	}
 	return &ls.scratch
 }
 
@@ -88,7 +94,7 @@ func (ls *ledgers) close(l *ledger) {
 		switch {
 		case kept != nil:
 			ls.bytes -= int64(cap(kept.steps) * stepBytes)
-		case l.long || l.numeric && (l.gone || len(l.steps) > 0):
+		case l.long || l.fold != nil || l.numeric && (l.gone || len(l.steps) > 0):
 			if ls.byKey == nil {
 				ls.byKey = map[string]*ledger{}
 			}
@@ -105,7 +111,9 @@ func (ls *ledgers) close(l *ledger) {
 		*kept, l = *l, kept
 		l.steps = slices.Clone(l.steps)
 	}
-	ls.bytes += int64(cap(l.steps) * stepBytes)
+	if ls.bytes += int64(cap(l.steps) * stepBytes); l.fold != nil && !l.fold.spoiled && (l.put || l.fragile()) {
+		l.fold.spoiled, ls.spoiled = true, append(ls.spoiled, l)
+	}
 }
 
 func (ls *ledgers) sortedLong() []*ledger {
@@ -127,10 +135,7 @@ func within(sorted []*ledger, span *pb.Span) []*ledger {
 func (l *ledger) note(kind chain.Kind, number int64) {
 	l.numeric = l.numeric || kind == chain.Add || number < 0
 	l.text = l.text || kind == chain.Text
-	size := uint64(number)
-	if number < 0 {
-		size = -size
-	}
+	size := chain.Size(number)
 	l.magnitude = min(l.magnitude, math.MaxUint64-size) + size
 }
 
@@ -159,12 +164,12 @@ func (p *Plan) follow(l *ledger, w *chain.Write, n uint32, isNew, recent bool) {
 		return
 	}
 	switch l.note(w.Kind, w.Number); {
-	case w.Role == chain.StaysOn && (w.Kind != chain.Add || len(l.steps) == 0):
+	case w.Role == chain.StaysOn && (w.Kind != chain.Add || len(l.steps) == 0 && l.fold == nil):
 		// Nothing beneath a put that stays can be switched.
 		l.base.Apply(w.Kind, w.At, w.Number, recent)
 		l.moved, l.steps, l.sinceOn, l.sinceReturning = l.moved || len(l.steps) > 0, l.steps[:0], 0, 0
 		return
-	case w.Role == chain.StaysOn && l.magnitude <= math.MaxInt64 && l.steps[len(l.steps)-1].absorbs(s):
+	case w.Role == chain.StaysOn && l.magnitude <= math.MaxInt64 && len(l.steps) > 0 && l.steps[len(l.steps)-1].absorbs(s):
 		return
 	case w.Kind == chain.Add:
 	case w.Role == chain.Returns:
@@ -215,7 +220,10 @@ func (l *ledger) fragile() bool { return l.numeric && (l.text || l.magnitude > m
 // replay returns a key's value given the exceptions, and whether any of its writes is switched. It stops at
 // the first add that cannot be replayed, and returns its index, or else -1. Unless returns is set, nothing returns.
 func (p *Plan) replay(l *ledger, exceptions bitset, returns bool) (v chain.Value, switched bool, stuck int) {
-	v, switched = l.base, l.gone
+	if v = l.base; l.fold != nil {
+		v, switched = p.replayFolded(l, exceptions)
+	}
+	switched = switched || l.gone
 	// Where dependents are discarded, a write that returns was never off.
 	returnsFromOff := p.Rule.GetUndoes() != 0
 	for i := range l.steps {

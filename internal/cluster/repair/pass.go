@@ -3,6 +3,7 @@ package repair
 import (
 	"bytes"
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -61,7 +62,7 @@ func (s pass) all(ctx context.Context, spans []*pb.Span) error {
 			}
 			if page.More {
 				mu.Lock()
-				more = append(more, unfinished{remainder(a.Spans, page), &pb.PageResult{Count: page.Count}})
+				more = append(more, unfinished{remainder(a.Spans, page), &pb.PageResult{Count: page.Count, Cuts: page.Cuts}})
 				mu.Unlock()
 			}
 			return s.take(covered(a.Spans, page), page)
@@ -95,6 +96,9 @@ func (s pass) run(ctx context.Context, spans []*pb.Span, last *pb.PageResult) er
 			last = nil
 		}
 		for rest, begun := part, false; len(rest) > 0; begun = true {
+			if len(last.GetCuts()) > 0 {
+				return s.share(ctx, rest, last.Cuts)
+			}
 			page, err := s.page(ctx, rest, s.at, s.query(rest, last))
 			if begun && pb.Is(err, pb.Code_WRONG_RANGE) {
 				return s.run(ctx, rest, last) // Each would start the part again
@@ -109,6 +113,15 @@ func (s pass) run(ctx context.Context, spans []*pb.Span, last *pb.PageResult) er
 		}
 		s.meter.add(pb.Progress_READING, 1, 0)
 		return nil
+	})
+}
+
+// share reads the parts of a large range at the same time, so that several cores and replicas do the work.
+func (s pass) share(ctx context.Context, spans []*pb.Span, cuts [][]byte) error {
+	bounds := slices.Concat([][]byte{nil}, cuts, [][]byte{nil})
+	s.meter.add(pb.Progress_READING, 0, len(cuts))
+	return s.parallel(ctx, len(cuts)+1, readers, func(ctx context.Context, i int) error {
+		return s.run(ctx, keys.Clip(spans, &pb.Span{Start: bounds[i], End: bounds[i+1]}), new(pb.PageResult))
 	})
 }
 

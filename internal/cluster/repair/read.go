@@ -72,6 +72,7 @@ func (p *Plan) eachPage(ctx context.Context, r Reading, q *pb.ChainsQuery, take 
 			query := &pb.ChainsQuery{To: q.To, Rule: q.Rule, Since: q.Since, Tally: q.Tally, Locate: q.Locate, Summary: q.Summary, Remains: q.Remains, Skip: last.GetCount()}
 			query.FirstSpanDelete, query.LastSpanDelete = q.FirstSpanDelete, q.LastSpanDelete
 			query.SpanDeleteSieve, query.CensusLimit = q.SpanDeleteSieve, q.CensusLimit
+			query.FoldAdds, query.MayCut = q.Since == 0 && !q.Tally, q.Since == 0 && !q.Tally && last == nil
 			query.Dates = q.Rule.GetUndoes() != 0 && p.Later != nil
 			if q.Since != 0 && !q.Tally {
 				for _, l := range within(known, keys.Hull(rest)) {
@@ -184,6 +185,7 @@ func (p *Plan) takeChains(part *part, q *pb.ChainsQuery, page *chain.Page) error
 		}
 		p.close(l)
 	}
+	p.noteFolds(page)
 	return nil
 }
 

@@ -24,6 +24,9 @@ func (p *Plan) Solve(ctx context.Context) error {
 	if err := p.checkRuleSize(ctx); err != nil {
 		return err
 	}
+	if err := p.unfold(ctx); err != nil {
+		return err
+	}
 	holding := slices.Clone(p.holding)
 	p.scratch = ledger{} // a long chain may have made it large
 	p.exceptions, p.account, p.described, p.unchecked = slices.Clone(p.firm), new(pb.Account), described{}, 0
@@ -32,6 +35,9 @@ func (p *Plan) Solve(ctx context.Context) error {
 	}
 	p.exceptions.set(root, false)
 	if err := p.note(ctx, p.exceptions); err != nil {
+		return err
+	}
+	if err := p.fetchAdds(ctx); err != nil {
 		return err
 	}
 	if p.cuts { // it names each transaction that it cuts

@@ -264,6 +264,10 @@ func (l *ledger) Do(_ context.Context, req *pb.Request) (*pb.Response, error) {
 	l.read(n, n.replicas[i], n.replicas[i].markers, func(reader *mvcc.Reader) {
 		page, err = query.Run(reader, p, query.Limits{Bytes: pick(l.world, 3, 60, 1<<20), Work: l.budget(), LongChain: l.longChain, Audit: l.IntN(3) == 0})
 	})
+	if p.GetChains().GetOpenAdds() && len(page.GetChains()) > 0 {
+		l.seen["an exception among folded adds"]++
+	}
+	l.seen["a range cut into parts"] += len(page.GetCuts())
 	if p.GetChains() != nil && page.GetCount() > 0 {
 		l.seen["a chain over several pages"]++
 	}

@@ -1,0 +1,20 @@
+package main
+
+func init() {
+	const (
+		chains, rewinds, split = "storage/mvcc/index_chains.go", "storage/mvcc/index_rewinds.go", "storage/mvcc/index_split.go"
+		folded, ledger         = "cluster/repair/folded.go", "cluster/repair/ledger.go"
+	)
+	faults = append(faults,
+		inRule("an add's base of 0 is taken for a number", chains, " && x.beneath != 0:", ":"),
+		inRule("a key's first put is taken to create it", chains, "case c.isOld():", "case false:"),
+		inRule("a chain from the index misses a forgotten rewind", rewinds, "(after >= x.forgotten || upTo <= after) && ", ""),
+		inRule("a chain from the index starts above an earlier rewind's time", rewinds, "lowest = min(lowest, r.marker.To)", "_ = r"),
+		inRule("the new half of a split has no chunks, and no gap", split, "if !copied[name] {", "if true {"),
+		inRule("a slice counts the writes at its start", "storage/query/census.go", "q.SliceAfter < at &&", "q.SliceAfter <= at &&").
+			and("storage/query/census.go", "After: c.query.SliceAfter,", "After: max(c.query.SliceAfter-1, 0),"),
+		inPlan("folded adds ignore the exceptions", "TestFoldedAddsBecomeNoNodesUnlessTheyAreKept", folded, "if !exceptions.has(s.node) {", "if true {"),
+		inPlan("a put does not build on folded adds", "TestALatePutKeepsFoldedAdds", ledger, "(l.put || l.fragile())", "l.fragile()"),
+		inPlan("folded adds may overflow", "TestALateAddThatWouldOverflowKeepsFoldedAdds", ledger, "(l.put || l.fragile())", "l.put"),
+	)
+}
