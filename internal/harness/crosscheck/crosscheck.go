@@ -31,6 +31,8 @@ type Read struct {
 	Spans    []client.Span
 	From, At client.Timestamp
 	Rows     []Row
+	// AfterRewind, if set, is what a scan has read.
+	AfterRewind *client.View
 }
 
 // amount is the expression that every question is about: a hundredth of the value, or of how much it has changed.
@@ -93,13 +95,13 @@ func (r Read) expect(above *big.Rat) (want answers) {
 func Check(ctx context.Context, c *client.Client, r Read, above int) error {
 	a := client.Aggregate{
 		Where: r.amount() + " > " + strconv.Itoa(above) + "e-2", GroupBy: r.amount() + " >= 1",
-		Sum: r.amount(), Min: r.amount(), Max: r.amount(), SkipUnjudged: true,
+		Sum: r.amount(), Min: r.amount(), Max: r.amount(), SkipUnjudged: true, AfterRewind: r.AfterRewind,
 	}
 	var got answers
 	var totals client.Totals
 	var err error
 	if r.From == 0 {
-		if err = collect(&got, c.Scan(ctx, r.Spans, client.ScanOptions{At: r.At, Where: a.Where}), func(row client.Row) []byte { return row.Key }); err == nil {
+		if err = collect(&got, c.Scan(ctx, r.Spans, client.ScanOptions{At: r.At, AfterRewind: r.AfterRewind, Where: a.Where}), func(row client.Row) []byte { return row.Key }); err == nil {
 			totals, err = c.Aggregate(ctx, r.Spans, r.At, a)
 		}
 	} else if err = collect(&got, c.Diff(ctx, r.Spans, client.DiffOptions{From: r.From, To: r.At, Where: a.Where}), func(c client.Change) []byte { return c.Key }); err == nil {

@@ -57,6 +57,8 @@ type Plan struct {
 	Dependents Dependents
 	// MaxDiscards, if set, limits Account.Discarded.
 	MaxDiscards *int
+	// GuardsCounters leaves a filtered rewind open to refusal for lowering a counter.
+	GuardsCounters bool
 	// Undoes, if set, replaces everything but Dependents, which is Keep or Cut.
 	Undoes *Job
 }
@@ -121,6 +123,8 @@ func (s *Store) Preview(p Plan) (*Job, error) {
 		j.Refusal = ErrOutside
 	case p.MaxDiscards != nil && len(j.Discarded) > *p.MaxDiscards:
 		j.Refusal = ErrDiscards
+	case j.lowersCounter():
+		j.Refusal = ErrCounter
 	}
 	return j, j.Refusal
 }

@@ -18,6 +18,7 @@ type Report struct {
 	// Keys is in key order, and Txns in commit order.
 	Keys []KeyReport `json:",omitzero"`
 	Txns []TxnReport `json:",omitzero"`
+	View *View       `json:",omitzero"`
 }
 
 // Counts are the sizes of an Account's lists. Outside counts transactions.
@@ -75,7 +76,7 @@ func (j *Job) Verify(r Report, same func(got, want Version) bool) error {
 	switch {
 	case errors.Is(j.Refusal, ErrNothing):
 		return errors.New("it matches nothing, and should not have been found")
-	case r.Refused != j.Refused():
+	case r.Refused != j.Refused() && !(r.Refused && j.MayLowerCounter()):
 		return fmt.Errorf("refused is %t, and the model discards %v and finds %q outside", r.Refused, j.Discarded, j.Outside)
 	}
 	var err error
@@ -89,6 +90,9 @@ func (j *Job) Verify(r Report, same func(got, want Version) bool) error {
 	}
 	if r.Keys != nil {
 		err = errors.Join(err, j.verifyKeys(r.Keys, r.Stamped, same))
+	}
+	if r.View != nil {
+		err = errors.Join(err, j.verifyView(r.View))
 	}
 	if r.Txns != nil && !j.plain() && !j.Refused() {
 		err = errors.Join(err, j.verifyTxns(r.Txns))

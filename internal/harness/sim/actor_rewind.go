@@ -17,6 +17,8 @@ type rewind struct {
 	undoes *rewind
 	// list has the ids of the transactions that the plan's filter names.
 	list *client.TransactionList
+	// preview is the id of the saved preview that it applies, if any.
+	preview string
 }
 
 func undoOf(r *rewind) *rewind { return &rewind{Rewind: check.Rewind{Undoes: &r.Rewind}, undoes: r} }
@@ -31,12 +33,16 @@ func rewindOf(spans []check.Span, to int64, onlyTag string) *rewind {
 
 func (a *actor) asker() ask.Client { return ask.Client{Client: a.client} }
 
-func (a *actor) planOf(r *rewind) client.RewindPlan {
+func (a *actor) planOf(r *rewind) (plan client.RewindPlan) {
 	if r.undoes != nil {
-		return a.asker().Plan(r.Plan, r.undoes.id, r.Name)
+		plan = a.asker().Plan(r.Plan, r.undoes.id, r.Name)
+	} else {
+		plan = a.asker().Plan(r.Plan, 0, r.Name)
+		plan.Filter.List = r.list
 	}
-	plan := a.asker().Plan(r.Plan, 0, r.Name)
-	plan.Filter.List = r.list
+	if r.preview != "" {
+		plan.Audit = &client.Audit{Preview: r.preview, At: client.Timestamp(r.Audit.At)}
+	}
 	return plan
 }
 

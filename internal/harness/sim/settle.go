@@ -9,6 +9,7 @@ import (
 
 	"github.com/ebbkv/ebb/client"
 	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/harness/eager"
 	"github.com/ebbkv/ebb/internal/harness/eager/ask"
 	"github.com/ebbkv/ebb/internal/harness/sim/check"
 )
@@ -93,6 +94,7 @@ func (c *cluster) endJobs() error {
 		r.learn(job)
 		// A job fails only by a refusal, for which the checker wants a reason.
 		r.At, r.Tag, r.Counts, r.Refused = int64(job.At), job.Tag(), ask.Counts(job.Account), job.Phase == client.Failed
+		r.Drift = eager.Drift{Stay: int(job.Drift.Stay), Go: int(job.Drift.Go), Later: int(job.Drift.Later)}
 	}
 	return nil
 }

@@ -202,6 +202,10 @@ func (c *cluster) tally() {
 		default:
 			c.counts["rewind committed, plain"]++
 		}
+		if r.Audit != nil && r.At != 0 {
+			c.counts["preview applied"]++
+			c.counts["previews' transactions that changed sides"] += r.Drift.Stay + r.Drift.Go + r.Drift.Later
+		}
 		if n := r.Counts; n != nil && r.At != 0 {
 			c.counts["rewinds' transactions undone"] += n.Undone
 			c.counts["rewinds' transactions kept"] += n.Kept

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 
 	"github.com/ebbkv/ebb/internal/harness/eager"
 	"github.com/ebbkv/ebb/test/blackbox/record"
@@ -12,6 +13,7 @@ import (
 // planOf returns the model's form of a Rewind or a Plan.
 func (t *trial) planOf(op *record.Op) eager.Plan {
 	p := eager.Plan{To: int64(op.Since), Filter: op.Filter, Leave: op.Leave, Dependents: op.Dependents, MaxDiscards: op.MaxDiscards, Undoes: t.jobs[op.Undoes]}
+	p.GuardsCounters = op.GuardsCounters
 	for _, s := range op.Spans {
 		p.Spans = append(p.Spans, s.Named())
 	}
@@ -64,6 +66,9 @@ func (t *trial) checkReport(op *record.Op) {
 	if op.Job == 0 {
 		job = t.preview(op)
 	}
+	if op.Report.View != nil {
+		t.Tally["views of previews"]++
+	}
 	if err := t.verify(job, op, op.Report, func(got, want eager.Version) bool { return got == want || !want.Exists && got == eager.Version{} }); err != nil {
 		t.violate(WrongAccount, op, firstKey(op), "as of %d: %s", op.At, fmt.Sprintf("%.2000v", err))
 	}
@@ -92,7 +97,7 @@ func (t *trial) doubts() (all []*doubt) {
 		case op.Kind == record.Rewind && failed[record.Mark(op.ID, true)]:
 			// A client that did not wait for the end cannot tell a refusal from a job that found nothing.
 			d.right = func(job *eager.Job) bool {
-				return job.Refused() || job.Idle() && (op.Cancel || op.Outcome == record.Unknown) || job.LacksHistory(int64(t.horizon(op)))
+				return job.Refused() || job.MayLowerCounter() || job.Idle() && (op.Cancel || op.Outcome == record.Unknown) || job.LacksHistory(int64(t.horizon(op)))
 			}
 		default:
 			continue
@@ -126,7 +131,9 @@ func (t *trial) settleDoubts(doubts []*doubt, next *commit) []*doubt {
 			return false
 		}
 		if d.stale && d.right(t.preview(d.op)) {
-			t.Tally["rewinds refused, or that found nothing"]++
+			if t.Tally["rewinds refused, or that found nothing"]++; strings.Contains(d.op.Error, "counter") {
+				t.Tally["rewinds refused for a counter"]++
+			}
 			return true
 		}
 		if next.at > d.to {

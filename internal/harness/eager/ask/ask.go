@@ -59,7 +59,7 @@ func (c Client) Plan(p eager.Plan, undoes uint64, reason string) client.RewindPl
 	for _, prefix := range p.Leave {
 		plan.Leave = append(plan.Leave, client.Prefix([]byte(c.Prefix+prefix)))
 	}
-	if p.Given() { // the model takes back any add
+	if p.Given() && !p.GuardsCounters {
 		plan.NotCounters = []client.Span{client.All()}
 	}
 	if p.MaxDiscards != nil {
@@ -70,6 +70,10 @@ func (c Client) Plan(p eager.Plan, undoes uint64, reason string) client.RewindPl
 
 // Previewed returns all that a preview says, and the timestamp of the state that it is of.
 func (c Client) Previewed(ctx context.Context, plan client.RewindPlan) (r eager.Report, at int64, err error) {
+	return c.previewed(ctx, plan, func(*client.Preview, *eager.Report) error { return nil })
+}
+
+func (c Client) previewed(ctx context.Context, plan client.RewindPlan, more func(*client.Preview, *eager.Report) error) (r eager.Report, at int64, err error) {
 	p, err := c.Preview(ctx, plan)
 	if err != nil {
 		return r, 0, err
@@ -87,6 +91,9 @@ func (c Client) Previewed(ctx context.Context, plan client.RewindPlan) (r eager.
 	}
 	if err == nil && p.Refusal != nil && !errors.Is(p.Refusal, client.ErrRefused) {
 		err = p.Refusal
+	}
+	if err == nil {
+		err = more(p, &r)
 	}
 	return r, int64(p.At), err
 }

@@ -234,7 +234,7 @@ func (c *Call) acknowledgedBefore(other *Call) bool {
 
 // Check returns the first Violation in the record, or nil.
 func (r *Record) Check() error {
-	j := &judge{Record: r, model: model{}, store: eager.New(r.Keys), taken: map[*Txn]Branch{}, jobs: map[*Rewind]*eager.Job{}}
+	j := &judge{Record: r, model: model{}, store: eager.New(r.Keys), taken: map[*Txn]Branch{}, jobs: map[*Rewind]*eager.Job{}, previews: map[*Read]*eager.Job{}}
 	for _, step := range []func() error{j.replay, j.checkReads, j.checkInstants, j.checkRetention, j.checkOrder, j.checkLogs, j.checkNumbers, j.checkFreezes, j.checkFeeds, j.checkCopies} {
 		if err := step(); err != nil {
 			return err
@@ -250,6 +250,8 @@ type judge struct {
 	store *eager.Store
 	model model
 	jobs  map[*Rewind]*eager.Job
+	// previews has what the model made of each that has been checked.
+	previews map[*Read]*eager.Job
 	// taken holds the branch of each transaction that committed.
 	taken map[*Txn]Branch
 	// serial holds the operations that must be strictly serializable.

@@ -24,6 +24,9 @@ type Rewind struct {
 	// Counts is the account in that list, and Refused says that the job ended in a refusal.
 	Counts  *eager.Counts
 	Refused bool
+	// Audit is the preview that it applies, if any, and Drift how its record says that it differs from that.
+	Audit *Read
+	Drift eager.Drift
 }
 
 func (r *Rewind) String() string { return r.Call.String() }
@@ -92,6 +95,9 @@ func (j *judge) applyRewind(r *Rewind) error {
 	if err := errors.Join(j.verify(job, gone, eager.Report{Counts: r.Counts}, nil), j.checkFoundTo(r)); err != nil {
 		return violation("wrong account", "%v, %+v, committed at %d: %v", r, r.Plan, r.At, err)
 	}
+	if err := j.checkDrift(r, job); err != nil {
+		return err
+	}
 	op := j.serialize(&r.Call, r.At-1, j.store.Reach(job.Plan))
 	op.rewinds = true
 	for _, c := range job.Changes {
@@ -103,6 +109,22 @@ func (j *judge) applyRewind(r *Rewind) error {
 	j.jobs[r] = job
 	j.note(op, r.At)
 	return nil
+}
+
+// checkDrift compares an applied preview's record with the model. A cut has no one count.
+func (j *judge) checkDrift(r *Rewind, job *eager.Job) error {
+	if r.Audit == nil || r.Dependents == eager.Cut {
+		return nil
+	}
+	if want := job.DriftFrom(j.previews[r.Audit], r.Audit.At); r.Drift != want {
+		return violation("wrong account", "%v, %+v, differs from its preview at %d by %+v, and says %+v", r, r.Plan, r.Audit.At, want, r.Drift)
+	}
+	return nil
+}
+
+// overtaken reports whether another rewind has committed since the preview that one applies.
+func (j *judge) overtaken(r *Rewind) bool {
+	return r.Audit != nil && slices.ContainsFunc(j.Rewinds, func(other *Rewind) bool { return other.At > r.Audit.At })
 }
 
 // leaving is how near the window's edge, in microseconds, a write may be passed over: the edge moves while a search is on its way.
@@ -159,7 +181,7 @@ func (j *judge) doubts() (all []*doubt) {
 			add(&r.Call, r, func(job *eager.Job) bool {
 				late := job.Idle() && r.Outcome == Unknown // it may have found nothing only once it was on record
 				gone := j.gone(&r.Call)
-				return job.Refused() || late || job.LacksHistory(gone) || job.LacksLeftHistory(gone) && j.pinsHold(job)
+				return job.Refused() || job.MayLowerCounter() || j.overtaken(r) || late || job.LacksHistory(gone) || job.LacksLeftHistory(gone) && j.pinsHold(job)
 			})
 		}
 	}
@@ -195,6 +217,7 @@ func (j *judge) checkReport(r *Read) error {
 	job := j.jobs[r.Of]
 	if r.Report.Preview {
 		job = j.preview(r.Of)
+		j.previews[r] = job
 	}
 	if err := j.verify(job, j.gone(&r.Call), r.Report, func(got, want Version) bool { return j.same(r, got, want) }); err != nil {
 		return violation("wrong account", "%v, of %v, %+v, at %d: %v", r, r.Of, job.Plan, r.At, err)

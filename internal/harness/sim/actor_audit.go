@@ -1,0 +1,63 @@
+package sim
+
+import (
+	"time"
+
+	"github.com/ebbkv/ebb/internal/harness/eager"
+	"github.com/ebbkv/ebb/internal/harness/sim/check"
+)
+
+func init() {
+	repairing = append(repairing, work{4, "audit", (*actor).auditAndApply}, work{1, "lower a counter", (*actor).lowerCounter})
+}
+
+// auditAndApply reads the data as a preview would leave it, and often commits that preview a little later.
+func (a *actor) auditAndApply() {
+	of := a.anyRewind()
+	preview, id := a.audit(of, pick(a.world, everything, a.spans()))
+	if id == "" || a.world.OneIn(2) || of.undoes == nil && !of.Given() { // a plain one would be refused for the writes since
+		return
+	}
+	a.process.Sleep(a.world.Spread(time.Microsecond, 200*time.Millisecond))
+	of.Audit, of.preview = preview, id
+	a.rewind(of)
+}
+
+// audit is preview with a view of some spans. It returns the preview's id if it has read that.
+func (a *actor) audit(of *rewind, spans []check.Span) (r *check.Read, id string) {
+	ctx, cancel := a.context()
+	defer cancel()
+	r, asked := a.planRead(of), *of
+	r.Of = &asked.Rewind
+	var err error
+	if r.Report, r.At, id, err = a.asker().Audited(ctx, a.planOf(of), spans); id != "" {
+		a.counts["view checked"]++
+	}
+	r.AsOf = r.At
+	a.finishRewind(&r.Call, err)
+	a.show(&r.Call, []any{r.At, id, r.Report.View != nil, err})
+	return r, id
+}
+
+// lowerCounter draws some numbers, and asks for the draws to be taken back. Other clients' writes may blur what the key is.
+func (a *actor) lowerCounter() {
+	key, tag := a.keys(1)[0], "bad/draw"
+	opened := a.txn(&check.Txn{Then: check.Branch{Writes: []check.Write{{Key: key, Value: "0"}}}})
+	if opened.Outcome != check.OK {
+		return
+	}
+	r := rewindOf(points(key), opened.At, tag)
+	r.GuardsCounters, r.Dependents = true, pick(a.world, eager.Keep, eager.Undo, eager.Cut)
+	draw := func() {
+		a.txn(&check.Txn{Tag: tag, Then: check.Branch{Writes: []check.Write{{Key: key, Add: true, Amount: 1}}}})
+	}
+	for range 2 {
+		draw()
+	}
+	if a.world.OneIn(2) {
+		a.preview(r)
+	}
+	if a.rewind(r).Outcome != check.OK {
+		a.counts["counter not lowered"]++
+	}
+}
