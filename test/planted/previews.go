@@ -1,0 +1,15 @@
+package main
+
+// Faults in reading and applying a preview, and in the refusal to lower a counter.
+func init() {
+	one := func(name, anchor, old, replacement string) fault {
+		return fault{name: "preview: " + name, edits: []edit{{anchor, old, replacement}}}
+	}
+	faults = append(faults,
+		one("a view has no exceptions", "storage/query/after_rewind.go", "r.exceptions.Has(", "false && $0"),
+		one("a view rewinds the keys that are left", "storage/query/after_rewind.go", " || !keys.Has(r.Spans, c.Key())", ""),
+		one("a view lacks the keys that its rewind revives", "storage/query/rows.go", "Live: after == nil", "Live: true"),
+		one("later transactions do not count as changed", "cluster/repair/audit.go", "now.Undone + now.Kept", "then.Undone + now.Kept"),
+		one("a counter is lowered", "cluster/rewind/planning.go", "len(lowered) > 0", "false && $0"),
+	)
+}
