@@ -45,7 +45,7 @@ func init() {
 			{"kv/replica.retireLookups", "l.stale, l.verdict = true, verdict{}", ""},
 		}},
 		{name: "a lookup runs on the loop", script: true, edits: []edit{
-			{"kv/replica.lookUp", "accepted := host.Offload(getsUnless(bulk), func() {", "accepted := func(f func()) bool { f(); return true }(func() {"},
+			{"kv/replica.lookUpOnly", "accepted := host.Offload(getsUnless(bulk), func() {", "accepted := func(f func()) bool { f(); return true }(func() {"},
 		}},
 
 		// What a version records.

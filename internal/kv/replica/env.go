@@ -95,6 +95,8 @@ type Host interface {
 	Republish(*Replica)
 	// Reader opens a view of everything applied so far.
 	Reader(mvcc.View) (*mvcc.Reader, error)
+	// ReaderWithoutWrites is Reader, but may leave out versions that Batch.Write has added. See unseen.go.
+	ReaderWithoutWrites(mvcc.View) (*mvcc.Reader, error)
 	// Offload runs a read outside the loop, or reports that too many are waiting.
 	Offload(lane Lane, read func()) bool
 	// Budget paces long reads. It may be nil.

@@ -68,7 +68,7 @@ func (r *Replica) fetch(q *Request, g *pb.Group) (ok, answered bool) {
 	var missing [][]byte
 	for _, t := range g.Members {
 		for key := range keys.ReadBy(t) {
-			if keys.Contains(g.Span, key) && r.see(key) == nil && (missing == nil || !bytes.Equal(key, missing[len(missing)-1])) {
+			if keys.Contains(g.Span, key) && r.see(key) == nil {
 				missing = append(missing, key)
 			}
 		}
@@ -81,7 +81,13 @@ func (r *Replica) fetch(q *Request, g *pb.Group) (ok, answered bool) {
 }
 
 func (r *Replica) lookUpMissing(q *Request, missing [][]byte) *lookup {
-	return r.lookUpKeys(q, false, true, func(e *evaluator, l *lookup) {
+	slices.SortFunc(missing, bytes.Compare)
+	missing = slices.CompactFunc(missing, bytes.Equal)
+	wanted := func(key []byte) bool {
+		_, found := slices.BinarySearchFunc(missing, key, bytes.Compare)
+		return found
+	}
+	return r.lookUpKeys(q, false, wanted, func(e *evaluator, l *lookup) {
 		for i := 0; i < len(missing) && l.err == nil; i++ {
 			_, l.err = e.newest(missing[i])
 		}

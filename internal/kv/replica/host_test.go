@@ -221,6 +221,13 @@ func (h *testHost) Reader(view mvcc.View) (*mvcc.Reader, error) {
 	return h.engine.NewReader(view)
 }
 
+func (h *testHost) ReaderWithoutWrites(view mvcc.View) (*mvcc.Reader, error) {
+	if !h.env.Batch.OnlyWrites() {
+		return h.Reader(view)
+	}
+	return h.engine.NewReader(view)
+}
+
 func (h *testHost) Offload(_ Lane, read func()) bool {
 	h.reads = append(h.reads, read)
 	return true

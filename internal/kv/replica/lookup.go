@@ -46,7 +46,12 @@ type lookup struct {
 // lookUp runs read off the loop, and has the request tried again afterwards. What read returns, if
 // anything, runs on the loop first. The result is nil if the request has been refused instead.
 func (r *Replica) lookUp(q *Request, bulk bool, read func(*mvcc.Reader, *lookup) (then func())) *lookup {
-	reader, err := r.Reader()
+	return r.lookUpOnly(q, nil, bulk, read)
+}
+
+// lookUpOnly is lookUp for a read of the keys wanted, as in readerOf.
+func (r *Replica) lookUpOnly(q *Request, wanted func(key []byte) bool, bulk bool, read func(*mvcc.Reader, *lookup) (then func())) *lookup {
+	reader, err := r.readerOf(wanted)
 	if err != nil {
 		q.fail(err)
 		return nil
@@ -122,17 +127,23 @@ func (r *Replica) evaluate(q *Request, t *pb.Txn) (v verdict, ok, answered bool)
 
 func (r *Replica) evaluateStored(q *Request, t *pb.Txn, few bool) *lookup {
 	listable := r.env.FoundBytes
-	return r.lookUpKeys(q, !few && hasSpans(t), few, func(e *evaluator, l *lookup) {
+	var cached func(key []byte) bool
+	if few {
+		cached = q.has
+	}
+	return r.lookUpKeys(q, !few && hasSpans(t), cached, func(e *evaluator, l *lookup) {
 		e.reader.Ration(maxSteps)
 		e.listable = listable
 		l.verdict, l.err = e.evaluate(t)
 	})
 }
 
-// lookUpKeys is lookUp with an evaluator of what has been applied. With fill, the keys that it reads go in the cache.
-func (r *Replica) lookUpKeys(q *Request, bulk, fill bool, read func(*evaluator, *lookup)) *lookup {
+// lookUpKeys is lookUp with an evaluator of what has been applied. If few is set, it reads only the keys
+// for which that holds, and they go in the cache.
+func (r *Replica) lookUpKeys(q *Request, bulk bool, few func(key []byte) bool, read func(*evaluator, *lookup)) *lookup {
 	cache, epoch, ticket := r.env.Cache, r.lead.cacheEpoch, r.env.Cache.Ticket()
-	return r.lookUp(q, bulk, func(reader *mvcc.Reader, l *lookup) func() {
+	fill := few != nil
+	return r.lookUpOnly(q, few, bulk, func(reader *mvcc.Reader, l *lookup) func() {
 		type found struct {
 			key     []byte
 			version *pb.Version

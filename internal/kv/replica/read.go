@@ -211,7 +211,7 @@ func (r *Replica) cached(key []byte) *pb.Version {
 
 // offload opens a reader here, where the markers, the threshold and the data agree, and reads outside the loop.
 func (r *Replica) offload(q *Request, lane Lane, read func(*mvcc.Reader) (*pb.Response, error)) (answered bool) {
-	reader, err := r.Reader()
+	reader, err := r.readerOf(q.keysRead())
 	if err != nil {
 		return q.fail(err)
 	}

@@ -37,6 +37,7 @@ type Replica struct {
 	stopped bool
 	// unsaved says that applied has changed since it was last put in the batch.
 	unsaved bool
+	unseen  unseen
 	deleted deleted
 
 	tracker closedts.Tracker
@@ -199,12 +200,14 @@ func Space(rangeID uint64) mvcc.Space {
 }
 
 // Reader opens the replica's data as of everything it has applied.
-func (r *Replica) Reader() (*mvcc.Reader, error) {
-	return r.env.Host.Reader(mvcc.View{
+func (r *Replica) Reader() (*mvcc.Reader, error) { return r.env.Host.Reader(r.view()) }
+
+func (r *Replica) view() mvcc.View {
+	return mvcc.View{
 		Range: r.desc.Id, Space: Space(r.desc.Id), Span: r.desc.Span, Index: r.indexView(),
 		Markers: r.markers, Staged: r.staged, Threshold: r.applied.Threshold, Pinned: r.pinned, Rewound: r.applied.Rewound,
 		Dividing: r.env.Dividing(r.desc.Id), ReceiptsFrom: r.receiptsFrom(),
-	})
+	}
 }
 
 func (r *Replica) now() time.Duration { return r.env.Leases.Now() }

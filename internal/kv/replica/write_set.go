@@ -59,6 +59,7 @@ func (r *Replica) write(s writeSet) {
 			continue
 		}
 		stored := s.stored(w)
+		r.unseen.note(r.env.Batch.Mark(), w.Key, r.lead != nil)
 		if r.env.Batch.Write(space, w.Key, s.at, stored); r.indexed() {
 			r.changes.Add(w.Key, s.at, &stored)
 		}

@@ -22,6 +22,8 @@ type committer struct {
 	handed sched.Signal
 	// last is when a turn last left the stripe's batch empty.
 	last time.Duration
+	// needed marks the batch that was last handed over, if that has more than writes.
+	needed mvcc.Mark
 	// mu is held during every commit, and guards the rest. batch is the one that the stripe is not filling.
 	mu    sync.Mutex
 	batch *mvcc.Batch
@@ -41,6 +43,13 @@ func (s *stripe) commit() {
 	defer c.mu.Unlock()
 	s.commitInOrder(c.batch)
 	s.commitInOrder(s.env.Batch)
+}
+
+func (h host) ReaderWithoutWrites(view mvcc.View) (*mvcc.Reader, error) {
+	if !h.env.Batch.OnlyWrites() || !h.committer.needed.Committed() {
+		h.commit()
+	}
+	return h.engine.NewReader(view)
 }
 
 // commitInOrder needs the committer's mutex.
@@ -68,6 +77,9 @@ func (s *stripe) commitSoon() {
 	switch {
 	case filled.Empty():
 	case filled.Len() >= s.sizes.commitBytes || s.loop.now()-c.last >= commitWithin:
+		if c.needed = filled.Mark(); filled.OnlyWrites() {
+			c.needed = mvcc.Mark{}
+		}
 		c.mu.Lock()
 		s.commitInOrder(c.batch)
 		s.env.Batch, c.batch = c.batch, filled

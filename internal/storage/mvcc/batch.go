@@ -3,6 +3,7 @@ package mvcc
 import (
 	"errors"
 	"fmt"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -16,6 +17,8 @@ type Batch struct {
 	freed     uint64     // the bytes that its deletions cover
 	replaced  []*pb.Span // of users' keys, in which no dead span may stay
 	rewrites  rewrites
+	review    review
+	commits   atomic.Uint64
 	scratch   []byte
 	committed int64 // bytes
 	err       error // reported by Commit
@@ -44,6 +47,7 @@ func (b *Batch) Grow(bytes int) {
 
 // Write adds a version. It copies its arguments.
 func (b *Batch) Write(s Space, key []byte, at int64, v Stored) {
+	b.review.writes++
 	b.check(putVersion(b.batch, s, key, at, &v))
 }
 
@@ -129,6 +133,7 @@ func (b *Batch) commit(unless func() bool) error {
 		b.engine.upkeep.committed(size, b.freed)
 	}
 	b.batch.Reset()
-	b.freed, b.replaced, b.err = 0, nil, nil
+	b.freed, b.replaced, b.review, b.err = 0, nil, review{}, nil
+	b.commits.Add(1)
 	return err
 }
