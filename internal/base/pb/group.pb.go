@@ -41,7 +41,9 @@ type Group struct {
 	// Others are likely to be waiting for the group to end.
 	Urgent bool `protobuf:"varint,6,opt,name=urgent,proto3" json:"urgent,omitempty"`
 	// In a commit: nothing has been prepared, and the receiving node is to coordinate the one member.
-	Delegated     bool `protobuf:"varint,7,opt,name=delegated,proto3" json:"delegated,omitempty"`
+	Delegated bool `protobuf:"varint,7,opt,name=delegated,proto3" json:"delegated,omitempty"`
+	// The group is the clearing queue's, or the delegated member is to join that. A member may then have no key in the range.
+	Clearing      bool `protobuf:"varint,280,opt,name=clearing,proto3" json:"clearing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -121,6 +123,13 @@ func (x *Group) GetUrgent() bool {
 func (x *Group) GetDelegated() bool {
 	if x != nil {
 		return x.Delegated
+	}
+	return false
+}
+
+func (x *Group) GetClearing() bool {
+	if x != nil {
+		return x.Clearing
 	}
 	return false
 }
@@ -369,7 +378,7 @@ var File_group_proto protoreflect.FileDescriptor
 const file_group_proto_rawDesc = "" +
 	"\n" +
 	"\vgroup.proto\x12\x06ebb.v1\x1a\n" +
-	"data.proto\"\xda\x01\n" +
+	"data.proto\"\xf7\x01\n" +
 	"\x05Group\x12%\n" +
 	"\amembers\x18\x01 \x03(\v2\v.ebb.v1.TxnR\amembers\x12 \n" +
 	"\x04span\x18\x02 \x01(\v2\f.ebb.v1.SpanR\x04span\x12\x18\n" +
@@ -377,7 +386,8 @@ const file_group_proto_rawDesc = "" +
 	"\x03age\x18\x04 \x01(\x03R\x03age\x12&\n" +
 	"\x06locked\x18\x05 \x03(\v2\x0e.ebb.v1.LockedR\x06locked\x12\x16\n" +
 	"\x06urgent\x18\x06 \x01(\bR\x06urgent\x12\x1c\n" +
-	"\tdelegated\x18\a \x01(\bR\tdelegated\"E\n" +
+	"\tdelegated\x18\a \x01(\bR\tdelegated\x12\x1b\n" +
+	"\bclearing\x18\x98\x02 \x01(\bR\bclearing\"E\n" +
 	"\x06Locked\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12)\n" +
 	"\aversion\x18\x02 \x01(\v2\x0f.ebb.v1.VersionR\aversion\"\xb0\x01\n" +

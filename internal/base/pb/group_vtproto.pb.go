@@ -28,6 +28,7 @@ func (m *Group) CloneVT() *Group {
 	r.Age = m.Age
 	r.Urgent = m.Urgent
 	r.Delegated = m.Delegated
+	r.Clearing = m.Clearing
 	if rhs := m.Members; rhs != nil {
 		tmpContainer := make([]*Txn, len(rhs))
 		for k, v := range rhs {
@@ -202,6 +203,18 @@ func (m *Group) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Clearing {
+		i--
+		if m.Clearing {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x11
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.Delegated {
 		i--
@@ -542,6 +555,9 @@ func (m *Group) SizeVT() (n int) {
 	if m.Delegated {
 		n += 2
 	}
+	if m.Clearing {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -860,6 +876,26 @@ func (m *Group) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Delegated = bool(v != 0)
+		case 280:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Clearing", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Clearing = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1657,6 +1693,26 @@ func (m *Group) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Delegated = bool(v != 0)
+		case 280:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Clearing", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Clearing = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
