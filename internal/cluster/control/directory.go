@@ -43,14 +43,9 @@ func newDirectory() directory {
 func (d *directory) record(now time.Duration, node uint32, states []*pb.RangeState, full bool) (changed bool) {
 	claimed := make(map[*entry]bool, len(states))
 	for _, state := range states {
-		if state.GetRoute().GetRange() == nil || !d.weedOut(state.Route.Range) {
+		e := d.entryFor(state.GetRoute().GetRange())
+		if e == nil {
 			continue
-		}
-		e := &entry{start: state.Route.Range.Span.GetStart()}
-		if known, ok := d.byStart.Get(e); ok {
-			e = known
-		} else {
-			d.byStart.ReplaceOrInsert(e)
 		}
 		if claimed[e] = state.Route.Leader == node; claimed[e] {
 			d.vouched[state.Route.Range.Id] = true
@@ -71,10 +66,44 @@ func (d *directory) record(now time.Duration, node uint32, states []*pb.RangeSta
 	return changed
 }
 
+// entryFor finds or makes the entry of a descriptor. It returns nil if that is missing, or from a copy of a folder.
+func (d *directory) entryFor(desc *pb.Range) *entry {
+	if desc == nil {
+		return nil
+	}
+	e := &entry{start: desc.Span.GetStart()}
+	known, ok := d.byStart.Get(e)
+	if ok && sameGeneration(known.state.Route.Range, desc) { // as nearly all are, and that one has been weeded for
+		return known
+	}
+	if !d.weedOut(desc) {
+		return nil
+	}
+	if known, ok = d.byStart.Get(e); ok {
+		return known
+	}
+	d.byStart.ReplaceOrInsert(e)
+	return e
+}
+
+// sameGeneration is false for descriptors with one voter, since a copy of a folder numbers its own.
+func sameGeneration(a, b *pb.Range) bool {
+	return a.Id == b.Id && a.Generation == b.Generation && !sole(a) && !sole(b)
+}
+
+func sole(rg *pb.Range) bool {
+	voters := 0
+	for _, m := range rg.Members {
+		if !m.Learner {
+			voters++
+		}
+	}
+	return voters == 1
+}
+
 // weedOut drops the entries that a descriptor shows to be from a copy of a folder, and reports whether it is not such a one itself.
 // No range goes back to one voter, so a range with one cannot start within a range with more, whatever their generations.
 func (d *directory) weedOut(desc *pb.Range) (sound bool) {
-	sole := func(rg *pb.Range) bool { return len(rg.Voters()) == 1 }
 	at, sound := &entry{start: desc.Span.GetStart()}, true
 	if sole(desc) {
 		d.byStart.DescendLessOrEqual(at, func(e *entry) bool {
@@ -149,11 +178,11 @@ func (d *directory) walk(now time.Duration, span *pb.Span, visit func(state *pb.
 				return true
 			}
 		}
-		gap := &pb.Span{Start: from, End: end}
-		if !keys.Below(from, end) || !keys.Overlap(gap, span) {
+		if !keys.Below(from, end) {
 			return true
 		}
-		return visit(&pb.RangeState{Route: &pb.Route{Range: &pb.Range{Span: gap}}}, settled)
+		gap := &pb.Span{Start: from, End: end}
+		return !keys.Overlap(gap, span) || visit(&pb.RangeState{Route: &pb.Route{Range: &pb.Range{Span: gap}}}, settled)
 	}
 	more := true
 	d.byStart.AscendGreaterOrEqual(first, func(e *entry) bool {

@@ -20,6 +20,10 @@ func nodeKey(id uint32) string { return fmt.Sprintf("%s%010d", nodePrefix, id) }
 
 // FindNode returns the node with an id in a list that is sorted by id, or nil.
 func FindNode(nodes []*pb.Node, id uint32) *pb.Node {
+	// The registry keeps every node that has ever joined, so a place in it follows from the id. Every packet comes this way.
+	if i := int(id) - 1; i >= 0 && i < len(nodes) && nodes[i].Id == id {
+		return nodes[i]
+	}
 	i, found := slices.BinarySearchFunc(nodes, id, func(n *pb.Node, id uint32) int { return cmp.Compare(n.Id, id) })
 	if !found {
 		return nil

@@ -38,6 +38,13 @@ type Node struct {
 	StandIn bool
 }
 
+// Equal reports whether two descriptions of a node are the same to the planner.
+func (n Node) Equal(other Node) bool {
+	alike := n.Id == other.Id && n.State == other.State && n.Zone == other.Zone
+	other.Node = n.Node
+	return alike && n == other
+}
+
 // node is a Node, and what it will hold once the moves in flight have finished.
 type node struct {
 	Node
