@@ -9,7 +9,7 @@ import (
 const realRange = 500e6
 
 // withRealSizes returns a settled cluster whose ranges are so large that balancing gives a node one at a time.
-func withRealSizes(t *testing.T, nodes, replicasEach int) *cluster {
+func withRealSizes(t testing.TB, nodes, replicasEach int) *cluster {
 	c := newCluster(t, nodes, threeZones, nodes*replicasEach/userVoters)
 	for i := 1; i < len(c.ranges); i++ {
 		c.edit(i).Bytes = realRange
@@ -54,3 +54,21 @@ func fillAddedNodes(t *testing.T, replicasEach int) {
 }
 
 func TestAddedNodesFillAtTheirPace(t *testing.T) { fillAddedNodes(t, 100) }
+
+// BenchmarkDeadNode reports what follows the death of one of 60 nodes of 450 GB each.
+func BenchmarkDeadNode(b *testing.B) {
+	for b.Loop() {
+		c := withRealSizes(b, 60, 900)
+		c.kill(func(n Node) bool { return n.Id == 20 })
+		b.ReportMetric(100*c.survey().worst[leaders], "%-more-leaders")
+		began := c.now
+		for c.replicasOn(20) > 0 {
+			for range 10 {
+				c.step()
+			}
+		}
+		b.ReportMetric((c.now - began).Minutes(), "minutes")
+		c.settle(2 * time.Hour)
+		b.ReportMetric(float64(c.copies), "copies")
+	}
+}
