@@ -127,7 +127,7 @@ func init() {
 		}},
 
 		{name: "restart: any replica's word ends a decommission", scenario: "TestAncientReplicaEndsNoDecommission", edits: []edit{
-			{"cluster/control.layout", "l.picture.vouched[state.Route.Range.Id]", "state.Route.Range.Id != 0"},
+			{"cluster/control.rangesToPlanFor", "l.picture.vouched[state.Route.Range.Id]", "state.Route.Range.Id != 0"},
 		}},
 
 		// Trust.
