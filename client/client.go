@@ -109,7 +109,7 @@ func Open(opts Options) (*Client, error) {
 	}
 	pool := transport.NewPool(transport.Config{TLS: opts.TLS, Token: opts.Token})
 	network := &closable{Network: pool, Resolver: pool}
-	c := Over(sched.Real, network, opts)
+	c := newClient(sched.Real, network, opts, dialAtOnce)
 	c.close = func() {
 		if !network.closed.Swap(true) {
 			pool.Close()
@@ -121,6 +121,16 @@ func Open(opts Options) (*Client, error) {
 // Over returns a client on another runtime or network, ignoring the TLS and Token options. It is for
 // Ebb's own console and simulator: other programs cannot name its arguments.
 func Over(rt sched.Runtime, network route.Network, opts Options) *Client {
+	if rt == sched.Real {
+		return newClient(rt, network, opts, 0) // it shares a node's connections
+	}
+	return newClient(rt, network, opts, 1) // so that even a small simulated cluster passes calls on
+}
+
+// dialAtOnce is how many nodes a client connects to as soon as it needs them. Its first calls for others are passed on.
+const dialAtOnce = 4
+
+func newClient(rt sched.Runtime, network route.Network, opts Options, dialAtOnce int) *Client {
 	c := &Client{rt: rt, endpoints: slices.Clone(opts.Endpoints), timeout: cmp.Or(opts.Timeout, DefaultTimeout), tag: opts.Tag, lists: usualLists}
 	if rt != sched.Real {
 		c.lists = smallLists
@@ -129,7 +139,7 @@ func Over(rt sched.Runtime, network route.Network, opts Options) *Client {
 	if len(c.endpoints) == 0 {
 		c.endpoints = []string{DefaultEndpoint}
 	}
-	c.router = route.New(route.Config{Runtime: rt, Network: network, Seeds: c.endpoints, Timeout: c.timeout})
+	c.router = route.New(route.Config{Runtime: rt, Network: network, Seeds: c.endpoints, Timeout: c.timeout, DialAtOnce: dialAtOnce})
 	c.router.Directory().SetCluster(opts.Cluster)
 	return c
 }

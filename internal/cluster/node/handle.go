@@ -60,7 +60,7 @@ func (n *Node) Handle(req *pb.Request, done func(*pb.Response)) {
 		h.inline(m, req, reply)
 	case h.inTask != nil:
 		n.serve(m.ctx, req, reply, func(ctx context.Context, req *pb.Request) (*pb.Response, error) {
-			if req.Meta {
+			if req.Meta && !req.GetLookup().GetPacked() { // the cache packs routes
 				return m.control.Handle(ctx, req)
 			}
 			return h.inTask(m, ctx, req)
@@ -109,8 +109,7 @@ func (n *Node) wayOn(req *pb.Request) *pb.LookupResult {
 		req.GetLookup() == nil || req.GetLookup().Span != nil || req.Cluster != 0 && req.Cluster != m.cluster {
 		return nil
 	}
-	way, _ := m.lookup(n.ctx, req.GetLookup()) // it cannot fail without a span
-	return way
+	return m.describeCluster(req.GetLookup())
 }
 
 // serve gives a request a task, and nine tenths of its time, so that the reason for a failure still reaches the sender.

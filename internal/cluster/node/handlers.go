@@ -40,10 +40,7 @@ func init() {
 	serveInline[pb.Request_SnapshotChunk](func(m *member, req *pb.Request, reply func(*pb.Response)) {
 		m.store.Submit(req, reply)
 	})
-	serveInTask[pb.Request_Lookup](func(m *member, ctx context.Context, req *pb.Request) (*pb.Response, error) {
-		result, err := m.lookup(ctx, req.GetLookup())
-		return &pb.Response{Result: &pb.Response_Lookup{Lookup: result}}, err
-	})
+	serveInTask[pb.Request_Lookup]((*member).serveLookup)
 	serveInTask[pb.Request_GetNodeStatus](func(m *member, ctx context.Context, _ *pb.Request) (*pb.Response, error) {
 		status, err := m.status(ctx)
 		return &pb.Response{Result: &pb.Response_NodeStatus{NodeStatus: status}}, err

@@ -1,20 +1,20 @@
 package node
 
 import (
-	"bytes"
+	"cmp"
 	"context"
 	"math"
 	"time"
 
-	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/cluster/control"
+	"github.com/ebbkv/ebb/internal/kv/route"
 )
 
 const (
 	// Past smallCluster nodes, lookups go through relays and stand-ins rather than straight to their source.
 	smallCluster = 32
-	// maxRoutes bounds one answer.
+	// maxRoutes bounds an answer that is not packed.
 	maxRoutes = 4096
 	// How long the meta leader is waited for before other nodes are asked, and the same when the last report failed.
 	metaPatience      = 3 * time.Second
@@ -22,83 +22,120 @@ const (
 	routeMetaPatience = time.Second
 )
 
-// lookup answers from the cache if that is complete, and otherwise from whatever can be fetched.
-func (m *member) lookup(ctx context.Context, l *pb.Lookup) (*pb.LookupResult, error) {
-	known, cache := m.known.Load(), m.router.Directory()
-	result := &pb.LookupResult{Cluster: m.cluster, Meta: cache.Meta(), Retention: known.Policy.Settings.Retention}
-	if l.GetWithNodes() {
-		result.Nodes = known.Nodes
-	}
-	span := l.GetSpan()
+// serveLookup answers from the cache if that is complete, and otherwise from whatever can be fetched.
+func (m *member) serveLookup(ctx context.Context, req *pb.Request) (*pb.Response, error) {
+	l, cache, result := req.GetLookup(), m.router.Directory(), m.describeCluster(req.GetLookup())
+	resp, span := &pb.Response{Result: &pb.Response_Lookup{Lookup: result}}, l.GetSpan()
 	if span == nil {
-		return result, nil
+		return resp, nil
 	}
-	limit := l.Limit
-	if limit == 0 || limit > maxRoutes {
-		limit = maxRoutes
+	most := uint32(maxRoutes)
+	if l.Packed {
+		most = copyPage
 	}
-	routes := cache.Routes(span, int(limit))
-	if l.Fresh || !complete(routes, span, int(limit)) {
-		fetched, err := m.fetch(ctx, &pb.Lookup{Span: span, Limit: limit, Fresh: l.Fresh, Source: l.Source})
-		cache.Learn(fetched...)
-		if routes = cache.Routes(span, int(limit)); len(routes) == 0 && err != nil {
+	limit, from, fresh := min(cmp.Or(l.Limit, most), most), m.tierOf(req), l.Fresh || l.Exact
+	if from == fromRecords { // the asker takes whoever answers for the meta leader
+		if _, err := m.fetchFrom(ctx, from, &pb.Lookup{Span: span, Limit: 1}); err != nil {
 			return nil, err
 		}
 	}
-	result.Routes = routes
-	return result, nil
-}
-
-// complete reports whether routes follow on from each other, from the start of span to its end or to the limit.
-func complete(routes []*pb.Route, span *pb.Span, limit int) bool {
-	if len(routes) == 0 || !keys.Contains(routes[0].Range.Span, span.Start) {
-		return false
+	if l.Limit >= manyRoutes && !fresh && l.Source != pb.Lookup_SURVEY {
+		m.awaitCopy(ctx, from)
 	}
-	end := routes[0].Range.Span.GetEnd()
-	for _, r := range routes[1:] {
-		if !bytes.Equal(r.Range.Span.GetStart(), end) {
-			return false
+	if fresh || !cache.Covers(span, int(limit)) {
+		fetched, err := m.fetch(ctx, from, &pb.Lookup{Span: span, Limit: limit, Fresh: fresh, Exact: l.Exact, Source: l.Source, Packed: !fresh})
+		if cache.Absorb(fetched); l.Exact {
+			result.Routes = fetched.GetRoutes()
+			return resp, err
 		}
-		end = r.Range.Span.GetEnd()
+		if err != nil && len(cache.Routes(span, 1)) == 0 {
+			return nil, err
+		}
 	}
-	return len(routes) == limit || keys.Encloses(&pb.Span{End: end}, span)
+	if l.Packed {
+		result.Packed = cache.Packed(span, int(limit))
+	} else {
+		result.Routes = cache.Routes(span, int(limit))
+	}
+	return resp, nil
 }
 
-// fetch gets routes from outside the node. In a large cluster a few relays share the meta leader's
-// load, and while it is down one stand-in surveys the nodes on behalf of all.
-func (m *member) fetch(ctx context.Context, l *pb.Lookup) ([]*pb.Route, error) {
+// describeCluster answers a lookup, but for its routes.
+func (m *member) describeCluster(l *pb.Lookup) *pb.LookupResult {
+	known := m.known.Load()
+	result := &pb.LookupResult{Cluster: m.cluster, Meta: m.router.Directory().Meta(), Retention: known.Policy.Settings.Retention, Packs: true}
+	if l.GetWithNodes() {
+		result.Nodes = known.Nodes
+	}
+	return result
+}
+
+// tierOf returns where to turn first for a lookup's routes. In a large cluster a few relays share the meta leader's load.
+func (m *member) tierOf(req *pb.Request) tier {
+	switch l := req.GetLookup(); {
+	case req.Meta:
+		return fromRecords
+	case l.Source == pb.Lookup_ANYWHERE && !l.Fresh && !l.Exact && m.lookupRelay() != nil:
+		return fromRelay
+	}
+	return fromLeader
+}
+
+// lookupRelay returns the node that fetches routes for this one, or nil if none does.
+func (m *member) lookupRelay() *pb.Node {
 	nodes := m.known.Load().Nodes
-	large := len(nodes) > smallCluster && l.Source == pb.Lookup_ANYWHERE
-	pass := func(to *pb.Node, source pb.Lookup_Source) ([]*pb.Route, error) {
-		ctx, cancel := m.rt.WithTimeout(ctx, min(metaPatience, m.rt.Remaining(ctx)/2))
-		defer cancel()
-		op := &pb.Request_Lookup{Lookup: &pb.Lookup{Span: l.Span, Limit: l.Limit, Fresh: l.Fresh, Source: source}}
-		resp, err := m.router.Node(ctx, to.Id, &pb.Request{Op: op})
-		return resp.GetLookup().GetRoutes(), err
+	if relay := nodes[int(m.id)%int(math.Sqrt(float64(len(nodes))))]; len(nodes) > smallCluster && relay.Id != m.id && !relay.Gone() {
+		return relay
 	}
-	if l.Source != pb.Lookup_SURVEY && !m.metaDown.Load() {
-		if relay := nodes[int(m.id)%int(math.Sqrt(float64(len(nodes))))]; large && !l.Fresh && relay.Id != m.id && !relay.Gone() {
-			if routes, _ := pass(relay, pb.Lookup_META); len(routes) > 0 {
-				return routes, nil
-			}
-		}
-		resp, err := m.askMeta(ctx, routeMetaPatience, &pb.Request{Op: &pb.Request_Lookup{Lookup: l}})
-		if routes := resp.GetLookup().GetRoutes(); len(routes) > 0 && keys.Contains(routes[0].Range.Span, l.Span.Start) || l.Source == pb.Lookup_META {
-			return routes, err
+	return nil
+}
+
+// fetch gets routes from outside the cache. While the meta leader is down, one stand-in surveys the nodes on behalf of all.
+func (m *member) fetch(ctx context.Context, from tier, l *pb.Lookup) (*pb.LookupResult, error) {
+	if from == fromRecords || l.Source != pb.Lookup_SURVEY && !m.metaDown.Load() {
+		result, err := m.fetchFrom(ctx, from, l)
+		if from == fromRecords || l.Source == pb.Lookup_META || route.Answers(result, l.Span.Start) {
+			return result, err
 		}
 	}
+	nodes := m.known.Load().Nodes
 	for _, standIn := range nodes {
-		if !large || standIn.Id == m.id {
+		if len(nodes) <= smallCluster || l.Source != pb.Lookup_ANYWHERE || standIn.Id == m.id {
 			break
 		}
 		if !standIn.Gone() {
-			if routes, err := pass(standIn, pb.Lookup_SURVEY); err == nil {
-				return routes, nil
+			if result, err := m.passLookup(ctx, standIn, pb.Lookup_SURVEY, l); err == nil {
+				return result, nil
 			}
 		}
 	}
 	states, err := m.control.SurveyRanges(ctx, nodes, l.Span, l.Limit)
-	return control.Routes(states), err
+	return &pb.LookupResult{Routes: control.Routes(states)}, err
+}
+
+// fetchFrom asks one tier, and the meta leader if a relay is of no help.
+func (m *member) fetchFrom(ctx context.Context, from tier, l *pb.Lookup) (*pb.LookupResult, error) {
+	req := &pb.Request{Op: &pb.Request_Lookup{Lookup: l}}
+	if from == fromRecords {
+		resp, err := m.control.Handle(ctx, req)
+		return resp.GetLookup(), err
+	}
+	if relay := m.lookupRelay(); from == fromRelay && relay != nil {
+		if result, _ := m.passLookup(ctx, relay, pb.Lookup_META, l); route.Answers(result, l.Span.Start) {
+			return result, nil
+		}
+	}
+	resp, err := m.askMeta(ctx, routeMetaPatience, req)
+	return resp.GetLookup(), err
+}
+
+func (m *member) passLookup(ctx context.Context, to *pb.Node, source pb.Lookup_Source, l *pb.Lookup) (*pb.LookupResult, error) {
+	ctx, cancel := m.rt.WithTimeout(ctx, min(metaPatience, m.rt.Remaining(ctx)/2))
+	defer cancel()
+	l = l.CloneVT()
+	l.Source = source
+	resp, err := m.router.Node(ctx, to.Id, &pb.Request{Op: &pb.Request_Lookup{Lookup: l}})
+	return resp.GetLookup(), err
 }
 
 // askMeta asks the meta leader, leaving the caller time to turn elsewhere.

@@ -37,6 +37,7 @@ type member struct {
 	id      uint32
 
 	router      *route.Router
+	routeCopies *[tiers]routeCopy
 	records     *meta.DB
 	store       *store.Store
 	jobs        *rewind.Jobs
@@ -96,7 +97,7 @@ func (n *Node) open(id *pb.Identity, known *pb.Known) error {
 	m := &member{
 		node: n, rt: cfg.Runtime, log: cfg.Logger.With("node", id.Node), clock: n.clock, cluster: id.Cluster, id: id.Node,
 		started: cfg.Runtime.Mono(), wake: cfg.Runtime.NewSignal(), reserving: sched.NewMutex(cfg.Runtime),
-		saving: sched.NewMutex(cfg.Runtime), notices: notices{lock: sched.NewMutex(cfg.Runtime)},
+		saving: sched.NewMutex(cfg.Runtime), notices: notices{lock: sched.NewMutex(cfg.Runtime)}, routeCopies: newRouteCopies(cfg.Runtime),
 	}
 	m.known.Store(known)
 	m.saved.Store(known)

@@ -69,8 +69,8 @@ type call struct {
 	barred bool
 	// permits is nil unless the context has them.
 	permits Permits
-	// peers are the replicas of the call's range, if it has one.
-	peers []*pb.Member
+	// seg has the call's range, if it has one.
+	seg segment
 	// began is set while the router's own timeout applies and is not yet part of ctx.
 	began  time.Time
 	cancel context.CancelFunc
@@ -82,7 +82,8 @@ type call struct {
 	begun time.Duration
 	// budget is the time that the call had at its start.
 	budget time.Duration
-	// extra is the time that a try needs for its size.
+	// size is the bytes that the call writes, and extra the time that a try needs for them.
+	size  int
 	extra time.Duration
 
 	// client, sequence and start identify a transaction, or a change to the cluster's records, across its tries.
@@ -91,6 +92,9 @@ type call struct {
 	// doubts counts the tries that may have had an effect, and doubt is the latest.
 	doubts uint32
 	doubt  cause
+
+	// direct is set once a try that was to be passed on has failed. sameNode says that its node is still to be tried.
+	direct, sameNode bool
 
 	timeouts, backoffs, stales int
 	causes                     []cause
@@ -119,7 +123,8 @@ func (c *call) begin() {
 		c.other = &pb.Request{Op: c.req.Op}
 		c.effect = kinds.EffectOf(c.other)
 	}
-	c.extra = perMiB * time.Duration((c.txn.SizeVT()+c.req.GetPrepare().SizeVT())/LargeTxn)
+	c.size = c.txn.SizeVT() + c.req.GetPrepare().SizeVT()
+	c.extra = perMiB * time.Duration(c.size/LargeTxn)
 	changes := c.hasEffect()
 	if changes || c.txn != nil {
 		c.client, c.sequence = c.r.client.Load(), c.r.sequence.Add(1)
@@ -247,10 +252,16 @@ var errAbandoned = pb.Errorf(pb.Code_INTERRUPTED, "no answer")
 var errNoAddress = pb.Errorf(pb.Code_UNREACHABLE, "its address is not known")
 
 // try sends the request once and waits for the response.
-func (c *call) try(to target, timeout time.Duration) *pb.Response {
+func (c *call) try(to target, timeout time.Duration) *pb.Response { return c.tryVia(to, 0, timeout) }
+
+// tryVia is try. Unless via is 0, that node passes the request on.
+func (c *call) tryVia(to target, via uint32, timeout time.Duration) *pb.Response {
 	t, refusal := c.address(to, timeout)
 	if refusal != nil {
 		return refusal
+	}
+	if via != 0 {
+		t.address, t.mayRelay, t.req.Relay = c.r.dir.Address(via), false, true
 	}
 	if _, times := c.r.cfg.Network.(Uploader); times && c.unbound != nil {
 		defer c.rebind(c.unbind(), c.r.rt.Mono(), timeout)
@@ -328,7 +339,7 @@ func (c *call) receive(t outgoing, resp *pb.Response) *pb.Response {
 	if r.hear(resp); c.permits != nil {
 		c.permits.Learn(resp)
 	}
-	if t.mayRelay && lostTouch(resp, t.relayed) && r.seekPath(t.to.node, c.peers) {
+	if t.mayRelay && lostTouch(resp, t.relayed) && r.seekPath(t.to.node, c.seg) {
 		return pb.Failure(pb.Errorf(resp.Error.Code, "%s, and no other node that was asked reaches it", resp.Error.Message))
 	}
 	return resp

@@ -1,186 +1,139 @@
 package route
 
 import (
-	"bytes"
 	"cmp"
 	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
 
-	"github.com/google/btree"
-
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/kv/route/rangemap"
 )
 
 // Directory caches where ranges are served and how nodes are reached. Readers take no lock.
-//
-// Keys are divided into segments, each with the newest route that has covered it. Ranges split and
-// never merge, so every bound of a segment is a true boundary, for ever. When only one half of a
-// split is learned, the other keeps the parent's route: its replicas are the best guess, and the
-// only one while the meta range is down.
+// Its routes are only good for sending: package rangemap says what they leave out.
 type Directory struct {
+	// meta has one route, for all keys. metaRange is that range's whole descriptor, which nodes store and pass on.
+	ranges, meta *routeMap
+	metaRange    atomic.Pointer[pb.Range]
+	nodes        atomic.Pointer[map[uint32]*pb.Node]
+	cluster      atomic.Uint64
+	// mu is held to change the meta range's route, or the nodes.
 	mu sync.Mutex
-	// draft is the writers' tree. tree is a copy-on-write clone of it that is never changed.
-	draft   *btree.BTreeG[slot]
-	tree    atomic.Pointer[btree.BTreeG[slot]]
-	meta    atomic.Pointer[segment]
-	nodes   atomic.Pointer[map[uint32]*pb.Node]
-	cluster atomic.Uint64
-}
-
-type slot struct {
-	start []byte
-	seg   *segment
 }
 
 func newDirectory() *Directory {
-	d := &Directory{draft: btree.NewG(16, func(a, b slot) bool { return bytes.Compare(a.start, b.start) < 0 })}
-	d.tree.Store(d.draft.Clone())
+	d := &Directory{ranges: rangemap.New[trouble](), meta: rangemap.New[trouble]()}
 	d.nodes.Store(&map[uint32]*pb.Node{})
 	return d
 }
 
-// find returns the segment that holds key, or nil.
-func find(tree *btree.BTreeG[slot], key []byte) (seg *segment) {
-	tree.DescendLessOrEqual(slot{start: key}, func(s slot) bool {
-		if keys.Below(key, s.seg.span.End) {
-			seg = s.seg
-		}
-		return false
-	})
-	return seg
-}
-
-func (d *Directory) find(key []byte) *segment { return find(d.tree.Load(), key) }
-
-// overlapping visits the segments that share keys with span, in order, while visit returns true.
-func overlapping(tree *btree.BTreeG[slot], span *pb.Span, visit func(*segment) bool) {
-	start := span.GetStart()
-	if seg := find(tree, start); seg != nil {
-		start = seg.span.Start
-	}
-	tree.AscendGreaterOrEqual(slot{start: start}, func(s slot) bool {
-		return keys.Below(s.start, span.GetEnd()) && visit(s.seg)
-	})
-}
-
-// hole returns the keys from key, which has no segment, up to the next that has one.
-func (d *Directory) hole(key []byte) *pb.Span {
-	hole := &pb.Span{Start: key}
-	d.tree.Load().AscendGreaterOrEqual(slot{start: keys.Next(key)}, func(s slot) bool {
-		hole.End = s.start
-		return false
-	})
-	return hole
-}
-
-func usable(route *pb.Route) bool {
-	rg := route.GetRange()
-	return rg.GetId() != 0 && len(rg.Members) > 0 && keys.Below(rg.Span.GetStart(), rg.Span.GetEnd())
-}
+// find returns the segment that holds key. It may have no route.
+func (d *Directory) find(key []byte) segment { return find(d.ranges, key) }
 
 // Learn takes whatever in routes is newer than what is known: a higher generation, or else a higher term.
-func (d *Directory) Learn(routes ...*pb.Route) {
-	var fresh []*pb.Route
-	for _, route := range routes {
-		if !usable(route) {
-			continue
+func (d *Directory) Learn(routes ...*pb.Route) { d.learn(routes, nil) }
+
+// learn lets the segments for which yields is true give way even to older routes.
+func (d *Directory) learn(routes []*pb.Route, yields func(*trouble) bool) {
+	apart := func(route *pb.Route) bool { return !rangemap.Usable(route) || route.Range.Id == pb.MetaRange }
+	if slices.ContainsFunc(routes, apart) {
+		for _, route := range routes {
+			if route.GetRange().GetId() == pb.MetaRange {
+				d.setMeta(route, yields)
+			}
 		}
-		if route.Range.Id == pb.MetaRange {
-			d.SetMeta(route)
-		} else if seg := d.find(route.Range.Span.GetStart()); seg != nil && seg.is(route.Range) {
-			seg.hear(route)
-		} else {
-			fresh = append(fresh, route)
-		}
+		routes = slices.DeleteFunc(slices.Clone(routes), apart)
 	}
-	if len(fresh) == 0 {
-		return
-	}
-	var retired []*segment
-	d.mu.Lock()
-	for _, route := range fresh {
-		retired = append(retired, d.insert(route)...)
-	}
-	d.tree.Store(d.draft.Clone())
-	d.mu.Unlock()
-	for _, seg := range retired {
-		seg.wakeAll()
-	}
+	wakeAll(d.ranges.Learn(routes, yields))
 }
 
-// insert gives route the keys of its range that nothing newer holds, and returns the segments it replaced.
-func (d *Directory) insert(route *pb.Route) (older []*segment) {
-	whole := []*pb.Span{cmp.Or(route.Range.Span, keys.All())}
-	var newer []*pb.Span
-	overlapping(d.draft, whole[0], func(seg *segment) bool {
-		if seg.route.Load().Range.Generation < route.Range.Generation {
-			older = append(older, seg)
-		} else {
-			newer = append(newer, seg.span)
-			seg.hear(route)
-		}
-		return true
-	})
-	for _, seg := range older {
-		old := seg.route.Load()
-		route = inherit(route, old)
-		d.draft.Delete(slot{start: seg.span.Start})
-		d.add(keys.Subtract([]*pb.Span{seg.span}, whole), old)
+// Absorb learns the routes in the answer to a lookup. It returns the keys from the first to the last, or nil if there is none.
+func (d *Directory) Absorb(result *pb.LookupResult) *pb.Span { return d.absorb(result, nil) }
+
+func (d *Directory) absorb(result *pb.LookupResult, yields func(*trouble) bool) *pb.Span {
+	if routes := result.GetRoutes(); len(routes) > 0 {
+		d.learn(routes, yields)
+		return &pb.Span{Start: routes[0].GetRange().GetSpan().GetStart(), End: routes[len(routes)-1].GetRange().GetSpan().GetEnd()}
 	}
-	d.add(keys.Subtract(whole, newer), route)
-	return older
+	covered, affected, _ := d.ranges.LearnPacked(result.GetPacked(), yields) // malformed routes are as good as none
+	wakeAll(affected)
+	return covered
 }
 
-func (d *Directory) add(spans []*pb.Span, route *pb.Route) {
-	for _, span := range spans {
-		d.draft.ReplaceOrInsert(slot{span.Start, newSegment(span, route)})
-	}
-}
-
-// inherit keeps the leader of a range's old route if that was heard of in a later term than the new one's.
-func inherit(route, old *pb.Route) *pb.Route {
-	if old.Range.Id == route.Range.Id && old.Term > route.Term && route.Range.Member(old.Leader) != nil {
-		return &pb.Route{Range: route.Range, Leader: old.Leader, Term: old.Term}
-	}
-	return route
-}
-
-// Routes returns the cached routes for span in key order, at most limit of them unless that is 0.
-// There may be holes between them, and a route that is known to be out of date encloses newer ones.
+// Routes returns the cached routes for span in key order, at most limit of them unless that is 0. There may be holes between them.
 func (d *Directory) Routes(span *pb.Span, limit int) (routes []*pb.Route) {
-	overlapping(d.tree.Load(), span, func(seg *segment) bool {
-		routes = append(routes, seg.route.Load())
-		return len(routes) != limit
-	})
+	for e := range d.ranges.From(span.GetStart()) {
+		if e.Known() {
+			routes = append(routes, e.Route())
+		}
+		if limit > 0 && len(routes) == limit || !keys.Below(e.End(), span.GetEnd()) {
+			break
+		}
+	}
 	return routes
 }
 
-// SetMeta is Learn for the meta range's route.
-func (d *Directory) SetMeta(route *pb.Route) {
-	for usable(route) {
-		old := d.meta.Load()
-		if old != nil && old.route.Load().Range.Generation >= route.Range.Generation {
-			old.hear(route)
-			return
+// Packed is Routes in the form of LookupResult.packed.
+func (d *Directory) Packed(span *pb.Span, limit int) []byte { return d.ranges.Pack(span, limit) }
+
+// Covers reports whether routes that are not known to be outdated follow on from each other, from the start of span to its end or to the limit.
+func (d *Directory) Covers(span *pb.Span, limit int) bool {
+	for e := range d.ranges.From(span.GetStart()) {
+		if !e.Known() || e.Outdated() {
+			return false
 		}
-		if d.meta.CompareAndSwap(old, newSegment(keys.All(), route)) {
-			if old != nil {
-				old.wakeAll()
-			}
-			return
+		if limit--; limit == 0 || !keys.Below(e.End(), span.GetEnd()) {
+			break
 		}
 	}
+	return true
+}
+
+// Answers reports whether the answer to a lookup from a key has that key's route.
+func Answers(result *pb.LookupResult, key []byte) bool {
+	if routes := result.GetRoutes(); len(routes) > 0 {
+		return keys.Contains(routes[0].GetRange().GetSpan(), key)
+	}
+	return rangemap.BeginsWithRoute(result.GetPacked())
+}
+
+// Bounds returns the keys that are known to share a range with key, or nil if the directory has no route for it.
+func (d *Directory) Bounds(key []byte) *pb.Span {
+	if seg := d.find(key); seg.Known() {
+		return seg.Span()
+	}
+	return nil
+}
+
+// SetMeta is Learn for the meta range's route.
+func (d *Directory) SetMeta(route *pb.Route) { d.setMeta(route, nil) }
+
+func (d *Directory) setMeta(route *pb.Route, yields func(*trouble) bool) {
+	if !rangemap.Usable(route) {
+		return
+	}
+	rg := route.Range
+	all := &pb.Route{Range: &pb.Range{Id: rg.Id, Generation: rg.Generation, Members: rg.Members}, Leader: route.Leader, Term: route.Term}
+	d.mu.Lock()
+	affected := d.meta.Learn([]*pb.Route{all}, yields)
+	if old := d.metaRange.Load(); old == nil || old.Generation != d.meta.Find(nil).Generation() {
+		d.metaRange.Store(rg)
+	}
+	d.mu.Unlock()
+	wakeAll(affected)
 }
 
 // Meta returns the meta range's route, or nil.
 func (d *Directory) Meta() *pb.Route {
-	if seg := d.meta.Load(); seg != nil {
-		return seg.route.Load()
+	rg := d.metaRange.Load()
+	if rg == nil {
+		return nil
 	}
-	return nil
+	leader, term := d.meta.Find(nil).Lead()
+	return &pb.Route{Range: rg, Leader: leader, Term: term}
 }
 
 // SetCluster names the cluster that every later request is meant for.

@@ -44,12 +44,12 @@ func (f *fake) checkSegment(key []byte, heard []*pb.Route) {
 		}
 	}
 	seg := f.r.dir.find(key)
-	if f.require((seg == nil) == (want == nil), "%s: got %v, want %v", key, seg, want); seg == nil {
+	if f.require(seg.Known() == (want != nil), "%s: got %v, want %v", key, seg, want); want == nil {
 		return
 	}
-	got := seg.route.Load()
+	got := seg.Route()
 	f.require(got.Range.Id == want.Range.Id && got.Range.Generation == want.Range.Generation && got.Term >= want.Term, "%s: got %v, want %v", key, got, want)
-	f.require(keys.Encloses(seg.span, f.routes[f.index(key)].Range.Span), "the segment %v cuts a range", seg.span)
+	f.require(keys.Encloses(seg.Span(), f.routes[f.index(key)].Range.Span), "the segment %v cuts a range", seg.Span())
 }
 
 func TestDirectoryIgnoresMalformedRoutes(t *testing.T) {

@@ -48,10 +48,10 @@ func (c *cutter) key() []byte {
 }
 
 // cut takes what is left within a segment that holds the first key, and appends it to spans.
-func (c *cutter) cut(seg *segment, spans []*pb.Span) []*pb.Span {
-	bounds := seg.span
+func (c *cutter) cut(seg segment, spans []*pb.Span) []*pb.Span {
+	bounds := seg.Span()
 	if bytes.Compare(bounds.Start, c.from) < 0 {
-		bounds = &pb.Span{Start: c.from, End: bounds.End}
+		bounds.Start = c.from
 	}
 	for c.from = bounds.End; !c.done() && keys.Below(c.rest[0].Start, c.from); c.rest = c.rest[1:] {
 		if spans = append(spans, keys.Intersect(c.rest[0], bounds)); !keys.Encloses(&pb.Span{End: c.from}, c.rest[0]) {
@@ -62,14 +62,14 @@ func (c *cutter) cut(seg *segment, spans []*pb.Span) []*pb.Span {
 }
 
 // locate returns the segment of the first key that is left, having asked once for those that have replaced it.
-func (c *cutter) locate(ctx context.Context) (*segment, error) {
+func (c *cutter) locate(ctx context.Context) (segment, error) {
 	for {
 		seg, err := c.r.locate(ctx, c.key())
-		if err != nil || !seg.outdated() {
+		if err != nil || !seg.Outdated() {
 			return seg, err
 		}
-		bounds := &pb.Span{Start: c.key(), End: seg.span.End}
-		if spans := keys.Overlapping(c.rest, bounds); len(spans) <= fewSpans && keys.IsPoint(spans[0]) || seg.explored.Swap(true) {
+		bounds := &pb.Span{Start: c.key(), End: seg.End()}
+		if spans := keys.Overlapping(c.rest, bounds); len(spans) <= fewSpans && keys.IsPoint(spans[0]) || seg.trouble().explored.Swap(true) {
 			return seg, nil
 		}
 		w := &lookupRequest{span: bounds, wide: true, done: c.r.rt.NewSignal()}
@@ -83,7 +83,7 @@ func (c *cutter) next(ctx context.Context) (part, error) {
 	if err != nil {
 		return part{}, err
 	}
-	return part{seg.route.Load().Range, c.cut(seg, nil)}, nil
+	return part{seg.Range(), c.cut(seg, nil)}, nil
 }
 
 // divide returns all the parts of a set.
@@ -177,7 +177,7 @@ func (o *fanOut) work() {
 func (r *Router) redivide(ctx context.Context, p part, refusal *pb.Error) ([]part, error) {
 	r.dir.Learn(refusal.Routes...)
 	parts, err := r.divide(ctx, p.spans)
-	if len(parts) == 1 && parts[0].rg == p.rg && !sched.Sleep(ctx, r.rt, sched.Jitter(r.rt, probePause)) {
+	if len(parts) == 1 && parts[0].rg.Generation == p.rg.Generation && !sched.Sleep(ctx, r.rt, sched.Jitter(r.rt, probePause)) {
 		return nil, pb.Errorf(pb.Code_UNAVAILABLE, "%s did not answer in time (%s)", describe(p.rg), refusal.Message)
 	}
 	return parts, err

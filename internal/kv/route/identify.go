@@ -47,6 +47,7 @@ func (c *call) pollEndpoints() error {
 			r.leaveIfEmpty(batch[i], resp)
 			if cluster := resp.GetLookup().GetCluster(); cluster != 0 {
 				if votes[cluster] = append(votes[cluster], batch[i]); len(votes[cluster]) == quorum {
+					r.packs.Store(resp.GetLookup().Packs)
 					r.join(cluster, votes[cluster][0])
 					return nil
 				}

@@ -3,8 +3,6 @@ package route
 import (
 	"context"
 	"sync"
-
-	"github.com/ebbkv/ebb/internal/base/pb"
 )
 
 // scanLoad counts, for each node, the pages that one scan has asked it for and has not got. A busy
@@ -48,13 +46,14 @@ func (l *scanLoad) add(node uint32, pages int) {
 }
 
 // lightest returns the voter with the lowest count. Among equals it takes the first from the nth on.
-func (l *scanLoad) lightest(members []*pb.Member, n uint64) (node uint32) {
+func (l *scanLoad) lightest(seg segment, n uint64) (node uint32) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	for i := range uint64(len(members)) {
-		if v := voter(members, n+i); node == 0 || l.pages[v] < l.pages[node] {
+	for range seg.Members() {
+		if v := seg.voter(n); node == 0 || l.pages[v] < l.pages[node] {
 			node = v
 		}
+		n++
 	}
 	return node
 }

@@ -27,6 +27,8 @@ const (
 	explorationGap = time.Second
 	// surveyPause is the least time between two surveys in the background.
 	surveyPause = 200 * time.Millisecond
+	// nodesLife is how long lookups go without the registry once one has brought it.
+	nodesLife = time.Second
 )
 
 // Locate returns the cached route for key, after looking it up if there is none.
@@ -35,17 +37,11 @@ func (r *Router) Locate(ctx context.Context, key []byte) (*pb.Route, error) {
 	if err != nil {
 		return nil, err
 	}
-	route := seg.route.Load()
-	if seg.outdated() {
-		rg := route.Range
-		rg = &pb.Range{Id: rg.Id, Span: seg.span, Generation: rg.Generation, Members: rg.Members}
-		route = &pb.Route{Range: rg, Leader: route.Leader, Term: route.Term}
-	}
-	return route, nil
+	return seg.Route(), nil
 }
 
-func (r *Router) locate(ctx context.Context, key []byte) (*segment, error) {
-	if seg := r.dir.find(key); seg != nil {
+func (r *Router) locate(ctx context.Context, key []byte) (segment, error) {
+	if seg := r.dir.find(key); seg.Known() {
 		return seg, nil
 	}
 	c := call{r: r, ctx: ctx}
@@ -54,13 +50,13 @@ func (r *Router) locate(ctx context.Context, key []byte) (*segment, error) {
 	return c.locate(key)
 }
 
-func (c *call) locate(key []byte) (*segment, error) {
+func (c *call) locate(key []byte) (segment, error) {
 	for misses := 0; ; misses++ {
-		seg := c.r.dir.meta.Load()
-		if !c.req.Meta {
-			seg = c.r.dir.find(key)
+		in := c.r.dir.ranges
+		if c.req.Meta {
+			in = c.r.dir.meta
 		}
-		if seg != nil {
+		if seg := find(in, key); seg.Known() {
 			return seg, nil
 		}
 		c.bound()
@@ -69,12 +65,12 @@ func (c *call) locate(key []byte) (*segment, error) {
 		}
 		if c.timeLeft() == 0 {
 			if c.req.Meta {
-				return nil, c.expire("the meta range")
+				return segment{}, c.expire("the meta range")
 			}
-			return nil, c.expire(fmt.Sprintf("the range that holds %q", key))
+			return segment{}, c.expire(fmt.Sprintf("the range that holds %q", key))
 		}
 		if err := c.discover(key, misses > 0); err != nil {
-			return nil, c.fail(err)
+			return segment{}, c.fail(err)
 		}
 	}
 }
@@ -100,35 +96,43 @@ func (c *call) discover(key []byte, retry bool) *pb.Error {
 
 // outcome is the result of one round of asking for a lookup: an answer, a refusal, or only causes.
 type outcome struct {
-	result *pb.LookupResult
-	err    *pb.Error
-	causes []cause
+	answered bool
+	// covered is the keys that the answer had routes for, if any.
+	covered *pb.Span
+	err     *pb.Error
+	causes  []cause
 }
 
 func (r *Router) lookup(ctx context.Context, q *pb.Lookup, anyone bool) outcome {
-	q.WithNodes = true
+	// The registry of a large cluster costs more than a thousand routes, and a new client makes many lookups in a row.
+	q.WithNodes = q.Span == nil || q.Fresh || r.rt.Mono() >= time.Duration(r.nodesDue.Load())
+	q.Packed = q.Span != nil && (r.cfg.Self != 0 || r.packs.Load())
 	c := call{r: r, ctx: ctx}
 	c.req.Op, c.req.TimeoutMs = &pb.Request_Lookup{Lookup: q}, uint32(lookupTimeout.Milliseconds())
 	resp, err := c.round(anyone)
 	if err != nil {
 		return outcome{err: pb.AsError(err)}
 	}
-	if resp != nil {
-		r.absorb(resp)
+	if resp == nil {
+		return outcome{causes: c.causes}
 	}
-	return outcome{result: resp.GetLookup(), causes: c.causes}
+	return outcome{answered: true, covered: r.absorb(resp), causes: c.causes}
 }
 
-// absorb learns all that the answer to a lookup says.
-func (r *Router) absorb(resp *pb.Response) {
+// absorb learns all that the answer to a lookup says, and returns the keys that it has routes for.
+func (r *Router) absorb(resp *pb.Response) *pb.Span {
 	result := resp.GetLookup()
+	var yields func(*trouble) bool
 	if r.cfg.Self == 0 {
-		r.dir.forgetHopeless(result)
+		yields = (*trouble).hopeless
 	}
-	r.dir.mergeNodes(result.GetNodes(), false)
-	r.dir.SetMeta(result.GetMeta())
-	r.dir.Learn(result.GetRoutes()...)
+	if r.packs.Store(result.GetPacks()); len(result.GetNodes()) > 0 {
+		r.dir.mergeNodes(result.Nodes, false)
+		r.nodesDue.Store(int64(r.rt.Mono() + nodesLife))
+	}
+	r.dir.setMeta(result.GetMeta(), yields)
 	r.window.Store(&window{retention: result.GetRetention(), now: resp.Clock, heard: r.rt.Mono()})
+	return r.dir.absorb(result, yields)
 }
 
 // Survey asks any node for the registry, the meta range's route and the retention window.
@@ -214,7 +218,7 @@ func (f *finder) run() {
 		var out outcome
 		for _, w := range requests {
 			key := w.span.Start
-			if (answered == nil || !keys.Contains(answered, key)) && (f.repair || f.r.dir.find(key) == nil) {
+			if (answered == nil || !keys.Contains(answered, key)) && (f.repair || !f.r.dir.find(key).Known()) {
 				answered, out = f.grant(w)
 			}
 			if w.done != nil {
@@ -231,7 +235,13 @@ func (f *finder) grant(w *lookupRequest) (*pb.Span, outcome) {
 	q := &pb.Lookup{Span: w.span, Limit: firstPrefetch, Fresh: w.fresh || f.repair}
 	switch {
 	case !f.repair:
-		q.Span, q.Limit = f.r.dir.hole(key), uint32(f.prefetch)
+		if f.r.mustSettle() {
+			f.r.settle()
+		}
+		q.Span = &pb.Span{Start: key, End: f.r.dir.find(key).End()}
+		if f.r.cfg.DialAtOnce == 0 || len(*f.r.dir.nodes.Load()) > 0 { // a client's first goes to a seed, and stays small
+			q.Limit = uint32(f.prefetch)
+		}
 	case w.wide:
 		// Where one range has split its neighbours often have, and a lookup for each would be in series.
 		if f.r.rt.Mono()-f.explored > explorationGap {
@@ -247,11 +257,11 @@ func (f *finder) grant(w *lookupRequest) (*pb.Span, outcome) {
 	}
 	// While the meta range is down another node may know more, from replicas of its own.
 	out := f.r.lookup(context.Background(), q, q.Fresh && f.r.rt.Uint64()%2 == 0)
-	routes, found := out.result.GetRoutes(), f.r.dir.find(key) != nil
-	if found && len(routes) > 0 {
-		return &pb.Span{Start: key, End: routes[len(routes)-1].GetRange().GetSpan().GetEnd()}, out
+	found := f.r.dir.find(key).Known()
+	if found && out.covered != nil {
+		return &pb.Span{Start: key, End: out.covered.End}, out
 	}
-	if !found && out.result != nil {
+	if !found && out.answered {
 		out.causes = append(out.causes, cause{target{address: "the directory"}, errNoRoute})
 	}
 	return q.Span, out

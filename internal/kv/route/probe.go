@@ -23,7 +23,7 @@ const (
 )
 
 // probe is a search for a segment's leader. It ends when anyone hears of one, or when nobody waits any more.
-// The segment's lock guards it until then.
+// The lock of the segment's trouble guards it until then.
 type probe struct {
 	began   time.Duration
 	cancel  context.CancelFunc
@@ -38,11 +38,13 @@ type probe struct {
 func (r *Router) Leaderless(spans []*pb.Span) bool {
 	for c := (cutter{r: r, rest: spans}); r.probes.Load() > 0 && !c.done(); {
 		seg := r.dir.find(c.key())
-		if seg == nil {
+		if !seg.Known() {
 			return false
 		}
-		if p := seg.probe.Load(); p != nil && (seg.failures.Load() > 0 || r.rt.Mono()-p.began >= probePause) {
-			return true
+		if t := seg.Note(); t != nil {
+			if p := t.probe.Load(); p != nil && (t.failures.Load() > 0 || r.rt.Mono()-p.began >= probePause) {
+				return true
+			}
 		}
 		c.cut(seg, nil)
 	}
@@ -50,26 +52,26 @@ func (r *Router) Leaderless(spans []*pb.Span) bool {
 }
 
 // awaitLeader waits until a range may have a leader again, or for limit.
-func (c *call) awaitLeader(seg *segment, key []byte, limit time.Duration) *pb.Error {
+func (c *call) awaitLeader(seg segment, key []byte, limit time.Duration) *pb.Error {
 	c.bound()
-	wake := c.r.rt.NewSignal()
-	seg.mu.Lock()
-	p := seg.probe.Load()
+	wake, t := c.r.rt.NewSignal(), seg.trouble()
+	t.mu.Lock()
+	p := t.probe.Load()
 	if p == nil {
-		p = c.startProbe(seg, key)
+		p = c.startProbe(t, key)
 	}
 	place := p.waiters.PushBack(wake)
-	seg.mu.Unlock()
+	t.mu.Unlock()
 
 	if wake.Wait(c.ctx, limit) && c.timeLeft() > 0 {
 		return p.refusal // without the lock, for which thousands would stand in line
 	}
-	seg.mu.Lock()
-	if seg.probe.Load() == p {
+	t.mu.Lock()
+	if t.probe.Load() == p {
 		p.waiters.Remove(place)
 	}
-	causes, abandoned := p.causes, p.waiters.Len() == 0 && seg.probe.CompareAndSwap(p, nil)
-	seg.mu.Unlock()
+	causes, abandoned := p.causes, p.waiters.Len() == 0 && t.probe.CompareAndSwap(p, nil)
+	t.mu.Unlock()
 	if abandoned {
 		p.cancel()
 	}
@@ -79,50 +81,50 @@ func (c *call) awaitLeader(seg *segment, key []byte, limit time.Duration) *pb.Er
 	return nil
 }
 
-func (c *call) startProbe(seg *segment, key []byte) *probe {
+func (c *call) startProbe(t *trouble, key []byte) *probe {
 	r, p := c.r, &probe{began: c.r.rt.Mono()}
 	var ctx context.Context
 	ctx, p.cancel = r.rt.WithCancel(context.Background())
 	req := &pb.Request{Meta: c.req.Meta, Op: &pb.Request_FindLeader{FindLeader: &pb.FindLeader{Key: slices.Clone(key)}}}
-	seg.probe.Store(p)
+	t.probe.Store(p)
 	r.probes.Add(1)
 	r.rt.Go(func() {
 		defer r.probes.Add(-1)
 		var asking call
 		asking.init(ctx, r, req)
 		defer asking.end()
-		_, err := asking.run(&search{probe: p, segment: seg})
+		_, err := asking.run(&search{probe: p, trouble: t})
 		var refusal *pb.Error
 		if err != nil && !pb.Is(err, pb.Code_UNAVAILABLE) && !pb.Is(err, pb.Code_OVERLOADED) {
 			refusal = pb.AsError(err)
 		}
-		seg.endProbe(p, refusal)
+		t.endProbe(p, refusal)
 	})
 	return p
 }
 
 // pauseProbe follows a round of a probe in which no replica led.
-func (c *call) pauseProbe(s *search, seg *segment) {
-	s.segment.mu.Lock()
+func (c *call) pauseProbe(s *search, seg segment) {
+	s.trouble.mu.Lock()
 	if c.ctx.Err() == nil {
 		s.probe.causes = slices.Clone(c.causes)
 	}
-	s.segment.mu.Unlock()
-	c.suspect(s, seg, int(seg.failures.Add(1)))
+	s.trouble.mu.Unlock()
+	c.suspect(s, seg, int(seg.trouble().failures.Add(1)))
 	c.backOff(min(max(probePause, time.Duration(c.r.probes.Load())*probeShare), maxPause))
 }
 
 // endProbe wakes the calls that wait for a probe, unless it has ended already.
-func (s *segment) endProbe(p *probe, refusal *pb.Error) {
+func (t *trouble) endProbe(p *probe, refusal *pb.Error) {
 	if p == nil {
 		return
 	}
-	s.mu.Lock()
-	current := s.probe.CompareAndSwap(p, nil)
+	t.mu.Lock()
+	current := t.probe.CompareAndSwap(p, nil)
 	if current {
 		p.refusal = refusal
 	}
-	s.mu.Unlock()
+	t.mu.Unlock()
 	if !current {
 		return
 	}
@@ -132,5 +134,9 @@ func (s *segment) endProbe(p *probe, refusal *pb.Error) {
 	}
 }
 
-// wakeAll ends the segment's probe, if it has one, for there is news of its route.
-func (s *segment) wakeAll() { s.endProbe(s.probe.Load(), nil) }
+// wakeAll ends the probes of some segments, for there is news of their routes.
+func wakeAll(troubles []*trouble) {
+	for _, t := range troubles {
+		t.endProbe(t.probe.Load(), nil)
+	}
+}

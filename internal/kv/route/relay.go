@@ -63,9 +63,20 @@ func (r *Router) relayTo(node uint32) target {
 		return target{}
 	}
 	if r.rt.Mono() >= d.nextSearch+recheckEvery {
-		r.startSearch(node, d, nil)
+		r.startSearch(node, d, segment{})
 	}
 	return d.via
+}
+
+// hasDetour reports whether the router has lost touch with a node, and has not reached it directly since.
+func (r *Router) hasDetour(node uint32) bool {
+	ds := &r.detours
+	if ds.count.Load() == 0 {
+		return false
+	}
+	ds.mu.Lock()
+	defer ds.mu.Unlock()
+	return ds.byNode[node] != nil
 }
 
 // lostTouch reports whether a try may have failed for want of a path. A node's own answers carry its clock.
@@ -74,8 +85,8 @@ func lostTouch(resp *pb.Response, relayed bool) bool {
 }
 
 // seekPath looks for a path to a node, in the background. It reports whether the last search found none.
-// peers are the other replicas of a range that the node may lead, for then it is in touch with one of them.
-func (r *Router) seekPath(node uint32, peers []*pb.Member) (foundNone bool) {
+// seg, if known, is a range that the node may lead, for then it is in touch with one of the other replicas.
+func (r *Router) seekPath(node uint32, seg segment) (foundNone bool) {
 	ds := &r.detours
 	ds.mu.Lock()
 	defer ds.mu.Unlock()
@@ -88,18 +99,22 @@ func (r *Router) seekPath(node uint32, peers []*pb.Member) (foundNone bool) {
 		ds.count.Add(1)
 	}
 	if r.rt.Mono() >= d.nextSearch {
-		r.startSearch(node, d, peers)
+		r.startSearch(node, d, seg)
 	}
 	return d.failures > 0
 }
 
 // startSearch needs detours.mu.
-func (r *Router) startSearch(node uint32, d *detour, peers []*pb.Member) {
+func (r *Router) startSearch(node uint32, d *detour, seg segment) {
 	if d.searching {
 		return
 	}
 	d.searching = true
 	known := []target{d.via, r.detours.latest}
+	var peers []*pb.Member
+	if seg.Known() {
+		peers = seg.Range().Members
+	}
 	r.rt.Go(func() {
 		via, found := r.firstPath(context.Background(), node, []target{{}})
 		if !found {

@@ -37,57 +37,42 @@ type search struct {
 	waits int
 	// probe is set if the call is that of a segment's probe.
 	probe   *probe
-	segment *segment
+	trouble *trouble
 }
 
 func (s *search) newRound() { s.tried, s.housed = s.tried[:0], false }
 
-// next returns the node to try, or 0 at the end of a round.
-func (s *search) next(route *pb.Route, self uint32) uint32 {
-	if route.Range.Generation > s.generation || route.Term > s.term {
-		s.generation, s.term = route.Range.Generation, route.Term
+// next returns the node to try, or 0 at the end of a round. leader and term are the segment's.
+func (s *search) next(seg segment, leader uint32, term uint64, self uint32) uint32 {
+	if generation := seg.Generation(); generation > s.generation || term > s.term {
+		s.generation, s.term = generation, term
 		s.newRound()
 	}
-	members := route.Range.Members
-	first := route.Leader
+	first := leader
 	switch {
 	case s.replica > 0:
 		if len(s.tried) > 0 {
 			return 0
 		}
-		return voter(members, uint64(s.replica-1))
-	case s.spread != 0 && route.Range.Member(self) != nil && (!s.load.isEven() || len(s.tried) > 0):
+		return seg.voter(uint64(s.replica - 1))
+	case s.spread != 0 && seg.Has(self) && (!s.load.isEven() || len(s.tried) > 0):
 		first = self
 	case s.spread != 0 && s.load != nil && len(s.tried) == 0:
-		first = s.load.lightest(members, s.spread+route.Range.Id)
+		first = s.load.lightest(seg, s.spread+seg.ID())
 	case s.spread != 0 && s.load == nil:
-		first = voter(members, s.spread+route.Range.Id)
+		first = seg.voter(s.spread + seg.ID())
 	}
-	for _, node := range [...]uint32{first, route.Leader} {
+	for _, node := range [...]uint32{first, leader} {
 		if node != 0 && !slices.Contains(s.tried, node) {
 			return node
 		}
 	}
-	for _, m := range members {
-		if !slices.Contains(s.tried, m.GetNode()) {
-			return m.GetNode()
+	for node := range seg.Members() {
+		if !slices.Contains(s.tried, node) {
+			return node
 		}
 	}
 	return 0
-}
-
-// voter returns the node of the nth voter, counting round and round.
-func voter(members []*pb.Member, n uint64) uint32 {
-	voters := make([]uint32, 0, 8)
-	for _, m := range members {
-		if !m.GetLearner() {
-			voters = append(voters, m.GetNode())
-		}
-	}
-	if len(voters) == 0 {
-		return 0
-	}
-	return voters[n%uint64(len(voters))]
 }
 
 // readAt returns the timestamp of an as-of read, which a follower may answer, and otherwise 0.
@@ -117,13 +102,13 @@ func (c *call) run(s *search) (*pb.Response, error) {
 		if err != nil {
 			return nil, err
 		}
-		if !want.Within(seg.span) {
-			return nil, pb.Errorf(pb.Code_WRONG_RANGE, "the keys are divided between ranges at %q", seg.span.End)
+		if !seg.holds(want) {
+			return nil, pb.Errorf(pb.Code_WRONG_RANGE, "the keys are divided between ranges at %q", seg.End())
 		}
-		route := seg.route.Load()
+		leader, term := seg.Lead()
 		timeout := c.timeLeft()
 		if timeout == 0 {
-			return nil, c.expire(describe(route.Range))
+			return nil, c.expire(describe(seg.Range()))
 		}
 		if c.needsTime() {
 			if refusal := c.awaitLeader(seg, want.First, sched.Forever); refusal != nil {
@@ -131,24 +116,26 @@ func (c *call) run(s *search) (*pb.Response, error) {
 			}
 			continue
 		}
-		node := s.next(route, c.r.cfg.Self)
+		node := s.next(seg, leader, term, c.r.cfg.Self)
 		// Only a probe goes round the replicas for a leader, or a dead one's traffic would fall on each survivor in turn.
-		if node == 0 || c.needsLeader(s) && (node != route.Leader || seg.probe.Load() != nil) {
+		if node == 0 || c.needsLeader(s) && (node != leader || seg.probe() != nil) {
 			if refusal := c.pause(s, seg, want.First); refusal != nil {
 				return nil, c.fail(refusal)
 			}
 			continue
 		}
 		s.load.add(node, 1)
-		c.peers = route.Range.Members
-		resp := c.tryInTurn(node, timeout, func() bool { return c.hasNews(s, seg, route) })
+		c.seg = seg
+		resp := c.tryInTurn(node, timeout, func() bool { return c.hasNews(s, seg.latest(), leader) })
 		if resp == nil {
 			s.load.add(node, -1)
 			continue
 		}
 		if resp.Error == nil {
 			s.load.add(node, -1)
-			c.served(seg, route, node)
+			if c.readAt() == 0 {
+				seg.ledBy(node)
+			}
 			return resp, nil
 		}
 		if !c.refused(s, node, resp.Error) {
@@ -169,24 +156,16 @@ func describe(rg *pb.Range) string {
 	return fmt.Sprintf("range %d (%s)", rg.Id, keys.Format(rg.Span))
 }
 
-func (c *call) served(seg *segment, route *pb.Route, node uint32) {
-	if c.readAt() != 0 {
-		return
-	}
-	if node != route.Leader {
-		seg.ledBy(node)
-	}
-	if seg.failures.Load() != 0 {
-		seg.failures.Store(0)
-	}
-}
-
 // refused handles a failed try, and reports whether the call goes on.
 func (c *call) refused(s *search, node uint32, e *pb.Error) bool {
 	switch c.judge(target{node: node}, e) {
 	case stop:
 		return false
 	case elsewhere:
+		if c.sameNode {
+			c.sameNode = false
+			break
+		}
 		s.tried = append(s.tried, node)
 		s.housed = s.housed || e.Code == pb.Code_NOT_LEADER || e.Code == pb.Code_UNAVAILABLE
 		if misaddressed(e) {
@@ -203,7 +182,7 @@ func (c *call) refused(s *search, node uint32, e *pb.Error) bool {
 }
 
 // pause follows a round in which no replica served the call, or takes the place of one.
-func (c *call) pause(s *search, seg *segment, key []byte) (refusal *pb.Error) {
+func (c *call) pause(s *search, seg segment, key []byte) (refusal *pb.Error) {
 	c.bound()
 	defer s.newRound()
 	switch {
@@ -213,7 +192,7 @@ func (c *call) pause(s *search, seg *segment, key []byte) (refusal *pb.Error) {
 		c.suspect(s, seg, c.backoffs+1)
 		c.backOff(probePause)
 	default:
-		if s.waits++; s.waits > 1 && seg.probe.Load() == nil {
+		if s.waits++; s.waits > 1 && seg.probe() == nil {
 			c.backOff(maxPause) // the last leader to be found did not serve the call
 		}
 		limit := sched.Forever
@@ -225,20 +204,20 @@ func (c *call) pause(s *search, seg *segment, key []byte) (refusal *pb.Error) {
 	return nil
 }
 
-// hasNews reports whether a call that chose a replica by route, and has had to wait, should choose again.
-func (c *call) hasNews(s *search, seg *segment, route *pb.Route) bool {
-	return s.replica == 0 && seg.route.Load().Leader != route.Leader || c.needsLeader(s) && seg.probe.Load() != nil
+// hasNews reports whether a call that chose a replica while leader led, and has had to wait, should choose again.
+func (c *call) hasNews(s *search, seg segment, leader uint32) bool {
+	return s.replica == 0 && seg.Leader() != leader || c.needsLeader(s) && seg.probe() != nil
 }
 
 // suspect has a route that has failed for some rounds looked up again, in the background: the
 // replicas may all have moved. The call keeps trying them, since the meta range may be down.
-func (c *call) suspect(s *search, seg *segment, rounds int) {
+func (c *call) suspect(s *search, seg segment, rounds int) {
 	switch {
 	case c.req.Meta:
 		c.r.surveySoon()
 	case !s.housed && rounds%homelessRounds == 1, rounds%leaderlessRounds == 0:
 		want, _ := c.extent()
-		c.r.repairs.add(&lookupRequest{span: &pb.Span{Start: slices.Clone(want.First), End: seg.span.End}})
+		c.r.repairs.add(&lookupRequest{span: &pb.Span{Start: slices.Clone(want.First), End: seg.End()}})
 	}
 }
 

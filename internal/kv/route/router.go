@@ -54,6 +54,8 @@ type Config struct {
 	Self  uint32
 	// Timeout bounds each request whose context has no deadline. 0 means no bound.
 	Timeout time.Duration
+	// DialAtOnce, unless it is 0, is how many nodes a client connects to as soon as it needs them. See links.go.
+	DialAtOnce int
 }
 
 // Router is safe for concurrent use. Its methods never modify a request, and their errors are *pb.Error.
@@ -80,14 +82,16 @@ type Router struct {
 	misses, repairs finder
 	// surveyed is when a background survey last started, on the monotonic clock.
 	surveyed atomic.Int64
+	// nodesDue is when a lookup next asks for the registry. packs says that the last node to answer one can pack routes.
+	nodesDue atomic.Int64
+	packs    atomic.Bool
 	window   atomic.Pointer[window]
 	// favourite last answered a request that any node could. Staying with it saves connections.
 	favourite atomic.Pointer[target]
 	// probes counts the ranges that are being polled for a leader.
 	probes  atomic.Int64
 	replies sync.Pool
-	// throttles has one for each node that has been sent a user's request.
-	throttles sync.Map
+	links   links
 }
 
 // New returns a router with an empty directory. It sends nothing until it is used.

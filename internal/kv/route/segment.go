@@ -4,16 +4,22 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/ebbkv/ebb/internal/base/keys"
+	"github.com/ebbkv/ebb/internal/base/kinds"
 	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/kv/route/rangemap"
 )
 
-// segment is a run of keys with one route.
+// routeMap has the routes of users' keys, or that of the meta range.
+type routeMap = rangemap.Map[trouble]
+
+// segment is a run of keys with one route, as it was when it was found.
 type segment struct {
-	// span is within the route's range, and smaller only if that range is known to have split.
-	span *pb.Span
-	// route's Range never changes: a new generation makes a new segment.
-	route atomic.Pointer[pb.Route]
+	rangemap.Entry[trouble]
+	in *routeMap
+}
+
+// trouble is what a router keeps about a segment whose route has failed or is outdated. Most segments have none.
+type trouble struct {
 	// failures counts the rounds of tries that found no leader, since the last try that found one.
 	failures atomic.Uint32
 	// explored is set once the ranges that replaced an outdated route have been asked for.
@@ -24,40 +30,54 @@ type segment struct {
 	mu    sync.Mutex
 }
 
-func newSegment(span *pb.Span, route *pb.Route) *segment {
-	seg := &segment{span: span}
-	seg.route.Store(route)
-	return seg
+func find(in *routeMap, key []byte) segment { return segment{in.Find(key), in} }
+
+// latest returns the segment that now holds this one's first key.
+func (s segment) latest() segment { return find(s.in, s.Start()) }
+
+// holds reports whether the segment, which holds the first of some keys, holds them all.
+func (s segment) holds(want kinds.Extent) bool {
+	return want.Within(&pb.Span{Start: s.Start(), End: s.End()})
 }
 
-// is reports whether the segment is the whole of rg, in the same generation.
-func (s *segment) is(rg *pb.Range) bool {
-	return s.route.Load().Range.Generation == rg.Generation && keys.Encloses(s.span, rg.Span)
+// trouble returns the segment's, after making it if there is none.
+func (s segment) trouble() *trouble {
+	if t := s.Note(); t != nil {
+		return t
+	}
+	return s.in.Annotate(s.Start())
 }
 
-// outdated reports whether the segment is what is left of a range that has split.
-func (s *segment) outdated() bool { return !keys.Encloses(s.span, s.route.Load().Range.Span) }
+// probe returns the search for the segment's leader, if calls are waiting for one.
+func (s segment) probe() *probe {
+	if t := s.Note(); t != nil {
+		return t.probe.Load()
+	}
+	return nil
+}
 
-// hear takes a route's word on the leader, if it is of this range and of a later term.
-func (s *segment) hear(route *pb.Route) {
-	for {
-		old := s.route.Load()
-		news := route.Term > old.Term || route.Term == old.Term && old.Leader == 0 && route.Leader != 0
-		if !news || route.Range.Id != old.Range.Id {
-			return
-		}
-		if s.route.CompareAndSwap(old, &pb.Route{Range: old.Range, Leader: route.Leader, Term: route.Term}) {
-			if route.Leader != 0 {
-				s.wakeAll()
-			}
-			return
+// ledBy records that a node has answered as the leader, so the segment's trouble is over.
+func (s segment) ledBy(node uint32) {
+	if node != s.Leader() {
+		s.in.SetLeader(s.Entry, node)
+	}
+	if t := s.Note(); t != nil {
+		if t.failures.Store(0); t.probe.Load() == nil && !t.explored.Load() {
+			s.in.DropNote(s.Start(), t)
 		}
 	}
 }
 
-// ledBy records that node has answered as the leader. Its term is unknown, so the old one stays:
-// hints of that term cannot bring the old leader back, and any later term still wins.
-func (s *segment) ledBy(node uint32) {
-	old := s.route.Load()
-	s.route.CompareAndSwap(old, &pb.Route{Range: old.Range, Leader: node, Term: old.Term})
+// voter returns the node of the nth voter, counting round and round.
+func (s segment) voter(n uint64) uint32 {
+	voters := make([]uint32, 0, 8)
+	for node, votes := range s.Members() {
+		if votes {
+			voters = append(voters, node)
+		}
+	}
+	if len(voters) == 0 {
+		return 0
+	}
+	return voters[n%uint64(len(voters))]
 }

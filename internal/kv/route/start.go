@@ -42,13 +42,13 @@ func (s Starter) Start(req *pb.Request, deadline time.Duration, done func(*pb.Re
 
 	want, err := c.extent()
 	seg, timeout := r.dir.find(want.First), min(deadline-r.rt.Mono(), c.tryLimit())
-	if err != nil || seg == nil || !want.Within(seg.span) || seg.probe.Load() != nil || seg.route.Load().Leader == 0 || timeout <= 0 {
+	leader := seg.Leader()
+	if err != nil || leader == 0 || !seg.holds(want) || seg.probe() != nil || timeout <= 0 {
 		carryOn(nil, nil)
 		return
 	}
-	route := seg.route.Load()
-	c.peers = route.Range.Members
-	try, refusal := c.address(target{node: route.Leader}, timeout)
+	c.seg = seg
+	try, refusal := c.address(target{node: leader}, timeout)
 	if refusal != nil {
 		carryOn(nil, nil)
 		return
@@ -62,20 +62,8 @@ func (s Starter) Start(req *pb.Request, deadline time.Duration, done func(*pb.Re
 	})
 }
 
-// Bounds returns the keys that are known to share a range with key, or nil if the directory has no route for it.
-func (d *Directory) Bounds(key []byte) *pb.Span {
-	if seg := d.find(key); seg != nil {
-		return seg.span
-	}
-	return nil
-}
-
 // LedElsewhere reports whether another node is known to lead the range of a key.
 func (r *Router) LedElsewhere(key []byte) bool {
-	seg := r.dir.find(key)
-	if seg == nil {
-		return false
-	}
-	leader := seg.route.Load().Leader
+	leader := r.dir.find(key).Leader()
 	return leader != 0 && leader != r.cfg.Self
 }

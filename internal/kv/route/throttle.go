@@ -98,16 +98,6 @@ type turn struct {
 
 func (a turn) before(b turn) bool { return a.age < b.age || a.age == b.age && a.number < b.number }
 
-func (r *Router) throttle(node uint32) *throttle {
-	t, found := r.throttles.Load(node)
-	if !found {
-		fresh := &throttle{rt: r.rt, stirred: r.rt.NewSignal()}
-		fresh.setLimit(maxInFlight)
-		t, _ = r.throttles.LoadOrStore(node, fresh)
-	}
-	return t.(*throttle)
-}
-
 func (t *throttle) setLimit(limit float64) { t.limit.Store(math.Float64bits(limit)) }
 
 // full may be outdated at once, which lets in one request too many for each processor at most.
@@ -216,7 +206,8 @@ func (c *call) tryInTurn(node uint32, timeout time.Duration, outdated func() boo
 	}
 	// The later steps of an update have had their wait, and others may be queueing for their keys.
 	urgent := len(c.causes) == 0 && (c.txn.GetYields() || c.req.GetGet().GetClaim() != nil)
-	t := c.r.throttle(node)
+	l := c.r.link(node)
+	t := &l.throttle
 	p, w := t.enter(urgent, c.age)
 	if w != nil {
 		if c.bound(); !t.await(c.ctx, w) {
@@ -234,7 +225,14 @@ func (c *call) tryInTurn(node uint32, timeout time.Duration, outdated func() boo
 			return nil
 		}
 	}
-	resp := c.try(target{node: node}, timeout)
+	via := c.passer(node, l)
+	resp := c.tryVia(target{node: node}, via, timeout)
 	t.leave(p, resp)
+	switch {
+	case via != 0 && lostTouch(resp, true):
+		c.passingFailed(via)
+	case via == 0 && resp.Clock != 0 && c.r.cfg.DialAtOnce > 0 && !c.r.hasDetour(node):
+		c.r.noteAnswer(node, l)
+	}
 	return resp
 }

@@ -91,7 +91,7 @@ func TestWritesThatOutstayTheQueueAreNeverSent(t *testing.T) {
 	run(t, 1, 1, func(f *fake) {
 		const writers = 3000
 		r, refused := (&slowNode{fake: f}).newRouter(), 0
-		r.throttle(1).setLimit(minInFlight)
+		r.link(1).setLimit(minInFlight)
 		sched.Parallel(f.rt, writers, writers, func(i int) {
 			_, err := r.Txn(f.within(time.Second), &pb.Txn{Then: []*pb.Write{{Key: key(10 + i)}}})
 			if err != nil {
@@ -115,8 +115,8 @@ func TestARedirectedCallKeepsItsAge(t *testing.T) {
 		}
 		get(0)
 		get(10)
-		r.throttle(1).setLimit(minInFlight)
-		r.throttle(2).setLimit(minInFlight)
+		r.link(1).setLimit(minInFlight)
+		r.link(2).setLimit(minInFlight)
 		f.elect(key(0), 2)
 		f.delivered = nil
 		var done []int
@@ -132,7 +132,7 @@ func TestARedirectedCallKeepsItsAge(t *testing.T) {
 
 // The other tests run one task at a time, and so cannot race.
 func TestNoPlaceIsLostAmongGoroutinesThatGiveUp(t *testing.T) {
-	th := New(Config{Runtime: sched.Real}).throttle(1)
+	th := &New(Config{Runtime: sched.Real}).link(1).throttle
 	th.setLimit(minInFlight)
 	var callers sync.WaitGroup
 	var served atomic.Int64

@@ -22,7 +22,7 @@ const (
 // transmit hands a try to the network. Only a client renews a date, for a node's may stand for a caller that has gone.
 func (c *call) transmit(t outgoing, done func(*pb.Response)) {
 	network, uploads := c.r.cfg.Network.(Uploader)
-	if !uploads || c.r.cfg.Self != 0 || c.origin != nil || c.txn.SizeVT() < longWrite {
+	if !uploads || c.r.cfg.Self != 0 || c.origin != nil || c.txn == nil || c.size < longWrite {
 		c.r.cfg.Network.Send(t.address, t.req, done)
 		return
 	}

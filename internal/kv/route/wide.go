@@ -52,8 +52,8 @@ func (r *Router) Divide(ctx context.Context, spans []*pb.Span) (*Division, error
 		return nil, errNoSet
 	}
 	d, c, filling := &Division{Spans: spans}, cutter{r: r, rest: spans}, map[uint32]*share{}
-	add := func(seg *segment) {
-		leader := seg.route.Load().Leader
+	add := func(seg segment) {
+		leader := seg.Leader()
 		s := filling[leader]
 		if s == nil || len(s.spans) >= shareSpans || s.bytes >= shareBytes {
 			s = &share{node: leader}
@@ -73,14 +73,14 @@ func (r *Router) Divide(ctx context.Context, spans []*pb.Span) (*Division, error
 			return nil, err
 		}
 		// The segments that follow need no search, for as long as each holds the next key.
-		if add(seg); !c.done() {
-			overlapping(r.dir.tree.Load(), &pb.Span{Start: c.key()}, func(seg *segment) bool {
-				if !keys.Contains(seg.span, c.key()) || seg.outdated() {
-					return false
-				}
-				add(seg)
-				return !c.done()
-			})
+		if add(seg); c.done() {
+			break
+		}
+		for e := range r.dir.ranges.From(c.key()) {
+			if c.done() || !e.Known() || !keys.Below(c.key(), e.End()) || e.Outdated() {
+				break
+			}
+			add(segment{e, r.dir.ranges})
 		}
 	}
 	return d, nil
@@ -173,7 +173,7 @@ func (a asking) share(ctx context.Context, s *share) error {
 	if len(spans) > 0 && left >= ManyRanges && (ctx.Err() != nil || a.r.rt.Remaining(ctx) < lastTry) {
 		sched.Sleep(ctx, a.r.rt, lastTry)
 		late := pb.Errorf(pb.Code_UNAVAILABLE, "%d ranges of node %d did not answer in time", left, s.node)
-		return a.Take(Answer{Spans: spans, Range: a.r.dir.find(spans[0].Start).route.Load().Range, Err: late, Ranges: left})
+		return a.Take(Answer{Spans: spans, Range: a.r.dir.find(spans[0].Start).Range(), Err: late, Ranges: left})
 	}
 	return a.apart(ctx, spans)
 }
@@ -191,7 +191,7 @@ func (a asking) take(asked []*pb.Span, at int64, result *pb.WideResult) (missed 
 		case mayPass(refusal):
 			missed, routes = append(missed, spans...), append(routes, refusal.Routes...)
 		default:
-			err = a.takeOne(spans, a.r.dir.find(spans[0].Start).route.Load().Range, nil, refusal)
+			err = a.takeOne(spans, a.r.dir.find(spans[0].Start).Range(), nil, refusal)
 		}
 		if err != nil {
 			return nil, err

@@ -1,0 +1,161 @@
+package route
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/base/sched"
+)
+
+// A connection costs each end as much as a dozen calls, and a deploy starts thousands of clients that each need hundreds.
+// If they all dialled at once, their handshakes would take every core from the calls that wait for them. So a client dials
+// only a few nodes at once. Small calls for any other are passed on by a node that it already has a connection to, as a
+// relay does for one that is out of reach (relay.go), with the same guarantees. Meanwhile it greets the nodes that it keeps
+// needing, one after another, and then sends to them directly. A client that seldom needs a node never connects to it.
+
+const (
+	// linkLife is how long after a node's last answer its connection is counted on. The transport keeps an idle one for longer.
+	linkLife = time.Minute
+	// greetEvery spaces a client's greetings. The next also waits for the answer to the last, for up to greetWait,
+	// so clients slow down together when handshakes are short of CPU.
+	greetEvery, greetWait = 10 * time.Millisecond, 100 * time.Millisecond
+	// homeWait is how long a new client waits for the node that it has picked to answer its lookups.
+	homeWait = 250 * time.Millisecond
+	// A call is passed on only if it writes at most so many bytes, or reads at most so many keys.
+	passedBytes, passedKeys = 16 << 10, 256
+)
+
+// link is what a router knows of its way to one node. Its times are those of Router.heard, so they cost no reading of the clock.
+type link struct {
+	throttle
+	// answered is about when the node last answered directly, and passed when a call for it was last passed on.
+	answered, passed atomic.Int64
+	// queued is set while the node waits to be greeted.
+	queued atomic.Bool
+}
+
+// links has a link for each node that has been sent a user's request.
+type links struct {
+	byNode sync.Map
+	// dialled counts the nodes that were dialled at once.
+	dialled atomic.Int64
+	// connected has some of the nodes that have lately answered, and zeros.
+	connected [8]atomic.Uint32
+	// settled is set once the router has left its seed.
+	settled atomic.Bool
+
+	mu sync.Mutex
+	// queue has the nodes to greet. A task works on it unless it is empty.
+	queue []uint32
+}
+
+func (r *Router) link(node uint32) *link {
+	l, found := r.links.byNode.Load(node)
+	if !found {
+		fresh := &link{throttle: throttle{rt: r.rt, stirred: r.rt.NewSignal()}}
+		fresh.setLimit(maxInFlight)
+		l, _ = r.links.byNode.LoadOrStore(node, fresh)
+	}
+	return l.(*link)
+}
+
+// passer returns the node that is to pass the call's next try on to another, or 0 if the try should be sent as usual.
+func (c *call) passer(node uint32, l *link) (via uint32) {
+	r, now := c.r, c.r.heard.Load()
+	if r.cfg.DialAtOnce == 0 || isRecent(l.answered.Load(), now) || c.direct || !c.isSmall() || r.hasDetour(node) {
+		return 0
+	}
+	if r.links.dialled.Add(1) <= int64(r.cfg.DialAtOnce) {
+		l.answered.Store(now) // the calls that follow may as well wait for the same connection
+		return 0
+	}
+	connected, first := &r.links.connected, r.rt.Uint64()
+	for i := range uint64(len(connected)) {
+		if via = connected[(first+i)%uint64(len(connected))].Load(); via != 0 && via != node {
+			if isRecent(l.passed.Swap(now), now) && !l.queued.Swap(true) {
+				r.greetSoon(node)
+			}
+			return via
+		}
+	}
+	return 0
+}
+
+func isRecent(then, now int64) bool { return then != 0 && time.Duration(now-then) < linkLife }
+
+func (c *call) isSmall() bool {
+	if page := c.req.GetPage(); page != nil {
+		return page.Limit > 0 && page.Limit <= passedKeys
+	}
+	return c.size <= passedBytes && len(c.req.GetGet().GetKeys()) <= passedKeys
+}
+
+// noteAnswer records that a node has answered directly. Most calls write nothing, so that they share no cache line.
+func (r *Router) noteAnswer(node uint32, l *link) {
+	slot := &r.links.connected[node%uint32(len(r.links.connected))]
+	if now := r.heard.Load(); time.Duration(now-l.answered.Load()) > time.Second || slot.Load() == 0 {
+		l.answered.Store(now)
+		slot.Store(node)
+	}
+}
+
+// passingFailed follows a try that was to be passed on, and may not have reached its node. Either node may be at fault.
+func (c *call) passingFailed(via uint32) {
+	connected := &c.r.links.connected
+	connected[via%uint32(len(connected))].CompareAndSwap(via, 0)
+	c.direct, c.sameNode = true, true
+}
+
+func (r *Router) greetSoon(node uint32) {
+	ls := &r.links
+	ls.mu.Lock()
+	defer ls.mu.Unlock()
+	if ls.queue = append(ls.queue, node); len(ls.queue) > 1 {
+		return
+	}
+	r.rt.Go(func() {
+		for more := true; more; {
+			began := r.rt.Mono()
+			r.greet(node, greetWait)
+			sched.Sleep(context.Background(), r.rt, began+greetEvery-r.rt.Mono())
+			ls.mu.Lock()
+			if ls.queue, more = ls.queue[1:], len(ls.queue) > 1; more {
+				node = ls.queue[0]
+			}
+			ls.mu.Unlock()
+		}
+	})
+}
+
+// greet opens a connection to a node, and reports whether that took no longer than wait.
+func (r *Router) greet(node uint32, wait time.Duration) bool {
+	l, ended := r.link(node), r.rt.NewSignal()
+	var welcomed atomic.Bool
+	r.rt.Go(func() {
+		if resp := r.Direct(context.Background(), node, &pb.Request{Op: &pb.Request_Hello{Hello: &pb.Hello{}}}, pathTimeout); resp.Error == nil {
+			r.noteAnswer(node, l)
+			welcomed.Store(true)
+		} else if lostTouch(resp, false) {
+			r.seekPath(node, segment{})
+		}
+		l.queued.Store(false)
+		ended.Notify()
+	})
+	return ended.Wait(context.Background(), wait) && welcomed.Load()
+}
+
+// mustSettle reports whether the router still asks a seed, in a cluster that has many more nodes to ask.
+func (r *Router) mustSettle() bool {
+	return r.cfg.DialAtOnce > 0 && !r.links.settled.Load() && len(*r.dir.nodes.Load()) > r.cfg.DialAtOnce
+}
+
+// settle picks any node to answer lookups. Every client has the same few seeds, which cannot send them all every route.
+func (r *Router) settle() {
+	r.links.settled.Store(true)
+	if some := r.shuffled(false); len(some) > 0 && some[0].node != 0 && r.greet(some[0].node, homeWait) {
+		r.favourite.Store(&some[0])
+	}
+}
