@@ -10,6 +10,7 @@ import (
 	"flag"
 	"fmt"
 	"log"
+	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -48,6 +49,8 @@ const (
 	crowdZones = 3
 	// crowdProcesses share the clients, since one process may not have so many descriptors.
 	crowdProcesses = 10
+	// neverNormal is a p99 in milliseconds.
+	neverNormal = 100
 )
 
 // crowdRig is a cluster with TLS, an invoice in each range, and counters that hold the adds so far.
@@ -144,11 +147,28 @@ func (r *crowdRig) signal(every int, f func(node int) error) (err error) {
 	return all.Wait()
 }
 
-func (r *crowdRig) pids() (pids []int) {
-	for i := range *crowdNodes {
-		pids = append(pids, r.nodes.Pid(i))
+// cpuSeconds returns each node's.
+func (r *crowdRig) cpuSeconds() []float64 {
+	each := make([]float64, *crowdNodes)
+	for i := range each {
+		each[i], _ = rates.CPUSeconds([]int{r.nodes.Pid(i)}) // a dead node has none
 	}
-	return pids
+	return each
+}
+
+// saveProfile saves a node's CPU profile, from the start of a crowd.
+func (r *crowdRig) saveProfile(ctx context.Context, node int, name string) {
+	trust, err := transport.ClientTLS(r.job.CAFile)
+	if err != nil {
+		log.Print(err)
+		return
+	}
+	time.Sleep(time.Until(r.job.Start) - crowd.Interval)
+	url := fmt.Sprintf("https://root:%s@%s/debug/pprof/profile?seconds=%d", r.job.Token, r.nodes.Endpoints()[node], r.job.Lasts/time.Second-1)
+	profile, err := getWith(ctx, &http.Client{Transport: &http.Transport{TLSClientConfig: trust}}, url)
+	if err = errors.Join(err, os.WriteFile(filepath.Join(r.profiles, name), profile, 0o644)); err != nil {
+		log.Print(err)
+	}
 }
 
 // measure runs one crowd, through a fault.
@@ -158,11 +178,13 @@ func (r *crowdRig) measure(ctx context.Context, fault string) error {
 		return fmt.Errorf("there is no fault %q", fault)
 	}
 	time.Sleep(r.step) // for leaders to settle
-	before, err := rates.CPUSeconds(r.pids())
-	if err != nil {
-		return err
+	before := r.cpuSeconds()
+	if r.job.Start = time.Now().Add(time.Second); r.profiles != "" {
+		if r.job.Profile = filepath.Join(r.profiles, "crowd-"+fault); os.MkdirAll(r.profiles, 0o755) == nil { // or the clients will say why
+			go r.saveProfile(ctx, 1, "crowd-"+fault+".seed")
+			go r.saveProfile(ctx, *crowdNodes-1, "crowd-"+fault+".node")
+		}
 	}
-	r.job.Start = time.Now().Add(time.Second)
 	half := r.job.Lasts / 2 / crowd.Interval
 	if every > 0 {
 		kill := time.AfterFunc(time.Until(r.job.Start)+half*crowd.Interval, func() {
@@ -174,21 +196,28 @@ func (r *crowdRig) measure(ctx context.Context, fault string) error {
 	if err != nil {
 		return err
 	}
-	var p99s []string
-	for _, h := range result.Latencies {
-		p99s = append(p99s, fmt.Sprintf("%.0f", h.Millis(99)))
+	for _, percentile := range []float64{50, 99} {
+		var figures []string
+		for _, h := range result.Latencies {
+			figures = append(figures, fmt.Sprintf("%.0f", h.Millis(percentile)))
+		}
+		log.Printf("  p%v in each %v, ms: %s", percentile, crowd.Interval, strings.Join(figures, " "))
 	}
-	log.Printf("  p99 in each %v, ms: %s %s", crowd.Interval, strings.Join(p99s, " "), result.FirstError)
+	if result.Failed > 0 {
+		log.Printf("  the first failure: %s", result.FirstError)
+	}
 	what := "Clients start together"
 	if every == 0 {
-		after, err := rates.CPUSeconds(r.pids())
-		if err != nil {
-			return err
+		used, total := r.cpuSeconds(), 0.0
+		for i := range used {
+			used[i] -= before[i]
+			total += used[i]
 		}
 		r.reportRecovery(what, result.Latencies)
 		r.report(what+": MiB a client", float64(result.Bytes)/(1<<20)/float64(*crowdClients))
 		r.report(what+": the clients' CPU-seconds", result.CPUSeconds)
-		r.report(what+": the nodes' CPU-seconds", after-before)
+		r.report(what+": the nodes' CPU-seconds", total)
+		r.report(what+": the busiest node's", slices.Max(used))
 	} else {
 		what = "Under them, a " + fault + " dies"
 		r.reportRecovery(what, result.Latencies[half:])
@@ -200,7 +229,7 @@ func (r *crowdRig) measure(ctx context.Context, fault string) error {
 	return r.check(ctx, result)
 }
 
-// reportRecovery takes the last quarter of a run as the calm, and a p99 within twice the calm's as normal.
+// reportRecovery takes the last quarter of a run as the calm, and a p99 within twice the calm's as normal, unless the calm itself is slow.
 func (r *crowdRig) reportRecovery(what string, intervals []latency.Histogram) {
 	var calm, all latency.Histogram
 	for _, h := range intervals[len(intervals)*3/4:] {
@@ -212,7 +241,7 @@ func (r *crowdRig) reportRecovery(what string, intervals []latency.Histogram) {
 	// One slow sync spoils an interval at any time, so it takes a second of them in a row to be normal.
 	normal, second := 0, int(time.Second/crowd.Interval)
 	for normal < len(intervals) && slices.ContainsFunc(intervals[normal:min(normal+second, len(intervals))], func(h latency.Histogram) bool {
-		return h.Millis(99) > 2*calm.Millis(99)
+		return h.Millis(99) > min(2*calm.Millis(99), neverNormal)
 	}) {
 		normal++
 	}

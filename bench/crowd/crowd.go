@@ -31,6 +31,8 @@ type Job struct {
 	Rate  float64
 	Start time.Time
 	Lasts time.Duration
+	// Profile, if set, begins the name of a file for the process's CPU profile.
+	Profile string
 }
 
 // Result is what the clients of one or more jobs saw.

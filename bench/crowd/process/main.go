@@ -1,10 +1,10 @@
 // Command process runs the crowd.Job on its standard input, and prints the result, both in JSON.
-// If CROWD_PROFILE names a folder, it writes a CPU profile there.
 package main
 
 import (
 	"context"
 	"encoding/json"
+	"fmt"
 	"log"
 	"os"
 	"runtime/pprof"
@@ -23,8 +23,8 @@ func run() error {
 	if err := json.NewDecoder(os.Stdin).Decode(&job); err != nil {
 		return err
 	}
-	if dir := os.Getenv("CROWD_PROFILE"); dir != "" {
-		file, err := os.CreateTemp(dir, "*.prof")
+	if job.Profile != "" {
+		file, err := os.Create(fmt.Sprintf("%s.clients.%d", job.Profile, os.Getpid()))
 		if err != nil {
 			return err
 		}
