@@ -109,7 +109,7 @@ func Open(opts Options) (*Client, error) {
 	}
 	pool := transport.NewPool(transport.Config{TLS: opts.TLS, Token: opts.Token})
 	network := &closable{Network: pool, Resolver: pool}
-	c := newClient(sched.Real, network, opts, dialAtOnce)
+	c := newClient(sched.Real, network, opts, fewNodes)
 	c.close = func() {
 		if !network.closed.Swap(true) {
 			pool.Close()
@@ -127,10 +127,10 @@ func Over(rt sched.Runtime, network route.Network, opts Options) *Client {
 	return newClient(rt, network, opts, 1) // so that even a small simulated cluster passes calls on
 }
 
-// dialAtOnce is how many nodes a client connects to as soon as it needs them. Its first calls for others are passed on.
-const dialAtOnce = 4
+// fewNodes is the largest cluster in which a client connects to each node as soon as it needs it.
+const fewNodes = 4
 
-func newClient(rt sched.Runtime, network route.Network, opts Options, dialAtOnce int) *Client {
+func newClient(rt sched.Runtime, network route.Network, opts Options, fewNodes int) *Client {
 	c := &Client{rt: rt, endpoints: slices.Clone(opts.Endpoints), timeout: cmp.Or(opts.Timeout, DefaultTimeout), tag: opts.Tag, lists: usualLists}
 	if rt != sched.Real {
 		c.lists = smallLists
@@ -139,7 +139,7 @@ func newClient(rt sched.Runtime, network route.Network, opts Options, dialAtOnce
 	if len(c.endpoints) == 0 {
 		c.endpoints = []string{DefaultEndpoint}
 	}
-	c.router = route.New(route.Config{Runtime: rt, Network: network, Seeds: c.endpoints, Timeout: c.timeout, DialAtOnce: dialAtOnce})
+	c.router = route.New(route.Config{Runtime: rt, Network: network, Seeds: c.endpoints, Timeout: c.timeout, FewNodes: fewNodes})
 	c.router.Directory().SetCluster(opts.Cluster)
 	return c
 }

@@ -32,7 +32,7 @@ type dialled struct {
 // connect dials an address. Once the node has welcomed it, it tells welcomed how long that took, and starts c.
 // If it returns a refusal, it has discarded c.
 func (p *Pool) connect(c *conn, address string, greeting *pb.Greeting, welcomed func(*pb.Welcome, time.Duration)) *pb.Error {
-	ctx, cancel := context.WithTimeoutCause(p.ctx, connectTimeout, errSilent)
+	ctx, cancel := withPatience(p.ctx, connectTimeout)
 	defer cancel()
 	err := p.open(ctx, c, address, greeting, welcomed)
 	if err == nil {
@@ -175,9 +175,11 @@ func firstOf(ctx context.Context, limit int, pause time.Duration, attempt func(c
 				}
 			}
 		}()
-		var next <-chan time.Time
+		var next <-chan struct{}
 		if number+1 < limit {
-			next = time.After(pause)
+			paused, cancel := withPatience(ctx, pause)
+			defer cancel()
+			next = paused.Done()
 		}
 		select {
 		case o := <-first:
@@ -185,6 +187,9 @@ func firstOf(ctx context.Context, limit int, pause time.Duration, attempt func(c
 		case <-ctx.Done():
 			return dialled{}, 0, errSilent
 		case <-next:
+			if ctx.Err() != nil {
+				return dialled{}, 0, errSilent
+			}
 		}
 	}
 }

@@ -46,6 +46,7 @@ func shakeHands(ctx context.Context, conn net.Conn, inLockstep bool, end func(ne
 	}
 	s := &Secure{Conn: end(w, config), wire: w}
 	err := s.HandshakeContext(ctx)
+	w.leaveGate()
 	w.Conn = conn
 	return s, err
 }
@@ -86,6 +87,8 @@ type wire struct {
 	net.Conn
 	detached bool
 	in       []byte
+	// pastGate is set while a handshake holds a place: see Gated.
+	pastGate bool
 
 	// Reading can make TLS write, to complain or to answer a change of keys. Go's TLS asks for no such change.
 	mu      sync.Mutex
@@ -104,6 +107,7 @@ func (drained) Timeout() bool   { return true }
 
 func (w *wire) Read(buf []byte) (int, error) {
 	if !w.detached {
+		w.leaveGate()
 		return w.Conn.Read(buf)
 	}
 	if len(w.in) == 0 {
@@ -117,6 +121,7 @@ func (w *wire) Read(buf []byte) (int, error) {
 
 func (w *wire) Write(data []byte) (int, error) {
 	if !w.detached {
+		w.leaveGate()
 		return w.Conn.Write(data)
 	}
 	w.mu.Lock()

@@ -32,6 +32,7 @@ func (w *peerWatcher) run() {
 	var peers []*peer
 	for idle, running := 0, true; running; {
 		time.Sleep(tick)
+		queueUp()
 		w.mu.Lock()
 		peers = append(peers, w.added...)
 		clear(w.added)

@@ -19,9 +19,9 @@ import (
 
 const (
 	// manyRoutes is the least that a lookup must ask for to start a copy.
-	manyRoutes = 512
+	manyRoutes = 256
 	// copyLife is how long a copy is used before a lookup starts the next.
-	copyLife = 2 * time.Second
+	copyLife = 5 * time.Second
 	// copyPage is how many routes a copy asks for at once, and copyTimeout bounds it all.
 	copyPage    = 16 << 10
 	copyTimeout = 5 * time.Second
@@ -55,8 +55,8 @@ func newRouteCopies(rt sched.Runtime) (copies *[tiers]routeCopy) {
 	return copies
 }
 
-// awaitCopy waits a little for the cache to have a recent copy of every route.
-func (m *member) awaitCopy(ctx context.Context, from tier) {
+// renewCopy copies every route into the cache, unless that has lately been done. It waits for a little if told to.
+func (m *member) renewCopy(ctx context.Context, from tier, wait bool) {
 	c := &m.routeCopies[from]
 	recent := func() bool { return m.rt.Mono() < time.Duration(c.expires.Load()) }
 	if recent() || m.metaDown.Load() {
@@ -75,7 +75,9 @@ func (m *member) awaitCopy(ctx context.Context, from tier) {
 			return nil, nil
 		})
 	})
-	ended.Wait(ctx, min(copyPatience, m.rt.Remaining(ctx)/4))
+	if wait {
+		ended.Wait(ctx, min(copyPatience, m.rt.Remaining(ctx)/4))
+	}
 }
 
 func (m *member) copyRoutes(ctx context.Context, from tier) {

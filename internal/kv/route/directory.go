@@ -97,7 +97,7 @@ func Answers(result *pb.LookupResult, key []byte) bool {
 	if routes := result.GetRoutes(); len(routes) > 0 {
 		return keys.Contains(routes[0].GetRange().GetSpan(), key)
 	}
-	return rangemap.BeginsWithRoute(result.GetPacked())
+	return rangemap.HasRoute(result.GetPacked(), key)
 }
 
 // Bounds returns the keys that are known to share a range with key, or nil if the directory has no route for it.

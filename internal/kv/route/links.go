@@ -11,14 +11,16 @@ import (
 )
 
 // A connection costs each end as much as a dozen calls, and a deploy starts thousands of clients that each need hundreds.
-// If they all dialled at once, their handshakes would take every core from the calls that wait for them. So a client dials
-// only a few nodes at once. Small calls for any other are passed on by a node that it already has a connection to, as a
-// relay does for one that is out of reach (relay.go), with the same guarantees. Meanwhile it greets the nodes that it keeps
-// needing, one after another, and then sends to them directly. A client that seldom needs a node never connects to it.
+// If they all dialled at once, their handshakes would take every core from the calls that wait for them. So a client's small
+// calls are at first passed on by a node that it already has a connection to, as a relay does for one that is out of reach
+// (relay.go), with the same guarantees. Now and then it greets the node that such a call is for, and from then on sends to
+// it directly. The nodes that it needs most are thus soon connected, and its handshakes cost about as much as the passing on.
 
 const (
 	// linkLife is how long after a node's last answer its connection is counted on. The transport keeps an idle one for longer.
 	linkLife = time.Minute
+	// passesPerGreeting is how many calls are passed on for each node that is greeted.
+	passesPerGreeting = 8
 	// greetEvery spaces a client's greetings. The next also waits for the answer to the last, for up to greetWait,
 	// so clients slow down together when handshakes are short of CPU.
 	greetEvery, greetWait = 10 * time.Millisecond, 100 * time.Millisecond
@@ -28,11 +30,11 @@ const (
 	passedBytes, passedKeys = 16 << 10, 256
 )
 
-// link is what a router knows of its way to one node. Its times are those of Router.heard, so they cost no reading of the clock.
+// link is what a router knows of its way to one node. Its time is that of Router.heard, so it costs no reading of the clock.
 type link struct {
 	throttle
-	// answered is about when the node last answered directly, and passed when a call for it was last passed on.
-	answered, passed atomic.Int64
+	// answered is about when the node last answered directly.
+	answered atomic.Int64
 	// queued is set while the node waits to be greeted.
 	queued atomic.Bool
 }
@@ -40,8 +42,8 @@ type link struct {
 // links has a link for each node that has been sent a user's request.
 type links struct {
 	byNode sync.Map
-	// dialled counts the nodes that were dialled at once.
-	dialled atomic.Int64
+	// passed counts the calls that have been passed on.
+	passed atomic.Int64
 	// connected has some of the nodes that have lately answered, and zeros.
 	connected [8]atomic.Uint32
 	// settled is set once the router has left its seed.
@@ -64,18 +66,14 @@ func (r *Router) link(node uint32) *link {
 
 // passer returns the node that is to pass the call's next try on to another, or 0 if the try should be sent as usual.
 func (c *call) passer(node uint32, l *link) (via uint32) {
-	r, now := c.r, c.r.heard.Load()
-	if r.cfg.DialAtOnce == 0 || isRecent(l.answered.Load(), now) || c.direct || !c.isSmall() || r.hasDetour(node) {
-		return 0
-	}
-	if r.links.dialled.Add(1) <= int64(r.cfg.DialAtOnce) {
-		l.answered.Store(now) // the calls that follow may as well wait for the same connection
+	r, answered := c.r, l.answered.Load()
+	if answered != 0 && time.Duration(r.heard.Load()-answered) < linkLife || !r.hasManyNodes() || c.direct || !c.isSmall() || r.hasDetour(node) {
 		return 0
 	}
 	connected, first := &r.links.connected, r.rt.Uint64()
 	for i := range uint64(len(connected)) {
 		if via = connected[(first+i)%uint64(len(connected))].Load(); via != 0 && via != node {
-			if isRecent(l.passed.Swap(now), now) && !l.queued.Swap(true) {
+			if r.links.passed.Add(1)%passesPerGreeting == 0 && !l.queued.Swap(true) {
 				r.greetSoon(node)
 			}
 			return via
@@ -84,7 +82,9 @@ func (c *call) passer(node uint32, l *link) (via uint32) {
 	return 0
 }
 
-func isRecent(then, now int64) bool { return then != 0 && time.Duration(now-then) < linkLife }
+func (r *Router) hasManyNodes() bool {
+	return r.cfg.FewNodes > 0 && len(*r.dir.nodes.Load()) > r.cfg.FewNodes
+}
 
 func (c *call) isSmall() bool {
 	if page := c.req.GetPage(); page != nil {
@@ -96,7 +96,7 @@ func (c *call) isSmall() bool {
 // noteAnswer records that a node has answered directly. Most calls write nothing, so that they share no cache line.
 func (r *Router) noteAnswer(node uint32, l *link) {
 	slot := &r.links.connected[node%uint32(len(r.links.connected))]
-	if now := r.heard.Load(); time.Duration(now-l.answered.Load()) > time.Second || slot.Load() == 0 {
+	if now := r.heard.Load(); l.answered.Load() == 0 || time.Duration(now-l.answered.Load()) > time.Second || slot.Load() == 0 {
 		l.answered.Store(now)
 		slot.Store(node)
 	}
@@ -149,7 +149,7 @@ func (r *Router) greet(node uint32, wait time.Duration) bool {
 
 // mustSettle reports whether the router still asks a seed, in a cluster that has many more nodes to ask.
 func (r *Router) mustSettle() bool {
-	return r.cfg.DialAtOnce > 0 && !r.links.settled.Load() && len(*r.dir.nodes.Load()) > r.cfg.DialAtOnce
+	return !r.links.settled.Load() && r.hasManyNodes()
 }
 
 // settle picks any node to answer lookups. Every client has the same few seeds, which cannot send them all every route.

@@ -1,30 +1,18 @@
 package route
 
 import (
-	"bytes"
 	"context"
 	"fmt"
 	"slices"
-	"sync"
 	"time"
 
-	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/sched"
 )
 
 const (
-	// A lookup asks for the routes after the one it needs as well. Their number grows with each
-	// lookup and each caller who waits, so a command that reads one key stays cheap and a busy client soon has them all.
-	firstPrefetch = 64
-	maxPrefetch   = 4096
 	// lookupTimeout bounds one node's answer to a lookup.
 	lookupTimeout = 2 * time.Second
-	// repairPause and maxRepairs cap what one router asks of the meta range in a wide outage.
-	repairPause = 10 * time.Millisecond
-	maxRepairs  = 4096
-	// Wide lookups reach further and further while they come within explorationGap of each other.
-	explorationGap = time.Second
 	// surveyPause is the least time between two surveys in the background.
 	surveyPause = 200 * time.Millisecond
 	// nodesLife is how long lookups go without the registry once one has brought it.
@@ -160,111 +148,3 @@ func (r *Router) surveySoon() {
 		r.rt.Go(func() { r.lookup(context.Background(), &pb.Lookup{}, true) })
 	}
 }
-
-// lookupRequest is a request for the routes from the start of span.
-type lookupRequest struct {
-	span *pb.Span
-	// fresh is set when a node's cache has already failed to help.
-	fresh bool
-	// wide is set when every route in span is wanted.
-	wide bool
-	// done, if not nil, is notified after outcome is set.
-	done    sched.Signal
-	outcome outcome
-}
-
-// finder looks routes up, one request at a time. It takes the requests that have gathered in key
-// order, so that each lookup's prefetch grants the requests after it: ten thousand callers that start
-// cold cost about one lookup for every maxPrefetch ranges.
-type finder struct {
-	r *Router
-	// repair is set if the requests are for routes that are cached and have failed.
-	repair bool
-
-	mu       sync.Mutex
-	requests []*lookupRequest
-	running  bool
-	// The rest belongs to the running task. reach is the limit of the last wide lookup, which ended at explored.
-	prefetch, reach int
-	explored        time.Duration
-}
-
-func (f *finder) add(w *lookupRequest) {
-	f.mu.Lock()
-	if w.done != nil || len(f.requests) < maxRepairs {
-		f.requests = append(f.requests, w)
-	}
-	start := !f.running
-	f.running = true
-	f.mu.Unlock()
-	if start {
-		f.r.rt.Go(f.run)
-	}
-}
-
-func (f *finder) take() []*lookupRequest {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	requests := f.requests
-	f.requests, f.running = nil, len(requests) > 0
-	return requests
-}
-
-func (f *finder) run() {
-	for requests := f.take(); len(requests) > 0; requests = f.take() {
-		slices.SortStableFunc(requests, func(a, b *lookupRequest) int { return bytes.Compare(a.span.Start, b.span.Start) })
-		f.prefetch = min(max(2*f.prefetch, firstPrefetch*len(requests)), maxPrefetch)
-		var answered *pb.Span
-		var out outcome
-		for _, w := range requests {
-			key := w.span.Start
-			if (answered == nil || !keys.Contains(answered, key)) && (f.repair || !f.r.dir.find(key).Known()) {
-				answered, out = f.grant(w)
-			}
-			if w.done != nil {
-				w.outcome = out
-				w.done.Notify()
-			}
-		}
-	}
-}
-
-// grant looks up one request. It returns the keys for which asking again now would tell nothing more.
-func (f *finder) grant(w *lookupRequest) (*pb.Span, outcome) {
-	key := w.span.Start
-	q := &pb.Lookup{Span: w.span, Limit: firstPrefetch, Fresh: w.fresh || f.repair}
-	switch {
-	case !f.repair:
-		if f.r.mustSettle() {
-			f.r.settle()
-		}
-		q.Span = &pb.Span{Start: key, End: f.r.dir.find(key).End()}
-		if f.r.cfg.DialAtOnce == 0 || len(*f.r.dir.nodes.Load()) > 0 { // a client's first goes to a seed, and stays small
-			q.Limit = uint32(f.prefetch)
-		}
-	case w.wide:
-		// Where one range has split its neighbours often have, and a lookup for each would be in series.
-		if f.r.rt.Mono()-f.explored > explorationGap {
-			f.reach = 0
-		}
-		f.reach = min(4*max(f.reach, firstPrefetch), maxPrefetch)
-		q.Span, q.Limit = &pb.Span{Start: key}, uint32(f.reach)
-		defer func() { f.explored = f.r.rt.Mono() }()
-	default:
-		// Ranges that sit side by side tend to have moved together.
-		q.Span = &pb.Span{Start: key}
-		defer sched.Sleep(context.Background(), f.r.rt, repairPause)
-	}
-	// While the meta range is down another node may know more, from replicas of its own.
-	out := f.r.lookup(context.Background(), q, q.Fresh && f.r.rt.Uint64()%2 == 0)
-	found := f.r.dir.find(key).Known()
-	if found && out.covered != nil {
-		return &pb.Span{Start: key, End: out.covered.End}, out
-	}
-	if !found && out.answered {
-		out.causes = append(out.causes, cause{target{address: "the directory"}, errNoRoute})
-	}
-	return q.Span, out
-}
-
-var errNoRoute = pb.Errorf(pb.Code_UNAVAILABLE, "no route is known")

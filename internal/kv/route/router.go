@@ -54,8 +54,9 @@ type Config struct {
 	Self  uint32
 	// Timeout bounds each request whose context has no deadline. 0 means no bound.
 	Timeout time.Duration
-	// DialAtOnce, unless it is 0, is how many nodes a client connects to as soon as it needs them. See links.go.
-	DialAtOnce int
+	// FewNodes, unless it is 0, is the most that a client connects to as soon as it needs them. In a larger cluster its
+	// first calls are passed on: see links.go.
+	FewNodes int
 }
 
 // Router is safe for concurrent use. Its methods never modify a request, and their errors are *pb.Error.
@@ -102,8 +103,8 @@ func New(cfg Config) *Router {
 		r.clock = new(highest)
 	}
 	r.identifying = sched.NewMutex(r.rt)
-	r.misses.r = r
-	r.repairs.r, r.repairs.repair = r, true
+	r.misses.r, r.misses.serve = r, r.misses.findMissing
+	r.repairs.r, r.repairs.serve = r, r.repairs.repair
 	r.replies.New = func() any { return newReply(r.rt) }
 	return r
 }

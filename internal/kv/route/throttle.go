@@ -231,7 +231,7 @@ func (c *call) tryInTurn(node uint32, timeout time.Duration, outdated func() boo
 	switch {
 	case via != 0 && lostTouch(resp, true):
 		c.passingFailed(via)
-	case via == 0 && resp.Clock != 0 && c.r.cfg.DialAtOnce > 0 && !c.r.hasDetour(node):
+	case via == 0 && resp.Clock != 0 && c.r.cfg.FewNodes > 0 && !c.r.hasDetour(node):
 		c.r.noteAnswer(node, l)
 	}
 	return resp

@@ -78,7 +78,7 @@ func openFront(listener net.Listener, config frontConfig) *front {
 	f.stop = stop
 	var secure *tls.Config
 	if f.certs != nil {
-		secure = f.certs.ServerTLS()
+		secure = transport.Gated(f.certs.ServerTLS())
 		f.tasks.Go(func() { f.refresh(ctx) })
 	}
 	f.stalls = newStalls(f.clusterTime, f.node.Ready)

@@ -95,6 +95,10 @@ func (m *Map[N]) merge(run *list, yields func(*N) bool) (affected []*N) {
 			g.cover(Entry[N]{b, i})
 		}
 	}
+	if !g.reshaped {
+		g.keepBlocks(blocks[from:to])
+		return g.affected
+	}
 	last := blocks[to-1]
 	g.out.add(last.key(last.len()), nil, 0)
 	m.blocks.Store(new(slices.Concat(blocks[:from], g.blocks(), blocks[to:])))
@@ -108,7 +112,9 @@ type merger[N any] struct {
 	// next is the run's entry that holds the first key that is not yet covered.
 	next int
 	// growing says that out's last entry is that one, and may take more keys.
-	growing  bool
+	growing bool
+	// reshaped says that out differs from the old entries in more than their leaders.
+	reshaped bool
 	kept     []keptNote[N]
 	affected []*N
 }
@@ -175,7 +181,7 @@ func (g *merger[N]) takeFresh(key []byte, old Entry[N]) {
 	if g.out.add(key, fresh, to); !bytes.Equal(key, g.run.key(g.next)) {
 		g.markOutdated()
 	}
-	g.growing = true
+	g.growing, g.reshaped = true, true
 }
 
 // keepOld gives an old entry the keys from key on. It takes the run's word on the leader if that is news.
@@ -200,6 +206,19 @@ func compareEnds(a, b []byte) int {
 		return len(b) - len(a)
 	}
 	return bytes.Compare(a, b)
+}
+
+// keepBlocks gives the old blocks out's leaders.
+func (g *merger[N]) keepBlocks(blocks []*block[N]) {
+	next := 0
+	for _, b := range blocks {
+		for i := range b.len() {
+			if to := g.out.lead(next + i); to != b.lead(i) {
+				b.setLead(i, to)
+			}
+		}
+		next += b.len()
+	}
 }
 
 // blocks cuts out into blocks of about one size.

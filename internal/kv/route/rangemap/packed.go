@@ -27,18 +27,22 @@ const (
 
 var errMalformed = errors.New("the packed routes are malformed")
 
-// Pack returns up to limit entries of a span, from the one that holds its start.
+// Pack returns up to limit entries of a span, from the one that holds its start. Up to half as many of those before it
+// come too. Otherwise a reader that asks for keys at random would be left with ever smaller holes, each of which costs a lookup.
 func (m *Map[N]) Pack(span *pb.Span, limit int) []byte {
 	var previous, end []byte
-	packed, size := make([]byte, 0, usualBytes*min(limit, blockEntries*len(*m.blocks.Load()))), 0
+	packed, size := make([]byte, 0, usualBytes*min(limit+blockEntries, blockEntries*len(*m.blocks.Load()))), 0
 	add := func(key []byte, r record, to lead) {
 		shared := keys.SharedPrefix(previous, key)
 		packed = protowire.AppendBytes(binary.AppendUvarint(packed, uint64(shared)), key[shared:])
 		packed = binary.AppendUvarint(binary.AppendUvarint(protowire.AppendBytes(packed, r), uint64(to.node())), to.term())
 		previous, size = key, size+len(key)+len(r)
 	}
-	for e := range m.From(span.GetStart()) {
-		add(e.Start(), e.record(), e.lead())
+	first := m.Find(span.GetStart())
+	for e := range m.From(first.b.key(max(0, first.i-limit/2))) {
+		if add(e.Start(), e.record(), e.lead()); !keys.Below(span.GetStart(), e.End()) {
+			continue
+		}
 		if end, limit = e.End(), limit-1; limit == 0 || size >= packedBytes || !keys.Below(end, span.GetEnd()) {
 			break
 		}
@@ -49,11 +53,11 @@ func (m *Map[N]) Pack(span *pb.Span, limit int) []byte {
 	return packed
 }
 
-// BeginsWithRoute reports whether the first of some packed entries has a route.
-func BeginsWithRoute(packed []byte) bool {
-	in := reader{rest: packed}
-	_, _, r := in.number(), in.bytes(), in.bytes()
-	return !in.failed && len(r) > 0
+// HasRoute reports whether some packed entries have a key's route.
+func HasRoute(packed, key []byte) bool {
+	run := newDraft()
+	defer drafts.Put(run)
+	return run.unpack(packed) == nil && len(run.record(run.search(key))) > 0
 }
 
 // LearnPacked is Learn for what Pack has returned. It also returns the keys from the first route to the last, or nil if there is none.
@@ -89,6 +93,9 @@ func (l *list) unpack(packed []byte) error {
 			l.add(nil, nil, 0)
 		}
 		l.add(key, r, leadOf(uint32(node), term))
+	}
+	if len(l.slots) == 0 {
+		l.add(nil, nil, 0)
 	}
 	l.add(nil, nil, 0)
 	return nil

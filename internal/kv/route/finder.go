@@ -1,0 +1,197 @@
+package route
+
+import (
+	"bytes"
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/ebbkv/ebb/internal/base/keys"
+	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/base/sched"
+)
+
+const (
+	// A lookup brings the routes around the one that is needed too. A call that has to wait for one buys usualPrefetch, which
+	// cost about as much as the wait. So a client learns as fast as it is used, and a thousand that start together never all
+	// fetch every route at once. The first lookup is smaller, since it goes to a seed and may be a command's only one.
+	firstPrefetch, usualPrefetch, maxPrefetch = 64, 256, 4096
+	// lookupWidth is how many lookups of missing routes are under way at once.
+	lookupWidth = 16
+	// repairPause and maxRepairs cap what one router asks of the meta range in a wide outage.
+	repairPause = 10 * time.Millisecond
+	maxRepairs  = 4096
+	// Wide lookups reach further and further while they come within explorationGap of each other.
+	explorationGap = time.Second
+)
+
+// lookupRequest is a request for the routes from the start of span.
+type lookupRequest struct {
+	span *pb.Span
+	// fresh is set when a node's cache has already failed to help.
+	fresh bool
+	// wide is set when every route in span is wanted.
+	wide bool
+	// done, if not nil, is notified after outcome is set.
+	done    sched.Signal
+	outcome outcome
+}
+
+func (w *lookupRequest) answer(out outcome) {
+	if w.done != nil {
+		w.outcome = out
+		w.done.Notify()
+	}
+}
+
+// finder gathers requests for routes while it is busy, and serves them in key order, so that one lookup grants many.
+type finder struct {
+	r     *Router
+	serve func(sorted []*lookupRequest)
+
+	mu       sync.Mutex
+	requests []*lookupRequest
+	running  bool
+	// The rest belongs to the running task. reach is the limit of the last lookup, which may be followed by a wider one.
+	// It ended at the time explored, and at the key frontier.
+	reach    int
+	explored time.Duration
+	frontier atomic.Pointer[[]byte]
+}
+
+func (f *finder) add(w *lookupRequest) {
+	f.mu.Lock()
+	if w.done != nil || len(f.requests) < maxRepairs {
+		f.requests = append(f.requests, w)
+	}
+	start := !f.running
+	f.running = true
+	f.mu.Unlock()
+	if start {
+		f.r.rt.Go(f.run)
+	}
+}
+
+func (f *finder) take() []*lookupRequest {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	requests := f.requests
+	f.requests, f.running = nil, len(requests) > 0
+	return requests
+}
+
+func (f *finder) run() {
+	for requests := f.take(); len(requests) > 0; requests = f.take() {
+		slices.SortStableFunc(requests, func(a, b *lookupRequest) int { return bytes.Compare(a.span.Start, b.span.Start) })
+		f.serve(requests)
+	}
+}
+
+// findMissing serves requests for routes that the directory lacks. It divides them into runs, and looks up all runs at once.
+// So a few callers wait for one round trip, and ten thousand cost about one lookup for every maxPrefetch ranges.
+func (f *finder) findMissing(requests []*lookupRequest) {
+	r := f.r
+	if f.reach == 0 {
+		f.reach = firstPrefetch
+		for _, w := range f.findFirst(requests, nil) {
+			f.add(w) // to be served with those that have come meanwhile
+		}
+		return
+	}
+	if requests = r.stillMissing(requests); len(requests) == 0 {
+		return
+	}
+	if r.mustSettle() {
+		r.settle()
+	}
+	each := (len(requests) + lookupWidth - 1) / lookupWidth
+	if frontier := f.frontier.Load(); frontier != nil && bytes.Equal(requests[0].span.Start, *frontier) {
+		f.reach = min(4*f.reach, maxPrefetch) // somebody is going through the ranges in order
+	} else {
+		f.reach = min(usualPrefetch*each, maxPrefetch)
+	}
+	runs := slices.Collect(slices.Chunk(requests, each))
+	ends := make([][]byte, len(runs))
+	for i, next := range runs[1:] {
+		ends[i] = keys.Next(next[0].span.Start)
+	}
+	sched.Parallel(r.rt, len(runs), len(runs), func(i int) {
+		for run := runs[i]; len(run) > 0; {
+			run = r.stillMissing(f.findFirst(run, ends[i]))
+		}
+	})
+}
+
+// findFirst looks up routes from the first of some requests, as far as end at most. It returns those that it has not answered.
+func (f *finder) findFirst(requests []*lookupRequest, end []byte) []*lookupRequest {
+	r, key := f.r, requests[0].span.Start
+	span := keys.Intersect(&pb.Span{Start: key, End: r.dir.find(key).End()}, &pb.Span{End: end})
+	out, n := r.grant(&pb.Lookup{Span: span, Limit: uint32(f.reach), Fresh: requests[0].fresh}), 1
+	if out.covered != nil {
+		f.frontier.Store(&out.covered.End)
+	}
+	// If that has failed, asking again now would tell nothing more of the keys that it was for.
+	for failed := !r.dir.find(key).Known(); failed && n < len(requests) && keys.Contains(span, requests[n].span.Start); {
+		n++
+	}
+	for _, w := range requests[:n] {
+		w.answer(out)
+	}
+	return requests[n:]
+}
+
+// stillMissing answers the requests whose routes have come, and returns the others.
+func (r *Router) stillMissing(requests []*lookupRequest) []*lookupRequest {
+	return slices.DeleteFunc(requests, func(w *lookupRequest) bool {
+		known := r.dir.find(w.span.Start).Known()
+		if known {
+			w.answer(outcome{})
+		}
+		return known
+	})
+}
+
+// repair serves requests for routes that are cached and have failed, one lookup at a time.
+func (f *finder) repair(requests []*lookupRequest) {
+	var answered *pb.Span
+	var out outcome
+	for _, w := range requests {
+		if key := w.span.Start; answered == nil || !keys.Contains(answered, key) {
+			if out, answered = f.repairOne(w), (&pb.Span{Start: key}); out.covered != nil {
+				answered.End = out.covered.End
+			}
+		}
+		w.answer(out)
+	}
+}
+
+func (f *finder) repairOne(w *lookupRequest) outcome {
+	// Ranges that sit side by side tend to have moved together.
+	q := &pb.Lookup{Span: &pb.Span{Start: w.span.Start}, Limit: firstPrefetch, Fresh: true}
+	if w.wide {
+		// Where one range has split its neighbours often have, and a lookup for each would be in series.
+		if f.r.rt.Mono()-f.explored > explorationGap {
+			f.reach = 0
+		}
+		f.reach = min(4*max(f.reach, firstPrefetch), maxPrefetch)
+		q.Limit = uint32(f.reach)
+		defer func() { f.explored = f.r.rt.Mono() }()
+	} else {
+		defer sched.Sleep(context.Background(), f.r.rt, repairPause)
+	}
+	return f.r.grant(q)
+}
+
+// grant makes one lookup for a finder.
+func (r *Router) grant(q *pb.Lookup) outcome {
+	// While the meta range is down another node may know more, from replicas of its own.
+	out := r.lookup(context.Background(), q, q.Fresh && r.rt.Uint64()%2 == 0)
+	if out.answered && !r.dir.find(q.Span.Start).Known() {
+		out.causes = append(out.causes, cause{target{address: "the directory"}, errNoRoute})
+	}
+	return out
+}
+
+var errNoRoute = pb.Errorf(pb.Code_UNAVAILABLE, "no route is known")
