@@ -3,6 +3,7 @@
 package main
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -10,6 +11,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"runtime/pprof"
 	"strconv"
 	"strings"
 	"time"
@@ -29,6 +31,7 @@ func (r *rig) meter(p point) func(context.Context, time.Duration) (map[string]fl
 			for _, kind := range []string{"profile", "allocs"} {
 				profiling.Go(func() error { return r.saveProfile(ctx, p, kind, d) })
 			}
+			profiling.Go(func() error { return r.saveOwnProfile(ctx, p, d) })
 		}
 		wait := time.Now().Add(d)
 		before, beforeErr := r.counters(ctx)
@@ -71,6 +74,17 @@ func (r *rig) saveProfile(ctx context.Context, p point, kind string, d time.Dura
 		return err
 	}
 	return os.WriteFile(filepath.Join(r.options.profiles, strings.ReplaceAll(p.String(), "/", "-")+"."+kind), profile, 0o644)
+}
+
+// saveOwnProfile saves that of the clients and the generator.
+func (r *rig) saveOwnProfile(ctx context.Context, p point, d time.Duration) error {
+	var profile bytes.Buffer
+	if err := pprof.StartCPUProfile(&profile); err != nil {
+		return err
+	}
+	err := traffic.Sleep(ctx, d)
+	pprof.StopCPUProfile()
+	return errors.Join(err, os.WriteFile(filepath.Join(r.options.profiles, strings.ReplaceAll(p.String(), "/", "-")+".clients"), profile.Bytes(), 0o644))
 }
 
 func get(ctx context.Context, url string) ([]byte, error) {
