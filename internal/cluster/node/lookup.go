@@ -39,9 +39,8 @@ func (m *member) serveLookup(ctx context.Context, req *pb.Request) (*pb.Response
 			return nil, err
 		}
 	}
-	if l.Limit >= manyRoutes && !fresh && l.Source != pb.Lookup_SURVEY {
-		// A client would rather have some old leaders than wait. Another node's copy would keep them for long.
-		m.renewCopy(ctx, from, limit == copyPage || !cache.Covers(span, int(limit)))
+	if !fresh && l.Source != pb.Lookup_SURVEY {
+		m.renewCopy(ctx, from, l, cache.Covers(span, int(limit)))
 	}
 	if fresh || !cache.Covers(span, int(limit)) {
 		fetched, err := m.fetch(ctx, from, &pb.Lookup{Span: span, Limit: limit, Fresh: fresh, Exact: l.Exact, Source: l.Source, Packed: !fresh})

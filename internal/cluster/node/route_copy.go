@@ -18,8 +18,8 @@ import (
 // A cluster of up to smallCluster nodes has no relays. A node that nobody asks copies nothing.
 
 const (
-	// manyRoutes is the least that a lookup must ask for to start a copy.
-	manyRoutes = 256
+	// A lookup starts a copy if it asks for manyRoutes, or if the cache has failed manyMisses since the last copy.
+	manyRoutes, manyMisses = 256, 8
 	// copyLife is how long a copy is used before a lookup starts the next.
 	copyLife = 5 * time.Second
 	// copyPage is how many routes a copy asks for at once, and copyTimeout bounds it all.
@@ -45,6 +45,7 @@ type routeCopy struct {
 	running sched.Mutex
 	// expires is on the monotonic clock.
 	expires atomic.Int64
+	misses  atomic.Int64
 }
 
 func newRouteCopies(rt sched.Runtime) (copies *[tiers]routeCopy) {
@@ -55,9 +56,12 @@ func newRouteCopies(rt sched.Runtime) (copies *[tiers]routeCopy) {
 	return copies
 }
 
-// renewCopy copies every route into the cache, unless that has lately been done. It waits for a little if told to.
-func (m *member) renewCopy(ctx context.Context, from tier, wait bool) {
+// renewCopy copies every route into the cache if a lookup calls for that, and may wait a little for it.
+func (m *member) renewCopy(ctx context.Context, from tier, l *pb.Lookup, cached bool) {
 	c := &m.routeCopies[from]
+	if l.Limit < manyRoutes && (cached || c.misses.Add(1) < manyMisses) {
+		return
+	}
 	recent := func() bool { return m.rt.Mono() < time.Duration(c.expires.Load()) }
 	if recent() || m.metaDown.Load() {
 		return
@@ -71,11 +75,13 @@ func (m *member) renewCopy(ctx context.Context, from tier, wait bool) {
 			if !recent() {
 				m.copyRoutes(ctx, from)
 				c.expires.Store(int64(m.rt.Mono() + copyLife))
+				c.misses.Store(0)
 			}
 			return nil, nil
 		})
 	})
-	if wait {
+	// A client would rather have some old leaders than wait. Another node's copy would keep them for long.
+	if !cached || l.Limit == copyPage {
 		ended.Wait(ctx, min(copyPatience, m.rt.Remaining(ctx)/4))
 	}
 }

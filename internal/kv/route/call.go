@@ -268,7 +268,7 @@ func (c *call) tryVia(to target, via uint32, timeout time.Duration) *pb.Response
 	}
 	p := c.r.replies.Get().(*reply)
 	c.send(t, p.done)
-	arrived, waited := c.await(to, p.arrived)
+	arrived, waited := c.await(to, via, p.arrived)
 	if !arrived {
 		return &pb.Response{Error: errAbandoned}
 	}

@@ -24,6 +24,8 @@ const (
 	// greetEvery spaces a client's greetings. The next also waits for the answer to the last, for up to greetWait,
 	// so clients slow down together when handshakes are short of CPU.
 	greetEvery, greetWait = 10 * time.Millisecond, 100 * time.Millisecond
+	// A node is also greeted if a call that is passed on to it has had no answer for passPatience, but only one each suspectEvery.
+	passPatience, suspectEvery = 100 * time.Millisecond, time.Second
 	// homeWait is how long a new client waits for the node that it has picked to answer its lookups.
 	homeWait = 250 * time.Millisecond
 	// A call is passed on only if it writes at most so many bytes, or reads at most so many keys.
@@ -46,6 +48,8 @@ type links struct {
 	passed atomic.Int64
 	// connected has some of the nodes that have lately answered, and zeros.
 	connected [8]atomic.Uint32
+	// nextSuspect is on the monotonic clock.
+	nextSuspect atomic.Int64
 	// settled is set once the router has left its seed.
 	settled atomic.Bool
 
@@ -100,6 +104,19 @@ func (r *Router) noteAnswer(node uint32, l *link) {
 		l.answered.Store(now)
 		slot.Store(node)
 	}
+}
+
+// awaitPassed is await for a try that another node passes on. If its node has died, the router must find that out for itself,
+// which takes as long as it takes the other node. So it starts early.
+func (c *call) awaitPassed(node uint32, answer sched.Signal) bool {
+	if answer.Wait(c.ctx, passPatience) {
+		return true
+	}
+	r := c.r
+	if now, next := r.rt.Mono(), r.links.nextSuspect.Load(); int64(now) >= next && r.links.nextSuspect.CompareAndSwap(next, int64(now+suspectEvery)) {
+		r.greet(node, 0)
+	}
+	return answer.Wait(c.ctx, sched.Forever)
 }
 
 // passingFailed follows a try that was to be passed on, and may not have reached its node. Either node may be at fault.

@@ -39,7 +39,7 @@ func (r *Router) locate(ctx context.Context, key []byte) (segment, error) {
 }
 
 func (c *call) locate(key []byte) (segment, error) {
-	for misses := 0; ; misses++ {
+	for misses, fresh := 0, false; ; misses++ {
 		in := c.r.dir.ranges
 		if c.req.Meta {
 			in = c.r.dir.meta
@@ -57,29 +57,31 @@ func (c *call) locate(key []byte) (segment, error) {
 			}
 			return segment{}, c.expire(fmt.Sprintf("the range that holds %q", key))
 		}
-		if err := c.discover(key, misses > 0); err != nil {
-			return segment{}, c.fail(err)
+		out := c.discover(key, fresh)
+		if out.err != nil {
+			return segment{}, c.fail(out.err)
 		}
+		// Nodes that are only slow must not make every client turn to the meta leader.
+		fresh = fresh || out.answered || c.req.Meta
 	}
 }
 
-// discover makes one attempt to find a missing route. Its error is one that retrying cannot cure.
-func (c *call) discover(key []byte, retry bool) *pb.Error {
-	var out outcome
+// discover makes one attempt to find a missing route. The outcome's error is one that retrying cannot cure.
+func (c *call) discover(key []byte, retry bool) (out outcome) {
 	if c.req.Meta {
 		out = c.r.lookup(c.ctx, &pb.Lookup{}, retry)
 	} else {
 		w := &lookupRequest{span: &pb.Span{Start: slices.Clone(key)}, fresh: retry, done: c.r.rt.NewSignal()}
 		c.r.misses.add(w)
 		if !w.done.Wait(c.ctx, sched.Forever) {
-			return nil
+			return outcome{}
 		}
 		out = w.outcome
 	}
 	for _, cause := range out.causes {
 		c.note(cause.from, cause.err)
 	}
-	return out.err
+	return out
 }
 
 // outcome is the result of one round of asking for a lookup: an answer, a refusal, or only causes.
