@@ -65,6 +65,10 @@ func (c *call) round(anyone bool) (*pb.Response, error) {
 			to = target{address: c.r.dir.Address(to.node)}
 			resp = c.try(to, max(c.timeLeft(), time.Millisecond))
 		}
+		// A node refuses the first date that it ever sees. Going on to others would make that a run of refusals, which ends the call.
+		if resp.Error.GetCode() == pb.Code_STALE {
+			resp = c.try(to, max(c.timeLeft(), time.Millisecond))
+		}
 		if resp.Error == nil {
 			if !anyone && (to.node == 0 || to.node != c.r.cfg.Self) {
 				c.r.favourite.Store(&to)

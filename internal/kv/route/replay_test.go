@@ -115,3 +115,25 @@ func TestTheTriesToANodeShareAWord(t *testing.T) {
 		t.Fatalf("63 tries to each of %d nodes take %d words", nodes, words)
 	}
 }
+
+func TestChangeInDoubtOutlastsNodesThatRefuseTheirFirstDate(t *testing.T) {
+	run(t, 1, 1, func(f *fake) {
+		_, _, err := f.r.Survey(f.ctx)
+		f.succeeds(err)
+		asked := map[uint32]bool{}
+		f.before = func(node uint32, req *pb.Request) *pb.Response {
+			first := !asked[node]
+			switch asked[node] = asked[node] || req.GetDropUser() != nil; {
+			case req.GetDropUser() == nil:
+				return nil
+			case len(asked) == 1:
+				return refuse(pb.Code_UNKNOWN_OUTCOME)
+			case first:
+				return refuse(pb.Code_STALE)
+			}
+			return &pb.Response{}
+		}
+		_, err = f.r.Any(f.ctx, &pb.Request{Op: &pb.Request_DropUser{DropUser: &pb.DropUser{Name: "eve"}}})
+		f.succeeds(err)
+	})
+}
