@@ -73,7 +73,7 @@ func (r *Replica) SealIfOld(atOnce bool) int {
 	if r.stopped {
 		return 0
 	}
-	if r.changes.ExpireRewinds(r.applied.Stamp); r.changes.TailBytes() == 0 {
+	if r.changes.ExpireRewinds(r.applied.Stamp, len(r.markers) > 0); r.changes.TailBytes() == 0 {
 		r.changes.sealed = r.now()
 	} else if atOnce || r.now()-r.changes.sealed >= sealEvery {
 		r.seal(r.finalTime())

@@ -65,9 +65,15 @@ func (c *Chain) assignFiltered(to int64, r *pb.Rule) {
 	if discards {
 		chosenRole = Goes
 	}
+	// Most writes have the writer of the one before, and a filter without a time or ids goes by nothing else.
+	var judged *Writer
+	chosen, byWriter := false, r.Filter.GetUntil() == 0 && !r.Filter.ByID()
 	for i := c.After(to); i < len(c.Writes); i++ {
 		w, role := &c.Writes[i], chosenRole
-		if !w.Chosen(r.Filter) {
+		if w.By != judged || !byWriter {
+			judged, chosen = w.By, w.Chosen(r.Filter)
+		}
+		if !chosen {
 			if !discards {
 				continue
 			}

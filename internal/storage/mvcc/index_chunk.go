@@ -208,6 +208,8 @@ type bodyReader struct {
 	read, factsRead int
 	earliest        int64
 	malformed       bool
+	// keyless says that the keys are not wanted.
+	keyless bool
 
 	key []byte
 	// shared is how many bytes key has in common with the one before.
@@ -231,18 +233,20 @@ func (b *bodyReader) next() bool {
 		shared, length = int(min(long.Uvarint(), farthest)), int(min(long.Uvarint(), farthest))
 		start, b.malformed = len(in)-len(long.Rest), long.Malformed
 	}
-	if b.malformed = b.malformed || shared > len(b.key) || start+length >= len(in); b.malformed {
+	if b.malformed = b.malformed || shared > len(b.key) && !b.keyless || start+length >= len(in); b.malformed {
 		return false
 	}
-	// Most keys differ from the one before in their last few bytes, which one move of a fixed size covers.
-	const short = 16
-	if shared+max(length, short) > cap(b.key) {
-		b.key = slices.Grow(b.key[:shared], length+2*short)
-	}
-	if b.key, b.shared = b.key[:shared+length], shared; length <= short && start+short <= len(in) {
-		*(*[short]byte)(b.key[shared : shared+short]) = *(*[short]byte)(in[start:])
-	} else {
-		copy(b.key[shared:], in[start:])
+	if !b.keyless {
+		// Most keys differ from the one before in their last few bytes, which one move of a fixed size covers.
+		const short = 16
+		if shared+max(length, short) > cap(b.key) {
+			b.key = slices.Grow(b.key[:shared], length+2*short)
+		}
+		if b.key, b.shared = b.key[:shared+length], shared; length <= short && start+short <= len(in) {
+			*(*[short]byte)(b.key[shared : shared+short]) = *(*[short]byte)(in[start:])
+		} else {
+			copy(b.key[shared:], in[start:])
+		}
 	}
 	in = in[start+length:]
 	since, i := uvarint(in)

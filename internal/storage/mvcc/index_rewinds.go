@@ -25,7 +25,7 @@ type indexedRewind struct {
 // The index forgets its oldest rewinds once they pass any of these. An undo or a second repair usually follows within minutes.
 const (
 	mostRewinds     = 16
-	mostRewindBytes = 4 << 20
+	mostRewindBytes = 1 << 20
 	rewindLife      = int64(time.Hour / time.Microsecond)
 )
 
@@ -45,17 +45,23 @@ func (x *Index) NoteRewind(m *pb.Marker, staged []*pb.Stage) {
 		i--
 	}
 	x.rewinds = slices.Insert(slices.Clip(x.rewinds), i, r)
+	if excess := len(x.rewinds) - mostRewinds; excess > 0 {
+		x.forgetRewinds(x.rewinds[excess-1].marker.At)
+	}
+}
+
+// ExpireRewinds gives back the memory of those that are old at a timestamp, or too large.
+// While the range has markers, it holds their exceptions anyway.
+func (x *Index) ExpireRewinds(now int64, hasMarkers bool) {
+	x.forgetRewinds(now - rewindLife)
 	bytes := 0
-	for i, r := range slices.Backward(x.rewinds) {
-		if bytes += r.bytes; bytes > mostRewindBytes || len(x.rewinds)-i > mostRewinds {
+	for _, r := range slices.Backward(x.rewinds) {
+		if bytes += r.bytes; bytes > mostRewindBytes && !hasMarkers {
 			x.forgetRewinds(r.marker.At)
 			return
 		}
 	}
 }
-
-// ExpireRewinds gives back the memory of those that are old at a timestamp.
-func (x *Index) ExpireRewinds(now int64) { x.forgetRewinds(now - rewindLife) }
 
 func (x *Index) forgetRewinds(upTo int64) {
 	for len(x.rewinds) > 0 && x.rewinds[0].marker.At <= upTo {

@@ -129,11 +129,13 @@ type WritesWalk struct {
 	SwitchedAt int64
 	// Most is how many changes the pass may have to decode.
 	Most int
+	// Together lets one chain have the writes of many keys, in no order, if no rewind has switched any. It then has no key.
+	Together bool
 }
 
 // EachWrite visits writes from the index alone, each as a chain that has no other write and no base. What a rewind sets out to do
 // with a write does not depend on the key's other writes. It reports whether it has visited them all, which it cannot if the index
-// lacks some, or if visit returns false. The chain is valid during the call, which may change its write.
+// lacks some, or if visit returns false. The chain is valid during the call, which may change its writes.
 func (r *Reader) EachWrite(w WritesWalk, visit func(*chain.Chain) bool) (all bool, err error) {
 	rewinds, known := r.view.rewindsIn(w.After, w.SwitchedAt)
 	if !known || w.After < w.UpTo && !r.view.indexed(w.After, w.UpTo, true) {
@@ -147,33 +149,38 @@ func (r *Reader) EachWrite(w WritesWalk, visit func(*chain.Chain) bool) (all boo
 	if l == nil {
 		return false, err
 	}
-	one, all := chain.Chain{Writes: make([]chain.Write, 1)}, true
-	c := chunks{reader: r}
+	c, together := chunks{reader: r}, w.Together && len(rewinds) == 0
+	var found chain.Chain
+	flush := func() bool {
+		applyRewinds(&found, rewinds)
+		more := visit(&found)
+		found.Reset(nil, chain.Value{})
+		return more
+	}
+	all = true
 	for i := 0; i < len(l.chunks) && c.err == nil && all; i++ {
 		r.yield()
 		chunk := &l.chunks[i]
 		b := c.withFacts(chunk)
-		for c.err == nil && all && b.next() {
+		for b.keyless = together && chunk.inside; c.err == nil && all && b.next(); {
 			by := chunk.writer(b.writer)
 			if by != nil && (!by.wanted || b.at <= w.After || b.at > w.UpTo || !chunk.wanted.hasTime(b.at) || !chunk.inside && !keys.Has(spans, b.key)) {
 				continue
 			}
-			if one.Key = b.key; len(one.Switches) > 0 {
-				one.Reset(b.key, chain.Value{})
-				one.Writes = one.Writes[:1]
+			n := len(found.Writes)
+			if found.Writes = slices.Grow(found.Writes, 1)[:n+1]; by == nil {
+				c.err = errMalformedIndex
+			} else if _, ok := readFacts(b.facts[b.fact:], b.at, by.by, &found.Writes[n]); !ok {
+				c.err = errMalformedIndex
+			} else if !together {
+				found.Key = b.key
+				all = flush()
 			}
-			if b.malformed = by == nil; !b.malformed {
-				_, ok := readFacts(b.facts[b.fact:], b.at, by.by, &one.Writes[0])
-				b.malformed = !ok
-			}
-			if b.malformed {
-				break
-			}
-			applyRewinds(&one, rewinds)
-			all = visit(&one)
 		}
 		if b.malformed {
 			c.err = errMalformedIndex
+		} else if c.err == nil && len(found.Writes) > 0 {
+			all = flush()
 		}
 	}
 	if err = c.close(); errors.Is(err, errNoFacts) {

@@ -20,11 +20,12 @@ func (c *chainsPage) sliced() bool { return c.query.SliceUpTo != 0 }
 // inSlice reports whether a timestamp is in the page's slice, if it has one.
 func (c *chainsPage) inSlice(at int64) bool {
 	q := c.query
-	if !c.sliced() {
-		return true
-	}
-	_, listed := slices.BinarySearch(q.SliceTimes, at)
-	return q.SliceAfter < at && at <= q.SliceUpTo && (listed || len(q.SliceTimes) == 0)
+	return q.SliceUpTo == 0 || q.SliceAfter < at && at <= q.SliceUpTo && (len(q.SliceTimes) == 0 || hasTime(q.SliceTimes, at))
+}
+
+func hasTime(sorted []int64, at int64) bool {
+	_, found := slices.BinarySearch(sorted, at)
+	return found
 }
 
 // slice selects the writes of the page's slice.
@@ -42,7 +43,7 @@ func (c *chainsPage) countByTime() (done bool, err error) {
 	if !c.countsOnly() && !c.sliced() || q.Locate || q.Skip > 0 || c.expired() {
 		return false, nil
 	}
-	w := mvcc.WritesWalk{Spans: c.spans(), Most: mostCounted}
+	w := mvcc.WritesWalk{Spans: c.spans(), Most: mostCounted, Together: !q.OpenAdds}
 	if w.Selection, done = c.reader.WritesSwitchedBy(q.Rule, q.To, at); !done {
 		return false, nil
 	}
@@ -57,13 +58,16 @@ func (c *chainsPage) countByTime() (done bool, err error) {
 	}
 	var adds []byte
 	census := new(pb.Census)
-	done, err = c.reader.EachWrite(w, func(one *chain.Chain) bool {
-		one.Assign(q.To, q.Rule)
-		if c.narrow(&one.Writes[0]); q.OpenAdds {
-			adds = appendOpenAdds(adds, one.Key, one.Writes, q.To)
+	done, err = c.reader.EachWrite(w, func(found *chain.Chain) bool {
+		found.Assign(q.To, q.Rule)
+		for i := range found.Writes {
+			c.narrow(&found.Writes[i])
+		}
+		if q.OpenAdds {
+			adds = appendOpenAdds(adds, found.Key, found.Writes, q.To)
 			return len(adds) < indexPages*c.Bytes
 		}
-		chain.Enter(census, one.Writes, q.To)
+		chain.Enter(census, found.Writes, q.To)
 		c.omitIfLarge(census)
 		return censusBytes(census) < indexPages*c.Bytes
 	})

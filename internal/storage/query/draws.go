@@ -198,7 +198,14 @@ func namedInteger(document []byte) (int64, bool) {
 
 // namedAsCounter reports whether a key has a word such as "counter" or "seq". The word "next" also names dates, which are put and not added to.
 func namedAsCounter(key []byte, added bool) bool {
-	for word := range bytes.FieldsFuncSeq(key, func(r rune) bool { return r|0x20 < 'a' || r|0x20 > 'z' }) {
+	for start, end := 0, 0; end <= len(key); end++ {
+		if end < len(key) && 'a' <= key[end]|0x20 && key[end]|0x20 <= 'z' {
+			continue
+		}
+		word := key[start:end]
+		if start = end + 1; len(word) == 0 {
+			continue
+		}
 		is := func(name string) bool { return len(name) == len(word) && bytes.EqualFold(word, []byte(name)) }
 		if slices.ContainsFunc(counterWords, is) || added && is("next") {
 			return true

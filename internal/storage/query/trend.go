@@ -248,7 +248,11 @@ func (r *repair) findCounter(c *mvcc.Cursor) bool {
 
 // noteTrend adds a decided chain that a rewind concerns to the summary's lists of prefixes, n times. after is its value afterwards.
 func (c *changes) noteTrend(writes *chain.Chain, after chain.Value, n uint64) {
-	s, t, prefix := c.summary, trendOf(writes), chain.Prefix(writes.Key)
+	s, t := c.summary, trendOf(writes)
+	if t.falls == 0 && !t.rewritten && !t.repeats() && !t.added { // most keys
+		return
+	}
+	prefix := chain.Prefix(writes.Key)
 	if t.falls > 0 {
 		s.Fallen = countUnder(s.Fallen, prefix, n)
 	} else if t.rewritten || t.rose() && t.rises > 1 && !t.counts() {
