@@ -2,9 +2,11 @@ package client
 
 import (
 	"context"
+	"slices"
 
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/kv/route"
 )
 
 // AlwaysLeave adds some prefixes to Policy.AlwaysLeave, and removes others. It needs the admin right.
@@ -31,4 +33,15 @@ func (c *Client) switchedBy(ctx context.Context, plan RewindPlan) ([]Span, error
 	}
 	leave, err := c.leftBy(ctx, plan, spans)
 	return spansOf(keys.Subtract(spans, leave)), err
+}
+
+// holdRepair pins a repair's own keys, with all that it leaves. A user may have no right over those that the settings leave.
+// It then asks for only the plan's, and the node adds the others.
+func holdRepair(ctx context.Context, hold holder, plan RewindPlan, spans, leave []*pb.Span, from int64) (*route.Pin, error) {
+	pin, err := hold(ctx, keys.PreviewPin, keys.Normalize(slices.Concat(spans, leave)), from)
+	if asked, _ := wireSpans(plan.Leave); pb.Is(err, pb.Code_DENIED) && plan.Undo == 0 && len(keys.Subtract(leave, asked)) > 0 {
+		pin.Release()
+		return hold(ctx, keys.PreviewPin, keys.Normalize(slices.Concat(spans, asked)), from)
+	}
+	return pin, err
 }

@@ -143,7 +143,7 @@ func (c *Client) complete(ctx context.Context, plan RewindPlan, hold holder) (_ 
 		pin.Release()
 		searched = from
 		// History that others have pinned is searched even if the keys to leave have none. Without a pin for any other reason, the ranges decide too.
-		pin, err = hold(ctx, "preview", keys.Normalize(slices.Concat(start.Spans, start.Leave)), int64(from))
+		pin, err = holdRepair(ctx, hold, plan, start.Spans, start.Leave, int64(from))
 		spans := plan.Spans
 		if pinned && !pin.Held() {
 			spans = spansOf(switched)

@@ -210,7 +210,7 @@ func (p *Preview) hold(ctx context.Context) {
 	c, meant := p.client, p.meant
 	own := keys.Normalize(slices.Concat(meant.Spans, meant.Leave))
 	var err error
-	p.pin, err = c.router.Hold(ctx, keys.PreviewPin, own, meant.To)
+	p.pin, err = holdRepair(ctx, c.router.Hold, p.Plan, meant.Spans, meant.Leave, meant.To)
 	partly := pb.Is(err, pb.Code_TOO_OLD) && (len(meant.Leave) > 0 || meant.list != nil)
 	if !partly && (err != nil || meant.Undoes == 0) {
 		return

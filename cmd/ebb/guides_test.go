@@ -84,6 +84,43 @@ func TestRecoveryGuide(t *testing.T) {
 		has("change", "restored deleted deleted").has("discarded.0.amount", "4000 <nil> <nil>")
 }
 
+// The user of the security guide has rights over two prefixes, and none over the counter. The window passes once the pin is there.
+func TestSupportFollowsTheRecoveryGuide(t *testing.T) {
+	t.Parallel()
+	s := startSecure(t)
+	security, err := os.ReadFile("../../docs/security.md")
+	if err != nil {
+		t.Fatal(err)
+	}
+	s.run("%s", regexp.MustCompile(`ebb users add support.*\n.*ebb users grant support.*`).Find(security))
+	s.run("ebb settings --always-leave counter/")
+	before := damageLedger(s)
+	const prefixes = "--prefix invoice/ --prefix account/"
+	asTold := strings.NewReplacer("--all", prefixes, "pin add INC-88", "pin add INC-88 "+prefixes, "ebb activity", "ebb activity "+prefixes,
+		" --leave counter/", "", "14:01", before)
+	data := []string{damagedLedger, damagedLedger, damagedLedger, damagedLedger, keptLedger, cleanLedger, cleanLedger, keptLedger}
+	for i, block := range blocks(t, "recovery.md", "sh") {
+		for line := range strings.Lines(asTold.Replace(block)) {
+			s.onTerminal("env EBB_TOKEN_FILE=support.token %s", line).answer("", "y\n").exits(0)
+		}
+		if s.run(everything).prints(data[i]); i == 0 {
+			s.run("ebb add counter/invoice 1; ebb add counter/invoice -1") // no bad write remains as its value
+			s.passHorizon(s.now())
+			s.run("ebb retention 1h")
+		}
+	}
+}
+
+func TestNarrowUsersPreviewPinsTheKeysThatAreAlwaysLeft(t *testing.T) {
+	t.Parallel()
+	s := startSecure(t)
+	s.run("ebb users add u >token; ebb users grant u history,rewind --prefix invoice/ --prefix account/; ebb settings --always-leave counter/")
+	damageLedger(s)
+	prompt := s.onTerminal("ebb rewind --prefix invoice/ --prefix account/ --only-tag deploy-4711/issue --token-file token").answer("[y/N]", "")
+	s.run("ebb pin list --json").says("preview/", "counter/")
+	prompt.answer("", "y\n").exits(0)
+}
+
 func TestLedgerPage(t *testing.T) {
 	t.Parallel()
 	s, _ := startCluster(t, "counter/", "invoice/")

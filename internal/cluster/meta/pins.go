@@ -34,8 +34,8 @@ func (tx *Tx) DropPin(name string) { tx.Delete(pinPrefix + name) }
 // PutPin adds a pin that lasts for ttl, or until it is dropped if ttl is 0, and returns it. A pin with no
 // timestamp holds all that is still readable. If there is a pin of that name, it is extended: it goes on to
 // hold the keys of both, from the earlier timestamp to the later expiry. Nil rights allow anything.
-// It holds the keys of also too, if it can do so from the same time.
-func (db *DB) PutPin(ctx context.Context, pin *pb.Pin, ttl time.Duration, rights *pb.PinRights, also ...*pb.Span) (*pb.Pin, error) {
+// It holds the first set in also too that it can hold from the same time.
+func (db *DB) PutPin(ctx context.Context, pin *pb.Pin, ttl time.Duration, rights *pb.PinRights, also ...[]*pb.Span) (*pb.Pin, error) {
 	if ttl < 0 || ttl > longestSetting {
 		return nil, pb.Errorf(pb.Code_INVALID, "a pin's lifetime must be from 0 (no end) to 10 years")
 	}
@@ -65,8 +65,11 @@ func (db *DB) PutPin(ctx context.Context, pin *pb.Pin, ttl time.Duration, rights
 			}
 			return tx.extendPin(w, old, wanted)
 		}
-		if len(also) > 0 {
-			if stored.Pin, err = put(keys.Normalize(slices.Concat(pin.Spans, also))); !LacksHistory(err) && !pb.Is(err, pb.Code_LIMIT) {
+		for _, more := range also {
+			if len(more) == 0 {
+				continue
+			}
+			if stored.Pin, err = put(keys.Normalize(slices.Concat(pin.Spans, more))); !LacksHistory(err) && !pb.Is(err, pb.Code_LIMIT) {
 				return err
 			}
 		}

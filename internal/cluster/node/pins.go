@@ -3,6 +3,7 @@ package node
 import (
 	"cmp"
 	"context"
+	"slices"
 	"strings"
 	"time"
 
@@ -50,10 +51,19 @@ func (m *member) putPin(ctx context.Context, req *pb.Request, put *pb.PutPin) (*
 	ttl := time.Duration(min(put.Ttl, sched.Forever.Microseconds())) * time.Microsecond
 	// A reader's pin has a name that is used once, and expires, so it needs no receipt.
 	if put.NoWait {
-		return m.records.PutPin(ctx, pin, ttl, put.Rights)
+		return m.records.PutPin(ctx, pin, ttl, put.Rights, m.neededByRepairs(pin))
 	}
 	stored, err := m.putLastingPin(ctx, m.records.For(req.Call), pin, ttl, put.Rights)
 	return stored, m.publish(ctx, err)
+}
+
+// neededByRepairs returns the keys that a person's or a preview's pin holds besides its own: those that every repair leaves.
+// A repair reads their history to see that its transactions wrote nowhere else. Its user needs no right over them, and so could not pin them.
+func (m *member) neededByRepairs(pin *pb.Pin) []*pb.Span {
+	if kind := keys.PinKind(pin.Name); kind != keys.NamedPin && kind != keys.PreviewPin {
+		return nil
+	}
+	return keys.AlwaysLeft(m.known.Load().Policy.GetSettings().GetAlwaysLeave())
 }
 
 // putLastingPin also holds what the undos of rewinds from the pin's time on need, if that history is still there.
@@ -64,7 +74,7 @@ func (m *member) putLastingPin(ctx context.Context, records *meta.DB, pin *pb.Pi
 	}
 	put := func(held *pb.Pin) (*pb.Pin, error) {
 		wanted := &pb.Pin{Name: pin.Name, Spans: held.Spans, At: held.At, Owner: pin.Owner, KeepsFrom: cmp.Or(needs.KeepsFrom, pin.KeepsFrom)}
-		return records.PutPin(ctx, wanted, ttl, rights, needs.Outlines...)
+		return records.PutPin(ctx, wanted, ttl, rights, slices.Concat(needs.Outlines, m.neededByRepairs(pin)), needs.Outlines)
 	}
 	for _, held := range needs.Instead {
 		if stored, err := put(held); !meta.LacksHistory(err) {
