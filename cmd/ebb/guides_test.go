@@ -106,7 +106,7 @@ func TestSupportFollowsTheRecoveryGuide(t *testing.T) {
 		if s.run(everything).prints(data[i]); i == 0 {
 			s.run("ebb add counter/invoice 1; ebb add counter/invoice -1") // no bad write remains as its value
 			s.passHorizon(s.now())
-			s.run("ebb retention 1h; ebb get counter/invoice --as-of %s", before).prints("1041\n")
+			s.run("ebb retention 1h >/dev/null; ebb get counter/invoice --as-of %s", before).prints("1041\n")
 		}
 	}
 }

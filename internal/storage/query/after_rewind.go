@@ -15,7 +15,9 @@ type afterRewind struct {
 	*pb.AfterRewind
 	at         int64
 	exceptions keys.TransactionSet
-	held       mvcc.Stored
+	// one and held keep their memory from key to key. held has a copy of a value, and given does not.
+	one         chain.Chain
+	held, given mvcc.Stored
 }
 
 func (p *page) afterRewind(a *pb.AfterRewind) (*afterRewind, error) {
@@ -38,10 +40,24 @@ func (r *afterRewind) value(c *mvcc.Cursor) (_ *mvcc.Stored, at int64) {
 	if !r.Rule.Selective() {
 		return r.rewound(c.Load(c.AsOf(r.To)))
 	}
-	// The usual key has one write since. Its value is copied while the cursor is there, which saves a seek back.
-	s := c.Load(v)
-	value := append(r.held.Value[:0], s.Value...)
-	r.held, r.held.Value = mvcc.Stored{Exists: s.Exists, Tag: s.Tag, User: s.User}, value
+	// The usual key has had one write since, and needs no chain. An undo's roles depend on a rewind's version, so it always does.
+	write, simple := c.WriteOf(v)
+	goes := false
+	if simple = simple && r.Rule.Undoes == 0; simple {
+		r.one.Key, r.one.Writes = c.Key(), append(r.one.Writes[:0], write)
+		r.one.Assign(r.To, r.Rule)
+		goes = r.decide(&r.one)
+	}
+	if !goes {
+		r.hold(c, v)
+	}
+	if simple {
+		if before := c.Before(v); before.At <= r.To && goes {
+			return r.rewound(c.Load(before))
+		} else if before.At <= r.To {
+			return &r.held, v.At
+		}
+	}
 	writes := c.Chain(r.To, r.at)
 	if writes.Assign(r.To, r.Rule); !r.decide(writes) {
 		return &r.held, v.At
@@ -60,9 +76,14 @@ func (r *afterRewind) decide(c *chain.Chain) (switched bool) {
 }
 
 func (r *afterRewind) rewound(s *mvcc.Stored) (*mvcc.Stored, int64) {
-	value := append(r.held.Value[:0], s.Value...)
-	r.held = mvcc.Stored{Exists: s.Exists, Value: value, Tag: pb.PreviewTag}
-	return &r.held, r.at
+	r.given.Exists, r.given.Value, r.given.Tag = s.Exists, s.Value, pb.PreviewTag
+	return &r.given, r.at
+}
+
+// hold copies a version while the cursor is there, which saves a seek back.
+func (r *afterRewind) hold(c *mvcc.Cursor, v mvcc.Version) {
+	s := c.Load(v)
+	r.held.Exists, r.held.Value, r.held.Tag, r.held.User = s.Exists, append(r.held.Value[:0], s.Value...), s.Tag, s.User
 }
 
 // since returns a timestamp after which every key that differs from how it was at from has a version.
