@@ -2,6 +2,7 @@ package transport
 
 import (
 	"bytes"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -12,6 +13,12 @@ import (
 
 	"github.com/ebbkv/ebb/internal/base/pb"
 )
+
+// queuedAtGates counts the messages that have their place in a gate's queue. One is counted as waiting a moment before that.
+func queuedAtGates() int {
+	stacks := make([]byte, 4<<20)
+	return bytes.Count(stacks[:runtime.Stack(stacks, true)], []byte("[select]:\ngolang.org/x/sync/semaphore.(*Weighted).Acquire("))
+}
 
 func TestLargeRequestsTakeTurnsAndLeaveRoomForSmallOnes(t *testing.T) {
 	const waiting = 5
@@ -29,7 +36,7 @@ func TestLargeRequestsTakeTurnsAndLeaveRoomForSmallOnes(t *testing.T) {
 	for n := range byte(waiting + 1) {
 		pool.Send(address, large(n), func(resp *pb.Response) { answers <- resp })
 		eventually(t, "one is served and the others wait unsent", func() bool {
-			return len(arrived) == 1 && service.clientGate.waiting.used.Load() == int64(n)*offerBytes
+			return len(arrived) == 1 && service.clientGate.waiting.used.Load() == int64(n)*offerBytes && queuedAtGates() == int(n)
 		})
 	}
 	if resp := do(pool, address, get([]byte("k"))); resp.Error != nil {
