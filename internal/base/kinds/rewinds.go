@@ -69,8 +69,10 @@ func checkCountSlice(req *pb.Request) error {
 }
 
 func checkStage(req *pb.Request) error {
-	return require(req, isSet(req.GetStage().GetSpans()...) && req.GetStage().Exceptions != nil)
+	return require(req, !isMalformedStage(req.GetStage()))
 }
+
+func isMalformedStage(s *pb.Stage) bool { return !isSet(s.GetSpans()...) || s.Exceptions == nil }
 
 func checkMend(req *pb.Request) error {
 	m := req.GetMend()

@@ -1,6 +1,9 @@
 package kinds
 
 import (
+	"cmp"
+	"slices"
+
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
 )
@@ -26,7 +29,12 @@ func init() {
 	})
 	resolve := stepOnSpans((*pb.Request).GetResolve)
 	resolve.Narrow = func(req, part *pb.Request, spans []*pb.Span) {
-		part.Op = &pb.Request_Resolve{Resolve: &pb.Resolve{Id: req.GetResolve().Id, Spans: spans, Outcome: req.GetResolve().Outcome}}
+		whole := req.GetResolve()
+		part.Op = &pb.Request_Resolve{Resolve: &pb.Resolve{Id: whole.Id, Spans: spans, Outcome: whole.Outcome, Pieces: whole.Pieces}}
+	}
+	checkStep := resolve.Check
+	resolve.Check = func(req *pb.Request) error {
+		return cmp.Or(checkStep(req), require(req, !slices.ContainsFunc(req.GetResolve().GetPieces(), isMalformedStage)))
 	}
 	define[pb.Request_Resolve](resolve)
 	define[pb.Request_Decide](stepOnAnchor((*pb.Request).GetDecide))

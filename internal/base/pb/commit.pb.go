@@ -1193,10 +1193,13 @@ func (x *Decide) GetPatient() bool {
 
 // Resolve applies an outcome to a range's lock, if it has one.
 type Resolve struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            *LockID                `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	Spans         []*Span                `protobuf:"bytes,2,rep,name=spans,proto3" json:"spans,omitempty"`
-	Outcome       *Outcome               `protobuf:"bytes,3,opt,name=outcome,proto3" json:"outcome,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Id      *LockID                `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Spans   []*Span                `protobuf:"bytes,2,rep,name=spans,proto3" json:"spans,omitempty"`
+	Outcome *Outcome               `protobuf:"bytes,3,opt,name=outcome,proto3" json:"outcome,omitempty"`
+	// The last pieces of a rewind that has committed. A range logs those of its keys as Stages, just ahead of the outcome.
+	// They are never logged in this field. It is stored only in the meta range, from cluster version 4.
+	Pieces        []*Stage `protobuf:"bytes,340,rep,name=pieces,proto3" json:"pieces,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1248,6 +1251,13 @@ func (x *Resolve) GetSpans() []*Span {
 func (x *Resolve) GetOutcome() *Outcome {
 	if x != nil {
 		return x.Outcome
+	}
+	return nil
+}
+
+func (x *Resolve) GetPieces() []*Stage {
+	if x != nil {
+		return x.Pieces
 	}
 	return nil
 }
@@ -1505,7 +1515,7 @@ var File_commit_proto protoreflect.FileDescriptor
 const file_commit_proto_rawDesc = "" +
 	"\n" +
 	"\fcommit.proto\x12\x06ebb.v1\x1a\n" +
-	"data.proto\x1a\vgroup.proto\x1a\n" +
+	"data.proto\x1a\vgroup.proto\x1a\frepair.proto\x1a\n" +
 	"rule.proto\".\n" +
 	"\x06LockID\x12\x12\n" +
 	"\x04high\x18\x01 \x01(\x06R\x04high\x12\x10\n" +
@@ -1605,11 +1615,12 @@ const file_commit_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\v2\x0e.ebb.v1.LockIDR\x02id\x12\x16\n" +
 	"\x06anchor\x18\x02 \x01(\fR\x06anchor\x12\x1a\n" +
 	"\bdeadline\x18\x03 \x01(\x03R\bdeadline\x12\x18\n" +
-	"\apatient\x18\x04 \x01(\bR\apatient\"x\n" +
+	"\apatient\x18\x04 \x01(\bR\apatient\"\xa0\x01\n" +
 	"\aResolve\x12\x1e\n" +
 	"\x02id\x18\x01 \x01(\v2\x0e.ebb.v1.LockIDR\x02id\x12\"\n" +
 	"\x05spans\x18\x02 \x03(\v2\f.ebb.v1.SpanR\x05spans\x12)\n" +
-	"\aoutcome\x18\x03 \x01(\v2\x0f.ebb.v1.OutcomeR\aoutcome\"@\n" +
+	"\aoutcome\x18\x03 \x01(\v2\x0f.ebb.v1.OutcomeR\aoutcome\x12&\n" +
+	"\x06pieces\x18\xd4\x02 \x03(\v2\r.ebb.v1.StageR\x06pieces\"@\n" +
 	"\x06Forget\x12\x1e\n" +
 	"\x02id\x18\x01 \x01(\v2\x0e.ebb.v1.LockIDR\x02id\x12\x16\n" +
 	"\x06anchor\x18\x02 \x01(\fR\x06anchor\"=\n" +
@@ -1666,6 +1677,7 @@ var file_commit_proto_goTypes = []any{
 	(*Group)(nil),         // 22: ebb.v1.Group
 	(*GroupResult)(nil),   // 23: ebb.v1.GroupResult
 	(*TxnResult)(nil),     // 24: ebb.v1.TxnResult
+	(*Stage)(nil),         // 25: ebb.v1.Stage
 }
 var file_commit_proto_depIdxs = []int32{
 	0,  // 0: ebb.v1.Lock.id:type_name -> ebb.v1.LockID
@@ -1704,18 +1716,19 @@ var file_commit_proto_depIdxs = []int32{
 	0,  // 33: ebb.v1.Resolve.id:type_name -> ebb.v1.LockID
 	18, // 34: ebb.v1.Resolve.spans:type_name -> ebb.v1.Span
 	10, // 35: ebb.v1.Resolve.outcome:type_name -> ebb.v1.Outcome
-	0,  // 36: ebb.v1.Forget.id:type_name -> ebb.v1.LockID
-	18, // 37: ebb.v1.Probe.spans:type_name -> ebb.v1.Span
-	0,  // 38: ebb.v1.Hold.id:type_name -> ebb.v1.LockID
-	18, // 39: ebb.v1.Hold.spans:type_name -> ebb.v1.Span
-	18, // 40: ebb.v1.Hold.whole:type_name -> ebb.v1.Span
-	0,  // 41: ebb.v1.Release.id:type_name -> ebb.v1.LockID
-	18, // 42: ebb.v1.Release.spans:type_name -> ebb.v1.Span
-	43, // [43:43] is the sub-list for method output_type
-	43, // [43:43] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	25, // 36: ebb.v1.Resolve.pieces:type_name -> ebb.v1.Stage
+	0,  // 37: ebb.v1.Forget.id:type_name -> ebb.v1.LockID
+	18, // 38: ebb.v1.Probe.spans:type_name -> ebb.v1.Span
+	0,  // 39: ebb.v1.Hold.id:type_name -> ebb.v1.LockID
+	18, // 40: ebb.v1.Hold.spans:type_name -> ebb.v1.Span
+	18, // 41: ebb.v1.Hold.whole:type_name -> ebb.v1.Span
+	0,  // 42: ebb.v1.Release.id:type_name -> ebb.v1.LockID
+	18, // 43: ebb.v1.Release.spans:type_name -> ebb.v1.Span
+	44, // [44:44] is the sub-list for method output_type
+	44, // [44:44] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_commit_proto_init() }
@@ -1725,6 +1738,7 @@ func file_commit_proto_init() {
 	}
 	file_data_proto_init()
 	file_group_proto_init()
+	file_repair_proto_init()
 	file_rule_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{

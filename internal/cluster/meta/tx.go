@@ -18,6 +18,7 @@ type Tx struct {
 	at         int64
 	conditions []*pb.Condition
 	writes     map[string]*pb.Write
+	committed  int64
 	pins       []Entry // once peekPins has read them
 }
 
@@ -27,6 +28,9 @@ func (db *DB) begin(ctx context.Context) *Tx {
 
 // Now returns the timestamp of the snapshot, or 0 before the first read.
 func (tx *Tx) Now() int64 { return tx.at }
+
+// CommittedAt returns the timestamp of the records that it wrote, once Update has committed it.
+func (tx *Tx) CommittedAt() int64 { return tx.committed }
 
 // Get returns the record under key, as the transaction has left it.
 func (tx *Tx) Get(key string) (Entry, error) {
@@ -97,6 +101,7 @@ func (tx *Tx) commit() (bool, error) {
 	}
 	txn := &pb.Txn{Conditions: tx.conditions, Then: inKeyOrder(tx.writes)}
 	resp, err := tx.db.router.Meta(tx.ctx, &pb.Request{Op: &pb.Request_Txn{Txn: txn}})
+	tx.committed = resp.GetTxn().GetAt()
 	return resp.GetTxn().GetSucceeded(), err
 }
 

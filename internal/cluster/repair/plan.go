@@ -68,6 +68,8 @@ type Env struct {
 type Limits struct {
 	// PieceBytes keeps a piece of exceptions from holding up a range's other writes. It is at least chain.ExceptionBytes.
 	PieceBytes int
+	// LastBytes is about the most that may come with a rewind's outcome instead.
+	LastBytes int
 	// A page of transactions has at most ListingLength, and is halved until its writes fit in ListingBytes.
 	ListingLength uint64
 	ListingBytes  int
@@ -85,8 +87,8 @@ type Limits struct {
 
 // NodeLimits are a real node's. With SmallLimits, the little data of a simulation or a test reaches them all.
 var (
-	NodeLimits  = Limits{PieceBytes: 256 << 10, ListingLength: 8192, ListingBytes: 12 << 20, MaxUntold: 10_000, FewRanges: 512, CensusWrites: 1024, SliceWrites: 64 << 10, LookUps: 1024}
-	SmallLimits = Limits{PieceBytes: 32, ListingLength: 16, ListingBytes: 1 << 10, MaxUntold: 4, FewRanges: 3, CensusWrites: 2, SliceWrites: 4, LookUps: 2}
+	NodeLimits  = Limits{PieceBytes: 256 << 10, LastBytes: 128 << 10, ListingLength: 8192, ListingBytes: 12 << 20, MaxUntold: 10_000, FewRanges: 512, CensusWrites: 1024, SliceWrites: 64 << 10, LookUps: 1024}
+	SmallLimits = Limits{PieceBytes: 32, LastBytes: 200, ListingLength: 16, ListingBytes: 1 << 10, MaxUntold: 4, FewRanges: 3, CensusWrites: 2, SliceWrites: 4, LookUps: 2}
 )
 
 // Spec is a rewind, as far as its plan goes.

@@ -1,8 +1,10 @@
 package repair
 
 import (
+	"bytes"
 	"context"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"github.com/ebbkv/ebb/internal/base/keys"
@@ -41,35 +43,45 @@ func (p *Plan) Untold() uint64 { return p.exceptions.xor(p.told).count() }
 // new exceptions. The next Solve must ask the ranges where each of them wrote.
 func (p *Plan) Unsolved() uint64 { return p.firm.without(p.exceptions).count() - 1 } // less the root
 
-// Stage has each range log what has changed for it since it was last told, if anything has. attempt gives the pieces their job, attempt and expiry.
-// After an error the plan is still good, but the attempt is not.
-func (p *Plan) Stage(ctx context.Context, attempt *pb.Stage) error {
-	// A part that is new has been told nothing.
-	untold := append(p.nodesOf(p.parts[:p.toldParts], allWrites, p.exceptions.xor(p.told)), p.nodesOf(p.parts[p.toldParts:], allWrites, p.exceptions)...)
-	values := slices.DeleteFunc(slices.Clone(p.sortedLong()), func(l *ledger) bool {
-		return l.staged != nil && l.staged.Switched == l.result.Switched && l.staged.From == l.result.From && l.staged.Number == l.result.Number
-	})
+// news is what the ranges have yet to be told, but for their shares of a list.
+type news struct {
+	nodes  []sifted[uint32]
+	values []*ledger
+}
+
+func (p *Plan) news() news {
+	return news{
+		// A part that is new has been told nothing.
+		nodes: append(p.nodesOf(p.parts[:p.toldParts], allWrites, p.exceptions.xor(p.told)), p.nodesOf(p.parts[p.toldParts:], allWrites, p.exceptions)...),
+		values: slices.DeleteFunc(slices.Clone(p.sortedLong()), func(l *ledger) bool {
+			return l.staged != nil && l.staged.Switched == l.result.Switched && l.staged.From == l.result.From && l.staged.Number == l.result.Number
+		}),
+	}
+}
+
+// bytes estimates the size of its pieces.
+func (n news) bytes() (size int) {
+	const pieceBytes = 32 // beside its keys
+	for _, part := range n.nodes {
+		size += pieceBytes + part.span.SizeVT() + chain.ExceptionBytes*len(part.found)
+	}
+	for _, l := range n.values {
+		size += l.result.SizeVT()
+	}
+	return size
+}
+
+// divide passes send each range's pieces of some news, from many tasks at once.
+func (p *Plan) divide(ctx context.Context, n news, send func(ctx context.Context, hull *pb.Span, pieces []*pb.Exceptions) error) error {
 	var spans []*pb.Span
-	for _, part := range untold {
+	for _, part := range n.nodes {
 		spans = append(spans, part.span)
 	}
-	for _, l := range values {
+	for _, l := range n.values {
 		spans = append(spans, keys.Point(l.key))
 	}
-	unshared := p.unsharedParts()
-	if len(spans)+len(unshared) > 0 && p.Begin != nil {
-		if err := p.Begin(ctx); err != nil {
-			return err
-		}
-	}
-	meterOf(ctx).begin(pb.Progress_STAGING, 0)
-	// However many pieces a round took before a revert, those of the next come after them.
-	p.sequence.Store((p.sequence.Load()>>32 + 1) << 32)
-	if err := p.stageShares(ctx, attempt, unshared); err != nil {
-		return err
-	}
-	nodes := newAtlas(untold)
-	err := p.env.Router.Each(ctx, keys.Common(p.Spans, keys.Normalize(spans)), stagers, func(ctx context.Context, _ *pb.Range, spans []*pb.Span) error {
+	nodes := newAtlas(n.nodes)
+	return p.env.Router.Each(ctx, keys.Common(p.Spans, keys.Normalize(spans)), stagers, func(ctx context.Context, _ *pb.Range, spans []*pb.Span) error {
 		hull := keys.Hull(spans)
 		var added, withdrawn []chain.Exception
 		for _, n := range nodes.within(hull) {
@@ -79,21 +91,66 @@ func (p *Plan) Stage(ctx context.Context, attempt *pb.Stage) error {
 				withdrawn = append(withdrawn, p.nodes.at(n).exception())
 			}
 		}
-		return p.tell(ctx, attempt, hull, p.env.pieces(chain.Sort(added), chain.Sort(withdrawn), within(values, hull)))
+		return send(ctx, hull, p.env.pieces(chain.Sort(added), chain.Sort(withdrawn), within(n.values, hull)))
+	})
+}
+
+// Stage has each range log what has changed for it since it was last told, if anything has. attempt gives the pieces their job, attempt and expiry.
+// After an error the plan is still good, but the attempt is not.
+func (p *Plan) Stage(ctx context.Context, attempt *pb.Stage) error {
+	n, unshared := p.news(), p.unsharedParts()
+	if len(n.nodes)+len(n.values)+len(unshared) > 0 && p.Begin != nil {
+		if err := p.Begin(ctx); err != nil {
+			return err
+		}
+	}
+	meterOf(ctx).begin(pb.Progress_STAGING, 0)
+	p.nextRound()
+	if err := p.stageShares(ctx, attempt, unshared); err != nil {
+		return err
+	}
+	err := p.divide(ctx, n, func(ctx context.Context, hull *pb.Span, pieces []*pb.Exceptions) error {
+		return p.tell(ctx, attempt, hull, pieces)
 	})
 	p.told, p.toldParts = p.exceptions, len(p.parts)
-	for _, l := range values {
+	for _, l := range n.values {
 		l.staged = l.result
 	}
 	return err
 }
 
-// tell has the range of some keys log some pieces. It numbers them.
+// Defers reports whether all that Stage would tell the ranges is likely to fit in so many bytes.
+func (p *Plan) Defers(room int) bool { return len(p.unsharedParts()) == 0 && p.news().bytes() <= room }
+
+// LastPieces returns what Stage would have the ranges log, in key order, so that it can come with the rewind's outcome instead.
+// It is for a plan that Defers. No range is told anything, and the plan does not take any to have been.
+func (p *Plan) LastPieces(ctx context.Context, attempt *pb.Stage) (last []*pb.Stage, _ error) {
+	var mu sync.Mutex
+	p.nextRound()
+	err := p.divide(ctx, p.news(), func(_ context.Context, hull *pb.Span, pieces []*pb.Exceptions) error {
+		mu.Lock()
+		defer mu.Unlock()
+		for _, piece := range pieces {
+			last = append(last, p.numbered(attempt, hull, piece))
+		}
+		return nil
+	})
+	slices.SortStableFunc(last, func(a, b *pb.Stage) int { return bytes.Compare(a.Spans[0].Start, b.Spans[0].Start) })
+	return last, err
+}
+
+// nextRound numbers the pieces that follow above those of the last round, however many that took before a revert.
+func (p *Plan) nextRound() { p.sequence.Store((p.sequence.Load()>>32 + 1) << 32) }
+
+func (p *Plan) numbered(attempt *pb.Stage, hull *pb.Span, piece *pb.Exceptions) *pb.Stage {
+	piece.Sequence = p.sequence.Add(1)
+	return &pb.Stage{Job: attempt.Job, Attempt: attempt.Attempt, Expires: attempt.Expires, Spans: []*pb.Span{hull}, Exceptions: piece}
+}
+
+// tell has the range of some keys log some pieces.
 func (p *Plan) tell(ctx context.Context, attempt *pb.Stage, hull *pb.Span, pieces []*pb.Exceptions) error {
 	for _, piece := range pieces {
-		piece.Sequence = p.sequence.Add(1)
-		stage := &pb.Stage{Job: attempt.Job, Attempt: attempt.Attempt, Expires: attempt.Expires, Spans: []*pb.Span{hull}, Exceptions: piece}
-		if _, err := p.env.do(ctx, &pb.Request{Op: &pb.Request_Stage{Stage: stage}}); err != nil {
+		if _, err := p.env.do(ctx, &pb.Request{Op: &pb.Request_Stage{Stage: p.numbered(attempt, hull, piece)}}); err != nil {
 			return err
 		}
 	}

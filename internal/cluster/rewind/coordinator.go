@@ -32,6 +32,12 @@ type coordinator struct {
 	orphaned     uint64 // an attempt whose fences an earlier coordinator may have left
 	takeovers    uint64 // as in the record that gave it the job
 
+	// stored is the record as this coordinator last read or wrote it, if that is known.
+	stored meta.Entry
+	// decided is set once the job is known to have committed. unsent says that abandoned ranges have not been sent it.
+	decided *pb.Resolve
+	unsent  bool
+
 	// What the last sweep of each kind missed.
 	unarmed, unresolved []*pb.Span
 
@@ -140,13 +146,16 @@ func (c *coordinator) attempt() {
 	defer func() { c.division = nil }()
 	attempt := c.job.Attempt
 	since := c.cfg.Clock.Now()
-	if !c.advance(attempt, pb.Job_ARMING, func(job *pb.Job) { job.Phase, job.Ranges, job.FencingSince = pb.Job_FENCING, uint64(c.ranges), since }) {
+	if !c.advance(attempt, pb.Job_ARMING, func(_ *meta.Tx, job *pb.Job) {
+		job.Phase, job.Ranges, job.FencingSince = pb.Job_FENCING, uint64(c.ranges), since
+	}) {
 		return
 	}
 	began := c.rt.Mono()
 	r := c.fence(attempt)
+	var last []*pb.Stage
 	if r.err == nil {
-		r.err = c.decide(r.written, r.commit)
+		last, r.err = c.decide(r.written, r.commit)
 	}
 	if r.err != nil {
 		// Only this coordinator could commit the attempt, so it need not wait for the meta range to lift the fences.
@@ -160,12 +169,14 @@ func (c *coordinator) attempt() {
 		}
 		return
 	}
-	committed := c.advance(attempt, pb.Job_FENCING, func(job *pb.Job) {
+	committed := c.advance(attempt, pb.Job_FENCING, func(tx *meta.Tx, job *pb.Job) {
+		putLastPieces(tx, job.Id, last)
 		job.Phase, job.At, job.Ranges, job.WaitingForRange, job.Detail = pb.Job_RESOLVING, r.commit, uint64(r.Ranges), 0, ""
 		job.Account, job.Fenced, job.Rounds = c.account(), uint64(r.Stamped), 0
 		job.Drift = c.drift()
 	})
 	if committed {
+		c.decided = &pb.Resolve{Id: pb.FenceID(c.job.Id, attempt), Outcome: outcome(c.job, attempt), Pieces: last}
 		c.dropPlan()
 		if c.job.List == nil { // or spared ranges have pieces to drop
 			c.unresolved = r.fencedSpans()
@@ -186,14 +197,14 @@ func (c *coordinator) hearKeepers() error {
 
 // advance moves an attempt on from a phase, and reports whether it surely did. If the meta range does not say,
 // it withdraws the attempt: the record then shows, for good, whether the attempt committed.
-func (c *coordinator) advance(attempt uint64, from pb.Job_Phase, edit func(*pb.Job)) (done bool) {
+func (c *coordinator) advance(attempt uint64, from pb.Job_Phase, edit func(*meta.Tx, *pb.Job)) (done bool) {
 	ctx, cancel := c.rt.WithTimeout(c.ctx, metaTimeout)
 	defer cancel()
 	forgot := false
-	job, err := c.change(ctx, c.job.Id, func(job *pb.Job) {
+	job, err := c.update(ctx, func(tx *meta.Tx, job *pb.Job) {
 		if done = c.owns(job) && job.Phase == from && job.Attempt == attempt; done {
 			if forgot = job.Rounds != c.counted.in(attempt); !forgot {
-				edit(job)
+				edit(tx, job)
 			}
 		}
 	})
@@ -210,20 +221,28 @@ func (c *coordinator) advance(attempt uint64, from pb.Job_Phase, edit func(*pb.J
 
 // withdraw aborts an attempt unless it has committed.
 func (c *coordinator) withdraw(attempt uint64, why string) {
+	c.stored = meta.Entry{}
 	c.store(func(ctx context.Context) (*pb.Job, error) { return c.abort(ctx, c.job.Id, attempt, why) })
 }
 
 // finish tells the ranges of the commit, and ends the job once they have all heard, but for those that are abandoned.
 func (c *coordinator) finish() {
+	if c.decided == nil && !c.persist(func(ctx context.Context) (err error) {
+		c.decided, err = c.resolution(ctx, c.job, c.job.Attempt)
+		return err
+	}) {
+		return
+	}
 	abandoned := c.cfg.Policy().GetAbandoned()
 	if len(abandoned) > 0 {
+		c.unsent = true
 		if len(c.unresolved) == 0 {
 			c.unresolved = c.spans
 		}
 		c.unresolved = keys.Subtract(c.unresolved, abandoned)
 	}
 	if len(abandoned) == 0 || len(c.unresolved) > 0 {
-		if r := c.sweep(&c.unresolved, c.resolve(c.job.Attempt, outcome(c.job, c.job.Attempt))); r.err != nil {
+		if r := c.sweep(&c.unresolved, resolving(c.decided)); r.err != nil {
 			c.setback(r.trouble)
 			return
 		}
@@ -233,7 +252,16 @@ func (c *coordinator) finish() {
 		c.setback(trouble{err: err})
 		return
 	}
-	c.edit(func(job *pb.Job) { job.Phase, job.WaitingForRange, job.Detail = pb.Job_DONE, 0, "" })
+	c.store(func(ctx context.Context) (*pb.Job, error) {
+		return c.update(ctx, func(tx *meta.Tx, job *pb.Job) {
+			if !c.owns(job) {
+				return
+			}
+			if job.Phase, job.WaitingForRange, job.Detail = pb.Job_DONE, 0, ""; len(c.decided.Pieces) > 0 && !c.unsent {
+				tx.Delete(keyOf(lastPiecesPrefix, job.Id))
+			}
+		})
+	})
 }
 
 // setback records what the job waits for and pauses, or fails the job if waiting cannot help.
@@ -265,12 +293,18 @@ func (c *coordinator) pause() {
 // edit changes the record if the job is still this coordinator's, and learns its state either way.
 func (c *coordinator) edit(edit func(*pb.Job)) {
 	c.store(func(ctx context.Context) (*pb.Job, error) {
-		return c.change(ctx, c.job.Id, func(job *pb.Job) {
+		return c.update(ctx, func(_ *meta.Tx, job *pb.Job) {
 			if c.owns(job) {
 				edit(job)
 			}
 		})
 	})
+}
+
+// update is Jobs.change for the job's own record. Hardly anyone else writes that, so it need not be read first as a rule.
+func (c *coordinator) update(ctx context.Context, edit func(*meta.Tx, *pb.Job)) (job *pb.Job, err error) {
+	job, c.stored, err = c.changeFrom(ctx, c.job.Id, c.stored, edit)
+	return job, err
 }
 
 // store repeats an idempotent change to the record until the result is known.

@@ -191,8 +191,8 @@ func (c *cluster) resolveOverdue() {
 			if lock := r.fence; lock != nil && lock.Deadline < c.now() && r.refusal == nil {
 				n := c.nodes[c.world.Rand.IntN(len(c.nodes))]
 				n.Go(func() {
-					if outcome, err := n.jobs.ResolveFence(context.Background(), lock); err == nil {
-						c.resolve(r, lock.Id, outcome)
+					if res, err := n.jobs.ResolveFence(context.Background(), lock); err == nil {
+						c.resolve(r, lock.Id, res.Outcome)
 					}
 				})
 			}

@@ -109,14 +109,14 @@ func (j *Jobs) launch(c *coordinator) {
 	j.runner.Launch(runner.Coordinator{ID: id, Run: c.run, Owns: func(tx *meta.Tx) (bool, time.Duration, error) { return c.stillOwns(tx, id) }})
 }
 
-// ResolveFence returns the outcome of an overdue fence's attempt, and aborts the attempt if it has none.
-func (j *Jobs) ResolveFence(ctx context.Context, lock *pb.Lock) (*pb.Outcome, error) {
+// ResolveFence returns how to resolve an overdue fence, without spans. It aborts the attempt if that has no outcome.
+func (j *Jobs) ResolveFence(ctx context.Context, lock *pb.Lock) (*pb.Resolve, error) {
 	fence := lock.GetFence()
 	job, err := j.abort(ctx, fence.GetJob(), fence.GetAttempt(), "a range waited too long for the decision")
 	if err != nil {
 		return nil, err
 	}
-	return outcome(job, fence.GetAttempt()), nil
+	return j.resolution(ctx, job, fence.GetAttempt())
 }
 
 // abort ends an attempt unless it has committed or ended. Either way the record that it returns settles its outcome.

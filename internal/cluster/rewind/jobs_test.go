@@ -192,7 +192,7 @@ func TestPausedCoordinatorCannotCommitLate(t *testing.T) {
 		n.Go(func() {
 			for attempt, want := range map[uint64]int64{1: 0, job.Attempt: job.At} {
 				got, err := n.jobs.ResolveFence(context.Background(), &pb.Lock{Fence: &pb.Fence{Job: id, Attempt: attempt}})
-				c.check(err == nil && got.At == want, "attempt %d of %v: %v, %v", attempt, job, got, err)
+				c.check(err == nil && got.Outcome.At == want, "attempt %d of %v: %v, %v", attempt, job, got, err)
 			}
 			checked = true
 		})

@@ -8,19 +8,21 @@ import (
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/sched"
+	"github.com/ebbkv/ebb/internal/cluster/meta"
 	"github.com/ebbkv/ebb/internal/cluster/repair"
 )
 
 // A selective rewind must obey its rule as of its commit, and traffic goes on while it is planned. So its coordinator
 // reads what has been written, tells the ranges the exceptions, and does so again until a round is short. Inside the
-// fence it does so a last time, and that round has only what was written during the one before.
+// fence it reads a last time, and that round has only what was written during the one before. Pieces that are few
+// are not staged, but go with the outcome: see last_pieces.go.
 //
-//	read everything ── stage ── read what is new ── stage ── … ── fence ── read ── stage ── decide ── resolve
-//	                                                              └──────── traffic in the spans waits ───────┘
+//	read everything ── stage ── read what is new ── … ── fence ── read ── decide ── resolve
+//	                                                     └── traffic in the spans waits ──┘
 
 const (
 	// The fence follows a round that is this quick, or that is not twice as quick as the one before.
-	quickRound = 40 * time.Millisecond
+	quickRound = 150 * time.Millisecond
 	// stagedLife is how long an attempt has from its first piece to its fence.
 	stagedLife = 5 * time.Minute
 )
@@ -43,13 +45,15 @@ func (c *coordinator) prepare() bool {
 	defer c.meters.CompareAndDelete(id, meter)
 	ctx = meter.Watch(ctx)
 	var err error
-	asking := sched.NewGroup(c.rt) // beside arming, so that it adds no round trip
+	asking := sched.NewGroup(c.rt) // beside arming, so that they add no round trip
 	asking.Go(func() { err = c.checkPriority(ctx, id) })
+	var stored meta.Entry
+	asking.Go(func() { stored = c.peekRecord(ctx, id) })
 	armed := c.arm()
 	if asking.Wait(); !armed {
 		return false
 	}
-	if err == nil {
+	if c.stored = stored; err == nil {
 		err = c.checkMatch(ctx)
 	}
 	if err == nil && c.job.List != nil && c.staged.GetAttempt() != attempt {
@@ -69,6 +73,14 @@ func (c *coordinator) prepare() bool {
 	}
 	c.keepFor(c.job)
 	return true
+}
+
+// peekRecord returns the job's record as it is stored, to spare the next write its read. If it fails, that write reads.
+func (j *Jobs) peekRecord(ctx context.Context, id uint64) meta.Entry {
+	ctx, cancel := j.rt.WithTimeout(ctx, metaTimeout)
+	defer cancel()
+	stored, _ := j.cfg.Meta.Get(ctx, keyOf(jobPrefix, id))
+	return stored
 }
 
 // checkMatch fails a job that finds nothing, if there was no time to tell before it was recorded.
@@ -104,6 +116,9 @@ func (c *coordinator) catchUp(ctx context.Context, attempt uint64) error {
 			c.plan.Restart()
 			c.plan.Begin = c.countRound
 			c.staged = &pb.Stage{Job: c.job.Id, Attempt: attempt, Expires: c.cfg.Clock.Now() + stagedLife.Microseconds()}
+		}
+		if c.defers(0.5) { // the fence may add as much again
+			return nil
 		}
 		return c.plan.Stage(ctx, c.staged)
 	})
@@ -150,36 +165,36 @@ func (c *coordinator) solve(ctx context.Context, err error) error {
 // decide is the last round, inside the fences of the ranges that have been written since the one before.
 // It reads each at another timestamp, which makes one moment only if every fence still stands. The commit proves that,
 // and a failure could not. So none is final here: if it is real, the next attempt meets it before its fence.
-func (c *coordinator) decide(fenced []repair.Reading, commit int64) error {
+// It returns the pieces that are to go with the commit.
+func (c *coordinator) decide(fenced []repair.Reading, commit int64) (last []*pb.Stage, _ error) {
 	if c.plan == nil {
-		return c.checkFenced(fenced)
+		return nil, c.checkFenced(fenced)
 	}
 	ctx, cancel := c.rt.WithTimeout(c.ctx, c.patience())
 	defer cancel()
 	err := c.plan.Confirm(ctx, fenced, commit)
-	if err == nil && len(fenced) == 0 {
-		return nil
-	} else if err == nil {
-		err = c.plan.Finish(ctx, fenced)
+	if err == nil && len(fenced) > 0 {
+		if err = c.plan.Finish(ctx, fenced); err == nil && c.plan.Unsolved()>>c.overruns > c.plans.MaxUntold {
+			c.overruns++
+			return nil, errTooManyChanged
+		}
 	}
-	if err == nil && c.plan.Unsolved()>>c.overruns > c.plans.MaxUntold {
-		c.overruns++
-		return errTooManyChanged
+	if err != nil || len(fenced) > 0 {
+		err = c.solve(ctx, err)
 	}
-	err = c.solve(ctx, err)
 	switch {
 	case err != nil && (trouble{err: err}).final():
 		err = pb.Errorf(pb.Code_CONFLICT, "inside the fence: %v", err)
-	case err == nil && c.plan.Untold()>>c.overruns > c.plans.MaxUntold:
+	case err == nil && !c.defers(1) && c.plan.Untold()>>c.overruns > c.plans.MaxUntold:
 		c.overruns++
 		err = errTooManyChanged
 	case err == nil:
-		err = c.plan.Stage(ctx, c.staged)
+		last, err = c.stageLast(ctx)
 	}
 	if err != nil && ctx.Err() != nil {
 		c.timeouts++
 	}
-	return err
+	return last, err
 }
 
 // giveUp ends an attempt that has not got as far as its fence, and the job too if the error is final.

@@ -74,15 +74,24 @@ func getJob(tx *meta.Tx, id uint64) (*pb.Job, error) {
 	if err != nil {
 		return nil, err
 	}
+	return jobIn(e, id)
+}
+
+func jobIn(e meta.Entry, id uint64) (*pb.Job, error) {
 	if e.At == 0 {
 		return nil, pb.Errorf(pb.Code_NOT_FOUND, "there is no rewind %d", id)
 	}
 	return meta.Decode[pb.Job](e)
 }
 
-// putJob stores a job. A job that runs has a beat and a pin, and one that has ended has neither.
+// putJob stores a job.
 func putJob(tx *meta.Tx, job *pb.Job) {
 	tx.PutMessage(keyOf(jobPrefix, job.Id), job)
+	noteRunning(tx, job)
+}
+
+// noteRunning goes with each write of a job. One that runs has a beat and a pin, and one that has ended has neither.
+func noteRunning(tx *meta.Tx, job *pb.Job) {
 	if ended(job) {
 		beats.Delete(tx, job.Id)
 		tx.DropPin(pinName(job.Id))
@@ -129,27 +138,49 @@ func (j *Jobs) allSpans(ctx context.Context, job *pb.Job) ([]*pb.Span, error) {
 }
 
 // change applies edit to a job's current record, atomically, and returns the result. edit may run more than once.
-func (j *Jobs) change(ctx context.Context, id uint64, edit func(*pb.Job)) (job *pb.Job, err error) {
-	var changed bool
-	err = j.cfg.Meta.Update(ctx, func(tx *meta.Tx) error {
-		if job, err = getJob(tx, id); err != nil {
+func (j *Jobs) change(ctx context.Context, id uint64, edit func(*pb.Job)) (*pb.Job, error) {
+	job, _, err := j.changeFrom(ctx, id, meta.Entry{}, func(_ *meta.Tx, job *pb.Job) { edit(job) })
+	return job, err
+}
+
+// changeFrom also returns the record as it is stored, to be the guess of the next call. A guess, unless it is empty, saves a
+// round trip: it is edited without a read, and the write fails if it was out of date. edit may write to tx only if it changes the job.
+func (j *Jobs) changeFrom(ctx context.Context, id uint64, guess meta.Entry, edit func(*meta.Tx, *pb.Job)) (job *pb.Job, stored meta.Entry, err error) {
+	var writer *meta.Tx
+	apply := func(tx *meta.Tx) error {
+		if job, err = jobIn(stored, id); err != nil {
 			return err
 		}
 		before, hadPriority := encode(job), job.Priority
-		edit(job)
+		edit(tx, job)
 		notePriority(tx, job, hadPriority)
-		if changed = !slices.Equal(before, encode(job)); changed {
-			putJob(tx, job)
+		if after := encode(job); !slices.Equal(before, after) {
+			tx.Replace(stored, after)
+			noteRunning(tx, job)
+			writer, stored.Value = tx, after
 		}
 		return nil
+	}
+	err = j.cfg.Meta.Update(ctx, func(tx *meta.Tx) error {
+		if writer, stored, guess = nil, guess, (meta.Entry{}); stored.At != 0 {
+			if err := apply(tx); err != nil || writer != nil { // only a write would test the guess
+				return err
+			}
+		}
+		if stored, err = tx.Peek(keyOf(jobPrefix, id)); err != nil {
+			return err
+		}
+		return apply(tx)
 	})
 	if err != nil {
-		return nil, err
+		return nil, meta.Entry{}, err
 	}
-	if changed && ended(job) {
-		j.runner.Wake(id)
+	if writer != nil {
+		if stored.At = writer.CommittedAt(); ended(job) {
+			j.runner.Wake(id)
+		}
 	}
-	return job, nil
+	return job, stored, nil
 }
 
 func (j *Jobs) read(ctx context.Context, id uint64) (*pb.Job, error) {

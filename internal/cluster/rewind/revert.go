@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/cluster/meta"
 )
 
 // A coordinator that is reverted with its memory forgets rounds of exceptions whose pieces the ranges still have. So it counts
@@ -25,7 +26,7 @@ func (c *coordinator) countRound(ctx context.Context) error {
 	ctx, cancel := c.rt.WithTimeout(ctx, metaTimeout)
 	defer cancel()
 	agrees, attempt := false, c.staged.Attempt
-	job, err := c.change(ctx, c.job.Id, func(job *pb.Job) {
+	job, err := c.update(ctx, func(_ *meta.Tx, job *pb.Job) {
 		if agrees = c.owns(job) && undecided(job) && job.Attempt == attempt && job.Rounds == c.counted.in(attempt); agrees {
 			job.Rounds++
 		}

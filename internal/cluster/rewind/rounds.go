@@ -100,16 +100,9 @@ func (r *round) take(a route.Answer) error {
 func (c *coordinator) unfence(attempt uint64) {
 	var missed []*pb.Span
 	for {
-		if r := c.sweep(&missed, c.resolve(attempt, &pb.Outcome{})); min(r.answered(), r.failed) < route.ManyRanges {
+		if r := c.sweep(&missed, resolving(&pb.Resolve{Id: pb.FenceID(c.job.Id, attempt), Outcome: &pb.Outcome{}})); min(r.answered(), r.failed) < route.ManyRanges {
 			return
 		}
-	}
-}
-
-func (c *coordinator) resolve(attempt uint64, outcome *pb.Outcome) func([]*pb.Span) *pb.Request {
-	id := pb.FenceID(c.job.Id, attempt)
-	return func(part []*pb.Span) *pb.Request {
-		return &pb.Request{Op: &pb.Request_Resolve{Resolve: &pb.Resolve{Id: id, Spans: part, Outcome: outcome}}}
 	}
 }
 

@@ -96,6 +96,7 @@ func (r *Replica) resolve(q *Request, res *pb.Resolve) (answered bool) {
 	if ok, answered := r.deleteUnlisted(q, r.locks.find(res.Id), res.Outcome); !ok {
 		return answered
 	}
+	r.stageLast(res)
 	// The keys unlock only with the clock past the commit timestamp, so later writes come after it.
 	r.env.Clock.Forward(res.Outcome.GetAt())
 	r.log(&pb.Command{Stamp: r.env.Clock.Stamp(), Resolve: &pb.Resolve{Id: res.Id, Outcome: res.Outcome}}, q, &pb.Response{})

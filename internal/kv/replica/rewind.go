@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 
+	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/storage/mvcc"
 )
@@ -11,7 +12,7 @@ import (
 // A rewind reaches a range in three steps.
 //
 //	stage     A selective rewind logs its exceptions, in pieces. They block nobody and change no answer.
-//	fence     A lock on the range's part of the spans. The last pieces follow it.
+//	fence     A lock on the range's part of the spans. The last pieces follow it, or come with the outcome.
 //	resolve   The lock becomes a marker, which reads the pieces where they lie. They go when it has settled.
 //
 // The pieces of an attempt that is abandoned go with its abort or, if that never comes, once they have expired.
@@ -34,6 +35,19 @@ func (r *Replica) stage(q *Request, s *pb.Stage) (answered bool) {
 	}
 	r.log(&pb.Command{Stamp: r.env.Clock.Stamp(), Stage: s}, q, &pb.Response{})
 	return true
+}
+
+// stageLast logs the pieces that came with a rewind's outcome, which must follow at once. The log keeps that order, and
+// a leader that loses the outcome leaves the fence standing, so the marker never lacks them.
+func (r *Replica) stageLast(res *pb.Resolve) {
+	if len(res.Pieces) == 0 || r.locks.find(res.Id) == nil && !r.lead.locking(res.Id) {
+		return
+	}
+	for _, piece := range res.Pieces {
+		if keys.Meet(piece.Spans, []*pb.Span{r.desc.Span}) {
+			r.log(&pb.Command{Stamp: r.env.Clock.Stamp(), Stage: piece}, nil, nil)
+		}
+	}
 }
 
 // clash reports whether a piece would be dropped as a copy of another, and is none. Listed keys are numbered by their position, so either will do.

@@ -45,8 +45,8 @@ type Config struct {
 	Local func(*pb.Request, func(*pb.Response))
 	// Covered, if set, is told of each commit that its home has held back until it was covered. The node need not do so again.
 	Covered func(at int64)
-	// DecideFence returns the outcome of an overdue fence's attempt, aborting it if it has none.
-	DecideFence func(context.Context, *pb.Lock) (*pb.Outcome, error)
+	// DecideFence returns how to resolve an overdue fence, without spans. It aborts the attempt if that has no outcome.
+	DecideFence func(context.Context, *pb.Lock) (*pb.Resolve, error)
 }
 
 // Coordinator is safe for concurrent use.

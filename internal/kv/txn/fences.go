@@ -62,12 +62,13 @@ func (c *Coordinator) pushFence(l *pb.Lock, done func()) {
 		return
 	}
 	c.errand("chasing a fence", func() { c.fences.end(l.Id) }, func(ctx context.Context) error {
-		outcome, err := c.cfg.DecideFence(ctx, l)
+		decided, err := c.cfg.DecideFence(ctx, l)
 		if err != nil {
 			return err
 		}
 		for rest := keys.Normalize(c.fences.takeSpans(l.Id)); len(rest) > 0; {
-			response, err := c.local(ctx, &pb.Request{Wide: true, Op: &pb.Request_Resolve{Resolve: &pb.Resolve{Id: l.Id, Spans: rest, Outcome: outcome}}})
+			resolve := &pb.Resolve{Id: l.Id, Spans: rest, Outcome: decided.Outcome, Pieces: decided.Pieces}
+			response, err := c.local(ctx, &pb.Request{Wide: true, Op: &pb.Request_Resolve{Resolve: resolve}})
 			resume := response.GetWide().GetResume()
 			if len(resume) == 0 {
 				return err

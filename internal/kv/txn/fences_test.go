@@ -18,10 +18,10 @@ func TestOverdueFencesShareOneChase(t *testing.T) {
 	var resolved []string
 	c := New(Config{
 		Runtime: sched.Real, Clock: hlc.New(sched.Real), Logger: slog.New(slog.DiscardHandler),
-		DecideFence: func(context.Context, *pb.Lock) (*pb.Outcome, error) {
+		DecideFence: func(context.Context, *pb.Lock) (*pb.Resolve, error) {
 			<-allJoined
 			asked++
-			return &pb.Outcome{At: 7}, nil
+			return &pb.Resolve{Outcome: &pb.Outcome{At: 7}}, nil
 		},
 		// The node serves one range at a time.
 		Local: func(req *pb.Request, done func(*pb.Response)) {
