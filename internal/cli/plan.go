@@ -62,8 +62,9 @@ func (a *app) rewind(ctx context.Context, plan client.RewindPlan, f planFlags) e
 	plan.Reason, plan.AcceptOldHistory = cmp.Or(f.reason, plan.Reason), f.acceptOldHistory || plan.AcceptOldHistory
 	given, report := plan, &result.RewindReport{}
 	if !f.noPreview {
-		progress := a.busy("Counting what would change")
-		preview, err := a.client.Preview(ctx, plan)
+		const counting = "Counting what would change"
+		progress, set := a.following(counting)
+		preview, err := a.client.Preview(client.WithProgress(ctx, func(p client.Progress) { set(counting + ": " + p.String()) }), plan)
 		progress.stop()
 		if err != nil {
 			return a.explainNoMatch(err, plan)

@@ -46,9 +46,12 @@ func prefix(i int) []byte { return fmt.Appendf(nil, "tenant/%06d/", i) }
 
 func invoice(inRange, n int) []byte { return fmt.Appendf(prefix(inRange), "invoice/%07d", n) }
 
-func newRig(b testing.TB, ranges int) *rig {
+func newRig(b testing.TB, ranges int) *rig { return startRig(b, ranges, devcluster.Options{}) }
+
+// startRig takes a folder, and keys below the first prefix at which to split.
+func startRig(b testing.TB, ranges int, options devcluster.Options) *rig {
 	r := &rig{TB: b, ranges: ranges}
-	options := devcluster.Options{Nodes: *nodes, Zones: *zones, NodeArgs: func(int) []string { return []string{"--memory", *memory} }}
+	options.Nodes, options.Zones, options.NodeArgs = *nodes, *zones, func(int) []string { return []string{"--memory", *memory} }
 	options.Wrap = func(int) []string { return []string{"env", fmt.Sprint("GOMAXPROCS=", *procs)} }
 	for i := 1; i < ranges; i++ {
 		options.SplitKeys = append(options.SplitKeys, prefix(i))
@@ -156,6 +159,8 @@ func (r *rig) cpuOf(node int) (cpu time.Duration) {
 // traffic reads and adds to a counter in each range, at Poisson arrivals that do not wait for answers.
 type traffic struct {
 	*rig
+	// instead may take a request that is due for a range, and make another.
+	instead func(db *client.Client, i int) (taken bool, err error)
 	// added counts the acknowledged adds to each range's counter.
 	added   []atomic.Int64
 	longest []atomic.Int64
@@ -167,7 +172,11 @@ type traffic struct {
 func counter(i int) []byte { return append(prefix(i), "counter"...) }
 
 func (r *rig) startTraffic() *traffic {
-	t := &traffic{rig: r, added: make([]atomic.Int64, r.ranges), longest: make([]atomic.Int64, r.ranges)}
+	return r.startTrafficWith(func(*client.Client, int) (bool, error) { return false, nil })
+}
+
+func (r *rig) startTrafficWith(instead func(db *client.Client, i int) (taken bool, err error)) *traffic {
+	t := &traffic{rig: r, instead: instead, added: make([]atomic.Int64, r.ranges), longest: make([]atomic.Int64, r.ranges)}
 	db := r.db.WithTag("good")
 	t.running.Go(func() {
 		for due := time.Now(); !t.stopped.Load(); due = due.Add(time.Duration(rand.ExpFloat64() / *rate * float64(time.Second))) {
@@ -180,13 +189,17 @@ func (r *rig) startTraffic() *traffic {
 
 func (t *traffic) request(db *client.Client, i int) {
 	began := time.Now()
-	var err error
-	if rand.IntN(5) > 0 {
+	taken, err := t.instead(db, i)
+	switch {
+	case taken:
+	case rand.IntN(5) > 0:
 		if _, err = db.Get(t.Context(), counter(i)); errors.Is(err, client.ErrNotFound) {
 			err = nil
 		}
-	} else if _, _, err = db.Add(t.Context(), counter(i), 1); err == nil {
-		t.added[i].Add(1)
+	default:
+		if _, _, err = db.Add(t.Context(), counter(i), 1); err == nil {
+			t.added[i].Add(1)
+		}
 	}
 	if err != nil {
 		t.failed.CompareAndSwap(nil, &err)
