@@ -113,8 +113,10 @@ func (j *judge) applyRewind(r *Rewind) error {
 
 // checkDrift compares an applied preview's record with the model. A cut has no one count.
 func (j *judge) checkDrift(r *Rewind, job *eager.Job) error {
-	if r.Audit == nil || r.Dependents == eager.Cut {
+	if r.Audit == nil || r.Dependents == eager.Cut || !slices.Contains(j.Reads, r.Audit) { // a restored cluster's record has none of its source's reads
 		return nil
+	} else if r.At <= r.Audit.At {
+		return violation("rewind outcome", "%v committed at %d, before its preview at %d", r, r.At, r.Audit.At)
 	}
 	if want := job.DriftFrom(j.previews[r.Audit], r.Audit.At); r.Drift != want {
 		return violation("wrong account", "%v, %+v, differs from its preview at %d by %+v, and says %+v", r, r.Plan, r.Audit.At, want, r.Drift)
