@@ -30,11 +30,11 @@ func TestEveryRangeServesSoonAfterAZoneIsLost(t *testing.T) {
 				traffic.longest = 0
 				harm(f, zone, traffic)
 				f.driver.Sleep(3 * time.Second)
-				traffic.stop()
 				calls, probes := traffic.calls-calls, p.byKind["Request_FindLeader"].messages
-				if f.Logf("of %d calls the longest took %v:%v", calls, traffic.longest, p); traffic.longest > time.Second || probes > calls {
+				if f.Logf("of %d calls the longest took %v:%v", calls, traffic.longest, p); traffic.longest > time.Second || probes > calls/2 {
 					f.fail("scenario", "%d calls sent %d probes, and the longest took %v", calls, probes, traffic.longest)
 				}
+				traffic.stop()
 			})
 		})
 	}

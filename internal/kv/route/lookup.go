@@ -13,8 +13,8 @@ import (
 const (
 	// lookupTimeout bounds one node's answer to a lookup.
 	lookupTimeout = 2 * time.Second
-	// surveyPause is the least time between two surveys in the background.
-	surveyPause = 200 * time.Millisecond
+	// The time between two surveys in the background grows from the first of these to the second.
+	surveyPause, longestSurveyPause = 200 * time.Millisecond, 2 * time.Second
 	// nodesLife is how long lookups go without the registry once one has brought it.
 	nodesLife = time.Second
 )
@@ -144,9 +144,14 @@ func (r *Router) Survey(ctx context.Context) (*pb.LookupResult, int64, error) {
 }
 
 // surveySoon asks another node, in the background, in case an address or the meta range has moved.
+// A dead node gives cause for that for hours, so a run of surveys slows down as it goes on.
 func (r *Router) surveySoon() {
 	now, last := r.rt.Mono(), r.surveyed.Load()
-	if (last == 0 || now-time.Duration(last) >= surveyPause) && r.surveyed.CompareAndSwap(last, int64(now)) {
+	pause := min(max(surveyPause, time.Duration(last-r.surveysBegan.Load())/2), longestSurveyPause)
+	if (last == 0 || now-time.Duration(last) >= pause) && r.surveyed.CompareAndSwap(last, int64(now)) {
+		if last == 0 || now-time.Duration(last) > 2*pause {
+			r.surveysBegan.Store(int64(now))
+		}
 		r.rt.Go(func() { r.lookup(context.Background(), &pb.Lookup{}, true) })
 	}
 }

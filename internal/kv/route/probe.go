@@ -12,7 +12,7 @@ import (
 
 // When a leader dies, thousands of calls can be waiting for the next one. If each polled, the survivors would
 // drown just as they hold an election. So the calls wait for one probe, a task that asks the replicas which of them
-// leads. Its question waits for no lock and writes nothing, so it is never stuck behind a key, and a write whose
+// leads. Its question waits only for an election and writes nothing, so it is never stuck behind a key, and a write whose
 // time runs out meanwhile has surely not been made.
 
 const (
@@ -20,6 +20,8 @@ const (
 	// waits probeShare for every one of them, which caps the router's polling.
 	probePause = 25 * time.Millisecond
 	probeShare = 100 * time.Microsecond
+	// suspicion is how long a dead leader's followers take to miss it. From then on they keep a probe until they have another.
+	suspicion = 130 * time.Millisecond
 )
 
 // probe is a search for a segment's leader. It ends when anyone hears of one, or when nobody waits any more.
@@ -111,6 +113,9 @@ func (c *call) pauseProbe(s *search, seg segment) {
 	}
 	s.trouble.mu.Unlock()
 	c.suspect(s, seg, int(seg.trouble().failures.Add(1)))
+	if leader := seg.Leader(); c.backoffs == 0 && c.r.hasDetour(leader) && !c.r.awaitRelay(c.ctx, leader) && c.r.lostFor(leader) > 0 {
+		sched.Sleep(c.ctx, c.r.rt, suspicion-c.r.lostFor(leader))
+	}
 	c.backOff(min(max(probePause, time.Duration(c.r.probes.Load())*probeShare), maxPause))
 }
 

@@ -21,10 +21,12 @@ import (
 // just as a direct one is. It never uses a relay itself, so no request can go round in a circle.
 
 const (
-	// The pause after a search that found no path doubles between these.
+	// The pause after a search that found no path grows fourfold between these.
 	firstSearchPause, longestSearchPause = 100 * time.Millisecond, 3 * time.Second
 	// recheckEvery is how often the direct path is tried while a relay is in use.
 	recheckEvery = 5 * time.Second
+	// replacedAfter is how long a node is out of everyone's reach before its ranges have probably elected others.
+	replacedAfter = 800 * time.Millisecond
 	// pathTimeout bounds the test of one path.
 	pathTimeout = 2 * time.Second
 	// relayTime is what a relay's answer needs to reach the sender.
@@ -43,6 +45,8 @@ type detours struct {
 
 type detour struct {
 	via target // zero if there is no relay
+	// lost is when the router last had a path.
+	lost time.Duration
 	// No search starts before nextSearch, on the monotonic clock. failures counts those in a row that found no path.
 	nextSearch time.Duration
 	failures   int
@@ -79,6 +83,30 @@ func (r *Router) hasDetour(node uint32) bool {
 	return ds.byNode[node] != nil
 }
 
+// lostFor returns for how long a node has been out of reach by any path, or 0.
+func (r *Router) lostFor(node uint32) time.Duration {
+	ds := &r.detours
+	if ds.count.Load() == 0 {
+		return 0
+	}
+	ds.mu.Lock()
+	defer ds.mu.Unlock()
+	if d := ds.byNode[node]; d != nil && d.failures > 0 {
+		return r.rt.Mono() - d.lost
+	}
+	return 0
+}
+
+// foundAgain follows an answer from a node that was taken for lost.
+func (r *Router) foundAgain(node uint32) {
+	ds := &r.detours
+	ds.mu.Lock()
+	defer ds.mu.Unlock()
+	if d := ds.byNode[node]; d != nil && d.failures > 0 {
+		r.startSearch(node, d, segment{})
+	}
+}
+
 // lostTouch reports whether a try may have failed for want of a path. A node's own answers carry its clock.
 func lostTouch(resp *pb.Response, relayed bool) bool {
 	return resp.Error != nil && (resp.Clock == 0 || relayed) && (misaddressed(resp.Error) || resp.Error.Code == pb.Code_INTERRUPTED)
@@ -92,7 +120,7 @@ func (r *Router) seekPath(node uint32, seg segment) (foundNone bool) {
 	defer ds.mu.Unlock()
 	d := ds.byNode[node]
 	if d == nil {
-		if d = new(detour); ds.byNode == nil {
+		if d = (&detour{lost: r.rt.Mono()}); ds.byNode == nil {
 			ds.byNode = map[uint32]*detour{}
 		}
 		ds.byNode[node] = d
@@ -131,15 +159,15 @@ func (r *Router) endSearch(node uint32, d *detour, via target, found bool) {
 	for _, w := range d.waiters {
 		w.Notify()
 	}
-	pause, failures := min(firstSearchPause<<min(d.failures, 16), longestSearchPause), d.failures+1
+	pause, failures := min(firstSearchPause<<min(2*d.failures, 16), longestSearchPause), d.failures+1
 	switch {
 	case found && via == target{}:
 		delete(ds.byNode, node)
 		ds.count.Add(-1)
 	case found:
-		ds.latest, pause, failures = via, firstSearchPause, 0
+		ds.latest, pause, failures, d.lost = via, firstSearchPause, 0, r.rt.Mono()
 	}
-	*d = detour{via: via, nextSearch: r.rt.Mono() + pause, failures: failures}
+	*d = detour{via: via, lost: d.lost, nextSearch: r.rt.Mono() + pause, failures: failures}
 }
 
 // awaitRelay waits for the search for a node that has only just gone out of reach, and reports whether it has a relay.

@@ -80,3 +80,32 @@ func TestARelayDoesNotPassOnTheCopyOfATryThatItRefused(t *testing.T) {
 		f.require(len(f.applied) == 0, "the copy was applied")
 	})
 }
+
+func TestRangesOfALostNodeAreFoundWithoutProbes(t *testing.T) {
+	run(t, 1, 30, func(f *fake) {
+		for i := range f.routes {
+			f.succeeds(f.get(f.ctx, key(10*i)))
+		}
+		f.down[1] = true
+		for i := 0; i < len(f.routes); i += 3 {
+			f.routes[i] = &pb.Route{Range: f.routes[i].Range, Leader: 2, Term: 2}
+		}
+		f.succeeds(f.get(f.ctx, key(0)))
+		f.rt.Sleep(time.Second)
+		f.delivered = nil
+		for i := 3; i < len(f.routes); i += 3 {
+			f.succeeds(f.get(f.ctx, key(10*i)))
+		}
+		f.require(len(f.delivered) == 9, "nine gets sent %v", f.delivered)
+
+		// It returns, and is given a range.
+		f.down[1], f.routes[0] = false, &pb.Route{Range: f.routes[0].Range, Leader: 1, Term: 3}
+		for range 2 {
+			f.succeeds(f.get(f.ctx, key(0)))
+			f.rt.Sleep(100 * time.Millisecond)
+		}
+		f.delivered = nil
+		f.succeeds(f.get(f.ctx, key(0)))
+		f.require(len(f.delivered) == 1, "one get sent %v", f.delivered)
+	})
+}

@@ -33,6 +33,8 @@ type search struct {
 	tried            []uint32
 	housed           bool // a replica has said that it holds the range
 
+	// guessed says that the call has tried the successor of a leader that is lost.
+	guessed bool
 	// waits counts the times that the call has waited for a leader.
 	waits int
 	// probe is set if the call is that of a segment's probe.
@@ -116,9 +118,14 @@ func (c *call) run(s *search) (*pb.Response, error) {
 			}
 			continue
 		}
-		node := s.next(seg, leader, term, c.r.cfg.Self)
+		// After a zone is lost, each client finds out a third of its routes one by one. A probe for each would be a third more requests.
+		expected := leader
+		if !s.guessed && c.needsLeader(s) && len(s.tried) == 0 && c.r.lostFor(leader) > replacedAfter {
+			s.guessed, expected = true, seg.successor(leader)
+		}
+		node := s.next(seg, expected, term, c.r.cfg.Self)
 		// Only a probe goes round the replicas for a leader, or a dead one's traffic would fall on each survivor in turn.
-		if node == 0 || c.needsLeader(s) && (node != leader || seg.probe() != nil) {
+		if node == 0 || c.needsLeader(s) && (node != expected || seg.probe() != nil) {
 			if refusal := c.pause(s, seg, want.First); refusal != nil {
 				return nil, c.fail(refusal)
 			}
@@ -135,6 +142,9 @@ func (c *call) run(s *search) (*pb.Response, error) {
 			s.load.add(node, -1)
 			if c.readAt() == 0 {
 				seg.ledBy(node)
+			}
+			if s.guessed {
+				c.r.foundAgain(node)
 			}
 			return resp, nil
 		}

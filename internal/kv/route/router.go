@@ -81,8 +81,8 @@ type Router struct {
 
 	// misses finds routes that the directory lacks, and repairs replaces those that have failed.
 	misses, repairs finder
-	// surveyed is when a background survey last started, on the monotonic clock.
-	surveyed atomic.Int64
+	// surveyed is when a background survey last started, and surveysBegan when the first of that run did, on the monotonic clock.
+	surveyed, surveysBegan atomic.Int64
 	// nodesDue is when a lookup next asks for the registry. packs says that the last node to answer one can pack routes.
 	nodesDue atomic.Int64
 	packs    atomic.Bool

@@ -68,6 +68,22 @@ func (s segment) ledBy(node uint32) {
 	}
 }
 
+// successor returns the voter whose turn it is to stand first if a leader dies, or 0.
+func (s segment) successor(leader uint32) (first uint32) {
+	passed := false
+	for node, votes := range s.Members() {
+		switch {
+		case node == leader:
+			passed = true
+		case votes && passed:
+			return node
+		case votes && first == 0:
+			first = node
+		}
+	}
+	return first
+}
+
 // voter returns the node of the nth voter, counting round and round.
 func (s segment) voter(n uint64) uint32 {
 	voters := make([]uint32, 0, 8)
