@@ -11,7 +11,7 @@ func init() {
 		inRule("the index selects by a chunk's first writer", "storage/mvcc/index_merge.go", "b.writers[b.writer])", "b.writers[0])"),
 		inRule("discarding looks only at the bad keys", walk, " && rule.Dependents != pb.Rule_UNDO {", " {"),
 		inRule("an undo finds no keys under a marker", walk, "s = SwitchedBy(v.Markers[i].Rule, v.Markers[i].To, s.After)", "return s, true"),
-		inRule("a rebuild's gap is taken to have its writes", index, "x.onlyRewinds = false // the pass", "// the pass"),
+		inRule("a rebuild's gap is taken to have its writes", index, "x.onlyRewinds = false // its chunks", "// its chunks"),
 		inRule("a crash's gap is taken to have its writes", index, "x.onlyRewinds = x.onlyRewinds || x.whole == x.resumed", "x.onlyRewinds = true"),
 		inPlan("a chain that is continued loses a page", "TestAChainThatWasBegunIsFinished", chains, "case q.Skip > 0 || len(", "case len("),
 		inPlan("a chain that is continued loses a round", "TestALongChainGetsEveryRound", chains, "|| len(c.known) > 0 && keys", "|| false && keys"),

@@ -23,8 +23,9 @@ type maintenance struct {
 	// stored says that versions have been settled since collection last looked beneath the marker.
 	stored bool
 
-	rebuild  *mvcc.Rebuild
-	surveyor mvcc.Surveyor
+	settlePass *mvcc.SettlePass
+	rebuild    *mvcc.Rebuild
+	surveyor   mvcc.Surveyor
 
 	// A pass of collection takes the keys written in (since, upTo]. Once it has ended, Applied.Collected will be reached.
 	since, upTo, reached int64

@@ -80,6 +80,7 @@ func (settleTask) begin(r *Replica) taskStep {
 	step, t := settleStep{ahead: r.nextToSettle(), threshold: r.applied.Threshold}, &r.maintenance
 	if t.marker != r.markers[step.ahead] {
 		t.marker, t.settleFrom = r.markers[step.ahead], nil
+		t.settlePass = r.changes.BeginSettling(t.marker)
 	}
 	return step
 }
@@ -93,6 +94,7 @@ type settleStep struct {
 
 func (s settleStep) run(c *MaintenanceStep, budget int) error {
 	if s.ahead == 0 {
+		c.reader.Continue(c.at.settlePass)
 		return c.stride(c.at.settleFrom, budget, c.reader.Settle)
 	}
 	return c.stride(c.at.settleFrom, budget, func(from []byte, budget int) (*mvcc.Edits, []byte, error) {
@@ -118,7 +120,7 @@ func (s settleStep) end(c *MaintenanceStep) {
 			t.settledAhead = slices.DeleteFunc(t.settledAhead, func(m *pb.Marker) bool { return m == c.at.marker })
 		}
 		if r.collectAgain(c.at.marker.To); len(r.markers) == 0 {
-			t.marker = nil
+			t.marker, t.settlePass = nil, nil
 		}
 	}
 	r.saveApplied(r.env.Batch)

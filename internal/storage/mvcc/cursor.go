@@ -28,12 +28,15 @@ type Walk struct {
 	// Budget ends the pass early, after about this many steps from one stored version to the next.
 	// The pass always gets past at least one key or span.
 	Budget int
-	// EndsIfLate lets the time end it early too. See Reader.EndWhen.
-	EndsIfLate bool
+	// Awaited says that a request waits for the pass. It then reads ahead on a slow disk, and ends early if it is late: see Reader.EndWhen.
+	Awaited bool
 	// StoredOnly leaves out the versions that markers make.
 	StoredOnly bool
 	// Chains says that the visits want each key's Chain from After as of UpTo, and little else.
 	Chains bool
+	// onlyChains ends the pass at once, unless those come from the index. pass, if set, is the one that the walk is a step of.
+	onlyChains bool
+	pass       *SettlePass
 	// onlyLiveCount spares Budget and the reader's ration the keys that Live leaves out, and the values of the others.
 	onlyLiveCount bool
 }
@@ -126,7 +129,11 @@ func (r *Reader) Each(w Walk, visit func(*Cursor) bool) (resume []byte, err erro
 	if w.Live && r.view.Space == User {
 		c.finder = deadFinder{reverse: w.Reverse, least: r.deadIndex.least}
 	}
-	if !c.beginChains() {
+	switch {
+	case c.beginChains():
+	case w.onlyChains:
+		c.resume = []byte{}
+	default:
 		c.beginIndex()
 	}
 	for c.next() {
@@ -139,7 +146,9 @@ func (r *Reader) Each(w Walk, visit func(*Cursor) bool) (resume []byte, err erro
 		c.fail(c.timeFilteredIter.Close())
 	}
 	c.fail(c.chains.close())
-	c.changed.release()
+	if !w.pass.pause(c) {
+		c.changed.release()
+	}
 	c.fail(it.Close())
 	r.ration -= c.work - c.spared
 	return c.resume, c.err
@@ -158,7 +167,7 @@ func (c *Cursor) Newest() Version {
 func (c *Cursor) Spent() bool {
 	if c.work >= c.yieldAt {
 		c.yieldAt = c.work + c.walk.step()
-		if c.yield(); c.walk.EndsIfLate && c.reader.late != nil && c.reader.late() {
+		if c.yield(); c.walk.Awaited && c.reader.late != nil && c.reader.late() {
 			c.walk.Budget = min(c.walk.Budget, c.work-c.spared)
 		}
 	}

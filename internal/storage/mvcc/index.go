@@ -33,6 +33,8 @@ type Index struct {
 	// rewinds has, oldest first, every rewind of format 2 that committed after forgotten. It is only replaced.
 	rewinds   []indexedRewind
 	forgotten int64
+	// settlingBegun is the timestamp of the latest marker that BeginSettling has been told of.
+	settlingBegun int64
 }
 
 // OpenIndex returns a replica's index, given its IndexRecord or nil, its threshold, and its last write or rewind.
@@ -120,7 +122,8 @@ func (x *Index) covers(after, upTo int64) bool {
 // Rebuild is a pass over a replica's versions that closes the gap in its index.
 type Rebuild struct {
 	after, upTo int64
-	begun, done bool
+	// hasWrites says that the gap lacks only rewinds' versions. begun says that the pass has dropped the gap's chunks.
+	hasWrites, begun, done bool
 	// The pass goes on at key, and if below is set, at its versions below that.
 	key   []byte
 	below int64
@@ -133,12 +136,17 @@ const chunksPerRun = 64
 
 // NewRebuild returns the pass for the present gap. No more versions may be written in that.
 func (x *Index) NewRebuild() *Rebuild {
-	x.onlyRewinds = false // the pass starts by dropping the gap's chunks
-	return &Rebuild{after: x.whole, upTo: x.resumed}
+	return &Rebuild{after: x.whole, upTo: x.resumed, hasWrites: x.onlyRewinds}
 }
 
 // Rebuild takes one step of a pass, which reads about budget stored versions. Its edits must be applied before the next.
 func (r *Reader) Rebuild(p *Rebuild, budget, chunkBytes int) (*Edits, error) {
+	if p.hasWrites && !p.begun {
+		if edits, err := r.listRewound(p, chunkBytes); edits != nil || err != nil {
+			p.done = err == nil
+			return edits, err
+		}
+	}
 	edits := &Edits{}
 	if !p.begun {
 		// The gap may have chunks from a pass that did not end, or from a replica that a snapshot replaced.
@@ -168,8 +176,11 @@ func (r *Reader) Rebuild(p *Rebuild, budget, chunkBytes int) (*Edits, error) {
 	return edits, err
 }
 
-// Finish closes the gap if a pass has ended, and reports whether it has. b has the edits of its last step.
+// Finish closes the gap if a pass has ended, and reports whether it has. It follows each step, and b has that step's edits.
 func (x *Index) Finish(b *Batch, p *Rebuild) bool {
+	if p.begun {
+		x.onlyRewinds = false // its chunks have gone
+	}
 	if p.done {
 		x.advance(b, p.upTo)
 	}

@@ -38,6 +38,8 @@ type indexedChains struct {
 	// counted is how many merged changes are in the cursor's work. begun says that the walk has got past a key.
 	counted int
 	begun   bool
+	// paused says that it has ended before a key, whose writes are as the merge left them.
+	paused  bool
 	seekKey []byte
 }
 
@@ -84,9 +86,26 @@ func (c *Cursor) beginChains() bool {
 		return false
 	}
 	spans := keys.Clip(c.spans, c.bounds)
+	hull := keys.Hull(spans)
+	k, chains := c.walk.pass.resume(c)
+	if k == nil {
+		if k, chains = c.openChains(spans); k == nil {
+			return false
+		}
+		k.start(hull.Start, c.yield)
+	}
+	c.spans, c.changed, c.chains = spans, k, chains
+	lower, upper := c.view.Space.bounds(hull)
+	c.upper = upper
+	c.it.SetBounds(lower, upper)
+	return true
+}
+
+// openChains loads the chunks, or returns nil.
+func (c *Cursor) openChains(spans []*pb.Span) (*changedKeys, *indexedChains) {
 	l, chains, err := c.reader.listChains(&c.walk, spans)
 	if c.fail(err); l == nil {
-		return false
+		return nil, nil
 	}
 	if l.wanted == 0 {
 		l.chunks = nil
@@ -104,16 +123,10 @@ func (c *Cursor) beginChains() bool {
 		k.bodies = append(k.bodies, b)
 	}
 	if err = store.close(); errors.Is(err, errNoFacts) {
-		return false
+		return nil, nil
 	}
 	c.fail(err)
-	hull := keys.Hull(spans)
-	k.start(hull.Start, c.yield)
-	c.spans, c.changed, c.chains = spans, k, chains
-	lower, upper := c.view.Space.bounds(hull)
-	c.upper = upper
-	c.it.SetBounds(lower, upper)
-	return true
+	return k, chains
 }
 
 // nextChain is next for such a walk.
@@ -134,6 +147,7 @@ func (c *Cursor) nextChain() bool {
 		c.at, c.clear, c.decodedAt, c.serial, c.newest = 0, -1, 0, c.serial+1, Version{}
 		if c.Spent() && x.begun {
 			c.stop()
+			x.paused = true
 			return false
 		}
 		c.readAhead()

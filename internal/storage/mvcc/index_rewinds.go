@@ -22,6 +22,10 @@ type indexedRewind struct {
 	bytes int
 }
 
+func (r *indexedRewind) covers(key []byte) bool {
+	return keys.Has(r.marker.Spans, key) && (!r.marker.Rule.GetListed() || lists(r.exceptions, key))
+}
+
 // The index forgets its oldest rewinds once they pass any of these. An undo or a second repair usually follows within minutes.
 const (
 	mostRewinds     = 16
@@ -107,7 +111,7 @@ func applyRewinds(c *chain.Chain, rewinds []indexedRewind) {
 	all := c.Writes
 	for i := range rewinds {
 		r, m := &rewinds[i], rewinds[i].marker
-		if all[0].At >= m.At || !keys.Has(m.Spans, c.Key) || m.Rule.GetListed() && !lists(r.exceptions, c.Key) {
+		if all[0].At >= m.At || !r.covers(c.Key) {
 			continue
 		}
 		c.Writes = all[:c.After(m.At-1)]

@@ -40,7 +40,7 @@ func classOf(category vfs.DiskWriteCategory) budget.Class {
 // Pace makes the reader call step between the short steps of its long passes.
 func (r *Reader) Pace(step func()) { r.yield = step }
 
-// EndWhen makes a pass with EndsIfLate end as if its budget were spent, once late reports true. A slow disk can make any number of steps take too long.
+// EndWhen makes a pass that is Awaited end as if its budget were spent, once late reports true. A slow disk can make any number of steps take too long.
 func (r *Reader) EndWhen(late func() bool) { r.late = late }
 
 // Yield ends such a step, for a caller that has long work of its own to do at one key.

@@ -12,6 +12,7 @@ import (
 
 // A walk that follows the index reads one block at a time, and on a cold disk it spends nearly all its time waiting. But it knows
 // its next keys. So while reads are slow, several goroutines bring those keys' blocks into the cache first. That changes no answer.
+// Background work does not, since it would take the disk from requests.
 
 const (
 	// aheadKeys is how many keys are read ahead at a time, and aheadWidth by how many goroutines.
@@ -44,7 +45,7 @@ func waitOf(it *pebble.Iterator) time.Duration {
 // readAhead is called before the walk reads the next of its changed keys.
 func (c *Cursor) readAhead() {
 	a, e := &c.ahead, c.reader.engine
-	if a.left--; a.left > 0 || e.options.ManualFlush {
+	if a.left--; a.left > 0 || !c.walk.Awaited || e.options.ManualFlush {
 		return
 	}
 	waited, floor := waitOf(c.it), c.walk.After

@@ -57,6 +57,7 @@ type Reader struct {
 	// longestChain is set by BoundChains.
 	longestChain int
 	sets         spanSets
+	settlePass   *SettlePass
 }
 
 // bytesPerStep is how much of a value can be copied in the time of one step.

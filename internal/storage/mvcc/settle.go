@@ -46,16 +46,25 @@ func (r *Reader) storeVersions(marker int, from []byte, budget int) (edits *Edit
 	m := r.view.Markers[marker]
 	edits = &Edits{}
 	walk := Walk{Spans: m.Spans, From: from, After: m.At - 1, UpTo: m.At, SeesLater: r.view.Threshold > m.At, Budget: budget}
+	if p := r.settlePass; marker == 0 && p != nil && p.at == m.At && r.view.Threshold < m.At {
+		walk.Chains, walk.pass, walk.Only = true, p, []Selection{{After: walk.After, UpTo: walk.UpTo, Undone: true}}
+	}
 	resume, err = r.Each(walk, func(c *Cursor) bool {
-		if edits.Added >= maxEditBytes {
-			return false
+		var version *Stored
+		if c.HasChain() {
+			version = c.settledFromChain()
+		} else if v := c.Newest(); v.marker == marker+1 && (marker == 0 || c.threshold() >= m.At) && !c.buried(m.At) {
+			version = c.LoadSettled(v)
 		}
-		if v := c.Newest(); v.marker == marker+1 && (marker == 0 || c.threshold() >= m.At) && !c.buried(m.At) {
-			version := c.LoadSettled(v)
-			c.fail(putVersion(&edits.batch, r.view.Space, c.Key(), v.At, version))
-			if edits.Added += Size(c.Key(), *version); !version.Exists {
-				edits.Deletions.Note(c.Key())
-			}
+		if version == nil {
+			return true
+		}
+		c.fail(putVersion(&edits.batch, r.view.Space, c.Key(), m.At, version))
+		if edits.Added += Size(c.Key(), *version); !version.Exists {
+			edits.Deletions.Note(c.Key())
+		}
+		if edits.Added >= maxEditBytes {
+			c.walk.Budget = 0
 		}
 		return true
 	})

@@ -176,7 +176,7 @@ func (c *chainsPage) walk(erased []*pb.Span) (err error) {
 	slices.SortFunc(stretches, func(a, b *pb.Span) int { return bytes.Compare(a.Start, b.Start) })
 	var resume []byte
 	for _, stretch := range stretches {
-		w := mvcc.Walk{Spans: keys.Clip(spans, stretch), After: q.Since, UpTo: c.request.At, Only: only, Budget: c.Work, EndsIfLate: true}
+		w := mvcc.Walk{Spans: keys.Clip(spans, stretch), After: q.Since, UpTo: c.request.At, Only: only, Budget: c.Work, Awaited: true}
 		if keys.Has(erased, stretch.Start) {
 			w.After = q.To
 		}

@@ -1,8 +1,13 @@
 package query_test
 
 import (
+	"fmt"
+	"maps"
+
 	"github.com/ebbkv/ebb/internal/base/keys"
+	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/storage/mvcc"
+	"github.com/ebbkv/ebb/internal/storage/query"
 )
 
 // Only the first node of a world keeps an index, so every answer is asked both of the index and of a scan.
@@ -79,4 +84,30 @@ func (w *world) keepIndex(n *node, r *replica) {
 			}
 		}
 	}
+}
+
+// checkActivity compares the versions that one replica's index lists, those of rewinds included, with those that it has.
+func (l *ledger) checkActivity() (err error) {
+	r, from := pick(l.world, l.nodes[0].replicas...), l.time(l.now)
+	if r.index == nil {
+		return nil
+	}
+	l.read(l.nodes[0], r, r.markers, func(reader *mvcc.Reader) {
+		var counts [2]map[string]uint64
+		for i := range counts {
+			counts[i] = map[string]uint64{}
+			reader.Aside(i == 0, func() {
+				request := &pb.Page{Spans: []*pb.Span{r.span}, At: l.now, Query: &pb.Page_Activity{Activity: &pb.ActivityQuery{From: from, Width: 1}}}
+				page, failed := query.Run(reader, request, query.NodeLimits)
+				l.must(failed)
+				for _, b := range page.Buckets {
+					counts[i][fmt.Sprint(b.Index, b.Tag)] += b.Writes
+				}
+			})
+		}
+		if !maps.Equal(counts[0], counts[1]) {
+			err = fmt.Errorf("after %d, the index lists %v, and the versions are %v", from, counts[0], counts[1])
+		}
+	})
+	return err
 }

@@ -95,7 +95,7 @@ func (p *page) full() bool {
 
 // each visits the keys of a pass over the page's spans, until visit declines one.
 func (p *page) each(w mvcc.Walk, visit func(*mvcc.Cursor) bool) (err error) {
-	w.Spans, w.UpTo, w.Budget, w.EndsIfLate = p.spans(), p.request.At, p.Work, true
+	w.Spans, w.UpTo, w.Budget, w.Awaited = p.spans(), p.request.At, p.Work, true
 	resume, err := p.reader.Each(w, visit)
 	p.endAt(resume)
 	return err

@@ -63,7 +63,7 @@ func runLedger(l *ledger) error {
 		default:
 			l.idle()
 		}
-		if err = errors.Join(err, l.checkReads()); err != nil {
+		if err = errors.Join(err, l.checkReads(), l.checkActivity()); err != nil {
 			return fmt.Errorf("step %d: %w", step, err)
 		}
 	}

@@ -57,14 +57,15 @@ type node struct {
 }
 
 type replica struct {
-	id        uint64
-	span      *pb.Span
-	markers   []*pb.Marker
-	staged    []*pb.Stage
-	rewound   int64
-	collected int64
-	index     *mvcc.Index
-	rebuild   *mvcc.Rebuild
+	id         uint64
+	span       *pb.Span
+	markers    []*pb.Marker
+	staged     []*pb.Stage
+	rewound    int64
+	collected  int64
+	index      *mvcc.Index
+	rebuild    *mvcc.Rebuild
+	settlePass *mvcc.SettlePass
 	// The passes in progress.
 	settleFrom, collectFrom          []byte
 	collectSince, collectTo, reached int64
@@ -363,7 +364,11 @@ func (w *world) settle(n *node, r *replica) {
 		last := len(r.markers) - 1
 		r.markers = slices.Concat(r.markers[last:], r.markers[:last])
 	}
+	if r.index != nil && r.settleFrom == nil {
+		r.settlePass = r.index.BeginSettling(r.markers[0])
+	}
 	w.read(n, r, r.markers, func(reader *mvcc.Reader) {
+		reader.Continue(r.settlePass)
 		edits, resume, err := reader.Settle(r.settleFrom, w.budget())
 		w.must(err)
 		r.pending = func(b *mvcc.Batch) {
