@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/rows"
 	"github.com/ebbkv/ebb/internal/kv/route"
@@ -107,7 +108,13 @@ func (c *counting) noteLeftGone() {
 // readCensus passes take the pages of a query for a slice, from many tasks at once.
 func (e *Env) readCensus(ctx context.Context, r Reading, q *pb.ChainsQuery, take func(covered *pb.Span, page *pb.PageResult) error) error {
 	return pass{
-		Plan: &Plan{env: e}, at: r.At, byNode: true, take: take,
+		Plan: &Plan{env: e}, at: r.At, byNode: true,
+		take: func(covered *pb.Span, page *pb.PageResult) error {
+			if page.Count > 0 { // it ends within a key
+				covered.End = keys.Next(page.Resume)
+			}
+			return take(covered, page)
+		},
 		query: func(_ []*pb.Span, last *pb.PageResult) *pb.Page {
 			query := q
 			if last.GetCount() > 0 {
