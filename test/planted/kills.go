@@ -28,7 +28,7 @@ func init() {
 			{"kv/replica.start", "token = consensus.Token{}", ""},
 		}},
 		{name: "kill: a removed replica stays listed", scenario: "TestRunRecordDoesNotReviveARemovedReplica", edits: []edit{
-			{"kv/store.strikeFromRunRecord", "listing{entry: &pb.StoppedReplica{Range: id}}", "run.listed[id]"},
+			{"kv/store.strikeFromRunRecord", "run.list(nil, &pb.StoppedReplica{Range: r.Range().Id})", ""},
 		}},
 		{name: "kill: a replica below its floor is listed", scenario: "TestNoRunRecordBelowTheFloor", edits: []edit{
 			{"replication/consensus.Vouchers", " && g.deservesToken()", ""},

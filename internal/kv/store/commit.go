@@ -63,19 +63,13 @@ func (s *stripe) commitInOrder(batch *mvcc.Batch) {
 	}
 }
 
-// commitIfLarge lets the next turn see whether large entries have flooded the engine.
-func (s *stripe) commitIfLarge() {
-	if int64(s.env.Batch.Len()) >= s.sizes.turn/4 {
-		s.commit()
-	}
-}
-
 // commitSoon ends a turn. It waits for the engine only if that has not kept up.
 func (s *stripe) commitSoon() {
-	s.commitIfLarge()
 	c, filled := &s.committer, s.env.Batch
 	switch {
 	case filled.Empty():
+	case int64(filled.Len()) >= s.sizes.turn/4:
+		s.commit() // so that the next turn sees whether large entries have flooded the engine
 	case filled.Len() >= s.sizes.commitBytes || s.loop.now()-c.last >= commitWithin:
 		if c.needed = filled.Mark(); filled.OnlyWrites() {
 			c.needed = mvcc.Mark{}

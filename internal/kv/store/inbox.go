@@ -68,11 +68,11 @@ func (l *loop) takeMail(m *mail) {
 // noteBacklog looks at what a turn finds waiting for the CPU or the disk. Requests that wait for
 // locks or for other nodes do not count: fewer requests for other keys would not help them.
 func (l *loop) noteBacklog(m *mail) {
-	all, most := len(m.requests)+l.gets.waiting(), 0
+	all, most := 0, 0
 	for _, s := range l.stripes {
 		all, most = all+len(s.mail.requests), max(most, len(s.mail.requests))
 	}
-	busy := max(most, all/max(len(l.stripes)/stripesPerCore, 1)) >= l.sizes.busyAt || l.runner.Backlog() >= busyAfter
+	busy := len(m.requests)+l.gets.waiting()+max(most, all/l.cores()) >= l.sizes.busyAt || l.runner.Backlog() >= busyAfter
 	if l.pressure.busy.Load() != busy { // every answer reads it
 		l.pressure.busy.Store(busy)
 	}

@@ -7,12 +7,15 @@ import (
 )
 
 // Sending an answer touches its connection, which another core has just used, so it takes about as long as working
-// the answer out. A turn therefore only collects its answers. If they are many, it shares them out.
+// the answer out. A turn therefore only collects its answers. If they are many, a stripe that the whole turn
+// waits for shares them out. Any other sends them itself, while they are still in its core's cache.
 
 // outbox is a stripe's answers in the turn in progress. Reads that finish off the loop may add to it too.
 type outbox struct {
-	mu      sync.Mutex
-	open    bool
+	mu   sync.Mutex
+	open bool
+	// shares says that each sharedAnswers of them go to another thread.
+	shares  bool
 	answers []answer
 }
 
@@ -34,6 +37,7 @@ func (s *stripe) post(a answer) {
 	o.mu.Lock()
 	open := o.open && !s.aside()
 	var full []answer
+	shares := o.shares
 	if open {
 		if o.answers = append(o.answers, a); len(o.answers) >= s.sizes.sharedAnswers {
 			full, o.answers = o.answers, make([]answer, 0, s.sizes.sharedAnswers)
@@ -42,8 +46,10 @@ func (s *stripe) post(a answer) {
 	o.mu.Unlock()
 	if !open {
 		s.finish(a.to, a.response)
-	} else if full != nil {
+	} else if full != nil && shares {
 		s.share(full)
+	} else if full != nil {
+		s.sendAll(full)
 	}
 }
 
@@ -53,7 +59,7 @@ func (s *stripe) share(answers []answer) { s.loop.runner.Share(func() { s.sendAl
 func (s *stripe) collectAnswers() {
 	s.outbox.mu.Lock()
 	defer s.outbox.mu.Unlock()
-	s.outbox.open = true
+	s.outbox.open, s.outbox.shares = true, s.foremost
 }
 
 // sendAnswers ends it.

@@ -1,7 +1,7 @@
 package store
 
 import (
-	"maps"
+	"cmp"
 	"slices"
 	"time"
 
@@ -22,15 +22,31 @@ import (
 type runState struct {
 	record   runrecord.Record
 	counters *runrecord.Counters
-	// listed has each replica's entry, and the descriptor that it was made from. A removed replica's entry has no member and no descriptor.
-	listed map[uint64]listing
+	// listed has each replica's entry, in order of range. A removed replica's entry has no member and no descriptor.
+	listed []listing
 	// unsaved says that listed has changed, and failing that the last save failed.
 	unsaved, failing bool
 }
 
+// listing is an entry, and the descriptor that it was made from. It is kept encoded, since each removal saves thousands on the loop.
 type listing struct {
-	desc  *pb.Range
-	entry *pb.StoppedReplica
+	rangeID uint64
+	desc    *pb.Range
+	encoded []byte
+}
+
+func (run *runState) find(rangeID uint64) (i int, found bool) {
+	return slices.BinarySearchFunc(run.listed, rangeID, func(l listing, id uint64) int { return cmp.Compare(l.rangeID, id) })
+}
+
+// list adds or replaces a range's entry.
+func (run *runState) list(desc *pb.Range, entry *pb.StoppedReplica) {
+	i, found := run.find(entry.Range)
+	if !found {
+		run.listed = slices.Insert(run.listed, i, listing{})
+	}
+	encoded, _ := (&pb.CleanStop{Replicas: []*pb.StoppedReplica{entry}}).MarshalVT() // generated marshalling has no failing path
+	run.listed[i], run.unsaved = listing{entry.Range, desc, encoded}, true
 }
 
 // openRunRecord returns what the last life left, or nil unless the log and the epoch are those that it left. It must come before the log is written to.
@@ -60,7 +76,7 @@ func (s *Store) openRunRecord() *pb.CleanStop {
 // begin voids the record of any earlier life.
 func (run *runState) begin(life uint64) {
 	run.counters.Life.Store(life)
-	run.listed, run.unsaved = map[uint64]listing{}, true
+	run.listed, run.unsaved = nil, true
 }
 
 // takeRunTokens comes before the replicas are loaded.
@@ -75,13 +91,13 @@ func (s *Store) takeRunTokens(last *pb.CleanStop) {
 // listInRunRecord lists a replica that has caught up, or whose bounds or members have changed.
 func (s *Store) listInRunRecord(r *replica.Replica) {
 	run, desc, life := &s.running, r.Range(), s.boot
-	if run.listed[desc.Id].desc == desc {
+	if i, found := run.find(desc.Id); found && run.listed[i].desc == desc {
 		return
 	}
 	if entry := r.AtCrash(); entry != nil {
 		s.loop.afterSync(func() {
 			if s.boot == life && s.loop.replicas.has(r) {
-				run.listed[desc.Id], run.unsaved = listing{desc, entry}, true
+				run.list(desc, entry)
 			}
 		})
 	}
@@ -90,8 +106,8 @@ func (s *Store) listInRunRecord(r *replica.Replica) {
 // strikeFromRunRecord denies a replica that is being removed any token. An entry stays in its place,
 // since a range that is not listed at all could pass for the new half of one that is.
 func (s *Store) strikeFromRunRecord(r *replica.Replica) {
-	run, id := &s.running, r.Range().Id
-	run.listed[id], run.unsaved = listing{entry: &pb.StoppedReplica{Range: id}}, true
+	run := &s.running
+	run.list(nil, &pb.StoppedReplica{Range: r.Range().Id})
 	if s.saveRunRecord(); run.unsaved {
 		run.counters.Life.Store(0)
 	}
@@ -106,13 +122,9 @@ func (s *Store) saveRunRecord() {
 			clocks.Clocks = append(clocks.Clocks, clock)
 		}
 	}
-	err := s.saveRunPart(runrecord.Clocks, clocks)
+	err := s.saveRunPart(runrecord.Clocks, clocks, nil)
 	if err == nil && run.unsaved {
-		list := new(pb.CleanStop)
-		for _, id := range slices.Sorted(maps.Keys(run.listed)) {
-			list.Replicas = append(list.Replicas, run.listed[id].entry)
-		}
-		err = s.saveRunPart(runrecord.Replicas, list)
+		err = s.saveRunPart(runrecord.Replicas, new(pb.CleanStop), run.listed)
 		run.unsaved = err != nil
 	}
 	if err != nil && !run.failing {
@@ -121,11 +133,20 @@ func (s *Store) saveRunRecord() {
 	run.failing = err != nil
 }
 
-func (s *Store) saveRunPart(part runrecord.Part, contents *pb.CleanStop) error {
+// saveRunPart appends the entries to the contents. Encoded messages that follow each other decode as one.
+func (s *Store) saveRunPart(part runrecord.Part, contents *pb.CleanStop, entries []listing) error {
 	contents.Life = s.boot
 	data, err := contents.MarshalVT()
 	if err != nil {
 		return err
+	}
+	size := 0
+	for _, l := range entries {
+		size += len(l.encoded)
+	}
+	data = slices.Grow(data, size)
+	for _, l := range entries {
+		data = append(data, l.encoded...)
 	}
 	return s.running.record.Save(part, data)
 }

@@ -61,7 +61,7 @@ func sizesFor(cfg Config) sizes {
 	return sizes{
 		page: query.NodeLimits, engine: engine, cache: latest,
 		segment: 16 << 20, logLimit: 256 << 20, logKeep: 128 << 20, snapshotChunk: 1 << 20, maintenanceBudget: 2000,
-		logCache: max(cfg.Memory/32, 40<<20), getters: 8, scanners: min(runtime.GOMAXPROCS(0), 8), batchWrites: 32,
+		logCache: max(cfg.Memory/32, 40<<20), getters: max(runtime.GOMAXPROCS(0), 8), scanners: min(runtime.GOMAXPROCS(0), 8), batchWrites: 32,
 		indexChunk: 32 << 10, indexTails: int(cfg.Memory / 128), listed: 32 << 10, deletion: 256 << 10, found: 2 << 20,
 		sharedAnswers: 32, commitBytes: 32 << 10, gathered: cfg.Memory / 32,
 		intake: cfg.Memory / 16, turn: 4 << 20, largeSnapshots: max(1, int((cfg.Memory-128<<20)>>27)),

@@ -55,8 +55,10 @@ type stripe struct {
 	syncWaiters syncWaiters
 	committer   committer
 	lag         lag
-	// load is how much the stripe has to do in this turn. waitingSince is the turn since which it has had Raft work left over.
-	load         int
+	// load is how much the stripe has to do in this turn, and foremost says that this is more than a core's share.
+	load     int
+	foremost bool
+	// waitingSince grows with the turn since which it has had Raft work left over.
 	waitingSince uint64
 }
 
@@ -94,6 +96,9 @@ func (l *loop) stripeFor(rangeID uint64) *stripe {
 }
 
 func (l *loop) stripeOf(r *replica.Replica) *stripe { return l.stripeFor(r.Range().Id) }
+
+// cores returns how many the stripes are meant for.
+func (l *loop) cores() int { return max(len(l.stripes)/stripesPerCore, 1) }
 
 // leftOver counts the work that the stripe would do even if nothing arrived.
 func (s *stripe) leftOver() int {
@@ -140,7 +145,9 @@ func (s *stripe) work() {
 	s.tick()
 	s.advance()
 	s.sendAnswers()
-	s.commitIfLarge()
+	if len(s.loop.working) > 1 { // a wait for the engine would hold up only this core, and at the end of the turn all
+		s.commitSoon()
+	}
 }
 
 // runStripes does the middle of a turn, and then what the stripes have left to the loop.
@@ -177,10 +184,14 @@ func (l *loop) runStripes(work func(*stripe)) {
 // Then come the busiest, so that the cores finish together.
 func (l *loop) chooseStripes() {
 	l.working = l.working[:0]
+	total := 0
 	for _, s := range l.stripes {
 		if s.load = s.weigh(); s.load > 0 {
-			l.working = append(l.working, s)
+			l.working, total = append(l.working, s), total+s.load
 		}
+	}
+	for _, s := range l.working {
+		s.foremost = s.load*l.cores() >= total
 	}
 	if l.cfg.Simulated && len(l.working) > 1 { // where one runs after another, in any order that cores might give them
 		for _, s := range l.working {
