@@ -246,7 +246,7 @@ func (r rewinding) within(spans []*pb.Span) bool {
 func (p *Preview) compute(ctx context.Context) error {
 	c, meant := p.client, p.meant
 	at, err := c.instant(ctx, spansOf(meant.Spans), p.Plan.Audit.at(), p.To)
-	if err == nil {
+	if err == nil && !meant.selective() { // it may find that there is nothing to count
 		err = p.findUnmatched(ctx, at)
 	}
 	if err != nil {
@@ -256,9 +256,11 @@ func (p *Preview) compute(ctx context.Context) error {
 	var errs [5]error
 	sched.Parallel(c.rt, len(errs), len(errs), func(i int) {
 		switch {
-		case i == 0:
+		case i == 0 && meant.selective():
+			errs[i] = p.findUnmatched(ctx, at)
+		case i == 1:
 			uncounted, errs[i] = p.count(ctx, at)
-		case i == 1 && !meant.selective():
+		case i == 0:
 			q := meant.query(at, ChangeOptions{}, true)
 			q.opts.Pinned = p.pin.Held()
 			p.Summary, errs[i] = c.summarizeList(ctx, meant.list, q)

@@ -81,6 +81,24 @@ func (p *Plan) askAll(ctx context.Context, stretches [][]*pb.Span, ask func(i in
 // Summary totals the changes of a plan from NewPreview. The ranges did so as they were read, knowing only the exceptions
 // that each key shows by itself. So only the other keys of the exceptions are read again.
 func (p *Plan) Summary(ctx context.Context) (*pb.PageResult, error) {
+	var summary *pb.Summary
+	var samples []*pb.Change
+	err := p.parallel(ctx, 2, 2, func(ctx context.Context, i int) (err error) {
+		if i == 0 {
+			summary, err = p.correctedSummary(ctx)
+		} else {
+			samples, err = p.samples(ctx)
+		}
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	summary.Samples = samples
+	return &pb.PageResult{At: p.At(), Summary: summary, Format1Revivals: p.revived}, nil
+}
+
+func (p *Plan) correctedSummary(ctx context.Context) (*pb.Summary, error) {
 	var sum rows.Sum
 	sum.AddSummary(p.summary.Summary())
 	_, excepted := p.atlases()
@@ -93,18 +111,23 @@ func (p *Plan) Summary(ctx context.Context) (*pb.PageResult, error) {
 		sum.AddSummary(page.Summary)
 		return nil
 	})
-	result := &pb.PageResult{At: p.At(), Summary: sum.Summary(), Format1Revivals: p.revived}
+	return sum.Summary(), err
+}
+
+// samples returns the first few changes that alter a key.
+func (p *Plan) samples(ctx context.Context) (samples []*pb.Change, _ error) {
 	altered := &pb.Page_Plan{Plan: &pb.PlanQuery{SkipUnchanged: true}}
-	for rest, samples := p.Spans, &result.Summary.Samples; err == nil && len(rest) > 0 && len(*samples) < rows.MaxSamples; {
-		var page *pb.PageResult
-		if page, err = p.Changes(ctx, &pb.Page{Spans: rest, Limit: uint64(rows.MaxSamples - len(*samples)), Query: altered}); err == nil {
-			for _, change := range page.Changes {
-				*samples = append(*samples, rows.Sample(change))
-			}
-			rest = remainder(rest, page)
+	for rest := p.Spans; len(rest) > 0 && len(samples) < rows.MaxSamples; {
+		page, err := p.Changes(ctx, &pb.Page{Spans: rest, Limit: uint64(rows.MaxSamples - len(samples)), Query: altered})
+		if err != nil {
+			return nil, err
 		}
+		for _, change := range page.Changes {
+			samples = append(samples, rows.Sample(change))
+		}
+		rest = remainder(rest, page)
 	}
-	return result, err
+	return samples, nil
 }
 
 // errEnough ends a pass that has what it wants.

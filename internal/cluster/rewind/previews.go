@@ -1,6 +1,7 @@
 package rewind
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"slices"
@@ -175,19 +176,30 @@ func (p *previews) answer(ctx context.Context, req *pb.PreviewRewind) (*pb.Previ
 		result.Account = plan.Account().CloneVT()
 		result.Transactions, result.More, err = plan.Transactions(ctx, req.GetTransactions())
 	default:
-		result.AwaitsUpgrade = plan.AwaitsMending()
-		if result.Account, result.Refusal = plan.Account().CloneVT(), plan.Refusal(req.MaxDiscards); spec.Rule.Selective() {
-			result.Page, err = plan.Summary(ctx)
-		}
-		if err == nil && result.Refusal == nil {
-			result.Counters, err = plan.LoweredCounters(ctx, req.NotCounters)
-			result.Refusal = repair.CounterRefusal(result.Counters)
-		}
-		if err == nil {
-			err = p.noteOldHistory(ctx, req, result)
-		}
+		return p.describe(ctx, req, plan)
 	}
 	return result, err
+}
+
+// describe returns a plan's account, its summary and any refusal.
+func (p *previews) describe(ctx context.Context, req *pb.PreviewRewind, plan *repair.Plan) (*pb.PreviewResult, error) {
+	result := &pb.PreviewResult{AwaitsUpgrade: plan.AwaitsMending(), Account: plan.Account().CloneVT(), Refusal: plan.Refusal(req.MaxDiscards)}
+	var summary *pb.PageResult
+	var unsummed, err error
+	summing := sched.NewGroup(p.rt) // beside the checks, so that they add no round trips
+	if plan.Rule.Selective() {
+		summing.Go(func() { summary, unsummed = plan.Summary(ctx) })
+	}
+	if result.Refusal == nil {
+		result.Counters, err = plan.LoweredCounters(ctx, req.NotCounters)
+		result.Refusal = repair.CounterRefusal(result.Counters)
+	}
+	if err == nil {
+		err = p.noteOldHistory(ctx, req, result)
+	}
+	summing.Wait()
+	result.Page = summary
+	return result, cmp.Or(unsummed, err)
 }
 
 func (p *previews) hold(spec repair.Spec, at int64) *keptPlan {

@@ -21,6 +21,8 @@ const (
 	wideStep = 256
 	// widePages is how many pages of one request may be under way, since each holds a reader and may be large.
 	widePages = 8
+	// wideCounts is the same for pages that count from the index. Each takes microseconds, and refilling the window takes a turn.
+	wideCounts = 48
 	// wideBytes is the size of the answer at which no more ranges are started.
 	wideBytes = 4 << 20
 	// slowStep is the time between two steps that shows a node to be short of CPU. It then starts no more ranges that would
@@ -73,6 +75,7 @@ func (w *spread) step() {
 	}
 	slow := w.from != nil && (w.request.GetPrepare() != nil || w.request.GetResolve() != nil) && w.now()-w.stepped > slowStep
 	w.stepped = w.now()
+	w.resize()
 	for started := 0; ; started++ {
 		w.mu.Lock()
 		begun := w.from != nil
@@ -87,6 +90,19 @@ func (w *spread) step() {
 		w.waiting++
 		w.mu.Unlock()
 		w.start()
+	}
+}
+
+// resize widens the window of a count for as long as its pages have all added up, and their lane has room.
+func (w *spread) resize() {
+	if page := w.request.GetPage(); page.GetActivity() == nil && page.GetChosen() == nil {
+		return
+	}
+	roomy := w.plans.waiting() < w.plans.limit/2
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.window = widePages; roomy && w.result.Quiet >= widePages && len(w.result.Parts) == 0 {
+		w.window = wideCounts
 	}
 }
 
