@@ -43,6 +43,7 @@ It logs to standard error, as JSON with --json.`,
 				return err
 			}
 			config.Memory, config.Version, config.Logger = int64(memory), version(), a.nodeLogger(level)
+			config.ThinSlices = os.Getenv(devcluster.ThinSlicesVariable) != ""
 			config.Fatal = func(err error) {
 				config.Logger.Error("stopping at once", "error", err)
 				if a.flushLog(); isSecondCopy(err) {

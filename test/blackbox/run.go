@@ -142,6 +142,12 @@ func (r *runner) startCluster(ctx context.Context, splits [][]byte) (err error) 
 		}
 	}
 	cluster := devcluster.Options{Binary: r.binary, Dir: r.dir, Nodes: r.nodes, SplitKeys: splits}
+	cluster.Wrap = func(i int) []string { // a round's damage is too little to reach the slices of a plan otherwise
+		if i%2 == 1 {
+			return faults.OnTwoCores(i)
+		}
+		return append(faults.OnTwoCores(i), "env", devcluster.ThinSlicesVariable+"=1")
+	}
 	if r.secure {
 		certs := filepath.Join(r.dir, "certs")
 		if text, err := exec.CommandContext(ctx, r.binary, "certs", "--dir", certs).CombinedOutput(); err != nil {

@@ -5,8 +5,8 @@ package operations
 import (
 	"context"
 	"fmt"
+	"os"
 	"os/exec"
-	"runtime"
 	"slices"
 	"strings"
 	"testing"
@@ -139,7 +139,7 @@ func TestElectionsEndOnLittleCPU(t *testing.T) {
 	options := devcluster.Options{
 		Nodes: nodes,
 		Wrap: func(int) []string {
-			return []string{"env", "GOMAXPROCS=1", "taskset", "-c", fmt.Sprint(runtime.NumCPU() - 1)}
+			return []string{"env", "GOMAXPROCS=1", "taskset", "-c", lastCore(t)}
 		},
 		NodeArgs: func(int) []string { return []string{"--memory", "1GiB"} },
 	}
@@ -191,7 +191,7 @@ func rewindOnOneCore(t *testing.T, splits int) (*site, error) {
 		s.must(err)
 	}
 	for i := range nodes {
-		s.must(exec.Command("taskset", "-apc", fmt.Sprint(runtime.NumCPU()-1), fmt.Sprint(s.Pid(i))).Run())
+		s.must(exec.Command("taskset", "-apc", lastCore(t), fmt.Sprint(s.Pid(i))).Run())
 	}
 	ctx, cancel := context.WithTimeout(s.ctx, 90*time.Second)
 	defer cancel()
@@ -216,4 +216,14 @@ func TestWideRewindCommitsOnLittleCPU(t *testing.T) {
 		}
 		return err
 	})
+}
+
+// lastCore returns the highest of those that the test may use, so that tests under different masks keep apart.
+func lastCore(t *testing.T) string {
+	mask, err := exec.Command("taskset", "-pc", fmt.Sprint(os.Getpid())).Output()
+	if err != nil {
+		t.Fatal(err)
+	}
+	cores := strings.TrimSpace(string(mask))
+	return cores[strings.LastIndexAny(cores, " ,-")+1:]
 }

@@ -46,6 +46,8 @@ type Config struct {
 	// Memory is the store's budget in bytes.
 	Memory    int64
 	Simulated bool
+	// ThinSlices is as in rewind.Config.
+	ThinSlices bool
 	// Answers, if set, is the memory in which large answers must find room.
 	Answers replica.Answers
 	// Backups, if set, opens the places where backups may be.

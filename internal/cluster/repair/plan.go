@@ -91,6 +91,13 @@ var (
 	SmallLimits = Limits{PieceBytes: 32, LastBytes: 200, ListingLength: 16, ListingBytes: 1 << 10, MaxUntold: 4, FewRanges: 3, CensusWrites: 2, SliceWrites: 4, LookUps: 2}
 )
 
+// Thinned returns the limits with which a little damage is cut into slices, and told to the ranges in rounds, as a lot is.
+func (l Limits) Thinned() Limits {
+	small := SmallLimits
+	l.LastBytes, l.FewRanges, l.CensusWrites, l.SliceWrites, l.LookUps = small.LastBytes, small.FewRanges, small.CensusWrites, small.SliceWrites, small.LookUps
+	return l
+}
+
 // Spec is a rewind, as far as its plan goes.
 type Spec struct {
 	// Spans are the keys that it may switch. Leave are others, where its transactions may also have written.

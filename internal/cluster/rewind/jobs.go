@@ -55,8 +55,8 @@ type Config struct {
 	Policy func() *pb.Policy
 	// Memory bounds the plans of selective rewinds and of previews, in bytes.
 	Memory int64
-	// Simulated gives plans repair.SmallLimits.
-	Simulated bool
+	// Simulated gives plans repair.SmallLimits. ThinSlices is for tests of real nodes: see repair.Limits.Thinned.
+	Simulated, ThinSlices bool
 }
 
 // Jobs is one node's part in rewinds. It is safe for concurrent use.
@@ -92,6 +92,9 @@ func New(cfg Config) *Jobs {
 	j.plans = &repair.Env{
 		Runtime: j.rt, Router: cfg.Router, Node: cfg.Node, Policy: cfg.Policy, HasSplit: cfg.Meta.HasSplit, LoadList: j.LoadList,
 		Memory: max(cfg.Memory, leastMemory), Reclaim: j.previews.reclaim, Limits: repair.NodeLimits,
+	}
+	if cfg.ThinSlices {
+		j.plans.Limits = repair.NodeLimits.Thinned()
 	}
 	if cfg.Simulated {
 		j.plans.Limits, j.maxUploads = repair.SmallLimits, maxRunning // every client there sends lists

@@ -15,6 +15,10 @@ import (
 // LifelineFlag is the flag of `ebb node` that makes it stop, without draining, when its standard input ends.
 const LifelineFlag = "stop-with-stdin"
 
+// ThinSlicesVariable, if it is set in a node's environment, has it plan the little damage of a test as it would millions of writes.
+// That only costs time, so it is for tests alone. See journal/slices-of-time.md.
+const ThinSlicesVariable = "EBB_TEST_THIN_SLICES"
+
 // stopTimeout is how long a node gets to stop before it is killed.
 const stopTimeout = 30 * time.Second
 

@@ -36,8 +36,10 @@ type Config struct {
 	Insecure  bool          // allows listening beyond loopback without Certs
 	Memory    int64         // for the whole process; the default is DefaultMemory
 	Backups   object.Opener // opens the places under --backup-root; without it there are none
-	Version   string
-	Logger    *slog.Logger
+	// ThinSlices is as in rewind.Config.
+	ThinSlices bool
+	Version    string
+	Logger     *slog.Logger
 	// Fatal is told of a failure, such as a disk's, after which the node must do nothing more. It should end the process.
 	Fatal func(error)
 }
@@ -104,7 +106,7 @@ func Start(config Config) (_ *Server, err error) {
 	s.node, err = node.Start(node.Config{
 		Runtime: sched.Real, FS: blocking.FS, Dir: config.Dir, RunRecord: record, Logger: config.Logger,
 		Address: advertise, Listens: acceptsAt(listener), Machine: machineAddresses(listener), Zone: config.Zone, Version: config.Version, Join: config.Join, Memory: config.Memory, Answers: requests, Backups: config.Backups,
-		Network: s.pool, SendPacket: s.pool.SendPacket, Loop: s.poller, Usage: usage, CertExpires: certExpires, Fatal: config.Fatal,
+		Network: s.pool, SendPacket: s.pool.SendPacket, Loop: s.poller, Usage: usage, CertExpires: certExpires, Fatal: config.Fatal, ThinSlices: config.ThinSlices,
 	})
 	if err != nil {
 		s.pool.Close()
