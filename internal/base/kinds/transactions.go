@@ -142,13 +142,14 @@ func extentOfCommit(req *pb.Request) (Extent, error) {
 	}
 }
 
-// isGroup reports whether a group, if there is one, has a span and members that name only keys. Some may have left before a commit.
+// isGroup reports whether a group, if there is one, has a span and members that name only keys. Some may have left before a commit,
+// and those of a clearing group may have no key in the range.
 func isGroup(g *pb.Group, committing bool) bool {
 	present := 0
 	for _, t := range g.GetMembers() {
 		if keys.Steps(t) > 0 && keys.NamesOnlyKeys(t) {
 			present++
-		} else if !committing || t.SizeVT() > 0 {
+		} else if !committing && !g.Clearing || t.SizeVT() > 0 {
 			return false
 		}
 	}

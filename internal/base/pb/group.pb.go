@@ -43,7 +43,10 @@ type Group struct {
 	// In a commit: nothing has been prepared, and the receiving node is to coordinate the one member.
 	Delegated bool `protobuf:"varint,7,opt,name=delegated,proto3" json:"delegated,omitempty"`
 	// The group is the clearing queue's, or the delegated member is to join that. A member may then have no key in the range.
-	Clearing      bool `protobuf:"varint,280,opt,name=clearing,proto3" json:"clearing,omitempty"`
+	Clearing bool `protobuf:"varint,280,opt,name=clearing,proto3" json:"clearing,omitempty"`
+	// In a clearing group's prepare: the LockID of the group before it, whose resolve is on its way. The prepare waits for that.
+	FollowsHigh   uint64 `protobuf:"fixed64,281,opt,name=follows_high,json=followsHigh,proto3" json:"follows_high,omitempty"`
+	FollowsLow    uint64 `protobuf:"fixed64,282,opt,name=follows_low,json=followsLow,proto3" json:"follows_low,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -134,6 +137,20 @@ func (x *Group) GetClearing() bool {
 	return false
 }
 
+func (x *Group) GetFollowsHigh() uint64 {
+	if x != nil {
+		return x.FollowsHigh
+	}
+	return 0
+}
+
+func (x *Group) GetFollowsLow() uint64 {
+	if x != nil {
+		return x.FollowsLow
+	}
+	return 0
+}
+
 // Locked is what a key held when a group locked it. The value is left out unless some member may need it.
 type Locked struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -193,8 +210,10 @@ type GroupResult struct {
 	// From a prepare.
 	Locked []*Locked `protobuf:"bytes,2,rep,name=locked,proto3" json:"locked,omitempty"`
 	// From a commit, one for each member.
-	Results       []*TxnResult `protobuf:"bytes,3,rep,name=results,proto3" json:"results,omitempty"`
-	Heat          []*Heat      `protobuf:"bytes,4,rep,name=heat,proto3" json:"heat,omitempty"`
+	Results []*TxnResult `protobuf:"bytes,3,rep,name=results,proto3" json:"results,omitempty"`
+	Heat    []*Heat      `protobuf:"bytes,4,rep,name=heat,proto3" json:"heat,omitempty"`
+	// Keys whose locks are wanted by transactions with different homes.
+	Tangled       [][]byte `protobuf:"bytes,280,rep,name=tangled,proto3" json:"tangled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -253,6 +272,13 @@ func (x *GroupResult) GetResults() []*TxnResult {
 func (x *GroupResult) GetHeat() []*Heat {
 	if x != nil {
 		return x.Heat
+	}
+	return nil
+}
+
+func (x *GroupResult) GetTangled() [][]byte {
+	if x != nil {
+		return x.Tangled
 	}
 	return nil
 }
@@ -378,7 +404,7 @@ var File_group_proto protoreflect.FileDescriptor
 const file_group_proto_rawDesc = "" +
 	"\n" +
 	"\vgroup.proto\x12\x06ebb.v1\x1a\n" +
-	"data.proto\"\xf7\x01\n" +
+	"data.proto\"\xbd\x02\n" +
 	"\x05Group\x12%\n" +
 	"\amembers\x18\x01 \x03(\v2\v.ebb.v1.TxnR\amembers\x12 \n" +
 	"\x04span\x18\x02 \x01(\v2\f.ebb.v1.SpanR\x04span\x12\x18\n" +
@@ -387,15 +413,19 @@ const file_group_proto_rawDesc = "" +
 	"\x06locked\x18\x05 \x03(\v2\x0e.ebb.v1.LockedR\x06locked\x12\x16\n" +
 	"\x06urgent\x18\x06 \x01(\bR\x06urgent\x12\x1c\n" +
 	"\tdelegated\x18\a \x01(\bR\tdelegated\x12\x1b\n" +
-	"\bclearing\x18\x98\x02 \x01(\bR\bclearing\"E\n" +
+	"\bclearing\x18\x98\x02 \x01(\bR\bclearing\x12\"\n" +
+	"\ffollows_high\x18\x99\x02 \x01(\x06R\vfollowsHigh\x12 \n" +
+	"\vfollows_low\x18\x9a\x02 \x01(\x06R\n" +
+	"followsLow\"E\n" +
 	"\x06Locked\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12)\n" +
-	"\aversion\x18\x02 \x01(\v2\x0f.ebb.v1.VersionR\aversion\"\xb0\x01\n" +
+	"\aversion\x18\x02 \x01(\v2\x0f.ebb.v1.VersionR\aversion\"\xcb\x01\n" +
 	"\vGroupResult\x12*\n" +
 	"\bleft_out\x18\x01 \x03(\v2\x0f.ebb.v1.LeftOutR\aleftOut\x12&\n" +
 	"\x06locked\x18\x02 \x03(\v2\x0e.ebb.v1.LockedR\x06locked\x12+\n" +
 	"\aresults\x18\x03 \x03(\v2\x11.ebb.v1.TxnResultR\aresults\x12 \n" +
-	"\x04heat\x18\x04 \x03(\v2\f.ebb.v1.HeatR\x04heat\"\\\n" +
+	"\x04heat\x18\x04 \x03(\v2\f.ebb.v1.HeatR\x04heat\x12\x19\n" +
+	"\atangled\x18\x98\x02 \x03(\fR\atangled\"\\\n" +
 	"\aLeftOut\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\rR\x06member\x12#\n" +
 	"\x05error\x18\x02 \x01(\v2\r.ebb.v1.ErrorR\x05error\x12\x14\n" +

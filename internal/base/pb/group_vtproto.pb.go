@@ -5,6 +5,7 @@
 package pb
 
 import (
+	binary "encoding/binary"
 	fmt "fmt"
 	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
 	proto "google.golang.org/protobuf/proto"
@@ -29,6 +30,8 @@ func (m *Group) CloneVT() *Group {
 	r.Urgent = m.Urgent
 	r.Delegated = m.Delegated
 	r.Clearing = m.Clearing
+	r.FollowsHigh = m.FollowsHigh
+	r.FollowsLow = m.FollowsLow
 	if rhs := m.Members; rhs != nil {
 		tmpContainer := make([]*Txn, len(rhs))
 		for k, v := range rhs {
@@ -118,6 +121,15 @@ func (m *GroupResult) CloneVT() *GroupResult {
 		}
 		r.Heat = tmpContainer
 	}
+	if rhs := m.Tangled; rhs != nil {
+		tmpContainer := make([][]byte, len(rhs))
+		for k, v := range rhs {
+			tmpBytes := make([]byte, len(v))
+			copy(tmpBytes, v)
+			tmpContainer[k] = tmpBytes
+		}
+		r.Tangled = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -203,6 +215,22 @@ func (m *Group) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.FollowsLow != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.FollowsLow))
+		i--
+		dAtA[i] = 0x11
+		i--
+		dAtA[i] = 0xd1
+	}
+	if m.FollowsHigh != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.FollowsHigh))
+		i--
+		dAtA[i] = 0x11
+		i--
+		dAtA[i] = 0xc9
 	}
 	if m.Clearing {
 		i--
@@ -366,6 +394,17 @@ func (m *GroupResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Tangled) > 0 {
+		for iNdEx := len(m.Tangled) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.Tangled[iNdEx])
+			copy(dAtA[i:], m.Tangled[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Tangled[iNdEx])))
+			i--
+			dAtA[i] = 0x11
+			i--
+			dAtA[i] = 0xc2
+		}
 	}
 	if len(m.Heat) > 0 {
 		for iNdEx := len(m.Heat) - 1; iNdEx >= 0; iNdEx-- {
@@ -558,6 +597,12 @@ func (m *Group) SizeVT() (n int) {
 	if m.Clearing {
 		n += 3
 	}
+	if m.FollowsHigh != 0 {
+		n += 10
+	}
+	if m.FollowsLow != 0 {
+		n += 10
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -608,6 +653,12 @@ func (m *GroupResult) SizeVT() (n int) {
 		for _, e := range m.Heat {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.Tangled) > 0 {
+		for _, b := range m.Tangled {
+			l = len(b)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
 	n += len(m.unknownFields)
@@ -896,6 +947,26 @@ func (m *Group) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Clearing = bool(v != 0)
+		case 281:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FollowsHigh", wireType)
+			}
+			m.FollowsHigh = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.FollowsHigh = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 282:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FollowsLow", wireType)
+			}
+			m.FollowsLow = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.FollowsLow = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1203,6 +1274,38 @@ func (m *GroupResult) UnmarshalVT(dAtA []byte) error {
 			if err := m.Heat[len(m.Heat)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 280:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Tangled", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Tangled = append(m.Tangled, make([]byte, postIndex-iNdEx))
+			copy(m.Tangled[len(m.Tangled)-1], dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -1713,6 +1816,26 @@ func (m *Group) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Clearing = bool(v != 0)
+		case 281:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FollowsHigh", wireType)
+			}
+			m.FollowsHigh = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.FollowsHigh = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 282:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FollowsLow", wireType)
+			}
+			m.FollowsLow = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.FollowsLow = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2017,6 +2140,37 @@ func (m *GroupResult) UnmarshalVTUnsafe(dAtA []byte) error {
 			if err := m.Heat[len(m.Heat)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 280:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Tangled", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Tangled = append(m.Tangled, dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

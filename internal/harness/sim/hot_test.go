@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -82,6 +83,59 @@ func BenchmarkTransfersByAdd(b *testing.B) {
 				b.ReportMetric(0, "ns/op")
 				b.ReportMetric(float64(len(took))/3, "transfers/s")
 				b.ReportMetric(slices.Max(append(took, 0)).Seconds()*1000, "max-ms")
+			})
+		})
+	}
+}
+
+// transferAmongHot has clients transfer without a pause among accounts that are drawn with Zipf's law.
+// It returns how long each transfer took, in order, once they had found which are hot.
+func transferAmongHot(c *timed, clients, accounts int, d time.Duration) (took []time.Duration) {
+	var measuring bool
+	draw := func() int { return int(math.Pow(float64(accounts+1), c.world.Rand.Float64())) - 1 }
+	account := func(i int) []byte { return inRange(i*7%timedRanges, fmt.Sprint(i)) }
+	stop := c.repeat(clients, func(db *client.Client, _, _ int) error {
+		from, to, began := draw(), draw(), c.world.Now()
+		for to == from {
+			to = draw()
+		}
+		_, err := db.Txn(c.ctx, client.Txn{
+			If: []client.Condition{client.AtLeast(account(from), -1e9)}, Then: []client.Write{client.Add(account(from), -1), client.Add(account(to), 1)},
+		})
+		if c.must(err); measuring {
+			took = append(took, c.world.Now()-began)
+		}
+		return err
+	})
+	c.driver.Sleep(time.Second)
+	measuring = true
+	c.driver.Sleep(d)
+	stop()
+	slices.Sort(took)
+	return took
+}
+
+// With a queue for each pair of accounts, the p99 is over half a second.
+func TestTransfersAmongManyHotKeysShareTheirLocks(t *testing.T) {
+	t.Parallel()
+	runTimed(t, 5, func(c *timed) {
+		took := transferAmongHot(c, 128, 100, time.Second)
+		p99 := took[len(took)*99/100]
+		if t.Logf("%d transfers, with a p99 of %v", len(took), p99); p99 > 250*time.Millisecond {
+			t.Error("that is too slow")
+		}
+	})
+}
+
+func BenchmarkZipfianTransfers(b *testing.B) {
+	for _, load := range []struct{ clients, accounts int }{{16, 100}, {128, 100}, {128, 100_000}} {
+		b.Run(fmt.Sprintf("%+v", load), func(b *testing.B) {
+			runTimed(b, 5, func(c *timed) {
+				took := transferAmongHot(c, load.clients, load.accounts, 2*time.Second)
+				b.ReportMetric(0, "ns/op")
+				b.ReportMetric(float64(len(took))/2, "transfers/s")
+				b.ReportMetric(took[len(took)/2].Seconds()*1000, "p50-ms")
+				b.ReportMetric(took[len(took)*99/100].Seconds()*1000, "p99-ms")
 			})
 		})
 	}

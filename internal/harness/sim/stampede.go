@@ -62,6 +62,7 @@ const (
 	groupsOfSeveral      = "groups of several transactions"
 	groupsAwayFromAnchor = "groups decided away from their anchors"
 	delegated            = "transactions delegated to their home"
+	clearingGroups       = "groups that cleared tangled keys"
 	groupsThatWaited     = "groups that waited for a key"
 )
 
@@ -74,6 +75,9 @@ func (c *cluster) countGroups(r *pb.Request) {
 		c.counts[delegated]++
 	} else if commit != nil {
 		c.counts[groupsAwayFromAnchor]++
+	}
+	if prepare.GetClearing() {
+		c.counts[clearingGroups]++
 	}
 	if len(prepare.GetAwaited()) > 0 {
 		c.counts[groupsThatWaited]++

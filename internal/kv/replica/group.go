@@ -128,6 +128,9 @@ func (r *Replica) prepareGroup(q *Request, p *pb.Prepare) (answered bool) {
 	if err := r.checkWanted(asked.Id); err != nil {
 		return q.fail(err)
 	}
+	if g.Clearing && !r.admitClearing(q, g) {
+		return false
+	}
 	s := &r.env.scratch.group
 	defer s.reset()
 	if ok, answered := r.admitGroup(q, g, p.Holding); !ok {
@@ -137,13 +140,16 @@ func (r *Replica) prepareGroup(q *Request, p *pb.Prepare) (answered bool) {
 	response, result := newPrepareResponse()
 	result.Heat = r.heatOfGroup(g)
 	for i, t := range g.Members {
+		if members[i] = nothing; hasLeft(t) {
+			continue
+		}
 		m := r.memberOf(q, t)
 		left := r.screen(m, p.Holding)
 		if left == nil {
 			left = r.readPart(m.part, result)
 		}
 		if left != nil {
-			left.Member, members[i] = uint32(i), nothing
+			left.Member = uint32(i)
 			result.LeftOut = append(result.LeftOut, left)
 			continue
 		}
@@ -155,10 +161,23 @@ func (r *Replica) prepareGroup(q *Request, p *pb.Prepare) (answered bool) {
 		return q.reply(response)
 	}
 	l := &pb.Lock{Id: asked.Id, Stamp: r.env.Clock.Stamp(), Deadline: asked.Deadline, Age: g.Age, Anchor: asked.Anchor, Members: members, Spans: keys.Points(s.keys)}
+	result.Tangled = r.env.heat.noteLock(l, g.Awaited)
 	if onlyRead {
 		l.Shared = keys.Subtract(l.Spans, writtenBy(members))
 	}
 	r.log(&pb.Command{Stamp: l.Stamp, Lock: l}, q, response)
+	return true
+}
+
+// admitClearing reports whether a clearing group's prepare may go ahead. Each comes with the resolve of the one before.
+// It waits for that, and for those who have waited for that, or they would leave out the members that need its busiest keys.
+func (r *Replica) admitClearing(q *Request, g *pb.Group) bool {
+	if l := r.locks.find(&pb.LockID{High: g.FollowsHigh, Low: g.FollowsLow}); l != nil && r.stands(l) && r.patienceWith(l, q) > 0 {
+		return r.awaitLock(q, l)
+	}
+	if q.why == "" && r.queue.retryDue() && r.queue.len() > 0 {
+		return q.wait("older requests for the same keys")
+	}
 	return true
 }
 

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"testing"
 
 	"github.com/ebbkv/ebb/internal/base/pb"
@@ -15,8 +16,10 @@ func (s *script) groupRequest(op string, id *pb.LockID, span *pb.Span, l *kvtest
 		g.Awaited = [][]byte{[]byte(key)}
 	}
 	switch op {
-	case "prepare-group": // await=
-		lock := &pb.Lock{Id: id, Spans: []*pb.Span{span}, Deadline: now + 2_000_000, Anchor: []byte("afar")}
+	case "prepare-group": // await= decided-at=, and for a clearing group follows=
+		g.FollowsLow = uint64(l.Int("follows", 0))
+		g.Clearing = g.FollowsLow != 0
+		lock := &pb.Lock{Id: id, Spans: []*pb.Span{span}, Deadline: now + 2_000_000, Anchor: []byte(cmp.Or(l.Option("decided-at"), "afar"))}
 		return &pb.Request{Op: &pb.Request_Prepare{Prepare: &pb.Prepare{Lock: lock, Group: g}}}
 	case "commit-group": // the locked keys, each with its value; await=
 		for l.More() {

@@ -294,6 +294,8 @@ func (s *script) event(name string, l *kvtest.Line) {
 	case "member": // STEP...
 		s.sent++
 		s.members = append(s.members, s.txn(l))
+	case "absent-member":
+		s.members = append(s.members, &pb.Txn{})
 	case "no-members":
 		s.members = nil
 	case "waiting":

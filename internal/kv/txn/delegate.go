@@ -16,13 +16,14 @@ func (c *Coordinator) mayDelegate(m *member, home *pb.Span) bool {
 	return !m.delegated && locksAny(home, m.contended) && c.router.LedElsewhere(m.home)
 }
 
-// delegate has the leader of a member's home run it. Its keys count as contended here meanwhile, so that newcomers follow it.
-func (c *Coordinator) delegate(m *member) {
+// delegate has the leader of a key's range run a member. Its keys count as contended here meanwhile, so that newcomers follow it.
+func (c *Coordinator) delegate(m *member, to []byte) {
 	c.queues.contend(m.contended, 1)
-	g := &pb.Group{Members: []*pb.Txn{m.txn}, Span: keys.Point(m.home), Awaited: m.contended, Delegated: true}
-	c.starter.Start(&pb.Request{Op: &pb.Request_Commit{Commit: &pb.Commit{Id: c.newID(), Anchor: m.home, Group: g}}}, m.deadline, func(response *pb.Response, err error) {
+	g := &pb.Group{Members: []*pb.Txn{m.txn}, Span: keys.Point(to), Awaited: m.contended, Delegated: true, Clearing: m.clears}
+	c.starter.Start(&pb.Request{Op: &pb.Request_Commit{Commit: &pb.Commit{Id: c.newID(), Anchor: to, Group: g}}}, m.deadline, func(response *pb.Response, err error) {
 		if len(response.GetCommit().GetGroup().GetResults()) > 0 {
 			c.queues.served(g.Awaited)
+			c.queues.tangles.note(c.rt.Mono(), response.GetCommit().Group.Tangled...)
 		}
 		c.queues.contend(g.Awaited, -1)
 		switch result := response.GetCommit().GetGroup(); {
@@ -33,9 +34,18 @@ func (c *Coordinator) delegate(m *member) {
 		case result.LeftOut[0].Error != nil:
 			m.answer(pb.Failure(result.LeftOut[0].Error))
 		default:
-			c.aside([]*member{m}, func() { c.runAlone(m) })
+			c.leaveAlone(m)
 		}
 	})
+}
+
+// leaveAlone has a member run alone, on the node that leads its anchor.
+func (c *Coordinator) leaveAlone(m *member) {
+	if m.delegated {
+		m.answer(&pb.Response{})
+	} else {
+		c.aside([]*member{m}, func() { c.runAlone(m) })
+	}
 }
 
 // forSender returns the error of a commit as the transaction's sender should hear it. If the outcome
@@ -60,13 +70,13 @@ func (c *Coordinator) Adopt(req *pb.Request, done func(*pb.Response)) {
 	g, timeout := req.GetCommit().Group, time.Duration(req.TimeoutMs)*time.Millisecond
 	m, ok := c.admit(g.Members[0], c.rt.Mono()+timeout-min(timeout/5, 2*mostLate), func(response *pb.Response) {
 		if result := response.GetTxn(); result != nil {
-			reply(&pb.GroupResult{Results: []*pb.TxnResult{result}})
+			reply(&pb.GroupResult{Results: []*pb.TxnResult{result}, Tangled: c.queues.tangles.of(c.rt.Mono(), g.Members[0])})
 		} else {
 			reply(&pb.GroupResult{LeftOut: []*pb.LeftOut{{Error: response.Error}}})
 		}
 	})
 	if ok {
-		m.delegated, m.contended = true, g.Awaited
+		m.delegated, m.clears, m.contended = true, g.Clearing, g.Awaited
 		c.enqueue(m)
 	}
 }

@@ -36,8 +36,9 @@ type group struct {
 
 // share is a range that a group prepares, and its answer.
 type share struct {
-	span   *pb.Span
-	asked  bool
+	span *pb.Span
+	// asked counts the members that it has been sent.
+	asked  int
 	result *pb.GroupResult
 	err    error
 }
@@ -47,7 +48,7 @@ var absent = &pb.Txn{}
 
 // startGroup sends the prepares of a queue's next group, if it has one.
 func (c *Coordinator) startGroup(q *queue) {
-	members, deadline := c.queues.next(q)
+	members, deadline := c.queues.next(q, c.spread)
 	if members == nil {
 		return
 	}
@@ -56,8 +57,12 @@ func (c *Coordinator) startGroup(q *queue) {
 	for i, m := range members {
 		g.txns[i], g.age, allowed = m.txn, min(g.age, keys.Age(m.txn)), max(allowed, m.allowed)
 	}
-	g.urgent = len(members) > 1 || locksAny(q.ranges[0], q.contended)
+	g.urgent = len(members) > 1 || q.clearing || locksAny(q.ranges[0], q.contended)
 	g.decision = &pb.Decision{Id: c.newID(), Anchor: members[0].home, KeepUntil: c.clock.Now() + allowed.Microseconds()}
+	if q.clearing {
+		q.previous, q.last = q.last, g.decision.Id
+		c.renewTangles(members)
+	}
 	g.shares = make([]share, len(q.ranges)-1)
 	for i := range g.shares {
 		g.shares[i].span = g.hull(q.ranges[i+1])
@@ -71,7 +76,7 @@ func (c *Coordinator) startGroup(q *queue) {
 func (g *group) prepare() {
 	var unasked, contended []*share
 	for i := range g.shares {
-		if s := &g.shares[i]; !s.asked {
+		if s := &g.shares[i]; s.asked == 0 {
 			if unasked = append(unasked, s); slices.ContainsFunc(g.queue.contended, func(key []byte) bool { return keys.Contains(s.span, key) }) {
 				contended = append(contended, s)
 			}
@@ -102,9 +107,15 @@ func (g *group) prepare() {
 // ask sends one range's prepare. holding is as in pb.Prepare.
 func (g *group) ask(s *share, holding bool, then func(*share)) {
 	d := g.decision
-	s.asked = true
+	txns := g.txnsFor(s.span)
+	for _, t := range txns {
+		if t != absent {
+			s.asked++
+		}
+	}
 	lock := &pb.Lock{Id: d.Id, Deadline: d.KeepUntil, Age: g.age, Anchor: d.Anchor, Spans: []*pb.Span{s.span}}
-	prepare := &pb.Prepare{Lock: lock, Holding: holding, Group: g.part(s.span, g.txnsFor(s.span))}
+	prepare := &pb.Prepare{Lock: lock, Holding: holding, Group: g.part(s.span, txns)}
+	prepare.Group.FollowsHigh, prepare.Group.FollowsLow = g.queue.previous.GetHigh(), g.queue.previous.GetLow()
 	g.starter.Start(&pb.Request{Op: &pb.Request_Prepare{Prepare: prepare}}, g.deadline, func(response *pb.Response, err error) {
 		s.result, s.err = response.GetPrepare().GetGroup(), err
 		then(s)
@@ -112,25 +123,36 @@ func (g *group) ask(s *share, holding bool, then func(*share)) {
 }
 
 func (g *group) part(span *pb.Span, txns []*pb.Txn) *pb.Group {
-	return &pb.Group{Members: txns, Span: span, Awaited: g.queue.contended, Age: g.age, Urgent: g.urgent}
+	return &pb.Group{Members: txns, Span: span, Awaited: g.queue.contended, Age: g.age, Urgent: g.urgent, Clearing: g.queue.clearing}
 }
 
 // txnsFor returns the members as a range is to prepare them. Where there are several such ranges, each gets only its part,
 // unless it must see the whole to know that a member needs a receipt.
 func (g *group) txnsFor(span *pb.Span) []*pb.Txn {
-	if len(g.shares) == 1 {
+	if len(g.shares) == 1 && !g.queue.clearing {
 		return g.txns
 	}
 	parts := slices.Clone(g.txns)
 	for i, t := range parts {
-		if !keys.NeedsReceipt(t) {
+		if !namesAny(t, span) {
+			parts[i] = absent
+		} else if !keys.NeedsReceipt(t) {
 			parts[i] = keys.PartOf(t, span, &pb.Txn{})
 		}
 	}
 	return parts
 }
 
-// hull returns the smallest span with all of the group's keys that are within bounds. Every member has one there.
+func namesAny(t *pb.Txn, span *pb.Span) bool {
+	for key := range keys.NamedBy(t) {
+		if keys.Contains(span, key) {
+			return true
+		}
+	}
+	return false
+}
+
+// hull returns the smallest span with all of the group's keys that are within bounds. Some member has one there.
 func (g *group) hull(bounds *pb.Span) *pb.Span {
 	var first, last []byte
 	for _, t := range g.txns {
@@ -156,10 +178,11 @@ func (g *group) commit() {
 	var err error
 	for _, s := range g.shares {
 		err, locked = cmp.Or(err, s.err), append(locked, s.result.GetLocked()...)
-		if s.asked && len(s.result.GetLeftOut()) < len(g.members) {
+		if len(s.result.GetLeftOut()) < s.asked {
 			d.Prepared = append(d.Prepared, s.span)
 		}
 		g.heat.learn(s.result.GetHeat())
+		g.queues.tangles.note(g.rt.Mono(), s.result.GetTangled()...)
 		g.leaveOut(s.result.GetLeftOut())
 	}
 	if len(g.shares) == 1 { // so those left out have no lock anywhere
@@ -187,17 +210,19 @@ func (g *group) leaveOut(all []*pb.LeftOut) {
 		m := g.members[left.Member]
 		switch g.members[left.Member] = nil; {
 		case m == nil:
+		case left.Error != nil && m.clears: // the range may be none of its own
+			m.passed, g.again = mostPassed, append(g.again, m)
 		case left.Error != nil && !mayPass(m.txn, left.Error):
 			m.answer(pb.Failure(left.Error))
 		case len(left.Taken) > 0 && len(m.contended) < mostContended:
-			m.contend(left.Taken)
+			if m.contend(left.Taken); m.clears {
+				m.passed++
+			}
 			g.again = append(g.again, m)
 		case len(left.Taken) == 0 && left.Error == nil && !m.unread:
 			m.unread, g.again = true, append(g.again, m)
-		case m.delegated:
-			m.answer(&pb.Response{})
 		default:
-			g.aside([]*member{m}, func() { g.runAlone(m) })
+			g.leaveAlone(m)
 		}
 	}
 }
@@ -268,9 +293,13 @@ func (g *group) abort(err error) {
 	}
 	code := pb.AsError(err).Code
 	outlasted := code == pb.Code_UNAVAILABLE || code == pb.Code_OVERLOADED
-	if !outlasted && code != pb.Code_CONFLICT && code != pb.Code_WRONG_RANGE {
+	// The range that has failed a clearing group may be none of a member's.
+	if !outlasted && code != pb.Code_CONFLICT && code != pb.Code_WRONG_RANGE && !g.queue.clearing {
 		g.answerAll(err)
 		return
+	}
+	if g.queue.clearing && outlasted {
+		g.queues.rest()
 	}
 	took, pause := g.rt.Mono()-g.began, sched.Jitter(g.rt, members[0].pause)
 	members = slices.DeleteFunc(members, func(m *member) bool {
@@ -279,6 +308,9 @@ func (g *group) abort(err error) {
 			m.answer(pb.Failure(err))
 		}
 		m.allowed, m.pause, m.outlasted = stretch(m.allowed, took), min(2*m.pause, longestPause), m.outlasted || outlasted
+		if m.clears && code != pb.Code_WRONG_RANGE {
+			m.passed = mostPassed
+		}
 		return late
 	})
 	// Their wait goes on through the pause.

@@ -2,7 +2,6 @@ package txn
 
 import (
 	"bytes"
-	"cmp"
 	"encoding/binary"
 	"slices"
 	"strconv"
@@ -19,8 +18,7 @@ import (
 // Such a group waits for no key. A member that finds one taken moves to a queue for that key, and so does every
 // newcomer that needs it while that queue lasts. Only those groups wait, and only for the keys that all their members need.
 //
-// Members that each need several such keys would make a queue for every combination, whose small groups would all wait for
-// each other. So as long as their keys keep changing hands they share one, whose group waits for the keys of its oldest member.
+// Where that would make many queues for one key, its members go to the clearing queue instead: see clearing.go.
 
 const (
 	// A small transaction has at most so many conditions and writes, and bytes.
@@ -49,8 +47,10 @@ type member struct {
 	home []byte
 	// contended are those of its keys that have been found taken, in order.
 	contended [][]byte
-	// mixes says that they are several, and that others have lately had them all.
-	mixes bool
+	// clears says that it is for the clearing queue, and ranges are then its own. passed counts that queue's failures to serve it.
+	clears bool
+	ranges []*pb.Span
+	passed int
 	// allowed is how long its next attempt has to commit, and pause how long it waits after one that fails.
 	allowed, pause time.Duration
 	// unread says that a range has failed to read its keys from memory, and outlasted that it has outlasted a group's time.
@@ -70,23 +70,28 @@ func (m *member) contend(key []byte) {
 }
 
 type queue struct {
-	name string
-	// ranges has the bounds of the home's range first, and then the others in order.
+	name     string
+	clearing bool
+	// ranges has the bounds of the home's range first, and then the others in order. In the clearing queue they are those of the group under way.
 	ranges []*pb.Span
 	// contended are the keys that the group under way waits for, and counted has those of each of its members.
 	contended, counted [][]byte
 	waiting            []*member
 	// until is the deadline of the group under way.
 	until time.Duration
+	// last and previous name the clearing queue's group under way, and the one before.
+	last, previous *pb.LockID
 }
 
 // queues has those with a group under way.
 type queues struct {
-	now func() time.Duration
+	now     func() time.Duration
+	tangles tangles
 
-	mu        sync.Mutex
-	byName    map[string]*queue
-	contended map[string]*contention
+	mu         sync.Mutex
+	byName     map[string]*queue
+	contended  map[string]*contention
+	restsUntil time.Duration
 }
 
 // contention is the wait for one key.
@@ -107,25 +112,44 @@ func (c *Coordinator) enqueue(m *member) {
 	ranges := c.rangesOf(m, room[:0])
 	if ranges == nil {
 		c.locate(m)
-	} else if c.queues.mark(m); c.mayDelegate(m, ranges[0]) {
-		c.delegate(m)
+		return
+	}
+	cleared := m.clears
+	c.queues.mark(m, ranges[0])
+	if m.clears && (c.router.Leaderless(keys.OfTxn(m.txn)) || !cleared && c.router.Leaderless([]*pb.Span{keys.Point(clearingKey)})) {
+		m.clears = false
+	}
+	if m.clears && !cleared && c.router.LedElsewhere(clearingKey) {
+		c.delegate(m, clearingKey)
+	} else if !m.clears && c.mayDelegate(m, ranges[0]) {
+		c.delegate(m, m.home)
 	} else if q := c.queues.join(m, ranges); q != nil {
 		c.startGroup(q)
 	}
 }
 
 // rangesOf returns a member's ranges in a queue's order, or nil if the directory lacks one.
-func (c *Coordinator) rangesOf(m *member, ranges []*pb.Span) []*pb.Span {
-	ranges = append(ranges, c.router.Directory().Bounds(m.home))
-	for key := range keys.NamedBy(m.txn) {
-		if ranges[len(ranges)-1] != nil && !slices.ContainsFunc(ranges, func(s *pb.Span) bool { return keys.Contains(s, key) }) {
-			ranges = append(ranges, c.router.Directory().Bounds(key))
+func (c *Coordinator) rangesOf(m *member, room []*pb.Span) []*pb.Span {
+	if home := c.router.Directory().Bounds(m.home); home != nil {
+		if ranges := c.addRanges(m, append(room, home)); ranges != nil {
+			return inOrder(ranges)
 		}
 	}
-	if ranges[len(ranges)-1] == nil {
-		return nil
+	return nil
+}
+
+// addRanges appends the ranges of those of a member's keys that are in none of them yet, or returns nil if the directory lacks one.
+func (c *Coordinator) addRanges(m *member, ranges []*pb.Span) []*pb.Span {
+	for key := range keys.NamedBy(m.txn) {
+		if slices.ContainsFunc(ranges, func(s *pb.Span) bool { return keys.Contains(s, key) }) {
+			continue
+		}
+		bounds := c.router.Directory().Bounds(key)
+		if bounds == nil || slices.ContainsFunc(ranges, func(s *pb.Span) bool { return keys.Overlap(s, bounds) }) {
+			return nil // the directory has changed meanwhile
+		}
+		ranges = append(ranges, bounds)
 	}
-	slices.SortFunc(ranges[1:], func(a, b *pb.Span) int { return bytes.Compare(a.Start, b.Start) })
 	return ranges
 }
 
@@ -156,8 +180,8 @@ func locksAny(home *pb.Span, some [][]byte) bool {
 	return slices.ContainsFunc(some, func(key []byte) bool { return !keys.Contains(home, key) })
 }
 
-// mark tells a member which of its keys others are waiting for.
-func (qs *queues) mark(m *member) {
+// mark tells a member which of its keys others are waiting for, and whether it is for the clearing queue.
+func (qs *queues) mark(m *member, home *pb.Span) {
 	qs.mu.Lock()
 	defer qs.mu.Unlock()
 	for key := range keys.NamedBy(m.txn) {
@@ -165,10 +189,7 @@ func (qs *queues) mark(m *member) {
 			m.contend(key)
 		}
 	}
-	m.mixes = len(m.contended) > 1 && !slices.ContainsFunc(m.contended, func(key []byte) bool {
-		c := qs.contended[string(key)]
-		return c == nil || !c.served || qs.isStuck(key)
-	})
+	m.clears = qs.mayClear(m, home)
 }
 
 // contend changes the number of those that wait for some keys.
@@ -227,12 +248,14 @@ func (qs *queues) join(m *member, ranges []*pb.Span) *queue {
 	defer qs.mu.Unlock()
 	var room [256]byte
 	name := nameOf(m, ranges, room[:0])
-	qs.contendLocked(m.contended, 1)
+	if qs.contendLocked(m.contended, 1); m.clears {
+		m.ranges = slices.Clone(ranges)
+	}
 	if q := qs.byName[string(name)]; q != nil && qs.mayJoin(m, q) {
 		q.waiting = append(q.waiting, m)
 		return nil
 	}
-	q := &queue{name: string(name), ranges: slices.Clone(ranges), waiting: []*member{m}, until: m.deadline}
+	q := &queue{name: string(name), clearing: m.clears, ranges: slices.Clone(ranges), waiting: []*member{m}, until: m.deadline}
 	qs.byName[q.name] = q
 	return q
 }
@@ -240,32 +263,29 @@ func (qs *queues) join(m *member, ranges []*pb.Span) *queue {
 // mayJoin reports whether a member can wait for the end of a queue's group, since nothing else wakes the queue. It needs mu.
 func (qs *queues) mayJoin(m *member, q *queue) bool {
 	left := m.deadline - qs.now()
-	if m.mixes && slices.ContainsFunc(q.contended, qs.isStuck) {
-		return false // it may not need that key
-	}
-	// Those that mix come back often, with ever less time. A group that is not stuck ends long before its deadline.
-	return q.until <= m.deadline+max(min(left/10, mostLate), 0) || m.mixes && left > 2*stuckAfter
+	return q.clearing || q.until <= m.deadline+max(min(left/10, mostLate), 0)
 }
 
 // nameOf appends what the members of one queue have in common. Those that have outlasted a group
 // are kept apart, or newcomers with little time could end each of their attempts on a slow cluster.
 func nameOf(m *member, ranges []*pb.Span, name []byte) []byte {
+	if m.clears {
+		return name
+	}
 	add := func(key []byte) { name = append(binary.AppendUvarint(name, uint64(len(key))), key...) }
-	name = binary.AppendUvarint(strconv.AppendBool(strconv.AppendBool(name, m.outlasted), m.mixes), uint64(len(ranges)))
+	name = binary.AppendUvarint(strconv.AppendBool(name, m.outlasted), uint64(len(ranges)))
 	for _, s := range ranges {
 		add(s.Start)
 		add(s.End)
 	}
-	if !m.mixes {
-		for _, key := range m.contended {
-			add(key)
-		}
+	for _, key := range m.contended {
+		add(key)
 	}
 	return name
 }
 
 // next takes a queue's next group, and returns it with its deadline. If there is none, the queue ends.
-func (qs *queues) next(q *queue) (members []*member, deadline time.Duration) {
+func (qs *queues) next(q *queue, spread func([]*member) ([]*pb.Span, int)) (members []*member, deadline time.Duration) {
 	qs.mu.Lock()
 	defer qs.mu.Unlock()
 	qs.contendLocked(q.counted, -1)
@@ -275,17 +295,22 @@ func (qs *queues) next(q *queue) (members []*member, deadline time.Duration) {
 		}
 		return nil, 0
 	}
-	if q.waiting[0].mixes {
-		slices.SortStableFunc(q.waiting, func(a, b *member) int { return cmp.Compare(keys.Age(a.txn), keys.Age(b.txn)) })
-	}
 	n, size := 0, 0
 	q.until = q.waiting[0].deadline
 	for _, m := range q.waiting {
 		if q.until = min(q.until, m.deadline); n < maxMembers && size < groupBytes {
-			n, size, q.counted = n+1, size+m.size, append(q.counted, m.contended...)
+			n, size = n+1, size+m.size
 		}
 	}
+	if q.clearing {
+		q.until = min(q.until, qs.now()+clearingLimit)
+		q.ranges, n = spread(q.waiting[:n])
+	} else {
+		q.contended = q.waiting[0].contended
+	}
 	members, q.waiting = q.waiting[:n:n], slices.Clone(q.waiting[n:])
-	q.contended = members[0].contended
+	for _, m := range members {
+		q.counted = append(q.counted, m.contended...)
+	}
 	return members, q.until
 }

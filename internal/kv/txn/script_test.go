@@ -110,5 +110,5 @@ func (s *script) Send(_ string, req *pb.Request, done func(*pb.Response)) { s.se
 
 func (s *script) send(req *pb.Request, done func(*pb.Response)) {
 	s.asked = append(s.asked, done)
-	s.printf("%d: %s", len(s.asked), kvtest.Format(&pb.Request{Op: req.Op}, "id", "deadline", "age", "txn", "whole", "conditions", "then"))
+	s.printf("%d: %s", len(s.asked), kvtest.Format(&pb.Request{Op: req.Op}, "id", "deadline", "age", "txn", "whole", "conditions", "then", "follows_low"))
 }
