@@ -20,7 +20,7 @@ func playGroups(t *testing.T, script func(c *cluster)) {
 		c.driver.Sleep(500 * time.Millisecond)
 		script(c)
 		stop()
-		for _, what := range []string{groupsOfSeveral, groupsAwayFromAnchor, groupsThatWaited, delegated} {
+		for _, what := range []string{groupsOfSeveral, groupsAwayFromAnchor, groupsThatWaited, delegated, clearingGroups} {
 			if c.counts[what] == 0 {
 				c.fail("scenario", "there were no %s", what)
 			}
