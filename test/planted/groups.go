@@ -74,3 +74,20 @@ func init() {
 		}},
 	}...)
 }
+
+func init() {
+	faults = append(faults, []fault{
+		{name: "clearing: a member is sent to no range but its first", takesPeers: true, edits: []edit{
+			{"kv/txn.txnsFor", "if !namesAny(t, span) {", "if !namesAny(t, span) || g.queue.clearing && i > 0 && span == g.shares[len(g.shares)-1].span {"},
+		}},
+		{name: "clearing: a member is given the refusal of a range that is not its own", script: true, edits: []edit{
+			{"kv/txn.leaveOut", "left.Error != nil && m.clears:", "false:"},
+		}},
+		{name: "clearing: groups that wait keep the keys from it", script: true, edits: []edit{
+			{"kv/replica.prepareGroup", "r.sendToClearing(q, result.LeftOut)", ""},
+		}},
+		{name: "clearing: a group passes the resolve of the one before", script: true, edits: []edit{
+			{"kv/replica.admitClearing", "l != nil && r.stands(l)", "false && r.stands(l)"},
+		}},
+	}...)
+}

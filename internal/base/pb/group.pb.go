@@ -212,7 +212,7 @@ type GroupResult struct {
 	// From a commit, one for each member.
 	Results []*TxnResult `protobuf:"bytes,3,rep,name=results,proto3" json:"results,omitempty"`
 	Heat    []*Heat      `protobuf:"bytes,4,rep,name=heat,proto3" json:"heat,omitempty"`
-	// Keys whose locks are wanted by transactions with different homes.
+	// Keys whose locks are wanted by the groups of several queues.
 	Tangled       [][]byte `protobuf:"bytes,280,rep,name=tangled,proto3" json:"tangled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

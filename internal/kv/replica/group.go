@@ -36,7 +36,7 @@ func awaitedPart(g *pb.Group) *pb.Txn {
 	}
 	first := g.Members[slices.IndexFunc(g.Members, func(t *pb.Txn) bool { return !hasLeft(t) })]
 	return keys.FilterTxn(first, func(key []byte) bool {
-		return keys.Contains(g.Span, key) && slices.ContainsFunc(g.Awaited, func(k []byte) bool { return bytes.Equal(k, key) })
+		return keys.Contains(g.Span, key) && isAmong(key, g.Awaited)
 	})
 }
 
@@ -128,6 +128,9 @@ func (r *Replica) prepareGroup(q *Request, p *pb.Prepare) (answered bool) {
 	if err := r.checkWanted(asked.Id); err != nil {
 		return q.fail(err)
 	}
+	if q.dismissed {
+		return q.reply(turnedAway(g))
+	}
 	if g.Clearing && !r.admitClearing(q, g) {
 		return false
 	}
@@ -156,6 +159,9 @@ func (r *Replica) prepareGroup(q *Request, p *pb.Prepare) (answered bool) {
 		members[i], s.keys = s.lockedPart(m.part, keys.NeedsReceipt(t)), slices.AppendSeq(s.keys, keys.NamedBy(m.part))
 		onlyRead = onlyRead || slices.ContainsFunc(m.part.Conditions, func(c *pb.Condition) bool { return !keys.WritesKey(m.part.Then, c.Key) })
 	}
+	if g.Clearing {
+		r.sendToClearing(q, result.LeftOut)
+	}
 	if len(s.keys) == 0 {
 		result.Locked = nil
 		return q.reply(response)
@@ -166,18 +172,6 @@ func (r *Replica) prepareGroup(q *Request, p *pb.Prepare) (answered bool) {
 		l.Shared = keys.Subtract(l.Spans, writtenBy(members))
 	}
 	r.log(&pb.Command{Stamp: l.Stamp, Lock: l}, q, response)
-	return true
-}
-
-// admitClearing reports whether a clearing group's prepare may go ahead. Each comes with the resolve of the one before.
-// It waits for that, and for those who have waited for that, or they would leave out the members that need its busiest keys.
-func (r *Replica) admitClearing(q *Request, g *pb.Group) bool {
-	if l := r.locks.find(&pb.LockID{High: g.FollowsHigh, Low: g.FollowsLow}); l != nil && r.stands(l) && r.patienceWith(l, q) > 0 {
-		return r.awaitLock(q, l)
-	}
-	if q.why == "" && r.queue.retryDue() && r.queue.len() > 0 {
-		return q.wait("older requests for the same keys")
-	}
 	return true
 }
 

@@ -2,7 +2,6 @@ package replica
 
 import (
 	"bytes"
-	"slices"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -28,8 +27,8 @@ type heat [heatSlots]struct {
 	hash   uint64
 	score  uint32
 	period uint32
-	// home is the hash of the home of the last group that locked the key.
-	home uint64
+	// queue stands for the home and the awaited keys of the last group that locked the key.
+	queue uint64
 }
 
 // count notes a request as it arrives, so that a key's heat shows even when most must wait for it.
@@ -76,8 +75,7 @@ func (r *Replica) heatOfGroup(g *pb.Group) (hot []*pb.Heat) {
 	return hot
 }
 
-// noteLock returns those of the keys that a group has waited for whose last lock was for another home.
-// Such a key serves one home at a time, so the coordinators do better to clear its transactions together.
+// noteLock returns those of the keys that a group has waited for whose last lock was for another queue. See clearing.go.
 func (h *heat) noteLock(l *pb.Lock, awaited [][]byte) (tangled [][]byte) {
 	for _, span := range l.Spans {
 		hash := xxhash.Sum64(span.Start)
@@ -85,11 +83,16 @@ func (h *heat) noteLock(l *pb.Lock, awaited [][]byte) (tangled [][]byte) {
 		if s.hash != hash || s.score < warm {
 			continue
 		}
-		home := xxhash.Sum64(l.Anchor)
-		if s.home != 0 && s.home != home && slices.ContainsFunc(awaited, func(key []byte) bool { return bytes.Equal(key, span.Start) }) {
+		queue := xxhash.Sum64(l.Anchor)
+		for _, key := range awaited {
+			if !bytes.Equal(key, span.Start) && !bytes.Equal(key, l.Anchor) {
+				queue += xxhash.Sum64(key)
+			}
+		}
+		if s.queue != 0 && s.queue != queue && isAmong(span.Start, awaited) {
 			tangled = append(tangled, span.Start)
 		}
-		s.home = home
+		s.queue = queue
 	}
 	return tangled
 }

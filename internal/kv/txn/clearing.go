@@ -24,7 +24,7 @@ const (
 	// mostPassed is how often the clearing queue may leave a member out. Groups that wait go ahead of it,
 	// so with a low limit each member that went back would make others go back too.
 	mostPassed = 64
-	// clearingLimit is the time that one of its groups has. A member needs twice that to join.
+	// clearingLimit is the time that one of its groups has.
 	clearingLimit = 2 * stuckAfter
 	// Each range of a group has a place for every member. mostPlaces bounds that product.
 	mostPlaces = 8192
@@ -40,7 +40,7 @@ var clearingKey = []byte{0}
 // mayClear reports whether a member belongs in the clearing queue: it must lock a tangled key. It needs mu.
 func (qs *queues) mayClear(m *member, home *pb.Span) bool {
 	now := qs.now()
-	if m.passed >= mostPassed || now < qs.restsUntil || m.deadline-now < 2*clearingLimit || slices.ContainsFunc(m.contended, qs.isStuck) {
+	if m.passed >= mostPassed || now < qs.restsUntil || m.deadline-now < stuckAfter || slices.ContainsFunc(m.contended, qs.isStuck) {
 		return false
 	}
 	for key := range keys.NamedBy(m.txn) {
@@ -58,7 +58,7 @@ func (qs *queues) rest() {
 	qs.restsUntil = qs.now() + restFor
 }
 
-// tangles has the keys that transactions with different homes have lately wanted to lock, each for tangledFor.
+// tangles has the keys that several queues have lately wanted to lock, each for tangledFor.
 // A slot has the upper half of a key's hash, and the millisecond at which it ends. A wrong guess costs only time.
 type tangles [4096]atomic.Uint64
 
@@ -85,18 +85,33 @@ func (t *tangles) of(now time.Duration, txn *pb.Txn) (tangled [][]byte) {
 	return tangled
 }
 
-// renewTangles notes the keys that members of a clearing group would lock for different homes. Nothing else keeps a key
+// noteTangled hears that some of the keys that the group has waited for are tangled. So they are not stuck, and its members get another chance at clearing.
+func (g *group) noteTangled(tangled [][]byte) {
+	if len(tangled) == 0 {
+		return
+	}
+	g.queues.tangles.note(g.rt.Mono(), tangled...)
+	g.queues.served(tangled)
+	for _, m := range g.members {
+		if m != nil {
+			m.passed = 0
+		}
+	}
+}
+
+// renewTangles notes the keys that members of a clearing group would lock from different queues. Nothing else keeps a key
 // in the clearing queue, so a pair of busy keys, which is better off at its own home, soon leaves it.
 func (c *Coordinator) renewTangles(members []*member) {
-	homes, now := map[string][]byte{}, c.rt.Mono()
+	first, now := map[string]*member{}, c.rt.Mono()
+	sameRange := func(a, b *pb.Span) bool { return bytes.Equal(a.Start, b.Start) }
 	for _, m := range members {
 		for key := range keys.NamedBy(m.txn) {
 			if keys.Contains(m.ranges[0], key) {
 				continue
 			}
-			if home, seen := homes[string(key)]; !seen {
-				homes[string(key)] = m.home
-			} else if !bytes.Equal(home, m.home) {
+			if other := first[string(key)]; other == nil {
+				first[string(key)] = m
+			} else if !slices.EqualFunc(other.ranges, m.ranges, sameRange) {
 				c.queues.tangles.note(now, key)
 			}
 		}

@@ -84,7 +84,7 @@ func (g *group) prepare() {
 	}
 	if len(contended) > 1 {
 		g.ask(contended[len(contended)-1], len(unasked) < len(g.shares), func(s *share) {
-			if s.err == nil {
+			if s.err == nil && len(s.result.GetLeftOut()) < s.asked {
 				g.prepare()
 			} else {
 				g.commit() // which aborts
@@ -182,7 +182,7 @@ func (g *group) commit() {
 			d.Prepared = append(d.Prepared, s.span)
 		}
 		g.heat.learn(s.result.GetHeat())
-		g.queues.tangles.note(g.rt.Mono(), s.result.GetTangled()...)
+		g.noteTangled(s.result.GetTangled())
 		g.leaveOut(s.result.GetLeftOut())
 	}
 	if len(g.shares) == 1 { // so those left out have no lock anywhere
@@ -214,7 +214,7 @@ func (g *group) leaveOut(all []*pb.LeftOut) {
 			m.passed, g.again = mostPassed, append(g.again, m)
 		case left.Error != nil && !mayPass(m.txn, left.Error):
 			m.answer(pb.Failure(left.Error))
-		case len(left.Taken) > 0 && len(m.contended) < mostContended:
+		case len(left.Taken) > 0 && (len(m.contended) < mostContended || m.clears || g.queues.tangles.has(g.rt.Mono(), left.Taken)):
 			if m.contend(left.Taken); m.clears {
 				m.passed++
 			}

@@ -1,0 +1,64 @@
+package replica
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/ebbkv/ebb/internal/base/keys"
+	"github.com/ebbkv/ebb/internal/base/pb"
+)
+
+// A key is tangled if the groups of several queues wait for its lock. Coordinators then send its transactions to
+// one clearing queue, whose groups wait for no key: see package txn. This file has what a range does for that.
+
+// admitClearing reports whether a clearing group's prepare may go ahead. Each comes with the resolve of the one before.
+// It waits for that, and for those who have waited for that, or they would leave out the members that need its busiest keys.
+func (r *Replica) admitClearing(q *Request, g *pb.Group) bool {
+	if l := r.locks.find(&pb.LockID{High: g.FollowsHigh, Low: g.FollowsLow}); l != nil && r.stands(l) && r.patienceWith(l, q) > 0 {
+		return r.awaitLock(q, l)
+	}
+	if q.why == "" && r.queue.retryDue() && r.queue.len() > 0 {
+		return q.wait("older requests for the same keys")
+	}
+	return true
+}
+
+// sendToClearing turns away the groups that wait for the keys that a clearing group has found taken. They would take
+// them in turn, and leave the clearing queue none. Those that cannot be cleared come back as old as they were, so nobody starves.
+func (r *Replica) sendToClearing(q *Request, leftOut []*pb.LeftOut) {
+	var taken [][]byte
+	for _, left := range leftOut {
+		stuck := func(l *lock) bool { return r.stands(l) && keys.Has(l.Spans, left.Taken) && r.patienceWith(l, q) <= 0 }
+		if len(left.Taken) > 0 && !isAmong(left.Taken, taken) && !r.locks.contains(stuck) {
+			taken = append(taken, left.Taken)
+		}
+	}
+	if len(taken) == 0 {
+		return
+	}
+	// The queue may be in the middle of a pass, in which it has only those ahead of this request.
+	r.env.Host.Soon(func() {
+		dismiss := func(w *waiter) bool {
+			chosen := slices.ContainsFunc(w.GetPrepare().GetGroup().GetAwaited(), func(key []byte) bool { return isAmong(key, taken) })
+			w.dismissed = w.dismissed || chosen
+			return chosen
+		}
+		if r.queue.unblock(dismiss) {
+			r.retrySoon()
+		}
+	})
+}
+
+// turnedAway returns the answer to such a group.
+func turnedAway(g *pb.Group) *pb.Response {
+	response, result := newPrepareResponse()
+	result.Tangled = g.Awaited
+	for i := range g.Members {
+		result.LeftOut = append(result.LeftOut, &pb.LeftOut{Member: uint32(i), Taken: g.Awaited[0]})
+	}
+	return response
+}
+
+func isAmong(key []byte, some [][]byte) bool {
+	return slices.ContainsFunc(some, func(other []byte) bool { return bytes.Equal(key, other) })
+}
