@@ -98,9 +98,8 @@ type queues struct {
 type contention struct {
 	// waiting counts the members, delegated or not.
 	waiting int
-	// since is when the wait began or, if served is set, when any of them last had the key.
-	since  time.Duration
-	served bool
+	// since is when the wait began, or when any of them last had the key.
+	since time.Duration
 }
 
 // enqueue puts a transaction in its queue, and starts a group if none is under way there.
@@ -220,8 +219,9 @@ func (qs *queues) served(some [][]byte) {
 	qs.mu.Lock()
 	defer qs.mu.Unlock()
 	for _, key := range some {
-		c := qs.contended[string(key)]
-		c.since, c.served = qs.now(), true
+		if c := qs.contended[string(key)]; c != nil {
+			c.since = qs.now()
+		}
 	}
 }
 
