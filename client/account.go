@@ -87,6 +87,8 @@ type Transaction struct {
 	Elsewhere uint64
 	// Unlisted counts instead those that Writes lacks, if keys in Leave have lost their history. Each is one of those, or outside.
 	Unlisted uint64
+	// Failed is set in Doubts. It has the first few of its conditions that would not have held.
+	Failed []FailedCondition
 }
 
 // TransactionWrite is one write of a Transaction.

@@ -23,7 +23,7 @@ type changeFlags struct{ changes, conflicts, doubtful, transactions, takenBack b
 func (f *changeFlags) add(cmd *cobra.Command, when string) {
 	cmd.Flags().BoolVar(&f.changes, "changes", false, when+"list each key changed, with the values discarded")
 	cmd.Flags().BoolVar(&f.conflicts, "conflicts", false, when+"list the keys in which a chosen write stays, in a form that --keys-from reads")
-	cmd.Flags().BoolVar(&f.doubtful, "doubtful", false, when+"list the keys left below zero, or in existence only through adds")
+	cmd.Flags().BoolVar(&f.doubtful, "doubtful", false, when+"list the good transactions whose conditions would now fail, and the keys left below zero or only through adds")
 	cmd.Flags().BoolVar(&f.transactions, "transactions", false, when+"list the transactions kept, discarded or cut, with their writes")
 	cmd.Flags().BoolVar(&f.takenBack, "taken-back", false, when+"list the transactions taken back, with their writes")
 	cmd.MarkFlagsMutuallyExclusive("changes", "conflicts", "doubtful", "transactions", "taken-back")
@@ -50,9 +50,15 @@ func (f *changeFlags) fit(plan client.RewindPlan) error {
 }
 
 // listRewound lists what the flags ask for, other than conflicts.
-func (a *app) listRewound(f changeFlags, changes func(client.ChangeOptions) *client.Listing[client.Change], transactions iter.Seq2[client.Transaction, error]) error {
+func (a *app) listRewound(f changeFlags, changes func(client.ChangeOptions) *client.Listing[client.Change], transactions iter.Seq2[client.Transaction, error],
+	doubts func() (client.Doubts, error),
+) error {
 	if f.transactions || f.takenBack {
 		return a.listTransactions(transactions)
+	}
+	var unsearched error // the keys are listed all the same
+	if f.doubtful {
+		unsearched = a.listDoubts(doubts)
 	}
 	all := changes(client.ChangeOptions{DoubtfulOnly: f.doubtful, Discarded: f.changes}).All()
 	n, err := a.listChanges(func(yield func(client.Change, error) bool) {
@@ -65,6 +71,16 @@ func (a *app) listRewound(f changeFlags, changes func(client.ChangeOptions) *cli
 	if err == nil {
 		a.notef("%s", text.Count(n, "key"))
 	}
+	return cmp.Or(err, unsearched)
+}
+
+func (a *app) listDoubts(find func() (client.Doubts, error)) error {
+	progress := a.busy("Checking the conditions of good transactions")
+	doubts, err := find()
+	if progress.stop(); err == nil {
+		err = a.listTransactions(view.Doubted(doubts, 0))
+		a.notef("%s", strings.Join(doubts.Unseen(), "\n"))
+	}
 	return err
 }
 
@@ -74,7 +90,7 @@ func (a *app) dryRun(ctx context.Context, p *client.Preview, f changeFlags) (err
 		err = a.listConflicts(view.PlanConflicts(ctx, a.client, p.Plan, p.At, p.Changes(ctx, client.ChangeOptions{ConflictsOnly: true}).All()))
 	case f.wanted():
 		changes := func(opts client.ChangeOptions) *client.Listing[client.Change] { return p.Changes(ctx, opts) }
-		err = a.listRewound(f, changes, p.Transactions(ctx, client.TransactionOptions{TakenBack: f.takenBack}))
+		err = a.listRewound(f, changes, p.Transactions(ctx, client.TransactionOptions{TakenBack: f.takenBack}), func() (client.Doubts, error) { return p.Doubts(ctx) })
 	case a.json:
 		err = a.printJSON(result.PreviewOf(p, a.savePreview(ctx, p)))
 	default:

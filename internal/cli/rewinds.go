@@ -148,7 +148,8 @@ func (a *app) showRewind(ctx context.Context, id uint64, f changeFlags, wait boo
 		}
 		return a.listRewound(f, func(opts client.ChangeOptions) *client.Listing[client.Change] {
 			return a.client.RewindChanges(ctx, id, opts)
-		}, a.client.RewindTransactions(ctx, id, client.TransactionOptions{TakenBack: f.takenBack}))
+		}, a.client.RewindTransactions(ctx, id, client.TransactionOptions{TakenBack: f.takenBack}),
+			func() (client.Doubts, error) { return a.client.RewindDoubts(ctx, id) })
 	}
 	report := &result.RewindReport{Rewind: result.RewindOf(job)}
 	if !a.json {

@@ -47,6 +47,9 @@ func appendTransaction(dst []byte, t client.Transaction) []byte {
 			why = append(why, stepWord(w.Key)+" stays")
 		}
 	}
+	for _, failed := range t.Failed {
+		why = append(why, failed.Why)
+	}
 	if t.Elsewhere > 0 {
 		why = append(why, "it also wrote "+text.Count(t.Elsewhere, "key")+" outside the spans")
 	}

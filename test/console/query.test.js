@@ -117,3 +117,18 @@ test("audits the preview of a repair by an expression, and then commits it", asy
   await screenshot(page, "applied");
   assert.equal(cluster.ebb(["get", "books/owed"]).trim(), "10065");
 });
+
+test("takes back the good transactions that relied on the damage", async (t) => {
+  cluster.ebb(["put", "--tag", "v3", "shop/order", "wrong"]);
+  cluster.ebb(["txn", "if-exists", "shop/order", "put", "shop/parcel", "sent"]);
+  const page = await openConsole(t, browser, new URL("/console/rewind?prefix=shop/&tag=v3", cluster.url).href);
+  await confirm(page, "wrong order", "shop/");
+  await see(page, "Committed");
+  await press(page, "Check what relied on it");
+  await see(page, "shop/order had to be there, and would have been absent");
+  await screenshot(page, "doubts");
+  await press(page, "Take back all of these…");
+  await confirm(page, "its parcel", "rewind");
+  await see(page, "Committed");
+  assert.deepEqual(keys("shop/"), []);
+});

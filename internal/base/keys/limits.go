@@ -312,7 +312,7 @@ func CheckPage(p *pb.Page) error {
 		if times := p.GetPlan().Times; !slices.IsSorted(times) || len(times) > 0 && times[0] <= 0 {
 			return invalid("the times of a plan's query must be timestamps, in order")
 		}
-		return cmp.Or(checkPast(p.GetPlan().To, p.At), checkText("the tag", p.GetPlan().OnlyTag, MaxTag), checkRule(p.GetPlan().Rule))
+		return cmp.Or(checkPast(p.GetPlan().To, p.At), checkText("the tag", p.GetPlan().OnlyTag, MaxTag), checkRule(p.GetPlan().Rule), checkPremises(p.GetPlan()))
 	case p.GetChosen() != nil:
 		return cmp.Or(checkPast(p.GetChosen().From, p.At), checkTime(p.GetChosen().HeldAfter), CheckFilter(p.GetChosen().Filter))
 	case p.GetVersions() != nil:

@@ -33,7 +33,7 @@ func CheckSavePreview(p *pb.SavePreview) error {
 
 // AfterRewindOf returns the rewind that a page reads the result of, or nil.
 func AfterRewindOf(p *pb.Page) *pb.AfterRewind {
-	return cmp.Or(p.GetRows().GetAfterRewind(), p.GetDiff().GetAfterRewind())
+	return cmp.Or(p.GetRows().GetAfterRewind(), p.GetDiff().GetAfterRewind(), p.GetPlan().GetAfterRewind())
 }
 
 func checkAfterRewind(p *pb.Page) error {

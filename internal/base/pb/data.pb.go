@@ -1250,12 +1250,14 @@ func (x *Condition) GetNumber() int64 {
 }
 
 type Write struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Kind          Write_Kind             `protobuf:"varint,1,opt,name=kind,proto3,enum=ebb.v1.Write_Kind" json:"kind,omitempty"`
-	Key           []byte                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
-	Value         []byte                 `protobuf:"bytes,3,opt,name=value,proto3" json:"value,omitempty"`
-	End           []byte                 `protobuf:"bytes,4,opt,name=end,proto3" json:"end,omitempty"`
-	Amount        int64                  `protobuf:"zigzag64,6,opt,name=amount,proto3" json:"amount,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Kind   Write_Kind             `protobuf:"varint,1,opt,name=kind,proto3,enum=ebb.v1.Write_Kind" json:"kind,omitempty"`
+	Key    []byte                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
+	Value  []byte                 `protobuf:"bytes,3,opt,name=value,proto3" json:"value,omitempty"`
+	End    []byte                 `protobuf:"bytes,4,opt,name=end,proto3" json:"end,omitempty"`
+	Amount int64                  `protobuf:"zigzag64,6,opt,name=amount,proto3" json:"amount,omitempty"`
+	// A Premises, to store with the version. The node that a transaction reaches sets it, whatever the sender has.
+	Premises      []byte `protobuf:"bytes,400,opt,name=premises,proto3" json:"premises,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1323,6 +1325,13 @@ func (x *Write) GetAmount() int64 {
 		return x.Amount
 	}
 	return 0
+}
+
+func (x *Write) GetPremises() []byte {
+	if x != nil {
+		return x.Premises
+	}
+	return nil
 }
 
 // Txn is every write. It goes to the leader of its anchor key (keys.Anchor), which coordinates it.
@@ -2269,6 +2278,9 @@ type PlanQuery struct {
 	// The summary is what the exceptions add to that of a ChainsQuery. Its counts wrap around below zero.
 	Correction bool              `protobuf:"varint,12,opt,name=correction,proto3" json:"correction,omitempty"`
 	Format1    PlanQuery_Format1 `protobuf:"varint,13,opt,name=format1,proto3,enum=ebb.v1.PlanQuery_Format1" json:"format1,omitempty"`
+	// If set, the answer is premises instead. Unless the rewind has committed, after_rewind has its spans and its exceptions.
+	Premises    *PremisesQuery `protobuf:"bytes,400,opt,name=premises,proto3" json:"premises,omitempty"`
+	AfterRewind *AfterRewind   `protobuf:"bytes,401,opt,name=after_rewind,json=afterRewind,proto3" json:"after_rewind,omitempty"`
 	// Leaves out of a list the keys that are unchanged, unless they are conflicts.
 	SkipUnchanged bool `protobuf:"varint,150,opt,name=skip_unchanged,json=skipUnchanged,proto3" json:"skip_unchanged,omitempty"`
 	// The answer is instead the trends of the keys that moved like a counter, and that the rewind lowers.
@@ -2396,6 +2408,20 @@ func (x *PlanQuery) GetFormat1() PlanQuery_Format1 {
 		return x.Format1
 	}
 	return PlanQuery_NONE
+}
+
+func (x *PlanQuery) GetPremises() *PremisesQuery {
+	if x != nil {
+		return x.Premises
+	}
+	return nil
+}
+
+func (x *PlanQuery) GetAfterRewind() *AfterRewind {
+	if x != nil {
+		return x.AfterRewind
+	}
+	return nil
 }
 
 func (x *PlanQuery) GetSkipUnchanged() bool {
@@ -3217,9 +3243,12 @@ type PageResult struct {
 	// For a VersionsQuery, unless it found nothing.
 	KeyVersions *VersionsResult `protobuf:"bytes,200,opt,name=key_versions,json=keyVersions,proto3" json:"key_versions,omitempty"`
 	// With more: keys above resume, in order, that divide the rest of a large range into parts worth reading at the same time.
-	Cuts          [][]byte `protobuf:"bytes,320,rep,name=cuts,proto3" json:"cuts,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Cuts [][]byte `protobuf:"bytes,320,rep,name=cuts,proto3" json:"cuts,omitempty"`
+	// For a PremisesQuery, and how many transactions had more than were kept or fit in the page.
+	Premises              []*Premise `protobuf:"bytes,400,rep,name=premises,proto3" json:"premises,omitempty"`
+	UncheckedTransactions uint64     `protobuf:"varint,401,opt,name=unchecked_transactions,json=uncheckedTransactions,proto3" json:"unchecked_transactions,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *PageResult) Reset() {
@@ -3418,6 +3447,20 @@ func (x *PageResult) GetCuts() [][]byte {
 		return x.Cuts
 	}
 	return nil
+}
+
+func (x *PageResult) GetPremises() []*Premise {
+	if x != nil {
+		return x.Premises
+	}
+	return nil
+}
+
+func (x *PageResult) GetUncheckedTransactions() uint64 {
+	if x != nil {
+		return x.UncheckedTransactions
+	}
+	return 0
 }
 
 // Change is one key of a diff or a plan. In a plan, before is what the key holds and after is what it gets.
@@ -4161,6 +4204,204 @@ func (x *AfterRewind) GetExceptions() *TransactionList {
 	return nil
 }
 
+// Premises are the conditions that a transaction committed under, as one of its versions keeps them. See keys.NotePremises.
+type Premises struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// One without a key is about that version's. Its at is 0. UNCHANGED_SINCE means "holds what it did
+	// then", and is about one key unless its number is 1.
+	Conditions []*Condition `protobuf:"bytes,1,rep,name=conditions,proto3" json:"conditions,omitempty"`
+	// Some did not fit.
+	Partial       bool `protobuf:"varint,2,opt,name=partial,proto3" json:"partial,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Premises) Reset() {
+	*x = Premises{}
+	mi := &file_data_proto_msgTypes[39]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Premises) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Premises) ProtoMessage() {}
+
+func (x *Premises) ProtoReflect() protoreflect.Message {
+	mi := &file_data_proto_msgTypes[39]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Premises.ProtoReflect.Descriptor instead.
+func (*Premises) Descriptor() ([]byte, []int) {
+	return file_data_proto_rawDescGZIP(), []int{39}
+}
+
+func (x *Premises) GetConditions() []*Condition {
+	if x != nil {
+		return x.Conditions
+	}
+	return nil
+}
+
+func (x *Premises) GetPartial() bool {
+	if x != nil {
+		return x.Partial
+	}
+	return false
+}
+
+// PremisesQuery finds the premises that would not have held, had the writes that a rewind switches been so all along.
+// Without any to check, it judges those that the transactions after PlanQuery.to have on the keys that keep them, and lists their others.
+type PremisesQuery struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Sorted by key.
+	Check []*Premise `protobuf:"bytes,1,rep,name=check,proto3" json:"check,omitempty"`
+	// The keys that those others must be about. The asker needs the right to read their history.
+	About         []*Span `protobuf:"bytes,2,rep,name=about,proto3" json:"about,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PremisesQuery) Reset() {
+	*x = PremisesQuery{}
+	mi := &file_data_proto_msgTypes[40]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PremisesQuery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PremisesQuery) ProtoMessage() {}
+
+func (x *PremisesQuery) ProtoReflect() protoreflect.Message {
+	mi := &file_data_proto_msgTypes[40]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PremisesQuery.ProtoReflect.Descriptor instead.
+func (*PremisesQuery) Descriptor() ([]byte, []int) {
+	return file_data_proto_rawDescGZIP(), []int{40}
+}
+
+func (x *PremisesQuery) GetCheck() []*Premise {
+	if x != nil {
+		return x.Check
+	}
+	return nil
+}
+
+func (x *PremisesQuery) GetAbout() []*Span {
+	if x != nil {
+		return x.About
+	}
+	return nil
+}
+
+// Premise is one condition of a transaction.
+type Premise struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	At          int64                  `protobuf:"varint,1,opt,name=at,proto3" json:"at,omitempty"`
+	Transaction uint64                 `protobuf:"fixed64,2,opt,name=transaction,proto3" json:"transaction,omitempty"`
+	Condition   *Condition             `protobuf:"bytes,3,opt,name=condition,proto3" json:"condition,omitempty"`
+	// If it fails: the key at which it does, and the start of what that would have held.
+	Fails         bool     `protobuf:"varint,4,opt,name=fails,proto3" json:"fails,omitempty"`
+	Key           []byte   `protobuf:"bytes,5,opt,name=key,proto3" json:"key,omitempty"`
+	Found         *Version `protobuf:"bytes,6,opt,name=found,proto3" json:"found,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Premise) Reset() {
+	*x = Premise{}
+	mi := &file_data_proto_msgTypes[41]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Premise) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Premise) ProtoMessage() {}
+
+func (x *Premise) ProtoReflect() protoreflect.Message {
+	mi := &file_data_proto_msgTypes[41]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Premise.ProtoReflect.Descriptor instead.
+func (*Premise) Descriptor() ([]byte, []int) {
+	return file_data_proto_rawDescGZIP(), []int{41}
+}
+
+func (x *Premise) GetAt() int64 {
+	if x != nil {
+		return x.At
+	}
+	return 0
+}
+
+func (x *Premise) GetTransaction() uint64 {
+	if x != nil {
+		return x.Transaction
+	}
+	return 0
+}
+
+func (x *Premise) GetCondition() *Condition {
+	if x != nil {
+		return x.Condition
+	}
+	return nil
+}
+
+func (x *Premise) GetFails() bool {
+	if x != nil {
+		return x.Fails
+	}
+	return false
+}
+
+func (x *Premise) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *Premise) GetFound() *Version {
+	if x != nil {
+		return x.Found
+	}
+	return nil
+}
+
 var File_data_proto protoreflect.FileDescriptor
 
 const file_data_proto_rawDesc = "" +
@@ -4247,13 +4488,14 @@ const file_data_proto_rawDesc = "" +
 	"\x04LESS\x10\x02\x12\v\n" +
 	"\aGREATER\x10\x03\x12\f\n" +
 	"\bAT_LEAST\x10\x04\x12\v\n" +
-	"\aAT_MOST\x10\x05\"\xbe\x01\n" +
+	"\aAT_MOST\x10\x05\"\xdb\x01\n" +
 	"\x05Write\x12&\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x12.ebb.v1.Write.KindR\x04kind\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x03 \x01(\fR\x05value\x12\x10\n" +
 	"\x03end\x18\x04 \x01(\fR\x03end\x12\x16\n" +
-	"\x06amount\x18\x06 \x01(\x12R\x06amount\"5\n" +
+	"\x06amount\x18\x06 \x01(\x12R\x06amount\x12\x1b\n" +
+	"\bpremises\x18\x90\x03 \x01(\fR\bpremises\"5\n" +
 	"\x04Kind\x12\a\n" +
 	"\x03PUT\x10\x00\x12\n" +
 	"\n" +
@@ -4331,7 +4573,7 @@ const file_data_proto_rawDesc = "" +
 	"\asummary\x18\x02 \x01(\bR\asummary\x12\x15\n" +
 	"\x05where\x18\xa0\x01 \x01(\tR\x05where\x120\n" +
 	"\taggregate\x18\xa1\x01 \x01(\v2\x11.ebb.v1.AggregateR\taggregate\x127\n" +
-	"\fafter_rewind\x18\x90\x03 \x01(\v2\x13.ebb.v1.AfterRewindR\vafterRewind\"\xd8\x04\n" +
+	"\fafter_rewind\x18\x90\x03 \x01(\v2\x13.ebb.v1.AfterRewindR\vafterRewind\"\xc5\x05\n" +
 	"\tPlanQuery\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\x03R\x02to\x12\x19\n" +
 	"\bonly_tag\x18\x02 \x01(\tR\aonlyTag\x12\x18\n" +
@@ -4350,7 +4592,9 @@ const file_data_proto_rawDesc = "" +
 	"\n" +
 	"correction\x18\f \x01(\bR\n" +
 	"correction\x123\n" +
-	"\aformat1\x18\r \x01(\x0e2\x19.ebb.v1.PlanQuery.Format1R\aformat1\x12&\n" +
+	"\aformat1\x18\r \x01(\x0e2\x19.ebb.v1.PlanQuery.Format1R\aformat1\x122\n" +
+	"\bpremises\x18\x90\x03 \x01(\v2\x15.ebb.v1.PremisesQueryR\bpremises\x127\n" +
+	"\fafter_rewind\x18\x91\x03 \x01(\v2\x13.ebb.v1.AfterRewindR\vafterRewind\x12&\n" +
 	"\x0eskip_unchanged\x18\x96\x01 \x01(\bR\rskipUnchanged\x12\x1b\n" +
 	"\bcounters\x18\x97\x01 \x01(\bR\bcounters\"K\n" +
 	"\aFormat1\x12\b\n" +
@@ -4424,7 +4668,7 @@ const file_data_proto_rawDesc = "" +
 	"\x04from\x18\x01 \x01(\x03R\x04from\x12\x14\n" +
 	"\x05width\x18\x02 \x01(\x03R\x05width\x12\x10\n" +
 	"\x03job\x18\x03 \x01(\x04R\x03job\x12\x18\n" +
-	"\aattempt\x18\x04 \x01(\x04R\aattempt\"\xe6\x06\n" +
+	"\aattempt\x18\x04 \x01(\x04R\aattempt\"\xcc\a\n" +
 	"\n" +
 	"PageResult\x12\x0e\n" +
 	"\x02at\x18\x01 \x01(\x03R\x02at\x12\x12\n" +
@@ -4451,7 +4695,9 @@ const file_data_proto_rawDesc = "" +
 	"\x14switches_span_delete\x18\x96\x01 \x01(\bR\x12switchesSpanDelete\x12&\n" +
 	"\x06trends\x18\x97\x01 \x03(\v2\r.ebb.v1.TrendR\x06trends\x12:\n" +
 	"\fkey_versions\x18\xc8\x01 \x01(\v2\x16.ebb.v1.VersionsResultR\vkeyVersions\x12\x13\n" +
-	"\x04cuts\x18\xc0\x02 \x03(\fR\x04cuts\"\xf0\x02\n" +
+	"\x04cuts\x18\xc0\x02 \x03(\fR\x04cuts\x12,\n" +
+	"\bpremises\x18\x90\x03 \x03(\v2\x0f.ebb.v1.PremiseR\bpremises\x126\n" +
+	"\x16unchecked_transactions\x18\x91\x03 \x01(\x04R\x15uncheckedTransactions\"\xf0\x02\n" +
 	"\x06Change\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12'\n" +
 	"\x06before\x18\x02 \x01(\v2\x0f.ebb.v1.VersionR\x06before\x12%\n" +
@@ -4525,7 +4771,22 @@ const file_data_proto_rawDesc = "" +
 	"\x04rule\x18\x03 \x01(\v2\f.ebb.v1.RuleR\x04rule\x127\n" +
 	"\n" +
 	"exceptions\x18\x04 \x01(\v2\x17.ebb.v1.TransactionListR\n" +
-	"exceptions*\xd0\x02\n" +
+	"exceptions\"W\n" +
+	"\bPremises\x121\n" +
+	"\n" +
+	"conditions\x18\x01 \x03(\v2\x11.ebb.v1.ConditionR\n" +
+	"conditions\x12\x18\n" +
+	"\apartial\x18\x02 \x01(\bR\apartial\"Z\n" +
+	"\rPremisesQuery\x12%\n" +
+	"\x05check\x18\x01 \x03(\v2\x0f.ebb.v1.PremiseR\x05check\x12\"\n" +
+	"\x05about\x18\x02 \x03(\v2\f.ebb.v1.SpanR\x05about\"\xbb\x01\n" +
+	"\aPremise\x12\x0e\n" +
+	"\x02at\x18\x01 \x01(\x03R\x02at\x12 \n" +
+	"\vtransaction\x18\x02 \x01(\x06R\vtransaction\x12/\n" +
+	"\tcondition\x18\x03 \x01(\v2\x11.ebb.v1.ConditionR\tcondition\x12\x14\n" +
+	"\x05fails\x18\x04 \x01(\bR\x05fails\x12\x10\n" +
+	"\x03key\x18\x05 \x01(\fR\x03key\x12%\n" +
+	"\x05found\x18\x06 \x01(\v2\x0f.ebb.v1.VersionR\x05found*\xd0\x02\n" +
 	"\x04Code\x12\f\n" +
 	"\bINTERNAL\x10\x00\x12\v\n" +
 	"\aINVALID\x10\x01\x12\t\n" +
@@ -4571,7 +4832,7 @@ func file_data_proto_rawDescGZIP() []byte {
 }
 
 var file_data_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
-var file_data_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
+var file_data_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
 var file_data_proto_goTypes = []any{
 	(Code)(0),                 // 0: ebb.v1.Code
 	(Condition_Target)(0),     // 1: ebb.v1.Condition.Target
@@ -4618,16 +4879,19 @@ var file_data_proto_goTypes = []any{
 	(*TagSummary)(nil),        // 42: ebb.v1.TagSummary
 	(*Bucket)(nil),            // 43: ebb.v1.Bucket
 	(*AfterRewind)(nil),       // 44: ebb.v1.AfterRewind
-	(*Idempotency)(nil),       // 45: ebb.v1.Idempotency
-	(*VersionsQuery)(nil),     // 46: ebb.v1.VersionsQuery
-	(*Aggregate)(nil),         // 47: ebb.v1.Aggregate
-	(*Rule)(nil),              // 48: ebb.v1.Rule
-	(*Exceptions)(nil),        // 49: ebb.v1.Exceptions
-	(*Filter)(nil),            // 50: ebb.v1.Filter
-	(*GroupTotal)(nil),        // 51: ebb.v1.GroupTotal
-	(*Unjudged)(nil),          // 52: ebb.v1.Unjudged
-	(*VersionsResult)(nil),    // 53: ebb.v1.VersionsResult
-	(*TransactionList)(nil),   // 54: ebb.v1.TransactionList
+	(*Premises)(nil),          // 45: ebb.v1.Premises
+	(*PremisesQuery)(nil),     // 46: ebb.v1.PremisesQuery
+	(*Premise)(nil),           // 47: ebb.v1.Premise
+	(*Idempotency)(nil),       // 48: ebb.v1.Idempotency
+	(*VersionsQuery)(nil),     // 49: ebb.v1.VersionsQuery
+	(*Aggregate)(nil),         // 50: ebb.v1.Aggregate
+	(*Rule)(nil),              // 51: ebb.v1.Rule
+	(*Exceptions)(nil),        // 52: ebb.v1.Exceptions
+	(*Filter)(nil),            // 53: ebb.v1.Filter
+	(*GroupTotal)(nil),        // 54: ebb.v1.GroupTotal
+	(*Unjudged)(nil),          // 55: ebb.v1.Unjudged
+	(*VersionsResult)(nil),    // 56: ebb.v1.VersionsResult
+	(*TransactionList)(nil),   // 57: ebb.v1.TransactionList
 }
 var file_data_proto_depIdxs = []int32{
 	6,  // 0: ebb.v1.Range.span:type_name -> ebb.v1.Span
@@ -4645,7 +4909,7 @@ var file_data_proto_depIdxs = []int32{
 	17, // 12: ebb.v1.Txn.then:type_name -> ebb.v1.Write
 	17, // 13: ebb.v1.Txn.otherwise:type_name -> ebb.v1.Write
 	6,  // 14: ebb.v1.Txn.reads:type_name -> ebb.v1.Span
-	45, // 15: ebb.v1.Txn.idempotency:type_name -> ebb.v1.Idempotency
+	48, // 15: ebb.v1.Txn.idempotency:type_name -> ebb.v1.Idempotency
 	6,  // 16: ebb.v1.TakenBack.spans:type_name -> ebb.v1.Span
 	6,  // 17: ebb.v1.Instant.spans:type_name -> ebb.v1.Span
 	6,  // 18: ebb.v1.Page.spans:type_name -> ebb.v1.Span
@@ -4658,50 +4922,58 @@ var file_data_proto_depIdxs = []int32{
 	31, // 25: ebb.v1.Page.vacant:type_name -> ebb.v1.VacantQuery
 	32, // 26: ebb.v1.Page.chains:type_name -> ebb.v1.ChainsQuery
 	29, // 27: ebb.v1.Page.writes_in:type_name -> ebb.v1.WritesInQuery
-	46, // 28: ebb.v1.Page.versions:type_name -> ebb.v1.VersionsQuery
-	47, // 29: ebb.v1.RowsQuery.aggregate:type_name -> ebb.v1.Aggregate
+	49, // 28: ebb.v1.Page.versions:type_name -> ebb.v1.VersionsQuery
+	50, // 29: ebb.v1.RowsQuery.aggregate:type_name -> ebb.v1.Aggregate
 	44, // 30: ebb.v1.RowsQuery.after_rewind:type_name -> ebb.v1.AfterRewind
-	47, // 31: ebb.v1.DiffQuery.aggregate:type_name -> ebb.v1.Aggregate
+	50, // 31: ebb.v1.DiffQuery.aggregate:type_name -> ebb.v1.Aggregate
 	44, // 32: ebb.v1.DiffQuery.after_rewind:type_name -> ebb.v1.AfterRewind
-	48, // 33: ebb.v1.PlanQuery.rule:type_name -> ebb.v1.Rule
-	49, // 34: ebb.v1.PlanQuery.exceptions:type_name -> ebb.v1.Exceptions
+	51, // 33: ebb.v1.PlanQuery.rule:type_name -> ebb.v1.Rule
+	52, // 34: ebb.v1.PlanQuery.exceptions:type_name -> ebb.v1.Exceptions
 	28, // 35: ebb.v1.PlanQuery.writes:type_name -> ebb.v1.WritesQuery
 	4,  // 36: ebb.v1.PlanQuery.format1:type_name -> ebb.v1.PlanQuery.Format1
-	50, // 37: ebb.v1.WritesInQuery.filter:type_name -> ebb.v1.Filter
-	50, // 38: ebb.v1.ChosenQuery.filter:type_name -> ebb.v1.Filter
-	48, // 39: ebb.v1.ChainsQuery.rule:type_name -> ebb.v1.Rule
-	12, // 40: ebb.v1.PageResult.versions:type_name -> ebb.v1.Version
-	37, // 41: ebb.v1.PageResult.changes:type_name -> ebb.v1.Change
-	41, // 42: ebb.v1.PageResult.summary:type_name -> ebb.v1.Summary
-	43, // 43: ebb.v1.PageResult.buckets:type_name -> ebb.v1.Bucket
-	38, // 44: ebb.v1.PageResult.writes:type_name -> ebb.v1.ListedWrite
-	34, // 45: ebb.v1.PageResult.census:type_name -> ebb.v1.Census
-	33, // 46: ebb.v1.PageResult.undated:type_name -> ebb.v1.Undated
-	51, // 47: ebb.v1.PageResult.groups:type_name -> ebb.v1.GroupTotal
-	52, // 48: ebb.v1.PageResult.unjudged:type_name -> ebb.v1.Unjudged
-	40, // 49: ebb.v1.PageResult.trends:type_name -> ebb.v1.Trend
-	53, // 50: ebb.v1.PageResult.key_versions:type_name -> ebb.v1.VersionsResult
-	12, // 51: ebb.v1.Change.before:type_name -> ebb.v1.Version
-	12, // 52: ebb.v1.Change.after:type_name -> ebb.v1.Version
-	12, // 53: ebb.v1.Change.discarded:type_name -> ebb.v1.Version
-	12, // 54: ebb.v1.Change.undamaged:type_name -> ebb.v1.Version
-	12, // 55: ebb.v1.ListedWrite.version:type_name -> ebb.v1.Version
-	12, // 56: ebb.v1.ListedWrite.cause:type_name -> ebb.v1.Version
-	5,  // 57: ebb.v1.ListedWrite.verdict:type_name -> ebb.v1.ListedWrite.Verdict
-	42, // 58: ebb.v1.Summary.tags:type_name -> ebb.v1.TagSummary
-	37, // 59: ebb.v1.Summary.samples:type_name -> ebb.v1.Change
-	39, // 60: ebb.v1.Summary.lowered:type_name -> ebb.v1.PrefixCount
-	39, // 61: ebb.v1.Summary.fallen:type_name -> ebb.v1.PrefixCount
-	39, // 62: ebb.v1.Summary.risen:type_name -> ebb.v1.PrefixCount
-	39, // 63: ebb.v1.Summary.data:type_name -> ebb.v1.PrefixCount
-	6,  // 64: ebb.v1.AfterRewind.spans:type_name -> ebb.v1.Span
-	48, // 65: ebb.v1.AfterRewind.rule:type_name -> ebb.v1.Rule
-	54, // 66: ebb.v1.AfterRewind.exceptions:type_name -> ebb.v1.TransactionList
-	67, // [67:67] is the sub-list for method output_type
-	67, // [67:67] is the sub-list for method input_type
-	67, // [67:67] is the sub-list for extension type_name
-	67, // [67:67] is the sub-list for extension extendee
-	0,  // [0:67] is the sub-list for field type_name
+	46, // 37: ebb.v1.PlanQuery.premises:type_name -> ebb.v1.PremisesQuery
+	44, // 38: ebb.v1.PlanQuery.after_rewind:type_name -> ebb.v1.AfterRewind
+	53, // 39: ebb.v1.WritesInQuery.filter:type_name -> ebb.v1.Filter
+	53, // 40: ebb.v1.ChosenQuery.filter:type_name -> ebb.v1.Filter
+	51, // 41: ebb.v1.ChainsQuery.rule:type_name -> ebb.v1.Rule
+	12, // 42: ebb.v1.PageResult.versions:type_name -> ebb.v1.Version
+	37, // 43: ebb.v1.PageResult.changes:type_name -> ebb.v1.Change
+	41, // 44: ebb.v1.PageResult.summary:type_name -> ebb.v1.Summary
+	43, // 45: ebb.v1.PageResult.buckets:type_name -> ebb.v1.Bucket
+	38, // 46: ebb.v1.PageResult.writes:type_name -> ebb.v1.ListedWrite
+	34, // 47: ebb.v1.PageResult.census:type_name -> ebb.v1.Census
+	33, // 48: ebb.v1.PageResult.undated:type_name -> ebb.v1.Undated
+	54, // 49: ebb.v1.PageResult.groups:type_name -> ebb.v1.GroupTotal
+	55, // 50: ebb.v1.PageResult.unjudged:type_name -> ebb.v1.Unjudged
+	40, // 51: ebb.v1.PageResult.trends:type_name -> ebb.v1.Trend
+	56, // 52: ebb.v1.PageResult.key_versions:type_name -> ebb.v1.VersionsResult
+	47, // 53: ebb.v1.PageResult.premises:type_name -> ebb.v1.Premise
+	12, // 54: ebb.v1.Change.before:type_name -> ebb.v1.Version
+	12, // 55: ebb.v1.Change.after:type_name -> ebb.v1.Version
+	12, // 56: ebb.v1.Change.discarded:type_name -> ebb.v1.Version
+	12, // 57: ebb.v1.Change.undamaged:type_name -> ebb.v1.Version
+	12, // 58: ebb.v1.ListedWrite.version:type_name -> ebb.v1.Version
+	12, // 59: ebb.v1.ListedWrite.cause:type_name -> ebb.v1.Version
+	5,  // 60: ebb.v1.ListedWrite.verdict:type_name -> ebb.v1.ListedWrite.Verdict
+	42, // 61: ebb.v1.Summary.tags:type_name -> ebb.v1.TagSummary
+	37, // 62: ebb.v1.Summary.samples:type_name -> ebb.v1.Change
+	39, // 63: ebb.v1.Summary.lowered:type_name -> ebb.v1.PrefixCount
+	39, // 64: ebb.v1.Summary.fallen:type_name -> ebb.v1.PrefixCount
+	39, // 65: ebb.v1.Summary.risen:type_name -> ebb.v1.PrefixCount
+	39, // 66: ebb.v1.Summary.data:type_name -> ebb.v1.PrefixCount
+	6,  // 67: ebb.v1.AfterRewind.spans:type_name -> ebb.v1.Span
+	51, // 68: ebb.v1.AfterRewind.rule:type_name -> ebb.v1.Rule
+	57, // 69: ebb.v1.AfterRewind.exceptions:type_name -> ebb.v1.TransactionList
+	16, // 70: ebb.v1.Premises.conditions:type_name -> ebb.v1.Condition
+	47, // 71: ebb.v1.PremisesQuery.check:type_name -> ebb.v1.Premise
+	6,  // 72: ebb.v1.PremisesQuery.about:type_name -> ebb.v1.Span
+	16, // 73: ebb.v1.Premise.condition:type_name -> ebb.v1.Condition
+	12, // 74: ebb.v1.Premise.found:type_name -> ebb.v1.Version
+	75, // [75:75] is the sub-list for method output_type
+	75, // [75:75] is the sub-list for method input_type
+	75, // [75:75] is the sub-list for extension type_name
+	75, // [75:75] is the sub-list for extension extendee
+	0,  // [0:75] is the sub-list for field type_name
 }
 
 func init() { file_data_proto_init() }
@@ -4732,7 +5004,7 @@ func file_data_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_data_proto_rawDesc), len(file_data_proto_rawDesc)),
 			NumEnums:      6,
-			NumMessages:   39,
+			NumMessages:   42,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -408,7 +408,8 @@ type KeyVersion struct {
 	Format1  bool        `protobuf:"varint,18,opt,name=format1,proto3" json:"format1,omitempty"`
 	Share    uint32      `protobuf:"fixed32,19,opt,name=share,proto3" json:"share,omitempty"`
 	// In a copy, the key's history begins with this version, so it lacks switched. If an earlier copy has it too, keep that one.
-	Base          bool `protobuf:"varint,20,opt,name=base,proto3" json:"base,omitempty"`
+	Base          bool   `protobuf:"varint,20,opt,name=base,proto3" json:"base,omitempty"`
+	Premises      []byte `protobuf:"bytes,400,opt,name=premises,proto3" json:"premises,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -583,6 +584,13 @@ func (x *KeyVersion) GetBase() bool {
 	return false
 }
 
+func (x *KeyVersion) GetPremises() []byte {
+	if x != nil {
+		return x.Premises
+	}
+	return nil
+}
+
 // DeletedSpan is a piece of a span delete's record, all of whose keys rewinds have treated alike.
 type DeletedSpan struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -703,7 +711,7 @@ const file_versions_proto_rawDesc = "" +
 	"\x0eunfinished_key\x18\x03 \x01(\fR\runfinishedKey\x12#\n" +
 	"\runfinished_at\x18\x04 \x01(\x03R\funfinishedAt\x12/\n" +
 	"\breceipts\x18\xf0\x01 \x03(\v2\x12.ebb.v1.KeyReceiptR\breceipts\x12B\n" +
-	"\x12unfinished_receipt\x18\xf1\x01 \x01(\v2\x12.ebb.v1.KeyReceiptR\x11unfinishedReceipt\"\xf4\x03\n" +
+	"\x12unfinished_receipt\x18\xf1\x01 \x01(\v2\x12.ebb.v1.KeyReceiptR\x11unfinishedReceipt\"\x91\x04\n" +
 	"\n" +
 	"KeyVersion\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x0e\n" +
@@ -727,7 +735,8 @@ const file_versions_proto_rawDesc = "" +
 	"\acreated\x18\x11 \x01(\x03R\acreated\x12\x18\n" +
 	"\aformat1\x18\x12 \x01(\bR\aformat1\x12\x14\n" +
 	"\x05share\x18\x13 \x01(\aR\x05share\x12\x12\n" +
-	"\x04base\x18\x14 \x01(\bR\x04base\"\xb1\x01\n" +
+	"\x04base\x18\x14 \x01(\bR\x04base\x12\x1b\n" +
+	"\bpremises\x18\x90\x03 \x01(\fR\bpremises\"\xb1\x01\n" +
 	"\vDeletedSpan\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12\"\n" +

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/kinds"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/kv/route"
@@ -52,6 +53,9 @@ func (n *Node) Handle(req *pb.Request, done func(*pb.Response)) {
 		if err := cmp.Or(m.checkMayJudge(req), m.router.Admit(req)); err != nil {
 			reply(pb.Failure(err))
 			return
+		}
+		if t := req.GetTxn(); t != nil {
+			keys.NotePremises(t, !req.Meta && m.policy().ClusterVersion() >= pb.Version4)
 		}
 		reply = m.inOrder(req, reply)
 	}

@@ -111,18 +111,18 @@ func (e *evaluator) holds(c *pb.Condition) (bool, error) {
 		return !changed, err
 	case pb.Condition_NUMBER:
 		n, err := e.number(c.Key)
-		return satisfies(cmp.Compare(n, c.Number), c.Comparison), err
+		return keys.Satisfies(cmp.Compare(n, c.Number), c.Comparison), err
 	}
 	v, err := e.newest(c.Key)
 	switch {
 	case err != nil:
 		return false, err
 	case c.Target == pb.Condition_VALUE:
-		return v.Exists && satisfies(bytes.Compare(v.Value, c.Value), c.Comparison), nil
+		return v.Exists && keys.Satisfies(bytes.Compare(v.Value, c.Value), c.Comparison), nil
 	case v.Exists:
-		return satisfies(cmp.Compare(v.At, c.At), c.Comparison), nil
+		return keys.Satisfies(cmp.Compare(v.At, c.At), c.Comparison), nil
 	default:
-		return satisfies(cmp.Compare(0, c.At), c.Comparison), nil
+		return keys.Satisfies(cmp.Compare(0, c.At), c.Comparison), nil
 	}
 }
 
@@ -136,23 +136,6 @@ func (e *evaluator) number(key []byte) (int64, error) {
 		return 0, pb.Errorf(pb.Code_INVALID, "the value of %q is not a signed 64-bit integer in decimal", key)
 	}
 	return n, nil
-}
-
-func satisfies(order int, c pb.Condition_Comparison) bool {
-	switch c {
-	case pb.Condition_EQUAL:
-		return order == 0
-	case pb.Condition_NOT_EQUAL:
-		return order != 0
-	case pb.Condition_LESS:
-		return order < 0
-	case pb.Condition_AT_LEAST:
-		return order >= 0
-	case pb.Condition_AT_MOST:
-		return order <= 0
-	default:
-		return order > 0
-	}
 }
 
 // effect keeps an error that is the branch's own, since it matters only if the branch is taken.
@@ -189,7 +172,7 @@ func (e *evaluator) sum(writes []*pb.Write) ([]*pb.Write, error) {
 		added := &struct {
 			pb.Write
 			digits [20]byte
-		}{Write: pb.Write{Kind: w.Kind, Key: w.Key, Amount: w.Amount}}
+		}{Write: pb.Write{Kind: w.Kind, Key: w.Key, Amount: w.Amount, Premises: w.Premises}}
 		added.Value, writes[i] = keys.AppendNumber(added.digits[:0], sum), &added.Write
 	}
 	return writes, nil

@@ -16,7 +16,7 @@ func (s *groupScratch) lockedPart(t *pb.Txn, needsReceipt bool) *pb.Txn {
 		kept = append(kept, writes...)
 		for i, w := range kept {
 			if adds(w) {
-				kept[i] = &pb.Write{Kind: w.Kind, Key: w.Key, Amount: w.Amount, Value: s.find(w.Key).value}
+				kept[i] = &pb.Write{Kind: w.Kind, Key: w.Key, Amount: w.Amount, Premises: w.Premises, Value: s.find(w.Key).value}
 			}
 		}
 		return kept
@@ -92,7 +92,7 @@ func (p *replay) add(w *pb.Write) *pb.Write {
 	n, _ := keys.Number(len(before) > 0, before)
 	start := len(p.digits)
 	p.digits = keys.AppendNumber(p.digits, n+w.Amount)
-	p.adds = append(p.adds, pb.Write{Kind: w.Kind, Key: w.Key, Amount: w.Amount, Value: slices.Clip(p.digits[start:])})
+	p.adds = append(p.adds, pb.Write{Kind: w.Kind, Key: w.Key, Amount: w.Amount, Premises: w.Premises, Value: slices.Clip(p.digits[start:])})
 	return &p.adds[len(p.adds)-1]
 }
 

@@ -31,6 +31,7 @@ func writeSetOfPart(t *pb.Txn, outcome *pb.Outcome) writeSet {
 func (s *writeSet) stored(w *pb.Write) mvcc.Stored {
 	v := s.by
 	v.Exists, v.Value, v.Added, v.Amount = w.Kind != pb.Write_DELETE, w.Value, adds(w), w.Amount
+	v.Premises = w.Premises
 	// A log entry or a decision without a count was stored in format 1.
 	v.Format1 = v.Count == 0
 	if v.Alone {

@@ -163,7 +163,10 @@ func checkPage(u *User, req *pb.Request) error {
 	if page.GetRows() != nil && page.GetRows().AfterRewind == nil {
 		u, right = u.asOf(page.At, req)
 	}
-	return u.Need(right, page.GetSpans()...)
+	if page.GetVersions().GetCopy() { // versions are copied with their premises, which may name any key
+		return u.Need(right, everything)
+	}
+	return cmp.Or(u.Need(right, page.GetSpans()...), u.Need(right, page.GetPlan().GetPremises().GetAbout()...))
 }
 
 func checkInstant(u *User, req *pb.Request) error {

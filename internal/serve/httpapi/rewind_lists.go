@@ -33,6 +33,8 @@ func init() {
 // An empty list would pass for one that says that nothing is discarded.
 var errNoSuchList = invalid("a rewind without a filter discards every write, and has no such list; its changes list those writes")
 
+var errNotPreviewed = invalid("give the plan and the as_of from the answer of POST /v1/previews")
+
 // rewindLists is where the lists of one rewind or preview come from.
 type rewindLists struct {
 	selective    bool
@@ -99,7 +101,7 @@ func (in *rewindListParams) lists(c *call) (*rewindLists, error) {
 
 func (in *PreviewListRequest) lists(c *call) (*rewindLists, error) {
 	if in.AsOf <= 0 || in.Plan.To.moves() || in.Plan.Until.moves() {
-		return nil, invalid("give the plan and the as_of from the answer of POST /v1/previews")
+		return nil, errNotPreviewed
 	}
 	plan, err := c.plan(&in.Plan)
 	return &rewindLists{

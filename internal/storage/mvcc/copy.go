@@ -9,7 +9,7 @@ import (
 // A copy of a range's history holds logical versions and no markers, as if every rewind had been settled.
 // This file has both ends of making one. Package query decides what goes in it.
 
-// LoadSettled is like Load, but always includes Switched. It returns what settling stores.
+// LoadSettled is like Load, but always includes Switched and Premises. It returns what settling stores.
 //
 // A copy needs that field: without it, the version of a filtered rewind would pass for that of a plain one,
 // and later repairs would take the good writes beneath it for switched off.
@@ -52,7 +52,7 @@ func (v *Stored) Wire(key []byte, at int64) *pb.KeyVersion {
 	return &pb.KeyVersion{
 		Key: key, At: at, Exists: v.Exists, Value: v.Value, Added: v.Added, Amount: v.Amount, Tag: v.Tag, User: v.User,
 		Client: v.Client, Sequence: v.Sequence, Count: v.Count, SpanSum: v.SpanSum, Alone: v.Alone, Created: v.Created,
-		RewoundTo: v.RewoundTo, Switched: v.Switched, Format1: v.Format1, Share: v.Share,
+		RewoundTo: v.RewoundTo, Switched: v.Switched, Format1: v.Format1, Share: v.Share, Premises: v.Premises,
 	}
 }
 
@@ -61,7 +61,7 @@ func StoredOf(w *pb.KeyVersion) Stored {
 	return Stored{
 		Exists: w.Exists, Value: w.Value, Added: w.Added, Amount: w.Amount, Tag: w.Tag, User: w.User,
 		Client: w.Client, Sequence: w.Sequence, Count: w.Count, SpanSum: w.SpanSum, Alone: w.Alone, Created: w.Created,
-		RewoundTo: w.RewoundTo, Switched: w.Switched, Format1: w.Format1, Share: w.Share,
+		RewoundTo: w.RewoundTo, Switched: w.Switched, Format1: w.Format1, Share: w.Share, Premises: w.Premises,
 	}
 }
 

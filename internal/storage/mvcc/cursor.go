@@ -338,7 +338,7 @@ func (c *Cursor) climb(at int64) {
 			}
 			n := len(c.decoded.Value)
 			c.held = append(append(c.held[:0], c.decoded.Value...), c.decoded.Switched...)
-			c.decoded.Value, c.decoded.Switched = c.held[:n:n], c.held[n:]
+			c.decoded.Value, c.decoded.Switched, c.decoded.Premises = c.held[:n:n], c.held[n:], nil // no pass in reverse reads those
 		}
 		c.work++
 		prefix, newer := c.position(c.it, c.it.Prev())

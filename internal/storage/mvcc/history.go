@@ -169,7 +169,7 @@ func (h *History) tag(v Version) string {
 	return memo.tag
 }
 
-// Load returns what a version holds, perhaps without Switched. The result is valid until the next call on h.
+// Load returns what a version holds, perhaps without Switched and Premises. The result is valid until the next call on h.
 func (h *History) Load(v Version) *Stored {
 	switch source := h.source(v); {
 	case v.summed:

@@ -29,6 +29,8 @@ type Stored struct {
 	Alone bool
 	// Created is when the key last came to exist, or 0 if that is not recorded.
 	Created int64
+	// Premises is a pb.Premises, in at most one version of a transaction. None has it below cluster version 4.
+	Premises []byte
 
 	// RewoundTo is set in a rewind's version, which is then a chain.Switch and no write. It is the rewind's To.
 	RewoundTo int64
@@ -53,9 +55,10 @@ const (
 	flagUser    // uvarint length, bytes
 	flagAdded   // varint amount
 	flagAlone
-	flagCreated // uvarint
-	flagRewound // uvarint to, uvarint length, bytes
-	flagSpanSum // 4 bytes
+	flagCreated  // uvarint
+	flagRewound  // uvarint to, uvarint length, bytes
+	flagSpanSum  // 4 bytes
+	flagPremises // uvarint length, bytes
 
 	knownFlags = 1<<iota - 1
 )
@@ -84,7 +87,7 @@ func (v *Stored) flags() uint64 {
 	return flag(v.Exists, flagExists) | flag(v.Tag != "", flagTag) | flag(v.Client|v.Sequence != 0, flagRequest) |
 		flag(v.Share != 0, flagShare) | flag(!v.Format1, flagCount) | flag(v.User != "", flagUser) |
 		flag(v.Added, flagAdded) | flag(v.Alone, flagAlone) | flag(v.Created != 0, flagCreated) |
-		flag(v.RewoundTo != 0, flagRewound) | flag(v.SpanSum != 0, flagSpanSum)
+		flag(v.RewoundTo != 0, flagRewound) | flag(v.SpanSum != 0, flagSpanSum) | flag(len(v.Premises) > 0, flagPremises)
 }
 
 func (v *Stored) appendHeader(b []byte) []byte {
@@ -117,10 +120,13 @@ func (v *Stored) appendHeader(b []byte) []byte {
 	if flags&flagSpanSum != 0 {
 		b = binary.LittleEndian.AppendUint32(b, v.SpanSum)
 	}
+	if flags&flagPremises != 0 {
+		b = rows.AppendField(b, v.Premises)
+	}
 	return b
 }
 
-// decode overwrites v. Value and Switched alias buf. Tag and User do not, and are reused when they are the same as before.
+// decode overwrites v. Value, Switched and Premises alias buf. Tag and User do not, and are reused when they are the same as before.
 func (v *Stored) decode(buf []byte) bool {
 	in := rows.Fields{Rest: buf}
 	flags, tag, user := in.Uvarint(), v.Tag, v.User
@@ -151,6 +157,9 @@ func (v *Stored) decode(buf []byte) bool {
 	}
 	if flags&flagSpanSum != 0 {
 		v.SpanSum = binary.LittleEndian.Uint32(in.Fixed(4))
+	}
+	if flags&flagPremises != 0 {
+		v.Premises = in.Bytes()
 	}
 	v.Value = in.Rest
 	return !in.Malformed && flags&^knownFlags == 0

@@ -48,6 +48,6 @@ func (t *versionCache) mark(s *stored) {
 	if l.copied = atHand && s.decode() && len(s.decoded.Value) <= maxCachedVersionBytes; l.copied {
 		spare := l.Value[:0]
 		l.Stored = s.decoded
-		l.Value, l.Switched = append(spare, l.Value...), nil
+		l.Value, l.Switched, l.Premises = append(spare, l.Value...), nil, nil
 	}
 }

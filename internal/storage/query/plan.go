@@ -20,6 +20,8 @@ type planner struct {
 
 func (p *page) plan(q *pb.PlanQuery) error {
 	switch {
+	case q.GetPremises() != nil:
+		return p.premises(q)
 	case q.GetWrites() != nil:
 		return p.writes(q)
 	case q.GetFormat1() != pb.PlanQuery_NONE:

@@ -19,6 +19,7 @@ func AppendTransactionIDs(ids []client.TransactionID, r io.Reader) ([]client.Tra
 	if err != nil {
 		return nil, err
 	}
+	in = bufio.NewReaderSize(&withoutDoubtfulKeys{in: in}, in.Size())
 	head, err := peek(in)
 	if err != nil {
 		return nil, err

@@ -205,6 +205,9 @@ func (v *visit) plannedTransactions() error {
 	if !ok {
 		return err
 	}
+	if v.Param("doubtful") != "" {
+		return v.listDoubts(func() (client.Doubts, error) { return v.db.PlanDoubts(v.ctx, plan, asOf) })
+	}
 	return v.listTransactions(nil, func(o client.TransactionOptions) iter.Seq2[client.Transaction, error] {
 		return v.db.PlanTransactions(v.ctx, plan, asOf, o)
 	})

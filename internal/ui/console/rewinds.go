@@ -118,6 +118,8 @@ func (v *visit) job() error {
 		return err
 	}
 	switch {
+	case v.Param("transactions") != "" && v.Param("doubtful") != "":
+		return v.listDoubts(func() (client.Doubts, error) { return v.db.RewindDoubts(v.ctx, r.ID) })
 	case v.Param("transactions") != "":
 		var again *client.RewindPlan
 		if head.Allowed && view.SeenWhole(r) && !head.Undone && r.Undoes == 0 && len(r.Spans) <= linkedSpans && r.ListedKeys == 0 {

@@ -17,6 +17,13 @@ type Transaction struct {
 	Elsewhere uint64             `json:"elsewhere" doc:"How many keys it wrote outside the spans."`
 	Unlisted  uint64             `json:"unlisted" doc:"How many of its writes cannot be listed, because left keys have lost their history."`
 	Writes    []TransactionWrite `json:"writes"`
+	Failed    []FailedCondition  `json:"failed,omitzero" doc:"In a list of doubtful transactions, the first few of its conditions that would not have held."`
+}
+
+// FailedCondition is a condition that would not have held without what a rewind takes back.
+type FailedCondition struct {
+	Key
+	Why string `json:"why"`
 }
 
 // TransactionWrite is one write of a Transaction. It has a key or a span.
@@ -33,6 +40,15 @@ type TransactionWrite struct {
 // AppendTransaction appends a Transaction.
 func AppendTransaction(dst []byte, t client.Transaction) []byte {
 	dst = appendWriter(fmt.Appendf(dst, `{"id":"%s","fate":"%s"`, t.ID, t.Fate), client.Version{At: t.At, Tag: t.Tag, User: t.User})
+	for i, failed := range t.Failed {
+		if i == 0 {
+			dst = append(dst, `,"failed":[`...)
+		}
+		dst = text.AppendJSONField(append(text.AppendJSONField(append(dst, '{'), "key", failed.Key), ','), "why", []byte(failed.Why))
+		if dst = append(dst, "},"...); i == len(t.Failed)-1 {
+			dst[len(dst)-1] = ']'
+		}
+	}
 	dst = fmt.Appendf(dst, `,"elsewhere":%d,"unlisted":%d,"writes":[`, t.Elsewhere, t.Unlisted)
 	for i, w := range t.Writes {
 		if i > 0 {

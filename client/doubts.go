@@ -1,0 +1,206 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"maps"
+	"slices"
+
+	"github.com/ebbkv/ebb/internal/base/keys"
+	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/base/text"
+	"github.com/ebbkv/ebb/internal/kv/route"
+)
+
+// MaxDoubtful is the most transactions that Doubts lists.
+const MaxDoubtful = 100_000
+
+// Doubts are the good transactions that stay after a filtered rewind or an undo, though their conditions would not have
+// held without what it takes back. An Update's reads are conditions too. Their ids can be given to another rewind.
+type Doubts struct {
+	// Transactions are in commit order, and each has its Failed.
+	Transactions []Transaction
+	// More says that the search ended at MaxDoubtful.
+	More bool
+	// Searched is empty if all keys were. Otherwise the user may not read the others' history, or that is gone.
+	Searched []Span
+	// Unchecked counts the transactions with more conditions than were recorded or could be listed.
+	Unchecked uint64
+}
+
+// Unseen says in sentences what the search could not see.
+func (d Doubts) Unseen() []string {
+	unseen := []string{"Only the conditions of a transaction's first branch are known, from cluster version 4 on. What a program learnt from a get or a scan is not."}
+	if len(d.Searched) > 0 {
+		unseen = append(unseen, fmt.Sprintf("Only %s could be searched, so transactions that also wrote elsewhere may be missing.", listFew(d.Searched, describeSpan)))
+	}
+	if d.Unchecked > 0 {
+		unseen = append(unseen, fmt.Sprintf("%s had more conditions than could be checked.", text.Count(d.Unchecked, "transaction")))
+	}
+	if d.More {
+		unseen = append(unseen, fmt.Sprintf("The search ended at %s.", text.Count(MaxDoubtful, "transaction")))
+	}
+	return unseen
+}
+
+// FailedCondition is a condition that would not have held.
+type FailedCondition struct {
+	Key []byte
+	// Why says in a clause what was required of the key, and what it would have held.
+	Why string
+}
+
+func failedConditionOf(p *pb.Premise) FailedCondition {
+	c, required, found := p.Condition, "as it was then", "absent"
+	comparison := map[pb.Condition_Comparison]string{
+		pb.Condition_NOT_EQUAL: "other than ", pb.Condition_LESS: "below ", pb.Condition_GREATER: "above ", pb.Condition_AT_LEAST: "at least ", pb.Condition_AT_MOST: "at most ",
+	}[c.Comparison]
+	switch {
+	case c.Target == pb.Condition_NUMBER:
+		required = fmt.Sprint(comparison, c.Number)
+	case c.Target == pb.Condition_VALUE:
+		required = comparison + text.Value(c.Value)
+	case c.Target == pb.Condition_WRITTEN_AT && p.Found.GetExists():
+		required = "absent"
+	case c.Target == pb.Condition_WRITTEN_AT:
+		required = "there"
+	}
+	if p.Found.GetExists() {
+		found = text.Short(p.Found.Value, 80)
+	}
+	return FailedCondition{p.Key, fmt.Sprintf("%s had to be %s, and would have been %s", text.Value(p.Key), required, found)}
+}
+
+// Doubts finds the transactions whose conditions the previewed rewind would take the ground from.
+func (p *Preview) Doubts(ctx context.Context) (Doubts, error) {
+	return p.client.previewDoubts(ctx, p.meant, p.At, p.id)
+}
+
+// PlanDoubts is Preview.Doubts for a preview that has been closed, given its Plan and its At.
+func (c *Client) PlanDoubts(ctx context.Context, plan RewindPlan, at Timestamp) (Doubts, error) {
+	meant, at, err := c.reopen(ctx, plan, at)
+	if err != nil {
+		return Doubts{}, err
+	}
+	return c.previewDoubts(ctx, meant, at, "")
+}
+
+var errNoDoubts = errorf(ErrInvalid, "a rewind without a filter discards every write, and leaves no transaction to doubt")
+
+func (c *Client) previewDoubts(ctx context.Context, r rewinding, at Timestamp, id string) (Doubts, error) {
+	if !r.selective() {
+		return Doubts{}, errNoDoubts
+	}
+	view, err := c.view(ctx, r.question(at), id)
+	if err != nil {
+		return Doubts{}, err
+	}
+	return c.doubts(ctx, r, at, &pb.PlanQuery{To: r.To, AfterRewind: view.rewind})
+}
+
+// RewindDoubts finds the transactions whose conditions a committed rewind has taken the ground from, as of its commit.
+func (c *Client) RewindDoubts(ctx context.Context, id uint64) (Doubts, error) {
+	r, err := c.committed(ctx, id)
+	if err != nil {
+		return Doubts{}, err
+	} else if !r.selective() {
+		return Doubts{}, errNoDoubts
+	}
+	return c.doubts(ctx, r, Timestamp(r.At), &pb.PlanQuery{To: r.To, Rule: r.Rule, Committed: true})
+}
+
+// doubts searches all keys if it can, since a transaction need not have written any of the rewind's.
+func (c *Client) doubts(ctx context.Context, r rewinding, at Timestamp, q *pb.PlanQuery) (Doubts, error) {
+	s := doubtSearch{c: c, at: at, query: q, switched: r.switched}
+	d, err := s.run(ctx, []Span{All()})
+	if errors.Is(err, ErrDenied) || errors.Is(err, ErrTooOld) {
+		d, err = s.run(ctx, spansOf(r.switched))
+		d.Searched = spansOf(r.switched)
+	}
+	return d, err
+}
+
+// doubtSearch carries premises from the ranges that keep them to those that can judge them.
+type doubtSearch struct {
+	c        *Client
+	at       Timestamp
+	query    *pb.PlanQuery
+	switched []*pb.Span
+	failed   map[TransactionID][]FailedCondition
+}
+
+func (s *doubtSearch) run(ctx context.Context, spans []Span) (d Doubts, err error) {
+	s.failed = map[TransactionID][]FailedCondition{}
+	var open []*pb.Premise
+	for page, err := range s.pages(ctx, spans, nil) {
+		if err != nil {
+			return d, err
+		}
+		d.Unchecked += page.UncheckedTransactions
+		for _, p := range page.Premises {
+			if p.Fails {
+				s.note(p)
+			} else {
+				open = append(open, p)
+			}
+		}
+		for ; len(open) >= keys.MaxCheckedPremises; open = open[keys.MaxCheckedPremises:] {
+			if err := s.check(ctx, open[:keys.MaxCheckedPremises]); err != nil {
+				return d, err
+			}
+		}
+		if d.More = len(s.failed) > MaxDoubtful; d.More {
+			break
+		}
+	}
+	if err := s.check(ctx, open); err != nil || len(s.failed) == 0 {
+		return d, err
+	}
+	list, err := NewTransactionList(slices.Collect(maps.Keys(s.failed)))
+	if err != nil {
+		return d, err
+	}
+	for t, err := range s.c.Transactions(ctx, spans, TransactionQuery{From: Timestamp(s.query.To), To: s.at, Filter: Filter{List: list}}).All() {
+		if d.More = d.More || len(d.Transactions) == MaxDoubtful; err != nil || len(d.Transactions) == MaxDoubtful {
+			return d, err
+		} else if t.Fate == Committed { // its premises may be in a key that the rewind left
+			t.Failed = s.failed[t.ID]
+			d.Transactions = append(d.Transactions, t)
+		}
+	}
+	return d, nil
+}
+
+func (s *doubtSearch) pages(ctx context.Context, spans []Span, check []*pb.Premise) iter.Seq2[*pb.PageResult, error] {
+	q := s.query.CloneVT()
+	if q.Premises = (&pb.PremisesQuery{Check: check}); check == nil {
+		q.Premises.About = s.switched
+	}
+	return s.c.pages(ctx, query{spans: spans, at: s.at, opts: route.ReadOptions{Unordered: true}, kind: &pb.Page{Query: &pb.Page_Plan{Plan: q}}})
+}
+
+// check has some premises judged where their keys are.
+func (s *doubtSearch) check(ctx context.Context, premises []*pb.Premise) error {
+	if len(premises) == 0 {
+		return nil
+	}
+	slices.SortStableFunc(premises, func(a, b *pb.Premise) int { return bytes.Compare(a.Condition.Key, b.Condition.Key) })
+	about := keys.Normalize(each(premises, func(p *pb.Premise) *pb.Span { return keys.OfPremise(p.Condition) }))
+	_, err := total(s.pages(ctx, spansOf(keys.Common(about, s.switched)), premises), func(page *pb.PageResult) {
+		for _, p := range page.Premises {
+			s.note(p)
+		}
+	})
+	return err
+}
+
+func (s *doubtSearch) note(p *pb.Premise) {
+	id := transactionID(p.At, p.Transaction)
+	if len(s.failed[id]) < named {
+		s.failed[id] = append(s.failed[id], failedConditionOf(p))
+		slices.SortFunc(s.failed[id], func(a, b FailedCondition) int { return bytes.Compare(a.Key, b.Key) })
+	}
+}
