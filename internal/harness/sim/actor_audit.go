@@ -61,3 +61,22 @@ func (a *actor) lowerCounter() {
 		a.counts["counter not lowered"]++
 	}
 }
+
+// doubt lists the good transactions whose conditions a recent repair has taken the ground from.
+func (a *actor) doubt(of *rewind) {
+	if of.undoes == nil && !of.Given() {
+		return
+	}
+	ctx, cancel := a.context()
+	defer cancel()
+	doubts, err := a.client.RewindDoubts(ctx, of.id)
+	if a.logf(a.address, "doubts of %s: %d, %v", of.Name, len(doubts.Transactions), err); err != nil || len(doubts.Searched) > 0 || doubts.Unchecked > 0 {
+		return
+	}
+	of.Doubted = []int64{}
+	for _, t := range doubts.Transactions {
+		of.Doubted = append(of.Doubted, int64(t.At))
+	}
+	a.counts["doubts checked"]++
+	a.counts["doubtful transactions"] += len(of.Doubted)
+}

@@ -314,6 +314,8 @@ func (a *actor) repair() {
 	}
 	if a.rewind(r).Outcome == check.OK && a.world.OneIn(2) {
 		a.account(r)
+	} else if r.Outcome == check.OK {
+		a.doubt(r)
 	}
 }
 

@@ -27,6 +27,8 @@ type Rewind struct {
 	// Audit is the preview that it applies, if any, and Drift how its record says that it differs from that.
 	Audit *Read
 	Drift eager.Drift
+	// Doubted, unless it is nil, has the timestamps of the good transactions whose conditions it is said to fail.
+	Doubted []int64
 }
 
 func (r *Rewind) String() string { return r.Call.String() }
@@ -108,7 +110,7 @@ func (j *judge) applyRewind(r *Rewind) error {
 	j.store.Apply(job, r.At, r.Tag, "")
 	j.jobs[r] = job
 	j.note(op, r.At)
-	return nil
+	return j.checkDoubted(r, job)
 }
 
 // checkDrift compares an applied preview's record with the model. A cut has no one count.
