@@ -58,3 +58,8 @@ The reading backwards stops at the first write that is no draw, so a balance pay
 
 What is left is identical, write for write, to a balance: `TestCounterThatHasABalancesHistoryIsWarnedOf` has two such pairs. That is now an assumption in the promises.
 The preview used to say nothing of a single add, and now warns. The price of the rest is that an account with three lone deposits and nothing else needs `--not-counter`, if no neighbour fell.
+
+The word `next` in a key was at first enough too. A browser test with plain data under `next/` was refused, and a date such as `next_due` would have been. It now counts only for a key that is added to.
+
+The simulator and the black-box test used to declare every key no counter. A sixth of their filtered rewinds now do not, and one kind of work draws numbers and asks for them back.
+The model does not copy the judgement. It demands a refusal after several adds of one and nothing else, and allows one only if a changed key has held a number.

@@ -21,6 +21,6 @@ The price is one more seek for a key whose only write is a lone rise, and that a
 
 **Wrong guess.** The first test had only the counter, a preview and a late draw, and passed without the fix. The index had kept the counter out of the preview's plan.
 
-**Still not refused.** Uneven blocks drawn beside other writes look exactly like charges, and only warn. A counter inside JSON looks like any document with a revision number. `--always-leave` covers both.
+**Still not refused then.** Uneven blocks drawn beside other writes, and a counter inside JSON. [Most of those are now](../refusing-to-lower-counters.md#closing-what-history-can-tell-apart).
 
 **Tests.** `TestCounterWhoseFirstBadDrawIsInsideTheFence`, `TestSingleBlockIsKnownByTheDrawBeforeIt`, and `TestChargesAreNotTakenForDraws` for the other side.

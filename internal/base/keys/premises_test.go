@@ -1,0 +1,38 @@
+package keys
+
+import (
+	"testing"
+
+	"github.com/ebbkv/ebb/internal/base/pb"
+)
+
+func guardedTransfer() *pb.Txn {
+	return &pb.Txn{
+		Conditions: []*pb.Condition{{Target: pb.Condition_NUMBER, Comparison: pb.Condition_AT_LEAST, Key: []byte("account/ada"), Number: 2500}},
+		Then:       []*pb.Write{{Kind: pb.Write_ADD, Key: []byte("account/bob"), Amount: 2500}, {Kind: pb.Write_ADD, Key: []byte("account/ada"), Amount: -2500}},
+	}
+}
+
+func TestPremisesAreSmallAndNeverTheSenders(t *testing.T) {
+	txn := guardedTransfer()
+	txn.Then[0].Premises = []byte("forged")
+	if NotePremises(txn, true); txn.Then[0].Premises != nil || len(txn.Then[1].Premises) != 9 {
+		t.Errorf("the writes have %q and %q", txn.Then[0].Premises, txn.Then[1].Premises)
+	}
+	if NotePremises(txn, false); txn.Then[1].Premises != nil {
+		t.Errorf("an old cluster would store %q", txn.Then[1].Premises)
+	}
+	update := &pb.Txn{Conditions: []*pb.Condition{{Key: []byte("a"), At: 7}}, Then: []*pb.Write{{Key: []byte("a")}}}
+	if allocations := testing.AllocsPerRun(10, func() { NotePremises(update, true) }); allocations > 0 || update.Then[0].Premises != nil {
+		t.Errorf("an update has %q, and allocates %v times", update.Then[0].Premises, allocations)
+	}
+}
+
+func BenchmarkNotePremises(b *testing.B) {
+	txn := guardedTransfer()
+	b.ReportAllocs()
+	for b.Loop() {
+		txn.Then[1].Premises = nil
+		NotePremises(txn, true)
+	}
+}
