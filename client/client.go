@@ -21,6 +21,7 @@ import (
 	"context"
 	"crypto/tls"
 	"net"
+	"os"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -107,7 +108,11 @@ func Open(opts Options) (*Client, error) {
 	if err := keys.CheckTag(opts.Tag); err != nil {
 		return nil, failure(context.Background(), err)
 	}
-	pool := transport.NewPool(transport.Config{TLS: opts.TLS, Token: opts.Token})
+	mk := transport.NewPool
+	if strings.Contains(os.Getenv("EBBX"), "poller") {
+		mk = transport.NewClientPool
+	}
+	pool := mk(transport.Config{TLS: opts.TLS, Token: opts.Token})
 	network := &closable{Network: pool, Resolver: pool}
 	c := newClient(sched.Real, network, opts, fewNodes)
 	c.close = func() {

@@ -65,7 +65,7 @@ func (p *Pool) open(ctx context.Context, c *conn, address string, greeting *pb.G
 		return cmp.Or(err, ctx.Err())
 	}
 	welcomed(welcome, now()-began)
-	c.start(d.TCPConn, d.secure, socket.Options{Poller: p.config.Poller, Urgent: p.config.Node})
+	c.start(d.TCPConn, d.secure, socket.Options{Poller: p.config.Poller, Urgent: true})
 	return nil
 }
 

@@ -71,6 +71,8 @@ type Pool struct {
 	home        atomic.Pointer[home]
 	// cluster is the one that a client's requests name, once they do.
 	cluster atomic.Uint64
+	// release is set by NewClientPool.
+	release func()
 	// forUsers is set by ForUsers.
 	forUsers bool
 	permits  *Permits // nil in a node's pool, which carries many users' requests
@@ -87,7 +89,11 @@ func NewPool(config Config) *Pool {
 }
 
 // Close drops every connection. Waiting calls fail, and so do later ones.
-func (p *Pool) Close() { p.close(errClosed) }
+func (p *Pool) Close() {
+	if p.close(errClosed); p.release != nil {
+		p.release()
+	}
+}
 
 // ForUsers returns a pool of its own for the requests that a node sends on its users' behalf. It connects as a client,
 // so that other nodes read those requests together with their clients', and never ahead of the cluster's own work.

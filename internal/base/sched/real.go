@@ -46,6 +46,10 @@ func (c channel) Wait(ctx context.Context, timeout time.Duration) bool {
 		return true
 	default:
 	}
+	if timeout == Forever && ctx.Done() == nil {
+		<-c
+		return true
+	}
 	var expired <-chan time.Time
 	if timeout != Forever {
 		timer := time.NewTimer(timeout)

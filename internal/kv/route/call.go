@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/ebbkv/ebb/internal/base/keys"
@@ -235,6 +236,13 @@ type reply struct {
 	arrived sched.Signal
 	resp    *pb.Response
 	done    func(*pb.Response)
+}
+
+// realReplies serves all the routers of a process, so that the next call finds a reply in the processor's cache.
+var realReplies = newReplies(sched.Real)
+
+func newReplies(rt sched.Runtime) *sync.Pool {
+	return &sync.Pool{New: func() any { return newReply(rt) }}
 }
 
 func newReply(rt sched.Runtime) *reply {

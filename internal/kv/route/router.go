@@ -91,7 +91,7 @@ type Router struct {
 	favourite atomic.Pointer[target]
 	// probes counts the ranges that are being polled for a leader.
 	probes  atomic.Int64
-	replies sync.Pool
+	replies *sync.Pool
 	links   links
 }
 
@@ -105,7 +105,9 @@ func New(cfg Config) *Router {
 	r.identifying = sched.NewMutex(r.rt)
 	r.misses.r, r.misses.serve = r, r.misses.findMissing
 	r.repairs.r, r.repairs.serve = r, r.repairs.repair
-	r.replies.New = func() any { return newReply(r.rt) }
+	if r.replies = realReplies; r.rt != sched.Real {
+		r.replies = newReplies(r.rt)
+	}
 	return r
 }
 
