@@ -41,6 +41,7 @@ func SecureServer(conn net.Conn, config *tls.Config, lockstep bool) (*Secure, er
 
 func shakeHands(ctx context.Context, conn net.Conn, inLockstep bool, end func(net.Conn, *tls.Config) *tls.Conn, config *tls.Config) (*Secure, error) {
 	w := &wire{Conn: conn}
+	w.abandonable, _ = conn.(Abandonable)
 	if inLockstep {
 		w.Conn = &lockstep{Conn: conn}
 	}
@@ -88,7 +89,8 @@ type wire struct {
 	detached bool
 	in       []byte
 	// pastGate is set while a handshake holds a place: see Gated.
-	pastGate bool
+	pastGate    bool
+	abandonable Abandonable // may be nil
 
 	// Reading can make TLS write, to complain or to answer a change of keys. Go's TLS asks for no such change.
 	mu      sync.Mutex

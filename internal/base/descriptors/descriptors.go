@@ -9,7 +9,7 @@ import "syscall"
 type Shares struct{ Tables, Connections int }
 
 const (
-	mostConnections = 8192
+	mostConnections = 1 << 16
 	mostLeft        = 2048
 	// assumedLimit is for a system that will not say, and highestLimit for one that has none.
 	assumedLimit, highestLimit = 1024, 1 << 20

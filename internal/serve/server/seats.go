@@ -22,6 +22,9 @@ const (
 	// An etcd client that has logged in holds about 45 KiB however idle it is. Such clients get a third of the node's memory,
 	// which is one seat for each rpcShare of the memory for requests.
 	rpcShare = 16 << 10
+	// A Go client's connection holds about 10 KiB. There is a seat for each seatShare of the memory for requests, so they may
+	// take a sixth of the node's, but never fewer than leastSeats.
+	seatShare, leastSeats = 8 << 10, 8192
 	// strangerGrace is how long a stranger keeps its seat against others from its own address. Without it, no
 	// handshake would ever finish when more clients connect at once than there are seats for.
 	strangerGrace = time.Second
@@ -52,6 +55,7 @@ type seats struct {
 
 // newSeats returns seats for a node that may have so many connections, and has so much memory for requests.
 func newSeats(connections int, memory int64) *seats {
+	connections = min(connections, max(leastSeats, int(memory/seatShare)))
 	return &seats{
 		limit: connections, strangerLimit: min(connections/4, int(memory/strangerBytes)), userLimit: connections - connections/16,
 		parkedLimit: int(memory / parkedBytes), rpcLimit: int(memory / rpcShare), waiting: map[netip.Addr]*list.List{},
