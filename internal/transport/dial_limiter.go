@@ -9,6 +9,8 @@ const (
 	// dialLimiterWidth is how many first connections a pool makes at once. A thousand handshakes together would leave
 	// the process no time for heartbeats, and each would last so long that its peer seemed dead.
 	dialLimiterWidth = 24
+	// A client has no heartbeats, and dials many nodes at once only for a scan or a sum that waits for them all.
+	clientDialWidth = 96
 	// dialLimiterHold is the longest that one keeps its place, so that silent addresses hold nobody up for long.
 	dialLimiterHold = 100 * time.Millisecond
 )

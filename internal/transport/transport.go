@@ -83,7 +83,7 @@ func NewPool(config Config) *Pool {
 	ctx, cancel := context.WithCancelCause(context.Background())
 	p := &Pool{config: config, ctx: ctx, close: cancel, dialLimiter: make(dialLimiter, dialLimiterWidth)}
 	if !config.Node {
-		p.permits = new(Permits)
+		p.permits, p.dialLimiter = new(Permits), make(dialLimiter, clientDialWidth)
 	}
 	return p
 }

@@ -30,7 +30,8 @@ const (
 	// headPages is how far the range being consumed is read ahead, whatever the others have taken.
 	headPages = 2
 	// spareLanes lets an ordered scan without a limit go on past lanes that only wait for the consumer.
-	spareLanes = 32
+	// Among many nodes one is always late, and the scan must go on for as long as it takes.
+	spareLanes, spareNodeLanes = 32, 4
 	// firstFan is how many pieces are first cut from a long lane.
 	firstFan = 4
 	// longPage is the size from which a page's time may be the network's.
@@ -151,7 +152,7 @@ func (st *stream) eager() bool { return st.query.Limit == 0 && !st.opts.Narrow }
 // reach is how many lanes, from the front, may be read. At most width of them are at any moment.
 func (st *stream) reach() int {
 	if st.ordered && st.eager() {
-		return st.width + spareLanes
+		return st.width + max(spareLanes, spareNodeLanes*len(*st.r.dir.nodes.Load()))
 	}
 	return st.width
 }
