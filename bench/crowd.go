@@ -261,7 +261,7 @@ func (r *crowdRig) runCrowd(ctx context.Context) (total crowd.Result, err error)
 	for i := range results {
 		processes.Go(func() error {
 			cmd := exec.CommandContext(ctx, r.program)
-			cmd.Stdin, cmd.Stderr, cmd.Env = bytes.NewReader(input), os.Stderr, append(os.Environ(), "GOMAXPROCS=2")
+			cmd.Stdin, cmd.Stderr, cmd.Env = bytes.NewReader(input), os.Stderr, append(os.Environ(), "GOMAXPROCS=4")
 			out, err := cmd.Output()
 			if err != nil {
 				return err

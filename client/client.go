@@ -21,7 +21,6 @@ import (
 	"context"
 	"crypto/tls"
 	"net"
-	"os"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -108,11 +107,7 @@ func Open(opts Options) (*Client, error) {
 	if err := keys.CheckTag(opts.Tag); err != nil {
 		return nil, failure(context.Background(), err)
 	}
-	mk := transport.NewPool
-	if strings.Contains(os.Getenv("EBBX"), "poller") {
-		mk = transport.NewClientPool
-	}
-	pool := mk(transport.Config{TLS: opts.TLS, Token: opts.Token})
+	pool := transport.NewClientPool(transport.Config{TLS: opts.TLS, Token: opts.Token})
 	network := &closable{Network: pool, Resolver: pool}
 	c := newClient(sched.Real, network, opts, fewNodes)
 	c.close = func() {

@@ -148,7 +148,11 @@ func (p *Pool) secure(ctx context.Context, d dialled, lockstep bool) (_ dialled,
 	// With a cache the node would send tickets after the handshake, out of step.
 	config.NextProtos, config.ClientSessionCache, config.DynamicRecordSizingDisabled = nil, nil, true
 	config.ServerName = cmp.Or(config.ServerName, NodeName)
-	if d.secure, err = shakeHands(ctx, d.TCPConn, lockstep, tls.Client, config); err != nil {
+	gate := diallingGate()
+	if p.config.Node {
+		config.NextProtos, gate = nodeProtocols, nil
+	}
+	if d.secure, err = shakeHands(ctx, d.TCPConn, lockstep, tls.Client, config, gate); err != nil {
 		_ = d.Close()
 	}
 	return d, err

@@ -28,7 +28,7 @@ func TestGateIsHeldOnlyForArithmetic(t *testing.T) {
 		return near, result
 	}
 	asItIs := func(conn net.Conn) net.Conn { return conn }
-	for range cap(handshakeGate()) + 1 {
+	for range cap(answeringGate().places) + 1 {
 		stalling, _ := shake(asItIs)
 		if tls.Client(reread{stalling, failing{}}, config).Handshake() == nil {
 			t.Fatal("a caller that reads nothing finished its handshake")

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"math"
-	"os"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -19,13 +18,8 @@ const (
 	maxCalls     = 1 << 16
 	maxCallBytes = 128 << 20
 
-	// burstGap is the time after a call within which the next is taken for one of a burst.
-	burstGap = 200 * time.Microsecond
-
 	never = time.Duration(math.MaxInt64)
 )
-
-var xGap = bytes.Contains([]byte(os.Getenv("EBBX")), []byte("gap"))
 
 var errIdle = errors.New("the connection was idle")
 
@@ -108,7 +102,6 @@ func (p *peer) send(req *pb.Request, size int, long *transfer, done func(*pb.Res
 		c.upload = long.upload
 	}
 	p.mu.Lock()
-	spaced := xGap && c.began-p.used > burstGap && !p.pool.config.Node
 	p.used, c.receiving = c.began, p.motion.receiving
 	if refusal, retired = p.refuse(req, size), p.retired; refusal != nil || retired {
 		p.mu.Unlock()
@@ -118,7 +111,7 @@ func (p *peer) send(req *pb.Request, size int, long *transfer, done func(*pb.Res
 	p.calls[p.lastID] = c
 	p.bytes += size
 	p.soonest = min(p.soonest, c.expires)
-	conn, alone, watched := p.conn, len(p.calls) == 1 || spaced, p.watched
+	conn, alone, watched := p.conn, len(p.calls) == 1, p.watched
 	if p.watched = true; long == nil {
 		conn.sendRequest(req, size, p.lastID)
 	} else {
@@ -364,7 +357,7 @@ func (p *peer) tick() bool {
 		return false
 	}
 	at, c, v := now(), p.conn, alive
-	if p.dialled.Load() {
+	if p.dialled.Load() && (p.up || !p.pool.backlogged()) {
 		v = p.silence.tick(at, c.reads.Load())
 	}
 	switch {

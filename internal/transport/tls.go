@@ -36,19 +36,21 @@ type Secure struct {
 
 // SecureServer does a node's part of the handshake. lockstep says that LockstepPreface came first, and has been read.
 func SecureServer(conn net.Conn, config *tls.Config, lockstep bool) (*Secure, error) {
-	return shakeHands(context.Background(), conn, lockstep, tls.Server, config)
+	return shakeHands(context.Background(), conn, lockstep, tls.Server, config, nil)
 }
 
-func shakeHands(ctx context.Context, conn net.Conn, inLockstep bool, end func(net.Conn, *tls.Config) *tls.Conn, config *tls.Config) (*Secure, error) {
-	w := &wire{Conn: conn}
+// shakeHands does all its arithmetic at a gate, unless that is nil.
+func shakeHands(ctx context.Context, conn net.Conn, inLockstep bool, end func(net.Conn, *tls.Config) *tls.Conn, config *tls.Config, gate *handshakeGate) (*Secure, error) {
+	w := &wire{Conn: conn, gate: gate}
 	w.abandonable, _ = conn.(Abandonable)
 	if inLockstep {
 		w.Conn = &lockstep{Conn: conn}
 	}
 	s := &Secure{Conn: end(w, config), wire: w}
+	w.enter(gate)
 	err := s.HandshakeContext(ctx)
 	w.leaveGate()
-	w.Conn = conn
+	w.Conn, w.gate = conn, nil
 	return s, err
 }
 
@@ -88,9 +90,9 @@ type wire struct {
 	net.Conn
 	detached bool
 	in       []byte
-	// pastGate is set while a handshake holds a place: see Gated.
-	pastGate    bool
-	abandonable Abandonable // may be nil
+	// gate, if set, is where the handshake waits after each read. inside is set while it holds a place at one.
+	gate, inside *handshakeGate
+	abandonable  Abandonable // may be nil
 
 	// Reading can make TLS write, to complain or to answer a change of keys. Go's TLS asks for no such change.
 	mu      sync.Mutex
@@ -110,7 +112,11 @@ func (drained) Timeout() bool   { return true }
 func (w *wire) Read(buf []byte) (int, error) {
 	if !w.detached {
 		w.leaveGate()
-		return w.Conn.Read(buf)
+		n, err := w.Conn.Read(buf)
+		if err == nil && n < len(buf) { // or more has come than TLS had room for
+			w.enter(w.gate)
+		}
+		return n, err
 	}
 	if len(w.in) == 0 {
 		w.in = nil

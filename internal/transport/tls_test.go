@@ -35,7 +35,7 @@ func securePair(t testing.TB) (client, server *Secure) {
 		server, err = SecureServer(far, config, false)
 		failed <- err
 	}()
-	client, err := shakeHands(t.Context(), near, false, tls.Client, config)
+	client, err := shakeHands(t.Context(), near, false, tls.Client, config, nil)
 	if err != nil || <-failed != nil {
 		t.Fatalf("the handshake failed: %v", err)
 	}

@@ -380,7 +380,7 @@ func TestPagesOutliveTheBuffersThatCarriedThem(t *testing.T) {
 func TestWaitingToConnectIsNotSilence(t *testing.T) {
 	_, address := serve(t, plenty, Caller{Handle: echo})
 	pool := newPool(t)
-	for range dialLimiterWidth {
+	for range cap(pool.dialLimiter) {
 		pool.dialLimiter <- struct{}{}
 	}
 	answer := make(chan *pb.Response, 1)

@@ -19,7 +19,7 @@ import (
 
 const (
 	// A lookup starts a copy if it asks for manyRoutes, or if the cache has failed manyMisses since the last copy.
-	manyRoutes, manyMisses = 256, 8
+	manyRoutes, manyMisses = 128, 8
 	// copyLife is how long a copy is used before a lookup starts the next.
 	copyLife = 5 * time.Second
 	// copyPage is how many routes a copy asks for at once, and copyTimeout bounds it all.

@@ -94,8 +94,9 @@ type call struct {
 	doubts uint32
 	doubt  cause
 
-	// direct is set once a try that was to be passed on has failed. sameNode says that its node is still to be tried.
-	direct, sameNode bool
+	// passes counts the tries that were to be passed on, and failed. sameNode says that the last one's node is still to be tried.
+	passes   int
+	sameNode bool
 
 	timeouts, backoffs, stales int
 	causes                     []cause
@@ -260,16 +261,18 @@ var errAbandoned = pb.Errorf(pb.Code_INTERRUPTED, "no answer")
 var errNoAddress = pb.Errorf(pb.Code_UNREACHABLE, "its address is not known")
 
 // try sends the request once and waits for the response.
-func (c *call) try(to target, timeout time.Duration) *pb.Response { return c.tryVia(to, 0, timeout) }
+func (c *call) try(to target, timeout time.Duration) *pb.Response {
+	return c.tryVia(to, target{}, timeout)
+}
 
-// tryVia is try. Unless via is 0, that node passes the request on.
-func (c *call) tryVia(to target, via uint32, timeout time.Duration) *pb.Response {
+// tryVia is try. Unless via is zero, that node passes the request on.
+func (c *call) tryVia(to, via target, timeout time.Duration) *pb.Response {
 	t, refusal := c.address(to, timeout)
 	if refusal != nil {
 		return refusal
 	}
-	if via != 0 {
-		t.address, t.mayRelay, t.req.Relay = c.r.dir.Address(via), false, true
+	if via != (target{}) {
+		t.address, t.mayRelay, t.req.Relay = c.r.addressOf(via), false, true
 	}
 	if _, times := c.r.cfg.Network.(Uploader); times && c.unbound != nil {
 		defer c.rebind(c.unbind(), c.r.rt.Mono(), timeout)

@@ -17,7 +17,7 @@ const (
 	// A lookup brings the routes around the one that is needed too. A call that has to wait for one buys usualPrefetch, which
 	// cost about as much as the wait. So a client learns as fast as it is used, and a thousand that start together never all
 	// fetch every route at once. The first lookup is smaller, since it goes to a seed and may be a command's only one.
-	firstPrefetch, usualPrefetch, maxPrefetch = 64, 256, 4096
+	firstPrefetch, usualPrefetch, maxPrefetch = 64, 128, 4096
 	// lookupWidth is how many lookups of missing routes are under way at once.
 	lookupWidth = 16
 	// repairPause and maxRepairs cap what one router asks of the meta range in a wide outage.

@@ -2,6 +2,7 @@ package route
 
 import (
 	"context"
+	"iter"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -21,13 +22,15 @@ const (
 	linkLife = time.Minute
 	// passesPerGreeting is how many calls are passed on for each node that is greeted.
 	passesPerGreeting = 8
+	// maxPasses is how many nodes may fail to pass a call on before it is sent directly.
+	maxPasses = 2
 	// greetEvery spaces a client's greetings. The next also waits for the answer to the last, for up to greetWait,
 	// so clients slow down together when handshakes are short of CPU.
 	greetEvery, greetWait = 10 * time.Millisecond, 100 * time.Millisecond
 	// A node is also greeted if a call that is passed on to it has had no answer for passPatience, but only one each suspectEvery.
 	passPatience, suspectEvery = 100 * time.Millisecond, time.Second
 	// homeWait is how long a new client waits for the node that it has picked to answer its lookups.
-	homeWait = 250 * time.Millisecond
+	homeWait = 500 * time.Millisecond
 	// A call is passed on only if it writes at most so many bytes, or reads at most so many keys.
 	passedBytes, passedKeys = 16 << 10, 256
 )
@@ -68,22 +71,38 @@ func (r *Router) link(node uint32) *link {
 	return l.(*link)
 }
 
-// passer returns the node that is to pass the call's next try on to another, or 0 if the try should be sent as usual.
-func (c *call) passer(node uint32, l *link) (via uint32) {
+// passer returns the node that is to pass the call's next try on to another, or zero if the try should be sent as usual.
+func (c *call) passer(node uint32, l *link) (via target) {
 	r, answered := c.r, l.answered.Load()
-	if answered != 0 && time.Duration(r.heard.Load()-answered) < linkLife || !r.hasManyNodes() || c.direct || !c.isSmall() || r.hasDetour(node) {
-		return 0
+	if answered != 0 && time.Duration(r.heard.Load()-answered) < linkLife || !r.hasManyNodes() || c.passes >= maxPasses || !c.isSmall() || r.hasDetour(node) {
+		return target{}
 	}
-	connected, first := &r.links.connected, r.rt.Uint64()
-	for i := range uint64(len(connected)) {
-		if via = connected[(first+i)%uint64(len(connected))].Load(); via != 0 && via != node {
-			if r.links.passed.Add(1)%passesPerGreeting == 0 && !l.queued.Swap(true) {
-				r.greetSoon(node)
+	for via = range r.connectedNodes() {
+		break
+	}
+	// A client that has yet to settle may be a command that makes one call. Any other would dial for each of its calls.
+	if favourite := r.favourite.Load(); via == (target{}) && favourite != nil && r.links.settled.Load() {
+		via = *favourite
+	}
+	if via == (target{}) || r.addressOf(via) == r.dir.Address(node) {
+		return target{}
+	}
+	if r.links.passed.Add(1)%passesPerGreeting == 0 && !l.queued.Swap(true) {
+		r.greetSoon(node)
+	}
+	return via
+}
+
+// connectedNodes yields some of the nodes that have lately answered, from one at random.
+func (r *Router) connectedNodes() iter.Seq[target] {
+	return func(yield func(target) bool) {
+		connected, first := &r.links.connected, r.rt.Uint64()
+		for i := range uint64(len(connected)) {
+			if node := connected[(first+i)%uint64(len(connected))].Load(); node != 0 && !yield(target{node: node}) {
+				return
 			}
-			return via
 		}
 	}
-	return 0
 }
 
 func (r *Router) hasManyNodes() bool {
@@ -119,11 +138,18 @@ func (c *call) awaitPassed(node uint32, answer sched.Signal) bool {
 	return answer.Wait(c.ctx, sched.Forever)
 }
 
-// passingFailed follows a try that was to be passed on, and may not have reached its node. Either node may be at fault.
-func (c *call) passingFailed(via uint32) {
-	connected := &c.r.links.connected
-	connected[via%uint32(len(connected))].CompareAndSwap(via, 0)
-	c.direct, c.sameNode = true, true
+// passingFailed follows a try that was to be passed on, and may not have reached its node.
+func (c *call) passingFailed(via target, resp *pb.Response) {
+	if c.sameNode, c.passes = true, c.passes+1; resp.Clock != 0 { // via has answered, so it is no use to ask another
+		c.passes = maxPasses
+	} else {
+		c.r.forget(via.node)
+	}
+}
+
+// forget has no more calls passed on by a node, until it answers again.
+func (r *Router) forget(node uint32) {
+	r.links.connected[node%uint32(len(r.links.connected))].CompareAndSwap(node, 0)
 }
 
 func (r *Router) greetSoon(node uint32) {
@@ -147,21 +173,20 @@ func (r *Router) greetSoon(node uint32) {
 	})
 }
 
-// greet opens a connection to a node, and reports whether that took no longer than wait.
-func (r *Router) greet(node uint32, wait time.Duration) bool {
+// greet opens a connection to a node, and waits a little for it. The first node to answer takes the seed's place as the favourite.
+func (r *Router) greet(node uint32, wait time.Duration) {
 	l, ended := r.link(node), r.rt.NewSignal()
-	var welcomed atomic.Bool
 	r.rt.Go(func() {
-		if resp := r.Direct(context.Background(), node, &pb.Request{Op: &pb.Request_Hello{Hello: &pb.Hello{}}}, pathTimeout); resp.Error == nil {
+		if r.Direct(context.Background(), node, &pb.Request{Op: &pb.Request_Hello{Hello: &pb.Hello{}}}, pathTimeout).Error == nil {
 			r.noteAnswer(node, l)
-			welcomed.Store(true)
-		} else if lostTouch(resp, false) {
-			r.seekPath(node, segment{})
+			if seed := r.favourite.Load(); seed != nil && seed.node == 0 {
+				r.favourite.CompareAndSwap(seed, &target{node: node})
+			}
 		}
 		l.queued.Store(false)
 		ended.Notify()
 	})
-	return ended.Wait(context.Background(), wait) && welcomed.Load()
+	ended.Wait(context.Background(), wait)
 }
 
 // mustSettle reports whether the router still asks a seed, in a cluster that has many more nodes to ask.
@@ -172,7 +197,7 @@ func (r *Router) mustSettle() bool {
 // settle picks any node to answer lookups. Every client has the same few seeds, which cannot send them all every route.
 func (r *Router) settle() {
 	r.links.settled.Store(true)
-	if some := r.shuffled(false); len(some) > 0 && some[0].node != 0 && r.greet(some[0].node, homeWait) {
-		r.favourite.Store(&some[0])
+	if some := r.shuffled(false); len(some) > 0 && some[0].node != 0 {
+		r.greet(some[0].node, homeWait)
 	}
 }

@@ -77,6 +77,7 @@ func (c *call) round(anyone bool) (*pb.Response, error) {
 		}
 		if misaddressed(resp.Error) || resp.Error.Code == pb.Code_INTERRUPTED {
 			c.r.expandSoon()
+			c.r.forget(to.node)
 		}
 		c.r.leaveIfEmpty(to.address, resp)
 		// A favourite that is cut off from the other nodes would use up the time of every later call too.
@@ -120,6 +121,14 @@ func (r *Router) candidates(local, anyone bool) iter.Seq[target] {
 			}
 			if favourite := r.favourite.Load(); favourite != nil && !offer(*favourite) {
 				return
+			}
+		}
+		// A client that is not answered in time may be one of a crowd, which must not dial more nodes for that.
+		if local && !anyone && r.hasManyNodes() {
+			for to := range r.connectedNodes() {
+				if !r.hasLeft(to) && !offer(to) {
+					return
+				}
 			}
 		}
 		for _, to := range r.shuffled(anyone) {

@@ -262,6 +262,9 @@ func (r *Router) Relay(req *pb.Request, done func(*pb.Response)) {
 	answer := func(resp *pb.Response) {
 		if e := resp.Error; lostTouch(resp, false) {
 			resp = pb.Failure(pb.Errorf(e.Code, "through node %d: %s", r.cfg.Self, e.Message))
+			if r.clock.IsSet() { // which tells the sender that the relay is not at fault
+				resp.Clock = r.clock.Now()
+			}
 		}
 		resp.Id = id
 		done(resp)

@@ -17,8 +17,8 @@ const (
 )
 
 // await waits for the answer to a try. If that is renewed, it also returns about how long it waited.
-func (c *call) await(to target, via uint32, answer sched.Signal) (arrived bool, waited time.Duration) {
-	if via != 0 {
+func (c *call) await(to, via target, answer sched.Signal) (arrived bool, waited time.Duration) {
+	if via != (target{}) {
 		return c.awaitPassed(to.node, answer), 0
 	}
 	if c.txn == nil || c.extra == 0 {

@@ -228,10 +228,13 @@ func (c *call) tryInTurn(node uint32, timeout time.Duration, outdated func() boo
 	via := c.passer(node, l)
 	resp := c.tryVia(target{node: node}, via, timeout)
 	t.leave(p, resp)
-	switch {
-	case via != 0 && lostTouch(resp, true):
-		c.passingFailed(via)
-	case via == 0 && resp.Clock != 0 && c.r.cfg.FewNodes > 0 && !c.r.hasDetour(node):
+	switch direct := via == (target{}); {
+	case !direct && lostTouch(resp, true):
+		c.passingFailed(via, resp)
+	case !direct || c.r.cfg.FewNodes == 0:
+	case resp.Clock == 0:
+		c.r.forget(node)
+	case !c.r.hasDetour(node):
 		c.r.noteAnswer(node, l)
 	}
 	return resp

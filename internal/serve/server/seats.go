@@ -3,12 +3,14 @@ package server
 import (
 	"container/list"
 	"io"
+	"net"
 	"net/netip"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/transport/socket"
 )
 
 // A node has room for so many connections. Those that have not logged in, the strangers, have a small part of it,
@@ -78,6 +80,11 @@ type seat struct {
 	// The lock of seats guards these. place is nil unless it is a stranger's, and parking unless it is parked.
 	place, parking *list.Element
 	left, rpc      bool
+}
+
+// Abandoned implements transport.Abandonable.
+func (c *sortedConn) Abandoned() bool {
+	return socket.HungUp(seatOf(c.LocalAddr()).conn.(*net.TCPConn))
 }
 
 func (s *seats) open() int {
