@@ -124,7 +124,7 @@ func Over(rt sched.Runtime, network route.Network, opts Options) *Client {
 	if rt == sched.Real {
 		return newClient(rt, network, opts, 0) // it shares a node's connections
 	}
-	return newClient(rt, network, opts, 1) // so that even a small simulated cluster passes calls on
+	return newClient(rt, network, opts, fewNodes)
 }
 
 // fewNodes is the largest cluster in which a client connects to each node as soon as it needs it.
