@@ -61,7 +61,9 @@ func (in *inbox) swap(m *mail) {
 func (l *loop) takeMail(m *mail) {
 	l.inbox.swap(m)
 	for _, s := range l.stripes {
-		s.inbox.swap(&s.mail)
+		if s.inbox.swap(&s.mail); earlyGets {
+			s.takeEarly()
+		}
 	}
 }
 
