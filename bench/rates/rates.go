@@ -264,6 +264,9 @@ func (t *Target) saturate(ctx context.Context, s traffic.Server, mix traffic.Mix
 	var running sync.WaitGroup
 	for n := range callers {
 		running.Go(func() {
+			// Waiting on a context takes its lock, and thousands of callers would queue for a shared one.
+			ctx, cancel := context.WithCancel(ctx)
+			defer cancel()
 			random := rand.New(rand.NewPCG(t.Data.Seed, uint64(n)))
 			for sent := time.Since(start); sent < to && ctx.Err() == nil; {
 				request := chooser.Draw(random)
