@@ -11,8 +11,8 @@
 //	                       │        ├─▶ reads that miss the cache, scans
 //	                       └────────┴─▶ snapshots, settling, collection, splits
 //
-// There are three kinds of state. A loop has replicas and all that a turn does with them. The Store has what must be one
-// for the node, such as its leases, neighbours, snapshots and disk space. Both embed resources, which any task may use.
+// A stripe has some replicas and what a turn does with them. The loop has the turn and the index of all replicas. The Store has the rest
+// of the node, such as its leases, neighbours, snapshots and disk space. All three embed resources, which any task may use.
 // The Store calls its loop freely, and the loop calls back only through nodeWork.
 package store
 
