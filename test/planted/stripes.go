@@ -20,6 +20,9 @@ func init() {
 		{name: "stripes: the log is shortened with only one committed", unit: "TestLogIsShortenedOnlyOnceEveryStripeHasCommitted", edits: []edit{
 			{"kv/store.shortenLog", "s.loop.commit()", "s.loop.stripes[0].commit()"},
 		}},
+		{name: "stripes: each lets a large write through", unit: "TestLargeWriteWaitsForOneInAnotherStripe", edits: []edit{
+			{"kv/replica.storingBulkBeside", "max(r.env.Stamped, claimed)", "r.env.Stamped"},
+		}},
 		{name: "stripes: a dead span is learnt beside a commit", unit: "TestOnlyWhatNeedsEveryWriteWaitsForABatch", edits: []edit{
 			{"storage/mvcc/dead.go", "the next\n\tx.commits.Lock()\n\tdefer x.commits.Unlock()", "the next"},
 		}},

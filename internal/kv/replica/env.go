@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"sync/atomic"
+
 	"github.com/ebbkv/ebb/internal/base/budget"
 	"github.com/ebbkv/ebb/internal/base/hlc"
 	"github.com/ebbkv/ebb/internal/base/pb"
@@ -69,8 +71,10 @@ type Shared struct {
 	// Collected and Settled count the bytes that maintenance has freed and added.
 	Collected, Settled uint64
 
-	deletions nodeDeletions
-	divisions divisions
+	// bulkClaimed is the size of the large writes that leaders have begun to serve in this turn.
+	bulkClaimed atomic.Int64
+	deletions   nodeDeletions
+	divisions   divisions
 }
 
 // Limits are the sizes that bound a replica's work.

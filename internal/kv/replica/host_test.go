@@ -130,6 +130,7 @@ func (h *testHost) turn() {
 			h.woken = r.Advance() || h.woken
 		}
 		h.env.Stamped = 0
+		h.env.EndStripes()
 		run(&h.deferred)
 		if !h.holdReads {
 			run(&h.reads)

@@ -118,10 +118,6 @@ func (q *Request) Within(span *pb.Span) bool {
 	return keys.Encloses(span, q.hull())
 }
 
-func (q *Request) isBulk() bool {
-	return q.txn().SizeVT() >= bulkBytes
-}
-
 func (q *Request) fail(err error) (answered bool) { return q.reply(pb.Failure(err)) }
 
 // wait leaves a request unanswered.
@@ -266,23 +262,14 @@ func (r *Replica) serve(q *Request) (answered bool) {
 
 // serveChange serves the requests that would keep a leader from handing over.
 func (r *Replica) serveChange(q *Request, safe int64) (answered bool) {
-	// A commit does not queue behind other writes, since it has locks in other ranges.
-	if r.lead.bytes >= bulkInFlight && q.GetCommit() == nil && q.isBulk() {
-		return q.wait("earlier large writes to replicate")
+	serve := changeHandlers.For(q.Request)
+	if serve == nil {
+		return q.fail(pb.Errorf(pb.Code_INVALID, "%T is not an operation on a range", q.Op))
 	}
-	if r.storingBulk() && q.isBulk() {
-		return q.wait("earlier writes to be stored")
+	if size := int64(q.txn().SizeVT()); size >= bulkBytes {
+		return r.serveBulk(q, size, func() bool { return serve(r, q, safe) })
 	}
-	if serve := changeHandlers.For(q.Request); serve != nil {
-		return serve(r, q, safe)
-	}
-	return q.fail(pb.Errorf(pb.Code_INVALID, "%T is not an operation on a range", q.Op))
-}
-
-// storingBulk reports whether large writes must wait. Even a member that the quorum can do without would have to keep
-// one in memory. And this node's next promise is logged behind the large writes of all its ranges.
-func (r *Replica) storingBulk() bool {
-	return (r.env.Overloaded || r.group.AnyBehind() || r.env.Log.Unsynced()+r.env.Stamped >= 2*bulkInFlight) && r.group.Room() == pb.Room_AMPLE
+	return serve(r, q, safe)
 }
 
 // withoutLease keeps a request if this replica is about to get a lease or to learn who has it.

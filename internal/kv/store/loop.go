@@ -155,7 +155,7 @@ type timers struct{ tick, upkeep, rounds time.Duration }
 func (l *loop) untilDue() time.Duration {
 	due := min(l.node.nextDue(), l.timers.rounds, l.pingsDue(), l.batchingDue(), l.admission.due())
 	for _, s := range l.stripes {
-		if s.leftOver() > 0 {
+		if s.hasLeftOver() {
 			return 0
 		}
 		if len(s.awake.replicas) > 0 || s.env.CandidatesWait() {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/kv/replica"
@@ -56,8 +57,8 @@ type stripe struct {
 	syncWaiters syncWaiters
 	committer   committer
 	lag         lag
-	// load is how much the stripe has to do in this turn, and foremost says that this is more than a core's share.
-	load     int
+	// cost is how long its part of a turn usually takes, and foremost says that this is more than a core's share.
+	cost     time.Duration
 	foremost bool
 	// waitingSince grows with the turn since which it has had Raft work left over.
 	waitingSince uint64
@@ -101,21 +102,15 @@ func (l *loop) stripeOf(r *replica.Replica) *stripe { return l.stripeFor(r.Range
 // cores returns how many the stripes are meant for.
 func (l *loop) cores() int { return max(len(l.stripes)/stripesPerCore, 1) }
 
-// leftOver counts the work that the stripe would do even if nothing arrived.
-func (s *stripe) leftOver() int {
-	return len(s.ready.replicas) + len(s.untold.replicas) + s.unticked + s.unheard.messages + len(s.admitted)
+// hasLeftOver reports whether the stripe would have work even if nothing arrived.
+func (s *stripe) hasLeftOver() bool {
+	return len(s.ready.replicas)+len(s.untold.replicas)+s.unticked+s.unheard.messages+len(s.admitted) > 0
 }
 
-// weigh returns about how many things the stripe has to do in this turn. It is 0 only if work would do nothing.
-func (s *stripe) weigh() int {
-	load := s.leftOver() + len(s.mail.requests) + len(s.mail.calls) + len(s.postponed.replicas)
-	if s.syncWaiters.due(s.loop.synced) {
-		load += len(s.syncWaiters.waiting)
-	}
-	if s.loop.pings.review && s.env.Confirming() || s.env.AwaitsRounds() {
-		load++
-	}
-	return load
+// hasWork is false only if work would do nothing in this turn.
+func (s *stripe) hasWork() bool {
+	return len(s.mail.requests)+len(s.mail.calls)+len(s.postponed.replicas) > 0 || s.hasLeftOver() ||
+		s.syncWaiters.due(s.loop.synced) || s.loop.pings.review && s.env.Confirming() || s.env.AwaitsRounds()
 }
 
 // work is the stripe's part of a turn.
@@ -160,13 +155,18 @@ func (l *loop) runStripes(work func(*stripe)) {
 	l.applied.Store(0)
 	l.striped = true
 	if len(l.working) > 1 && !l.cfg.Simulated {
-		l.runner.Each(len(l.working), func(i int) { work(l.working[i]) })
+		l.runner.Each(len(l.working), func(i int) {
+			s, began := l.working[i], l.rt.Mono()
+			work(s)
+			s.cost += (l.rt.Mono() - began - s.cost) / 16
+		})
 	} else {
 		for _, l.only = range l.working {
 			work(l.only)
 		}
 	}
 	l.striped, l.only = false, nil
+	l.shared.EndStripes()
 	for _, s := range l.working {
 		for _, o := range s.outgoing {
 			l.node.send(o)
@@ -182,25 +182,24 @@ func (l *loop) runStripes(work func(*stripe)) {
 }
 
 // chooseStripes lists those with work. Those that earlier turns have cut short go first, so that none starves.
-// Then come the busiest, so that the cores finish together.
+// Then come the slowest, so that the cores finish together.
 func (l *loop) chooseStripes() {
 	l.working = l.working[:0]
-	total := 0
+	var total time.Duration
 	for _, s := range l.stripes {
-		if s.load = s.weigh(); s.load > 0 {
-			l.working, total = append(l.working, s), total+s.load
+		if !s.hasWork() {
+			continue
 		}
+		if l.cfg.Simulated && len(l.stripes) > 1 { // where one runs after another, in any order that cores might give them
+			s.cost = time.Duration(l.rt.Uint64() >> 40)
+		}
+		l.working, total = append(l.working, s), total+s.cost
 	}
 	for _, s := range l.working {
-		s.foremost = s.load*l.cores() >= total
-	}
-	if l.cfg.Simulated && len(l.working) > 1 { // where one runs after another, in any order that cores might give them
-		for _, s := range l.working {
-			s.load = int(l.rt.Uint64() >> 33)
-		}
+		s.foremost = s.cost*time.Duration(l.cores()) >= total
 	}
 	slices.SortFunc(l.working, func(a, b *stripe) int {
-		return cmp.Or(cmp.Compare(a.waitingSince, b.waitingSince), cmp.Compare(b.load, a.load))
+		return cmp.Or(cmp.Compare(a.waitingSince, b.waitingSince), cmp.Compare(b.cost, a.cost))
 	})
 }
 
