@@ -24,9 +24,6 @@ func patience(req *pb.Request) time.Duration {
 
 // Submit serves an operation on a range. It never blocks. done runs once, and must not block either.
 func (s *Store) Submit(req *pb.Request, done func(*pb.Response)) {
-	if earlyGets && s.loop.getEarly(req, done) {
-		return
-	}
 	var task func(context.Context) (*pb.Response, error)
 	switch op := req.Op.(type) {
 	case *pb.Request_Split:

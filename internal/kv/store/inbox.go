@@ -61,9 +61,7 @@ func (in *inbox) swap(m *mail) {
 func (l *loop) takeMail(m *mail) {
 	l.inbox.swap(m)
 	for _, s := range l.stripes {
-		if s.inbox.swap(&s.mail); earlyGets {
-			s.takeEarly()
-		}
+		s.inbox.swap(&s.mail)
 	}
 }
 

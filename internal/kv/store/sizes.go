@@ -75,8 +75,6 @@ const stripesPerCore = 2
 // stripesFor chooses the number of stripes for one life of a node. Nothing stored depends on it.
 func stripesFor(cfg Config) int {
 	switch {
-	case trialStripes > 0:
-		return trialStripes
 	case cfg.Stripes > 0:
 		return min(cfg.Stripes, maxStripes)
 	case cfg.Simulated:

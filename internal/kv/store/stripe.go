@@ -39,7 +39,6 @@ type stripe struct {
 	unticked int
 
 	inbox inbox
-	early earlyAnswers
 	// mail is what the turn has taken from the inbox, and admitted are the requests that the loop has passed on.
 	mail     mail
 	admitted []*replica.Request
