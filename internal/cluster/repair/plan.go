@@ -79,6 +79,8 @@ type Limits struct {
 	FewRanges int
 	// CensusWrites is the most writes of a page that come with it, if a slice could read them instead.
 	CensusWrites uint64
+	// GivenBytes is the most of such censuses that a round keeps, however much memory there is. Slices read the rest again.
+	GivenBytes int64
 	// SliceWrites is the size of the smallest slices. A round with no more writes is not cut.
 	SliceWrites uint64
 	// LookUps is the most transactions that are sought by their timestamps in one question.
@@ -87,14 +89,21 @@ type Limits struct {
 
 // NodeLimits are a real node's. With SmallLimits, the little data of a simulation or a test reaches them all.
 var (
-	NodeLimits  = Limits{PieceBytes: 256 << 10, LastBytes: 128 << 10, ListingLength: 8192, ListingBytes: 12 << 20, MaxUntold: 10_000, FewRanges: 512, CensusWrites: 1024, SliceWrites: 64 << 10, LookUps: 1024}
-	SmallLimits = Limits{PieceBytes: 32, LastBytes: 200, ListingLength: 16, ListingBytes: 1 << 10, MaxUntold: 4, FewRanges: 3, CensusWrites: 2, SliceWrites: 4, LookUps: 2}
+	NodeLimits = Limits{
+		PieceBytes: 256 << 10, LastBytes: 128 << 10, ListingLength: 8192, ListingBytes: 12 << 20, MaxUntold: 10_000, FewRanges: 512,
+		CensusWrites: 1024, GivenBytes: 1 << 30, SliceWrites: 64 << 10, LookUps: 1024,
+	}
+	SmallLimits = Limits{
+		PieceBytes: 32, LastBytes: 200, ListingLength: 16, ListingBytes: 1 << 10, MaxUntold: 4, FewRanges: 3,
+		CensusWrites: 2, GivenBytes: 100, SliceWrites: 4, LookUps: 2,
+	}
 )
 
 // Thinned returns the limits with which a little damage is cut into slices, and told to the ranges in rounds, as a lot is.
 func (l Limits) Thinned() Limits {
 	small := SmallLimits
-	l.LastBytes, l.FewRanges, l.CensusWrites, l.SliceWrites, l.LookUps = small.LastBytes, small.FewRanges, small.CensusWrites, small.SliceWrites, small.LookUps
+	l.LastBytes, l.FewRanges, l.LookUps = small.LastBytes, small.FewRanges, small.LookUps
+	l.CensusWrites, l.GivenBytes, l.SliceWrites = small.CensusWrites, small.GivenBytes, small.SliceWrites
 	return l
 }
 

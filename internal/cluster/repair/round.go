@@ -23,6 +23,8 @@ type round struct {
 	sources   []*source
 	// given has the parts whose censuses came along, as the slices number them.
 	given []*part
+	// sent is the size of all the censuses that came along, kept or not.
+	sent int64
 	// helpers lead the ranges of the other parts.
 	helpers []uint32
 }
@@ -83,7 +85,8 @@ func (p *Plan) gather(part *part, s *source, c *pb.Census) error {
 		return p.countWhole(part)
 	}
 	// Reading a census again may be slow, but it is better than having no room for the plan.
-	if s.parts = append(s.parts, part); !s.spanDeletes && p.held > p.env.Memory/3 {
+	s.parts, p.round.sent = append(s.parts, part), p.round.sent+censusBytes(c)
+	if !s.spanDeletes && p.round.sent > min(p.env.Memory/3, p.env.GivenBytes) {
 		p.omit(part)
 	}
 	return nil

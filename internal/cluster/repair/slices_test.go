@@ -95,6 +95,41 @@ func TestALateExceptionIsFoundByItsTimestamp(t *testing.T) {
 	}
 }
 
+// The rewind does not read the left keys again for it.
+func TestALateCutIsNotTakenToHaveWrittenOutside(t *testing.T) {
+	t.Parallel()
+	s, to := invoices(t, 2000)
+	kept := s.sliced(to, counters)
+	kept.Rule.Dependents = pb.Rule_CUT
+	p := New(kept.env, kept.Spec)
+	p.Job = 1
+	s.round(p, 1)
+	s.commit("good", put(numbered("inv/", 7), "good"))
+	if s.round(p, 1); p.Account().Cut != 21 || p.Account().Outside != 0 {
+		t.Errorf("the account is %v", p.Account())
+	}
+}
+
+// An attempt that fails inside its fence leaves the plan with some ranges read further than others.
+func TestARoundAfterAFenceCountsEachTransactionOnce(t *testing.T) {
+	t.Parallel()
+	s, to := invoices(t, 2000)
+	p := s.sliced(to, counters)
+	s.round(p, 1)
+	issue := func(from int) {
+		for i := from; i < from+2000; i++ {
+			s.commit("bad", put(numbered("inv/", i), "bad"), put(numbered("idx/", i), "bad"))
+		}
+		s.must(s.batch.Commit())
+	}
+	issue(2000)
+	s.must(p.Finish(t.Context(), []Reading{{[]*pb.Span{{Start: []byte("inv/")}}, s.now}}))
+	issue(4000)
+	if s.round(p, 1); p.Account().Undone != 6000-20 || p.Account().Outside != 0 {
+		t.Errorf("the account is %v", p.Account())
+	}
+}
+
 // helped is a router to nodes that behave as their names say.
 type helped struct {
 	*store
