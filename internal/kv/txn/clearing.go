@@ -37,6 +37,30 @@ const (
 // clearingKey is in the range whose leader has the clearing queue. Every node must take the same, and a wrong guess costs only time.
 var clearingKey = []byte{0}
 
+// contact is what a node knows of the one that has the clearing queue.
+type contact struct {
+	// until is when its last answer ceases to count, in monotonic time.
+	until  atomic.Int64
+	asking atomic.Bool
+}
+
+// clearingAnswers reports whether the clearing queue's node has answered lately, and asks it again in good time.
+// The range that it leads is none of the members', so they must not wait for that if it is unavailable.
+func (c *Coordinator) clearingAnswers() bool {
+	heard, now := &c.queues.clearing, c.rt.Mono()
+	left := time.Duration(heard.until.Load()) - now
+	if left < stuckAfter/2 && heard.asking.CompareAndSwap(false, true) {
+		ask := &pb.Request{Op: &pb.Request_FindLeader{FindLeader: &pb.FindLeader{Key: clearingKey}}}
+		c.starter.Start(ask, now+restFor, func(_ *pb.Response, err error) {
+			if err == nil {
+				heard.until.Store(int64(c.rt.Mono() + stuckAfter))
+			}
+			heard.asking.Store(false)
+		})
+	}
+	return left > 0
+}
+
 // mayClear reports whether a member belongs in the clearing queue: it must lock a tangled key. It needs mu.
 func (qs *queues) mayClear(m *member, home *pb.Span) bool {
 	now := qs.now()

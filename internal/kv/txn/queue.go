@@ -85,8 +85,9 @@ type queue struct {
 
 // queues has those with a group under way.
 type queues struct {
-	now     func() time.Duration
-	tangles tangles
+	now      func() time.Duration
+	tangles  tangles
+	clearing contact
 
 	mu         sync.Mutex
 	byName     map[string]*queue
@@ -115,10 +116,11 @@ func (c *Coordinator) enqueue(m *member) {
 	}
 	cleared := m.clears
 	c.queues.mark(m, ranges[0])
-	if m.clears && (c.router.Leaderless(keys.OfTxn(m.txn)) || !cleared && c.router.Leaderless([]*pb.Span{keys.Point(clearingKey)})) {
+	afar := m.clears && !cleared && c.router.LedElsewhere(clearingKey)
+	if m.clears && (c.router.Leaderless(keys.OfTxn(m.txn)) || afar && !c.clearingAnswers()) {
 		m.clears = false
 	}
-	if m.clears && !cleared && c.router.LedElsewhere(clearingKey) {
+	if m.clears && afar {
 		c.delegate(m, clearingKey)
 	} else if !m.clears && c.mayDelegate(m, ranges[0]) {
 		c.delegate(m, m.home)
