@@ -21,7 +21,6 @@ Machines of eight cores, a round trip of 2 ms or more. 42 nodes held 11,209 rang
 
 **The machines were the first limit.** The host withheld half the CPU of one server and of two load machines. Through the worst load machine even the bare server had a p99 of 2.4 s.
 I first took the seconds-long p99 for Ebb's, because the report merged all workers. The generator's own lateness gave it away, and the report now has each worker's figures.
-A large run must test its machines first and replace the starved ones.
 
 **New clients were the second.** 112 of them used 6.4 cores for 6 to 8 s, on 42 handshakes and 11,000 routes each. Restarting all 1,008 failed 104,000 calls, while the servers were 45% idle.
 A starved load machine never recovered: it took its own lateness for the nodes' silence, hung up in mid-handshake, and dialled again.
@@ -36,3 +35,32 @@ A starved load machine never recovered: it took its own lateness for the nodes' 
 | Two million invoices as they were | summed in 0.44 s, and read by one client in 2.3 s |
 
 With a read at 11 ms and a write at 25, the rewind's time is its rounds in series, not its work.
+
+## The second rehearsal, at `357e5d69`
+
+The same shape on fresh machines, after the first changes to clients, leaders, the log and the planner. No call failed in any run, and no answer was wrong.
+
+I meant to find starved machines beforehand, by the CPU that the host withholds while all cores spin. That showed 0 to 4% everywhere, and under real traffic the same machines lost 10 to 50%, in turns of some seconds.
+So what is withheld is probably the time to wake a sleeping core, and replacing machines will not help. Only the bare server on the same machines says what they allow.
+
+| At 175,000 a second | First | Second | The bare server, on the second's machines |
+|---|---|---|---|
+| A get's p50; p99, ms | 11; 1,376 | 15; 72 | 18; 94 |
+| A put's | 25; 1,384 | 38; 122 | 14; 74 |
+| A transfer's | 39; 1,376 | 59; 182 | 33; 120 |
+| All 1,008 clients restart | 104,000 calls failed | p99 of 0.5 to 1.1 s for three seconds | |
+| Leaders on a node after `init` | 26 to 483 | 266 or 267 | |
+| Elections in the first 75 s of load | 2,866 | 605 | |
+
+In one of three runs the first eight seconds of new clients still had a p99 of up to 3.9 s. The ledger's nine processes were starting beside them.
+
+| Fault, under that load | Each second's p99, where it was about 100 ms |
+|---|---|
+| A machine with two nodes is killed | 485 ms for one second. As its nodes returned, one load machine fell behind by itself, for six seconds. |
+| Two timekeepers are killed | 461 ms for one second |
+| A zone is paused | 791 and 811 ms |
+
+**A put now waits mostly for the timekeepers.** It spent 36 ms in its node, of which replication took 11, where a get spent 6.6.
+
+**The preview had not gained.** Three million bad transactions in 544 ranges were staged in 54 s. The freeze took 0.47 s, activity 0.51, the preview 3.5, the rewind 0.92 and the undo 4.0, with stalls of 0.4 to 0.7 s.
+The other keys' p99 was 100 to 150 ms meanwhile, against about 100. Six million invoices were summed in 2.1 s, and read by one client in 5.4 s.
