@@ -82,11 +82,11 @@ func (calls) DateOf(ctx context.Context) (int64, error) {
 	return dateOf(from.LocalAddr)
 }
 
-func (c calls) LoggedIn(ctx context.Context) error { return c.port.logInRPC(seatOfCall(ctx)) }
+func (c calls) LoggedIn(ctx context.Context) error { return c.port.logInRPC(connOfCall(ctx).seat) }
 
-func seatOfCall(ctx context.Context) *seat {
+func connOfCall(ctx context.Context) *seatedConn {
 	from, _ := peer.FromContext(ctx)
-	return seatOf(from.LocalAddr)
+	return connOf(from.LocalAddr)
 }
 
 // admitRPC runs before any of a call's messages is read, and puts the caller's session in its context.
@@ -103,10 +103,13 @@ func (f *front) admitRPC(ctx context.Context, call *tap.Info) (context.Context, 
 	if err := cmp.Or(f.node.Left(), audience.admit(session, login)); err != nil {
 		return nil, etcdapi.Refusal(err)
 	}
-	seat := seatOfCall(ctx)
-	if login == nil && f.port.logInRPC(seat) != nil || !seat.mayTryLogin() {
-		_ = seat.conn.Close()
+	conn := connOfCall(ctx)
+	if login == nil && f.port.logInRPC(conn.seat) != nil || !conn.seat.mayTryLogin() {
+		_ = conn.seat.conn.Close()
 		return nil, etcdapi.Refusal(errPortFull)
+	}
+	if login == nil { // a stranger's connection may still have a deadline
+		conn.Gather(f.poller)
 	}
 	return etcdapi.Begin(auth.WithSession(ctx, session)), nil
 }

@@ -1,6 +1,7 @@
 package socket
 
 import (
+	"errors"
 	"io"
 	"net"
 	"sync"
@@ -175,13 +176,13 @@ func (c *polled) Close(err error) {
 		return
 	}
 	go func() {
-		c.release()
+		c.release(!errors.Is(err, errHangUp))
 		c.protocol.Closed(err)
 	}()
 }
 
-// release waits for the work in progress, and resets the socket. Work that begins later sees that the connection is closed.
-func (c *polled) release() {
+// release waits for the work in progress, and closes or resets the socket. Work that begins later sees that the connection is closed.
+func (c *polled) release(reset bool) {
 	c.reading.mu.Lock()
 	defer c.reading.mu.Unlock()
 	c.writing.mu.Lock()
@@ -194,7 +195,9 @@ func (c *polled) release() {
 		_ = control(c.set(), unix.EPOLL_CTL_DEL, c.fd, 0)
 	}
 	p.mu.Unlock()
-	_ = unix.SetsockoptLinger(c.fd, unix.SOL_SOCKET, unix.SO_LINGER, &unix.Linger{Onoff: 1})
+	if reset {
+		_ = unix.SetsockoptLinger(c.fd, unix.SOL_SOCKET, unix.SO_LINGER, &unix.Linger{Onoff: 1})
+	}
 	_ = unix.Close(c.fd)
 }
 
