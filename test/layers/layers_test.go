@@ -22,8 +22,8 @@ const module = "github.com/ebbkv/ebb/"
 var layers = []string{"cmd", "cli", "harness", "serve", "ui", "client", "cluster", "kv", "replication", "storage", "transport", "base"}
 
 // unscheduled are the packages under node that may start goroutines: sched implements the runtime,
-// and mvcc has upkeep of its own, which the simulator turns off.
-var unscheduled = []string{"base/sched", "storage/mvcc"}
+// and mvcc has upkeep of its own, which the simulator turns off. A simulated file never reaches kernel.
+var unscheduled = []string{"base/kernel", "base/sched", "storage/mvcc"}
 
 func TestSourceKeepsItsShape(t *testing.T) {
 	for _, breach := range breaches(t, os.DirFS("../..")) {

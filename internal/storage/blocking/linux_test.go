@@ -68,3 +68,24 @@ func TestFailuresAreReported(t *testing.T) {
 		t.Errorf("the removed folder: %v", err)
 	}
 }
+
+func TestWriteAndSync(t *testing.T) {
+	name := filepath.Join(t.TempDir(), "file")
+	f, err := FS.Create(name, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		t.Fatal(err)
+	}
+	a, b := Piece{[]byte("ab"), 3}, Piece{[]byte("cde"), 0}
+	if tried, err := TryWriteAndSync(f, a, b); !tried || err != nil {
+		t.Fatalf("it was tried: %t, with the error %v", tried, err)
+	}
+	if data, err := os.ReadFile(name); string(data) != "cdeab" {
+		t.Errorf("the file has %q (%v)", data, err)
+	}
+	if err := WriteAndSync(f, a, Piece{b.Data, -1}); err == nil {
+		t.Error("a write at a negative offset succeeded")
+	}
+	if err := f.Close(); err != nil {
+		t.Error(err)
+	}
+}

@@ -51,18 +51,13 @@ func (s *segment) corruptAt(offset int64, what string) error {
 	return fmt.Errorf("%w: %s, byte %d: %s", ErrCorrupt, s.name(), offset, what)
 }
 
-// writeAt writes frames that end in a trailer. When they grow the file it grows it further, up to limit: syncing blocks that
-// already exist does not wait for the file system's own journal.
-func (s *segment) writeAt(data []byte, position uint64, limit int64) error {
-	if _, err := s.file.WriteAt(data, s.offset(position)); err != nil {
-		return err
-	}
-	end := s.offset(position) + int64(len(data))
+// makeRoom comes before a write of so many bytes that ends at an offset. If that would grow the file, it grows it further,
+// for up to limit bytes of frames: syncing blocks that already exist does not wait for the file system's own journal.
+func (s *segment) makeRoom(end int64, bytes int, limit int64) error {
 	if end <= s.size {
 		return nil
 	}
-	s.size = end
-	if len(data) > fillBytes/4 { // writes this large would use up the zeros at once
+	if s.size = end; bytes > fillBytes/4 { // writes this large would use up the zeros at once
 		return nil
 	}
 	return s.fill(min(s.frames+limit, end+fillBytes))

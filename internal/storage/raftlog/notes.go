@@ -6,6 +6,8 @@ import (
 	"io"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/ebbkv/ebb/internal/storage/blocking"
 )
 
 // The end of a log cannot vouch for itself, since a damaged last frame looks like a torn one. So before any frame is
@@ -56,16 +58,17 @@ func (s *slots) encode(buffer []byte, n note) []byte {
 	return append(data, n.frames...)
 }
 
-// write puts an encoded note over the last but one. It must be synced before the next is written.
-func (s *slots) write(encoded []byte) error {
-	_, err := s.file.WriteAt(encoded, s.offset+s.next*s.bytes)
+// take places an encoded note over the last but one. It must be synced before the next is written.
+func (s *slots) take(encoded []byte) blocking.Piece {
+	offset := s.offset + s.next*s.bytes
 	s.next = 1 - s.next
-	return err
+	return blocking.Piece{Data: encoded, Offset: offset}
 }
 
 // vouch durably notes that the log is synced up to a position.
 func (s *slots) vouch(position uint64) error {
-	if err := s.write(s.encode(nil, note{synced: position})); err != nil {
+	noted := s.take(s.encode(nil, note{synced: position}))
+	if _, err := s.file.WriteAt(noted.Data, noted.Offset); err != nil {
 		return err
 	}
 	return s.file.SyncData()

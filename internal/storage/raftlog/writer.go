@@ -3,6 +3,8 @@ package raftlog
 import (
 	"fmt"
 	"sync"
+
+	"github.com/ebbkv/ebb/internal/storage/blocking"
 )
 
 // keptBufferBytes is the largest buffer that is reused. A larger one served a burst, and is let go.
@@ -144,14 +146,12 @@ func (w *writer) append(frames []byte) error {
 		return w.appendLarge(frames, start)
 	}
 	w.buffer = s.slots.encode(w.buffer[:0], note{start, frames})
-	if err := s.slots.write(w.buffer); err != nil {
-		return err
-	}
+	noted := s.slots.take(w.buffer)
 	w.buffer = s.appendTrailer(w.buffer, w.durable)
-	if err := s.writeAt(w.buffer[noteHeaderBytes:], start, w.folder.SegmentBytes); err != nil {
+	if err := s.makeRoom(s.offset(w.durable)+frameHeaderBytes, len(frames), w.folder.SegmentBytes); err != nil {
 		return err
 	}
-	return s.file.SyncData()
+	return blocking.WriteAndSync(s.file, noted, blocking.Piece{Data: w.buffer[noteHeaderBytes:], Offset: s.offset(start)})
 }
 
 // appendLarge is append for frames that fit no slot.

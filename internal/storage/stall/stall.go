@@ -11,6 +11,8 @@ import (
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/ebbkv/ebb/internal/storage/blocking"
 )
 
 // Watch is the calls under way in some file systems. Its zero value is ready, and it is safe for concurrent use.
@@ -158,4 +160,9 @@ func (f file) SyncTo(length int64) (fullSync bool, err error) {
 func (f file) Close() error {
 	defer f.w.end(f.w.begin(f.path))
 	return f.File.Close()
+}
+
+func (f file) TryWriteAndSync(a, b blocking.Piece) (bool, error) {
+	defer f.w.end(f.w.begin(f.path))
+	return blocking.TryWriteAndSync(f.File, a, b)
 }
