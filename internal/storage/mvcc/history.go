@@ -33,7 +33,7 @@ type History struct {
 	memos    []memo // one for each marker
 	serial   uint64 // of the present key
 	loaded   Stored
-	// The versionCache is kept only for a key that has met one of several markers. This is its serial.
+	// The versionCache is kept only for a key that is to be remembered, such as one that has met one of several markers. This is its serial.
 	trailing     uint64
 	versionCache versionCache
 	// replayer is made when a chain is first needed.
@@ -121,8 +121,8 @@ func (h *History) asOfMarker(i int, stored, upTo int64) Version {
 		return memo.version
 	}
 	selective := m.Rule.Selective()
-	if h.trailing != h.serial && (len(h.memos) > 1 || selective) {
-		h.trailing, h.versionCache = h.serial, h.versionCache[:0]
+	if len(h.memos) > 1 || selective {
+		h.Remember()
 	}
 	var v Version
 	if selective && h.judge(i, stored, upTo) {

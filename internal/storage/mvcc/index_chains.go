@@ -3,6 +3,7 @@ package mvcc
 import (
 	"bytes"
 	"errors"
+	"math"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -178,7 +179,9 @@ func (c *Cursor) Peek() *chain.Chain {
 // HasChain reports whether Chain, as of the walk's own times, will leave the key's versions unread.
 func (c *Cursor) HasChain() bool {
 	if x := c.chains; x != nil && x.state == unbased {
-		x.state = c.findBase()
+		if x.state = c.findBase(); x.state == unindexed {
+			c.approach()
+		}
 	}
 	return c.chains != nil && c.chains.state == based
 }
@@ -213,6 +216,18 @@ func (c *Cursor) findBase() chainState {
 		x.overwritten = 0
 	}
 	return based
+}
+
+// approach steps to the present key if the iterator was last on the one before, as it is where most keys are damaged. That spares a seek.
+func (c *Cursor) approach() {
+	if c.clear >= 0 || !c.it.Valid() {
+		return
+	}
+	if c.work++; compare(c.it.Key(), c.prefix) < 0 && !c.it.NextPrefix() {
+		c.fail(c.it.Error())
+	} else if compare(c.it.Key(), c.prefix) >= 0 {
+		c.arrive(true, math.MaxInt64)
+	}
 }
 
 // isOld reports whether the present key has a stored version at or below the floor. A skipped block may hold a

@@ -51,3 +51,11 @@ func (t *versionCache) mark(s *stored) {
 		l.Value, l.Switched, l.Premises = append(spare, l.Value...), nil, nil
 	}
 }
+
+// Remember keeps copies of the present key's first few versions as they are passed, for a caller that will come back to them.
+// They lack Switched and Premises.
+func (h *History) Remember() {
+	if h.trailing != h.serial {
+		h.trailing, h.versionCache = h.serial, h.versionCache[:0]
+	}
+}

@@ -202,6 +202,10 @@ func (c *chainsPage) visit(cursor *mvcc.Cursor) bool {
 		return false
 	}
 	q := c.query
+	surveys := !c.countsOnly() && !c.sliced() && !q.Locate && q.Rule.Undoes == 0
+	if surveys { // which compares a document's versions
+		cursor.Remember()
+	}
 	if c.begun = true; c.totals != nil {
 		c.totals.prior.takeAsOf(cursor, c.request.At)
 	}
@@ -223,7 +227,7 @@ func (c *chainsPage) visit(cursor *mvcc.Cursor) bool {
 		chain.Guess(writes.Writes)
 		c.totals.summarize(cursor, writes, q, 1)
 	}
-	if !c.countsOnly() && !c.sliced() && !q.Locate && q.Rule.Undoes == 0 && !resumed && mayLower(form, writes) {
+	if surveys && !resumed && mayLower(form, writes) {
 		defer c.surveyTrend(cursor, c.surveyOf(cursor, form, writes)) // last, since it may spoil the chain
 	}
 	long := len(writes.Writes) > c.LongChain && !c.countsOnly() && !c.sliced()
