@@ -74,10 +74,9 @@ func (x *Index) seal(b *Batch, closed int64, chunkBytes int) {
 	if closed <= x.sealed {
 		return
 	}
-	const usualBytes = 64 // of a change
-	due := make([]change, 0, len(x.tail)/usualBytes)
+	due := make([]change, 0, len(x.tail)/usualChangeBytes)
 	var later changeList
-	if len(x.tail) >= chunkBytes { // a busy range, whose next tail would otherwise be copied a dozen times as it grows
+	if len(x.tail) >= chunkBytes { // a busy range, whose next tail would otherwise be copied again and again as it grows
 		later = make(changeList, 0, chunkBytes+chunkBytes/8)
 	}
 	for c := range x.tail.all() {

@@ -80,6 +80,9 @@ func (l changeList) with(key []byte, at int64, v *Stored) changeList {
 }
 
 func (l changeList) append(c change) changeList {
+	if size := 16 + len(c.key) + len(c.writer) + len(c.facts); len(l)+size > cap(l) { // append would grow a long list by only a quarter
+		l = slices.Grow(l, len(l)+size)
+	}
 	return rows.AppendField(rows.AppendField(rows.AppendField(binary.LittleEndian.AppendUint64(l, uint64(c.at)), c.key), c.writer), c.facts)
 }
 
@@ -94,7 +97,12 @@ func (l changeList) all() iter.Seq[change] {
 	}
 }
 
-func (l changeList) collect() []change { return slices.Collect(l.all()) }
+// usualChangeBytes is a change's size in a list.
+const usualChangeBytes = 56
+
+func (l changeList) collect() []change {
+	return slices.AppendSeq(make([]change, 0, len(l)/usualChangeBytes), l.all())
+}
 
 // putChunks stores changes, which it reorders, as chunks of about chunkBytes before they are encoded.
 func putChunks(batch *pebble.Batch, rangeID uint64, changes []change, chunkBytes int) (err error) {

@@ -105,7 +105,7 @@ func (r *Reader) listRewound(p *Rebuild, chunkBytes int) (*Edits, error) {
 			by.RewoundTo = s.To
 			run, listed = run.with(c.Key(), s.At, &by), listed+1
 		}
-		if len(run) >= chunksPerRun*chunkBytes {
+		if len(run) >= 4*chunkBytes { // they come in the order of keys, and have few times
 			flush()
 		}
 		return listed < mostListed

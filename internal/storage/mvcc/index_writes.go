@@ -150,7 +150,10 @@ func (r *Reader) EachWrite(w WritesWalk, visit func(*chain.Chain) bool) (all boo
 		return false, err
 	}
 	c, together := chunks{reader: r}, w.Together && len(rewinds) == 0
-	var found chain.Chain
+	spare := newChangedKeys(nil)
+	defer spare.release()
+	found := chain.Chain{Writes: spare.writes}
+	defer func() { spare.writes = found.Writes }()
 	flush := func() bool {
 		applyRewinds(&found, rewinds)
 		more := visit(&found)

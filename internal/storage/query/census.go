@@ -1,7 +1,9 @@
 package query
 
 import (
+	"bytes"
 	"slices"
+	"sync"
 
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/storage/chain"
@@ -13,6 +15,9 @@ import (
 
 // mostCounted bounds the changes that such a page decodes, to about half a second.
 const mostCounted = 8 << 20
+
+// spareCensus has room in which a census can grow. It is then copied once.
+var spareCensus = sync.Pool{New: func() any { return new([]byte) }}
 
 // sliced reports whether the page is the census of a slice of time.
 func (c *chainsPage) sliced() bool { return c.query.SliceUpTo != 0 }
@@ -57,7 +62,9 @@ func (c *chainsPage) countByTime() (done bool, err error) {
 		w.SwitchedAt = at
 	}
 	var adds []byte
-	census := new(pb.Census)
+	room, _ := spareCensus.Get().(*[]byte)
+	defer spareCensus.Put(room)
+	census := &pb.Census{Writes: (*room)[:0]}
 	done, err = c.reader.EachWrite(w, func(found *chain.Chain) bool {
 		found.Assign(q.To, q.Rule)
 		for i := range found.Writes {
@@ -71,7 +78,11 @@ func (c *chainsPage) countByTime() (done bool, err error) {
 		c.omitIfLarge(census)
 		return censusBytes(census) < indexPages*c.Bytes
 	})
+	if cap(census.Writes) > cap(*room) && cap(census.Writes) <= c.Bytes {
+		*room = census.Writes
+	}
 	if done {
+		census.Writes = bytes.Clone(census.Writes)
 		c.result.Census, c.result.Chains = census, append(c.result.Chains, adds...)
 		c.endAt(nil)
 	}
