@@ -35,7 +35,7 @@ const (
 )
 
 // clearingKey is in the range whose leader has the clearing queue. Every node must take the same, and a wrong guess costs only time.
-var clearingKey = []byte{0}
+var clearingKey = []byte("clearing")
 
 // contact is what a node knows of the one that has the clearing queue.
 type contact struct {
