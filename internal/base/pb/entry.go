@@ -150,6 +150,8 @@ func decodeWrite(w *Write, data []byte) bool {
 			w.Value = f.bytes
 		case 6 << 3:
 			w.Amount = protowire.DecodeZigZag(f.number)
+		case 400<<3 | bytesType:
+			w.Premises = f.bytes
 		default:
 			f.odd = true
 		}

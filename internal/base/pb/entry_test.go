@@ -9,7 +9,7 @@ import (
 // usualEntry has every field that an EntryDecoder reads itself.
 func usualEntry() *Commands {
 	id, spans := &LockID{High: 1 << 50, Low: 7}, []*Span{{Start: []byte("a"), End: []byte("b")}, {Start: []byte("c"), End: []byte("d")}}
-	writes := []*Write{{Key: []byte("a"), Value: []byte("1")}, {Kind: Write_DELETE, Key: []byte("b")}, {Kind: Write_ADD, Key: []byte("c"), Value: []byte("5"), Amount: -300}}
+	writes := []*Write{{Key: []byte("a"), Value: []byte("1")}, {Kind: Write_DELETE, Key: []byte("b")}, {Kind: Write_ADD, Key: []byte("c"), Value: []byte("5"), Amount: -300, Premises: []byte("p")}}
 	outcome := &Outcome{At: 9, Members: []*Outcome{{At: 8, Succeeded: true, Count: 3}, {}}}
 	member := &Txn{Client: 3, Sequence: 4, Then: writes, Tag: "tag", User: "ann"}
 	return &Commands{Commands: []*Command{

@@ -32,13 +32,16 @@ func (o owner) Apply(index, term uint64, data []byte, change *raftpb.ConfChangeV
 	}
 	r.queue.needsRetry = true
 	if own {
-		for _, p := range r.lead.land() {
+		landed := r.lead.land(r.env.scratch.landed)
+		for i := range landed {
+			p := &landed[i]
 			if p.takes != nil && p.request.listed {
 				p.takes.unlisted = false
 			}
 			r.applyCommand(pb.DecodedCommand{Command: p.command}, p.takes, change)
 			p.answer()
 		}
+		r.env.scratch.landed = emptied(landed)
 		return
 	}
 	for _, c := range commands {

@@ -99,7 +99,13 @@ func (r *Replica) resolve(q *Request, res *pb.Resolve) (answered bool) {
 	r.stageLast(res)
 	// The keys unlock only with the clock past the commit timestamp, so later writes come after it.
 	r.env.Clock.Forward(res.Outcome.GetAt())
-	r.log(&pb.Command{Stamp: r.env.Clock.Stamp(), Resolve: &pb.Resolve{Id: res.Id, Outcome: res.Outcome}}, q, &pb.Response{})
+	m := &struct {
+		command  pb.Command
+		resolve  pb.Resolve
+		response pb.Response
+	}{resolve: pb.Resolve{Id: res.Id, Outcome: res.Outcome}}
+	m.command.Stamp, m.command.Resolve = r.env.Clock.Stamp(), &m.resolve
+	r.log(&m.command, q, &m.response)
 	return true
 }
 

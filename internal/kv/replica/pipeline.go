@@ -16,6 +16,8 @@ const (
 	// An urgent command waits only for maxUrgentInFlight.
 	maxEntriesInFlight = 1
 	maxUrgentInFlight  = 3
+	// keptProposals is the most room for commands that an idle leader keeps.
+	keptProposals = 16
 	// entryBytes is the size at which an entry takes no more commands, and goes without waiting its turn.
 	entryBytes = 256 << 10
 	// maxBytesInFlight is how much may be stamped and unapplied before writes are refused.
@@ -282,13 +284,13 @@ func (r *Replica) mustPropose(err error) {
 	}
 }
 
-// land removes and returns the commands of the oldest entry.
-func (p *pipeline) land() []proposal {
+// land removes the commands of the oldest entry, and appends them to room.
+func (p *pipeline) land(room []proposal) []proposal {
 	n := p.entries[0]
-	landed := p.inflight[:n:n]
-	p.inflight, p.entries, p.proposed = p.inflight[n:], slices.Delete(p.entries, 0, 1), p.proposed-n
-	if len(p.inflight) == 0 {
-		p.inflight = nil // an idle range keeps no values alive
+	landed := append(room, p.inflight[:n]...)
+	p.inflight, p.entries, p.proposed = slices.Delete(p.inflight, 0, n), slices.Delete(p.entries, 0, 1), p.proposed-n
+	if len(p.inflight) == 0 && cap(p.inflight) > keptProposals {
+		p.inflight = nil
 	}
 	for _, l := range landed {
 		p.bytes -= l.bytes

@@ -9,6 +9,7 @@ import (
 // scratch is memory that a stripe's replicas use in turn, each within one call, in place of allocating.
 type scratch struct {
 	decoder pb.EntryDecoder
+	landed  []proposal
 	replay  replay
 	group   groupScratch
 }

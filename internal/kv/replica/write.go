@@ -137,7 +137,7 @@ func receiptOf(t *pb.Txn, anchor []byte, outcome *pb.Outcome) *pb.Decision {
 
 func commitResponse(c *pb.Commit, result *pb.TxnResult, outcome *pb.Outcome) *pb.Response {
 	if c.Id == nil {
-		return &pb.Response{Result: &pb.Response_Txn{Txn: result}}
+		return pb.TxnResponse(result)
 	}
 	return &pb.Response{Result: &pb.Response_Commit{Commit: &pb.CommitResult{Result: result, Outcome: outcome}}}
 }

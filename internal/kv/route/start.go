@@ -2,6 +2,7 @@ package route
 
 import (
 	"context"
+	"sync"
 	"time"
 
 	"github.com/ebbkv/ebb/internal/base/pb"
@@ -19,47 +20,73 @@ type Starter struct {
 // Start is Do for a node's request that no throttle applies to, with a deadline in monotonic time.
 // It never blocks. It calls done once, perhaps inline, and done must not block.
 func (s Starter) Start(req *pb.Request, deadline time.Duration, done func(*pb.Response, error)) {
-	r, c := s.Router, &call{}
-	c.init(s.Life, r, req)
-	// carryOn makes the other tries, after a first one if that was sent.
-	carryOn := func(first *outgoing, resp *pb.Response) {
-		started := s.Spawn(func() {
-			c.ctx, c.cancel = r.rt.WithTimeout(s.Life, deadline-r.rt.Mono())
-			defer c.end()
-			var search search
-			if first != nil {
-				if e := c.receive(*first, resp).Error; !c.refused(&search, first.to.node, e) {
-					done(nil, c.fail(e))
-					return
-				}
-			}
-			done(c.run(&search))
-		})
-		if !started {
-			done(nil, pb.Errorf(pb.Code_INTERRUPTED, "the node is stopping"))
-		}
+	r := s.Router
+	c, reused := startedCalls.Get().(*startedCall)
+	if !reused {
+		c = &startedCall{}
+		c.answered = c.hear
 	}
-
+	c.Starter, c.deadline, c.done = s, deadline, done
+	c.init(s.Life, r, req)
 	want, err := c.extent()
 	seg, timeout := r.dir.find(want.First), min(deadline-r.rt.Mono(), c.tryLimit())
 	leader := seg.Leader()
 	if err != nil || leader == 0 || !seg.holds(want) || seg.probe() != nil || timeout <= 0 {
-		carryOn(nil, nil)
+		c.carryOn(nil)
 		return
 	}
 	c.seg = seg
-	try, refusal := c.address(target{node: leader}, timeout)
-	if refusal != nil {
-		carryOn(nil, nil)
+	var refusal *pb.Response
+	if c.first, refusal = c.address(target{node: leader}, timeout); refusal != nil {
+		c.carryOn(nil)
 		return
 	}
-	c.send(try, func(resp *pb.Response) {
-		if resp.Error != nil {
-			carryOn(&try, resp)
-			return
+	c.send(c.first, c.answered) // after which c may be another call's
+}
+
+// startedCall is a call that Start has made. One whose first try succeeds is used again, since a transaction makes several.
+type startedCall struct {
+	call
+	Starter
+	deadline time.Duration
+	done     func(*pb.Response, error)
+	first    outgoing
+	// answered is hear, bound once.
+	answered func(*pb.Response)
+}
+
+var startedCalls sync.Pool
+
+// hear takes the answer to the first try.
+func (c *startedCall) hear(resp *pb.Response) {
+	if resp.Error != nil {
+		c.carryOn(resp)
+		return
+	}
+	done, resp := c.done, c.receive(c.first, resp)
+	*c = startedCall{answered: c.answered}
+	startedCalls.Put(c)
+	done(resp, nil)
+}
+
+// carryOn makes the other tries in a task. refusal is the answer to the first, if that was sent.
+func (c *startedCall) carryOn(refusal *pb.Response) {
+	started := c.Spawn(func() {
+		rt := c.r.rt
+		c.ctx, c.cancel = rt.WithTimeout(c.Life, c.deadline-rt.Mono())
+		defer c.end()
+		var search search
+		if refusal != nil {
+			if e := c.receive(c.first, refusal).Error; !c.refused(&search, c.first.to.node, e) {
+				c.done(nil, c.fail(e))
+				return
+			}
 		}
-		done(c.receive(try, resp), nil)
+		c.done(c.run(&search))
 	})
+	if !started {
+		c.done(nil, pb.Errorf(pb.Code_INTERRUPTED, "the node is stopping"))
+	}
 }
 
 // LedElsewhere reports whether another node is known to lead the range of a key.

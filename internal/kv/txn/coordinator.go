@@ -153,7 +153,7 @@ func respond(result *pb.TxnResult, err error) *pb.Response {
 	if err != nil {
 		return pb.Failure(err)
 	}
-	return &pb.Response{Result: &pb.Response_Txn{Txn: result}}
+	return pb.TxnResponse(result)
 }
 
 // answerCovered gives a member the result that a group's home has sent.

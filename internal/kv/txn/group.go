@@ -32,6 +32,12 @@ type group struct {
 	unresolved atomic.Bool
 	// again are the members to queue once this group's resolves are on their way.
 	again []*member
+	// room has what a group of one transfer needs, so that it is one allocation.
+	room struct {
+		decision pb.Decision
+		txns     [2]*pb.Txn
+		shares   [1]share
+	}
 }
 
 // share is a range that a group prepares, and its answer.
@@ -52,29 +58,31 @@ func (c *Coordinator) startGroup(q *queue) {
 	if members == nil {
 		return
 	}
-	g := &group{Coordinator: c, queue: q, members: members, txns: make([]*pb.Txn, len(members)), began: c.rt.Mono(), deadline: deadline, age: keys.Age(members[0].txn)}
+	g := &group{Coordinator: c, queue: q, members: members, began: c.rt.Mono(), deadline: deadline, age: keys.Age(members[0].txn)}
 	var allowed time.Duration
-	for i, m := range members {
-		g.txns[i], g.age, allowed = m.txn, min(g.age, keys.Age(m.txn)), max(allowed, m.allowed)
+	g.txns = slices.Grow(g.room.txns[:0], len(members))
+	for _, m := range members {
+		g.txns, g.age, allowed = append(g.txns, m.txn), min(g.age, keys.Age(m.txn)), max(allowed, m.allowed)
 	}
 	g.urgent = len(members) > 1 || q.clearing || locksAny(q.ranges[0], q.contended)
-	g.decision = &pb.Decision{Id: c.newID(), Anchor: members[0].home, KeepUntil: c.clock.Now() + allowed.Microseconds()}
+	g.decision = &g.room.decision
+	*g.decision = pb.Decision{Id: c.newID(), Anchor: members[0].home, KeepUntil: c.clock.Now() + allowed.Microseconds()}
 	if q.clearing {
 		q.previous, q.last = q.last, g.decision.Id
 		c.renewTangles(members)
 	}
-	g.shares = make([]share, len(q.ranges)-1)
-	for i := range g.shares {
-		g.shares[i].span = g.hull(q.ranges[i+1])
+	g.shares = slices.Grow(g.room.shares[:0], len(q.ranges)-1)
+	for _, bounds := range q.ranges[1:] {
+		g.shares = append(g.shares, share{span: g.hull(bounds)})
 	}
-
 	g.prepare()
 }
 
 // prepare asks the ranges that have not been asked. Groups that took contended keys in any order would wait for each
 // other in circles. So those ranges go one at a time, from the highest down towards the home, and the rest go with the last.
 func (g *group) prepare() {
-	var unasked, contended []*share
+	var room [4]*share
+	unasked, contended := room[:0], []*share(nil)
 	for i := range g.shares {
 		if s := &g.shares[i]; s.asked == 0 {
 			if unasked = append(unasked, s); slices.ContainsFunc(g.queue.contended, func(key []byte) bool { return keys.Contains(s.span, key) }) {
@@ -113,17 +121,26 @@ func (g *group) ask(s *share, holding bool, then func(*share)) {
 			s.asked++
 		}
 	}
-	lock := &pb.Lock{Id: d.Id, Deadline: d.KeepUntil, Age: g.age, Anchor: d.Anchor, Spans: []*pb.Span{s.span}}
-	prepare := &pb.Prepare{Lock: lock, Holding: holding, Group: g.part(s.span, txns)}
-	prepare.Group.FollowsHigh, prepare.Group.FollowsLow = g.queue.previous.GetHigh(), g.queue.previous.GetLow()
-	g.starter.Start(&pb.Request{Op: &pb.Request_Prepare{Prepare: prepare}}, g.deadline, func(response *pb.Response, err error) {
+	m := &struct {
+		op      pb.Request_Prepare
+		prepare pb.Prepare
+		lock    pb.Lock
+		group   pb.Group
+		spans   [1]*pb.Span
+	}{lock: pb.Lock{Id: d.Id, Deadline: d.KeepUntil, Age: g.age, Anchor: d.Anchor}, spans: [1]*pb.Span{s.span}}
+	m.op.Prepare, m.lock.Spans = &m.prepare, m.spans[:]
+	m.prepare.Lock, m.prepare.Holding, m.prepare.Group = &m.lock, holding, g.part(&m.group, s.span, txns)
+	m.group.FollowsHigh, m.group.FollowsLow = g.queue.previous.GetHigh(), g.queue.previous.GetLow()
+	g.starter.Start(&pb.Request{Op: &m.op}, g.deadline, func(response *pb.Response, err error) {
 		s.result, s.err = response.GetPrepare().GetGroup(), err
 		then(s)
 	})
 }
 
-func (g *group) part(span *pb.Span, txns []*pb.Txn) *pb.Group {
-	return &pb.Group{Members: txns, Span: span, Awaited: g.queue.contended, Age: g.age, Urgent: g.urgent, Clearing: g.queue.clearing}
+// part fills in one range's share of the group, and returns it.
+func (g *group) part(part *pb.Group, span *pb.Span, txns []*pb.Txn) *pb.Group {
+	*part = pb.Group{Members: txns, Span: span, Awaited: g.queue.contended, Age: g.age, Urgent: g.urgent, Clearing: g.queue.clearing}
+	return part
 }
 
 // txnsFor returns the members as a range is to prepare them. Where there are several such ranges, each gets only its part,
@@ -177,7 +194,11 @@ func (g *group) commit() {
 	var locked []*pb.Locked
 	var err error
 	for _, s := range g.shares {
-		err, locked = cmp.Or(err, s.err), append(locked, s.result.GetLocked()...)
+		if err = cmp.Or(err, s.err); locked == nil {
+			locked = slices.Clip(s.result.GetLocked())
+		} else {
+			locked = append(locked, s.result.GetLocked()...)
+		}
 		if len(s.result.GetLeftOut()) < s.asked {
 			d.Prepared = append(d.Prepared, s.span)
 		}
@@ -193,15 +214,23 @@ func (g *group) commit() {
 		return
 	}
 
-	txns := make([]*pb.Txn, len(g.members))
-	for i, m := range g.members {
-		if txns[i] = absent; m != nil {
-			txns[i] = m.txn
+	txns := g.txns
+	if slices.Contains(g.members, nil) {
+		txns = slices.Clone(txns)
+		for i, m := range g.members {
+			if m == nil {
+				txns[i] = absent
+			}
 		}
 	}
-	commit := &pb.Commit{Id: d.Id, Anchor: d.Anchor, Deadline: d.KeepUntil, Prepared: d.Prepared, Group: g.part(g.hull(g.queue.ranges[0]), txns)}
-	commit.Group.Locked = locked
-	g.starter.Start(&pb.Request{Op: &pb.Request_Commit{Commit: commit}}, g.deadline, g.committed)
+	m := &struct {
+		op     pb.Request_Commit
+		commit pb.Commit
+		group  pb.Group
+	}{commit: pb.Commit{Id: d.Id, Anchor: d.Anchor, Deadline: d.KeepUntil, Prepared: d.Prepared}}
+	m.op.Commit, m.commit.Group = &m.commit, g.part(&m.group, g.hull(g.queue.ranges[0]), txns)
+	m.group.Locked = locked
+	g.starter.Start(&pb.Request{Op: &m.op}, g.deadline, g.committed)
 }
 
 // leaveOut answers the members that a range has not served, or finds them another way.
@@ -337,11 +366,20 @@ func (g *group) resolveAll(outcome *pb.Outcome) {
 			g.unresolved.Store(true)
 		}
 		if g.unanswered.Add(-1) == 0 && !g.unresolved.Load() && outcome.At != 0 {
-			g.starter.Start(forgetting(d), deadline, func(*pb.Response, error) {})
+			g.forget(deadline)
 		}
 	}
 	g.unanswered.Store(int32(len(d.Prepared)))
 	for _, span := range d.Prepared {
 		g.starter.Start(resolving(d.Id, span, outcome), deadline, resolved)
+	}
+}
+
+// forget tells the home that the locks are resolved. If the news is lost, the home resolves them again, so this node's own replica gets it with no retry.
+func (g *group) forget(deadline time.Duration) {
+	if g.router.LedElsewhere(g.decision.Anchor) {
+		g.starter.Start(forgetting(g.decision), deadline, func(*pb.Response, error) {})
+	} else {
+		g.cfg.Local(forgetting(g.decision), func(*pb.Response) {})
 	}
 }

@@ -81,6 +81,11 @@ type queue struct {
 	until time.Duration
 	// last and previous name the clearing queue's group under way, and the one before.
 	last, previous *pb.LockID
+	// room is for the usual queue, which has one member and two ranges.
+	room struct {
+		ranges  [2]*pb.Span
+		waiting [1]*member
+	}
 }
 
 // queues has those with a group under way.
@@ -257,7 +262,8 @@ func (qs *queues) join(m *member, ranges []*pb.Span) *queue {
 		q.waiting = append(q.waiting, m)
 		return nil
 	}
-	q := &queue{name: string(name), clearing: m.clears, ranges: slices.Clone(ranges), waiting: []*member{m}, until: m.deadline}
+	q := &queue{name: string(name), clearing: m.clears, until: m.deadline}
+	q.ranges, q.waiting = append(q.room.ranges[:0], ranges...), append(q.room.waiting[:0], m)
 	qs.byName[q.name] = q
 	return q
 }
@@ -310,7 +316,7 @@ func (qs *queues) next(q *queue, spread func([]*member) ([]*pb.Span, int)) (memb
 	} else {
 		q.contended = q.waiting[0].contended
 	}
-	members, q.waiting = q.waiting[:n:n], slices.Clone(q.waiting[n:])
+	members, q.waiting = q.waiting[:n:n], append([]*member(nil), q.waiting[n:]...)
 	for _, m := range members {
 		q.counted = append(q.counted, m.contended...)
 	}
