@@ -15,13 +15,16 @@ var sharedPoller struct {
 	users  int
 }
 
+// sharedCores read far more than any network brings. Each has a buffer of 256 KiB.
+const sharedCores = 8
+
 // NewClientPool returns a pool for a program that is not a node. It must be closed.
 func NewClientPool(config Config) *Pool {
 	s := &sharedPoller
 	s.Lock()
 	defer s.Unlock()
 	if s.poller == nil {
-		s.poller, _ = socket.NewPoller(runtime.GOMAXPROCS(0)) // without one, each connection has its goroutines
+		s.poller, _ = socket.NewPoller(min(runtime.GOMAXPROCS(0), sharedCores)) // without one, each connection has its goroutines
 	}
 	config.Poller, s.users = s.poller, s.users+1
 	p := NewPool(config)

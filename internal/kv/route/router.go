@@ -4,12 +4,13 @@
 // keys, and the router corrects its directory and tries again. All that it caches is a hint: a range's own log
 // decides who may answer, so a wrong hint costs time and never a right answer.
 //
-// From the bottom up: directory.go and segment.go are the cache, and lookup.go fills it. call.go
-// is one request's tries, which replicas.go aims at a range and nodes.go at any node. throttle.go
-// holds tries back from a busy node. each.go divides spans among ranges, wide.go asks many with a request
+// From the bottom up: directory.go and segment.go are the cache, which package rangemap stores, and lookup.go and
+// finder.go fill it. call.go is one request's tries, which replicas.go aims at a range and nodes.go at any node.
+// throttle.go holds tries back from a busy node. each.go divides spans among ranges, wide.go asks many with a request
 // for each node, and get.go and pages.go read across them.
-// identify.go keeps a client to one cluster, and relay.go takes tries round a broken link. origin.go makes
-// a change expire, and replay.go is the receiver's guard against tries that are late or delivered twice.
+// identify.go keeps a client to one cluster, relay.go takes tries round a broken link, and links.go round one that
+// a new client has yet to make. origin.go makes a change expire, and replay.go is the receiver's guard against tries
+// that are late or delivered twice.
 //
 // The package obeys the rules of package sched, so the simulator runs it unchanged.
 package route

@@ -1,6 +1,6 @@
 // Package socket moves bytes between connections and protocols that do no I/O of their own.
 //
-// A connection is driven either by two goroutines of its own, as in a client, or by a node's [Poller].
+// A connection is driven either by a [Poller], or else by two goroutines of its own.
 package socket
 
 import "net"

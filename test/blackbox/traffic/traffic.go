@@ -164,6 +164,9 @@ func (t *Traffic) hireStaff() {
 	for i, c := range t.admins[teamSize:] {
 		t.hire(c, i%teams, (*worker).watch, time.Second)
 	}
+	for team := range newcomers {
+		t.hire(t.admins[0], teams-1-team, (*worker).arrive, newcomerActs*t.pace())
+	}
 	for _, c := range t.admins[:rewinders] {
 		t.hire(c, 0, (*worker).rewindSome, time.Second)
 	}
