@@ -49,7 +49,7 @@ func (l *scanLoad) add(node uint32, pages int) {
 func (l *scanLoad) lightest(seg segment, n uint64) (node uint32) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	for range seg.Members() {
+	for range seg.members() {
 		if v := seg.voter(n); node == 0 || l.pages[v] < l.pages[node] {
 			node = v
 		}

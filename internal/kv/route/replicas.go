@@ -69,9 +69,9 @@ func (s *search) next(seg segment, leader uint32, term uint64, self uint32) uint
 			return node
 		}
 	}
-	for node := range seg.Members() {
-		if !slices.Contains(s.tried, node) {
-			return node
+	for _, m := range seg.members() {
+		if !slices.Contains(s.tried, m.Node) {
+			return m.Node
 		}
 	}
 	return 0

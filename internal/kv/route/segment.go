@@ -71,25 +71,29 @@ func (s segment) ledBy(node uint32) {
 // successor returns the voter whose turn it is to stand first if a leader dies, or 0.
 func (s segment) successor(leader uint32) (first uint32) {
 	passed := false
-	for node, votes := range s.Members() {
+	for _, m := range s.members() {
 		switch {
-		case node == leader:
+		case m.Node == leader:
 			passed = true
-		case votes && passed:
-			return node
-		case votes && first == 0:
-			first = node
+		case m.Votes && passed:
+			return m.Node
+		case m.Votes && first == 0:
+			first = m.Node
 		}
 	}
 	return first
 }
 
+func (s segment) members() []rangemap.Member {
+	return s.Members(make([]rangemap.Member, 0, rangemap.UsualMembers))
+}
+
 // voter returns the node of the nth voter, counting round and round.
 func (s segment) voter(n uint64) uint32 {
 	voters := make([]uint32, 0, 8)
-	for node, votes := range s.Members() {
-		if votes {
-			voters = append(voters, node)
+	for _, m := range s.members() {
+		if m.Votes {
+			voters = append(voters, m.Node)
 		}
 	}
 	if len(voters) == 0 {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"math"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -136,21 +137,16 @@ func (r record) id() uint64 {
 	return id
 }
 
-func (r record) members(yield func(node uint32, votes bool) bool) {
+func (r record) members(list []Member) []Member {
 	_, r = r[1:].next()
 	for _, r = r.next(); len(r) > 0; {
 		var member uint64
-		if member, r = r.next(); !yield(uint32(member>>1), member&1 != 0) {
-			return
-		}
+		member, r = r.next()
+		list = append(list, Member{uint32(member >> 1), member&1 != 0})
 	}
+	return list
 }
 
 func (r record) has(node uint32) bool {
-	for member := range r.members {
-		if member == node {
-			return true
-		}
-	}
-	return false
+	return slices.ContainsFunc(r.members(make([]Member, 0, UsualMembers)), func(m Member) bool { return m.Node == node })
 }

@@ -151,8 +151,17 @@ func (e Entry[N]) Lead() (leader uint32, term uint64) {
 	return lead.node(), lead.term()
 }
 
-// Members yields the node of each replica, and whether it votes.
-func (e Entry[N]) Members() iter.Seq2[uint32, bool] { return e.record().members }
+// UsualMembers is room for the replicas of nearly any range.
+const UsualMembers = 8
+
+// Member is a replica.
+type Member struct {
+	Node  uint32
+	Votes bool
+}
+
+// Members appends the range's replicas to room, so that a caller need not allocate.
+func (e Entry[N]) Members(room []Member) []Member { return e.record().members(room) }
 
 // Has reports whether a node has a replica.
 func (e Entry[N]) Has(node uint32) bool { return e.record().has(node) }
@@ -160,8 +169,8 @@ func (e Entry[N]) Has(node uint32) bool { return e.record().has(node) }
 // Range returns what is known of the range, with the entry's span.
 func (e Entry[N]) Range() *pb.Range {
 	rg := &pb.Range{Id: e.ID(), Span: e.Span(), Generation: e.Generation()}
-	for node, votes := range e.Members() {
-		rg.Members = append(rg.Members, &pb.Member{Node: node, Learner: !votes})
+	for _, m := range e.Members(make([]Member, 0, UsualMembers)) {
+		rg.Members = append(rg.Members, &pb.Member{Node: m.Node, Learner: !m.Votes})
 	}
 	return rg
 }
