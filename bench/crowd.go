@@ -118,7 +118,7 @@ func (r *crowdRig) start(ctx context.Context) error {
 		options.SplitKeys = append(options.SplitKeys, crowd.Boundary(i, r.job.Ranges))
 	}
 	if r.nodes, err = devcluster.Start(ctx, options); err == nil {
-		r.job.Endpoints = r.nodes.Endpoints()[:crowdZones]
+		r.job.Endpoints = r.nodes.Endpoints()[:min(crowdZones, *crowdNodes)]
 	}
 	return err
 }
@@ -185,9 +185,9 @@ func (r *crowdRig) measure(ctx context.Context, fault string) error {
 			go r.saveProfile(ctx, *crowdNodes-1, "crowd-"+fault+".node")
 		}
 	}
-	half := r.job.Lasts / 2 / crowd.Interval
+	half := (r.job.Lasts / 2).Truncate(crowd.Interval)
 	if every > 0 {
-		kill := time.AfterFunc(time.Until(r.job.Start)+half*crowd.Interval, func() {
+		kill := time.AfterFunc(time.Until(r.job.Start)+half, func() {
 			_ = r.signal(every, func(i int) error { r.nodes.Kill(i); return nil })
 		})
 		defer kill.Stop()
@@ -220,7 +220,7 @@ func (r *crowdRig) measure(ctx context.Context, fault string) error {
 		r.report(what+": the busiest node's", slices.Max(used))
 	} else {
 		what = "Under them, a " + fault + " dies"
-		r.reportRecovery(what, result.Latencies[half:])
+		r.reportRecovery(what, result.Latencies[half/crowd.Interval:])
 		if err := errors.Join(r.signal(every, r.nodes.Restart), r.signal(every, func(i int) error { return r.nodes.AwaitReady(ctx, i) })); err != nil {
 			return err
 		}
