@@ -8,3 +8,13 @@ func (p *Packet) With(messages []*RangeMessage) *Packet {
 		KeepersEpoch: p.KeepersEpoch, WallDisagrees: p.WallDisagrees, Round: p.Round,
 	}
 }
+
+// NewPacket returns an empty packet that has room for a few messages, in one allocation.
+func NewPacket() *Packet {
+	box := new(struct {
+		packet Packet
+		room   [4]*RangeMessage
+	})
+	box.packet.Messages = box.room[:0]
+	return &box.packet
+}

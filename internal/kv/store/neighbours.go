@@ -70,7 +70,8 @@ func (s *Store) neighbour(node uint32) *neighbour {
 // packetFor returns the packet that goes to a neighbour at the end of the turn.
 func (s *Store) packetFor(n *neighbour) *pb.Packet {
 	if n.packet == nil {
-		n.packet = &pb.Packet{Cluster: s.cfg.Cluster, From: s.cfg.Node, To: n.Node, Boot: s.boot}
+		p := pb.NewPacket()
+		p.Cluster, p.From, p.To, p.Boot, n.packet = s.cfg.Cluster, s.cfg.Node, n.Node, s.boot, p
 		s.neighbours.addressed = append(s.neighbours.addressed, n)
 	}
 	return n.packet

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"slices"
 	"sync/atomic"
 
 	"github.com/ebbkv/ebb/internal/base/pb"
@@ -16,7 +17,8 @@ const unheardBase, unheardEach = 16 << 10, 4
 // arrival is a packet with its messages sorted. The task that has decoded them does that, so the loop need not touch them.
 type arrival struct {
 	*pb.Packet
-	// byStripe has each stripe's messages, but for the meta range's.
+	// byStripe has each stripe's messages, but for the meta range's. It is nil if they are all for one, which is first.
+	first      int
 	byStripe   [][]*pb.RangeMessage
 	meta       []*pb.RangeMessage
 	entryBytes int64
@@ -37,19 +39,32 @@ func (l *loop) sortMessages(p *pb.Packet) arrival {
 		}
 	}
 	a.traffic.noteEntries(p)
+	isMeta := func(m *pb.RangeMessage) bool { return m.Range == pb.MetaRange }
+	if a.first = stripeNumber(p.Messages[0].Range, n); counts[a.first] == len(p.Messages) && !slices.ContainsFunc(p.Messages, isMeta) {
+		return a
+	}
 	a.byStripe = make([][]*pb.RangeMessage, n)
 	room := make([]*pb.RangeMessage, len(p.Messages))
 	for i, count := range counts[:n] {
 		a.byStripe[i], room = room[:0:count], room[count:]
 	}
 	for _, m := range p.Messages {
-		if i := stripeNumber(m.Range, n); m.Range == pb.MetaRange {
+		if i := stripeNumber(m.Range, n); isMeta(m) {
 			a.meta = append(a.meta, m)
 		} else {
 			a.byStripe[i] = append(a.byStripe[i], m)
 		}
 	}
 	return a
+}
+
+func (a *arrival) forStripe(i int) []*pb.RangeMessage {
+	if a.byStripe != nil {
+		return a.byStripe[i]
+	} else if i == a.first {
+		return a.Messages
+	}
+	return nil
 }
 
 // unheard is the messages that a stripe has yet to give to their replicas.
@@ -93,8 +108,8 @@ func (l *loop) queueParcels(a arrival, from *lease.Peer, late bool, stored func(
 	for _, s := range l.stripes {
 		waiting += s.unheard.messages
 	}
-	for i, messages := range a.byStripe {
-		if u := &l.stripes[i].unheard; len(messages) > 0 && waiting < unheardBase+unheardEach*len(l.replicas.byID) {
+	for i, s := range l.stripes {
+		if u, messages := &s.unheard, a.forStripe(i); len(messages) > 0 && waiting < unheardBase+unheardEach*len(l.replicas.byID) {
 			u.parcels, u.messages = append(u.parcels, parcel{d, messages}), u.messages+len(messages)
 			d.left.Add(1)
 		}
@@ -113,9 +128,13 @@ func (l *loop) whenStored(f func()) {
 // hearParcels gives messages to their replicas for as long as a ration lasts.
 func (s *stripe) hearParcels() {
 	u, share, leases := &s.unheard, s.newRation(hearing), s.loop.leases
-	defer func() { s.lag.messages.note(share.steps, u.messages) }()
-	for ; len(u.parcels) > 0; u.parcels[0], u.parcels = (parcel{}), u.parcels[1:] {
-		p := &u.parcels[0]
+	heard := 0
+	defer func() {
+		u.parcels = slices.Delete(u.parcels, 0, heard)
+		s.lag.messages.note(share.steps, u.messages)
+	}()
+	for ; heard < len(u.parcels); heard++ {
+		p := &u.parcels[heard]
 		peer := leases.Peer(p.from)
 		for heeded := leases.Heeds(peer, p.boot); len(p.messages) > 0; p.messages = p.messages[1:] {
 			if !share.take() {
