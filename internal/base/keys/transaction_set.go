@@ -43,25 +43,8 @@ func (s TransactionSet) Slice(from, to int) TransactionSet {
 func (s TransactionSet) Hash(i int) uint64 { return binary.BigEndian.Uint64(s[i*TransactionBytes:]) }
 
 // Search returns the index of the first id whose hash is at least txn.
-//
-// Hashes are spread evenly, so a few steps of interpolation come close. Bisection ends the search, and bounds it for any other set.
 func (s TransactionSet) Search(txn uint64) int {
-	low, high := 0, s.Len()-1
-	if high < 0 || txn <= s.Hash(0) {
-		return 0
-	} else if txn > s.Hash(high) {
-		return high + 1
-	}
-	// From here on, Hash(low) < txn <= Hash(high).
-	for steps := 0; steps < 8 && high-low > 1; steps++ {
-		share := float64(txn-s.Hash(low)) / float64(s.Hash(high)-s.Hash(low))
-		if guess := min(max(low+int(share*float64(high-low)+0.5), low+1), high-1); s.Hash(guess) < txn {
-			low = guess
-		} else {
-			high = guess
-		}
-	}
-	return low + 1 + sort.Search(high-low-1, func(i int) bool { return s.Hash(low+1+i) >= txn })
+	return sort.Search(s.Len(), func(i int) bool { return s.Hash(i) >= txn })
 }
 
 // Has reports whether the set has a transaction.
