@@ -76,7 +76,7 @@ func (j *Job) Verify(r Report, same func(got, want Version) bool) error {
 	switch {
 	case errors.Is(j.Refusal, ErrNothing):
 		return errors.New("it matches nothing, and should not have been found")
-	case r.Refused != j.Refused() && !(r.Refused && j.MayLowerCounter()):
+	case r.Refused != j.Refused() && (!r.Refused || !j.MayLowerCounter()):
 		return fmt.Errorf("refused is %t, and the model discards %v and finds %q outside", r.Refused, j.Discarded, j.Outside)
 	}
 	var err error

@@ -2,6 +2,7 @@ package console
 
 import (
 	"cmp"
+
 	"github.com/ebbkv/ebb/client"
 	"github.com/ebbkv/ebb/internal/base/text"
 	"github.com/ebbkv/ebb/internal/ui/view"
