@@ -3,14 +3,12 @@ package server
 import (
 	"container/list"
 	"io"
-	"net"
 	"net/netip"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/ebbkv/ebb/internal/base/pb"
-	"github.com/ebbkv/ebb/internal/transport/socket"
 )
 
 // A node has room for so many connections. Those that have not logged in, the strangers, have a small part of it,
@@ -84,7 +82,7 @@ type seat struct {
 
 // Abandoned implements transport.Abandonable.
 func (c *sortedConn) Abandoned() bool {
-	return socket.HungUp(seatOf(c.LocalAddr()).conn.(*net.TCPConn))
+	return connOf(c.LocalAddr()).HungUp()
 }
 
 func (s *seats) open() int {

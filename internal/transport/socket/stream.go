@@ -45,6 +45,9 @@ func NewStream(tcp *net.TCPConn) *Stream { return &Stream{Conn: Quiet(tcp), tcp:
 // Gather gives the connection to a poller, which may be nil, at a later Read. It must have no deadline by then.
 func (s *Stream) Gather(p *Poller) { s.wanted.Store(p) }
 
+// HungUp is the function of that name, for a stream that has not been given to a poller.
+func (s *Stream) HungUp() bool { return HungUp(s.tcp) }
+
 // drivenConn returns the connection as the poller drives it, or nil.
 func (s *Stream) drivenConn() Conn {
 	s.mu.Lock()
