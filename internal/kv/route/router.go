@@ -5,7 +5,8 @@
 // decides who may answer, so a wrong hint costs time and never a right answer.
 //
 // From the bottom up: directory.go and segment.go are the cache, which package rangemap stores, and lookup.go and
-// finder.go fill it. call.go is one request's tries, which replicas.go aims at a range and nodes.go at any node.
+// finder.go fill it. call.go is one request, try.go sends it once, and judge.go decides what follows a failure.
+// replicas.go aims the tries at a range, and nodes.go at any node.
 // throttle.go holds tries back from a busy node. each.go divides spans among ranges, wide.go asks many with a request
 // for each node, and get.go and pages.go read across them.
 // identify.go keeps a client to one cluster, relay.go takes tries round a broken link, and links.go round one that
