@@ -94,7 +94,7 @@ func (w *Work) End() {
 	defer b.mu.Unlock()
 	if b.spend(w.class, b.updated-w.resumed); w.seated {
 		s := &b.classes[w.class].seats
-		for s.taken--; len(s.line) > 0 && s.taken < b.seats(); s.taken++ {
+		for s.taken--; len(s.line) > 0 && s.taken < b.seats(w.class); s.taken++ {
 			s.line[0].Notify()
 			s.line = slices.Delete(s.line, 0, 1)
 		}
@@ -108,13 +108,21 @@ type seats struct {
 	line  []sched.Signal
 }
 
-func (b *Budget) seats() int { return int(math.Ceil(min(b.level.cores, b.Cores))) }
+// seats returns how many a class has. Any lateness soon leaves one. Somebody is waiting for a repair, which is as slow as its slowest
+// node, so that keeps half of the cores for as long as its floor has savings.
+func (b *Budget) seats(c Class) int {
+	seats := int(math.Ceil(min(b.level.cores, b.Cores)))
+	if c == Repair && b.classes[c].floor.balance > scale(memory, b.Cores) {
+		return max(seats, int(b.Cores/2))
+	}
+	return seats
+}
 
 // takeSeat is called with mu held, and lets go of it while it waits. A read that is out of time takes one too many.
 func (w *Work) takeSeat() {
 	b := w.budget
 	s := &b.classes[w.class].seats
-	if w.seated = true; len(s.line) == 0 && s.taken < b.seats() {
+	if w.seated = true; len(s.line) == 0 && s.taken < b.seats(w.class) {
 		s.taken++
 		return
 	}
