@@ -11,13 +11,13 @@ func init() {
 		{name: "unseen: a follower's read misses the batch", takesPeers: true, edits: []edit{
 			{"kv/replica/unseen.go", "w := &u[1]", "$0\nif !listed {\nreturn\n}"},
 		}},
-		{name: "unseen: a group looks up its keys without the batch", edits: []edit{
+		{name: "unseen: a group looks up its keys without the batch", unit: "TestGroupLooksUpWhatTheBatchHas", takesPeers: true, edits: []edit{
 			{"kv/replica.lookUpMissing", "return found", "return found && false"},
 		}},
 		{name: "unseen: a read misses settled versions in the batch", unit: "TestOnlyWritesNoticesWhateverElseAReadNeeds", edits: []edit{
 			{"storage/mvcc.OnlyWrites", "r.bytes == len(all) && r.seen == r.writes && ", ""},
 		}},
-		{name: "unseen: a read misses settled versions in the batch that is being committed", edits: []edit{
+		{name: "unseen: a read misses settled versions in the batch that is being committed", unit: "TestReaderWaitsForAHandedBatchUnlessItHasOnlyWrites", edits: []edit{
 			{"kv/store.ReaderWithoutWrites", " || !h.committer.needed.Committed()", ""},
 		}},
 	}...)

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/ebbkv/ebb/internal/base/pb"
@@ -39,5 +40,15 @@ func TestWritesStayUnseenUntilTheirOwnBatchIsCommitted(t *testing.T) {
 	}
 	if u.note(filling.Mark(), make([]byte, unseenBytes), true); !u.has(within(between("a", "b"))) {
 		t.Error("too many keys must count as all")
+	}
+}
+
+func TestGroupLooksUpWhatTheBatchHas(t *testing.T) {
+	t.Parallel()
+	s := &script{testHost: newTestHost(t, &pb.Member{Node: 1, Since: 1})}
+	s.run(t, "no-cache\n_: txn put k 1")
+	s.env.Cache = cache.New(1 << 20)
+	if got := s.run(t, "member add k 1 add z 1\np: prepare-group 1 a..m\nsync"); !strings.Contains(got, "exists value=1") {
+		t.Errorf("the group got %s", got)
 	}
 }
