@@ -42,7 +42,7 @@ The model had left out added members, unsynced writes, and splits together with 
 C then gets it, and A commits, crashes and loses it. B asks A, and is admitted with no floor. Once A is truthfully trusted, the two elect a leader without the entry, which C has applied.
 My quick bounds passed, because only B could fail in them; the search in which any node could fail found it after 1.3 million states. No client had been answered, since a leader applies only what
 it has synced. So the cure costs no latency: the commit index that a leader sends stops short of its own unsynced entries. Holding the followers' acknowledgements back would have done too, but a leader
-with a hung disk could then never hand over.
+with a hung disk could then never hand over. [Two disks](two-disks.md) has since replaced this cure.
 
 **Two voters.** Going from three voters to two is unsafe, because the one that leaves may be the only one to know of a term. Ebb never does it, and the model now keeps that story.
 

@@ -45,7 +45,7 @@ Three things came from the code and not from the model.
 
 The second matters to any attempt to take a slow leader's disk out of the tail by committing on the followers' word. It used to be needed only for an operator's trust. Now a kill is enough, and the model loses a write in 329,000 states with no operator:
 B acknowledges an entry, goes back to an old disk and asks C. C then gets the entry, and A commits it unsynced and is killed. B asks A, C vouches for A, and those two elect without the entry.
-Such a design must have the record say which entries a leader has sent and not synced, and give those replicas no token. The model's `commitUnsynced` is the place to try it.
+Such a design must have the record say which entries a leader has sent and not synced, and give those replicas no token. The model's `commitUnsynced` is the place to try it. [Two disks](two-disks.md) found another way.
 
 ## The cost
 
