@@ -8,13 +8,13 @@ converted on its way in and out. Raft and that conversion were 12% of a node's C
 
 | Option | Outcome |
 |---|---|
-| Trim the conversions, and keep the library | Not built. They were under a third of those allocations. |
+| Trim the conversions, and keep the library | Not built. What the library allocates for itself would have stayed. |
 | A fast path beside the library, with flat frames, for a steady leader | Not built. A follower can be rebuilt from its log when it leaves the path, but the library has no way to resume as a leader, or to learn of entries that it did not append. Replication would exist twice. |
 | Keep the library for elections alone | What would be left of it is 80 lines. |
 | **Raft's steps on our own log and messages** | Chosen, in `4f8566b7`. |
 
 We used little of the library: no timers, reads, forwarding or snapshots. Four things that it has no call for were done by forging messages, and its rule for applying stood in the way of [two disks](two-disks.md).
-The new code is about 550 lines, and 250 went. Flow control is still the library's `tracker`, and changes of members are stored in its form.
+The new code is about 600 lines, and about 300 went. Flow control is still the library's `tracker`, and changes of members are stored in its form.
 
 An append goes straight into the node's log, and the entry that was decoded from the network is the one that is kept and applied. What vouches for the disk is held in a list until the next sync. A follower that has acknowledged is not woken again.
 

@@ -30,7 +30,7 @@ which now also cuts the power behind a disk that has paused.
 ## What else had to change
 
 A leader now applies entries that its own log may lose. If its engine is flushed first, the replica starts with its state ahead of its log, as it does after a snapshot. Followers still apply only what they have synced, since nobody waits for them.
-What a leader may have unsynced was already limited to 8 MiB, and its lease still ends when it cannot store its ceiling.
+Waiting for the sync had also bounded the log's buffer, which I first overlooked. So followers stand in only while under 16 MiB is unsynced. The lease still ends when the leader cannot store its ceiling.
 
 etcd's library applies only stable entries when it writes asynchronously, so this came with [running Raft in place](raft-in-place.md). The old cure, which lowered the commit index in each message, is gone: the index itself now follows the rule.
 

@@ -150,6 +150,9 @@ func init() {
 		{name: "two disks: a change of members commits without its leader", unit: "TestWhenFollowersStandInForTheLeadersDisk", edits: []edit{
 			{"replication/consensus.syncedByFollowers", " || n.lastChange > n.applied", ""},
 		}},
+		{name: "two disks: a stopped disk's buffer grows without bound", unit: "TestWhenFollowersStandInForTheLeadersDisk", edits: []edit{
+			{"replication/consensus.syncedByFollowers", " && n.log.NodeUnsynced() <= mostUnsynced", ""},
+		}},
 		{name: "two disks: one follower is enough", unit: "TestWhenFollowersStandInForTheLeadersDisk", edits: []edit{
 			{"replication/consensus.maybeCommit", "return int64(n.synced.index)", "return int64(n.last().index)"},
 			{"replication/consensus.maybeCommit", "max(n.synced.index, ", "max(n.last().index, "},

@@ -182,6 +182,10 @@ func TestDecisionsAreThoseOfTheLibrary(t *testing.T) {
 					w.library.ReportSnapshot(m.To, raft.SnapshotFailure)
 				} else if draw < 64 {
 					before := w.own.last()
+					if len(m.Entries) > 1 && draw%2 == 0 { // as if the rest had not fitted
+						m = m.CloneVT()
+						m.Entries = m.Entries[:1]
+					}
 					if w.deliver(m); !w.own.holds(before) {
 						replaced++
 					}

@@ -15,6 +15,9 @@ import "github.com/ebbkv/ebb/internal/base/pb"
 //
 // Change this only with test/models/restarts, which has checked it for three voters that are not changing.
 
+// mostUnsynced bounds the memory that a disk which has stopped can cost its node. Past it, commits wait for that disk again.
+const mostUnsynced = 16 << 20
+
 // acknowledgement is a follower's word that it has the log up to index on disk.
 type acknowledgement struct {
 	index, life uint64
@@ -59,5 +62,8 @@ func (n *raftNode) syncedByFollowers() uint64 {
 	if !b.latest.bearsOut(NodeOf(c.id), c.latest) || !c.latest.bearsOut(NodeOf(b.id), b.latest) {
 		return 0
 	}
-	return min(b.latest.index, c.latest.index)
+	if index := min(b.latest.index, c.latest.index); index > n.synced.index && n.log.NodeUnsynced() <= mostUnsynced {
+		return index
+	}
+	return 0
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/replication/lease"
+	"github.com/ebbkv/ebb/internal/storage/raftlog"
 )
 
 // trio is a leader and two followers, which have committed all that they have. From then on the leader's disk stands still.
@@ -61,6 +62,9 @@ func TestWhenFollowersStandInForTheLeadersDisk(t *testing.T) {
 		"C knows a later life":     {between: func(r *trio) { r.c.env.Leases.HearOf(lease.Life{Node: 2, ID: 2}) }},
 		"C knows other members": {between: func(r *trio) {
 			r.c.SetRange(&pb.Range{Id: 2, Members: []*pb.Member{{Node: 1}, {Node: 4}, {Node: 3}}})
+		}},
+		"the leader's disk is far behind": {between: func(r *trio) {
+			r.a.log.Append(raftlog.HardState{}, []*pb.LogEntry{{Term: r.a.term, Index: 3, Data: make([]byte, mostUnsynced)}})
 		}},
 		"it changes the members": {change: true, between: func(*trio) {}},
 	} {

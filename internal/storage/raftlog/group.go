@@ -95,6 +95,9 @@ func (g *Group) index(term, position uint64, stored []byte) {
 // MayHaveChangeAfter reports whether any entry after an index may be a change of members.
 func (g *Group) MayHaveChangeAfter(index uint64) bool { return g.lastChange > index }
 
+// NodeUnsynced returns Unsynced for the whole log.
+func (g *Group) NodeUnsynced() int64 { return g.log.Unsynced() }
+
 // HardState returns the group's term, vote and commit index.
 func (g *Group) HardState() HardState { return g.state }
 
