@@ -115,7 +115,7 @@ func (t *trial) measurePoints(ctx context.Context) (failures error) {
 // runs reports whether a point makes sense for the system. The floor and etcd have one shape, and no ledger.
 func (s *system) runs(p point) bool {
 	peer := s.isFloor || s.ratesOnly == nil && !s.scanOnly
-	return s.isEbb || peer && p.rigKind() == rigKind{shape: shape{nodes, coresPerNode}} && !(s.isFloor && p.load == "overload")
+	return s.isEbb || peer && p.rigKind() == rigKind{shape: shape{nodes, coresPerNode}} && (!s.isFloor || p.load != "overload")
 }
 
 func (r *rig) steady(ctx context.Context, what string, mix traffic.Mix) error {

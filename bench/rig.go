@@ -174,12 +174,12 @@ func (r *rig) open(n int) ([]*client.Client, func(), error) {
 
 // startBilling writes every key twice.
 func (r *rig) startBilling(ctx context.Context, t *trial, checks *record.Record) error {
-	splits := t.data.Splits(t.options.ranges, 0)
+	splits := t.data.Splits(t.ranges, 0)
 	var keys [][]byte
 	for _, k := range splits {
 		keys = append(keys, t.data.Bytes(k))
 	}
-	if err := r.startNodes(ctx, t, append(keys, t.data.BalanceSplits(t.options.ranges)...)); err != nil {
+	if err := r.startNodes(ctx, t, append(keys, t.data.BalanceSplits(t.ranges)...)); err != nil {
 		return err
 	}
 	through := func(store traffic.Store) *traffic.Client {
@@ -207,7 +207,7 @@ func (r *rig) startBilling(ctx context.Context, t *trial, checks *record.Record)
 // startLedger opens the books. When the rig stops they must balance, and agree with every answer.
 func (r *rig) startLedger(ctx context.Context, t *trial, checks *record.Record) error {
 	schema := ledger.Schema{Prefix: r.Data.Prefix, Invoices: r.Data.Invoices}
-	if err := r.startNodes(ctx, t, schema.Splits(t.options.ranges)); err != nil {
+	if err := r.startNodes(ctx, t, schema.Splits(t.ranges)); err != nil {
 		return err
 	}
 	auditor, closeAuditor, err := r.open(1)

@@ -3,14 +3,12 @@ package replica
 import (
 	"fmt"
 
-	"go.etcd.io/raft/v3/raftpb"
-
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/replication/consensus"
 )
 
 // Apply takes a committed entry. Every replica must reach the same state from it.
-func (o owner) Apply(index, term uint64, data []byte, change *raftpb.ConfChangeV2) {
+func (o owner) Apply(index, term uint64, data []byte) {
 	r := o.Replica
 	own := r.lead != nil && r.lead.term == term
 	if own && len(data) == 0 {
@@ -38,14 +36,14 @@ func (o owner) Apply(index, term uint64, data []byte, change *raftpb.ConfChangeV
 			if p.takes != nil && p.request.listed {
 				p.takes.unlisted = false
 			}
-			r.applyCommand(pb.DecodedCommand{Command: p.command}, p.takes, change)
+			r.applyCommand(pb.DecodedCommand{Command: p.command}, p.takes)
 			p.answer()
 		}
 		r.env.scratch.landed = emptied(landed)
 		return
 	}
 	for _, c := range commands {
-		r.applyCommand(c, nil, change)
+		r.applyCommand(c, nil)
 	}
 }
 
@@ -58,7 +56,7 @@ func (r *Replica) refuseEntry(index uint64, err error) {
 }
 
 // applyCommand keeps none of a command's writes, resolve or ids, which may be the decoder's. takes is set if this leader has logged a lock.
-func (r *Replica) applyCommand(decoded pb.DecodedCommand, takes *lock, change *raftpb.ConfChangeV2) {
+func (r *Replica) applyCommand(decoded pb.DecodedCommand, takes *lock) {
 	c := decoded.Command
 	if c.Stamp <= r.applied.Stamp {
 		panic(fmt.Sprintf("replica: range %d entry %d is stamped %d, after %d", r.desc.Id, r.applied.Index, c.Stamp, r.applied.Stamp))
@@ -94,7 +92,7 @@ func (r *Replica) applyCommand(decoded pb.DecodedCommand, takes *lock, change *r
 	case c.Right != nil:
 		r.applySplit(c)
 	case c.Range != nil:
-		r.applyMembers(c.Range, change)
+		r.applyMembers(c.Range)
 	}
 }
 
@@ -146,14 +144,14 @@ func (r *Replica) applyResolve(res *pb.Resolve) {
 	r.leaveReceipts(l, res.Outcome)
 }
 
-func (r *Replica) applyMembers(desc *pb.Range, change *raftpb.ConfChangeV2) {
+func (r *Replica) applyMembers(desc *pb.Range) {
 	desc = desc.CloneVT()
 	if consensus.Excludes(desc, r.group.ID()) {
 		r.Remove(desc)
 		return
 	}
 	r.setRange(r.env.Batch, desc)
-	r.group.ApplyChange(change, desc)
+	r.group.ApplyChange(desc)
 	r.changed()
 }
 

@@ -20,7 +20,7 @@ func (h *testHost) follow(r *Replica, commands ...*pb.Command) {
 			c.Lock.Stamp = c.Stamp
 		}
 	}
-	owner{r}.Apply(r.Index()+1, r.applied.Term, encode(&pb.Commands{Commands: commands}), nil)
+	owner{r}.Apply(r.Index()+1, r.applied.Term, encode(&pb.Commands{Commands: commands}))
 	r.save()
 }
 

@@ -29,7 +29,7 @@ func TestUnknownEntryStopsTheNodeUnapplied(t *testing.T) {
 		r, host := h.replicas[0], &stoppingHost{Host: h}
 		h.env.Host, c.Stamp = host, h.env.Clock.Stamp()
 		before := r.Index()
-		owner{r}.Apply(before+1, r.applied.Term+1, encode(&pb.Commands{Commands: []*pb.Command{c}}), nil)
+		owner{r}.Apply(before+1, r.applied.Term+1, encode(&pb.Commands{Commands: []*pb.Command{c}}))
 		if !errors.Is(host.err, pb.ErrUnknown) || !r.Stopped() || r.Index() != before || r.applied.LastWrite != 0 {
 			t.Errorf("an unknown %s gave %v, and left %v", name, host.err, r.applied)
 		}
@@ -55,5 +55,5 @@ func TestRefusedChangeOfMembersIsNoticed(t *testing.T) {
 			t.Error("the leader passed over the empty entry that Raft logs in place of a change that it refuses")
 		}
 	}()
-	owner{r}.Apply(r.Index()+1, r.lead.term, nil, nil)
+	owner{r}.Apply(r.Index()+1, r.lead.term, nil)
 }

@@ -57,8 +57,8 @@ type NodeState struct {
 
 // Owner is the state machine above a group.
 type Owner interface {
-	// Apply takes the next committed entry. change is nil unless the entry changes the membership.
-	Apply(index, term uint64, data []byte, change *raftpb.ConfChangeV2)
+	// Apply takes the next committed entry. For a change of members, data is what was proposed with it.
+	Apply(index, term uint64, data []byte)
 	// Wake asks for Advance and then Tick to be called.
 	Wake()
 	// Republish says that the lease or the set of followers may have changed.

@@ -95,7 +95,7 @@ func (g *Group) ProposeSwap(swap *pb.Swap, data []byte) error {
 }
 
 // ApplyChange must be called from Apply for a membership change that leaves this replica in.
-func (g *Group) ApplyChange(_ *raftpb.ConfChangeV2, desc *pb.Range) {
+func (g *Group) ApplyChange(desc *pb.Range) {
 	for _, f := range g.others {
 		if g.Leading() && Excludes(desc, f.id) {
 			g.post(&pb.RangeMessage{Kind: pb.RangeMessage_REMOVED, To: f.id, Descriptors: []*pb.Range{desc}})

@@ -62,11 +62,11 @@ func (g *Group) apply() {
 	entries, _ := g.log.AppendEntries(room[:0], g.applied+1, raw.applicable()+1, applyBytes) // after an error the log has stopped the node
 	for _, e := range entries {
 		g.applied, g.appliedTerm, raw.applied = e.Index, e.Term, e.Index
-		if change := ChangeIn(raftpb.EntryType(e.Type), e.Data); change != nil {
-			g.owner.Apply(e.Index, e.Term, change.Context, change)
-		} else {
-			g.owner.Apply(e.Index, e.Term, e.Data, nil)
+		data := e.Data
+		if change := ChangeIn(raftpb.EntryType(e.Type), data); change != nil {
+			data = change.Context
 		}
+		g.owner.Apply(e.Index, e.Term, data)
 		if g.raw != raw {
 			return
 		}

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/ebbkv/ebb/internal/base/hlc"
 	"github.com/ebbkv/ebb/internal/base/pb"
@@ -45,8 +44,8 @@ func coexist(a, b terms) bool {
 
 type idleOwner struct{ Owner }
 
-func (idleOwner) Wake()                                              {}
-func (idleOwner) Apply(uint64, uint64, []byte, *raftpb.ConfChangeV2) {}
+func (idleOwner) Wake()                        {}
+func (idleOwner) Apply(uint64, uint64, []byte) {}
 
 // leaderless returns node's replica of a range of three. Its first entries are known to be committed.
 func leaderless(t *testing.T, node uint32, l terms, committed int, wire *[]*pb.RangeMessage) *Group {
