@@ -187,10 +187,12 @@ func (n *raftNode) compareTerms(m *pb.RangeMessage) bool {
 	case m.Term == n.Term:
 	case m.Term < n.Term:
 		// Pre-votes raise nobody's term, so without these answers the sender might never learn of this one.
-		if kind == raftpb.MsgApp || kind == raftpb.MsgHeartbeat {
+		switch kind {
+		case raftpb.MsgApp, raftpb.MsgHeartbeat:
 			n.sendSynced(n.reply(raftpb.MsgAppResp, m.From))
-		} else if kind == raftpb.MsgPreVote {
+		case raftpb.MsgPreVote:
 			n.send(&pb.RangeMessage{Type: uint32(raftpb.MsgPreVoteResp), To: m.From, Term: n.Term, Reject: true})
+		default:
 		}
 		return false
 	case kind == raftpb.MsgPreVote, kind == raftpb.MsgPreVoteResp && !m.Reject: // these name a term that has yet to begin

@@ -95,7 +95,7 @@ func describe(m *pb.RangeMessage) string {
 	if raftpb.MessageType(m.Type) == raftpb.MsgApp {
 		return fmt.Sprint("append ", m.To, m.Term, m.LogTerm, m.Index, len(m.Entries))
 	}
-	return fmt.Sprint(raftpb.MessageType(m.Type), m.To, m.Term, m.LogTerm, m.Index, m.Commit, m.Reject, m.RejectHint, m.Context)
+	return fmt.Sprint(raftpb.MessageType(m.Type), m.To, m.Term, m.LogTerm, m.Index, m.Commit, m.Reject, m.RejectHint, string(m.Context))
 }
 
 // settle finishes the work of both, compares them, and returns what the member sends.

@@ -46,7 +46,7 @@ func (g *Group) syncHandler(raw *raftNode) func() {
 
 func (g *Group) flush() {
 	raw := g.raw
-	for i := 0; i < len(raw.outbox); i++ {
+	for i := 0; i != len(raw.outbox); i++ { // asking for a snapshot may add to it
 		g.send(raw.outbox[i])
 	}
 	clear(raw.outbox)

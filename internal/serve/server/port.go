@@ -244,5 +244,3 @@ func (c sortedCredentials) ServerHandshake(conn net.Conn) (net.Conn, credentials
 
 // connOf returns the connection with a local address.
 func connOf(local net.Addr) *seatedConn { return local.(datedAddr).conn.Conn.(*seatedConn) }
-
-func seatOf(local net.Addr) *seat { return connOf(local).seat }
