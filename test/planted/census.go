@@ -16,7 +16,6 @@ func init() {
 		inPlan("a chain that is continued loses a page", "TestAChainThatWasBegunIsFinished", chains, "case q.Skip > 0 || len(", "case len("),
 		inPlan("a chain that is continued loses a round", "TestALongChainGetsEveryRound", chains, "|| len(c.known) > 0 && keys", "|| false && keys"),
 		inPlan("a span delete returns over keys that nobody read", "TestASpanDeleteDoesNotReturnOverAKeyRevivedSince", chains, "c.passes != nil && c.passes.returning", "false"),
-		inPlan("the count of left keys stops early", "TestEveryWriteToALeftKeyIsCounted", walk, "max(l.last, sum.runs[i].Last)", "max(l.last, sum.runs[i].First)"),
 		inRule("a reader takes a short chain to be untouched", replay, "!h.replay(to, upTo, chain.Short) {", "!h.replay(to, upTo, 2) {").
 			and(replay, "h.wroteOver(chain.Short,", "h.wroteOver(2,"),
 		inPlan("a planner takes a long chain to be short", "TestAChainIsRepairedOnEitherSideOfLong", chains, "len(writes.Writes) > c.LongChain &&", "len(writes.Writes) > c.LongChain+1 &&"),

@@ -2,6 +2,7 @@ package repair
 
 import (
 	"context"
+	"math"
 	"strconv"
 	"sync/atomic"
 	"testing"
@@ -70,8 +71,18 @@ func (c *counted) Do(ctx context.Context, req *pb.Request) (*pb.Response, error)
 
 // A scan of the good writes would take several pages of each range.
 func TestAPlanFollowsTheDamage(t *testing.T) {
+	t.Run("chains from the index", func(t *testing.T) { followTheDamage(t, 0) })
+	t.Run("chains from the versions", func(t *testing.T) { followTheDamage(t, math.MaxInt64) })
+}
+
+// followTheDamage has indexes that have forgotten the rewinds up to a timestamp.
+func followTheDamage(t *testing.T, forgotten int64) {
+	t.Parallel()
 	const good, bad, ranges = 300_000, 300, 3
 	s := newStore(t, numbered("", good/3), numbered("", 2*good/3))
+	for i := range s.views {
+		s.views[i].Index.LastRewound(forgotten)
+	}
 	to := s.now
 	for i := range bad {
 		s.commit("bad", put(numbered("", 2*i), "x"), put(numbered("", 2*i+1), "x"))

@@ -36,6 +36,8 @@ type indexedChains struct {
 	olderAt     int64
 	// overwritten counts the latest keys that it found, less those that have since been taken to be old without asking.
 	overwritten int
+	// unindexed counts the chains that have been left to the versions.
+	unindexed int
 	// counted is how many merged changes are in the cursor's work. begun says that the walk has got past a key.
 	counted int
 	begun   bool
@@ -180,6 +182,7 @@ func (c *Cursor) Peek() *chain.Chain {
 func (c *Cursor) HasChain() bool {
 	if x := c.chains; x != nil && x.state == unbased {
 		if x.state = c.findBase(); x.state == unindexed {
+			x.unindexed++
 			c.approach()
 		}
 	}

@@ -93,8 +93,6 @@ type listing struct {
 	recent []change
 	// selected is about how many changes are, and size how many must be decoded to find them.
 	selected, size int
-	// last is no earlier than any of them.
-	last int64
 }
 
 type listedChunk struct {
@@ -113,7 +111,7 @@ func (r *Reader) list(s Selection, hull *pb.Span, mostSelected, mostSize int) (*
 		selected := 0
 		for i := range sum.runs {
 			if s.matches(&sum.runs[i]) {
-				selected, l.last = selected+int(sum.runs[i].Count), max(l.last, sum.runs[i].Last)
+				selected += int(sum.runs[i].Count)
 			}
 		}
 		if s.Times != nil {
@@ -138,7 +136,7 @@ func (r *Reader) list(s Selection, hull *pb.Span, mostSelected, mostSize int) (*
 		if buffered++; s.hasTime(change.at) && keys.Contains(hull, change.key) {
 			run := readWriter(&rows.Fields{Rest: change.writer})
 			if run.First, run.Last = change.at, change.at; s.matches(&run) {
-				l.recent, l.last = append(l.recent, change), max(l.last, change.at)
+				l.recent = append(l.recent, change)
 			}
 		}
 	}
@@ -231,14 +229,6 @@ func (c *Cursor) openChanges(from []byte) {
 	var err error
 	c.changed, err = c.reader.open(c.listing, from)
 	c.fail(err)
-}
-
-// LastSelected returns a timestamp after which the walk's window has no write that all its selections have.
-func (c *Cursor) LastSelected() int64 {
-	if c.listing == nil {
-		return c.walk.UpTo
-	}
-	return c.listing.last
 }
 
 // nextChanged puts in seekKey the prefix of the first changed key at or above from, if the present span has one.

@@ -27,10 +27,10 @@ const (
 
 // readingAhead is the part of a Cursor that decides when to.
 type readingAhead struct {
-	// The last decision was for so many keys, of which some are left. The walk had then waited and sought so much.
+	// The last decision was for so many keys, of which some are left. The walk had then waited so long, and gone to the versions so often.
 	keys, left int
 	waited     time.Duration
-	seeks      int
+	reads      int
 	// warm says that it was to read ahead, so that the walk's own wait shows nothing.
 	warm bool
 }
@@ -48,22 +48,22 @@ func (c *Cursor) readAhead() {
 	if a.left--; a.left > 0 || !c.walk.Awaited || e.options.ManualFlush {
 		return
 	}
-	waited, floor := waitOf(c.it), c.walk.After
+	waited, reads, floor := waitOf(c.it), c.seeks, c.walk.After
 	if c.chains != nil {
-		waited, floor = waited+waitOf(c.chains.older), c.chains.floor
+		waited, reads, floor = waited+waitOf(c.chains.older), reads+c.chains.unindexed, c.chains.floor
 	}
 	// A range may have too few keys to learn from, so a walk starts with what the last one found.
 	slow, most := e.slowReads.Load(), aheadKeys
 	switch {
 	case a.keys == 0:
 		most = aheadWidth
-	case c.chains != nil && c.seeks-a.seeks < a.keys/2: // the index is enough for most keys
+	case c.chains != nil && reads-a.reads < a.keys/2: // the index is enough for most keys
 		slow = false
 	case !a.warm:
 		slow = waited-a.waited > probeKeys*slowKey
 		e.slowReads.Store(slow)
 	}
-	*a = readingAhead{keys: probeKeys, waited: waited, seeks: c.seeks, warm: slow}
+	*a = readingAhead{keys: probeKeys, waited: waited, reads: reads, warm: slow}
 	if next := c.changed.ahead[c.changed.passed:]; slow {
 		a.keys = min(len(next), most)
 		e.slowReads.Store(c.warm(next[:a.keys], floor) > time.Duration(a.keys)*slowKey)

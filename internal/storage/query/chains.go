@@ -283,8 +283,8 @@ func (c *chainsPage) read(cursor *mvcc.Cursor) (form chain.Form, writes *chain.C
 	switch c.skipKnown(cursor.Key()); {
 	case q.Tally && q.Rule.GetDependents() == pb.Rule_UNDO:
 		writes = cursor.Since(max(q.To, q.Since), at, nil)
-	case q.Tally: // a counter that is left may have had far more writes than are chosen
-		writes = cursor.Since(max(q.To, q.Since), min(at, cursor.LastSelected()), q.Rule.GetFilter())
+	case q.Tally:
+		writes = cursor.Since(max(q.To, q.Since), at, q.Rule.GetFilter())
 	case len(c.known) > 0 && bytes.Equal(c.known[0], cursor.Key()):
 		form, writes = chain.Long|chain.Continued, cursor.Since(q.Since, at, nil)
 	default:
