@@ -349,8 +349,10 @@ type Settings struct {
 	SingleNode bool `protobuf:"varint,140,opt,name=single_node,json=singleNode,proto3" json:"single_node,omitempty"`
 	// Writes up to this timestamp may be from before cluster version 3. Read it with Policy.OldHistoryUntil.
 	OldHistoryUntil *int64 `protobuf:"varint,141,opt,name=old_history_until,json=oldHistoryUntil,proto3,oneof" json:"old_history_until,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The bytes a second that each node may send in copies of replicas. Read it with Settings.CopyRateOrDefault. Since cluster version 4.
+	CopyRate      uint64 `protobuf:"varint,480,opt,name=copy_rate,json=copyRate,proto3" json:"copy_rate,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Settings) Reset() {
@@ -442,6 +444,13 @@ func (x *Settings) GetSingleNode() bool {
 func (x *Settings) GetOldHistoryUntil() int64 {
 	if x != nil && x.OldHistoryUntil != nil {
 		return *x.OldHistoryUntil
+	}
+	return 0
+}
+
+func (x *Settings) GetCopyRate() uint64 {
+	if x != nil {
+		return x.CopyRate
 	}
 	return 0
 }
@@ -2447,6 +2456,9 @@ type Status struct {
 	Ranges          uint64                 `protobuf:"varint,6,opt,name=ranges,proto3" json:"ranges,omitempty"`
 	Unavailable     uint64                 `protobuf:"varint,7,opt,name=unavailable,proto3" json:"unavailable,omitempty"`
 	UnderReplicated uint64                 `protobuf:"varint,8,opt,name=under_replicated,json=underReplicated,proto3" json:"under_replicated,omitempty"`
+	// The bytes that repairs have yet to copy, and the microseconds that this should take at their recent pace, or 0 if that is not known.
+	ToCopy       uint64 `protobuf:"varint,480,opt,name=to_copy,json=toCopy,proto3" json:"to_copy,omitempty"`
+	CopyTimeLeft int64  `protobuf:"varint,481,opt,name=copy_time_left,json=copyTimeLeft,proto3" json:"copy_time_left,omitempty"`
 	// Unset until the first timekeepers have been chosen.
 	Epoch         *Epoch `protobuf:"bytes,130,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2535,6 +2547,20 @@ func (x *Status) GetUnavailable() uint64 {
 func (x *Status) GetUnderReplicated() uint64 {
 	if x != nil {
 		return x.UnderReplicated
+	}
+	return 0
+}
+
+func (x *Status) GetToCopy() uint64 {
+	if x != nil {
+		return x.ToCopy
+	}
+	return 0
+}
+
+func (x *Status) GetCopyTimeLeft() int64 {
+	if x != nil {
+		return x.CopyTimeLeft
 	}
 	return 0
 }
@@ -2735,7 +2761,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\bDRAINING\x10\x01\x12\x13\n" +
 	"\x0fDECOMMISSIONING\x10\x02\x12\v\n" +
 	"\aREMOVED\x10\x03\x12\b\n" +
-	"\x04LOST\x10\x04J\x04\b\a\x10\b\"\xd8\x02\n" +
+	"\x04LOST\x10\x04J\x04\b\a\x10\b\"\xf6\x02\n" +
 	"\bSettings\x12\x1c\n" +
 	"\tretention\x18\x01 \x01(\x03R\tretention\x12\x1f\n" +
 	"\vrange_bytes\x18\x02 \x01(\x04R\n" +
@@ -2747,7 +2773,8 @@ const file_cluster_proto_rawDesc = "" +
 	"\falways_leave\x18\xa0\x01 \x03(\fR\valwaysLeave\x12 \n" +
 	"\vsingle_node\x18\x8c\x01 \x01(\bR\n" +
 	"singleNode\x120\n" +
-	"\x11old_history_until\x18\x8d\x01 \x01(\x03H\x00R\x0foldHistoryUntil\x88\x01\x01B\x14\n" +
+	"\x11old_history_until\x18\x8d\x01 \x01(\x03H\x00R\x0foldHistoryUntil\x88\x01\x01\x12\x1c\n" +
+	"\tcopy_rate\x18\xe0\x03 \x01(\x04R\bcopyRateB\x14\n" +
 	"\x12_old_history_until\":\n" +
 	"\bVersions\x12\x16\n" +
 	"\x06oldest\x18\x01 \x01(\rR\x06oldest\x12\x16\n" +
@@ -2945,7 +2972,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\bstarting\x18\b \x01(\bR\bstarting\x12!\n" +
 	"\fcert_expires\x18\t \x01(\x03R\vcertExpires\x12,\n" +
 	"\x06keeper\x18\x82\x01 \x01(\v2\x13.ebb.v1.KeeperStateR\x06keeper\x12,\n" +
-	"\bversions\x18\x0f \x01(\v2\x10.ebb.v1.VersionsR\bversions\"\xc0\x02\n" +
+	"\bversions\x18\x0f \x01(\v2\x10.ebb.v1.VersionsR\bversions\"\x81\x03\n" +
 	"\x06Status\x12+\n" +
 	"\bproblems\x18\x01 \x03(\v2\x0f.ebb.v1.ProblemR\bproblems\x12(\n" +
 	"\x05nodes\x18\x02 \x03(\v2\x12.ebb.v1.NodeStatusR\x05nodes\x12&\n" +
@@ -2954,7 +2981,9 @@ const file_cluster_proto_rawDesc = "" +
 	"\bearliest\x18\x05 \x01(\x03R\bearliest\x12\x16\n" +
 	"\x06ranges\x18\x06 \x01(\x04R\x06ranges\x12 \n" +
 	"\vunavailable\x18\a \x01(\x04R\vunavailable\x12)\n" +
-	"\x10under_replicated\x18\b \x01(\x04R\x0funderReplicated\x12$\n" +
+	"\x10under_replicated\x18\b \x01(\x04R\x0funderReplicated\x12\x18\n" +
+	"\ato_copy\x18\xe0\x03 \x01(\x04R\x06toCopy\x12%\n" +
+	"\x0ecopy_time_left\x18\xe1\x03 \x01(\x03R\fcopyTimeLeft\x12$\n" +
 	"\x05epoch\x18\x82\x01 \x01(\v2\r.ebb.v1.EpochR\x05epoch\"\x0f\n" +
 	"\rGetNodeStatus\"\x7f\n" +
 	"\x05Order\x12\x14\n" +

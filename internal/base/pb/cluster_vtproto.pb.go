@@ -58,6 +58,7 @@ func (m *Settings) CloneVT() *Settings {
 	r.MendedAt = m.MendedAt
 	r.MendedHorizon = m.MendedHorizon
 	r.SingleNode = m.SingleNode
+	r.CopyRate = m.CopyRate
 	if rhs := m.AlwaysLeave; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -786,6 +787,8 @@ func (m *Status) CloneVT() *Status {
 	r.Ranges = m.Ranges
 	r.Unavailable = m.Unavailable
 	r.UnderReplicated = m.UnderReplicated
+	r.ToCopy = m.ToCopy
+	r.CopyTimeLeft = m.CopyTimeLeft
 	r.Epoch = m.Epoch.CloneVT()
 	if rhs := m.Problems; rhs != nil {
 		tmpContainer := make([]*Problem, len(rhs))
@@ -965,6 +968,13 @@ func (m *Settings) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.CopyRate != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CopyRate))
+		i--
+		dAtA[i] = 0x1e
+		i--
+		dAtA[i] = 0x80
 	}
 	if len(m.AlwaysLeave) > 0 {
 		for iNdEx := len(m.AlwaysLeave) - 1; iNdEx >= 0; iNdEx-- {
@@ -3005,6 +3015,20 @@ func (m *Status) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CopyTimeLeft != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CopyTimeLeft))
+		i--
+		dAtA[i] = 0x1e
+		i--
+		dAtA[i] = 0x88
+	}
+	if m.ToCopy != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ToCopy))
+		i--
+		dAtA[i] = 0x1e
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.Epoch != nil {
 		size, err := m.Epoch.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -3241,6 +3265,9 @@ func (m *Settings) SizeVT() (n int) {
 			l = len(b)
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.CopyRate != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.CopyRate))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4036,6 +4063,12 @@ func (m *Status) SizeVT() (n int) {
 		l = m.Epoch.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.ToCopy != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ToCopy))
+	}
+	if m.CopyTimeLeft != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.CopyTimeLeft))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4511,6 +4544,25 @@ func (m *Settings) UnmarshalVT(dAtA []byte) error {
 			m.AlwaysLeave = append(m.AlwaysLeave, make([]byte, postIndex-iNdEx))
 			copy(m.AlwaysLeave[len(m.AlwaysLeave)-1], dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 480:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CopyRate", wireType)
+			}
+			m.CopyRate = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CopyRate |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9440,6 +9492,44 @@ func (m *Status) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 480:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ToCopy", wireType)
+			}
+			m.ToCopy = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ToCopy |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 481:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CopyTimeLeft", wireType)
+			}
+			m.CopyTimeLeft = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CopyTimeLeft |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10102,6 +10192,25 @@ func (m *Settings) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.AlwaysLeave = append(m.AlwaysLeave, dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 480:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CopyRate", wireType)
+			}
+			m.CopyRate = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CopyRate |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -15074,6 +15183,44 @@ func (m *Status) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 480:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ToCopy", wireType)
+			}
+			m.ToCopy = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ToCopy |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 481:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CopyTimeLeft", wireType)
+			}
+			m.CopyTimeLeft = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CopyTimeLeft |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

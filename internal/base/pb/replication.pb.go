@@ -1517,7 +1517,9 @@ type SnapshotChunk struct {
 	Bytes uint64 `protobuf:"varint,15,opt,name=bytes,proto3" json:"bytes,omitempty"`
 	// In place of a snapshot: a leader's append of committed entries that have left its log. Without entries it only asks
 	// how far the receiver has applied. Of the other fields, only range and index are set.
-	Backfill      *RangeMessage `protobuf:"bytes,220,opt,name=backfill,proto3" json:"backfill,omitempty"`
+	Backfill *RangeMessage `protobuf:"bytes,220,opt,name=backfill,proto3" json:"backfill,omitempty"`
+	// The data is one block of S2. Since cluster version 4.
+	Compressed    bool `protobuf:"varint,480,opt,name=compressed,proto3" json:"compressed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1613,6 +1615,13 @@ func (x *SnapshotChunk) GetBackfill() *RangeMessage {
 		return x.Backfill
 	}
 	return nil
+}
+
+func (x *SnapshotChunk) GetCompressed() bool {
+	if x != nil {
+		return x.Compressed
+	}
+	return false
 }
 
 var File_replication_proto protoreflect.FileDescriptor
@@ -1771,7 +1780,7 @@ const file_replication_proto_rawDesc = "" +
 	"unsurveyed\x18- \x01(\bR\n" +
 	"unsurveyed\x12#\n" +
 	"\x05locks\x18\x98\x02 \x03(\v2\f.ebb.v1.LockR\x05locks\x12/\n" +
-	"\tdecisions\x18\x99\x02 \x03(\v2\x10.ebb.v1.DecisionR\tdecisions\"\x85\x02\n" +
+	"\tdecisions\x18\x99\x02 \x03(\v2\x10.ebb.v1.DecisionR\tdecisions\"\xa6\x02\n" +
 	"\rSnapshotChunk\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\x06R\x06stream\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\rR\bsequence\x12#\n" +
@@ -1781,7 +1790,10 @@ const file_replication_proto_rawDesc = "" +
 	"\x04last\x18\x06 \x01(\bR\x04last\x12\x14\n" +
 	"\x05large\x18\a \x01(\bR\x05large\x12\x14\n" +
 	"\x05bytes\x18\x0f \x01(\x04R\x05bytes\x121\n" +
-	"\bbackfill\x18\xdc\x01 \x01(\v2\x14.ebb.v1.RangeMessageR\bbackfill*&\n" +
+	"\bbackfill\x18\xdc\x01 \x01(\v2\x14.ebb.v1.RangeMessageR\bbackfill\x12\x1f\n" +
+	"\n" +
+	"compressed\x18\xe0\x03 \x01(\bR\n" +
+	"compressed*&\n" +
 	"\x04Room\x12\t\n" +
 	"\x05AMPLE\x10\x00\x12\b\n" +
 	"\x04FULL\x10\x01\x12\t\n" +
