@@ -30,3 +30,8 @@ Neighbours share their four ranges, so the coordinator commits them as a group. 
 One sweep through the tenants would be cheaper again, but would put each range's damage in one moment, which flatters a count by slices of time. Scattered stays the default.
 
 The drill also no longer teaches its clients every route before it starts. That had hidden what a new client costs.
+
+## Sixty-four workers
+
+Two things that nine workers hid would have grown with the square of their number. At a meeting each read the others' keys in turn, which is a second for 64 at 15 ms, and they left it at different times. They now wait on one scan of a roll.
+And each read every other's histograms, about 2 GB in all through one node after three minutes. The leader now adds them up and hands out the sum. Both sizes are arithmetic, done before the large run.

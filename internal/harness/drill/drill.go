@@ -175,7 +175,7 @@ type measured struct {
 	Log        *latency.Log
 	Took       time.Duration // until the last answer, which under overload is long after the last request was due
 	FirstError string
-	byWorker   []report.Phase
+	ByWorker   []report.Phase
 }
 
 // offer runs traffic on every worker for as long as f takes, and returns the sum of their measurements.
@@ -196,16 +196,19 @@ func (d *drill) offer(ctx context.Context, rate float64, f func() error) (measur
 	if err := d.traffic.FirstError(); err != nil {
 		mine.FirstError = err.Error()
 	}
-	all, err := team.Exchange(ctx, d.team, mine)
+	return team.Reduce(ctx, d.team, mine, addUp)
+}
+
+func addUp(all []measured) measured {
 	sum := measured{Log: &latency.Log{}}
 	for worker, m := range all {
-		if d.Workers > 1 {
-			sum.byWorker = append(sum.byWorker, report.Describe(fmt.Sprint("worker ", worker), m.Log.Phase(report.Calm)))
+		if len(all) > 1 {
+			sum.ByWorker = append(sum.ByWorker, report.Describe(fmt.Sprint("worker ", worker), m.Log.Phase(report.Calm)))
 		}
 		sum.Log.Add(m.Log)
 		sum.Took, sum.FirstError = max(sum.Took, m.Took), cmp.Or(sum.FirstError, m.FirstError)
 	}
-	return sum, err
+	return sum
 }
 
 // underTraffic runs f under the configured traffic, and reports on that traffic.
@@ -219,7 +222,7 @@ func (d *drill) underTraffic(ctx context.Context, f func() error) error {
 	if err != nil {
 		return err
 	}
-	r.Began, r.Machines = d.traffic.Began(), m.byWorker
+	r.Began, r.Machines = d.traffic.Began(), m.ByWorker
 	r.Usage, r.Nodes = since(before, d.usage.sample(ctx)), d.usage.nodes()
 	r.DurationS, r.FirstError = report.Seconds(m.Took), m.FirstError
 	r.SetTraffic(m.Log)

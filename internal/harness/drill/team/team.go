@@ -1,10 +1,11 @@
 // Package team lets the workers of one drill meet and swap results, through keys in the store itself,
 // so that load machines need to know nothing of each other.
 //
-//	<prefix>hello/<worker>            a number that the worker drew for this run
-//	<prefix>session                   the leader's name for the run, and the numbers it has seen
-//	<prefix>run/<name>/<step>/<worker>  what the worker brings to a meeting
-//	<prefix>run/<name>/failed         why a worker gave up
+//	<prefix>hello/<worker>                     a number that the worker drew for this run
+//	<prefix>session                            the leader's name for the run, and the numbers it has seen
+//	<prefix>run/<name>/<step>/<worker>         what the worker brings to a meeting
+//	<prefix>run/<name>/<step>/here/<worker>    written after that, once the worker has come
+//	<prefix>run/<name>/failed                  why a worker gave up
 package team
 
 import (
@@ -17,6 +18,8 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/ebbkv/ebb/internal/harness/drill/traffic"
 )
 
@@ -25,6 +28,7 @@ const (
 	// patience is how long a worker waits for the others, or for a store that is down.
 	patience = 30 * time.Minute
 	partSize = 1 << 20
+	here     = "here/"
 )
 
 // Team is one worker's place among the others. Every worker must make the same calls in the same order.
@@ -48,7 +52,7 @@ func Join(ctx context.Context, store traffic.Store, prefix string, worker, size 
 		return t, nil
 	}
 	hello := rand.Text()
-	if err := t.put(ctx, fmt.Sprintf("%shello/%04d", prefix, worker), []byte(hello)); err != nil {
+	if err := t.put(ctx, numbered(prefix+"hello/", worker), []byte(hello)); err != nil {
 		return nil, err
 	}
 	if t.Leads() {
@@ -82,7 +86,7 @@ func (t *Team) convene(ctx context.Context, name string) error {
 			err = t.put(ctx, t.prefix+"session", value)
 		}
 		arrived := 0
-		err = errors.Join(err, t.scan(ctx, t.meeting(), func(traffic.Row) { arrived++ }))
+		err = errors.Join(err, t.scan(ctx, t.meeting()+here, func(traffic.Row) { arrived++ }))
 		return arrived >= t.size-1, err
 	})
 	if err != nil {
@@ -113,14 +117,56 @@ func (t *Team) sweep(ctx context.Context) error {
 // Leads reports whether this is the worker that leads the incident.
 func (t *Team) Leads() bool { return t.worker == 0 }
 
-// Meet returns once every worker has called it.
+// Meet returns once every worker has called it. All see that in one scan, so they leave together however many they are.
 func (t *Team) Meet(ctx context.Context) error {
-	_, err := Exchange(ctx, t, true)
-	return err
+	if t.size == 1 {
+		return nil
+	}
+	roll := t.meeting() + here
+	t.step++
+	if err := t.put(ctx, numbered(roll, t.worker), []byte("1")); err != nil {
+		return err
+	}
+	var failure traffic.Row
+	arrived := 0
+	err := retry(ctx, func() (bool, error) {
+		arrived = 0
+		err := t.scan(ctx, roll, func(traffic.Row) { arrived++ })
+		if err == nil && arrived < t.size {
+			failure, _, err = t.store.Get(ctx, []byte(t.run+"failed"))
+		}
+		return arrived == t.size || failure.Exists, err
+	})
+	if failure.Exists {
+		err = errors.New(string(failure.Value))
+	}
+	if err != nil {
+		return fmt.Errorf("waiting for %d of the %d workers: %w", t.size-arrived, t.size, err)
+	}
+	return nil
 }
 
 // Exchange gives every worker what each has brought, by worker. Values travel as JSON.
 func Exchange[T any](ctx context.Context, t *Team, mine T) ([]T, error) {
+	return swap(ctx, t, mine, t.size)
+}
+
+// Reduce has the leader combine what each worker has brought, and gives every worker the result.
+// It is for values so large that every worker should not read them all.
+func Reduce[T, R any](ctx context.Context, t *Team, mine T, combine func([]T) R) (result R, _ error) {
+	wanted := 0
+	if t.Leads() {
+		wanted = t.size
+	}
+	all, err := swap(ctx, t, mine, wanted)
+	if err != nil {
+		return result, err
+	}
+	return Lead(ctx, t, func() (R, error) { return combine(all), nil })
+}
+
+// swap brings a value to a meeting, and returns those of the first few workers.
+func swap[T any](ctx context.Context, t *Team, mine T, wanted int) ([]T, error) {
 	if t.size == 1 {
 		return []T{mine}, nil
 	}
@@ -129,21 +175,30 @@ func Exchange[T any](ctx context.Context, t *Team, mine T) ([]T, error) {
 		return nil, err
 	}
 	meeting := t.meeting()
-	t.step++
-	if err := t.bring(ctx, fmt.Sprintf("%s%04d", meeting, t.worker), value); err != nil {
+	if err := t.bring(ctx, numbered(meeting, t.worker), value); err != nil {
 		return nil, err
 	}
-	all := make([]T, t.size)
+	if err := t.Meet(ctx); err != nil {
+		return nil, err
+	}
+	all := make([]T, wanted)
+	var reading errgroup.Group
 	for worker := range all {
-		if value, err = t.collect(ctx, fmt.Sprintf("%s%04d", meeting, worker)); err == nil {
-			err = json.Unmarshal(value, &all[worker])
-		}
-		if err != nil {
-			return nil, fmt.Errorf("waiting for worker %d: %w", worker, err)
-		}
+		reading.Go(func() error {
+			value, err := t.collect(ctx, numbered(meeting, worker))
+			if err != nil {
+				return err
+			}
+			return json.Unmarshal(value, &all[worker])
+		})
+	}
+	if err := reading.Wait(); err != nil {
+		return nil, err
 	}
 	return all, nil
 }
+
+func numbered(prefix string, worker int) string { return fmt.Sprintf("%s%04d", prefix, worker) }
 
 // bring stores a value of any size. A part with a plus sign past its full size is followed by another, whose key has one more.
 func (t *Team) bring(ctx context.Context, key string, value []byte) error {
@@ -155,10 +210,10 @@ func (t *Team) bring(ctx context.Context, key string, value []byte) error {
 	return t.put(ctx, key, value)
 }
 
-// collect waits for what bring stores.
+// collect reads what bring has stored.
 func (t *Team) collect(ctx context.Context, key string) (value []byte, _ error) {
 	for ; ; key += "+" {
-		part, err := t.await(ctx, key)
+		part, err := t.get(ctx, key)
 		if value = append(value, part[:min(len(part), partSize)]...); err != nil || len(part) <= partSize {
 			return value, err
 		}
@@ -190,19 +245,13 @@ func (t *Team) Fail(ctx context.Context, cause error) {
 
 func (t *Team) meeting() string { return fmt.Sprintf("%s%06d/", t.run, t.step) }
 
-func (t *Team) await(ctx context.Context, key string) (value []byte, err error) {
-	var failure traffic.Row
-	err = retry(ctx, func() (bool, error) {
-		row, _, err := t.store.Get(ctx, []byte(key))
-		if value = row.Value; err == nil && !row.Exists {
-			failure, _, err = t.store.Get(ctx, []byte(t.run+"failed"))
-		}
-		return row.Exists || failure.Exists, err
+func (t *Team) get(ctx context.Context, key string) ([]byte, error) {
+	var row traffic.Row
+	err := retry(ctx, func() (_ bool, err error) {
+		row, _, err = t.store.Get(ctx, []byte(key))
+		return true, err
 	})
-	if failure.Exists {
-		return nil, errors.New(string(failure.Value))
-	}
-	return value, err
+	return row.Value, err
 }
 
 func (t *Team) put(ctx context.Context, key string, value []byte) error {
