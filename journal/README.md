@@ -8,6 +8,9 @@ as it was when it was written, and may use older names. [The manual](../README.m
 
 ## Rewinds and repairs
 
+- [gates](gates.md): A rewind that is armed in the log and fenced in memory.
+- [reading-a-preview](reading-a-preview.md): Reading the data as a repair would leave it, and committing that plan by its id.
+- [damage-that-spread](damage-that-spread.md): What a transaction records of its conditions, so that a repair can name those that relied on the damage.
 - [chosen-transactions](chosen-transactions.md): Listing transactions in commit order, where a list of 10 million ids lives, and prefixes that are always left.
 - [refusing-to-lower-counters](refusing-to-lower-counters.md): Three rules for what a counter is, and why the node checks in two steps.
 - [old-history](old-history.md): Repairs of what early releases wrote need consent, and finding when that history ends.
@@ -49,6 +52,8 @@ as it was when it was written, and may use older names. [The manual](../README.m
 
 ## The cluster
 
+- [losing-a-zone](losing-a-zone.md): What the survivors spent their time on.
+- [leaders-at-rest](leaders-at-rest.md): Leaders that start even, and then stay.
 - [repeating-init](repeating-init.md): Why a repeated `init` fails unless it is given `--if-needed`.
 - [backups](backups.md): A backup as a read of versions, a store without locks, and loading replicas before they exist.
 - [full-stop-upgrade](full-stop-upgrade.md): Why this release does not roll, and how older builds are refused.
@@ -67,6 +72,7 @@ as it was when it was written, and may use older names. [The manual](../README.m
 
 ## Transactions and routing
 
+- [new-clients](new-clients.md): Packed routes, calls that are passed on, and dialling only as fast as a client is used.
 - [one-loop](one-loop.md): One loop for a node, and blocking code that a seed can replay. **Partly superseded:** reads on the loop by [waiting](waiting.md).
 - [rations](rations.md): Keeping heartbeats on time when every replica has work.
 - [commit-protocol](commit-protocol.md): Two-phase commit in which the anchor goes last. **Partly superseded:** the choice of anchor and the queue by [hot-accounts](hot-accounts.md) and [waiting](waiting.md).
@@ -91,6 +97,9 @@ as it was when it was written, and may use older names. [The manual](../README.m
 
 ## Replication and time
 
+- [two-disks](two-disks.md): Letting two followers commit while their leader's disk pauses.
+- [raft-in-place](raft-in-place.md): Running Raft on the node's own log and messages, without the library's garbage.
+- [now-in-one-round](now-in-one-round.md): `now` while others write, and four timekeepers on four nodes.
 - [timekeepers](timekeepers.md): Why a minority no longer writes, and what the order of writes costs.
 - [relays](relays.md): Where direct rounds give way to relayed ones.
 - [epochs](epochs.md): Choosing and changing the timekeepers, the operator's way out, and what their models found.
@@ -113,6 +122,7 @@ as it was when it was written, and may use older names. [The manual](../README.m
 
 ## Storage
 
+- [one-sync](one-sync.md): Telling damage from a torn write without a second sync.
 - [format-2](format-2.md): Disk format 2, and the cluster version.
 - [raft-log](raft-log.md): The Raft log in plain files, and not in Pebble.
 - [storage-tuning](storage-tuning.md): Tuning Pebble. **Partly superseded:** compression by [format-2](format-2.md), and giving space back by [collection](collection.md).
@@ -126,6 +136,7 @@ as it was when it was written, and may use older names. [The manual](../README.m
 
 ## Transport
 
+- [client-cpu](client-cpu.md): One poller for all of a client's connections.
 - [small-segments](small-segments.md): Redialling with small packets beat judging the node sooner.
 - [serving-thread](serving-thread.md): Serving a request on the thread that read it, and what more cores give.
 - [frames](frames.md): Frames in place of gRPC, with chunks and credit for long messages.
@@ -135,6 +146,7 @@ as it was when it was written, and may use older names. [The manual](../README.m
 
 ## Testing
 
+- [drill-on-many-machines](drill-on-many-machines.md): One distribution of keys and one ledger, from many load machines.
 - [starved-black-box](starved-black-box.md): Why the black-box test misses its demands for progress on a starved machine.
 - [outdated-scenarios](outdated-scenarios.md): Which older scenarios release 0.4.0 outdates, and their copies.
 - [simulator](simulator.md): Whole nodes under faults, repeatably.
@@ -148,6 +160,8 @@ as it was when it was written, and may use older names. [The manual](../README.m
 
 ## Measurements
 
+- [three-hundred-nodes](three-hundred-nodes.md): The goal's load and its incident on 300 nodes.
+- [rehearsal-on-thirty-machines](rehearsal-on-thirty-machines.md): What 42 nodes showed before the large run.
 - [cost-of-the-features](cost-of-the-features.md): What timekeepers and the features of 0.4.0 cost ordinary requests.
 - [runs-on-one-machine](runs-on-one-machine.md): The first release's benchmarks, with their commits.
 - [runs-on-many-machines](runs-on-many-machines.md): The first release's runs on up to 180 machines.
