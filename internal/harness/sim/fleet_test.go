@@ -134,6 +134,7 @@ type traffic struct {
 	running   *sched.Group
 	calls     int
 	longest   time.Duration
+	puts      []time.Duration
 }
 
 // These are the share of the ranges that are about as busy as the busiest.
@@ -162,6 +163,8 @@ func (t *traffic) call(f *fleet, db *client.Client, key []byte) {
 	began := f.world.Now()
 	if f.world.OneIn(5) {
 		_, err = db.Put(context.Background(), key, key)
+		took := f.world.Now() - began
+		t.puts = append(t.puts, took)
 	} else {
 		_, _, err = db.GetMany(context.Background(), [][]byte{key}, client.Current)
 	}

@@ -42,3 +42,24 @@ func BenchmarkLonePut(b *testing.B) {
 		})
 	}
 }
+
+// BenchmarkBusyPut reports how long puts take beside other traffic, on a network where a hop takes 3 ms on average, as it does
+// on crowded virtual machines. Run it with -benchtime 1x -fleet-nodes N -fleet-ranges 4 -fleet-rate 2000.
+func BenchmarkBusyPut(b *testing.B) {
+	for b.Loop() {
+		inFleet(b, *fleetNodes, *fleetRanges, 0, func(f *fleet) {
+			f.network.Weather.Latency = 2400 * time.Microsecond
+			t := f.offer(1, *fleetRate*float64(f.nodes), even)
+			f.driver.Sleep(time.Second)
+			t.puts = nil
+			p := f.countPost()
+			f.driver.Sleep(time.Second / 2)
+			slices.Sort(t.puts)
+			b.ReportMetric(t.puts[len(t.puts)/2].Seconds()*1000, "p50-ms")
+			b.ReportMetric(t.puts[len(t.puts)*99/100].Seconds()*1000, "p99-ms")
+			b.ReportMetric(2*float64(p.byKind["round"].messages)/float64(f.nodes), "round-msgs/node/s")
+			b.ReportMetric(2*float64(p.byAddress[f.having(f.epochOn(f.machines[0]).KeeperIDs())[0].address].messages), "keeper-msgs/s")
+			t.stop()
+		})
+	}
+}
