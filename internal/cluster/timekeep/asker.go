@@ -201,12 +201,7 @@ func (a *asker) takeResult(now time.Duration, from uint32, m *pb.RoundMessage) {
 	}
 	f := a.flights[i]
 	a.takeClock(m)
-	// An operator's override takes this node's clock for all that it may acknowledge in the old epoch. A result that comes
-	// after that seal may cover more than the clock then showed. As in a keeper, the clock moves before the check.
-	if m.Version == version(a.Epochs.Current()) {
-		a.raiseCovered(m.Covered)
-	}
-	a.raiseCovered(f.offer)
+	a.raiseCovered(m.Covered)
 	// Only the loop knows of the writes that wait to be stamped.
 	a.wake = a.wake || a.heard < a.wanted
 	a.heard, a.last, a.stalled = f.number, result{m.Highest, cmp.Or(m.Epoch, f.epoch)}, false

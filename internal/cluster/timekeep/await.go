@@ -8,7 +8,7 @@ import (
 )
 
 // longestLead bounds how far Now moves the clock ahead of physical time, and with it the stamps of the next writes.
-const longestLead = 20 * time.Millisecond
+const longestLead = 10 * time.Millisecond
 
 // Order is what a task needs in order to commit like a write: a Round before it stamps, and AwaitCover before it says so.
 type Order interface {
@@ -36,8 +36,8 @@ func (r *Rounds) AwaitCover(ctx context.Context, at int64) error {
 
 // Now returns a covered timestamp at or above every write that the keepers had covered before the call.
 //
-// What a round hears is covered already only if no keeper has taken a time above its offer, and on a busy cluster each
-// takes its own clock from some other round just before. So the node first moves its clock on by the time that a round
+// What a round hears is covered already only if no keeper has had a higher offer than its own, and on a busy cluster some
+// node that offers a moment later always gets there first. So the node first moves its clock on by the time that a round
 // takes. A second round is then rare, unless other nodes are doing the same. Any node may move its clock forwards, and
 // this does not add up over many calls, since physical time stays as it is.
 func (r *Rounds) Now(ctx context.Context) (at int64, epoch *pb.Epoch, err error) {

@@ -13,7 +13,7 @@ import (
 // or two ahead of the time, and after a restart its clock starts from that. So the keeper takes only offers under the ceiling.
 type keeper struct {
 	*host
-	// highest is at or above every time that the keeper has taken, in life or in an earlier one. Unlike the clock it
+	// highest is at or above every offer that the keeper has taken, in life or in an earlier one. Unlike the clock it
 	// stands still between offers, which lets one round show that nothing above its own offer has been acknowledged.
 	highest int64
 	life    uint64
@@ -23,7 +23,7 @@ type keeper struct {
 
 func (k *keeper) answer(offer *pb.RoundMessage) *pb.RoundMessage {
 	a := &pb.RoundMessage{Kind: pb.RoundMessage_ANSWER, Id: offer.Id, Life: k.Epochs.Life()}
-	a.Covered, a.Refusal = k.take(offer, a.Life)
+	a.Refusal = k.take(offer, a.Life)
 	if a.Version = version(k.Epochs.Current()); a.Refusal != pb.RoundMessage_NONE {
 		return a
 	}
@@ -31,35 +31,30 @@ func (k *keeper) answer(offer *pb.RoundMessage) *pb.RoundMessage {
 	if k.life != a.Life {
 		k.life, k.highest = a.Life, a.Clock
 	}
-	a.Highest, k.highest = k.highest, max(k.highest, a.Covered)
+	a.Highest, k.highest = k.highest, max(k.highest, offer.Clock)
 	return a
 }
 
 // take moves the clock to an offer, or says why the offer must not count as taken.
-//
-// It returns the time that it has taken: its own clock if that is higher, just as if that had been offered. A round thus also
-// covers what its node stamps while it is on its way, and a write waits for half a round more, not for a whole one.
-func (k *keeper) take(offer *pb.RoundMessage, life uint64) (taken int64, _ pb.RoundMessage_Refusal) {
+func (k *keeper) take(offer *pb.RoundMessage, life uint64) pb.RoundMessage_Refusal {
 	// A quorum allows for one keeper with an old disk. If a late offer could reach a later life, one round could meet
 	// one such keeper and, long after that had caught up, another.
 	if offer.Life != life {
-		return 0, pb.RoundMessage_OTHER_LIFE
+		return pb.RoundMessage_OTHER_LIFE
 	}
 	k.Clock.Tick()
-	taken = max(offer.Clock, k.Clock.Now())
-	apart := time.Duration(taken-k.Runtime.Wall().UnixMicro()) * time.Microsecond
+	apart := time.Duration(max(offer.Clock, k.Clock.Now())-k.Runtime.Wall().UnixMicro()) * time.Microsecond
 	if offer.Dated && (!k.Clock.IsSet() || apart.Abs() > hlc.DateError) {
-		return 0, pb.RoundMessage_WRONG_DATE
+		return pb.RoundMessage_WRONG_DATE
 	}
 	// The clock moves before the two checks. Sealing an epoch and stopping the node work the other way round: they first make
 	// their check fail, and then read the clock. So they see every offer that has passed.
 	k.takeClock(offer)
 	switch ceiling := k.Ceiling(); {
 	case offer.Version < version(k.Epochs.Current()):
-		return 0, pb.RoundMessage_SEALED
+		return pb.RoundMessage_SEALED
 	case ceiling == 0 || offer.Clock > ceiling:
-		return 0, pb.RoundMessage_OVER_CEILING
-	default:
-		return min(taken, ceiling), pb.RoundMessage_NONE
+		return pb.RoundMessage_OVER_CEILING
 	}
+	return pb.RoundMessage_NONE
 }

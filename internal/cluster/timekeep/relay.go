@@ -61,8 +61,6 @@ type tally struct {
 	asks []ask
 
 	offer, highest int64
-	// covered is the least that any of the keepers that have answered has taken.
-	covered int64
 	// answered has a bit for each keeper that has taken the offer, by its place in the epoch.
 	answered uint64
 	count    int
@@ -152,7 +150,6 @@ func (r *relay) takeAnswer(now time.Duration, from uint32, m *pb.RoundMessage) {
 	}
 	r.takeClock(m)
 	t := r.flights[i]
-	t.covered = min(cmp.Or(t.covered, m.Covered), m.Covered)
 	t.answered, t.count, t.highest = t.answered|1<<place, t.count+1, max(t.highest, m.Highest)
 	// In a small cluster, a node that has rejoined its ranges has heard the clocks of both others, or has proved that
 	// its disk is the latest. Whatever it had forgotten, it then knows again.
@@ -171,7 +168,7 @@ func (r *relay) finish(i int) {
 		for _, a := range earlier.asks {
 			m := &pb.RoundMessage{
 				Kind: pb.RoundMessage_RESULT, Id: a.Id, Version: version(r.epoch), Clock: r.Clock.Now(), Physical: r.Clock.Physical(),
-				Covered: t.covered, Highest: max(t.highest, t.offer),
+				Covered: t.offer, Highest: max(t.highest, t.offer),
 			}
 			if a.Version != m.Version {
 				m.Epoch = r.epoch

@@ -3,7 +3,7 @@
 //
 // A few nodes, usually six, are the timekeepers of an epoch. In a round, a node offers them its clock. Each moves
 // its own clock up to the offer, and answers with that clock. Once a quorum has answered, usually four, the node
-// has heard them and moves its clock to the highest answer, and the lowest answer is covered. There are two rules:
+// has heard them and moves its clock to the highest answer, and its offer is covered. There are two rules:
 //
 //  1. A write is stamped only after its node has heard a round that left after the write arrived.
 //  2. A write is acknowledged only once its timestamp is covered.
@@ -14,8 +14,7 @@
 //	keepers                      four of six have 50
 //	node B                                             write arrives, round (hears 50), stamp 51
 //
-// Every round does both jobs for all of a node's writes, and the second runs while the write replicates. On a busy
-// node one is already on its way, and reaches the keepers after their clocks have passed the stamp.
+// Every round does both jobs for all of a node's writes, and the second runs while the write replicates.
 // Each node has three parts, which are state machines without a task, timer or I/O:
 //
 //	asker.go   decides when the node needs a round, and asks a relay for it

@@ -222,16 +222,9 @@ func (m Order) nodeSteps(s OrderState, n uint8, visit func(OrderState, Step)) {
 			b.clock = offer
 		}
 		emit("node %d offers %d", offer)
-		if m.Operator && offer > a.clock { // the node hears of that time only with the result
-			b.asking, b.timely, b.offer = true, a.phase == arrived, offer
-			emit("node %d asks, and the keepers will take their own clocks, at %d", offer)
-		}
 	}
 	if answers := s.tallies[n]; a.asking && m.quorum(answers, a.epoch) {
 		b.clock, b.covered = max(a.clock, answers.highest), max(a.covered, a.offer)
-		if m.Operator && m.Mistake != OffersAhead {
-			b.clock = max(b.clock, a.offer)
-		}
 		if a.phase == arrived && (a.timely || m.Mistake == JoinsARoundInFlight) {
 			b.phase = heard
 		}
