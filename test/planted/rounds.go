@@ -55,7 +55,7 @@ func init() {
 			{"cluster/timekeep.want", "a.sent + 1", "a.heard + 1"},
 		}},
 		{name: "rounds: a relay joins one that has left", unit: "TestWriteDoesNotJoinARoundThatHasLeft", edits: []edit{
-			{"cluster/timekeep.takeAsk", "r.queue(ask{from, now, m})", "$0\nfor _, t := range r.flights {\nt.asks = append(t.asks, ask{from, now, m})\n}"},
+			{"cluster/timekeep.takeAsk", "r.takeClock(m)", "$0\nfor _, t := range r.flights {\nt.asks = append(t.asks, ask{from, m})\n}"},
 		}},
 		{name: "rounds: counting an answer twice", unit: "TestThreeOfSixAreNoQuorum", edits: []edit{
 			{"cluster/timekeep.takeAnswer", " || r.flights[i].answered&(1<<place) != 0", ""},

@@ -163,9 +163,7 @@ type RoundMessage struct {
 	Covered int64                `protobuf:"varint,10,opt,name=covered,proto3" json:"covered,omitempty"`
 	Refusal RoundMessage_Refusal `protobuf:"varint,11,opt,name=refusal,proto3,enum=ebb.v1.RoundMessage_Refusal" json:"refusal,omitempty"`
 	// In an ANSWER, says that the keeper's replicas have rejoined their ranges in this life.
-	Rejoined bool `protobuf:"varint,12,opt,name=rejoined,proto3" json:"rejoined,omitempty"`
-	// In an ASK, when it left, by the sender's monotonic clock. In a RESULT, that plus the time that the relay has kept it.
-	Asked         int64 `protobuf:"varint,380,opt,name=asked,proto3" json:"asked,omitempty"`
+	Rejoined      bool `protobuf:"varint,12,opt,name=rejoined,proto3" json:"rejoined,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -284,18 +282,11 @@ func (x *RoundMessage) GetRejoined() bool {
 	return false
 }
 
-func (x *RoundMessage) GetAsked() int64 {
-	if x != nil {
-		return x.Asked
-	}
-	return 0
-}
-
 var File_keepers_proto protoreflect.FileDescriptor
 
 const file_keepers_proto_rawDesc = "" +
 	"\n" +
-	"\rkeepers.proto\x12\x06ebb.v1\x1a\fepochs.proto\"\x98\x04\n" +
+	"\rkeepers.proto\x12\x06ebb.v1\x1a\fepochs.proto\"\x81\x04\n" +
 	"\fRoundMessage\x12-\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x19.ebb.v1.RoundMessage.KindR\x04kind\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x18\n" +
@@ -309,8 +300,7 @@ const file_keepers_proto_rawDesc = "" +
 	"\acovered\x18\n" +
 	" \x01(\x03R\acovered\x126\n" +
 	"\arefusal\x18\v \x01(\x0e2\x1c.ebb.v1.RoundMessage.RefusalR\arefusal\x12\x1a\n" +
-	"\brejoined\x18\f \x01(\bR\brejoined\x12\x15\n" +
-	"\x05asked\x18\xfc\x02 \x01(\x03R\x05asked\"<\n" +
+	"\brejoined\x18\f \x01(\bR\brejoined\"<\n" +
 	"\x04Kind\x12\b\n" +
 	"\x04NEWS\x10\x00\x12\a\n" +
 	"\x03ASK\x10\x01\x12\n" +

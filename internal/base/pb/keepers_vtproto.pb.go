@@ -37,7 +37,6 @@ func (m *RoundMessage) CloneVT() *RoundMessage {
 	r.Covered = m.Covered
 	r.Refusal = m.Refusal
 	r.Rejoined = m.Rejoined
-	r.Asked = m.Asked
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -78,13 +77,6 @@ func (m *RoundMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.Asked != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Asked))
-		i--
-		dAtA[i] = 0x17
-		i--
-		dAtA[i] = 0xe0
 	}
 	if m.Rejoined {
 		i--
@@ -208,9 +200,6 @@ func (m *RoundMessage) SizeVT() (n int) {
 	}
 	if m.Rejoined {
 		n += 2
-	}
-	if m.Asked != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.Asked))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -474,25 +463,6 @@ func (m *RoundMessage) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Rejoined = bool(v != 0)
-		case 380:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Asked", wireType)
-			}
-			m.Asked = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Asked |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -773,25 +743,6 @@ func (m *RoundMessage) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Rejoined = bool(v != 0)
-		case 380:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Asked", wireType)
-			}
-			m.Asked = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Asked |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -45,19 +45,12 @@ type asker struct {
 	// usual and spread follow the time that rounds take.
 	usual, spread time.Duration
 
-	// relays is from RelaysOf, with the node itself put first if it goes direct. current is the place in it of the one that is asked first.
+	// relays is from RelaysOf, for the members and the epoch in routed. current is the place in it of the one that is asked first.
 	relays  []uint32
-	routed  routing
+	routed  [2]uint64
 	current int
 	// probe is the last round that also went to the relays before current.
 	probe flight
-}
-
-// routing is what a list of relays was made for.
-type routing struct {
-	members int
-	epoch   uint64
-	direct  bool
 }
 
 type flight struct {
@@ -154,7 +147,7 @@ func (a *asker) step(now time.Duration) {
 	a.sent++
 	f := flight{number: a.sent, id: a.Runtime.Uint64(), sent: now, epoch: a.Epochs.Current()}
 	f.offer = a.Clock.Now()
-	m := &pb.RoundMessage{Kind: pb.RoundMessage_ASK, Id: f.id, Version: version(f.epoch), Clock: f.offer, Physical: a.Clock.Physical(), Asked: int64(now)}
+	m := &pb.RoundMessage{Kind: pb.RoundMessage_ASK, Id: f.id, Version: version(f.epoch), Clock: f.offer, Physical: a.Clock.Physical()}
 	f.widened = a.route(f, func(relay uint32) { a.post(relay, m) })
 	a.flights = append(slices.DeleteFunc(a.flights, func(old flight) bool { return now-old.sent > flightLife }), f)
 }
@@ -164,11 +157,8 @@ func (a *asker) step(now time.Duration) {
 // been heard from, for a node that can reach neither its relays nor the keepers.
 func (a *asker) route(f flight, ask func(relay uint32)) (widened bool) {
 	a.size()
-	if routed := (routing{a.members.changes, f.epoch.GetNumber(), a.detour.direct}); routed != a.routed {
+	if routed := [2]uint64{uint64(a.members.changes), f.epoch.GetNumber()}; routed != a.routed {
 		relays := append(RelaysOf(a.Self, a.members.active, f.epoch), 0)
-		if routed.direct {
-			relays = slices.Insert(slices.DeleteFunc(relays, func(id uint32) bool { return id == a.Self }), 0, a.Self)
-		}
 		if a.current > 0 { // the better ones are probably still silent
 			a.current = max(0, slices.Index(relays, a.relays[a.current]))
 		}
@@ -186,10 +176,6 @@ func (a *asker) route(f flight, ask func(relay uint32)) (widened bool) {
 	if probes {
 		a.probe = f
 	}
-	if d := &a.detour; d.direct && f.sent-d.asked >= sampleEvery && width == 1 && a.current == 0 && spare > 1 {
-		d.asked = f.sent
-		ask(a.relays[1])
-	}
 	for i, relay := range a.relays {
 		rank := i // the current one comes first, and the others keep their order
 		if i == a.current {
@@ -206,9 +192,6 @@ func (a *asker) route(f flight, ask func(relay uint32)) (widened bool) {
 
 func (a *asker) takeResult(now time.Duration, from uint32, m *pb.RoundMessage) {
 	place := slices.Index(a.relays, from)
-	if from != a.Self && a.size() > directUpTo {
-		a.detour.note(now, now-time.Duration(m.Asked), a.size())
-	}
 	if m.Id == a.probe.id && now-a.probe.sent < a.patience() && place >= 0 {
 		a.current = min(a.current, place)
 	}

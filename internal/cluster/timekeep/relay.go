@@ -12,8 +12,8 @@ import (
 )
 
 const (
-	// keeperShare is the time between a busy relay's rounds, for each relay in the cluster, or for each node if it has chosen
-	// to serve only its own. However many nodes write, a keeper thus gets at most 25,000 offers a second of either kind.
+	// keeperShare is the time between a busy relay's rounds, for each relay in the cluster. However many nodes write,
+	// a keeper thus gets at most 25,000 offers a second.
 	keeperShare = 40 * time.Microsecond
 	// burst is how many rounds an idle relay may make without that pause, so that a lone write waits for none.
 	burst = 3
@@ -35,8 +35,6 @@ type relay struct {
 	// paced is when the rounds so far would have ended their pauses, had none of them gone in a burst.
 	paced time.Duration
 	pause time.Duration
-	// servesUntil is a moment after the last ask of another node.
-	servesUntil time.Duration
 	// timed says that Flush has been asked to come back for the waiting asks.
 	timed bool
 
@@ -47,8 +45,7 @@ type relay struct {
 }
 
 type ask struct {
-	from    uint32
-	arrived time.Duration
+	from uint32
 	*pb.RoundMessage
 }
 
@@ -71,11 +68,9 @@ type tally struct {
 	restarted bool
 }
 
-func (r *relay) takeAsk(now time.Duration, from uint32, m *pb.RoundMessage) {
-	if r.takeClock(m); from != r.Self {
-		r.servesUntil = now + probeEvery
-	}
-	r.queue(ask{from, now, m})
+func (r *relay) takeAsk(from uint32, m *pb.RoundMessage) {
+	r.takeClock(m)
+	r.queue(ask{from, m})
 }
 
 // queue keeps only a node's latest ask, since the result of that also ends its earlier ones.
@@ -125,11 +120,7 @@ func (r *relay) repeat() {
 }
 
 func (r *relay) start(now time.Duration) {
-	sharers := relayCount(r.size())
-	if r.detour.direct && now >= r.servesUntil {
-		sharers = r.size() // since any node may be doing the same
-	}
-	r.pause = time.Duration(sharers) * keeperShare
+	r.pause = time.Duration(relayCount(r.size())) * keeperShare
 	r.paced, r.timed = max(r.paced, now)+r.pause, false
 	t := &tally{id: r.Runtime.Uint64(), sent: now, asks: r.waiting, offer: r.Clock.Now()}
 	r.flights, r.waiting = append(slices.DeleteFunc(r.flights, func(old *tally) bool { return now-old.sent > flightLife }), t), nil
@@ -166,18 +157,18 @@ func (r *relay) takeAnswer(now time.Duration, from uint32, m *pb.RoundMessage) {
 	t.restarted = t.restarted || m.Life != k.Life && !caughtUp
 	// Of two nodes, the elder is in every quorum of every range, and its seal alone ends the epoch.
 	if t.count >= r.epoch.Quorum(t.restarted) || r.epoch.Small && len(r.epoch.Keepers) == 2 && place == 0 && !t.restarted {
-		r.finish(now, i)
+		r.finish(i)
 	}
 }
 
 // finish gives the result of a round to those that asked for it, or for any before it.
-func (r *relay) finish(now time.Duration, i int) {
+func (r *relay) finish(i int) {
 	t := r.flights[i]
 	for _, earlier := range r.flights[:i+1] {
 		for _, a := range earlier.asks {
 			m := &pb.RoundMessage{
 				Kind: pb.RoundMessage_RESULT, Id: a.Id, Version: version(r.epoch), Clock: r.Clock.Now(), Physical: r.Clock.Physical(),
-				Covered: t.offer, Highest: max(t.highest, t.offer), Asked: a.Asked + int64(now-a.arrived),
+				Covered: t.offer, Highest: max(t.highest, t.offer),
 			}
 			if a.Version != m.Version {
 				m.Epoch = r.epoch

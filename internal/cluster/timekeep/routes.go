@@ -3,12 +3,11 @@ package timekeep
 import (
 	"math"
 	"slices"
-	"time"
 
 	"github.com/ebbkv/ebb/internal/base/pb"
 )
 
-// directUpTo is the largest cluster in which every node is its own relay, however quick the network. With more, keeperShare would not leave each
+// directUpTo is the largest cluster in which every node is its own relay. With more, keeperShare would not leave each
 // a round at every beat of its loop. journal/relays.md has the measurements.
 // Only a benchmark changes it.
 var directUpTo = 32
@@ -22,34 +21,6 @@ func relayCount(nodes int) int {
 		return nodes
 	}
 	return int(math.Ceil(math.Sqrt(float64(nodes))))
-}
-
-// A relay costs each round a trip to it and back. Going without one costs a wait instead, since in a large cluster a node has its
-// own turn at the keepers only so often. Where a hop is dear the wait is less, so each node measures the one and knows the other.
-const (
-	// A node goes direct once that trip takes directAbove hundredths of the pause between direct rounds, and until it is under relayedBelow.
-	directAbove, relayedBelow = 40, 25
-	// sampleEvery is how often the trip is measured. A node that goes direct then asks its relay too.
-	sampleEvery = 300 * time.Millisecond
-)
-
-// detour is a node's choice between its relay and rounds of its own.
-type detour struct {
-	direct bool
-	// trip follows the time that the way to the relay and back takes.
-	trip time.Duration
-	// sampled is when it was last measured, and asked when a direct round last went to the relay for that.
-	sampled, asked time.Duration
-}
-
-// note takes the time of one trip. It takes three long ones to go direct, so a hiccup does not have a thousand nodes dial the keepers.
-func (d *detour) note(now, trip time.Duration, nodes int) {
-	if now-d.sampled < sampleEvery/2 {
-		return
-	}
-	pause := time.Duration(nodes) * keeperShare
-	d.sampled, d.trip = now, d.trip+(min(max(trip, 0), pause*3/4)-d.trip)/4
-	d.direct = d.trip > pause*directAbove/100 || d.direct && d.trip > pause*relayedBelow/100
 }
 
 // members caches the nodes that have not left the cluster.

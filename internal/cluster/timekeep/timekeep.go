@@ -18,7 +18,7 @@
 // Each node has three parts, which are state machines without a task, timer or I/O:
 //
 //	asker.go   decides when the node needs a round, and asks a relay for it
-//	relay.go   makes one round for all that have asked; in a small cluster or on a slow network, each node is its own (routes.go)
+//	relay.go   makes one round for all that have asked; in a cluster of few nodes each is its own relay (routes.go)
 //	keeper.go  answers offers
 package timekeep
 
@@ -76,7 +76,6 @@ type Rounds struct {
 type host struct {
 	Config
 	members members
-	detour  detour
 	// The rest is what they leave to be done once the mutex is free.
 	outbox   []envelope
 	released []func()
@@ -146,7 +145,7 @@ func (r *Rounds) receive(now time.Duration, from uint32, m *pb.RoundMessage) {
 	}
 	switch m.Kind {
 	case pb.RoundMessage_ASK:
-		r.relay.takeAsk(now, from, m)
+		r.relay.takeAsk(from, m)
 	case pb.RoundMessage_OFFER:
 		r.post(from, r.keeper.answer(m))
 	case pb.RoundMessage_ANSWER:

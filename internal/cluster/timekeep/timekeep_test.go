@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/ebbkv/ebb/internal/base/pb"
-	"github.com/ebbkv/ebb/internal/base/sched"
 )
 
 func sixKeepers() *pb.Epoch { return epochOf(1, 1, 2, 3, 4, 5, 6) }
@@ -231,25 +230,4 @@ func TestCloseEndsEveryWait(t *testing.T) {
 	n.nodes[8].Close()
 	n.mustFail(before, "stopping")
 	n.mustFail(n.begin(8, waiter{}), "stopping")
-}
-
-func TestNodesGoDirectOnlyWhileTheRelayIsFar(t *testing.T) {
-	n := newNetwork(t, 60, sixKeepers())
-	for _, test := range []struct {
-		latency, lasts time.Duration
-		direct         bool
-	}{{0, time.Second, false}, {4 * time.Millisecond, 200 * time.Millisecond, false}, {4 * time.Millisecond, time.Second, true}, {0, 3 * time.Second, false}} {
-		n.latency = test.latency
-		clear(n.received)
-		for end := n.now + test.lasts; n.now < end; n.sleep(sched.BeatEvery) {
-			for _, m := range n.members {
-				n.begin(m.Id, waiter{})
-			}
-		}
-		n.sleep(30 * time.Millisecond)
-		took, most := n.round(60).took, int(test.lasts/keeperShare*3/2)
-		if n.nodes[60].detour.direct != test.direct || test.direct && took > 3*test.latency || n.received[1] > most {
-			t.Errorf("%+v: a round takes %v, and a keeper has had %d offers", test, took, n.received[1])
-		}
-	}
 }

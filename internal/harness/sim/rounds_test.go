@@ -14,9 +14,6 @@ import (
 
 // What needs the timekeepers, what goes on without them, and what their deaths cost.
 
-// nearby is a latency at which nodes keep to their relays.
-const nearby = 100 * time.Microsecond
-
 func roundOf(message any) *pb.RoundMessage {
 	p, _ := message.(*pb.Packet)
 	return p.GetRound()
@@ -126,13 +123,6 @@ func TestWritesGoOnBesideDeadNodes(t *testing.T) {
 		"two keepers of 12 nodes": {12, keepers(2)},
 		"two keepers of 36 nodes": {36, keepers(2)},
 		"every relay of 36 nodes": {36, func(c *cluster) []*machine { return c.addressees(pb.RoundMessage_ASK) }},
-		"every relay of 36 nodes that are near": {36, func(c *cluster) []*machine {
-			c.network.Weather.Latency = nearby
-			for end := c.world.Now() + 4*time.Second; c.world.Now() < end; {
-				c.write(pick(c.world, keySpace...))
-			}
-			return c.addressees(pb.RoundMessage_ASK)
-		}},
 		"the whole meta range of 12 nodes": {12, func(c *cluster) []*machine {
 			meta := c.admin.ask(c.machines[0], &pb.Request{Op: &pb.Request_Lookup{Lookup: &pb.Lookup{}}}).GetLookup().Meta.Range
 			return slices.DeleteFunc(slices.Clone(c.machines), func(m *machine) bool { return meta.Member(m.id) == nil })
@@ -189,10 +179,10 @@ func TestWritesGoOnBesideNodesThatDieInANewCluster(t *testing.T) {
 	}
 }
 
-// However many nodes write, the keepers hear only from the relays, as long as those are near.
+// However many nodes write, the keepers hear only from the relays.
 func TestRoundsGoThroughFewRelays(t *testing.T) {
 	s := calm(36)
-	s.splitKeys, s.weather.Latency = keySpace[1:], nearby
+	s.splitKeys = keySpace[1:]
 	play(t, s, func(c *cluster) {
 		c.driver.Sleep(time.Second)
 		c.addressees(pb.RoundMessage_ANSWER) // so that each node gives up any other way that it found at the start
