@@ -25,8 +25,8 @@ type network struct {
 	// hold chooses the messages that go to held, and not to their addressee.
 	hold func(letter) bool
 	held []letter
-	// received counts the messages that each node has had.
-	received map[uint32]int
+	// received counts the messages that each node has had, and offers those of that kind.
+	received, offers map[uint32]int
 }
 
 type letter struct {
@@ -70,7 +70,7 @@ func epochOf(number uint64, keepers ...uint32) *pb.Epoch {
 }
 
 func newNetwork(t testing.TB, size uint32, epoch *pb.Epoch) *network {
-	n := &network{t: t, now: time.Second, nodes: make([]*node, size+1), received: map[uint32]int{}, hold: func(letter) bool { return false }}
+	n := &network{t: t, now: time.Second, nodes: make([]*node, size+1), received: map[uint32]int{}, offers: map[uint32]int{}, hold: func(letter) bool { return false }}
 	for id := uint32(1); id <= size; id++ {
 		n.members = append(n.members, &pb.Node{Id: id, Zone: string('a' + rune(id%3))})
 		n.start(id, 1, epoch)
@@ -119,7 +119,9 @@ func (n *network) run(limit time.Duration, done func() bool) {
 }
 
 func (n *network) deliver(l letter) {
-	n.received[l.to]++
+	if n.received[l.to]++; l.Kind == pb.RoundMessage_OFFER {
+		n.offers[l.to]++
+	}
 	n.nodes[l.to].Receive(l.from, l.RoundMessage)
 }
 

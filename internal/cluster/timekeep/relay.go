@@ -12,9 +12,11 @@ import (
 )
 
 const (
-	// keeperShare is the time between a busy relay's rounds, for each relay in the cluster. However many nodes write,
-	// a keeper thus gets at most 25,000 offers a second.
+	// keeperShare is the time between a busy relay's rounds, for each relay in the cluster. However many nodes write, a keeper
+	// thus gets at most 25,000 offers a second. Relays that serve whole groups pause twice as long, and so send half as many.
 	keeperShare = 40 * time.Microsecond
+	// longestSpacing bounds what slow rounds add to that. It is well under leastPatience, so that no asker gives its relay up for it.
+	longestSpacing = 4 * time.Millisecond
 	// burst is how many rounds an idle relay may make without that pause, so that a lone write waits for none.
 	burst = 3
 	// flightLife is how long a round's replies are waited for.
@@ -35,6 +37,8 @@ type relay struct {
 	// paced is when the rounds so far would have ended their pauses, had none of them gone in a burst.
 	paced time.Duration
 	pause time.Duration
+	// spaced is the earliest time for the next round, by the age of those in flight. Keepers that fall behind thus get fewer.
+	spaced time.Duration
 	// timed says that Flush has been asked to come back for the waiting asks.
 	timed bool
 
@@ -87,7 +91,7 @@ func (r *relay) due() time.Duration {
 	if len(r.waiting) == 0 {
 		return sched.Forever
 	}
-	return r.paced - (burst-1)*r.pause
+	return max(r.paced-(burst-1)*r.pause, r.spaced)
 }
 
 // step starts a round if one is due.
@@ -121,6 +125,11 @@ func (r *relay) repeat() {
 
 func (r *relay) start(now time.Duration) {
 	r.pause = time.Duration(relayCount(r.size())) * keeperShare
+	if r.size() > directUpTo { // otherwise its one asker does the spacing
+		if r.pause *= 2; len(r.flights) > 0 {
+			r.spaced = now + min((now-r.flights[0].sent)/overlap, longestSpacing)
+		}
+	}
 	r.paced, r.timed = max(r.paced, now)+r.pause, false
 	t := &tally{id: r.Runtime.Uint64(), sent: now, asks: r.waiting, offer: r.Clock.Now()}
 	r.flights, r.waiting = append(slices.DeleteFunc(r.flights, func(old *tally) bool { return now-old.sent > flightLife }), t), nil

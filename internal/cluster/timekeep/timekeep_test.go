@@ -231,3 +231,28 @@ func TestCloseEndsEveryWait(t *testing.T) {
 	n.mustFail(before, "stopping")
 	n.mustFail(n.begin(8, waiter{}), "stopping")
 }
+
+func TestKeepersGetFewerOffersWhileRoundsAreSlow(t *testing.T) {
+	const lasts = 250 * time.Millisecond
+	for latency, perSecond := range map[time.Duration]float64{0: 13000, 5 * time.Millisecond: 5000} {
+		n := newNetwork(t, 81, sixKeepers())
+		n.latency = latency
+		var all []*outcome
+		for range 2 { // the first time, the nodes learn how long a round takes
+			clear(n.offers)
+			for end := n.now + lasts; n.now < end; n.sleep(hop) {
+				for range 4 {
+					all = append(all, n.begin(uint32(1+len(all)*7%81), waiter{}))
+				}
+			}
+		}
+		if got := float64(n.offers[1]) / lasts.Seconds(); got > perSecond || got < perSecond/2 {
+			t.Errorf("with hops of %v, a keeper gets %.0f offers a second", latency, got)
+		}
+		for _, o := range all {
+			if took := n.mustEnd(o).took; took > 6*latency+2*time.Millisecond {
+				t.Fatalf("with hops of %v, a round takes %v", latency, took)
+			}
+		}
+	}
+}

@@ -130,6 +130,7 @@ func (f *fleet) zone(name string) []*machine {
 // traffic is gets, and a fifth puts, from independent clients at Poisson arrivals.
 type traffic struct {
 	addresses []string
+	rate      float64
 	stopped   bool
 	running   *sched.Group
 	calls     int
@@ -141,7 +142,7 @@ type traffic struct {
 const even, uneven = 100, 0.025
 
 func (f *fleet) offer(clients int, rate, busyShare float64) *traffic {
-	t, rng := &traffic{running: sched.NewGroup(f.driver)}, f.world.Rand
+	t, rng := &traffic{rate: rate, running: sched.NewGroup(f.driver)}, f.world.Rand
 	order, choice := rng.Perm(f.ranges), rand.NewZipf(rng, 1.01, max(1, busyShare*float64(f.ranges)), uint64(f.ranges-1))
 	for i := range clients {
 		address := fmt.Sprint("load", i)
@@ -149,7 +150,7 @@ func (f *fleet) offer(clients int, rate, busyShare float64) *traffic {
 		t.addresses = append(t.addresses, address)
 		t.running.Go(func() {
 			for !t.stopped {
-				f.driver.Sleep(time.Duration(rng.ExpFloat64() * float64(clients) / rate * float64(time.Second)))
+				f.driver.Sleep(time.Duration(rng.ExpFloat64() * float64(clients) / t.rate * float64(time.Second)))
 				key := fmt.Append(nil, tenant(order[choice.Uint64()]), rng.IntN(20))
 				t.running.Go(func() { t.call(f, db, key) })
 			}

@@ -49,8 +49,10 @@ func BenchmarkBusyPut(b *testing.B) {
 	for b.Loop() {
 		inFleet(b, *fleetNodes, *fleetRanges, 0, func(f *fleet) {
 			f.network.Weather.Latency = 2400 * time.Microsecond
-			t := f.offer(1, *fleetRate*float64(f.nodes), even)
-			f.driver.Sleep(time.Second)
+			t := f.offer(1+f.nodes/20, 100*float64(f.nodes), even)
+			f.driver.Sleep(5 * time.Second) // while the clients learn routes and connect
+			t.rate = *fleetRate * float64(f.nodes)
+			f.driver.Sleep(time.Second / 5)
 			t.puts = nil
 			p := f.countPost()
 			f.driver.Sleep(time.Second / 2)
@@ -59,6 +61,7 @@ func BenchmarkBusyPut(b *testing.B) {
 			b.ReportMetric(t.puts[len(t.puts)*99/100].Seconds()*1000, "p99-ms")
 			b.ReportMetric(2*float64(p.byKind["round"].messages)/float64(f.nodes), "round-msgs/node/s")
 			b.ReportMetric(2*float64(p.byAddress[f.having(f.epochOn(f.machines[0]).KeeperIDs())[0].address].messages), "keeper-msgs/s")
+			b.ReportMetric(2*float64(p.byKind["Packet"].messages)/float64(f.nodes), "packets/node/s")
 			t.stop()
 		})
 	}
