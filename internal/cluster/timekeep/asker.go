@@ -209,6 +209,10 @@ func (a *asker) takeResult(now time.Duration, from uint32, m *pb.RoundMessage) {
 		a.current = place
 	}
 	took := now - f.sent
+	if from == a.Self && place > 0 {
+		// A relay needs two trips and a wait for this one. By the node's own pace it would always be late, and never be asked again.
+		took *= 3
+	}
 	a.usual = cmp.Or(a.usual, min(took, longestRetry))
 	took = min(took, 2*a.patience()) // one long outage says little about the next round
 	a.spread += ((took - a.usual).Abs() - a.spread) / 4

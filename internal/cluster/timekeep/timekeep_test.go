@@ -232,27 +232,37 @@ func TestCloseEndsEveryWait(t *testing.T) {
 	n.mustFail(n.begin(8, waiter{}), "stopping")
 }
 
+// busy has every node want a round about every 2 ms. It returns the offers a second that a keeper gets meanwhile, and the longest wait.
+func (n *network) busy(lasts time.Duration) (offers float64, longest time.Duration) {
+	clear(n.offers)
+	var all []*outcome
+	for end := n.now + lasts; n.now < end; n.sleep(hop) {
+		for range len(n.members) / 20 {
+			all = append(all, n.begin(uint32(1+len(all)*7%len(n.members)), waiter{}))
+		}
+	}
+	offers = float64(n.offers[1]) / lasts.Seconds()
+	for _, o := range all {
+		longest = max(longest, n.mustEnd(o).took)
+	}
+	return offers, longest
+}
+
 func TestKeepersGetFewerOffersWhileRoundsAreSlow(t *testing.T) {
-	const lasts = 250 * time.Millisecond
-	for latency, perSecond := range map[time.Duration]float64{0: 13000, 5 * time.Millisecond: 5000} {
+	for latency, most := range map[time.Duration]float64{0: 13000, 5 * time.Millisecond: 5000} {
 		n := newNetwork(t, 81, sixKeepers())
 		n.latency = latency
-		var all []*outcome
-		for range 2 { // the first time, the nodes learn how long a round takes
-			clear(n.offers)
-			for end := n.now + lasts; n.now < end; n.sleep(hop) {
-				for range 4 {
-					all = append(all, n.begin(uint32(1+len(all)*7%81), waiter{}))
-				}
-			}
+		n.busy(probeEvery)
+		// The keepers' silence makes every node its own relay, and each must find its way back.
+		n.silence(1, 2, 3)
+		for _, m := range n.members {
+			n.begin(m.Id, waiter{})
 		}
-		if got := float64(n.offers[1]) / lasts.Seconds(); got > perSecond || got < perSecond/2 {
-			t.Errorf("with hops of %v, a keeper gets %.0f offers a second", latency, got)
-		}
-		for _, o := range all {
-			if took := n.mustEnd(o).took; took > 6*latency+2*time.Millisecond {
-				t.Fatalf("with hops of %v, a round takes %v", latency, took)
-			}
+		n.sleep(stallAfter * 3 / 4)
+		n.silence()
+		n.busy(2 * probeEvery)
+		if offers, longest := n.busy(probeEvery); offers > most || offers < most/2 || longest > 6*latency+2*time.Millisecond {
+			t.Errorf("with hops of %v, a keeper gets %.0f offers a second, and a round takes up to %v", latency, offers, longest)
 		}
 	}
 }

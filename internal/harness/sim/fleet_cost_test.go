@@ -39,7 +39,7 @@ func (f *fleet) countPost() *post {
 }
 
 func kindOf(message any) string {
-	var what any = message
+	what := message
 	switch m := message.(type) {
 	case *pb.Packet:
 		if m.Round != nil {
