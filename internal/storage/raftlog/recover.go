@@ -67,6 +67,10 @@ func (l *Log) recover() error {
 			return err
 		}
 		data = append(data[:last.offset(from)], slices.Concat(copied[:end-from], data[min(last.offset(end), int64(len(data))):])...)
+		// The copy may be torn at a frame that is whole in its own place. Every later start will read on that far, so this one must.
+		if end, err = r.frames(last, data[last.offset(end):], end); err != nil {
+			return err
+		}
 	}
 	// A file that ends in its trailer was copied before its notes were, and is merely an older log. But if it also has the
 	// trailer that a note expects, the earlier one is in a block that the disk failed to overwrite.
