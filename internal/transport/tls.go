@@ -49,9 +49,11 @@ func shakeHands(ctx context.Context, conn net.Conn, inLockstep bool, end func(ne
 	s := &Secure{Conn: end(w, config), wire: w}
 	w.enter(gate)
 	err := s.HandshakeContext(ctx)
-	w.leaveGate()
+	if w.leaveGate(); err != nil {
+		return s, err // and w stays as it is: once ctx has ended, TLS may be closing it from another goroutine
+	}
 	w.Conn, w.gate = conn, nil
-	return s, err
+	return s, nil
 }
 
 func (s *Secure) detach() { s.wire.detached = true }

@@ -2,9 +2,11 @@ package transport
 
 import (
 	"bytes"
+	"context"
 	"crypto/ed25519"
 	"crypto/tls"
 	"crypto/x509"
+	"io"
 	"math/rand/v2"
 	"net"
 	"slices"
@@ -68,5 +70,22 @@ func TestDetachedTLSTakesBytesCutAnywhere(t *testing.T) {
 	records[10]++
 	if server.decrypt(records, func([]byte) error { return nil }) == nil {
 		t.Error("a changed record was taken")
+	}
+}
+
+// TLS closes the connection of an abandoned handshake from another goroutine, which may still be at it when the handshake returns.
+func TestAbandonedHandshakeClosesItsConnection(t *testing.T) {
+	abandoned, abandon := context.WithCancel(t.Context())
+	abandon()
+	config := testTLS(t)
+	for range 20 {
+		near, far := net.Pipe()
+		_ = near.SetDeadline(time.Unix(1, 0)) // so that it fails without waiting for that goroutine
+		if _, err := shakeHands(abandoned, near, true, tls.Client, config, nil); err == nil {
+			t.Fatal("the handshake succeeded")
+		}
+		if _, err := io.ReadAll(far); err != nil {
+			t.Fatal(err)
+		}
 	}
 }
