@@ -10,7 +10,7 @@ Figures are for the billing mix from 256 clients in one process, against three n
 | **One poller for all the clients of a process** | 90 | 33 |
 | That, and writing on the caller's goroutine unless another call came within 200 µs | 87; 115 | 40; 47 |
 
-The second figure in a cell is from a later run, when the host was busier. FINAL
+The second figure in a cell is from a later run, when the host was busier.
 
 **The poller** is the node's own. An answer used to wake its connection's goroutine, which read once for the answer and again to learn that there was no more. Now one worker reads each ready connection once, into a buffer that is in the processor's cache.
 A connection also drops from about 30 KiB to 14, which is what lets a client of 300 nodes fit in 10 MiB. It works on Linux only, and elsewhere the goroutines remain.

@@ -1,7 +1,5 @@
 # One sync for a write, and a thread that never returns
 
-The method is that of [the request path's table](request-path-costs.md).
-
 ## The second sync
 
 **Problem.** The log's end cannot vouch for itself, so each write was [copied into a second file](bugs/damaged-last-sync-passes-for-torn.md), and both were synced at once. That doubled the syncs, and took a second goroutine and thread for each.
@@ -47,4 +45,4 @@ At saturation it changes nothing: in four pairs of runs, puts cost 55 to 66 µs 
 
 ## What each gains
 
-@SYNC@
+Neither was timed alone on a quiet machine when it was made. A throwaway trial of one sync for a batch, on a crowded one, gave 0.94 ± 0.07 of the CPU at 12,000 requests a second, and no change at 50,000.

@@ -30,7 +30,7 @@ A term is now in the log as soon as it is raised. That made one condition for a 
 
 ## What it gains
 
-@RAFT@
+A lone put went from 294 allocations to 74. The CPU was not timed alone on a quiet machine when the change was made.
 
 ## Flat frames
 

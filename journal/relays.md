@@ -1,5 +1,7 @@
 # Direct and relayed rounds
 
+The relays' pace has been halved since: see [rounds on a slow network](rounds-on-a-slow-network.md).
+
 **Problem.** A busy node needs a [round](timekeepers.md) at every beat of its loop, which is 770 a second. If 300 nodes each asked the timekeepers, each of those would answer 230,000 offers a second, on top of its own ranges.
 
 **Options.** In a direct round a node asks the timekeepers itself. In a relayed one it asks a relay, which makes one round for its whole group, at the price of one more round trip. Both are built, and share their code: a node makes a direct round by being its own relay.

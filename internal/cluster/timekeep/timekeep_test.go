@@ -252,17 +252,20 @@ func TestKeepersGetFewerOffersWhileRoundsAreSlow(t *testing.T) {
 	for latency, most := range map[time.Duration]float64{0: 13000, 5 * time.Millisecond: 5000} {
 		n := newNetwork(t, 81, sixKeepers())
 		n.latency = latency
-		n.busy(probeEvery)
-		// The keepers' silence makes every node its own relay, and each must find its way back.
+		check := func(after string) {
+			n.busy(2 * probeEvery)
+			if offers, longest := n.busy(probeEvery); offers > most || offers < most/2 || longest > 6*latency+2*time.Millisecond {
+				t.Errorf("with hops of %v, after %s, a keeper gets %.0f offers a second, and a round takes up to %v", latency, after, offers, longest)
+			}
+		}
+		// Both make rounds late, so that nodes turn to other relays, or to themselves. Each must find its way back.
+		check("the start")
 		n.silence(1, 2, 3)
 		for _, m := range n.members {
 			n.begin(m.Id, waiter{})
 		}
 		n.sleep(stallAfter * 3 / 4)
 		n.silence()
-		n.busy(2 * probeEvery)
-		if offers, longest := n.busy(probeEvery); offers > most || offers < most/2 || longest > 6*latency+2*time.Millisecond {
-			t.Errorf("with hops of %v, a keeper gets %.0f offers a second, and a round takes up to %v", latency, offers, longest)
-		}
+		check("the keepers' silence")
 	}
 }
