@@ -220,7 +220,8 @@ func (c *cluster) killAtRewindStep(r *rewind, steps []func(*pb.Request) bool) {
 
 // Each try of the write takes longer to arrive than the gap between two rewinds of its key.
 func TestRewindsBackToBackDoNotStarveAWrite(t *testing.T) {
-	play(t, longMemory(3), func(c *cluster) {
+	t.Parallel()
+	putSlowly := func(c *cluster) *check.Call {
 		to := c.write(keySpace...)
 		c.network.Lag = func(req *pb.Request) time.Duration {
 			if req.GetTxn().GetTag() == "slow" {
@@ -233,7 +234,25 @@ func TestRewindsBackToBackDoNotStarveAWrite(t *testing.T) {
 			a.rewind(rewindOf(points("c"), max(to, c.witness.clock-time.Second.Microseconds()), ""))
 		})()
 		c.require("a write", &c.admin.put("", "c").Call, check.OK)
-		c.require("the slow write", &c.admin.put("slow", "c").Call, check.OK)
+		return &c.admin.put("slow", "c").Call
+	}
+	t.Run("it is acknowledged", func(t *testing.T) {
+		play(t, longMemory(3), func(c *cluster) {
+			c.network.Sturdy = true
+			c.require("the slow write", putSlowly(c), check.OK)
+		})
+	})
+	// Here the network breaks the connection of a slow try one time in two, so it may lose every answer.
+	t.Run("it is applied though connections break", func(t *testing.T) {
+		play(t, longMemory(3), func(c *cluster) {
+			call := putSlowly(c)
+			ctx, cancel := c.admin.context()
+			defer cancel()
+			history, err := c.admin.client.History(ctx, []byte("c"), client.HistoryOptions{}).Collect()
+			if !slices.ContainsFunc(history, func(v client.Version) bool { return v.Tag == "slow" }) {
+				c.fail("scenario", "the slow write ended with %v, and its key's history lacks it (%v)", call.Err, err)
+			}
+		})
 	})
 }
 
