@@ -31,6 +31,22 @@ func printed(print func(a *app)) string {
 	return out.String()
 }
 
+func checkKeysReadBack(t rapid.TB, x, y []byte) {
+	for _, appendLine := range []func([]byte, client.Row) []byte{new(app).appendRow, new(app).appendRowKey} {
+		listing := appendLine(append(appendLine(nil, client.Row{Key: x, Value: y}), '\n'), client.Row{Key: y, Value: x})
+		got, err := (&app{stdin: bytes.NewReader(listing)}).readKeys("-", bulk.ReadOptions{})
+		if err != nil || !slices.EqualFunc(got.keys, [][]byte{x, y}, bytes.Equal) {
+			t.Fatalf("%s read back as %q, %v", listing, got.keys, err)
+		}
+	}
+}
+
+func TestKeyThatIsAHeaderOnlyOnceQuotedReadsBack(t *testing.T) {
+	for _, key := range []string{`";key;`, `",KEY,key,`, `"|key_base64|`} {
+		checkKeysReadBack(t, []byte(key), []byte("a"))
+	}
+}
+
 func TestShownKeysAndSpansReadBack(t *testing.T) {
 	key := rapid.Custom(func(t *rapid.T) []byte {
 		piece := rapid.SampledFrom([]string{"a", "b", ".", "..", `"`, " ", "\t", ",", ";", "|", "#", "{", `\`, "\x00", "\xff", "é", "[", "]", "--", "(1 row)", "key", "value", "ebb_export", "\u200b"})
@@ -38,13 +54,7 @@ func TestShownKeysAndSpansReadBack(t *testing.T) {
 	})
 	rapid.Check(t, func(t *rapid.T) {
 		x, y := key.Draw(t, "x"), key.Draw(t, "y")
-		for _, appendLine := range []func([]byte, client.Row) []byte{new(app).appendRow, new(app).appendRowKey} {
-			listing := appendLine(append(appendLine(nil, client.Row{Key: x, Value: y}), '\n'), client.Row{Key: y, Value: x})
-			got, err := (&app{stdin: bytes.NewReader(listing)}).readKeys("-", bulk.ReadOptions{})
-			if err != nil || !slices.EqualFunc(got.keys, [][]byte{x, y}, bytes.Equal) {
-				t.Fatalf("%s read back as %q, %v", listing, got.keys, err)
-			}
-		}
+		checkKeysReadBack(t, x, y)
 		for _, span := range []client.Span{client.Key(x), client.Prefix(x), {Start: x}, {End: x}, {Start: x, End: y}} {
 			if span.IsAll() || len(span.End) > 0 && bytes.Compare(span.Start, span.End) >= 0 {
 				continue

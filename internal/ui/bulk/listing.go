@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"slices"
+	"regexp"
 	"strconv"
 	"unicode/utf8"
 
@@ -46,7 +46,7 @@ func (s listSyntax) parseLine(c *chunk, line []byte, number int) error {
 	case !s.guessed:
 	case startsJSON(key):
 		return errMayBeJSON
-	case slices.ContainsFunc(bytes.Split(line, []byte("\t")), namesKeys) || !hasTab && looksLikeHeader(line):
+	case mayBeHeader(line):
 		return errMayBeHeader
 	case !hasTab && endsTable(line):
 		return errMayBeTable
@@ -81,30 +81,42 @@ func namesKeys(cell []byte) bool {
 	return bytes.EqualFold(cell, []byte("key")) || bytes.EqualFold(cell, []byte("key_base64"))
 }
 
-// Unmistakable rewrites the line of a listing that begins at dst[start], if Read could take it for a header of tabs or of one column.
-// It escapes a letter of each cell that could name the column of keys. Quotes would not do, since tables have them too.
+// Unmistakable rewrites the line of a listing that begins at dst[start], if Read could take it for a header.
+// It escapes a letter of each word that could name the column of keys. Quotes would not do, since tables have them too.
 func Unmistakable(dst []byte, start int) []byte {
-	for cell := range bytes.SplitSeq(dst[start:], []byte("\t")) {
-		if namesKeys(cell) {
-			return append(dst[:start], escapeNames(dst[start:])...)
-		}
+	line := dst[start:]
+	if !mayBeHeader(line) {
+		return dst
 	}
-	return dst
-}
-
-func escapeNames(line []byte) []byte {
 	cells := bytes.Split(line, []byte("\t"))
 	for i, cell := range cells {
-		if !namesKeys(cell) {
-			continue
+		if len(cells) == 1 || namesKeys(cell) {
+			cells[i] = escapeNames(cell)
 		}
-		if cell[0] != '"' {
-			cell = strconv.AppendQuote(nil, string(cell))
-		}
-		at := bytes.IndexAny(cell, "eE")
-		cells[i] = fmt.Appendf(nil, `%s\x%x%s`, cell[:at], cell[at], cell[at+1:])
 	}
-	return bytes.Join(cells, []byte("\t"))
+	return append(dst[:start], bytes.Join(cells, []byte("\t"))...)
+}
+
+// mayBeHeader reports whether a line of a listing could be a table's header. The reader and the writer must agree on that.
+func mayBeHeader(line []byte) bool {
+	for cell := range bytes.SplitSeq(line, []byte("\t")) {
+		if namesKeys(cell) {
+			return true
+		}
+	}
+	return bytes.IndexByte(line, '\t') < 0 && looksLikeHeader(line)
+}
+
+var keyWord = regexp.MustCompile(`(?i)key`)
+
+func escapeNames(cell []byte) []byte {
+	if cell[0] != '"' {
+		cell = strconv.AppendQuote(nil, string(cell))
+	}
+	return keyWord.ReplaceAllFunc(cell, func(word []byte) []byte {
+		at := len(word) - len("ey")
+		return fmt.Appendf(nil, `%s\x%x%s`, word[:at], word[at], word[at+1:])
+	})
 }
 
 // looksLikeHeader reports whether a key could be divided into a header's cells.
