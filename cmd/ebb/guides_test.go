@@ -129,3 +129,20 @@ func TestLedgerPage(t *testing.T) {
 		t.Errorf("the example printed\n%s\nand should end with\n%s", example.stdout, want)
 	}
 }
+
+// The tutorial's first block starts the cluster. Each of the others is followed by some of its output.
+func TestTutorial(t *testing.T) {
+	t.Parallel()
+	s, _ := startCluster(t)
+	const between = "=== next block"
+	commands, shown := blocks(t, "tutorial.md", "sh")[1:], blocks(t, "tutorial.md", "")
+	printed := strings.Split(s.run("%s", strings.Join(commands, "echo "+between+"\n")).stdout, between)
+	if len(printed) != len(shown) {
+		t.Fatalf("the tutorial has %d blocks of commands, and %d of output", len(printed), len(shown))
+	}
+	for i, want := range shown {
+		if !regexp.MustCompile("(?m)^" + strings.ReplaceAll(regexp.QuoteMeta(want), "…", ".*")).MatchString(printed[i]) {
+			t.Errorf("%s\nprinted\n%s\nwithout\n%s", commands[i], printed[i], want)
+		}
+	}
+}
