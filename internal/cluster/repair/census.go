@@ -113,7 +113,7 @@ func (c *census) others() (sum others) {
 
 func (c *census) bytes() (sum int64) {
 	for _, s := range c.slices {
-		sum += s.table.bytes()
+		sum += s.bytes()
 	}
 	return sum
 }

@@ -53,7 +53,7 @@ func (p *Plan) request(t *task) *pb.CountSlice {
 // prepare finds the sources that a task must read.
 func (t *task) prepare() *task {
 	for _, s := range t.slices[0].round.sources {
-		if !(s.tally && t.skipsLeft) && slices.ContainsFunc(s.parts, t.reaches) {
+		if (!s.tally || !t.skipsLeft) && slices.ContainsFunc(s.parts, t.reaches) {
 			t.sources = append(t.sources, s)
 		}
 	}
