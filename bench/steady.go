@@ -177,9 +177,9 @@ func (o *overwritten) write(ctx context.Context, keys []int) error {
 	return err
 }
 
-func (o *overwritten) audit(ctx context.Context) error {
+func (o *overwritten) audit(ctx context.Context, options client.ScanOptions) error {
 	k := 0
-	for row, err := range o.Scan(ctx, []client.Span{client.Prefix([]byte("invoices/"))}, client.ScanOptions{}).Borrow() {
+	for row, err := range o.Scan(ctx, []client.Span{client.Prefix([]byte("invoices/"))}, options).Borrow() {
 		if err != nil {
 			return err
 		}
@@ -259,7 +259,7 @@ func (t *trial) overwrite(ctx context.Context, what string, generate func(*rand.
 		}
 	}
 	cpu, cpuErr := cpuSeconds(ebb)
-	if err := errors.Join(err, cpuErr, writers.Wait(), o.audit(ctx)); err != nil {
+	if err := errors.Join(err, cpuErr, writers.Wait(), o.audit(ctx, client.ScanOptions{})); err != nil {
 		return err
 	}
 	log.Printf("    %.2f", ratios)
