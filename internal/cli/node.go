@@ -9,6 +9,7 @@ import (
 	"os/signal"
 	"runtime/debug"
 	"syscall"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -44,6 +45,11 @@ It logs to standard error, as JSON with --json.`,
 			}
 			config.Memory, config.Version, config.Logger = int64(memory), version(), a.nodeLogger(level)
 			config.ThinSlices = os.Getenv(devcluster.ThinSlicesVariable) != ""
+			if delay := os.Getenv(devcluster.ReadDelayVariable); delay != "" {
+				if config.Tuning.ReadDelay, err = time.ParseDuration(delay); err != nil {
+					return usagef("%s: %w", devcluster.ReadDelayVariable, err)
+				}
+			}
 			config.Fatal = func(err error) {
 				config.Logger.Error("stopping at once", "error", err)
 				if a.flushLog(); isSecondCopy(err) {
@@ -65,6 +71,7 @@ It logs to standard error, as JSON with --json.`,
 	flags.BoolVar(&config.Insecure, "insecure", false, "listen beyond loopback without TLS or logins")
 	roots.add(cmd)
 	flags.Var(&memory, "memory", "the memory that the process aims to stay within")
+	flags.BoolVar(&config.Tuning.Zstd, "zstd", false, "compress old data harder: less disk, and more CPU to read it")
 	flags.TextVar(&level, "log-level", slog.LevelInfo, "the least `level` to log: debug, info, warn or error")
 	flags.BoolVar(&lifeline, devcluster.LifelineFlag, false, "stop when standard input ends")
 	_ = flags.MarkHidden(devcluster.LifelineFlag)

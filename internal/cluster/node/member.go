@@ -135,7 +135,7 @@ func (n *Node) open(id *pb.Identity, known *pb.Known) error {
 	var err error
 	m.store, err = store.Open(store.Config{
 		Runtime: m.rt, FS: cfg.FS, Dir: n.folder.path(storeFolder), Logger: m.log, Cluster: m.cluster, Node: m.id, Clock: n.clock,
-		Memory: cfg.Memory, Answers: cfg.Answers, Simulated: cfg.Simulated, Router: m.router, Loop: cfg.Loop, Send: m.send, LastStop: m.lastStop(), Others: m.others,
+		Memory: cfg.Memory, Tuning: cfg.Tuning, Answers: cfg.Answers, Simulated: cfg.Simulated, Router: m.router, Loop: cfg.Loop, Send: m.send, LastStop: m.lastStop(), Others: m.others,
 		RunRecord: cfg.RunRecord, Epoch: m.epochs.Current().GetNumber(), Fatal: func(err error) { cfg.Fatal(n.folder.storeFailed(err)) },
 		NewLife: m.newLife, NewRangeID: m.newRangeID, DoubtMislaid: m.jobs.DoubtMislaid, Abandoned: func() []*pb.Span { return m.policy().GetAbandoned() },
 		Coordinator: m.coordinator, NeighbourSilent: m.reverts.Look, Order: m.rounds,

@@ -22,6 +22,7 @@ import (
 	"github.com/ebbkv/ebb/internal/base/sched"
 	"github.com/ebbkv/ebb/internal/kv/replica"
 	"github.com/ebbkv/ebb/internal/kv/route"
+	"github.com/ebbkv/ebb/internal/storage/mvcc"
 	"github.com/ebbkv/ebb/internal/storage/object"
 	"github.com/ebbkv/ebb/internal/storage/runrecord"
 )
@@ -46,6 +47,7 @@ type Config struct {
 	// Memory is the store's budget in bytes.
 	Memory    int64
 	Simulated bool
+	Tuning    mvcc.Tuning
 	// ThinSlices is as in rewind.Config.
 	ThinSlices bool
 	// Answers, if set, is the memory in which large answers must find room.

@@ -72,7 +72,7 @@ func (n *Node) beginLoad(b *pb.Bootstrap) error {
 		defer l.ended.Notify()
 		defer cancel()
 		err := l.Load(ctx, store.Config{
-			Runtime: cfg.Runtime, FS: cfg.FS, Dir: n.folder.path(storeFolder), Logger: cfg.Logger, Memory: cfg.Memory, Simulated: cfg.Simulated, Fatal: cfg.Fatal,
+			Runtime: cfg.Runtime, FS: cfg.FS, Dir: n.folder.path(storeFolder), Logger: cfg.Logger, Memory: cfg.Memory, Tuning: cfg.Tuning, Simulated: cfg.Simulated, Fatal: cfg.Fatal,
 		}, b.Ranges)
 		if err != nil {
 			cfg.Logger.Warn("loading the backup has failed", "error", err)

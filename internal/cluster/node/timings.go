@@ -7,7 +7,7 @@ import (
 	"github.com/ebbkv/ebb/internal/kv/store"
 )
 
-// Timings returns the node's histograms of latency, and the state of its budget. They are blank until it is a member.
+// Timings returns the node's histograms of latency, its engine's metrics and the state of its budget. They are blank until it is a member.
 func (n *Node) Timings() ([]prometheus.Collector, *budget.Report) {
 	m, err := n.active()
 	if err != nil {

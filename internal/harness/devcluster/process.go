@@ -19,6 +19,9 @@ const LifelineFlag = "stop-with-stdin"
 // That only costs time, so it is for tests alone. See journal/slices-of-time.md.
 const ThinSlicesVariable = "EBB_TEST_THIN_SLICES"
 
+// ReadDelayVariable, if it is set to a duration in a node's environment, is added to each read of its tables. It is for benchmarks.
+const ReadDelayVariable = "EBB_TEST_READ_DELAY"
+
 // stopTimeout is how long a node gets to stop before it is killed.
 const stopTimeout = 30 * time.Second
 

@@ -96,10 +96,14 @@ func (s *Store) openFiles() (err error) {
 		})
 		d.fs = s.disk.calls.FS(d.ballast)
 		engineFS = d.fs
+		if kept := ballast.KeptForRoot(s.cfg.Dir); kept > leastReserve/4 {
+			s.cfg.Logger.Warn("if a program of root's fills this disk, the node cannot use the space that it has set aside: "+
+				"let it use the blocks that are kept for root, with tune2fs -u USER or -m 0", "kept", kept)
+		}
 	}
 	s.log, s.engine, err = openPair(s.cfg.Dir,
 		raftlog.Options{FS: d.fs, SegmentBytes: s.sizes.segment, CacheBytes: s.sizes.logCache, Fatal: s.cfg.Fatal},
-		mvcc.Options{FS: engineFS, Memory: s.sizes.engine, Logger: s.cfg.Logger, ManualFlush: s.cfg.Simulated, Budget: s.budget, Fatal: s.cfg.Fatal})
+		mvcc.Options{FS: engineFS, Memory: s.sizes.engine, Logger: s.cfg.Logger, ManualFlush: s.cfg.Simulated, Budget: s.budget, Fatal: s.cfg.Fatal, Tuning: s.cfg.Tuning})
 	s.disk.opened.Store(true)
 	return err
 }

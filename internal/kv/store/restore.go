@@ -19,10 +19,10 @@ type Restoring struct {
 	log    *raftlog.Log
 }
 
-// OpenToRestore creates a store's files in an empty folder. Of cfg it uses FS, Dir, Logger, Memory, Simulated and Fatal.
+// OpenToRestore creates a store's files in an empty folder. Of cfg it uses FS, Dir, Logger, Memory, Tuning, Simulated and Fatal.
 func OpenToRestore(cfg Config) (*Restoring, error) {
 	log, engine, err := openPair(cfg.Dir, raftlog.Options{FS: cfg.FS},
-		mvcc.Options{FS: cfg.FS, Memory: sizesFor(cfg).engine, Logger: cfg.Logger, ManualFlush: cfg.Simulated, Fatal: cfg.Fatal})
+		mvcc.Options{FS: cfg.FS, Memory: sizesFor(cfg).engine, Logger: cfg.Logger, ManualFlush: cfg.Simulated, Fatal: cfg.Fatal, Tuning: cfg.Tuning})
 	if err != nil {
 		return nil, err
 	}

@@ -36,6 +36,7 @@ import (
 	"github.com/ebbkv/ebb/internal/replication/consensus"
 	"github.com/ebbkv/ebb/internal/replication/lease"
 	"github.com/ebbkv/ebb/internal/storage/cache"
+	"github.com/ebbkv/ebb/internal/storage/mvcc"
 	"github.com/ebbkv/ebb/internal/storage/runrecord"
 )
 
@@ -51,6 +52,7 @@ type Config struct {
 	Clock *hlc.Clock
 	// Memory is the node's whole budget, of which the store's caches take a part.
 	Memory int64
+	Tuning mvcc.Tuning
 	// Answers is replica.Shared's.
 	Answers replica.Answers
 	// Simulated shrinks every size, so that a small run reaches the paths of a large one.

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"slices"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -8,6 +9,7 @@ import (
 	"github.com/ebbkv/ebb/internal/base/budget"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/kv/replica"
+	"github.com/ebbkv/ebb/internal/storage/mvcc"
 )
 
 // slowRequest is how long a request must take for its stages to be recorded.
@@ -64,11 +66,15 @@ func newTimings() *timings {
 	return t
 }
 
-// BlankTimings returns the histograms of a store that has done nothing.
-func BlankTimings() []prometheus.Collector { return newTimings().all }
+// BlankTimings is Timings for a store that has done nothing.
+func BlankTimings() []prometheus.Collector {
+	return append(newTimings().all, engineMetrics(func() mvcc.Stats { return mvcc.Stats{} }))
+}
 
-// Timings returns the store's histograms of latency.
-func (s *Store) Timings() []prometheus.Collector { return s.timings.all }
+// Timings returns the store's histograms of latency, and its engine's metrics.
+func (s *Store) Timings() []prometheus.Collector {
+	return append(slices.Clip(s.timings.all), engineMetrics(s.engine.Stats))
+}
 
 // Budget returns what background work and long reads spend from.
 func (s *Store) Budget() *budget.Budget { return s.budget }

@@ -19,6 +19,7 @@ import (
 	"github.com/ebbkv/ebb/internal/cluster/node"
 	"github.com/ebbkv/ebb/internal/serve/auth"
 	"github.com/ebbkv/ebb/internal/storage/blocking"
+	"github.com/ebbkv/ebb/internal/storage/mvcc"
 	"github.com/ebbkv/ebb/internal/storage/object"
 	"github.com/ebbkv/ebb/internal/transport"
 	"github.com/ebbkv/ebb/internal/transport/socket"
@@ -36,6 +37,7 @@ type Config struct {
 	Insecure  bool          // allows listening beyond loopback without Certs
 	Memory    int64         // for the whole process; the default is DefaultMemory
 	Backups   object.Opener // opens the places under --backup-root; without it there are none
+	Tuning    mvcc.Tuning
 	// ThinSlices is as in rewind.Config.
 	ThinSlices bool
 	Version    string
@@ -104,7 +106,7 @@ func Start(config Config) (_ *Server, err error) {
 	advertise := cmp.Or(config.Advertise, listener.Addr().String())
 	requests := transport.NewMemory(requestMemory(config.Memory))
 	s.node, err = node.Start(node.Config{
-		Runtime: sched.Real, FS: blocking.FS, Dir: config.Dir, RunRecord: record, Logger: config.Logger,
+		Runtime: sched.Real, FS: blocking.FS, Dir: config.Dir, Tuning: config.Tuning, RunRecord: record, Logger: config.Logger,
 		Address: advertise, Listens: acceptsAt(listener), Machine: machineAddresses(listener), Zone: config.Zone, Version: config.Version, Join: config.Join, Memory: config.Memory, Answers: requests, Backups: config.Backups,
 		Network: s.pool, SendPacket: s.pool.SendPacket, Loop: s.poller, Usage: usage, CertExpires: certExpires, Fatal: config.Fatal, ThinSlices: config.ThinSlices,
 	})

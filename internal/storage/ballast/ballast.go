@@ -138,6 +138,11 @@ func (f file) WriteAt(p []byte, offset int64) (int, error) {
 	return f.insist(func(done int) (int, error) { return f.File.WriteAt(p[done:], offset+int64(done)) })
 }
 
+func (f file) Preallocate(offset, length int64) error {
+	_, err := f.insist(func(int) (int, error) { return 0, f.File.Preallocate(offset, length) })
+	return err
+}
+
 func (f file) insist(write func(done int) (int, error)) (done int, err error) {
 	for again := true; again; again = f.fs.retry(err, f.exempt) {
 		var n int

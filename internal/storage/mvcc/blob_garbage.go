@@ -1,8 +1,10 @@
 package mvcc
 
 import (
+	"context"
 	"errors"
 	"io/fs"
+	"slices"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -30,6 +32,9 @@ type blobRewrites struct {
 	output, abandoned atomic.Pointer[rewriteOutput]
 	// next is when tendBlobs next acts, in Unix nanoseconds.
 	next atomic.Int64
+	// garbage is what tendBlobs last found, and changed is since when.
+	garbage uint64
+	changed time.Time
 }
 
 // rewriteOutput can be closed while Pebble's writer, which a failed rewrite does not stop, is still using it.
@@ -81,8 +86,36 @@ func (u *upkeep) rewriteEnds(info pebble.BlobFileRewriteInfo) {
 	u.backgroundError(info.Err)
 }
 
-// tendBlobs clears up after a failed rewrite, and has Pebble begin one that is due.
-func (u *upkeep) tendBlobs() error {
+// reclaimBlobs takes one table down a level if it has a range deletion that may cover large values, and reports whether it did.
+// Pebble's estimates leave those out, so a replica that has moved away would otherwise keep them for good.
+func (u *upkeep) reclaimBlobs(ctx context.Context) (compacted bool, err error) {
+	levels, err := u.db.SSTables()
+	if err != nil {
+		return false, err
+	}
+	var withBlobs []pebble.SSTableInfo
+	var tables []candidate
+	for level, inLevel := range slices.Backward(levels) {
+		for _, t := range inLevel { // level 0 has the oldest first
+			covered := func(older pebble.SSTableInfo) bool { return overlap(older, t) }
+			// In level 0 the estimate also leaves out that level's other tables.
+			deletes := t.TableStats.RangeDeletionsBytesEstimate > 0 || level == 0 && t.TableStats.NumDeletions > 0
+			if deletes && level < len(levels)-1 && slices.ContainsFunc(withBlobs, covered) {
+				tables = append(tables, candidate{first: t.Smallest.UserKey})
+			}
+			if len(t.GetBlobReferenceFiles()) > 0 {
+				withBlobs = append(withBlobs, t)
+			}
+		}
+	}
+	if err = u.compactFirst(ctx, tables); outOfSpace(err) {
+		return false, nil
+	}
+	return len(tables) > 0, err
+}
+
+// tendBlobs clears up after a failed rewrite, and if it is eager has Pebble begin one that is due.
+func (u *upkeep) tendBlobs(eager bool) error {
 	b := &u.blobs
 	if f := b.abandoned.Swap(nil); f != nil {
 		_ = f.Close() // its contents do not matter
@@ -97,10 +130,15 @@ func (u *upkeep) tendBlobs() error {
 	b.allowed.Store(true)
 	m := u.db.Metrics()
 	garbage := m.BlobFiles.ValueSize - min(m.BlobFiles.ValueSize, m.BlobFiles.ReferencedValueSize)
-	if !u.short.Load() || m.Compact.NumInProgress > 0 || float64(garbage) <= u.blobGarbageRatio()*float64(m.BlobFiles.ValueSize) {
+	if garbage != b.garbage {
+		b.garbage, b.changed = garbage, time.Now()
+	}
+	// Every file has come of age by then, so that further reminders would only keep an idle node flushing.
+	hopeful := u.short.Load() || time.Since(b.changed) < 2*blobAge
+	if !eager || !hopeful || m.Compact.NumInProgress > 0 || float64(garbage) <= u.blobGarbageRatio()*float64(m.BlobFiles.ValueSize) {
 		return nil
 	}
-	// Pebble looks at the files' ages only when its tables change, and a node that is full may get no writes.
+	// Pebble looks at the files' ages only when its tables change, and a node that is full or idle may get no writes.
 	if err := u.db.Set(formatKey, []byte(strconv.Itoa(formatVersion)), pebble.NoSync); err != nil {
 		return err
 	}

@@ -79,5 +79,5 @@ func (fs bufferedFS) openBlob(name string, opts ...vfs.OpenOption) (vfs.File, er
 	if err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
-	return checkedFile{File: file, name: name, fatal: fatal, blobBytes: size}, nil
+	return checkedFile{File: file, name: name, upkeep: fs.upkeep, blobBytes: size}, nil
 }

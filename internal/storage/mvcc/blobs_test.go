@@ -13,6 +13,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/ebbkv/ebb/internal/base/keys"
 )
 
 func (f *fixture) blobFiles() (paths []string) {
@@ -148,4 +150,88 @@ func TestRewriteWithoutRoomLeavesNoFileAndIsTriedAgain(t *testing.T) {
 	f.await("the space", func() bool { return f.engine.db.Metrics().BlobFiles.LiveSize < largeValues*largeValue*2/3 })
 	f.mustHold("k000001", 20)
 	f.must(f.engine.Close())
+}
+
+// blobQuota has room for so many bytes in each blob file.
+type blobQuota struct {
+	vfs.FS
+	room, refusals *atomic.Int64
+}
+
+type limitedBlob struct {
+	vfs.File
+	disk        blobQuota
+	size, taken int64
+}
+
+func (d blobQuota) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	file, err := d.FS.Create(name, category)
+	if err != nil || !strings.HasSuffix(name, blobSuffix) {
+		return file, err
+	}
+	return &limitedBlob{File: file, disk: d}, nil
+}
+
+func (f *limitedBlob) Preallocate(offset, length int64) error {
+	if offset+length > max(f.taken, f.disk.room.Load()) {
+		f.disk.refusals.Add(1)
+		return syscall.ENOSPC
+	}
+	f.taken = max(f.taken, offset+length)
+	return nil
+}
+
+func (f *limitedBlob) Write(p []byte) (int, error) {
+	if err := f.Preallocate(f.size, int64(len(p))); err != nil {
+		return 0, err
+	}
+	f.size += int64(len(p))
+	return f.File.Write(p)
+}
+
+func TestDiskMayEndAnywhereInABlobFile(t *testing.T) {
+	for name, write := range map[string]func(*fixture){
+		"random":       func(f *fixture) { f.fill("k", 1, 10, largeValue) },
+		"compressible": func(f *fixture) { f.put("k000000", 10, strings.Repeat("v", largeValue), "") },
+	} {
+		flush := func(t *testing.T, room int64, fits bool) (size int64) {
+			disk := blobQuota{vfs.NewMem(), new(atomic.Int64), new(atomic.Int64)}
+			disk.room.Store(room)
+			f, _ := openFragile(t, disk, "data")
+			write(f)
+			flushed := make(chan error)
+			go func() { flushed <- f.engine.Flush() }()
+			f.await("the flush to fail twice", func() bool { return fits || disk.refusals.Load() > 1 })
+			disk.room.Store(1 << 30)
+			f.must(<-flushed)
+			f.mustHold("k000000", 10)
+			size = int64(f.engine.db.Metrics().BlobFiles.LiveSize)
+			f.must(f.engine.Close())
+			return size
+		}
+		t.Run(name, func(t *testing.T) {
+			size := flush(t, 1<<30, true)
+			for _, room := range []int64{0, size / 2, max(size-blobTailBytes, 0), size - 1} {
+				flush(t, room, false)
+			}
+		})
+	}
+}
+
+func TestSpaceOfARemovedReplicasLargeValuesComesBack(t *testing.T) {
+	for _, compacted := range []bool{false, true} {
+		t.Run(fmt.Sprint("compacted=", compacted), func(t *testing.T) {
+			f, _ := openWithBlobs(t, vfs.NewMem())
+			f.fill("l", 2, 10, largeValue)
+			if f.must(f.engine.Flush()); compacted {
+				f.must(f.engine.compactAll())
+			}
+			f.commit(func(b *Batch) { b.Clear(2, User, keys.Prefix([]byte("k00001"))) })
+			f.await("the space", func() bool {
+				return f.engine.db.Metrics().BlobFiles.LiveSize/largeValue == largeValues+2-10
+			})
+			f.mustHold("k000001", 20)
+			f.must(f.engine.Close())
+		})
+	}
 }

@@ -40,9 +40,18 @@ func (fs bufferedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.Fi
 	if err != nil || !IsDataFile(name) {
 		return file, pauseOn(err)
 	}
-	buffer := writeBuffers.Get().(*bufio.Writer)
-	buffer.Reset(file)
-	file = &bufferedFile{File: file, buffer: buffer, upkeep: fs.upkeep, flush: category == flushCategory, work: fs.upkeep.options.Budget.Begin(classOf(category))}
+	if strings.HasSuffix(name, blobSuffix) {
+		output := &blobOutput{File: file}
+		if err := output.reserve(0); err != nil {
+			return nil, pauseOn(errors.Join(err, file.Close(), fs.Remove(name)))
+		}
+		file = output
+	} else {
+		buffer := writeBuffers.Get().(*bufio.Writer)
+		buffer.Reset(file)
+		file = &bufferedFile{File: file, buffer: buffer}
+	}
+	file = &pacedFile{File: file, upkeep: fs.upkeep, flush: category == flushCategory, work: fs.upkeep.options.Budget.Begin(classOf(category))}
 	if category == rewriteCategory {
 		output := &rewriteOutput{File: file, name: name}
 		fs.upkeep.blobs.output.Store(output)
@@ -59,7 +68,7 @@ func (fs bufferedFS) Open(name string, opts ...vfs.OpenOption) (vfs.File, error)
 	if err != nil || !IsDataFile(name) {
 		return file, err
 	}
-	return checkedFile{File: file, name: name, fatal: fs.upkeep.options.Fatal}, nil
+	return checkedFile{File: file, name: name, upkeep: fs.upkeep}, nil
 }
 
 // checkedFile tests the checksums of large blocks as they are read. Pebble does too, but before it reports one that
@@ -67,8 +76,8 @@ func (fs bufferedFS) Open(name string, opts ...vfs.OpenOption) (vfs.File, error)
 // Each read of this size is one whole block, which ends in a byte for its compression and then the checksum.
 type checkedFile struct {
 	vfs.File
-	name  string
-	fatal func(error)
+	name   string
+	upkeep *upkeep
 	// blobBytes is the size of a blob file. All of its blocks are tested, since Pebble may panic at a bad one.
 	blobBytes int64
 }
@@ -76,15 +85,18 @@ type checkedFile struct {
 const largeBlock = 64 << 10
 
 func (f checkedFile) ReadAt(p []byte, offset int64) (int, error) {
+	began, fatal := time.Now(), f.upkeep.options.Fatal
+	time.Sleep(f.upkeep.options.ReadDelay)
 	n, err := f.File.ReadAt(p, offset)
+	f.upkeep.reads.note(n, time.Since(began))
 	inBlob := offset+int64(len(p)) < f.blobBytes // and not its footer
 	if n < len(p) && errors.Is(err, io.EOF) {
-		return n, corrupt(f.fatal, f.name, "it has been cut short")
+		return n, corrupt(fatal, f.name, "it has been cut short")
 	}
 	if end := n - block.TrailerLen; err == nil && (n >= largeBlock || inBlob && end >= 0) {
 		sum := block.Checksummer{Type: block.ChecksumTypeCRC32c}
 		if sum.Checksum(p[:end], p[end]) != binary.LittleEndian.Uint32(p[end+1:]) {
-			err = corrupt(f.fatal, f.name, fmt.Sprintf("the block at byte %d fails its checksum", offset))
+			err = corrupt(fatal, f.name, fmt.Sprintf("the block at byte %d fails its checksum", offset))
 		}
 	}
 	return n, err
@@ -97,17 +109,16 @@ func corrupt(fatal func(error), name, why string) error {
 	return err
 }
 
-// bufferedFile is written once, from start to end, and is not read until it has been closed.
-type bufferedFile struct {
+// pacedFile spends from the budget as it is written, and leaves the last of the disk to flushes.
+type pacedFile struct {
 	vfs.File
-	buffer  *bufio.Writer
 	upkeep  *upkeep
 	flush   bool
 	work    *budget.Work
 	written int
 }
 
-func (f *bufferedFile) Write(p []byte) (int, error) {
+func (f *pacedFile) Write(p []byte) (int, error) {
 	f.work.Step()
 	before := f.written
 	if f.written += len(p); !f.flush && f.written/writeBytes != before/writeBytes {
@@ -115,8 +126,14 @@ func (f *bufferedFile) Write(p []byte) (int, error) {
 			return 0, pauseOn(err)
 		}
 	}
-	n, err := f.buffer.Write(p)
+	n, err := f.File.Write(p)
 	return n, pauseOn(err)
+}
+
+func (f *pacedFile) Close() error {
+	f.work.End()
+	f.work = nil
+	return f.File.Close()
 }
 
 // pauseOn slows a failure down. Pebble retries a flush at once, and on a full disk would spin.
@@ -126,6 +143,14 @@ func pauseOn(err error) error {
 	}
 	return err
 }
+
+// bufferedFile is written once, from start to end, and is not read until it has been closed.
+type bufferedFile struct {
+	vfs.File
+	buffer *bufio.Writer
+}
+
+func (f *bufferedFile) Write(p []byte) (int, error) { return f.buffer.Write(p) }
 
 // SyncTo leaves the buffer alone, so it never reports that the whole file is durable.
 func (f *bufferedFile) SyncTo(length int64) (fullSync bool, err error) {
@@ -146,7 +171,6 @@ func (f *bufferedFile) Close() error {
 		f.buffer.Reset(nil)
 		writeBuffers.Put(f.buffer)
 		f.buffer = nil
-		f.work.End()
 	}
 	return errors.Join(err, f.File.Close())
 }

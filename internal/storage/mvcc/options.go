@@ -35,8 +35,18 @@ type Options struct {
 	MustExist bool
 	// Fatal, if set, is told that a file is damaged, or that what is on disk is no longer known.
 	Fatal func(error)
+	Tuning
 
 	blobAge time.Duration // for tests, which cannot wait a minute
+}
+
+// Tuning is the options that come from a node's command line.
+type Tuning struct {
+	// Zstd compresses the last level harder. Tables of JSON are then about a third smaller, but a cold get or a scan takes about twice
+	// the CPU, so it is off by default. Turn it on where disks fill before cores do. See journal/deep-data.md.
+	Zstd bool
+	// ReadDelay is added to each read of a file, so that a benchmark has a slow disk whatever the kernel has cached.
+	ReadDelay time.Duration
 }
 
 const (
@@ -105,6 +115,9 @@ func (o Options) pebble(files vfs.FS, u *upkeep) *pebble.Options {
 		IndexBlockSize: 16 << 10, // most cold reads load one, once the indexes outgrow the cache
 		FilterPolicy:   bloom.FilterPolicy(10),
 		Compression:    func() *sstable.CompressionProfile { return sstable.MinLZCompression },
+	}
+	if o.Zstd {
+		p.Levels[len(p.Levels)-1].Compression = func() *sstable.CompressionProfile { return sstable.ZstdCompression }
 	}
 	// An ingestion that is queued like a memtable is durable only through the write-ahead log.
 	p.Experimental.DisableIngestAsFlushable = func() bool { return true }

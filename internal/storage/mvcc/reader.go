@@ -114,6 +114,19 @@ func (r *Reader) Close() error {
 // this many steps.
 func (r *Reader) Ration(steps int) { r.ration = steps }
 
+// ExpectAbsent has reads of single keys ask the last level's filters too. That spares a key that is absent its
+// one read of the disk. It is not the default, since a key that is present may have to read the filter as well.
+func (r *Reader) ExpectAbsent() {
+	if !r.begin() {
+		return
+	}
+	it, err := r.it.Clone(pebble.CloneOptions{IterOptions: &pebble.IterOptions{UseL6Filters: true}}) // SetOptions would ignore it
+	if r.key.fail(err); err == nil {
+		r.key.fail(r.it.Close())
+		r.it, r.key.it = it, it
+	}
+}
+
 // BoundChains makes a pass fail with LIMIT if it asks for a chain that would not fit in the node's memory. Reading a
 // key's versions never does, and nor must settling.
 func (r *Reader) BoundChains() { r.longestChain = longestChain(r.engine.options.Memory) }

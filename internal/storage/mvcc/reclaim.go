@@ -56,7 +56,7 @@ func (u *upkeep) keepReclaiming(ctx context.Context) {
 		before := written[0]
 		written = append(written[1:], u.written.Load())
 		eager := func() bool { return u.short.Load() || u.written.Load()-before < quietBytes }
-		if err := errors.Join(u.tendBlobs(), u.reclaim(ctx, eager)); err != nil && ctx.Err() == nil {
+		if err := errors.Join(u.tendBlobs(eager()), u.reclaim(ctx, eager)); err != nil && ctx.Err() == nil {
 			u.backgroundError(err)
 		}
 	}
@@ -77,6 +77,13 @@ func (u *upkeep) reclaim(ctx context.Context, eager func() bool) error {
 			ratio = shortRatio
 			if m.Levels[0].Sublevels > 1 {
 				garbage += float64(m.Levels[0].TablesSize)
+			}
+		}
+		if m.BlobFiles.LiveCount > 0 && eager() {
+			if found, err := u.reclaimBlobs(ctx); err != nil {
+				return err
+			} else if found && sleep(ctx, estimateTakes) {
+				continue
 			}
 		}
 		// While Pebble is behind with its own compactions, more would only be in their way.
@@ -166,12 +173,16 @@ func worthCompacting(levels [][]pebble.SSTableInfo, ratio uint64) (worth []candi
 	return worth
 }
 
+func overlap(a, b pebble.SSTableInfo) bool {
+	return compare(a.Smallest.UserKey, b.Largest.UserKey) <= 0 && compare(b.Smallest.UserKey, a.Largest.UserKey) <= 0
+}
+
 // overLevel0 returns the tables of level 0 whose deletions may cover much in its other tables. Pebble's estimates leave that out.
 func overLevel0(tables []pebble.SSTableInfo) (over []candidate) {
 	for _, t := range tables {
 		var beneath uint64
 		for _, older := range tables {
-			if older.LargestSeqNum < t.LargestSeqNum && compare(older.Smallest.UserKey, t.Largest.UserKey) <= 0 && compare(t.Smallest.UserKey, older.Largest.UserKey) <= 0 {
+			if older.LargestSeqNum < t.LargestSeqNum && overlap(older, t) {
 				beneath += older.Size
 			}
 		}

@@ -35,6 +35,7 @@ type upkeep struct {
 	running  sync.WaitGroup
 
 	written      atomic.Uint64 // bytes committed
+	measured     atomic.Pointer[pebble.Metrics]
 	pressureBits atomic.Uint64
 	diskBytes    atomic.Uint64
 	flushed      atomic.Int64 // written, less the size of the memtables, as last measured
@@ -58,6 +59,7 @@ type upkeep struct {
 
 	garbage reclaimer
 	blobs   blobRewrites
+	reads   readCounts
 
 	failedFlushes, failedCompactions failures
 }
@@ -207,6 +209,7 @@ func (u *upkeep) watch(ctx context.Context) {
 func (u *upkeep) measure() {
 	written := u.written.Load()
 	m := u.db.Metrics()
+	u.measured.Store(m)
 	u.flushed.Store(int64(written) - int64(m.MemTable.Size))
 	// One memtable takes writes; only those that wait for a flush are a backlog.
 	waiting := max(float64(m.MemTable.Size)/float64(u.memtable)-1, 0)
