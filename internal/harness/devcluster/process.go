@@ -15,11 +15,11 @@ import (
 // LifelineFlag is the flag of `ebb node` that makes it stop, without draining, when its standard input ends.
 const LifelineFlag = "stop-with-stdin"
 
-// ThinSlicesVariable, if it is set in a node's environment, has it plan the little damage of a test as it would millions of writes.
+// ThinSlicesVariable in a node's environment has it plan the little damage of a test as it would millions of writes.
 // That only costs time, so it is for tests alone. See journal/slices-of-time.md.
 const ThinSlicesVariable = "EBB_TEST_THIN_SLICES"
 
-// ReadDelayVariable, if it is set to a duration in a node's environment, is added to each read of its tables. It is for benchmarks.
+// ReadDelayVariable in a node's environment is a duration that is added to each read of its tables. It is for benchmarks.
 const ReadDelayVariable = "EBB_TEST_READ_DELAY"
 
 // stopTimeout is how long a node gets to stop before it is killed.
