@@ -5,6 +5,7 @@ package main
 import (
 	"context"
 	"errors"
+	"flag"
 	"fmt"
 	"log"
 	"math/rand/v2"
@@ -29,10 +30,9 @@ func init() {
 	)
 }
 
-const (
-	deepRate     = 6000
-	deepPatience = 10 * time.Minute
-)
+var deepRate = flag.Float64("deep-rate", 6000, "requests a second beside deep-round, deep-settle and deep-faults; with 10, their bytes are the work's alone")
+
+const deepPatience = 10 * time.Minute
 
 // deepCopy wipes the last node, and times its replacement from the first copy to the last.
 func (t *trial) deepCopy(ctx context.Context) error {
@@ -114,7 +114,7 @@ func (t *trial) deepRound(ctx context.Context) error {
 		return err
 	}
 	garbage := float64(d.bytes.Load() - loaded)
-	run := d.offer(ctx, deepRate, 0.2, "warmup")
+	run := d.offer(ctx, *deepRate, 0.2, "warmup")
 	defer run.Stop()
 	_ = traffic.Sleep(ctx, t.step)
 	run.SetPhase("calm")
@@ -131,7 +131,7 @@ func (t *trial) deepSettle(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	calm := d.offer(ctx, deepRate, 0.2, "warmup")
+	calm := d.offer(ctx, *deepRate, 0.2, "warmup")
 	_ = traffic.Sleep(ctx, t.step)
 	calm.SetPhase("calm")
 	_ = traffic.Sleep(ctx, 3*t.step)
@@ -140,7 +140,7 @@ func (t *trial) deepSettle(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	run := d.offer(ctx, deepRate, 0.2, "work")
+	run := d.offer(ctx, *deepRate, 0.2, "work")
 	const what = "Settling: "
 	err = d.measure(ctx, what, restored, func() error { return awaitWithin(ctx, deepPatience, d.ebb.settled) })
 	return errors.Join(err, d.reportLatency(what, calm, run), d.check(ctx, 0))
@@ -156,7 +156,7 @@ func (t *trial) deepFaults(ctx context.Context) error {
 	if _, err := d.damageAndRewind(ctx, 1); err != nil {
 		return err
 	}
-	began, run := time.Now(), d.offer(ctx, deepRate, 0, "work")
+	began, run := time.Now(), d.offer(ctx, *deepRate, 0, "work")
 	defer run.Stop()
 	err = d.retain(ctx, t.step)
 	for node := 0; node < nodes && err == nil; node++ {

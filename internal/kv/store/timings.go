@@ -68,12 +68,12 @@ func newTimings() *timings {
 
 // BlankTimings is Timings for a store that has done nothing.
 func BlankTimings() []prometheus.Collector {
-	return append(newTimings().all, engineMetrics(func() mvcc.Stats { return mvcc.Stats{} }))
+	return append(newTimings().all, mvcc.Metrics(func() mvcc.Stats { return mvcc.Stats{} }))
 }
 
 // Timings returns the store's histograms of latency, and its engine's metrics.
 func (s *Store) Timings() []prometheus.Collector {
-	return append(slices.Clip(s.timings.all), engineMetrics(s.engine.Stats))
+	return append(slices.Clip(s.timings.all), mvcc.Metrics(s.engine.Stats))
 }
 
 // Budget returns what background work and long reads spend from.

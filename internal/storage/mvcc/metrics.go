@@ -1,21 +1,21 @@
-package store
+package mvcc
 
 import (
 	"strconv"
 
 	"github.com/prometheus/client_golang/prometheus"
-
-	"github.com/ebbkv/ebb/internal/storage/mvcc"
 )
 
-// engineMetrics shows the storage engine's figures to Prometheus.
-type engineMetrics func() mvcc.Stats
+// Metrics shows the storage engine's figures to Prometheus.
+type Metrics func() Stats
 
-func (read engineMetrics) Describe(out chan<- *prometheus.Desc) {
+// Describe implements prometheus.Collector.
+func (read Metrics) Describe(out chan<- *prometheus.Desc) {
 	prometheus.DescribeByCollect(read, out)
 }
 
-func (read engineMetrics) Collect(out chan<- prometheus.Metric) {
+// Collect implements prometheus.Collector.
+func (read Metrics) Collect(out chan<- prometheus.Metric) {
 	const counter, gauge = prometheus.CounterValue, prometheus.GaugeValue
 	// label is a name and a value, or nothing.
 	add := func(kind prometheus.ValueType, name, help string, value float64, label ...string) {
