@@ -146,7 +146,7 @@ func (w *worker) bill() {
 func (w *worker) investigate() {
 	switch group := w.groupOf(w.team); {
 	case w.oneIn(40):
-		w.rewindSome()
+		w.rewind(w.someRewind())
 	case w.oneIn(3):
 		w.lookAround(group)
 	default:
