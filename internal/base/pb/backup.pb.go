@@ -264,7 +264,9 @@ type BackupManifest struct {
 	Began    int64     `protobuf:"varint,10,opt,name=began,proto3" json:"began,omitempty"`
 	Doubts   []*Doubt  `protobuf:"bytes,11,rep,name=doubts,proto3" json:"doubts,omitempty"`
 	// The chain, up to and including this backup.
-	Chain         *BackupChain `protobuf:"bytes,12,opt,name=chain,proto3" json:"chain,omitempty"`
+	Chain *BackupChain `protobuf:"bytes,12,opt,name=chain,proto3" json:"chain,omitempty"`
+	// The destination had a list of at least this many erasures.
+	Erasures      uint64 `protobuf:"varint,520,opt,name=erasures,proto3" json:"erasures,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -381,6 +383,13 @@ func (x *BackupManifest) GetChain() *BackupChain {
 		return x.Chain
 	}
 	return nil
+}
+
+func (x *BackupManifest) GetErasures() uint64 {
+	if x != nil {
+		return x.Erasures
+	}
+	return 0
 }
 
 type BackupChain struct {
@@ -1598,7 +1607,9 @@ type RestoreSource struct {
 	Clock   int64     `protobuf:"varint,4,opt,name=clock,proto3" json:"clock,omitempty"`
 	Freezes []*Freeze `protobuf:"bytes,5,rep,name=freezes,proto3" json:"freezes,omitempty"`
 	// A random number for each try at the restore.
-	Attempt       uint64 `protobuf:"fixed64,6,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	Attempt uint64 `protobuf:"fixed64,6,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	// The keys to leave out.
+	Erased        []*Span `protobuf:"bytes,520,rep,name=erased,proto3" json:"erased,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1673,6 +1684,13 @@ func (x *RestoreSource) GetAttempt() uint64 {
 		return x.Attempt
 	}
 	return 0
+}
+
+func (x *RestoreSource) GetErased() []*Span {
+	if x != nil {
+		return x.Erased
+	}
+	return nil
 }
 
 type BackupIndex_Entry struct {
@@ -1756,7 +1774,7 @@ const file_backup_proto_rawDesc = "" +
 	"\rBackupCatalog\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12(\n" +
 	"\x06newest\x18\x02 \x03(\v2\x10.ebb.v1.BackupIDR\x06newest\x12\x1b\n" +
-	"\tkept_from\x18\x03 \x01(\x03R\bkeptFrom\"\xc6\x03\n" +
+	"\tkept_from\x18\x03 \x01(\x03R\bkeptFrom\"\xe3\x03\n" +
 	"\x0eBackupManifest\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12 \n" +
 	"\x02id\x18\x02 \x01(\v2\x10.ebb.v1.BackupIDR\x02id\x12\x12\n" +
@@ -1771,7 +1789,8 @@ const file_backup_proto_rawDesc = "" +
 	"\x05began\x18\n" +
 	" \x01(\x03R\x05began\x12%\n" +
 	"\x06doubts\x18\v \x03(\v2\r.ebb.v1.DoubtR\x06doubts\x12)\n" +
-	"\x05chain\x18\f \x01(\v2\x13.ebb.v1.BackupChainR\x05chain\"\x99\x01\n" +
+	"\x05chain\x18\f \x01(\v2\x13.ebb.v1.BackupChainR\x05chain\x12\x1b\n" +
+	"\berasures\x18\x88\x04 \x01(\x04R\berasures\"\x99\x01\n" +
 	"\vBackupChain\x12(\n" +
 	"\x06newest\x18\x01 \x01(\v2\x10.ebb.v1.BackupIDR\x06newest\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x03R\x04from\x12\x1e\n" +
@@ -1892,14 +1911,15 @@ const file_backup_proto_rawDesc = "" +
 	"\rreplicas_done\x18\x06 \x01(\x04R\freplicasDone\x12\x14\n" +
 	"\x05bytes\x18\a \x01(\x04R\x05bytes\x12\x18\n" +
 	"\atrouble\x18\b \x01(\tR\atrouble\x12\x18\n" +
-	"\aearlier\x18\t \x01(\bR\aearlier\"\xad\x01\n" +
+	"\aearlier\x18\t \x01(\bR\aearlier\"\xd4\x01\n" +
 	"\rRestoreSource\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12 \n" +
 	"\x02id\x18\x02 \x01(\v2\x10.ebb.v1.BackupIDR\x02id\x12\x0e\n" +
 	"\x02at\x18\x03 \x01(\x03R\x02at\x12\x14\n" +
 	"\x05clock\x18\x04 \x01(\x03R\x05clock\x12(\n" +
 	"\afreezes\x18\x05 \x03(\v2\x0e.ebb.v1.FreezeR\afreezes\x12\x18\n" +
-	"\aattempt\x18\x06 \x01(\x06R\aattemptB'Z%github.com/ebbkv/ebb/internal/base/pbb\x06proto3"
+	"\aattempt\x18\x06 \x01(\x06R\aattempt\x12%\n" +
+	"\x06erased\x18\x88\x04 \x03(\v2\f.ebb.v1.SpanR\x06erasedB'Z%github.com/ebbkv/ebb/internal/base/pbb\x06proto3"
 
 var (
 	file_backup_proto_rawDescOnce sync.Once
@@ -1980,13 +2000,14 @@ var file_backup_proto_depIdxs = []int32{
 	29, // 28: ebb.v1.Restore.init:type_name -> ebb.v1.Init
 	2,  // 29: ebb.v1.RestoreSource.id:type_name -> ebb.v1.BackupID
 	30, // 30: ebb.v1.RestoreSource.freezes:type_name -> ebb.v1.Freeze
-	0,  // 31: ebb.v1.BackupIndex.Entry.kind:type_name -> ebb.v1.BackupIndex.Kind
-	25, // 32: ebb.v1.BackupIndex.Entry.span:type_name -> ebb.v1.Span
-	33, // [33:33] is the sub-list for method output_type
-	33, // [33:33] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	25, // 31: ebb.v1.RestoreSource.erased:type_name -> ebb.v1.Span
+	0,  // 32: ebb.v1.BackupIndex.Entry.kind:type_name -> ebb.v1.BackupIndex.Kind
+	25, // 33: ebb.v1.BackupIndex.Entry.span:type_name -> ebb.v1.Span
+	34, // [34:34] is the sub-list for method output_type
+	34, // [34:34] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_backup_proto_init() }

@@ -308,8 +308,10 @@ type Edition struct {
 	// When the registry last changed.
 	Nodes int64 `protobuf:"varint,2,opt,name=nodes,proto3" json:"nodes,omitempty"`
 	// Fingerprints of the policy without its horizon, and of the users.
-	Rules         uint64 `protobuf:"fixed64,3,opt,name=rules,proto3" json:"rules,omitempty"`
-	Users         uint64 `protobuf:"fixed64,4,opt,name=users,proto3" json:"users,omitempty"`
+	Rules uint64 `protobuf:"fixed64,3,opt,name=rules,proto3" json:"rules,omitempty"`
+	Users uint64 `protobuf:"fixed64,4,opt,name=users,proto3" json:"users,omitempty"`
+	// When the erased keys last changed.
+	Erased        int64 `protobuf:"varint,520,opt,name=erased,proto3" json:"erased,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -372,6 +374,13 @@ func (x *Edition) GetUsers() uint64 {
 	return 0
 }
 
+func (x *Edition) GetErased() int64 {
+	if x != nil {
+		return x.Erased
+	}
+	return 0
+}
+
 // Update brings a node from the edition it named to a later one. Whatever has not changed is left out.
 type Update struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -380,6 +389,7 @@ type Update struct {
 	Rules   *Policy                `protobuf:"bytes,3,opt,name=rules,proto3" json:"rules,omitempty"`
 	Nodes   []*Node                `protobuf:"bytes,4,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	Users   *UserList              `protobuf:"bytes,5,opt,name=users,proto3" json:"users,omitempty"`
+	Erased  *ErasedKeys            `protobuf:"bytes,520,opt,name=erased,proto3" json:"erased,omitempty"`
 	// When most wall clocks last agreed with cluster time, and the number of the latest epoch. Both are always set.
 	Confirmed     int64  `protobuf:"varint,130,opt,name=confirmed,proto3" json:"confirmed,omitempty"`
 	Epoch         uint64 `protobuf:"varint,131,opt,name=epoch,proto3" json:"epoch,omitempty"`
@@ -448,6 +458,13 @@ func (x *Update) GetNodes() []*Node {
 func (x *Update) GetUsers() *UserList {
 	if x != nil {
 		return x.Users
+	}
+	return nil
+}
+
+func (x *Update) GetErased() *ErasedKeys {
+	if x != nil {
+		return x.Erased
 	}
 	return nil
 }
@@ -1020,7 +1037,8 @@ type Known struct {
 	Users   []*User                `protobuf:"bytes,4,rep,name=users,proto3" json:"users,omitempty"`
 	Meta    *Route                 `protobuf:"bytes,5,opt,name=meta,proto3" json:"meta,omitempty"`
 	// Nodes declared lost that the registry does not yet show so.
-	Unrecorded    []uint32 `protobuf:"varint,6,rep,packed,name=unrecorded,proto3" json:"unrecorded,omitempty"`
+	Unrecorded    []uint32    `protobuf:"varint,6,rep,packed,name=unrecorded,proto3" json:"unrecorded,omitempty"`
+	Erased        *ErasedKeys `protobuf:"bytes,520,opt,name=erased,proto3" json:"erased,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1093,6 +1111,13 @@ func (x *Known) GetMeta() *Route {
 func (x *Known) GetUnrecorded() []uint32 {
 	if x != nil {
 		return x.Unrecorded
+	}
+	return nil
+}
+
+func (x *Known) GetErased() *ErasedKeys {
+	if x != nil {
+		return x.Erased
 	}
 	return nil
 }
@@ -1542,7 +1567,7 @@ var File_control_proto protoreflect.FileDescriptor
 const file_control_proto_rawDesc = "" +
 	"\n" +
 	"\rcontrol.proto\x12\x06ebb.v1\x1a\fbackup.proto\x1a\rcluster.proto\x1a\n" +
-	"data.proto\x1a\fepochs.proto\x1a\vusers.proto\"\x83\x03\n" +
+	"data.proto\x1a\fepochs.proto\x1a\rerasure.proto\x1a\vusers.proto\"\x83\x03\n" +
 	"\tBootstrap\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\rR\x04node\x12\"\n" +
@@ -1565,18 +1590,20 @@ const file_control_proto_rawDesc = "" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x18\n" +
 	"\acluster\x18\x02 \x01(\x06R\acluster\x12!\n" +
 	"\x04meta\x18\x03 \x01(\v2\r.ebb.v1.RouteR\x04meta\x12&\n" +
-	"\x06update\x18\x04 \x01(\v2\x0e.ebb.v1.UpdateR\x06update\"[\n" +
+	"\x06update\x18\x04 \x01(\v2\x0e.ebb.v1.UpdateR\x06update\"t\n" +
 	"\aEdition\x12\x0e\n" +
 	"\x02at\x18\x01 \x01(\x03R\x02at\x12\x14\n" +
 	"\x05nodes\x18\x02 \x01(\x03R\x05nodes\x12\x14\n" +
 	"\x05rules\x18\x03 \x01(\x06R\x05rules\x12\x14\n" +
-	"\x05users\x18\x04 \x01(\x06R\x05users\"\xf5\x01\n" +
+	"\x05users\x18\x04 \x01(\x06R\x05users\x12\x17\n" +
+	"\x06erased\x18\x88\x04 \x01(\x03R\x06erased\"\xa2\x02\n" +
 	"\x06Update\x12)\n" +
 	"\aedition\x18\x01 \x01(\v2\x0f.ebb.v1.EditionR\aedition\x12\x18\n" +
 	"\ahorizon\x18\x02 \x01(\x03R\ahorizon\x12$\n" +
 	"\x05rules\x18\x03 \x01(\v2\x0e.ebb.v1.PolicyR\x05rules\x12\"\n" +
 	"\x05nodes\x18\x04 \x03(\v2\f.ebb.v1.NodeR\x05nodes\x12&\n" +
-	"\x05users\x18\x05 \x01(\v2\x10.ebb.v1.UserListR\x05users\x12\x1d\n" +
+	"\x05users\x18\x05 \x01(\v2\x10.ebb.v1.UserListR\x05users\x12+\n" +
+	"\x06erased\x18\x88\x04 \x01(\v2\x12.ebb.v1.ErasedKeysR\x06erased\x12\x1d\n" +
 	"\tconfirmed\x18\x82\x01 \x01(\x03R\tconfirmed\x12\x15\n" +
 	"\x05epoch\x18\x83\x01 \x01(\x04R\x05epoch\"\xc7\x01\n" +
 	"\x06Report\x12*\n" +
@@ -1643,7 +1670,7 @@ const file_control_proto_rawDesc = "" +
 	"\bIdentity\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\x06R\x05token\x12\x18\n" +
 	"\acluster\x18\x02 \x01(\x06R\acluster\x12\x12\n" +
-	"\x04node\x18\x03 \x01(\rR\x04node\"\xe5\x01\n" +
+	"\x04node\x18\x03 \x01(\rR\x04node\"\x92\x02\n" +
 	"\x05Known\x12)\n" +
 	"\aedition\x18\x01 \x01(\v2\x0f.ebb.v1.EditionR\aedition\x12&\n" +
 	"\x06policy\x18\x02 \x01(\v2\x0e.ebb.v1.PolicyR\x06policy\x12\"\n" +
@@ -1652,7 +1679,8 @@ const file_control_proto_rawDesc = "" +
 	"\x04meta\x18\x05 \x01(\v2\r.ebb.v1.RouteR\x04meta\x12\x1e\n" +
 	"\n" +
 	"unrecorded\x18\x06 \x03(\rR\n" +
-	"unrecordedB'Z%github.com/ebbkv/ebb/internal/base/pbb\x06proto3"
+	"unrecorded\x12+\n" +
+	"\x06erased\x18\x88\x04 \x01(\v2\x12.ebb.v1.ErasedKeysR\x06erasedB'Z%github.com/ebbkv/ebb/internal/base/pbb\x06proto3"
 
 var (
 	file_control_proto_rawDescOnce sync.Once
@@ -1697,14 +1725,15 @@ var file_control_proto_goTypes = []any{
 	(*Route)(nil),                // 25: ebb.v1.Route
 	(*Policy)(nil),               // 26: ebb.v1.Policy
 	(*UserList)(nil),             // 27: ebb.v1.UserList
-	(*NodeStatus)(nil),           // 28: ebb.v1.NodeStatus
-	(*RangeState)(nil),           // 29: ebb.v1.RangeState
-	(*Order)(nil),                // 30: ebb.v1.Order
-	(*Epoch)(nil),                // 31: ebb.v1.Epoch
-	(*ShareEpoch)(nil),           // 32: ebb.v1.ShareEpoch
-	(*KeeperState)(nil),          // 33: ebb.v1.KeeperState
-	(*Pin)(nil),                  // 34: ebb.v1.Pin
-	(*User)(nil),                 // 35: ebb.v1.User
+	(*ErasedKeys)(nil),           // 28: ebb.v1.ErasedKeys
+	(*NodeStatus)(nil),           // 29: ebb.v1.NodeStatus
+	(*RangeState)(nil),           // 30: ebb.v1.RangeState
+	(*Order)(nil),                // 31: ebb.v1.Order
+	(*Epoch)(nil),                // 32: ebb.v1.Epoch
+	(*ShareEpoch)(nil),           // 33: ebb.v1.ShareEpoch
+	(*KeeperState)(nil),          // 34: ebb.v1.KeeperState
+	(*Pin)(nil),                  // 35: ebb.v1.Pin
+	(*User)(nil),                 // 36: ebb.v1.User
 }
 var file_control_proto_depIdxs = []int32{
 	21, // 0: ebb.v1.Bootstrap.nodes:type_name -> ebb.v1.Node
@@ -1720,43 +1749,45 @@ var file_control_proto_depIdxs = []int32{
 	26, // 10: ebb.v1.Update.rules:type_name -> ebb.v1.Policy
 	21, // 11: ebb.v1.Update.nodes:type_name -> ebb.v1.Node
 	27, // 12: ebb.v1.Update.users:type_name -> ebb.v1.UserList
-	28, // 13: ebb.v1.Report.status:type_name -> ebb.v1.NodeStatus
-	29, // 14: ebb.v1.Report.ranges:type_name -> ebb.v1.RangeState
-	4,  // 15: ebb.v1.Report.edition:type_name -> ebb.v1.Edition
-	5,  // 16: ebb.v1.ReportResult.update:type_name -> ebb.v1.Update
-	30, // 17: ebb.v1.ReportResult.orders:type_name -> ebb.v1.Order
-	25, // 18: ebb.v1.ReportResult.meta:type_name -> ebb.v1.Route
-	31, // 19: ebb.v1.ReportResult.epoch:type_name -> ebb.v1.Epoch
-	13, // 20: ebb.v1.Control.nudge:type_name -> ebb.v1.Control.Nudge
-	32, // 21: ebb.v1.Control.share_epoch:type_name -> ebb.v1.ShareEpoch
-	14, // 22: ebb.v1.Control.meet:type_name -> ebb.v1.Control.Meet
-	16, // 23: ebb.v1.Control.survey:type_name -> ebb.v1.Control.Survey
-	17, // 24: ebb.v1.Control.publish:type_name -> ebb.v1.Control.Publish
-	19, // 25: ebb.v1.Control.reserve:type_name -> ebb.v1.Control.Reserve
-	20, // 26: ebb.v1.Control.test_link:type_name -> ebb.v1.Control.TestLink
-	18, // 27: ebb.v1.Control.compare_users:type_name -> ebb.v1.Control.CompareUsers
-	14, // 28: ebb.v1.ControlResult.meet:type_name -> ebb.v1.Control.Meet
-	6,  // 29: ebb.v1.ControlResult.survey:type_name -> ebb.v1.Report
-	20, // 30: ebb.v1.ControlResult.test_link:type_name -> ebb.v1.Control.TestLink
-	5,  // 31: ebb.v1.ControlResult.later_users:type_name -> ebb.v1.Update
-	33, // 32: ebb.v1.ControlResult.keeper:type_name -> ebb.v1.KeeperState
-	34, // 33: ebb.v1.PinRecord.pin:type_name -> ebb.v1.Pin
-	4,  // 34: ebb.v1.Known.edition:type_name -> ebb.v1.Edition
-	26, // 35: ebb.v1.Known.policy:type_name -> ebb.v1.Policy
-	21, // 36: ebb.v1.Known.nodes:type_name -> ebb.v1.Node
-	35, // 37: ebb.v1.Known.users:type_name -> ebb.v1.User
-	25, // 38: ebb.v1.Known.meta:type_name -> ebb.v1.Route
-	25, // 39: ebb.v1.Control.Nudge.meta:type_name -> ebb.v1.Route
-	21, // 40: ebb.v1.Control.Meet.nodes:type_name -> ebb.v1.Node
-	25, // 41: ebb.v1.Control.Meet.meta:type_name -> ebb.v1.Route
-	15, // 42: ebb.v1.Control.Meet.notice:type_name -> ebb.v1.Control.Notice
-	15, // 43: ebb.v1.Control.Meet.notices:type_name -> ebb.v1.Control.Notice
-	4,  // 44: ebb.v1.Control.CompareUsers.edition:type_name -> ebb.v1.Edition
-	45, // [45:45] is the sub-list for method output_type
-	45, // [45:45] is the sub-list for method input_type
-	45, // [45:45] is the sub-list for extension type_name
-	45, // [45:45] is the sub-list for extension extendee
-	0,  // [0:45] is the sub-list for field type_name
+	28, // 13: ebb.v1.Update.erased:type_name -> ebb.v1.ErasedKeys
+	29, // 14: ebb.v1.Report.status:type_name -> ebb.v1.NodeStatus
+	30, // 15: ebb.v1.Report.ranges:type_name -> ebb.v1.RangeState
+	4,  // 16: ebb.v1.Report.edition:type_name -> ebb.v1.Edition
+	5,  // 17: ebb.v1.ReportResult.update:type_name -> ebb.v1.Update
+	31, // 18: ebb.v1.ReportResult.orders:type_name -> ebb.v1.Order
+	25, // 19: ebb.v1.ReportResult.meta:type_name -> ebb.v1.Route
+	32, // 20: ebb.v1.ReportResult.epoch:type_name -> ebb.v1.Epoch
+	13, // 21: ebb.v1.Control.nudge:type_name -> ebb.v1.Control.Nudge
+	33, // 22: ebb.v1.Control.share_epoch:type_name -> ebb.v1.ShareEpoch
+	14, // 23: ebb.v1.Control.meet:type_name -> ebb.v1.Control.Meet
+	16, // 24: ebb.v1.Control.survey:type_name -> ebb.v1.Control.Survey
+	17, // 25: ebb.v1.Control.publish:type_name -> ebb.v1.Control.Publish
+	19, // 26: ebb.v1.Control.reserve:type_name -> ebb.v1.Control.Reserve
+	20, // 27: ebb.v1.Control.test_link:type_name -> ebb.v1.Control.TestLink
+	18, // 28: ebb.v1.Control.compare_users:type_name -> ebb.v1.Control.CompareUsers
+	14, // 29: ebb.v1.ControlResult.meet:type_name -> ebb.v1.Control.Meet
+	6,  // 30: ebb.v1.ControlResult.survey:type_name -> ebb.v1.Report
+	20, // 31: ebb.v1.ControlResult.test_link:type_name -> ebb.v1.Control.TestLink
+	5,  // 32: ebb.v1.ControlResult.later_users:type_name -> ebb.v1.Update
+	34, // 33: ebb.v1.ControlResult.keeper:type_name -> ebb.v1.KeeperState
+	35, // 34: ebb.v1.PinRecord.pin:type_name -> ebb.v1.Pin
+	4,  // 35: ebb.v1.Known.edition:type_name -> ebb.v1.Edition
+	26, // 36: ebb.v1.Known.policy:type_name -> ebb.v1.Policy
+	21, // 37: ebb.v1.Known.nodes:type_name -> ebb.v1.Node
+	36, // 38: ebb.v1.Known.users:type_name -> ebb.v1.User
+	25, // 39: ebb.v1.Known.meta:type_name -> ebb.v1.Route
+	28, // 40: ebb.v1.Known.erased:type_name -> ebb.v1.ErasedKeys
+	25, // 41: ebb.v1.Control.Nudge.meta:type_name -> ebb.v1.Route
+	21, // 42: ebb.v1.Control.Meet.nodes:type_name -> ebb.v1.Node
+	25, // 43: ebb.v1.Control.Meet.meta:type_name -> ebb.v1.Route
+	15, // 44: ebb.v1.Control.Meet.notice:type_name -> ebb.v1.Control.Notice
+	15, // 45: ebb.v1.Control.Meet.notices:type_name -> ebb.v1.Control.Notice
+	4,  // 46: ebb.v1.Control.CompareUsers.edition:type_name -> ebb.v1.Edition
+	47, // [47:47] is the sub-list for method output_type
+	47, // [47:47] is the sub-list for method input_type
+	47, // [47:47] is the sub-list for extension type_name
+	47, // [47:47] is the sub-list for extension extendee
+	0,  // [0:47] is the sub-list for field type_name
 }
 
 func init() { file_control_proto_init() }
@@ -1768,6 +1799,7 @@ func file_control_proto_init() {
 	file_cluster_proto_init()
 	file_data_proto_init()
 	file_epochs_proto_init()
+	file_erasure_proto_init()
 	file_users_proto_init()
 	file_control_proto_msgTypes[7].OneofWrappers = []any{
 		(*Control_Nudge_)(nil),

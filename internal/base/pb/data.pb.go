@@ -49,6 +49,8 @@ const (
 	Code_REFUSED Code = 15
 	// The idempotency key has a receipt for a different transaction. Nothing was written.
 	Code_KEY_REUSED Code = 180
+	// The request names a key that has been erased. Nothing was written.
+	Code_ERASED Code = 520
 	// Ask another replica; routes may name the leader.
 	Code_NOT_LEADER Code = 20
 	// No replica on this node holds all the keys; routes has what the node knows of them.
@@ -82,6 +84,7 @@ var (
 		13:  "FROZEN",
 		15:  "REFUSED",
 		180: "KEY_REUSED",
+		520: "ERASED",
 		20:  "NOT_LEADER",
 		21:  "WRONG_RANGE",
 		22:  "WRONG_NODE",
@@ -106,6 +109,7 @@ var (
 		"FROZEN":          13,
 		"REFUSED":         15,
 		"KEY_REUSED":      180,
+		"ERASED":          520,
 		"NOT_LEADER":      20,
 		"WRONG_RANGE":     21,
 		"WRONG_NODE":      22,
@@ -3247,8 +3251,10 @@ type PageResult struct {
 	// For a PremisesQuery, and how many transactions had more than were kept or fit in the page.
 	Premises              []*Premise `protobuf:"bytes,400,rep,name=premises,proto3" json:"premises,omitempty"`
 	UncheckedTransactions uint64     `protobuf:"varint,401,opt,name=unchecked_transactions,json=uncheckedTransactions,proto3" json:"unchecked_transactions,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// Never sent. The router copies Response.erased here.
+	Erased        []*Span `protobuf:"bytes,520,rep,name=erased,proto3" json:"erased,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PageResult) Reset() {
@@ -3461,6 +3467,13 @@ func (x *PageResult) GetUncheckedTransactions() uint64 {
 		return x.UncheckedTransactions
 	}
 	return 0
+}
+
+func (x *PageResult) GetErased() []*Span {
+	if x != nil {
+		return x.Erased
+	}
+	return nil
 }
 
 // Change is one key of a diff or a plan. In a plan, before is what the key holds and after is what it gets.
@@ -4668,7 +4681,7 @@ const file_data_proto_rawDesc = "" +
 	"\x04from\x18\x01 \x01(\x03R\x04from\x12\x14\n" +
 	"\x05width\x18\x02 \x01(\x03R\x05width\x12\x10\n" +
 	"\x03job\x18\x03 \x01(\x04R\x03job\x12\x18\n" +
-	"\aattempt\x18\x04 \x01(\x04R\aattempt\"\xcc\a\n" +
+	"\aattempt\x18\x04 \x01(\x04R\aattempt\"\xf3\a\n" +
 	"\n" +
 	"PageResult\x12\x0e\n" +
 	"\x02at\x18\x01 \x01(\x03R\x02at\x12\x12\n" +
@@ -4697,7 +4710,8 @@ const file_data_proto_rawDesc = "" +
 	"\fkey_versions\x18\xc8\x01 \x01(\v2\x16.ebb.v1.VersionsResultR\vkeyVersions\x12\x13\n" +
 	"\x04cuts\x18\xc0\x02 \x03(\fR\x04cuts\x12,\n" +
 	"\bpremises\x18\x90\x03 \x03(\v2\x0f.ebb.v1.PremiseR\bpremises\x126\n" +
-	"\x16unchecked_transactions\x18\x91\x03 \x01(\x04R\x15uncheckedTransactions\"\xf0\x02\n" +
+	"\x16unchecked_transactions\x18\x91\x03 \x01(\x04R\x15uncheckedTransactions\x12%\n" +
+	"\x06erased\x18\x88\x04 \x03(\v2\f.ebb.v1.SpanR\x06erased\"\xf0\x02\n" +
 	"\x06Change\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12'\n" +
 	"\x06before\x18\x02 \x01(\v2\x0f.ebb.v1.VersionR\x06before\x12%\n" +
@@ -4786,7 +4800,7 @@ const file_data_proto_rawDesc = "" +
 	"\tcondition\x18\x03 \x01(\v2\x11.ebb.v1.ConditionR\tcondition\x12\x14\n" +
 	"\x05fails\x18\x04 \x01(\bR\x05fails\x12\x10\n" +
 	"\x03key\x18\x05 \x01(\fR\x03key\x12%\n" +
-	"\x05found\x18\x06 \x01(\v2\x0f.ebb.v1.VersionR\x05found*\xd0\x02\n" +
+	"\x05found\x18\x06 \x01(\v2\x0f.ebb.v1.VersionR\x05found*\xdd\x02\n" +
 	"\x04Code\x12\f\n" +
 	"\bINTERNAL\x10\x00\x12\v\n" +
 	"\aINVALID\x10\x01\x12\t\n" +
@@ -4809,7 +4823,8 @@ const file_data_proto_rawDesc = "" +
 	"\x06FROZEN\x10\r\x12\v\n" +
 	"\aREFUSED\x10\x0f\x12\x0f\n" +
 	"\n" +
-	"KEY_REUSED\x10\xb4\x01\x12\x0e\n" +
+	"KEY_REUSED\x10\xb4\x01\x12\v\n" +
+	"\x06ERASED\x10\x88\x04\x12\x0e\n" +
 	"\n" +
 	"NOT_LEADER\x10\x14\x12\x0f\n" +
 	"\vWRONG_RANGE\x10\x15\x12\x0e\n" +
@@ -4948,32 +4963,33 @@ var file_data_proto_depIdxs = []int32{
 	40, // 51: ebb.v1.PageResult.trends:type_name -> ebb.v1.Trend
 	56, // 52: ebb.v1.PageResult.key_versions:type_name -> ebb.v1.VersionsResult
 	47, // 53: ebb.v1.PageResult.premises:type_name -> ebb.v1.Premise
-	12, // 54: ebb.v1.Change.before:type_name -> ebb.v1.Version
-	12, // 55: ebb.v1.Change.after:type_name -> ebb.v1.Version
-	12, // 56: ebb.v1.Change.discarded:type_name -> ebb.v1.Version
-	12, // 57: ebb.v1.Change.undamaged:type_name -> ebb.v1.Version
-	12, // 58: ebb.v1.ListedWrite.version:type_name -> ebb.v1.Version
-	12, // 59: ebb.v1.ListedWrite.cause:type_name -> ebb.v1.Version
-	5,  // 60: ebb.v1.ListedWrite.verdict:type_name -> ebb.v1.ListedWrite.Verdict
-	42, // 61: ebb.v1.Summary.tags:type_name -> ebb.v1.TagSummary
-	37, // 62: ebb.v1.Summary.samples:type_name -> ebb.v1.Change
-	39, // 63: ebb.v1.Summary.lowered:type_name -> ebb.v1.PrefixCount
-	39, // 64: ebb.v1.Summary.fallen:type_name -> ebb.v1.PrefixCount
-	39, // 65: ebb.v1.Summary.risen:type_name -> ebb.v1.PrefixCount
-	39, // 66: ebb.v1.Summary.data:type_name -> ebb.v1.PrefixCount
-	6,  // 67: ebb.v1.AfterRewind.spans:type_name -> ebb.v1.Span
-	51, // 68: ebb.v1.AfterRewind.rule:type_name -> ebb.v1.Rule
-	57, // 69: ebb.v1.AfterRewind.exceptions:type_name -> ebb.v1.TransactionList
-	16, // 70: ebb.v1.Premises.conditions:type_name -> ebb.v1.Condition
-	47, // 71: ebb.v1.PremisesQuery.check:type_name -> ebb.v1.Premise
-	6,  // 72: ebb.v1.PremisesQuery.about:type_name -> ebb.v1.Span
-	16, // 73: ebb.v1.Premise.condition:type_name -> ebb.v1.Condition
-	12, // 74: ebb.v1.Premise.found:type_name -> ebb.v1.Version
-	75, // [75:75] is the sub-list for method output_type
-	75, // [75:75] is the sub-list for method input_type
-	75, // [75:75] is the sub-list for extension type_name
-	75, // [75:75] is the sub-list for extension extendee
-	0,  // [0:75] is the sub-list for field type_name
+	6,  // 54: ebb.v1.PageResult.erased:type_name -> ebb.v1.Span
+	12, // 55: ebb.v1.Change.before:type_name -> ebb.v1.Version
+	12, // 56: ebb.v1.Change.after:type_name -> ebb.v1.Version
+	12, // 57: ebb.v1.Change.discarded:type_name -> ebb.v1.Version
+	12, // 58: ebb.v1.Change.undamaged:type_name -> ebb.v1.Version
+	12, // 59: ebb.v1.ListedWrite.version:type_name -> ebb.v1.Version
+	12, // 60: ebb.v1.ListedWrite.cause:type_name -> ebb.v1.Version
+	5,  // 61: ebb.v1.ListedWrite.verdict:type_name -> ebb.v1.ListedWrite.Verdict
+	42, // 62: ebb.v1.Summary.tags:type_name -> ebb.v1.TagSummary
+	37, // 63: ebb.v1.Summary.samples:type_name -> ebb.v1.Change
+	39, // 64: ebb.v1.Summary.lowered:type_name -> ebb.v1.PrefixCount
+	39, // 65: ebb.v1.Summary.fallen:type_name -> ebb.v1.PrefixCount
+	39, // 66: ebb.v1.Summary.risen:type_name -> ebb.v1.PrefixCount
+	39, // 67: ebb.v1.Summary.data:type_name -> ebb.v1.PrefixCount
+	6,  // 68: ebb.v1.AfterRewind.spans:type_name -> ebb.v1.Span
+	51, // 69: ebb.v1.AfterRewind.rule:type_name -> ebb.v1.Rule
+	57, // 70: ebb.v1.AfterRewind.exceptions:type_name -> ebb.v1.TransactionList
+	16, // 71: ebb.v1.Premises.conditions:type_name -> ebb.v1.Condition
+	47, // 72: ebb.v1.PremisesQuery.check:type_name -> ebb.v1.Premise
+	6,  // 73: ebb.v1.PremisesQuery.about:type_name -> ebb.v1.Span
+	16, // 74: ebb.v1.Premise.condition:type_name -> ebb.v1.Condition
+	12, // 75: ebb.v1.Premise.found:type_name -> ebb.v1.Version
+	76, // [76:76] is the sub-list for method output_type
+	76, // [76:76] is the sub-list for method input_type
+	76, // [76:76] is the sub-list for extension type_name
+	76, // [76:76] is the sub-list for extension extendee
+	0,  // [0:76] is the sub-list for field type_name
 }
 
 func init() { file_data_proto_init() }

@@ -1104,10 +1104,11 @@ type Command struct {
 	Count   uint64 `protobuf:"varint,16,opt,name=count,proto3" json:"count,omitempty"`
 	SpanSum uint32 `protobuf:"fixed32,18,opt,name=span_sum,json=spanSum,proto3" json:"span_sum,omitempty"`
 	// From cluster version 4.
-	KeyReceipt    *KeyReceipt `protobuf:"bytes,180,opt,name=key_receipt,json=keyReceipt,proto3" json:"key_receipt,omitempty"`
-	Freeze        *Freeze     `protobuf:"bytes,20,opt,name=freeze,proto3" json:"freeze,omitempty"`
-	Stage         *Stage      `protobuf:"bytes,30,opt,name=stage,proto3" json:"stage,omitempty"`
-	Mend          *Mend       `protobuf:"bytes,31,opt,name=mend,proto3" json:"mend,omitempty"`
+	KeyReceipt    *KeyReceipt    `protobuf:"bytes,180,opt,name=key_receipt,json=keyReceipt,proto3" json:"key_receipt,omitempty"`
+	Freeze        *Freeze        `protobuf:"bytes,20,opt,name=freeze,proto3" json:"freeze,omitempty"`
+	Stage         *Stage         `protobuf:"bytes,30,opt,name=stage,proto3" json:"stage,omitempty"`
+	Mend          *Mend          `protobuf:"bytes,31,opt,name=mend,proto3" json:"mend,omitempty"`
+	Erasures      *RangeErasures `protobuf:"bytes,520,opt,name=erasures,proto3" json:"erasures,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1299,6 +1300,13 @@ func (x *Command) GetStage() *Stage {
 func (x *Command) GetMend() *Mend {
 	if x != nil {
 		return x.Mend
+	}
+	return nil
+}
+
+func (x *Command) GetErasures() *RangeErasures {
+	if x != nil {
+		return x.Erasures
 	}
 	return nil
 }
@@ -1629,7 +1637,7 @@ var File_replication_proto protoreflect.FileDescriptor
 const file_replication_proto_rawDesc = "" +
 	"\n" +
 	"\x11replication.proto\x12\x06ebb.v1\x1a\rcluster.proto\x1a\fcommit.proto\x1a\n" +
-	"data.proto\x1a\rkeepers.proto\x1a\ffreeze.proto\x1a\x11idempotency.proto\x1a\frepair.proto\"\x81\x04\n" +
+	"data.proto\x1a\rerasure.proto\x1a\rkeepers.proto\x1a\ffreeze.proto\x1a\x11idempotency.proto\x1a\frepair.proto\"\x81\x04\n" +
 	"\x06Packet\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\rR\x04from\x12\x0e\n" +
@@ -1732,7 +1740,7 @@ const file_replication_proto_rawDesc = "" +
 	"\x04type\x18\x03 \x01(\rR\x04type\x12\x12\n" +
 	"\x04data\x18\x04 \x01(\fR\x04data\"7\n" +
 	"\bCommands\x12+\n" +
-	"\bcommands\x18\x01 \x03(\v2\x0f.ebb.v1.CommandR\bcommands\"\x8c\x06\n" +
+	"\bcommands\x18\x01 \x03(\v2\x0f.ebb.v1.CommandR\bcommands\"\xc0\x06\n" +
 	"\aCommand\x12\x14\n" +
 	"\x05stamp\x18\x01 \x01(\x03R\x05stamp\x12%\n" +
 	"\x06writes\x18\x02 \x03(\v2\r.ebb.v1.WriteR\x06writes\x12\x10\n" +
@@ -1759,7 +1767,8 @@ const file_replication_proto_rawDesc = "" +
 	"keyReceipt\x12&\n" +
 	"\x06freeze\x18\x14 \x01(\v2\x0e.ebb.v1.FreezeR\x06freeze\x12#\n" +
 	"\x05stage\x18\x1e \x01(\v2\r.ebb.v1.StageR\x05stage\x12 \n" +
-	"\x04mend\x18\x1f \x01(\v2\f.ebb.v1.MendR\x04mend\"i\n" +
+	"\x04mend\x18\x1f \x01(\v2\f.ebb.v1.MendR\x04mend\x122\n" +
+	"\berasures\x18\x88\x04 \x01(\v2\x15.ebb.v1.RangeErasuresR\berasures\"i\n" +
 	"\bDeletion\x12\x1e\n" +
 	"\x02id\x18\x01 \x01(\v2\x0e.ebb.v1.LockIDR\x02id\x12)\n" +
 	"\aoutcome\x18\x02 \x01(\v2\x0f.ebb.v1.OutcomeR\aoutcome\x12\x12\n" +
@@ -1840,7 +1849,8 @@ var file_replication_proto_goTypes = []any{
 	(*Freeze)(nil),         // 23: ebb.v1.Freeze
 	(*Stage)(nil),          // 24: ebb.v1.Stage
 	(*Mend)(nil),           // 25: ebb.v1.Mend
-	(*Outcome)(nil),        // 26: ebb.v1.Outcome
+	(*RangeErasures)(nil),  // 26: ebb.v1.RangeErasures
+	(*Outcome)(nil),        // 27: ebb.v1.Outcome
 }
 var file_replication_proto_depIdxs = []int32{
 	3,  // 0: ebb.v1.Packet.heartbeat:type_name -> ebb.v1.Heartbeat
@@ -1867,17 +1877,18 @@ var file_replication_proto_depIdxs = []int32{
 	23, // 21: ebb.v1.Command.freeze:type_name -> ebb.v1.Freeze
 	24, // 22: ebb.v1.Command.stage:type_name -> ebb.v1.Stage
 	25, // 23: ebb.v1.Command.mend:type_name -> ebb.v1.Mend
-	20, // 24: ebb.v1.Deletion.id:type_name -> ebb.v1.LockID
-	26, // 25: ebb.v1.Deletion.outcome:type_name -> ebb.v1.Outcome
-	17, // 26: ebb.v1.Applied.locks:type_name -> ebb.v1.Lock
-	19, // 27: ebb.v1.Applied.decisions:type_name -> ebb.v1.Decision
-	15, // 28: ebb.v1.SnapshotChunk.range:type_name -> ebb.v1.Range
-	7,  // 29: ebb.v1.SnapshotChunk.backfill:type_name -> ebb.v1.RangeMessage
-	30, // [30:30] is the sub-list for method output_type
-	30, // [30:30] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	26, // 24: ebb.v1.Command.erasures:type_name -> ebb.v1.RangeErasures
+	20, // 25: ebb.v1.Deletion.id:type_name -> ebb.v1.LockID
+	27, // 26: ebb.v1.Deletion.outcome:type_name -> ebb.v1.Outcome
+	17, // 27: ebb.v1.Applied.locks:type_name -> ebb.v1.Lock
+	19, // 28: ebb.v1.Applied.decisions:type_name -> ebb.v1.Decision
+	15, // 29: ebb.v1.SnapshotChunk.range:type_name -> ebb.v1.Range
+	7,  // 30: ebb.v1.SnapshotChunk.backfill:type_name -> ebb.v1.RangeMessage
+	31, // [31:31] is the sub-list for method output_type
+	31, // [31:31] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_replication_proto_init() }
@@ -1888,6 +1899,7 @@ func file_replication_proto_init() {
 	file_cluster_proto_init()
 	file_commit_proto_init()
 	file_data_proto_init()
+	file_erasure_proto_init()
 	file_keepers_proto_init()
 	file_freeze_proto_init()
 	file_idempotency_proto_init()

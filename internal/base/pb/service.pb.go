@@ -183,6 +183,10 @@ type Request struct {
 	//	*Request_WriteBackup
 	//	*Request_InspectBackup
 	//	*Request_Restore
+	//	*Request_Erase
+	//	*Request_ListErasures
+	//	*Request_ConfirmErasures
+	//	*Request_ForgetBackups
 	Op            isRequest_Op `protobuf_oneof:"op"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -953,6 +957,42 @@ func (x *Request) GetRestore() *Restore {
 	return nil
 }
 
+func (x *Request) GetErase() *Erase {
+	if x != nil {
+		if x, ok := x.Op.(*Request_Erase); ok {
+			return x.Erase
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetListErasures() *ListErasures {
+	if x != nil {
+		if x, ok := x.Op.(*Request_ListErasures); ok {
+			return x.ListErasures
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetConfirmErasures() *ConfirmErasures {
+	if x != nil {
+		if x, ok := x.Op.(*Request_ConfirmErasures); ok {
+			return x.ConfirmErasures
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetForgetBackups() *ForgetBackups {
+	if x != nil {
+		if x, ok := x.Op.(*Request_ForgetBackups); ok {
+			return x.ForgetBackups
+		}
+	}
+	return nil
+}
+
 type isRequest_Op interface {
 	isRequest_Op()
 }
@@ -1239,6 +1279,22 @@ type Request_Restore struct {
 	Restore *Restore `protobuf:"bytes,244,opt,name=restore,proto3,oneof"`
 }
 
+type Request_Erase struct {
+	Erase *Erase `protobuf:"bytes,520,opt,name=erase,proto3,oneof"`
+}
+
+type Request_ListErasures struct {
+	ListErasures *ListErasures `protobuf:"bytes,521,opt,name=list_erasures,json=listErasures,proto3,oneof"`
+}
+
+type Request_ConfirmErasures struct {
+	ConfirmErasures *ConfirmErasures `protobuf:"bytes,522,opt,name=confirm_erasures,json=confirmErasures,proto3,oneof"`
+}
+
+type Request_ForgetBackups struct {
+	ForgetBackups *ForgetBackups `protobuf:"bytes,523,opt,name=forget_backups,json=forgetBackups,proto3,oneof"`
+}
+
 func (*Request_Get) isRequest_Op() {}
 
 func (*Request_Txn) isRequest_Op() {}
@@ -1379,6 +1435,14 @@ func (*Request_InspectBackup) isRequest_Op() {}
 
 func (*Request_Restore) isRequest_Op() {}
 
+func (*Request_Erase) isRequest_Op() {}
+
+func (*Request_ListErasures) isRequest_Op() {}
+
+func (*Request_ConfirmErasures) isRequest_Op() {}
+
+func (*Request_ForgetBackups) isRequest_Op() {}
+
 type Response struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -1391,6 +1455,8 @@ type Response struct {
 	Busy bool `protobuf:"varint,6,opt,name=busy,proto3" json:"busy,omitempty"`
 	// In a range's answer, as far as its node knows. A client sends no field that an earlier version lacks until it has seen this.
 	ClusterVersion uint32 `protobuf:"varint,7,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	// The erased keys that a page or a preview has left out.
+	Erased []*Span `protobuf:"bytes,521,rep,name=erased,proto3" json:"erased,omitempty"`
 	// Types that are valid to be assigned to Result:
 	//
 	//	*Response_Get
@@ -1424,6 +1490,7 @@ type Response struct {
 	//	*Response_User
 	//	*Response_Freezes
 	//	*Response_Feeds
+	//	*Response_Erasures
 	//	*Response_Clocks
 	//	*Response_ClockReading
 	//	*Response_BackupJobs
@@ -1512,6 +1579,13 @@ func (x *Response) GetClusterVersion() uint32 {
 		return x.ClusterVersion
 	}
 	return 0
+}
+
+func (x *Response) GetErased() []*Span {
+	if x != nil {
+		return x.Erased
+	}
+	return nil
 }
 
 func (x *Response) GetResult() isResponse_Result {
@@ -1800,6 +1874,15 @@ func (x *Response) GetFeeds() *FeedList {
 	return nil
 }
 
+func (x *Response) GetErasures() *ErasureList {
+	if x != nil {
+		if x, ok := x.Result.(*Response_Erasures); ok {
+			return x.Erasures
+		}
+	}
+	return nil
+}
+
 func (x *Response) GetClocks() *Clocks {
 	if x != nil {
 		if x, ok := x.Result.(*Response_Clocks); ok {
@@ -1984,6 +2067,10 @@ type Response_Feeds struct {
 	Feeds *FeedList `protobuf:"bytes,200,opt,name=feeds,proto3,oneof"`
 }
 
+type Response_Erasures struct {
+	Erasures *ErasureList `protobuf:"bytes,520,opt,name=erasures,proto3,oneof"`
+}
+
 type Response_Clocks struct {
 	Clocks *Clocks `protobuf:"bytes,90,opt,name=clocks,proto3,oneof"`
 }
@@ -2069,6 +2156,8 @@ func (*Response_User) isResponse_Result() {}
 func (*Response_Freezes) isResponse_Result() {}
 
 func (*Response_Feeds) isResponse_Result() {}
+
+func (*Response_Erasures) isResponse_Result() {}
 
 func (*Response_Clocks) isResponse_Result() {}
 
@@ -2266,11 +2355,11 @@ var File_service_proto protoreflect.FileDescriptor
 const file_service_proto_rawDesc = "" +
 	"\n" +
 	"\rservice.proto\x12\x06ebb.v1\x1a\fbackup.proto\x1a\vclock.proto\x1a\rcluster.proto\x1a\fcommit.proto\x1a\rcontrol.proto\x1a\n" +
-	"data.proto\x1a\fepochs.proto\x1a\vfeeds.proto\x1a\ffreeze.proto\x1a\x11maintenance.proto\x1a\x0epreviews.proto\x1a\frepair.proto\x1a\x11replication.proto\x1a\rrestart.proto\x1a\frewind.proto\x1a\fslices.proto\x1a\x12transactions.proto\x1a\vusers.proto\"P\n" +
+	"data.proto\x1a\fepochs.proto\x1a\rerasure.proto\x1a\vfeeds.proto\x1a\ffreeze.proto\x1a\x11maintenance.proto\x1a\x0epreviews.proto\x1a\frepair.proto\x1a\x11replication.proto\x1a\rrestart.proto\x1a\frewind.proto\x1a\fslices.proto\x1a\x12transactions.proto\x1a\vusers.proto\"P\n" +
 	"\x04Call\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\x06R\x06client\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x14\n" +
-	"\x05start\x18\x03 \x01(\x03R\x05start\"\xf3\x1d\n" +
+	"\x05start\x18\x03 \x01(\x03R\x05start\"\xe1\x1f\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\rR\x04node\x12\x18\n" +
@@ -2375,8 +2464,12 @@ const file_service_proto_rawDesc = "" +
 	"\x10list_backup_jobs\x18\xf1\x01 \x01(\v2\x16.ebb.v1.ListBackupJobsH\x00R\x0elistBackupJobs\x129\n" +
 	"\fwrite_backup\x18\xf2\x01 \x01(\v2\x13.ebb.v1.WriteBackupH\x00R\vwriteBackup\x12?\n" +
 	"\x0einspect_backup\x18\xf3\x01 \x01(\v2\x15.ebb.v1.InspectBackupH\x00R\rinspectBackup\x12,\n" +
-	"\arestore\x18\xf4\x01 \x01(\v2\x0f.ebb.v1.RestoreH\x00R\arestoreB\x04\n" +
-	"\x02opJ\x04\b]\x10^\"\xa9\x0f\n" +
+	"\arestore\x18\xf4\x01 \x01(\v2\x0f.ebb.v1.RestoreH\x00R\arestore\x12&\n" +
+	"\x05erase\x18\x88\x04 \x01(\v2\r.ebb.v1.EraseH\x00R\x05erase\x12<\n" +
+	"\rlist_erasures\x18\x89\x04 \x01(\v2\x14.ebb.v1.ListErasuresH\x00R\flistErasures\x12E\n" +
+	"\x10confirm_erasures\x18\x8a\x04 \x01(\v2\x17.ebb.v1.ConfirmErasuresH\x00R\x0fconfirmErasures\x12?\n" +
+	"\x0eforget_backups\x18\x8b\x04 \x01(\v2\x15.ebb.v1.ForgetBackupsH\x00R\rforgetBackupsB\x04\n" +
+	"\x02opJ\x04\b]\x10^\"\x84\x10\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05clock\x18\x02 \x01(\x03R\x05clock\x12#\n" +
@@ -2385,6 +2478,7 @@ const file_service_proto_rawDesc = "" +
 	"\x06permit\x18\x05 \x01(\v2\x0e.ebb.v1.PermitR\x06permit\x12\x12\n" +
 	"\x04busy\x18\x06 \x01(\bR\x04busy\x12'\n" +
 	"\x0fcluster_version\x18\a \x01(\rR\x0eclusterVersion\x12%\n" +
+	"\x06erased\x18\x89\x04 \x03(\v2\f.ebb.v1.SpanR\x06erased\x12%\n" +
 	"\x03get\x18\n" +
 	" \x01(\v2\x11.ebb.v1.GetResultH\x00R\x03get\x12%\n" +
 	"\x03txn\x18\v \x01(\v2\x11.ebb.v1.TxnResultH\x00R\x03txn\x12(\n" +
@@ -2419,7 +2513,8 @@ const file_service_proto_rawDesc = "" +
 	"\x05users\x18< \x01(\v2\x10.ebb.v1.UserListH\x00R\x05users\x12\"\n" +
 	"\x04user\x18= \x01(\v2\f.ebb.v1.UserH\x00R\x04user\x12.\n" +
 	"\afreezes\x18F \x01(\v2\x12.ebb.v1.FreezeListH\x00R\afreezes\x12)\n" +
-	"\x05feeds\x18\xc8\x01 \x01(\v2\x10.ebb.v1.FeedListH\x00R\x05feeds\x12(\n" +
+	"\x05feeds\x18\xc8\x01 \x01(\v2\x10.ebb.v1.FeedListH\x00R\x05feeds\x122\n" +
+	"\berasures\x18\x88\x04 \x01(\v2\x13.ebb.v1.ErasureListH\x00R\berasures\x12(\n" +
 	"\x06clocks\x18Z \x01(\v2\x0e.ebb.v1.ClocksH\x00R\x06clocks\x12;\n" +
 	"\rclock_reading\x18[ \x01(\v2\x14.ebb.v1.ClockReadingH\x00R\fclockReading\x126\n" +
 	"\vbackup_jobs\x18\xf0\x01 \x01(\v2\x12.ebb.v1.BackupJobsH\x00R\n" +
@@ -2532,42 +2627,47 @@ var file_service_proto_goTypes = []any{
 	(*WriteBackup)(nil),           // 72: ebb.v1.WriteBackup
 	(*InspectBackup)(nil),         // 73: ebb.v1.InspectBackup
 	(*Restore)(nil),               // 74: ebb.v1.Restore
-	(*Error)(nil),                 // 75: ebb.v1.Error
-	(*Permit)(nil),                // 76: ebb.v1.Permit
-	(*GetResult)(nil),             // 77: ebb.v1.GetResult
-	(*TxnResult)(nil),             // 78: ebb.v1.TxnResult
-	(*PageResult)(nil),            // 79: ebb.v1.PageResult
-	(*PrepareResult)(nil),         // 80: ebb.v1.PrepareResult
-	(*CommitResult)(nil),          // 81: ebb.v1.CommitResult
-	(*Outcome)(nil),               // 82: ebb.v1.Outcome
-	(*HelloResult)(nil),           // 83: ebb.v1.HelloResult
-	(*LookupResult)(nil),          // 84: ebb.v1.LookupResult
-	(*Policy)(nil),                // 85: ebb.v1.Policy
-	(*Pin)(nil),                   // 86: ebb.v1.Pin
-	(*Status)(nil),                // 87: ebb.v1.Status
-	(*NodeStatus)(nil),            // 88: ebb.v1.NodeStatus
-	(*RangeList)(nil),             // 89: ebb.v1.RangeList
-	(*JoinResult)(nil),            // 90: ebb.v1.JoinResult
-	(*ReportResult)(nil),          // 91: ebb.v1.ReportResult
-	(*ControlResult)(nil),         // 92: ebb.v1.ControlResult
-	(*Job)(nil),                   // 93: ebb.v1.Job
-	(*JobList)(nil),               // 94: ebb.v1.JobList
-	(*PreviewResult)(nil),         // 95: ebb.v1.PreviewResult
-	(*StoredTransactionList)(nil), // 96: ebb.v1.StoredTransactionList
-	(*LeftKeys)(nil),              // 97: ebb.v1.LeftKeys
-	(*SavedPreview)(nil),          // 98: ebb.v1.SavedPreview
-	(*SliceCount)(nil),            // 99: ebb.v1.SliceCount
-	(*UserList)(nil),              // 100: ebb.v1.UserList
-	(*User)(nil),                  // 101: ebb.v1.User
-	(*FreezeList)(nil),            // 102: ebb.v1.FreezeList
-	(*FeedList)(nil),              // 103: ebb.v1.FeedList
-	(*Clocks)(nil),                // 104: ebb.v1.Clocks
-	(*ClockReading)(nil),          // 105: ebb.v1.ClockReading
-	(*BackupJobs)(nil),            // 106: ebb.v1.BackupJobs
-	(*BackupFile)(nil),            // 107: ebb.v1.BackupFile
-	(*BackupInspection)(nil),      // 108: ebb.v1.BackupInspection
-	(*RestoreProgress)(nil),       // 109: ebb.v1.RestoreProgress
-	(*Span)(nil),                  // 110: ebb.v1.Span
+	(*Erase)(nil),                 // 75: ebb.v1.Erase
+	(*ListErasures)(nil),          // 76: ebb.v1.ListErasures
+	(*ConfirmErasures)(nil),       // 77: ebb.v1.ConfirmErasures
+	(*ForgetBackups)(nil),         // 78: ebb.v1.ForgetBackups
+	(*Error)(nil),                 // 79: ebb.v1.Error
+	(*Permit)(nil),                // 80: ebb.v1.Permit
+	(*Span)(nil),                  // 81: ebb.v1.Span
+	(*GetResult)(nil),             // 82: ebb.v1.GetResult
+	(*TxnResult)(nil),             // 83: ebb.v1.TxnResult
+	(*PageResult)(nil),            // 84: ebb.v1.PageResult
+	(*PrepareResult)(nil),         // 85: ebb.v1.PrepareResult
+	(*CommitResult)(nil),          // 86: ebb.v1.CommitResult
+	(*Outcome)(nil),               // 87: ebb.v1.Outcome
+	(*HelloResult)(nil),           // 88: ebb.v1.HelloResult
+	(*LookupResult)(nil),          // 89: ebb.v1.LookupResult
+	(*Policy)(nil),                // 90: ebb.v1.Policy
+	(*Pin)(nil),                   // 91: ebb.v1.Pin
+	(*Status)(nil),                // 92: ebb.v1.Status
+	(*NodeStatus)(nil),            // 93: ebb.v1.NodeStatus
+	(*RangeList)(nil),             // 94: ebb.v1.RangeList
+	(*JoinResult)(nil),            // 95: ebb.v1.JoinResult
+	(*ReportResult)(nil),          // 96: ebb.v1.ReportResult
+	(*ControlResult)(nil),         // 97: ebb.v1.ControlResult
+	(*Job)(nil),                   // 98: ebb.v1.Job
+	(*JobList)(nil),               // 99: ebb.v1.JobList
+	(*PreviewResult)(nil),         // 100: ebb.v1.PreviewResult
+	(*StoredTransactionList)(nil), // 101: ebb.v1.StoredTransactionList
+	(*LeftKeys)(nil),              // 102: ebb.v1.LeftKeys
+	(*SavedPreview)(nil),          // 103: ebb.v1.SavedPreview
+	(*SliceCount)(nil),            // 104: ebb.v1.SliceCount
+	(*UserList)(nil),              // 105: ebb.v1.UserList
+	(*User)(nil),                  // 106: ebb.v1.User
+	(*FreezeList)(nil),            // 107: ebb.v1.FreezeList
+	(*FeedList)(nil),              // 108: ebb.v1.FeedList
+	(*ErasureList)(nil),           // 109: ebb.v1.ErasureList
+	(*Clocks)(nil),                // 110: ebb.v1.Clocks
+	(*ClockReading)(nil),          // 111: ebb.v1.ClockReading
+	(*BackupJobs)(nil),            // 112: ebb.v1.BackupJobs
+	(*BackupFile)(nil),            // 113: ebb.v1.BackupFile
+	(*BackupInspection)(nil),      // 114: ebb.v1.BackupInspection
+	(*RestoreProgress)(nil),       // 115: ebb.v1.RestoreProgress
 }
 var file_service_proto_depIdxs = []int32{
 	0,   // 0: ebb.v1.Request.call:type_name -> ebb.v1.Call
@@ -2641,51 +2741,57 @@ var file_service_proto_depIdxs = []int32{
 	72,  // 68: ebb.v1.Request.write_backup:type_name -> ebb.v1.WriteBackup
 	73,  // 69: ebb.v1.Request.inspect_backup:type_name -> ebb.v1.InspectBackup
 	74,  // 70: ebb.v1.Request.restore:type_name -> ebb.v1.Restore
-	75,  // 71: ebb.v1.Response.error:type_name -> ebb.v1.Error
-	76,  // 72: ebb.v1.Response.permit:type_name -> ebb.v1.Permit
-	77,  // 73: ebb.v1.Response.get:type_name -> ebb.v1.GetResult
-	78,  // 74: ebb.v1.Response.txn:type_name -> ebb.v1.TxnResult
-	79,  // 75: ebb.v1.Response.page:type_name -> ebb.v1.PageResult
-	80,  // 76: ebb.v1.Response.prepare:type_name -> ebb.v1.PrepareResult
-	81,  // 77: ebb.v1.Response.commit:type_name -> ebb.v1.CommitResult
-	82,  // 78: ebb.v1.Response.outcome:type_name -> ebb.v1.Outcome
-	3,   // 79: ebb.v1.Response.wide:type_name -> ebb.v1.WideResult
-	83,  // 80: ebb.v1.Response.hello:type_name -> ebb.v1.HelloResult
-	84,  // 81: ebb.v1.Response.lookup:type_name -> ebb.v1.LookupResult
-	85,  // 82: ebb.v1.Response.policy:type_name -> ebb.v1.Policy
-	86,  // 83: ebb.v1.Response.pin:type_name -> ebb.v1.Pin
-	87,  // 84: ebb.v1.Response.status:type_name -> ebb.v1.Status
-	88,  // 85: ebb.v1.Response.node_status:type_name -> ebb.v1.NodeStatus
-	89,  // 86: ebb.v1.Response.ranges:type_name -> ebb.v1.RangeList
-	90,  // 87: ebb.v1.Response.join:type_name -> ebb.v1.JoinResult
-	91,  // 88: ebb.v1.Response.report:type_name -> ebb.v1.ReportResult
-	92,  // 89: ebb.v1.Response.control:type_name -> ebb.v1.ControlResult
-	93,  // 90: ebb.v1.Response.job:type_name -> ebb.v1.Job
-	94,  // 91: ebb.v1.Response.jobs:type_name -> ebb.v1.JobList
-	95,  // 92: ebb.v1.Response.preview:type_name -> ebb.v1.PreviewResult
-	96,  // 93: ebb.v1.Response.transaction_list:type_name -> ebb.v1.StoredTransactionList
-	97,  // 94: ebb.v1.Response.left_keys:type_name -> ebb.v1.LeftKeys
-	98,  // 95: ebb.v1.Response.saved_preview:type_name -> ebb.v1.SavedPreview
-	99,  // 96: ebb.v1.Response.slice_count:type_name -> ebb.v1.SliceCount
-	100, // 97: ebb.v1.Response.users:type_name -> ebb.v1.UserList
-	101, // 98: ebb.v1.Response.user:type_name -> ebb.v1.User
-	102, // 99: ebb.v1.Response.freezes:type_name -> ebb.v1.FreezeList
-	103, // 100: ebb.v1.Response.feeds:type_name -> ebb.v1.FeedList
-	104, // 101: ebb.v1.Response.clocks:type_name -> ebb.v1.Clocks
-	105, // 102: ebb.v1.Response.clock_reading:type_name -> ebb.v1.ClockReading
-	106, // 103: ebb.v1.Response.backup_jobs:type_name -> ebb.v1.BackupJobs
-	107, // 104: ebb.v1.Response.backup_file:type_name -> ebb.v1.BackupFile
-	108, // 105: ebb.v1.Response.backup_inspection:type_name -> ebb.v1.BackupInspection
-	109, // 106: ebb.v1.Response.restore_progress:type_name -> ebb.v1.RestoreProgress
-	5,   // 107: ebb.v1.WideResult.parts:type_name -> ebb.v1.WideResult.Part
-	79,  // 108: ebb.v1.WideResult.sum:type_name -> ebb.v1.PageResult
-	110, // 109: ebb.v1.WideResult.Part.bounds:type_name -> ebb.v1.Span
-	2,   // 110: ebb.v1.WideResult.Part.response:type_name -> ebb.v1.Response
-	111, // [111:111] is the sub-list for method output_type
-	111, // [111:111] is the sub-list for method input_type
-	111, // [111:111] is the sub-list for extension type_name
-	111, // [111:111] is the sub-list for extension extendee
-	0,   // [0:111] is the sub-list for field type_name
+	75,  // 71: ebb.v1.Request.erase:type_name -> ebb.v1.Erase
+	76,  // 72: ebb.v1.Request.list_erasures:type_name -> ebb.v1.ListErasures
+	77,  // 73: ebb.v1.Request.confirm_erasures:type_name -> ebb.v1.ConfirmErasures
+	78,  // 74: ebb.v1.Request.forget_backups:type_name -> ebb.v1.ForgetBackups
+	79,  // 75: ebb.v1.Response.error:type_name -> ebb.v1.Error
+	80,  // 76: ebb.v1.Response.permit:type_name -> ebb.v1.Permit
+	81,  // 77: ebb.v1.Response.erased:type_name -> ebb.v1.Span
+	82,  // 78: ebb.v1.Response.get:type_name -> ebb.v1.GetResult
+	83,  // 79: ebb.v1.Response.txn:type_name -> ebb.v1.TxnResult
+	84,  // 80: ebb.v1.Response.page:type_name -> ebb.v1.PageResult
+	85,  // 81: ebb.v1.Response.prepare:type_name -> ebb.v1.PrepareResult
+	86,  // 82: ebb.v1.Response.commit:type_name -> ebb.v1.CommitResult
+	87,  // 83: ebb.v1.Response.outcome:type_name -> ebb.v1.Outcome
+	3,   // 84: ebb.v1.Response.wide:type_name -> ebb.v1.WideResult
+	88,  // 85: ebb.v1.Response.hello:type_name -> ebb.v1.HelloResult
+	89,  // 86: ebb.v1.Response.lookup:type_name -> ebb.v1.LookupResult
+	90,  // 87: ebb.v1.Response.policy:type_name -> ebb.v1.Policy
+	91,  // 88: ebb.v1.Response.pin:type_name -> ebb.v1.Pin
+	92,  // 89: ebb.v1.Response.status:type_name -> ebb.v1.Status
+	93,  // 90: ebb.v1.Response.node_status:type_name -> ebb.v1.NodeStatus
+	94,  // 91: ebb.v1.Response.ranges:type_name -> ebb.v1.RangeList
+	95,  // 92: ebb.v1.Response.join:type_name -> ebb.v1.JoinResult
+	96,  // 93: ebb.v1.Response.report:type_name -> ebb.v1.ReportResult
+	97,  // 94: ebb.v1.Response.control:type_name -> ebb.v1.ControlResult
+	98,  // 95: ebb.v1.Response.job:type_name -> ebb.v1.Job
+	99,  // 96: ebb.v1.Response.jobs:type_name -> ebb.v1.JobList
+	100, // 97: ebb.v1.Response.preview:type_name -> ebb.v1.PreviewResult
+	101, // 98: ebb.v1.Response.transaction_list:type_name -> ebb.v1.StoredTransactionList
+	102, // 99: ebb.v1.Response.left_keys:type_name -> ebb.v1.LeftKeys
+	103, // 100: ebb.v1.Response.saved_preview:type_name -> ebb.v1.SavedPreview
+	104, // 101: ebb.v1.Response.slice_count:type_name -> ebb.v1.SliceCount
+	105, // 102: ebb.v1.Response.users:type_name -> ebb.v1.UserList
+	106, // 103: ebb.v1.Response.user:type_name -> ebb.v1.User
+	107, // 104: ebb.v1.Response.freezes:type_name -> ebb.v1.FreezeList
+	108, // 105: ebb.v1.Response.feeds:type_name -> ebb.v1.FeedList
+	109, // 106: ebb.v1.Response.erasures:type_name -> ebb.v1.ErasureList
+	110, // 107: ebb.v1.Response.clocks:type_name -> ebb.v1.Clocks
+	111, // 108: ebb.v1.Response.clock_reading:type_name -> ebb.v1.ClockReading
+	112, // 109: ebb.v1.Response.backup_jobs:type_name -> ebb.v1.BackupJobs
+	113, // 110: ebb.v1.Response.backup_file:type_name -> ebb.v1.BackupFile
+	114, // 111: ebb.v1.Response.backup_inspection:type_name -> ebb.v1.BackupInspection
+	115, // 112: ebb.v1.Response.restore_progress:type_name -> ebb.v1.RestoreProgress
+	5,   // 113: ebb.v1.WideResult.parts:type_name -> ebb.v1.WideResult.Part
+	84,  // 114: ebb.v1.WideResult.sum:type_name -> ebb.v1.PageResult
+	81,  // 115: ebb.v1.WideResult.Part.bounds:type_name -> ebb.v1.Span
+	2,   // 116: ebb.v1.WideResult.Part.response:type_name -> ebb.v1.Response
+	117, // [117:117] is the sub-list for method output_type
+	117, // [117:117] is the sub-list for method input_type
+	117, // [117:117] is the sub-list for extension type_name
+	117, // [117:117] is the sub-list for extension extendee
+	0,   // [0:117] is the sub-list for field type_name
 }
 
 func init() { file_service_proto_init() }
@@ -2700,6 +2806,7 @@ func file_service_proto_init() {
 	file_control_proto_init()
 	file_data_proto_init()
 	file_epochs_proto_init()
+	file_erasure_proto_init()
 	file_feeds_proto_init()
 	file_freeze_proto_init()
 	file_maintenance_proto_init()
@@ -2782,6 +2889,10 @@ func file_service_proto_init() {
 		(*Request_WriteBackup)(nil),
 		(*Request_InspectBackup)(nil),
 		(*Request_Restore)(nil),
+		(*Request_Erase)(nil),
+		(*Request_ListErasures)(nil),
+		(*Request_ConfirmErasures)(nil),
+		(*Request_ForgetBackups)(nil),
 	}
 	file_service_proto_msgTypes[2].OneofWrappers = []any{
 		(*Response_Get)(nil),
@@ -2815,6 +2926,7 @@ func file_service_proto_init() {
 		(*Response_User)(nil),
 		(*Response_Freezes)(nil),
 		(*Response_Feeds)(nil),
+		(*Response_Erasures)(nil),
 		(*Response_Clocks)(nil),
 		(*Response_ClockReading)(nil),
 		(*Response_BackupJobs)(nil),
