@@ -32,6 +32,8 @@ var (
 	ErrDiskFull = errors.New("disk full")
 	// ErrFrozen is a write that a freeze refuses. The message names the freeze.
 	ErrFrozen = errors.New("frozen")
+	// ErrErased is a read or a write of a key that has been erased. It is not ErrNotFound.
+	ErrErased = errors.New("erased")
 	// ErrUnauthenticated is a token or a certificate that was not accepted.
 	ErrUnauthenticated = errors.New("not authenticated")
 	// ErrDenied is a request that the user has no right to make.
@@ -57,6 +59,7 @@ var sentinels = map[pb.Code]error{
 	pb.Code_DISK_FULL:       ErrDiskFull,
 	pb.Code_REFUSED:         ErrRefused,
 	pb.Code_FROZEN:          ErrFrozen,
+	pb.Code_ERASED:          ErrErased,
 	pb.Code_UNAUTHENTICATED: ErrUnauthenticated,
 	pb.Code_DENIED:          ErrDenied,
 	pb.Code_NOT_FOUND:       ErrNotFound,

@@ -74,9 +74,11 @@ const (
 	FeedRewind
 	// FeedResolved is a watermark: every change at or below its timestamp has been listed.
 	FeedResolved
+	// FeedErased says that some spans have been erased, so the consumer should drop its copy of them. It may be repeated.
+	FeedErased
 )
 
-func (k FeedEventKind) String() string { return name(k, "transaction", "rewind", "resolved") }
+func (k FeedEventKind) String() string { return name(k, "transaction", "rewind", "resolved", "erased") }
 
 // FeedEvent is one item of a change feed.
 type FeedEvent struct {
@@ -101,6 +103,9 @@ type FeedEvent struct {
 	// Rewind is a rewind's id, and RewoundTo the time that it went back to.
 	Rewind    uint64
 	RewoundTo Timestamp
+
+	// Erased is the spans of a FeedErased.
+	Erased []Span
 }
 
 // FeedPartition is one consumer's share of a feed. The zero value is the whole feed.
@@ -216,6 +221,9 @@ func (c *Client) feedStart(ctx context.Context, cluster uint64, from Timestamp, 
 
 func feedEventOf(cluster uint64, e feed.Event) FeedEvent {
 	event := FeedEvent{Kind: FeedResolved, At: Timestamp(e.At), Cursor: FeedCursor{feed.Cursor{Cluster: cluster, Position: e.Position}}, More: e.InsideCommit()}
+	if len(e.Erased) > 0 {
+		event.Kind, event.Erased, event.More = FeedErased, spansOf(e.Erased), false
+	}
 	if len(e.Writes) == 0 {
 		return event
 	}

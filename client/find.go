@@ -81,8 +81,9 @@ func (c *Client) findTransactions(ctx context.Context, spans []Span, q Transacti
 			yield(nil, err)
 			return
 		}
-		for found, err = range c.search(ctx, question, first) {
-			if !yield(&pb.PageResult{At: question.At, Unjudged: found.GetUnjudged()}, err) {
+		erased := new(route.Erased)
+		for found, err = range c.search(route.WithErased(ctx, erased), question, first) {
+			if !yield(&pb.PageResult{At: question.At, Unjudged: found.GetUnjudged(), Erased: erased.Spans()}, err) {
 				return
 			}
 		}

@@ -109,6 +109,9 @@ func (c *Client) askPreview(ctx context.Context, question *pb.PreviewRewind) (*p
 	for began := c.rt.Mono(); ; {
 		resp, err := c.ask(ctx, &pb.Request{Op: &pb.Request_PreviewRewind{PreviewRewind: question}})
 		if !resp.GetPreview().GetWorking() {
+			if page := resp.GetPreview().GetPage(); page != nil {
+				page.Erased = resp.Erased
+			}
 			return resp.GetPreview(), err
 		}
 		reportProgress(ctx, resp.GetPreview().Progress)

@@ -21,6 +21,7 @@ type Listing[T any] struct {
 	unpack   func(*pb.PageResult, func(T, error) bool) bool
 	at       Timestamp
 	unjudged *pb.Unjudged
+	erased   []*pb.Span
 }
 
 // All yields the items. A failure is yielded last, so a loop that ends without one has seen them all.
@@ -34,7 +35,7 @@ func (l *Listing[T]) Borrow() iter.Seq2[T, error] { return l.items(rows.Recycle)
 // items yields the items, and passes each page's packed rows to done after the last of them.
 func (l *Listing[T]) items(done func([]byte)) iter.Seq2[T, error] {
 	return func(yield func(T, error) bool) {
-		l.unjudged = nil
+		l.unjudged, l.erased = nil, nil
 		for page, err := range l.pages {
 			if err != nil {
 				var none T
@@ -42,6 +43,7 @@ func (l *Listing[T]) items(done func([]byte)) iter.Seq2[T, error] {
 				return
 			}
 			l.at, l.unjudged = Timestamp(page.At), rows.AddUnjudged(l.unjudged, page.Unjudged)
+			l.erased = append(l.erased, each(page.Erased, (*pb.Span).CloneVT)...)
 			if !l.unpack(page, yield) {
 				return
 			}
@@ -56,6 +58,9 @@ func (l *Listing[T]) At() Timestamp { return l.at }
 
 // Unjudged counts the items that the listing has left out so far, because its Where has no result for them.
 func (l *Listing[T]) Unjudged() Unjudged { return unjudgedOf(l.unjudged) }
+
+// Erased returns the erased spans that the listing has crossed so far. It has no items of theirs, at any time.
+func (l *Listing[T]) Erased() []Span { return spansOf(keys.Normalize(l.erased)) }
 
 // Collect returns all the items, or else an error and none of them.
 func (l *Listing[T]) Collect() ([]T, error) {

@@ -39,7 +39,7 @@ ebb init --restore starts a new cluster from them.
 		Args: arguments(0, 0),
 		RunE: a.connected(func(ctx context.Context, _ []string) error { return a.listBackupJobs(ctx) }),
 	}
-	cmd.AddCommand(backupRunCommand(a), backupStartCommand(a), backupStopCommand(a), backupListCommand(a), backupVerifyCommand(a))
+	cmd.AddCommand(backupRunCommand(a), backupStartCommand(a), backupStopCommand(a), backupListCommand(a), backupVerifyCommand(a), backupForgetCommand(a))
 	return cmd
 }
 
@@ -156,6 +156,27 @@ func backupStopCommand(a *app) *cobra.Command {
 				return a.printJSON(object{"stopped": args[0]})
 			}
 			a.printf("Stopped the backups to %s. Those that were finished are still there.", args[0])
+			return nil
+		}),
+	}
+}
+
+func backupForgetCommand(a *app) *cobra.Command {
+	return &cobra.Command{
+		Use:   "forget URL",
+		Short: "Say that the backups at a URL are gone, so that erasures do not wait for them",
+		Long: `Say that the backups at a URL are gone for good. Until then, every erasure waits until it is recorded there.
+If they do still exist, restoring them gives the data that is erased from now on.`,
+		Example: "  ebb backup forget s3://backups/billing",
+		Args:    arguments(1, 1),
+		RunE: a.connected(func(ctx context.Context, args []string) error {
+			if err := a.client.ForgetBackups(ctx, args[0]); err != nil {
+				return err
+			}
+			if a.done(); a.json {
+				return a.printJSON(object{"forgotten": args[0]})
+			}
+			a.printf("Erasures no longer reach the backups at %s.", args[0])
 			return nil
 		}),
 	}

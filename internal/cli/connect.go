@@ -72,7 +72,9 @@ func (a *app) connected(run func(ctx context.Context, args []string) error) func
 			return err
 		}
 		defer func() { _ = a.client.Close() }()
-		return run(cmd.Context(), args)
+		ctx, erased := client.WatchErased(cmd.Context())
+		defer func() { a.noteErased(erased()) }()
+		return run(ctx, args)
 	}
 }
 

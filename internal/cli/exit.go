@@ -23,6 +23,7 @@ const (
 	exitUnavailable = 5
 	exitCondition   = 6
 	exitUnknown     = 7
+	exitErased      = 8
 	// exitBrokenPipe is what a shell reports for a program that SIGPIPE has ended.
 	exitBrokenPipe = 128 + int(syscall.SIGPIPE)
 )
@@ -53,6 +54,7 @@ var exitCodes = []struct {
 	{exitUsage, client.ErrRefused, nil},
 	{exitNotFound, client.ErrNotFound, []pb.Code{pb.Code_NOT_FOUND}},
 	{exitTooOld, client.ErrTooOld, []pb.Code{pb.Code_TOO_OLD}},
+	{exitErased, client.ErrErased, nil},
 	{exitCondition, client.ErrConditionFailed, nil},
 	{exitFailure, context.Canceled, nil},
 	{exitBrokenPipe, syscall.EPIPE, nil},

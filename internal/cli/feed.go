@@ -209,6 +209,9 @@ func (a *app) endUnfinishedLine() {
 
 // printFeedEvent never leaves half of an event in the buffer, so only a kill during a write can cut a line.
 func (a *app) printFeedEvent(event client.FeedEvent) error {
+	if !a.json {
+		a.noteErased(event.Erased)
+	}
 	lines := a.appendFeedEvent(a.stdout.AvailableBuffer(), event)
 	if len(lines) > a.stdout.Available() {
 		_ = a.stdout.Flush() // an error sticks, and Write returns it

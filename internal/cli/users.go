@@ -22,6 +22,7 @@ const rightsHelp = `Rights are held over key prefixes:
   history  read, and also reads as of a time, history, diff, activity, previews and pins
   write    put, delete and add; adds and a transaction's conditions also need read
   rewind   rewind, undo, cancel and freeze; ebb rewind shows a preview first, which needs history
+  erase    erase keys and all their history, for good
   admin    all of those, and split; with --all, also users, nodes, settings and status`
 
 func usersCommand(a *app) *cobra.Command {

@@ -10,7 +10,7 @@ import threading
 import unittest
 from collections.abc import Callable
 
-from ebb_client import Ebb, EbbError, key_of, value_of
+from ebb_client import Ebb, EbbError, ErasedWarning, key_of, value_of
 from ebb_client.schema import SpanChoice
 
 URLS = os.environ["EBB_URLS"].split(",")
@@ -123,3 +123,16 @@ class ClientTest(unittest.TestCase):
         db.unfreeze("inc")
         db.unpin("inc")
         self.assertEqual(list(db.freezes()), [])
+
+    def test_erased_keys_are_never_left_out_in_silence(self) -> None:
+        db = self.open()
+        db.txn({"then": [{"put": "e/1/name", "value": "Ada"}, {"put": "e/2/name", "value": "Bo"}]})
+        erasure = db.erase({"spans": [{"prefix": "e/1/"}], "reason": "request 7"})
+        self.assertEqual([e["state"] for e in db.erasures()], ["hidden"])
+        with self.assertRaises(EbbError) as raised:
+            db.get("e/1/name")
+        self.assertEqual(raised.exception.code, "erased")
+        with self.assertWarns(ErasedWarning) as warned:
+            self.assertEqual([row["value"] for row in db.scan(prefix="e/")], ["Bo"])
+        self.assertIn("e/1/", str(warned.warning))
+        self.assertEqual(db.count(prefix="e/")["erased"], erasure["spans"])

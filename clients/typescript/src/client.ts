@@ -26,6 +26,8 @@ export interface Options extends Connection {
   tag?: string;
   /** For how long a call that fails is sent again. The default is 30 seconds. */
   timeoutMs?: number;
+  /** Is told of the erased spans that a listing leaves out. The default emits a process warning. */
+  onErased?: (spans: Schemas["Span"][]) => void;
 }
 
 export interface WriteOptions {
@@ -43,6 +45,7 @@ interface Page<Item> {
   items: Item[];
   complete: boolean;
   cursor?: string;
+  erased?: Schemas["Span"][];
 }
 
 /** A client of one cluster. Share it: calls that are made together travel together. */
@@ -53,6 +56,7 @@ export class Ebb {
   readonly #txns: Batcher;
   readonly #tag: string;
   readonly #timeoutMs: number;
+  readonly #onErased: (spans: Schemas["Span"][]) => void;
 
   constructor(options: Options) {
     this.#nodes = new Nodes(options);
@@ -60,6 +64,7 @@ export class Ebb {
     this.#txns = new Batcher(this.#nodes);
     this.#tag = options.tag ?? "";
     this.#timeoutMs = options.timeoutMs ?? 30_000;
+    this.#onErased = options.onErased ?? warnOfErased;
   }
 
   /** Drops the client's connections. Calls in progress fail, and so do later ones. */
@@ -222,6 +227,15 @@ export class Ebb {
     return this.#release("/v1/pins", name);
   }
 
+  /** Erases some keys and all their history. Nothing can undo that, and they can never be written again. */
+  erase(erasure: Schemas["EraseRequest"]): Promise<Schemas["Erasure"]> {
+    return this.#ask(true, post("/v1/erasures", erasure));
+  }
+
+  erasures(): AsyncGenerator<Schemas["Erasure"]> {
+    return this.#list("/v1/erasures", {});
+  }
+
   /** Works out what a rewind would do. To go ahead, give rewind() the `plan` in the result. */
   preview(plan: RewindPlan): Promise<Preview> {
     return this.#ask(false, post("/v1/previews", plan));
@@ -266,7 +280,7 @@ export class Ebb {
 
   /** Yields one of the lists of a preview. */
   previewList<List extends keyof RewindLists>({ plan, as_of }: Preview, list: List): AsyncGenerator<RewindLists[List]> {
-    return pages((next) => this.#ask(false, post(`/v1/previews/${list}`, { plan, as_of, ...next })));
+    return this.#pages((next) => this.#ask(false, post(`/v1/previews/${list}`, { plan, as_of, ...next })));
   }
 
   async *#feedOnce(query: Query<"feed">): AsyncGenerator<Schemas["FeedEvent"]> {
@@ -289,7 +303,15 @@ export class Ebb {
   }
 
   #list<Item>(path: string, query: object): AsyncGenerator<Item> {
-    return pages((next) => this.#read(path, { ...query, ...next }));
+    return this.#pages((next) => this.#read(path, { ...query, ...next }));
+  }
+
+  async *#pages<Item>(fetch: (next: { cursor?: string }) => Promise<Page<Item>>): AsyncGenerator<Item> {
+    for (let page = await fetch({}); ; page = await fetch({ cursor: page.cursor })) {
+      if (page.erased) this.#onErased(page.erased);
+      yield* page.items;
+      if (page.complete) return;
+    }
   }
 
   #release(path: string, name: string): Promise<void> {
@@ -315,11 +337,8 @@ function post(path: string, body: object): Request {
   return { method: "POST", path, body: strictJson(body) };
 }
 
-async function* pages<Item>(fetch: (next: { cursor?: string }) => Promise<Page<Item>>): AsyncGenerator<Item> {
-  for (let page = await fetch({}); ; page = await fetch({ cursor: page.cursor })) {
-    yield* page.items;
-    if (page.complete) return;
-  }
+function warnOfErased(spans: Schemas["Span"][]): void {
+  process.emitWarning(`a listing has left out erased keys: ${JSON.stringify(spans)}`, "EbbErased");
 }
 
 /** Runs a write with its idempotency key, and notes the key in any error. */

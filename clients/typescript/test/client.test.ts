@@ -179,3 +179,15 @@ test("a large write is dated too", async (t) => {
   await db.put("k", "v".repeat(2 << 20));
   assert.deepEqual(dates, ["1", "7"]);
 });
+
+test("erased keys are never left out in silence", async (t) => {
+  const told: unknown[] = [];
+  const db = open(t, { onErased: (spans) => told.push(...spans) });
+  await Promise.all([db.put("e/1/name", "Ada"), db.put("e/2/name", "Bo")]);
+  const { spans } = await db.erase({ spans: [{ prefix: "e/1/" }], reason: "request 7" });
+  assert.equal((await all(db.erasures()))[0]?.state, "hidden");
+  await assert.rejects(db.get("e/1/name"), { code: "erased" });
+  assert.equal((await all(db.scan({ prefix: "e/" }))).length, 1);
+  assert.deepEqual(told, spans);
+  assert.deepEqual((await db.count({ prefix: "e/" })).erased, spans);
+});

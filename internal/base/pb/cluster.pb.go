@@ -666,9 +666,7 @@ type Policy struct {
 	// The set of keys whose ranges can never serve again. It came with cluster version 3.
 	Abandoned []*Span `protobuf:"bytes,16,rep,name=abandoned,proto3" json:"abandoned,omitempty"`
 	// Only in an answer to a user.
-	Reach *Reach `protobuf:"bytes,17,opt,name=reach,proto3" json:"reach,omitempty"`
-	// A transaction from before this timestamp may have lost some of its writes to an erasure.
-	PurgedUntil   int64 `protobuf:"varint,520,opt,name=purged_until,json=purgedUntil,proto3" json:"purged_until,omitempty"`
+	Reach         *Reach `protobuf:"bytes,17,opt,name=reach,proto3" json:"reach,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -764,13 +762,6 @@ func (x *Policy) GetReach() *Reach {
 		return x.Reach
 	}
 	return nil
-}
-
-func (x *Policy) GetPurgedUntil() int64 {
-	if x != nil {
-		return x.PurgedUntil
-	}
-	return 0
 }
 
 // Reach is the sets of keys that a user may change.
@@ -2801,7 +2792,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\x05parts\x18\x01 \x03(\v2\x13.ebb.v1.Pinned.PartR\x05parts\x1aF\n" +
 	"\x04Part\x12 \n" +
 	"\x04span\x18\x01 \x01(\v2\f.ebb.v1.SpanR\x04span\x12\x1c\n" +
-	"\tthreshold\x18\x02 \x01(\x03R\tthreshold\"\xd9\x02\n" +
+	"\tthreshold\x18\x02 \x01(\x03R\tthreshold\"\xb5\x02\n" +
 	"\x06Policy\x12,\n" +
 	"\bsettings\x18\x01 \x01(\v2\x10.ebb.v1.SettingsR\bsettings\x12\x18\n" +
 	"\ahorizon\x18\x02 \x01(\x03R\ahorizon\x12\x1f\n" +
@@ -2811,8 +2802,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\x06doubts\x18\r \x03(\v2\r.ebb.v1.DoubtR\x06doubts\x12\x14\n" +
 	"\x05stale\x18\x0f \x01(\bR\x05stale\x12*\n" +
 	"\tabandoned\x18\x10 \x03(\v2\f.ebb.v1.SpanR\tabandoned\x12#\n" +
-	"\x05reach\x18\x11 \x01(\v2\r.ebb.v1.ReachR\x05reach\x12\"\n" +
-	"\fpurged_until\x18\x88\x04 \x01(\x03R\vpurgedUntilJ\x04\b\x05\x10\x06J\x04\b\x06\x10\a\"Q\n" +
+	"\x05reach\x18\x11 \x01(\v2\r.ebb.v1.ReachR\x05reachJ\x04\b\x05\x10\x06J\x04\b\x06\x10\a\"Q\n" +
 	"\x05Reach\x12\"\n" +
 	"\x05write\x18\x01 \x03(\v2\f.ebb.v1.SpanR\x05write\x12$\n" +
 	"\x06rewind\x18\x02 \x03(\v2\f.ebb.v1.SpanR\x06rewind\"/\n" +

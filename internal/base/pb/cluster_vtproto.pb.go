@@ -181,7 +181,6 @@ func (m *Policy) CloneVT() *Policy {
 	r.Began = m.Began
 	r.Stale = m.Stale
 	r.Reach = m.Reach.CloneVT()
-	r.PurgedUntil = m.PurgedUntil
 	if rhs := m.Pins; rhs != nil {
 		tmpContainer := make([]*Pin, len(rhs))
 		for k, v := range rhs {
@@ -1293,13 +1292,6 @@ func (m *Policy) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.PurgedUntil != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PurgedUntil))
-		i--
-		dAtA[i] = 0x20
-		i--
-		dAtA[i] = 0xc0
 	}
 	if m.Reach != nil {
 		size, err := m.Reach.MarshalToSizedBufferVT(dAtA[:i])
@@ -3414,9 +3406,6 @@ func (m *Policy) SizeVT() (n int) {
 		l = m.Reach.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.PurgedUntil != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.PurgedUntil))
-	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5439,25 +5428,6 @@ func (m *Policy) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 520:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field PurgedUntil", wireType)
-			}
-			m.PurgedUntil = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.PurgedUntil |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11114,25 +11084,6 @@ func (m *Policy) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 520:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field PurgedUntil", wireType)
-			}
-			m.PurgedUntil = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.PurgedUntil |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

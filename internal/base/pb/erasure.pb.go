@@ -255,7 +255,9 @@ type RangeErasures struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Hidden []*Span                `protobuf:"bytes,1,rep,name=hidden,proto3" json:"hidden,omitempty"`
 	// The hidden keys whose versions and receipts have been deleted.
-	Deleted       []*Span `protobuf:"bytes,2,rep,name=deleted,proto3" json:"deleted,omitempty"`
+	Deleted []*Span `protobuf:"bytes,2,rep,name=deleted,proto3" json:"deleted,omitempty"`
+	// Only in the record: the stamp of the last command that hid any.
+	HiddenAt      int64 `protobuf:"varint,3,opt,name=hidden_at,json=hiddenAt,proto3" json:"hidden_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -302,6 +304,13 @@ func (x *RangeErasures) GetDeleted() []*Span {
 		return x.Deleted
 	}
 	return nil
+}
+
+func (x *RangeErasures) GetHiddenAt() int64 {
+	if x != nil {
+		return x.HiddenAt
+	}
+	return 0
 }
 
 // Erase records an erasure, and is answered with an ErasureList of that one, which may not be hidden yet.
@@ -580,10 +589,11 @@ const file_erasure_proto_rawDesc = "" +
 	"\tpurged_at\x18\x04 \x01(\x03R\bpurgedAt\x1aH\n" +
 	"\x05Entry\x12\"\n" +
 	"\x05spans\x18\x01 \x03(\v2\f.ebb.v1.SpanR\x05spans\x12\x1b\n" +
-	"\thidden_at\x18\x02 \x01(\x03R\bhiddenAt\"]\n" +
+	"\thidden_at\x18\x02 \x01(\x03R\bhiddenAt\"z\n" +
 	"\rRangeErasures\x12$\n" +
 	"\x06hidden\x18\x01 \x03(\v2\f.ebb.v1.SpanR\x06hidden\x12&\n" +
-	"\adeleted\x18\x02 \x03(\v2\f.ebb.v1.SpanR\adeleted\"C\n" +
+	"\adeleted\x18\x02 \x03(\v2\f.ebb.v1.SpanR\adeleted\x12\x1b\n" +
+	"\thidden_at\x18\x03 \x01(\x03R\bhiddenAt\"C\n" +
 	"\x05Erase\x12\"\n" +
 	"\x05spans\x18\x01 \x03(\v2\f.ebb.v1.SpanR\x05spans\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\"\x1e\n" +

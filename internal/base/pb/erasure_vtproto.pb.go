@@ -129,6 +129,7 @@ func (m *RangeErasures) CloneVT() *RangeErasures {
 		return (*RangeErasures)(nil)
 	}
 	r := new(RangeErasures)
+	r.HiddenAt = m.HiddenAt
 	if rhs := m.Hidden; rhs != nil {
 		tmpContainer := make([]*Span, len(rhs))
 		for k, v := range rhs {
@@ -511,6 +512,11 @@ func (m *RangeErasures) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HiddenAt != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HiddenAt))
+		i--
+		dAtA[i] = 0x18
+	}
 	if len(m.Deleted) > 0 {
 		for iNdEx := len(m.Deleted) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Deleted[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -831,6 +837,9 @@ func (m *RangeErasures) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.HiddenAt != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.HiddenAt))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1604,6 +1613,25 @@ func (m *RangeErasures) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HiddenAt", wireType)
+			}
+			m.HiddenAt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HiddenAt |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2702,6 +2730,25 @@ func (m *RangeErasures) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HiddenAt", wireType)
+			}
+			m.HiddenAt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HiddenAt |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

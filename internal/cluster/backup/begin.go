@@ -35,6 +35,7 @@ func (c *coordinator) editUnbegun(change func(tx *meta.Tx, record *pb.BackupJob,
 			return err
 		}
 		record.Run.Answers = record.Requested
+		tx.Put(usedKey(c.url), []byte(c.url))
 		return change(tx, record, at)
 	})
 }

@@ -267,6 +267,9 @@ func (c *coordinator) describe(files []*pb.BackupFile, ranges []*pb.Range) (m *p
 	if err == nil {
 		err = c.addRecords(m, base, ranges)
 	}
+	if err == nil {
+		err = c.addErasures(m)
+	}
 	if m.Chain.From = max(m.From, m.Began); base != nil {
 		m.Chain.From, m.Chain.Increments, m.Chain.Bytes = base.Chain.From, base.Chain.Increments+1, base.Chain.Bytes+size
 	}

@@ -22,6 +22,7 @@ import (
 //
 //	catalog                   a pb.BackupCatalog
 //	claims/CLUSTER            empty: see claim.go
+//	erasures/CLUSTER/…        see erasures.go
 //	manifests/FULL/AT         a pb.BackupManifest
 //	data/FULL/AT/NODE-RANDOM  see file.go
 //

@@ -27,6 +27,12 @@ func (d Destination) Inspect(ctx context.Context, req *pb.InspectBackup) (*pb.Ba
 		}
 		out.Chains, err = d.chains(ctx, found)
 		out.Cluster, errs[0] = found.Cluster, cmp.Or(err, found.catalogDamage)
+		if found.newest() != nil {
+			if latest, err := d.latestPresent(ctx, found); err == nil { // otherwise its chain names the damage
+				_, err = d.erasures(ctx, latest)
+				errs = append(errs, err)
+			}
+		}
 	}
 	for _, err := range errs {
 		if isDamage(err) {

@@ -101,7 +101,7 @@ func (l *Loader) loadRange(ctx context.Context, desc *pb.Range) error {
 	// Rewinds from before the backup's history may have left no trace. The range must not claim that there were none,
 	// or it would tell the sender of an old idempotency key that a write which was taken back is still in force.
 	out.Rewound = max(out.Rewound, full.From)
-	replica.BootstrapRestored(batch, desc, out, l.Source.At, thresholdsOf(full), l.Source.Freezes)
+	replica.BootstrapRestored(batch, desc, out, l.Source.At, thresholdsOf(full), l.Source.Freezes, l.Source.Erased)
 	l.done.Add(1)
 	return batch.Commit()
 }
@@ -171,12 +171,12 @@ func (r *rangeLoad) load(m *pb.BackupManifest, files []*fileReader, kinds ...pb.
 // store keeps what a block has within a span, up to the moment being restored.
 func (r *rangeLoad) store(m *pb.BackupManifest, block *pb.BackupBlock, within *pb.Span) (err error) {
 	for _, v := range block.Versions {
-		if err == nil && v.At <= r.Source.At && keys.Contains(within, v.Key) {
+		if err == nil && v.At <= r.Source.At && keys.Contains(within, v.Key) && !keys.Has(r.Source.Erased, v.Key) {
 			err = r.out.AddVersion(v)
 		}
 	}
 	for _, receipt := range block.Receipts {
-		if err == nil && receipt.At <= r.Source.At && keys.Contains(within, receipt.Anchor) {
+		if err == nil && receipt.At <= r.Source.At && keys.Contains(within, receipt.Anchor) && !keys.Has(r.Source.Erased, receipt.Anchor) {
 			err = r.out.AddReceipt(receipt)
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/ebbkv/ebb/internal/base/hlc"
+	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/cluster/freeze"
 	"github.com/ebbkv/ebb/internal/cluster/meta"
@@ -53,6 +54,10 @@ func (d Destination) Plan(ctx context.Context, at int64, byDate bool) (*Plan, er
 		Settings: m.Settings, UsersAt: latest.RecordsAt,
 		Inheritance: meta.Inheritance{Began: m.Began, Doubts: latest.Doubts},
 	}
+	if p.Inheritance.Erasures, err = d.erasures(ctx, latest); err != nil {
+		return nil, err
+	}
+	p.Source.Erased = keys.OfErasures(p.Inheritance.Erasures)
 	full, err := d.manifest(ctx, &pb.BackupID{Full: m.Id.Full, At: m.Id.Full})
 	if err != nil {
 		return nil, err

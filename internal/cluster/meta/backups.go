@@ -94,6 +94,7 @@ type Inheritance struct {
 	HistoryOf func(...*pb.Span) int64
 	Doubts    []*pb.Doubt
 	Records   []*pb.MetaRecord
+	Erasures  []*pb.Erasure
 	// Restore is kept for whoever asks for it again.
 	Restore *pb.RestoreProgress
 }
@@ -130,6 +131,9 @@ func (db *DB) Inherit(ctx context.Context, h Inheritance) error {
 		if rest = rest[n:]; err != nil {
 			return err
 		}
+	}
+	if err := h.inheritErasures(unlessSeeded); err != nil {
+		return err
 	}
 	return unlessSeeded(h.storeWindow)
 }

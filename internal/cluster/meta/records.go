@@ -95,9 +95,10 @@ func (db *DB) ReserveRanges(ctx context.Context, count uint64) (first uint64, er
 type Snapshot struct {
 	Edition *pb.Edition
 	Policy  *pb.Policy
-	Nodes   []*pb.Node // by id
-	Users   []*pb.User // by name, with their token hashes
-	Epoch   *pb.Epoch  // nil before the first
+	Nodes   []*pb.Node     // by id
+	Users   []*pb.User     // by name, with their token hashes
+	Epoch   *pb.Epoch      // nil before the first
+	Erased  *pb.ErasedKeys // likewise
 
 	confirmed     int64
 	nodeWrittenAt []int64
@@ -116,7 +117,7 @@ func (db *DB) Snapshot(ctx context.Context) (*Snapshot, error) {
 		return nil, err
 	}
 	nodes, pins, users := under(entries, nodePrefix), under(entries, pinPrefix), under(entries, userPrefix)
-	rules := fingerprint(under(entries, settingsKey), under(entries, seededByKey), under(entries, doubtsKey), under(entries, abandonedKey), pins, nodes)
+	rules := fingerprint(under(entries, settingsKey), under(entries, seededByKey), under(entries, doubtsKey), under(entries, abandonedKey), under(entries, erasedKey), pins, nodes)
 	s := &Snapshot{
 		Edition: &pb.Edition{At: tx.at, Rules: rules, Users: fingerprint(users)},
 		Policy:  &pb.Policy{Settings: w.settings, Horizon: w.horizon},
@@ -150,6 +151,9 @@ func (db *DB) Snapshot(ctx context.Context) (*Snapshot, error) {
 		}
 		s.Policy.Abandoned = abandoned.Spans
 	}
+	if err := s.readErased(entries); err != nil {
+		return nil, err
+	}
 	if s.Nodes, err = DecodeAll[pb.Node](nodes); err != nil {
 		return nil, err
 	}
@@ -182,6 +186,9 @@ func (s *Snapshot) Since(seen *pb.Edition) *pb.Update {
 	}
 	if seen.GetUsers() != s.Edition.Users {
 		u.Users = &pb.UserList{Users: s.Users}
+	}
+	if seen.GetErased() != s.Edition.Erased {
+		u.Erased = s.Erased
 	}
 	if seen.GetNodes() < s.Edition.Nodes {
 		for i, n := range s.Nodes {

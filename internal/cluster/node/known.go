@@ -19,6 +19,7 @@ func updated(k *pb.Known, u *pb.Update) *pb.Known {
 	}
 	rules := cmp.Or(u.Rules, k.Policy)
 	next.Edition = u.Edition
+	next.Erased = cmp.Or(u.Erased, k.Erased)
 	next.Policy = &pb.Policy{
 		Settings: rules.Settings, Horizon: u.Horizon, Began: rules.Began, Doubts: rules.Doubts, Pins: rules.Pins, Lost: rules.Lost, Abandoned: rules.Abandoned,
 	}
@@ -79,7 +80,7 @@ func merged(nodes, news []*pb.Node, both func(old, news *pb.Node) *pb.Node) []*p
 func sameNodes(a, b []*pb.Node) bool { return len(a) == len(b) && (len(a) == 0 || &a[0] == &b[0]) }
 
 func copyOf(k *pb.Known) *pb.Known {
-	return &pb.Known{Edition: k.Edition, Policy: k.Policy, Nodes: k.Nodes, Users: k.Users, Meta: k.Meta, Unrecorded: k.Unrecorded}
+	return &pb.Known{Edition: k.Edition, Policy: k.Policy, Nodes: k.Nodes, Users: k.Users, Meta: k.Meta, Unrecorded: k.Unrecorded, Erased: k.Erased}
 }
 
 // worthSaving reports whether a restart would be misled by the saved knowledge. A horizon that is a
@@ -118,6 +119,9 @@ func (m *member) learn(change func(*pb.Known) *pb.Known) {
 	m.known.Store(next)
 	if !sameNodes(old.Nodes, next.Nodes) {
 		m.router.Directory().SetNodes(next.Nodes)
+	}
+	if old.Erased != next.Erased { // before the policy, by which the store takes it to be current
+		m.store.SetErased(next.Erased)
 	}
 	if old.Policy != next.Policy {
 		m.store.SetPolicy(m.policy())

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/ebbkv/ebb/internal/base/hlc"
+	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/sched"
 	"github.com/ebbkv/ebb/internal/cluster/backup"
@@ -126,7 +127,7 @@ func (n *Node) open(id *pb.Identity, known *pb.Known) error {
 	m.rounds = m.newRounds()
 	m.jobs = rewind.New(rewind.Config{
 		Runtime: m.rt, Router: m.router, Meta: m.records, Clock: n.clock, Node: m.id, Logger: m.log, Policy: m.policy, Memory: cfg.Memory / 3,
-		Simulated: cfg.Simulated, ThinSlices: cfg.ThinSlices, Order: m.rounds,
+		Simulated: cfg.Simulated, ThinSlices: cfg.ThinSlices, Order: m.rounds, Erasures: func() keys.Erasures { return m.store.Erasures() },
 	})
 	m.coordinator = txn.New(txn.Config{
 		Runtime: m.rt, Router: m.router, Clock: n.clock, Logger: m.log, DecideFence: m.jobs.ResolveFence, Covered: m.rounds.NoteCovered,
@@ -148,6 +149,7 @@ func (n *Node) open(id *pb.Identity, known *pb.Known) error {
 		Runtime: m.rt, Logger: m.log, Clock: n.clock, Meta: m.records, MetaRoute: m.store.MetaRoute, MetaBehind: m.store.MetaBehind,
 		Call: m.router.Node, Greet: n.greet, Adopt: m.adoptJobs, Steward: m.steward,
 	})
+	m.store.SetErased(m.known.Load().Erased)
 	m.store.SetPolicy(m.policy())
 	if err := m.openServices(); err != nil {
 		m.cancel()

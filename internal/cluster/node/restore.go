@@ -145,7 +145,7 @@ func (r *restore) clusterID(id uint64) uint64 {
 		return id
 	}
 	s := r.plan.Source
-	return max(1, xxhash.Sum64String(fmt.Sprint(id, s.Id.Full, s.Id.At, s.At)))
+	return max(1, xxhash.Sum64String(fmt.Sprint(id, s.Id.Full, s.Id.At, s.At, len(r.plan.Inheritance.Erasures))))
 }
 
 func (r *restore) inheritRecords(ctx context.Context, records *meta.DB) error {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
@@ -16,6 +17,7 @@ import (
 //   - every key that is neither in the spans nor left has its history, and it wrote none of those.
 //
 // Any other is unchecked, and counts as having written outside. Leaving all the keys that are not pinned always gives the second way.
+// A transaction that has lost some writes to an erasure is shown whole in that way too.
 
 // left is what a plan knows of the keys that it leaves.
 type left struct {
@@ -69,7 +71,7 @@ func (p *Plan) listedLeft() []*pb.Span {
 // checkOthers looks in all other keys for the transactions whose missing writes may have been in left ones.
 // It returns how many stay unchecked.
 func (p *Plan) checkOthers(ctx context.Context) (unchecked uint64, _ error) {
-	if !p.leftGone.Load() {
+	if !p.leftGone.Load() && !p.mayLackErasedWrites() {
 		return 0, nil
 	}
 	if err := p.holdShort(ctx); err != nil {
@@ -94,6 +96,15 @@ func (p *Plan) checkOthers(ctx context.Context) (unchecked uint64, _ error) {
 		p.census.complete(t)
 	}
 	return 0, nil
+}
+
+// mayLackErasedWrites reports whether an erasure may have deleted some writes of the plan's transactions. As a rule
+// only a pin lets a plan reach back that far. But a span delete goes on deleting hidden keys until they are purged.
+func (p *Plan) mayLackErasedWrites() bool {
+	// A transaction that was prepared before its keys were hidden may commit after that.
+	const lateCommit = int64(time.Minute / time.Microsecond)
+	e := p.env.erasures()
+	return e.GetDue() > 0 && (p.To < e.Entries[e.Due-1].HiddenAt+lateCommit || p.census.totals().sums > 0 && (e.Purged < e.Due || p.To < e.PurgedAt))
 }
 
 // pinned returns the keys whose history pins hold back to the rewind's To.

@@ -51,6 +51,8 @@ type Env struct {
 	Node    uint32
 	// Policy, if set, returns the latest that the node has heard, or nil.
 	Policy func() *pb.Policy
+	// Erasures, if set, returns those that the node has heard of.
+	Erasures func() keys.Erasures
 	// HasSplit, if set, reports whether the cluster has ever split a range.
 	HasSplit func(context.Context) (bool, error)
 	// LoadList returns the ids of a list that a filter names.
@@ -62,6 +64,16 @@ type Env struct {
 
 	used    atomic.Int64
 	reading queue
+}
+
+// Erased returns the set of erased keys. A plan reads them as any others, and must never name one.
+func (e *Env) Erased() []*pb.Span { return e.erasures().Hidden }
+
+func (e *Env) erasures() keys.Erasures {
+	if e.Erasures == nil {
+		return keys.Erasures{}
+	}
+	return e.Erasures()
 }
 
 // Limits say how much of a plan is passed on at once.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 
+	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/text"
 	"github.com/ebbkv/ebb/internal/storage/chain"
@@ -109,13 +110,13 @@ func (p *Plan) markAdds(holding *[]uint64) error {
 
 // replayAll works out the value of every key that is kept.
 func (p *Plan) replayAll() {
-	a := p.account
+	a, erased := p.account, p.env.Erased()
 	for _, l := range p.kept {
 		v, switched, _ := p.replay(l, p.exceptions, true)
-		if switched && v.Negative() {
+		if switched && v.Negative() && !keys.Has(erased, l.key) {
 			a.Negative, a.NegativeKeys = a.Negative+1, nameKey(a.NegativeKeys, l.key)
 		}
-		if switched && v.AddsOnly {
+		if switched && v.AddsOnly && !keys.Has(erased, l.key) {
 			a.AddsOnly, a.AddsOnlyKeys = a.AddsOnly+1, nameKey(a.AddsOnlyKeys, l.key)
 		}
 		if !l.long {

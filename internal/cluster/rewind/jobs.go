@@ -25,6 +25,7 @@ import (
 	"time"
 
 	"github.com/ebbkv/ebb/internal/base/hlc"
+	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/sched"
 	"github.com/ebbkv/ebb/internal/cluster/meta"
@@ -53,6 +54,8 @@ type Config struct {
 	Logger  *slog.Logger
 	// Policy returns the latest that the node has heard, or nil.
 	Policy func() *pb.Policy
+	// Erasures, if set, returns those that the node has heard of.
+	Erasures func() keys.Erasures
 	// Memory bounds the plans of selective rewinds and of previews, in bytes.
 	Memory int64
 	// Simulated gives plans repair.SmallLimits. ThinSlices is for tests of real nodes: see repair.Limits.Thinned.
@@ -90,7 +93,7 @@ func New(cfg Config) *Jobs {
 	j.ctx = j.runner.Context()
 	j.previews = &previews{Jobs: j}
 	j.plans = &repair.Env{
-		Runtime: j.rt, Router: cfg.Router, Node: cfg.Node, Policy: cfg.Policy, HasSplit: cfg.Meta.HasSplit, LoadList: j.LoadList,
+		Runtime: j.rt, Router: cfg.Router, Node: cfg.Node, Policy: cfg.Policy, Erasures: cfg.Erasures, HasSplit: cfg.Meta.HasSplit, LoadList: j.LoadList,
 		Memory: max(cfg.Memory, leastMemory), Reclaim: j.previews.reclaim, Limits: repair.NodeLimits,
 	}
 	if cfg.ThinSlices {

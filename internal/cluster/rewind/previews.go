@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/sched"
 	"github.com/ebbkv/ebb/internal/cluster/repair"
@@ -35,13 +36,19 @@ type previews struct {
 
 type digest [sha256.Size]byte
 
-func digestOf(p *pb.PreviewRewind) digest {
+// digestOf covers the question's erased keys, so that nothing which was worked out before an erasure is given out after it.
+func digestOf(p *pb.PreviewRewind, erased ...*pb.Span) digest {
 	data, _ := p.MarshalVT() // generated marshalling has no failing path
-	return sha256.Sum256(data)
+	hidden, _ := (&pb.Response{Erased: erased}).MarshalVT()
+	return sha256.Sum256(append(data, hidden...))
 }
 
-func digestOfSpec(s repair.Spec) digest {
-	return digestOf(&pb.PreviewRewind{Spans: s.Spans, Leave: s.Leave, To: s.To, Rule: s.Rule})
+func (p *previews) digestOfPlan(s repair.Spec) digest {
+	return digestOfSpec(s, p.erasedAmong(s.Spans, s.Leave)...)
+}
+
+func digestOfSpec(s repair.Spec, erased ...*pb.Span) digest {
+	return digestOf(&pb.PreviewRewind{Spans: s.Spans, Leave: s.Leave, To: s.To, Rule: s.Rule}, erased...)
 }
 
 type question struct {
@@ -66,7 +73,8 @@ type keptPlan struct {
 // ask returns the answer to a question if it is ready soon, and otherwise says that the node is at work.
 func (p *previews) ask(ctx context.Context, req *pb.PreviewRewind) (*pb.Response, error) {
 	signal := p.rt.NewSignal()
-	q, err := p.join(req, signal)
+	erased := p.erasedAmong(req.Spans, req.Leave)
+	q, err := p.join(req, erased, signal)
 	if err != nil {
 		return nil, err
 	}
@@ -78,12 +86,17 @@ func (p *previews) ask(ctx context.Context, req *pb.PreviewRewind) (*pb.Response
 		return &pb.Response{Result: &pb.Response_Preview{Preview: &pb.PreviewResult{Working: true, Progress: q.meter.Progress()}}}, nil
 	}
 	p.questions = slices.DeleteFunc(p.questions, func(other *question) bool { return other == q })
-	return &pb.Response{Error: q.answer.Error, Result: q.answer.Result}, nil
+	return &pb.Response{Error: q.answer.Error, Result: q.answer.Result, Erased: erased}, nil
+}
+
+func (p *previews) erasedAmong(spans, leave []*pb.Span) []*pb.Span {
+	erased := p.plans.Erased()
+	return keys.Union(keys.Common(spans, erased), keys.Common(leave, erased))
 }
 
 // join finds a question or starts on it, and has a signal notified of its answer.
-func (p *previews) join(req *pb.PreviewRewind, signal sched.Signal) (*question, error) {
-	digest := digestOf(req)
+func (p *previews) join(req *pb.PreviewRewind, erased []*pb.Span, signal sched.Signal) (*question, error) {
+	digest := digestOf(req, erased...)
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	i := slices.IndexFunc(p.questions, func(q *question) bool { return q.digest == digest })
@@ -203,7 +216,7 @@ func (p *previews) describe(ctx context.Context, req *pb.PreviewRewind, plan *re
 }
 
 func (p *previews) hold(spec repair.Spec, at int64) *keptPlan {
-	digest := digestOfSpec(spec)
+	digest := p.digestOfPlan(spec)
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	i := slices.IndexFunc(p.kept, func(k *keptPlan) bool { return k.spec == digest && k.at == at })
@@ -247,7 +260,7 @@ func (p *previews) reclaim() {
 
 // take hands over the newest plan that has been made for a rewind, or returns nil. Unless at is 0, the plan is as of then.
 func (p *previews) take(spec repair.Spec, at int64) *repair.Plan {
-	digest := digestOfSpec(spec)
+	digest := p.digestOfPlan(spec)
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for i, k := range slices.Backward(p.kept) {
@@ -261,7 +274,7 @@ func (p *previews) take(spec repair.Spec, at int64) *repair.Plan {
 
 // finds reports whether a plan that is kept for a rewind shows that it has something to do.
 func (p *previews) finds(spec repair.Spec) bool {
-	digest := digestOfSpec(spec)
+	digest := p.digestOfPlan(spec)
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	return slices.ContainsFunc(p.kept, func(k *keptPlan) bool {

@@ -72,10 +72,13 @@ var faults = []fault{
 }
 
 // storm runs traffic and overlapping faults, about one in each gap, and returns when all have ended.
-func (c *cluster) storm(length, gap time.Duration) {
+func (c *cluster) storm(length, gap time.Duration) { c.stormOver(c.traffic, length, gap) }
+
+// stormOver is storm with other clients.
+func (c *cluster) stormOver(traffic func(until time.Duration) *sched.Group, length, gap time.Duration) {
 	w := c.world
 	end, struck := w.Now()+length, false
-	clients, harm, draw := c.traffic(end), sched.NewGroup(c.driver), mix(w, faults)
+	clients, harm, draw := traffic(end), sched.NewGroup(c.driver), mix(w, faults)
 	c.network.Weather.LossOdds, c.network.Weather.DuplicateOdds = pick(w, 0, 1000, 100), pick(w, 0, 50)
 	c.network.Weather.StragglerOdds, c.network.Weather.MaxDelay = pick(w, 0, 1000, 100), pick(w, 50*time.Millisecond, 3*time.Second)
 	for c.driver.Sleep(w.Between(0, gap)); w.Now() < end; c.driver.Sleep(w.Between(0, 2*gap)) {

@@ -82,6 +82,8 @@ type Event struct {
 	Position
 	// Writes are in key order. A watermark has none.
 	Writes []*pb.KeyVersion
+	// Erased, if set, makes the event a notice that those keys have been erased. It does not move the position, and may be repeated.
+	Erased []*pb.Span
 }
 
 // errStopped says that the consumer wants no more events.
@@ -117,6 +119,8 @@ type reader struct {
 	// pending has the writes of the next event so far, and pendingBytes their size.
 	pending      []*pb.KeyVersion
 	pendingBytes int
+	// told is the erased keys of the last window that had any.
+	told []*pb.Span
 }
 
 // follow yields the events after the reader's position. It reads each window while the consumer works on the one before.
@@ -153,6 +157,11 @@ func (r *reader) follow(ctx context.Context) error {
 }
 
 func (r *reader) deliver(w *window) error {
+	if news := keys.Subtract(w.erased.Spans(), r.told); len(news) > 0 {
+		if r.told = w.erased.Spans(); !r.yield(Event{Position: r.position, Erased: news}, nil) {
+			return errStopped
+		}
+	}
 	for i, c := range w.changes {
 		if err := r.add(c.version); err != nil {
 			return err
@@ -220,7 +229,7 @@ func (r *reader) resolve(at int64) error {
 }
 
 func (r *reader) emit(position Position) error {
-	event := Event{position, r.pending}
+	event := Event{Position: position, Writes: r.pending}
 	if r.position, r.pending, r.pendingBytes = position, nil, 0; !r.yield(event, nil) {
 		return errStopped
 	}

@@ -37,7 +37,8 @@ func compareChanges(a, b change) int {
 // Ranges answer by key and not by time, so nothing can be yielded until all have answered. If too much arrives, the window
 // keeps the earliest commits and asks only for what sorts before the first that it dropped. What it has kept is not read twice.
 type window struct {
-	limit int
+	limit  int
+	erased route.Erased
 
 	mu      sync.Mutex
 	changes []change // in order, once the window has been read
@@ -118,7 +119,7 @@ func (s *windows) read(ctx context.Context, after Position) (*window, error) {
 		at = min(at, s.Until)
 	}
 	w := &window{limit: s.Limits.Window, through: at}
-	err := s.Router.PollVersions(ctx, route.VersionPoll{Spans: s.Spans, Take: w.take, Query: func() (int64, *pb.VersionsQuery) {
+	err := s.Router.PollVersions(route.WithErased(ctx, &w.erased), route.VersionPoll{Spans: s.Spans, Take: w.take, Query: func() (int64, *pb.VersionsQuery) {
 		q := &pb.VersionsQuery{From: from, Previous: true, Partition: s.Partition}
 		if !after.IsWatermark() {
 			q.After = after.ID()

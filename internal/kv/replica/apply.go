@@ -87,6 +87,8 @@ func (r *Replica) applyCommand(decoded pb.DecodedCommand, takes *lock) {
 		r.applyMend(c.Mend)
 	case c.Freeze != nil:
 		r.freezes.apply(r.records(), c.Freeze, r.applied.Stamp)
+	case c.Erasures != nil:
+		r.applyErasures(c.Erasures)
 	case c.Threshold != 0:
 		r.applyThresholds(c)
 	case c.Right != nil:

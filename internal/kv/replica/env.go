@@ -5,6 +5,7 @@ import (
 
 	"github.com/ebbkv/ebb/internal/base/budget"
 	"github.com/ebbkv/ebb/internal/base/hlc"
+	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/replication/consensus"
 	"github.com/ebbkv/ebb/internal/storage/cache"
@@ -53,8 +54,9 @@ type Shared struct {
 	Order Order
 
 	// The store sets these, and replicas only read them.
-	Window Window
-	Tokens Tokens
+	Window   Window
+	Tokens   Tokens
+	Erasures keys.Erasures
 	// Gather asks leaders to keep their commands for a later turn, unless someone is waiting on them.
 	Gather bool
 	// Overloaded makes leaders refuse users' writes.
@@ -70,6 +72,8 @@ type Shared struct {
 
 	// Collected and Settled count the bytes that maintenance has freed and added.
 	Collected, Settled uint64
+	// Unscrubbed is the erased keys that replicas have deleted, and that may still be in the files.
+	Unscrubbed []*pb.Span
 
 	// bulkClaimed is the size of the large writes that leaders have begun to serve in this turn.
 	bulkClaimed atomic.Int64

@@ -100,7 +100,7 @@ func (r *Replica) screen(m *Request, holding bool) *pb.LeftOut {
 	if keys.WritesKey(t.Then, t.Anchor) || m.GetCommit() != nil {
 		check = r.checkOrder
 	}
-	err := check(t)
+	err := cmp.Or(r.refuseErasedTxn(t), check(t))
 	if err == nil && keys.WritesKey(t.Then, t.Anchor) {
 		err = r.checkReserved(t, t.Anchor)
 	}

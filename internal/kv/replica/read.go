@@ -52,6 +52,9 @@ func (r *Replica) readTime(q *Request, safe int64) (at int64, ok bool) {
 }
 
 func (r *Replica) readAsOf(q *Request, at int64) (answered bool) {
+	if r.mayLackErasures() {
+		return r.withoutLease(q)
+	}
 	if err := r.checkHistory(q, at); err != nil {
 		return q.refuse(err)
 	}
@@ -125,10 +128,14 @@ func (r *Replica) read(q *Request, at int64, current bool) (answered bool) {
 			return q.refuse(err)
 		}
 	}
-	if r.hasNothingFor(p) {
-		return q.reply(&pb.Response{Result: &pb.Response_Page{Page: &pb.PageResult{At: at}}})
+	page, limits := &pb.Page{Spans: p.Spans, At: at, Limit: p.Limit, Query: p.Query}, r.env.PageLimits
+	erased := r.hideErased(page)
+	if len(page.Spans) == 0 || r.hasNothingFor(p) {
+		return q.reply(pageResponse(page, &pb.PageResult{At: at}, erased))
 	}
-	page := &pb.Page{Spans: p.Spans, At: at, Limit: p.Limit, Query: p.Query}
+	if p.GetChains() != nil {
+		limits.Erased = r.erasedAmong(p.Spans)
+	}
 	if p.GetHistory() != nil {
 		earliest := p.GetHistory().Earliest
 		if earliest <= 0 || !q.Pinned {
@@ -137,8 +144,8 @@ func (r *Replica) read(q *Request, at int64, current bool) (answered bool) {
 		page.Query = &pb.Page_History{History: &pb.HistoryQuery{Earliest: min(at, earliest), Transactions: p.GetHistory().Transactions}}
 	}
 	return r.offload(q, laneOf(p), func(reader *mvcc.Reader) (*pb.Response, error) {
-		result, err := query.Run(reader, page, r.env.PageLimits)
-		return &pb.Response{Result: &pb.Response_Page{Page: result}}, err
+		result, err := query.Run(reader, page, limits)
+		return pageResponse(page, result, erased), err
 	})
 }
 

@@ -26,6 +26,7 @@ var recordKinds = []recordKind{
 	kindOf(markerKey, func(s *state) *markerSet { return &s.markers }),
 	kindOf(stagedKey, func(s *state) *stagedSet { return &s.staged }),
 	kindOf(freezeKey, func(s *state) *freezeSet { return &s.freezes }),
+	kindOf(erasureKey, func(s *state) *erasureSet { return &s.erasures }),
 	kindOf(decisionKey, func(s *state) *decisionTable { return &s.decisions }),
 }
 

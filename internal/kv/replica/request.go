@@ -227,6 +227,9 @@ func (r *Replica) serve(q *Request) (answered bool) {
 		err.Routes = []*pb.Route{r.Route()}
 		return q.fail(err)
 	}
+	if err := r.refuseErased(q); err != nil {
+		return q.fail(err)
+	}
 	if at := max(q.GetGet().GetAt(), q.GetPage().GetAt()); at != 0 {
 		return r.readAsOf(q, at)
 	}

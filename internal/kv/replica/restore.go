@@ -7,8 +7,8 @@ import (
 )
 
 // BootstrapRestored is Bootstrap for a range that has been filled with a backup's data as of a timestamp.
-// The thresholds say where that history starts. They and the freezes may reach beyond the range.
-func BootstrapRestored(b *mvcc.Batch, desc *pb.Range, data *mvcc.Restorer, at int64, t mvcc.Thresholds, freezes []*pb.Freeze) {
+// The thresholds say where that history starts. They, the freezes and the erased keys may reach beyond the range.
+func BootstrapRestored(b *mvcc.Batch, desc *pb.Range, data *mvcc.Restorer, at int64, t mvcc.Thresholds, freezes []*pb.Freeze, erased []*pb.Span) {
 	s := newState(desc)
 	a := s.applied
 	a.Stamp, a.Threshold, a.Collected = at, t.Highest, t.Highest
@@ -18,6 +18,7 @@ func BootstrapRestored(b *mvcc.Batch, desc *pb.Range, data *mvcc.Restorer, at in
 	}
 	s.setRange(b, desc)
 	s.pinned.set(s.writer(b), t.Pinned)
+	s.erasures.set(s.writer(b), erased, erased)
 	s.saveApplied(b)
 	for _, f := range freezes {
 		if spans := keys.Clip(f.Spans, desc.Span); len(spans) > 0 {

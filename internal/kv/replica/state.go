@@ -11,6 +11,7 @@ import (
 // The keys of a range's records. The last five are followed by an id.
 const (
 	appliedKey   = "a"
+	erasureKey   = "e"
 	pinnedKey    = "p"
 	rangeKey     = "r"
 	tombstoneKey = "t"
@@ -32,6 +33,9 @@ type state struct {
 	staged    stagedSet
 	freezes   freezeSet
 	pinned    pinnedSet
+	erasures  erasureSet
+	// erasuresSeen is the node's list of erasures when the record was last found to have all of it.
+	erasuresSeen *pb.ErasedKeys
 
 	// dividingWith is the right half of a division that was under way when the state was read.
 	dividingWith *pb.Range

@@ -124,6 +124,7 @@ func (s *scan) ask(ctx context.Context, spans []*pb.Span, at int64, limit uint64
 	if page.GetAt() <= 0 || at > 0 && page.At != at {
 		return nil, pb.Errorf(pb.Code_INTERNAL, "a page as of %d was answered as of %d", at, page.GetAt())
 	}
+	page.Erased = resp.Erased
 	return page, nil
 }
 
@@ -204,7 +205,7 @@ func (s *scan) deliver(page *pb.PageResult) bool {
 // truncate returns the first n items of a page.
 func truncate(page *pb.PageResult, n uint64) *pb.PageResult {
 	cut := &pb.PageResult{
-		At: page.At, Count: n,
+		At: page.At, Count: n, Erased: page.Erased,
 		Versions: page.Versions[:min(n, uint64(len(page.Versions)))],
 		Changes:  page.Changes[:min(n, uint64(len(page.Changes)))],
 	}

@@ -165,6 +165,9 @@ func (c *call) receive(t outgoing, resp *pb.Response) *pb.Response {
 	if r.hear(resp); c.permits != nil {
 		c.permits.Learn(resp)
 	}
+	if len(resp.Erased) > 0 {
+		noteErased(c.ctx, resp.Erased)
+	}
 	if t.mayRelay && lostTouch(resp, t.relayed) && r.seekPath(t.to.node, c.seg) {
 		return pb.Failure(pb.Errorf(resp.Error.Code, "%s, and no other node that was asked reaches it", resp.Error.Message))
 	}

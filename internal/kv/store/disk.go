@@ -93,8 +93,9 @@ func (s *Store) checkLog() {
 	d := &s.disk
 	s.sender.holdForChasers()
 	s.absences.trimBacklog()
+	s.checkScrub()
 	limit := s.sizes.logLimit
-	if s.log.SetFrugal(s.logGivesWay()); s.logGivesWay() {
+	if s.log.SetFrugal(s.logGivesWay() || s.scrub.cutsLog); s.logGivesWay() {
 		// What has been flushed goes first, which may make room for a flush of the rest.
 		if s.fail(s.log.Reclaim(s.logKeep())); s.space.room.free > 0 {
 			limit = 2 * s.sizes.segment
@@ -110,10 +111,14 @@ func (s *Store) logGivesWay() bool { return s.state.Room == pb.Room_SPENT || s.s
 
 // logKeep returns how much of the log is kept for members that are behind.
 func (s *Store) logKeep() int64 {
+	keep := s.sizes.logKeep
 	if s.logGivesWay() {
-		return s.sizes.segment
+		keep = s.sizes.segment
 	}
-	return s.sizes.logKeep
+	if s.scrub.logCut > 0 {
+		return min(keep, s.log.Appended()-s.scrub.logCut)
+	}
+	return keep
 }
 
 // shortenLog flushes the engine and then drops old entries. The log is the engine's only

@@ -120,6 +120,7 @@ type Store struct {
 	receiver   snapshotReceiver
 	mender     mender
 	absences   absences
+	scrub      scrubber
 }
 
 // newStore connects the parts of a store whose files are not yet open.
@@ -198,6 +199,9 @@ func (s *Store) newEnv(st *stripe, latest *cache.Cache) *replica.Env {
 
 func (s *Store) load() error {
 	records, err := s.engine.Records()
+	if err == nil {
+		s.scrub.done, err = s.engine.Scrubbed()
+	}
 	if err != nil {
 		return err
 	}

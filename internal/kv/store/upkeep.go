@@ -83,6 +83,7 @@ func (l *loop) lookAt(r *replica.Replica) {
 	}
 	plan, split := r.PlanSplit()
 	r.RaiseThreshold()
+	r.LogErasures()
 	r.HandOverIfUnfit()
 	l.node.checkReplica(r)
 	l.keepDividing(r)

@@ -143,6 +143,7 @@ func (w *spread) start() {
 func (w *spread) take(bounds *pb.Span, response *pb.Response) {
 	w.mu.Lock()
 	w.waiting--
+	w.response.Erased = append(w.response.Erased, response.Erased...)
 	quiet := fold(w.response, response)
 	if w.found = w.found || !quiet && response.GetPage() != nil && w.request.GetPage().At == 0; quiet {
 		w.result.Quiet++
@@ -197,6 +198,7 @@ func (w *spread) proceed() {
 		w.result.Sum = nil
 	}
 	slices.SortFunc(w.result.Parts, func(a, b *pb.WideResult_Part) int { return bytes.Compare(a.Bounds.Start, b.Bounds.Start) })
+	w.response.Erased = keys.Normalize(w.response.Erased)
 	w.gathered.Add(-int64(w.bytes))
 	w.request.Done(w.response)
 }

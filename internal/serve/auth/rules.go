@@ -67,10 +67,10 @@ func init() {
 	allow[pb.Request_ListUsers](rule{check: admin})
 }
 
-// ruleFor returns the rule for a request, unless only a node may send it.
+// ruleFor returns the rule for a request, unless only a node may send it. That includes a page for a planner, which sees erased keys.
 func ruleFor(req *pb.Request) (r rule, ok bool) {
 	r = rules.For(req)
-	return r, r.check != nil && kinds.Of(req).Sender != kinds.NodesOnly && !req.Meta
+	return r, r.check != nil && kinds.Of(req).Sender != kinds.NodesOnly && !req.Meta && req.GetPage().GetChains() == nil
 }
 
 // FromClient returns a handler that refuses what only peers may send, whatever the sender's rights.
@@ -101,7 +101,7 @@ func (u *User) serve(req *pb.Request, next Handler, done func(*pb.Response)) err
 			if err != nil {
 				resp = pb.Failure(err)
 			}
-			done(&pb.Response{Id: req.Id, Clock: resp.Clock, Error: resp.Error, Result: resp.Result})
+			done(&pb.Response{Id: req.Id, Clock: resp.Clock, Error: resp.Error, Result: resp.Result, Erased: resp.Erased})
 		}()
 	case u.needsPermit(req):
 		next(req, func(resp *pb.Response) { done(u.withPermit(resp)) })
@@ -138,7 +138,7 @@ func (u *User) withPermit(resp *pb.Response) *pb.Response {
 	if resp.Error != nil || at == 0 {
 		return resp
 	}
-	return &pb.Response{Id: resp.Id, Clock: resp.Clock, At: resp.At, Result: resp.Result, Permit: &pb.Permit{At: at, Signature: u.permit(at)}}
+	return &pb.Response{Id: resp.Id, Clock: resp.Clock, At: resp.At, Result: resp.Result, Erased: resp.Erased, Permit: &pb.Permit{At: at, Signature: u.permit(at)}}
 }
 
 func checkGet(u *User, req *pb.Request) error {

@@ -63,7 +63,7 @@ func Refusal(err error) error {
 		return rpctypes.ErrGRPCRequestTooManyRequests
 	case pb.Code_DISK_FULL:
 		return rpctypes.ErrGRPCNoSpace
-	case pb.Code_FROZEN:
+	case pb.Code_FROZEN, pb.Code_ERASED:
 		return status.Error(codes.FailedPrecondition, "ebb: "+e.Message)
 	case pb.Code_DENIED:
 		return rpctypes.ErrGRPCPermissionDenied

@@ -113,6 +113,8 @@ type call struct {
 	loan   *loan
 	// expires is the call's deadline in cluster time.
 	expires int64
+	// erased counts the erased spans that it has left out.
+	erased atomic.Int64
 }
 
 // method wraps a handler in what every RPC needs: memory, a deadline, and etcd's words for errors.

@@ -210,6 +210,11 @@ func (h *watchHub) dispatch(ctx context.Context, set *watcherSet, events *atomic
 		for _, v := range event.Writes {
 			set.eachWatching(v.Key, func(g *watcherGroup) { give(g, func() { g.take(v) }) })
 		}
+		if len(event.Erased) > 0 {
+			for _, g := range set.groups {
+				give(g, func() { g.erase(event.Erased, cfg.Until) })
+			}
+		}
 		if event.IsWatermark() {
 			for _, g := range set.groups {
 				give(g, func() { g.advance(event.At) })

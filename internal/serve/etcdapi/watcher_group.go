@@ -7,6 +7,7 @@ import (
 	etcd "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 
+	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
 )
 
@@ -69,6 +70,18 @@ func (g *watcherGroup) take(v *pb.KeyVersion) {
 			return false
 		})
 	}
+}
+
+// erase ends the watchers of any erased keys, which no event can name. Their clients read the keys afresh, and so drop those.
+func (g *watcherGroup) erase(erased []*pb.Span, now int64) {
+	if erased = keys.Clip(erased, g.span); len(erased) == 0 {
+		return
+	}
+	g.pending.drain()
+	g.keep(func(w *watcher) bool {
+		w.compact(max(now, w.position)+1, "ebb: "+keys.Format(erased[0])+" has been erased; read the keys again, and watch from there")
+		return false
+	})
 }
 
 // advance gives the watchers the pending events, which are all that there are up to a timestamp.

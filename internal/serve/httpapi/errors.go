@@ -52,6 +52,7 @@ var codes = []struct {
 	{codeDenied, http.StatusForbidden, client.ErrDenied, pb.Code_DENIED},
 	{codeNotFound, http.StatusNotFound, client.ErrNotFound, noWire},
 	{codeTooOld, http.StatusGone, client.ErrTooOld, noWire},
+	{"erased", http.StatusGone, client.ErrErased, noWire},
 	{"future", http.StatusBadRequest, client.ErrFuture, noWire},
 	{"frozen", http.StatusLocked, client.ErrFrozen, noWire},
 	{"clocks_disagree", http.StatusConflict, client.ErrClocksDisagree, noWire},

@@ -74,7 +74,7 @@ func register[In, Out any](op operation, run func(*call, *In) (Out, error)) {
 		if err := c.read(&in); err != nil {
 			return err
 		}
-		out, err := run(c, &in)
+		out, err := withErased(c, &in, run)
 		if err == nil {
 			c.answer(out)
 		}

@@ -98,6 +98,11 @@ func (op *operation) describe(schemas registry) *huma.Operation {
 	if op.lines {
 		success.Description, success.Content = "One of these on each line.", content(linesType, op.out)
 	}
+	if op.readsSpans() {
+		erased := schemas.Schema(reflect.TypeFor[[]result.Span](), true, "")
+		erased.Description = "The erased spans that the answer leaves out, if any."
+		schemas.Map()[strings.TrimPrefix(success.Content[jsonType[0]].Schema.Ref, schemaPrefix)].Properties["erased"] = erased
+	}
 	method, path, _ := strings.Cut(op.pattern, " ")
 	described := &huma.Operation{Method: method, Path: path, OperationID: op.id, Summary: op.summary, Responses: map[string]*huma.Response{
 		"200": success, "default": {Description: "An error.", Content: content(jsonType, reflect.TypeFor[Failure]())},

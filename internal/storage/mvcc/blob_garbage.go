@@ -28,6 +28,8 @@ const (
 type blobRewrites struct {
 	// allowed is set once the blob files have been checked, and cleared for a while by a failure.
 	allowed atomic.Bool
+	// thorough is set while a scrub allows no garbage at all.
+	thorough atomic.Bool
 	// output is that of the rewrite under way, and abandoned that of one which has failed.
 	output, abandoned atomic.Pointer[rewriteOutput]
 	// next is when tendBlobs next acts, in Unix nanoseconds.
@@ -69,6 +71,8 @@ func (u *upkeep) blobGarbageRatio() float64 {
 	switch {
 	case !u.blobs.allowed.Load():
 		return 1
+	case u.blobs.thorough.Load():
+		return 0
 	case u.short.Load():
 		return 1.0 / shortRatio
 	}

@@ -41,6 +41,9 @@ type Engine struct {
 	// slowReads says that the last walk to look was waiting for the disk. See readAhead.
 	slowReads atomic.Bool
 
+	// ingesting is shared by ingestions, so that touch can keep them out.
+	ingesting sync.RWMutex
+
 	dead            deadIndex
 	sharedIterators sharedIterators
 	commits         atomic.Uint64 // batches and ingestions, each counted once it is visible

@@ -286,6 +286,8 @@ func (e *Engine) mayHold(lower, upper []byte) bool {
 }
 
 func (in *Incoming) commitTables(lower, upper []byte) error {
+	in.engine.ingesting.RLock()
+	defer in.engine.ingesting.RUnlock()
 	_, err := in.engine.db.IngestAndExcise(context.Background(), in.paths, nil, nil, pebble.KeyRange{Start: lower, End: upper})
 	if err == nil {
 		in.paths = nil

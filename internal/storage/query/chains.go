@@ -202,7 +202,8 @@ func (c *chainsPage) visit(cursor *mvcc.Cursor) bool {
 		return false
 	}
 	q := c.query
-	surveys := !c.countsOnly() && !c.sliced() && !q.Locate && q.Rule.Undoes == 0
+	shown := !keys.Has(c.Erased, cursor.Key())
+	surveys := shown && !c.countsOnly() && !c.sliced() && !q.Locate && q.Rule.Undoes == 0
 	if surveys { // which compares a document's versions
 		cursor.Remember()
 	}
@@ -224,8 +225,9 @@ func (c *chainsPage) visit(cursor *mvcc.Cursor) bool {
 	}
 	resumed := q.Skip > 0 && bytes.Equal(cursor.Key(), c.request.Spans[0].Start)
 	if c.totals != nil && !resumed {
-		chain.Guess(writes.Writes)
-		c.totals.summarize(cursor, writes, q, 1)
+		if chain.Guess(writes.Writes); shown {
+			c.totals.summarize(cursor, writes, q, 1)
+		}
 	}
 	if surveys && !resumed && mayLower(form, writes) {
 		defer c.surveyTrend(cursor, c.surveyOf(cursor, form, writes)) // last, since it may spoil the chain

@@ -143,7 +143,7 @@ func (f *folder) open(s *segment, name string) (err error) {
 // create gives s a file. The file gets its name last, so a segment with a bad header is always damage.
 func (f *folder) create(s *segment) error {
 	name := "new" + spareSuffix
-	if n := len(f.spares); n > 0 {
+	if n := len(f.spares); n > 0 && !f.frugal.Load() {
 		name, f.spares = f.spares[n-1], f.spares[:n-1]
 	}
 	if err := f.open(s, name); err != nil {

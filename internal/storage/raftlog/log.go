@@ -62,6 +62,8 @@ type Log struct {
 	evicted  uint64     // the end of the stream at the last eviction
 	aside    aside
 	writer   writer
+	// wantsSegment is set by BeginSegment.
+	wantsSegment bool
 }
 
 // Open recovers the log in opts.Dir, or makes an empty one. Whatever it returns is durable.
@@ -209,8 +211,8 @@ func (l *Log) record(kind byte, fields ...uint64) {
 }
 
 func (l *Log) beginFrame() {
-	if l.current == nil || l.end()-l.current.start >= uint64(l.opts.SegmentBytes) {
-		l.current = &segment{start: l.end()}
+	if l.current == nil || l.wantsSegment || l.end()-l.current.start >= uint64(l.opts.SegmentBytes) {
+		l.current, l.wantsSegment = &segment{start: l.end()}, false
 		l.segments = append(l.segments, l.current)
 		l.open.begins = append(l.open.begins, l.current)
 	}

@@ -4,6 +4,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"strings"
 )
 
 // Bytes returns the length of the log that has not been reclaimed.
@@ -16,6 +17,20 @@ func (l *Log) Bytes() int64 {
 
 // SetFrugal says whether the files that have been reclaimed must be deleted at each sync, and not kept to be written over.
 func (l *Log) SetFrugal(frugal bool) { l.writer.folder.frugal.Store(frugal) }
+
+// BeginSegment puts all that is appended from the next Seal on in a new file. It returns a position that
+// is past all that has been appended so far.
+func (l *Log) BeginSegment() int64 {
+	l.wantsSegment = true
+	return int64(l.end())
+}
+
+// HasFileBefore reports whether the folder has a file, in use or spare, that starts before a position. Any task may call it.
+func (l *Log) HasFileBefore(position int64) (bool, error) {
+	names, err := l.opts.FS.List(l.opts.Dir)
+	first := (&segment{start: uint64(position)}).name()
+	return slices.ContainsFunc(names, func(name string) bool { return strings.Contains(name, segmentSuffix) && name < first }), err
+}
 
 // Reclaim drops the oldest segments until keepBytes or only the newest is left, and buffers a copy of whatever
 // in them is still needed. Their files go once that copy is synced, unless Hold keeps them.

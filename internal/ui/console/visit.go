@@ -54,6 +54,8 @@ type visit struct {
 	w    http.ResponseWriter
 	r    *http.Request
 	zone *time.Location
+	// erased lists the erased spans that the page has left out. It is nil once the page has said so.
+	erased func() []client.Span
 	// now is the cluster's time, or this machine's until the cluster has said.
 	now client.Timestamp
 	// doubts is nil until Typeable has needed them.
@@ -76,7 +78,8 @@ func (c *console) handler(p page) http.Handler {
 		// Not a deadline, which would replace the client's timeout for each request.
 		defer time.AfterFunc(pageTimeout, cancel).Stop()
 		defer cancel()
-		v := &visit{Page: p, ctx: ctx, turns: c.turns, w: w, r: r, zone: zoneOf(r), now: client.TimestampOf(time.Now())}
+		ctx, erased := client.WatchErased(ctx)
+		v := &visit{Page: p, ctx: ctx, erased: erased, turns: c.turns, w: w, r: r, zone: zoneOf(r), now: client.TimestampOf(time.Now())}
 		login := c.connect(r)
 		v.db, v.User, v.Rewindable = login.DB, login.User, login.Rewindable
 		v.finish(v.serve())
@@ -129,7 +132,14 @@ func (v *visit) section(name, doing string, load func() (any, error)) error {
 	if err != nil {
 		return err
 	}
+	v.noteErased()
 	return v.add(name, data)
+}
+
+func (v *visit) noteErased() {
+	if v.erased != nil && len(v.erased()) > 0 {
+		_, v.erased = v.add("erased", v.erased()), nil
+	}
 }
 
 // takeTurn is only for sections, so that starting, following and cancelling a rewind never wait behind others' counts.
@@ -170,6 +180,7 @@ func (v *visit) finish(err error) {
 	if v.answered {
 		return
 	}
+	v.noteErased()
 	status := http.StatusOK
 	if err != nil {
 		f := v.explain(err)
@@ -209,6 +220,7 @@ var failures = []failure{
 	{kind: client.ErrInvalid, status: http.StatusBadRequest, Title: "Check what you typed"},
 	{kind: client.ErrFuture, status: http.StatusBadRequest, Title: "That time has not come yet"},
 	{kind: client.ErrTooOld, status: http.StatusGone, Title: "That history is no longer kept"},
+	{kind: client.ErrErased, status: http.StatusGone, Title: "That has been erased", Mild: true},
 	{kind: client.ErrDenied, status: http.StatusForbidden, Title: "You do not have the right to do this"},
 	{kind: client.ErrUnauthenticated, status: http.StatusForbidden, Title: "Your login is no longer valid"},
 	{kind: client.ErrNotFound, status: http.StatusNotFound, Title: "Not found"},

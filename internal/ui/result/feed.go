@@ -8,7 +8,7 @@ import (
 
 // FeedEvent is one item of a change feed.
 type FeedEvent struct {
-	Type      string               `json:"type" enum:"transaction,rewind,resolved" doc:"After a resolved event, nothing at or below its timestamp follows."`
+	Type      string               `json:"type" enum:"transaction,rewind,resolved,erased" doc:"After a resolved event, nothing at or below its timestamp follows."`
 	At        client.Timestamp     `json:"at"`
 	Cursor    string               `json:"cursor" doc:"Resumes the feed just after this event."`
 	ID        client.TransactionID `json:"transaction,omitzero" doc:"The transaction's id. A batch of unrelated writes has none."`
@@ -17,6 +17,7 @@ type FeedEvent struct {
 	RewoundTo client.Timestamp     `json:"to,omitzero" doc:"The time that the rewind went back to."`
 	More      bool                 `json:"more,omitzero" doc:"The next event has more writes of the same transaction or rewind."`
 	Writes    []Change             `json:"writes,omitzero" doc:"The keys written, in order. A resolved event has none."`
+	Erased    []Span               `json:"erased,omitzero" doc:"The spans of an erased event. Drop your copy of them."`
 }
 
 // AppendFeedEvent appends a FeedEvent.
@@ -47,7 +48,7 @@ func AppendFeedEvent(dst []byte, e client.FeedEvent) []byte {
 	if len(e.Writes) > 0 {
 		dst = append(dst, ']')
 	}
-	return append(dst, '}')
+	return append(AppendErased(dst, e.Erased), '}')
 }
 
 // Feed is a named change feed.

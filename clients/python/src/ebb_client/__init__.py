@@ -2,6 +2,6 @@
 
 from ._client import Ebb
 from ._encoding import binary, key_of, value_of
-from ._error import EbbError
+from ._error import EbbError, ErasedWarning
 
-__all__ = ["Ebb", "EbbError", "binary", "key_of", "value_of"]
+__all__ = ["Ebb", "EbbError", "ErasedWarning", "binary", "key_of", "value_of"]

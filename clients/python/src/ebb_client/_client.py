@@ -1,5 +1,6 @@
 import re
 import uuid
+import warnings
 from collections.abc import Callable, Generator, Iterator, Mapping, Sequence
 from contextlib import closing
 from itertools import chain, islice
@@ -7,7 +8,7 @@ from typing import Any, Self, Unpack, cast
 
 from . import queries, schema
 from ._encoding import binary, with_query
-from ._error import EbbError, unanswered
+from ._error import EbbError, ErasedWarning, unanswered
 from ._nodes import Nodes, Request
 from ._resend import may_pass, resend
 
@@ -178,6 +179,13 @@ class Ebb:
     def unpin(self, name: str) -> None:
         self._release("/v1/pins", name)
 
+    def erase(self, erasure: schema.EraseRequest) -> schema.Erasure:
+        """Erase some keys and all their history. Nothing can undo that, and they can never be written again."""
+        return cast(schema.Erasure, self._ask(Request("POST", "/v1/erasures", erasure), changes=True))
+
+    def erasures(self) -> Iterator[schema.Erasure]:
+        return self._list("/v1/erasures", {})
+
     def preview(self, plan: schema.RewindPlan) -> schema.PreviewResult:
         """Work out what a rewind would do. To go ahead, give rewind() the "plan" in the result."""
         return cast(schema.PreviewResult, self._ask(Request("POST", "/v1/previews", plan)))
@@ -268,7 +276,10 @@ class Ebb:
 
 def _pages(fetch: Callable[[dict[str, str]], Any]) -> Iterator[Any]:
     page = fetch({})
-    yield from page["items"]
-    while not page["complete"]:
-        page = fetch({"cursor": page["cursor"]})
+    while True:
+        if "erased" in page:
+            warnings.warn(ErasedWarning(page["erased"]), stacklevel=2)
         yield from page["items"]
+        if page["complete"]:
+            return
+        page = fetch({"cursor": page["cursor"]})

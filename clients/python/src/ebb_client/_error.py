@@ -1,4 +1,4 @@
-from .schema import Problem
+from .schema import Problem, Span
 
 
 class EbbError(Exception):
@@ -15,6 +15,14 @@ class EbbError(Exception):
 
     def __str__(self) -> str:
         return self.problem["message"]
+
+
+class ErasedWarning(UserWarning):
+    """A listing has left out some spans, because they have been erased."""
+
+    def __init__(self, spans: list[Span]) -> None:
+        super().__init__(f"a listing has left out erased keys: {spans}")
+        self.spans = spans
 
 
 def unanswered(message: str, *, may_have_arrived: bool) -> EbbError:

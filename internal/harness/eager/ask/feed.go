@@ -34,6 +34,9 @@ func (f *Follower) Record(partition int, events iter.Seq2[client.FeedEvent, erro
 		if err != nil {
 			return err
 		}
+		if e.Kind == client.FeedErased { // none of the model's keys is ever erased
+			continue
+		}
 		event := eager.FeedEvent{At: int64(e.At), Cursor: e.Cursor.String(), Rewind: e.Rewind, More: e.More}
 		for _, w := range e.Writes {
 			event.Writes = append(event.Writes, eager.FeedWrite{Key: f.Name(w.Key), Before: Version(w.Before), After: Version(w.After)})

@@ -1,0 +1,66 @@
+package keys
+
+import (
+	"cmp"
+	"slices"
+	"sort"
+	"strings"
+
+	"github.com/ebbkv/ebb/internal/base/pb"
+)
+
+// MaxErasedBytes bounds the spans of all of a cluster's erasures, since every node keeps them for good.
+const MaxErasedBytes = 1 << 20
+
+// CheckErase validates a request for an erasure.
+func CheckErase(e *pb.Erase) error {
+	err := cmp.Or(CheckSpans(e.GetSpans()), checkText("the reason", e.GetReason(), MaxReason), within("the erasure", e.SizeVT(), "bytes", MaxErasedBytes))
+	switch {
+	case err != nil:
+		return err
+	case strings.TrimSpace(e.Reason) == "":
+		return invalid("an erasure needs a reason")
+	case len(Subtract([]*pb.Span{{Start: []byte{0}}}, e.Spans)) == 0:
+		return invalid("erasing every key would leave a cluster that can never be written again; name some keys")
+	}
+	return nil
+}
+
+// Erasures is a pb.ErasedKeys with its sets worked out. It is immutable, and the zero value has none.
+type Erasures struct {
+	*pb.ErasedKeys
+	// Hidden is the keys of all the erasures, and Doomed those that the ranges are to delete.
+	Hidden, Doomed []*pb.Span
+}
+
+// IndexErasures works out the sets.
+func IndexErasures(e *pb.ErasedKeys) Erasures {
+	return Erasures{e, OfErasures(e.GetEntries()), OfErasures(e.GetEntries()[:e.GetDue()])}
+}
+
+// OfErasures returns the set of the keys of some erasures.
+func OfErasures[E interface{ GetSpans() []*pb.Span }](erasures []E) (set []*pb.Span) {
+	for _, e := range erasures {
+		set = append(set, e.GetSpans()...)
+	}
+	return Normalize(set)
+}
+
+// HiddenSince returns the keys of the erasures that were hidden at a timestamp or later, and of those that are not hidden yet.
+func (e Erasures) HiddenSince(at int64) (hidden, hiding []*pb.Span) {
+	entries := e.GetEntries()
+	end := sort.Search(len(entries), func(i int) bool { return entries[i].HiddenAt == 0 })
+	first := sort.Search(end, func(i int) bool { return entries[i].HiddenAt >= at })
+	return OfErasures(entries[first:end]), OfErasures(entries[end:])
+}
+
+// Union returns the keys that are in either set.
+func Union(a, b []*pb.Span) []*pb.Span {
+	switch {
+	case len(a) == 0:
+		return b
+	case len(b) == 0:
+		return a
+	}
+	return Normalize(slices.Concat(a, b))
+}

@@ -1,0 +1,121 @@
+package replica
+
+import (
+	"github.com/ebbkv/ebb/internal/base/keys"
+	"github.com/ebbkv/ebb/internal/base/pb"
+)
+
+// Erased keys keep their versions until those have left the retention window, because a repair must see all of a transaction's
+// writes to take it back whole. Until then rewinds and span deletes treat them as any others. But no request may name one,
+// and the only query that sees them is a planner's, which only a node may send.
+
+// hides is all that an ordinary request pays in a cluster without erasures.
+func (r *Replica) hides() bool {
+	return len(r.env.Erasures.Hidden)+len(r.erasures.hidden) > 0 && r.desc.Id != pb.MetaRange
+}
+
+// erasedSets returns the range's record and, unless that is known to have all of it, the node's list. Either may be ahead.
+func (r *Replica) erasedSets() (own, listed []*pb.Span) {
+	if r.erasuresSeen != r.env.Erasures.ErasedKeys {
+		listed = r.env.Erasures.Hidden
+	}
+	return r.erasures.hidden, listed
+}
+
+func (r *Replica) checkNotErased(key []byte) error {
+	if own, listed := r.erasedSets(); keys.Has(own, key) || keys.Has(listed, key) {
+		return pb.Errorf(pb.Code_ERASED, "the key %.200q has been erased, so it can never be read or written again", key)
+	}
+	return nil
+}
+
+// erasedAmong returns the erased keys of a set.
+func (r *Replica) erasedAmong(set []*pb.Span) []*pb.Span {
+	if !r.hides() {
+		return nil
+	}
+	own, listed := r.erasedSets()
+	return keys.Union(keys.Common(set, own), keys.Common(set, listed))
+}
+
+// refuseErased refuses a request that names an erased key. A group's members are checked one by one.
+func (r *Replica) refuseErased(q *Request) error {
+	if !r.hides() || q.group() != nil {
+		return nil
+	}
+	for _, key := range q.GetGet().GetKeys() {
+		if err := r.checkNotErased(key); err != nil {
+			return err
+		}
+	}
+	if p := q.GetPage(); p.GetHistory() != nil {
+		return r.checkNotErased(p.Spans[0].Start)
+	}
+	return r.refuseErasedTxn(q.txn())
+}
+
+func (r *Replica) refuseErasedTxn(t *pb.Txn) (err error) {
+	if !r.hides() {
+		return nil
+	}
+	for _, c := range t.GetConditions() {
+		if err == nil && (c.Target != pb.Condition_UNCHANGED_SINCE || keys.IsPoint(keys.OfCondition(c))) {
+			err = r.checkNotErased(c.Key)
+		}
+	}
+	for _, branch := range [...][]*pb.Write{t.GetThen(), t.GetOtherwise()} {
+		for _, w := range branch {
+			if err == nil && !keys.DeletesSpan(w) {
+				err = r.checkNotErased(w.Key)
+			}
+		}
+	}
+	return err
+}
+
+// mayLackErasures reports whether the replica could be on a disk from before an erasure, and not know of it.
+// A time that a leader has closed in this life shows that it has caught up.
+func (r *Replica) mayLackErasures() bool {
+	return r.env.Window.Saved && r.lead == nil && r.desc.Id != pb.MetaRange && r.tracker.At(r.applied.Index) == 0
+}
+
+// hideErased takes the erased keys out of a page, which may leave it no spans. It returns those that its answer must name.
+func (r *Replica) hideErased(p *pb.Page) (erased []*pb.Span) {
+	if !r.hides() || p.GetChains() != nil {
+		return nil
+	}
+	if plan := p.GetPlan(); len(plan.GetPremises().GetAbout()) > 0 { // a version keeps the conditions that its transaction had on other keys
+		plan = plan.CloneVT()
+		plan.Premises.About, p.Query = keys.Subtract(plan.Premises.About, r.env.Erasures.Hidden), &pb.Page_Plan{Plan: plan}
+	}
+	if erased = r.erasedAmong(p.Spans); len(erased) == 0 {
+		return nil
+	}
+	if p.Spans = keys.Subtract(p.Spans, erased); p.GetVersions() != nil {
+		return r.erasedSince(erased, p.GetVersions().From)
+	}
+	return erased
+}
+
+// erasedSince returns those of some erased keys that a feed from a timestamp must be told of. It polls all the time, so it is told
+// only as it passes the moment at which the range hid them, and that at which the cluster had. Hours may lie between the two.
+func (r *Replica) erasedSince(erased []*pb.Span, from int64) []*pb.Span {
+	all := &r.env.Erasures
+	lately, hiding := all.HiddenSince(from)
+	if hiding = keys.Union(hiding, keys.Subtract(erased, all.Hidden)); from > r.erasures.hiddenAt {
+		hiding = keys.Subtract(hiding, r.erasures.hidden)
+	}
+	return keys.Common(erased, keys.Union(lately, hiding))
+}
+
+// pageResponse names the erased keys as far as the page has got.
+func pageResponse(p *pb.Page, result *pb.PageResult, erased []*pb.Span) *pb.Response {
+	switch {
+	case len(erased) == 0 || !result.GetMore():
+	case p.GetRows().GetReverse():
+		erased = keys.Clip(erased, &pb.Span{Start: result.Resume})
+	default:
+		erased = keys.Clip(erased, &pb.Span{End: result.Resume})
+	}
+	return &pb.Response{Erased: erased, Result: &pb.Response_Page{Page: result}}
+}

@@ -1,0 +1,234 @@
+package store
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/ebbkv/ebb/internal/base/keys"
+	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/base/sched"
+	"github.com/ebbkv/ebb/internal/kv/replica"
+)
+
+// A scrub gets the values of erased keys out of the node's files, once its replicas have deleted them. Every node
+// does one, since it may have had the keys in a replica that has since moved.
+
+const (
+	scrubPoll = 100 * time.Millisecond
+	// scrubGrace lets followers get the last entries of the old log before it goes, or they would need snapshots.
+	scrubGrace = 2 * time.Second
+)
+
+// scrubber is the node's progress with that. Its fields belong to the loop, unless they are atomic.
+type scrubber struct {
+	// done is the last erasure whose values are in no file.
+	done    uint64
+	running bool
+	// cutsLog is set while the log before the position logCut is being removed.
+	cutsLog  bool
+	logCut   int64
+	doing    atomic.Pointer[string]
+	erasures atomic.Pointer[keys.Erasures]
+}
+
+// SetErased gives the store the cluster's erasures. Calls must not overlap.
+func (s *Store) SetErased(e *pb.ErasedKeys) {
+	erasures := keys.IndexErasures(e)
+	s.scrub.erasures.Store(&erasures)
+	s.loop.soon(func() { s.shared.Erasures = erasures })
+}
+
+// Erasures returns what SetErased was last given.
+func (s *Store) Erasures() keys.Erasures { return *cmp.Or(s.scrub.erasures.Load(), new(keys.Erasures)) }
+
+// ConfirmErasures serves that request, without waiting.
+func (s *Store) ConfirmErasures(c *pb.ConfirmErasures) error {
+	var why string
+	err := s.loop.onLoop(func() {
+		if s.checkScrub(); uint64(len(s.shared.Erasures.GetEntries())) < c.GetHidden() || s.shared.Erasures.GetDue() < c.GetPurged() {
+			why = "has yet to hear of it"
+		} else if c.GetPurged() > 0 && (s.scrub.done < c.Purged || len(s.shared.Unscrubbed) > 0) {
+			why = *cmp.Or(s.scrub.doing.Load(), new("has yet to begin"))
+		}
+	})
+	if err == nil && why == "" && c.GetHidden() > 0 {
+		err = s.loop.visitAll(func(r *replica.Replica) {
+			if r.LogErasures(); !r.HasLoggedErasures() {
+				why = fmt.Sprintf("has yet to log it in range %d", r.Range().Id)
+			}
+		})
+	}
+	if err == nil && why != "" {
+		return pb.Errorf(pb.Code_CONFLICT, "%s", why)
+	}
+	return err
+}
+
+// checkScrub starts a scrub if one is due.
+func (s *Store) checkScrub() {
+	e := s.shared.Erasures
+	if s.scrub.running || s.scrub.done >= e.GetDue() && len(s.shared.Unscrubbed) == 0 {
+		return
+	}
+	// A replica that arrives late brings the keys of an erasure that has been scrubbed already.
+	done, due := min(s.scrub.done, e.GetDue()), e.GetDue()
+	set := keys.Union(s.shared.Unscrubbed, keys.OfErasures(e.GetEntries()[done:due]))
+	s.scrub.running, s.scrub.done = true, 0
+	s.tasks.Go(func() {
+		for err := s.scrubFiles(set); err != nil; err = s.scrubFiles(set) {
+			if s.scrub.doing.Store(new("cannot rewrite its files: " + err.Error())); !sched.Sleep(s.ctx, s.rt, time.Minute) {
+				return
+			}
+		}
+		_ = s.awaitOnLoop(func() string { // if the store stops, the next start scrubs again
+			if s.scrub.running, s.scrub.done = false, due; len(s.shared.Unscrubbed) == 0 {
+				s.loop.commit()
+				b := s.engine.NewBatch()
+				b.SetScrubbed(due)
+				s.fail(b.Commit())
+			}
+			s.scrub.doing.Store(nil)
+			return ""
+		})
+	})
+}
+
+func (s *Store) scrubFiles(set []*pb.Span) error {
+	for _, step := range []func([]*pb.Span) error{s.awaitDeletions, s.scrubIndexes, s.scrubLog, s.scrubEngine, s.awaitBacklog} {
+		if err := step(set); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// poll repeats a check until it gives no reason to wait.
+func (s *Store) poll(check func() (why string, _ error)) error {
+	for {
+		why, err := check()
+		if err != nil || why == "" {
+			return err
+		}
+		if s.scrub.doing.Store(&why); !sched.Sleep(s.ctx, s.rt, scrubPoll) {
+			return context.Canceled
+		}
+	}
+}
+
+// awaitOnLoop is poll for a check that runs on the loop, and may write to the engine.
+func (s *Store) awaitOnLoop(check func() (why string)) error {
+	return s.poll(func() (why string, _ error) {
+		if err := s.loop.onLoop(func() {
+			if why = "is installing a snapshot"; s.loop.ingesting == 0 {
+				why = check()
+			}
+		}); err != nil {
+			return "", err
+		}
+		return why, nil
+	})
+}
+
+func (s *Store) awaitDeletions(set []*pb.Span) error {
+	err := s.poll(func() (why string, _ error) {
+		if err := s.loop.visitAll(func(r *replica.Replica) {
+			if r.HoldsValuesOf(set) {
+				if why = fmt.Sprintf("has yet to delete the keys in range %d", r.Range().Id); s.loop.ingesting == 0 {
+					r.SealIfOld(true)
+				}
+			}
+		}); err != nil {
+			return "", err
+		}
+		return why, nil
+	})
+	// Whatever a replica deletes from here on calls for another scrub.
+	return cmp.Or(err, s.awaitOnLoop(func() string {
+		s.shared.Unscrubbed = keys.Subtract(s.shared.Unscrubbed, set)
+		s.loop.commit()
+		return ""
+	}))
+}
+
+// scrubIndexes looks again after each pass, since a split may have copied the chunks meanwhile.
+func (s *Store) scrubIndexes(set []*pb.Span) error {
+	return s.poll(func() (string, error) {
+		ids, err := s.engine.IndexesWithValues(set)
+		if err != nil || len(ids) == 0 {
+			return "", err
+		}
+		return "is rebuilding its index of changes", s.awaitOnLoop(func() string {
+			for _, id := range ids {
+				if r := s.loop.replicas.byID[id]; r == nil {
+					s.loop.stripeFor(id).env.Batch.DropIndex(id)
+				} else if !r.Stopped() {
+					r.DropIndex()
+				}
+			}
+			s.loop.commit()
+			return ""
+		})
+	})
+}
+
+// scrubLog removes every file of the log as it is now. Any of them may have once been another, and have that one's bytes past its own.
+func (s *Store) scrubLog([]*pb.Span) error {
+	var cut int64
+	if err := s.loop.onLoop(func() {
+		s.scrub.cutsLog = true
+		s.log.SetFrugal(true)
+		cut = s.log.BeginSegment()
+	}); err != nil {
+		return err
+	}
+	defer s.loop.soon(func() { s.scrub.cutsLog, s.scrub.logCut = false, 0 })
+	const why = "is removing its old Raft log"
+	s.scrub.doing.Store(new(why))
+	return s.poll(func() (string, error) {
+		if has, err := s.log.HasFileBefore(cut); !has || err != nil {
+			return "", err
+		}
+		sched.Sleep(s.ctx, s.rt, scrubGrace)
+		return why, s.awaitOnLoop(func() string {
+			if s.scrub.logCut = cut; !s.disk.flushing && s.log.Appended()-s.log.Bytes() < cut {
+				s.shortenLog()
+			}
+			return ""
+		})
+	})
+}
+
+func (s *Store) scrubEngine(set []*pb.Span) error {
+	s.scrub.doing.Store(new("is rewriting its tables"))
+	gone, err := s.engine.Scrub(s.ctx, set)
+	if err != nil {
+		return err
+	}
+	return s.poll(func() (string, error) {
+		if ok, err := gone(); ok || err != nil {
+			return "", err
+		}
+		return "still has old tables open", nil
+	})
+}
+
+// awaitBacklog lets the backlog's files go in their own time. Dropping them would cost an absent node a snapshot of all its ranges.
+func (s *Store) awaitBacklog([]*pb.Span) error {
+	var old []string
+	return s.poll(func() (string, error) {
+		names, err := s.cfg.FS.List(s.cfg.FS.PathJoin(s.cfg.Dir, backlogFolder))
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return "", err
+		}
+		if old = slices.DeleteFunc(names, func(name string) bool { return old != nil && !slices.Contains(old, name) }); len(old) == 0 {
+			return "", nil
+		}
+		return "keeps old entries for a node that has been away", nil
+	})
+}
