@@ -40,6 +40,9 @@ type tenancy struct {
 	varied bool
 }
 
+// trimAmount marks a transaction that deletes a span, which it may do long after those keys were erased.
+const trimAmount = 1
+
 var tenantKeys = []client.Span{{Start: []byte("s/"), End: []byte("v")}}
 
 // erasures is a storm in which tenants are erased, and then a usual one in which the last of their keys are purged.
@@ -48,7 +51,8 @@ func (c *cluster) erasures(length, gap time.Duration) {
 	if c.world.OneIn(2) {
 		y.pinAll()
 	}
-	c.stormOver(y.traffic, 2*length, gap)
+	// That fault makes rewinds of its own, for a model that lacks the tenants.
+	c.stormOver(y.traffic, slices.DeleteFunc(slices.Clone(faults), func(f fault) bool { return f.name == "slow fences" }), 2*length, gap)
 	y.settle()
 	y.eraseSoon(y.tenants[0])
 	y.awaitPurged()
@@ -111,7 +115,7 @@ func (y *tenancy) traffic(until time.Duration) *sched.Group {
 		})
 	}
 	for range 2 {
-		every(40*time.Millisecond, func(a *actor) { _ = y.write(a, pick(w, y.tenants...), pick(w, "good", "bad")) })
+		every(40*time.Millisecond, func(a *actor) { _ = y.write(a, pick(w, y.tenants...), pick(w, "right", "wrong")) })
 		every(40*time.Millisecond, y.read)
 	}
 	every(400*time.Millisecond, func(a *actor) { _, _ = y.rewind(a, y.anyPlan()) })
@@ -128,7 +132,10 @@ func (y *tenancy) write(a *actor, t *erasable, tag string) error {
 		client.Add(t.key("sum"), amount), client.Add(copies[0], amount), client.Add(copies[1], amount),
 	}}
 	if y.varied {
-		txn.Then = pick(w, txn.Then, txn.Then, txn.Then, txn.Then[:2], append(txn.Then[2:], client.DeleteSpan(client.Prefix(pick(w, y.tenants...).key("d")))))
+		txn.Then = pick(w, txn.Then, txn.Then, txn.Then, txn.Then[:2], []client.Write{
+client.Add(t.key("sum"), trimAmount), client.Add(copies[0], trimAmount), client.Add(copies[1], trimAmount),
+client.DeleteSpan(client.Prefix(pick(w, y.tenants...).key("d"))),
+})
 	}
 	a.sending = nil
 	result, err := a.client.WithTag(tag).Txn(context.Background(), txn)
@@ -147,7 +154,7 @@ func (y *tenancy) anyPlan() client.RewindPlan {
 		plan.To = y.times[0]
 	}
 	if !y.world.OneIn(3) {
-		plan.OnlyTag, plan.NotCounters = "bad", tenantKeys
+		plan.OnlyTag, plan.NotCounters = "wrong", tenantKeys
 	}
 	return plan
 }

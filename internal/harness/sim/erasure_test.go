@@ -43,7 +43,7 @@ func (y *tenancy) writeEach(tag string, times int) {
 
 // repairAll takes back every bad transaction, of which there must be so many.
 func (y *tenancy) repairAll(transactions uint64) {
-	job, err := y.rewind(y.admin, client.RewindPlan{Spans: tenantKeys, To: y.times[0], OnlyTag: "bad", NotCounters: tenantKeys})
+	job, err := y.rewind(y.admin, client.RewindPlan{Spans: tenantKeys, To: y.times[0], OnlyTag: "wrong", NotCounters: tenantKeys})
 	if err != nil || job.Account.Undone != transactions {
 		y.fail(erasureRule, "a repair of %d transactions ended in %+v: %v", transactions, job.Account, err)
 	}
@@ -60,7 +60,7 @@ func TestErasureHidesInASecondAndLeavesTransactionsWhole(t *testing.T) {
 	play(t, s, func(c *cluster) {
 		y := c.newTenancy(3)
 		y.pinAll()
-		y.writeEach("bad", 4)
+		y.writeEach("wrong", 4)
 		began := c.world.Now()
 		if err := y.erase(c.admin, y.tenants[1]); err != nil || c.world.Now()-began > time.Second {
 			c.fail(erasureRule, "hiding took %v: %v", c.world.Now()-began, err)
@@ -75,7 +75,7 @@ func TestErasureIsPurgedUnderAPinThatStillAllowsARepair(t *testing.T) {
 	play(t, calm(3), func(c *cluster) {
 		y := c.newTenancy(3)
 		y.pinAll()
-		y.writeEach("bad", 30)
+		y.writeEach("wrong", 30)
 		// Both halves keep the chunks of the index, with each other's numbers.
 		c.eventually("a split", func() error { return c.admin.split("t/1/") })
 		y.eraseSoon(y.tenants[1])
@@ -134,10 +134,10 @@ func TestErasureReachesTheLogsKeptForAnAbsentNode(t *testing.T) {
 	play(t, calm(3), func(c *cluster) {
 		y := c.newTenancy(2)
 		y.pinAll()
-		y.writeEach("good", 200) // so that a snapshot would be larger
+		y.writeEach("right", 200) // so that a snapshot would be larger
 		start := c.powerOff(c.replicasOf("t")[1])
 		for n := 0; !slices.ContainsFunc(y.filesWith(y.tenants[0]), func(file string) bool { return strings.Contains(file, "backlog") }); n++ {
-			if y.writeEach("good", 10); n == 100 {
+			if y.writeEach("right", 10); n == 100 {
 				c.fail("scenario", "no backlog has the secret")
 			}
 		}
@@ -151,7 +151,7 @@ func TestErasureReachesTheLogsKeptForAnAbsentNode(t *testing.T) {
 func TestErasureIsPurgedThroughKills(t *testing.T) {
 	play(t, calm(4), func(c *cluster) {
 		y := c.newTenancy(2)
-		y.writeEach("good", 30)
+		y.writeEach("right", 30)
 		y.eraseSoon(y.tenants[0])
 		for range 8 {
 			c.driver.Sleep(c.world.Between(0, 2*time.Second))
@@ -166,15 +166,15 @@ func TestErasureReachesBackupsThroughAStoreThatFailsAndStalls(t *testing.T) {
 	play(t, calm(3), func(c *cluster) {
 		y := c.newTenancy(3)
 		y.pinAll()
-		y.writeEach("bad", 3)
+		y.writeEach("wrong", 3)
 		c.vault = new(vault)
 		c.backUp()
 		c.stopBackups()
 		c.vault.failOdds = 1
 		y.mustWait(y.tenants[0], backupURL)
-		c.vault.failOdds, c.vault.stallOdds = 0, 1
+		c.vault.failOdds, c.vault.latency = 0, 1000*time.Hour
 		y.mustWait(y.tenants[0], backupURL)
-		c.vault.failOdds, c.vault.stallOdds = 3, 10
+		c.vault.failOdds, c.vault.stallOdds, c.vault.latency = 3, 10, 0
 		y.eraseSoon(y.tenants[0])
 
 		heir := c.heir(c.copyVault(), 4)
@@ -185,7 +185,7 @@ func TestErasureReachesBackupsThroughAStoreThatFailsAndStalls(t *testing.T) {
 		restored := &tenancy{cluster: heir, tenants: y.tenants, times: y.times}
 		restored.askEveryNode(heir.admin, y.tenants[0])
 		restored.searchDisks(y.tenants[0])
-		heir.eventually("a write", func() error { return restored.write(heir.admin, y.tenants[1], "good") })
+		heir.eventually("a write", func() error { return restored.write(heir.admin, y.tenants[1], "right") })
 		restored.awaitPurged()
 		restored.repairAll(9)
 		heir.shutDown()

@@ -72,10 +72,10 @@ var faults = []fault{
 }
 
 // storm runs traffic and overlapping faults, about one in each gap, and returns when all have ended.
-func (c *cluster) storm(length, gap time.Duration) { c.stormOver(c.traffic, length, gap) }
+func (c *cluster) storm(length, gap time.Duration) { c.stormOver(c.traffic, faults, length, gap) }
 
-// stormOver is storm with other clients.
-func (c *cluster) stormOver(traffic func(until time.Duration) *sched.Group, length, gap time.Duration) {
+// stormOver is storm with a choice of clients and faults.
+func (c *cluster) stormOver(traffic func(until time.Duration) *sched.Group, faults []fault, length, gap time.Duration) {
 	w := c.world
 	end, struck := w.Now()+length, false
 	clients, harm, draw := traffic(end), sched.NewGroup(c.driver), mix(w, faults)

@@ -90,6 +90,7 @@ func (r *Replica) applyErasures(logged *pb.RangeErasures) {
 	for _, span := range deleted {
 		r.env.Batch.Erase(span)
 	}
+	r.DropStagedValues(deleted)
 	if r.DropIndex(); r.lead != nil {
 		r.lead.cacheEpoch = r.env.newEpoch()
 	}
@@ -109,10 +110,22 @@ func (r *Replica) HasLoggedErasures() bool {
 	return r.Abandoned() || len(r.lacking(r.env.Erasures.Hidden, r.erasures.hidden)) == 0
 }
 
-// HoldsValuesOf reports whether the replica's versions or records, or its index in memory, may have the value of a key in a set.
+// HoldsValuesOf reports whether the replica's versions or locks, or its index in memory, may have the value of a key in a set.
 func (r *Replica) HoldsValuesOf(set []*pb.Span) bool {
-	replays := func(s *pb.Stage) bool {
-		return slices.ContainsFunc(s.Exceptions.GetValues(), func(v *pb.Replayed) bool { return keys.Has(set, v.Key) })
+	return len(r.lacking(set, r.erasures.deleted)) > 0 || r.changes.TailHasValues(set)
+}
+
+// DropStagedValues removes the numbers that rewinds have worked out for some keys, of which the replica must have no versions.
+// A split copies whole pieces, so those may be another range's keys.
+func (r *Replica) DropStagedValues(set []*pb.Span) {
+	erased := func(v *pb.Replayed) bool { return keys.Has(set, v.Key) }
+	for i, piece := range r.staged {
+		if slices.ContainsFunc(piece.Exceptions.GetValues(), erased) {
+			piece = piece.CloneVT()
+			piece.Exceptions.Values = slices.DeleteFunc(piece.Exceptions.Values, erased)
+			r.staged = slices.Clone(r.staged)
+			r.staged[i] = piece
+			r.records().set(keyOfStaged(piece), piece)
+		}
 	}
-	return len(r.lacking(set, r.erasures.deleted)) > 0 || slices.ContainsFunc(r.staged, replays) || r.changes.TailHasValues(set)
 }

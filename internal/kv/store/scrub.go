@@ -23,6 +23,8 @@ const (
 	scrubPoll = 100 * time.Millisecond
 	// scrubGrace lets followers get the last entries of the old log before it goes, or they would need snapshots.
 	scrubGrace = 2 * time.Second
+
+	installing = "is installing a snapshot"
 )
 
 // scrubber is the node's progress with that. Its fields belong to the loop, unless they are atomic.
@@ -125,7 +127,7 @@ func (s *Store) poll(check func() (why string, _ error)) error {
 func (s *Store) awaitOnLoop(check func() (why string)) error {
 	return s.poll(func() (why string, _ error) {
 		if err := s.loop.onLoop(func() {
-			if why = "is installing a snapshot"; s.loop.ingesting == 0 {
+			if why = installing; s.loop.ingesting == 0 {
 				why = check()
 			}
 		}); err != nil {
@@ -138,10 +140,14 @@ func (s *Store) awaitOnLoop(check func() (why string)) error {
 func (s *Store) awaitDeletions(set []*pb.Span) error {
 	err := s.poll(func() (why string, _ error) {
 		if err := s.loop.visitAll(func(r *replica.Replica) {
-			if r.HoldsValuesOf(set) {
-				if why = fmt.Sprintf("has yet to delete the keys in range %d", r.Range().Id); s.loop.ingesting == 0 {
-					r.SealIfOld(true)
-				}
+			switch {
+			case r.Stopped() || s.loop.ingesting > 0:
+				why = installing
+			case r.HoldsValuesOf(set):
+				why = fmt.Sprintf("has yet to delete the keys in range %d", r.Range().Id)
+				r.SealIfOld(true)
+			default:
+				r.DropStagedValues(set)
 			}
 		}); err != nil {
 			return "", err
