@@ -51,8 +51,10 @@ func (c *cluster) erasures(length, gap time.Duration) {
 	if c.world.OneIn(2) {
 		y.pinAll()
 	}
-	// That fault makes rewinds of its own, for a model that lacks the tenants.
-	c.stormOver(y.traffic, slices.DeleteFunc(slices.Clone(faults), func(f fault) bool { return f.name == "slow fences" }), 2*length, gap)
+	// The first makes rewinds of its own, for a model that lacks the tenants. After the second, the window takes a day to pass.
+	// The third leaves a copy of a node running, which no erasure can reach.
+	spared := []string{"slow fences", "clock step on every node", "clone at the same address"}
+	c.stormOver(y.traffic, slices.DeleteFunc(slices.Clone(faults), func(f fault) bool { return slices.Contains(spared, f.name) }), 2*length, gap)
 	y.settle()
 	y.eraseSoon(y.tenants[0])
 	y.awaitPurged()

@@ -66,6 +66,14 @@ func TestErasureHidesInASecondAndLeavesTransactionsWhole(t *testing.T) {
 			c.fail(erasureRule, "hiding took %v: %v", c.world.Now()-began, err)
 		}
 		y.readAll()
+		p, err := c.admin.client.Preview(context.Background(), client.RewindPlan{Spans: tenantKeys, To: y.times[0], OnlyTag: "wrong", NotCounters: tenantKeys})
+		if err != nil {
+			c.fail(erasureRule, "the preview: %v", err)
+		}
+		if changes, err := p.Changes(context.Background(), client.ChangeOptions{SkipUnchanged: true}).Collect(); uint64(len(changes)) != p.Total.Keys() {
+			c.fail(erasureRule, "the preview counts %d keys, and lists %d: %v", p.Total.Keys(), len(changes), err)
+		}
+		p.Close()
 		y.repairAll(12)
 		y.end()
 	})
@@ -108,14 +116,15 @@ func TestErasureHoldsOnAnOldDisk(t *testing.T) {
 	play(t, calm(3), func(c *cluster) {
 		y := c.newTenancy(2)
 		y.pinAll()
-		c.driver.Sleep(time.Second)
+		y.eraseSoon(y.tenants[1])
+		y.awaitPurged()
 		m := c.replicasOf("t")[1]
 		old := m.disk.Synced()
 		y.eraseSoon(y.tenants[0])
 		y.awaitPurged()
 		mend := c.separate([]string{m.address}, c.others(m))
 		c.replaceDisk(m, old)()
-		for range 20 {
+		for range 50 {
 			c.driver.Sleep(100 * time.Millisecond)
 			y.askEveryNode(c.admin, y.tenants[0])
 		}

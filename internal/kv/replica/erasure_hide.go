@@ -75,8 +75,15 @@ func (r *Replica) refuseErasedTxn(t *pb.Txn) (err error) {
 
 // mayLackErasures reports whether the replica could be on a disk from before an erasure, and not know of it.
 // A time that a leader has closed in this life shows that it has caught up.
+//
+// One that reaches no leader cannot tell. If its disk knows of no erasure at all, it gives the history that it has,
+// which may be all that is left of the cluster.
 func (r *Replica) mayLackErasures() bool {
-	return r.env.Window.Saved && r.lead == nil && r.desc.Id != pb.MetaRange && r.tracker.At(r.applied.Index) == 0
+	w := &r.env.Window
+	if !w.Saved || r.lead != nil || r.desc.Id == pb.MetaRange || r.tracker.At(r.applied.Index) > 0 {
+		return false
+	}
+	return r.hides() || r.group.Led() || r.now()-w.Heard < policyWait
 }
 
 // hideErased takes the erased keys out of a page, which may leave it no spans. It returns those that its answer must name.

@@ -177,6 +177,7 @@ func keyed(spans []*pb.Span) map[*pb.Request][]pb.Grant_Right {
 		request(&pb.Page{Spans: spans, Query: &pb.Page_Rows{Rows: &pb.RowsQuery{AfterRewind: new(pb.AfterRewind)}}}): historians,
 		request(&pb.PutTransactionList{Spans: spans}):                                                                {history, rewind},
 		request(&pb.StartRewind{Spans: spans}):                                                                       {rewind},
+		request(&pb.Erase{Spans: spans}):                                                                             {pb.Grant_ERASE},
 		request(&pb.AddFreeze{Spans: spans}):                                                                         {rewind},
 		request(&pb.Split{Key: key}):                                                                                 nil,
 
@@ -218,7 +219,7 @@ func TestRightsOverKeys(t *testing.T) {
 		"job outside":    {ofJob(2), false},
 		"job partly out": {ofJob(3), false},
 	} {
-		for right := range adminOf + 1 {
+		for right := range pb.Grant_Right(len(pb.Grant_Right_name)) {
 			u := record("u", "a/", right)
 			u.Grants = append(u.Grants, &pb.Grant{Prefix: []byte("w/"), Rights: []pb.Grant_Right{write}})
 			do := c.as(u)
@@ -244,7 +245,7 @@ func TestUnboundedAndMalformedSpansAreNotWithinAPrefix(t *testing.T) {
 // This fails when an operation is added, until it has both a rule and a place here.
 func TestEveryOperationHasARule(t *testing.T) {
 	forAnyUser := []string{"hello", "lookup", "now", "get_policy", "get_left_keys", "get_preview", "drop_pin", "list_rewinds", "list_freezes", "release_freeze", "get_clocks", "find_leader", "renew",
-		"list_feeds", "remove_feed", "claim_feed", "save_feed"}
+		"list_erasures", "list_feeds", "remove_feed", "claim_feed", "save_feed"}
 	onKeys := map[reflect.Type]bool{reflect.TypeFor[*pb.Request_GetRewind](): true}
 	for _, requests := range []map[*pb.Request][]pb.Grant_Right{keyed(prefixes("a/")), ofJob(1)} {
 		for req := range requests {
@@ -325,7 +326,7 @@ func TestListingReadsPastHiddenJobs(t *testing.T) {
 }
 
 func TestAJobIsShownAsFarAsTheRightsGo(t *testing.T) {
-	for right := range adminOf + 1 {
+	for right := range pb.Grant_Right(len(pb.Grant_Right_name)) {
 		for id, want := range map[uint64]string{1: `[a/1] partial=false outside=[a/9]`, 2: "DENIED", 3: `[a/1] partial=true outside=[]`} {
 			if right == read || right == write {
 				want = "DENIED"

@@ -1,0 +1,70 @@
+package mvcc
+
+import (
+	"bytes"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/ebbkv/ebb/internal/base/keys"
+	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/harness/secret"
+)
+
+func TestScrubLeavesAnErasedValueInNoFile(t *testing.T) {
+	span := keys.Prefix([]byte("m"))
+	erase := func(f *fixture) { f.commit(func(b *Batch) { b.Erase(span) }) }
+	for name, test := range map[string]struct {
+		size, neighbours int
+		remove           func(*fixture)
+	}{
+		"in a table":     {100, 20, erase},
+		"in a blob file": {largeValue, 4, erase},
+		"behind virtual tables of one key": {100, 1, func(f *fixture) {
+			lower, upper := User.bounds(span)
+			f.must(f.engine.db.Excise(f.t.Context(), pebble.KeyRange{Start: lower, End: upper}))
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			fs, sought := vfs.NewMem(), secret.New(rand.New(rand.NewPCG(1, 2)))
+			f, _ := openFragile(t, fs, "data")
+			defer func() { f.must(f.engine.Close()) }()
+			files := func() []string {
+				found, err := sought.Files(fs, "data")
+				f.must(err)
+				return found
+			}
+			kept := bytes.Repeat([]byte("k"), test.size)
+			f.commit(func(b *Batch) {
+				b.Write(User, []byte("m"), 10, Stored{Exists: true, Value: slices.Concat(sought.Value, kept)})
+				for i := range test.neighbours {
+					b.Write(User, fmt.Append(nil, "a", i), 10, Stored{Exists: true, Value: kept})
+					b.Write(User, fmt.Append(nil, "z", i), 10, Stored{Exists: true, Value: kept})
+				}
+			})
+			f.must(f.engine.compactAll())
+			reader, err := f.engine.NewReader(f.view)
+			f.must(err)
+			test.remove(f)
+			gone, err := f.engine.Scrub(t.Context(), []*pb.Span{span})
+			f.must(err)
+			if early, _ := gone(); early || len(files()) == 0 {
+				t.Errorf("while a reader has the old files, they count as gone: %v, and the value is in %v", early, files())
+			}
+			f.must(reader.Close())
+			f.await("the old files to go", func() bool {
+				done, err := gone()
+				f.must(err)
+				return done
+			})
+			if len(files()) > 0 || f.stored() != 2*test.neighbours {
+				t.Errorf("the value is in %v, and %d versions are left", files(), f.stored())
+			}
+		})
+	}
+}

@@ -1,0 +1,47 @@
+package main
+
+func init() {
+	const (
+		hides   = "TestErasureHidesInASecondAndLeavesTransactionsWhole"
+		purges  = "TestErasureIsPurgedUnderAPinThatStillAllowsARepair"
+		backups = "TestErasureReachesBackupsThroughAStoreThatFailsAndStalls"
+	)
+	faults = append(faults, []fault{
+		{name: "erasure: a page keeps the erased keys", scenario: hides, edits: []edit{
+			{"kv/replica.hideErased", "keys.Subtract(p.Spans, erased)", "keys.Subtract(p.Spans, nil)"},
+		}},
+		{name: "erasure: a page does not say what it has left out", scenario: hides, edits: []edit{
+			{"kv/replica.pageResponse", "Erased: erased,", ""},
+		}},
+		{name: "erasure: a preview's summary counts the erased keys", scenario: hides, edits: []edit{
+			{"kv/replica.read", "limits.Erased = r.erasedAmong(p.Spans)", "limits.Erased = nil"},
+		}},
+		{name: "erasure: a planner does not see the hidden keys", scenario: hides, edits: []edit{
+			{"kv/replica.hideErased", "|| p.GetChains() != nil", ""},
+		}},
+		{name: "erasure: a node that does not answer is not waited for", scenario: "TestErasureWaitsForANodeThatIsCutOff", edits: []edit{
+			{"cluster/erasure.askNodes", "case err != nil:", "case false:"},
+		}},
+		{name: "erasure: an old disk answers before it has caught up", scenario: "TestErasureHoldsOnAnOldDisk", edits: []edit{
+			{"kv/replica.mayLackErasures", "r.hides() ||", ""},
+		}},
+		{name: "erasure: the Raft log is not scrubbed", scenario: purges, edits: []edit{
+			{"kv/store.scrubFiles", "s.scrubLog,", ""},
+		}},
+		{name: "erasure: other ranges' indexes are not scrubbed", scenario: purges, edits: []edit{
+			{"kv/store.scrubFiles", "s.scrubIndexes,", ""},
+		}},
+		{name: "erasure: the tables are not scrubbed", scenario: purges, edits: []edit{
+			{"kv/store.scrubFiles", "s.scrubEngine,", ""},
+		}},
+		{name: "erasure: a pinned repair misses the purged writes", scenario: purges, edits: []edit{
+			{"cluster/repair.checkOthers", "&& !p.mayLackErasedWrites()", ""},
+		}},
+		{name: "erasure: a store that fails is not waited for", scenario: backups, edits: []edit{
+			{"cluster/erasure.Hide", "err = s.TellBackups(ctx)", "_ = s.TellBackups(ctx)"},
+		}},
+		{name: "erasure: a restore loads the erased keys", scenario: backups, edits: []edit{
+			{"cluster/backup.store", "&& !keys.Has(r.Source.Erased, v.Key)", ""},
+		}},
+	}...)
+}
