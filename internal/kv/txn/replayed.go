@@ -26,6 +26,8 @@ func (c *Coordinator) complete(t *pb.Txn, earlier *pb.TxnResult, deadline time.D
 	switch {
 	case earlier.Replayed && (pb.Is(err, pb.Code_TOO_OLD) || pb.Is(err, pb.Code_LIMIT)):
 		earlier.Untraceable = true
+	case earlier.Replayed && pb.Is(err, pb.Code_ERASED):
+		return err
 	case err != nil:
 		return pb.Errorf(pb.Code_UNKNOWN_OUTCOME, "an earlier try committed, but what became of its writes cannot be read: %v", err)
 	}
