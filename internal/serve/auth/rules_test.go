@@ -326,7 +326,7 @@ func TestListingReadsPastHiddenJobs(t *testing.T) {
 }
 
 func TestAJobIsShownAsFarAsTheRightsGo(t *testing.T) {
-	for right := range pb.Grant_Right(len(pb.Grant_Right_name)) {
+	for right := range adminOf + 1 {
 		for id, want := range map[uint64]string{1: `[a/1] partial=false outside=[a/9]`, 2: "DENIED", 3: `[a/1] partial=true outside=[]`} {
 			if right == read || right == write {
 				want = "DENIED"
