@@ -135,9 +135,9 @@ func (y *tenancy) write(a *actor, t *erasable, tag string) error {
 	}}
 	if y.varied {
 		txn.Then = pick(w, txn.Then, txn.Then, txn.Then, txn.Then[:2], []client.Write{
-client.Add(t.key("sum"), trimAmount), client.Add(copies[0], trimAmount), client.Add(copies[1], trimAmount),
-client.DeleteSpan(client.Prefix(pick(w, y.tenants...).key("d"))),
-})
+			client.Add(t.key("sum"), trimAmount), client.Add(copies[0], trimAmount), client.Add(copies[1], trimAmount),
+			client.DeleteSpan(client.Prefix(pick(w, y.tenants...).key("d"))),
+		})
 	}
 	a.sending = nil
 	result, err := a.client.WithTag(tag).Txn(context.Background(), txn)
