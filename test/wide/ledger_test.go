@@ -20,6 +20,8 @@ import (
 	"github.com/ebbkv/ebb/internal/harness/devcluster"
 )
 
+var ledgerSplits = flag.Int("ledger-splits", 1, "into how many to split each of the ledger's ranges")
+
 var staged = flag.String("staged", "", "a `folder` in which BenchmarkLedger leaves its damage if that is empty, and of which it otherwise repairs a copy")
 
 // The ledger has 200 ranges. A bad invoice is a transaction of four writes in four of them, and a payment one of three.
@@ -63,6 +65,7 @@ func document() []byte {
 func BenchmarkLedger(b *testing.B) {
 	var options devcluster.Options
 	for name, n := range ledgerRanges {
+		n *= *ledgerSplits
 		for i := range n {
 			options.SplitKeys = append(options.SplitKeys, row(name, i*tenants()/n, 0))
 		}

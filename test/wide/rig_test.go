@@ -52,6 +52,16 @@ func newRig(b testing.TB, ranges int) *rig { return startRig(b, ranges, devclust
 func startRig(b testing.TB, ranges int, options devcluster.Options) *rig {
 	r := &rig{TB: b, ranges: ranges}
 	options.Nodes, options.Zones, options.NodeArgs = *nodes, *zones, func(int) []string { return []string{"--memory", *memory} }
+	if d := (&distance{rig: r}); *roundTrip > 0 {
+		addresses, err := devcluster.Saved(options.Dir)
+		if r.must(err); len(addresses) == 0 {
+			options.Port = firstPort
+		}
+		for i := len(addresses); i < *nodes; i++ {
+			addresses = append(addresses, fmt.Sprint("127.0.0.1:", firstPort+i))
+		}
+		options.NodeArgs = func(i int) []string { return append(d.args(addresses[i]), "--memory", *memory) }
+	}
 	options.Wrap = func(int) []string { return []string{"env", fmt.Sprint("GOMAXPROCS=", *procs)} }
 	for i := 1; i < ranges; i++ {
 		options.SplitKeys = append(options.SplitKeys, prefix(i))

@@ -229,14 +229,17 @@ func (p *Plan) Advance(ctx context.Context, at int64) error {
 		}
 		return p.readChains(ctx, Reading{old[i].Spans, at}, &pb.ChainsQuery{Since: old[i].At, Summary: p.summary != nil && old[i].At == 0})
 	})
+	Lap(ctx, "read")
 	if p.round = nil; err == nil && round != nil {
 		err = p.endRound(ctx, round)
+		Lap(ctx, "count")
 	}
 	if err != nil {
 		return err
 	}
 	err = p.readSwitched(route.Evenly(ctx), p.read, at, false)
 	p.switchedRead = max(at, p.Rule.GetUndoes())
+	Lap(ctx, "later-rewinds")
 	return err
 }
 

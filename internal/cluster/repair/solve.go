@@ -22,6 +22,7 @@ const (
 
 // Solve works out the exceptions and the account, as of what has been read.
 func (p *Plan) Solve(ctx context.Context) error {
+	defer Lap(ctx, "solve")
 	if err := p.checkRuleSize(ctx); err != nil {
 		return err
 	}
@@ -38,9 +39,11 @@ func (p *Plan) Solve(ctx context.Context) error {
 	if err := p.note(ctx, p.exceptions); err != nil {
 		return err
 	}
+	Lap(ctx, "look-up")
 	if err := p.fetchAdds(ctx); err != nil {
 		return err
 	}
+	Lap(ctx, "adds")
 	if p.cuts { // it names each transaction that it cuts
 		if err := p.holdCut(ctx); err != nil {
 			return err

@@ -26,7 +26,9 @@ const (
 type coordinator struct {
 	*Jobs
 	log *slog.Logger
-	job *pb.Job // the record as last seen; replaced, never changed
+	// steps times the job from its request, or from when it was taken over.
+	steps *repair.Stopwatch
+	job   *pb.Job // the record as last seen; replaced, never changed
 	// asked are the job's spans, or nil until they are read. spans are those without the keys that it leaves.
 	asked, spans []*pb.Span
 	orphaned     uint64 // an attempt whose fences an earlier coordinator may have left
@@ -143,6 +145,7 @@ func (c *coordinator) attempt() {
 		c.setback(trouble{err: err})
 		return
 	}
+	c.steps.Lap("timekeepers")
 	defer func() { c.division = nil }()
 	attempt := c.job.Attempt
 	since := c.cfg.Clock.Now()
@@ -151,11 +154,14 @@ func (c *coordinator) attempt() {
 	}) {
 		return
 	}
+	c.steps.Lap("begin")
 	began := c.rt.Mono()
 	r := c.fence(attempt)
+	c.steps.Lap("fence")
 	var last []*pb.Stage
 	if r.err == nil {
 		last, r.err = c.decide(r.written, r.commit)
+		c.steps.Lap("stage")
 	}
 	if r.err != nil {
 		// Only this coordinator could commit the attempt, so it need not wait for the meta range to lift the fences.
@@ -175,14 +181,16 @@ func (c *coordinator) attempt() {
 		job.Account, job.Fenced, job.Rounds = c.account(), uint64(r.Stamped), 0
 		job.Drift = c.drift()
 	})
-	if committed {
+	if c.steps.Lap("commit"); committed {
 		c.decided = &pb.Resolve{Id: pb.FenceID(c.job.Id, attempt), Outcome: outcome(c.job, attempt), Pieces: last}
 		c.dropPlan()
 		if c.job.List == nil { // or spared ranges have pieces to drop
 			c.unresolved = r.fencedSpans()
 		}
 		c.finish()
-		c.log.Info("rewind committed", "at", r.commit, "ranges", r.Ranges, "fenced", r.Stamped, "attempt", attempt, "took", c.rt.Mono()-began)
+		c.steps.Lap("end")
+		c.log.Info("rewind committed", "at", r.commit, "ranges", r.Ranges, "fenced", r.Stamped, "attempt", attempt, "took", c.rt.Mono()-began,
+			"total", c.steps.Elapsed(), "steps_ms", c.steps.String())
 	} else if c.job.Attempt != attempt || ended(c.job) && c.job.At == 0 {
 		c.unfence(attempt)
 	}
@@ -247,6 +255,7 @@ func (c *coordinator) finish() {
 			return
 		}
 	}
+	c.steps.Lap("resolve")
 	// Any node may then tell of a job that is done, with or without the timekeepers.
 	if err := c.cfg.Order.AwaitCover(c.ctx, c.job.At); err != nil {
 		c.setback(trouble{err: err})
@@ -287,6 +296,7 @@ func (c *coordinator) setback(t trouble) {
 
 func (c *coordinator) pause() {
 	sched.Sleep(c.ctx, c.rt, sched.Jitter(c.rt, min(firstPause<<min(c.setbacks, 16), longestPause)))
+	c.steps.Lap("setback")
 	c.setbacks++
 }
 

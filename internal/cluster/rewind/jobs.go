@@ -112,6 +112,7 @@ func (j *Jobs) Close() { j.runner.Close() }
 func (j *Jobs) launch(c *coordinator) {
 	id := c.job.Id
 	c.Jobs, c.log, c.takeovers = j, j.cfg.Logger.With("rewind", id), c.job.Takeovers
+	c.steps = cmp.Or(c.steps, repair.NewStopwatch(j.rt))
 	j.runner.Launch(runner.Coordinator{ID: id, Run: c.run, Owns: func(tx *meta.Tx) (bool, time.Duration, error) { return c.stillOwns(tx, id) }})
 }
 

@@ -43,14 +43,15 @@ func (c *coordinator) prepare() bool {
 	id, attempt, meter := c.job.Id, c.job.Attempt, new(repair.Meter)
 	c.meters.Store(id, meter)
 	defer c.meters.CompareAndDelete(id, meter)
-	ctx = meter.Watch(ctx)
+	ctx = c.steps.Watch(meter.Watch(ctx))
 	var err error
 	asking := sched.NewGroup(c.rt) // beside arming, so that they add no round trip
 	asking.Go(func() { err = c.checkPriority(ctx, id) })
 	var stored meta.Entry
 	asking.Go(func() { stored = c.peekRecord(ctx, id) })
 	armed := c.arm()
-	if asking.Wait(); !armed {
+	asking.Wait()
+	if c.steps.Lap("arm"); !armed {
 		return false
 	}
 	if c.stored = stored; err == nil {
@@ -72,6 +73,7 @@ func (c *coordinator) prepare() bool {
 		return false
 	}
 	c.keepFor(c.job)
+	c.steps.Lap("checks")
 	return true
 }
 
@@ -117,6 +119,7 @@ func (c *coordinator) catchUp(ctx context.Context, attempt uint64) error {
 			c.plan.Begin = c.countRound
 			c.staged = &pb.Stage{Job: c.job.Id, Attempt: attempt, Expires: c.cfg.Clock.Now() + stagedLife.Microseconds()}
 		}
+		defer c.steps.Lap("stage")
 		if c.defers(0.5) { // the fence may add as much again
 			return nil
 		}
@@ -156,7 +159,7 @@ func (c *coordinator) solve(ctx context.Context, err error) error {
 		return err
 	}
 	lowered, err := c.plan.LoweredCounters(ctx, keys.Normalize(slices.Concat(c.job.NotCounters, c.notCounters)))
-	if err == nil && len(lowered) > 0 {
+	if c.steps.Lap("counters"); err == nil && len(lowered) > 0 {
 		return repair.CounterRefusal(lowered)
 	}
 	return err
@@ -170,11 +173,12 @@ func (c *coordinator) decide(fenced []repair.Reading, commit int64) (last []*pb.
 	if c.plan == nil {
 		return nil, c.checkFenced(fenced)
 	}
-	ctx, cancel := c.rt.WithTimeout(c.ctx, c.patience())
+	ctx, cancel := c.rt.WithTimeout(c.steps.Watch(c.ctx), c.patience())
 	defer cancel()
 	err := c.plan.Confirm(ctx, fenced, commit)
 	if err == nil && len(fenced) > 0 {
-		if err = c.plan.Finish(ctx, fenced); err == nil && c.plan.Unsolved()>>c.overruns > c.plans.MaxUntold {
+		err = c.plan.Finish(ctx, fenced)
+		if c.steps.Lap("read"); err == nil && c.plan.Unsolved()>>c.overruns > c.plans.MaxUntold {
 			c.overruns++
 			return nil, errTooManyChanged
 		}

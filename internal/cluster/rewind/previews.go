@@ -125,7 +125,11 @@ var errStopping = pb.Errorf(pb.Code_UNREACHABLE, "the node is stopping")
 
 func (p *previews) work(ctx context.Context, q *question, req *pb.PreviewRewind) {
 	defer q.cancel()
-	result, err := p.answer(q.meter.Watch(ctx), req)
+	steps := repair.NewStopwatch(p.rt)
+	result, err := p.answer(steps.Watch(q.meter.Watch(ctx)), req)
+	if steps.Lap("describe"); req.Listing == nil && err == nil {
+		p.cfg.Logger.Info("preview made", "total", steps.Elapsed(), "steps_ms", steps.String())
+	}
 	answer := &pb.Response{Result: &pb.Response_Preview{Preview: result}}
 	if ctx.Err() != nil {
 		answer = pb.Failure(errStopping)

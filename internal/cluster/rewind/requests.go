@@ -74,6 +74,7 @@ func (j *Jobs) start(ctx context.Context, user string, req *pb.StartRewind) (*pb
 	if req.Ticket == 0 {
 		return nil, errNoTicket
 	}
+	steps := repair.NewStopwatch(j.rt)
 	plan, err := j.plan(ctx, req)
 	if err == nil {
 		err = j.applyAlwaysLeave(ctx, plan, req)
@@ -131,7 +132,8 @@ func (j *Jobs) start(ctx context.Context, user string, req *pb.StartRewind) (*pb
 		}
 		return job, j.checkSamePlan(ctx, job, plan)
 	}
-	j.launch(&coordinator{job: job, asked: plan.Spans, matched: matched, notCounters: plan.NotCounters})
+	steps.Lap("record")
+	j.launch(&coordinator{job: job, steps: steps, asked: plan.Spans, matched: matched, notCounters: plan.NotCounters})
 	return job, nil
 }
 
