@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"regexp"
 	"slices"
 	"strconv"
 	"sync"
@@ -193,8 +194,21 @@ func (r *rig) repairLedger() {
 	t.stop()
 	_, peak := r.usage()
 	r.report("peak-MiB-a-node", peak)
+	r.showSteps()
 	t.check()
 	r.auditLedger(job)
+}
+
+// showSteps prints what the coordinators have logged of where their time went.
+func (r *rig) showSteps() {
+	steps := regexp.MustCompile(`total.*steps_ms.*`)
+	for i := range *nodes {
+		log, err := os.ReadFile(r.cluster.LogFile(i))
+		r.must(err)
+		for _, line := range steps.FindAll(log, -1) {
+			fmt.Fprintf(os.Stderr, "%s\n", line)
+		}
+	}
 }
 
 // auditLedger checks the books as a repair left them: only the invoices that were paid stay, each with its index entry and its charge.
