@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"runtime"
 	"sync"
 	"time"
 )
@@ -15,17 +16,23 @@ const (
 	dialLimiterHold = 100 * time.Millisecond
 )
 
+// nodeDialHold is dialLimiterHold for a node. Where round trips are long, a place is held mostly in waiting, and a repair
+// must soon reach every node. This lets 600 attempts a second begin for each of up to four cores, and one costs about 1 ms.
+func nodeDialHold() time.Duration {
+	return dialLimiterWidth * time.Second / time.Duration(600*min(runtime.GOMAXPROCS(0), 4))
+}
+
 // dialLimiter admits a few connection attempts at a time.
 type dialLimiter chan struct{}
 
-// enter waits for a place. leave may be called more than once.
-func (t dialLimiter) enter(closed <-chan struct{}) (leave func()) {
+// enter waits for a place, and keeps it for at most hold. leave may be called more than once.
+func (t dialLimiter) enter(closed <-chan struct{}, hold time.Duration) (leave func()) {
 	select {
 	case t <- struct{}{}:
 	case <-closed:
 		return func() {}
 	}
 	leave = sync.OnceFunc(func() { <-t })
-	time.AfterFunc(dialLimiterHold, leave)
+	time.AfterFunc(hold, leave)
 	return leave
 }

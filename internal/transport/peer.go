@@ -176,7 +176,7 @@ func (p *peer) take(id uint64) (call, bool) {
 
 // run keeps a connection up for as long as the address is in use.
 func (p *peer) run() {
-	leave := p.pool.dialLimiter.enter(p.pool.ctx.Done())
+	leave := p.pool.dialLimiter.enter(p.pool.ctx.Done(), p.pool.dialHold)
 	p.dialled.Store(true)
 	for lost := now(); ; {
 		greeting := new(pb.Greeting)

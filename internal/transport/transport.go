@@ -68,6 +68,7 @@ type Pool struct {
 	narrow      sync.Map // the addresses that were last reached in lockstep
 	stalled     sync.Map // address to when its connection last fell silent
 	dialLimiter dialLimiter
+	dialHold    time.Duration
 	home        atomic.Pointer[home]
 	// cluster is the one that a client's requests name, once they do.
 	cluster atomic.Uint64
@@ -81,9 +82,9 @@ type Pool struct {
 // NewPool returns a pool with no connections.
 func NewPool(config Config) *Pool {
 	ctx, cancel := context.WithCancelCause(context.Background())
-	p := &Pool{config: config, ctx: ctx, close: cancel, dialLimiter: make(dialLimiter, dialLimiterWidth)}
+	p := &Pool{config: config, ctx: ctx, close: cancel, dialLimiter: make(dialLimiter, dialLimiterWidth), dialHold: nodeDialHold()}
 	if !config.Node {
-		p.permits, p.dialLimiter = new(Permits), make(dialLimiter, clientDialWidth)
+		p.permits, p.dialLimiter, p.dialHold = new(Permits), make(dialLimiter, clientDialWidth), dialLimiterHold
 	}
 	return p
 }
