@@ -8,6 +8,7 @@ package meta
 import (
 	"cmp"
 	"context"
+	"slices"
 	"time"
 
 	"github.com/ebbkv/ebb/internal/base/keys"
@@ -116,16 +117,44 @@ func newListing(prefix string, opts []Option) listing {
 
 // Peek reads a record from the snapshot without making the commit depend on it.
 func (tx *Tx) Peek(key string) (Entry, error) {
-	get := &pb.Get{Keys: [][]byte{[]byte(key)}, At: tx.at}
-	resp, err := tx.db.router.Meta(tx.ctx, &pb.Request{Op: &pb.Request_Get{Get: get}})
+	entries, err := tx.peekAll(key)
 	if err != nil {
 		return Entry{}, err
 	}
-	tx.at = resp.GetGet().At
-	if v := resp.GetGet().Versions[0]; v.Exists {
-		return Entry{Key: key, Value: v.Value, At: v.At}, nil
+	return entries[0], nil
+}
+
+// Prefetch reads in one round trip some records that the transaction may want, and those that PutPin needs.
+// The commit depends on one only if it is then read with Get.
+func (tx *Tx) Prefetch(names ...string) (err error) {
+	tx.fetched, err = tx.peekAll(slices.Concat(names, windowKeys)...)
+	return err
+}
+
+// peekAll is Peek for several records. It returns them in key order.
+func (tx *Tx) peekAll(names ...string) ([]Entry, error) {
+	names = slices.Compact(slices.Sorted(slices.Values(names)))
+	entries, get := make([]Entry, 0, len(names)), &pb.Get{At: tx.at}
+	for _, key := range names {
+		if i := slices.IndexFunc(tx.fetched, func(e Entry) bool { return e.Key == key }); i >= 0 {
+			entries = append(entries, tx.fetched[i])
+		}
+		get.Keys = append(get.Keys, []byte(key))
 	}
-	return Entry{Key: key}, nil
+	if len(entries) == len(names) {
+		return entries, nil
+	}
+	resp, err := tx.db.router.Meta(tx.ctx, &pb.Request{Op: &pb.Request_Get{Get: get}})
+	if err != nil {
+		return nil, err
+	}
+	tx.at, entries = resp.GetGet().At, entries[:len(names)]
+	for i, v := range resp.GetGet().Versions {
+		if entries[i] = (Entry{Key: names[i]}); v.Exists {
+			entries[i].Value, entries[i].At = v.Value, v.At
+		}
+	}
+	return entries, nil
 }
 
 // scan lists records from the snapshot without making the commit depend on them.

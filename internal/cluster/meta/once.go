@@ -33,17 +33,27 @@ type Result interface {
 }
 
 // Once is Update for a client's change. If an earlier try made it, f does not run, and result gets
-// what that try's f put in it. A change without a result passes nil.
-func (db *DB) Once(ctx context.Context, result Result, f func(tx *Tx) error) error {
+// what that try's f put in it. A change without a result passes nil. The records in prefetch are read with the receipt.
+func (db *DB) Once(ctx context.Context, result Result, f func(tx *Tx) error, prefetch ...string) error {
 	call := db.call
 	if call == nil {
-		return db.Update(ctx, f)
+		return db.Update(ctx, func(tx *Tx) error {
+			if len(prefetch) > 0 {
+				if err := tx.Prefetch(prefetch...); err != nil {
+					return err
+				}
+			}
+			return f(tx)
+		})
 	}
 	if result == nil {
 		result = new(pb.Call) // any empty message will do
 	}
 	key := fmt.Sprintf("%s/%016x/%d", receiptsFrom(call.Start), call.Client, call.Sequence)
 	return db.Update(ctx, func(tx *Tx) error {
+		if err := tx.Prefetch(append([]string{key, receiptFloorKey}, prefetch...)...); err != nil {
+			return err
+		}
 		receipt, err := tx.Get(key)
 		if err != nil {
 			return err

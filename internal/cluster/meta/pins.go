@@ -75,7 +75,7 @@ func (db *DB) PutPin(ctx context.Context, pin *pb.Pin, ttl time.Duration, rights
 		}
 		stored.Pin, err = put(pin.Spans)
 		return err
-	})
+	}, pinPrefix+pin.Name)
 	return stored.Pin, err
 }
 
@@ -188,12 +188,15 @@ func (w window) expired(r *pb.PinRecord) bool {
 	return r.Pin.Expires != 0 && r.Pin.Expires < w.now && r.Due < w.paced
 }
 
+// windowKeys are the records that windowOf reads.
+var windowKeys = []string{horizonKey, pacedKey, settingsKey}
+
 func (tx *Tx) peekWindow() (window, error) {
-	entries, err := tx.scan(newListing(windowPrefix, nil))
+	entries, err := tx.peekAll(windowKeys...)
 	if err != nil {
 		return window{}, err
 	}
-	return windowOf(entries, tx.at)
+	return windowOf(slices.DeleteFunc(entries, func(e Entry) bool { return e.At == 0 }), tx.at)
 }
 
 func (tx *Tx) tooOld(at, edge int64) error {

@@ -20,6 +20,8 @@ type Tx struct {
 	writes     map[string]*pb.Write
 	committed  int64
 	pins       []Entry // once peekPins has read them
+	// fetched has the records that Prefetch has read.
+	fetched []Entry
 }
 
 func (db *DB) begin(ctx context.Context) *Tx {
