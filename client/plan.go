@@ -183,6 +183,11 @@ func (c *Client) fromEarliest(ctx context.Context, spans []*pb.Span, namedOnly b
 	if err != nil {
 		return err
 	}
+	return c.fromEarliestUnder(policy, spans, namedOnly, search)
+}
+
+// fromEarliestUnder is fromEarliest for a caller that has just read the policy.
+func (c *Client) fromEarliestUnder(policy Policy, spans []*pb.Span, namedOnly bool, search func(from Timestamp, pinned bool) error) error {
 	from := policy.Earliest(Timestamp(c.router.Seen()))
 	if from > policy.Began {
 		from = from.Add(windowMargin)

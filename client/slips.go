@@ -220,12 +220,12 @@ func (p *Preview) countEarlier(ctx context.Context) error {
 	}
 	searched := p.To
 	if p.Filter.List != nil {
-		return p.client.fromEarliest(ctx, p.meant.switched, false, func(from Timestamp, _ bool) error {
+		return p.client.fromEarliestUnder(policyOf(policy.GetPolicy()), p.meant.switched, false, func(from Timestamp, _ bool) error {
 			p.findExpired(ctx, policy.GetPolicy(), []edge{{p.meant.switched, min(from, p.To)}})
 			return nil
 		})
 	} else if p.givenTo {
-		err = p.client.fromEarliest(ctx, p.meant.switched, false, func(from Timestamp, _ bool) (err error) {
+		err = p.client.fromEarliestUnder(policyOf(policy.GetPolicy()), p.meant.switched, false, func(from Timestamp, _ bool) (err error) {
 			searched = min(from, p.To)
 			p.Earlier, p.FirstEarlier, err = p.chosenBetween(ctx, p.meant.switched, from, p.To)
 			return err

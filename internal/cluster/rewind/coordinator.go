@@ -65,6 +65,8 @@ type coordinator struct {
 	// overruns counts the attempts in which too many transactions changed sides inside the fence. Each doubles how many
 	// may in the next, or traffic that always changes that many would keep the job from ever committing.
 	overruns int
+	// quick is the time of a round of reading after which the fence may follow.
+	quick time.Duration
 	// needed is the patience that the pace of an earlier attempt calls for.
 	needed time.Duration
 }
@@ -137,15 +139,11 @@ func (c *coordinator) arm() bool {
 
 // attempt fences the spans and commits, or else leaves them as they were.
 func (c *coordinator) attempt() {
-	err := c.hearKeepers()
-	if err == nil {
-		c.division, err = c.divide(nil)
-	}
-	if err != nil {
+	var err error
+	if c.division, err = c.divide(nil); err != nil {
 		c.setback(trouble{err: err})
 		return
 	}
-	c.steps.Lap("timekeepers")
 	defer func() { c.division = nil }()
 	attempt := c.job.Attempt
 	since := c.cfg.Clock.Now()

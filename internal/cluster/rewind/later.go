@@ -15,8 +15,8 @@ func (j *Jobs) later(ctx context.Context, after, upTo int64) (found []*pb.Job, _
 			return nil, err
 		}
 		jobs, err := meta.DecodeAll[pb.Job](entries)
-		if err != nil || len(jobs) == 0 {
-			return found, err
+		if err != nil {
+			return nil, err
 		}
 		for _, job := range jobs {
 			if after < job.At && job.At <= upTo || job.Phase == pb.Job_FENCING && job.Requested <= upTo {
@@ -25,6 +25,9 @@ func (j *Jobs) later(ctx context.Context, after, upTo int64) (found []*pb.Job, _
 				}
 				found = append(found, job)
 			}
+		}
+		if len(jobs) < maxListed {
+			return found, nil
 		}
 		opts = append(opts[:2], meta.Below(keyOf(jobPrefix, jobs[len(jobs)-1].Id)))
 	}

@@ -23,6 +23,9 @@ import (
 const (
 	// The fence follows a round that is this quick, or that is not twice as quick as the one before.
 	quickRound = 150 * time.Millisecond
+	// A round with nothing to read still asks the ranges several times. So where the network is slow, one is also
+	// quick if it takes no longer than sweepsInRound sweeps of arming, and at most slowestQuickRound.
+	sweepsInRound, slowestQuickRound = 4, time.Second
 	// stagedLife is how long an attempt has from its first piece to its fence.
 	stagedLife = 5 * time.Minute
 )
@@ -49,7 +52,9 @@ func (c *coordinator) prepare() bool {
 	asking.Go(func() { err = c.checkPriority(ctx, id) })
 	var stored meta.Entry
 	asking.Go(func() { stored = c.peekRecord(ctx, id) })
+	began := c.rt.Mono()
 	armed := c.arm()
+	c.quick = min(max(quickRound, sweepsInRound*(c.rt.Mono()-began)), slowestQuickRound)
 	asking.Wait()
 	if c.steps.Lap("arm"); !armed {
 		return false
@@ -64,12 +69,21 @@ func (c *coordinator) prepare() bool {
 		err = c.checkUnseen(ctx)
 	}
 	if err == nil && c.job.Rule.Selective() {
-		if err = c.catchUp(ctx, attempt); err == nil {
-			err = c.checkPriority(ctx, id)
+		err = c.catchUp(ctx, attempt)
+	}
+	var unheard error
+	if err == nil {
+		if c.job.Rule.Selective() {
+			asking.Go(func() { err = c.checkPriority(ctx, id) })
 		}
+		unheard = c.hearKeepers()
+		asking.Wait()
 	}
 	if err != nil {
 		c.giveUp(attempt, err)
+		return false
+	} else if unheard != nil {
+		c.setback(trouble{err: unheard})
 		return false
 	}
 	c.keepFor(c.job)
@@ -133,7 +147,7 @@ func (c *coordinator) untilQuick(round func() error) error {
 		began := c.rt.Mono()
 		err := round()
 		took := c.rt.Mono() - began
-		if err != nil || took < quickRound || took > last/2 {
+		if err != nil || took < c.quick || took > last/2 {
 			return err
 		}
 		last = took
