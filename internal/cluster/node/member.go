@@ -128,6 +128,7 @@ func (n *Node) open(id *pb.Identity, known *pb.Known) error {
 	m.jobs = rewind.New(rewind.Config{
 		Runtime: m.rt, Router: m.router, Meta: m.records, Clock: n.clock, Node: m.id, Logger: m.log, Policy: m.policy, Memory: cfg.Memory / 3,
 		Simulated: cfg.Simulated, ThinSlices: cfg.ThinSlices, Order: m.rounds, Erasures: func() keys.Erasures { return m.store.Erasures() },
+		Nodes: m.router.Directory().NodeCount,
 	})
 	m.coordinator = txn.New(txn.Config{
 		Runtime: m.rt, Router: m.router, Clock: n.clock, Logger: m.log, DecideFence: m.jobs.ResolveFence, Covered: m.rounds.NoteCovered,

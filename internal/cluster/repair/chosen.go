@@ -32,7 +32,7 @@ func (p *Plan) stageShares(ctx context.Context, attempt *pb.Stage, parts []*part
 		return err
 	}
 	largest := slices.MaxFunc(parts, func(a, b *part) int { return cmp.Compare(a.entered, b.entered) }).entered
-	width := int(min(1+slicesPerNode*p.env.mostSliceWrites()/max(largest, 1), stagers))
+	width := int(min(1+slicesPerNode*p.env.mostSliceWrites()/max(largest, 1), uint64(p.env.stagers())))
 	return p.parallel(ctx, len(parts), width, func(ctx context.Context, i int) error {
 		spans := keys.Clip(parts[i].source.Spans, parts[i].span)
 		prints, err := p.allPrints(ctx, parts[i], spans)
@@ -40,7 +40,7 @@ func (p *Plan) stageShares(ctx context.Context, attempt *pb.Stage, parts []*part
 			return err
 		}
 		share := shareOf(ids, prints)
-		return p.env.Router.Each(ctx, spans, stagers, func(ctx context.Context, _ *pb.Range, spans []*pb.Span) error {
+		return p.env.Router.Each(ctx, spans, p.env.stagers(), func(ctx context.Context, _ *pb.Range, spans []*pb.Span) error {
 			var pieces []*pb.Exceptions
 			for ids := range slices.Chunk(share, p.env.PieceBytes-p.env.PieceBytes%keys.TransactionBytes) {
 				pieces = append(pieces, &pb.Exceptions{Chosen: ids})

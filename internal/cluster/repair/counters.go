@@ -102,7 +102,7 @@ func (p *Plan) LoweredCounters(ctx context.Context, notCounters []*pb.Span) ([]*
 			asked = append(asked, Reading{stretch, r.At})
 		}
 	}
-	err := p.parallel(ctx, len(asked), readers, func(ctx context.Context, i int) error {
+	err := p.parallel(ctx, len(asked), p.env.readers(), func(ctx context.Context, i int) error {
 		q := p.ask(excepted.within(keys.Hull(asked[i].Spans)), nil)
 		q.Counters = true
 		query := &pb.Page{Query: &pb.Page_Plan{Plan: q}}

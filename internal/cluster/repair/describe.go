@@ -60,7 +60,7 @@ func (p *Plan) ask(exceptions, only []uint32) *pb.PlanQuery {
 func (p *Plan) askAll(ctx context.Context, stretches [][]*pb.Span, ask func(i int, stretch *pb.Span) *pb.PlanQuery, take func(*pb.PageResult) error) error {
 	var mu sync.Mutex
 	// Each stretch of a wide plan has little in it, so its time is a round trip's.
-	width := max(readers, min(len(stretches)/readers, stagers))
+	width := max(p.env.readers(), min(len(stretches)/leastReaders, p.env.stagers()))
 	meter := meterOf(ctx)
 	meter.begin(pb.Progress_SUMMING, len(stretches))
 	return p.parallel(route.Evenly(ctx), len(stretches), width, func(ctx context.Context, i int) error {

@@ -72,7 +72,7 @@ func (ls *ledgers) noteFolds(page *chain.Page) {
 func (p *Plan) unfold(ctx context.Context) error {
 	spoiled := p.spoiled
 	p.spoiled = nil
-	return p.parallel(ctx, len(spoiled), readers, func(ctx context.Context, i int) error {
+	return p.parallel(ctx, len(spoiled), p.env.readers(), func(ctx context.Context, i int) error {
 		key := spoiled[i].key
 		r := p.read[slices.IndexFunc(p.read, func(r Reading) bool { return keys.Has(r.Spans, key) })]
 		q := &pb.ChainsQuery{To: p.To, Rule: p.Rule, Since: p.firstRead}
@@ -90,7 +90,7 @@ func (p *Plan) fetchAdds(ctx context.Context) error {
 	p.foldedSpans = keys.Normalize(p.foldedSpans)
 	where := newAtlas(p.nodesOf(p.parts, allWrites, fresh))
 	stretches := where.stretches(keys.Common(p.Spans, p.foldedSpans), math.MaxInt)
-	return p.parallel(ctx, len(stretches), stagers, func(ctx context.Context, i int) error {
+	return p.parallel(ctx, len(stretches), p.env.stagers(), func(ctx context.Context, i int) error {
 		var times []int64
 		for _, n := range where.within(keys.Hull(stretches[i])) {
 			if at := p.nodes.at(n).at; at <= p.firstRead { // a later add is one of the steps

@@ -101,7 +101,7 @@ func (p *Plan) searchFormat1(ctx context.Context) error {
 	excepted := newAtlas(p.nodesOf(p.parts, allWrites, firm))
 	var last *gap
 	var ranges []*pb.Span
-	for stretches := range slices.Chunk(concerned.stretches(p.Spans, len(p.parts)), readers) {
+	for stretches := range slices.Chunk(concerned.stretches(p.Spans, len(p.parts)), p.env.readers()) {
 		var revived []*pb.ListedWrite
 		err := p.askAll(ctx, stretches, func(_ int, stretch *pb.Span) *pb.PlanQuery {
 			q := p.ask(excepted.within(stretch), nil)

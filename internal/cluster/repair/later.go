@@ -32,6 +32,8 @@ type later struct {
 	bounded bool
 	// byRecords says that only the ranges which the records name are asked.
 	byRecords bool
+	// slowestAsking is about the longest that the undo's own ranges have taken to say what has been switched.
+	slowestAsking time.Duration
 	// sought says that locate has been tried.
 	sought bool
 	// switchedGone says that what some rewind has switched cannot be seen any more.
@@ -40,7 +42,7 @@ type later struct {
 	dates atomic.Pointer[dates]
 }
 
-// elsewherePatience is how long an undo waits for all the ranges, of which hardly any matter to it.
+// elsewherePatience is how long an undo waits for all the ranges, of which hardly any matter to it, beyond the time that its own took.
 // reachPatience is the same for those that later rewinds have reached.
 const elsewherePatience, reachPatience = 50 * time.Millisecond, time.Second
 
@@ -62,10 +64,12 @@ func (p *Plan) readSwitched(ctx context.Context, own []Reading, at int64, fenced
 		}
 		p.extent, p.bounded = keys.Subtract(p.extent, p.Spans), true
 	}
-	err = p.parallel(ctx, len(own), readers, func(ctx context.Context, i int) error { return p.askSwitched(ctx, own[i], 0) })
+	began := p.env.Runtime.Mono()
+	err = p.parallel(ctx, len(own), p.env.readers(), func(ctx context.Context, i int) error { return p.askSwitched(ctx, own[i], 0) })
 	if err != nil {
 		return err
 	}
+	p.slowestAsking = min(max(p.slowestAsking, p.env.Runtime.Mono()-began), reachPatience/4)
 	switch err := p.readElsewhere(ctx, at, fenced); {
 	case !pb.Is(err, pb.Code_TOO_OLD):
 		return err
@@ -103,7 +107,7 @@ func (p *Plan) readElsewhere(ctx context.Context, at int64, fenced bool) error {
 		return err == nil || errors.Is(err, ErrStale) || pb.Is(err, pb.Code_LIMIT), err
 	}
 	if !p.byRecords {
-		answered, err := briefly(elsewherePatience, func(ctx context.Context) error { return p.askSwitched(ctx, Reading{p.extent, at}, 0) })
+		answered, err := briefly(elsewherePatience+p.slowestAsking, func(ctx context.Context) error { return p.askSwitched(ctx, Reading{p.extent, at}, 0) })
 		if answered {
 			return err
 		}
@@ -155,7 +159,7 @@ func (p *Plan) askReached(ctx context.Context, jobs []*pb.Job, at int64) error {
 			taken = keys.Normalize(append(taken, shares[i]...))
 		}
 	}
-	return p.parallel(ctx, len(jobs), readers, func(ctx context.Context, i int) error {
+	return p.parallel(ctx, len(jobs), p.env.readers(), func(ctx context.Context, i int) error {
 		return p.askSwitched(ctx, Reading{shares[i], at}, before(jobs[i]))
 	})
 }

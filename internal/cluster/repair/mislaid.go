@@ -84,7 +84,7 @@ func (p *Plan) siftAbsences(ctx context.Context, before int64) (found bool, _ er
 	for _, r := range p.read {
 		p.sifted = min(p.sifted, r.At)
 	}
-	err := p.parallel(ctx, len(p.read), readers, func(ctx context.Context, i int) error {
+	err := p.parallel(ctx, len(p.read), p.env.readers(), func(ctx context.Context, i int) error {
 		return p.searchChains(ctx, p.read[i], &pb.ChainsQuery{Since: since, Locate: true}, func(page *chain.Page) error {
 			start := 0
 			for _, head := range page.Chains {

@@ -50,7 +50,7 @@ func (s pass) all(ctx context.Context, spans []*pb.Span) error {
 	var mu sync.Mutex
 	var more []unfinished
 	err = router.Ask(watched, division, route.Question{
-		Width:   wideReaders,
+		Width:   s.env.wideReaders(),
 		Request: func(spans []*pb.Span) *pb.Request { return pageRequest(spans, s.at, s.query(spans, nil)) },
 		Take: func(a route.Answer) error {
 			page := a.Response.GetPage()
@@ -71,7 +71,7 @@ func (s pass) all(ctx context.Context, spans []*pb.Span) error {
 	if err != nil {
 		return err
 	}
-	return s.parallel(ctx, len(more), readers, func(ctx context.Context, i int) error { return s.run(ctx, more[i].rest, more[i].last) })
+	return s.parallel(ctx, len(more), s.env.readers(), func(ctx context.Context, i int) error { return s.run(ctx, more[i].rest, more[i].last) })
 }
 
 // watch returns a context that ends once alive has not been called for rangePatience.
@@ -90,7 +90,7 @@ func (e *Env) watch(ctx context.Context) (_ context.Context, alive, stop func())
 
 // run asks each range by itself.
 func (s pass) run(ctx context.Context, spans []*pb.Span, last *pb.PageResult) error {
-	return s.env.Router.Each(ctx, spans, readers, func(ctx context.Context, _ *pb.Range, part []*pb.Span) error {
+	return s.env.Router.Each(ctx, spans, s.env.readers(), func(ctx context.Context, _ *pb.Range, part []*pb.Span) error {
 		last := last
 		if !bytes.Equal(part[0].Start, spans[0].Start) {
 			last = nil
@@ -120,7 +120,7 @@ func (s pass) run(ctx context.Context, spans []*pb.Span, last *pb.PageResult) er
 func (s pass) share(ctx context.Context, spans []*pb.Span, cuts [][]byte) error {
 	bounds := slices.Concat([][]byte{nil}, cuts, [][]byte{nil})
 	s.meter.add(pb.Progress_READING, 0, len(cuts))
-	return s.parallel(ctx, len(cuts)+1, readers, func(ctx context.Context, i int) error {
+	return s.parallel(ctx, len(cuts)+1, s.env.readers(), func(ctx context.Context, i int) error {
 		return s.run(ctx, keys.Clip(spans, &pb.Span{Start: bounds[i], End: bounds[i+1]}), new(pb.PageResult))
 	})
 }

@@ -49,6 +49,8 @@ type Env struct {
 	Runtime sched.Runtime
 	Router  Router
 	Node    uint32
+	// Nodes, if set, returns about how many the cluster has.
+	Nodes func() int
 	// Policy, if set, returns the latest that the node has heard, or nil.
 	Policy func() *pb.Policy
 	// Erasures, if set, returns those that the node has heard of.
@@ -211,10 +213,6 @@ func (p *Plan) At() (at int64) {
 	return max(at, p.leftRead)
 }
 
-// readers is how many pages a long reading has under way. It is enough for the cores of several nodes.
-// wideReaders is how many nodes it asks at once for all their ranges.
-const readers, wideReaders = 48, 64
-
 // Advance reads what has been written up to a timestamp, which is at least At.
 func (p *Plan) Advance(ctx context.Context, at int64) error {
 	if p.firstRead == 0 {
@@ -223,7 +221,7 @@ func (p *Plan) Advance(ctx context.Context, at int64) error {
 	meterOf(ctx).begin(pb.Progress_READING, 0)
 	old, round := p.read, p.beginRound(at)
 	p.read, p.round, p.firstRead = []Reading{{p.Spans, at}}, round, cmp.Or(p.firstRead, at)
-	err := p.parallel(route.Evenly(ctx), len(old)+1, readers, func(ctx context.Context, i int) error {
+	err := p.parallel(route.Evenly(ctx), len(old)+1, p.env.readers(), func(ctx context.Context, i int) error {
 		if i == len(old) {
 			return p.readLeft(ctx, at)
 		}

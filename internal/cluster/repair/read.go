@@ -119,7 +119,7 @@ func (p *Plan) readPieces(ctx context.Context, r Reading, q *pb.ChainsQuery, sin
 	if err != nil {
 		return err
 	}
-	return p.parallel(ctx, len(unfinished), readers, func(ctx context.Context, i int) error {
+	return p.parallel(ctx, len(unfinished), p.env.readers(), func(ctx context.Context, i int) error {
 		return p.readPieces(ctx, Reading{unfinished[i].Spans, r.At}, q, unfinished[i].At)
 	})
 }

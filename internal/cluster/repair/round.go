@@ -3,6 +3,7 @@ package repair
 import (
 	"bytes"
 	"context"
+	"math"
 	"slices"
 	"sort"
 
@@ -164,10 +165,7 @@ func (p *Plan) endRound(ctx context.Context, r *round) error {
 		if r.helpers, err = p.env.leadersOf(ctx, keys.Normalize(omitted)); err != nil {
 			return err
 		}
-		// Each slice asks every range again, so there are no more than keep the nodes busy, or than leave each page some work.
-		const pageWrites = 512
-		size = max(size, packed/uint64(slicesPerNode*(len(r.helpers)+1)), min(pageWrites, size)*uint64(len(omitted)))
-		size = min(size, p.env.mostSliceWrites())
+		size = p.env.sliceWrites(packed, len(omitted), len(r.helpers)+1)
 	}
 	cut := r.cut(all, packed, int((packed+size-1)/size))
 	p.census.cut(cut)
@@ -177,13 +175,25 @@ func (p *Plan) endRound(ctx context.Context, r *round) error {
 	return p.sumSlices(ctx, r, cut)
 }
 
+// sliceWrites returns the size of the slices for some writes, which lie in so many pages of so many nodes.
+//
+// Each slice asks for every page again, which costs a range as much as pageWrites writes. With n slices, counting takes
+// the time of writes/n writes where a slice is counted, and of n*pages/nodes pages on every node. Their sum is least when
+// they are equal. There are also no more slices than keep the nodes busy.
+func (e *Env) sliceWrites(writes uint64, pages, nodes int) uint64 {
+	const pageWrites = 512
+	asking := min(pageWrites, e.SliceWrites) * uint64(pages)
+	quickest := uint64(math.Sqrt(float64(writes) * float64(asking) / float64(nodes)))
+	return min(max(e.SliceWrites, writes/uint64(slicesPerNode*nodes), min(asking, quickest)), e.mostSliceWrites())
+}
+
 // mostSliceWrites bounds a slice by the memory of the node that counts it, which is taken to be like this one.
 func (e *Env) mostSliceWrites() uint64 {
 	const memoryForAWrite, mostGrowth = 256, 32
 	return min(max(uint64(e.Memory)/memoryForAWrite, e.SliceWrites), mostGrowth*e.SliceWrites)
 }
 
-// leadersOf returns the other nodes that lead the ranges of some spans.
+// leadersOf returns the other nodes that lead the ranges of some spans. The oldest come last, as they tend to have duties to all.
 func (e *Env) leadersOf(ctx context.Context, spans []*pb.Span) ([]uint32, error) {
 	router, ok := e.Router.(wideRouter)
 	if !ok {
@@ -195,7 +205,9 @@ func (e *Env) leadersOf(ctx context.Context, spans []*pb.Span) ([]uint32, error)
 	if err != nil {
 		return nil, err
 	}
-	return slices.DeleteFunc(division.Nodes(), func(node uint32) bool { return node == e.Node }), nil
+	nodes := slices.DeleteFunc(division.Nodes(), func(node uint32) bool { return node == e.Node })
+	slices.Reverse(nodes)
+	return nodes, nil
 }
 
 // omitTogether sorts the parts of a source. Those that share a key, because its writes filled several pages, are then all omitted

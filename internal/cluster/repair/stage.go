@@ -25,9 +25,6 @@ type staging struct {
 
 func (t transaction) exception() chain.Exception { return chain.Exception{Txn: t.txn, At: t.at} }
 
-// stagers is how many ranges are told at once.
-const stagers = 1024
-
 // Restart forgets what the ranges have been told, for a new attempt.
 func (p *Plan) Restart() {
 	p.told, p.toldParts = nil, 0
@@ -81,7 +78,7 @@ func (p *Plan) divide(ctx context.Context, n news, send func(ctx context.Context
 		spans = append(spans, keys.Point(l.key))
 	}
 	nodes := newAtlas(n.nodes)
-	return p.env.Router.Each(ctx, keys.Common(p.Spans, keys.Normalize(spans)), stagers, func(ctx context.Context, _ *pb.Range, spans []*pb.Span) error {
+	return p.env.Router.Each(ctx, keys.Common(p.Spans, keys.Normalize(spans)), p.env.stagers(), func(ctx context.Context, _ *pb.Range, spans []*pb.Span) error {
 		hull := keys.Hull(spans)
 		var added, withdrawn []chain.Exception
 		for _, n := range nodes.within(hull) {

@@ -52,6 +52,8 @@ type Config struct {
 	Order   timekeep.Order
 	Node    uint32
 	Logger  *slog.Logger
+	// Nodes, if set, returns about how many the cluster has.
+	Nodes func() int
 	// Policy returns the latest that the node has heard, or nil.
 	Policy func() *pb.Policy
 	// Erasures, if set, returns those that the node has heard of.
@@ -93,7 +95,7 @@ func New(cfg Config) *Jobs {
 	j.ctx = j.runner.Context()
 	j.previews = &previews{Jobs: j}
 	j.plans = &repair.Env{
-		Runtime: j.rt, Router: cfg.Router, Node: cfg.Node, Policy: cfg.Policy, Erasures: cfg.Erasures, HasSplit: cfg.Meta.HasSplit, LoadList: j.LoadList,
+		Runtime: j.rt, Router: cfg.Router, Node: cfg.Node, Nodes: cfg.Nodes, Policy: cfg.Policy, Erasures: cfg.Erasures, HasSplit: cfg.Meta.HasSplit, LoadList: j.LoadList,
 		Memory: max(cfg.Memory, leastMemory), Reclaim: j.previews.reclaim, Limits: repair.NodeLimits,
 	}
 	if cfg.ThinSlices {

@@ -180,5 +180,8 @@ func (d *Directory) Nodes() []*pb.Node {
 	return slices.SortedFunc(maps.Values(*d.nodes.Load()), func(a, b *pb.Node) int { return cmp.Compare(a.Id, b.Id) })
 }
 
+// NodeCount returns how many of them there are.
+func (d *Directory) NodeCount() int { return len(*d.nodes.Load()) }
+
 // Address returns a node's address, or "" if it is not known.
 func (d *Directory) Address(id uint32) string { return d.node(id).GetAddress() }
