@@ -26,6 +26,8 @@ const (
 	// allShares is how many shares are asked at once by default, and allRanges how many of one share's ranges.
 	allShares = 1024
 	allRanges = 1024
+	// leastApart is the same for a question with a Width. Ranges whose leaders have moved must not cost a round trip each.
+	leastApart = 16
 	// ManyRanges are too many to ask one by one of a node that is only slow. That would slow it until it lost its leases.
 	ManyRanges = 256
 )
@@ -93,7 +95,7 @@ type Question struct {
 	Request func(spans []*pb.Span) *pb.Request
 	// Take is given the answers, from many tasks at once. Its error ends the question.
 	Take func(Answer) error
-	// Width, if set, bounds the requests that are under way, and so the memory that their answers take.
+	// Width, if set, bounds the nodes that are asked at once, and so the memory that their answers take.
 	Width int
 }
 
@@ -117,7 +119,7 @@ func (r *Router) Ask(ctx context.Context, d *Division, q Question) error {
 	defer cancel()
 	shares, a := allShares, asking{r, q, allRanges}
 	if q.Width > 0 {
-		shares, a.width = q.Width, max(1, q.Width/min(q.Width, max(1, len(d.shares))))
+		shares, a.width = q.Width, max(leastApart, q.Width/min(q.Width, max(1, len(d.shares))))
 	}
 	var first atomic.Pointer[error]
 	sched.Parallel(r.rt, len(d.shares), shares, func(i int) {

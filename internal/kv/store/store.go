@@ -161,7 +161,7 @@ func Open(cfg Config) (*Store, error) {
 	}
 	s.gets = s.newLane(s.sizes.getters, &lane{limit: 8192})
 	s.scans = s.newLane(s.sizes.pagers, &lane{limit: 256, slow: true})
-	s.plans = s.newLane(s.sizes.scanners, &lane{limit: 256, slow: true})
+	s.plans = s.newLane(s.sizes.scanners, &lane{limit: 1024, slow: true})
 	if measured, ok := s.space.measureRoom(); ok {
 		s.setRoom(measured)
 	}

@@ -94,14 +94,19 @@ func (w *spread) step() {
 }
 
 // resize widens the window of a count for as long as its pages have all added up, and their lane has room.
+// It narrows any whose lane is filling. Dozens of slices of a plan ask at once, and a refusal would cost each a pause and a round trip.
 func (w *spread) resize() {
-	if page := w.request.GetPage(); page.GetActivity() == nil && page.GetChosen() == nil {
+	page := w.request.GetPage()
+	counts := page.GetActivity() != nil || page.GetChosen() != nil
+	if !counts && page.GetChains() == nil {
 		return
 	}
-	roomy := w.plans.waiting() < w.plans.limit/2
+	roomy := w.plans.waiting() < w.plans.limit/4
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if w.window = widePages; roomy && w.result.Quiet >= widePages && len(w.result.Parts) == 0 {
+	if w.window = widePages; !roomy {
+		w.window = 1
+	} else if counts && w.result.Quiet >= widePages && len(w.result.Parts) == 0 {
 		w.window = wideCounts
 	}
 }
