@@ -174,6 +174,11 @@ func TestRepairOutlivesItsCoordinatorInEveryStep(t *testing.T) {
 				r.Dependents = pick(c.world, eager.Keep, eager.Undo)
 				if name == "the last round" { // it reads only ranges that have been written since the round before
 					defer c.meanwhile(time.Millisecond, func(a *actor) { a.put("", pick(c.world, "d", "i", "m")) })()
+					// That writer may spend the whole gap waiting for one lock, so each range has another whose key nobody else uses.
+					for _, key := range []string{"dx", "ix", "mx"} {
+						c.record.Keys = slices.Sorted(slices.Values(append(c.record.Keys, key)))
+						defer c.meanwhile(time.Millisecond, func(a *actor) { a.put("", key) })()
+					}
 				}
 				for range 2 {
 					c.killAtRewindStep(r, steps)
