@@ -57,6 +57,14 @@ func compareAsPacked(a, b TransactionID) int {
 // Len returns the number of distinct transactions, or 0 if l is nil.
 func (l *TransactionList) Len() int { return int(l.message().GetCount()) }
 
+// Where returns the expression by which Narrow made the list, or "" if that and the plan's filter do not describe it.
+func (l *TransactionList) Where() string {
+	if l == nil {
+		return ""
+	}
+	return l.narrowing.GetWhere()
+}
+
 func (l *TransactionList) message() *pb.TransactionList {
 	if l == nil {
 		return nil

@@ -3,6 +3,8 @@ package main
 import (
 	"strings"
 	"testing"
+
+	"github.com/ebbkv/ebb/internal/harness/knownbug"
 )
 
 func TestPreviewIsAuditedAndThenAppliedByASecondPerson(t *testing.T) {
@@ -41,4 +43,23 @@ func TestPreviewIsAuditedAndThenAppliedByASecondPerson(t *testing.T) {
 	s.run("%s --max-changed 1", apply).says("by auditor", "It left 1 transaction that preview "+id+" took back.", " stayed\n")
 	s.run("ebb rewinds 2 --json").has("user", "lead").has("preview", id).has("changed_sides.stayed", "1")
 	s.run(everything).prints(strings.NewReplacer("ada=-6", "ada=3994", "invoice/1045", "invoice/1044=paid invoice/1045").Replace(keptLedger))
+}
+
+func TestAdviceAfterApplyingAPreviewHasItsExpression(t *testing.T) {
+	t.Parallel()
+	s, _ := startCluster(t)
+	s.run("ebb put a/1 7 --tag v2; ebb put a/2 7 --tag v2; ebb put a/3 8 --tag v2; ebb put a/2 paid")
+	id := s.run("ebb rewind --prefix a/ --only-tag v2 --where 'after == 7' --dry-run --json").field("preview")
+	s.run("ebb rewind --apply %s --yes", id).says("--where 'after == 7' --to")
+}
+
+func TestPinnedPreviewCannotBeReadBesideUnpinnedKeys(t *testing.T) {
+	t.Parallel()
+	s, _ := startCluster(t)
+	s.run("ebb put b/1 good; ebb put a/1 good; ebb pin add held --prefix a/; ebb put a/1 bad --tag v2")
+	s.passHorizon(s.now())
+	s.run("ebb retention 1h")
+	id := s.run("ebb rewind --prefix a/ --only-tag v2 --dry-run --json").field("preview")
+	s.run("ebb scan --prefix a/ --after-rewind %s; ebb scan --prefix b/ --after-rewind %[1]s", id).prints("a/1\tgood\nb/1\tgood\n")
+	knownbug.Shows(t, "older than", s.exits(4, "ebb scan --all --after-rewind %s", id).saying("older than the history kept"))
 }

@@ -28,7 +28,7 @@ func (a *app) planArgs(plan client.RewindPlan) []string {
 		args = append(args, filterArgs(plan.Filter)...)
 	}
 	if plan.Filter.List != nil {
-		args = append(args, a.chosen.args()...)
+		args = append(args, a.chosen.args(plan.Filter.List)...)
 	}
 	if plan.IgnoreAlwaysLeave {
 		args = append(args, "--ignore-always-leave")

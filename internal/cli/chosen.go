@@ -26,9 +26,13 @@ func (f *chosenFlags) add(cmd *cobra.Command) {
 
 func (f *chosenFlags) given() bool { return len(f.files) > 0 || f.where != "" }
 
-// args returns the flags that give a filter's list again. Where the list in a rewind's record came from is not known.
-func (f *chosenFlags) args() (args []string) {
-	if !f.given() {
+// args returns the flags that give a filter's list again. A saved preview keeps its expression, but the name of no file.
+func (f *chosenFlags) args(list *client.TransactionList) (args []string) {
+	switch {
+	case f.given():
+	case list.Where() != "":
+		return []string{"--where", list.Where()}
+	default:
 		return []string{"--transactions-from", "FILE"}
 	}
 	for _, path := range f.files {
