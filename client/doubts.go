@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -129,11 +130,18 @@ type doubtSearch struct {
 	at       Timestamp
 	query    *pb.PlanQuery
 	switched []*pb.Span
-	failed   map[TransactionID][]FailedCondition
+	// suspects are the transactions with a failed premise that have yet to be fetched.
+	suspects map[TransactionID]suspect
+}
+
+type suspect struct {
+	failed []FailedCondition
+	// chosen is as in pb.Premise.
+	chosen bool
 }
 
 func (s *doubtSearch) run(ctx context.Context, spans []Span) (d Doubts, err error) {
-	s.failed = map[TransactionID][]FailedCondition{}
+	s.suspects = map[TransactionID]suspect{}
 	var open []*pb.Premise
 	for page, err := range s.pages(ctx, spans, nil) {
 		if err != nil {
@@ -152,26 +160,51 @@ func (s *doubtSearch) run(ctx context.Context, spans []Span) (d Doubts, err erro
 				return d, err
 			}
 		}
-		if d.More = len(s.failed) > MaxDoubtful; d.More {
-			break
+		if len(s.suspects) <= MaxDoubtful {
+			continue
 		}
+		if err := s.sift(ctx, spans, open, &d); err != nil || d.More {
+			return d, err
+		}
+		open = nil
 	}
-	if err := s.check(ctx, open); err != nil || len(s.failed) == 0 {
-		return d, err
+	err = s.sift(ctx, spans, open, &d)
+	return d, err
+}
+
+// sift has the open premises judged, fetches the suspects, and adds to d those that are doubtful.
+func (s *doubtSearch) sift(ctx context.Context, spans []Span, open []*pb.Premise, d *Doubts) error {
+	if err := s.check(ctx, open); err != nil || len(s.suspects) == 0 {
+		return err
 	}
-	list, err := NewTransactionList(slices.Collect(maps.Keys(s.failed)))
+	defer clear(s.suspects)
+	list, err := NewTransactionList(slices.Collect(maps.Keys(s.suspects)))
 	if err != nil {
-		return d, err
+		return err
 	}
 	for t, err := range s.c.Transactions(ctx, spans, TransactionQuery{From: Timestamp(s.query.To), To: s.at, Filter: Filter{List: list}}).All() {
-		if d.More = d.More || len(d.Transactions) == MaxDoubtful; err != nil || len(d.Transactions) == MaxDoubtful {
-			return d, err
-		} else if t.Fate == Committed { // its premises may be in a key that the rewind left
-			t.Failed = s.failed[t.ID]
-			d.Transactions = append(d.Transactions, t)
+		if err != nil {
+			return err
 		}
+		suspect := s.suspects[t.ID]
+		if t.Fate != Committed || suspect.chosen && slices.ContainsFunc(t.Writes, s.reaches) { // its premises may be in a key that the rewind leaves
+			continue
+		} else if d.More = len(d.Transactions) == MaxDoubtful; d.More {
+			break
+		}
+		t.Failed = suspect.failed
+		d.Transactions = append(d.Transactions, t)
 	}
-	return d, nil
+	slices.SortStableFunc(d.Transactions, func(a, b Transaction) int { return cmp.Compare(a.At, b.At) })
+	return nil
+}
+
+// reaches reports whether a write is to the rewind's keys.
+func (s *doubtSearch) reaches(w TransactionWrite) bool {
+	if w.Span != nil {
+		return len(keys.Overlapping(s.switched, &pb.Span{Start: w.Span.Start, End: w.Span.End})) > 0
+	}
+	return keys.Has(s.switched, w.Key)
 }
 
 func (s *doubtSearch) pages(ctx context.Context, spans []Span, check []*pb.Premise) iter.Seq2[*pb.PageResult, error] {
@@ -199,8 +232,9 @@ func (s *doubtSearch) check(ctx context.Context, premises []*pb.Premise) error {
 
 func (s *doubtSearch) note(p *pb.Premise) {
 	id := transactionID(p.At, p.Transaction)
-	if len(s.failed[id]) < named {
-		s.failed[id] = append(s.failed[id], failedConditionOf(p))
-		slices.SortFunc(s.failed[id], func(a, b FailedCondition) int { return bytes.Compare(a.Key, b.Key) })
+	if failed := s.suspects[id].failed; len(failed) < named {
+		failed = append(failed, failedConditionOf(p))
+		slices.SortFunc(failed, func(a, b FailedCondition) int { return bytes.Compare(a.Key, b.Key) })
+		s.suspects[id] = suspect{failed, p.Chosen}
 	}
 }

@@ -95,3 +95,44 @@ func TestConditionsThatWereNotRecordedAreCounted(t *testing.T) {
 	s.ok(err)
 	s.same([]any{len(d.Transactions), d.Unchecked > 0, len(d.Unseen())}, "[0 true 2]")
 }
+
+// The outbox entry keeps the conditions, in a range that has none of the rewind's keys.
+func TestADiscardedTransactionIsNotDoubtful(t *testing.T) {
+	s := newSpace(t, c, 5)
+	plan := s.repairOf(s.set("app", map[int]string{0: "0"}), "bad")
+	plan.Spans, plan.Leave = []client.Span{{Start: s.key(0), End: s.key(5)}}, []client.Span{client.Key(s.key(6))}
+	plan.Dependents = client.UndoDependents
+	s.set("bad", map[int]string{1: "order", 2: "invoice"})
+	_, err := s.Txn(ctx, client.Txn{If: []client.Condition{client.Exists(s.key(1))}, Then: []client.Write{client.Put(s.key(6), []byte("mail")), client.Put(s.key(2), []byte("paid"))}})
+	s.ok(err)
+	got, _ := s.doubted(s.preview(plan).Doubts(ctx))
+	s.same(got, "[]")
+	got, _ = s.doubted(s.RewindDoubts(ctx, s.rewind(plan).ID))
+	s.same(got, "[]")
+}
+
+// Such a transaction has the bad tag, but the rewind neither takes it back nor lists it as kept.
+func TestATransactionThatWroteOnlyOutsideTheSpansIsDoubtful(t *testing.T) {
+	s := newSpace(t, c, 5)
+	plan := s.repairOf(s.set("app", map[int]string{0: "0"}), "bad")
+	plan.Spans, plan.Leave = []client.Span{{Start: s.key(0), End: s.key(4)}}, []client.Span{client.Key(s.key(6))}
+	s.set("bad", map[int]string{1: "invoice"})
+	relying := func(writes ...client.Write) client.Timestamp {
+		result, err := s.Txn(ctx, client.Txn{Tag: "bad", If: []client.Condition{client.Exists(s.key(1))}, Then: writes})
+		s.ok(err)
+		return result.At
+	}
+	put := func(i int) client.Write { return client.Put(s.key(i), []byte("x")) }
+	want := []client.Timestamp{relying(put(4)), relying(put(6)), relying(put(7))}
+	relying(put(6), put(2)) // these are taken back
+	relying(put(6), client.DeleteSpan(client.Span{Start: s.key(3), End: s.key(4)}))
+	times := func(d client.Doubts, err error) (all []client.Timestamp) {
+		s.ok(err)
+		for _, t := range d.Transactions {
+			all = append(all, t.At)
+		}
+		return all
+	}
+	s.same(times(s.preview(plan).Doubts(ctx)), want)
+	s.same(times(s.RewindDoubts(ctx, s.rewind(plan).ID)), want)
+}

@@ -4336,9 +4336,11 @@ type Premise struct {
 	Transaction uint64                 `protobuf:"fixed64,2,opt,name=transaction,proto3" json:"transaction,omitempty"`
 	Condition   *Condition             `protobuf:"bytes,3,opt,name=condition,proto3" json:"condition,omitempty"`
 	// If it fails: the key at which it does, and the start of what that would have held.
-	Fails         bool     `protobuf:"varint,4,opt,name=fails,proto3" json:"fails,omitempty"`
-	Key           []byte   `protobuf:"bytes,5,opt,name=key,proto3" json:"key,omitempty"`
-	Found         *Version `protobuf:"bytes,6,opt,name=found,proto3" json:"found,omitempty"`
+	Fails bool     `protobuf:"varint,4,opt,name=fails,proto3" json:"fails,omitempty"`
+	Key   []byte   `protobuf:"bytes,5,opt,name=key,proto3" json:"key,omitempty"`
+	Found *Version `protobuf:"bytes,6,opt,name=found,proto3" json:"found,omitempty"`
+	// The rewind's filter chooses the transaction, so it is doubtful only if it wrote none of the rewind's keys.
+	Chosen        bool `protobuf:"varint,545,opt,name=chosen,proto3" json:"chosen,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4413,6 +4415,13 @@ func (x *Premise) GetFound() *Version {
 		return x.Found
 	}
 	return nil
+}
+
+func (x *Premise) GetChosen() bool {
+	if x != nil {
+		return x.Chosen
+	}
+	return false
 }
 
 var File_data_proto protoreflect.FileDescriptor
@@ -4793,14 +4802,15 @@ const file_data_proto_rawDesc = "" +
 	"\apartial\x18\x02 \x01(\bR\apartial\"Z\n" +
 	"\rPremisesQuery\x12%\n" +
 	"\x05check\x18\x01 \x03(\v2\x0f.ebb.v1.PremiseR\x05check\x12\"\n" +
-	"\x05about\x18\x02 \x03(\v2\f.ebb.v1.SpanR\x05about\"\xbb\x01\n" +
+	"\x05about\x18\x02 \x03(\v2\f.ebb.v1.SpanR\x05about\"\xd4\x01\n" +
 	"\aPremise\x12\x0e\n" +
 	"\x02at\x18\x01 \x01(\x03R\x02at\x12 \n" +
 	"\vtransaction\x18\x02 \x01(\x06R\vtransaction\x12/\n" +
 	"\tcondition\x18\x03 \x01(\v2\x11.ebb.v1.ConditionR\tcondition\x12\x14\n" +
 	"\x05fails\x18\x04 \x01(\bR\x05fails\x12\x10\n" +
 	"\x03key\x18\x05 \x01(\fR\x03key\x12%\n" +
-	"\x05found\x18\x06 \x01(\v2\x0f.ebb.v1.VersionR\x05found*\xdd\x02\n" +
+	"\x05found\x18\x06 \x01(\v2\x0f.ebb.v1.VersionR\x05found\x12\x17\n" +
+	"\x06chosen\x18\xa1\x04 \x01(\bR\x06chosen*\xdd\x02\n" +
 	"\x04Code\x12\f\n" +
 	"\bINTERNAL\x10\x00\x12\v\n" +
 	"\aINVALID\x10\x01\x12\t\n" +

@@ -23,13 +23,13 @@ func (j *Job) Before(key string, at int64) (v Version, switched bool) {
 	return v, switched
 }
 
-// LeavesGood reports whether the transaction of some name came after the job's time, is not one that it chose, and is wholly in force.
+// LeavesGood reports whether the transaction of some name came after the job's time, is not one that it chose in its keys, and is wholly in force.
 func (j *Job) LeavesGood(name string) bool {
 	i := slices.IndexFunc(j.store.units, func(u *unit) bool { return u.Name == name })
 	if i < 0 {
 		return false
 	}
 	u := j.store.units[i]
-	chosen := j.Undoes == nil && j.choosesWrite(u.Txn, "")
+	chosen := j.Undoes == nil && j.choosesWrite(u.Txn, "") && slices.ContainsFunc(u.writes, func(w *write) bool { return j.reaches(w.Key) })
 	return u.At > j.goesBackTo() && !chosen && !slices.ContainsFunc(u.writes, func(w *write) bool { return !w.on() })
 }

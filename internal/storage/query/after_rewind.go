@@ -24,11 +24,15 @@ func (p *page) afterRewind(a *pb.AfterRewind) (*afterRewind, error) {
 	if a == nil || len(keys.Common(a.Spans, p.request.Spans)) == 0 {
 		return nil, nil
 	}
-	r := &afterRewind{AfterRewind: a, at: p.request.At}
-	if a.Exceptions != nil {
-		r.exceptions = a.Exceptions.Ids[0]
+	return &afterRewind{AfterRewind: a, at: p.request.At, exceptions: exceptionsOf(a)}, p.reader.Readable(a.To)
+}
+
+// exceptionsOf returns those that the node has loaded for a preview, which may be nil.
+func exceptionsOf(a *pb.AfterRewind) keys.TransactionSet {
+	if a.GetExceptions() == nil {
+		return nil
 	}
-	return r, p.reader.Readable(a.To)
+	return a.Exceptions.Ids[0]
 }
 
 // value returns what the present key would hold, and when that was written. It is valid until the cursor is next used.

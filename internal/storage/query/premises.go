@@ -104,7 +104,12 @@ func (r *premisesPage) list(c *mvcc.Cursor) bool {
 	began := r.size
 	for _, k := range slices.Backward(all) {
 		i := r.before(k.at)
-		if i == len(r.writes) || !r.good(&r.writes[i]) {
+		if i == len(r.writes) || !r.stays(&r.writes[i]) {
+			continue
+		}
+		// A rewind takes back, or lists as kept, only the chosen transactions that wrote its keys. For any other key, the asker must tell.
+		chosen := r.rule.Undoes == 0 && r.writes[i].Chosen(r.rule.Filter)
+		if chosen && keys.Has(r.query.Premises.About, c.Key()) {
 			continue
 		}
 		premises := new(pb.Premises)
@@ -114,7 +119,7 @@ func (r *premisesPage) list(c *mvcc.Cursor) bool {
 			}
 		}
 		for _, condition := range premises.Conditions {
-			premise := &pb.Premise{At: k.at, Transaction: r.writes[i].Txn &^ chain.Returning, Condition: condition}
+			premise := &pb.Premise{At: k.at, Transaction: r.writes[i].Txn &^ chain.Returning, Condition: condition, Chosen: chosen}
 			if len(condition.Key) == 0 && keys.IsPoint(keys.OfPremise(condition)) {
 				condition.Key = bytes.Clone(c.Key())
 				r.judge(c, premise)
@@ -129,11 +134,10 @@ func (r *premisesPage) list(c *mvcc.Cursor) bool {
 	return true
 }
 
-// good reports whether a write's transaction stays, and is not one that the rewind chose. The write may be to a key that the rewind leaves.
-func (r *premisesPage) good(w *chain.Write) bool {
-	rule := r.rule
-	discarded := r.preview != nil && rule.Dependents == pb.Rule_UNDO && r.preview.exceptions.Has(w.Txn|chain.Returning, w.At)
-	return w.On != w.Flips && !discarded && (rule.Undoes != 0 || !w.Chosen(rule.Filter))
+// stays reports whether a write is in force after the rewind, and a preview does not discard its transaction. The write may be to a key that the rewind leaves.
+func (r *premisesPage) stays(w *chain.Write) bool {
+	discarded := r.rule.Dependents == pb.Rule_UNDO && exceptionsOf(r.query.AfterRewind).Has(w.Txn|chain.Returning, w.At)
+	return w.On != w.Flips && !discarded
 }
 
 // before returns how many of the present key's writes precede a timestamp.
@@ -167,7 +171,7 @@ func (r *premisesPage) judge(c *mvcc.Cursor, p *pb.Premise) (fails bool) {
 	}
 	if fails {
 		found.Value = found.Value[:min(len(found.Value), foundBytes)]
-		r.add(&pb.Premise{At: p.At, Transaction: p.Transaction, Condition: condition, Fails: true, Key: bytes.Clone(c.Key()), Found: found})
+		r.add(&pb.Premise{At: p.At, Transaction: p.Transaction, Condition: condition, Chosen: p.Chosen, Fails: true, Key: bytes.Clone(c.Key()), Found: found})
 	}
 	return fails
 }
