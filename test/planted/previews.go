@@ -11,7 +11,10 @@ func init() {
 		one("a view lacks the keys that its rewind revives", "storage/query/rows.go", "Live: after == nil", "Live: true"),
 		one("later transactions do not count as changed", "cluster/repair/audit.go", "now.Undone + now.Kept", "then.Undone + now.Kept"),
 		one("a premise is judged by later writes too", "storage/query/premises.go", "p.Condition, r.values[n]", "p.Condition, r.values[len(r.writes)]"),
-		one("a chosen transaction outside the spans is never doubtful", "storage/query/premises.go", "chosen && keys.Has(r.query.Premises.About, c.Key())", "chosen"),
+		fault{
+			name: "preview: a chosen transaction outside the spans is never doubtful", unit: "TestATransactionThatWroteOnlyOutsideTheSpansIsDoubtful", unitIn: "../client",
+			edits: []edit{{"storage/query/premises.go", "chosen && keys.Has(r.query.Premises.About, c.Key())", "chosen"}},
+		},
 		one("a version loses its premises", "kv/replica/write_set.go", "v.Premises = w.Premises", ""),
 		one("a counter is lowered", "cluster/rewind/planning.go", "len(lowered) > 0", "false && $0"),
 	)
