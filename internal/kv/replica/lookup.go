@@ -133,7 +133,9 @@ func (r *Replica) evaluateStored(q *Request, t *pb.Txn, few bool) *lookup {
 	}
 	return r.lookUpKeys(q, !few && hasSpans(t), cached, func(e *evaluator, l *lookup) {
 		e.reader.Ration(maxSteps)
-		e.listable = listable
+		if e.listable = listable; onlyCreates(t) {
+			e.reader.ExpectAbsent()
+		}
 		l.verdict, l.err = e.evaluate(t)
 	})
 }
@@ -198,6 +200,13 @@ func (p *pipeline) retireLookups() {
 func hasSpans(t *pb.Txn) bool {
 	return slices.ContainsFunc(t.GetThen(), keys.DeletesSpan) || slices.ContainsFunc(t.GetOtherwise(), keys.DeletesSpan) ||
 		slices.ContainsFunc(t.GetConditions(), func(c *pb.Condition) bool { return c.Target == pb.Condition_UNCHANGED_SINCE })
+}
+
+// onlyCreates reports whether a transaction reads keys only to check that they are absent.
+func onlyCreates(t *pb.Txn) bool {
+	return countAdds(t) == 0 && !slices.ContainsFunc(t.GetConditions(), func(c *pb.Condition) bool {
+		return c.Target != pb.Condition_WRITTEN_AT || c.At != 0
+	})
 }
 
 func readsFewKeys(t *pb.Txn) bool {

@@ -37,6 +37,7 @@ func (collectTask) end(c *MaintenanceStep) {
 	c.applyEdits()
 	if t.collectFrom = c.resume; c.resume == nil {
 		r.applied.Collected = t.reached
+		r.changes.Dropped(c.at.upTo)
 	}
 	r.saveApplied(r.env.Batch)
 }

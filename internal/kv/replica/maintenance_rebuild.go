@@ -3,6 +3,9 @@ package replica
 // rebuildTask fills a gap in the index of changes from the stored versions.
 type rebuildTask struct{}
 
+// LacksIndex reports whether the replica has a gap in its index to fill. Until then, repairs may have to scan it.
+func (r *Replica) LacksIndex() bool { return r.mayRebuild() }
+
 func (rebuildTask) due(r *Replica) bool { return r.mayRebuild() }
 
 func (step rebuildTask) begin(r *Replica) taskStep {

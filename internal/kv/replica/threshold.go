@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"math/bits"
 	"slices"
 	"time"
 
@@ -41,7 +42,7 @@ func (r *Replica) proposedThresholds() mvcc.Thresholds {
 	return r.thresholds()
 }
 
-// collectable returns how far the thresholds may rise, pins aside, and how far they should at least rise at once.
+// collectable returns how far the thresholds may rise, pins aside, and how far they usually rise at once.
 func (r *Replica) collectable() (limit, step int64, pins []*pb.Pin) {
 	limit, retention := r.env.Clock.Now()-metaRetention, metaRetention
 	if policy := r.env.Window.Policy; r.desc.Id != pb.MetaRange {
@@ -64,6 +65,15 @@ func (r *Replica) collectable() (limit, step int64, pins []*pb.Pin) {
 	return limit, retention / stepsPerWindow, pins
 }
 
+// nextRound returns the first time after another to which a range's threshold is due to rise. Those are a step apart,
+// and each range has its own, or else the halves of a split, and ranges that were loaded together, would always be collected together.
+func nextRound(rangeID uint64, after, step int64) int64 {
+	const goldenRatio = 0x9e3779b97f4a7c15 // whose multiples spread any run of ids evenly
+	step = max(step, 1)
+	offset, _ := bits.Mul64(rangeID*goldenRatio, uint64(step))
+	return after + step - (after+int64(offset))%step
+}
+
 // RaiseThreshold logs higher thresholds if enough writes have left the window, or a pin has let go.
 // A range that nobody writes or pins never has any.
 func (r *Replica) RaiseThreshold() {
@@ -72,7 +82,7 @@ func (r *Replica) RaiseThreshold() {
 	}
 	limit, step, pins := r.collectable()
 	due := func(threshold int64) bool {
-		return r.applied.FirstWrite != 0 && threshold >= min(r.applied.FirstWrite+step, r.applied.LastWrite)
+		return r.applied.FirstWrite != 0 && threshold >= min(nextRound(r.desc.Id, r.applied.FirstWrite, step), r.applied.LastWrite)
 	}
 	old := r.proposedThresholds()
 	if len(old.Pinned) == 0 && !due(limit) {

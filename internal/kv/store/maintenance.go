@@ -9,10 +9,12 @@ import (
 )
 
 const (
-	// The debt of collection is 1 once the queue has gone longBacklog without emptying, or half of the time from one
-	// round of collection to the next. One marker costs a reader little, and settling it costs much, so that has longSettling.
+	// The debt of maintenance is 1 once the queue has gone longBacklog without emptying. One marker costs a reader little,
+	// and settling it costs much, so that has longSettling.
 	longBacklog  = time.Minute
 	longSettling = 5 * time.Minute
+	// Either may have to read all of a node's data, so a large node has the time that this takes at leisurelyRate, in bytes a second.
+	leisurelyRate = 32 << 20
 )
 
 // maintainer is the queue of replicas with markers to settle or history to collect.
@@ -76,7 +78,12 @@ func (s *Store) nextStep(backlog time.Duration) *replica.MaintenanceStep {
 	if r == nil {
 		return nil
 	}
-	s.budget.SetDebt(budget.Maintenance, maintenanceDebt(r.Markers(), s.space.room.short(), backlog, s.shared.Window.CollectEvery()))
+	debt := 1.0 // and no more: a backlog is as often the end of a pin as the result of writes, so slowing those would be no cure
+	if r.Markers() < replica.LongChain && !s.space.room.short() {
+		allowed := timeToMaintain(r.Markers() > 0, r.LacksIndex(), s.loop.replicas.census.Bytes, s.shared.Window.CollectEvery())
+		debt = min(float64(backlog)/float64(allowed), 1)
+	}
+	s.budget.SetDebt(budget.Maintenance, debt)
 	step, err := r.BeginMaintenance()
 	if err != nil {
 		s.fail(err)
@@ -85,15 +92,17 @@ func (s *Store) nextStep(backlog time.Duration) *replica.MaintenanceStep {
 	return step
 }
 
-// maintenanceDebt stops at 1. A backlog is as often the end of a pin as the result of writes, so slowing those would be no cure.
-func maintenanceDebt(markers int, shortOfRoom bool, backlog, collectEvery time.Duration) float64 {
+// timeToMaintain returns how long the queue may go without emptying before its work stops giving way to requests.
+// It should be empty well before the next round of collection.
+func timeToMaintain(settling, lacksIndex bool, nodeBytes uint64, collectEvery time.Duration) time.Duration {
+	halfRound, reading := collectEvery/2+time.Second, time.Duration(nodeBytes/leisurelyRate)*time.Second
 	switch {
-	case markers >= replica.LongChain || shortOfRoom:
-		return 1
-	case markers > 0:
-		return min(float64(backlog)/float64(longSettling), 1)
+	case settling:
+		return max(longSettling, min(reading, halfRound))
+	case lacksIndex:
+		return min(longBacklog, halfRound)
 	}
-	return min(float64(backlog)/float64(min(longBacklog, collectEvery/2+time.Second)), 1)
+	return min(max(longBacklog, reading), halfRound)
 }
 
 func hasLongChain(r *replica.Replica) bool {

@@ -50,7 +50,7 @@ func (r *Reader) collectVersions(from []byte, since, upTo int64, budget int) (ed
 	edits = &Edits{}
 	k := collector{edits: edits}
 	var stopped place
-	walk := Walk{Spans: []*pb.Span{{}}, From: start.key, After: since, UpTo: upTo, Budget: budget, StoredOnly: true}
+	walk := Walk{Spans: []*pb.Span{{}}, From: start.key, After: since, UpTo: upTo, Budget: budget, StoredOnly: true, inSteps: true}
 	held := min(upTo, r.key.oldestTo, r.view.thresholds().Lowest())
 	walk.SeesLater = r.view.Rewound > held
 	resume, err = r.Each(walk, func(c *Cursor) bool {

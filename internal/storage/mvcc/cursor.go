@@ -37,6 +37,8 @@ type Walk struct {
 	// onlyChains ends the pass at once, unless those come from the index. pass, if set, is the one that the walk is a step of.
 	onlyChains bool
 	pass       *SettlePass
+	// inSteps says that the walk is one step of a long pass, which goes on where it ends.
+	inSteps bool
 	// onlyLiveCount spares Budget and the reader's ration the keys that Live leaves out, and the values of the others.
 	onlyLiveCount bool
 }
@@ -133,6 +135,7 @@ func (r *Reader) Each(w Walk, visit func(*Cursor) bool) (resume []byte, err erro
 	case c.beginChains():
 	case w.onlyChains:
 		c.resume = []byte{}
+	case w.inSteps && c.resumePass():
 	default:
 		c.beginIndex()
 	}
@@ -146,7 +149,7 @@ func (r *Reader) Each(w Walk, visit func(*Cursor) bool) (resume []byte, err erro
 		c.fail(c.timeFilteredIter.Close())
 	}
 	c.fail(c.chains.close())
-	if !w.pass.pause(c) {
+	if !w.pass.pause(c) && !c.pausePass() {
 		c.changed.release()
 	}
 	c.fail(it.Close())

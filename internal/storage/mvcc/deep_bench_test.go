@@ -151,6 +151,7 @@ func BenchmarkDeepSnapshots(b *testing.B) {
 			data, last, err = out.Next(1 << 20)
 			d.must(err)
 			d.must(in.Add(data))
+			out.Reuse(data)
 		}
 		_, err = in.Commit(d.view.Span)
 		d.must(err)

@@ -26,6 +26,8 @@ type Index struct {
 	rangeID uint64
 	// whole <= resumed <= sealed. Without a gap the three are equal.
 	whole, resumed, sealed int64
+	// kept is the time after which no change has been dropped or left out, the gap aside. Collection relies on those below the threshold.
+	kept int64
 	// tail has every change after sealed. It is only appended to, or replaced.
 	tail changeList
 	// onlyRewinds says that the gap has its writes, in chunks, and lacks only the versions that rewinds have made.
@@ -39,7 +41,7 @@ type Index struct {
 
 // OpenIndex returns a replica's index, given its IndexRecord or nil, its threshold, and its last write or rewind.
 func OpenIndex(rangeID uint64, record []byte, threshold, lastWrite int64) (*Index, error) {
-	x := &Index{rangeID: rangeID, whole: threshold, forgotten: lastWrite}
+	x := &Index{rangeID: rangeID, whole: threshold, kept: threshold, forgotten: lastWrite}
 	if len(record) == 8 {
 		x.whole = max(threshold, int64(binary.BigEndian.Uint64(record)))
 	} else if record != nil {
@@ -125,6 +127,8 @@ func (x *Index) covers(after, upTo int64) bool {
 // Rebuild is a pass over a replica's versions that closes the gap in its index.
 type Rebuild struct {
 	after, upTo int64
+	// skipped is the time up to which the pass has left changes out, since the threshold had passed them.
+	skipped int64
 	// hasWrites says that the gap lacks only rewinds' versions. begun says that the pass has dropped the gap's chunks.
 	hasWrites, begun, done bool
 	// The pass goes on at key, and if below is set, at its versions below that.
@@ -159,7 +163,9 @@ func (r *Reader) Rebuild(p *Rebuild, budget, chunkBytes int) (*Edits, error) {
 		p.begun = true
 	}
 	after, below := max(p.after, r.view.Threshold), p.below
-	p.below = 0
+	if p.below = 0; after > p.after {
+		p.skipped = min(after, p.upTo)
+	}
 	resume, err := r.Each(Walk{Spans: everything, From: p.key, After: after, UpTo: p.upTo, Budget: budget}, func(c *Cursor) bool {
 		v := c.Newest()
 		if below != 0 && string(p.key) == string(c.Key()) {
@@ -186,11 +192,15 @@ func (x *Index) Finish(b *Batch, p *Rebuild) bool {
 	}
 	if p.done {
 		x.advance(b, p.upTo)
+		x.Dropped(p.skipped)
 	}
 	return p.done
 }
 
-// CollectIndex adds to edits the deletion of the chunks that have nothing after a time.
+// CollectIndex adds to edits the deletion of the chunks that have nothing after a time. Whoever applies them calls Dropped.
 func (r *Reader) CollectIndex(edits *Edits, upTo int64) error { return r.dropChunks(edits, 0, upTo) }
+
+// Dropped notes that the index may lack changes up to a time, which is not above the threshold.
+func (x *Index) Dropped(upTo int64) { x.kept = max(x.kept, upTo) }
 
 func compareTimes(a, b change) int { return cmp.Compare(a.at, b.at) }

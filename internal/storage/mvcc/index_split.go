@@ -21,6 +21,7 @@ const (
 func (x *Index) Split(b *Batch, right *pb.Range, threshold int64) *Index {
 	half := *x
 	half.rangeID, half.tail = right.Id, nil
+	half.Dropped(threshold)
 	for c := range x.tail.all() {
 		if keys.Contains(right.Span, c.key) {
 			half.tail = half.tail.append(c)

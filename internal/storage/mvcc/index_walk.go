@@ -27,6 +27,8 @@ type Selection struct {
 	Partition *pb.Partition
 	// Undone says that only the versions of a rewind at UpTo matter.
 	Undone bool
+	// expired says that the time may be below the threshold.
+	expired bool
 }
 
 // WrittenAt selects the writes that have one of some timestamps, which are sorted and at least one.
@@ -73,6 +75,9 @@ func (s Selection) during(first, last int64) Selection {
 // listable returns a selection that the index has, and that names at least the same keys of some spans, if there is one.
 // The index lacks the versions of a marker, but those are of keys that have a write to switch.
 func (v *View) listable(s Selection, spans []*pb.Span) (Selection, bool) {
+	if s.expired {
+		return s, s.After >= v.Index.kept && v.Index.covers(s.After, s.UpTo)
+	}
 	for !v.indexed(s.After, s.UpTo, s.Writes) {
 		i := slices.IndexFunc(v.Markers, func(m *pb.Marker) bool {
 			return m.At == s.UpTo && s.UpTo-s.After == 1 && len(keys.Subtract(keys.Clip(spans, v.Span), m.Spans)) == 0

@@ -18,6 +18,7 @@ type Outgoing struct {
 	parts [][2][]byte
 	// pieces are what is left of an entry that has been divided.
 	pieces [][]byte
+	spare  []byte
 }
 
 // NewOutgoing captures a range's records and the versions in span. The result must be closed.
@@ -37,6 +38,7 @@ func (e *Engine) NewOutgoing(rangeID uint64, s Space, span *pb.Span) (*Outgoing,
 
 // Next returns the next piece. It is longer than maxBytes only if it holds a single entry.
 func (o *Outgoing) Next(maxBytes int) (data []byte, last bool, err error) {
+	data, o.spare = o.spare[:0], nil
 	const lengthBytes = 8
 	if o.it == nil {
 		return nil, false, errSnapshotEnded
@@ -73,6 +75,9 @@ func (o *Outgoing) Next(maxBytes int) (data []byte, last bool, err error) {
 		o.it.Next()
 	}
 }
+
+// Reuse takes back a piece that the caller has finished with.
+func (o *Outgoing) Reuse(data []byte) { o.spare = data }
 
 // divide queues the present entry in pieces, if it is the record of a span delete. Disk format 2 allows those any size.
 func (o *Outgoing) divide(value []byte) bool {

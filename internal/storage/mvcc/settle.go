@@ -45,7 +45,7 @@ func (r *Reader) SettleAhead(marker int, from []byte, budget int) (edits *Edits,
 func (r *Reader) storeVersions(marker int, from []byte, budget int) (edits *Edits, resume []byte, err error) {
 	m := r.view.Markers[marker]
 	edits = &Edits{}
-	walk := Walk{Spans: m.Spans, From: from, After: m.At - 1, UpTo: m.At, SeesLater: r.view.Threshold > m.At, Budget: budget}
+	walk := Walk{Spans: m.Spans, From: from, After: m.At - 1, UpTo: m.At, SeesLater: r.view.Threshold > m.At, Budget: budget, inSteps: true}
 	if p := r.settlePass; marker == 0 && p != nil && p.at == m.At && r.view.Threshold < m.At {
 		walk.Chains, walk.pass, walk.Only = true, p, []Selection{{After: walk.After, UpTo: walk.UpTo, Undone: true}}
 	}

@@ -61,6 +61,8 @@ type upkeep struct {
 	blobs   blobRewrites
 	reads   readCounts
 
+	pausedPass atomic.Pointer[pausedPass]
+
 	failedFlushes, failedCompactions failures
 }
 

@@ -401,7 +401,9 @@ func (w *world) collect(n *node, r *replica) {
 		r.pending = func(b *mvcc.Batch) {
 			b.Apply(edits)
 			if r.collectFrom = resume; resume == nil {
-				r.collected = r.reached
+				if r.collected = r.reached; r.index != nil {
+					r.index.Dropped(r.collectTo)
+				}
 			}
 		}
 	})
