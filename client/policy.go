@@ -64,13 +64,15 @@ type Settings struct {
 	RangeBytes uint64
 	// RepairAfter is how long a node may be silent before its replicas are rebuilt elsewhere.
 	RepairAfter time.Duration
+	// CopyRate is the bytes a second, after compression, that each node may send in copies of replicas.
+	CopyRate uint64
 	// SingleNode marks a cluster of one node as never to have another, which cannot be undone. Without the mark, such a
 	// node waits for Trust whenever it restarts, since its folder could be a copy from before the cluster grew.
 	SingleNode bool
 }
 
 func (s Settings) wire() *pb.Settings {
-	return &pb.Settings{Retention: wireDuration(s.Retention), RangeBytes: s.RangeBytes, RepairAfter: wireDuration(s.RepairAfter), SingleNode: s.SingleNode}
+	return &pb.Settings{Retention: wireDuration(s.Retention), RangeBytes: s.RangeBytes, RepairAfter: wireDuration(s.RepairAfter), CopyRate: s.CopyRate, SingleNode: s.SingleNode}
 }
 
 // Policy is the settings, and what keeps history.
@@ -100,12 +102,15 @@ func (p Policy) HeldFrom(pin Pin) Timestamp { return max(pin.At, p.Began) }
 func policyOf(p *pb.Policy) Policy {
 	s := p.GetSettings()
 	return Policy{
-		Settings: Settings{Retention: micros(s.GetRetention()), RangeBytes: s.GetRangeBytes(), RepairAfter: micros(s.GetRepairAfter()), SingleNode: s.GetSingleNode()},
-		Horizon:  Timestamp(p.GetHorizon()),
-		Began:    Timestamp(p.GetBegan()),
-		Pins:     each(p.GetPins(), pinOf),
-		Doubts:   each(p.GetDoubts(), doubtOf),
-		Stale:    p.GetStale(),
+		Settings: Settings{
+			Retention: micros(s.GetRetention()), RangeBytes: s.GetRangeBytes(), RepairAfter: micros(s.GetRepairAfter()),
+			CopyRate: s.CopyRateOrDefault(), SingleNode: s.GetSingleNode(),
+		},
+		Horizon: Timestamp(p.GetHorizon()),
+		Began:   Timestamp(p.GetBegan()),
+		Pins:    each(p.GetPins(), pinOf),
+		Doubts:  each(p.GetDoubts(), doubtOf),
+		Stale:   p.GetStale(),
 
 		AlwaysLeave: s.GetAlwaysLeave(),
 	}

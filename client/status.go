@@ -19,6 +19,10 @@ type Status struct {
 	// Earliest is the start of the window that is really available, or 0 if Init has not finished.
 	Now, Earliest                        Timestamp
 	Ranges, Unavailable, UnderReplicated int
+	// ToCopy is the bytes yet to be copied in place of replicas that are missing, or on nodes that are dead or leaving.
+	// CopyTimeLeft is how long that should take, or 0 if that is not known.
+	ToCopy       uint64
+	CopyTimeLeft time.Duration
 	// ClusterVersion rises once every node runs a build that has the next. Problems say what holds it back.
 	ClusterVersion int
 	Timekeepers    Timekeepers
@@ -104,6 +108,7 @@ func (c *Client) status(ctx context.Context, get *pb.GetStatus) (Status, error) 
 		Problems: each(s.GetProblems(), problemOf), Nodes: each(s.GetNodes(), nodeStatusOf), Policy: policyOf(s.GetPolicy()),
 		Now: Timestamp(s.GetNow()), Earliest: Timestamp(s.GetEarliest()),
 		Ranges: int(s.GetRanges()), Unavailable: int(s.GetUnavailable()), UnderReplicated: int(s.GetUnderReplicated()),
+		ToCopy: s.GetToCopy(), CopyTimeLeft: micros(s.GetCopyTimeLeft()),
 		ClusterVersion: int(s.GetPolicy().ClusterVersion()), Timekeepers: timekeepersOf(s.GetEpoch()),
 	}
 	for i, n := range s.GetNodes() {

@@ -58,7 +58,7 @@ The same --dir resumes the cluster, with its nodes, ports and settings.`,
 			}
 			s := settings.settings()
 			if len(saved) == 0 {
-				options.Settings = &pb.Settings{Retention: s.Retention.Microseconds(), RangeBytes: s.RangeBytes, RepairAfter: s.RepairAfter.Microseconds()}
+				options.Settings = &pb.Settings{Retention: s.Retention.Microseconds(), RangeBytes: s.RangeBytes, RepairAfter: s.RepairAfter.Microseconds(), CopyRate: s.CopyRate}
 				s = client.Settings{}
 			}
 			if _, err := roots.opener(); err != nil {

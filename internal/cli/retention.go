@@ -21,7 +21,7 @@ func init() {
 // settingsFlags are the cluster's settings. Those not given are zero.
 type settingsFlags struct {
 	retention, repairAfter durationFlag
-	rangeSize              sizeFlag
+	rangeSize, copyRate    sizeFlag
 	singleNode             bool
 }
 
@@ -29,6 +29,7 @@ func (f *settingsFlags) add(cmd *cobra.Command) {
 	cmd.Flags().Var(&f.retention, "retention", "how long history stays readable, such as 24h")
 	cmd.Flags().Var(&f.rangeSize, "range-size", "the size at which a range splits, such as 512MiB")
 	cmd.Flags().Var(&f.repairAfter, "repair-after", "how long a node may be silent before its replicas are rebuilt elsewhere, such as 5m")
+	cmd.Flags().Var(&f.copyRate, "copy-rate", "how much each node may send a second in copies of replicas, such as 80MiB")
 }
 
 func (f *settingsFlags) addSingleNode(cmd *cobra.Command) {
@@ -36,7 +37,10 @@ func (f *settingsFlags) addSingleNode(cmd *cobra.Command) {
 }
 
 func (f *settingsFlags) settings() client.Settings {
-	return client.Settings{Retention: time.Duration(f.retention), RangeBytes: uint64(f.rangeSize), RepairAfter: time.Duration(f.repairAfter), SingleNode: f.singleNode}
+	return client.Settings{
+		Retention: time.Duration(f.retention), RangeBytes: uint64(f.rangeSize), RepairAfter: time.Duration(f.repairAfter),
+		CopyRate: uint64(f.copyRate), SingleNode: f.singleNode,
+	}
 }
 
 func retentionCommand(a *app) *cobra.Command {
@@ -151,6 +155,7 @@ func (a *app) configure(ctx context.Context, changes client.Settings, leave alwa
 	if showAll {
 		t.row("Range size", text.Bytes(policy.RangeBytes))
 		t.row("Repair after", when.Duration(policy.RepairAfter))
+		t.row("Copy rate", text.Bytes(policy.CopyRate)+" a second")
 		if left := alwaysLeft(policy); len(left) > 0 {
 			t.row("Always leave", strings.Join(left, ", "))
 		}
@@ -171,7 +176,7 @@ func (a *app) noteIfStale(p client.Policy) {
 
 func addSettings(o object, s client.Settings) object {
 	o["retention"], o["retention_s"] = when.Duration(s.Retention), s.Retention.Seconds()
-	o["range_bytes"], o["repair_after_s"] = s.RangeBytes, s.RepairAfter.Seconds()
+	o["range_bytes"], o["repair_after_s"], o["copy_rate"] = s.RangeBytes, s.RepairAfter.Seconds(), s.CopyRate
 	if s.SingleNode {
 		o["single_node"] = true
 	}

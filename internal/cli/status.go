@@ -65,6 +65,7 @@ func statusJSON(s client.Status, feeds []client.NamedFeed, backups []client.Back
 		"healthy": len(problems) == 0, "problems": problems, "nodes": nodes, "now": s.Now, "earliest": s.Earliest, "pins": len(s.Policy.Pins),
 		"ranges": s.Ranges, "unavailable": s.Unavailable, "under_replicated": s.UnderReplicated, "cluster_version": s.ClusterVersion,
 		"feeds": result.Each(feeds, result.FeedOf), "backups": result.Each(backups, result.BackupJobOf),
+		"to_copy_bytes": s.ToCopy, "copy_time_left_s": s.CopyTimeLeft.Seconds(),
 		"timekeepers": timekeepersJSON(s.Timekeepers),
 	}, s.Policy.Settings)
 }
@@ -80,6 +81,11 @@ func (a *app) printStatus(s client.Status, feeds []client.NamedFeed, backups []c
 	t := a.table()
 	t.row("Nodes", fmt.Sprintf("%s of %s up", text.Number(all.Live), text.Number(len(s.Nodes))))
 	t.row("Ranges", fmt.Sprintf("%s (%s unavailable, %s under-replicated)", text.Number(s.Ranges), text.Number(s.Unavailable), text.Number(s.UnderReplicated)))
+	if s.CopyTimeLeft > 0 {
+		t.row("Rebuilding", fmt.Sprintf("%s to copy, about %s left", text.Bytes(s.ToCopy), when.Duration(s.CopyTimeLeft)))
+	} else if s.ToCopy > 0 {
+		t.row("Rebuilding", text.Bytes(s.ToCopy)+" to copy")
+	}
 	t.row("Load", fmt.Sprintf("%s ops/s, %s on disk", text.Number(all.Load), text.Bytes(all.Disk)))
 	history := "retention " + when.Duration(s.Policy.Retention)
 	if s.Earliest != 0 {

@@ -48,10 +48,11 @@ type leader struct {
 	readError error
 	picture   *picture
 	// warm is set once every node has had its chance to send a full report.
-	warm   bool
-	orders map[uint32][]*pb.Order // waiting for each node's next report
-	stuck  []*pb.Problem
-	spread spread
+	warm    bool
+	orders  map[uint32][]*pb.Order // waiting for each node's next report
+	stuck   []*pb.Problem
+	spread  spread
+	repairs placement.Progress
 	// rebuildSeen is when this leader first saw each request to rebuild a node.
 	rebuildSeen map[uint32]time.Duration
 }

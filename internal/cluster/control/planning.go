@@ -41,6 +41,7 @@ func (l *leader) keepPlanning(tasks *sched.Group) {
 		if err == nil && (began-stirred < calmAfter || began >= due) {
 			planned := l.watchdog.watch("planning", stalledAfter)
 			ranges, complete := l.rangesToPlanFor(records)
+			l.planner.CopyRate = records.Policy.GetSettings().CopyRateOrDefault()
 			if told := l.queue(records, l.planner.Plan(began, nodes, ranges)); len(told) > 0 {
 				stirred = began
 				tasks.Go(func() { l.nudge(l.ctx, told, &pb.Control_Nudge{}) })
@@ -105,6 +106,7 @@ func (l *leader) rangesToPlanFor(records *meta.Snapshot) (ranges []*pb.RangeStat
 func (l *leader) queue(records *meta.Snapshot, orders map[uint32][]*pb.Order) (told []*pb.Node) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	l.repairs = l.planner.Progress()
 	for _, n := range records.Nodes {
 		for _, order := range orders[n.Id] {
 			waiting := slices.DeleteFunc(l.orders[n.Id], func(old *pb.Order) bool { return old.Range == order.Range })

@@ -51,8 +51,10 @@ func (l *leader) diagnose(ctx context.Context, records *meta.Snapshot, zone stri
 	route := l.route()
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return l.picture.diagnose(l.Runtime.Mono(), Facts{
+	d := l.picture.diagnose(l.Runtime.Mono(), Facts{
 		Now: l.Clock.Now(), Nodes: l.records.Nodes, Policy: l.records.Policy, Meta: route, Epoch: l.epoch(),
 		Problems: slices.Concat(l.stuck, found), failures: failures, metaBehind: behind, zone: zone,
-	}), nil
+	})
+	d.status.ToCopy, d.status.CopyTimeLeft = l.repairs.Bytes, l.repairs.Left.Microseconds()
+	return d, nil
 }

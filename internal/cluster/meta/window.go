@@ -118,6 +118,11 @@ func (db *DB) Configure(ctx context.Context, req *pb.Configure) error {
 				return err
 			}
 		}
+		if change.GetCopyRate() != 0 {
+			if err := (&pb.Policy{Settings: w.settings}).Require(pb.Version4, "a copy rate"); err != nil {
+				return err
+			}
+		}
 		settings := overlay(change, w.settings)
 		if err := changeAlwaysLeave(settings, req); err != nil {
 			return err
@@ -144,6 +149,7 @@ func overlay(top, base *pb.Settings) *pb.Settings {
 		Retention:       cmp.Or(top.GetRetention(), base.Retention),
 		RangeBytes:      cmp.Or(top.GetRangeBytes(), base.RangeBytes),
 		RepairAfter:     cmp.Or(top.GetRepairAfter(), base.RepairAfter),
+		CopyRate:        cmp.Or(top.GetCopyRate(), base.CopyRate),
 		SingleNode:      top.GetSingleNode() || base.SingleNode,
 		AlwaysLeave:     base.AlwaysLeave,
 		Version:         base.Version,
@@ -164,6 +170,8 @@ func CheckSettings(s *pb.Settings) error {
 		return pb.Errorf(pb.Code_INVALID, "retention must be from 1 second to 10 years")
 	case !fits(s.RepairAfter):
 		return pb.Errorf(pb.Code_INVALID, "the wait before repair must be from 1 second to 10 years")
+	case s.CopyRateOrDefault() < pb.SlowestCopyRate:
+		return pb.Errorf(pb.Code_INVALID, "the copy rate must be at least 8 MiB a second")
 	case s.RangeBytes < smallestRange:
 		return pb.Errorf(pb.Code_INVALID, "the range size must be at least 1 KiB")
 	}

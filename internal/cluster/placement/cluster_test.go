@@ -27,6 +27,9 @@ type cluster struct {
 	ranges  []*pb.RangeState // range i has id i+1
 	work    map[uint64]*work
 
+	// With sendRate, the copies that a node sends share that many bytes a second, and those that it receives share receiveRate.
+	sendRate, receiveRate int
+
 	lossPercent       int             // of orders
 	unreachable       map[uint32]bool // nodes that report, but that no copy reaches
 	copies, handovers int
@@ -129,12 +132,28 @@ func (c *cluster) step() bool {
 			c.work[o.Range] = w
 		}
 	}
+	if c.sendRate > 0 {
+		c.shareBandwidth()
+	}
 	for _, id := range slices.Sorted(maps.Keys(c.work)) {
 		if !c.advance(c.edit(int(id-1)), c.work[id]) {
 			delete(c.work, id)
 		}
 	}
 	return len(orders) > 0 || len(c.work) > 0
+}
+
+// shareBandwidth moves the end of each copy by what its share of this tick differs from copyRate.
+func (c *cluster) shareBandwidth() {
+	sending, receiving := map[uint32]int{}, map[uint32]int{}
+	copies := slices.DeleteFunc(slices.Collect(maps.Values(c.work)), func(w *work) bool { return w.copied <= c.now-tick })
+	for _, w := range copies {
+		sending[w.leader]++
+		receiving[w.Add]++
+	}
+	for _, w := range copies {
+		w.copied += tick - tick*time.Duration(min(c.sendRate/sending[w.leader], c.receiveRate/receiving[w.Add]))/copyRate
+	}
 }
 
 // advance takes an order's next step, and reports whether there may be more.

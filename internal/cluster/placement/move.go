@@ -9,7 +9,7 @@ import (
 
 const (
 	repeatOrderAfter = 2 * time.Second
-	// A move is given up after moveTimeout plus the time to copy its range at slowestCopy bytes a second.
+	// A move is given up after moveTimeout plus the time to copy its range at slowestCopy bytes a second, or at its share of a low CopyRate.
 	// That doubles with each failure in a row, up to maxDoublings times.
 	moveTimeout  = 10 * time.Second
 	slowestCopy  = 4 << 20
@@ -22,6 +22,8 @@ type traffic struct {
 	bytes     uint64
 	handovers int
 }
+
+func (t *traffic) addCopy(s *shard) { t.copies, t.bytes = t.copies+1, t.bytes+s.bytes }
 
 // The most traffic that a node is given. A node with none takes one copy of any size.
 var (
@@ -36,6 +38,8 @@ func (n *node) canCopy(s *shard, pace traffic) bool {
 // move is a change to one range. Each step is optional, and is set to nil once it is seen to be done.
 type move struct {
 	add, remove, leader *node
+	// toSend marks a handover that is made so that the new leader can send a copy.
+	toSend bool
 
 	deadline time.Duration
 	// When the last order was sent, and the state that it was for.
@@ -51,7 +55,7 @@ func (p *Planner) begin(s *shard, m move) {
 	}
 	m.deadline = moveTimeout
 	if m.add != nil {
-		m.deadline += time.Duration(s.bytes/slowestCopy) * time.Second
+		m.deadline += time.Duration(s.bytes/min(slowestCopy, p.CopyRate/uint64(repairPace.copies))) * time.Second
 	}
 	m.deadline = p.now + m.deadline<<min(s.failures, maxDoublings)
 	p.tally(s, -1)
@@ -120,9 +124,11 @@ func (p *Planner) order(s *shard) {
 	}
 	for _, n := range []*node{s.leader, m.add} {
 		if n != nil && m.add != nil {
-			n.traffic.copies++
-			n.traffic.bytes += s.bytes
+			n.traffic.addCopy(s)
 		}
+	}
+	if m.toSend {
+		m.leader.traffic.addCopy(s)
 	}
 	for _, n := range []*node{s.leader, m.leader} {
 		if n != nil && m.leader != nil {

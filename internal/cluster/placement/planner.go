@@ -76,6 +76,9 @@ func (n *node) leads() bool { return n.Live && n.stays() && n.State == pb.Node_A
 
 // Planner plans for one cluster. It is not safe for concurrent use.
 type Planner struct {
+	// CopyRate is the cluster's setting, which may be changed between plans.
+	CopyRate uint64
+
 	now   time.Duration
 	round uint64
 	rng   *rand.Rand // seeded with a constant; it samples where trying everything would take too long
@@ -89,11 +92,12 @@ type Planner struct {
 	cursor int     // where balancing goes on in listed
 
 	orders map[uint32][]*pb.Order
+	toCopy []progressSample // oldest first
 }
 
 // NewPlanner returns a planner with no moves in flight.
 func NewPlanner() *Planner {
-	return &Planner{rng: newRand(), nodes: map[uint32]*node{}, shards: map[uint64]*shard{}}
+	return &Planner{CopyRate: pb.DefaultCopyRate, rng: newRand(), nodes: map[uint32]*node{}, shards: map[uint64]*shard{}}
 }
 
 func newRand() *rand.Rand { return rand.New(rand.NewPCG(1, 1)) }
@@ -109,6 +113,7 @@ func (p *Planner) Plan(now time.Duration, nodes []Node, ranges []*pb.RangeState)
 	p.share()
 	p.repair()
 	p.balance()
+	p.noteProgress()
 	return p.orders
 }
 

@@ -32,7 +32,7 @@ func (s *shard) leaver() (leaver *node) {
 // repair mends the ranges that are nearest to losing their majority first.
 func (p *Planner) repair() {
 	user, meta := p.ideal(userVoters), p.ideal(metaVotersAmong(p.zones))
-	r := repairer{Planner: p, searches: repairSearches}
+	r := repairer{Planner: p, searches: repairSearches, stuck: map[*node]bool{}}
 	if s := p.shards[pb.MetaRange]; s != nil && s.ails(meta) {
 		r.mend(s, meta)
 	}
@@ -53,11 +53,27 @@ func (p *Planner) repair() {
 	for _, s := range later {
 		r.mend(s, user)
 	}
+	for _, s := range r.queued {
+		r.findSender(s)
+	}
+}
+
+// findSender hands a range whose leader is busy copying to a voter that has nothing of its own to copy. Only leaders
+// send, and a few neighbours of a dead node lead most of its ranges, so the rest would otherwise finish early and idle.
+func (r *repairer) findSender(s *shard) {
+	for _, n := range s.voters {
+		if s.move == nil && n != s.leader && n.leads() && !r.resting(n) && n.canCopy(s, repairPace) && !r.stuck[n] {
+			r.begin(s, move{leader: n, toSend: true})
+		}
+	}
 }
 
 type repairer struct {
 	*Planner
 	searches int // left
+	// queued are the ranges that wait for their leaders to finish other copies. stuck are the leaders that have found no receiver.
+	queued []*shard
+	stuck  map[*node]bool
 }
 
 func (r *repairer) mend(s *shard, ideal shape) {
@@ -108,7 +124,12 @@ func (s *shard) surplus() *node {
 // recruit returns the node that should join the range in place of leaver (or nil). It returns nil if there
 // is none, or if the good ones are busy: waiting costs less than moving the replica twice.
 func (r *repairer) recruit(s *shard, leaver *node) *node {
-	if r.searches == 0 || !s.leader.canCopy(s, repairPace) && s.learner == nil {
+	if r.searches == 0 {
+		r.queued = nil // since leaders that seem idle may only not have had their turn
+		return nil
+	}
+	if !s.leader.canCopy(s, repairPace) && s.learner == nil {
+		r.queued = append(r.queued, s)
 		return nil
 	}
 	r.searches--
@@ -142,6 +163,7 @@ func (r *repairer) recruit(s *shard, leaver *node) *node {
 	if n := best.node; n != nil && (n == s.learner || n.canCopy(s, repairPace)) {
 		return n
 	}
+	r.stuck[s.leader] = true
 	return nil
 }
 

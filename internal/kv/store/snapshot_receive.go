@@ -34,10 +34,11 @@ type snapshotReceiver struct {
 
 // incoming is a snapshot on its way in.
 type incoming struct {
-	offer *pb.SnapshotChunk
-	data  *mvcc.Incoming
-	next  uint32
-	heard time.Duration
+	offer  *pb.SnapshotChunk
+	data   *mvcc.Incoming
+	buffer []byte
+	next   uint32
+	heard  time.Duration
 	// busy is set while a task has data.
 	busy bool
 	// clearing is set while the snapshot is being installed: the span whose data it replaces.
@@ -62,7 +63,11 @@ func (s *snapshotReceiver) receiveChunk(chunk *pb.SnapshotChunk) (err error) {
 	if stopped := s.loop.onLoop(func() { in, err = s.admitChunk(chunk) }); stopped != nil || in == nil {
 		return cmp.Or(stopped, err)
 	}
-	if err = in.data.Add(chunk.Data); err == nil && chunk.Last {
+	data, err := in.dataOf(chunk)
+	if err == nil {
+		err = in.data.Add(data)
+	}
+	if err == nil && chunk.Last {
 		err = s.install(in)
 	}
 	failed := err != nil

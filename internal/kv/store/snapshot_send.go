@@ -19,8 +19,6 @@ const (
 	maxSending = 16
 	// sendingPerLog bounds their total size, as a multiple of the log that is always kept.
 	sendingPerLog = 8
-	// snapshotRate, in bytes a second, is shared by all that a node sends, which leaves the network room for traffic.
-	snapshotRate = 64 << 20
 	// chunkLimit bounds the delivery of one piece. The last waits for a flush and an ingestion.
 	chunkLimit = 20 * time.Second
 	// chunkTries is how often a piece is sent, so that a broken connection does not cost all those before it.
@@ -43,7 +41,7 @@ type snapshotSender struct {
 	sending map[transfer]int64
 	// failing has the transfers that have failed since they last succeeded.
 	failing []*failingTransfer
-	// paidUntil is when the bytes sent so far will have been earned at snapshotRate.
+	// paidUntil is when the bytes sent so far will have been earned at the cluster's copy rate.
 	paidUntil time.Duration
 	chasers   []*chaser
 }
@@ -149,7 +147,16 @@ func (s *snapshotSender) sendChunks(t transfer, offer *pb.SnapshotChunk, out *mv
 	work := s.budget.Begin(budget.Snapshot)
 	// The offer carries no data, so that a refusal costs nothing.
 	for chunk := offer; ; {
+		var next *pb.SnapshotChunk
+		var readErr error
+		read := func() { next, readErr = s.readChunk(chunk, out, work) }
+		// The next piece is read while the receiver is at work on this one.
+		reading := sched.NewGroup(s.rt)
+		if chunk != offer && !chunk.Last {
+			reading.Go(read)
+		}
 		_, err := s.sendChunk(t, chunk)
+		reading.Wait()
 		// The last piece may have been installed, and its answer lost. The offer is stale if so.
 		if chunk.Last && pb.Is(err, pb.Code_NOT_FOUND) {
 			if _, again := s.sendChunk(t, offer); pb.Is(again, pb.Code_STALE) {
@@ -159,21 +166,36 @@ func (s *snapshotSender) sendChunks(t transfer, offer *pb.SnapshotChunk, out *mv
 		if err != nil || chunk.Last {
 			return err
 		}
-		chunk = &pb.SnapshotChunk{Stream: offer.Stream, Sequence: chunk.Sequence + 1}
-		work.Resume()
-		if chunk.Data, chunk.Last, err = out.Next(s.sizes.snapshotChunk); err != nil {
-			s.fail(err)
-			return err
+		if chunk == offer {
+			read()
 		}
-		work.Step()
+		if chunk = next; readErr != nil {
+			return readErr
+		}
 	}
+}
+
+func (s *snapshotSender) readChunk(previous *pb.SnapshotChunk, out *mvcc.Outgoing, work *budget.Work) (chunk *pb.SnapshotChunk, err error) {
+	work.Resume()
+	chunk = &pb.SnapshotChunk{Stream: previous.Stream, Sequence: previous.Sequence + 1}
+	if chunk.Data, chunk.Last, err = out.Next(s.sizes.snapshotChunk); err != nil {
+		s.fail(err)
+		return nil, err
+	}
+	if data := chunk.Data; s.version.Load() >= pb.Version4 && len(data) <= mostUncompressed {
+		compressChunk(chunk)
+		out.Reuse(data)
+	}
+	work.Step()
+	return chunk, nil
 }
 
 func (s *snapshotSender) sendChunk(t transfer, chunk *pb.SnapshotChunk) (*pb.Response, error) {
 	var wait time.Duration
 	if err := s.loop.onLoop(func() {
 		wait = max(0, s.paidUntil-s.loop.now())
-		s.paidUntil = s.loop.now() + wait + time.Duration(len(chunk.Data)+chunk.Backfill.SizeVT())*time.Second/snapshotRate
+		bytes, rate := uint64(len(chunk.Data)+chunk.Backfill.SizeVT()), s.loop.shared.Window.Policy.GetSettings().CopyRateOrDefault()
+		s.paidUntil = s.loop.now() + wait + time.Duration(bytes*uint64(time.Second)/rate)
 		t.replica.Prolong()
 	}); err != nil {
 		return nil, err

@@ -166,6 +166,7 @@ func (out sink) cluster(s *pb.Status) {
 	out.add("cluster_ranges", "Ranges in the cluster.", float64(s.Ranges))
 	out.add("cluster_unavailable_ranges", "Ranges that cannot serve.", float64(s.Unavailable))
 	out.add("cluster_under_replicated_ranges", "Ranges with too few live replicas.", float64(s.UnderReplicated))
+	out.add("cluster_rebuild_bytes", "Bytes yet to be copied in place of replicas that are missing, or on nodes that are dead or leaving.", float64(s.ToCopy))
 	out.timekeepers(s)
 
 	oldest := s.Now
