@@ -43,7 +43,9 @@ type CountSlice struct {
 	Wanted      []uint64 `protobuf:"fixed64,9,rep,packed,name=wanted,proto3" json:"wanted,omitempty"`
 	WantedTimes []int64  `protobuf:"fixed64,10,rep,packed,name=wanted_times,json=wantedTimes,proto3" json:"wanted_times,omitempty"`
 	// Only writes at the wanted timestamps are counted.
-	OnlyWanted    bool `protobuf:"varint,11,opt,name=only_wanted,json=onlyWanted,proto3" json:"only_wanted,omitempty"`
+	OnlyWanted bool `protobuf:"varint,11,opt,name=only_wanted,json=onlyWanted,proto3" json:"only_wanted,omitempty"`
+	// The sender's routes for the sources, each as in LookupResult.packed. They are hints that spare the node its lookups.
+	Routes        [][]byte `protobuf:"bytes,460,rep,name=routes,proto3" json:"routes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -153,6 +155,13 @@ func (x *CountSlice) GetOnlyWanted() bool {
 		return x.OnlyWanted
 	}
 	return false
+}
+
+func (x *CountSlice) GetRoutes() [][]byte {
+	if x != nil {
+		return x.Routes
+	}
+	return nil
 }
 
 type SliceCount struct {
@@ -465,7 +474,7 @@ const file_slices_proto_rawDesc = "" +
 	"\n" +
 	"\fslices.proto\x12\x06ebb.v1\x1a\n" +
 	"data.proto\x1a\n" +
-	"rule.proto\"\x96\x03\n" +
+	"rule.proto\"\xaf\x03\n" +
 	"\n" +
 	"CountSlice\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\x03R\x02to\x12 \n" +
@@ -480,7 +489,8 @@ const file_slices_proto_rawDesc = "" +
 	"\fwanted_times\x18\n" +
 	" \x03(\x10R\vwantedTimes\x12\x1f\n" +
 	"\vonly_wanted\x18\v \x01(\bR\n" +
-	"onlyWanted\x1a\\\n" +
+	"onlyWanted\x12\x17\n" +
+	"\x06routes\x18\xcc\x03 \x03(\fR\x06routes\x1a\\\n" +
 	"\x06Source\x12\"\n" +
 	"\x05spans\x18\x01 \x03(\v2\f.ebb.v1.SpanR\x05spans\x12\x14\n" +
 	"\x05tally\x18\x02 \x01(\bR\x05tally\x12\x18\n" +

@@ -15,6 +15,7 @@ import (
 
 // CountSlice counts one slice of some node's plan, and keeps nothing.
 func (e *Env) CountSlice(ctx context.Context, req *pb.CountSlice) (*pb.SliceCount, error) {
+	e.learnRoutes(req)
 	c, err := e.count(ctx, req)
 	if err != nil {
 		return nil, err

@@ -7,6 +7,7 @@ import (
 
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/sched"
+	"github.com/ebbkv/ebb/internal/kv/route"
 )
 
 // Any node can count a slice, and gets the same answer. So the plan's node and its helpers take slices from one queue. A helper
@@ -25,6 +26,28 @@ const (
 // nodeRouter is a Router that can ask one node. *route.Router is one.
 type nodeRouter interface {
 	Node(ctx context.Context, id uint32, req *pb.Request) (*pb.Response, error)
+}
+
+// cachingRouter is a Router that has a directory. *route.Router is one.
+type cachingRouter interface{ Directory() *route.Directory }
+
+// attachRoutes gives a helper the routes that the plan has just used. Its own are missing or old, and it would find that out range by range.
+func (e *Env) attachRoutes(req *pb.CountSlice) {
+	if router, ok := e.Router.(cachingRouter); ok {
+		for _, source := range req.Sources {
+			for _, span := range source.Spans {
+				req.Routes = append(req.Routes, router.Directory().Packed(span, 0))
+			}
+		}
+	}
+}
+
+func (e *Env) learnRoutes(req *pb.CountSlice) {
+	if router, ok := e.Router.(cachingRouter); ok {
+		for _, packed := range req.Routes {
+			router.Directory().Absorb(&pb.LookupResult{Packed: packed})
+		}
+	}
 }
 
 // sliceQueue is some slices that are being counted.
@@ -88,6 +111,7 @@ func (q *sliceQueue) work(ctx context.Context, width int) error {
 func (q *sliceQueue) help(ctx context.Context, router nodeRouter, node uint32) {
 	// If the error is no fault of the helper's, the plan's node meets it too.
 	_ = q.drain(ctx, func(ctx context.Context, req *pb.CountSlice) (*pb.SliceCount, error) {
+		q.attachRoutes(req)
 		resp, err := router.Node(ctx, node, &pb.Request{Op: &pb.Request_CountSlice{CountSlice: req}})
 		if err == nil && resp.GetSliceCount() == nil {
 			err = pb.Errorf(pb.Code_INTERNAL, "node %d answered without a count", node)
