@@ -31,10 +31,10 @@ func TestEveryRangeServesSoonAfterAZoneIsLost(t *testing.T) {
 				harm(f, zone, traffic)
 				f.driver.Sleep(3 * time.Second)
 				calls, probes := traffic.calls-calls, p.byKind["Request_FindLeader"].messages
+				traffic.stop() // a call that still waits counts too
 				if f.Logf("of %d calls the longest took %v:%v", calls, traffic.longest, p); traffic.longest > time.Second || probes > calls/2 {
 					f.fail("scenario", "%d calls sent %d probes, and the longest took %v", calls, probes, traffic.longest)
 				}
-				traffic.stop()
 			})
 		})
 	}

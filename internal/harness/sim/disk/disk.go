@@ -102,7 +102,7 @@ func (d *Disk) Synced() *Disk {
 }
 
 // AfterPowerLoss returns what is left if the power fails now: all that was synced, and of each log
-// file's other bytes none, all, the first few, or those with a hole in them.
+// file's other bytes none, all, the first few, those with a hole in them, or some sectors.
 //
 // CrashClone can keep a random part too, but draws it in the order of a map, which no seed repeats.
 func (d *Disk) AfterPowerLoss(rng *rand.Rand) *Disk {
@@ -125,10 +125,23 @@ func (d *Disk) AfterPowerLoss(rng *rand.Rand) *Disk {
 				}
 			}
 			return written
+		case 3:
+			return someSectors(synced, written, rand.New(rand.NewPCG(uint64(cut), uint64(len(written)))))
 		}
 		return synced
 	})
 	return after.Synced()
+}
+
+// someSectors keeps or loses each sector by itself, so one sync can be torn in several places. Sectors are as small as a simulation's writes.
+func someSectors(synced, written []byte, rng *rand.Rand) []byte {
+	const sectorBytes = 64
+	for at := 0; at < len(written); at += sectorBytes {
+		if sector := written[at:min(at+sectorBytes, len(written))]; rng.IntN(4) == 0 {
+			clear(sector[copy(sector, synced[min(at, len(synced)):]):])
+		}
+	}
+	return written
 }
 
 // eachUnsynced replaces each log file of after that differs from d's with what keep returns, and syncs it.

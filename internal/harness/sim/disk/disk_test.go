@@ -1,7 +1,10 @@
 package disk
 
 import (
+	"bytes"
+	"maps"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 
@@ -44,5 +47,17 @@ func TestPowerLossKeepsWhatWasSyncedAndSomeOfTheRest(t *testing.T) {
 		if !tails[want] {
 			t.Errorf("the log never ended in %q", want)
 		}
+	}
+}
+
+func TestSectorsOfOneSyncAreLostInEveryCombination(t *testing.T) {
+	seen, rng := map[string]bool{}, rand.New(rand.NewPCG(1, 1))
+	for range 1000 {
+		left := someSectors(bytes.Repeat([]byte("o"), 128), bytes.Repeat([]byte("n"), 150), rng)
+		seen[string(slices.Compact(left))] = true
+	}
+	want := []string{"n", "n\x00", "no\x00", "non", "o\x00", "on", "on\x00"}
+	if got := slices.Sorted(maps.Keys(seen)); !slices.Equal(got, want) {
+		t.Errorf("the runs of old, new and missing bytes were %q", got)
 	}
 }
