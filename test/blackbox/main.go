@@ -23,6 +23,7 @@ func main() {
 	flag.DurationVar(&o.patience, "patience", o.patience, "how long the cluster may take to serve again after a round")
 	flag.Uint64Var(&o.seed, "seed", rand.Uint64N(1e9), "chooses the calls and the faults, but not their timing (default random)")
 	flag.IntVar(&o.nodes, "nodes", o.nodes, "nodes in the local cluster")
+	flag.IntVar(&o.cores, "cores", o.cores, "cores for each local node; with more than two it runs stripes")
 	flag.IntVar(&o.ranges, "ranges", o.ranges, "ranges to start with")
 	flag.IntVar(&o.rate, "rate", o.rate, "operations a second to offer")
 	flag.DurationVar(&o.retention, "retention", 0, "the retention to set (default 6s, or with --endpoints what the cluster has)")
@@ -89,6 +90,8 @@ func (o *options) validate(args []string) error {
 		return fmt.Errorf("unexpected argument %q", args[0])
 	case o.nodes < 3 || o.nodes > 100:
 		return errors.New("--nodes must be from 3 to 100")
+	case o.cores < 1:
+		return errors.New("--cores must be at least 1")
 	case o.ranges < 1 || o.ranges > 10_000:
 		return errors.New("--ranges must be from 1 to 10000")
 	case o.rate < 1 || o.rate > 1e6:

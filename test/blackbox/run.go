@@ -30,7 +30,7 @@ const remindEvery = 15 * time.Second
 type options struct {
 	duration, round, patience, retention time.Duration
 	seed                                 uint64
-	nodes, ranges, rate                  int
+	nodes, cores, ranges, rate           int
 	etcd, http, secure, powerLoss        bool
 	binary, dir                          string
 	// client has endpoints if the cluster is someone else's.
@@ -40,7 +40,7 @@ type options struct {
 }
 
 func defaults() options {
-	return options{duration: 2 * time.Minute, round: 20 * time.Second, patience: 2 * time.Minute, nodes: 5, ranges: 200, rate: 3000}
+	return options{duration: 2 * time.Minute, round: 20 * time.Second, patience: 2 * time.Minute, nodes: 5, cores: 2, ranges: 200, rate: 3000}
 }
 
 // runner is one run. Its cluster and nemesis are nil if the cluster is someone else's.
@@ -143,10 +143,11 @@ func (r *runner) startCluster(ctx context.Context, splits [][]byte) (err error) 
 	}
 	cluster := devcluster.Options{Binary: r.binary, Dir: r.dir, Nodes: r.nodes, SplitKeys: splits}
 	cluster.Wrap = func(i int) []string { // a round's damage is too little to reach the slices of a plan otherwise
+		env := []string{"env", fmt.Sprint("GOMAXPROCS=", r.cores)}
 		if i%2 == 1 {
-			return faults.OnTwoCores(i)
+			return env
 		}
-		return append(faults.OnTwoCores(i), "env", devcluster.ThinSlicesVariable+"=1")
+		return append(env, devcluster.ThinSlicesVariable+"=1")
 	}
 	if r.secure {
 		certs := filepath.Join(r.dir, "certs")

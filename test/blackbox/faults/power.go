@@ -18,6 +18,7 @@ func powerFaults(all int) []fault {
 		{"power loss on all", all, (*lane).losePower},
 		{"power loss on all", all, (*lane).losePower},
 		{"stalled disk", 1, (*lane).stall},
+		{"stalled disk, then power loss", 1, (*lane).stallAndLosePower},
 		{"stalled disks, then power loss on two", 2, (*lane).stallAndLosePower},
 		{"stalled disks, then power loss on all", all, (*lane).stallAndLosePower},
 	}
