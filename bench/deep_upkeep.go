@@ -30,7 +30,7 @@ func init() {
 	)
 }
 
-var deepRate = flag.Float64("deep-rate", 6000, "requests a second beside deep-round, deep-settle and deep-faults; with 10, their bytes are the work's alone")
+var deepRate = flag.Float64("deep-rate", 6000, "requests a second beside deep-copy, deep-round, deep-settle and deep-faults; with 10, their bytes and CPU are the work's alone")
 
 const deepPatience = 10 * time.Minute
 
@@ -55,7 +55,7 @@ func (t *trial) deepCopy(ctx context.Context) error {
 	}
 	log.Print("    copying")
 	before, err := cpuSeconds(d.ebb)
-	began := time.Now()
+	began, run := time.Now(), d.offer(ctx, *deepRate, 0.2, "work")
 	err = errors.Join(err, awaitWithin(ctx, deepPatience, func(ctx context.Context) error {
 		m, err := scrape(ctx, []string{address})
 		if err == nil && int(m["ebb_replicas"]) <= ranges {
@@ -63,7 +63,7 @@ func (t *trial) deepCopy(ctx context.Context) error {
 		}
 		return err
 	}))
-	took := time.Since(began)
+	took, served := time.Since(began), run.Stop().Phase("work").All()
 	err = errors.Join(err, t.quiet(ctx)) // it has then indexed them too
 	after, afterErr := cpuSeconds(d.ebb)
 	receiver, receiverErr := rates.CPUSeconds([]int{d.ebb.Pid(victim)})
@@ -72,6 +72,7 @@ func (t *trial) deepCopy(ctx context.Context) error {
 	}
 	gigabytes := float64(old.Bytes) / 1e9
 	t.report(what+"MB/s", 1000*gigabytes/took.Seconds())
+	t.report(what+"p99, ms", served.Millis(99))
 	t.report(what+"senders' CPU-s a GB", (after-before-receiver)/gigabytes)
 	t.report(what+"receiver's CPU-s a GB", receiver/gigabytes)
 	return d.check(ctx, nodes)

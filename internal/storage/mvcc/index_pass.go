@@ -35,7 +35,7 @@ func (c *Cursor) passName() passName {
 // resumePass reports whether a step follows the index from its start.
 func (c *Cursor) resumePass() bool {
 	e, w := c.reader.engine, &c.walk
-	switch p := e.upkeep.pausedPass.Swap(nil); {
+	switch p := e.pausedPass.Swap(nil); {
 	case w.After == 0 || len(c.spans) == 0:
 	case p != nil && p.passName == c.passName() && bytes.Equal(p.from, w.From):
 		if c.changed = p.keys; p.keys != nil {
@@ -58,7 +58,7 @@ func (c *Cursor) resumePass() bool {
 func (c *Cursor) pausePass() bool {
 	paused := c.walk.inSteps && c.chains == nil && len(c.resume) > 0 && c.err == nil
 	if paused {
-		c.reader.engine.upkeep.pausedPass.Store(&pausedPass{c.passName(), bytes.Clone(c.resume), c.changed})
+		c.reader.engine.pausedPass.Store(&pausedPass{c.passName(), bytes.Clone(c.resume), c.changed})
 	}
 	return paused
 }

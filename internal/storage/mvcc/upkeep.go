@@ -61,8 +61,6 @@ type upkeep struct {
 	blobs   blobRewrites
 	reads   readCounts
 
-	pausedPass atomic.Pointer[pausedPass]
-
 	failedFlushes, failedCompactions failures
 }
 
