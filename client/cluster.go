@@ -120,7 +120,7 @@ func (c *Client) SetNodeState(ctx context.Context, id uint32, state NodeState) e
 	return c.setNode(ctx, &pb.SetNode{Node: id, State: pb.Node_State(state)})
 }
 
-// AbandonNode declares a node lost even if ranges are left without a majority. Their keys can then never be read or written again.
+// AbandonNode declares a node lost even if ranges are left without a majority. Their keys cannot then be read or written until Recover rebuilds them.
 func (c *Client) AbandonNode(ctx context.Context, id uint32) error {
 	return c.setNode(ctx, &pb.SetNode{Node: id, State: pb.Node_LOST, AbandonRanges: true})
 }

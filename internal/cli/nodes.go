@@ -93,7 +93,7 @@ func nodeActionCommand(a *app, action nodeAction) *cobra.Command {
 	}
 	if action.state == client.Lost {
 		cmd.Flags().BoolVarP(&yes, "yes", "y", false, "do not ask")
-		cmd.Flags().BoolVar(&abandon, "abandon-ranges", false, "even if ranges are left without a majority, and can never serve again")
+		cmd.Flags().BoolVar(&abandon, "abandon-ranges", false, "even if ranges are left without a majority, and cannot serve until ebb ranges recover rebuilds them")
 	}
 	return cmd
 }

@@ -38,6 +38,7 @@ func rangesCommand(a *app) *cobra.Command {
 		}),
 	}
 	selected.add(cmd)
+	cmd.AddCommand(recoverCommand(a), recoveriesCommand(a))
 	return cmd
 }
 

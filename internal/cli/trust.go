@@ -133,8 +133,7 @@ func (a *app) declareLost(ctx context.Context, node client.Node, yes, abandon bo
 	}
 	warning := fmt.Sprintf("node %d at %s can then never return with its disk, and any write that only it still holds is lost", node.ID, node.Address)
 	if abandon {
-		warning += ", as is every key of a range that needs it for a majority; " +
-			"keys in other ranges stay locked for good if such a range had yet to tell them a transaction's outcome"
+		warning += "; a range that needs it for a majority stops, and may leave keys in other ranges locked for good, unless you run `ebb ranges recover`"
 	}
 	switch {
 	case yes:

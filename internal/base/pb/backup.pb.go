@@ -1610,6 +1610,7 @@ type RestoreSource struct {
 	Attempt uint64 `protobuf:"fixed64,6,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	// The keys to leave out.
 	Erased        []*Span `protobuf:"bytes,520,rep,name=erased,proto3" json:"erased,omitempty"`
+	Gaps          []*Gap  `protobuf:"bytes,500,rep,name=gaps,proto3" json:"gaps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1693,6 +1694,13 @@ func (x *RestoreSource) GetErased() []*Span {
 	return nil
 }
 
+func (x *RestoreSource) GetGaps() []*Gap {
+	if x != nil {
+		return x.Gaps
+	}
+	return nil
+}
+
 type BackupIndex_Entry struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Kind     BackupIndex_Kind       `protobuf:"varint,1,opt,name=kind,proto3,enum=ebb.v1.BackupIndex_Kind" json:"kind,omitempty"`
@@ -1767,7 +1775,8 @@ var File_backup_proto protoreflect.FileDescriptor
 const file_backup_proto_rawDesc = "" +
 	"\n" +
 	"\fbackup.proto\x12\x06ebb.v1\x1a\vclock.proto\x1a\rcluster.proto\x1a\n" +
-	"data.proto\x1a\ffreeze.proto\x1a\x11idempotency.proto\x1a\x0eversions.proto\".\n" +
+	"data.proto\x1a\ffreeze.proto\x1a\n" +
+	"gaps.proto\x1a\x11idempotency.proto\x1a\x0eversions.proto\".\n" +
 	"\bBackupID\x12\x12\n" +
 	"\x04full\x18\x01 \x01(\x03R\x04full\x12\x0e\n" +
 	"\x02at\x18\x02 \x01(\x03R\x02at\"p\n" +
@@ -1911,7 +1920,7 @@ const file_backup_proto_rawDesc = "" +
 	"\rreplicas_done\x18\x06 \x01(\x04R\freplicasDone\x12\x14\n" +
 	"\x05bytes\x18\a \x01(\x04R\x05bytes\x12\x18\n" +
 	"\atrouble\x18\b \x01(\tR\atrouble\x12\x18\n" +
-	"\aearlier\x18\t \x01(\bR\aearlier\"\xd4\x01\n" +
+	"\aearlier\x18\t \x01(\bR\aearlier\"\xf6\x01\n" +
 	"\rRestoreSource\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12 \n" +
 	"\x02id\x18\x02 \x01(\v2\x10.ebb.v1.BackupIDR\x02id\x12\x0e\n" +
@@ -1919,7 +1928,8 @@ const file_backup_proto_rawDesc = "" +
 	"\x05clock\x18\x04 \x01(\x03R\x05clock\x12(\n" +
 	"\afreezes\x18\x05 \x03(\v2\x0e.ebb.v1.FreezeR\afreezes\x12\x18\n" +
 	"\aattempt\x18\x06 \x01(\x06R\aattempt\x12%\n" +
-	"\x06erased\x18\x88\x04 \x03(\v2\f.ebb.v1.SpanR\x06erasedB'Z%github.com/ebbkv/ebb/internal/base/pbb\x06proto3"
+	"\x06erased\x18\x88\x04 \x03(\v2\f.ebb.v1.SpanR\x06erased\x12 \n" +
+	"\x04gaps\x18\xf4\x03 \x03(\v2\v.ebb.v1.GapR\x04gapsB'Z%github.com/ebbkv/ebb/internal/base/pbb\x06proto3"
 
 var (
 	file_backup_proto_rawDescOnce sync.Once
@@ -1967,6 +1977,7 @@ var file_backup_proto_goTypes = []any{
 	(*KeyReceipt)(nil),        // 28: ebb.v1.KeyReceipt
 	(*Init)(nil),              // 29: ebb.v1.Init
 	(*Freeze)(nil),            // 30: ebb.v1.Freeze
+	(*Gap)(nil),               // 31: ebb.v1.Gap
 }
 var file_backup_proto_depIdxs = []int32{
 	2,  // 0: ebb.v1.BackupCatalog.newest:type_name -> ebb.v1.BackupID
@@ -2001,13 +2012,14 @@ var file_backup_proto_depIdxs = []int32{
 	2,  // 29: ebb.v1.RestoreSource.id:type_name -> ebb.v1.BackupID
 	30, // 30: ebb.v1.RestoreSource.freezes:type_name -> ebb.v1.Freeze
 	25, // 31: ebb.v1.RestoreSource.erased:type_name -> ebb.v1.Span
-	0,  // 32: ebb.v1.BackupIndex.Entry.kind:type_name -> ebb.v1.BackupIndex.Kind
-	25, // 33: ebb.v1.BackupIndex.Entry.span:type_name -> ebb.v1.Span
-	34, // [34:34] is the sub-list for method output_type
-	34, // [34:34] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	31, // 32: ebb.v1.RestoreSource.gaps:type_name -> ebb.v1.Gap
+	0,  // 33: ebb.v1.BackupIndex.Entry.kind:type_name -> ebb.v1.BackupIndex.Kind
+	25, // 34: ebb.v1.BackupIndex.Entry.span:type_name -> ebb.v1.Span
+	35, // [35:35] is the sub-list for method output_type
+	35, // [35:35] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_backup_proto_init() }
@@ -2019,6 +2031,7 @@ func file_backup_proto_init() {
 	file_cluster_proto_init()
 	file_data_proto_init()
 	file_freeze_proto_init()
+	file_gaps_proto_init()
 	file_idempotency_proto_init()
 	file_versions_proto_init()
 	type x struct{}

@@ -300,7 +300,8 @@ type ReadClock struct {
 	// The sender's cluster time, or 0 if it does not know it yet.
 	Physical int64 `protobuf:"varint,1,opt,name=physical,proto3" json:"physical,omitempty"`
 	// From the meta range's leader, the time by the wall clocks of the whole cluster. Otherwise 0.
-	Reference     int64 `protobuf:"varint,2,opt,name=reference,proto3" json:"reference,omitempty"`
+	Reference     int64  `protobuf:"varint,2,opt,name=reference,proto3" json:"reference,omitempty"`
+	Sender        uint32 `protobuf:"varint,500,opt,name=sender,proto3" json:"sender,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -349,8 +350,17 @@ func (x *ReadClock) GetReference() int64 {
 	return 0
 }
 
+func (x *ReadClock) GetSender() uint32 {
+	if x != nil {
+		return x.Sender
+	}
+	return 0
+}
+
 type ClockReading struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
+	// The asker has been declared lost, and is told nothing else.
+	Lost bool `protobuf:"varint,500,opt,name=lost,proto3" json:"lost,omitempty"`
 	// As in ReadClock.
 	Physical int64 `protobuf:"varint,1,opt,name=physical,proto3" json:"physical,omitempty"`
 	Wall     int64 `protobuf:"varint,2,opt,name=wall,proto3" json:"wall,omitempty"`
@@ -390,6 +400,13 @@ func (x *ClockReading) ProtoReflect() protoreflect.Message {
 // Deprecated: Use ClockReading.ProtoReflect.Descriptor instead.
 func (*ClockReading) Descriptor() ([]byte, []int) {
 	return file_clock_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *ClockReading) GetLost() bool {
+	if x != nil {
+		return x.Lost
+	}
+	return false
 }
 
 func (x *ClockReading) GetPhysical() int64 {
@@ -495,11 +512,13 @@ const file_clock_proto_rawDesc = "" +
 	"\x04from\x18\x01 \x01(\x03R\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x03R\x02to\"-\n" +
 	"\x06Doubts\x12#\n" +
-	"\x05spans\x18\x01 \x03(\v2\r.ebb.v1.DoubtR\x05spans\"K\n" +
+	"\x05spans\x18\x01 \x03(\v2\r.ebb.v1.DoubtR\x05spans\"d\n" +
 	"\tReadClock\x12\x1a\n" +
 	"\bphysical\x18\x01 \x01(\x03R\bphysical\x12\x1c\n" +
-	"\treference\x18\x02 \x01(\x03R\treferenceJ\x04\b\x03\x10\x04\"\x8f\x01\n" +
-	"\fClockReading\x12\x1a\n" +
+	"\treference\x18\x02 \x01(\x03R\treference\x12\x17\n" +
+	"\x06sender\x18\xf4\x03 \x01(\rR\x06senderJ\x04\b\x03\x10\x04\"\xa4\x01\n" +
+	"\fClockReading\x12\x13\n" +
+	"\x04lost\x18\xf4\x03 \x01(\bR\x04lost\x12\x1a\n" +
 	"\bphysical\x18\x01 \x01(\x03R\bphysical\x12\x12\n" +
 	"\x04wall\x18\x02 \x01(\x03R\x04wall\x12%\n" +
 	"\x06doubts\x18\x03 \x03(\v2\r.ebb.v1.DoubtR\x06doubts\x12\x16\n" +

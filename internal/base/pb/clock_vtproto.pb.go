@@ -152,6 +152,7 @@ func (m *ReadClock) CloneVT() *ReadClock {
 	r := new(ReadClock)
 	r.Physical = m.Physical
 	r.Reference = m.Reference
+	r.Sender = m.Sender
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -168,6 +169,7 @@ func (m *ClockReading) CloneVT() *ClockReading {
 		return (*ClockReading)(nil)
 	}
 	r := new(ClockReading)
+	r.Lost = m.Lost
 	r.Physical = m.Physical
 	r.Wall = m.Wall
 	r.Joined = m.Joined
@@ -503,6 +505,13 @@ func (m *ReadClock) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Sender != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Sender))
+		i--
+		dAtA[i] = 0x1f
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.Reference != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Reference))
 		i--
@@ -545,6 +554,18 @@ func (m *ClockReading) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Lost {
+		i--
+		if m.Lost {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1f
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.Joined != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Joined))
@@ -693,6 +714,9 @@ func (m *ReadClock) SizeVT() (n int) {
 	if m.Reference != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Reference))
 	}
+	if m.Sender != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Sender))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -717,6 +741,9 @@ func (m *ClockReading) SizeVT() (n int) {
 	}
 	if m.Joined != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Joined))
+	}
+	if m.Lost {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1369,6 +1396,25 @@ func (m *ReadClock) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 500:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Sender", wireType)
+			}
+			m.Sender = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Sender |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1511,6 +1557,26 @@ func (m *ClockReading) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 500:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Lost", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Lost = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2180,6 +2246,25 @@ func (m *ReadClock) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 500:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Sender", wireType)
+			}
+			m.Sender = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Sender |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2322,6 +2407,26 @@ func (m *ClockReading) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 500:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Lost", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Lost = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

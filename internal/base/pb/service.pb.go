@@ -187,6 +187,9 @@ type Request struct {
 	//	*Request_ListErasures
 	//	*Request_ConfirmErasures
 	//	*Request_ForgetBackups
+	//	*Request_Recover
+	//	*Request_ListRecoveries
+	//	*Request_RecoveryStep
 	Op            isRequest_Op `protobuf_oneof:"op"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -993,6 +996,33 @@ func (x *Request) GetForgetBackups() *ForgetBackups {
 	return nil
 }
 
+func (x *Request) GetRecover() *Recover {
+	if x != nil {
+		if x, ok := x.Op.(*Request_Recover); ok {
+			return x.Recover
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetListRecoveries() *ListRecoveries {
+	if x != nil {
+		if x, ok := x.Op.(*Request_ListRecoveries); ok {
+			return x.ListRecoveries
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetRecoveryStep() *RecoveryStep {
+	if x != nil {
+		if x, ok := x.Op.(*Request_RecoveryStep); ok {
+			return x.RecoveryStep
+		}
+	}
+	return nil
+}
+
 type isRequest_Op interface {
 	isRequest_Op()
 }
@@ -1295,6 +1325,18 @@ type Request_ForgetBackups struct {
 	ForgetBackups *ForgetBackups `protobuf:"bytes,523,opt,name=forget_backups,json=forgetBackups,proto3,oneof"`
 }
 
+type Request_Recover struct {
+	Recover *Recover `protobuf:"bytes,500,opt,name=recover,proto3,oneof"`
+}
+
+type Request_ListRecoveries struct {
+	ListRecoveries *ListRecoveries `protobuf:"bytes,501,opt,name=list_recoveries,json=listRecoveries,proto3,oneof"`
+}
+
+type Request_RecoveryStep struct {
+	RecoveryStep *RecoveryStep `protobuf:"bytes,502,opt,name=recovery_step,json=recoveryStep,proto3,oneof"`
+}
+
 func (*Request_Get) isRequest_Op() {}
 
 func (*Request_Txn) isRequest_Op() {}
@@ -1443,6 +1485,12 @@ func (*Request_ConfirmErasures) isRequest_Op() {}
 
 func (*Request_ForgetBackups) isRequest_Op() {}
 
+func (*Request_Recover) isRequest_Op() {}
+
+func (*Request_ListRecoveries) isRequest_Op() {}
+
+func (*Request_RecoveryStep) isRequest_Op() {}
+
 type Response struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -1497,6 +1545,8 @@ type Response struct {
 	//	*Response_BackupFile
 	//	*Response_BackupInspection
 	//	*Response_RestoreProgress
+	//	*Response_Recoveries
+	//	*Response_RecoveryStep
 	Result        isResponse_Result `protobuf_oneof:"result"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1937,6 +1987,24 @@ func (x *Response) GetRestoreProgress() *RestoreProgress {
 	return nil
 }
 
+func (x *Response) GetRecoveries() *Recoveries {
+	if x != nil {
+		if x, ok := x.Result.(*Response_Recoveries); ok {
+			return x.Recoveries
+		}
+	}
+	return nil
+}
+
+func (x *Response) GetRecoveryStep() *RecoveryStepResult {
+	if x != nil {
+		if x, ok := x.Result.(*Response_RecoveryStep); ok {
+			return x.RecoveryStep
+		}
+	}
+	return nil
+}
+
 type isResponse_Result interface {
 	isResponse_Result()
 }
@@ -2095,6 +2163,14 @@ type Response_RestoreProgress struct {
 	RestoreProgress *RestoreProgress `protobuf:"bytes,244,opt,name=restore_progress,json=restoreProgress,proto3,oneof"`
 }
 
+type Response_Recoveries struct {
+	Recoveries *Recoveries `protobuf:"bytes,500,opt,name=recoveries,proto3,oneof"`
+}
+
+type Response_RecoveryStep struct {
+	RecoveryStep *RecoveryStepResult `protobuf:"bytes,502,opt,name=recovery_step,json=recoveryStep,proto3,oneof"`
+}
+
 func (*Response_Get) isResponse_Result() {}
 
 func (*Response_Txn) isResponse_Result() {}
@@ -2170,6 +2246,10 @@ func (*Response_BackupFile) isResponse_Result() {}
 func (*Response_BackupInspection) isResponse_Result() {}
 
 func (*Response_RestoreProgress) isResponse_Result() {}
+
+func (*Response_Recoveries) isResponse_Result() {}
+
+func (*Response_RecoveryStep) isResponse_Result() {}
 
 // WideResult answers a wide request. Each key of its spans is in one of parts, or at or after resume, or else
 // its range served it and had nothing to say but a timestamp. Response.at is the highest of those.
@@ -2355,11 +2435,11 @@ var File_service_proto protoreflect.FileDescriptor
 const file_service_proto_rawDesc = "" +
 	"\n" +
 	"\rservice.proto\x12\x06ebb.v1\x1a\fbackup.proto\x1a\vclock.proto\x1a\rcluster.proto\x1a\fcommit.proto\x1a\rcontrol.proto\x1a\n" +
-	"data.proto\x1a\fepochs.proto\x1a\rerasure.proto\x1a\vfeeds.proto\x1a\ffreeze.proto\x1a\x11maintenance.proto\x1a\x0epreviews.proto\x1a\frepair.proto\x1a\x11replication.proto\x1a\rrestart.proto\x1a\frewind.proto\x1a\fslices.proto\x1a\x12transactions.proto\x1a\vusers.proto\"P\n" +
+	"data.proto\x1a\fepochs.proto\x1a\rerasure.proto\x1a\vfeeds.proto\x1a\ffreeze.proto\x1a\x11maintenance.proto\x1a\x0epreviews.proto\x1a\x0erecovery.proto\x1a\frepair.proto\x1a\x11replication.proto\x1a\rrestart.proto\x1a\frewind.proto\x1a\fslices.proto\x1a\x12transactions.proto\x1a\vusers.proto\"P\n" +
 	"\x04Call\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\x06R\x06client\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x14\n" +
-	"\x05start\x18\x03 \x01(\x03R\x05start\"\xe1\x1f\n" +
+	"\x05start\x18\x03 \x01(\x03R\x05start\"\x91!\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\rR\x04node\x12\x18\n" +
@@ -2468,8 +2548,11 @@ const file_service_proto_rawDesc = "" +
 	"\x05erase\x18\x88\x04 \x01(\v2\r.ebb.v1.EraseH\x00R\x05erase\x12<\n" +
 	"\rlist_erasures\x18\x89\x04 \x01(\v2\x14.ebb.v1.ListErasuresH\x00R\flistErasures\x12E\n" +
 	"\x10confirm_erasures\x18\x8a\x04 \x01(\v2\x17.ebb.v1.ConfirmErasuresH\x00R\x0fconfirmErasures\x12?\n" +
-	"\x0eforget_backups\x18\x8b\x04 \x01(\v2\x15.ebb.v1.ForgetBackupsH\x00R\rforgetBackupsB\x04\n" +
-	"\x02opJ\x04\b]\x10^\"\x84\x10\n" +
+	"\x0eforget_backups\x18\x8b\x04 \x01(\v2\x15.ebb.v1.ForgetBackupsH\x00R\rforgetBackups\x12,\n" +
+	"\arecover\x18\xf4\x03 \x01(\v2\x0f.ebb.v1.RecoverH\x00R\arecover\x12B\n" +
+	"\x0flist_recoveries\x18\xf5\x03 \x01(\v2\x16.ebb.v1.ListRecoveriesH\x00R\x0elistRecoveries\x12<\n" +
+	"\rrecovery_step\x18\xf6\x03 \x01(\v2\x14.ebb.v1.RecoveryStepH\x00R\frecoveryStepB\x04\n" +
+	"\x02opJ\x04\b]\x10^\"\xff\x10\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05clock\x18\x02 \x01(\x03R\x05clock\x12#\n" +
@@ -2522,7 +2605,11 @@ const file_service_proto_rawDesc = "" +
 	"\vbackup_file\x18\xf2\x01 \x01(\v2\x12.ebb.v1.BackupFileH\x00R\n" +
 	"backupFile\x12H\n" +
 	"\x11backup_inspection\x18\xf3\x01 \x01(\v2\x18.ebb.v1.BackupInspectionH\x00R\x10backupInspection\x12E\n" +
-	"\x10restore_progress\x18\xf4\x01 \x01(\v2\x17.ebb.v1.RestoreProgressH\x00R\x0frestoreProgressB\b\n" +
+	"\x10restore_progress\x18\xf4\x01 \x01(\v2\x17.ebb.v1.RestoreProgressH\x00R\x0frestoreProgress\x125\n" +
+	"\n" +
+	"recoveries\x18\xf4\x03 \x01(\v2\x12.ebb.v1.RecoveriesH\x00R\n" +
+	"recoveries\x12B\n" +
+	"\rrecovery_step\x18\xf6\x03 \x01(\v2\x1a.ebb.v1.RecoveryStepResultH\x00R\frecoveryStepB\b\n" +
 	"\x06resultJ\x04\b\\\x10]\"\x85\x02\n" +
 	"\n" +
 	"WideResult\x12-\n" +
@@ -2631,43 +2718,48 @@ var file_service_proto_goTypes = []any{
 	(*ListErasures)(nil),          // 76: ebb.v1.ListErasures
 	(*ConfirmErasures)(nil),       // 77: ebb.v1.ConfirmErasures
 	(*ForgetBackups)(nil),         // 78: ebb.v1.ForgetBackups
-	(*Error)(nil),                 // 79: ebb.v1.Error
-	(*Permit)(nil),                // 80: ebb.v1.Permit
-	(*Span)(nil),                  // 81: ebb.v1.Span
-	(*GetResult)(nil),             // 82: ebb.v1.GetResult
-	(*TxnResult)(nil),             // 83: ebb.v1.TxnResult
-	(*PageResult)(nil),            // 84: ebb.v1.PageResult
-	(*PrepareResult)(nil),         // 85: ebb.v1.PrepareResult
-	(*CommitResult)(nil),          // 86: ebb.v1.CommitResult
-	(*Outcome)(nil),               // 87: ebb.v1.Outcome
-	(*HelloResult)(nil),           // 88: ebb.v1.HelloResult
-	(*LookupResult)(nil),          // 89: ebb.v1.LookupResult
-	(*Policy)(nil),                // 90: ebb.v1.Policy
-	(*Pin)(nil),                   // 91: ebb.v1.Pin
-	(*Status)(nil),                // 92: ebb.v1.Status
-	(*NodeStatus)(nil),            // 93: ebb.v1.NodeStatus
-	(*RangeList)(nil),             // 94: ebb.v1.RangeList
-	(*JoinResult)(nil),            // 95: ebb.v1.JoinResult
-	(*ReportResult)(nil),          // 96: ebb.v1.ReportResult
-	(*ControlResult)(nil),         // 97: ebb.v1.ControlResult
-	(*Job)(nil),                   // 98: ebb.v1.Job
-	(*JobList)(nil),               // 99: ebb.v1.JobList
-	(*PreviewResult)(nil),         // 100: ebb.v1.PreviewResult
-	(*StoredTransactionList)(nil), // 101: ebb.v1.StoredTransactionList
-	(*LeftKeys)(nil),              // 102: ebb.v1.LeftKeys
-	(*SavedPreview)(nil),          // 103: ebb.v1.SavedPreview
-	(*SliceCount)(nil),            // 104: ebb.v1.SliceCount
-	(*UserList)(nil),              // 105: ebb.v1.UserList
-	(*User)(nil),                  // 106: ebb.v1.User
-	(*FreezeList)(nil),            // 107: ebb.v1.FreezeList
-	(*FeedList)(nil),              // 108: ebb.v1.FeedList
-	(*ErasureList)(nil),           // 109: ebb.v1.ErasureList
-	(*Clocks)(nil),                // 110: ebb.v1.Clocks
-	(*ClockReading)(nil),          // 111: ebb.v1.ClockReading
-	(*BackupJobs)(nil),            // 112: ebb.v1.BackupJobs
-	(*BackupFile)(nil),            // 113: ebb.v1.BackupFile
-	(*BackupInspection)(nil),      // 114: ebb.v1.BackupInspection
-	(*RestoreProgress)(nil),       // 115: ebb.v1.RestoreProgress
+	(*Recover)(nil),               // 79: ebb.v1.Recover
+	(*ListRecoveries)(nil),        // 80: ebb.v1.ListRecoveries
+	(*RecoveryStep)(nil),          // 81: ebb.v1.RecoveryStep
+	(*Error)(nil),                 // 82: ebb.v1.Error
+	(*Permit)(nil),                // 83: ebb.v1.Permit
+	(*Span)(nil),                  // 84: ebb.v1.Span
+	(*GetResult)(nil),             // 85: ebb.v1.GetResult
+	(*TxnResult)(nil),             // 86: ebb.v1.TxnResult
+	(*PageResult)(nil),            // 87: ebb.v1.PageResult
+	(*PrepareResult)(nil),         // 88: ebb.v1.PrepareResult
+	(*CommitResult)(nil),          // 89: ebb.v1.CommitResult
+	(*Outcome)(nil),               // 90: ebb.v1.Outcome
+	(*HelloResult)(nil),           // 91: ebb.v1.HelloResult
+	(*LookupResult)(nil),          // 92: ebb.v1.LookupResult
+	(*Policy)(nil),                // 93: ebb.v1.Policy
+	(*Pin)(nil),                   // 94: ebb.v1.Pin
+	(*Status)(nil),                // 95: ebb.v1.Status
+	(*NodeStatus)(nil),            // 96: ebb.v1.NodeStatus
+	(*RangeList)(nil),             // 97: ebb.v1.RangeList
+	(*JoinResult)(nil),            // 98: ebb.v1.JoinResult
+	(*ReportResult)(nil),          // 99: ebb.v1.ReportResult
+	(*ControlResult)(nil),         // 100: ebb.v1.ControlResult
+	(*Job)(nil),                   // 101: ebb.v1.Job
+	(*JobList)(nil),               // 102: ebb.v1.JobList
+	(*PreviewResult)(nil),         // 103: ebb.v1.PreviewResult
+	(*StoredTransactionList)(nil), // 104: ebb.v1.StoredTransactionList
+	(*LeftKeys)(nil),              // 105: ebb.v1.LeftKeys
+	(*SavedPreview)(nil),          // 106: ebb.v1.SavedPreview
+	(*SliceCount)(nil),            // 107: ebb.v1.SliceCount
+	(*UserList)(nil),              // 108: ebb.v1.UserList
+	(*User)(nil),                  // 109: ebb.v1.User
+	(*FreezeList)(nil),            // 110: ebb.v1.FreezeList
+	(*FeedList)(nil),              // 111: ebb.v1.FeedList
+	(*ErasureList)(nil),           // 112: ebb.v1.ErasureList
+	(*Clocks)(nil),                // 113: ebb.v1.Clocks
+	(*ClockReading)(nil),          // 114: ebb.v1.ClockReading
+	(*BackupJobs)(nil),            // 115: ebb.v1.BackupJobs
+	(*BackupFile)(nil),            // 116: ebb.v1.BackupFile
+	(*BackupInspection)(nil),      // 117: ebb.v1.BackupInspection
+	(*RestoreProgress)(nil),       // 118: ebb.v1.RestoreProgress
+	(*Recoveries)(nil),            // 119: ebb.v1.Recoveries
+	(*RecoveryStepResult)(nil),    // 120: ebb.v1.RecoveryStepResult
 }
 var file_service_proto_depIdxs = []int32{
 	0,   // 0: ebb.v1.Request.call:type_name -> ebb.v1.Call
@@ -2745,53 +2837,58 @@ var file_service_proto_depIdxs = []int32{
 	76,  // 72: ebb.v1.Request.list_erasures:type_name -> ebb.v1.ListErasures
 	77,  // 73: ebb.v1.Request.confirm_erasures:type_name -> ebb.v1.ConfirmErasures
 	78,  // 74: ebb.v1.Request.forget_backups:type_name -> ebb.v1.ForgetBackups
-	79,  // 75: ebb.v1.Response.error:type_name -> ebb.v1.Error
-	80,  // 76: ebb.v1.Response.permit:type_name -> ebb.v1.Permit
-	81,  // 77: ebb.v1.Response.erased:type_name -> ebb.v1.Span
-	82,  // 78: ebb.v1.Response.get:type_name -> ebb.v1.GetResult
-	83,  // 79: ebb.v1.Response.txn:type_name -> ebb.v1.TxnResult
-	84,  // 80: ebb.v1.Response.page:type_name -> ebb.v1.PageResult
-	85,  // 81: ebb.v1.Response.prepare:type_name -> ebb.v1.PrepareResult
-	86,  // 82: ebb.v1.Response.commit:type_name -> ebb.v1.CommitResult
-	87,  // 83: ebb.v1.Response.outcome:type_name -> ebb.v1.Outcome
-	3,   // 84: ebb.v1.Response.wide:type_name -> ebb.v1.WideResult
-	88,  // 85: ebb.v1.Response.hello:type_name -> ebb.v1.HelloResult
-	89,  // 86: ebb.v1.Response.lookup:type_name -> ebb.v1.LookupResult
-	90,  // 87: ebb.v1.Response.policy:type_name -> ebb.v1.Policy
-	91,  // 88: ebb.v1.Response.pin:type_name -> ebb.v1.Pin
-	92,  // 89: ebb.v1.Response.status:type_name -> ebb.v1.Status
-	93,  // 90: ebb.v1.Response.node_status:type_name -> ebb.v1.NodeStatus
-	94,  // 91: ebb.v1.Response.ranges:type_name -> ebb.v1.RangeList
-	95,  // 92: ebb.v1.Response.join:type_name -> ebb.v1.JoinResult
-	96,  // 93: ebb.v1.Response.report:type_name -> ebb.v1.ReportResult
-	97,  // 94: ebb.v1.Response.control:type_name -> ebb.v1.ControlResult
-	98,  // 95: ebb.v1.Response.job:type_name -> ebb.v1.Job
-	99,  // 96: ebb.v1.Response.jobs:type_name -> ebb.v1.JobList
-	100, // 97: ebb.v1.Response.preview:type_name -> ebb.v1.PreviewResult
-	101, // 98: ebb.v1.Response.transaction_list:type_name -> ebb.v1.StoredTransactionList
-	102, // 99: ebb.v1.Response.left_keys:type_name -> ebb.v1.LeftKeys
-	103, // 100: ebb.v1.Response.saved_preview:type_name -> ebb.v1.SavedPreview
-	104, // 101: ebb.v1.Response.slice_count:type_name -> ebb.v1.SliceCount
-	105, // 102: ebb.v1.Response.users:type_name -> ebb.v1.UserList
-	106, // 103: ebb.v1.Response.user:type_name -> ebb.v1.User
-	107, // 104: ebb.v1.Response.freezes:type_name -> ebb.v1.FreezeList
-	108, // 105: ebb.v1.Response.feeds:type_name -> ebb.v1.FeedList
-	109, // 106: ebb.v1.Response.erasures:type_name -> ebb.v1.ErasureList
-	110, // 107: ebb.v1.Response.clocks:type_name -> ebb.v1.Clocks
-	111, // 108: ebb.v1.Response.clock_reading:type_name -> ebb.v1.ClockReading
-	112, // 109: ebb.v1.Response.backup_jobs:type_name -> ebb.v1.BackupJobs
-	113, // 110: ebb.v1.Response.backup_file:type_name -> ebb.v1.BackupFile
-	114, // 111: ebb.v1.Response.backup_inspection:type_name -> ebb.v1.BackupInspection
-	115, // 112: ebb.v1.Response.restore_progress:type_name -> ebb.v1.RestoreProgress
-	5,   // 113: ebb.v1.WideResult.parts:type_name -> ebb.v1.WideResult.Part
-	84,  // 114: ebb.v1.WideResult.sum:type_name -> ebb.v1.PageResult
-	81,  // 115: ebb.v1.WideResult.Part.bounds:type_name -> ebb.v1.Span
-	2,   // 116: ebb.v1.WideResult.Part.response:type_name -> ebb.v1.Response
-	117, // [117:117] is the sub-list for method output_type
-	117, // [117:117] is the sub-list for method input_type
-	117, // [117:117] is the sub-list for extension type_name
-	117, // [117:117] is the sub-list for extension extendee
-	0,   // [0:117] is the sub-list for field type_name
+	79,  // 75: ebb.v1.Request.recover:type_name -> ebb.v1.Recover
+	80,  // 76: ebb.v1.Request.list_recoveries:type_name -> ebb.v1.ListRecoveries
+	81,  // 77: ebb.v1.Request.recovery_step:type_name -> ebb.v1.RecoveryStep
+	82,  // 78: ebb.v1.Response.error:type_name -> ebb.v1.Error
+	83,  // 79: ebb.v1.Response.permit:type_name -> ebb.v1.Permit
+	84,  // 80: ebb.v1.Response.erased:type_name -> ebb.v1.Span
+	85,  // 81: ebb.v1.Response.get:type_name -> ebb.v1.GetResult
+	86,  // 82: ebb.v1.Response.txn:type_name -> ebb.v1.TxnResult
+	87,  // 83: ebb.v1.Response.page:type_name -> ebb.v1.PageResult
+	88,  // 84: ebb.v1.Response.prepare:type_name -> ebb.v1.PrepareResult
+	89,  // 85: ebb.v1.Response.commit:type_name -> ebb.v1.CommitResult
+	90,  // 86: ebb.v1.Response.outcome:type_name -> ebb.v1.Outcome
+	3,   // 87: ebb.v1.Response.wide:type_name -> ebb.v1.WideResult
+	91,  // 88: ebb.v1.Response.hello:type_name -> ebb.v1.HelloResult
+	92,  // 89: ebb.v1.Response.lookup:type_name -> ebb.v1.LookupResult
+	93,  // 90: ebb.v1.Response.policy:type_name -> ebb.v1.Policy
+	94,  // 91: ebb.v1.Response.pin:type_name -> ebb.v1.Pin
+	95,  // 92: ebb.v1.Response.status:type_name -> ebb.v1.Status
+	96,  // 93: ebb.v1.Response.node_status:type_name -> ebb.v1.NodeStatus
+	97,  // 94: ebb.v1.Response.ranges:type_name -> ebb.v1.RangeList
+	98,  // 95: ebb.v1.Response.join:type_name -> ebb.v1.JoinResult
+	99,  // 96: ebb.v1.Response.report:type_name -> ebb.v1.ReportResult
+	100, // 97: ebb.v1.Response.control:type_name -> ebb.v1.ControlResult
+	101, // 98: ebb.v1.Response.job:type_name -> ebb.v1.Job
+	102, // 99: ebb.v1.Response.jobs:type_name -> ebb.v1.JobList
+	103, // 100: ebb.v1.Response.preview:type_name -> ebb.v1.PreviewResult
+	104, // 101: ebb.v1.Response.transaction_list:type_name -> ebb.v1.StoredTransactionList
+	105, // 102: ebb.v1.Response.left_keys:type_name -> ebb.v1.LeftKeys
+	106, // 103: ebb.v1.Response.saved_preview:type_name -> ebb.v1.SavedPreview
+	107, // 104: ebb.v1.Response.slice_count:type_name -> ebb.v1.SliceCount
+	108, // 105: ebb.v1.Response.users:type_name -> ebb.v1.UserList
+	109, // 106: ebb.v1.Response.user:type_name -> ebb.v1.User
+	110, // 107: ebb.v1.Response.freezes:type_name -> ebb.v1.FreezeList
+	111, // 108: ebb.v1.Response.feeds:type_name -> ebb.v1.FeedList
+	112, // 109: ebb.v1.Response.erasures:type_name -> ebb.v1.ErasureList
+	113, // 110: ebb.v1.Response.clocks:type_name -> ebb.v1.Clocks
+	114, // 111: ebb.v1.Response.clock_reading:type_name -> ebb.v1.ClockReading
+	115, // 112: ebb.v1.Response.backup_jobs:type_name -> ebb.v1.BackupJobs
+	116, // 113: ebb.v1.Response.backup_file:type_name -> ebb.v1.BackupFile
+	117, // 114: ebb.v1.Response.backup_inspection:type_name -> ebb.v1.BackupInspection
+	118, // 115: ebb.v1.Response.restore_progress:type_name -> ebb.v1.RestoreProgress
+	119, // 116: ebb.v1.Response.recoveries:type_name -> ebb.v1.Recoveries
+	120, // 117: ebb.v1.Response.recovery_step:type_name -> ebb.v1.RecoveryStepResult
+	5,   // 118: ebb.v1.WideResult.parts:type_name -> ebb.v1.WideResult.Part
+	87,  // 119: ebb.v1.WideResult.sum:type_name -> ebb.v1.PageResult
+	84,  // 120: ebb.v1.WideResult.Part.bounds:type_name -> ebb.v1.Span
+	2,   // 121: ebb.v1.WideResult.Part.response:type_name -> ebb.v1.Response
+	122, // [122:122] is the sub-list for method output_type
+	122, // [122:122] is the sub-list for method input_type
+	122, // [122:122] is the sub-list for extension type_name
+	122, // [122:122] is the sub-list for extension extendee
+	0,   // [0:122] is the sub-list for field type_name
 }
 
 func init() { file_service_proto_init() }
@@ -2811,6 +2908,7 @@ func file_service_proto_init() {
 	file_freeze_proto_init()
 	file_maintenance_proto_init()
 	file_previews_proto_init()
+	file_recovery_proto_init()
 	file_repair_proto_init()
 	file_replication_proto_init()
 	file_restart_proto_init()
@@ -2893,6 +2991,9 @@ func file_service_proto_init() {
 		(*Request_ListErasures)(nil),
 		(*Request_ConfirmErasures)(nil),
 		(*Request_ForgetBackups)(nil),
+		(*Request_Recover)(nil),
+		(*Request_ListRecoveries)(nil),
+		(*Request_RecoveryStep)(nil),
 	}
 	file_service_proto_msgTypes[2].OneofWrappers = []any{
 		(*Response_Get)(nil),
@@ -2933,6 +3034,8 @@ func file_service_proto_init() {
 		(*Response_BackupFile)(nil),
 		(*Response_BackupInspection)(nil),
 		(*Response_RestoreProgress)(nil),
+		(*Response_Recoveries)(nil),
+		(*Response_RecoveryStep)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -48,6 +48,8 @@ type VersionsQuery struct {
 	Receipts bool `protobuf:"varint,240,opt,name=receipts,proto3" json:"receipts,omitempty"`
 	// Continues a page that had unfinished_receipt. The spans must be that receipt's anchor alone.
 	FromReceipt *KeyReceipt `protobuf:"bytes,241,opt,name=from_receipt,json=fromReceipt,proto3" json:"from_receipt,omitempty"`
+	// Lists what has survived of an interval in which a recovery may have lost writes. Otherwise only a copy may cross one.
+	AcrossGaps bool `protobuf:"varint,500,opt,name=across_gaps,json=acrossGaps,proto3" json:"across_gaps,omitempty"`
 	// The writes that the filter chooses. It chooses no rewind's version, and its transaction is not tested.
 	Filter *Filter `protobuf:"bytes,7,opt,name=filter,proto3" json:"filter,omitempty"`
 	// Those of the commits that sort after one, or before one.
@@ -142,6 +144,13 @@ func (x *VersionsQuery) GetFromReceipt() *KeyReceipt {
 		return x.FromReceipt
 	}
 	return nil
+}
+
+func (x *VersionsQuery) GetAcrossGaps() bool {
+	if x != nil {
+		return x.AcrossGaps
+	}
+	return false
 }
 
 func (x *VersionsQuery) GetFilter() *Filter {
@@ -682,7 +691,7 @@ var File_versions_proto protoreflect.FileDescriptor
 
 const file_versions_proto_rawDesc = "" +
 	"\n" +
-	"\x0eversions.proto\x12\x06ebb.v1\x1a\ffilter.proto\x1a\x11idempotency.proto\"\xa3\x03\n" +
+	"\x0eversions.proto\x12\x06ebb.v1\x1a\ffilter.proto\x1a\x11idempotency.proto\"\xc5\x03\n" +
 	"\rVersionsQuery\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x03R\x04from\x12\x13\n" +
 	"\x05up_to\x18\x02 \x01(\x03R\x04upTo\x12\x1a\n" +
@@ -691,7 +700,9 @@ const file_versions_proto_rawDesc = "" +
 	"\x04copy\x18\x05 \x01(\bR\x04copy\x12\x1c\n" +
 	"\tunchanged\x18\x06 \x01(\bR\tunchanged\x12\x1b\n" +
 	"\breceipts\x18\xf0\x01 \x01(\bR\breceipts\x126\n" +
-	"\ffrom_receipt\x18\xf1\x01 \x01(\v2\x12.ebb.v1.KeyReceiptR\vfromReceipt\x12&\n" +
+	"\ffrom_receipt\x18\xf1\x01 \x01(\v2\x12.ebb.v1.KeyReceiptR\vfromReceipt\x12 \n" +
+	"\vacross_gaps\x18\xf4\x03 \x01(\bR\n" +
+	"acrossGaps\x12&\n" +
 	"\x06filter\x18\a \x01(\v2\x0e.ebb.v1.FilterR\x06filter\x12&\n" +
 	"\x05after\x18\b \x01(\v2\x10.ebb.v1.CommitIDR\x05after\x12(\n" +
 	"\x06before\x18\t \x01(\v2\x10.ebb.v1.CommitIDR\x06before\x12/\n" +

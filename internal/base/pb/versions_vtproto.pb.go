@@ -34,6 +34,7 @@ func (m *VersionsQuery) CloneVT() *VersionsQuery {
 	r.Unchanged = m.Unchanged
 	r.Receipts = m.Receipts
 	r.FromReceipt = m.FromReceipt.CloneVT()
+	r.AcrossGaps = m.AcrossGaps
 	r.Filter = m.Filter.CloneVT()
 	r.After = m.After.CloneVT()
 	r.Before = m.Before.CloneVT()
@@ -251,6 +252,18 @@ func (m *VersionsQuery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.AcrossGaps {
+		i--
+		if m.AcrossGaps {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1f
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.FromReceipt != nil {
 		size, err := m.FromReceipt.MarshalToSizedBufferVT(dAtA[:i])
@@ -912,6 +925,9 @@ func (m *VersionsQuery) SizeVT() (n int) {
 		l = m.FromReceipt.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.AcrossGaps {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1459,6 +1475,26 @@ func (m *VersionsQuery) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 500:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AcrossGaps", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AcrossGaps = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3137,6 +3173,26 @@ func (m *VersionsQuery) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 500:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AcrossGaps", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AcrossGaps = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -43,8 +43,13 @@ func (c *coordinator) editUnbegun(change func(tx *meta.Tx, record *pb.BackupJob,
 // beginIncrement makes the run an increment, if one will do. If not, it resumes any full backup that has made way for it.
 func (c *coordinator) beginIncrement(base *pb.BackupID) error {
 	return c.editUnbegun(func(tx *meta.Tx, record *pb.BackupJob, at int64) error {
+		recovered, err := tx.LastRecovery()
+		if err != nil {
+			return err
+		}
 		// A base from the future means that the whole cluster has gone back to copies of its disks.
-		if base != nil && !fullIsDue(record, base, at) && base.At < at {
+		// One from before a recovery may have writes that the cluster has lost.
+		if base != nil && !fullIsDue(record, base, at) && base.At < at && base.At >= recovered.At {
 			if err := holdHistory(tx, record, base.At); !pb.Is(err, pb.Code_TOO_OLD) {
 				record.Run.Id, record.Run.From = &pb.BackupID{Full: base.Full, At: at}, base.At
 				return err

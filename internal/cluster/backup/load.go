@@ -101,7 +101,7 @@ func (l *Loader) loadRange(ctx context.Context, desc *pb.Range) error {
 	// Rewinds from before the backup's history may have left no trace. The range must not claim that there were none,
 	// or it would tell the sender of an old idempotency key that a write which was taken back is still in force.
 	out.Rewound = max(out.Rewound, full.From)
-	replica.BootstrapRestored(batch, desc, out, l.Source.At, thresholdsOf(full), l.Source.Freezes, l.Source.Erased)
+	replica.BootstrapRestored(batch, desc, out, thresholdsOf(full), l.Source)
 	l.done.Add(1)
 	return batch.Commit()
 }

@@ -17,6 +17,7 @@ import (
 
 // Plan is what the node that leads a restore needs in order to found the new cluster.
 type Plan struct {
+	Cluster     uint64
 	Source      *pb.RestoreSource
 	Settings    *pb.Settings
 	SplitKeys   [][]byte
@@ -50,8 +51,8 @@ func (d Destination) Plan(ctx context.Context, at int64, byDate bool) (*Plan, er
 		return nil, pb.Errorf(pb.Code_CONFLICT, "the old cluster's clocks may have been wrong at %s, so that date may name the wrong moment; give a timestamp", hlc.Format(at))
 	}
 	p := &Plan{
-		Source:   &pb.RestoreSource{Url: d.url, Id: m.Id, At: at, Attempt: d.rt.Uint64(), Clock: max(latest.RecordsAt, found.byAge()[0].At)},
-		Settings: m.Settings, UsersAt: latest.RecordsAt,
+		Source:  &pb.RestoreSource{Url: d.url, Id: m.Id, At: at, Attempt: d.rt.Uint64(), Clock: max(latest.RecordsAt, found.byAge()[0].At)},
+		Cluster: m.Cluster, Settings: m.Settings, UsersAt: latest.RecordsAt,
 		Inheritance: meta.Inheritance{Began: m.Began, Doubts: latest.Doubts},
 	}
 	if p.Inheritance.Erasures, err = d.erasures(ctx, latest); err != nil {
@@ -133,10 +134,32 @@ func (d Destination) inherit(ctx context.Context, p *Plan, m, latest *pb.BackupM
 			}
 			p.Source.Freezes = append(p.Source.Freezes, f)
 		}
+		if meta.IsRecovery(r) {
+			recovery := new(pb.Recovery)
+			if err := pb.DecodeStored(recovery, r.Value); err != nil {
+				return d.undecodable(m.Records.Name, err)
+			} else if err := p.inheritGaps(recovery); err != nil {
+				return err
+			} else if recovery.At > p.Source.At {
+				continue
+			}
+		}
 		if err := rewind.RestoreRecord(r, p.Source.At); err != nil {
 			return d.undecodable(m.Records.Name, err)
 		}
 		p.Inheritance.Records = append(p.Inheritance.Records, r)
+	}
+	return nil
+}
+
+// inheritGaps has the restored ranges refuse the reads that the old cluster refused after a recovery. The restore is such a read itself.
+func (p *Plan) inheritGaps(recovery *pb.Recovery) error {
+	for _, r := range recovery.Ranges {
+		if at := p.Source.At; at >= r.Gap.Until {
+			p.Source.Gaps = append(p.Source.Gaps, r.Gap)
+		} else if at > r.Gap.After {
+			return pb.Errorf(pb.Code_CONFLICT, "%s; restore a moment before or after that", keys.InGap(r.Gap).Message)
+		}
 	}
 	return nil
 }

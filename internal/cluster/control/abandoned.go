@@ -46,7 +46,7 @@ func (l *leader) noteAbandoned() {
 		return
 	}
 	l.step("recording abandoned keys", func(ctx context.Context) error {
-		if err := l.Meta.NoteAbandoned(ctx, dead, nodes); err != nil {
+		if err := l.Meta.NoteAbandoned(ctx, dead, nodes, records.Edition.At); err != nil {
 			return err
 		}
 		l.Logger.Warn("some keys can never be served again, since most of their nodes were declared lost", "spans", len(dead))

@@ -76,7 +76,7 @@ func (d *directory) entryFor(desc *pb.Range) *entry {
 	if ok && sameGeneration(known.state.Route.Range, desc) { // as nearly all are, and that one has been weeded for
 		return known
 	}
-	if !d.weedOut(desc) {
+	if !d.dropReplaced(desc) || !d.weedOut(desc) {
 		return nil
 	}
 	if known, ok = d.byStart.Get(e); ok {
@@ -101,6 +101,17 @@ func sole(rg *pb.Range) bool {
 	return voters == 1
 }
 
+// dropReplaced drops the entries of the ranges that a recovered one has replaced, and reports whether it has not been replaced itself.
+func (d *directory) dropReplaced(desc *pb.Range) (current bool) {
+	at, current := &entry{start: desc.Span.GetStart()}, true
+	d.byStart.DescendLessOrEqual(at, func(e *entry) bool {
+		current = !keys.Replaces(e.state.Route.Range, desc)
+		return false
+	})
+	d.dropWithin(desc, func(other *pb.Range) bool { return keys.Replaces(desc, other) })
+	return current
+}
+
 // weedOut drops the entries that a descriptor shows to be from a copy of a folder, and reports whether it is not such a one itself.
 // No range goes back to one voter, so a range with one cannot start within a range with more, whatever their generations.
 func (d *directory) weedOut(desc *pb.Range) (sound bool) {
@@ -113,19 +124,24 @@ func (d *directory) weedOut(desc *pb.Range) (sound bool) {
 		})
 		return sound
 	}
-	var copies []*entry
-	d.byStart.AscendGreaterOrEqual(at, func(e *entry) bool {
+	d.dropWithin(desc, sole)
+	return true
+}
+
+// dropWithin drops chosen entries of those that start within a range.
+func (d *directory) dropWithin(desc *pb.Range, chosen func(*pb.Range) bool) {
+	var dropped []*entry
+	d.byStart.AscendGreaterOrEqual(&entry{start: desc.Span.GetStart()}, func(e *entry) bool {
 		within := keys.Contains(desc.Span, e.start)
-		if within && sole(e.state.Route.Range) {
-			copies = append(copies, e)
+		if within && chosen(e.state.Route.Range) {
+			dropped = append(dropped, e)
 		}
 		return within
 	})
-	for _, e := range copies {
+	for _, e := range dropped {
 		d.byStart.Delete(e)
 		delete(d.led[e.state.Route.Leader], e)
 	}
-	return true
 }
 
 // supersedes lets a follower's word count only where it tells of a newer descriptor. A leader's own word counts

@@ -84,7 +84,8 @@ func (p *picture) diagnose(now time.Duration, f Facts) *diagnosis {
 		return true
 	})
 	for _, span := range f.Policy.GetAbandoned() {
-		d.addf(pb.Problem_RANGE_ABANDONED, 0, 0, "the keys %s can never be read or written again, since most of their nodes were declared lost", keys.Format(span))
+		d.addf(pb.Problem_RANGE_ABANDONED, 0, 0, "the keys %s can never be read or written again, since most of their nodes were declared lost, "+
+			"unless you rebuild them with `ebb ranges recover`", keys.Format(span))
 	}
 	d.standIns(f.Nodes)
 	d.stores()
@@ -234,12 +235,20 @@ func (d *diagnosis) metaRange(f Facts) {
 	if f.metaDown {
 		why := cmp.Or(d.reasons[pb.MetaRange], "the meta range does not answer")
 		d.addf(pb.Problem_RANGE_UNAVAILABLE, pb.MetaRange, 0, "%s (%d of its %d nodes are up). Until it is back, "+
-			"ranges that have a majority serve, but rewinds, pins, settings, joins, repair and collection wait", why, up, up+len(down))
+			"ranges that have a majority serve, but rewinds, pins, settings, joins, repair and collection wait%s", why, up, up+len(down), lastResort(up, down))
 	} else if rg := f.Meta.GetRange(); d.short(rg) {
 		d.addf(pb.Problem_UNDER_REPLICATED, pb.MetaRange, 0, "the meta range has %d of %d replicas up", up, max(d.wanted, len(rg.GetMembers())))
 	} else if len(d.stopping.others(f.metaBehind)) > 0 {
 		d.inChange(pb.MetaRange, "the meta range has yet to catch up on %s", text.Nodes(f.metaBehind))
 	}
+}
+
+// lastResort returns the advice for a range, if most of its voters are down.
+func lastResort(up int, down []uint32) string {
+	if up > len(down) {
+		return ""
+	}
+	return "; only if those that are down have lost their disks, see `ebb ranges recover`"
 }
 
 // inChange is for a range that lacks no node, and cannot yet spare one.
@@ -264,7 +273,7 @@ func (d *diagnosis) userRange(state *pb.RangeState, settled bool) {
 	case rg.Id == 0:
 		d.inChange(0, "the range of the keys %s has yet to be reported", keys.Format(rg.Span))
 	case up <= len(down):
-		unavailable("range %d (%s) has %d of %d replicas up; nodes down: %v", rg.Id, keys.Format(rg.Span), up, up+len(down), down)
+		unavailable("range %d (%s) has %d of %d replicas up; nodes down: %v%s", rg.Id, keys.Format(rg.Span), up, up+len(down), down, lastResort(up, down))
 	case settled && !d.live[r.Leader]:
 		unavailable("%s", cmp.Or(d.reasons[rg.Id], fmt.Sprintf("range %d (%s) has no leader", rg.Id, keys.Format(rg.Span))))
 	case d.short(rg):

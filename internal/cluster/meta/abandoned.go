@@ -7,10 +7,13 @@ import (
 	"github.com/ebbkv/ebb/internal/base/pb"
 )
 
-// NoteAbandoned records the set of keys whose ranges can never serve again, as some nodes have shown it.
-// It fails if the registry has a node besides those, which may just have joined.
-func (db *DB) NoteAbandoned(ctx context.Context, spans []*pb.Span, asked []*pb.Node) error {
+// NoteAbandoned records the set of keys whose ranges can never serve again, as some nodes have shown it since a timestamp.
+// It fails if a recovery has run meanwhile, or if the registry has a node besides those, which may just have joined.
+func (db *DB) NoteAbandoned(ctx context.Context, spans []*pb.Span, asked []*pb.Node, since int64) error {
 	return db.Update(ctx, func(tx *Tx) error {
+		if err := tx.checkNoRecovery(since); err != nil {
+			return err
+		}
 		nodes, err := tx.nodes()
 		if err != nil {
 			return err

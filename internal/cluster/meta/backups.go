@@ -10,7 +10,7 @@ import (
 	"github.com/ebbkv/ebb/internal/base/pb"
 )
 
-// Export is one consistent reading of the records that a restored cluster needs. Of this package's, those are the users and
+// Export is one consistent reading of the records that a restored cluster needs. Of this package's, those are the users, the recoveries and
 // the named pins, beside the settings and doubts in Policy. Nodes, epochs and named feeds belong to the old cluster alone.
 type Export struct {
 	// Fingerprint changes whenever one of the records does.
@@ -23,7 +23,7 @@ type Export struct {
 // Export reads the keys of those records, and of other packages' records under some prefixes. It does not read
 // their values, which may be large and seldom change.
 func (db *DB) Export(ctx context.Context, prefixes ...string) (*Export, error) {
-	x := &Export{tx: db.begin(ctx), prefixes: append([]string{pinPrefix, userPrefix}, prefixes...)}
+	x := &Export{tx: db.begin(ctx), prefixes: append([]string{pinPrefix, userPrefix, recoveryPrefix}, prefixes...)}
 	entries, err := x.read(true)
 	x.Fingerprint = fingerprint(entries)
 	return x, err

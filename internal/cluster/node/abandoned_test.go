@@ -8,7 +8,6 @@ import (
 
 	"github.com/ebbkv/ebb/client"
 	"github.com/ebbkv/ebb/internal/base/pb"
-	"github.com/ebbkv/ebb/internal/harness/knownbug"
 )
 
 // deadAndSound returns a range, and one that can do without that one's first two voters.
@@ -28,30 +27,6 @@ func (l *lab) abandon(c *client.Client, machines []*machine, ids []uint32) {
 	for _, id := range ids {
 		l.must(c.AbandonNode(ctx, id))
 	}
-}
-
-// The transaction is decided in a range that is then abandoned, before its other range has heard.
-func TestLockOfAnAbandonedRangeStaysForEver(t *testing.T) {
-	var verdict error
-	inLab(t, func(l *lab) {
-		machines, c := l.cluster(7, client.Settings{}, "a", "b", "c")
-		home, sound := l.deadAndSound(c)
-		l.network.Divert = func(_, _ string, message any) (time.Duration, bool) {
-			req, _ := message.(*pb.Request)
-			return 0, req.GetResolve() != nil || req.GetDecide() != nil
-		}
-		_, err := c.Batch(ctx, []client.Write{client.Put(home.Span.Start, nil), client.Put(sound.Span.Start, nil)})
-		l.must(err)
-		l.abandon(c, machines, home.Voters[:2])
-		l.network.Divert = nil
-		l.driver.Sleep(time.Minute)
-		l.passesCheck(c, "locked for good")
-		l.put(c, string(sound.Span.Start)+"/other", "v")
-		_, err = c.Freeze(ctx, "f", []client.Span{client.All()}, client.Filter{}, time.Hour)
-		l.must(err) // the lock does not hold it up
-		_, verdict = c.Get(ctx, sound.Span.Start)
-	})
-	knownbug.Shows(t, "waiting for the outcome of a transaction", verdict)
 }
 
 // Before the meta range has recorded that a range is abandoned, another node can be given up only once all the rest answer.

@@ -9,6 +9,7 @@ import (
 	"github.com/ebbkv/ebb/internal/base/hlc"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/sched"
+	"github.com/ebbkv/ebb/internal/cluster/meta"
 	"github.com/ebbkv/ebb/internal/kv/route"
 )
 
@@ -142,9 +143,13 @@ func (m *member) readClocks(ctx context.Context, nodes []*pb.Node, reference int
 		}
 		return walls
 	}
-	ask, asked := &pb.ReadClock{Physical: m.knownTime(), Reference: reference}, m.rt.Mono()
+	ask, asked := &pb.ReadClock{Physical: m.knownTime(), Reference: reference, Sender: m.id}, m.rt.Mono()
 	m.poll(ctx, nodes, &pb.Request{Op: &pb.Request_ReadClock{ReadClock: ask}}, sched.Forever, func(n *pb.Node, resp *pb.Response) bool {
 		reading := resp.GetClockReading()
+		if reading.GetLost() {
+			m.learnOwnLoss()
+			return true
+		}
 		if all {
 			unknown = max(unknown, int(reading.GetJoined())-joined)
 		}
@@ -192,6 +197,9 @@ func (m *member) knownTime() int64 {
 
 // readClock answers another node. It needs no store, which does not serve until the time is known.
 func (m *member) readClock(ask *pb.ReadClock) *pb.Response {
+	if meta.FindNode(m.known.Load().Nodes, ask.GetSender()).GetState() == pb.Node_LOST {
+		return &pb.Response{Result: &pb.Response_ClockReading{ClockReading: &pb.ClockReading{Lost: true}}}
+	}
 	m.clock.Lift(ask.GetPhysical()) // not Set, since a request may be of any age
 	if ask.GetReference() != 0 {
 		// Both of the sender's times are equally late, so their difference is not.

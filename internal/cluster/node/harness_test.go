@@ -18,6 +18,8 @@ import (
 	"github.com/ebbkv/ebb/internal/cluster/node"
 	"github.com/ebbkv/ebb/internal/harness/sim/simnet"
 	"github.com/ebbkv/ebb/internal/harness/sim/world"
+	"github.com/ebbkv/ebb/internal/storage/object"
+	"github.com/ebbkv/ebb/internal/storage/object/objecttest"
 )
 
 // lab is a test's machines, in virtual time. Set EBB_TEST_LOG to see what their nodes log.
@@ -28,6 +30,8 @@ type lab struct {
 	driver   *world.Process
 	machines []*machine
 	clients  int
+	// backups is the store at every URL.
+	backups objecttest.Memory
 	// hosts, if set, has host names for the nodes and clients that start afterwards.
 	hosts map[string][2][]string
 }
@@ -171,6 +175,7 @@ func (l *lab) boot(m *machine) (err error) {
 	m.node, err = node.Start(node.Config{
 		Runtime: p, FS: fillable{m.disk, m}, Dir: "data", Logger: logger, Address: m.address, Join: m.join, Memory: 4 << 20, Simulated: true,
 		Machine: m.unused, Versions: m.versions, Zone: m.zone, CertExpires: m.certExpires,
+		Backups: func(string) (object.Store, error) { return l.backups.Through(nil), nil },
 		Network: l.withNames(m.endpoint), SendPacket: m.endpoint.SendPacket, Fatal: func(err error) { m.fatal = err },
 	})
 	if err != nil {

@@ -17,6 +17,7 @@ import (
 	"github.com/ebbkv/ebb/internal/cluster/control"
 	"github.com/ebbkv/ebb/internal/cluster/epoch"
 	"github.com/ebbkv/ebb/internal/cluster/meta"
+	"github.com/ebbkv/ebb/internal/cluster/recovery"
 	"github.com/ebbkv/ebb/internal/cluster/rewind"
 	"github.com/ebbkv/ebb/internal/cluster/timekeep"
 	"github.com/ebbkv/ebb/internal/kv/route"
@@ -43,6 +44,7 @@ type member struct {
 	store       *store.Store
 	jobs        *rewind.Jobs
 	backups     *backup.Jobs
+	recoveries  *recovery.Service
 	coordinator *txn.Coordinator
 	control     *control.Controller
 	rounds      *timekeep.Rounds

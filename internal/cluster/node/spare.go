@@ -20,7 +20,8 @@ import (
 // Silent nodes prove nothing: if they make up a range's majority, they may have moved it anywhere, also onto the node that is to be given up.
 
 const (
-	abandonAdvice = "; if the disks are gone for good, and those keys with them, add --abandon-ranges"
+	recoverAdvice = "; if the disks are gone for good, see `ebb ranges recover`"
+	abandonAdvice = recoverAdvice + ", or add --abandon-ranges to do without those keys"
 	// proofPatience gives ranges the time to elect leaders, if the node has only just stopped.
 	proofPatience = 4 * time.Second
 )
@@ -132,7 +133,7 @@ func isGone(nodes []*pb.Node, id uint32) bool { return meta.FindNode(nodes, id).
 
 func withAbandon(rg *pb.Range, advice string) string {
 	if rg.Id == pb.MetaRange {
-		return advice
+		return advice + recoverAdvice
 	}
 	return advice + abandonAdvice
 }

@@ -209,6 +209,9 @@ func (j *Jobs) plan(ctx context.Context, req *pb.StartRewind) (*pb.Job, error) {
 	if undone.At == 0 {
 		return nil, pb.Errorf(pb.Code_CONFLICT, "rewind %d has not committed, so there is nothing to undo", undone.Id)
 	}
+	if undone.SpanCount == 0 {
+		return nil, pb.Errorf(pb.Code_CONFLICT, "rewind %d cannot be undone: %s; rewind its keys to %d instead", undone.Id, lostPlan, undone.At-1)
+	}
 	j.cfg.Clock.Forward(undone.At) // another node's clock issued it, and may be ahead
 	spans, err := j.allSpans(ctx, undone)
 	return &pb.Job{Spans: spans, To: undone.At - 1, Leave: undone.Leave, Rule: undone.UndoRule(req.Dependents), Undoes: undone.Id, Reason: req.Reason}, err

@@ -29,6 +29,6 @@ func (r *Replica) Stranded() *pb.Problem {
 		return nil
 	}
 	return &pb.Problem{Kind: pb.Problem_RANGE_ABANDONED, Range: r.desc.Id, Node: r.env.Node, Message: fmt.Sprintf(
-		"range %d has keys that are locked for good, within %s: only an abandoned range knew the outcome of their transaction",
+		"range %d has keys that are locked for good, within %s: only an abandoned range knew the outcome of their transaction, and only `ebb ranges recover` frees them",
 		r.desc.Id, keys.Format(keys.Hull(keys.Normalize(locked))))}
 }

@@ -21,6 +21,8 @@ type recordSet[T any] interface {
 
 // recordKinds lists the sets. To add one, give it a field in state, a key prefix, and a line here.
 var recordKinds = []recordKind{
+	kindOf(gapsKey, func(s *state) *gapSet { return &s.gaps }),
+	kindOf(commitsKey, func(s *state) *commitSet { return &s.commits }),
 	kindOf(lockKey, func(s *state) *lockTable { return &s.locks }),
 	kindOf(pinnedKey, func(s *state) *pinnedSet { return &s.pinned }),
 	kindOf(markerKey, func(s *state) *markerSet { return &s.markers }),

@@ -74,6 +74,7 @@ func (r *Replica) commitFence(l *lock, at int64) {
 	}
 	marker = marker.CloneVT()
 	r.markers.add(r.records(), marker)
+	r.noteCommit(f, at)
 	r.noteWrite(at)
 	r.changes.writers.noteUnattributed(at)
 	r.indexRewind(marker)

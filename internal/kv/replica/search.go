@@ -78,6 +78,7 @@ func (r *Replica) describeTry(t *pb.Txn) soughtTry {
 			s.receipt = d.Outcome
 		}
 	}
+	s.complete = s.complete && !r.gaps.mayHaveLost(t)
 	return s
 }
 

@@ -12,6 +12,8 @@ import (
 const (
 	appliedKey   = "a"
 	erasureKey   = "e"
+	commitsKey   = "c"
+	gapsKey      = "g"
 	pinnedKey    = "p"
 	rangeKey     = "r"
 	tombstoneKey = "t"
@@ -27,6 +29,8 @@ type state struct {
 	desc    *pb.Range
 	applied *pb.Applied
 
+	gaps      gapSet
+	commits   commitSet
 	locks     lockTable
 	decisions decisionTable
 	markers   markerSet

@@ -79,6 +79,9 @@ func (r *Replica) earliest(spans []*pb.Span) int64 {
 // keeps answers right. The window is checked too so that a refusal does not depend on how far
 // collection happens to have got.
 func (r *Replica) checkHistory(q *Request, at int64) error {
+	if err := r.gaps.checkRead(q, at); err != nil {
+		return err
+	}
 	if from := keys.Oldest(q.GetPage()); from > 0 {
 		at = min(at, from)
 	}

@@ -142,6 +142,8 @@ func (l *loop) checkRemoved(r *replica.Replica) {
 			for _, route := range append([]*pb.Route{response.GetLookup().GetMeta()}, response.GetLookup().GetRoutes()...) {
 				if by := route.GetRange(); by.GetId() == desc.Id && !r.Stopped() && consensus.Excludes(by, r.Group().ID()) {
 					r.Remove(by)
+				} else if !r.Stopped() && keys.Replaces(by, r.Range()) && keys.Encloses(by.Span, r.Range().Span) {
+					r.Drop() // a recovery may still need one that has other keys too
 				}
 			}
 		})

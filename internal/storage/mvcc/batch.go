@@ -74,13 +74,18 @@ func (b *Batch) DeleteRecord(rangeID uint64, key string) {
 	b.check(b.batch.Delete(b.scratch, nil))
 }
 
-// Clear removes all of a range's records, its index, and every version and receipt in span.
-func (b *Batch) Clear(rangeID uint64, s Space, span *pb.Span) {
+// ClearRecords removes all of a range's records, and its index.
+func (b *Batch) ClearRecords(rangeID uint64) {
 	b.rewrites.forget(rangeID)
 	lower, upper := recordBounds(rangeID)
 	b.check(b.batch.DeleteRange(lower, upper, nil))
 	lower, upper = indexBounds(rangeID)
 	b.check(b.batch.DeleteRange(lower, upper, nil))
+}
+
+// Clear is ClearRecords, and also removes every version and receipt in span.
+func (b *Batch) Clear(rangeID uint64, s Space, span *pb.Span) {
+	b.ClearRecords(rangeID)
 	if b.clearVersions(s.bounds(span)); s == User {
 		b.clearReceipts(span)
 	}

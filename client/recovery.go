@@ -1,0 +1,122 @@
+package client
+
+import (
+	"context"
+	"time"
+
+	"github.com/ebbkv/ebb/internal/base/pb"
+)
+
+// recoveryTimeout replaces the client's timeout for a recovery, which may copy many ranges.
+const recoveryTimeout = time.Hour
+
+// RecoverOptions says what a last-resort recovery may do.
+type RecoverOptions struct {
+	// Lost names the nodes to give up for good, besides those that already are. The caller attests that they have
+	// stopped, and are not merely paused or cut off. Every other node must be running.
+	Lost []uint32
+	// Backup is the URL of the cluster's backups. The latest is used for the keys that have no newer replica.
+	Backup string
+	// AllowEmpty lets the keys that have neither a replica nor a backup start out empty.
+	AllowEmpty bool
+}
+
+// RecoverySource says what a range is rebuilt from.
+type RecoverySource int
+
+// The sources.
+const (
+	FromNothing RecoverySource = iota
+	FromSurvivor
+	FromBackup
+)
+
+func (s RecoverySource) String() string { return name(s, "nothing", "survivor", "backup") }
+
+// RecoveredRange is keys that were rebuilt. They have every write up to Exact, and may lack those from then until Until.
+// Reads as of a time between the two fail with ErrTooOld.
+type RecoveredRange struct {
+	Span         Span
+	Exact, Until Timestamp
+	Source       RecoverySource
+	// Node and Bytes are those of the surviving replica.
+	Node  uint32
+	Bytes uint64
+}
+
+// Recovery describes one last-resort recovery. The zero value says that there was nothing to recover.
+type Recovery struct {
+	// ID is 0 in a preview.
+	ID   uint64
+	At   Timestamp
+	User string
+	Lost []uint32
+	// Finished is false in a preview, and if the recovery must be run again.
+	Finished bool
+	Ranges   []RecoveredRange
+	// Meta is set if the meta range was rebuilt. It has no span.
+	Meta *RecoveredRange
+	// Stranded counts the transactions that had locks in sound ranges, and were to be decided in the lost ones.
+	Stranded int
+	// MissedRewinds committed while some of their keys may have lost writes, so those keys may lack them.
+	MissedRewinds []uint64
+	// FoundRewinds had committed, though the meta range had lost that. CancelledRewinds were undecided.
+	FoundRewinds, CancelledRewinds []uint64
+
+	record *pb.Recovery
+}
+
+// Needed reports whether there was anything to recover.
+func (r Recovery) Needed() bool { return r.record != nil }
+
+// PreviewRecovery says what Recover would do, and changes nothing. While the meta range is down, it lists no rewinds.
+func (c *Client) PreviewRecovery(ctx context.Context, opts RecoverOptions) (Recovery, error) {
+	return c.recover(ctx, opts, true)
+}
+
+// Recover rebuilds every range that has lost its majority, and returns once they serve. It may lose acknowledged writes.
+//
+// The client's timeout does not bound it. After ErrUnknownOutcome, call it again to finish. It fails with ErrConflict,
+// and changes nothing, if a node in Lost answers, if another does not, or if some keys would be left empty.
+func (c *Client) Recover(ctx context.Context, opts RecoverOptions) (Recovery, error) {
+	return c.recover(ctx, opts, false)
+}
+
+func (c *Client) recover(ctx context.Context, opts RecoverOptions, preview bool) (Recovery, error) {
+	if _, err := c.ClusterID(ctx); err != nil { // within the client's timeout
+		return Recovery{}, err
+	}
+	ctx, cancel := c.rt.WithTimeout(ctx, recoveryTimeout)
+	defer cancel()
+	req := &pb.Recover{Lost: opts.Lost, Backup: opts.Backup, AllowEmpty: opts.AllowEmpty, Preview: preview, Call: c.rt.Uint64()}
+	resp, err := c.ask(ctx, &pb.Request{TimeoutMs: uint32(recoveryTimeout.Milliseconds()), Op: &pb.Request_Recover{Recover: req}})
+	if done := resp.GetRecoveries().GetRecoveries(); len(done) > 0 {
+		return recoveryOf(done[0]), err
+	} else if why := resp.GetRecoveries().GetStopped(); why != "" {
+		err = errorf(ErrUnknownOutcome, "%s", why)
+	} else if err != nil && ctx.Err() != nil && !preview {
+		err = errorf(ErrUnknownOutcome, "the recovery may have begun, so run it again")
+	}
+	return Recovery{}, err
+}
+
+// Recoveries lists the recoveries that the cluster has had, oldest first.
+func (c *Client) Recoveries(ctx context.Context) ([]Recovery, error) {
+	resp, err := c.ask(ctx, &pb.Request{Op: &pb.Request_ListRecoveries{ListRecoveries: &pb.ListRecoveries{}}})
+	return each(resp.GetRecoveries().GetRecoveries(), recoveryOf), err
+}
+
+func recoveryOf(r *pb.Recovery) Recovery {
+	out := Recovery{
+		ID: r.Id, At: Timestamp(r.At), User: r.User, Lost: r.Lost, Finished: r.Finished, Ranges: each(r.Ranges, recoveredRangeOf), Stranded: len(strandedIn(r)),
+		MissedRewinds: r.MissedRewinds, FoundRewinds: r.FoundRewinds, CancelledRewinds: r.CancelledRewinds, record: r,
+	}
+	if r.Meta != nil {
+		out.Meta = new(recoveredRangeOf(r.Meta))
+	}
+	return out
+}
+
+func recoveredRangeOf(r *pb.RecoveredRange) RecoveredRange {
+	return RecoveredRange{spanOf(r.Gap.GetSpan()), Timestamp(r.Gap.GetAfter()), Timestamp(r.Gap.GetUntil()), RecoverySource(r.Source), r.Node, r.Bytes}
+}

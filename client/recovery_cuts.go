@@ -1,0 +1,134 @@
+package client
+
+import (
+	"context"
+	"iter"
+
+	"github.com/ebbkv/ebb/internal/base/keys"
+	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/kv/feed"
+	"github.com/ebbkv/ebb/internal/kv/route"
+	"github.com/ebbkv/ebb/internal/storage/chain"
+)
+
+// mostCutKeys bounds CutTransaction.Keys.
+const mostCutKeys = 100
+
+// CutTransaction is a transaction that a recovery has left without some of its writes.
+type CutTransaction struct {
+	// ID is zero for a stranded transaction that was aborted. None of its writes is there, though it may have been acknowledged.
+	ID TransactionID
+	// At is when it committed, or else when it took a lock.
+	At        Timestamp
+	Tag, User string
+	// Kept of its Total writes remain, the first 100 of them to Keys.
+	Kept, Total uint64
+	Keys        [][]byte
+	// Aborted encloses the writes that it had prepared in sound ranges, and that may have been dropped with their locks.
+	Aborted []Span
+}
+
+// CutOptions adjusts CutTransactions.
+type CutOptions struct {
+	// From, if set, leaves out the transactions that committed up to then. It is for a gap that starts before the retention window.
+	From Timestamp
+	// Progress, if set, is told up to when the search has got.
+	Progress func(Timestamp)
+}
+
+type sender struct{ client, sequence uint64 }
+
+func strandedIn(r *pb.Recovery) map[sender][]Span {
+	spans := map[sender][]Span{}
+	for _, t := range r.Stranded {
+		by := sender{t.Client, t.Sequence}
+		spans[by] = append(spans[by], spanOf(t.Span))
+	}
+	return spans
+}
+
+// Exact returns the timestamp up to which the recovery has lost no user's write.
+func (r Recovery) Exact() Timestamp {
+	exact := r.At
+	for _, rg := range r.Ranges {
+		exact = min(exact, rg.Exact)
+	}
+	return exact
+}
+
+// CutTransactions lists the transactions that have fewer writes than they made, in timestamp order, and then the stranded ones that were aborted.
+// A transaction that lay wholly in the lost ranges has left no trace, and is not listed.
+//
+// It reads every write that the cluster took during the recovery's gaps, and fails with ErrTooOld if those have left the retention window.
+func (c *Client) CutTransactions(ctx context.Context, r Recovery, opts CutOptions) iter.Seq2[CutTransaction, error] {
+	return func(yield func(CutTransaction, error) bool) {
+		if len(r.Ranges) == 0 {
+			return
+		}
+		stranded := strandedIn(r.record)
+		var t CutTransaction
+		for event, err := range c.survivingCommits(ctx, r, opts.From) {
+			if err != nil {
+				yield(CutTransaction{}, failure(ctx, err))
+				return
+			}
+			for _, v := range event.Writes[:min(len(event.Writes), mostCutKeys-len(t.Keys))] {
+				t.Keys = append(t.Keys, v.Key)
+			}
+			if t.Kept += uint64(len(event.Writes)); len(event.Writes) == 0 && opts.Progress != nil {
+				opts.Progress(Timestamp(event.At))
+			}
+			if len(event.Writes) == 0 || event.InsideCommit() {
+				continue
+			}
+			v := event.Writes[0]
+			by := sender{v.Client, v.Sequence}
+			t.ID, t.At, t.Tag, t.User = transactionID(v.At, chain.TxnOf(v.At, v.Client, v.Sequence)), Timestamp(v.At), v.Tag, v.User
+			t.Total, t.Aborted = v.Count, stranded[by]
+			if delete(stranded, by); v.RewoundTo == 0 && t.Kept < t.Total && !yield(t, nil) {
+				return
+			}
+			t = CutTransaction{}
+		}
+		for _, l := range r.record.Stranded {
+			by := sender{l.Client, l.Sequence}
+			if stranded[by] != nil && !yield(CutTransaction{At: Timestamp(l.Stamp), Tag: l.Tag, User: l.User, Aborted: stranded[by]}, nil) {
+				return
+			}
+			delete(stranded, by)
+		}
+	}
+}
+
+// survivingCommits is a feed of all keys through a recovery's gaps. A stranded transaction may have committed before those, but not before its lock.
+func (c *Client) survivingCommits(ctx context.Context, r Recovery, from Timestamp) iter.Seq2[feed.Event, error] {
+	start := int64(r.Exact())
+	for _, l := range r.record.Stranded {
+		start = min(start, l.Stamp)
+	}
+	return feed.Events(ctx, feed.Config{
+		Runtime: c.rt, Router: acrossGaps{c.router}, Limits: feed.UsualLimits,
+		Spans: []*pb.Span{keys.All()}, Start: feed.Watermark(min(max(start, int64(from), 1), int64(r.At))), Until: int64(r.At),
+	})
+}
+
+// acrossGaps has a feed read what has survived in gaps, without the values.
+type acrossGaps struct{ *route.Router }
+
+func surviving(q *pb.VersionsQuery) *pb.VersionsQuery {
+	q.AcrossGaps, q.NoValues, q.Previous = true, true, false
+	return q
+}
+
+func (r acrossGaps) PollVersions(ctx context.Context, p route.VersionPoll) error {
+	query := p.Query
+	p.Query = func() (int64, *pb.VersionsQuery) {
+		at, q := query()
+		return at, surviving(q)
+	}
+	return r.Router.PollVersions(ctx, p)
+}
+
+func (r acrossGaps) Versions(ctx context.Context, spans []*pb.Span, at int64, q *pb.VersionsQuery, opts ...route.ReadOptions) iter.Seq2[*pb.PageResult, error] {
+	return r.Router.Versions(ctx, spans, at, surviving(q), opts...)
+}

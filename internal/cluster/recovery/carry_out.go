@@ -1,0 +1,138 @@
+package recovery
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"github.com/ebbkv/ebb/internal/base/keys"
+	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/base/sched"
+	"github.com/ebbkv/ebb/internal/cluster/freeze"
+)
+
+// awaitWidth is how many new ranges are asked for their leader at once.
+const awaitWidth = 32
+
+// carryOut does what a plan calls for. The run holds every node's ticket.
+func (r *run) carryOut(p *plan) (*pb.Recovery, error) {
+	for _, step := range []func(*plan) error{r.recoverMeta, r.recoverRanges, r.dropRemnants} {
+		if err := step(p); err != nil {
+			return nil, err
+		}
+	}
+	record, err := r.lastRecovery()
+	if err != nil || record == nil || record.Finished {
+		return nil, err
+	}
+	if err := r.awaitLeaders(record); err != nil {
+		return nil, err
+	}
+	missed, err := r.missedRewinds(record)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := r.Runtime.WithTimeout(r.ctx, metaTimeout)
+	defer cancel()
+	return r.Meta.FinishRecovery(ctx, record, missed)
+}
+
+func (r *run) recoverMeta(p *plan) error {
+	if p.meta == nil {
+		return nil
+	}
+	informed := slices.MaxFunc(p.nodes, func(a, b *answer) int { return cmp.Compare(a.KnownAt, b.KnownAt) })
+	heard, err := r.tell(p, askTimeout, map[uint32]*pb.RecoveryStep{informed.node.Id: {Known: true}})
+	if err != nil {
+		return err
+	}
+	generation := p.generation()
+	desc := &pb.Range{Id: pb.MetaRange, Span: keys.All(), Generation: generation, Members: p.members(p.meta.Node, generation)}
+	from := &pb.RebuildMeta{Range: desc, Known: heard.Known, Epoch: p.epoch(), Recovery: r.describePlan(p)}
+	for _, a := range p.nodes {
+		from.Term = max(from.Term, a.Meet.GetMeta().GetTerm())
+	}
+	for _, replica := range p.replicas {
+		from.HighestRange, from.Rewinds = max(from.HighestRange, replica.Range.Id), append(append(from.Rewinds, replica.Fences...), replica.Commits...)
+		if replica.Range.Id == pb.MetaRange {
+			from.Term = max(from.Term, replica.Term)
+		}
+	}
+	if from.Term += keys.RecoveryJump; p.meta.Source == pb.RecoveredRange_BACKUP {
+		from.Records = r.backup.Inheritance.Records
+	}
+	if _, err = r.tell(p, metaTimeout, map[uint32]*pb.RecoveryStep{desc.Members[0].Node: {RebuildMeta: from}}); err == nil {
+		r.Router.Directory().SetMeta(&pb.Route{Range: desc})
+	}
+	return err
+}
+
+func (r *run) recoverRanges(p *plan) error {
+	if len(p.parts) == 0 {
+		return nil
+	}
+	id, freezes, err := r.record(p)
+	if err != nil {
+		return err
+	}
+	generation := p.generation()
+	for i, part := range p.parts {
+		part.Range = &pb.Range{Id: id + uint64(i), Span: part.From.Gap.Span, Generation: generation, Members: p.members(part.From.Node, generation)}
+	}
+	// The survivors come first, since a range from a backup destroys those that are in its way.
+	for _, source := range []pb.RecoveredRange_Source{pb.RecoveredRange_SURVIVOR, pb.RecoveredRange_BACKUP, pb.RecoveredRange_EMPTY} {
+		steps := map[uint32]*pb.RecoveryStep{}
+		for _, part := range p.parts {
+			if node := part.Range.Members[0].Node; part.From.Source == source {
+				steps[node] = cmp.Or(steps[node], &pb.RecoveryStep{Rebuild: &pb.Rebuild{Freezes: freezes}})
+				if steps[node].Rebuild.Parts = append(steps[node].Rebuild.Parts, part); source == pb.RecoveredRange_BACKUP {
+					steps[node].Rebuild.Backup = r.backup.Source
+				}
+			}
+		}
+		if _, err := r.tell(p, r.Runtime.Remaining(r.ctx), steps); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// record stores the gaps before any range serves with one. It returns the first of the new ranges' ids, and the freezes that they must start with.
+// Those are read once every node knows that the keys are no longer abandoned, so a later freeze waits for the new ranges.
+func (r *run) record(p *plan) (firstID uint64, _ []*pb.Freeze, err error) {
+	ctx, cancel := r.Runtime.WithTimeout(r.ctx, metaTimeout)
+	defer cancel()
+	// This also waits for the meta range to serve. Until then this node may not know the time.
+	if firstID, err = r.Meta.ReserveRanges(ctx, uint64(len(p.parts))); err == nil {
+		err = r.Meta.BeginRecovery(ctx, r.describePlan(p))
+	}
+	if err == nil {
+		err = r.Node.Publish(ctx)
+	}
+	if err != nil {
+		return 0, nil, err
+	}
+	listed, err := freeze.Service{Meta: r.Meta}.Handle(ctx, &pb.Request{Op: &pb.Request_ListFreezes{}})
+	return firstID, listed.GetFreezes().GetFreezes(), err
+}
+
+func (r *run) dropRemnants(p *plan) error {
+	steps := map[uint32]*pb.RecoveryStep{}
+	for _, remnant := range p.remnants {
+		steps[remnant.node] = &pb.RecoveryStep{Drop: append(steps[remnant.node].GetDrop(), remnant.Range.Id)}
+	}
+	_, err := r.tell(p, metaTimeout, steps)
+	return err
+}
+
+// awaitLeaders returns once each new range has been copied to a second node, and serves.
+func (r *run) awaitLeaders(record *pb.Recovery) error {
+	errs := make([]error, len(record.Ranges))
+	sched.Parallel(r.Runtime, len(errs), awaitWidth, func(i int) {
+		errs[i] = r.Router.Each(r.ctx, []*pb.Span{record.Ranges[i].Gap.Span}, 1, func(ctx context.Context, _ *pb.Range, part []*pb.Span) error {
+			_, err := r.Router.Do(ctx, &pb.Request{Op: &pb.Request_FindLeader{FindLeader: &pb.FindLeader{Key: part[0].GetStart()}}})
+			return err
+		})
+	})
+	return cmp.Or(errs...)
+}

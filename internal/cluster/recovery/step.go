@@ -1,0 +1,124 @@
+package recovery
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/base/sched"
+	"github.com/ebbkv/ebb/internal/cluster/backup"
+	"github.com/ebbkv/ebb/internal/cluster/meta"
+	"github.com/ebbkv/ebb/internal/cluster/rewind"
+	"github.com/ebbkv/ebb/internal/kv/store"
+)
+
+// Step does this node's part of one step.
+func (s *Service) Step(ctx context.Context, step *pb.RecoveryStep) (*pb.RecoveryStepResult, error) {
+	if step.Ticket == 0 && !step.Claim {
+		return s.describe()
+	}
+	step = step.CloneVT() // replicas keep parts of it
+	return sched.WithLock(ctx, s.stepping, func() (*pb.RecoveryStepResult, error) {
+		switch {
+		case step.Claim:
+			s.Node.Hear(step.Meet)
+			return s.nextTicket(), s.Node.Save()
+		case step.Ticket != s.ticket:
+			return nil, pb.Errorf(pb.Code_UNAVAILABLE, "the node has restarted, or another recovery has begun")
+		case step.Known:
+			return &pb.RecoveryStepResult{Known: s.Node.Known()}, nil
+		case step.RebuildMeta != nil:
+			return s.nextTicket(), s.rebuildMeta(step.RebuildMeta)
+		case step.Rebuild != nil:
+			return s.nextTicket(), s.rebuild(ctx, step.Rebuild)
+		case len(step.Drop) > 0:
+			return s.nextTicket(), s.Store.DropReplicas(step.Drop)
+		}
+		return s.describe()
+	})
+}
+
+// nextTicket voids the last. Each change uses one up, so a second copy of its request does nothing.
+func (s *Service) nextTicket() *pb.RecoveryStepResult {
+	s.ticket = max(1, s.Runtime.Uint64())
+	return &pb.RecoveryStepResult{Ticket: s.ticket}
+}
+
+func (s *Service) describe() (*pb.RecoveryStepResult, error) {
+	life, stopped := s.Store.Life()
+	replicas, err := s.Store.Describe()
+	if err = cmp.Or(stopped, err); err != nil {
+		return nil, err
+	}
+	told := map[uint64]bool{} // a rewind is remembered by thousands of ranges
+	for _, r := range replicas {
+		r.Commits = slices.DeleteFunc(slices.Clone(r.Commits), func(c *pb.RewindCommit) bool { return told[c.Job] })
+		for _, c := range r.Commits {
+			told[c.Job] = true
+		}
+	}
+	known := s.Node.Known()
+	return &pb.RecoveryStepResult{
+		Meet: &pb.Control_Meet{Nodes: known.Nodes, Meta: s.Router.Directory().Meta()},
+		Life: life, Replicas: replicas, KnownAt: known.Edition.GetAt(), Epoch: s.Node.Epoch(),
+	}, nil
+}
+
+func (s *Service) rebuildMeta(from *pb.RebuildMeta) error {
+	s.Logger.Warn("rebuilding the meta range", "from", from.Recovery.Meta.Source.String(), "nodes", from.Range.Voters())
+	s.Clock.Forward(from.Recovery.At)
+	reads := slices.Concat(meta.RebuildingReads(), rewind.RebuildingReads())
+	return s.Store.RebuildMeta(from.Range, from.Term, reads, func(records []*pb.MetaRecord) ([]*pb.Write, error) {
+		b := meta.Rebuild(slices.Concat(records, from.Records))
+		for _, r := range from.Records {
+			b.Tx.Put(string(r.Key), r.Value)
+		}
+		if err := rewind.Rebuild(b, from); err != nil {
+			return nil, err
+		}
+		return b.Finish(from)
+	})
+}
+
+// rebuild is given parts that all have the same kind of source.
+func (s *Service) rebuild(ctx context.Context, r *pb.Rebuild) error {
+	if len(r.Parts) == 0 {
+		return nil
+	}
+	from := r.Parts[0].From
+	s.Logger.Warn("rebuilding ranges that have lost their majority", "ranges", len(r.Parts), "from", from.Source.String())
+	switch s.Clock.Forward(from.Gap.Until); from.Source {
+	case pb.RecoveredRange_SURVIVOR:
+		return s.Store.RebuildFromSurvivors(r.Parts, r.Freezes)
+	case pb.RecoveredRange_BACKUP:
+		return errors.Join(s.loadBackup(ctx, r), s.Scratch.FS.RemoveAll(s.Scratch.Dir))
+	default:
+		return s.Store.RebuildEmpty(r.Parts, r.Freezes)
+	}
+}
+
+// loadBackup restores the ranges beside the node's store, and only then copies them in. So a damaged backup destroys no survivor.
+func (s *Service) loadBackup(ctx context.Context, r *pb.Rebuild) error {
+	from, err := backup.Open(s.Runtime, s.Backups, r.Backup.Url)
+	if err = cmp.Or(err, s.Scratch.FS.MkdirAll(s.Scratch.Dir, 0o700)); err != nil {
+		return err
+	}
+	var ranges []*pb.Range
+	for _, p := range r.Parts {
+		ranges, r.Backup.Gaps = append(ranges, p.Range), append(r.Backup.Gaps, p.From.Gap)
+	}
+	r.Backup.Freezes = r.Freezes
+	if err := (&backup.Loader{From: from, Source: r.Backup}).Load(ctx, s.Scratch, ranges); err != nil {
+		return err
+	}
+	loaded, err := store.OpenToRestore(s.Scratch)
+	if err != nil {
+		return err
+	}
+	for i := 0; i < len(ranges) && err == nil; i++ {
+		err = s.Store.Adopt(ctx, loaded, ranges[i])
+	}
+	return errors.Join(err, loaded.Close())
+}

@@ -1,0 +1,96 @@
+package rewind
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/ebbkv/ebb/internal/base/keys"
+	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/cluster/meta"
+)
+
+const (
+	lostPlan = "its plan was lost with the meta range"
+	// skippedIDs keeps the id of a rewind that was lost without a trace from coming to mean another.
+	skippedIDs = 1000
+)
+
+// RebuildingReads returns the prefixes of the records that Rebuild needs.
+func RebuildingReads() []string { return []string{jobPrefix, lastIDKey} }
+
+// Rebuild settles the jobs of a meta range that may have lost its latest records, and notes them in the recovery.
+//
+// A rewind has committed if any range says so. Its remaining fences then commit too, as they ask for the outcome.
+// Every other undecided job is cancelled. Nobody has seen it take effect, and its user may have cancelled it already.
+func Rebuild(b *meta.Rebuilding, from *pb.RebuildMeta) error {
+	stored, err := meta.DecodeAll[pb.Job](b.List(jobPrefix))
+	if err != nil {
+		return err
+	}
+	jobs, commits, last := map[uint64]*pb.Job{}, map[uint64]*pb.RewindCommit{}, decodeID(b.Get(lastIDKey).Value)
+	for _, pin := range from.Known.Policy.Pins {
+		if id, _ := strconv.ParseUint(strings.TrimPrefix(pin.Name, "rewind/"), 10, 64); id != 0 && pin.Name == pinName(id) {
+			jobs[id] = &pb.Job{Id: id, To: pin.At, User: pin.Owner, Requested: from.Recovery.At, Reason: lostPlan}
+		}
+	}
+	for _, seen := range from.Rewinds {
+		if jobs[seen.Job] = (&pb.Job{Id: seen.Job, To: seen.To, Requested: from.Recovery.At, Reason: lostPlan}); seen.At != 0 {
+			commits[seen.Job] = seen
+		}
+	}
+	for _, job := range stored {
+		jobs[job.Id] = job
+	}
+	for _, id := range slices.Sorted(maps.Keys(jobs)) {
+		if last = max(last, id); undecided(jobs[id]) || jobs[id].At == 0 && commits[id] != nil {
+			settle(b.Tx, jobs[id], commits[id], from.Recovery)
+		}
+	}
+	b.Tx.Put(lastIDKey, encodeID(last+skippedIDs))
+	return nil
+}
+
+// settle ends a job, by a commit unless that is nil.
+func settle(tx *meta.Tx, job *pb.Job, commit *pb.RewindCommit, r *pb.Recovery) {
+	if commit != nil {
+		job.Phase, job.Detail, job.At, job.Attempt, job.Requested = pb.Job_DONE, "", commit.At, commit.Attempt, min(job.Requested, commit.At)
+		r.FoundRewinds = append(r.FoundRewinds, job.Id)
+	} else {
+		job.Phase, job.Detail = pb.Job_CANCELLED, "the meta range was recovered before this rewind reached any range"
+		r.CancelledRewinds = append(r.CancelledRewinds, job.Id)
+	}
+	job.WaitingForRange = 0
+	notePriority(tx, job, job.Priority)
+	putJob(tx, job)
+}
+
+// CommittedIn returns the ids of the rewinds that committed in a gap of their keys, or may have.
+func (j *Jobs) CommittedIn(ctx context.Context, gaps []*pb.Gap) (ids []uint64, _ error) {
+	entries, err := j.cfg.Meta.List(ctx, jobPrefix)
+	if err != nil {
+		return nil, err
+	}
+	jobs, err := meta.DecodeAll[pb.Job](entries)
+	for _, job := range jobs {
+		var lost []*pb.Span
+		for _, gap := range gaps {
+			if gap.After < job.At && job.At <= gap.Until {
+				lost = append(lost, gap.Span.CloneVT())
+			}
+		}
+		if len(lost) == 0 {
+			continue
+		}
+		spans, err := j.allSpans(ctx, job)
+		if err != nil {
+			return nil, err
+		}
+		if len(spans) == 0 || keys.Meet(spans, keys.Normalize(lost)) {
+			ids = append(ids, job.Id)
+		}
+	}
+	return ids, err
+}

@@ -1,0 +1,36 @@
+package replica
+
+import (
+	"slices"
+
+	"github.com/ebbkv/ebb/internal/base/pb"
+)
+
+// keptCommits is how many rewinds a range remembers.
+const keptCommits = 16
+
+// commitSet has the last rewinds to have committed in the range, as one record. If the meta range is rebuilt from a replica
+// that missed a decision, these tell it to commit the fences that still stand. A marker would not do, since it soon settles.
+type commitSet []*pb.RewindCommit
+
+func (r *Replica) noteCommit(f *pb.Fence, at int64) {
+	if r.env.Window.Policy.ClusterVersion() >= pb.Version4 {
+		earlier := r.commits[max(0, len(r.commits)+1-keptCommits):]
+		r.commits.set(r.records(), append(slices.Clip(earlier), &pb.RewindCommit{Job: f.Job, Attempt: f.Attempt, At: at, To: f.To}))
+	}
+}
+
+func (s *commitSet) set(w recordWriter, commits []*pb.RewindCommit) {
+	if *s = commits; len(commits) > 0 {
+		w.set(commitsKey, &pb.RewindCommits{Commits: commits})
+	}
+}
+
+func (s *commitSet) load(value []byte) error {
+	stored := new(pb.RewindCommits)
+	err := pb.DecodeStored(stored, value)
+	*s = stored.Commits
+	return err
+}
+
+func (s *commitSet) split(right *commitSet, _, toRight recordWriter) { right.set(toRight, *s) }

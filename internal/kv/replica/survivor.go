@@ -1,0 +1,161 @@
+package replica
+
+import (
+	"bytes"
+	"cmp"
+	"math"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/ebbkv/ebb/internal/base/keys"
+	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/storage/mvcc"
+)
+
+// A survivor is a replica whose range has lost its majority for good. A recovery never forces a membership on it.
+// It gives its data to new ranges, which start as the half of a split does. See package recovery.
+
+// tail returns the entries that the replica has logged and not applied, and the timestamp of its last command with them.
+// They may have been acknowledged, since word of a commit comes later than the entry.
+//
+// Changes of members are left out. The tail ends before a split, because what follows is meant for half of the keys.
+func (r *Replica) tail() (tail []*pb.LogEntry, reach int64, _ error) {
+	log, reach := r.group.Log(), r.applied.Stamp
+	last, _ := log.LastIndex()
+	entries, err := log.Entries(r.applied.Index+1, last+1, math.MaxUint64)
+	for _, e := range entries {
+		if raftpb.EntryType(e.Type) != raftpb.EntryNormal {
+			continue
+		}
+		var decoded pb.Commands
+		if err := pb.DecodeStored(&decoded, e.Data); err != nil {
+			return nil, 0, err
+		}
+		for i, c := range decoded.Commands {
+			if c.Right != nil {
+				return append(tail, &pb.LogEntry{Term: e.Term, Index: e.Index, Data: encode(&pb.Commands{Commands: decoded.Commands[:i]})}), reach, nil
+			}
+			reach = c.Stamp
+		}
+		tail = append(tail, e)
+	}
+	return tail, reach, err
+}
+
+// Describe returns what a recovery needs to know of the replica. It fails with OVERLOADED if that is about to change for a survivor.
+func (r *Replica) Describe() (_ *pb.ReplicaState, err error) {
+	s := &pb.ReplicaState{Range: r.desc, Term: r.group.Term(), Exact: r.closedTime(), Reach: r.applied.Stamp, Bytes: r.applied.Bytes, Commits: r.commits}
+	for _, l := range r.locks.all() {
+		s.Exact = min(s.Exact, l.Stamp)
+		if f := l.Fence; f != nil {
+			s.Fences = append(s.Fences, &pb.RewindCommit{Job: f.Job, Attempt: f.Attempt, To: f.To})
+		}
+		for _, t := range transactions(l.Lock) {
+			if written := keys.Written(t); len(written) > 0 {
+				part := &pb.LockedTransaction{Client: t.Client, Sequence: t.Sequence, Tag: t.Tag, User: t.User, Stamp: l.Stamp, Anchor: l.Anchor, Span: keys.Hull(written)}
+				s.Locked = append(s.Locked, part.CloneVT())
+			}
+		}
+	}
+	switch {
+	case r.stopped, r.group.Led():
+	case r.applied.Index < r.group.Log().HardState().Commit:
+		return nil, pb.Errorf(pb.Code_OVERLOADED, "node %d is still applying the log of range %d", r.env.Node, r.desc.Id)
+	default:
+		_, s.Reach, err = r.tail()
+	}
+	return s, err
+}
+
+// ApplyTail stops a survivor for good, and applies its tail.
+func (r *Replica) ApplyTail() error {
+	tail, _, err := r.tail()
+	if err != nil {
+		return err
+	}
+	r.Stop()
+	r.env.FinishDivision(r.desc.Id)
+	for _, e := range tail {
+		owner{r}.Apply(e.Index, e.Term, e.Data)
+	}
+	r.save()
+	return nil
+}
+
+// Epitaph returns the descriptor for a survivor's tombstone. It excludes no other replica, since a recovery may still need those.
+func (r *Replica) Epitaph() *pb.Range {
+	return &pb.Range{Id: r.desc.Id, Span: r.desc.Span, Generation: r.desc.Generation, Members: without(r.desc.Members, r.env.Node)}
+}
+
+// Drop destroys a survivor that is not needed.
+func (r *Replica) Drop() { r.env.Registry.Remove(r, r.Epitaph()) }
+
+// Bequeath follows ApplyTail. It turns the survivor's stored records into those of new ranges within its span, and a tombstone.
+// It deletes the data that none of them takes. All that is in one batch.
+func (r *Replica) Bequeath(records []mvcc.Record, heirs []*pb.Rebuild_Part, freezes []*pb.Freeze) error {
+	b, unclaimed := r.env.Batch, []*pb.Span{r.desc.Span}
+	records, _ = cutIndexRecord(records)
+	for _, part := range heirs {
+		whole, err := decodeState(records) // dividing uses it up
+		if err != nil {
+			return err
+		}
+		whole.freezes = nil // it may have missed their release
+		heir, a := newState(part.Range), whole.applied.CloneVT()
+		a.Index, a.Term = heir.applied.Index, heir.applied.Term
+		heir.applied = a
+		heir.setRange(b, part.Range)
+		for _, kind := range recordKinds {
+			kind.split(b, &whole, &heir)
+		}
+		heir.inherit(b, freezes, []*pb.Gap{part.From.Gap})
+		b.CopySpanDeletes(r.desc.Id, part.Range)
+		unclaimed = keys.Subtract(unclaimed, []*pb.Span{part.Range.Span})
+	}
+	for _, span := range unclaimed {
+		b.Clear(r.desc.Id, mvcc.User, span)
+	}
+	b.ClearRecords(r.desc.Id)
+	b.SetRecord(r.desc.Id, tombstoneKey, encode(r.Epitaph()))
+	return nil
+}
+
+// Latest returns what the keys under some prefixes hold after everything that has been applied.
+func (r *Replica) Latest(prefixes []string) (found []*pb.MetaRecord, err error) {
+	reader, err := r.Reader()
+	if err != nil {
+		return nil, err
+	}
+	defer reader.Close()
+	for _, prefix := range prefixes {
+		err = cmp.Or(err, reader.EachLive(keys.Prefix([]byte(prefix)), math.MaxInt, func(key []byte) {
+			found = append(found, &pb.MetaRecord{Key: bytes.Clone(key)})
+		}))
+	}
+	for _, record := range found {
+		v, err := reader.Get(record.Key, math.MaxInt64)
+		if err != nil {
+			return nil, err
+		}
+		record.Value = bytes.Clone(v.Value)
+	}
+	return found, err
+}
+
+// RebuildMeta makes the records of a meta range with new members, and its first writes. It keeps its id, which everything
+// knows it by. survivor is nil, or has been through ApplyTail.
+func RebuildMeta(env *Env, survivor *Replica, desc *pb.Range, term uint64, writes []*pb.Write) {
+	s := newState(desc)
+	if survivor != nil {
+		s.applied = survivor.applied.CloneVT()
+	}
+	a := s.applied
+	a.Index, a.Term, a.Stamp = a.Index+1, term, env.Clock.Stamp()
+	a.FirstWrite, a.LastWrite = cmp.Or(a.FirstWrite, a.Stamp), a.Stamp
+	env.Batch.ClearRecords(desc.Id)
+	for _, w := range writes {
+		env.Batch.Write(mvcc.Meta, w.Key, a.Stamp, mvcc.Stored{Exists: w.Kind != pb.Write_DELETE, Value: w.Value, Count: uint64(len(writes))})
+	}
+	s.setRange(env.Batch, desc)
+	s.saveApplied(env.Batch)
+}
