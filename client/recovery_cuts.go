@@ -90,6 +90,10 @@ func (c *Client) CutTransactions(ctx context.Context, r Recovery, opts CutOption
 			}
 			t = CutTransaction{}
 		}
+		if err := c.dropRetried(ctx, r, stranded); err != nil {
+			yield(CutTransaction{}, failure(ctx, err))
+			return
+		}
 		for _, l := range r.record.Stranded {
 			by := sender{l.Client, l.Sequence}
 			if stranded[by] != nil && !yield(CutTransaction{At: Timestamp(l.Stamp), Tag: l.Tag, User: l.User, Aborted: stranded[by]}, nil) {
@@ -98,6 +102,27 @@ func (c *Client) CutTransactions(ctx context.Context, r Recovery, opts CutOption
 			delete(stranded, by)
 		}
 	}
+}
+
+// dropRetried removes from stranded the transactions that their clients have sent again since the recovery, with success.
+func (c *Client) dropRetried(ctx context.Context, r Recovery, stranded map[sender][]Span) error {
+	if len(stranded) == 0 {
+		return nil
+	}
+	locked := keys.Normalize(each(r.record.Stranded, func(l *pb.LockedTransaction) *pb.Span { return l.Span.CloneVT() }))
+	now, err := c.Now(ctx)
+	if err != nil {
+		return err
+	}
+	for page, err := range (acrossGaps{c.router}).Versions(ctx, locked, int64(now), &pb.VersionsQuery{From: int64(r.At)}) {
+		if err != nil {
+			return err
+		}
+		for _, v := range page.GetKeyVersions().GetVersions() {
+			delete(stranded, sender{v.Client, v.Sequence})
+		}
+	}
+	return nil
 }
 
 // survivingCommits is a feed of all keys through a recovery's gaps. A stranded transaction may have committed before those, but not before its lock.

@@ -63,7 +63,10 @@ func (a *app) recoverRanges(ctx context.Context, opts client.RecoverOptions, yes
 		return a.printRecovery(r)
 	}
 	if !yes {
-		_ = a.aside().printRecovery(r) // which is text, and cannot fail
+		aside := a.aside()
+		if err := errors.Join(aside.printRecovery(r), aside.stdout.Flush()); err != nil {
+			return err
+		}
 	}
 	warning := "this cannot be undone, and gives up the writes that only the lost nodes had"
 	if len(r.Lost) > 0 {

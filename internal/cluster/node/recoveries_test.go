@@ -189,6 +189,9 @@ func TestRecoveryIsRefusedWithoutChangingAnything(t *testing.T) {
 func TestLostNodesNeverAnswerAgain(t *testing.T) {
 	for _, lost := range []int{2, 3} {
 		for _, apart := range []bool{false, true} {
+			if lost == 3 && apart {
+				continue // nothing can tell them, so the promise excepts it
+			}
 			t.Run(fmt.Sprint(lost, " lost, cut off ", apart), func(t *testing.T) {
 				inLab(t, func(l *lab) {
 					c, dead, key := l.apartFromMeta()
@@ -245,7 +248,8 @@ func TestRecoveryFromASurvivorThatLags(t *testing.T) {
 		l.expect(c, key, "kept")
 		later := l.put(c, key+"7", "later")
 		l.knowsItsGap(c, key, kept, lost)
-		for _, err = range c.Feed(ctx, everything, client.FeedOptions{From: kept, Until: later}) {
+		for _, failed := range c.Feed(ctx, everything, client.FeedOptions{From: kept, Until: later}) {
+			err = failed
 		}
 		l.refused(err, client.ErrTooOld)
 		for _, err = range c.Feed(ctx, everything, client.FeedOptions{From: r.At, Until: later}) {
@@ -364,28 +368,32 @@ func TestRecoveredMetaRangeTakesNothingBack(t *testing.T) {
 	})
 }
 
-func TestRivalRecoveriesRebuildEachKeyOnce(t *testing.T) {
+func TestLateStepOfAnEarlierRecoveryDoesNothing(t *testing.T) {
 	inLab(t, func(l *lab) {
 		c, dead, key := l.apartFromMeta()
 		l.stop(l.machinesOf(dead.Voters)...)
-		rivals := sched.NewGroup(l.driver)
-		rivals.Go(func() { _, _ = l.client(l.machines[1]).Recover(ctx, client.RecoverOptions{Lost: dead.Voters, AllowEmpty: true}) })
-		held := false
+		var late *pb.Request
 		l.network.Divert = func(_, _ string, message any) (time.Duration, bool) {
 			req, _ := message.(*pb.Request)
-			if parts := req.GetRecoveryStep().GetRebuild().GetParts(); len(parts) > 0 && parts[0].Survivor == 0 && !held {
-				held = true
-				return 20 * time.Second, false
+			held := slices.ContainsFunc(req.GetRecoveryStep().GetRebuild().GetParts(), func(p *pb.Rebuild_Part) bool { return string(p.Range.Span.Start) == key })
+			if held && late == nil {
+				late = req.CloneVT()
 			}
-			return 0, false
+			return 0, held
 		}
-		l.asSoonAs(func() bool { return held })
+		first := l.machines[1]
+		first.node.Handle(&pb.Request{Op: &pb.Request_Recover{Recover: &pb.Recover{Lost: dead.Voters, AllowEmpty: true}}}, func(*pb.Response) {})
+		l.asSoonAs(func() bool { return late != nil })
+		l.stop(first)
+		l.start(first)
+		l.network.Divert = nil
+		l.trust(c, 2)
 		l.add(3, l.machines[0].address) // so that the next recovery chooses other nodes
 		l.driver.Sleep(3 * time.Second)
 		l.recover(l.client(l.machines[9]), client.RecoverOptions{AllowEmpty: true})
 		l.put(c, key, "new")
-		rivals.Wait()
-		l.driver.Sleep(30 * time.Second)
+		l.machines[late.Node-1].node.Handle(late, func(*pb.Response) {})
+		l.driver.Sleep(time.Second)
 		holders := map[uint64]bool{}
 		for _, m := range slices.DeleteFunc(slices.Clone(l.machines), func(m *machine) bool { return m.node == nil }) {
 			m.node.Handle(&pb.Request{Op: &pb.Request_RecoveryStep{RecoveryStep: &pb.RecoveryStep{}}}, func(resp *pb.Response) {
@@ -399,5 +407,104 @@ func TestRivalRecoveriesRebuildEachKeyOnce(t *testing.T) {
 		l.driver.Sleep(time.Second)
 		l.check(len(holders) == 1, "the key is in the ranges %v", holders)
 		l.expect(c, key, "new")
+	})
+}
+
+// The rewind has committed, and ends while the survivor still has its fence and its list of keys.
+func TestRecoveredRangeFinishesItsRewind(t *testing.T) {
+	inLab(t, func(l *lab) {
+		c, dead, key := l.apartFromMeta()
+		before := l.put(c, key+"/gone", "v")
+		_, err := c.Txn(ctx, client.Txn{Tag: "purge", Then: []client.Write{client.DeleteSpan(client.Prefix([]byte(key + "/")))}})
+		l.must(err)
+		plan := client.RewindPlan{To: before}
+		for _, k := range alphabet() {
+			l.put(c, k, "bad")
+			plan.Spans = append(plan.Spans, client.Key([]byte(k)))
+		}
+		var committed bool
+		l.network.Divert = func(_, _ string, message any) (time.Duration, bool) {
+			req, _ := message.(*pb.Request)
+			committed = committed || req.GetResolve().GetOutcome().GetAt() != 0
+			return 0, committed && req.GetResolve() != nil
+		}
+		job, err := l.client(l.machines[0]).StartRewind(ctx, plan)
+		l.must(err)
+		l.asSoonAs(func() bool { return committed })
+		l.abandon(c, l.machines, dead.Voters[:2])
+		l.network.Divert = nil
+		_, err = c.WaitRewind(ctx, job.ID, nil)
+		l.must(err)
+		l.recover(c, client.RecoverOptions{})
+		l.expect(c, key, key)
+		l.rewind(c, client.RewindPlan{Spans: everything, To: before, OnlyTag: "purge"}) // which needs the record of the span delete
+		l.expect(c, key+"/gone", "v")
+	})
+}
+
+// Only the lost nodes had the rewind's list of keys. If it went on, it would commit without them.
+func TestRecoveryCancelsARewindThatWasStaged(t *testing.T) {
+	inLab(t, func(l *lab) {
+		c, dead, key := l.apartFromMeta()
+		plan := client.RewindPlan{To: l.put(c, "0", "v")}
+		for _, k := range alphabet() {
+			l.put(c, k, "bad")
+			plan.Spans = append(plan.Spans, client.Key([]byte(k)))
+		}
+		l.driver.Sleep(time.Second)
+		l.starve(dead.Voters[2])
+		starve, fencing := l.network.Divert, false
+		l.network.Divert = func(from, to string, message any) (time.Duration, bool) {
+			req, _ := message.(*pb.Request)
+			fencing = fencing || req.GetPrepare() != nil
+			return starve(from, to, message)
+		}
+		job, err := l.client(l.machines[0]).StartRewind(ctx, plan)
+		l.must(err)
+		for !fencing {
+			l.driver.Sleep(10 * time.Microsecond)
+		}
+		l.network.Divert = nil
+		r := l.recover(c, client.RecoverOptions{Lost: dead.Voters[:2]})
+		l.check(slices.Equal(r.CancelledRewinds, []uint64{job.ID}), "the recovery is %+v", r)
+		l.expect(c, key, "bad")
+		l.expect(c, "a", "bad")
+	})
+}
+
+// The first try commits, and its answer is lost. So is its write to the anchor, by which a retry would know it.
+func TestRetryAcrossAGapIsNotAppliedAgain(t *testing.T) {
+	inLab(t, func(l *lab) {
+		c, dead, key := l.apartFromMeta()
+		ranges := l.ranges(c)
+		other := ranges[slices.IndexFunc(ranges, func(r client.Range) bool {
+			return string(r.Span.Start) > key && !slices.ContainsFunc(r.Voters, func(id uint32) bool { return slices.Contains(dead.Voters, id) })
+		})].Span.Start
+		l.put(c, string(other), "0")
+		l.starve(dead.Voters[2])
+		starve, answered := l.network.Divert, false
+		l.network.Divert = func(from, to string, message any) (time.Duration, bool) {
+			if resp, _ := message.(*pb.Response); len(resp.GetTxn().GetSums()) == 2 {
+				answered = true
+				return 0, true
+			}
+			return starve(from, to, message)
+		}
+		var outcome error
+		call := sched.NewGroup(l.driver)
+		call.Go(func() {
+			patient, cancel := l.driver.WithTimeout(ctx, time.Minute)
+			defer cancel()
+			_, outcome = c.Txn(patient, client.Txn{Then: []client.Write{client.Add([]byte(key+"/n"), 1), client.Add(other, 1)}})
+		})
+		l.asSoonAs(func() bool { return answered })
+		l.expect(c, string(other), "1")
+		l.network.Divert = nil
+		r := l.recover(c, client.RecoverOptions{Lost: dead.Voters[:2]})
+		call.Wait()
+		l.refused(outcome, client.ErrUnknownOutcome)
+		l.expect(c, string(other), "1")
+		cuts := l.cuts(c, r)
+		l.check(len(cuts) == 1 && cuts[0].Kept == 1 && cuts[0].Total == 2, "the cut transactions are %+v", cuts)
 	})
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/sched"
 	"github.com/ebbkv/ebb/internal/cluster/freeze"
+	"github.com/ebbkv/ebb/internal/kv/route"
 )
 
 // awaitWidth is how many new ranges are asked for their leader at once.
@@ -22,7 +23,7 @@ func (r *run) carryOut(p *plan) (*pb.Recovery, error) {
 		}
 	}
 	record, err := r.lastRecovery()
-	if err != nil || record == nil || record.Finished {
+	if err != nil || record == nil || record.Finished && !p.rebuilds() {
 		return nil, err
 	}
 	if err := r.awaitLeaders(record); err != nil {
@@ -100,17 +101,23 @@ func (r *run) recoverRanges(p *plan) error {
 // record stores the gaps before any range serves with one. It returns the first of the new ranges' ids, and the freezes that they must start with.
 // Those are read once every node knows that the keys are no longer abandoned, so a later freeze waits for the new ranges.
 func (r *run) record(p *plan) (firstID uint64, _ []*pb.Freeze, err error) {
+	// A dead range may have prepared a transaction that a sound one has yet to commit. The gap must outlast that.
+	sched.Sleep(r.ctx, r.Runtime, max(0, r.claimedAt+route.TryLife-r.Runtime.Mono()))
 	ctx, cancel := r.Runtime.WithTimeout(r.ctx, metaTimeout)
 	defer cancel()
 	// This also waits for the meta range to serve. Until then this node may not know the time.
-	if firstID, err = r.Meta.ReserveRanges(ctx, uint64(len(p.parts))); err == nil {
-		err = r.Meta.BeginRecovery(ctx, r.describePlan(p))
-	}
-	if err == nil {
-		err = r.Node.Publish(ctx)
-	}
+	cancelled, err := r.Rewinds.CancelIn(ctx, p.dead)
 	if err != nil {
 		return 0, nil, err
+	}
+	record := r.describePlan(p)
+	record.CancelledRewinds = cancelled
+	if firstID, err = r.Meta.ReserveRanges(ctx, uint64(len(p.parts))); err != nil {
+		return 0, nil, err
+	} else if err := r.Meta.BeginRecovery(ctx, record); err != nil {
+		return 0, nil, err
+	} else if err := r.Node.Publish(ctx); err != nil {
+		return 0, nil, pb.Errorf(pb.Code_UNAVAILABLE, "it is recorded, but %v", err)
 	}
 	listed, err := freeze.Service{Meta: r.Meta}.Handle(ctx, &pb.Request{Op: &pb.Request_ListFreezes{}})
 	return firstID, listed.GetFreezes().GetFreezes(), err

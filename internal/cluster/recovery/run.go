@@ -23,7 +23,7 @@ const (
 	retryPause  = time.Second
 )
 
-// run is one try of a recovery.
+// run is one request for a recovery, which may take a few tries.
 type run struct {
 	*Service
 	ctx  context.Context
@@ -32,8 +32,8 @@ type run struct {
 	// backup is nil unless the request names one.
 	backup  *backup.Plan
 	tickets map[uint32]uint64
-	// claimed says that this try or an earlier one may have changed something.
-	claimed bool
+	// claimedAt is when any try first began to change something, on the monotonic clock, or 0.
+	claimedAt time.Duration
 }
 
 // Recover serves a request. It returns nil if there is nothing to recover.
@@ -48,7 +48,7 @@ func (s *Service) Recover(ctx context.Context, req *pb.Recover, user string) (*p
 		for try := 1; try < tries && pb.Is(err, pb.Code_UNAVAILABLE) && sched.Sleep(ctx, s.Runtime, sched.Jitter(s.Runtime, retryPause)); try++ {
 			done, err = r.try()
 		}
-		if err != nil && r.claimed {
+		if err != nil && r.claimedAt != 0 {
 			return nil, pb.Errorf(pb.Code_UNKNOWN_OUTCOME, "the recovery has begun and not finished, so run it again: %v", err)
 		} else if pb.Is(err, pb.Code_UNAVAILABLE) { // which the client would send to every other node
 			return nil, pb.Errorf(pb.Code_CONFLICT, "%v", err)
@@ -83,7 +83,7 @@ func (r *run) try() (*pb.Recovery, error) {
 		case err != nil:
 			return nil, pb.Errorf(pb.Code_CONFLICT, "the meta range keeps a majority of its nodes and must serve first, so see `ebb status`: %v", err)
 		case first.rebuilds():
-		case unfinished && r.req.Preview, !unfinished && last != nil && last.Call == r.req.Call:
+		case unfinished && r.req.Preview, !unfinished && last != nil && (last.Call == r.req.Call || r.claimedAt != 0): // another try has finished it
 			return last, nil
 		case !unfinished && (r.req.Preview || len(first.remnants) == 0):
 			return nil, nil
@@ -217,7 +217,7 @@ func (r *run) claim(p *plan) error {
 	for _, a := range p.nodes {
 		steps[a.node.Id] = &pb.RecoveryStep{Claim: true, Meet: news}
 	}
-	r.claimed = true
+	r.claimedAt = cmp.Or(r.claimedAt, r.Runtime.Mono())
 	_, err := r.tell(p, metaTimeout, steps)
 	return err
 }

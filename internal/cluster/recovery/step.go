@@ -24,6 +24,7 @@ func (s *Service) Step(ctx context.Context, step *pb.RecoveryStep) (*pb.Recovery
 		switch {
 		case step.Claim:
 			s.Node.Hear(step.Meet)
+			s.Rewinds.ForgetPlans()
 			return s.nextTicket(), s.Node.Save()
 		case step.Ticket != s.ticket:
 			return nil, pb.Errorf(pb.Code_UNAVAILABLE, "the node has restarted, or another recovery has begun")

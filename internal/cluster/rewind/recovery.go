@@ -69,11 +69,7 @@ func settle(tx *meta.Tx, job *pb.Job, commit *pb.RewindCommit, r *pb.Recovery) {
 
 // CommittedIn returns the ids of the rewinds that committed in a gap of their keys, or may have.
 func (j *Jobs) CommittedIn(ctx context.Context, gaps []*pb.Gap) (ids []uint64, _ error) {
-	entries, err := j.cfg.Meta.List(ctx, jobPrefix)
-	if err != nil {
-		return nil, err
-	}
-	jobs, err := meta.DecodeAll[pb.Job](entries)
+	jobs, err := j.all(ctx)
 	for _, job := range jobs {
 		var lost []*pb.Span
 		for _, gap := range gaps {
@@ -93,4 +89,43 @@ func (j *Jobs) CommittedIn(ctx context.Context, gaps []*pb.Gap) (ids []uint64, _
 		}
 	}
 	return ids, err
+}
+
+func (j *Jobs) all(ctx context.Context) ([]*pb.Job, error) {
+	entries, err := j.cfg.Meta.List(ctx, jobPrefix)
+	if err != nil {
+		return nil, err
+	}
+	return meta.DecodeAll[pb.Job](entries)
+}
+
+// CancelIn cancels the undecided rewinds of some keys that are about to be rebuilt, and returns their ids.
+// Their plans may rest on writes that are lost, and the new ranges may lack the pieces that the old ones had acknowledged.
+func (j *Jobs) CancelIn(ctx context.Context, dead []*pb.Span) (ids []uint64, _ error) {
+	jobs, err := j.all(ctx)
+	for _, job := range slices.DeleteFunc(jobs, func(job *pb.Job) bool { return !undecided(job) }) {
+		spans, err := j.allSpans(ctx, job)
+		if err == nil && keys.Meet(spans, dead) {
+			job, err = j.change(ctx, job.Id, func(job *pb.Job) {
+				if undecided(job) {
+					job.Phase, job.WaitingForRange, job.Detail = pb.Job_CANCELLED, 0, "some of its keys were recovered after a loss of nodes; start it again"
+				}
+			})
+		}
+		if err != nil {
+			return nil, err
+		} else if job.Phase == pb.Job_CANCELLED {
+			ids = append(ids, job.Id)
+		}
+	}
+	return ids, err
+}
+
+// ForgetPlans keeps any rewind from taking over a plan that a preview has made so far.
+func (j *Jobs) ForgetPlans() {
+	j.previews.mu.Lock()
+	defer j.previews.mu.Unlock()
+	for _, k := range j.previews.kept {
+		k.spec = digest{}
+	}
 }

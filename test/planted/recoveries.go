@@ -1,0 +1,31 @@
+package main
+
+func init() {
+	const loss, node = "TestLossOfMajorities", "cluster/node"
+	faults = append(faults, []fault{
+		{name: "recovery: a gap starts too late", scenario: loss, edits: []edit{
+			{"cluster/recovery.source", "After: survivor.Exact}", "After: survivor.Exact + 1_000_000}"},
+		}},
+		{name: "recovery: a read in a gap is answered", scenario: loss, edits: []edit{
+			{"kv/replica.checkRead", "from < gap.Until &&", "from < 0 &&"},
+		}},
+		{name: "recovery: a cut transaction goes unlisted", scenario: loss, edits: []edit{
+			{"../client.CutTransactions", "t.Kept < t.Total", "t.Kept+1 < t.Total"},
+		}},
+		{name: "recovery: a retry applies again though its first try may be in a gap", unit: "TestRetryAcrossAGapIsNotAppliedAgain", unitIn: node, edits: []edit{
+			{"kv/replica.mayHaveLost", "t.Start < gap.Until", "t.Start < 0"},
+		}},
+		{name: "recovery: a step needs no ticket", unit: "TestLateStepOfAnEarlierRecoveryDoesNothing", unitIn: node, edits: []edit{
+			{"cluster/recovery.Step", "step.Ticket != s.ticket", "false"},
+		}},
+		{name: "recovery: a lost node is told the time", unit: "TestLostNodesNeverAnswerAgain", unitIn: node, edits: []edit{
+			{"cluster/node.readClock", "ask.GetSender()", "0"},
+		}},
+		{name: "recovery: the meta range cancels a rewind that a range has committed", unit: "TestRecoveredMetaRangeTakesNothingBack", unitIn: node, edits: []edit{
+			{"cluster/rewind.Rebuild", "seen.At != 0", "seen.At < 0"},
+		}},
+		{name: "recovery: an increment builds on a backup with lost writes", unit: "TestRecoveryFromASurvivorThatLags", unitIn: node, edits: []edit{
+			{"cluster/backup.beginIncrement", "base.At >= recovered.At", "recovered != nil"},
+		}},
+	}...)
+}
