@@ -387,7 +387,6 @@ func TestLateStepOfAnEarlierRecoveryDoesNothing(t *testing.T) {
 		l.stop(first)
 		l.start(first)
 		l.network.Divert = nil
-		l.trust(c, 2)
 		l.add(3, l.machines[0].address) // so that the next recovery chooses other nodes
 		l.driver.Sleep(3 * time.Second)
 		l.recover(l.client(l.machines[9]), client.RecoverOptions{AllowEmpty: true})

@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 
+	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/kv/replica"
 	"github.com/ebbkv/ebb/internal/storage/mvcc"
@@ -32,13 +33,32 @@ func (s *Store) Life() (life uint64, err error) {
 
 // DropReplicas destroys the replicas of some ranges that have been replaced.
 func (s *Store) DropReplicas(ranges []uint64) error {
-	return s.loop.onLoop(func() {
+	if err := s.change(func() error {
 		for _, id := range ranges {
 			if r := s.loop.replicas.byID[id]; r != nil && !r.Stopped() {
 				r.Drop()
 			}
 		}
-	})
+		return nil
+	}); err != nil {
+		return err
+	}
+	return s.engine.Flush()
+}
+
+// mostHeirs bounds the routes that a replica without a leader asks for. Past that, only another recovery drops it.
+const mostHeirs = 64
+
+// replaced reports whether the routes of a survivor's keys show that it is of no more use, as when an old disk brings it back.
+// A recovery that is under way may still need it until all its keys have later ranges.
+func replaced(desc *pb.Range, routes []*pb.Route) bool {
+	rest := []*pb.Span{desc.Span}
+	for _, route := range routes {
+		if route.Range.Generation > desc.Generation {
+			rest = keys.Subtract(rest, []*pb.Span{route.Range.Span})
+		}
+	}
+	return len(rest) == 0 && keys.Replaces(routes[0].Range, desc)
 }
 
 var errSurvivorChanged = pb.Errorf(pb.Code_UNAVAILABLE, "the node's replicas have changed since it listed them")

@@ -5,7 +5,6 @@ import (
 	"maps"
 	"time"
 
-	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/sched"
 	"github.com/ebbkv/ebb/internal/kv/replica"
@@ -133,7 +132,7 @@ func (l *loop) checkRemoved(r *replica.Replica) {
 	l.upkeep.removalChecks++
 	l.errand("checking a replica against the directory", func() { l.upkeep.removalChecks-- }, func(ctx context.Context) error {
 		// A cached route does not say since when each node has been a member, and so would seem to exclude this replica.
-		lookup := &pb.Lookup{Span: keys.Point(desc.Span.GetStart()), Limit: 1, Fresh: true, Exact: true}
+		lookup := &pb.Lookup{Span: desc.Span, Limit: mostHeirs, Fresh: true, Exact: true}
 		response, err := router.Any(ctx, &pb.Request{Op: &pb.Request_Lookup{Lookup: lookup}})
 		if err != nil {
 			return err
@@ -142,9 +141,10 @@ func (l *loop) checkRemoved(r *replica.Replica) {
 			for _, route := range append([]*pb.Route{response.GetLookup().GetMeta()}, response.GetLookup().GetRoutes()...) {
 				if by := route.GetRange(); by.GetId() == desc.Id && !r.Stopped() && consensus.Excludes(by, r.Group().ID()) {
 					r.Remove(by)
-				} else if !r.Stopped() && keys.Replaces(by, r.Range()) && keys.Encloses(by.Span, r.Range().Span) {
-					r.Drop() // a recovery may still need one that has other keys too
 				}
+			}
+			if !r.Stopped() && replaced(r.Range(), response.GetLookup().GetRoutes()) {
+				r.Drop()
 			}
 		})
 	})
