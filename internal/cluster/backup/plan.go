@@ -163,3 +163,9 @@ func (p *Plan) inheritGaps(recovery *pb.Recovery) error {
 	}
 	return nil
 }
+
+// UsedRecord returns the record by which the meta range knows to tell the plan's destination of erasures.
+func (p *Plan) UsedRecord() *pb.MetaRecord {
+	url := pb.BackupURL(p.Source.Url)
+	return &pb.MetaRecord{Key: []byte(usedKey(url)), Value: []byte(url)}
+}

@@ -18,7 +18,7 @@ type Rebuilding struct {
 }
 
 // RebuildingReads returns the prefixes of the records that this package needs in a Rebuilding.
-func RebuildingReads() []string { return []string{clusterPrefix, recoveryPrefix} }
+func RebuildingReads() []string { return []string{clusterPrefix, erasurePrefix, recoveryPrefix} }
 
 // Rebuild starts from some records.
 func Rebuild(records []*pb.MetaRecord) *Rebuilding {
@@ -46,7 +46,7 @@ func (b *Rebuilding) Finish(from *pb.RebuildMeta) ([]*pb.Write, error) {
 		tx.putInt(beganKey, policy.Began)
 		tx.putInt(pacedKey, from.Known.Edition.GetAt())
 	}
-	err := cmp.Or(b.takeNodes(from.Known.Nodes), b.takeEpoch(from.Epoch))
+	err := cmp.Or(b.takeNodes(from.Known.Nodes), b.takeEpoch(from.Epoch), b.takeErasures(from.Known.Erased))
 	if !seeded || from.Known.Edition.GetAt() > from.Recovery.Meta.Gap.After {
 		err = cmp.Or(err, b.takeRules(from.Known))
 	}
@@ -79,6 +79,21 @@ func (b *Rebuilding) takeEpoch(epoch *pb.Epoch) error {
 		b.Tx.PutMessage(epochKey, epoch)
 	}
 	return err
+}
+
+// takeErasures adds the erasures that the records lack, or else the nodes would forget them. Their stages are then gone through again.
+func (b *Rebuilding) takeErasures(known *pb.ErasedKeys) error {
+	all, err := Decode[pb.ErasedKeys](b.Get(erasedKey))
+	if err != nil || len(known.GetEntries()) <= len(all.Entries) {
+		return err
+	}
+	for _, entry := range known.Entries[len(all.Entries):] {
+		all.Entries = append(all.Entries, entry)
+		id := uint64(len(all.Entries))
+		b.Tx.PutMessage(erasureKey(id), &pb.Erasure{Id: id, Spans: entry.Spans, Reason: "its reason was lost with the meta range", RequestedAt: entry.HiddenAt, HiddenAt: entry.HiddenAt})
+	}
+	b.Tx.PutMessage(erasedKey, all)
+	return nil
 }
 
 // takeRules puts a later reading of the settings, doubts, users and pins in place of the records'.

@@ -507,3 +507,31 @@ func TestRetryAcrossAGapIsNotAppliedAgain(t *testing.T) {
 		l.check(len(cuts) == 1 && cuts[0].Kept == 1 && cuts[0].Total == 2, "the cut transactions are %+v", cuts)
 	})
 }
+
+// No replica of the meta range is left, and the backup is from before the erasure.
+func TestRecoveryRevivesNothingErased(t *testing.T) {
+	inLab(t, func(l *lab) {
+		_, c := l.cluster(8, client.Settings{}, alphabet()...)
+		_, err := c.Backup(ctx, backupURL, client.BackupOptions{})
+		l.must(err)
+		_, err = c.Erase(ctx, []client.Span{{Start: []byte("a"), End: []byte("y")}}, "asked")
+		l.must(err)
+		r := l.recover(c, client.RecoverOptions{Lost: []uint32{1, 2, 3, 4, 5}, Backup: backupURL})
+		l.check(r.Meta.Source == client.FromBackup && slices.ContainsFunc(r.Ranges, func(rg client.RecoveredRange) bool { return rg.Source == client.FromBackup }), "the recovery is %+v", r)
+		second, err := c.Erase(ctx, []client.Span{client.Prefix([]byte("y"))}, "asked")
+		l.check(err == nil && second.ID == 2, "the next erasure is %+v, %v", second, err)
+		hasOnlyZ := func(c *client.Client) {
+			for _, key := range alphabet()[:25] {
+				_, err := c.Get(ctx, []byte(key))
+				l.refused(err, client.ErrErased)
+			}
+			l.expect(c, "z", "z")
+		}
+		hasOnlyZ(c)
+		l.stop(l.machines...)
+		heir := l.client(l.add(3)...)
+		_, err = heir.Restore(ctx, backupURL, client.RestoreOptions{})
+		l.must(err)
+		hasOnlyZ(heir)
+	})
+}

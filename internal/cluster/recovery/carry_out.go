@@ -62,6 +62,9 @@ func (r *run) recoverMeta(p *plan) error {
 	if from.Term += keys.RecoveryJump; p.meta.Source == pb.RecoveredRange_BACKUP {
 		from.Records = r.backup.Inheritance.Records
 	}
+	if r.backup != nil {
+		from.Records = append(slices.Clip(from.Records), r.backup.UsedRecord())
+	}
 	if _, err = r.tell(p, metaTimeout, map[uint32]*pb.RecoveryStep{desc.Members[0].Node: {RebuildMeta: from}}); err == nil {
 		r.Router.Directory().SetMeta(&pb.Route{Range: desc})
 	}
