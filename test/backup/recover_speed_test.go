@@ -53,7 +53,7 @@ func benchmarkRecovery(b *testing.B, ranges, lost int) {
 	r := must(c.Recover(ctx, opts))(b)
 	b.ReportMetric(time.Since(began).Seconds(), "recover-s")
 	b.ReportMetric(float64(len(r.Ranges)), "ranges")
-	for row, err := range c.Scan(ctx, []client.Span{client.All()}, client.ScanOptions{}).All() {
+	for row, err := range c.Scan(ctx, []client.Span{client.All()}, client.ScanOptions{At: client.AsOfNow}).All() {
 		got = crc32.Update(got, crc32.IEEETable, must(row, err)(b).Value)
 	}
 	if got != want {

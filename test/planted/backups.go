@@ -41,7 +41,7 @@ func init() {
 		}},
 		{name: "backup: a restored node goes by its wall clock", scenario: "TestRestoredClockStartsAboveTheBackup", edits: []edit{
 			{"kv/store.Finish", "SetCeiling(clock)", "SetCeiling(1)"},
-			{"kv/replica.BootstrapRestored", "= at, t.Highest", "= 0, t.Highest"},
+			{"kv/replica.BootstrapRestored", "= from.At, t.Highest", "= 0, t.Highest"},
 		}},
 		{name: "backup: increments wait for a full backup", scenario: "TestIncrementsGoOnDuringALongFullBackup", edits: []edit{
 			{"cluster/backup.shouldMakeWay", "r.Every > 0", "false"},

@@ -16,7 +16,7 @@ func init() {
 			{"kv/replica.loadApplied", "encodeInto(s.locks.carried.add(carriedLocks, idOf(l.Id), l.SizeVT(), a.Stamp), l)", ""},
 		}},
 		{name: "a removed replica keeps the applied record that it carried last", unit: "TestTombstoneReplacesTheAppliedRecordOfItsBatch", unitIn: "kv/replica", edits: []edit{
-			{"storage/mvcc.Clear", "b.rewrites.forget(rangeID)", ""},
+			{"storage/mvcc.ClearRecords", "b.rewrites.forget(rangeID)", ""},
 		}},
 		{name: "a forgotten decision lets a second copy of its commit through", script: true, edits: []edit{
 			{"kv/replica.checkUndecided", " || r.lead.hasForgotten(c.Id)", ""},
