@@ -82,6 +82,8 @@ type Error struct {
 	Earliest Timestamp
 	// BeforeCluster says that Earliest is when the cluster began, so no history has been lost.
 	BeforeCluster bool
+	// InGap says that Earliest ends a time in which a recovery may have lost writes. Earlier times may be readable too.
+	InGap bool
 
 	ended error
 }
@@ -112,7 +114,7 @@ func failure(ctx context.Context, err error) error {
 		return own
 	}
 	wire := pb.AsError(err)
-	e := &Error{Kind: sentinels[wire.Code], Message: wire.Message, Earliest: Timestamp(wire.Earliest), BeforeCluster: wire.BeforeCluster}
+	e := &Error{Kind: sentinels[wire.Code], Message: wire.Message, Earliest: Timestamp(wire.Earliest), BeforeCluster: wire.BeforeCluster, InGap: wire.InGap}
 	if errors.Is(e, ErrUnavailable) || errors.Is(e, ErrUnknownOutcome) {
 		e.ended = ctx.Err()
 	}

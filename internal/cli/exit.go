@@ -108,6 +108,8 @@ func (a *app) report(err error) int {
 	switch {
 	case fromCluster && cause.BeforeCluster:
 		a.notef("In your zone that is %s.", a.describe(cause.Earliest))
+	case fromCluster && cause.InGap:
+		a.notef("Choose a time before or after that. To see what may be lost: %s", a.command("ranges", "recoveries"))
 	case fromCluster && cause.Earliest > 0:
 		a.notef("That edge moves on. An early time that is readable for a little longer is %s.",
 			a.describe(view.Readable(cause.Earliest, client.TimestampOf(a.clock()))))

@@ -23,6 +23,6 @@ func InGap(gap *pb.Gap) *pb.Error {
 		when = "between " + hlc.Format(gap.After) + " and " + hlc.Format(gap.Until)
 	}
 	err := pb.Errorf(pb.Code_TOO_OLD, "the keys %s were recovered after a loss of nodes, and may lack writes from %s", Format(gap.Span), when)
-	err.Earliest = gap.Until
+	err.Earliest, err.InGap = gap.Until, true
 	return err
 }

@@ -762,6 +762,8 @@ type Error struct {
 	Earliest int64 `protobuf:"varint,4,opt,name=earliest,proto3" json:"earliest,omitempty"`
 	// With TOO_OLD: earliest is when the cluster began, so no history has been lost.
 	BeforeCluster bool `protobuf:"varint,150,opt,name=before_cluster,json=beforeCluster,proto3" json:"before_cluster,omitempty"`
+	// With TOO_OLD: earliest is the end of a gap that a recovery has left.
+	InGap bool `protobuf:"varint,500,opt,name=in_gap,json=inGap,proto3" json:"in_gap,omitempty"`
 	// For a retry of a Txn: its anchor has found that no earlier try applied, and has barred them.
 	Settled       bool `protobuf:"varint,9,opt,name=settled,proto3" json:"settled,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -829,6 +831,13 @@ func (x *Error) GetEarliest() int64 {
 func (x *Error) GetBeforeCluster() bool {
 	if x != nil {
 		return x.BeforeCluster
+	}
+	return false
+}
+
+func (x *Error) GetInGap() bool {
+	if x != nil {
+		return x.InGap
 	}
 	return false
 }
@@ -4454,13 +4463,14 @@ const file_data_proto_rawDesc = "" +
 	"\x05Route\x12#\n" +
 	"\x05range\x18\x01 \x01(\v2\r.ebb.v1.RangeR\x05range\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\rR\x06leader\x12\x12\n" +
-	"\x04term\x18\x03 \x01(\x04R\x04term\"\xc8\x01\n" +
+	"\x04term\x18\x03 \x01(\x04R\x04term\"\xe0\x01\n" +
 	"\x05Error\x12 \n" +
 	"\x04code\x18\x01 \x01(\x0e2\f.ebb.v1.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12%\n" +
 	"\x06routes\x18\x03 \x03(\v2\r.ebb.v1.RouteR\x06routes\x12\x1a\n" +
 	"\bearliest\x18\x04 \x01(\x03R\bearliest\x12&\n" +
-	"\x0ebefore_cluster\x18\x96\x01 \x01(\bR\rbeforeCluster\x12\x18\n" +
+	"\x0ebefore_cluster\x18\x96\x01 \x01(\bR\rbeforeCluster\x12\x16\n" +
+	"\x06in_gap\x18\xf4\x03 \x01(\bR\x05inGap\x12\x18\n" +
 	"\asettled\x18\t \x01(\bR\asettled\"\xf0\x01\n" +
 	"\aVersion\x12\x0e\n" +
 	"\x02at\x18\x01 \x01(\x03R\x02at\x12\x16\n" +

@@ -259,7 +259,7 @@ type Recovery struct {
 	Stranded []*LockedTransaction `protobuf:"bytes,7,rep,name=stranded,proto3" json:"stranded,omitempty"`
 	// The rewinds that committed in a gap of their keys.
 	MissedRewinds []uint64 `protobuf:"varint,8,rep,packed,name=missed_rewinds,json=missedRewinds,proto3" json:"missed_rewinds,omitempty"`
-	// The rewinds that were undecided in the meta range's survivor, and that no range had committed.
+	// The rewinds that were undecided, in keys that were rebuilt or in the meta range's survivor.
 	CancelledRewinds []uint64 `protobuf:"varint,9,rep,packed,name=cancelled_rewinds,json=cancelledRewinds,proto3" json:"cancelled_rewinds,omitempty"`
 	// The rewinds that ranges had committed, and whose decision or whole record the meta range had lost.
 	FoundRewinds  []uint64 `protobuf:"varint,10,rep,packed,name=found_rewinds,json=foundRewinds,proto3" json:"found_rewinds,omitempty"`

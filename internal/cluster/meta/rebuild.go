@@ -2,6 +2,7 @@ package meta
 
 import (
 	"cmp"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -97,7 +98,7 @@ func (b *Rebuilding) takeErasures(known *pb.ErasedKeys) error {
 }
 
 // takeRules puts a later reading of the settings, doubts, users and pins in place of the records'.
-// A pin that it lacks stays, since the record of a feed or a job may rely on it.
+// The pin of a feed or a job stays even if it lacks that, since the record which relies on it may have come back.
 func (b *Rebuilding) takeRules(known *pb.Known) error {
 	tx := b.Tx
 	tx.PutMessage(settingsKey, known.Policy.Settings)
@@ -107,6 +108,12 @@ func (b *Rebuilding) takeRules(known *pb.Known) error {
 	}
 	for _, user := range known.Users {
 		tx.PutMessage(userPrefix+user.Name, user)
+	}
+	for _, e := range b.List(pinPrefix) {
+		name := e.Key[len(pinPrefix):]
+		if keys.PinKind(name) == keys.NamedPin && !slices.ContainsFunc(known.Policy.Pins, func(pin *pb.Pin) bool { return pin.Name == name }) {
+			tx.Delete(e.Key)
+		}
 	}
 	for _, pin := range known.Policy.Pins {
 		stored, err := Decode[pb.PinRecord](b.Get(pinPrefix + pin.Name))

@@ -11,6 +11,7 @@ import (
 	"github.com/ebbkv/ebb/client"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/sched"
+	"github.com/ebbkv/ebb/internal/harness/knownbug"
 )
 
 const backupURL = "/backups/b"
@@ -185,42 +186,44 @@ func TestRecoveryIsRefusedWithoutChangingAnything(t *testing.T) {
 	})
 }
 
-// Clients that know only the old routes keep asking the lost nodes, which come back together with their disks.
-func TestLostNodesNeverAnswerAgain(t *testing.T) {
-	for _, lost := range []int{2, 3} {
-		for _, apart := range []bool{false, true} {
-			if lost == 3 && apart {
-				continue // nothing can tell them, so the promise excepts it
-			}
-			t.Run(fmt.Sprint(lost, " lost, cut off ", apart), func(t *testing.T) {
-				inLab(t, func(l *lab) {
-					c, dead, key := l.apartFromMeta()
-					l.recover(c, client.RecoverOptions{Lost: dead.Voters[:lost], AllowEmpty: true})
-					l.put(c, key, "new")
-					back := l.machinesOf(dead.Voters[:lost])
-					if apart {
-						l.part(back, slices.DeleteFunc(slices.Clone(l.machines), func(m *machine) bool { return m.node == nil }))
-					}
-					l.network.Divert = func(_, _ string, message any) (time.Duration, bool) { // so that they are slow to learn of their loss
-						req, _ := message.(*pb.Request)
-						return 0, req.GetControl() != nil || slices.Contains(dead.Voters[:lost], req.GetReport().GetStatus().GetNode().GetId())
-					}
-					l.start(back...)
-					for range 1000 {
-						for _, m := range back {
-							m.node.Handle(&pb.Request{TimeoutMs: 100, Op: &pb.Request_Get{Get: &pb.Get{Keys: [][]byte{[]byte(key)}}}}, func(resp *pb.Response) {
-								if resp.Error == nil {
-									m.fatal = fmt.Errorf("it answered %v", resp)
-								}
-							})
-						}
-						l.driver.Sleep(20 * time.Millisecond)
-					}
-					l.expect(c, key, "new")
-				})
+// staleAnswer brings some of a recovered range's lost nodes back together, with their disks, and returns any answer that they give.
+func (l *lab) staleAnswer(lost int, cutOff bool) (stale error) {
+	c, dead, key := l.apartFromMeta()
+	l.recover(c, client.RecoverOptions{Lost: dead.Voters[:lost], AllowEmpty: true})
+	l.put(c, key, "new")
+	back := l.machinesOf(dead.Voters[:lost])
+	if cutOff {
+		l.part(back, slices.DeleteFunc(slices.Clone(l.machines), func(m *machine) bool { return m.node == nil }))
+	}
+	l.network.Divert = func(_, _ string, message any) (time.Duration, bool) { // so that no report tells them of their loss
+		req, _ := message.(*pb.Request)
+		return 0, req.GetControl() != nil || slices.Contains(dead.Voters[:lost], req.GetReport().GetStatus().GetNode().GetId())
+	}
+	l.start(back...)
+	for range 1000 {
+		for _, m := range back {
+			m.node.Handle(&pb.Request{TimeoutMs: 100, Op: &pb.Request_Get{Get: &pb.Get{Keys: [][]byte{[]byte(key)}}}}, func(resp *pb.Response) {
+				if resp.Error == nil {
+					stale = fmt.Errorf("a lost node answered %v", resp)
+				}
 			})
 		}
+		l.driver.Sleep(20 * time.Millisecond)
 	}
+	l.expect(c, key, "new")
+	return stale
+}
+
+func TestLostNodesNeverAnswerAgain(t *testing.T) {
+	t.Run("two", func(t *testing.T) { inLab(t, func(l *lab) { l.must(l.staleAnswer(2, false)) }) })
+	t.Run("two, cut off", func(t *testing.T) { inLab(t, func(l *lab) { l.must(l.staleAnswer(2, true)) }) })
+	t.Run("three", func(t *testing.T) { inLab(t, func(l *lab) { l.must(l.staleAnswer(3, false)) }) })
+}
+
+func TestAllOfARangesLostNodesAnswerIfTheyReturnCutOff(t *testing.T) {
+	var verdict error
+	inLab(t, func(l *lab) { verdict = l.staleAnswer(3, true) })
+	knownbug.Shows(t, "a lost node answered", verdict)
 }
 
 // The survivor misses a split, a write and a rewind.

@@ -13,10 +13,14 @@ const keptCommits = 16
 // that missed a decision, these tell it to commit the fences that still stand. A marker would not do, since it soon settles.
 type commitSet []*pb.RewindCommit
 
+func commitOf(f *pb.Fence, at int64) *pb.RewindCommit {
+	return &pb.RewindCommit{Job: f.Job, Attempt: f.Attempt, At: at, To: f.To}
+}
+
 func (r *Replica) noteCommit(f *pb.Fence, at int64) {
 	if r.env.Window.Policy.ClusterVersion() >= pb.Version4 {
 		earlier := r.commits[max(0, len(r.commits)+1-keptCommits):]
-		r.commits.set(r.records(), append(slices.Clip(earlier), &pb.RewindCommit{Job: f.Job, Attempt: f.Attempt, At: at, To: f.To}))
+		r.commits.set(r.records(), append(slices.Clip(earlier), commitOf(f, at)))
 	}
 }
 

@@ -48,6 +48,8 @@ func TestEveryKindOfRecordIsSplitOnDiskAsInMemory(t *testing.T) {
 		r.markers.add(r.records(), &pb.Marker{Job: id, At: 5, Spans: spans})
 		r.staged.add(r.records(), &pb.Stage{Job: id, Spans: spans, Expires: never})
 		r.erasures.set(r.records(), append(r.erasures.hidden, spans...), append(r.erasures.deleted, spans...))
+		r.gaps.set(r.records(), append(r.gaps, &pb.Gap{Span: spans[0], Until: int64(id)}))
+		r.commits.set(r.records(), append(r.commits, &pb.RewindCommit{Job: id}))
 		r.freezes.add(r.records(), &pb.Freeze{Added: int64(id), Spans: spans, Expires: never})
 		r.pinned.set(r.records(), append(r.pinned, &pb.Pinned_Part{Span: spans[0], Threshold: int64(id)}))
 	}
@@ -56,7 +58,7 @@ func TestEveryKindOfRecordIsSplitOnDiskAsInMemory(t *testing.T) {
 	stored, err := h.engine.Records()
 	h.Fatal(err)
 	show := func(s *state) string {
-		return fmt.Sprint(s.locks.all(), s.decisions.all(), s.markers, s.staged, s.freezes, s.pinned, s.erasures.hidden, s.erasures.deleted)
+		return fmt.Sprint(s.locks.all(), s.decisions.all(), s.markers, s.staged, s.freezes, s.pinned, s.erasures.hidden, s.erasures.deleted, s.gaps, s.commits)
 	}
 	for i, half := range h.replicas {
 		records := stored[half.desc.Id]

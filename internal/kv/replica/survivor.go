@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"math"
+	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -15,12 +16,12 @@ import (
 // A survivor is a replica whose range has lost its majority for good. A recovery never forces a membership on it.
 // It gives its data to new ranges, which start as the half of a split does. See package recovery.
 
-// tail returns the entries that the replica has logged and not applied, and the timestamp of its last command with them.
+// tail returns the entries that the replica has logged and not applied, and their commands.
 // They may have been acknowledged, since word of a commit comes later than the entry.
 //
 // Changes of members are left out. The tail ends before a split, because what follows is meant for half of the keys.
-func (r *Replica) tail() (tail []*pb.LogEntry, reach int64, _ error) {
-	log, reach := r.group.Log(), r.applied.Stamp
+func (r *Replica) tail() (tail []*pb.LogEntry, commands []*pb.Command, _ error) {
+	log := r.group.Log()
 	last, _ := log.LastIndex()
 	entries, err := log.Entries(r.applied.Index+1, last+1, math.MaxUint64)
 	for _, e := range entries {
@@ -29,17 +30,15 @@ func (r *Replica) tail() (tail []*pb.LogEntry, reach int64, _ error) {
 		}
 		var decoded pb.Commands
 		if err := pb.DecodeStored(&decoded, e.Data); err != nil {
-			return nil, 0, err
+			return nil, nil, err
 		}
-		for i, c := range decoded.Commands {
-			if c.Right != nil {
-				return append(tail, &pb.LogEntry{Term: e.Term, Index: e.Index, Data: encode(&pb.Commands{Commands: decoded.Commands[:i]})}), reach, nil
-			}
-			reach = c.Stamp
+		if split := slices.IndexFunc(decoded.Commands, func(c *pb.Command) bool { return c.Right != nil }); split >= 0 {
+			decoded.Commands = decoded.Commands[:split]
+			return append(tail, &pb.LogEntry{Term: e.Term, Index: e.Index, Data: encode(&decoded)}), append(commands, decoded.Commands...), nil
 		}
-		tail = append(tail, e)
+		tail, commands = append(tail, e), append(commands, decoded.Commands...)
 	}
-	return tail, reach, err
+	return tail, commands, err
 }
 
 // Describe returns what a recovery needs to know of the replica. It fails with OVERLOADED if that is about to change for a survivor.
@@ -48,7 +47,7 @@ func (r *Replica) Describe() (_ *pb.ReplicaState, err error) {
 	for _, l := range r.locks.all() {
 		s.Exact = min(s.Exact, l.Stamp)
 		if f := l.Fence; f != nil {
-			s.Fences = append(s.Fences, &pb.RewindCommit{Job: f.Job, Attempt: f.Attempt, To: f.To})
+			s.Fences = append(s.Fences, commitOf(f, 0))
 		}
 		for _, t := range transactions(l.Lock) {
 			if written := keys.Written(t); len(written) > 0 {
@@ -62,9 +61,25 @@ func (r *Replica) Describe() (_ *pb.ReplicaState, err error) {
 	case r.applied.Index < r.group.Log().HardState().Commit:
 		return nil, pb.Errorf(pb.Code_OVERLOADED, "node %d is still applying the log of range %d", r.env.Node, r.desc.Id)
 	default:
-		_, s.Reach, err = r.tail()
+		err = r.describeTail(s)
 	}
 	return s, err
+}
+
+// describeTail adds what applying the tail would do. That may commit a rewind which no other range has heard the outcome of.
+func (r *Replica) describeTail(s *pb.ReplicaState) error {
+	_, commands, err := r.tail()
+	for _, c := range commands {
+		if s.Reach = c.Stamp; c.Lock.GetFence() != nil {
+			s.Fences = append(s.Fences, commitOf(c.Lock.Fence, 0))
+		}
+		for _, f := range s.Fences {
+			if at := c.Resolve.GetOutcome().GetAt(); at != 0 && idOf(c.Resolve.Id) == idOf(pb.FenceID(f.Job, f.Attempt)) {
+				s.Commits = append(slices.Clip(s.Commits), &pb.RewindCommit{Job: f.Job, Attempt: f.Attempt, At: at, To: f.To})
+			}
+		}
+	}
+	return err
 }
 
 // ApplyTail stops a survivor for good, and applies its tail.
