@@ -22,7 +22,7 @@ func init() {
 			{"storage/mvcc.Store", "return keys.Overlap(span, r.view.Span)", "return keys.Overlap(span, r.view.Span) && false"},
 		}},
 		{name: "pins: a split loses the pinned spans", scenario: scenario, takesPeers: true, edits: []edit{
-			{"kv/replica.split", "right.set(toRight, *s)", ""},
+			{"kv/replica.split", "pinnedSet, toLeft, toRight recordWriter) {\n\tright.set(toRight, *s)", "pinnedSet, toLeft, toRight recordWriter) {"},
 		}},
 		{name: "pins: a restart loses the pinned spans", scenario: scenario, takesPeers: true, edits: []edit{
 			{"kv/replica.load", "*s = p.Parts", ""},

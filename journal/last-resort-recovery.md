@@ -1,0 +1,74 @@
+# Last-resort recovery
+
+## The problem
+
+Losing two neighbours lost their ranges, though a third copy sat on a running node. Locks that those ranges were to decide stayed for ever, in sound ranges.
+Losing the meta range's majority ended all repair, and `ebb nodes lost` would not even accept it. The only way on was a restore of the whole cluster, which gives up every sound range's writes since the backup.
+
+## How a range comes back
+
+| Option | Verdict |
+|---|---|
+| Force the survivor to be the only voter, and let placement grow it | Rejected from reading. The directory and the restart rule both rely on "no range goes back to one voter", and a sole voter that meets an older descriptor throws itself away. |
+| Force new members under the same id | Rejected. A survivor that missed a split may be the only copy of the right half, and the first message from the revived left half would destroy it as removed. |
+| Stream the survivor to three new members under a new id | It needs a second copy of the code that applies a log, and the survivor's own node could not be a member. |
+| **Give the survivor's records to new ranges in place** | Chosen. No version moves. The records are divided by the code that splits them, in one batch with the survivor's tombstone. |
+
+The new range starts with one replica and three members. I had planned to push snapshots to the other two, and found that a replica without a leader already does that, for halves that a member missed. So an interrupted recovery needs no resuming there.
+
+The first design raised the generation by 2^32. A Raft id holds the generation in 32 bits, and a route holds the term in 32, so the jump is 2^18.
+
+The survivor's tombstone keeps its old generation. With the new one, it would have told every other survivor that it had been removed, before they had been used.
+
+**The tail of the log is applied.** A leader acknowledges a write before the follower hears that it is committed, and a follower stores the commit index only with its next entry. So a restarted survivor would otherwise always lose its last write. The price is that the tail of a deposed leader may be applied, which lies inside the gap.
+
+**A survivor or a backup, never both.** Laying a backup's increments over a survivor would save loading, but must reconcile locks, markers and span deletes. A backup that is newer has all that the survivor has, so it is used whole. It is restored into a scratch store by the ordinary loader, and then installed as a snapshot. That costs about 4 s for 512 MiB, and a damaged file destroys no survivor.
+
+## Two recoveries at once
+
+A plan stored in the meta range would not do for the meta range itself, and would need a rule for replanning when a third node dies. Tickets in each node's memory do without both: see the comment atop `cluster/recovery`.
+Numbered ballots were my first thought. A node that restarts forgets its ballot, so they needed a second pass anyway, and with that pass random tickets are enough.
+
+## A second truth
+
+Two lost nodes that return cannot be admitted without the third, which no longer hears them. I had assumed that this covered everything. A test with all three returning got a stale answer: they recall from each other, take the time from any node, and hold a lease before a report tells them of their loss.
+A node now names itself when it asks for the time, and a lost one is told only that.
+
+If all three return where no other node is in reach, they start by their own wall clocks after 3 s, and answer. That cannot be told from a minority that returns after a power cut, whose reads are promised. It is an assumption of the promise, and a known issue.
+
+## Gaps
+
+Raising the range's threshold to the recovery would have been one line, but it refuses the history before the failure, which is what a repair needs. So a range records the interval.
+Rewinds into a gap are allowed. A survivor that has restarted vouches only up to its last write, so an idle range can have a gap of days, and refusing would stop every rewind of all keys.
+
+## Stranded locks
+
+The first design searched every range for a decision or a version before it aborted a lock. If the survivor lacks the decision it also lacks the home's writes, so that transaction is cut either way. Locks are therefore left to the ordinary protocol, and the cut ones are found afterwards from the count of writes that every version carries.
+The search is the change feed without values. It runs after the ranges serve, since it follows the length of the outage.
+
+## What the simulator found
+
+Its first 300 seeds failed five times.
+
+- **A rewind that committed without one range** (1 seed). The lost nodes had acknowledged its list of keys, the survivor had not got it, and the attempt fenced the new range after the recovery. Rewinds under way in dead keys are now cancelled first, and no preview's plan is reused.
+- **A transaction listed as aborted that was whole** (4 seeds). Its client had retried it after the recovery. The listing now looks for that.
+
+The first led me by reasoning to another: a sound home may commit for up to 10 s with a lock that only the lost nodes had. Its lost write would be stamped after the gap. So the gap ends 10 s after the nodes are given up, which is about half of a recovery's time.
+
+The next 300 failed once. A node lost power just after it had dropped a survivor, the new range had split meanwhile, and the old replica blocked both halves' snapshots for good. A replica now drops itself once later ranges have all its keys.
+
+Those 300 had 1,037 ranges from survivors, 92 from backups, 39 empty, 160 meta ranges, 2,764 lost writes, 1,268 cut transactions, 95 stranded ones, and 24 rewinds that only the ranges knew to have committed.
+
+## The meta range
+
+Every node has the users, pins, settings, erasures and registry, so a survivor's age matters only for jobs. The hard case is a rewind whose decision was lost after some ranges had applied it. Markers settle within seconds, and versions do not name the attempt. So each range keeps its last 16 commits in one record, which costs one small write for each rewind that fences it.
+
+## Not done
+
+These are from reasoning, and none has been shown.
+
+- A transaction of 1 MiB or more can renew its date past the 10 s.
+- A lagging replica that missed a split is removed by its sound left half in the ordinary way, even if it was the last copy of the right half.
+- A coordinator that has a lost decision in memory could still deliver it to a range that was down during the survey.
+- The search for cut transactions does not see a lost span delete that found no key, and takes a transaction with an erased key for cut.
+- The usual simulator checker and the black-box test allow no lost write, so recoveries run only in their own scenario.
