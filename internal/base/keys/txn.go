@@ -50,8 +50,8 @@ func Branch(t *pb.Txn, succeeded bool) []*pb.Write {
 // DeletesSpan reports whether a write names a span, and not one key.
 func DeletesSpan(w *pb.Write) bool { return w.Kind == pb.Write_DELETE_SPAN }
 
-// Erased returns the set of the keys that a branch deletes by its spans. That leaves out those that it writes by name.
-func Erased(branch []*pb.Write) []*pb.Span {
+// DeletedBySpans returns the set of the keys that a branch deletes by its spans. That leaves out those that it writes by name.
+func DeletedBySpans(branch []*pb.Write) []*pb.Span {
 	if !slices.ContainsFunc(branch, DeletesSpan) {
 		return nil
 	}

@@ -181,7 +181,7 @@ func (e *evaluator) sum(writes []*pb.Write) ([]*pb.Write, error) {
 // expand adds a deletion of each key that is in a deleted span now. The spans stay, as a set
 // without the keys that the branch writes.
 func (e *evaluator) expand(writes []*pb.Write) (f effect, _ error) {
-	doomed, expanded := keys.Erased(writes), slices.DeleteFunc(slices.Clone(writes), keys.DeletesSpan)
+	doomed, expanded := keys.DeletedBySpans(writes), slices.DeleteFunc(slices.Clone(writes), keys.DeletesSpan)
 	named, found, size := len(expanded), 0, 0
 	for _, span := range doomed {
 		err := e.reader.EachLive(span, maxSpanKeys, func(key []byte) {

@@ -28,7 +28,7 @@ func (r *Replica) transact(q *Request, t *pb.Txn, safe int64) (answered bool) {
 	return r.commit(q, &pb.Commit{
 		Txn: t, Anchor: keys.Anchor(t), PreparedSucceeded: true,
 		ThenWrites: len(t.Then) > 0, OtherwiseWrites: len(t.Otherwise) > 0, Receipt: keys.NeedsReceipt(t), FailFast: true,
-		ThenSpanSum: keys.Sum(keys.Erased(t.Then)), OtherwiseSpanSum: keys.Sum(keys.Erased(t.Otherwise)),
+		ThenSpanSum: keys.Sum(keys.DeletedBySpans(t.Then)), OtherwiseSpanSum: keys.Sum(keys.DeletedBySpans(t.Otherwise)),
 	}, safe)
 }
 

@@ -126,7 +126,7 @@ func (a *attempt) run(ctx context.Context, home *pb.Span) (*pb.TxnResult, error)
 		Id: d.Id, Txn: own, Anchor: d.Anchor, Deadline: deadline,
 		Prepared: d.Prepared, PreparedSucceeded: failed == nil, PreparedThen: a.total(true), PreparedOtherwise: a.total(false),
 		ThenWrites: len(t.Then) > 0, OtherwiseWrites: len(t.Otherwise) > 0, Receipt: keys.NeedsReceipt(t), FailFast: failFast,
-		ThenSpanSum: keys.Sum(keys.Erased(t.Then)), OtherwiseSpanSum: keys.Sum(keys.Erased(t.Otherwise)),
+		ThenSpanSum: keys.Sum(keys.DeletedBySpans(t.Then)), OtherwiseSpanSum: keys.Sum(keys.DeletedBySpans(t.Otherwise)),
 	}}})
 	if pb.Is(err, pb.Code_INTERRUPTED) {
 		// The sender retries, and the anchor tells that try whether this one committed.
