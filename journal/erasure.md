@@ -1,0 +1,81 @@
+# Erasure
+
+## The problem
+
+Ebb is built so that nothing recent is ever gone. A deleted value comes back through a read of the past, a pin, a rewind, a feed or a restore.
+A customer who asks to be forgotten needs the opposite, and needs it to hold against all of those at once.
+
+Two things pull against each other. Nobody may be given the data from the moment that the command returns. But a repair proves that it has
+found a whole transaction by counting its writes, so deleting one write makes the rest of that transaction impossible to take back.
+
+## Hide now, delete later
+
+These were weighed by reasoning. Only the last was built.
+
+| Option | Why not |
+|---|---|
+| Delete at once | For a whole window, each repair of a transaction that touched the customer would find a write missing, and search every key for it. |
+| Encrypt each tenant, and destroy its key | It also reaches old backups and free blocks. But Ebb does not know what a tenant is until the erasure names one, and each read would pay. |
+| Hide, and treat hidden keys as keys that a rewind leaves | Every rewind, preview and undo that was under way would have its keys changed beneath it. |
+| **Hide in answers only, and delete once the window has passed** | The values stay on disk for a window longer. |
+
+So rewinds and span deletes go on working on hidden keys, and no client sees the result. Only the planner's own pages have them, and those are now served to nodes alone.
+
+The filter is in the replica, where every answer begins. Each answer names the erased spans that it crossed, and the router gathers those in the caller's context.
+That one mechanism serves the commands, HTTP, etcd's protocol and the console, so a new kind of listing is not silent by default.
+
+## Closed for good
+
+The first design opened a span again once it was purged. Then every reader must tell an old version from a new one, in backups, on restored disks and in late requests.
+Closing a span for good leaves nothing to tell apart. The price is a list that only grows: 30,500 prefixes like `tenant/123456/` filled its 1 MiB.
+A cluster that needs more wants the list kept by the ranges alone, with nodes holding only the unpurged part. That is not built.
+
+## Who drives it
+
+A [freeze](freezes.md) is carried to its ranges by whoever was asked. An erasure cannot be left half done, and any replica answers reads of the past, so a majority is not enough.
+
+A job with a coordinator would need taking over. Instead the meta range's list goes to every node, each leader logs its own part, and the meta leader only asks whether all have finished.
+The list has an edition of its own, since the policy changes with every move of the horizon and would have carried a megabyte each time.
+Purging is confirmed twice over, because a node that has answered could still be sent a snapshot by one that has not.
+
+Backups are not rewritten, since one erasure would then cost a full backup of every chain. Each destination gets the whole list, named by its length, so a late upload cannot replace a newer one.
+
+## Where values hid
+
+Deleting the keys and compacting their span leaves a value in all of these places.
+
+| Place | What removes it |
+|---|---|
+| The index of changes, which has the number of each add | Compacting the index of every range. After a split, the sibling's chunks have the numbers too. |
+| The file behind a virtual table | Writing a key into it again, so that Pebble has something to merge |
+| A blob file | Allowing no garbage for a while |
+| A replaced file that a reader still has open | Waiting |
+| A recycled Raft segment, past its new end | Replacing every file of the log, spares too |
+| The backlog for an absent node | Waiting. Dropping it would cost that node a snapshot of each range. |
+| A rewind's staged pieces on an idle range | Stripping their numbers. The simulator found this as a purge that never ended. |
+
+## Figures
+
+Three nodes and 200 ranges ran on a shared machine with a load of about 90 on 32 cores, so the times are high. There was no backup destination.
+
+| With 100,000 keys and 220 MB | |
+|---|---|
+| Hiding one prefix, the median and worst of 20 | 104 ms, 129 ms |
+| The same after 19,000 prefixes | 206 ms, 303 ms |
+| Purging 40 prefixes, from shortening the window to 2 s | 11 s |
+| Purging 19,000 | 8 s |
+
+The first look at ordinary calls, before and after those 19,000, showed them twice as slow. That was the machine. Two clusters then took turns, call by call, for three runs of 3,000:
+
+| | No erasure | 30,500 prefixes |
+|---|---|---|
+| Median get, in µs | 381, 429, 475 | 380, 439, 475 |
+| Median put, in ms | 1.52, 1.79, 1.91 | 1.50, 1.76, 1.84 |
+| The nodes' CPU, in s | 5.4, 6.1, 6.9 | 5.6, 6.3, 7.4 |
+
+## Wrong guesses
+
+- **"After a purge, any repair may lack writes."** That made every preview of a short transaction search all keys, for a day after each purge. Only a repair that reaches back before the hiding, or has span deletes, can lack any.
+- **"A restarted replica can wait for its leader before it answers."** A test of reads without a majority failed, and rightly. Now only a disk that knows of some erasure waits, which leaves the exception that the manual states.
+- **"A feed should tell of an erasure until it is hidden."** With one node down, each etcd watch would have been cancelled again as soon as it reopened. Each range now keeps the time at which it hid the keys.
+- **"Every node has confirmed" covers every process.** A running clone of a node is never asked, and the simulator had one answer a read of the past. That is a stated limit.
