@@ -192,6 +192,14 @@ func (r *Rounds) Flush() (wait time.Duration) {
 	return sched.Forever
 }
 
+// CanWait reports whether a round is due that Flush need not start yet, since nobody waits for it alone and it will very likely take less than left.
+func (r *Rounds) CanWait(left time.Duration) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	a := &r.asker
+	return a.due() == 0 && len(a.waiters)+len(r.relay.waiting) == 0 && !a.stalled && a.usual != 0 && a.usual+a.spread < left
+}
+
 // Small reports whether the cluster has so few nodes that some writes may go by their range's quorum alone. Keepers
 // need not have heard of those, so every write must then hear its range's quorum, with or without a round.
 func (r *Rounds) Small() bool { return r.Epochs.Current().GetSmall() }

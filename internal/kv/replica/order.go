@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/ebbkv/ebb/internal/base/keys"
+	"github.com/ebbkv/ebb/internal/base/knob"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/sched"
 )
@@ -33,6 +34,7 @@ type Order interface {
 	Heard() (round uint64, err error)
 	Unavailable() error
 	WantCover(at int64)
+	CanWait(left time.Duration) bool
 	Flush() (wait time.Duration)
 }
 
@@ -49,6 +51,8 @@ type unordered struct {
 	checked time.Duration
 	// uncovered is the last stamp that a user's transaction has had in this turn, or 0.
 	uncovered int64
+	// hurried says that this turn has seen a write that will not wait for the batch.
+	hurried bool
 }
 
 // awaitClocks reports whether a request must wait before it is stamped. It is then submitted again, or refused.
@@ -80,6 +84,7 @@ func (r *Replica) awaitClocks(q *Request) bool {
 	}
 	q.Timeline.Enter(Confirmation, r.now())
 	q.Turn, q.confirmation.by = q.confirmation.turn, r
+	r.env.unordered.hurried = r.env.unordered.hurried || q.hasClaim() || q.crosses(r.desc.Span)
 	r.env.unordered.writes = append(r.env.unordered.writes, q)
 	return true
 }
@@ -137,7 +142,7 @@ func (e *Env) noteStamp(c *pb.Command, q *Request) {
 func (e *Env) AwaitsRounds() bool { return len(e.unordered.writes) > 0 }
 
 // FlushRounds ends a turn of all the stripes. It returns how long the next may wait, as far as the rounds are concerned.
-func (s *Shared) FlushRounds(stripes []*Env) time.Duration {
+func (s *Shared) FlushRounds(stripes []*Env, left time.Duration) time.Duration {
 	if s.Order == nil {
 		return sched.Forever
 	}
@@ -146,9 +151,17 @@ func (s *Shared) FlushRounds(stripes []*Env) time.Duration {
 		if uncovered, e.unordered.uncovered = max(uncovered, e.unordered.uncovered), 0; e.AwaitsRounds() {
 			wait = expireEvery
 		}
+		if e.unordered.hurried {
+			left, e.unordered.hurried = 0, false
+		}
 	}
 	if uncovered != 0 && !s.Order.EchoSuffices() {
 		s.Order.WantCover(uncovered)
 	}
+	if tryLazy && left > 0 && s.Order.CanWait(left) {
+		return min(wait, sched.BeatEvery)
+	}
 	return min(wait, s.Order.Flush())
 }
+
+var tryLazy = knob.Get("LAZY") != 0

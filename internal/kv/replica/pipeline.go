@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/ebbkv/ebb/internal/base/keys"
+	"github.com/ebbkv/ebb/internal/base/knob"
 	"github.com/ebbkv/ebb/internal/base/pb"
 )
 
@@ -214,6 +215,7 @@ func (r *Replica) logProposal(next proposal) {
 	p.bytes += size
 	p.gathered += size
 	p.urgent = p.urgent || q != nil && r.isUrgent(c, q)
+	r.env.unordered.hurried = r.env.unordered.hurried || p.urgent
 	r.env.Host.Wake(r)
 }
 
@@ -237,7 +239,7 @@ func (r *Replica) isUrgent(c *pb.Command, q *Request) bool {
 		l := r.locks.find(c.Resolve.Id)
 		return r.queue.len() > 0 || l != nil && l.Fence != nil
 	}
-	return q.hasClaim() || q.group().GetUrgent() || q.isFence() || c.Stage != nil || q.Meta
+	return tryCommit > 0 && q.GetCommit() != nil || tryCommit > 1 && c.Lock != nil || q.hasClaim() || q.group().GetUrgent() || q.isFence() || c.Stage != nil || q.Meta
 }
 
 // propose passes gathered commands to Raft if it is their turn, and reports whether it did.
@@ -312,3 +314,5 @@ func (p *pipeline) abandon(notLeader *pb.Error) {
 		next.answer()
 	}
 }
+
+var tryCommit = knob.Get("COMMIT")

@@ -185,7 +185,7 @@ func (l *loop) turn(m *mail) {
 	l.node.renewLeases()
 	l.sealUnlessEarly()
 	l.node.flushPackets()
-	l.timers.rounds = l.now() + min(l.shared.FlushRounds(l.envs), upkeepEvery)
+	l.timers.rounds = l.now() + min(l.shared.FlushRounds(l.envs, l.leftAfterNextBeat()), upkeepEvery)
 	l.gets.start()
 	l.scans.start()
 	l.plans.start()

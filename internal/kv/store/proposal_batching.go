@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/ebbkv/ebb/internal/base/knob"
 	"github.com/ebbkv/ebb/internal/base/sched"
 	"github.com/ebbkv/ebb/internal/kv/replica"
 )
@@ -18,7 +19,6 @@ import (
 //	writes    ping, echo, propose  sync  ack, answer                                     ping
 
 const (
-	proposeEvery = 3 * sched.BeatEvery
 	// These count from the batch's beat. syncAfter allows for the neighbours' turns, and for their packets' way.
 	proposeWithin = 500 * time.Microsecond
 	syncAfter     = 750 * time.Microsecond
@@ -59,6 +59,14 @@ func (l *loop) releaseProposals() {
 	}
 }
 
+// leftAfterNextBeat returns how long a round that left at the next beat could take without missing a batch. It is 0 if one is due now.
+func (l *loop) leftAfterNextBeat() time.Duration {
+	if beat := l.runner.Beat(); beat != 0 && l.shared.Gather && !l.batching.pending {
+		return proposeEvery - beat%proposeEvery - sched.BeatEvery + proposeWithin
+	}
+	return 0
+}
+
 // awaitsClocks reports whether any write may be waiting to be stamped.
 func (l *loop) awaitsClocks() bool {
 	return l.pings.out || slices.ContainsFunc(l.envs, (*replica.Env).AwaitsRounds)
@@ -86,3 +94,5 @@ func (l *loop) batchingDue() time.Duration {
 		return sched.Forever
 	}
 }
+
+var proposeEvery = time.Duration(3+knob.Get("BEATS")) * sched.BeatEvery

@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/ebbkv/ebb/internal/base/knob"
 	"github.com/ebbkv/ebb/internal/base/sched"
 )
 
@@ -32,7 +33,7 @@ const (
 
 // keepHeapInHugePages returns when ctx ends, or at once where the kernel decides for itself.
 func keepHeapInHugePages(ctx context.Context) {
-	if setting, _ := os.ReadFile("/sys/kernel/mm/transparent_hugepage/enabled"); !strings.Contains(string(setting), "[madvise]") {
+	if setting, _ := os.ReadFile("/sys/kernel/mm/transparent_hugepage/enabled"); !tryHuge || !strings.Contains(string(setting), "[madvise]") {
 		return
 	}
 	allocated, last := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}}, uint64(0)
@@ -75,3 +76,5 @@ func isResident(page uintptr) bool {
 	_, _, errno := unix.Syscall(unix.SYS_MINCORE, page, hugePage, uintptr(unsafe.Pointer(&states)))
 	return errno == 0 && !slices.ContainsFunc(states[:hugePage/os.Getpagesize()], func(state byte) bool { return state&1 == 0 })
 }
+
+var tryHuge = knob.Get("HUGE") != 0
