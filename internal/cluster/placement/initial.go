@@ -7,13 +7,12 @@ import (
 	"math/rand/v2"
 	"slices"
 
-	"github.com/ebbkv/ebb/internal/base/knob"
 	"github.com/ebbkv/ebb/internal/base/pb"
 )
 
 // reach is how many nodes on each side of a leader may follow it. It gives a node at most 12 neighbours
 // where zones are of one size, which leaves room for later moves.
-var reach = cmp.Or(knob.Get("REACH"), 3)
+const reach = 3
 
 // Initial lays out a new cluster, which has at least one node: the meta range, and a user range for each stretch
 // between the split keys, with ids from 2. The first member of each is its leader.
@@ -92,9 +91,6 @@ func goldenStride(n int) int {
 // gather returns the node at a place in the ring, and the least loaded nodes near it that make up the ideal shape.
 func gather(ring []*node, place, zones int, ideal shape, rng *rand.Rand) []*node {
 	leader := ring[place]
-	if n := len(ring); tryBuddy && n >= 12 {
-		return []*node{leader, ring[(place+1)%n], ring[(place+[]int{2, 5, n - 4}[rng.IntN(3)])%n]}
-	}
 	for width := reach; ; width++ { // it widens only if a zone is much smaller than the others
 		var near []*node
 		for _, step := range []int{1, len(ring) - 1} {
@@ -120,5 +116,3 @@ func gather(ring []*node, place, zones int, ideal shape, rng *rand.Rand) []*node
 		}
 	}
 }
-
-var tryBuddy = knob.Get("BUDDY") != 0

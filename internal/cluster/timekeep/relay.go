@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/ebbkv/ebb/internal/base/knob"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/sched"
 	"github.com/ebbkv/ebb/internal/base/text"
@@ -43,9 +42,6 @@ type relay struct {
 	// timed says that Flush has been asked to come back for the waiting asks.
 	timed bool
 
-	quick  uint64
-	fullAt time.Duration
-
 	// lives has the life that each keeper last named, where that is not the one in the epoch.
 	lives map[uint32]uint64
 	// replies has each keeper's last answer, for error messages.
@@ -73,7 +69,7 @@ type tally struct {
 	answered uint64
 	count    int
 	// restarted says that one of those may have forgotten earlier offers.
-	restarted, full bool
+	restarted bool
 }
 
 func (r *relay) takeAsk(from uint32, m *pb.RoundMessage) {
@@ -105,7 +101,6 @@ func (r *relay) step(now time.Duration) {
 		r.repeat()
 		r.epoch, r.flights, r.replies = epoch, nil, make([]reply, len(epoch.GetKeepers()))
 		clear(r.lives)
-		r.quick = 0
 	}
 	if now >= r.due() {
 		r.start(now)
@@ -138,13 +133,7 @@ func (r *relay) start(now time.Duration) {
 	r.paced, r.timed = max(r.paced, now)+r.pause, false
 	t := &tally{id: r.Runtime.Uint64(), sent: now, asks: r.waiting, offer: r.Clock.Now()}
 	r.flights, r.waiting = append(slices.DeleteFunc(r.flights, func(old *tally) bool { return now-old.sent > flightLife }), t), nil
-	if t.full = !tryQuorum || r.quick == 0 || now-r.fullAt > 50*time.Millisecond || now-r.flights[0].sent > 2*time.Millisecond; t.full {
-		r.fullAt = now
-	}
-	for i, k := range r.epoch.GetKeepers() {
-		if !t.full && r.quick&(1<<i) == 0 {
-			continue
-		}
+	for _, k := range r.epoch.GetKeepers() {
 		m := &pb.RoundMessage{Version: version(r.epoch)}
 		if r.epoch.Open() { // otherwise the keepers are only asked whether it has opened since
 			m.Kind, m.Id, m.Clock, m.Physical = pb.RoundMessage_OFFER, t.id, t.offer, r.Clock.Physical()
@@ -184,7 +173,6 @@ func (r *relay) takeAnswer(now time.Duration, from uint32, m *pb.RoundMessage) {
 // finish gives the result of a round to those that asked for it, or for any before it.
 func (r *relay) finish(i int) {
 	t := r.flights[i]
-	r.quick = t.answered
 	for _, earlier := range r.flights[:i+1] {
 		for _, a := range earlier.asks {
 			m := &pb.RoundMessage{
@@ -225,7 +213,3 @@ func (r *relay) explain(now time.Duration) string {
 	}
 	return why
 }
-
-var tryQuorum = knob.Get("QUORUM") != 0
-
-func init() { directUpTo = cmp.Or(knob.Get("DIRECT"), directUpTo) }

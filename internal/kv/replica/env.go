@@ -52,6 +52,8 @@ type Shared struct {
 	Log      *raftlog.Log
 	// Order may be nil. Writes then wait only for an echo.
 	Order Order
+	// RoundPutOff says that the last FlushRounds left a round to a later beat.
+	RoundPutOff bool
 
 	// The store sets these, and replicas only read them.
 	Window   Window

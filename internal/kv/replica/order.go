@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/ebbkv/ebb/internal/base/keys"
-	"github.com/ebbkv/ebb/internal/base/knob"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/sched"
 )
@@ -142,6 +141,9 @@ func (e *Env) noteStamp(c *pb.Command, q *Request) {
 func (e *Env) AwaitsRounds() bool { return len(e.unordered.writes) > 0 }
 
 // FlushRounds ends a turn of all the stripes. It returns how long the next may wait, as far as the rounds are concerned.
+//
+// Writes that are gathered for a batch gain nothing from a round of their own. So the round is left to the next beat
+// if it would still end in time. left is how long it could then take.
 func (s *Shared) FlushRounds(stripes []*Env, left time.Duration) time.Duration {
 	if s.Order == nil {
 		return sched.Forever
@@ -158,10 +160,8 @@ func (s *Shared) FlushRounds(stripes []*Env, left time.Duration) time.Duration {
 	if uncovered != 0 && !s.Order.EchoSuffices() {
 		s.Order.WantCover(uncovered)
 	}
-	if tryLazy && left > 0 && s.Order.CanWait(left) {
+	if s.RoundPutOff = left > 0 && s.Order.CanWait(left); s.RoundPutOff {
 		return min(wait, sched.BeatEvery)
 	}
 	return min(wait, s.Order.Flush())
 }
-
-var tryLazy = knob.Get("LAZY") != 0

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/ebbkv/ebb/internal/base/knob"
 	"github.com/ebbkv/ebb/internal/base/sched"
 	"github.com/ebbkv/ebb/internal/kv/replica"
 )
@@ -19,9 +18,12 @@ import (
 //	writes    ping, echo, propose  sync  ack, answer                                     ping
 
 const (
+	proposeEvery = 3 * sched.BeatEvery
 	// These count from the batch's beat. syncAfter allows for the neighbours' turns, and for their packets' way.
 	proposeWithin = 500 * time.Microsecond
 	syncAfter     = 750 * time.Microsecond
+	// putOffWithin replaces proposeWithin once a round has been put off, since the whole batch then depends on one.
+	putOffWithin = 1200 * time.Microsecond
 )
 
 type proposalBatching struct {
@@ -43,6 +45,9 @@ func (l *loop) releaseProposals() {
 	case batch != b.batch:
 		began := l.now() - max(0, time.Duration(l.cfg.Clock.Physical())*time.Microsecond-beat)
 		b.pending, b.proposeAt, b.syncAt = true, began+proposeWithin, began+syncAfter
+		if l.shared.RoundPutOff {
+			b.proposeAt = began + putOffWithin
+		}
 		l.shared.Gather = l.now() < b.proposeAt // this turn has yet to see the beat's writes
 	default:
 		l.shared.Gather = !b.pending || l.now() < b.proposeAt && l.awaitsClocks()
@@ -94,5 +99,3 @@ func (l *loop) batchingDue() time.Duration {
 		return sched.Forever
 	}
 }
-
-var proposeEvery = time.Duration(3+knob.Get("BEATS")) * sched.BeatEvery

@@ -4,7 +4,6 @@ import (
 	"math"
 	"time"
 
-	"github.com/ebbkv/ebb/internal/base/knob"
 	"github.com/ebbkv/ebb/internal/replication/lease"
 )
 
@@ -52,15 +51,9 @@ func (g *Group) NextToPing(turn uint64) *lease.Peer {
 		if !votes(g.desc, g.desc.Member(f.peer.Node)) || f.peer.Backs(f.epoch()) == 0 || max(f.peer.Pinged(), f.peer.Echoed(f.epoch())) >= turn {
 			continue
 		}
-		likely, late := f.peer.EchoTime(now)
-		if tryBuddy && !late {
-			likely = -time.Duration(f.peer.Shared)
-		}
-		if best == nil || likely < soonest {
+		if likely, _ := f.peer.EchoTime(now); best == nil || likely < soonest {
 			best, soonest = f.peer, likely
 		}
 	}
 	return best
 }
-
-var tryBuddy = knob.Get("BUDDY") != 0
