@@ -288,18 +288,18 @@ func (r *Replica) mustPropose(err error) {
 // land removes the commands of the oldest entry, and appends them to room.
 func (p *pipeline) land(room []proposal) []proposal {
 	n := p.entries[0]
-	landed := append(room, p.inflight[:n]...)
+	room = append(room, p.inflight[:n]...)
 	p.inflight, p.entries, p.proposed = slices.Delete(p.inflight, 0, n), slices.Delete(p.entries, 0, 1), p.proposed-n
 	if len(p.inflight) == 0 && cap(p.inflight) > keptProposals {
 		p.inflight = nil
 	}
-	for _, l := range landed {
+	for _, l := range room {
 		p.bytes -= l.bytes
 		if l.command.Lock != nil {
 			p.preparing--
 		}
 	}
-	return landed
+	return room
 }
 
 // abandon answers everything in flight when the leadership ends. What Raft has may yet commit.
