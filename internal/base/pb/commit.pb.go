@@ -1321,7 +1321,11 @@ type Probe struct {
 	Spans []*Span                `protobuf:"bytes,1,rep,name=spans,proto3" json:"spans,omitempty"`
 	// For a rewind: also wait until this timestamp is closed, and check that the range
 	// still holds it and has room for another marker.
-	Arm           int64 `protobuf:"varint,2,opt,name=arm,proto3" json:"arm,omitempty"`
+	Arm int64 `protobuf:"varint,2,opt,name=arm,proto3" json:"arm,omitempty"`
+	// If set, a range that has been written after this timestamp, or is being written, answers with Written.
+	WrittenAfter int64 `protobuf:"varint,570,opt,name=written_after,json=writtenAfter,proto3" json:"written_after,omitempty"`
+	// Also wait until every write up to this timestamp has been applied or is under a lock.
+	Through       int64 `protobuf:"varint,571,opt,name=through,proto3" json:"through,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1370,6 +1374,65 @@ func (x *Probe) GetArm() int64 {
 	return 0
 }
 
+func (x *Probe) GetWrittenAfter() int64 {
+	if x != nil {
+		return x.WrittenAfter
+	}
+	return 0
+}
+
+func (x *Probe) GetThrough() int64 {
+	if x != nil {
+		return x.Through
+	}
+	return 0
+}
+
+// Written is the timestamp of a range's latest write, or the highest int64 while one is under way.
+type Written struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	At            int64                  `protobuf:"varint,1,opt,name=at,proto3" json:"at,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Written) Reset() {
+	*x = Written{}
+	mi := &file_commit_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Written) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Written) ProtoMessage() {}
+
+func (x *Written) ProtoReflect() protoreflect.Message {
+	mi := &file_commit_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Written.ProtoReflect.Descriptor instead.
+func (*Written) Descriptor() ([]byte, []int) {
+	return file_commit_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *Written) GetAt() int64 {
+	if x != nil {
+		return x.At
+	}
+	return 0
+}
+
 // Hold takes a short shared lock, in the leaseholder's memory, and returns its clock.
 type Hold struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1386,7 +1449,7 @@ type Hold struct {
 
 func (x *Hold) Reset() {
 	*x = Hold{}
-	mi := &file_commit_proto_msgTypes[16]
+	mi := &file_commit_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1398,7 +1461,7 @@ func (x *Hold) String() string {
 func (*Hold) ProtoMessage() {}
 
 func (x *Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_commit_proto_msgTypes[16]
+	mi := &file_commit_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1411,7 +1474,7 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hold.ProtoReflect.Descriptor instead.
 func (*Hold) Descriptor() ([]byte, []int) {
-	return file_commit_proto_rawDescGZIP(), []int{16}
+	return file_commit_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Hold) GetId() *LockID {
@@ -1461,7 +1524,7 @@ type Release struct {
 
 func (x *Release) Reset() {
 	*x = Release{}
-	mi := &file_commit_proto_msgTypes[17]
+	mi := &file_commit_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1473,7 +1536,7 @@ func (x *Release) String() string {
 func (*Release) ProtoMessage() {}
 
 func (x *Release) ProtoReflect() protoreflect.Message {
-	mi := &file_commit_proto_msgTypes[17]
+	mi := &file_commit_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1486,7 +1549,7 @@ func (x *Release) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Release.ProtoReflect.Descriptor instead.
 func (*Release) Descriptor() ([]byte, []int) {
-	return file_commit_proto_rawDescGZIP(), []int{17}
+	return file_commit_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Release) GetId() *LockID {
@@ -1623,10 +1686,14 @@ const file_commit_proto_rawDesc = "" +
 	"\x06pieces\x18\xd4\x02 \x03(\v2\r.ebb.v1.StageR\x06pieces\"@\n" +
 	"\x06Forget\x12\x1e\n" +
 	"\x02id\x18\x01 \x01(\v2\x0e.ebb.v1.LockIDR\x02id\x12\x16\n" +
-	"\x06anchor\x18\x02 \x01(\fR\x06anchor\"=\n" +
+	"\x06anchor\x18\x02 \x01(\fR\x06anchor\"~\n" +
 	"\x05Probe\x12\"\n" +
 	"\x05spans\x18\x01 \x03(\v2\f.ebb.v1.SpanR\x05spans\x12\x10\n" +
-	"\x03arm\x18\x02 \x01(\x03R\x03arm\"\x9b\x01\n" +
+	"\x03arm\x18\x02 \x01(\x03R\x03arm\x12$\n" +
+	"\rwritten_after\x18\xba\x04 \x01(\x03R\fwrittenAfter\x12\x19\n" +
+	"\athrough\x18\xbb\x04 \x01(\x03R\athrough\"\x19\n" +
+	"\aWritten\x12\x0e\n" +
+	"\x02at\x18\x01 \x01(\x03R\x02at\"\x9b\x01\n" +
 	"\x04Hold\x12\x1e\n" +
 	"\x02id\x18\x01 \x01(\v2\x0e.ebb.v1.LockIDR\x02id\x12\"\n" +
 	"\x05spans\x18\x02 \x03(\v2\f.ebb.v1.SpanR\x05spans\x12\x10\n" +
@@ -1650,7 +1717,7 @@ func file_commit_proto_rawDescGZIP() []byte {
 	return file_commit_proto_rawDescData
 }
 
-var file_commit_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_commit_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_commit_proto_goTypes = []any{
 	(*LockID)(nil),        // 0: ebb.v1.LockID
 	(*Lock)(nil),          // 1: ebb.v1.Lock
@@ -1668,62 +1735,63 @@ var file_commit_proto_goTypes = []any{
 	(*Resolve)(nil),       // 13: ebb.v1.Resolve
 	(*Forget)(nil),        // 14: ebb.v1.Forget
 	(*Probe)(nil),         // 15: ebb.v1.Probe
-	(*Hold)(nil),          // 16: ebb.v1.Hold
-	(*Release)(nil),       // 17: ebb.v1.Release
-	(*Span)(nil),          // 18: ebb.v1.Span
-	(*Txn)(nil),           // 19: ebb.v1.Txn
-	(*Error)(nil),         // 20: ebb.v1.Error
-	(*Rule)(nil),          // 21: ebb.v1.Rule
-	(*Group)(nil),         // 22: ebb.v1.Group
-	(*GroupResult)(nil),   // 23: ebb.v1.GroupResult
-	(*TxnResult)(nil),     // 24: ebb.v1.TxnResult
-	(*Stage)(nil),         // 25: ebb.v1.Stage
+	(*Written)(nil),       // 16: ebb.v1.Written
+	(*Hold)(nil),          // 17: ebb.v1.Hold
+	(*Release)(nil),       // 18: ebb.v1.Release
+	(*Span)(nil),          // 19: ebb.v1.Span
+	(*Txn)(nil),           // 20: ebb.v1.Txn
+	(*Error)(nil),         // 21: ebb.v1.Error
+	(*Rule)(nil),          // 22: ebb.v1.Rule
+	(*Group)(nil),         // 23: ebb.v1.Group
+	(*GroupResult)(nil),   // 24: ebb.v1.GroupResult
+	(*TxnResult)(nil),     // 25: ebb.v1.TxnResult
+	(*Stage)(nil),         // 26: ebb.v1.Stage
 }
 var file_commit_proto_depIdxs = []int32{
 	0,  // 0: ebb.v1.Lock.id:type_name -> ebb.v1.LockID
-	18, // 1: ebb.v1.Lock.spans:type_name -> ebb.v1.Span
-	19, // 2: ebb.v1.Lock.txn:type_name -> ebb.v1.Txn
+	19, // 1: ebb.v1.Lock.spans:type_name -> ebb.v1.Span
+	20, // 2: ebb.v1.Lock.txn:type_name -> ebb.v1.Txn
 	2,  // 3: ebb.v1.Lock.fence:type_name -> ebb.v1.Fence
-	18, // 4: ebb.v1.Lock.shared:type_name -> ebb.v1.Span
-	20, // 5: ebb.v1.Lock.then_error:type_name -> ebb.v1.Error
-	20, // 6: ebb.v1.Lock.otherwise_error:type_name -> ebb.v1.Error
-	19, // 7: ebb.v1.Lock.members:type_name -> ebb.v1.Txn
-	21, // 8: ebb.v1.Fence.rule:type_name -> ebb.v1.Rule
-	18, // 9: ebb.v1.Marker.spans:type_name -> ebb.v1.Span
-	21, // 10: ebb.v1.Marker.rule:type_name -> ebb.v1.Rule
+	19, // 4: ebb.v1.Lock.shared:type_name -> ebb.v1.Span
+	21, // 5: ebb.v1.Lock.then_error:type_name -> ebb.v1.Error
+	21, // 6: ebb.v1.Lock.otherwise_error:type_name -> ebb.v1.Error
+	20, // 7: ebb.v1.Lock.members:type_name -> ebb.v1.Txn
+	22, // 8: ebb.v1.Fence.rule:type_name -> ebb.v1.Rule
+	19, // 9: ebb.v1.Marker.spans:type_name -> ebb.v1.Span
+	22, // 10: ebb.v1.Marker.rule:type_name -> ebb.v1.Rule
 	1,  // 11: ebb.v1.Prepare.lock:type_name -> ebb.v1.Lock
-	22, // 12: ebb.v1.Prepare.group:type_name -> ebb.v1.Group
+	23, // 12: ebb.v1.Prepare.group:type_name -> ebb.v1.Group
 	5,  // 13: ebb.v1.Prepare.spare:type_name -> ebb.v1.Spare
-	18, // 14: ebb.v1.Spare.concerned:type_name -> ebb.v1.Span
+	19, // 14: ebb.v1.Spare.concerned:type_name -> ebb.v1.Span
 	7,  // 15: ebb.v1.PrepareResult.then:type_name -> ebb.v1.Effect
 	7,  // 16: ebb.v1.PrepareResult.otherwise:type_name -> ebb.v1.Effect
-	23, // 17: ebb.v1.PrepareResult.group:type_name -> ebb.v1.GroupResult
-	20, // 18: ebb.v1.Effect.error:type_name -> ebb.v1.Error
+	24, // 17: ebb.v1.PrepareResult.group:type_name -> ebb.v1.GroupResult
+	21, // 18: ebb.v1.Effect.error:type_name -> ebb.v1.Error
 	0,  // 19: ebb.v1.Commit.id:type_name -> ebb.v1.LockID
-	19, // 20: ebb.v1.Commit.txn:type_name -> ebb.v1.Txn
-	18, // 21: ebb.v1.Commit.prepared:type_name -> ebb.v1.Span
+	20, // 20: ebb.v1.Commit.txn:type_name -> ebb.v1.Txn
+	19, // 21: ebb.v1.Commit.prepared:type_name -> ebb.v1.Span
 	7,  // 22: ebb.v1.Commit.prepared_then:type_name -> ebb.v1.Effect
 	7,  // 23: ebb.v1.Commit.prepared_otherwise:type_name -> ebb.v1.Effect
-	22, // 24: ebb.v1.Commit.group:type_name -> ebb.v1.Group
-	24, // 25: ebb.v1.CommitResult.result:type_name -> ebb.v1.TxnResult
+	23, // 24: ebb.v1.Commit.group:type_name -> ebb.v1.Group
+	25, // 25: ebb.v1.CommitResult.result:type_name -> ebb.v1.TxnResult
 	10, // 26: ebb.v1.CommitResult.outcome:type_name -> ebb.v1.Outcome
-	23, // 27: ebb.v1.CommitResult.group:type_name -> ebb.v1.GroupResult
+	24, // 27: ebb.v1.CommitResult.group:type_name -> ebb.v1.GroupResult
 	10, // 28: ebb.v1.Outcome.members:type_name -> ebb.v1.Outcome
 	0,  // 29: ebb.v1.Decision.id:type_name -> ebb.v1.LockID
 	10, // 30: ebb.v1.Decision.outcome:type_name -> ebb.v1.Outcome
-	18, // 31: ebb.v1.Decision.prepared:type_name -> ebb.v1.Span
+	19, // 31: ebb.v1.Decision.prepared:type_name -> ebb.v1.Span
 	0,  // 32: ebb.v1.Decide.id:type_name -> ebb.v1.LockID
 	0,  // 33: ebb.v1.Resolve.id:type_name -> ebb.v1.LockID
-	18, // 34: ebb.v1.Resolve.spans:type_name -> ebb.v1.Span
+	19, // 34: ebb.v1.Resolve.spans:type_name -> ebb.v1.Span
 	10, // 35: ebb.v1.Resolve.outcome:type_name -> ebb.v1.Outcome
-	25, // 36: ebb.v1.Resolve.pieces:type_name -> ebb.v1.Stage
+	26, // 36: ebb.v1.Resolve.pieces:type_name -> ebb.v1.Stage
 	0,  // 37: ebb.v1.Forget.id:type_name -> ebb.v1.LockID
-	18, // 38: ebb.v1.Probe.spans:type_name -> ebb.v1.Span
+	19, // 38: ebb.v1.Probe.spans:type_name -> ebb.v1.Span
 	0,  // 39: ebb.v1.Hold.id:type_name -> ebb.v1.LockID
-	18, // 40: ebb.v1.Hold.spans:type_name -> ebb.v1.Span
-	18, // 41: ebb.v1.Hold.whole:type_name -> ebb.v1.Span
+	19, // 40: ebb.v1.Hold.spans:type_name -> ebb.v1.Span
+	19, // 41: ebb.v1.Hold.whole:type_name -> ebb.v1.Span
 	0,  // 42: ebb.v1.Release.id:type_name -> ebb.v1.LockID
-	18, // 43: ebb.v1.Release.spans:type_name -> ebb.v1.Span
+	19, // 43: ebb.v1.Release.spans:type_name -> ebb.v1.Span
 	44, // [44:44] is the sub-list for method output_type
 	44, // [44:44] is the sub-list for method input_type
 	44, // [44:44] is the sub-list for extension type_name
@@ -1746,7 +1814,7 @@ func file_commit_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_commit_proto_rawDesc), len(file_commit_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   18,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

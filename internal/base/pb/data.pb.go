@@ -1760,7 +1760,7 @@ func (x *TakenBack) GetAt() int64 {
 type Instant struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Spans []*Span                `protobuf:"bytes,1,rep,name=spans,proto3" json:"spans,omitempty"`
-	// True: reading at the result is linearizable; refused past 256 ranges.
+	// True: reading at the result is linearizable; refused if over 256 of the ranges keep being written.
 	// False: the result is at or above every write acknowledged in the spans.
 	Linearizable  bool `protobuf:"varint,2,opt,name=linearizable,proto3" json:"linearizable,omitempty"`
 	unknownFields protoimpl.UnknownFields

@@ -1547,6 +1547,7 @@ type Response struct {
 	//	*Response_RestoreProgress
 	//	*Response_Recoveries
 	//	*Response_RecoveryStep
+	//	*Response_Written
 	Result        isResponse_Result `protobuf_oneof:"result"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2005,6 +2006,15 @@ func (x *Response) GetRecoveryStep() *RecoveryStepResult {
 	return nil
 }
 
+func (x *Response) GetWritten() *Written {
+	if x != nil {
+		if x, ok := x.Result.(*Response_Written); ok {
+			return x.Written
+		}
+	}
+	return nil
+}
+
 type isResponse_Result interface {
 	isResponse_Result()
 }
@@ -2171,6 +2181,10 @@ type Response_RecoveryStep struct {
 	RecoveryStep *RecoveryStepResult `protobuf:"bytes,502,opt,name=recovery_step,json=recoveryStep,proto3,oneof"`
 }
 
+type Response_Written struct {
+	Written *Written `protobuf:"bytes,570,opt,name=written,proto3,oneof"`
+}
+
 func (*Response_Get) isResponse_Result() {}
 
 func (*Response_Txn) isResponse_Result() {}
@@ -2250,6 +2264,8 @@ func (*Response_RestoreProgress) isResponse_Result() {}
 func (*Response_Recoveries) isResponse_Result() {}
 
 func (*Response_RecoveryStep) isResponse_Result() {}
+
+func (*Response_Written) isResponse_Result() {}
 
 // WideResult answers a wide request. Each key of its spans is in one of parts, or at or after resume, or else
 // its range served it and had nothing to say but a timestamp. Response.at is the highest of those.
@@ -2552,7 +2568,7 @@ const file_service_proto_rawDesc = "" +
 	"\arecover\x18\xf4\x03 \x01(\v2\x0f.ebb.v1.RecoverH\x00R\arecover\x12B\n" +
 	"\x0flist_recoveries\x18\xf5\x03 \x01(\v2\x16.ebb.v1.ListRecoveriesH\x00R\x0elistRecoveries\x12<\n" +
 	"\rrecovery_step\x18\xf6\x03 \x01(\v2\x14.ebb.v1.RecoveryStepH\x00R\frecoveryStepB\x04\n" +
-	"\x02opJ\x04\b]\x10^\"\xff\x10\n" +
+	"\x02opJ\x04\b]\x10^\"\xad\x11\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05clock\x18\x02 \x01(\x03R\x05clock\x12#\n" +
@@ -2609,7 +2625,8 @@ const file_service_proto_rawDesc = "" +
 	"\n" +
 	"recoveries\x18\xf4\x03 \x01(\v2\x12.ebb.v1.RecoveriesH\x00R\n" +
 	"recoveries\x12B\n" +
-	"\rrecovery_step\x18\xf6\x03 \x01(\v2\x1a.ebb.v1.RecoveryStepResultH\x00R\frecoveryStepB\b\n" +
+	"\rrecovery_step\x18\xf6\x03 \x01(\v2\x1a.ebb.v1.RecoveryStepResultH\x00R\frecoveryStep\x12,\n" +
+	"\awritten\x18\xba\x04 \x01(\v2\x0f.ebb.v1.WrittenH\x00R\awrittenB\b\n" +
 	"\x06resultJ\x04\b\\\x10]\"\x85\x02\n" +
 	"\n" +
 	"WideResult\x12-\n" +
@@ -2760,6 +2777,7 @@ var file_service_proto_goTypes = []any{
 	(*RestoreProgress)(nil),       // 118: ebb.v1.RestoreProgress
 	(*Recoveries)(nil),            // 119: ebb.v1.Recoveries
 	(*RecoveryStepResult)(nil),    // 120: ebb.v1.RecoveryStepResult
+	(*Written)(nil),               // 121: ebb.v1.Written
 }
 var file_service_proto_depIdxs = []int32{
 	0,   // 0: ebb.v1.Request.call:type_name -> ebb.v1.Call
@@ -2880,15 +2898,16 @@ var file_service_proto_depIdxs = []int32{
 	118, // 115: ebb.v1.Response.restore_progress:type_name -> ebb.v1.RestoreProgress
 	119, // 116: ebb.v1.Response.recoveries:type_name -> ebb.v1.Recoveries
 	120, // 117: ebb.v1.Response.recovery_step:type_name -> ebb.v1.RecoveryStepResult
-	5,   // 118: ebb.v1.WideResult.parts:type_name -> ebb.v1.WideResult.Part
-	87,  // 119: ebb.v1.WideResult.sum:type_name -> ebb.v1.PageResult
-	84,  // 120: ebb.v1.WideResult.Part.bounds:type_name -> ebb.v1.Span
-	2,   // 121: ebb.v1.WideResult.Part.response:type_name -> ebb.v1.Response
-	122, // [122:122] is the sub-list for method output_type
-	122, // [122:122] is the sub-list for method input_type
-	122, // [122:122] is the sub-list for extension type_name
-	122, // [122:122] is the sub-list for extension extendee
-	0,   // [0:122] is the sub-list for field type_name
+	121, // 118: ebb.v1.Response.written:type_name -> ebb.v1.Written
+	5,   // 119: ebb.v1.WideResult.parts:type_name -> ebb.v1.WideResult.Part
+	87,  // 120: ebb.v1.WideResult.sum:type_name -> ebb.v1.PageResult
+	84,  // 121: ebb.v1.WideResult.Part.bounds:type_name -> ebb.v1.Span
+	2,   // 122: ebb.v1.WideResult.Part.response:type_name -> ebb.v1.Response
+	123, // [123:123] is the sub-list for method output_type
+	123, // [123:123] is the sub-list for method input_type
+	123, // [123:123] is the sub-list for extension type_name
+	123, // [123:123] is the sub-list for extension extendee
+	0,   // [0:123] is the sub-list for field type_name
 }
 
 func init() { file_service_proto_init() }
@@ -3036,6 +3055,7 @@ func file_service_proto_init() {
 		(*Response_RestoreProgress)(nil),
 		(*Response_Recoveries)(nil),
 		(*Response_RecoveryStep)(nil),
+		(*Response_Written)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
