@@ -22,6 +22,7 @@ import (
 	"github.com/ebbkv/ebb/internal/harness/drill/ledger"
 	"github.com/ebbkv/ebb/internal/harness/drill/record"
 	"github.com/ebbkv/ebb/internal/harness/drill/traffic"
+	"github.com/ebbkv/ebb/internal/transport"
 	"github.com/ebbkv/ebb/test/blackbox/faults"
 )
 
@@ -31,10 +32,12 @@ type rigKind struct {
 	ledger bool
 	// volume puts the first node on a volume that can be paused.
 	volume bool
+	// logins gives the cluster TLS and users.
+	logins bool
 }
 
 func (p point) rigKind() rigKind {
-	return rigKind{p.shape, pointMixes[p.mix].ledger, p.load == pausing}
+	return rigKind{p.shape, pointMixes[p.mix].ledger, p.load == pausing, p.load == flooded}
 }
 
 // rig is a loaded cluster, on which points are measured.
@@ -44,6 +47,8 @@ type rig struct {
 	kind      rigKind
 	endpoints []string // nil for the floor
 	volumes   faults.Volumes
+	// login is how clients connect.
+	login transport.Config
 	// own connects by the system's own protocol, and byEtcd by etcd's.
 	own, byEtcd connector
 	isEbb       bool
@@ -146,6 +151,11 @@ func (r *rig) startNodes(ctx context.Context, t *trial, splits [][]byte) error {
 			return []string{"--data", filepath.Join(r.volumes.Dir(0), "data")}
 		}
 	}
+	if r.kind.logins {
+		if err := r.requireLogins(&options); err != nil {
+			return err
+		}
+	}
 	c, err := devcluster.Start(ctx, options)
 	if err != nil {
 		return err
@@ -169,7 +179,9 @@ func (r *rig) startNodes(ctx context.Context, t *trial, splits [][]byte) error {
 }
 
 func (r *rig) open(n int) ([]*client.Client, func(), error) {
-	return rates.OpenAll(n, func() (*client.Client, error) { return client.Open(client.Options{Endpoints: r.endpoints}) })
+	return rates.OpenAll(n, func() (*client.Client, error) {
+		return client.Open(client.Options{Endpoints: r.endpoints, TLS: r.login.TLS, Token: r.login.Token})
+	})
 }
 
 // startBilling writes every key twice.

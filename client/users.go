@@ -43,6 +43,8 @@ type Grant struct {
 type User struct {
 	Name   string
 	Grants []Grant
+	// Rate is the limit that SetRate has set, or 0. No other call changes it.
+	Rate uint32
 }
 
 func (g Grant) wire() *pb.Grant {
@@ -50,7 +52,7 @@ func (g Grant) wire() *pb.Grant {
 }
 
 func userOf(u *pb.User) User {
-	return User{Name: u.GetName(), Grants: each(u.GetGrants(), func(g *pb.Grant) Grant {
+	return User{Name: u.GetName(), Rate: u.GetRate(), Grants: each(u.GetGrants(), func(g *pb.Grant) Grant {
 		return Grant{Prefix: g.GetPrefix(), Rights: each(g.GetRights(), func(r pb.Grant_Right) Right { return Right(r) })}
 	})}
 }
@@ -104,6 +106,12 @@ func (c *Client) Grant(ctx context.Context, name string, grants ...Grant) (User,
 // over exactly that prefix, the error is ErrInvalid and nothing changes.
 func (c *Client) Revoke(ctx context.Context, name string, grants ...Grant) (User, error) {
 	return c.changeUser(ctx, &pb.ChangeUser{Name: name, Revoke: each(grants, Grant.wire)})
+}
+
+// SetRate limits the reads and writes a second that each node serves for a user, and returns the user as the change left it.
+// Those over the rate wait, and fail with ErrOverloaded if their time runs out. A rate of 0 removes the limit.
+func (c *Client) SetRate(ctx context.Context, name string, perNode uint32) (User, error) {
+	return c.changeUser(ctx, &pb.ChangeUser{Name: name, Rate: &perNode})
 }
 
 func (c *Client) changeUser(ctx context.Context, change *pb.ChangeUser) (User, error) {

@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
+	"strconv"
 	"strings"
 	"unicode/utf8"
 
@@ -24,6 +26,12 @@ const rightsHelp = `Rights are held over key prefixes:
   rewind   rewind, undo, cancel and freeze; ebb rewind shows a preview first, which needs history
   erase    erase keys and all their history, for good
   admin    all of those, and split; with --all, also users, nodes, settings and status`
+
+const limitHelp = `Limit a user's requests a second at each node, or with none remove the limit.
+
+Each get, write, transaction and page of a scan counts as one. Those over the rate wait,
+and are refused as overloaded if their time runs out. Without any limit, a busy node
+already holds back the users who ask for the most.`
 
 func usersCommand(a *app) *cobra.Command {
 	cmd := &cobra.Command{
@@ -57,6 +65,10 @@ func usersCommand(a *app) *cobra.Command {
 		},
 		a.rightsCommand("grant", "Give a user rights over prefixes", (*client.Client).Grant),
 		a.rightsCommand("revoke", "Take back rights that were granted over these same prefixes", (*client.Client).Revoke),
+		&cobra.Command{
+			Use: "limit NAME RATE", Short: "Limit a user's requests a second at each node", Long: limitHelp,
+			Example: "  ebb users limit reports 2000\n  ebb users limit reports none", Args: arguments(2, 2), RunE: a.connected(a.limitUser),
+		},
 	)
 	return cmd
 }
@@ -119,6 +131,19 @@ func (a *app) removeUser(ctx context.Context, args []string) error {
 	}
 	a.printf("Removed %s.", text.Value(args[0]))
 	return nil
+}
+
+func (a *app) limitUser(ctx context.Context, args []string) error {
+	rate, err := strconv.ParseUint(args[1], 10, 32)
+	if args[1] != "none" && (err != nil || rate == 0) {
+		return usagef("%q is not a rate; type a whole number of requests a second from 1 to %d, or none", args[1], uint32(math.MaxUint32))
+	}
+	user, err := a.client.SetRate(ctx, args[0], uint32(rate))
+	if err != nil {
+		return err
+	}
+	a.done()
+	return a.printUsers(user)
 }
 
 // rightsChange is a client's Grant or Revoke.
@@ -202,6 +227,9 @@ func (a *app) printUsers(users ...client.User) error {
 		for _, g := range user.Grants {
 			t.row(text.Value(user.Name), strings.Join(rightNames(g), ","), prefixName(g.Prefix))
 		}
+		if user.Rate > 0 {
+			t.row(text.Value(user.Name), fmt.Sprintf("at most %d requests a second", user.Rate), "each node")
+		}
 	}
 	return nil
 }
@@ -216,7 +244,11 @@ func (a *app) printUsersJSON(users []client.User) error {
 			}
 			grants = append(grants, grant)
 		}
-		if err := a.printJSON(map[string]any{"name": user.Name, "grants": grants}); err != nil {
+		line := map[string]any{"name": user.Name, "grants": grants}
+		if user.Rate > 0 {
+			line["rate"] = user.Rate
+		}
+		if err := a.printJSON(line); err != nil {
 			return err
 		}
 	}

@@ -150,7 +150,9 @@ type User struct {
 	// The SHA-256 of the user's token. Never listed.
 	TokenHash []byte `protobuf:"bytes,3,opt,name=token_hash,json=tokenHash,proto3" json:"token_hash,omitempty"`
 	// The secret that signs the user's permits, from cluster version 3 on. Only the cluster sets it. Never listed.
-	PermitKey     []byte `protobuf:"bytes,4,opt,name=permit_key,json=permitKey,proto3" json:"permit_key,omitempty"`
+	PermitKey []byte `protobuf:"bytes,4,opt,name=permit_key,json=permitKey,proto3" json:"permit_key,omitempty"`
+	// The most reads and writes a second that each node serves for the user, or 0 for no limit. From cluster version 4 on.
+	Rate          uint32 `protobuf:"varint,450,opt,name=rate,proto3" json:"rate,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -213,7 +215,14 @@ func (x *User) GetPermitKey() []byte {
 	return nil
 }
 
-// PutUser adds or replaces a user. An empty token_hash keeps the present one.
+func (x *User) GetRate() uint32 {
+	if x != nil {
+		return x.Rate
+	}
+	return 0
+}
+
+// PutUser adds or replaces a user. An empty token_hash keeps the present one. The rate is always kept.
 type PutUser struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	User          *User                  `protobuf:"bytes,1,opt,name=user,proto3" json:"user,omitempty"`
@@ -268,7 +277,9 @@ type ChangeUser struct {
 	TokenHash []byte   `protobuf:"bytes,3,opt,name=token_hash,json=tokenHash,proto3" json:"token_hash,omitempty"`
 	Grant     []*Grant `protobuf:"bytes,4,rep,name=grant,proto3" json:"grant,omitempty"`
 	// Each right must have been granted over exactly that prefix.
-	Revoke        []*Grant `protobuf:"bytes,5,rep,name=revoke,proto3" json:"revoke,omitempty"`
+	Revoke []*Grant `protobuf:"bytes,5,rep,name=revoke,proto3" json:"revoke,omitempty"`
+	// If set, replaces the user's rate.
+	Rate          *uint32 `protobuf:"varint,450,opt,name=rate,proto3,oneof" json:"rate,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -336,6 +347,13 @@ func (x *ChangeUser) GetRevoke() []*Grant {
 		return x.Revoke
 	}
 	return nil
+}
+
+func (x *ChangeUser) GetRate() uint32 {
+	if x != nil && x.Rate != nil {
+		return *x.Rate
+	}
+	return 0
 }
 
 type DropUser struct {
@@ -532,16 +550,17 @@ const file_users_proto_rawDesc = "" +
 	"\n" +
 	"\x06REWIND\x10\x03\x12\t\n" +
 	"\x05ADMIN\x10\x04\x12\t\n" +
-	"\x05ERASE\x10\x05\"\x7f\n" +
+	"\x05ERASE\x10\x05\"\x94\x01\n" +
 	"\x04User\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12%\n" +
 	"\x06grants\x18\x02 \x03(\v2\r.ebb.v1.GrantR\x06grants\x12\x1d\n" +
 	"\n" +
 	"token_hash\x18\x03 \x01(\fR\ttokenHash\x12\x1d\n" +
 	"\n" +
-	"permit_key\x18\x04 \x01(\fR\tpermitKey\"+\n" +
+	"permit_key\x18\x04 \x01(\fR\tpermitKey\x12\x13\n" +
+	"\x04rate\x18\xc2\x03 \x01(\rR\x04rate\"+\n" +
 	"\aPutUser\x12 \n" +
-	"\x04user\x18\x01 \x01(\v2\f.ebb.v1.UserR\x04user\"\x9d\x01\n" +
+	"\x04user\x18\x01 \x01(\v2\f.ebb.v1.UserR\x04user\"\xc0\x01\n" +
 	"\n" +
 	"ChangeUser\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
@@ -549,7 +568,9 @@ const file_users_proto_rawDesc = "" +
 	"\n" +
 	"token_hash\x18\x03 \x01(\fR\ttokenHash\x12#\n" +
 	"\x05grant\x18\x04 \x03(\v2\r.ebb.v1.GrantR\x05grant\x12%\n" +
-	"\x06revoke\x18\x05 \x03(\v2\r.ebb.v1.GrantR\x06revoke\"\x1e\n" +
+	"\x06revoke\x18\x05 \x03(\v2\r.ebb.v1.GrantR\x06revoke\x12\x18\n" +
+	"\x04rate\x18\xc2\x03 \x01(\rH\x00R\x04rate\x88\x01\x01B\a\n" +
+	"\x05_rate\"\x1e\n" +
 	"\bDropUser\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"\v\n" +
 	"\tListUsers\".\n" +
@@ -603,6 +624,7 @@ func file_users_proto_init() {
 	if File_users_proto != nil {
 		return
 	}
+	file_users_proto_msgTypes[3].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -56,6 +56,11 @@ func (db *DB) ChangeUser(ctx context.Context, c *pb.ChangeUser) (*pb.User, error
 	if err := cmp.Or(checkUser(asked), db.checkRights(ctx, c.GetGrant())); err != nil {
 		return nil, err
 	}
+	if c.GetRate() != 0 {
+		if err := db.Require(ctx, pb.Version4, "a user's rate"); err != nil {
+			return nil, err
+		}
+	}
 	result := &pb.User{}
 	err := db.Once(ctx, result, func(tx *Tx) error {
 		stored, err := tx.editUser(c.Name, c.TokenHash, func(stored *pb.User, exists bool) (err error) {
@@ -65,10 +70,13 @@ func (db *DB) ChangeUser(ctx context.Context, c *pb.ChangeUser) (*pb.User, error
 			case !c.Add && !exists:
 				return pb.Errorf(pb.Code_NOT_FOUND, "there is no user %q", c.Name)
 			}
+			if c.Rate != nil {
+				stored.Rate = *c.Rate
+			}
 			stored.Grants, err = revoke(c.Name, mergeGrants(slices.Concat(stored.Grants, c.Grant)), mergeGrants(c.Revoke))
 			return err
 		})
-		result.Name, result.Grants = c.Name, stored.GetGrants()
+		result.Name, result.Grants, result.Rate = c.Name, stored.GetGrants(), stored.GetRate()
 		return err
 	})
 	return result, err

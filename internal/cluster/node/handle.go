@@ -9,6 +9,7 @@ import (
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/kinds"
 	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/cluster/fair"
 	"github.com/ebbkv/ebb/internal/kv/route"
 )
 
@@ -46,7 +47,7 @@ func (n *Node) Handle(req *pb.Request, done func(*pb.Response)) {
 		return
 	}
 	reply := func(resp *pb.Response) {
-		resp.Id, resp.Clock, resp.Busy = id, max(resp.Clock, n.clock.Now()), m != nil && m.store.Busy()
+		resp.Id, resp.Clock, resp.Busy = id, max(resp.Clock, n.clock.Now()), resp.Busy || m != nil && m.store.Busy()
 		done(resp)
 	}
 	if m != nil {
@@ -58,7 +59,16 @@ func (n *Node) Handle(req *pb.Request, done func(*pb.Response)) {
 			keys.NotePremises(t, !req.Meta && m.policy().ClusterVersion() >= pb.Version4)
 		}
 		reply = m.inOrder(req, reply)
+		if user := fair.UserOf(req); user != "" {
+			m.queues.Submit(user, req, reply)
+			return
+		}
 	}
+	n.dispatch(m, req, reply)
+}
+
+// dispatch gives an admitted request to its handler.
+func (n *Node) dispatch(m *member, req *pb.Request, reply func(*pb.Response)) {
 	switch h := handlers.For(req); {
 	case h.inline != nil:
 		h.inline(m, req, reply)

@@ -16,6 +16,7 @@ import (
 	"github.com/ebbkv/ebb/internal/cluster/backup"
 	"github.com/ebbkv/ebb/internal/cluster/control"
 	"github.com/ebbkv/ebb/internal/cluster/epoch"
+	"github.com/ebbkv/ebb/internal/cluster/fair"
 	"github.com/ebbkv/ebb/internal/cluster/meta"
 	"github.com/ebbkv/ebb/internal/cluster/recovery"
 	"github.com/ebbkv/ebb/internal/cluster/rewind"
@@ -40,6 +41,7 @@ type member struct {
 
 	router      *route.Router
 	routeCopies *[tiers]routeCopy
+	queues      *fair.Queues
 	records     *meta.DB
 	store       *store.Store
 	jobs        *rewind.Jobs

@@ -114,6 +114,9 @@ func (c *call) init(ctx context.Context, r *Router, req *pb.Request) {
 
 func (c *call) begin() {
 	c.age, c.permits = c.r.clock.Now(), permitsOf(c.ctx)
+	if c.r.cfg.Local != nil && c.req.User == "" {
+		c.req.User, _ = c.ctx.Value(userKey{}).(string)
+	}
 	if c.txn != nil {
 		c.begun, c.effect = c.r.rt.Mono(), kinds.EffectOfTxn(c.txn)
 	} else if c.req.GetGet() == nil {

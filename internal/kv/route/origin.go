@@ -79,3 +79,10 @@ func sentOf(req *pb.Request) *int64 {
 	}
 	return nil
 }
+
+type userKey struct{}
+
+// WithUser returns a context whose calls, if a node makes them, count against a user's share of the nodes that serve them.
+func WithUser(ctx context.Context, name string) context.Context {
+	return context.WithValue(ctx, userKey{}, name)
+}

@@ -38,6 +38,8 @@ func (m *mail) empty() {
 type pressure struct {
 	refused atomic.Uint64
 	busy    atomic.Bool
+	// delay is the usual one of the last few turns.
+	delay atomic.Int64
 	// busyTurns belongs to the loop.
 	busyTurns uint64
 }
@@ -83,6 +85,9 @@ func (l *loop) noteBacklog(m *mail) {
 
 // Busy reports whether callers should be told to keep fewer requests in flight.
 func (s *Store) Busy() bool { return s.loop.pressure.busy.Load() }
+
+// Delay returns how long it has lately taken from when the loop had work to the end of the turn that did it.
+func (s *Store) Delay() time.Duration { return time.Duration(s.loop.pressure.delay.Load()) }
 
 // inboxes returns the loop's and the stripes'.
 func (l *loop) inboxes() []*inbox {

@@ -47,6 +47,7 @@ func (t *traffic) noteEntries(p *pb.Packet) {
 func (l *loop) noteDelay(delay time.Duration) {
 	delay = max(delay, l.runner.Backlog())
 	l.timings.loopDelay.Observe(delay.Seconds())
+	l.pressure.delay.Add((int64(delay) - l.pressure.delay.Load()) / 16)
 	for _, s := range l.working {
 		l.traffic.requests, s.traffic.requests = l.traffic.requests+s.traffic.requests, 0
 	}

@@ -149,6 +149,9 @@ func method[T any, Req interface {
 		c.ctx, cancel = context.WithTimeout(ctx, allowed)
 		defer cancel()
 		defer context.AfterFunc(s.serving, cancel)()
+		if c.user != nil && c.user.Name != "" {
+			c.ctx = route.WithUser(c.ctx, c.user.Name)
+		}
 		resp, err := serve(c, req)
 		if err != nil {
 			return report(ctx, s.guard.Doubt(err))

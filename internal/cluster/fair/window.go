@@ -1,0 +1,101 @@
+package fair
+
+import (
+	"fmt"
+	"os"
+	"slices"
+	"time"
+)
+
+const (
+	reviewEvery = 10 * time.Millisecond
+	// A user counts as present for so long after a request.
+	presentFor = time.Second
+	// A user is light if its demand is under this share of the highest.
+	lightShare = 0.25
+	// The window shrinks while the node's delay is over lightDelay, if a light user is present. That costs
+	// throughput, so among heavy users, who would only wait here instead, it shrinks over heavyDelay.
+	heavyDelay = 10 * time.Millisecond
+	// unlimited is a window that nobody fills.
+	unlimited = 1 << 20
+	// A request stops counting after one or two of these. By then it is waiting for a lock or a leader,
+	// which costs the node little and must not shut out its user's other requests.
+	agesAfter = 50 * time.Millisecond
+)
+
+var lightDelay, leastPerCore = time.Millisecond, 32
+
+func init() { fmt.Sscanf(os.Getenv("FAIR"), "%d,%d", &leastPerCore, &lightDelay) }
+
+// window is how many requests each user may have in flight.
+type window struct {
+	size, least    int
+	reviewed, aged time.Duration
+}
+
+func newWindow(cores int) window { return window{size: unlimited, least: leastPerCore * max(cores, 1)} }
+
+// review forgets the users that have gone, and adjusts the window, if that is due. It needs mu.
+func (qs *Queues) review(now time.Duration) {
+	w := &qs.window
+	if now-w.reviewed < reviewEvery {
+		return
+	}
+	w.reviewed = now
+	qs.users = slices.DeleteFunc(qs.users, func(u *user) bool {
+		gone := len(u.waiting) == 0 && now-u.lastSeen > presentFor && u.paidUntil <= now
+		if gone {
+			delete(qs.byName, u.name)
+		}
+		return gone
+	})
+	ages := now-w.aged >= agesAfter
+	if ages {
+		w.aged = now
+	}
+	most, highest := 0, 0.0
+	for _, u := range qs.users {
+		u.demand += (float64(u.inFlight.count()+len(u.waiting)) - u.demand) / 4
+		if most, highest = max(most, u.inFlight.count()), max(highest, u.demand); ages {
+			u.inFlight.age()
+		}
+	}
+	allowed := heavyDelay
+	if slices.ContainsFunc(qs.users, func(u *user) bool { return u.isLive(now) && u.demand < lightShare*highest }) {
+		allowed = lightDelay
+	}
+	switch {
+	case len(qs.users) < 2:
+		w.size = unlimited
+	case qs.cfg.Delay() > allowed:
+		w.size = max(w.least, min(w.size, most)*4/5)
+	default:
+		w.size = min(unlimited, w.size+w.size/16+1)
+	}
+}
+
+// isLive leaves out a user who only reads history, as in a repair. Such reads give way to all others anyway.
+func (u *user) isLive(now time.Duration) bool { return u.lastLive != 0 && now-u.lastLive <= presentFor }
+
+// inFlight counts the unanswered requests that were let through in this period, and in the last.
+type inFlight struct {
+	young, old int
+	period     uint32
+}
+
+func (f *inFlight) count() int { return f.young + f.old }
+func (f *inFlight) age()       { f.young, f.old, f.period = 0, f.young, f.period+1 }
+
+func (f *inFlight) add() (period uint32) {
+	f.young++
+	return f.period
+}
+
+func (f *inFlight) remove(period uint32) {
+	switch f.period - period {
+	case 0:
+		f.young--
+	case 1:
+		f.old--
+	}
+}
