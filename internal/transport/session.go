@@ -29,15 +29,19 @@ func (*session) closed(error) {}
 // receive gives each request memory of its own: one that waits seconds for a lock must not hold that of the
 // hundreds that came with it.
 func (s *session) receive(data []byte) error {
-	req := new(pb.Request)
-	if checkParts(data, req) != nil { // a frame is too short for too many
-		return breach("a request that is malformed, or nested too deeply")
-	}
-	if err := unmarshal(req, data); err != nil {
-		return err
+	var unchecked []byte
+	req := pb.DecodeUsualRequest(data)
+	if req == nil {
+		req, unchecked = new(pb.Request), data
+		if checkParts(data, req) != nil { // a frame is too short for too many
+			return breach("a request that is malformed, or nested too deeply")
+		}
+		if err := unmarshal(req, data); err != nil {
+			return err
+		}
 	}
 	if grant, ok := s.admit(s.conn.ctx, req, len(data), patience{}); ok {
-		s.serve(req, data, grant)
+		s.serve(req, unchecked, grant)
 	}
 	return nil
 }
@@ -103,7 +107,7 @@ func (s *session) refuse(head *pb.Request, refusal *pb.Error) {
 	s.answer(&pb.Response{Id: head.Id, Error: refusal, Busy: refusal.Code == pb.Code_OVERLOADED}, false, 0)
 }
 
-// serve hands a request to the node. data is its encoding.
+// serve hands a request to the node. data is its encoding, if that may have anything unknown.
 func (s *session) serve(req *pb.Request, data []byte, grant Grant) {
 	timeoutMs, read := req.TimeoutMs, req.GetGet() != nil || req.GetPage() != nil
 	done := func(resp *pb.Response) {
@@ -112,7 +116,7 @@ func (s *session) serve(req *pb.Request, data []byte, grant Grant) {
 	}
 	// Decoding keeps the fields and the values of enums that this build lacks. They would be logged
 	// and stored with the rest, and every node that read them would stop.
-	if !s.node {
+	if !s.node && len(data) > 0 {
 		if err := pb.CheckKnown(req, data); err != nil {
 			done(&pb.Response{Id: req.Id, Error: pb.Errorf(pb.Code_INVALID, "the node does not understand the request: %v", err)})
 			return

@@ -214,6 +214,8 @@ func (d *EntryDecoder) resolve(r *Resolve, data []byte) bool {
 		switch f.tag {
 		case 1<<3 | bytesType:
 			f.odd = !decodeID(d.ids.field(&r.Id), f.bytes)
+		case 2<<3 | bytesType:
+			f.odd = !decodeSpan(d.spans.add(&r.Spans), f.bytes)
 		case 3<<3 | bytesType:
 			f.odd = !d.outcome(d.outcomes.field(&r.Outcome), f.bytes, true)
 		default:
