@@ -21,7 +21,7 @@ import (
 
 const (
 	// The applied record carries at most carriedBytes of each kind, and nothing that is larger than a quarter of that.
-	carriedBytes = 8 << 10
+	carriedBytes = 32 << 10
 	// carriedFor is how long, in microseconds of the log's time, it carries one at most.
 	carriedFor = int64(time.Second / time.Microsecond)
 )
@@ -162,7 +162,7 @@ func (c *carriedSet) shed(w recordWriter, kind carriedKind, table loader) {
 		w.batch.SetRecord(w.desc.Id, kind.keyOf(c.records[0].id), c.valueAt(0))
 		c.remove(0, 0)
 	}
-	if len(c.records) == 0 && cap(c.fields) > carriedBytes/8 { // an idle range keeps little
+	if len(c.records) == 0 && cap(c.fields) > 1<<10 { // an idle range keeps little
 		*c = carriedSet{}
 	}
 }
