@@ -65,7 +65,7 @@ func PartOf(t *pb.Txn, bounds *pb.Span, part *pb.Txn) *pb.Txn {
 	return part
 }
 
-// Points returns the set of some keys, which it sorts. It allocates three times, however many they are.
+// Points returns the set of some keys, which it sorts. It allocates at most three times, however many they are.
 func Points(some [][]byte) []*pb.Span {
 	slices.SortFunc(some, bytes.Compare)
 	some = slices.CompactFunc(some, bytes.Equal)
@@ -73,7 +73,7 @@ func Points(some [][]byte) []*pb.Span {
 	for _, key := range some {
 		size += len(key) + 1
 	}
-	set, spans, ends := make([]*pb.Span, 0, len(some)), make([]pb.Span, len(some)), make([]byte, 0, size)
+	set, spans, ends := roomForPoints(len(some), size)
 	for i, key := range some {
 		ends = append(append(ends, key...), 0)
 		end := ends[len(ends)-len(key)-1 : len(ends) : len(ends)]
@@ -85,6 +85,20 @@ func Points(some [][]byte) []*pb.Span {
 		}
 	}
 	return set
+}
+
+// roomForPoints takes one allocation for the usual set, which is of one short key.
+func roomForPoints(n, endBytes int) (set []*pb.Span, spans []pb.Span, ends []byte) {
+	const short = 64
+	if n != 1 || endBytes > short {
+		return make([]*pb.Span, 0, n), make([]pb.Span, n), make([]byte, 0, endBytes)
+	}
+	room := new(struct {
+		set   [1]*pb.Span
+		spans [1]pb.Span
+		ends  [short]byte
+	})
+	return room.set[:0], room.spans[:], room.ends[:0]
 }
 
 // Steps returns the number of a transaction's conditions and writes.

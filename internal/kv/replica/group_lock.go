@@ -12,7 +12,7 @@ import (
 
 // lockedPart returns what a lock keeps of a member's part, whose keys have been read.
 func (s *groupScratch) lockedPart(t *pb.Txn, needsReceipt bool) *pb.Txn {
-	based := func(writes []*pb.Write) (kept []*pb.Write) {
+	based := func(kept, writes []*pb.Write) []*pb.Write {
 		kept = append(kept, writes...)
 		for i, w := range kept {
 			if adds(w) {
@@ -21,7 +21,12 @@ func (s *groupScratch) lockedPart(t *pb.Txn, needsReceipt bool) *pb.Txn {
 		}
 		return kept
 	}
-	kept := &pb.Txn{Client: t.Client, Sequence: t.Sequence, Tag: t.Tag, User: t.User, Alone: t.Alone, Then: based(t.Then), Otherwise: based(t.Otherwise)}
+	m := &struct {
+		txn  pb.Txn
+		then [1]*pb.Write
+	}{txn: pb.Txn{Client: t.Client, Sequence: t.Sequence, Tag: t.Tag, User: t.User, Alone: t.Alone}}
+	kept := &m.txn
+	kept.Then, kept.Otherwise = based(m.then[:0], t.Then), based(nil, t.Otherwise)
 	if needsReceipt {
 		kept.Anchor, kept.Start = t.Anchor, t.Start
 	} else if t.Idempotency != nil && keys.WritesKey(t.Then, t.Anchor) {
@@ -41,7 +46,8 @@ func transactions(l *pb.Lock) []*pb.Txn {
 // writeSets returns, in order, what the transactions of a lock write under an outcome by which it commits.
 func (l *lock) writeSets(outcome *pb.Outcome) []writeSet {
 	if l.replayed != outcome {
-		l.replayed, l.sets = outcome, new(replay).run(l.Lock, outcome)
+		room := replayFor(l.Lock)
+		l.replayed, l.sets = outcome, room.run(l.Lock, outcome)
 	}
 	return l.sets
 }
@@ -56,6 +62,20 @@ type replay struct {
 	latest map[string][]byte
 }
 
+// replayFor returns the room that a lock needs if all its members succeed.
+func replayFor(l *pb.Lock) replay {
+	sets, writes, sums := 0, 0, 0
+	for _, t := range l.Members {
+		sets, writes = sets+min(len(t.Then), 1), writes+len(t.Then)
+		for _, w := range t.Then {
+			if adds(w) {
+				sums++
+			}
+		}
+	}
+	return replay{sets: make([]writeSet, 0, sets), writes: make([]*pb.Write, 0, writes), adds: make([]pb.Write, 0, sums)}
+}
+
 // run is writeSets. The result is valid until reset.
 func (p *replay) run(l *pb.Lock, outcome *pb.Outcome) []writeSet {
 	if l.Txn != nil {
@@ -64,7 +84,7 @@ func (p *replay) run(l *pb.Lock, outcome *pb.Outcome) []writeSet {
 	}
 	outcomes := outcome.Members[:min(len(outcome.Members), len(l.Members))]
 	for i, own := range outcomes {
-		if own.At == 0 {
+		if own.At == 0 || hasLeft(l.Members[i]) {
 			continue
 		}
 		s, start := writeSetOfPart(l.Members[i], own), len(p.writes)

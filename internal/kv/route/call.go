@@ -120,7 +120,9 @@ func (c *call) begin() {
 	if c.txn != nil {
 		c.begun, c.effect = c.r.rt.Mono(), kinds.EffectOfTxn(c.txn)
 	} else if c.req.GetGet() == nil {
-		c.other = &pb.Request{Op: c.req.Op}
+		if c.other == nil {
+			c.other = &pb.Request{Op: c.req.Op}
+		}
 		c.effect = kinds.EffectOf(c.other)
 	}
 	c.size = c.txn.SizeVT() + c.req.GetPrepare().SizeVT()

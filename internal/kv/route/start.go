@@ -27,6 +27,7 @@ func (s Starter) Start(req *pb.Request, deadline time.Duration, done func(*pb.Re
 		c.answered = c.hear
 	}
 	c.Starter, c.deadline, c.done = s, deadline, done
+	c.pattern.Op, c.other = req.Op, &c.pattern
 	c.init(s.Life, r, req)
 	want, err := c.extent()
 	seg, timeout := r.dir.find(want.First), min(deadline-r.rt.Mono(), c.tryLimit())
@@ -51,6 +52,8 @@ type startedCall struct {
 	deadline time.Duration
 	done     func(*pb.Response, error)
 	first    outgoing
+	// pattern is the room for other.
+	pattern pb.Request
 	// answered is hear, bound once.
 	answered func(*pb.Response)
 }

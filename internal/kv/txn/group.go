@@ -185,7 +185,9 @@ func (g *group) hull(bounds *pb.Span) *pb.Span {
 			}
 		}
 	}
-	return &pb.Span{Start: first, End: keys.Next(last)}
+	hull := keys.Points([][]byte{last})[0]
+	hull.Start = first
+	return hull
 }
 
 // commit follows the last answer to a prepare.

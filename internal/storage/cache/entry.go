@@ -78,16 +78,27 @@ func (e entry) version() *pb.Version {
 		f, rest = rest[:e.number(lenAt)], rest[e.number(lenAt):]
 		return f
 	}
-	v := &pb.Version{
-		At:     int64(binary.LittleEndian.Uint64(e[stampAt:])),
-		Exists: e[flagsAt]&flagExists != 0,
-		Added:  e[flagsAt]&flagAdded != 0,
-		Tag:    string(field(tagLenAt)),
-		User:   string(field(userLenAt)),
-		Value:  append([]byte(nil), field(valueLenAt)...),
-	}
+	v := newVersion(e.number(valueLenAt))
+	v.At, v.Exists, v.Added = int64(binary.LittleEndian.Uint64(e[stampAt:])), e[flagsAt]&flagExists != 0, e[flagsAt]&flagAdded != 0
+	v.Tag = string(field(tagLenAt))
+	v.User = string(field(userLenAt))
+	v.Value = append(v.Value, field(valueLenAt)...)
 	if v.Added {
 		v.Amount = int64(binary.LittleEndian.Uint64(rest))
 	}
 	return v
+}
+
+// newVersion gives a value as short as a number its room in the same allocation.
+func newVersion(valueBytes int) *pb.Version {
+	type short struct {
+		version pb.Version
+		value   [24]byte
+	}
+	if valueBytes == 0 || valueBytes > len(short{}.value) {
+		return new(pb.Version)
+	}
+	m := new(short)
+	m.version.Value = m.value[:0:valueBytes]
+	return &m.version
 }
