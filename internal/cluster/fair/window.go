@@ -1,8 +1,6 @@
 package fair
 
 import (
-	"fmt"
-	"os"
 	"slices"
 	"time"
 )
@@ -15,17 +13,15 @@ const (
 	lightShare = 0.25
 	// The window shrinks while the node's delay is over lightDelay, if a light user is present. That costs
 	// throughput, so among heavy users, who would only wait here instead, it shrinks over heavyDelay.
-	heavyDelay = 10 * time.Millisecond
+	lightDelay, heavyDelay = time.Millisecond, 10 * time.Millisecond
+	// The smallest window has leastPerCore requests for each core, which is about a millisecond of work.
+	leastPerCore = 32
 	// unlimited is a window that nobody fills.
 	unlimited = 1 << 20
 	// A request stops counting after one or two of these. By then it is waiting for a lock or a leader,
 	// which costs the node little and must not shut out its user's other requests.
 	agesAfter = 50 * time.Millisecond
 )
-
-var lightDelay, leastPerCore = time.Millisecond, 32
-
-func init() { fmt.Sscanf(os.Getenv("FAIR"), "%d,%d", &leastPerCore, &lightDelay) }
 
 // window is how many requests each user may have in flight.
 type window struct {
