@@ -16,7 +16,7 @@ func init() {
 			{"kv/replica/group_lock.go", "if !written {", "if true || !written {"},
 		}},
 		{name: "a group's resolve applies a member that was refused", edits: []edit{
-			{"kv/replica/group_lock.go", "if own.At == 0 {\n\t\t\tcontinue", "if own.At == 0 {\n\t\t\town = &pb.Outcome{At: outcome.At, Succeeded: true, Count: 2}"},
+			{"kv/replica/group_lock.go", "if own.At == 0 || hasLeft(l.Members[i]) {\n\t\t\tcontinue", "if own.At == 0 {\n\t\t\town = &pb.Outcome{At: outcome.At, Succeeded: true, Count: 2}"},
 		}},
 		{name: "a group's members share a tag", edits: []edit{
 			{"kv/replica.lockedPart", "Sequence: t.Sequence, Tag: t.Tag,", "Sequence: t.Sequence,"},
