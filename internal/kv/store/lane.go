@@ -3,6 +3,7 @@ package store
 import (
 	"sync"
 
+	"github.com/ebbkv/ebb/internal/base/kernel"
 	"github.com/ebbkv/ebb/internal/base/sched"
 )
 
@@ -22,7 +23,7 @@ type lane struct {
 
 func (res *resources) newLane(workers int, l *lane) *lane {
 	for range workers {
-		wake := res.rt.NewSignal()
+		wake := kernel.NewBell(res.ctx)
 		res.tasks.Go(func() {
 			for res.ctx.Err() == nil {
 				if read := l.take(wake); read != nil {

@@ -50,6 +50,7 @@ func (w *worker) run() {
 		}
 		w.mu.Unlock()
 		if now := w.now(); now-w.yielded > yieldEvery {
+			kernel.NoticeBells()
 			kernel.NoticeAside()
 			runtime.Gosched()
 			w.yielded = w.now()
