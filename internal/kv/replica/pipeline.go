@@ -8,7 +8,6 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/ebbkv/ebb/internal/base/keys"
-	"github.com/ebbkv/ebb/internal/base/knob"
 	"github.com/ebbkv/ebb/internal/base/pb"
 )
 
@@ -239,7 +238,7 @@ func (r *Replica) isUrgent(c *pb.Command, q *Request) bool {
 		l := r.locks.find(c.Resolve.Id)
 		return r.queue.len() > 0 || l != nil && l.Fence != nil
 	}
-	return knob.On('c') && q.GetCommit() != nil || q.hasClaim() || q.group().GetUrgent() || q.isFence() || c.Stage != nil || q.Meta
+	return q.hasClaim() || q.group().GetUrgent() || q.isFence() || c.Stage != nil || q.Meta
 }
 
 // propose passes gathered commands to Raft if it is their turn, and reports whether it did.

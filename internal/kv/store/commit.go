@@ -4,7 +4,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/ebbkv/ebb/internal/base/knob"
 	"github.com/ebbkv/ebb/internal/base/sched"
 	"github.com/ebbkv/ebb/internal/storage/mvcc"
 )
@@ -71,7 +70,7 @@ func (s *stripe) commitSoon() {
 	case filled.Empty():
 	case int64(filled.Len()) >= s.sizes.turn/4:
 		s.commit() // so that the next turn sees whether large entries have flooded the engine
-	case filled.Len() >= s.sizes.commitBytes || s.loop.now()-c.last >= commitWithin && (!knob.On('a') || s.loop.now()-c.last >= 5*commitWithin):
+	case filled.Len() >= s.sizes.commitBytes || s.loop.now()-c.last >= commitWithin:
 		if c.needed = filled.Mark(); filled.OnlyWrites() {
 			c.needed = mvcc.Mark{}
 		}

@@ -3,7 +3,6 @@ package store
 import (
 	"sync"
 
-	"github.com/ebbkv/ebb/internal/base/kernel"
 	"github.com/ebbkv/ebb/internal/base/sched"
 )
 
@@ -23,7 +22,7 @@ type lane struct {
 
 func (res *resources) newLane(workers int, l *lane) *lane {
 	for range workers {
-		wake := kernel.NewBell(res.ctx)
+		wake := res.rt.NewSignal()
 		res.tasks.Go(func() {
 			for res.ctx.Err() == nil {
 				if read := l.take(wake); read != nil {

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/ebbkv/ebb/internal/base/knob"
 	"github.com/ebbkv/ebb/internal/base/sched"
 	"github.com/ebbkv/ebb/internal/kv/replica"
 )
@@ -40,9 +39,6 @@ type proposalBatching struct {
 func (l *loop) releaseProposals() {
 	b, beat := &l.batching, l.runner.Beat()
 	batch := int64(beat / proposeEvery)
-	if knob.On('6') {
-		batch /= 2
-	}
 	switch {
 	case beat == 0:
 		l.shared.Gather = false

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/ebbkv/ebb/internal/base/budget"
-	"github.com/ebbkv/ebb/internal/base/kernel"
 	"github.com/ebbkv/ebb/internal/base/sched"
 	"github.com/ebbkv/ebb/internal/storage/mvcc"
 	"github.com/ebbkv/ebb/internal/storage/raftlog"
@@ -45,7 +44,7 @@ func newResources(cfg Config) *resources {
 	rt := cfg.Runtime
 	res := &resources{cfg: cfg, rt: rt, sizes: sizesFor(cfg), tasks: sched.NewGroup(rt), timings: newTimings()}
 	res.ctx, res.cancel = rt.WithCancel(context.Background())
-	res.logSync.sealed = kernel.NewBell(res.ctx)
+	res.logSync.sealed = rt.NewSignal()
 	res.budget = budget.New(res.ctx, res.sizes.budget)
 	return res
 }

@@ -11,7 +11,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/ebbkv/ebb/internal/base/knob"
 	"github.com/ebbkv/ebb/internal/base/sched"
 )
 
@@ -144,9 +143,6 @@ func (p *Poller) staff() {
 		awake -= 1 + p.loop.helpers
 	}
 	work := p.workWaiting()
-	if knob.On('w') {
-		work = (work + 3) / 4
-	}
 	if awake == 0 && (work > 0 || !p.watched) || awake < p.cores && work > worthAWorker*time.Duration(awake) {
 		if p.idle > 0 && !p.closed {
 			p.idle, p.active = p.idle-1, p.active+1

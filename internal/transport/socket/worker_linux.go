@@ -50,7 +50,6 @@ func (w *worker) run() {
 		}
 		w.mu.Unlock()
 		if now := w.now(); now-w.yielded > yieldEvery {
-			kernel.NoticeBells()
 			kernel.NoticeAside()
 			runtime.Gosched()
 			w.yielded = w.now()
