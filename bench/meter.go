@@ -19,7 +19,6 @@ import (
 	"github.com/prometheus/procfs"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/ebbkv/ebb/bench/rates"
 	"github.com/ebbkv/ebb/internal/harness/drill/traffic"
 )
 
@@ -44,10 +43,10 @@ func (r *rig) meter(p point) func(context.Context, time.Duration) (map[string]fl
 	}
 }
 
-// counters returns what the generator and the servers have used since they started.
+// counters returns what the servers have used since they started.
 func (r *rig) counters(ctx context.Context) (map[string]float64, error) {
-	own, err := rates.CPUSeconds([]int{os.Getpid()})
-	used := map[string]float64{"the clients' and generator's CPU, µs": 1e6 * own}
+	var err error
+	used := map[string]float64{}
 	for _, pid := range r.Pids {
 		threads, threadsErr := procfs.AllThreads(pid)
 		err = errors.Join(err, threadsErr)

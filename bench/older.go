@@ -22,7 +22,7 @@ var generator = []string{
 	"bench/rates", "internal/harness/drill/dataset", "internal/harness/drill/latency", "internal/harness/drill/record", "internal/harness/drill/traffic",
 }
 
-// buildOlder builds the node of an older checkout, and today's generator on that checkout's client. It works on a copy.
+// buildOlder builds the node of an older checkout, and today's generator on that checkout's client, in a copy.
 func (o *options) buildOlder(ctx context.Context, checkout string) (*system, error) {
 	s := &system{name: filepath.Base(checkout), ratesOnly: (*trial).runOlder}
 	tree := filepath.Join(o.dir, "older", s.name)
@@ -34,7 +34,7 @@ func (o *options) buildOlder(ctx context.Context, checkout string) (*system, err
 		return nil, fmt.Errorf("copying %s: %w", checkout, err)
 	}
 	s.binary, s.generator = tree+".ebb", tree+".generator"
-	return s, errors.Join(compile(ctx, tree, "./cmd/ebb", s.binary), compile(ctx, filepath.Join(tree, "bench"), "./rates/older", s.generator))
+	return s, errors.Join(compile(ctx, checkout, "./cmd/ebb", s.binary), compile(ctx, filepath.Join(tree, "bench"), "./rates/older", s.generator))
 }
 
 // runOlder runs the chosen scenarios of package rates on an older build. It knows that build only by its commands.

@@ -13,6 +13,7 @@ import (
 	"log"
 	"maps"
 	"math/rand/v2"
+	"os"
 	"runtime"
 	"slices"
 	"sync"
@@ -53,7 +54,9 @@ type Target struct {
 	// Count, if set, waits for some time, and returns what else was used meanwhile. Each is reported for one operation.
 	Count func(context.Context, time.Duration) (map[string]float64, error)
 
-	counted map[string]float64 // in the latest measurement
+	// These are from the latest measurement.
+	counted map[string]float64
+	ownCPU  float64
 }
 
 // Scenario is one measurement of a target.
@@ -127,6 +130,10 @@ func (t *Target) measure(ctx context.Context, d time.Duration) (float64, error) 
 			return err
 		})
 	}
+	counting.Go(func() (err error) {
+		t.ownCPU, err = CPUDuring(ctx, []int{os.Getpid()}, d)
+		return err
+	})
 	cpu, err := CPUDuring(ctx, t.Pids, d)
 	return cpu, errors.Join(err, counting.Wait())
 }
@@ -171,6 +178,7 @@ func (t *Target) connect(ctx context.Context, clients int, mix traffic.Mix) (tra
 
 func (t *Target) reportStep(what string, step traffic.Step, stats *latency.Stats) {
 	t.Report(what+": server CPU, µs an operation", 1e6/step.OpsPerCPU)
+	t.Report(what+": the clients' and generator's CPU, µs an operation", 1e6*t.ownCPU/float64(stats.Ended))
 	for _, name := range slices.Sorted(maps.Keys(t.counted)) {
 		t.Report(what+": "+name+" an operation", t.counted[name]/float64(stats.Ended))
 	}
