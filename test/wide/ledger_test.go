@@ -23,6 +23,8 @@ import (
 
 var ledgerSplits = flag.Int("ledger-splits", 1, "into how many to split each of the ledger's ranges")
 
+var settling = flag.Duration("settling", 0, "how long the incident's p99 goes on after the repair")
+
 var staged = flag.String("staged", "", "a `folder` in which BenchmarkLedger leaves its damage if that is empty, and of which it otherwise repairs a copy")
 
 // The ledger has 200 ranges. A bad invoice is a transaction of four writes in four of them, and a payment one of three.
@@ -164,8 +166,10 @@ func (r *rig) repairLedger() {
 	})
 	time.Sleep(3 * time.Second)
 	t.stalls(isInLedger)
-	time.Sleep(tail)
+	t.p99()
+	time.Sleep(2 * tail)
 	r.report("calm-longest-ms", max(t.stalls(isInLedger)))
+	r.report("calm-p99-ms", t.p99())
 
 	policy, err := r.db.Policy(r.Context())
 	r.must(err)
@@ -189,6 +193,8 @@ func (r *rig) repairLedger() {
 	r.report("preview-cpu-s", (after - before).Seconds())
 	job, took := r.rewind(db, t, "repair", plan, isInLedger)
 	r.report("activity+preview+repair-s", total+took)
+	time.Sleep(*settling)
+	r.report("incident-p99-ms", t.p99())
 	r.rewind(db, t, "undo", client.RewindPlan{Undo: job.ID}, isInLedger)
 	r.rewind(db, t, "unpreviewed", plan, isInLedger)
 	t.stop()

@@ -9,6 +9,7 @@ import (
 	"hash/maphash"
 	"math/rand/v2"
 	"os"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -177,6 +178,10 @@ type traffic struct {
 	failed  atomic.Pointer[error]
 	stopped atomic.Bool
 	running sync.WaitGroup
+
+	mu sync.Mutex
+	// took has the time of each request that has ended since the last call of p99.
+	took []time.Duration
 }
 
 func counter(i int) []byte { return append(prefix(i), "counter"...) }
@@ -191,13 +196,13 @@ func (r *rig) startTrafficWith(instead func(db *client.Client, i int) (taken boo
 	t.running.Go(func() {
 		for due := time.Now(); !t.stopped.Load(); due = due.Add(time.Duration(rand.ExpFloat64() / *rate * float64(time.Second))) {
 			time.Sleep(time.Until(due))
-			t.running.Go(func() { t.request(db, rand.IntN(r.ranges)) })
+			t.running.Go(func() { t.request(db, rand.IntN(r.ranges), due) })
 		}
 	})
 	return t
 }
 
-func (t *traffic) request(db *client.Client, i int) {
+func (t *traffic) request(db *client.Client, i int, due time.Time) {
 	began := time.Now()
 	taken, err := t.instead(db, i)
 	switch {
@@ -214,9 +219,24 @@ func (t *traffic) request(db *client.Client, i int) {
 	if err != nil {
 		t.failed.CompareAndSwap(nil, &err)
 	}
+	t.mu.Lock()
+	t.took = append(t.took, time.Since(due))
+	t.mu.Unlock()
 	for took, old := int64(time.Since(began)), t.longest[i].Load(); took > old && !t.longest[i].CompareAndSwap(old, took); {
 		old = t.longest[i].Load()
 	}
+}
+
+// p99 returns that of the requests since the last call, in ms from when they were due.
+func (t *traffic) p99() float64 {
+	t.mu.Lock()
+	took := t.took
+	t.took = make([]time.Duration, 0, 1<<22) // so that growing it holds up no request
+	t.mu.Unlock()
+	if slices.Sort(took); len(took) == 0 {
+		return 0
+	}
+	return float64(took[len(took)*99/100]) / 1e6
 }
 
 // stalls returns the longest request since the last call, in ms: in some ranges, and in the others.

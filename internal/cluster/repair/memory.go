@@ -47,6 +47,9 @@ func (q *queue) place(p *Plan) (i, length int) {
 	return slices.Index(q.plans, p), len(q.plans)
 }
 
+// Used returns the bytes that the node's plans hold.
+func (e *Env) Used() int64 { return e.used.Load() }
+
 // recharge counts what a plan has grown by, and returns once it may go on. Only one that is too large by itself is refused for good.
 func (p *Plan) recharge(ctx context.Context) error {
 	p.mu.Lock()

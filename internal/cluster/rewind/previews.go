@@ -128,7 +128,7 @@ func (p *previews) work(ctx context.Context, q *question, req *pb.PreviewRewind)
 	steps := repair.NewStopwatch(p.rt)
 	result, err := p.answer(steps.Watch(q.meter.Watch(ctx)), req)
 	if steps.Lap("describe"); req.Listing == nil && err == nil {
-		p.cfg.Logger.Info("preview made", "total", steps.Elapsed(), "steps_ms", steps.String())
+		p.cfg.Logger.Info("preview made", "total", steps.Elapsed(), "plans_bytes", p.plans.Used(), "steps_ms", steps.String())
 	}
 	answer := &pb.Response{Result: &pb.Response_Preview{Preview: result}}
 	if ctx.Err() != nil {
