@@ -19,6 +19,8 @@ const (
 	pushAfter = 500_000
 	// repairPatience is how long a lock may stand in the way of a repair. Only a large transaction asks for more.
 	repairPatience = 5 * time.Second
+	// watchFenceFor is how long before its deadline a fence keeps its range awake.
+	watchFenceFor = 2 * time.Second
 )
 
 // sweep finishes what dead coordinators have left, and reports whether anything is left to watch.
@@ -45,7 +47,22 @@ func (r *Replica) sweep() (awake bool) {
 			r.sweepDecisions(all[:kept])
 		}
 	}
-	return r.locks.len()+r.decisions.len()+lead.holds.len()+len(lead.retries)+len(lead.reservations)+len(lead.forgotten) > 0
+	return r.decisions.len()+lead.holds.len()+len(lead.retries)+len(lead.reservations)+len(lead.forgotten) > 0 || r.watchesLocks()
+}
+
+// watchesLocks reports whether a lock may soon be overdue. A wide rewind gives its fences a long time, and ticking tens of
+// thousands of them meanwhile would leave a small node no time to fence the rest. So such a range sleeps, unless a request waits in it.
+func (r *Replica) watchesLocks() bool {
+	return slices.ContainsFunc(r.locks.all(), func(l *lock) bool {
+		return l.Fence == nil || l.Deadline-r.env.Clock.Now() < watchFenceFor.Microseconds()
+	})
+}
+
+// WatchLocks wakes a leader whose fence is nearly due. It is to be called about every second.
+func (r *Replica) WatchLocks() {
+	if r.lead != nil && r.locks.len() > 0 && r.watchesLocks() {
+		r.env.Host.Wake(r)
+	}
 }
 
 // onLoop returns a function that any task may call to have f run on the loop.

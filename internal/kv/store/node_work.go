@@ -59,6 +59,7 @@ func (s *Store) everySecond() {
 func (s *Store) checkReplica(r *replica.Replica) {
 	s.offerSmaller(r)
 	s.listInRunRecord(r)
+	r.WatchLocks()
 }
 
 func (s *Store) renewLeases() {
