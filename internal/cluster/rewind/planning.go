@@ -54,7 +54,9 @@ func (c *coordinator) prepare() bool {
 	asking.Go(func() { stored = c.peekRecord(ctx, id) })
 	began := c.rt.Mono()
 	armed := c.arm()
-	c.quick = min(max(quickRound, sweepsInRound*(c.rt.Mono()-began)), slowestQuickRound)
+	if armed {
+		c.notePace(c.rt.Mono() - began)
+	}
 	asking.Wait()
 	if c.steps.Lap("arm"); !armed {
 		return false
