@@ -54,9 +54,7 @@ func (c *coordinator) prepare() bool {
 	asking.Go(func() { stored = c.peekRecord(ctx, id) })
 	began := c.rt.Mono()
 	armed := c.arm()
-	if armed {
-		c.notePace(c.rt.Mono() - began)
-	}
+	c.quick = min(max(quickRound, sweepsInRound*(c.rt.Mono()-began)), slowestQuickRound)
 	asking.Wait()
 	if c.steps.Lap("arm"); !armed {
 		return false

@@ -22,9 +22,6 @@ const (
 	// A round that ends with route.ManyRanges unanswered was too short for the nodes, however sound each range. The next
 	// attempt then has four times the time that it would have needed, but at most mostPerRange for each range.
 	mostPerRange = 5 * time.Millisecond
-	// From pacedRanges up, arming takes as long as the nodes' work for each range, and so foretells that of fencing.
-	// The first attempt then has sweepsInFence times as long, since a failed one costs slow nodes more than the rewind itself.
-	pacedRanges, sweepsInFence = 10_000, 40
 	// decisionTime is how much longer than its round a fence lasts before its range may abort the attempt.
 	decisionTime = 500 * time.Millisecond
 	// lookupTimeout bounds finding the ranges.
@@ -41,14 +38,6 @@ type Router interface {
 func (c *coordinator) patience() time.Duration {
 	stretch := min(1+max(c.timeouts, c.lateArms)/2, maxStretch)
 	return max((basePatience+time.Duration(c.ranges)*patiencePerRange)*time.Duration(stretch), c.needed)
-}
-
-// notePace takes the time of a sweep in which every range said that it can be fenced.
-func (c *coordinator) notePace(sweep time.Duration) {
-	c.quick = min(max(quickRound, sweepsInRound*sweep), slowestQuickRound)
-	if c.ranges >= pacedRanges {
-		c.needed = max(c.needed, min(sweepsInFence*sweep, mostPerRange*time.Duration(c.ranges)))
-	}
 }
 
 // ranOut notes that an attempt's time has ended in a round of fencing. One that few ranges answered tells little of the pace.
