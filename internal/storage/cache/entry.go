@@ -30,6 +30,9 @@ const (
 	flagDead // no longer in the index
 )
 
+// entryAlign divides the size of every entry.
+const entryAlign = 16
+
 // entrySize rounds up, so that a value that grows a little is overwritten in place, and so that
 // tiny entries cannot make the index outgrow the chunks.
 func entrySize(key []byte, v *pb.Version) int {
@@ -37,7 +40,7 @@ func entrySize(key []byte, v *pb.Version) int {
 	if v.Added {
 		size += 8
 	}
-	return max(64, (size+15)&^15)
+	return max(64, (size+entryAlign-1)/entryAlign*entryAlign)
 }
 
 func (e entry) number(at int) int { return int(binary.LittleEndian.Uint16(e[at:])) }
