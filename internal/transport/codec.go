@@ -41,6 +41,17 @@ func unmarshal(m message, data []byte) error {
 	return nil
 }
 
+func decodePacket(data []byte) (packet *pb.Packet, err error) {
+	if len(data) > maxUnasked {
+		packet = pb.NewPacket()
+		return packet, unmarshal(packet, data)
+	}
+	if packet, err = pb.DecodePacket(data); err != nil {
+		err = breach("%v", err)
+	}
+	return packet, err
+}
+
 // The numbers of the fields that are encoded by hand. A field that follows a message's own overrides or extends them.
 const (
 	requestID      = 1

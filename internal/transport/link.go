@@ -196,8 +196,7 @@ func (l *link) decode(data []byte, waited time.Duration) (*pb.Packet, error) {
 	if l.memory == nil {
 		return nil, breach("a packet on a connection that takes none")
 	}
-	packet := pb.NewPacket()
-	err := unmarshal(packet, data)
+	packet, err := decodePacket(data)
 	packet.Sent += int64(waited)
 	return packet, err
 }

@@ -64,11 +64,10 @@ func (s *session) expect(ctx context.Context, t *pb.Transfer, offered bool) *arr
 	abandon := func() { s.memory.Release(grant) }
 	decode := func() {
 		defer Buffers.Put(buf)
-		req := new(pb.Request)
-		if refusal := checkParts(*buf, req); refusal != nil {
+		if refusal := checkParts(*buf, head); refusal != nil {
 			abandon()
 			s.refuse(head, refusal)
-		} else if err := unmarshal(req, *buf); err != nil {
+		} else if req, err := decodeLong(*buf); err != nil {
 			abandon()
 			s.conn.close(err)
 		} else {
@@ -83,6 +82,17 @@ func (s *session) expect(ctx context.Context, t *pb.Transfer, offered bool) *arr
 		go decode()
 		return nil
 	}}
+}
+
+// decodeLong decodes a request whose parts have been counted. A full group's commit is a little too long for a frame.
+func decodeLong(data []byte) (*pb.Request, error) {
+	if len(data) <= 4*maxFrame {
+		if req := pb.DecodeUsualRequest(data); req != nil {
+			return req, nil
+		}
+	}
+	req := new(pb.Request)
+	return req, unmarshal(req, data)
 }
 
 // admit reserves a request's memory, or refuses it.

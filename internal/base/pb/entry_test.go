@@ -45,14 +45,7 @@ func FuzzEntryDecoderAgreesWithTheGeneratedCode(f *testing.F) {
 	usual, unusual := encoded(f, usualEntry()), usualEntry()
 	unusual.Commands[0].Threshold, unusual.Commands[1].Lock.Failed, unusual.Commands[3].Decision.Client = 1, true, 1
 	f.Add(encoded(f, unusual))
-	for i := range usual {
-		f.Add(usual[:i+1])
-		for _, flip := range []byte{1, 8, 0x80} {
-			changed := append([]byte{}, usual...)
-			changed[i] ^= flip
-			f.Add(changed)
-		}
-	}
+	addNear(f, usual)
 	var d EntryDecoder
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var want, got Commands

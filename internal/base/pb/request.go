@@ -28,7 +28,8 @@ func DecodeUsualRequest(data []byte) *Request {
 	if !ok {
 		return nil
 	}
-	r.Id, r.Node, r.Cluster, r.Clock, r.TimeoutMs, r.Serial = head.Id, head.Node, head.Cluster, head.Clock, head.TimeoutMs, head.Serial
+	r.Id, r.Node, r.Cluster, r.Clock, r.TimeoutMs = head.Id, head.Node, head.Cluster, head.Clock, head.TimeoutMs
+	r.Call, r.Serial = head.Call, head.Serial
 	return r
 }
 
@@ -47,6 +48,9 @@ func decodeHead(r *Request, f *fields) bool {
 		r.Clock = int64(f.number)
 	case 5 << 3:
 		r.TimeoutMs = uint32(f.number)
+	case 100<<3 | bytesType:
+		call := new(Call)
+		r.Call, f.odd = call, r.Call != nil || !decodeKnown(call, f.bytes)
 	case 101 << 3:
 		r.Serial = f.number
 	default:
@@ -174,7 +178,7 @@ func (room *groupRoom) decode(field **Group, data []byte) bool {
 		case 4 << 3:
 			g.Age = int64(f.number)
 		case 5<<3 | bytesType:
-			new(pool[Locked]).decodeRun(&f, &g.Locked, 1, decodeLocked)
+			new(pool[Locked]).decodeRun(&f, &g.Locked, 1, decodeKnown)
 		case 6 << 3:
 			g.Urgent = f.number != 0
 		case 7 << 3:
@@ -192,8 +196,9 @@ func (room *groupRoom) decode(field **Group, data []byte) bool {
 	return !f.odd
 }
 
-func decodeLocked(l *Locked, data []byte) bool {
-	return CheckKnown(l, data) == nil && l.UnmarshalVT(data) == nil
+// decodeKnown leaves a small message to the generated code.
+func decodeKnown[M Stored](m M, data []byte) bool {
+	return CheckKnown(m, data) == nil && m.UnmarshalVT(data) == nil
 }
 
 // decodeMembers decodes the field just read, and the rest of its run. In a clearing group most members have

@@ -28,7 +28,11 @@ func usualRequests(t testing.TB) (all [][]byte) {
 		&Request_Commit{&Commit{Id: lock.Id, Anchor: key, Deadline: 9, Prepared: lock.Spans, Group: group}},
 		&Request_Resolve{&Resolve{Id: lock.Id, Spans: lock.Spans, Outcome: entry[2].Resolve.Outcome}},
 	} {
-		data, err := (&Request{Id: 1, Node: 2, Cluster: 3, Clock: 4, TimeoutMs: 5, Serial: 6, Op: op}).MarshalVT()
+		req := &Request{Id: 1, Node: 2, Cluster: 3, Clock: 4, TimeoutMs: 5, Serial: 6, Op: op}
+		if req.GetCommit() != nil {
+			req.Call = &Call{Client: 7}
+		}
+		data, err := req.MarshalVT()
 		if err != nil || DecodeUsualRequest(data) == nil {
 			t.Fatalf("%v is not usual: %v", op, err)
 		}
@@ -47,15 +51,7 @@ func TestAGetOrAPutIsDecodedInTwoAllocations(t *testing.T) {
 
 func FuzzUsualRequestsAgreeWithTheGeneratedCode(f *testing.F) {
 	for _, usual := range usualRequests(f) {
-		f.Add(slices.Concat(usual, usual))
-		for i := range usual {
-			f.Add(usual[:i+1])
-			for _, flip := range []byte{1, 8, 0x80} {
-				changed := slices.Clone(usual)
-				changed[i] ^= flip
-				f.Add(changed)
-			}
-		}
+		addNear(f, usual)
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
 		frame := slices.Clone(data)
@@ -67,4 +63,17 @@ func FuzzUsualRequestsAgreeWithTheGeneratedCode(f *testing.F) {
 			t.Errorf("got %v, and not %v with the error %v", got, want, err)
 		}
 	})
+}
+
+// addNear seeds a fuzz test with an encoding doubled, cut at each byte, and changed at each.
+func addNear(f *testing.F, usual []byte) {
+	f.Add(slices.Concat(usual, usual))
+	for i := range usual {
+		f.Add(usual[:i+1])
+		for _, flip := range []byte{1, 8, 0x80} {
+			changed := slices.Clone(usual)
+			changed[i] ^= flip
+			f.Add(changed)
+		}
+	}
 }

@@ -53,8 +53,8 @@ func (e *Endpoint) SendPacket(address string, p *pb.Packet) {
 		return
 	}
 	arrive := func(peer *Endpoint) {
-		copied := &pb.Packet{}
-		must(copied.UnmarshalVT(data))
+		copied, err := pb.DecodePacket(data)
+		must(err)
 		peer.server.Deliver(copied)
 	}
 	n.carry(e.address, address, delay, arrive)
@@ -126,8 +126,11 @@ type call struct {
 }
 
 func (c *call) serve(receiver *Endpoint, data []byte) {
-	req := &pb.Request{}
-	must(req.UnmarshalVT(data))
+	req := pb.DecodeUsualRequest(data)
+	if req == nil {
+		req = &pb.Request{}
+		must(req.UnmarshalVT(data))
+	}
 	answered := false
 	receiver.server.Handle(req, func(resp *pb.Response) {
 		if answered {
