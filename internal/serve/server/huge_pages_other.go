@@ -1,0 +1,7 @@
+//go:build !linux
+
+package server
+
+import "context"
+
+func keepHeapInHugePages(context.Context) {}
