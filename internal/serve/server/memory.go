@@ -55,7 +55,6 @@ func shareMemory(total int64, lend func(bytes int64) bool) (stop func()) {
 	engine, _ := store.Caches(total)
 	ctx, cancel := context.WithCancel(context.Background())
 	var watching sync.WaitGroup
-	watching.Go(func() { keepHeapInHugePages(ctx) })
 	watching.Go(func() {
 		sample := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
 		for lent := int64(0); sched.Sleep(ctx, sched.Real, 250*time.Millisecond); {
