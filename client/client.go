@@ -51,7 +51,7 @@ const (
 	MaxTxnBytes = keys.MaxTxnBytes
 	// MaxRewindSpans bounds the spans of any one request, after those that overlap have been merged.
 	MaxRewindSpans = keys.MaxRewindSpans
-	// MaxCurrentRanges bounds the ranges of a Current read. AsOfNow has no such limit.
+	// MaxCurrentRanges bounds the ranges of a Current read that are being written. AsOfNow has no such limit.
 	MaxCurrentRanges = keys.MaxCurrentRanges
 )
 

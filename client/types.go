@@ -15,7 +15,7 @@ import (
 type Timestamp int64
 
 const (
-	// Current asks for a linearizable read, of at most MaxCurrentRanges ranges.
+	// Current asks for a linearizable read. At most MaxCurrentRanges of the ranges that it needs may be taking writes.
 	Current Timestamp = 0
 	// AsOfNow asks for a read that includes every write acknowledged before it began. It may cover
 	// any number of ranges, and makes no writer wait.

@@ -27,7 +27,8 @@ func scanCommand(a *app) *cobra.Command {
 		Use:   "scan SPANS",
 		Short: "List keys and values in order, now or as of a past time",
 		Long: `List keys and values in key order, all at one timestamp. If the scan cannot finish, the exit code is not 0.
-A current scan covers at most 256 ranges. Past that use --as-of now, as --all and any EXPR do by themselves.
+A current scan may cross any number of idle ranges, but at most 256 that are being written.
+Past that use --as-of now, as --all and any EXPR do by themselves.
 
 ` + spansHelp + "\n" + timeHelp + "\n" + exprHelp,
 		Example: `  ebb scan --prefix invoice/ --limit 20

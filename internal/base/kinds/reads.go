@@ -27,7 +27,8 @@ func init() {
 		Check: func(req *pb.Request) error { return require(req, isSet(req.GetProbe().GetSpans()...)) },
 		Spans: func(req *pb.Request) []*pb.Span { return req.GetProbe().GetSpans() },
 		Narrow: func(req, part *pb.Request, spans []*pb.Span) {
-			part.Op = &pb.Request_Probe{Probe: &pb.Probe{Spans: spans, Arm: req.GetProbe().GetArm()}}
+			p := req.GetProbe()
+			part.Op = &pb.Request_Probe{Probe: &pb.Probe{Spans: spans, Arm: p.GetArm(), WrittenAfter: p.GetWrittenAfter(), Through: p.GetThrough()}}
 		},
 	})
 	define[pb.Request_Hold](stepOnSpans((*pb.Request).GetHold))

@@ -86,8 +86,13 @@ func (r *Replica) probe(q *Request, p *pb.Probe, safe int64) (answered bool) {
 		if l := r.locks.below(q, q.age+1); l != nil {
 			return q.wait(describe(l.Lock))
 		}
-		if safe < q.Clock {
+		if safe < max(q.Clock, p.Through) {
 			return q.wait("earlier writes to replicate")
+		}
+		if p.WrittenAfter > 0 {
+			if at := r.lastWritten(q); at > p.WrittenAfter {
+				return q.reply(&pb.Response{At: safe, Result: &pb.Response_Written{Written: &pb.Written{At: at}}})
+			}
 		}
 		return q.reply(&pb.Response{At: safe})
 	}
@@ -114,6 +119,14 @@ func (r *Replica) probe(q *Request, p *pb.Probe, safe int64) (answered bool) {
 		return q.wait("earlier writes to replicate")
 	}
 	return q.reply(&pb.Response{At: safe})
+}
+
+// lastWritten returns pb.Written.At for a request's keys.
+func (r *Replica) lastWritten(q *Request) int64 {
+	if r.locks.below(q, math.MaxInt64) != nil || r.lead.changedInFlight(q) {
+		return math.MaxInt64
+	}
+	return r.applied.LastWrite
 }
 
 // read answers as of a closed timestamp. current says that nothing later has been applied.

@@ -196,7 +196,7 @@ func (g *getter) collectTwice(ctx context.Context) (*pb.GetResult, error) {
 }
 
 // Instant returns a timestamp at or above every write acknowledged in spans. If linearizable is set,
-// so is a read at it, and spans may cover at most keys.MaxCurrentRanges ranges.
+// so is a read at it, and at most keys.MaxCurrentRanges of the ranges may keep being written.
 func (r *Router) Instant(ctx context.Context, spans []*pb.Span, linearizable bool) (int64, error) {
 	resp, err := r.Any(ctx, &pb.Request{Op: &pb.Request_Instant{Instant: &pb.Instant{Spans: spans, Linearizable: linearizable}}})
 	if err != nil {

@@ -79,6 +79,17 @@ func (s *scan) run(ctx context.Context) error {
 			return err
 		}
 	}
+	if s.hasHead() {
+		pages, err := s.pickForHead(ctx)
+		for _, page := range pages {
+			if !s.deliver(page) {
+				break
+			}
+		}
+		if err != nil || len(pages) > 0 {
+			return err
+		}
+	}
 	if err := s.pickInstant(ctx); err != nil {
 		return err
 	}

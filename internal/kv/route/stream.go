@@ -81,6 +81,8 @@ type stream struct {
 	fan int
 	// pageBytes is a running estimate of a page's size, quick to rise and slow to fall.
 	pageBytes int
+	// barren counts the pages without an item that a scan with a limit has taken since its last item.
+	barren int
 	// wanted is the scan's left, less the items in the page that is being delivered.
 	wanted uint64
 }
@@ -146,6 +148,20 @@ func (st *stream) resize(pageBytes int) {
 	st.width = min(st.width, st.maxWidth)
 }
 
+// cross widens a scan with a limit while it finds nothing, as before the head of a queue. What it may then read
+// past its limit stays a fraction of the pages that it has taken.
+func (st *stream) cross(taken *pb.PageResult) {
+	least, most := orderedWidth, min(listingWidth, smallNodeWidth*len(*st.r.dir.nodes.Load()))
+	if st.opts.Narrow {
+		least, most = 1, orderedWidth/2
+	}
+	if st.barren++; taken.Count > 0 {
+		st.barren = 0
+	}
+	st.maxWidth = max(least, min(st.barren/4, most))
+	st.width = min(st.width, st.maxWidth)
+}
+
 // eager reports whether every key is wanted, and as soon as possible.
 func (st *stream) eager() bool { return st.query.Limit == 0 && !st.opts.Narrow }
 
@@ -204,6 +220,7 @@ func (st *stream) take() (page *pb.PageResult, idle bool, err error) {
 	}
 	if page != nil && st.left > 0 {
 		st.wanted -= min(st.wanted, page.Count)
+		st.cross(page)
 	}
 	st.schedule()
 	return page, len(st.lanes) == 0, nil

@@ -47,6 +47,8 @@ type Config struct {
 	Covered func(at int64)
 	// DecideFence returns how to resolve an overdue fence, without spans. It aborts the attempt if that has no outcome.
 	DecideFence func(context.Context, *pb.Lock) (*pb.Resolve, error)
+	// Simulated has some narrow reads go as wide ones do.
+	Simulated bool
 }
 
 // Coordinator is safe for concurrent use.

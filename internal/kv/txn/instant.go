@@ -29,14 +29,12 @@ func (c *Coordinator) Instant(ctx context.Context, in *pb.Instant) (int64, error
 		return c.probe(ctx, in.Spans)
 	}
 	age, distance := c.clock.Now(), time.Duration(0)
+	wide := wideRead{Coordinator: c, age: age}
 	// Each try holds writers off the ranges that answer, so one that keeps failing must not keep coming.
 	for pause := 2 * time.Millisecond; ; pause = min(2*pause, longestPause) {
 		d, err := c.router.Divide(ctx, in.Spans)
 		if err != nil {
 			return 0, err
-		}
-		if d.Ranges > keys.MaxCurrentRanges {
-			return 0, pb.Errorf(pb.Code_LIMIT, "a current read may cover at most %d ranges, and this one covers %d: read as of now instead, which includes every acknowledged write", keys.MaxCurrentRanges, d.Ranges)
 		}
 		if c.router.Leaderless(in.Spans) {
 			// A probe waits for the leader without holding anyone off.
@@ -44,7 +42,12 @@ func (c *Coordinator) Instant(ctx context.Context, in *pb.Instant) (int64, error
 				return 0, err
 			}
 		}
-		at, err := c.freeze(ctx, in.Spans, age, &distance)
+		var at int64
+		if d.Ranges > keys.MaxCurrentRanges || c.cfg.Simulated && age%4 == 0 {
+			at, err = wide.try(ctx, d, &distance)
+		} else {
+			at, err = c.freeze(ctx, in.Spans, age, &distance)
+		}
 		overtaken := pb.Is(err, pb.Code_CONFLICT) || pb.Is(err, pb.Code_WRONG_RANGE)
 		if !overtaken {
 			return at, err

@@ -107,7 +107,7 @@ func (c *call) getMany(in *GetManyRequest) (*GetManyResult, error) {
 type RowParams struct {
 	SpanParams
 	AsOf         Time `json:"as_of,omitzero" doc:"The time to read at. The default is now, which includes every acknowledged write."`
-	Linearizable bool `json:"linearizable,omitzero" doc:"Without as_of, make the read linearizable. It may then cover at most 256 ranges, and holds their writers off for a moment."`
+	Linearizable bool `json:"linearizable,omitzero" doc:"Without as_of, make the read linearizable. It may then cover at most 256 ranges that are being written, and holds their writers off for a moment."`
 	AfterRewindParams
 	WhereParams
 }

@@ -2,7 +2,6 @@ package server_test
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 	"strings"
 	"sync"
@@ -65,8 +64,8 @@ func TestEachLimitJustUnderAndFarOver(t *testing.T) {
 			}
 		}
 	}
-	if _, _, err := c.Count(t.Context(), []client.Span{client.All()}, client.Current); !errors.Is(err, client.ErrLimit) {
-		t.Errorf("a current read of too many ranges: got %v", err)
+	if _, _, err := c.Count(t.Context(), []client.Span{client.All()}, client.Current); err != nil {
+		t.Errorf("a current read of more idle ranges than it may hold: got %v", err)
 	}
 	changes, err := c.DiffSummary(t.Context(), []client.Span{client.All()}, before, client.AsOfNow)
 	if err != nil || changes.Total.Keys() != 0 {
