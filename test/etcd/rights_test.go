@@ -23,7 +23,11 @@ import (
 
 // login adds a user with rights over a/, and returns a client once every node knows the user.
 func (c *cluster) login(t *testing.T, name string, rights ...client.Right) *clientv3.Client {
-	ctx, token := patient(t), client.NewToken()
+	return c.loginWith(t, name, client.NewToken(), rights...)
+}
+
+func (c *cluster) loginWith(t testing.TB, name, token string, rights ...client.Right) *clientv3.Client {
+	ctx := patient(t)
 	check(t, c.native(t).PutUser(ctx, client.User{Name: name, Grants: []client.Grant{{Prefix: []byte("a/"), Rights: rights}}}, token))
 	for _, address := range c.Endpoints() {
 		node := etcd.NewAuthClient(dial(t, address, grpc.WithTransportCredentials(credentials.NewTLS(c.trust))))

@@ -136,7 +136,7 @@ func (n *Node) open(id *pb.Identity, known *pb.Known) error {
 	})
 	m.coordinator = txn.New(txn.Config{
 		Runtime: m.rt, Router: m.router, Clock: n.clock, Logger: m.log, DecideFence: m.jobs.ResolveFence, Covered: m.rounds.NoteCovered,
-		Local: func(req *pb.Request, done func(*pb.Response)) { m.store.Submit(req, done) },
+		Local: func(req *pb.Request, done func(*pb.Response)) { m.store.Submit(req, done) }, Simulated: cfg.Simulated,
 	})
 	var err error
 	m.store, err = store.Open(store.Config{

@@ -24,6 +24,14 @@ func withGap(nodes int) (s shape, gap []string) {
 	return s, gap
 }
 
+// empty deletes every key, and waits until every range serves.
+func (c *cluster) empty() {
+	for _, key := range keySpace {
+		c.succeed(20*time.Second, "a delete", func() *check.Call { return &c.admin.dequeue(key).Call })
+	}
+	c.succeed(20*time.Second, "a first scan", func() *check.Call { return &c.admin.scan(0, 0).Call })
+}
+
 func (a *actor) head(limit int, reverse bool) *check.Read {
 	return a.read(&check.Read{Query: check.Scan, Spans: everything, Limit: limit, Reverse: reverse}, 0)
 }
@@ -54,7 +62,7 @@ func TestCurrentScansCrossEmptiedRanges(t *testing.T) {
 		t.Run(fmt.Sprint(nodes, " nodes"), func(t *testing.T) {
 			s, _ := withGap(nodes)
 			play(t, s, func(c *cluster) {
-				c.succeed(20*time.Second, "a first scan", func() *check.Call { return &c.admin.scan(0, 0).Call })
+				c.empty()
 				defer c.hop()()
 				for i := range 12 {
 					c.require("a scan", &c.admin.head(i%3, i%2 == 0).Call, check.OK)
@@ -69,27 +77,17 @@ func TestCurrentScansCrossEmptiedRanges(t *testing.T) {
 	}
 }
 
-// Between the surveys, an idle range is written and then one that will be held. A read must not pick a time that only
-// an unheld range's word supports, so it has to begin again.
+// An idle range is written between the two surveys. The read must begin again, and hold that range too.
 func TestAWideReadNoticesAWriteToAnIdleRange(t *testing.T) {
-	s, _ := withGap(3)
+	s, gap := withGap(3)
 	play(t, s, func(c *cluster) {
-		c.succeed(20*time.Second, "a first scan", func() *check.Call { return &c.admin.scan(0, 0).Call })
-		c.write("k")
-		writer, writing, begun, held := c.newActor(), sched.NewGroup(c.driver), false, false
-		c.network.Divert = func(_, _ string, message any) (time.Duration, bool) {
-			req, _ := message.(*pb.Request)
-			if held = held || keys.Has(req.GetHold().GetSpans(), []byte("a")); req.GetHold() == nil || begun {
-				return 0, false
-			}
-			begun = true
-			writing.Go(func() { c.require("a write", &writer.put("", "a").Call, check.OK) })
-			return 100 * time.Millisecond, false
-		}
+		c.empty()
+		c.driver.Sleep(11 * time.Second) // until no range has been written lately
+		c.record.Keys = slices.Sorted(slices.Values(slices.Concat(keySpace, gap[:9])))
+		c.write(gap[:9]...) // these ranges have several leaders, so that some hold crosses the network
+		holds := func(req *pb.Request) bool { return req.GetHold() != nil }
+		defer c.interpose(holds, func(a *actor) *check.Txn { return a.put("", "a") }, "a")()
 		c.require("a scan", &c.admin.scan(0, 0).Call, check.OK)
-		if writing.Wait(); begun && !held {
-			c.fail("scenario", "the read did not try again")
-		}
 	})
 }
 
@@ -97,7 +95,7 @@ func TestAScanWithALimitNeedsOnlyItsHead(t *testing.T) {
 	s, gap := withGap(3)
 	play(t, s, func(c *cluster) {
 		c.record.Keys = slices.Sorted(slices.Values(slices.Concat(keySpace, gap)))
-		c.succeed(20*time.Second, "a first scan", func() *check.Call { return &c.admin.scan(0, 0).Call })
+		c.empty()
 		c.write(gap...)
 		var stops []func()
 		for range 8 {
@@ -115,4 +113,37 @@ func TestAScanWithALimitNeedsOnlyItsHead(t *testing.T) {
 			return nil
 		})
 	})
+}
+
+// The first row is deleted after the scan has looked where it is. The next lies beyond the keys that the scan then holds.
+func TestAHeadThatMovesIsHeldAgain(t *testing.T) {
+	s, _ := withGap(3)
+	play(t, s, func(c *cluster) {
+		c.empty()
+		c.write("a", "k")
+		picks := func(req *pb.Request) bool { return req.GetInstant().GetLinearizable() }
+		defer c.interpose(picks, func(a *actor) *check.Txn { return a.dequeue("a") }, "k")()
+		c.require("a scan", &c.admin.head(1, false).Call, check.OK)
+	})
+}
+
+// interpose delays the first chosen request, and has a write pass it. Its result fails the run unless a read has held a key since.
+func (c *cluster) interpose(chosen func(*pb.Request) bool, write func(*actor) *check.Txn, key string) (wantHeld func()) {
+	writer, writing, begun, held := c.newActor(), sched.NewGroup(c.driver), false, false
+	c.require("a read", &writer.get(0, "a").Call, check.OK)
+	c.network.Divert = func(_, _ string, message any) (time.Duration, bool) {
+		req, _ := message.(*pb.Request)
+		held = held || keys.Has(req.GetHold().GetWhole(), []byte(key)) || begun && req.GetInstant().GetLinearizable() && keys.Has(req.GetInstant().Spans, []byte(key))
+		if begun || !chosen(req) {
+			return 0, false
+		}
+		begun = true
+		writing.Go(func() { c.require("a write", &write(writer).Call, check.OK) })
+		return 100 * time.Millisecond, false
+	}
+	return func() {
+		if writing.Wait(); !begun || !held {
+			c.fail("scenario", "the read was overtaken: %t, and then held %q: %t", begun, key, held)
+		}
+	}
 }
