@@ -23,12 +23,14 @@ import (
 	"github.com/ebbkv/ebb/internal/harness/drill/traffic"
 )
 
-var readDelay = flag.Duration("read-delay", 0, "what the deep- scenarios add to each read of a table, such as 500us")
+var (
+	deepMemory = flag.String("deep-memory", "512MiB", "the --memory of the nodes in the deep- scenarios")
+	readDelay  = flag.Duration("read-delay", 0, "what the deep- scenarios add to each read of a table, such as 500us")
+)
 
 const (
-	// deepInvoices are ten times deepMemory.
+	// deepInvoices are ten times the default memory.
 	deepInvoices = 8_800_000
-	deepMemory   = "512MiB"
 	deepRanges   = 800
 )
 
@@ -44,7 +46,7 @@ type deepData struct {
 
 func (t *trial) deepOptions() devcluster.Options {
 	options := t.ebbOptions(t.dataDir())
-	options.NodeArgs = func(int) []string { return []string{"--memory", deepMemory} }
+	options.NodeArgs = func(int) []string { return []string{"--memory", *deepMemory} }
 	options.Wrap = func(node int) []string {
 		return append([]string{"env", devcluster.ReadDelayVariable + "=" + readDelay.String()}, t.pinned(node)...)
 	}

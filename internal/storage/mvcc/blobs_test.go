@@ -1,6 +1,7 @@
 package mvcc
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"os"
@@ -155,6 +156,7 @@ func TestRewriteWithoutRoomLeavesNoFileAndIsTriedAgain(t *testing.T) {
 // blobQuota has room for so many bytes in each blob file.
 type blobQuota struct {
 	vfs.FS
+	t              *testing.T
 	room, refusals *atomic.Int64
 }
 
@@ -182,7 +184,9 @@ func (f *limitedBlob) Preallocate(offset, length int64) error {
 }
 
 func (f *limitedBlob) Write(p []byte) (int, error) {
-	if err := f.Preallocate(f.size, int64(len(p))); err != nil {
+	if err := f.Preallocate(f.size, int64(len(p))); err != nil && bytes.HasSuffix(p, blobMagic) {
+		f.disk.t.Error("the last write has no room, at which Pebble would panic")
+	} else if err != nil {
 		return 0, err
 	}
 	f.size += int64(len(p))
@@ -195,13 +199,13 @@ func TestDiskMayEndAnywhereInABlobFile(t *testing.T) {
 		"compressible": func(f *fixture) { f.put("k000000", 10, strings.Repeat("v", largeValue), "") },
 	} {
 		flush := func(t *testing.T, room int64, fits bool) (size int64) {
-			disk := blobQuota{vfs.NewMem(), new(atomic.Int64), new(atomic.Int64)}
+			disk := blobQuota{vfs.NewMem(), t, new(atomic.Int64), new(atomic.Int64)}
 			disk.room.Store(room)
 			f, _ := openFragile(t, disk, "data")
 			write(f)
 			flushed := make(chan error)
 			go func() { flushed <- f.engine.Flush() }()
-			f.await("the flush to fail twice", func() bool { return fits || disk.refusals.Load() > 1 })
+			f.await("the flush to fail twice", func() bool { return fits || t.Failed() || disk.refusals.Load() > 1 })
 			disk.room.Store(1 << 30)
 			f.must(<-flushed)
 			f.mustHold("k000000", 10)
