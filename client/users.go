@@ -20,6 +20,7 @@ const (
 	CanRewind      = Right(pb.Grant_REWIND)
 	CanAdmin       = Right(pb.Grant_ADMIN)
 	CanErase       = Right(pb.Grant_ERASE)
+	CanAudit       = Right(pb.Grant_AUDIT)
 )
 
 func (r Right) String() string { return strings.ToLower(pb.Grant_Right(r).String()) }
@@ -28,7 +29,7 @@ func (r Right) String() string { return strings.ToLower(pb.Grant_Right(r).String
 func ParseRight(name string) (Right, error) {
 	right, ok := pb.Grant_Right_value[strings.ToUpper(name)]
 	if !ok {
-		return 0, errorf(ErrInvalid, "%q is not a right: choose from read, history, write, rewind, erase and admin", name)
+		return 0, errorf(ErrInvalid, "%q is not a right: choose from read, history, write, rewind, erase, audit and admin", name)
 	}
 	return Right(right), nil
 }

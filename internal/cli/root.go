@@ -156,6 +156,7 @@ func (a *app) root() *cobra.Command {
 		root.AddCommand(cmd)
 	}
 	requireShell(root)
+	acceptReasons(root)
 	return root
 }
 

@@ -25,6 +25,7 @@ const rightsHelp = `Rights are held over key prefixes:
   write    put, delete and add; adds and a transaction's conditions also need read
   rewind   rewind, undo, cancel and freeze; ebb rewind shows a preview first, which needs history
   erase    erase keys and all their history, for good
+  audit    read the audit log, if granted over --all
   admin    all of those, and split; with --all, also users, nodes, settings and status`
 
 const limitHelp = `Limit a user's requests a second at each node, or with none remove the limit.

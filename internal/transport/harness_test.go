@@ -40,7 +40,7 @@ func startService(t testing.TB, memory int64, caller Caller) (*Service, string) 
 		t.Fatal(err)
 	}
 	t.Cleanup(poller.Close)
-	accept := func(*tls.ConnectionState, *pb.Greeting) (Caller, error) { return caller, nil }
+	accept := func(net.Addr, *tls.ConnectionState, *pb.Greeting) (Caller, error) { return caller, nil }
 	service, l, config := NewService(ServiceConfig{Memory: NewMemory(memory), Accept: accept, Poller: poller}), listen(t), testTLS(t)
 	t.Cleanup(service.Close)
 	go func() {

@@ -32,8 +32,8 @@ type Caller struct {
 // ServiceConfig says whom a Service serves, and with what.
 type ServiceConfig struct {
 	Memory *Memory
-	// Accept judges a greeting, which came with a TLS state or with nil. It must refuse any role but CLIENT to all but nodes.
-	Accept func(*tls.ConnectionState, *pb.Greeting) (Caller, error)
+	// Accept judges a greeting, which came from an address, with a TLS state or with nil. It must refuse any role but CLIENT to all but nodes.
+	Accept func(net.Addr, *tls.ConnectionState, *pb.Greeting) (Caller, error)
 	// Poller, if set, drives the connections in place of goroutines of their own.
 	Poller *socket.Poller
 }
@@ -91,7 +91,7 @@ func (s *Service) Serve(raw *net.TCPConn, secure *Secure, seat Seat) {
 			return pb.Errorf(pb.Code_INVALID, "the node does not know the role %d", g.Role)
 		}
 		greeting = g
-		if caller, err = s.Accept(state, g); err != nil {
+		if caller, err = s.Accept(raw.RemoteAddr(), state, g); err != nil {
 			return err
 		}
 		return seat.LoggedIn(g.Role != pb.Greeting_CLIENT)

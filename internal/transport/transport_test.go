@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"net"
 	"os"
 	"sync"
 	"sync/atomic"
@@ -68,7 +69,7 @@ func TestCallThatWasNotDeliveredNeverIs(t *testing.T) {
 	t.Parallel()
 	resumed := make(chan struct{})
 	service, address := startService(t, plenty, Caller{})
-	service.Accept = func(*tls.ConnectionState, *pb.Greeting) (Caller, error) {
+	service.Accept = func(net.Addr, *tls.ConnectionState, *pb.Greeting) (Caller, error) {
 		<-resumed
 		return Caller{Handle: func(req *pb.Request, done func(*pb.Response)) {
 			if string(req.GetGet().Keys[0]) != "later" {

@@ -236,6 +236,11 @@ export class Ebb {
     return this.#list("/v1/erasures", {});
   }
 
+  /** Yields the audit log, newest first. */
+  auditLog(query: Query<"auditLog"> = {}): AsyncGenerator<Schemas["AuditEntry"]> {
+    return this.#list("/v1/audit", query);
+  }
+
   /** Works out what a rewind would do. To go ahead, give rewind() the `plan` in the result. */
   preview(plan: RewindPlan): Promise<Preview> {
     return this.#ask(false, post("/v1/previews", plan));

@@ -8,6 +8,7 @@
 //  2. Call define in the feature's file in this package.
 //  3. If users may send it, call allow in serve/auth with the rights that it needs.
 //  4. Unless a range serves it, call serveInline or serveInTask in cluster/node. If one does, call onChange in kv/replica.
+//  5. If users may send it, say in cluster/audit what it leaves in the audit log.
 //
 // Each of those packages has a test that fails if its step is left out.
 package kinds
@@ -16,6 +17,7 @@ import (
 	"cmp"
 	"reflect"
 
+	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
 )
 
@@ -161,6 +163,11 @@ func Of(req *pb.Request) *Kind { return cmp.Or(table.For(req), undefined) }
 func Check(req *pb.Request) error {
 	if err := Of(req).Check(req); err != nil {
 		return err
+	}
+	if req.Reason != "" {
+		if err := keys.CheckReason(req.Reason); err != nil {
+			return err
+		}
 	}
 	if req.Wide && (req.Meta || Narrowed(req, nil) == nil) {
 		return pb.Errorf(pb.Code_INVALID, "the request %T cannot be wide", req.Op)

@@ -111,6 +111,10 @@ type Request struct {
 	Login []byte `protobuf:"bytes,103,opt,name=login,proto3" json:"login,omitempty"`
 	// The spans may lie in many ranges. The node runs the operation in each, and answers with a WideResult.
 	Wide bool `protobuf:"varint,110,opt,name=wide,proto3" json:"wide,omitempty"`
+	// Where the request came from. The front door overwrites it unless the sender is a node.
+	Source *Source `protobuf:"bytes,550,opt,name=source,proto3" json:"source,omitempty"`
+	// Why the change is made, for the audit log. It needs cluster version 4.
+	Reason string `protobuf:"bytes,551,opt,name=reason,proto3" json:"reason,omitempty"`
 	// Types that are valid to be assigned to Op:
 	//
 	//	*Request_Get
@@ -187,6 +191,8 @@ type Request struct {
 	//	*Request_ListErasures
 	//	*Request_ConfirmErasures
 	//	*Request_ForgetBackups
+	//	*Request_ListAudit
+	//	*Request_KeepAudit
 	//	*Request_Recover
 	//	*Request_ListRecoveries
 	//	*Request_RecoveryStep
@@ -321,6 +327,20 @@ func (x *Request) GetWide() bool {
 		return x.Wide
 	}
 	return false
+}
+
+func (x *Request) GetSource() *Source {
+	if x != nil {
+		return x.Source
+	}
+	return nil
+}
+
+func (x *Request) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
 }
 
 func (x *Request) GetOp() isRequest_Op {
@@ -996,6 +1016,24 @@ func (x *Request) GetForgetBackups() *ForgetBackups {
 	return nil
 }
 
+func (x *Request) GetListAudit() *ListAudit {
+	if x != nil {
+		if x, ok := x.Op.(*Request_ListAudit); ok {
+			return x.ListAudit
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetKeepAudit() *AuditEntries {
+	if x != nil {
+		if x, ok := x.Op.(*Request_KeepAudit); ok {
+			return x.KeepAudit
+		}
+	}
+	return nil
+}
+
 func (x *Request) GetRecover() *Recover {
 	if x != nil {
 		if x, ok := x.Op.(*Request_Recover); ok {
@@ -1325,6 +1363,15 @@ type Request_ForgetBackups struct {
 	ForgetBackups *ForgetBackups `protobuf:"bytes,523,opt,name=forget_backups,json=forgetBackups,proto3,oneof"`
 }
 
+type Request_ListAudit struct {
+	ListAudit *ListAudit `protobuf:"bytes,552,opt,name=list_audit,json=listAudit,proto3,oneof"`
+}
+
+type Request_KeepAudit struct {
+	// Has a node save entries that the meta range has not taken, and pass them on when it can.
+	KeepAudit *AuditEntries `protobuf:"bytes,553,opt,name=keep_audit,json=keepAudit,proto3,oneof"`
+}
+
 type Request_Recover struct {
 	Recover *Recover `protobuf:"bytes,500,opt,name=recover,proto3,oneof"`
 }
@@ -1485,6 +1532,10 @@ func (*Request_ConfirmErasures) isRequest_Op() {}
 
 func (*Request_ForgetBackups) isRequest_Op() {}
 
+func (*Request_ListAudit) isRequest_Op() {}
+
+func (*Request_KeepAudit) isRequest_Op() {}
+
 func (*Request_Recover) isRequest_Op() {}
 
 func (*Request_ListRecoveries) isRequest_Op() {}
@@ -1539,6 +1590,7 @@ type Response struct {
 	//	*Response_Freezes
 	//	*Response_Feeds
 	//	*Response_Erasures
+	//	*Response_AuditEntries
 	//	*Response_Clocks
 	//	*Response_ClockReading
 	//	*Response_BackupJobs
@@ -1934,6 +1986,15 @@ func (x *Response) GetErasures() *ErasureList {
 	return nil
 }
 
+func (x *Response) GetAuditEntries() *AuditEntries {
+	if x != nil {
+		if x, ok := x.Result.(*Response_AuditEntries); ok {
+			return x.AuditEntries
+		}
+	}
+	return nil
+}
+
 func (x *Response) GetClocks() *Clocks {
 	if x != nil {
 		if x, ok := x.Result.(*Response_Clocks); ok {
@@ -2149,6 +2210,10 @@ type Response_Erasures struct {
 	Erasures *ErasureList `protobuf:"bytes,520,opt,name=erasures,proto3,oneof"`
 }
 
+type Response_AuditEntries struct {
+	AuditEntries *AuditEntries `protobuf:"bytes,552,opt,name=audit_entries,json=auditEntries,proto3,oneof"`
+}
+
 type Response_Clocks struct {
 	Clocks *Clocks `protobuf:"bytes,90,opt,name=clocks,proto3,oneof"`
 }
@@ -2248,6 +2313,8 @@ func (*Response_Freezes) isResponse_Result() {}
 func (*Response_Feeds) isResponse_Result() {}
 
 func (*Response_Erasures) isResponse_Result() {}
+
+func (*Response_AuditEntries) isResponse_Result() {}
 
 func (*Response_Clocks) isResponse_Result() {}
 
@@ -2450,12 +2517,12 @@ var File_service_proto protoreflect.FileDescriptor
 
 const file_service_proto_rawDesc = "" +
 	"\n" +
-	"\rservice.proto\x12\x06ebb.v1\x1a\fbackup.proto\x1a\vclock.proto\x1a\rcluster.proto\x1a\fcommit.proto\x1a\rcontrol.proto\x1a\n" +
+	"\rservice.proto\x12\x06ebb.v1\x1a\x0faudit_log.proto\x1a\fbackup.proto\x1a\vclock.proto\x1a\rcluster.proto\x1a\fcommit.proto\x1a\rcontrol.proto\x1a\n" +
 	"data.proto\x1a\fepochs.proto\x1a\rerasure.proto\x1a\vfeeds.proto\x1a\ffreeze.proto\x1a\x11maintenance.proto\x1a\x0epreviews.proto\x1a\x0erecovery.proto\x1a\frepair.proto\x1a\x11replication.proto\x1a\rrestart.proto\x1a\frewind.proto\x1a\fslices.proto\x1a\x12transactions.proto\x1a\vusers.proto\"P\n" +
 	"\x04Call\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\x06R\x06client\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x14\n" +
-	"\x05start\x18\x03 \x01(\x03R\x05start\"\x91!\n" +
+	"\x05start\x18\x03 \x01(\x03R\x05start\"\xc0\"\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\rR\x04node\x12\x18\n" +
@@ -2471,7 +2538,9 @@ const file_service_proto_rawDesc = "" +
 	"\x06serial\x18e \x01(\x04R\x06serial\x12\x14\n" +
 	"\x05relay\x18f \x01(\bR\x05relay\x12\x14\n" +
 	"\x05login\x18g \x01(\fR\x05login\x12\x12\n" +
-	"\x04wide\x18n \x01(\bR\x04wide\x12\x1f\n" +
+	"\x04wide\x18n \x01(\bR\x04wide\x12'\n" +
+	"\x06source\x18\xa6\x04 \x01(\v2\x0e.ebb.v1.SourceR\x06source\x12\x17\n" +
+	"\x06reason\x18\xa7\x04 \x01(\tR\x06reason\x12\x1f\n" +
 	"\x03get\x18\n" +
 	" \x01(\v2\v.ebb.v1.GetH\x00R\x03get\x12\x1f\n" +
 	"\x03txn\x18\v \x01(\v2\v.ebb.v1.TxnH\x00R\x03txn\x12\"\n" +
@@ -2564,11 +2633,15 @@ const file_service_proto_rawDesc = "" +
 	"\x05erase\x18\x88\x04 \x01(\v2\r.ebb.v1.EraseH\x00R\x05erase\x12<\n" +
 	"\rlist_erasures\x18\x89\x04 \x01(\v2\x14.ebb.v1.ListErasuresH\x00R\flistErasures\x12E\n" +
 	"\x10confirm_erasures\x18\x8a\x04 \x01(\v2\x17.ebb.v1.ConfirmErasuresH\x00R\x0fconfirmErasures\x12?\n" +
-	"\x0eforget_backups\x18\x8b\x04 \x01(\v2\x15.ebb.v1.ForgetBackupsH\x00R\rforgetBackups\x12,\n" +
+	"\x0eforget_backups\x18\x8b\x04 \x01(\v2\x15.ebb.v1.ForgetBackupsH\x00R\rforgetBackups\x123\n" +
+	"\n" +
+	"list_audit\x18\xa8\x04 \x01(\v2\x11.ebb.v1.ListAuditH\x00R\tlistAudit\x126\n" +
+	"\n" +
+	"keep_audit\x18\xa9\x04 \x01(\v2\x14.ebb.v1.AuditEntriesH\x00R\tkeepAudit\x12,\n" +
 	"\arecover\x18\xf4\x03 \x01(\v2\x0f.ebb.v1.RecoverH\x00R\arecover\x12B\n" +
 	"\x0flist_recoveries\x18\xf5\x03 \x01(\v2\x16.ebb.v1.ListRecoveriesH\x00R\x0elistRecoveries\x12<\n" +
 	"\rrecovery_step\x18\xf6\x03 \x01(\v2\x14.ebb.v1.RecoveryStepH\x00R\frecoveryStepB\x04\n" +
-	"\x02opJ\x04\b]\x10^\"\xad\x11\n" +
+	"\x02opJ\x04\b]\x10^\"\xeb\x11\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05clock\x18\x02 \x01(\x03R\x05clock\x12#\n" +
@@ -2613,7 +2686,8 @@ const file_service_proto_rawDesc = "" +
 	"\x04user\x18= \x01(\v2\f.ebb.v1.UserH\x00R\x04user\x12.\n" +
 	"\afreezes\x18F \x01(\v2\x12.ebb.v1.FreezeListH\x00R\afreezes\x12)\n" +
 	"\x05feeds\x18\xc8\x01 \x01(\v2\x10.ebb.v1.FeedListH\x00R\x05feeds\x122\n" +
-	"\berasures\x18\x88\x04 \x01(\v2\x13.ebb.v1.ErasureListH\x00R\berasures\x12(\n" +
+	"\berasures\x18\x88\x04 \x01(\v2\x13.ebb.v1.ErasureListH\x00R\berasures\x12<\n" +
+	"\raudit_entries\x18\xa8\x04 \x01(\v2\x14.ebb.v1.AuditEntriesH\x00R\fauditEntries\x12(\n" +
 	"\x06clocks\x18Z \x01(\v2\x0e.ebb.v1.ClocksH\x00R\x06clocks\x12;\n" +
 	"\rclock_reading\x18[ \x01(\v2\x14.ebb.v1.ClockReadingH\x00R\fclockReading\x126\n" +
 	"\vbackup_jobs\x18\xf0\x01 \x01(\v2\x12.ebb.v1.BackupJobsH\x00R\n" +
@@ -2662,252 +2736,259 @@ var file_service_proto_goTypes = []any{
 	(*WideResult)(nil),            // 3: ebb.v1.WideResult
 	(*FindLeader)(nil),            // 4: ebb.v1.FindLeader
 	(*WideResult_Part)(nil),       // 5: ebb.v1.WideResult.Part
-	(*Get)(nil),                   // 6: ebb.v1.Get
-	(*Txn)(nil),                   // 7: ebb.v1.Txn
-	(*Page)(nil),                  // 8: ebb.v1.Page
-	(*Prepare)(nil),               // 9: ebb.v1.Prepare
-	(*Commit)(nil),                // 10: ebb.v1.Commit
-	(*Resolve)(nil),               // 11: ebb.v1.Resolve
-	(*Decide)(nil),                // 12: ebb.v1.Decide
-	(*Forget)(nil),                // 13: ebb.v1.Forget
-	(*Probe)(nil),                 // 14: ebb.v1.Probe
-	(*Hold)(nil),                  // 15: ebb.v1.Hold
-	(*Release)(nil),               // 16: ebb.v1.Release
-	(*Split)(nil),                 // 17: ebb.v1.Split
-	(*SnapshotChunk)(nil),         // 18: ebb.v1.SnapshotChunk
-	(*Instant)(nil),               // 19: ebb.v1.Instant
-	(*Renew)(nil),                 // 20: ebb.v1.Renew
-	(*TakenBack)(nil),             // 21: ebb.v1.TakenBack
-	(*Hello)(nil),                 // 22: ebb.v1.Hello
-	(*Init)(nil),                  // 23: ebb.v1.Init
-	(*Lookup)(nil),                // 24: ebb.v1.Lookup
-	(*Now)(nil),                   // 25: ebb.v1.Now
-	(*Configure)(nil),             // 26: ebb.v1.Configure
-	(*PutPin)(nil),                // 27: ebb.v1.PutPin
-	(*DropPin)(nil),               // 28: ebb.v1.DropPin
-	(*GetPolicy)(nil),             // 29: ebb.v1.GetPolicy
-	(*SetNode)(nil),               // 30: ebb.v1.SetNode
-	(*Maintain)(nil),              // 31: ebb.v1.Maintain
-	(*GetStatus)(nil),             // 32: ebb.v1.GetStatus
-	(*GetNodeStatus)(nil),         // 33: ebb.v1.GetNodeStatus
-	(*ListRanges)(nil),            // 34: ebb.v1.ListRanges
-	(*Bootstrap)(nil),             // 35: ebb.v1.Bootstrap
-	(*Join)(nil),                  // 36: ebb.v1.Join
-	(*Report)(nil),                // 37: ebb.v1.Report
-	(*Control)(nil),               // 38: ebb.v1.Control
-	(*Trust)(nil),                 // 39: ebb.v1.Trust
-	(*StartRewind)(nil),           // 40: ebb.v1.StartRewind
-	(*GetRewind)(nil),             // 41: ebb.v1.GetRewind
-	(*CancelRewind)(nil),          // 42: ebb.v1.CancelRewind
-	(*ListRewinds)(nil),           // 43: ebb.v1.ListRewinds
-	(*PreviewRewind)(nil),         // 44: ebb.v1.PreviewRewind
-	(*Stage)(nil),                 // 45: ebb.v1.Stage
-	(*Mend)(nil),                  // 46: ebb.v1.Mend
-	(*PutTransactionList)(nil),    // 47: ebb.v1.PutTransactionList
-	(*GetLeftKeys)(nil),           // 48: ebb.v1.GetLeftKeys
-	(*SavePreview)(nil),           // 49: ebb.v1.SavePreview
-	(*GetPreview)(nil),            // 50: ebb.v1.GetPreview
-	(*CountSlice)(nil),            // 51: ebb.v1.CountSlice
-	(*PutUser)(nil),               // 52: ebb.v1.PutUser
-	(*DropUser)(nil),              // 53: ebb.v1.DropUser
-	(*ListUsers)(nil),             // 54: ebb.v1.ListUsers
-	(*ChangeUser)(nil),            // 55: ebb.v1.ChangeUser
-	(*AddFreeze)(nil),             // 56: ebb.v1.AddFreeze
-	(*ReleaseFreeze)(nil),         // 57: ebb.v1.ReleaseFreeze
-	(*ListFreezes)(nil),           // 58: ebb.v1.ListFreezes
-	(*Freeze)(nil),                // 59: ebb.v1.Freeze
-	(*AddFeed)(nil),               // 60: ebb.v1.AddFeed
-	(*RemoveFeed)(nil),            // 61: ebb.v1.RemoveFeed
-	(*ListFeeds)(nil),             // 62: ebb.v1.ListFeeds
-	(*ClaimFeed)(nil),             // 63: ebb.v1.ClaimFeed
-	(*SaveFeed)(nil),              // 64: ebb.v1.SaveFeed
-	(*GetClocks)(nil),             // 65: ebb.v1.GetClocks
-	(*StepClock)(nil),             // 66: ebb.v1.StepClock
-	(*ReplaceKeepers)(nil),        // 67: ebb.v1.ReplaceKeepers
-	(*Doubt)(nil),                 // 68: ebb.v1.Doubt
-	(*ReadClock)(nil),             // 69: ebb.v1.ReadClock
-	(*SetBackup)(nil),             // 70: ebb.v1.SetBackup
-	(*ListBackupJobs)(nil),        // 71: ebb.v1.ListBackupJobs
-	(*WriteBackup)(nil),           // 72: ebb.v1.WriteBackup
-	(*InspectBackup)(nil),         // 73: ebb.v1.InspectBackup
-	(*Restore)(nil),               // 74: ebb.v1.Restore
-	(*Erase)(nil),                 // 75: ebb.v1.Erase
-	(*ListErasures)(nil),          // 76: ebb.v1.ListErasures
-	(*ConfirmErasures)(nil),       // 77: ebb.v1.ConfirmErasures
-	(*ForgetBackups)(nil),         // 78: ebb.v1.ForgetBackups
-	(*Recover)(nil),               // 79: ebb.v1.Recover
-	(*ListRecoveries)(nil),        // 80: ebb.v1.ListRecoveries
-	(*RecoveryStep)(nil),          // 81: ebb.v1.RecoveryStep
-	(*Error)(nil),                 // 82: ebb.v1.Error
-	(*Permit)(nil),                // 83: ebb.v1.Permit
-	(*Span)(nil),                  // 84: ebb.v1.Span
-	(*GetResult)(nil),             // 85: ebb.v1.GetResult
-	(*TxnResult)(nil),             // 86: ebb.v1.TxnResult
-	(*PageResult)(nil),            // 87: ebb.v1.PageResult
-	(*PrepareResult)(nil),         // 88: ebb.v1.PrepareResult
-	(*CommitResult)(nil),          // 89: ebb.v1.CommitResult
-	(*Outcome)(nil),               // 90: ebb.v1.Outcome
-	(*HelloResult)(nil),           // 91: ebb.v1.HelloResult
-	(*LookupResult)(nil),          // 92: ebb.v1.LookupResult
-	(*Policy)(nil),                // 93: ebb.v1.Policy
-	(*Pin)(nil),                   // 94: ebb.v1.Pin
-	(*Status)(nil),                // 95: ebb.v1.Status
-	(*NodeStatus)(nil),            // 96: ebb.v1.NodeStatus
-	(*RangeList)(nil),             // 97: ebb.v1.RangeList
-	(*JoinResult)(nil),            // 98: ebb.v1.JoinResult
-	(*ReportResult)(nil),          // 99: ebb.v1.ReportResult
-	(*ControlResult)(nil),         // 100: ebb.v1.ControlResult
-	(*Job)(nil),                   // 101: ebb.v1.Job
-	(*JobList)(nil),               // 102: ebb.v1.JobList
-	(*PreviewResult)(nil),         // 103: ebb.v1.PreviewResult
-	(*StoredTransactionList)(nil), // 104: ebb.v1.StoredTransactionList
-	(*LeftKeys)(nil),              // 105: ebb.v1.LeftKeys
-	(*SavedPreview)(nil),          // 106: ebb.v1.SavedPreview
-	(*SliceCount)(nil),            // 107: ebb.v1.SliceCount
-	(*UserList)(nil),              // 108: ebb.v1.UserList
-	(*User)(nil),                  // 109: ebb.v1.User
-	(*FreezeList)(nil),            // 110: ebb.v1.FreezeList
-	(*FeedList)(nil),              // 111: ebb.v1.FeedList
-	(*ErasureList)(nil),           // 112: ebb.v1.ErasureList
-	(*Clocks)(nil),                // 113: ebb.v1.Clocks
-	(*ClockReading)(nil),          // 114: ebb.v1.ClockReading
-	(*BackupJobs)(nil),            // 115: ebb.v1.BackupJobs
-	(*BackupFile)(nil),            // 116: ebb.v1.BackupFile
-	(*BackupInspection)(nil),      // 117: ebb.v1.BackupInspection
-	(*RestoreProgress)(nil),       // 118: ebb.v1.RestoreProgress
-	(*Recoveries)(nil),            // 119: ebb.v1.Recoveries
-	(*RecoveryStepResult)(nil),    // 120: ebb.v1.RecoveryStepResult
-	(*Written)(nil),               // 121: ebb.v1.Written
+	(*Source)(nil),                // 6: ebb.v1.Source
+	(*Get)(nil),                   // 7: ebb.v1.Get
+	(*Txn)(nil),                   // 8: ebb.v1.Txn
+	(*Page)(nil),                  // 9: ebb.v1.Page
+	(*Prepare)(nil),               // 10: ebb.v1.Prepare
+	(*Commit)(nil),                // 11: ebb.v1.Commit
+	(*Resolve)(nil),               // 12: ebb.v1.Resolve
+	(*Decide)(nil),                // 13: ebb.v1.Decide
+	(*Forget)(nil),                // 14: ebb.v1.Forget
+	(*Probe)(nil),                 // 15: ebb.v1.Probe
+	(*Hold)(nil),                  // 16: ebb.v1.Hold
+	(*Release)(nil),               // 17: ebb.v1.Release
+	(*Split)(nil),                 // 18: ebb.v1.Split
+	(*SnapshotChunk)(nil),         // 19: ebb.v1.SnapshotChunk
+	(*Instant)(nil),               // 20: ebb.v1.Instant
+	(*Renew)(nil),                 // 21: ebb.v1.Renew
+	(*TakenBack)(nil),             // 22: ebb.v1.TakenBack
+	(*Hello)(nil),                 // 23: ebb.v1.Hello
+	(*Init)(nil),                  // 24: ebb.v1.Init
+	(*Lookup)(nil),                // 25: ebb.v1.Lookup
+	(*Now)(nil),                   // 26: ebb.v1.Now
+	(*Configure)(nil),             // 27: ebb.v1.Configure
+	(*PutPin)(nil),                // 28: ebb.v1.PutPin
+	(*DropPin)(nil),               // 29: ebb.v1.DropPin
+	(*GetPolicy)(nil),             // 30: ebb.v1.GetPolicy
+	(*SetNode)(nil),               // 31: ebb.v1.SetNode
+	(*Maintain)(nil),              // 32: ebb.v1.Maintain
+	(*GetStatus)(nil),             // 33: ebb.v1.GetStatus
+	(*GetNodeStatus)(nil),         // 34: ebb.v1.GetNodeStatus
+	(*ListRanges)(nil),            // 35: ebb.v1.ListRanges
+	(*Bootstrap)(nil),             // 36: ebb.v1.Bootstrap
+	(*Join)(nil),                  // 37: ebb.v1.Join
+	(*Report)(nil),                // 38: ebb.v1.Report
+	(*Control)(nil),               // 39: ebb.v1.Control
+	(*Trust)(nil),                 // 40: ebb.v1.Trust
+	(*StartRewind)(nil),           // 41: ebb.v1.StartRewind
+	(*GetRewind)(nil),             // 42: ebb.v1.GetRewind
+	(*CancelRewind)(nil),          // 43: ebb.v1.CancelRewind
+	(*ListRewinds)(nil),           // 44: ebb.v1.ListRewinds
+	(*PreviewRewind)(nil),         // 45: ebb.v1.PreviewRewind
+	(*Stage)(nil),                 // 46: ebb.v1.Stage
+	(*Mend)(nil),                  // 47: ebb.v1.Mend
+	(*PutTransactionList)(nil),    // 48: ebb.v1.PutTransactionList
+	(*GetLeftKeys)(nil),           // 49: ebb.v1.GetLeftKeys
+	(*SavePreview)(nil),           // 50: ebb.v1.SavePreview
+	(*GetPreview)(nil),            // 51: ebb.v1.GetPreview
+	(*CountSlice)(nil),            // 52: ebb.v1.CountSlice
+	(*PutUser)(nil),               // 53: ebb.v1.PutUser
+	(*DropUser)(nil),              // 54: ebb.v1.DropUser
+	(*ListUsers)(nil),             // 55: ebb.v1.ListUsers
+	(*ChangeUser)(nil),            // 56: ebb.v1.ChangeUser
+	(*AddFreeze)(nil),             // 57: ebb.v1.AddFreeze
+	(*ReleaseFreeze)(nil),         // 58: ebb.v1.ReleaseFreeze
+	(*ListFreezes)(nil),           // 59: ebb.v1.ListFreezes
+	(*Freeze)(nil),                // 60: ebb.v1.Freeze
+	(*AddFeed)(nil),               // 61: ebb.v1.AddFeed
+	(*RemoveFeed)(nil),            // 62: ebb.v1.RemoveFeed
+	(*ListFeeds)(nil),             // 63: ebb.v1.ListFeeds
+	(*ClaimFeed)(nil),             // 64: ebb.v1.ClaimFeed
+	(*SaveFeed)(nil),              // 65: ebb.v1.SaveFeed
+	(*GetClocks)(nil),             // 66: ebb.v1.GetClocks
+	(*StepClock)(nil),             // 67: ebb.v1.StepClock
+	(*ReplaceKeepers)(nil),        // 68: ebb.v1.ReplaceKeepers
+	(*Doubt)(nil),                 // 69: ebb.v1.Doubt
+	(*ReadClock)(nil),             // 70: ebb.v1.ReadClock
+	(*SetBackup)(nil),             // 71: ebb.v1.SetBackup
+	(*ListBackupJobs)(nil),        // 72: ebb.v1.ListBackupJobs
+	(*WriteBackup)(nil),           // 73: ebb.v1.WriteBackup
+	(*InspectBackup)(nil),         // 74: ebb.v1.InspectBackup
+	(*Restore)(nil),               // 75: ebb.v1.Restore
+	(*Erase)(nil),                 // 76: ebb.v1.Erase
+	(*ListErasures)(nil),          // 77: ebb.v1.ListErasures
+	(*ConfirmErasures)(nil),       // 78: ebb.v1.ConfirmErasures
+	(*ForgetBackups)(nil),         // 79: ebb.v1.ForgetBackups
+	(*ListAudit)(nil),             // 80: ebb.v1.ListAudit
+	(*AuditEntries)(nil),          // 81: ebb.v1.AuditEntries
+	(*Recover)(nil),               // 82: ebb.v1.Recover
+	(*ListRecoveries)(nil),        // 83: ebb.v1.ListRecoveries
+	(*RecoveryStep)(nil),          // 84: ebb.v1.RecoveryStep
+	(*Error)(nil),                 // 85: ebb.v1.Error
+	(*Permit)(nil),                // 86: ebb.v1.Permit
+	(*Span)(nil),                  // 87: ebb.v1.Span
+	(*GetResult)(nil),             // 88: ebb.v1.GetResult
+	(*TxnResult)(nil),             // 89: ebb.v1.TxnResult
+	(*PageResult)(nil),            // 90: ebb.v1.PageResult
+	(*PrepareResult)(nil),         // 91: ebb.v1.PrepareResult
+	(*CommitResult)(nil),          // 92: ebb.v1.CommitResult
+	(*Outcome)(nil),               // 93: ebb.v1.Outcome
+	(*HelloResult)(nil),           // 94: ebb.v1.HelloResult
+	(*LookupResult)(nil),          // 95: ebb.v1.LookupResult
+	(*Policy)(nil),                // 96: ebb.v1.Policy
+	(*Pin)(nil),                   // 97: ebb.v1.Pin
+	(*Status)(nil),                // 98: ebb.v1.Status
+	(*NodeStatus)(nil),            // 99: ebb.v1.NodeStatus
+	(*RangeList)(nil),             // 100: ebb.v1.RangeList
+	(*JoinResult)(nil),            // 101: ebb.v1.JoinResult
+	(*ReportResult)(nil),          // 102: ebb.v1.ReportResult
+	(*ControlResult)(nil),         // 103: ebb.v1.ControlResult
+	(*Job)(nil),                   // 104: ebb.v1.Job
+	(*JobList)(nil),               // 105: ebb.v1.JobList
+	(*PreviewResult)(nil),         // 106: ebb.v1.PreviewResult
+	(*StoredTransactionList)(nil), // 107: ebb.v1.StoredTransactionList
+	(*LeftKeys)(nil),              // 108: ebb.v1.LeftKeys
+	(*SavedPreview)(nil),          // 109: ebb.v1.SavedPreview
+	(*SliceCount)(nil),            // 110: ebb.v1.SliceCount
+	(*UserList)(nil),              // 111: ebb.v1.UserList
+	(*User)(nil),                  // 112: ebb.v1.User
+	(*FreezeList)(nil),            // 113: ebb.v1.FreezeList
+	(*FeedList)(nil),              // 114: ebb.v1.FeedList
+	(*ErasureList)(nil),           // 115: ebb.v1.ErasureList
+	(*Clocks)(nil),                // 116: ebb.v1.Clocks
+	(*ClockReading)(nil),          // 117: ebb.v1.ClockReading
+	(*BackupJobs)(nil),            // 118: ebb.v1.BackupJobs
+	(*BackupFile)(nil),            // 119: ebb.v1.BackupFile
+	(*BackupInspection)(nil),      // 120: ebb.v1.BackupInspection
+	(*RestoreProgress)(nil),       // 121: ebb.v1.RestoreProgress
+	(*Recoveries)(nil),            // 122: ebb.v1.Recoveries
+	(*RecoveryStepResult)(nil),    // 123: ebb.v1.RecoveryStepResult
+	(*Written)(nil),               // 124: ebb.v1.Written
 }
 var file_service_proto_depIdxs = []int32{
 	0,   // 0: ebb.v1.Request.call:type_name -> ebb.v1.Call
-	6,   // 1: ebb.v1.Request.get:type_name -> ebb.v1.Get
-	7,   // 2: ebb.v1.Request.txn:type_name -> ebb.v1.Txn
-	8,   // 3: ebb.v1.Request.page:type_name -> ebb.v1.Page
-	9,   // 4: ebb.v1.Request.prepare:type_name -> ebb.v1.Prepare
-	10,  // 5: ebb.v1.Request.commit:type_name -> ebb.v1.Commit
-	11,  // 6: ebb.v1.Request.resolve:type_name -> ebb.v1.Resolve
-	12,  // 7: ebb.v1.Request.decide:type_name -> ebb.v1.Decide
-	13,  // 8: ebb.v1.Request.forget:type_name -> ebb.v1.Forget
-	14,  // 9: ebb.v1.Request.probe:type_name -> ebb.v1.Probe
-	15,  // 10: ebb.v1.Request.hold:type_name -> ebb.v1.Hold
-	16,  // 11: ebb.v1.Request.release:type_name -> ebb.v1.Release
-	17,  // 12: ebb.v1.Request.split:type_name -> ebb.v1.Split
-	18,  // 13: ebb.v1.Request.snapshot_chunk:type_name -> ebb.v1.SnapshotChunk
-	19,  // 14: ebb.v1.Request.instant:type_name -> ebb.v1.Instant
-	4,   // 15: ebb.v1.Request.find_leader:type_name -> ebb.v1.FindLeader
-	20,  // 16: ebb.v1.Request.renew:type_name -> ebb.v1.Renew
-	21,  // 17: ebb.v1.Request.taken_back:type_name -> ebb.v1.TakenBack
-	22,  // 18: ebb.v1.Request.hello:type_name -> ebb.v1.Hello
-	23,  // 19: ebb.v1.Request.init:type_name -> ebb.v1.Init
-	24,  // 20: ebb.v1.Request.lookup:type_name -> ebb.v1.Lookup
-	25,  // 21: ebb.v1.Request.now:type_name -> ebb.v1.Now
-	26,  // 22: ebb.v1.Request.configure:type_name -> ebb.v1.Configure
-	27,  // 23: ebb.v1.Request.put_pin:type_name -> ebb.v1.PutPin
-	28,  // 24: ebb.v1.Request.drop_pin:type_name -> ebb.v1.DropPin
-	29,  // 25: ebb.v1.Request.get_policy:type_name -> ebb.v1.GetPolicy
-	30,  // 26: ebb.v1.Request.set_node:type_name -> ebb.v1.SetNode
-	31,  // 27: ebb.v1.Request.maintain:type_name -> ebb.v1.Maintain
-	32,  // 28: ebb.v1.Request.get_status:type_name -> ebb.v1.GetStatus
-	33,  // 29: ebb.v1.Request.get_node_status:type_name -> ebb.v1.GetNodeStatus
-	34,  // 30: ebb.v1.Request.list_ranges:type_name -> ebb.v1.ListRanges
-	35,  // 31: ebb.v1.Request.bootstrap:type_name -> ebb.v1.Bootstrap
-	36,  // 32: ebb.v1.Request.join:type_name -> ebb.v1.Join
-	37,  // 33: ebb.v1.Request.report:type_name -> ebb.v1.Report
-	38,  // 34: ebb.v1.Request.control:type_name -> ebb.v1.Control
-	39,  // 35: ebb.v1.Request.trust:type_name -> ebb.v1.Trust
-	40,  // 36: ebb.v1.Request.start_rewind:type_name -> ebb.v1.StartRewind
-	41,  // 37: ebb.v1.Request.get_rewind:type_name -> ebb.v1.GetRewind
-	42,  // 38: ebb.v1.Request.cancel_rewind:type_name -> ebb.v1.CancelRewind
-	43,  // 39: ebb.v1.Request.list_rewinds:type_name -> ebb.v1.ListRewinds
-	44,  // 40: ebb.v1.Request.preview_rewind:type_name -> ebb.v1.PreviewRewind
-	45,  // 41: ebb.v1.Request.stage:type_name -> ebb.v1.Stage
-	46,  // 42: ebb.v1.Request.mend:type_name -> ebb.v1.Mend
-	47,  // 43: ebb.v1.Request.put_transaction_list:type_name -> ebb.v1.PutTransactionList
-	48,  // 44: ebb.v1.Request.get_left_keys:type_name -> ebb.v1.GetLeftKeys
-	49,  // 45: ebb.v1.Request.save_preview:type_name -> ebb.v1.SavePreview
-	50,  // 46: ebb.v1.Request.get_preview:type_name -> ebb.v1.GetPreview
-	51,  // 47: ebb.v1.Request.count_slice:type_name -> ebb.v1.CountSlice
-	52,  // 48: ebb.v1.Request.put_user:type_name -> ebb.v1.PutUser
-	53,  // 49: ebb.v1.Request.drop_user:type_name -> ebb.v1.DropUser
-	54,  // 50: ebb.v1.Request.list_users:type_name -> ebb.v1.ListUsers
-	55,  // 51: ebb.v1.Request.change_user:type_name -> ebb.v1.ChangeUser
-	56,  // 52: ebb.v1.Request.add_freeze:type_name -> ebb.v1.AddFreeze
-	57,  // 53: ebb.v1.Request.release_freeze:type_name -> ebb.v1.ReleaseFreeze
-	58,  // 54: ebb.v1.Request.list_freezes:type_name -> ebb.v1.ListFreezes
-	59,  // 55: ebb.v1.Request.freeze:type_name -> ebb.v1.Freeze
-	60,  // 56: ebb.v1.Request.add_feed:type_name -> ebb.v1.AddFeed
-	61,  // 57: ebb.v1.Request.remove_feed:type_name -> ebb.v1.RemoveFeed
-	62,  // 58: ebb.v1.Request.list_feeds:type_name -> ebb.v1.ListFeeds
-	63,  // 59: ebb.v1.Request.claim_feed:type_name -> ebb.v1.ClaimFeed
-	64,  // 60: ebb.v1.Request.save_feed:type_name -> ebb.v1.SaveFeed
-	65,  // 61: ebb.v1.Request.get_clocks:type_name -> ebb.v1.GetClocks
-	66,  // 62: ebb.v1.Request.step_clock:type_name -> ebb.v1.StepClock
-	67,  // 63: ebb.v1.Request.replace_keepers:type_name -> ebb.v1.ReplaceKeepers
-	68,  // 64: ebb.v1.Request.attest_dates:type_name -> ebb.v1.Doubt
-	69,  // 65: ebb.v1.Request.read_clock:type_name -> ebb.v1.ReadClock
-	70,  // 66: ebb.v1.Request.set_backup:type_name -> ebb.v1.SetBackup
-	71,  // 67: ebb.v1.Request.list_backup_jobs:type_name -> ebb.v1.ListBackupJobs
-	72,  // 68: ebb.v1.Request.write_backup:type_name -> ebb.v1.WriteBackup
-	73,  // 69: ebb.v1.Request.inspect_backup:type_name -> ebb.v1.InspectBackup
-	74,  // 70: ebb.v1.Request.restore:type_name -> ebb.v1.Restore
-	75,  // 71: ebb.v1.Request.erase:type_name -> ebb.v1.Erase
-	76,  // 72: ebb.v1.Request.list_erasures:type_name -> ebb.v1.ListErasures
-	77,  // 73: ebb.v1.Request.confirm_erasures:type_name -> ebb.v1.ConfirmErasures
-	78,  // 74: ebb.v1.Request.forget_backups:type_name -> ebb.v1.ForgetBackups
-	79,  // 75: ebb.v1.Request.recover:type_name -> ebb.v1.Recover
-	80,  // 76: ebb.v1.Request.list_recoveries:type_name -> ebb.v1.ListRecoveries
-	81,  // 77: ebb.v1.Request.recovery_step:type_name -> ebb.v1.RecoveryStep
-	82,  // 78: ebb.v1.Response.error:type_name -> ebb.v1.Error
-	83,  // 79: ebb.v1.Response.permit:type_name -> ebb.v1.Permit
-	84,  // 80: ebb.v1.Response.erased:type_name -> ebb.v1.Span
-	85,  // 81: ebb.v1.Response.get:type_name -> ebb.v1.GetResult
-	86,  // 82: ebb.v1.Response.txn:type_name -> ebb.v1.TxnResult
-	87,  // 83: ebb.v1.Response.page:type_name -> ebb.v1.PageResult
-	88,  // 84: ebb.v1.Response.prepare:type_name -> ebb.v1.PrepareResult
-	89,  // 85: ebb.v1.Response.commit:type_name -> ebb.v1.CommitResult
-	90,  // 86: ebb.v1.Response.outcome:type_name -> ebb.v1.Outcome
-	3,   // 87: ebb.v1.Response.wide:type_name -> ebb.v1.WideResult
-	91,  // 88: ebb.v1.Response.hello:type_name -> ebb.v1.HelloResult
-	92,  // 89: ebb.v1.Response.lookup:type_name -> ebb.v1.LookupResult
-	93,  // 90: ebb.v1.Response.policy:type_name -> ebb.v1.Policy
-	94,  // 91: ebb.v1.Response.pin:type_name -> ebb.v1.Pin
-	95,  // 92: ebb.v1.Response.status:type_name -> ebb.v1.Status
-	96,  // 93: ebb.v1.Response.node_status:type_name -> ebb.v1.NodeStatus
-	97,  // 94: ebb.v1.Response.ranges:type_name -> ebb.v1.RangeList
-	98,  // 95: ebb.v1.Response.join:type_name -> ebb.v1.JoinResult
-	99,  // 96: ebb.v1.Response.report:type_name -> ebb.v1.ReportResult
-	100, // 97: ebb.v1.Response.control:type_name -> ebb.v1.ControlResult
-	101, // 98: ebb.v1.Response.job:type_name -> ebb.v1.Job
-	102, // 99: ebb.v1.Response.jobs:type_name -> ebb.v1.JobList
-	103, // 100: ebb.v1.Response.preview:type_name -> ebb.v1.PreviewResult
-	104, // 101: ebb.v1.Response.transaction_list:type_name -> ebb.v1.StoredTransactionList
-	105, // 102: ebb.v1.Response.left_keys:type_name -> ebb.v1.LeftKeys
-	106, // 103: ebb.v1.Response.saved_preview:type_name -> ebb.v1.SavedPreview
-	107, // 104: ebb.v1.Response.slice_count:type_name -> ebb.v1.SliceCount
-	108, // 105: ebb.v1.Response.users:type_name -> ebb.v1.UserList
-	109, // 106: ebb.v1.Response.user:type_name -> ebb.v1.User
-	110, // 107: ebb.v1.Response.freezes:type_name -> ebb.v1.FreezeList
-	111, // 108: ebb.v1.Response.feeds:type_name -> ebb.v1.FeedList
-	112, // 109: ebb.v1.Response.erasures:type_name -> ebb.v1.ErasureList
-	113, // 110: ebb.v1.Response.clocks:type_name -> ebb.v1.Clocks
-	114, // 111: ebb.v1.Response.clock_reading:type_name -> ebb.v1.ClockReading
-	115, // 112: ebb.v1.Response.backup_jobs:type_name -> ebb.v1.BackupJobs
-	116, // 113: ebb.v1.Response.backup_file:type_name -> ebb.v1.BackupFile
-	117, // 114: ebb.v1.Response.backup_inspection:type_name -> ebb.v1.BackupInspection
-	118, // 115: ebb.v1.Response.restore_progress:type_name -> ebb.v1.RestoreProgress
-	119, // 116: ebb.v1.Response.recoveries:type_name -> ebb.v1.Recoveries
-	120, // 117: ebb.v1.Response.recovery_step:type_name -> ebb.v1.RecoveryStepResult
-	121, // 118: ebb.v1.Response.written:type_name -> ebb.v1.Written
-	5,   // 119: ebb.v1.WideResult.parts:type_name -> ebb.v1.WideResult.Part
-	87,  // 120: ebb.v1.WideResult.sum:type_name -> ebb.v1.PageResult
-	84,  // 121: ebb.v1.WideResult.Part.bounds:type_name -> ebb.v1.Span
-	2,   // 122: ebb.v1.WideResult.Part.response:type_name -> ebb.v1.Response
-	123, // [123:123] is the sub-list for method output_type
-	123, // [123:123] is the sub-list for method input_type
-	123, // [123:123] is the sub-list for extension type_name
-	123, // [123:123] is the sub-list for extension extendee
-	0,   // [0:123] is the sub-list for field type_name
+	6,   // 1: ebb.v1.Request.source:type_name -> ebb.v1.Source
+	7,   // 2: ebb.v1.Request.get:type_name -> ebb.v1.Get
+	8,   // 3: ebb.v1.Request.txn:type_name -> ebb.v1.Txn
+	9,   // 4: ebb.v1.Request.page:type_name -> ebb.v1.Page
+	10,  // 5: ebb.v1.Request.prepare:type_name -> ebb.v1.Prepare
+	11,  // 6: ebb.v1.Request.commit:type_name -> ebb.v1.Commit
+	12,  // 7: ebb.v1.Request.resolve:type_name -> ebb.v1.Resolve
+	13,  // 8: ebb.v1.Request.decide:type_name -> ebb.v1.Decide
+	14,  // 9: ebb.v1.Request.forget:type_name -> ebb.v1.Forget
+	15,  // 10: ebb.v1.Request.probe:type_name -> ebb.v1.Probe
+	16,  // 11: ebb.v1.Request.hold:type_name -> ebb.v1.Hold
+	17,  // 12: ebb.v1.Request.release:type_name -> ebb.v1.Release
+	18,  // 13: ebb.v1.Request.split:type_name -> ebb.v1.Split
+	19,  // 14: ebb.v1.Request.snapshot_chunk:type_name -> ebb.v1.SnapshotChunk
+	20,  // 15: ebb.v1.Request.instant:type_name -> ebb.v1.Instant
+	4,   // 16: ebb.v1.Request.find_leader:type_name -> ebb.v1.FindLeader
+	21,  // 17: ebb.v1.Request.renew:type_name -> ebb.v1.Renew
+	22,  // 18: ebb.v1.Request.taken_back:type_name -> ebb.v1.TakenBack
+	23,  // 19: ebb.v1.Request.hello:type_name -> ebb.v1.Hello
+	24,  // 20: ebb.v1.Request.init:type_name -> ebb.v1.Init
+	25,  // 21: ebb.v1.Request.lookup:type_name -> ebb.v1.Lookup
+	26,  // 22: ebb.v1.Request.now:type_name -> ebb.v1.Now
+	27,  // 23: ebb.v1.Request.configure:type_name -> ebb.v1.Configure
+	28,  // 24: ebb.v1.Request.put_pin:type_name -> ebb.v1.PutPin
+	29,  // 25: ebb.v1.Request.drop_pin:type_name -> ebb.v1.DropPin
+	30,  // 26: ebb.v1.Request.get_policy:type_name -> ebb.v1.GetPolicy
+	31,  // 27: ebb.v1.Request.set_node:type_name -> ebb.v1.SetNode
+	32,  // 28: ebb.v1.Request.maintain:type_name -> ebb.v1.Maintain
+	33,  // 29: ebb.v1.Request.get_status:type_name -> ebb.v1.GetStatus
+	34,  // 30: ebb.v1.Request.get_node_status:type_name -> ebb.v1.GetNodeStatus
+	35,  // 31: ebb.v1.Request.list_ranges:type_name -> ebb.v1.ListRanges
+	36,  // 32: ebb.v1.Request.bootstrap:type_name -> ebb.v1.Bootstrap
+	37,  // 33: ebb.v1.Request.join:type_name -> ebb.v1.Join
+	38,  // 34: ebb.v1.Request.report:type_name -> ebb.v1.Report
+	39,  // 35: ebb.v1.Request.control:type_name -> ebb.v1.Control
+	40,  // 36: ebb.v1.Request.trust:type_name -> ebb.v1.Trust
+	41,  // 37: ebb.v1.Request.start_rewind:type_name -> ebb.v1.StartRewind
+	42,  // 38: ebb.v1.Request.get_rewind:type_name -> ebb.v1.GetRewind
+	43,  // 39: ebb.v1.Request.cancel_rewind:type_name -> ebb.v1.CancelRewind
+	44,  // 40: ebb.v1.Request.list_rewinds:type_name -> ebb.v1.ListRewinds
+	45,  // 41: ebb.v1.Request.preview_rewind:type_name -> ebb.v1.PreviewRewind
+	46,  // 42: ebb.v1.Request.stage:type_name -> ebb.v1.Stage
+	47,  // 43: ebb.v1.Request.mend:type_name -> ebb.v1.Mend
+	48,  // 44: ebb.v1.Request.put_transaction_list:type_name -> ebb.v1.PutTransactionList
+	49,  // 45: ebb.v1.Request.get_left_keys:type_name -> ebb.v1.GetLeftKeys
+	50,  // 46: ebb.v1.Request.save_preview:type_name -> ebb.v1.SavePreview
+	51,  // 47: ebb.v1.Request.get_preview:type_name -> ebb.v1.GetPreview
+	52,  // 48: ebb.v1.Request.count_slice:type_name -> ebb.v1.CountSlice
+	53,  // 49: ebb.v1.Request.put_user:type_name -> ebb.v1.PutUser
+	54,  // 50: ebb.v1.Request.drop_user:type_name -> ebb.v1.DropUser
+	55,  // 51: ebb.v1.Request.list_users:type_name -> ebb.v1.ListUsers
+	56,  // 52: ebb.v1.Request.change_user:type_name -> ebb.v1.ChangeUser
+	57,  // 53: ebb.v1.Request.add_freeze:type_name -> ebb.v1.AddFreeze
+	58,  // 54: ebb.v1.Request.release_freeze:type_name -> ebb.v1.ReleaseFreeze
+	59,  // 55: ebb.v1.Request.list_freezes:type_name -> ebb.v1.ListFreezes
+	60,  // 56: ebb.v1.Request.freeze:type_name -> ebb.v1.Freeze
+	61,  // 57: ebb.v1.Request.add_feed:type_name -> ebb.v1.AddFeed
+	62,  // 58: ebb.v1.Request.remove_feed:type_name -> ebb.v1.RemoveFeed
+	63,  // 59: ebb.v1.Request.list_feeds:type_name -> ebb.v1.ListFeeds
+	64,  // 60: ebb.v1.Request.claim_feed:type_name -> ebb.v1.ClaimFeed
+	65,  // 61: ebb.v1.Request.save_feed:type_name -> ebb.v1.SaveFeed
+	66,  // 62: ebb.v1.Request.get_clocks:type_name -> ebb.v1.GetClocks
+	67,  // 63: ebb.v1.Request.step_clock:type_name -> ebb.v1.StepClock
+	68,  // 64: ebb.v1.Request.replace_keepers:type_name -> ebb.v1.ReplaceKeepers
+	69,  // 65: ebb.v1.Request.attest_dates:type_name -> ebb.v1.Doubt
+	70,  // 66: ebb.v1.Request.read_clock:type_name -> ebb.v1.ReadClock
+	71,  // 67: ebb.v1.Request.set_backup:type_name -> ebb.v1.SetBackup
+	72,  // 68: ebb.v1.Request.list_backup_jobs:type_name -> ebb.v1.ListBackupJobs
+	73,  // 69: ebb.v1.Request.write_backup:type_name -> ebb.v1.WriteBackup
+	74,  // 70: ebb.v1.Request.inspect_backup:type_name -> ebb.v1.InspectBackup
+	75,  // 71: ebb.v1.Request.restore:type_name -> ebb.v1.Restore
+	76,  // 72: ebb.v1.Request.erase:type_name -> ebb.v1.Erase
+	77,  // 73: ebb.v1.Request.list_erasures:type_name -> ebb.v1.ListErasures
+	78,  // 74: ebb.v1.Request.confirm_erasures:type_name -> ebb.v1.ConfirmErasures
+	79,  // 75: ebb.v1.Request.forget_backups:type_name -> ebb.v1.ForgetBackups
+	80,  // 76: ebb.v1.Request.list_audit:type_name -> ebb.v1.ListAudit
+	81,  // 77: ebb.v1.Request.keep_audit:type_name -> ebb.v1.AuditEntries
+	82,  // 78: ebb.v1.Request.recover:type_name -> ebb.v1.Recover
+	83,  // 79: ebb.v1.Request.list_recoveries:type_name -> ebb.v1.ListRecoveries
+	84,  // 80: ebb.v1.Request.recovery_step:type_name -> ebb.v1.RecoveryStep
+	85,  // 81: ebb.v1.Response.error:type_name -> ebb.v1.Error
+	86,  // 82: ebb.v1.Response.permit:type_name -> ebb.v1.Permit
+	87,  // 83: ebb.v1.Response.erased:type_name -> ebb.v1.Span
+	88,  // 84: ebb.v1.Response.get:type_name -> ebb.v1.GetResult
+	89,  // 85: ebb.v1.Response.txn:type_name -> ebb.v1.TxnResult
+	90,  // 86: ebb.v1.Response.page:type_name -> ebb.v1.PageResult
+	91,  // 87: ebb.v1.Response.prepare:type_name -> ebb.v1.PrepareResult
+	92,  // 88: ebb.v1.Response.commit:type_name -> ebb.v1.CommitResult
+	93,  // 89: ebb.v1.Response.outcome:type_name -> ebb.v1.Outcome
+	3,   // 90: ebb.v1.Response.wide:type_name -> ebb.v1.WideResult
+	94,  // 91: ebb.v1.Response.hello:type_name -> ebb.v1.HelloResult
+	95,  // 92: ebb.v1.Response.lookup:type_name -> ebb.v1.LookupResult
+	96,  // 93: ebb.v1.Response.policy:type_name -> ebb.v1.Policy
+	97,  // 94: ebb.v1.Response.pin:type_name -> ebb.v1.Pin
+	98,  // 95: ebb.v1.Response.status:type_name -> ebb.v1.Status
+	99,  // 96: ebb.v1.Response.node_status:type_name -> ebb.v1.NodeStatus
+	100, // 97: ebb.v1.Response.ranges:type_name -> ebb.v1.RangeList
+	101, // 98: ebb.v1.Response.join:type_name -> ebb.v1.JoinResult
+	102, // 99: ebb.v1.Response.report:type_name -> ebb.v1.ReportResult
+	103, // 100: ebb.v1.Response.control:type_name -> ebb.v1.ControlResult
+	104, // 101: ebb.v1.Response.job:type_name -> ebb.v1.Job
+	105, // 102: ebb.v1.Response.jobs:type_name -> ebb.v1.JobList
+	106, // 103: ebb.v1.Response.preview:type_name -> ebb.v1.PreviewResult
+	107, // 104: ebb.v1.Response.transaction_list:type_name -> ebb.v1.StoredTransactionList
+	108, // 105: ebb.v1.Response.left_keys:type_name -> ebb.v1.LeftKeys
+	109, // 106: ebb.v1.Response.saved_preview:type_name -> ebb.v1.SavedPreview
+	110, // 107: ebb.v1.Response.slice_count:type_name -> ebb.v1.SliceCount
+	111, // 108: ebb.v1.Response.users:type_name -> ebb.v1.UserList
+	112, // 109: ebb.v1.Response.user:type_name -> ebb.v1.User
+	113, // 110: ebb.v1.Response.freezes:type_name -> ebb.v1.FreezeList
+	114, // 111: ebb.v1.Response.feeds:type_name -> ebb.v1.FeedList
+	115, // 112: ebb.v1.Response.erasures:type_name -> ebb.v1.ErasureList
+	81,  // 113: ebb.v1.Response.audit_entries:type_name -> ebb.v1.AuditEntries
+	116, // 114: ebb.v1.Response.clocks:type_name -> ebb.v1.Clocks
+	117, // 115: ebb.v1.Response.clock_reading:type_name -> ebb.v1.ClockReading
+	118, // 116: ebb.v1.Response.backup_jobs:type_name -> ebb.v1.BackupJobs
+	119, // 117: ebb.v1.Response.backup_file:type_name -> ebb.v1.BackupFile
+	120, // 118: ebb.v1.Response.backup_inspection:type_name -> ebb.v1.BackupInspection
+	121, // 119: ebb.v1.Response.restore_progress:type_name -> ebb.v1.RestoreProgress
+	122, // 120: ebb.v1.Response.recoveries:type_name -> ebb.v1.Recoveries
+	123, // 121: ebb.v1.Response.recovery_step:type_name -> ebb.v1.RecoveryStepResult
+	124, // 122: ebb.v1.Response.written:type_name -> ebb.v1.Written
+	5,   // 123: ebb.v1.WideResult.parts:type_name -> ebb.v1.WideResult.Part
+	90,  // 124: ebb.v1.WideResult.sum:type_name -> ebb.v1.PageResult
+	87,  // 125: ebb.v1.WideResult.Part.bounds:type_name -> ebb.v1.Span
+	2,   // 126: ebb.v1.WideResult.Part.response:type_name -> ebb.v1.Response
+	127, // [127:127] is the sub-list for method output_type
+	127, // [127:127] is the sub-list for method input_type
+	127, // [127:127] is the sub-list for extension type_name
+	127, // [127:127] is the sub-list for extension extendee
+	0,   // [0:127] is the sub-list for field type_name
 }
 
 func init() { file_service_proto_init() }
@@ -2915,6 +2996,7 @@ func file_service_proto_init() {
 	if File_service_proto != nil {
 		return
 	}
+	file_audit_log_proto_init()
 	file_backup_proto_init()
 	file_clock_proto_init()
 	file_cluster_proto_init()
@@ -3010,6 +3092,8 @@ func file_service_proto_init() {
 		(*Request_ListErasures)(nil),
 		(*Request_ConfirmErasures)(nil),
 		(*Request_ForgetBackups)(nil),
+		(*Request_ListAudit)(nil),
+		(*Request_KeepAudit)(nil),
 		(*Request_Recover)(nil),
 		(*Request_ListRecoveries)(nil),
 		(*Request_RecoveryStep)(nil),
@@ -3047,6 +3131,7 @@ func file_service_proto_init() {
 		(*Response_Freezes)(nil),
 		(*Response_Feeds)(nil),
 		(*Response_Erasures)(nil),
+		(*Response_AuditEntries)(nil),
 		(*Response_Clocks)(nil),
 		(*Response_ClockReading)(nil),
 		(*Response_BackupJobs)(nil),

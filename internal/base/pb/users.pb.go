@@ -33,6 +33,7 @@ const (
 	Grant_ADMIN   Grant_Right = 4
 	// Since cluster version 4.
 	Grant_ERASE Grant_Right = 5
+	Grant_AUDIT Grant_Right = 6
 )
 
 // Enum value maps for Grant_Right.
@@ -44,6 +45,7 @@ var (
 		3: "REWIND",
 		4: "ADMIN",
 		5: "ERASE",
+		6: "AUDIT",
 	}
 	Grant_Right_value = map[string]int32{
 		"READ":    0,
@@ -52,6 +54,7 @@ var (
 		"REWIND":  3,
 		"ADMIN":   4,
 		"ERASE":   5,
+		"AUDIT":   6,
 	}
 )
 
@@ -538,11 +541,11 @@ var File_users_proto protoreflect.FileDescriptor
 
 const file_users_proto_rawDesc = "" +
 	"\n" +
-	"\vusers.proto\x12\x06ebb.v1\"\xc0\x01\n" +
+	"\vusers.proto\x12\x06ebb.v1\"\xcb\x01\n" +
 	"\x05Grant\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\fR\x06prefix\x12+\n" +
 	"\x06rights\x18\x02 \x03(\x0e2\x13.ebb.v1.Grant.RightR\x06rights\x12%\n" +
-	"\x0ereadable_since\x18\x03 \x01(\x03R\rreadableSince\"K\n" +
+	"\x0ereadable_since\x18\x03 \x01(\x03R\rreadableSince\"V\n" +
 	"\x05Right\x12\b\n" +
 	"\x04READ\x10\x00\x12\v\n" +
 	"\aHISTORY\x10\x01\x12\t\n" +
@@ -550,7 +553,8 @@ const file_users_proto_rawDesc = "" +
 	"\n" +
 	"\x06REWIND\x10\x03\x12\t\n" +
 	"\x05ADMIN\x10\x04\x12\t\n" +
-	"\x05ERASE\x10\x05\"\x94\x01\n" +
+	"\x05ERASE\x10\x05\x12\t\n" +
+	"\x05AUDIT\x10\x06\"\x94\x01\n" +
 	"\x04User\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12%\n" +
 	"\x06grants\x18\x02 \x03(\v2\r.ebb.v1.GrantR\x06grants\x12\x1d\n" +

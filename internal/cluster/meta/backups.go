@@ -10,10 +10,10 @@ import (
 	"github.com/ebbkv/ebb/internal/base/pb"
 )
 
-// Export is one consistent reading of the records that a restored cluster needs. Of this package's, those are the users, the recoveries and
+// Export is one consistent reading of the records that a restored cluster needs. Of this package's, those are the audit log, the users, the recoveries and
 // the named pins, beside the settings and doubts in Policy. Nodes, epochs and named feeds belong to the old cluster alone.
 type Export struct {
-	// Fingerprint changes whenever one of the records does.
+	// Fingerprint changes whenever one of the records does, but only at the next full hour for a count in the audit log.
 	Fingerprint uint64
 
 	tx       *Tx
@@ -23,9 +23,9 @@ type Export struct {
 // Export reads the keys of those records, and of other packages' records under some prefixes. It does not read
 // their values, which may be large and seldom change.
 func (db *DB) Export(ctx context.Context, prefixes ...string) (*Export, error) {
-	x := &Export{tx: db.begin(ctx), prefixes: append([]string{pinPrefix, userPrefix, recoveryPrefix}, prefixes...)}
+	x := &Export{tx: db.begin(ctx), prefixes: append([]string{auditPrefix, pinPrefix, userPrefix, recoveryPrefix}, prefixes...)}
 	entries, err := x.read(true)
-	x.Fingerprint = fingerprint(entries)
+	x.Fingerprint = fingerprint(slices.DeleteFunc(entries, func(e Entry) bool { return isFreshCount(e, x.At()) }))
 	return x, err
 }
 

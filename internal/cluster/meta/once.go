@@ -34,6 +34,7 @@ type Result interface {
 
 // Once is Update for a client's change. If an earlier try made it, f does not run, and result gets
 // what that try's f put in it. A change without a result passes nil. The records in prefetch are read with the receipt.
+// The change's entry in the audit log commits with it.
 func (db *DB) Once(ctx context.Context, result Result, f func(tx *Tx) error, prefetch ...string) error {
 	call := db.call
 	if call == nil {
@@ -43,7 +44,10 @@ func (db *DB) Once(ctx context.Context, result Result, f func(tx *Tx) error, pre
 					return err
 				}
 			}
-			return f(tx)
+			if err := f(tx); err != nil {
+				return err
+			}
+			return tx.Audit("")
 		})
 	}
 	if result == nil {
@@ -70,6 +74,9 @@ func (db *DB) Once(ctx context.Context, result Result, f func(tx *Tx) error, pre
 			return pb.Errorf(pb.Code_STALE, "the request was sent too long ago")
 		}
 		if err := f(tx); err != nil {
+			return err
+		}
+		if err := tx.Audit(""); err != nil {
 			return err
 		}
 		tx.PutMessage(key, result)

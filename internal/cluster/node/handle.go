@@ -58,6 +58,7 @@ func (n *Node) Handle(req *pb.Request, done func(*pb.Response)) {
 		if t := req.GetTxn(); t != nil {
 			keys.NotePremises(t, !req.Meta && m.policy().ClusterVersion() >= pb.Version4)
 		}
+		n.audit.NoteRequest(req)
 		reply = m.inOrder(req, reply)
 		if user := fair.UserOf(req); user != "" {
 			m.queues.Submit(user, req, reply)

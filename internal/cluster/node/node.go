@@ -20,6 +20,7 @@ import (
 	"github.com/ebbkv/ebb/internal/base/hlc"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/sched"
+	"github.com/ebbkv/ebb/internal/cluster/audit"
 	"github.com/ebbkv/ebb/internal/kv/replica"
 	"github.com/ebbkv/ebb/internal/kv/route"
 	"github.com/ebbkv/ebb/internal/storage/mvcc"
@@ -75,6 +76,7 @@ type Node struct {
 	folder *folder
 	token  uint64
 	clock  *hlc.Clock
+	audit  *audit.Log
 	// strangers reaches addresses whose cluster is unknown, so their clocks never touch this node's.
 	strangers *route.Router
 
@@ -116,6 +118,9 @@ func Start(cfg Config) (*Node, error) {
 		strangers: route.New(route.Config{Runtime: rt, Network: cfg.Network}),
 	}
 	n.ctx, n.cancel = rt.WithCancel(context.Background())
+	if err := n.openAuditLog(); err != nil {
+		return nil, errors.Join(err, n.Close())
+	}
 	if id.Cluster == 0 {
 		if err := n.loadReservation(); err != nil {
 			return nil, errors.Join(err, n.Close())

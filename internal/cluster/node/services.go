@@ -82,12 +82,16 @@ func serveInline[Op any](f func(m *member, req *pb.Request, reply func(*pb.Respo
 
 // serveInTask registers a handler that may block until ctx ends. With Request.Meta, the request goes to the meta leader's controller instead.
 func serveInTask[Op any](f func(m *member, ctx context.Context, req *pb.Request) (*pb.Response, error)) {
-	kinds.Set[Op](&handlers, handler{inTask: f})
+	kinds.Set[Op](&handlers, handler{inTask: func(m *member, ctx context.Context, req *pb.Request) (*pb.Response, error) {
+		return m.node.audit.Serve(ctx, req, func(ctx context.Context) (*pb.Response, error) { return f(m, ctx, req) })
+	}})
 }
 
 // serveOnAnyNode is serveInTask for a node that need not belong to a cluster.
 func serveOnAnyNode[Op any](f func(n *Node, ctx context.Context, req *pb.Request) (*pb.Response, error)) {
 	kinds.Set[Op](&handlers, handler{onAnyNode: func(n *Node, req *pb.Request, reply func(*pb.Response)) {
-		n.serve(n.ctx, req, reply, func(ctx context.Context, req *pb.Request) (*pb.Response, error) { return f(n, ctx, req) })
+		n.serve(n.ctx, req, reply, func(ctx context.Context, req *pb.Request) (*pb.Response, error) {
+			return n.audit.Serve(ctx, req, func(ctx context.Context) (*pb.Response, error) { return f(n, ctx, req) })
+		})
 	}})
 }

@@ -151,13 +151,16 @@ func (j *Jobs) changeFrom(ctx context.Context, id uint64, guess meta.Entry, edit
 		if job, err = jobIn(stored, id); err != nil {
 			return err
 		}
-		before, hadPriority := encode(job), job.Priority
+		before, hadPriority, wasUndecided := encode(job), job.Priority, undecided(job)
 		edit(tx, job)
 		notePriority(tx, job, hadPriority)
 		if after := encode(job); !slices.Equal(before, after) {
 			tx.Replace(stored, after)
 			noteRunning(tx, job)
 			writer, stored.Value = tx, after
+		}
+		if wasUndecided && !undecided(job) {
+			return j.logDecision(tx, job)
 		}
 		return nil
 	}

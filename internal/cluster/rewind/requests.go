@@ -121,10 +121,13 @@ func (j *Jobs) start(ctx context.Context, user string, req *pb.StartRewind) (*pb
 			}
 			return number.next(ctx, tx)
 		})
-		if err == nil && len(req.Token) > 0 {
+		if err != nil {
+			return err
+		}
+		if len(req.Token) > 0 {
 			tx.Put(tokenKey, encodeID(job.Id))
 		}
-		return err
+		return tx.Audit(subjectOf(job))
 	})
 	if err != nil {
 		return nil, err

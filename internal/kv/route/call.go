@@ -114,6 +114,7 @@ func (c *call) init(ctx context.Context, r *Router, req *pb.Request) {
 
 func (c *call) begin() {
 	c.age, c.permits = c.r.clock.Now(), permitsOf(c.ctx)
+	attributionOf(c.ctx).stamp(&c.req)
 	if c.r.cfg.Local != nil && c.req.User == "" {
 		c.req.User, _ = c.ctx.Value(userKey{}).(string)
 	}

@@ -283,6 +283,7 @@ func (r *Router) Relay(req *pb.Request, done func(*pb.Response)) {
 		return
 	}
 	req.Relay = false
+	DropUnusedSource(req)
 	req.TimeoutMs -= min(req.TimeoutMs/10, uint32(relayTime.Milliseconds()))
 	r.cfg.Network.Send(address, req, answer)
 }

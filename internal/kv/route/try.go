@@ -36,6 +36,7 @@ func (c *call) message(to target, timeout time.Duration) *pb.Request {
 	req.Node, req.Cluster, req.Clock = to.node, c.r.dir.Cluster(), now
 	req.TimeoutMs = uint32((timeout + time.Millisecond - 1) / time.Millisecond)
 	req.Meta, req.Pinned, req.User, req.Wide = c.req.Meta, c.req.Pinned, c.req.User, c.req.Wide
+	req.Source, req.Reason = c.req.Source, c.req.Reason
 	return req
 }
 

@@ -16,6 +16,7 @@ import (
 	"google.golang.org/grpc/peer"
 
 	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/cluster/audit"
 )
 
 // Handler serves a request. It never blocks, and calls done exactly once.
@@ -29,6 +30,8 @@ type Guard struct {
 	source func() []*pb.User
 	// Standing, if set, says whether those users are recent enough to grant by, and to deny by.
 	Standing func() (grants, denies bool)
+	// Log, if set, counts refusals.
+	Log *audit.Log
 
 	refreshing sync.Mutex
 	table      atomic.Pointer[table]
@@ -83,6 +86,7 @@ type Session struct {
 	guard   *Guard
 	trusted bool
 	token   tokenHash
+	source  *pb.Source
 }
 
 // The ways that a login fails. All are UNAUTHENTICATED but ErrUsersUnknown, which is worth retrying.
@@ -225,9 +229,10 @@ func (s Session) Restrict(next Handler) Handler {
 		}
 		u, err := caller.User()
 		if err == nil {
-			err = s.guard.Doubt(u.serve(req, next, done))
+			err = s.guard.Doubt(u.serve(req, next, s.guard.notingDenial(u, req, done)))
 		}
 		if err != nil {
+			s.guard.Log.NoteRefusal(u.name(), req.Source, operationOf(req), err)
 			done(&pb.Response{Id: req.Id, Error: pb.AsError(err)})
 		}
 	}

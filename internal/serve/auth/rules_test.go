@@ -274,7 +274,8 @@ func TestEveryOperationHasARule(t *testing.T) {
 			record("none", ""): anyone,
 			record("all", "", read, history, write, rewind): anyone,
 			record("local", "a/", adminOf):                  anyone,
-			record("admin", "", adminOf):                    anyone || sender == kinds.Operators,
+			record("admin", "", adminOf):                    anyone || sender == kinds.Operators || name == "list_audit",
+			record("auditor", "", pb.Grant_AUDIT):           anyone || name == "list_audit",
 		} {
 			if err := c.as(u)(emptyOp(field)).Error; !onKeys[kind] && (err == nil) != want {
 				t.Errorf("%s by %s: got %v, want allowed=%v", name, u.Name, err, want)

@@ -23,7 +23,7 @@ type User struct {
 	Name string
 
 	node    bool
-	spans   [pb.Grant_ERASE + 1][]*pb.Span // the set of keys for each right
+	spans   [pb.Grant_AUDIT + 1][]*pb.Span // the set of keys for each right
 	permits permitKeys
 }
 
@@ -33,7 +33,7 @@ var trusted = &User{node: true}
 func newUser(record *pb.User, root []byte) *User {
 	u := &User{Name: record.Name, permits: newPermitKeys(record, root)}
 	for _, grant := range record.Grants {
-		for right := range pb.Grant_ERASE + 1 {
+		for right := range pb.Grant_AUDIT + 1 {
 			if grant.Gives(right) {
 				u.spans[right] = append(u.spans[right], keys.Prefix(grant.Prefix))
 			}

@@ -25,6 +25,7 @@ func (c *call) authenticate(req *etcd.AuthenticateRequest) (*etcd.AuthenticateRe
 	case errors.Is(err, auth.ErrUsersUnknown):
 		return nil, err
 	case err != nil:
+		c.guard.NoteRefusal(auth.SessionOf(c.ctx), "Authenticate", err)
 		return nil, rpctypes.ErrGRPCAuthFailed
 	}
 	return &etcd.AuthenticateResponse{Header: c.header(c.router.Seen()), Token: req.Password}, c.port.LoggedIn(c.ctx)

@@ -9,6 +9,8 @@ import (
 
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/cluster/audit"
+	"github.com/ebbkv/ebb/internal/serve/auth"
 )
 
 // plan is a call that is valid, and that its caller may make.
@@ -79,6 +81,9 @@ func (c *call) compileRange(req *etcd.RangeRequest) (op, error) {
 		return op{}, unsupported("filtering by mod_revision")
 	case req.MinCreateRevision|req.MaxCreateRevision != 0:
 		return op{}, unsupported("filtering by create_revision")
+	}
+	if req.Revision > 0 {
+		c.guard.Log.NoteRead(c.user.Name, auth.SessionOf(c.ctx).Source(), audit.AsOf)
 	}
 	q.revision, q.serializable = max(req.Revision, 0), req.Serializable
 	q.keysOnly, q.countOnly = req.KeysOnly, req.CountOnly

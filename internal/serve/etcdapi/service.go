@@ -154,7 +154,9 @@ func method[T any, Req interface {
 		}
 		resp, err := serve(c, req)
 		if err != nil {
-			return report(ctx, s.guard.Doubt(err))
+			err = s.guard.Doubt(err)
+			s.guard.NoteRefusal(auth.SessionOf(ctx), name, err)
+			return report(ctx, err)
 		}
 		return c.loan.Answer(stream, resp)
 	}

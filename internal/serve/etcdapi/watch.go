@@ -165,8 +165,10 @@ func (ws *watchStream) create(req *etcd.WatchCreateRequest) (err error) {
 	if err == nil {
 		err = ws.add(w)
 	}
+	ws.guard.NoteRefusal(auth.SessionOf(ws.ctx), "Watch", err)
 	switch _, worded := status.FromError(err); {
 	case err == nil:
+		ws.guard.Log.NoteRead(ws.user.Name, auth.SessionOf(ws.ctx).Source(), "watch")
 		ws.watches.place(w)
 		return nil
 	case worded:
@@ -239,6 +241,7 @@ func (ws *watchStream) send(stream grpc.ServerStream, batch []outgoing) error {
 		if err == nil {
 			err = ws.guard.Doubt(user.Need(pb.Grant_HISTORY, o.spans...))
 		}
+		ws.guard.NoteRefusal(auth.SessionOf(ws.ctx), "Watch", err)
 		if err == nil {
 			err = stream.SendMsg(o.WatchResponse)
 		}

@@ -106,6 +106,7 @@ func Handler(config Config) http.Handler {
 			c := &call{Config: &config, DB: config.Connect(r), op: op, w: w, r: r, began: time.Now(), feeds: feeds}
 			c.ctx, c.loan.memory = route.WithPermits(r.Context(), &c.Permits), config.Memory
 			defer c.release()
+			c.ctx = client.WithReason(c.ctx, r.Header.Get(reasonHeader))
 			err := c.limit()
 			if err == nil {
 				err = op.serve(c)

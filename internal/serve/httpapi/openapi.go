@@ -124,6 +124,7 @@ func (op *operation) describe(schemas registry) *huma.Operation {
 	header(op.keyed, keyHeader, &huma.Schema{Type: huma.TypeString, MaxLength: new(client.MaxIdempotencyKey)},
 		"Makes it safe to send the request again, to any node. It applies once, and each copy gets the first answer.")
 	header(op.changes, sentHeader, timestamp, "The latest "+timeHeader+" that the caller has seen. A request that is held up on its way is then refused.")
+	header(op.changes && !op.keyed, reasonHeader, &huma.Schema{Type: huma.TypeString}, "Why the change is made, for the audit log.")
 	header(true, timeoutHeader, &huma.Schema{Type: huma.TypeInteger}, "How long the node may work on the request.")
 	return described
 }

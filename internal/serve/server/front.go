@@ -16,6 +16,7 @@ import (
 	"github.com/ebbkv/ebb/internal/base/budget"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/sched"
+	"github.com/ebbkv/ebb/internal/cluster/audit"
 	"github.com/ebbkv/ebb/internal/kv/route"
 	"github.com/ebbkv/ebb/internal/serve/auth"
 	"github.com/ebbkv/ebb/internal/serve/etcdapi"
@@ -29,6 +30,7 @@ type backend interface {
 	Deliver(*pb.Packet)
 	DeliverLarge(context.Context, *pb.Packet)
 	Router() *route.Router
+	AuditLog() *audit.Log
 	Ready() bool
 	Left() error
 	CutOff() bool
@@ -73,7 +75,7 @@ type front struct {
 
 func openFront(listener net.Listener, config frontConfig) *front {
 	f := &front{frontConfig: config, guard: auth.NewGuard(config.certs, config.node.Users)}
-	f.guard.Standing = f.node.UsersStanding
+	f.guard.Standing, f.guard.Log = f.node.UsersStanding, f.node.AuditLog()
 	ctx, stop := context.WithCancel(context.Background())
 	f.stop = stop
 	var secure *tls.Config
@@ -200,6 +202,7 @@ func (n *userNetwork) Send(address string, req *pb.Request, done func(*pb.Respon
 	}
 	req = req.CloneVT()
 	req.Login = n.session.Login()
+	route.DropUnusedSource(req)
 	n.peers.Send(address, n.permits.Attach(req), func(resp *pb.Response) {
 		n.permits.Learn(resp)
 		done(resp)

@@ -28,6 +28,7 @@ import (
 
 	"github.com/ebbkv/ebb/internal/base/budget"
 	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/cluster/audit"
 	"github.com/ebbkv/ebb/internal/cluster/node"
 	"github.com/ebbkv/ebb/internal/kv/route"
 	"github.com/ebbkv/ebb/internal/serve/auth"
@@ -64,6 +65,7 @@ func (stubNode) DeliverLarge(context.Context, *pb.Packet) {}
 
 func (stubNode) Deliver(*pb.Packet)                   {}
 func (stubNode) Router() *route.Router                { return nil }
+func (stubNode) AuditLog() *audit.Log                 { return nil }
 func (stubNode) Left() error                          { return nil }
 func (stubNode) CutOff() bool                         { return false }
 func (stubNode) UsersStanding() (grants, denies bool) { return true, true }

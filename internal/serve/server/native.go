@@ -2,6 +2,7 @@ package server
 
 import (
 	"crypto/tls"
+	"net"
 
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/serve/auth"
@@ -9,12 +10,13 @@ import (
 )
 
 // admitNative judges the greeting of a connection in Ebb's own protocol. Its role fixes what it can carry.
-func (f *front) admitNative(state *tls.ConnectionState, greeting *pb.Greeting) (transport.Caller, error) {
+func (f *front) admitNative(from net.Addr, state *tls.ConnectionState, greeting *pb.Greeting) (transport.Caller, error) {
 	audience := nodes
 	if greeting.Role == pb.Greeting_CLIENT {
 		audience = users
 	}
 	session, login := f.guard.Login(state, greeting.Token)
+	session = session.From(sourceOf(from.String(), "native"))
 	refusal := audience.admit(session, login)
 	if router := f.node.Router(); router != nil && greeting.Cluster != 0 && greeting.Cluster != router.Directory().Cluster() {
 		switch {
@@ -25,6 +27,7 @@ func (f *front) admitNative(state *tls.ConnectionState, greeting *pb.Greeting) (
 		}
 	}
 	if refusal != nil {
+		f.guard.NoteRefusal(session, "connecting as a node", refusal)
 		return transport.Caller{}, refusal
 	}
 	handle := session.Restrict(f.node.Handle)
@@ -39,6 +42,7 @@ func (f *front) admitNative(state *tls.ConnectionState, greeting *pb.Greeting) (
 		if session.IsNode() { // for anyone else, Restrict has seen to it
 			handle = auth.FromClient(handle)
 		}
+		handle = session.Stamp(handle)
 	}
 	return transport.Caller{Handle: handle, Refused: f.spend}, nil
 }

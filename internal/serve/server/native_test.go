@@ -2,6 +2,7 @@ package server
 
 import (
 	"crypto/tls"
+	"net"
 	"strings"
 	"testing"
 
@@ -45,7 +46,7 @@ func TestEachRoleRefusesWhoItShould(t *testing.T) {
 			}
 		}
 	}
-	if _, err := f.admitNative(new(tls.ConnectionState), &pb.Greeting{Role: pb.Greeting_NEIGHBOUR, Token: ours.rootToken()}); err != auth.ErrNotANode { //nolint:errorlint // it is bare
+	if _, err := f.admitNative(new(net.TCPAddr), new(tls.ConnectionState), &pb.Greeting{Role: pb.Greeting_NEIGHBOUR, Token: ours.rootToken()}); err != auth.ErrNotANode { //nolint:errorlint // it is bare
 		t.Errorf("root as a neighbour: got %v", err)
 	}
 	if err := sendOnce(transport.Config{}, startFront(t, nil).address, commit).Error; err.GetCode() != pb.Code_DENIED {
@@ -58,7 +59,7 @@ func TestAnotherClustersNeighbourIsRefused(t *testing.T) {
 	node.router.Directory().SetCluster(1)
 	f := &front{frontConfig: frontConfig{node: node}, guard: auth.NewGuard(nil, nil)}
 	for cluster, welcome := range map[uint64]bool{1: true, 2: false} {
-		if _, err := f.admitNative(nil, &pb.Greeting{Role: pb.Greeting_NEIGHBOUR, Cluster: cluster}); (err == nil) != welcome {
+		if _, err := f.admitNative(new(net.TCPAddr), nil, &pb.Greeting{Role: pb.Greeting_NEIGHBOUR, Cluster: cluster}); (err == nil) != welcome {
 			t.Errorf("from cluster %d: got %v", cluster, err)
 		}
 	}

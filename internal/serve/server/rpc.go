@@ -3,6 +3,7 @@ package server
 import (
 	"cmp"
 	"context"
+	"path"
 	"strings"
 
 	etcd "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -100,7 +101,10 @@ func (f *front) admitRPC(ctx context.Context, call *tap.Info) (context.Context, 
 		return nil, status.Errorf(codes.Unimplemented, "Ebb does not offer %s", call.FullMethodName)
 	}
 	session, login := f.guard.LoginRPC(ctx)
+	from, _ := peer.FromContext(ctx)
+	session = session.From(sourceOf(from.Addr.String(), "etcd"))
 	if err := cmp.Or(f.node.Left(), audience.admit(session, login)); err != nil {
+		f.guard.NoteRefusal(session, path.Base(call.FullMethodName), err)
 		return nil, etcdapi.Refusal(err)
 	}
 	conn := connOfCall(ctx)

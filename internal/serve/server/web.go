@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"github.com/ebbkv/ebb/internal/base/pb"
-	"github.com/ebbkv/ebb/internal/serve/auth"
 	"github.com/ebbkv/ebb/internal/serve/httpapi"
 	"github.com/ebbkv/ebb/internal/serve/metrics"
 )
@@ -78,7 +77,13 @@ func (f *front) logIn(route webRoute, w http.ResponseWriter, r *http.Request) (*
 	conn := r.Context().Value(connKey{}).(*sortedConn)
 	r.TLS = conn.tls
 	session, login := f.guard.LoginHTTP(r)
+	via := "console"
+	if route.pattern == httpapi.Prefix || route.pattern == metricsRoute || route.audience != users {
+		via = "http"
+	}
+	session = session.From(sourceOf(r.RemoteAddr, via))
 	err := route.audience.admit(session, login)
+	f.guard.NoteRefusal(session, route.pattern, err)
 	if err == nil && route.audience != anyone {
 		// A node that has left cannot tell who is still a user. Without logins, its own metrics need no such word.
 		if route.pattern != metricsRoute || f.guard.Secure() {
@@ -89,7 +94,7 @@ func (f *front) logIn(route webRoute, w http.ResponseWriter, r *http.Request) (*
 	if !conn.seat.known.Load() {
 		w.Header().Set("Connection", "close")
 	}
-	return r.WithContext(auth.WithSession(r.Context(), session)), err
+	return r.WithContext(withSession(r.Context(), session)), err
 }
 
 // admitWeb serves a route to its audience.

@@ -21,7 +21,7 @@ func TestATapesRequestsArriveAgain(t *testing.T) {
 	}}
 	service := transport.NewService(transport.ServiceConfig{
 		Memory: transport.NewMemory(1 << 26),
-		Accept: func(*tls.ConnectionState, *pb.Greeting) (transport.Caller, error) { return caller, nil },
+		Accept: func(net.Addr, *tls.ConnectionState, *pb.Greeting) (transport.Caller, error) { return caller, nil },
 	})
 	defer service.Close()
 	back, err := net.Listen("tcp", "127.0.0.1:0")

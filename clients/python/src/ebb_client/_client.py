@@ -186,6 +186,10 @@ class Ebb:
     def erasures(self) -> Iterator[schema.Erasure]:
         return self._list("/v1/erasures", {})
 
+    def audit_log(self, **query: Unpack[queries.AuditLog]) -> Iterator[schema.AuditEntry]:
+        """Yield the audit log, newest first."""
+        return self._list("/v1/audit", {**query})
+
     def preview(self, plan: schema.RewindPlan) -> schema.PreviewResult:
         """Work out what a rewind would do. To go ahead, give rewind() the "plan" in the result."""
         return cast(schema.PreviewResult, self._ask(Request("POST", "/v1/previews", plan)))

@@ -35,6 +35,14 @@ class Diff(Changes, total=False):
     limit: int
 
 
+class AuditLog(TypedDict, total=False):
+    since: str
+    until: str
+    user: str
+    action: str
+    changes_only: bool
+
+
 class Transactions(Diff, total=False):
     only_tags: list[str]
     tag_prefixes: list[str]

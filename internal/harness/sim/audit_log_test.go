@@ -1,0 +1,92 @@
+package sim
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/ebbkv/ebb/client"
+	"github.com/ebbkv/ebb/internal/base/pb"
+)
+
+func TestAuditLogInAStorm(t *testing.T) {
+	play(t, calm(4), func(c *cluster) { c.auditedStorm(4*time.Second, 700*time.Millisecond) })
+}
+
+func (u *auditors) changeEach() {
+	for _, action := range []string{"user add", "pin add", "split"} {
+		u.eventually(action, func() error { return u.change(u.admin, action) })
+	}
+}
+
+// awaitEntry waits until an action has been logged as made, and fails the run if it has several entries.
+func (c *cluster) awaitEntry(action string) {
+	c.eventually("an entry for "+action, func() error {
+		log, err := collect(c.admin.client.AuditLog(context.Background(), client.AuditOptions{Action: action}))
+		if len(log) > 1 {
+			c.fail(auditLogRule, "%s has the entries %+v", action, log)
+		} else if len(log) == 0 || log[0].OutcomeUnknown {
+			return errors.Join(err, errors.New("it is not logged as made"))
+		}
+		return nil
+	})
+}
+
+func TestAuditLogHasOneEntryForManyTries(t *testing.T) {
+	play(t, calm(3), func(c *cluster) {
+		u := &auditors{cluster: c}
+		c.write(keySpace...)
+		c.network.Divert = func(_, to string, _ any) (time.Duration, bool) { return 0, to == c.admin.address && c.world.OneIn(2) }
+		for range 8 {
+			u.changeEach()
+		}
+		c.network.Divert = nil
+		u.review()
+	})
+}
+
+func TestAuditLogGetsAnEntryThatWaitedThroughAPowerCut(t *testing.T) {
+	play(t, calm(3), func(c *cluster) {
+		c.awaitEntry("init")
+		m := c.replicasOf("a")[0]
+		others := slices.DeleteFunc(c.replicasOf("a"), func(other *machine) bool { return other == m })
+		startOthers := c.onAll(others, c.powerOff)
+		c.powerOff(m)()
+		c.eventually("the node to be trusted", func() error {
+			w := c.admin.ask(m, &pb.Request{Op: &pb.Request_GetNodeStatus{GetNodeStatus: &pb.GetNodeStatus{}}}).GetNodeStatus().GetStore().GetWaiting()
+			if resp := c.admin.ask(m, &pb.Request{Op: &pb.Request_Trust{Trust: &pb.Trust{Life: w.GetLife(), Stopped: w.GetUnreachable()}}}); resp.Error != nil {
+				return resp.Error
+			}
+			return nil
+		})
+		c.powerOff(m)()
+		startOthers()
+		c.awaitEntry("node trust")
+	})
+}
+
+func TestAuditLogOutlastsARewindAndARestore(t *testing.T) {
+	play(t, calm(3), func(c *cluster) {
+		u, to := &auditors{cluster: c}, c.write(keySpace...)
+		u.changeEach()
+		c.write(keySpace...)
+		u.review()
+		c.admin.rewind(rewindOf(points(keySpace...), to, ""))
+		c.awaitEntry("rewind committed")
+		u.review()
+		c.vault = new(vault)
+		c.backUp()
+		c.stopBackups()
+
+		heir := c.heir(c.copyVault(), 4)
+		heir.eventually("the restore", func() error {
+			_, err := heir.admin.client.Restore(context.Background(), backupURL, client.RestoreOptions{})
+			return err
+		})
+		(&auditors{cluster: heir, asked: u.asked, seen: u.seen}).review()
+		heir.awaitEntry("restore")
+		heir.shutDown()
+	})
+}
