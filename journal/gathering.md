@@ -45,7 +45,15 @@ A node takes no sample until requests overlap, so a lone caller is never held. S
 
 **What it costs.** At an everyday rate a read takes 1 ms longer and a write 2 ms. One read in thirty waits for a skipped beat, which sets the p99 at about 3.5 ms. A transaction across ranges waits for two batches, unless its keys are hot.
 128 callers nearly saturate three nodes and so pass the test: they get 60,000 a second, against 75,000 with no beat. With 1,024 it makes no difference to the rate.
-Requests through etcd's protocol are not gathered, since gRPC reads its own sockets. They had the old beat on a busy node, and what they lose by its removal has not been measured.
+
+## Two later changes
+
+Each ran three times beside its parent, on the same crowded cores.
+
+**A batch waits for its own beat's echo** (`c661d0a1`). A write is stamped only after an echo, so those that the batch's own beat brought used to miss it by a fraction of a millisecond, and wait for the next. A put's p50 went from 7.0, 5.1 and 5.9 ms to 6.3, 4.2 and 5.2, for up to 3% more CPU.
+
+**etcd's clients are read on the beat** (`e4f3a90b`). gRPC read its own sockets, so its requests were never gathered. It now reads from a buffer that the poller fills. The CPU was 0.98, 0.98 and 1.02 times the parent's, but the cores were so crowded that requests gathered anyway.
+gRPC still passes each call through three goroutines, which are over half of such a node's profile. Serving unary calls from the poller would remove them, at the price of an HTTP/2 server of our own, and was not built.
 
 ## The target that was missed
 

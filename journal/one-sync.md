@@ -45,4 +45,11 @@ At saturation it changes nothing: in four pairs of runs, puts cost 55 to 66 µs 
 
 ## What each gains
 
-Neither was timed alone on a quiet machine when it was made. A throwaway trial of one sync for a batch, on a crowded one, gave 0.94 ± 0.07 of the CPU at 12,000 requests a second, and no change at 50,000.
+Each commit ran beside its parent, as two clusters at once on the same six cores of a crowded machine, with the billing mix at 9,000 requests a second each. Cells are before and after, for an operation.
+
+| Change | CPU, µs | Threads' sleeps | A put's p50, ms |
+|---|---|---|---|
+| One sync (`6deb9247`), three runs | 202 to 187; 189 to 163; 183 to 166 | 2.6 to 2.0; 2.9 to 2.0; 2.5 to 1.9 | 6.7 to 6.4; 6.9 to 6.7; 6.1 to 6.1 |
+| The thread (`e81601eb`), one run | 170 to 140 | 2.3 to 1.5 | 11.4 to 10.9 |
+
+The second row had two more runs, which gave no figure for the newer build. The machine was then so busy that the parent's p50 reached 259 ms, but I did not keep their errors.

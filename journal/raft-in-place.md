@@ -30,7 +30,7 @@ A term is now in the log as soon as it is raised. That made one condition for a 
 
 ## What it gains
 
-A lone put went from 294 allocations to 74. The CPU was not timed alone on a quiet machine when the change was made.
+With the smaller changes made around it, a lone put went from 294 allocations to 74. Its CPU has not been timed alone on a quiet machine. Beside its parent on a badly crowded one, the billing mix took 0.94, 0.97 and 1.08 times as much, which shows nothing.
 
 ## Flat frames
 
