@@ -59,6 +59,18 @@ The next 300 failed once. A node lost power just after it had dropped a survivor
 
 Those 300 had 1,037 ranges from survivors, 92 from backups, 39 empty, 160 meta ranges, 2,764 lost writes, 1,268 cut transactions, 95 stranded ones, and 24 rewinds that only the ranges knew to have committed.
 
+Two runs of about 1,200 seeds each then failed eight and four times.
+
+| Failure | Cause | Fix |
+|---|---|---|
+| A dead range was taken for sound | It had moved onto the lost nodes, and a stale replica still showed a living majority. Only another node's tombstone had the later descriptor. | Nodes list their tombstones too. |
+| **A write in a sound range was lost, and not listed** | That range had lost its leader too, so its stranded lock was logged and not yet applied. | The locks in every replica's tail count. |
+| A fence stood for ever | Probably the same, for a fence whose job the meta range had lost. I had skipped the tail of a replica that still believed in its leader. | The same. |
+| The backup was refused by the recovery itself | It was read before the loss, and got its records after a first try had recorded the gaps. | Gaps apply only to backups read after them. |
+| Status kept a half that only lost nodes had | Its generation was above any that the recovery saw, and so not a whole jump behind. | Half a jump counts. |
+| A range was dead after the recovery had ended | It had seemed sound at the survey. | The recovery looks once more before it ends. |
+| A rewind was cancelled after its user had been told that it had committed (2 seeds) | The decision was lost with the meta range, and no range had heard it. | None. It is whole and listed, so the guide says so, and the checker wants it in no key. |
+
 ## The meta range
 
 Every node has the users, pins, settings, erasures and registry, so a survivor's age matters only for jobs. The hard case is a rewind whose decision was lost after some ranges had applied it. Markers settle within seconds, and versions do not name the attempt. So each range keeps its last 16 commits in one record, which costs one small write for each rewind that fences it.

@@ -160,7 +160,7 @@ func (a *app) printRecovery(r client.Recovery) error {
 		a.printf("Rewind %d had committed, though the meta range had lost that. It now reaches every range. If it had a filter, check its keys.", id)
 	}
 	for _, id := range r.CancelledRewinds {
-		a.printf("Rewind %d had changed nothing yet, and was cancelled.", id)
+		a.printf("Rewind %d had changed no key yet, and was cancelled. Start it again if you still want it.", id)
 	}
 	return nil
 }

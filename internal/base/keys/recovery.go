@@ -10,9 +10,9 @@ import (
 const RecoveryJump = 1 << 18
 
 // Replaces reports whether one range was rebuilt in place of another, which therefore never serves again.
-// Without a recovery, no range has the first key of an older one.
+// Without a recovery, no range has the first key of an older one. The old one may be a little ahead of any that the recovery found.
 func Replaces(next, old *pb.Range) bool {
-	return next.GetGeneration() >= old.Generation+RecoveryJump && next.Id != old.Id &&
+	return next.GetGeneration() >= old.Generation+RecoveryJump/2 && next.Id != old.Id &&
 		next.Id != pb.MetaRange && old.Id != pb.MetaRange && Contains(next.Span, old.Span.GetStart())
 }
 

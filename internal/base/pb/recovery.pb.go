@@ -652,9 +652,11 @@ type RecoveryStepResult struct {
 	Life     uint64                 `protobuf:"fixed64,3,opt,name=life,proto3" json:"life,omitempty"`
 	Replicas []*ReplicaState        `protobuf:"bytes,4,rep,name=replicas,proto3" json:"replicas,omitempty"`
 	// Edition.at of what the node knows.
-	KnownAt       int64  `protobuf:"varint,5,opt,name=known_at,json=knownAt,proto3" json:"known_at,omitempty"`
-	Known         *Known `protobuf:"bytes,6,opt,name=known,proto3" json:"known,omitempty"`
-	Epoch         *Epoch `protobuf:"bytes,7,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	KnownAt int64  `protobuf:"varint,5,opt,name=known_at,json=knownAt,proto3" json:"known_at,omitempty"`
+	Known   *Known `protobuf:"bytes,6,opt,name=known,proto3" json:"known,omitempty"`
+	Epoch   *Epoch `protobuf:"bytes,7,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// The descriptors that removed its earlier replicas.
+	Tombstones    []*Range `protobuf:"bytes,8,rep,name=tombstones,proto3" json:"tombstones,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -734,6 +736,13 @@ func (x *RecoveryStepResult) GetKnown() *Known {
 func (x *RecoveryStepResult) GetEpoch() *Epoch {
 	if x != nil {
 		return x.Epoch
+	}
+	return nil
+}
+
+func (x *RecoveryStepResult) GetTombstones() []*Range {
+	if x != nil {
+		return x.Tombstones
 	}
 	return nil
 }
@@ -1127,7 +1136,7 @@ const file_recovery_proto_rawDesc = "" +
 	"\x05known\x18\x04 \x01(\bR\x05known\x12)\n" +
 	"\arebuild\x18\x05 \x01(\v2\x0f.ebb.v1.RebuildR\arebuild\x126\n" +
 	"\frebuild_meta\x18\x06 \x01(\v2\x13.ebb.v1.RebuildMetaR\vrebuildMeta\x12\x12\n" +
-	"\x04drop\x18\a \x03(\x04R\x04drop\"\x81\x02\n" +
+	"\x04drop\x18\a \x03(\x04R\x04drop\"\xb0\x02\n" +
 	"\x12RecoveryStepResult\x12(\n" +
 	"\x04meet\x18\x01 \x01(\v2\x14.ebb.v1.Control.MeetR\x04meet\x12\x16\n" +
 	"\x06ticket\x18\x02 \x01(\x06R\x06ticket\x12\x12\n" +
@@ -1135,7 +1144,10 @@ const file_recovery_proto_rawDesc = "" +
 	"\breplicas\x18\x04 \x03(\v2\x14.ebb.v1.ReplicaStateR\breplicas\x12\x19\n" +
 	"\bknown_at\x18\x05 \x01(\x03R\aknownAt\x12#\n" +
 	"\x05known\x18\x06 \x01(\v2\r.ebb.v1.KnownR\x05known\x12#\n" +
-	"\x05epoch\x18\a \x01(\v2\r.ebb.v1.EpochR\x05epoch\"\x9a\x02\n" +
+	"\x05epoch\x18\a \x01(\v2\r.ebb.v1.EpochR\x05epoch\x12-\n" +
+	"\n" +
+	"tombstones\x18\b \x03(\v2\r.ebb.v1.RangeR\n" +
+	"tombstones\"\x9a\x02\n" +
 	"\fReplicaState\x12#\n" +
 	"\x05range\x18\x01 \x01(\v2\r.ebb.v1.RangeR\x05range\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
@@ -1217,26 +1229,27 @@ var file_recovery_proto_depIdxs = []int32{
 	9,  // 11: ebb.v1.RecoveryStepResult.replicas:type_name -> ebb.v1.ReplicaState
 	16, // 12: ebb.v1.RecoveryStepResult.known:type_name -> ebb.v1.Known
 	17, // 13: ebb.v1.RecoveryStepResult.epoch:type_name -> ebb.v1.Epoch
-	18, // 14: ebb.v1.ReplicaState.range:type_name -> ebb.v1.Range
-	6,  // 15: ebb.v1.ReplicaState.locked:type_name -> ebb.v1.LockedTransaction
-	19, // 16: ebb.v1.ReplicaState.fences:type_name -> ebb.v1.RewindCommit
-	19, // 17: ebb.v1.ReplicaState.commits:type_name -> ebb.v1.RewindCommit
-	12, // 18: ebb.v1.Rebuild.parts:type_name -> ebb.v1.Rebuild.Part
-	20, // 19: ebb.v1.Rebuild.freezes:type_name -> ebb.v1.Freeze
-	21, // 20: ebb.v1.Rebuild.backup:type_name -> ebb.v1.RestoreSource
-	18, // 21: ebb.v1.RebuildMeta.range:type_name -> ebb.v1.Range
-	16, // 22: ebb.v1.RebuildMeta.known:type_name -> ebb.v1.Known
-	17, // 23: ebb.v1.RebuildMeta.epoch:type_name -> ebb.v1.Epoch
-	19, // 24: ebb.v1.RebuildMeta.rewinds:type_name -> ebb.v1.RewindCommit
-	22, // 25: ebb.v1.RebuildMeta.records:type_name -> ebb.v1.MetaRecord
-	4,  // 26: ebb.v1.RebuildMeta.recovery:type_name -> ebb.v1.Recovery
-	18, // 27: ebb.v1.Rebuild.Part.range:type_name -> ebb.v1.Range
-	5,  // 28: ebb.v1.Rebuild.Part.from:type_name -> ebb.v1.RecoveredRange
-	29, // [29:29] is the sub-list for method output_type
-	29, // [29:29] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	18, // 14: ebb.v1.RecoveryStepResult.tombstones:type_name -> ebb.v1.Range
+	18, // 15: ebb.v1.ReplicaState.range:type_name -> ebb.v1.Range
+	6,  // 16: ebb.v1.ReplicaState.locked:type_name -> ebb.v1.LockedTransaction
+	19, // 17: ebb.v1.ReplicaState.fences:type_name -> ebb.v1.RewindCommit
+	19, // 18: ebb.v1.ReplicaState.commits:type_name -> ebb.v1.RewindCommit
+	12, // 19: ebb.v1.Rebuild.parts:type_name -> ebb.v1.Rebuild.Part
+	20, // 20: ebb.v1.Rebuild.freezes:type_name -> ebb.v1.Freeze
+	21, // 21: ebb.v1.Rebuild.backup:type_name -> ebb.v1.RestoreSource
+	18, // 22: ebb.v1.RebuildMeta.range:type_name -> ebb.v1.Range
+	16, // 23: ebb.v1.RebuildMeta.known:type_name -> ebb.v1.Known
+	17, // 24: ebb.v1.RebuildMeta.epoch:type_name -> ebb.v1.Epoch
+	19, // 25: ebb.v1.RebuildMeta.rewinds:type_name -> ebb.v1.RewindCommit
+	22, // 26: ebb.v1.RebuildMeta.records:type_name -> ebb.v1.MetaRecord
+	4,  // 27: ebb.v1.RebuildMeta.recovery:type_name -> ebb.v1.Recovery
+	18, // 28: ebb.v1.Rebuild.Part.range:type_name -> ebb.v1.Range
+	5,  // 29: ebb.v1.Rebuild.Part.from:type_name -> ebb.v1.RecoveredRange
+	30, // [30:30] is the sub-list for method output_type
+	30, // [30:30] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_recovery_proto_init() }

@@ -138,6 +138,8 @@ func (d Destination) inherit(ctx context.Context, p *Plan, m, latest *pb.BackupM
 			recovery := new(pb.Recovery)
 			if err := pb.DecodeStored(recovery, r.Value); err != nil {
 				return d.undecodable(m.Records.Name, err)
+			} else if recovery.At > m.Id.At { // the data was read before the loss, and only the records after
+				continue
 			} else if err := p.inheritGaps(recovery); err != nil {
 				return err
 			} else if recovery.At > p.Source.At {

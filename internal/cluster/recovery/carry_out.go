@@ -29,6 +29,13 @@ func (r *run) carryOut(p *plan) (*pb.Recovery, error) {
 	if err := r.awaitLeaders(record); err != nil {
 		return nil, err
 	}
+	// A range that seemed sound may since have applied a change of members that moved it onto the lost nodes.
+	if after, err := r.look(); err != nil {
+		return nil, err
+	} else if after.rebuilds() {
+		r.claimedAt = r.Runtime.Mono()
+		return nil, pb.Errorf(pb.Code_UNAVAILABLE, "more ranges have turned out to be dead")
+	}
 	missed, err := r.missedRewinds(record)
 	if err != nil {
 		return nil, err
@@ -49,7 +56,7 @@ func (r *run) recoverMeta(p *plan) error {
 	}
 	generation := p.generation()
 	desc := &pb.Range{Id: pb.MetaRange, Span: keys.All(), Generation: generation, Members: p.members(p.meta.Node, generation)}
-	from := &pb.RebuildMeta{Range: desc, Known: heard.Known, Epoch: p.epoch(), Recovery: r.describePlan(p)}
+	from := &pb.RebuildMeta{Range: desc, Known: heard.Known, Epoch: p.epoch(), Recovery: r.describePlan(&plan{meta: p.meta})}
 	for _, a := range p.nodes {
 		from.Term = max(from.Term, a.Meet.GetMeta().GetTerm())
 	}

@@ -32,7 +32,7 @@ type run struct {
 	// backup is nil unless the request names one.
 	backup  *backup.Plan
 	tickets map[uint32]uint64
-	// claimedAt is when any try first began to change something, on the monotonic clock, or 0.
+	// claimedAt is a monotonic time by which the dead ranges had stopped. It is 0 until some try begins to change things.
 	claimedAt time.Duration
 }
 

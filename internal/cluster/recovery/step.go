@@ -48,23 +48,20 @@ func (s *Service) nextTicket() *pb.RecoveryStepResult {
 }
 
 func (s *Service) describe() (*pb.RecoveryStepResult, error) {
-	life, stopped := s.Store.Life()
-	replicas, err := s.Store.Describe()
-	if err = cmp.Or(stopped, err); err != nil {
+	all, err := s.Store.Describe()
+	if err != nil {
 		return nil, err
 	}
 	told := map[uint64]bool{} // a rewind is remembered by thousands of ranges
-	for _, r := range replicas {
+	for _, r := range all.Replicas {
 		r.Commits = slices.DeleteFunc(slices.Clone(r.Commits), func(c *pb.RewindCommit) bool { return told[c.Job] })
 		for _, c := range r.Commits {
 			told[c.Job] = true
 		}
 	}
 	known := s.Node.Known()
-	return &pb.RecoveryStepResult{
-		Meet: &pb.Control_Meet{Nodes: known.Nodes, Meta: s.Router.Directory().Meta()},
-		Life: life, Replicas: replicas, KnownAt: known.Edition.GetAt(), Epoch: s.Node.Epoch(),
-	}, nil
+	all.Meet, all.KnownAt, all.Epoch = &pb.Control_Meet{Nodes: known.Nodes, Meta: s.Router.Directory().Meta()}, known.Edition.GetAt(), s.Node.Epoch()
+	return all, nil
 }
 
 func (s *Service) rebuildMeta(from *pb.RebuildMeta) error {

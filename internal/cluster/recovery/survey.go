@@ -43,6 +43,9 @@ func newSurvey(answers []*answer) *survey {
 			s.replicas = append(s.replicas, held{a.node.Id, r})
 			note(r.Range)
 		}
+		for _, by := range a.Tombstones { // which may alone show that a range has moved onto the lost nodes
+			note(by)
+		}
 		note(a.Meet.GetMeta().GetRange())
 	}
 	return s

@@ -111,7 +111,12 @@ func (l *loss) judgeRewind(t *sentTxn, now map[string]string) {
 	}
 	l.eventually("a rewind to end", func() error {
 		found, err := l.admin.client.GetRewind(context.Background(), job.ID)
-		if job.At != 0 && found.At != job.At && err == nil && !l.inGap(keys.All(), job.At) {
+		if slices.ContainsFunc(l.recoveries, func(r client.Recovery) bool {
+			return r.Meta != nil && r.Meta.Exact < job.At && slices.Contains(r.CancelledRewinds, job.ID)
+		}) {
+			job.At = 0 // its decision was lost, so it must be in no key
+		}
+		if job.At != 0 && found.At != job.At && err == nil {
 			l.fail("rewind", "rewind %d committed at %d, and is now %+v", job.ID, job.At, found)
 		}
 		if job.At = max(job.At, found.At); errors.Is(err, client.ErrNotFound) {

@@ -50,7 +50,6 @@ func TestLossOfMajorities(t *testing.T) {
 	t.Parallel()
 	for seed := range share(6 * *scriptSeeds) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			t.Parallel()
 			w, opts := world.New(seed), Options{Seed: seed}
 			if *showLog {
 				opts.Log = os.Stdout

@@ -42,37 +42,41 @@ func (r *Replica) tail() (tail []*pb.LogEntry, commands []*pb.Command, _ error) 
 }
 
 // Describe returns what a recovery needs to know of the replica. It fails with OVERLOADED if that is about to change for a survivor.
-func (r *Replica) Describe() (_ *pb.ReplicaState, err error) {
+func (r *Replica) Describe() (*pb.ReplicaState, error) {
 	s := &pb.ReplicaState{Range: r.desc, Term: r.group.Term(), Exact: r.closedTime(), Reach: r.applied.Stamp, Bytes: r.applied.Bytes, Commits: r.commits}
 	for _, l := range r.locks.all() {
 		s.Exact = min(s.Exact, l.Stamp)
-		if f := l.Fence; f != nil {
-			s.Fences = append(s.Fences, commitOf(f, 0))
-		}
-		for _, t := range transactions(l.Lock) {
-			if written := keys.Written(t); len(written) > 0 {
-				part := &pb.LockedTransaction{Client: t.Client, Sequence: t.Sequence, Tag: t.Tag, User: t.User, Stamp: l.Stamp, Anchor: l.Anchor, Span: keys.Hull(written)}
-				s.Locked = append(s.Locked, part.CloneVT())
-			}
-		}
+		describeLock(s, l.Lock)
 	}
 	switch {
-	case r.stopped, r.group.Led():
-	case r.applied.Index < r.group.Log().HardState().Commit:
+	case r.stopped:
+		return s, nil
+	case !r.group.Led() && r.applied.Index < r.group.Log().HardState().Commit:
 		return nil, pb.Errorf(pb.Code_OVERLOADED, "node %d is still applying the log of range %d", r.env.Node, r.desc.Id)
-	default:
-		err = r.describeTail(s)
 	}
-	return s, err
+	return s, r.describeTail(s)
+}
+
+// describeLock does nothing for a nil lock.
+func describeLock(s *pb.ReplicaState, l *pb.Lock) {
+	if f := l.GetFence(); f != nil {
+		s.Fences = append(s.Fences, commitOf(f, 0))
+	}
+	for _, t := range transactions(l) {
+		if written := keys.Written(t); len(written) > 0 {
+			part := &pb.LockedTransaction{Client: t.Client, Sequence: t.Sequence, Tag: t.Tag, User: t.User, Stamp: l.Stamp, Anchor: l.Anchor, Span: keys.Hull(written)}
+			s.Locked = append(s.Locked, part.CloneVT())
+		}
+	}
 }
 
 // describeTail adds what applying the tail would do. That may commit a rewind which no other range has heard the outcome of.
+// In a sound range that has just lost its leader, it may take a lock whose transaction has been acknowledged.
 func (r *Replica) describeTail(s *pb.ReplicaState) error {
 	_, commands, err := r.tail()
 	for _, c := range commands {
-		if s.Reach = c.Stamp; c.Lock.GetFence() != nil {
-			s.Fences = append(s.Fences, commitOf(c.Lock.Fence, 0))
-		}
+		s.Reach = c.Stamp
+		describeLock(s, c.Lock)
 		for _, f := range s.Fences {
 			if at := c.Resolve.GetOutcome().GetAt(); at != 0 && idOf(c.Resolve.Id) == idOf(pb.FenceID(f.Job, f.Attempt)) {
 				s.Commits = append(slices.Clip(s.Commits), &pb.RewindCommit{Job: f.Job, Attempt: f.Attempt, At: at, To: f.To})

@@ -3,6 +3,7 @@ package store
 import (
 	"cmp"
 	"context"
+	"maps"
 	"slices"
 
 	"github.com/ebbkv/ebb/internal/base/keys"
@@ -14,21 +15,20 @@ import (
 // This file has a node's part in a last-resort recovery: see package recovery. Calls must not overlap.
 // Each new replica is durable before it starts, and the range's other members then get snapshots from it.
 
-// Describe lists the replicas.
-func (s *Store) Describe() (all []*pb.ReplicaState, err error) {
+// Describe returns the node's life, replicas and tombstones.
+func (s *Store) Describe() (_ *pb.RecoveryStepResult, err error) {
+	all := new(pb.RecoveryStepResult)
 	stopped := s.loop.onLoop(func() {
+		all.Life = s.boot
 		for r := range s.loop.replicas.all() {
 			state, failed := r.Describe()
-			all, err = append(all, state), cmp.Or(err, failed)
+			all.Replicas, err = append(all.Replicas, state), cmp.Or(err, failed)
+		}
+		for _, id := range slices.Sorted(maps.Keys(s.loop.replicas.tombstones)) {
+			all.Tombstones = append(all.Tombstones, s.loop.replicas.tombstones[id])
 		}
 	})
 	return all, cmp.Or(stopped, err)
-}
-
-// Life returns the present life of the node.
-func (s *Store) Life() (life uint64, err error) {
-	err = s.loop.onLoop(func() { life = s.boot })
-	return life, err
 }
 
 // DropReplicas destroys the replicas of some ranges that have been replaced.
