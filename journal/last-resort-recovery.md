@@ -69,7 +69,7 @@ Two runs of about 1,200 seeds each then failed eight and four times.
 | The backup was refused by the recovery itself | It was read before the loss, and got its records after a first try had recorded the gaps. | Gaps apply only to backups read after them. |
 | Status kept a half that only lost nodes had | Its generation was above any that the recovery saw, and so not a whole jump behind. | Half a jump counts. |
 | A range was dead after the recovery had ended | It had seemed sound at the survey. | The recovery looks once more before it ends. |
-| A rewind was cancelled after its user had been told that it had committed (2 seeds) | The decision was lost with the meta range, and no range had heard it. | None. It is whole and listed, so the guide says so, and the checker wants it in no key. |
+| **A rewind was on record as cancelled, and in the data** (2 seeds) | The ranges came from a backup that was newer than the meta range's survivor. I first took it for a decision that no range had heard, and made the checker want such a rewind in no key. That showed me wrong. | A newer backup's records replace the survivor's. |
 
 ## The meta range
 

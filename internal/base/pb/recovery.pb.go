@@ -922,8 +922,9 @@ type RebuildMeta struct {
 	// Of all ranges.
 	HighestRange uint64          `protobuf:"varint,5,opt,name=highest_range,json=highestRange,proto3" json:"highest_range,omitempty"`
 	Rewinds      []*RewindCommit `protobuf:"bytes,6,rep,name=rewinds,proto3" json:"rewinds,omitempty"`
-	// A backup's records, if there is no survivor.
+	// Records from a backup, which replace the survivor's. If they are all that it has, records_at says when they were read.
 	Records       []*MetaRecord `protobuf:"bytes,7,rep,name=records,proto3" json:"records,omitempty"`
+	RecordsAt     int64         `protobuf:"varint,9,opt,name=records_at,json=recordsAt,proto3" json:"records_at,omitempty"`
 	Recovery      *Recovery     `protobuf:"bytes,8,opt,name=recovery,proto3" json:"recovery,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1006,6 +1007,13 @@ func (x *RebuildMeta) GetRecords() []*MetaRecord {
 		return x.Records
 	}
 	return nil
+}
+
+func (x *RebuildMeta) GetRecordsAt() int64 {
+	if x != nil {
+		return x.RecordsAt
+	}
+	return 0
 }
 
 func (x *RebuildMeta) GetRecovery() *Recovery {
@@ -1164,7 +1172,7 @@ const file_recovery_proto_rawDesc = "" +
 	"\x04Part\x12#\n" +
 	"\x05range\x18\x01 \x01(\v2\r.ebb.v1.RangeR\x05range\x12*\n" +
 	"\x04from\x18\x02 \x01(\v2\x16.ebb.v1.RecoveredRangeR\x04from\x12\x1a\n" +
-	"\bsurvivor\x18\x03 \x01(\x04R\bsurvivor\"\xc1\x02\n" +
+	"\bsurvivor\x18\x03 \x01(\x04R\bsurvivor\"\xe0\x02\n" +
 	"\vRebuildMeta\x12#\n" +
 	"\x05range\x18\x01 \x01(\v2\r.ebb.v1.RangeR\x05range\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12#\n" +
@@ -1172,7 +1180,9 @@ const file_recovery_proto_rawDesc = "" +
 	"\x05epoch\x18\x04 \x01(\v2\r.ebb.v1.EpochR\x05epoch\x12#\n" +
 	"\rhighest_range\x18\x05 \x01(\x04R\fhighestRange\x12.\n" +
 	"\arewinds\x18\x06 \x03(\v2\x14.ebb.v1.RewindCommitR\arewinds\x12,\n" +
-	"\arecords\x18\a \x03(\v2\x12.ebb.v1.MetaRecordR\arecords\x12,\n" +
+	"\arecords\x18\a \x03(\v2\x12.ebb.v1.MetaRecordR\arecords\x12\x1d\n" +
+	"\n" +
+	"records_at\x18\t \x01(\x03R\trecordsAt\x12,\n" +
 	"\brecovery\x18\b \x01(\v2\x10.ebb.v1.RecoveryR\brecoveryB'Z%github.com/ebbkv/ebb/internal/base/pbb\x06proto3"
 
 var (

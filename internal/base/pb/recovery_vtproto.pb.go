@@ -354,6 +354,7 @@ func (m *RebuildMeta) CloneVT() *RebuildMeta {
 	r.Known = m.Known.CloneVT()
 	r.Epoch = m.Epoch.CloneVT()
 	r.HighestRange = m.HighestRange
+	r.RecordsAt = m.RecordsAt
 	r.Recovery = m.Recovery.CloneVT()
 	if rhs := m.Rewinds; rhs != nil {
 		tmpContainer := make([]*RewindCommit, len(rhs))
@@ -1336,6 +1337,11 @@ func (m *RebuildMeta) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RecordsAt != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RecordsAt))
+		i--
+		dAtA[i] = 0x48
+	}
 	if m.Recovery != nil {
 		size, err := m.Recovery.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1812,6 +1818,9 @@ func (m *RebuildMeta) SizeVT() (n int) {
 	if m.Recovery != nil {
 		l = m.Recovery.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.RecordsAt != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RecordsAt))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4522,6 +4531,25 @@ func (m *RebuildMeta) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecordsAt", wireType)
+			}
+			m.RecordsAt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RecordsAt |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7266,6 +7294,25 @@ func (m *RebuildMeta) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecordsAt", wireType)
+			}
+			m.RecordsAt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RecordsAt |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -51,6 +51,7 @@ func (b *Rebuilding) Finish(from *pb.RebuildMeta) ([]*pb.Write, error) {
 	if !seeded || from.Known.Edition.GetAt() > from.Recovery.Meta.Gap.After {
 		err = cmp.Or(err, b.takeRules(from.Known))
 	}
+	b.takeUsers(from)
 	last, undecodable := Decode[pb.Recovery](lastOf(b.List(recoveryPrefix)))
 	if err = cmp.Or(err, undecodable); err != nil {
 		return nil, err
@@ -97,18 +98,30 @@ func (b *Rebuilding) takeErasures(known *pb.ErasedKeys) error {
 	return nil
 }
 
-// takeRules puts a later reading of the settings, doubts, users and pins in place of the records'.
+// takeUsers keeps the newest of the lists that the survivor, the backup and the nodes have.
+func (b *Rebuilding) takeUsers(from *pb.RebuildMeta) {
+	heard := from.Known.Edition.GetAt()
+	if max(heard, from.RecordsAt) <= from.Recovery.Meta.Gap.After {
+		return
+	}
+	for _, e := range b.List(userPrefix) {
+		if fromBackup := b.Tx.writes[e.Key] != nil; !fromBackup || heard > from.RecordsAt {
+			b.Tx.Delete(e.Key)
+		}
+	}
+	if heard > from.RecordsAt {
+		for _, user := range from.Known.Users {
+			b.Tx.PutMessage(userPrefix+user.Name, user)
+		}
+	}
+}
+
+// takeRules puts a later reading of the settings, doubts and pins in place of the records'.
 // The pin of a feed or a job stays even if it lacks that, since the record which relies on it may have come back.
 func (b *Rebuilding) takeRules(known *pb.Known) error {
 	tx := b.Tx
 	tx.PutMessage(settingsKey, known.Policy.Settings)
 	tx.PutMessage(doubtsKey, &pb.Doubts{Spans: known.Policy.Doubts})
-	for _, e := range b.List(userPrefix) {
-		tx.Delete(e.Key)
-	}
-	for _, user := range known.Users {
-		tx.PutMessage(userPrefix+user.Name, user)
-	}
 	for _, e := range b.List(pinPrefix) {
 		name := e.Key[len(pinPrefix):]
 		if keys.PinKind(name) == keys.NamedPin && !slices.ContainsFunc(known.Policy.Pins, func(pin *pb.Pin) bool { return pin.Name == name }) {

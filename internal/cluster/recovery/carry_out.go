@@ -66,8 +66,9 @@ func (r *run) recoverMeta(p *plan) error {
 			from.Term = max(from.Term, replica.Term)
 		}
 	}
-	if from.Term += keys.RecoveryJump; p.meta.Source == pb.RecoveredRange_BACKUP {
-		from.Records = r.backup.Inheritance.Records
+	// The ranges that come from a backup may have rewinds that only its records know of.
+	if from.Term += keys.RecoveryJump; r.backup != nil && r.backup.Source.At >= p.meta.Gap.After {
+		from.Records, from.RecordsAt = r.backup.Inheritance.Records, r.backup.UsersAt
 	}
 	if r.backup != nil {
 		from.Records = append(slices.Clip(from.Records), r.backup.UsedRecord())

@@ -71,7 +71,7 @@ func compareLocked(a, b *pb.LockedTransaction) int {
 	return cmp.Or(cmp.Compare(a.Client, b.Client), cmp.Compare(a.Sequence, b.Sequence), bytes.Compare(a.Span.GetStart(), b.Span.GetStart()))
 }
 
-// planMeta prefers a survivor to any backup, which has only some of the records.
+// planMeta builds on a survivor even beside a newer backup, which has only some of the records.
 func (p *plan) planMeta(survivor held, from *backup.Plan) {
 	if survivor.ReplicaState != nil {
 		from = nil

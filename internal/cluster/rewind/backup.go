@@ -6,6 +6,8 @@ import (
 	"github.com/ebbkv/ebb/internal/base/pb"
 )
 
+const notRestored = "the cluster was restored to a moment before this rewind committed"
+
 // BackedUp returns the prefixes of the records that a backup takes: those that outlast their jobs.
 func BackedUp() []string {
 	return []string{jobPrefix, spansPrefix, tokenPrefix, listRecordPrefix, listPiecePrefix, lastIDKey}
@@ -27,7 +29,7 @@ func RestoreRecord(r *pb.MetaRecord, at int64) error {
 	case job.At != 0 && job.At <= at:
 		job.Phase, job.Detail = pb.Job_DONE, ""
 	case job.At != 0 || !ended(job):
-		job.Phase, job.Detail = pb.Job_CANCELLED, "the cluster was restored to a moment before this rewind committed"
+		job.Phase, job.Detail = pb.Job_CANCELLED, notRestored
 		job.At, job.Account, job.Fenced, job.Rounds = 0, nil, 0, 0
 	}
 	job.WaitingForRange, job.Priority = 0, false

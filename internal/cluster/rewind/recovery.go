@@ -19,7 +19,7 @@ const (
 )
 
 // RebuildingReads returns the prefixes of the records that Rebuild needs.
-func RebuildingReads() []string { return []string{jobPrefix, lastIDKey} }
+func RebuildingReads() []string { return []string{jobPrefix, lastIDKey, string(beats)} }
 
 // Rebuild settles the jobs of a meta range that may have lost its latest records, and notes them in the recovery.
 //
@@ -31,9 +31,13 @@ func Rebuild(b *meta.Rebuilding, from *pb.RebuildMeta) error {
 		return err
 	}
 	jobs, commits, last := map[uint64]*pb.Job{}, map[uint64]*pb.RewindCommit{}, decodeID(b.Get(lastIDKey).Value)
+	running := map[uint64]bool{}
+	for _, beat := range b.List(string(beats)) {
+		running[decodeID(beat.Value)] = true
+	}
 	for _, pin := range from.Known.Policy.Pins {
 		if id, _ := strconv.ParseUint(strings.TrimPrefix(pin.Name, "rewind/"), 10, 64); id != 0 && pin.Name == pinName(id) {
-			jobs[id] = &pb.Job{Id: id, To: pin.At, User: pin.Owner, Requested: from.Recovery.At, Reason: lostPlan}
+			running[id], jobs[id] = true, &pb.Job{Id: id, To: pin.At, User: pin.Owner, Requested: from.Recovery.At, Reason: lostPlan}
 		}
 	}
 	for _, seen := range from.Rewinds {
@@ -45,8 +49,15 @@ func Rebuild(b *meta.Rebuilding, from *pb.RebuildMeta) error {
 		jobs[job.Id] = job
 	}
 	for _, id := range slices.Sorted(maps.Keys(jobs)) {
-		if last = max(last, id); undecided(jobs[id]) || jobs[id].At == 0 && commits[id] != nil {
-			settle(b.Tx, jobs[id], commits[id], from.Recovery)
+		job := jobs[id]
+		// A backup's records show as cancelled the jobs that had not committed by its timestamp.
+		open := undecided(job) || job.Detail == notRestored && from.RecordsAt != 0
+		if last = max(last, id); open || job.At == 0 && commits[id] != nil {
+			settle(b.Tx, job, commits[id], from.Recovery)
+		}
+		if running[id] && ended(job) {
+			notePriority(b.Tx, job, true)
+			noteRunning(b.Tx, job)
 		}
 	}
 	b.Tx.Put(lastIDKey, encodeID(last+skippedIDs))
@@ -62,8 +73,7 @@ func settle(tx *meta.Tx, job *pb.Job, commit *pb.RewindCommit, r *pb.Recovery) {
 		job.Phase, job.Detail = pb.Job_CANCELLED, "the meta range was recovered before this rewind reached any range"
 		r.CancelledRewinds = append(r.CancelledRewinds, job.Id)
 	}
-	job.WaitingForRange = 0
-	notePriority(tx, job, job.Priority)
+	job.WaitingForRange, job.Priority = 0, false
 	putJob(tx, job)
 }
 
