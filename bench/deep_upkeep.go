@@ -34,7 +34,7 @@ var deepRate = flag.Float64("deep-rate", 6000, "requests a second beside deep-co
 
 const deepPatience = 10 * time.Minute
 
-// deepCopy wipes the last node, and times its replacement from the first copy to the last.
+// deepCopy wipes the last node, and times its replacement from its start to its last copy.
 func (t *trial) deepCopy(ctx context.Context) error {
 	const what, victim, rangeBytes = "Replacing a node: ", nodes - 1, 128e6
 	ranges := int(float64(t.scaled(deepInvoices))*650/rangeBytes) + nodes
@@ -115,16 +115,32 @@ func (t *trial) deepRound(ctx context.Context) error {
 		return err
 	}
 	garbage := float64(d.bytes.Load() - loaded)
+	calm := d.calm(ctx)
+	// All of the garbage expires at once, and is then paced as under the default retention. Writes would put off
+	// a range's round, so there are only gets until the thresholds have risen.
+	if err := errors.Join(traffic.Sleep(ctx, 2*time.Second), d.retain(ctx, time.Second), d.retain(ctx, 24*time.Hour)); err != nil {
+		return err
+	}
+	var run *traffic.Run
+	const what = "A round of collection: "
+	err = d.measure(ctx, what, garbage, func() error {
+		gets := d.offer(ctx, *deepRate, 0, "warmup")
+		_ = traffic.Sleep(ctx, 3*time.Second)
+		gets.Stop()
+		run = d.offer(ctx, *deepRate, 0.2, "work")
+		return d.awaitCollected(ctx, garbage)
+	})
+	return errors.Join(err, d.reportLatency(what, calm, run), d.check(ctx, 0))
+}
+
+// calm returns traffic that has run with nothing beside it.
+func (d *deepData) calm(ctx context.Context) *traffic.Run {
 	run := d.offer(ctx, *deepRate, 0.2, "warmup")
 	defer run.Stop()
-	_ = traffic.Sleep(ctx, t.step)
+	_ = traffic.Sleep(ctx, d.t.step)
 	run.SetPhase("calm")
-	// The retention that follows is a little less, so that all of the garbage expires at once.
-	_ = traffic.Sleep(ctx, 8*t.step)
-	run.SetPhase("work")
-	const what = "A round of collection: "
-	err = d.measure(ctx, what, garbage, func() error { return errors.Join(d.retain(ctx, 8*t.step), d.awaitCollected(ctx, garbage)) })
-	return errors.Join(err, d.reportLatency(what, run, run), d.check(ctx, 0))
+	_ = traffic.Sleep(ctx, 3*d.t.step)
+	return run
 }
 
 func (t *trial) deepSettle(ctx context.Context) error {
@@ -132,11 +148,7 @@ func (t *trial) deepSettle(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	calm := d.offer(ctx, *deepRate, 0.2, "warmup")
-	_ = traffic.Sleep(ctx, t.step)
-	calm.SetPhase("calm")
-	_ = traffic.Sleep(ctx, 3*t.step)
-	calm.Stop()
+	calm := d.calm(ctx)
 	restored, err := d.damageAndRewind(ctx, 1.0/3)
 	if err != nil {
 		return err

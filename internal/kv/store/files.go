@@ -98,7 +98,7 @@ func (s *Store) openFiles() (err error) {
 		engineFS = d.fs
 		if kept := ballast.KeptForRoot(s.cfg.Dir); kept > leastReserve/4 {
 			s.cfg.Logger.Warn("if a program of root's fills this disk, the node cannot use the space that it has set aside: "+
-				"let it use the blocks that are kept for root, with tune2fs -u USER or -m 0", "kept", kept)
+				"keep no blocks for root, with tune2fs -m 0 DEVICE", "kept", kept)
 		}
 	}
 	s.log, s.engine, err = openPair(s.cfg.Dir,
