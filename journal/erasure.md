@@ -78,4 +78,5 @@ The first look at ordinary calls, before and after those 19,000, showed them twi
 - **"After a purge, any repair may lack writes."** That made every preview of a short transaction search all keys, for a day after each purge. Only a repair that reaches back before the hiding, or has span deletes, can lack any.
 - **"A restarted replica can wait for its leader before it answers."** A test of reads without a majority failed, and rightly. Now only a disk that knows of some erasure waits, which leaves the exception that the manual states.
 - **"A feed should tell of an erasure until it is hidden."** With one node down, each etcd watch would have been cancelled again as soon as it reopened. Each range now keeps the time at which it hid the keys.
+- **"The backlog goes soon after a node returns."** In the simulator it does. A real follower keeps its copy for ten minutes from the last silence, so under the black-box test's faults nothing was ever purged. Now a follower lets go in five seconds if an erasure waits. The leader still keeps all that the voter lacks.
 - **"Every node has confirmed" covers every process.** A running clone of a node is never asked, and the simulator had one answer a read of the past. That is a stated limit.

@@ -2,6 +2,7 @@ package store
 
 import (
 	"maps"
+	"sync/atomic"
 	"time"
 
 	"github.com/ebbkv/ebb/internal/base/pb"
@@ -33,6 +34,8 @@ type absences struct {
 	missed map[uint64]time.Duration
 	// givenUp has the ranges whose backlog was dropped while a voter needed it. That voter needs a snapshot, so there is no use in keeping more.
 	givenUp map[uint64]bool
+	// holdsUpScrub is set while an erasure waits for the backlog's files to go.
+	holdsUpScrub atomic.Bool
 }
 
 func (a *absences) openBacklog() (err error) {
@@ -59,8 +62,9 @@ func (a *absences) lacked(r *replica.Replica) (after uint64, ok bool) {
 }
 
 // catchUpTime is how long a follower goes on with a backlog once no voter is silent. Only the leader knows who has caught up.
+// The follower's copy serves only if it comes to lead meanwhile. An erasure does not wait for that, or a node that kept restarting would put it off for ever.
 func (a *absences) catchUpTime() time.Duration {
-	if a.cfg.Simulated {
+	if a.cfg.Simulated || a.holdsUpScrub.Load() {
 		return 5 * time.Second
 	}
 	return 10 * time.Minute

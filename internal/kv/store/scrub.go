@@ -226,6 +226,8 @@ func (s *Store) scrubEngine(set []*pb.Span) error {
 
 // awaitBacklog lets the backlog's files go in their own time. Dropping them would cost an absent node a snapshot of all its ranges.
 func (s *Store) awaitBacklog([]*pb.Span) error {
+	s.absences.holdsUpScrub.Store(true)
+	defer s.absences.holdsUpScrub.Store(false)
 	var old []string
 	return s.poll(func() (string, error) {
 		names, err := s.cfg.FS.List(s.cfg.FS.PathJoin(s.cfg.Dir, backlogFolder))
