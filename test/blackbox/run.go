@@ -208,6 +208,9 @@ func (r *runner) runRound(ctx context.Context, isLast func() bool) (last bool, e
 		if err == nil {
 			err = r.checkRestore(ctx, round)
 		}
+		if err == nil {
+			err = r.checkPurged(ctx)
+		}
 	}
 	if err == nil {
 		r.census.Take(ctx, r.admin, r.totals)
@@ -224,6 +227,9 @@ func (r *runner) breakAndHeal(ctx context.Context) ([]record.Fault, error) {
 		time.Sleep(r.round)
 		return nil, nil
 	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	finishErasing := r.startErasing(ctx)
 	trial, err := r.nemesis.Trial(r.traffic.Serve)
 	made := []record.Fault{trial}
 	if err == nil {
@@ -236,7 +242,10 @@ func (r *runner) breakAndHeal(ctx context.Context) ([]record.Fault, error) {
 	if err != nil {
 		return made, errors.Join(err, r.cluster.Crashed())
 	}
-	return made, r.await(ctx, "heal", r.cluster.Recovered)
+	if err := r.await(ctx, "heal", r.cluster.Recovered); err != nil {
+		return made, err
+	}
+	return made, finishErasing()
 }
 
 // await gives the cluster its time to get somewhere. A node that ends unasked is a failure at once.
