@@ -43,7 +43,9 @@ func TestUnderFaults(t *testing.T) {
 	if runtime.GOOS != "linux" {
 		t.Skip("each node needs a loopback address of its own")
 	}
-	t.Run("native", func(t *testing.T) { pass(t, quick(t), "faults", "scans repeated in a restored cluster", "tenants erased") })
+	t.Run("native", func(t *testing.T) {
+		pass(t, quick(t), "faults", "scans repeated in a restored cluster", "tenants erased")
+	})
 	t.Run("secure", func(t *testing.T) {
 		o := quick(t)
 		o.secure, o.ranges = true, 30
