@@ -108,19 +108,20 @@ func (d Destination) latestPresent(ctx context.Context, found contents) (*pb.Bac
 	return d.manifest(ctx, found.newest())
 }
 
-// inherit gives a plan the records of one backup, but the users of the latest. Going back in time must not
-// bring back a token that was revoked.
+// inherit gives a plan the records of one backup, but the users and the audit log of the latest. Going back in time must not
+// bring back a token that was revoked, nor hide what was done.
 func (d Destination) inherit(ctx context.Context, p *Plan, m, latest *pb.BackupManifest) error {
 	records, err := d.records(ctx, m)
 	if err != nil {
 		return err
 	}
-	users, err := d.records(ctx, latest)
+	newer, err := d.records(ctx, latest)
 	if err != nil {
 		return err
 	}
-	users = slices.DeleteFunc(users, func(r *pb.MetaRecord) bool { return !meta.IsUser(r) })
-	for _, r := range slices.Concat(slices.DeleteFunc(records, meta.IsUser), users) {
+	fromLatest := func(r *pb.MetaRecord) bool { return meta.IsUser(r) || meta.IsAudit(r) }
+	newer = slices.DeleteFunc(newer, func(r *pb.MetaRecord) bool { return !fromLatest(r) })
+	for _, r := range slices.Concat(slices.DeleteFunc(records, fromLatest), newer) {
 		if key, ok := bytes.CutPrefix(r.Key, []byte(splitPrefix)); ok {
 			p.SplitKeys = append(p.SplitKeys, key)
 			continue

@@ -18,7 +18,9 @@ const (
 	auditCallPrefix = auditPrefix + "call/"
 	auditPrefix     = "audit/"
 
-	changeMark, countMark = "-c", "-n"
+	backupMark, changeMark, countMark = "-b", "-c", "-n"
+	// backupAction is that of the changes with backupMark.
+	backupAction = "backup run"
 )
 
 func auditFrom(at int64) string { return fmt.Sprintf("%s%016x", auditEntryPrefix, at) }
@@ -54,7 +56,11 @@ func (tx *Tx) Audit(subject string) error {
 
 // PutAudit adds an entry for a change, and returns its key. The cluster must have version 4.
 func (tx *Tx) PutAudit(e *pb.AuditEntry) string {
-	key := fmt.Sprintf("%s%s%016x", auditFrom(e.At), changeMark, tx.db.rt.Uint64())
+	mark := changeMark
+	if e.Action == backupAction {
+		mark = backupMark
+	}
+	key := fmt.Sprintf("%s%s%016x", auditFrom(e.At), mark, tx.db.rt.Uint64())
 	tx.PutMessage(key, e)
 	return key
 }
@@ -152,15 +158,19 @@ func (db *DB) DropAudit(ctx context.Context, entries []*pb.AuditEntry, note *pb.
 	})
 }
 
-func isCount(key string) bool {
-	return strings.HasPrefix(key, auditEntryPrefix) && strings.Contains(key, countMark)
+func hasMark(key, mark string) bool {
+	return strings.HasPrefix(key, auditEntryPrefix) && strings.Contains(key, mark)
 }
 
 // IsAuditCount reports whether an exported record counts reads or refusals.
-func IsAuditCount(r *pb.MetaRecord) bool { return isCount(string(r.Key)) }
+func IsAuditCount(r *pb.MetaRecord) bool { return hasMark(string(r.Key), countMark) }
 
-// isFreshCount reports whether a record is a count that was written in the present hour. Counts may change all the time,
-// and if they changed an Export's fingerprint at once, every incremental backup would copy all the records.
-func isFreshCount(e Entry, now int64) bool {
-	return isCount(e.Key) && e.At >= now-now%time.Hour.Microseconds()
+// IsAudit reports whether an exported record is the audit log's.
+func IsAudit(r *pb.MetaRecord) bool { return strings.HasPrefix(string(r.Key), auditPrefix) }
+
+// canWait reports whether a record is a count, or the entry for a backup, from this half hour or the last. Those come all
+// the time, and if they changed an Export's fingerprint at once, every incremental backup would copy all the records.
+func canWait(e Entry, now int64) bool {
+	const period = int64(30 * time.Minute / time.Microsecond)
+	return (hasMark(e.Key, countMark) || hasMark(e.Key, backupMark)) && e.At/period >= now/period-1
 }

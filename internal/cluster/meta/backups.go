@@ -13,7 +13,7 @@ import (
 // Export is one consistent reading of the records that a restored cluster needs. Of this package's, those are the audit log, the users, the recoveries and
 // the named pins, beside the settings and doubts in Policy. Nodes, epochs and named feeds belong to the old cluster alone.
 type Export struct {
-	// Fingerprint changes whenever one of the records does, but only at the next full hour for a count in the audit log.
+	// Fingerprint changes whenever one of the records does, though up to an hour later for one that canWait.
 	Fingerprint uint64
 
 	tx       *Tx
@@ -25,7 +25,7 @@ type Export struct {
 func (db *DB) Export(ctx context.Context, prefixes ...string) (*Export, error) {
 	x := &Export{tx: db.begin(ctx), prefixes: append([]string{auditPrefix, pinPrefix, userPrefix, recoveryPrefix}, prefixes...)}
 	entries, err := x.read(true)
-	x.Fingerprint = fingerprint(slices.DeleteFunc(entries, func(e Entry) bool { return isFreshCount(e, x.At()) }))
+	x.Fingerprint = fingerprint(slices.DeleteFunc(entries, func(e Entry) bool { return canWait(e, x.At()) }))
 	return x, err
 }
 

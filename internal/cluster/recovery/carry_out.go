@@ -9,6 +9,7 @@ import (
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/sched"
 	"github.com/ebbkv/ebb/internal/cluster/freeze"
+	"github.com/ebbkv/ebb/internal/cluster/meta"
 	"github.com/ebbkv/ebb/internal/kv/route"
 )
 
@@ -68,7 +69,8 @@ func (r *run) recoverMeta(p *plan) error {
 	}
 	// The ranges that come from a backup may have rewinds that only its records know of.
 	if from.Term += keys.RecoveryJump; r.backup != nil && r.backup.Source.At >= p.meta.Gap.After {
-		from.Records, from.RecordsAt = r.backup.Inheritance.Records, r.backup.UsersAt
+		// They must all fit in one request, and the audit log's counts matter least.
+		from.Records, from.RecordsAt = slices.DeleteFunc(slices.Clone(r.backup.Inheritance.Records), meta.IsAuditCount), r.backup.UsersAt
 	}
 	if r.backup != nil {
 		from.Records = append(slices.Clip(from.Records), r.backup.UsedRecord())

@@ -70,23 +70,42 @@ func TestAuditLogGetsAnEntryThatWaitedThroughAPowerCut(t *testing.T) {
 func TestAuditLogOutlastsARewindAndARestore(t *testing.T) {
 	play(t, calm(3), func(c *cluster) {
 		u, to := &auditors{cluster: c}, c.write(keySpace...)
+		c.vault = new(vault)
+		c.backUp()
 		u.changeEach()
+		later := c.write(keySpace...)
 		c.write(keySpace...)
 		u.review()
-		c.admin.rewind(rewindOf(points(keySpace...), to, ""))
+		c.admin.rewind(rewindOf(points(keySpace...), later, ""))
 		c.awaitEntry("rewind committed")
 		u.review()
-		c.vault = new(vault)
 		c.backUp()
 		c.stopBackups()
 
 		heir := c.heir(c.copyVault(), 4)
 		heir.eventually("the restore", func() error {
-			_, err := heir.admin.client.Restore(context.Background(), backupURL, client.RestoreOptions{})
+			_, err := heir.admin.client.Restore(context.Background(), backupURL, client.RestoreOptions{At: client.Timestamp(to)})
 			return err
 		})
-		(&auditors{cluster: heir, asked: u.asked, seen: u.seen}).review()
+		heir.eventually("the restored log", func() error {
+			log, err := collect(heir.admin.client.AuditLog(context.Background(), client.AuditOptions{}))
+			if err == nil {
+				u.checkUnaltered(log)
+			}
+			return err
+		})
 		heir.awaitEntry("restore")
 		heir.shutDown()
+	})
+}
+
+// awaitRecoveryLogged allows for several entries, since the recovery may have been asked for again after a kill.
+func (c *cluster) awaitRecoveryLogged() {
+	c.eventually("the recovery to be in the audit log", func() error {
+		log, err := collect(c.admin.client.AuditLog(context.Background(), client.AuditOptions{Action: "ranges recover"}))
+		if len(log) == 0 {
+			return errors.Join(err, errors.New("it has no entry"))
+		}
+		return nil
 	})
 }

@@ -106,6 +106,7 @@ func (l *loss) play() {
 	clients.Wait()
 	l.requireHealth(victims, rest)
 	l.judge()
+	l.awaitRecoveryLogged()
 	if opts.Backup != "" {
 		l.backUp()
 	}
