@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/ebbkv/ebb/internal/base/budget"
@@ -22,13 +23,23 @@ type maintainer struct {
 	queue worklist
 	// urgent has those of them with a long chain, which would otherwise refuse rewinds until all ahead were done.
 	urgent worklist
-	work   sched.Signal
+	// unindexed has those that lack part of their index. Repairs would otherwise scan them for as long as the queue takes, which may be hours.
+	unindexed worklist
+	work      sched.Signal
+}
+
+// first returns the replica to work on, or nil.
+func (m *maintainer) first() *replica.Replica {
+	return cmp.Or(m.urgent.first(hasLongChain), m.unindexed.first(awaitsIndex), m.queue.first((*replica.Replica).NeedsMaintenance))
 }
 
 func (l *loop) queueMaintenance(r *replica.Replica) {
 	l.maintainer.queue.add(r)
 	if hasLongChain(r) {
 		l.maintainer.urgent.add(r)
+	}
+	if awaitsIndex(r) {
+		l.maintainer.unindexed.add(r)
 	}
 	l.maintainer.work.Notify()
 }
@@ -71,10 +82,7 @@ func (s *Store) maintain() {
 // its blocks in the cache and frees its reads from markers soonest.
 func (s *Store) nextStep(backlog time.Duration) *replica.MaintenanceStep {
 	s.shared.Settling = max(s.shared.Settling, s.space.roomToSettle()) // setRoom lowers it
-	r := s.loop.maintainer.urgent.first(hasLongChain)
-	if r == nil {
-		r = s.loop.maintainer.queue.first((*replica.Replica).NeedsMaintenance)
-	}
+	r := s.loop.maintainer.first()
 	if r == nil {
 		return nil
 	}
@@ -103,6 +111,10 @@ func timeToMaintain(settling, lacksIndex bool, nodeBytes uint64, collectEvery ti
 		return min(longBacklog, halfRound)
 	}
 	return min(max(longBacklog, reading), halfRound)
+}
+
+func awaitsIndex(r *replica.Replica) bool {
+	return r.Markers() == 0 && r.NeedsMaintenance() && r.LacksIndex()
 }
 
 func hasLongChain(r *replica.Replica) bool {

@@ -16,6 +16,7 @@ const (
 	postponedMark                      // has much to apply, and waits for a flush
 	maintenanceMark                    // has background work
 	urgentMark                         // has a long chain of markers to settle
+	unindexedMark                      // has a gap in its index, and no marker to settle first
 	touchedMark                        // may have changed since the loop last asked its stripe
 	uncountedMark                      // may have changed since the census counted it
 	unreportedMark                     // may have changed since it was reported to the meta leader
