@@ -99,7 +99,7 @@ func TestUnknownOutcomeOutranksItsCause(t *testing.T) {
 	}
 	partial := &bulk.Loader{Done: 10, Tried: 20}
 	partial.Rows.Store(12)
-	if err := importFailure(client.ErrUnavailable, partial, "ebb rewind", false); exitCode(err) != exitUnknown || !strings.Contains(err.Error(), "up to line 10") {
+	if err := importFailure(client.ErrUnavailable, partial, 0, "Importing again is safe.", "ebb rewind", false); exitCode(err) != exitUnknown || !strings.Contains(err.Error(), "up to line 10") {
 		t.Errorf("exit code %d for %v", exitCode(err), err)
 	}
 }

@@ -6,7 +6,9 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"runtime/debug"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -22,17 +24,17 @@ import (
 func init() { register(groupData, importCommand) }
 
 type importFlags struct {
-	read   bulk.ReadOptions
-	dryRun bool
+	read           bulk.ReadOptions
+	dryRun, resume bool
 }
 
 func importCommand(a *app) *cobra.Command {
 	var f importFlags
 	cmd := &cobra.Command{
-		Use:   "import [FILE]",
+		Use:   "import [FILE...]",
 		Short: "Load keys from JSON, CSV or the output of a SQL shell",
-		Long: `Load keys from a file or standard input: JSON with "key" and "value", or a table with those columns.
-Other bytes go in "key_base64" and "value_base64". If a key appears twice, the later row wins.
+		Long: `Load keys from files or standard input: JSON with "key" and "value", or a table with those columns.
+Other bytes go in "key_base64" and "value_base64". If a key appears twice, the later row or file wins.
 
 A file that could be read in two ways is refused until --input-format says what it is:
 
@@ -43,15 +45,19 @@ A file that could be read in two ways is refused until --input-format says what 
   copy      backslash escapes, as from PostgreSQL's COPY
   aligned   padded columns, as psql and sqlite3 -box print them
 
-A file is checked before anything is written; a pipe is written as it comes. An import is not atomic,
+Files are checked before anything is written; a pipe is written as it comes. An import is not atomic,
 but its writes share a tag, and it prints the rewind that takes them back. If it stops partway, the exit
 code is 7. Importing the same rows again is safe, and the first try's rewind takes back both,
-within the keys that the first could write.`,
+within the keys that the first could write. With --resume, the second try leaves out what the first wrote.
+
+Files go quicker than a pipe, since many parts of them are written at once. Before a large import, an
+administrator's command also splits the ranges that it will fill, so that all nodes share the work.`,
 		Example: `  ebb import invoices.jsonl
+  ebb import dump/*.csv --resume
   ebb import customers.csv --key-column id --value-column email
   psql -c 'copy invoices (id, body) to stdout' | ebb import --input-format copy --columns key,value
   gunzip < all.jsonl.gz | ebb import --tag restore-1`,
-		Args: arguments(0, 1),
+		Args: arguments(0, -1),
 		ValidArgsFunction: func(*cobra.Command, []string, string) ([]string, cobra.ShellCompDirective) {
 			return nil, cobra.ShellCompDirectiveDefault
 		},
@@ -59,7 +65,10 @@ within the keys that the first could write.`,
 			if len(args) == 0 && isTerminal(a.stdin) {
 				return usagef("say what to import, as in ebb import invoices.jsonl")
 			}
-			return a.importFile(ctx, append(args, "-")[0], f)
+			if len(args) == 0 {
+				args = []string{"-"}
+			}
+			return a.importFiles(ctx, args, f)
 		}),
 	}
 	flags := cmd.Flags()
@@ -68,97 +77,128 @@ within the keys that the first could write.`,
 	flags.Var(flags.Lookup("input-format").Value, "format", "another `name` for --input-format")
 	flags.StringVar(&f.read.ValueColumn, "value-column", "value", "the `name` of the column or member that holds the value")
 	flags.BoolVar(&f.dryRun, "dry-run", false, "check the file and write nothing")
+	flags.BoolVar(&f.resume, "resume", false, "go on from where an import of the same files stopped on this machine")
 	return cmd
 }
 
-func (a *app) importFile(ctx context.Context, path string, f importFlags) error {
-	in := a.stdin
-	if path != "-" {
-		opened, err := a.open(path)
-		if err != nil {
-			return err
+func (a *app) importFiles(ctx context.Context, paths []string, f importFlags) error {
+	files, pipe, err := a.importInputs(paths)
+	if err != nil {
+		return err
+	}
+	if pipe != nil {
+		defer func() { _ = pipe.Close() }()
+		if f.resume {
+			return usagef("--resume needs files, and %s is a pipe", fileName(paths[0]))
 		}
-		defer func() { _ = opened.Close() }()
-		in = opened
 	}
 	var reach client.Reach
 	if !f.dryRun && a.ca() != "" { // there are no logins without TLS
-		var err error
 		if reach, err = a.client.Reach(ctx); err != nil {
 			return err
 		}
 	}
-	none := bulk.NewExtent(reach)
-	twice := rereader(in)
-	if twice != nil {
-		in = twice
-	} else if !f.dryRun {
-		return a.load(ctx, path, in, f.read, contents{keys: none}, none)
+	m := &importer{app: a, importFlags: f, files: files, pipe: pipe, pipeName: fileName(paths[0]), none: bulk.NewExtent(reach)}
+	if m.contents = (&bulk.Contents{Keys: m.none}); pipe == nil || f.dryRun {
+		err = m.check(ctx)
 	}
-	file, err := a.checkFile(ctx, in, f.read, none)
 	switch {
 	case err != nil:
-		return fmt.Errorf("%s: %w\nNothing was written", fileName(path), err)
+		return fmt.Errorf("%w\nNothing was written", err)
 	case f.dryRun && a.json:
-		return a.printJSON(object{"count": file.rows, "dry_run": true})
+		return a.printJSON(object{"count": m.contents.Rows, "dry_run": true})
 	case f.dryRun:
-		a.printf("%s can be imported. Nothing was written.", text.Count(file.rows, "row"))
+		a.printf("%s can be imported. Nothing was written.", text.Count(m.contents.Rows, "row"))
 		return nil
 	}
-	if err := twice.Restart(); err != nil {
+	return m.load(ctx)
+}
+
+// importer is one run of the command. It reads either files or a pipe.
+type importer struct {
+	*app
+	importFlags
+	files    []bulk.File
+	pipe     io.Reader
+	pipeName string
+	// none is an extent of no keys.
+	none bulk.Extent
+	// contents has no rows for a pipe, except in a dry run.
+	contents *bulk.Contents
+}
+
+func (m *importer) check(ctx context.Context) (err error) {
+	var rows atomic.Int64
+	progress := m.startProgress(func(elapsed time.Duration) string { return "Checked " + showRate(rows.Load(), elapsed) })
+	defer progress.stop()
+	var noted sync.Map
+	m.read.Note = func(note string) {
+		if _, again := noted.LoadOrStore(note, true); !again {
+			progress.note(note)
+		}
+	}
+	// Checking makes much garbage and keeps next to nothing.
+	defer debug.SetGCPercent(debug.SetGCPercent(400))
+	if m.pipe == nil {
+		m.contents, err = bulk.Check(ctx, m.files, m.read, m.none, &rows)
 		return err
 	}
-	return a.load(ctx, path, in, f.read, file, none)
-}
-
-// rereader returns a reader that can read a regular file twice, or nil for a pipe.
-func rereader(r io.Reader) *bulk.Rereader {
-	f, ok := r.(*os.File)
-	if !ok {
-		return nil
-	}
-	info, statErr := f.Stat()
-	twice, seekErr := bulk.NewRereader(f)
-	if statErr != nil || seekErr != nil || !info.Mode().IsRegular() {
-		return nil
-	}
-	return twice
-}
-
-// contents is what checking a file has shown. For a pipe it has no rows.
-type contents struct {
-	rows int64
-	keys bulk.Extent
-	sum  bulk.Checksum
-}
-
-func (a *app) checkFile(ctx context.Context, in io.Reader, opts bulk.ReadOptions, none bulk.Extent) (contents, error) {
-	file := contents{keys: none}
-	var rows atomic.Int64
-	progress := a.startProgress(func(elapsed time.Duration) string { return "Checked " + showRate(rows.Load(), elapsed) })
-	defer progress.stop()
-	opts.Note = progress.note
-	for row, err := range bulk.Read(in, opts) {
+	for _, err := range bulk.Read(m.pipe, m.read) {
 		if err = cmp.Or(err, ctx.Err()); err != nil {
-			return file, err
+			return fmt.Errorf("%s: %w", m.pipeName, err)
 		}
-		file.rows = rows.Add(1)
-		file.keys.Add(row.Key)
-		file.sum.Add(row)
+		m.contents.Rows = rows.Add(1)
 	}
-	return file, nil
+	return nil
 }
 
-// load writes the rows of in.
-func (a *app) load(ctx context.Context, path string, in io.Reader, opts bulk.ReadOptions, file contents, none bulk.Extent) error {
+// prepare readies the cluster for the files, and begins the record of what has been written of them.
+func (m *importer) prepare(ctx context.Context, tag string, nodes int, now client.Timestamp) (*bulk.Progress, error) {
+	cluster, err := m.client.ClusterID(ctx)
+	if err != nil {
+		return nil, err
+	}
+	record := bulk.NewProgress(cluster, tag, m.contents)
+	if m.resume {
+		if err := cmp.Or(record.Resume(), record.Verify(ctx, m.client, m.contents)); err != nil {
+			return nil, err
+		}
+		if record.Before == 0 {
+			m.notef("No import of these rows into this cluster was cut short on this machine, so all are written.")
+		}
+	}
+	err = m.contents.SplitAhead(ctx, m.client, nodes, func(splits int) { m.notef("Making %s for the rows.", text.Count(splits, "range")) })
+	if ctx.Err() != nil {
+		return nil, ctx.Err()
+	} else if err != nil {
+		m.notef("The ranges could not be split and spread ahead, so the import may be slower: %v", err)
+	}
+	if err := record.Begin(now); err != nil && m.contents.Large() {
+		m.notef("If this import is cut short, it cannot be resumed: %v", err)
+	}
+	return record, nil
+}
+
+// load writes the rows.
+func (m *importer) load(ctx context.Context) error {
+	a, file := m.app, m.contents
 	before, err := a.syncClock(ctx) // a client's writes are stamped above every time it has seen
 	if err != nil {
 		return err
 	}
-	loader := bulk.NewLoader(a.client)
-	loader.Keys = none
-	if loader.Tag = cmp.Or(a.tag, os.Getenv("EBB_TAG")); file.rows > 0 {
-		loader.File = &file.sum
+	registry, err := a.client.Nodes(ctx)
+	if err != nil {
+		return err
+	}
+	nodes := max(1, len(slices.DeleteFunc(registry, func(n client.Node) bool { return n.State != client.Active })))
+	loader, start := bulk.NewLoader(a.client, nodes), time.Now()
+	loader.Keys, loader.At, loader.Tag = m.none, before, cmp.Or(a.tag, os.Getenv("EBB_TAG"))
+	var record *bulk.Progress
+	if m.pipe == nil {
+		if record, err = m.prepare(ctx, loader.Tag, nodes, before); err != nil {
+			return fmt.Errorf("%w\nNothing was written", err)
+		}
+		before = record.Before
 	}
 	spans := func(keys bulk.Extent) []client.Span {
 		if loader.Keys.Unwritable { // the user's rights have grown meanwhile
@@ -172,31 +212,37 @@ func (a *app) load(ctx context.Context, path string, in io.Reader, opts bulk.Rea
 	// rewindTries is for a second try too, which gets further. Of a pipe, that may be to any key.
 	rewindTries := func() string {
 		if loader.Tries != "" {
-			return rewind(file.keys, client.Filter{TagPrefixes: []string{loader.Tries}})
+			return rewind(file.Keys, client.Filter{TagPrefixes: []string{loader.Tries}})
 		}
-		return rewind(file.keys, client.Filter{Tags: []string{loader.Tag}})
+		return rewind(file.Keys, client.Filter{Tags: []string{loader.Tag}})
 	}
 	progress := a.startProgress(func(elapsed time.Duration) string {
 		done := loader.Rows.Load()
-		if file.rows == 0 {
+		if file.Rows == 0 {
 			return "Imported " + showRate(done, elapsed)
 		}
-		return fmt.Sprintf("Imported %d%%: %s", 100*done/file.rows, showRate(done, elapsed))
+		return fmt.Sprintf("Imported %d%%: %s", 100*done/file.Rows, showRate(done, elapsed))
 	})
 	// A process that is killed has no last word.
 	loader.Starting = func() { progress.note("Importing. If it is cut short, take it back with: " + rewindTries()) }
-	if file.rows == 0 {
-		opts.Note = progress.note
+	again := "Importing again is safe."
+	if m.pipe != nil {
+		m.read.Note = progress.note
+		if err = loader.Load(ctx, bulk.Read(m.pipe, m.read)); err != nil {
+			err = fmt.Errorf("%s: %w", m.pipeName, err)
+		}
+	} else if err = loader.LoadFiles(ctx, file, record); record.Close() && err != nil && loader.Rows.Load() > 0 {
+		again = "Importing again is safe, and --resume goes on from here."
+	} else {
+		record.Remove()
 	}
-	start := time.Now()
-	err = loader.Load(ctx, bulk.Read(in, opts))
 	progress.stop()
 	if err != nil {
-		partial := file.keys.Unwritable || file.rows == 0 && !spans(file.keys)[0].IsAll()
-		return importFailure(fmt.Errorf("%s: %w", fileName(path), err), loader, rewindTries(), partial)
+		partial := file.Keys.Unwritable || file.Rows == 0 && !spans(file.Keys)[0].IsAll()
+		return importFailure(err, loader, file.Rows, again, rewindTries(), partial)
 	}
 	written := client.Filter{Tags: []string{loader.Tag}}
-	if loader.File == nil || loader.Tries == "" { // only a whole file's checksum is a tag that no other rows will get
+	if m.pipe != nil || loader.Tries == "" { // only a whole file's checksum is a tag that no other rows will get
 		written.Until = loader.At
 	}
 	a.done()
@@ -215,15 +261,17 @@ func (a *app) load(ctx context.Context, path string, in io.Reader, opts bulk.Rea
 }
 
 // importFailure says what a failed import has left behind. If partial, a try with more rights could write outside the rewind's spans.
-func importFailure(err error, l *bulk.Loader, rewind string, partial bool) error {
-	if l.Tried == 0 || l.Rows.Load() == 0 && !l.InDoubt.Load() {
+func importFailure(err error, l *bulk.Loader, checked int64, again, rewind string, partial bool) error {
+	if l.Rows.Load() == 0 && !l.InDoubt.Load() {
 		return fmt.Errorf("%w\nNothing was written", err)
 	}
 	var written string
-	switch l.Done {
-	case l.Tried:
+	switch {
+	case checked > 0:
+		written = fmt.Sprintf("Of the %s, at least %d%% were written, in no particular order.", text.Count(checked, "row"), 100*l.Rows.Load()/checked)
+	case l.Done == l.Tried:
 		written = fmt.Sprintf("The %s up to line %d were written, and no others.", text.Count(l.Rows.Load(), "row"), l.Done)
-	case 0:
+	case l.Done == 0:
 		written = fmt.Sprintf("Some rows up to line %d may have been written, and no others.", l.Tried)
 	default:
 		written = fmt.Sprintf("All rows up to line %d were written, and perhaps some up to line %d.", l.Done, l.Tried)
@@ -235,5 +283,5 @@ func importFailure(err error, l *bulk.Loader, rewind string, partial bool) error
 	if partial {
 		what += ", within the keys that you may write now"
 	}
-	return unfinished("%w\n%s Importing again is safe. To take %s:\n  %s", err, written, what, rewind)
+	return unfinished("%w\n%s %s To take %s:\n  %s", err, written, again, what, rewind)
 }

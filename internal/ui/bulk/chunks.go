@@ -42,6 +42,9 @@ type chunk struct {
 	audit   audit
 	ignored []string // the names of members that were left out
 	err     error    // met after rows
+	// These say what was parsed, and how.
+	syntax       syntax
+	line, length int
 }
 
 func (c *chunk) add(row Row) error {
@@ -62,7 +65,7 @@ type lines struct {
 // chunks parses in, which starts on the given line, on several cores.
 func chunks(in io.Reader, s syntax, line, limit int) iter.Seq2[*chunk, error] {
 	return inorder.Map(divideText(in, s, line, limit), func(l lines) *chunk {
-		c := &chunk{}
+		c := &chunk{syntax: s, line: l.first, length: len(l.text)}
 		c.err = s.parse(c, l.text, l.first)
 		return c
 	})

@@ -3,6 +3,7 @@ package bulk
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -59,4 +60,14 @@ func replacementsIn(src []byte) int {
 		}
 	}
 	return n
+}
+
+// isUTF8 reports whether Decode leaves a file as it is, but for a byte order mark.
+func isUTF8(file io.ReaderAt, encoding string) bool {
+	var mark [2]byte
+	if _, err := file.ReadAt(mark[:], 0); err != nil || string(mark[:]) == "\xff\xfe" || string(mark[:]) == "\xfe\xff" {
+		return false
+	}
+	enc, _ := htmlindex.Get(cmp.Or(encoding, "utf-8"))
+	return enc == unicode.UTF8
 }

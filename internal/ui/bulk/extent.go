@@ -48,6 +48,20 @@ func (e *Extent) Add(key []byte) {
 	}
 }
 
+// merge takes in the keys of another extent of the same user. It keeps none of the memory of their rows.
+func (e *Extent) merge(other Extent) {
+	if other.First != nil {
+		e.Add(bytes.Clone(other.First))
+		e.Add(bytes.Clone(other.Last))
+	}
+	e.Unwritable, e.unrewindable = e.Unwritable || other.Unwritable, e.unrewindable || other.unrewindable
+}
+
+// overlaps reports whether two extents may have a key in common.
+func (e *Extent) overlaps(other Extent) bool {
+	return bytes.Compare(e.First, other.Last) <= 0 && bytes.Compare(other.First, e.Last) <= 0
+}
+
 // Span returns a span that is easy to read and holds the keys, or every key if none has been added.
 func (e *Extent) Span() client.Span {
 	n := keys.SharedPrefix(e.First, e.Last)

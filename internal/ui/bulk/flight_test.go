@@ -14,7 +14,7 @@ func TestNoBatchWaitsLongOnASlowLink(t *testing.T) {
 		var sending sync.WaitGroup
 		free := time.Now()
 		for range 100 {
-			arrived, _ := f.enter(t.Context(), batchBytes)
+			arrived, _ := f.enter(t.Context(), "", batchBytes)
 			if free = free.Add(each); time.Until(free) > 3*time.Second {
 				t.Errorf("a batch takes %v", time.Until(free))
 			}

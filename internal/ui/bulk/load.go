@@ -1,24 +1,22 @@
 package bulk
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"iter"
 	"slices"
+	"sync"
 	"sync/atomic"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/ebbkv/ebb/client"
 )
 
 const (
-	waveBytes   = 32 << 20
-	rowOverhead = 64
-	batchBytes  = 256 << 10 // small enough that other writers to the range barely notice one
+	batchBytes = 256 << 10 // small enough that other writers to the range barely notice one
+	// widestCluster is the most nodes that one process can keep busy.
+	widestCluster = 48
 )
 
 // store is what a Loader needs of a cluster.
@@ -37,121 +35,78 @@ func (c cluster) put(ctx context.Context, tag string, rows []Row) (client.Timest
 	return c.WithTag(tag).Batch(ctx, writes)
 }
 
-// Loader writes rows in waves. A wave is sorted, so that each batch stays in one range and
-// needs no two-phase commit, whatever the order of the file. It keeps only the last row of each key,
-// so its batches can run in any order. The next wave is read meanwhile but starts only afterwards,
-// so the last row of a key in the file always wins.
+// Loader writes rows in waves, several at once. Of two rows with one key, the later always wins.
 type Loader struct {
-	// Tag labels the writes. If it is empty, Load makes one from the first wave's rows. Loading a file
+	// Tag labels the writes. If it is empty, the loader makes one from the first wave's rows. Loading a file
 	// again after a failure then gives the same tag, so that one rewind takes back both tries: with two
 	// tags, the second try would build on the first and hold it in place.
 	Tag string
-	// File, if not nil, is the checksum of all the rows. A default tag ends with it if it is not the first wave's,
-	// so that files that begin alike get different tags.
-	File *Checksum
-	// Tries is what the default tags of all tries start with, whether they read a file or a pipe. Load sets it with Tag.
+	// Tries is what the default tags of all tries start with, whether they read a file or a pipe. It is set with Tag.
 	Tries string
 	// Starting, if not nil, is called once Tag is known, before anything is written.
 	Starting func()
 
-	// Rows counts the rows done, with those that a later row replaced. It may be read during Load.
+	// Rows counts the rows done, with those that a later row replaced. It may be read during a load.
 	Rows atomic.Int64
 
-	// InDoubt says that the outcome of some batch is unknown, whichever error Load returns.
+	// InDoubt says that the outcome of some batch is unknown, whichever error a load returns.
 	InDoubt atomic.Bool
 
-	// Set when Load returns.
-	Done, Tried int              // every row up to line Done is written, and none after line Tried
+	// These may be read once a load has returned.
+	Done, Tried int              // for Load: every row up to line Done is written, and none after line Tried
 	Keys        Extent           // gains the rows that were sent and not denied
 	At          client.Timestamp // of the last commit
+	mu          sync.Mutex       // guards them until then
 
 	store     store
 	waveBytes int
 	flight    flight
 }
 
-// NewLoader returns a Loader that writes through c.
-func NewLoader(c *client.Client) *Loader { return &Loader{store: cluster{c}, waveBytes: waveBytes} }
+// NewLoader returns a Loader that writes through c, to a cluster of so many nodes.
+func NewLoader(c *client.Client, nodes int) *Loader {
+	return &Loader{store: cluster{c}, waveBytes: waveBytes, flight: flight{more: max(0, min(nodes, widestCluster)-2) / 2}}
+}
 
-// Load writes all the rows, or stops at the first failure.
+// Load writes rows as they come, or stops at the first failure.
 func (l *Loader) Load(ctx context.Context, rows iter.Seq2[Row, error]) error {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	waves := make(chan wave)
-	go func() { // not waited for, since nothing can interrupt a read of standard input
-		defer close(waves)
-		for w := range gather(rows, l.waveBytes) {
-			select {
-			case waves <- w:
-			case <-ctx.Done():
-				return
-			}
+	w := l.newWindow(ctx)
+	var started []*flying
+	err := w.stream(rows, func(next wave) error {
+		if len(started) == 0 {
+			l.start(next.sum(), next.sum())
 		}
-	}()
-	for {
-		select {
-		case <-ctx.Done():
-			return ctx.Err()
-		case w, more := <-waves:
-			if !more {
-				return ctx.Err()
-			}
-			if w.err != nil {
-				return w.err
-			}
-			if err := l.write(ctx, w); err != nil {
-				return err
-			}
+		f, err := w.start(next.size(), func() wave { return next }, func() {})
+		if err == nil {
+			started = append(started, f)
+		}
+		return err
+	})
+	err = cmp.Or(w.wait(), err)
+	for i := 0; i < len(started) && started[i].written; i++ {
+		l.Done = started[i].lastLine
+	}
+	return err
+}
+
+// start is given the checksums of the first wave and of all the rows. A default tag has both, so that files that begin alike get different tags.
+func (l *Loader) start(first, all uint64) {
+	if l.Tag == "" {
+		l.Tries = fmt.Sprintf("import:%016x", first)
+		if l.Tag = l.Tries; all != first {
+			l.Tag += fmt.Sprintf("/%016x", all)
 		}
 	}
-}
-
-type wave struct {
-	rows     []Row // sorted, each key once
-	replaced int
-	lastLine int
-	err      error
-}
-
-func gather(rows iter.Seq2[Row, error], limit int) iter.Seq[wave] {
-	return func(yield func(wave) bool) {
-		var held []Row
-		size := 0
-		for row, err := range rows {
-			if err != nil {
-				yield(wave{err: err})
-				return
-			}
-			held = append(held, row)
-			if size += row.size(); size >= limit {
-				if !yield(newWave(held)) {
-					return
-				}
-				held, size = make([]Row, 0, len(held)), 0
-			}
-		}
-		if len(held) > 0 {
-			yield(newWave(held))
-		}
+	if l.Starting != nil {
+		l.Starting()
 	}
-}
-
-func (r Row) size() int { return len(r.Key) + len(r.Value) + rowOverhead }
-
-func newWave(rows []Row) wave {
-	w := wave{lastLine: rows[len(rows)-1].Line}
-	slices.SortFunc(rows, func(a, b Row) int { return cmp.Or(bytes.Compare(a.Key, b.Key), b.Line-a.Line) })
-	w.rows = slices.CompactFunc(rows, func(a, b Row) bool { return bytes.Equal(a.Key, b.Key) })
-	w.replaced = len(rows) - len(w.rows)
-	return w
 }
 
 type batch struct {
 	rows []Row
 	size int
-	turn int // how many batches of the wave go to the same range before it
-	at   client.Timestamp
-	sent bool // and not denied
+	turn int    // how many batches of the wave go to the same range before it
+	to   string // the first key of its range
 }
 
 // divide cuts a wave at range boundaries, and orders the batches so that ranges take turns.
@@ -165,9 +120,9 @@ func (l *Loader) divide(ctx context.Context, rows []Row) ([]*batch, error) {
 			if bounds, err = l.store.Locate(ctx, row.Key); err != nil {
 				return nil, err
 			}
-			b = &batch{}
+			b = &batch{to: string(bounds.Start)}
 		} else if b.size >= batchBytes {
-			b = &batch{turn: b.turn + 1}
+			b = &batch{turn: b.turn + 1, to: b.to}
 		}
 		if b.size == 0 {
 			batches = append(batches, b)
@@ -179,70 +134,49 @@ func (l *Loader) divide(ctx context.Context, rows []Row) ([]*batch, error) {
 	return batches, nil
 }
 
-// Checksum names an import by its rows.
-type Checksum struct{ rows seal }
-
-// Add takes in a row.
-func (c *Checksum) Add(row Row) { c.rows.add(row.Key, row.Value) }
-
-func (l *Loader) start(first wave) {
-	if l.Tag == "" {
-		var sum Checksum
-		for _, row := range first.rows {
-			sum.Add(row)
-		}
-		l.Tries = fmt.Sprintf("import:%016x", sum.rows.sum)
-		if l.Tag = l.Tries; l.File != nil && l.File.rows.sum != sum.rows.sum {
-			l.Tag += fmt.Sprintf("/%016x", l.File.rows.sum)
-		}
-	}
-	if l.Starting != nil {
-		l.Starting()
-	}
-}
-
-func (l *Loader) write(ctx context.Context, w wave) error {
+// write reports whether it has written all of a wave. It passes each error to fail, which must end ctx.
+// That stops new batches but lets those in flight finish, so that a rewind afterwards finds them all.
+func (l *Loader) write(ctx context.Context, w wave, fail func(error)) bool {
 	batches, err := l.divide(ctx, w.rows)
-	if err != nil {
-		return err
-	}
-	if l.Tried == 0 {
-		l.start(w)
-	}
-	l.Tried = w.lastLine
-	// A failure stops new batches but lets those in flight finish, so that a rewind afterwards finds them all.
-	g, admit := errgroup.WithContext(ctx)
+	var sending sync.WaitGroup
+	var written atomic.Int64
 	for _, b := range batches {
 		var arrived func()
-		if arrived, err = l.flight.enter(admit, b.size); err != nil {
+		if arrived, err = l.flight.enter(ctx, b.to, b.size); err != nil {
 			break
 		}
-		g.Go(func() error {
+		sending.Go(func() {
 			defer arrived()
-			at, err := l.store.put(context.WithoutCancel(ctx), l.Tag, b.rows)
-			b.sent = !errors.Is(err, client.ErrDenied)
-			if err == nil {
-				b.at = at
-				l.Rows.Add(int64(len(b.rows)))
-			} else if errors.Is(err, client.ErrUnknownOutcome) {
-				l.InDoubt.Store(true)
+			if err := l.send(context.WithoutCancel(ctx), b.rows, w.lastLine); err != nil {
+				fail(err)
+			} else {
+				written.Add(int64(len(b.rows)))
 			}
-			return err
 		})
 	}
-	err = cmp.Or(g.Wait(), err)
-	for _, b := range batches {
-		for i := 0; b.sent && i < len(b.rows); i++ {
-			l.Keys.Add(b.rows[i].Key)
-		}
-	}
 	if err != nil {
-		return err
+		fail(err)
 	}
-	for _, b := range batches {
-		l.At = max(l.At, b.at)
+	if sending.Wait(); written.Load() < int64(len(w.rows)) {
+		return false
 	}
 	l.Rows.Add(int64(w.replaced))
-	l.Done = w.lastLine
-	return nil
+	return true
+}
+
+func (l *Loader) send(ctx context.Context, rows []Row, lastLine int) error {
+	at, err := l.store.put(ctx, l.Tag, rows)
+	if err == nil {
+		l.Rows.Add(int64(len(rows)))
+	} else if errors.Is(err, client.ErrUnknownOutcome) {
+		l.InDoubt.Store(true)
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.Tried, l.At = max(l.Tried, lastLine), max(l.At, at); !errors.Is(err, client.ErrDenied) {
+		for _, row := range rows {
+			l.Keys.Add(row.Key)
+		}
+	}
+	return err
 }

@@ -65,18 +65,26 @@ type ReadOptions struct {
 
 // Read yields the rows of a file in order. A failure is a last (Row{}, err).
 func Read(r io.Reader, opts ReadOptions) iter.Seq2[Row, error] {
-	opts.KeyColumn, opts.ValueColumn = cmp.Or(opts.KeyColumn, "key"), cmp.Or(opts.ValueColumn, "value")
-	if opts.Note == nil {
-		opts.Note = func(string) {}
-	}
 	return func(yield func(Row, error) bool) {
-		if err := readAll(r, opts, func(row Row) bool { return yield(row, nil) }); err != nil {
+		each := func(c *chunk) bool {
+			for _, row := range c.rows {
+				if !yield(row, nil) {
+					return false
+				}
+			}
+			return true
+		}
+		if err := readChunks(r, opts, each); err != nil {
 			yield(Row{}, err)
 		}
 	}
 }
 
-func readAll(r io.Reader, opts ReadOptions, each func(Row) bool) error {
+func readChunks(r io.Reader, opts ReadOptions, each func(*chunk) bool) error {
+	opts.KeyColumn, opts.ValueColumn = cmp.Or(opts.KeyColumn, "key"), cmp.Or(opts.ValueColumn, "value")
+	if opts.Note == nil {
+		opts.Note = func(string) {}
+	}
 	var total audit
 	parts, err := open(r, opts, &total)
 	if err != nil {
@@ -93,10 +101,8 @@ func readAll(r io.Reader, opts ReadOptions, each func(Row) bool) error {
 				opts.Note(fmt.Sprintf("leaving out the member %.80q", name))
 			}
 		}
-		for _, row := range c.rows {
-			if !each(row) {
-				return nil
-			}
+		if !each(c) {
+			return nil
 		}
 		if bad, ok := errors.AsType[*InputError](c.err); ok && errors.Is(bad.Err, errOpenObject) && total.begun > total.ended {
 			bad.Err = errors.New("the export is cut off in the middle of a row")

@@ -1,0 +1,52 @@
+package main
+
+import (
+	"strconv"
+	"strings"
+	"testing"
+)
+
+func TestImportOfSeveralFiles(t *testing.T) {
+	t.Parallel()
+	s, _ := startCluster(t)
+	s.write("1.csv", "key,value\na,old\nb,old\n")
+	s.write("2.jsonl", `{"key":"b","value":"new"}`)
+	s.write("3.csv", "key,value\n,nameless\n")
+	s.exits(2, "ebb import 1.csv 2.jsonl 3.csv").says("3.csv: line 2", "Nothing was written")
+	s.exits(2, "cat 1.csv | ebb import - 2.jsonl").says("only by itself")
+	s.exits(2, "cat 1.csv | ebb import --resume").says("needs files")
+	s.run("ebb scan --all --count").prints("0\n")
+	rewind := s.run("ebb import - 2.jsonl --resume <1.csv").says("3 rows").suggested("ebb rewind")
+	s.run("ebb scan --all").prints("a\told\nb\tnew\n")
+	s.run("%s --yes", rewind)
+	s.run("ebb scan --all --count").prints("0\n")
+}
+
+// The last file repeats a key of the first, so it is written last, and a freeze of its other key stops the import there.
+func TestLargeImportSplitsAheadAndResumes(t *testing.T) {
+	t.Parallel()
+	s, _ := startCluster(t)
+	s.env = append(s.env, "HOME="+s.dir)
+	s.run(`(echo key,value; v=$(head -c 100000 /dev/zero | tr '\0' x); for i in $(seq 1000 2399); do echo a/$i,$v; done) >rows`)
+	s.write("last", "key,value\na/1000,last\nz,last\n")
+	const load = "ebb import rows last --timeout 2m"
+	fail := func() (rewind string) {
+		s.run("ebb freeze add stop --key z --timeout 2m")
+		rewind = s.exits(7, load).says("--resume goes on").suggested("ebb rewind")
+		s.run("ebb freeze release stop --timeout 2m")
+		return rewind
+	}
+	s.run("%s --yes --timeout 2m", fail())
+	s.exits(2, load+" --resume").says("deleted or rewound", "Nothing was written")
+	if ranges, _ := strconv.Atoi(strings.TrimSpace(s.run("ebb ranges --prefix a/ --json | wc -l").stdout)); ranges < 8 {
+		t.Errorf("the rows are in %d ranges", ranges)
+	}
+
+	fail()
+	early := s.run("ebb get a/1001 --json").field("at")
+	rewind := s.run(load+" --resume --json").has("count", "1402").field("rewind")
+	s.run("ebb get a/1001 --json").has("at", early)
+	s.run("ebb get a/1000; ebb scan --all --count --timeout 2m; find . -name 'import-*'").prints("last\n1401\n")
+	s.run("%s --yes --timeout 2m", rewind)
+	s.run("ebb scan --all --count --timeout 2m").prints("0\n")
+}
