@@ -1,8 +1,10 @@
 package client
 
 import (
+	"bytes"
 	"context"
 	"iter"
+	"strings"
 
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
@@ -66,33 +68,18 @@ func (c *Client) CutTransactions(ctx context.Context, r Recovery, opts CutOption
 			return
 		}
 		stranded := strandedIn(r.record)
-		var t CutTransaction
-		for event, err := range c.survivingCommits(ctx, r, opts.From) {
-			if err != nil {
-				yield(CutTransaction{}, failure(ctx, err))
-				return
-			}
-			for _, v := range event.Writes[:min(len(event.Writes), mostCutKeys-len(t.Keys))] {
-				t.Keys = append(t.Keys, v.Key)
-			}
-			if t.Kept += uint64(len(event.Writes)); len(event.Writes) == 0 && opts.Progress != nil {
-				opts.Progress(Timestamp(event.At))
-			}
-			if len(event.Writes) == 0 || event.InsideCommit() {
-				continue
-			}
-			v := event.Writes[0]
-			by := sender{v.Client, v.Sequence}
-			t.ID, t.At, t.Tag, t.User = transactionID(v.At, chain.TxnOf(v.At, v.Client, v.Sequence)), Timestamp(v.At), v.Tag, v.User
-			t.Total, t.Aborted = v.Count, stranded[by]
-			if delete(stranded, by); v.RewoundTo == 0 && t.Kept < t.Total && !yield(t, nil) {
-				return
-			}
-			t = CutTransaction{}
+		cuts, err := c.findCuts(ctx, r, opts, stranded)
+		if err == nil {
+			err = c.dropRetried(ctx, r, stranded)
 		}
-		if err := c.dropRetried(ctx, r, stranded); err != nil {
+		if err != nil {
 			yield(CutTransaction{}, failure(ctx, err))
 			return
+		}
+		for _, t := range cuts {
+			if t.Kept < t.Total && !yield(*t, nil) {
+				return
+			}
 		}
 		for _, l := range r.record.Stranded {
 			by := sender{l.Client, l.Sequence}
@@ -102,6 +89,42 @@ func (c *Client) CutTransactions(ctx context.Context, r Recovery, opts CutOption
 			delete(stranded, by)
 		}
 	}
+}
+
+// findCuts returns the commits that lack writes, and removes from stranded every transaction that has committed.
+//
+// It adds up the commits of one transaction. A survivor that was a deposed leader may have a part of one try, and the sound ranges the rest of the next.
+func (c *Client) findCuts(ctx context.Context, r Recovery, opts CutOptions, stranded map[sender][]Span) (cuts []*CutTransaction, _ error) {
+	t, bySender := new(CutTransaction), map[sender]*CutTransaction{}
+	for event, err := range c.survivingCommits(ctx, r, opts.From) {
+		if err != nil {
+			return nil, err
+		}
+		for _, v := range event.Writes[:min(len(event.Writes), mostCutKeys-len(t.Keys))] {
+			t.Keys = append(t.Keys, v.Key)
+		}
+		if t.Kept += uint64(len(event.Writes)); len(event.Writes) == 0 && opts.Progress != nil {
+			opts.Progress(Timestamp(event.At))
+		}
+		if len(event.Writes) == 0 || event.InsideCommit() {
+			continue
+		}
+		v := event.Writes[0]
+		by := sender{v.Client, v.Sequence}
+		switch earlier := bySender[by]; {
+		case v.RewoundTo != 0 || t.Kept >= v.Count:
+		case earlier != nil:
+			earlier.Kept += t.Kept
+			earlier.Keys = append(earlier.Keys, each(t.Keys[:min(len(t.Keys), mostCutKeys-len(earlier.Keys))], bytes.Clone)...)
+		default:
+			t.ID, t.At, t.Tag, t.User = transactionID(v.At, chain.TxnOf(v.At, v.Client, v.Sequence)), Timestamp(v.At), strings.Clone(v.Tag), strings.Clone(v.User)
+			t.Total, t.Keys, t.Aborted = v.Count, each(t.Keys, bytes.Clone), stranded[by] // a key would keep its whole page in memory
+			cuts, bySender[by] = append(cuts, t), t
+		}
+		delete(stranded, by)
+		t = new(CutTransaction)
+	}
+	return cuts, nil
 }
 
 // dropRetried removes from stranded the transactions that their clients have sent again since the recovery, with success.

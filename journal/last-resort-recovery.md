@@ -22,7 +22,7 @@ The survivor's tombstone keeps its old generation. With the new one, it would ha
 
 **The tail of the log is applied.** A leader acknowledges a write before the follower hears that it is committed, and a follower stores the commit index only with its next entry. So a restarted survivor would otherwise always lose its last write. The price is that the tail of a deposed leader may be applied, which lies inside the gap.
 
-**A survivor or a backup, never both.** Laying a backup's increments over a survivor would save loading, but must reconcile locks, markers and span deletes. A backup that is newer has all that the survivor has, so it is used whole. It is restored into a scratch store by the ordinary loader, and then installed as a snapshot. That costs about 4 s for 512 MiB, and a damaged file destroys no survivor.
+**A survivor or a backup, never both.** Laying a backup's increments over a survivor would save loading, but must reconcile locks, markers and span deletes. A backup that is newer has all that the survivor has, so it is used whole. It is restored into a scratch store by the ordinary loader, and then installed as a snapshot. That costs about 4 s more than a survivor for 512 MiB, and a damaged file destroys no survivor.
 
 ## Two recoveries at once
 
@@ -70,6 +70,10 @@ Two runs of about 1,200 seeds each then failed eight and four times.
 | Status kept a half that only lost nodes had | Its generation was above any that the recovery saw, and so not a whole jump behind. | Half a jump counts. |
 | A range was dead after the recovery had ended | It had seemed sound at the survey. | The recovery looks once more before it ends. |
 | **A rewind was on record as cancelled, and in the data** (2 seeds) | The ranges came from a backup that was newer than the meta range's survivor. I first took it for a decision that no range had heard, and made the checker want such a rewind in no key. That showed me wrong. | A newer backup's records replace the survivor's. |
+
+The next 900 failed once, in the same way. Ranges kept their record of a commit only at cluster version 4, and a node that has lost power applies its log again before it knows the version. The fence now carries the flag.
+
+The next 1,200 failed once: a whole transaction was listed as cut. A deposed leader's tail had its home's write from one try, and the sound range had the other write from the next. The listing now adds up the commits of one transaction.
 
 ## The meta range
 

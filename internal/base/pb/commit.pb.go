@@ -236,7 +236,9 @@ type Fence struct {
 	OnlyTag string                 `protobuf:"bytes,4,opt,name=only_tag,json=onlyTag,proto3" json:"only_tag,omitempty"` // the filter of a fence without a rule
 	Rule    *Rule                  `protobuf:"bytes,5,opt,name=rule,proto3" json:"rule,omitempty"`
 	// Stage.expires of the attempt, if it has exceptions.
-	Expires       int64 `protobuf:"varint,6,opt,name=expires,proto3" json:"expires,omitempty"`
+	Expires int64 `protobuf:"varint,6,opt,name=expires,proto3" json:"expires,omitempty"`
+	// The range is to keep a RewindCommit if it commits. It is set from cluster version 4.
+	Remembered    bool `protobuf:"varint,500,opt,name=remembered,proto3" json:"remembered,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -311,6 +313,13 @@ func (x *Fence) GetExpires() int64 {
 		return x.Expires
 	}
 	return 0
+}
+
+func (x *Fence) GetRemembered() bool {
+	if x != nil {
+		return x.Remembered
+	}
+	return false
 }
 
 // Marker is a committed rewind in one range, until it has been settled.
@@ -1598,14 +1607,17 @@ const file_commit_proto_rawDesc = "" +
 	"\n" +
 	"then_error\x18\v \x01(\v2\r.ebb.v1.ErrorR\tthenError\x126\n" +
 	"\x0fotherwise_error\x18\f \x01(\v2\r.ebb.v1.ErrorR\x0eotherwiseError\x12%\n" +
-	"\amembers\x18\x0f \x03(\v2\v.ebb.v1.TxnR\amembers\"\x9a\x01\n" +
+	"\amembers\x18\x0f \x03(\v2\v.ebb.v1.TxnR\amembers\"\xbb\x01\n" +
 	"\x05Fence\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\x04R\aattempt\x12\x0e\n" +
 	"\x02to\x18\x03 \x01(\x03R\x02to\x12\x19\n" +
 	"\bonly_tag\x18\x04 \x01(\tR\aonlyTag\x12 \n" +
 	"\x04rule\x18\x05 \x01(\v2\f.ebb.v1.RuleR\x04rule\x12\x18\n" +
-	"\aexpires\x18\x06 \x01(\x03R\aexpires\"\xb5\x01\n" +
+	"\aexpires\x18\x06 \x01(\x03R\aexpires\x12\x1f\n" +
+	"\n" +
+	"remembered\x18\xf4\x03 \x01(\bR\n" +
+	"remembered\"\xb5\x01\n" +
 	"\x06Marker\x12\"\n" +
 	"\x05spans\x18\x01 \x03(\v2\f.ebb.v1.SpanR\x05spans\x12\x0e\n" +
 	"\x02at\x18\x02 \x01(\x03R\x02at\x12\x0e\n" +

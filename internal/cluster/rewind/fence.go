@@ -43,6 +43,7 @@ func (c *coordinator) fence(attempt uint64) *fencing {
 	c.interrupt.Store(&cancel)
 	id, deadline := pb.FenceID(c.job.Id, attempt), c.cfg.Clock.Now()+(c.patience()+decisionTime).Microseconds()
 	fence := &pb.Fence{Job: c.job.Id, Attempt: attempt, To: c.job.To, OnlyTag: c.job.OnlyTag, Rule: c.job.Rule, Expires: c.staged.GetExpires()}
+	fence.Remembered = c.cfg.Policy().ClusterVersion() >= pb.Version4
 	since, concerned := c.job.To, []*pb.Span(nil)
 	if c.plan != nil {
 		since, concerned = c.plan.At(), c.plan.Concerned()

@@ -17,8 +17,9 @@ func commitOf(f *pb.Fence, at int64) *pb.RewindCommit {
 	return &pb.RewindCommit{Job: f.Job, Attempt: f.Attempt, At: at, To: f.To}
 }
 
+// noteCommit goes by the fence and not by the cluster version, since a node that starts applies its log before it knows that.
 func (r *Replica) noteCommit(f *pb.Fence, at int64) {
-	if r.env.Window.Policy.ClusterVersion() >= pb.Version4 {
+	if f.Remembered {
 		earlier := r.commits[max(0, len(r.commits)+1-keptCommits):]
 		r.commits.set(r.records(), append(slices.Clip(earlier), commitOf(f, at)))
 	}
