@@ -56,3 +56,18 @@ The target is twice calm. Two more runs gave 15.3 and **68.1** for the loss, aga
 My guess is that some leaderships go only after the tenth second: TCP turns losses into a few long stalls, of which each counts for 300 ms, and one of 3 s makes the judge forget the link. The first run had the median for losses.
 
 No request failed, and status named the node each time. Reads of the past are still spread over all replicas, the slow one too.
+
+## Short spells on 300 nodes
+
+In the run on 300 real nodes, 36 stepped back in the seven minutes in which the cluster was not overloaded. Each cost about 270 handovers, as many again to refill the node, and a redirect of every client for each.
+
+I expected noise in the measures, and was wrong. The two nodes of a machine mostly reached their verdicts within two seconds, so the machines really were slow: syncs of 30 to 48 ms against 3, or round trips of 30 to 110 ms against 5 to 18.
+But the spells were mild and short. Every verdict came at under twice its limit, and half of the nodes were well again within eight seconds of it.
+
+| Option | Verdict |
+|---|---|
+| Higher limits | Not built. A disk that takes 40 ms for good would keep its leaderships. |
+| Hand over a few at a time | Not built. It slows the answer to a bad fault too. |
+| **Under twice the limit, wait eight seconds more** | Chosen. The faults measured above are further over, and are answered as before. |
+
+By the logs that would have spared about half of the 36, if none got worse after its verdict. It has not been run on those machines. Stalls keep their rule, since their figure is already a mean of ten seconds.

@@ -35,19 +35,22 @@ var measured = [measures]struct {
 	own, told func(*series) time.Duration
 	// Less than margin above the neighbours is never slow.
 	margin time.Duration
-	words  string
+	// patience is for how many seconds a figure may be over its limit, if it is under twice that. A shared machine has
+	// such spells, and most end before its leaders have moved and its clients have found them. See journal/slow-nodes.md.
+	patience int
+	words    string
 }{
 	syncs: {
-		(*series).recentMedian, (*series).recentWorst, 20 * time.Millisecond,
+		(*series).recentMedian, (*series).recentWorst, 20 * time.Millisecond, 8,
 		"its disk takes %v to sync, against %v on its neighbours",
 	},
 	roundTrip: {
-		(*series).recentMedian, (*series).recentWorst, 10 * time.Millisecond,
+		(*series).recentMedian, (*series).recentWorst, 10 * time.Millisecond, 8,
 		"a round trip to its neighbours takes %v, against %v for them",
 	},
-	// Ten heartbeats a second are too few for a median. Chance alone would single a node out.
+	// Ten heartbeats a second are too few for a median. Chance alone would single a node out. The mean is patient by itself.
 	stalls: {
-		(*series).mean, (*series).mean, 80 * time.Millisecond,
+		(*series).mean, (*series).mean, 80 * time.Millisecond, 0,
 		"its network stalls for at least %v a second, against %v for its neighbours, as if it lost packets",
 	},
 }
@@ -76,6 +79,8 @@ type Judge struct {
 	figures []int64
 	// nearest is the least that the node's round trips have been. One that has always been far away is not slow.
 	nearest time.Duration
+	// over counts the seconds in a row in which each figure has been over its limit.
+	over [measures]int
 
 	why string
 	// unwell is when it was last not well, and proof how long after that it stays slow.
@@ -112,7 +117,10 @@ func (j *Judge) Tick(now time.Duration) {
 			others = max(others, j.nearest)
 		}
 		limit := measured[m].margin + ratio*others
-		if known && usual > limit && why == "" && !j.mayBeInherited(m) {
+		if j.over[m]++; !known || usual <= limit {
+			j.over[m] = 0
+		}
+		if slow := j.over[m] > measured[m].patience || known && usual > 2*limit; slow && why == "" && !j.mayBeInherited(m) {
 			why = fmt.Sprintf(measured[m].words, rounded(usual), rounded(others))
 		}
 		well = well && (!known || usual <= limit/2)

@@ -93,6 +93,26 @@ func TestTwoOutagesMakeNoNodeSlow(t *testing.T) {
 	}
 }
 
+func TestMildSlownessMustLast(t *testing.T) {
+	for name, harm := range map[string]func(*node){
+		"disk":    func(n *node) { n.sync = 35 * ms },
+		"network": func(n *node) { n.delay = 20 * ms },
+	} {
+		c := three()
+		for range 5 {
+			harm(c.nodes[1])
+			slow := c.run(7 * time.Second)
+			c.nodes[1].sync, c.nodes[1].delay = ms, ms/2
+			if slow += c.run(5 * time.Second); slow != "" {
+				t.Fatalf("%s: a short spell has made a node slow", name)
+			}
+		}
+		if harm(c.nodes[1]); c.run(13*time.Second) != "1" {
+			t.Errorf("%s: a node that stays slow has kept its leaderships", name)
+		}
+	}
+}
+
 func TestNodeWithMoreToWriteIsNotSlow(t *testing.T) {
 	c := three()
 	c.nodes[1].sync, c.nodes[1].bytes = 200*ms, 16<<20
