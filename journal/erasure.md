@@ -65,6 +65,9 @@ Three nodes and 200 ranges ran on a shared machine with a load of about 90 on 32
 | Purging 40 prefixes, from shortening the window to 2 s | 11 s |
 | Purging 19,000 | 8 s |
 
+On nine nodes and 3,000 ranges, the median hiding took 103 to 192 ms, and 445 ms after 19,000 prefixes, with 841 ms at worst. The purges took 11 s and 15 s.
+After the black-box test's faults a purge takes 5 to 31 s, mostly waiting for a retired Raft segment to be let go.
+
 The first look at ordinary calls, before and after those 19,000, showed them twice as slow. That was the machine. Two clusters then took turns, call by call, for three runs of 3,000:
 
 | | No erasure | 30,500 prefixes |
@@ -73,10 +76,19 @@ The first look at ordinary calls, before and after those 19,000, showed them twi
 | Median put, in ms | 1.52, 1.79, 1.91 | 1.50, 1.76, 1.84 |
 | The nodes' CPU, in s | 5.4, 6.1, 6.9 | 5.6, 6.3, 7.4 |
 
+A cluster with no erasure was timed on a quiet machine, with the benchmark `3x2/billing`, in three runs each:
+
+| | Before, c42c285d | After, 814ee78f |
+|---|---|---|
+| Saturated, in thousands of operations a second | 105, 128, 138 | 124, 125, 134 |
+| Steady, the nodes' CPU in µs an operation | 116, 111, 102 | 111, 100, 112 |
+| Steady, median get in ms | 1.42, 1.42, 1.34 | 1.42, 1.37, 1.35 |
+
 ## Wrong guesses
 
 - **"After a purge, any repair may lack writes."** That made every preview of a short transaction search all keys, for a day after each purge. Only a repair that reaches back before the hiding, or has span deletes, can lack any.
 - **"A restarted replica can wait for its leader before it answers."** A test of reads without a majority failed, and rightly. Now only a disk that knows of some erasure waits, which leaves the exception that the manual states.
+- **"Only a restart can bring back an old disk."** One seed in 500 reverted a machine with its memory, and that answered for an erased key. A node that notices a revert now waits as a restarted one does. The first mend stopped waiting at the next policy, and the seed still failed, since one arrived 6 ms after the revert without the erasure. Until a node notices, nothing can help, so the storm's hypervisor always tells it.
 - **"A feed should tell of an erasure until it is hidden."** With one node down, each etcd watch would have been cancelled again as soon as it reopened. Each range now keeps the time at which it hid the keys.
 - **"The backlog goes soon after a node returns."** In the simulator it does. A real follower keeps its copy for ten minutes from the last silence, so under the black-box test's faults nothing was ever purged. Now a follower lets go in five seconds if an erasure waits. The leader still keeps all that the voter lacks.
 - **"Every node has confirmed" covers every process.** A running clone of a node is never asked, and the simulator had one answer a read of the past. That is a stated limit.

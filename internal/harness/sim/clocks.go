@@ -41,6 +41,8 @@ type timekeeping struct {
 	// misled is the true time from which they may have moved it any distance, or 0.
 	misled  time.Duration
 	freezes int
+	// announcesReverts has the hypervisor change the generation id at every revert.
+	announcesReverts bool
 	// nows are the calls of `ebb now`.
 	nows []*check.Instant
 	// starting has when each process first said that it did not know the time.

@@ -51,6 +51,7 @@ func (c *cluster) erasures(length, gap time.Duration) {
 	if c.world.OneIn(2) {
 		y.pinAll()
 	}
+	c.announcesReverts = true // a node answers reads of the past from its old memory until it notices
 	// The first makes rewinds of its own, for a model that lacks the tenants. After the second, the window takes a day to pass.
 	// The third leaves a copy of a node running, which no erasure can reach.
 	spared := []string{"slow fences", "clock step on every node", "clone at the same address"}

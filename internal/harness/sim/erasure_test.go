@@ -139,6 +139,27 @@ func TestErasureHoldsOnAnOldDisk(t *testing.T) {
 	})
 }
 
+func TestErasureHoldsAfterARevert(t *testing.T) {
+	play(t, calm(3), func(c *cluster) {
+		y := c.newTenancy(2)
+		y.pinAll()
+		y.eraseSoon(y.tenants[1])
+		y.awaitPurged()
+		m := c.replicasOf("t")[1]
+		old := c.takeSnapshot(m)
+		y.eraseSoon(y.tenants[0])
+		mend := c.separate([]string{m.address}, c.others(m))
+		c.revert(m, old, true)
+		for range 50 {
+			y.askEveryNode(c.admin, y.tenants[0])
+			c.driver.Sleep(100 * time.Millisecond)
+		}
+		mend()
+		y.awaitPurged()
+		y.end()
+	})
+}
+
 func TestErasureReachesTheLogsKeptForAnAbsentNode(t *testing.T) {
 	play(t, calm(3), func(c *cluster) {
 		y := c.newTenancy(2)

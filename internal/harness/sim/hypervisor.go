@@ -118,7 +118,7 @@ func (c *cluster) revertLater(m *machine) (undo func()) {
 	c.driver.Sleep(c.world.Between(2500*time.Millisecond, 4*time.Second))
 	return func() {
 		witnessed := acquainted && freezes == c.freezes && slices.Equal(before, lives())
-		c.revert(m, s, !witnessed || c.world.OneIn(4))
+		c.revert(m, s, !witnessed || c.world.OneIn(4) || c.announcesReverts)
 	}
 }
 

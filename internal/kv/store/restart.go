@@ -24,6 +24,9 @@ func (s *Store) newLife(why string) {
 	s.leases.NewLife(s.boot)
 	s.health.trusted.Store(false)
 	s.state.Trust, s.shared.Tokens, s.neighbours.lastStop = nil, replica.Tokens{}, lastStop{}
+	for r := range s.loop.replicas.all() {
+		r.Reverted()
+	}
 	s.fail(s.loop.recallAll())
 }
 
