@@ -1,0 +1,60 @@
+# A repair's round trips in series
+
+## The problem
+
+On [42 real nodes](rehearsal-on-thirty-machines.md) a preview of 3 million bad transactions took 3.5 s while cores were idle. A round trip there took 12 ms, and 70 at p99.
+On one machine it takes 0.1 ms, so nothing that we had measured could show steps that wait for each other.
+
+## How it was reproduced
+
+The kernel here cannot delay its loopback, and the simulator has tiny limits, so it would have counted the wrong rounds. `test/wide` therefore puts a proxy before each node:
+
+    go test ./test/wide -run - -bench Ledger -benchtime 1x -nodes 72 -zones 3 -memory 1GiB -damaged 720000 -ledger-splits 5 -rate 2000 -staged DIR -round-trip 20ms
+
+That has the goal's damage and damaged ranges for each node. A temporary line in the router listed every request with its times. The coordinator now logs its steps for good, as `steps_ms`.
+
+## What was in series
+
+There were two kinds. Some waits grew with the cluster, since each fan-out had a fixed width that had been chosen on five nodes. The last column is computed, not measured.
+
+| Wait | Change | Measured on 72 nodes | On 300 nodes and 4,000 ranges |
+|---|---|---|---|
+| The summary's correction asked 48 ranges at once | 16 for each node, within the memory for plans | 408 to 419 ms; then 80 to 103 | 48 waves; then 2 |
+| A pass asked 64 nodes at once | Likewise | Too few nodes to show | 5 waves in each of five passes; then 1 |
+| A node made 24 connections at once, each for three round trips | A place is kept for 10 to 40 ms | Not measured alone | 13 waves, for the coordinator and again for each helper |
+| Slices were sized to save processor time | They are sized to [end soonest](slices-of-time.md) | About 6 slices; then 20 | 6; then 42 |
+| A helper looked up every route by itself, and its old ones were refused | The routes come with the slice | One request in twelve had met a moved range | 4 or 5 lookups |
+
+The others were a constant of about 85 round trips, from the activity to the end of the rewind.
+
+| Wait | Change | Alone, at 20 ms |
+|---|---|---|
+| Recording a job read four records one by one. So did a pin. | One read | 191 to 198 ms; then 111 to 157 |
+| A round of reading counted as quick only under 150 ms, which an empty one exceeded | It is compared with arming | One round of about 170 ms less, in two runs of three |
+| The round with the timekeepers followed the check of priorities | They go together | 39 to 49 ms |
+| An undo listed the jobs until a page was empty, and gave other ranges 50 ms | A short page ends it, and the patience follows its own ranges | 176 to 196 ms; then 123 to 155 |
+
+## The first attempt made it worse
+
+With wider passes and more slices, counting went from 0.6–1.0 s to 0.4–2.6, and in one repair 3.1. Two causes were read from the code and fixed together, so we do not know their shares:
+
+- Twenty slices, with two sources of eight pages each, overfilled a node's queue of 256 pages. It now takes 1,024, and a request narrows to one page as it fills.
+- Whatever a node had refused was asked range by range, **one at a time**, because the width had been divided among the nodes. It is now at least 16.
+
+Counting then took 277, 381 and 408 ms, and the trace showed no refusal for overload.
+
+## Result
+
+Three runs each, on an idle machine of 32 cores. The second column was taken some minutes later, and before slices carried their routes.
+
+| Seconds | Before | After |
+|---|---|---|
+| Activity, from a new client | 0.37, 0.50, 0.66 | 0.52, 0.52, 0.75 |
+| Preview | 1.69, 1.93, 1.98 | 0.95, 0.99, 1.06 |
+| Rewind | 1.53, 1.58, 1.62 | 1.31, 1.38, 1.44 |
+| Undo | 2.00, 2.02, 3.19 | 1.70, 1.83, 2.02 |
+
+## What is left
+
+A rewind is still about fifteen steps, and one that asks every node waits for the slowest of them, which is four or five mean round trips. Six of the steps are writes to the meta range: the ticket, the record, the count of a round, the
+attempt, the commit and the end. Each guards against a fault, and none could simply go. Arming could overlap the first reading, and the caller could be answered at the commit. Together they would save about 0.25 s here. Neither was tried.
