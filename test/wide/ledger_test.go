@@ -25,6 +25,8 @@ var ledgerSplits = flag.Int("ledger-splits", 1, "into how many to split each of 
 
 var settling = flag.Duration("settling", 0, "how long the incident's p99 goes on after the repair")
 
+var older = flag.Duration("older", 0, "how long the cluster runs before the damage; the retention window's edge is then in that time. It does not go with -staged")
+
 var staged = flag.String("staged", "", "a `folder` in which BenchmarkLedger leaves its damage if that is empty, and of which it otherwise repairs a copy")
 
 // The ledger has 200 ranges. A bad invoice is a transaction of four writes in four of them, and a payment one of three.
@@ -84,6 +86,7 @@ func BenchmarkLedger(b *testing.B) {
 	}
 	r := startRig(b, otherRanges, options)
 	if len(earlier) == 0 {
+		time.Sleep(*older)
 		r.timed("staging-s", r.stageLedger)
 	}
 	if options.Dir != *staged || *staged == "" {
@@ -173,9 +176,14 @@ func (r *rig) repairLedger() {
 
 	policy, err := r.db.Policy(r.Context())
 	r.must(err)
+	if *older > 0 {
+		_, err = r.db.Configure(r.Context(), client.Settings{Retention: time.Duration(r.now()-policy.Began) * time.Microsecond})
+		r.must(err)
+		time.Sleep(3 * time.Second) // for every node to hear
+	}
 	plan := client.RewindPlan{Spans: wholeLedger, Filter: client.Filter{Tags: []string{"bad"}}, Leave: table("count"), NotCounters: wholeLedger}
 	total := r.timed("activity-s", func() {
-		activity, err := r.open().Activity(r.Context(), wholeLedger, client.ActivityOptions{From: policy.Began})
+		activity, err := r.open().Activity(r.Context(), wholeLedger, client.ActivityOptions{From: policy.Began.Add(*older)})
 		r.must(err)
 		if len(activity.Tags) == 0 || activity.Tags[0].Tag != "bad" || int(activity.Tags[0].Total) != 4*invoicesOfATenant*tenants() {
 			r.Fatalf("the activity is %v", activity.Tags)
