@@ -176,6 +176,10 @@ func (c *Client) complete(ctx context.Context, plan RewindPlan, hold holder) (_ 
 // It doubles until it is enough, so a search misses only writes that would have expired during it.
 const windowMargin = time.Millisecond
 
+// fromTheEdge is for a search that only gives advice, and starts where fromEarliest says. The window has passed that time when the search
+// arrives, and each refusal would wait a second for word of new pins. So it has the ranges answer unless they have collected that history.
+var fromTheEdge = route.ReadOptions{Pinned: true}
+
 // fromEarliest calls search with the earliest time at which spans can be read, and again if that turns out too old.
 // pinned says that the time is before the window. With namedOnly it goes only by people's own pins, as a rewind that leaves keys must.
 func (c *Client) fromEarliest(ctx context.Context, spans []*pb.Span, namedOnly bool, search func(from Timestamp, pinned bool) error) error {

@@ -227,7 +227,7 @@ func (p *Preview) countEarlier(ctx context.Context) error {
 	} else if p.givenTo {
 		err = p.client.fromEarliestUnder(policyOf(policy.GetPolicy()), p.meant.switched, false, func(from Timestamp, _ bool) (err error) {
 			searched = min(from, p.To)
-			p.Earlier, p.FirstEarlier, err = p.chosenBetween(ctx, p.meant.switched, from, p.To)
+			p.Earlier, p.FirstEarlier, err = p.chosenBetween(ctx, p.meant.switched, from, p.To, fromTheEdge)
 			return err
 		})
 	}
@@ -238,7 +238,7 @@ func (p *Preview) countEarlier(ctx context.Context) error {
 			continue
 		}
 		var n uint64
-		if n, _, err = p.chosenBetween(ctx, part, Timestamp(pin.At), searched); errors.Is(err, ErrTooOld) { // it has been released
+		if n, _, err = p.chosenBetween(ctx, part, Timestamp(pin.At), searched, route.ReadOptions{}); errors.Is(err, ErrTooOld) { // it has been released
 			err = nil
 			continue
 		}
@@ -253,8 +253,8 @@ func (p *Preview) countEarlier(ctx context.Context) error {
 }
 
 // chosenBetween counts the chosen writes after from and up to a time. It leaves out those that rewinds have taken back since.
-func (p *Preview) chosenBetween(ctx context.Context, spans []*pb.Span, from, upTo Timestamp) (uint64, Timestamp, error) {
-	q := query{spans: spansOf(spans), at: upTo}
+func (p *Preview) chosenBetween(ctx context.Context, spans []*pb.Span, from, upTo Timestamp, opts route.ReadOptions) (uint64, Timestamp, error) {
+	q := query{spans: spansOf(spans), at: upTo, opts: opts}
 	n, first, err := p.client.chosen(ctx, q, from, p.meant.Rule.Filter)
 	if err != nil || first == 0 {
 		return n, first, err

@@ -28,7 +28,7 @@ func (c *Client) UnseenWriters(ctx context.Context, spans []Span, f Filter) (uns
 func (c *Client) hasWritten(ctx context.Context, spans []*pb.Span, f Filter) (bool, error) {
 	var first Timestamp
 	err := c.fromEarliest(ctx, spans, false, func(from Timestamp, _ bool) (err error) {
-		q := query{spans: spansOf(spans), limit: 1}
+		q := query{spans: spansOf(spans), limit: 1, opts: fromTheEdge}
 		if q.at, err = c.instant(ctx, q.spans, AsOfNow, from); err == nil {
 			_, first, err = c.chosen(ctx, q, from, f.message())
 		}
