@@ -25,7 +25,7 @@ const (
 	quickRound = 150 * time.Millisecond
 	// A round with nothing to read still asks the ranges several times. So where the network is slow, one is also
 	// quick if it takes no longer than sweepsInRound sweeps of arming, and at most slowestQuickRound.
-	sweepsInRound, slowestQuickRound = 4, time.Second
+	sweepsInRound, slowestQuickRound = 6, time.Second
 	// stagedLife is how long an attempt has from its first piece to its fence.
 	stagedLife = 5 * time.Minute
 )
