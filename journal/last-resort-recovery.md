@@ -75,6 +75,8 @@ The next 900 failed once, in the same way. Ranges kept their record of a commit 
 
 The next 1,200 failed once: a whole transaction was listed as cut. A deposed leader's tail had its home's write from one try, and the sound range had the other write from the next. The listing now adds up the commits of one transaction.
 
+All 1,200 passed on fc29b51d. Every run began at seed 0, so they differ only as the code had shifted their schedules.
+
 ## The meta range
 
 Every node has the users, pins, settings, erasures and registry, so a survivor's age matters only for jobs. The hard case is a rewind whose decision was lost after some ranges had applied it. Markers settle within seconds, and versions do not name the attempt. So each range keeps its last 16 commits in one record, which costs one small write for each rewind that fences it.
