@@ -31,7 +31,8 @@ func (t *Target) Overload(ctx context.Context, what string, mix traffic.Mix, cal
 		return err
 	}
 	flood := traffic.Start(ctx, s, t.Data, poisson(mix, overloadFactor*peak.Served), "flood")
-	err = traffic.Sleep(ctx, overloadFor)
+	cpu, err := t.measure(ctx, overloadFor)
+	log.Printf("    the servers used %.1f cores in the flood", cpu/overloadFor.Seconds())
 	// What the flood has left in flight is still being served, or failing, when the usual traffic starts.
 	flooded := make(chan float64)
 	go func() { flooded <- float64(flood.Stop().Phase("flood").Ended) / overloadFor.Seconds() }()
