@@ -14,6 +14,7 @@ package fair
 
 import (
 	"context"
+	"log/slog"
 	"slices"
 	"sync"
 	"time"
@@ -36,6 +37,7 @@ const (
 // Config is what the queues need from their node. None of the functions may block.
 type Config struct {
 	Runtime sched.Runtime
+	Logger  *slog.Logger
 	// Serve serves a request whose wait is over.
 	Serve func(*pb.Request, func(*pb.Response))
 	// Delay returns how long the node's work has lately waited for the CPU.
@@ -72,6 +74,8 @@ type user struct {
 	awaitsRoom bool
 	// lastSeen is when it last made a request, and lastLive when it last made one that was not for history.
 	lastSeen, lastLive time.Duration
+	// quietUntil is when the log may next name the user.
+	quietUntil time.Duration
 	// demand is the usual number of its requests, waiting or in flight.
 	demand float64
 	// rate was read at rateRead. Its requests so far would have taken until paidUntil at that rate.
@@ -217,6 +221,7 @@ func (qs *Queues) Run(ctx context.Context) {
 		qs.closed, pause = !open, sched.Forever
 		qs.review(now)
 		for _, u := range qs.users {
+			qs.report(u, now)
 			over = qs.takeFrom(u, now, over)
 			pause, u.awaitsRoom = min(pause, u.pause(now)), len(u.waiting) > 0 && !u.overRate(now)
 		}
@@ -225,6 +230,14 @@ func (qs *Queues) Run(ctx context.Context) {
 			qs.finishWait(&over[i], now)
 		}
 		over = slices.Delete(over, 0, len(over))
+	}
+}
+
+// report names a user whose requests wait noticeably, at most once a minute.
+func (qs *Queues) report(u *user, now time.Duration) {
+	if len(u.waiting) > 0 && now-u.waiting[0].arrived >= busyAfter && now >= u.quietUntil {
+		u.quietUntil = now + time.Minute
+		qs.cfg.Logger.Info("holding requests back", "waiting", len(u.waiting), "cause", u.refusal(now).Message)
 	}
 }
 

@@ -2,6 +2,7 @@ package fair
 
 import (
 	"context"
+	"log/slog"
 	"strings"
 	"testing"
 	"time"
@@ -21,6 +22,7 @@ type model struct {
 	*Queues
 	rt     *world.Process
 	stop   context.CancelFunc
+	log    strings.Builder
 	freeAt time.Duration
 	rates  map[string]uint32
 }
@@ -30,7 +32,7 @@ func runModel(t *testing.T, script func(*model)) {
 	m := &model{rt: w.NewProcess(&world.Clock{}), rates: map[string]uint32{}}
 	m.Queues = New(Config{
 		Runtime: m.rt, Serve: m.serve, Cores: 1, Room: 8 << 20, Rate: func(user string) uint32 { return m.rates[user] },
-		Delay: func() time.Duration { return m.freeAt - m.rt.Mono() },
+		Logger: slog.New(slog.NewTextHandler(&m.log, nil)), Delay: func() time.Duration { return m.freeAt - m.rt.Mono() },
 	})
 	if err := w.Run(m.rt, 1e8, func() {
 		var ctx context.Context
@@ -106,6 +108,9 @@ func TestAFloodHardlySlowsALightUser(t *testing.T) {
 		}
 		if light.served+flood.served < peak*8/10 || flood.busy == 0 {
 			t.Errorf("the flood saw %+v", *flood)
+		}
+		if log := m.log.String(); strings.Count(log, "\n") != 1 || !strings.Contains(log, "flood") {
+			t.Errorf("the log has %s", log)
 		}
 	})
 }

@@ -18,7 +18,7 @@ func (m *member) openQueues() error {
 		cores = 1
 	}
 	m.queues = fair.New(fair.Config{
-		Runtime: m.rt, Serve: m.serveQueued, Delay: m.store.Delay, Rate: m.rateOf, Cores: cores,
+		Runtime: m.rt, Logger: m.log, Serve: m.serveQueued, Delay: m.store.Delay, Rate: m.rateOf, Cores: cores,
 		Room: max(int(m.node.cfg.Memory/128), 1<<20), // an eighth of the memory for all small requests
 	})
 	return nil
