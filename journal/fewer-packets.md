@@ -27,7 +27,7 @@ So the third column divides the servers' CPU by the generator's in the same run,
 Writes are proposed at every third beat, but each beat that brought one made a round, stamped it, and made another to cover it. That was about four rounds a batch, where two do the same.
 A round is now left to the next beat if, by its usual time and spread, it would still end before the batch. So on a slow network nothing is put off. Nor is it for a write that will not wait for the batch, or for a transaction across ranges, whose prepares must reach other nodes first.
 
-The trial cost the puts' p99 2 ms, because a round that took over 0.5 ms now made the whole batch miss its turn, and not a third of it. In `f0e1ab65` a batch whose round was put off waits up to 1.2 ms for it.
+The trial cost the puts' p99 2 ms, because a round that took over 0.5 ms now made the whole batch miss its turn, and not a third of it. In `f0e1ab65` a batch whose round was put off waits up to 1.2 ms for it. Three later runs, with 200 ranges, had a p99 of 8.1 to 9.1 ms. Their CPU was 2.3 to 2.4 times the generator's, where the trial had 2.1 to 2.2 and the first row 2.5. So the longer wait may have given back about half of the gain, as late entries need syncs of their own. It was not timed alone.
 
 A bare quorum added nothing on top of that. It would also have made every write wait for the slowest of four, and cost a retry whenever one of them died.
 

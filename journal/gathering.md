@@ -53,6 +53,7 @@ Each ran three times beside its parent, on the same crowded cores.
 **A batch waits for its own beat's echo** (`c661d0a1`). A write is stamped only after an echo, so those that the batch's own beat brought used to miss it by a fraction of a millisecond, and wait for the next. A put's p50 went from 7.0, 5.1 and 5.9 ms to 6.3, 4.2 and 5.2, for up to 3% more CPU.
 
 **etcd's clients are read on the beat** (`e4f3a90b`). gRPC read its own sockets, so its requests were never gathered. It now reads from a buffer that the poller fills. The CPU was 0.98, 0.98 and 1.02 times the parent's, but the cores were so crowded that requests gathered anyway.
+On an idle machine, and with every other change since release 0.3.0, the CPU is 0.78 of that release's, and a put's p50 has gone from 3.5 to 6.1 ms.
 gRPC still passes each call through three goroutines, which are over half of such a node's profile. Serving unary calls from the poller would remove them, at the price of an HTTP/2 server of our own, and was not built.
 
 ## The target that was missed
