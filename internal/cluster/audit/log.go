@@ -49,11 +49,13 @@ type Log struct {
 	cfg    Config
 	outbox outbox
 	counts counts
+	// due says that an answer has gone out ahead of its entry.
+	due sched.Signal
 }
 
-// New returns a Log. Its owner must call Flush regularly.
+// New returns a Log. Its owner must call AwaitFlush and Flush in turn.
 func New(cfg Config) *Log {
-	return &Log{cfg: cfg, outbox: outbox{ended: cfg.Saved.GetEntries(), saving: sched.NewMutex(cfg.Runtime)}}
+	return &Log{cfg: cfg, due: cfg.Runtime.NewSignal(), outbox: outbox{ended: cfg.Saved.GetEntries(), saving: sched.NewMutex(cfg.Runtime)}}
 }
 
 // Enabled reports whether the cluster has an audit log.
@@ -87,8 +89,8 @@ func (l *Log) Serve(ctx context.Context, req *pb.Request, handle func(context.Co
 		return nil, pb.Errorf(pb.Code_UNAVAILABLE, "neither the meta range nor another node has taken the change's entry in the audit log")
 	}
 	resp, err := handle(ctx)
-	if e = l.end(e, outcomeOf(resp, err)); e != nil {
-		l.secure(ctx, e, false)
+	if e = l.end(e, outcomeOf(resp, err)); e != nil && !l.secure(ctx, e, false) {
+		l.due.Notify() // perhaps only the request's time has run out
 	}
 	return resp, err
 }
@@ -106,9 +108,10 @@ func clipSource(s *pb.Source) *pb.Source {
 	return &pb.Source{Address: clip(s.GetAddress(), longest), Via: clip(s.GetVia(), longest)}
 }
 
-// FlushEvery is the pause between a node's calls of Flush. A whole cluster makes at most five a second.
-func FlushEvery(nodes int) time.Duration {
-	return max(5*time.Second, time.Duration(nodes)*time.Second/5)
+// AwaitFlush waits until a flush is due, and returns false if ctx has ended. A whole cluster makes about five a second for its counts, at most.
+func (l *Log) AwaitFlush(ctx context.Context, nodes int) bool {
+	l.due.Wait(ctx, sched.Jitter(l.cfg.Runtime, max(5*time.Second, time.Duration(nodes)*time.Second/5)))
+	return ctx.Err() == nil
 }
 
 // Flush passes on to the meta range what the node has gathered. What it cannot is kept for the next call. Calls must not overlap.

@@ -96,7 +96,7 @@ func (n *Node) shareAuditEntry(ctx context.Context, e *pb.AuditEntry) bool {
 }
 
 func (m *member) flushAuditLog() {
-	for sched.Sleep(m.ctx, m.rt, sched.Jitter(m.rt, audit.FlushEvery(len(m.known.Load().Nodes)))) {
+	for m.node.audit.AwaitFlush(m.ctx, len(m.known.Load().Nodes)) {
 		m.stepAuditLog(m.node.audit.Flush)
 	}
 }
