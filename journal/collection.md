@@ -36,7 +36,7 @@ Pebble 2.1.7 cannot. It has no compaction filter, and none of its hooks (block p
 | A fork of Pebble | We would have to keep it. |
 
 So collection reads, and writes deletions. We expected the reading to follow the data, and planned to follow the index of changes instead. But six times the keys with the same writes took it only from 32 to 41 µs a write.
-Recent versions are in the upper levels, and the blocks' times rule out most of the rest. The prototype had gained a third from the index, so we left it.
+Recent versions are in the upper levels, and the blocks' times rule out most of the rest. The prototype had gained a third from the index, so we left it. [Deep data](deep-data.md) took it up later.
 
 ## What the garbage waits for
 

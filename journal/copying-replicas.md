@@ -25,6 +25,8 @@ So two cores could receive about 500 MB/s if the network and the kernel were fre
 **That is twice as fast where the target was 2.5 times, and no clear gain under traffic.** Idle, the receiver's two cores are three quarters busy. Under traffic the [budget](budget.md) sets the pace.
 The receiver was also charged for the time that it waited for each piece. We expected much from ending that, and the last row includes it.
 
+Against release 0.3.0, with 1.2 GB on a crowded machine, two pairs of idle runs gave 70 and 238 MB/s, then 76 and 170.
+
 Not built:
 
 - **Sending tables.** The receiver would only check and ingest them, which by its profile saves about a third of its CPU. But the wire format would then be Pebble's, and the sender, which is the limit when a dead node is rebuilt, would pay more.
