@@ -64,8 +64,8 @@ type links struct {
 func (r *Router) link(node uint32) *link {
 	l, found := r.links.byNode.Load(node)
 	if !found {
-		fresh := &link{throttle: throttle{rt: r.rt, stirred: r.rt.NewSignal()}}
-		fresh.setLimit(maxInFlight)
+		fresh := new(link)
+		fresh.init(r.rt)
 		l, _ = r.links.byNode.LoadOrStore(node, fresh)
 	}
 	return l.(*link)

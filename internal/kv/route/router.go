@@ -7,7 +7,8 @@
 // From the bottom up: directory.go and segment.go are the cache, which package rangemap stores, and lookup.go and
 // finder.go fill it. call.go is one request, try.go sends it once, and judge.go decides what follows a failure.
 // replicas.go aims the tries at a range, and nodes.go at any node.
-// throttle.go holds tries back from a busy node. each.go divides spans among ranges, wide.go asks many with a request
+// throttle.go holds tries back from a busy node, and congestion.go from a full network.
+// each.go divides spans among ranges, wide.go asks many with a request
 // for each node, and get.go and pages.go read across them.
 // identify.go keeps a client to one cluster, relay.go takes tries round a broken link, and links.go round one that
 // a new client has yet to make. origin.go makes a change expire, and replay.go is the receiver's guard against tries
@@ -95,6 +96,7 @@ type Router struct {
 	probes  atomic.Int64
 	replies *sync.Pool
 	links   links
+	retries retries
 }
 
 // New returns a router with an empty directory. It sends nothing until it is used.
@@ -104,6 +106,7 @@ func New(cfg Config) *Router {
 	if r.clock == nil {
 		r.clock = new(highest)
 	}
+	r.retries.init(r.rt)
 	r.identifying = sched.NewMutex(r.rt)
 	r.misses.r, r.misses.serve = r, r.misses.findMissing
 	r.repairs.r, r.repairs.serve = r, r.repairs.repair

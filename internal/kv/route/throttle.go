@@ -98,6 +98,11 @@ type turn struct {
 
 func (a turn) before(b turn) bool { return a.age < b.age || a.age == b.age && a.number < b.number }
 
+func (t *throttle) init(rt sched.Runtime) {
+	t.rt, t.stirred = rt, rt.NewSignal()
+	t.setLimit(maxInFlight)
+}
+
 func (t *throttle) setLimit(limit float64) { t.limit.Store(math.Float64bits(limit)) }
 
 // full may be outdated at once, which lets in one request too many for each processor at most.
@@ -143,18 +148,29 @@ func (t *throttle) await(ctx context.Context, w *waiter) bool {
 // leave gives a place back. resp is nil if the request was not sent.
 func (t *throttle) leave(p place, resp *pb.Response) {
 	bits := t.limit.Load()
-	switch limit := math.Float64frombits(bits); {
+	switch {
 	case resp == nil || p.cuts != t.cuts.Load():
 	case resp.Busy:
 		if t.cuts.CompareAndSwap(p.cuts, p.cuts+1) {
-			t.setLimit(max(minInFlight, fallTo*min(limit, flight(t.flight.Load()).count())))
+			t.fall(fallTo)
 		}
-	case resp.Error == nil && limit < maxInFlight:
-		// A rise that loses a race is dropped, so that it cannot undo a fall.
-		t.limit.CompareAndSwap(bits, math.Float64bits(min(maxInFlight, limit+riseBy/math.Sqrt(limit))))
+	case resp.Error == nil:
+		t.rise(bits)
 	}
 	t.update(func(f flight) flight { return f.without(p.period) })
 	t.stir()
+}
+
+// fall lowers the limit to a share of what is in flight.
+func (t *throttle) fall(share float64) {
+	t.setLimit(max(minInFlight, share*min(math.Float64frombits(t.limit.Load()), flight(t.flight.Load()).count())))
+}
+
+// rise raises the limit from the given bits. A rise that loses a race is dropped, so that it cannot undo a fall.
+func (t *throttle) rise(bits uint64) {
+	if limit := math.Float64frombits(bits); limit < maxInFlight {
+		t.limit.CompareAndSwap(bits, math.Float64bits(min(maxInFlight, limit+riseBy/math.Sqrt(limit))))
+	}
 }
 
 // usher fills free places from the queue, and ends periods, for as long as anyone waits.
@@ -198,32 +214,48 @@ func (t *throttle) admit(w *waiter) {
 
 var errThrottled = pb.Errorf(pb.Code_OVERLOADED, "it is too busy, and earlier requests are still waiting to be sent to it")
 
+// isTraffic reports whether the call reads or writes a user's keys.
+func (c *call) isTraffic() bool {
+	return !c.req.Meta && (c.txn != nil || c.req.GetGet() != nil || c.req.GetPage() != nil)
+}
+
+// awaitPlace returns a place in a throttle, and the time that is then left for the try. If that is 0 the call has no place.
+// Either it has run out of time, and gets a refusal with the error full, or its choice of node is outdated.
+func (c *call) awaitPlace(t *throttle, urgent bool, timeout time.Duration, outdated func() bool, full *pb.Error) (_ place, left time.Duration, refusal *pb.Response) {
+	p, w := t.enter(urgent, c.age)
+	if w == nil {
+		return p, timeout, nil
+	}
+	if c.bound(); !t.await(c.ctx, w) {
+		return p, 0, &pb.Response{Error: full}
+	}
+	// The head of a long queue is about to give up, and would be served for nothing.
+	p, timeout = w.place, c.timeLeft()
+	if timeout == 0 || c.r.rt.Remaining(c.ctx) < min(c.budget/8, lastTry) {
+		t.leave(p, nil)
+		sched.Sleep(c.ctx, c.r.rt, lastTry)
+		return p, 0, &pb.Response{Error: full}
+	}
+	if outdated() {
+		t.leave(p, nil)
+		return p, 0, nil
+	}
+	return p, timeout, nil
+}
+
 // tryInTurn is try for a request to a range. If that is a user's, it first waits for a place.
 // It returns nil, with nothing sent, if by then the choice of node is outdated.
 func (c *call) tryInTurn(node uint32, timeout time.Duration, outdated func() bool) *pb.Response {
-	if c.req.Meta || c.txn == nil && c.req.GetGet() == nil && c.req.GetPage() == nil {
+	if !c.isTraffic() {
 		return c.try(target{node: node}, timeout)
 	}
 	// The later steps of an update have had their wait, and others may be queueing for their keys.
 	urgent := len(c.causes) == 0 && (c.txn.GetYields() || c.req.GetGet().GetClaim() != nil)
 	l := c.r.link(node)
 	t := &l.throttle
-	p, w := t.enter(urgent, c.age)
-	if w != nil {
-		if c.bound(); !t.await(c.ctx, w) {
-			return &pb.Response{Error: errThrottled}
-		}
-		// The head of a long queue is about to give up, and would be served for nothing.
-		p, timeout = w.place, c.timeLeft()
-		if timeout == 0 || c.r.rt.Remaining(c.ctx) < min(c.budget/8, lastTry) {
-			t.leave(p, nil)
-			sched.Sleep(c.ctx, c.r.rt, lastTry)
-			return &pb.Response{Error: errThrottled}
-		}
-		if outdated() {
-			t.leave(p, nil)
-			return nil
-		}
+	p, timeout, refusal := c.awaitPlace(t, urgent, timeout, outdated, errThrottled)
+	if timeout == 0 {
+		return refusal
 	}
 	via := c.passer(node, l)
 	resp := c.tryVia(target{node: node}, via, timeout)
