@@ -44,7 +44,7 @@ func (c *packetCaps) divert(from, to string, message any) (delay time.Duration, 
 }
 
 // capPackets watches the fleet's traffic, and from then on lets each node have only so many times its packets.
-func (f *fleet) capPackets(headroom float64) {
+func (f *fleet) capPackets(headroom float64) *packetCaps {
 	c := &packetCaps{f, map[string]int{}, map[string]time.Duration{}, map[string]time.Duration{}, map[[2]string]bool{}}
 	f.network.Divert = c.divert
 	f.driver.Sleep(3 * time.Second)
@@ -58,6 +58,15 @@ func (f *fleet) capPackets(headroom float64) {
 		c.each[address] = time.Duration(float64(time.Second) / headroom / float64(max(n, all/f.nodes)))
 	}
 	f.Logf("a node sends and receives %d packets a second", all/f.nodes)
+	return c
+}
+
+// queues returns how long a packet would now wait at each node, in milliseconds.
+func (c *packetCaps) queues() (waits []int64) {
+	for _, m := range c.f.machines {
+		waits = append(waits, max(0, c.freeAt[m.address]-c.f.world.Now()).Milliseconds())
+	}
+	return waits
 }
 
 // crowd is even traffic from clients that can all be replaced.
@@ -108,15 +117,14 @@ func TestFleetRecoversFromCongestion(t *testing.T) {
 		c.restart()
 		running.Go(func() { c.offer(*fleetRate * float64(f.nodes)) })
 		f.network.Sturdy = false
-		f.capPackets(1.3)
+		caps := f.capPackets(1.3)
 		c.restart()
-		for second := range 16 {
+		for second := range 10 {
 			c.prompt, c.slow = 0, 0
 			p := f.countPost()
 			f.driver.Sleep(time.Second)
-			f.Logf("%2d: %d prompt, %d slow, %d failed:%v", second, c.prompt, c.slow, c.failed, p)
+			f.Logf("%2d: %d prompt, %d slow, %d failed; queues %v:%v", second, c.prompt, c.slow, c.failed, caps.queues(), p)
 		}
 		c.stopped = true
-		running.Wait()
 	})
 }

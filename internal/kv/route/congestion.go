@@ -1,6 +1,8 @@
 package route
 
 import (
+	"context"
+	"math"
 	"sync/atomic"
 	"time"
 
@@ -37,31 +39,44 @@ func (c *call) tryPaced(s *search, node uint32, timeout time.Duration, outdated 
 	if !r.hasManyNodes() || s.probe == nil && (!c.isTraffic() || !c.isSmall()) {
 		return c.tryInTurn(node, timeout, outdated)
 	}
-	if s.probe == nil && s.waits == 0 && c.timeouts == 0 {
-		sent := r.rt.Mono()
-		resp := c.tryInTurn(node, timeout, outdated)
-		if code := resp.GetError().GetCode(); code == pb.Code_NOT_LEADER || code == pb.Code_INTERRUPTED {
-			t.cutIfLate(sent)
+	first := s.probe == nil && s.waits == 0 && c.timeouts == 0
+	if !first || t.jammed() {
+		p, left, refusal := c.awaitPlace(&t.throttle, false, timeout, outdated, errCongested)
+		if timeout = left; timeout == 0 {
+			return refusal
 		}
-		return resp
+		defer t.leave(p, nil)
 	}
-	p, timeout, refusal := c.awaitPlace(&t.throttle, false, timeout, outdated, errCongested)
-	if timeout == 0 {
-		return refusal
-	}
-	defer t.leave(p, nil)
 	sent := r.rt.Mono()
 	resp := c.tryInTurn(node, timeout, outdated)
-	switch took := r.rt.Mono() - sent; {
-	case resp.GetClock() != 0 && t.isPrompt(took):
+	switch code := resp.GetError().GetCode(); {
+	case resp == nil:
+	case first && resp.Error == nil, resp.Clock != 0 && t.isPrompt(r.rt.Mono()-sent):
 		t.rise(t.limit.Load())
-	case s.probe == nil: // a follower keeps a probe until it has a leader, so its lateness says nothing of the network
+	case s.probe != nil: // a follower keeps a probe until it has a leader, so its lateness says nothing of the network
+	case !first, code == pb.Code_NOT_LEADER, code == pb.Code_INTERRUPTED:
 		t.cutIfLate(sent)
 	}
 	if s.probe != nil {
 		c.age = r.clock.Now() // a range that stays down must not keep the head of the queue
 	}
 	return resp
+}
+
+// jammed reports whether hardly any try has succeeded since the limit last fell.
+func (t *retries) jammed() bool { return math.Float64frombits(t.limit.Load()) < 2*minInFlight }
+
+// paced runs f, which sends requests that no call is charged for. In a jam it first waits for its turn.
+func (r *Router) paced(f func()) {
+	if t := &r.retries; t.jammed() {
+		p, w := t.enter(false, r.clock.Now())
+		if w != nil {
+			t.await(context.Background(), w)
+			p = w.place
+		}
+		defer t.leave(p, nil)
+	}
+	f()
 }
 
 // isPrompt judges the time that a node took to answer, and remembers the shortest.
