@@ -2,6 +2,7 @@ package sim
 
 import (
 	"context"
+	"flag"
 	"fmt"
 	"testing"
 	"time"
@@ -14,6 +15,8 @@ import (
 // A cloud caps each machine's packets a second. What waits for that cap is in a queue that the node cannot see, so it never says
 // that it is busy, and its heartbeats wait there too. If they wait long enough, ranges lose their leaders. The clients must then
 // send less than before, and not more, or the queue never empties.
+
+var hang = flag.Duration("hang", 1400*time.Millisecond, "")
 
 // packetCaps gives each node one queue for all that it sends and receives.
 type packetCaps struct {
@@ -40,7 +43,8 @@ func (c *packetCaps) divert(from, to string, message any) (delay time.Duration, 
 			delay = max(delay, c.freeAt[end]-now)
 		}
 	}
-	return delay, false
+	_, answer := message.(*pb.Response)
+	return delay, answer && delay > *hang // by then the transport has hung up
 }
 
 // capPackets watches the fleet's traffic, and from then on lets each node have only so many times its packets.
@@ -116,10 +120,9 @@ func TestFleetRecoversFromCongestion(t *testing.T) {
 		c, running := &crowd{f: f, clients: make([]*client.Client, *fleetClients)}, sched.NewGroup(f.driver)
 		c.restart()
 		running.Go(func() { c.offer(*fleetRate * float64(f.nodes)) })
-		f.network.Sturdy = false
 		caps := f.capPackets(1.3)
 		c.restart()
-		for second := range 10 {
+		for second := range 14 {
 			c.prompt, c.slow = 0, 0
 			p := f.countPost()
 			f.driver.Sleep(time.Second)

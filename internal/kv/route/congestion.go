@@ -1,8 +1,7 @@
 package route
 
 import (
-	"context"
-	"math"
+	"math/bits"
 	"sync/atomic"
 	"time"
 
@@ -13,89 +12,124 @@ import (
 // and then each call costs probes and further tries. Among thousands of ranges few calls share a probe. Clients would send
 // several times their usual traffic just when there is no room for it, and the cluster would stay down for as long as they ran.
 //
-// So a client of a large cluster sends all of that extra traffic through one throttle, whichever node it is for. The limit falls
-// while tries are answered late, and rises with each prompt answer, even a refusal. A call's first try never waits here.
+// So a client of a large cluster watches for congestion: more nodes say late that they do not lead than answer promptly.
+// A dead node says nothing, so no failover looks like that. From then on all its tries and probes share one window, as TCP's
+// packets do. That shrinks while most answers are late, and grows with each prompt one. It is lifted once no call waits for it.
 
 const (
 	// lateBy is how much longer than two of its quickest round trips a client waits before an answer counts as late.
-	// Queues of this length are well short of costing a leader its lease.
+	// Queues of this length are well short of costing a leader its lease. It is also how often the answers are judged.
 	lateBy = 100 * time.Millisecond
-	// While answers are late, the limit falls to this share in each lateBy.
-	lateFallTo = 0.7
+	// fewestRefusers is how many nodes must refuse late in that time to show congestion.
+	fewestRefusers = 3
+	// The window opens at firstWindow. In a round trip it falls to the share windowFallTo, or rises by windowRiseBy times its square root.
+	firstWindow, windowFallTo, windowRiseBy = 8, 0.7, 0.25
+	// windowAge takes the place of inFlightAge. It is longer than the queues that the window is to prevent.
+	windowAge = 400 * time.Millisecond
+	// The window stays for at least shortestCongestion. After longestCongestion it no longer shrinks, since answers that are
+	// still late, and cost no leader, are late for some other reason.
+	shortestCongestion, longestCongestion = 2 * time.Second, 20 * time.Second
 )
 
-// retries limits a router's probes, and the tries that follow a failure to find a leader.
-type retries struct {
-	throttle
-	// quickest is the shortest time in which a node has answered one, or 0. nextCut is on the monotonic clock.
-	quickest, nextCut atomic.Int64
+// congestion notices that the network is full, and then limits all that a router has in flight.
+type congestion struct {
+	window throttle
+	// seen is when congestion was last seen, or 0 while the window is lifted. lastPrompt is about when an answer was last prompt.
+	// All three are on the monotonic clock.
+	seen, lastPrompt, nextVerdict atomic.Int64
+	// quickest is the shortest time in which a node has answered, or 0.
+	quickest atomic.Int64
+	// These are the nodes that have answered since the last verdict. Those that refused are also late.
+	prompt, late, refused, silent nodeSet
 }
 
-var errCongested = pb.Errorf(pb.Code_OVERLOADED, "the cluster is answering slowly, and earlier requests are still waiting to be tried again")
+// nodeSet has a bit for each node, which many nodes may share.
+type nodeSet struct{ bits atomic.Uint64 }
 
-// tryPaced is tryInTurn, after a wait among the router's retries if this try is one. Like that, it may return nil with nothing sent.
-func (c *call) tryPaced(s *search, node uint32, timeout time.Duration, outdated func() bool) *pb.Response {
-	r, t := c.r, &c.r.retries
+func (s *nodeSet) add(node uint32) {
+	if bit := uint64(1) << (node % 64); s.bits.Load()&bit == 0 { // most calls write nothing, and so share no cache line
+		s.bits.Or(bit)
+	}
+}
+
+func (s *nodeSet) take() int { return bits.OnesCount64(s.bits.Swap(0)) }
+
+var errCongested = pb.Errorf(pb.Code_OVERLOADED, "the network is congested, and earlier requests are still waiting to be sent")
+
+// tryInWindow is tryInTurn, after a wait for the window if there is congestion. Like that, it may return nil with nothing sent.
+func (c *call) tryInWindow(s *search, node uint32, timeout time.Duration, outdated func() bool) *pb.Response {
+	r, g := c.r, &c.r.congestion
 	if !r.hasManyNodes() || s.probe == nil && (!c.isTraffic() || !c.isSmall()) {
 		return c.tryInTurn(node, timeout, outdated)
 	}
-	first := s.probe == nil && s.waits == 0 && c.timeouts == 0
-	if !first || t.jammed() {
-		p, left, refusal := c.awaitPlace(&t.throttle, false, timeout, outdated, errCongested)
+	if g.seen.Load() != 0 {
+		if s.probe != nil {
+			c.age = 0 // calls are waiting for it
+			if s.trouble.failures.Load() > 0 {
+				c.age = r.clock.Now() // but a range that stays down must not keep the head of the queue
+			}
+		}
+		p, left, refusal := c.awaitPlace(&g.window, false, timeout, outdated, errCongested)
 		if timeout = left; timeout == 0 {
 			return refusal
 		}
-		defer t.leave(p, nil)
+		defer g.window.leave(p, nil)
 	}
 	sent := r.rt.Mono()
 	resp := c.tryInTurn(node, timeout, outdated)
+	now := r.rt.Mono()
 	switch code := resp.GetError().GetCode(); {
-	case resp == nil:
-	case first && resp.Error == nil, resp.Clock != 0 && t.isPrompt(r.rt.Mono()-sent):
-		t.rise(t.limit.Load())
-	case s.probe != nil: // a follower keeps a probe until it has a leader, so its lateness says nothing of the network
-	case !first, code == pb.Code_NOT_LEADER, code == pb.Code_INTERRUPTED:
-		t.cutIfLate(sent)
+	case code == pb.Code_INTERRUPTED:
+		g.silent.add(node)
+	case resp.GetClock() != 0:
+		g.observe(node, sent, now, s.probe != nil, code == pb.Code_NOT_LEADER)
 	}
-	if s.probe != nil {
-		c.age = r.clock.Now() // a range that stays down must not keep the head of the queue
+	if next := g.nextVerdict.Load(); int64(now) >= next && g.nextVerdict.CompareAndSwap(next, int64(now+lateBy)) {
+		g.judge(now)
 	}
 	return resp
 }
 
-// jammed reports whether hardly any try has succeeded since the limit last fell.
-func (t *retries) jammed() bool { return math.Float64frombits(t.limit.Load()) < 2*minInFlight }
-
-// paced runs f, which sends requests that no call is charged for. In a jam it first waits for its turn.
-func (r *Router) paced(f func()) {
-	if t := &r.retries; t.jammed() {
-		p, w := t.enter(false, r.clock.Now())
-		if w != nil {
-			t.await(context.Background(), w)
-			p = w.place
-		}
-		defer t.leave(p, nil)
+// observe takes in one answer.
+func (g *congestion) observe(node uint32, sent, now time.Duration, toProbe, refusal bool) {
+	took, quickest := now-sent, g.quickest.Load()
+	if quickest == 0 || int64(took) < quickest {
+		g.quickest.CompareAndSwap(quickest, int64(took))
 	}
-	f()
-}
-
-// isPrompt judges the time that a node took to answer, and remembers the shortest.
-func (t *retries) isPrompt(took time.Duration) bool {
-	if quickest := t.quickest.Load(); quickest == 0 || int64(took) < quickest {
-		t.quickest.CompareAndSwap(quickest, int64(took))
+	seen, late := time.Duration(g.seen.Load()), took > lateBy+2*time.Duration(quickest)
+	switch {
+	case !late:
+		g.prompt.add(node)
+	case toProbe: // a follower keeps a probe until it has a leader
+	case refusal:
+		g.refused.add(node)
+		fallthrough
+	default:
+		g.late.add(node)
 	}
-	return !t.isLate(took)
+	if seen != 0 && (!late || now-seen > longestCongestion) && g.window.full() {
+		g.window.rise(g.window.limit.Load(), windowRiseBy)
+	}
 }
 
-func (t *retries) isLate(took time.Duration) bool {
-	return took > lateBy+min(2*time.Duration(t.quickest.Load()), farthest)
-}
-
-const farthest = 200 * time.Millisecond
-
-func (t *retries) cutIfLate(sent time.Duration) {
-	now, next := t.rt.Mono(), t.nextCut.Load()
-	if t.isLate(now-sent) && int64(now) >= next && t.nextCut.CompareAndSwap(next, int64(now+lateBy)) {
-		t.fall(lateFallTo)
+// judge imposes, shrinks or lifts the window, by the answers since it last ran.
+func (g *congestion) judge(now time.Duration) {
+	prompt, late, refused := g.prompt.take(), g.late.take(), g.refused.take()
+	if silent := g.silent.take(); prompt > 0 {
+		g.lastPrompt.Store(int64(now))
+	} else if now-time.Duration(g.lastPrompt.Load()) > replacedAfter { // by now the successors of dead nodes would answer
+		refused = max(refused, silent)
+		late = max(late, silent)
+	}
+	if refused >= fewestRefusers && refused > prompt && g.seen.Swap(int64(now)) == 0 {
+		g.window.setLimit(firstWindow)
+		return
+	}
+	switch seen := time.Duration(g.seen.Load()); {
+	case seen == 0:
+	case late > prompt && now-seen <= longestCongestion:
+		g.window.fall(windowFallTo)
+	case now-seen >= shortestCongestion && g.window.waiting.Load() == 0:
+		g.seen.Store(0)
 	}
 }

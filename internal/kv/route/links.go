@@ -65,7 +65,7 @@ func (r *Router) link(node uint32) *link {
 	l, found := r.links.byNode.Load(node)
 	if !found {
 		fresh := new(link)
-		fresh.init(r.rt)
+		fresh.init(r.rt, inFlightAge)
 		l, _ = r.links.byNode.LoadOrStore(node, fresh)
 	}
 	return l.(*link)

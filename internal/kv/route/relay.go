@@ -143,14 +143,13 @@ func (r *Router) startSearch(node uint32, d *detour, seg segment) {
 	if seg.Known() {
 		peers = seg.Range().Members
 	}
-	search := func() {
+	r.rt.Go(func() {
 		via, found := r.firstPath(context.Background(), node, []target{{}})
 		if !found {
 			via, found = r.firstPath(context.Background(), node, r.relays(node, known, peers))
 		}
 		r.endSearch(node, d, via, found)
-	}
-	r.rt.Go(func() { r.paced(search) })
+	})
 }
 
 func (r *Router) endSearch(node uint32, d *detour, via target, found bool) {

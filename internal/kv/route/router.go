@@ -93,10 +93,10 @@ type Router struct {
 	// favourite last answered a request that any node could. Staying with it saves connections.
 	favourite atomic.Pointer[target]
 	// probes counts the ranges that are being polled for a leader.
-	probes  atomic.Int64
-	replies *sync.Pool
-	links   links
-	retries retries
+	probes     atomic.Int64
+	replies    *sync.Pool
+	links      links
+	congestion congestion
 }
 
 // New returns a router with an empty directory. It sends nothing until it is used.
@@ -106,7 +106,7 @@ func New(cfg Config) *Router {
 	if r.clock == nil {
 		r.clock = new(highest)
 	}
-	r.retries.init(r.rt)
+	r.congestion.window.init(r.rt, windowAge)
 	r.identifying = sched.NewMutex(r.rt)
 	r.misses.r, r.misses.serve = r, r.misses.findMissing
 	r.repairs.r, r.repairs.serve = r, r.repairs.repair

@@ -34,6 +34,8 @@ const (
 // another at once, and a line for a mutex that long takes hundreds of milliseconds to clear.
 type throttle struct {
 	rt sched.Runtime
+	// A request stops counting after one or two periods.
+	period time.Duration
 
 	limit  atomic.Uint64 // the bits of a float64
 	flight atomic.Uint64 // a flight
@@ -98,8 +100,8 @@ type turn struct {
 
 func (a turn) before(b turn) bool { return a.age < b.age || a.age == b.age && a.number < b.number }
 
-func (t *throttle) init(rt sched.Runtime) {
-	t.rt, t.stirred = rt, rt.NewSignal()
+func (t *throttle) init(rt sched.Runtime, period time.Duration) {
+	t.rt, t.period, t.stirred = rt, period, rt.NewSignal()
 	t.setLimit(maxInFlight)
 }
 
@@ -155,7 +157,7 @@ func (t *throttle) leave(p place, resp *pb.Response) {
 			t.fall(fallTo)
 		}
 	case resp.Error == nil:
-		t.rise(bits)
+		t.rise(bits, riseBy)
 	}
 	t.update(func(f flight) flight { return f.without(p.period) })
 	t.stir()
@@ -167,9 +169,9 @@ func (t *throttle) fall(share float64) {
 }
 
 // rise raises the limit from the given bits. A rise that loses a race is dropped, so that it cannot undo a fall.
-func (t *throttle) rise(bits uint64) {
+func (t *throttle) rise(bits uint64, by float64) {
 	if limit := math.Float64frombits(bits); limit < maxInFlight {
-		t.limit.CompareAndSwap(bits, math.Float64bits(min(maxInFlight, limit+riseBy/math.Sqrt(limit))))
+		t.limit.CompareAndSwap(bits, math.Float64bits(min(maxInFlight, limit+by/math.Sqrt(limit))))
 	}
 }
 
@@ -180,7 +182,7 @@ func (t *throttle) usher() {
 		now := t.rt.Mono()
 		if now >= t.periodEnds {
 			t.update(flight.aged)
-			t.periodEnds = now + inFlightAge
+			t.periodEnds = now + t.period
 		}
 		for _, w := range slices.Backward(t.takeArrivals()) {
 			seen++
