@@ -2,7 +2,6 @@ package sim
 
 import (
 	"context"
-	"flag"
 	"fmt"
 	"testing"
 	"time"
@@ -16,18 +15,22 @@ import (
 // that it is busy, and its heartbeats wait there too. If they wait long enough, ranges lose their leaders. The clients must then
 // send less than before, and not more, or the queue never empties.
 
-var hang = flag.Duration("hang", 1400*time.Millisecond, "")
-
 // packetCaps gives each node one queue for all that it sends and receives.
 type packetCaps struct {
-	f            *fleet
-	counted      map[string]int
+	f *fleet
+	// headroom is how many times its usual packets a node may have. each is the time between those.
+	headroom     float64
 	each, freeAt map[string]time.Duration
+	counted      map[string]int
 	connected    map[[2]string]bool
 }
 
-// handshakePackets is what TCP and TLS exchange before a connection's first request.
-const handshakePackets = 8
+const (
+	// handshakePackets is what TCP and TLS exchange before a connection's first request.
+	handshakePackets = 8
+	// hangUp is the longest that the transport waits for a slow node.
+	hangUp = 1400 * time.Millisecond
+)
 
 func (c *packetCaps) divert(from, to string, message any) (delay time.Duration, lose bool) {
 	packets, now := 1, c.f.world.Now()
@@ -39,17 +42,17 @@ func (c *packetCaps) divert(from, to string, message any) (delay time.Duration, 
 	for _, end := range []string{from, to} {
 		if c.f.at(end) != nil {
 			c.counted[end] += packets
-			c.freeAt[end] = max(c.freeAt[end], now) + time.Duration(packets)*c.each[end]
+			c.freeAt[end] = max(c.freeAt[end], now) + time.Duration(float64(packets)*float64(c.each[end])/c.headroom)
 			delay = max(delay, c.freeAt[end]-now)
 		}
 	}
 	_, answer := message.(*pb.Response)
-	return delay, answer && delay > *hang // by then the transport has hung up
+	return delay, answer && delay > hangUp
 }
 
-// capPackets watches the fleet's traffic, and from then on lets each node have only so many times its packets.
-func (f *fleet) capPackets(headroom float64) *packetCaps {
-	c := &packetCaps{f, map[string]int{}, map[string]time.Duration{}, map[string]time.Duration{}, map[[2]string]bool{}}
+// capPackets watches the fleet's traffic to learn each node's usual packets.
+func (f *fleet) capPackets() *packetCaps {
+	c := &packetCaps{f, 1, map[string]time.Duration{}, map[string]time.Duration{}, map[string]int{}, map[[2]string]bool{}}
 	f.network.Divert = c.divert
 	f.driver.Sleep(3 * time.Second)
 	clear(c.counted)
@@ -59,7 +62,7 @@ func (f *fleet) capPackets(headroom float64) *packetCaps {
 		all += n
 	}
 	for address, n := range c.counted {
-		c.each[address] = time.Duration(float64(time.Second) / headroom / float64(max(n, all/f.nodes)))
+		c.each[address] = time.Second / time.Duration(max(n, all/f.nodes))
 	}
 	f.Logf("a node sends and receives %d packets a second", all/f.nodes)
 	return c
@@ -114,19 +117,30 @@ func (c *crowd) offer(rate float64) {
 	calls.Wait()
 }
 
+// The network carries a third of the packets for two seconds, and every client restarts. After that it has room to spare.
 func TestFleetRecoversFromCongestion(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it makes 50,000 calls")
+	}
 	t.Parallel()
-	inFleet(t, *fleetNodes, *fleetRanges, 0, func(f *fleet) {
-		c, running := &crowd{f: f, clients: make([]*client.Client, *fleetClients)}, sched.NewGroup(f.driver)
+	const nodes, rate = 9, 3600
+	inFleet(t, nodes, 100, 0, func(f *fleet) {
+		c := &crowd{f: f, clients: make([]*client.Client, 24)}
 		c.restart()
-		running.Go(func() { c.offer(*fleetRate * float64(f.nodes)) })
-		caps := f.capPackets(1.3)
+		f.driver.Go(func() { c.offer(rate) })
+		caps := f.capPackets()
+		caps.headroom = 0.3
 		c.restart()
-		for second := range 14 {
+		f.driver.Sleep(2 * time.Second)
+		caps.headroom = 1.6
+		for second := 1; second == 1 || c.slow > c.prompt/100 || c.prompt < rate/2; second++ {
 			c.prompt, c.slow = 0, 0
 			p := f.countPost()
 			f.driver.Sleep(time.Second)
-			f.Logf("%2d: %d prompt, %d slow, %d failed; queues %v:%v", second, c.prompt, c.slow, c.failed, caps.queues(), p)
+			f.Logf("second %d: %d calls were prompt and %d slow, and the queues are %v ms:%v", second, c.prompt, c.slow, caps.queues(), p)
+			if second == 1 && p.byKind["NOT_LEADER"] == nil || second == 45 {
+				f.fail("scenario", "%d s after the congestion, %d calls were prompt and %d slow, and %d have failed:%v", second, c.prompt, c.slow, c.failed, p)
+			}
 		}
 		c.stopped = true
 	})

@@ -13,13 +13,16 @@ import (
 // several times their usual traffic just when there is no room for it, and the cluster would stay down for as long as they ran.
 //
 // So a client of a large cluster watches for congestion: more nodes say late that they do not lead than answer promptly.
-// A dead node says nothing, so no failover looks like that. From then on all its tries and probes share one window, as TCP's
-// packets do. That shrinks while most answers are late, and grows with each prompt one. It is lifted once no call waits for it.
+// A dead node says nothing, so no failover looks like that. Silence counts only if no node at all has been prompt for longer
+// than a failover takes. From then on all the client's tries and probes share one window, as TCP's packets do.
+// That shrinks while most answers are late, and grows with each prompt one. It is lifted once no call waits for it.
 
 const (
 	// lateBy is how much longer than two of its quickest round trips a client waits before an answer counts as late.
 	// Queues of this length are well short of costing a leader its lease. It is also how often the answers are judged.
 	lateBy = 100 * time.Millisecond
+	// longestRoundTrip caps the quickest, since a client that starts amid congestion has never seen the network empty.
+	longestRoundTrip = 50 * time.Millisecond
 	// fewestRefusers is how many nodes must refuse late in that time to show congestion.
 	fewestRefusers = 3
 	// The window opens at firstWindow. In a round trip it falls to the share windowFallTo, or rises by windowRiseBy times its square root.
@@ -39,7 +42,7 @@ type congestion struct {
 	seen, lastPrompt, nextVerdict atomic.Int64
 	// quickest is the shortest time in which a node has answered, or 0.
 	quickest atomic.Int64
-	// These are the nodes that have answered since the last verdict. Those that refused are also late.
+	// These are the nodes that have been tried since the last verdict. Those that refused are also late.
 	prompt, late, refused, silent nodeSet
 }
 
@@ -96,7 +99,7 @@ func (g *congestion) observe(node uint32, sent, now time.Duration, toProbe, refu
 	if quickest == 0 || int64(took) < quickest {
 		g.quickest.CompareAndSwap(quickest, int64(took))
 	}
-	seen, late := time.Duration(g.seen.Load()), took > lateBy+2*time.Duration(quickest)
+	seen, late := time.Duration(g.seen.Load()), took > lateBy+2*min(time.Duration(quickest), longestRoundTrip)
 	switch {
 	case !late:
 		g.prompt.add(node)

@@ -27,6 +27,9 @@ const (
 	// greetEvery spaces a client's greetings. The next also waits for the answer to the last, for up to greetWait,
 	// so clients slow down together when handshakes are short of CPU.
 	greetEvery, greetWait = 10 * time.Millisecond, 100 * time.Millisecond
+	// That wait is shorter for each greetBacklog nodes that are queued. One at a time, a busy client that is far from 300 nodes
+	// would have its calls passed on for half a minute, and each such call takes three times the nodes' packets.
+	greetBacklog = 4
 	// A node is also greeted if a call that is passed on to it has had no answer for passPatience, but only one each suspectEvery.
 	passPatience, suspectEvery = 100 * time.Millisecond, time.Second
 	// homeWait is how long a new client waits for the node that it has picked to answer its lookups.
@@ -160,12 +163,12 @@ func (r *Router) greetSoon(node uint32) {
 		return
 	}
 	r.rt.Go(func() {
-		for more := true; more; {
+		for queued := 1; queued > 0; {
 			began := r.rt.Mono()
-			r.greet(node, greetWait)
+			r.greet(node, greetWait/time.Duration(1+queued/greetBacklog))
 			sched.Sleep(context.Background(), r.rt, began+greetEvery-r.rt.Mono())
 			ls.mu.Lock()
-			if ls.queue, more = ls.queue[1:], len(ls.queue) > 1; more {
+			if ls.queue, queued = ls.queue[1:], len(ls.queue)-1; queued > 0 {
 				node = ls.queue[0]
 			}
 			ls.mu.Unlock()
