@@ -138,7 +138,7 @@ func TestFleetRecoversFromCongestion(t *testing.T) {
 			p := f.countPost()
 			f.driver.Sleep(time.Second)
 			f.Logf("second %d: %d calls were prompt and %d slow, and the queues are %v ms:%v", second, c.prompt, c.slow, caps.queues(), p)
-			if second == 1 && p.byKind["NOT_LEADER"] == nil || second == 45 {
+			if second == 1 && p.byKind["NOT_LEADER"] == nil || second == 60 {
 				f.fail("scenario", "%d s after the congestion, %d calls were prompt and %d slow, and %d have failed:%v", second, c.prompt, c.slow, c.failed, p)
 			}
 		}

@@ -15,7 +15,7 @@ import (
 // So a client of a large cluster watches for congestion: more nodes say late that they do not lead than answer promptly.
 // A dead node says nothing, so no failover looks like that. Silence counts only if no node at all has been prompt for longer
 // than a failover takes. From then on all the client's tries and probes share one window, as TCP's packets do.
-// That shrinks while most answers are late, and grows with each prompt one. It is lifted once no call waits for it.
+// That shrinks while some nodes answer only late, and grows with each prompt answer. It is lifted once no call waits for it.
 
 const (
 	// lateBy is how much longer than two of its quickest round trips a client waits before an answer counts as late.
@@ -27,13 +27,16 @@ const (
 	fewestRefusers = 3
 	// The window opens at firstWindow. In a round trip it falls to the share windowFallTo, or rises by windowRiseBy times its square root.
 	firstWindow, windowFallTo, windowRiseBy = 8, 0.7, 0.25
+	// It falls if one node is late for every lateShare that are prompt. Leaders are uneven after so many elections, and the
+	// busiest nodes would lose theirs again.
+	lateShare = 8
 	// windowAge takes the place of inFlightAge. It is longer than the queues that the window is to prevent.
 	windowAge = 400 * time.Millisecond
 	// swampedFor is how long a node that has refused late is asked last.
 	swampedFor = time.Second
 	// The window stays for at least shortestCongestion. After longestCongestion it no longer shrinks, since answers that are
 	// still late, and cost no leader, are late for some other reason.
-	shortestCongestion, longestCongestion = 2 * time.Second, 20 * time.Second
+	shortestCongestion, longestCongestion = 2 * time.Second, time.Minute
 )
 
 // congestion notices that the network is full, and then limits all that a router has in flight.
@@ -129,6 +132,7 @@ func (g *congestion) observe(node uint32, sent, now time.Duration, toProbe, refu
 
 // judge imposes, shrinks or lifts the window, by the answers since it last ran.
 func (g *congestion) judge(now time.Duration) {
+	g.late.bits.And(^g.prompt.bits.Load()) // if a node was prompt too, some requests were only slow to serve
 	prompt, late, refused := g.prompt.take(), g.late.take(), g.refused.take()
 	if silent := g.silent.take(); prompt > 0 {
 		g.lastPrompt.Store(int64(now))
@@ -142,7 +146,7 @@ func (g *congestion) judge(now time.Duration) {
 	}
 	switch seen := time.Duration(g.seen.Load()); {
 	case seen == 0:
-	case late > prompt && now-seen <= longestCongestion:
+	case late*lateShare > prompt && now-seen <= longestCongestion:
 		g.window.fall(windowFallTo)
 	case now-seen >= shortestCongestion && g.window.waiting.Load() == 0:
 		g.seen.Store(0)
