@@ -32,8 +32,6 @@ const (
 	lateShare = 8
 	// windowAge takes the place of inFlightAge. It is longer than the queues that the window is to prevent.
 	windowAge = 400 * time.Millisecond
-	// swampedFor is how long a node that has refused late is asked last.
-	swampedFor = time.Second
 	// The window stays for at least shortestCongestion. After longestCongestion it no longer shrinks, since answers that are
 	// still late, and cost no leader, are late for some other reason.
 	shortestCongestion, longestCongestion = 2 * time.Second, time.Minute
@@ -90,10 +88,7 @@ func (c *call) tryInWindow(s *search, node uint32, timeout time.Duration, outdat
 	case code == pb.Code_INTERRUPTED:
 		g.silent.add(node)
 	case resp.GetClock() != 0:
-		refusal := code == pb.Code_NOT_LEADER
-		if late := g.observe(node, sent, now, s.probe != nil, refusal); late && refusal && s.probe == nil && g.seen.Load() != 0 {
-			r.link(node).swampedUntil.Store(int64(now + swampedFor))
-		}
+		g.observe(node, sent, now, s.probe != nil, code == pb.Code_NOT_LEADER)
 	}
 	if next := g.nextVerdict.Load(); int64(now) >= next && g.nextVerdict.CompareAndSwap(next, int64(now+lateBy)) {
 		g.judge(now)
@@ -101,14 +96,8 @@ func (c *call) tryInWindow(s *search, node uint32, timeout time.Duration, outdat
 	return resp
 }
 
-// swamped reports whether a node has lately been slow to say that it does not lead, amid congestion. It has then probably lost
-// all its ranges, and cannot win them back while every client still asks it first about each.
-func (r *Router) swamped(node uint32) bool {
-	return r.congestion.seen.Load() != 0 && node != 0 && int64(r.rt.Mono()) < r.link(node).swampedUntil.Load()
-}
-
-// observe takes in one answer, and reports whether it was late.
-func (g *congestion) observe(node uint32, sent, now time.Duration, toProbe, refusal bool) bool {
+// observe takes in one answer.
+func (g *congestion) observe(node uint32, sent, now time.Duration, toProbe, refusal bool) {
 	took, quickest := now-sent, g.quickest.Load()
 	if quickest == 0 || int64(took) < quickest {
 		g.quickest.CompareAndSwap(quickest, int64(took))
@@ -127,7 +116,6 @@ func (g *congestion) observe(node uint32, sent, now time.Duration, toProbe, refu
 	if seen != 0 && (!late || now-seen > longestCongestion) && g.window.full() {
 		g.window.rise(g.window.limit.Load(), windowRiseBy)
 	}
-	return late
 }
 
 // judge imposes, shrinks or lifts the window, by the answers since it last ran.

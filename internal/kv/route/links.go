@@ -43,8 +43,6 @@ type link struct {
 	throttle
 	// answered is about when the node last answered directly.
 	answered atomic.Int64
-	// swampedUntil is on the monotonic clock: see Router.swamped.
-	swampedUntil atomic.Int64
 	// queued is set while the node waits to be greeted.
 	queued atomic.Bool
 }

@@ -120,9 +120,7 @@ func (c *call) run(s *search) (*pb.Response, error) {
 		}
 		// After a zone is lost, each client finds out a third of its routes one by one. A probe for each would be a third more requests.
 		expected := leader
-		if len(s.tried) == 0 && s.probe != nil && c.r.swamped(leader) {
-			expected = seg.successor(leader)
-		} else if !s.guessed && c.needsLeader(s) && len(s.tried) == 0 && (c.r.lostFor(leader) > replacedAfter || c.r.swamped(leader)) {
+		if !s.guessed && c.needsLeader(s) && len(s.tried) == 0 && c.r.lostFor(leader) > replacedAfter {
 			s.guessed, expected = true, seg.successor(leader)
 		}
 		node := s.next(seg, expected, term, c.r.cfg.Self)
