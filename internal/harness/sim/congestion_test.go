@@ -120,7 +120,7 @@ func (c *crowd) offer(rate float64) {
 // The network carries a third of the packets for two seconds, and every client restarts. After that it has room to spare.
 func TestFleetRecoversFromCongestion(t *testing.T) {
 	if testing.Short() {
-		t.Skip("it makes 50,000 calls")
+		t.Skip("it makes 150,000 calls")
 	}
 	t.Parallel()
 	const nodes, rate = 9, 3600
