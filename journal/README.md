@@ -52,6 +52,9 @@ as it was when it was written, and may use older names. [The manual](../README.m
 
 ## The cluster
 
+- [audit-log](audit-log.md): Where entries are kept, and how they commit with their changes.
+- [last-resort-recovery](last-resort-recovery.md): How a range comes back from one replica, and what the simulator found.
+- [erasure](erasure.md): Why keys are hidden at once and deleted later, why spans stay closed, and where values hide on disk.
 - [losing-a-zone](losing-a-zone.md): What the survivors spent their time on.
 - [leaders-at-rest](leaders-at-rest.md): Leaders that start even, and then stay.
 - [repeating-init](repeating-init.md): Why a repeated `init` fails unless it is given `--if-needed`.
@@ -72,6 +75,7 @@ as it was when it was written, and may use older names. [The manual](../README.m
 
 ## Transactions and routing
 
+- [congestion](congestion.md): Why a full network kept the cluster down, and the window that lets it recover.
 - [new-clients](new-clients.md): Packed routes, calls that are passed on, and dialling only as fast as a client is used.
 - [one-loop](one-loop.md): One loop for a node, and blocking code that a seed can replay. **Partly superseded:** reads on the loop by [waiting](waiting.md).
 - [rations](rations.md): Keeping heartbeats on time when every replica has work.

@@ -123,3 +123,26 @@ Nothing near this size has been run. These follow from the figures above and in 
 | Rewind of 2 TB | 4,000 ranges, whatever they hold | 0.4 to 1.4 s; about 2 s if a node dies |
 | Reading 3 million invoices as of before | 0.25 to 0.45 million rows a second to one busy client | 7 to 12 s; less from several clients |
 | Settling that rewind | 40 replicas a node, of 1.8 million keys at about 1 µs | A few minutes, in the background |
+
+## The summary that the manual had
+
+These are for 180 machines and the plain mix, unless a row says otherwise.
+
+| Measure | Result | Target |
+|---|---|---|
+| Peak for each node, at a p99 of 100 ms | 16,200 a second with 10 nodes, 10,800 with 30, 6,200 with 100 and 4,350 with 180 | 80% of that with 10: **missed** |
+| Operations a CPU-second | 6,200 to 7,000 at every size | |
+| The billing mix, with transfers by `Update` | p99 was 291 ms, and 30% of transfers timed out on the hottest accounts | 20 ms: **missed** |
+| Repair of 3 million invoices in 4,000 ranges | 7.7 to 9.8 s, with the rewind in 1.0 to 1.4 s | 5 s and 1 s: **missed** |
+| p99 outside its spans ÷ the calm's | 1.0, and 1.8 in the billing mix | 2 |
+| A rewind of 4,157 ranges, through a kill and 198 splits | 2.2 s | 10 s |
+| The slowest request when a node is killed | 1.3 s | 2 s |
+| The same when a zone is cut off | 1.8 s | 10 s |
+| The meta range is down for a minute | No request failed | None fails |
+| Checksums of 28 million keys under a pin | Equal on all three replicas | Equal |
+| 1,008 nodes on 84 machines start a cluster | 12 to 18 s, and they passed the drill. One try with 1,014 on 78 machines did not form. | 2 minutes: **not reliable** |
+| An idle node among those | 2.7% of a core, and 24% for the meta leader | 5%: met by all but two |
+
+![Throughput and p99 through the incident, on 180 machines with the plain mix](scale-incident.svg)
+
+Single requests took up to 1.7 s with no fault in force. A new client that starts at full rate waits up to 2.4 s while it connects and learns the routes.

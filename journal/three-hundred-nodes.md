@@ -10,3 +10,41 @@
 4. Do 1,000 nodes form a cluster and pass the drill?
 
 A node needs four of these machines' cores, so there are 150 servers of eight. The rehearsal needed a load machine for every 20,000 operations a second, which makes 64.
+
+## What happened, at `d8ca40cf`
+
+[Scale](../docs/scale.md) has the table. The machines were held for 16 minutes. Twelve nodes had run just before, for the cost of an operation.
+
+| Step | Outcome |
+|---|---|
+| The bare server at 1.25 million a second | A read's p50 was 45 ms, where 21 servers had given 18. So the machines themselves were much slower in bulk. |
+| `init` with 80,000 ranges | Healthy in 5 s, with 266 or 267 leaders on every node |
+| Loading 100 million keys | 41 s |
+| The full rate, from the clients that had loaded | 56 load machines saw no failure and better reads than the bare server's. Eight sent their requests 5 s late, and 1.5 million calls failed there. |
+| The full rate, from new clients | **Collapse:** 329,000 elections and 12 million failed calls in 22 s |
+| The same, to take profiles | The same |
+| The same with every node as a seed | The same |
+| Half the rate, from new clients | Well after 11 s, and no failed call in 130 s |
+| Half the rate, with four faults | No failed call |
+| 1,050 nodes | Formed in 14 s, and passed |
+
+**Two wrong guesses about the collapse.** I first blamed the load machines, since eight had just failed by themselves. Then I blamed the twelve seeds, because the node in the first error was one. The nodes' counters settled it: no loop was late, no node was busy, and each used 1.2 of its four cores.
+But the tunnel on the server that I watched was at 100%, nine replicas in ten had no leader, and each node answered 9,000 probes and lookups a second beside 2,600 real requests. [Congestion](congestion.md) has the fix.
+
+**The preview took 4.9 s at the client and 2.1 s on its coordinator.** The rest was a search for the bad writer's earlier writes, which began at the very edge of the retention window, was refused, and waited a second each time. No test had used a cluster older than its retention. That is fixed.
+Of the 2.1 s, counting took 1.6 the first time and 0.57 afterwards, probably because 42 counting nodes each dialled 300 others.
+
+| Step of the rewind | ms |
+|---|---|
+| Recording the job and arming the ranges | 132 |
+| Two rounds of catching up with the traffic | 694 |
+| Checks | 23 |
+| Fencing, the last round, the commit and resolving, which is the stall | 337 |
+
+One of the two rounds has since been dropped.
+
+**Leaders did not rest:** there were 140 elections a second with no fault. About a quarter came from nodes that were slow for a few seconds and gave up all their leaders, which now [takes longer](slow-nodes.md). The rest may be the balancer's work after the collapses, which had left 0 to 655 leaders on a node. That was not shown.
+
+**The cost of an operation** was measured at the full rate only in the one short run, straight after loading, with compactions running and eight clients' machines failing. Its 313 µs is an upper bound.
+
+**For another run:** give each load machine 15,000 operations a second and not 20,000, and `GOGC=400`.
