@@ -13,7 +13,7 @@ Each pair of builds ran three times in turn, with transfers from 1,024 callers o
 | A decision goes with the next command once its locks are resolved (`a6b55449`). It used to stay two seconds, and so could not be carried. | 458, 444 |
 | Followers decode entries into messages that they use again, and leave locks packed (`be8ec276`) | 444, 380 |
 | Leaders prepare and commit in scratch memory (`6c8cc5b7`, `7a5e402b`) | 280, 200 |
-| [The clearing queue](clearing.md), which also took about a quarter off the CPU | 202, 213 |
+| [The clearing queue](clearing.md) | 202, 213 |
 | Calls are used again, and a step's messages share an allocation (`1dfa210d`) | 213, 181 |
 | The usual requests are decoded and checked in one pass (`7265fabf`). The billing mix went from 20.1 to 16.6. | 187, 163 |
 | Locks of up to 8 KiB are carried, and not 2 (`946a8385`). A clearing group's had been copied by each follower. | 163, 141 |
@@ -21,7 +21,7 @@ Each pair of builds ran three times in turn, with transfers from 1,024 callers o
 | Commits and packets are decoded with few allocations too (`4ec3a324`) | 130, 114 |
 
 The first six together, with [Raft in place](raft-in-place.md), took a transfer from 299 µs to 168 on an idle machine. The next three removed a third of the remaining allocations and **gained no CPU that I could measure**:
-176 µs in another sitting, with the billing mix at 39 against 38.5. Allocating fell from 10% of the profile to 8%. I had expected more, because I counted a first touch of new memory as the allocator's, and that touch stays when two objects become one.
+176 µs in another sitting, with the billing mix at 39 against 38.5. With the last, allocating fell from 10% of the profile to 8%. I had expected more, because I counted a first touch of new memory as the allocator's, and that touch stays when two objects become one.
 
 The cache of latest values now finds an entry through a flat table, and not Go's map (`5ccef5a6`). A scattered get among two million keys went from 1,170 ns (906–1,224) to 870 (764–1,190) in eight noisy pairs. That is about 1% of a request.
 

@@ -37,4 +37,4 @@ With 1,024 callers the same node served 212,000 a second on 5.4 cores. I took th
 
 Invoices use under six cores, whether 1,024 or 2,000 are in flight. I suspected the stripe of the busiest tenant's counter. Timing each of twelve stripes by its thread's CPU showed the busiest at 1.3 times the mean, and the longest stripe of a turn at a seventh of their sum.
 So no key is the limit. An invoice costs about 135 µs on eight cores, which is no less than it cost on one loop, although it allocates a third as much. Its prepares, commit and resolves each run on another core, and the profile is flat, with its time on first touches of memory.
-Even with all eight cores busy that would be 3.2 times the old rate, against a target of 4. Going further needs [fewer steps](cheaper-transactions.md#what-is-left), and not more cores.
+Even with all eight cores busy that would be about 3.2 times the old rate, against a target of 4. Going further needs [fewer steps](cheaper-transactions.md#what-is-left), and not more cores.

@@ -14,8 +14,8 @@ const (
 	// The window shrinks while the node's delay is over lightDelay, if a light user is present. That costs
 	// throughput, so among heavy users, who would only wait here instead, it shrinks over heavyDelay.
 	lightDelay, heavyDelay = time.Millisecond, 10 * time.Millisecond
-	// The smallest window has leastPerCore requests for each core, which is about a millisecond of work.
-	leastPerCore = 32
+	// The smallest window has leastPerCore requests for each core, which is about two milliseconds of work.
+	leastPerCore = 64
 	// unlimited is a window that nobody fills.
 	unlimited = 1 << 20
 	// A request stops counting after one or two of these. By then it is waiting for a lock or a leader,
