@@ -9,6 +9,12 @@ func init() {
 		{name: "slow: its handovers get no more time", scenario: "TestSlowNodeGivesUpItsLeaderships", edits: []edit{
 			{"kv/replica.advanceHandover", "limit = reluctantLimit", "_ = reluctantLimit"},
 		}},
+		{name: "slow: it holds writers off for a current read", scenario: "TestReadsAtASlowNodeDoNotSlowWrites", edits: []edit{
+			{"cluster/node.instant", "m.store.Ailing()", "false"},
+		}},
+		{name: "slow: a queue of rewinds waits for younger writes", scenario: "TestQueueOfRewindsWaitsForNoYoungerWrite", edits: []edit{
+			{"cluster/rewind.arm", ", Requested: c.job.Requested", ""},
+		}},
 		{name: "slow: a node judges itself without its neighbours", scenario: "TestEvenlySlowClusterKeepsItsLeaders", edits: []edit{
 			{file, " + ratio*others", ""},
 		}},

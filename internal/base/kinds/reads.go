@@ -28,7 +28,9 @@ func init() {
 		Spans: func(req *pb.Request) []*pb.Span { return req.GetProbe().GetSpans() },
 		Narrow: func(req, part *pb.Request, spans []*pb.Span) {
 			p := req.GetProbe()
-			part.Op = &pb.Request_Probe{Probe: &pb.Probe{Spans: spans, Arm: p.GetArm(), WrittenAfter: p.GetWrittenAfter(), Through: p.GetThrough()}}
+			part.Op = &pb.Request_Probe{Probe: &pb.Probe{
+				Spans: spans, Arm: p.GetArm(), Requested: p.GetRequested(), WrittenAfter: p.GetWrittenAfter(), Through: p.GetThrough(),
+			}}
 		},
 	})
 	define[pb.Request_Hold](stepOnSpans((*pb.Request).GetHold))

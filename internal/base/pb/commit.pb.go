@@ -1334,7 +1334,9 @@ type Probe struct {
 	// If set, a range that has been written after this timestamp, or is being written, answers with Written.
 	WrittenAfter int64 `protobuf:"varint,570,opt,name=written_after,json=writtenAfter,proto3" json:"written_after,omitempty"`
 	// Also wait until every write up to this timestamp has been applied or is under a lock.
-	Through       int64 `protobuf:"varint,571,opt,name=through,proto3" json:"through,omitempty"`
+	Through int64 `protobuf:"varint,571,opt,name=through,proto3" json:"through,omitempty"`
+	// With arm: when the rewind was asked for. It gives way only to writes that began before then, or with 0 to all.
+	Requested     int64 `protobuf:"varint,595,opt,name=requested,proto3" json:"requested,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1393,6 +1395,13 @@ func (x *Probe) GetWrittenAfter() int64 {
 func (x *Probe) GetThrough() int64 {
 	if x != nil {
 		return x.Through
+	}
+	return 0
+}
+
+func (x *Probe) GetRequested() int64 {
+	if x != nil {
+		return x.Requested
 	}
 	return 0
 }
@@ -1698,12 +1707,13 @@ const file_commit_proto_rawDesc = "" +
 	"\x06pieces\x18\xd4\x02 \x03(\v2\r.ebb.v1.StageR\x06pieces\"@\n" +
 	"\x06Forget\x12\x1e\n" +
 	"\x02id\x18\x01 \x01(\v2\x0e.ebb.v1.LockIDR\x02id\x12\x16\n" +
-	"\x06anchor\x18\x02 \x01(\fR\x06anchor\"~\n" +
+	"\x06anchor\x18\x02 \x01(\fR\x06anchor\"\x9d\x01\n" +
 	"\x05Probe\x12\"\n" +
 	"\x05spans\x18\x01 \x03(\v2\f.ebb.v1.SpanR\x05spans\x12\x10\n" +
 	"\x03arm\x18\x02 \x01(\x03R\x03arm\x12$\n" +
 	"\rwritten_after\x18\xba\x04 \x01(\x03R\fwrittenAfter\x12\x19\n" +
-	"\athrough\x18\xbb\x04 \x01(\x03R\athrough\"\x19\n" +
+	"\athrough\x18\xbb\x04 \x01(\x03R\athrough\x12\x1d\n" +
+	"\trequested\x18\xd3\x04 \x01(\x03R\trequested\"\x19\n" +
 	"\aWritten\x12\x0e\n" +
 	"\x02at\x18\x01 \x01(\x03R\x02at\"\x9b\x01\n" +
 	"\x04Hold\x12\x1e\n" +

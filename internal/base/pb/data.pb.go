@@ -1762,7 +1762,9 @@ type Instant struct {
 	Spans []*Span                `protobuf:"bytes,1,rep,name=spans,proto3" json:"spans,omitempty"`
 	// True: reading at the result is linearizable; refused if over 256 of the ranges keep being written.
 	// False: the result is at or above every write acknowledged in the spans.
-	Linearizable  bool `protobuf:"varint,2,opt,name=linearizable,proto3" json:"linearizable,omitempty"`
+	Linearizable bool `protobuf:"varint,2,opt,name=linearizable,proto3" json:"linearizable,omitempty"`
+	// A slow node has passed the request on, and it goes no further.
+	Delegated     bool `protobuf:"varint,595,opt,name=delegated,proto3" json:"delegated,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1807,6 +1809,13 @@ func (x *Instant) GetSpans() []*Span {
 func (x *Instant) GetLinearizable() bool {
 	if x != nil {
 		return x.Linearizable
+	}
+	return false
+}
+
+func (x *Instant) GetDelegated() bool {
+	if x != nil {
+		return x.Delegated
 	}
 	return false
 }
@@ -4570,10 +4579,11 @@ const file_data_proto_rawDesc = "" +
 	"\vuntraceable\x18\xb6\x01 \x01(\bR\vuntraceable\"?\n" +
 	"\tTakenBack\x12\"\n" +
 	"\x05spans\x18\x01 \x03(\v2\f.ebb.v1.SpanR\x05spans\x12\x0e\n" +
-	"\x02at\x18\x02 \x01(\x03R\x02at\"Q\n" +
+	"\x02at\x18\x02 \x01(\x03R\x02at\"p\n" +
 	"\aInstant\x12\"\n" +
 	"\x05spans\x18\x01 \x03(\v2\f.ebb.v1.SpanR\x05spans\x12\"\n" +
-	"\flinearizable\x18\x02 \x01(\bR\flinearizable\"\xb5\x04\n" +
+	"\flinearizable\x18\x02 \x01(\bR\flinearizable\x12\x1d\n" +
+	"\tdelegated\x18\xd3\x04 \x01(\bR\tdelegated\"\xb5\x04\n" +
 	"\x04Page\x12\"\n" +
 	"\x05spans\x18\x01 \x03(\v2\f.ebb.v1.SpanR\x05spans\x12\x0e\n" +
 	"\x02at\x18\x02 \x01(\x03R\x02at\x12\x14\n" +

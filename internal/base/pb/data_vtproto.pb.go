@@ -474,6 +474,7 @@ func (m *Instant) CloneVT() *Instant {
 	}
 	r := new(Instant)
 	r.Linearizable = m.Linearizable
+	r.Delegated = m.Delegated
 	if rhs := m.Spans; rhs != nil {
 		tmpContainer := make([]*Span, len(rhs))
 		for k, v := range rhs {
@@ -2624,6 +2625,18 @@ func (m *Instant) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Delegated {
+		i--
+		if m.Delegated {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x25
+		i--
+		dAtA[i] = 0x98
 	}
 	if m.Linearizable {
 		i--
@@ -5753,6 +5766,9 @@ func (m *Instant) SizeVT() (n int) {
 	}
 	if m.Linearizable {
 		n += 2
+	}
+	if m.Delegated {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9819,6 +9835,26 @@ func (m *Instant) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Linearizable = bool(v != 0)
+		case 595:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Delegated", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Delegated = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -19287,6 +19323,26 @@ func (m *Instant) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Linearizable = bool(v != 0)
+		case 595:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Delegated", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Delegated = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

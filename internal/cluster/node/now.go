@@ -62,7 +62,27 @@ func (m *member) instant(ctx context.Context, req *pb.Request) (int64, error) {
 			return at, nil
 		}
 	}
-	return m.coordinator.Instant(ctx, req.GetInstant())
+	in := req.GetInstant()
+	if in.Linearizable && !in.Delegated && len(in.Spans) > 0 && m.store.Ailing() {
+		return m.delegateInstant(ctx, in)
+	}
+	return m.coordinator.Instant(ctx, in)
+}
+
+// delegateInstant has the leader of a current read's first range choose its timestamp. Writers are held off for two of the
+// chooser's round trips, so a slow node that chose would pass its slowness on to them. It leads only where nobody else can.
+func (m *member) delegateInstant(ctx context.Context, in *pb.Instant) (int64, error) {
+	if leader := m.router.LeaderOf(in.Spans[0].Start); leader != 0 && leader != m.id {
+		passed := &pb.Instant{Spans: in.Spans, Linearizable: true, Delegated: true}
+		resp, err := m.router.Node(ctx, leader, &pb.Request{Op: &pb.Request_Instant{Instant: passed}})
+		switch {
+		case pb.Is(err, pb.Code_INTERRUPTED):
+			return 0, pb.Errorf(pb.Code_UNAVAILABLE, "node %d is slow, and node %d did not choose a time to read at for it: %v", m.id, leader, err)
+		case !pb.Is(err, pb.Code_UNREACHABLE) && !pb.Is(err, pb.Code_WRONG_NODE) && !pb.Is(err, pb.Code_NOT_LEADER):
+			return resp.GetAt(), err
+		}
+	}
+	return m.coordinator.Instant(ctx, in) // which also finds the leader for the next read
 }
 
 // hearSmallCluster moves the clock past every write that was acknowledged on the word of its range's quorum alone.

@@ -127,7 +127,7 @@ func (c *coordinator) loadSpans(ctx context.Context) (err error) {
 func (c *coordinator) arm() bool {
 	whole := len(c.unarmed) == 0
 	r := c.sweep(&c.unarmed, func(part []*pb.Span) *pb.Request {
-		return &pb.Request{Pinned: true, Op: &pb.Request_Probe{Probe: &pb.Probe{Spans: part, Arm: c.job.To}}}
+		return &pb.Request{Pinned: true, Op: &pb.Request_Probe{Probe: &pb.Probe{Spans: part, Arm: c.job.To, Requested: c.job.Requested}}}
 	})
 	if r.err != nil {
 		c.setback(r.trouble)

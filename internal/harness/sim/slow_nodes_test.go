@@ -122,3 +122,33 @@ func TestSlowNodeLeadsWhereNobodyElseCan(t *testing.T) {
 		c.write("a")
 	})
 }
+
+// Callers over HTTP and the etcd protocol go on using a slow node, and a current read across ranges holds their writers off.
+func TestReadsAtASlowNodeDoNotSlowWrites(t *testing.T) {
+	const delay = 150 * time.Millisecond
+	play(t, evenlyLed(5), func(c *cluster) {
+		c.network.Sturdy = true
+		c.driver.Sleep(6 * time.Second)
+		m := c.machines[1]
+		defer c.slowDown(m, delay)()
+		served := 0
+		read := &pb.Instant{Spans: []*pb.Span{{Start: []byte("a"), End: []byte("m")}}, Linearizable: true}
+		defer c.meanwhile(20*time.Millisecond, func(a *actor) {
+			if a.ask(m, &pb.Request{Op: &pb.Request_Instant{Instant: read}}).Error == nil {
+				served++
+			}
+		})()
+		c.driver.Sleep(10 * time.Second)
+		c.awaitStore(m, "it to lead nothing", func(s *pb.StoreState) bool { return s.Leaders == 0 })
+		c.writeTime() // the client finds the new leaders
+		served = 0
+		for end := c.world.Now() + 5*time.Second; c.world.Now() < end; {
+			if took := c.writeTime(); took > delay/2 {
+				c.fail("scenario", "writes take %v beside reads at a node that is %v late", took, delay)
+			}
+		}
+		if served < 5 {
+			c.fail("scenario", "the slow node served %d reads", served)
+		}
+	})
+}

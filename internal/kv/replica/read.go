@@ -106,7 +106,7 @@ func (r *Replica) probe(q *Request, p *pb.Probe, safe int64) (answered bool) {
 	if err := r.checkThreshold(p.Arm, r.proposedThresholds(), p.Spans); err != nil {
 		return q.fail(err)
 	}
-	if err := r.env.rewinds.checkRespite(p.Spans, r.env.Clock.Now()); err != nil {
+	if err := r.env.rewinds.checkRespite(p, r.env.Clock.Now()); err != nil {
 		return q.fail(err)
 	}
 	if r.markers.full(p.Spans) {

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 	"time"
 
@@ -28,9 +29,13 @@ type recentRewinds struct {
 }
 
 // respite keeps new rewinds off some keys for a while. Back to back, they would refuse every try of a write.
+//
+// The older goes first: a rewind that was asked for before the write began is not kept off. Otherwise each rewind in a queue
+// would wait out the respites that the one before had caused, and the queue would drain at less than one a second.
 type respite struct {
-	keys  []*pb.Span
-	until int64
+	keys []*pb.Span
+	// age is when the write began.
+	age, until int64
 }
 
 const (
@@ -48,13 +53,13 @@ func (rs *recentRewinds) sentBack(t *pb.Txn, now int64) {
 	if len(rs.respites) == maxRespites {
 		rs.respites = slices.Delete(rs.respites, 0, 1)
 	}
-	rs.respites = append(rs.respites, respite{[]*pb.Span{keys.Hull(keys.OfTxn(t)).CloneVT()}, now + respiteLength})
+	rs.respites = append(rs.respites, respite{[]*pb.Span{keys.Hull(keys.OfTxn(t)).CloneVT()}, t.Age, now + respiteLength})
 }
 
-// checkRespite refuses to arm a rewind of keys that have a respite.
-func (rs *recentRewinds) checkRespite(spans []*pb.Span, now int64) error {
+// checkRespite refuses to arm a rewind of keys on which an older write has a respite.
+func (rs *recentRewinds) checkRespite(p *pb.Probe, now int64) error {
 	rs.respites = slices.DeleteFunc(rs.respites, func(r respite) bool { return r.until <= now })
-	if slices.ContainsFunc(rs.respites, func(r respite) bool { return keys.Meet(r.keys, spans) }) {
+	if slices.ContainsFunc(rs.respites, func(r respite) bool { return r.age <= cmp.Or(p.Requested, now) && keys.Meet(r.keys, p.Spans) }) {
 		return pb.Errorf(pb.Code_CONFLICT, "writes that earlier rewinds sent back go first")
 	}
 	return nil

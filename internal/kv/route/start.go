@@ -92,8 +92,11 @@ func (c *startedCall) carryOn(refusal *pb.Response) {
 	}
 }
 
+// LeaderOf returns the node that was last known to lead the range of a key, or 0.
+func (r *Router) LeaderOf(key []byte) uint32 { return r.dir.find(key).Leader() }
+
 // LedElsewhere reports whether another node is known to lead the range of a key.
 func (r *Router) LedElsewhere(key []byte) bool {
-	leader := r.dir.find(key).Leader()
+	leader := r.LeaderOf(key)
 	return leader != 0 && leader != r.cfg.Self
 }
