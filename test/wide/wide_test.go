@@ -43,12 +43,24 @@ func BenchmarkWide(b *testing.B) {
 	r.report("peak-MiB-a-node", peak)
 }
 
+// BenchmarkRepair is only the repair of BenchmarkWide.
+func BenchmarkRepair(b *testing.B) {
+	r := newRig(b, *ranges)
+	r.fill(r.db, r.ranges, 1, 1, "good")
+	r.repair()
+}
+
 func (r *rig) repair() {
 	step, each := r.ranges / *damagedRanges, *damaged / *damagedRanges
 	isDamaged := func(i int) bool { return i%step == 0 && i/step < *damagedRanges }
 	r.fill(r.db, *damagedRanges, step, each, "good")
 	t, good := r.startTraffic(), r.now()
 	r.fill(r.db.WithTag("bad"), *damagedRanges, step, each, "bad")
+	r.each(r.ranges, func(i int) error { // so that every range has been written since
+		_, _, err := r.db.WithTag("good").Add(r.Context(), counter(i), 1)
+		t.added[i].Add(1)
+		return err
+	})
 	time.Sleep(2 * time.Second)
 	t.stalls(isDamaged)
 	time.Sleep(tail)
