@@ -59,3 +59,6 @@ to before its gate is caught by its neighbours when it next needs an echo or a q
 
 It changes the read path, the closed timestamps and elections, all of which were being rebuilt for several loops at the same time, and a mistake in it half-applies a rewind.
 The main job, a repair by tag, fences only its damaged ranges, and its stall was cut in other ways. So the plain rewind of 60,000 ranges on little CPU stays a known issue.
+
+[Later measurements](repair-results.md) gave two more reasons. A repair's stall on twelve nodes is 16 to 39 ms, so the target is met without gates, though not under heavy load or on a slow network.
+And 60,000 ranges on one core fail because the nodes lose their leases while they log, or after a kill even before any fence. Arming would log as many entries as fencing does. It could go more slowly, which might be enough, but that was not tried.

@@ -54,6 +54,19 @@ Three runs each, on an idle machine of 32 cores. The second column was taken som
 | Rewind | 1.53, 1.58, 1.62 | 1.31, 1.38, 1.44 |
 | Undo | 2.00, 2.02, 3.19 | 1.70, 1.83, 2.02 |
 
+## On 300 real nodes
+
+[That run](three-hundred-nodes.md) had all of the above. The coordinator made the preview in 2.10 s, and the client returned after 4.89.
+
+**The client had been chasing the window's edge.** To warn of chosen writes before the rewind's time, it searches from the earliest moment that can be read. That moment had left the window when the search arrived. A range then waits for word of new pins,
+for up to a second, before it refuses. The client tried again with a margin that doubled from 1 ms. Every benchmark had missed it, since their clusters were younger than their retention. It may be most of the 3.5 s on 42 nodes too, for which we had blamed only the widths.
+
+With `-older 35s -round-trip 40ms` on twelve nodes, a preview took 10.2 s, in eight tries. The search now has the ranges answer unless they have collected that history, and the preview took 1.3 s. Those are single runs.
+A margin that follows the time of the last try would have shortened it too, but the same code finds where the damage began, and must not skip any.
+
+Counting took 1,590 ms the first time and 570 later. The first had those searches beside it, and 42 helpers each made 300 TLS connections. We do not know their shares.
+A round with exceptions took 4.8 sweeps of arming there, so the rewind made a second one, of 200 ms. The limit is now six. None of this has been run on 300 nodes again.
+
 ## What is left
 
 A rewind is still about fifteen steps, and one that asks every node waits for the slowest of them, which is four or five mean round trips. Six of the steps are writes to the meta range: the ticket, the record, the count of a round, the

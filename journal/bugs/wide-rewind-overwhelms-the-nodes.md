@@ -38,4 +38,15 @@ Nodes that get too little CPU for their heartbeats still lose their leases: at a
 **It was called fixed too early.** Two runs in two were too few. Eight more gave three passes: two of three with the builds just after the fix, and one of five with later ones. Five of them ran at once on an otherwise idle machine, each on a core of its own.
 In a failure whose logs we read, the meta range lost its leader again and again, and the job was taken over. At 60,000 ranges the one run failed. So the fix moves the edge, and does not remove it. We did not find whether later changes make it worse.
 
+**Later, at 60,000 ranges.** These are single runs on a busy machine, with five nodes on one core and a limit of 90 s.
+
+| Build | Result |
+|---|---|
+| With Raft in place, and nothing done for this bug | It committed in about 40 s. Ticks were 36% of the profile, since every fenced leader stayed awake to watch its deadline. |
+| A fenced range sleeps until 2 s before its deadline. Kept, though these runs show no gain. | One run of three committed, in 39 s. In the others the nodes lost their leases, again and again. In a profile of one, ticks were 8%, and reports of all ranges to the meta range's leaders about 45%. |
+| The same with a kill and splits, and a limit of 120 s (`BenchmarkStrained`) | It committed after 108 s, in the fifth attempt, with the right rows. At least its first 30 s went to the failover, before any fence. |
+| The first attempt gets 40 times as long as arming took (`b5928531`). Removed. | The attempt ran out after 19 s with 55,000 ranges fenced, and lifting those took 74 s. |
+
+So the test that is expected to fail now sometimes commits. What makes the first leases lapse was not found. Collecting garbage takes a quarter of a node for 4 s, and a full report is encoded outside any ration.
+
 **Tests.** `TestWiderRewindNeverCommitsOnLittleCPU` is expected to fail. It, `TestElectionsEndOnLittleCPU` and `TestWideRewindCommitsOnLittleCPU` need the `long` tag. `TestSlowFencingGetsTheTimeThatItsPaceCallsFor`, `TestManyRangesRunOutOfTimeTogether` and `TestOverdueFencesShareOneChase` do not.
