@@ -1,1 +1,53 @@
-# Repair: the results
+# Repair: the results, and what is known of each miss
+
+[Performance](../docs/performance.md#repairing-a-ledger) has the table. It measures [plans from the index](plans-from-the-index.md), [slices](slices-of-time.md), [summaries](summaries.md) and [fewer rounds](serial-rounds.md) together.
+The first three were not measured one by one on a cluster. Release 0.1.0 cannot keep transactions whole, so it has no column.
+
+## The preview's processor time
+
+It halved, where the target was a fifth, and so the whole repair is 1.7 times quicker and not six. A preview now costs 5.6 µs a transaction, with the traffic beside it. Decoding the index alone would cost about 0.6.
+On twelve nodes its 1.3 s are 0.7 for reading, 0.35 for counting and 0.3 for correcting the summary. The coordinator is no longer the limit: three nodes take 2.8 times as long.
+
+This profile is of 600,000 transactions on three nodes. It is flat, so no one change would reach the target.
+
+| Part | Share |
+|---|---|
+| Merging the index by key, and building chains | 20% |
+| Judging each chain, and totalling the summary | 16% |
+| Correcting the summary for the exceptions | 15% |
+| Reading the index again, by time | 11% |
+| The slices' tables | 12% |
+| Sending, and the loop | 12% |
+
+The estimate of a fifth had assumed one reading of the index. There are three: by key, by time and for the correction. Two designs were not tried. The first reading could send its writes straight to the slices' nodes, which saves
+the second but makes a dead helper cost a whole reading. And the summary could be sampled, which the counts that a person decides on should not be.
+
+An undo counts for 0.6 s and a second repair for 1.0 s, against the preview's 0.35, and they read more slowly too. They run beside the settling of one and two rewinds, and must apply those rewinds' exceptions to every write.
+So the repair with no preview misses its target as the benchmark runs it. It was not timed on fresh damage.
+
+## Among 80,000 ranges
+
+Summaries did their part. The rewind after a preview went from 2.6–3.8 s to 0.5–0.8, and activity from 1.1–1.3 s to 0.6–0.7. The preview did not gain: 3.0, 5.9 and 8.4 s, against 5.0, 6.4 and 7.1.
+This damage overwrites its keys, so the plan must look beneath each, and the index saves little. In the quickest run, reading was 2.3 s of 2.7. The eight cores were shared with other work and with the deploy's compactions, which probably explains the spread.
+The undo took 5.4 to 9.4 s, and in two runs of three was slower than the preview and its rewind.
+
+Undamaged ranges still hold their writers for two sweeps of all 80,000, and stalled for 150 to 210 ms.
+
+## The stall
+
+At 5,000 requests a second the fence lasts about 20 ms. At 50,000 on three nodes a request waited 150 to 180 ms. That traffic pays 500 bad invoices a second, and each is a late exception that must be looked up inside the fence.
+We infer that cause, and did not trace it. On 300 real nodes the fence lasted 370 ms, as six sweeps that each wait for the slowest node. [Gates](gates.md) would remove two logged writes from that, but not the reading or the look-up.
+
+## Other requests
+
+A repair may take half of a node's cores at once, because somebody is waiting for it. So p99 rises two to three times. Giving way more would meet that target and lengthen the preview; [the budget](budget.md) has the design.
+
+## Ordinary writes
+
+The whole write path changed at the same time, so comparing releases would say nothing of this work. In one profile of saturated puts, the index's facts took 0.4% of a node's time and the summary 0.1%.
+All of the index, which 0.3.0 had too, took 4.8% there and 2.5% under transfers. Its sealing, 2.5%, bounds what the facts add to that. What their bytes cost in compactions was not measured.
+
+## Slow disks
+
+Scattered keys are previewed more slowly than in 0.3.0, in 0.70 s against 0.48. The benchmark reads 48 ranges at once on one engine, so reading ahead has nothing to gain there, and we did not find what it loses.
+A real node reads at most eight pages at once. Neither that nor a get beside the preview of a long chain was measured.
