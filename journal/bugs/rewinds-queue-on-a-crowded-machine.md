@@ -1,4 +1,4 @@
-# The black-box test misses its limits on a crowded machine (open)
+# The black-box test misses its limits on a crowded machine
 
 **Found by** running it beside other work, many times.
 
@@ -11,3 +11,5 @@ On a slow enough machine every rewind sends back such a write, so they commit mo
 **What we did.** On two cores, each of the three forms passed alone, and two of them failed when they ran at once. They now take turns on under four cores, with the same limits and traffic. `go test ./...` then passed this package on two cores.
 
 **Not tried.** Ending the respite as soon as its write has committed. The range that grants it does not learn that, and ending it at the write's next arrival could let the next rewind send that write back again.
+
+**Later.** The cause was confirmed, and a rewind now [waits only for older writes](a-lossy-node-stops-progress.md#each-rewind-in-a-queue-waited-a-second).

@@ -18,6 +18,9 @@ func init() {
 		{name: "slow: a node judges itself without its neighbours", scenario: "TestEvenlySlowClusterKeepsItsLeaders", edits: []edit{
 			{file, " + ratio*others", ""},
 		}},
+		{name: "slow: stalls that recur count for no more than one outage", unit: "TestLossyNodeStandsOutAmongBusyOnes", edits: []edit{
+			{"replication/slow/link.go", "max(mostStalled, sorted[len(s)-3])", "mostStalled"},
+		}},
 		{name: "slow: a load makes each node slow in turn", unit: "TestLoadThatIsPassedOnMakesOneNodeSlowAtATime", edits: []edit{
 			{file, " && !j.mayBeInherited(m)", ""},
 		}},

@@ -28,14 +28,18 @@ func (s *series) recentMedian() time.Duration {
 
 func (s *series) recentWorst() time.Duration { return slices.Max(s[:recent]) }
 
-func (s *series) mean() (sum time.Duration) {
+// cappedMean counts no second for more than mostStalled, so that an outage or two are not taken for many losses. If three
+// seconds are over that, the least of them is the cap. A fixed one would hide a lossy node among neighbours that are merely busy.
+func (s *series) cappedMean() (sum time.Duration) {
+	sorted := *s
+	slices.Sort(sorted[:])
 	for _, d := range s {
-		sum += d
+		sum += min(d, max(mostStalled, sorted[len(s)-3]))
 	}
 	return sum / time.Duration(len(s))
 }
 
-// mostStalled is all that one second's stalls count for, so that one outage is not taken for many losses.
+// mostStalled is all that a lone outage counts for.
 const mostStalled = 3 * lease.Interval
 
 // link is what heartbeats have shown of the way to a neighbour and back.
@@ -87,8 +91,8 @@ func (l *link) hear(h *pb.Heartbeat, now time.Duration) {
 	if now-s.began >= time.Second-lease.Interval/2 {
 		outward := time.Duration(h.Pace.GetStalled())
 		l.roundTrips.add(s.quickest)
-		l.inward.add(min(l.stalled-s.inward, mostStalled))
-		l.outward.add(min(max(0, outward-s.outward), mostStalled))
+		l.inward.add(l.stalled - s.inward)
+		l.outward.add(max(0, outward-s.outward))
 		*s = second{began: now, inward: l.stalled, outward: outward}
 	}
 }

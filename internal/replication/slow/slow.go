@@ -50,7 +50,7 @@ var measured = [measures]struct {
 	},
 	// Ten heartbeats a second are too few for a median. Chance alone would single a node out. The mean is patient by itself.
 	stalls: {
-		(*series).mean, (*series).mean, 80 * time.Millisecond, 0,
+		(*series).cappedMean, (*series).cappedMean, 80 * time.Millisecond, 0,
 		"its network stalls for at least %v a second, against %v for its neighbours, as if it lost packets",
 	},
 }

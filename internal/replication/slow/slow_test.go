@@ -18,7 +18,9 @@ type node struct {
 	sync, delay time.Duration
 	// loseEvery loses one in so many of the heartbeats that it sends.
 	loseEvery int
-	bytes     int64
+	// losePerSecond loses so many in a row each second.
+	losePerSecond int
+	bytes         int64
 }
 
 type cluster struct {
@@ -41,7 +43,7 @@ func (c *cluster) run(d time.Duration) (slow string) {
 		for from, a := range c.nodes {
 			at := c.now + time.Duration(from)*lease.Interval/3
 			for to, b := range c.nodes {
-				if a != b && (a.loseEvery == 0 || c.beats%a.loseEvery != 0) {
+				if a != b && c.beats%10 >= a.losePerSecond && (a.loseEvery == 0 || c.beats%a.loseEvery != 0) {
 					b.Hear(uint32(from), 1, &pb.Heartbeat{Sent: int64(at), Reluctant: a.Why() != "", Pace: a.Tell(uint32(to), at)}, at+a.delay)
 				}
 			}
@@ -90,6 +92,20 @@ func TestTwoOutagesMakeNoNodeSlow(t *testing.T) {
 		if slow+c.run(10*time.Second) != "" {
 			t.Errorf("two outages of %v make a node slow", length)
 		}
+	}
+}
+
+func TestLossyNodeStandsOutAmongBusyOnes(t *testing.T) {
+	c := three()
+	for _, n := range c.nodes {
+		n.losePerSecond = 1
+	}
+	if slow := c.run(20 * time.Second); slow != "" {
+		t.Fatalf("with even stalls, the slow nodes are %q", slow)
+	}
+	c.nodes[1].losePerSecond = 6
+	if slow := c.run(10 * time.Second); slow != "1" {
+		t.Errorf("the slow nodes are %q", slow)
 	}
 }
 
