@@ -37,3 +37,25 @@ CSV can be divided for parallel parsing because a line feed ends a row exactly w
 
 A profile of the leader showed its store loop busy for two thirds of the time, and 40% of that in filling the cache of
 latest values. So waves do not overlap, which would have cost the simple account of a failure.
+
+## Many parts at once
+
+**Problem.** A sorted file fed one range at a time, at about 70 MB/s however many nodes there were. On 12 nodes, an import of 740 MB had one range for 11 of its 13 s, so nine nodes did nothing.
+
+**Decision.** The checking pass now also cuts each file into parts, notes each one's place, lowest and highest key and checksum, and samples keys.
+The loader splits by the samples, and reads parts in an order that keeps them far apart. Waves overlap after all.
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| The later row must win | Parts whose spans overlap start in the files' order, and one waits only if it really shares a key with an earlier one that is still in memory. | Waiting whenever spans overlap, which makes a shuffled file serial. Joining overlapping parts into chains, which makes sorted shards of one table a single chain. |
+| Spreading new ranges | Wait for the usual balancer. | A request to scatter. We guessed that the balancer would need 10 s. It spread 47 empty ranges evenly over 12 nodes in about one. |
+| What `--resume` goes by | A list of parts in the user's cache folder, and a look at one key of each. | Only a marker row of each part in the cluster: an earlier part with the same row would pass for it. Resuming unasked: someone who imports again to overwrite changes would silently get only some rows. |
+| A file that changes | Each part's rows must have the checksum that they had, and the file its size. | Checksums of blocks, which parts do not line up with. Files that are read from their start keep them. |
+| Who may split | Administrators, as before. | Any writer, since ranges never merge. |
+
+Ingesting tables would save about two thirds of the nodes' CPU, and was not tried.
+
+**Costs.** On 12 nodes the command peaked at 839 MB, against 239 MB. A failed import of files says what share was written, and no longer up to which line.
+Relaxing the garbage collector during the check is the only change aimed at that pass, which went from 5.1 to 3.6 s of CPU for a million rows.
+
+**Where cores are the limit** it gains little. With 12 nodes and the command on eight shared cores, those 740 MB took 11.4 s against 13.0 s.
