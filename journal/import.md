@@ -59,3 +59,8 @@ Ingesting tables would save about two thirds of the nodes' CPU, and was not trie
 Relaxing the garbage collector during the check is the only change aimed at that pass, which went from 5.1 to 3.6 s of CPU for a million rows.
 
 **Where cores are the limit** it gains little. With 12 nodes and the command on eight shared cores, those 740 MB took 11.4 s against 13.0 s.
+
+**The target, three times quicker on 12 nodes and growing with nodes, has not been shown.** The one comparison on a quiet machine gave no figure. The benchmark checked its result with a flag that the older build lacks,
+which is now fixed. The new build's four loads of 1.85 GB (sorted on 3, 6 and 12 nodes, and shuffled on 12) did not end within 85 s in any of three runs, set-up included, and used only seven cores on average.
+The old build's two loads on 12 nodes took 60 to 76 s in the same way. So something other than CPU may limit it, such as the one disk that all nodes shared, or the balancer, which moves ranges while they fill unevenly.
+`go test ./cmd/ebb -run '^$' -bench Import/sorted -benchtime 1x` is the benchmark.
