@@ -70,13 +70,13 @@ func init() {
 	logChange[pb.Request_ReleaseFreeze]((*pb.Request).GetReleaseFreeze, named[*pb.ReleaseFreeze]("freeze release"))
 	logChange[pb.Request_PutPin]((*pb.Request).GetPutPin, func(p *pb.PutPin) change {
 		pin := p.GetPin()
-		if isReadersPin(pin.GetName()) && p.Ttl > 0 && p.Ttl <= (24*time.Hour).Microseconds() {
+		if isReadersPin(pin.GetName(), p.GetNoWait()) && p.Ttl > 0 && p.Ttl <= (24*time.Hour).Microseconds() {
 			return change{}
 		}
 		return inRecords("pin add", quote(pin.GetName()), moment("at", pin.GetAt()), period("for", p.GetTtl()), spans("keys", pin.GetSpans()))
 	})
 	logChange[pb.Request_DropPin]((*pb.Request).GetDropPin, func(p *pb.DropPin) change {
-		return inRecords(when(!isReadersPin(p.GetName()), "pin release"), quote(p.GetName()))
+		return inRecords(when(!isReadersPin(p.GetName(), p.GetNoWait()), "pin release"), quote(p.GetName()))
 	})
 	logChange[pb.Request_AddFeed]((*pb.Request).GetAddFeed, func(f *pb.AddFeed) change {
 		return inRecords("feed add", quote(f.GetName()), spans("keys", f.GetSpans()))
@@ -91,9 +91,9 @@ func init() {
 	skip[pb.Request_PutTransactionList]("the rewind that uses the list is logged")
 }
 
-// isReadersPin reports whether a pin is one that a scan or a preview takes by itself.
-func isReadersPin(name string) bool {
-	return keys.PinKind(name) == keys.ScanPin || keys.PinKind(name) == keys.PreviewPin
+// isReadersPin reports whether a scan or a preview is taking or releasing its own pin. A person may use such a name too, but then waits.
+func isReadersPin(name string, noWait bool) bool {
+	return noWait && (keys.PinKind(name) == keys.ScanPin || keys.PinKind(name) == keys.PreviewPin)
 }
 
 // Users, settings and backups.
