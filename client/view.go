@@ -63,11 +63,15 @@ func (v *View) Get(ctx context.Context, wanted ...[]byte) ([]Version, error) {
 		return nil, failure(ctx, err)
 	}
 	found := map[string]Version{}
-	for row, err := range v.client.Scan(ctx, each(wanted, Key), ScanOptions{AfterRewind: v}).All() {
+	rows := v.client.Scan(ctx, each(wanted, Key), ScanOptions{AfterRewind: v})
+	for row, err := range rows.All() {
 		if err != nil {
 			return nil, err
 		}
 		found[string(row.Key)] = Version{Exists: true, Value: slices.Clone(row.Value), At: row.At, Tag: row.Tag}
+	}
+	if erased := rows.Erased(); len(erased) > 0 {
+		return nil, failure(ctx, keys.ErrErased(erased[0].Start))
 	}
 	return each(wanted, func(key []byte) Version { return found[string(key)] }), nil
 }

@@ -1,6 +1,7 @@
 package etcd_test
 
 import (
+	"slices"
 	"strings"
 	"testing"
 
@@ -21,7 +22,12 @@ func TestErasure(t *testing.T) {
 	live, elsewhere := watching(t, kv, "a/", clientv3.WithPrefix()), watching(t, kv, "a/6")
 	must(db.Erase(ctx, []client.Span{client.Prefix([]byte("a/4/"))}, "request 7"))
 
-	for _, op := range []clientv3.Op{clientv3.OpGet("a/4/name"), clientv3.OpGet("a/4/name", clientv3.WithRev(from)), clientv3.OpPut("a/4/name", "x", clientv3.WithPrevKV())} {
+	get := clientv3.OpGet("a/4/name")
+	for _, op := range []clientv3.Op{
+		get, clientv3.OpGet("a/4/name", clientv3.WithRev(from)), clientv3.OpPut("a/4/name", "x", clientv3.WithPrevKV()),
+		clientv3.OpTxn(nil, []clientv3.Op{get, clientv3.OpPut("a/7", "x")}, nil),
+		clientv3.OpTxn(nil, append(slices.Repeat([]clientv3.Op{clientv3.OpGet("a/6")}, 20), get), nil), // so many are read as one scan
+	} {
 		if _, err := kv.Do(ctx, op); status.Code(err) != codes.FailedPrecondition || !strings.Contains(err.Error(), "erased") {
 			t.Errorf("a call on an erased key ended in %v", err)
 		}

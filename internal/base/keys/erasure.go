@@ -26,6 +26,11 @@ func CheckErase(e *pb.Erase) error {
 	return nil
 }
 
+// ErrErased refuses a call that names an erased key.
+func ErrErased(key []byte) error {
+	return pb.Errorf(pb.Code_ERASED, "the key %.200q has been erased, so it can never be read or written again", key)
+}
+
 // Erasures is a pb.ErasedKeys with its sets worked out. It is immutable, and the zero value has none.
 type Erasures struct {
 	*pb.ErasedKeys

@@ -66,7 +66,7 @@ func (j *Jobs) Handle(ctx context.Context, req *pb.Request) (*pb.Response, error
 	if err != nil {
 		return nil, err
 	}
-	return &pb.Response{Result: &pb.Response_Job{Job: job}}, nil
+	return &pb.Response{Result: &pb.Response_Job{Job: j.hideErased(job)}}, nil
 }
 
 // start records a job and coordinates it. If the outcome of recording it is lost, the job is adopted like any orphan.
@@ -297,5 +297,8 @@ func (j *Jobs) list(ctx context.Context, req *pb.ListRewinds) (*pb.Response, err
 		return nil, err
 	}
 	jobs, err := meta.DecodeAll[pb.Job](entries)
+	for i, job := range jobs {
+		jobs[i] = j.hideErased(job)
+	}
 	return &pb.Response{Result: &pb.Response_Jobs{Jobs: &pb.JobList{Jobs: jobs}}}, err
 }

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/ebbkv/ebb/internal/base/keys"
@@ -26,7 +27,7 @@ func (r *Replica) erasedSets() (own, listed []*pb.Span) {
 
 func (r *Replica) checkNotErased(key []byte) error {
 	if own, listed := r.erasedSets(); keys.Has(own, key) || keys.Has(listed, key) {
-		return pb.Errorf(pb.Code_ERASED, "the key %.200q has been erased, so it can never be read or written again", key)
+		return keys.ErrErased(key)
 	}
 	return nil
 }
@@ -53,7 +54,24 @@ func (r *Replica) refuseErased(q *Request) error {
 	if p := q.GetPage(); p.GetHistory() != nil {
 		return r.checkNotErased(p.Spans[0].Start)
 	}
-	return r.refuseErasedTxn(q.txn())
+	return cmp.Or(r.refuseErasedTxn(q.txn()), r.refuseErasedAtAnchor(q.GetTxn()))
+}
+
+// refuseErasedAtAnchor makes the checks that need the whole transaction. In one range's part, a span may have been cut down to a key.
+func (r *Replica) refuseErasedAtAnchor(t *pb.Txn) error {
+	own, all := r.erasures.hidden, r.env.Erasures.Hidden
+	erased := func(key []byte) bool { return keys.Has(own, key) || keys.Has(all, key) }
+	for _, span := range t.GetReads() {
+		if keys.IsPoint(span) && erased(span.Start) {
+			return keys.ErrErased(span.Start)
+		}
+	}
+	// The anchor may be just where a span starts. Purges and restores drop the receipts there, so this could be
+	// a second copy. That does no harm only if all that it writes is erased too.
+	if t.GetIdempotency() != nil && erased(keys.Anchor(t)) && len(keys.Subtract(keys.Subtract(keys.Written(t), own), all)) > 0 {
+		return pb.Errorf(pb.Code_ERASED, "the transaction's lowest key, %.200q, has been erased, so its idempotency key cannot be remembered: begin its spans after the erased keys", keys.Anchor(t))
+	}
+	return nil
 }
 
 func (r *Replica) refuseErasedTxn(t *pb.Txn) (err error) {

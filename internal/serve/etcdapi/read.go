@@ -30,6 +30,8 @@ type query struct {
 	span *pb.Span // nil if the query is of key alone
 	// void is set for a range that ends before it starts. It reads key, only to get or check a revision.
 	void bool
+	// named is set for a scan that stands for gets of single keys, and so may not pass over an erased one.
+	named bool
 
 	revision, limit                            int64 // 0 for none
 	reverse, keysOnly, countOnly, serializable bool
@@ -134,6 +136,9 @@ func (c *call) scan(q *query, spans []*pb.Span, at int64) (int64, error) {
 	for result, err := range c.router.Pages(c.ctx, page, route.ReadOptions{AsOfNow: q.serializable, Narrow: !q.countOnly}) {
 		if err != nil {
 			return 0, err
+		}
+		if q.named && len(result.Erased) > 0 {
+			return 0, keys.ErrErased(result.Erased[0].Start)
 		}
 		c.noteErased(result.Erased)
 		if at = result.At; q.countOnly {

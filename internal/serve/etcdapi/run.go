@@ -188,7 +188,7 @@ func (c *call) prefetch(ops []op, at int64) (int64, error) {
 
 // prefetchPages reads many single keys as one scan, which counts their values against memory as they come.
 func (c *call) prefetchPages(points []*query, keysOnly bool, at int64) error {
-	all := &query{keysOnly: keysOnly}
+	all := &query{keysOnly: keysOnly, named: true}
 	spans := make([]*pb.Span, len(points))
 	for i, q := range points {
 		spans[i] = q.keys()

@@ -1,0 +1,64 @@
+package main
+
+import (
+	"errors"
+	"strings"
+	"testing"
+
+	"github.com/ebbkv/ebb/client"
+)
+
+// These reads are served as listings, which would pass over the key as if it were absent.
+func TestEveryGetOfAnErasedKeyFails(t *testing.T) {
+	t.Parallel()
+	s, _ := startCluster(t)
+	s.run("ebb split m; ebb txn put a 1 put t/1/due 5 put t/2/due 5; ebb txn --tag bad put a 2 put t/1/due 6")
+	id := strings.TrimSpace(s.run(`ebb rewind --all --only-tag bad --no-counters --dry-run --json | sed 's/.*"preview":"\([^"]*\)".*/\1/'`).stdout)
+	s.run("ebb erase --prefix t/1/ --reason r --yes --timeout 1m")
+	for _, line := range []string{"txn get t/1/due", "txn get t/1/due put a 3", "txn get t/1/due put t/2/due 3", "get a t/1/due --after-rewind " + id} {
+		s.exits(8, "ebb %s", line).says("has been erased")
+	}
+	s.run("ebb get a; ebb get t/2/due; ebb get a --after-rewind %s", id).prints("2\n5\n1\n")
+}
+
+func TestARewindsRecordSaysNothingOfAnErasedBalance(t *testing.T) {
+	t.Parallel()
+	s, _ := startCluster(t)
+	s.run("ebb txn --tag bad add t/1/due 9 add t/2/due 9; ebb txn add t/1/due -5 add t/2/due -5")
+	s.run("ebb rewind --all --only-tag bad --no-counters --yes; ebb rewinds 1").says("left 2 keys below zero")
+	s.run("ebb erase --prefix t/1/ --reason r --yes --timeout 1m")
+	if r := s.run("ebb rewinds 1; ebb rewinds --json").says("left 1 key below zero: t/2/due."); strings.Contains(r.stdout, "t/1/due") {
+		t.Errorf("the record shows:\n%s", r.stdout)
+	}
+}
+
+// The transaction's receipt is under the start of its first span, and goes with the purge.
+func TestASpanDeleteIsNotAppliedAgainAfterAPurge(t *testing.T) {
+	t.Parallel()
+	s, cluster := startCluster(t)
+	db, err := client.Open(client.Options{Endpoints: cluster.Endpoints()})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer db.Close()
+	send := func(prefixes ...string) error {
+		txn := client.Txn{IdempotencyKey: strings.Join(prefixes, " ")}
+		for _, prefix := range prefixes {
+			txn.Then = append(txn.Then, client.DeleteSpan(client.Prefix([]byte(prefix))))
+		}
+		_, err := db.Txn(t.Context(), txn)
+		return err
+	}
+	if err := send("t/1/", "u/"); err != nil {
+		t.Fatal(err)
+	}
+	s.run("ebb put u/later kept; ebb erase --prefix t/1/ --reason r --yes --timeout 1m; ebb settings --retention 2s --yes")
+	s.eventually("ebb erasures --json | grep -q purged_at")
+	if err := send("t/1/", "u/"); !errors.Is(err, client.ErrErased) {
+		t.Errorf("the second copy ended in %v", err)
+	}
+	s.run("ebb get u/later").prints("kept\n")
+	if err := errors.Join(send("t/1/"), send("t/")); err != nil {
+		t.Errorf("a span delete within or across erased keys ended in %v", err)
+	}
+}
