@@ -2,10 +2,14 @@ package main
 
 import (
 	"errors"
+	"fmt"
+	"io"
+	"net/http"
 	"strings"
 	"testing"
 
 	"github.com/ebbkv/ebb/client"
+	"github.com/ebbkv/ebb/internal/harness/devcluster"
 )
 
 // These reads are served as listings, which would pass over the key as if it were absent.
@@ -19,6 +23,20 @@ func TestEveryGetOfAnErasedKeyFails(t *testing.T) {
 		s.exits(8, "ebb %s", line).says("has been erased")
 	}
 	s.run("ebb get a; ebb get t/2/due; ebb get a --after-rewind %s", id).prints("2\n5\n1\n")
+}
+
+func TestATransactionOverHTTPNamesTheErasedSpansThatItReads(t *testing.T) {
+	t.Parallel()
+	s, cluster := startCluster(t)
+	s.run("ebb txn put t/1/due 5 put t/2/due 5; ebb erase --prefix t/1/ --reason r --yes --timeout 1m")
+	resp, err := http.Post("http://"+cluster.Endpoints()[0]+"/v1/txn", "application/json", strings.NewReader(`{"reads":[{"prefix":"t/"}]}`))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer resp.Body.Close()
+	if answer, _ := io.ReadAll(resp.Body); !strings.Contains(string(answer), `"erased":[{"start":"t/1/"`) {
+		t.Errorf("the answer is %s", answer)
+	}
 }
 
 func TestARewindsRecordSaysNothingOfAnErasedBalance(t *testing.T) {
@@ -60,5 +78,44 @@ func TestASpanDeleteIsNotAppliedAgainAfterAPurge(t *testing.T) {
 	s.run("ebb get u/later").prints("kept\n")
 	if err := errors.Join(send("t/1/"), send("t/")); err != nil {
 		t.Errorf("a span delete within or across erased keys ended in %v", err)
+	}
+}
+
+// Listings of many ranges take other paths than those of a few, above all past ranges that have nothing for them.
+func TestListingsOfManyRangesNameTheErasedSpans(t *testing.T) {
+	t.Parallel()
+	var splits [][]byte
+	for i := range 100 {
+		splits = append(splits, fmt.Appendf(nil, "t/%02d/", i))
+	}
+	s, cluster := startWithRoot(t, t.TempDir(), devcluster.Options{SplitKeys: splits})
+	db, err := client.Open(client.Options{Endpoints: cluster.Endpoints()})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer db.Close()
+	s.run("ebb put t/70/a 1")
+	ctx, all := t.Context(), []client.Span{client.All()}
+	good, err := db.Now(ctx)
+	if err != nil {
+		t.Fatal(err)
+	}
+	s.run("ebb txn --tag bad put t/70/a 2 put t/90/a 2; ebb erase --prefix t/70/ --reason r --yes --timeout 1m")
+	plan := client.RewindPlan{Spans: all, To: good, Filter: client.Filter{Tags: []string{"bad"}}}
+	for _, opts := range []client.ScanOptions{{}, {Limit: 1}, {Reverse: true}, {At: good}, {Where: "value == 2"}, {Unordered: true}} {
+		namesErased(t, db.Scan(ctx, all, opts))
+	}
+	namesErased(t, db.Diff(ctx, all, client.DiffOptions{From: good}))
+	namesErased(t, db.Diff(ctx, all, client.DiffOptions{From: good, Unordered: true}))
+	namesErased(t, db.Transactions(ctx, all, client.TransactionQuery{From: good}))
+	namesErased(t, db.PlanChanges(ctx, plan, client.AsOfNow, client.ChangeOptions{}))
+	s.run("ebb rewind --all --only-tag bad --no-counters --yes")
+	namesErased(t, db.RewindChanges(ctx, 1, client.ChangeOptions{}))
+}
+
+func namesErased[T any](t *testing.T, l *client.Listing[T]) {
+	t.Helper()
+	if _, err := l.Collect(); err != nil || len(l.Erased()) != 1 {
+		t.Errorf("the listing ended in %v, and names %v as erased", err, l.Erased())
 	}
 }

@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"cmp"
+	"context"
 	"errors"
 
 	"github.com/ebbkv/ebb/client"
@@ -103,7 +104,8 @@ func (w *Write) write() (client.Write, error) {
 // TxnResult is what a transaction did.
 type TxnResult struct {
 	result.Txn
-	Replayed bool `json:"replayed,omitzero" doc:"The answer comes from the receipt of the idempotency key, and nothing was written again."`
+	Replayed bool          `json:"replayed,omitzero" doc:"The answer comes from the receipt of the idempotency key, and nothing was written again."`
+	Erased   []result.Span `json:"erased,omitempty" doc:"The erased spans that the reads leave out, if any."`
 }
 
 func (c *call) txn(in *TxnRequest, key string) (*TxnResult, error) {
@@ -133,8 +135,9 @@ func (c *call) txn(in *TxnRequest, key string) (*TxnResult, error) {
 	out := &TxnResult{Txn: result.TxnOf(done, added), Replayed: done.Replayed}
 	if done.Reads != nil {
 		var readErr error
-		out.Reads, readErr = c.collect(t.Reads, done.ReadAt)
-		err = cmp.Or(err, readErr)
+		ctx, erased := client.WatchErased(c.metered())
+		out.Reads, readErr = c.collect(ctx, t.Reads, done.ReadAt)
+		out.Erased, err = result.Each(erased(), result.SpanOf), cmp.Or(err, readErr)
 	}
 	if err == nil {
 		return out, nil
@@ -147,8 +150,8 @@ func (c *call) txn(in *TxnRequest, key string) (*TxnResult, error) {
 }
 
 // collect returns the rows that a transaction has read, which must fit one page.
-func (c *call) collect(spans []client.Span, at client.Timestamp) ([]result.Encoded[result.Row], error) {
-	p := &pager{call: c, ctx: c.metered(), limit: longestPage}
+func (c *call) collect(ctx context.Context, spans []client.Span, at client.Timestamp) ([]result.Encoded[result.Row], error) {
+	p := &pager{call: c, ctx: ctx, limit: longestPage}
 	rows := c.DB.Scan(p.ctx, spans, client.ScanOptions{At: at, Limit: p.wanted()})
 	page, err := fill[result.Row](p, rows.All(), result.AppendRow, func(client.Row) {})
 	if err != nil {
