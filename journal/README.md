@@ -39,6 +39,7 @@ as it was when it was written, and may use older names. [The manual](../README.m
 
 ## Serving
 
+- [fair-queues](fair-queues.md): A window for each user, and what each size costs the flood.
 - [filters-and-sums](filters-and-sums.md): Exact decimals in CEL, bounding the cost of an expression, and pacing sums.
 - [http-api](http-api.md): What the HTTP API's handlers call, its library, and its cost.
 - [idempotency-keys](idempotency-keys.md): Where receipts are stored, and what a resent write is told.
@@ -75,6 +76,9 @@ as it was when it was written, and may use older names. [The manual](../README.m
 
 ## Transactions and routing
 
+- [cheaper-transactions](cheaper-transactions.md): What each change saved, and what is left.
+- [clearing](clearing.md): One queue for transfers among many busy keys.
+- [stripes](stripes.md): One turn on many cores, and why gets stay on the loop.
 - [congestion](congestion.md): Why a full network kept the cluster down, and the window that lets it recover.
 - [new-clients](new-clients.md): Packed routes, calls that are passed on, and dialling only as fast as a client is used.
 - [one-loop](one-loop.md): One loop for a node, and blocking code that a seed can replay. **Partly superseded:** reads on the loop by [waiting](waiting.md).
@@ -126,6 +130,8 @@ as it was when it was written, and may use older names. [The manual](../README.m
 
 ## Storage
 
+- [deep-data](deep-data.md): Collection and settling beyond memory, and why both miss their targets.
+- [copying-replicas](copying-replicas.md): Compression, the rate, and handing over to idle senders.
 - [one-sync](one-sync.md): Telling damage from a torn write without a second sync.
 - [format-2](format-2.md): Disk format 2, and the cluster version.
 - [raft-log](raft-log.md): The Raft log in plain files, and not in Pebble.

@@ -40,3 +40,14 @@ A client greeted one node at a time. With a handshake of 60 ms, a busy client ha
 ## On real machines
 
 The question: does the collapse show on 24 machines that are given more nodes and more load each, and does the window end it there? The simulator has neither TCP nor the tunnels.
+
+Twelve servers ran 36 nodes with 12,800 ranges, and 1,008 clients offered 190,000 calls a second. New clients alone did not bring that down. Delaying all the servers' packets by 400 ms for two seconds did.
+The nodes were the same throughout, at `e51b1b3d`. Only the clients' build changed, in turn.
+
+| Clients | Failed calls, of 7.6 million | Afterwards |
+|---|---|---|
+| `d8ca40cf` | 3,612,000; 2,103,000; 1,285,000 | The p99 stayed above 10 s until the run ended, 25 s later. Most load machines fell seconds behind. |
+| With the window | 2,199; 313; 155 | The full rate was served again after 4 s. The backlog had gone after 23, 16 and 14 s. |
+
+New clients' first seconds were no better than before, and perhaps worse: the worst second's p99 was 3.4, 2.0 and 1.3 s, against 0.5, 1.1 and 2.2. In the first of those runs 259 calls failed then. Each run but one followed a collapse, which leaves leaders uneven, so the comparison is weak.
+The fix has not been run on 300 nodes. I also meant to time the preview again here, and lost that run to a flag that I gave twice.
