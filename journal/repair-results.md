@@ -25,6 +25,11 @@ the second but makes a dead helper cost a whole reading. And the summary could b
 An undo counts for 0.6 s and a second repair for 1.0 s, against the preview's 0.35, and they read more slowly too. They run beside the settling of one and two rewinds, and must apply those rewinds' exceptions to every write.
 So the repair with no preview misses its target as the benchmark runs it. It was not timed on fresh damage.
 
+## Ten million on small nodes
+
+Twelve nodes of 256 MiB repaired and undid them in all three runs, and the repair's books balanced. The plan held 24 MB for about 250,000 kept transactions, against 7.7 MB for 75,000, so only the exceptions grow.
+The damage was staged with 2 GiB a node, and the nodes had only just restarted. Their p99 was 0.4 to 2.2 s even before the repair, and activity took 3.6 to 5.6 s. We did not find why. The preview took 4.3 to 5.2 s, and the rewind 0.6.
+
 ## Among 80,000 ranges
 
 Summaries did their part. The rewind after a preview went from 2.6–3.8 s to 0.5–0.8, and activity from 1.1–1.3 s to 0.6–0.7. The preview did not gain: 3.0, 5.9 and 8.4 s, against 5.0, 6.4 and 7.1.
