@@ -12,7 +12,7 @@ One cluster alone served in 10 s, so it looked like [starvation](../starved-blac
 | `--http --secure` | three failures, on transactions and scans |
 | The same with the first two fixes | 17, 19 and 20 s; at a quieter time 7.2, 8.5 and 9.5 s |
 
-Other work shared those cores, so the times are rough. There were three causes.
+Other work shared those cores, so the times are rough. Commit 870a15c0, from before the speed work, failed in the same way in its one run, at a load of about 100. Three causes were fixed.
 
 ## A slow node held writers off
 
@@ -44,4 +44,8 @@ The cap is now the third worst of the ten seconds, if that is higher. Two outage
 ## What is left
 
 - A cluster and its traffic want about three cores. With five clusters and other tests on eight, sound nodes stalled for 150 ms a second and all five runs failed, even the one that had its verdict in time.
+  With about one core, the trials of loss and of a wrong MTU both failed over HTTP. So the package now runs one cluster for every four cores, and at most three.
+- A caller that hangs up cancels nothing at the range's leader, where its try may wait and run for 3 s. The test's HTTP caller mostly gives up within 500 ms, so a starved cluster probably works for callers that have gone.
+  The TypeScript and Python clients send their deadline as `Ebb-Timeout-Ms`. With that header, one starved run committed about four times as many transactions, though its slow node was also noticed sooner, and it still missed the limit.
+  The test's caller was left as it is, since other callers do hang up. Passing a cancellation on to the leader was not built.
 - A slow node still coordinates the rewinds that it is asked for, and their fences wait for its links.

@@ -10,14 +10,20 @@ import (
 	"github.com/ebbkv/ebb/internal/harness/devcluster/devtest"
 )
 
+// clusters has an entry for each that is running. One and its traffic keep three cores busy,
+// and on a large machine go test gives the other cores to other packages.
+var clusters = make(chan struct{}, min(max(1, runtime.GOMAXPROCS(0)/4), 3))
+
 // quick returns the options of a run of seconds. Its seed is new each time, and a failure prints it.
 func quick(t *testing.T) options {
 	if testing.Short() {
 		t.Skip("it only drives other processes")
 	}
-	if runtime.GOMAXPROCS(0) >= 4 { // a cluster and its traffic keep two cores busy
+	if cap(clusters) > 1 {
 		t.Parallel()
 	}
+	clusters <- struct{}{}
+	t.Cleanup(func() { <-clusters })
 	o := defaults()
 	o.seed, o.binary = rand.Uint64N(1e9), devtest.Binary(t)
 	// The round outlasts the longest wait for its first fault.
@@ -48,7 +54,7 @@ func TestUnderFaults(t *testing.T) {
 	})
 	t.Run("secure", func(t *testing.T) {
 		o := quick(t)
-		o.secure, o.ranges = true, 30
+		o.secure, o.ranges, o.cores = true, 30, 4 // with four cores a node runs stripes
 		pass(t, o, "faults", "rights: allowed calls served", "rights: forbidden calls denied")
 	})
 	t.Run("http", func(t *testing.T) {
