@@ -25,6 +25,22 @@ func blocks(t *testing.T, page, language string) (all []string) {
 	return all
 }
 
+// showsLines requires each line of a page's excerpt to be a whole line of the output, in the same order. "…" stands for any text.
+func showsLines(t *testing.T, printed, excerpt string) {
+	t.Helper()
+	rest := strings.NewReplacer("\r", "\n", "\x1b[K", "").Replace(printed) // a line may follow a report of progress
+	for line := range strings.SplitSeq(excerpt, "\n") {
+		if line == "" {
+			continue
+		}
+		found := regexp.MustCompile("(?m)^" + strings.ReplaceAll(regexp.QuoteMeta(line), "…", ".*") + "$").FindStringIndex(rest)
+		if found == nil {
+			t.Fatalf("the page shows %q, which is missing or out of order in\n%s", line, printed)
+		}
+		rest = rest[found[1]:]
+	}
+}
+
 // damageLedger runs the recovery guide's incident, and returns the time before it. The bad deploy issues 1042 to 1044.
 // Bob pays his wrong invoice, and Ada pays more than she will owe once hers are gone.
 func damageLedger(s *shell) (before string) {
@@ -61,21 +77,29 @@ func TestRecoveryGuide(t *testing.T) {
 		{[]string{"Froze all keys"}, damagedLedger},
 		{[]string{"9\nRead as of", "invoice/1042"}, damagedLedger},
 		{[]string{"takes back 0 of 3 chosen transactions", "later writes in counter/", "--leave counter/ --dry-run"}, damagedLedger},
+		{[]string{"Nothing was changed"}, damagedLedger},
 		{[]string{"Rewind 1 committed, all but 1 transaction", "took back 2 of 3", "1 key below zero: account/ada", "To undo it: ebb undo 1"}, keptLedger},
-		{[]string{"\tkept\tdeploy-4711/issue\t", "and discard 1 other transaction?", "Rewind 2 committed"}, cleanLedger},
+		{[]string{"\tkept\tdeploy-4711/issue\t"}, keptLedger},
+		{[]string{"and discard 1 other transaction?", "Rewind 2 committed"}, cleanLedger},
 		{[]string{"account/ada\trestored\t5994\t->\t-6"}, cleanLedger},
-		{[]string{"Rewind 3 committed", "put back all 2 transactions", "Released INC-88"}, keptLedger},
+		{[]string{"Rewind 3 committed", "put back all 2 transactions"}, keptLedger},
+		{[]string{"Released INC-88"}, keptLedger},
 	}
-	guide := blocks(t, "recovery.md", "sh")
-	if len(guide) != len(steps) {
-		t.Fatalf("the guide has %d blocks of commands, and this test knows %d", len(guide), len(steps))
+	guide, shown := blocks(t, "recovery.md", "sh"), blocks(t, "recovery.md", "")
+	if len(guide) != len(steps) || len(shown) != len(steps) {
+		t.Fatalf("the guide has %d blocks of commands and %d of output, and this test knows %d", len(guide), len(shown), len(steps))
 	}
 	for i, block := range guide {
 		all := result{t: t, line: block}
 		for line := range strings.Lines(strings.ReplaceAll(block, "14:01", clock)) {
-			all.stdout += s.onTerminal("%s", line).answer("", "y\n").exits(0).stdout
+			term := s.onTerminal("%s", line)
+			if strings.Contains(line, "--reason") || strings.HasPrefix(line, "ebb undo") {
+				term.answer("[y/N]", "y\n")
+			}
+			all.stdout += term.exits(0).stdout
 		}
 		all.says(steps[i].says...)
+		showsLines(t, all.stdout, shown[i])
 		s.run(everything).prints(steps[i].data)
 	}
 	s.run("cat discarded.jsonl").has("fate", "discarded").has("tag", "deploy-4711/pay").
@@ -98,7 +122,8 @@ func TestSupportFollowsTheRecoveryGuide(t *testing.T) {
 	const prefixes = "--prefix invoice/ --prefix account/"
 	asTold := strings.NewReplacer("--all", prefixes, "pin add INC-88", "pin add INC-88 "+prefixes, "ebb activity", "ebb activity "+prefixes,
 		" --leave counter/", "", "14:01", before)
-	data := []string{damagedLedger, damagedLedger, damagedLedger, damagedLedger, keptLedger, cleanLedger, cleanLedger, keptLedger}
+	data := []string{damagedLedger, damagedLedger, damagedLedger, damagedLedger, damagedLedger,
+		keptLedger, keptLedger, cleanLedger, cleanLedger, keptLedger, keptLedger}
 	for i, block := range blocks(t, "recovery.md", "sh") {
 		for line := range strings.Lines(asTold.Replace(block)) {
 			s.onTerminal("env EBB_TOKEN_FILE=support.token %s", line).answer("", "y\n").exits(0)
