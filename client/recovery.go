@@ -13,7 +13,7 @@ const recoveryTimeout = time.Hour
 // RecoverOptions says what a last-resort recovery may do.
 type RecoverOptions struct {
 	// Lost names the nodes to give up for good, besides those that already are. The caller attests that they have
-	// stopped, and are not merely paused or cut off. Every other node must be running.
+	// stopped, are not merely paused or cut off, and never start again with their data. Every other node must be running.
 	Lost []uint32
 	// Backup is the URL of the cluster's backups. The latest is used for the keys that have no newer replica.
 	Backup string
@@ -29,9 +29,11 @@ const (
 	FromNothing RecoverySource = iota
 	FromSurvivor
 	FromBackup
+	// FromEarlier marks a gap that the keys had got before, if a second loss has taken the record of that.
+	FromEarlier
 )
 
-func (s RecoverySource) String() string { return name(s, "nothing", "survivor", "backup") }
+func (s RecoverySource) String() string { return name(s, "nothing", "survivor", "backup", "an earlier recovery") }
 
 // RecoveredRange is keys that were rebuilt. They have every write up to Exact, and may lack those from then until Until.
 // Reads as of a time between the two fail with ErrTooOld.

@@ -30,8 +30,8 @@ acknowledged writes. If a node that is down still has its disk, start it instead
 Each range is rebuilt from its best surviving replica, or from the latest backup if that is newer. The command first shows
 up to when each is sure to have every write, and asks. Afterwards it lists the transactions that have lost some of theirs.
 
-Every node must be running, already declared lost, or named with --lost. Lost nodes must have stopped, and can never return.
-If the command is interrupted, run it again.`,
+Every node must be running, already declared lost, or named with --lost. Lost nodes must have stopped, and must never start
+again with their data. If the command is interrupted, run it again.`,
 		Example: `  ebb ranges recover --lost 4,5 --dry-run
   ebb ranges recover --lost 4,5 --backup /mnt/backups/billing`,
 		Args: arguments(0, 0),
@@ -70,7 +70,7 @@ func (a *app) recoverRanges(ctx context.Context, opts client.RecoverOptions, yes
 	}
 	warning := "this cannot be undone, and gives up the writes that only the lost nodes had"
 	if len(r.Lost) > 0 {
-		warning += "; clients may get stale answers unless " + haveStopped(r.Lost)
+		warning += "; clients may get stale answers unless " + haveStopped(r.Lost) + ", and no lost node ever starts again with its data"
 	}
 	if err := a.takeWord(ctx, yes, warning, "Recover?"); err != nil {
 		return err
@@ -152,6 +152,10 @@ func (a *app) printRecovery(r client.Recovery) error {
 	}
 	if t.flush(); r.Stranded > 0 && !r.Finished {
 		a.printf("It would free the locks of %s in other ranges.", text.Count(r.Stranded, "transaction"))
+	}
+	if r.Meta != nil {
+		a.printf("The meta range lacks any later change that only the lost nodes had heard of, so a revoked right or token may work again. " +
+			"Afterwards, check `ebb users`, `ebb settings`, `ebb pin`, `ebb freeze` and `ebb erasures`.")
 	}
 	for _, id := range r.MissedRewinds {
 		a.printf("Rewind %d committed after that time, so those keys may lack it. Check them, and repeat it there if need be.", id)

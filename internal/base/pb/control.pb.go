@@ -1037,8 +1037,10 @@ type Known struct {
 	Users   []*User                `protobuf:"bytes,4,rep,name=users,proto3" json:"users,omitempty"`
 	Meta    *Route                 `protobuf:"bytes,5,opt,name=meta,proto3" json:"meta,omitempty"`
 	// Nodes declared lost that the registry does not yet show so.
-	Unrecorded    []uint32    `protobuf:"varint,6,rep,packed,name=unrecorded,proto3" json:"unrecorded,omitempty"`
-	Erased        *ErasedKeys `protobuf:"bytes,520,opt,name=erased,proto3" json:"erased,omitempty"`
+	Unrecorded []uint32    `protobuf:"varint,6,rep,packed,name=unrecorded,proto3" json:"unrecorded,omitempty"`
+	Erased     *ErasedKeys `protobuf:"bytes,520,opt,name=erased,proto3" json:"erased,omitempty"`
+	// Set while the users come from a peer, and so edition.at dates only them. It is when the rest was read. It came with cluster version 4.
+	RulesAt       int64 `protobuf:"varint,590,opt,name=rules_at,json=rulesAt,proto3" json:"rules_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1120,6 +1122,13 @@ func (x *Known) GetErased() *ErasedKeys {
 		return x.Erased
 	}
 	return nil
+}
+
+func (x *Known) GetRulesAt() int64 {
+	if x != nil {
+		return x.RulesAt
+	}
+	return 0
 }
 
 // Nudge makes a node report at once.
@@ -1670,7 +1679,7 @@ const file_control_proto_rawDesc = "" +
 	"\bIdentity\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\x06R\x05token\x12\x18\n" +
 	"\acluster\x18\x02 \x01(\x06R\acluster\x12\x12\n" +
-	"\x04node\x18\x03 \x01(\rR\x04node\"\x92\x02\n" +
+	"\x04node\x18\x03 \x01(\rR\x04node\"\xae\x02\n" +
 	"\x05Known\x12)\n" +
 	"\aedition\x18\x01 \x01(\v2\x0f.ebb.v1.EditionR\aedition\x12&\n" +
 	"\x06policy\x18\x02 \x01(\v2\x0e.ebb.v1.PolicyR\x06policy\x12\"\n" +
@@ -1680,7 +1689,8 @@ const file_control_proto_rawDesc = "" +
 	"\n" +
 	"unrecorded\x18\x06 \x03(\rR\n" +
 	"unrecorded\x12+\n" +
-	"\x06erased\x18\x88\x04 \x01(\v2\x12.ebb.v1.ErasedKeysR\x06erasedB'Z%github.com/ebbkv/ebb/internal/base/pbb\x06proto3"
+	"\x06erased\x18\x88\x04 \x01(\v2\x12.ebb.v1.ErasedKeysR\x06erased\x12\x1a\n" +
+	"\brules_at\x18\xce\x04 \x01(\x03R\arulesAtB'Z%github.com/ebbkv/ebb/internal/base/pbb\x06proto3"
 
 var (
 	file_control_proto_rawDescOnce sync.Once

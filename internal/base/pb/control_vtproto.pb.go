@@ -525,6 +525,7 @@ func (m *Known) CloneVT() *Known {
 	r.Policy = m.Policy.CloneVT()
 	r.Meta = m.Meta.CloneVT()
 	r.Erased = m.Erased.CloneVT()
+	r.RulesAt = m.RulesAt
 	if rhs := m.Nodes; rhs != nil {
 		tmpContainer := make([]*Node, len(rhs))
 		for k, v := range rhs {
@@ -1954,6 +1955,13 @@ func (m *Known) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RulesAt != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RulesAt))
+		i--
+		dAtA[i] = 0x24
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.Erased != nil {
 		size, err := m.Erased.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -2622,6 +2630,9 @@ func (m *Known) SizeVT() (n int) {
 	if m.Erased != nil {
 		l = m.Erased.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.RulesAt != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RulesAt))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6054,6 +6065,25 @@ func (m *Known) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 590:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RulesAt", wireType)
+			}
+			m.RulesAt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RulesAt |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9504,6 +9534,25 @@ func (m *Known) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 590:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RulesAt", wireType)
+			}
+			m.RulesAt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RulesAt |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -29,6 +29,8 @@ const (
 	RecoveredRange_EMPTY    RecoveredRange_Source = 0
 	RecoveredRange_SURVIVOR RecoveredRange_Source = 1
 	RecoveredRange_BACKUP   RecoveredRange_Source = 2
+	// The gap is from an earlier rebuilding of the keys, whose own record has gone.
+	RecoveredRange_EARLIER RecoveredRange_Source = 3
 )
 
 // Enum value maps for RecoveredRange_Source.
@@ -37,11 +39,13 @@ var (
 		0: "EMPTY",
 		1: "SURVIVOR",
 		2: "BACKUP",
+		3: "EARLIER",
 	}
 	RecoveredRange_Source_value = map[string]int32{
 		"EMPTY":    0,
 		"SURVIVOR": 1,
 		"BACKUP":   2,
+		"EARLIER":  3,
 	}
 )
 
@@ -652,7 +656,9 @@ type RecoveryStepResult struct {
 	Life     uint64                 `protobuf:"fixed64,3,opt,name=life,proto3" json:"life,omitempty"`
 	Replicas []*ReplicaState        `protobuf:"bytes,4,rep,name=replicas,proto3" json:"replicas,omitempty"`
 	// Edition.at of what the node knows.
-	KnownAt int64  `protobuf:"varint,5,opt,name=known_at,json=knownAt,proto3" json:"known_at,omitempty"`
+	KnownAt int64 `protobuf:"varint,5,opt,name=known_at,json=knownAt,proto3" json:"known_at,omitempty"`
+	// When its settings, pins and erasures were read, which may be earlier.
+	RulesAt int64  `protobuf:"varint,591,opt,name=rules_at,json=rulesAt,proto3" json:"rules_at,omitempty"`
 	Known   *Known `protobuf:"bytes,6,opt,name=known,proto3" json:"known,omitempty"`
 	Epoch   *Epoch `protobuf:"bytes,7,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// The descriptors that removed its earlier replicas.
@@ -726,6 +732,13 @@ func (x *RecoveryStepResult) GetKnownAt() int64 {
 	return 0
 }
 
+func (x *RecoveryStepResult) GetRulesAt() int64 {
+	if x != nil {
+		return x.RulesAt
+	}
+	return 0
+}
+
 func (x *RecoveryStepResult) GetKnown() *Known {
 	if x != nil {
 		return x.Known
@@ -760,6 +773,7 @@ type ReplicaState struct {
 	// The rewinds that have a fence here, without at.
 	Fences        []*RewindCommit `protobuf:"bytes,7,rep,name=fences,proto3" json:"fences,omitempty"`
 	Commits       []*RewindCommit `protobuf:"bytes,8,rep,name=commits,proto3" json:"commits,omitempty"`
+	Gaps          []*Gap          `protobuf:"bytes,592,rep,name=gaps,proto3" json:"gaps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -846,6 +860,13 @@ func (x *ReplicaState) GetFences() []*RewindCommit {
 func (x *ReplicaState) GetCommits() []*RewindCommit {
 	if x != nil {
 		return x.Commits
+	}
+	return nil
+}
+
+func (x *ReplicaState) GetGaps() []*Gap {
+	if x != nil {
+		return x.Gaps
 	}
 	return nil
 }
@@ -1118,17 +1139,18 @@ const file_recovery_proto_rawDesc = "" +
 	"\rfound_rewinds\x18\n" +
 	" \x03(\x04R\ffoundRewinds\x12\x1a\n" +
 	"\bfinished\x18\v \x01(\bR\bfinished\x12\x12\n" +
-	"\x04call\x18\f \x01(\x06R\x04call\"\xbf\x01\n" +
+	"\x04call\x18\f \x01(\x06R\x04call\"\xcc\x01\n" +
 	"\x0eRecoveredRange\x12\x1d\n" +
 	"\x03gap\x18\x01 \x01(\v2\v.ebb.v1.GapR\x03gap\x125\n" +
 	"\x06source\x18\x02 \x01(\x0e2\x1d.ebb.v1.RecoveredRange.SourceR\x06source\x12\x12\n" +
 	"\x04node\x18\x03 \x01(\rR\x04node\x12\x14\n" +
-	"\x05bytes\x18\x04 \x01(\x04R\x05bytes\"-\n" +
+	"\x05bytes\x18\x04 \x01(\x04R\x05bytes\":\n" +
 	"\x06Source\x12\t\n" +
 	"\x05EMPTY\x10\x00\x12\f\n" +
 	"\bSURVIVOR\x10\x01\x12\n" +
 	"\n" +
-	"\x06BACKUP\x10\x02\"\xbd\x01\n" +
+	"\x06BACKUP\x10\x02\x12\v\n" +
+	"\aEARLIER\x10\x03\"\xbd\x01\n" +
 	"\x11LockedTransaction\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\x06R\x06client\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x10\n" +
@@ -1144,18 +1166,19 @@ const file_recovery_proto_rawDesc = "" +
 	"\x05known\x18\x04 \x01(\bR\x05known\x12)\n" +
 	"\arebuild\x18\x05 \x01(\v2\x0f.ebb.v1.RebuildR\arebuild\x126\n" +
 	"\frebuild_meta\x18\x06 \x01(\v2\x13.ebb.v1.RebuildMetaR\vrebuildMeta\x12\x12\n" +
-	"\x04drop\x18\a \x03(\x04R\x04drop\"\xb0\x02\n" +
+	"\x04drop\x18\a \x03(\x04R\x04drop\"\xcc\x02\n" +
 	"\x12RecoveryStepResult\x12(\n" +
 	"\x04meet\x18\x01 \x01(\v2\x14.ebb.v1.Control.MeetR\x04meet\x12\x16\n" +
 	"\x06ticket\x18\x02 \x01(\x06R\x06ticket\x12\x12\n" +
 	"\x04life\x18\x03 \x01(\x06R\x04life\x120\n" +
 	"\breplicas\x18\x04 \x03(\v2\x14.ebb.v1.ReplicaStateR\breplicas\x12\x19\n" +
-	"\bknown_at\x18\x05 \x01(\x03R\aknownAt\x12#\n" +
+	"\bknown_at\x18\x05 \x01(\x03R\aknownAt\x12\x1a\n" +
+	"\brules_at\x18\xcf\x04 \x01(\x03R\arulesAt\x12#\n" +
 	"\x05known\x18\x06 \x01(\v2\r.ebb.v1.KnownR\x05known\x12#\n" +
 	"\x05epoch\x18\a \x01(\v2\r.ebb.v1.EpochR\x05epoch\x12-\n" +
 	"\n" +
 	"tombstones\x18\b \x03(\v2\r.ebb.v1.RangeR\n" +
-	"tombstones\"\x9a\x02\n" +
+	"tombstones\"\xbc\x02\n" +
 	"\fReplicaState\x12#\n" +
 	"\x05range\x18\x01 \x01(\v2\r.ebb.v1.RangeR\x05range\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
@@ -1164,7 +1187,8 @@ const file_recovery_proto_rawDesc = "" +
 	"\x05bytes\x18\x05 \x01(\x04R\x05bytes\x121\n" +
 	"\x06locked\x18\x06 \x03(\v2\x19.ebb.v1.LockedTransactionR\x06locked\x12,\n" +
 	"\x06fences\x18\a \x03(\v2\x14.ebb.v1.RewindCommitR\x06fences\x12.\n" +
-	"\acommits\x18\b \x03(\v2\x14.ebb.v1.RewindCommitR\acommits\"\x83\x02\n" +
+	"\acommits\x18\b \x03(\v2\x14.ebb.v1.RewindCommitR\acommits\x12 \n" +
+	"\x04gaps\x18\xd0\x04 \x03(\v2\v.ebb.v1.GapR\x04gaps\"\x83\x02\n" +
 	"\aRebuild\x12*\n" +
 	"\x05parts\x18\x01 \x03(\v2\x14.ebb.v1.Rebuild.PartR\x05parts\x12(\n" +
 	"\afreezes\x18\x02 \x03(\v2\x0e.ebb.v1.FreezeR\afreezes\x12-\n" +
@@ -1244,22 +1268,23 @@ var file_recovery_proto_depIdxs = []int32{
 	6,  // 16: ebb.v1.ReplicaState.locked:type_name -> ebb.v1.LockedTransaction
 	19, // 17: ebb.v1.ReplicaState.fences:type_name -> ebb.v1.RewindCommit
 	19, // 18: ebb.v1.ReplicaState.commits:type_name -> ebb.v1.RewindCommit
-	12, // 19: ebb.v1.Rebuild.parts:type_name -> ebb.v1.Rebuild.Part
-	20, // 20: ebb.v1.Rebuild.freezes:type_name -> ebb.v1.Freeze
-	21, // 21: ebb.v1.Rebuild.backup:type_name -> ebb.v1.RestoreSource
-	18, // 22: ebb.v1.RebuildMeta.range:type_name -> ebb.v1.Range
-	16, // 23: ebb.v1.RebuildMeta.known:type_name -> ebb.v1.Known
-	17, // 24: ebb.v1.RebuildMeta.epoch:type_name -> ebb.v1.Epoch
-	19, // 25: ebb.v1.RebuildMeta.rewinds:type_name -> ebb.v1.RewindCommit
-	22, // 26: ebb.v1.RebuildMeta.records:type_name -> ebb.v1.MetaRecord
-	4,  // 27: ebb.v1.RebuildMeta.recovery:type_name -> ebb.v1.Recovery
-	18, // 28: ebb.v1.Rebuild.Part.range:type_name -> ebb.v1.Range
-	5,  // 29: ebb.v1.Rebuild.Part.from:type_name -> ebb.v1.RecoveredRange
-	30, // [30:30] is the sub-list for method output_type
-	30, // [30:30] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	13, // 19: ebb.v1.ReplicaState.gaps:type_name -> ebb.v1.Gap
+	12, // 20: ebb.v1.Rebuild.parts:type_name -> ebb.v1.Rebuild.Part
+	20, // 21: ebb.v1.Rebuild.freezes:type_name -> ebb.v1.Freeze
+	21, // 22: ebb.v1.Rebuild.backup:type_name -> ebb.v1.RestoreSource
+	18, // 23: ebb.v1.RebuildMeta.range:type_name -> ebb.v1.Range
+	16, // 24: ebb.v1.RebuildMeta.known:type_name -> ebb.v1.Known
+	17, // 25: ebb.v1.RebuildMeta.epoch:type_name -> ebb.v1.Epoch
+	19, // 26: ebb.v1.RebuildMeta.rewinds:type_name -> ebb.v1.RewindCommit
+	22, // 27: ebb.v1.RebuildMeta.records:type_name -> ebb.v1.MetaRecord
+	4,  // 28: ebb.v1.RebuildMeta.recovery:type_name -> ebb.v1.Recovery
+	18, // 29: ebb.v1.Rebuild.Part.range:type_name -> ebb.v1.Range
+	5,  // 30: ebb.v1.Rebuild.Part.from:type_name -> ebb.v1.RecoveredRange
+	31, // [31:31] is the sub-list for method output_type
+	31, // [31:31] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_recovery_proto_init() }

@@ -48,7 +48,7 @@ func (b *Rebuilding) Finish(from *pb.RebuildMeta) ([]*pb.Write, error) {
 		tx.putInt(pacedKey, from.Known.Edition.GetAt())
 	}
 	err := cmp.Or(b.takeNodes(from.Known.Nodes), b.takeEpoch(from.Epoch), b.takeErasures(from.Known.Erased))
-	if !seeded || from.Known.Edition.GetAt() > from.Recovery.Meta.Gap.After {
+	if !seeded || from.Known.RulesAt > from.Recovery.Meta.Gap.After {
 		err = cmp.Or(err, b.takeRules(from.Known))
 	}
 	b.takeUsers(from)

@@ -1,6 +1,7 @@
 package meta
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -76,8 +77,9 @@ func (tx *Tx) continueRecovery(last, more *pb.Recovery) {
 	}
 	r.At, r.User, r.Call, r.Lost = max(r.At, more.At), more.User, more.Call, union(r.Lost, more.Lost)
 	r.CancelledRewinds, r.FoundRewinds = union(r.CancelledRewinds, more.CancelledRewinds), union(r.FoundRewinds, more.FoundRewinds)
-	if more.Meta != nil {
-		r.Meta = more.Meta
+	if earlier := r.Meta; more.Meta != nil {
+		r.Meta = more.Meta.CloneVT()
+		r.Meta.Gap.After = min(r.Meta.Gap.After, cmp.Or(earlier, r.Meta).Gap.After)
 	}
 	var again []*pb.Span
 	for _, rg := range more.Ranges {
@@ -108,15 +110,16 @@ func union[T uint32 | uint64](a, b []T) []T {
 	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(a, b))))
 }
 
-// FinishRecovery marks a recovery as finished, and returns it. It fails with UNAVAILABLE if another try has added to it since it was read.
-func (db *DB) FinishRecovery(ctx context.Context, read *pb.Recovery, missedRewinds []uint64) (r *pb.Recovery, err error) {
+// FinishRecovery marks a recovery as finished, with the ranges and missed rewinds of read, and returns it.
+// It fails with UNAVAILABLE if another try has added to it since it was read.
+func (db *DB) FinishRecovery(ctx context.Context, read *pb.Recovery) (r *pb.Recovery, err error) {
 	err = db.Update(ctx, func(tx *Tx) (err error) {
 		if r, err = tx.LastRecovery(); err != nil {
 			return err
 		} else if r.Id != read.Id || r.At != read.At {
 			return pb.Errorf(pb.Code_UNAVAILABLE, "another recovery is under way")
 		}
-		r.Finished, r.MissedRewinds = true, missedRewinds
+		r.Finished, r.Ranges, r.MissedRewinds = true, read.Ranges, read.MissedRewinds
 		tx.PutMessage(recoveryKey(r.Id), r)
 		return nil
 	})

@@ -18,7 +18,7 @@ func updated(k *pb.Known, u *pb.Update) *pb.Known {
 		return next
 	}
 	rules := cmp.Or(u.Rules, k.Policy)
-	next.Edition = u.Edition
+	next.Edition, next.RulesAt = u.Edition, 0
 	next.Erased = cmp.Or(u.Erased, k.Erased)
 	next.Policy = &pb.Policy{
 		Settings: rules.Settings, Horizon: u.Horizon, Began: rules.Began, Doubts: rules.Doubts, Pins: rules.Pins, Lost: rules.Lost, Abandoned: rules.Abandoned,
@@ -80,7 +80,7 @@ func merged(nodes, news []*pb.Node, both func(old, news *pb.Node) *pb.Node) []*p
 func sameNodes(a, b []*pb.Node) bool { return len(a) == len(b) && (len(a) == 0 || &a[0] == &b[0]) }
 
 func copyOf(k *pb.Known) *pb.Known {
-	return &pb.Known{Edition: k.Edition, Policy: k.Policy, Nodes: k.Nodes, Users: k.Users, Meta: k.Meta, Unrecorded: k.Unrecorded, Erased: k.Erased}
+	return &pb.Known{Edition: k.Edition, Policy: k.Policy, Nodes: k.Nodes, Users: k.Users, Meta: k.Meta, Unrecorded: k.Unrecorded, Erased: k.Erased, RulesAt: k.RulesAt}
 }
 
 // worthSaving reports whether a restart would be misled by the saved knowledge. A horizon that is a

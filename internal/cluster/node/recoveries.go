@@ -37,7 +37,7 @@ func (m *member) openRecoveries() (err error) {
 	cfg := m.node.cfg
 	m.recoveries, err = recovery.New(recovery.Config{
 		Runtime: m.rt, Logger: m.log, Clock: m.clock, Cluster: m.cluster, Router: m.router, Meta: m.records, Store: m.store, Rewinds: m.jobs,
-		Backups: cfg.Backups, Node: recovering{m},
+		Backups: cfg.Backups, Transactions: m.coordinator, Node: recovering{m},
 		Scratch: store.Config{
 			Runtime: m.rt, FS: cfg.FS, Dir: m.node.folder.path(recoveryFolder), Logger: m.log, Memory: cfg.Memory / 4, Simulated: cfg.Simulated, Fatal: cfg.Fatal,
 		},

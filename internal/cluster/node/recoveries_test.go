@@ -11,7 +11,6 @@ import (
 	"github.com/ebbkv/ebb/client"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/sched"
-	"github.com/ebbkv/ebb/internal/harness/knownbug"
 )
 
 const backupURL = "/backups/b"
@@ -220,10 +219,9 @@ func TestLostNodesNeverAnswerAgain(t *testing.T) {
 	t.Run("three", func(t *testing.T) { inLab(t, func(l *lab) { l.must(l.staleAnswer(3, false)) }) })
 }
 
+// This is why the operator must promise that they never start again. To them it is a return from a power cut, after which reads are promised.
 func TestAllOfARangesLostNodesAnswerIfTheyReturnCutOff(t *testing.T) {
-	var verdict error
-	inLab(t, func(l *lab) { verdict = l.staleAnswer(3, true) })
-	knownbug.Shows(t, "a lost node answered", verdict)
+	inLab(t, func(l *lab) { l.check(l.staleAnswer(3, true) != nil, "none answered, so docs/promises.md may assume less") })
 }
 
 // The survivor misses a split, a write and a rewind.

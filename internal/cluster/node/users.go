@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -126,6 +127,9 @@ func withUsers(k *pb.Known, later *pb.Update) *pb.Known {
 	next := copyOf(k)
 	if later.Edition.GetAt() > k.Edition.GetAt() {
 		next.Edition, next.Users = k.Edition.CloneVT(), later.Users.GetUsers()
+		if k.Policy.ClusterVersion() >= pb.Version4 { // it is stored
+			next.RulesAt = cmp.Or(k.RulesAt, k.Edition.GetAt())
+		}
 		next.Edition.At, next.Edition.Users = later.Edition.At, later.Edition.Users
 	}
 	return next

@@ -31,33 +31,64 @@ func (r *run) carryOut(p *plan) (*pb.Recovery, error) {
 		return nil, err
 	}
 	// A range that seemed sound may since have applied a change of members that moved it onto the lost nodes.
-	if after, err := r.look(); err != nil {
+	after, err := r.look()
+	if err != nil {
 		return nil, err
 	} else if after.rebuilds() {
-		r.claimedAt = r.Runtime.Mono()
+		r.claimedAt = 0
 		return nil, pb.Errorf(pb.Code_UNAVAILABLE, "more ranges have turned out to be dead")
 	}
-	missed, err := r.missedRewinds(record)
+	return r.finish(record, after.survey)
+}
+
+// finish completes the record. The ranges are the authority on their gaps, since a second loss may have taken the record of the first.
+func (r *run) finish(record *pb.Recovery, s *survey) (*pb.Recovery, error) {
+	ctx, cancel := r.Runtime.WithTimeout(r.ctx, metaTimeout)
+	defer cancel()
+	all, err := r.Meta.Recoveries(ctx)
 	if err != nil {
 		return nil, err
 	}
-	ctx, cancel := r.Runtime.WithTimeout(r.ctx, metaTimeout)
-	defer cancel()
-	return r.Meta.FinishRecovery(ctx, record, missed)
+	for _, gap := range s.unrecordedGaps(all) {
+		record.Ranges = append(record.Ranges, &pb.RecoveredRange{Gap: gap, Source: pb.RecoveredRange_EARLIER})
+	}
+	if record.MissedRewinds, err = r.missedRewinds(record); err != nil {
+		return nil, err
+	}
+	return r.Meta.FinishRecovery(ctx, record)
+}
+
+// latestKnown returns the newest users that any node has, with the newest of everything else. Those may be on different nodes.
+func (r *run) latestKnown(p *plan) (*pb.Known, error) {
+	newest := func(readAt func(*answer) int64) (*pb.Known, error) {
+		informed := slices.MaxFunc(p.nodes, func(a, b *answer) int { return cmp.Compare(readAt(a), readAt(b)) })
+		heard, err := r.tell(p, askTimeout, map[uint32]*pb.RecoveryStep{informed.node.Id: {Known: true}})
+		return heard.GetKnown().CloneVT(), err
+	}
+	known, err := newest((*answer).GetRulesAt)
+	if err != nil || known.Edition == nil {
+		return known, err
+	}
+	users, err := newest((*answer).GetKnownAt)
+	if err != nil {
+		return nil, err
+	}
+	known.RulesAt = cmp.Or(known.RulesAt, known.Edition.At)
+	known.Edition.At, known.Users = users.Edition.GetAt(), users.Users
+	return known, nil
 }
 
 func (r *run) recoverMeta(p *plan) error {
 	if p.meta == nil {
 		return nil
 	}
-	informed := slices.MaxFunc(p.nodes, func(a, b *answer) int { return cmp.Compare(a.KnownAt, b.KnownAt) })
-	heard, err := r.tell(p, askTimeout, map[uint32]*pb.RecoveryStep{informed.node.Id: {Known: true}})
+	known, err := r.latestKnown(p)
 	if err != nil {
 		return err
 	}
 	generation := p.generation()
 	desc := &pb.Range{Id: pb.MetaRange, Span: keys.All(), Generation: generation, Members: p.members(p.meta.Node, generation)}
-	from := &pb.RebuildMeta{Range: desc, Known: heard.Known, Epoch: p.epoch(), Recovery: r.describePlan(&plan{meta: p.meta})}
+	from := &pb.RebuildMeta{Range: desc, Known: known, Epoch: p.epoch(), Recovery: r.describePlan(&plan{meta: p.meta})}
 	for _, a := range p.nodes {
 		from.Term = max(from.Term, a.Meet.GetMeta().GetTerm())
 	}

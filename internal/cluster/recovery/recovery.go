@@ -28,6 +28,7 @@ import (
 	"github.com/ebbkv/ebb/internal/cluster/rewind"
 	"github.com/ebbkv/ebb/internal/kv/route"
 	"github.com/ebbkv/ebb/internal/kv/store"
+	"github.com/ebbkv/ebb/internal/kv/txn"
 	"github.com/ebbkv/ebb/internal/storage/object"
 )
 
@@ -42,6 +43,8 @@ type Config struct {
 	Store   *store.Store
 	Rewinds *rewind.Jobs
 	Backups object.Opener
+	// Transactions runs the node's transactions across ranges.
+	Transactions *txn.Coordinator
 	// Scratch describes a store in a folder of its own, into which a backup is loaded.
 	Scratch store.Config
 	Node    Node

@@ -32,7 +32,9 @@ type run struct {
 	// backup is nil unless the request names one.
 	backup  *backup.Plan
 	tickets map[uint32]uint64
-	// claimedAt is a monotonic time by which the dead ranges had stopped. It is 0 until some try begins to change things.
+	// begun says that some try may have changed things.
+	begun bool
+	// claimedAt is a monotonic time by which the dead ranges had stopped, and no transaction that they had prepared could be renewed.
 	claimedAt time.Duration
 }
 
@@ -48,7 +50,7 @@ func (s *Service) Recover(ctx context.Context, req *pb.Recover, user string) (*p
 		for try := 1; try < tries && pb.Is(err, pb.Code_UNAVAILABLE) && sched.Sleep(ctx, s.Runtime, sched.Jitter(s.Runtime, retryPause)); try++ {
 			done, err = r.try()
 		}
-		if err != nil && r.claimedAt != 0 {
+		if err != nil && r.begun {
 			return nil, pb.Errorf(pb.Code_UNKNOWN_OUTCOME, "the recovery has begun and not finished, so run it again: %v", err)
 		} else if pb.Is(err, pb.Code_UNAVAILABLE) { // which the client would send to every other node
 			return nil, pb.Errorf(pb.Code_CONFLICT, "%v", err)
@@ -83,7 +85,7 @@ func (r *run) try() (*pb.Recovery, error) {
 		case err != nil:
 			return nil, pb.Errorf(pb.Code_CONFLICT, "the meta range keeps a majority of its nodes and must serve first, so see `ebb status`: %v", err)
 		case first.rebuilds():
-		case unfinished && r.req.Preview, !unfinished && last != nil && (last.Call == r.req.Call || r.claimedAt != 0): // another try has finished it
+		case unfinished && r.req.Preview, !unfinished && last != nil && (last.Call == r.req.Call || r.begun): // another try has finished it
 			return last, nil
 		case !unfinished && (r.req.Preview || len(first.remnants) == 0):
 			return nil, nil
@@ -217,8 +219,11 @@ func (r *run) claim(p *plan) error {
 	for _, a := range p.nodes {
 		steps[a.node.Id] = &pb.RecoveryStep{Claim: true, Meet: news}
 	}
-	r.claimedAt = cmp.Or(r.claimedAt, r.Runtime.Mono())
+	r.begun = true
 	_, err := r.tell(p, metaTimeout, steps)
+	if err == nil {
+		r.claimedAt = cmp.Or(r.claimedAt, r.Runtime.Mono())
+	}
 	return err
 }
 

@@ -25,6 +25,7 @@ func (s *Service) Step(ctx context.Context, step *pb.RecoveryStep) (*pb.Recovery
 		case step.Claim:
 			s.Node.Hear(step.Meet)
 			s.Rewinds.ForgetPlans()
+			s.Transactions.StopRenewals()
 			return s.nextTicket(), s.Node.Save()
 		case step.Ticket != s.ticket:
 			return nil, pb.Errorf(pb.Code_UNAVAILABLE, "the node has restarted, or another recovery has begun")
@@ -61,6 +62,9 @@ func (s *Service) describe() (*pb.RecoveryStepResult, error) {
 	}
 	known := s.Node.Known()
 	all.Meet, all.KnownAt, all.Epoch = &pb.Control_Meet{Nodes: known.Nodes, Meta: s.Router.Directory().Meta()}, known.Edition.GetAt(), s.Node.Epoch()
+	if known.Policy.ClusterVersion() >= pb.Version4 { // earlier ones are undated, and older than those of the node that asks
+		all.RulesAt = cmp.Or(known.RulesAt, all.KnownAt)
+	}
 	return all, nil
 }
 

@@ -3,6 +3,7 @@ package recovery
 import (
 	"bytes"
 	"cmp"
+	"maps"
 	"slices"
 
 	"github.com/ebbkv/ebb/internal/base/keys"
@@ -113,6 +114,32 @@ func (s *survey) generation() (highest uint64) {
 		highest = max(highest, desc.Generation)
 	}
 	return highest + keys.RecoveryJump
+}
+
+// unrecordedGaps returns the gaps that replicas have, and that none of some recoveries lists.
+func (s *survey) unrecordedGaps(recoveries []*pb.Recovery) (gaps []*pb.Gap) {
+	// Splits divide a gap's keys and never change its times, so the keys are gathered by those.
+	present, recorded := map[[2]int64][]*pb.Span{}, map[[2]int64][]*pb.Span{}
+	add := func(to map[[2]int64][]*pb.Span, gap *pb.Gap) {
+		times := [2]int64{gap.After, gap.Until}
+		to[times] = append(to[times], gap.Span.CloneVT())
+	}
+	for _, r := range s.replicas {
+		for _, gap := range r.Gaps {
+			add(present, gap)
+		}
+	}
+	for _, r := range recoveries {
+		for _, rg := range r.Ranges {
+			add(recorded, rg.Gap)
+		}
+	}
+	for _, times := range slices.SortedFunc(maps.Keys(present), func(a, b [2]int64) int { return slices.Compare(a[:], b[:]) }) {
+		for _, span := range keys.Subtract(keys.Normalize(present[times]), keys.Normalize(recorded[times])) {
+			gaps = append(gaps, &pb.Gap{Span: span, After: times[0], Until: times[1]})
+		}
+	}
+	return gaps
 }
 
 func (s *survey) epoch() (latest *pb.Epoch) {

@@ -43,7 +43,7 @@ func (r *Replica) tail() (tail []*pb.LogEntry, commands []*pb.Command, _ error) 
 
 // Describe returns what a recovery needs to know of the replica. It fails with OVERLOADED if that is about to change for a survivor.
 func (r *Replica) Describe() (*pb.ReplicaState, error) {
-	s := &pb.ReplicaState{Range: r.desc, Term: r.group.Term(), Exact: r.closedTime(), Reach: r.applied.Stamp, Bytes: r.applied.Bytes, Commits: r.commits}
+	s := &pb.ReplicaState{Range: r.desc, Term: r.group.Term(), Exact: r.closedTime(), Reach: r.applied.Stamp, Bytes: r.applied.Bytes, Commits: r.commits, Gaps: r.gaps}
 	for _, l := range r.locks.all() {
 		s.Exact = min(s.Exact, l.Stamp)
 		describeLock(s, l.Lock)

@@ -25,6 +25,9 @@ func (c *Coordinator) renewable(t *pb.Txn) (sent *atomic.Int64, stop func()) {
 	return sent, func() { c.renewals.CompareAndDelete(name, sent) }
 }
 
+// StopRenewals keeps the tries that are running from committing later than route.TryLife from now. Their senders then try again.
+func (c *Coordinator) StopRenewals() { c.renewals.Clear() }
+
 // mayCommit reports whether a try's date is recent enough for its home.
 func (c *Coordinator) mayCommit(sent int64) bool {
 	return c.clock.Now()-sent <= route.TryLife.Microseconds()

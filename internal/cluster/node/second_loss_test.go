@@ -1,0 +1,131 @@
+package node_test
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/ebbkv/ebb/client"
+	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/base/sched"
+)
+
+// reports says whether a recovery admits that a write to a range's first key may be lost.
+func reports(r client.Recovery, key string, at client.Timestamp) bool {
+	return slices.ContainsFunc(r.Ranges, func(rg client.RecoveredRange) bool {
+		return string(rg.Span.Start) == key && rg.Exact < at && at < rg.Until
+	})
+}
+
+// The first try loses a write, and is interrupted once the new range serves. That range then loses its majority too.
+func TestSecondLossKeepsTheFirstGapOnRecord(t *testing.T) {
+	for _, metaToo := range []bool{false, true} {
+		t.Run(fmt.Sprint("with the meta range ", metaToo), func(t *testing.T) {
+			inLab(t, func(l *lab) {
+				c, dead, key := l.apartFromMeta()
+				l.starve(dead.Voters[2])
+				lost := l.put(c, key, "lost")
+				l.stop(l.machinesOf(dead.Voters[:2])...)
+				rebuilt, held := false, false
+				l.network.Divert = func(_, _ string, message any) (time.Duration, bool) {
+					req, _ := message.(*pb.Request)
+					rebuilt = rebuilt || req.GetRecoveryStep().GetRebuild() != nil
+					hold := rebuilt && req.GetRecoveryStep() != nil && req.GetRecoveryStep().Rebuild == nil
+					held = held || hold
+					return 0, hold
+				}
+				first := l.machines[0]
+				first.node.Handle(&pb.Request{TimeoutMs: 60_000, Op: &pb.Request_Recover{Recover: &pb.Recover{Lost: dead.Voters[:2]}}}, func(*pb.Response) {})
+				l.asSoonAs(func() bool { return held })
+				l.stop(first)
+				l.start(first)
+				l.network.Divert = nil
+				l.expect(c, key, key)
+				l.driver.Sleep(5 * time.Second)
+
+				ranges := l.ranges(c)
+				voters := ranges[slices.IndexFunc(ranges, func(r client.Range) bool { return string(r.Span.Start) == key })].Voters
+				spared := slices.Max(voters)
+				if metaToo {
+					voters = slices.Concat(voters, first.node.Router().Directory().Meta().Range.Voters())
+				}
+				more := slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(voters))), func(id uint32) bool { return id == spared })
+				r := l.recover(c, client.RecoverOptions{Lost: more, AllowEmpty: true})
+				l.check(!metaToo || r.Meta.Source == client.FromNothing, "the meta range had a survivor")
+				l.expect(c, key, key)
+				l.check(reports(r, key, lost), "%q lacks its write of %d, which %+v does not allow", key, lost, r)
+			})
+		})
+	}
+}
+
+// Only the lost nodes have one of its locks. Another range prepares it after the recovery, and its client has renewed its date all along.
+func TestLargeTransactionIsNotCutAfterARecovery(t *testing.T) {
+	inLab(t, func(l *lab) {
+		c, dead, key := l.apartFromMeta()
+		sound := slices.DeleteFunc(l.ranges(c)[1:], func(r client.Range) bool {
+			return slices.ContainsFunc(r.Voters, func(id uint32) bool { return slices.Contains(dead.Voters, id) })
+		})
+		home := sound[0]
+		slow := sound[slices.IndexFunc(sound, func(r client.Range) bool { return r.Leader != home.Leader })].Span.Start
+		l.starve(dead.Voters[2])
+		l.network.Sturdy = true
+		starve, stalled := l.network.Divert, true
+		stall := func(_, _ string, message any) (time.Duration, bool) {
+			req, _ := message.(*pb.Request)
+			if spans := req.GetPrepare().GetLock().GetSpans(); stalled && len(spans) > 0 && bytes.Equal(spans[0].Start, slow) {
+				return 15 * time.Second, false
+			}
+			return 0, false
+		}
+		l.network.Divert = func(from, to string, message any) (time.Duration, bool) {
+			delay, _ := stall(from, to, message)
+			_, drop := starve(from, to, message)
+			return delay, drop
+		}
+		var outcome error
+		call := sched.NewGroup(l.driver)
+		call.Go(func() {
+			patient, cancel := l.driver.WithTimeout(ctx, 2*time.Minute)
+			defer cancel()
+			var writes []client.Write
+			for i := range 14 { // enough for one try to outlast the recovery
+				writes = append(writes, client.Put(fmt.Append(nil, string(home.Span.Start), i), make([]byte, 1<<20)))
+			}
+			_, outcome = c.Batch(patient, append(writes, client.Put([]byte(key), []byte("new")), client.Put(slow, []byte("new"))))
+		})
+		l.driver.Sleep(time.Second)
+		l.stop(l.machinesOf(dead.Voters[:2])...)
+		l.network.Divert = stall
+		l.recover(c, client.RecoverOptions{Lost: dead.Voters[:2]})
+		stalled = false
+		call.Wait()
+		l.must(outcome)
+		l.expect(c, string(slow), "new")
+		l.expect(c, key, "new")
+	})
+}
+
+// Node 1 was away for some changes. Without the meta range it gets only the users from node 6, with the date of their reading.
+func TestRecoveredMetaRangeTakesPinsFromTheNodeThatHasThem(t *testing.T) {
+	inLab(t, func(l *lab) {
+		_, c := l.cluster(6, client.Settings{}, "a")
+		l.stop(l.machines[0])
+		l.driver.Sleep(5 * time.Second)
+		_, err := c.Pin(ctx, "kept", everything, l.put(c, "a", "v"), time.Hour)
+		l.must(err)
+		l.must(c.AddUser(ctx, client.User{Name: "new"}, client.NewToken()))
+		lost := []uint32{2, 3, 4, 5}
+		l.stop(l.machinesOf(lost)...)
+		l.start(l.machines[0])
+		l.driver.Sleep(10 * time.Second)
+		_, err = c.Recover(ctx, client.RecoverOptions{Lost: lost, AllowEmpty: true})
+		l.must(err)
+		policy, err := c.Policy(ctx)
+		l.check(err == nil && len(policy.Pins) == 1, "the pins are %v, %v", policy.Pins, err)
+		users, err := c.Users(ctx)
+		l.check(err == nil && len(users) == 1, "the users are %v, %v", users, err)
+	})
+}
