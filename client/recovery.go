@@ -85,7 +85,10 @@ func (c *Client) Recover(ctx context.Context, opts RecoverOptions) (Recovery, er
 }
 
 func (c *Client) recover(ctx context.Context, opts RecoverOptions, preview bool) (Recovery, error) {
-	if _, err := c.ClusterID(ctx); err != nil { // within the client's timeout
+	// These two have the client's timeout. Without the meta range a node cannot deny a caller, and only sends it on to the others.
+	if _, err := c.ClusterID(ctx); err != nil {
+		return Recovery{}, err
+	} else if _, err := c.ask(ctx, &pb.Request{Op: &pb.Request_Recover{Recover: &pb.Recover{Preview: true, Probe: true}}}); err != nil {
 		return Recovery{}, err
 	}
 	ctx, cancel := c.rt.WithTimeout(ctx, recoveryTimeout)

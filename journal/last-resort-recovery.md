@@ -34,7 +34,22 @@ Numbered ballots were my first thought. A node that restarts forgets its ballot,
 Two lost nodes that return cannot be admitted without the third, which no longer hears them. I had assumed that this covered everything. A test with all three returning got a stale answer: they recall from each other, take the time from any node, and hold a lease before a report tells them of their loss.
 A node now names itself when it asks for the time, and a lost one is told only that.
 
-If all three return where no other node is in reach, they start by their own wall clocks after 3 s, and answer. That cannot be told from a minority that returns after a power cut, whose reads are promised. It is an assumption of the promise, and a known issue.
+If all three return where no other node is in reach, they start by their own wall clocks after 3 s, and answer. No rule in a node can prevent that and keep the promises. Take any set S of nodes that has all of some range's replicas, and these two histories:
+
+1. S loses power. The other nodes do nothing. S starts again, out of their reach.
+2. The same, but meanwhile the others give S up, recover the range and write to it.
+
+The nodes of S have the same disks, clocks and messages in both, since a recovery can send them nothing. So they answer in both or in neither. In the first they must: nodes out of reach of the timekeepers go on serving reads, and `TestOneRangeReturnsFromAFullStop` demands it after a restart. In the second their answer is stale.
+
+| Option | Verdict |
+|---|---|
+| After a start, serve nothing current until a quorum of the timekeepers, of the meta range or of all nodes has answered | It breaks the first history's promise, and only narrows the second. A recovery may give up all nodes but one, so S can contain any of those quorums. |
+| Wait for every node | It closes the hole, but one dead node would then keep every restarted node from serving. |
+| A lease from the rest of the cluster, which a recovery waits out | It is the first option with a timer, and every read would depend on other ranges' nodes. |
+| Refuse to recover a range that has no survivor | It closes this case, since two nodes cannot be admitted without the third. It leaves a restore of the whole cluster, beside which the old nodes answer just the same. |
+| **Ask for the operator's word** | Chosen. The command already needs it for nodes that are only cut off. It now also asks that no lost node starts again with its data, and the promises list that as an assumption. |
+
+`TestAllOfARangesLostNodesAnswerIfTheyReturnCutOff` shows that the assumption is needed.
 
 ## Gaps
 
@@ -75,7 +90,7 @@ The next 900 failed once, in the same way. Ranges kept their record of a commit 
 
 The next 1,200 failed once: a whole transaction was listed as cut. A deposed leader's tail had its home's write from one try, and the sound range had the other write from the next. The listing now adds up the commits of one transaction.
 
-All 1,200 passed on fc29b51d. Every run began at seed 0, so they differ only as the code had shifted their schedules.
+All 1,200 passed on fc29b51d. Every run began at seed 0, so they differ only as the code had shifted their schedules. Seeds 5,000 to 5,999 then passed too.
 
 ## The meta range
 
@@ -85,7 +100,8 @@ Every node has the users, pins, settings, erasures and registry, so a survivor's
 
 These are from reasoning, and none has been shown.
 
-- A transaction of 1 MiB or more can renew its date past the 10 s.
+- A backup's records go to the rebuilt meta range in one request, so they must fit in 60 MiB.
+- If a second loss takes the record of an unfinished recovery, its gaps are found again, but not its list of stranded transactions. Those that kept some writes are still listed as cut.
 - A lagging replica that missed a split is removed by its sound left half in the ordinary way, even if it was the last copy of the right half.
 - A coordinator that has a lost decision in memory could still deliver it to a range that was down during the survey.
 - The search for cut transactions does not see a lost span delete that found no key, and takes a transaction with an erased key for cut.

@@ -152,5 +152,8 @@ func (a *app) showTime(at client.Timestamp) string {
 }
 
 func (a *app) showSecond(at client.Timestamp) string {
+	if at == 0 {
+		return "-"
+	}
 	return when.FormatSecond(int64(at), a.location())
 }

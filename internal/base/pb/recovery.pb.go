@@ -89,7 +89,9 @@ type Recover struct {
 	// Only say what would be done.
 	Preview bool `protobuf:"varint,4,opt,name=preview,proto3" json:"preview,omitempty"`
 	// A random number that every try of one call shares.
-	Call          uint64 `protobuf:"fixed64,5,opt,name=call,proto3" json:"call,omitempty"`
+	Call uint64 `protobuf:"fixed64,5,opt,name=call,proto3" json:"call,omitempty"`
+	// With preview: answer at once, which shows that the node takes the request from this caller.
+	Probe         bool `protobuf:"varint,593,opt,name=probe,proto3" json:"probe,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -157,6 +159,13 @@ func (x *Recover) GetCall() uint64 {
 		return x.Call
 	}
 	return 0
+}
+
+func (x *Recover) GetProbe() bool {
+	if x != nil {
+		return x.Probe
+	}
+	return false
 }
 
 type ListRecoveries struct {
@@ -1111,14 +1120,15 @@ const file_recovery_proto_rawDesc = "" +
 	"\n" +
 	"\x0erecovery.proto\x12\x06ebb.v1\x1a\fbackup.proto\x1a\rcontrol.proto\x1a\n" +
 	"data.proto\x1a\fepochs.proto\x1a\ffreeze.proto\x1a\n" +
-	"gaps.proto\"\x84\x01\n" +
+	"gaps.proto\"\x9b\x01\n" +
 	"\aRecover\x12\x12\n" +
 	"\x04lost\x18\x01 \x03(\rR\x04lost\x12\x16\n" +
 	"\x06backup\x18\x02 \x01(\tR\x06backup\x12\x1f\n" +
 	"\vallow_empty\x18\x03 \x01(\bR\n" +
 	"allowEmpty\x12\x18\n" +
 	"\apreview\x18\x04 \x01(\bR\apreview\x12\x12\n" +
-	"\x04call\x18\x05 \x01(\x06R\x04call\"\x10\n" +
+	"\x04call\x18\x05 \x01(\x06R\x04call\x12\x15\n" +
+	"\x05probe\x18\xd1\x04 \x01(\bR\x05probe\"\x10\n" +
 	"\x0eListRecoveries\"X\n" +
 	"\n" +
 	"Recoveries\x120\n" +

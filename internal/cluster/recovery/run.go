@@ -41,6 +41,9 @@ type run struct {
 // Recover serves a request. It returns nil if there is nothing to recover.
 // The error is UNKNOWN_OUTCOME if it has begun and not finished. After any other, nothing has changed.
 func (s *Service) Recover(ctx context.Context, req *pb.Recover, user string) (*pb.Recovery, error) {
+	if req.Probe {
+		return nil, nil
+	}
 	r := &run{Service: s, ctx: ctx, req: req, user: user}
 	if err := cmp.Or(s.Node.Known().Policy.Require(pb.Version4, "recovering ranges"), r.findBackup()); err != nil {
 		return nil, err

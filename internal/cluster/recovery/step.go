@@ -6,6 +6,7 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/sched"
 	"github.com/ebbkv/ebb/internal/cluster/backup"
@@ -112,6 +113,8 @@ func (s *Service) loadBackup(ctx context.Context, r *pb.Rebuild) error {
 		ranges, r.Backup.Gaps = append(ranges, p.Range), append(r.Backup.Gaps, p.From.Gap)
 	}
 	r.Backup.Freezes = r.Freezes
+	// A copy of a backup, or one that the cluster has forgotten, has not heard of every erasure.
+	r.Backup.Erased = keys.Union(r.Backup.Erased, keys.OfErasures(s.Node.Known().Erased.GetEntries()))
 	if err := (&backup.Loader{From: from, Source: r.Backup}).Load(ctx, s.Scratch, ranges); err != nil {
 		return err
 	}

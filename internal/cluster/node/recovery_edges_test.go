@@ -2,10 +2,14 @@ package node_test
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
+	"io"
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/ebbkv/ebb/client"
 	"github.com/ebbkv/ebb/internal/base/pb"
@@ -127,5 +131,50 @@ func TestRecoveredMetaRangeTakesPinsFromTheNodeThatHasThem(t *testing.T) {
 		l.check(err == nil && len(policy.Pins) == 1, "the pins are %v, %v", policy.Pins, err)
 		users, err := c.Users(ctx)
 		l.check(err == nil && len(users) == 1, "the users are %v, %v", users, err)
+	})
+}
+
+func TestRecoveryLoadsNothingErasedFromAForgottenBackup(t *testing.T) {
+	inLab(t, func(l *lab) {
+		c, dead, key := l.apartFromMeta()
+		const secret, public = "q7Zp2LxW9vKd4TnB", "Hm5cY8rJ3fUa6EsG" // which no compression hides
+		l.put(c, key+"/erased", secret)
+		l.put(c, key+"/kept", public)
+		_, err := c.Backup(ctx, backupURL, client.BackupOptions{})
+		l.must(err)
+		l.must(c.ForgetBackups(ctx, backupURL))
+		_, err = c.Erase(ctx, []client.Span{client.Key([]byte(key + "/erased"))}, "asked")
+		l.must(err)
+		l.recover(c, client.RecoverOptions{Lost: dead.Voters, Backup: backupURL})
+		stored := func(value string) bool {
+			return slices.ContainsFunc(l.machines, func(m *machine) bool { return m.node != nil && l.filesHold(m.disk, "/", value) })
+		}
+		l.check(stored(public) && !stored(secret), "the kept value is on a disk: %v, and the erased one: %v", stored(public), stored(secret))
+	})
+}
+
+func (l *lab) filesHold(disk vfs.FS, path, value string) bool {
+	if names, err := disk.List(path); err == nil {
+		return slices.ContainsFunc(names, func(name string) bool { return l.filesHold(disk, disk.PathJoin(path, name), value) })
+	}
+	f, err := disk.Open(path)
+	l.must(err)
+	data, err := io.ReadAll(f)
+	l.must(errors.Join(err, f.Close()))
+	return bytes.Contains(data, []byte(value))
+}
+
+// Nodes that cannot check their users send the caller on, as if they were out of reach.
+func TestRecoveryThatNoNodeTakesEndsWithTheClientsTimeout(t *testing.T) {
+	inLab(t, func(l *lab) {
+		_, c := l.cluster(3, client.Settings{})
+		l.network.Divert = func(_, _ string, message any) (time.Duration, bool) {
+			req, _ := message.(*pb.Request)
+			return 0, req.GetRecover() != nil
+		}
+		began := l.world.Now()
+		_, err := c.Recover(ctx, client.RecoverOptions{})
+		l.refused(err, client.ErrUnavailable)
+		l.check(l.world.Now()-began < time.Minute, "it took %v", l.world.Now()-began)
 	})
 }
