@@ -90,7 +90,7 @@ The next 900 failed once, in the same way. Ranges kept their record of a commit 
 
 The next 1,200 failed once: a whole transaction was listed as cut. A deposed leader's tail had its home's write from one try, and the sound range had the other write from the next. The listing now adds up the commits of one transaction.
 
-All 1,200 passed on fc29b51d. Every run began at seed 0, so they differ only as the code had shifted their schedules. Seeds 5,000 to 5,999 then passed too.
+All 1,200 passed on fc29b51d. Every run began at seed 0, so they differ only as the code had shifted their schedules. Seeds 5,000 to 5,999 then passed too, and so did 7,000 to 7,999 after four more fixes. Reading found those four, and no seed did.
 
 ## The meta range
 

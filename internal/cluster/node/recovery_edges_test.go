@@ -65,7 +65,7 @@ func TestSecondLossKeepsTheFirstGapOnRecord(t *testing.T) {
 	}
 }
 
-// Only the lost nodes have one of its locks. Another range prepares it after the recovery, and its client has renewed its date all along.
+// Only the lost nodes have one of its locks. Another range's answer comes after the recovery, and its client has renewed its date all along.
 func TestLargeTransactionIsNotCutAfterARecovery(t *testing.T) {
 	inLab(t, func(l *lab) {
 		c, dead, key := l.apartFromMeta()
@@ -75,19 +75,15 @@ func TestLargeTransactionIsNotCutAfterARecovery(t *testing.T) {
 		home := sound[0]
 		slow := sound[slices.IndexFunc(sound, func(r client.Range) bool { return r.Leader != home.Leader })].Span.Start
 		l.starve(dead.Voters[2])
+		starve, starving, held := l.network.Divert, true, false
 		l.network.Sturdy = true
-		starve, stalled := l.network.Divert, true
-		stall := func(_, _ string, message any) (time.Duration, bool) {
-			req, _ := message.(*pb.Request)
-			if spans := req.GetPrepare().GetLock().GetSpans(); stalled && len(spans) > 0 && bytes.Equal(spans[0].Start, slow) {
-				return 15 * time.Second, false
-			}
-			return 0, false
-		}
 		l.network.Divert = func(from, to string, message any) (time.Duration, bool) {
-			delay, _ := stall(from, to, message)
+			if resp, _ := message.(*pb.Response); resp.GetPrepare() != nil && !held && !slices.Contains(addresses(l.machinesOf(dead.Voters)), from) {
+				held = true
+				return 13 * time.Second, false
+			}
 			_, drop := starve(from, to, message)
-			return delay, drop
+			return 0, drop && starving
 		}
 		var outcome error
 		call := sched.NewGroup(l.driver)
@@ -100,11 +96,11 @@ func TestLargeTransactionIsNotCutAfterARecovery(t *testing.T) {
 			}
 			_, outcome = c.Batch(patient, append(writes, client.Put([]byte(key), []byte("new")), client.Put(slow, []byte("new"))))
 		})
-		l.driver.Sleep(time.Second)
+		l.asSoonAs(func() bool { return held })
+		l.driver.Sleep(100 * time.Millisecond)
 		l.stop(l.machinesOf(dead.Voters[:2])...)
-		l.network.Divert = stall
+		starving = false
 		l.recover(c, client.RecoverOptions{Lost: dead.Voters[:2]})
-		stalled = false
 		call.Wait()
 		l.must(outcome)
 		l.expect(c, string(slow), "new")
