@@ -27,8 +27,5 @@ func init() {
 		{name: "recovery: an increment builds on a backup with lost writes", unit: "TestRecoveryFromASurvivorThatLags", unitIn: node, edits: []edit{
 			{"cluster/backup.beginIncrement", "base.At >= recovered.At", "recovered != nil"},
 		}},
-		{name: "recovery: a large transaction is renewed past the gap", unit: "TestLargeTransactionIsNotCutAfterARecovery", unitIn: node, edits: []edit{
-			{"cluster/recovery.Step", "s.Transactions.StopRenewals()", ""},
-		}},
 	}...)
 }

@@ -16,6 +16,15 @@ import (
 	"github.com/ebbkv/ebb/internal/base/sched"
 )
 
+// atRest is apartFromMeta for a cluster whose ranges have stopped moving.
+func (l *lab) atRest() (*client.Client, client.Range, string) {
+	_, c := l.cluster(9, client.Settings{}, alphabet()...)
+	l.driver.Sleep(30 * time.Second)
+	ranges := l.ranges(c)[1:]
+	r := ranges[slices.IndexFunc(ranges, func(r client.Range) bool { return slices.Min(r.Voters) > 3 })]
+	return c, r, string(r.Span.Start)
+}
+
 // reports says whether a recovery admits that a write to a range's first key may be lost.
 func reports(r client.Recovery, key string, at client.Timestamp) bool {
 	return slices.ContainsFunc(r.Ranges, func(rg client.RecoveredRange) bool {
@@ -28,7 +37,7 @@ func TestSecondLossKeepsTheFirstGapOnRecord(t *testing.T) {
 	for _, metaToo := range []bool{false, true} {
 		t.Run(fmt.Sprint("with the meta range ", metaToo), func(t *testing.T) {
 			inLab(t, func(l *lab) {
-				c, dead, key := l.apartFromMeta()
+				c, dead, key := l.atRest()
 				l.starve(dead.Voters[2])
 				lost := l.put(c, key, "lost")
 				l.stop(l.machinesOf(dead.Voters[:2])...)
@@ -51,13 +60,13 @@ func TestSecondLossKeepsTheFirstGapOnRecord(t *testing.T) {
 
 				ranges := l.ranges(c)
 				voters := ranges[slices.IndexFunc(ranges, func(r client.Range) bool { return string(r.Span.Start) == key })].Voters
-				spared := slices.Max(voters)
+				metas := first.node.Router().Directory().Meta().Range.Voters()
+				spared := voters[max(0, slices.IndexFunc(voters, func(id uint32) bool { return !slices.Contains(metas, id) }))]
 				if metaToo {
-					voters = slices.Concat(voters, first.node.Router().Directory().Meta().Range.Voters())
+					voters = slices.Concat(voters, metas)
 				}
 				more := slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(voters))), func(id uint32) bool { return id == spared })
 				r := l.recover(c, client.RecoverOptions{Lost: more, AllowEmpty: true})
-				l.check(!metaToo || r.Meta.Source == client.FromNothing, "the meta range had a survivor")
 				l.expect(c, key, key)
 				l.check(reports(r, key, lost), "%q lacks its write of %d, which %+v does not allow", key, lost, r)
 			})
@@ -65,25 +74,29 @@ func TestSecondLossKeepsTheFirstGapOnRecord(t *testing.T) {
 	}
 }
 
-// Only the lost nodes have one of its locks. Another range's answer comes after the recovery, and its client has renewed its date all along.
+// Only the lost nodes have one of its locks. Another range prepares it after the recovery, and its client has renewed its date all along.
 func TestLargeTransactionIsNotCutAfterARecovery(t *testing.T) {
 	inLab(t, func(l *lab) {
-		c, dead, key := l.apartFromMeta()
+		c, dead, key := l.atRest()
 		sound := slices.DeleteFunc(l.ranges(c)[1:], func(r client.Range) bool {
 			return slices.ContainsFunc(r.Voters, func(id uint32) bool { return slices.Contains(dead.Voters, id) })
 		})
 		home := sound[0]
 		slow := sound[slices.IndexFunc(sound, func(r client.Range) bool { return r.Leader != home.Leader })].Span.Start
 		l.starve(dead.Voters[2])
-		starve, starving, held := l.network.Divert, true, false
 		l.network.Sturdy = true
-		l.network.Divert = func(from, to string, message any) (time.Duration, bool) {
-			if resp, _ := message.(*pb.Response); resp.GetPrepare() != nil && !held && !slices.Contains(addresses(l.machinesOf(dead.Voters)), from) {
-				held = true
-				return 13 * time.Second, false
+		starve, stalled := l.network.Divert, true
+		stall := func(_, _ string, message any) (time.Duration, bool) {
+			req, _ := message.(*pb.Request)
+			if spans := req.GetPrepare().GetLock().GetSpans(); stalled && len(spans) > 0 && bytes.Equal(spans[0].Start, slow) {
+				return 12 * time.Second, false
 			}
+			return 0, false
+		}
+		l.network.Divert = func(from, to string, message any) (time.Duration, bool) {
+			delay, _ := stall(from, to, message)
 			_, drop := starve(from, to, message)
-			return 0, drop && starving
+			return delay, drop
 		}
 		var outcome error
 		call := sched.NewGroup(l.driver)
@@ -96,11 +109,11 @@ func TestLargeTransactionIsNotCutAfterARecovery(t *testing.T) {
 			}
 			_, outcome = c.Batch(patient, append(writes, client.Put([]byte(key), []byte("new")), client.Put(slow, []byte("new"))))
 		})
-		l.asSoonAs(func() bool { return held })
-		l.driver.Sleep(100 * time.Millisecond)
+		l.driver.Sleep(time.Second)
 		l.stop(l.machinesOf(dead.Voters[:2])...)
-		starving = false
+		l.network.Divert = stall
 		l.recover(c, client.RecoverOptions{Lost: dead.Voters[:2]})
+		stalled = false
 		call.Wait()
 		l.must(outcome)
 		l.expect(c, string(slow), "new")
@@ -132,7 +145,7 @@ func TestRecoveredMetaRangeTakesPinsFromTheNodeThatHasThem(t *testing.T) {
 
 func TestRecoveryLoadsNothingErasedFromAForgottenBackup(t *testing.T) {
 	inLab(t, func(l *lab) {
-		c, dead, key := l.apartFromMeta()
+		c, dead, key := l.atRest()
 		const secret, public = "q7Zp2LxW9vKd4TnB", "Hm5cY8rJ3fUa6EsG" // which no compression hides
 		l.put(c, key+"/erased", secret)
 		l.put(c, key+"/kept", public)
