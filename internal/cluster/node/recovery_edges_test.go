@@ -76,49 +76,54 @@ func TestSecondLossKeepsTheFirstGapOnRecord(t *testing.T) {
 
 // Only the lost nodes have one of its locks. Another range prepares it after the recovery, and its client has renewed its date all along.
 func TestLargeTransactionIsNotCutAfterARecovery(t *testing.T) {
-	inLab(t, func(l *lab) {
-		c, dead, key := l.atRest()
-		sound := slices.DeleteFunc(l.ranges(c)[1:], func(r client.Range) bool {
-			return slices.ContainsFunc(r.Voters, func(id uint32) bool { return slices.Contains(dead.Voters, id) })
-		})
-		home := sound[0]
-		slow := sound[slices.IndexFunc(sound, func(r client.Range) bool { return r.Leader != home.Leader })].Span.Start
-		l.starve(dead.Voters[2])
-		l.network.Sturdy = true
-		starve, stalled := l.network.Divert, true
-		stall := func(_, _ string, message any) (time.Duration, bool) {
-			req, _ := message.(*pb.Request)
-			if spans := req.GetPrepare().GetLock().GetSpans(); stalled && len(spans) > 0 && bytes.Equal(spans[0].Start, slow) {
-				return 12 * time.Second, false
-			}
-			return 0, false
-		}
-		l.network.Divert = func(from, to string, message any) (time.Duration, bool) {
-			delay, _ := stall(from, to, message)
-			_, drop := starve(from, to, message)
-			return delay, drop
-		}
-		var outcome error
-		call := sched.NewGroup(l.driver)
-		call.Go(func() {
-			patient, cancel := l.driver.WithTimeout(ctx, 2*time.Minute)
-			defer cancel()
-			var writes []client.Write
-			for i := range 14 { // enough for one try to outlast the recovery
-				writes = append(writes, client.Put(fmt.Append(nil, string(home.Span.Start), i), make([]byte, 1<<20)))
-			}
-			_, outcome = c.Batch(patient, append(writes, client.Put([]byte(key), []byte("new")), client.Put(slow, []byte("new"))))
-		})
-		l.driver.Sleep(time.Second)
-		l.stop(l.machinesOf(dead.Voters[:2])...)
-		l.network.Divert = stall
-		l.recover(c, client.RecoverOptions{Lost: dead.Voters[:2]})
-		stalled = false
-		call.Wait()
-		l.must(outcome)
-		l.expect(c, string(slow), "new")
-		l.expect(c, key, "new")
+	for choice := range 4 { // an election in either of its sound ranges would end the try by itself
+		t.Run(fmt.Sprint(choice), func(t *testing.T) { inLab(t, func(l *lab) { l.commitLargeAcrossARecovery(choice) }) })
+	}
+}
+
+func (l *lab) commitLargeAcrossARecovery(choice int) {
+	c, dead, key := l.atRest()
+	sound := slices.DeleteFunc(l.ranges(c)[1:], func(r client.Range) bool {
+		return slices.ContainsFunc(r.Voters, func(id uint32) bool { return slices.Contains(dead.Voters, id) })
 	})
+	home := sound[choice%len(sound)]
+	sound = slices.Concat(sound[choice%len(sound):], sound)
+	slow := sound[slices.IndexFunc(sound, func(r client.Range) bool { return r.Leader != home.Leader })].Span.Start
+	l.starve(dead.Voters[2])
+	l.network.Sturdy = true
+	starve, stalled := l.network.Divert, true
+	stall := func(_, _ string, message any) (time.Duration, bool) {
+		req, _ := message.(*pb.Request)
+		if spans := req.GetPrepare().GetLock().GetSpans(); stalled && len(spans) > 0 && bytes.Equal(spans[0].Start, slow) {
+			return 12 * time.Second, false
+		}
+		return 0, false
+	}
+	l.network.Divert = func(from, to string, message any) (time.Duration, bool) {
+		delay, _ := stall(from, to, message)
+		_, drop := starve(from, to, message)
+		return delay, drop
+	}
+	var outcome error
+	call := sched.NewGroup(l.driver)
+	call.Go(func() {
+		patient, cancel := l.driver.WithTimeout(ctx, 2*time.Minute)
+		defer cancel()
+		var writes []client.Write
+		for i := range 14 { // enough for one try to outlast the recovery
+			writes = append(writes, client.Put(fmt.Append(nil, string(home.Span.Start), i), make([]byte, 1<<20)))
+		}
+		_, outcome = c.Batch(patient, append(writes, client.Put([]byte(key), []byte("new")), client.Put(slow, []byte("new"))))
+	})
+	l.driver.Sleep(time.Second)
+	l.stop(l.machinesOf(dead.Voters[:2])...)
+	l.network.Divert = stall
+	l.recover(c, client.RecoverOptions{Lost: dead.Voters[:2]})
+	stalled = false
+	call.Wait()
+	l.must(outcome)
+	l.expect(c, string(slow), "new")
+	l.expect(c, key, "new")
 }
 
 // Node 1 was away for some changes. Without the meta range it gets only the users from node 6, with the date of their reading.
