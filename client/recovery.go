@@ -33,7 +33,9 @@ const (
 	FromEarlier
 )
 
-func (s RecoverySource) String() string { return name(s, "nothing", "survivor", "backup", "an earlier recovery") }
+func (s RecoverySource) String() string {
+	return name(s, "nothing", "survivor", "backup", "an earlier recovery")
+}
 
 // RecoveredRange is keys that were rebuilt. They have every write up to Exact, and may lack those from then until Until.
 // Reads as of a time between the two fail with ErrTooOld.

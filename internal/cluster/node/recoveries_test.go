@@ -221,7 +221,9 @@ func TestLostNodesNeverAnswerAgain(t *testing.T) {
 
 // This is why the operator must promise that they never start again. To them it is a return from a power cut, after which reads are promised.
 func TestAllOfARangesLostNodesAnswerIfTheyReturnCutOff(t *testing.T) {
-	inLab(t, func(l *lab) { l.check(l.staleAnswer(3, true) != nil, "none answered, so docs/promises.md may assume less") })
+	inLab(t, func(l *lab) {
+		l.check(l.staleAnswer(3, true) != nil, "none answered, so docs/promises.md may assume less")
+	})
 }
 
 // The survivor misses a split, a write and a rewind.
