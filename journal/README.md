@@ -8,6 +8,9 @@ as it was when it was written, and may use older names. [The manual](../README.m
 
 ## Rewinds and repairs
 
+- [serial-rounds](serial-rounds.md): The round trips that a repair makes in series, and a wait at the window's edge.
+- [slices-of-time](slices-of-time.md): Counting a plan's transactions on many nodes.
+- [summaries](summaries.md): Passing over ranges that the bad writer never touched.
 - [gates](gates.md): A rewind that is armed in the log and fenced in memory.
 - [reading-a-preview](reading-a-preview.md): Reading the data as a repair would leave it, and committing that plan by its id.
 - [damage-that-spread](damage-that-spread.md): What a transaction records of its conditions, so that a repair can name those that relied on the damage.
@@ -76,6 +79,7 @@ as it was when it was written, and may use older names. [The manual](../README.m
 
 ## Transactions and routing
 
+- [wide-current-reads](wide-current-reads.md): Current reads past 256 ranges.
 - [cheaper-transactions](cheaper-transactions.md): What each change saved, and what is left.
 - [clearing](clearing.md): One queue for transfers among many busy keys.
 - [stripes](stripes.md): One turn on many cores, and why gets stay on the loop.
@@ -170,6 +174,7 @@ as it was when it was written, and may use older names. [The manual](../README.m
 
 ## Measurements
 
+- [repair-results](repair-results.md): What is known of each of the repair's misses.
 - [three-hundred-nodes](three-hundred-nodes.md): The goal's load and its incident on 300 nodes.
 - [rehearsal-on-thirty-machines](rehearsal-on-thirty-machines.md): What 42 nodes showed before the large run.
 - [cost-of-the-features](cost-of-the-features.md): What timekeepers and the features of 0.4.0 cost ordinary requests.
