@@ -139,9 +139,15 @@ is given by no read, rewind, feed or restore. One that is purged has its values 
 				a.notef("There are no erasures.")
 				return nil
 			}
+			reached := func(at client.Timestamp) string {
+				if at == 0 {
+					return "-"
+				}
+				return a.showSecond(at)
+			}
 			return printAll(a, erasures, result.ErasureOf, []any{"ID", "STATE", "HIDDEN", "PURGED", "USER", "SPANS", "REASON", "WAITS FOR"}, func(e client.Erasure) []any {
 				return []any{
-					e.ID, e.State, a.showSecond(e.HiddenAt), a.showSecond(e.PurgedAt), cmp.Or(e.User, "-"),
+					e.ID, e.State, reached(e.HiddenAt), reached(e.PurgedAt), cmp.Or(e.User, "-"),
 					view.Spans(e.Spans, len(e.Spans)), text.Value(e.Reason), text.Message(cmp.Or(e.WaitingFor, "-")),
 				}
 			})

@@ -10,4 +10,4 @@ A rewind's record also went on saying that an erased balance was below zero, and
 **Fix.** The anchor's leader refuses a transaction that reads an erased key by name. The two callers that turn gets into a scan fail if it leaves a key out. Records are filtered as they are served, and a transaction's answer has the notice.
 A replica cannot refuse every listing of one key, since a range's bounds or a page's end can cut any span down to that.
 
-**Tests.** Those in `cmd/ebb/erase_named_test.go`, and `TestErasure` in `test/etcd`.
+**Tests.** Those in `cmd/ebb/erase_edges_test.go`, and `TestErasure` in `test/etcd`.

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sort"
 	"strings"
+	"time"
 
 	"github.com/ebbkv/ebb/internal/base/pb"
 )
@@ -57,6 +58,13 @@ func (e Erasures) HiddenSince(at int64) (hidden, hiding []*pb.Span) {
 	end := sort.Search(len(entries), func(i int) bool { return entries[i].HiddenAt == 0 })
 	first := sort.Search(end, func(i int) bool { return entries[i].HiddenAt >= at })
 	return OfErasures(entries[first:end]), OfErasures(entries[end:])
+}
+
+// MayHaveWritesAfter reports whether a hidden erasure's keys may have been written by name after a timestamp.
+func MayHaveWritesAfter(e *pb.ErasedKeys_Entry, at int64) bool {
+	// A transaction that was prepared before its keys were hidden may commit after that.
+	const lateCommit = int64(time.Minute / time.Microsecond)
+	return at < e.HiddenAt+lateCommit
 }
 
 // Union returns the keys that are in either set.

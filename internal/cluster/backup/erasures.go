@@ -44,6 +44,9 @@ func (j *Jobs) TellOfErasures(ctx context.Context) error {
 		url := string(used[i].Value)
 		to, err := j.open(url)
 		if err == nil {
+			err = to.checkClaimed(ctx)
+		}
+		if err == nil {
 			err = to.putErasures(ctx, j.cfg.Cluster, erasures)
 		}
 		if err != nil {
@@ -51,6 +54,15 @@ func (j *Jobs) TellOfErasures(ctx context.Context) error {
 		}
 	})
 	return cmp.Or(errs...)
+}
+
+// checkClaimed fails for a destination that looks unused. A share that is not mounted does, and would take the list where no restore looks.
+func (d Destination) checkClaimed(ctx context.Context) error {
+	found, err := d.contents(ctx)
+	if err == nil && found.Cluster == 0 && found.newest() == nil {
+		return pb.Errorf(pb.Code_NOT_FOUND, "there are none, so the folder may have been moved or not be mounted")
+	}
+	return err
 }
 
 // Forget serves ForgetBackups.

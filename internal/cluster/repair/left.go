@@ -4,7 +4,6 @@ import (
 	"context"
 	"slices"
 	"sync/atomic"
-	"time"
 
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
@@ -101,10 +100,8 @@ func (p *Plan) checkOthers(ctx context.Context) (unchecked uint64, _ error) {
 // mayLackErasedWrites reports whether an erasure may have deleted some writes of the plan's transactions. As a rule
 // only a pin lets a plan reach back that far. But a span delete goes on deleting hidden keys until they are purged.
 func (p *Plan) mayLackErasedWrites() bool {
-	// A transaction that was prepared before its keys were hidden may commit after that.
-	const lateCommit = int64(time.Minute / time.Microsecond)
 	e := p.env.erasures()
-	return e.GetDue() > 0 && (p.To < e.Entries[e.Due-1].HiddenAt+lateCommit || p.census.totals().sums > 0 && (e.Purged < e.Due || p.To < e.PurgedAt))
+	return e.GetDue() > 0 && (keys.MayHaveWritesAfter(e.Entries[e.Due-1], p.To) || p.census.totals().sums > 0 && (e.Purged < e.Due || p.To < e.PurgedAt))
 }
 
 // pinned returns the keys whose history pins hold back to the rewind's To.

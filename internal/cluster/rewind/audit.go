@@ -55,6 +55,10 @@ func (c *coordinator) beginPlan(ctx context.Context) error {
 			return err
 		}
 	}
+	if err := c.checkNotPurged(ctx); err != nil { // after the reading, during which a purge may have begun
+		c.dropPlan()
+		return err
+	}
 	c.plan.MarkAudited()
 	return nil
 }

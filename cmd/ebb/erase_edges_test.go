@@ -17,7 +17,7 @@ func TestEveryGetOfAnErasedKeyFails(t *testing.T) {
 	t.Parallel()
 	s, _ := startCluster(t)
 	s.run("ebb split m; ebb txn put a 1 put t/1/due 5 put t/2/due 5; ebb txn --tag bad put a 2 put t/1/due 6")
-	id := strings.TrimSpace(s.run(`ebb rewind --all --only-tag bad --no-counters --dry-run --json | sed 's/.*"preview":"\([^"]*\)".*/\1/'`).stdout)
+	id := previewOfBad(s)
 	s.run("ebb erase --prefix t/1/ --reason r --yes --timeout 1m")
 	for _, line := range []string{"txn get t/1/due", "txn get t/1/due put a 3", "txn get t/1/due put t/2/due 3", "get a t/1/due --after-rewind " + id} {
 		s.exits(8, "ebb %s", line).says("has been erased")
@@ -118,4 +118,38 @@ func namesErased[T any](t *testing.T, l *client.Listing[T]) {
 	if _, err := l.Collect(); err != nil || len(l.Erased()) != 1 {
 		t.Errorf("the listing ended in %v, and names %v as erased", err, l.Erased())
 	}
+}
+
+// Once the later write has been purged, nothing shows that the preview kept the bad transaction for it.
+func TestAPreviewIsNotAppliedAfterAPurgeOfItsKeys(t *testing.T) {
+	t.Parallel()
+	s, _ := startCluster(t)
+	s.run("ebb put a good; ebb pin add kept; ebb txn --tag bad put a bad put t/1/z 1; ebb put t/1/z 2; ebb put b bad --tag bad")
+	s.run("ebb erase --prefix t/1/ --reason r --yes --timeout 1m")
+	id := previewOfBad(s)
+	s.run("ebb settings --retention 2s --yes")
+	s.eventually("ebb erasures --json | grep -q purged_at")
+	s.exits(2, "ebb rewind --apply %s --max-changed 0 --yes", id).says("preview it again")
+	s.run("ebb get a").prints("bad\n")
+	s.run("ebb rewind --apply %s --max-changed 0 --yes", previewOfBad(s))
+}
+
+func previewOfBad(s *shell) string {
+	return strings.TrimSpace(s.run(`ebb rewind --all --only-tag bad --no-counters --dry-run --json | sed 's/.*"preview":"\([^"]*\)".*/\1/'`).stdout)
+}
+
+// A share that is not mounted looks like an empty folder, and takes any file.
+func TestAnErasureWaitsForBackupsThatAreNotMounted(t *testing.T) {
+	t.Parallel()
+	root := t.TempDir()
+	s, _ := startWithRoot(t, root, devcluster.Options{})
+	s.run("ebb put t/1/name Ada; ebb backup run $ROOT/b; mv $ROOT/b $ROOT/away")
+	s.eventually("ebb erase --prefix t/1/ --reason r --yes --timeout 2s || true; ebb erasures | grep -q -e 'backup forget' -e 'retention window'")
+	if r := s.run("ebb erasures").says("hiding", "backup forget"); strings.Contains(r.stdout, "1970-") {
+		t.Errorf("the list shows:\n%s", r.stdout)
+	}
+	s.run("mv -T $ROOT/away $ROOT/b; ebb erase --prefix t/1/ --reason r --yes --timeout 1m")
+	restored, _ := startWithRoot(t, root, devcluster.Options{Unformed: true})
+	restored.run("ebb init --restore $ROOT/b")
+	restored.exits(8, "ebb get t/1/name")
 }
