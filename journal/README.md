@@ -109,6 +109,8 @@ as it was when it was written, and may use older names. [The manual](../README.m
 
 ## Replication and time
 
+- [fewer-packets](fewer-packets.md): One round for a batch, and fewer neighbours against the time to rebuild.
+- [rounds-on-a-slow-network](rounds-on-a-slow-network.md): Why rounds keep their relays on 300 nodes, and send half the offers.
 - [two-disks](two-disks.md): Letting two followers commit while their leader's disk pauses.
 - [raft-in-place](raft-in-place.md): Running Raft on the node's own log and messages, without the library's garbage.
 - [now-in-one-round](now-in-one-round.md): `now` while others write, and four timekeepers on four nodes.
@@ -150,6 +152,7 @@ as it was when it was written, and may use older names. [The manual](../README.m
 
 ## Transport
 
+- [second-core](second-core.md): Trials against Go's wake-ups at light load, of which none was kept.
 - [client-cpu](client-cpu.md): One poller for all of a client's connections.
 - [small-segments](small-segments.md): Redialling with small packets beat judging the node sooner.
 - [serving-thread](serving-thread.md): Serving a request on the thread that read it, and what more cores give.
