@@ -50,3 +50,37 @@ func TestLargeImportSplitsAheadAndResumes(t *testing.T) {
 	s.run("%s --yes --timeout 2m", rewind)
 	s.run("ebb scan --all --count --timeout 2m").prints("0\n")
 }
+
+// Each import stops at its last file, as in the test above.
+func TestResumeLeavesOutOnlyWhatIsThere(t *testing.T) {
+	t.Parallel()
+	s, _ := startCluster(t)
+	s.env = append(s.env, "HOME="+s.dir)
+	s.write("last", "key,value\nc,last\nz,last\n")
+	stop := func(args string) (rewind string) {
+		s.run("ebb freeze add stop --key z --timeout 2m")
+		defer s.run("ebb freeze release stop --timeout 2m")
+		return s.exits(7, "ebb import %s last --timeout 2m", args).suggested("ebb rewind")
+	}
+
+	s.write("rows", "key,value\na,new\na,old\nb,1\nc,1\n")
+	stop("rows")
+	s.write("rows", "key,value\na,old\na,new\nb,1\nc,1\n")
+	s.run("ebb import rows last --resume")
+	s.run("ebb get a").prints("new\n")
+
+	s.run("%s --yes --timeout 2m", stop("rows"))
+	s.run("ebb put a new && ebb put c 1")
+	s.exits(2, "ebb import rows last --resume").says("overwritten")
+
+	stop("--tag nightly rows")
+	s.write("other", "key,value\na,2\nb,2\nc,2\n")
+	s.run("ebb import --tag nightly other")
+	s.exits(2, "ebb import --tag nightly rows last --resume").says("overwritten")
+
+	// An import may overwrite its own rows.
+	stop("rows other")
+	early := s.run("ebb get b --json").field("at")
+	s.run("ebb import rows other last --resume")
+	s.run("ebb get b --json").has("at", early)
+}

@@ -34,6 +34,8 @@ type Contents struct {
 	bytes     int
 	parts     []*part // in the order of the files
 	samples   []sample
+	files     []File
+	opts      ReadOptions
 }
 
 // sample is a key that stands for so many bytes of rows.
@@ -55,16 +57,31 @@ type checker struct {
 }
 
 func (k checker) all(ctx context.Context, files []File) (*Contents, error) {
-	each := make([]Contents, len(files))
+	each, first := make([]Contents, len(files)), &head{room: k.waveBytes}
 	g, ctx := errgroup.WithContext(ctx)
 	g.SetLimit(1 + runtime.GOMAXPROCS(0)/4)
 	for i, f := range files {
-		g.Go(func() error { return f.blame(k.file(ctx, f, &each[i], i == 0)) })
+		kept := first
+		if i > 0 {
+			kept = &head{}
+		}
+		g.Go(func() error { return f.blame(k.file(ctx, f, &each[i], kept)) })
 	}
 	if err := g.Wait(); err != nil {
 		return nil, err
 	}
-	all := &Contents{Keys: k.none, firstWave: each[0].firstWave}
+	all := &Contents{Keys: k.none, files: files, opts: k.opts}
+	// Other imports may begin with the same small file, so the wave goes on into the next.
+	if first.room > 0 {
+		// A row would keep alive a whole buffer of each small file.
+		keep := func(row Row) bool { return first.add(Row{Key: bytes.Clone(row.Key), Value: bytes.Clone(row.Value)}) }
+		if err := eachRow(files[1:], k.opts, keep); err != nil {
+			return nil, err
+		}
+	}
+	if len(first.rows) > 0 {
+		all.firstWave = newWave(first.rows).sum()
+	}
 	for _, c := range each {
 		all.parts, all.samples = append(all.parts, c.parts...), append(all.samples, c.samples...)
 	}
@@ -77,6 +94,41 @@ func (k checker) all(ctx context.Context, files []File) (*Contents, error) {
 	return all, nil
 }
 
+// head gathers the rows of the first wave.
+type head struct {
+	rows []Row
+	room int
+}
+
+func (h *head) add(row Row) (wantsMore bool) {
+	if h.room > 0 {
+		h.rows, h.room = append(h.rows, row), h.room-row.size()
+	}
+	return h.room > 0
+}
+
+// eachRow reads checked files again, in order, until visit returns false.
+func eachRow(files []File, opts ReadOptions, visit func(Row) bool) error {
+	opts.Note = nil
+	more := true
+	for i := 0; more && i < len(files); i++ {
+		raw, closeFile, err := files[i].Open()
+		if err == nil {
+			err = readChunks(io.NewSectionReader(raw, 0, math.MaxInt64), opts, func(c *chunk) bool {
+				for _, row := range c.rows {
+					more = more && visit(row)
+				}
+				return more
+			})
+			closeFile()
+		}
+		if err != nil {
+			return files[i].blame(err)
+		}
+	}
+	return nil
+}
+
 func (f File) blame(err error) error {
 	if err == nil {
 		return nil
@@ -85,7 +137,7 @@ func (f File) blame(err error) error {
 }
 
 // file fills in the parts and samples of one file.
-func (k checker) file(ctx context.Context, f File, out *Contents, isFirst bool) error {
+func (k checker) file(ctx context.Context, f File, out *Contents, first *head) error {
 	raw, closeFile, err := f.Open()
 	if err != nil {
 		return err
@@ -96,16 +148,14 @@ func (k checker) file(ctx context.Context, f File, out *Contents, isFirst bool) 
 	if err != nil {
 		return err
 	}
-	var head []Row // the first wave
-	p, headBytes, samples := &part{file: f, keys: k.none}, 0, sampler{}
+	p, samples := &part{file: f, keys: k.none}, sampler{}
 	out.parts = append(out.parts, p)
 	err = readChunks(in, k.opts, func(c *chunk) bool {
 		keys, size := k.none, 0
 		for _, row := range c.rows {
 			keys.Add(row.Key)
-			if size += row.size(); isFirst && headBytes < k.waveBytes {
-				head, headBytes = append(head, row), headBytes+row.size()
-			}
+			first.add(row)
+			size += row.size()
 		}
 		// Sorted rows fill their batches however few they are, and smaller parts let more ranges be written at once.
 		if size > 0 && (p.bytes >= k.waveBytes || p.bytes >= k.waveBytes/8 && !p.keys.overlaps(keys)) {
@@ -122,9 +172,7 @@ func (k checker) file(ctx context.Context, f File, out *Contents, isFirst bool) 
 	if err = cmp.Or(err, ctx.Err()); err != nil {
 		return err
 	}
-	if out.samples = samples.kept; len(head) > 0 {
-		out.firstWave = newWave(head).sum()
-	}
+	out.samples = samples.kept
 	if p.syntax == nil || !isUTF8(raw, k.opts.Encoding) {
 		out.parts = []*part{joinParts(out.parts, in, k.opts)}
 		return nil

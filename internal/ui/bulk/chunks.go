@@ -40,6 +40,7 @@ func eachLine(text []byte, number int, parse func(line []byte, number int) error
 type chunk struct {
 	rows    []Row
 	audit   audit
+	order   ordered
 	ignored []string // the names of members that were left out
 	err     error    // met after rows
 	// These say what was parsed, and how.
@@ -52,6 +53,7 @@ func (c *chunk) add(row Row) error {
 	if err == nil {
 		c.rows = append(c.rows, row)
 		c.audit.read.add(row.Key, row.Value)
+		c.order.add(c.audit.read.sum)
 	}
 	return err
 }

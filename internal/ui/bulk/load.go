@@ -89,13 +89,17 @@ func (l *Loader) Load(ctx context.Context, rows iter.Seq2[Row, error]) error {
 	return err
 }
 
-// start is given the checksums of the first wave and of all the rows. A default tag has both, so that files that begin alike get different tags.
+// defaultTag is given the checksums of the first wave and of all the rows. The tag has both, so that files that begin alike get different tags.
+func defaultTag(first, all uint64) string {
+	if all == first {
+		return fmt.Sprintf("import:%016x", first)
+	}
+	return fmt.Sprintf("import:%016x/%016x", first, all)
+}
+
 func (l *Loader) start(first, all uint64) {
 	if l.Tag == "" {
-		l.Tries = fmt.Sprintf("import:%016x", first)
-		if l.Tag = l.Tries; all != first {
-			l.Tag += fmt.Sprintf("/%016x", all)
-		}
+		l.Tries, l.Tag = defaultTag(first, first), defaultTag(first, all)
 	}
 	if l.Starting != nil {
 		l.Starting()

@@ -20,7 +20,11 @@ type part struct {
 	number int
 	keys   Extent
 	sum    seal
+	order  ordered
 	bytes  int // of its rows
+	// lastKey and lastRow, a checksum, are of its last row, which no other of its rows replaces.
+	lastKey []byte
+	lastRow seal
 
 	// A part of a UTF-8 file is one wave, and is read from where it lies.
 	syntax                   syntax
@@ -36,6 +40,24 @@ func (p *part) add(c *chunk, keys Extent, size int) {
 	p.syntax, p.line, p.length, p.bytes = c.syntax, cmp.Or(p.line, c.line), p.length+int64(c.length), p.bytes+size
 	p.keys.merge(keys)
 	p.sum.merge(c.audit.read)
+	if len(c.rows) > 0 {
+		p.order.add(uint64(c.order))
+		last := c.rows[len(c.rows)-1]
+		p.lastKey, p.lastRow = bytes.Clone(last.Key), sealOf(last.Key, last.Value)
+	}
+}
+
+func sealOf(key, value []byte) (s seal) {
+	s.add(key, value)
+	return s
+}
+
+// ordered is a checksum of checksums. Unlike a seal it changes with the order of rows, which decides between two with one key.
+type ordered uint64
+
+func (o *ordered) add(sum uint64) {
+	const odd = 0x9e3779b97f4a7c15
+	*o = ordered(bits.RotateLeft64((uint64(*o)+sum)*odd, 31))
 }
 
 // joinParts returns the single part of a file that has been read through in.
@@ -45,6 +67,8 @@ func joinParts(parts []*part, in *Rereader, opts ReadOptions) *part {
 		whole.bytes += p.bytes
 		whole.keys.merge(p.keys)
 		whole.sum.merge(p.sum)
+		whole.order.add(uint64(p.order))
+		whole.lastKey, whole.lastRow = p.lastKey, p.lastRow
 	}
 	opts.Note = nil
 	whole.blocks, whole.opts = in.sums, opts

@@ -169,3 +169,12 @@ func TestCutsDivideOnlyTheRangesThatTakeMuch(t *testing.T) {
 		}
 	}
 }
+
+// The rewind that a failed import prints takes back every tag that begins like its own.
+func TestImportsThatShareASmallFirstFileShareNoTag(t *testing.T) {
+	const header = "key,value\n"
+	one, other := checkSmall(t, []string{header + "a,1", header + "b,1"}), checkSmall(t, []string{header + "a,1", header + "c,1"})
+	if joined := checkSmall(t, []string{header + "a,1\nb,1"}); one.firstWave == other.firstWave || one.firstWave != joined.firstWave {
+		t.Errorf("the tags begin with %x and %x, and with %x for the first import's rows in one file", one.firstWave, other.firstWave, joined.firstWave)
+	}
+}

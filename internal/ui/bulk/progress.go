@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -27,6 +28,7 @@ type Progress struct {
 	Before client.Timestamp
 
 	path    string // empty if there is no such folder
+	tag     string // of the rows
 	earlier map[int]bool
 	// text is the lines that the earlier tries have left.
 	text string
@@ -40,9 +42,9 @@ func NewProgress(cluster uint64, tag string, c *Contents) *Progress {
 	name := xxhash.New()
 	_, _ = fmt.Fprintf(name, "%d %q", cluster, tag)
 	for _, p := range c.parts {
-		_, _ = fmt.Fprint(name, p.sum)
+		_, _ = fmt.Fprint(name, p.sum, p.order)
 	}
-	p := &Progress{earlier: map[int]bool{}}
+	p := &Progress{tag: cmp.Or(tag, defaultTag(c.firstWave, c.sum.sum)), earlier: map[int]bool{}}
 	if dir, err := os.UserCacheDir(); err == nil {
 		p.path = filepath.Join(dir, "ebb", fmt.Sprintf("import-%016x", name.Sum64()))
 	}
@@ -72,21 +74,49 @@ func (p *Progress) Resume() error {
 	return err
 }
 
-// Verify looks whether the rows that earlier tries wrote have been taken back. It reads a key of each part, or of 4,096 of them.
+// Verify looks whether the rows that earlier tries wrote are still there. It reads a key of each part, or of 4,096 of them.
+// Each must hold a row of this import: anyone else's write could hide that the rest of the part has been taken back.
 func (p *Progress) Verify(ctx context.Context, db *client.Client, c *Contents) error {
 	written := spread(slices.DeleteFunc(slices.Clone(c.parts), func(part *part) bool { return !p.earlier[part.number] }))
-	g, ctx := errgroup.WithContext(ctx)
+	found := make([]client.Version, min(len(written), 4096))
+	g, reading := errgroup.WithContext(ctx)
 	g.SetLimit(16)
-	for _, part := range written[:min(len(written), 4096)] {
+	for i := range found {
 		g.Go(func() error {
-			got, _, err := db.GetMany(ctx, [][]byte{part.keys.First}, client.Current)
-			if err == nil && (!got[0].Exists || got[0].At <= p.Before || strings.HasPrefix(got[0].Tag, "rewind:")) {
-				return &InputError{Err: fmt.Errorf("the key %.80q was imported, but has since been deleted or rewound; import again without --resume", part.keys.First)}
-			}
+			got, _, err := db.GetMany(reading, [][]byte{written[i].lastKey}, client.Current)
+			copy(found[i:], got)
 			return err
 		})
 	}
-	return g.Wait()
+	if err := g.Wait(); err != nil {
+		return err
+	}
+	unexplained := map[string][]byte{}
+	for i, v := range found {
+		if key := written[i].lastKey; !v.Exists || v.At <= p.Before || v.Tag != p.tag {
+			return errNotAsImported(string(key))
+		} else if sealOf(key, v.Value) != written[i].lastRow {
+			unexplained[string(key)] = v.Value
+		}
+	}
+	if len(unexplained) == 0 {
+		return nil
+	}
+	// Those values are from later parts, or from another writer with the same tag.
+	err := eachRow(c.files, c.opts, func(row Row) bool {
+		if value, sought := unexplained[string(row.Key)]; sought && slices.Equal(value, row.Value) {
+			delete(unexplained, string(row.Key))
+		}
+		return len(unexplained) > 0 && ctx.Err() == nil
+	})
+	if err = cmp.Or(err, ctx.Err()); err == nil && len(unexplained) > 0 {
+		return errNotAsImported(slices.Sorted(maps.Keys(unexplained))[0])
+	}
+	return err
+}
+
+func errNotAsImported(key string) error {
+	return &InputError{Err: fmt.Errorf("the key %.80q was imported, but has since been overwritten, deleted or rewound; import again without --resume", key)}
 }
 
 // Begin makes the file, with now as Before unless that is set. If it fails, the import can go on but cannot be resumed.
