@@ -8,6 +8,7 @@ import (
 	"io"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/sstable/block"
@@ -116,9 +117,19 @@ type pacedFile struct {
 	flush   bool
 	work    *budget.Work
 	written int
+	// waited says that the time since the last write was a wait for input, and no work. Pebble writes a table from a goroutine
+	// of its own, which alone may use work, so whoever feeds the table sets this.
+	waited atomic.Bool
+}
+
+func (f *pacedFile) skipWait() {
+	if f.waited.Swap(false) {
+		f.work.Resume()
+	}
 }
 
 func (f *pacedFile) Write(p []byte) (int, error) {
+	f.skipWait()
 	f.work.Step()
 	before := f.written
 	if f.written += len(p); !f.flush && f.written/writeBytes != before/writeBytes {
@@ -131,6 +142,7 @@ func (f *pacedFile) Write(p []byte) (int, error) {
 }
 
 func (f *pacedFile) Close() error {
+	f.skipWait()
 	f.work.End()
 	f.work = nil
 	return f.File.Close()

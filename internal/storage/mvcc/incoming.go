@@ -13,7 +13,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/ebbkv/ebb/internal/base/budget"
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/rows"
@@ -49,7 +48,7 @@ type Incoming struct {
 	small pebble.Batch
 	paths []string
 	table *sstable.Writer // the last of them, while it is open
-	work  *budget.Work    // of writing it
+	paced *pacedFile      // its file, unless that is not paced
 	// The receipts are likewise in receipts, and then in a table of their own.
 	receipts     pebble.Batch
 	receiptTable bool
@@ -78,7 +77,9 @@ func (in *Incoming) Cramped() { in.cramped = true }
 
 // Add takes the next piece. After an error the snapshot can only be aborted.
 func (in *Incoming) Add(data []byte) error {
-	in.work.Resume() // the wait for the piece was no work
+	if in.paced != nil {
+		in.paced.waited.Store(true)
+	}
 	for len(data) > 0 && in.err == nil {
 		key, rest, _ := rows.CutField(data)
 		value, rest, ok := rows.CutField(rest)
@@ -181,9 +182,7 @@ func (in *Incoming) nextTable() error {
 		return err
 	}
 	in.paths = append(in.paths, path)
-	if paced, ok := file.(*pacedFile); ok {
-		in.work = paced.work
-	}
+	in.paced, _ = file.(*pacedFile)
 	// Syncing as it goes spares the Raft log's syncs one long wait behind the whole table.
 	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: e.pebble.BytesPerSync})
 	options := e.pebble.MakeWriterOptions(len(e.pebble.Levels)-1, e.db.TableFormat())
