@@ -3,10 +3,35 @@ package rewind
 import (
 	"context"
 	"slices"
+	"time"
 
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/base/sched"
 )
+
+// awaitErasures gives a node that has just started a moment to hear of the erasures, and otherwise sends the caller to another.
+// Ranges give a plan their erased keys too, so only the node's own list keeps those out of an answer.
+func (j *Jobs) awaitErasures(ctx context.Context) error {
+	const poll = 10 * time.Millisecond
+	until := j.rt.Mono() + min(previewPoll, j.rt.Remaining(ctx)/2)
+	for j.cfg.MayLackErasures != nil && j.cfg.MayLackErasures() {
+		if j.rt.Mono() >= until || !sched.Sleep(ctx, j.rt, poll) {
+			return pb.Errorf(pb.Code_NOT_LEADER, "node %d has yet to hear from the meta range which keys are erased", j.cfg.Node)
+		}
+	}
+	return nil
+}
+
+// awaitErasuresFor is awaitErasures if hideErased could have anything to take out of the records.
+func (j *Jobs) awaitErasuresFor(ctx context.Context, jobs ...*pb.Job) error {
+	for _, job := range jobs {
+		if a := job.GetAccount(); len(a.GetNegativeKeys())+len(a.GetAddsOnlyKeys()) > 0 {
+			return j.awaitErasures(ctx)
+		}
+	}
+	return nil
+}
 
 // hideErased returns a job's record without what it says of the values of keys that have since been erased.
 func (j *Jobs) hideErased(job *pb.Job) *pb.Job {

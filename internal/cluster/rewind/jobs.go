@@ -58,6 +58,8 @@ type Config struct {
 	Policy func() *pb.Policy
 	// Erasures, if set, returns those that the node has heard of.
 	Erasures func() keys.Erasures
+	// MayLackErasures, if set, reports whether those could be from an old disk or an old memory.
+	MayLackErasures func() bool
 	// Memory bounds the plans of selective rewinds and of previews, in bytes.
 	Memory int64
 	// Simulated gives plans repair.SmallLimits. ThinSlices is for tests of real nodes: see repair.Limits.Thinned.

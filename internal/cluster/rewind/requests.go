@@ -52,6 +52,9 @@ func (j *Jobs) Handle(ctx context.Context, req *pb.Request) (*pb.Response, error
 	case *pb.Request_CancelRewind:
 		job, err = j.cancelJob(ctx, req.User, op.CancelRewind.GetId())
 	case *pb.Request_PreviewRewind:
+		if err := j.awaitErasures(ctx); err != nil {
+			return nil, err
+		}
 		return j.previews.ask(ctx, op.PreviewRewind)
 	case *pb.Request_CountSlice:
 		count, err := j.plans.CountSlice(ctx, op.CountSlice)
@@ -62,6 +65,9 @@ func (j *Jobs) Handle(ctx context.Context, req *pb.Request) (*pb.Response, error
 		return j.list(ctx, op.ListRewinds)
 	default:
 		err = pb.Errorf(pb.Code_INVALID, "the request is not about rewinds")
+	}
+	if err == nil && req.GetGetRewind() != nil { // a request that has changed something must not be refused
+		err = j.awaitErasuresFor(ctx, job)
 	}
 	if err != nil {
 		return nil, err
@@ -297,6 +303,9 @@ func (j *Jobs) list(ctx context.Context, req *pb.ListRewinds) (*pb.Response, err
 		return nil, err
 	}
 	jobs, err := meta.DecodeAll[pb.Job](entries)
+	if err := j.awaitErasuresFor(ctx, jobs...); err != nil {
+		return nil, err
+	}
 	for i, job := range jobs {
 		jobs[i] = j.hideErased(job)
 	}

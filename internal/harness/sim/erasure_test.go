@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/ebbkv/ebb/client"
+	"github.com/ebbkv/ebb/internal/base/pb"
 )
 
 // readAll makes enough reads to have made every kind.
@@ -135,6 +136,40 @@ func TestErasureHoldsOnAnOldDisk(t *testing.T) {
 			}
 			return nil
 		})
+		y.end()
+	})
+}
+
+// The ranges know of the erasure, but the node that puts their answers together does not.
+func TestOldDiskCoordinatesNoSearchOfErasedKeys(t *testing.T) {
+	play(t, calm(3), func(c *cluster) {
+		y := c.newTenancy(2)
+		y.pinAll()
+		gone := y.tenants[0]
+		c.eventually("a write", func() error { return y.write(c.admin, gone, "wrong") })
+		search := &pb.PreviewRewind{
+			Spans: []*pb.Span{{Start: []byte("s/"), End: []byte("v")}}, To: int64(y.times[0]), At: int64(y.times[len(y.times)-1]),
+			Rule: &pb.Rule{Filter: &pb.Filter{}}, Listing: &pb.PreviewRewind_Search{Search: &pb.TransactionSearch{}},
+		}
+		c.driver.Sleep(2 * time.Second)
+		m := c.machines[1]
+		old := m.disk.Synced()
+		y.eraseSoon(gone)
+		deaf := c.driver.Mono() + 3*time.Second
+		c.network.Divert = func(from, _ string, message any) (time.Duration, bool) {
+			req, _ := message.(*pb.Request)
+			return 0, from == m.address && req.GetReport() != nil && c.driver.Mono() < deaf
+		}
+		c.replaceDisk(m, old)()
+		for answers, until := 0, c.driver.Mono()+time.Minute; answers < 20; c.driver.Sleep(time.Millisecond) {
+			resp := c.admin.ask(m, &pb.Request{Op: &pb.Request_PreviewRewind{PreviewRewind: search}})
+			if resp.Error != nil && c.driver.Mono() < until || resp.GetPreview().GetWorking() {
+				continue
+			}
+			if answers++; len(resp.Erased) == 0 || strings.Contains(resp.String(), string(gone.key("sum"))) {
+				y.fail(erasureRule, "%s has answered a search with %v", m.address, resp)
+			}
+		}
 		y.end()
 	})
 }
