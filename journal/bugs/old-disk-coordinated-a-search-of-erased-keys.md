@@ -1,0 +1,14 @@
+# A node with an old disk listed erased keys in a search
+
+**Found by** simulator seed 53005113 with `-nodes 3`, at `724aa4a7`.
+
+**How it showed.** A node came back with a disk from before an erasure. 120 ms later it answered a search of transactions, and did not say that keys were erased. In a scenario, such a node gave their values too.
+
+**Cause.** Ranges give a plan their erased keys, since a repair must see whole transactions. Only the coordinator's own list keeps them out of an answer. Replicas doubted that list after a restart, but the coordinator did not.
+
+**Fix.** Until it has heard from the meta range in this life, a node answers no preview or search, and reads out no rewind's record that names keys. It waits half a second at most, and then sends the caller to another node.
+So while the meta range is down, only nodes that have not restarted since can preview. The answer to a repeated start or cancellation of a rewind does not wait, and can name a key.
+
+**Not tried.** Ranges could name their erased keys to the plan, which would need no meta range. That would have to reach plans that are kept, and counts that other nodes make.
+
+**Test.** `TestOldDiskCoordinatesNoSearchOfErasedKeys`.
