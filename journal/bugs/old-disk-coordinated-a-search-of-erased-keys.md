@@ -1,8 +1,8 @@
-# A node with an old disk listed erased keys in a search
+# A node with an old disk left erased keys out of a search in silence
 
 **Found by** simulator seed 53005113 with `-nodes 3`, at `724aa4a7`.
 
-**How it showed.** A node came back with a disk from before an erasure. 120 ms later it answered a search of transactions, and did not say that keys were erased. In a scenario, such a node gave their values too.
+**How it showed.** A node came back with a disk from before an erasure. 120 ms later it answered a search of transactions, and did not say that keys were erased. The ranges had left the keys themselves out. By reading, a preview's account could also have named them.
 
 **Cause.** Ranges give a plan their erased keys, since a repair must see whole transactions. Only the coordinator's own list keeps them out of an answer. Replicas doubted that list after a restart, but the coordinator did not.
 

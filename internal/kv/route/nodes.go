@@ -71,7 +71,7 @@ func (c *call) round(anyone bool) (*pb.Response, error) {
 		}
 		if resp.Error == nil {
 			if !anyone && (to.node == 0 || to.node != c.r.cfg.Self) {
-				c.r.favourite.Store(&to)
+				c.favour(to)
 			}
 			return resp, nil
 		}
@@ -82,7 +82,9 @@ func (c *call) round(anyone bool) (*pb.Response, error) {
 		c.r.leaveIfEmpty(to.address, resp)
 		// A favourite that is cut off from the other nodes would use up the time of every later call too.
 		if f := c.r.favourite.Load(); f != nil && *f == to && (resp.Error.Code == pb.Code_UNAVAILABLE || resp.Error.Code == pb.Code_INTERRUPTED) {
-			c.r.favourite.CompareAndSwap(f, nil)
+			if c.r.favourite.CompareAndSwap(f, nil); resp.Error.Code == pb.Code_UNAVAILABLE {
+				c.r.fallen.Store(f)
+			}
 		}
 		switch c.judge(to, resp.Error) {
 		case stop:
@@ -101,6 +103,17 @@ func (c *call) round(anyone bool) (*pb.Response, error) {
 		}
 	}
 	return nil, nil
+}
+
+// favour makes a node that has answered the favourite, unless it has failed as that and has since answered only lookups.
+func (c *call) favour(to target) {
+	if f := c.r.fallen.Load(); f != nil && *f == to {
+		if c.req.GetLookup() != nil {
+			return
+		}
+		c.r.fallen.CompareAndSwap(f, nil)
+	}
+	c.r.favourite.Store(&to)
 }
 
 // candidates yields the targets of one round. With anyone set it starts with other nodes at random,

@@ -92,6 +92,8 @@ type Router struct {
 	window   atomic.Pointer[window]
 	// favourite last answered a request that any node could. Staying with it saves connections.
 	favourite atomic.Pointer[target]
+	// fallen is the last favourite that could not reach a range, until it serves again. It may be cut off and still answer lookups.
+	fallen atomic.Pointer[target]
 	// probes counts the ranges that are being polled for a leader.
 	probes     atomic.Int64
 	replies    *sync.Pool

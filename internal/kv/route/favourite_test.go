@@ -1,0 +1,38 @@
+package route
+
+import (
+	"testing"
+	"time"
+
+	"github.com/ebbkv/ebb/internal/base/pb"
+)
+
+func TestLookupDoesNotBringBackAFavouriteThatIsCutOff(t *testing.T) {
+	run(t, 1, 1, func(f *fake) {
+		f.r = New(Config{Runtime: f.rt, Network: f, Seeds: []string{"n1"}, Timeout: 10 * time.Second, FewNodes: 4})
+		_, _, err := f.r.Survey(f.ctx)
+		f.succeeds(err)
+		const cutOff = 1
+		f.r.favourite.Store(&target{node: cutOff})
+		timeIsUp := false // as it is once that node has waited for the meta range
+		f.before = func(node uint32, req *pb.Request) *pb.Response {
+			switch {
+			case req.GetLookup() != nil && node != cutOff: // a client that has a connection dials no other for a lookup
+				return refuse(pb.Code_NOT_LEADER)
+			case req.GetSetNode() == nil:
+				return nil
+			case node == cutOff || timeIsUp:
+				timeIsUp = true
+				return refuse(pb.Code_UNAVAILABLE)
+			}
+			return new(pb.Response)
+		}
+		for tries := 0; ; tries++ {
+			timeIsUp = false
+			if _, err = f.r.Any(f.within(time.Second), &pb.Request{Op: &pb.Request_SetNode{SetNode: &pb.SetNode{Node: 2}}}); err == nil {
+				break
+			}
+			f.require(tries < 30, "every call goes to the node that is cut off: %v", err)
+		}
+	})
+}
