@@ -17,7 +17,8 @@ import (
 )
 
 // The flooded load is one user's steady load, alone and then beside another's closed loop.
-const flooded = "flooded"
+// The accompanied load is one user's open loop near the peak, alone and then beside another's light load.
+const flooded, accompanied = "flooded", "accompanied"
 
 func (r *rig) requireLogins(options *devcluster.Options) (err error) {
 	certs := filepath.Join(options.Dir, "certs")
@@ -33,6 +34,16 @@ func (r *rig) requireLogins(options *devcluster.Options) (err error) {
 }
 
 func (r *rig) flooded(ctx context.Context, what string, mix traffic.Mix) error {
+	return r.withSecondUser(ctx, what, mix, r.Flooded)
+}
+
+func (r *rig) accompanied(ctx context.Context, what string, mix traffic.Mix) error {
+	return r.withSecondUser(ctx, what, mix, r.Accompanied)
+}
+
+type loadOfTwo func(ctx context.Context, what string, mix traffic.Mix, rate float64, callers int, connect func(int) (traffic.Server, func(), error)) error
+
+func (r *rig) withSecondUser(ctx context.Context, what string, mix traffic.Mix, load loadOfTwo) error {
 	admin, closeAdmin, err := r.open(1)
 	if err != nil {
 		return err
@@ -44,7 +55,7 @@ func (r *rig) flooded(ctx context.Context, what string, mix traffic.Mix) error {
 		return err
 	}
 	r.Count = nil // the meter does not log in
-	return r.Flooded(ctx, what, mix, r.options.rate*float64(r.kind.nodes), r.options.callers, func(clients int) (traffic.Server, func(), error) {
+	return load(ctx, what, mix, r.options.rate*float64(r.kind.nodes), r.options.callers, func(clients int) (traffic.Server, func(), error) {
 		r.login.Token = token
 		defer func() { r.login.Token = root }()
 		return r.own(clients)

@@ -52,9 +52,10 @@ var pointMixes = map[string]pointMix{
 const pausing, diskPause = "pausing", 100 * time.Millisecond
 
 var pointLoads = map[string]func(*rig, context.Context, string, traffic.Mix) error{
-	"steady": (*rig).steady,
-	pausing:  (*rig).pausing,
-	flooded:  (*rig).flooded,
+	"steady":    (*rig).steady,
+	pausing:     (*rig).pausing,
+	flooded:     (*rig).flooded,
+	accompanied: (*rig).accompanied,
 	"saturated": func(r *rig, ctx context.Context, what string, mix traffic.Mix) error {
 		return r.Closed(ctx, what, mix, rates.Independent, r.options.callers)
 	},

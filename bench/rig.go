@@ -37,7 +37,7 @@ type rigKind struct {
 }
 
 func (p point) rigKind() rigKind {
-	return rigKind{p.shape, pointMixes[p.mix].ledger, p.load == pausing, p.load == flooded}
+	return rigKind{p.shape, pointMixes[p.mix].ledger, p.load == pausing, p.load == flooded || p.load == accompanied}
 }
 
 // rig is a loaded cluster, on which points are measured.
