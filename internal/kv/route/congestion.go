@@ -1,6 +1,8 @@
 package route
 
 import (
+	"context"
+	"errors"
 	"math/bits"
 	"sync/atomic"
 	"time"
@@ -23,6 +25,8 @@ const (
 	lateBy = 100 * time.Millisecond
 	// longestRoundTrip caps the quickest, since a client that starts amid congestion has never seen the network empty.
 	longestRoundTrip = 50 * time.Millisecond
+	// farthest caps one node's quickest in the same way. An answer within lateBy of that is prompt too, or a distant node's never would be.
+	farthest = 300 * time.Millisecond
 	// fewestRefusers is how many nodes must refuse late in that time to show congestion.
 	fewestRefusers = 3
 	// The window opens at firstWindow. In a round trip it falls to the share windowFallTo, or rises by windowRiseBy times its square root.
@@ -43,10 +47,23 @@ type congestion struct {
 	// seen is when congestion was last seen, or 0 while the window is lifted. lastPrompt is about when an answer was last prompt.
 	// All three are on the monotonic clock.
 	seen, lastPrompt, nextVerdict atomic.Int64
-	// quickest is the shortest time in which a node has answered, or 0.
-	quickest atomic.Int64
+	// quickest is the shortest time in which any node has answered.
+	quickest shortest
 	// These are the nodes that have been tried since the last verdict. Those that refused are also late.
 	prompt, late, refused, silent nodeSet
+}
+
+// shortest is the least of some times, or 0.
+type shortest struct{ least atomic.Int64 }
+
+// with takes in one more, and returns the least.
+func (s *shortest) with(d time.Duration) time.Duration {
+	least := s.least.Load()
+	if least != 0 && least <= int64(d) {
+		return time.Duration(least)
+	}
+	s.least.CompareAndSwap(least, int64(d))
+	return d
 }
 
 // nodeSet has a bit for each node, which many nodes may share.
@@ -65,7 +82,8 @@ var errCongested = pb.Errorf(pb.Code_OVERLOADED, "the network is congested, and 
 // tryInWindow is tryInTurn, after a wait for the window if there is congestion. Like that, it may return nil with nothing sent.
 func (c *call) tryInWindow(s *search, node uint32, timeout time.Duration, outdated func() bool) *pb.Response {
 	r, g := c.r, &c.r.congestion
-	if !r.hasManyNodes() || s.probe == nil && (!c.isTraffic() || !c.isSmall()) {
+	// A claim is meant to wait at its node, for a commit that must not be queued behind it.
+	if !r.hasManyNodes() || s.probe == nil && (!c.isTraffic() || !c.isSmall() || c.isUrgent()) {
 		return c.tryInTurn(node, timeout, outdated)
 	}
 	if g.seen.Load() != 0 {
@@ -81,14 +99,16 @@ func (c *call) tryInWindow(s *search, node uint32, timeout time.Duration, outdat
 		}
 		defer g.window.leave(p, nil)
 	}
-	sent := r.rt.Mono()
+	c.sent = r.rt.Mono()
 	resp := c.tryInTurn(node, timeout, outdated)
 	now := r.rt.Mono()
 	switch code := resp.GetError().GetCode(); {
+	case code == pb.Code_INTERRUPTED && errors.Is(c.ctx.Err(), context.Canceled): // a node answers before a deadline, but cannot foresee this
 	case code == pb.Code_INTERRUPTED:
 		g.silent.add(node)
 	case resp.GetClock() != 0:
-		g.observe(node, sent, now, s.probe != nil, code == pb.Code_NOT_LEADER)
+		// A follower keeps a probe until it has a leader. A node that says that it is busy has the queue itself, which is for its throttle.
+		g.observe(node, now, g.isLate(r.link(node), now-c.sent), s.probe != nil || resp.Busy, code == pb.Code_NOT_LEADER)
 	}
 	if next := g.nextVerdict.Load(); int64(now) >= next && g.nextVerdict.CompareAndSwap(next, int64(now+lateBy)) {
 		g.judge(now)
@@ -96,17 +116,18 @@ func (c *call) tryInWindow(s *search, node uint32, timeout time.Duration, outdat
 	return resp
 }
 
-// observe takes in one answer.
-func (g *congestion) observe(node uint32, sent, now time.Duration, toProbe, refusal bool) {
-	took, quickest := now-sent, g.quickest.Load()
-	if quickest == 0 || int64(took) < quickest {
-		g.quickest.CompareAndSwap(quickest, int64(took))
-	}
-	seen, late := time.Duration(g.seen.Load()), took > lateBy+2*min(time.Duration(quickest), longestRoundTrip)
+// isLate takes in the time that a node's answer took, and reports whether that is more than the distance explains.
+func (g *congestion) isLate(l *link, took time.Duration) bool {
+	return took > lateBy+max(2*min(g.quickest.with(took), longestRoundTrip), min(l.quickest.with(took), farthest))
+}
+
+// observe takes in one answer. kept says that the node may have kept the request waiting.
+func (g *congestion) observe(node uint32, now time.Duration, late, kept, refusal bool) {
+	seen := time.Duration(g.seen.Load())
 	switch {
 	case !late:
 		g.prompt.add(node)
-	case toProbe: // a follower keeps a probe until it has a leader
+	case kept:
 	case refusal:
 		g.refused.add(node)
 		fallthrough

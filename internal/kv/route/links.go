@@ -43,6 +43,8 @@ type link struct {
 	throttle
 	// answered is about when the node last answered directly.
 	answered atomic.Int64
+	// quickest is the shortest time in which the node has answered.
+	quickest shortest
 	// queued is set while the node waits to be greeted.
 	queued atomic.Bool
 }

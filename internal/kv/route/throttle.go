@@ -221,6 +221,11 @@ func (c *call) isTraffic() bool {
 	return !c.req.Meta && (c.txn != nil || c.req.GetGet() != nil || c.req.GetPage() != nil)
 }
 
+// isUrgent reports whether the try is the first of a later step of an update. That has had its wait, and others may be queueing for its keys.
+func (c *call) isUrgent() bool {
+	return len(c.causes) == 0 && (c.txn.GetYields() || c.req.GetGet().GetClaim() != nil)
+}
+
 // awaitPlace returns a place in a throttle, and the time that is then left for the try. If that is 0 the call has no place.
 // Either it has run out of time, and gets a refusal with the error full, or its choice of node is outdated.
 func (c *call) awaitPlace(t *throttle, urgent bool, timeout time.Duration, outdated func() bool, full *pb.Error) (_ place, left time.Duration, refusal *pb.Response) {
@@ -242,6 +247,7 @@ func (c *call) awaitPlace(t *throttle, urgent bool, timeout time.Duration, outda
 		t.leave(p, nil)
 		return p, 0, nil
 	}
+	c.sent = c.r.rt.Mono()
 	return p, timeout, nil
 }
 
@@ -251,11 +257,9 @@ func (c *call) tryInTurn(node uint32, timeout time.Duration, outdated func() boo
 	if !c.isTraffic() {
 		return c.try(target{node: node}, timeout)
 	}
-	// The later steps of an update have had their wait, and others may be queueing for their keys.
-	urgent := len(c.causes) == 0 && (c.txn.GetYields() || c.req.GetGet().GetClaim() != nil)
 	l := c.r.link(node)
 	t := &l.throttle
-	p, timeout, refusal := c.awaitPlace(t, urgent, timeout, outdated, errThrottled)
+	p, timeout, refusal := c.awaitPlace(t, c.isUrgent(), timeout, outdated, errThrottled)
 	if timeout == 0 {
 		return refusal
 	}
