@@ -8,7 +8,7 @@
 //	billing                  ─▶ ▐ window ▌ ─┘
 //
 // All users have the same window, so it binds only those who ask for the most. It shrinks while the node's work
-// is delayed, and otherwise grows, so a node with time to spare holds nobody back. Nor does one with a single user.
+// is delayed, and otherwise grows, so a node with time to spare holds nobody back. Nor does one with a single regular user.
 // A user may also have a rate. See journal/fair-queues.md.
 package fair
 
@@ -26,7 +26,8 @@ import (
 const (
 	// A request waits for at most longestWait, or half of its time, and is then refused.
 	longestWait = 500 * time.Millisecond
-	// The answer to one that has waited for busyAfter tells its client to keep fewer in flight.
+	// The answer to one that has waited for its user's rate for busyAfter tells its client to keep fewer in flight.
+	// A queue for the window says so only once it nearly overflows, or it would move to the clients, where it could grow unseen.
 	busyAfter = 20 * time.Millisecond
 	// burst is how far a user may run ahead of its rate.
 	burst = 100 * time.Millisecond
@@ -78,6 +79,8 @@ type user struct {
 	quietUntil time.Duration
 	// demand is the usual number of its requests, waiting or in flight.
 	demand float64
+	// arrivals is about how many requests it makes in a second.
+	arrivals float64
 	// rate was read at rateRead. Its requests so far would have taken until paidUntil at that rate.
 	rate                uint32
 	rateRead, paidUntil time.Duration
@@ -92,6 +95,8 @@ type request struct {
 	// period is that of inFlight in which it was let through, unless it has a refusal.
 	period  uint32
 	refusal *pb.Error
+	// busy says that its client is to keep fewer in flight.
+	busy bool
 }
 
 // New returns queues that need Run.
@@ -128,6 +133,7 @@ func (qs *Queues) hold(name string, r *request) (waits bool) {
 	now := r.arrived
 	qs.review(now)
 	u := qs.find(name, now)
+	u.arrivals++
 	if r.user, u.lastSeen = u, now; r.GetPage().GetAt() == 0 {
 		u.lastLive = now
 	}
@@ -167,6 +173,9 @@ func (qs *Queues) mayStart(u *user, now time.Duration) bool {
 
 func (u *user) overRate(now time.Duration) bool { return u.rate > 0 && u.paidUntil > now+burst }
 
+// nearRate reports whether it is the user's rate that holds its requests back, and not the window.
+func (u *user) nearRate(now time.Duration) bool { return u.rate > 0 && u.paidUntil > now+burst/2 }
+
 func (u *user) start(now time.Duration) (period uint32) {
 	if u.rate > 0 {
 		u.paidUntil = max(u.paidUntil, now) + time.Second/time.Duration(u.rate)
@@ -175,7 +184,7 @@ func (u *user) start(now time.Duration) (period uint32) {
 }
 
 func (u *user) refusal(now time.Duration) *pb.Error {
-	if u.rate > 0 && u.paidUntil > now+burst/2 {
+	if u.nearRate(now) {
 		return pb.Errorf(pb.Code_OVERLOADED, "user %q is over its limit of %d requests a second at each node", u.name, u.rate)
 	}
 	return pb.Errorf(pb.Code_OVERLOADED, "user %q has more than its share of a busy node", u.name)
@@ -191,10 +200,10 @@ func (qs *Queues) finishWait(r *request, now time.Duration) {
 	if spent := uint32(waited.Milliseconds()); spent > 0 && r.TimeoutMs > 0 {
 		r.TimeoutMs -= min(spent, r.TimeoutMs-1)
 	}
-	u, period, done := r.user, r.period, r.done
+	u, period, busy, done := r.user, r.period, r.busy, r.done
 	qs.cfg.Serve(r.Request, func(resp *pb.Response) {
 		qs.leave(u, period)
-		resp.Busy = waited >= busyAfter
+		resp.Busy = busy
 		done(resp)
 	})
 }
@@ -245,6 +254,11 @@ func (qs *Queues) report(u *user, now time.Duration) {
 func (qs *Queues) takeFrom(u *user, now time.Duration, over []request) []request {
 	for len(u.waiting) > 0 {
 		r := u.waiting[0]
+		if waited := now - r.arrived; u.nearRate(now) {
+			r.busy = waited >= busyAfter
+		} else if r.busy = waited >= (r.until-r.arrived)/2 || u.bytes-r.bytes >= qs.cfg.Room*3/4; r.busy {
+			qs.window.relieve(now)
+		}
 		switch {
 		case now >= r.until:
 			r.refusal = u.refusal(now)

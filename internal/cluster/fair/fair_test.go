@@ -106,11 +106,20 @@ func TestAFloodHardlySlowsALightUser(t *testing.T) {
 		if m.measure(light, flood); light.longest > 3*roundTrip || light.busy > 0 || light.refusal != nil {
 			t.Errorf("the light user saw %+v", *light)
 		}
-		if light.served+flood.served < peak*8/10 || flood.busy == 0 {
+		if light.served+flood.served < peak*8/10 || flood.busy > 0 {
 			t.Errorf("the flood saw %+v", *flood)
 		}
 		if log := m.log.String(); strings.Count(log, "\n") != 1 || !strings.Contains(log, "flood") {
 			t.Errorf("the log has %s", log)
+		}
+	})
+}
+
+func TestAFloodThatFillsItsQueueIsToldSoAndStillHeldBack(t *testing.T) {
+	runModel(t, func(m *model) {
+		light, flood := m.repeat("light", 2), m.repeat("flood", 7500)
+		if m.measure(light, flood); light.longest > 2*heavyDelay || light.busy > 0 || flood.busy == 0 || flood.refusal != nil {
+			t.Errorf("the light user saw %+v, and the flood %+v", *light, *flood)
 		}
 	})
 }

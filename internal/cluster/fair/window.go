@@ -1,6 +1,7 @@
 package fair
 
 import (
+	"math"
 	"slices"
 	"time"
 )
@@ -9,11 +10,17 @@ const (
 	reviewEvery = 10 * time.Millisecond
 	// A user counts as present for so long after a request.
 	presentFor = time.Second
+	// Nobody is held back for a user with fewer requests a second than this, such as a health check. That can halve a node's peak.
+	// A request counts again at each review that finds it in flight, since callers whom a flood slows make fewer.
+	leastRate = 20
 	// A user is light if its demand is under this share of the highest.
 	lightShare = 0.25
 	// The window shrinks while the node's delay is over lightDelay, if a light user is present. That costs
 	// throughput, so among heavy users, who would only wait here instead, it shrinks over heavyDelay.
 	lightDelay, heavyDelay = time.Millisecond, 10 * time.Millisecond
+	// A batch job's callers wait for their answers, so its queue stops growing. A service's does not, and its requests would fail.
+	// So for reliefFor after a queue has nearly overflowed, the bound is heavyDelay even beside a light user.
+	reliefFor = 5 * time.Second
 	// The smallest window has leastPerCore requests for each core, which is about two milliseconds of work.
 	leastPerCore = 64
 	// unlimited is a window that nobody fills.
@@ -25,11 +32,19 @@ const (
 
 // window is how many requests each user may have in flight.
 type window struct {
-	size, least    int
-	reviewed, aged time.Duration
+	size, least                   int
+	reviewed, aged, relievedUntil time.Duration
 }
 
 func newWindow(cores int) window { return window{size: unlimited, least: leastPerCore * max(cores, 1)} }
+
+// relieve follows a queue's near overflow. The usual growth would come too late.
+func (w *window) relieve(now time.Duration) {
+	if now >= w.relievedUntil {
+		w.size = max(w.size, 4*w.least)
+	}
+	w.relievedUntil = now + reliefFor
+}
 
 // review forgets the users that have gone, and adjusts the window, if that is due. It needs mu.
 func (qs *Queues) review(now time.Duration) {
@@ -37,6 +52,7 @@ func (qs *Queues) review(now time.Duration) {
 	if now-w.reviewed < reviewEvery {
 		return
 	}
+	fade := math.Exp(-(now - w.reviewed).Seconds())
 	w.reviewed = now
 	qs.users = slices.DeleteFunc(qs.users, func(u *user) bool {
 		gone := len(u.waiting) == 0 && now-u.lastSeen > presentFor && u.paidUntil <= now
@@ -49,19 +65,22 @@ func (qs *Queues) review(now time.Duration) {
 	if ages {
 		w.aged = now
 	}
-	most, highest := 0, 0.0
+	most, highest, regulars := 0, 0.0, 0
 	for _, u := range qs.users {
+		if u.arrivals = u.arrivals*fade + float64(u.inFlight.count()); u.isRegular() {
+			regulars++
+		}
 		u.demand += (float64(u.inFlight.count()+len(u.waiting)) - u.demand) / 4
 		if most, highest = max(most, u.inFlight.count()), max(highest, u.demand); ages {
 			u.inFlight.age()
 		}
 	}
 	allowed := heavyDelay
-	if slices.ContainsFunc(qs.users, func(u *user) bool { return u.isLive(now) && u.demand < lightShare*highest }) {
+	if now >= w.relievedUntil && slices.ContainsFunc(qs.users, func(u *user) bool { return u.isRegular() && u.isLive(now) && u.demand < lightShare*highest }) {
 		allowed = lightDelay
 	}
 	switch {
-	case len(qs.users) < 2:
+	case regulars < 2:
 		w.size = unlimited
 	case qs.cfg.Delay() > allowed:
 		w.size = max(w.least, min(w.size, most)*4/5)
@@ -69,6 +88,8 @@ func (qs *Queues) review(now time.Duration) {
 		w.size = min(unlimited, w.size+w.size/16+1)
 	}
 }
+
+func (u *user) isRegular() bool { return u.arrivals >= leastRate }
 
 // isLive leaves out a user who only reads history, as in a repair. Such reads give way to all others anyway.
 func (u *user) isLive(now time.Duration) bool { return u.lastLive != 0 && now-u.lastLive <= presentFor }
