@@ -222,3 +222,29 @@ func TestAWriteThatOutstaysTheWindowIsSurelyNotWritten(t *testing.T) {
 		s.require(window.waiting.Load() == 0 && flight(window.flight.Load()).count() == 0, "it left something in the window")
 	})
 }
+
+func TestWaitsForHotKeysDoNotKeepTheWindow(t *testing.T) {
+	runSpreadOut(t, func(s *spreadOut) {
+		s.narrow()
+		s.delay = func(*pb.Request) time.Duration {
+			if s.w.OneIn(5) {
+				return 300 * time.Millisecond
+			}
+			return 0
+		}
+		served := s.load(100, 8*time.Second)
+		s.require(!s.congested(), "the window is still in force, and %d gets were served", served)
+	})
+}
+
+func TestAPausedClientImposesNoWindow(t *testing.T) {
+	runSpreadOut(t, func(s *spreadOut) {
+		s.delay = func(*pb.Request) time.Duration {
+			if now := s.w.Now(); now > time.Second && now < 3*time.Second {
+				return 3*time.Second - now
+			}
+			return 5 * time.Millisecond
+		}
+		s.require(s.load(30, 4*time.Second) > 0 && !s.imposed, "the window was imposed, or nothing served")
+	})
+}
