@@ -79,8 +79,8 @@ type user struct {
 	quietUntil time.Duration
 	// demand is the usual number of its requests, waiting or in flight.
 	demand float64
-	// arrivals is about how many requests it makes in a second.
-	arrivals float64
+	// arrivals is about how many requests it makes in a second, and usualInFlight its average over that time.
+	arrivals, usualInFlight float64
 	// rate was read at rateRead. Its requests so far would have taken until paidUntil at that rate.
 	rate                uint32
 	rateRead, paidUntil time.Duration

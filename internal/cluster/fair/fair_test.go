@@ -117,8 +117,10 @@ func TestAFloodHardlySlowsALightUser(t *testing.T) {
 
 func TestAFloodThatFillsItsQueueIsToldSoAndStillHeldBack(t *testing.T) {
 	runModel(t, func(m *model) {
-		light, flood := m.repeat("light", 2), m.repeat("flood", 7500)
-		if m.measure(light, flood); light.longest > 2*heavyDelay || light.busy > 0 || flood.busy == 0 || flood.refusal != nil {
+		light, flood := m.repeat("light", 2), m.repeat("flood", 7000)
+		m.rt.Sleep(time.Second)
+		m.repeat("flood", 1000)
+		if m.measure(light, flood); light.longest > 2*reliefDelay || light.busy > 0 || flood.busy == 0 || flood.refusal != nil {
 			t.Errorf("the light user saw %+v, and the flood %+v", *light, *flood)
 		}
 	})

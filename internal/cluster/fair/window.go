@@ -11,16 +11,16 @@ const (
 	// A user counts as present for so long after a request.
 	presentFor = time.Second
 	// Nobody is held back for a user with fewer requests a second than this, such as a health check. That can halve a node's peak.
-	// A request counts again at each review that finds it in flight, since callers whom a flood slows make fewer.
-	leastRate = 20
+	// Callers whom a flood slows make fewer, so it is enough for heavyDelay to have leastInFlight on average.
+	leastRate, leastInFlight = 50, 0.5
 	// A user is light if its demand is under this share of the highest.
 	lightShare = 0.25
 	// The window shrinks while the node's delay is over lightDelay, if a light user is present. That costs
 	// throughput, so among heavy users, who would only wait here instead, it shrinks over heavyDelay.
 	lightDelay, heavyDelay = time.Millisecond, 10 * time.Millisecond
 	// A batch job's callers wait for their answers, so its queue stops growing. A service's does not, and its requests would fail.
-	// So for reliefFor after a queue has nearly overflowed, the bound is heavyDelay even beside a light user.
-	reliefFor = 5 * time.Second
+	// So for reliefFor after a queue has nearly overflowed, the bound is reliefDelay, at which a node is busy whoever its users are.
+	reliefFor, reliefDelay = 30 * time.Second, 40 * time.Millisecond
 	// The smallest window has leastPerCore requests for each core, which is about two milliseconds of work.
 	leastPerCore = 64
 	// unlimited is a window that nobody fills.
@@ -38,10 +38,10 @@ type window struct {
 
 func newWindow(cores int) window { return window{size: unlimited, least: leastPerCore * max(cores, 1)} }
 
-// relieve follows a queue's near overflow. The usual growth would come too late.
+// relieve follows a queue's near overflow. The usual growth would come too late, so the window opens at once to heavyDelay of work.
 func (w *window) relieve(now time.Duration) {
 	if now >= w.relievedUntil {
-		w.size = max(w.size, 4*w.least)
+		w.size = max(w.size, w.least*int(heavyDelay/(2*time.Millisecond)))
 	}
 	w.relievedUntil = now + reliefFor
 }
@@ -67,7 +67,8 @@ func (qs *Queues) review(now time.Duration) {
 	}
 	most, highest, regulars := 0, 0.0, 0
 	for _, u := range qs.users {
-		if u.arrivals = u.arrivals*fade + float64(u.inFlight.count()); u.isRegular() {
+		u.arrivals, u.usualInFlight = u.arrivals*fade, u.usualInFlight*fade+float64(u.inFlight.count())*(1-fade)
+		if u.isFrequent() || u.usualInFlight >= leastInFlight {
 			regulars++
 		}
 		u.demand += (float64(u.inFlight.count()+len(u.waiting)) - u.demand) / 4
@@ -76,7 +77,9 @@ func (qs *Queues) review(now time.Duration) {
 		}
 	}
 	allowed := heavyDelay
-	if now >= w.relievedUntil && slices.ContainsFunc(qs.users, func(u *user) bool { return u.isRegular() && u.isLive(now) && u.demand < lightShare*highest }) {
+	if now < w.relievedUntil {
+		allowed = reliefDelay
+	} else if slices.ContainsFunc(qs.users, func(u *user) bool { return u.isFrequent() && u.isLive(now) && u.demand < lightShare*highest }) {
 		allowed = lightDelay
 	}
 	switch {
@@ -89,7 +92,7 @@ func (qs *Queues) review(now time.Duration) {
 	}
 }
 
-func (u *user) isRegular() bool { return u.arrivals >= leastRate }
+func (u *user) isFrequent() bool { return u.arrivals >= leastRate }
 
 // isLive leaves out a user who only reads history, as in a repair. Such reads give way to all others anyway.
 func (u *user) isLive(now time.Duration) bool { return u.lastLive != 0 && now-u.lastLive <= presentFor }
