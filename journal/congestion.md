@@ -29,7 +29,7 @@ The first three rows are of 24 nodes that were offered 5,500 calls a second, and
 
 A budget of retries as a share of calls, as in Finagle, was worked out on paper. It would not have held back first tries or the backlog, and it would have slowed a new client's wide scan during a failover to a crawl.
 
-The window is off until a client sees congestion, and a dead node or zone cannot turn it on while any other answers promptly. So ordinary calls pay two readings of the clock, and failovers are as they were.
+The window is off until a client sees congestion, and a dead node or zone cannot turn it on while any other answers promptly. So ordinary calls pay two readings of the clock, and failovers are as they were. [Other delays could](bugs/false-congestion.md), at first.
 
 **What is still poor.** The test's two seconds of congestion become about eight of outage, so calls do time out. The oldest calls go first, and so all are slow until the backlog has gone. And each client corrects its routes one range at a time.
 

@@ -46,6 +46,7 @@ The heavy user may be the main service, and the light one a health check. With a
 A user who only reads history, as in a repair, does not count as light, and among heavy users alone the bound on the delay is 10 ms.
 
 One user at 90,000 a second had a p99 of 62 ms (54–94) alone, and 74 (44–118) beside one caller of another user, with no failure. That shows no collapse within two seconds, and is too short and noisy to show more.
+Nearer the peak it did collapse, and [two more rules](bugs/main-service-held-back.md) were needed.
 
 ## Not covered
 

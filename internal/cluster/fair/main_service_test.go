@@ -71,7 +71,8 @@ func TestAMainServiceNearThePeakIsServedBesideALightUser(t *testing.T) {
 				if main.refusal != nil || main.served < 4*79_000 || main.longest > c.longest {
 					t.Errorf("the main service saw %+v", *main)
 				}
-				if light.refusal != nil || light.longest > 10*heavyDelay {
+				// A request waits for two turns, which overshoot the bound as the backlog drains, since the delay is an average.
+		if light.refusal != nil || light.longest > 4*reliefDelay {
 					t.Errorf("the light user saw %+v", *light)
 				}
 			})

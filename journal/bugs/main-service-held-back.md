@@ -1,0 +1,30 @@
+# A light user made the main service fail
+
+[The fair queues](../fair-queues.md) keep a node's turns under a millisecond while a light user is present. That about halves its peak, and one request a second was enough to be present.
+A batch job merely takes longer. But a service whose requests keep coming, at over half of the peak, fell behind without end.
+
+## The fix
+
+- A user is light only from 50 requests a second at a node. One with fewer counts as present only if it usually has a request in flight. I first counted requests alone, and two callers whom a flood had slowed to 20 a second then looked like a health check.
+- When a queue's wait reaches half of its limit, or its memory three quarters, the bound on the delay is 40 ms for the next 30 s.
+- Only then are its clients told that the node is busy. They were told after 20 ms, which moved the queue to where the node could not see it grow.
+
+## Measures
+
+The load is `3x2/billing/accompanied`, with `-scale 0.1 -step 1s -callers 8192`, on an idle machine. One user is offered 0.7 of what 8,192 callers get, which was from 120,000 to 204,000 a second, for 5 s in each of four phases. The table has its p99 in ms, in three runs. The first two rows ran alternately, and the third later.
+
+| Build | Alone | Beside 15 a second | Beside 12,500 a second | Alone again | Failures |
+|---|---|---|---|---|---|
+| As it was | 53, 61, 62 | 815, 2,834, 2,572 | 4,358, 3,883, 3,129 | 187, 369, 479 | 38,699, 0, 0 |
+| Light from 20 a second, counting time in flight; relief to 10 ms for 5 s | 49, 63, 75 | 1,106, 1,262, 1,004 | 3,228, 221, 967 | 183, 922, 979 | 54,451, 0, 0 |
+| **As above** | 59, 65, 1,036 | 88, 1,384, 67 | 230, 1,524, 1,221 | 119, 1,638, 1,057 | 0, 0, 0 |
+
+The second row passed in the tests' model, and I had thought that a bound of 10 ms would cost little.
+Two runs of the third were offered about 200,000 a second, and at times fell behind with no second user at all. So they do not show whether the window still has a part in their slow phases.
+
+A steady user's p99 beside a flood of 8,192 callers is 28, 21 and 20 ms, against 350, 23 and 25 before.
+
+## What it costs
+
+A flood that is large enough to overflow its queue, or has deadlines of a few hundred milliseconds, gets the relief too. So does any flood after a stall of a quarter of a second. In the model the light user then waits up to 126 ms, and nothing fails.
+A main service near its peak beside a steady user is still held back once in 30 s, until its wait reaches a quarter of a second. A node cannot tell it from a batch job any sooner. A priority for each user could.
