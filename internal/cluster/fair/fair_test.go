@@ -140,7 +140,7 @@ func TestALoneUserNeverWaits(t *testing.T) {
 		m.Submit("visitor", get(), func(*pb.Response) {})
 		m.rt.Sleep(presentFor / 2)
 		lone := m.repeat("lone", 4000)
-		if m.measure(lone); lone.served < peak*99/100 || lone.busy > 0 {
+		if m.measure(lone); lone.served < peak*99/100 || lone.busy > 0 || len(m.byName["lone"].waiting) > 0 {
 			t.Errorf("it saw %+v", *lone)
 		}
 	})
