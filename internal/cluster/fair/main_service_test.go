@@ -72,7 +72,7 @@ func TestAMainServiceNearThePeakIsServedBesideALightUser(t *testing.T) {
 					t.Errorf("the main service saw %+v", *main)
 				}
 				// A request waits for two turns, which overshoot the bound as the backlog drains, since the delay is an average.
-		if light.refusal != nil || light.longest > 4*reliefDelay {
+				if light.refusal != nil || light.longest > 4*reliefDelay {
 					t.Errorf("the light user saw %+v", *light)
 				}
 			})
