@@ -114,7 +114,7 @@ func (t *table) take(packed []byte, origin int64, see func([]chain.Counted) []ch
 	for len(packed) > 0 {
 		n := 0
 		for ; n < len(room) && len(packed) > 0; n++ {
-			if room[n], packed = chain.CutCounted(packed, origin); room[n].At <= 0 {
+			if packed = room[n].Cut(packed, origin); room[n].At <= 0 {
 				return errMalformedCensus
 			}
 		}

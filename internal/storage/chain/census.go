@@ -148,25 +148,31 @@ func Enter(c *pb.Census, writes []Write, origin int64) {
 }
 
 // CutCounted unpacks the first write of a census. It has no timestamp if it is malformed.
-func CutCounted(packed []byte, origin int64) (_ Counted, rest []byte) {
+func CutCounted(packed []byte, origin int64) (w Counted, rest []byte) {
+	rest = w.Cut(packed, origin)
+	return w, rest
+}
+
+// Cut is CutCounted in place. Copying a struct just after its small fields were set makes the processor wait for them.
+func (w *Counted) Cut(packed []byte, origin int64) (rest []byte) {
 	since, n := binary.Varint(packed[min(8, len(packed)):])
 	bits, m := binary.Uvarint(packed[min(8+max(n, 0), len(packed)):])
 	if n <= 0 || m <= 0 {
-		return Counted{}, nil
+		*w = Counted{}
+		return nil
 	}
-	w := Counted{
-		Txn: binary.LittleEndian.Uint64(packed), At: origin + since, Count: int32(int64(bits&^summedBit>>3) + Unknown),
-		Held: bits&4 != 0, Pass: bits&2 != 0, Concerned: bits&1 != 0,
-	}
+	w.Txn, w.At, w.Count = binary.LittleEndian.Uint64(packed), origin+since, int32(int64(bits&^summedBit>>3)+Unknown)
+	w.Held, w.Pass, w.Concerned, w.SpanSum, w.Piece = bits&4 != 0, bits&2 != 0, bits&1 != 0, 0, 0
 	if bits&summedBit == 0 {
-		return w, packed[8+n+m:]
+		return packed[8+n+m:]
 	}
 	in := rows.Fields{Rest: packed[8+n+m:]}
 	if w.SpanSum = binary.LittleEndian.Uint32(in.Fixed(4)); w.Pass {
 		w.Piece = binary.LittleEndian.Uint32(in.Fixed(4))
 	}
 	if in.Malformed {
-		return Counted{}, nil
+		*w = Counted{}
+		return nil
 	}
-	return w, in.Rest
+	return in.Rest
 }
