@@ -154,7 +154,8 @@ type Chain struct {
 
 // Reset empties the chain, and keeps its memory.
 func (c *Chain) Reset(key []byte, base Value) {
-	*c = Chain{Key: key, Base: base, Writes: c.Writes[:0], Switches: c.Switches[:0], flips: c.flips[:0]}
+	c.Key, c.Base = key, base
+	c.Writes, c.Switches, c.flips = c.Writes[:0], c.Switches[:0], c.flips[:0]
 }
 
 // After returns the index of the first write after a timestamp.

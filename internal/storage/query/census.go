@@ -45,7 +45,7 @@ func (c *chainsPage) slice() mvcc.Selection {
 // countByTime reports whether it has made the page's census from the index. If not, it has changed nothing.
 func (c *chainsPage) countByTime() (done bool, err error) {
 	q, at := c.query, c.request.At
-	if !c.countsOnly() && !c.sliced() || q.Locate || q.Skip > 0 || c.expired() {
+	if !c.countsOnly && !c.sliced() || q.Locate || q.Skip > 0 || c.expired() {
 		return false, nil
 	}
 	w := mvcc.WritesWalk{Spans: c.spans(), Most: mostCounted, Together: !q.OpenAdds}
@@ -92,7 +92,7 @@ func (c *chainsPage) countByTime() (done bool, err error) {
 // narrow leaves a write that has its role only as much of a say as the page is about.
 func (c *chainsPage) narrow(w *chain.Write) {
 	w.Counted = w.Counted && w.At > c.query.Since && c.inSlice(w.At)
-	if c.query.Tally || c.sliced() && !w.Counted || c.countsOnly() && (w.Role != chain.Goes || !w.Counted) {
+	if c.query.Tally || c.sliced() && !w.Counted || c.countsOnly && (w.Role != chain.Goes || !w.Counted) {
 		w.Role, w.Moved = chain.StaysOff, false
 	}
 }

@@ -28,6 +28,8 @@ type chainsPage struct {
 	latest latestWrites
 	// totals is set if the planner wants a summary.
 	totals *changes
+	// countsOnly says that it wants to know only which transactions wrote, and not what builds on what.
+	countsOnly bool
 }
 
 func (p *page) chains(q *pb.ChainsQuery) error {
@@ -40,7 +42,7 @@ func (p *page) chains(q *pb.ChainsQuery) error {
 	if q.Tally && q.Rule.GetUndoes() != 0 {
 		return p.switched(q)
 	}
-	c := &chainsPage{page: p, query: q, known: q.Known}
+	c := &chainsPage{page: p, query: q, known: q.Known, countsOnly: q.Tally || !q.Rule.Selective()}
 	p.result.Census = new(pb.Census)
 	defer c.finish()
 	if q.SpanDeletes {
@@ -162,7 +164,7 @@ func (c *chainsPage) walk(erased []*pb.Span) (err error) {
 		return c.each(mvcc.Walk{After: max(q.To, q.Since, c.slice().After), Only: append(only, c.slice())}, c.visit)
 	}
 	if q.Since == 0 || len(erased) == 0 {
-		w := mvcc.Walk{After: max(q.To, q.Since), Only: only, Chains: q.Since == 0 && !c.countsOnly()}
+		w := mvcc.Walk{After: max(q.To, q.Since), Only: only, Chains: q.Since == 0 && !c.countsOnly}
 		if w.Chains && q.MayCut && q.Skip == 0 && c.end == nil {
 			if cut, err := c.cut(w); cut || err != nil {
 				return err
@@ -203,7 +205,7 @@ func (c *chainsPage) visit(cursor *mvcc.Cursor) bool {
 	}
 	q := c.query
 	shown := !keys.Has(c.Erased, cursor.Key())
-	surveys := shown && !c.countsOnly() && !c.sliced() && !q.Locate && q.Rule.Undoes == 0
+	surveys := shown && !c.countsOnly && !c.sliced() && !q.Locate && q.Rule.Undoes == 0
 	if surveys { // which compares a document's versions
 		cursor.Remember()
 	}
@@ -232,7 +234,7 @@ func (c *chainsPage) visit(cursor *mvcc.Cursor) bool {
 	if surveys && !resumed && mayLower(form, writes) {
 		defer c.surveyTrend(cursor, c.surveyOf(cursor, form, writes)) // last, since it may spoil the chain
 	}
-	long := len(writes.Writes) > c.LongChain && !c.countsOnly() && !c.sliced()
+	long := len(writes.Writes) > c.LongChain && !c.countsOnly && !c.sliced()
 	if c.gather(writes, form); long {
 		form |= chain.Long
 	}
@@ -262,7 +264,7 @@ func (c *chainsPage) visit(cursor *mvcc.Cursor) bool {
 	case q.OpenAdds:
 		c.result.Chains = appendOpenAdds(c.result.Chains, part.Key, part.Writes, q.To)
 		c.size = len(c.result.Chains)
-	case c.countsOnly() && !q.Locate, c.sliced():
+	case c.countsOnly && !q.Locate, c.sliced():
 	case q.Locate || form != 0 || !chain.Inert(part.Base, part.Writes, q.To):
 		c.pack(form, part)
 	case q.Since != 0 && len(part.Writes) > 1: // the planner may have kept what it was before
@@ -318,25 +320,26 @@ func (c *chainsPage) hasSpanDeletes() bool {
 // gather sets c.writes to those of a chain that have a say, and the span deletes that build on them. It reuses the chain's memory.
 func (c *chainsPage) gather(writes *chain.Chain, form chain.Form) {
 	q := c.query
-	c.writes = writes.Writes[:0]
 	c.passes.enter(writes)
+	kept := 0
 	for i := range writes.Writes {
 		w := &writes.Writes[i]
 		if c.narrow(w); w.Role != chain.StaysOff || w.Moved || w.Counted {
-			c.writes = append(c.writes, *w)
+			if kept < i {
+				writes.Writes[kept] = *w
+			}
+			kept++
 		}
 	}
+	c.writes = writes.Writes[:kept]
 	var since int64
 	if form&chain.Continued != 0 {
 		since = q.Since
 	}
-	if !c.countsOnly() && !c.sliced() && !q.Locate {
+	if !c.countsOnly && !c.sliced() && !q.Locate {
 		c.writes = c.passes.buildingOn(writes.Key, c.writes, since)
 	}
 }
-
-// countsOnly reports whether the planner wants to know only which transactions wrote, and not what builds on what.
-func (c *chainsPage) countsOnly() bool { return c.query.Tally || !c.query.Rule.Selective() }
 
 func (c *chainsPage) pack(form chain.Form, writes *chain.Chain) {
 	c.size -= len(c.result.Chains)

@@ -11,7 +11,7 @@ import (
 // A page that has to have their census may take only so many.
 func (c *chainsPage) fold(cursor *mvcc.Cursor, form chain.Form, base chain.Value, mostWrites int) bool {
 	q := c.query
-	if !q.FoldAdds || q.Since != 0 || q.Rule.ByKey() || c.countsOnly() || c.sliced() {
+	if !q.FoldAdds || q.Since != 0 || q.Rule.ByKey() || c.countsOnly || c.sliced() {
 		return false
 	}
 	if form&chain.Long == 0 && !c.result.Census.Omitted { // the planner would spend a round trip to save little memory
