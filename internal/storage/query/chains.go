@@ -170,6 +170,9 @@ func (c *chainsPage) walk(erased []*pb.Span) (err error) {
 				return err
 			}
 		}
+		if c.takesNewRecords() {
+			return c.each(w, c.visitNewRecord)
+		}
 		return c.each(w, c.visit)
 	}
 	erased = keys.Normalize(erased)
