@@ -228,7 +228,42 @@ type bodyReader struct {
 	fact int
 }
 
+// shortSuffix is the most bytes by which a usual key differs from the one before. One move of that fixed size covers them.
+const shortSuffix = 16
+
+// next decodes a usual change, and leaves any other to nextAny. Where a change starts depends on the length of the one before.
+// The times of a chunk are mostly of one length, so branching on that lets the processor run ahead, as computing it would not.
 func (b *bodyReader) next() bool {
+	const window = 32
+	if b.read+window > len(b.body) || b.malformed {
+		return b.nextAny()
+	}
+	in := (*[window]byte)(b.body[b.read:])
+	shared, length := int(in[0]), int(in[1])
+	if shared >= 0x80 || length > shortSuffix || !b.keyless && (shared > len(b.key) || shared+shortSuffix > cap(b.key)) {
+		return b.nextAny()
+	}
+	x, size := binary.LittleEndian.Uint64(in[2+length:]), 0
+	since := x&0x7f | x>>1&(0x7f<<7) | x>>2&(0x7f<<14) | x>>3&(0x7f<<21)
+	switch {
+	case x&0x80808080 == 0x00008080:
+		since, x, size = since&(1<<21-1), x>>24, 3
+	case x&0x8080808080 == 0x0000808080:
+		x, size = x>>32, 4
+	case x&0x808080 == 0x000080:
+		since, x, size = since&(1<<14-1), x>>16, 2
+	default:
+		return b.nextAny()
+	}
+	if !b.keyless {
+		b.key, b.shared = b.key[:shared+length], shared
+		*(*[shortSuffix]byte)(b.key[shared : shared+shortSuffix]) = *(*[shortSuffix]byte)(in[2:])
+	}
+	b.at, b.writer, b.read = b.earliest+int64(since), x&0x7f, b.read+2+length+size+1
+	return b.nextFacts()
+}
+
+func (b *bodyReader) nextAny() bool {
 	in := b.body[b.read:]
 	if len(in) == 0 {
 		return false
@@ -245,16 +280,11 @@ func (b *bodyReader) next() bool {
 		return false
 	}
 	if !b.keyless {
-		// Most keys differ from the one before in their last few bytes, which one move of a fixed size covers.
-		const short = 16
-		if shared+max(length, short) > cap(b.key) {
-			b.key = slices.Grow(b.key[:shared], length+2*short)
+		if shared+max(length, shortSuffix) > cap(b.key) {
+			b.key = slices.Grow(b.key[:shared], length+2*shortSuffix)
 		}
-		if b.key, b.shared = b.key[:shared+length], shared; length <= short && start+short <= len(in) {
-			*(*[short]byte)(b.key[shared : shared+short]) = *(*[short]byte)(in[start:])
-		} else {
-			copy(b.key[shared:], in[start:])
-		}
+		b.key, b.shared = b.key[:shared+length], shared
+		copy(b.key[shared:], in[start:])
 	}
 	in = in[start+length:]
 	since, i := uvarint(in)
@@ -266,6 +296,10 @@ func (b *bodyReader) next() bool {
 		b.writer, j = uvarint(in[i:])
 	}
 	b.at, b.read, b.malformed = b.earliest+int64(since), b.read+start+length+i+j, j <= 0
+	return b.nextFacts()
+}
+
+func (b *bodyReader) nextFacts() bool {
 	if b.factsRead < len(b.facts) { // no facts are long enough for their length to take two bytes
 		b.fact, b.factsRead = b.factsRead+1, b.factsRead+1+int(b.facts[b.factsRead])
 	} else if b.facts != nil {

@@ -48,7 +48,7 @@ func appendFacts(buf, key []byte, at int64, s *Stored) []byte {
 // readFacts overwrites w with a write that is on, given bytes that start with its facts. It returns an add's result,
 // and false if the facts are malformed.
 func readFacts(facts []byte, at int64, by *chain.Writer, w *chain.Write) (result int64, ok bool) {
-	head, n := uvarint(facts)
+	head, n := binary.Uvarint(facts) // which is inlined, and quicker for one byte
 	if n <= 0 || len(facts) < n+8 {
 		return 0, false
 	}
