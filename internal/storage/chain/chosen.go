@@ -10,6 +10,9 @@ import (
 // Chosen reports whether a write passes every test of a filter.
 func (w *Write) Chosen(f *pb.Filter) bool { return Chooses(f, w.By, w.At) && w.Named(f) }
 
+// ByWriter reports whether a filter goes by nothing but who made a write.
+func ByWriter(f *pb.Filter) bool { return f.GetUntil() == 0 && !f.ByID() }
+
 // Named reports whether a write passes the tests that Chooses leaves out: those of its transaction's id.
 // If the filter names a list, that must have been given its ids.
 func (w *Write) Named(f *pb.Filter) bool {

@@ -65,9 +65,9 @@ func (c *Chain) assignFiltered(to int64, r *pb.Rule) {
 	if discards {
 		chosenRole = Goes
 	}
-	// Most writes have the writer of the one before, and a filter without a time or ids goes by nothing else.
+	// Most writes have the writer of the one before.
 	var judged *Writer
-	chosen, byWriter := false, r.Filter.GetUntil() == 0 && !r.Filter.ByID()
+	chosen, byWriter := false, ByWriter(r.Filter)
 	for i := c.After(to); i < len(c.Writes); i++ {
 		w, role := &c.Writes[i], chosenRole
 		if w.By != judged || !byWriter {

@@ -7,12 +7,13 @@ import (
 
 // Most damaged keys of a ledger are new records: a chosen put of text made each, and nothing has happened to it since.
 // Such a chain is inert and has no trend, and the guess is that the rewind deletes the key. So it only has to be counted.
+// Only chains from the index are taken so, and audit compares the result with that of judging each from its versions.
 
 // takesNewRecords reports whether the page is a first reading of whole chains, on which no span delete can build.
 func (c *chainsPage) takesNewRecords() bool {
 	q := c.query
 	return c.passes != nil && len(c.passes.all) == 0 && len(c.known) == 0 && len(c.Erased) == 0 && c.LongChain > 0 &&
-		q.Since == 0 && q.Skip == 0 && q.Rule.Undoes == 0 && !q.Tally && !q.OpenAdds && !c.noShortcut
+		q.Since == 0 && q.Skip == 0 && q.Rule.Undoes == 0 && !q.Tally && !q.OpenAdds
 }
 
 // visitNewRecord has the effect of visit, to which it leaves every other key.
@@ -22,7 +23,11 @@ func (c *chainsPage) visitNewRecord(cursor *mvcc.Cursor) bool {
 		return c.visit(cursor)
 	}
 	w := &found.Writes[0]
-	found.Assign(c.query.To, c.query.Rule)
+	if q := c.query; w.By == c.chosenWriter { // the write is on and after To, since the walk found it and nothing has switched it
+		w.Role, w.Counted = chain.Leaves, true
+	} else if found.Assign(q.To, q.Rule); w.Role == chain.Leaves && chain.ByWriter(q.Rule.Filter) {
+		c.chosenWriter = w.By
+	}
 	if w.Role != chain.Leaves || !cursor.HasChain() || found.Base.Kind != chain.Absent {
 		return c.visit(cursor)
 	}

@@ -24,8 +24,6 @@ type Limits struct {
 	Audit bool
 	// Erased is the set of keys that a page of chains keeps out of its summary and its trends, which users see.
 	Erased []*pb.Span
-	// noShortcut has new records judged like any other key, for an audit to compare with.
-	noShortcut bool
 }
 
 // NodeLimits are a real node's. The simulator has lower ones, so that little data still makes many pages.
