@@ -9,7 +9,7 @@ import (
 // Such a chain is inert and has no trend, and the guess is that the rewind deletes the key. So it only has to be counted.
 // Only chains from the index are taken so, and audit compares the result with that of judging each from its versions.
 
-// takesNewRecords reports whether the page is a first reading of whole chains, on which no span delete can build.
+// takesNewRecords reports whether the page is a first reading of whole chains, with no span delete to raise doubts.
 func (c *chainsPage) takesNewRecords() bool {
 	q := c.query
 	return c.passes != nil && len(c.passes.all) == 0 && len(c.known) == 0 && len(c.Erased) == 0 && c.LongChain > 0 &&

@@ -1,0 +1,57 @@
+package repair
+
+import (
+	"testing"
+
+	"github.com/ebbkv/ebb/internal/base/keys"
+	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/storage/query"
+)
+
+// The model's worlds have too few keys for many to be new. An audited page fails unless the versions alone give the same bytes.
+func TestNewRecordsCountAsTheirVersionsDo(t *testing.T) {
+	t.Parallel()
+	s := newStore(t)
+	write := func(transactions int, tags ...string) {
+		for range transactions {
+			other := put(numbered("other/", s.random.IntN(300)), []string{"text", "5", "-5"}[s.random.IntN(3)])
+			if s.random.IntN(4) == 0 {
+				other = op{key: numbered("sum/", s.random.IntN(100)), amount: 3}
+			}
+			s.commit(tags[s.random.IntN(len(tags))], put(numbered("invoice/", s.random.IntN(2000)), "due"), other)
+		}
+		s.must(s.batch.Commit())
+	}
+	write(100, "good")
+	to := s.now
+	write(200, "bad", "bad", "worse", "good")
+	middle := s.now
+	write(200, "bad", "bad", "worse", "good")
+
+	audit := func(to int64) {
+		reader, err := s.engine.NewReader(s.views[0])
+		s.must(err)
+		defer reader.Close()
+		for _, filter := range []*pb.Filter{{Tags: []string{"bad"}}, {Tags: []string{"bad", "worse"}}, {Tags: []string{"bad"}, Until: (middle + s.now) / 2}} {
+			for _, dependents := range []pb.Rule_Dependents{pb.Rule_KEEP, pb.Rule_CUT, pb.Rule_UNDO} {
+				q := &pb.ChainsQuery{To: to, Rule: &pb.Rule{Filter: filter, Dependents: dependents}, Summary: true}
+				request := &pb.Page{Spans: []*pb.Span{keys.All()}, At: s.now, Query: &pb.Page_Chains{Chains: q}}
+				limits := query.NodeLimits
+				limits.Audit = true
+				page, err := query.Run(reader, request, limits)
+				if err != nil || page.Census.GetEntered() == 0 {
+					t.Fatalf("%v counts %d writes: %.500v", q, page.GetCensus().GetEntered(), err)
+				}
+			}
+		}
+	}
+	audit(to)
+	audit(middle)
+
+	p := s.plan(to, pb.Rule_KEEP)
+	s.round(p, 1)
+	s.mark(p, 1)
+	write(100, "bad", "good")
+	audit(to)
+	audit(middle)
+}
