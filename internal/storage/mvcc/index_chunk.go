@@ -243,7 +243,8 @@ func (b *bodyReader) next() bool {
 	if shared >= 0x80 || length > shortSuffix || !b.keyless && (shared > len(b.key) || shared+shortSuffix > cap(b.key)) {
 		return b.nextAny()
 	}
-	x, size := binary.LittleEndian.Uint64(in[2+length:]), 0
+	var size int
+	x := binary.LittleEndian.Uint64(in[2+length:])
 	since := x&0x7f | x>>1&(0x7f<<7) | x>>2&(0x7f<<14) | x>>3&(0x7f<<21)
 	switch {
 	case x&0x80808080 == 0x00008080:
