@@ -20,3 +20,10 @@ Two random checkers needed their filtered plans to declare no counters, and thei
 | Random histories whose rewinds name single keys | The checker objects that a repair is refused when a chosen span delete reaches beyond those keys. The refusal is right, and release 0.3.0 gives it too |
 | 18 clusters growing from one node to between two and five, with kills under writes | No write lost. Twelve needed `nodes trust 1`, as their status said |
 | The coordinator of a repair that lowers a counter is killed, three times | The next one refuses it, unless the plan declared no counters |
+
+At `2792d0ad`, 118 of the 127 passed, and so did copies of the seven above. These are the other two.
+
+| Scenario | What happened |
+|---|---|
+| A file is cut short during its import | It is outdated. An import can now notice before its first write, and exits with 2, where the scenario expects a row. The copy accepts that only if no key exists, and also demands that the last row be whole. It passes, also when the file is cut after the first rows, which gives exit code 7 |
+| A dead range must not hold up other transfers | No write failed, but the median was 162 ms against a limit of 150, while the machine's load was 80 to 150. At a load near 60 it was 5 ms, and the control's was 3. That the load was the cause has not been shown |
