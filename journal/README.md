@@ -8,6 +8,7 @@ as it was when it was written, and may use older names. [The manual](../README.m
 
 ## Rewinds and repairs
 
+- [preview-cpu](preview-cpu.md): Local gains in a preview's processor time, each alone.
 - [serial-rounds](serial-rounds.md): The round trips that a repair makes in series, and a wait at the window's edge.
 - [slices-of-time](slices-of-time.md): Counting a plan's transactions on many nodes.
 - [summaries](summaries.md): Passing over ranges that the bad writer never touched.

@@ -22,4 +22,4 @@ We did not make one probe serve all of a dead node's ranges. It would need a new
 
 **A slow leader that handed over for nothing.** One seed of an older test began to fail, as one in a hundred had before. A node with a slow disk had been elected beside a dead one, and at once handed over, which took several more of its syncs. Every write needed that disk either way. Such a leader now stays.
 
-MEASURED
+On [300 nodes](three-hundred-nodes.md) at half of the goal's load, cutting a zone off raised the p99 to 0.8 s for four seconds, and failed no call.

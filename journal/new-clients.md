@@ -25,7 +25,7 @@ Each row is one run of the scenario on 32 cores, where the nodes and the clients
 | As it was (`7fee937a`) | 193,121 | never | 51.8 | 197; 515 |
 | Packed routes, the old prefetch that doubles, and a node dialled at its second call (`9c5e2001`) | 4,228, and 51,345 in a second run | 10 s or never | 5.1 | 91; 176 |
 | Routes and connections in step with calls (`187cbd95`, with the shared poller) | 105,359 on new nodes, then 0 and 0 | never, then 3.5 and 2.5 s | 4.2 | 169; 249 on new nodes |
-| The same, with nothing that makes a slow start dial more (`248ae2ae`) | FINAL |
+| The same, with nothing that makes a slow start dial more (`248ae2ae`) | Not recorded; see the last section | | | |
 
 **Packed routes** (`kv/route/rangemap`). Blocks of 128 entries hold keys and varints in one slice of bytes, so the collector has nothing to follow. Readers take no lock, a new leader is one atomic store, and other news copies one block.
 Finding a route among 80,000 now adds 0.2 µs to a call, where the B-tree added 1 to 2.4. Keeping the old tree beside a packed base would have left the retry code alone, but a lost zone would have filled the tree with 27,000 routes again.
@@ -38,7 +38,7 @@ Without those before it, holes shrink only as 1/t. By the arithmetic a busy clie
 
 **Passing calls on.** A call that lacks a route waits for a lookup, which is one round trip, as passing it on would be. So only the connection is borrowed, and the relay for [broken links](cut-links.md) does it unchanged:
 the client names the node, and the try keeps its date, serial number and login. A node that chose the leader itself would have needed its own rules for doubt and retries.
-A handshake costs about as much as passing on a dozen calls, so every eighth such call greets its node. ABLATION
+A handshake costs about as much as passing on a dozen calls, so every eighth such call greets its node. Its gain alone was not recorded.
 
 **The third row collapsed.** Its clients made about 75,000 handshakes, where 30,000 would have connected everything. Every way of coping with a silent node dialled another:
 
@@ -70,10 +70,23 @@ Fetching only stale spans was worked out on paper: random first keys need about 
 
 ## Seats
 
-A connection holds about 10 KiB at the node, by a heap profile of 500. A node had 8,192 seats, and now has 16 for each MiB of its memory. SEATS
+A connection holds about 10 KiB at the node, by a heap profile of 500. A node had 8,192 seats, and now has 16 for each MiB of its memory.
 An idle connection sends nothing, and a client refreshes no route unless it fails, so the steady state has no traffic but calls.
 
 ## Scans across many nodes
 
 An ordered scan read 32 ranges past the one that it was waiting for. Among 300 nodes one is always late. In virtual time, with 10 ms a round trip and one answer in fifty 100 ms late, a new client read 1,000 ranges of 200 KiB from 100 nodes in 763 ms.
 With four more lanes for each node it takes 392, which is 1.6 s for the 4,000 ranges of three million invoices, before the time for their bytes. A sum already asks every node at once.
+
+## On a starved machine it still fails
+
+The scenario was run again with two builds in turn, three times each. The host withheld 35 to 81% as much CPU as the runs used, so these are a starved machine's figures, and they do not tell the builds apart.
+
+| | `d8ca40cf` | `cde56261`, with [the window](congestion.md) and quicker greetings |
+|---|---|---|
+| Failed calls as the clients start, of 200,000 | 16,661; 88,169; 0 | 72,184; 728; 73 |
+| The p99 after ten seconds, ms | 5,145; 5,865; 199 | 7,274; 510; 1,425 |
+| MiB a client | 2.1 to 3.3 | 2.2 to 2.6 |
+| Failed calls of a second crowd, under which a zone dies | 168,641; 0; 3,086 | 69,078; 367; 1,543 |
+
+So only the target for memory is met. The nodes spent 117 to 249 CPU-seconds on 200,000 calls, and that has not been profiled.
