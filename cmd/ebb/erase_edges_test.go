@@ -153,3 +153,26 @@ func TestAnErasureWaitsForBackupsThatAreNotMounted(t *testing.T) {
 	restored.run("ebb init --restore $ROOT/b")
 	restored.exits(8, "ebb get t/1/name")
 }
+
+func TestABackupLeavesAShareThatIsNotMountedUnclaimed(t *testing.T) {
+	t.Parallel()
+	root := t.TempDir()
+	s, _ := startWithRoot(t, root, devcluster.Options{Nodes: 1})
+	s.run("ebb put t/1/name Ada; ebb backup run $ROOT/b; mv $ROOT/b $ROOT/away")
+	s.run("! ebb backup run $ROOT/b && test ! -e $ROOT/b").says("not be mounted", "backup forget")
+
+	// Replacing a link takes the share away, or brings it back, in one step.
+	point := func(folder string) { s.run("ln -s %s $ROOT/link; mv -T $ROOT/link $ROOT/b", folder) }
+	point("away")
+	s.run("mkdir $ROOT/bare; ebb backup start $ROOT/b --every 1s")
+	point("bare")
+	s.eventually("ebb backup | grep -q 'not be mounted'")
+	s.eventually("ebb erase --prefix t/1/ --reason r --yes --timeout 2s || true; ebb erasures | grep -q 'backup forget'")
+	point("away")
+	s.run("ebb erase --prefix t/1/ --reason r --yes --timeout 1m; ebb backup run $ROOT/b; ebb backup stop $ROOT/b; ebb backup verify $ROOT/b")
+	restored, _ := startWithRoot(t, root, devcluster.Options{Nodes: 1, Unformed: true})
+	restored.run("ebb init --restore $ROOT/b")
+	restored.exits(8, "ebb get t/1/name")
+
+	s.run("ebb backup run $ROOT/c; mv $ROOT/c $ROOT/gone; ebb backup forget $ROOT/c; ebb backup run $ROOT/c")
+}

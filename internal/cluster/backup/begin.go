@@ -144,7 +144,7 @@ func fullIsDue(record *pb.BackupJob, base *pb.BackupID, at int64) bool {
 // That must be the newest both in the destination and in the job's record. If the destination has a newer one, the cluster may
 // have gone back to copies of its disks. An increment would then join two histories that never existed together.
 func (c *coordinator) findBase() (*pb.BackupID, error) {
-	found, err := c.to.claim(c.ctx, c.cfg.Cluster)
+	found, err := c.claim(c.ctx, c.to)
 	base := c.record.Chain.GetNewest()
 	if err != nil || base == nil || found.newest().GetAt() != base.At {
 		return nil, err

@@ -12,12 +12,32 @@ import (
 // Only one cluster may ever write to a destination. A second would take the first one's files for leftovers
 // and delete them, and a restore could give either cluster's data.
 
+// errVanished keeps backups from starting afresh where a share should be mounted. Erasures would follow them there, and miss the share.
+var errVanished = pb.Errorf(pb.Code_CONFLICT, "the cluster has used this URL before, but it is now empty, so the folder may have been moved or not be mounted; "+
+	"if its backups are gone for good, stop any schedule and run `ebb backup forget` with the URL")
+
+// looksUnused is also true of a share that is not mounted.
+func (c contents) looksUnused() bool { return c.Cluster == 0 && c.newest() == nil }
+
+// claim is Destination.claim for this cluster.
+func (j *Jobs) claim(ctx context.Context, to Destination) (contents, error) {
+	reading, cancel := j.rt.WithTimeout(ctx, metaTimeout)
+	defer cancel()
+	used, err := j.cfg.Meta.List(reading, usedKey(to.url))
+	if err != nil {
+		return contents{}, err
+	}
+	return to.claim(ctx, j.cfg.Cluster, len(used) > 0)
+}
+
 // claim returns the contents of a destination that a cluster may write to: one that has its backups, or that it was the first to use.
-func (d Destination) claim(ctx context.Context, cluster uint64) (contents, error) {
+func (d Destination) claim(ctx context.Context, cluster uint64, usedBefore bool) (contents, error) {
 	c, err := d.contents(ctx)
 	switch {
 	case err != nil || c.Cluster == cluster:
 		return c, err
+	case usedBefore && c.looksUnused():
+		return c, errVanished
 	case c.newest() == nil:
 		c.Cluster, err = cluster, d.claimEmpty(ctx, cluster)
 	case c.catalogDamage != nil:

@@ -118,6 +118,8 @@ func (c *coordinator) setback(cause error) {
 		switch record.Error = why; {
 		case record.Every == 0 && (Final(cause) || c.setbacks > 0 && c.rt.Mono()-c.progressed > giveUpAfter):
 			endRun(tx, record)
+		case errors.Is(cause, errVanished): // files may have gone to the empty folder, where the share will hide them
+			forgetAllFiles(tx, record)
 		case pb.Is(cause, pb.Code_TOO_OLD), isDamage(cause): // a pin has gone, or a file that the backup builds on
 			forgetFiles(tx, record)
 		}
@@ -203,7 +205,7 @@ func (c *coordinator) checkCluster() error {
 
 // finish writes the manifest and the catalog, and ends the run.
 func (c *coordinator) finish(files []*pb.BackupFile, ranges []*pb.Range) error {
-	found, err := c.to.claim(c.ctx, c.cfg.Cluster)
+	found, err := c.claim(c.ctx, c.to)
 	if err != nil {
 		return err
 	}

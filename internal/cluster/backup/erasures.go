@@ -59,7 +59,7 @@ func (j *Jobs) TellOfErasures(ctx context.Context) error {
 // checkClaimed fails for a destination that looks unused. A share that is not mounted does, and would take the list where no restore looks.
 func (d Destination) checkClaimed(ctx context.Context) error {
 	found, err := d.contents(ctx)
-	if err == nil && found.Cluster == 0 && found.newest() == nil {
+	if err == nil && found.looksUnused() {
 		return pb.Errorf(pb.Code_NOT_FOUND, "there are none, so the folder may have been moved or not be mounted")
 	}
 	return err

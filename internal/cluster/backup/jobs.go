@@ -119,12 +119,17 @@ func resume(tx *meta.Tx, record *pb.BackupJob) {
 	record.Run, record.Paused = record.Paused, nil
 }
 
-// endRun removes all traces of the backup under way.
-func endRun(tx *meta.Tx, record *pb.BackupJob) {
+// forgetAllFiles is forgetFiles, also for a full backup that has made way.
+func forgetAllFiles(tx *meta.Tx, record *pb.BackupJob) {
 	if record.Paused != nil {
 		resume(tx, record)
 	}
 	forgetFiles(tx, record)
+}
+
+// endRun removes all traces of the backup under way.
+func endRun(tx *meta.Tx, record *pb.BackupJob) {
+	forgetAllFiles(tx, record)
 	beats.Delete(tx, idOf(record.Url))
 	tx.DropPin(pinName(record.Url))
 	record.Answered, record.Run = max(record.Answered, record.Run.GetAnswers()), nil
@@ -209,7 +214,7 @@ func (j *Jobs) check(ctx context.Context, url string) error {
 	}
 	ctx, cancel := j.rt.WithTimeout(ctx, min(2*probeTimeout, j.rt.Remaining(ctx)/2))
 	defer cancel()
-	if _, err = to.claim(ctx, j.cfg.Cluster); err == nil {
+	if _, err = j.claim(ctx, to); err == nil {
 		err = j.probe(ctx, to)
 	}
 	if Final(err) {

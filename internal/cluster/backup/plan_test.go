@@ -64,12 +64,12 @@ func TestPlanFindsTheBackupOfAMoment(t *testing.T) {
 func TestAnotherClusterCannotClaimADestination(t *testing.T) {
 	d, files := twoChains(t)
 	for range 2 {
-		if _, err := d.claim(t.Context(), 8); !pb.Is(err, pb.Code_CONFLICT) {
+		if _, err := d.claim(t.Context(), 8, false); !pb.Is(err, pb.Code_CONFLICT) {
 			t.Errorf("got %v", err)
 		}
 		files.Swap(catalogFile, nil)
 	}
-	if found, err := d.claim(t.Context(), 7); err != nil || len(found.Newest) != 2 || files.Swap(catalogFile, nil) == nil {
+	if found, err := d.claim(t.Context(), 7, false); err != nil || len(found.Newest) != 2 || files.Swap(catalogFile, nil) == nil {
 		t.Errorf("its own cluster did not write the catalog again: %v, %v", found, err)
 	}
 }
@@ -83,10 +83,10 @@ func TestOnlyOneClusterClaimsAnEmptyDestination(t *testing.T) {
 		_, first := Destination{rt: sched.Real, store: files.Through(func(ctx context.Context) error {
 			if calls++; calls == step {
 				overtaken = true
-				_, second = Destination{rt: sched.Real, store: files.Through(nil)}.claim(ctx, 8)
+				_, second = Destination{rt: sched.Real, store: files.Through(nil)}.claim(ctx, 8, false)
 			}
 			return nil
-		})}.claim(t.Context(), 7)
+		})}.claim(t.Context(), 7, false)
 		if overtaken && (first == nil) == (second == nil) {
 			t.Errorf("at step %d, the claims ended in %v and %v", step, first, second)
 		}
