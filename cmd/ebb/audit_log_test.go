@@ -12,3 +12,9 @@ func TestAPinIsLoggedWhateverItsName(t *testing.T) {
 	s.run("ebb put a 1 --tag bad; ebb rewind --all --only-tag bad --no-counters --dry-run")
 	s.run("ebb audit --action pin --json | grep -c .").prints("4\n")
 }
+
+func TestTheAuditLogNamesAllKeysInWords(t *testing.T) {
+	t.Parallel()
+	s, _ := startCluster(t)
+	s.run("ebb pin add every --all; ebb audit --action pin").says("keys (all)")
+}

@@ -3,6 +3,8 @@ package main
 import (
 	"testing"
 
+	"github.com/ebbkv/ebb/client"
+	"github.com/ebbkv/ebb/internal/base/hlc"
 	"github.com/ebbkv/ebb/internal/harness/devcluster"
 )
 
@@ -54,4 +56,25 @@ func TestBackupCopesWithAPinThatCameTooLateForItsUndo(t *testing.T) {
 func (s *shell) passHorizon(at string) {
 	s.eventually("test $(ebb now) -gt $((" + at + " + 1000000))")
 	s.run("ebb retention 1s --yes")
+}
+
+func TestStatusDatesTheRestoredPinAsTheListDoes(t *testing.T) {
+	t.Parallel()
+	root := t.TempDir()
+	s, _ := startWithRoot(t, root, devcluster.Options{Nodes: 1})
+	s.run("ebb put a 1; ebb backup run $ROOT/b")
+	s, cluster := startWithRoot(t, root, devcluster.Options{Nodes: 1, Unformed: true})
+	s.run("ebb init --restore $ROOT/b")
+	s.passHorizon(s.now())
+	db, err := client.Open(client.Options{Endpoints: cluster.Endpoints()})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer db.Close()
+	s.eventually("ebb status | grep -q 'holds history from'")
+	status, err := db.Status(t.Context())
+	if err != nil {
+		t.Fatal(err)
+	}
+	s.eventually("ebb status | grep -qF 'holds history from " + hlc.Format(int64(status.Policy.Began)) + "'")
 }

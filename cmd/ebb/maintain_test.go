@@ -31,5 +31,6 @@ func TestPatchingAZone(t *testing.T) {
 	s.run("ebb nodes maintain --zone z0 --end --json").has("nodes.1", "4")
 	s.eventually("ebb status | grep 'ebb nodes rebuild --zone z0'")
 	s.run("ebb nodes rebuild --zone z0")
+	s.run("ebb audit --action node").says("node rebuild")
 	s.eventually("ebb status | grep ' 0 under-replicated'")
 }

@@ -205,3 +205,11 @@ func TestStatusGivesNoAgeOfAnUnknownWindow(t *testing.T) {
 		t.Errorf("status says:\n%s", got)
 	}
 }
+
+func TestImportOfAnErasedKeyIsNotToBeRepeated(t *testing.T) {
+	partial := &bulk.Loader{Done: 10, Tried: 20}
+	partial.Rows.Store(12)
+	if err := importFailure(client.ErrErased, partial, 0, "Importing again is safe.", "ebb rewind", false); strings.Contains(err.Error(), "is safe") {
+		t.Error(err)
+	}
+}

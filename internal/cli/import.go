@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -277,6 +278,9 @@ func importFailure(err error, l *bulk.Loader, checked int64, again, rewind strin
 		written = fmt.Sprintf("All rows up to line %d were written, and perhaps some up to line %d.", l.Done, l.Tried)
 	}
 	what := "them back, now or after that"
+	if errors.Is(err, client.ErrErased) {
+		again, what = "Take the erased keys out of the rows before you import again.", "back what was written"
+	}
 	if l.Tries == "" { // nothing tells a second try from the tag's other writes
 		what = "back all that has the tag " + view.Tag(l.Tag) + " from this import on"
 	}

@@ -48,7 +48,11 @@ func list[T any](label string, items []T, show func(T) string) string {
 	return when(len(items) > 0, strings.Join(words, " "))
 }
 
-func spans(label string, all []*pb.Span) string { return list(label, all, keys.Format) }
+func spans(label string, all []*pb.Span) string {
+	return list(label, all, func(s *pb.Span) string {
+		return cmp.Or(when(len(s.GetStart())+len(s.GetEnd()) == 0, "(all)"), keys.Format(s))
+	})
+}
 
 func nodes(label string, ids ...uint32) string {
 	return list(label, ids, func(id uint32) string { return fmt.Sprint(id) })

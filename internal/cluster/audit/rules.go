@@ -134,7 +134,10 @@ func init() {
 		return c
 	})
 	logChange[pb.Request_Maintain]((*pb.Request).GetMaintain, func(m *pb.Maintain) change {
-		return inRecords("node maintenance", period("for", m.GetDuration()), when(m.GetDuration() == 0, "end"), when(m.GetRebuild(), "rebuild"), nodes("nodes", m.GetNodes()...))
+		if m.GetRebuild() {
+			return inRecords("node rebuild", period("for", m.GetDuration()), nodes("nodes", m.GetNodes()...))
+		}
+		return inRecords("node maintenance", period("for", m.GetDuration()), when(m.GetDuration() == 0, "end"), nodes("nodes", m.GetNodes()...))
 	})
 	logChange[pb.Request_Trust](func(req *pb.Request) *pb.Request { return req }, func(req *pb.Request) change {
 		return outside("node trust", req.GetTrust().GetLife(), when(req.Node != 0, nodes("node", req.Node)), nodes("stopped", req.GetTrust().GetStopped()...))
