@@ -47,3 +47,12 @@ func TestReleaseIgnoresQuoted(t *testing.T) {
 	knownbug.Shows(t, "no pin", s.exits(3, `ebb pin release --quoted '"a b "'`).saying("there is no pin"))
 	s.run("ebb pin release 'a b '")
 }
+
+func TestPreviewMisdescribesErasedKeys(t *testing.T) {
+	t.Parallel()
+	s, _ := startCluster(t)
+	s.run("ebb txn put a 1 put t/1/due 5; ebb txn --tag bad put a 2 put t/1/due 6")
+	s.run("ebb erase --prefix t/1/ --reason r --yes --timeout 1m")
+	preview := s.run("ebb rewind --prefix a --prefix t/1/ --only-tag bad --no-counters --dry-run || true")
+	knownbug.Shows(t, "there was no key", preview.saying("there was no key"))
+}

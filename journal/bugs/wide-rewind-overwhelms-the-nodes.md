@@ -49,4 +49,4 @@ In a failure whose logs we read, the meta range lost its leader again and again,
 
 So the test that is expected to fail now sometimes commits. What makes the first leases lapse was not found. Collecting garbage takes a quarter of a node for 4 s, and a full report is encoded outside any ration.
 
-**Tests.** `TestWiderRewindNeverCommitsOnLittleCPU` is expected to fail. It, `TestElectionsEndOnLittleCPU` and `TestWideRewindCommitsOnLittleCPU` need the `long` tag. `TestSlowFencingGetsTheTimeThatItsPaceCallsFor`, `TestManyRangesRunOutOfTimeTogether` and `TestOverdueFencesShareOneChase` do not.
+**Tests.** `TestWiderRewindDoesNotAlwaysCommitOnLittleCPU` is expected to fail until ten runs in ten commit. It, `TestElectionsEndOnLittleCPU` and `TestWideRewindCommitsOnLittleCPU` need the `long` tag. `TestSlowFencingGetsTheTimeThatItsPaceCallsFor`, `TestManyRangesRunOutOfTimeTogether` and `TestOverdueFencesShareOneChase` do not.

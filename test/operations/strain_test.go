@@ -199,9 +199,17 @@ func rewindOnOneCore(t *testing.T, splits int) (*site, error) {
 	return s, err
 }
 
-// The nodes can no longer keep their leases, so no attempt is long enough.
-func TestWiderRewindNeverCommitsOnLittleCPU(t *testing.T) {
-	_, err := rewindOnOneCore(t, 60_000)
+// In some runs the nodes cannot keep their leases, so no attempt is long enough. The bug is gone once ten runs in ten commit.
+func TestWiderRewindDoesNotAlwaysCommitOnLittleCPU(t *testing.T) {
+	if _, err := exec.LookPath("taskset"); err != nil {
+		t.Skip("it needs taskset")
+	}
+	var err error
+	for run := 0; run < 10 && err == nil; run++ {
+		if !t.Run(fmt.Sprint(run), func(t *testing.T) { _, err = rewindOnOneCore(t, 60_000) }) {
+			return
+		}
+	}
 	knownbug.Shows(t, "was not seen to commit|did not answer in time", err)
 }
 
