@@ -229,3 +229,21 @@ func TestRewindsTagDoesNotLetAFilterCut(t *testing.T) {
 	}
 	s.same(s.rows(client.Current), "[0=a 1=invoice 2=posting]")
 }
+
+// The first repair asks of every later transaction whether it may stay. Its verdicts must not show in the second.
+func TestRepairAfterOneThatDiscardedNothing(t *testing.T) {
+	s := newSpace(t, c)
+	to := s.txn("app", s.putOf(0, "good"))
+	s.txn("first", s.putOf(0, "bad"))
+	s.txn("second", s.putOf(1, "due"), s.putOf(2, "i"), s.putOf(3, "j"))
+	s.txn("second", s.putOf(4, "due"), s.putOf(5, "i"), s.putOf(6, "j"))
+	s.txn("app", s.putOf(4, "paid"))
+	first := s.repairOf(to, "first")
+	first.Dependents = client.UndoDependents
+	s.rewind(first)
+
+	p := s.preview(s.repairOf(to, "second"))
+	s.same([]uint64{p.Account.Undone, p.Account.Kept, p.Account.Outside}, "[1 1 0]")
+	r := s.rewind(p.Plan)
+	s.same([]any{s.rows(client.Current), r.Account}, []any{"[0=good 4=paid 5=i 6=j]", p.Account})
+}

@@ -27,7 +27,7 @@ One build there differs from itself by a tenth, so **only the third change shows
 | Judge the rule once for a page, and copy no write onto itself | 3.00, 2.80, 2.67 | 2.80 | 3% |
 | Only count a new record: a key with one chosen put of text and nothing beneath | 2.52, 2.26, 2.47 | 2.47 | 24%, with all other keys |
 | Decode the index's usual change by branches, with few checks of bounds | 2.48, 2.26, 2.24 | 2.26 | 9% |
-| Judge the writer of new records once | 2.21, 1.96, 2.43 | 2.21 | 4% |
+| Judge the writer of new records once, since removed as [wrong](bugs/one-transaction-counted-as-two.md) | 2.21, 1.96, 2.43 | 2.21 | 4% |
 | Not kept: build with `-pgo` and the previews' own profile | 1.99, 2.08, 2.25 | 2.08 | |
 
 Profile-guided optimization seemed made for so flat a profile. Its gain is within the noise, and its effect on ordinary requests was not measured.

@@ -14,7 +14,7 @@ func init() {
 		inRule("a slice counts the writes at its start", "storage/query/census.go", "q.SliceAfter < at &&", "q.SliceAfter <= at &&").
 			and("storage/query/census.go", "After: c.query.SliceAfter,", "After: max(c.query.SliceAfter-1, 0),"),
 		inPlan("a new record is not counted as deleted", "TestNewRecordsCountAsTheirVersionsDo", "storage/query/new_records.go", "t.Deleted+1", "t.Deleted"),
-		inPlan("a new record is chosen by its writer alone", "TestNewRecordsCountAsTheirVersionsDo", "storage/query/new_records.go", " && chain.ByWriter(q.Rule.Filter)", ""),
+		inPlan("every new record is chosen", "TestNewRecordsCountAsTheirVersionsDo", "storage/query/new_records.go", "w.Role != chain.Leaves || ", ""),
 		inRule("settling from the index names no switched writes", "storage/mvcc/index_settle.go", "settled.Switched = switched", "_ = switched"),
 		inRule("a rewind's versions are listed again with the next one's", "storage/mvcc/index_settle.go", "if s.At <= p.after {", "if false {"),
 		inPlan("folded adds ignore the exceptions", "TestFoldedAddsBecomeNoNodesUnlessTheyAreKept", folded, "if !exceptions.has(s.node) {", "if true {"),

@@ -30,8 +30,6 @@ type chainsPage struct {
 	totals *changes
 	// countsOnly says that it wants to know only which transactions wrote, and not what builds on what.
 	countsOnly bool
-	// chosenWriter, if set, is one whose every write the rewind chooses.
-	chosenWriter *chain.Writer
 }
 
 func (p *page) chains(q *pb.ChainsQuery) error {

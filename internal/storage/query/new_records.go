@@ -22,12 +22,9 @@ func (c *chainsPage) visitNewRecord(cursor *mvcc.Cursor) bool {
 	if found == nil || len(found.Writes) != 1 || found.Writes[0].Kind != chain.Text || len(found.Switches) > 0 || c.filled() {
 		return c.visit(cursor)
 	}
+	// The write still has what the replay of earlier rewinds left on it, so Assign cannot be skipped even if its role is plain.
+	found.Assign(c.query.To, c.query.Rule)
 	w := &found.Writes[0]
-	if q := c.query; w.By == c.chosenWriter { // the write is on and after To, since the walk found it and nothing has switched it
-		w.Role, w.Counted = chain.Leaves, true
-	} else if found.Assign(q.To, q.Rule); w.Role == chain.Leaves && chain.ByWriter(q.Rule.Filter) {
-		c.chosenWriter = w.By
-	}
 	if w.Role != chain.Leaves || !cursor.HasChain() || found.Base.Kind != chain.Absent {
 		return c.visit(cursor)
 	}
