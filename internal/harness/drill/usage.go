@@ -42,6 +42,7 @@ func (u *usage) sample(ctx context.Context) report.Usage {
 		grown := since(countersOf(before), countersOf(now))
 		u.total.CPUSeconds += grown.CPUSeconds
 		u.total.Elections += grown.Elections
+		u.total.Handovers += grown.Handovers
 		u.total.Packets += grown.Packets
 		u.total.LogSyncs += grown.LogSyncs
 		u.latest[now.ID] = now
@@ -80,12 +81,15 @@ func (u *usage) nodes() []report.Node {
 }
 
 func countersOf(s client.NodeStatus) report.Usage {
-	return report.Usage{CPUSeconds: s.CPUSeconds, Elections: float64(s.Elections), Packets: float64(s.PacketsSent), LogSyncs: float64(s.LogSyncs)}
+	return report.Usage{
+		CPUSeconds: s.CPUSeconds, Elections: float64(s.Elections), Handovers: float64(s.Handovers),
+		Packets: float64(s.PacketsSent), LogSyncs: float64(s.LogSyncs),
+	}
 }
 
 func since(before, now report.Usage) report.Usage {
 	return report.Usage{
-		CPUSeconds: max(0, now.CPUSeconds-before.CPUSeconds), Elections: max(0, now.Elections-before.Elections),
+		CPUSeconds: max(0, now.CPUSeconds-before.CPUSeconds), Elections: max(0, now.Elections-before.Elections), Handovers: max(0, now.Handovers-before.Handovers),
 		Packets: max(0, now.Packets-before.Packets), LogSyncs: max(0, now.LogSyncs-before.LogSyncs),
 	}
 }

@@ -81,6 +81,7 @@ type Report struct {
 type Usage struct {
 	CPUSeconds float64 `json:"server_cpu_s"`
 	Elections  float64 `json:"elections"`
+	Handovers  float64 `json:"handovers"`
 	Packets    float64 `json:"packets_sent"`
 	LogSyncs   float64 `json:"log_syncs"`
 }
