@@ -187,6 +187,10 @@ type Request struct {
 	//	*Request_WriteBackup
 	//	*Request_InspectBackup
 	//	*Request_Restore
+	//	*Request_FindBackup
+	//	*Request_ReadBackup
+	//	*Request_RecordRestore
+	//	*Request_GetLiveRestore
 	//	*Request_Erase
 	//	*Request_ListErasures
 	//	*Request_ConfirmErasures
@@ -980,6 +984,42 @@ func (x *Request) GetRestore() *Restore {
 	return nil
 }
 
+func (x *Request) GetFindBackup() *FindBackup {
+	if x != nil {
+		if x, ok := x.Op.(*Request_FindBackup); ok {
+			return x.FindBackup
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetReadBackup() *ReadBackup {
+	if x != nil {
+		if x, ok := x.Op.(*Request_ReadBackup); ok {
+			return x.ReadBackup
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetRecordRestore() *RecordRestore {
+	if x != nil {
+		if x, ok := x.Op.(*Request_RecordRestore); ok {
+			return x.RecordRestore
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetGetLiveRestore() *GetLiveRestore {
+	if x != nil {
+		if x, ok := x.Op.(*Request_GetLiveRestore); ok {
+			return x.GetLiveRestore
+		}
+	}
+	return nil
+}
+
 func (x *Request) GetErase() *Erase {
 	if x != nil {
 		if x, ok := x.Op.(*Request_Erase); ok {
@@ -1347,6 +1387,22 @@ type Request_Restore struct {
 	Restore *Restore `protobuf:"bytes,244,opt,name=restore,proto3,oneof"`
 }
 
+type Request_FindBackup struct {
+	FindBackup *FindBackup `protobuf:"bytes,690,opt,name=find_backup,json=findBackup,proto3,oneof"`
+}
+
+type Request_ReadBackup struct {
+	ReadBackup *ReadBackup `protobuf:"bytes,691,opt,name=read_backup,json=readBackup,proto3,oneof"`
+}
+
+type Request_RecordRestore struct {
+	RecordRestore *RecordRestore `protobuf:"bytes,692,opt,name=record_restore,json=recordRestore,proto3,oneof"`
+}
+
+type Request_GetLiveRestore struct {
+	GetLiveRestore *GetLiveRestore `protobuf:"bytes,693,opt,name=get_live_restore,json=getLiveRestore,proto3,oneof"`
+}
+
 type Request_Erase struct {
 	Erase *Erase `protobuf:"bytes,520,opt,name=erase,proto3,oneof"`
 }
@@ -1524,6 +1580,14 @@ func (*Request_InspectBackup) isRequest_Op() {}
 
 func (*Request_Restore) isRequest_Op() {}
 
+func (*Request_FindBackup) isRequest_Op() {}
+
+func (*Request_ReadBackup) isRequest_Op() {}
+
+func (*Request_RecordRestore) isRequest_Op() {}
+
+func (*Request_GetLiveRestore) isRequest_Op() {}
+
 func (*Request_Erase) isRequest_Op() {}
 
 func (*Request_ListErasures) isRequest_Op() {}
@@ -1597,6 +1661,9 @@ type Response struct {
 	//	*Response_BackupFile
 	//	*Response_BackupInspection
 	//	*Response_RestoreProgress
+	//	*Response_FoundBackup
+	//	*Response_BackupRows
+	//	*Response_LiveRestore
 	//	*Response_Recoveries
 	//	*Response_RecoveryStep
 	//	*Response_Written
@@ -2049,6 +2116,33 @@ func (x *Response) GetRestoreProgress() *RestoreProgress {
 	return nil
 }
 
+func (x *Response) GetFoundBackup() *FoundBackup {
+	if x != nil {
+		if x, ok := x.Result.(*Response_FoundBackup); ok {
+			return x.FoundBackup
+		}
+	}
+	return nil
+}
+
+func (x *Response) GetBackupRows() *BackupRows {
+	if x != nil {
+		if x, ok := x.Result.(*Response_BackupRows); ok {
+			return x.BackupRows
+		}
+	}
+	return nil
+}
+
+func (x *Response) GetLiveRestore() *LiveRestore {
+	if x != nil {
+		if x, ok := x.Result.(*Response_LiveRestore); ok {
+			return x.LiveRestore
+		}
+	}
+	return nil
+}
+
 func (x *Response) GetRecoveries() *Recoveries {
 	if x != nil {
 		if x, ok := x.Result.(*Response_Recoveries); ok {
@@ -2238,6 +2332,18 @@ type Response_RestoreProgress struct {
 	RestoreProgress *RestoreProgress `protobuf:"bytes,244,opt,name=restore_progress,json=restoreProgress,proto3,oneof"`
 }
 
+type Response_FoundBackup struct {
+	FoundBackup *FoundBackup `protobuf:"bytes,690,opt,name=found_backup,json=foundBackup,proto3,oneof"`
+}
+
+type Response_BackupRows struct {
+	BackupRows *BackupRows `protobuf:"bytes,691,opt,name=backup_rows,json=backupRows,proto3,oneof"`
+}
+
+type Response_LiveRestore struct {
+	LiveRestore *LiveRestore `protobuf:"bytes,692,opt,name=live_restore,json=liveRestore,proto3,oneof"`
+}
+
 type Response_Recoveries struct {
 	Recoveries *Recoveries `protobuf:"bytes,500,opt,name=recoveries,proto3,oneof"`
 }
@@ -2327,6 +2433,12 @@ func (*Response_BackupFile) isResponse_Result() {}
 func (*Response_BackupInspection) isResponse_Result() {}
 
 func (*Response_RestoreProgress) isResponse_Result() {}
+
+func (*Response_FoundBackup) isResponse_Result() {}
+
+func (*Response_BackupRows) isResponse_Result() {}
+
+func (*Response_LiveRestore) isResponse_Result() {}
 
 func (*Response_Recoveries) isResponse_Result() {}
 
@@ -2518,11 +2630,11 @@ var File_service_proto protoreflect.FileDescriptor
 const file_service_proto_rawDesc = "" +
 	"\n" +
 	"\rservice.proto\x12\x06ebb.v1\x1a\x0faudit_log.proto\x1a\fbackup.proto\x1a\vclock.proto\x1a\rcluster.proto\x1a\fcommit.proto\x1a\rcontrol.proto\x1a\n" +
-	"data.proto\x1a\fepochs.proto\x1a\rerasure.proto\x1a\vfeeds.proto\x1a\ffreeze.proto\x1a\x11maintenance.proto\x1a\x0epreviews.proto\x1a\x0erecovery.proto\x1a\frepair.proto\x1a\x11replication.proto\x1a\rrestart.proto\x1a\frewind.proto\x1a\fslices.proto\x1a\x12transactions.proto\x1a\vusers.proto\"P\n" +
+	"data.proto\x1a\fepochs.proto\x1a\rerasure.proto\x1a\vfeeds.proto\x1a\ffreeze.proto\x1a\x12live_restore.proto\x1a\x11maintenance.proto\x1a\x0epreviews.proto\x1a\x0erecovery.proto\x1a\frepair.proto\x1a\x11replication.proto\x1a\rrestart.proto\x1a\frewind.proto\x1a\fslices.proto\x1a\x12transactions.proto\x1a\vusers.proto\"P\n" +
 	"\x04Call\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\x06R\x06client\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x14\n" +
-	"\x05start\x18\x03 \x01(\x03R\x05start\"\xc0\"\n" +
+	"\x05start\x18\x03 \x01(\x03R\x05start\"\xb6$\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\rR\x04node\x12\x18\n" +
@@ -2629,7 +2741,13 @@ const file_service_proto_rawDesc = "" +
 	"\x10list_backup_jobs\x18\xf1\x01 \x01(\v2\x16.ebb.v1.ListBackupJobsH\x00R\x0elistBackupJobs\x129\n" +
 	"\fwrite_backup\x18\xf2\x01 \x01(\v2\x13.ebb.v1.WriteBackupH\x00R\vwriteBackup\x12?\n" +
 	"\x0einspect_backup\x18\xf3\x01 \x01(\v2\x15.ebb.v1.InspectBackupH\x00R\rinspectBackup\x12,\n" +
-	"\arestore\x18\xf4\x01 \x01(\v2\x0f.ebb.v1.RestoreH\x00R\arestore\x12&\n" +
+	"\arestore\x18\xf4\x01 \x01(\v2\x0f.ebb.v1.RestoreH\x00R\arestore\x126\n" +
+	"\vfind_backup\x18\xb2\x05 \x01(\v2\x12.ebb.v1.FindBackupH\x00R\n" +
+	"findBackup\x126\n" +
+	"\vread_backup\x18\xb3\x05 \x01(\v2\x12.ebb.v1.ReadBackupH\x00R\n" +
+	"readBackup\x12?\n" +
+	"\x0erecord_restore\x18\xb4\x05 \x01(\v2\x15.ebb.v1.RecordRestoreH\x00R\rrecordRestore\x12C\n" +
+	"\x10get_live_restore\x18\xb5\x05 \x01(\v2\x16.ebb.v1.GetLiveRestoreH\x00R\x0egetLiveRestore\x12&\n" +
 	"\x05erase\x18\x88\x04 \x01(\v2\r.ebb.v1.EraseH\x00R\x05erase\x12<\n" +
 	"\rlist_erasures\x18\x89\x04 \x01(\v2\x14.ebb.v1.ListErasuresH\x00R\flistErasures\x12E\n" +
 	"\x10confirm_erasures\x18\x8a\x04 \x01(\v2\x17.ebb.v1.ConfirmErasuresH\x00R\x0fconfirmErasures\x12?\n" +
@@ -2641,7 +2759,7 @@ const file_service_proto_rawDesc = "" +
 	"\arecover\x18\xf4\x03 \x01(\v2\x0f.ebb.v1.RecoverH\x00R\arecover\x12B\n" +
 	"\x0flist_recoveries\x18\xf5\x03 \x01(\v2\x16.ebb.v1.ListRecoveriesH\x00R\x0elistRecoveries\x12<\n" +
 	"\rrecovery_step\x18\xf6\x03 \x01(\v2\x14.ebb.v1.RecoveryStepH\x00R\frecoveryStepB\x04\n" +
-	"\x02opJ\x04\b]\x10^\"\xeb\x11\n" +
+	"\x02opJ\x04\b]\x10^\"\x99\x13\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05clock\x18\x02 \x01(\x03R\x05clock\x12#\n" +
@@ -2695,7 +2813,11 @@ const file_service_proto_rawDesc = "" +
 	"\vbackup_file\x18\xf2\x01 \x01(\v2\x12.ebb.v1.BackupFileH\x00R\n" +
 	"backupFile\x12H\n" +
 	"\x11backup_inspection\x18\xf3\x01 \x01(\v2\x18.ebb.v1.BackupInspectionH\x00R\x10backupInspection\x12E\n" +
-	"\x10restore_progress\x18\xf4\x01 \x01(\v2\x17.ebb.v1.RestoreProgressH\x00R\x0frestoreProgress\x125\n" +
+	"\x10restore_progress\x18\xf4\x01 \x01(\v2\x17.ebb.v1.RestoreProgressH\x00R\x0frestoreProgress\x129\n" +
+	"\ffound_backup\x18\xb2\x05 \x01(\v2\x13.ebb.v1.FoundBackupH\x00R\vfoundBackup\x126\n" +
+	"\vbackup_rows\x18\xb3\x05 \x01(\v2\x12.ebb.v1.BackupRowsH\x00R\n" +
+	"backupRows\x129\n" +
+	"\flive_restore\x18\xb4\x05 \x01(\v2\x13.ebb.v1.LiveRestoreH\x00R\vliveRestore\x125\n" +
 	"\n" +
 	"recoveries\x18\xf4\x03 \x01(\v2\x12.ebb.v1.RecoveriesH\x00R\n" +
 	"recoveries\x12B\n" +
@@ -2806,55 +2928,62 @@ var file_service_proto_goTypes = []any{
 	(*WriteBackup)(nil),           // 73: ebb.v1.WriteBackup
 	(*InspectBackup)(nil),         // 74: ebb.v1.InspectBackup
 	(*Restore)(nil),               // 75: ebb.v1.Restore
-	(*Erase)(nil),                 // 76: ebb.v1.Erase
-	(*ListErasures)(nil),          // 77: ebb.v1.ListErasures
-	(*ConfirmErasures)(nil),       // 78: ebb.v1.ConfirmErasures
-	(*ForgetBackups)(nil),         // 79: ebb.v1.ForgetBackups
-	(*ListAudit)(nil),             // 80: ebb.v1.ListAudit
-	(*AuditEntries)(nil),          // 81: ebb.v1.AuditEntries
-	(*Recover)(nil),               // 82: ebb.v1.Recover
-	(*ListRecoveries)(nil),        // 83: ebb.v1.ListRecoveries
-	(*RecoveryStep)(nil),          // 84: ebb.v1.RecoveryStep
-	(*Error)(nil),                 // 85: ebb.v1.Error
-	(*Permit)(nil),                // 86: ebb.v1.Permit
-	(*Span)(nil),                  // 87: ebb.v1.Span
-	(*GetResult)(nil),             // 88: ebb.v1.GetResult
-	(*TxnResult)(nil),             // 89: ebb.v1.TxnResult
-	(*PageResult)(nil),            // 90: ebb.v1.PageResult
-	(*PrepareResult)(nil),         // 91: ebb.v1.PrepareResult
-	(*CommitResult)(nil),          // 92: ebb.v1.CommitResult
-	(*Outcome)(nil),               // 93: ebb.v1.Outcome
-	(*HelloResult)(nil),           // 94: ebb.v1.HelloResult
-	(*LookupResult)(nil),          // 95: ebb.v1.LookupResult
-	(*Policy)(nil),                // 96: ebb.v1.Policy
-	(*Pin)(nil),                   // 97: ebb.v1.Pin
-	(*Status)(nil),                // 98: ebb.v1.Status
-	(*NodeStatus)(nil),            // 99: ebb.v1.NodeStatus
-	(*RangeList)(nil),             // 100: ebb.v1.RangeList
-	(*JoinResult)(nil),            // 101: ebb.v1.JoinResult
-	(*ReportResult)(nil),          // 102: ebb.v1.ReportResult
-	(*ControlResult)(nil),         // 103: ebb.v1.ControlResult
-	(*Job)(nil),                   // 104: ebb.v1.Job
-	(*JobList)(nil),               // 105: ebb.v1.JobList
-	(*PreviewResult)(nil),         // 106: ebb.v1.PreviewResult
-	(*StoredTransactionList)(nil), // 107: ebb.v1.StoredTransactionList
-	(*LeftKeys)(nil),              // 108: ebb.v1.LeftKeys
-	(*SavedPreview)(nil),          // 109: ebb.v1.SavedPreview
-	(*SliceCount)(nil),            // 110: ebb.v1.SliceCount
-	(*UserList)(nil),              // 111: ebb.v1.UserList
-	(*User)(nil),                  // 112: ebb.v1.User
-	(*FreezeList)(nil),            // 113: ebb.v1.FreezeList
-	(*FeedList)(nil),              // 114: ebb.v1.FeedList
-	(*ErasureList)(nil),           // 115: ebb.v1.ErasureList
-	(*Clocks)(nil),                // 116: ebb.v1.Clocks
-	(*ClockReading)(nil),          // 117: ebb.v1.ClockReading
-	(*BackupJobs)(nil),            // 118: ebb.v1.BackupJobs
-	(*BackupFile)(nil),            // 119: ebb.v1.BackupFile
-	(*BackupInspection)(nil),      // 120: ebb.v1.BackupInspection
-	(*RestoreProgress)(nil),       // 121: ebb.v1.RestoreProgress
-	(*Recoveries)(nil),            // 122: ebb.v1.Recoveries
-	(*RecoveryStepResult)(nil),    // 123: ebb.v1.RecoveryStepResult
-	(*Written)(nil),               // 124: ebb.v1.Written
+	(*FindBackup)(nil),            // 76: ebb.v1.FindBackup
+	(*ReadBackup)(nil),            // 77: ebb.v1.ReadBackup
+	(*RecordRestore)(nil),         // 78: ebb.v1.RecordRestore
+	(*GetLiveRestore)(nil),        // 79: ebb.v1.GetLiveRestore
+	(*Erase)(nil),                 // 80: ebb.v1.Erase
+	(*ListErasures)(nil),          // 81: ebb.v1.ListErasures
+	(*ConfirmErasures)(nil),       // 82: ebb.v1.ConfirmErasures
+	(*ForgetBackups)(nil),         // 83: ebb.v1.ForgetBackups
+	(*ListAudit)(nil),             // 84: ebb.v1.ListAudit
+	(*AuditEntries)(nil),          // 85: ebb.v1.AuditEntries
+	(*Recover)(nil),               // 86: ebb.v1.Recover
+	(*ListRecoveries)(nil),        // 87: ebb.v1.ListRecoveries
+	(*RecoveryStep)(nil),          // 88: ebb.v1.RecoveryStep
+	(*Error)(nil),                 // 89: ebb.v1.Error
+	(*Permit)(nil),                // 90: ebb.v1.Permit
+	(*Span)(nil),                  // 91: ebb.v1.Span
+	(*GetResult)(nil),             // 92: ebb.v1.GetResult
+	(*TxnResult)(nil),             // 93: ebb.v1.TxnResult
+	(*PageResult)(nil),            // 94: ebb.v1.PageResult
+	(*PrepareResult)(nil),         // 95: ebb.v1.PrepareResult
+	(*CommitResult)(nil),          // 96: ebb.v1.CommitResult
+	(*Outcome)(nil),               // 97: ebb.v1.Outcome
+	(*HelloResult)(nil),           // 98: ebb.v1.HelloResult
+	(*LookupResult)(nil),          // 99: ebb.v1.LookupResult
+	(*Policy)(nil),                // 100: ebb.v1.Policy
+	(*Pin)(nil),                   // 101: ebb.v1.Pin
+	(*Status)(nil),                // 102: ebb.v1.Status
+	(*NodeStatus)(nil),            // 103: ebb.v1.NodeStatus
+	(*RangeList)(nil),             // 104: ebb.v1.RangeList
+	(*JoinResult)(nil),            // 105: ebb.v1.JoinResult
+	(*ReportResult)(nil),          // 106: ebb.v1.ReportResult
+	(*ControlResult)(nil),         // 107: ebb.v1.ControlResult
+	(*Job)(nil),                   // 108: ebb.v1.Job
+	(*JobList)(nil),               // 109: ebb.v1.JobList
+	(*PreviewResult)(nil),         // 110: ebb.v1.PreviewResult
+	(*StoredTransactionList)(nil), // 111: ebb.v1.StoredTransactionList
+	(*LeftKeys)(nil),              // 112: ebb.v1.LeftKeys
+	(*SavedPreview)(nil),          // 113: ebb.v1.SavedPreview
+	(*SliceCount)(nil),            // 114: ebb.v1.SliceCount
+	(*UserList)(nil),              // 115: ebb.v1.UserList
+	(*User)(nil),                  // 116: ebb.v1.User
+	(*FreezeList)(nil),            // 117: ebb.v1.FreezeList
+	(*FeedList)(nil),              // 118: ebb.v1.FeedList
+	(*ErasureList)(nil),           // 119: ebb.v1.ErasureList
+	(*Clocks)(nil),                // 120: ebb.v1.Clocks
+	(*ClockReading)(nil),          // 121: ebb.v1.ClockReading
+	(*BackupJobs)(nil),            // 122: ebb.v1.BackupJobs
+	(*BackupFile)(nil),            // 123: ebb.v1.BackupFile
+	(*BackupInspection)(nil),      // 124: ebb.v1.BackupInspection
+	(*RestoreProgress)(nil),       // 125: ebb.v1.RestoreProgress
+	(*FoundBackup)(nil),           // 126: ebb.v1.FoundBackup
+	(*BackupRows)(nil),            // 127: ebb.v1.BackupRows
+	(*LiveRestore)(nil),           // 128: ebb.v1.LiveRestore
+	(*Recoveries)(nil),            // 129: ebb.v1.Recoveries
+	(*RecoveryStepResult)(nil),    // 130: ebb.v1.RecoveryStepResult
+	(*Written)(nil),               // 131: ebb.v1.Written
 }
 var file_service_proto_depIdxs = []int32{
 	0,   // 0: ebb.v1.Request.call:type_name -> ebb.v1.Call
@@ -2929,66 +3058,73 @@ var file_service_proto_depIdxs = []int32{
 	73,  // 69: ebb.v1.Request.write_backup:type_name -> ebb.v1.WriteBackup
 	74,  // 70: ebb.v1.Request.inspect_backup:type_name -> ebb.v1.InspectBackup
 	75,  // 71: ebb.v1.Request.restore:type_name -> ebb.v1.Restore
-	76,  // 72: ebb.v1.Request.erase:type_name -> ebb.v1.Erase
-	77,  // 73: ebb.v1.Request.list_erasures:type_name -> ebb.v1.ListErasures
-	78,  // 74: ebb.v1.Request.confirm_erasures:type_name -> ebb.v1.ConfirmErasures
-	79,  // 75: ebb.v1.Request.forget_backups:type_name -> ebb.v1.ForgetBackups
-	80,  // 76: ebb.v1.Request.list_audit:type_name -> ebb.v1.ListAudit
-	81,  // 77: ebb.v1.Request.keep_audit:type_name -> ebb.v1.AuditEntries
-	82,  // 78: ebb.v1.Request.recover:type_name -> ebb.v1.Recover
-	83,  // 79: ebb.v1.Request.list_recoveries:type_name -> ebb.v1.ListRecoveries
-	84,  // 80: ebb.v1.Request.recovery_step:type_name -> ebb.v1.RecoveryStep
-	85,  // 81: ebb.v1.Response.error:type_name -> ebb.v1.Error
-	86,  // 82: ebb.v1.Response.permit:type_name -> ebb.v1.Permit
-	87,  // 83: ebb.v1.Response.erased:type_name -> ebb.v1.Span
-	88,  // 84: ebb.v1.Response.get:type_name -> ebb.v1.GetResult
-	89,  // 85: ebb.v1.Response.txn:type_name -> ebb.v1.TxnResult
-	90,  // 86: ebb.v1.Response.page:type_name -> ebb.v1.PageResult
-	91,  // 87: ebb.v1.Response.prepare:type_name -> ebb.v1.PrepareResult
-	92,  // 88: ebb.v1.Response.commit:type_name -> ebb.v1.CommitResult
-	93,  // 89: ebb.v1.Response.outcome:type_name -> ebb.v1.Outcome
-	3,   // 90: ebb.v1.Response.wide:type_name -> ebb.v1.WideResult
-	94,  // 91: ebb.v1.Response.hello:type_name -> ebb.v1.HelloResult
-	95,  // 92: ebb.v1.Response.lookup:type_name -> ebb.v1.LookupResult
-	96,  // 93: ebb.v1.Response.policy:type_name -> ebb.v1.Policy
-	97,  // 94: ebb.v1.Response.pin:type_name -> ebb.v1.Pin
-	98,  // 95: ebb.v1.Response.status:type_name -> ebb.v1.Status
-	99,  // 96: ebb.v1.Response.node_status:type_name -> ebb.v1.NodeStatus
-	100, // 97: ebb.v1.Response.ranges:type_name -> ebb.v1.RangeList
-	101, // 98: ebb.v1.Response.join:type_name -> ebb.v1.JoinResult
-	102, // 99: ebb.v1.Response.report:type_name -> ebb.v1.ReportResult
-	103, // 100: ebb.v1.Response.control:type_name -> ebb.v1.ControlResult
-	104, // 101: ebb.v1.Response.job:type_name -> ebb.v1.Job
-	105, // 102: ebb.v1.Response.jobs:type_name -> ebb.v1.JobList
-	106, // 103: ebb.v1.Response.preview:type_name -> ebb.v1.PreviewResult
-	107, // 104: ebb.v1.Response.transaction_list:type_name -> ebb.v1.StoredTransactionList
-	108, // 105: ebb.v1.Response.left_keys:type_name -> ebb.v1.LeftKeys
-	109, // 106: ebb.v1.Response.saved_preview:type_name -> ebb.v1.SavedPreview
-	110, // 107: ebb.v1.Response.slice_count:type_name -> ebb.v1.SliceCount
-	111, // 108: ebb.v1.Response.users:type_name -> ebb.v1.UserList
-	112, // 109: ebb.v1.Response.user:type_name -> ebb.v1.User
-	113, // 110: ebb.v1.Response.freezes:type_name -> ebb.v1.FreezeList
-	114, // 111: ebb.v1.Response.feeds:type_name -> ebb.v1.FeedList
-	115, // 112: ebb.v1.Response.erasures:type_name -> ebb.v1.ErasureList
-	81,  // 113: ebb.v1.Response.audit_entries:type_name -> ebb.v1.AuditEntries
-	116, // 114: ebb.v1.Response.clocks:type_name -> ebb.v1.Clocks
-	117, // 115: ebb.v1.Response.clock_reading:type_name -> ebb.v1.ClockReading
-	118, // 116: ebb.v1.Response.backup_jobs:type_name -> ebb.v1.BackupJobs
-	119, // 117: ebb.v1.Response.backup_file:type_name -> ebb.v1.BackupFile
-	120, // 118: ebb.v1.Response.backup_inspection:type_name -> ebb.v1.BackupInspection
-	121, // 119: ebb.v1.Response.restore_progress:type_name -> ebb.v1.RestoreProgress
-	122, // 120: ebb.v1.Response.recoveries:type_name -> ebb.v1.Recoveries
-	123, // 121: ebb.v1.Response.recovery_step:type_name -> ebb.v1.RecoveryStepResult
-	124, // 122: ebb.v1.Response.written:type_name -> ebb.v1.Written
-	5,   // 123: ebb.v1.WideResult.parts:type_name -> ebb.v1.WideResult.Part
-	90,  // 124: ebb.v1.WideResult.sum:type_name -> ebb.v1.PageResult
-	87,  // 125: ebb.v1.WideResult.Part.bounds:type_name -> ebb.v1.Span
-	2,   // 126: ebb.v1.WideResult.Part.response:type_name -> ebb.v1.Response
-	127, // [127:127] is the sub-list for method output_type
-	127, // [127:127] is the sub-list for method input_type
-	127, // [127:127] is the sub-list for extension type_name
-	127, // [127:127] is the sub-list for extension extendee
-	0,   // [0:127] is the sub-list for field type_name
+	76,  // 72: ebb.v1.Request.find_backup:type_name -> ebb.v1.FindBackup
+	77,  // 73: ebb.v1.Request.read_backup:type_name -> ebb.v1.ReadBackup
+	78,  // 74: ebb.v1.Request.record_restore:type_name -> ebb.v1.RecordRestore
+	79,  // 75: ebb.v1.Request.get_live_restore:type_name -> ebb.v1.GetLiveRestore
+	80,  // 76: ebb.v1.Request.erase:type_name -> ebb.v1.Erase
+	81,  // 77: ebb.v1.Request.list_erasures:type_name -> ebb.v1.ListErasures
+	82,  // 78: ebb.v1.Request.confirm_erasures:type_name -> ebb.v1.ConfirmErasures
+	83,  // 79: ebb.v1.Request.forget_backups:type_name -> ebb.v1.ForgetBackups
+	84,  // 80: ebb.v1.Request.list_audit:type_name -> ebb.v1.ListAudit
+	85,  // 81: ebb.v1.Request.keep_audit:type_name -> ebb.v1.AuditEntries
+	86,  // 82: ebb.v1.Request.recover:type_name -> ebb.v1.Recover
+	87,  // 83: ebb.v1.Request.list_recoveries:type_name -> ebb.v1.ListRecoveries
+	88,  // 84: ebb.v1.Request.recovery_step:type_name -> ebb.v1.RecoveryStep
+	89,  // 85: ebb.v1.Response.error:type_name -> ebb.v1.Error
+	90,  // 86: ebb.v1.Response.permit:type_name -> ebb.v1.Permit
+	91,  // 87: ebb.v1.Response.erased:type_name -> ebb.v1.Span
+	92,  // 88: ebb.v1.Response.get:type_name -> ebb.v1.GetResult
+	93,  // 89: ebb.v1.Response.txn:type_name -> ebb.v1.TxnResult
+	94,  // 90: ebb.v1.Response.page:type_name -> ebb.v1.PageResult
+	95,  // 91: ebb.v1.Response.prepare:type_name -> ebb.v1.PrepareResult
+	96,  // 92: ebb.v1.Response.commit:type_name -> ebb.v1.CommitResult
+	97,  // 93: ebb.v1.Response.outcome:type_name -> ebb.v1.Outcome
+	3,   // 94: ebb.v1.Response.wide:type_name -> ebb.v1.WideResult
+	98,  // 95: ebb.v1.Response.hello:type_name -> ebb.v1.HelloResult
+	99,  // 96: ebb.v1.Response.lookup:type_name -> ebb.v1.LookupResult
+	100, // 97: ebb.v1.Response.policy:type_name -> ebb.v1.Policy
+	101, // 98: ebb.v1.Response.pin:type_name -> ebb.v1.Pin
+	102, // 99: ebb.v1.Response.status:type_name -> ebb.v1.Status
+	103, // 100: ebb.v1.Response.node_status:type_name -> ebb.v1.NodeStatus
+	104, // 101: ebb.v1.Response.ranges:type_name -> ebb.v1.RangeList
+	105, // 102: ebb.v1.Response.join:type_name -> ebb.v1.JoinResult
+	106, // 103: ebb.v1.Response.report:type_name -> ebb.v1.ReportResult
+	107, // 104: ebb.v1.Response.control:type_name -> ebb.v1.ControlResult
+	108, // 105: ebb.v1.Response.job:type_name -> ebb.v1.Job
+	109, // 106: ebb.v1.Response.jobs:type_name -> ebb.v1.JobList
+	110, // 107: ebb.v1.Response.preview:type_name -> ebb.v1.PreviewResult
+	111, // 108: ebb.v1.Response.transaction_list:type_name -> ebb.v1.StoredTransactionList
+	112, // 109: ebb.v1.Response.left_keys:type_name -> ebb.v1.LeftKeys
+	113, // 110: ebb.v1.Response.saved_preview:type_name -> ebb.v1.SavedPreview
+	114, // 111: ebb.v1.Response.slice_count:type_name -> ebb.v1.SliceCount
+	115, // 112: ebb.v1.Response.users:type_name -> ebb.v1.UserList
+	116, // 113: ebb.v1.Response.user:type_name -> ebb.v1.User
+	117, // 114: ebb.v1.Response.freezes:type_name -> ebb.v1.FreezeList
+	118, // 115: ebb.v1.Response.feeds:type_name -> ebb.v1.FeedList
+	119, // 116: ebb.v1.Response.erasures:type_name -> ebb.v1.ErasureList
+	85,  // 117: ebb.v1.Response.audit_entries:type_name -> ebb.v1.AuditEntries
+	120, // 118: ebb.v1.Response.clocks:type_name -> ebb.v1.Clocks
+	121, // 119: ebb.v1.Response.clock_reading:type_name -> ebb.v1.ClockReading
+	122, // 120: ebb.v1.Response.backup_jobs:type_name -> ebb.v1.BackupJobs
+	123, // 121: ebb.v1.Response.backup_file:type_name -> ebb.v1.BackupFile
+	124, // 122: ebb.v1.Response.backup_inspection:type_name -> ebb.v1.BackupInspection
+	125, // 123: ebb.v1.Response.restore_progress:type_name -> ebb.v1.RestoreProgress
+	126, // 124: ebb.v1.Response.found_backup:type_name -> ebb.v1.FoundBackup
+	127, // 125: ebb.v1.Response.backup_rows:type_name -> ebb.v1.BackupRows
+	128, // 126: ebb.v1.Response.live_restore:type_name -> ebb.v1.LiveRestore
+	129, // 127: ebb.v1.Response.recoveries:type_name -> ebb.v1.Recoveries
+	130, // 128: ebb.v1.Response.recovery_step:type_name -> ebb.v1.RecoveryStepResult
+	131, // 129: ebb.v1.Response.written:type_name -> ebb.v1.Written
+	5,   // 130: ebb.v1.WideResult.parts:type_name -> ebb.v1.WideResult.Part
+	94,  // 131: ebb.v1.WideResult.sum:type_name -> ebb.v1.PageResult
+	91,  // 132: ebb.v1.WideResult.Part.bounds:type_name -> ebb.v1.Span
+	2,   // 133: ebb.v1.WideResult.Part.response:type_name -> ebb.v1.Response
+	134, // [134:134] is the sub-list for method output_type
+	134, // [134:134] is the sub-list for method input_type
+	134, // [134:134] is the sub-list for extension type_name
+	134, // [134:134] is the sub-list for extension extendee
+	0,   // [0:134] is the sub-list for field type_name
 }
 
 func init() { file_service_proto_init() }
@@ -3007,6 +3143,7 @@ func file_service_proto_init() {
 	file_erasure_proto_init()
 	file_feeds_proto_init()
 	file_freeze_proto_init()
+	file_live_restore_proto_init()
 	file_maintenance_proto_init()
 	file_previews_proto_init()
 	file_recovery_proto_init()
@@ -3088,6 +3225,10 @@ func file_service_proto_init() {
 		(*Request_WriteBackup)(nil),
 		(*Request_InspectBackup)(nil),
 		(*Request_Restore)(nil),
+		(*Request_FindBackup)(nil),
+		(*Request_ReadBackup)(nil),
+		(*Request_RecordRestore)(nil),
+		(*Request_GetLiveRestore)(nil),
 		(*Request_Erase)(nil),
 		(*Request_ListErasures)(nil),
 		(*Request_ConfirmErasures)(nil),
@@ -3138,6 +3279,9 @@ func file_service_proto_init() {
 		(*Response_BackupFile)(nil),
 		(*Response_BackupInspection)(nil),
 		(*Response_RestoreProgress)(nil),
+		(*Response_FoundBackup)(nil),
+		(*Response_BackupRows)(nil),
+		(*Response_LiveRestore)(nil),
 		(*Response_Recoveries)(nil),
 		(*Response_RecoveryStep)(nil),
 		(*Response_Written)(nil),

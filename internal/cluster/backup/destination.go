@@ -141,13 +141,25 @@ func tiles(files []*pb.BackupFile) bool {
 }
 
 // manifestsUpTo returns the manifests that a backup rests on: its chain's full backup first, and its own last.
-func (d Destination) manifestsUpTo(ctx context.Context, id *pb.BackupID, keep func(*pb.BackupFile) bool) (chain []*pb.BackupManifest, _ error) {
+func (d Destination) manifestsUpTo(ctx context.Context, id *pb.BackupID, keep func(*pb.BackupFile) bool) ([]*pb.BackupManifest, error) {
+	return d.followChain(id, func(id *pb.BackupID) (*pb.BackupManifest, error) { return d.manifestWith(ctx, id, keep) })
+}
+
+// manifestWith returns a manifest with only some of its files.
+func (d Destination) manifestWith(ctx context.Context, id *pb.BackupID, keep func(*pb.BackupFile) bool) (*pb.BackupManifest, error) {
+	m, err := d.manifest(ctx, id)
+	if err == nil {
+		m.Files = slices.Clone(slices.DeleteFunc(m.Files, func(f *pb.BackupFile) bool { return f.Name == "" || !keep(f) }))
+	}
+	return m, err
+}
+
+func (d Destination) followChain(id *pb.BackupID, get func(*pb.BackupID) (*pb.BackupManifest, error)) (chain []*pb.BackupManifest, _ error) {
 	for {
-		m, err := d.manifest(ctx, id)
+		m, err := get(id)
 		if err != nil {
 			return nil, err
 		}
-		m.Files = slices.Clone(slices.DeleteFunc(m.Files, func(f *pb.BackupFile) bool { return f.Name == "" || !keep(f) }))
 		if chain = append(chain, m); m.Cluster != chain[0].Cluster {
 			return nil, d.damaged(backupPath(manifestFolder, id), "belongs to another cluster")
 		}

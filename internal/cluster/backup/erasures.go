@@ -21,7 +21,9 @@ const usedPrefix = "backup/used/"
 
 func usedKey(url string) string { return fmt.Sprintf("%s%016x", usedPrefix, idOf(url)) }
 
-func erasureFolder(cluster uint64) string { return fmt.Sprintf("erasures/%016x", cluster) }
+const erasuresFolder = "erasures"
+
+func erasureFolder(cluster uint64) string { return fmt.Sprintf("%s/%016x", erasuresFolder, cluster) }
 
 func erasureFile(cluster, count uint64) string {
 	return fmt.Sprintf("%s/%d/list", erasureFolder(cluster), count)

@@ -52,10 +52,7 @@ func (c *cluster) erasures(length, gap time.Duration) {
 		y.pinAll()
 	}
 	c.announcesReverts = true // a node answers reads of the past from its old memory until it notices
-	// The first makes rewinds of its own, for a model that lacks the tenants. After the second, the window takes a day to pass.
-	// The third leaves a copy of a node running, which no erasure can reach.
-	spared := []string{"slow fences", "clock step on every node", "clone at the same address"}
-	c.stormOver(y.traffic, slices.DeleteFunc(slices.Clone(faults), func(f fault) bool { return slices.Contains(spared, f.name) }), 2*length, gap)
+	c.stormOver(y.traffic, faultsBesideErasures(), 2*length, gap)
 	y.settle()
 	y.eraseSoon(y.tenants[0])
 	y.awaitPurged()
@@ -65,6 +62,13 @@ func (c *cluster) erasures(length, gap time.Duration) {
 		return err
 	})
 	c.storm(length, gap)
+}
+
+func faultsBesideErasures() []fault {
+	// The first makes rewinds of its own, for a model that lacks the tenants. After the second, the window takes a day to pass.
+	// The third leaves a copy of a node running, which no erasure can reach.
+	spared := []string{"slow fences", "clock step on every node", "clone at the same address"}
+	return slices.DeleteFunc(slices.Clone(faults), func(f fault) bool { return slices.Contains(spared, f.name) })
 }
 
 func (c *cluster) newTenancy(n int) *tenancy {
@@ -109,14 +113,7 @@ func (y *tenancy) end() {
 func (y *tenancy) traffic(until time.Duration) *sched.Group {
 	w, clients := y.world, sched.NewGroup(y.driver)
 	y.varied = true
-	every := func(pause time.Duration, work func(*actor)) {
-		a := y.newActor()
-		clients.Go(func() {
-			for a.process.Sleep(w.Between(0, pause)); w.Now() < until; a.process.Sleep(w.Between(0, 2*pause)) {
-				work(a)
-			}
-		})
-	}
+	every := func(pause time.Duration, work func(*actor)) { y.repeat(clients, until, pause, work) }
 	for range 2 {
 		every(40*time.Millisecond, func(a *actor) { _ = y.write(a, pick(w, y.tenants...), pick(w, "right", "wrong")) })
 		every(40*time.Millisecond, y.read)
@@ -125,6 +122,16 @@ func (y *tenancy) traffic(until time.Duration) *sched.Group {
 	every(time.Second, func(a *actor) { _ = a.split(string(pick(w, y.tenants...).key(pick(w, "", "n", "z")))) })
 	every(time.Second, func(a *actor) { _ = y.erase(a, pick(w, y.tenants[1:]...)) })
 	return clients
+}
+
+// repeat has a new client do some work again and again until a time, with a mean pause between.
+func (y *tenancy) repeat(clients *sched.Group, until, pause time.Duration, work func(*actor)) {
+	w, a := y.world, y.newActor()
+	clients.Go(func() {
+		for a.process.Sleep(w.Between(0, pause)); w.Now() < until; a.process.Sleep(w.Between(0, 2*pause)) {
+			work(a)
+		}
+	})
 }
 
 func (y *tenancy) write(a *actor, t *erasable, tag string) error {

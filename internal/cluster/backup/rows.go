@@ -1,0 +1,144 @@
+package backup
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"slices"
+	"strconv"
+	"sync"
+
+	"github.com/ebbkv/ebb/internal/base/keys"
+	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/base/rows"
+	"github.com/ebbkv/ebb/internal/base/sched"
+)
+
+// A backup has a version for every change to a key, even one made by a rewind or a span delete, and an add's version has the sum.
+// So a key's row as of a moment is simply its newest version up to that moment, in any file of the chain.
+
+const (
+	// pageBytes is about the size of one answer. Each key counts for rowOverhead more than its bytes, even if it is deleted.
+	pageBytes, simulatedPageBytes = 4 << 20, 200
+	rowOverhead                   = 64
+)
+
+// Read serves ReadBackup.
+func (j *Jobs) Read(ctx context.Context, req *pb.ReadBackup) (*pb.BackupRows, error) {
+	from, err := j.open(req.Url)
+	if err != nil {
+		return nil, err
+	}
+	erased, err := j.erasedFrom(ctx, from)
+	if err != nil {
+		return nil, err
+	}
+	p := &rowPage{spans: keys.Subtract(req.Spans, erased), at: req.At, room: pageBytes}
+	if j.cfg.Simulated {
+		p.room = simulatedPageBytes
+	}
+	// The first file is usually the full backup's. It fills the page, so the others are read only as far as that reaches.
+	errs := make([]error, len(req.Files))
+	if len(errs) > 0 {
+		if errs[0] = p.addFile(ctx, from, req.Files[0]); errs[0] == nil {
+			sched.Parallel(j.rt, len(errs)-1, readWidth, func(i int) { errs[i+1] = p.addFile(ctx, from, req.Files[i+1]) })
+		}
+	}
+	if err := cmp.Or(errs...); err != nil {
+		return nil, err
+	}
+	p.merge()
+	out := &pb.BackupRows{Resume: p.end, Erased: keys.Common(erased, req.Spans)}
+	for _, v := range p.versions {
+		if v.exists {
+			out.Rows = rows.Append(out.Rows, v.key, v.at, "", v.value)
+		}
+	}
+	return out, nil
+}
+
+// erasedFrom returns the keys that this cluster has erased, and those that the cluster of some backups has.
+func (j *Jobs) erasedFrom(ctx context.Context, from Destination) ([]*pb.Span, error) {
+	erasures, err := j.cfg.Meta.Erasures(ctx, 0)
+	if err != nil {
+		return nil, err
+	}
+	names, err := from.list(ctx, erasuresFolder)
+	for _, name := range names {
+		if cluster, malformed := strconv.ParseUint(name, 16, 64); malformed == nil && err == nil {
+			var more []*pb.Erasure
+			more, err = from.erasures(ctx, &pb.BackupManifest{Cluster: cluster})
+			erasures = slices.Concat(erasures, more)
+		}
+	}
+	return keys.OfErasures(erasures), err
+}
+
+// rowPage gathers the first keys of some spans from files that come in any order, in bounded memory.
+// Whenever it has too much it drops its last keys, and wants no more of those from any file.
+type rowPage struct {
+	spans []*pb.Span
+	at    int64
+	room  int
+
+	mu       sync.Mutex
+	versions []version
+	// unmerged is the size of those added since the last merge.
+	unmerged int
+	// end is the first key that was dropped, or nil.
+	end []byte
+}
+
+type version struct {
+	key, value []byte
+	at         int64
+	exists     bool
+}
+
+func (v version) size() int { return len(v.key) + len(v.value) + rowOverhead }
+
+func (p *rowPage) addFile(ctx context.Context, from Destination, f *pb.BackupFile) error {
+	file, err := from.openFile(ctx, f)
+	if err != nil {
+		return err
+	}
+	return file.eachBlock(ctx, p.wants, func(block *pb.BackupBlock, _ int) error {
+		p.add(block.Versions)
+		return ctx.Err()
+	})
+}
+
+func (p *rowPage) wants(e *pb.BackupIndex_Entry) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return e.Kind == pb.BackupIndex_VERSIONS && keys.Below(e.Span.GetStart(), p.end) && len(keys.Overlapping(p.spans, e.Span)) > 0
+}
+
+func (p *rowPage) add(versions []*pb.KeyVersion) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	var last version
+	for _, v := range versions { // by key, and newest first
+		if v.At <= p.at && !bytes.Equal(v.Key, last.key) && keys.Below(v.Key, p.end) && keys.Has(p.spans, v.Key) {
+			both := slices.Concat(v.Key, v.Value)
+			last = version{both[:len(v.Key)], both[len(v.Key):], v.At, v.Exists}
+			p.versions, p.unmerged = append(p.versions, last), p.unmerged+last.size()
+		}
+	}
+	if p.unmerged > p.room {
+		p.merge()
+	}
+}
+
+// merge keeps the newest version of each key, for as many keys as there is room for, and at least one.
+func (p *rowPage) merge() {
+	slices.SortFunc(p.versions, func(a, b version) int { return cmp.Or(bytes.Compare(a.key, b.key), cmp.Compare(b.at, a.at)) })
+	p.versions, p.unmerged = slices.CompactFunc(p.versions, func(a, b version) bool { return bytes.Equal(a.key, b.key) }), 0
+	size := 0
+	for i, v := range p.versions {
+		if size += v.size(); size > p.room && i > 0 {
+			p.versions, p.end = slices.Delete(p.versions, i, len(p.versions)), v.key
+			return
+		}
+	}
+}
