@@ -62,7 +62,7 @@ func (r *liveRestore) restorePart(ctx context.Context) error {
 		}
 		if err == nil && !r.preview {
 			tries++
-			err = r.write(ctx, p, &d, tries >= patchTries)
+			err = r.commitPart(ctx, p, &d, tries >= patchTries)
 		}
 		switch {
 		case err == nil:
@@ -168,8 +168,8 @@ func (d *difference) add(count *uint64, w Write, live Row) {
 	}
 }
 
-// write commits a part, and sets d.At to a timestamp as of which it has the backup's rows.
-func (r *liveRestore) write(ctx context.Context, p part, d *difference, lastTry bool) error {
+// commitPart writes a part, and sets d.At to a timestamp as of which it has the backup's rows.
+func (r *liveRestore) commitPart(ctx context.Context, p part, d *difference, lastTry bool) error {
 	if err := r.begin(ctx); err != nil || len(d.patch) == 0 {
 		return err
 	}
