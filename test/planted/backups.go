@@ -2,6 +2,7 @@ package main
 
 func init() {
 	const spanDelete = "TestRestoredSpanDeleteHasItsStateOfTheMoment"
+	unmarked := []edit{{"cluster/backup.Open", ", catalogFile, manifestFolder", ""}}
 	faults = append(faults, []fault{
 		{name: "backup: a full backup lacks the keys that have not changed", edits: []edit{
 			{"cluster/backup.copyVersions", "Unchanged: req.Id.IsFull()", "Unchanged: false"},
@@ -57,6 +58,11 @@ func init() {
 		}},
 		{name: "backup: a sweep deletes another job's files", scenario: "TestBackupLeavesTheFilesOfAnotherJob", edits: []edit{
 			{"cluster/backup.sweepAfter", "job.Url != to.url", "false"},
+		}},
+		{name: "backup: a share that is away takes writes", unit: "TestNothingIsWrittenWhereAShareShouldBe", unitIn: "cluster/backup", edits: unmarked},
+		{name: "backup: a share that is away lists no erasures", unit: "TestARestoreMissesNoErasureOfAShareThatWasAway", unitIn: "cluster/backup", edits: unmarked},
+		{name: "backup: a share that is away has no chains to keep", unit: "TestASweepDeletesNoBackupOfAShareThatWasAway", unitIn: "cluster/backup", edits: []edit{
+			{"cluster/backup.sweep", "c.looksUnused()", "false"},
 		}},
 	}...)
 }

@@ -26,6 +26,7 @@ import (
 
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/sched"
+	"github.com/ebbkv/ebb/internal/storage/object"
 )
 
 const (
@@ -57,11 +58,28 @@ func isMissing(err error) bool {
 	return d.how == missing
 }
 
+// away says that the folder at a URL holds no trace of a backup.
+type away struct{ url string }
+
+func (a away) Error() string {
+	return fmt.Sprintf("there are no backups at %s, so %v", a.url, object.ErrAway)
+}
+
+// Unwrap gives it a code with which only a schedule tries again.
+func (a away) Unwrap() error { return pb.Errorf(pb.Code_CONFLICT, "%s", a.Error()) }
+
+func isAway(err error) bool {
+	_, ok := errors.AsType[away](err)
+	return ok
+}
+
 // failure words an error of the store about a file, and gives it a code. nil stays nil.
 func (d Destination) failure(name string, err error) error {
 	switch {
 	case err == nil:
 		return nil
+	case errors.Is(err, object.ErrAway):
+		return away{d.url}
 	case errors.Is(err, fs.ErrNotExist):
 		return d.damaged(name, missing)
 	case errors.Is(err, fs.ErrPermission):

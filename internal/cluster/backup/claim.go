@@ -39,7 +39,9 @@ func (d Destination) claim(ctx context.Context, cluster uint64, usedBefore bool)
 	case usedBefore && c.looksUnused():
 		return c, errVanished
 	case c.newest() == nil:
+		d.store = object.Requiring(d.store)
 		c.Cluster, err = cluster, d.claimEmpty(ctx, cluster)
+		d.store = object.Requiring(d.store, claimFolder) // the catalog must go where the claim went
 	case c.catalogDamage != nil:
 		var m *pb.BackupManifest
 		m, err = d.manifest(ctx, c.newest())

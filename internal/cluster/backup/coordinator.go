@@ -118,8 +118,6 @@ func (c *coordinator) setback(cause error) {
 		switch record.Error = why; {
 		case record.Every == 0 && (Final(cause) || c.setbacks > 0 && c.rt.Mono()-c.progressed > giveUpAfter):
 			endRun(tx, record)
-		case errors.Is(cause, errVanished): // files may have gone to the empty folder, where the share will hide them
-			forgetAllFiles(tx, record)
 		case pb.Is(cause, pb.Code_TOO_OLD), isDamage(cause): // a pin has gone, or a file that the backup builds on
 			forgetFiles(tx, record)
 		}

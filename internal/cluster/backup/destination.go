@@ -57,7 +57,8 @@ func Open(rt sched.Runtime, open object.Opener, url string) (Destination, error)
 		return Destination{}, pb.Errorf(pb.Code_INVALID, "the node was started without --backup-root, so it can use no backups")
 	}
 	store, err := open(url)
-	return Destination{rt: rt, store: store, url: pb.BackupURL(url)}, err
+	// Only claim may write to a place that has neither.
+	return Destination{rt: rt, store: object.Requiring(store, catalogFile, manifestFolder), url: pb.BackupURL(url)}, err
 }
 
 func chainPath(folder string, full int64) string { return fmt.Sprintf("%s/%d", folder, full) }
@@ -216,7 +217,9 @@ type contents struct {
 // behind, and so can a replaced coordinator. It never names a backup that was not finished.
 func (d Destination) contents(ctx context.Context) (contents, error) {
 	catalog, damage := d.catalog(ctx)
-	if damage != nil && !isDamage(damage) {
+	if isAway(damage) {
+		return contents{BackupCatalog: catalog}, nil
+	} else if damage != nil && !isDamage(damage) {
 		return contents{}, damage
 	}
 	listed := slices.Clone(catalog.Newest)

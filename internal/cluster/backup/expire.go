@@ -59,6 +59,8 @@ func (d Destination) sweep(ctx context.Context, began, before int64) error {
 	c, err := d.contents(ctx)
 	if err != nil {
 		return err
+	} else if c.looksUnused() { // every chain would pass for a leftover once the share was back
+		return away{d.url}
 	}
 	var failures []error
 	for _, folder := range []string{manifestFolder, dataFolder} {

@@ -119,17 +119,12 @@ func resume(tx *meta.Tx, record *pb.BackupJob) {
 	record.Run, record.Paused = record.Paused, nil
 }
 
-// forgetAllFiles is forgetFiles, also for a full backup that has made way.
-func forgetAllFiles(tx *meta.Tx, record *pb.BackupJob) {
+// endRun removes all traces of the backup under way.
+func endRun(tx *meta.Tx, record *pb.BackupJob) {
 	if record.Paused != nil {
 		resume(tx, record)
 	}
 	forgetFiles(tx, record)
-}
-
-// endRun removes all traces of the backup under way.
-func endRun(tx *meta.Tx, record *pb.BackupJob) {
-	forgetAllFiles(tx, record)
 	beats.Delete(tx, idOf(record.Url))
 	tx.DropPin(pinName(record.Url))
 	record.Answered, record.Run = max(record.Answered, record.Run.GetAnswers()), nil
@@ -140,14 +135,14 @@ func endRun(tx *meta.Tx, record *pb.BackupJob) {
 }
 
 // Set serves SetBackup, which has passed kinds.Check.
-func (j *Jobs) Set(ctx context.Context, call *pb.Call, req *pb.SetBackup) (*pb.BackupJobs, error) {
-	url, answer := pb.BackupURL(req.Url), new(pb.BackupJobs)
+func (j *Jobs) Set(ctx context.Context, call *pb.Call, req *pb.SetBackup) (_ *pb.BackupJobs, err error) {
+	url, answer, claimed := pb.BackupURL(req.Url), new(pb.BackupJobs), false
 	if req.Action != pb.SetBackup_STOP {
-		if err := j.check(ctx, url); err != nil {
+		if claimed, err = j.check(ctx, url); err != nil {
 			return nil, err
 		}
 	}
-	err := j.cfg.Meta.For(call).Once(ctx, answer, func(tx *meta.Tx) error {
+	err = j.cfg.Meta.For(call).Once(ctx, answer, func(tx *meta.Tx) error {
 		record, err := getJob(tx, url)
 		if err != nil {
 			return err
@@ -155,6 +150,9 @@ func (j *Jobs) Set(ctx context.Context, call *pb.Call, req *pb.SetBackup) (*pb.B
 		answer.Jobs, answer.Now = []*pb.BackupJob{record}, tx.Now()
 		if req.Action == pb.SetBackup_STOP {
 			return stop(tx, record, url)
+		}
+		if claimed { // or the job would claim the mount point too, should the share go now
+			tx.Put(usedKey(url), []byte(url))
 		}
 		if record.Url == "" {
 			// Numbers that start from the time are never those of an earlier record, for which a client or a coordinator may still be waiting.
@@ -207,20 +205,20 @@ func makeRoom(tx *meta.Tx) error {
 }
 
 // check refuses a destination that some node surely cannot use, so that a mistake shows at once. Trouble that may pass is left to the job.
-func (j *Jobs) check(ctx context.Context, url string) error {
+func (j *Jobs) check(ctx context.Context, url string) (claimed bool, _ error) {
 	to, err := j.open(url)
 	if err = cmp.Or(err, j.cfg.Meta.Require(ctx, pb.Version4, "a backup")); err != nil {
-		return err
+		return false, err
 	}
 	ctx, cancel := j.rt.WithTimeout(ctx, min(2*probeTimeout, j.rt.Remaining(ctx)/2))
 	defer cancel()
 	if _, err = j.claim(ctx, to); err == nil {
-		err = j.probe(ctx, to)
+		claimed, err = true, j.probe(ctx, to)
 	}
 	if Final(err) {
-		return err
+		return claimed, err
 	}
-	return nil
+	return claimed, nil
 }
 
 // probe writes a file, and has every node look for it. A folder that each node has on its own disk would otherwise seem to work.

@@ -2,7 +2,10 @@
 // for S3, and package objecttest for the simulator.
 package object
 
-import "context"
+import (
+	"context"
+	"errors"
+)
 
 // Store is a set of files, whose names have slashes between their parts. It is safe for concurrent use.
 //
@@ -29,6 +32,20 @@ type Writer interface {
 
 // Opener returns the store at a URL. It does no I/O, and refuses a URL that the node may not use.
 type Opener func(url string) (Store, error)
+
+// ErrAway is the error of a store that lacks the marks which it was told to require.
+var ErrAway = errors.New("the folder may have been moved or not be mounted")
+
+// Requiring returns a store whose calls fail with ErrAway unless it holds one of some files or folders. They replace any that it required before.
+//
+// A share that is not mounted looks like an empty folder, and takes writes. Looking before a call would not do, since it may go
+// in between. A store that cannot turn into another, such as a bucket, is returned as it is.
+func Requiring(s Store, marks ...string) Store {
+	if share, ok := s.(interface{ Requiring(...string) Store }); ok {
+		return share.Requiring(marks...)
+	}
+	return s
+}
 
 // Put writes a whole file.
 func Put(ctx context.Context, s Store, name string, data []byte) error {

@@ -151,7 +151,7 @@ func TestPathThroughAFileOrOutOfTheRootIsRefusedForGood(t *testing.T) {
 		t.Fatal(err)
 	}
 	for _, below := range []string{"file", "file/more", "out", "out/more", "loop", strings.Repeat("n", 300)} {
-		store := folder{root, below}
+		store := folder{root: root, below: below}
 		_, listing := store.List(t.Context(), "claims")
 		_, reading := store.Read(t.Context(), "catalog", 0, 1)
 		for _, err := range []error{object.Put(t.Context(), store, "claims/1", nil), listing, reading} {

@@ -22,7 +22,33 @@ const abortTimeout = 2 * time.Second
 // folder is a store at a relative path below a root folder.
 //
 // The root is never created. If it is missing then a volume is not mounted, and the backup would land on the node's own disk.
-type folder struct{ root, below string }
+type folder struct {
+	root, below string
+	marks       []string
+}
+
+// Requiring serves object.Requiring.
+func (s folder) Requiring(marks ...string) object.Store { return folder{s.root, s.below, marks} }
+
+// openMarked opens the store's own folder, if that holds one of the marks. What is then done through it
+// reaches that same folder or fails, even if its share is unmounted meanwhile.
+func (s folder) openMarked(root *os.Root) (*os.Root, error) {
+	own, err := root.OpenRoot(s.below)
+	if err == nil {
+		for _, mark := range s.marks {
+			if _, err = own.Lstat(mark); err == nil {
+				return own, nil
+			} else if !errors.Is(err, fs.ErrNotExist) {
+				break
+			}
+		}
+		own.Close()
+	}
+	if errors.Is(err, fs.ErrNotExist) {
+		err = object.ErrAway
+	}
+	return nil, err
+}
 
 // unlessDone returns f's result, or ctx's error if that ends first. A call to a network file system can hang
 // for ever, and nothing interrupts it. So f may go on running, and must use no memory that the caller will reuse.
@@ -45,18 +71,24 @@ func unlessDone[T any](ctx context.Context, f func() (T, error)) (none T, _ erro
 	}
 }
 
-// inRoot calls f with the open root, out of which no symbolic link can lead, and with a file's path in it.
+// inRoot calls f with an open folder, out of which no symbolic link can lead, and with a file's path in it.
 func inRoot[T any](ctx context.Context, s folder, name string, f func(root *os.Root, name string) (T, error)) (T, error) {
-	return unlessDone(ctx, func() (none T, _ error) {
+	return unlessDone(ctx, func() (result T, _ error) {
 		if err := checkName(name); err != nil {
-			return none, err
+			return result, err
 		}
 		root, err := os.OpenRoot(s.root)
 		if err != nil {
-			return none, refusal{fmt.Errorf("the backup root cannot be opened: %w", err)}
+			return result, refusal{fmt.Errorf("the backup root cannot be opened: %w", err)}
 		}
 		defer root.Close()
-		result, err := f(root, path.Join(s.below, name))
+		var own *os.Root
+		if len(s.marks) == 0 {
+			result, err = f(root, path.Join(s.below, name))
+		} else if own, err = s.openMarked(root); err == nil {
+			defer own.Close()
+			result, err = f(own, name)
+		}
 		if isBadPath(err) {
 			err = refusal{fmt.Errorf("the path cannot hold a backup: %w", err)}
 		}
@@ -156,7 +188,7 @@ func (w *fileWriter) Commit() (err error) {
 		if err := errors.Join(w.file.Sync(), w.file.Close()); err != nil {
 			return false, err
 		}
-		err := root.Rename(path.Join(w.store.below, w.temporary), name)
+		err := root.Rename(path.Join(path.Dir(name), path.Base(w.temporary)), name)
 		// Any of the folders above the file may be new.
 		for dir := name; err == nil && dir != "."; {
 			dir = path.Dir(dir)
