@@ -11,6 +11,9 @@ The same put now takes 0.76 s. Both figures are from one run, on three nodes of 
 
 Parking a watcher as soon as the shared memory ran out would have been less code, but each of the 3,000 would then have read the rewind by itself. It was not built.
 
-**What is left.** Watchers whose spans overlap without being equal still each look at every key. A parked watcher that has fallen over a second behind catches up by itself.
+**Overlapping spans.** Watchers whose spans overlap without being equal still each looked at every key, if only to count it. A group that has had to drop its events now leaves the live read at once, and all that left catch up together in one other read.
+With n groups left, each may hold an nth of the limit, so the live read's work grows with the logarithm of their number. All groups also share one event for each change. This was counted in a test, and not timed on a node.
 
-**Tests.** `TestAChangeCostsNoMoreForAThousandWatchersOfOneSpan`, `TestWatchersOfOneSpanKeepTheirOwnPositions`.
+**What is left.** A parked watcher that has fallen over a second behind catches up by itself.
+
+**Tests.** `TestAChangeCostsNoMoreForAThousandWatchersOfOneSpan`, `TestWatchersOfOneSpanKeepTheirOwnPositions`, `TestOverlappingWatchersOfALargeRewindLeaveTheLiveRead`.

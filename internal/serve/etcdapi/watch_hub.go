@@ -37,7 +37,7 @@ var watchLimits = feed.Limits{Window: 4 << 20, Transaction: 1 << 20, Rewind: 1 <
 // watchHub reads the changes for all of a node's watchers. Each watcher is in one of four places:
 //
 //   - Live. These share one change feed of all their spans, so a thousand watchers cost the ranges no more than one.
-//   - Catching up from the past, with a feed of its own.
+//   - Catching up from the past, with a feed of its own. Those that a live read has shed share one.
 //   - Stalled, because one of its ranges does not answer. It is kept out of the shared feed, which it would stop.
 //   - Parked in its stream, because its client is slow.
 //
@@ -108,7 +108,11 @@ func (h *watchHub) place(w *watcher) {
 
 func (h *watchHub) poll(set *watcherSet) []*watcher {
 	began := time.Now()
+	set.sheds = true
 	staying, err := h.read(set)
+	if len(set.shed) > 0 {
+		go h.catchUp(set.shed...)
+	}
 	if err != nil { // each finds out by itself whether the error is its own
 		for _, w := range staying {
 			go h.catchUp(w)
@@ -120,18 +124,21 @@ func (h *watchHub) poll(set *watcherSet) []*watcher {
 	return staying
 }
 
-func (h *watchHub) catchUp(w *watcher) {
+func (h *watchHub) catchUp(watchers ...*watcher) {
 	h.catching <- struct{}{}
-	staying, err := h.read(newWatcherSet([]*watcher{w}))
+	staying, err := h.read(newWatcherSet(watchers))
 	<-h.catching
-	switch {
-	case len(staying) == 0:
-	case pb.Is(err, pb.Code_TOO_OLD):
-		w.compact(max(pb.AsError(err).Earliest, w.position+1)+1, rpctypes.ErrCompacted.Error())
-	case err != nil:
-		h.stalled.add(w)
-	default:
-		h.place(w)
+	for _, w := range staying {
+		switch {
+		case err == nil:
+			h.place(w)
+		case len(watchers) > 1:
+			go h.catchUp(w)
+		case pb.Is(err, pb.Code_TOO_OLD):
+			w.compact(max(pb.AsError(err).Earliest, w.position+1)+1, rpctypes.ErrCompacted.Error())
+		default:
+			h.stalled.add(w)
+		}
 	}
 }
 
@@ -194,35 +201,9 @@ func (h *watchHub) dispatch(ctx context.Context, set *watcherSet, events *atomic
 	for _, g := range set.groups {
 		cfg.Start.At = min(cfg.Start.At, g.position)
 	}
-	emptied := 0
-	give := func(g *watcherGroup, step func()) {
-		if len(g.watchers) > 0 {
-			if step(); len(g.watchers) == 0 {
-				emptied++
-			}
-		}
-	}
 	for event, err := range feed.Events(ctx, cfg) {
-		if events.Add(1); err != nil {
+		if events.Add(1); err != nil || !set.give(event, cfg.Until) {
 			return err
-		}
-		emptiedBefore := emptied
-		for _, v := range event.Writes {
-			set.eachWatching(v.Key, func(g *watcherGroup) { give(g, func() { g.take(v) }) })
-		}
-		if len(event.Erased) > 0 {
-			for _, g := range set.groups {
-				give(g, func() { g.erase(event.Erased, cfg.Until) })
-			}
-		}
-		if event.IsWatermark() {
-			for _, g := range set.groups {
-				give(g, func() { g.advance(event.At) })
-			}
-		}
-		// The rest of a large commit may be of use only to watchers that have just left.
-		if emptied == len(set.groups) || emptied > emptiedBefore && event.InsideCommit() {
-			break
 		}
 	}
 	return nil

@@ -48,7 +48,7 @@ func (g *watcherGroup) keep(stays func(*watcher) bool) {
 }
 
 // take is given the changes in the group's span, in order.
-func (g *watcherGroup) take(v *pb.KeyVersion) {
+func (g *watcherGroup) take(v *change) {
 	if g.pending.bytes >= responseBytes && g.pending.revision < v.At {
 		g.advance(v.At - 1)
 	}
@@ -91,21 +91,32 @@ func (g *watcherGroup) advance(to int64) {
 }
 
 // eventOf returns nil for a change that none of the watchers is to be told of.
-func (g *watcherGroup) eventOf(v *pb.KeyVersion) *mvccpb.Event {
+func (g *watcherGroup) eventOf(v *change) *mvccpb.Event {
 	existed := v.Previous.GetExists()
 	if v.At <= g.position || v.Exists && g.noPut || !v.Exists && (g.noDelete || !existed) {
 		return nil
 	}
-	event := &mvccpb.Event{Kv: keyValue(v.Key, v.Value, v.At)}
-	if !v.Exists {
-		event.Type, event.Kv.CreateRevision, event.Kv.Version = mvccpb.Event_DELETE, 0, 0
-	} else if !existed {
-		event.Kv.CreateRevision = v.At // by which clients tell a creation
+	if v.event == nil {
+		v.event = &mvccpb.Event{Kv: keyValue(v.Key, v.Value, v.At)}
+		if !v.Exists {
+			v.event.Type, v.event.Kv.CreateRevision, v.event.Kv.Version = mvccpb.Event_DELETE, 0, 0
+		} else if !existed {
+			v.event.Kv.CreateRevision = v.At // by which clients tell a creation
+		}
 	}
-	if g.prevKV && existed {
-		event.PrevKv = keyValue(v.Key, v.Previous.Value, v.Previous.At)
+	if !g.prevKV || !existed {
+		return v.event
 	}
-	return event
+	if v.withPrevious == nil {
+		v.withPrevious = &mvccpb.Event{Type: v.event.Type, Kv: v.event.Kv, PrevKv: keyValue(v.Key, v.Previous.Value, v.Previous.At)}
+	}
+	return v.withPrevious
+}
+
+// change is a version, with the events that have been made of it. All groups share those.
+type change struct {
+	*pb.KeyVersion
+	event, withPrevious *mvccpb.Event
 }
 
 func sizeOfEvent(e *mvccpb.Event) int64 {

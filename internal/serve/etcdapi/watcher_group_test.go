@@ -1,12 +1,14 @@
 package etcdapi
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
 	etcd "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/kv/feed"
 	"github.com/ebbkv/ebb/internal/transport"
 )
 
@@ -24,7 +26,7 @@ func watchersAt(positions ...int64) (*watchStream, *watcherSet) {
 
 func givePut(set *watcherSet, at int64, value []byte) {
 	v := &pb.KeyVersion{Key: []byte("k"), At: at, Exists: true, Value: value}
-	set.eachWatching(v.Key, func(g *watcherGroup) { g.take(v) })
+	set.eachWatching(v.Key, func(g *watcherGroup) { g.take(&change{KeyVersion: v}) })
 }
 
 func TestAChangeCostsNoMoreForAThousandWatchersOfOneSpan(t *testing.T) {
@@ -60,5 +62,36 @@ func TestWatchersOfOneSpanKeepTheirOwnPositions(t *testing.T) {
 	}
 	if ws.outboxBytes != held {
 		t.Errorf("events of %d bytes count for %d", held, ws.outboxBytes)
+	}
+}
+
+func TestOverlappingWatchersOfALargeRewindLeaveTheLiveRead(t *testing.T) {
+	const overlapping = 200
+	ws, set := watchersAt(make([]int64, overlapping+1)...)
+	for i, w := range set.watchers {
+		w.span = &pb.Span{Start: fmt.Appendf(nil, "a%d", i), End: []byte("l")}
+	}
+	bystander := set.watchers[overlapping]
+	bystander.span = &pb.Span{Start: []byte("z")}
+	part := feed.Event{Position: feed.Position{Key: "k"}, Writes: []*pb.KeyVersion{{Key: []byte("k"), At: 1, Exists: true, Value: make([]byte, 16<<10)}}}
+	// visits gives a set an endless rewind for as long as it reads on, and counts how often a group looks at a change.
+	visits := func(set *watcherSet) (n int64) {
+		for set.give(part, 1) {
+			n += int64(len(set.groups) - set.emptied)
+		}
+		return n
+	}
+
+	live := newWatcherSet(set.watchers)
+	live.sheds = true
+	if n, forOne := visits(live), ws.memory.LargestAnswer()>>14; n > 10*forOne {
+		t.Errorf("the live read made %d visits, and one watcher would need %d", n, forOne)
+	}
+	if slices.Contains(live.shed, bystander) {
+		t.Error("the watcher of other keys was shed")
+	}
+	visits(newWatcherSet(live.shed))
+	if compacted := slices.DeleteFunc(ws.outbox, func(o outgoing) bool { return o.CompactRevision != 2 }); len(compacted) != overlapping {
+		t.Errorf("%d of %d watchers were told to read their keys again", len(compacted), overlapping)
 	}
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/kv/feed"
 )
 
 // watcherSet finds the watchers of a key without looking at all the others. It is made again once a watcher has joined or left.
@@ -20,6 +21,13 @@ type watcherSet struct {
 	lastEnd [][]byte
 	// spans is the union of their spans.
 	spans []*pb.Span
+	// emptied counts the groups that have no watcher left.
+	emptied int
+
+	// A group that has dropped its events must still count every change, and thousands may overlap. If sheds is set, its
+	// watchers go to shed at once, to be read for elsewhere. The work for the others then stays near what they may hold.
+	sheds bool
+	shed  []*watcher
 }
 
 func newWatcherSet(watchers []*watcher) *watcherSet {
@@ -71,4 +79,40 @@ func (s *watcherSet) search(from, to int, key []byte, visit func(*watcherGroup))
 		}
 		s.search(root+1, to, key, visit)
 	}
+}
+
+// give passes an event of a feed that ends at until to the groups, and reports whether to read on.
+func (s *watcherSet) give(event feed.Event, until int64) bool {
+	wanted := len(event.Writes) == 0
+	for _, v := range event.Writes {
+		c := &change{KeyVersion: v}
+		s.eachWatching(v.Key, func(g *watcherGroup) { wanted = s.step(g, func() { g.take(c) }) || wanted })
+	}
+	if len(event.Erased) > 0 {
+		for _, g := range s.groups {
+			s.step(g, func() { g.erase(event.Erased, until) })
+		}
+	}
+	if event.IsWatermark() {
+		for _, g := range s.groups {
+			s.step(g, func() { g.advance(event.At) })
+		}
+	}
+	// The rest of a large commit may be of use only to watchers that have left.
+	return s.emptied < len(s.groups) && (wanted || s.emptied == 0 || !event.InsideCommit())
+}
+
+// step does some work for a group if it has watchers, and reports whether it had.
+func (s *watcherSet) step(g *watcherGroup, work func()) bool {
+	if len(g.watchers) == 0 {
+		return false
+	}
+	if work(); s.sheds && g.pending.dropped {
+		g.pending.drain()
+		s.shed, g.watchers = append(s.shed, g.watchers...), nil
+	}
+	if len(g.watchers) == 0 {
+		s.emptied++
+	}
+	return true
 }
