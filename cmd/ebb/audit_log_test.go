@@ -18,3 +18,10 @@ func TestTheAuditLogNamesAllKeysInWords(t *testing.T) {
 	s, _ := startCluster(t)
 	s.run("ebb pin add every --all; ebb audit --action pin").says("keys (all)")
 }
+
+func TestAReadersPinIsCounted(t *testing.T) {
+	t.Parallel()
+	s, _ := startCluster(t)
+	s.run("ebb put a 1 --tag bad; ebb rewind --all --only-tag bad --no-counters --dry-run")
+	s.eventually(`ebb audit --action read | grep "reader's pin"`)
+}

@@ -7,6 +7,7 @@
 **Cause.** The pins that scans and previews take for themselves are not logged, and were known by their names alone.
 
 **Fix.** The request must also be of the kind that only those readers send, which does not wait for the nodes to hear of it.
-A program that speaks the protocol itself can still pass for a reader, and gains what a long scan would.
+A program that speaks the protocol itself can still pass for a reader. No mark could prevent that, since the readers are in the client. So those requests are counted by user and address, as reads of the past are.
+An entry for each would cost every long scan two more writes to the log.
 
-**Test.** `TestAPinIsLoggedWhateverItsName`.
+**Tests.** `TestAPinIsLoggedWhateverItsName`, `TestAReadersPinIsCounted`.

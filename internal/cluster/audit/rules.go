@@ -3,14 +3,12 @@ package audit
 import (
 	"fmt"
 	"strings"
-	"time"
 
-	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/kinds"
 	"github.com/ebbkv/ebb/internal/base/pb"
 )
 
-// rule says what a kind of request leaves in the log. It has one of its fields.
+// rule says what a kind of request leaves in the log. It has one of its fields, or both change and read.
 // Its functions must accept a request that has not been checked.
 type rule struct {
 	change func(*pb.Request) change
@@ -68,16 +66,6 @@ func init() {
 		return inRecords("freeze add", quote(f.GetName()), period("for", f.GetTtl()), filter(f.GetFilter()), spans("keys", f.GetSpans()))
 	})
 	logChange[pb.Request_ReleaseFreeze]((*pb.Request).GetReleaseFreeze, named[*pb.ReleaseFreeze]("freeze release"))
-	logChange[pb.Request_PutPin]((*pb.Request).GetPutPin, func(p *pb.PutPin) change {
-		pin := p.GetPin()
-		if isReadersPin(pin.GetName(), p.GetNoWait()) && p.Ttl > 0 && p.Ttl <= (24*time.Hour).Microseconds() {
-			return change{}
-		}
-		return inRecords("pin add", quote(pin.GetName()), moment("at", pin.GetAt()), period("for", p.GetTtl()), spans("keys", pin.GetSpans()))
-	})
-	logChange[pb.Request_DropPin]((*pb.Request).GetDropPin, func(p *pb.DropPin) change {
-		return inRecords(when(!isReadersPin(p.GetName(), p.GetNoWait()), "pin release"), quote(p.GetName()))
-	})
 	logChange[pb.Request_AddFeed]((*pb.Request).GetAddFeed, func(f *pb.AddFeed) change {
 		return inRecords("feed add", quote(f.GetName()), spans("keys", f.GetSpans()))
 	})
@@ -89,11 +77,6 @@ func init() {
 	skip[pb.Request_SaveFeed]("a consumer saves its cursor all the time, and its claim is logged")
 	skip[pb.Request_SavePreview]("the preview counts as a read, and its rewind is logged")
 	skip[pb.Request_PutTransactionList]("the rewind that uses the list is logged")
-}
-
-// isReadersPin reports whether a scan or a preview is taking or releasing its own pin. A person may use such a name too, but then waits.
-func isReadersPin(name string, noWait bool) bool {
-	return noWait && (keys.PinKind(name) == keys.ScanPin || keys.PinKind(name) == keys.PreviewPin)
 }
 
 // Users, settings and backups.
