@@ -147,6 +147,8 @@ type Account struct {
 	// The transactions to be taken back that also wrote outside the spans and the left prefixes, and where some did.
 	Outside         uint64         `protobuf:"varint,5,opt,name=outside,proto3" json:"outside,omitempty"`
 	OutsidePrefixes []*PrefixCount `protobuf:"bytes,6,rep,name=outside_prefixes,json=outsidePrefixes,proto3" json:"outside_prefixes,omitempty"`
+	// Where they wrote that no prefix can stand for: span deletes that cross prefixes, and erased keys.
+	OutsideSpans []*Span `protobuf:"bytes,720,rep,name=outside_spans,json=outsideSpans,proto3" json:"outside_spans,omitempty"`
 	// The prefixes through which most transactions are kept or discarded.
 	Holding []*PrefixCount `protobuf:"bytes,7,rep,name=holding,proto3" json:"holding,omitempty"`
 	// The changed keys that adds leave below zero, and those that only adds keep in existence. The first few are named.
@@ -231,6 +233,13 @@ func (x *Account) GetOutside() uint64 {
 func (x *Account) GetOutsidePrefixes() []*PrefixCount {
 	if x != nil {
 		return x.OutsidePrefixes
+	}
+	return nil
+}
+
+func (x *Account) GetOutsideSpans() []*Span {
+	if x != nil {
+		return x.OutsideSpans
 	}
 	return nil
 }
@@ -855,7 +864,7 @@ type Transaction struct {
 	Fate  Transaction_Fate       `protobuf:"varint,2,opt,name=fate,proto3,enum=ebb.v1.Transaction_Fate" json:"fate,omitempty"`
 	// Those in the spans and the left prefixes, in key order.
 	Writes []*ListedWrite `protobuf:"bytes,3,rep,name=writes,proto3" json:"writes,omitempty"`
-	// Some of the left keys have lost their history, so writes lacks any that it made there.
+	// Some keys are erased, or some left ones have lost their history, so writes lacks any that it made there.
 	LeftGone      bool `protobuf:"varint,4,opt,name=left_gone,json=leftGone,proto3" json:"left_gone,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1483,14 +1492,15 @@ const file_repair_proto_rawDesc = "" +
 	"\n" +
 	"\frepair.proto\x12\x06ebb.v1\x1a\n" +
 	"data.proto\x1a\ffilter.proto\x1a\vquery.proto\x1a\n" +
-	"rule.proto\x1a\x12transactions.proto\"\xb1\x03\n" +
+	"rule.proto\x1a\x12transactions.proto\"\xe5\x03\n" +
 	"\aAccount\x12\x16\n" +
 	"\x06undone\x18\x01 \x01(\x04R\x06undone\x12\x12\n" +
 	"\x04kept\x18\x02 \x01(\x04R\x04kept\x12\x10\n" +
 	"\x03cut\x18\x03 \x01(\x04R\x03cut\x12\x1c\n" +
 	"\tdiscarded\x18\x04 \x01(\x04R\tdiscarded\x12\x18\n" +
 	"\aoutside\x18\x05 \x01(\x04R\aoutside\x12>\n" +
-	"\x10outside_prefixes\x18\x06 \x03(\v2\x13.ebb.v1.PrefixCountR\x0foutsidePrefixes\x12-\n" +
+	"\x10outside_prefixes\x18\x06 \x03(\v2\x13.ebb.v1.PrefixCountR\x0foutsidePrefixes\x122\n" +
+	"\routside_spans\x18\xd0\x05 \x03(\v2\f.ebb.v1.SpanR\foutsideSpans\x12-\n" +
 	"\aholding\x18\a \x03(\v2\x13.ebb.v1.PrefixCountR\aholding\x12\x1a\n" +
 	"\bnegative\x18\b \x01(\x04R\bnegative\x12#\n" +
 	"\rnegative_keys\x18\t \x03(\fR\fnegativeKeys\x12\x1b\n" +
@@ -1655,43 +1665,44 @@ var file_repair_proto_goTypes = []any{
 }
 var file_repair_proto_depIdxs = []int32{
 	18, // 0: ebb.v1.Account.outside_prefixes:type_name -> ebb.v1.PrefixCount
-	18, // 1: ebb.v1.Account.holding:type_name -> ebb.v1.PrefixCount
-	19, // 2: ebb.v1.PreviewRewind.spans:type_name -> ebb.v1.Span
-	19, // 3: ebb.v1.PreviewRewind.leave:type_name -> ebb.v1.Span
-	20, // 4: ebb.v1.PreviewRewind.rule:type_name -> ebb.v1.Rule
-	19, // 5: ebb.v1.PreviewRewind.not_counters:type_name -> ebb.v1.Span
-	21, // 6: ebb.v1.PreviewRewind.changes:type_name -> ebb.v1.Page
-	6,  // 7: ebb.v1.PreviewRewind.transactions:type_name -> ebb.v1.TransactionsQuery
-	22, // 8: ebb.v1.PreviewRewind.search:type_name -> ebb.v1.TransactionSearch
-	13, // 9: ebb.v1.PreviewRewind.view:type_name -> ebb.v1.ViewQuery
-	19, // 10: ebb.v1.GetLeftKeys.spans:type_name -> ebb.v1.Span
-	19, // 11: ebb.v1.GetLeftKeys.leave:type_name -> ebb.v1.Span
-	19, // 12: ebb.v1.LeftKeys.leave:type_name -> ebb.v1.Span
-	2,  // 13: ebb.v1.PreviewResult.account:type_name -> ebb.v1.Account
-	23, // 14: ebb.v1.PreviewResult.refusal:type_name -> ebb.v1.Error
-	24, // 15: ebb.v1.PreviewResult.page:type_name -> ebb.v1.PageResult
-	9,  // 16: ebb.v1.PreviewResult.transactions:type_name -> ebb.v1.Transaction
-	23, // 17: ebb.v1.PreviewResult.setback:type_name -> ebb.v1.Error
-	18, // 18: ebb.v1.PreviewResult.counters:type_name -> ebb.v1.PrefixCount
-	22, // 19: ebb.v1.PreviewResult.next:type_name -> ebb.v1.TransactionSearch
-	25, // 20: ebb.v1.PreviewResult.unjudged:type_name -> ebb.v1.Unjudged
-	26, // 21: ebb.v1.PreviewResult.exceptions:type_name -> ebb.v1.TransactionList
-	8,  // 22: ebb.v1.PreviewResult.progress:type_name -> ebb.v1.Progress
-	0,  // 23: ebb.v1.Progress.step:type_name -> ebb.v1.Progress.Step
-	1,  // 24: ebb.v1.Transaction.fate:type_name -> ebb.v1.Transaction.Fate
-	27, // 25: ebb.v1.Transaction.writes:type_name -> ebb.v1.ListedWrite
-	19, // 26: ebb.v1.Stage.spans:type_name -> ebb.v1.Span
-	28, // 27: ebb.v1.Stage.exceptions:type_name -> ebb.v1.Exceptions
-	17, // 28: ebb.v1.SpanDelete.parts:type_name -> ebb.v1.SpanDelete.Part
-	19, // 29: ebb.v1.Mend.span:type_name -> ebb.v1.Span
-	11, // 30: ebb.v1.Mend.records:type_name -> ebb.v1.SpanDelete
-	16, // 31: ebb.v1.Drift.first:type_name -> ebb.v1.ChangedSide
-	19, // 32: ebb.v1.SpanDelete.Part.spans:type_name -> ebb.v1.Span
-	33, // [33:33] is the sub-list for method output_type
-	33, // [33:33] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	19, // 1: ebb.v1.Account.outside_spans:type_name -> ebb.v1.Span
+	18, // 2: ebb.v1.Account.holding:type_name -> ebb.v1.PrefixCount
+	19, // 3: ebb.v1.PreviewRewind.spans:type_name -> ebb.v1.Span
+	19, // 4: ebb.v1.PreviewRewind.leave:type_name -> ebb.v1.Span
+	20, // 5: ebb.v1.PreviewRewind.rule:type_name -> ebb.v1.Rule
+	19, // 6: ebb.v1.PreviewRewind.not_counters:type_name -> ebb.v1.Span
+	21, // 7: ebb.v1.PreviewRewind.changes:type_name -> ebb.v1.Page
+	6,  // 8: ebb.v1.PreviewRewind.transactions:type_name -> ebb.v1.TransactionsQuery
+	22, // 9: ebb.v1.PreviewRewind.search:type_name -> ebb.v1.TransactionSearch
+	13, // 10: ebb.v1.PreviewRewind.view:type_name -> ebb.v1.ViewQuery
+	19, // 11: ebb.v1.GetLeftKeys.spans:type_name -> ebb.v1.Span
+	19, // 12: ebb.v1.GetLeftKeys.leave:type_name -> ebb.v1.Span
+	19, // 13: ebb.v1.LeftKeys.leave:type_name -> ebb.v1.Span
+	2,  // 14: ebb.v1.PreviewResult.account:type_name -> ebb.v1.Account
+	23, // 15: ebb.v1.PreviewResult.refusal:type_name -> ebb.v1.Error
+	24, // 16: ebb.v1.PreviewResult.page:type_name -> ebb.v1.PageResult
+	9,  // 17: ebb.v1.PreviewResult.transactions:type_name -> ebb.v1.Transaction
+	23, // 18: ebb.v1.PreviewResult.setback:type_name -> ebb.v1.Error
+	18, // 19: ebb.v1.PreviewResult.counters:type_name -> ebb.v1.PrefixCount
+	22, // 20: ebb.v1.PreviewResult.next:type_name -> ebb.v1.TransactionSearch
+	25, // 21: ebb.v1.PreviewResult.unjudged:type_name -> ebb.v1.Unjudged
+	26, // 22: ebb.v1.PreviewResult.exceptions:type_name -> ebb.v1.TransactionList
+	8,  // 23: ebb.v1.PreviewResult.progress:type_name -> ebb.v1.Progress
+	0,  // 24: ebb.v1.Progress.step:type_name -> ebb.v1.Progress.Step
+	1,  // 25: ebb.v1.Transaction.fate:type_name -> ebb.v1.Transaction.Fate
+	27, // 26: ebb.v1.Transaction.writes:type_name -> ebb.v1.ListedWrite
+	19, // 27: ebb.v1.Stage.spans:type_name -> ebb.v1.Span
+	28, // 28: ebb.v1.Stage.exceptions:type_name -> ebb.v1.Exceptions
+	17, // 29: ebb.v1.SpanDelete.parts:type_name -> ebb.v1.SpanDelete.Part
+	19, // 30: ebb.v1.Mend.span:type_name -> ebb.v1.Span
+	11, // 31: ebb.v1.Mend.records:type_name -> ebb.v1.SpanDelete
+	16, // 32: ebb.v1.Drift.first:type_name -> ebb.v1.ChangedSide
+	19, // 33: ebb.v1.SpanDelete.Part.spans:type_name -> ebb.v1.Span
+	34, // [34:34] is the sub-list for method output_type
+	34, // [34:34] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_repair_proto_init() }

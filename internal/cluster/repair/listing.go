@@ -174,6 +174,7 @@ func (p *Plan) withWrites(ctx context.Context, listed []transaction) ([]*pb.Tran
 		}
 		page = append(page, &pb.Transaction{At: t.at, Fate: fate, LeftGone: p.leftGone.Load(), Writes: inKeyOrder(byTxn[transaction{t.txn &^ chain.Returning, t.at}])})
 	}
+	p.markErasedWrites(page)
 	return page, err
 }
 

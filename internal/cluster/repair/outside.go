@@ -20,6 +20,8 @@ import (
 // outside is what searches have found.
 type outside struct {
 	found []foundWrite
+	// wide has the hulls of each transaction's span deletes that reach beyond the prefix in which they start.
+	wide map[transaction][]*pb.Span
 	// searched says that the transactions without a count have been looked for, and unsearched why that failed.
 	searched   bool
 	unsearched error
@@ -40,6 +42,7 @@ const (
 	// locateTimeout bounds that search, since it is only advice.
 	locateTimeout = 5 * time.Second
 	maxFound      = 1 << 20
+	maxWide       = 1 << 12
 )
 
 // countOutside completes an account with the transactions that are taken back though they also wrote elsewhere.
@@ -123,7 +126,29 @@ func (p *Plan) nameOutside() {
 	for write := range pieces {
 		counts[write.prefix]++
 	}
-	p.account.OutsidePrefixes = p.prefixes.top(counts)
+	var wide []*pb.Span
+	for t, spans := range p.wide {
+		if p.census.entry(t).short() && p.goes(t) {
+			wide = append(wide, spans...)
+		}
+	}
+	wide = keys.Normalize(wide)
+	p.account.OutsidePrefixes, p.account.OutsideSpans = p.prefixes.top(counts), wide[:min(len(wide), namedPrefixes)]
+}
+
+// noteIfWide adds to wide, if a chain is a piece of such a span delete.
+func (o *outside) noteIfWide(t transaction, head chain.Head) {
+	if head.Piece == nil || len(o.wide) >= maxWide {
+		return
+	}
+	hull := &pb.Span{Start: head.Key, End: head.Piece.End}
+	if len(head.Key) > 0 && keys.Encloses(keys.Prefix(chain.Prefix(head.Key)), hull) {
+		return
+	}
+	if o.wide == nil {
+		o.wide = map[transaction][]*pb.Span{}
+	}
+	o.wide[t] = append(o.wide[t], hull.CloneVT())
 }
 
 // search reads the other keys for the writes of the plan's transactions in a period.
@@ -144,6 +169,7 @@ func (p *Plan) searchIn(ctx context.Context, spans []*pb.Span, when period) erro
 			for _, w := range page.Writes[start:head.End] {
 				if t := (transaction{w.Txn, w.At}); p.census.found(t) && len(p.found) < maxFound {
 					p.found = append(p.found, foundWrite{t, p.prefixes.of(head.Key), head.Piece != nil})
+					p.noteIfWide(t, head)
 				}
 			}
 			start = head.End

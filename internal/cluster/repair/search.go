@@ -19,10 +19,12 @@ import (
 
 // Search lists the next stretch of the transactions in a spec's spans that its filter chooses, as of a timestamp.
 func (e *Env) Search(ctx context.Context, spec Spec, at int64, s *pb.TransactionSearch) (*pb.PreviewResult, error) {
-	result, err := (&Plan{env: e, Spec: spec}).readStretch(ctx, at, s, spec.Spans)
+	p := &Plan{env: e, Spec: spec}
+	result, err := p.readStretch(ctx, at, s, spec.Spans)
 	if err != nil {
 		return nil, err
 	}
+	p.markErasedWrites(result.Transactions)
 	var unjudged uint64
 	result.Transactions = slices.DeleteFunc(result.Transactions, func(t *pb.Transaction) bool {
 		matches := hasVerdict(t, pb.ListedWrite_MATCHED)
@@ -68,6 +70,7 @@ func (p *Plan) TakenBack(ctx context.Context, at int64, s *pb.TransactionSearch)
 		return nil, err
 	}
 	result.Transactions = slices.DeleteFunc(result.Transactions, func(t *pb.Transaction) bool { return !p.takeBack(t) })
+	p.markErasedWrites(result.Transactions)
 	return result, nil
 }
 

@@ -86,7 +86,7 @@ func (p *Plan) markAdds(holding *[]uint64) error {
 					continue
 				}
 				if again = true; work > maxMarkWork {
-					return pb.Errorf(pb.Code_LIMIT, "too many adds to %q would have no number beneath them: leave that key, or keep the dependents", l.key)
+					return pb.Errorf(pb.Code_LIMIT, "too many adds to %s would have no number beneath them: leave that key, or keep the dependents", p.env.nameOf(l.key))
 				}
 				l.marks = append(l.marks, chain.Mark(l.key, l.steps[stuck].at, role))
 				l.steps[stuck].eachEdge(l.steps[:stuck], func(from uint32, to step) {

@@ -26,28 +26,47 @@ func (j *Jobs) awaitErasures(ctx context.Context) error {
 // awaitErasuresFor is awaitErasures if hideErased could have anything to take out of the records.
 func (j *Jobs) awaitErasuresFor(ctx context.Context, jobs ...*pb.Job) error {
 	for _, job := range jobs {
-		if a := job.GetAccount(); len(a.GetNegativeKeys())+len(a.GetAddsOnlyKeys()) > 0 {
+		if a := job.GetAccount(); len(a.GetNegativeKeys())+len(a.GetAddsOnlyKeys())+len(a.GetHolding())+len(a.GetOutsidePrefixes())+len(a.GetOutsideSpans()) > 0 {
 			return j.awaitErasures(ctx)
 		}
 	}
 	return nil
 }
 
-// hideErased returns a job's record without what it says of the values of keys that have since been erased.
+// hideErased returns a job's record without what it says of keys that have since been erased.
 func (j *Jobs) hideErased(job *pb.Job) *pb.Job {
 	erased := j.plans.Erased()
 	if job.GetAccount() == nil || len(erased) == 0 {
 		return job
 	}
+	job = job.CloneVT()
+	hideErasedIn(job.Account, erased)
+	return job
+}
+
+// hideErasedIn takes erased keys out of an account. A prefix or a span's bound can be a whole key, so those go too.
+// The advice to widen a rewind then has the erasure's own span, which is on record anyway.
+func hideErasedIn(a *pb.Account, erased []*pb.Span) {
 	without := func(count uint64, named [][]byte) (uint64, [][]byte) {
 		rest := slices.DeleteFunc(named, func(key []byte) bool { return keys.Has(erased, key) })
 		return count - uint64(len(named)-len(rest)), rest
 	}
-	job = job.CloneVT()
-	a := job.Account
 	a.Negative, a.NegativeKeys = without(a.Negative, a.NegativeKeys)
 	a.AddsOnly, a.AddsOnlyKeys = without(a.AddsOnly, a.AddsOnlyKeys)
-	return job
+
+	outside := slices.Clone(a.OutsideSpans)
+	for _, span := range a.OutsideSpans {
+		outside = append(outside, keys.Overlapping(erased, keys.Point(span.Start))...)
+		if len(span.End) > 0 {
+			outside = append(outside, keys.Overlapping(erased, keys.Point(span.End))...)
+		}
+	}
+	for _, p := range a.OutsidePrefixes {
+		outside = append(outside, keys.Overlapping(erased, keys.Point(p.Prefix))...)
+	}
+	isErased := func(p *pb.PrefixCount) bool { return keys.Covers(erased, keys.Prefix(p.Prefix)) }
+	a.Holding, a.OutsidePrefixes = slices.DeleteFunc(a.Holding, isErased), slices.DeleteFunc(a.OutsidePrefixes, isErased)
+	a.OutsideSpans = keys.Normalize(outside)
 }
 
 // checkNotPurged refuses a job if a purge may have taken writes that its saved preview read. A plan as of the preview's

@@ -86,7 +86,12 @@ func (p *previews) ask(ctx context.Context, req *pb.PreviewRewind) (*pb.Response
 		return &pb.Response{Result: &pb.Response_Preview{Preview: &pb.PreviewResult{Working: true, Progress: q.meter.Progress()}}}, nil
 	}
 	p.questions = slices.DeleteFunc(p.questions, func(other *question) bool { return other == q })
-	return &pb.Response{Error: q.answer.Error, Result: q.answer.Result, Erased: erased}, nil
+	resp := &pb.Response{Error: q.answer.Error, Result: q.answer.Result, Erased: erased}
+	if all := p.plans.Erased(); len(all) > 0 && resp.GetPreview().GetAccount() != nil { // it also tells of keys outside the spans
+		resp = resp.CloneVT()
+		hideErasedIn(resp.GetPreview().Account, all)
+	}
+	return resp, nil
 }
 
 func (p *previews) erasedAmong(spans, leave []*pb.Span) []*pb.Span {

@@ -66,7 +66,8 @@ func (j *Jobs) Handle(ctx context.Context, req *pb.Request) (*pb.Response, error
 	default:
 		err = pb.Errorf(pb.Code_INVALID, "the request is not about rewinds")
 	}
-	if err == nil && req.GetGetRewind() != nil { // a request that has changed something must not be refused
+	// A job has an account only once it is decided. A start or a cancellation that finds it so has changed nothing, and may be refused.
+	if err == nil {
 		err = j.awaitErasuresFor(ctx, job)
 	}
 	if err != nil {

@@ -84,6 +84,7 @@ func (u *User) withoutOutside(resp *pb.Response, err error) (*pb.Response, error
 func (u *User) hideOutside(a *pb.Account) {
 	if a != nil {
 		a.OutsidePrefixes = slices.DeleteFunc(a.OutsidePrefixes, func(p *pb.PrefixCount) bool { return !canAny(u, toSeeJobs, keys.Prefix(p.Prefix)) })
+		a.OutsideSpans = keys.Common(a.OutsideSpans, u.seesJobsIn())
 	}
 }
 

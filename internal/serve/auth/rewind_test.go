@@ -19,12 +19,17 @@ func TestNoAnswerAboutAJobNamesKeysOutsideTheRights(t *testing.T) {
 	node := session.Restrict(func(_ *pb.Request, done func(*pb.Response)) {
 		done(&pb.Response{Result: &pb.Response_Job{Job: &pb.Job{Spans: prefixes("a/1"), Phase: pb.Job_FAILED, Account: &pb.Account{
 			OutsidePrefixes: []*pb.PrefixCount{{Prefix: []byte("a/9")}, {Prefix: []byte("b/secret")}},
+			OutsideSpans:    []*pb.Span{{Start: []byte("a/8"), End: []byte("b/secret")}},
 		}}}})
 	})
 	for _, req := range []*pb.Request{request(&pb.StartRewind{Spans: prefixes("a/1")}), request(&pb.GetRewind{Id: 1}), request(&pb.CancelRewind{Id: 1})} {
 		answer := make(chan *pb.Response, 1)
 		node(req, func(resp *pb.Response) { answer <- resp })
-		if outside := (<-answer).GetJob().GetAccount().GetOutsidePrefixes(); len(outside) != 1 || string(outside[0].Prefix) != "a/9" {
+		account := (<-answer).GetJob().GetAccount()
+		if spans := account.GetOutsideSpans(); len(spans) != 1 || string(spans[0].End) != "a0" {
+			t.Errorf("%v names %v, want only a/8..a0", req, spans)
+		}
+		if outside := account.GetOutsidePrefixes(); len(outside) != 1 || string(outside[0].Prefix) != "a/9" {
 			t.Errorf("%v names %v, want only a/9", req, outside)
 		}
 	}
