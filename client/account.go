@@ -33,6 +33,8 @@ type Account struct {
 	// says where some of them did. They are transactions after To: Summary.BroughtBack counts the earlier writes that come back.
 	Outside         uint64
 	OutsidePrefixes []PrefixCount
+	// OutsideSpans adds the places that no prefix can stand for: span deletes that cross prefixes, and erased keys.
+	OutsideSpans []Span
 	// Unchecked are those of Outside, or for an undo of Cut, that may be whole after all: the history that would show it is gone.
 	Unchecked uint64
 	// Holding has the prefixes through which most transactions are kept or discarded, the worst first.
@@ -56,7 +58,8 @@ func accountOf(a *pb.Account) Account {
 	return Account{
 		Undone: a.GetUndone(), Kept: a.GetKept(), Cut: a.GetCut(), Discarded: a.GetDiscarded(), Unchecked: a.GetUnchecked(),
 		Outside: a.GetOutside(), OutsidePrefixes: each(a.GetOutsidePrefixes(), prefixCountOf), Holding: each(a.GetHolding(), prefixCountOf),
-		Negative: a.GetNegative(), NegativeKeys: a.GetNegativeKeys(), AddsOnly: a.GetAddsOnly(), AddsOnlyKeys: a.GetAddsOnlyKeys(),
+		OutsideSpans: spansOf(a.GetOutsideSpans()),
+		Negative:     a.GetNegative(), NegativeKeys: a.GetNegativeKeys(), AddsOnly: a.GetAddsOnly(), AddsOnlyKeys: a.GetAddsOnlyKeys(),
 	}
 }
 
@@ -85,7 +88,7 @@ type Transaction struct {
 	Writes []TransactionWrite
 	// Elsewhere counts the keys that it wrote outside them.
 	Elsewhere uint64
-	// Unlisted counts instead those that Writes lacks, if keys in Leave have lost their history. Each is one of those, or outside.
+	// Unlisted counts instead those that Writes lacks, if some keys are erased, or keys in Leave have lost their history. Each is one of those, or outside.
 	Unlisted uint64
 	// Failed is set in Doubts. It has the first few of its conditions that would not have held.
 	Failed []FailedCondition

@@ -76,8 +76,13 @@ func (p *Preview) slips() (warnings []Warning) {
 	return warnings
 }
 
+// fewSpans is how many spans are searched one by one.
+const fewSpans = 32
+
 // findUnmatched also fails if To is outside the window.
 func (p *Preview) findUnmatched(ctx context.Context, at Timestamp) error {
+	erased := new(route.Erased)
+	ctx = route.WithErased(ctx, erased)
 	vacant := func(spans []Span) ([]Span, error) { return p.vacant(ctx, spans, at) }
 	var unmatched []Span
 	var err error
@@ -98,14 +103,38 @@ func (p *Preview) findUnmatched(ctx context.Context, at Timestamp) error {
 			return cmp.Or(err, failure(ctx, keys.NothingToRewind(nil)))
 		}
 	}
-	if p.Unmatched = unmatched; len(p.Plan.Leave) == 0 {
+	if p.Unmatched = p.untouched(ctx, unmatched, erased.Spans(), at); len(p.Plan.Leave) == 0 {
 		return nil
 	}
 	// What is left may lie outside the spans, where the user needs no right and history no pin.
-	if p.UnmatchedLeave, err = p.vacant(ctx, p.Plan.Leave, at); errors.Is(err, ErrDenied) || errors.Is(err, ErrTooOld) {
+	if unmatched, err = vacant(p.Plan.Leave); errors.Is(err, ErrDenied) || errors.Is(err, ErrTooOld) {
 		return nil
 	}
+	p.UnmatchedLeave = p.untouched(ctx, unmatched, erased.Spans(), at)
 	return err
+}
+
+// untouched drops the spans that only look vacant: those with erased keys, and those in which a span delete found no key.
+// The second takes a search for each, so it is left out if there are many. A span whose search fails stays.
+func (p *Preview) untouched(ctx context.Context, vacant []Span, erased []*pb.Span, at Timestamp) []Span {
+	search := len(vacant) <= fewSpans
+	return slices.DeleteFunc(vacant, func(span Span) bool {
+		if len(keys.Overlapping(erased, &pb.Span{Start: span.Start, End: span.End})) > 0 {
+			return true
+		} else if !search {
+			return false
+		}
+		found, _ := p.spanDeletesIn(ctx, []Span{span}, at)
+		return slices.Contains(found, true)
+	})
+}
+
+// spanDeletesIn says for each page of some spans whether it has had a span delete since To.
+func (p *Preview) spanDeletesIn(ctx context.Context, spans []Span, at Timestamp) (found []bool, err error) {
+	q := query{spans: spans, at: at, opts: route.ReadOptions{Pinned: p.pin.Held(), Unordered: true}, kind: vacancies(p.meant.To)}
+	q.kind.GetVacant().SpanDeletes = true
+	_, err = total(p.client.pages(ctx, q), func(page *pb.PageResult) { found = append(found, page.SwitchesSpanDelete) })
+	return found, err
 }
 
 // findSpanDeletes sets SwitchesSpanDelete. A selective rewind counts its span deletes among its transactions instead.
@@ -113,12 +142,7 @@ func (p *Preview) findSpanDeletes(ctx context.Context, at Timestamp) (err error)
 	if p.meant.selective() || p.SwitchesSpanDelete {
 		return nil
 	}
-	search := func(spans []Span) (found []bool, err error) {
-		q := query{spans: spans, at: at, opts: route.ReadOptions{Pinned: p.pin.Held(), Unordered: true}, kind: vacancies(p.meant.To)}
-		q.kind.GetVacant().SpanDeletes = true
-		_, err = total(p.client.pages(ctx, q), func(page *pb.PageResult) { found = append(found, page.SwitchesSpanDelete) })
-		return found, err
-	}
+	search := func(spans []Span) ([]bool, error) { return p.spanDeletesIn(ctx, spans, at) }
 	var found []bool
 	if list := p.meant.list; list != nil {
 		found, err = mapChunks(p.client.rt, list, search)
@@ -132,7 +156,6 @@ func (p *Preview) findSpanDeletes(ctx context.Context, at Timestamp) (err error)
 // vacant returns those of spans that had no key at To, and no write since.
 func (p *Preview) vacant(ctx context.Context, spans []Span, at Timestamp) ([]Span, error) {
 	// A search of many spans together asks all their ranges. One of a single span ends at the first that has a key.
-	const fewSpans = 32
 	queries := []query{{spans: spans}}
 	if len(spans) <= fewSpans {
 		queries = each(spans, func(span Span) query { return query{spans: []Span{span}, limit: 1} })

@@ -124,7 +124,11 @@ func (a *app) consumeFeed(ctx context.Context, f *feedFlags) error {
 	if err != nil {
 		return err
 	}
-	consumer, err := a.client.OpenFeed(ctx, f.name, f.partition)
+	name, err := a.bytesOf(f.name)
+	if err != nil {
+		return err
+	}
+	consumer, err := a.client.OpenFeed(ctx, string(name), f.partition)
 	if err != nil {
 		return err
 	}

@@ -33,7 +33,7 @@ func feedsCommand(a *app) *cobra.Command {
 		Use: "list", Short: "List the named feeds", Example: "  ebb feeds list", Args: arguments(0, 0), RunE: listFeeds,
 	}, &cobra.Command{
 		Use: "remove NAME", Short: "Forget a feed's place, and let the history that it holds expire", Example: "  ebb feeds remove warehouse", Args: arguments(1, 1),
-		RunE: a.connected(func(ctx context.Context, args []string) error { return a.removeFeed(ctx, args[0]) }),
+		RunE: a.named(func(ctx context.Context, args []string) error { return a.removeFeed(ctx, args[0]) }),
 	})
 	return cmd
 }
@@ -55,7 +55,7 @@ Adding it again with the same settings, and without --from, changes nothing.
 		Example: `  ebb feeds add warehouse --all --from -1h
   ebb feeds add cache --prefix account/ --partitions 4 --by-key`,
 		Args: arguments(1, 1),
-		RunE: a.connected(func(ctx context.Context, args []string) (err error) {
+		RunE: a.named(func(ctx context.Context, args []string) (err error) {
 			settings.Name, settings.Partitions, settings.MaxLag = args[0], int(partitions), time.Duration(maxLag)
 			if settings.Spans, err = a.spans(&selected); err != nil {
 				return err

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -153,6 +154,18 @@ func (a *app) bytesOf(arg string) ([]byte, error) {
 		return nil, usagef("%w", err)
 	}
 	return b, nil
+}
+
+// named is connected for a command whose first argument is the name of a pin, a freeze, a feed or a user.
+// Listings quote those as they do keys, so --quoted reads them alike.
+func (a *app) named(run func(ctx context.Context, args []string) error) func(*cobra.Command, []string) error {
+	return func(cmd *cobra.Command, args []string) error {
+		name, err := a.bytesOf(args[0])
+		if err != nil {
+			return err
+		}
+		return a.connected(run)(cmd, append([]string{string(name)}, args[1:]...))
+	}
 }
 
 func (a *app) bytesOfAll(args []string) ([][]byte, error) {

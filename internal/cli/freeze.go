@@ -48,7 +48,7 @@ Running the same command again can make the freeze last longer.
 		Example: `  ebb freeze add INC-88 --all --only-tag deploy-4711
   ebb freeze add INC-88 --prefix invoice/ --only-user billing --for 3h`,
 		Args: arguments(1, 1),
-		RunE: a.connected(func(ctx context.Context, args []string) error {
+		RunE: a.named(func(ctx context.Context, args []string) error {
 			spans, err := a.spans(&selected)
 			if err != nil {
 				return err

@@ -50,7 +50,7 @@ ends sooner or loses a key. To hold less, add a pin under another name and relea
 		Example: `  ebb pin add INC-88
   ebb pin add INC-88 --prefix invoice/ --at 14:00 --for 3d`,
 		Args: arguments(1, 1),
-		RunE: a.connected(func(ctx context.Context, args []string) error {
+		RunE: a.named(func(ctx context.Context, args []string) error {
 			spans, err := a.spansToPin(ctx, args[0], &selected)
 			if err != nil {
 				return err

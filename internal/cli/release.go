@@ -14,7 +14,7 @@ import (
 func releaseCommand(a *app, parent, short string, release func(*client.Client, context.Context, string) error) *cobra.Command {
 	return &cobra.Command{
 		Use: "release NAME", Short: short, Example: "  ebb " + parent + " release INC-88", Args: arguments(1, 1),
-		RunE: a.connected(func(ctx context.Context, args []string) error {
+		RunE: a.named(func(ctx context.Context, args []string) error {
 			if err := release(a.client, ctx, args[0]); err != nil {
 				return err
 			}

@@ -139,7 +139,7 @@ func (a *app) root() *cobra.Command {
 	flags.StringVar(&a.endpointList, "endpoints", "", "`addresses` of any nodes, with commas (default $EBB_ENDPOINTS or "+defaultEndpoint+")")
 	flags.DurationVar(&a.timeout, "timeout", 10*time.Second, "how long to wait for each answer")
 	flags.BoolVar(&a.json, "json", false, "print JSON, one object a line")
-	flags.BoolVar(&a.quoted, "quoted", false, `read keys and values in double quotes as Ebb prints them, such as '"a\x00b"'`)
+	flags.BoolVar(&a.quoted, "quoted", false, `read keys, values and names in double quotes as Ebb prints them, such as '"a\x00b"'`)
 	flags.Var(&a.zone, "tz", "time zone to read and show times in, such as Europe/Berlin (default local)")
 	flags.StringVar(&a.caFile, "ca", "", "`file` with the cluster's CA certificate, which turns TLS on (default $EBB_CA)")
 	flags.StringVar(&a.tokenFile, "token-file", "", "`file` with your token (default $EBB_TOKEN_FILE, or the token itself in $EBB_TOKEN)")

@@ -3,6 +3,7 @@ package cli
 import (
 	"fmt"
 	"iter"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -54,7 +55,11 @@ func appendTransaction(dst []byte, t client.Transaction) []byte {
 		why = append(why, "it also wrote "+text.Count(t.Elsewhere, "key")+" outside the spans")
 	}
 	if t.Unlisted > 0 {
-		why = append(why, "it also wrote "+text.Count(t.Unlisted, "key")+" that cannot be listed: left keys whose history is gone, or keys outside the spans")
+		why = append(why, "it also wrote "+text.Count(t.Unlisted, "key")+" that cannot be listed: erased keys, left keys whose history is gone, or keys outside the spans")
+	}
+	// All that is listed of it goes, and no key is missing. What stays can only be a span delete, which is not counted.
+	if t.Fate == client.Cut && len(why) == 0 && !slices.ContainsFunc(t.Writes, func(w client.TransactionWrite) bool { return w.InForce }) {
+		why = append(why, "it also reached outside the spans, as a span delete does even if it finds no key")
 	}
 	return fmt.Appendf(dst, "%s\t%s\t%s\t%s\t%s\t%s", t.At, t.Fate, view.Writer(t.Tag, t.User), strings.Join(steps, " "), strings.Join(why, "; "), t.ID)
 }

@@ -54,21 +54,21 @@ func usersCommand(a *app) *cobra.Command {
 	cmd.AddCommand(
 		&cobra.Command{
 			Use: "add NAME", Short: "Add a user with no rights, and print its token",
-			Example: "  ebb users add billing > billing.token", Args: arguments(1, 1), RunE: a.connected(a.addUser),
+			Example: "  ebb users add billing > billing.token", Args: arguments(1, 1), RunE: a.named(a.addUser),
 		},
 		&cobra.Command{
 			Use: "token NAME", Short: "Replace a user's token, and print the new one",
-			Example: "  ebb users token billing > billing.token", Args: arguments(1, 1), RunE: a.connected(a.replaceToken),
+			Example: "  ebb users token billing > billing.token", Args: arguments(1, 1), RunE: a.named(a.replaceToken),
 		},
 		&cobra.Command{
 			Use: "remove NAME", Short: "Remove a user",
-			Example: "  ebb users remove billing", Args: arguments(1, 1), RunE: a.connected(a.removeUser),
+			Example: "  ebb users remove billing", Args: arguments(1, 1), RunE: a.named(a.removeUser),
 		},
 		a.rightsCommand("grant", "Give a user rights over prefixes", (*client.Client).Grant),
 		a.rightsCommand("revoke", "Take back rights that were granted over these same prefixes", (*client.Client).Revoke),
 		&cobra.Command{
 			Use: "limit NAME RATE", Short: "Limit a user's requests a second at each node", Long: limitHelp,
-			Example: "  ebb users limit reports 2000\n  ebb users limit reports none", Args: arguments(2, 2), RunE: a.connected(a.limitUser),
+			Example: "  ebb users limit reports 2000\n  ebb users limit reports none", Args: arguments(2, 2), RunE: a.named(a.limitUser),
 		},
 	)
 	return cmd
@@ -157,7 +157,7 @@ func (a *app) rightsCommand(verb, short string, change rightsChange) *cobra.Comm
 		Use: verb + " NAME RIGHTS", Short: short, Long: short + ".\n\n" + rightsHelp,
 		Example: "  ebb users " + verb + " support history,rewind --prefix invoice/\n  ebb users " + verb + " ops admin --all",
 		Args:    arguments(2, 2),
-		RunE: a.connected(func(ctx context.Context, args []string) error {
+		RunE: a.named(func(ctx context.Context, args []string) error {
 			over, err := a.bytesOfAll(prefixes)
 			if err != nil {
 				return err

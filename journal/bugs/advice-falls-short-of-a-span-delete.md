@@ -1,4 +1,4 @@
-# The advice for a span delete outside a repair's spans falls short (open)
+# The advice for a span delete outside a repair's spans falls short
 
 **Found by** an independent model's test of the clients. It came with [the sums of span deletes](undo-overlooks-a-span-delete-elsewhere.md). No data is changed wrongly.
 
@@ -7,6 +7,7 @@ If the span delete found no key, `--leave` of it draws a false warning that ther
 
 **Cause.** `searchIn` keeps only the prefix of a piece's first key, and drops its end. The client's warning and its reasons look only at keys.
 
-**Why it is open.** No fix has been tried. The refusal would have to carry spans in place of prefixes, trimmed by the user's rights.
+**Fix.** The account also has the spans of such deletes, trimmed by the user's rights, and the advice uses them. Before the client calls a span vacant, it asks whether a span delete was made there.
+It asks only if at most 32 spans look vacant, since each takes a search. A cut transaction with no other reason is said to have reached outside the spans.
 
-**Tests.** `TestAdviceFallsShortOfASpanDeleteAcrossPrefixes` and `TestPreviewMisdescribesASpanDeleteThatFoundNoKey` are expected to fail.
+**Tests.** `TestAdviceCoversASpanDeleteAcrossPrefixes`, `TestPreviewDescribesASpanDeleteThatFoundNoKey`.

@@ -15,7 +15,7 @@ type Transaction struct {
 	Fate string               `json:"fate" enum:"committed,undone,kept,discarded,cut"`
 	Writer
 	Elsewhere uint64             `json:"elsewhere" doc:"How many keys it wrote outside the spans."`
-	Unlisted  uint64             `json:"unlisted" doc:"How many of its writes cannot be listed, because left keys have lost their history."`
+	Unlisted  uint64             `json:"unlisted" doc:"How many of its writes cannot be listed, because keys are erased or left keys have lost their history."`
 	Writes    []TransactionWrite `json:"writes"`
 	Failed    []FailedCondition  `json:"failed,omitzero" doc:"In a list of doubtful transactions, the first few of its conditions that would not have held."`
 }

@@ -220,7 +220,7 @@ func (o Outcome) Alternatives(p *client.Preview) (all []Alternative) {
 		offer("If all else that those transactions wrote may stay, leave every key that is not pinned, which takes the history right over them", func(plan *client.RewindPlan) { plan.Leave = slices.Concat(plan.Leave, p.Unpinned) })
 		return all
 	}
-	if outside := prefixSpans(o.Account.OutsidePrefixes); len(outside) > 0 && !o.Done {
+	if outside := outsideSpans(o.Account); len(outside) > 0 && !o.Done {
 		offer("Include the other keys that those transactions wrote", func(plan *client.RewindPlan) { plan.Spans = slices.Concat(plan.Spans, outside) })
 		return all // only then can a preview tell their counters from their balances
 	}
@@ -318,6 +318,12 @@ func prefixSpans(counts []client.PrefixCount) (spans []client.Span) {
 		}
 	}
 	return spans
+}
+
+// outsideSpans returns where a rewind's transactions wrote outside its spans, as far as that is known.
+func outsideSpans(a client.Account) []client.Span {
+	prefixes := slices.DeleteFunc(prefixSpans(a.OutsidePrefixes), func(s client.Span) bool { return Covers(a.OutsideSpans, []client.Span{s}) })
+	return append(prefixes, a.OutsideSpans...)
 }
 
 func prefixNames(spans []client.Span) (names []string) {
