@@ -10,12 +10,16 @@ import (
 	"github.com/ebbkv/ebb/internal/base/sched"
 )
 
+func (j *Jobs) mayLackErasures() bool {
+	return j.cfg.MayLackErasures != nil && j.cfg.MayLackErasures()
+}
+
 // awaitErasures gives a node that has just started a moment to hear of the erasures, and otherwise sends the caller to another.
 // Ranges give a plan their erased keys too, so only the node's own list keeps those out of an answer.
 func (j *Jobs) awaitErasures(ctx context.Context) error {
 	const poll = 10 * time.Millisecond
 	until := j.rt.Mono() + min(previewPoll, j.rt.Remaining(ctx)/2)
-	for j.cfg.MayLackErasures != nil && j.cfg.MayLackErasures() {
+	for j.mayLackErasures() {
 		if j.rt.Mono() >= until || !sched.Sleep(ctx, j.rt, poll) {
 			return pb.Errorf(pb.Code_NOT_LEADER, "node %d has yet to hear from the meta range which keys are erased", j.cfg.Node)
 		}
@@ -72,7 +76,7 @@ func hideErasedIn(a *pb.Account, erased []*pb.Span) {
 // checkNotPurged refuses a job if a purge may have taken writes that its saved preview read. A plan as of the preview's
 // timestamp is then not the one that was audited, and comparing with it would show no difference.
 func (c *coordinator) checkNotPurged(ctx context.Context) error {
-	if !keys.Meet(c.plans.Erased(), c.asked) {
+	if !c.mayLackErasures() && !keys.Meet(c.plans.Erased(), c.asked) {
 		return nil
 	}
 	records, err := c.cfg.Meta.Snapshot(ctx) // the ranges may have heard of a purge before this node
