@@ -87,7 +87,7 @@ A cluster with no erasure was timed on a quiet machine, with the benchmark `3x2/
 ## Wrong guesses
 
 - **"After a purge, any repair may lack writes."** That made every preview of a short transaction search all keys, for a day after each purge. Only a repair that reaches back before the hiding, or has span deletes, can lack any.
-- **"A restarted replica can wait for its leader before it answers."** A test of reads without a majority failed, and rightly. Now only a disk that knows of some erasure waits, which leaves the exception that the manual states.
+- **"A restarted replica can wait for its leader before it answers."** A test of reads without a majority failed, so for a while only a disk that knew of some erasure waited. The guess had been right, and the retreat was [a bug](bugs/old-disk-served-history-from-before-the-first-erasure.md).
 - **"Only a restart can bring back an old disk."** One seed in 500 reverted a machine with its memory, and that answered for an erased key. A node that notices a revert now waits as a restarted one does. The first mend stopped waiting at the next policy, and the seed still failed, since one arrived 6 ms after the revert without the erasure. Until a node notices, nothing can help, so the storm's hypervisor always tells it.
 - **"A feed should tell of an erasure until it is hidden."** With one node down, each etcd watch would have been cancelled again as soon as it reopened. Each range now keeps the time at which it hid the keys.
 - **"The backlog goes soon after a node returns."** In the simulator it does. A real follower keeps its copy for ten minutes from the last silence, so under the black-box test's faults nothing was ever purged. Now a follower lets go in five seconds if an erasure waits. The leader still keeps all that the voter lacks.

@@ -11,4 +11,4 @@ The first try stopped there, and the test still failed: a node that is cut off d
 
 **Test.** `TestRestartedNodeServesNothingOutsideTheWindow`. With the simulator's usual retention of 2 s it passed without the fix, since the node's edge caught up during the wait.
 
-**Cost.** After a restart with the meta range down, the extra history that an outage leaves cannot be read until that range is back. A node that starts cut off serves no read of the past but under a pin.
+**Cost.** After a restart with the meta range down, the extra history that an outage leaves cannot be read until that range is back. A node that starts cut off served no read of the past but under a pin, and [now serves none](old-disk-served-history-from-before-the-first-erasure.md).

@@ -23,7 +23,13 @@ func init() {
 			{"cluster/erasure.askNodes", "case err != nil:", "case false:"},
 		}},
 		{name: "erasure: an old disk answers before it has caught up", scenario: "TestErasureHoldsOnAnOldDisk", edits: []edit{
-			{"kv/replica.mayLackErasures", "r.hides() ||", ""},
+			{"kv/replica.mayLackErasures", "!caughtUp &&", "!caughtUp && false &&"},
+		}},
+		{name: "erasure: a disk that knows of no erasure answers at once", scenario: "TestFirstErasureHoldsOnAnOldDiskThatIsCutOff", edits: []edit{
+			{"kv/replica.mayLackErasures", "!caughtUp &&", "!caughtUp && r.hides() &&"},
+		}},
+		{name: "erasure: a reverted node goes by its old list", scenario: "TestFirstErasureHoldsAfterARevertThatIsCutOff", edits: []edit{
+			{"kv/store.newLife", "s.shared.ErasureDoubt.Raise()", ""},
 		}},
 		{name: "erasure: the Raft log is not scrubbed", scenario: purges, edits: []edit{
 			{"kv/store.scrubFiles", "s.scrubLog,", ""},

@@ -35,6 +35,8 @@ type Config struct {
 	MetaRoute func() (*pb.Route, bool)
 	// MetaBehind returns the voters of the meta range that have yet to catch up.
 	MetaBehind func() ([]uint32, error)
+	// Heard, if set, returns the edition of the records that the node itself has, from whichever leader.
+	Heard func() *pb.Edition
 	// Call sends one request to a node, once.
 	Call func(ctx context.Context, node uint32, req *pb.Request) (*pb.Response, error)
 	// Greet asks who is at an address.

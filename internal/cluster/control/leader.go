@@ -104,6 +104,9 @@ func (l *leader) recent() (*meta.Snapshot, error) {
 		return nil, l.readError
 	case l.Runtime.Mono()-l.readAt > recordsGoodFor:
 		return nil, pb.Errorf(pb.Code_UNAVAILABLE, "the meta range's leader cannot read its records")
+	case l.Heard != nil && l.Heard().GetErased() > l.records.Edition.At:
+		// Another leader has replaced this one. A node with an old disk would take these erasures for all that there are.
+		return nil, pb.Errorf(pb.Code_UNAVAILABLE, "the meta range's leader has yet to read the latest erasure")
 	}
 	return l.records, nil
 }

@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"context"
 	"slices"
-	"sync/atomic"
-	"time"
 
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/sched"
@@ -122,21 +120,12 @@ func (m *member) learn(change func(*pb.Known) *pb.Known) {
 	if !sameNodes(old.Nodes, next.Nodes) {
 		m.router.Directory().SetNodes(next.Nodes)
 	}
-	if old.Erased != next.Erased { // before the policy, by which the store takes it to be current
+	if old.Erased != next.Erased {
 		m.store.SetErased(next.Erased)
 	}
 	if old.Policy != next.Policy {
 		m.store.SetPolicy(m.policy())
-		m.freshness.heard.Store(int64(m.rt.Mono()))
 	}
 }
-
-// revertedNews is how long after a revert a policy may be one that was on its way within the old memory.
-const revertedNews = 2 * time.Second
-
-// freshness tells whether what a node knows has come from the meta range in this life. Its times are monotonic.
-type freshness struct{ heard, staleUntil atomic.Int64 }
-
-func (t *freshness) isCurrent() bool { return t.heard.Load() > t.staleUntil.Load() }
 
 func (m *member) policy() *pb.Policy { return m.known.Load().Policy }

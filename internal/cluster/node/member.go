@@ -83,10 +83,9 @@ type member struct {
 	mu      sync.Mutex
 	waiting []*waiter
 	// saved is what the disk has of that. It is replaced under saving.
-	saved     atomic.Pointer[pb.Known]
-	freshness freshness
-	saving    sched.Mutex
-	notices   notices
+	saved   atomic.Pointer[pb.Known]
+	saving  sched.Mutex
+	notices notices
 	// lastNeighbour is the last node to have sent the store a packet, or 0.
 	lastNeighbour atomic.Uint32
 
@@ -133,7 +132,7 @@ func (n *Node) open(id *pb.Identity, known *pb.Known) error {
 	m.jobs = rewind.New(rewind.Config{
 		Runtime: m.rt, Router: m.router, Meta: m.records, Clock: n.clock, Node: m.id, Logger: m.log, Policy: m.policy, Memory: cfg.Memory / 3,
 		Simulated: cfg.Simulated, ThinSlices: cfg.ThinSlices, Order: m.rounds, Erasures: func() keys.Erasures { return m.store.Erasures() },
-		Nodes: m.router.Directory().NodeCount, MayLackErasures: func() bool { return !m.freshness.isCurrent() },
+		Nodes: m.router.Directory().NodeCount, MayLackErasures: func() bool { return m.store.MayLackErasures() },
 	})
 	m.coordinator = txn.New(txn.Config{
 		Runtime: m.rt, Router: m.router, Clock: n.clock, Logger: m.log, DecideFence: m.jobs.ResolveFence, Covered: m.rounds.NoteCovered,
@@ -154,6 +153,7 @@ func (n *Node) open(id *pb.Identity, known *pb.Known) error {
 	m.control = control.New(m.ctx, n.tasks, control.Config{
 		Runtime: m.rt, Logger: m.log, Clock: n.clock, Meta: m.records, MetaRoute: m.store.MetaRoute, MetaBehind: m.store.MetaBehind,
 		Call: m.router.Node, Greet: n.greet, Adopt: m.adoptJobs, Steward: m.steward,
+		Heard: func() *pb.Edition { return m.known.Load().Edition },
 	})
 	m.store.SetErased(m.known.Load().Erased)
 	m.store.SetPolicy(m.policy())

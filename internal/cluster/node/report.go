@@ -185,7 +185,7 @@ func (r *reporter) report() (again bool, err error) {
 	if err != nil {
 		return false, err
 	}
-	sent := r.rt.Mono()
+	sent, heardErasures := r.rt.Mono(), r.store.AskingForErasures()
 	result, err := r.submit(ctx, report)
 	if err != nil {
 		return false, err
@@ -205,6 +205,9 @@ func (r *reporter) report() (again bool, err error) {
 		next.Unrecorded = slices.DeleteFunc(slices.Clone(k.Unrecorded), func(id uint32) bool { return slices.Contains(next.Policy.Lost, id) })
 		return next
 	})
+	if r.known.Load().Edition.GetErased() >= result.Update.Edition.Erased { // an update is ignored if a peer has given later users
+		heardErasures()
+	}
 	r.dates.hear(result.Update)
 	r.node.usersCheck.passed(sent)
 	r.node.leaderCheck.passed(sent)

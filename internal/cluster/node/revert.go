@@ -15,7 +15,6 @@ func (n *Node) Reverted(evidence string) {
 
 // newLife gives up the ids that the node had in memory, since it may have used them before it went back.
 func (m *member) newLife() {
-	m.freshness.staleUntil.Store(int64(m.rt.Mono() + revertedNews))
 	m.router.NewLife()
 	m.epochs.NewLife()
 	m.reverted.Store(true)

@@ -64,8 +64,18 @@ func TestRestartedNodeServesNothingOutsideTheWindow(t *testing.T) {
 		c.driver.Sleep(time.Second)
 		c.handOverAndStop(m)
 		c.driver.Sleep(3 * c.settings.Retention)
-		defer c.separate([]string{m.address}, []string{c.machines[1].address, c.machines[2].address})()
+		mend := c.separate([]string{m.address}, []string{c.machines[1].address, c.machines[2].address})
 		c.start(m)
+		for range 20 { // its disk could be from before an erasure
+			c.driver.Sleep(500 * time.Millisecond)
+			c.require("a read outside the window", &c.admin.probe(m, "a", at).Call, check.Failed, check.TooOld)
+			c.require("a read before it has caught up", &c.admin.probe(m, "b", at).Call, check.Failed)
+		}
+		// The same start once more, but with an operator's word for the disk.
+		c.onAll(c.machines, c.powerOff)
+		mend()
+		c.start(m)
+		c.trustSoon(m)
 		var pinned *check.Read
 		for range 20 {
 			c.driver.Sleep(500 * time.Millisecond)

@@ -59,6 +59,8 @@ type Shared struct {
 	Window   Window
 	Tokens   Tokens
 	Erasures keys.Erasures
+	// ErasureDoubt is settled only after Erasures has been brought up to date.
+	ErasureDoubt ErasureDoubt
 	// Gather asks leaders to keep their commands for a later turn, unless someone is waiting on them.
 	Gather bool
 	// Overloaded makes leaders refuse users' writes.

@@ -2,7 +2,6 @@ package replica
 
 import (
 	"cmp"
-	"time"
 
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
@@ -91,33 +90,6 @@ func (r *Replica) refuseErasedTxn(t *pb.Txn) (err error) {
 		}
 	}
 	return err
-}
-
-// mayLackErasures reports whether the replica could have a disk or memory from before an erasure, and not know of it.
-// A time that a leader has closed in this life shows that it has caught up.
-//
-// One that reaches no leader cannot tell. If its disk knows of no erasure at all, it gives the history that it has,
-// which may be all that is left of the cluster.
-func (r *Replica) mayLackErasures() bool {
-	w := &r.env.Window
-	hasHeard := !w.Saved && w.Heard >= r.reverted.staleUntil
-	if hasHeard || r.lead != nil || r.desc.Id == pb.MetaRange || r.tracker.At(r.applied.Index) > r.reverted.closed {
-		return false
-	}
-	return r.hides() || r.group.Led() || r.now() < max(w.Heard+policyWait, r.reverted.staleUntil)
-}
-
-// revert is what a replica keeps of the last time that its node found its memory to have gone back.
-type revert struct {
-	// closed is what it then knew to be closed.
-	closed int64
-	// staleUntil is the monotonic time until which a policy may be one that was on its way within that memory.
-	staleUntil time.Duration
-}
-
-// Reverted has the replica doubt that it knows of every erasure, as it does after a restart.
-func (r *Replica) Reverted() {
-	r.reverted = revert{r.tracker.At(r.applied.Index), r.now() + policyWait}
 }
 
 // hideErased takes the erased keys out of a page, which may leave it no spans. It returns those that its answer must name.

@@ -41,6 +41,8 @@ type Replica struct {
 	deleted deleted
 
 	tracker closedts.Tracker
+	// leaderApplied is the first index given to HearApplied in this life of the node, or 0.
+	leaderApplied uint64
 	// published is the highest time that this replica has closed as leader.
 	published int64
 	// idle is the entry with which the range is in this node's closed set, or nil. idleWith names who was told.

@@ -40,7 +40,6 @@ type state struct {
 	erasures  erasureSet
 	// erasuresSeen is the node's list of erasures when the record was last found to have all of it.
 	erasuresSeen *pb.ErasedKeys
-	reverted     revert
 
 	// dividingWith is the right half of a division that was under way when the state was read.
 	dividingWith *pb.Range

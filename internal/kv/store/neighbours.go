@@ -161,7 +161,9 @@ func (s *Store) receiveClosed(n *neighbour, p *pb.Packet) {
 	}
 	n.closed.Receive(p.Closed, func(news *pb.ClosedRange) {
 		if r := s.loop.replicas.byID[news.Range]; r != nil {
-			r.HearClosed(&n.closed, news)
+			if r.HearClosed(&n.closed, news); p.EchoBoot == s.boot {
+				r.HearApplied(news.Index)
+			}
 		}
 	})
 	if p.Closed.Full {

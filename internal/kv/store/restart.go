@@ -20,6 +20,7 @@ func (s *Store) newLife(why string) {
 	for _, n := range s.neighbours.addressed {
 		n.packet, n.bytes = nil, 0 // it names the old life
 	}
+	s.shared.ErasureDoubt.Raise()
 	s.cfg.NewLife()
 	s.leases.NewLife(s.boot)
 	s.health.trusted.Store(false)

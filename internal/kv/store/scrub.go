@@ -39,12 +39,28 @@ type scrubber struct {
 	erasures atomic.Pointer[keys.Erasures]
 }
 
-// SetErased gives the store the cluster's erasures. Calls must not overlap.
+// SetErased gives the store the cluster's erasures. The first are those that the node had saved, which may lack some. Calls must not overlap.
 func (s *Store) SetErased(e *pb.ErasedKeys) {
 	erasures := keys.IndexErasures(e)
-	s.scrub.erasures.Store(&erasures)
+	if s.scrub.erasures.Swap(&erasures) == nil {
+		s.shared.ErasureDoubt.Raise()
+	}
 	s.loop.soon(func() { s.shared.Erasures = erasures })
 }
+
+// AskingForErasures must be called before the node asks the meta range for them, and answered once SetErased has had the answer.
+func (s *Store) AskingForErasures() (answered func()) {
+	doubt := &s.shared.ErasureDoubt
+	number := doubt.Number()
+	return func() {
+		if doubt.Stands() {
+			s.loop.soon(func() { doubt.Settle(number) })
+		}
+	}
+}
+
+// MayLackErasures reports whether Erasures could be from an old disk or an old memory. It never blocks.
+func (s *Store) MayLackErasures() bool { return s.shared.ErasureDoubt.Stands() }
 
 // Erasures returns what SetErased was last given.
 func (s *Store) Erasures() keys.Erasures { return *cmp.Or(s.scrub.erasures.Load(), new(keys.Erasures)) }

@@ -150,6 +150,11 @@ func (g *Group) unheard() []uint32 {
 // excused reports whether an operator has said that a node has stopped.
 func (g *Group) excused(node uint32) bool { return slices.Contains(g.env.Trust.GetStopped(), node) }
 
+// TrustedAlone reports whether an operator has vouched for this node's disk, and said that every other voter has stopped.
+func (g *Group) TrustedAlone() bool {
+	return g.env.Trust != nil && !slices.ContainsFunc(g.otherVoters(), func(node uint32) bool { return !g.excused(node) })
+}
+
 func (g *Group) vouched() bool { return slices.ContainsFunc(g.recall.token.Holders, g.vouchedBy) }
 
 // vouchedBy reports whether a holder of the token has vouched for it, and may.
