@@ -13,6 +13,8 @@ func init() {
 		inRule("the new half of a split has no chunks, and no gap", split, "if !copied[name] {", "if true {"),
 		inRule("a slice counts the writes at its start", "storage/query/census.go", "q.SliceAfter < at &&", "q.SliceAfter <= at &&").
 			and("storage/query/census.go", "After: c.query.SliceAfter,", "After: max(c.query.SliceAfter-1, 0),"),
+		inPlan("a new record raises no doubt", "TestANewRecordUnderADoubtfulSpanDeleteIsRefused", "storage/query/new_records.go", " && len(c.passes.all) == 0", ""),
+		inPlan("a new record is shown though erased", "TestAnErasedNewRecordIsInNoSummary", "storage/query/new_records.go", " && len(c.Erased) == 0", ""),
 		inPlan("a new record is not counted as deleted", "TestNewRecordsCountAsTheirVersionsDo", "storage/query/new_records.go", "t.Deleted+1", "t.Deleted"),
 		inPlan("every new record is chosen", "TestNewRecordsCountAsTheirVersionsDo", "storage/query/new_records.go", "w.Role != chain.Leaves || ", ""),
 		inRule("settling from the index names no switched writes", "storage/mvcc/index_settle.go", "settled.Switched = switched", "_ = switched"),

@@ -1,6 +1,7 @@
 package repair
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/ebbkv/ebb/internal/base/keys"
@@ -54,4 +55,34 @@ func TestNewRecordsCountAsTheirVersionsDo(t *testing.T) {
 	write(100, "bad", "good")
 	audit(to)
 	audit(middle)
+}
+
+func TestANewRecordUnderADoubtfulSpanDeleteIsRefused(t *testing.T) {
+	s, before := mislay(t, spanOf("c", "p"))
+	s.mark(s.planOf(Spec{Spans: everything, To: before, Rule: byTag("other", pb.Rule_KEEP)}), 1)
+	s.mend()
+	s.commit("under", put("o", "due"))
+	s.commit("beside", put("q", "due"))
+	s.must(s.batch.Commit())
+	for tag, refused := range map[string]bool{"under": true, "beside": false} {
+		err := s.planOf(Spec{Spans: everything, To: before, Rule: byTag(tag, pb.Rule_KEEP)}).Advance(t.Context(), s.now)
+		if refused != (err != nil) || refused && !strings.Contains(err.Error(), "lost track") {
+			t.Errorf("the repair of a record %s it gives %v", tag, err)
+		}
+	}
+}
+
+func TestAnErasedNewRecordIsInNoSummary(t *testing.T) {
+	s := newStore(t)
+	s.commit("bad", put("erased", "due"), put("shown", "due"))
+	s.must(s.batch.Commit())
+	reader, err := s.engine.NewReader(s.views[0])
+	s.must(err)
+	defer reader.Close()
+	q, limits := &pb.ChainsQuery{To: began, Rule: byTag("bad", pb.Rule_KEEP), Summary: true}, query.NodeLimits
+	limits.Erased = under("erased")
+	page, err := query.Run(reader, &pb.Page{Spans: everything, At: s.now, Query: &pb.Page_Chains{Chains: q}}, limits)
+	if s.must(err); page.Summary.Tags[0].Deleted != 1 || page.Census.Entered != 2 {
+		t.Errorf("the page is %v", page)
+	}
 }

@@ -62,3 +62,15 @@ func TestSyncDoesNotCoverEntriesThatHaveBeenReplaced(t *testing.T) {
 		}
 	}
 }
+
+func TestTermIsRaisedOnDiskInSilenceAndNeverLowered(t *testing.T) {
+	var wire []*pb.RangeMessage
+	g := leaderless(t, 1, terms{2, 2}, 0, &wire)
+	for _, term := range []uint64{4, 9} {
+		for g.raiseTerm(term); g.Advance(); {
+		}
+		if s := g.log.HardState(); s.Term != max(5, term) || s.Vote != 0 || g.raw.role != raft.StateFollower || g.raw.lead != 0 || g.lead != 0 || len(wire) > 0 {
+			t.Errorf("after term %d it is a %v of %d with the hard state %v, and has sent %v", term, g.raw.role, g.raw.lead, s, wire)
+		}
+	}
+}
