@@ -4,7 +4,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/storage/query"
 )
@@ -30,18 +29,11 @@ func TestNewRecordsCountAsTheirVersionsDo(t *testing.T) {
 	write(200, "bad", "bad", "worse", "good")
 
 	audit := func(to int64) {
-		reader, err := s.engine.NewReader(s.views[0])
-		s.must(err)
-		defer reader.Close()
 		for _, filter := range []*pb.Filter{{Tags: []string{"bad"}}, {Tags: []string{"bad", "worse"}}, {Tags: []string{"bad"}, Until: (middle + s.now) / 2}} {
 			for _, dependents := range []pb.Rule_Dependents{pb.Rule_KEEP, pb.Rule_CUT, pb.Rule_UNDO} {
-				q := &pb.ChainsQuery{To: to, Rule: &pb.Rule{Filter: filter, Dependents: dependents}, Summary: true}
-				request := &pb.Page{Spans: []*pb.Span{keys.All()}, At: s.now, Query: &pb.Page_Chains{Chains: q}}
-				limits := query.NodeLimits
-				limits.Audit = true
-				page, err := query.Run(reader, request, limits)
-				if err != nil || page.Census.GetEntered() == 0 {
-					t.Fatalf("%v counts %d writes: %.500v", q, page.GetCensus().GetEntered(), err)
+				rule := &pb.Rule{Filter: filter, Dependents: dependents}
+				if s.auditChains(Spec{Spans: everything, To: to, Rule: rule}).Census.GetEntered() == 0 {
+					t.Fatalf("%v counts no writes after %d", rule, to)
 				}
 			}
 		}

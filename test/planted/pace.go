@@ -1,0 +1,15 @@
+package main
+
+func init() {
+	faults = append(faults, []fault{
+		{name: "pace: a round that is put off counts as heard", scenario: "TestLaterWriteIsStampedLaterThoughItsRoundIsPutOff", edits: []edit{
+			{"kv/replica.ServeOrdered", "u.writes[n].confirmation.round <= heard", "(u.writes[n].confirmation.round <= heard || e.RoundPutOff)"},
+		}},
+		{name: "pace: on a slow network the fence reads nothing", scenario: "TestRepairsOnASlowNetwork", edits: []edit{
+			{"cluster/rewind.decide", "err == nil && len(fenced) > 0", "err == nil && len(fenced) > 0 && c.quick == quickRound"},
+		}},
+		{name: "pace: a read that is passed on is a little old", scenario: "TestReadsThatASlowNodePassesOnAreLinearizable", edits: []edit{
+			{"cluster/node.delegateInstant", "resp.GetAt()", "resp.GetAt() - 300_000"},
+		}},
+	}...)
+}
