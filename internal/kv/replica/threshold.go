@@ -114,7 +114,8 @@ func (r *Replica) applyThresholds(c *pb.Command) {
 	}
 	a := r.applied
 	a.Threshold, a.FirstWrite = next.Highest, max(a.FirstWrite, next.Highest)
-	if a.LastWrite <= next.Highest {
+	// The threshold's own time can still be read, so a write there has yet to expire.
+	if a.LastWrite < next.Highest {
 		a.FirstWrite = 0
 	}
 	r.pinned.set(r.records(), next.Pinned)
