@@ -31,7 +31,7 @@ type Clock struct {
 	rt       sched.Runtime
 	physical atomic.Int64
 	last     atomic.Int64
-	set      atomic.Bool
+	setAt    atomic.Int64
 
 	mu sync.Mutex
 	// Physical time is base plus the monotonic clock, which read ticked at the last tick.
@@ -132,12 +132,15 @@ func (c *Clock) Lift(physical int64) {
 // Set is Lift to a time that is known to be the cluster's present one.
 func (c *Clock) Set(physical int64) {
 	c.Lift(physical)
-	c.set.Store(true)
+	c.setAt.CompareAndSwap(0, max(c.Physical(), 1))
 }
 
 // IsSet reports whether physical time names the present. Until it does, it is only known to be
 // above what came before a restart, and nothing may be stamped.
-func (c *Clock) IsSet() bool { return c.set.Load() }
+func (c *Clock) IsSet() bool { return c.SetAt() != 0 }
+
+// SetAt returns physical time as the first call of Set left it, or 0 before that.
+func (c *Clock) SetAt() int64 { return c.setAt.Load() }
 
 // Slew has physical time gain on the monotonic clock, or with a negative number lose, gradually.
 // It replaces what is left of an earlier call.

@@ -85,10 +85,27 @@ func (db *DB) Advance(ctx context.Context, elapsed time.Duration) error {
 		if err != nil {
 			return err
 		}
+		if err := w.redate(tx); err != nil {
+			return err
+		}
 		tx.putInt(horizonKey, max(w.horizon, min(w.now-w.settings.Retention, w.horizon+step)))
 		tx.putInt(pacedKey, max(w.paced, min(w.now, w.paced+step)))
 		return nil
 	})
+}
+
+// redate mends a window that an earlier release seeded in 1970, and that would take decades to reach the present.
+// Its paced time has run at top speed ever since, and so tells for how long the cluster has run.
+func (w *window) redate(tx *Tx) error {
+	if w.paced >= w.now/2 {
+		return nil
+	}
+	seeded, err := tx.Peek(seededByKey)
+	if w.paced < seeded.At/2 {
+		w.paced = min(w.now, seeded.At+w.paced/maxSpeed)
+		w.horizon = max(w.horizon, w.paced-w.settings.Retention)
+	}
+	return err
 }
 
 // Paced returns paced time, which follows the clock but does not jump with it.

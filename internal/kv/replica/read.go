@@ -33,22 +33,25 @@ func (r *Replica) readCurrent(q *Request, safe int64) (answered bool) {
 // readTime returns a timestamp, no lower than the sender has seen, as of which the request's keys
 // hold what they hold now. That may be above the safe time if the writes in between are to other keys.
 func (r *Replica) readTime(q *Request, safe int64) (at int64, ok bool) {
-	if safe >= q.Clock {
+	// Until the next sync after the clock is set, the lease's bound is from before that: the time of a full stop, or 1970
+	// in a new cluster. The values would be right, but callers take a current read's timestamp for the present.
+	least := max(q.Clock, r.env.Clock.SetAt())
+	if safe >= least {
 		return safe, true
 	}
-	if bound, _ := r.group.Lease(); bound < q.Clock || r.lead.changing {
+	if bound, _ := r.group.Lease(); bound < least || r.lead.changing {
 		return 0, false
 	}
 	for i := range r.lead.inflight {
 		if p := &r.lead.inflight[i]; p.changes(q) {
-			if p.command.Stamp > q.Clock {
+			if p.command.Stamp > least {
 				break
 			}
 			q.blocker.stamp = p.command.Stamp
 			return 0, false
 		}
 	}
-	return q.Clock, true
+	return least, true
 }
 
 func (r *Replica) readAsOf(q *Request, at int64) (answered bool) {
