@@ -9,6 +9,7 @@ import (
 	"github.com/ebbkv/ebb/client"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/sched"
+	"github.com/ebbkv/ebb/internal/harness/knownbug"
 )
 
 // A cloud caps each machine's packets a second. What waits for that cap is in a queue that the node cannot see, so it never says
@@ -123,7 +124,9 @@ func TestFleetRecoversFromCongestion(t *testing.T) {
 		t.Skip("it makes 150,000 calls")
 	}
 	t.Parallel()
-	const nodes, rate = 9, 3600
+	// The target is that no call fails, and that all are prompt within so many seconds.
+	const nodes, rate, target = 9, 3600, 15
+	var verdict error
 	inFleet(t, nodes, 100, 0, func(f *fleet) {
 		c := &crowd{f: f, clients: make([]*client.Client, 24)}
 		c.restart()
@@ -140,8 +143,11 @@ func TestFleetRecoversFromCongestion(t *testing.T) {
 			f.Logf("second %d: %d calls were prompt and %d slow, and the queues are %v ms:%v", second, c.prompt, c.slow, caps.queues(), p)
 			if second == 1 && p.byKind["NOT_LEADER"] == nil || second == 60 {
 				f.fail("scenario", "%d s after the congestion, %d calls were prompt and %d slow, and %d have failed:%v", second, c.prompt, c.slow, c.failed, p)
+			} else if second > target || c.failed > 0 {
+				verdict = fmt.Errorf("recovery took %d s, and %d calls failed", second, c.failed)
 			}
 		}
 		c.stopped = true
 	})
+	knownbug.Shows(t, "^recovery took", verdict)
 }
