@@ -123,3 +123,29 @@ func TestAnUndoNoticesALateRewindOfItsSpanDelete(t *testing.T) {
 		t.Errorf("it ends with %v", err)
 	}
 }
+
+// A search outside the spans notes what one page has found while others arrive. A transaction that it lost could be cut unasked.
+// The race detector sees that sooner than the count does.
+func TestNoFindIsLostWhilePagesArrive(t *testing.T) {
+	const transactions, ranges = 2000, 16
+	var splits []string
+	for i := range ranges {
+		splits = append(splits, numbered("out/", i*transactions/ranges))
+	}
+	s := newStore(t, splits...)
+	for i := range transactions {
+		s.commit("bad", put(numbered("in/", i), "x"), put(numbered("out/", i), "x"))
+	}
+	p := s.planOf(Spec{Spans: under("in/"), To: began, Rule: byTag("bad", pb.Rule_KEEP)})
+	s.round(p, 1)
+	s.must(p.search(t.Context(), period{began + 1, s.now}))
+	found := 0
+	for e := range p.census.entries() {
+		if e.flags&wasFound != 0 {
+			found++
+		}
+	}
+	if found != transactions || len(p.found) != transactions {
+		t.Errorf("of %d transactions, %d are known to have written outside, and %d writes", transactions, found, len(p.found))
+	}
+}
