@@ -33,6 +33,23 @@ The window is off until a client sees congestion, and a dead node or zone cannot
 
 **What is still poor.** The test's two seconds of congestion become about eight of outage, so calls do time out. The oldest calls go first, and so all are slow until the backlog has gone. And each client corrects its routes one range at a time.
 
+## The target that the test first had
+
+The test's first draft asked that no call fail, and that all be prompt after 15 s. It was relaxed to 60 s, which hid the miss. It now keeps that limit, and holds the first target as a known issue. These were tried for it, each alone, on the test's one seed:
+
+| Change | Seconds until calls are prompt | Failed calls |
+|---|---|---|
+| None | 43 | 2,821 |
+| The window rises four times as fast | 53 | 11,025 |
+| It is cut only when one node in four is late | 59 | 11,335 |
+| It is also imposed when three nodes are late and none is prompt | No difference in the 16 s that were run | |
+| **Slow start**: a new client begins with the window imposed, at 8 | 20 | 0 |
+
+So the harm is done before a new client has seen enough to impose its window. It has gathered a backlog while it looked for routes, and sends all of that at once. With slow start the queues stayed under a quarter of a second once the squeeze had ended.
+
+Slow start was not kept in that form, which is two lines in `route.New`. It fails four tests of [false congestion](bugs/false-congestion.md), and in one of them a healthy cluster's call times out behind others.
+The next thing to try is a start that doubles its window in each round trip, and that calls which wait for a lock or a dead node do not hold up.
+
 ## The trigger
 
 A client greeted one node at a time. With a handshake of 60 ms, a busy client had its calls passed on for up to 18 s. It now waits less for each greeting the more are queued (`26429ea6`). That was not measured alone.

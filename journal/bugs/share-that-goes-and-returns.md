@@ -23,4 +23,5 @@ No file can stray any more, so a scheduled backup keeps the files that it has fi
 **What is left.** A URL that is first used while its share is away is claimed in the mount point. Nothing tells that from a folder that was meant.
 
 **Tests.** Those in `backup/share_test.go` take a real folder away for every stretch of calls in turn. `TestAShareThatComesAndGoesGetsWholeBackups` does so at random under a real node.
-Both swap a symbolic link. No real NFS mount was tried.
+Both swap a symbolic link. Once, on three nodes, a bind mount at `--backup-root` was taken away 144 times during 150 backups and six erasures.
+Of the backups, 54 failed and said so. The mount point stayed empty, the backups verified, and a restore had the last write and none of the erased keys. No NFS mount was tried.
