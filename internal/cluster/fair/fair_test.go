@@ -120,7 +120,7 @@ func TestAFloodThatFillsItsQueueIsToldSoAndStillHeldBack(t *testing.T) {
 		light, flood := m.repeat("light", 2), m.repeat("flood", 7000)
 		m.rt.Sleep(time.Second)
 		m.repeat("flood", 1000)
-		if m.measure(light, flood); light.longest > 2*reliefDelay || light.busy > 0 || flood.busy == 0 || flood.refusal != nil {
+		if m.measure(light, flood); light.longest > 50*time.Millisecond || light.busy > 0 || flood.busy == 0 || flood.refusal != nil {
 			t.Errorf("the light user saw %+v, and the flood %+v", *light, *flood)
 		}
 	})
