@@ -12,7 +12,6 @@ import (
 	"os"
 	"path/filepath"
 	"runtime/pprof"
-	"strconv"
 	"strings"
 	"time"
 
@@ -56,15 +55,11 @@ func (r *rig) counters(ctx context.Context) (map[string]float64, error) {
 			}
 		}
 	}
-	for _, endpoint := range r.endpoints {
-		page, pageErr := get(ctx, "http://"+endpoint+"/metrics")
-		_, line, _ := strings.Cut(string(page), "\ngo_memstats_mallocs_total ")
-		line, _, _ = strings.Cut(line, "\n")
-		allocations, parseErr := strconv.ParseFloat(line, 64)
-		used["server allocations"] += allocations
-		err = errors.Join(err, pageErr, parseErr)
+	nodes, scrapeErr := r.scrapeEach(ctx)
+	for _, node := range nodes {
+		used["server allocations"] += node["go_memstats_mallocs_total"]
 	}
-	return used, err
+	return used, errors.Join(err, scrapeErr)
 }
 
 func (r *rig) saveProfile(ctx context.Context, p point, kind string, d time.Duration) error {

@@ -53,6 +53,7 @@ const pausing, diskPause = "pausing", 100 * time.Millisecond
 
 var pointLoads = map[string]func(*rig, context.Context, string, traffic.Mix) error{
 	"steady":    (*rig).steady,
+	"timeline":  (*rig).timeline,
 	pausing:     (*rig).pausing,
 	flooded:     (*rig).flooded,
 	accompanied: (*rig).accompanied,
