@@ -15,7 +15,6 @@ import (
 	"os/exec"
 	"os/signal"
 	"path/filepath"
-	"runtime/debug"
 	"slices"
 	"strings"
 	"syscall"
@@ -27,7 +26,7 @@ type options struct {
 	systems, older               string
 	cores, profiles              string
 	etcdLeader                   bool
-	runs, ranges, callers        int
+	runs, ranges, callers, heap  int
 	scale, from, rate            float64
 	step, hold, soak, apart      time.Duration
 
@@ -61,25 +60,16 @@ func main() {
 	flag.IntVar(&o.ranges, "ranges", 200, "about how many ranges a point's cluster has")
 	flag.Float64Var(&o.rate, "rate", 4167, "requests a second for each node, in a point's steady and pausing loads")
 	flag.IntVar(&o.callers, "callers", 1024, "requests in flight, in a point's saturated load")
+	flag.IntVar(&o.heap, "heap", 0, "`GiB` that the generator touches first, and fills before it collects garbage; a minute at 100,000 a second needs 12")
 	flag.StringVar(&o.profiles, "profiles", "", "a `folder` for profiles of the first node's CPU and allocations at each point")
 	flag.Usage = usage
 	flag.Parse()
-	collectSeldom()
+	collectSeldom(o.heap << 30)
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	err := o.run(ctx, flag.Args())
 	stop()
 	if err != nil {
 		log.Fatal(err)
-	}
-}
-
-const generatorGC = 800
-
-// collectSeldom keeps the generator's own garbage collection out of most steps. By default it runs several
-// times a second at Ebb's rates, and its pauses would count as the latency of whichever system is measured.
-func collectSeldom() {
-	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(generatorGC)
 	}
 }
 

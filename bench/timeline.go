@@ -5,12 +5,14 @@ package main
 import (
 	"context"
 	"fmt"
+	"runtime"
 	"runtime/debug"
 	"slices"
 	"strconv"
 	"strings"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
 
 	"github.com/ebbkv/ebb/internal/harness/drill/traffic"
 )
@@ -54,17 +56,13 @@ func longest(histogram string) func(before, after metrics) float64 {
 // timeline is the load for finding out what makes a rate stall.
 func (r *rig) timeline(ctx context.Context, what string, mix traffic.Mix) error {
 	before := make([]metrics, len(r.endpoints))
-	var own debug.GCStats
+	var own generatorUse
 	return r.Timeline(ctx, what, mix, r.options.rate*float64(r.kind.nodes), func() string {
 		after, err := r.scrapeEach(ctx)
 		if err != nil {
 			return err.Error()
 		}
-		var found []string
-		collections := own.NumGC
-		if debug.ReadGCStats(&own); own.NumGC != collections {
-			found = append(found, "own-gc")
-		}
+		found := []string{own.describe()}
 		for _, s := range signs {
 			var each []string
 			for node := range after {
@@ -89,4 +87,18 @@ func (r *rig) scrapeEach(ctx context.Context) ([]metrics, error) {
 		})
 	}
 	return all, scraping.Wait()
+}
+
+// generatorUse is what this process had used when it was last described. A stall may be its own.
+type generatorUse struct {
+	unix.Rusage
+	debug.GCStats
+}
+
+func (u *generatorUse) describe() string {
+	before := *u
+	_ = unix.Getrusage(unix.RUSAGE_SELF, &u.Rusage) // it fails only for a bad argument
+	debug.ReadGCStats(&u.GCStats)
+	return fmt.Sprintf("(user %d sys %d faults %d gc %d tasks %d)",
+		(u.Utime.Nano()-before.Utime.Nano())/1e6, (u.Stime.Nano()-before.Stime.Nano())/1e6, u.Minflt-before.Minflt, u.NumGC-before.NumGC, runtime.NumGoroutine())
 }

@@ -140,6 +140,7 @@ func (t *Target) measure(ctx context.Context, d time.Duration) (float64, error) 
 
 // Offer measures one load for d, after a warm-up.
 func (t *Target) Offer(ctx context.Context, s traffic.Server, load traffic.Load, d time.Duration) (traffic.Step, *latency.Stats, error) {
+	runtime.GC() // or this step would pay for the last one's garbage
 	run := traffic.Start(ctx, s, t.Data, load, "warmup")
 	_ = traffic.Sleep(ctx, t.Step/4)
 	run.SetPhase("measured")
@@ -150,7 +151,6 @@ func (t *Target) Offer(ctx context.Context, s traffic.Server, load traffic.Load,
 	step := traffic.NewStep(load.Rate, stats, took, cpu)
 	log.Printf("    %.0f/s for %v: p50 %.2f ms, p99 %.1f ms, %d failed, %.0f per CPU-second", load.Rate, d, step.P50, step.P99, step.Failed, step.OpsPerCPU)
 	if err == nil && !step.Good() {
-		runtime.GC() // or the next step would pay for this one's backlog
 		err = Quiet(ctx, t.Pids)
 	}
 	return step, stats, err
