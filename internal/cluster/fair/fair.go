@@ -9,6 +9,7 @@
 //
 // All users have the same window, so it binds only those who ask for the most. It shrinks while the node's work
 // is delayed, and otherwise grows, so a node with time to spare holds nobody back. Nor does one with a single regular user.
+// The bound on that delay is tight only while some user floods the node.
 // A user may also have a rate. See journal/fair-queues.md.
 package fair
 
@@ -79,6 +80,7 @@ type user struct {
 	quietUntil time.Duration
 	// demand is the usual number of its requests, waiting or in flight.
 	demand float64
+	pile   pile
 	// arrivals is about how many requests it makes in a second, and usualInFlight its average over that time.
 	arrivals, usualInFlight float64
 	// rate was read at rateRead. Its requests so far would have taken until paidUntil at that rate.
@@ -180,6 +182,7 @@ func (u *user) start(now time.Duration) (period uint32) {
 	if u.rate > 0 {
 		u.paidUntil = max(u.paidUntil, now) + time.Second/time.Duration(u.rate)
 	}
+	u.pile.started++
 	return u.inFlight.add()
 }
 

@@ -13,6 +13,14 @@ type batcher struct {
 	inbox   []func(*pb.Response)
 	running bool
 	delay   time.Duration
+	// stall is added to the next turn.
+	stall time.Duration
+}
+
+func (m *model) serveInTurns() *batcher {
+	b := &batcher{model: m}
+	m.cfg.Serve, m.cfg.Delay, m.cfg.Cores, m.cfg.Room = b.serve, func() time.Duration { return b.delay }, 2, 16<<20
+	return b
 }
 
 func (b *batcher) serve(_ *pb.Request, done func(*pb.Response)) {
@@ -26,7 +34,8 @@ func (b *batcher) turn() {
 	if b.inbox, b.running = nil, len(batch) > 0; !b.running {
 		return
 	}
-	took := 600*time.Microsecond + time.Duration(len(batch))*10*time.Microsecond
+	took := 600*time.Microsecond + time.Duration(len(batch))*10*time.Microsecond + b.stall
+	b.stall = 0
 	b.delay += (took - b.delay) / 16
 	b.rt.After(took, b.turn)
 	b.rt.After(took+roundTrip, func() {
@@ -58,24 +67,67 @@ func (m *model) offer(user string, each int, interval time.Duration) *tally {
 }
 
 func TestAMainServiceNearThePeakIsServedBesideALightUser(t *testing.T) {
-	for name, c := range map[string]struct{ interval, longest time.Duration }{
-		"health checks": {200 * time.Millisecond, 10 * time.Millisecond},
-		"a steady user": {2 * time.Millisecond, 300 * time.Millisecond},
-	} {
+	for name, interval := range map[string]time.Duration{"health checks": 200 * time.Millisecond, "a steady user": 2 * time.Millisecond} {
 		t.Run(name, func(t *testing.T) {
 			runModel(t, func(m *model) {
-				b := &batcher{model: m}
-				m.cfg.Serve, m.cfg.Delay, m.cfg.Cores, m.cfg.Room = b.serve, func() time.Duration { return b.delay }, 2, 16<<20
-				light, main := m.offer("light", 1, c.interval), m.offer("main", 20, 250*time.Microsecond)
+				m.serveInTurns()
+				light, main := m.offer("light", 1, interval), m.offer("main", 20, 250*time.Microsecond)
 				m.rt.Sleep(4 * time.Second)
-				if main.refusal != nil || main.served < 4*79_000 || main.longest > c.longest {
+				if main.refusal != nil || main.served < 4*79_000 || main.longest > 10*time.Millisecond {
 					t.Errorf("the main service saw %+v", *main)
 				}
-				// A request waits for two turns, which overshoot the bound as the backlog drains, since the delay is an average.
-				if light.refusal != nil || light.longest > 4*reliefDelay {
+				if light.refusal != nil || light.longest > 10*time.Millisecond {
 					t.Errorf("the light user saw %+v", *light)
 				}
 			})
 		})
 	}
+}
+
+func TestAMainServiceWorksOffAStallAtFullSpeed(t *testing.T) {
+	const stall = 60 * time.Millisecond
+	for name, c := range map[string]struct{ known, longest time.Duration }{
+		"with grace":    {3 * time.Second, 2 * stall},
+		"without grace": {20 * time.Millisecond, 300 * time.Millisecond},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runModel(t, func(m *model) {
+				b := m.serveInTurns()
+				light, main := m.offer("light", 1, 2*time.Millisecond), m.offer("main", 20, 250*time.Microsecond)
+				m.rt.Sleep(c.known)
+				b.stall, main.served = stall, 0
+				m.rt.Sleep(4 * time.Second)
+				if main.refusal != nil || main.served < 4*79_000 || main.longest > c.longest {
+					t.Errorf("the main service saw %+v", *main)
+				}
+				// A request waits for two turns, which overshoot the bound as the backlog drains, since the delay is an average.
+				if light.refusal != nil || light.longest > 130*time.Millisecond {
+					t.Errorf("the light user saw %+v", *light)
+				}
+			})
+		})
+	}
+}
+
+func TestAServiceThatTurnsIntoAFloodIsHeldBackAfterItsGrace(t *testing.T) {
+	runModel(t, func(m *model) {
+		light, _ := m.repeat("light", 2), m.repeat("job", 2)
+		m.rt.Sleep(3 * graceShare * mostGrace)
+		m.repeat("job", 4000)
+		m.rt.Sleep(mostGrace)
+		if m.measure(light); light.longest > 3*roundTrip {
+			t.Errorf("the light user saw %+v", *light)
+		}
+	})
+}
+
+func TestNobodyIsHeldBackForAHealthCheck(t *testing.T) {
+	runModel(t, func(m *model) {
+		m.serveInTurns()
+		m.offer("checks", 1, 200*time.Millisecond)
+		flood := m.repeat("flood", 2000)
+		if m.measure(flood); flood.served < 90_000 || len(m.byName["flood"].waiting) > 0 {
+			t.Errorf("the flood saw %+v", *flood)
+		}
+	})
 }

@@ -8,6 +8,8 @@ import (
 
 const (
 	reviewEvery = 10 * time.Millisecond
+	// A user's demand is averaged over about so many reviews.
+	demandMemory = 4
 	// A user counts as present for so long after a request.
 	presentFor = time.Second
 	// Nobody is held back for a user with fewer requests a second than this, such as a health check. That can halve a node's peak.
@@ -18,8 +20,8 @@ const (
 	// The window shrinks while the node's delay is over lightDelay, if a light user is present. That costs
 	// throughput, so among heavy users, who would only wait here instead, it shrinks over heavyDelay.
 	lightDelay, heavyDelay = time.Millisecond, 10 * time.Millisecond
-	// A batch job's callers wait for their answers, so its queue stops growing. A service's does not, and its requests would fail.
-	// So for reliefFor after a queue has nearly overflowed, the bound is reliefDelay, at which a node is busy whoever its users are.
+	// Without a flood the bound is reliefDelay, at which a node is busy whoever its users are. A service that has been over the peak
+	// for long counts as a flood, but its queue keeps growing. So that bound also holds for reliefFor after a queue has nearly overflowed.
 	reliefFor, reliefDelay = 30 * time.Second, 40 * time.Millisecond
 	// The smallest window has leastPerCore requests for each core, which is about two milliseconds of work.
 	leastPerCore = 64
@@ -52,7 +54,8 @@ func (qs *Queues) review(now time.Duration) {
 	if now-w.reviewed < reviewEvery {
 		return
 	}
-	fade := math.Exp(-(now - w.reviewed).Seconds())
+	elapsed := now - w.reviewed
+	fade := math.Exp(-elapsed.Seconds())
 	w.reviewed = now
 	qs.users = slices.DeleteFunc(qs.users, func(u *user) bool {
 		gone := len(u.waiting) == 0 && now-u.lastSeen > presentFor && u.paidUntil <= now
@@ -71,13 +74,14 @@ func (qs *Queues) review(now time.Duration) {
 		if u.isFrequent() || u.usualInFlight >= leastInFlight {
 			regulars++
 		}
-		u.demand += (float64(u.inFlight.count()+len(u.waiting)) - u.demand) / 4
+		u.demand += (float64(u.inFlight.count()+len(u.waiting)) - u.demand) / demandMemory
+		u.pile.review(elapsed, u.demand, w.least)
 		if most, highest = max(most, u.inFlight.count()), max(highest, u.demand); ages {
 			u.inFlight.age()
 		}
 	}
 	allowed := heavyDelay
-	if now < w.relievedUntil {
+	if now < w.relievedUntil || !slices.ContainsFunc(qs.users, func(u *user) bool { return u.pile.stays }) {
 		allowed = reliefDelay
 	} else if slices.ContainsFunc(qs.users, func(u *user) bool { return u.isFrequent() && u.isLive(now) && u.demand < lightShare*highest }) {
 		allowed = lightDelay
