@@ -17,6 +17,13 @@ const patienceSteps = 16
 // queueUp returns once the goroutines that were waiting to run have had a turn.
 func queueUp() { runtime.Gosched() }
 
+// behind reports whether the connection waits for its own poller, so that silence says nothing of the peer. One turn of a poller's
+// workers reaches only a few of its connections.
+func (c *conn) behind() bool {
+	s := c.socket.Load()
+	return s != nil && (*s).Behind()
+}
+
 // withPatience returns a context that ends with errSilent after d, or later if the process is short of CPU.
 func withPatience(parent context.Context, d time.Duration) (context.Context, context.CancelFunc) {
 	ctx, cancel := context.WithCancelCause(parent)

@@ -32,6 +32,8 @@ type polled struct {
 	// blocked says that the kernel has refused output, which is kept in unsent.
 	blocked atomic.Bool
 	unsent  []byte
+	// seenQueued says that Behind has found the present write waiting.
+	seenQueued atomic.Bool
 }
 
 // job is one direction of a connection. Only one goroutine works on it at a time, and no request for work is lost.
@@ -162,6 +164,10 @@ func (c *polled) FlushNow() {
 	}
 }
 
+func (c *polled) Behind() bool {
+	return c.reading.state.Load() == jobQueued || c.writing.state.Load() == jobQueued && c.seenQueued.Swap(true)
+}
+
 func (c *polled) Pause() { c.paused.Store(true) }
 
 func (c *polled) Resume() {
@@ -257,6 +263,7 @@ type writer struct{ *polled }
 
 func (c writer) do(w *worker) (overlaps bool) {
 	c.writing.begin()
+	c.seenQueued.Store(false)
 	more, err := c.send(&w.out)
 	if err != nil {
 		c.Close(err)

@@ -76,6 +76,9 @@ func (c *pumped) Start() {
 func (c *pumped) Flush() { notify(c.flushed) }
 func (c *pumped) Pause() { c.paused.Store(true) }
 
+// Behind is never true, since the connection's goroutines get their turns along with the caller's.
+func (c *pumped) Behind() bool { return false }
+
 func (c *pumped) Resume() {
 	c.paused.Store(false)
 	notify(c.resumed)

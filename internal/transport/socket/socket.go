@@ -29,6 +29,9 @@ type Conn interface {
 	// A reset is still noticed.
 	Pause()
 	Resume()
+	// Behind reports whether the connection is waiting for this process: to read what has arrived, or to write what was already
+	// waiting at the last call.
+	Behind() bool
 	// Close resets the connection, and drops whatever has not been sent. The first error is the one that Closed gets.
 	Close(err error)
 }
