@@ -1,7 +1,6 @@
 package store
 
 import (
-	"os"
 	"slices"
 	"time"
 
@@ -19,6 +18,7 @@ import (
 //	writes    ping, echo, propose  sync  ack, answer                                     ping
 
 const (
+	proposeEvery = 3 * sched.BeatEvery
 	// These count from the batch's beat. syncAfter allows for the neighbours' turns, and for their packets' way.
 	proposeWithin = 500 * time.Microsecond
 	syncAfter     = 750 * time.Microsecond
@@ -40,7 +40,7 @@ func (l *loop) releaseProposals() {
 	b, beat := &l.batching, l.runner.Beat()
 	batch := int64(beat / proposeEvery)
 	switch {
-	case beat == 0 || trial == "reads":
+	case beat == 0:
 		l.shared.Gather = false
 	case batch != b.batch:
 		began := l.now() - max(0, time.Duration(l.cfg.Clock.Physical())*time.Microsecond-beat)
@@ -99,6 +99,3 @@ func (l *loop) batchingDue() time.Duration {
 		return sched.Forever
 	}
 }
-
-var trial = os.Getenv("EBB_TRIAL")
-var proposeEvery = map[bool]time.Duration{false: 3, true: 1}[trial == "each"] * sched.BeatEvery

@@ -40,10 +40,6 @@ func heapLimit(total int64) (limit int64, apart bool) {
 
 // limitHeap makes the collector run seldom while there is room. GOGC and GOMEMLIMIT override it.
 func limitHeap(limit int64) {
-	if os.Getenv("EBB_TRIAL") == "huge" {
-		_ = unix.Madvise(make([]byte, limit), 14) // MADV_HUGEPAGE
-		debug.FreeOSMemory()
-	}
 	if os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(limit)
 	}

@@ -60,9 +60,8 @@ func (p *port) serve() {
 			p.warn("cannot accept a connection", "error", err)
 			time.Sleep(50 * time.Millisecond)
 		default:
-			stream := socket.NewStream(conn.(*net.TCPConn))
-			if seat := p.seats.take(stream, conn.RemoteAddr().(*net.TCPAddr).AddrPort().Addr()); seat != nil {
-				go p.sort(conn.(*net.TCPConn), &seatedConn{stream, seat})
+			if seat := p.seats.take(conn, conn.RemoteAddr().(*net.TCPAddr).AddrPort().Addr()); seat != nil {
+				go p.sort(conn.(*net.TCPConn), seat)
 			} else {
 				p.warn("refusing a connection: too many are open, or have yet to log in", "limit", p.seats.limit, "without_login", p.seats.strangerLimit)
 				_ = conn.Close()
@@ -78,8 +77,8 @@ func (p *port) warn(message string, args ...any) {
 	}
 }
 
-func (p *port) sort(tcp *net.TCPConn, seated *seatedConn) {
-	raw, seat := p.stalls.accept(seated), seated.seat
+func (p *port) sort(tcp *net.TCPConn, seat *seat) {
+	raw := p.stalls.accept(&seatedConn{socket.Quiet(tcp), seat})
 	_ = raw.SetDeadline(time.Now().Add(greetTimeout))
 	conn, err := peek(raw)
 	if err == nil && (conn.head[0] == tlsHandshakeRecord || string(conn.head) == transport.LockstepPreface) {
@@ -164,12 +163,12 @@ func (c *sortedConn) Read(buf []byte) (int, error) {
 }
 
 type seatedConn struct {
-	*socket.Stream
+	net.Conn
 	seat *seat
 }
 
 func (c *seatedConn) Read(buf []byte) (int, error) {
-	n, err := c.Stream.Read(buf)
+	n, err := c.Conn.Read(buf)
 	if !c.seat.receive(n) {
 		return 0, errEvicted
 	}
@@ -178,7 +177,7 @@ func (c *seatedConn) Read(buf []byte) (int, error) {
 
 func (c *seatedConn) Close() error {
 	c.seat.Leave()
-	return c.Stream.Close()
+	return c.Conn.Close()
 }
 
 // queue is a listener for the connections of one protocol.
@@ -242,5 +241,5 @@ func (c sortedCredentials) ServerHandshake(conn net.Conn) (net.Conn, credentials
 	return c.TransportCredentials.ServerHandshake(accepted)
 }
 
-// connOf returns the connection with a local address.
-func connOf(local net.Addr) *seatedConn { return local.(datedAddr).conn.Conn.(*seatedConn) }
+// seatOf returns the seat of the connection with a local address.
+func seatOf(local net.Addr) *seat { return local.(datedAddr).conn.Conn.(*seatedConn).seat }

@@ -3,7 +3,6 @@ package server
 import (
 	"cmp"
 	"context"
-	"os"
 	"path"
 	"strings"
 
@@ -84,11 +83,11 @@ func (calls) DateOf(ctx context.Context) (int64, error) {
 	return dateOf(from.LocalAddr)
 }
 
-func (c calls) LoggedIn(ctx context.Context) error { return c.port.logInRPC(connOfCall(ctx).seat) }
+func (c calls) LoggedIn(ctx context.Context) error { return c.port.logInRPC(seatOfCall(ctx)) }
 
-func connOfCall(ctx context.Context) *seatedConn {
+func seatOfCall(ctx context.Context) *seat {
 	from, _ := peer.FromContext(ctx)
-	return connOf(from.LocalAddr)
+	return seatOf(from.LocalAddr)
 }
 
 // admitRPC runs before any of a call's messages is read, and puts the caller's session in its context.
@@ -108,15 +107,10 @@ func (f *front) admitRPC(ctx context.Context, call *tap.Info) (context.Context, 
 		f.guard.NoteRefusal(session, path.Base(call.FullMethodName), err)
 		return nil, etcdapi.Refusal(err)
 	}
-	conn := connOfCall(ctx)
-	if login == nil && f.port.logInRPC(conn.seat) != nil || !conn.seat.mayTryLogin() {
-		_ = conn.seat.conn.Close()
+	seat := seatOfCall(ctx)
+	if login == nil && f.port.logInRPC(seat) != nil || !seat.mayTryLogin() {
+		_ = seat.conn.Close()
 		return nil, etcdapi.Refusal(errPortFull)
-	}
-	if login == nil && !trialDirect { // a stranger's connection may still have a deadline
-		conn.Gather(f.poller)
 	}
 	return etcdapi.Begin(auth.WithSession(ctx, session)), nil
 }
-
-var trialDirect = os.Getenv("EBB_TRIAL") == "direct"

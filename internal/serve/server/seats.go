@@ -3,12 +3,14 @@ package server
 import (
 	"container/list"
 	"io"
+	"net"
 	"net/netip"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/transport/socket"
 )
 
 // A node has room for so many connections. Those that have not logged in, the strangers, have a small part of it,
@@ -82,7 +84,7 @@ type seat struct {
 
 // Abandoned implements transport.Abandonable.
 func (c *sortedConn) Abandoned() bool {
-	return connOf(c.LocalAddr()).HungUp()
+	return socket.HungUp(seatOf(c.LocalAddr()).conn.(*net.TCPConn))
 }
 
 func (s *seats) open() int {

@@ -1,7 +1,6 @@
 package socket
 
 import (
-	"errors"
 	"io"
 	"net"
 	"sync"
@@ -182,13 +181,13 @@ func (c *polled) Close(err error) {
 		return
 	}
 	go func() {
-		c.release(!errors.Is(err, errHangUp))
+		c.release()
 		c.protocol.Closed(err)
 	}()
 }
 
-// release waits for the work in progress, and closes or resets the socket. Work that begins later sees that the connection is closed.
-func (c *polled) release(reset bool) {
+// release waits for the work in progress, and resets the socket. Work that begins later sees that the connection is closed.
+func (c *polled) release() {
 	c.reading.mu.Lock()
 	defer c.reading.mu.Unlock()
 	c.writing.mu.Lock()
@@ -201,9 +200,7 @@ func (c *polled) release(reset bool) {
 		_ = control(c.set(), unix.EPOLL_CTL_DEL, c.fd, 0)
 	}
 	p.mu.Unlock()
-	if reset {
-		_ = unix.SetsockoptLinger(c.fd, unix.SOL_SOCKET, unix.SO_LINGER, &unix.Linger{Onoff: 1})
-	}
+	_ = unix.SetsockoptLinger(c.fd, unix.SOL_SOCKET, unix.SO_LINGER, &unix.Linger{Onoff: 1})
 	_ = unix.Close(c.fd)
 }
 
