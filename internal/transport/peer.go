@@ -357,7 +357,7 @@ func (p *peer) tick() bool {
 		return false
 	}
 	at, c, v := now(), p.conn, alive
-	if p.dialled.Load() && (p.up || !p.pool.backlogged()) && !c.behind() {
+	if p.dialled.Load() && (p.up || !p.pool.backlogged()) && (c.reads.Load() != p.silence.reads || !c.behind()) {
 		v = p.silence.tick(at, c.reads.Load())
 	}
 	switch {

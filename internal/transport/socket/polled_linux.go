@@ -164,7 +164,11 @@ func (c *polled) FlushNow() {
 }
 
 func (c *polled) Behind() bool {
-	return c.reading.state.Load() == jobQueued || c.writing.state.Load() == jobQueued && c.seenQueued.Swap(true)
+	if c.closed.Load() || c.paused.Load() {
+		return false
+	}
+	// If it has closed since, the descriptor may be another's, which asking does not harm.
+	return kernel.Unread(c.fd) > 0 || c.reading.state.Load() != jobIdle || c.writing.state.Load() == jobQueued && c.seenQueued.Swap(true)
 }
 
 func (c *polled) Pause() { c.paused.Store(true) }

@@ -125,3 +125,27 @@ func TestLoneCallerIsNotHeldWhenItsAnswersPassTheQueue(t *testing.T) {
 		}
 	}
 }
+
+func TestAConnectionIsBehindOnlyWhileItsBytesWaitForThePoller(t *testing.T) {
+	free := make(chan struct{})
+	m, far := connect(t, Options{Poller: newPoller(t, 1), Urgent: true}, func(*mirror, []byte) {
+		select {
+		case <-free:
+		case <-t.Context().Done():
+		}
+	})
+	caughtUp := func() bool { return !m.conn.Behind() }
+	eventually(t, "an idle connection", caughtUp)
+	if _, err := far.Write([]byte("x")); err != nil {
+		t.Fatal(err)
+	}
+	eventually(t, "falling behind", m.conn.Behind)
+	close(free)
+	eventually(t, "catching up", caughtUp)
+
+	// Output that the other end does not take is that end's doing.
+	m.add(make([]byte, 32<<20))
+	m.conn.Flush()
+	c := m.conn.(*polled)
+	eventually(t, "a full socket", func() bool { return c.blocked.Load() && caughtUp() && caughtUp() })
+}
