@@ -34,22 +34,26 @@ Numbered ballots were my first thought. A node that restarts forgets its ballot,
 Two lost nodes that return cannot be admitted without the third, which no longer hears them. I had assumed that this covered everything. A test with all three returning got a stale answer: they recall from each other, take the time from any node, and hold a lease before a report tells them of their loss.
 A node now names itself when it asks for the time, and a lost one is told only that.
 
-If all three return where no other node is in reach, they start by their own wall clocks after 3 s, and answer. No rule in a node can prevent that and keep the promises. Take any set S of nodes that has all of some range's replicas, and these two histories:
+If all three return where no other node is in reach, they used to start by their own wall clocks after 3 s, and answer. No rule in a node can prevent that for every set of nodes. Take any set S of nodes that has all of some range's replicas, and these two histories:
 
 1. S loses power. The other nodes do nothing. S starts again, out of their reach.
 2. The same, but meanwhile the others give S up, recover the range and write to it.
 
-The nodes of S have the same disks, clocks and messages in both, since a recovery can send them nothing. So they answer in both or in neither. In the first they must: nodes out of reach of the timekeepers go on serving reads, and `TestOneRangeReturnsFromAFullStop` demands it after a restart. In the second their answer is stale.
+The nodes of S have the same disks, clocks and messages in both, since a recovery can send them nothing. So they answer in both or in neither. In the second their answer is stale.
+
+So a set may start without an operator only if no recovery can give it up. There are two ways to make that so for all sets. Either only the whole cluster starts by itself, or a recovery needs a quorum of the nodes, and is then no last resort. Between the two, a rule can only make the set large.
 
 | Option | Verdict |
 |---|---|
-| After a start, serve nothing current until a quorum of the timekeepers, of the meta range or of all nodes has answered | It breaks the first history's promise, and only narrows the second. A recovery may give up all nodes but one, so S can contain any of those quorums. |
-| Wait for every node | It closes the hole, but one dead node would then keep every restarted node from serving. |
-| A lease from the rest of the cluster, which a recovery waits out | It is the first option with a timer, and every read would depend on other ranges' nodes. |
+| Wait for every node | It closes the hole, but after a full stop one dead node would keep every range from serving, and from writing. |
+| A lease from the rest of the cluster, which a recovery waits out | It would also stop lost nodes that never stopped. But a running minority could no longer go on reading. |
 | Refuse to recover a range that has no survivor | It closes this case, since two nodes cannot be admitted without the third. It leaves a restore of the whole cluster, beside which the old nodes answer just the same. |
-| **Ask for the operator's word** | Chosen. The command already needs it for nodes that are only cut off. It now also asks that no lost node starts again with its data, and the promises list that as an assumption. |
+| Only ask for the operator's word that no lost node starts again | The first choice, since the next option "only narrows" the hole. That undervalued it: three nodes of 300 that boot behind a dead switch are the likely case, and 151 are not. |
+| **Also let no small set start the cluster's time** | Chosen. It takes a quorum of the timekeepers, the meta range's leader, a majority of at least four nodes, or `ebb nodes trust`. |
 
-`TestAllOfARangesLostNodesAnswerIfTheyReturnCutOff` shows that the assumption is needed.
+The first two of those are needed for a write anyway, so the rule costs only the reads of a few nodes that have all restarted, until an operator trusts them. A minority that keeps running reads as before, and so does one in which any node has kept running.
+Three lost nodes now serve nothing in a cluster that has five or six timekeepers and five replicas of the meta range. `TestLostNodesNeverAnswerAgain` shows that, and `TestLostMajorityOfNodesAnswersIfItReturnsCutOff` that the operator's word is still needed.
+`TestOneRangeReturnsFromAFullStop` and the tests of dates in a restarted minority now have an operator trust the nodes first.
 
 ## Gaps
 

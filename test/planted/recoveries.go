@@ -27,5 +27,8 @@ func init() {
 		{name: "recovery: an increment builds on a backup with lost writes", unit: "TestRecoveryFromASurvivorThatLags", unitIn: node, edits: []edit{
 			{"cluster/backup.beginIncrement", "base.At >= recovered.At", "recovered != nil"},
 		}},
+		{name: "recovery: three lost nodes start by themselves", unit: "TestLostNodesNeverAnswerAgain", unitIn: node, edits: []edit{
+			{"cluster/node.mayStartWith", "epoch == nil", "true"},
+		}},
 	}...)
 }

@@ -59,10 +59,10 @@ func init() {
 		{name: "time: setting the clock by a late message", scenario: "TestLateHeartbeatDoesNotSetTheClock", edits: []edit{
 			{"replication/lease/lease.go", "t.clock.Lift(h.Physical)", "t.clock.Set(h.Physical)"},
 		}},
-		{name: "time: believing the first clocks that start", scenario: "TestFullStopWithAMinorityOfWrongClocks", edits: []edit{
+		{name: "time: believing the first clocks that start", scenario: "TestKeepersThatStartFirstHaveWrongClocks", edits: []edit{
 			{"cluster/node/clock.go", "!ok && anyway {", "!ok {"},
 		}},
-		{name: "time: believing a minority that has nothing to serve", scenario: "TestFirstToStartHaveWrongClocks", edits: []edit{
+		{name: "time: believing a minority that has nothing to serve", scenario: "TestKeepersThatStartFirstHaveWrongClocks", edits: []edit{
 			{"cluster/node/clock.go", " && m.hasBeenElected()", ""},
 		}},
 		{name: "time: believing a sample of the clocks", scenario: "TestLargeClusterStartsWithAMinorityOfWrongClocks", edits: []edit{

@@ -61,9 +61,11 @@ func (m *member) keepTime() {
 // It makes do without a majority of those only when a range waits for it, and no more nodes have come up for
 // a while. Until then nothing is lost by waiting, and the first few machines to boot may be the wrong ones.
 // A node that takes itself for the whole cluster may be an old copy, so it goes by no wall clock until it has been elected.
+// full_stop.go says how few nodes are too few.
 func (m *member) setClock() {
 	most, grew := 0, m.rt.Mono() // the most clocks that have answered, and since when
 	complained := m.rt.Mono()
+	defer m.store.AwaitNodes(nil)
 	for limit := firstAsk; !m.clock.IsSet() && m.ctx.Err() == nil; limit = min(2*limit, 2*callTimeout) {
 		nodes, meta := m.activeNodes(), m.router.Directory().Meta().GetRange()
 		anyway := m.rt.Mono()-grew >= startPatience && m.hasBeenElected()
@@ -84,7 +86,11 @@ func (m *member) setClock() {
 				m.log.Warn("the wall clocks of the nodes that are up disagree, so none serves; mend the wrong ones, or start more nodes")
 			}
 		}
-		if ok && walls.Asked >= len(nodes) && believed && !m.clock.IsSet() {
+		var awaited []uint32
+		if ok = ok && walls.Asked >= len(nodes) && believed && !m.clock.IsSet(); ok && !m.mayStartWith(walls.ids, walls.Asked) {
+			ok, awaited = false, silentAmong(nodes, walls.ids)
+		}
+		if m.store.AwaitNodes(awaited); ok {
 			m.clock.Set(walls.At + by.Microseconds())
 			m.log.Info("cluster time is set by the wall clocks", "clocks", len(walls.Ahead), "of", walls.Asked)
 		} else if !m.clock.IsSet() {
@@ -94,10 +100,10 @@ func (m *member) setClock() {
 }
 
 // askTime reads the wall clocks of nodes, unless one of them knows the time.
-func (m *member) askTime(nodes []*pb.Node, limit time.Duration) hlc.Walls {
+func (m *member) askTime(nodes []*pb.Node, limit time.Duration) readings {
 	ctx, cancel := m.rt.WithTimeout(m.ctx, limit)
 	defer cancel()
-	return m.readClocks(ctx, nodes, 0, func(hlc.Walls) bool { return m.clock.IsSet() }).Walls
+	return m.readClocks(ctx, nodes, 0, func(hlc.Walls) bool { return m.clock.IsSet() })
 }
 
 // hasBeenElected reports whether some range has made this node its leader, and so could serve.

@@ -186,17 +186,24 @@ func TestRecoveryIsRefusedWithoutChangingAnything(t *testing.T) {
 }
 
 // staleAnswer brings some of a recovered range's lost nodes back together, with their disks, and returns any answer that they give.
+// Any beyond three are other ranges' nodes.
 func (l *lab) staleAnswer(lost int, cutOff bool) (stale error) {
 	c, dead, key := l.apartFromMeta()
-	l.recover(c, client.RecoverOptions{Lost: dead.Voters[:lost], AllowEmpty: true})
+	ids := slices.Clone(dead.Voters[:min(lost, 3)])
+	for id := uint32(len(l.machines)); len(ids) < lost; id-- {
+		if !slices.Contains(ids, id) {
+			ids = append(ids, id)
+		}
+	}
+	l.recover(c, client.RecoverOptions{Lost: ids, AllowEmpty: true})
 	l.put(c, key, "new")
-	back := l.machinesOf(dead.Voters[:lost])
+	back := l.machinesOf(ids)
 	if cutOff {
 		l.part(back, slices.DeleteFunc(slices.Clone(l.machines), func(m *machine) bool { return m.node == nil }))
 	}
 	l.network.Divert = func(_, _ string, message any) (time.Duration, bool) { // so that no report tells them of their loss
 		req, _ := message.(*pb.Request)
-		return 0, req.GetControl() != nil || slices.Contains(dead.Voters[:lost], req.GetReport().GetStatus().GetNode().GetId())
+		return 0, req.GetControl() != nil || slices.Contains(ids, req.GetReport().GetStatus().GetNode().GetId())
 	}
 	l.start(back...)
 	for range 1000 {
@@ -217,12 +224,13 @@ func TestLostNodesNeverAnswerAgain(t *testing.T) {
 	t.Run("two", func(t *testing.T) { inLab(t, func(l *lab) { l.must(l.staleAnswer(2, false)) }) })
 	t.Run("two, cut off", func(t *testing.T) { inLab(t, func(l *lab) { l.must(l.staleAnswer(2, true)) }) })
 	t.Run("three", func(t *testing.T) { inLab(t, func(l *lab) { l.must(l.staleAnswer(3, false)) }) })
+	t.Run("three, cut off", func(t *testing.T) { inLab(t, func(l *lab) { l.must(l.staleAnswer(3, true)) }) })
 }
 
 // This is why the operator must promise that they never start again. To them it is a return from a power cut, after which reads are promised.
-func TestAllOfARangesLostNodesAnswerIfTheyReturnCutOff(t *testing.T) {
+func TestLostMajorityOfNodesAnswersIfItReturnsCutOff(t *testing.T) {
 	inLab(t, func(l *lab) {
-		l.check(l.staleAnswer(3, true) != nil, "none answered, so docs/promises.md may assume less")
+		l.check(l.staleAnswer(5, true) != nil, "none answered, so docs/promises.md may assume less")
 	})
 }
 

@@ -80,7 +80,11 @@ func TestOneRangeReturnsFromAFullStop(t *testing.T) {
 		for _, m := range holders {
 			c.start(m)
 		}
-		c.requireTrueTimeOfARead(10 * time.Second)
+		began := c.driver.Mono()
+		c.driver.Sleep(2 * time.Second)
+		c.require("a read before any is trusted", &c.admin.get(0, "a").Call, check.Failed)
+		c.startByTrust(holders, c.stopped)
+		c.requireTrueTimeOfARead(10*time.Second - (c.driver.Mono() - began))
 		c.requireNoKeepers("a write", &c.admin.put("", "a").Call)
 		// With the fourth timekeeper, the range writes within the same limit, though others stay off.
 		off := slices.DeleteFunc(c.having(c.epochOn(holders[0]).KeeperIDs()), func(m *machine) bool { return m.life != nil })

@@ -62,7 +62,7 @@ func (c *cluster) dateBeforeTrouble() func() int64 {
 	return fixed(date)
 }
 
-// returnAlone stops every node for a minute, and brings back those of one range.
+// returnAlone stops every node for a minute, and brings back those of one range, which an operator trusts.
 func (c *cluster) returnAlone(meanwhile func(holders []*machine)) (holders []*machine) {
 	holders = c.replicasOf("a")
 	c.onAll(c.machines, c.powerOff)
@@ -72,6 +72,7 @@ func (c *cluster) returnAlone(meanwhile func(holders []*machine)) (holders []*ma
 		c.start(m)
 	}
 	c.driver.Sleep(10 * time.Second)
+	c.startByTrust(holders, c.stopped)
 	return holders
 }
 

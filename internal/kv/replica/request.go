@@ -281,7 +281,9 @@ func (r *Replica) withoutLease(q *Request) (answered bool) {
 	// and a lost zone's would swamp the survivors just as those hold their elections.
 	probeWaits := q.GetFindLeader() != nil && r.now()-q.arrived < probeWait && r.group.ExpectsElection()
 	if r.group.Leading() || r.group.Standing() || probeWaits {
-		q.awaitsLeader = true
+		if q.awaitsLeader = true; r.group.Leading() && !r.env.Clock.IsSet() {
+			return q.wait("enough nodes to start and agree on the time; see `ebb status`")
+		}
 		return q.wait("a majority of its replicas")
 	}
 	return q.fail(r.NotLeader())

@@ -69,13 +69,14 @@ func (s *Store) Drain(ctx context.Context) error {
 type statusSnapshot struct {
 	meta        *pb.Route
 	leadingMeta bool
+	electedMeta bool
 	admitted    bool
 }
 
 func (s *Store) renewStatusSnapshot() {
 	g := &statusSnapshot{admitted: s.Admitted() || s.loop.allAdmitted()}
 	if meta := s.loop.replicas.meta; meta != nil {
-		g.meta, g.leadingMeta = meta.Route(), meta.Leading()
+		g.meta, g.leadingMeta, g.electedMeta = meta.Route(), meta.Leading(), meta.Group().Leading()
 	}
 	s.statusSnapshot.Store(g)
 }
@@ -95,6 +96,9 @@ func (s *Store) MetaRoute() (route *pb.Route, leading bool) {
 	g := s.statusSnapshot.Load()
 	return g.meta, g.leadingMeta
 }
+
+// ElectedInMeta reports whether the node has won the meta range's election, even if it has no lease yet. It never blocks.
+func (s *Store) ElectedInMeta() bool { return s.statusSnapshot.Load().electedMeta }
 
 // HandOverMeta begins to give the meta range to another voter, if this node leads it and one is fit to.
 func (s *Store) HandOverMeta() {

@@ -51,13 +51,15 @@ type ailment struct {
 	why string
 }
 
-// health is the node's judgement of its own speed. All but trusted is used only on the loop.
+// health is the node's judgement of its own speed. All but the atomic fields are used only on the loop.
 type health struct {
 	judge slow.Judge
 	// stopping makes the node reluctant to lead.
 	stopping bool
 	pace     outpacing
 	trusted  atomic.Bool
+	// awaited is what AwaitNodes was last given, or nil for none.
+	awaited atomic.Pointer[[]uint32]
 }
 
 // ail records what a watch has found, or with nil that it has found nothing.

@@ -37,7 +37,7 @@ func (s *Store) State(context.Context) (*pb.StoreState, error) {
 			state.Problems = append(state.Problems, p)
 		}
 		s.loop.count(state)
-		anyWaits = s.loop.replicas.census.Waiting > 0
+		anyWaits = s.loop.replicas.census.Waiting > 0 || s.health.awaited.Load() != nil
 		state.Problems = append(state.Problems, s.sender.failingCopies()...)
 		state.Problems = append(state.Problems, s.failingLinks()...)
 		if state.Replicas > 0 {

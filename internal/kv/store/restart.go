@@ -127,8 +127,20 @@ func (w *waiters) add(r *replica.Replica) {
 	}
 }
 
-// waiting describes them, or returns nil if there are none.
+// AwaitNodes says that no replica will serve until some of these nodes answer, or an operator trusts this one. It never blocks.
+func (s *Store) AwaitNodes(silent []uint32) {
+	if len(silent) == 0 {
+		s.health.awaited.Store(nil)
+	} else {
+		s.health.awaited.Store(&silent)
+	}
+}
+
+// waiting describes what a restart still holds back, or returns nil if there is nothing.
 func (s *Store) waiting(found waiters) *pb.Waiting {
+	if silent := s.health.awaited.Load(); silent != nil {
+		found.replicas, found.awaited = uint32(len(s.loop.replicas.byID)), slices.Concat(found.awaited, *silent)
+	}
 	if found.replicas == 0 {
 		return nil
 	}
