@@ -186,14 +186,18 @@ func (r *crowdRig) measure(ctx context.Context, fault string) error {
 		}
 	}
 	half := (r.job.Lasts / 2).Truncate(crowd.Interval)
-	if every > 0 {
+	what := "Clients start together"
+	var meter errgroup.Group
+	if every == 0 {
+		meter.Go(func() error { return r.reportCosts(what) })
+	} else {
 		kill := time.AfterFunc(time.Until(r.job.Start)+half, func() {
 			_ = r.signal(every, func(i int) error { r.nodes.Kill(i); return nil })
 		})
 		defer kill.Stop()
 	}
 	result, err := r.runCrowd(ctx)
-	if err != nil {
+	if err = errors.Join(err, meter.Wait()); err != nil {
 		return err
 	}
 	for _, percentile := range []float64{50, 99} {
@@ -206,7 +210,6 @@ func (r *crowdRig) measure(ctx context.Context, fault string) error {
 	if result.Failed > 0 {
 		log.Printf("  the first failure: %s", result.FirstError)
 	}
-	what := "Clients start together"
 	if every == 0 {
 		used, total := r.cpuSeconds(), 0.0
 		for i := range used {
