@@ -178,6 +178,10 @@ func (r *crowdRig) measure(ctx context.Context, fault string) error {
 		return fmt.Errorf("there is no fault %q", fault)
 	}
 	time.Sleep(r.step) // for leaders to settle
+	elected, err := r.elections(ctx)
+	if err != nil {
+		return err
+	}
 	before := r.cpuSeconds()
 	if r.job.Start = time.Now().Add(time.Second); r.profiles != "" {
 		if r.job.Profile = filepath.Join(r.profiles, "crowd-"+fault); os.MkdirAll(r.profiles, 0o755) == nil { // or the clients will say why
@@ -221,6 +225,11 @@ func (r *crowdRig) measure(ctx context.Context, fault string) error {
 		r.report(what+": the clients' CPU-seconds", result.CPUSeconds)
 		r.report(what+": the nodes' CPU-seconds", total)
 		r.report(what+": the busiest node's", slices.Max(used))
+		elections, err := r.elections(ctx)
+		if err != nil {
+			return err
+		}
+		r.report(what+": elections", elections-elected)
 	} else {
 		what = "Under them, a " + fault + " dies"
 		r.reportRecovery(what, result.Latencies[half/crowd.Interval:])

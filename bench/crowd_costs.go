@@ -3,6 +3,7 @@
 package main
 
 import (
+	"context"
 	"fmt"
 	"log"
 	"strings"
@@ -13,6 +14,18 @@ import (
 
 // crowdCost is what has been spent up to some moment. The packets and dials are those of every process on the machine.
 type crowdCost struct{ nodeSeconds, packets, dials float64 }
+
+// elections counts handovers too.
+func (r *crowdRig) elections(ctx context.Context) (total float64, err error) {
+	for i := range uint32(*crowdNodes) {
+		s, err := r.admin.NodeStatus(ctx, i+1)
+		if err != nil {
+			return 0, err
+		}
+		total += float64(s.Elections)
+	}
+	return total, nil
+}
 
 func (r *crowdRig) costSoFar() (cost crowdCost, err error) {
 	for _, seconds := range r.cpuSeconds() {

@@ -20,6 +20,8 @@ const (
 	firstPrefetch, usualPrefetch, maxPrefetch = 64, 128, 4096
 	// lookupWidth is how many lookups of missing routes are under way at once.
 	lookupWidth = 16
+	// A router that has made busyLookups in busySpell is about to need most routes, so it asks for whole holes in its directory.
+	busyLookups, busySpell = 64, 500 * time.Millisecond
 	// repairPause and maxRepairs cap what one router asks of the meta range in a wide outage.
 	repairPause = 10 * time.Millisecond
 	maxRepairs  = 4096
@@ -59,6 +61,9 @@ type finder struct {
 	reach    int
 	explored time.Duration
 	frontier atomic.Pointer[[]byte]
+	// granted counts the lookups that have brought routes in the busySpell that ends at spellEnds.
+	granted   atomic.Int64
+	spellEnds time.Duration
 }
 
 func (f *finder) add(w *lookupRequest) {
@@ -106,6 +111,12 @@ func (f *finder) findMissing(requests []*lookupRequest) {
 	if r.mustSettle() {
 		r.settle()
 	}
+	if f.isBusy() {
+		f.fillHoles(requests)
+		if requests = r.stillMissing(requests); len(requests) == 0 {
+			return
+		}
+	}
 	each := (len(requests) + lookupWidth - 1) / lookupWidth
 	if frontier := f.frontier.Load(); frontier != nil && bytes.Equal(requests[0].span.Start, *frontier) {
 		f.reach = min(4*f.reach, maxPrefetch) // somebody is going through the ranges in order
@@ -124,6 +135,34 @@ func (f *finder) findMissing(requests []*lookupRequest) {
 	})
 }
 
+// isBusy reports whether many lookups have been made lately. That stays so for as long as routes keep being missed.
+func (f *finder) isBusy() bool {
+	now := f.r.rt.Mono()
+	if now >= f.spellEnds {
+		f.granted.Store(0)
+	}
+	granted := f.granted.Load()
+	if granted == 0 || granted >= busyLookups {
+		f.spellEnds = now + busySpell
+	}
+	return granted >= busyLookups
+}
+
+// fillHoles makes one lookup for each hole in the directory that some requests fall in. It may not reach the end of a long one.
+func (f *finder) fillHoles(requests []*lookupRequest) {
+	var holes []*pb.Span
+	for _, w := range requests {
+		if seg := f.r.dir.find(w.span.Start); !w.fresh && !seg.Known() && (holes == nil || !keys.Contains(holes[len(holes)-1], w.span.Start)) {
+			holes = append(holes, seg.Span())
+		}
+	}
+	sched.Parallel(f.r.rt, len(holes), lookupWidth, func(i int) {
+		if f.granted.Load() > 0 && f.r.grant(&pb.Lookup{Span: holes[i], Limit: maxPrefetch}).covered == nil {
+			f.granted.Store(0) // in an outage, calls are not to wait for two lookups each
+		}
+	})
+}
+
 // findFirst looks up routes from the first of some requests, as far as end at most. It returns those that it has not answered.
 func (f *finder) findFirst(requests []*lookupRequest, end []byte) []*lookupRequest {
 	r, key := f.r, requests[0].span.Start
@@ -131,6 +170,7 @@ func (f *finder) findFirst(requests []*lookupRequest, end []byte) []*lookupReque
 	out, n := r.grant(&pb.Lookup{Span: span, Limit: uint32(f.reach), Fresh: requests[0].fresh}), 1
 	if out.covered != nil {
 		f.frontier.Store(&out.covered.End)
+		f.granted.Add(1)
 	}
 	// If that has failed, asking again now would tell nothing more of the keys that it was for.
 	for failed := !r.dir.find(key).Known(); failed && n < len(requests) && keys.Contains(span, requests[n].span.Start); {

@@ -22,14 +22,19 @@ func (d *dialling) Send(address string, req *pb.Request, done func(*pb.Response)
 	d.fake.Send(address, req, done)
 }
 
-// newcomer spreads the ranges over 100 nodes, and replaces the router with a client's that has yet to be used.
-func (f *fake) newcomer() *dialling {
-	for n := uint32(len(f.nodes)) + 1; n <= 100; n++ {
+// growTo adds nodes until there are so many, and spreads the ranges over them.
+func (f *fake) growTo(nodes uint32) {
+	for n := uint32(len(f.nodes)) + 1; n <= nodes; n++ {
 		f.nodes = append(f.nodes, &pb.Node{Id: n, Address: fmt.Sprint("n", n)})
 	}
 	for i := range uint32(len(f.routes)) {
-		f.move(key(10*int(i)), i%100+1, (i+1)%100+1, (i+2)%100+1)
+		f.move(key(10*int(i)), i%nodes+1, (i+1)%nodes+1, (i+2)%nodes+1)
 	}
+}
+
+// newcomer spreads the ranges over 100 nodes, and replaces the router with a client's that has yet to be used.
+func (f *fake) newcomer() *dialling {
+	f.growTo(100)
 	d := &dialling{f, map[string]time.Duration{}}
 	f.r = New(Config{Runtime: f.rt, Network: d, Seeds: []string{"n1"}, Timeout: 10 * time.Second, FewNodes: 4})
 	return d
@@ -48,10 +53,14 @@ func TestNewClientDialsAndLearnsAsFastAsItIsUsed(t *testing.T) {
 		f.require(len(d.first) <= 6 && routes <= 20*usualPrefetch, "20 calls took %d connections and %d routes", len(d.first), routes)
 
 		sched.Parallel(f.rt, 10_000, 8, func(int) { f.putAnywhere() })
-		perTenth := map[time.Duration]int{}
-		for _, at := range d.first {
-			perTenth[at/(100*time.Millisecond)]++
-			f.require(perTenth[at/(100*time.Millisecond)] <= 12, "it dialled more than 12 nodes in a tenth of a second")
+		calls, greetings := 0, 0
+		for _, req := range f.delivered {
+			if req.GetTxn() != nil {
+				calls++
+			} else if req.GetHello() != nil {
+				greetings++
+			}
+			f.require(greetings <= 3+calls/8, "it greeted %d nodes in %d calls", greetings, calls)
 		}
 		f.delivered = nil
 		for range 200 {
@@ -71,7 +80,7 @@ func TestPassedCallsApplyOnce(t *testing.T) {
 			for i := range 100 {
 				f.succeeds(f.put(f.ctx, key(97*i)))
 				f.require(len(f.versions[string(key(97*i))]) == 1, "%s was written twice", key(97*i))
-				if via := f.r.links.connected[i%8].Load(); via != 0 && i%10 == 0 {
+				if via := f.r.links.connected[i%passGroups].Load(); via != 0 && i%10 == 0 {
 					f.cut = map[uint32]bool{via: true}
 				}
 			}

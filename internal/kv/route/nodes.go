@@ -138,7 +138,7 @@ func (r *Router) candidates(local, anyone bool) iter.Seq[target] {
 		}
 		// A client that is not answered in time may be one of a crowd, which must not dial more nodes for that.
 		if local && !anyone && r.hasManyNodes() {
-			for to := range r.connectedNodes() {
+			for to := range r.connectedNodes(r.rt.Uint64()) {
 				if !r.hasLeft(to) && !offer(to) {
 					return
 				}

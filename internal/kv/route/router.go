@@ -11,8 +11,8 @@
 // each.go divides spans among ranges, wide.go asks many with a request
 // for each node, and get.go and pages.go read across them.
 // identify.go keeps a client to one cluster, relay.go takes tries round a broken link, and links.go round one that
-// a new client has yet to make. origin.go makes a change expire, and replay.go is the receiver's guard against tries
-// that are late or delivered twice.
+// a new client has yet to make, as greetings.go does. origin.go makes a change expire, and replay.go is the receiver's
+// guard against tries that are late or delivered twice.
 //
 // The package obeys the rules of package sched, so the simulator runs it unchanged.
 package route

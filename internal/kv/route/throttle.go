@@ -252,7 +252,7 @@ func (c *call) awaitPlace(t *throttle, urgent bool, timeout time.Duration, outda
 }
 
 // tryInTurn is try for a request to a range. If that is a user's, it first waits for a place.
-// It returns nil, with nothing sent, if by then the choice of node is outdated.
+// It returns nil, with nothing sent, if by then the choice of node may be outdated.
 func (c *call) tryInTurn(node uint32, timeout time.Duration, outdated func() bool) *pb.Response {
 	if !c.isTraffic() {
 		return c.try(target{node: node}, timeout)
@@ -264,6 +264,10 @@ func (c *call) tryInTurn(node uint32, timeout time.Duration, outdated func() boo
 		return refusal
 	}
 	via := c.passer(node, l)
+	if via != (target{}) && c.awaitLink(node) {
+		t.leave(p, nil)
+		return nil
+	}
 	resp := c.tryVia(target{node: node}, via, timeout)
 	t.leave(p, resp)
 	switch direct := via == (target{}); {

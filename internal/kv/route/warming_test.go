@@ -1,0 +1,113 @@
+package route
+
+import (
+	"cmp"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/base/sched"
+)
+
+// warming is a network that counts what a new client sends.
+type warming struct {
+	*fake
+	// handshake is the time that a connection takes, and passDelay is added to each call that is passed on.
+	roundTrip, handshake, passDelay time.Duration
+	upAt                            map[string]time.Duration
+	// pairs has each node that has passed a call on, with the node that it was for.
+	pairs           map[string]bool
+	passed, lookups int
+	// cold has the times of those. They were over 1% of the calls for the last time in the second from warmAt.
+	cold            []time.Duration
+	warmAt, slowest time.Duration
+}
+
+func (w *warming) Send(address string, req *pb.Request, done func(*pb.Response)) {
+	now, delay := w.w.Now(), w.roundTrip
+	if req.Relay {
+		delay += w.passDelay
+		w.pairs[fmt.Sprint(address, ">", req.Node)] = true
+		w.passed, w.cold = w.passed+1, append(w.cold, now)
+	} else if req.GetLookup() != nil {
+		w.lookups, w.cold = w.lookups+1, append(w.cold, now)
+	}
+	w.upAt[address] = cmp.Or(w.upAt[address], now+w.handshake)
+	w.rt.After(max(0, w.upAt[address]-now)+delay, func() { w.fake.Send(address, req, done) })
+}
+
+func (w *warming) String() string {
+	return fmt.Sprintf("%d dials, %d lookups, %d calls passed on between %d pairs, warm after %v, and the slowest call took %v",
+		len(w.upAt), w.lookups, w.passed, len(w.pairs), w.warmAt.Round(time.Millisecond), w.slowest.Round(time.Millisecond))
+}
+
+// newWarming replaces the router with that of a new client of 300 nodes.
+func (f *fake) newWarming(roundTrip time.Duration) *warming {
+	f.growTo(300)
+	w := &warming{fake: f, roundTrip: roundTrip, handshake: 3 * roundTrip, upAt: map[string]time.Duration{}, pairs: map[string]bool{}}
+	f.r = New(Config{Runtime: f.rt, Network: w, Seeds: []string{"n1"}, Timeout: 4 * time.Second, FewNodes: 4})
+	return w
+}
+
+// offer makes gets at a rate, and demands that each succeeds.
+func (w *warming) offer(rate int, lasts time.Duration) {
+	f, ends := w.fake, w.w.Now()+lasts
+	calls := sched.NewGroup(f.rt)
+	for ; f.w.Now() < ends; f.rt.Sleep(time.Second / time.Duration(rate)) {
+		calls.Go(func() {
+			began := f.w.Now()
+			_, err := f.r.Do(f.ctx, &pb.Request{Op: &pb.Request_Get{Get: &pb.Get{Keys: [][]byte{key(f.w.Rand.IntN(10 * len(f.routes)))}}}})
+			f.succeeds(err)
+			w.slowest = max(w.slowest, f.w.Now()-began)
+		})
+	}
+	calls.Wait()
+	for i, at := range w.cold[rate/100:] {
+		if at-w.cold[i] < time.Second {
+			w.warmAt = w.cold[i]
+		}
+	}
+	f.Logf("%d calls a second, at a round trip of about %v: %v", rate, w.roundTrip, w)
+}
+
+func TestBusyClientIsSoonWarm(t *testing.T) {
+	t.Parallel()
+	run(t, 1, 80_000, func(f *fake) {
+		w := f.newWarming(2 * time.Millisecond)
+		w.offer(1220, 4*time.Second)
+		f.require(w.warmAt < 2500*time.Millisecond && w.lookups < 200 && w.passed < 1400 && len(w.pairs) < w.passed*85/100, "%v", w)
+	})
+}
+
+func TestCallsWaitForConnectionsWhilePassingIsSlow(t *testing.T) {
+	t.Parallel()
+	run(t, 1, 3000, func(f *fake) {
+		w := f.newWarming(10 * time.Millisecond)
+		w.offer(1220, 200*time.Millisecond)
+		w.passDelay = 300 * time.Millisecond
+		w.offer(1220, 2*time.Second)
+		f.require(w.passed < 500 && w.slowest < time.Second, "%v", w)
+	})
+}
+
+func TestCallsArePassedOnAfterAllIfConnectionsAreSlower(t *testing.T) {
+	t.Parallel()
+	run(t, 1, 3000, func(f *fake) {
+		w := f.newWarming(10 * time.Millisecond)
+		w.offer(1220, 200*time.Millisecond)
+		w.passDelay, w.handshake = 300*time.Millisecond, time.Minute
+		w.offer(1220, time.Second)
+	})
+}
+
+func TestDistantClientDoesNotWaitForConnections(t *testing.T) {
+	t.Parallel()
+	run(t, 1, 3000, func(f *fake) {
+		w := f.newWarming(150 * time.Millisecond)
+		w.offer(200, 3*time.Second)
+		w.slowest = 0
+		w.offer(200, 2*time.Second)
+		f.require(w.slowest < 3*w.roundTrip, "%v", w)
+	})
+}
