@@ -98,11 +98,14 @@ type liveRestore struct {
 	backup  backupReader
 	digest  []byte
 	result  RestoredSpans
+	// partOps bounds the next part. It shrinks when a patch fails, and grows again.
+	partOps int
 	// began says that the call is in the audit log, and wrote that it has committed a transaction.
 	began, wrote bool
 }
 
 func (r *liveRestore) run(ctx context.Context) error {
+	r.partOps = r.partLimits().ops
 	err := r.open(ctx)
 	for err == nil && len(r.backup.spans) > 0 {
 		err = r.restorePart(ctx)

@@ -18,19 +18,23 @@ import (
 //   - The patch writes only the keys that a scan found to differ, on the condition that the part is unchanged since the scan.
 //   - The replacement deletes the part's spans and puts all its rows. It needs no condition, so no writer can starve it.
 //
-// The patch is tried first, since it adds the least history. A part is as large as a replacement can be.
+// A part is no larger than a replacement can be. But that is the last resort: its range records a span delete between every two rows,
+// and backups and repairs have to read all those. So a restore that takes several parts anyway first tries a smaller one.
 
 // patchTries is how often a part is scanned and patched before it is replaced.
-const patchTries = 2
+const patchTries = 3
 
-// partLimits bound the operations and bytes of a part's replacement, and the keys that it finds to delete.
-type partLimits struct{ ops, bytes, keys int }
+// errTrySmaller is the failure of a patch whose part can be halved.
+var errTrySmaller = errors.New("the part is too large or too busy to patch")
+
+// partLimits bound the operations and bytes of a part's replacement, and the keys that it finds to delete. A part of up to fewOps is not halved.
+type partLimits struct{ ops, fewOps, bytes, keys int }
 
 func (c *Client) partLimits() partLimits {
 	if c.rt != sched.Real { // so that the few keys of a simulation take every path
-		return partLimits{ops: 8, bytes: 1 << 20, keys: 10}
+		return partLimits{ops: 8, fewOps: 4, bytes: 1 << 20, keys: 10}
 	}
-	return partLimits{ops: MaxTxnOps, bytes: MaxTxnBytes - (MaxKey + 1), keys: 100_000} // its last span may be cut at a long key
+	return partLimits{ops: MaxTxnOps, fewOps: 100, bytes: MaxTxnBytes - (MaxKey + 1), keys: 100_000} // its last span may be cut at a long key
 }
 
 // part is the first keys that a restore has left to do.
@@ -40,9 +44,10 @@ type part struct {
 }
 
 // restorePart restores the next part, or in a preview only compares it.
-// If it learns that some of the keys are erased, it only drops those, since the part must then be measured again.
+// It returns early if the part has to be measured again, because some of its keys are erased or it has been halved.
 func (r *liveRestore) restorePart(ctx context.Context) error {
 	b, most := &r.backup, r.partLimits()
+	most.ops = r.partOps
 	if err := b.fill(ctx, most.ops, most.bytes); err != nil || len(b.spans) == 0 {
 		return err
 	}
@@ -62,12 +67,16 @@ func (r *liveRestore) restorePart(ctx context.Context) error {
 		}
 		if err == nil && !r.preview {
 			tries++
-			err = r.commitPart(ctx, p, &d, tries >= patchTries)
+			err = r.commitPart(ctx, p, &d, (end != nil || r.result.Parts > 0) && most.ops > most.fewOps, tries >= patchTries)
 		}
 		switch {
 		case err == nil:
 			b.skip(end)
+			r.partOps = min(r.partOps+r.partOps/4, r.partLimits().ops)
 			return r.advance(ctx, p, d)
+		case errors.Is(err, errTrySmaller):
+			r.partOps = max(r.partOps/2, most.fewOps)
+			return nil
 		case errors.Is(err, ErrErased): // since the backup was read
 			resp, listErr := r.ask(ctx, listErasures(0))
 			if b.leaveOut(keys.OfErasures(resp.GetErasures().GetErasures())) {
@@ -109,13 +118,20 @@ func (p part) replacement() (writes []Write) {
 	left := p.rows
 	for _, span := range p.spans {
 		if needsDelete(span, left) {
-			writes = append(writes, DeleteSpan(spanOf(span)))
+			writes = append(writes, deletionOf(span))
 		}
 		for ; len(left) > 0 && keys.Contains(span, left[0].Key); left = left[1:] {
 			writes = append(writes, Put(left[0].Key, left[0].Value))
 		}
 	}
 	return writes
+}
+
+func deletionOf(span *pb.Span) Write {
+	if keys.IsPoint(span) && keys.CheckKey(span.Start) == nil {
+		return Delete(span.Start)
+	}
+	return DeleteSpan(spanOf(span))
 }
 
 // difference is how a part's keys in the cluster differ from its rows.
@@ -169,14 +185,18 @@ func (d *difference) add(count *uint64, w Write, live Row) {
 }
 
 // commitPart writes a part, and sets d.At to a timestamp as of which it has the backup's rows.
-func (r *liveRestore) commitPart(ctx context.Context, p part, d *difference, lastTry bool) error {
+func (r *liveRestore) commitPart(ctx context.Context, p part, d *difference, mayHalve, lastTry bool) error {
 	if err := r.begin(ctx); err != nil || len(d.patch) == 0 {
 		return err
 	}
 	unchanged := each(p.spans, func(s *pb.Span) Condition { return Unchanged(spanOf(s), d.At) })
 	done, err := r.Txn(ctx, Txn{If: unchanged, Then: d.patch, Tag: r.result.Tag()})
 	// A patch is past a limit if it deletes very many keys, or its condition covers very many deleted ones.
-	replace := lastTry && errors.Is(err, ErrConditionFailed) || errors.Is(err, ErrLimit) || errors.Is(err, ErrTooOld)
+	raced, hopeless := errors.Is(err, ErrConditionFailed), errors.Is(err, ErrLimit) || errors.Is(err, ErrTooOld)
+	if mayHalve && (raced || hopeless) {
+		return errTrySmaller
+	}
+	replace := raced && lastTry || hopeless
 	if replace {
 		done, err = r.Txn(ctx, Txn{Then: p.replacement(), Tag: r.result.Tag()})
 	}

@@ -117,18 +117,18 @@ func (a *app) previewRestore(ctx context.Context, plan client.RestorePlan) (clie
 	case err != nil:
 		return r, adviseOnParts(err)
 	case r.Keys()+r.Unchanged == 0 && len(r.Erased) == 0:
-		return r, exitf(exitNotFound, "neither the cluster nor the backup as of %s has a key in %s", a.describe(r.AsOf), view.Spans(plan.Spans, shownSamples))
+		return r, exitf(exitNotFound, "neither the cluster nor the backup as of %s has a key in %s", a.describe(r.AsOf), view.AllSpans(plan.Spans))
 	case r.Parts == 0:
-		return r, exitf(exitErased, "there is nothing to restore, since these keys have been erased: %s", view.Spans(r.Erased, len(r.Erased)))
+		return r, exitf(exitErased, "there is nothing to restore, since these keys have been erased: %s", view.AllSpans(r.Erased))
 	case a.json:
 		return r, a.printJSON(restoredObject(r, object{"samples": result.Each(r.Samples, func(c client.Change) result.Key { return result.KeyOf(c.Key) })}))
 	}
-	a.printf("Restoring %s as of %s changes %s.", view.Spans(plan.Spans, shownSamples), a.describe(r.AsOf), describeRestored(r))
+	a.printf("Restoring %s as of %s changes %s.", view.AllSpans(plan.Spans), a.describe(r.AsOf), describeRestored(r))
 	if r.OtherCluster {
 		a.printf("The backup was taken of another cluster, not of this one.")
 	}
 	if r.Parts > 1 {
-		a.printf("It takes %s, and readers see each as it commits.", text.Count(r.Parts, "part"))
+		a.printf("It takes %s or more, and readers see each as it commits.", text.Count(r.Parts, "part"))
 	}
 	a.printUntouched(r)
 	a.printSamples(r.Samples, rewindStyle)
@@ -149,10 +149,10 @@ func describeRestored(r client.RestoredSpans) string {
 
 func (a *app) printUntouched(r client.RestoredSpans) {
 	if len(r.Left) > 0 {
-		a.printf("Left as they are: %s", view.Spans(r.Left, len(r.Left)))
+		a.printf("Left as they are: %s", view.AllSpans(r.Left))
 	}
 	if len(r.Erased) > 0 {
-		a.printf("Erased, and so not restored: %s", view.Spans(r.Erased, len(r.Erased)))
+		a.printf("Erased, and so not restored: %s", view.AllSpans(r.Erased))
 	}
 }
 

@@ -74,8 +74,12 @@ func TestLiveRestoreIsNotStarved(t *testing.T) {
 				}
 			})
 		}
-		for range 4 {
-			job := r.newRestore(tenantKeys, true)
+		for i := range 8 {
+			spans, inParts := []client.Span{r.anyTenant()}, i%4 == 0
+			if inParts {
+				spans = tenantKeys
+			}
+			job := r.newRestore(spans, inParts)
 			if r.try(context.Background(), c.admin, job); job.err != nil {
 				c.fail("scenario", "the restore ended in %v", job.err)
 			}
