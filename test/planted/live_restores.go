@@ -12,7 +12,7 @@ func init() {
 		{name: "live restore: an erasure during it is not looked up", scenario: erasure, edits: []edit{
 			{"../client.restorePart", "errors.Is(err, ErrErased)", "false"},
 		}},
-		{name: "live restore: too much goes in parts unasked", scenario: storm, edits: []edit{
+		{name: "live restore: too much goes in parts unasked", scenario: "TestLiveRestoreGoesInPartsOnlyIfToldTo", edits: []edit{
 			{"../client.restorePart", "!r.plan.InParts", "false"},
 		}},
 		{name: "live restore: it resumes from the start", scenario: "TestLiveRestoreResumesAfterItsLastPart", edits: []edit{

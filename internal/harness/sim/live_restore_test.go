@@ -62,30 +62,43 @@ func TestLiveRestoresInAStorm(t *testing.T) {
 	}
 }
 
-// Each patch fails, since the writers never pause.
+// Patches fail, since the writers never pause. Some keep writing a key that the backups lack.
 func TestLiveRestoreIsNotStarved(t *testing.T) {
 	play(t, calm(3), func(c *cluster) {
 		r, writers, stopped := c.newRestorers(), sched.NewGroup(c.driver), false
-		for range 3 {
+		const fresh = "t/0/new"
+		r.keys = append(r.keys, fresh)
+		for i := range 4 {
 			a := c.newActor()
 			writers.Go(func() {
 				for !stopped {
-					r.write(a)
+					if i%2 == 0 {
+						r.write(a)
+					} else {
+						_, _ = a.client.Put(context.Background(), []byte(fresh), []byte("1"))
+					}
 				}
 			})
 		}
-		for i := range 8 {
-			spans, inParts := []client.Span{r.anyTenant()}, i%4 == 0
-			if inParts {
-				spans = tenantKeys
-			}
-			job := r.newRestore(spans, inParts)
+		for _, job := range []*liveRestore{r.newRestore([]client.Span{client.Prefix([]byte("t/0/"))}, false), r.newRestore(tenantKeys, true)} {
 			if r.try(context.Background(), c.admin, job); job.err != nil {
 				c.fail("scenario", "the restore ended in %v", job.err)
 			}
 		}
 		stopped = true
 		writers.Wait()
+		r.end()
+	})
+}
+
+func TestLiveRestoreGoesInPartsOnlyIfToldTo(t *testing.T) {
+	play(t, calm(3), func(c *cluster) {
+		r := c.newRestorers()
+		job := r.newRestore(tenantKeys, false)
+		r.mustWrite(client.DeleteSpan(tenantKeys[0]))
+		if r.try(context.Background(), c.admin, job); !errors.Is(job.err, client.ErrNeedsParts) {
+			c.fail(liveRestoreRule, "too large a restore ended in %v", job.err)
+		}
 		r.end()
 	})
 }

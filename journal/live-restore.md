@@ -1,0 +1,54 @@
+# Restoring some spans into a running cluster
+
+## The problem
+
+Damage that was noticed after the retention window could be mended only by restoring a whole second cluster, exporting from it and importing. For one tenant of a 40 TB cluster that is absurd, and an import is not atomic and deletes nothing.
+The restore had to appear at one timestamp, be exact under concurrent writers, never revive an erased key, and be possible to take back. It also had to add as little protocol as it could.
+
+## The options
+
+| Option | Verdict |
+|---|---|
+| A job that fences the spans, logs sorted runs at one timestamp, and decides, as a rewind does | Not built. It is atomic at any size, but needs a new kind of lock, an abort that removes versions and mends the index, and rules for splits, snapshots, feeds and backups. The spans would also wait for as long as the data takes to load. |
+| One transaction of the differences, on the condition that the spans are unchanged | Exact, and adds the least history. A steady writer starves it. |
+| One transaction that deletes the spans and puts every row | Exact, and cannot be starved. It rewrites keys that were right, and see below for its other cost. |
+| Freeze the spans, then write the differences | Not built. Writers get errors instead of a short wait, and no filter can choose every writer but one. |
+| The second, falling back on the third | Chosen. |
+
+So the write path has nothing new. Feeds, backups, rewinds, erasures, freezes and rights treat a restore as the transaction that it is. An erasure that races with it is safe because no transaction can write an erased key.
+What is new is a way for nodes to read a backup's rows for a client, and a small record for the audit log and for resuming.
+
+The limit of 10,000 keys counts the backup's rows, and not the differences. Counting differences would admit far larger spans, but only while they are quiet, and only after reading all of them.
+A limit that depends on traffic cannot be previewed. This one refuses 500,000 keys in 31 to 64 ms.
+
+## Reading the backup
+
+A backup has a version for every change, including those of rewinds and span deletes. So a row is its key's newest version up to the moment in any file, and no engine is needed.
+A merge of iterators would hold a block of each of a day's 1,440 increments. The node instead adds files in any order, and drops its highest keys whenever it has over 4 MiB.
+The client carries the list of files from one request to the next, so nodes keep no state, and the manifests are read once.
+
+## A wrong guess: that the fallback is cheap
+
+The first version, 9c41ead9, replaced a part of 10,000 keys after two failed patches. But a transaction's span delete is recorded without the keys that it also puts, so that was 10,001 pieces. Each page of a backup or a plan reads all of its range's pieces.
+
+These are single runs on a busy machine, with 300,000 keys in one range and about 1,500 random writes a second.
+
+| | Replace after two tries | Halve the part, and replace only at 100 keys |
+|---|---|---|
+| Keys that differed | 5,059 | 4,755 |
+| Versions written | 44,409 | 4,755 |
+| The command, with its preview | 2.4 s | 1.7 s |
+| Taking it back | 0.99 s | 0.20 s |
+| The next full backup, which took 0.29 s with no restore | 2.4 s | 0.28 s |
+
+Only four parts were replaced there, so a large busy range would have made backups crawl for a whole window. Halving works well because it halves both the keys that can conflict and the time in which they can.
+A part grows again by a quarter after each success. A restore that is a single transaction is never halved, so it can still leave 10,000 pieces, once.
+
+## What is left
+
+Parts go one after another, at about 100,000 keys a second; [the manual](../docs/live-restore.md#speed) has the runs. Writing several at once has not been tried, and would need a record of spans in place of one key.
+
+## Checks
+
+The simulator's restorers pick moments that they once scanned, some of which only the backups still have, and compare every part as of its timestamp with that scan.
+A restore whose caller heard no answer is found by its tag in the history, and must be whole too. Seven planted faults are each caught on the first seed.
