@@ -5,9 +5,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"github.com/ebbkv/ebb/internal/base/pb"
-	"github.com/ebbkv/ebb/internal/base/sched"
 )
 
 // A connection costs each end as much as a dozen calls, and a deploy starts thousands of clients that each need hundreds.
@@ -15,9 +12,6 @@ import (
 // calls are at first passed on by a node that it already has a connection to, as a relay does for one that is out of reach
 // (relay.go), with the same guarantees. Now and then it greets the node that such a call is for, and from then on sends to
 // it directly. The nodes that it needs most are thus soon connected, and its handshakes cost about as much as the passing on.
-//
-// A call that is passed on costs the nodes up to three times the packets, which a busy cluster may not have room for. So once such
-// calls are slow, only a few may be under way. The others wait for their own connections, and meanwhile cost nothing.
 
 const (
 	// linkLife is how long after a node's last answer its connection is counted on. The transport keeps an idle one for longer.
@@ -27,10 +21,6 @@ const (
 	callsPerGreeting, savedGreetings = 8, 16
 	// maxPasses is how many nodes may fail to pass a call on before it is sent directly.
 	maxPasses = 2
-	// A node is also greeted if a call that is passed on to it has had no answer for passPatience, but only one each suspectEvery.
-	passPatience, suspectEvery = 100 * time.Millisecond, time.Second
-	// A round trip later that call is slow. For slowSpell, calls beyond slowPasses then wait for up to longestLinkWait.
-	slowSpell, slowPasses, longestLinkWait = time.Second, 8, 3 * time.Second
 	// Nodes fall into passGroups groups by their ids, and a call is passed on within its node's group if it can be. Otherwise
 	// every node would have to connect to every other, and send each such call in a packet of its own.
 	passGroups = 16
@@ -52,6 +42,8 @@ type links struct {
 	byNode sync.Map
 	// earned counts the calls that have not been spent on a greeting, and passing those that are being passed on.
 	earned, passing atomic.Int64
+	// window limits the latter.
+	window throttle
 	// connected has a node of each group that has lately answered, or 0.
 	connected [passGroups]atomic.Uint32
 	// nextSuspect and slowUntil are on the monotonic clock.
@@ -71,13 +63,18 @@ func (r *Router) link(node uint32) *link {
 	return l.(*link)
 }
 
+func (r *Router) isConnected(l *link) bool {
+	answered := l.answered.Load()
+	return answered != 0 && time.Duration(r.heard.Load()-answered) < linkLife
+}
+
 // passer returns the node that is to pass the call's next try on to another, or zero if the try should be sent as usual.
 func (c *call) passer(node uint32, l *link) (via target) {
-	r, answered := c.r, l.answered.Load()
+	r := c.r
 	if r.links.earned.Load() < callsPerGreeting*savedGreetings { // so a connected client's calls share no cache line
 		r.links.earned.Add(1)
 	}
-	if answered != 0 && time.Duration(r.heard.Load()-answered) < linkLife || !r.hasManyNodes() || c.passes >= maxPasses || !c.isSmall() || r.hasDetour(node) {
+	if r.isConnected(l) || !r.hasManyNodes() || c.passes >= maxPasses || !c.isSmall() || r.hasDetour(node) {
 		return target{}
 	}
 	for via = range r.connectedNodes(uint64(node)) {
@@ -94,21 +91,6 @@ func (c *call) passer(node uint32, l *link) (via target) {
 		r.links.earned.Add(-callsPerGreeting)
 	}
 	return via
-}
-
-// awaitLink waits for a node to be greeted if too many calls are being passed on, and reports whether it has waited.
-// A call does that once, and keeps half of its time for being passed on after all.
-func (c *call) awaitLink(node uint32) bool {
-	r := c.r
-	if c.awaitedLink || r.links.passing.Load() < slowPasses || int64(r.rt.Mono()) >= r.links.slowUntil.Load() {
-		return false
-	}
-	c.bound()
-	ended := r.rt.NewSignal()
-	r.greetSoon(node, ended)
-	ended.Wait(c.ctx, min(r.rt.Remaining(c.ctx)/2, longestLinkWait))
-	c.awaitedLink = true
-	return true
 }
 
 // connectedNodes yields some of the nodes that have lately answered, from the group of the node first.
@@ -139,36 +121,6 @@ func (r *Router) noteAnswer(node uint32, l *link) {
 	if now := r.heard.Load(); l.answered.Load() == 0 || time.Duration(now-l.answered.Load()) > time.Second || slot.Load() == 0 {
 		l.answered.Store(now)
 		slot.Store(node)
-	}
-}
-
-// awaitPassed is await for a try that another node passes on. If its node has died, the router must find that out for itself,
-// which takes as long as it takes the other node. So it starts early.
-func (c *call) awaitPassed(node uint32, answer sched.Signal) bool {
-	r := c.r
-	r.links.passing.Add(1)
-	defer r.links.passing.Add(-1)
-	if answer.Wait(c.ctx, passPatience) {
-		return true
-	}
-	if now, next := r.rt.Mono(), r.links.nextSuspect.Load(); int64(now) >= next && r.links.nextSuspect.CompareAndSwap(next, int64(now+suspectEvery)) {
-		r.greetNow(node, 0)
-	}
-	if quickest := time.Duration(r.congestion.quickest.least.Load()); quickest != 0 { // or the client may only be far away
-		if answer.Wait(c.ctx, min(quickest, farthest)) {
-			return true
-		}
-		r.links.slowUntil.Store(int64(r.rt.Mono() + slowSpell))
-	}
-	return answer.Wait(c.ctx, sched.Forever)
-}
-
-// passingFailed follows a try that was to be passed on, and may not have reached its node.
-func (c *call) passingFailed(via target, resp *pb.Response) {
-	if c.sameNode, c.passes = true, c.passes+1; resp.Clock != 0 { // via has answered, so it is no use to ask another
-		c.passes = maxPasses
-	} else {
-		c.r.forget(via.node)
 	}
 }
 

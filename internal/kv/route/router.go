@@ -109,6 +109,8 @@ func New(cfg Config) *Router {
 		r.clock = new(highest)
 	}
 	r.congestion.window.init(r.rt, windowAge)
+	r.links.window.init(r.rt, inFlightAge)
+	r.links.window.setLimit(firstPasses)
 	r.identifying = sched.NewMutex(r.rt)
 	r.misses.r, r.misses.serve = r, r.misses.findMissing
 	r.repairs.r, r.repairs.serve = r, r.repairs.repair

@@ -263,17 +263,15 @@ func (c *call) tryInTurn(node uint32, timeout time.Duration, outdated func() boo
 	if timeout == 0 {
 		return refusal
 	}
-	via := c.passer(node, l)
-	if via != (target{}) && c.awaitLink(node) {
-		t.leave(p, nil)
-		return nil
+	if via := c.passer(node, l); via != (target{}) {
+		resp := c.tryPassed(node, via, timeout, func() bool { return c.r.isConnected(l) || outdated() })
+		t.leave(p, resp)
+		return resp
 	}
-	resp := c.tryVia(target{node: node}, via, timeout)
+	resp := c.try(target{node: node}, timeout)
 	t.leave(p, resp)
-	switch direct := via == (target{}); {
-	case !direct && lostTouch(resp, true):
-		c.passingFailed(via, resp)
-	case !direct || c.r.cfg.FewNodes == 0:
+	switch {
+	case c.r.cfg.FewNodes == 0:
 	case resp.Clock == 0:
 		c.r.forget(node)
 	case !c.r.hasDetour(node):
