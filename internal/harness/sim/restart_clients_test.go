@@ -1,0 +1,34 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/ebbkv/ebb/client"
+)
+
+// BenchmarkClientsRestart replaces every client while the network has only a third more room than it needs. Each client calls
+// each node four times a second, as in the goal's cluster. Run it with -benchtime 1x -v -fleet-nodes 48.
+func BenchmarkClientsRestart(b *testing.B) {
+	const clients, longest = 48, 12
+	for b.Loop() {
+		inFleet(b, *fleetNodes, 100, 0, func(f *fleet) {
+			c := &crowd{f: f, clients: make([]*client.Client, clients)}
+			c.restart()
+			f.driver.Go(func() { c.offer(float64(4 * clients * f.nodes)) })
+			caps := f.capPackets()
+			for address := range caps.each { // two packets a call, however warm the first clients were
+				caps.each[address] = time.Second / (2 * 4 * clients)
+			}
+			caps.headroom = 1.33
+			c.restart()
+			for second := 1; second <= longest && (second == 1 || c.slow >= c.prompt/100); second++ {
+				c.prompt, c.slow = 0, 0
+				f.driver.Sleep(time.Second)
+				b.Logf("second %d: %d calls were prompt and %d slow, %d have failed, and the longest queue is %d ms", second, c.prompt, c.slow, c.failed, slices.Max(caps.queues()))
+			}
+			c.stopped = true
+		})
+	}
+}
