@@ -28,6 +28,8 @@ type CutTransaction struct {
 	Keys        [][]byte
 	// Aborted encloses the writes that it had prepared in sound ranges, and that may have been dropped with their locks.
 	Aborted []Span
+	// MayBeErased says that keys have been erased since the gap began. The writes that it lacks may be to those, and not lost.
+	MayBeErased bool
 }
 
 // CutOptions adjusts CutTransactions.
@@ -67,6 +69,7 @@ func (c *Client) CutTransactions(ctx context.Context, r Recovery, opts CutOption
 		if len(r.Ranges) == 0 {
 			return
 		}
+		ctx, erased := WatchErased(ctx)
 		stranded := strandedIn(r.record)
 		cuts, err := c.findCuts(ctx, r, opts, stranded)
 		if err == nil {
@@ -76,14 +79,15 @@ func (c *Client) CutTransactions(ctx context.Context, r Recovery, opts CutOption
 			yield(CutTransaction{}, failure(ctx, err))
 			return
 		}
+		unsure := len(erased()) > 0
 		for _, t := range cuts {
-			if t.Kept < t.Total && !yield(*t, nil) {
+			if t.MayBeErased = unsure; t.Kept < t.Total && !yield(*t, nil) {
 				return
 			}
 		}
 		for _, l := range r.record.Stranded {
 			by := sender{l.Client, l.Sequence}
-			if stranded[by] != nil && !yield(CutTransaction{At: Timestamp(l.Stamp), Tag: l.Tag, User: l.User, Aborted: stranded[by]}, nil) {
+			if stranded[by] != nil && !yield(CutTransaction{At: Timestamp(l.Stamp), Tag: l.Tag, User: l.User, Aborted: stranded[by], MayBeErased: unsure}, nil) {
 				return
 			}
 			delete(stranded, by)

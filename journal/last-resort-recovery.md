@@ -108,5 +108,5 @@ These are from reasoning, and none has been shown.
 - If a second loss takes the record of an unfinished recovery, its gaps are found again, but not its list of stranded transactions. Those that kept some writes are still listed as cut.
 - A lagging replica that missed a split is removed by its sound left half in the ordinary way, even if it was the last copy of the right half.
 - A coordinator that has a lost decision in memory could still deliver it to a range that was down during the survey.
-- The search for cut transactions does not see a lost span delete that found no key, and takes a transaction with an erased key for cut.
+- The search for cut transactions does not see a lost span delete that found no key. Nor can it tell a lost write from an erased one, so after an erasure it lists such a transaction as "cut or erased". Counting the hidden versions would have put their keys in the pages' bounds.
 - The usual simulator checker and the black-box test allow no lost write, so recoveries run only in their own scenario.

@@ -231,15 +231,19 @@ func (a *app) printCut(t client.CutTransaction) error {
 	for _, span := range t.Aborted {
 		aborted, spans = append(aborted, formatSpan(span)), append(spans, result.SpanOf(span))
 	}
+	orErased := ""
+	if t.MayBeErased {
+		orErased = " or erased"
+	}
 	switch {
 	case a.json && t.Kept > 0:
-		return a.printJSON(object{"cut": t.ID.String(), "at": t.At, "tag": t.Tag, "user": t.User, "kept": t.Kept, "total": t.Total, "quoted_keys": kept, "aborted": spans})
+		return a.printJSON(object{"cut": t.ID.String(), "at": t.At, "tag": t.Tag, "user": t.User, "kept": t.Kept, "total": t.Total, "quoted_keys": kept, "aborted": spans, "may_be_erased": t.MayBeErased})
 	case a.json:
-		return a.printJSON(object{"at": t.At, "tag": t.Tag, "user": t.User, "kept": 0, "aborted": spans})
+		return a.printJSON(object{"at": t.At, "tag": t.Tag, "user": t.User, "kept": 0, "aborted": spans, "may_be_erased": t.MayBeErased})
 	case t.Kept > 0:
-		a.printf("Cut: transaction %s (tag %q) has %d of its %d writes, to %s", t.ID, t.Tag, t.Kept, t.Total, strings.Join(kept, ", "))
+		a.printf("Cut%s: transaction %s (tag %q) has %d of its %d writes, to %s", orErased, t.ID, t.Tag, t.Kept, t.Total, strings.Join(kept, ", "))
 	default:
-		a.printf("Aborted, though it may have been acknowledged: a transaction of %s (tag %q) that had locked %s", a.showTime(t.At), t.Tag, strings.Join(aborted, ", "))
+		a.printf("Aborted%s, though it may have been acknowledged: a transaction of %s (tag %q) that had locked %s", orErased, a.showTime(t.At), t.Tag, strings.Join(aborted, ", "))
 	}
 	return nil
 }

@@ -192,3 +192,22 @@ func TestRecoveryThatNoNodeTakesEndsWithTheClientsTimeout(t *testing.T) {
 		l.check(l.world.Now()-began < time.Minute, "it took %v", l.world.Now()-began)
 	})
 }
+
+// The transaction is whole, but the search cannot see one of its writes.
+func TestRecoveryDoesNotCallAnErasedWriteLost(t *testing.T) {
+	inLab(t, func(l *lab) {
+		_, c := l.cluster(7, client.Settings{}, "a", "b", "c")
+		dead, sound := l.deadAndSound(c)
+		l.stop(l.machinesOf(dead.Voters[:2])...)
+		l.driver.Sleep(5 * time.Second)
+		kept, erased := []byte(string(sound.Span.Start)+"/kept"), []byte(string(sound.Span.Start)+"/erased")
+		_, err := c.Txn(ctx, client.Txn{Then: []client.Write{client.Put(kept, nil), client.Put(erased, nil)}})
+		l.must(err)
+		r := l.recover(c, client.RecoverOptions{Lost: dead.Voters[:2]})
+		l.check(len(l.cuts(c, r)) == 0, "these are cut: %+v", l.cuts(c, r))
+		_, err = c.Erase(ctx, []client.Span{client.Key(erased)}, "asked")
+		l.must(err)
+		cuts := l.cuts(c, r)
+		l.check(len(cuts) == 1 && cuts[0].MayBeErased, "after the erasure, these are cut: %+v", cuts)
+	})
+}
