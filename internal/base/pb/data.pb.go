@@ -2787,8 +2787,8 @@ type ChainsQuery struct {
 	// If slice_up_to is set, the page has only the census, and only of the writes in (slice_after, slice_up_to]. None is marked as held.
 	SliceAfter int64 `protobuf:"varint,320,opt,name=slice_after,json=sliceAfter,proto3" json:"slice_after,omitempty"`
 	SliceUpTo  int64 `protobuf:"varint,321,opt,name=slice_up_to,json=sliceUpTo,proto3" json:"slice_up_to,omitempty"`
-	// If set, the slice has only the writes that were made at these timestamps. They are sorted.
-	SliceTimes []int64 `protobuf:"varint,325,rep,packed,name=slice_times,json=sliceTimes,proto3" json:"slice_times,omitempty"`
+	// If set, the slice has only the writes that were made at these timestamps. They are packed by chain.PackTimes.
+	SliceTimes []byte `protobuf:"bytes,650,opt,name=slice_times,json=sliceTimes,proto3" json:"slice_times,omitempty"`
 	// If set, a page with more writes than this may leave them out of its census, if slices of them would be cheap to read.
 	CensusLimit uint64 `protobuf:"varint,322,opt,name=census_limit,json=censusLimit,proto3" json:"census_limit,omitempty"`
 	// The page may be empty, and have PageResult.cuts instead.
@@ -2943,7 +2943,7 @@ func (x *ChainsQuery) GetSliceUpTo() int64 {
 	return 0
 }
 
-func (x *ChainsQuery) GetSliceTimes() []int64 {
+func (x *ChainsQuery) GetSliceTimes() []byte {
 	if x != nil {
 		return x.SliceTimes
 	}
@@ -3051,7 +3051,9 @@ type Census struct {
 	// The timestamps of about one of them in chain.SampleEvery, in no order.
 	Samples []int64 `protobuf:"varint,323,rep,packed,name=samples,proto3" json:"samples,omitempty"`
 	// They are more than ChainsQuery.census_limit, so writes, alone, concerned and returning are left empty.
-	Omitted       bool `protobuf:"varint,324,opt,name=omitted,proto3" json:"omitted,omitempty"`
+	Omitted bool `protobuf:"varint,324,opt,name=omitted,proto3" json:"omitted,omitempty"`
+	// With ChainsQuery.census_limit: the chain.Checksum of all the writes that count, unless it is void.
+	Checksum      []byte `protobuf:"bytes,650,opt,name=checksum,proto3" json:"checksum,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3154,6 +3156,13 @@ func (x *Census) GetOmitted() bool {
 		return x.Omitted
 	}
 	return false
+}
+
+func (x *Census) GetChecksum() []byte {
+	if x != nil {
+		return x.Checksum
+	}
+	return nil
 }
 
 // ActivityQuery counts the versions written after from, in buckets of width microseconds, by tag and in no order.
@@ -4665,7 +4674,7 @@ const file_data_proto_rawDesc = "" +
 	"held_after\x18\x04 \x01(\x03R\theldAfter\"E\n" +
 	"\vVacantQuery\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x03R\x04from\x12\"\n" +
-	"\fspan_deletes\x18\x96\x01 \x01(\bR\vspanDeletes\"\xfb\x04\n" +
+	"\fspan_deletes\x18\x96\x01 \x01(\bR\vspanDeletes\"\x83\x05\n" +
 	"\vChainsQuery\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\x03R\x02to\x12 \n" +
 	"\x04rule\x18\x02 \x01(\v2\f.ebb.v1.RuleR\x04rule\x12\x14\n" +
@@ -4685,15 +4694,15 @@ const file_data_proto_rawDesc = "" +
 	"\vslice_after\x18\xc0\x02 \x01(\x03R\n" +
 	"sliceAfter\x12\x1f\n" +
 	"\vslice_up_to\x18\xc1\x02 \x01(\x03R\tsliceUpTo\x12 \n" +
-	"\vslice_times\x18\xc5\x02 \x03(\x03R\n" +
+	"\vslice_times\x18\x8a\x05 \x01(\fR\n" +
 	"sliceTimes\x12\"\n" +
 	"\fcensus_limit\x18\xc2\x02 \x01(\x04R\vcensusLimit\x12\x18\n" +
 	"\amay_cut\x18\xc6\x02 \x01(\bR\x06mayCut\x12\x1c\n" +
 	"\tfold_adds\x18\xc3\x02 \x01(\bR\bfoldAdds\x12\x1c\n" +
-	"\topen_adds\x18\xc4\x02 \x01(\bR\bopenAdds\";\n" +
+	"\topen_adds\x18\xc4\x02 \x01(\bR\bopenAddsJ\x06\b\xc5\x02\x10\xc6\x02\";\n" +
 	"\aUndated\x12\x1a\n" +
 	"\bswitched\x18\x01 \x03(\x03R\bswitched\x12\x14\n" +
-	"\x05chain\x18\x02 \x01(\fR\x05chain\"\xae\x02\n" +
+	"\x05chain\x18\x02 \x01(\fR\x05chain\"\xcb\x02\n" +
 	"\x06Census\x12\x16\n" +
 	"\x06writes\x18\x01 \x01(\fR\x06writes\x12\x14\n" +
 	"\x05alone\x18\x02 \x03(\aR\x05alone\x12\x1c\n" +
@@ -4705,7 +4714,8 @@ const file_data_proto_rawDesc = "" +
 	"\rfirst_entered\x18\xc1\x02 \x01(\x03R\ffirstEntered\x12\"\n" +
 	"\flast_entered\x18\xc2\x02 \x01(\x03R\vlastEntered\x12\x19\n" +
 	"\asamples\x18\xc3\x02 \x03(\x03R\asamples\x12\x19\n" +
-	"\aomitted\x18\xc4\x02 \x01(\bR\aomitted\"e\n" +
+	"\aomitted\x18\xc4\x02 \x01(\bR\aomitted\x12\x1b\n" +
+	"\bchecksum\x18\x8a\x05 \x01(\fR\bchecksum\"e\n" +
 	"\rActivityQuery\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x03R\x04from\x12\x14\n" +
 	"\x05width\x18\x02 \x01(\x03R\x05width\x12\x10\n" +

@@ -23,8 +23,9 @@ import (
 type census struct {
 	// slices tile all time, in order.
 	slices []*slice
-	// alone has the writes that are transactions by themselves, unless a slice has counted them. They need no entries.
-	alone totals
+	// unsliced has the transactions that are in no slice's totals: those that a checksum has counted, and the writes that are
+	// transactions by themselves and came with their pages.
+	unsliced totals
 	// lastChosen is when the last transaction was made that the rewind sets out to take back.
 	lastChosen int64
 	// sieved is what sieve last returned, and sievedSums of how many transactions.
@@ -48,7 +49,7 @@ type slice struct {
 
 // others are the short transactions of a summed slice that have no entry. None is an exception.
 type others struct {
-	// leaving leaves out those with chain.Returning.
+	// leaving leaves out those with chain.Returning. For an undo, which needs neither number, short may be too high and leaving too low.
 	short, leaving         uint64
 	whenShort, whenLeaving period
 }
@@ -89,7 +90,7 @@ func (c *census) endOfWrites(from int64, writes uint64) int64 {
 }
 
 func (c *census) totals() totals {
-	sum := c.alone
+	sum := c.unsliced
 	for _, s := range c.slices {
 		if sum.add(s.totals); s.others != nil {
 			sum.short += int(s.others.short)

@@ -28,10 +28,10 @@ type counting struct {
 	*Env
 	req   *pb.CountSlice
 	table *table
-	// wanted has the fingerprints of the wanted transactions, which all pass the sieve. times has their timestamps in order, if only those count.
+	// wanted has the fingerprints of the wanted transactions, which all pass the sieve. times has their timestamps packed, if only those count.
 	wanted map[uint32]bool
 	sieve  sieve
-	times  []int64
+	times  []byte
 
 	// mu guards the rest.
 	mu     sync.Mutex
@@ -48,7 +48,7 @@ func (e *Env) count(ctx context.Context, req *pb.CountSlice) (*counting, error) 
 		c.sieve.add(txn)
 	}
 	if req.OnlyWanted {
-		c.times = slices.Compact(slices.Sorted(slices.Values(req.WantedTimes)))
+		c.times = chain.PackTimes(slices.Sorted(slices.Values(req.WantedTimes)))
 	} else {
 		c.table.reserve(int(min(req.Writes, e.mostSliceWrites()) / usualWrites))
 	}

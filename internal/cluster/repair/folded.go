@@ -100,7 +100,7 @@ func (p *Plan) fetchAdds(ctx context.Context) error {
 		if slices.Sort(times); len(times) == 0 {
 			return nil
 		}
-		q := &pb.ChainsQuery{To: p.To, Rule: p.Rule, OpenAdds: true, SliceAfter: times[0] - 1, SliceUpTo: times[len(times)-1], SliceTimes: slices.Compact(times)}
+		q := &pb.ChainsQuery{To: p.To, Rule: p.Rule, OpenAdds: true, SliceAfter: times[0] - 1, SliceUpTo: times[len(times)-1], SliceTimes: chain.PackTimes(times)}
 		return p.readFolded(ctx, Reading{stretches[i], p.firstRead}, q, func(page *chain.Page) error {
 			p.takeAdds(page, fresh)
 			return nil

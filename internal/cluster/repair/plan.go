@@ -9,8 +9,8 @@
 //	acct/1      bad add (A) ── bad add (C)        adds build on nothing, so C is taken back
 //
 // Each range finds in its index the keys that the rewind concerns, and reads their chains. Nearly all are inert, like
-// acct/1, and of those only a census is taken: enough to count the transactions, and to know where each wrote. Many nodes
-// share that work, in slices of time. A Plan turns the other chains into a graph with a node for each transaction and an edge for each "if this is an
+// acct/1, and of those only a census is taken: enough to count the transactions, and to know where each wrote. A checksum
+// usually gives the count, and otherwise many nodes share the work, in slices of time. A Plan turns the other chains into a graph with a node for each transaction and an edge for each "if this is an
 // exception, so is that". The exceptions are what can be reached from the writes that stay whatever happens.
 // Later writes only add to the graph, so a plan follows live traffic at the cost of that traffic, and the last
 // step, inside the rewind's fence, is short however large the damage is.
@@ -105,7 +105,7 @@ type Limits struct {
 var (
 	NodeLimits = Limits{
 		PieceBytes: 256 << 10, LastBytes: 128 << 10, ListingLength: 8192, ListingBytes: 12 << 20, MaxUntold: 10_000, FewRanges: 512,
-		CensusWrites: 1024, GivenBytes: 1 << 30, SliceWrites: 64 << 10, LookUps: 1024,
+		CensusWrites: 1024, GivenBytes: 1 << 30, SliceWrites: 64 << 10, LookUps: 16 << 10,
 	}
 	SmallLimits = Limits{
 		PieceBytes: 32, LastBytes: 200, ListingLength: 16, ListingBytes: 1 << 10, MaxUntold: 4, FewRanges: 3,

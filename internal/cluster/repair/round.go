@@ -17,8 +17,8 @@ import (
 // A page brings its census along if that is small, or if the range could not cheaply find it again. Otherwise it says only
 // how many writes it has, and when.
 //
-// A round with few writes is counted here, in the census's last slice. A larger one is cut into slices, and each is counted
-// by some node. That node is given the slice's share of the censuses that came along, and reads the rest from the ranges.
+// A round with few writes is counted here, in the census's last slice. A larger one is cut into slices. Its checksum usually
+// gives the totals, and otherwise each slice is counted by some node. That node is given the slice's share of the censuses that came along, and reads the rest from the ranges.
 type round struct {
 	since, at int64
 	sources   []*source
@@ -28,6 +28,9 @@ type round struct {
 	sent int64
 	// helpers lead the ranges of the other parts.
 	helpers []uint32
+	// checksum is that of all its writes. summedWhole says that it has given the totals, so the slices have none of their own.
+	checksum    chain.Checksum
+	summedWhole bool
 }
 
 // source is one reading of some spans, and the parts in which it found writes that count.
@@ -85,6 +88,8 @@ func (p *Plan) gather(part *part, s *source, c *pb.Census) error {
 	if p.located += censusBytes(c); p.round == nil {
 		return p.countWhole(part)
 	}
+	p.round.checksum.Merge(c.Checksum, c.Entered)
+	c.Checksum = nil
 	// Reading a census again may be slow, but it is better than having no room for the plan.
 	s.parts, p.round.sent = append(s.parts, part), p.round.sent+censusBytes(c)
 	if !s.spanDeletes && p.round.sent > min(p.env.Memory/3, p.env.GivenBytes) {
@@ -103,8 +108,11 @@ func (p *Plan) omit(part *part) {
 }
 
 // keepAlone counts a part's writes that are transactions by themselves. A census has no times for those, so they are in no slice.
-func (p *Plan) keepAlone(part *part) {
-	p.census.alone.add(totals{concerned: part.census.Concerned, returning: part.census.Returning})
+// counted says that the totals have them already.
+func (p *Plan) keepAlone(part *part, counted bool) {
+	if !counted {
+		p.census.unsliced.add(totals{concerned: part.census.Concerned, returning: part.census.Returning})
+	}
 	p.addPrints(part, part.census.Alone)
 }
 
@@ -124,7 +132,7 @@ func (p *Plan) dropCensus(part *part) {
 // countWhole counts a part in the census's last slice, and keeps a fingerprint of every write.
 func (p *Plan) countWhole(part *part) error {
 	defer p.dropCensus(part)
-	p.keepAlone(part)
+	p.keepAlone(part, false)
 	prints := make([]uint32, 0, part.entered)
 	err := p.census.open().take(part.census.Writes, p.To, func(writes []chain.Counted) []chain.Counted {
 		for i := range writes {
@@ -169,10 +177,33 @@ func (p *Plan) endRound(ctx context.Context, r *round) error {
 	}
 	cut := r.cut(all, packed, int((packed+size-1)/size))
 	p.census.cut(cut)
+	r.summedWhole = p.sumWhole(r, all, cut)
 	if err := p.deal(r, all, cut); err != nil {
 		return err
+	} else if r.summedWhole {
+		return p.recharge(ctx)
 	}
 	return p.sumSlices(ctx, r, cut)
+}
+
+// sumWhole reports whether it has summed a round by its checksum. That cannot say when the short transactions were made, and a
+// repair is refused for them or must name them. An undo only has to know that there may be some in a slice.
+func (p *Plan) sumWhole(r *round, parts []*part, cut []*slice) bool {
+	txns, shown := r.checksum.Transactions()
+	if r.checksum = (chain.Checksum{}); !shown || txns.Short > 0 && (p.Rule.GetUndoes() == 0 || txns.Short < txns.All) {
+		return false
+	}
+	var when period
+	for _, part := range parts {
+		when.include(part.when)
+	}
+	for _, s := range cut {
+		if s.others = new(others); txns.Short > 0 && when.meets(s.after, s.upTo) {
+			s.others.short, s.others.whenShort = txns.Short, period{max(when.first, s.after+1), min(when.last, s.upTo)}
+		}
+	}
+	p.census.unsliced.add(totals{concerned: txns.All, returning: txns.Returning})
+	return true
 }
 
 // sliceWrites returns the size of the slices for some writes, which lie in so many pages of so many nodes.
@@ -259,7 +290,7 @@ func (r *round) cut(parts []*part, writes uint64, n int) (cut []*slice) {
 func (p *Plan) deal(r *round, parts []*part, cut []*slice) error {
 	for _, part := range parts {
 		if !part.omitted {
-			p.keepAlone(part)
+			p.keepAlone(part, r.summedWhole)
 			r.given = append(r.given, part)
 		}
 	}

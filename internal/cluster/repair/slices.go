@@ -11,7 +11,7 @@ import (
 
 // A slice is counted for one of three reasons:
 //
-//	to sum it       once, as its round ends. That gives its totals, and the entries and whereabouts of its exceptions so far.
+//	to sum it       once, as its round ends, unless its checksum is enough. That gives its totals, and the entries and whereabouts of its exceptions so far.
 //	to look up      transactions that have become exceptions since. Only their timestamps are read.
 //	to hold it      if the plan must know of its other transactions. The new table replaces its totals and entries.
 //
@@ -115,7 +115,7 @@ func (p *Plan) runTasks(ctx context.Context, tasks []*task, where *whereabouts, 
 	}
 	meter := meterOf(ctx)
 	meter.begin(pb.Progress_COUNTING, len(tasks))
-	return p.env.countAll(ctx, len(tasks), tasks[0].slices[0].round.helpers, func(i int) *pb.CountSlice { return p.request(tasks[i]) }, func(i int, count *pb.SliceCount) error {
+	return p.env.countAll(ctx, len(tasks), helpersFor(tasks), func(i int) *pb.CountSlice { return p.request(tasks[i]) }, func(i int, count *pb.SliceCount) error {
 		if meter.add(pb.Progress_COUNTING, 1, 0); count.LeftGone {
 			p.leftGone.Store(true)
 		}
@@ -124,6 +124,14 @@ func (p *Plan) runTasks(ctx context.Context, tasks []*task, where *whereabouts, 
 		take(tasks[i], count)
 		return where.add(tasks[i], count.Finds)
 	})
+}
+
+// helpersFor returns the nodes that are to share some tasks. A few look-ups are not worth a helper's connections to every node.
+func helpersFor(tasks []*task) []uint32 {
+	if len(tasks) <= ownSlices && !slices.ContainsFunc(tasks, func(t *task) bool { return !t.onlyWanted }) {
+		return nil
+	}
+	return tasks[0].slices[0].round.helpers
 }
 
 // keep adds some whereabouts to the plan's parts.
@@ -278,6 +286,9 @@ func (p *Plan) hold(ctx context.Context, wanted func(*slice) bool) error {
 			}
 			if c.result.LeftGone {
 				p.leftGone.Store(true)
+			}
+			if summed[i].round.summedWhole {
+				c.table.concerned, c.table.returning = 0, 0
 			}
 			p.mu.Lock()
 			summed[i].table, summed[i].others = c.table, nil

@@ -150,7 +150,7 @@ func (r *Reader) EachWrite(w WritesWalk, visit func(*chain.Chain) bool) (all boo
 		return false, err
 	}
 	c, together := chunks{reader: r}, w.Together && len(rewinds) == 0
-	spare := newChangedKeys(nil)
+	spare, sieve := newChangedKeys(nil), newTimeSieve(w.Times)
 	defer spare.release()
 	found := chain.Chain{Writes: spare.writes}
 	defer func() { spare.writes = found.Writes }()
@@ -167,7 +167,7 @@ func (r *Reader) EachWrite(w WritesWalk, visit func(*chain.Chain) bool) (all boo
 		b := c.withFacts(chunk)
 		for b.keyless = together && chunk.inside; c.err == nil && all && b.next(); {
 			by := chunk.writer(b.writer)
-			if by != nil && (!by.wanted || b.at <= w.After || b.at > w.UpTo || !chunk.wanted.hasTime(b.at) || !chunk.inside && !keys.Has(spans, b.key)) {
+			if by != nil && (!sieve.passes(b.at) || !by.wanted || b.at <= w.After || b.at > w.UpTo || !chunk.wanted.hasTime(b.at) || !chunk.inside && !keys.Has(spans, b.key)) {
 				continue
 			}
 			n := len(found.Writes)

@@ -19,13 +19,15 @@ const mostCounted = 8 << 20
 // spareCensus has room in which a census can grow. It is then copied once.
 var spareCensus = sync.Pool{New: func() any { return new([]byte) }}
 
+var spareTimes = sync.Pool{New: func() any { return new([]int64) }}
+
 // sliced reports whether the page is the census of a slice of time.
 func (c *chainsPage) sliced() bool { return c.query.SliceUpTo != 0 }
 
 // inSlice reports whether a timestamp is in the page's slice, if it has one.
 func (c *chainsPage) inSlice(at int64) bool {
 	q := c.query
-	return q.SliceUpTo == 0 || q.SliceAfter < at && at <= q.SliceUpTo && (len(q.SliceTimes) == 0 || hasTime(q.SliceTimes, at))
+	return q.SliceUpTo == 0 || q.SliceAfter < at && at <= q.SliceUpTo && (len(c.times) == 0 || hasTime(c.times, at))
 }
 
 func hasTime(sorted []int64, at int64) bool {
@@ -36,7 +38,7 @@ func hasTime(sorted []int64, at int64) bool {
 // slice selects the writes of the page's slice.
 func (c *chainsPage) slice() mvcc.Selection {
 	s := mvcc.Selection{After: c.query.SliceAfter, UpTo: c.query.SliceUpTo, Writes: true}
-	if times := c.query.SliceTimes; len(times) > 0 {
+	if times := c.times; len(times) > 0 {
 		s.After, s.UpTo, s.Times = max(s.After, times[0]-1), min(s.UpTo, times[len(times)-1]), times
 	}
 	return s
@@ -74,7 +76,7 @@ func (c *chainsPage) countByTime() (done bool, err error) {
 			adds = appendOpenAdds(adds, found.Key, found.Writes, q.To)
 			return len(adds) < indexPages*c.Bytes
 		}
-		chain.Enter(census, found.Writes, q.To)
+		c.enter(census, found.Writes)
 		c.omitIfLarge(census)
 		return censusBytes(census) < indexPages*c.Bytes
 	})
@@ -85,6 +87,8 @@ func (c *chainsPage) countByTime() (done bool, err error) {
 		census.Writes = bytes.Clone(census.Writes)
 		c.result.Census, c.result.Chains = census, append(c.result.Chains, adds...)
 		c.endAt(nil)
+	} else {
+		c.checksum = chain.Checksum{}
 	}
 	return done, err
 }
@@ -111,7 +115,13 @@ func (c *chainsPage) omitIfLarge(census *pb.Census) {
 
 func censusBytes(c *pb.Census) int { return len(c.Writes) + 4*len(c.Alone) }
 
-func (c *chainsPage) count(writes []chain.Write) { chain.Enter(c.result.Census, writes, c.query.To) }
+func (c *chainsPage) count(writes []chain.Write) { c.enter(c.result.Census, writes) }
+
+func (c *chainsPage) enter(census *pb.Census, writes []chain.Write) {
+	if chain.Enter(census, writes, c.query.To); c.query.CensusLimit != 0 {
+		c.checksum.Enter(writes, c.query.Tally)
+	}
+}
 
 // filled reports whether the page can take no more keys.
 func (c *chainsPage) filled() bool { return c.size+censusBytes(c.result.Census) >= c.Bytes }

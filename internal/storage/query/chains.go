@@ -30,6 +30,9 @@ type chainsPage struct {
 	totals *changes
 	// countsOnly says that it wants to know only which transactions wrote, and not what builds on what.
 	countsOnly bool
+	// times are the query's SliceTimes.
+	times    []int64
+	checksum chain.Checksum
 }
 
 func (p *page) chains(q *pb.ChainsQuery) error {
@@ -43,6 +46,15 @@ func (p *page) chains(q *pb.ChainsQuery) error {
 		return p.switched(q)
 	}
 	c := &chainsPage{page: p, query: q, known: q.Known, countsOnly: q.Tally || !q.Rule.Selective()}
+	if len(q.SliceTimes) > 0 {
+		room, _ := spareTimes.Get().(*[]int64)
+		defer spareTimes.Put(room)
+		var ok bool
+		if *room, ok = chain.UnpackTimes((*room)[:0], q.SliceTimes); !ok {
+			return pb.Errorf(pb.Code_INVALID, "the times of the slice are malformed")
+		}
+		c.times = *room
+	}
 	p.result.Census = new(pb.Census)
 	defer c.finish()
 	if q.SpanDeletes {
@@ -125,7 +137,7 @@ func (c *chainsPage) finish() {
 	if c.totals != nil {
 		c.totals.finish()
 	}
-	if c.result.Census.SizeVT() == 0 {
+	if c.result.Census.Checksum = c.checksum.Pack(); c.result.Census.SizeVT() == 0 {
 		c.result.Census = nil
 	}
 	if c.result.Summary.SizeVT() == 0 {

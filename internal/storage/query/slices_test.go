@@ -55,10 +55,11 @@ func (l *ledger) checkSlices(i int, p *pb.Page) error {
 	slices.Sort(cuts)
 	for j := 1; j < len(cuts); j++ {
 		slice := &pb.ChainsQuery{To: q.To, Rule: q.Rule, Tally: q.Tally, SliceAfter: cuts[j-1], SliceUpTo: cuts[j]}
+		var times []int64
 		for at := cuts[j-1] + 1; j == 2 && at <= cuts[j]; at++ {
-			slice.SliceTimes = append(slice.SliceTimes, at)
+			times = append(times, at)
 		}
-		if cuts[j] == 0 {
+		if slice.SliceTimes = chain.PackTimes(times); cuts[j] == 0 {
 			continue
 		}
 		if err := l.censusOf(i, p, slice, sliced); err != nil {

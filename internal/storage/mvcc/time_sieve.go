@@ -1,0 +1,32 @@
+package mvcc
+
+import "math/bits"
+
+// timeSieve tells most timestamps, with one load, that they are not among some. A search of thousands takes ten times as long.
+type timeSieve struct {
+	words []uint64
+	shift uint8
+}
+
+// newTimeSieve returns one that all pass, unless the timestamps are many.
+func newTimeSieve(times []int64) timeSieve {
+	const few, bitsForEach = 16, 16
+	if len(times) <= few {
+		return timeSieve{}
+	}
+	width := bits.Len(uint(len(times) * bitsForEach))
+	s := timeSieve{make([]uint64, 1<<width/64), uint8(64 - width)}
+	for _, at := range times {
+		bit := s.bit(at)
+		s.words[bit/64] |= 1 << (bit % 64)
+	}
+	return s
+}
+
+// bit is Fibonacci hashing.
+func (s timeSieve) bit(at int64) uint64 { return uint64(at) * 0x9e3779b97f4a7c15 >> (s.shift & 63) }
+
+func (s timeSieve) passes(at int64) bool {
+	bit := s.bit(at)
+	return s.words == nil || s.words[bit/64]>>(bit%64)&1 != 0
+}
