@@ -80,31 +80,52 @@ func (p *Plan) unfold(ctx context.Context) error {
 	})
 }
 
-// fetchAdds gives the folded ledgers the adds of the exceptions, whose whereabouts must have been noted.
-func (p *Plan) fetchAdds(ctx context.Context) error {
-	if len(p.foldedSpans) == 0 {
+// followExceptions notes the whereabouts of the exceptions, and gives the folded ledgers their adds. If the new ones are few,
+// every range is asked for all their adds meanwhile. Otherwise each is asked afterwards, and only for its own.
+func (p *Plan) followExceptions(ctx context.Context) error {
+	const fewShare = 8
+	var fresh bitset
+	if len(p.foldedSpans) > 0 {
+		fresh = p.exceptions.without(p.fetchedAdds)
+		p.fetchedAdds, p.foldedSpans = fresh.xor(p.fetchedAdds), keys.Normalize(p.foldedSpans)
+	}
+	spans := keys.Common(p.Spans, p.foldedSpans)
+	if n := fresh.count(); n > 0 && n <= uint64(1+p.env.LookUps/fewShare) {
+		defer Lap(ctx, "look-up")
+		return p.parallel(ctx, 2, 2, func(ctx context.Context, i int) error {
+			if i == 0 {
+				return p.note(ctx, p.exceptions)
+			}
+			return p.fetchAdds(ctx, spans, slices.Collect(fresh.all()), fresh)
+		})
+	}
+	err := p.note(ctx, p.exceptions)
+	if Lap(ctx, "look-up"); err != nil || fresh.count() == 0 {
+		return err
+	}
+	defer Lap(ctx, "adds")
+	where := newAtlas(p.nodesOf(p.parts, allWrites, fresh))
+	stretches := where.stretches(spans, math.MaxInt)
+	return p.parallel(ctx, len(stretches), p.env.stagers(), func(ctx context.Context, i int) error {
+		return p.fetchAdds(ctx, stretches[i], where.within(keys.Hull(stretches[i])), fresh)
+	})
+}
+
+// fetchAdds asks some spans for the adds at the timestamps of some nodes, and takes those of the fresh ones.
+func (p *Plan) fetchAdds(ctx context.Context, spans []*pb.Span, nodes []uint32, fresh bitset) error {
+	var times []int64
+	for _, n := range nodes {
+		if at := p.nodes.at(n).at; at <= p.firstRead { // a later add is one of the steps
+			times = append(times, at)
+		}
+	}
+	if slices.Sort(times); len(times) == 0 {
 		return nil
 	}
-	fresh := p.exceptions.without(p.fetchedAdds)
-	p.fetchedAdds = fresh.xor(p.fetchedAdds)
-	p.foldedSpans = keys.Normalize(p.foldedSpans)
-	where := newAtlas(p.nodesOf(p.parts, allWrites, fresh))
-	stretches := where.stretches(keys.Common(p.Spans, p.foldedSpans), math.MaxInt)
-	return p.parallel(ctx, len(stretches), p.env.stagers(), func(ctx context.Context, i int) error {
-		var times []int64
-		for _, n := range where.within(keys.Hull(stretches[i])) {
-			if at := p.nodes.at(n).at; at <= p.firstRead { // a later add is one of the steps
-				times = append(times, at)
-			}
-		}
-		if slices.Sort(times); len(times) == 0 {
-			return nil
-		}
-		q := &pb.ChainsQuery{To: p.To, Rule: p.Rule, OpenAdds: true, SliceAfter: times[0] - 1, SliceUpTo: times[len(times)-1], SliceTimes: chain.PackTimes(times)}
-		return p.readFolded(ctx, Reading{stretches[i], p.firstRead}, q, func(page *chain.Page) error {
-			p.takeAdds(page, fresh)
-			return nil
-		})
+	q := &pb.ChainsQuery{To: p.To, Rule: p.Rule, OpenAdds: true, SliceAfter: times[0] - 1, SliceUpTo: times[len(times)-1], SliceTimes: chain.PackTimes(times)}
+	return p.readFolded(ctx, Reading{spans, p.firstRead}, q, func(page *chain.Page) error {
+		p.takeAdds(page, fresh)
+		return nil
 	})
 }
 
@@ -140,5 +161,5 @@ func (p *Plan) readFolded(ctx context.Context, r Reading, q *pb.ChainsQuery, tak
 			defer p.mu.Unlock()
 			return take(&chains)
 		},
-	}.run(ctx, r.Spans, nil)
+	}.all(ctx, r.Spans)
 }

@@ -36,14 +36,9 @@ func (p *Plan) Solve(ctx context.Context) error {
 		return err
 	}
 	p.exceptions.set(root, false)
-	if err := p.note(ctx, p.exceptions); err != nil {
+	if err := p.followExceptions(ctx); err != nil {
 		return err
 	}
-	Lap(ctx, "look-up")
-	if err := p.fetchAdds(ctx); err != nil {
-		return err
-	}
-	Lap(ctx, "adds")
 	if p.cuts { // it names each transaction that it cuts
 		if err := p.holdCut(ctx); err != nil {
 			return err
