@@ -40,6 +40,8 @@ type coordinator struct {
 	decided *pb.Resolve
 	unsent  bool
 
+	// arming is the latest.
+	arming *arming
 	// What the last sweep of each kind missed.
 	unarmed, unresolved []*pb.Span
 
@@ -120,21 +122,6 @@ func (c *coordinator) loadSpans(ctx context.Context) (err error) {
 	}
 	c.spans = keys.Subtract(c.asked, c.job.Leave)
 	return err
-}
-
-// arm reports whether every range has just said that it can be fenced. It blocks nobody.
-// While some cannot, it asks only those.
-func (c *coordinator) arm() bool {
-	whole := len(c.unarmed) == 0
-	r := c.sweep(&c.unarmed, func(part []*pb.Span) *pb.Request {
-		return &pb.Request{Pinned: true, Op: &pb.Request_Probe{Probe: &pb.Probe{Spans: part, Arm: c.job.To, Requested: c.job.Requested}}}
-	})
-	if r.err != nil {
-		c.setback(r.trouble)
-	} else if !whole {
-		c.lateArms++
-	}
-	return whole && r.err == nil
 }
 
 // attempt fences the spans and commits, or else leaves them as they were.

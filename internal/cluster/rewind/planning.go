@@ -47,29 +47,27 @@ func (c *coordinator) prepare() bool {
 	c.meters.Store(id, meter)
 	defer c.meters.CompareAndDelete(id, meter)
 	ctx = c.steps.Watch(meter.Watch(ctx))
+	c.beginArming(cancel)
 	var err error
 	asking := sched.NewGroup(c.rt) // beside arming, so that they add no round trip
 	asking.Go(func() { err = c.checkPriority(ctx, id) })
-	var stored meta.Entry
-	asking.Go(func() { stored = c.peekRecord(ctx, id) })
-	began := c.rt.Mono()
-	armed := c.arm()
-	c.quick = min(max(quickRound, sweepsInRound*(c.rt.Mono()-began)), slowestQuickRound)
-	asking.Wait()
-	if c.steps.Lap("arm"); !armed {
+	c.stored = c.peekRecord(ctx, id)
+	if asking.Wait(); err == nil && (c.plansWhileArming() || c.arming.await()) {
+		c.steps.Lap("arm")
+		err = c.workOut(ctx, attempt)
+	}
+	armed := c.arming.await()
+	c.steps.Lap("arm")
+	switch t := c.arming.result.trouble; {
+	case t.err != nil && err != nil:
+		c.giveUp(attempt, t)
 		return false
-	}
-	if c.stored = stored; err == nil {
-		err = c.checkMatch(ctx)
-	}
-	if err == nil && c.job.List != nil && c.staged.GetAttempt() != attempt {
-		err = c.stageList(ctx, attempt)
-	}
-	if err == nil {
-		err = c.checkUnseen(ctx)
-	}
-	if err == nil && c.job.Rule.Selective() {
-		err = c.catchUp(ctx, attempt)
+	case t.err != nil:
+		c.setback(t)
+		return false
+	case !armed:
+		c.lateArms++
+		return false
 	}
 	var unheard error
 	if err == nil {
@@ -80,7 +78,7 @@ func (c *coordinator) prepare() bool {
 		asking.Wait()
 	}
 	if err != nil {
-		c.giveUp(attempt, err)
+		c.giveUp(attempt, trouble{err: err})
 		return false
 	} else if unheard != nil {
 		c.setback(trouble{err: unheard})
@@ -89,6 +87,21 @@ func (c *coordinator) prepare() bool {
 	c.keepFor(c.job)
 	c.steps.Lap("checks")
 	return true
+}
+
+// workOut reads what the job needs to know, and tells the ranges what they need for an attempt's fence.
+func (c *coordinator) workOut(ctx context.Context, attempt uint64) error {
+	err := c.checkMatch(ctx)
+	if err == nil && c.job.List != nil && c.staged.GetAttempt() != attempt {
+		err = c.stageList(ctx, attempt)
+	}
+	if err == nil {
+		err = c.checkUnseen(ctx)
+	}
+	if err == nil && c.job.Rule.Selective() {
+		err = c.catchUp(ctx, attempt)
+	}
+	return err
 }
 
 // peekRecord returns the job's record as it is stored, to spare the next write its read. If it fails, that write reads.
@@ -145,10 +158,12 @@ func (c *coordinator) catchUp(ctx context.Context, attempt uint64) error {
 func (c *coordinator) untilQuick(round func() error) error {
 	for last := sched.Forever; ; {
 		began := c.rt.Mono()
-		err := round()
-		took := c.rt.Mono() - began
-		if err != nil || took < c.quick || took > last/2 {
+		if err := round(); err != nil || !c.arming.await() {
 			return err
+		}
+		took := c.rt.Mono() - began
+		if took < c.quick || took > last/2 {
+			return nil
 		}
 		last = took
 	}
@@ -216,15 +231,14 @@ func (c *coordinator) decide(fenced []repair.Reading, commit int64) (last []*pb.
 }
 
 // giveUp ends an attempt that has not got as far as its fence, and the job too if the error is final.
-func (c *coordinator) giveUp(attempt uint64, err error) {
-	t := trouble{err: err}
+func (c *coordinator) giveUp(attempt uint64, t trouble) {
 	if c.staged.GetAttempt() == attempt {
 		c.unfence(attempt)
 		if !t.final() {
 			c.withdraw(attempt, t.detail())
 		}
 	}
-	if pb.Is(err, pb.Code_REFUSED) && c.plan != nil {
+	if pb.Is(t.err, pb.Code_REFUSED) && c.plan != nil {
 		c.plan.Locate(c.ctx)
 		t.account = c.account()
 	}
