@@ -42,14 +42,22 @@ func (p *Plan) Unsolved() uint64 { return p.firm.without(p.exceptions).count() -
 
 // news is what the ranges have yet to be told, but for their shares of a list.
 type news struct {
-	nodes  []sifted[uint32]
+	nodes  []sifted[named]
 	values []*ledger
 }
 
 func (p *Plan) news() news {
+	// A part that is new has been told nothing.
+	untold := append(p.nodesOf(p.parts[:p.toldParts], allWrites, p.exceptions.xor(p.told)), p.nodesOf(p.parts[p.toldParts:], allWrites, p.exceptions)...)
+	nodes := make([]sifted[named], len(untold))
+	for i, part := range untold {
+		nodes[i] = sifted[named]{part.span, make([]named, len(part.found))}
+		for j, n := range part.found {
+			nodes[i].found[j] = named{p.nodes.at(n).transaction, p.exceptions.has(n)}
+		}
+	}
 	return news{
-		// A part that is new has been told nothing.
-		nodes: append(p.nodesOf(p.parts[:p.toldParts], allWrites, p.exceptions.xor(p.told)), p.nodesOf(p.parts[p.toldParts:], allWrites, p.exceptions)...),
+		nodes: nodes,
 		values: slices.DeleteFunc(slices.Clone(p.sortedLong()), func(l *ledger) bool {
 			return l.staged != nil && l.staged.Switched == l.result.Switched && l.staged.From == l.result.From && l.staged.Number == l.result.Number
 		}),
@@ -82,10 +90,10 @@ func (p *Plan) divide(ctx context.Context, n news, send func(ctx context.Context
 		hull := keys.Hull(spans)
 		var added, withdrawn []chain.Exception
 		for _, n := range nodes.within(hull) {
-			if p.exceptions.has(n) {
-				added = append(added, p.nodes.at(n).exception())
+			if n.exception {
+				added = append(added, n.transaction.exception())
 			} else {
-				withdrawn = append(withdrawn, p.nodes.at(n).exception())
+				withdrawn = append(withdrawn, n.transaction.exception())
 			}
 		}
 		return send(ctx, hull, p.env.pieces(chain.Sort(added), chain.Sort(withdrawn), within(n.values, hull)))
@@ -94,26 +102,31 @@ func (p *Plan) divide(ctx context.Context, n news, send func(ctx context.Context
 
 // Stage has each range log what has changed for it since it was last told, if anything has. attempt gives the pieces their job, attempt and expiry.
 // After an error the plan is still good, but the attempt is not.
-func (p *Plan) Stage(ctx context.Context, attempt *pb.Stage) error {
+func (p *Plan) Stage(ctx context.Context, attempt *pb.Stage) error { return p.PrepareStage(attempt)(ctx) }
+
+// PrepareStage returns a function that does what Stage would do now. It must be called, and end before the ranges are told anything else.
+// Meanwhile the plan may be advanced and solved, unless its filter names a list.
+func (p *Plan) PrepareStage(attempt *pb.Stage) (stage func(context.Context) error) {
 	n, unshared := p.news(), p.unsharedParts()
-	if len(n.nodes)+len(n.values)+len(unshared) > 0 && p.Begin != nil {
-		if err := p.Begin(ctx); err != nil {
+	p.told, p.toldParts = p.exceptions, len(p.parts)
+	for i, l := range n.values {
+		l.staged, n.values[i] = l.result, &ledger{key: l.key, result: l.result}
+	}
+	return func(ctx context.Context) error {
+		if len(n.nodes)+len(n.values)+len(unshared) > 0 && p.Begin != nil {
+			if err := p.Begin(ctx); err != nil {
+				return err
+			}
+		}
+		meterOf(ctx).begin(pb.Progress_STAGING, 0)
+		p.nextRound()
+		if err := p.stageShares(ctx, attempt, unshared); err != nil {
 			return err
 		}
+		return p.divide(ctx, n, func(ctx context.Context, hull *pb.Span, pieces []*pb.Exceptions) error {
+			return p.tell(ctx, attempt, hull, pieces)
+		})
 	}
-	meterOf(ctx).begin(pb.Progress_STAGING, 0)
-	p.nextRound()
-	if err := p.stageShares(ctx, attempt, unshared); err != nil {
-		return err
-	}
-	err := p.divide(ctx, n, func(ctx context.Context, hull *pb.Span, pieces []*pb.Exceptions) error {
-		return p.tell(ctx, attempt, hull, pieces)
-	})
-	p.told, p.toldParts = p.exceptions, len(p.parts)
-	for _, l := range n.values {
-		l.staged = l.result
-	}
-	return err
 }
 
 // Defers reports whether all that Stage would tell the ranges is likely to fit in so many bytes.

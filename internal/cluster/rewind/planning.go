@@ -26,6 +26,8 @@ const (
 	// A round with nothing to read still asks the ranges several times. So where the network is slow, one is also
 	// quick if it takes no longer than sweepsInRound sweeps of arming, and at most slowestQuickRound.
 	sweepsInRound, slowestQuickRound = 6, time.Second
+	// roundShare is how much of the room in the commit the rounds before the fence may take. The fence may add as much again.
+	roundShare = 0.5
 	// stagedLife is how long an attempt has from its first piece to its fence.
 	stagedLife = 5 * time.Minute
 )
@@ -130,9 +132,18 @@ func (c *coordinator) checkMatch(ctx context.Context) error {
 }
 
 func (c *coordinator) catchUp(ctx context.Context, attempt uint64) error {
+	var unstaged error
+	staging, located := sched.NewGroup(c.rt), c.staged.GetAttempt() == attempt
+	defer staging.Wait()
 	if c.plan == nil {
 		if err := c.beginPlan(ctx); err != nil {
 			return err
+		}
+		// A preview has found nearly all the exceptions, so the ranges log those while the rest are sought.
+		if c.plan.At() != 0 && c.job.Rule.GetFilter().GetList() == nil && c.plan.Refusal(c.job.MaxDiscards) == nil && !c.defers(roundShare) {
+			c.beginStaging(attempt)
+			stage := c.plan.PrepareStage(c.staged)
+			staging.Go(func() { unstaged = stage(ctx) })
 		}
 	}
 	return c.untilQuick(func() error {
@@ -140,18 +151,26 @@ func (c *coordinator) catchUp(ctx context.Context, attempt uint64) error {
 		if err := c.solve(ctx, c.plan.Advance(ctx, c.cfg.Clock.Now())); err != nil {
 			return c.voidingAudit(err)
 		}
-		if c.staged.GetAttempt() != attempt {
+		if !located {
 			c.plan.Locate(ctx)
-			c.plan.Restart()
-			c.plan.Begin = c.countRound
-			c.staged = &pb.Stage{Job: c.job.Id, Attempt: attempt, Expires: c.cfg.Clock.Now() + stagedLife.Microseconds()}
+			located = true
 		}
 		defer c.steps.Lap("stage")
-		if c.defers(0.5) { // the fence may add as much again
-			return nil
+		staging.Wait()
+		if c.beginStaging(attempt); unstaged != nil || c.defers(roundShare) {
+			return unstaged
 		}
 		return c.plan.Stage(ctx, c.staged)
 	})
+}
+
+// beginStaging readies the plan to tell the ranges of an attempt, unless it is ready.
+func (c *coordinator) beginStaging(attempt uint64) {
+	if c.staged.GetAttempt() != attempt {
+		c.plan.Restart()
+		c.plan.Begin = c.countRound
+		c.staged = &pb.Stage{Job: c.job.Id, Attempt: attempt, Expires: c.cfg.Clock.Now() + stagedLife.Microseconds()}
+	}
 }
 
 // untilQuick repeats a round that reads what has been written since the one before, until the fence may follow.
