@@ -10,7 +10,7 @@ func init() {
 			{"cluster/rewind.stagePiece", "index<<32 | uint64(from)", "index & 0"},
 		}},
 		{name: "lists: a new coordinator does not pass the keys on", scenario: survives, edits: []edit{
-			{"cluster/rewind.prepare", "c.job.List != nil &&", "c.job.List != nil && attempt == 1 &&"},
+			{"cluster/rewind.workOut", "c.job.List != nil &&", "c.job.List != nil && attempt == 1 &&"},
 		}},
 		{name: "lists: a span delete is switched in keys that are not listed", scenario: "TestListedRewindCutsASpanDelete", edits: []edit{
 			{"storage/mvcc.coveredBy", "!m.Rule.GetListed() ||", "true ||"},

@@ -13,7 +13,7 @@ func init() {
 			{"cluster/node.instant", "m.store.Ailing()", "false"},
 		}},
 		{name: "slow: a queue of rewinds waits for younger writes", scenario: "TestQueueOfRewindsWaitsForNoYoungerWrite", edits: []edit{
-			{"cluster/rewind.arm", ", Requested: c.job.Requested", ""},
+			{"cluster/rewind.beginArming", ", Requested: c.job.Requested", ""},
 		}},
 		{name: "slow: a node judges itself without its neighbours", scenario: "TestEvenlySlowClusterKeepsItsLeaders", edits: []edit{
 			{file, " + ratio*others", ""},
