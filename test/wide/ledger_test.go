@@ -25,6 +25,8 @@ var ledgerSplits = flag.Int("ledger-splits", 1, "into how many to split each of 
 
 var settling = flag.Duration("settling", 0, "how long the incident's p99 goes on after the repair")
 
+var previews = flag.Bool("preview", true, "whether BenchmarkLedger previews its first repair")
+
 var older = flag.Duration("older", 0, "how long the cluster runs before the damage; the retention window's edge is then in that time. It does not go with -staged")
 
 var staged = flag.String("staged", "", "a `folder` in which BenchmarkLedger leaves its damage if that is empty, and of which it otherwise repairs a copy")
@@ -193,9 +195,11 @@ func (r *rig) repairLedger() {
 	db := r.open()
 	before, _ := r.usage()
 	total += r.timed("preview-s", func() {
-		preview, err := db.Preview(r.Context(), plan)
-		r.must(err)
-		r.Cleanup(preview.Close)
+		if *previews {
+			preview, err := db.Preview(r.Context(), plan)
+			r.must(err)
+			r.Cleanup(preview.Close)
+		}
 	})
 	after, _ := r.usage()
 	r.report("preview-cpu-s", (after - before).Seconds())

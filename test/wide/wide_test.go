@@ -91,6 +91,7 @@ func (r *rig) repair() {
 	r.report("activity+preview+repair-s", total+took)
 	undo, _ := r.rewind(db, t, "undo", client.RewindPlan{Undo: job.ID}, isDamaged)
 	t.stop()
+	r.showSteps()
 	t.check()
 	if want, bad := r.digest(good, false), r.digest(job.At-1, false); r.digest(job.At, false) != want || bad == want || r.digest(undo.At, false) != bad {
 		r.Fatal("the repair or its undo left the wrong invoices")
