@@ -73,8 +73,9 @@ type named struct {
 // The exceptions are those of the same time, and for each the one that made it so, which may be its cause.
 func (p *Plan) whereToList(ctx context.Context, page []transaction) (switched, left *atlas[named], err error) {
 	more := new(whereabouts)
-	if p.account.Cut > 0 { // one that is cut by a write elsewhere is no exception, and has not been noted
-		if more, err = p.lookUp(ctx, page, func(entry) {}); err != nil {
+	// One that is cut by a write elsewhere is no exception, and has not been noted. Those that have may not have been sought in the left keys.
+	if p.account.Cut > 0 || len(p.leftParts) > 0 {
+		if more, err = p.lookUp(ctx, page, true, func(entry) {}); err != nil {
 			return nil, nil, err
 		}
 	}

@@ -202,7 +202,7 @@ func (p *Plan) note(ctx context.Context, nodes bitset) error {
 }
 
 func (p *Plan) noteTransactions(ctx context.Context, txns []transaction) error {
-	where, err := p.lookUp(ctx, txns, func(e entry) {
+	where, err := p.lookUp(ctx, txns, false, func(e entry) {
 		s := p.census.sliceAt(e.at)
 		if s.others == nil || s.get(e.transaction) != nil {
 			return
@@ -221,9 +221,10 @@ func (p *Plan) noteTransactions(ctx context.Context, txns []transaction) error {
 }
 
 // lookUp finds those of some transactions, which are in commit order, of which the plan has not kept every fingerprint.
-func (p *Plan) lookUp(ctx context.Context, txns []transaction, take func(entry)) (*whereabouts, error) {
+// Unless it is for a listing, it needs the left keys only to tell whether a transaction is whole. They may be down.
+func (p *Plan) lookUp(ctx context.Context, txns []transaction, lists bool, take func(entry)) (*whereabouts, error) {
 	where := new(whereabouts)
-	for tasks := p.lookUpTasks(txns); len(tasks) > 0; {
+	for tasks := p.lookUpTasks(txns, lists); len(tasks) > 0; {
 		n := 1
 		for n < len(tasks) && tasks[n].slices[0].round == tasks[0].slices[0].round {
 			n++
@@ -241,7 +242,7 @@ func (p *Plan) lookUp(ctx context.Context, txns []transaction, take func(entry))
 }
 
 // lookUpTasks puts together the slices that have few of some transactions. One that has many is read whole.
-func (p *Plan) lookUpTasks(txns []transaction) (tasks []*task) {
+func (p *Plan) lookUpTasks(txns []transaction, lists bool) (tasks []*task) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for len(txns) > 0 {
@@ -251,8 +252,7 @@ func (p *Plan) lookUpTasks(txns []transaction) (tasks []*task) {
 			continue
 		}
 		if n := len(tasks); n == 0 || tasks[n-1].slices[0].round != s.round || len(tasks[n-1].wanted)+len(wanted) > p.env.LookUps {
-			// A rewind lists nothing, so it needs the left keys only to tell whether a transaction is whole. They may be down.
-			tasks = append(tasks, &task{onlyWanted: len(wanted) <= p.env.LookUps, skipsLeft: p.Job != 0})
+			tasks = append(tasks, &task{onlyWanted: len(wanted) <= p.env.LookUps, skipsLeft: !lists})
 		}
 		t := tasks[len(tasks)-1]
 		t.slices, t.wanted = append(t.slices, s), append(t.wanted, wanted...)
