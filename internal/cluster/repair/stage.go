@@ -102,7 +102,9 @@ func (p *Plan) divide(ctx context.Context, n news, send func(ctx context.Context
 
 // Stage has each range log what has changed for it since it was last told, if anything has. attempt gives the pieces their job, attempt and expiry.
 // After an error the plan is still good, but the attempt is not.
-func (p *Plan) Stage(ctx context.Context, attempt *pb.Stage) error { return p.PrepareStage(attempt)(ctx) }
+func (p *Plan) Stage(ctx context.Context, attempt *pb.Stage) error {
+	return p.PrepareStage(attempt)(ctx)
+}
 
 // PrepareStage returns a function that does what Stage would do now. It must be called, and end before the ranges are told anything else.
 // Meanwhile the plan may be advanced and solved, unless its filter names a list.

@@ -8,8 +8,10 @@ import (
 	"github.com/ebbkv/ebb/internal/base/rows"
 )
 
+// Checksum sums up the writes that count towards a rewind. Its zero value has none.
+//
 // A rewind must count its transactions, and know that it has seen every write of each. The writes of one transaction lie in
-// different ranges, and bringing them together means moving them all. A Checksum usually gives both answers without that.
+// different ranges, and bringing them together means moving them all. A checksum usually gives both answers without that.
 //
 // Each write knows its transaction's hash and size. For each size, a checksum counts the writes, and how many of them have
 // each bit of the hash set. Ranges' checksums add up. A whole transaction of size 3 adds 3 or 0 to every count:
