@@ -6,6 +6,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -180,19 +181,24 @@ type deadWorld struct {
 const worldKeys = 60
 
 func TestDeadSpansChangeNoAnswer(t *testing.T) {
-	skipped := 0
-	for seed := range uint64(16) {
-		w := &deadWorld{queue: &queue{fixture: newFixture(t), now: 1}, Rand: rand.New(rand.NewPCG(seed, 1))}
-		for step := 0; step < 300 && !t.Failed(); step++ {
-			skipped += w.step()
-			if w.checkSpans(); t.Failed() {
-				t.Errorf("seed %d, step %d", seed, step)
-			}
+	var skipped atomic.Int64
+	t.Run("seed", func(t *testing.T) {
+		for seed := range uint64(16) {
+			t.Run(fmt.Sprint(seed), func(t *testing.T) {
+				t.Parallel()
+				w := &deadWorld{queue: &queue{fixture: newFixture(t), now: 1}, Rand: rand.New(rand.NewPCG(seed, 1))}
+				for step := 0; step < 300 && !t.Failed(); step++ {
+					skipped.Add(int64(w.step()))
+					if w.checkSpans(); t.Failed() {
+						t.Errorf("at step %d", step)
+					}
+				}
+				w.closeReaders()
+			})
 		}
-		w.closeReaders()
-	}
-	if skipped < 1000 {
-		t.Errorf("only %d steps were skipped", skipped)
+	})
+	if skipped.Load() < 1000 {
+		t.Errorf("only %d steps were skipped", skipped.Load())
 	}
 }
 
