@@ -48,3 +48,12 @@ One of the two rounds has since been dropped.
 **The cost of an operation** was measured at the full rate only in the one short run, straight after loading, with compactions running and eight clients' machines failing. Its 313 µs is an upper bound.
 
 **For another run:** give each load machine 15,000 operations a second and not 20,000, and `GOGC=400`.
+
+## The second run's questions
+
+Since the first run, clients have gained a congestion window and a quicker start, and the preview no longer dials every node to count. Each fix was aimed at something that showed only on 300 nodes.
+
+1. Is the full load held for three minutes, from new clients, once each load machine has only 15,000 operations a second to offer?
+2. How long does the incident take now, and which step is the longest?
+3. Do the leaders come to rest in a cluster that has not collapsed, and are the elections handovers?
+4. Do the four faults fail any call at the full load?
