@@ -31,6 +31,9 @@ func init() {
 		{name: "erasure: a reverted node goes by its old list", scenario: "TestFirstErasureHoldsAfterARevertThatIsCutOff", edits: []edit{
 			{"kv/store.newLife", "s.shared.ErasureDoubt.Raise()", ""},
 		}},
+		{name: "erasure: a reverted meta leader answers its own report", scenario: "TestFirstErasureHoldsAfterTheMetaLeaderIsReverted", edits: []edit{
+			{"kv/store.newLife", "s.statusSnapshot.Store(", "_ = ("},
+		}},
 		{name: "erasure: the Raft log is not scrubbed", scenario: purges, edits: []edit{
 			{"kv/store.scrubFiles", "s.scrubLog,", ""},
 		}},

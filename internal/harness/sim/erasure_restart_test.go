@@ -83,6 +83,18 @@ func TestFirstErasureHoldsAfterARevertThatIsCutOff(t *testing.T) {
 	})
 }
 
+// Such a node reports to itself, and must not take the list of erasures from its own old memory.
+func TestFirstErasureHoldsAfterTheMetaLeaderIsReverted(t *testing.T) {
+	firstErasure(t, func(y *tenancy, _ *machine) {
+		m := y.having([]uint32{y.metaRoute().Leader})[0]
+		old := y.takeSnapshot(m)
+		y.eraseSoon(y.tenants[0])
+		defer y.separate([]string{m.address}, y.others(m))()
+		y.revert(m, old, true)
+		y.mustHide(m)
+	})
+}
+
 // Its history may be all that is left of the cluster.
 func TestLastNodeGivesItsHistoryOnceItIsTrusted(t *testing.T) {
 	firstErasure(t, func(y *tenancy, m *machine) {

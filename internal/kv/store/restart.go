@@ -20,6 +20,8 @@ func (s *Store) newLife(why string) {
 	for _, n := range s.neighbours.addressed {
 		n.packet, n.bytes = nil, 0 // it names the old life
 	}
+	// The node reports at once. If it still seemed to lead the meta range, it would answer itself from its old memory, and so end the doubt.
+	s.statusSnapshot.Store(&statusSnapshot{meta: s.statusSnapshot.Load().meta})
 	s.shared.ErasureDoubt.Raise()
 	s.cfg.NewLife()
 	s.leases.NewLife(s.boot)
