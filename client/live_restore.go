@@ -7,6 +7,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
@@ -206,6 +207,19 @@ func (r *liveRestore) resume(ctx context.Context, find *pb.FindBackup) error {
 	}
 	if find.At, find.ByDate, find.Spans = was.At, false, keys.Clip(find.Spans, &pb.Span{Start: was.Next}); was.Finished {
 		find.Spans = nil
+	}
+	return r.checkNotTakenBack(ctx)
+}
+
+// checkNotTakenBack refuses to resume after a rewind of the restore's tag. It would skip parts that are no longer restored, and call that complete.
+func (r *liveRestore) checkNotTakenBack(ctx context.Context) error {
+	for rewind, err := range r.Rewinds(ctx) {
+		if err != nil {
+			return err
+		}
+		if slices.Contains(rewind.Filter.Tags, r.result.Tag()) && (rewind.Committed() || !rewind.Ended()) {
+			return errorf(ErrConflict, "restore %s cannot be resumed, since rewind %d takes it back; start a new restore", r.result.ID, rewind.ID)
+		}
 	}
 	return nil
 }
