@@ -16,7 +16,7 @@ import (
 func invoiceKey(i int) []byte { return fmt.Appendf(nil, "invoice/%08d", i) }
 
 // writeInvoices gives the first n new values of 200 bytes.
-func writeInvoices(b *testing.B, c *client.Client, n int) {
+func writeInvoices(b testing.TB, c *client.Client, n int) {
 	var writing errgroup.Group
 	writing.SetLimit(8)
 	for first := 0; first < n; first += 1000 {
