@@ -1,8 +1,6 @@
 package store
 
 import (
-	"os"
-	"strings"
 	"sync"
 	"time"
 
@@ -14,9 +12,7 @@ import (
 // the engine only when a reader is opened. Until then it gathers over several turns, and is committed off the loop.
 
 // commitWithin bounds how long it gathers, while there are turns.
-var commitWithin = map[bool]time.Duration{false: 20, true: 100}[trial] * time.Millisecond
-
-var trial = strings.Contains(os.Getenv("EBB_TRIAL"), "commit")
+const commitWithin = 20 * time.Millisecond
 
 // simulatedCommit stands for the time that a commit takes, so that later turns can run before it has ended.
 const simulatedCommit = 10 * time.Millisecond

@@ -8,7 +8,6 @@ import (
 	"runtime/debug"
 	"runtime/metrics"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -53,9 +52,6 @@ func limitHeap(limit int64) {
 // the heap, and one that is nearly all live is collected without pause, which costs the node its leases.
 func shareMemory(total int64, lend func(bytes int64) bool) (stop func()) {
 	limit, apart := heapLimit(total)
-	if strings.Contains(os.Getenv("EBB_TRIAL"), "huge") {
-		askForHugePages(limit)
-	}
 	engine, _ := store.Caches(total)
 	ctx, cancel := context.WithCancel(context.Background())
 	var watching sync.WaitGroup

@@ -1,7 +1,6 @@
 package socket
 
 import (
-	"os"
 	"runtime"
 	"time"
 
@@ -19,8 +18,6 @@ const (
 	// longestDeferral is how long newer work is left waiting so that older work is finished first.
 	longestDeferral = time.Millisecond
 )
-
-var trial = os.Getenv("EBB_TRIAL") == "first"
 
 // worker is the buffers of one goroutine that works for a poller. Its methods are called with the poller's mutex held.
 type worker struct {
@@ -51,9 +48,8 @@ func (w *worker) run() {
 			w.rest(polled)
 			continue
 		}
-		yields := w.loop.turn != nil || !trial
 		w.mu.Unlock()
-		if now := w.now(); yields && now-w.yielded > yieldEvery {
+		if now := w.now(); now-w.yielded > yieldEvery {
 			kernel.NoticeAside()
 			runtime.Gosched()
 			w.yielded = w.now()
