@@ -13,7 +13,7 @@ import (
 const (
 	// serveFor is about how long a worker stays with one queue before it looks at the others.
 	serveFor = 60 * time.Microsecond
-	// yieldEvery is how long a worker that never runs out of work keeps other goroutines from its processor.
+	// yieldEvery is how long a node's worker that never runs out of work keeps other goroutines from its processor.
 	yieldEvery = 250 * time.Microsecond
 	// longestDeferral is how long newer work is left waiting so that older work is finished first.
 	longestDeferral = time.Millisecond
@@ -48,8 +48,10 @@ func (w *worker) run() {
 			w.rest(polled)
 			continue
 		}
+		// A client's workers never yield. They would wait behind all of its callers, whose calls end only through them. See journal/stalls.md.
+		yields := w.loop.turn != nil
 		w.mu.Unlock()
-		if now := w.now(); now-w.yielded > yieldEvery {
+		if now := w.now(); yields && now-w.yielded > yieldEvery {
 			kernel.NoticeAside()
 			runtime.Gosched()
 			w.yielded = w.now()
