@@ -24,6 +24,8 @@ type packetCaps struct {
 	each, freeAt map[string]time.Duration
 	counted      map[string]int
 	connected    map[[2]string]bool
+	// serving is what a node is charged for the echoes and the replication of each call that it serves.
+	serving int
 }
 
 const (
@@ -41,6 +43,9 @@ func (c *packetCaps) divert(from, to string, message any) (delay time.Duration, 
 		c.connected[pair], packets = true, 1+handshakePackets
 	}
 	for _, end := range []string{from, to} {
+		if req, ok := message.(*pb.Request); ok && end == to && !req.Relay && (req.GetGet() != nil || req.GetTxn() != nil) {
+			packets += c.serving
+		}
 		if c.f.at(end) != nil {
 			c.counted[end] += packets
 			c.freeAt[end] = max(c.freeAt[end], now) + time.Duration(float64(packets)*float64(c.each[end])/c.headroom)
@@ -53,7 +58,7 @@ func (c *packetCaps) divert(from, to string, message any) (delay time.Duration, 
 
 // capPackets watches the fleet's traffic to learn each node's usual packets.
 func (f *fleet) capPackets() *packetCaps {
-	c := &packetCaps{f, 1, map[string]time.Duration{}, map[string]time.Duration{}, map[string]int{}, map[[2]string]bool{}}
+	c := &packetCaps{f, 1, map[string]time.Duration{}, map[string]time.Duration{}, map[string]int{}, map[[2]string]bool{}, 0}
 	f.network.Divert = c.divert
 	f.driver.Sleep(3 * time.Second)
 	clear(c.counted)

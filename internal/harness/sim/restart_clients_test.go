@@ -8,7 +8,7 @@ import (
 	"github.com/ebbkv/ebb/client"
 )
 
-// BenchmarkClientsRestart replaces every client while the network has only a third more room than it needs. Each client calls
+// BenchmarkClientsRestart replaces every client while the network has only a fifth more room than it needs. Each client calls
 // each node four times a second, as in the goal's cluster. Run it with -benchtime 1x -v -fleet-nodes 48.
 func BenchmarkClientsRestart(b *testing.B) {
 	const clients, longest = 48, 12
@@ -18,10 +18,11 @@ func BenchmarkClientsRestart(b *testing.B) {
 			c.restart()
 			f.driver.Go(func() { c.offer(float64(4 * clients * f.nodes)) })
 			caps := f.capPackets()
-			for address := range caps.each { // two packets a call, however warm the first clients were
-				caps.each[address] = time.Second / (2 * 4 * clients)
+			caps.serving = 4
+			for address := range caps.each { // however warm the first clients were
+				caps.each[address] = time.Second / time.Duration((2+caps.serving)*4*clients)
 			}
-			caps.headroom = 1.33
+			caps.headroom = 1.2
 			c.restart()
 			for second := 1; second <= longest && (second == 1 || c.slow >= c.prompt/100); second++ {
 				c.prompt, c.slow = 0, 0

@@ -94,8 +94,6 @@ type call struct {
 	// passes counts the tries that were to be passed on, and failed. sameNode says that the last one's node is still to be tried.
 	passes   int
 	sameNode bool
-	// awaitedLink says that the call has waited for a connection in place of being passed on.
-	awaitedLink bool
 
 	timeouts, backoffs, stales int
 	causes                     []cause

@@ -86,6 +86,17 @@ func (c *call) tryInWindow(s *search, node uint32, timeout time.Duration, outdat
 	if !r.hasManyNodes() || s.probe == nil && (!c.isTraffic() || !c.isSmall() || c.isUrgent()) {
 		return c.tryInTurn(node, timeout, outdated)
 	}
+	if r.links.earn(); s.probe == nil && len(c.causes) == 0 && r.start.lasts() {
+		p, placed, waited := c.awaitStart()
+		if placed {
+			defer r.start.window.leave(p, nil)
+		}
+		if waited {
+			if timeout = c.timeLeft(); timeout == 0 || outdated() {
+				return nil
+			}
+		}
+	}
 	if g.seen.Load() != 0 {
 		if s.probe != nil {
 			c.age = 0 // calls are waiting for it
@@ -108,7 +119,10 @@ func (c *call) tryInWindow(s *search, node uint32, timeout time.Duration, outdat
 		g.silent.add(node)
 	case resp.GetClock() != 0:
 		// A follower keeps a probe until it has a leader. A node that says that it is busy has the queue itself, which is for its throttle.
-		g.observe(node, now, g.isLate(r.link(node), now-c.sent), s.probe != nil || resp.Busy, code == pb.Code_NOT_LEADER)
+		took := now - c.sent
+		late := g.isLate(r.link(node), took)
+		g.observe(node, now, late, s.probe != nil || resp.Busy, code == pb.Code_NOT_LEADER)
+		r.start.observe(now, late && !resp.Busy, took > queueSign+2*g.quickest.with(took))
 	}
 	if next := g.nextVerdict.Load(); int64(now) >= next && g.nextVerdict.CompareAndSwap(next, int64(now+lateBy)) {
 		g.judge(now)

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/ebbkv/ebb/internal/base/pb"
-	"github.com/ebbkv/ebb/internal/base/sched"
 )
 
 const (
@@ -20,26 +19,22 @@ const (
 // greeter opens a client's connections in the background.
 type greeter struct {
 	mu sync.Mutex
-	// waiters has an entry for each node that is queued or is being greeted, with the calls that wait for that to end.
-	waiters map[uint32][]sched.Signal
-	queue   []uint32
-	tasks   int
+	// wanted has each node that is in the queue or is being greeted.
+	wanted map[uint32]bool
+	queue  []uint32
+	tasks  int
 }
 
 // greetSoon has a node greeted in its turn, and reports whether it was the first to ask for that.
-// ended, unless it is nil, is notified whatever the outcome.
-func (r *Router) greetSoon(node uint32, ended sched.Signal) (first bool) {
+func (r *Router) greetSoon(node uint32) (first bool) {
 	g := &r.links.greeter
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	waiters, queued := g.waiters[node]
-	if ended != nil {
-		waiters = append(waiters, ended)
+	if g.wanted == nil {
+		g.wanted = map[uint32]bool{}
 	}
-	if g.waiters == nil {
-		g.waiters = map[uint32][]sched.Signal{}
-	}
-	switch g.waiters[node] = waiters; {
+	queued := g.wanted[node]
+	switch g.wanted[node] = true; {
 	case queued:
 	case g.tasks > r.dir.NodeCount()/nodesPerGreeter:
 		g.queue = append(g.queue, node)
@@ -58,10 +53,7 @@ func (r *Router) greetSoon(node uint32, ended sched.Signal) (first bool) {
 func (g *greeter) after(greeted uint32) (next uint32) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	for _, w := range g.waiters[greeted] {
-		w.Notify()
-	}
-	if delete(g.waiters, greeted); len(g.queue) == 0 {
+	if delete(g.wanted, greeted); len(g.queue) == 0 {
 		g.tasks--
 		return 0
 	}

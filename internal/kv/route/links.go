@@ -5,6 +5,9 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/base/sched"
 )
 
 // A connection costs each end as much as a dozen calls, and a deploy starts thousands of clients that each need hundreds.
@@ -18,9 +21,13 @@ const (
 	linkLife = time.Minute
 	// A client earns a greeting with every callsPerGreeting calls, and saves up to savedGreetings. Direct calls count too,
 	// or it would slow down as it got connected, and be longest in reaching the last few nodes.
-	callsPerGreeting, savedGreetings = 8, 16
+	callsPerGreeting, savedGreetings = 8, 256
+	// While more than longBacklog calls wait in its slow start, it greets every node that it needs.
+	longBacklog = 32
 	// maxPasses is how many nodes may fail to pass a call on before it is sent directly.
 	maxPasses = 2
+	// A node is also greeted if a call that is passed on to it has had no answer for passPatience, but only one each suspectEvery.
+	passPatience, suspectEvery = 100 * time.Millisecond, time.Second
 	// Nodes fall into passGroups groups by their ids, and a call is passed on within its node's group if it can be. Otherwise
 	// every node would have to connect to every other, and send each such call in a packet of its own.
 	passGroups = 16
@@ -40,14 +47,12 @@ type link struct {
 // links has a link for each node that has been sent a user's request.
 type links struct {
 	byNode sync.Map
-	// earned counts the calls that have not been spent on a greeting, and passing those that are being passed on.
-	earned, passing atomic.Int64
-	// window limits the latter.
-	window throttle
+	// earned counts the calls that have not been spent on a greeting.
+	earned atomic.Int64
 	// connected has a node of each group that has lately answered, or 0.
 	connected [passGroups]atomic.Uint32
-	// nextSuspect and slowUntil are on the monotonic clock.
-	nextSuspect, slowUntil atomic.Int64
+	// nextSuspect is on the monotonic clock.
+	nextSuspect atomic.Int64
 	// settled is set once the router has left its seed.
 	settled atomic.Bool
 	greeter greeter
@@ -63,18 +68,17 @@ func (r *Router) link(node uint32) *link {
 	return l.(*link)
 }
 
-func (r *Router) isConnected(l *link) bool {
-	answered := l.answered.Load()
-	return answered != 0 && time.Duration(r.heard.Load()-answered) < linkLife
+// earn counts a call. Once a client is connected it writes nothing, so that calls share no cache line.
+func (ls *links) earn() {
+	if ls.earned.Load() < callsPerGreeting*savedGreetings {
+		ls.earned.Add(1)
+	}
 }
 
 // passer returns the node that is to pass the call's next try on to another, or zero if the try should be sent as usual.
 func (c *call) passer(node uint32, l *link) (via target) {
-	r := c.r
-	if r.links.earned.Load() < callsPerGreeting*savedGreetings { // so a connected client's calls share no cache line
-		r.links.earned.Add(1)
-	}
-	if r.isConnected(l) || !r.hasManyNodes() || c.passes >= maxPasses || !c.isSmall() || r.hasDetour(node) {
+	r, answered := c.r, l.answered.Load()
+	if answered != 0 && time.Duration(r.heard.Load()-answered) < linkLife || !r.hasManyNodes() || c.passes >= maxPasses || !c.isSmall() || r.hasDetour(node) {
 		return target{}
 	}
 	for via = range r.connectedNodes(uint64(node)) {
@@ -87,7 +91,9 @@ func (c *call) passer(node uint32, l *link) (via target) {
 	if via == (target{}) || r.addressOf(via) == r.dir.Address(node) {
 		return target{}
 	}
-	if r.links.earned.Load() >= callsPerGreeting && r.greetSoon(node, nil) {
+	if r.start.window.waiting.Load() > longBacklog {
+		r.greetSoon(node)
+	} else if r.links.earned.Load() >= callsPerGreeting && r.greetSoon(node) {
 		r.links.earned.Add(-callsPerGreeting)
 	}
 	return via
@@ -121,6 +127,28 @@ func (r *Router) noteAnswer(node uint32, l *link) {
 	if now := r.heard.Load(); l.answered.Load() == 0 || time.Duration(now-l.answered.Load()) > time.Second || slot.Load() == 0 {
 		l.answered.Store(now)
 		slot.Store(node)
+	}
+}
+
+// awaitPassed is await for a try that another node passes on. If its node has died, the router must find that out for itself,
+// which takes as long as it takes the other node. So it starts early.
+func (c *call) awaitPassed(node uint32, answer sched.Signal) bool {
+	r := c.r
+	if answer.Wait(c.ctx, passPatience) {
+		return true
+	}
+	if now, next := r.rt.Mono(), r.links.nextSuspect.Load(); int64(now) >= next && r.links.nextSuspect.CompareAndSwap(next, int64(now+suspectEvery)) {
+		r.greetNow(node, 0)
+	}
+	return answer.Wait(c.ctx, sched.Forever)
+}
+
+// passingFailed follows a try that was to be passed on, and may not have reached its node.
+func (c *call) passingFailed(via target, resp *pb.Response) {
+	if c.sameNode, c.passes = true, c.passes+1; resp.Clock != 0 { // via has answered, so it is no use to ask another
+		c.passes = maxPasses
+	} else {
+		c.r.forget(via.node)
 	}
 }
 

@@ -99,6 +99,7 @@ func (r *Router) lookup(ctx context.Context, q *pb.Lookup, anyone bool) outcome 
 	q.Packed = q.Span != nil && (r.cfg.Self != 0 || r.packs.Load())
 	c := call{r: r, ctx: ctx}
 	c.req.Op, c.req.TimeoutMs = &pb.Request_Lookup{Lookup: q}, uint32(lookupTimeout.Milliseconds())
+	began := r.rt.Mono()
 	resp, err := c.round(anyone)
 	if err != nil {
 		return outcome{err: pb.AsError(err)}
@@ -106,6 +107,7 @@ func (r *Router) lookup(ctx context.Context, q *pb.Lookup, anyone bool) outcome 
 	if resp == nil {
 		return outcome{causes: c.causes}
 	}
+	r.start.hear(r.rt.Mono(), r.rt.Mono()-began > lateBy)
 	return outcome{answered: true, covered: r.absorb(resp), causes: c.causes}
 }
 

@@ -7,7 +7,7 @@
 // From the bottom up: directory.go and segment.go are the cache, which package rangemap stores, and lookup.go and
 // finder.go fill it. call.go is one request, try.go sends it once, and judge.go decides what follows a failure.
 // replicas.go aims the tries at a range, and nodes.go at any node.
-// throttle.go holds tries back from a busy node, and congestion.go from a full network.
+// throttle.go holds tries back from a busy node, congestion.go from a full network, and slow_start.go from one that they might fill.
 // each.go divides spans among ranges, wide.go asks many with a request
 // for each node, and get.go and pages.go read across them.
 // identify.go keeps a client to one cluster, relay.go takes tries round a broken link, and links.go round one that
@@ -99,6 +99,7 @@ type Router struct {
 	replies    *sync.Pool
 	links      links
 	congestion congestion
+	start      slowStart
 }
 
 // New returns a router with an empty directory. It sends nothing until it is used.
@@ -109,8 +110,8 @@ func New(cfg Config) *Router {
 		r.clock = new(highest)
 	}
 	r.congestion.window.init(r.rt, windowAge)
-	r.links.window.init(r.rt, inFlightAge)
-	r.links.window.setLimit(firstPasses)
+	r.start.window.init(r.rt, windowAge)
+	r.start.window.setLimit(firstWindow)
 	r.identifying = sched.NewMutex(r.rt)
 	r.misses.r, r.misses.serve = r, r.misses.findMissing
 	r.repairs.r, r.repairs.serve = r, r.repairs.repair

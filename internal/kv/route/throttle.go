@@ -252,7 +252,7 @@ func (c *call) awaitPlace(t *throttle, urgent bool, timeout time.Duration, outda
 }
 
 // tryInTurn is try for a request to a range. If that is a user's, it first waits for a place.
-// It returns nil, with nothing sent, if by then the choice of node may be outdated.
+// It returns nil, with nothing sent, if by then the choice of node is outdated.
 func (c *call) tryInTurn(node uint32, timeout time.Duration, outdated func() bool) *pb.Response {
 	if !c.isTraffic() {
 		return c.try(target{node: node}, timeout)
@@ -263,15 +263,13 @@ func (c *call) tryInTurn(node uint32, timeout time.Duration, outdated func() boo
 	if timeout == 0 {
 		return refusal
 	}
-	if via := c.passer(node, l); via != (target{}) {
-		resp := c.tryPassed(node, via, timeout, func() bool { return c.r.isConnected(l) || outdated() })
-		t.leave(p, resp)
-		return resp
-	}
-	resp := c.try(target{node: node}, timeout)
+	via := c.passer(node, l)
+	resp := c.tryVia(target{node: node}, via, timeout)
 	t.leave(p, resp)
-	switch {
-	case c.r.cfg.FewNodes == 0:
+	switch direct := via == (target{}); {
+	case !direct && lostTouch(resp, true):
+		c.passingFailed(via, resp)
+	case !direct || c.r.cfg.FewNodes == 0:
 	case resp.Clock == 0:
 		c.r.forget(node)
 	case !c.r.hasDetour(node):

@@ -13,9 +13,9 @@ import (
 // warming is a network that counts what a new client sends.
 type warming struct {
 	*fake
-	// handshake is the time that a connection takes, and passDelay is added to each call that is passed on.
-	roundTrip, handshake, passDelay time.Duration
-	upAt                            map[string]time.Duration
+	// A connection takes three round trips. passDelay is added to each call that is passed on.
+	roundTrip, passDelay time.Duration
+	upAt                 map[string]time.Duration
 	// pairs has each node that has passed a call on, with the node that it was for.
 	pairs           map[string]bool
 	passed, lookups int
@@ -33,7 +33,7 @@ func (w *warming) Send(address string, req *pb.Request, done func(*pb.Response))
 	} else if req.GetLookup() != nil {
 		w.lookups, w.cold = w.lookups+1, append(w.cold, now)
 	}
-	w.upAt[address] = cmp.Or(w.upAt[address], now+w.handshake)
+	w.upAt[address] = cmp.Or(w.upAt[address], now+3*w.roundTrip)
 	w.rt.After(max(0, w.upAt[address]-now)+delay, func() { w.fake.Send(address, req, done) })
 }
 
@@ -45,7 +45,7 @@ func (w *warming) String() string {
 // newWarming replaces the router with that of a new client of 300 nodes.
 func (f *fake) newWarming(roundTrip time.Duration) *warming {
 	f.growTo(300)
-	w := &warming{fake: f, roundTrip: roundTrip, handshake: 3 * roundTrip, upAt: map[string]time.Duration{}, pairs: map[string]bool{}}
+	w := &warming{fake: f, roundTrip: roundTrip, upAt: map[string]time.Duration{}, pairs: map[string]bool{}}
 	f.r = New(Config{Runtime: f.rt, Network: w, Seeds: []string{"n1"}, Timeout: 4 * time.Second, FewNodes: 4})
 	return w
 }
@@ -80,28 +80,45 @@ func TestBusyClientIsSoonWarm(t *testing.T) {
 	})
 }
 
-func TestCallsWaitForConnectionsWhilePassingIsSlow(t *testing.T) {
+func TestNewClientHoldsItsBacklogWhileAnswersAreLate(t *testing.T) {
 	t.Parallel()
 	run(t, 1, 3000, func(f *fake) {
-		w := f.newWarming(10 * time.Millisecond)
-		w.offer(1220, 200*time.Millisecond)
+		w := f.newWarming(120 * time.Millisecond)
 		w.passDelay = 300 * time.Millisecond
-		w.offer(1220, 2*time.Second)
-		f.require(w.passed < 500 && w.slowest < time.Second, "%v", w)
+		f.rt.After(2*time.Second, func() { f.require(w.passed > 0 && w.passed < 50, "%v", w) })
+		w.offer(1220, time.Second) // and yet no call runs out of time
 	})
 }
 
-func TestCallsArePassedOnAfterAllIfConnectionsAreSlower(t *testing.T) {
-	t.Parallel()
-	run(t, 1, 3000, func(f *fake) {
-		w := f.newWarming(10 * time.Millisecond)
-		w.offer(1220, 200*time.Millisecond)
-		w.passDelay, w.handshake = 300*time.Millisecond, time.Minute
-		w.offer(1220, time.Second)
+func TestStuckCallsOfANewClientSoonLetOthersPass(t *testing.T) {
+	runSpreadOut(t, func(s *spreadOut) {
+		s.delay = func(req *pb.Request) time.Duration {
+			if req.GetTxn() != nil {
+				return 2 * time.Second
+			}
+			return 0
+		}
+		calls := sched.NewGroup(s.rt)
+		for i := range 500 {
+			calls.Go(func() { s.succeeds(s.put(s.ctx, key(i))) })
+		}
+		s.rt.Sleep(50 * time.Millisecond)
+		s.succeeds(s.get(s.ctx, key(1)))
+		s.require(s.w.Now() < 500*time.Millisecond, "the get ended after %v", s.w.Now())
+		calls.Wait()
 	})
 }
 
-func TestDistantClientDoesNotWaitForConnections(t *testing.T) {
+func TestSlowStartEndsThoughEveryAnswerIsLate(t *testing.T) {
+	runSpreadOut(t, func(s *spreadOut) {
+		s.delay = func(*pb.Request) time.Duration { return 490 * time.Millisecond }
+		s.load(100, 13*time.Second)
+		served := s.load(100, time.Second)
+		s.require(s.r.start.ended.Load() && s.w.Now() < 16*time.Second && served >= 200, "%d gets were served by %v", served, s.w.Now())
+	})
+}
+
+func TestDistantClientIsSoonPastItsSlowStart(t *testing.T) {
 	t.Parallel()
 	run(t, 1, 3000, func(f *fake) {
 		w := f.newWarming(150 * time.Millisecond)
