@@ -56,6 +56,19 @@ Each ran three times beside its parent, on the same crowded cores.
 On an idle machine, and with every other change since release 0.3.0, the CPU is 0.78 of that release's, and a put's p50 has gone from 3.5 to 6.1 ms.
 gRPC still passes each call through three goroutines, which are over half of such a node's profile. Serving unary calls from the poller would remove them, at the price of an HTTP/2 server of our own, and was not built.
 
+## etcd's clients are read at once again
+
+Two calls in three go on to a second node. They arrived there just after the batch that they had been held for, and waited for the next. `1ac0be16` has four designs, each run three times as `3x2/etcd-plain/steady` on an idle machine.
+
+| Design | CPU, µs a call | A get's p50, ms | A put's |
+|---|---|---|---|
+| Read on the beat, and proposed at every third | 253, 246, 288 | 2.2, 2.1, 2.3 | 6.1, 6.0, 6.0 |
+| Proposed at every beat | 287, 288, 309 | 2.2, 2.2, 2.5 | 4.6, 4.6, 5.0 |
+| Proposed at once | 294, 295, 318 | 2.2, 2.1, 2.5 | 3.4, 3.3, 3.9 |
+| **Read at once** | 326, 323, 337 | 1.3, 1.3, 1.5 | 2.5, 2.5, 2.8 |
+
+Only the last leaves no call waiting longer than it did in release 0.3.0. It gives back the fifth of the CPU that gathering had saved, and it removes 300 lines (`45045dc9`).
+
 ## The target that was missed
 
 A read was to cost 1.5 times the bare server, which is 40 µs. It costs about twice. Of a read's 52 µs:

@@ -28,3 +28,17 @@ A steady user's p99 beside a flood of 8,192 callers is 28, 21 and 20 ms, against
 
 A flood that is large enough to overflow its queue, or has deadlines of a few hundred milliseconds, gets the relief too. So does any flood after a stall of a quarter of a second. In the model the light user then waits up to 126 ms, and nothing fails.
 A main service near its peak beside a steady user is still held back once in 30 s, until its wait reaches a quarter of a second. A node cannot tell it from a batch job any sooner. A priority for each user could.
+
+## Telling them apart before holding either back
+
+That last claim was wrong. The node had looked only at its own delay, which is over a millisecond whenever it is busy. But a service that it keeps up with spends a few milliseconds there, however many requests it sends, and a flood spends as long as its callers are many.
+Since `cf0f0cfe` the tight bound holds only while some user's requests would fill the smallest window, and spend 10 ms at the node on average.
+
+| Test for a flood | Outcome |
+|---|---|
+| The queue stops growing once it is held back | Not built. A flood's queue also grows for a while, as its callers move there from other nodes and from their clients. And the service has been harmed by then. |
+| So many requests in flight | Not built. No one number suits both gets and transfers. |
+| The time spent at the node | In the tests' model, a service at 0.8 of the peak waits under 10 ms, and not 250. But one stall of 60 ms makes it a flood. |
+| **That, with up to 2 s of grace, earned while the user is served promptly** | The stall is worked off with no wait over 120 ms. A new job has no grace, and is held back at once. |
+
+A job that starts gently and then floods now slows the others for 2 s. A service whose requests always take over 10 ms, as on a slow disk, still counts as a flood, and so does one that has been over the peak for 2 s. They get the relief as before.
