@@ -62,7 +62,7 @@ const (
 	shortChain = 32
 	// olderSteps is how many versions the older iterator steps over before a seek is the better bet. Its seeks are dear: see sieveSeeks.
 	olderSteps = 24
-	// After oldRun keys in a row that were not new, the next oldGuesses are not looked for.
+	// After oldRun keys in a row that were not new, none is looked for until oldGuesses in a row have had no value beneath.
 	oldRun, oldGuesses = 2, 30
 )
 
@@ -191,10 +191,14 @@ func (c *Cursor) HasChain() bool {
 
 // Chain is History.Chain.
 func (c *Cursor) Chain(after, upTo int64) *chain.Chain {
-	if after != c.walk.After || upTo != c.walk.UpTo || !c.HasChain() {
-		return c.History.Chain(after, upTo)
-	}
 	x := c.chains
+	if after != c.walk.After || upTo != c.walk.UpTo || !c.HasChain() {
+		read := c.History.Chain(after, upTo)
+		if x != nil && read.Base.Kind != chain.Absent { // a guess that proves right is not counted
+			x.overwritten = min(x.overwritten, oldRun)
+		}
+		return read
+	}
 	x.state = unindexed
 	x.chain.Trim(after)
 	return &x.chain
