@@ -21,6 +21,8 @@ const (
 	aheadVersions = 8
 	// probeKeys is how many keys a walk that is not reading ahead passes between looks at its waits.
 	probeKeys = 16
+	// seekBytes is how much of its blocks a walk steps through for each read that it is taken to make.
+	seekBytes = 4 << 10
 	// slowKey is the wait for each key from which reading ahead gains more than its second seek costs.
 	slowKey = 40 * time.Microsecond
 )
@@ -48,16 +50,16 @@ func (c *Cursor) readAhead() {
 	if a.left--; a.left > 0 || !c.walk.Awaited || e.options.ManualFlush {
 		return
 	}
-	waited, reads, floor := waitOf(c.it), c.seeks, c.walk.After
+	waited, reads, floor := waitOf(c.it), c.seeks+int(c.it.Stats().InternalStats.BlockBytes/seekBytes), c.walk.After
 	if c.chains != nil {
-		waited, reads, floor = waited+waitOf(c.chains.older), reads+c.chains.unindexed, c.chains.floor
+		waited, floor = waited+waitOf(c.chains.older), c.chains.floor
 	}
 	// A range may have too few keys to learn from, so a walk starts with what the last one found.
 	slow, most := e.slowReads.Load(), aheadKeys
 	switch {
 	case a.keys == 0:
 		most = aheadWidth
-	case c.chains != nil && reads-a.reads < a.keys/2: // the index is enough for most keys
+	case c.chains != nil && reads-a.reads < a.keys/2: // for most keys the index is enough, or the block of the one before
 		slow = false
 	case !a.warm:
 		slow = waited-a.waited > probeKeys*slowKey
