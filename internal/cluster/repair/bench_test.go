@@ -13,6 +13,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"runtime/pprof"
+	"slices"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -295,6 +296,7 @@ func BenchmarkIncident(b *testing.B) {
 			if !in.oneKey { // which has few transactions to a page
 				measure(b, "list", func() { l.list(p) })
 			}
+			measure(b, "look-ups", func() { l.lookUpLate(p) })
 			measure(b, "stage", func() { l.must(p.Stage(b.Context(), &pb.Stage{Job: 1})) })
 			l.now++
 			for i := range l.views { // as mark does, but without storing anything
@@ -344,6 +346,19 @@ func (l *billing) preview(p *Plan) {
 	a := p.Account()
 	if a.Undone+a.Kept != uint64(*badInvoices) || a.Outside > 0 || !l.chained && (a.Kept != l.Kept || discarded != l.Writes/uint64(*badInvoices)*a.Undone) {
 		l.Errorf("the account is %v, with %d writes discarded, and the truth %+v", a, discarded, l.truth)
+	}
+}
+
+// lookUpLate does what twenty fences would, if each met sixty late exceptions.
+func (l *billing) lookUpLate(p *Plan) {
+	for range 20 {
+		late := make([]transaction, 60)
+		for i := range late {
+			late[i].at = p.To + 1 + l.random.Int64N(p.Account().LastChosen-p.To)
+		}
+		slices.SortFunc(late, inCommitOrder)
+		_, err := p.lookUp(l.Context(), late, false, func(entry) {})
+		l.must(err)
 	}
 }
 
