@@ -3,7 +3,6 @@ package chain
 import (
 	"cmp"
 	"encoding/binary"
-	"math/bits"
 	"slices"
 	"sort"
 
@@ -58,35 +57,10 @@ func (x Exception) in(txns, times []byte) bool {
 	if n == 0 || x.Txn < txn(0) || x.Txn > txn(n-1) {
 		return false
 	}
-	for i := searchHashes(txns, x.Txn); i < n && txn(i) == x.Txn; i++ {
+	for i := sort.Search(n, func(i int) bool { return txn(i) >= x.Txn }); i < n && txn(i) == x.Txn; i++ {
 		if len(times) < 4*n || binary.BigEndian.Uint32(times[4*i:]) == uint32(x.At) {
 			return true
 		}
 	}
 	return false
-}
-
-// searchHashes returns the index of the first hash of a list that is not below the given one. The list must have such a hash.
-// Hashes are spread evenly, so two guesses come within a few places. A binary search would mispredict a branch at every step.
-func searchHashes(list []byte, hash uint64) int {
-	const mostSteps = 32
-	n := len(list) / 8
-	at := func(i int) uint64 { return binary.BigEndian.Uint64(list[8*i:]) }
-	place := func(hash uint64) int {
-		i, _ := bits.Mul64(hash, uint64(n))
-		return int(i)
-	}
-	i := place(hash)
-	i = min(max(2*i-place(at(i)), 0), n-1)
-	for range mostSteps {
-		switch {
-		case at(i) < hash:
-			i++
-		case i > 0 && at(i-1) >= hash:
-			i--
-		default:
-			return i
-		}
-	}
-	return sort.Search(n, func(i int) bool { return at(i) >= hash })
 }

@@ -120,22 +120,6 @@ func (c *chunks) withFacts(chunk *writesChunk) bodyReader {
 	return b
 }
 
-// lacksTimes reports whether a chunk, of which only a few timestamps are wanted, surely has none of them. A late exception
-// is sought in every range and found in a few, so most chunks' facts need not be loaded.
-func (c *chunks) lacksTimes(chunk *writesChunk, sieve timeSieve) bool {
-	const few = 8
-	if times := chunk.wanted.Times; times == nil || len(times) > few || chunk.body != nil {
-		return false
-	}
-	b := c.body(chunk.summaryKey, chunk.earliest)
-	for b.keyless = true; b.next(); {
-		if sieve.passes(b.at) && slices.Contains(chunk.wanted.Times, b.at) {
-			return false
-		}
-	}
-	return !b.malformed
-}
-
 // WritesWalk describes a pass over writes, in no order.
 type WritesWalk struct {
 	Spans []*pb.Span
@@ -180,9 +164,6 @@ func (r *Reader) EachWrite(w WritesWalk, visit func(*chain.Chain) bool) (all boo
 	for i := 0; i < len(l.chunks) && c.err == nil && all; i++ {
 		r.yield()
 		chunk := &l.chunks[i]
-		if c.lacksTimes(chunk, sieve) {
-			continue
-		}
 		b := c.withFacts(chunk)
 		for b.keyless = together && chunk.inside; c.err == nil && all && b.next(); {
 			by := chunk.writer(b.writer)
