@@ -21,8 +21,8 @@ import (
 //	                                                     └── traffic in the spans waits ──┘
 
 const (
-	// The fence follows a round that is this quick, or that is not twice as quick as the one before.
-	quickRound = 150 * time.Millisecond
+	// The fence follows a round that is this quick, or that is not twice as quick as the one before. Traffic waits for about one more.
+	quickRound = 40 * time.Millisecond
 	// A round with nothing to read still asks the ranges several times. So where the network is slow, one is also
 	// quick if it takes no longer than sweepsInRound sweeps of arming, and at most slowestQuickRound.
 	sweepsInRound, slowestQuickRound = 6, time.Second
