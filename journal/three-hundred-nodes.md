@@ -57,3 +57,38 @@ Since the first run, clients have gained a congestion window and a quicker start
 2. How long does the incident take now, and which step is the longest?
 3. Do the leaders come to rest in a cluster that has not collapsed, and are the elections handovers?
 4. Do the four faults fail any call at the full load?
+
+## What happened, at `5da1e31e`
+
+The machines were held for 21 minutes. I had expected more load machines to remove the last run's limit. But these hosts were far busier: they withheld 29% of the median machine's CPU, and one server lost 60% while the cluster was idle.
+The bare server's p99 was 610 ms, three times the last run's, and it lost some answers. I should have given the machines back at that point, and asked again later.
+
+| Step | Outcome |
+|---|---|
+| The full rate, from the clients that had loaded | The median call was as quick as the bare server's reads, but 2.3 million failed. The machines with the hottest keys were swamped, and 12 load machines fell seconds behind. |
+| 940,000 a second, from new clients | No collapse of the whole cluster, as there had been three times before. But 2,800 ranges around the hot keys had no leader, and the drill's last scan timed out. |
+| A new cluster, at 625,000 from new clients | The p99 was up to 1.9 s for five seconds. After the warm-up, 80 load machines of 84 saw no failed call in 150 s. |
+| The ledger's incident beside that | 2.3 s, from 7.0 |
+| The faults at 625,000, with clients of `3afca705` | A local collapse that lasted as long as the load |
+
+**The repair.** Counting, which had taken 1.6 s, took 11 ms.
+
+| Step | ms |
+|---|---|
+| The preview: reading, looking the exceptions up, their adds, describing | 238, 175, 58, 225 |
+| The rewind: recording and arming, catching up, checks | 87, 248, 48 |
+| The stall: fencing, the last round, the commit, resolving | 174, 152, 20, 74 |
+
+Each of these is one or two round trips to the slowest of 300 nodes, where a put's p99 was 165 ms. So what is left is these machines' tail, times about fifteen rounds.
+The repair without a preview shows the other side of that: it had a setback while arming, and then one reading took 2.8 s and one look-up 2.3 s. Which node they waited for was not traced.
+
+**The elections** were 100 a second, and 70 of them handovers. Fourteen nodes stepped back as slow in those 168 s, which at 540 handovers each would be 7,500 of the 11,700. [The planner's model](leaders-at-rest.md) makes about 4,000 in a new cluster's first minutes. So the sum fits, though no handover was traced to its cause.
+
+**The local collapse.** I meant to kill two timekeepers, but one had been replaced a minute before, and the two nodes shared ranges. They were started again after 6 s. Ten seconds later a zone was cut off for 12 s, and failures rose from about 2,000 a second to 160,000.
+
+![Throughput and p99. A machine fails at 21 s, and two nodes at 36 s. A zone is cut off from 53 to 70 s, and every client restarts at 97 s.](three-hundred-nodes-second.svg)
+
+I took the flood for probes, as in the first run. But seconds after the load had stopped, nine machines still moved 65,000 to 164,000 packets a second, and their open connections accounted for under a tenth of that. The rest was for connections that no longer existed or did not exist yet.
+The congestion window looks at all of a client's nodes together, and 290 of 300 were prompt.
+
+The black-box test ran through these faults. I deleted its output by mistake while it was still checking. It removed its folder, which it does only when it passes, so its verdict is inferred and its counts are lost.
