@@ -40,7 +40,8 @@ func (c *call) pollEndpoints() error {
 	quorum, votes := min(len(seeds)/2+1, enoughVotes), map[uint64][]string{}
 	var refusal error
 	for batch := range slices.Chunk(seeds, pollWidth) {
-		answers := r.askAll(c.ctx, len(batch), func(i int) (string, *pb.Request) {
+		// Every client has the same few endpoints, whose handshakes are the first thing that a crowd waits for.
+		answers := r.askSomeFirst(c.ctx, min(quorum, len(batch)), len(batch), func(i int) (string, *pb.Request) {
 			return batch[i], &pb.Request{TimeoutMs: uint32(lookupTimeout.Milliseconds()), Op: &pb.Request_Lookup{Lookup: &pb.Lookup{}}}
 		})
 		for i, resp := range answers {

@@ -15,6 +15,8 @@ const (
 	// roundNodes is how many nodes, besides the seeds, a call tries before it pauses.
 	roundNodes = 8
 	nodePause  = 100 * time.Millisecond
+	// hedgeAfter is how long askSomeFirst waits for an answer before it asks the rest.
+	hedgeAfter = 100 * time.Millisecond
 )
 
 // Any sends a request that every node serves, trying others until one does or ctx ends.
@@ -204,20 +206,34 @@ func shuffle[T any](rt sched.Runtime, list []T, n int) {
 
 // askAll sends n requests at once, and yields their answers as they come, until ctx ends. It does not take up their clocks.
 func (r *Router) askAll(ctx context.Context, n int, request func(i int) (address string, req *pb.Request)) iter.Seq2[int, *pb.Response] {
+	return r.askSomeFirst(ctx, n, n, request)
+}
+
+// askSomeFirst is askAll, but sends only some requests until one of those has failed, all have answered, or hedgeAfter has passed.
+func (r *Router) askSomeFirst(ctx context.Context, some, n int, request func(i int) (address string, req *pb.Request)) iter.Seq2[int, *pb.Response] {
 	return func(yield func(int, *pb.Response) bool) {
 		answers, arrived := make([]atomic.Pointer[pb.Response], n), r.rt.NewSignal()
-		for i := range n {
-			address, req := request(i)
-			r.cfg.Network.Send(address, req, func(resp *pb.Response) {
-				answers[i].Store(resp)
-				arrived.Notify()
-			})
-		}
-		for left := n; left > 0 && arrived.Wait(ctx, sched.Forever); {
+		for left, sent := n, 0; left > 0; {
+			for ; sent < some; sent++ {
+				answer := &answers[sent]
+				address, req := request(sent)
+				r.cfg.Network.Send(address, req, func(resp *pb.Response) {
+					answer.Store(resp)
+					arrived.Notify()
+				})
+			}
+			if some == n && !arrived.Wait(ctx, sched.Forever) {
+				return
+			} else if some < n && !arrived.Wait(ctx, hedgeAfter) {
+				some = n
+			}
 			for i := range answers {
 				if resp := answers[i].Swap(nil); resp != nil {
 					if left--; !yield(i, resp) {
 						return
+					}
+					if resp.Error != nil || n-left == sent {
+						some = n
 					}
 				}
 			}
