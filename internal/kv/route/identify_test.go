@@ -62,3 +62,17 @@ func TestAClientFollowsNodesThatHaveAllSwappedAddresses(t *testing.T) {
 		f.require(f.r.dir.Address(1) == "n2", "node 1 is thought to be at %s", f.r.dir.Address(1))
 	})
 }
+
+func TestOnlyAQuorumOfEndpointsIsAskedUnlessOneIsSilent(t *testing.T) {
+	for seed := range uint64(10) {
+		run(t, seed, 1, func(f *fake) {
+			for _, silent := range []time.Duration{0, time.Minute} {
+				w := &warming{fake: f, upAt: map[string]time.Duration{"n1": silent}}
+				f.r = New(Config{Runtime: f.rt, Network: w, Seeds: []string{"n1", "n2", "n3"}})
+				c := call{r: f.r, ctx: f.within(110 * time.Millisecond)}
+				f.succeeds(c.identify())
+				f.require(f.r.dir.Cluster() == clusterID && (silent > 0 || w.lookups == 2), "%d lookups found cluster %d", w.lookups, f.r.dir.Cluster())
+			}
+		})
+	}
+}

@@ -85,8 +85,11 @@ func TestNewClientHoldsItsBacklogWhileAnswersAreLate(t *testing.T) {
 	run(t, 1, 3000, func(f *fake) {
 		w := f.newWarming(120 * time.Millisecond)
 		w.passDelay = 300 * time.Millisecond
-		f.rt.After(2*time.Second, func() { f.require(w.passed > 0 && w.passed < 50, "%v", w) })
-		w.offer(1220, time.Second) // and yet no call runs out of time
+		calls := sched.NewGroup(f.rt)
+		calls.Go(func() { w.offer(1220, time.Second) })
+		f.rt.Sleep(2 * time.Second)
+		f.require(w.passed > 0 && w.passed < 50, "%v", w)
+		calls.Wait() // and yet no call runs out of time
 	})
 }
 
