@@ -14,5 +14,14 @@ func init() {
 		fault{name: "congestion: an endless slow start", unit: "TestSlowStartEndsThoughEveryAnswerIsLate", edits: []edit{
 			{"kv/route.lasts", "age > longestStart", "false"},
 		}},
+		fault{name: "congestion: no pacer", unit: "TestAHotRangeIsPacedWhileItsNodeIsSwamped", edits: []edit{
+			{"kv/route.pacerOf", "r.swampedFor(l, now) > 0", "false"},
+		}},
+		fault{name: "congestion: a slow cluster is paced", unit: "TestNothingIsPacedIfEveryNodeIsLate", edits: []edit{
+			{"kv/route.swampedFor", "now-time.Duration(r.congestion.lastPrompt.Load()) > swampedAfter", "false"},
+		}},
+		fault{name: "congestion: probes are not paced", unit: "TestProbesAreRationedInALongOutage", edits: []edit{
+			{"kv/route.mayProbe", "r.dir.NodeCount() <= largeCluster", "true"},
+		}},
 	)
 }

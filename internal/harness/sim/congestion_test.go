@@ -84,8 +84,10 @@ func (c *packetCaps) queues() (waits []int64) {
 
 // crowd is even traffic from clients that can all be replaced.
 type crowd struct {
-	f                    *fleet
-	clients              []*client.Client
+	f       *fleet
+	clients []*client.Client
+	// only, if set, has the ranges that are called.
+	only                 []int
 	opened               int
 	stopped              bool
 	prompt, slow, failed int
@@ -102,6 +104,9 @@ func (c *crowd) offer(rate float64) {
 	f, calls := c.f, sched.NewGroup(c.f.driver)
 	for rng := f.world.Rand; !c.stopped; f.driver.Sleep(time.Duration(rng.ExpFloat64() / rate * float64(time.Second))) {
 		db, key := c.clients[rng.IntN(len(c.clients))], fmt.Append(nil, tenant(rng.IntN(f.ranges)), rng.IntN(20))
+		if c.only != nil {
+			key = []byte(tenant(c.only[rng.IntN(len(c.only))]))
+		}
 		calls.Go(func() {
 			var err error
 			began := f.world.Now()

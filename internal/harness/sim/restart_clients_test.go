@@ -15,14 +15,7 @@ func BenchmarkClientsRestart(b *testing.B) {
 	for b.Loop() {
 		inFleet(b, *fleetNodes, 100, 0, func(f *fleet) {
 			c := &crowd{f: f, clients: make([]*client.Client, clients)}
-			c.restart()
-			f.driver.Go(func() { c.offer(float64(4 * clients * f.nodes)) })
-			caps := f.capPackets()
-			caps.serving = 4
-			for address := range caps.each { // however warm the first clients were
-				caps.each[address] = time.Second / time.Duration((2+caps.serving)*4*clients)
-			}
-			caps.headroom = 1.2
+			caps := c.startCapped(1.2)
 			c.restart()
 			for second := 1; second <= longest && (second == 1 || c.slow >= c.prompt/100); second++ {
 				c.prompt, c.slow = 0, 0
@@ -32,4 +25,18 @@ func BenchmarkClientsRestart(b *testing.B) {
 			c.stopped = true
 		})
 	}
+}
+
+// startCapped has each client call each node four times a second, and leaves the nodes room for so many times that.
+func (c *crowd) startCapped(headroom float64) *packetCaps {
+	f, clients := c.f, len(c.clients)
+	c.restart()
+	f.driver.Go(func() { c.offer(float64(4 * clients * f.nodes)) })
+	caps := f.capPackets()
+	caps.serving = 4
+	for address := range caps.each { // however warm the first clients were
+		caps.each[address] = time.Second / time.Duration((2+caps.serving)*4*clients)
+	}
+	caps.headroom = headroom
+	return caps
 }

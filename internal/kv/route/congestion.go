@@ -82,10 +82,6 @@ var errCongested = pb.Errorf(pb.Code_OVERLOADED, "the network is congested, and 
 // tryInWindow is tryInTurn, after a wait for the window if there is congestion. Like that, it may return nil with nothing sent.
 func (c *call) tryInWindow(s *search, node uint32, timeout time.Duration, outdated func() bool) *pb.Response {
 	r, g := c.r, &c.r.congestion
-	// A claim is meant to wait at its node, for a commit that must not be queued behind it.
-	if !r.hasManyNodes() || s.probe == nil && (!c.isTraffic() || !c.isSmall() || c.isUrgent()) {
-		return c.tryInTurn(node, timeout, outdated)
-	}
 	if r.links.earn(); s.probe == nil && len(c.causes) == 0 && r.start.lasts() {
 		p, placed, waited := c.awaitStart()
 		if placed {
@@ -117,10 +113,14 @@ func (c *call) tryInWindow(s *search, node uint32, timeout time.Duration, outdat
 	case code == pb.Code_INTERRUPTED && errors.Is(c.ctx.Err(), context.Canceled): // a node answers before a deadline, but cannot foresee this
 	case code == pb.Code_INTERRUPTED:
 		g.silent.add(node)
+		r.link(node).late.observe(now, true)
 	case resp.GetClock() != 0:
 		// A follower keeps a probe until it has a leader. A node that says that it is busy has the queue itself, which is for its throttle.
-		took := now - c.sent
-		late := g.isLate(r.link(node), took)
+		took, l := now-c.sent, r.link(node)
+		late := g.isLate(l, took)
+		if !late || s.probe == nil {
+			l.late.observe(now, late && !resp.Busy)
+		}
 		g.observe(node, now, late, s.probe != nil || resp.Busy, code == pb.Code_NOT_LEADER)
 		r.start.observe(now, late && !resp.Busy, took > queueSign+2*g.quickest.with(took))
 	}

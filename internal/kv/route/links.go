@@ -42,6 +42,7 @@ type link struct {
 	answered atomic.Int64
 	// quickest is the shortest time in which the node has answered.
 	quickest shortest
+	late     lateness
 }
 
 // links has a link for each node that has been sent a user's request.

@@ -133,7 +133,7 @@ func (c *call) run(s *search) (*pb.Response, error) {
 		}
 		s.load.add(node, 1)
 		c.seg = seg
-		resp := c.tryInWindow(s, node, timeout, func() bool { return c.hasNews(s, seg.latest(), leader) })
+		resp := c.tryPaced(s, node, timeout, func() bool { return c.hasNews(s, seg.latest(), leader) })
 		if resp == nil {
 			s.load.add(node, -1)
 			continue

@@ -8,7 +8,7 @@
 // finder.go fill it. call.go is one request, try.go sends it once, and judge.go decides what follows a failure.
 // replicas.go aims the tries at a range, and nodes.go at any node.
 // throttle.go holds tries back from a busy node, congestion.go from a full network, and slow_start.go from one that they might fill.
-// each.go divides spans among ranges, wide.go asks many with a request
+// swamped.go spares one node whose network is full. each.go divides spans among ranges, wide.go asks many with a request
 // for each node, and get.go and pages.go read across them.
 // identify.go keeps a client to one cluster, relay.go takes tries round a broken link, and links.go round one that
 // a new client has yet to make, as greetings.go does. origin.go makes a change expire, and replay.go is the receiver's
@@ -99,6 +99,7 @@ type Router struct {
 	replies    *sync.Pool
 	links      links
 	congestion congestion
+	pacers     pacers
 	start      slowStart
 }
 

@@ -1,0 +1,184 @@
+package route
+
+import (
+	"context"
+	"maps"
+	"math"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/base/sched"
+)
+
+// In a large cluster, all the clients of one hot key can fill one node's network while every other node is prompt, so the
+// congestion window stays lifted. No client has more than a call or two in flight there, so no throttle binds either.
+// The node would lose its leaders, the key would swamp its other replicas in turn, and probes would keep them all down.
+//
+// A node counts as swamped once it has answered only late for a while, though others are prompt. Each range there then gets
+// a pacer, which lets one call through at a time, and rests after each late answer. So a hot range's calls wait with their
+// callers, and the node's other ranges hardly notice. Probes are rationed by node too.
+
+const (
+	// All this is only for clusters of more than largeCluster nodes.
+	largeCluster = 32
+	// swampedAfter is for how long a node's answers must have been late.
+	swampedAfter = 200 * time.Millisecond
+	// A pacer rests for as long as its node has been late, up to longestRest. That is also its throttle's period.
+	longestRest = time.Second
+	// Each prompt answer lets one more call through at a time. The pacer ends at widestPace, or pacerLife after its node was swamped.
+	widestPace, pacerLife = 64, 10 * time.Second
+	// longFailover is longer than the election of a dead leader's successor. Until then probes are not rationed.
+	longFailover = 1500 * time.Millisecond
+)
+
+var errSwamped = pb.Errorf(pb.Code_OVERLOADED, "it answers late, and earlier requests are still waiting to be sent to it")
+
+// lateness is what a link knows of whether its node is swamped. Its times are on the monotonic clock.
+type lateness struct {
+	// since is when the node's answers began to be late or missing, or 0 if the last was prompt.
+	since atomic.Int64
+	// nextProbe is when it may be sent a probe that is rationed.
+	nextProbe atomic.Int64
+}
+
+func (l *lateness) observe(now time.Duration, late bool) {
+	if since := l.since.Load(); late && since == 0 {
+		l.since.Store(int64(now))
+	} else if !late && since != 0 {
+		l.since.Store(0)
+	}
+}
+
+func (l *lateness) lasted(now time.Duration) time.Duration {
+	if since := l.since.Load(); since != 0 {
+		return now - time.Duration(since)
+	}
+	return 0
+}
+
+type pacer struct {
+	throttle
+	// expires is on the monotonic clock, and needs pacers.mu.
+	expires time.Duration
+}
+
+// pacers are by range, so that one follows a hot key to its next leader.
+type pacers struct {
+	// count is the length of byRange, so that a sound network costs no lock.
+	count     atomic.Int64
+	mu        sync.Mutex
+	byRange   map[uint64]*pacer
+	nextSweep time.Duration
+}
+
+// swampedFor returns for how long a node has been late if it is swamped, and otherwise 0.
+func (r *Router) swampedFor(l *link, now time.Duration) time.Duration {
+	lasted := l.late.lasted(now)
+	if lasted < swampedAfter || now-time.Duration(r.congestion.lastPrompt.Load()) > swampedAfter || r.dir.NodeCount() <= largeCluster {
+		return 0
+	}
+	return lasted
+}
+
+// pacerOf returns the pacer for a try of a range at a node, or nil.
+func (r *Router) pacerOf(id uint64, l *link) *pacer {
+	ps := &r.pacers
+	if ps.count.Load() == 0 && l.late.since.Load() == 0 {
+		return nil
+	}
+	now := r.rt.Mono()
+	swamped := r.swampedFor(l, now) > 0
+	if !swamped && ps.count.Load() == 0 {
+		return nil
+	}
+	ps.mu.Lock()
+	defer ps.mu.Unlock()
+	if now >= ps.nextSweep {
+		ps.nextSweep = now + lateBy
+		maps.DeleteFunc(ps.byRange, func(_ uint64, p *pacer) bool { return now >= p.expires || p.width() >= widestPace })
+	}
+	p := ps.byRange[id]
+	if swamped {
+		if p == nil {
+			p = new(pacer)
+			if p.init(r.rt, longestRest); ps.byRange == nil {
+				ps.byRange = map[uint64]*pacer{}
+			}
+			ps.byRange[id] = p
+		}
+		p.setLimit(1)
+		p.expires = now + pacerLife
+	}
+	ps.count.Store(int64(len(ps.byRange)))
+	return p
+}
+
+func (p *pacer) width() float64 { return math.Float64frombits(p.limit.Load()) }
+
+// leavePacer gives a place back, after a try at a node.
+func (r *Router) leavePacer(p *pacer, held place, l *link) {
+	if rest := r.swampedFor(l, r.rt.Mono()); rest > 0 {
+		r.rt.Go(func() {
+			sched.Sleep(context.Background(), r.rt, min(rest, longestRest))
+			p.leave(held, nil)
+		})
+		return
+	}
+	if l.late.since.Load() == 0 {
+		p.setLimit(p.width() + 1)
+	}
+	p.leave(held, nil)
+}
+
+// mayProbe reports whether a probe may ask a node now. One that may not goes on to the other replicas, which know the leader too.
+// If the try takes up some of the node's ration, it returns how much.
+func (r *Router) mayProbe(p *probe, l *link) (slot time.Duration, may bool) {
+	now := r.rt.Mono()
+	if r.dir.NodeCount() <= largeCluster || max(now-p.began, l.late.lasted(now)) < longFailover {
+		return 0, true
+	}
+	slot = min(time.Duration(r.probes.Load()-1)*probePause, maxPause)
+	next := l.late.nextProbe.Load()
+	// A little that is unused can be saved, so that the probes that find leaders let ever more follow.
+	return slot, int64(now) >= next && l.late.nextProbe.CompareAndSwap(next, max(next, int64(now-8*slot))+int64(slot))
+}
+
+// tryPaced is tryInWindow, after a wait for the range's pacer if it has one. Like that, it may return nil with nothing sent.
+func (c *call) tryPaced(s *search, node uint32, timeout time.Duration, outdated func() bool) *pb.Response {
+	r := c.r
+	// A claim is meant to wait at its node, for a commit that must not be queued behind it.
+	if !r.hasManyNodes() || s.probe == nil && (!c.isTraffic() || !c.isSmall() || c.isUrgent()) {
+		return c.tryInTurn(node, timeout, outdated)
+	}
+	l := r.link(node)
+	if s.probe != nil {
+		slot, may := r.mayProbe(s.probe, l)
+		if !may {
+			s.tried, s.housed = append(s.tried, node), true
+			return nil
+		}
+		_, term := c.seg.Lead()
+		resp := c.tryInWindow(s, node, timeout, outdated)
+		if e := resp.GetError(); e == nil || len(e.Routes) > 0 && e.Routes[0].Leader != 0 && e.Routes[0].Term > term {
+			l.late.nextProbe.Add(-4 * int64(slot))
+		}
+		return resp
+	}
+	p := r.pacerOf(c.seg.ID(), l)
+	if p == nil {
+		return c.tryInWindow(s, node, timeout, outdated)
+	}
+	held, timeout, refusal := c.awaitPlace(&p.throttle, false, timeout, outdated, errSwamped)
+	if timeout == 0 {
+		return refusal
+	}
+	resp := c.tryInWindow(s, node, timeout, outdated)
+	if resp == nil || resp.Error != nil {
+		p.leave(held, nil)
+	} else {
+		r.leavePacer(p, held, l)
+	}
+	return resp
+}

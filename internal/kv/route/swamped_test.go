@@ -1,0 +1,85 @@
+package route
+
+import (
+	"testing"
+	"time"
+
+	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/base/sched"
+)
+
+// runLarge is runSpreadOut with 40 nodes and a warm client. Node 1 leads key(0), key(400) and key(800).
+func runLarge(t *testing.T, test func(*spreadOut)) {
+	runSpreadOut(t, func(s *spreadOut) {
+		s.growTo(40)
+		s.load(10, 3*time.Second)
+		test(s)
+	})
+}
+
+// every starts a task at each interval for a time, and waits for them all.
+func (f *fake) every(interval, lasts time.Duration, task func()) {
+	tasks := sched.NewGroup(f.rt)
+	for until := f.w.Now() + lasts; f.w.Now() < until; f.rt.Sleep(interval) {
+		tasks.Go(task)
+	}
+	tasks.Wait()
+}
+
+func TestAHotRangeIsPacedWhileItsNodeIsSwamped(t *testing.T) {
+	runLarge(t, func(s *spreadOut) {
+		sent, healed := 0, s.w.Now()+4*time.Second
+		s.delay = func(req *pb.Request) time.Duration {
+			if req.Node != 1 || s.w.Now() >= healed {
+				return 5 * time.Millisecond
+			}
+			sent++
+			return 300 * time.Millisecond
+		}
+		others := sched.NewGroup(s.rt)
+		others.Go(func() {
+			s.every(1500*time.Millisecond, 4*time.Second, func() { s.succeeds(s.get(s.within(400*time.Millisecond), key(400))) })
+		})
+		s.every(20*time.Millisecond, 4*time.Second, func() {
+			s.succeeds(s.get(s.within(20*time.Millisecond), key(10)))
+			s.succeeds(s.get(s.ctx, key(0)))
+		})
+		others.Wait()
+		s.require(sent < 40 && s.w.Now() < healed+1500*time.Millisecond, "the node got %d of 200 calls, and the last ended %v after it had healed", sent, s.w.Now()-healed)
+		s.load(1, pacerLife+time.Second)
+		s.require(s.r.pacers.count.Load() == 0, "a pacer is left")
+	})
+}
+
+func TestNothingIsPacedIfEveryNodeIsLate(t *testing.T) {
+	runLarge(t, func(s *spreadOut) {
+		s.delay = func(*pb.Request) time.Duration { return 200 * time.Millisecond }
+		served := s.load(500, 2*time.Second)
+		s.require(served == 5000, "%d gets were served", served)
+	})
+}
+
+func TestProbesAreRationedInALongOutage(t *testing.T) {
+	runLarge(t, func(s *spreadOut) {
+		const ranges = 100
+		for i := range ranges {
+			s.move(key(10*i), 1, 2, 3)
+			s.succeeds(s.get(s.ctx, key(10*i)))
+			s.elect(key(10*i), 0)
+		}
+		calls := sched.NewGroup(s.rt)
+		for i := range ranges {
+			calls.Go(func() { s.succeeds(s.get(s.ctx, key(10*i))) })
+		}
+		s.rt.Sleep(3 * time.Second)
+		s.delivered = nil
+		s.rt.Sleep(3 * time.Second)
+		probes, healed := count(s.fake, (*pb.Request).GetFindLeader), s.w.Now()
+		for i := range ranges {
+			s.elect(key(10*i), uint32(i%3+1))
+		}
+		calls.Wait()
+		s.Logf("%d probes were sent in 3 s, and the last call ended %v after the elections", probes, s.w.Now()-healed)
+		s.require(probes < 30 && s.w.Now() < healed+time.Second, "that is too many, or too late")
+	})
+}
