@@ -29,3 +29,23 @@ A simulated cluster runs on one thread, and every switch of tasks orders memory,
 | `sim` collects garbage at 400% on two cores | A sample took 39 s of CPU and 1.8 GB, against 50 s and 0.5 GB. At 1,000% it took 39 s and 6.3 GB. |
 
 Before the second change, `sim` itself reached the limit when it was started together with `cmd/ebb`. `go test ./...` starts it minutes later. Its profile is flat, so only fewer scenarios or a second package would gain much more.
+
+A second whole run took 25 minutes, with 339 s for `cmd/ebb` and 317 for `sim`. One test failed, for the reason below.
+
+## The black-box test over HTTP
+
+`TestUnderFaults/http` draws one of ten trials. On two cores, the one in which a node loses packets often misses its 30 s. This is not fixed. Other work shared the cores in all these runs, so the counts are rough.
+
+| Trial, on two cores | Runs that passed |
+|---|---|
+| A wrong MTU | 4 of 4, in 7 to 28 s |
+| Lost packets | 7 of 13, in 7 to 27 s |
+| Lost packets, with `Ebb-Timeout-Ms` sent, as a control | 2 of 4, beside 1 of 4 without it |
+| Lost packets, beside a model search, as in `go test ./...` | 0 of 5 |
+| The same, with the search at a niceness of 15 | 0 of 5 |
+
+In the one failure that we took apart, gets took about 90 ms, and 4 of 87 current scans of one group of keys were answered. Range errors named a wait for older requests. Callers that hang up leave their writes in that queue for 3 s, while the test gives each try one second.
+Each hang-up also ends a connection, and TLS handshakes took 19% of all the CPU, half of it in the test itself. We expected the header to cure it, and it did not.
+
+Short first tries for HTTP writes would empty the queue as the header does, so they were not built. What remains to try is to cancel a request at its leader, and to serve a long queue newest first.
+The test is unchanged. `.ci/run` starts it only after the disks' tests and the clients', by when the plain tests have left the cores free.
