@@ -42,7 +42,7 @@ A second whole run took 25 minutes, with 339 s for `cmd/ebb` and 317 for `sim`. 
 | Lost packets | 7 of 13, in 7 to 27 s |
 | Lost packets, with `Ebb-Timeout-Ms` sent, as a control | 2 of 4, beside 1 of 4 without it |
 | Lost packets, beside a model search, as in `go test ./...` | 0 of 5 |
-| The same, with the search at a niceness of 15 | 0 of 5 |
+| The same, with the search at a niceness of 15 (`2e8f69a6`, since removed) | 0 of 5 |
 
 In the one failure that we took apart, gets took about 90 ms, and 4 of 87 current scans of one group of keys were answered. Range errors named a wait for older requests. Callers that hang up leave their writes in that queue for 3 s, while the test gives each try one second.
 Each hang-up also ends a connection, and TLS handshakes took 19% of all the CPU, half of it in the test itself. We expected the header to cure it, and it did not.
