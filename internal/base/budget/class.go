@@ -16,6 +16,8 @@ const (
 	Scan
 	// Batch is a write of many keys, such as a piece of an import.
 	Batch
+	// Backup is the reading and compressing for a full backup. It saves nothing up, since nobody waits for its first second.
+	Backup
 	Snapshot
 	Flush
 	Compaction
@@ -40,6 +42,7 @@ var terms = [Classes]struct {
 	Query:       {"query", 1, 0.1},
 	Scan:        {"scan", 1, 0.1},
 	Batch:       {"batch", 2, 0.02},
+	Backup:      {"backup", 2, 0.1},
 	Snapshot:    {"snapshot", 2, 0.05},
 	Flush:       {"flush", 2, 0.01},
 	Compaction:  {"compaction", 2, 0.01},

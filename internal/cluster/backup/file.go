@@ -9,6 +9,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"github.com/klauspost/compress/s2"
 
+	"github.com/ebbkv/ebb/internal/base/budget"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/storage/object"
 )
@@ -36,6 +37,7 @@ type fileWriter struct {
 	index       pb.BackupIndex
 	size, plain uint64 // of the blocks, after and before compression
 	raw, packed []byte
+	work        *budget.Work
 }
 
 // newFile names a file for one try at writing it. The caller must call abort, even after finish.
@@ -53,12 +55,14 @@ func (w *fileWriter) add(kind pb.BackupIndex_Kind, span *pb.Span, block *pb.Back
 		}
 		w.out = out
 	}
+	w.work.Resume()
 	size := block.SizeVT()
 	w.raw = slices.Grow(w.raw[:0], size)[:size]
 	_, _ = block.MarshalToSizedBufferVT(w.raw) // generated marshalling has no failing path
 	w.packed = s2.Encode(w.packed[:cap(w.packed)], w.raw)
 	w.index.Blocks = append(w.index.Blocks, &pb.BackupIndex_Entry{Kind: kind, Size: uint64(len(w.packed)), Checksum: xxhash.Sum64(w.packed), Span: span.CloneVT()})
 	w.size, w.plain = w.size+uint64(len(w.packed)), w.plain+uint64(size)
+	w.work.Step()
 	return w.to.failure(w.name, w.out.Write(w.packed))
 }
 

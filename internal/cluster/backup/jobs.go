@@ -9,6 +9,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/ebbkv/ebb/internal/base/budget"
 	"github.com/ebbkv/ebb/internal/base/hlc"
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
@@ -46,6 +47,7 @@ type Config struct {
 	Meta    *meta.DB
 	Clock   *hlc.Clock
 	Logger  *slog.Logger
+	Budget  *budget.Budget
 	Cluster uint64
 	Node    uint32
 	Open    object.Opener

@@ -29,7 +29,7 @@ func init() {
 func (m *member) openBackups() error {
 	m.backups = backup.New(backup.Config{
 		Runtime: m.rt, Router: m.router, Meta: m.records, Clock: m.clock, Logger: m.log, Cluster: m.cluster, Node: m.id,
-		Open: m.node.cfg.Backups, Now: m.now, Nodes: m.activeNodes, Simulated: m.node.cfg.Simulated,
+		Budget: m.store.Budget(), Open: m.node.cfg.Backups, Now: m.now, Nodes: m.activeNodes, Simulated: m.node.cfg.Simulated,
 	})
 	return nil
 }

@@ -23,6 +23,8 @@ func (q *Request) pace(b *budget.Budget, lane Lane, reader *mvcc.Reader) *budget
 		class = budget.Repair
 	} else if page := q.GetPage(); rows.Evaluates(page) || page.GetWritesIn() != nil {
 		class = budget.Query
+	} else if page.GetVersions().GetUnchanged() && budget.BackupTrial.Load()&1 != 0 {
+		class = budget.Backup
 	}
 	half := q.arrived + (q.Deadline-q.arrived)/2
 	work, end := b.BeginRead(class, half), max(half, b.Runtime.Mono())+shortestPage
