@@ -78,9 +78,9 @@ With S2, one run against SeaweedFS on the same machine gave 130 and 89.
 
 ## What is still missed
 
-[The manual](../docs/backup.md#speed) has the figures. The median rates are just under their target, and a full backup raises the p99 of writes five to eight times, against a target of 1.5.
+[The manual](../docs/backup.md#speed) has the figures. The median rates are just under their target, and a full backup at first raised the p99 of writes five to eight times, against a target of 1.5.
 
-The wrong guess was that the budget for long reads would be enough, since the rest of the work can go no faster than the reading. There are three suspects, and none has been tried:
+The wrong guess was that the budget for long reads would be enough, since the rest of the work can go no faster than the reading. There were three suspects, which [were tried later](backup-latency.md):
 
 - The pages count as scans, which may spend ten seconds of saved time in one burst. Queries had the same trouble, and were given a class that saves nothing.
 - Encoding and compressing are not charged to the budget, and never yield within a block.

@@ -5,9 +5,7 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
-	"os"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -69,8 +67,6 @@ func BenchmarkS3(b *testing.B)     { benchmark(b, s3Root(b)) }
 // node, in bytes of versions before compression. A node backs up a third of the data, and restores all of it.
 func benchmark(b *testing.B, root string) {
 	ctx, url, schema := b.Context(), newURL(root), ledger.Schema{Prefix: "ledger/", Invoices: *invoices}
-	trial := b.TempDir() + "/trial"
-	b.Setenv("EBB_BACKUP_TRIAL", trial)
 	old, c := start(b, root, devcluster.Options{Nodes: benchNodes, SplitKeys: schema.Splits(24), Wrap: onTwoCores})
 	service := ledger.New(ledger.Options{Schema: schema, InvoiceSize: 500, Client: func() *client.Client { return c }, Check: checker(b)})
 	report := func(value float64, unit string) {
@@ -101,19 +97,6 @@ func benchmark(b *testing.B, root string) {
 		return time.Since(began).Seconds()
 	}
 
-	if modes := strings.Fields(os.Getenv("TRIALS")); len(modes) > 0 {
-		backUp(true)
-		rand.Shuffle(len(modes), func(i, j int) { modes[i], modes[j] = modes[j], modes[i] })
-		p99During(b, service, func() { time.Sleep(time.Second) })
-		for _, mode := range modes {
-			must(0, os.WriteFile(trial, []byte(mode), 0o600))(b)
-			calm := p99During(b, service, func() { time.Sleep(1500 * time.Millisecond) })
-			var took float64
-			busy := p99During(b, service, func() { took = backUp(true) })
-			fmt.Printf("mode %2s calm %5.1f busy %5.1f took %.1f\n", mode, 1e3*calm.Seconds(), 1e3*busy.Seconds(), took)
-		}
-		return
-	}
 	bytes, before := usage(b, c)
 	megabytes, took := bytes/benchNodes/1e6, backUp(true)
 	_, after := usage(b, c)

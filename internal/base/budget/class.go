@@ -17,6 +17,7 @@ const (
 	// Batch is a write of many keys, such as a piece of an import.
 	Batch
 	// Backup is the reading and compressing for a full backup. It saves nothing up, since nobody waits for its first second.
+	// journal/backup-latency.md has the figures.
 	Backup
 	Snapshot
 	Flush

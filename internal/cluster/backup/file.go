@@ -37,7 +37,8 @@ type fileWriter struct {
 	index       pb.BackupIndex
 	size, plain uint64 // of the blocks, after and before compression
 	raw, packed []byte
-	work        *budget.Work
+	// work, if set, pays for encoding and compressing each block, and not for the waits between them.
+	work *budget.Work
 }
 
 // newFile names a file for one try at writing it. The caller must call abort, even after finish.

@@ -3,8 +3,6 @@ package backup
 import (
 	"cmp"
 	"context"
-	"os"
-	"strconv"
 	"time"
 
 	"github.com/ebbkv/ebb/internal/base/budget"
@@ -34,9 +32,7 @@ func (j *Jobs) Write(ctx context.Context, req *pb.WriteBackup) (*pb.BackupFile, 
 	}
 	w := to.newFile(ctx, req.Id, j.cfg.Node, j.cfg.Clock.Now())
 	defer w.abort()
-	trial, _ := os.ReadFile(os.Getenv("EBB_BACKUP_TRIAL"))
-	bits, _ := strconv.Atoi(string(trial))
-	if budget.BackupTrial.Store(int64(bits)); bits&2 != 0 {
+	if req.Id.IsFull() {
 		w.work = j.cfg.Budget.Begin(budget.Backup)
 	}
 	span, err := j.copyVersions(ctx, w, req)
@@ -61,7 +57,7 @@ func (d Destination) checkShared(ctx context.Context, name string) error {
 // copyVersions writes the versions and span deletes of the keys at the start of the request's span, and returns which those are.
 func (j *Jobs) copyVersions(ctx context.Context, w *fileWriter, req *pb.WriteBackup) (*pb.Span, error) {
 	query, began := &pb.VersionsQuery{From: req.From, Copy: true, Unchanged: req.Id.IsFull()}, j.rt.Mono()
-	for page, err := range j.cfg.Router.Versions(ctx, []*pb.Span{req.Span}, req.Id.At, query, route.ReadOptions{Pinned: true, Narrow: budget.BackupTrial.Load()&16 != 0}) {
+	for page, err := range j.cfg.Router.Versions(ctx, []*pb.Span{req.Span}, req.Id.At, query, pinned) {
 		found := page.GetKeyVersions()
 		if pieces := found.GetDeletedSpans(); len(pieces) > 0 {
 			err = w.add(pb.BackupIndex_SPAN_DELETES, nil, &pb.BackupBlock{SpanDeletes: pieces})
@@ -72,13 +68,6 @@ func (j *Jobs) copyVersions(ctx context.Context, w *fileWriter, req *pb.WriteBac
 		versions := found.GetVersions()
 		if len(versions) == 0 {
 			continue
-		}
-		for budget.BackupTrial.Load()&8 != 0 && len(versions) > 200 {
-			some := versions[:200]
-			versions = versions[200:]
-			if err := w.add(pb.BackupIndex_VERSIONS, &pb.Span{Start: some[0].Key, End: keys.Next(some[199].Key)}, &pb.BackupBlock{Versions: some}); err != nil {
-				return nil, err
-			}
 		}
 		hull := &pb.Span{Start: versions[0].Key, End: keys.Next(versions[len(versions)-1].Key)}
 		if err := w.add(pb.BackupIndex_VERSIONS, hull, &pb.BackupBlock{Versions: versions}); err != nil {

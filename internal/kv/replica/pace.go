@@ -23,7 +23,7 @@ func (q *Request) pace(b *budget.Budget, lane Lane, reader *mvcc.Reader) *budget
 		class = budget.Repair
 	} else if page := q.GetPage(); rows.Evaluates(page) || page.GetWritesIn() != nil {
 		class = budget.Query
-	} else if page.GetVersions().GetUnchanged() && budget.BackupTrial.Load()&1 != 0 {
+	} else if page.GetVersions().GetUnchanged() {
 		class = budget.Backup
 	}
 	half := q.arrived + (q.Deadline-q.arrived)/2

@@ -90,6 +90,7 @@ func stripesFor(cfg Config) int {
 func simulatedBudget(rt sched.Runtime) budget.Config {
 	const step = time.Millisecond
 	return budget.Config{Runtime: rt, Cores: 0.5, LeastStep: [budget.Classes]time.Duration{
-		budget.Repair: step / 5, budget.Query: step / 5, budget.Scan: step / 5, budget.Batch: step, budget.Snapshot: step, budget.Maintenance: tickEvery,
+		budget.Repair: step / 5, budget.Query: step / 5, budget.Scan: step / 5, budget.Backup: step / 5,
+		budget.Batch: step, budget.Snapshot: step, budget.Maintenance: tickEvery,
 	}}
 }

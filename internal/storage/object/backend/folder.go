@@ -13,7 +13,6 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/ebbkv/ebb/internal/base/budget"
 	"github.com/ebbkv/ebb/internal/storage/object"
 )
 
@@ -180,13 +179,7 @@ func (s folder) Create(ctx context.Context, name string) (_ object.Writer, err e
 
 func (w *fileWriter) Write(data []byte) error {
 	data = slices.Clone(data)
-	_, err := unlessDone(w.ctx, func() (int, error) {
-		n, err := w.file.Write(data)
-		if budget.BackupTrial.Load()&4 != 0 {
-			_ = syscall.SyncFileRange(int(w.file.Fd()), 0, 0, 3)
-		}
-		return n, err
-	})
+	_, err := unlessDone(w.ctx, func() (int, error) { return w.file.Write(data) })
 	return err
 }
 
