@@ -6,7 +6,7 @@ A full backup raised the p99 of writes four to eight times, against a target of 
 
 ## What was tried
 
-The commit "backup: put five ways of sparing the traffic on trial" has each behind a switch, so that one cluster could run them all in random order.
+Commit 5575cbe4 has each behind a switch, so that one cluster could run them all in random order.
 These are six runs on an idle AMD EPYC machine: three nodes of two cores, 500,000 invoices, and 2,000 transactions a second. The calm p99 just before each backup was 6 to 10 ms.
 The backup's time is only as exact as the client's polling, which is about a fifth.
 
