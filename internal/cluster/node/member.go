@@ -62,6 +62,8 @@ type member struct {
 	refusal    atomic.Pointer[pb.Error]
 	closeError error
 
+	// listing is held while a full report is made.
+	listing sched.Mutex
 	// wake makes the reporter report now.
 	wake sched.Signal
 	// resend makes its next report a full one.
@@ -101,7 +103,7 @@ func (n *Node) open(id *pb.Identity, known *pb.Known) error {
 	cfg := n.cfg
 	m := &member{
 		node: n, rt: cfg.Runtime, log: cfg.Logger.With("node", id.Node), clock: n.clock, cluster: id.Cluster, id: id.Node,
-		started: cfg.Runtime.Mono(), wake: cfg.Runtime.NewSignal(), reserving: sched.NewMutex(cfg.Runtime),
+		started: cfg.Runtime.Mono(), wake: cfg.Runtime.NewSignal(), reserving: sched.NewMutex(cfg.Runtime), listing: sched.NewMutex(cfg.Runtime),
 		saving: sched.NewMutex(cfg.Runtime), notices: notices{lock: sched.NewMutex(cfg.Runtime)}, routeCopies: newRouteCopies(cfg.Runtime),
 	}
 	m.known.Store(known)

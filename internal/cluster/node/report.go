@@ -179,12 +179,13 @@ func (r *reporter) submit(ctx context.Context, report *pb.Report) (*pb.ReportRes
 
 // report sends one report and acts on the answer. again asks for a full one at once.
 func (r *reporter) report() (again bool, err error) {
-	ctx, cancel := r.rt.WithTimeout(r.ctx, callTimeout)
-	defer cancel()
-	report, err := r.compose(ctx)
+	report, err := r.compose(r.ctx)
 	if err != nil {
 		return false, err
 	}
+	// The time starts only now, or a node that is slow to list its ranges would list them again and again.
+	ctx, cancel := r.rt.WithTimeout(r.ctx, callTimeout)
+	defer cancel()
 	sent, heardErasures := r.rt.Mono(), r.store.AskingForErasures()
 	result, err := r.submit(ctx, report)
 	if err != nil {
@@ -242,7 +243,14 @@ func (r *reporter) compose(ctx context.Context) (report *pb.Report, err error) {
 }
 
 // fullReport lists the ranges that the node leads, and those that know no leader or, if asked, all the rest.
+//
+// While the meta range is down, every node asks every other for one. Each takes a ration of every turn, so together they would
+// make the turns longer than leases allow. They therefore go one at a time, and one whose asker has left is not begun.
 func (m *member) fullReport(ctx context.Context, everyReplica bool) (*pb.Report, error) {
+	return sched.WithLock(ctx, m.listing, func() (*pb.Report, error) { return m.composeFull(ctx, everyReplica) })
+}
+
+func (m *member) composeFull(ctx context.Context, everyReplica bool) (*pb.Report, error) {
 	led, err := m.store.Led(ctx, true)
 	if err != nil {
 		return nil, err
