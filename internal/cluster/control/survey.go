@@ -31,33 +31,44 @@ type survey struct {
 // SurveyStatus is the cluster's status as nodes tell it when asked directly.
 func (c *Controller) SurveyStatus(ctx context.Context, f Facts) (*pb.Status, error) {
 	return sched.WithLock(ctx, c.survey.mu, func() (*pb.Status, error) {
+		p, err := c.surveyed(f.Nodes)
+		if err != nil {
+			return nil, err
+		}
 		f.metaDown = true
-		return c.surveyed(f.Nodes).diagnose(surveyAge, f).status, nil
+		return p.diagnose(surveyAge, f).status, nil
 	})
 }
 
 // SurveyRanges is part of the directory as nodes tell it when asked directly.
 func (c *Controller) SurveyRanges(ctx context.Context, nodes []*pb.Node, span *pb.Span, limit uint32) ([]*pb.RangeState, error) {
 	return sched.WithLock(ctx, c.survey.mu, func() ([]*pb.RangeState, error) {
-		states, _ := c.surveyed(nodes).ranges(surveyAge, span, limit)
+		p, err := c.surveyed(nodes)
+		if err != nil {
+			return nil, err
+		}
+		states, _ := p.ranges(surveyAge, span, limit)
 		return states, nil
 	})
 }
 
 // surveyed returns a recent picture. It is shared, so it is not drawn under any one caller's deadline.
-func (c *Controller) surveyed(nodes []*pb.Node) *picture {
+func (c *Controller) surveyed(nodes []*pb.Node) (*picture, error) {
 	rt := c.cfg.Runtime
 	if rt.Mono() < c.survey.expires {
-		return c.survey.picture
+		return c.survey.picture, nil
 	}
 	reports := c.cfg.reports(c.ctx, nodes, &pb.Control_Survey{})
+	if c.ctx.Err() != nil { // it has not waited for their answers, and would say that they are all down
+		return nil, pb.Errorf(pb.Code_UNREACHABLE, "the node is stopping")
+	}
 	p, began := newPicture(), rt.Mono()
 	for _, report := range reports {
 		p.take(0, report)
 	}
 	goodFor := surveyGoodFor + time.Duration(len(nodes))*surveyGoodForNode + min(surveyRest*(rt.Mono()-began), longestSurveyRest)
 	c.survey.picture, c.survey.expires = p, rt.Mono()+goodFor
-	return p
+	return p, nil
 }
 
 // reports returns the full report of each of nodes that answers.
