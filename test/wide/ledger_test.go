@@ -27,6 +27,8 @@ var settling = flag.Duration("settling", 0, "how long the incident's p99 goes on
 
 var previews = flag.Bool("preview", true, "whether BenchmarkLedger previews its first repair")
 
+var again = flag.Bool("again", true, "whether it then undoes that, and repairs again")
+
 var older = flag.Duration("older", 0, "how long the cluster runs before the damage; the retention window's edge is then in that time. It does not go with -staged")
 
 var staged = flag.String("staged", "", "a `folder` in which BenchmarkLedger leaves its damage if that is empty, and of which it otherwise repairs a copy")
@@ -207,8 +209,10 @@ func (r *rig) repairLedger() {
 	r.report("activity+preview+repair-s", total+took)
 	time.Sleep(*settling)
 	r.report("incident-p99-ms", t.p99())
-	r.rewind(db, t, "undo", client.RewindPlan{Undo: job.ID}, isInLedger)
-	r.rewind(db, t, "unpreviewed", plan, isInLedger)
+	if *again {
+		r.rewind(db, t, "undo", client.RewindPlan{Undo: job.ID}, isInLedger)
+		r.rewind(db, t, "unpreviewed", plan, isInLedger)
+	}
 	t.stop()
 	_, peak := r.usage()
 	r.report("peak-MiB-a-node", peak)
