@@ -32,7 +32,7 @@ type dialled struct {
 // connect dials an address. Once the node has welcomed it, it tells welcomed how long that took, and starts c.
 // If it returns a refusal, it has discarded c.
 func (p *Pool) connect(c *conn, address string, greeting *pb.Greeting, welcomed func(*pb.Welcome, time.Duration)) *pb.Error {
-	ctx, cancel := withPatience(p.ctx, connectTimeout)
+	ctx, cancel := withPatience(p.ctx, p.connectPatience())
 	defer cancel()
 	err := p.open(ctx, c, address, greeting, welcomed)
 	if err == nil {
@@ -128,7 +128,11 @@ func (p *Pool) dialTCP(ctx context.Context, address string) (dialled, error) {
 	if p.config.Source != nil {
 		dialer.LocalAddr = &net.TCPAddr{IP: p.config.Source}
 	}
-	d, _, err := firstOf(ctx, math.MaxInt, synEvery, func(ctx context.Context, _ int) (dialled, error) {
+	attempts := math.MaxInt
+	if p.isOneOfMany() {
+		attempts = 1
+	}
+	d, _, err := firstOf(ctx, attempts, synEvery, func(ctx context.Context, _ int) (dialled, error) {
 		conn, err := dialer.DialContext(ctx, "tcp", address)
 		if _, mismatch := errors.AsType[*net.AddrError](err); mismatch { // one end is IPv4 and the other IPv6, so the kernel picks the source
 			conn, err = (&net.Dialer{KeepAlive: -1, Control: dialer.Control}).DialContext(ctx, "tcp", address)

@@ -53,6 +53,7 @@ type peer struct {
 	// conn has the calls. Until it is up, none of them has been delivered.
 	conn    *conn
 	up      bool
+	reached bool      // it has been up
 	alias   bool      // the node advertises another address
 	down    *pb.Error // if set, why calls are refused
 	early   bool      // the dial that set down began before the pool knew its cluster
@@ -205,6 +206,10 @@ func (p *peer) run() {
 func (p *peer) welcomed(welcome *pb.Welcome, setup time.Duration) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	if !p.reached {
+		p.reached = true
+		p.pool.reached.Add(1)
+	}
 	p.up, p.down, p.alias = true, nil, welcome.Address != "" && welcome.Address != p.address
 	p.silence.connected(now(), setup)
 }
@@ -239,7 +244,9 @@ func (p *peer) retire() bool {
 	}
 	if len(p.calls) == 0 && now()-p.used > wantedFor {
 		p.retired = true
-		p.pool.peers.Delete(p.address)
+		if p.pool.peers.Delete(p.address); p.reached {
+			p.pool.reached.Add(-1)
+		}
 	}
 	return p.retired
 }

@@ -62,11 +62,13 @@ type Pool struct {
 	ctx    context.Context // ends at Close
 	close  context.CancelCauseFunc
 
-	peers       sync.Map // address to *peer
-	neighbours  sync.Map // address to *neighbour
-	accepted    sync.Map // address to the *link that the neighbour there has dialled
-	narrow      sync.Map // the addresses that were last reached in lockstep
-	stalled     sync.Map // address to when its connection last fell silent
+	peers      sync.Map // address to *peer
+	neighbours sync.Map // address to *neighbour
+	accepted   sync.Map // address to the *link that the neighbour there has dialled
+	narrow     sync.Map // the addresses that were last reached in lockstep
+	stalled    sync.Map // address to when its connection last fell silent
+	// reached counts the peers that have been connected.
+	reached     atomic.Int64
 	dialLimiter dialLimiter
 	dialHold    time.Duration
 	home        atomic.Pointer[home]

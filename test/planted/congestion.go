@@ -21,7 +21,7 @@ func init() {
 			{"kv/route.swampedFor", "now-time.Duration(r.congestion.lastPrompt.Load()) > swampedAfter", "false"},
 		}},
 		fault{name: "congestion: probes are not paced", unit: "TestProbesAreRationedInALongOutage", edits: []edit{
-			{"kv/route.mayProbe", "r.dir.NodeCount() <= largeCluster", "true"},
+			{"kv/route.tryRationed", "r.dir.NodeCount() > largeCluster", "false"},
 		}},
 	)
 }

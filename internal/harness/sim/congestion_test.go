@@ -43,9 +43,7 @@ func (c *packetCaps) divert(from, to string, message any) (delay time.Duration, 
 		c.connected[pair], packets = true, 1+handshakePackets
 	}
 	for _, end := range []string{from, to} {
-		if req, ok := message.(*pb.Request); ok && end == to && !req.Relay && (req.GetGet() != nil || req.GetTxn() != nil) {
-			packets += c.serving
-		}
+		packets := packets + c.work(end, to, message)
 		if c.f.at(end) != nil {
 			c.counted[end] += packets
 			c.freeAt[end] = max(c.freeAt[end], now) + time.Duration(float64(packets)*float64(c.each[end])/c.headroom)
@@ -54,6 +52,21 @@ func (c *packetCaps) divert(from, to string, message any) (delay time.Duration, 
 	}
 	_, answer := message.(*pb.Response)
 	return delay, answer && delay > hangUp
+}
+
+// work returns what one end of a message is charged for serving. A call is charged as it arrives, and refunded if it is refused.
+func (c *packetCaps) work(end, to string, message any) int {
+	switch m := message.(type) {
+	case *pb.Request:
+		if end == to && !m.Relay && (m.GetGet() != nil || m.GetTxn() != nil || m.GetFindLeader() != nil) {
+			return c.serving
+		}
+	case *pb.Response:
+		if end != to && c.f.at(to) == nil && m.Error.GetCode() == pb.Code_NOT_LEADER {
+			return -c.serving
+		}
+	}
+	return 0
 }
 
 // capPackets watches the fleet's traffic to learn each node's usual packets.

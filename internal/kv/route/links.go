@@ -43,6 +43,7 @@ type link struct {
 	// quickest is the shortest time in which the node has answered.
 	quickest shortest
 	late     lateness
+	probes   probeRation
 }
 
 // links has a link for each node that has been sent a user's request.

@@ -112,7 +112,9 @@ func (c *call) pauseProbe(s *search, seg segment) {
 		s.probe.causes = slices.Clone(c.causes)
 	}
 	s.trouble.mu.Unlock()
-	c.suspect(s, seg, int(seg.trouble().failures.Add(1)))
+	if !s.spared || s.disowned { // otherwise the round has shown nothing
+		c.suspect(s, seg, int(seg.trouble().failures.Add(1)))
+	}
 	if leader := seg.Leader(); c.backoffs == 0 && c.r.hasDetour(leader) && !c.r.awaitRelay(c.ctx, leader) && c.r.lostFor(leader) > 0 {
 		sched.Sleep(c.ctx, c.r.rt, suspicion-c.r.lostFor(leader))
 	}

@@ -195,7 +195,14 @@ func (r *Router) relays(node uint32, known []target, peers []*pb.Member) (relays
 		}
 		return !useless
 	}
-	if favourite := r.favourite.Load(); favourite != nil {
+	// The clients of a large cluster have the same few seeds, and between them every node as a favourite. The loss of a zone
+	// would swamp those seeds, and have every node dial every lost one. So a client that reaches nodes directly asks neither.
+	direct := 0
+	for range r.connectedNodes(0) {
+		direct++
+	}
+	sparing := direct > passGroups/2 && r.dir.NodeCount() > largeCluster
+	if favourite := r.favourite.Load(); favourite != nil && !sparing {
 		known = append(known, *favourite)
 	}
 	for _, via := range known {
@@ -209,7 +216,7 @@ func (r *Router) relays(node uint32, known []target, peers []*pb.Member) (relays
 		add(target{node: nodes[(offset+i)%len(nodes)].Id})
 	}
 	// A client's endpoint may be a forwarded port, and the only way in.
-	for i, seeds := 0, r.seedAddresses(); r.cfg.Self == 0 && i < len(seeds); i++ {
+	for i, seeds := 0, r.seedAddresses(); r.cfg.Self == 0 && !sparing && i < len(seeds); i++ {
 		if seed := seeds[(offset+i)%len(seeds)]; seed != r.dir.Address(node) && add(target{address: seed}) {
 			break
 		}

@@ -3,6 +3,7 @@ package route
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/kinds"
@@ -32,6 +33,8 @@ type search struct {
 	generation, term uint64
 	tried            []uint32
 	housed           bool // a replica has said that it holds the range
+	disowned         bool // one has said that it does not
+	spared           bool // a probe has passed over one that it may not ask yet
 
 	// guessed says that the call has tried the successor of a leader that is lost.
 	guessed bool
@@ -40,9 +43,14 @@ type search struct {
 	// probe is set if the call is that of a segment's probe.
 	probe   *probe
 	trouble *trouble
+	// free says that its round is not rationed, and nextFree when another may be so, on the monotonic clock.
+	free     bool
+	nextFree time.Duration
 }
 
-func (s *search) newRound() { s.tried, s.housed = s.tried[:0], false }
+func (s *search) newRound() {
+	s.tried, s.housed, s.disowned, s.spared = s.tried[:0], false, false, false
+}
 
 // next returns the node to try, or 0 at the end of a round. leader and term are the segment's.
 func (s *search) next(seg segment, leader uint32, term uint64, self uint32) uint32 {
@@ -178,6 +186,7 @@ func (c *call) refused(s *search, node uint32, e *pb.Error) bool {
 		}
 		s.tried = append(s.tried, node)
 		s.housed = s.housed || e.Code == pb.Code_NOT_LEADER || e.Code == pb.Code_UNAVAILABLE
+		s.disowned = s.disowned || e.Code == pb.Code_WRONG_RANGE
 		if misaddressed(e) {
 			c.r.surveySoon()
 		}

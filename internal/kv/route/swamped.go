@@ -18,7 +18,7 @@ import (
 //
 // A node counts as swamped once it has answered only late for a while, though others are prompt. Each range there then gets
 // a pacer, which lets one call through at a time, and rests after each late answer. So a hot range's calls wait with their
-// callers, and the node's other ranges hardly notice. Probes are rationed by node too.
+// callers, and the node's other ranges hardly notice. Probes are rationed too, in probe_ration.go.
 
 const (
 	// All this is only for clusters of more than largeCluster nodes.
@@ -29,18 +29,14 @@ const (
 	longestRest = time.Second
 	// Each prompt answer lets one more call through at a time. The pacer ends at widestPace, or pacerLife after its node was swamped.
 	widestPace, pacerLife = 64, 10 * time.Second
-	// longFailover is longer than the election of a dead leader's successor. Until then probes are not rationed.
-	longFailover = 1500 * time.Millisecond
 )
 
 var errSwamped = pb.Errorf(pb.Code_OVERLOADED, "it answers late, and earlier requests are still waiting to be sent to it")
 
-// lateness is what a link knows of whether its node is swamped. Its times are on the monotonic clock.
+// lateness is what a link knows of whether its node is swamped.
 type lateness struct {
-	// since is when the node's answers began to be late or missing, or 0 if the last was prompt.
+	// since is when the node's answers began to be late or missing, on the monotonic clock, or 0 if the last was prompt.
 	since atomic.Int64
-	// nextProbe is when it may be sent a probe that is rationed.
-	nextProbe atomic.Int64
 }
 
 func (l *lateness) observe(now time.Duration, late bool) {
@@ -132,19 +128,6 @@ func (r *Router) leavePacer(p *pacer, held place, l *link) {
 	p.leave(held, nil)
 }
 
-// mayProbe reports whether a probe may ask a node now. One that may not goes on to the other replicas, which know the leader too.
-// If the try takes up some of the node's ration, it returns how much.
-func (r *Router) mayProbe(p *probe, l *link) (slot time.Duration, may bool) {
-	now := r.rt.Mono()
-	if r.dir.NodeCount() <= largeCluster || max(now-p.began, l.late.lasted(now)) < longFailover {
-		return 0, true
-	}
-	slot = min(time.Duration(r.probes.Load()-1)*probePause, maxPause)
-	next := l.late.nextProbe.Load()
-	// A little that is unused can be saved, so that the probes that find leaders let ever more follow.
-	return slot, int64(now) >= next && l.late.nextProbe.CompareAndSwap(next, max(next, int64(now-8*slot))+int64(slot))
-}
-
 // tryPaced is tryInWindow, after a wait for the range's pacer if it has one. Like that, it may return nil with nothing sent.
 func (c *call) tryPaced(s *search, node uint32, timeout time.Duration, outdated func() bool) *pb.Response {
 	r := c.r
@@ -154,17 +137,7 @@ func (c *call) tryPaced(s *search, node uint32, timeout time.Duration, outdated 
 	}
 	l := r.link(node)
 	if s.probe != nil {
-		slot, may := r.mayProbe(s.probe, l)
-		if !may {
-			s.tried, s.housed = append(s.tried, node), true
-			return nil
-		}
-		_, term := c.seg.Lead()
-		resp := c.tryInWindow(s, node, timeout, outdated)
-		if e := resp.GetError(); e == nil || len(e.Routes) > 0 && e.Routes[0].Leader != 0 && e.Routes[0].Term > term {
-			l.late.nextProbe.Add(-4 * int64(slot))
-		}
-		return resp
+		return c.tryRationed(s, node, timeout, outdated)
 	}
 	p := r.pacerOf(c.seg.ID(), l)
 	if p == nil {

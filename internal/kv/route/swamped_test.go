@@ -74,12 +74,21 @@ func TestProbesAreRationedInALongOutage(t *testing.T) {
 		s.rt.Sleep(3 * time.Second)
 		s.delivered = nil
 		s.rt.Sleep(3 * time.Second)
-		probes, healed := count(s.fake, (*pb.Request).GetFindLeader), s.w.Now()
+		probes := count(s.fake, (*pb.Request).GetFindLeader)
+		// They do not hold up the failover of another range on the same nodes.
+		other := key(10 * ranges)
+		s.move(other, 1, 2, 3)
+		s.succeeds(s.get(s.within(200*time.Millisecond), other))
+		s.elect(other, 0)
+		s.rt.After(500*time.Millisecond, func() { s.elect(other, 2) })
+		s.succeeds(s.get(s.within(700*time.Millisecond), other))
+
+		healed := s.w.Now()
 		for i := range ranges {
 			s.elect(key(10*i), uint32(i%3+1))
 		}
 		calls.Wait()
 		s.Logf("%d probes were sent in 3 s, and the last call ended %v after the elections", probes, s.w.Now()-healed)
-		s.require(probes < 30 && s.w.Now() < healed+time.Second, "that is too many, or too late")
+		s.require(probes < 15 && s.w.Now() < healed+1200*time.Millisecond, "that is too many, or too late")
 	})
 }
