@@ -114,8 +114,9 @@ func (j *Jobs) dropPreviews(tx *meta.Tx, doomed func(*pb.PreviewEntry) bool) (ke
 }
 
 // dropExpiredPreviews returns the names of the lists of transactions that the others need.
-func (j *Jobs) dropExpiredPreviews(tx *meta.Tx) (needed map[string]bool, _ error) {
-	kept, err := j.dropPreviews(tx, func(entry *pb.PreviewEntry) bool { return entry.Expires < j.cfg.Clock.Now() })
+// It goes by paced time, as pins do, so that a step of the clocks does not take a preview from someone who is checking it.
+func (j *Jobs) dropExpiredPreviews(tx *meta.Tx, paced int64) (needed map[string]bool, _ error) {
+	kept, err := j.dropPreviews(tx, func(entry *pb.PreviewEntry) bool { return entry.Expires < paced })
 	needed = map[string]bool{}
 	for _, entry := range kept {
 		for _, list := range []*pb.TransactionList{entry.Chosen, entry.Exceptions} {

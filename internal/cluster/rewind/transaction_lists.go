@@ -127,8 +127,12 @@ func (j *Jobs) dropExpiredLists(ctx context.Context) error {
 	for _, pin := range policy.GetPins() { // a rewind that is still running has one
 		kept = min(kept, pin.At)
 	}
+	paced, err := j.cfg.Meta.Paced(ctx)
+	if err != nil {
+		return err
+	}
 	return j.cfg.Meta.Update(ctx, func(tx *meta.Tx) error {
-		previewed, err := j.dropExpiredPreviews(tx)
+		previewed, err := j.dropExpiredPreviews(tx, paced)
 		return cmp.Or(err, j.dropLists(tx, func(stored *pb.StoredTransactionList, age time.Duration) bool {
 			return err == nil && age > listLife && (stored.RewoundTo == 0 || stored.RewoundTo < kept) && !previewed[nameOfList(stored.List)]
 		}))
