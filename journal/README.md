@@ -64,6 +64,8 @@ as it was when it was written, and may use older names. [The manual](../README.m
 - [leaders-at-rest](leaders-at-rest.md): Leaders that start even, and then stay.
 - [repeating-init](repeating-init.md): Why a repeated `init` fails unless it is given `--if-needed`.
 - [backups](backups.md): A backup as a read of versions, a store without locks, and loading replicas before they exist.
+- [backup-latency](backup-latency.md): Five ways of keeping a full backup from slowing the traffic.
+- [live-restore](live-restore.md): Why a restore into a running cluster is made of ordinary transactions.
 - [full-stop-upgrade](full-stop-upgrade.md): Why this release does not roll, and how older builds are refused.
 - [clusters-of-one](clusters-of-one.md): A lone node waits for trust, or is marked as alone for good.
 - [stalled-meta-leader](stalled-meta-leader.md): A watchdog for the meta leader's duties.
@@ -84,6 +86,7 @@ as it was when it was written, and may use older names. [The manual](../README.m
 - [cheaper-transactions](cheaper-transactions.md): What each change saved, and what is left.
 - [clearing](clearing.md): One queue for transfers among many busy keys.
 - [stripes](stripes.md): One turn on many cores, and why gets stay on the loop.
+- [stalls](stalls.md): Stalls of seconds that turned out to be the client's.
 - [congestion](congestion.md): Why a full network kept the cluster down, and the window that lets it recover.
 - [new-clients](new-clients.md): Packed routes, calls that are passed on, and dialling only as fast as a client is used.
 - [one-loop](one-loop.md): One loop for a node, and blocking code that a seed can replay. **Partly superseded:** reads on the loop by [waiting](waiting.md).
@@ -175,6 +178,7 @@ as it was when it was written, and may use older names. [The manual](../README.m
 - [ledger-drill](ledger-drill.md): Auditing a repair by the books, and the first runs at full size.
 - [bugs-found-by-simulation](bugs-found-by-simulation.md): The bugs that seeds found.
 - [bugs-found-by-review](bugs-found-by-review.md): The bugs that seeds missed, and why.
+- [ci-time](ci-time.md): Lanes, the race detector, and the tests on two cores.
 
 ## Measurements
 

@@ -92,3 +92,7 @@ I took the flood for probes, as in the first run. But seconds after the load had
 The congestion window looks at all of a client's nodes together, and 290 of 300 were prompt.
 
 The black-box test ran through these faults. I deleted its output by mistake while it was still checking. It removed its folder, which it does only when it passes, so its verdict is inferred and its counts are lost.
+
+## The local collapse on 48 nodes
+
+The question: do the same faults swamp a few of 16 machines, and do the client's new limits for each node end that? The simulator has no TCP, and the flood was of connections.
