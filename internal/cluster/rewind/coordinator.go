@@ -120,7 +120,7 @@ func (c *coordinator) loadSpans(ctx context.Context) (err error) {
 	if c.asked == nil {
 		c.asked, err = c.allSpans(ctx, c.job)
 	}
-	c.spans = keys.Subtract(c.asked, c.job.Leave)
+	c.spans = notLeft(c.job, c.asked)
 	return err
 }
 

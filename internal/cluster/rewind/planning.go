@@ -37,7 +37,16 @@ var errTooManyChanged = pb.Errorf(pb.Code_CONFLICT, "a late write changed the fa
 var errMending = pb.Errorf(pb.Code_CONFLICT, "waiting for every node to be up with this build, and to mend the span deletes that the last one mislaid")
 
 func specOf(job *pb.Job, spans []*pb.Span) repair.Spec {
-	return repair.Spec{Spans: keys.Subtract(spans, job.Leave), Leave: job.Leave, To: job.To, Rule: job.Rule}
+	return repair.Spec{Spans: notLeft(job, spans), Leave: job.Leave, To: job.To, Rule: job.Rule}
+}
+
+// notLeft returns the part of spans that a job does not leave. It shares them if it can: a coordinator
+// keeps the result while the job runs, and each copy of the most spans takes 10 MB.
+func notLeft(job *pb.Job, spans []*pb.Span) []*pb.Span {
+	if !keys.Meet(spans, job.Leave) {
+		return slices.Clone(spans)
+	}
+	return keys.Subtract(spans, job.Leave)
 }
 
 // prepare does what must come before an attempt's fence, and reports whether that may follow.

@@ -1,9 +1,11 @@
 package rewind
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/storage/chain"
 )
@@ -67,4 +69,16 @@ func TestRevertedCoordinatorCommitsNoPieceThatItHasForgotten(t *testing.T) {
 		job = c.wantEnd(job.Id, pb.Job_DONE)
 		c.check(job.Attempt != staged, "attempt %d has committed with the twin's piece", staged)
 	})
+}
+
+func TestSpansAreNotCopiedUnlessSomeAreLeft(t *testing.T) {
+	spans := []*pb.Span{keys.Prefix([]byte("a/")), keys.Prefix([]byte("c/"))}
+	for _, leave := range [][]*pb.Span{nil, {keys.Prefix([]byte("b/"))}} {
+		if got := specOf(&pb.Job{Leave: leave}, spans).Spans; !slices.Equal(got, spans) {
+			t.Errorf("leaving %v gives other spans, or copies: %v", leave, got)
+		}
+	}
+	if got := specOf(&pb.Job{Leave: spans[:1]}, spans).Spans; len(got) != 1 || string(got[0].Start) != "c/" {
+		t.Errorf("leaving the first span gives %v", got)
+	}
 }
