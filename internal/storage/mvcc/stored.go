@@ -19,8 +19,9 @@ type stored struct {
 	point   bool
 	decoded Stored
 	// decodedAt is the version whose value is in decoded, or 0.
-	decodedAt int64
-	seekKey   []byte
+	decodedAt   int64
+	tags, users recentNames
+	seekKey     []byte
 	// work counts moves of the iterator; a seek counts for seekWork steps.
 	work  int
 	seeks int
@@ -92,7 +93,7 @@ func (s *stored) decode() bool {
 		return true
 	}
 	value, err := s.it.ValueAndErr()
-	if err == nil && !s.decoded.decode(value) {
+	if err == nil && !s.decoded.decodeAmong(value, &s.tags, &s.users) {
 		err = errMalformed
 	}
 	if err != nil {

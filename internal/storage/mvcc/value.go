@@ -128,11 +128,30 @@ func (v *Stored) appendHeader(b []byte) []byte {
 
 // decode overwrites v. Value, Switched and Premises alias buf. Tag and User do not, and are reused when they are the same as before.
 func (v *Stored) decode(buf []byte) bool {
+	return v.decodeAmong(buf, &recentNames{v.Tag}, &recentNames{v.User})
+}
+
+// recentNames are the last few different tags, or users, that a reader has met. A pass over damaged keys meets
+// two or three in turn, and would otherwise make a new string for every version.
+type recentNames [4]string
+
+func (r *recentNames) of(field []byte) string {
+	for _, name := range r {
+		if name == string(field) {
+			return name
+		}
+	}
+	copy(r[1:], r[:])
+	r[0] = string(field)
+	return r[0]
+}
+
+func (v *Stored) decodeAmong(buf []byte, tags, users *recentNames) bool {
 	in := rows.Fields{Rest: buf}
-	flags, tag, user := in.Uvarint(), v.Tag, v.User
+	flags := in.Uvarint()
 	*v = Stored{Exists: flags&flagExists != 0, Added: flags&flagAdded != 0, Alone: flags&flagAlone != 0, Format1: flags&flagCount == 0}
 	if flags&flagTag != 0 {
-		v.Tag = in.Text(tag)
+		v.Tag = tags.of(in.Bytes())
 	}
 	if flags&flagRequest != 0 {
 		v.Client, v.Sequence = binary.LittleEndian.Uint64(in.Fixed(8)), in.Uvarint()
@@ -144,7 +163,7 @@ func (v *Stored) decode(buf []byte) bool {
 		v.Count = in.Uvarint()
 	}
 	if flags&flagUser != 0 {
-		v.User = in.Text(user)
+		v.User = users.of(in.Bytes())
 	}
 	if flags&flagAdded != 0 {
 		v.Amount = in.Varint()
