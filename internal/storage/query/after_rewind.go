@@ -44,23 +44,17 @@ func (r *afterRewind) value(c *mvcc.Cursor) (_ *mvcc.Stored, at int64) {
 	if !r.Rule.Selective() {
 		return r.rewound(c.Load(c.AsOf(r.To)))
 	}
-	// The usual key has had one write since, and needs no chain. An undo's roles depend on a rewind's version, so it always does.
-	write, simple := c.WriteOf(v)
+	// The usual damaged key has had one write since, and needs no chain. An undo's roles depend on a rewind's version, so it always does.
 	goes := false
-	if simple = simple && r.Rule.Undoes == 0; simple {
+	if write, isWrite := c.WriteOf(v); isWrite && r.Rule.Undoes == 0 {
 		r.one.Key, r.one.Writes = c.Key(), append(r.one.Writes[:0], write)
 		r.one.Assign(r.To, r.Rule)
 		goes = r.decide(&r.one)
 	}
-	if !goes {
+	if !goes { // it has probably been built on the damage, and a look beneath would cost the chain a seek back
 		r.hold(c, v)
-	}
-	if simple {
-		if before := c.Before(v); before.At <= r.To && goes {
-			return r.rewound(c.Load(before))
-		} else if before.At <= r.To {
-			return &r.held, v.At
-		}
+	} else if before := c.Before(v); before.At <= r.To {
+		return r.rewound(c.Load(before))
 	}
 	writes := c.Chain(r.To, r.at)
 	if writes.Assign(r.To, r.Rule); !r.decide(writes) {
