@@ -50,8 +50,13 @@ func BenchmarkQuestions(b *testing.B) {
 	time.Sleep(2 * time.Second)
 	r.repeatBeside(t, "calm", func() { time.Sleep(*lasting) })
 	r.repeatBeside(t, "sums", func() { r.sumOnNodes() })
+	if *damaged > 0 {
+		r.compareRepairs(t, *invoices / *damaged)
+	}
+}
 
-	every := *invoices / *damaged
+// compareRepairs damages one invoice in every so many, which must be at least three.
+func (r *books) compareRepairs(t *traffic, every int) {
 	plan := r.damage("bad", 0, every)
 	preview, err := r.support.Preview(r.Context(), plan)
 	r.must(err)
