@@ -251,29 +251,37 @@ test("logs a user in over TLS, and rewinds in their name", async (t) => {
   assert.equal(secure.ebb(["scan", "--prefix", "invoice/"]), "");
 });
 
+/**
+ * Two nodes are a majority of a range's three replicas, and not of the five that keep rewinds' records.
+ * @returns {string[]}
+ */
+function majorityOfARange() {
+  const { voters } = cluster.json("ranges")[1];
+  const others = cluster.json("nodes").filter((node) => voters.includes(node.id) && node.address !== new URL(cluster.url).host);
+  return others.slice(0, 2).map((node) => node.address);
+}
+
+/** @type {(t: import("node:test").TestContext, page: import("playwright-core").Page, text: RegExp) => Promise<void>} */
+async function refreshUntil(t, page, text) {
+  while (!text.test(await page.locator("main").innerText())) {
+    await sleep(500, undefined, { signal: t.signal });
+    await page.reload();
+  }
+}
+
 test("shows what holds a rewind up, cancels it, and follows the next to its end", { timeout: 120_000 }, async (t) => {
   const sound = invoices();
   cluster.ebb(["put", keyOf(101), "stray", "--tag", "stray"]);
   const plan = `${cluster.url}rewind?prefix=invoice/&tag=stray`;
   const [first, second, health] = [await openConsole(t, browser, plan), await openConsole(t, browser, plan), await openConsole(t, browser, `${cluster.url}health`)];
-  /** @param {RegExp} text */
-  const refreshUntil = async (text) => {
-    while (!text.test(await health.locator("main").innerText())) {
-      await sleep(500, undefined, { signal: t.signal });
-      await health.reload();
-    }
-  };
-  await refreshUntil(/Healthy\./);
+  await refreshUntil(t, health, /Healthy\./);
   await screenshot(health, "healthy");
 
-  // Two nodes are a majority of a range's three replicas, and not of the five that keep rewinds' records.
-  const { voters } = cluster.json("ranges")[1];
-  const others = cluster.json("nodes").filter((node) => voters.includes(node.id) && node.address !== new URL(cluster.url).host);
-  const paused = others.slice(0, 2).map((node) => node.address);
+  const paused = majorityOfARange();
   const resume = () => paused.forEach((address) => cluster.signal(address, "SIGCONT"));
   t.after(resume);
   paused.forEach((address) => cluster.signal(address, "SIGSTOP"));
-  await refreshUntil(/range unavailable.*node down/is);
+  await refreshUntil(t, health, /range unavailable.*node down/is);
   await screenshot(health, "health");
 
   await confirm(first, "to be cancelled", "invoice/");
@@ -286,5 +294,29 @@ test("shows what holds a rewind up, cancels it, and follows the next to its end"
   await see(second, "In progress");
   resume();
   await see(second, "It changed 1 key");
+  assert.deepEqual(invoices(), sound);
+});
+
+// This leaves a node dead, so it comes last.
+test("lists nothing while one range is down, and follows a rewind through a node's death", { timeout: 300_000 }, async (t) => {
+  const sound = invoices();
+  cluster.ebb(["put", keyOf(101), "stray", "--tag", "astray"]);
+  const [rewind, listing] = [await openConsole(t, browser, `${cluster.url}rewind?prefix=invoice/&tag=astray`), await openConsole(t, browser, `${cluster.url}health`)];
+  for (const page of [rewind, listing]) page.setDefaultTimeout(0);
+  await refreshUntil(t, listing, /Healthy\./);
+  const [dying, returning] = majorityOfARange();
+  for (const address of [dying, returning]) cluster.signal(address, "SIGSTOP");
+  try {
+    await refreshUntil(t, listing, /range unavailable.*node down/is);
+    await listing.goto(`${cluster.url}data?prefix=invoice/`);
+    await see(listing, "The cluster could not answer");
+    assert.doesNotMatch(await listing.locator("main").innerText(), /invoice\/|dial/);
+    await confirm(rewind, "through a death", "invoice/");
+    await see(rewind, /waiting for range \d+/);
+  } finally {
+    cluster.signal(dying, "SIGKILL");
+    cluster.signal(returning, "SIGCONT");
+  }
+  await see(rewind, "It changed 1 key");
   assert.deepEqual(invoices(), sound);
 });
