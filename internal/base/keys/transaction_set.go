@@ -5,7 +5,7 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
-	"sort"
+	"math/bits"
 
 	"github.com/ebbkv/ebb/internal/base/pb"
 )
@@ -44,7 +44,13 @@ func (s TransactionSet) Hash(i int) uint64 { return binary.BigEndian.Uint64(s[i*
 
 // Search returns the index of the first id whose hash is at least txn.
 func (s TransactionSet) Search(txn uint64) int {
-	return sort.Search(s.Len(), func(i int) bool { return s.Hash(i) >= txn })
+	// Hashes are random, so a branch on each comparison would be mispredicted half of the time. This bisects by arithmetic.
+	first := 0
+	for n := s.Len(); n > 0; n /= 2 {
+		_, below := bits.Sub64(s.Hash(first+n/2), txn, 0)
+		first += (n - n/2) * int(below)
+	}
+	return first
 }
 
 // Has reports whether the set has a transaction.
