@@ -44,11 +44,7 @@ const shortestStep = 200 * time.Microsecond
 // Step pays for the time since the last, and returns when the next may begin. It is to be called at least a few
 // times a millisecond, with no mutex held.
 func (w *Work) Step() {
-	shortest := shortestStep
-	if shortSteps && w != nil && w.class == Query {
-		shortest /= 4
-	}
-	if w == nil || max(w.budget.Runtime.Mono()-w.resumed, w.budget.LeastStep[w.class]) < shortest {
+	if w == nil || max(w.budget.Runtime.Mono()-w.resumed, w.budget.LeastStep[w.class]) < shortestStep {
 		return
 	}
 	b := w.budget
@@ -116,9 +112,6 @@ type seats struct {
 // node, so that keeps half of the cores for as long as its floor has savings.
 func (b *Budget) seats(c Class) int {
 	seats := int(math.Ceil(min(b.level.cores, b.Cores)))
-	if leavesCore && c == Query && b.level.weight() > 0 {
-		return min(seats, max(int(b.Cores)-1, 1))
-	}
 	if c == Repair && b.classes[c].floor.balance > scale(memory, b.Cores) {
 		return max(seats, int(b.Cores/2))
 	}

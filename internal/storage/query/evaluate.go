@@ -4,11 +4,9 @@ import (
 	"bytes"
 	"cmp"
 	"errors"
-	"strings"
 
 	"github.com/cockroachdb/apd/v3"
 
-	"github.com/ebbkv/ebb/internal/base/budget"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/rows"
 	"github.com/ebbkv/ebb/internal/storage/expr"
@@ -17,14 +15,10 @@ import (
 // exprStepsPerWork is how many steps of its expressions a page may take for each unit of Limits.Work.
 const exprStepsPerWork = 32
 
-var shortSteps = strings.Contains(budget.Trial, "steps")
-
 // evaluation applies a query's filter, and its aggregate if it has one, to the rows of a page.
 type evaluation struct {
 	page *page
 	row  expr.Row
-
-	judged int
 
 	where, sum, min, max, groupBy *expr.Expr
 
@@ -63,9 +57,6 @@ func (e *evaluation) exhausted() bool {
 
 // lists judges the present row, adds it to the aggregate if it matches, and reports whether the page should list it.
 func (e *evaluation) lists(key []byte) bool {
-	if e.judged++; shortSteps && e.judged%32 == 0 {
-		e.row.Yield()
-	}
 	matches, err := e.row.Test(e.where)
 	if matches && e.groups != nil {
 		matches, err = false, e.addToGroup()
