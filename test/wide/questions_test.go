@@ -40,6 +40,7 @@ func BenchmarkQuestions(b *testing.B) {
 		r.spans = append(r.spans, client.Prefix(append(prefix(i), "invoice/"...)))
 	}
 	r.write("good", 0, 1, 1)
+	r.awaitCompactions()
 	r.compareSums()
 
 	t := r.startTrafficWith(func(db *client.Client, i int) (bool, error) {
@@ -100,12 +101,12 @@ func (r *books) write(tag string, first, every, factor int) {
 		_, err := db.Batch(r.Context(), writes)
 		return err
 	})
-	r.awaitCompactions()
 }
 
 func (r *books) damage(tag string, first, every int) client.RewindPlan {
 	plan := client.RewindPlan{Spans: r.spans, To: r.now(), Filter: client.Filter{Tags: []string{tag}}}
 	r.write(tag, first, every, 100)
+	time.Sleep(2 * time.Second)
 	return plan
 }
 
