@@ -9,7 +9,8 @@ import (
 
 // A large cluster has thousands of clients. If each polled a range's replicas forty times a second, one range without a leader
 // would fill their networks, and their other ranges would lose theirs. So a node whose answers name no leader is asked less and less
-// often, by all of a router's probes together. The first answer that names one ends that.
+// often, by all of a router's probes together. The first answer that names one ends that. A node that answers only late is spared in the
+// same way, in smaller clusters too.
 
 // A node is left alone for half as long as it has been of no help, up to longestProbeGap. All is forgotten after three of those.
 const longestProbeGap = time.Second
@@ -62,13 +63,13 @@ func (c *call) tryRationed(s *search, node uint32, timeout time.Duration, outdat
 	}
 	// A try for a node that is lost is refused without a packet.
 	late := l.late.lasted(now)
-	if r.dir.NodeCount() > largeCluster && r.lostFor(node) == 0 && !l.probes.take(now, late) && (!s.free || late > 0) {
+	if r.lostFor(node) == 0 && !l.probes.take(now, late) && (!s.free || late > 0) {
 		s.tried, s.spared = append(s.tried, node), true
 		return nil
 	}
 	known := c.seg.Leader()
 	resp := c.tryInWindow(s, node, timeout, outdated)
-	if resp.GetClock() != 0 {
+	if resp.GetClock() != 0 && r.dir.NodeCount() > largeCluster {
 		routes := resp.Error.GetRoutes()
 		l.probes.observe(r.rt.Mono(), resp.Error == nil || len(routes) > 0 && routes[0].GetLeader() != 0 && routes[0].GetLeader() != known)
 	}
