@@ -47,7 +47,7 @@ The first and last rows ran in turn, and the middle two a few minutes later. A n
 
 ## The generator's collections
 
-At 105,000 a second, 23 of the 31 slowest windows had a collection in the generator, and a p99 of up to 97 ms. That alone took the whole run's p99 to between 22 and 26 ms.
+At 105,000 a second, 21 of the 31 slowest windows had a collection in the generator, and a p99 of up to 97 ms. That alone took the whole run's p99 to between 22 and 26 ms.
 It stops 256 clients at once, which independent ones would not do. With `-heap`, the generator touches its memory first, and collects only between steps. Both builds are now measured so, and earlier held rates are not comparable.
 
 ## The nodes' collections and flushes
