@@ -11,7 +11,7 @@ func init() {
 		in("a lone user is held back", "TestALoneUserNeverWaits", window, "regulars < 2", "false"),
 		in("a health check holds a flood back", "TestNobodyIsHeldBackForAHealthCheck", window, "u.arrivals >= leastRate", "true"),
 		in("a busy service counts as a flood", "TestAMainServiceNearThePeakIsServedBesideALightUser", window, "return u.pile.stays", "return true"),
-		in("a stall counts as a flood", "TestAMainServiceWorksOffAStallAtFullSpeed", flood, "piled && p.grace == 0", "piled"),
+		in("a stall counts as a flood", "TestAMainServiceWorksOffAStallAtFullSpeed", flood, "p.grace == 0", "true"),
 		in("grace has no end", "TestAServiceThatTurnsIntoAFloodIsHeldBackAfterItsGrace", flood, "max(p.grace-elapsed, 0)", "max(p.grace, 0)"),
 		in("a service's queue overflows", "TestAMainServiceWorksOffAStallAtFullSpeed", window, "now < w.relievedUntil", "false"),
 		in("stuck requests fill the window", "TestStuckRequestsLeaveTheWindow", window, "u.inFlight.age()", ""),

@@ -12,6 +12,8 @@ const (
 	// A user earns grace for one part in graceShare of the time in which they are not, up to mostGrace, and spends it while they are.
 	// So a new job is held back at once, and no user can slow the others for more than a fifth of the time.
 	graceShare, mostGrace = 4, 2 * time.Second
+	// A flood's callers pile up at whichever node is slowest just then, so it still counts as one for a while after they have left.
+	floodLingers = 2 * time.Second
 )
 
 // pile tells a flood from a busy service.
@@ -20,8 +22,9 @@ type pile struct {
 	started int
 	pace    float64
 	grace   time.Duration
-	// stays says that the user floods the node.
-	stays bool
+	// stays says that the user floods the node, and lingers how much longer it will count as doing so.
+	stays   bool
+	lingers time.Duration
 }
 
 // review is given the time since the last, the user's demand, and the smallest window.
@@ -30,9 +33,13 @@ func (p *pile) review(elapsed time.Duration, demand float64, least int) {
 	piled := demand >= max(float64(least), p.pace*piledFrom.Seconds())
 	switch {
 	case piled:
-		p.grace = max(p.grace-elapsed, 0)
+		if p.grace = max(p.grace-elapsed, 0); p.grace == 0 {
+			p.lingers = floodLingers
+		}
+	case p.stays:
+		p.lingers -= elapsed
 	case p.started > 0:
 		p.grace = min(p.grace+min(elapsed, 2*reviewEvery)/graceShare, mostGrace)
 	}
-	p.started, p.stays = 0, piled && p.grace == 0
+	p.started, p.stays = 0, p.lingers > 0
 }

@@ -131,3 +131,21 @@ func TestNobodyIsHeldBackForAHealthCheck(t *testing.T) {
 		}
 	})
 }
+
+func TestAFloodThatComesAndGoesEarnsNoGrace(t *testing.T) {
+	var p pile
+	for _, demand := range []float64{4000, 10, 4000} {
+		for range time.Second / reviewEvery {
+			p.started = 400
+			if p.review(reviewEvery, demand, leastPerCore); !p.stays {
+				t.Fatalf("at a demand of %v it is no flood: %+v", demand, p)
+			}
+		}
+	}
+	for range floodLingers / reviewEvery {
+		p.review(reviewEvery, 10, leastPerCore)
+	}
+	if p.stays {
+		t.Errorf("it is a flood for good: %+v", p)
+	}
+}
