@@ -337,7 +337,11 @@ func (d *diagnosis) history(f Facts) {
 		if pin.Expires != 0 {
 			until = hlc.Format(pin.Expires)
 		}
-		d.addf(pb.Problem_COLLECTION_HELD, 0, 0, "pin %q (owner %q) holds history from %s until %s", pin.Name, pin.Owner, hlc.Format(max(pin.At, f.Policy.GetBegan())), until)
+		owner := ""
+		if pin.Owner != "" {
+			owner = fmt.Sprintf(" (owner %q)", pin.Owner)
+		}
+		d.addf(pb.Problem_COLLECTION_HELD, 0, 0, "pin %q%s holds history from %s until %s", pin.Name, owner, hlc.Format(max(pin.At, f.Policy.GetBegan())), until)
 	}
 	retention := micros(f.Policy.GetSettings().GetRetention())
 	if behind := micros(f.Now-horizon) - retention; behind > max(worryingHorizon, retention/4) && !f.metaDown {

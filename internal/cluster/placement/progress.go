@@ -39,7 +39,8 @@ func (p *Planner) Progress() Progress {
 
 func (p *Planner) noteProgress() {
 	var bytes uint64
-	wanted := p.ideal(userVoters).voters
+	// A cluster that has only ever had one or two nodes is not missing the other replicas.
+	wanted := min(userVoters, len(p.listed))
 	for _, s := range p.ranges {
 		staying := 0
 		for _, n := range s.voters {

@@ -70,3 +70,14 @@ func BenchmarkRebuild(b *testing.B) {
 		})
 	}
 }
+
+func TestClusterOfOneOrTwoHasNothingToRebuild(t *testing.T) {
+	for nodes := 1; nodes <= 2; nodes++ {
+		c := newCluster(t, nodes, threeZones, 4)
+		c.edit(1).Bytes = 60e6
+		c.step()
+		if left := c.planner.Progress().Bytes; left != 0 {
+			t.Errorf("with %d nodes, %d bytes are said to be left to copy", nodes, left)
+		}
+	}
+}
