@@ -7,7 +7,7 @@
 **Cause.** Cluster time slews towards the wall clock, so there is news of the clocks every 10 s. `reviseNote` writes the note each time, though the meta range has an open doubt that covers it.
 The write takes a piece, the note is removed once it is on record, and the other program takes the room.
 
-**Why it is open.** No fix has been tried. The lead is to write no note that a saved doubt covers. A mistake there would lose a doubt and give a wrong date, which is worse than this.
+**Why it is open.** No fix has been tried. One idea is to write no note that a saved doubt covers. A mistake there would lose a doubt and give a wrong date, which is worse than this.
 
 **Test.** `TestNoteIsWrittenAgainWhileTimeSlews` is expected to fail. It counts the writes of the note, since the simulator has no ballast for another program to take.
 

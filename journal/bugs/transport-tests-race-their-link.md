@@ -1,6 +1,6 @@
 # Tests of slow links failed now and then
 
-**Found by** CI, where one failure kept a day's fixes from landing, and then by running 24 copies at once.
+**Found by** one failure in CI, and then by running 24 copies at once.
 
 **How it showed.** `TestCallsThatTimeOutAreNotCarriedOn` took 35 s in place of 1.4, and a call that had to time out succeeded. Of 24 copies, 11 failed so. Five more took as long, and passed.
 
