@@ -74,6 +74,9 @@ and single requests from 222-266 to 203-216, while the Go client took 77-125 and
 So batches meet the target narrowly, and a request for each call misses it in some runs. What is left is the extra hop, and that its
 requests seldom put a node on the beat. A client that knew the ranges' leaders would save the hop, and would not be thin.
 
+Three later runs gave 137-149 µs for batches, 203-210 for single requests, and 60-74 for the Go client, whose path had become cheaper. Single requests gained nothing from that work, so their ratio rose to 2.8-3.4.
+That of batches rose to 1.8-2.3. **Both now miss the target,** and nothing more was tried.
+
 ## Memory, and what a page costs
 
 The first version counted an answer only once it was built. Two dozen large reads at once took a node of 512 MiB to 3.2 GB. Responses are now counted as they

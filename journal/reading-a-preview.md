@@ -56,6 +56,24 @@ test the filter and search the exceptions, which adds about 0.4 µs. That split 
 
 The search is a fifth of the extra time, so a filter of bits in front of it would not reach the target either. Taking the key's fate from the index of changes, without decoding the bad version, is the next thing to try.
 
+### With a profile
+
+The guess above had missed two costs. A reader remembered only the last tag, and a view meets the bad one and the good one in turn, so it made two strings for every row. And a key that stays was first checked for a single write, after which its chain had to seek back.
+
+`BenchmarkAfterRewind` in `internal/storage/query` reads 150,000 damaged keys in one engine. The five builds ran side by side, three times. In the last two the host took time from the machine, and the plain scan varied from 384 to 746 ns, so only the first compares them.
+
+| Each change alone; ns a row | The plain scan | The view | The view in the disturbed runs |
+|---|---|---|---|
+| Before | 360 | 1,102 | 1,706; 1,162 |
+| Remember four tags and users (`23354ea1`) | 367 | 1,006 | 1,143; 1,148 |
+| No seek back (`21741bc8`) | 362 | 967 | 1,205; 1,037 |
+| Bisect the exceptions without branches (`fbad03ee`) | 359 | 1,027 | 1,704; 1,181 |
+| **All three** | 355 | 902 | 1,439; 1,502 |
+
+Through a cluster the ratio was then 1.66, 1.72 and 2.10. **The target is still missed.** A third of the nodes' time is now Pebble stepping over both versions. The plain scan can skip whole blocks of later versions by their times, and the view cannot, since it must see who wrote them.
+
+A first comparison was void: it gave the client's benchmark three different servers, but that benchmark's nodes are its own binary. Its three copies ran at once, and each showed a ratio of 3.0 to 3.4. No run by itself did, and I did not find why.
+
 ## What changed sides
 
 The job plans first as of the preview, and keeps that set of exceptions. Nodes of the graph keep their numbers, so each later round compares two bitsets, and the last does so inside the fence.
