@@ -36,3 +36,34 @@ func TestLookupDoesNotBringBackAFavouriteThatIsCutOff(t *testing.T) {
 		}
 	})
 }
+
+func TestARewindStartsWhereItsPreviewWasMade(t *testing.T) {
+	run(t, 1, 1, func(f *fake) {
+		f.r = New(Config{Runtime: f.rt, Network: f, Seeds: []string{"n1"}, Timeout: 10 * time.Second, FewNodes: 4})
+		_, _, err := f.r.Survey(f.ctx)
+		f.succeeds(err)
+		var asked, down uint32
+		f.before = func(node uint32, req *pb.Request) *pb.Response {
+			if req.GetPreviewRewind() == nil && req.GetStartRewind() == nil {
+				return nil
+			} else if asked = node; node == down {
+				return refuse(pb.Code_UNREACHABLE)
+			}
+			return new(pb.Response)
+		}
+		goesTo := func(want, favourite uint32, req *pb.Request) {
+			f.r.favourite.Store(&target{node: favourite})
+			_, err := f.r.Any(f.ctx, req)
+			f.require(err == nil && asked == want, "%v went to node %d, want %d: %v", req, asked, want, err)
+		}
+		preview := &pb.Request{Op: &pb.Request_PreviewRewind{PreviewRewind: new(pb.PreviewRewind)}}
+		start := &pb.Request{Op: &pb.Request_StartRewind{StartRewind: new(pb.StartRewind)}}
+		goesTo(1, 1, preview)
+		goesTo(1, 2, preview)
+		goesTo(1, 2, start)
+		down = 1
+		goesTo(2, 2, start)
+		down = 0
+		goesTo(2, 2, start)
+	})
+}

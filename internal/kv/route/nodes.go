@@ -56,7 +56,7 @@ func (c *call) round(anyone bool) (*pb.Response, error) {
 		}
 	}
 	local := c.req.GetLookup() != nil || c.req.GetInstant() != nil
-	for to := range c.r.candidates(local, anyone) {
+	for to := range c.r.candidates(c.planner(), local, anyone) {
 		timeout := c.timeLeft()
 		if timeout == 0 {
 			break
@@ -71,7 +71,7 @@ func (c *call) round(anyone bool) (*pb.Response, error) {
 		if resp.Error.GetCode() == pb.Code_STALE {
 			resp = c.try(to, max(c.timeLeft(), time.Millisecond))
 		}
-		if resp.Error == nil {
+		if c.notePlanner(to, resp); resp.Error == nil {
 			if !anyone && (to.node == 0 || to.node != c.r.cfg.Self) {
 				c.favour(to)
 			}
@@ -119,8 +119,8 @@ func (c *call) favour(to target) {
 }
 
 // candidates yields the targets of one round. With anyone set it starts with other nodes at random,
-// for a second opinion; otherwise with this node if local is set, and then with the favourite.
-func (r *Router) candidates(local, anyone bool) iter.Seq[target] {
+// for a second opinion; otherwise with this node if local is set, and then with any planner and the favourite.
+func (r *Router) candidates(planner *target, local, anyone bool) iter.Seq[target] {
 	return func(yield func(target) bool) {
 		var tried []target
 		offer := func(to target) bool {
@@ -132,6 +132,9 @@ func (r *Router) candidates(local, anyone bool) iter.Seq[target] {
 		}
 		if !anyone {
 			if local && r.cfg.Local != nil && r.cfg.Self != 0 && !offer(target{node: r.cfg.Self}) {
+				return
+			}
+			if planner != nil && !offer(*planner) {
 				return
 			}
 			if favourite := r.favourite.Load(); favourite != nil && !offer(*favourite) {
