@@ -80,6 +80,8 @@ const (
 	Change
 	// RecordChange is a Change to the cluster's records. A late try could undo a later call, so it is stored with a receipt.
 	RecordChange
+	// UndatedChange is sent like a read, so that a node that does not know the time can serve it. Only its outcome is judged like a Change's.
+	UndatedChange
 )
 
 // Duration is a class of time limit for one try.

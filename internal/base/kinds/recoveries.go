@@ -9,7 +9,7 @@ import (
 // Last-resort recovery. Recover is not dated as other changes are, since a node that has lost the rest may not know the time.
 // Each copy asks every node afresh, so a late one finds nothing to do, or finds the nodes that it names running.
 func init() {
-	define[pb.Request_Recover](Kind{Sender: Operators, Service: Member, Effect: noEffect, Duration: always(Long), Check: func(req *pb.Request) error {
+	define[pb.Request_Recover](Kind{Sender: Operators, Service: Member, Effect: effectOfRecover, Duration: always(Long), Check: func(req *pb.Request) error {
 		if url := req.GetRecover().GetBackup(); url != "" {
 			return checkBackupURL(url)
 		}
@@ -17,6 +17,13 @@ func init() {
 	}})
 	define[pb.Request_ListRecoveries](Kind{Sender: Operators, Service: Member, Effect: noEffect, Check: checkedWhenServed})
 	define[pb.Request_RecoveryStep](Kind{Sender: NodesOnly, Service: Member, Effect: noEffect, Duration: always(Long), Check: checkRecoveryStep})
+}
+
+func effectOfRecover(req *pb.Request) Effect {
+	if req.GetRecover().GetPreview() {
+		return NoEffect
+	}
+	return UndatedChange
 }
 
 func checkRecoveryStep(req *pb.Request) error {

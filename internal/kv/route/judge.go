@@ -35,7 +35,7 @@ func (c *call) judge(from target, e *pb.Error) step {
 	case pb.Code_INTERRUPTED, pb.Code_UNKNOWN_OUTCOME, pb.Code_UNAVAILABLE:
 		c.timeouts++
 		c.stales = 0 // each node refuses the first date that it sees, so only a run of refusals says that the call is too old
-		if e.Code != pb.Code_UNAVAILABLE && c.hasEffect() {
+		if e.Code != pb.Code_UNAVAILABLE && c.effect != kinds.NoEffect {
 			c.doubts, c.doubt = c.doubts+1, cause{from, e}
 		}
 		if c.req.GetCommit() != nil {
@@ -69,7 +69,8 @@ func (c *call) judge(from target, e *pb.Error) step {
 }
 
 // hasEffect reports whether a user must be told that the request may have been carried out.
-func (c *call) hasEffect() bool { return c.effect != kinds.NoEffect }
+// hasEffect reports whether the call is sent as a change, with a date and a number.
+func (c *call) hasEffect() bool { return c.effect == kinds.Change || c.effect == kinds.RecordChange }
 
 // needsTime reports whether a transaction must hear from a node before its next try. A try that goes unanswered fixes
 // the call's start at the router's clock, which stands still while it is idle, and the evidence of a try is kept only for so long.
