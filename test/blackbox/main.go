@@ -29,6 +29,7 @@ func main() {
 	flag.DurationVar(&o.retention, "retention", 0, "the retention to set (default 6s, or with --endpoints what the cluster has)")
 	flag.BoolVar(&o.etcd, "etcd", false, "read and write through the etcd protocol")
 	flag.BoolVar(&o.http, "http", false, "read and write through the HTTP API, and send some writes twice")
+	flag.BoolVar(&o.deadlines, "deadlines", false, "with --http: send each call's deadline as the clients do, instead of hanging up at it")
 	flag.BoolVar(&o.secure, "secure", false, "give the local cluster TLS and logins, and check rights")
 	flag.BoolVar(&o.powerLoss, "power-loss", false, "put each node on an ext4 image of its own, and also stall those and cut their power (needs root)")
 	flag.StringVar(&o.binary, "ebb", "", "the ebb program to test (default: built from the current module)")
@@ -90,6 +91,8 @@ func (o *options) validate(args []string) error {
 		return fmt.Errorf("unexpected argument %q", args[0])
 	case o.nodes < 3 || o.nodes > 100:
 		return errors.New("--nodes must be from 3 to 100")
+	case o.deadlines && !o.http:
+		return errors.New("--deadlines needs --http")
 	case o.cores < 1:
 		return errors.New("--cores must be at least 1")
 	case o.ranges < 1 || o.ranges > 10_000:

@@ -28,11 +28,11 @@ const tidyEvery = 5
 const remindEvery = 15 * time.Second
 
 type options struct {
-	duration, round, patience, retention time.Duration
-	seed                                 uint64
-	nodes, cores, ranges, rate           int
-	etcd, http, secure, powerLoss        bool
-	binary, dir                          string
+	duration, round, patience, retention     time.Duration
+	seed                                     uint64
+	nodes, cores, ranges, rate               int
+	etcd, http, deadlines, secure, powerLoss bool
+	binary, dir                              string
 	// client has endpoints if the cluster is someone else's.
 	client client.Options
 	// awaited names totals. The run goes on past its duration, for up to its patience, while one of them is 0.
@@ -126,7 +126,8 @@ func (r *runner) open(ctx context.Context) (err error) {
 		return err
 	}
 	r.traffic, err = traffic.Open(ctx, traffic.Config{
-		Client: r.client, Space: space, Seed: r.seed, Rate: r.rate, Etcd: r.etcd, HTTP: r.http, Patience: r.patience, Clock: r.clock, RightClocks: r.cluster != nil,
+		Client: r.client, Space: space, Seed: r.seed, Rate: r.rate, Etcd: r.etcd, HTTP: r.http, Deadlines: r.deadlines,
+		Patience: r.patience, Clock: r.clock, RightClocks: r.cluster != nil,
 	})
 	if err != nil {
 		return err

@@ -29,7 +29,8 @@ type batcher struct {
 
 type waiter struct {
 	httpapi.BatchCall
-	done chan outcome
+	done     chan outcome
+	deadline time.Time
 }
 
 type outcome struct {
@@ -38,7 +39,8 @@ type outcome struct {
 }
 
 func (b *batcher) call(ctx context.Context, call httpapi.BatchCall) (answer, error) {
-	w := waiter{call, make(chan outcome, 2)} // its answer, and then the end of its batch
+	deadline, _ := ctx.Deadline()
+	w := waiter{call, make(chan outcome, 2), deadline} // its answer, and then the end of its batch
 	b.mu.Lock()
 	b.waiting = append(b.waiting, w)
 	b.mu.Unlock()
@@ -64,13 +66,17 @@ func (b *batcher) dispatch(answered int) {
 
 func (b *batcher) run(batch []waiter) {
 	var request httpapi.BatchRequest
+	latest := batch[0].deadline // zero, for none, is the latest of all
 	for _, w := range batch {
 		request.Calls = append(request.Calls, w.BatchCall)
+		if !latest.IsZero() && (w.deadline.IsZero() || w.deadline.After(latest)) {
+			latest = w.deadline
+		}
 	}
 	answered := sync.OnceFunc(func() { b.dispatch(1) })
 	defer answered()
 	defer time.AfterFunc(gatherFor, answered).Stop()
-	err := b.send(context.Background(), "/v1/batch", request, "", func(body io.Reader) error {
+	err := b.send(context.Background(), latest, "/v1/batch", request, "", func(body io.Reader) error {
 		answered()
 		for lines := jsontext.NewDecoder(body); ; {
 			var line answer

@@ -1,5 +1,5 @@
-// Package httpcaller calls the HTTP API from Go, for the black-box test and the benchmark. It behaves as the
-// TypeScript client does: it gives each write an idempotency key and a date, and turns to the next node after a failure.
+// Package httpcaller calls the HTTP API from Go, for the black-box test and the benchmark. Like the
+// TypeScript client, it gives each write an idempotency key and a date, and turns to the next node after a failure.
 package httpcaller
 
 import (
@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/ebbkv/ebb/client"
 	"github.com/ebbkv/ebb/internal/base/sched"
@@ -28,6 +29,10 @@ import (
 type Caller struct {
 	// TryTimeout, if set, is how long a node gets before a request goes to the next. The first may still be at work on it.
 	TryTimeout time.Duration
+	// SendsDeadlines tells the node a call's deadline and leaves it to end the request, as the TypeScript and Python clients do.
+	// Otherwise the caller hangs up at its deadline, as a plain user of net/http does. That costs a starved cluster far more:
+	// see journal/callers-that-hang-up.md. It needs a TryTimeout, which ends a request whose node never answers.
+	SendsDeadlines bool
 
 	options client.Options
 	scheme  string
@@ -106,8 +111,28 @@ func lost(err error) error {
 	return fmt.Errorf("%w: %w", client.ErrUnknownOutcome, err)
 }
 
-// send makes one request of the next node, and passes the body of a success to read.
-func (c *Caller) send(ctx context.Context, path string, body any, key string, read func(io.Reader) error) error {
+// ask makes one request, and decodes its answer into out. It returns when ctx ends, even if the request goes on.
+func (c *Caller) ask(ctx context.Context, path string, body any, key string, out any) error {
+	deadline, _ := ctx.Deadline()
+	if !c.SendsDeadlines {
+		return c.send(ctx, deadline, path, body, key, into(out))
+	}
+	var text jsontext.Value // a late answer must not touch out
+	done := make(chan error, 1)
+	go func() { done <- c.send(context.WithoutCancel(ctx), deadline, path, body, key, into(&text)) }()
+	select {
+	case err := <-done:
+		if err != nil {
+			return err
+		}
+		return json.Unmarshal(text, out)
+	case <-ctx.Done():
+		return lost(ctx.Err())
+	}
+}
+
+// send makes one request of the next node, and passes the body of a success to read. deadline is the call's, or zero.
+func (c *Caller) send(ctx context.Context, deadline time.Time, path string, body any, key string, read func(io.Reader) error) error {
 	if c.TryTimeout > 0 {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(ctx, c.TryTimeout)
@@ -127,6 +152,9 @@ func (c *Caller) send(ctx context.Context, path string, body any, key string, re
 	r.Header.Set("Authorization", "Bearer "+c.options.Token)
 	if r.Header.Set("Ebb-Sent", strconv.FormatInt(c.seen.Load(), 10)); key != "" {
 		r.Header.Set("Idempotency-Key", key)
+	}
+	if c.SendsDeadlines && !deadline.IsZero() {
+		r.Header.Set("Ebb-Timeout-Ms", strconv.FormatInt(max(0, time.Until(deadline).Milliseconds())+1, 10))
 	}
 	response, err := c.http.Do(r)
 	if err != nil {
@@ -178,7 +206,7 @@ func persist(ctx context.Context, writes bool, try func() error) error {
 func Read[Out any](ctx context.Context, c *Caller, path string, body any) (out *Out, err error) {
 	err = persist(ctx, false, func() error {
 		out = new(Out)
-		return c.send(ctx, path, body, "", into(out))
+		return c.ask(ctx, path, body, "", out)
 	})
 	return out, err
 }
@@ -220,7 +248,7 @@ func NewKey() string { return rand.Text() }
 func (c *Caller) Txn(ctx context.Context, txn *httpapi.TxnRequest, key string) (out *TxnResult, err error) {
 	err = persist(ctx, len(txn.Then)+len(txn.Else) > 0, func() error {
 		if c.txns == nil {
-			return c.send(ctx, "/v1/txn", txn, key, into(&out))
+			return c.ask(ctx, "/v1/txn", txn, key, &out)
 		}
 		got, err := c.txns.call(ctx, httpapi.BatchCall{Txn: txn, IdempotencyKey: &key})
 		out = got.Txn

@@ -22,8 +22,9 @@ type overHTTP struct {
 	space  Space
 }
 
-func openHTTP(options client.Options, n native, batches bool) overHTTP {
+func openHTTP(options client.Options, n native, batches, deadlines bool) overHTTP {
 	caller := httpcaller.New(options, batches)
+	caller.SendsDeadlines = deadlines
 	caller.TryTimeout = time.Second // so that a copy often overtakes a write that waits out a failover
 	return overHTTP{caller, n, n.space}
 }

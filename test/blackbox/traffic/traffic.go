@@ -47,6 +47,8 @@ type Config struct {
 	Etcd bool
 	// HTTP sends them through the HTTP API instead, and sends some transactions twice.
 	HTTP bool
+	// Deadlines has HTTP callers send their deadlines, where they would otherwise hang up at them.
+	Deadlines bool
 	// Patience is how long the cluster may take to answer between rounds.
 	Patience time.Duration
 	// RightClocks says that the nodes' wall clocks are the test's own.
@@ -109,7 +111,7 @@ func (t *Traffic) connect(user, token string) (*connection, error) {
 	}
 	n := native{opened, t.Space}
 	if t.HTTP {
-		return &connection{user, n, openHTTP(options, n, len(t.admins)%2 == 1)}, nil
+		return &connection{user, n, openHTTP(options, n, len(t.admins)%2 == 1, t.Deadlines)}, nil
 	}
 	if !t.Etcd {
 		return &connection{user, n, n}, nil
