@@ -34,7 +34,7 @@ A second whole run took 25 minutes, with 339 s for `cmd/ebb` and 317 for `sim`. 
 
 ## The black-box test over HTTP
 
-`TestUnderFaults/http` draws one of ten trials. On two cores, the one in which a node loses packets often misses its 30 s. This is not fixed. Other work shared the cores in all these runs, so the counts are rough.
+`TestUnderFaults/http` draws one of ten trials. On two cores, the one in which a node loses packets often misses its 30 s. [A later entry](callers-that-hang-up.md) has the cause and what was done. Other work shared the cores in all these runs, so the counts are rough.
 
 | Trial, on two cores | Runs that passed |
 |---|---|
@@ -48,4 +48,4 @@ In the one failure that we took apart, gets took about 90 ms, and 4 of 87 curren
 Each hang-up also ends a connection, and TLS handshakes took 19% of all the CPU, half of it in the test itself. We expected the header to cure it, and it did not.
 
 Short first tries for HTTP writes would empty the queue as the header does, so they were not built. What remains to try is to cancel a request at its leader, and to serve a long queue newest first.
-The test is unchanged. `.ci/run` starts it only after the disks' tests and the clients', by when the plain tests have left the cores free.
+`.ci/run` starts the test only after the disks' tests and the clients', by when the plain tests have left the cores free.

@@ -1,0 +1,44 @@
+# HTTP callers that hang up, on two cores
+
+**Problem.** On two cores, `TestUnderFaults/http` [missed its 30 s for progress](ci-time.md#the-black-box-test-over-http) in half of the trials with a lossy node, and in all of them beside a model search.
+
+**Method.** The black box ran with `--seed 2008 --duration 1s --round 8s --retention 4s --http --secure --ranges 30 --rate 1000` on two cores, beside two busy loops. That left it about 1.3 cores.
+The caller traced its connections with `httptrace`. The machine was busy, and there are few runs of each form.
+
+## What the failing runs showed
+
+- The lossy node was found within 10 s in one run that still failed, so a late verdict is not the cause.
+- The profile was flat. Handshakes took about 12% of it, so cheaper cryptography could not have been enough.
+- The caller made 7,407 handshakes for about 11,900 requests. In HTTP/1.1, to give up a request is to close its connection.
+  A new one took about 100 ms, and most calls have 150 to 500. So each timeout made the next more likely.
+- The caller sent no deadline, so a write that it had given up kept its place at a key for 3 s, ahead of every younger request.
+
+The caller claimed to behave as the TypeScript client does. But that client and the Python one both send `Ebb-Timeout-Ms`, wait for the node to end the request, and keep the connection.
+
+## Each difference alone
+
+| The caller | Time to serve | Handshakes |
+|---|---|---|
+| Hangs up, and sends no deadline | failed in 3 of 3 | 7,407 in the one that was counted |
+| Hangs up, and sends its deadline | 14.4 s, and one failure | 3,856 and 6,540 |
+| The same with no limit of a second on a try, and no deadline on batches | 28.8 s | not counted |
+| Stays connected, and sends no deadline | 20.6 s, and one failure | 1,419 and 1,606 |
+| Stays connected, and sends its deadline | 6.8, 7.8 and 9.9 s | 701 to 821 |
+| The same, but still hangs up on a try that has taken a second (chosen, as `--deadlines`) | 5.7, 7.1, 7.4 and 9.4 s | not counted |
+
+Either cause is enough for a failure, which is why the header alone had cured nothing.
+Beside the search of the epochs model, three whole runs with `--deadlines` passed, on the three seeds that had failed. They served in 4.2, 4.4 and 7.3 s.
+
+## The choice
+
+The nodes are unchanged. Cancelling a request at its leader needs a new message, and would at best come close to the second row. HTTP/2 would let a caller give up without closing, but the port gives all HTTP/2 to etcd's protocol. A cure in the nodes probably needs both, and neither was built.
+
+`TestUnderFaults/http` now uses `--deadlines`. Its calls, their time limits, the faults and the checks are as before. A call still returns at its deadline with an unknown outcome, and a copy still overtakes a try that is running.
+It catches a node that ignores idempotency keys, with "applied twice".
+
+Plain HTTP libraries do hang up, so the old form stays unchanged as `TestUnderFaults/hang-ups`. It is skipped on fewer than four cores, and its failure there is a known issue.
+
+## A limit of the test itself
+
+One of two runs with the test built under `-race`, at a load of 125, stalled in the test's own process. 6,100 goroutines waited for the lock of the proxy that also carries the nodes' traffic.
+2,300 handshakes were open, since `net/http` goes on with a dial after its request has ended. CI does not run this test under `-race`. A `TLSHandshakeTimeout` might prevent it, and was not tried.
