@@ -28,6 +28,7 @@ The caller claimed to behave as the TypeScript client does. But that client and 
 
 Either cause is enough for a failure, which is why the header alone had cured nothing.
 Beside the search of the epochs model, three whole runs with `--deadlines` passed, on the three seeds that had failed. They served in 4.2, 4.4 and 7.3 s.
+The other nine trials passed once each beside the busy loops, in at most 11.3 s.
 
 ## The choice
 
