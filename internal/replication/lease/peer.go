@@ -26,8 +26,8 @@ type Peer struct {
 	boot, previous uint64
 	// previousTurn is the last that was heard from that one.
 	previousTurn uint64
-	// highestRan is when the highest life of the peer was last heard, or 0.
-	highestRan time.Duration
+	// highest is of the peer's highest life.
+	highest sighting
 	// echoBoot and echo identify the last heartbeat received, from whichever life.
 	echoBoot uint64
 	echo     int64

@@ -122,13 +122,33 @@ func (t *Table) rank(p *Peer, boot uint64, h *pb.Heartbeat) (bothHighest bool) {
 		t.HearOf(Life{p.Node, boot})
 	}
 	if boot == s.highest[p.Node] {
-		p.highestRan = t.now
+		p.highest.hear(boot, time.Duration(h.Sent), t.now)
 	}
 	return boot >= s.highest[p.Node] && s.rival == 0
+}
+
+// sighting is when a life of a peer was last seen to run.
+type sighting struct {
+	life       uint64
+	ran, heard time.Duration
+	// offset is the least difference so far between a heartbeat's arrival and its sending, each by its own node's clock.
+	// It may grow by a tenth of the time that passes, since the two clocks drift apart.
+	offset time.Duration
+}
+
+// hear passes over a heartbeat that took much longer than the quickest, since a network can hold those of a dead life for seconds.
+func (s *sighting) hear(life uint64, sent, now time.Duration) {
+	if life != s.life {
+		*s = sighting{life: life, heard: now, offset: now - sent}
+	}
+	s.offset, s.heard = min(s.offset+(now-s.heard)/10, now-sent), now
+	if now-sent-s.offset < rivalSilence {
+		s.ran = now
+	}
 }
 
 // tellRank completes a heartbeat.
 func (t *Table) tellRank(p *Peer, h *pb.Heartbeat) {
 	h.Adopted, h.Highest = t.lives.adopted, t.lives.highest[p.Node]
-	h.HighestRuns = p.highestRan != 0 && t.now-p.highestRan < Duration
+	h.HighestRuns = p.highest.ran != 0 && t.now-p.highest.ran < Duration
 }

@@ -55,3 +55,17 @@ func TestLifeThatHearsNobodyDisplacesNone(t *testing.T) {
 		t.Fatal("the life that serves is refused")
 	}
 }
+
+func TestLateHeartbeatsOfAnEndedLifeStopNoOther(t *testing.T) {
+	a, original := connected(t)
+	ended := newSide(3)
+	beside(a, time.Second, ended)
+	late := ended.beat()
+	for range 2 * rivalRun / Interval {
+		a.hear(ended, late)
+		beside(a, Interval, original)
+	}
+	if original.table.Superseded() || !original.table.MayOutrank() {
+		t.Fatal("it gives way to a life that has ended")
+	}
+}
