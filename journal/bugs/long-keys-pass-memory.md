@@ -24,3 +24,6 @@ Heap profiles at the peak, of 190 to 245 MiB live, show what the rest is:
 **A fix that failed.** Sizing the batch exactly, dropping the scratch copy and bounding the step still left peaks of 256 to 285 MiB in ten rounds, so it was not kept. What it needs is a lock that is stored in pieces, which is a new stored form.
 
 The same test found that [listing a preview's changes](changes-of-many-spans-take-minutes.md) was slow.
+
+**A span of 100,000 such keys, written and then deleted,** is at the limit too: the worst node of three runs peaked at 254, 273 and 254 MiB. The largest heap profile had 106 MiB live, of which a step of the index's rebuild held 77.
+Ending a step as soon as its run of changes is full gave 257 and 250 MiB, so that was not kept either. The peak must come at another moment.
