@@ -68,3 +68,4 @@ The nodes were the same throughout, at `e51b1b3d`. Only the clients' build chang
 
 New clients' first seconds were no better than before, and perhaps worse: the worst second's p99 was 3.4, 2.0 and 1.3 s, against 0.5, 1.1 and 2.2. In the first of those runs 259 calls failed then. Each run but one followed a collapse, which leaves leaders uneven, so the comparison is weak.
 The fix has not been run on 300 nodes. I also meant to time the preview again here, and lost that run to a flag that I gave twice.
+That has [since been built](warming-clients.md), as has [a ration of probes](swamped-nodes.md).

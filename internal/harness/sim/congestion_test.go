@@ -147,7 +147,7 @@ func TestFleetRecoversFromCongestion(t *testing.T) {
 		t.Skip("it makes 150,000 calls")
 	}
 	t.Parallel()
-	// The target is that no call fails, and that all are prompt within so many seconds. The backlog alone needs a little over three.
+	// The target is that no call fails, and that all are prompt within so many seconds. The backlog alone needs over two.
 	const nodes, rate, target = 9, 3600, 5
 	var verdict error
 	inFleet(t, nodes, 100, 0, func(f *fleet) {
