@@ -49,6 +49,19 @@ It still costs something: the slowest first call of a busy client 150 ms away ta
 
 A client asked up to five endpoints which cluster they belong to, and needed two or three answers. It now asks the rest only after a failure or 100 ms. That was not measured alone.
 
+## The crowd on a quiet machine
+
+Its clients make only 20 calls a second, so little of this applies to them, and it shows. The first two builds ran in turn, and the last an hour later.
+
+| Build | Failed calls | The slowest call, s | The p99 is normal after, s | The p99 after ten seconds, ms |
+|---|---|---|---|---|
+| As it was, six crowds | 120 in one | 1.5 to 5.1 | 2.5 to 9.5 | 27 to 169 |
+| `080e0bca`, six | None | 1.5 to 2.8 | 2 to 8.25 | 50 to 119 |
+| `340c961c`, three | None | 1.4 to 1.8 | 2.25 to 6.25 | 48 to 121 |
+
+So the thousands of failures that were seen before owed most to a starved host. The best p99 after ten seconds is now worse, probably because the clients are then still dialling twice as fast. They have finished by 15 s.
+In a run of a minute the nodes spent 735 µs on a call over all, and 762 in the last quarter. They use whatever cores there are, and make larger batches when short of them.
+
 ## What still fails
 
 Three nodes and their clients shared eight busy cores. With 4,000 new clients, 255 calls failed and all was well after 7.5 s. With 9,000 it never was: the nodes have seats for 2,048 strangers, and drop the oldest after a second.
