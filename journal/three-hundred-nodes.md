@@ -93,6 +93,21 @@ The congestion window looks at all of a client's nodes together, and 290 of 300 
 
 The black-box test ran through these faults. I deleted its output by mistake while it was still checking. It removed its folder, which it does only when it passes, so its verdict is inferred and its counts are lost.
 
-## The local collapse on 48 nodes
+## The local collapse on 45 nodes
 
-The question: do the same faults swamp a few of 16 machines, and do the client's new limits for each node end that? The simulator has no TCP, and the flood was of connections.
+The question: do the same faults swamp a few of 15 machines, and do the client's new limits for each node end that? The simulator has no TCP, and the flood was of connections.
+
+Fifteen servers ran 45 nodes with 12,000 ranges, under 1,008 clients. Two nodes that shared ranges were killed and started again after 6 s, and a zone was cut off for 12 to 15 s.
+The nodes stayed at `340c961c`. Only the clients changed, between that build and the one that had collapsed. Each cell is one run.
+
+| Offered a second | The cut begins | Clients of `3afca705` | Clients of `340c961c` |
+|---|---|---|---|
+| 90,000 | 9 s after the restart | No call failed. | Not run |
+| 150,000 | 1 s after it | 26,800 failed, and the p99 was normal 13 s after the healing. | None failed. |
+| 135,000 | Before it | 702,000 failed, and it had not recovered 28 s after the healing, when the load ended. | 172,000 failed, and it recovered after 18 s. |
+| 180,000 | Before it | 1.35 million failed, and it did not recover in 33 s. | 1.36 million, and the same |
+
+The second row proves little: with the old clients one node had not rejoined when the cut came, which may have been luck. In the last two rows some ranges rightly have no majority for 18 s, so some calls must fail.
+At 180,000 the two remaining zones probably cannot carry the load at all, and the drill then owes a backlog for the rest of the run.
+
+So the new limits helped in the one fair pair, and **they are not shown to end the collapse**. No answer was wrong in any run. Nodes still redial each other every 300 ms, and that is where I would look next.
