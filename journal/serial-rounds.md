@@ -71,3 +71,27 @@ A round with exceptions took 4.8 sweeps of arming there, so the rewind made a se
 
 A rewind is still about fifteen steps, and one that asks every node waits for the slowest of them, which is four or five mean round trips. Six of the steps are writes to the meta range: the ticket, the record, the count of a round, the
 attempt, the commit and the end. Each guards against a fault, and none could simply go. Arming could overlap the first reading, and the caller could be answered at the commit. Together they would save about 0.25 s here. Neither was tried.
+
+## Overlapping the sweeps
+
+The log of the 300 nodes showed that the list above aimed at the wrong steps. A write to the meta range took 7 ms there, and a sweep of all nodes 50 to 220. So three sweeps now run beside others.
+The middle column is the benchmark above with 24 nodes, 240,000 transactions and `-round-trip 80ms`, three runs of each build in turn. The last is one run on 300 real nodes, with all the changes, on hosts that withheld more CPU than before.
+
+| Change | Alone, ms | On 300 nodes, ms |
+|---|---|---|
+| The plan catches up while the ranges are armed. It waits only for one read of the meta range. | 374, 313, 372; then 144, 153, 235 | 101; then 20 |
+| The preview's exceptions are staged meanwhile. Those found since go with the commit if they are few. | 563, 519, 535; then 52, 0, 0 | 217; then 2 |
+| A few exceptions' adds are asked of every range with balances, beside their look-up | That benchmark fetches none | Before the fence 138, then 92. Inside it 76, then 80. |
+
+With the [checksum](counting-by-checksum.md), freezing, finding, previewing and rewinding took 0.47, 0.16, 0.83 and 0.83 s on the 300 nodes. That is 2.3 s, from 7.0, and the target is 2.
+The fence did not gain: it lasted 420 ms, against 370. In the same run a repair with no preview took 8.5 s. Its arming failed once, and then its reading and its look-up each waited over 2 s, apparently for one slow node. No request of a plan is hedged.
+
+**What it costs.** Where the network is quick, the overlap gains nothing, since the steps share the cores. On twelve local nodes the rewind went from 111–133 ms to 155–168, its stall from 20–23 ms to 31–46, and the longest request elsewhere from 6–10 ms to 8–20.
+The fence's own steps are no longer, so we put that down to staging beside reading, but did not measure it alone. A range that is down for over a second as a rewind starts now costs it the preview's plan.
+
+**Not built.** Answering the caller at the commit would take 90 ms off the figure, but the keys serve no sooner. The fence's second sweep could run beside the last reading, for about 50 ms.
+
+**A rewind did not always get its preview's plan.** In three of the twelve runs above, another node coordinated it and made the plan again. A new client leaves its seed at its first lookups, and a preview makes those as it runs.
+The client now keeps to the node that answered its preview. Eight runs of eight on nine nodes then reused the plan. Of four on 24 nodes, one had the steps of a new plan, and we did not keep which node made it.
+
+At 80 ms a round trip, four of the twelve runs also lost an attempt because fencing took over its second. None of those four was of the oldest build, though one had only the checksum. We did not find the cause.

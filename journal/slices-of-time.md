@@ -2,6 +2,8 @@
 
 This follows [plans from the index](plans-from-the-index.md). It was written after the work, from the code and its profiles, and the designs that lost were reasoned about and not built.
 
+Most plans are now [counted by a checksum](counting-by-checksum.md), and use slices only where that cannot tell.
+
 ## The problem
 
 A plan must count its transactions exactly, and see that each is whole. The coordinator did that in one census, and kept a fingerprint of every write to know which ranges to tell of an exception.
