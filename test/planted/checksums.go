@@ -12,6 +12,6 @@ func init() {
 		inChecksum("a whole transaction passes for two halves", "each > size/2", "each > 0"),
 		inRule("a checksum's short transactions pass for whole", round, "p.Rule.GetUndoes() == 0 || txns.Short", "txns.Short"),
 		inRule("a checksum's batches are counted twice", round, "p.keepAlone(part, r.summedWhole)", "p.keepAlone(part, false)"),
-		inRule("a checksum's slice is counted again when it is held", "cluster/repair/slices.go", "if summed[i].round.summedWhole {", "if false {"),
+		inPlan("a checksum's slice is counted again when it is held", "TestHoldingSlicesAfterAChecksumCountsNothingAgain", "cluster/repair/slices.go", "if summed[i].round.summedWhole {", "if false {"),
 	)
 }

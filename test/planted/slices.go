@@ -17,7 +17,7 @@ func init() {
 		inPlan("a round after a fence is cut into slices", "TestARoundAfterAFenceCountsEachTransactionOnce", round,
 			"r.At != since }) || p.readsLeft() && p.leftRead != since {", "false }) {"),
 		inCluster("a listing lacks what an undo cuts", "cluster/repair/listing.go", "if p.account.Cut > 0 ||", "if"),
-		inRule("a listing lacks the left keys", "cluster/repair/listing.go", " || len(p.leftParts) > 0", ""),
+		inPlan("a listing lacks the left keys", "TestAListingAfterAChecksumHasTheLeftKeys", "cluster/repair/listing.go", " || len(p.leftParts) > 0", ""),
 		inPlan("a slice that two nodes count is taken twice", "TestEachSliceIsCountedOnceWhateverBecomesOfItsHelper", helpers, "result != nil && !q.done[i]", "result != nil"),
 		inPlan("a late exception's left keys count as outside", "TestALateCutIsNotTakenToHaveWrittenOutside", slices, "e.missing = 0", ""),
 
