@@ -69,3 +69,30 @@ Commit `25389600` gives filters and sums a class in the budget that saves nothin
 
 A third run of the earlier commit timed out on a busy host. The later commit's calm runs were mostly quicker too, which the change does not explain, so trust the ratios: 2.8–3.7 fell to 2.5–2.6, and 4.5–5.1 to 3.1–3.4.
 A sum without traffic was no slower. **The target is still missed.** The next things to try are a floor below 10% for this class, and fewer allocations for each row, since the garbage collector's time is outside the budget.
+
+## Measured again, with cores for each node
+
+`BenchmarkQuestions` in `test/wide` has replaced `BenchmarkSum`. Its nodes have two threads each on a machine of 32 cores, the sums have a client of their own, and 1,000 writes a second arrive at random. It also checks the nodes' sums against the client's.
+
+My guess was that a sum's steps are too long. A step is 512 rows, which takes a scan a quarter of a millisecond and a sum nearly one. Commit `154c641e` tries that and two other remedies, and `097206b6` removes them.
+
+| p99 in ms, calm and then beside sums | Each by itself, on 200,000 invoices | Four clusters at once, on 300,000 |
+|---|---|---|
+| **No change** | 4.4, 6.4; 4.6, 6.1; 4.3, 6.6 | 3.5, 9.3; 6.7, 12.6; 5.5, 16.6 |
+| Steps of 32 rows | 16.3, 7.4; 4.9, 7.2; 4.4, 6.2 | 3.5, 9.1; 7.8, 12.4; 5.3, 16.6 |
+| Sums leave one core free while there is traffic | | 3.5, 8.9; 6.7, 14.2; 5.1, 18.1 |
+| A floor of 2% in place of 10% | | 4.8, 9.8; 7.0, 12.2; 5.6, 17.9 |
+| The last two together | 4.0, 4.6; 4.4, 6.2; 4.4, 5.6 | |
+
+The guess was wrong, since shorter steps gained nothing. The last row gained in two runs of three, but would leave a sum on a busy node a fifth of its guaranteed speed, so I did not keep it.
+The four clusters summed at the same moments, and their figures move together. So that column probably measures the host.
+
+On a million invoices the ratio was 1.6, 0.8 and 1.4, which meets the target. **That comes from the new layout and from other work, and not from any change here.** Nodes that share their cores may still see three times, as above.
+
+## Rewinds by an expression
+
+[The figures](../docs/performance.md#sums-and-rewinds-by-an-expression) are for an expression that matches every bad transaction. Against a diff and a rewind by tag it took 1.3, 2.0 and 1.3 times as long, and 1.6, 2.2 and 1.8 times on eight crowded cores.
+In a profile of its first two seconds, the plan's reads took 47% of the nodes' time, and the search 31%.
+
+**Small writes miss their target widely during it,** with a p99 of 73 to 127 ms. They go to the ranges that are rewound, though not to its keys. In the quietest run the rewind by tag gave 12 ms and this one 73, so something in handling the list of ids is the suspect. It has not been traced.
+They also miss it beside scans after a preview. Like any scan, those may spend [what their floor has saved](budget.md#reads-save-their-floor), which is the likely cause.
