@@ -49,4 +49,11 @@ In a failure whose logs we read, the meta range lost its leader again and again,
 
 So the test that is expected to fail now sometimes commits. What makes the first leases lapse was not found. Collecting garbage takes a quarter of a node for 4 s, and a full report is encoded outside any ration.
 
+**Listings, one at a time.** In a profile of a failing run, listing all ranges and encoding the lists took about 45% of the core. While the meta range is down, each node asks every other for its list.
+Each listing took its own ration of every turn, and went on after its asker had left. A report's time also began before its listing, so a slow node could never send one.
+A node now makes one listing at a time, and skips one whose asker has gone. In one profile each, listing the ranges that a node leads fell from 19% to 8%.
+
+That did not end the miss. With a kill and splits, on a core that other work used too, none of three runs committed within 120 s before the change. One of three did after it, in 85 s.
+The other two ended with about 8,000 ranges of one node not answering in time. Ticks are the largest cost again, at 28%. Skipping the listing's search for each replica, which was 17% before the change, was not tried.
+
 **Tests.** `TestWiderRewindDoesNotAlwaysCommitOnLittleCPU` is expected to fail until ten runs in ten commit. It, `TestElectionsEndOnLittleCPU` and `TestWideRewindCommitsOnLittleCPU` need the `long` tag. `TestSlowFencingGetsTheTimeThatItsPaceCallsFor`, `TestManyRangesRunOutOfTimeTogether` and `TestOverdueFencesShareOneChase` do not.
