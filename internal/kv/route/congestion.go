@@ -119,7 +119,7 @@ func (c *call) tryInWindow(s *search, node uint32, timeout time.Duration, outdat
 		took, l := now-c.sent, r.link(node)
 		late := g.isLate(l, took)
 		if !late || s.probe == nil {
-			l.late.observe(now, late && !resp.Busy)
+			l.late.observe(now, late && !resp.Busy && !r.isExcused(node, l, now))
 		}
 		g.observe(node, now, late, s.probe != nil || resp.Busy, code == pb.Code_NOT_LEADER)
 		r.start.observe(now, late && !resp.Busy, took > queueSign+2*g.quickest.with(took))

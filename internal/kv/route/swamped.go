@@ -19,6 +19,9 @@ import (
 // A node counts as swamped once it has answered only late for a while, though others are prompt. Each range there then gets
 // a pacer, which lets one call through at a time, and rests after each late answer. So a hot range's calls wait with their
 // callers, and the node's other ranges hardly notice. Probes are rationed too, in probe_ration.go.
+//
+// Answers are also late if they wait for a slow disk, a distant follower or a lock, and pacing those would only make them fail.
+// A greeting waits for none of these. So the first late answer is followed by one, and if that meets no queue the node is excused.
 
 const (
 	// All this is only for clusters of more than largeCluster nodes.
@@ -29,6 +32,8 @@ const (
 	longestRest = time.Second
 	// Each prompt answer lets one more call through at a time. The pacer ends at widestPace, or pacerLife after its node was swamped.
 	widestPace, pacerLife = 64, 10 * time.Second
+	// excuseLife is for how long after a quick greeting a node's late answers do not count.
+	excuseLife = time.Second
 )
 
 var errSwamped = pb.Errorf(pb.Code_OVERLOADED, "it answers late, and earlier requests are still waiting to be sent to it")
@@ -37,6 +42,8 @@ var errSwamped = pb.Errorf(pb.Code_OVERLOADED, "it answers late, and earlier req
 type lateness struct {
 	// since is when the node's answers began to be late or missing, on the monotonic clock, or 0 if the last was prompt.
 	since atomic.Int64
+	// Late answers do not count before excused, and no greeting is sent before nextCheck.
+	excused, nextCheck atomic.Int64
 }
 
 func (l *lateness) observe(now time.Duration, late bool) {
@@ -52,6 +59,25 @@ func (l *lateness) lasted(now time.Duration) time.Duration {
 		return now - time.Duration(since)
 	}
 	return 0
+}
+
+// isExcused follows a late answer, and reports whether the node's network has lately proved clear. If not, it may check that.
+func (r *Router) isExcused(node uint32, l *link, now time.Duration) bool {
+	if int64(now) < l.late.excused.Load() {
+		return true
+	}
+	// The checks of a node that stays late get further and further apart.
+	next, gap := l.late.nextCheck.Load(), max(excuseLife, l.late.lasted(now))
+	if r.dir.NodeCount() > largeCluster && int64(now) >= next && l.late.nextCheck.CompareAndSwap(next, int64(now+min(gap, pacerLife))) {
+		r.rt.Go(func() {
+			resp := r.Direct(context.Background(), node, &pb.Request{Op: &pb.Request_Hello{Hello: &pb.Hello{}}}, pathTimeout)
+			if took := r.rt.Mono() - now; resp.Error == nil && !r.congestion.isLate(l, took) && took <= queueSign+2*l.quickest.with(took) {
+				l.late.excused.Store(int64(now + took + excuseLife))
+				l.late.observe(now, false)
+			}
+		})
+	}
+	return false
 }
 
 type pacer struct {
