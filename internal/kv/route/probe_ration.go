@@ -10,7 +10,7 @@ import (
 // A large cluster has thousands of clients. If each polled a range's replicas forty times a second, one range without a leader
 // would fill their networks, and their other ranges would lose theirs. So a node whose answers name no leader is asked less and less
 // often, by all of a router's probes together. The first answer that names one ends that. A node that answers only late is spared in the
-// same way, in smaller clusters too.
+// same way, in smaller clusters too. But it may only be far away, so each answer that names a leader earns two more probes.
 
 // A node is left alone for half as long as it has been of no help, up to longestProbeGap. All is forgotten after three of those.
 const longestProbeGap = time.Second
@@ -24,14 +24,21 @@ type probeRation struct {
 	mu sync.Mutex
 	// vainSince is when a run of answers without a leader began, or 0. next is when the node may be asked again.
 	vainSince, next time.Duration
+	// So many probes may go before that, within longestProbeGap of the last answer that helped.
+	earned int
+	helped time.Duration
 }
 
 // take reports whether a probe may ask the node, whose answers have been late for so long.
 func (p *probeRation) take(now, late time.Duration) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if now < p.next {
-		return false
+	if now < p.next && (late > 0 || p.vainSince != 0) {
+		if p.earned == 0 || now-p.helped > longestProbeGap {
+			return false
+		}
+		p.earned--
+		return true
 	}
 	if now-p.next > 3*longestProbeGap {
 		p.vainSince = 0
@@ -47,7 +54,10 @@ func (p *probeRation) observe(now time.Duration, helped bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if helped {
-		p.vainSince, p.next = 0, now
+		if now-p.helped > longestProbeGap {
+			p.earned = 0
+		}
+		p.vainSince, p.next, p.earned, p.helped = 0, now, p.earned+2, now
 	} else if p.vainSince == 0 {
 		p.vainSince = now
 	}
@@ -69,9 +79,12 @@ func (c *call) tryRationed(s *search, node uint32, timeout time.Duration, outdat
 	}
 	known := c.seg.Leader()
 	resp := c.tryInWindow(s, node, timeout, outdated)
-	if resp.GetClock() != 0 && r.dir.NodeCount() > largeCluster {
+	if resp.GetClock() != 0 {
 		routes := resp.Error.GetRoutes()
-		l.probes.observe(r.rt.Mono(), resp.Error == nil || len(routes) > 0 && routes[0].GetLeader() != 0 && routes[0].GetLeader() != known)
+		helped := resp.Error == nil || len(routes) > 0 && routes[0].GetLeader() != 0 && routes[0].GetLeader() != known
+		if helped || r.dir.NodeCount() > largeCluster {
+			l.probes.observe(r.rt.Mono(), helped)
+		}
 	}
 	return resp
 }
