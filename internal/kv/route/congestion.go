@@ -118,8 +118,9 @@ func (c *call) tryInWindow(s *search, node uint32, timeout time.Duration, outdat
 		// A follower keeps a probe until it has a leader. A node that says that it is busy has the queue itself, which is for its throttle.
 		took, l := now-c.sent, r.link(node)
 		late := g.isLate(l, took)
-		if !late || s.probe == nil {
-			l.late.observe(now, late && !resp.Busy && !r.isExcused(node, l, now))
+		// However far a node is, it is not swamped while it answers as quickly as ever.
+		if slowed := late && took > lateBy+l.quickest.with(took); !slowed || s.probe == nil {
+			l.late.observe(now, slowed && !resp.Busy && !r.isExcused(node, l, now))
 		}
 		g.observe(node, now, late, s.probe != nil || resp.Busy, code == pb.Code_NOT_LEADER)
 		r.start.observe(now, late && !resp.Busy, took > queueSign+2*g.quickest.with(took))

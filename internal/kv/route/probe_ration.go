@@ -9,8 +9,8 @@ import (
 
 // A large cluster has thousands of clients. If each polled a range's replicas forty times a second, one range without a leader
 // would fill their networks, and their other ranges would lose theirs. So a node whose answers name no leader is asked less and less
-// often, by all of a router's probes together. The first answer that names one ends that. A node that answers only late is spared in the
-// same way, in smaller clusters too. But it may only be far away, so each answer that names a leader earns two more probes.
+// often, by all of a router's probes together. The first answer that names one ends that. In a smaller cluster, a node is
+// spared only if it also answers late. Lateness alone is never enough, since probes are needed in a healthy cluster too.
 
 // A node is left alone for half as long as it has been of no help, up to longestProbeGap. All is forgotten after three of those.
 const longestProbeGap = time.Second
@@ -24,9 +24,6 @@ type probeRation struct {
 	mu sync.Mutex
 	// vainSince is when a run of answers without a leader began, or 0. next is when the node may be asked again.
 	vainSince, next time.Duration
-	// So many probes may go before that, within longestProbeGap of the last answer that helped.
-	earned int
-	helped time.Duration
 }
 
 // take reports whether a probe may ask the node, whose answers have been late for so long.
@@ -34,11 +31,7 @@ func (p *probeRation) take(now, late time.Duration) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if now < p.next && (late > 0 || p.vainSince != 0) {
-		if p.earned == 0 || now-p.helped > longestProbeGap {
-			return false
-		}
-		p.earned--
-		return true
+		return false
 	}
 	if now-p.next > 3*longestProbeGap {
 		p.vainSince = 0
@@ -54,10 +47,7 @@ func (p *probeRation) observe(now time.Duration, helped bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if helped {
-		if now-p.helped > longestProbeGap {
-			p.earned = 0
-		}
-		p.vainSince, p.next, p.earned, p.helped = 0, now, p.earned+2, now
+		p.vainSince, p.next = 0, now
 	} else if p.vainSince == 0 {
 		p.vainSince = now
 	}
@@ -71,9 +61,10 @@ func (c *call) tryRationed(s *search, node uint32, timeout time.Duration, outdat
 			s.nextFree = now + max(firstFreeGap, 3*(now-s.probe.began))
 		}
 	}
-	// A try for a node that is lost is refused without a packet.
 	late := l.late.lasted(now)
-	if r.lostFor(node) == 0 && !l.probes.take(now, late) && (!s.free || late > 0) {
+	// A try for a node that is lost is refused without a packet.
+	rationed := (late > 0 || r.dir.NodeCount() > largeCluster) && r.lostFor(node) == 0
+	if rationed && !l.probes.take(now, late) && (!s.free || late > 0) {
 		s.tried, s.spared = append(s.tried, node), true
 		return nil
 	}
@@ -81,10 +72,7 @@ func (c *call) tryRationed(s *search, node uint32, timeout time.Duration, outdat
 	resp := c.tryInWindow(s, node, timeout, outdated)
 	if resp.GetClock() != 0 {
 		routes := resp.Error.GetRoutes()
-		helped := resp.Error == nil || len(routes) > 0 && routes[0].GetLeader() != 0 && routes[0].GetLeader() != known
-		if helped || r.dir.NodeCount() > largeCluster {
-			l.probes.observe(r.rt.Mono(), helped)
-		}
+		l.probes.observe(r.rt.Mono(), resp.Error == nil || len(routes) > 0 && routes[0].GetLeader() != 0 && routes[0].GetLeader() != known)
 	}
 	return resp
 }
