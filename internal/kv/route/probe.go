@@ -33,6 +33,8 @@ type probe struct {
 	// causes say why no replica has served so far. refusal, if set, is the answer to every call.
 	causes  []cause
 	refusal *pb.Error
+	// forTime says that nothing had failed: an idle router had to hear the time before it wrote.
+	forTime bool
 }
 
 // Leaderless reports whether calls are waiting for the leader of any range of a set of spans. A probe that has only just
@@ -84,7 +86,7 @@ func (c *call) awaitLeader(seg segment, key []byte, limit time.Duration) *pb.Err
 }
 
 func (c *call) startProbe(t *trouble, key []byte) *probe {
-	r, p := c.r, &probe{began: c.r.rt.Mono()}
+	r, p := c.r, &probe{began: c.r.rt.Mono(), forTime: c.needsTime()}
 	var ctx context.Context
 	ctx, p.cancel = r.rt.WithCancel(context.Background())
 	req := &pb.Request{Meta: c.req.Meta, Op: &pb.Request_FindLeader{FindLeader: &pb.FindLeader{Key: slices.Clone(key)}}}

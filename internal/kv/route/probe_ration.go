@@ -9,8 +9,8 @@ import (
 
 // A large cluster has thousands of clients. If each polled a range's replicas forty times a second, one range without a leader
 // would fill their networks, and their other ranges would lose theirs. So a node whose answers name no leader is asked less and less
-// often, by all of a router's probes together. The first answer that names one ends that. In a smaller cluster, a node is
-// spared only if it also answers late. Lateness alone is never enough, since probes are needed in a healthy cluster too.
+// often, by all of a router's probes together. The first answer that names one ends that. A node that answers only late is spared in the
+// same way, in smaller clusters too.
 
 // A node is left alone for half as long as it has been of no help, up to longestProbeGap. All is forgotten after three of those.
 const longestProbeGap = time.Second
@@ -61,16 +61,15 @@ func (c *call) tryRationed(s *search, node uint32, timeout time.Duration, outdat
 			s.nextFree = now + max(firstFreeGap, 3*(now-s.probe.began))
 		}
 	}
-	late := l.late.lasted(now)
 	// A try for a node that is lost is refused without a packet.
-	rationed := (late > 0 || r.dir.NodeCount() > largeCluster) && r.lostFor(node) == 0
-	if rationed && !l.probes.take(now, late) && (!s.free || late > 0) {
+	late := l.late.lasted(now)
+	if r.lostFor(node) == 0 && !l.probes.take(now, late) && (!s.free || late > 0 && !s.probe.forTime) {
 		s.tried, s.spared = append(s.tried, node), true
 		return nil
 	}
 	known := c.seg.Leader()
 	resp := c.tryInWindow(s, node, timeout, outdated)
-	if resp.GetClock() != 0 {
+	if resp.GetClock() != 0 && r.dir.NodeCount() > largeCluster {
 		routes := resp.Error.GetRoutes()
 		l.probes.observe(r.rt.Mono(), resp.Error == nil || len(routes) > 0 && routes[0].GetLeader() != 0 && routes[0].GetLeader() != known)
 	}

@@ -92,3 +92,21 @@ func TestProbesAreRationedInALongOutage(t *testing.T) {
 		s.require(probes < 15 && s.w.Now() < healed+1200*time.Millisecond, "that is too many, or too late")
 	})
 }
+
+func TestANodeThatIsSlowToCommitIsNotPaced(t *testing.T) {
+	runLarge(t, func(s *spreadOut) {
+		s.delay = func(req *pb.Request) time.Duration {
+			if req.Node == 1 && req.GetTxn() != nil {
+				return 150 * time.Millisecond
+			}
+			return 5 * time.Millisecond
+		}
+		s.delivered = nil
+		s.every(50*time.Millisecond, 5*time.Second, func() {
+			s.succeeds(s.put(s.ctx, key(10)))
+			s.succeeds(s.put(s.within(200*time.Millisecond), key(0)))
+		})
+		checks := count(s.fake, (*pb.Request).GetHello)
+		s.require(checks <= 5, "the node was greeted %d times", checks)
+	})
+}
