@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/harness/knownbug"
 )
 
 // stranger answers for a node of another cluster, whose clock is a day ahead.
@@ -48,6 +49,19 @@ func TestEndpointsThatDisagreeAreAnError(t *testing.T) {
 			f.require(strings.Contains(err.Error(), "cluster 0000000000000005 has x"), "%v", err)
 		})
 	}
+}
+
+func TestClientChoosesBetweenTwoClustersOfThreeEndpoints(t *testing.T) {
+	var verdict error
+	run(t, 1, 1, func(f *fake) {
+		f.withSeeds("x", "y", "z", "n1", "n2", "n3")
+		f.strangers = map[string]uint64{"x": 5, "y": 5, "z": 5}
+		c := call{r: f.r, ctx: f.ctx}
+		if err := c.identify(); err == nil && f.r.dir.Cluster() != 0 {
+			verdict = fmt.Errorf("it chose cluster %d", f.r.dir.Cluster())
+		}
+	})
+	knownbug.Shows(t, "^it chose", verdict)
 }
 
 func TestAClientFollowsNodesThatHaveAllSwappedAddresses(t *testing.T) {

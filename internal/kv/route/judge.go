@@ -68,7 +68,6 @@ func (c *call) judge(from target, e *pb.Error) step {
 	return stop
 }
 
-// hasEffect reports whether a user must be told that the request may have been carried out.
 // hasEffect reports whether the call is sent as a change, with a date and a number.
 func (c *call) hasEffect() bool { return c.effect == kinds.Change || c.effect == kinds.RecordChange }
 
