@@ -60,7 +60,9 @@ func (r *crowdRig) reportCosts(what string) error {
 		{"packets a call", func(c crowdCost) float64 { return c.packets / *crowdRate }},
 		{"dials a second", func(c crowdCost) float64 { return c.dials }},
 	} {
-		mean := func(from, to int) float64 { return (measure.of(costs[to]) - measure.of(costs[from])) / float64(to-from) }
+		mean := func(from, to int) float64 {
+			return (measure.of(costs[to]) - measure.of(costs[from])) / float64(to-from)
+		}
 		figures := make([]string, len(costs)-1)
 		for i := range figures {
 			figures[i] = fmt.Sprintf("%.4g", mean(i, i+1))

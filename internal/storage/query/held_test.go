@@ -49,7 +49,8 @@ func TestOldWritesThatAValueRestsOnAreFoundOrDoubted(t *testing.T) {
 		for i, v := range c.versions {
 			b.Write(mvcc.User, []byte("k"), int64(10*i+10), v)
 		}
-		committed, end := b.Commit(), int64(10*len(c.versions)+20)
+		// A flush that was still running would add its allocations to the search's.
+		committed, end := errors.Join(b.Commit(), engine.Flush()), int64(10*len(c.versions)+20)
 		r, err := engine.NewReader(mvcc.View{Range: 2, Span: keys.All(), Threshold: c.threshold, Rewound: end})
 		if err := errors.Join(committed, err); err != nil {
 			t.Fatal(err)
