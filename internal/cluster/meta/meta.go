@@ -75,7 +75,7 @@ func (db *DB) Update(ctx context.Context, f func(tx *Tx) error) error {
 // Increment adds one to a record that holds a decimal number, and returns the sum. It loses no race.
 func (db *DB) Increment(ctx context.Context, key string) (uint64, error) {
 	txn := &pb.Txn{Then: []*pb.Write{{Kind: pb.Write_ADD, Key: []byte(key), Amount: 1}}}
-	resp, err := db.router.Meta(ctx, &pb.Request{Op: &pb.Request_Txn{Txn: txn}})
+	resp, err := db.send(ctx, &pb.Request{Op: &pb.Request_Txn{Txn: txn}})
 	if sums := resp.GetTxn().GetSums(); len(sums) == 1 {
 		return uint64(sums[0]), nil
 	}
@@ -144,7 +144,7 @@ func (tx *Tx) peekAll(names ...string) ([]Entry, error) {
 	if len(entries) == len(names) {
 		return entries, nil
 	}
-	resp, err := tx.db.router.Meta(tx.ctx, &pb.Request{Op: &pb.Request_Get{Get: get}})
+	resp, err := tx.db.send(tx.ctx, &pb.Request{Op: &pb.Request_Get{Get: get}})
 	if err != nil {
 		return nil, err
 	}
@@ -165,7 +165,7 @@ func (tx *Tx) scan(l listing) ([]Entry, error) {
 		if l.limit > 0 {
 			page.Limit = uint64(l.limit - len(entries))
 		}
-		resp, err := tx.db.router.Meta(tx.ctx, &pb.Request{Op: &pb.Request_Page{Page: page}})
+		resp, err := tx.db.send(tx.ctx, &pb.Request{Op: &pb.Request_Page{Page: page}})
 		if err != nil {
 			return nil, err
 		}

@@ -102,7 +102,7 @@ func (tx *Tx) commit() (bool, error) {
 		return true, nil
 	}
 	txn := &pb.Txn{Conditions: tx.conditions, Then: inKeyOrder(tx.writes)}
-	resp, err := tx.db.router.Meta(tx.ctx, &pb.Request{Op: &pb.Request_Txn{Txn: txn}})
+	resp, err := tx.db.send(tx.ctx, &pb.Request{Op: &pb.Request_Txn{Txn: txn}})
 	tx.committed = resp.GetTxn().GetAt()
 	return resp.GetTxn().GetSucceeded(), err
 }

@@ -92,7 +92,7 @@ func (p *Plan) ruleOut(ctx context.Context, jobs []*pb.Job) {
 	}
 }
 
-// locatePatience bounds the search for where the transactions wrote, if that only spares the undo a wait. It is less than rangePatience, so a dead range does not end it.
+// locatePatience bounds the search for where the transactions wrote, if that only spares the undo a wait. It is less than RangePatience, so a dead range does not end it.
 const locatePatience = 10 * time.Second
 
 // locate looks for the rest of the plan's transactions in each of some sets of keys in turn, until one has it all.

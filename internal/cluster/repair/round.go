@@ -230,7 +230,7 @@ func (e *Env) leadersOf(ctx context.Context, spans []*pb.Span) ([]uint32, error)
 	if !ok {
 		return nil, nil
 	}
-	ctx, cancel := e.Runtime.WithTimeout(ctx, rangePatience)
+	ctx, cancel := e.Runtime.WithTimeout(ctx, RangePatience)
 	defer cancel()
 	division, err := router.Divide(ctx, spans)
 	if err != nil {

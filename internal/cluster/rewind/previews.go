@@ -11,6 +11,7 @@ import (
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/sched"
+	"github.com/ebbkv/ebb/internal/cluster/meta"
 	"github.com/ebbkv/ebb/internal/cluster/repair"
 )
 
@@ -131,7 +132,7 @@ var errStopping = pb.Errorf(pb.Code_UNREACHABLE, "the node is stopping")
 func (p *previews) work(ctx context.Context, q *question, req *pb.PreviewRewind) {
 	defer q.cancel()
 	steps := repair.NewStopwatch(p.rt)
-	result, err := p.answer(steps.Watch(q.meter.Watch(ctx)), req)
+	result, err := p.answer(steps.Watch(q.meter.Watch(meta.WithPatience(ctx, repair.RangePatience))), req)
 	if steps.Lap("describe"); req.Listing == nil && err == nil {
 		p.cfg.Logger.Info("preview made", "total", steps.Elapsed(), "plans_bytes", p.plans.Used(), "steps_ms", steps.String())
 	}
