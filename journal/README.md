@@ -9,6 +9,7 @@ as it was when it was written, and may use older names. [The manual](../README.m
 ## Rewinds and repairs
 
 - [preview-cpu](preview-cpu.md): Local gains in a preview's processor time, each alone.
+- [counting-by-checksum](counting-by-checksum.md): Showing that every transaction is whole without moving its writes between nodes.
 - [serial-rounds](serial-rounds.md): The round trips that a repair makes in series, and a wait at the window's edge.
 - [slices-of-time](slices-of-time.md): Counting a plan's transactions on many nodes.
 - [summaries](summaries.md): Passing over ranges that the bad writer never touched.
@@ -88,6 +89,8 @@ as it was when it was written, and may use older names. [The manual](../README.m
 - [stripes](stripes.md): One turn on many cores, and why gets stay on the loop.
 - [stalls](stalls.md): Stalls of seconds that turned out to be the client's.
 - [congestion](congestion.md): Why a full network kept the cluster down, and the window that lets it recover.
+- [warming-clients](warming-clients.md): How long a new client stays cold, and why it starts slowly.
+- [swamped-nodes](swamped-nodes.md): Sparing a few nodes whose networks are full, and the healthy clusters that this first slowed.
 - [new-clients](new-clients.md): Packed routes, calls that are passed on, and dialling only as fast as a client is used.
 - [one-loop](one-loop.md): One loop for a node, and blocking code that a seed can replay. **Partly superseded:** reads on the loop by [waiting](waiting.md).
 - [rations](rations.md): Keeping heartbeats on time when every replica has work.
@@ -179,6 +182,9 @@ as it was when it was written, and may use older names. [The manual](../README.m
 - [bugs-found-by-simulation](bugs-found-by-simulation.md): The bugs that seeds found.
 - [bugs-found-by-review](bugs-found-by-review.md): The bugs that seeds missed, and why.
 - [ci-time](ci-time.md): Lanes, the race detector, and the tests on two cores.
+- [callers-that-hang-up](callers-that-hang-up.md): Why the HTTP form of the black-box test failed on two cores.
+- [long-tests](long-tests.md): What the long tests showed before release 0.4.0.
+- [earlier-checks](earlier-checks.md): Seeds and black-box runs of earlier commits.
 
 ## Measurements
 
