@@ -43,7 +43,9 @@ For the second, the generator had two cores of a crowded machine, which cannot s
 | Only no yielding | 54; 55; 49 | 63; 0; 7 | 801 to 805 |
 | **Both** | 53; 41; 48 | 0; 70; 16 | 802 |
 
-The first and last rows ran in turn, and the middle two a few minutes later. A node on new memory is slow too while its heap grows: one run at 114,000 a second had a p99 of 200 to 240 ms for its first few seconds.
+The first and last rows ran in turn, and the middle two a few minutes later. Not yielding has a price, since fewer requests share a write: 1,024 callers on five clients got 213, 194 and 214 thousand a second, against 230, 209 and 224. With 1, 16 or 128 callers it lost nothing clear.
+
+A node on new memory is slow too while its heap grows: one run at 114,000 a second had a p99 of 200 to 240 ms for its first few seconds.
 
 ## The generator's collections
 

@@ -41,4 +41,7 @@ Since `cf0f0cfe` the tight bound holds only while some user's requests would fil
 | The time spent at the node | In the tests' model, a service at 0.8 of the peak waits under 10 ms, and not 250. But one stall of 60 ms makes it a flood. |
 | **That, with up to 2 s of grace, earned while the user is served promptly** | The stall is worked off with no wait over 120 ms. A new job has no grace, and is held back at once. |
 
+On real nodes, offered 143,000 to 172,000 a second, the service's p99 beside the steady user was 44, 35 and 65 ms, and 32, 67 and 56 alone.
+But a steady user beside a real flood now had a p99 of 27, 45 and 36 ms, where it had had 20 to 28. The model has one node. With three, I took it that the callers pile up at one after another, and each let go as they left. So since `fd9386a0` a flood counts as one for 2 s more.
+
 A job that starts gently and then floods now slows the others for 2 s. A service whose requests always take over 10 ms, as on a slow disk, still counts as a flood, and so does one that has been over the peak for 2 s. They get the relief as before.
