@@ -67,7 +67,7 @@ Two calls in three go on to a second node. They arrived there just after the bat
 | Proposed at once | 294, 295, 318 | 2.2, 2.1, 2.5 | 3.4, 3.3, 3.9 |
 | **Read at once** | 326, 323, 337 | 1.3, 1.3, 1.5 | 2.5, 2.5, 2.8 |
 
-Only the last leaves no call waiting longer than it did in release 0.3.0. It gives back the fifth of the CPU that gathering had saved, and it removes 300 lines (`45045dc9`).
+Only the last has gets as quick as release 0.3.0's. In a later and noisier sitting beside that release, a get took 1.8 ms against 1.6, and a put 3.5 against 3.7. It gives back the fifth of the CPU that gathering had saved, and it removes 300 lines (`45045dc9`).
 
 ## The target that was missed
 

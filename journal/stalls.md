@@ -73,6 +73,11 @@ The runs at 75,000 went two at a time, each on half of the machine.
 - **Huge pages** save about 7%, where [merging them later](cheaper-transactions.md#huge-pages-lost) had saved nothing. But the first touch of one took 4 to 6 ms on memory that the host had yet to supply, and a kernel that is asked for them may stop to compact memory.
   That is a stall of the kind that I was removing, so a node does not ask. A machine that gives them unasked should get the gain anyway.
 
+## The result
+
+Three nodes held 89, 89 and 94 thousand a second for a minute, with a p99 of 13 to 14 ms. Release 0.3.0 held 54, 54 and 59, with 15 to 16 ms, through the same client. No step of the six ladders had a p99 over 180 ms, even at 202,000 a second.
+Both have room under the limit of 20 ms, since the benchmark tries no higher rate once one has lasted.
+
 ## The profile, and what was not built
 
 | Share of a saturated node of three, under the billing mix | |

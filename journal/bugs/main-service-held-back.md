@@ -44,4 +44,7 @@ Since `cf0f0cfe` the tight bound holds only while some user's requests would fil
 On real nodes, offered 143,000 to 172,000 a second, the service's p99 beside the steady user was 44, 35 and 65 ms, and 32, 67 and 56 alone.
 But a steady user beside a real flood now had a p99 of 27, 45 and 36 ms, where it had had 20 to 28. The model has one node. With three, I took it that the callers pile up at one after another, and each let go as they left. So since `fd9386a0` a flood counts as one for 2 s more.
 
+With that, the steady user had 25, 35 and 27 ms beside the flood. But the service had 150, 272 and 238 ms beside the steady user, against 545, 122 and 62 alone. The host took CPU away in the first two runs, and not in the third, which looks just like the old hold.
+My guess is that the 2 s undid the gain. The benchmark finds the peak as the same user, which spends its grace, and it earns none while a pile recurs within 2 s. Earning grace whenever it is served promptly is the next thing to try. **So the hold is gone in the model, and not shown to be gone on real nodes.**
+
 A job that starts gently and then floods now slows the others for 2 s. A service whose requests always take over 10 ms, as on a slow disk, still counts as a flood, and so does one that has been over the peak for 2 s. They get the relief as before.
