@@ -44,3 +44,5 @@ A client began a new connection to a silent node every 300 ms, the kernel repeat
 A client of over 32 nodes now makes one attempt of about 10 s, and asks neither its endpoints nor its favourite to relay. This rests on arithmetic, since the simulator has no TCP.
 
 **Not changed.** Nodes still dial each other every 300 ms, and a connection is still reset after 0.4 to 2.4 s of silence.
+
+These limits at first [held back calls to nodes that were only slow or distant](bugs/slow-nodes-were-taken-for-swamped.md).
