@@ -45,3 +45,24 @@ func TestRecoveryWhoseNodeDiesHasAnUnknownOutcome(t *testing.T) {
 		l.expect(c, key, key)
 	})
 }
+
+// Each run waits ten seconds before it records its gaps, and the other finishes meanwhile.
+func TestOverlappingRecoveriesLeaveOneRecord(t *testing.T) {
+	inLab(t, func(l *lab) {
+		c, dead, key := l.atRest()
+		lost := dead.Voters[:2]
+		l.stop(l.machinesOf(lost)...)
+		running := slices.DeleteFunc(slices.Clone(l.machines), func(m *machine) bool { return m.node == nil })
+		var answers []*pb.Response
+		for i, m := range running[:2] {
+			req := &pb.Request{TimeoutMs: 60_000, Op: &pb.Request_Recover{Recover: &pb.Recover{Lost: lost, Call: uint64(i + 1)}}}
+			m.node.Handle(req, func(resp *pb.Response) { answers = append(answers, resp.CloneVT()) })
+			l.driver.Sleep(5 * time.Second)
+		}
+		l.driver.Sleep(30 * time.Second)
+		all, err := c.Recoveries(ctx)
+		l.check(err == nil && len(all) == 1 && all[0].Finished, "the recoveries are %+v, %v", all, err)
+		l.check(len(answers) == 2 && answers[0].Error == nil && answers[1].Error == nil, "the answers are %v", answers)
+		l.expect(c, key, key)
+	})
+}

@@ -147,6 +147,9 @@ func (r *run) recoverRanges(p *plan) error {
 func (r *run) record(p *plan) (firstID uint64, _ []*pb.Freeze, err error) {
 	// A dead range may have prepared a transaction that a sound one has yet to commit. The gap must outlast that.
 	sched.Sleep(r.ctx, r.Runtime, max(0, r.claimedAt+route.TryLife-r.Runtime.Mono()))
+	if err := r.checkTickets(p); err != nil {
+		return 0, nil, err
+	}
 	ctx, cancel := r.Runtime.WithTimeout(r.ctx, metaTimeout)
 	defer cancel()
 	// This also waits for the meta range to serve. Until then this node may not know the time.
@@ -165,6 +168,16 @@ func (r *run) record(p *plan) (firstID uint64, _ []*pb.Freeze, err error) {
 	}
 	listed, err := freeze.Service{Meta: r.Meta}.Handle(ctx, &pb.Request{Op: &pb.Request_ListFreezes{}})
 	return firstID, listed.GetFreezes().GetFreezes(), err
+}
+
+// checkTickets fails if another run has claimed the nodes. That one may have finished, and this one would then record gaps that no range has.
+func (r *run) checkTickets(p *plan) error {
+	steps := map[uint32]*pb.RecoveryStep{}
+	for _, a := range p.nodes {
+		steps[a.node.Id] = new(pb.RecoveryStep)
+	}
+	_, err := r.tell(p, askTimeout, steps)
+	return err
 }
 
 func (r *run) dropRemnants(p *plan) error {
