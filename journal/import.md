@@ -64,3 +64,6 @@ Relaxing the garbage collector during the check is the only change aimed at that
 which is now fixed. The new build's four loads of 1.85 GB (sorted on 3, 6 and 12 nodes, and shuffled on 12) did not end within 85 s in any of three runs, set-up included, and used only seven cores on average.
 The old build's two loads on 12 nodes took 60 to 76 s in the same way. So something other than CPU may limit it, such as the one disk that all nodes shared, or the balancer, which moves ranges while they fill unevenly.
 `go test ./cmd/ebb -run '^$' -bench Import/sorted -benchtime 1x` is the benchmark.
+
+That comparison was made later, at `038e00c6`, in turn with release 0.3.0 on an idle machine, with 2.5 million sorted rows and 12 nodes. It gave 127, 160 and 135 MB/s against 72, 89 and 89, which is 1.5 times, for a third more CPU.
+All twelve nodes write to one disk there. Whether that is the limit was not measured, and nor was growth with the number of nodes.
