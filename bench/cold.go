@@ -82,6 +82,7 @@ func (t *trial) timeRead(ctx context.Context, plan client.RewindPlan) (took time
 }
 
 func (t *trial) timePreview(ctx context.Context, plan client.RewindPlan) (time.Duration, error) {
+	plan.NotCounters = []client.Span{client.All()}
 	plan.OnlyTag, plan.Dependents = record.BadDeploy.String(), client.CutTransactions // the record judges key by key
 	start := time.Now()
 	preview, err := t.ebb().client.Preview(ctx, plan)

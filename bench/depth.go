@@ -140,7 +140,7 @@ func (t *trial) findAndRepair(ctx context.Context, what string, began client.Tim
 		return client.Rewind{}, fmt.Errorf("the chart does not show %d bad writes", t.data.Harmed())
 	}
 	// The record judges key by key.
-	preview, err := db.Preview(ctx, client.RewindPlan{Spans: all, To: chart.Tags[line].FirstWrite - 1, OnlyTag: bad, Dependents: client.CutTransactions})
+	preview, err := db.Preview(ctx, client.RewindPlan{Spans: all, To: chart.Tags[line].FirstWrite - 1, NotCounters: []client.Span{client.All()}, OnlyTag: bad, Dependents: client.CutTransactions})
 	if err != nil {
 		return client.Rewind{}, err
 	}

@@ -124,7 +124,7 @@ func (s *sized) search() {
 	s.command("activity", "ebb activity --prefix invoice/", bad)
 	s.command("diff", "ebb diff --all --from $T | wc -l", bad)
 	s.command("diff --summary", "ebb diff --all --from $T --summary", bad)
-	s.command("rewind --dry-run", "ebb rewind --all --to $T --only-tag bad --dry-run", bad)
+	s.command("rewind --dry-run", "ebb rewind --all --to $T --only-tag bad --no-counters --dry-run", bad)
 }
 
 func (s *sized) page(name, path string, want any) {
@@ -150,7 +150,7 @@ func (s *sized) pages() {
 
 func (s *sized) repairs() {
 	bad := s.keys / 2
-	s.command("rewind", "ebb rewind --all --to $T --only-tag bad --yes --json", bad)
+	s.command("rewind", "ebb rewind --all --to $T --only-tag bad --no-counters --yes --json", bad)
 	s.command("rewinds ID --changes", "ebb rewinds 1 --changes --json | wc -l", bad)
 	s.command("undo --no-preview", "ebb undo 1 --yes --no-preview", "committed")
 	s.command("rewind of 1,000 keys", "ebb rewind --keys-from keys --to $T --yes --json", fmt.Sprint(`restored":`, s.n(1000)))

@@ -92,22 +92,23 @@ func (c *Client) Aggregate(ctx context.Context, spans []Span, at Timestamp, a Ag
 		return Totals{At: readAt, Groups: []Group{{Name: json.RawMessage("null"), Count: n}}}, err
 	}
 	kind := &pb.Page{Query: &pb.Page_Rows{Rows: &pb.RowsQuery{Where: a.Where, Aggregate: a.message()}}}
-	return a.total(c.pages(ctx, query{spans: spans, at: at, kind: kind, view: a.AfterRewind}))
+	return a.total(ctx, c.pages(ctx, query{spans: spans, at: at, kind: kind, view: a.AfterRewind}))
 }
 
 // AggregateDiff is Aggregate for the keys that Diff lists. A to of 0 means AsOfNow.
 func (c *Client) AggregateDiff(ctx context.Context, spans []Span, from, to Timestamp, a Aggregate) (Totals, error) {
-	return a.total(c.diff(ctx, spans, DiffOptions{From: from, To: to, AfterRewind: a.AfterRewind}, &pb.DiffQuery{Where: a.Where, Aggregate: a.message()}))
+	return a.total(ctx, c.diff(ctx, spans, DiffOptions{From: from, To: to, AfterRewind: a.AfterRewind}, &pb.DiffQuery{Where: a.Where, Aggregate: a.message()}))
 }
 
-func (a Aggregate) total(pages iter.Seq2[*pb.PageResult, error]) (t Totals, _ error) {
+func (a Aggregate) total(ctx context.Context, pages iter.Seq2[*pb.PageResult, error]) (t Totals, _ error) {
 	var sum rows.Sum
 	for page, err := range pages {
 		if err != nil {
 			return Totals{}, err
 		}
-		if sum.Add(page); sum.TooManyGroups() {
-			return Totals{}, errorf(ErrLimit, "%s", rows.ErrTooManyGroups.Message)
+		sum.Add(page)
+		if err := sum.CheckGroups(ctx); err != nil {
+			return Totals{}, failure(ctx, err)
 		}
 		t.At = Timestamp(page.At)
 	}

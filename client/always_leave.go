@@ -11,17 +11,25 @@ import (
 
 // AlwaysLeave adds some prefixes to Policy.AlwaysLeave, and removes others. It needs the admin right.
 func (c *Client) AlwaysLeave(ctx context.Context, add, remove [][]byte) (Policy, error) {
-	resp, err := c.ask(ctx, &pb.Request{Op: &pb.Request_Configure{Configure: &pb.Configure{AlwaysLeave: add, StopLeaving: remove}}})
+	known, err := c.ask(ctx, &pb.Request{Op: &pb.Request_GetPolicy{GetPolicy: &pb.GetPolicy{}}})
+	if err != nil {
+		return Policy{}, err
+	}
+	change := &pb.Configure{AlwaysLeave: add, StopLeaving: remove, NamesCounters: len(add) > 0 && known.GetPolicy().ClusterVersion() >= pb.Version5}
+	resp, err := c.ask(ctx, &pb.Request{Op: &pb.Request_Configure{Configure: change}})
 	return policyOf(resp.GetPolicy()), err
 }
 
-// leftBy asks a node for all that a filtered rewind of spans leaves. A preview has to know that first, to pin and search the right keys.
+// leftBy asks a node for all that a rewind of spans leaves. A preview has to know that first, to pin and search the right keys.
 func (c *Client) leftBy(ctx context.Context, plan RewindPlan, spans []*pb.Span) ([]*pb.Span, error) {
 	leave, err := wireSpans(plan.Leave)
 	if err != nil || plan.IgnoreAlwaysLeave {
 		return leave, err
 	}
 	resp, err := c.ask(ctx, &pb.Request{Op: &pb.Request_GetLeftKeys{GetLeftKeys: &pb.GetLeftKeys{Spans: spans, Leave: leave}}})
+	if plan.filter().Empty() {
+		return keys.LeftByPlain(spans, leave, resp.GetLeftKeys().GetLeave()), err
+	}
 	return resp.GetLeftKeys().GetLeave(), err
 }
 

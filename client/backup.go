@@ -48,7 +48,7 @@ type BackupJob struct {
 	URL string
 	// Schedule is zero if it takes them only when asked.
 	Schedule BackupSchedule
-	// Chain ends with the latest backup, whose size is LastBytes. It is zero until there is one.
+	// Chain is the newest, and its To is the latest moment that can be restored. It is zero until there is a backup. LastBytes is the size of the last.
 	Chain     BackupChain
 	LastBytes uint64
 	// Age is how old the latest backup is, or how long the first has been awaited. Late says that this is well past the schedule.
@@ -70,6 +70,9 @@ type BackupProgress struct {
 func backupJobOf(j *pb.BackupJob, now int64) BackupJob {
 	job := BackupJob{
 		URL: j.Url, Chain: backupChainOf(j.Chain), LastBytes: j.LastBytes, Age: micros(j.Age(now)), Late: j.Late(now), Error: j.Error,
+	}
+	if j.Chain != nil { // just after a full backup, the latest moment is still in the chain before
+		job.Chain.To = max(job.Chain.To, Timestamp(j.Latest))
 	}
 	if j.Every > 0 {
 		job.Schedule = BackupSchedule{micros(j.Every), micros(j.FullEvery), micros(j.Keep)}

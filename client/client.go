@@ -86,6 +86,8 @@ type Client struct {
 	tag       string
 	lists     listLimits
 	close     func()
+	// version is the cluster's, as last heard.
+	version *atomic.Uint32
 }
 
 // Open returns a client. It connects when it is first used.
@@ -135,7 +137,7 @@ func newClient(rt sched.Runtime, network route.Network, opts Options, fewNodes i
 	if rt != sched.Real {
 		c.lists = smallLists
 	}
-	c.close, c.lines = func() {}, newLines(rt)
+	c.close, c.lines, c.version = func() {}, newLines(rt), new(atomic.Uint32)
 	if len(c.endpoints) == 0 {
 		c.endpoints = []string{DefaultEndpoint}
 	}

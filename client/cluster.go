@@ -27,6 +27,9 @@ type InitOptions struct {
 	SplitKeys [][]byte
 	// Settings that are zero take their defaults.
 	Settings Settings
+	// Nodes, if set, is how many nodes there are in all. Init starts no cluster on any other number, since
+	// nodes that are off may have one already. With 0 it only fails, with ErrConflict if it finds a cluster.
+	Nodes *uint32
 }
 
 // Init starts a new cluster on nodes whose disks are empty, and returns when it serves.
@@ -45,8 +48,14 @@ func (c *Client) Init(ctx context.Context, opts InitOptions) error {
 	defer cancel()
 	call := c.rt.Uint64()
 	ask := func(address string, repeated bool) error {
+		if opts.Nodes != nil && !repeated { // a running node of release 0.4.0 would refuse that field, and not name its cluster
+			resp, _ := c.router.Address(ctx, address, &pb.Request{Op: &pb.Request_Hello{Hello: new(pb.Hello)}})
+			if err := pb.CheckUnfounded(resp.GetHello()); err != nil {
+				return err
+			}
+		}
 		_, err := c.router.Address(ctx, address, &pb.Request{Op: &pb.Request_Init{Init: &pb.Init{
-			Addresses: opts.Addresses, SplitKeys: opts.SplitKeys, Settings: opts.Settings.wire(), Call: call, Repeated: repeated,
+			Addresses: opts.Addresses, SplitKeys: opts.SplitKeys, Settings: opts.Settings.wire(), Nodes: opts.Nodes, Call: call, Repeated: repeated,
 		}}})
 		return err
 	}

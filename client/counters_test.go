@@ -8,6 +8,11 @@ import (
 	"github.com/ebbkv/ebb/client"
 )
 
+// guardedRepairOf says nothing of counters.
+func (s space) guardedRepairOf(to client.Timestamp, tag string) client.RewindPlan {
+	return client.RewindPlan{Spans: s.all(), To: to, Filter: client.Filter{Tags: []string{tag}}}
+}
+
 func TestPreviewTellsCountersFromData(t *testing.T) {
 	s := newSpace(t, c)
 	key := func(name string) []byte { return []byte(s.prefix + name) }
@@ -23,7 +28,7 @@ func TestPreviewTellsCountersFromData(t *testing.T) {
 		s.txn(tag, client.Put(key("json/a"), fmt.Appendf(nil, `{"owed":%d}`, i)))
 	}
 	s.txn("bad", client.Add(key("once/a"), 1), client.Put(key("outbox/a"), []byte("mail")), client.Put(key("flag/a"), []byte("1")))
-	p := s.preview(s.repairOf(to, "bad"))
+	p := s.preview(s.guardedRepairOf(to, "bad"))
 	s.same([]any{names(p.Lowered), names(p.Data)}, "[[batch/ block/ charged/ once/] [charged/ json/ once/]]")
 	p = s.preview(client.RewindPlan{Spans: s.all(), To: to})
 	s.same(names(p.Lowered), "[batch/ block/ charged/ once/]")
@@ -41,21 +46,24 @@ func TestNodeRefusesToLowerWhatMayBeACounter(t *testing.T) {
 		dependents client.Dependents
 		refused    string
 	}{
-		"one number":         {writes: [][]write{{{"bad", "n/a", 1, ""}}}, refused: "n/"},
-		"uneven blocks":      {writes: [][]write{{{"bad", "n/a", 10, ""}}, {{"app", "n/a", 25, ""}}}, refused: "n/"},
-		"created at zero":    {writes: [][]write{{{"app", "n/a", 0, "0"}}, {{"bad", "n/a", 0, "1"}}}, refused: "n/"},
-		"among balances":     {writes: [][]write{{{"bad", "n/ada", -5, ""}, {"bad", "n/next", 1, ""}}, {{"app", "n/next", 1, ""}}}, refused: "n/next"},
-		"cut":                {writes: [][]write{{{"bad", "n/a", 1, ""}, {"bad", "x", 0, "bad"}}, {{"app", "x", 0, "good"}}}, dependents: client.CutTransactions, refused: "n/"},
-		"by a discarded one": {writes: [][]write{{{"bad", "x", 0, "bad"}}, {{"app", "x", 0, "good"}, {"app", "n/a", 1, ""}}}, dependents: client.UndoDependents, refused: "n/"},
-		"kept":               {writes: [][]write{{{"bad", "n/a", 1, ""}, {"bad", "x", 0, "bad"}}, {{"app", "x", 0, "good"}}}},
-		"unrelated":          {writes: [][]write{{{"bad", "x", 0, "bad"}}, {{"app", "n/a", 1, ""}}}, dependents: client.UndoDependents},
-		"only charged":       {writes: [][]write{{{"bad", "n/a", 50, ""}, {"bad", "x", 0, "due"}}, {{"app", "n/a", 20, ""}, {"app", "y", 0, "due"}}}},
-		"balances":           {writes: [][]write{{{"bad", "n/ada", 50, ""}, {"bad", "n/bob", 50, ""}}, {{"app", "n/ada", -20, ""}, {"app", "n/bob", 50, ""}}}},
+		"one number":                     {writes: [][]write{{{"bad", "n/a", 1, ""}}}, refused: "n/"},
+		"uneven blocks":                  {writes: [][]write{{{"bad", "n/a", 10, ""}}, {{"app", "n/a", 25, ""}}}, refused: "n/"},
+		"created at zero":                {writes: [][]write{{{"app", "n/a", 0, "0"}}, {{"bad", "n/a", 0, "1"}}}, refused: "n/"},
+		"among balances":                 {writes: [][]write{{{"bad", "n/ada", -5, ""}, {"bad", "n/next", 1, ""}}, {{"app", "n/next", 1, ""}}}, refused: "n/next"},
+		"cut":                            {writes: [][]write{{{"bad", "n/a", 1, ""}, {"bad", "x", 0, "bad"}}, {{"app", "x", 0, "good"}}}, dependents: client.CutTransactions, refused: "n/"},
+		"by a discarded one":             {writes: [][]write{{{"bad", "x", 0, "bad"}}, {{"app", "x", 0, "good"}, {"app", "n/a", 1, ""}}}, dependents: client.UndoDependents, refused: "n/"},
+		"kept":                           {writes: [][]write{{{"bad", "n/a", 1, ""}, {"bad", "x", 0, "bad"}}, {{"app", "x", 0, "good"}}}},
+		"unrelated":                      {writes: [][]write{{{"bad", "x", 0, "bad"}}, {{"app", "n/a", 1, ""}}}, dependents: client.UndoDependents},
+		"only charged":                   {writes: [][]write{{{"bad", "n/a", 50, ""}, {"bad", "x", 0, "due"}}, {{"app", "n/a", 20, ""}, {"app", "y", 0, "due"}}}},
+		"balances":                       {writes: [][]write{{{"bad", "n/ada", 50, ""}, {"bad", "n/bob", 50, ""}}, {{"app", "n/ada", -20, ""}, {"app", "n/bob", 70, ""}}}},
+		"equal charges beside a balance": {writes: [][]write{{{"bad", "n/ada", 50, ""}, {"bad", "n/bob", 50, ""}}, {{"app", "n/ada", -20, ""}, {"app", "n/bob", 50, ""}}}, refused: "n/bob"},
+		"in text":                        {writes: [][]write{{{"app", "n/a", 0, "INV-9"}}, {{"app", "n/a", 0, "INV-8"}}, {{"bad", "n/a", 0, "INV-7"}}}, refused: "n/"},
+		"among invoices":                 {writes: [][]write{{{"bad", "n/1", 0, "due"}, {"bad", "n/next", 1, ""}}}, refused: "n/next"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newSpace(t, c)
 			s.ok(c.Split(ctx, []byte(s.prefix+"n/b")))
-			plan := s.repairOf(s.set("app", map[int]string{0: "good"}), "bad")
+			plan := s.guardedRepairOf(s.set("app", map[int]string{0: "good"}), "bad")
 			plan.Dependents = story.dependents
 			s.set("bad", map[int]string{0: "bad"})
 			s.ok(s.preview(plan).Refusal) // the rewind goes on from this preview's plan
@@ -83,7 +91,7 @@ func TestNodeRefusesToLowerWhatMayBeACounter(t *testing.T) {
 
 func TestCounterIsFoundAmongMorePrefixesThanThePlannerKeeps(t *testing.T) {
 	s := newSpace(t, c)
-	plan := s.repairOf(s.set("app", map[int]string{0: "good"}), "bad")
+	plan := s.guardedRepairOf(s.set("app", map[int]string{0: "good"}), "bad")
 	var refunds []client.Write
 	for i := range 26 * 26 * 26 { // a digit would end the prefix
 		refunds = append(refunds, client.Add(fmt.Appendf(nil, "%s%c%c%c/owed", s.prefix, 'a'+i/676, 'a'+i/26%26, 'a'+i%26), -5))
@@ -99,7 +107,7 @@ func TestCounterIsFoundAmongMorePrefixesThanThePlannerKeeps(t *testing.T) {
 }
 
 // A service's first block of numbers and a customer's first deposit are the same write. So are uneven blocks that are drawn
-// beside other writes, and charges. No check can refuse one and repair the other, so both are warned of, and a setting decides.
+// beside other writes, and charges. Until a third write both are only warned of, and a setting decides.
 func TestCounterThatHasABalancesHistoryIsWarnedOf(t *testing.T) {
 	for name, writes := range map[string]func(key, other []byte) [][]client.Write{
 		"once": func(key, _ []byte) [][]client.Write { return [][]client.Write{{client.Add(key, 500)}} },
@@ -109,9 +117,9 @@ func TestCounterThatHasABalancesHistoryIsWarnedOf(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newSpace(t, c)
-			plan := s.repairOf(s.set("app", map[int]string{0: "good"}), "bad")
+			plan := s.guardedRepairOf(s.set("app", map[int]string{0: "good"}), "bad")
 			for _, kind := range []string{"numbers/", "owed/"} {
-				for _, txn := range writes([]byte(s.prefix+kind+"a"), s.key(1)) {
+				for _, txn := range writes([]byte(s.prefix+kind+"a"), []byte(s.prefix+"note/"+kind)) {
 					s.txn("bad", txn...)
 				}
 			}

@@ -10,6 +10,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/ebbkv/ebb/internal/base/hlc"
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/text"
@@ -19,7 +20,7 @@ import (
 // MaxDoubtful is the most transactions that Doubts lists.
 const MaxDoubtful = 100_000
 
-// Doubts are the good transactions that stay after a filtered rewind or an undo, though their conditions would not have
+// Doubts are the good transactions that stay, even in part, after a filtered rewind or an undo, though their conditions would not have
 // held without what it takes back. An Update's reads are conditions too. Their ids can be given to another rewind.
 type Doubts struct {
 	// Transactions are in commit order, and each has its Failed.
@@ -28,18 +29,36 @@ type Doubts struct {
 	More bool
 	// Searched is empty if all keys were. Otherwise the user may not read the others' history, or that is gone.
 	Searched []Span
+	// Since is 0 if all the time after the switched writes was. Otherwise the history up to it is gone.
+	Since Timestamp
+	// Overwrote has transactions that put or deleted a key which the rewind changes, and of which another rewind has taken back only
+	// a part, with that write. No condition on such a key is kept, so they may be doubtful too.
+	Overwrote []TransactionID
 	// Unchecked counts the transactions with more conditions than were recorded or could be listed.
 	Unchecked uint64
 }
 
+// Short reports whether the search passed over transactions whose conditions were recorded.
+func (d Doubts) Short() bool {
+	return d.More || len(d.Searched) > 0 || d.Since != 0 || d.Unchecked > 0 || len(d.Overwrote) > 0
+}
+
 // Unseen says in sentences what the search could not see.
 func (d Doubts) Unseen() []string {
-	unseen := []string{"Only the conditions of a transaction's first branch are known, from cluster version 4 on. What a program learnt from a get or a scan is not."}
+	unseen := []string{"Only the conditions of a transaction's first branch are known, from cluster version 4 on, and none on a key that it put or deleted. " +
+		"What a program learnt from a get or a scan is not."}
 	if len(d.Searched) > 0 {
 		unseen = append(unseen, fmt.Sprintf("Only %s could be searched, so transactions that also wrote elsewhere may be missing.", listFew(d.Searched, describeSpan)))
 	}
+	if d.Since != 0 {
+		unseen = append(unseen, fmt.Sprintf("Only the time after %s could be searched, so earlier transactions may be missing.", hlc.Format(int64(d.Since))))
+	}
 	if d.Unchecked > 0 {
 		unseen = append(unseen, fmt.Sprintf("%s had more conditions than could be checked.", text.Count(d.Unchecked, "transaction")))
+	}
+	if len(d.Overwrote) > 0 {
+		unseen = append(unseen, fmt.Sprintf("%s that an earlier rewind cut had overwritten what this one changes, under conditions that are not known: %s.",
+			text.Count(len(d.Overwrote), "transaction"), listFew(d.Overwrote, TransactionID.String)))
 	}
 	if d.More {
 		unseen = append(unseen, fmt.Sprintf("The search ended at %s.", text.Count(MaxDoubtful, "transaction")))
@@ -115,21 +134,71 @@ func (c *Client) RewindDoubts(ctx context.Context, id uint64) (Doubts, error) {
 
 // doubts searches all keys if it can, since a transaction need not have written any of the rewind's.
 func (c *Client) doubts(ctx context.Context, r rewinding, at Timestamp, q *pb.PlanQuery) (Doubts, error) {
-	s := doubtSearch{c: c, at: at, query: q, switched: r.switched}
-	d, err := s.run(ctx, []Span{All()})
-	if errors.Is(err, ErrDenied) || errors.Is(err, ErrTooOld) {
-		d, err = s.run(ctx, spansOf(r.switched))
-		d.Searched = spansOf(r.switched)
+	oldest, err := c.beforeSwitched(ctx, r)
+	if err != nil {
+		return Doubts{}, err
+	}
+	s, starts := doubtSearch{c: c, at: at, query: q, rewinding: r}, []int64{oldest, r.To}
+	if s.upgraded, err = c.reached(ctx, pb.Version5); err != nil {
+		return Doubts{}, err
+	} else if !s.upgraded && !q.Committed { // an older node takes the start for the preview's To
+		starts = starts[1:]
+	}
+	var d Doubts
+	for _, q.To = range slices.Compact(starts) {
+		d, err = s.run(ctx, []Span{All()})
+		if errors.Is(err, ErrDenied) || errors.Is(err, ErrTooOld) {
+			d, err = s.run(ctx, spansOf(r.switched))
+			d.Searched = spansOf(r.switched)
+		}
+		if q.To != oldest {
+			d.Since = Timestamp(q.To)
+		}
+		if !errors.Is(err, ErrTooOld) {
+			break
+		}
 	}
 	return d, err
 }
 
+// beforeSwitched returns a time before every write that a rewind switches. An undo switches those of the first rewind in its line.
+// If that has no filter, it may have reversed any other that committed after its To.
+func (c *Client) beforeSwitched(ctx context.Context, r rewinding) (_ int64, err error) {
+	for r.Undoes != 0 {
+		if r, err = c.committed(ctx, r.Undoes); err != nil {
+			return 0, err
+		}
+	}
+	if r.selective() {
+		return r.To, nil
+	}
+	var earlier []Rewind
+	for other, err := range c.Rewinds(ctx) {
+		if err != nil {
+			return 0, err
+		}
+		if spans, _ := wireSpans(other.Spans); other.At < Timestamp(r.At) && (other.SpanCount > len(spans) || keys.Meet(spans, r.switched)) {
+			earlier = append(earlier, other)
+		}
+	}
+	slices.SortFunc(earlier, func(a, b Rewind) int { return cmp.Compare(b.At, a.At) })
+	oldest := Timestamp(r.To)
+	for _, other := range earlier {
+		if other.At > oldest {
+			oldest = min(oldest, other.To)
+		}
+	}
+	return int64(oldest), nil
+}
+
 // doubtSearch carries premises from the ranges that keep them to those that can judge them.
 type doubtSearch struct {
-	c        *Client
-	at       Timestamp
-	query    *pb.PlanQuery
-	switched []*pb.Span
+	c     *Client
+	at    Timestamp
+	query *pb.PlanQuery
+	rewinding
+	// upgraded says that the cluster has reached version 5.
+	upgraded bool
 	// suspects are the transactions with a failed premise that have yet to be fetched.
 	suspects map[TransactionID]suspect
 }
@@ -182,15 +251,18 @@ func (s *doubtSearch) sift(ctx context.Context, spans []Span, open []*pb.Premise
 	if err != nil {
 		return err
 	}
-	for t, err := range s.c.Transactions(ctx, spans, TransactionQuery{From: Timestamp(s.query.To), To: s.at, Filter: Filter{List: list}}).All() {
+	for t, err := range s.afterwards(ctx, spans, list) {
 		if err != nil {
 			return err
 		}
 		suspect := s.suspects[t.ID]
-		if t.Fate != Committed || suspect.chosen && slices.ContainsFunc(t.Writes, s.reaches) { // its premises may be in a key that the rewind leaves
+		if !s.stays(t) || suspect.chosen && slices.ContainsFunc(t.Writes, s.reaches) { // its premises may be in a key that the rewind leaves
 			continue
-		} else if d.More = len(d.Transactions) == MaxDoubtful; d.More {
+		} else if d.More = len(d.Transactions)+len(d.Overwrote) == MaxDoubtful; d.More {
 			break
+		} else if len(suspect.failed) == 0 {
+			d.Overwrote = append(d.Overwrote, t.ID)
+			continue
 		}
 		t.Failed = suspect.failed
 		d.Transactions = append(d.Transactions, t)
@@ -201,16 +273,13 @@ func (s *doubtSearch) sift(ctx context.Context, spans []Span, open []*pb.Premise
 
 // reaches reports whether a write is to the rewind's keys.
 func (s *doubtSearch) reaches(w TransactionWrite) bool {
-	if w.Span != nil {
-		return len(keys.Overlapping(s.switched, &pb.Span{Start: w.Span.Start, End: w.Span.End})) > 0
-	}
-	return keys.Has(s.switched, w.Key)
+	return len(keys.Overlapping(s.switched, w.keys())) > 0
 }
 
 func (s *doubtSearch) pages(ctx context.Context, spans []Span, check []*pb.Premise) iter.Seq2[*pb.PageResult, error] {
 	q := s.query.CloneVT()
 	if q.Premises = (&pb.PremisesQuery{Check: check}); check == nil {
-		q.Premises.About = s.switched
+		q.Premises.About, q.Premises.Overwrites = s.switched, s.upgraded
 	}
 	return s.c.pages(ctx, query{spans: spans, at: s.at, opts: route.ReadOptions{Unordered: true}, kind: &pb.Page{Query: &pb.Page_Plan{Plan: q}}})
 }
@@ -232,7 +301,9 @@ func (s *doubtSearch) check(ctx context.Context, premises []*pb.Premise) error {
 
 func (s *doubtSearch) note(p *pb.Premise) {
 	id := transactionID(p.At, p.Transaction)
-	if failed := s.suspects[id].failed; len(failed) < named {
+	if failed := s.suspects[id].failed; p.Condition == nil {
+		s.suspects[id] = suspect{failed, p.Chosen}
+	} else if len(failed) < named {
 		failed = append(failed, failedConditionOf(p))
 		slices.SortFunc(failed, func(a, b FailedCondition) int { return bytes.Compare(a.Key, b.Key) })
 		s.suspects[id] = suspect{failed, p.Chosen}

@@ -136,3 +136,54 @@ func TestATransactionThatWroteOnlyOutsideTheSpansIsDoubtful(t *testing.T) {
 	s.same(times(s.preview(plan).Doubts(ctx)), want)
 	s.same(times(s.RewindDoubts(ctx, s.rewind(plan).ID)), want)
 }
+
+func (s space) guarded(tag string, condition client.Condition, writes ...client.Write) {
+	_, err := s.Txn(ctx, client.Txn{Tag: tag, If: []client.Condition{condition}, Then: writes})
+	s.ok(err)
+}
+
+// rewindDoubting checks what a rewind's preview and its record list as doubtful.
+func (s space) rewindDoubting(plan client.RewindPlan, want ...string) client.Rewind {
+	got, _ := s.doubted(s.preview(plan).Doubts(ctx))
+	s.same(got, want)
+	r := s.rewind(plan)
+	got, _ = s.doubted(s.RewindDoubts(ctx, r.ID))
+	s.same(got, want)
+	return r
+}
+
+func TestRedoneRepairListsItsDoubts(t *testing.T) {
+	const fee = "fee: 1 had to be there, and would have been absent"
+	s := newSpace(t, c, 2)
+	plan := s.repairOf(s.set("app", map[int]string{0: "x"}), "bad")
+	plan.Leave = []client.Span{client.Key(s.key(3))}
+	s.txn("bad", s.put(1))
+	s.guarded("fee", client.Exists(s.key(1)), s.put(2))
+	s.guarded("bad", client.Exists(s.key(1)), s.put(3), s.put(4))
+	undo := s.rewindDoubting(client.RewindPlan{Undo: s.rewindDoubting(plan, fee).ID})
+	s.rewindDoubting(client.RewindPlan{Undo: undo.ID}, fee)
+}
+
+func TestTransactionThatAnEarlierRewindCutIsDoubted(t *testing.T) {
+	for _, cut := range []int{2, 3} { // one of them keeps the condition
+		s := newSpace(t, c, 2)
+		to := s.set("app", map[int]string{0: "x"})
+		s.txn("bad", s.put(1))
+		s.guarded("fee", client.Exists(s.key(1)), s.put(2), s.put(3))
+		s.guarded("gone", client.Exists(s.key(1)), s.put(4), s.put(5))
+		s.rewind(client.RewindPlan{Spans: []client.Span{client.Key(s.key(cut)), {Start: s.key(4), End: s.key(6)}}, To: to})
+		s.rewindDoubting(s.repairOf(to, "bad"), "fee: 1 had to be there, and would have been absent")
+	}
+}
+
+func TestCutTransactionWhoseConditionWasNotKeptIsNamed(t *testing.T) {
+	s := newSpace(t, c, 2)
+	plan := s.repairOf(s.set("app", map[int]string{0: "x"}), "bad")
+	damaged := s.txn("bad", s.put(1))
+	s.guarded("pay", client.Exists(s.key(1)), s.putOf(1, "paid"), s.put(2))
+	s.rewind(client.RewindPlan{Spans: []client.Span{client.Key(s.key(1))}, To: damaged})
+	d, err := s.preview(plan).Doubts(ctx)
+	s.same([]any{len(d.Overwrote), d.Short(), err}, "[1 true <nil>]")
+	d, err = s.RewindDoubts(ctx, s.rewind(plan).ID)
+	s.same([]any{len(d.Overwrote), d.Short(), err}, "[1 true <nil>]")
+}

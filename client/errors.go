@@ -33,6 +33,7 @@ var (
 	// ErrFrozen is a write that a freeze refuses. The message names the freeze.
 	ErrFrozen = errors.New("frozen")
 	// ErrErased is a read or a write of a key that has been erased. It is not ErrNotFound.
+	// It is also ErrUnknownOutcome if the receipt of the transaction's idempotency key may have gone with that key.
 	ErrErased = errors.New("erased")
 	// ErrUnauthenticated is a token or a certificate that was not accepted.
 	ErrUnauthenticated = errors.New("not authenticated")
@@ -84,16 +85,18 @@ type Error struct {
 	BeforeCluster bool
 	// InGap says that Earliest ends a time in which a recovery may have lost writes. Earlier times may be readable too.
 	InGap bool
+	// RestoredTo, if set, is the moment that the cluster was restored to. It has no history between that and Earliest.
+	RestoredTo Timestamp
 
-	ended error
+	ended, doubt error
 }
 
 func (e *Error) Error() string { return e.Message }
 
-// Unwrap returns Kind, and the context's error if that is what ended the call.
+// Unwrap returns Kind, the context's error if that is what ended the call, and ErrUnknownOutcome if an earlier call may have applied.
 func (e *Error) Unwrap() []error {
 	var causes []error
-	for _, err := range []error{e.Kind, e.ended} {
+	for _, err := range []error{e.Kind, e.ended, e.doubt} {
 		if err != nil {
 			causes = append(causes, err)
 		}
@@ -114,9 +117,15 @@ func failure(ctx context.Context, err error) error {
 		return own
 	}
 	wire := pb.AsError(err)
-	e := &Error{Kind: sentinels[wire.Code], Message: wire.Message, Earliest: Timestamp(wire.Earliest), BeforeCluster: wire.BeforeCluster, InGap: wire.InGap}
+	e := &Error{
+		Kind: sentinels[wire.Code], Message: wire.Message,
+		Earliest: Timestamp(wire.Earliest), BeforeCluster: wire.BeforeCluster, InGap: wire.InGap, RestoredTo: Timestamp(wire.RestoredTo),
+	}
 	if errors.Is(e, ErrUnavailable) || errors.Is(e, ErrUnknownOutcome) {
 		e.ended = ctx.Err()
+	}
+	if wire.InDoubt {
+		e.doubt = ErrUnknownOutcome
 	}
 	return e
 }

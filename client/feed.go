@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"iter"
+	"math"
 	"time"
 
 	"github.com/ebbkv/ebb/internal/base/keys"
@@ -34,6 +35,13 @@ func ParseFeedCursor(text string) (FeedCursor, error) {
 
 // IsZero reports whether c is the zero cursor.
 func (c FeedCursor) IsZero() bool { return c == FeedCursor{} }
+
+// ForAnyKeys returns the cursor without its record of the spans and the partition that it came from. A feed of other
+// keys then accepts it, and lists none of their earlier changes. Releases before 0.5.0 can read only such a cursor.
+func (c FeedCursor) ForAnyKeys() FeedCursor {
+	c.cursor.Scope = 0
+	return c
+}
 
 // Resolved returns the latest timestamp whose changes all come before the cursor.
 func (c FeedCursor) Resolved() Timestamp { return Timestamp(max(c.cursor.Resolved(), 0)) }
@@ -92,7 +100,7 @@ type FeedEvent struct {
 	Writes []Change
 	// More says that the next event has more writes of the same transaction or rewind. A rewind is
 	// divided at about every 1 MiB, and a transaction only past 64 MiB. Each write counts for
-	// its key, both values and 512 bytes.
+	// its key, both values and 512 bytes. If the last part's keys have been erased, it has only Kind, At, Cursor and Rewind.
 	More bool
 
 	// Transaction names a transaction for RewindPlan.Only. A batch of unrelated writes, as from an import, has none.
@@ -155,7 +163,7 @@ func (c *Client) Feed(ctx context.Context, spans []Span, opts FeedOptions) iter.
 			yield(FeedEvent{}, failure(ctx, err))
 			return
 		}
-		started := false
+		started, origin := false, feed.Cursor{Cluster: cluster, Scope: feed.ScopeOf(cfg.Spans, cfg.Partition)}
 		cfg.Retry = func(err error) bool {
 			if started && opts.Stalled != nil {
 				opts.Stalled(failure(ctx, err))
@@ -167,12 +175,12 @@ func (c *Client) Feed(ctx context.Context, spans []Span, opts FeedOptions) iter.
 				yield(FeedEvent{}, failure(ctx, err))
 				return
 			}
-			if started = true; !yield(feedEventOf(cluster, event), nil) {
+			if started = true; !yield(feedEventOf(origin, event), nil) {
 				return
 			}
 		}
 		if !started && opts.Cursor.IsZero() { // From is Until, and the caller has no cursor yet
-			yield(feedEventOf(cluster, feed.Event{Position: cfg.Start}), nil)
+			yield(feedEventOf(origin, feed.Event{Position: cfg.Start}), nil)
 		}
 	}
 }
@@ -182,7 +190,7 @@ func (c *Client) feedConfig(ctx context.Context, spans []Span, opts FeedOptions)
 	if c.rt != sched.Real {
 		cfg.Limits = feed.SmallLimits
 	} else if opts.WindowBytes > 0 {
-		cfg.Limits.Window = opts.WindowBytes
+		cfg.Limits.Window = min(opts.WindowBytes, math.MaxInt/4) // the reader doubles it
 	}
 	if opts.Interval < 0 || opts.From.wire() < 0 || opts.Until.wire() < 0 {
 		return cfg, 0, errorf(ErrInvalid, "a feed's start, end or interval is negative")
@@ -191,7 +199,7 @@ func (c *Client) feedConfig(ctx context.Context, spans []Span, opts FeedOptions)
 		return cfg, 0, err
 	}
 	cfg.Partition, err = opts.Partition.wire()
-	if err = cmp.Or(err, keys.CheckSpans(cfg.Spans)); err != nil {
+	if err = cmp.Or(err, keys.CheckSpans(cfg.Spans), opts.Cursor.cursor.Scope.Check(cfg.Spans, cfg.Partition)); err != nil {
 		return cfg, 0, err
 	}
 	if cluster = c.router.Directory().Cluster(); cluster == 0 {
@@ -219,10 +227,18 @@ func (c *Client) feedStart(ctx context.Context, cluster uint64, from Timestamp, 
 	return feed.Watermark(int64(from)), err
 }
 
-func feedEventOf(cluster uint64, e feed.Event) FeedEvent {
-	event := FeedEvent{Kind: FeedResolved, At: Timestamp(e.At), Cursor: FeedCursor{feed.Cursor{Cluster: cluster, Position: e.Position}}, More: e.InsideCommit()}
-	if len(e.Erased) > 0 {
+// feedEventOf converts an event, given any cursor of its feed.
+func feedEventOf(cursor feed.Cursor, e feed.Event) FeedEvent {
+	cursor.Position = e.Position
+	event := FeedEvent{Kind: FeedResolved, At: Timestamp(e.At), Cursor: FeedCursor{cursor}, More: e.InsideCommit()}
+	switch {
+	case len(e.Erased) > 0:
 		event.Kind, event.Erased, event.More = FeedErased, spansOf(e.Erased), false
+	case e.IsWatermark(), len(e.Writes) > 0:
+	case e.Client == 0 && e.Sequence != 0: // see pb.CommitKeyOf
+		event.Kind, event.Rewind = FeedRewind, e.Sequence
+	default:
+		event.Kind = FeedTransaction
 	}
 	if len(e.Writes) == 0 {
 		return event

@@ -234,7 +234,7 @@ func TestNamedFeedHoldsItsHistoryUntilItIsConsumed(t *testing.T) {
 		}
 		s.fails(replaced.Save(ctx, cursor), client.ErrConflict)
 		s.ok(consumer.Save(ctx, cursor))
-		s.ok(consumer.Save(ctx, added.Cursors[0])) // which does not move it back
+		s.ok(consumer.Save(ctx, added.Cursors[partition])) // which does not move it back
 		s.same(pins()[0].At, pinnedAfter)
 	}
 	slices.SortFunc(values, bytes.Compare)
@@ -245,4 +245,29 @@ func TestNamedFeedHoldsItsHistoryUntilItIsConsumed(t *testing.T) {
 	s.ok(s.RemoveFeed(ctx, "warehouse"))
 	s.fails(s.RemoveFeed(ctx, "warehouse"), client.ErrNotFound)
 	s.same(len(pins()), 0)
+}
+
+func TestCursorIsRefusedForKeysThatItDidNotCover(t *testing.T) {
+	t.Parallel()
+	s := newSpace(t, c)
+	_, err := s.AddFeed(ctx, client.FeedSettings{Name: t.Name(), Spans: s.all()}, 0)
+	s.ok(err)
+	defer func() { s.ok(s.RemoveFeed(ctx, t.Name())) }()
+	consumer, err := s.OpenFeed(ctx, t.Name(), client.WholeFeed)
+	s.ok(err)
+	now, one, half := s.set("", map[int]string{0: "", 1: ""}), []client.Span{client.Key(s.key(0))}, client.FeedPartition{Count: 2}
+	end := func(spans []client.Span, partition client.FeedPartition) (cursor client.FeedCursor) {
+		for e, err := range s.Feed(ctx, spans, client.FeedOptions{From: now - 1, Until: now, Partition: partition}) {
+			s.ok(err)
+			s.ok(cursor.UnmarshalText([]byte(e.Cursor.String())))
+		}
+		return cursor
+	}
+	for _, cursor := range []client.FeedCursor{end(one, client.FeedPartition{}), end(s.all(), half)} {
+		s.fails(feedError(s.Feed(ctx, s.all(), client.FeedOptions{Cursor: cursor, Until: now})), client.ErrInvalid)
+		s.fails(consumer.Save(ctx, cursor), client.ErrInvalid)
+		s.ok(feedError(s.Feed(ctx, s.all(), client.FeedOptions{Cursor: cursor.ForAnyKeys(), Until: now})))
+	}
+	s.ok(feedError(s.Feed(ctx, one, client.FeedOptions{Cursor: end([]client.Span{client.All()}, client.FeedPartition{}), Until: now, Partition: half})))
+	s.ok(consumer.Save(ctx, end(s.all(), client.FeedPartition{})))
 }

@@ -37,7 +37,7 @@ type NarrowOptions struct {
 // Narrow returns a plan that chooses, of the transactions that the given one does, those for which an expression holds.
 // It judges them once, now, and puts their ids in Filter.List. So the rewind takes back none that commits later. Its preview
 // and its record warn of those, as LateMatches, and the preview warns of matches before the plan's To.
-// Those that it cannot judge stay too, and the caller should report them. If none is left, the error is ErrNotFound.
+// Those that it cannot judge stay too, and both warn of them, as UnjudgedTransactions. If none is left, the error is ErrNotFound.
 func (c *Client) Narrow(ctx context.Context, plan RewindPlan, opts NarrowOptions) (_ RewindPlan, _ Unjudged, err error) {
 	if opts.Where == "" || plan.Undo != 0 {
 		return RewindPlan{}, Unjudged{}, errorf(ErrInvalid, "narrowing needs an expression, and a plan that is no undo")
@@ -60,10 +60,15 @@ func (c *Client) Narrow(ctx context.Context, plan RewindPlan, opts NarrowOptions
 	}
 	if len(ids) == 0 {
 		err = errorf(ErrNotFound, "no transaction that the plan chooses has a write for which the expression is true")
-	} else if plan.Filter.ByID() { // no other transaction could have been chosen
-		plan.Filter.List, err = NewTransactionList(ids)
-	} else if plan.Filter.List, err = NewTransactionList(ids); err == nil {
-		plan.Filter.List.narrowing = &pb.Narrowing{Where: opts.Where, From: int64(plan.To), At: int64(listing.At()), Until: int64(plan.Filter.Until)}
+	} else {
+		narrowing := &pb.Narrowing{Where: opts.Where, From: int64(plan.To), At: int64(listing.At()), Until: int64(plan.Filter.Until)}
+		if plan.Filter.ByID() { // no other transaction could have been chosen, so no time is left in which to look for missed ones
+			narrowing = &pb.Narrowing{WhereAmongNamed: opts.Where, At: narrowing.At, Until: narrowing.At}
+		}
+		narrowing.Unjudged = listing.Unjudged().Count
+		if plan.Filter.List, err = NewTransactionList(ids); err == nil {
+			plan.Filter.List.narrowing = narrowing
+		}
 	}
 	if err != nil { // the given plan would take back too much
 		plan = RewindPlan{}
@@ -137,11 +142,12 @@ func (c *Client) search(ctx context.Context, question *pb.PreviewRewind, first *
 }
 
 // takenBack is transactions for TransactionOptions.TakenBack.
-func (c *Client) takenBack(ctx context.Context, question *pb.PreviewRewind, opts TransactionOptions, yield func(Transaction, error) bool) {
+func (c *Client) takenBack(ctx context.Context, question *pb.PreviewRewind, recorded *pb.Account, opts TransactionOptions, yield func(Transaction, error) bool) {
 	n := 0
 	for found, err := range c.search(ctx, question, &pb.TransactionSearch{TakenBack: true}) {
-		if err != nil {
+		if err = checkReplanned(recorded, found.GetAccount(), err); err != nil {
 			yield(Transaction{}, err)
+			return
 		}
 		for _, t := range found.GetTransactions() {
 			if n++; n > opts.Skip && (!yield(transactionOf(t), nil) || n == opts.Skip+opts.Limit) {

@@ -14,6 +14,8 @@ type Freeze struct {
 	Spans  []Span
 	Filter Filter
 	Owner  string
+	// Added tells it from a later freeze of the same name.
+	Added Timestamp
 	// At is a timestamp above which no such write commits, until the freeze expires or is released.
 	// It is 0 if adding the freeze has not finished, and then the freeze may hold in only some of its keys.
 	At      Timestamp
@@ -26,7 +28,7 @@ type Freeze struct {
 
 func freezeOf(f *pb.Freeze) Freeze {
 	return Freeze{
-		Name: f.Name, Spans: spansOf(f.Spans), Filter: filterOf(f.Filter), Owner: f.Owner,
+		Name: f.Name, Spans: spansOf(f.Spans), Filter: filterOf(f.Filter), Owner: f.Owner, Added: Timestamp(f.Added),
 		At: Timestamp(f.At), Expires: Timestamp(f.Expires), Releasing: f.Released, Partial: f.Partial,
 	}
 }
@@ -51,7 +53,12 @@ func (c *Client) Freeze(ctx context.Context, name string, spans []Span, filter F
 
 // Unfreeze releases a freeze. Once it has returned, the freeze refuses nothing.
 func (c *Client) Unfreeze(ctx context.Context, name string) error {
-	_, err := c.ask(ctx, &pb.Request{Op: &pb.Request_ReleaseFreeze{ReleaseFreeze: &pb.ReleaseFreeze{Name: name}}})
+	return c.UnfreezeIf(ctx, name, 0)
+}
+
+// UnfreezeIf is Unfreeze, if the freeze's Added is the one given or that is 0. Otherwise the error is ErrNotFound.
+func (c *Client) UnfreezeIf(ctx context.Context, name string, added Timestamp) error {
+	_, err := c.ask(ctx, &pb.Request{Op: &pb.Request_ReleaseFreeze{ReleaseFreeze: &pb.ReleaseFreeze{Name: name, Added: int64(added)}}})
 	return err
 }
 

@@ -32,6 +32,8 @@ func checkReplayed(done *pb.TxnResult) error {
 	case done.Rewound:
 		return errorf(ErrRewound, "the transaction with this idempotency key committed at %d, and a rewind has since taken it back; "+
 			"nothing was written again, and to write it anew takes another key", done.At)
+	case done.Erased:
+		return errorf(ErrErased, "the transaction with this idempotency key committed at %d, and nothing was written again; some of its keys have since been erased", done.At)
 	case done.Untraceable:
 		return errorf(ErrTooOld, "the transaction with this idempotency key committed at %d, and nothing was written again; "+
 			"the history that has its sums, and shows whether it was taken back, can no longer be read", done.At)

@@ -7,19 +7,24 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/rows"
+	"github.com/ebbkv/ebb/internal/kv/route"
 )
 
 // A restore into a running cluster is made of ordinary transactions, so nothing else needs to know of it: feeds list it,
 // backups copy it, rewinds take it back, and erasures and freezes refuse it. Nodes read the backup for the client
 // (live_restore_read.go), and the client makes one transaction for each part of the spans (live_restore_part.go).
+// live_restore_resume.go finds out what has become of earlier parts.
 
 // ErrNeedsParts is a restore that is too large for one transaction, and lacks RestorePlan.InParts. It is also ErrLimit.
 var ErrNeedsParts = fmt.Errorf("%w: too large to restore at one timestamp", ErrLimit)
+
+// ErrNotResumable is a restore that cannot be finished: its earlier parts are not as in the backup after a rewind or a recovery,
+// or it began before the retention window. Start a new one. It is also ErrUnknownOutcome if the call has written something, and otherwise ErrConflict.
+var ErrNotResumable = errors.New("the restore cannot be finished")
 
 // RestorePlan says which keys of a running cluster to put back as a backup has them.
 type RestorePlan struct {
@@ -81,11 +86,12 @@ func (c *Client) PreviewRestore(ctx context.Context, plan RestorePlan) (Restored
 // If a file is missing or damaged, the error is ErrConflict and names it. The client's timeout bounds each request.
 //
 // After ErrUnknownOutcome, some or all of its parts may have been restored. To finish it, set the plan's Resume to the result's ID.
+// What others have since written to its finished parts stays, but see ErrNotResumable.
 // After any other error this call has written nothing.
 func (c *Client) RestoreSpans(ctx context.Context, plan RestorePlan) (RestoredSpans, error) {
 	r := &liveRestore{Client: c, plan: plan}
 	err := r.run(ctx)
-	if err != nil && (r.wrote || errors.Is(err, ErrUnknownOutcome)) {
+	if err != nil && !errors.Is(err, ErrNotResumable) && (r.wroteAt != 0 || errors.Is(err, ErrUnknownOutcome)) {
 		err = pb.Errorf(pb.Code_UNKNOWN_OUTCOME, "restore %s may be unfinished, and can be resumed: %v", r.result.ID, err)
 	}
 	return r.result, failure(ctx, err)
@@ -97,19 +103,31 @@ type liveRestore struct {
 	plan    RestorePlan
 	preview bool
 	backup  backupReader
-	digest  []byte
-	result  RestoredSpans
+	// spans has all the restore's keys, including those of earlier calls.
+	spans  []*pb.Span
+	digest []byte
+	result RestoredSpans
+	// pin, which may be nil, keeps the history of what earlier calls have written.
+	pin *route.Pin
+	// inspect, if set, is shown how each part differs.
+	inspect func(difference) error
 	// partOps bounds the next part. It shrinks when a patch fails, and grows again.
 	partOps int
-	// began says that the call is in the audit log, and wrote that it has committed a transaction.
-	began, wrote bool
+	// began says that the call is in the audit log.
+	began bool
+	// wroteAt is the timestamp of the call's latest commit, or 0.
+	wroteAt Timestamp
 }
 
 func (r *liveRestore) run(ctx context.Context) error {
 	r.partOps = r.partLimits().ops
+	defer func() { r.pin.Release() }()
 	err := r.open(ctx)
 	for err == nil && len(r.backup.spans) > 0 {
 		err = r.restorePart(ctx)
+	}
+	if err == nil && r.began && r.result.Parts > 1 {
+		err = r.checkFinishedParts(ctx)
 	}
 	if r.result.Erased = spansOf(r.backup.erased); err == nil && r.began {
 		_ = r.record(ctx, pb.RecordRestore_ADVANCE, r.result.ID) // it has succeeded, whether or not that can be recorded
@@ -119,6 +137,14 @@ func (r *liveRestore) run(ctx context.Context) error {
 
 // advance counts a part that is done, and records where the next begins.
 func (r *liveRestore) advance(ctx context.Context, p part, d difference) error {
+	if r.inspect != nil {
+		return r.inspect(d)
+	}
+	if r.plan.Resume != "" {
+		if err := r.countOtherCalls(ctx, p, &d); err != nil {
+			return err
+		}
+	}
 	sum := &r.result
 	sum.Parts, sum.Part, sum.At = sum.Parts+1, spansOf(p.spans), d.At
 	sum.Changed, sum.Revived, sum.Deleted, sum.Unchanged = sum.Changed+d.Changed, sum.Revived+d.Revived, sum.Deleted+d.Deleted, sum.Unchanged+d.Unchanged
@@ -142,20 +168,22 @@ func (r *liveRestore) open(ctx context.Context) error {
 		return err
 	}
 	find := &pb.FindBackup{Url: pb.BackupURL(r.plan.URL), Spans: spans, At: r.plan.At.wire(), ByDate: r.plan.AtIsDate}
-	if r.digest = digestOfSpans(spans); r.plan.Resume != "" {
-		if err := r.resume(ctx, find); err != nil || len(find.Spans) == 0 {
+	left := spans
+	if r.spans, r.digest = spans, digestOfSpans(spans); r.plan.Resume != "" {
+		if left, err = r.resume(ctx, find); err != nil {
 			return err
 		}
 	}
-	resp, err := r.ask(ctx, &pb.Request{Op: &pb.Request_FindBackup{FindBackup: find}})
+	r.backup = backupReader{client: r.Client, spans: left, unread: left}
+	found, err := r.backup.find(ctx, find)
 	if err != nil {
 		return err
 	}
-	found := resp.GetFoundBackup()
-	r.result.AsOf, r.result.OtherCluster = Timestamp(found.GetAt()), found.GetOtherCluster()
-	r.backup = backupReader{client: r.Client, url: find.Url, at: found.GetAt(), files: found.GetFiles(), spans: find.Spans, unread: find.Spans}
-	r.backup.leaveOut(found.GetErased())
-	return nil
+	r.result.AsOf, r.result.OtherCluster, r.backup.erased = Timestamp(found.GetAt()), found.GetOtherCluster(), found.GetErased()
+	if r.backup.leaveOut(found.GetErased()); r.plan.Resume == "" {
+		return nil
+	}
+	return r.checkFinishedParts(ctx)
 }
 
 // chosenKeys returns the plan's spans without the keys that it leaves.
@@ -188,50 +216,41 @@ func digestOfSpans(spans []*pb.Span) []byte {
 	return digest.Sum(nil)
 }
 
-// resume narrows a search of the backup to what an earlier call has left to do.
-func (r *liveRestore) resume(ctx context.Context, find *pb.FindBackup) error {
+// resume gives a search of the backup the moment of an earlier call, and returns the keys that this has left to do.
+func (r *liveRestore) resume(ctx context.Context, find *pb.FindBackup) ([]*pb.Span, error) {
 	resp, err := r.ask(ctx, &pb.Request{Op: &pb.Request_GetLiveRestore{GetLiveRestore: &pb.GetLiveRestore{Id: r.plan.Resume}}})
 	was := resp.GetLiveRestore()
 	switch {
 	case err != nil:
-		return err
+		return nil, err
 	case was.GetUrl() != find.Url:
-		return errorf(ErrInvalid, "restore %s is from %s; to resume it, name that URL", r.plan.Resume, was.GetUrl())
+		return nil, errorf(ErrInvalid, "restore %s is from %s; to resume it, name that URL", r.plan.Resume, was.GetUrl())
 	case !bytes.Equal(was.SpansDigest, r.digest):
-		return errorf(ErrInvalid, "restore %s is of other keys; to resume it, name and leave the same ones, which the audit log shows", r.plan.Resume)
+		return nil, errorf(ErrInvalid, "restore %s is of other keys; to resume it, name and leave the same ones, which the audit log shows", r.plan.Resume)
 	}
 	r.plan.InParts = r.plan.InParts || was.InParts
 	r.result = RestoredSpans{
 		ID: was.Id, AsOf: Timestamp(was.At), Parts: int(was.Parts), At: Timestamp(was.Committed), Left: r.result.Left,
 		Changed: was.Changed, Revived: was.Revived, Deleted: was.Deleted, Unchanged: was.Unchanged,
 	}
-	if find.At, find.ByDate, find.Spans = was.At, false, keys.Clip(find.Spans, &pb.Span{Start: was.Next}); was.Finished {
-		find.Spans = nil
+	if find.At, find.ByDate = was.At, false; was.Finished {
+		return nil, nil
 	}
-	return r.checkNotTakenBack(ctx)
+	if started := startOfRestore(was.Id); started != 0 {
+		r.pin, _ = r.router.Hold(ctx, "scan", r.spans, int64(started)) // without a pin, the ranges decide
+		return keys.Clip(r.spans, &pb.Span{Start: was.Next}), nil
+	}
+	return nil, r.notResumable("release 0.4.0 began it, and did not record when")
 }
 
-// checkNotTakenBack refuses to resume after a rewind of the restore's tag. It would skip parts that are no longer restored, and call that complete.
-func (r *liveRestore) checkNotTakenBack(ctx context.Context) error {
-	for rewind, err := range r.Rewinds(ctx) {
-		if err != nil {
-			return err
-		}
-		if slices.Contains(rewind.Filter.Tags, r.result.Tag()) && (rewind.Committed() || !rewind.Ended()) {
-			return errorf(ErrConflict, "restore %s cannot be resumed, since rewind %d takes it back; start a new restore", r.result.ID, rewind.ID)
-		}
-	}
-	return nil
-}
-
-// begin puts the call in the audit log, before its first write.
-func (r *liveRestore) begin(ctx context.Context) error {
+// begin puts the call in the audit log, before its first write. That write will be later than scanned.
+func (r *liveRestore) begin(ctx context.Context, scanned Timestamp) error {
 	if r.began {
 		return nil
 	}
 	step, id := pb.RecordRestore_RESUME, r.plan.Resume
 	if id == "" {
-		step, id = pb.RecordRestore_START, fmt.Sprintf("r%012x", r.rt.Uint64()>>16)
+		step, id = pb.RecordRestore_START, fmt.Sprintf(restoreID, int64(scanned), r.rt.Uint64()>>40)
 	}
 	if err := r.record(ctx, step, id); errors.Is(err, ErrUnknownOutcome) {
 		return pb.Errorf(pb.Code_UNAVAILABLE, "nothing was restored, since the cluster did not confirm the start: %v", err)

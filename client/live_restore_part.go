@@ -186,7 +186,7 @@ func (d *difference) add(count *uint64, w Write, live Row) {
 
 // commitPart writes a part, and sets d.At to a timestamp as of which it has the backup's rows.
 func (r *liveRestore) commitPart(ctx context.Context, p part, d *difference, mayHalve, lastTry bool) error {
-	if err := r.begin(ctx); err != nil || len(d.patch) == 0 {
+	if err := r.begin(ctx, d.At); err != nil || len(d.patch) == 0 {
 		return err
 	}
 	unchanged := each(p.spans, func(s *pb.Span) Condition { return Unchanged(spanOf(s), d.At) })
@@ -208,6 +208,6 @@ func (r *liveRestore) commitPart(ctx context.Context, p part, d *difference, may
 			*d = exact
 		}
 	}
-	r.wrote, d.At = true, done.At
+	r.wroteAt, d.At = done.At, done.At
 	return nil
 }

@@ -3,6 +3,7 @@ package client
 import (
 	"bytes"
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/ebbkv/ebb/internal/base/keys"
@@ -10,16 +11,34 @@ import (
 	"github.com/ebbkv/ebb/internal/base/rows"
 )
 
+// backupSource is the chain from which a restore reads.
+type backupSource struct {
+	url   string
+	at    int64
+	chain int64
+	// files are those that hold any of wanted.
+	wanted []*pb.Span
+	files  []*pb.BackupFile
+}
+
 // backupReader has nodes read some spans of a backup, in key order.
 type backupReader struct {
 	client *Client
-	url    string
-	at     int64
-	files  []*pb.BackupFile
+	backupSource
 	// spans are the keys that have not been skipped. rows has all their rows, but for those of unread.
 	spans, unread []*pb.Span
 	rows          []rows.Row
 	erased        []*pb.Span
+}
+
+// find chooses the chain to read from.
+func (b *backupReader) find(ctx context.Context, req *pb.FindBackup) (*pb.FoundBackup, error) {
+	resp, err := b.client.ask(ctx, &pb.Request{Op: &pb.Request_FindBackup{FindBackup: req}})
+	found := resp.GetFoundBackup()
+	if err == nil {
+		b.backupSource = backupSource{req.Url, found.GetAt(), found.GetChain(), req.Spans, found.GetFiles()}
+	}
+	return found, err
 }
 
 // fill reads on until it has more rows or bytes than some limits, or has them all.
@@ -43,6 +62,11 @@ func (b *backupReader) readPage(ctx context.Context) error {
 	files, end := b.filesAt(b.unread[0].Start)
 	read := &pb.ReadBackup{Url: b.url, At: b.at, Files: files, Spans: keys.Clip(b.unread, &pb.Span{End: end})}
 	resp, err := b.client.ask(ctx, &pb.Request{Op: &pb.Request_ReadBackup{ReadBackup: read}})
+	if errors.Is(err, ErrConflict) && b.chain != 0 { // a file is damaged, and a later chain may hold the same moment
+		if _, none := b.find(ctx, &pb.FindBackup{Url: b.url, Spans: b.wanted, At: b.at, AfterChain: b.chain}); none == nil {
+			return nil
+		}
+	}
 	if err != nil {
 		return err
 	}

@@ -40,6 +40,9 @@ func (c *Client) findMissed(ctx context.Context, job *pb.Job, from, upTo Timesta
 	if filter.List, filter.Until = nil, Timestamp(rows.Earlier(job.Narrowing.Until, int64(upTo))); filter.Until <= from {
 		return m, nil
 	}
+	if job.Narrowing.Where == pb.ErasedExpression {
+		return m, errorf(ErrErased, "an erasure has removed the expression")
+	}
 	ctx, cancel := c.rt.WithTimeout(ctx, missedTime)
 	defer cancel()
 	listing := c.Transactions(ctx, spansOf(keys.Subtract(job.Spans, job.Leave)), TransactionQuery{From: from, Filter: filter, Where: job.Narrowing.Where})
@@ -73,6 +76,14 @@ func (c *Client) warnOfEarlierMatches(ctx context.Context, job *pb.Job) []Warnin
 	return nil
 }
 
+// warnOfUnlisted tells of the transactions after a narrowed plan's To that its list may wrongly lack.
+func (c *Client) warnOfUnlisted(ctx context.Context, job *pb.Job, upTo Timestamp) (warnings []Warning) {
+	if n := job.Narrowing.GetUnjudged(); n > 0 {
+		warnings = []Warning{{UnjudgedTransactions, fmt.Sprintf("%s could not be judged by the expression, and will stay", text.Count(n, "transaction"))}}
+	}
+	return append(warnings, c.warnOfLateMatches(ctx, job, upTo)...)
+}
+
 // warnOfLateMatches looks between the narrowing and a preview or a commit.
 func (c *Client) warnOfLateMatches(ctx context.Context, job *pb.Job, upTo Timestamp) []Warning {
 	if job.Narrowing == nil {
@@ -98,7 +109,7 @@ func (c *Client) withWarnings(ctx context.Context, r Rewind) Rewind {
 	if whole, err := c.whole(ctx, r.ID); err != nil {
 		r.Warnings = []Warning{{LateMatches, fmt.Sprintf("matches that committed after the expression was judged were not looked for: %v", err)}}
 	} else {
-		r.Warnings = c.warnOfLateMatches(ctx, whole.Job, r.At)
+		r.Warnings = c.warnOfUnlisted(ctx, whole.Job, r.At)
 	}
 	return r
 }

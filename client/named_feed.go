@@ -43,13 +43,17 @@ type NamedFeed struct {
 
 func namedFeedsOf(list *pb.FeedList) []NamedFeed {
 	return each(list.GetFeeds(), func(f *pb.Feed) NamedFeed {
+		cursors := make([]FeedCursor, len(f.Partitions))
+		for i, p := range f.Partitions {
+			if cursor, err := feed.ParseCursor(p.Cursor); err == nil { // OpenFeed, which relies on one, checks it
+				cursor.Scope = feed.ScopeOf(f.Spans, feed.PartitionOf(f, uint32(i)))
+				cursors[i] = FeedCursor{cursor}
+			}
+		}
 		return NamedFeed{
 			FeedSettings: FeedSettings{f.Name, spansOf(f.Spans), len(f.Partitions), f.ByKey, micros(f.MaxLag)},
 			Owner:        f.Owner, Resolved: Timestamp(f.Resolved), Lag: micros(max(list.At-f.Resolved, 0)),
-			Cursors: each(f.Partitions, func(p *pb.Feed_Progress) FeedCursor {
-				cursor, _ := ParseFeedCursor(p.Cursor) // OpenFeed, which relies on one, checks it
-				return cursor
-			}),
+			Cursors: cursors,
 		}
 	})
 }
@@ -68,11 +72,11 @@ func (c *Client) AddFeed(ctx context.Context, s FeedSettings, from Timestamp) (N
 		Name: s.Name, Spans: cfg.Spans, Cursor: feed.Cursor{Cluster: cluster, Position: cfg.Start}.String(), ExactStart: from.wire() != 0,
 		Partitions: cfg.Partition.Count, ByKey: s.ByKey, MaxLag: wireDuration(cmp.Or(s.MaxLag, DefaultFeedMaxLag)),
 	}
-	return c.askForFeed(ctx, &pb.Request{Op: &pb.Request_AddFeed{AddFeed: add}})
+	return onlyFeed(c.ask(ctx, &pb.Request{Op: &pb.Request_AddFeed{AddFeed: add}}))
 }
 
-func (c *Client) askForFeed(ctx context.Context, req *pb.Request) (NamedFeed, error) {
-	resp, err := c.ask(ctx, req)
+// onlyFeed returns the feed in the answer to a request about one.
+func onlyFeed(resp *pb.Response, err error) (NamedFeed, error) {
 	if feeds := namedFeedsOf(resp.GetFeeds()); len(feeds) == 1 {
 		return feeds[0], nil
 	}
@@ -116,14 +120,17 @@ func (c *Client) OpenFeed(ctx context.Context, name string, partition int) (*Fee
 		return nil, errorf(ErrInvalid, "no feed has a partition %d", partition)
 	}
 	claim := &pb.ClaimFeed{Name: name, Partition: int32(partition), Consumer: c.rt.Uint64() | 1}
-	f, err := c.askForFeed(ctx, &pb.Request{Op: &pb.Request_ClaimFeed{ClaimFeed: claim}})
+	resp, err := c.ask(ctx, &pb.Request{Op: &pb.Request_ClaimFeed{ClaimFeed: claim}})
+	f, err := onlyFeed(resp, err)
 	if err != nil {
 		return nil, err
 	}
 	if partition = max(partition, 0); partition >= len(f.Cursors) || f.Cursors[partition].IsZero() {
 		return nil, errorf(ErrInvalid, "the feed %q has a cursor that this client cannot read", name)
 	}
-	return &FeedConsumer{FeedClaim{name, partition, claim.Consumer}, f, c, f.Cursors[partition], c.rt.Mono()}, nil
+	// The answer may be that of another copy of an HTTP call, which chose another number.
+	consumer := resp.GetFeeds().Feeds[0].Partitions[partition].Consumer
+	return &FeedConsumer{FeedClaim{name, partition, consumer}, f, c, f.Cursors[partition], c.rt.Mono()}, nil
 }
 
 // SaveFeed is FeedConsumer.Save for a process that has only the claim.
@@ -131,7 +138,12 @@ func (c *Client) SaveFeed(ctx context.Context, claim FeedClaim, cursor FeedCurso
 	if claim.Partition < 0 || claim.Partition >= MaxFeedPartitions {
 		return errorf(ErrInvalid, "no feed has a partition %d", claim.Partition)
 	}
-	save := &pb.SaveFeed{Name: claim.Name, Partition: uint32(claim.Partition), Consumer: claim.Consumer, Cursor: cursor.String()}
+	save := &pb.SaveFeed{Name: claim.Name, Partition: uint32(claim.Partition), Consumer: claim.Consumer, Cursor: cursor.ForAnyKeys().String()}
+	if known, err := c.reached(ctx, pb.Version5); err != nil {
+		return err
+	} else if known {
+		save.Scope = uint64(cursor.cursor.Scope)
+	}
 	_, err := c.ask(ctx, &pb.Request{Op: &pb.Request_SaveFeed{SaveFeed: save}})
 	return err
 }

@@ -134,7 +134,7 @@ func TestNoSearchOfARewindNeedsItsLeftKeysPinned(t *testing.T) {
 	s.ok(err)
 	s.outliveWindow(s.key(2), last)
 	plan := func(tags ...string) client.RewindPlan {
-		return client.RewindPlan{Spans: spans, Leave: counter, To: to, Filter: client.Filter{Tags: tags}}
+		return client.RewindPlan{Spans: spans, Leave: counter, To: to, NotCounters: s.all(), Filter: client.Filter{Tags: tags}}
 	}
 	_, err = s.Preview(ctx, plan("typo"))
 	s.fails(err, client.ErrNotFound)

@@ -27,16 +27,16 @@ type RewindPlan struct {
 	// To may be 0 if Filter.NamesTags. It then means just before their first write in the retention window.
 	To     Timestamp
 	Filter Filter
-	// OnlyTag adds a tag to Filter.Tags, unless it is empty. Prefer those: an empty tag there is an error,
-	// where here it leaves the rewind without a filter.
-	OnlyTag string
+	// OnlyTag, if it is not nil, is a string that is added to Filter.Tags. Its type lets an empty tag, as from
+	// an unset variable, be ErrInvalid instead of choosing every write.
+	OnlyTag any
 	// Leave holds keys that the rewind never changes, such as counters and outboxes. Writes there build on
 	// nothing, and a transaction may be taken back though it also wrote there.
 	Leave []Span
-	// A filtered rewind also leaves Policy.AlwaysLeave, unless IgnoreAlwaysLeave is set.
+	// A rewind also leaves Policy.AlwaysLeave, unless IgnoreAlwaysLeave is set.
 	IgnoreAlwaysLeave bool
-	// NotCounters holds keys that are known to be no counters, such as balances. Anywhere else, a filtered rewind that
-	// would lower a number which has moved like a counter ends in ErrRefused, since numbers could be issued twice.
+	// NotCounters holds keys that are known to be no counters, such as balances. Once Policy.AlwaysLeave names any prefix, all others are.
+	// Anywhere else, a filtered rewind that would set back a key which several transactions have written ends in ErrRefused.
 	NotCounters []Span
 	Dependents  Dependents
 	// MaxDiscards, if set, refuses a rewind that would discard more transactions when it commits.
@@ -66,8 +66,9 @@ type Seen struct {
 // filter returns Filter with OnlyTag.
 func (p RewindPlan) filter() Filter {
 	f := p.Filter
-	if p.OnlyTag != "" && !slices.Contains(f.Tags, p.OnlyTag) {
-		f.Tags = append(slices.Clip(f.Tags), p.OnlyTag)
+	// Anything but a string counts as an empty tag, which is refused.
+	if tag, _ := p.OnlyTag.(string); p.OnlyTag != nil && !slices.Contains(f.Tags, tag) {
+		f.Tags = append(slices.Clip(f.Tags), tag)
 	}
 	return f
 }
@@ -84,10 +85,10 @@ func (f Filter) onlyTag() string {
 func (p RewindPlan) start() (*pb.StartRewind, error) {
 	start := &pb.StartRewind{
 		To: int64(p.To), Dependents: pb.Rule_Dependents(p.Dependents), MaxDiscards: p.MaxDiscards, Undoes: p.Undo, Reason: p.Reason, Token: []byte(p.Token),
-		AcceptOldHistory: p.AcceptOldHistory, Audit: p.Audit.message(),
+		AcceptOldHistory: p.AcceptOldHistory, Audit: p.Audit.message(), IgnoreAlwaysLeave: p.IgnoreAlwaysLeave,
 	}
 	if f := p.filter(); !f.Empty() {
-		start.Filter, start.IgnoreAlwaysLeave = f.message(), p.IgnoreAlwaysLeave
+		start.Filter = f.message()
 	}
 	if list := p.Filter.List; list != nil {
 		start.Narrowing = list.narrowing
@@ -128,8 +129,11 @@ func (c *Client) complete(ctx context.Context, plan RewindPlan, hold holder) (_ 
 		plan.To = 1
 	}
 	start, err := plan.start()
-	if err == nil && start.Filter != nil {
+	if err == nil && plan.Undo == 0 {
 		start.Leave, err = c.leftBy(ctx, plan, start.Spans)
+	}
+	if err == nil {
+		err = c.fitNarrowing(ctx, start)
 	}
 	if err == nil {
 		err = c.sendList(ctx, plan.Filter.List, start.Spans)
@@ -265,7 +269,7 @@ func (c *Client) meaning(ctx context.Context, start *pb.StartRewind) (rewinding,
 	if start.Undoes == 0 {
 		rule := &pb.Rule{Filter: start.Filter, Dependents: start.Dependents}
 		return rewindingOf(&pb.Job{Spans: start.Spans, Leave: start.Leave, To: start.To, Rule: rule, MaxDiscards: start.MaxDiscards, NotCounters: start.NotCounters,
-			Narrowing: start.Narrowing}), nil
+			Narrowing: start.Narrowing, IgnoreAlwaysLeave: start.IgnoreAlwaysLeave}), nil
 	}
 	undone, err := c.whole(ctx, start.Undoes)
 	if err != nil {

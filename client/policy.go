@@ -83,8 +83,10 @@ type Policy struct {
 	// Began is when the cluster was started. A read as of an earlier time finds no keys.
 	Began Timestamp
 	Pins  []Pin
-	// AlwaysLeave has the prefixes that every filtered rewind leaves, such as those of counters and outboxes.
+	// AlwaysLeave has the prefixes that every rewind leaves, such as those of counters and outboxes.
 	AlwaysLeave [][]byte
+	// CountersNamed says that those are taken to have every counter, so that nobody is asked about other keys.
+	CountersNamed bool
 	// Doubts are those on record. CheckDate also asks the nodes for theirs.
 	Doubts []Doubt
 	// Stale is set if the node that answered could not reach the meta range, and gave what it last heard.
@@ -112,7 +114,7 @@ func policyOf(p *pb.Policy) Policy {
 		Doubts:  each(p.GetDoubts(), doubtOf),
 		Stale:   p.GetStale(),
 
-		AlwaysLeave: s.GetAlwaysLeave(),
+		AlwaysLeave: s.GetAlwaysLeave(), CountersNamed: s.GetCountersNamed(),
 	}
 }
 

@@ -101,6 +101,7 @@ func (r rewinding) query(at Timestamp, opts ChangeOptions, summary bool) query {
 func (r rewinding) question(at Timestamp) *pb.PreviewRewind {
 	return &pb.PreviewRewind{
 		Spans: r.switched, Leave: r.Leave, LeaveIsComplete: true, To: r.To, Rule: r.Rule, At: int64(at), MaxDiscards: r.MaxDiscards, NotCounters: r.NotCounters,
+		LeavesAsRewind: cmp.Or(r.Id, r.Undoes), IgnoreAlwaysLeave: r.IgnoreAlwaysLeave,
 	}
 }
 
@@ -108,6 +109,10 @@ func (r rewinding) question(at Timestamp) *pb.PreviewRewind {
 func (c *Client) askPreview(ctx context.Context, question *pb.PreviewRewind) (*pb.PreviewResult, error) {
 	for began := c.rt.Mono(); ; {
 		resp, err := c.ask(ctx, &pb.Request{Op: &pb.Request_PreviewRewind{PreviewRewind: question}})
+		if older := c.olderQuestion(ctx, question, err); older != nil {
+			question = older
+			continue
+		}
 		if !resp.GetPreview().GetWorking() {
 			if page := resp.GetPreview().GetPage(); page != nil {
 				page.Erased = resp.Erased
@@ -170,6 +175,7 @@ func (c *Client) preview(ctx context.Context, plan RewindPlan) (*Preview, error)
 func (p *Preview) Confirmed() RewindPlan {
 	plan := p.Plan
 	if !p.meant.selective() {
+		plan.Leave = slices.Concat(plan.Leave, p.AlwaysLeft) // release 0.4.0 would not add them
 		plan.Seen = &Seen{At: p.At, MostUnseen: p.Total.Discarded}
 		if slices.ContainsFunc(p.Warnings, func(w Warning) bool { return w.Kind == StillWriting }) {
 			plan.Seen.MostUnseen += 100
@@ -193,6 +199,9 @@ func (c *Client) openPreview(ctx context.Context, plan RewindPlan) (*Preview, er
 	meant, err := c.meaning(ctx, start)
 	if err != nil {
 		return nil, err
+	}
+	if list := plan.Filter.List; list != nil { // the request may lack some of it
+		meant.Narrowing = list.narrowing
 	}
 	record := rewindOf(meant.Job)
 	if meant.list = list.without(start.Leave); list != nil {
@@ -270,7 +279,7 @@ func (p *Preview) compute(ctx context.Context) error {
 		case i == 2:
 			errs[i] = p.countEarlier(ctx)
 		case i == 4:
-			p.lateMatches = c.warnOfLateMatches(ctx, meant.Job, at)
+			p.lateMatches = c.warnOfUnlisted(ctx, meant.Job, at)
 		case i == 3 && !meant.selective():
 			errs[i] = p.findOldHistory(ctx)
 		}

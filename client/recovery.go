@@ -13,7 +13,7 @@ const recoveryTimeout = time.Hour
 // RecoverOptions says what a last-resort recovery may do.
 type RecoverOptions struct {
 	// Lost names the nodes to give up for good, besides those that already are. The caller attests that they have
-	// stopped, are not merely paused or cut off, and never start again with their data. Every other node must be running.
+	// stopped, and are not merely paused or cut off. Every other node must be running.
 	Lost []uint32
 	// Backup is the URL of the cluster's backups. The latest is used for the keys that have no newer replica.
 	Backup string
@@ -66,6 +66,8 @@ type Recovery struct {
 	MissedRewinds []uint64
 	// FoundRewinds had committed, though the meta range had lost that. CancelledRewinds were undecided.
 	FoundRewinds, CancelledRewinds []uint64
+	// SuspendedUsers says that it left only root's token working, until ConfirmUsers.
+	SuspendedUsers bool
 
 	record *pb.Recovery
 }
@@ -90,8 +92,10 @@ func (c *Client) recover(ctx context.Context, opts RecoverOptions, preview bool)
 	// These two have the client's timeout. Without the meta range a node cannot deny a caller, and only sends it on to the others.
 	if _, err := c.ClusterID(ctx); err != nil {
 		return Recovery{}, err
-	} else if _, err := c.ask(ctx, &pb.Request{Op: &pb.Request_Recover{Recover: &pb.Recover{Preview: true, Probe: true}}}); err != nil {
+	} else if probed, err := c.ask(ctx, &pb.Request{Op: &pb.Request_Recover{Recover: &pb.Recover{Preview: true, Probe: true}}}); err != nil {
 		return Recovery{}, err
+	} else if probed.GetRecoveries().GetBuild() < pb.Version5 { // any later node would refuse, but there may be none
+		return Recovery{}, errorf(ErrConflict, "a recovery needs release 0.5.0 or later on every node that remains, so upgrade them")
 	}
 	ctx, cancel := c.rt.WithTimeout(ctx, recoveryTimeout)
 	defer cancel()
@@ -113,10 +117,26 @@ func (c *Client) Recoveries(ctx context.Context) ([]Recovery, error) {
 	return each(resp.GetRecoveries().GetRecoveries(), recoveryOf), err
 }
 
+// ConfirmUsers says that the users and their rights are as they should be, and lets in those that a recovery has suspended.
+func (c *Client) ConfirmUsers(ctx context.Context) error {
+	return c.confirmRecovery(ctx, &pb.ConfirmRecovery{Users: true})
+}
+
+// ConfirmBackups says that the cluster has backups only at the URLs that it knows, and at these.
+// After a recovery of the meta range, no erasure counts as hidden until then.
+func (c *Client) ConfirmBackups(ctx context.Context, urls ...string) error {
+	return c.confirmRecovery(ctx, &pb.ConfirmRecovery{Backups: true, Urls: urls})
+}
+
+func (c *Client) confirmRecovery(ctx context.Context, what *pb.ConfirmRecovery) error {
+	_, err := c.ask(ctx, &pb.Request{Op: &pb.Request_ConfirmRecovery{ConfirmRecovery: what}})
+	return err
+}
+
 func recoveryOf(r *pb.Recovery) Recovery {
 	out := Recovery{
 		ID: r.Id, At: Timestamp(r.At), User: r.User, Lost: r.Lost, Finished: r.Finished, Ranges: each(r.Ranges, recoveredRangeOf), Stranded: len(strandedIn(r)),
-		MissedRewinds: r.MissedRewinds, FoundRewinds: r.FoundRewinds, CancelledRewinds: r.CancelledRewinds, record: r,
+		MissedRewinds: r.MissedRewinds, FoundRewinds: r.FoundRewinds, CancelledRewinds: r.CancelledRewinds, SuspendedUsers: r.SuspendedUsers, record: r,
 	}
 	if r.Meta != nil {
 		out.Meta = new(recoveredRangeOf(r.Meta))

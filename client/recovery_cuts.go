@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"iter"
+	"slices"
 	"strings"
 
 	"github.com/ebbkv/ebb/internal/base/keys"
@@ -18,7 +19,7 @@ const mostCutKeys = 100
 
 // CutTransaction is a transaction that a recovery has left without some of its writes.
 type CutTransaction struct {
-	// ID is zero for a stranded transaction that was aborted. None of its writes is there, though it may have been acknowledged.
+	// ID is zero for a stranded transaction that was aborted. None of its writes in Aborted is there, though it may have been acknowledged.
 	ID TransactionID
 	// At is when it committed, or else when it took a lock.
 	At        Timestamp
@@ -107,6 +108,11 @@ func (c *Client) findCuts(ctx context.Context, r Recovery, opts CutOptions, stra
 		for _, v := range event.Writes[:min(len(event.Writes), mostCutKeys-len(t.Keys))] {
 			t.Keys = append(t.Keys, v.Key)
 		}
+		for _, v := range event.Writes {
+			if v.Alone {
+				notePartOfBatch(stranded, v)
+			}
+		}
 		if t.Kept += uint64(len(event.Writes)); len(event.Writes) == 0 && opts.Progress != nil {
 			opts.Progress(Timestamp(event.At))
 		}
@@ -125,10 +131,22 @@ func (c *Client) findCuts(ctx context.Context, r Recovery, opts CutOptions, stra
 			t.Total, t.Keys, t.Aborted = v.Count, each(t.Keys, bytes.Clone), stranded[by] // a key would keep its whole page in memory
 			cuts, bySender[by] = append(cuts, t), t
 		}
-		delete(stranded, by)
+		if !v.Alone {
+			delete(stranded, by)
+		}
 		t = new(CutTransaction)
 	}
 	return cuts, nil
+}
+
+// notePartOfBatch removes from stranded only the part that has a write. A batch's versions do not count each other, so they cannot show that it is whole.
+func notePartOfBatch(stranded map[sender][]Span, v *pb.KeyVersion) {
+	by := sender{v.Client, v.Sequence}
+	if rest := slices.DeleteFunc(stranded[by], func(s Span) bool { return s.Contains(v.Key) }); len(rest) > 0 {
+		stranded[by] = rest
+	} else {
+		delete(stranded, by)
+	}
 }
 
 // dropRetried removes from stranded the transactions that their clients have sent again since the recovery, with success.

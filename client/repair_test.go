@@ -21,7 +21,7 @@ func (s space) txn(tag string, writes ...client.Write) client.Timestamp {
 func (s space) putOf(i int, value string) client.Write { return client.Put(s.key(i), []byte(value)) }
 
 func (s space) repairOf(to client.Timestamp, tags ...string) client.RewindPlan {
-	return client.RewindPlan{Spans: s.all(), To: to, Filter: client.Filter{Tags: tags}}
+	return client.RewindPlan{Spans: s.all(), To: to, Filter: client.Filter{Tags: tags}, NotCounters: s.all()}
 }
 
 func (s space) rewind(plan client.RewindPlan) client.Rewind {
@@ -195,7 +195,7 @@ func TestToIsFoundOrSaidToBeLate(t *testing.T) {
 	s.txn("app", s.putOf(0, "good"))
 	first := s.txn("bad/1", s.putOf(0, "BAD"))
 	s.txn("bad/2", s.putOf(0, "BAD2"))
-	plan := client.RewindPlan{Spans: s.all(), To: first, Filter: client.Filter{TagPrefixes: []string{"bad/"}}}
+	plan := client.RewindPlan{Spans: s.all(), To: first, Filter: client.Filter{TagPrefixes: []string{"bad/"}}, NotCounters: s.all()}
 	p := s.preview(plan)
 	s.same([]any{p.Earlier, p.FirstEarlier, slices.Contains(kinds(p.Warnings), client.EarlierWrites)}, []any{1, first, true})
 	plan.To = 0
@@ -246,4 +246,17 @@ func TestRepairAfterOneThatDiscardedNothing(t *testing.T) {
 	s.same([]uint64{p.Account.Undone, p.Account.Kept, p.Account.Outside}, "[1 1 0]")
 	r := s.rewind(p.Plan)
 	s.same([]any{s.rows(client.Current), r.Account}, []any{"[0=good 4=paid 5=i 6=j]", p.Account})
+}
+
+// A later put builds on a span delete only in a key that it deleted. Elsewhere, switching it changes nothing that the put saw.
+func TestAPutDoesNotHoldASpanDeleteThatFoundItsKeyAbsent(t *testing.T) {
+	s := newSpace(t, c, 2)
+	plan := s.repairOf(s.set("app", map[int]string{1: "found"}), "bad")
+	s.txn("bad", client.DeleteSpan(client.Span{Start: s.key(1), End: s.key(4)}), s.putOf(5, "closed"))
+	s.txn("app", s.putOf(2, "before"))
+	repair := s.rewind(plan)
+	s.txn("app", s.putOf(3, "between"))
+	s.same(s.rows(client.Current), "[1=found 2=before 3=between]")
+	s.same(s.rewind(client.RewindPlan{Undo: repair.ID}).Account.Kept, 0)
+	s.same(s.rows(client.Current), "[2=before 3=between 5=closed]")
 }

@@ -51,7 +51,7 @@ func (c *Client) Restore(ctx context.Context, url string, opts RestoreOptions) (
 	}
 	req := &pb.Request{Op: &pb.Request_Restore{Restore: &pb.Restore{
 		Url: url, At: int64(opts.At), ByDate: opts.AtIsDate,
-		Init: &pb.Init{Addresses: opts.Addresses, SplitKeys: opts.SplitKeys, Settings: opts.Settings.wire(), Call: c.rt.Uint64()},
+		Init: &pb.Init{Addresses: opts.Addresses, SplitKeys: opts.SplitKeys, Settings: opts.Settings.wire(), Nodes: opts.Nodes, Call: c.rt.Uint64()},
 	}}}
 	// Two nodes might choose different founders, so one is picked, and no other is ever asked.
 	_, leader, err := c.askAmong(ctx, c.router.Expand(ctx, c.endpoints), &pb.Request{Op: &pb.Request_Hello{Hello: new(pb.Hello)}})

@@ -10,8 +10,10 @@ import (
 	"strings"
 	"time"
 
+	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/sched"
+	"github.com/ebbkv/ebb/internal/kv/route"
 )
 
 const (
@@ -31,7 +33,7 @@ const (
 	Arming = Phase(pb.Job_ARMING)
 	// Fencing holds back traffic in the spans for a moment.
 	Fencing = Phase(pb.Job_FENCING)
-	// Resolving is committed and visible to every read, while the last ranges are told.
+	// Resolving is decided, and can no longer be cancelled. It counts as committed once its ranges have logged that.
 	Resolving = Phase(pb.Job_RESOLVING)
 	Done      = Phase(pb.Job_DONE)
 	Cancelled = Phase(pb.Job_CANCELLED)
@@ -128,7 +130,7 @@ func rewindOf(j *pb.Job) Rewind {
 		MaxDiscards: j.MaxDiscards, Account: accountOf(j.Account), Counted: j.Account != nil, failure: j.Failure,
 		Undoes: j.Undoes, User: j.User, Reason: j.Reason, Requested: Timestamp(j.Requested), At: Timestamp(j.At),
 		Phase: Phase(j.Phase), Ranges: int(j.Ranges), Fenced: int(j.Fenced), WaitingForRange: j.WaitingForRange, Detail: j.Detail,
-		AlwaysLeft: spansOf(j.AlwaysLeft), IgnoreAlwaysLeave: j.IgnoreAlwaysLeave, Where: j.Narrowing.GetWhere(), Audit: auditOf(j.Audit), Drift: driftOf(j.Drift),
+		AlwaysLeft: spansOf(j.AlwaysLeft), IgnoreAlwaysLeave: j.IgnoreAlwaysLeave, Where: j.Narrowing.GetWhere() + j.Narrowing.GetWhereAmongNamed(), Audit: auditOf(j.Audit), Drift: driftOf(j.Drift),
 		Coordinator: j.Coordinator, Attempt: j.Attempt, Setbacks: each(j.Setbacks, setbackOf), Progress: progressOf(j.Progress),
 	}
 	if j.Rule == nil && j.OnlyTag != "" {
@@ -175,8 +177,19 @@ func (c *Client) StartRewind(ctx context.Context, plan RewindPlan) (Rewind, erro
 	}
 	for search := 1; ; search++ {
 		completed, start, pin, err := c.complete(ctx, plan, c.router.HoldPatiently)
-		if start != nil { // the node adds what is always left
-			start.Leave, _ = wireSpans(plan.Leave)
+		var allLeft error
+		if errors.Is(err, ErrInvalid) && plan.Token != "" && !plan.IgnoreAlwaysLeave { // the settings may have changed since the token was used
+			regardless := plan
+			regardless.IgnoreAlwaysLeave, allLeft = true, err
+			pin.Release()
+			if completed, start, pin, err = c.complete(ctx, regardless, c.router.HoldPatiently); start != nil {
+				start.IgnoreAlwaysLeave = false
+			}
+		}
+		if asked, _ := wireSpans(plan.Leave); start.GetFilter() != nil { // the node adds what is always left
+			start.Leave = asked
+		} else if start != nil {
+			start.LeaveUnasked = keys.Subtract(start.Leave, asked)
 		}
 		if errors.Is(err, ErrNotFound) && plan.Token != "" && start.GetFoundTo() { // the writes may have expired since the token was used
 			start.To = 1
@@ -191,6 +204,10 @@ func (c *Client) StartRewind(ctx context.Context, plan RewindPlan) (Rewind, erro
 		if err != nil {
 			pin.Release()
 			return Rewind{}, err
+		}
+		if allLeft != nil {
+			pin.Release()
+			return c.startedEarlier(ctx, start, allLeft)
 		}
 		r, err := c.start(ctx, start)
 		// A To that was found by a user who may not pin it may have left the window since.
@@ -208,14 +225,48 @@ func (c *Client) start(ctx context.Context, start *pb.StartRewind) (Rewind, erro
 	}
 	ctx, cancel := c.bounded(ctx)
 	defer cancel()
+	relay := route.TicketRelayOf(ctx)
+	if relay != nil {
+		start.Ticket = relay.Held
+	}
 	for {
 		resp, err := c.ask(ctx, req)
+		if len(start.LeaveUnasked) > 0 && (errors.Is(err, ErrInvalid) || errors.Is(err, ErrUnknownOutcome)) {
+			// A node of release 0.4.0 refuses that field, and without it takes those keys for part of the plan.
+			switch r, failed := c.startedEarlier(ctx, start, err); {
+			case r.ID != 0:
+				return r, nil
+			case errors.Is(err, ErrUnknownOutcome):
+				return r, err
+			case !errors.Is(failed, ErrInvalid) && !errors.Is(failed, ErrConflict):
+				return r, failed
+			}
+			req = req.CloneVT()
+			start = req.GetStartRewind()
+			start.LeaveUnasked = nil
+			continue
+		}
 		if resp.GetTicket() == 0 {
 			return rewindOf(resp.GetJob()), err
+		}
+		if relay != nil {
+			relay.Issued = resp.GetTicket()
+			return Rewind{}, errorf(ErrUnavailable, "the rewind starts only once its sender has sent it again")
 		}
 		req = req.CloneVT()
 		req.GetStartRewind().Ticket = resp.GetTicket()
 	}
+}
+
+// startedEarlier returns the rewind that a request's token has started, or else the refusal. It starts none, at a node of any release.
+func (c *Client) startedEarlier(ctx context.Context, start *pb.StartRewind, refusal error) (Rewind, error) {
+	start = start.CloneVT()
+	start.Ticket, start.Leave, start.LeaveUnasked = pb.VoidTicket, keys.Subtract(start.Leave, start.LeaveUnasked), nil
+	r, err := c.askRewind(ctx, &pb.Request{Op: &pb.Request_StartRewind{StartRewind: start}})
+	if err == nil && r.ID == 0 {
+		err = refusal
+	}
+	return r, err
 }
 
 // WaitRewind waits until a rewind has committed, and always returns the last state that it saw.
@@ -253,6 +304,8 @@ func (c *Client) await(ctx context.Context, last Rewind, progress func(Rewind)) 
 		}
 	}
 	switch {
+	case last.Committed() && last.failure == pb.Code_UNKNOWN_OUTCOME:
+		return last, errorf(ErrUnknownOutcome, "rewind %d committed, but a range was lost before it had heard so; repeat the rewind once that range has been recovered", last.ID)
 	case last.Committed():
 		return c.withWarnings(ctx, last), nil
 	case last.Phase == Cancelled:

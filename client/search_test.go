@@ -46,7 +46,7 @@ func TestSearchForToDropsAPinThatHasGone(t *testing.T) {
 	stale := client.Over(sched.Real, network, client.Options{Endpoints: cluster.Endpoints()})
 	defer stale.Close()
 	s.ok(s.Unpin(ctx, "one"))
-	done, err := stale.Rewind(ctx, client.RewindPlan{Spans: []client.Span{client.Key(s.key(0))}, OnlyTag: "bad"})
+	done, err := stale.Rewind(ctx, client.RewindPlan{Spans: []client.Span{client.Key(s.key(0))}, NotCounters: s.all(), OnlyTag: "bad"})
 	if errors.Is(err, client.ErrTooOld) || done.To != recent-1 {
 		t.Errorf("the rewind goes back to %d, and ends with %v", done.To, err)
 	}
@@ -68,7 +68,7 @@ func TestRecordThatMissedACutIsStillListed(t *testing.T) {
 	s := newSpace(t, c)
 	to := s.txn("app", s.putOf(0, "due"))
 	s.txn("bad", s.putOf(0, "wrong"), s.putOf(1, "wrong"))
-	done := s.rewind(client.RewindPlan{Spans: []client.Span{client.Key(s.key(0))}, To: to, OnlyTag: "bad", Dependents: client.CutTransactions})
+	done := s.rewind(client.RewindPlan{Spans: []client.Span{client.Key(s.key(0))}, To: to, NotCounters: s.all(), OnlyTag: "bad", Dependents: client.CutTransactions})
 	pool := transport.NewPool(transport.Config{})
 	defer pool.Close()
 	old := client.Over(sched.Real, fewerCuts{pool}, client.Options{Endpoints: endpoints})
@@ -93,7 +93,7 @@ func TestSearchForToIgnoresARewindsPin(t *testing.T) {
 	network := stalePin{pool, &pb.Pin{Name: "rewind/7", Spans: []*pb.Span{keys.Point(s.key(0))}, At: int64(before)}}
 	beside := client.Over(sched.Real, network, client.Options{Endpoints: cluster.Endpoints()})
 	defer beside.Close()
-	done, err := beside.Rewind(ctx, client.RewindPlan{Spans: one, OnlyTag: "bad", Leave: []client.Span{client.Key(s.key(1))}})
+	done, err := beside.Rewind(ctx, client.RewindPlan{Spans: one, NotCounters: s.all(), OnlyTag: "bad", Leave: []client.Span{client.Key(s.key(1))}})
 	if errors.Is(err, client.ErrTooOld) || done.To != recent-1 {
 		t.Errorf("the rewind goes back to %d, and ends with %v", done.To, err)
 	}
@@ -107,7 +107,7 @@ func TestLeftKeysInsideTheSpansNeedNoPin(t *testing.T) {
 	_, err := s.Pin(ctx, "damage", []client.Span{invoice}, before, time.Hour)
 	s.ok(err)
 	s.outliveWindow(s.key(1), last)
-	plan := client.RewindPlan{Spans: []client.Span{invoice, counter}, Leave: []client.Span{counter}, OnlyTag: "bad"}
+	plan := client.RewindPlan{Spans: []client.Span{invoice, counter}, Leave: []client.Span{counter}, NotCounters: s.all(), OnlyTag: "bad"}
 	preview := s.preview(plan)
 	s.ok(preview.Refusal)
 	preview.Close()
@@ -125,5 +125,5 @@ func TestSearchForToIgnoresAPreviewsPinIfKeysAreLeft(t *testing.T) {
 	_, err = s.Configure(ctx, client.Settings{Retention: time.Hour})
 	s.ok(err)
 	recent := s.txn("bad", s.putOf(0, "new"))
-	s.same(s.rewind(client.RewindPlan{Spans: one, OnlyTag: "bad", Leave: []client.Span{client.Key(s.key(1))}}).To, recent-1)
+	s.same(s.rewind(client.RewindPlan{Spans: one, OnlyTag: "bad", NotCounters: one, Leave: []client.Span{client.Key(s.key(1))}}).To, recent-1)
 }

@@ -32,7 +32,7 @@ type Status struct {
 type Problem struct {
 	// Kind is range_unavailable, node_down, disk_full, under_replicated, node_slow, rewind_stuck, closed_lag,
 	// clock_offset, collection_held, version_held, copy_failing, decommission_stuck, freeze_unfinished, fragile,
-	// link_failing, backup_late, certificate_expiring, range_abandoned or timekeepers_unavailable.
+	// link_failing, backup_late, certificate_expiring, range_abandoned, users_suspended, backups_unconfirmed or timekeepers_unavailable.
 	Kind    string
 	Message string
 	// Range and Node are 0 unless the problem is with one.
@@ -101,8 +101,11 @@ func nodeStatusOf(n *pb.NodeStatus) NodeStatus {
 // Status returns the state of the cluster, from the reports that nodes make every moment or so.
 func (c *Client) Status(ctx context.Context) (Status, error) { return c.status(ctx, &pb.GetStatus{}) }
 
+// statusTry is longer than other tries, since a verdict takes about ten round trips between nodes that may be far apart.
+const statusTry = 9 * time.Second
+
 func (c *Client) status(ctx context.Context, get *pb.GetStatus) (Status, error) {
-	resp, err := c.ask(ctx, &pb.Request{Op: &pb.Request_GetStatus{GetStatus: get}})
+	resp, err := c.ask(ctx, &pb.Request{TimeoutMs: uint32(statusTry.Milliseconds()), Op: &pb.Request_GetStatus{GetStatus: get}})
 	s := resp.GetStatus()
 	status := Status{
 		Problems: each(s.GetProblems(), problemOf), Nodes: each(s.GetNodes(), nodeStatusOf), Policy: policyOf(s.GetPolicy()),

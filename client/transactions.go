@@ -61,7 +61,7 @@ func (c *Client) transactions(ctx context.Context, opts TransactionOptions, whic
 			err = errorf(ErrInvalid, "a number of transactions to skip or list is negative")
 		}
 		if err == nil && opts.TakenBack {
-			c.takenBack(ctx, question, opts, yield)
+			c.takenBack(ctx, question, recorded, opts, yield)
 			return
 		}
 		for skip, left, more := uint64(opts.Skip), uint64(opts.Limit), err == nil && question.Rule.Selective(); more; {
@@ -69,8 +69,7 @@ func (c *Client) transactions(ctx context.Context, opts TransactionOptions, whic
 			question.Listing = &pb.PreviewRewind_Transactions{Transactions: &pb.TransactionsQuery{Skip: skip, Limit: left}}
 			var page *pb.PreviewResult
 			page, err = c.askPreview(ctx, question)
-			if made := page.GetAccount(); recorded != nil && (errors.Is(err, ErrRefused) || made.GetUnchecked() > 0 && made.Cut != recorded.Cut) {
-				err = errorf(ErrTooOld, "the history that showed what became of the rewind's transactions in other keys is gone, so they cannot be listed")
+			if err = checkReplanned(recorded, page.GetAccount(), err); err != nil {
 				break
 			}
 			for _, t := range page.GetTransactions() {
@@ -85,4 +84,18 @@ func (c *Client) transactions(ctx context.Context, opts TransactionOptions, whic
 			yield(Transaction{}, err)
 		}
 	}
+}
+
+// checkReplanned passes on the error of a page, or refuses one that is not of the plan which a committed rewind carried out.
+// Collection and purges only take away the reasons to keep, discard or cut a transaction, so they show as lower counts.
+func checkReplanned(recorded, made *pb.Account, err error) error {
+	switch {
+	case recorded == nil:
+	case errors.Is(err, ErrRefused), made.GetUnchecked() > 0 && made.Cut != recorded.Cut:
+		return errorf(ErrTooOld, "the history that showed what became of the rewind's transactions in other keys is gone, so they cannot be listed")
+	case made != nil && (made.Kept < recorded.Kept || made.Discarded < recorded.Discarded || made.Cut < recorded.Cut && recorded.Unchecked == 0):
+		return errorf(ErrTooOld, "writes that decided what became of the rewind's transactions are gone, as after an erasure, so they cannot be listed: "+
+			"list its changes and conflicts instead")
+	}
+	return err
 }

@@ -100,7 +100,7 @@ func (u *update) attempt(ctx context.Context) (Timestamp, error) {
 	if verdict != nil {
 		writes = nil // the transaction still confirms what f saw, and frees the claim
 	}
-	t, err := u.txn(writes)
+	t, err := u.txn(ctx, writes)
 	if err != nil {
 		return 0, err
 	}
@@ -184,11 +184,15 @@ func (u *update) take(ctx context.Context, claim *pb.Claim, which []int) (now in
 	return read.At, nil
 }
 
-func (u *update) txn(writes []Write) (*pb.Txn, error) {
+func (u *update) txn(ctx context.Context, writes []Write) (*pb.Txn, error) {
 	t := Txn{If: make([]Condition, len(u.keys)), Then: writes, Tag: u.c.tag}
 	for i, v := range u.seen {
 		if t.If[i] = Absent(u.keys[i]); v.GetExists() {
 			t.If[i] = WrittenAt(u.keys[i], Timestamp(v.At))
+		} else if known, err := u.c.reached(ctx, pb.Version5); err != nil {
+			return nil, err
+		} else if known {
+			t.If[i].wire.NotDeletedAfter = new(v.GetAt())
 		}
 	}
 	wire, err := t.wire()

@@ -159,3 +159,25 @@ func TestOnlyTheSavedPlanCanBeApplied(t *testing.T) {
 	_, err = s.View(ctx, "7")
 	s.fails(err, client.ErrInvalid)
 }
+
+func TestAppliedPlainPreviewCountsASpanDeleteThatFoundNoKey(t *testing.T) {
+	s := newSpace(t, c, 2)
+	plan := client.RewindPlan{Spans: s.all(), To: s.set("app", map[int]string{1: "card"})}
+	deleted := s.txn("bad", client.Delete(s.key(1)))
+	id, _ := s.save(plan)
+	s.txn("close", client.DeleteSpan(client.Span{Start: s.key(0), End: s.key(4)}))
+	_, err := s.apply(id, new(uint64(0)))
+	s.fails(err, client.ErrRefused)
+
+	second, _ := s.save(plan)
+	repair := s.rewind(s.repairOf(deleted, "close"))
+	_, err = s.apply(second, new(uint64(100)))
+	s.fails(err, client.ErrRefused)
+	s.same(s.rows(repair.At), "[]")
+
+	id, _ = s.save(plan)
+	s.txn("close", client.DeleteSpan(client.Span{Start: s.key(0), End: s.key(4)}))
+	r, err := s.apply(id, new(uint64(1)))
+	s.ok(err)
+	s.same(r.Drift.Later, 1)
+}

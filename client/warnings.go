@@ -61,12 +61,14 @@ const (
 	ReachesOldHistory
 	// LateMatches is a plan from Narrow whose expression also matches transactions that committed after it was judged.
 	LateMatches
+	// UnjudgedTransactions is a plan from Narrow whose expression could not judge some transactions.
+	UnjudgedTransactions
 )
 
 func (k WarningKind) String() string {
 	return name(k, "discards_other_tags", "still_writing", "cuts_transactions",
 		"earlier_writes", "unmatched_spans", "brings_back", "lowers_counters", "doubtful_keys", "unmatched_names", "revives_old_keys", "earlier_unchecked",
-		"reaches_old_history", "late_matches")
+		"reaches_old_history", "late_matches", "unjudged_transactions")
 }
 
 // warn is told if the transactions of a rewind without a filter were too many to count.
@@ -85,13 +87,10 @@ func (p *Preview) warn(ctx context.Context, uncounted bool) {
 	})
 	if p.meant.selective() {
 		if p.Plan.Undo == 0 && p.lastChosen > p.At.Add(-recentWrite) && (p.Filter.Until == 0 || p.Filter.Until > p.At) && !p.frozen(ctx) {
-			add(StillWriting, "the filter chooses a write of %v ago, and may choose more: writes before the rewind commits are taken back too, and later ones stay",
-				micros(int64(p.At-p.lastChosen)).Round(time.Millisecond))
+			add(StillWriting, "the filter chooses a write of %s, and may choose more: writes before the rewind commits are taken back too, and later ones stay", p.ageOf(p.lastChosen))
 		}
 	} else if len(writing) > 0 {
-		ago := func(t TagCounts) string {
-			return micros(int64(p.At-t.LastWrite)).Round(time.Millisecond).String() + " ago"
-		}
+		ago := func(t TagCounts) string { return p.ageOf(t.LastWrite) }
 		add(StillWriting, "%s may still be writing: writes before the rewind commits are discarded too, and later ones stay", listTags(writing, ago))
 	}
 	switch a := p.Account; {
@@ -116,13 +115,10 @@ func (p *Preview) warn(ctx context.Context, uncounted bool) {
 		}
 		add(BringsBack, "%s that an earlier rewind took back would be brought back%s", text.Count(p.BroughtBack, "write"), inPart)
 	}
-	lowered := p.Counters
-	if len(lowered) == 0 {
-		lowered = slices.DeleteFunc(slices.Clone(p.Lowered), func(c PrefixCount) bool {
-			return len(keys.Subtract([]*pb.Span{keys.Prefix(c.Prefix)}, p.meant.NotCounters)) == 0
-		})
-	}
-	if len(lowered) > 0 {
+	lowered := slices.DeleteFunc(slices.Clone(p.Lowered), func(c PrefixCount) bool { return keys.Covers(p.meant.NotCounters, keys.Prefix(c.Prefix)) })
+	if len(p.Counters) > 0 {
+		add(LowersCounters, "keys would be set back in %s: leave them if they are counters, or numbers will be issued twice", listPrefixes(p.Counters))
+	} else if len(lowered) > 0 {
 		add(LowersCounters, "numbers that only ever rose would be lowered in %s: leave them if they are counters, or numbers will be issued twice", listPrefixes(lowered))
 	}
 	p.warnOfOldHistory()
@@ -136,6 +132,15 @@ func (p *Preview) warn(ctx context.Context, uncounted bool) {
 	if a := p.Account; a.AddsOnly > 0 {
 		add(DoubtfulKeys, "%s would exist only through adds that stay: %s", text.Count(a.AddsOnly, "key"), listKeys(a.AddsOnlyKeys, a.AddsOnly))
 	}
+}
+
+// ageOf says how long before the preview something was. A saved preview may be a day old.
+func (p *Preview) ageOf(at Timestamp) string {
+	age := micros(int64(p.At - at)).Round(time.Millisecond).String()
+	if p.Plan.Audit != nil {
+		return age + " before the preview"
+	}
+	return age + " ago"
 }
 
 // frozen reports whether one freeze is known to refuse every write that the rewind would choose.

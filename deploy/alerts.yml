@@ -13,6 +13,12 @@ groups:
         labels: {severity: page}
         annotations: {summary: "Some ranges cannot serve; ebb status says which"}
 
+      - alert: EbbRangesAbandoned
+        expr: max by (job) (ebb_cluster_problems{kind="range_abandoned"}) > 0
+        for: 30s
+        labels: {severity: page}
+        annotations: {summary: "Some keys cannot be served until ebb ranges recover rebuilds them"}
+
       - alert: EbbMetaRangeDown
         expr: count by (job) (up{job="ebb"}) unless count by (job) (ebb_cluster_ranges)
         for: 1m
@@ -49,8 +55,12 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "{{ $value }} ranges have had too few replicas for 30 minutes"}
 
+      # Every kind of problem that no other rule covers.
       - alert: EbbNeedsAnOperator
-        expr: max by (job, kind) (ebb_cluster_problems{kind=~"copy_failing|decommission_stuck|freeze_unfinished|link_failing|node_down"}) > 0
+        expr: >
+          max by (job, kind) (ebb_cluster_problems{
+          kind!~"backup_late|fragile|range_abandoned|rewind_stuck|timekeepers_unavailable|version_held",
+          kind!~"certificate_expiring|clock_offset|closed_lag|collection_held|disk_full|node_slow|range_unavailable|under_replicated"}) > 0
         for: 10m
         labels: {severity: ticket}
         annotations: {summary: "ebb status has listed {{ $labels.kind }} for 10 minutes"}

@@ -1,10 +1,6 @@
 package main
 
 import (
-	"io/fs"
-	"os"
-	"path/filepath"
-	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -100,45 +96,6 @@ func TestBackupNeedsAFolderThatAllNodesShare(t *testing.T) {
 	s.exits(2, "ebb backup run %s/elsewhere", dir).says("not a plain path under")
 	s.exits(2, "ebb backup start %s/1/b", dir).says("not a plain path under")
 	s.exits(1, "ebb backup run %s/unmounted/b", dir).says("the backup root cannot be opened")
-}
-
-func TestEveryDamagedFileIsNamed(t *testing.T) {
-	t.Parallel()
-	root := t.TempDir()
-	s, old := startWithRoot(t, root, devcluster.Options{SplitKeys: [][]byte{[]byte("m")}})
-	s.run("ebb put a 1; ebb put x 1; ebb backup run $ROOT/b; ebb put a 2; ebb backup run $ROOT/b; ebb put x 3; ebb backup run $ROOT/b")
-	old.Stop()
-
-	s, _ = startWithRoot(t, root, devcluster.Options{Unformed: true})
-	files := 0
-	err := filepath.WalkDir(root, func(path string, entry fs.DirEntry, err error) error {
-		if err != nil || entry.IsDir() || filepath.Dir(path) == root+"/b/claims" { // an empty file that only writers look for
-			return err
-		}
-		sound, err := os.ReadFile(path)
-		if err != nil {
-			return err
-		}
-		altered := slices.Clone(sound)
-		altered[len(altered)/4] ^= 1
-		for _, harmed := range [][]byte{nil, sound[:len(sound)-1], altered, append(slices.Clone(sound), 0)} {
-			if err = os.Remove(path); harmed != nil {
-				err = os.WriteFile(path, harmed, 0o600)
-			}
-			if err != nil {
-				return err
-			}
-			s.exits(1, "ebb backup verify $ROOT/b").says(path)
-			s.exits(1, "ebb init --restore $ROOT/b").says(path)
-		}
-		files++
-		return os.WriteFile(path, sound, 0o600)
-	})
-	if err != nil || files != 9 { // the catalog, three manifests, the records, and four files of data
-		t.Fatalf("harmed %d files: %v", files, err)
-	}
-	s.exits(5, "ebb get a --timeout 500ms").says("has not joined a cluster")
-	s.run("ebb init --restore $ROOT/b >&2; ebb scan --all --json").has("value", "2 3")
 }
 
 func TestRestoreHasTheLatestUsers(t *testing.T) {

@@ -21,11 +21,13 @@ func TestNodeWhoseLogIsNotRead(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer pipe.Close()
-	if err := pipe.SetWriteDeadline(time.Now().Add(500 * time.Millisecond)); err != nil {
-		t.Skip(err)
-	}
-	if n, err := pipe.Write(make([]byte, 4<<20)); n == 0 || !os.IsTimeout(err) {
-		t.Fatalf("the pipe took %d bytes: %v", n, err)
+	for n := 0; n == 0; { // on a busy machine the deadline can pass before the write begins
+		if err := pipe.SetWriteDeadline(time.Now().Add(500 * time.Millisecond)); err != nil {
+			t.Skip(err)
+		}
+		if n, err = pipe.Write(make([]byte, 4<<20)); !os.IsTimeout(err) {
+			t.Fatalf("the pipe took %d bytes: %v", n, err)
+		}
 	}
 
 	s, cluster := startWith(t, devcluster.Options{Nodes: 1, Wrap: func(i int) []string {

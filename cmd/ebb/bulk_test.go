@@ -93,7 +93,7 @@ func TestFailedImportSaysWhatItWrote(t *testing.T) {
 	s.write("in.jsonl", file.String()+"oops\n")
 	failed := s.exits(7, "cat in.jsonl | ebb import --timeout 1m").says("line 41", "The 32 rows up to line 32 were written")
 	s.run("ebb scan --all --count").prints("32\n")
-	s.run("%s --yes", failed.suggested("ebb rewind"))
+	s.run("%s --no-counters --yes", failed.suggested("ebb rewind"))
 	s.run("ebb scan --all").prints("big/0\told\n")
 }
 

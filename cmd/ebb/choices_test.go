@@ -74,7 +74,7 @@ func TestDependents(t *testing.T) {
 	t.Parallel()
 	s, _ := startCluster(t, "counter/", "invoice/")
 	damageLedger(s)
-	const bad = "ebb rewind --only-tag deploy-4711/issue --leave counter/"
+	const bad = "ebb rewind --only-tag deploy-4711/issue --leave counter/ --no-counters"
 
 	narrow := s.exits(2, "%s --prefix invoice/ --yes", bad).says("account/")
 	s.exits(2, "%s --prefix invoice/ --dry-run --json", bad).has("transactions_outside", "2")

@@ -27,8 +27,8 @@ func TestRewindByTagFindsPinnedDamage(t *testing.T) {
 	s.run("ebb retention 3s --yes")
 	s.awaitExpiry(after)
 	s.run("for k in a/2 many/7/2; do ebb put $k bad --tag bad; done")
-	s.run("ebb rewind --prefix a/ --prefix b/ --only-tag bad --yes --json").has("transactions_undone", "3")
-	s.run("ebb rewind --spans-from spans --only-tag bad --yes --json").has("transactions_undone", "2")
+	s.run("ebb rewind --prefix a/ --prefix b/ --no-counters --only-tag bad --yes --json").has("transactions_undone", "3")
+	s.run("ebb rewind --spans-from spans --no-counters --only-tag bad --yes --json").has("transactions_undone", "2")
 }
 
 func TestActivityBesideAPinCountsEarlierWrites(t *testing.T) {
@@ -140,13 +140,13 @@ func TestDamageBeforeTheWindowIsMentioned(t *testing.T) {
 	to := s.now()
 	s.run("for k in a/old a/new b/new c/new; do ebb put $k worse --tag bad; done")
 	for _, how := range []string{"", "--to " + to, "--where true"} {
-		s.run("ebb rewind --all --only-tag bad --dry-run %s", how).says("at least 2 keys held a write that the filter chooses from before the history kept")
-		if said := s.run("ebb rewind --prefix b/ --only-tag bad --dry-run --json %s", how).stdout; strings.Contains(said, `"earlier_`) {
+		s.run("ebb rewind --all --only-tag bad --no-counters --dry-run %s", how).says("at least 2 keys held a write that the filter chooses from before the history kept")
+		if said := s.run("ebb rewind --prefix b/ --no-counters --only-tag bad --dry-run --json %s", how).stdout; strings.Contains(said, `"earlier_`) {
 			t.Errorf("keys that hold no old damage are warned of: %s", said)
 		}
 	}
-	s.run("ebb rewind --prefix c/ --only-tag bad --yes --no-preview").says("at least 1 key held")
-	s.run("ebb rewind --prefix a/ --only-tag bad --yes --json").has("transactions_undone", "2").says("earlier_writes")
+	s.run("ebb rewind --prefix c/ --no-counters --only-tag bad --yes --no-preview").says("at least 1 key held")
+	s.run("ebb rewind --prefix a/ --only-tag bad --no-counters --yes --json").has("transactions_undone", "2").says("earlier_writes")
 	s.run("ebb get a/old").prints("bad\n")
 }
 
@@ -158,7 +158,7 @@ func TestRewindThatFindsNothingNamesOlderDamage(t *testing.T) {
 	s.run("ebb retention 3s --yes")
 	s.awaitExpiry(after)
 	s.run("ebb retention 1h")
-	s.exits(3, "ebb rewind --all --only-tag bad --yes").says("which pins hold", "a/", "at least 1 key held")
+	s.exits(3, "ebb rewind --all --no-counters --only-tag bad --yes").says("which pins hold", "a/", "at least 1 key held")
 }
 
 func TestOldDamageBeneathARewindOrAnAddIsMentioned(t *testing.T) {
@@ -168,7 +168,7 @@ func TestOldDamageBeneathARewindOrAnAddIsMentioned(t *testing.T) {
 		s.run("ebb put %s/restored/old slip; ebb rewind --prefix %[1]s/restored/ --to %s --yes; ebb add %[1]s/added/old 1", prefix, s.now())
 	}
 	s.run("for k in {before,inside}/{restored,added}/old; do ebb put $k 9000 --tag bad; done")
-	s.run("ebb put repaired/old 1; ebb add repaired/old 9000 --tag bad; ebb rewind --prefix repaired/ --only-tag bad --yes; ebb put repaired/old 2")
+	s.run("ebb put repaired/old 1; ebb add repaired/old 9000 --tag bad; ebb rewind --prefix repaired/ --no-counters --only-tag bad --yes; ebb put repaired/old 2")
 	bury("before")
 	after := s.now()
 	s.run("ebb retention 3s --yes")
@@ -177,11 +177,11 @@ func TestOldDamageBeneathARewindOrAnAddIsMentioned(t *testing.T) {
 	bury("inside")
 	s.run("for k in {before,inside}/{restored,added}/new repaired/new; do ebb put $k bad --tag bad; done")
 	for _, how := range []string{"restored", "added"} {
-		s.run("ebb rewind --prefix inside/%s/ --only-tag bad --dry-run", how).says("at least 1 key held a write that the filter chooses")
+		s.run("ebb rewind --prefix inside/%s/ --no-counters --only-tag bad --dry-run", how).says("at least 1 key held a write that the filter chooses")
 		// The write is found for as long as the range has it, and then the key is one that cannot be checked.
-		s.run("ebb rewind --prefix before/%s/ --only-tag bad --dry-run --json", how).says(`"earlier_`, "1 key held")
+		s.run("ebb rewind --prefix before/%s/ --no-counters --only-tag bad --dry-run --json", how).says(`"earlier_`, "1 key held")
 	}
-	if said := s.run("ebb rewind --prefix repaired/ --only-tag bad --dry-run --json").stdout; strings.Contains(said, `"earlier_`) {
+	if said := s.run("ebb rewind --prefix repaired/ --no-counters --only-tag bad --dry-run --json").stdout; strings.Contains(said, `"earlier_`) {
 		t.Errorf("a key that has been put since is warned of: %s", said)
 	}
 }
@@ -194,7 +194,7 @@ func TestWarningsOfATagPastTheWindowAgree(t *testing.T) {
 	s.run("ebb retention 3s --yes")
 	s.awaitExpiry(after)
 	s.run("ebb retention 1h; ebb put new bad --tag second")
-	s.run("ebb rewind --all --only-tag first --only-tag second --dry-run").says("at least 1 key held", `no write tagged "first" after the time to go back to`)
+	s.run("ebb rewind --all --no-counters --only-tag first --only-tag second --dry-run").says("at least 1 key held", `no write tagged "first" after the time to go back to`)
 }
 
 func TestWiderSpansNameThePinnedDamageThatStays(t *testing.T) {
@@ -205,9 +205,9 @@ func TestWiderSpansNameThePinnedDamageThatStays(t *testing.T) {
 	s.run("ebb retention 3s --yes")
 	s.awaitExpiry(after)
 	s.run("ebb retention 1h; ebb put a/new bad --tag bad")
-	s.run("ebb rewind --all --only-tag bad --dry-run").says("1 write that the filter chooses came earlier in", "a/")
-	s.run("ebb rewind --prefix a/ --only-tag bad --yes; ebb put b/new bad --tag bad")
-	if said := s.run("ebb rewind --all --only-tag bad --dry-run --json").stdout; strings.Contains(said, "earlier_writes") {
+	s.run("ebb rewind --all --no-counters --only-tag bad --dry-run").says("1 write that the filter chooses came earlier in", "a/")
+	s.run("ebb rewind --prefix a/ --no-counters --only-tag bad --yes; ebb put b/new bad --tag bad")
+	if said := s.run("ebb rewind --all --no-counters --only-tag bad --dry-run --json").stdout; strings.Contains(said, "earlier_writes") {
 		t.Errorf("damage that has been repaired is named: %s", said)
 	}
 }

@@ -87,3 +87,23 @@ func TestNamedFeedIsItsOwners(t *testing.T) {
 	s.run("ebb --token-file ada feed --name mine --until now").says("a/1\tcreated")
 	s.run("ebb feeds --json").has("owner", "ada")
 }
+
+func TestNamedFeedKeepsWhatItsPipesReaderHasNotRead(t *testing.T) {
+	t.Parallel()
+	s, _ := startCluster(t, "m")
+	s.run("ebb feeds add mail --all; ebb put a 1; ebb put b 2")
+	// The shell reads no further than the line's end.
+	s.run("ebb feed --name mail --until now | { read -r line; sleep 1; } || true")
+	s.run("ebb feed --name mail --until now").says("b\tcreated")
+	s.run("ebb feed --name mail --until now").prints("")
+}
+
+func TestRewindInAFeedEndsAfterItsLastKeysAreErased(t *testing.T) {
+	t.Parallel()
+	s, _ := startCluster(t, "m")
+	from := s.now()
+	s.run("ebb txn $(seq -f 'put a/%%g 1' 1500) $(seq -f 'put b/%%g 1' 1500); ebb rewind --all --to %s --yes", from)
+	cursor := s.run(`ebb feed --all --json --from %s --until now | grep '"more":true'`, from).field("cursor")
+	s.run("ebb erase --prefix b/ --reason test --yes")
+	s.run(`ebb feed --all --json --cursor %s --until now | grep '"type":"rewind"'`, cursor).has("id", "1").has("more", "<nil>")
+}

@@ -12,7 +12,7 @@ func TestPipeThatFailsAfterSomeRowsAdmitsThem(t *testing.T) {
 	s, _ := startCluster(t)
 	s.run("%s >rows; echo invoice/1,x >>rows", manyRows)
 	rewind := s.exits(7, "(head -n 400 rows; echo ,nameless) | ebb import").says("the key is empty").suggested("ebb rewind")
-	s.run("cat rows | ebb import; %s --yes", rewind)
+	s.run("cat rows | ebb import; %s --no-counters --yes", rewind)
 	s.run("ebb scan --all --count --json").has("count", "0")
 }
 
@@ -47,6 +47,6 @@ func TestImportsRewindSparesItsTagsLaterWrites(t *testing.T) {
 	s.write("rows", "key,value\ninvoice/1,x\ninvoice/9,x\n")
 	rewind := s.run("EBB_TAG=anna ebb import rows --json").field("rewind")
 	s.run("EBB_TAG=anna ebb put invoice/5 later")
-	s.run("%s --yes", rewind)
+	s.run("%s --no-counters --yes", rewind)
 	s.run("ebb scan --all --keys-only").prints("invoice/5\n")
 }

@@ -18,7 +18,7 @@ func TestImportOfSeveralFiles(t *testing.T) {
 	s.run("ebb scan --all --count").prints("0\n")
 	rewind := s.run("ebb import - 2.jsonl --resume <1.csv").says("3 rows").suggested("ebb rewind")
 	s.run("ebb scan --all").prints("a\told\nb\tnew\n")
-	s.run("%s --yes", rewind)
+	s.run("%s --no-counters --yes", rewind)
 	s.run("ebb scan --all --count").prints("0\n")
 }
 
@@ -36,7 +36,7 @@ func TestLargeImportSplitsAheadAndResumes(t *testing.T) {
 		s.run("ebb freeze release stop --timeout 2m")
 		return rewind
 	}
-	s.run("%s --yes --timeout 2m", fail())
+	s.run("%s --no-counters --yes --timeout 2m", fail())
 	s.exits(2, load+" --resume").says("deleted or rewound", "Nothing was written")
 	if ranges, _ := strconv.Atoi(strings.TrimSpace(s.run("ebb ranges --prefix a/ --json | wc -l").stdout)); ranges < 8 {
 		t.Errorf("the rows are in %d ranges", ranges)
@@ -47,7 +47,7 @@ func TestLargeImportSplitsAheadAndResumes(t *testing.T) {
 	rewind := s.run(load+" --resume --json").has("count", "1402").field("rewind")
 	s.run("ebb get a/1001 --json").has("at", early)
 	s.run("ebb get a/1000; ebb scan --all --count --timeout 2m; find . -name 'import-*'").prints("last\n1401\n")
-	s.run("%s --yes --timeout 2m", rewind)
+	s.run("%s --no-counters --yes --timeout 2m", rewind)
 	s.run("ebb scan --all --count --timeout 2m").prints("0\n")
 }
 
@@ -69,9 +69,18 @@ func TestResumeLeavesOutOnlyWhatIsThere(t *testing.T) {
 	s.run("ebb import rows last --resume")
 	s.run("ebb get a").prints("new\n")
 
-	s.run("%s --yes --timeout 2m", stop("rows"))
+	s.run("%s --no-counters --yes --timeout 2m", stop("rows"))
 	s.run("ebb put a new && ebb put c 1")
 	s.exits(2, "ebb import rows last --resume").says("overwritten")
+
+	// An array is read from its start, and the other file by its parts.
+	s.write("array", `[{"key":"a","value":"3"},{"key":"b","value":"3"},{"key":"c","value":"3"}]`)
+	for _, file := range []string{"rows", "array"} {
+		before := s.now()
+		stop(file)
+		s.run("ebb rewind --key b --to %s --yes --timeout 2m", before)
+		s.exits(2, "ebb import %s last --resume", file).says(`"b"`, "rewound")
+	}
 
 	stop("--tag nightly rows")
 	s.write("other", "key,value\na,2\nb,2\nc,2\n")

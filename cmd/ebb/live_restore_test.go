@@ -99,8 +99,8 @@ func TestLiveRestoreInParts(t *testing.T) {
 	s.run("ebb get k/00002").prints("later\n")
 	s.exits(2, restore+" --key more --resume %s", id).says("is of other keys")
 	s.exits(3, restore+" --resume r0").says("no record")
-	s.run("ebb rewind --all --only-tag restore:%s --yes", id)
-	s.exits(1, restore+" --resume %s", id).says("rewind 1 takes it back", "start a new restore")
+	s.run("ebb rewind --all --only-tag restore:%s --no-counters --yes", id)
+	s.exits(1, restore+" --resume %s", id).says("rewind 1 has reached", "start a new restore")
 	s.run("ebb get k/00001; ebb get k/new").prints("bad\nbad\n")
 }
 

@@ -150,7 +150,7 @@ func TestInterruptedImportCanBeTakenBack(t *testing.T) {
 	for signal, code := range map[string]int{"TERM": 7, "KILL": 137} {
 		first := s.exits(code, stall, signal).suggested("ebb rewind")
 		second := s.run("ebb import in.jsonl --timeout 1m").suggested("ebb rewind")
-		s.run("%s --yes; %s --yes || test $? = 3", first, second)
+		s.run("%s --no-counters --yes; %s --no-counters --yes || test $? = 3", first, second)
 		s.run("ebb scan --all").prints("big/0\told\n")
 	}
 }

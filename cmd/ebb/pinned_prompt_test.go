@@ -45,7 +45,7 @@ func TestAPreviewHoldsAPinnedRepairThatLeavesKeys(t *testing.T) {
 			})
 		},
 		"console": func(t *testing.T, endpoints []string, to string) {
-			holdConsolePreview(t, endpoints, "prefix=inv/&tag=bad&leave=log/&at="+to)
+			holdConsolePreview(t, endpoints, "prefix=inv/&tag=bad&leave=log/&nocounters=1&at="+to)
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -60,7 +60,7 @@ func TestAPreviewHoldsAPinnedRepairThatLeavesKeys(t *testing.T) {
 			preview(t, cluster.Endpoints(), to)
 			s.run("ebb pin release damage; ebb put inv/2 later")
 			s.awaitExpiry(s.now())
-			s.run("ebb rewind --prefix inv/ --leave log/ --only-tag bad --to %s --yes; ebb get inv/1 | grep -x good", to)
+			s.run("ebb rewind --prefix inv/ --leave log/ --no-counters --only-tag bad --to %s --yes; ebb get inv/1 | grep -x good", to)
 		})
 	}
 }
@@ -98,7 +98,7 @@ func TestAPreviewHoldsThePinsThatItSearches(t *testing.T) {
 			at, _ := strconv.ParseInt(to, 10, 64)
 			preview(t, cluster.Endpoints(), client.RewindPlan{
 				Spans: []client.Span{client.Prefix([]byte("inv/"))}, Leave: []client.Span{client.Prefix([]byte("log/"))}, To: client.Timestamp(at), OnlyTag: "bad",
-			}, "prefix=inv/&tag=bad&leave=log/&at="+to)
+			}, "prefix=inv/&tag=bad&leave=log/&nocounters=1&at="+to)
 			s.run("ebb pin release damage; ebb put pay/1 later")
 			s.awaitExpiry(s.now())
 			s.run("ebb scan --prefix pay/ --as-of %s", to)

@@ -18,9 +18,9 @@ func TestFiltersAndTotals(t *testing.T) {
 	s.run("%s --as-of %s --group-by value.tenant", euros, then).prints("a\t2\t0.3\n\"b\\tc\"\t1\t7\n")
 	s.exits(2, "%s", euros).says("1 row could not be judged", "invoice/5", "not JSON", "--skip-unjudged").prints("")
 	s.run("%s --skip-unjudged", euros).says("1 row could not be judged").prints("27.1\n")
-	s.run("ebb scan --all --where 'value.total > 5' --count --json").has("count", "2").has("unjudged", "1")
-	s.run("ebb scan --all --where 'value.total > 5' --keys-only").says("WARNING: 1 row").prints("invoice/2\ninvoice/3\n")
-	s.run("ebb export --all --as-of %s --where 'value.total < 1' -o small.csv --json && ebb import small.csv >&2", then).has("count", "2")
+	s.run("ebb scan --all --where 'value.total > 5' --skip-unjudged --count --json").has("count", "2").has("unjudged", "1")
+	s.run("ebb scan --all --where 'value.total > 5' --skip-unjudged --keys-only").says("WARNING: 1 row").prints("invoice/2\ninvoice/3\n")
+	s.run("ebb export --all --as-of %s --where 'value.total < 1' --skip-unjudged -o small.csv --json && ebb import small.csv >&2", then).has("count", "2")
 
 	s.run(`ebb put invoice/4 '{"total":5.5}'`)
 	s.run("ebb diff --all --from %s --where 'before == null' --json", then).has("key", "invoice/5")
@@ -53,13 +53,13 @@ func TestChoosingTransactions(t *testing.T) {
 	issueInvoices(s)
 	s.run("ebb transactions --prefix invoice/ --limit 3 --json").has("writes.0.key", "invoice/1 invoice/2 invoice/3").has("elsewhere", "2 2 2")
 	s.run("ebb transactions --all --where %s --json | tee wrong.jsonl", wrongInvoices).has("writes.0.amount", "10 40").has("fate", "committed committed")
-	s.run(`ebb transactions --all --where 'after.currency == "EUR"' >wrong.txt`).says("4 transactions could not be judged")
+	s.run(`ebb transactions --all --where 'after.currency == "EUR"' --skip-unjudged >wrong.txt`).says("4 transactions could not be judged")
 	ids := s.run("ebb history invoice/1 --json; ebb history invoice/3 --json").field("transaction")
 	s.run("cat wrong.jsonl").has("id", ids)
 	s.write("ids.txt", "\ufeff"+strings.ReplaceAll(ids, " ", " \r\n\r\n"))
 	s.write("ids.csv", "Note;ID\nx;"+strings.ReplaceAll(ids, " ", "\ny;")+"\n")
 	for _, file := range []string{"wrong.jsonl", "wrong.txt", "ids.txt", "ids.csv", "- <ids.txt", "ids.txt --transactions-from wrong.txt"} {
-		s.run("ebb rewind --all --leave counter/ --dry-run --taken-back --json --transactions-from %s", file).has("id", ids)
+		s.run("ebb rewind --all --leave counter/ --no-counters --dry-run --taken-back --json --transactions-from %s", file).has("id", ids)
 	}
 	for content, complaint := range map[string]string{"": "no transactions", "invoice/1\n": "line 1", ids[:33] + "\n" + ids[34:60]: "line 2", `{"key":"a"}`: "line 1"} {
 		s.write("bad", content)
@@ -72,7 +72,7 @@ func TestChoosingTransactions(t *testing.T) {
 	s.run("ebb rewinds 1 --taken-back --json").has("id", ids).has("fate", "undone undone")
 	s.run("ebb rewinds 1 --changes --json").has("key", "account/ada invoice/1 invoice/3")
 
-	s.run("ebb undo 1 --yes; ebb get invoice/1; ebb rewind --all --leave counter/ --where %s --yes", wrongInvoices)
+	s.run("ebb undo 1 --yes; ebb get invoice/1; ebb rewind --all --leave counter/ --no-counters --where %s --yes", wrongInvoices)
 	s.run(everything).prints(mendedInvoices)
 	s.exits(3, "ebb rewind --all --where false --yes")
 }
@@ -88,8 +88,12 @@ func TestWhatIsAlwaysLeft(t *testing.T) {
 	s.run("ebb settings --always-leave outbox/ --always-leave typo/; ebb settings --always-leave counter/ --stop-leaving typo/").says("counter/, outbox/")
 	s.exits(3, "ebb settings --stop-leaving typo/")
 
-	repair := "ebb rewind --prefix invoice/ --prefix account/ --token-file token --where " + wrongInvoices
+	repair := "ebb rewind --prefix invoice/ --prefix account/ --where " + wrongInvoices
 	s.run("%s --dry-run", repair).says("leaving", "counter/", "outbox/")
+	repair += " --token-file token"
+	s.run("%s --dry-run", repair).lacks("counter/").lacks("outbox/")
+	s.run("ebb users grant support write --prefix counter/") // still none over its history
+	s.run("%s --dry-run", repair).says("leaving", "counter/").lacks("outbox/")
 	s.run("%s --dry-run --json", repair).has("always_left.0.start", "counter/").has("leave.0.start", "counter/")
 	s.exits(2, "%s --ignore-always-leave --yes", repair).says("outside the spans")
 	s.run("%s --yes --no-preview --json", repair).has("always_left.0.start", "counter/")
@@ -100,6 +104,11 @@ func TestWhatIsAlwaysLeft(t *testing.T) {
 	before := s.now()
 	s.run("ebb put counter/invoice 0 --tag bad")
 	s.exits(2, "ebb rewind --prefix counter/ --only-tag bad --yes").says("--ignore-always-leave")
-	s.run("ebb rewind --prefix counter/ --only-tag bad --yes --ignore-always-leave; ebb put counter/other 1; ebb rewind --all --to %s --yes", before)
+	s.exits(2, "ebb rewind --prefix counter/ --only-tag bad --yes --ignore-always-leave").says("--not-counter counter/")
+	s.run("ebb rewind --prefix counter/ --only-tag bad --yes --ignore-always-leave --no-counters; ebb txn put counter/other 1 put other 1")
+	s.run("ebb rewind --all --to %s --dry-run --json", before).has("deleted", "1").has("always_left.0.start", "counter/")
+	s.run("ebb rewind --all --to %s --yes --no-preview >&2; ebb scan --prefix counter/o --prefix o", before).prints("counter/other\t1\n")
+	s.exits(2, "ebb rewind --prefix counter/ --to %s --yes", before).says("--ignore-always-leave")
+	s.run("ebb rewind --all --to %s --yes --ignore-always-leave", before)
 	s.run(everything).prints(mendedInvoices)
 }

@@ -60,7 +60,8 @@ func TestEndpointsOfTwoClusters(t *testing.T) {
 	id, stray := s.run("ebb settings --json").field("cluster"), theirs.Endpoints()[0]
 
 	s.use(ours.Endpoints()[0], ours.Endpoints()[1], stray)
-	s.run("for i in $(seq 20); do ebb put k$i v || exit; done")
+	s.run("for i in $(seq 20); do EBB_CLUSTER=%s ebb put k$i v || exit; done", id)
+	s.exits(2, "for i in $(seq 20); do ebb put k$i v || exit; done").says("different clusters", stray)
 	s.use(ours.Endpoints()[0], stray)
 	s.exits(2, "ebb put k v").says("different clusters", stray)
 	s.run("EBB_CLUSTER=%s ebb put k v", id)

@@ -54,7 +54,7 @@ func TestRecoverFromTheLossOfTwoNeighbours(t *testing.T) {
 	gone, lost := destroy(s, cluster, listed.Voters[:2]...)
 	s.eventually("(ebb status; true) | grep -F 'ebb ranges recover'")
 	s.exits(1, "ebb ranges recover --yes").says("no answer from nodes", "--lost")
-	s.exits(2, "ebb ranges recover --lost %s", lost).says("NOTHING LOST UP TO", "have stopped", "starts again with its data", "add --yes")
+	s.exits(2, "ebb ranges recover --lost %s", lost).says("NOTHING LOST UP TO", "have stopped", "add --yes")
 	s.run("ebb ranges recover --lost %s --dry-run --json", lost).has("finished", "false")
 
 	s.eventually("ebb ranges recover --backup $ROOT/b --yes --lost " + lost) // a crowded machine can hold up a node's answer
@@ -81,7 +81,7 @@ func TestRecoverTheMetaRangeAndRepair(t *testing.T) {
 	_, lost := destroy(s, cluster, 1, 2)
 	s.eventually("(ebb status; true) | grep -F 'ebb ranges recover'")
 	s.eventually("ebb ranges recover --yes --lost " + lost)
-	s.run("ebb ranges recoveries 1").says("the meta range", "node 3", "token may work again")
+	s.run("ebb ranges recoveries 1").says("the meta range", "node 3", "ebb ranges confirm backups")
 	repair := s.run("ebb rewind --all --only-tag deploy --to %s --yes --json", good).field("id")
 	s.run("ebb scan --all --json").has("value", "good good later")
 	s.run("ebb pin").says("kept")

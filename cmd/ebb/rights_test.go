@@ -99,7 +99,7 @@ func TestAPinAtAnothersListedRewindTakesInNoOtherKeys(t *testing.T) {
 func undoListPinnedBy(t *testing.T, rights string) error {
 	t.Parallel()
 	s := startSecure(t)
-	s.run("ebb users add u >token; ebb users grant u %s --prefix a/", rights)
+	s.run("ebb users add u >token; ebb users grant u %s", rights)
 	before := s.now()
 	s.run("ebb put a/100002 paid; seq -f a/%%.0f 100000 2 300002 >keys; split -n l/2 keys half")
 	at := s.run("ebb rewind --keys-from keys --to %s --yes --timeout 1m --json | tail -1", before).field("at")
@@ -115,13 +115,19 @@ func undoListPinnedBy(t *testing.T, rights string) error {
 }
 
 func TestAdministratorsPinsKeepTheUndoOfAListedRewind(t *testing.T) {
-	if err := undoListPinnedBy(t, "admin"); err != nil {
+	if err := undoListPinnedBy(t, "admin --prefix a/"); err != nil {
 		t.Error(err)
 	}
 }
 
-func TestAnothersPinsLoseTheUndoOfAListedRewind(t *testing.T) {
-	knownbug.Shows(t, "older than", undoListPinnedBy(t, "history"))
+func TestAnothersPinsKeepTheUndoOfAListedRewind(t *testing.T) {
+	if err := undoListPinnedBy(t, "history --prefix a/"); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestPinsWithoutARightBetweenTheKeysLoseTheUndoOfAListedRewind(t *testing.T) {
+	knownbug.Shows(t, "older than", undoListPinnedBy(t, "history --prefix a/1 --prefix a/2 --prefix a/300000 --prefix a/300002"))
 }
 
 func TestScanOfManySpansIsPinnedWithinTheRights(t *testing.T) {
@@ -149,7 +155,7 @@ func TestImportsRewindKeepsWithinItsUsersRights(t *testing.T) {
 	s.run("(echo key,value; echo account/1,x; echo audit/1,x; seq -f t%%.0f/1,x 30) >rows")
 	takeBack := func(rewind string) {
 		t.Helper()
-		s.run("ebb get account/1; %s --yes", rewind)
+		s.run("ebb get account/1; %s --no-counters --yes", rewind)
 		s.run("ebb scan --all --count --json").has("count", "0")
 	}
 	takeBack(s.run("ebb import rows --token-file token --json").field("rewind"))
@@ -171,6 +177,6 @@ func TestImportsRewindTakesInRightsGrantedMeanwhile(t *testing.T) {
 	s := startSecure(t)
 	s.run("ebb users add u >token; ebb users grant u write,history,rewind --prefix account/; %s >rows", manyRows)
 	rewind := s.run(`{ cat rows; ebb users grant u write,history,rewind --all >&2; echo z,x; } | ebb import --token-file token --json`).field("rewind")
-	s.run("ebb get z; %s --yes", rewind)
+	s.run("ebb get z; %s --no-counters --yes", rewind)
 	s.run("ebb scan --all --count --json").has("count", "0")
 }

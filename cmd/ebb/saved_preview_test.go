@@ -3,8 +3,6 @@ package main
 import (
 	"strings"
 	"testing"
-
-	"github.com/ebbkv/ebb/internal/harness/knownbug"
 )
 
 func TestPreviewIsAuditedAndThenAppliedByASecondPerson(t *testing.T) {
@@ -13,7 +11,7 @@ func TestPreviewIsAuditedAndThenAppliedByASecondPerson(t *testing.T) {
 	s.run("ebb users add auditor >auditor; ebb users grant auditor history --all; ebb users add lead >lead; ebb users grant lead history,rewind --all")
 	s.run("ebb users add clerk >clerk; ebb users grant clerk read --all; ebb users add tenant >tenant; ebb users grant tenant history,rewind --prefix invoice/")
 	before := damageLedger(s)
-	const plan = `ebb rewind --all --only-tag deploy-4711/issue --leave counter/ --where 'key.startsWith("invoice/") && after > 0' --token-file auditor`
+	const plan = `ebb rewind --all --only-tag deploy-4711/issue --leave counter/ --no-counters --where 'key.startsWith("invoice/") && after > 0' --token-file auditor`
 	s.run("%s --dry-run", plan).says("This is preview p", "--after-rewind p", "--apply p")
 	id := s.run("%s --dry-run --json", plan).field("preview")
 	after := " --token-file auditor --after-rewind " + id
@@ -45,21 +43,24 @@ func TestPreviewIsAuditedAndThenAppliedByASecondPerson(t *testing.T) {
 	s.run(everything).prints(strings.NewReplacer("ada=-6", "ada=3994", "invoice/1045", "invoice/1044=paid invoice/1045").Replace(keptLedger))
 }
 
-func TestAdviceAfterApplyingAPreviewHasItsExpression(t *testing.T) {
+func TestAdviceAfterApplyingAPreviewHasItsList(t *testing.T) {
 	t.Parallel()
 	s, _ := startCluster(t)
 	s.run("ebb put a/1 7 --tag v2; ebb put a/2 7 --tag v2; ebb put a/3 8 --tag v2; ebb put a/2 paid")
 	id := s.run("ebb rewind --prefix a/ --only-tag v2 --where 'after == 7' --dry-run --json").field("preview")
-	s.run("ebb rewind --apply %s --yes", id).says("--where 'after == 7' --to")
+	s.run("ebb rewind --apply %s --yes", id).says("--transaction-list 2-")
 }
 
-func TestPinnedPreviewCannotBeReadBesideUnpinnedKeys(t *testing.T) {
+func TestPinnedPreviewIsReadBesideUnpinnedKeys(t *testing.T) {
 	t.Parallel()
 	s, _ := startCluster(t)
 	s.run("ebb put b/1 good; ebb put a/1 good; ebb pin add held --prefix a/; ebb put a/1 bad --tag v2")
 	s.passHorizon(s.now())
 	s.run("ebb retention 1h")
-	id := s.run("ebb rewind --prefix a/ --only-tag v2 --dry-run --json").field("preview")
+	preview := s.run("ebb rewind --prefix a/ --only-tag v2 --no-counters --dry-run --json")
+	id, to := preview.field("preview"), preview.field("to")
 	s.run("ebb scan --prefix a/ --after-rewind %s; ebb scan --prefix b/ --after-rewind %[1]s", id).prints("a/1\tgood\nb/1\tgood\n")
-	knownbug.Shows(t, "older than", s.exits(4, "ebb scan --all --after-rewind %s", id).saying("older than the history kept"))
+	s.run("ebb scan --all --after-rewind %s", id).prints("a/1\tgood\nb/1\tgood\n")
+	s.run("ebb diff --all --after-rewind %s --json", id).has("key", "a/1")
+	s.exits(4, "ebb diff --all --from %s --after-rewind %s", to, id)
 }

@@ -17,7 +17,9 @@ func TestOperatorReplacesThreeTimekeepers(t *testing.T) {
 	before := s.run("ebb put k old; ebb now").stdout
 
 	// Three keepers, of which at most one holds the key and at most two the meta range. That is on the first five nodes.
-	holders := s.run("ebb ranges --json").field("voters")
+	// Amid a move, a learner is about to vote or still does.
+	ranges := s.run("ebb ranges --json")
+	holders := ranges.field("voters") + ranges.field("learners")
 	var victims []string
 	tookHolder := false
 	for _, line := range slices.Backward(strings.Split(strings.TrimSpace(s.run("ebb timekeepers").stdout), "\n")[2:]) {

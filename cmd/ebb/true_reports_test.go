@@ -73,7 +73,7 @@ func TestARepairThatLowersACounterIsRefused(t *testing.T) {
 	if strings.Contains(refused.stdout, "--not-counter counter/") || strings.Contains(refused.stdout, "--dependents cut") {
 		t.Errorf("it offers a way to lower the counter:\n%s", refused.stdout)
 	}
-	s.exits(2, "ebb rewind --all --only-tag bad --not-counter account/ --yes").says(`lowered in "counter/",`)
+	s.exits(2, "ebb rewind --all --only-tag bad --not-counter account/ --yes").says(`counters, in "counter/",`)
 	s.run("ebb rewind --all --only-tag bad --not-counter account/ --leave counter/ --yes")
 	s.run("ebb scan --all").prints("account/ada\t20\ncounter/invoice\t3\n")
 }
@@ -94,4 +94,12 @@ func TestWholeTransactionsThatAnUndoTakesForCutAreUnchecked(t *testing.T) {
 	s.run("ebb rewinds 3 --json").has("transactions_unchecked", cut)
 	s.run("! ebb rewinds 3 | grep 'It cut'")
 	s.run("ebb scan --all --keys-only").prints("a/1\na/2\nb/1\nb/2\n")
+}
+
+func TestTakingBackAnImportAsksAboutCounters(t *testing.T) {
+	t.Parallel()
+	s, _ := startCluster(t)
+	s.write("rows.csv", "key,value\nnumber,12\n")
+	takeBack := s.run("ebb put number 10 >&2; ebb import rows.csv --json").field("rewind")
+	s.exits(2, "ebb add number 3; %s --yes", takeBack).says("may be counters")
 }

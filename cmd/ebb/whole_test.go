@@ -32,7 +32,7 @@ func TestExpiredLeaveHalvesNoTransaction(t *testing.T) {
 	s.run("ebb retention 3s --yes")
 	s.awaitExpiry(after)
 	s.awaitCollection(replaced)
-	repair := "ebb rewind --prefix account/ --leave counter/ --to " + to
+	repair := "ebb rewind --prefix account/ --leave counter/ --no-counters --to " + to
 	s.eventually("(" + repair + " --only-tag worse --dry-run 2>&1 || true) | grep 'is gone'")
 	for _, how := range []string{"", "--no-preview", "--dependents undo"} {
 		s.exits(2, "%s --only-tag bad --yes %s", repair, how).says("leave every key that is not pinned")

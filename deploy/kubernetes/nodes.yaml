@@ -1,4 +1,4 @@
-# Three Ebb nodes, one in each zone. They wait for init.yaml, or for a restore.
+# Three Ebb nodes, one in each zone. They wait for once/init.yaml, or for a restore.
 # docs/containers.md has the secrets to make first, and says how far this file has been tested.
 
 # Gives each pod a name, and lists all their addresses under the name "ebb".
@@ -42,7 +42,7 @@ spec:
   replicas: 3
   # By default a pod starts only when the one before is ready, and none is ready until all three have started.
   podManagementPolicy: Parallel
-  # A node is ready before it has caught up, so a rolling update could stop the next too soon and stall their ranges.
+  # A rolling update goes by readiness alone, and would not wait for the cluster's other problems.
   # To apply a change, delete one pod at a time, each once `ebb status --check` passes.
   updateStrategy: {type: OnDelete}
   selector:
@@ -76,7 +76,7 @@ spec:
                 matchLabels: {app.kubernetes.io/name: ebb}
       containers:
         - name: ebb
-          image: ebb:0.4.0
+          image: ebb:0.5.0
           args:
             - node
             - --data=/var/lib/ebb/data
@@ -118,7 +118,8 @@ spec:
             timeoutSeconds: 5
             failureThreshold: 6
           readinessProbe:
-            httpGet: {path: /readyz, port: ebb}
+            # So the disruption budget lets a drain stop the next node only once this one has caught up.
+            httpGet: {path: "/readyz?caught-up", port: ebb}
             periodSeconds: 2
             timeoutSeconds: 2
           # The limit leaves room above --memory, which is not a hard bound. A CPU limit would pause the node.

@@ -27,8 +27,8 @@ func (a *app) planArgs(plan client.RewindPlan) []string {
 	if plan.Undo == 0 {
 		args = append(args, filterArgs(plan.Filter)...)
 	}
-	if plan.Filter.List != nil {
-		args = append(args, a.chosen.args(plan.Filter.List)...)
+	if plan.Filter.List != nil { // a file may have changed, and an expression would choose others in wider spans or a longer time
+		args = append(args, "--transaction-list", plan.Filter.List.String())
 	}
 	if plan.IgnoreAlwaysLeave {
 		args = append(args, "--ignore-always-leave")

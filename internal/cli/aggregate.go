@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"fmt"
 	"strings"
 
@@ -19,8 +20,9 @@ const (
 	overChanges = "key, before and after"
 )
 
-func addWhere(cmd *cobra.Command, where *string, items, variables string) {
+func addWhere(cmd *cobra.Command, where *string, skipUnjudged *bool, items, variables string) {
 	cmd.Flags().StringVar(where, "where", "", "only the "+items+" for which `EXPR` is true; it may use "+variables)
+	cmd.Flags().BoolVar(skipUnjudged, "skip-unjudged", false, "leave out what an expression cannot judge, such as a row that lacks a field, instead of failing")
 }
 
 // aggregateFlags filter and total a scan or a diff.
@@ -31,14 +33,13 @@ type aggregateFlags struct {
 
 // add is given the command's flags that shape a listing, which it must have already.
 func (f *aggregateFlags) add(cmd *cobra.Command, variables string, listingFlags ...string) {
-	addWhere(cmd, &f.Where, "keys", variables)
+	addWhere(cmd, &f.Where, &f.SkipUnjudged, "keys", variables)
 	flags := cmd.Flags()
 	flags.BoolVar(&f.count, "count", false, "print only how many keys there are")
 	flags.StringVar(&f.Sum, "sum", "", "print the exact sum of `EXPR`")
 	flags.StringVar(&f.Min, "min", "", "print the lowest number that `EXPR` gives")
 	flags.StringVar(&f.Max, "max", "", "print the highest number that `EXPR` gives")
 	flags.StringVar(&f.GroupBy, "group-by", "", "count and total apart for each value of `EXPR`")
-	flags.BoolVar(&f.SkipUnjudged, "skip-unjudged", false, "let --sum, --min and --max leave out the rows that are not JSON or lack a field")
 	for _, total := range []string{"sum", "min", "max", "group-by"} {
 		for _, listing := range listingFlags {
 			cmd.MarkFlagsMutuallyExclusive(total, listing)
@@ -63,8 +64,7 @@ func (a *app) aggregate(f *aggregateFlags, limit countFlag, why string, compute 
 	}
 	err = a.printTotals(f, totals)
 	a.notef("Counted as of %s%s", a.describe(totals.At), why)
-	a.noteUnjudged(totals.Unjudged, "row")
-	return err
+	return cmp.Or(err, a.checkUnjudged(totals.Unjudged, "row", f.SkipUnjudged))
 }
 
 func (a *app) printTotals(f *aggregateFlags, totals client.Totals) error {
@@ -91,8 +91,12 @@ func (a *app) printTotals(f *aggregateFlags, totals client.Totals) error {
 	return nil
 }
 
-func (a *app) noteUnjudged(u client.Unjudged, noun string) {
-	if u.Count > 0 {
+// checkUnjudged fails an answer that may be short, unless that is allowed.
+func (a *app) checkUnjudged(u client.Unjudged, noun string, allowed bool) error {
+	if u.Count > 0 && !allowed {
+		return usagef("%s\nThe answer may be short. Have --where exclude such %ss, or add --skip-unjudged to leave them out", u.Describe(noun), noun)
+	} else if u.Count > 0 {
 		a.notef("WARNING: %s. The answer leaves out what cannot be judged.", u.Describe(noun))
 	}
+	return nil
 }

@@ -11,11 +11,14 @@ import (
 	"github.com/ebbkv/ebb/internal/ui/result"
 )
 
-// alwaysLeaveFlags change the prefixes that every filtered rewind leaves.
+// onlyWithoutCounters opens a question about keys that nobody has said to be no counters.
+const onlyWithoutCounters = "Say yes only if none of these keys is a counter, which would issue its numbers twice: name those with --leave. "
+
+// alwaysLeaveFlags change the prefixes that every rewind leaves.
 type alwaysLeaveFlags struct{ leave, stop []string }
 
 func (f *alwaysLeaveFlags) add(cmd *cobra.Command) {
-	cmd.Flags().StringArrayVar(&f.leave, "always-leave", nil, "have every filtered rewind also leave the keys that start with `P`, such as counters (repeatable)")
+	cmd.Flags().StringArrayVar(&f.leave, "always-leave", nil, "have every rewind and restore leave the keys that start with `P`; name all counters so, and no repair asks about others (repeatable)")
 	cmd.Flags().StringArrayVar(&f.stop, "stop-leaving", nil, "take the prefix `P` off that list (repeatable)")
 }
 
@@ -31,7 +34,17 @@ func (a *app) changeAlwaysLeave(ctx context.Context, f alwaysLeaveFlags) (client
 	if err == nil {
 		a.done()
 	}
+	if policy.CountersNamed {
+		a.notef("Repairs now take every other key for no counter, so the list must have all of them.")
+	}
 	return policy, err
+}
+
+// noteIfCountersUnnamed tells of a list that was made before cluster version 5, or with the command of release 0.4.0.
+func (a *app) noteIfCountersUnnamed(policy client.Policy) {
+	if len(policy.AlwaysLeave) > 0 && !policy.CountersNamed {
+		a.notef("Repairs still ask which other keys are counters. If the list has them all, give --always-leave again once the cluster is at version 5.")
+	}
 }
 
 func alwaysLeft(policy client.Policy) []string { return result.Each(policy.AlwaysLeave, text.Value) }

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"fmt"
 	"sync/atomic"
 
 	"github.com/spf13/cobra"
@@ -13,41 +14,43 @@ import (
 
 // chosenFlags choose a rewind's transactions one by one.
 type chosenFlags struct {
-	files []string
-	where string
+	files        []string
+	stored       *client.TransactionList
+	where        string
+	skipUnjudged bool
+	// input describes the files, unless its flags are taken by a file of keys.
+	input      bulk.ReadOptions
+	inputTaken bool
 }
 
 func (f *chosenFlags) add(cmd *cobra.Command) {
 	cmd.Flags().StringArrayVar(&f.files, "transactions-from", nil, "only the transactions in this `file`: their ids, or the output of ebb transactions (repeatable)")
 	_ = cmd.MarkFlagFilename("transactions-from")
-	addWhere(cmd, &f.where, "transactions with a write", overChanges)
+	cmd.Flags().Func("transaction-list", "only the transactions in the `LIST` that the cluster has stored, as a printed command names it", func(name string) error {
+		f.stored = new(client.TransactionList)
+		return f.stored.UnmarshalText([]byte(name))
+	})
+	addWhere(cmd, &f.where, &f.skipUnjudged, "transactions with a write", overChanges)
+	cmd.MarkFlagsMutuallyExclusive("transaction-list", "transactions-from")
 	cmd.MarkFlagsMutuallyExclusive("only-transaction", "transactions-from")
 }
 
-func (f *chosenFlags) given() bool { return len(f.files) > 0 || f.where != "" }
-
-// args returns the flags that give a filter's list again. A saved preview keeps its expression, but the name of no file.
-func (f *chosenFlags) args(list *client.TransactionList) (args []string) {
-	switch {
-	case f.given():
-	case list.Where() != "":
-		return []string{"--where", list.Where()}
-	default:
-		return []string{"--transactions-from", "FILE"}
+// describe gives the files the flags that come with SPANS.
+func (f *chosenFlags) describe(s *spanFlags) {
+	if f.inputTaken = len(s.keysFrom) > 0; f.inputTaken {
+		return
 	}
-	for _, path := range f.files {
-		args = append(args, "--transactions-from", path)
+	if f.input = s.input; !s.cmd.Flags().Changed("key-column") {
+		f.input.KeyColumn = ""
 	}
-	if f.where != "" {
-		args = append(args, "--where", f.where)
-	}
-	return args
 }
 
-// choose narrows a plan that is otherwise complete.
-func (a *app) choose(ctx context.Context, plan *client.RewindPlan, f *chosenFlags) (err error) {
-	if a.chosen = *f; len(f.files) > 0 {
-		plan.Filter.List, err = a.readTransactions(f.files)
+func (f *chosenFlags) given() bool { return len(f.files) > 0 || f.stored != nil || f.where != "" }
+
+// choose narrows a plan that is otherwise complete. unseen says that nobody will see its preview before it commits.
+func (a *app) choose(ctx context.Context, plan *client.RewindPlan, f *chosenFlags, unseen bool) (err error) {
+	if plan.Filter.List = f.stored; len(f.files) > 0 {
+		plan.Filter.List, err = a.readTransactions(f)
 	}
 	if err != nil || f.where == "" {
 		return err
@@ -56,23 +59,29 @@ func (a *app) choose(ctx context.Context, plan *client.RewindPlan, f *chosenFlag
 	progress := a.showFound(&found)
 	narrowed, unjudged, err := a.client.Narrow(ctx, *plan, client.NarrowOptions{Where: f.where, Progress: func(n int) { found.Store(int64(n)) }})
 	progress.stop()
-	a.noteUnjudged(unjudged, "transaction")
+	if err := a.checkUnjudged(unjudged, "transaction", f.skipUnjudged || !unseen && err == nil); err != nil {
+		return fmt.Errorf("%w\nNo rewind was started", err)
+	}
 	if *plan = narrowed; err == nil {
 		a.notef("--where matches %s so far. Any that commit later will stay, and be reported.", text.Count(plan.Filter.List.Len(), "transaction"))
 	}
 	return err
 }
 
-func (a *app) readTransactions(paths []string) (*client.TransactionList, error) {
+func (a *app) readTransactions(chosen *chosenFlags) (*client.TransactionList, error) {
 	defer a.busy("Reading the transactions").stop()
 	var ids []client.TransactionID
-	for _, path := range paths {
+	for _, path := range chosen.files {
 		f, err := a.open(path)
 		if err != nil {
 			return nil, err
 		}
-		ids, err = bulk.AppendTransactionIDs(ids, f)
-		if _ = f.Close(); err != nil {
+		opts := chosen.input
+		opts.Note = func(note string) { a.notef("%s: %s", fileName(path), note) }
+		ids, err = bulk.AppendTransactionIDs(ids, f, opts)
+		if _ = f.Close(); err != nil && chosen.inputTaken {
+			return nil, usagef("%s, %w\nBeside --keys-from, the flags that describe a file apply only to the file of keys", fileName(path), err)
+		} else if err != nil {
 			return nil, usagef("%s, %w", fileName(path), err)
 		}
 	}

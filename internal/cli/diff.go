@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/spf13/cobra"
@@ -90,7 +91,7 @@ func (a *app) diff(ctx context.Context, f *diffFlags) error {
 	}
 	opts := client.DiffOptions{From: from, To: to, AfterRewind: f.AfterRewind, Where: f.Where, Limit: int(f.limit)}
 	if f.summary {
-		return a.diffSummary(ctx, spans, opts, f.after.why())
+		return a.diffSummary(ctx, spans, opts, f)
 	}
 	if f.wanted() {
 		return a.aggregate(&f.aggregateFlags, f.limit, f.after.why(), func() (client.Totals, error) { return a.client.AggregateDiff(ctx, spans, from, to, f.Aggregate) })
@@ -99,26 +100,26 @@ func (a *app) diff(ctx context.Context, f *diffFlags) error {
 	n, err := a.listChanges(changes.All(), changeStyle{})
 	if err == nil {
 		a.notef("%s between %s and %s%s", text.Count(n, "change"), a.describe(from), a.describe(changes.At()), f.after.why())
-		a.noteUnjudged(changes.Unjudged(), "row")
+		err = a.checkUnjudged(changes.Unjudged(), "row", f.SkipUnjudged)
 	}
 	return err
 }
 
-func (a *app) diffSummary(ctx context.Context, spans []client.Span, opts client.DiffOptions, why string) error {
+func (a *app) diffSummary(ctx context.Context, spans []client.Span, opts client.DiffOptions, f *diffFlags) error {
 	progress := a.busy("Comparing")
 	summary, err := a.client.SummarizeDiff(ctx, spans, opts)
 	progress.stop()
-	defer a.noteUnjudged(summary.Unjudged, "row")
 	if err != nil {
 		return err
 	}
+	short := a.checkUnjudged(summary.Unjudged, "row", f.SkipUnjudged)
 	if a.json {
-		return a.printJSON(result.DiffSummaryOf(opts.From, summary))
+		return cmp.Or(a.printJSON(result.DiffSummaryOf(opts.From, summary)), short)
 	}
-	a.printf("Changes in %s\n  from %s\n  to   %s%s", view.Spans(spans, len(spans)), a.describe(opts.From), a.describe(summary.At), why)
+	a.printf("Changes in %s\n  from %s\n  to   %s%s", view.Spans(spans, len(spans)), a.describe(opts.From), a.describe(summary.At), f.after.why())
 	if summary.Total.Keys() == 0 {
 		a.printf("\nNothing changed.")
 	}
 	a.printSummary(summary, changeStyle{})
-	return nil
+	return short
 }

@@ -110,6 +110,8 @@ func (a *app) report(err error) int {
 		a.notef("In your zone that is %s.", a.describe(cause.Earliest))
 	case fromCluster && cause.InGap:
 		a.notef("Choose a time before or after that. To see what may be lost: %s", a.command("ranges", "recoveries"))
+	case fromCluster && cause.RestoredTo > 0:
+		a.notef("Choose a time up to %s, or from %s. A copy made in between may have writes that were lost, so read it afresh.", a.describe(cause.RestoredTo), a.describe(cause.Earliest))
 	case fromCluster && cause.Earliest > 0:
 		a.notef("That edge moves on. An early time that is readable for a little longer is %s.",
 			a.describe(view.Readable(cause.Earliest, client.TimestampOf(a.clock()))))

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"iter"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -40,12 +41,32 @@ func (f *formatFlag) add(cmd *cobra.Command, usage string) {
 }
 
 type exportFlags struct {
-	spans  spanFlags
-	asOf   timeFlag
-	after  afterFlag
-	format formatFlag
-	output string
-	where  string
+	spans        spanFlags
+	asOf         timeFlag
+	after        afterFlag
+	format       formatFlag
+	output       string
+	where        string
+	skipUnjudged bool
+}
+
+// checkedRows ends a snapshot with the error of a last check, so that the export gets no seal.
+type checkedRows struct {
+	bulk.Snapshot
+	check func() error
+}
+
+func (r checkedRows) All() iter.Seq2[client.Row, error] {
+	return func(yield func(client.Row, error) bool) {
+		for row, err := range r.Snapshot.All() {
+			if !yield(row, err) || err != nil {
+				return
+			}
+		}
+		if err := r.check(); err != nil {
+			yield(client.Row{}, err)
+		}
+	}
 }
 
 func exportCommand(a *app) *cobra.Command {
@@ -65,7 +86,7 @@ so that import refuses a file that was cut off. CSV is safe to open in a spreads
 	f.spans.add(cmd)
 	f.asOf.add(cmd, "as-of", "export as of time `T` (default now)")
 	f.after.add(cmd, "as-of")
-	addWhere(cmd, &f.where, "keys", overValues)
+	addWhere(cmd, &f.where, &f.skipUnjudged, "keys", overValues)
 	f.format.add(cmd, "the format (default csv if --output ends in .csv, otherwise jsonl)")
 	cmd.Flags().StringVarP(&f.output, "output", "o", "-", "the `file` to write, which appears only once it is whole")
 	_ = cmd.MarkFlagFilename("output")
@@ -78,12 +99,16 @@ func (a *app) export(ctx context.Context, f *exportFlags) error {
 		return err
 	}
 	rows := a.client.Scan(ctx, s.spans, client.ScanOptions{At: s.at, AfterRewind: s.view, Where: f.where})
+	var snapshot bulk.Snapshot = rows
+	if !f.skipUnjudged && f.where != "" {
+		snapshot = checkedRows{rows, func() error { return a.checkUnjudged(rows.Unjudged(), "row", false) }}
+	}
 	var count atomic.Int64
 	write := func(w io.Writer) error {
 		if !isTerminal(w) {
 			defer a.startProgress(func(elapsed time.Duration) string { return "Exported " + showRate(count.Load(), elapsed) }).stop()
 		}
-		return bulk.Export(w, cmp.Or(bulk.Format(f.format), bulk.FormatOf(f.output)), rows, &count)
+		return bulk.Export(w, cmp.Or(bulk.Format(f.format), bulk.FormatOf(f.output)), snapshot, &count)
 	}
 	start := time.Now()
 	target := followLinks(f.output)
@@ -98,11 +123,10 @@ func (a *app) export(ctx context.Context, f *exportFlags) error {
 		return fmt.Errorf("the export failed after %s: %w", text.Count(count.Load(), "row"), err)
 	}
 	a.notef("Exported %s in %s, as of %s%s", text.Count(count.Load(), "row"), when.Rough(time.Since(start)), a.describe(rows.At()), s.why)
-	a.noteUnjudged(rows.Unjudged(), "row")
 	if a.json && !toStdout {
-		return a.printJSON(object{"count": count.Load(), "at": rows.At()})
+		err = a.printJSON(object{"count": count.Load(), "at": rows.At(), "unjudged": rows.Unjudged().Count})
 	}
-	return nil
+	return cmp.Or(err, a.checkUnjudged(rows.Unjudged(), "row", f.skipUnjudged))
 }
 
 func showRate(rows int64, elapsed time.Duration) string {

@@ -118,7 +118,7 @@ func (a *app) feed(ctx context.Context, f *feedFlags) error {
 	return endOfFeed(ctx, opts, err)
 }
 
-// consumeFeed saves a cursor only once the events before it have left the process, so a crash repeats events and loses none.
+// consumeFeed saves a cursor only once the events before it are in a file or have been read, so a crash repeats events and loses none.
 func (a *app) consumeFeed(ctx context.Context, f *feedFlags) error {
 	opts, err := a.feedOptions(ctx, f)
 	if err != nil {
@@ -134,6 +134,9 @@ func (a *app) consumeFeed(ctx context.Context, f *feedFlags) error {
 	}
 	save := func(cursor client.FeedCursor) error {
 		if err := a.deliver(); err != nil {
+			return err
+		}
+		if err := a.awaitReader(ctx); err != nil {
 			return err
 		}
 		return consumer.Save(context.WithoutCancel(ctx), cursor)

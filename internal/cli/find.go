@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"sync/atomic"
 	"time"
@@ -14,11 +15,12 @@ import (
 func init() { register(groupRecover, transactionsCommand) }
 
 type transactionsFlags struct {
-	spans    spanFlags
-	filter   filterFlags
-	from, to timeFlag
-	where    string
-	limit    countFlag
+	spans        spanFlags
+	filter       filterFlags
+	from, to     timeFlag
+	where        string
+	skipUnjudged bool
+	limit        countFlag
 }
 
 func transactionsCommand(a *app) *cobra.Command {
@@ -41,7 +43,7 @@ Each has all its writes in the spans, and says how many it made elsewhere. The f
 	f.filter.until.add(cmd, "until", "only the transactions up to time `T`, with their fates as of now")
 	f.from.add(cmd, "from", "only the transactions after time `T` (default the earliest readable time)")
 	f.to.add(cmd, "to", "list as of time `T` (default now)")
-	addWhere(cmd, &f.where, "transactions with a write", overChanges)
+	addWhere(cmd, &f.where, &f.skipUnjudged, "transactions with a write", overChanges)
 	cmd.Flags().Var(&f.limit, "limit", "stop after this many transactions")
 	return cmd
 }
@@ -70,8 +72,7 @@ func (a *app) transactions(ctx context.Context, f *transactionsFlags) error {
 			}
 		}
 	})
-	a.noteUnjudged(listing.Unjudged(), "transaction")
-	return err
+	return cmp.Or(err, a.checkUnjudged(listing.Unjudged(), "transaction", f.skipUnjudged))
 }
 
 func (a *app) showFound(n *atomic.Int64) *progress {

@@ -129,6 +129,7 @@ type importer struct {
 }
 
 func (m *importer) check(ctx context.Context) (err error) {
+	m.refuseErased(ctx)
 	var rows atomic.Int64
 	progress := m.startProgress(func(elapsed time.Duration) string { return "Checked " + showRate(rows.Load(), elapsed) })
 	defer progress.stop()
@@ -144,13 +145,28 @@ func (m *importer) check(ctx context.Context) (err error) {
 		m.contents, err = bulk.Check(ctx, m.files, m.read, m.none, &rows)
 		return err
 	}
-	for _, err := range bulk.Read(m.pipe, m.read) {
-		if err = cmp.Or(err, ctx.Err()); err != nil {
+	for row, err := range bulk.Read(m.pipe, m.read) {
+		if err = cmp.Or(err, m.none.Admit(row), ctx.Err()); err != nil {
 			return fmt.Errorf("%s: %w", m.pipeName, err)
 		}
 		m.contents.Rows = rows.Add(1)
 	}
 	return nil
+}
+
+// refuseErased has the check refuse the rows of erased keys. A dry run needs no cluster, nor an import the meta range, so it may have to do without.
+func (m *importer) refuseErased(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, m.timeout/4)
+	defer cancel()
+	erasures, err := m.client.Erasures(ctx)
+	if err != nil {
+		m.notef("The rows are not checked for erased keys: %v", err)
+	}
+	var erased []client.Span
+	for _, e := range erasures {
+		erased = append(erased, e.Spans...)
+	}
+	m.none.Refuse(erased)
 }
 
 // prepare readies the cluster for the files, and begins the record of what has been written of them.

@@ -21,6 +21,7 @@ func initCommand(a *app) *cobra.Command {
 	var backup string
 	var at timeFlag
 	var ifNeeded bool
+	var size uint32
 	cmd := &cobra.Command{
 		Use:   "init",
 		Short: "Start a new cluster on empty nodes, once",
@@ -28,8 +29,10 @@ func initCommand(a *app) *cobra.Command {
 Ranges split by themselves as they grow. Split keys only spread a large first load from the start.
 
 A host name counts for all its addresses, and every node must answer. If one belongs to a cluster already,
-nothing is changed, so it is safe to run this again. That counts as a failure, so that a script does not go on
-to load its first data again. With --if-needed it is a success, which suits a job that runs at every deploy.
+nothing is changed. That counts as a failure, so that a script does not go on to load its first data again.
+
+A job that may run again needs --if-needed, which makes that a success. Such a job could meet only nodes whose disks
+have been replaced, while the others are off. So it starts a cluster only if it finds as many nodes as --nodes says.
 
 A cluster of one node waits for ebb nodes trust whenever it restarts, unless it is marked with --single-node.
 
@@ -38,6 +41,7 @@ number of nodes. That goes on if the command is interrupted, and the same comman
 		Example: `  ebb init --endpoints 10.0.0.1:7100,10.0.0.2:7100,10.0.0.3:7100
   ebb init --split account/ --split invoice/ --retention 48h
   ebb init --single-node
+  ebb init --if-needed --nodes 3
   ebb init --restore s3://backups/billing --at 14:00`,
 		Args: arguments(0, 0),
 		PreRun: func(cmd *cobra.Command, _ []string) {
@@ -51,6 +55,12 @@ number of nodes. That goes on if the command is interrupted, and the same comman
 				return err
 			}
 			opts := client.InitOptions{SplitKeys: keys, Settings: f.settings()}
+			if ifNeeded && f.singleNode {
+				size = max(size, 1)
+			}
+			if ifNeeded || size > 0 {
+				opts.Nodes = &size
+			}
 			if backup != "" && ifNeeded {
 				return usagef("--if-needed does not go with --restore, since it would succeed with nothing restored")
 			} else if backup != "" {
@@ -90,12 +100,16 @@ number of nodes. That goes on if the command is interrupted, and the same comman
 	cmd.Flags().StringVar(&backup, "restore", "", "start with the data of the backups at `URL`")
 	at.add(cmd, "at", "with --restore, the moment `T` to restore (default the latest)")
 	cmd.Flags().BoolVar(&ifNeeded, "if-needed", false, "succeed, and change nothing, if the nodes have a cluster already")
+	cmd.Flags().Uint32Var(&size, "nodes", 0, "start a cluster only on exactly `N` nodes; --if-needed starts none without it")
 	return cmd
 }
 
 // confirmInitialized follows a refused Init. Runs that have clashed and left no cluster are refused alike, so the cluster must answer.
 func (a *app) confirmInitialized(ctx context.Context, refusal error) error {
 	nodes, err := a.client.Nodes(ctx)
+	if err == nil {
+		err = a.awaitFirstRecords(ctx)
+	}
 	if err != nil {
 		a.notef("%v", refusal)
 		return err
@@ -106,6 +120,17 @@ func (a *app) confirmInitialized(ctx context.Context, refusal error) error {
 	}
 	a.printf("The cluster is already initialized, with %s. Its settings and ranges were left as they are.", text.Count(len(nodes), "node"))
 	return nil
+}
+
+// awaitFirstRecords waits for the last step of a start or a restore, which another run may be about to take. Its founders answer before that.
+func (a *app) awaitFirstRecords(ctx context.Context) error {
+	for began := time.Now(); ; time.Sleep(100 * time.Millisecond) {
+		if policy, err := a.client.Policy(ctx); err != nil || policy.Horizon != 0 {
+			return err
+		} else if time.Since(began) > a.timeout/2 {
+			return errors.New("an earlier `ebb init` began this cluster and has not finished, so it takes no writes; repeat that command, with any --restore that it had")
+		}
+	}
 }
 
 func (a *app) explainOneNode(marked bool) {

@@ -104,7 +104,11 @@ func (a *app) confirmRestore(ctx context.Context, plan client.RestorePlan, yes b
 	case !isTerminal(a.stdin):
 		return shown, usagef("there is no terminal to ask on: add --yes to go ahead")
 	}
-	return shown, a.confirm(ctx, "Whatever has been written to these keys since that moment is overwritten. Restore them?")
+	question := "Whatever has been written to these keys since that moment is overwritten. Restore them?"
+	if view.MayHoldCounters(ctx, a.client, plan.Spans, shown.Left) {
+		question = onlyWithoutCounters + question
+	}
+	return shown, a.confirm(ctx, question)
 }
 
 func (a *app) previewRestore(ctx context.Context, plan client.RestorePlan) (client.RestoredSpans, error) {
@@ -174,17 +178,24 @@ func (a *app) restoreSpans(ctx context.Context, plan client.RestorePlan, parts i
 		set(fmt.Sprintf("Restoring: %s of about %s, %s changed", text.Number(r.Parts), text.Count(max(parts, r.Parts), "part"), text.Count(r.Keys(), "key")))
 	}
 	r, err := a.client.RestoreSpans(ctx, plan)
-	if progress.stop(); errors.Is(err, client.ErrUnknownOutcome) {
+	switch progress.stop(); {
+	case errors.Is(err, client.ErrUnknownOutcome) && errors.Is(err, client.ErrNotResumable):
+		return fmt.Errorf("%w\nTo take back the rest instead: %s", err, a.takeBackRestore(plan, r))
+	case errors.Is(err, client.ErrUnknownOutcome):
 		return fmt.Errorf("%w\nTo finish it, run the same command with --resume %s\nTo take back what it has done: %s", err, r.ID, a.takeBackRestore(plan, r))
-	} else if err != nil {
+	case err != nil:
 		return adviseOnParts(err)
 	}
 	if a.done(); a.json {
 		return a.printJSON(restoredObject(r, object{"id": r.ID, "tag": r.Tag(), "at": r.At}))
 	}
-	a.printf("Restore %s changed %s.\nIt is complete as of %s.", r.ID, describeRestored(r), a.describe(r.At))
+	if a.printf("Restore %s changed %s.", r.ID, describeRestored(r)); r.Parts > 1 {
+		a.printf("Its last part is as of %s. A key that was written after its own part keeps that write.", a.describe(r.At))
+	} else {
+		a.printf("It is complete as of %s.", a.describe(r.At))
+	}
 	if a.printUntouched(r); r.Keys() > 0 {
-		a.printf("To take it back: %s", a.takeBackRestore(plan, r))
+		a.printf("To take it back, except in keys that are overwritten meanwhile: %s", a.takeBackRestore(plan, r))
 	}
 	return nil
 }

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"context"
 	"testing"
 
 	"github.com/ebbkv/ebb/client"
@@ -25,5 +26,20 @@ func TestAWaitDoesNotGoByACutOffNodesStatus(t *testing.T) {
 		if _, known := nodeIn(c.status, 5); known != c.known {
 			t.Errorf("%s: its word counts: %t", name, known)
 		}
+	}
+}
+
+func TestTrustAllFindsANodeThatHasYetToReport(t *testing.T) {
+	node := func(id uint32, live bool) client.NodeStatus {
+		return client.NodeStatus{Node: client.Node{ID: id, State: client.Active}, Live: live}
+	}
+	up, err := askRunning(t.Context(), []client.NodeStatus{node(1, true), node(2, false), node(3, false)}, func(_ context.Context, id uint32) (client.NodeStatus, error) {
+		if id == 3 {
+			return client.NodeStatus{}, client.ErrUnavailable
+		}
+		return node(id, true), nil
+	})
+	if err != nil || len(up) != 2 || up[1].ID != 2 {
+		t.Errorf("the running nodes are %+v, %v", up, err)
 	}
 }

@@ -81,6 +81,9 @@ func (a *app) listDoubts(find func() (client.Doubts, error)) error {
 		err = a.listTransactions(view.Doubted(doubts, 0))
 		a.notef("%s", strings.Join(doubts.Unseen(), "\n"))
 	}
+	if err == nil && a.json && doubts.Short() {
+		return a.printJSON(object{"unseen": doubts.Unseen()})
+	}
 	return err
 }
 
@@ -130,6 +133,9 @@ func (a *app) approve(ctx context.Context, p *client.Preview, yes bool) (bool, e
 	question := "Rewind " + view.Extent(p)
 	if n := p.Account.Discarded; n > 0 {
 		question += ", and discard " + text.Count(n, "other transaction")
+	}
+	if view.AsksAboutCounters(ctx, a.client, p) {
+		question = onlyWithoutCounters + question
 	}
 	err := out.confirm(ctx, question+"?")
 	return err == nil, err

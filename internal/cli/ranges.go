@@ -38,7 +38,7 @@ func rangesCommand(a *app) *cobra.Command {
 		}),
 	}
 	selected.add(cmd)
-	cmd.AddCommand(recoverCommand(a), recoveriesCommand(a))
+	cmd.AddCommand(recoverCommand(a), recoveriesCommand(a), confirmRecoveryCommand(a))
 	return cmd
 }
 

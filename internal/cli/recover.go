@@ -70,7 +70,7 @@ func (a *app) recoverRanges(ctx context.Context, opts client.RecoverOptions, yes
 	}
 	warning := "this cannot be undone, and gives up the writes that only the lost nodes had"
 	if len(r.Lost) > 0 {
-		warning += "; clients may get stale answers unless " + haveStopped(r.Lost) + ", and no lost node ever starts again with its data"
+		warning += "; clients may get stale answers unless " + haveStopped(r.Lost)
 	}
 	if err := a.takeWord(ctx, yes, warning, "Recover?"); err != nil {
 		return err
@@ -154,17 +154,21 @@ func (a *app) printRecovery(r client.Recovery) error {
 		a.printf("It would free the locks of %s in other ranges.", text.Count(r.Stranded, "transaction"))
 	}
 	if r.Meta != nil {
-		a.printf("The meta range lacks any later change that only the lost nodes had heard of, so a revoked right or token may work again. " +
-			"Afterwards, check `ebb users`, `ebb settings`, `ebb pin`, `ebb freeze` and `ebb erasures`.")
+		a.printf("The meta range lacks any later change that only the lost nodes had heard of. " +
+			"Afterwards, check `ebb users`, `ebb settings`, `ebb pin`, `ebb freeze`, `ebb feeds` and `ebb erasures`.")
+		a.printf("Erasures, and the expiry of backups, then wait until you have named the URLs of all backups: %s", a.command("ranges", "confirm", "backups")+" [URL...]")
+	}
+	if r.SuspendedUsers {
+		a.printf("The nodes that remain may have missed a revocation, so only root's token works until you have checked the users: %s", a.command("ranges", "confirm", "users"))
 	}
 	for _, id := range r.MissedRewinds {
 		a.printf("Rewind %d committed after that time, so those keys may lack it. Check them, and repeat it there if need be.", id)
 	}
 	for _, id := range r.FoundRewinds {
-		a.printf("Rewind %d had committed, though the meta range had lost that. It now reaches every range. If it had a filter, check its keys.", id)
+		a.printf("Rewind %d had committed, though the meta range had lost that. It now reaches every range.", id)
 	}
 	for _, id := range r.CancelledRewinds {
-		a.printf("Rewind %d had changed no key yet, and was cancelled. Start it again if you still want it.", id)
+		a.printf("Rewind %d is in no range that remains, and was cancelled. Start it again if you still want it.", id)
 	}
 	return nil
 }
@@ -187,7 +191,7 @@ func recoveryJSON(r client.Recovery) object {
 	return object{
 		"id": r.ID, "at": r.At, "user": r.User, "lost": append([]uint32{}, r.Lost...), "finished": r.Finished, "ranges": ranges, "meta": meta, "stranded": r.Stranded,
 		"missed_rewinds": append([]uint64{}, r.MissedRewinds...), "found_rewinds": append([]uint64{}, r.FoundRewinds...),
-		"cancelled_rewinds": append([]uint64{}, r.CancelledRewinds...),
+		"cancelled_rewinds": append([]uint64{}, r.CancelledRewinds...), "suspended_users": r.SuspendedUsers,
 	}
 }
 

@@ -136,6 +136,9 @@ func (a *app) configure(ctx context.Context, changes client.Settings, leave alwa
 		return err
 	}
 	a.noteIfStale(policy)
+	if showAll {
+		a.noteIfCountersUnnamed(policy)
+	}
 	cluster, err := a.client.ClusterID(ctx)
 	if err != nil {
 		return err

@@ -46,8 +46,9 @@ the chosen one wrote. --dependents says what happens then:
   cut    Each key is decided by itself, which can leave part of a transaction.
 
 Name counters and outboxes with --leave, or they tie every transaction to the next. A counter that is
-lowered issues its numbers twice, so a filtered rewind that would lower numbers which move like counters is
-refused until you leave them, or name them with --not-counter.
+set back issues its numbers twice, and any key that several transactions have written may be one. So a filtered
+rewind of such a key is refused until you leave it, or say with --not-counter or --no-counters that it is none.
+Once ebb settings --always-leave names the counters, every rewind leaves those and none asks.
 
 --dry-run gives the preview an id. With --after-rewind ID, get, scan, export and diff show the data as it
 would be. --apply ID commits that plan, and reports the transactions that have changed sides since.
@@ -85,7 +86,8 @@ would be. --apply ID commits that plan, and reports the transactions that have c
 			return usagef("--until is %s, which is not after --to, %s", a.describe(until), a.describe(plan.To))
 		}
 		a.noteSince(ctx, plan.To)
-		if err := a.choose(ctx, &plan, &what.chosen); err != nil {
+		what.chosen.describe(&what.spans)
+		if err := a.choose(ctx, &plan, &what.chosen, how.yes && !how.dryRun); err != nil {
 			return err
 		}
 		return a.rewind(ctx, plan, how)

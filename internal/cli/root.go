@@ -52,7 +52,6 @@ type app struct {
 
 	changed   bool // see done
 	usedStdin bool
-	chosen    chosenFlags // of a rewind, for the commands that it suggests
 }
 
 type registration struct {

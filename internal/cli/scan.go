@@ -91,7 +91,7 @@ func (a *app) scan(ctx context.Context, f *scanFlags) error {
 	n, err := list(a, rows.All(), bulk.RowSize, appendRow)
 	if err == nil {
 		a.notef("%s as of %s%s", text.Count(n, "key"), a.describe(rows.At()), s.why)
-		a.noteUnjudged(rows.Unjudged(), "row")
+		err = a.checkUnjudged(rows.Unjudged(), "row", f.SkipUnjudged)
 	}
 	return err
 }

@@ -5,14 +5,19 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/ebbkv/ebb/client"
 	"github.com/ebbkv/ebb/internal/base/sched"
 	"github.com/ebbkv/ebb/internal/base/text"
 )
 
-// trustWidth is how many nodes are asked at once.
-const trustWidth = 32
+const (
+	// trustWidth is how many nodes are asked at once.
+	trustWidth = 32
+	// downPatience is how long a node that is listed as down has to show that it is not.
+	downPatience = 3 * time.Second
+)
 
 // trustAll trusts every node that waits for nodes that are down, on one confirmation.
 func (a *app) trustAll(ctx context.Context, yes bool) error {
@@ -48,16 +53,30 @@ func (a *app) trustAll(ctx context.Context, yes bool) error {
 	return err
 }
 
-// findWaiting asks each running node, since a status may be seconds old. It returns those that cannot reach others, and those others.
+// askRunning returns each running node's own status, since the cluster's may be seconds old.
+// It also asks those that are listed as down, as any is that has yet to report to a new leader of the meta range.
+func askRunning(ctx context.Context, listed []client.NodeStatus, ask func(context.Context, uint32) (client.NodeStatus, error)) ([]client.NodeStatus, error) {
+	own, failures := make([]client.NodeStatus, len(listed)), make([]error, len(listed))
+	sched.Parallel(sched.Real, len(listed), trustWidth, func(i int) {
+		if n := listed[i]; n.Live {
+			own[i], failures[i] = ask(ctx, n.ID)
+		} else if n.State != client.Lost && n.State != client.Removed {
+			ctx, cancel := context.WithTimeout(ctx, downPatience)
+			defer cancel()
+			own[i], _ = ask(ctx, n.ID) // then it is down
+		}
+	})
+	return slices.DeleteFunc(own, func(n client.NodeStatus) bool { return !n.Live }), errors.Join(failures...)
+}
+
+// findWaiting returns the running nodes that cannot reach others, and those others.
 func (a *app) findWaiting(ctx context.Context) (waiting []client.NodeStatus, stopped []uint32, err error) {
 	status, err := a.client.Status(ctx)
 	if err != nil {
 		return nil, nil, err
 	}
-	up := slices.DeleteFunc(status.Nodes, func(n client.NodeStatus) bool { return !n.Live })
-	failures := make([]error, len(up))
-	sched.Parallel(sched.Real, len(up), trustWidth, func(i int) { up[i], failures[i] = a.client.NodeStatus(ctx, up[i].ID) })
-	if err := errors.Join(failures...); err != nil {
+	up, err := askRunning(ctx, status.Nodes, a.client.NodeStatus)
+	if err != nil {
 		return nil, nil, err
 	}
 	for _, n := range up {

@@ -46,6 +46,7 @@ type conn struct {
 	chunksIn, chunksOut atomic.Uint64
 	// backlog is the bytes that are queued, whole or in chunks, and unsent is those that need no credit.
 	backlog, unsent atomic.Int64
+	ponged          atomic.Pointer[func()] // see pingThen
 
 	// These are set once, by start.
 	socket atomic.Pointer[socket.Conn]
@@ -63,6 +64,7 @@ type conn struct {
 	mu           sync.Mutex
 	queue        []frame
 	out          outflow
+	spacing      spacing
 	paused, dead bool
 }
 
@@ -87,7 +89,7 @@ func (f frame) weight() int64 {
 }
 
 func newConn(e end) *conn {
-	c := &conn{end: e}
+	c := &conn{end: e, spacing: spacing{path: new(path)}}
 	c.ctx, c.cancel = context.WithCancelCause(context.Background())
 	c.take = c.takeFrame
 	return c
@@ -139,6 +141,12 @@ func (c *conn) send(k kind, body message, size int) {
 	c.mu.Unlock()
 }
 
+// pingThen has the next pong call ponged, which must not block.
+func (c *conn) pingThen(ponged func()) {
+	c.ponged.Store(&ponged)
+	c.signal(kindPing, 0)
+}
+
 // signal sends a frame that has no body, or only a transfer's id.
 func (c *conn) signal(k kind, id uint64) {
 	t := &pb.Transfer{Id: id}
@@ -151,6 +159,7 @@ func (c *conn) push(f frame) {
 	if !c.dead {
 		c.queue = append(c.queue, f)
 		c.count(f.weight())
+		c.spacing.urgent = c.spacing.urgent || f.kind != kindMessage
 	}
 }
 
@@ -168,7 +177,7 @@ func (c *conn) sendRequest(req *pb.Request, size int, id uint64) {
 		return
 	}
 	if n := len(c.queue); n == 0 || c.queue[n-1].encoded == nil || c.queue[n-1].size+room > maxFrame {
-		c.push(frame{encoded: Buffers.Get(0)})
+		c.push(frame{kind: kindMessage, encoded: Buffers.Get(0)})
 	}
 	f := &c.queue[len(c.queue)-1]
 	f.encoded = Buffers.reserve(f.encoded, f.size+room)
@@ -201,7 +210,9 @@ func (c *conn) Output(buf []byte) []byte {
 func (c *conn) refill() bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.queueChunks()
+	if c.queueChunks(); len(c.queue) > 0 && c.spaceWrite() {
+		return false
+	}
 	c.sending, c.queue, c.next = c.queue, c.sending[:0], 0
 	if c.paused && c.unsent.Load() < maxUnsent {
 		c.paused = false
@@ -264,6 +275,9 @@ func (c *conn) takeFrame(k kind, body []byte) error {
 		c.signal(kindPong, 0)
 		return nil
 	case kindPong:
+		if ponged := c.ponged.Swap(nil); ponged != nil {
+			(*ponged)()
+		}
 		return nil
 	case kindChunk:
 		return c.takeChunk(body)
@@ -318,6 +332,11 @@ func (c *conn) discard(err error) {
 func (c *conn) drop() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	c.dropQueued()
+}
+
+// dropQueued is drop for a caller that holds mu.
+func (c *conn) dropQueued() {
 	c.queue, c.out = nil, outflow{}
 	c.unsent.Store(0)
 	c.hold(-c.backlog.Load())

@@ -14,13 +14,6 @@ import (
 	"github.com/ebbkv/ebb/internal/transport/socket"
 )
 
-const (
-	// The kernel repeats a lost SYN only after a second, then two, then four. Starting afresh
-	// this often finds a healed network sooner.
-	synEvery       = 300 * time.Millisecond
-	connectTimeout = 3 * time.Second
-)
-
 var errClosed = errors.New("the client is closed")
 
 // dialled is a connection that has not been greeted.
@@ -29,12 +22,23 @@ type dialled struct {
 	secure *Secure // nil in plain text
 }
 
-// connect dials an address. Once the node has welcomed it, it tells welcomed how long that took, and starts c.
-// If it returns a refusal, it has discarded c.
-func (p *Pool) connect(c *conn, address string, greeting *pb.Greeting, welcomed func(*pb.Welcome, time.Duration)) *pb.Error {
-	ctx, cancel := withPatience(p.ctx, p.connectPatience())
-	defer cancel()
-	err := p.open(ctx, c, address, greeting, welcomed)
+// reset closes the connection with a single packet.
+func (d dialled) reset() {
+	_ = d.SetLinger(0)
+	_ = d.Close()
+}
+
+// dialSteps are called as a connection comes up.
+type dialSteps struct {
+	// accepted, if set, comes before any byte is sent, and may wait.
+	accepted func(socket.Descriptor)
+	// welcomed is told how long the greeting took, and how long the network takes for a round trip.
+	welcomed func(_ *pb.Welcome, setup, roundTrip time.Duration)
+}
+
+// connect dials an address, and starts c once the node has welcomed it. If it returns a refusal, it has discarded c.
+func (p *Pool) connect(ctx context.Context, c *conn, address string, greeting *pb.Greeting, steps dialSteps) *pb.Error {
+	err := p.open(ctx, c, address, greeting, steps)
 	if err == nil {
 		stop := context.AfterFunc(p.ctx, func() { c.close(errClosed) })
 		context.AfterFunc(c.ctx, func() { stop() })
@@ -47,10 +51,38 @@ func (p *Pool) connect(c *conn, address string, greeting *pb.Greeting, welcomed 
 	return p.refusal(address, err)
 }
 
-func (p *Pool) open(ctx context.Context, c *conn, address string, greeting *pb.Greeting, welcomed func(*pb.Welcome, time.Duration)) error {
-	d, err := p.dial(ctx, address)
+func (p *Pool) open(ctx context.Context, c *conn, address string, greeting *pb.Greeting, steps dialSteps) (err error) {
+	if !p.config.Node {
+		leave, err := clientDials.enter(ctx, address)
+		if err != nil {
+			return err
+		}
+		defer leave()
+	}
+	gap := p.synGap(greeting.Role)
+	d, err := p.dialInTurn(ctx, address, gap)
 	if err != nil {
 		return err
+	}
+	if steps.accepted != nil {
+		if steps.accepted(socket.Of(d.TCPConn)); ctx.Err() != nil {
+			d.reset()
+			return ctx.Err()
+		}
+	}
+	// A handshake takes a few round trips. One that is given up for being slow is only paid for again, by every caller.
+	roundTrip, _ := socket.RoundTrips(socket.Of(d.TCPConn))
+	ctx, cancel := withPatience(ctx, min(10*gap, longestConnect)+3*roundTrip)
+	defer func() {
+		if err != nil {
+			err = cmp.Or(context.Cause(ctx), err)
+		}
+		cancel()
+	}()
+	if p.config.TLS != nil {
+		if d, err = p.dialTLS(ctx, d, address, gap+2*roundTrip); err != nil {
+			return err
+		}
 	}
 	greeting.Cluster = cmp.Or(greeting.Cluster, p.cluster.Load())
 	var stream io.ReadWriter = d.TCPConn
@@ -64,7 +96,8 @@ func (p *Pool) open(ctx context.Context, c *conn, address string, greeting *pb.G
 		_ = d.Close()
 		return cmp.Or(err, ctx.Err())
 	}
-	welcomed(welcome, now()-began)
+	c.spacing.path = p.pathTo(address) // nothing uses it before the start
+	steps.welcomed(welcome, now()-began, roundTrip)
 	c.start(d.TCPConn, d.secure, socket.Options{Poller: p.config.Poller, Urgent: true})
 	return nil
 }
@@ -88,13 +121,9 @@ func (p *Pool) refusal(address string, err error) *pb.Error {
 	return pb.Errorf(pb.Code_UNREACHABLE, "cannot reach %s: %v", address, err)
 }
 
-// dial makes a connection, with TLS if the pool has it.
-func (p *Pool) dial(ctx context.Context, address string) (dialled, error) {
-	d, err := p.dialTCP(ctx, address)
-	if err != nil || p.config.TLS == nil {
-		return d, err
-	}
-	attempts, patience := 1, synEvery
+// dialTLS secures a connection. If that takes longer than patience, a node also tries another in lockstep.
+func (p *Pool) dialTLS(ctx context.Context, d dialled, address string, patience time.Duration) (dialled, error) {
+	attempts, gap := 1, patience
 	if p.config.Node {
 		attempts++
 	}
@@ -105,7 +134,7 @@ func (p *Pool) dial(ctx context.Context, address string) (dialled, error) {
 		if attempt == 0 {
 			return p.secure(ctx, d, false)
 		}
-		d, err := p.dialTCP(ctx, address)
+		d, err := p.dialTCP(ctx, address, gap)
 		if err == nil {
 			_, _ = io.WriteString(d, LockstepPreface) // the handshake reports a broken connection
 			d, err = p.secure(ctx, d, true)
@@ -123,19 +152,32 @@ func (p *Pool) dial(ctx context.Context, address string) (dialled, error) {
 	return secure, err
 }
 
-func (p *Pool) dialTCP(ctx context.Context, address string) (dialled, error) {
+// dialTCP begins a fresh attempt after each gap.
+func (p *Pool) dialTCP(ctx context.Context, address string, gap time.Duration) (dialled, error) {
 	dialer := net.Dialer{KeepAlive: -1, Control: p.segmentControl(address)}
 	if p.config.Source != nil {
 		dialer.LocalAddr = &net.TCPAddr{IP: p.config.Source}
 	}
-	attempts := math.MaxInt
-	if p.isOneOfMany() {
-		attempts = 1
-	}
-	d, _, err := firstOf(ctx, attempts, synEvery, func(ctx context.Context, _ int) (dialled, error) {
+	ctx, cancel := withPatience(ctx, connectPatience())
+	defer cancel()
+	d, _, err := firstOf(ctx, math.MaxInt, gap, func(all context.Context, attempt int) (dialled, error) {
+		ctx := all
+		if attempt == 1 {
+			p.unanswered.Add(1)
+			defer p.unanswered.Add(-1)
+		}
+		if attempt > 0 {
+			fresh, cancel := withPatience(all, freshAttemptLife)
+			defer cancel()
+			ctx = fresh
+		}
 		conn, err := dialer.DialContext(ctx, "tcp", address)
 		if _, mismatch := errors.AsType[*net.AddrError](err); mismatch { // one end is IPv4 and the other IPv6, so the kernel picks the source
 			conn, err = (&net.Dialer{KeepAlive: -1, Control: dialer.Control}).DialContext(ctx, "tcp", address)
+		}
+		if err != nil && ctx.Err() != nil {
+			<-all.Done() // the others go on
+			err = errSilent
 		}
 		tcp, _ := conn.(*net.TCPConn)
 		return dialled{TCPConn: tcp}, err

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"context"
 	"runtime"
 	"sync"
 	"time"
@@ -35,4 +36,51 @@ func (t dialLimiter) enter(closed <-chan struct{}, hold time.Duration) (leave fu
 	leave = sync.OnceFunc(func() { <-t })
 	time.AfterFunc(hold, leave)
 	return leave
+}
+
+// addressWidth is how many connections all the clients of a process make to one address at once. If thousands began together,
+// each would hold a stranger's seat while it waited for this process, until the node evicted it, and none would finish.
+const addressWidth = 64
+
+var clientDials addressLimiter
+
+// addressLimiter admits addressWidth attempts for each address, so a silent one holds up no other.
+type addressLimiter struct {
+	mu     sync.Mutex
+	queues map[string]*addressQueue
+}
+
+type addressQueue struct {
+	places chan struct{}
+	users  int // those that have a place or wait for one
+}
+
+func (l *addressLimiter) enter(ctx context.Context, address string) (leave func(), err error) {
+	q := l.addUsers(address, 1)
+	select {
+	case q.places <- struct{}{}:
+		return func() {
+			<-q.places
+			l.addUsers(address, -1)
+		}, nil
+	case <-ctx.Done():
+		l.addUsers(address, -1)
+		return nil, context.Cause(ctx)
+	}
+}
+
+func (l *addressLimiter) addUsers(address string, n int) *addressQueue {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	q := l.queues[address]
+	if q == nil {
+		if q = (&addressQueue{places: make(chan struct{}, addressWidth)}); l.queues == nil {
+			l.queues = map[string]*addressQueue{}
+		}
+		l.queues[address] = q
+	}
+	if q.users += n; q.users == 0 {
+		delete(l.queues, address)
+	}
+	return q
 }

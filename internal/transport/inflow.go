@@ -136,7 +136,7 @@ func (c *conn) sendCredit() {
 	*buf = binary.BigEndian.AppendUint32(*buf, uint32(c.in.owed))
 	c.in.owed = 0
 	c.mu.Lock()
-	c.push(frame{encoded: buf, size: len(*buf)})
+	c.push(frame{kind: kindCredit, encoded: buf, size: len(*buf)})
 	c.mu.Unlock()
 	c.flush()
 }

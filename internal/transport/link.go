@@ -18,6 +18,8 @@ const (
 	// lostPause is the longest that a range's messages are held back after a long one is dropped.
 	// They would only make Raft read it and send it again.
 	lostPause = time.Second
+	// staleAfter is the longest that packets wait for a connection to come up.
+	staleAfter = 3 * time.Second
 
 	// ackEvery is how often a node tells a neighbour that its bytes still arrive: it answers the
 	// first that come this long after it last sent anything.
@@ -49,6 +51,7 @@ type link struct {
 	setup   time.Duration // how long the greeting took
 	used    time.Duration // when the last packet was offered
 	owed    time.Duration // how long an answer has been due
+	emptied time.Duration // when it last had no packets, if it is not up
 	lastID  uint64
 	resting []rest
 }
@@ -60,17 +63,18 @@ type rest struct {
 }
 
 func newLink(memory *Memory, caller Caller) *link {
-	l := &link{memory: memory, caller: caller}
+	l := &link{memory: memory, caller: caller, emptied: now()}
 	l.conn = newConn(l)
 	return l
 }
 
-func (l *link) welcomed(setup time.Duration) {
+func (l *link) welcomed(setup, roundTrip time.Duration) {
 	l.conn.mu.Lock()
 	defer l.conn.mu.Unlock()
 	// A setup that waited for a paused node says nothing of the network.
 	l.up, l.setup = true, min(setup, maxLag/2)
-	l.heard.Store(int64(now()))
+	// Behind a queue, the first bytes take a round trip to come, or more if they are lost. A link that gave up sooner would never be used.
+	l.heard.Store(int64(now() + min(3*roundTrip, 2*longestConnect)))
 	l.spoke.Store(int64(now()))
 }
 
@@ -86,7 +90,11 @@ func (l *link) send(packet *pb.Packet, size int) {
 	l.spoke.Store(int64(at))
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	l.check(at)
+	if l.check(at); !l.up && at-l.emptied > staleAfter {
+		c.dropQueued()
+		l.emptied, l.resting = at, nil
+	}
+	c.spacing.urgent = c.spacing.urgent || packet.Heartbeat != nil
 	if len(l.resting) > 0 {
 		l.endRests(at)
 	}

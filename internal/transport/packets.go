@@ -52,14 +52,15 @@ func (s *Service) advertised() string {
 	return s.pool.home.Load().address
 }
 
-func (s *Service) acceptLink(caller Caller, greeting *pb.Greeting) *link {
+func (s *Service) acceptLink(caller Caller, greeting *pb.Greeting, roundTrip time.Duration) *link {
 	s.mu.Lock()
 	pool := s.pool
 	s.mu.Unlock()
 	l := newLink(s.Memory, caller)
-	l.welcomed(0)
+	l.welcomed(0, roundTrip)
 	if l.node = greeting.Node; pool != nil && greeting.Address != "" {
 		l.longBytes, l.onClose = pool.config.LargePackets, func() { pool.accepted.CompareAndDelete(greeting.Address, l) }
+		l.conn.spacing.path = pool.pathTo(greeting.Address)
 		pool.accepted.Store(greeting.Address, l)
 	}
 	return l
@@ -105,7 +106,8 @@ func (n *neighbour) run() {
 		if home != nil {
 			l.memory, l.caller, greeting.Address = home.service.Memory, home.caller, home.address
 		}
-		if n.pool.connect(l.conn, n.address, greeting, func(_ *pb.Welcome, setup time.Duration) { l.welcomed(setup) }) == nil {
+		welcomed := func(_ *pb.Welcome, setup, roundTrip time.Duration) { l.welcomed(setup, roundTrip) }
+		if n.pool.connect(n.pool.ctx, l.conn, n.address, greeting, dialSteps{welcomed: welcomed}) == nil {
 			if home != nil {
 				home.service.watch(l.conn, func() {})
 			}

@@ -12,9 +12,10 @@ type neglectedSocket struct {
 	behind bool
 }
 
-func (s *neglectedSocket) Behind() bool { return s.behind }
-func (s *neglectedSocket) Flush()       {}
-func (s *neglectedSocket) FlushNow()    {}
+func (s *neglectedSocket) Behind() bool      { return s.behind }
+func (s *neglectedSocket) Control(func(int)) {}
+func (s *neglectedSocket) Flush()            {}
+func (s *neglectedSocket) FlushNow()         {}
 
 func TestAPeerIsNotBlamedWhileThePollerIsBehind(t *testing.T) {
 	p, s := newPeer(newPool(t), "sound"), &neglectedSocket{behind: true}
@@ -29,8 +30,8 @@ func TestAPeerIsNotBlamedWhileThePollerIsBehind(t *testing.T) {
 		for range deadAfter / tick {
 			p.tick()
 		}
-		if closed := p.conn.ctx.Err() != nil; closed == s.behind {
-			t.Fatalf("behind: %v, closed: %v", s.behind, closed)
+		if blamed := p.down != nil; blamed == s.behind {
+			t.Fatalf("behind: %v, blamed: %v", s.behind, blamed)
 		}
 	}
 }

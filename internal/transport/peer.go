@@ -21,7 +21,10 @@ const (
 	never = time.Duration(math.MaxInt64)
 )
 
-var errIdle = errors.New("the connection was idle")
+var (
+	errIdle    = errors.New("the connection was idle")
+	errSuspect = errors.New("the connection has fallen silent")
+)
 
 // call is a request that awaits its response.
 type call struct {
@@ -42,8 +45,13 @@ type peer struct {
 	address string
 	dialled atomic.Bool // until it is, the peer's silence says nothing
 	ended   chan error  // why the connection closed
+	// silent is signalled when the calls have failed for silence, and the connection is still open.
+	silent chan struct{}
 	// misled is signalled when the connection proves to lead to another node than is meant: see alias.go.
 	misled chan struct{}
+
+	// ponged is how long a ping has taken, until the read that brought its pong has ended.
+	ponged atomic.Int64
 
 	// responses are those of the present read.
 	responses []*pb.Response
@@ -71,7 +79,7 @@ type peer struct {
 
 func newPeer(pool *Pool, address string) *peer {
 	p := &peer{pool: pool, address: address, ended: make(chan error, 1), misled: make(chan struct{}, 1), calls: map[uint64]call{}, used: now()}
-	p.conn = newConn(p)
+	p.conn, p.silent = newConn(p), make(chan struct{}, 1)
 	return p
 }
 
@@ -79,7 +87,7 @@ func newPeer(pool *Pool, address string) *peer {
 func requestTransfer(req *pb.Request, size int) *transfer {
 	head := &pb.Request{Clock: req.Clock, Call: req.Call.CloneVT(), Serial: req.Serial, Relay: req.Relay}
 	if txn := req.GetTxn(); txn != nil {
-		head.Op = &pb.Request_Txn{Txn: &pb.Txn{Client: txn.Client}}
+		head.Op = &pb.Request_Txn{Txn: &pb.Txn{Client: txn.Client, Sent: txn.Sent}}
 	}
 	wait := maxGateWait
 	if req.TimeoutMs > 0 {
@@ -180,21 +188,15 @@ func (p *peer) run() {
 	leave := p.pool.dialLimiter.enter(p.pool.ctx.Done(), p.pool.dialHold)
 	p.dialled.Store(true)
 	for lost := now(); ; {
-		greeting := new(pb.Greeting)
-		if p.pool.config.Node && !p.pool.forUsers {
-			greeting.Role = pb.Greeting_PEER
-		}
-		c := p.conn // only this goroutine replaces it
 		early := p.pool.cluster.Load() == 0
-		refusal := p.pool.connect(c, p.address, greeting, p.welcomed)
+		refusal := p.pool.connect(p.pool.ctx, p.conn, p.address, p.greeting(), dialSteps{welcomed: p.welcomed}) // only this goroutine replaces conn
 		leave()
 		if refusal != nil {
 			p.disconnect(refusal, true, early)
 			time.Sleep(p.pool.redialPause(now() - lost))
-		} else if cause := p.serve(c); cause != nil {
+		} else {
+			p.serve()
 			lost = now()
-			p.pool.noteEnd(p.address, cause)
-			p.disconnect(p.pool.refusal(p.address, cause), errors.Is(cause, errSilent), false)
 		}
 		if p.retire() {
 			return
@@ -202,8 +204,15 @@ func (p *peer) run() {
 	}
 }
 
+func (p *peer) greeting() *pb.Greeting {
+	if p.pool.config.Node && !p.pool.forUsers {
+		return &pb.Greeting{Role: pb.Greeting_PEER}
+	}
+	return new(pb.Greeting)
+}
+
 // welcomed is called before anything is sent on a new connection.
-func (p *peer) welcomed(welcome *pb.Welcome, setup time.Duration) {
+func (p *peer) welcomed(welcome *pb.Welcome, setup, _ time.Duration) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if !p.reached {
@@ -211,16 +220,38 @@ func (p *peer) welcomed(welcome *pb.Welcome, setup time.Duration) {
 		p.pool.reached.Add(1)
 	}
 	p.up, p.down, p.alias = true, nil, welcome.Address != "" && welcome.Address != p.address
-	p.silence.connected(now(), setup)
+	if p.silence.connected(now(), setup); !p.pool.config.Node {
+		p.silence.noteQueue(now(), setup)
+	}
 }
 
-// serve waits for the connection to close, which it does if it is idle, and returns why it did.
-// It returns nil if it has given the connection up and prepared the next.
-func (p *peer) serve(c *conn) error {
+// serve returns once no connection is up, and the next has been prepared.
+func (p *peer) serve() {
+	cause := p.awaitEnd(p.conn)
+	for ; errors.Is(cause, errSuspect); cause = p.awaitEnd(p.conn) {
+		if !p.outwait() {
+			return
+		}
+	}
+	if cause != nil {
+		p.pool.noteEnd(p.address, cause)
+		p.disconnect(p.pool.refusal(p.address, cause), errors.Is(cause, errSilent), false)
+	}
+	select {
+	case <-p.silent: // it was meant for that connection
+	default:
+	}
+}
+
+// awaitEnd waits for the connection to close, which it does if it is idle, and returns why it did.
+// It returns errSuspect for one that is open and silent, and nil if it has given the connection up and prepared the next.
+func (p *peer) awaitEnd(c *conn) error {
 	for {
 		select {
 		case cause := <-p.ended:
 			return cause
+		case <-p.silent:
+			return errSuspect
 		case <-p.misled:
 			return p.giveUp(c)
 		case <-time.After(idleAfter / 4):
@@ -259,11 +290,17 @@ func (p *peer) disconnect(refusal *pb.Error, down, early bool) {
 		p.down, p.early = refusal, early
 		failure = p.whyDown()
 	}
-	if p.up {
-		failure = &pb.Error{Code: pb.Code_INTERRUPTED, Message: refusal.Message}
-	}
+	failure = p.failure(failure)
 	p.conn, p.up, p.silence.reads = newConn(p), false, 0
 	p.failAll(failure)
+}
+
+// failure returns the error of the calls that the connection has, which may have been delivered if it is up. It needs mu.
+func (p *peer) failure(refusal *pb.Error) *pb.Error {
+	if p.up {
+		return &pb.Error{Code: pb.Code_INTERRUPTED, Message: refusal.Message}
+	}
+	return refusal
 }
 
 // failAll needs mu, and unlocks it.
@@ -330,11 +367,14 @@ func (p *peer) expect(_ context.Context, t *pb.Transfer, offered bool) *arrival 
 
 // received answers the calls of one read.
 func (p *peer) received() {
-	if len(p.responses) == 0 {
+	if len(p.responses) == 0 && p.ponged.Load() == 0 {
 		return
 	}
 	at := now()
 	p.mu.Lock()
+	if p.ponged.Load() != 0 {
+		p.silence.noteQueue(at, time.Duration(p.ponged.Swap(0)))
+	}
 	for _, resp := range p.responses {
 		c, ok := p.take(resp.Id)
 		if ok {
@@ -368,20 +408,26 @@ func (p *peer) tick() bool {
 		v = p.silence.tick(at, c.reads.Load())
 	}
 	switch {
-	case v == dead && !p.up:
-		// The connection may yet come up, and must not then carry calls that are said not to have been delivered.
-		c.drop()
-		p.down = p.pool.refusal(p.address, errSilent)
-		p.failAll(p.down)
+	case v != dead:
+	case p.up && (c.backlog.Load() > c.unsent.Load() || c.in.arriving.Load() != 0):
+		c.close(errSilent) // or it would go on with long messages that nobody waits for
+	default:
+		if p.up {
+			p.silent <- struct{}{} // no other can follow until calls are taken again
+		} else {
+			c.drop() // it may yet come up, and must not then carry calls that are said not to have been delivered
+		}
+		p.down, p.early = p.pool.refusal(p.address, errSilent), false
+		p.failAll(p.failure(p.down))
 		return true
-	case v == dead:
-		c.close(errSilent)
 	}
 	p.watchMotion(at)
 	ping, overdue := v == doubtful && p.up, p.takeOverdue(at)
 	p.mu.Unlock()
-	if ping {
+	if ping && p.pool.config.Node {
 		c.signal(kindPing, 0)
+	} else if ping {
+		c.pingThen(func() { p.ponged.Store(int64(now() - at)) })
 	}
 	for _, c := range overdue {
 		// Even one still queued will be sent if the connection comes up.

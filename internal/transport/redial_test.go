@@ -1,7 +1,9 @@
 package transport
 
 import (
+	"crypto/tls"
 	"io"
+	"net"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -33,7 +35,7 @@ func TestClientDialsALostNodeLessAndLessOften(t *testing.T) {
 func TestClientOfManyNodesKeepsToOneSlowAttempt(t *testing.T) {
 	t.Parallel()
 	l, pool := listen(t), newPool(t)
-	for range manyPeers + 1 {
+	for range longestConnect / 10 / synShare {
 		_, address := serve(t, 1<<20, Caller{Handle: echo})
 		eventually(t, "a node answers", func() bool { return do(pool, address, get([]byte("k"))).Error == nil })
 	}
@@ -44,9 +46,59 @@ func TestClientOfManyNodesKeepsToOneSlowAttempt(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer conn.Close()
-	_ = conn.SetReadDeadline(began.Add(crowdTimeout / 2))
+	_ = conn.SetReadDeadline(began.Add(longestConnect / 2))
 	_, _ = io.Copy(io.Discard, conn)
-	if took := time.Since(began); took < crowdTimeout/2 {
+	if took := time.Since(began); took < longestConnect/2 {
 		t.Errorf("it gave up after %v", took)
+	}
+}
+
+// The node reads nothing for a while, as if behind a queue, and would never finish a second handshake.
+func TestASilentConnectionIsUsedAgainOnceItAnswers(t *testing.T) {
+	t.Parallel()
+	service, address := startService(t, plenty, Caller{})
+	var queued atomic.Bool
+	drained := make(chan struct{})
+	service.Accept = func(net.Addr, *tls.ConnectionState, *pb.Greeting) (Caller, error) {
+		if queued.Load() {
+			<-t.Context().Done()
+		}
+		return Caller{Handle: func(req *pb.Request, done func(*pb.Response)) {
+			if string(req.GetGet().Keys[0]) == "queued" {
+				queued.Store(true)
+				<-drained
+			}
+			echo(req, done)
+		}}, nil
+	}
+	pool := newPool(t)
+	pool.reached.Add(300) // for patience with a slow test machine
+	answered(t, pool, address, get([]byte("before")))
+	resp := do(pool, address, get([]byte("queued")))
+	close(drained)
+	wantCode(t, resp, pb.Code_INTERRUPTED)
+	answered(t, pool, address, get([]byte("after")))
+}
+
+func TestALinkWaitsLongerForItsFirstBytesBehindAQueue(t *testing.T) {
+	for _, dial := range []time.Duration{0, 9 * time.Second} {
+		l, before := newLink(nil, Caller{}), now()
+		l.welcomed(0, dial/3)
+		after, at := now(), before
+		for ; l.conn.ctx.Err() == nil; at += tick {
+			l.check(at)
+		}
+		if at-before < dial+ackWithin || at-after > dial+2*time.Second {
+			t.Errorf("after a handshake of %v it waited %v", dial, at-before)
+		}
+	}
+}
+
+func TestPacketsDoNotWaitLongForAConnection(t *testing.T) {
+	l := newLink(nil, Caller{})
+	l.send(new(pb.Packet), 0)
+	l.emptied -= 2 * staleAfter
+	if l.send(new(pb.Packet), 0); len(l.conn.queue) != 1 {
+		t.Errorf("%d packets wait", len(l.conn.queue))
 	}
 }

@@ -6,7 +6,10 @@ import (
 	"net"
 	"net/netip"
 	"slices"
+	"time"
 )
+
+const resolveTimeout = 3 * time.Second
 
 var errHungUp = errors.New("the connection led to a node that cannot help")
 
@@ -20,7 +23,7 @@ func (p *Pool) Resolve(ctx context.Context, address string) (families [2][]strin
 	if host == "" { // which is dialled as this machine
 		host = "localhost"
 	}
-	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
+	ctx, cancel := context.WithTimeout(ctx, resolveTimeout)
 	defer cancel()
 	ips, _ := net.DefaultResolver.LookupNetIP(ctx, "ip", host)
 	slices.SortFunc(ips, netip.Addr.Compare)

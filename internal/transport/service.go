@@ -107,9 +107,11 @@ func (s *Service) Serve(raw *net.TCPConn, secure *Secure, seat Seat) {
 
 	var c *conn
 	if greeting.Role == pb.Greeting_NEIGHBOUR {
-		c = s.acceptLink(caller, greeting).conn
+		roundTrip, _ := socket.RoundTrips(socket.Of(raw))
+		c = s.acceptLink(caller, greeting, roundTrip).conn
 	} else {
-		c = newSession(s.Memory, caller, greeting.Role == pb.Greeting_PEER).conn
+		session := newSession(s.Memory, caller, greeting.Role == pb.Greeting_PEER)
+		c, session.missesErased = session.conn, greeting.Versions.GetNewest() < pb.Version4
 	}
 	s.watch(c, seat.Leave)
 	c.start(raw, secure, socket.Options{Poller: s.Poller, Urgent: greeting.Role != pb.Greeting_CLIENT})

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/rows"
 )
@@ -14,6 +15,9 @@ type session struct {
 	memory *Memory
 	caller Caller
 	node   bool
+	// missesErased is set for a client of release 0.3.0, which does not read which erased keys an answer has left out.
+	missesErased bool
+	rereads      rereads
 }
 
 func newSession(memory *Memory, caller Caller, node bool) *session {
@@ -114,15 +118,37 @@ func (s *session) refuse(head *pb.Request, refusal *pb.Error) {
 	if s.caller.Refused != nil {
 		s.caller.Refused(head)
 	}
-	s.answer(&pb.Response{Id: head.Id, Error: refusal, Busy: refusal.Code == pb.Code_OVERLOADED}, false, 0)
+	resp := &pb.Response{Id: head.Id, Error: refusal, Busy: refusal.Code == pb.Code_OVERLOADED}
+	s.answer(resp, resp.SizeVT(), 0)
 }
 
 // serve hands a request to the node. data is its encoding, if that may have anything unknown.
+//
+// If there is no memory, or the caller is not taking its responses, a read's larger answer is dropped for a refusal.
+// Any other may report a write, and is kept.
 func (s *session) serve(req *pb.Request, data []byte, grant Grant) {
-	timeoutMs, read := req.TimeoutMs, req.GetGet() != nil || req.GetPage() != nil
+	timeoutMs, read := req.TimeoutMs, asRead(req)
+	reserved, ok := s.reserveAnswer(read)
+	if !ok {
+		s.memory.Release(grant)
+		refusal := &pb.Response{Id: req.Id, Clock: s.rereads.clock.Load(), Error: ErrNoMemory}
+		s.answer(refusal, refusal.SizeVT(), 0)
+		return
+	}
 	done := func(resp *pb.Response) {
 		s.memory.Release(grant)
-		s.answer(resp, read, timeoutMs)
+		if s.missesErased && len(resp.Erased) > 0 {
+			resp = &pb.Response{Id: resp.Id, Clock: resp.Clock, Error: pb.Errorf(pb.Code_INVALID,
+				"%s has been erased, and this client cannot report what it would leave out; upgrade it, or read around those keys", keys.Format(resp.Erased[0]))}
+		}
+		size := resp.SizeVT()
+		if read != nil && !s.keepsAnswer(read, int64(size), reserved, resp.Clock) {
+			resp = &pb.Response{Id: resp.Id, Clock: resp.Clock, Error: ErrNoMemory}
+			size = resp.SizeVT()
+		}
+		if s.answer(resp, size, timeoutMs); reserved > 0 {
+			s.rereads.reserved.Add(-reserved)
+		}
 	}
 	// Decoding keeps the fields and the values of enums that this build lacks. They would be logged
 	// and stored with the rest, and every node that read them would stop.
@@ -137,15 +163,8 @@ func (s *session) serve(req *pb.Request, data []byte, grant Grant) {
 
 // answer queues a response. A long one to a node is given up once that node surely has, if it has a timeout.
 // A client waits for as long as answers keep arriving, and declines those that it no longer wants.
-//
-// If there is no memory, or the caller is not taking its responses, a read's larger answer is dropped for a refusal.
-// Any other may report a write, and is kept.
-func (s *session) answer(resp *pb.Response, read bool, timeoutMs uint32) {
-	c, size := s.conn, resp.SizeVT()
-	if read && size >= SmallResponse && !s.memory.RoomToAnswer(int64(size), c.backlog.Load()) {
-		resp = &pb.Response{Id: resp.Id, Clock: resp.Clock, Error: ErrNoMemory}
-		size = resp.SizeVT()
-	}
+func (s *session) answer(resp *pb.Response, size int, timeoutMs uint32) {
+	c := s.conn
 	page := resp.GetPage().GetRows()
 	if size <= maxFrame && cap(page) < rows.BufferBytes {
 		c.send(kindMessage, resp, size)

@@ -18,7 +18,7 @@ func TestOnlyAConnectionThatFollowsASilenceHasSmallSegments(t *testing.T) {
 	defer pool.Close()
 	want := func(small bool) {
 		t.Helper()
-		d, err := pool.dialTCP(t.Context(), address)
+		d, err := pool.dialTCP(t.Context(), address, synEvery)
 		if err != nil {
 			t.Fatal(err)
 		}

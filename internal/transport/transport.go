@@ -67,8 +67,11 @@ type Pool struct {
 	accepted   sync.Map // address to the *link that the neighbour there has dialled
 	narrow     sync.Map // the addresses that were last reached in lockstep
 	stalled    sync.Map // address to when its connection last fell silent
+	paths      sync.Map // address to *path
 	// reached counts the peers that have been connected.
-	reached     atomic.Int64
+	reached atomic.Int64
+	// unanswered counts the dials whose first SYN has had no answer yet, though it is overdue.
+	unanswered  atomic.Int64
 	dialLimiter dialLimiter
 	dialHold    time.Duration
 	home        atomic.Pointer[home]

@@ -22,43 +22,20 @@ func (r *runner) secret() secret.Secret { return secret.New(rand.New(rand.NewPCG
 
 // startErasing erases one tenant after another. Its result waits for the last, so the cluster should have healed.
 func (r *runner) startErasing(ctx context.Context) (finish func() error) {
-	enough, stop := context.WithCancel(ctx)
-	done, erased := make(chan error, 1), r.totals["tenants erased"]
-	go func() {
-		var err error
-		for ; err == nil && enough.Err() == nil; erased++ {
-			err = r.writeAndErase(ctx, fmt.Appendf(nil, "tenant/%d/", erased))
-		}
-		done <- err
-	}()
-	return func() error {
-		stop()
-		err := <-done
-		r.totals["tenants erased"] = erased
-		return err
-	}
+	return r.repeat(ctx, "tenants erased", func(number int) error { return r.writeAndErase(ctx, fmt.Appendf(nil, "tenant/%d/", number)) })
 }
 
 func (r *runner) writeAndErase(ctx context.Context, tenant []byte) error {
 	ctx, cancel := context.WithTimeout(ctx, r.round+2*r.patience)
 	defer cancel()
-	persist := func(call func() error) error {
-		for {
-			err := call()
-			if ctx.Err() != nil || !errors.Is(err, client.ErrUnavailable) && !errors.Is(err, client.ErrUnknownOutcome) {
-				return err
-			}
-			time.Sleep(100 * time.Millisecond)
-		}
-	}
 	var written client.Timestamp
-	err := persist(func() (err error) { written, err = r.admin.Put(ctx, tenant, r.secret().Value); return err })
+	err := persist(ctx, func() (err error) { written, err = r.admin.Put(ctx, tenant, r.secret().Value); return err })
 	if err == nil {
 		time.Sleep(tenantLife)
-		err = persist(func() error { _, err := r.admin.Erase(ctx, []client.Span{client.Prefix(tenant)}, "a test"); return err })
+		err = persist(ctx, func() error { _, err := r.admin.Erase(ctx, []client.Span{client.Prefix(tenant)}, "a test"); return err })
 	}
 	if err == nil {
-		err = persist(func() error { return checkHidden(ctx, r.admin, tenant, written) })
+		err = persist(ctx, func() error { return checkHidden(ctx, r.admin, tenant, written) })
 	}
 	if err != nil {
 		return fmt.Errorf("erasing %s: %w", tenant, err)

@@ -56,6 +56,7 @@ type runner struct {
 	checker *check.Checker
 	totals  report.Totals
 	census  report.Census
+	auditor auditor
 	// backupURL is where the cluster takes backups to, and heir describes the nodes that they are restored onto.
 	backupURL string
 	heir      devcluster.Options
@@ -204,6 +205,9 @@ func (r *runner) runRound(ctx context.Context, isLast func() bool) (last bool, e
 	if err = cmp.Or(err, unfinished); err == nil {
 		err = r.judge(round)
 	}
+	if err == nil && r.cluster != nil {
+		err = r.checkAuditLog(ctx)
+	}
 	if err == nil && r.cluster != nil && (last || round.Number%tidyEvery == 0) {
 		err = r.await(ctx, "tidy up", func(ctx context.Context) error { return r.cluster.Tidy(ctx, r.traffic.Space.Prefix) })
 		if err == nil {
@@ -230,7 +234,7 @@ func (r *runner) breakAndHeal(ctx context.Context) ([]record.Fault, error) {
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	finishErasing := r.startErasing(ctx)
+	finishErasing, finishRestoring, finishAudited := r.startErasing(ctx), r.startRestoring(ctx), r.startAudited(ctx)
 	trial, err := r.nemesis.Trial(r.traffic.Serve)
 	made := []record.Fault{trial}
 	if err == nil {
@@ -246,7 +250,7 @@ func (r *runner) breakAndHeal(ctx context.Context) ([]record.Fault, error) {
 	if err := r.await(ctx, "heal", r.cluster.Recovered); err != nil {
 		return made, err
 	}
-	return made, finishErasing()
+	return made, errors.Join(finishErasing(), finishRestoring(), finishAudited())
 }
 
 // await gives the cluster its time to get somewhere. A node that ends unasked is a failure at once.

@@ -65,7 +65,11 @@ func start(t *testing.T) (*devcluster.Cluster, *client.Client) {
 }
 
 func (l language) run(t *testing.T) {
-	for name, test := range map[string]func(*testing.T){"own tests": l.ownTests, "example": l.ledger, "incident": l.incident, "rolling restart": l.rollingRestart} {
+	runFaults(t, l.open)
+	for name, test := range map[string]func(*testing.T){
+		"own tests": l.ownTests, "example": l.ledger, "incident": l.incident, "rolling restart": l.rollingRestart, "behind nginx": l.behindNginx,
+		"two clusters": l.twoClusters,
+	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			test(t)
@@ -134,7 +138,7 @@ func (l language) incident(t *testing.T) {
 		}
 		check(t, running.Wait())
 	}
-	repair, err := db.Rewind(t.Context(), client.RewindPlan{Spans: []client.Span{client.Prefix([]byte("ours/"))}, Filter: client.Filter{Tags: []string{"v2/issue"}}})
+	repair, err := db.Rewind(t.Context(), client.RewindPlan{Spans: []client.Span{client.Prefix([]byte("ours/"))}, NotCounters: []client.Span{client.All()}, Filter: client.Filter{Tags: []string{"v2/issue"}}})
 	check(t, err)
 
 	theirs, _ := postings("theirs/")

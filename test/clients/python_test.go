@@ -19,8 +19,14 @@ func TestPython(t *testing.T) {
 	check(t, os.CopyFS(dir, os.DirFS(filepath.Join(source, "tests"))))
 	check(t, os.CopyFS(dir, os.DirFS(filepath.Join(source, "examples"))))
 	// With -S, nothing but the standard library can be imported beside the client.
-	language{
+	l := language{
 		dir: dir, tests: []string{"python3", "-S", "-m", "unittest", "test_client"},
 		example: []string{"python3", "-S", "ledger.py"}, driver: []string{"python3", "-S", "driver.py"},
-	}.run(t)
+	}
+	l.run(t)
+	t.Run("forks", func(t *testing.T) {
+		t.Parallel()
+		c, _ := start(t)
+		output(t, l.against(t, c, "http://", "python3", "-S", "-m", "unittest", "test_fork"))
+	})
 }

@@ -9,6 +9,7 @@ import { startCluster, startSecureCluster } from "./cluster.js";
 
 const browser = await startBrowser();
 const cluster = await startCluster(5);
+cluster.ebb(["settings", "--always-leave", "counter/"]);
 after(() => Promise.all([browser.close(), cluster.stop()]));
 
 /** @param {number} n */

@@ -68,6 +68,7 @@ test("freezes a deploy, and takes its transactions back whole", async (t) => {
 
   await page.getByRole("link", { name: "Rewind", exact: true }).click();
   await press(page, "If counter/ holds only counters");
+  await press(page, "If no counter is in account/");
   await see(page, `It takes back ${5 + notes} of ${7 + notes} chosen transactions.`);
   await see(page, "1 key below zero: account/ada");
   await screenshot(page, "ledger-preview");
@@ -123,6 +124,7 @@ test("rewinds a ticked conflict to what its row shows, and then shows it as sett
   const conflicts = page.url();
   await page.getByLabel("Rewind tick/a").check();
   await press(page, "Preview rewinding the ticked keys");
+  await press(page, "If no counter is in tick/");
   await confirm(page, "settling", "tick/a");
   await see(page, "It changed 1 key");
   assert.deepEqual(stored("tick/"), { a: "paid" });
@@ -175,6 +177,7 @@ test("keeps ticks from page to page, and ticks them all", async (t) => {
   await see(page, "this changes 51 keys");
   await page.goBack();
   await press(page, "all of them, on every page");
+  await press(page, "If no counter is in many/");
   await confirm(page, "all", "many/");
   await see(page, "It changed 120 keys");
   assert.deepEqual(new Set(Object.values(stored("many/"))), new Set(["good"]));

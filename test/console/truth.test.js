@@ -46,7 +46,7 @@ test("shows the conflicts of balances that are kept with adds", async (t) => {
   await see(page, "Left alone.");
   assert.deepEqual([await rowOf(page, "books/ada"), await rowOf(page, "books/bob")], [ada, bob]);
 
-  const [{ id }] = cluster.json("rewind", "--prefix", "books/", "--only-tag", "bad", "--yes");
+  const [{ id }] = cluster.json("rewind", "--prefix", "books/", "--only-tag", "bad", "--no-counters", "--yes");
   await page.goto(`${cluster.url}rewinds/${id}?conflicts=1`);
   assert.deepEqual([await rowOf(page, "books/ada"), await rowOf(page, "books/bob")], [ada, bob]);
 
@@ -264,7 +264,7 @@ test("takes back those that stay, and no later write of the same tag", async (t)
   txn("billing", "put q/1 bad");
   txn("billing", "put q/2 bad");
   txn("web", "put q/1 edited");
-  const [{ id }] = cluster.json("rewind", "--prefix", "q/", "--only-tag", "billing", "--yes");
+  const [{ id }] = cluster.json("rewind", "--prefix", "q/", "--only-tag", "billing", "--no-counters", "--yes");
   txn("billing", "put q/2 good put q/3 good");
   txn("web", "put q/3 edited");
   const page = await openConsole(t, browser, `${cluster.url}rewinds/${id}?conflicts=1`);
@@ -345,4 +345,54 @@ test("drops Every key when a prefix is brought from another page", async (t) => 
   await page.getByLabel("Prefix", { exact: true }).fill("x/");
   await go(page, "Rewind");
   assert.equal(await page.getByLabel("Every key").isChecked(), false);
+});
+
+test("keeps to a saved preview, and says when a link leaves it", async (t) => {
+  txn("saved", "put saved/a wrong");
+  txn("saved", "put saved/b wrong");
+  txn("web", "put saved/b paid");
+  const [{ preview }] = cluster.json("rewind", "--prefix", "saved/", "--only-tag", "saved", "--dependents", "undo", "--no-counters", "--dry-run");
+  for (const value of ["x", "y", "z"]) txn("web", `put saved/b ${value}`);
+  const page = await openConsole(t, browser, `${cluster.url}data?prefix=saved/&after=${preview}`);
+  await press(page, "Its changes");
+  await press(page, "saved/a");
+  await see(page, "This is the real data.");
+  await page.goBack();
+  await press(page, "The real data at that moment");
+  await see(page, "paid");
+
+  await page.goto(`${cluster.url}rewind?preview=${preview}`);
+  await press(page, "List every key");
+  await press(page, "Back to the preview");
+  await see(page, "when the preview was made");
+  await page.getByLabel("Most other transactions").fill("4");
+  await confirm(page, "INC-2", "saved/");
+  await see(page, `came after preview ${preview}`);
+});
+
+test("does not offer all the conflicts of a rewind that is undone", async (t) => {
+  txn("undone", "put undone/a wrong");
+  txn("undone", "put undone/b wrong");
+  txn("web", "put undone/b paid");
+  const [{ id }] = cluster.json("rewind", "--prefix", "undone/", "--only-tag", "undone", "--yes");
+  cluster.ebb(["undo", `${id}`, "--yes"]);
+  const page = await openConsole(t, browser, `${cluster.url}rewinds/${id}?conflicts=1`);
+  await see(page, "undone/b");
+  assert.doesNotMatch(await page.locator("main").innerText(), /taking back all/);
+});
+
+test("keeps a moment in view, and leads from each button to a preview", async (t) => {
+  cluster.ebb(["put", "bare/a", "1"]);
+  txn("everywhere", "put everywhere/a 1");
+  const page = await openConsole(t, browser, `${cluster.url}totals?prefix=bare/&count=1&until=${now()}`);
+  assert.notEqual(await page.getByLabel("As of").inputValue(), "");
+  await page.goto(`${cluster.url}transactions?prefix=bare/&untagged=1`);
+  await press(page, "Take back all of these");
+  await see(page, "this changes 1 key");
+  await page.goto(`${cluster.url}?at=-400h`);
+  await see(page, "older than the retention window");
+  const [{ at }] = cluster.json("get", "bare/a");
+  await page.goto(`${cluster.url}?tag=everywhere&at=${at}`);
+  await press(page, "Preview rewind");
+  await see(page, "this changes 1 key");
 });

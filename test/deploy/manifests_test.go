@@ -1,7 +1,10 @@
 package deploy
 
 import (
+	"fmt"
 	"os"
+	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -42,7 +45,7 @@ func readManifests(t *testing.T) *manifests {
 		"v1 Service ebb": &m.headless, "v1 Service ebb-ready": &m.ready, "policy/v1 PodDisruptionBudget ebb": &m.budget,
 		"apps/v1 StatefulSet ebb": &m.nodes, "batch/v1 Job ebb-init": &m.init,
 	}
-	for _, file := range []string{"nodes.yaml", "init.yaml"} {
+	for _, file := range []string{"nodes.yaml", "once/init.yaml"} {
 		for document := range strings.SplitSeq(read(t, "../../deploy/kubernetes/"+file), "\n---\n") {
 			var head meta.PartialObjectMetadata
 			check(t, yaml.Unmarshal([]byte(document), &head))
@@ -84,5 +87,20 @@ func TestPodsStartAndHaveNamesBeforeTheyAreReady(t *testing.T) {
 	}
 	if s := m.headless; m.nodes.Spec.ServiceName != s.Name || s.Spec.ClusterIP != core.ClusterIPNone || !s.Spec.PublishNotReadyAddresses {
 		t.Error("the job could not look up the pods' names")
+	}
+}
+
+// A job that ran at every deploy could find only replaced disks, while the cluster's other nodes are off.
+func TestNoDeployRunsInit(t *testing.T) {
+	applied, err := filepath.Glob("../../deploy/kubernetes/*.yaml")
+	check(t, err)
+	for _, file := range applied {
+		if strings.Contains(read(t, file), "kind: Job") {
+			t.Errorf("%s has a job", file)
+		}
+	}
+	m := readManifests(t)
+	if args := m.init.Spec.Template.Spec.Containers[0].Args; !slices.Contains(args, fmt.Sprint("--nodes=", *m.nodes.Spec.Replicas)) {
+		t.Errorf("the job's arguments %q do not count the pods", args)
 	}
 }

@@ -223,11 +223,39 @@ func TestARangeThatIsDownStopsOnlyItsOwnWatchers(t *testing.T) {
 	}
 	must(db.Put(ctx, []byte(up), []byte("during")))
 	wantEvents(t, watches[up], "CREATE "+up+" >during")
+
+	// Neither a watch that begins there nor a crowd that resumes there keeps another from catching up.
+	late, past := watching(t, kv, down), clientv3.WithRev(int64(must(db.Now(ctx)))-time.Minute.Microseconds())
+	for i := range 500 {
+		watching(t, kv, fmt.Sprint(down, "/", i), past)
+	}
+	wantEvents(t, watching(t, kv, up, past), "CREATE "+up+" >during")
 	for _, victim := range victims {
 		check(t, c.Restart(victim))
 	}
 	must(db.Put(ctx, []byte(down), []byte("after")))
 	wantEvents(t, watches[down], "CREATE "+down+" >after")
+	wantEvents(t, late, "CREATE "+down+" >after")
+}
+
+// The first node back cannot know yet whether the user still exists.
+func TestUsersWatchOutlastsAFullStop(t *testing.T) {
+	c := startSecure(t)
+	ctx, db := patient(t), c.native(t)
+	watch := watching(t, c.login(t, "historian", client.CanReadHistory), "a/1")
+	for i := range c.Endpoints() {
+		c.Kill(i)
+	}
+	check(t, c.Restart(0))
+	select {
+	case resp := <-watch:
+		t.Fatalf("the watch ended with %v", resp.Err())
+	case <-time.After(5 * time.Second):
+	}
+	check(t, c.Restart(1))
+	check(t, c.Restart(2))
+	must(db.Put(ctx, []byte("a/1"), []byte("after")))
+	wantEvents(t, watch, "CREATE a/1 >after")
 }
 
 func TestWatchNeedsTheRightToHistory(t *testing.T) {

@@ -99,9 +99,14 @@ func (b *bank) run(load hotLoad, length time.Duration) (transfers, gets, audits 
 
 func TestTransfersThroughOneAccount(t *testing.T) {
 	b := newBank(t)
-	transfers, gets, audits := b.run(hotLoad{clients: 8, getters: 4, auditors: 2}, 3*time.Second)
-	refusals := int(b.refusals.Load())
-	b.must(errors.Join(atLeast(len(transfers)-refusals, 256, "transfers"), atLeast(refusals, 1, "refusals"), atLeast(len(gets), 8, "gets"), atLeast(len(audits), 4, "audits")))
+	load := hotLoad{clients: 8, getters: 4, auditors: 2}
+	transfers, gets, audits := b.run(load, 3*time.Second)
+	b.must(errors.Join(atLeast(len(transfers)-int(b.refusals.Load()), 256, "transfers"), atLeast(len(gets), 8, "gets"), atLeast(len(audits), 4, "audits")))
+	// The balance is a random walk, and may not have come back to zero yet.
+	for more := 0; more < 40 && b.refusals.Load() == 0; more++ {
+		b.run(load, 3*time.Second)
+	}
+	b.must(atLeast(int(b.refusals.Load()), 1, "refusals"))
 }
 
 // BenchmarkHotAccount has 256 callers make transfers that may not overdraw, all across ranges and all

@@ -3,18 +3,17 @@
 package limits
 
 import (
+	"encoding/json"
 	"fmt"
-	"io"
 	"net/http"
 	"sync"
 	"testing"
 
 	"github.com/ebbkv/ebb/client"
-	"github.com/ebbkv/ebb/internal/harness/knownbug"
 )
 
-// A feed puts a whole transaction together before it sends any of it, and the node does not count that memory.
-func TestHTTPFeedsOfALargeTransactionPassTheMemoryLimit(t *testing.T) {
+// The line of the transaction is a quarter of the node's memory, and each feed must get all of it.
+func TestHTTPFeedsOfALargeTransactionStayWithinTheMemory(t *testing.T) {
 	r := pair{}.start(t)
 	var from client.Timestamp
 	for i := range 48 {
@@ -26,21 +25,23 @@ func TestHTTPFeedsOfALargeTransactionPassTheMemoryLimit(t *testing.T) {
 	r.must(err)
 
 	var feeds sync.WaitGroup
-	for range 4 {
+	for range 8 {
 		feeds.Go(func() {
 			response, err := http.Get(fmt.Sprintf("http://%s/v1/feed?prefix=pdf/&from=%d&until=%d", r.Endpoints()[0], from, done.At))
 			if err != nil {
 				t.Error(err)
 				return
 			}
-			_, _ = io.Copy(io.Discard, response.Body) // a refusal would do
-			_ = response.Body.Close()
+			defer response.Body.Close()
+			var event struct{ Writes []struct{} }
+			for lines := json.NewDecoder(response.Body); err == nil && len(event.Writes) == 0; {
+				err = lines.Decode(&event)
+			}
+			if err != nil || len(event.Writes) != 48 {
+				t.Errorf("the transaction has %d writes: %v", len(event.Writes), err)
+			}
 		})
 	}
 	feeds.Wait()
-	var over error
-	if peak := r.node(0).PeakMemory; peak > leastMemory {
-		over = fmt.Errorf("the node peaked at %d MiB", peak/mib)
-	}
-	knownbug.Shows(t, `peaked at \d+ MiB`, over)
+	r.checkMemory(leastMemory)
 }

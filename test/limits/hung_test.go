@@ -43,7 +43,7 @@ func newBench(t *testing.T, splitKeys ...[]byte) *bench {
 }
 
 func (b *bench) start(address string) {
-	fs := errorfs.Wrap(memDisk{vfs.NewMem()}, errorfs.InjectorFunc(func(op errorfs.Op) error {
+	fs := errorfs.Wrap(&memDisk{MemFS: vfs.NewMem()}, errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if b.noInodes.Load() && address == "n1" && op.Kind == errorfs.OpCreate && strings.HasSuffix(op.Path, ".sst") {
 			return syscall.ENOSPC
 		}

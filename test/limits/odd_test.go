@@ -91,7 +91,7 @@ func TestOddRequestsStopNoNode(t *testing.T) {
 		result, err := r.WithTag([]string{"bad", "good"}[i%2]).Txn(ctx, client.Txn{Then: []client.Write{write, client.Add([]byte("z"), 1)}})
 		r.must(err)
 		if o.times = append(o.times, int64(result.At)); i%20 == 19 {
-			plan := client.RewindPlan{Spans: []client.Span{client.All()}, To: client.Timestamp(o.times[len(o.times)-15]), OnlyTag: oneOf(o, "", "bad", "good")}
+			plan := client.RewindPlan{Spans: []client.Span{client.All()}, To: client.Timestamp(o.times[len(o.times)-15]), OnlyTag: oneOf[any](o, nil, "bad", "good")}
 			plan.NotCounters = plan.Spans
 			job, err := r.Rewind(ctx, plan)
 			r.must(err)

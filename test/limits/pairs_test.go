@@ -13,7 +13,6 @@ import (
 	"github.com/ebbkv/ebb/client"
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/harness/devcluster"
-	"github.com/ebbkv/ebb/internal/harness/knownbug"
 )
 
 // pair is a request that is at two limits at once.
@@ -179,16 +178,16 @@ var pairs = []pair{
 		return err
 	}},
 	{name: "rewinds and values", ranges: 32, try: func(c caller) error {
-		return c.repair(client.RewindPlan{Spans: c.own(), To: c.fill(32, short, keys.MaxValue), OnlyTag: "bad"})
+		return c.repair(client.RewindPlan{Spans: c.own(), To: c.fill(32, short, keys.MaxValue), NotCounters: []client.Span{client.All()}, OnlyTag: "bad"})
 	}},
 	{name: "rewinds of spans and ranges", ranges: keys.MaxCurrentRanges, try: func(c caller) error {
-		return c.repair(client.RewindPlan{Spans: c.spans(keys.MaxRewindSpans, short), To: c.fill(1000, short, 8), OnlyTag: "bad"})
+		return c.repair(client.RewindPlan{Spans: c.spans(keys.MaxRewindSpans, short), To: c.fill(1000, short, 8), NotCounters: []client.Span{client.All()}, OnlyTag: "bad"})
 	}},
 	{name: "rewinds of spans and bytes", try: func(c caller) error {
-		return c.repair(client.RewindPlan{Spans: c.spans(1200, keys.MaxKey), To: c.fill(1200, keys.MaxKey, 8), OnlyTag: "bad"})
+		return c.repair(client.RewindPlan{Spans: c.spans(1200, keys.MaxKey), To: c.fill(1200, keys.MaxKey, 8), NotCounters: []client.Span{client.All()}, OnlyTag: "bad"})
 	}},
 	{name: "rewinds of spans and keys", past: true, try: func(c caller) error {
-		return c.repair(client.RewindPlan{Spans: c.spans(keys.MaxRewindSpans/10, keys.MaxKey), To: c.fill(1, short, 8), OnlyTag: "bad"})
+		return c.repair(client.RewindPlan{Spans: c.spans(keys.MaxRewindSpans/10, keys.MaxKey), To: c.fill(1, short, 8), NotCounters: []client.Span{client.All()}, OnlyTag: "bad"})
 	}},
 	{name: "pins of spans and keys", past: true, try: func(c caller) error {
 		_, err := c.Pin(c.Context(), c.prefix(0), c.spans(keys.MaxRewindSpans/10, keys.MaxKey), c.fill(1, short, 8), 0)
@@ -217,20 +216,14 @@ func TestLimitsInPairs(t *testing.T) {
 	}
 }
 
-// This pair is answered rightly, but not within the memory. The peak depends on when the collector runs, so it has several rounds.
-func TestLongKeysAcrossRangesPassTheMemoryLimit(t *testing.T) {
+// The peak depends on when the collector runs, so this has several rounds.
+func TestLongKeysAcrossRangesStayWithinTheMemoryLimit(t *testing.T) {
 	p := pair{try: putsOf(longKeys, keys.MaxKey-8, 8)}
 	r := p.start(t)
-	var over error
-	for round := 0; round < 10 && over == nil; round++ {
+	for range 10 {
 		p.run(r, 8)
-		for i := range r.Endpoints() {
-			if peak := r.node(i).PeakMemory; peak > leastMemory {
-				over = fmt.Errorf("process %d peaked at %d MiB", i, peak/mib)
-			}
-		}
 	}
-	knownbug.Shows(t, `peaked at [23]\d\d MiB`, over)
+	r.checkMemory(leastMemory)
 }
 
 func (p pair) start(t *testing.T) *rig {

@@ -13,10 +13,9 @@ import (
 
 	"github.com/ebbkv/ebb/client"
 	"github.com/ebbkv/ebb/internal/harness/devcluster"
-	"github.com/ebbkv/ebb/internal/harness/knownbug"
 )
 
-func TestScatteredDeletesOnAFullDiskFreeNothing(t *testing.T) {
+func TestScatteredDeletesOnAFullDiskFreeSpace(t *testing.T) {
 	const count, batch, keyBytes = 250_000, 250, 4000
 	l := newRig(t, devcluster.Options{
 		Dir: smallDisks(t, 1, 2600*mib), Nodes: 1, NodeArgs: func(int) []string { return []string{"--memory", "1GiB"} },
@@ -66,7 +65,7 @@ func TestScatteredDeletesOnAFullDiskFreeNothing(t *testing.T) {
 	for end := time.Now().Add(time.Minute); freed() != nil && time.Now().Before(end); {
 		time.Sleep(time.Second)
 	}
-	knownbug.Shows(t, "free before the deletes", freed())
+	l.must(freed())
 
 	fillers, err := filepath.Glob(filepath.Join(l.DataDir(0), "filler*"))
 	l.must(err)

@@ -4,9 +4,11 @@ package limits
 
 import (
 	"context"
+	"flag"
 	"fmt"
 	"os"
 	"os/exec"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -22,6 +24,11 @@ func inOwnNetwork(t *testing.T) bool {
 		return true
 	}
 	again := exec.CommandContext(t.Context(), os.Args[0], "-test.v", "-test.run", "^"+t.Name()+"$")
+	flag.Visit(func(f *flag.Flag) {
+		if !strings.HasPrefix(f.Name, "test.") {
+			again.Args = append(again.Args, "-"+f.Name+"="+f.Value.String())
+		}
+	})
 	again.Env, again.SysProcAttr = append(os.Environ(), mark+"=1"), &syscall.SysProcAttr{Cloneflags: syscall.CLONE_NEWNET}
 	out, err := again.CombinedOutput()
 	if t.Logf("%s", out); err != nil {
@@ -30,19 +37,22 @@ func inOwnNetwork(t *testing.T) bool {
 	return false
 }
 
+// shell runs a script, whose arguments begin at $0.
+func shell(t *testing.T, script string, args ...string) {
+	t.Helper()
+	if out, err := exec.CommandContext(t.Context(), "sh", append([]string{"-ec", script}, args...)...).CombinedOutput(); err != nil {
+		t.Fatalf("%s: %v: %s", script, err, out)
+	}
+}
+
 // All links share 30 Mbit/s. The other range's part reaches its replicas over 10 s after the try was sent, so it commits only if its date is renewed.
 func TestLargeTransactionAcrossRangesCommitsOverSlowLinks(t *testing.T) {
 	if !inOwnNetwork(t) {
 		return
 	}
-	shell := func(command string) {
-		if out, err := exec.CommandContext(t.Context(), "sh", "-c", command).CombinedOutput(); err != nil {
-			t.Fatalf("%s: %v: %s", command, err, out)
-		}
-	}
-	shell("ip link set lo up mtu 1500")
+	shell(t, "ip link set lo up mtu 1500")
 	r := newRig(t, devcluster.Options{SplitKeys: [][]byte{[]byte("b")}})
-	shell("tc qdisc add dev lo root tbf rate 30mbit burst 64k latency 20ms")
+	shell(t, "tc qdisc add dev lo root tbf rate 30mbit burst 64k latency 20ms")
 	putBeside := func(first string) error {
 		txn := client.Txn{Then: []client.Write{client.Put([]byte(first), nil)}}
 		for i := range 15 {

@@ -158,7 +158,7 @@ func TestSplitOfManySpanDeletesHoldsUpNobody(t *testing.T) {
 		l.eventually(time.Minute, func() error { return l.Split(ctx, []byte(key)) })
 	}
 	l.eventually(time.Minute, func() error {
-		_, err := l.Rewind(ctx, client.RewindPlan{Spans: []client.Span{client.Prefix([]byte("queue/e"))}, To: before, Filter: client.Filter{Tags: []string{"bad"}}})
+		_, err := l.Rewind(ctx, client.RewindPlan{Spans: []client.Span{client.Prefix([]byte("queue/e"))}, To: before, NotCounters: []client.Span{client.All()}, Filter: client.Filter{Tags: []string{"bad"}}})
 		return err
 	})
 	took := stop()

@@ -13,6 +13,24 @@ import (
 // listing is longer than a node takes to list a replica in its run record.
 const listing = 3 * time.Second
 
+// A folder in the place of the file ends the stop where a kill would: after the store has closed, and before the stop is on record.
+func TestStopThatIsCutShortRejoinsBesideADeadNode(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, devcluster.Options{})
+	s.await(time.Minute, healthy(3))
+	s.Kill(2)
+	time.Sleep(listing)
+	s.must(os.Mkdir(s.DataDir(1)+"/stopped.new", 0o700))
+	s.must(os.WriteFile(s.DataDir(1)+"/stopped.new/file", nil, 0o600))
+	s.Terminate(1)
+	if _, err := os.Stat(s.DataDir(1) + "/stopped"); err == nil {
+		t.Fatal("the stop is on record")
+	}
+	s.must(s.Restart(1))
+	_, err := s.connect(time.Minute, s.Endpoints()...).Put(s.ctx, []byte("k"), nil)
+	s.must(err)
+}
+
 func TestKilledProcessRejoinsOnlyWithItsOwnDisk(t *testing.T) {
 	t.Parallel()
 	s := newSite(t, devcluster.Options{})

@@ -17,7 +17,6 @@ import (
 	"github.com/ebbkv/ebb/internal/harness/devcluster"
 	"github.com/ebbkv/ebb/internal/harness/drill"
 	"github.com/ebbkv/ebb/internal/harness/drill/report"
-	"github.com/ebbkv/ebb/internal/harness/knownbug"
 	"github.com/ebbkv/ebb/internal/kv/route"
 	"github.com/ebbkv/ebb/internal/transport"
 )
@@ -199,8 +198,8 @@ func rewindOnOneCore(t *testing.T, splits int) (*site, error) {
 	return s, err
 }
 
-// In some runs the nodes cannot keep their leases, so no attempt is long enough. The bug is gone once ten runs in ten commit.
-func TestWiderRewindDoesNotAlwaysCommitOnLittleCPU(t *testing.T) {
+// A node that loses its leases sets off more work than the rewind itself, but only in some runs.
+func TestWiderRewindAlwaysCommitsOnLittleCPU(t *testing.T) {
 	if _, err := exec.LookPath("taskset"); err != nil {
 		t.Skip("it needs taskset")
 	}
@@ -210,10 +209,12 @@ func TestWiderRewindDoesNotAlwaysCommitOnLittleCPU(t *testing.T) {
 			return
 		}
 	}
-	knownbug.Shows(t, "was not seen to commit|did not answer in time", err)
+	if err != nil {
+		t.Fatal(err)
+	}
 }
 
-// The nodes take longer to fence every range than a first attempt may last.
+// The nodes take longer to fence every range than an attempt is given at first.
 func TestWideRewindCommitsOnLittleCPU(t *testing.T) {
 	s, err := rewindOnOneCore(t, 30_000)
 	s.must(err)

@@ -57,12 +57,18 @@ func init() {
 			{"cluster/backup.expire", "min(at, paced)", "max(at, paced)"},
 		}},
 		{name: "backup: a sweep deletes another job's files", scenario: "TestBackupLeavesTheFilesOfAnotherJob", edits: []edit{
-			{"cluster/backup.sweepAfter", "job.Url != to.url", "false"},
+			{"cluster/backup.sweepOwn", "job.Url != to.url", "false"},
 		}},
 		{name: "backup: a share that is away takes writes", unit: "TestNothingIsWrittenWhereAShareShouldBe", unitIn: "cluster/backup", edits: unmarked},
 		{name: "backup: a share that is away lists no erasures", unit: "TestARestoreMissesNoErasureOfAShareThatWasAway", unitIn: "cluster/backup", edits: unmarked},
 		{name: "backup: a share that is away has no chains to keep", unit: "TestASweepDeletesNoBackupOfAShareThatWasAway", unitIn: "cluster/backup", edits: []edit{
-			{"cluster/backup.sweep", "c.looksUnused()", "false"},
+			{"cluster/backup.sweep", "d.ownContents(ctx, cluster)", "d.contents(ctx)"},
+		}},
+		{name: "backup: any cluster's backups pass for this one's", unit: "TestAnotherClustersBackupsAreLeftAlone", edits: []edit{
+			{"cluster/backup.ownContents", "c.Cluster == cluster", "c.Cluster != 0"},
+		}},
+		{name: "backup: a lost list of erasures passes for an unfinished one", unit: "TestALostListOfErasuresIsNamedAndThenWrittenAgain", edits: []edit{
+			{"cluster/backup.erasures", "max(written, int64(least))", "min(written, int64(least))"},
 		}},
 	}...)
 }

@@ -37,7 +37,7 @@ func init() {
 			{"cluster/epoch.check", "len(silent) > 0", "false"},
 		}},
 		{name: "revert: asking the keepers only after the election", scenario: "TestRevertBesideAPausedMachineIsNoticedByTheKeepersClocks", edits: []edit{
-			{"kv/store.noticeSilence", "s.cfg.NeighbourSilent()", ""}, {"cluster/epoch/reverts.go", "lead-before > lease.Duration", "lead-before > lease.Duration*1e6"},
+			{"kv/store.noticeSilence", "s.cfg.NeighbourSilent()", ""}, {"cluster/epoch.hasLeapt", "> lease.Duration", "> lease.Duration*1e6"},
 		}},
 
 		{name: "dates: naming an undated epoch without a doubt", scenario: "TestDatesAreRefusedAfterAFullStopHidesThatTimeWasBehind", edits: []edit{

@@ -10,11 +10,14 @@ func init() {
 		{name: "erasure: a page keeps the erased keys", scenario: hides, edits: []edit{
 			{"kv/replica.hideErased", "keys.Subtract(p.Spans, erased)", "keys.Subtract(p.Spans, nil)"},
 		}},
+		{name: "erasure: a client does not tell a lost node what it has missed", unit: "TestLostNodeThatRunsOnGivesNoErasedData", unitIn: "cluster/node", edits: []edit{
+			{"kv/route.hearOfErasures", "r.cfg.Self == 0", "false"},
+		}},
 		{name: "erasure: a page does not say what it has left out", scenario: hides, edits: []edit{
 			{"kv/replica.pageResponse", "Erased: erased,", ""},
 		}},
 		{name: "erasure: a preview's summary counts the erased keys", scenario: hides, edits: []edit{
-			{"kv/replica.read", "limits.Erased = r.erasedAmong(p.Spans)", "limits.Erased = nil"},
+			{"kv/replica.read", "limits.Erased = erased", "limits.Erased = nil"},
 		}},
 		{name: "erasure: a planner does not see the hidden keys", scenario: hides, edits: []edit{
 			{"kv/replica.hideErased", "|| p.GetChains() != nil", ""},

@@ -13,6 +13,7 @@ func init() {
 		in("a busy service counts as a flood", "TestAMainServiceNearThePeakIsServedBesideALightUser", window, "return u.pile.stays", "return true"),
 		in("a stall counts as a flood", "TestAMainServiceWorksOffAStallAtFullSpeed", flood, "p.grace == 0", "true"),
 		in("grace has no end", "TestAServiceThatTurnsIntoAFloodIsHeldBackAfterItsGrace", flood, "max(p.grace-elapsed, 0)", "max(p.grace, 0)"),
+		in("a flood earns no grace", "TestAServiceThatHasBeenOverThePeakIsNotHeldBackAfterwards", flood, "p.started > 0", "$0 && !p.stays"),
 		in("a service's queue overflows", "TestAMainServiceWorksOffAStallAtFullSpeed", window, "now < w.relievedUntil", "false"),
 		in("stuck requests fill the window", "TestStuckRequestsLeaveTheWindow", window, "u.inFlight.age()", ""),
 		in("a short deadline waits for the head of the queue", "TestWaitsAreBounded", queues, "return u.takeOverdue(now, over)", "return over"),

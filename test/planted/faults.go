@@ -29,7 +29,7 @@ var faults = []fault{
 	}},
 	{name: "letting a node go while it is still a learner", scenario: "TestLeaderIsWipedAndOnlyTheLeaverKnows", edits: []edit{
 		{"cluster/control.removeEmpty", "Member(n.Id) != nil }", "Member(n.Id) != nil && !state.Route.Range.Member(n.Id).Learner }"},
-		{"cluster/control.removeEmpty", " || l.countsReplicas(n)", ""}, // a second guard against the same
+		{"cluster/control.removeEmpty", " || l.mayHaveReplicas(n, records.Policy)", ""}, // a second guard against the same
 	}},
 	{name: "a loss is not checked again as it commits", unit: "TestLossIsCheckedAgainAsItCommits", edits: []edit{
 		{"cluster/node.recordLoss", "return checkSpare(id, held, nodes, nil)", "return nil"},

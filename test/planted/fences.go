@@ -10,7 +10,7 @@ func init() {
 			{coordinator, "case r.At >= r.commit:", "case r.At >= r.commit:\nr.commit = c.cfg.Clock.Stamp()\ncase false:"},
 		}},
 		{name: "fences: a hold that has lapsed is taken to stand", scenario: late, edits: []edit{
-			{replica, "r.lead.holds.held(p.Lock.Id, p.Spare.At, r.now()) ||", "true ||"},
+			{replica, "r.lead.holds.held(p.Lock.Id, p.Lock.Spans, p.Spare.At, r.now()) ||", "true ||"},
 		}},
 		{name: "fences: a prepared transaction disturbs no range", script: true, edits: []edit{
 			{replica, "r.locks.below(q, math.MaxInt64) == nil", "math.MaxInt64 > 0"},

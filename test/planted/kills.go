@@ -37,7 +37,7 @@ func init() {
 			{"replication/consensus.decide", "g.raiseTerm(r.term)", ""},
 		}},
 		{name: "kill: a clean stop leaves the run record", scenario: "TestCleanStopVoidsTheRunRecord", edits: []edit{
-			{"kv/store.prepareStop", "s.running.begin(0)", ""},
+			{"kv/store.RecordStop", "err := write(stop); err != nil", "err := write(stop); true"},
 		}},
 		{name: "kill: the neighbours' clocks are not recorded", scenario: "TestRunRecordThatIsRevertedWithItsMachine", edits: []edit{
 			{"kv/store.saveRunRecord", "clock != nil {", "clock != nil && false {"},

@@ -18,6 +18,18 @@ func init() {
 		{name: "live restore: it resumes from the start", scenario: "TestLiveRestoreResumesAfterItsLastPart", edits: []edit{
 			{"../client.resume", "Start: was.Next", ""},
 		}},
+		{name: "live restore: it resumes what was taken back", scenario: "TestLiveRestoreIsNotResumedAfterAnyTakeBack", edits: []edit{
+			{"../client.checkFinishedParts", `blamed != ""`, "false"},
+		}},
+		{name: "live restore: a take-back while it runs is missed", scenario: "TestLiveRestoreNoticesATakeBackWhileItRuns", edits: []edit{
+			{"../client.disturbedSince", "keys.Common(spans, own)", "keys.Common(nil, own)"},
+		}},
+		{name: "live restore: it resumes what a recovery lost", unit: "TestLiveRestoreIsNotResumedAfterARecoveryOfItsKeys", unitIn: "cluster/node", edits: []edit{
+			{"../client.disturbedSince", "recoveries[n-1].At > since", "false"},
+		}},
+		{name: "live restore: its counts come from its record", scenario: "TestLiveRestoreCountsPartsThatItDidNotRecord", edits: []edit{
+			{"../client.countOtherCalls", "by.Tag == r.result.Tag()", "false"},
+		}},
 		{name: "live restore: the oldest version of a key counts", scenario: storm, edits: []edit{
 			{"cluster/backup.merge", "cmp.Compare(b.at, a.at)", "cmp.Compare(a.at, b.at)"},
 		}},

@@ -27,8 +27,14 @@ func init() {
 		{name: "recovery: an increment builds on a backup with lost writes", unit: "TestRecoveryFromASurvivorThatLags", unitIn: node, edits: []edit{
 			{"cluster/backup.beginIncrement", "base.At >= recovered.At", "recovered != nil"},
 		}},
+		{name: "recovery: a large transaction is renewed past the gap", unit: "TestLargeTransactionIsNotCutAfterARecovery", unitIn: node, edits: []edit{
+			{"cluster/recovery.Step", "s.Transactions.StopRenewals()", ""},
+		}},
 		{name: "recovery: three lost nodes start by themselves", unit: "TestLostNodesNeverAnswerAgain", unitIn: node, edits: []edit{
-			{"cluster/node.mayStartWith", "epoch == nil", "true"},
+			{"cluster/node.awaitedForStart", "walls.Asked <= fewNodes", "true"},
+		}},
+		{name: "recovery: a lost majority starts by itself", unit: "TestLostNodesNeverAnswerHoweverManyReturn", unitIn: node, edits: []edit{
+			{"cluster/node.awaitedForStart", "len(awaited) == 0", "2*len(awaited) < len(nodes)"},
 		}},
 	}...)
 }

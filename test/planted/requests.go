@@ -6,11 +6,11 @@ func init() {
 			{"kv/route.admit", "case seen&bit != 0:", "case false:"},
 		}},
 		{name: "a request to change the records never grows too old", edits: []edit{
-			{"kv/route.admit", "case req.Clock < now-tryLife, req.Clock < r.floor && needsFloor(req):", "case false:"},
+			{"kv/route.admit", "case date < now-tryLife, date < r.floor && needsFloor(req):", "case false:"},
 			{"kv/route.vouch", "case req.Clock > o.Expires:", "case false:"},
 		}, scenario: "TestLateRequests"},
 		{name: "a request to write never grows too old", scenario: "TestLateRequests", edits: []edit{
-			{"kv/route.admit", "case req.Clock < now-tryLife,", "case req.Clock < now-tryLife && req.GetTxn() == nil,"},
+			{"kv/route.admit", "case date < now-tryLife,", "case date < now-tryLife && req.GetTxn() == nil,"},
 			{"kv/replica.checkOrder", "max(r.lead.began, r.env.Clock.Now()-memory, r.applied.Threshold)", "r.lead.began"},
 			{"kv/replica.checkSinceRewind", "r.env.rewinds.after(t)", "false"},
 		}},
@@ -39,8 +39,8 @@ func init() {
 		{name: "no request is relayed", scenario: "TestEachLinkCutInTurn", edits: []edit{
 			{"kv/route.way", "r.addressOf(to), to.node != 0 &&", "r.addressOf(to), false &&"},
 		}},
-		{name: "a client's requests go to whichever cluster answers first", unit: "TestEndpointsOfAnotherClusterAreOutvoted", edits: []edit{
-			{"kv/route.pollEndpoints", "min(len(seeds)/2+1, enoughVotes)", "1"},
+		{name: "a client's requests go to whichever cluster answers first", unit: "TestNewClientNeverChoosesBetweenClusters", edits: []edit{
+			{"kv/route.pollEndpoints", " && c.hearStrangers(p)", ""},
 		}},
 	}...)
 }

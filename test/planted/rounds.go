@@ -31,7 +31,7 @@ func init() {
 			{"cluster/rewind/coordinator.go", "AwaitCover(c.ctx, c.job.At)", "AwaitCover(c.ctx, 0)"},
 		}},
 		{name: "rounds: a listing tells of a rewind before it is covered", scenario: "TestNobodyIsToldOfARewindBeforeItIsCovered", edits: []edit{
-			{"base/kinds.rewindCommittedAt", ", resp.GetJobs().GetJobs()...", ", nil"},
+			{"cluster/rewind.shown", "job.GetPhase() == pb.Job_RESOLVING", "false"},
 		}},
 		{name: "rounds: a group's home does not wait for cover", scenario: "TestRoundsEndAmidACrowd", edits: []edit{
 			{"base/kinds.groupCommittedAt", "return at", "return 0"},

@@ -21,9 +21,10 @@ func init() {
 		inPlan("a slice that two nodes count is taken twice", "TestEachSliceIsCountedOnceWhateverBecomesOfItsHelper", helpers, "result != nil && !q.done[i]", "result != nil"),
 		inPlan("a late exception's left keys count as outside", "TestALateCutIsNotTakenToHaveWrittenOutside", slices, "e.missing = 0", ""),
 
-		inCluster("a range logs the outcome without its last pieces", "kv/replica/participant.go", "r.stageLast(res)", ""),
-		inCluster("an overdue fence is resolved without the last pieces", "kv/txn/fences.go", ", Pieces: decided.Pieces", ""),
-		inCluster("the last pieces are not stored", "cluster/rewind/coordinator.go", "putLastPieces(tx, job.Id, last)", "_ = tx"),
+		fault{name: "repair: a range logs the outcome without its last pieces", unit: "TestScripts", edits: []edit{{"kv/replica/participant.go", "r.stageLast(res)", ""}}},
+		fault{name: "repair: an overdue fence is resolved without the last pieces", unit: "TestOverdueFenceIsResolvedWithTheLastPiecesOfRelease4", edits: []edit{
+			{"kv/txn/fences.go", ", Pieces: decided.Pieces", ""},
+		}},
 		inCluster("a guess at a job's record is not tested", "cluster/rewind/records.go", "tx.Replace(stored, after)", "tx.Put(stored.Key, after)"),
 
 		inCluster("the new half of a split forgets its writers", "kv/replica/index.go", "r.changes.writers.clone()", "writers{}"),

@@ -13,7 +13,7 @@ func init() {
 			{"cluster/node.instant", "m.store.Ailing()", "false"},
 		}},
 		{name: "slow: a queue of rewinds waits for younger writes", scenario: "TestQueueOfRewindsWaitsForNoYoungerWrite", edits: []edit{
-			{"cluster/rewind.beginArming", ", Requested: c.job.Requested", ""},
+			{"cluster/rewind.arm", ", Requested: c.job.Requested", ""},
 		}},
 		{name: "slow: a node judges itself without its neighbours", scenario: "TestEvenlySlowClusterKeepsItsLeaders", edits: []edit{
 			{file, " + ratio*others", ""},
@@ -22,7 +22,7 @@ func init() {
 			{"replication/slow/link.go", "max(mostStalled, sorted[len(s)-3])", "mostStalled"},
 		}},
 		{name: "slow: a load makes each node slow in turn", unit: "TestLoadThatIsPassedOnMakesOneNodeSlowAtATime", edits: []edit{
-			{file, " && !j.mayBeInherited(m)", ""},
+			{file, " && !j.mayBeInherited(m, now)", ""},
 		}},
 	}...)
 }

@@ -15,7 +15,7 @@ func init() {
 			{"kv/store.sendSnapshot", "s.loop.shared.Dividing(desc.Id)", "false"},
 		}},
 		{name: "split: removing a replica that owes a half", unit: "TestRemovalWaitsForASplitToBeAppliedAgain", takesPeers: true, edits: []edit{
-			{"kv/replica.Remove", "if !r.MayHaveUnappliedSplit(by) {", "if true {"},
+			{"kv/replica.Remove", "keys.Encloses(by.Span, r.desc.Span)", "true"},
 		}},
 		{name: "split: a restart does not know that it was committed", unit: "TestRemovalWaitsForASplitToBeAppliedAgain", takesPeers: true, edits: []edit{
 			{"kv/replica.applySplit", "r.group.Log().SaveCommit()", ""},

@@ -3,10 +3,10 @@ package main
 func init() {
 	faults = append(faults, []fault{
 		{name: "a call on a connection that failed is said not to have arrived", unit: "TestFailuresSayWhetherTheRequestMayHaveArrived", edits: []edit{
-			{"transport.disconnect", "if p.up {\n\t\tfailure =", "if false {\n\t\tfailure ="},
+			{"transport.failure", "if p.up {", "if false {"},
 		}},
 		{name: "a call that was said not to have arrived goes when its connection comes up", unit: "TestCallThatWasNotDeliveredNeverIs", edits: []edit{
-			{"transport.tick", "\t\tc.drop()\n", ""},
+			{"transport.tick", "c.drop()", ""},
 		}},
 		{name: "a long request that found no memory may be served as a copy", unit: "TestTheCopyOfATryThatFoundNoMemoryIsNotServed", unitIn: "serve/server", edits: []edit{
 			{"transport.requestTransfer", "Serial: req.Serial, ", ""},

@@ -65,7 +65,7 @@ func TestBackupsRestoreWhole(t *testing.T) {
 	}
 }
 
-// TestSaveBackup writes a full backup, and an increment in which a rewind switches its span delete.
+// TestSaveBackup writes a full backup, an increment in which a rewind switches its span delete, and a list of erasures.
 func TestSaveBackup(t *testing.T) {
 	if *saveBackup == "" {
 		t.Skip("needs -save-backup")
@@ -77,6 +77,7 @@ func TestSaveBackup(t *testing.T) {
 	}
 	put := func(key, value string) client.Write { return client.Put([]byte(key), []byte(value)) }
 	must(0, c.AddUser(ctx, client.User{Name: "support"}, strings.Repeat("t", 43)))(t)
+	write("", put("z", "to be erased"))
 	good := write("", put("a", "good"), put("b\x00\xff", "good"), put("empty", ""), put("gone", "good"), put("x", "good"), client.Add([]byte("sum"), 1))
 	write("bad/1", put("a", "bad"), put("x", "bad"), client.Add([]byte("sum"), 100))
 	write("bad/1", client.DeleteSpan(client.Prefix([]byte("b"))))
@@ -86,6 +87,7 @@ func TestSaveBackup(t *testing.T) {
 	must(c.Txn(ctx, keyedAdd))(t)
 	must(c.Rewind(ctx, client.RewindPlan{Spans: all, NotCounters: all, To: good, Filter: client.Filter{Tags: []string{"bad/1"}}, Reason: "repair"}))(t)
 	must(c.Backup(ctx, root+"/b", client.BackupOptions{}))(t)
+	must(c.Erase(ctx, []client.Span{client.Key([]byte("z"))}, "asked"))(t)
 
 	must(0, os.WriteFile(filepath.Join(root, answersFile), []byte(storyAnswers(t, c)), 0o600))(t)
 	file := must(os.OpenFile(filepath.Join("testdata", "backups", *saveBackup+".zip"), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644))(t)

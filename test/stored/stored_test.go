@@ -81,7 +81,7 @@ func TestSave(t *testing.T) {
 	must(c.Freeze(ctx, "archive", []client.Span{client.All()}, client.Filter{Tags: []string{"frozen"}}, time.Hour))(t)
 	write("bad")
 	must(c.Delete(ctx, []byte("gone")))(t)
-	must(c.Rewind(ctx, client.RewindPlan{Spans: []client.Span{client.All()}, To: good, OnlyTag: "bad", Reason: "a bad deploy"}))(t)
+	must(c.Rewind(ctx, client.RewindPlan{Spans: []client.Span{client.All()}, To: good, NotCounters: []client.Span{client.All()}, OnlyTag: "bad", Reason: "a bad deploy"}))(t)
 	check(t, c.PutUser(ctx, client.User{Name: "support", Grants: []client.Grant{{Prefix: []byte("a"), Rights: []client.Right{client.CanRead}}}}, client.NewToken()))
 
 	cluster.Terminate(0)

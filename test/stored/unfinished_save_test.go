@@ -105,7 +105,7 @@ func leaveUnfinished(t *testing.T, cluster *devcluster.Cluster, c *client.Client
 	point := func(key string) []*pb.Span { return []*pb.Span{{Start: []byte(key), End: []byte(key + "\x00")}} }
 	must(router.Locate(ctx, []byte(boundary)))(t)
 
-	must(c.Rewind(ctx, client.RewindPlan{Spans: prefix("filtered/"), To: good, OnlyTag: "bad"}))(t)
+	must(c.Rewind(ctx, client.RewindPlan{Spans: prefix("filtered/"), To: good, NotCounters: []client.Span{client.All()}, OnlyTag: "bad"}))(t)
 	must(c.Rewind(ctx, client.RewindPlan{Spans: prefix("plain/"), To: good}))(t)
 
 	// A reader's hold, which is only in memory, keeps the third rewind's fence out of one range while it stands in the other.

@@ -94,7 +94,7 @@ func repair(t *testing.T, c *client.Client) {
 	good := history[len(history)-1].At
 	damaged := []string{"invoice/1=1000", "total/1=1000", "invoice/2=2000", "total/2=2005", "draft/1", "draft/2", "total/drafts=0"}
 
-	preview := must(c.Preview(ctx, client.RewindPlan{Spans: all, To: good, OnlyTag: "unrepaired"}))(t)
+	preview := must(c.Preview(ctx, client.RewindPlan{Spans: all, To: good, NotCounters: []client.Span{client.All()}, OnlyTag: "unrepaired"}))(t)
 	preview.Close()
 	warned := slices.ContainsFunc(preview.Warnings, func(w client.Warning) bool { return w.Kind == client.RevivesOldKeys })
 	if warned != strings.Contains(t.Name(), "format1") {
@@ -102,7 +102,7 @@ func repair(t *testing.T, c *client.Client) {
 	}
 
 	// A good write builds on the second invoice's transaction, so that stays whole.
-	kept := must(rewind(t, c, client.RewindPlan{Spans: all, To: good, Filter: client.Filter{Tags: []string{"unrepaired"}}}))(t)
+	kept := must(rewind(t, c, client.RewindPlan{Spans: all, To: good, NotCounters: []client.Span{client.All()}, Filter: client.Filter{Tags: []string{"unrepaired"}}}))(t)
 	expect(t, c, "invoice/1=10", "total/1=10", "invoice/2=2000", "total/2=2005", "draft/1=d", "draft/2=d", "total/drafts=2")
 	if a := kept.Account; a.Undone != 2 || a.Kept != 1 || a.Cut != 0 {
 		t.Errorf("the repair's account is %+v", a)
@@ -110,16 +110,16 @@ func repair(t *testing.T, c *client.Client) {
 	must(rewind(t, c, client.RewindPlan{Undo: kept.ID}))(t)
 	expect(t, c, damaged...)
 
-	whole := must(rewind(t, c, client.RewindPlan{Spans: all, To: good, OnlyTag: "unrepaired", Dependents: client.UndoDependents}))(t)
+	whole := must(rewind(t, c, client.RewindPlan{Spans: all, To: good, NotCounters: []client.Span{client.All()}, OnlyTag: "unrepaired", Dependents: client.UndoDependents}))(t)
 	expect(t, c, "invoice/1=10", "total/1=10", "invoice/2=20", "total/2=20", "draft/1=d", "draft/2=d", "total/drafts=2")
 	must(rewind(t, c, client.RewindPlan{Undo: whole.ID}))(t)
 	expect(t, c, damaged...)
 
-	if _, err := rewind(t, c, client.RewindPlan{Spans: prefix("invoice/"), To: good, OnlyTag: "unrepaired"}); !errors.Is(err, client.ErrRefused) {
+	if _, err := rewind(t, c, client.RewindPlan{Spans: prefix("invoice/"), To: good, NotCounters: []client.Span{client.All()}, OnlyTag: "unrepaired"}); !errors.Is(err, client.ErrRefused) {
 		t.Errorf("a rewind of half of each transaction ended with %v", err)
 	}
 
-	cut := must(rewind(t, c, client.RewindPlan{Spans: all, To: good, OnlyTag: "unrepaired", Dependents: client.CutTransactions}))(t)
+	cut := must(rewind(t, c, client.RewindPlan{Spans: all, To: good, NotCounters: []client.Span{client.All()}, OnlyTag: "unrepaired", Dependents: client.CutTransactions}))(t)
 	expect(t, c, "invoice/1=10", "total/1=10", "invoice/2=20", "total/2=2005", "draft/1=d", "draft/2=d", "total/drafts=2")
 	must(rewind(t, c, client.RewindPlan{Undo: cut.ID}))(t)
 	expect(t, c, damaged...)

@@ -23,6 +23,7 @@ type release struct {
 var (
 	release2 = newRelease("0.2.0", "07d86dc", "mislay")
 	release3 = newRelease("0.3.0", "32b9b05b", "updater")
+	release4 = newRelease("0.4.0", "92e4fd0d", "updater")
 )
 
 // builds holds what the tests build, each thing once.

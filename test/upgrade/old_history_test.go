@@ -157,6 +157,6 @@ func TestEveryUndoInAChainFromRelease2NeedsConsent(t *testing.T) {
 	// New damage to the same keys needs none.
 	before := ebb.run("now")
 	ebb.run("put", "a/invoice", "worse", "--tag", "worse")
-	ebb.commit("undo", ebb.commit("undo", ebb.commit("rewind", "--all", "--to", before, "--only-tag", "worse")))
+	ebb.commit("undo", ebb.commit("undo", ebb.commit("rewind", "--all", "--to", before, "--only-tag", "worse", "--no-counters")))
 	ebb.want("good", "get", "a/invoice")
 }

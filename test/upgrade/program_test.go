@@ -69,7 +69,7 @@ func (p program) awaitHealth(version uint32) {
 }
 
 // repairAnIncident leaves a tenant's account with 105.
-func (p program) repairAnIncident(tenant string) {
+func (p program) repairAnIncident(tenant string, flags ...string) {
 	account, invoices, counter, tag := "account/"+tenant, "invoice/"+tenant+"/", "next/"+tenant, "bad-"+tenant
 	with := func(args ...string) []string {
 		return append(args, "--key", account, "--prefix", invoices)
@@ -88,7 +88,7 @@ func (p program) repairAnIncident(tenant string) {
 	if chart := p.run(with("activity", "--from", before)...); !strings.Contains(chart, tag) {
 		p.Fatalf("the %s activity lacks %s:\n%s", p.name, tag, chart)
 	}
-	repair := with("rewind", "--only-tag", tag, "--leave", counter)
+	repair := append(with("rewind", "--only-tag", tag, "--leave", counter), flags...)
 	p.wantLines(2, append(repair, "--dry-run", "--changes")...)
 	id := p.commit(repair...)
 	p.want("105", "get", account)
@@ -119,3 +119,6 @@ func (p program) commit(args ...string) string {
 	check(p.T, json.Unmarshal([]byte(lines[len(lines)-1]), &record))
 	return record.ID.String()
 }
+
+// nameCounters is the step that the upgrade to 0.5.0 asks for, so that repairs go on needing no flag.
+func (p program) nameCounters() { p.run("settings", "--always-leave", "next/") }

@@ -17,15 +17,18 @@ func TestOlderNodeTakesNoPart(t *testing.T) {
 		s.old.run("users", "add", "eve")
 		s.upgrade(2)
 		s.install(s.old)
-		check(t, s.Restart(2))
-		for _, node := range []int{0, 2} {
+		logs := func(node int, words string) {
 			eventually(t, func() error {
-				if log, err := os.ReadFile(s.LogFile(node)); err != nil || strings.Contains(string(log), otherBuild) {
+				if log, err := os.ReadFile(s.LogFile(node)); err != nil || strings.Contains(string(log), words) {
 					return err
 				}
-				return fmt.Errorf("the log of node %d does not say why it cannot reach the other", node)
+				return fmt.Errorf("the log of node %d does not say %q", node, words)
 			})
 		}
+		logs(0, "cannot report to the meta range") // for another reason, so far
+		check(t, s.Restart(2))
+		logs(0, otherBuild)
+		logs(2, otherBuild)
 		s.trustUntil(func() error { return s.next.command("put", "k", "after", "--tag", "bad", "--timeout", "1s").Run() })
 
 		// The old node can neither coordinate a repair nor change the cluster.

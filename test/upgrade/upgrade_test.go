@@ -20,6 +20,7 @@ func TestFullStopUpgrade(t *testing.T) {
 		s.old.repairAnIncident("before")
 		s.upgrade()
 		s.next.awaitHealth(newest)
+		s.next.nameCounters()
 		s.next.repairAnIncident("after")
 		s.next.want("105", "get", "account/before")
 	})
@@ -33,6 +34,13 @@ func TestProgramsOfTheLastReleaseWorkUnchanged(t *testing.T) {
 	s.upgrade()
 	s.old.awaitHealth(newest)
 	update("after")
+	// The one exception is a repair of a balance, which needs the step that the changelog gives.
+	for _, tag := range []string{"good", "wrong", "good"} {
+		s.old.run("add", "balance", "30", "--tag", tag)
+	}
+	s.old.wantFailure("settings --always-leave", "rewind", "--key", "balance", "--only-tag", "wrong", "--yes")
+	s.next.nameCounters()
+	s.old.commit("rewind", "--key", "balance", "--only-tag", "wrong")
 	s.old.repairAnIncident("after")
 	s.old.want("105", "get", "account/after", "--as-of", "now")
 	s.old.want("105", "get", "account/after", "--as-of", "-1ms")
@@ -49,10 +57,21 @@ func TestRollingUpgrade(t *testing.T) {
 	updater := filepath.Join(t.TempDir(), "updater")
 	check(t, runAll(exec.Command("go", "build", "-buildvcs=false", "-o", updater, "./testdata/updater")))
 	s := start(t, devtest.Binary(t), buildNext(t), nodes)
-	update := s.startUpdater(updater)
+	s.old.nameCounters()
+	s.roll(updater, newest)
+}
+
+// The counters can be named only once it has ended, so until then each repair says that it has none.
+func TestRollingUpgradeFromRelease4(t *testing.T) {
+	startRelease(t, release4, nodes).roll(release4.path(t, "updater"), pb.Version4, "--no-counters")
+}
+
+// roll upgrades from a cluster version to the next. Repairs are given some flags.
+func (s *site) roll(updater string, from uint32, flags ...string) {
+	t, update := s.t, s.startUpdater(updater)
 	s.install(s.next)
 	var repaired []string
-	for upgraded, version := range [nodes + 1]uint32{newest, newest, newest, newest + 1} {
+	for upgraded, version := range [nodes + 1]uint32{from, from, from, from + 1} {
 		if upgraded > 0 {
 			s.Terminate(upgraded - 1)
 			check(t, s.Restart(upgraded-1))
@@ -60,7 +79,7 @@ func TestRollingUpgrade(t *testing.T) {
 		s.next.awaitHealth(version)
 		for _, p := range []program{s.old, s.next} {
 			tenant := fmt.Sprint(p.name, upgraded)
-			p.repairAnIncident(tenant)
+			p.repairAnIncident(tenant, flags...)
 			repaired = append(repaired, tenant)
 			for _, tenant := range repaired {
 				p.want("105", "get", "account/"+tenant)

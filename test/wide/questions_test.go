@@ -104,7 +104,7 @@ func (r *books) write(tag string, first, every, factor int) {
 }
 
 func (r *books) damage(tag string, first, every int) client.RewindPlan {
-	plan := client.RewindPlan{Spans: r.spans, To: r.now(), Filter: client.Filter{Tags: []string{tag}}}
+	plan := client.RewindPlan{Spans: r.spans, To: r.now(), NotCounters: []client.Span{client.All()}, Filter: client.Filter{Tags: []string{tag}}}
 	r.write(tag, first, every, 100)
 	time.Sleep(2 * time.Second)
 	return plan

@@ -67,7 +67,7 @@ func (r *rig) repair() {
 	r.report("calm-longest-ms", max(t.stalls(func(int) bool { return true })))
 
 	// Each step is a command of its own, and so has a new client.
-	plan := client.RewindPlan{Spans: everything, Filter: client.Filter{Tags: []string{"bad"}}}
+	plan := client.RewindPlan{Spans: everything, NotCounters: []client.Span{client.All()}, Filter: client.Filter{Tags: []string{"bad"}}}
 	total := r.timed("activity-s", func() {
 		activity, err := r.open().Activity(r.Context(), everything, client.ActivityOptions{From: good})
 		r.must(err)

@@ -44,7 +44,14 @@ pay("v2", "r3", "ada", 30)  # but its payments are right
 pay("v2", "r3", "ada", 30)  # and one that is delivered twice applies once
 issue("v2", "r4", "bob", 2000)
 
-preview = db.preview({"spans": [{"all": True}], "only_tags": ["v2/issue"], "leave": [{"prefix": "outbox/"}]})
+preview = db.preview(
+    {
+        "spans": [{"all": True}],
+        "only_tags": ["v2/issue"],
+        "leave": [{"prefix": "outbox/"}],
+        "not_counters": [{"prefix": "account/"}],
+    }
+)
 rewind = db.rewind(preview["plan"])
 print(f"took back {rewind['transactions_undone']} invoices")
 

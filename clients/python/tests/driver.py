@@ -6,9 +6,10 @@ import sys
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
-from ebb_client import Ebb
+from ebb_client import Ebb, EbbError
+from ebb_client.schema import SpanChoice
 
-db = Ebb(os.environ["EBB_URLS"].split(","))
+db = Ebb(os.environ["EBB_URLS"].split(","), timeout=20 if sys.argv[1] == "calls" else 30)
 
 
 def incident() -> None:
@@ -25,7 +26,7 @@ def incident() -> None:
     with ThreadPoolExecutor(32) as pool:
         for phase in json.load(sys.stdin):
             list(pool.map(post, phase))
-    rewind = db.rewind({"spans": [{"prefix": "theirs/"}], "only_tags": ["v2/issue"]})
+    rewind = db.rewind({"spans": [{"prefix": "theirs/"}], "only_tags": ["v2/issue"], "not_counters": [{"all": True}]})
     print(rewind["transactions_undone"], rewind["transactions_kept"], rewind["transactions_discarded"])
 
 
@@ -69,4 +70,30 @@ def follow(since: str) -> None:
         assert write["after"]["value"] == str(adds + 1)
 
 
-{"incident": incident, "load": load}[sys.argv[1]]()
+def call(verb: str, name: str, *times: str) -> object:
+    spans: list[SpanChoice] = [{"prefix": name}]
+    if verb == "add":
+        return db.add(name, 1)
+    if verb == "feed":
+        return sum(len(event.get("writes", [])) for event in db.feed(times[0], prefix=name, until=times[1]))
+    if verb == "hold":
+        db.freeze({"name": name, "spans": spans})
+        db.pin({"name": name, "spans": spans})
+        db.add_feed({"name": name, "spans": spans})
+    else:
+        db.unfreeze(name)
+        db.unpin(name)
+        db.remove_feed(name)
+    return "done"
+
+
+def calls() -> None:
+    """Make the call on each line of standard input, and print its result or its error."""
+    for line in sys.stdin:
+        try:
+            print(call(*line.split()), flush=True)
+        except EbbError as error:
+            print(error.code, error, flush=True)
+
+
+{"incident": incident, "load": load, "calls": calls}[sys.argv[1]]()

@@ -6,9 +6,13 @@ import os
 import select
 import socket
 import socketserver
+import sys
 import threading
 import unittest
 from collections.abc import Callable
+from decimal import Decimal
+from enum import Enum
+from typing import Any
 
 from ebb_client import Ebb, EbbError, ErasedWarning, key_of, value_of
 from ebb_client.schema import SpanChoice
@@ -124,6 +128,22 @@ class ClientTest(unittest.TestCase):
         db.unpin("inc")
         self.assertEqual(list(db.freezes()), [])
 
+    def test_member_of_an_enum_stands_for_its_value(self) -> None:
+        class Text(str, Enum):  # noqa: UP042 - a StrEnum would print its value
+            KEY = "enum/é"
+            PREFIX = "enum/"
+            TAG = "v2"
+
+        class Number(int, Enum):
+            ONE = 1
+
+        db = self.open(tag=Text.TAG)
+        before = db.timestamp()
+        db.add(Text.KEY, Number.ONE)
+        self.assertEqual(db.get(Text.KEY).get("value"), "1")
+        self.assertEqual(len(list(db.scan(prefix=Text.PREFIX, limit=Number.ONE))), 1)
+        self.assertEqual(len(list(db.transactions(before, prefix="enum/", only_tags=[Text.TAG]))), 1)
+
     def test_erased_keys_are_never_left_out_in_silence(self) -> None:
         db = self.open()
         db.txn({"then": [{"put": "e/1/name", "value": "Ada"}, {"put": "e/2/name", "value": "Bo"}]})
@@ -136,3 +156,62 @@ class ClientTest(unittest.TestCase):
             self.assertEqual([row["value"] for row in db.scan(prefix="e/")], ["Bo"])
         self.assertIn("e/1/", str(warned.warning))
         self.assertEqual(db.count(prefix="e/")["erased"], erasure["spans"])
+
+    def test_call_that_is_interrupted_at_any_line_leaves_the_client_sound(self) -> None:
+        db, lines_left = self.open(URLS[:1]), 0
+
+        def interrupt(frame: Any, event: str, _: object) -> Any:
+            nonlocal lines_left
+            if event == "line" and (lines_left := lines_left - 1) == 0:
+                raise KeyboardInterrupt
+            return interrupt if "ebb_client" in frame.f_code.co_filename else None
+
+        for lines in range(1, 1000):
+            self.assertEqual(db.get("b")["key"], "b")
+            lines_left = lines
+            with contextlib.suppress(KeyboardInterrupt):
+                sys.settrace(interrupt)
+                db.get("a")
+            sys.settrace(None)
+            if lines_left > 0:
+                return
+        self.fail("the call never ran to its end")
+
+    def test_names_of_groups_are_exact(self) -> None:
+        db = self.open()
+        db.put("g/1", "[0.5,1.000000000000000001,1234567890123456701]")
+        (group,) = db.aggregate(prefix="g/", group_by="value")
+        self.assertEqual(group["group"], [0.5, Decimal("1.000000000000000001"), 1234567890123456701])
+
+    def test_query_is_sent_as_it_was_meant_or_refused(self) -> None:
+        db: Any = self.open(tag="q")
+        db.put("q/1", "")
+        for prefix in (bytearray(b"q/"), memoryview(b"q/"), ("q/",), [bytearray(b"q/")]):
+            self.assertEqual(db.count(prefix=prefix)["count"], 1)
+        nothing: list[object] = [(), set(), None]
+        for tags in nothing:
+            self.assertRaises(EbbError, list, db.transactions(prefix="q/", only_tags=tags))
+        self.assertRaises(TypeError, db.count, prefix={"base64": "cS8="})
+        self.assertRaises(TypeError, db.count, prefix=iter(["q/"]))
+        self.assertRaises(TypeError, db.get_many, "q/1")
+        with self.assertRaises(EbbError) as raised:
+            db.count(key=[f"invoice/{n}" for n in range(5000)])
+        self.assertEqual(raised.exception.code, "limit")
+
+    def test_rewind_to_an_age_is_settled_by_its_key(self) -> None:
+        direct, losing = self.open(), True
+        db = self.open([self.proxy(lambda: losing and not direct.get("age")["exists"])], timeout=5)
+        plan: Any = {"spans": [{"key": "age"}], "only_tags": ["bad"], "until": "-1ms"}
+        self.open(tag="bad").put("age", "")
+        with self.assertRaises(EbbError) as raised:
+            db.rewind(plan, idempotency_key="mine")
+        self.assertEqual(raised.exception.code, "invalid")
+        with self.assertRaises(EbbError) as raised:
+            db.rewind(plan)
+        self.assertEqual(raised.exception.outcome, "unknown")
+        key = raised.exception.idempotency_key
+        with self.assertRaises(EbbError) as raised:
+            db.rewind(plan, idempotency_key=key)  # which reaches no node
+        self.assertEqual(raised.exception.outcome, "unknown")
+        losing = False
+        self.assertEqual(db.rewind(plan, idempotency_key=key)["at"], direct.get("age")["at"])

@@ -40,7 +40,12 @@ await pay("v2", "r3", "ada", 30n); // but its payments are right
 await pay("v2", "r3", "ada", 30n); // and one that is delivered twice applies once
 await issue("v2", "r4", "bob", 2000n);
 
-const preview = await db.preview({ spans: [{ all: true }], only_tags: ["v2/issue"], leave: [{ prefix: "outbox/" }] });
+const preview = await db.preview({
+  spans: [{ all: true }],
+  only_tags: ["v2/issue"],
+  leave: [{ prefix: "outbox/" }],
+  not_counters: [{ prefix: "account/" }],
+});
 const rewind = await db.rewind(preview.plan);
 console.log(`took back ${rewind.transactions_undone} invoices`);
 

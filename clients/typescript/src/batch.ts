@@ -1,5 +1,5 @@
 import { EbbError, unanswered } from "./error.js";
-import type { Nodes } from "./nodes.js";
+import type { Nodes, Request } from "./nodes.js";
 import type { Schemas } from "./types.js";
 
 type Answer = Schemas["BatchAnswer"];
@@ -53,9 +53,10 @@ export class Batcher {
     this.#unanswered++;
     const body = `{"calls":[${calls.map((call) => call.json).join(",")}]}`;
     const timeoutMs = Math.max(...calls.map((call) => call.timeoutMs));
+    const request: Request = { method: "POST", path: "/v1/batch", body, timeoutMs };
     try {
       let left = calls.length;
-      for await (const answers of this.nodes.stream<Answer>({ method: "POST", path: "/v1/batch", body, timeoutMs })) {
+      for await (const answers of this.nodes.stream<Answer>(request, timeoutMs)) {
         answered();
         left -= answers.length;
         for (const answer of answers) {

@@ -16,19 +16,26 @@ export function valueBytes(item: { value?: string; value_base64?: string }): Buf
   return item.value === undefined ? undefined : Buffer.from(item.value);
 }
 
-/** Returns a path with a query. An array repeats its parameter. */
+/** Left out, each of these chooses every writer. */
+const WRITERS = ["only_tags", "tag_prefixes", "only_users"];
+
+/**
+ * Returns a path with a query. An array repeats its parameter, and undefined leaves it out.
+ * An empty array goes as an empty parameter, which the node refuses. So do null, and undefined for a choice of writers.
+ */
 export function withQuery(path: string, query: object): string {
   const pairs = Object.entries(query).flatMap(([name, given]: [string, unknown]) => {
-    if (given === undefined) return [];
-    // An empty array goes as an empty parameter, which the node refuses. Left out, only_tags would choose every tag.
-    return [`${name}=${[given].flat().map(percentEncode).join(`&${name}=`)}`];
+    if (given === undefined && !WRITERS.includes(name)) return [];
+    const values = [given].flat().map((value) => percentEncode(name, value ?? ""));
+    return [`${name}=${values.join(`&${name}=`)}`];
   });
   return `${path}?${pairs.join("&")}`;
 }
 
-function percentEncode(value: unknown): string {
-  if (value instanceof Object && "base64" in value) {
-    return Buffer.from(String(value.base64), "base64").toString("hex").replace(/../g, "%$&");
+function percentEncode(name: string, value: NonNullable<unknown>): string {
+  if (["string", "number", "bigint", "boolean"].includes(typeof value)) return encodeURIComponent(String(value));
+  if (typeof value !== "object" || !("base64" in value)) {
+    throw new TypeError(`${name} takes strings, numbers, what bytes() returns, or an array of those`);
   }
-  return encodeURIComponent(String(value ?? "")); // the node refuses an empty one
+  return Buffer.from(String(value.base64), "base64").toString("hex").replace(/../g, "%$&");
 }

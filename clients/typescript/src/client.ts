@@ -1,8 +1,9 @@
-import { randomUUID } from "node:crypto";
 import { Batcher } from "./batch.js";
 import { withQuery } from "./bytes.js";
 import { EbbError, unanswered } from "./error.js";
+import { fixedTime, newKey, usingKey } from "./keys.js";
 import { type Connection, Nodes, type Request } from "./nodes.js";
+import { parseExactly } from "./numbers.js";
 import { mayPass, resend } from "./resend.js";
 import type {
   Bytes,
@@ -24,7 +25,7 @@ import type {
 export interface Options extends Connection {
   /** Labels every write that has no tag of its own, for example with the deploy that makes it. */
   tag?: string;
-  /** For how long a call that fails is sent again. The default is 30 seconds. */
+  /** How long a call, or a page of a listing, may take with all its tries. The default is 30 seconds. */
   timeoutMs?: number;
   /** Is told of the erased spans that a listing leaves out. The default emits a process warning. */
   onErased?: (spans: Schemas["Span"][]) => void;
@@ -40,6 +41,9 @@ export interface WriteOptions {
 
 /** How long one node may take over a get or a transaction before the next is asked. */
 const TRY_MS = 5000;
+/** The same for a change to the cluster's records, and for the wait for a rewind. */
+const CHANGE_TRY_MS = 10_000;
+const REWIND_TRY_MS = 60_000;
 
 interface Page<Item> {
   items: Item[];
@@ -86,7 +90,8 @@ export class Ebb {
 
   /** Runs a transaction. If a condition fails and there is no `else`, it throws the code "condition_failed". */
   txn(txn: Txn, options: WriteOptions = {}): Promise<TxnResult> {
-    return keyed(options, async (key) => {
+    const key = options.idempotencyKey ?? newKey();
+    return usingKey(key, key === options.idempotencyKey, async () => {
       const json = strictJson({ txn: { ...txn, tag: txn.tag ?? this.#tag }, idempotency_key: key });
       const answer = await resend(this.#timeoutMs, true, (left) => this.#txns.call(json, Math.min(left, TRY_MS)));
       return answer.txn as TxnResult;
@@ -123,9 +128,9 @@ export class Ebb {
     return this.#read("/v1/count", query);
   }
 
-  /** Counts, sums and groups rows on the nodes. */
+  /** Counts, sums and groups rows on the nodes. In a group's name, a number with too many digits is a bigint or a decimal string. */
   aggregate(query: Query<"aggregate">): AsyncGenerator<Schemas["Group"]> {
-    return this.#list("/v1/aggregate", query);
+    return this.#list("/v1/aggregate", query, parseExactly);
   }
 
   /** Yields a key's versions, newest first. */
@@ -142,7 +147,7 @@ export class Ebb {
   }
 
   aggregateDiff(query: Query<"aggregateDiff">): AsyncGenerator<Schemas["Group"]> {
-    return this.#list("/v1/diff/aggregate", query);
+    return this.#list("/v1/diff/aggregate", query, parseExactly);
   }
 
   /** Yields the transactions that wrote in some spans, in commit order. */
@@ -163,8 +168,9 @@ export class Ebb {
     if (!rest.name && rest.cursor === undefined) rest.from = await this.timestamp(rest.from);
     if (rest.until) rest.until = await this.timestamp(rest.until);
     for (;;) {
-      const { events, first } = await resend(this.#timeoutMs, false, async () => {
-        const events = this.#feedOnce(rest);
+      const { events, first } = await resend(this.#timeoutMs, false, async (leftMs, inDoubt) => {
+        // The first try leaves time for another, in case its connection is dead.
+        const events = this.#feedOnce(rest, inDoubt ? leftMs : leftMs / 3);
         return { events, first: await events.next() };
       });
       try {
@@ -182,7 +188,7 @@ export class Ebb {
   }
 
   addFeed(feed: Schemas["FeedRequest"]): Promise<Schemas["Feed"]> {
-    return this.#ask(true, post("/v1/feeds", feed));
+    return this.#change(post("/v1/feeds", feed));
   }
 
   feeds(): AsyncGenerator<Schemas["Feed"]> {
@@ -195,16 +201,16 @@ export class Ebb {
 
   /** Becomes the consumer of a named feed. An earlier consumer can then no longer save. */
   openFeed(feed: Schemas["OpenFeedRequest"]): Promise<Schemas["FeedProgress"]> {
-    return this.#ask(true, post("/v1/feeds/open", feed));
+    return this.#change(post("/v1/feeds/open", feed));
   }
 
   /** Records that the events of an opened feed have been dealt with, up to a cursor. */
   async saveFeed(opened: Schemas["FeedProgress"], cursor: string): Promise<void> {
-    await this.#ask(true, post("/v1/feeds/save", { ...opened, cursor }));
+    await this.#ask(true, { ...post("/v1/feeds/save", { ...opened, cursor }), timeoutMs: CHANGE_TRY_MS });
   }
 
   freeze(freeze: Schemas["FreezeRequest"]): Promise<Schemas["Freeze"]> {
-    return this.#ask(true, post("/v1/freezes", freeze));
+    return this.#change(post("/v1/freezes", freeze));
   }
 
   freezes(): AsyncGenerator<Schemas["Freeze"]> {
@@ -216,7 +222,7 @@ export class Ebb {
   }
 
   pin(pin: Schemas["PinRequest"]): Promise<Schemas["Pin"]> {
-    return this.#ask(true, post("/v1/pins", pin));
+    return this.#change(post("/v1/pins", pin));
   }
 
   pins(): AsyncGenerator<Schemas["Pin"]> {
@@ -229,7 +235,7 @@ export class Ebb {
 
   /** Erases some keys and all their history. Nothing can undo that, and they can never be written again. */
   erase(erasure: Schemas["EraseRequest"]): Promise<Schemas["Erasure"]> {
-    return this.#ask(true, post("/v1/erasures", erasure));
+    return this.#change(post("/v1/erasures", erasure));
   }
 
   erasures(): AsyncGenerator<Schemas["Erasure"]> {
@@ -246,15 +252,20 @@ export class Ebb {
     return this.#ask(false, post("/v1/previews", plan));
   }
 
-  /** Rewinds some keys or, with `undo`, undoes a rewind. It returns once that has committed. */
-  rewind(plan: Schemas["RewindRequest"], options: WriteOptions = {}): Promise<Rewind> {
-    return keyed(options, async (idempotencyKey) => {
-      const fixed = { ...plan }; // every try must name the same moments
-      for (const member of ["to", "until"] as const) {
-        if (plan[member]) fixed[member] = await this.timestamp(plan[member]);
-      }
-      return this.#ask(true, { ...post("/v1/rewinds", fixed), idempotencyKey });
-    });
+  /**
+   * Rewinds some keys or, with `undo`, undoes a rewind. It returns once that has committed.
+   * With a key of your own, its times must not be ages, which would name other moments in a later call.
+   */
+  async rewind(plan: Schemas["RewindRequest"], options: WriteOptions = {}): Promise<Rewind> {
+    const fix = async (time: Time): Promise<[Time, Timestamp]> => [time, await this.timestamp(time)];
+    const times = [plan.to, plan.until].flatMap((time) => time || []);
+    const key = options.idempotencyKey ?? newKey(await Promise.all(times.map(fix)));
+    const fixed = { ...plan };
+    for (const member of ["to", "until"] as const) {
+      if (plan[member]) fixed[member] = fixedTime(key, plan[member]);
+    }
+    const request = { ...post("/v1/rewinds", fixed), idempotencyKey: key, timeoutMs: REWIND_TRY_MS };
+    return usingKey(key, key === options.idempotencyKey, () => this.#ask(true, request));
   }
 
   /** Yields the records of rewinds, newest first. */
@@ -262,12 +273,12 @@ export class Ebb {
     return this.#list("/v1/rewinds", {});
   }
 
-  getRewind(id: number, query: Query<"getRewind"> = {}): Promise<Rewind> {
-    return this.#read(`/v1/rewinds/${id}`, query);
+  async getRewind(id: number, query: Query<"getRewind"> = {}): Promise<Rewind> {
+    return this.#ask(false, { ...get(`/v1/rewinds/${id}`, query), timeoutMs: REWIND_TRY_MS });
   }
 
   cancelRewind(id: number): Promise<Rewind> {
-    return this.#ask(true, post(`/v1/rewinds/${id}/cancel`, {}));
+    return this.#change(post(`/v1/rewinds/${id}/cancel`, {}));
   }
 
   rewindSummary(id: number): Promise<Schemas["RewindSummary"]> {
@@ -288,27 +299,43 @@ export class Ebb {
     return this.#pages((next) => this.#ask(false, post(`/v1/previews/${list}`, { plan, as_of, ...next })));
   }
 
-  async *#feedOnce(query: Query<"feed">): AsyncGenerator<Schemas["FeedEvent"]> {
-    const request: Request = { method: "GET", path: withQuery("/v1/feed", query) };
-    for await (const lines of this.#nodes.stream<Schemas["FeedEvent"] | Schemas["Failure"]>(request)) {
+  /** Only the last watermark shows that a feed is complete. A proxy may end the response of a node that died. */
+  async *#feedOnce(query: Query<"feed">, patienceMs: number): AsyncGenerator<Schemas["FeedEvent"]> {
+    const request = get("/v1/feed", query);
+    for await (const lines of this.#nodes.stream<Schemas["FeedEvent"] | Schemas["Failure"]>(request, patienceMs)) {
       for (const line of lines) {
         if ("error" in line) throw new EbbError(line.error);
+        const last = line.type === "resolved" && line.at === query.until;
         yield line;
+        if (last) return;
       }
     }
-    if (!query.until) throw unanswered("the feed ended", true);
+    throw unanswered("the feed was cut short", true);
   }
 
   #ask<Answer>(changes: boolean, request: Request): Promise<Answer> {
-    return resend(this.#timeoutMs, changes, () => this.#nodes.ask<Answer>(request));
+    return resend(this.#timeoutMs, changes, (leftMs) => this.#nodes.ask<Answer>(request, leftMs));
   }
 
-  #read<Answer>(path: string, query: object): Promise<Answer> {
-    return this.#ask(false, { method: "GET", path: withQuery(path, query) });
+  /** Changes the cluster's records. The tries that may have applied share one name, so only one of them does. */
+  #change<Answer>(request: Request): Promise<Answer> {
+    let call = "";
+    return resend(this.#timeoutMs, true, async (leftMs, inDoubt) => {
+      if (!inDoubt) {
+        // Its time must be recent, and losing this read leaves no doubt.
+        const began = await resend(0, false, () => this.#nodes.time(Math.min(leftMs, TRY_MS)));
+        call = `${began}-${newKey()}`;
+      }
+      return this.#nodes.ask<Answer>({ ...request, call, timeoutMs: CHANGE_TRY_MS }, leftMs);
+    });
   }
 
-  #list<Item>(path: string, query: object): AsyncGenerator<Item> {
-    return this.#pages((next) => this.#read(path, { ...query, ...next }));
+  async #read<Answer>(path: string, query: object): Promise<Answer> {
+    return this.#ask(false, get(path, query));
+  }
+
+  #list<Item>(path: string, query: object, parse?: Request["parse"]): AsyncGenerator<Item> {
+    return this.#pages((next) => this.#ask(false, { ...get(path, { ...query, ...next }), parse }));
   }
 
   async *#pages<Item>(fetch: (next: { cursor?: string }) => Promise<Page<Item>>): AsyncGenerator<Item> {
@@ -319,14 +346,8 @@ export class Ebb {
     }
   }
 
-  #release(path: string, name: string): Promise<void> {
-    return resend(this.#timeoutMs, true, async (_, inDoubt) => {
-      try {
-        await this.#nodes.ask({ method: "DELETE", path: withQuery(path, { name }) });
-      } catch (error) {
-        if (!(inDoubt && error instanceof EbbError && error.code === "not_found")) throw error; // or an earlier try released it
-      }
-    });
+  async #release(path: string, name: string): Promise<void> {
+    await this.#change({ method: "DELETE", path: withQuery(path, { name }) });
   }
 }
 
@@ -338,22 +359,14 @@ function strictJson(body: object): string {
   return JSON.stringify(body, (_, value: unknown) => value ?? null);
 }
 
+function get(path: string, query: object): Request {
+  return { method: "GET", path: withQuery(path, query) };
+}
+
 function post(path: string, body: object): Request {
   return { method: "POST", path, body: strictJson(body) };
 }
 
 function warnOfErased(spans: Schemas["Span"][]): void {
   process.emitWarning(`a listing has left out erased keys: ${JSON.stringify(spans)}`, "EbbErased");
-}
-
-/** Runs a write with its idempotency key, and notes the key in any error. */
-async function keyed<Answer>(options: WriteOptions, write: (key: string) => Promise<Answer>): Promise<Answer> {
-  const key = options.idempotencyKey ?? randomUUID();
-  if (!/^[!-~]+$/.test(key)) throw new TypeError("an idempotency key is printable ASCII, without spaces");
-  try {
-    return await write(key);
-  } catch (error) {
-    // The calls of a batch may share one error.
-    throw error instanceof EbbError ? Object.assign(new EbbError(error.problem), { idempotencyKey: key }) : error;
-  }
 }

@@ -1,6 +1,7 @@
 // Single requests to a cluster's nodes.
 import http from "node:http";
 import https from "node:https";
+import { chooseCluster, type Probe } from "./cluster.js";
 import { EbbError, unanswered } from "./error.js";
 import type { Schemas } from "./types.js";
 
@@ -11,6 +12,8 @@ export interface Connection {
   token?: string;
   /** The cluster's ca.crt. */
   ca?: string | Buffer;
+  /** The id of the only cluster to use. Without it, endpoints in different clusters are an error. */
+  cluster?: string;
 }
 
 export interface Request {
@@ -18,8 +21,12 @@ export interface Request {
   path: string;
   body?: string;
   idempotencyKey?: string;
-  /** How long the node may work on it. Without this, it takes as long as it needs. */
+  /** What the copies of a change to the cluster's records have in common. */
+  call?: string;
+  /** The most that a node may spend on one try. Without this, it works for as long as the client waits. */
   timeoutMs?: number;
+  /** Replaces JSON.parse. */
+  parse?: (line: string) => unknown;
 }
 
 /** A node that has been silent for so long is asked whether it is alive, and must then say so within PROBE_MS. */
@@ -27,12 +34,20 @@ const SILENCE_MS = 1000;
 const PROBE_MS = 2000;
 /** How long a node that has failed gets requests only if all the others have too. */
 const SHUN_MS = 2000;
+/** A node adds this to a request's timeout for each byte of its body, and its answer then has SLACK_MS to arrive. */
+const EXTRA_MS_PER_BYTE = 2000 / (1 << 20);
+const SLACK_MS = 1000;
+/** A node reads 64 KiB of a request's URL and headers. */
+const LONGEST_PATH = 60 << 10;
+/** With these statuses, a server or a proxy refuses a request that it will not read. */
+const TOO_LARGE: unknown[] = [413, 414, 431];
+const ANY_TIMESTAMP = 1_700_000_000_000_000n;
 
 interface Node {
   url: URL;
   agent: http.Agent;
   shunnedUntil: number;
-  probe?: Promise<boolean>;
+  probe?: Probe;
 }
 
 export class Nodes {
@@ -41,6 +56,8 @@ export class Nodes {
   /** The latest cluster time that any node has given. It dates writes, so that one which is held up on its way is refused. */
   #seen = 1n;
   #closed = false;
+  /** Every request names it, and the nodes of any other refuse. If it is "", the first answer to name one sets it. */
+  #cluster?: string;
 
   constructor(private readonly connection: Connection) {
     this.#nodes = connection.endpoints.map((endpoint) => {
@@ -51,6 +68,8 @@ export class Nodes {
       return { url: new URL(endpoint), agent, shunnedUntil: 0 };
     });
     if (this.#nodes.length === 0) throw new TypeError("there are no endpoints");
+    if (connection.cluster === "") throw new TypeError("the cluster's id is empty");
+    this.#cluster = connection.cluster ?? (this.#nodes.length === 1 ? "" : undefined);
   }
 
   close(): void {
@@ -58,20 +77,35 @@ export class Nodes {
     for (const node of this.#nodes) node.agent.destroy();
   }
 
-  /** Sends a request once, and returns the one object that answers it. */
-  async ask<Answer>(request: Request): Promise<Answer> {
+  /** Asks a node for its time. Unlike "now", that needs no quorum of the timekeepers. */
+  async time(leftMs: number): Promise<bigint> {
+    await this.ask({ method: "GET", path: `/v1/timestamp?of=${ANY_TIMESTAMP}` }, leftMs);
+    return this.#seen;
+  }
+
+  /** Sends a request once, and returns the one object that answers it. The call has `leftMs` to go. */
+  async ask<Answer>(request: Request, leftMs: number): Promise<Answer> {
     let answer: Answer | undefined;
-    for await (const lines of this.stream<Answer>(request)) answer ??= lines[0];
+    for await (const lines of this.stream<Answer>(request, leftMs)) answer ??= lines[0];
     if (answer === undefined) throw unanswered("the answer is empty", true);
     return answer;
   }
 
-  /** Sends a request once, and yields the lines of its answer as they come. */
-  async *stream<Line>(request: Request): AsyncGenerator<Line[]> {
+  /** Sends a request once, and yields the lines of its answer until it ends, or is silent for `leftMs`. */
+  async *stream<Line>(request: Request, leftMs: number): AsyncGenerator<Line[]> {
+    if (this.#cluster === undefined && !this.#closed) {
+      const chosen = await chooseCluster(this.#nodes.map((node) => [node.url.host, this.#probe(node)]));
+      this.#cluster ||= chosen;
+    }
     if (this.#closed) throw new EbbError({ code: "invalid", outcome: "not_applied", message: "the client is closed" });
+    if (request.path.length > LONGEST_PATH) {
+      throw tooLarge(`a query may have ${LONGEST_PATH >> 10} KiB; name fewer keys in each call`);
+    }
+    const timeoutMs = Math.min(leftMs, request.timeoutMs ?? leftMs);
+    const patienceMs = timeoutMs + EXTRA_MS_PER_BYTE * Buffer.byteLength(request.body ?? "") + SLACK_MS;
     const node = this.#next();
-    const outgoing = this.#open(node, request.method, request.path, this.#headers(request));
-    let [connected, heard] = [false, false];
+    const outgoing = this.#open(node, request.method, request.path, this.#headers(request, timeoutMs));
+    let [connected, waiting, silentMs] = [false, true, 0];
     outgoing.once("socket", (socket) => {
       connected = !socket.connecting;
       if (!connected)
@@ -79,25 +113,38 @@ export class Nodes {
           connected = true;
         });
     });
-    // A request may rightly take minutes, so it has no time limit. But a node that is paused or cut off closes no connection.
+    // Neither a paused node nor a firewall closes a connection. Silence is counted in ticks, so a busy event loop adds none.
     const watch = setInterval(async () => {
-      if (!heard && !(await this.#alive(node)) && !heard) outgoing.destroy(new Error("it has stopped answering"));
-      heard = false;
+      if (!waiting) return;
+      silentMs += SILENCE_MS;
+      const before = silentMs;
+      if (silentMs >= patienceMs) {
+        outgoing.destroy(new Error("no answer in time"));
+        this.#dropIdle();
+      } else if (silentMs > 0 && typeof (await this.#probe(node)) !== "string" && waiting && silentMs >= before) {
+        outgoing.destroy(new Error("it has stopped answering"));
+      }
     }, SILENCE_MS);
     try {
       const response = await responseTo(outgoing.end(request.body));
+      this.#cluster ||= clusterOf(response);
       const time = BigInt(String(response.headers["ebb-time"] ?? 0));
       if (time > this.#seen) this.#seen = time;
+      if (time === 0n && TOO_LARGE.includes(response.statusCode)) {
+        outgoing.destroy();
+        throw tooLarge(`a proxy has refused the request as too large, with status ${response.statusCode}`);
+      }
       let rest = "";
       for await (const piece of response.setEncoding("utf8") as AsyncIterable<string>) {
-        heard = true;
+        waiting = false;
         const lines = piece.split("\n");
         lines[0] = rest + lines[0];
         rest = lines.pop() ?? "";
-        const parsed: unknown[] = lines.map((line) => JSON.parse(line));
+        const parsed: unknown[] = lines.map((line) => (request.parse ?? JSON.parse)(line));
         const failure = (parsed[0] as Partial<Schemas["Failure"]> | undefined)?.error;
         if (response.statusCode === 200) yield parsed as Line[];
         else if (failure?.outcome) throw new EbbError(failure);
+        [waiting, silentMs] = [true, -SILENCE_MS]; // the tick in progress was not silent
       }
       if (response.statusCode !== 200 || rest) throw new Error(`status ${response.statusCode}, and no answer of Ebb's`);
     } catch (error) {
@@ -105,9 +152,14 @@ export class Nodes {
       node.shunnedUntil = performance.now() + SHUN_MS;
       throw unanswered(`${node.url.host}: ${error}`, connected);
     } finally {
-      heard = true;
+      waiting = false;
       clearInterval(watch);
     }
+  }
+
+  /** A firewall that has forgotten one connection has probably forgotten the others too. */
+  #dropIdle(): void {
+    for (const socket of this.#nodes.flatMap((node) => Object.values(node.agent.freeSockets).flat())) socket?.destroy();
   }
 
   #next(): Node {
@@ -116,12 +168,14 @@ export class Nodes {
     return choice[this.#turn++ % choice.length] as Node;
   }
 
-  #headers({ body, idempotencyKey, timeoutMs }: Request): http.OutgoingHttpHeaders {
+  #headers({ body, idempotencyKey, call, timeoutMs }: Request, tryMs: number): http.OutgoingHttpHeaders {
     const headers: http.OutgoingHttpHeaders = { "ebb-sent": `${this.#seen}` };
     if (this.connection.token) headers.authorization = `Bearer ${this.connection.token.trim()}`;
+    if (this.#cluster) headers["ebb-cluster"] = this.#cluster;
+    if (call !== undefined) headers["ebb-call"] = call;
     if (body !== undefined) headers["content-type"] = "application/json";
     if (idempotencyKey !== undefined) headers["idempotency-key"] = idempotencyKey;
-    if (timeoutMs !== undefined) headers["ebb-timeout-ms"] = Math.max(1, Math.ceil(timeoutMs));
+    if (timeoutMs !== undefined) headers["ebb-timeout-ms"] = Math.max(1, Math.ceil(tryMs));
     return headers;
   }
 
@@ -130,15 +184,16 @@ export class Nodes {
   }
 
   /** All the requests that wait for a node share one probe. */
-  #alive(node: Node): Promise<boolean> {
+  #probe(node: Node): Probe {
     node.probe ??= (async () => {
       const outgoing = this.#open(node, "GET", "/healthz", {});
       const limit = setTimeout(() => outgoing.destroy(new Error("no answer")), PROBE_MS);
       try {
-        (await responseTo(outgoing.end())).resume();
-        return true;
-      } catch {
-        return false;
+        const response = (await responseTo(outgoing.end())).resume();
+        // A proxy answers for a node that is down.
+        return Number(response.statusCode) < 500 ? clusterOf(response) : new Error(`status ${response.statusCode}`);
+      } catch (error) {
+        return error as Error;
       } finally {
         clearTimeout(limit);
         setTimeout(() => {
@@ -148,6 +203,14 @@ export class Nodes {
     })();
     return node.probe;
   }
+}
+
+function clusterOf(response: http.IncomingMessage): string {
+  return String(response.headers["ebb-cluster"] ?? "");
+}
+
+function tooLarge(message: string): EbbError {
+  return new EbbError({ code: "limit", outcome: "not_applied", message });
 }
 
 function responseTo(outgoing: http.ClientRequest): Promise<http.IncomingMessage> {

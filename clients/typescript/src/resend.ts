@@ -2,6 +2,8 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { EbbError, unanswered } from "./error.js";
 
 const LONGEST_PAUSE_MS = 500;
+/** A last try with less time than this would only turn a clear refusal into an unknown outcome. */
+const SHORTEST_TRY_MS = 1000;
 
 /** Reports whether another try, at another node, may do better. */
 export function mayPass(error: unknown): error is EbbError {
@@ -23,14 +25,15 @@ export async function resend<Answer>(
   let inDoubt = false;
   for (let pause = 1; ; pause = Math.min(2 * pause, LONGEST_PAUSE_MS)) {
     try {
-      return await attempt(deadline - performance.now(), inDoubt);
+      return await attempt(Math.max(deadline - performance.now(), Math.min(timeoutMs, SHORTEST_TRY_MS)), inDoubt);
     } catch (error) {
       if (!(error instanceof EbbError)) throw error;
       inDoubt ||= error.outcome !== "not_applied";
       if (!mayPass(error) || performance.now() + pause >= deadline) {
         if (!changes) throw error.code === "unknown_outcome" ? unanswered(error.message, false) : error;
         const settled = error.problem.txn || error.problem.rewind || error.code === "key_reused";
-        if (!inDoubt || settled) throw error;
+        const erasedInDoubt = error.code === "erased" && error.outcome === "unknown";
+        if (!inDoubt || settled || erasedInDoubt) throw error;
         throw unanswered(`the call may or may not have been applied; its last try ended with: ${error.message}`, true);
       }
     }

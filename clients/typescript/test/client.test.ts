@@ -191,3 +191,37 @@ test("erased keys are never left out in silence", async (t) => {
   assert.deepEqual(told, spans);
   assert.deepEqual((await db.count({ prefix: "e/" })).erased, spans);
 });
+
+test("the names of groups are exact", async (t) => {
+  const db = open(t);
+  const from = await db.timestamp();
+  await db.put("g/1", '[0.5,7,1.000000000000000001,{"id":1234567890123456701},"\\"12"]');
+  const name = [0.5, 7, "1.000000000000000001", { id: 1234567890123456701n }, '"12'];
+  const [group] = await all(db.aggregate({ prefix: "g/", group_by: "value" }));
+  assert.deepEqual([group?.group, group?.count], [name, 1]);
+  assert.deepEqual((await all(db.aggregateDiff({ prefix: "g/", from, group_by: "after" })))[0]?.group, name);
+});
+
+test("a query is sent as it was meant, or refused", async (t) => {
+  const db = open(t);
+  await assert.rejects(all(db.transactions({ prefix: "q/", only_tags: undefined })), { code: "invalid" });
+  await assert.rejects(async () => db.count({ prefix: new Uint8Array([113]) as never }), TypeError);
+  await assert.rejects(all(db.transactions({ prefix: "q/", only_tags: new Set(["q"]) as never })), TypeError);
+  await assert.rejects(db.count({ key: Array.from({ length: 5000 }, (_, n) => `invoice/${n}`) }), { code: "limit" });
+});
+
+test("a rewind to an age is settled by its key", async (t) => {
+  const direct = open(t, { tag: "bad" });
+  let losing = true;
+  const endpoints = [await proxy(t, async () => losing && !(await direct.get("age")).exists)];
+  const db = open(t, { endpoints, timeoutMs: 5000 });
+  const plan = { spans: [{ key: "age" }], only_tags: ["bad"], until: "-1ms" };
+  await direct.put("age", "");
+  await assert.rejects(db.rewind(plan, { idempotencyKey: "mine" }), { code: "invalid" });
+  const error = await db.rewind(plan).catch((error: unknown) => error);
+  assert(error instanceof EbbError && error.outcome === "unknown");
+  const { idempotencyKey } = error;
+  await assert.rejects(db.rewind(plan, { idempotencyKey }), { outcome: "unknown" }); // it reaches no node
+  losing = false;
+  assert.equal((await db.rewind(plan, { idempotencyKey })).at, (await direct.get("age")).at);
+});

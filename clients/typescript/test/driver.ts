@@ -1,8 +1,12 @@
 // Does what test/clients asks for. Its argument names the work.
+import { createInterface } from "node:readline";
 import { json } from "node:stream/consumers";
 import { Ebb } from "ebb-client";
 
-const db = new Ebb({ endpoints: `${process.env.EBB_URLS}`.split(",") });
+const db = new Ebb({
+  endpoints: `${process.env.EBB_URLS}`.split(","),
+  timeoutMs: process.argv[2] === "calls" ? 20_000 : undefined,
+});
 
 async function together(workers: number, work: (worker: number) => Promise<void>): Promise<void> {
   await Promise.all(Array.from({ length: workers }, (_, worker) => work(worker)));
@@ -31,7 +35,11 @@ async function incident(): Promise<void> {
       }
     });
   }
-  const rewind = await db.rewind({ spans: [{ prefix: "theirs/" }], only_tags: ["v2/issue"] });
+  const rewind = await db.rewind({
+    spans: [{ prefix: "theirs/" }],
+    only_tags: ["v2/issue"],
+    not_counters: [{ all: true }],
+  });
   console.log(`${rewind.transactions_undone} ${rewind.transactions_kept} ${rewind.transactions_discarded}`);
 }
 
@@ -69,5 +77,30 @@ async function follow(from: string): Promise<void> {
   }
 }
 
-await (process.argv[2] === "incident" ? incident() : load());
+async function call([verb, name = "", from, until]: string[]): Promise<unknown> {
+  const spans = [{ prefix: name }];
+  if (verb === "add") return db.add(name, 1n);
+  if (verb === "feed") {
+    let writes = 0;
+    for await (const event of db.feed({ prefix: name, from, until })) writes += event.writes?.length ?? 0;
+    return writes;
+  }
+  if (verb === "hold") {
+    await db.freeze({ name, spans });
+    await db.pin({ name, spans });
+    await db.addFeed({ name, spans });
+  } else {
+    await db.unfreeze(name);
+    await db.unpin(name);
+    await db.removeFeed(name);
+  }
+  return "done";
+}
+
+/** Makes the call on each line of standard input, and prints its result or its error. */
+async function calls(): Promise<void> {
+  for await (const line of createInterface(process.stdin)) console.log(`${await call(line.split(" ")).catch(String)}`);
+}
+
+await { incident, load, calls }[process.argv[2] as "load"]();
 db.close();

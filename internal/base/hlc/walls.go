@@ -40,6 +40,18 @@ func (w Walls) Median() time.Duration {
 	return slices.Sorted(slices.Values(w.Ahead))[(len(w.Ahead)-1)/2]
 }
 
+// Lag returns how far a majority of the clocks is behind physical time, or 0 if that is within DateError.
+// If no majority answered, it goes by all that did.
+func (w Walls) Lag() time.Duration {
+	if len(w.Ahead) == 0 {
+		return 0
+	}
+	if ahead := slices.Sorted(slices.Values(w.Ahead))[min(w.Asked/2, len(w.Ahead)-1)]; ahead < -DateError {
+		return -ahead
+	}
+	return 0
+}
+
 // Agreeing counts the clocks that are within Tolerance of physical time.
 func (w Walls) Agreeing() (n int) {
 	for _, ahead := range w.Ahead {

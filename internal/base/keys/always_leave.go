@@ -8,11 +8,14 @@ import (
 	"github.com/ebbkv/ebb/internal/base/pb"
 )
 
-// These keep the prefixes that every filtered rewind leaves within a rewind's record.
+// These keep the prefixes that every rewind leaves within a rewind's record.
 const (
 	maxAlwaysLeft       = 100
 	maxAlwaysLeftPrefix = 256
 )
+
+// RewindJustAfter is the PreviewRewind.leaves_as_rewind that stands for the rewind that committed just after the question's time, if one did.
+const RewindJustAfter = 1<<64 - 1
 
 // AlwaysLeft returns the set of keys that Settings.always_leave stands for.
 func AlwaysLeft(prefixes [][]byte) (spans []*pb.Span) {
@@ -22,14 +25,36 @@ func AlwaysLeft(prefixes [][]byte) (spans []*pb.Span) {
 	return Normalize(spans)
 }
 
-// WithAlwaysLeft adds those keys to the ones that a filtered rewind of spans was asked to leave.
+// NotCounters adds, to the keys that a user says are no counters, those that the settings do.
+func NotCounters(said []*pb.Span, s *pb.Settings) []*pb.Span {
+	if !s.GetCountersNamed() {
+		return said
+	}
+	return Normalize(slices.Concat(said, Subtract([]*pb.Span{All()}, AlwaysLeft(s.AlwaysLeave))))
+}
+
+// LeftByPlain narrows the result of WithAlwaysLeft for a rewind without a filter. That keeps no transaction whole, so it needs only what meets its spans.
+func LeftByPlain(spans, asked, all []*pb.Span) []*pb.Span {
+	var added []*pb.Span
+	for _, s := range Subtract(all, asked) {
+		if met := Overlapping(spans, s); len(met) > 0 {
+			added = append(added, Intersect(s, Hull(met)))
+		}
+	}
+	if len(added) == 0 {
+		return asked
+	}
+	return Normalize(slices.Concat(asked, added))
+}
+
+// WithAlwaysLeft adds those keys to the ones that a rewind of spans was asked to leave.
 func WithAlwaysLeft(spans, leave []*pb.Span, prefixes [][]byte) ([]*pb.Span, error) {
 	if len(prefixes) == 0 {
 		return leave, nil
 	}
 	all := Normalize(slices.Concat(leave, AlwaysLeft(prefixes)))
 	if len(Subtract(spans, all)) == 0 {
-		return nil, invalid("the cluster's settings have every filtered rewind leave these keys; to change them all the same, add --ignore-always-leave")
+		return nil, invalid("the cluster's settings have every rewind leave these keys; to change them all the same, add --ignore-always-leave")
 	}
 	return all, checkLeave(spans, all)
 }

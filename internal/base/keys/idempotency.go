@@ -17,13 +17,25 @@ const (
 // ReceiptID names a transaction's receipt among those of its anchor. Receipts store it, so it is part of the disk format.
 func ReceiptID(t *pb.Txn) [HashBytes]byte {
 	var room [128]byte
-	sum := sha256.Sum256(append(append(binary.AppendUvarint(room[:0], uint64(len(t.User))), t.User...), t.Idempotency.GetKey()...))
+	head := room[:0]
+	if added := t.Idempotency.GetUserAdded(); added != 0 { // which is far above the length of any name
+		head = binary.AppendUvarint(head, uint64(added))
+	}
+	sum := sha256.Sum256(append(append(binary.AppendUvarint(head, uint64(len(t.User))), t.User...), t.Idempotency.GetKey()...))
 	return [HashBytes]byte(sum[:])
+}
+
+// TraceID names the traces that a transaction with an idempotency key leaves at the keys that it writes. It is part of the disk format too.
+func TraceID(t *pb.Txn) []byte {
+	id := ReceiptID(t)
+	id[0] = ^id[0]
+	return id[:]
 }
 
 // SameIdempotencyKey reports whether two transactions, or parts of them, have one user and one idempotency key.
 func SameIdempotencyKey(a, b *pb.Txn) bool {
-	return a.Idempotency != nil && string(a.Idempotency.Key) == string(b.Idempotency.GetKey()) && a.User == b.User
+	return a.Idempotency != nil && string(a.Idempotency.Key) == string(b.Idempotency.GetKey()) &&
+		a.User == b.User && a.Idempotency.UserAdded == b.Idempotency.GetUserAdded()
 }
 
 // Digest hashes a transaction's conditions, writes and reads. Receipts store it, so it is part of the disk format. That is why it
@@ -66,6 +78,8 @@ func checkIdempotency(t *pb.Txn) error {
 		return invalid("an idempotency key needs a transaction that may write")
 	case len(i.Key) == 0 || len(i.Digest) != HashBytes:
 		return invalid("the idempotency key is empty, or has no digest")
+	case len(i.Trace) > 0:
+		return invalid("only a range gives a transaction its trace")
 	}
 	return within("the idempotency key", len(i.Key), "bytes", MaxIdempotencyKey)
 }

@@ -20,7 +20,7 @@ const maxLeaveBytes = 64 << 10
 func CheckRewind(r *pb.StartRewind) error {
 	r = cmp.Or(r, new(pb.StartRewind))
 	err := cmp.Or(within("the token", len(r.GetToken()), "bytes", maxToken), checkText("the reason", r.GetReason(), MaxReason), checkNotCounters(r.NotCounters),
-		within("the expression", len(r.Narrowing.GetWhere()), "bytes", maxLeaveBytes))
+		within("the expression", len(r.Narrowing.GetWhere())+len(r.Narrowing.GetWhereAmongNamed()), "bytes", maxLeaveBytes), checkLeave(r.Spans, r.LeaveUnasked))
 	if err != nil {
 		return err
 	}

@@ -21,8 +21,7 @@ func init() {
 		Check: func(req *pb.Request) error { return require(req, isSet(req.GetFreeze().GetSpans()...)) },
 		Spans: func(req *pb.Request) []*pb.Span { return req.GetFreeze().GetSpans() },
 		Narrow: func(req, part *pb.Request, spans []*pb.Span) {
-			f := req.GetFreeze()
-			part.Op = &pb.Request_Freeze{Freeze: &pb.Freeze{Name: f.Name, Added: f.Added, Spans: spans, Filter: f.Filter, Expires: f.Expires, Released: f.Released}}
+			part.Op = &pb.Request_Freeze{Freeze: req.GetFreeze().Part(spans)}
 		},
 	})
 }

@@ -22,6 +22,7 @@ func init() {
 		Sender: Users, Service: Member, Effect: noEffect, Duration: always(AsksEveryNode),
 		Check: func(req *pb.Request) error { return keys.CheckSpans(req.GetInstant().GetSpans()) },
 	})
+	define[pb.Request_CancelInstant](Kind{Sender: Users, Service: Member, Effect: noEffect, Check: checkedWhenServed})
 	define[pb.Request_Probe](Kind{
 		Sender: NodesOnly, Service: Range, Effect: noEffect,
 		Check: func(req *pb.Request) error { return require(req, isSet(req.GetProbe().GetSpans()...)) },

@@ -16,6 +16,7 @@ func init() {
 		return require(req, req.GetRecover() != nil)
 	}})
 	define[pb.Request_ListRecoveries](Kind{Sender: Operators, Service: Member, Effect: noEffect, Check: checkedWhenServed})
+	define[pb.Request_ConfirmRecovery](Kind{Sender: Operators, Service: Member, Effect: recordChange, Check: checkConfirmRecovery})
 	define[pb.Request_RecoveryStep](Kind{Sender: NodesOnly, Service: Member, Effect: noEffect, Duration: always(Long), Check: checkRecoveryStep})
 }
 
@@ -24,6 +25,16 @@ func effectOfRecover(req *pb.Request) Effect {
 		return NoEffect
 	}
 	return UndatedChange
+}
+
+func checkConfirmRecovery(req *pb.Request) error {
+	c := req.GetConfirmRecovery()
+	for _, url := range c.GetUrls() {
+		if err := checkBackupURL(url); err != nil {
+			return err
+		}
+	}
+	return require(req, c.GetBackups() || c.GetUsers() && len(c.Urls) == 0)
 }
 
 func checkRecoveryStep(req *pb.Request) error {

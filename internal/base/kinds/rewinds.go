@@ -10,14 +10,14 @@ import (
 // Rewinds and their previews.
 func init() {
 	define[pb.Request_StartRewind](Kind{
-		Sender: Users, Service: Member, Effect: effectOfStart, CommittedAt: rewindCommittedAt,
+		Sender: Users, Service: Member, Effect: effectOfStart,
 		Check: func(req *pb.Request) error { return keys.CheckRewind(req.GetStartRewind()) },
 	})
 	define[pb.Request_GetRewind](Kind{
-		Sender: Users, Service: Member, Effect: noEffect, Check: checkedWhenServed, CommittedAt: rewindCommittedAt, Duration: durationOfGetRewind,
+		Sender: Users, Service: Member, Effect: noEffect, Check: checkedWhenServed, Duration: durationOfGetRewind,
 	})
 	define[pb.Request_CancelRewind](Kind{Sender: Users, Service: Member, Effect: change, Check: checkedWhenServed})
-	define[pb.Request_ListRewinds](Kind{Sender: Users, Service: Member, Effect: noEffect, Check: checkedWhenServed, CommittedAt: rewindCommittedAt})
+	define[pb.Request_ListRewinds](Kind{Sender: Users, Service: Member, Effect: noEffect, Check: checkedWhenServed})
 	define[pb.Request_PreviewRewind](Kind{
 		Sender: Users, Service: Member, Effect: noEffect,
 		Check: func(req *pb.Request) error { return keys.CheckPreview(req.GetPreviewRewind()) },
@@ -43,16 +43,6 @@ func effectOfStart(req *pb.Request) Effect {
 		return NoEffect
 	}
 	return Change
-}
-
-// rewindCommittedAt passes over a job that is done, since its coordinator waited before it recorded that.
-func rewindCommittedAt(resp *pb.Response) (at int64) {
-	for _, job := range append([]*pb.Job{resp.GetJob()}, resp.GetJobs().GetJobs()...) {
-		if job.GetPhase() != pb.Job_DONE {
-			at = max(at, job.GetAt())
-		}
-	}
-	return at
 }
 
 func durationOfGetRewind(req *pb.Request) Duration {

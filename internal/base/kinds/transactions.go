@@ -18,6 +18,11 @@ func init() {
 		Extent: func(req *pb.Request) (Extent, error) { return ExtentOfTxn(req.GetTxn()) },
 	})
 	define[pb.Request_Renew](Kind{Sender: Users, Service: Member, Effect: noEffect, Check: checkedWhenServed})
+	define[pb.Request_CancelTxn](Kind{
+		Sender: Users, Service: Range, Effect: noEffect,
+		Check: func(req *pb.Request) error { return keys.CheckBound(req.GetCancelTxn().GetAnchor()) },
+		Key:   func(req *pb.Request) []byte { return req.GetCancelTxn().GetAnchor() },
+	})
 	define[pb.Request_Prepare](Kind{
 		Sender: NodesOnly, Service: Range, Effect: noEffect, Check: checkPrepare, Narrow: narrowPrepare,
 		Spans: func(req *pb.Request) []*pb.Span { return req.GetPrepare().GetLock().GetSpans() },

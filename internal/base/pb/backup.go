@@ -1,6 +1,7 @@
 package pb
 
 import (
+	"cmp"
 	"strings"
 	"time"
 )
@@ -29,8 +30,14 @@ func (j *BackupJob) Age(now int64) int64 {
 	return 0
 }
 
-// Late reports whether a job has a schedule and has fallen behind it. The first backup may take many periods, and is not late while it makes progress.
+// Late reports whether a job is Behind, or has only increments because its full backup has long stored nothing.
 func (j *BackupJob) Late(now int64) bool {
+	run := cmp.Or(j.Paused, j.Run)
+	return j.Behind(now) || j.Every > 0 && run != nil && now-run.Progressed > 2*j.Every+backupSlack.Microseconds()
+}
+
+// Behind reports whether a job has a schedule and has fallen behind it. The first backup may take many periods, and is not late while it makes progress.
+func (j *BackupJob) Behind(now int64) bool {
 	slack := backupSlack.Microseconds()
 	if j.Latest == 0 && j.Run != nil && j.Error == "" && now-j.Run.Progressed < slack {
 		return false

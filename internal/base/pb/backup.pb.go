@@ -401,7 +401,9 @@ type BackupChain struct {
 	// The size of its data files.
 	Bytes uint64 `protobuf:"varint,4,opt,name=bytes,proto3" json:"bytes,omitempty"`
 	// Only in an answer: why the newest manifest cannot be read. The other fields then come from the latest that can, if any.
-	Damage        string `protobuf:"bytes,5,opt,name=damage,proto3" json:"damage,omitempty"`
+	Damage string `protobuf:"bytes,5,opt,name=damage,proto3" json:"damage,omitempty"`
+	// If set, it has the same history as the chains from the one with this full backup on. Since cluster version 5.
+	Continues     int64 `protobuf:"varint,6,opt,name=continues,proto3" json:"continues,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -469,6 +471,13 @@ func (x *BackupChain) GetDamage() string {
 		return x.Damage
 	}
 	return ""
+}
+
+func (x *BackupChain) GetContinues() int64 {
+	if x != nil {
+		return x.Continues
+	}
+	return 0
 }
 
 // BackupFile is a sequence of compressed BackupBlocks, followed by a BackupIndex.
@@ -915,7 +924,9 @@ type BackupRun struct {
 	RangesDone uint64    `protobuf:"varint,8,opt,name=ranges_done,json=rangesDone,proto3" json:"ranges_done,omitempty"`
 	Bytes      uint64    `protobuf:"varint,9,opt,name=bytes,proto3" json:"bytes,omitempty"`
 	// How many records list its finished files.
-	Checkpoints   uint64 `protobuf:"varint,10,opt,name=checkpoints,proto3" json:"checkpoints,omitempty"`
+	Checkpoints uint64 `protobuf:"varint,10,opt,name=checkpoints,proto3" json:"checkpoints,omitempty"`
+	// How many pins keep the history that it copies for named feeds. From cluster version 5.
+	FeedPins      uint32 `protobuf:"varint,11,opt,name=feed_pins,json=feedPins,proto3" json:"feed_pins,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1016,6 +1027,13 @@ func (x *BackupRun) GetBytes() uint64 {
 func (x *BackupRun) GetCheckpoints() uint64 {
 	if x != nil {
 		return x.Checkpoints
+	}
+	return 0
+}
+
+func (x *BackupRun) GetFeedPins() uint32 {
+	if x != nil {
+		return x.FeedPins
 	}
 	return 0
 }
@@ -1799,7 +1817,7 @@ const file_backup_proto_rawDesc = "" +
 	" \x01(\x03R\x05began\x12%\n" +
 	"\x06doubts\x18\v \x03(\v2\r.ebb.v1.DoubtR\x06doubts\x12)\n" +
 	"\x05chain\x18\f \x01(\v2\x13.ebb.v1.BackupChainR\x05chain\x12\x1b\n" +
-	"\berasures\x18\x88\x04 \x01(\x04R\berasures\"\x99\x01\n" +
+	"\berasures\x18\x88\x04 \x01(\x04R\berasures\"\xb7\x01\n" +
 	"\vBackupChain\x12(\n" +
 	"\x06newest\x18\x01 \x01(\v2\x10.ebb.v1.BackupIDR\x06newest\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x03R\x04from\x12\x1e\n" +
@@ -1807,7 +1825,8 @@ const file_backup_proto_rawDesc = "" +
 	"increments\x18\x03 \x01(\x04R\n" +
 	"increments\x12\x14\n" +
 	"\x05bytes\x18\x04 \x01(\x04R\x05bytes\x12\x16\n" +
-	"\x06damage\x18\x05 \x01(\tR\x06damage\"\x9c\x01\n" +
+	"\x06damage\x18\x05 \x01(\tR\x06damage\x12\x1c\n" +
+	"\tcontinues\x18\x06 \x01(\x03R\tcontinues\"\x9c\x01\n" +
 	"\n" +
 	"BackupFile\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12 \n" +
@@ -1857,7 +1876,7 @@ const file_backup_proto_rawDesc = "" +
 	"\ttakeovers\x18\x0e \x01(\x04R\ttakeovers\x12\x14\n" +
 	"\x05error\x18\x0f \x01(\tR\x05error\x12)\n" +
 	"\x06paused\x18\x10 \x01(\v2\x11.ebb.v1.BackupRunR\x06paused\x12\x16\n" +
-	"\x06latest\x18\x11 \x01(\x03R\x06latest\"\xae\x02\n" +
+	"\x06latest\x18\x11 \x01(\x03R\x06latest\"\xcb\x02\n" +
 	"\tBackupRun\x12\x18\n" +
 	"\astarted\x18\x01 \x01(\x03R\astarted\x12\x1e\n" +
 	"\n" +
@@ -1872,7 +1891,8 @@ const file_backup_proto_rawDesc = "" +
 	"rangesDone\x12\x14\n" +
 	"\x05bytes\x18\t \x01(\x04R\x05bytes\x12 \n" +
 	"\vcheckpoints\x18\n" +
-	" \x01(\x04R\vcheckpoints\"\xd4\x01\n" +
+	" \x01(\x04R\vcheckpoints\x12\x1b\n" +
+	"\tfeed_pins\x18\v \x01(\rR\bfeedPins\"\xd4\x01\n" +
 	"\tSetBackup\x120\n" +
 	"\x06action\x18\x01 \x01(\x0e2\x18.ebb.v1.SetBackup.ActionR\x06action\x12\x10\n" +
 	"\x03url\x18\x02 \x01(\tR\x03url\x12\x12\n" +

@@ -115,6 +115,7 @@ func (m *BackupChain) CloneVT() *BackupChain {
 	r.Increments = m.Increments
 	r.Bytes = m.Bytes
 	r.Damage = m.Damage
+	r.Continues = m.Continues
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -308,6 +309,7 @@ func (m *BackupRun) CloneVT() *BackupRun {
 	r.RangesDone = m.RangesDone
 	r.Bytes = m.Bytes
 	r.Checkpoints = m.Checkpoints
+	r.FeedPins = m.FeedPins
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -819,6 +821,11 @@ func (m *BackupChain) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Continues != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Continues))
+		i--
+		dAtA[i] = 0x30
+	}
 	if len(m.Damage) > 0 {
 		i -= len(m.Damage)
 		copy(dAtA[i:], m.Damage)
@@ -1322,6 +1329,11 @@ func (m *BackupRun) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.FeedPins != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FeedPins))
+		i--
+		dAtA[i] = 0x58
 	}
 	if m.Checkpoints != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Checkpoints))
@@ -2134,6 +2146,9 @@ func (m *BackupChain) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.Continues != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Continues))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2359,6 +2374,9 @@ func (m *BackupRun) SizeVT() (n int) {
 	}
 	if m.Checkpoints != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Checkpoints))
+	}
+	if m.FeedPins != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.FeedPins))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3369,6 +3387,25 @@ func (m *BackupChain) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Damage = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Continues", wireType)
+			}
+			m.Continues = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Continues |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4784,6 +4821,25 @@ func (m *BackupRun) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Checkpoints |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FeedPins", wireType)
+			}
+			m.FeedPins = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FeedPins |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -7118,6 +7174,25 @@ func (m *BackupChain) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Damage = stringValue
 			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Continues", wireType)
+			}
+			m.Continues = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Continues |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8539,6 +8614,25 @@ func (m *BackupRun) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Checkpoints |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FeedPins", wireType)
+			}
+			m.FeedPins = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FeedPins |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

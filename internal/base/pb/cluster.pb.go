@@ -125,7 +125,7 @@ func (x Lookup_Source) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Lookup_Source.Descriptor instead.
 func (Lookup_Source) EnumDescriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{11, 0}
+	return file_cluster_proto_rawDescGZIP(), []int{12, 0}
 }
 
 type Problem_Kind int32
@@ -148,6 +148,8 @@ const (
 	Problem_LINK_FAILING            Problem_Kind = 14
 	Problem_CERTIFICATE_EXPIRING    Problem_Kind = 15
 	Problem_RANGE_ABANDONED         Problem_Kind = 16
+	Problem_USERS_SUSPENDED         Problem_Kind = 17
+	Problem_BACKUPS_UNCONFIRMED     Problem_Kind = 18
 	Problem_TIMEKEEPERS_UNAVAILABLE Problem_Kind = 130
 	Problem_BACKUP_LATE             Problem_Kind = 240
 )
@@ -172,6 +174,8 @@ var (
 		14:  "LINK_FAILING",
 		15:  "CERTIFICATE_EXPIRING",
 		16:  "RANGE_ABANDONED",
+		17:  "USERS_SUSPENDED",
+		18:  "BACKUPS_UNCONFIRMED",
 		130: "TIMEKEEPERS_UNAVAILABLE",
 		240: "BACKUP_LATE",
 	}
@@ -193,6 +197,8 @@ var (
 		"LINK_FAILING":            14,
 		"CERTIFICATE_EXPIRING":    15,
 		"RANGE_ABANDONED":         16,
+		"USERS_SUSPENDED":         17,
+		"BACKUPS_UNCONFIRMED":     18,
 		"TIMEKEEPERS_UNAVAILABLE": 130,
 		"BACKUP_LATE":             240,
 	}
@@ -222,7 +228,7 @@ func (x Problem_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Problem_Kind.Descriptor instead.
 func (Problem_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{25, 0}
+	return file_cluster_proto_rawDescGZIP(), []int{26, 0}
 }
 
 // Node is a data folder's entry in the registry. An empty disk is a new node.
@@ -343,16 +349,20 @@ type Settings struct {
 	MendedAt int64 `protobuf:"varint,40,opt,name=mended_at,json=mendedAt,proto3" json:"mended_at,omitempty"`
 	// The horizon at mended_at. A span delete that was mislaid before it may have been collected first.
 	MendedHorizon int64 `protobuf:"varint,41,opt,name=mended_horizon,json=mendedHorizon,proto3" json:"mended_horizon,omitempty"`
-	// Sorted prefixes that every filtered rewind leaves, unless it says otherwise. Since cluster version 4.
+	// Sorted prefixes that every rewind leaves, unless it says otherwise. Since cluster version 4.
 	AlwaysLeave [][]byte `protobuf:"bytes,160,rep,name=always_leave,json=alwaysLeave,proto3" json:"always_leave,omitempty"`
+	// A prefix has been added to that from cluster version 5 on, by someone who was told that it must then have every counter.
+	CountersNamed bool `protobuf:"varint,730,opt,name=counters_named,json=countersNamed,proto3" json:"counters_named,omitempty"`
 	// No node may join, so the one that there is needs no operator when it restarts. It is never cleared.
 	SingleNode bool `protobuf:"varint,140,opt,name=single_node,json=singleNode,proto3" json:"single_node,omitempty"`
 	// Writes up to this timestamp may be from before cluster version 3. Read it with Policy.OldHistoryUntil.
 	OldHistoryUntil *int64 `protobuf:"varint,141,opt,name=old_history_until,json=oldHistoryUntil,proto3,oneof" json:"old_history_until,omitempty"`
 	// The bytes a second that each node may send in copies of replicas. Read it with Settings.CopyRateOrDefault. Since cluster version 4.
-	CopyRate      uint64 `protobuf:"varint,480,opt,name=copy_rate,json=copyRate,proto3" json:"copy_rate,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	CopyRate uint64 `protobuf:"varint,480,opt,name=copy_rate,json=copyRate,proto3" json:"copy_rate,omitempty"`
+	// A recovery may have lost a revocation, so only root is served until an operator has confirmed the users.
+	UsersUnconfirmed bool `protobuf:"varint,500,opt,name=users_unconfirmed,json=usersUnconfirmed,proto3" json:"users_unconfirmed,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Settings) Reset() {
@@ -434,6 +444,13 @@ func (x *Settings) GetAlwaysLeave() [][]byte {
 	return nil
 }
 
+func (x *Settings) GetCountersNamed() bool {
+	if x != nil {
+		return x.CountersNamed
+	}
+	return false
+}
+
 func (x *Settings) GetSingleNode() bool {
 	if x != nil {
 		return x.SingleNode
@@ -453,6 +470,13 @@ func (x *Settings) GetCopyRate() uint64 {
 		return x.CopyRate
 	}
 	return 0
+}
+
+func (x *Settings) GetUsersUnconfirmed() bool {
+	if x != nil {
+		return x.UsersUnconfirmed
+	}
+	return false
 }
 
 // Versions is the cluster versions at which a build can run.
@@ -666,7 +690,12 @@ type Policy struct {
 	// The set of keys whose ranges can never serve again. It came with cluster version 3.
 	Abandoned []*Span `protobuf:"bytes,16,rep,name=abandoned,proto3" json:"abandoned,omitempty"`
 	// Only in an answer to a user.
-	Reach         *Reach `protobuf:"bytes,17,opt,name=reach,proto3" json:"reach,omitempty"`
+	Reach *Reach `protobuf:"bytes,17,opt,name=reach,proto3" json:"reach,omitempty"`
+	// The meta leader's last tick, and the total of the time until then in which freezes and pins did not age. Since cluster version 5.
+	Ticked  int64 `protobuf:"varint,18,opt,name=ticked,proto3" json:"ticked,omitempty"`
+	Skipped int64 `protobuf:"varint,19,opt,name=skipped,proto3" json:"skipped,omitempty"`
+	// One for each restore that the cluster descends from. Since cluster version 5.
+	Unrestored    []*Unrestored `protobuf:"bytes,900,rep,name=unrestored,proto3" json:"unrestored,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -764,6 +793,80 @@ func (x *Policy) GetReach() *Reach {
 	return nil
 }
 
+func (x *Policy) GetTicked() int64 {
+	if x != nil {
+		return x.Ticked
+	}
+	return 0
+}
+
+func (x *Policy) GetSkipped() int64 {
+	if x != nil {
+		return x.Skipped
+	}
+	return 0
+}
+
+func (x *Policy) GetUnrestored() []*Unrestored {
+	if x != nil {
+		return x.Unrestored
+	}
+	return nil
+}
+
+// Unrestored is the time from the moment that a restore went back to until its end. Only the old cluster had a history then.
+type Unrestored struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	After         int64                  `protobuf:"varint,1,opt,name=after,proto3" json:"after,omitempty"`
+	Before        int64                  `protobuf:"varint,2,opt,name=before,proto3" json:"before,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Unrestored) Reset() {
+	*x = Unrestored{}
+	mi := &file_cluster_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Unrestored) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Unrestored) ProtoMessage() {}
+
+func (x *Unrestored) ProtoReflect() protoreflect.Message {
+	mi := &file_cluster_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Unrestored.ProtoReflect.Descriptor instead.
+func (*Unrestored) Descriptor() ([]byte, []int) {
+	return file_cluster_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Unrestored) GetAfter() int64 {
+	if x != nil {
+		return x.After
+	}
+	return 0
+}
+
+func (x *Unrestored) GetBefore() int64 {
+	if x != nil {
+		return x.Before
+	}
+	return 0
+}
+
 // Reach is the sets of keys that a user may change.
 type Reach struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -776,7 +879,7 @@ type Reach struct {
 
 func (x *Reach) Reset() {
 	*x = Reach{}
-	mi := &file_cluster_proto_msgTypes[6]
+	mi := &file_cluster_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -788,7 +891,7 @@ func (x *Reach) String() string {
 func (*Reach) ProtoMessage() {}
 
 func (x *Reach) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[6]
+	mi := &file_cluster_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -801,7 +904,7 @@ func (x *Reach) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reach.ProtoReflect.Descriptor instead.
 func (*Reach) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{6}
+	return file_cluster_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Reach) GetWrite() []*Span {
@@ -828,7 +931,7 @@ type Abandoned struct {
 
 func (x *Abandoned) Reset() {
 	*x = Abandoned{}
-	mi := &file_cluster_proto_msgTypes[7]
+	mi := &file_cluster_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -840,7 +943,7 @@ func (x *Abandoned) String() string {
 func (*Abandoned) ProtoMessage() {}
 
 func (x *Abandoned) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[7]
+	mi := &file_cluster_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -853,7 +956,7 @@ func (x *Abandoned) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Abandoned.ProtoReflect.Descriptor instead.
 func (*Abandoned) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{7}
+	return file_cluster_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Abandoned) GetSpans() []*Span {
@@ -872,7 +975,7 @@ type Hello struct {
 
 func (x *Hello) Reset() {
 	*x = Hello{}
-	mi := &file_cluster_proto_msgTypes[8]
+	mi := &file_cluster_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -884,7 +987,7 @@ func (x *Hello) String() string {
 func (*Hello) ProtoMessage() {}
 
 func (x *Hello) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[8]
+	mi := &file_cluster_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -897,7 +1000,7 @@ func (x *Hello) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hello.ProtoReflect.Descriptor instead.
 func (*Hello) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{8}
+	return file_cluster_proto_rawDescGZIP(), []int{9}
 }
 
 type HelloResult struct {
@@ -919,7 +1022,7 @@ type HelloResult struct {
 
 func (x *HelloResult) Reset() {
 	*x = HelloResult{}
-	mi := &file_cluster_proto_msgTypes[9]
+	mi := &file_cluster_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -931,7 +1034,7 @@ func (x *HelloResult) String() string {
 func (*HelloResult) ProtoMessage() {}
 
 func (x *HelloResult) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[9]
+	mi := &file_cluster_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -944,7 +1047,7 @@ func (x *HelloResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HelloResult.ProtoReflect.Descriptor instead.
 func (*HelloResult) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{9}
+	return file_cluster_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *HelloResult) GetCluster() uint64 {
@@ -1012,14 +1115,16 @@ type Init struct {
 	// A random number that every try of one call shares. The new cluster records it.
 	Call uint64 `protobuf:"fixed64,4,opt,name=call,proto3" json:"call,omitempty"`
 	// An earlier try may have arrived. If that one started the cluster, this one succeeds too.
-	Repeated      bool `protobuf:"varint,5,opt,name=repeated,proto3" json:"repeated,omitempty"`
+	Repeated bool `protobuf:"varint,5,opt,name=repeated,proto3" json:"repeated,omitempty"`
+	// If set, a cluster is started only on exactly so many nodes. With 0 none is, and the call only looks for one.
+	Nodes         *uint32 `protobuf:"varint,6,opt,name=nodes,proto3,oneof" json:"nodes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Init) Reset() {
 	*x = Init{}
-	mi := &file_cluster_proto_msgTypes[10]
+	mi := &file_cluster_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1031,7 +1136,7 @@ func (x *Init) String() string {
 func (*Init) ProtoMessage() {}
 
 func (x *Init) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[10]
+	mi := &file_cluster_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1044,7 +1149,7 @@ func (x *Init) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Init.ProtoReflect.Descriptor instead.
 func (*Init) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{10}
+	return file_cluster_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Init) GetAddresses() []string {
@@ -1082,6 +1187,13 @@ func (x *Init) GetRepeated() bool {
 	return false
 }
 
+func (x *Init) GetNodes() uint32 {
+	if x != nil && x.Nodes != nil {
+		return *x.Nodes
+	}
+	return 0
+}
+
 // Lookup asks any node for routes. They are hints.
 type Lookup struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1101,7 +1213,7 @@ type Lookup struct {
 
 func (x *Lookup) Reset() {
 	*x = Lookup{}
-	mi := &file_cluster_proto_msgTypes[11]
+	mi := &file_cluster_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1113,7 +1225,7 @@ func (x *Lookup) String() string {
 func (*Lookup) ProtoMessage() {}
 
 func (x *Lookup) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[11]
+	mi := &file_cluster_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1126,7 +1238,7 @@ func (x *Lookup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lookup.ProtoReflect.Descriptor instead.
 func (*Lookup) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{11}
+	return file_cluster_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Lookup) GetSpan() *Span {
@@ -1196,7 +1308,7 @@ type LookupResult struct {
 
 func (x *LookupResult) Reset() {
 	*x = LookupResult{}
-	mi := &file_cluster_proto_msgTypes[12]
+	mi := &file_cluster_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1208,7 +1320,7 @@ func (x *LookupResult) String() string {
 func (*LookupResult) ProtoMessage() {}
 
 func (x *LookupResult) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[12]
+	mi := &file_cluster_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1221,7 +1333,7 @@ func (x *LookupResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupResult.ProtoReflect.Descriptor instead.
 func (*LookupResult) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{12}
+	return file_cluster_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *LookupResult) GetCluster() uint64 {
@@ -1283,7 +1395,7 @@ type Split struct {
 
 func (x *Split) Reset() {
 	*x = Split{}
-	mi := &file_cluster_proto_msgTypes[13]
+	mi := &file_cluster_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1295,7 +1407,7 @@ func (x *Split) String() string {
 func (*Split) ProtoMessage() {}
 
 func (x *Split) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[13]
+	mi := &file_cluster_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1308,7 +1420,7 @@ func (x *Split) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Split.ProtoReflect.Descriptor instead.
 func (*Split) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{13}
+	return file_cluster_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Split) GetKey() []byte {
@@ -1327,7 +1439,7 @@ type Now struct {
 
 func (x *Now) Reset() {
 	*x = Now{}
-	mi := &file_cluster_proto_msgTypes[14]
+	mi := &file_cluster_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1339,7 +1451,7 @@ func (x *Now) String() string {
 func (*Now) ProtoMessage() {}
 
 func (x *Now) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[14]
+	mi := &file_cluster_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1352,7 +1464,7 @@ func (x *Now) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Now.ProtoReflect.Descriptor instead.
 func (*Now) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{14}
+	return file_cluster_proto_rawDescGZIP(), []int{15}
 }
 
 // Configure changes the non-zero settings and returns the policy.
@@ -1362,15 +1474,17 @@ type Configure struct {
 	// If set, the change is refused with CONFLICT while the retention is longer than this, in microseconds.
 	ReplacesAtMost int64 `protobuf:"varint,2,opt,name=replaces_at_most,json=replacesAtMost,proto3" json:"replaces_at_most,omitempty"`
 	// Prefixes to add to Settings.always_leave, and to remove from it. That field of settings is ignored.
-	AlwaysLeave   [][]byte `protobuf:"bytes,160,rep,name=always_leave,json=alwaysLeave,proto3" json:"always_leave,omitempty"`
-	StopLeaving   [][]byte `protobuf:"bytes,161,rep,name=stop_leaving,json=stopLeaving,proto3" json:"stop_leaving,omitempty"`
+	AlwaysLeave [][]byte `protobuf:"bytes,160,rep,name=always_leave,json=alwaysLeave,proto3" json:"always_leave,omitempty"`
+	StopLeaving [][]byte `protobuf:"bytes,161,rep,name=stop_leaving,json=stopLeaving,proto3" json:"stop_leaving,omitempty"`
+	// The caller knows that always_leave then stands for all counters. Since cluster version 5.
+	NamesCounters bool `protobuf:"varint,900,opt,name=names_counters,json=namesCounters,proto3" json:"names_counters,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Configure) Reset() {
 	*x = Configure{}
-	mi := &file_cluster_proto_msgTypes[15]
+	mi := &file_cluster_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1382,7 +1496,7 @@ func (x *Configure) String() string {
 func (*Configure) ProtoMessage() {}
 
 func (x *Configure) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[15]
+	mi := &file_cluster_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1395,7 +1509,7 @@ func (x *Configure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Configure.ProtoReflect.Descriptor instead.
 func (*Configure) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{15}
+	return file_cluster_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Configure) GetSettings() *Settings {
@@ -1426,6 +1540,13 @@ func (x *Configure) GetStopLeaving() [][]byte {
 	return nil
 }
 
+func (x *Configure) GetNamesCounters() bool {
+	if x != nil {
+		return x.NamesCounters
+	}
+	return false
+}
+
 // PutPin adds a pin, or extends the one of that name, and returns it. A pin never comes to hold less.
 type PutPin struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1440,7 +1561,7 @@ type PutPin struct {
 
 func (x *PutPin) Reset() {
 	*x = PutPin{}
-	mi := &file_cluster_proto_msgTypes[16]
+	mi := &file_cluster_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1452,7 +1573,7 @@ func (x *PutPin) String() string {
 func (*PutPin) ProtoMessage() {}
 
 func (x *PutPin) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[16]
+	mi := &file_cluster_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1465,7 +1586,7 @@ func (x *PutPin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutPin.ProtoReflect.Descriptor instead.
 func (*PutPin) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{16}
+	return file_cluster_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *PutPin) GetPin() *Pin {
@@ -1501,14 +1622,16 @@ type PinRights struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	User  string                 `protobuf:"bytes,1,opt,name=user,proto3" json:"user,omitempty"`
 	// The user may also change others' pins that lie within these.
-	Administers   []*Span `protobuf:"bytes,2,rep,name=administers,proto3" json:"administers,omitempty"`
+	Administers []*Span `protobuf:"bytes,2,rep,name=administers,proto3" json:"administers,omitempty"`
+	// The keys whose history the user may read, and so pin.
+	History       []*Span `protobuf:"bytes,3,rep,name=history,proto3" json:"history,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PinRights) Reset() {
 	*x = PinRights{}
-	mi := &file_cluster_proto_msgTypes[17]
+	mi := &file_cluster_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1520,7 +1643,7 @@ func (x *PinRights) String() string {
 func (*PinRights) ProtoMessage() {}
 
 func (x *PinRights) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[17]
+	mi := &file_cluster_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1533,7 +1656,7 @@ func (x *PinRights) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinRights.ProtoReflect.Descriptor instead.
 func (*PinRights) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{17}
+	return file_cluster_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *PinRights) GetUser() string {
@@ -1550,6 +1673,13 @@ func (x *PinRights) GetAdministers() []*Span {
 	return nil
 }
 
+func (x *PinRights) GetHistory() []*Span {
+	if x != nil {
+		return x.History
+	}
+	return nil
+}
+
 type DropPin struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -1561,7 +1691,7 @@ type DropPin struct {
 
 func (x *DropPin) Reset() {
 	*x = DropPin{}
-	mi := &file_cluster_proto_msgTypes[18]
+	mi := &file_cluster_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1573,7 +1703,7 @@ func (x *DropPin) String() string {
 func (*DropPin) ProtoMessage() {}
 
 func (x *DropPin) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[18]
+	mi := &file_cluster_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1586,7 +1716,7 @@ func (x *DropPin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropPin.ProtoReflect.Descriptor instead.
 func (*DropPin) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{18}
+	return file_cluster_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *DropPin) GetName() string {
@@ -1618,7 +1748,7 @@ type GetPolicy struct {
 
 func (x *GetPolicy) Reset() {
 	*x = GetPolicy{}
-	mi := &file_cluster_proto_msgTypes[19]
+	mi := &file_cluster_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1630,7 +1760,7 @@ func (x *GetPolicy) String() string {
 func (*GetPolicy) ProtoMessage() {}
 
 func (x *GetPolicy) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[19]
+	mi := &file_cluster_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1643,7 +1773,7 @@ func (x *GetPolicy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPolicy.ProtoReflect.Descriptor instead.
 func (*GetPolicy) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{19}
+	return file_cluster_proto_rawDescGZIP(), []int{20}
 }
 
 type SetNode struct {
@@ -1658,7 +1788,7 @@ type SetNode struct {
 
 func (x *SetNode) Reset() {
 	*x = SetNode{}
-	mi := &file_cluster_proto_msgTypes[20]
+	mi := &file_cluster_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1670,7 +1800,7 @@ func (x *SetNode) String() string {
 func (*SetNode) ProtoMessage() {}
 
 func (x *SetNode) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[20]
+	mi := &file_cluster_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1683,7 +1813,7 @@ func (x *SetNode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetNode.ProtoReflect.Descriptor instead.
 func (*SetNode) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{20}
+	return file_cluster_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *SetNode) GetNode() uint32 {
@@ -1717,7 +1847,7 @@ type GetStatus struct {
 
 func (x *GetStatus) Reset() {
 	*x = GetStatus{}
-	mi := &file_cluster_proto_msgTypes[21]
+	mi := &file_cluster_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1729,7 +1859,7 @@ func (x *GetStatus) String() string {
 func (*GetStatus) ProtoMessage() {}
 
 func (x *GetStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[21]
+	mi := &file_cluster_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1742,7 +1872,7 @@ func (x *GetStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatus.ProtoReflect.Descriptor instead.
 func (*GetStatus) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{21}
+	return file_cluster_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *GetStatus) GetZone() string {
@@ -1772,7 +1902,7 @@ type RangeState struct {
 
 func (x *RangeState) Reset() {
 	*x = RangeState{}
-	mi := &file_cluster_proto_msgTypes[22]
+	mi := &file_cluster_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1784,7 +1914,7 @@ func (x *RangeState) String() string {
 func (*RangeState) ProtoMessage() {}
 
 func (x *RangeState) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[22]
+	mi := &file_cluster_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1797,7 +1927,7 @@ func (x *RangeState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeState.ProtoReflect.Descriptor instead.
 func (*RangeState) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{22}
+	return file_cluster_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RangeState) GetRoute() *Route {
@@ -1874,7 +2004,7 @@ type ListRanges struct {
 
 func (x *ListRanges) Reset() {
 	*x = ListRanges{}
-	mi := &file_cluster_proto_msgTypes[23]
+	mi := &file_cluster_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1886,7 +2016,7 @@ func (x *ListRanges) String() string {
 func (*ListRanges) ProtoMessage() {}
 
 func (x *ListRanges) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[23]
+	mi := &file_cluster_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1899,7 +2029,7 @@ func (x *ListRanges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRanges.ProtoReflect.Descriptor instead.
 func (*ListRanges) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{23}
+	return file_cluster_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ListRanges) GetSpan() *Span {
@@ -1925,7 +2055,7 @@ type RangeList struct {
 
 func (x *RangeList) Reset() {
 	*x = RangeList{}
-	mi := &file_cluster_proto_msgTypes[24]
+	mi := &file_cluster_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1937,7 +2067,7 @@ func (x *RangeList) String() string {
 func (*RangeList) ProtoMessage() {}
 
 func (x *RangeList) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[24]
+	mi := &file_cluster_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1950,7 +2080,7 @@ func (x *RangeList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeList.ProtoReflect.Descriptor instead.
 func (*RangeList) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{24}
+	return file_cluster_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *RangeList) GetRanges() []*RangeState {
@@ -1972,7 +2102,7 @@ type Problem struct {
 
 func (x *Problem) Reset() {
 	*x = Problem{}
-	mi := &file_cluster_proto_msgTypes[25]
+	mi := &file_cluster_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1984,7 +2114,7 @@ func (x *Problem) String() string {
 func (*Problem) ProtoMessage() {}
 
 func (x *Problem) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[25]
+	mi := &file_cluster_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1997,7 +2127,7 @@ func (x *Problem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Problem.ProtoReflect.Descriptor instead.
 func (*Problem) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{25}
+	return file_cluster_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Problem) GetKind() Problem_Kind {
@@ -2074,7 +2204,7 @@ type StoreState struct {
 
 func (x *StoreState) Reset() {
 	*x = StoreState{}
-	mi := &file_cluster_proto_msgTypes[26]
+	mi := &file_cluster_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2086,7 +2216,7 @@ func (x *StoreState) String() string {
 func (*StoreState) ProtoMessage() {}
 
 func (x *StoreState) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[26]
+	mi := &file_cluster_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2099,7 +2229,7 @@ func (x *StoreState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreState.ProtoReflect.Descriptor instead.
 func (*StoreState) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{26}
+	return file_cluster_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *StoreState) GetReplicas() uint32 {
@@ -2331,6 +2461,8 @@ type NodeStatus struct {
 	Stopping bool `protobuf:"varint,7,opt,name=stopping,proto3" json:"stopping,omitempty"`
 	// Some replica has not heard from a leader since the process started.
 	Starting bool `protobuf:"varint,8,opt,name=starting,proto3" json:"starting,omitempty"`
+	// Only in a Status: some leader says that the node has yet to catch up.
+	Behind bool `protobuf:"varint,10,opt,name=behind,proto3" json:"behind,omitempty"`
 	// When the node's certificate or its authority's runs out, or 0.
 	CertExpires   int64        `protobuf:"varint,9,opt,name=cert_expires,json=certExpires,proto3" json:"cert_expires,omitempty"`
 	Keeper        *KeeperState `protobuf:"bytes,130,opt,name=keeper,proto3" json:"keeper,omitempty"`
@@ -2341,7 +2473,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_cluster_proto_msgTypes[27]
+	mi := &file_cluster_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2353,7 +2485,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[27]
+	mi := &file_cluster_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2366,7 +2498,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{27}
+	return file_cluster_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *NodeStatus) GetNode() *Node {
@@ -2425,6 +2557,13 @@ func (x *NodeStatus) GetStarting() bool {
 	return false
 }
 
+func (x *NodeStatus) GetBehind() bool {
+	if x != nil {
+		return x.Behind
+	}
+	return false
+}
+
 func (x *NodeStatus) GetCertExpires() int64 {
 	if x != nil {
 		return x.CertExpires
@@ -2467,7 +2606,7 @@ type Status struct {
 
 func (x *Status) Reset() {
 	*x = Status{}
-	mi := &file_cluster_proto_msgTypes[28]
+	mi := &file_cluster_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2479,7 +2618,7 @@ func (x *Status) String() string {
 func (*Status) ProtoMessage() {}
 
 func (x *Status) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[28]
+	mi := &file_cluster_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2492,7 +2631,7 @@ func (x *Status) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Status.ProtoReflect.Descriptor instead.
 func (*Status) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{28}
+	return file_cluster_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Status) GetProblems() []*Problem {
@@ -2581,7 +2720,7 @@ type GetNodeStatus struct {
 
 func (x *GetNodeStatus) Reset() {
 	*x = GetNodeStatus{}
-	mi := &file_cluster_proto_msgTypes[29]
+	mi := &file_cluster_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2593,7 +2732,7 @@ func (x *GetNodeStatus) String() string {
 func (*GetNodeStatus) ProtoMessage() {}
 
 func (x *GetNodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[29]
+	mi := &file_cluster_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2606,7 +2745,7 @@ func (x *GetNodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeStatus.ProtoReflect.Descriptor instead.
 func (*GetNodeStatus) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{29}
+	return file_cluster_proto_rawDescGZIP(), []int{30}
 }
 
 // Order tells a range's leader to add a replica, then remove one, then hand over. Each step is optional.
@@ -2625,7 +2764,7 @@ type Order struct {
 
 func (x *Order) Reset() {
 	*x = Order{}
-	mi := &file_cluster_proto_msgTypes[30]
+	mi := &file_cluster_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2637,7 +2776,7 @@ func (x *Order) String() string {
 func (*Order) ProtoMessage() {}
 
 func (x *Order) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[30]
+	mi := &file_cluster_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2650,7 +2789,7 @@ func (x *Order) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Order.ProtoReflect.Descriptor instead.
 func (*Order) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{30}
+	return file_cluster_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Order) GetRange() uint64 {
@@ -2698,7 +2837,7 @@ type Pinned_Part struct {
 
 func (x *Pinned_Part) Reset() {
 	*x = Pinned_Part{}
-	mi := &file_cluster_proto_msgTypes[31]
+	mi := &file_cluster_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2710,7 +2849,7 @@ func (x *Pinned_Part) String() string {
 func (*Pinned_Part) ProtoMessage() {}
 
 func (x *Pinned_Part) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[31]
+	mi := &file_cluster_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2761,7 +2900,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\bDRAINING\x10\x01\x12\x13\n" +
 	"\x0fDECOMMISSIONING\x10\x02\x12\v\n" +
 	"\aREMOVED\x10\x03\x12\b\n" +
-	"\x04LOST\x10\x04J\x04\b\a\x10\b\"\xf6\x02\n" +
+	"\x04LOST\x10\x04J\x04\b\a\x10\b\"\xcc\x03\n" +
 	"\bSettings\x12\x1c\n" +
 	"\tretention\x18\x01 \x01(\x03R\tretention\x12\x1f\n" +
 	"\vrange_bytes\x18\x02 \x01(\x04R\n" +
@@ -2770,11 +2909,13 @@ const file_cluster_proto_rawDesc = "" +
 	"\aversion\x18\x0f \x01(\rR\aversion\x12\x1b\n" +
 	"\tmended_at\x18( \x01(\x03R\bmendedAt\x12%\n" +
 	"\x0emended_horizon\x18) \x01(\x03R\rmendedHorizon\x12\"\n" +
-	"\falways_leave\x18\xa0\x01 \x03(\fR\valwaysLeave\x12 \n" +
+	"\falways_leave\x18\xa0\x01 \x03(\fR\valwaysLeave\x12&\n" +
+	"\x0ecounters_named\x18\xda\x05 \x01(\bR\rcountersNamed\x12 \n" +
 	"\vsingle_node\x18\x8c\x01 \x01(\bR\n" +
 	"singleNode\x120\n" +
 	"\x11old_history_until\x18\x8d\x01 \x01(\x03H\x00R\x0foldHistoryUntil\x88\x01\x01\x12\x1c\n" +
-	"\tcopy_rate\x18\xe0\x03 \x01(\x04R\bcopyRateB\x14\n" +
+	"\tcopy_rate\x18\xe0\x03 \x01(\x04R\bcopyRate\x12,\n" +
+	"\x11users_unconfirmed\x18\xf4\x03 \x01(\bR\x10usersUnconfirmedB\x14\n" +
 	"\x12_old_history_until\":\n" +
 	"\bVersions\x12\x16\n" +
 	"\x06oldest\x18\x01 \x01(\rR\x06oldest\x12\x16\n" +
@@ -2792,7 +2933,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\x05parts\x18\x01 \x03(\v2\x13.ebb.v1.Pinned.PartR\x05parts\x1aF\n" +
 	"\x04Part\x12 \n" +
 	"\x04span\x18\x01 \x01(\v2\f.ebb.v1.SpanR\x04span\x12\x1c\n" +
-	"\tthreshold\x18\x02 \x01(\x03R\tthreshold\"\xb5\x02\n" +
+	"\tthreshold\x18\x02 \x01(\x03R\tthreshold\"\x9c\x03\n" +
 	"\x06Policy\x12,\n" +
 	"\bsettings\x18\x01 \x01(\v2\x10.ebb.v1.SettingsR\bsettings\x12\x18\n" +
 	"\ahorizon\x18\x02 \x01(\x03R\ahorizon\x12\x1f\n" +
@@ -2802,7 +2943,16 @@ const file_cluster_proto_rawDesc = "" +
 	"\x06doubts\x18\r \x03(\v2\r.ebb.v1.DoubtR\x06doubts\x12\x14\n" +
 	"\x05stale\x18\x0f \x01(\bR\x05stale\x12*\n" +
 	"\tabandoned\x18\x10 \x03(\v2\f.ebb.v1.SpanR\tabandoned\x12#\n" +
-	"\x05reach\x18\x11 \x01(\v2\r.ebb.v1.ReachR\x05reachJ\x04\b\x05\x10\x06J\x04\b\x06\x10\a\"Q\n" +
+	"\x05reach\x18\x11 \x01(\v2\r.ebb.v1.ReachR\x05reach\x12\x16\n" +
+	"\x06ticked\x18\x12 \x01(\x03R\x06ticked\x12\x18\n" +
+	"\askipped\x18\x13 \x01(\x03R\askipped\x123\n" +
+	"\n" +
+	"unrestored\x18\x84\a \x03(\v2\x12.ebb.v1.UnrestoredR\n" +
+	"unrestoredJ\x04\b\x05\x10\x06J\x04\b\x06\x10\a\":\n" +
+	"\n" +
+	"Unrestored\x12\x14\n" +
+	"\x05after\x18\x01 \x01(\x03R\x05after\x12\x16\n" +
+	"\x06before\x18\x02 \x01(\x03R\x06before\"Q\n" +
 	"\x05Reach\x12\"\n" +
 	"\x05write\x18\x01 \x03(\v2\f.ebb.v1.SpanR\x05write\x12$\n" +
 	"\x06rewind\x18\x02 \x03(\v2\f.ebb.v1.SpanR\x06rewind\"/\n" +
@@ -2817,14 +2967,16 @@ const file_cluster_proto_rawDesc = "" +
 	"\bfounding\x18\x05 \x01(\bR\bfounding\x12,\n" +
 	"\bversions\x18\x0f \x01(\v2\x10.ebb.v1.VersionsR\bversions\x12\x19\n" +
 	"\alistens\x18\x8c\x01 \x03(\tR\alistens\x12\x19\n" +
-	"\amachine\x18\xa4\x03 \x03(\tR\amachine\"\xa1\x01\n" +
+	"\amachine\x18\xa4\x03 \x03(\tR\amachine\"\xc6\x01\n" +
 	"\x04Init\x12\x1c\n" +
 	"\taddresses\x18\x01 \x03(\tR\taddresses\x12\x1d\n" +
 	"\n" +
 	"split_keys\x18\x02 \x03(\fR\tsplitKeys\x12,\n" +
 	"\bsettings\x18\x03 \x01(\v2\x10.ebb.v1.SettingsR\bsettings\x12\x12\n" +
 	"\x04call\x18\x04 \x01(\x06R\x04call\x12\x1a\n" +
-	"\brepeated\x18\x05 \x01(\bR\brepeated\"\x82\x02\n" +
+	"\brepeated\x18\x05 \x01(\bR\brepeated\x12\x19\n" +
+	"\x05nodes\x18\x06 \x01(\rH\x00R\x05nodes\x88\x01\x01B\b\n" +
+	"\x06_nodes\"\x82\x02\n" +
 	"\x06Lookup\x12 \n" +
 	"\x04span\x18\x01 \x01(\v2\f.ebb.v1.SpanR\x04span\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x14\n" +
@@ -2849,20 +3001,22 @@ const file_cluster_proto_rawDesc = "" +
 	"\x05packs\x18\xe9\x02 \x01(\bR\x05packs\"\x19\n" +
 	"\x05Split\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\"\x05\n" +
-	"\x03Now\"\xab\x01\n" +
+	"\x03Now\"\xd3\x01\n" +
 	"\tConfigure\x12,\n" +
 	"\bsettings\x18\x01 \x01(\v2\x10.ebb.v1.SettingsR\bsettings\x12(\n" +
 	"\x10replaces_at_most\x18\x02 \x01(\x03R\x0ereplacesAtMost\x12\"\n" +
 	"\falways_leave\x18\xa0\x01 \x03(\fR\valwaysLeave\x12\"\n" +
-	"\fstop_leaving\x18\xa1\x01 \x03(\fR\vstopLeaving\"}\n" +
+	"\fstop_leaving\x18\xa1\x01 \x03(\fR\vstopLeaving\x12&\n" +
+	"\x0enames_counters\x18\x84\a \x01(\bR\rnamesCounters\"}\n" +
 	"\x06PutPin\x12\x1d\n" +
 	"\x03pin\x18\x01 \x01(\v2\v.ebb.v1.PinR\x03pin\x12\x10\n" +
 	"\x03ttl\x18\x02 \x01(\x03R\x03ttl\x12\x17\n" +
 	"\ano_wait\x18\x03 \x01(\bR\x06noWait\x12)\n" +
-	"\x06rights\x18\x04 \x01(\v2\x11.ebb.v1.PinRightsR\x06rights\"O\n" +
+	"\x06rights\x18\x04 \x01(\v2\x11.ebb.v1.PinRightsR\x06rights\"w\n" +
 	"\tPinRights\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12.\n" +
-	"\vadministers\x18\x02 \x03(\v2\f.ebb.v1.SpanR\vadministers\"a\n" +
+	"\vadministers\x18\x02 \x03(\v2\f.ebb.v1.SpanR\vadministers\x12&\n" +
+	"\ahistory\x18\x03 \x03(\v2\f.ebb.v1.SpanR\ahistory\"a\n" +
 	"\aDropPin\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x17\n" +
 	"\ano_wait\x18\x02 \x01(\bR\x06noWait\x12)\n" +
@@ -2890,12 +3044,12 @@ const file_cluster_proto_rawDesc = "" +
 	"\x04span\x18\x01 \x01(\v2\f.ebb.v1.SpanR\x04span\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\"7\n" +
 	"\tRangeList\x12*\n" +
-	"\x06ranges\x18\x01 \x03(\v2\x12.ebb.v1.RangeStateR\x06ranges\"\xf4\x03\n" +
+	"\x06ranges\x18\x01 \x03(\v2\x12.ebb.v1.RangeStateR\x06ranges\"\xa2\x04\n" +
 	"\aProblem\x12(\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x14.ebb.v1.Problem.KindR\x04kind\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x14\n" +
 	"\x05range\x18\x03 \x01(\x04R\x05range\x12\x12\n" +
-	"\x04node\x18\x04 \x01(\rR\x04node\"\xfa\x02\n" +
+	"\x04node\x18\x04 \x01(\rR\x04node\"\xa8\x03\n" +
 	"\x04Kind\x12\x15\n" +
 	"\x11RANGE_UNAVAILABLE\x10\x00\x12\r\n" +
 	"\tNODE_DOWN\x10\x01\x12\r\n" +
@@ -2915,7 +3069,9 @@ const file_cluster_proto_rawDesc = "" +
 	"\aFRAGILE\x10\r\x12\x10\n" +
 	"\fLINK_FAILING\x10\x0e\x12\x18\n" +
 	"\x14CERTIFICATE_EXPIRING\x10\x0f\x12\x13\n" +
-	"\x0fRANGE_ABANDONED\x10\x10\x12\x1c\n" +
+	"\x0fRANGE_ABANDONED\x10\x10\x12\x13\n" +
+	"\x0fUSERS_SUSPENDED\x10\x11\x12\x17\n" +
+	"\x13BACKUPS_UNCONFIRMED\x10\x12\x12\x1c\n" +
 	"\x17TIMEKEEPERS_UNAVAILABLE\x10\x82\x01\x12\x10\n" +
 	"\vBACKUP_LATE\x10\xf0\x01\"\xca\a\n" +
 	"\n" +
@@ -2957,7 +3113,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\rshort_of_room\x18\x1d \x01(\bR\vshortOfRoom\x12\x1c\n" +
 	"\thandovers\x18\x1e \x01(\x04R\thandovers\x12\x12\n" +
 	"\x04busy\x18\x1f \x01(\x04R\x04busy\x12\x16\n" +
-	"\x06mended\x18< \x01(\bR\x06mended\"\xff\x02\n" +
+	"\x06mended\x18< \x01(\bR\x06mended\"\x97\x03\n" +
 	"\n" +
 	"NodeStatus\x12 \n" +
 	"\x04node\x18\x01 \x01(\v2\f.ebb.v1.NodeR\x04node\x12\x12\n" +
@@ -2969,7 +3125,9 @@ const file_cluster_proto_rawDesc = "" +
 	"peakMemory\x12\x18\n" +
 	"\aversion\x18\x06 \x01(\tR\aversion\x12\x1a\n" +
 	"\bstopping\x18\a \x01(\bR\bstopping\x12\x1a\n" +
-	"\bstarting\x18\b \x01(\bR\bstarting\x12!\n" +
+	"\bstarting\x18\b \x01(\bR\bstarting\x12\x16\n" +
+	"\x06behind\x18\n" +
+	" \x01(\bR\x06behind\x12!\n" +
 	"\fcert_expires\x18\t \x01(\x03R\vcertExpires\x12,\n" +
 	"\x06keeper\x18\x82\x01 \x01(\v2\x13.ebb.v1.KeeperStateR\x06keeper\x12,\n" +
 	"\bversions\x18\x0f \x01(\v2\x10.ebb.v1.VersionsR\bversions\"\x81\x03\n" +
@@ -3008,7 +3166,7 @@ func file_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
+var file_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
 var file_cluster_proto_goTypes = []any{
 	(Node_State)(0),       // 0: ebb.v1.Node.State
 	(Lookup_Source)(0),    // 1: ebb.v1.Lookup.Source
@@ -3019,85 +3177,88 @@ var file_cluster_proto_goTypes = []any{
 	(*Pin)(nil),           // 6: ebb.v1.Pin
 	(*Pinned)(nil),        // 7: ebb.v1.Pinned
 	(*Policy)(nil),        // 8: ebb.v1.Policy
-	(*Reach)(nil),         // 9: ebb.v1.Reach
-	(*Abandoned)(nil),     // 10: ebb.v1.Abandoned
-	(*Hello)(nil),         // 11: ebb.v1.Hello
-	(*HelloResult)(nil),   // 12: ebb.v1.HelloResult
-	(*Init)(nil),          // 13: ebb.v1.Init
-	(*Lookup)(nil),        // 14: ebb.v1.Lookup
-	(*LookupResult)(nil),  // 15: ebb.v1.LookupResult
-	(*Split)(nil),         // 16: ebb.v1.Split
-	(*Now)(nil),           // 17: ebb.v1.Now
-	(*Configure)(nil),     // 18: ebb.v1.Configure
-	(*PutPin)(nil),        // 19: ebb.v1.PutPin
-	(*PinRights)(nil),     // 20: ebb.v1.PinRights
-	(*DropPin)(nil),       // 21: ebb.v1.DropPin
-	(*GetPolicy)(nil),     // 22: ebb.v1.GetPolicy
-	(*SetNode)(nil),       // 23: ebb.v1.SetNode
-	(*GetStatus)(nil),     // 24: ebb.v1.GetStatus
-	(*RangeState)(nil),    // 25: ebb.v1.RangeState
-	(*ListRanges)(nil),    // 26: ebb.v1.ListRanges
-	(*RangeList)(nil),     // 27: ebb.v1.RangeList
-	(*Problem)(nil),       // 28: ebb.v1.Problem
-	(*StoreState)(nil),    // 29: ebb.v1.StoreState
-	(*NodeStatus)(nil),    // 30: ebb.v1.NodeStatus
-	(*Status)(nil),        // 31: ebb.v1.Status
-	(*GetNodeStatus)(nil), // 32: ebb.v1.GetNodeStatus
-	(*Order)(nil),         // 33: ebb.v1.Order
-	(*Pinned_Part)(nil),   // 34: ebb.v1.Pinned.Part
-	(*Span)(nil),          // 35: ebb.v1.Span
-	(*Doubt)(nil),         // 36: ebb.v1.Doubt
-	(*Route)(nil),         // 37: ebb.v1.Route
-	(*Waiting)(nil),       // 38: ebb.v1.Waiting
-	(*KeeperState)(nil),   // 39: ebb.v1.KeeperState
-	(*Epoch)(nil),         // 40: ebb.v1.Epoch
+	(*Unrestored)(nil),    // 9: ebb.v1.Unrestored
+	(*Reach)(nil),         // 10: ebb.v1.Reach
+	(*Abandoned)(nil),     // 11: ebb.v1.Abandoned
+	(*Hello)(nil),         // 12: ebb.v1.Hello
+	(*HelloResult)(nil),   // 13: ebb.v1.HelloResult
+	(*Init)(nil),          // 14: ebb.v1.Init
+	(*Lookup)(nil),        // 15: ebb.v1.Lookup
+	(*LookupResult)(nil),  // 16: ebb.v1.LookupResult
+	(*Split)(nil),         // 17: ebb.v1.Split
+	(*Now)(nil),           // 18: ebb.v1.Now
+	(*Configure)(nil),     // 19: ebb.v1.Configure
+	(*PutPin)(nil),        // 20: ebb.v1.PutPin
+	(*PinRights)(nil),     // 21: ebb.v1.PinRights
+	(*DropPin)(nil),       // 22: ebb.v1.DropPin
+	(*GetPolicy)(nil),     // 23: ebb.v1.GetPolicy
+	(*SetNode)(nil),       // 24: ebb.v1.SetNode
+	(*GetStatus)(nil),     // 25: ebb.v1.GetStatus
+	(*RangeState)(nil),    // 26: ebb.v1.RangeState
+	(*ListRanges)(nil),    // 27: ebb.v1.ListRanges
+	(*RangeList)(nil),     // 28: ebb.v1.RangeList
+	(*Problem)(nil),       // 29: ebb.v1.Problem
+	(*StoreState)(nil),    // 30: ebb.v1.StoreState
+	(*NodeStatus)(nil),    // 31: ebb.v1.NodeStatus
+	(*Status)(nil),        // 32: ebb.v1.Status
+	(*GetNodeStatus)(nil), // 33: ebb.v1.GetNodeStatus
+	(*Order)(nil),         // 34: ebb.v1.Order
+	(*Pinned_Part)(nil),   // 35: ebb.v1.Pinned.Part
+	(*Span)(nil),          // 36: ebb.v1.Span
+	(*Doubt)(nil),         // 37: ebb.v1.Doubt
+	(*Route)(nil),         // 38: ebb.v1.Route
+	(*Waiting)(nil),       // 39: ebb.v1.Waiting
+	(*KeeperState)(nil),   // 40: ebb.v1.KeeperState
+	(*Epoch)(nil),         // 41: ebb.v1.Epoch
 }
 var file_cluster_proto_depIdxs = []int32{
 	0,  // 0: ebb.v1.Node.state:type_name -> ebb.v1.Node.State
-	35, // 1: ebb.v1.Pin.spans:type_name -> ebb.v1.Span
-	34, // 2: ebb.v1.Pinned.parts:type_name -> ebb.v1.Pinned.Part
+	36, // 1: ebb.v1.Pin.spans:type_name -> ebb.v1.Span
+	35, // 2: ebb.v1.Pinned.parts:type_name -> ebb.v1.Pinned.Part
 	4,  // 3: ebb.v1.Policy.settings:type_name -> ebb.v1.Settings
 	6,  // 4: ebb.v1.Policy.pins:type_name -> ebb.v1.Pin
-	36, // 5: ebb.v1.Policy.doubts:type_name -> ebb.v1.Doubt
-	35, // 6: ebb.v1.Policy.abandoned:type_name -> ebb.v1.Span
-	9,  // 7: ebb.v1.Policy.reach:type_name -> ebb.v1.Reach
-	35, // 8: ebb.v1.Reach.write:type_name -> ebb.v1.Span
-	35, // 9: ebb.v1.Reach.rewind:type_name -> ebb.v1.Span
-	35, // 10: ebb.v1.Abandoned.spans:type_name -> ebb.v1.Span
-	3,  // 11: ebb.v1.HelloResult.node:type_name -> ebb.v1.Node
-	5,  // 12: ebb.v1.HelloResult.versions:type_name -> ebb.v1.Versions
-	4,  // 13: ebb.v1.Init.settings:type_name -> ebb.v1.Settings
-	35, // 14: ebb.v1.Lookup.span:type_name -> ebb.v1.Span
-	1,  // 15: ebb.v1.Lookup.source:type_name -> ebb.v1.Lookup.Source
-	37, // 16: ebb.v1.LookupResult.routes:type_name -> ebb.v1.Route
-	37, // 17: ebb.v1.LookupResult.meta:type_name -> ebb.v1.Route
-	3,  // 18: ebb.v1.LookupResult.nodes:type_name -> ebb.v1.Node
-	4,  // 19: ebb.v1.Configure.settings:type_name -> ebb.v1.Settings
-	6,  // 20: ebb.v1.PutPin.pin:type_name -> ebb.v1.Pin
-	20, // 21: ebb.v1.PutPin.rights:type_name -> ebb.v1.PinRights
-	35, // 22: ebb.v1.PinRights.administers:type_name -> ebb.v1.Span
-	20, // 23: ebb.v1.DropPin.rights:type_name -> ebb.v1.PinRights
-	0,  // 24: ebb.v1.SetNode.state:type_name -> ebb.v1.Node.State
-	37, // 25: ebb.v1.RangeState.route:type_name -> ebb.v1.Route
-	35, // 26: ebb.v1.ListRanges.span:type_name -> ebb.v1.Span
-	25, // 27: ebb.v1.RangeList.ranges:type_name -> ebb.v1.RangeState
-	2,  // 28: ebb.v1.Problem.kind:type_name -> ebb.v1.Problem.Kind
-	28, // 29: ebb.v1.StoreState.problems:type_name -> ebb.v1.Problem
-	38, // 30: ebb.v1.StoreState.waiting:type_name -> ebb.v1.Waiting
-	3,  // 31: ebb.v1.NodeStatus.node:type_name -> ebb.v1.Node
-	29, // 32: ebb.v1.NodeStatus.store:type_name -> ebb.v1.StoreState
-	39, // 33: ebb.v1.NodeStatus.keeper:type_name -> ebb.v1.KeeperState
-	5,  // 34: ebb.v1.NodeStatus.versions:type_name -> ebb.v1.Versions
-	28, // 35: ebb.v1.Status.problems:type_name -> ebb.v1.Problem
-	30, // 36: ebb.v1.Status.nodes:type_name -> ebb.v1.NodeStatus
-	8,  // 37: ebb.v1.Status.policy:type_name -> ebb.v1.Policy
-	40, // 38: ebb.v1.Status.epoch:type_name -> ebb.v1.Epoch
-	35, // 39: ebb.v1.Pinned.Part.span:type_name -> ebb.v1.Span
-	40, // [40:40] is the sub-list for method output_type
-	40, // [40:40] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	37, // 5: ebb.v1.Policy.doubts:type_name -> ebb.v1.Doubt
+	36, // 6: ebb.v1.Policy.abandoned:type_name -> ebb.v1.Span
+	10, // 7: ebb.v1.Policy.reach:type_name -> ebb.v1.Reach
+	9,  // 8: ebb.v1.Policy.unrestored:type_name -> ebb.v1.Unrestored
+	36, // 9: ebb.v1.Reach.write:type_name -> ebb.v1.Span
+	36, // 10: ebb.v1.Reach.rewind:type_name -> ebb.v1.Span
+	36, // 11: ebb.v1.Abandoned.spans:type_name -> ebb.v1.Span
+	3,  // 12: ebb.v1.HelloResult.node:type_name -> ebb.v1.Node
+	5,  // 13: ebb.v1.HelloResult.versions:type_name -> ebb.v1.Versions
+	4,  // 14: ebb.v1.Init.settings:type_name -> ebb.v1.Settings
+	36, // 15: ebb.v1.Lookup.span:type_name -> ebb.v1.Span
+	1,  // 16: ebb.v1.Lookup.source:type_name -> ebb.v1.Lookup.Source
+	38, // 17: ebb.v1.LookupResult.routes:type_name -> ebb.v1.Route
+	38, // 18: ebb.v1.LookupResult.meta:type_name -> ebb.v1.Route
+	3,  // 19: ebb.v1.LookupResult.nodes:type_name -> ebb.v1.Node
+	4,  // 20: ebb.v1.Configure.settings:type_name -> ebb.v1.Settings
+	6,  // 21: ebb.v1.PutPin.pin:type_name -> ebb.v1.Pin
+	21, // 22: ebb.v1.PutPin.rights:type_name -> ebb.v1.PinRights
+	36, // 23: ebb.v1.PinRights.administers:type_name -> ebb.v1.Span
+	36, // 24: ebb.v1.PinRights.history:type_name -> ebb.v1.Span
+	21, // 25: ebb.v1.DropPin.rights:type_name -> ebb.v1.PinRights
+	0,  // 26: ebb.v1.SetNode.state:type_name -> ebb.v1.Node.State
+	38, // 27: ebb.v1.RangeState.route:type_name -> ebb.v1.Route
+	36, // 28: ebb.v1.ListRanges.span:type_name -> ebb.v1.Span
+	26, // 29: ebb.v1.RangeList.ranges:type_name -> ebb.v1.RangeState
+	2,  // 30: ebb.v1.Problem.kind:type_name -> ebb.v1.Problem.Kind
+	29, // 31: ebb.v1.StoreState.problems:type_name -> ebb.v1.Problem
+	39, // 32: ebb.v1.StoreState.waiting:type_name -> ebb.v1.Waiting
+	3,  // 33: ebb.v1.NodeStatus.node:type_name -> ebb.v1.Node
+	30, // 34: ebb.v1.NodeStatus.store:type_name -> ebb.v1.StoreState
+	40, // 35: ebb.v1.NodeStatus.keeper:type_name -> ebb.v1.KeeperState
+	5,  // 36: ebb.v1.NodeStatus.versions:type_name -> ebb.v1.Versions
+	29, // 37: ebb.v1.Status.problems:type_name -> ebb.v1.Problem
+	31, // 38: ebb.v1.Status.nodes:type_name -> ebb.v1.NodeStatus
+	8,  // 39: ebb.v1.Status.policy:type_name -> ebb.v1.Policy
+	41, // 40: ebb.v1.Status.epoch:type_name -> ebb.v1.Epoch
+	36, // 41: ebb.v1.Pinned.Part.span:type_name -> ebb.v1.Span
+	42, // [42:42] is the sub-list for method output_type
+	42, // [42:42] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_cluster_proto_init() }
@@ -3110,13 +3271,14 @@ func file_cluster_proto_init() {
 	file_epochs_proto_init()
 	file_restart_proto_init()
 	file_cluster_proto_msgTypes[1].OneofWrappers = []any{}
+	file_cluster_proto_msgTypes[11].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cluster_proto_rawDesc), len(file_cluster_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   32,
+			NumMessages:   33,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -391,8 +391,10 @@ type Update struct {
 	Users   *UserList              `protobuf:"bytes,5,opt,name=users,proto3" json:"users,omitempty"`
 	Erased  *ErasedKeys            `protobuf:"bytes,520,opt,name=erased,proto3" json:"erased,omitempty"`
 	// When most wall clocks last agreed with cluster time, and the number of the latest epoch. Both are always set.
-	Confirmed     int64  `protobuf:"varint,130,opt,name=confirmed,proto3" json:"confirmed,omitempty"`
-	Epoch         uint64 `protobuf:"varint,131,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Confirmed int64  `protobuf:"varint,130,opt,name=confirmed,proto3" json:"confirmed,omitempty"`
+	Epoch     uint64 `protobuf:"varint,131,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// As in Policy.
+	Ticked        int64 `protobuf:"varint,6,opt,name=ticked,proto3" json:"ticked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -479,6 +481,13 @@ func (x *Update) GetConfirmed() int64 {
 func (x *Update) GetEpoch() uint64 {
 	if x != nil {
 		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Update) GetTicked() int64 {
+	if x != nil {
+		return x.Ticked
 	}
 	return 0
 }
@@ -918,7 +927,9 @@ type PinRecord struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Pin   *Pin                   `protobuf:"bytes,1,opt,name=pin,proto3" json:"pin,omitempty"`
 	// The paced time that must also pass before the pin expires.
-	Due           int64 `protobuf:"varint,2,opt,name=due,proto3" json:"due,omitempty"`
+	Due int64 `protobuf:"varint,2,opt,name=due,proto3" json:"due,omitempty"`
+	// Policy.skipped as of when its expiry was set.
+	Skipped       int64 `protobuf:"varint,3,opt,name=skipped,proto3" json:"skipped,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -963,6 +974,13 @@ func (x *PinRecord) GetPin() *Pin {
 func (x *PinRecord) GetDue() int64 {
 	if x != nil {
 		return x.Due
+	}
+	return 0
+}
+
+func (x *PinRecord) GetSkipped() int64 {
+	if x != nil {
+		return x.Skipped
 	}
 	return 0
 }
@@ -1605,7 +1623,7 @@ const file_control_proto_rawDesc = "" +
 	"\x05nodes\x18\x02 \x01(\x03R\x05nodes\x12\x14\n" +
 	"\x05rules\x18\x03 \x01(\x06R\x05rules\x12\x14\n" +
 	"\x05users\x18\x04 \x01(\x06R\x05users\x12\x17\n" +
-	"\x06erased\x18\x88\x04 \x01(\x03R\x06erased\"\xa2\x02\n" +
+	"\x06erased\x18\x88\x04 \x01(\x03R\x06erased\"\xba\x02\n" +
 	"\x06Update\x12)\n" +
 	"\aedition\x18\x01 \x01(\v2\x0f.ebb.v1.EditionR\aedition\x12\x18\n" +
 	"\ahorizon\x18\x02 \x01(\x03R\ahorizon\x12$\n" +
@@ -1614,7 +1632,8 @@ const file_control_proto_rawDesc = "" +
 	"\x05users\x18\x05 \x01(\v2\x10.ebb.v1.UserListR\x05users\x12+\n" +
 	"\x06erased\x18\x88\x04 \x01(\v2\x12.ebb.v1.ErasedKeysR\x06erased\x12\x1d\n" +
 	"\tconfirmed\x18\x82\x01 \x01(\x03R\tconfirmed\x12\x15\n" +
-	"\x05epoch\x18\x83\x01 \x01(\x04R\x05epoch\"\xc7\x01\n" +
+	"\x05epoch\x18\x83\x01 \x01(\x04R\x05epoch\x12\x16\n" +
+	"\x06ticked\x18\x06 \x01(\x03R\x06ticked\"\xc7\x01\n" +
 	"\x06Report\x12*\n" +
 	"\x06status\x18\x01 \x01(\v2\x12.ebb.v1.NodeStatusR\x06status\x12*\n" +
 	"\x06ranges\x18\x02 \x03(\v2\x12.ebb.v1.RangeStateR\x06ranges\x12\x12\n" +
@@ -1672,10 +1691,11 @@ const file_control_proto_rawDesc = "" +
 	"\ttest_link\x18\x04 \x01(\v2\x18.ebb.v1.Control.TestLinkR\btestLink\x12/\n" +
 	"\vlater_users\x18\x05 \x01(\v2\x0e.ebb.v1.UpdateR\n" +
 	"laterUsers\x12,\n" +
-	"\x06keeper\x18\x82\x01 \x01(\v2\x13.ebb.v1.KeeperStateR\x06keeper\"<\n" +
+	"\x06keeper\x18\x82\x01 \x01(\v2\x13.ebb.v1.KeeperStateR\x06keeper\"V\n" +
 	"\tPinRecord\x12\x1d\n" +
 	"\x03pin\x18\x01 \x01(\v2\v.ebb.v1.PinR\x03pin\x12\x10\n" +
-	"\x03due\x18\x02 \x01(\x03R\x03due\"N\n" +
+	"\x03due\x18\x02 \x01(\x03R\x03due\x12\x18\n" +
+	"\askipped\x18\x03 \x01(\x03R\askipped\"N\n" +
 	"\bIdentity\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\x06R\x05token\x12\x18\n" +
 	"\acluster\x18\x02 \x01(\x06R\acluster\x12\x12\n" +

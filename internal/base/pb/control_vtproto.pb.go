@@ -128,6 +128,7 @@ func (m *Update) CloneVT() *Update {
 	r.Erased = m.Erased.CloneVT()
 	r.Confirmed = m.Confirmed
 	r.Epoch = m.Epoch
+	r.Ticked = m.Ticked
 	if rhs := m.Nodes; rhs != nil {
 		tmpContainer := make([]*Node, len(rhs))
 		for k, v := range rhs {
@@ -486,6 +487,7 @@ func (m *PinRecord) CloneVT() *PinRecord {
 	r := new(PinRecord)
 	r.Pin = m.Pin.CloneVT()
 	r.Due = m.Due
+	r.Skipped = m.Skipped
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -892,6 +894,11 @@ func (m *Update) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x8
 		i--
 		dAtA[i] = 0x90
+	}
+	if m.Ticked != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Ticked))
+		i--
+		dAtA[i] = 0x30
 	}
 	if m.Users != nil {
 		size, err := m.Users.MarshalToSizedBufferVT(dAtA[:i])
@@ -1857,6 +1864,11 @@ func (m *PinRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Skipped != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Skipped))
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.Due != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Due))
 		i--
@@ -2187,6 +2199,9 @@ func (m *Update) SizeVT() (n int) {
 	if m.Users != nil {
 		l = m.Users.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Ticked != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Ticked))
 	}
 	if m.Confirmed != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Confirmed))
@@ -2566,6 +2581,9 @@ func (m *PinRecord) SizeVT() (n int) {
 	}
 	if m.Due != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Due))
+	}
+	if m.Skipped != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Skipped))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3502,6 +3520,25 @@ func (m *Update) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Ticked", wireType)
+			}
+			m.Ticked = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Ticked |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 130:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Confirmed", wireType)
@@ -5636,6 +5673,25 @@ func (m *PinRecord) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Skipped", wireType)
+			}
+			m.Skipped = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Skipped |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6974,6 +7030,25 @@ func (m *Update) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Ticked", wireType)
+			}
+			m.Ticked = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Ticked |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 130:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Confirmed", wireType)
@@ -9101,6 +9176,25 @@ func (m *PinRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Due |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Skipped", wireType)
+			}
+			m.Skipped = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Skipped |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

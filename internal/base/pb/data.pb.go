@@ -764,8 +764,13 @@ type Error struct {
 	BeforeCluster bool `protobuf:"varint,150,opt,name=before_cluster,json=beforeCluster,proto3" json:"before_cluster,omitempty"`
 	// With TOO_OLD: earliest is the end of a gap that a recovery has left.
 	InGap bool `protobuf:"varint,500,opt,name=in_gap,json=inGap,proto3" json:"in_gap,omitempty"`
+	// With TOO_OLD: a restore left out the times between this and earliest.
+	RestoredTo int64 `protobuf:"varint,900,opt,name=restored_to,json=restoredTo,proto3" json:"restored_to,omitempty"`
 	// For a retry of a Txn: its anchor has found that no earlier try applied, and has barred them.
-	Settled       bool `protobuf:"varint,9,opt,name=settled,proto3" json:"settled,omitempty"`
+	// With UNKNOWN_OUTCOME: no further try would learn more.
+	Settled bool `protobuf:"varint,9,opt,name=settled,proto3" json:"settled,omitempty"`
+	// With ERASED: an earlier copy with the transaction's idempotency key may have applied, and its receipt has gone.
+	InDoubt       bool `protobuf:"varint,920,opt,name=in_doubt,json=inDoubt,proto3" json:"in_doubt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -842,9 +847,23 @@ func (x *Error) GetInGap() bool {
 	return false
 }
 
+func (x *Error) GetRestoredTo() int64 {
+	if x != nil {
+		return x.RestoredTo
+	}
+	return 0
+}
+
 func (x *Error) GetSettled() bool {
 	if x != nil {
 		return x.Settled
+	}
+	return false
+}
+
+func (x *Error) GetInDoubt() bool {
+	if x != nil {
+		return x.InDoubt
 	}
 	return false
 }
@@ -1171,16 +1190,18 @@ func (x *GetResult) GetAt() int64 {
 }
 
 type Condition struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Target        Condition_Target       `protobuf:"varint,1,opt,name=target,proto3,enum=ebb.v1.Condition_Target" json:"target,omitempty"`
-	Comparison    Condition_Comparison   `protobuf:"varint,2,opt,name=comparison,proto3,enum=ebb.v1.Condition_Comparison" json:"comparison,omitempty"`
-	Key           []byte                 `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"`
-	End           []byte                 `protobuf:"bytes,4,opt,name=end,proto3" json:"end,omitempty"`
-	At            int64                  `protobuf:"varint,5,opt,name=at,proto3" json:"at,omitempty"`
-	Value         []byte                 `protobuf:"bytes,6,opt,name=value,proto3" json:"value,omitempty"`
-	Number        int64                  `protobuf:"zigzag64,7,opt,name=number,proto3" json:"number,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Target     Condition_Target       `protobuf:"varint,1,opt,name=target,proto3,enum=ebb.v1.Condition_Target" json:"target,omitempty"`
+	Comparison Condition_Comparison   `protobuf:"varint,2,opt,name=comparison,proto3,enum=ebb.v1.Condition_Comparison" json:"comparison,omitempty"`
+	Key        []byte                 `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"`
+	End        []byte                 `protobuf:"bytes,4,opt,name=end,proto3" json:"end,omitempty"`
+	At         int64                  `protobuf:"varint,5,opt,name=at,proto3" json:"at,omitempty"`
+	Value      []byte                 `protobuf:"bytes,6,opt,name=value,proto3" json:"value,omitempty"`
+	Number     int64                  `protobuf:"zigzag64,7,opt,name=number,proto3" json:"number,omitempty"`
+	// With WRITTEN_AT: if set, the condition is false of a key that was deleted after this timestamp.
+	NotDeletedAfter *int64 `protobuf:"varint,8,opt,name=not_deleted_after,json=notDeletedAfter,proto3,oneof" json:"not_deleted_after,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Condition) Reset() {
@@ -1258,6 +1279,13 @@ func (x *Condition) GetValue() []byte {
 func (x *Condition) GetNumber() int64 {
 	if x != nil {
 		return x.Number
+	}
+	return 0
+}
+
+func (x *Condition) GetNotDeletedAfter() int64 {
+	if x != nil && x.NotDeletedAfter != nil {
+		return *x.NotDeletedAfter
 	}
 	return 0
 }
@@ -1619,7 +1647,9 @@ type TxnResult struct {
 	// A rewind has since taken back some of its writes.
 	Rewound bool `protobuf:"varint,181,opt,name=rewound,proto3" json:"rewound,omitempty"`
 	// The history that would show that is gone.
-	Untraceable   bool `protobuf:"varint,182,opt,name=untraceable,proto3" json:"untraceable,omitempty"`
+	Untraceable bool `protobuf:"varint,182,opt,name=untraceable,proto3" json:"untraceable,omitempty"`
+	// Some of its keys have been erased. Untraceable is set too.
+	Erased        bool `protobuf:"varint,183,opt,name=erased,proto3" json:"erased,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1699,6 +1729,13 @@ func (x *TxnResult) GetRewound() bool {
 func (x *TxnResult) GetUntraceable() bool {
 	if x != nil {
 		return x.Untraceable
+	}
+	return false
+}
+
+func (x *TxnResult) GetErased() bool {
+	if x != nil {
+		return x.Erased
 	}
 	return false
 }
@@ -2796,9 +2833,16 @@ type ChainsQuery struct {
 	// A chain of nothing but adds may be sent as its sum: see chain.Folded.
 	FoldAdds bool `protobuf:"varint,323,opt,name=fold_adds,json=foldAdds,proto3" json:"fold_adds,omitempty"`
 	// With a slice: instead of its census, the page has the chains of its adds whose fate is open.
-	OpenAdds      bool `protobuf:"varint,324,opt,name=open_adds,json=openAdds,proto3" json:"open_adds,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	OpenAdds bool `protobuf:"varint,324,opt,name=open_adds,json=openAdds,proto3" json:"open_adds,omitempty"`
+	// These need cluster version 5. With the first, a page may lack what the span deletes from PageResult.first_write on build on,
+	// or in a search their pieces. Its census is whole all the same.
+	PagesSpanDeletes bool `protobuf:"varint,730,opt,name=pages_span_deletes,json=pagesSpanDeletes,proto3" json:"pages_span_deletes,omitempty"`
+	// Asks for only that, from this first_write on.
+	SpanDeletesFrom int64 `protobuf:"varint,731,opt,name=span_deletes_from,json=spanDeletesFrom,proto3" json:"span_deletes_from,omitempty"`
+	// With skip, the first_write of the page that began the key.
+	SpanDeletesBefore int64 `protobuf:"varint,732,opt,name=span_deletes_before,json=spanDeletesBefore,proto3" json:"span_deletes_before,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ChainsQuery) Reset() {
@@ -2976,6 +3020,27 @@ func (x *ChainsQuery) GetOpenAdds() bool {
 		return x.OpenAdds
 	}
 	return false
+}
+
+func (x *ChainsQuery) GetPagesSpanDeletes() bool {
+	if x != nil {
+		return x.PagesSpanDeletes
+	}
+	return false
+}
+
+func (x *ChainsQuery) GetSpanDeletesFrom() int64 {
+	if x != nil {
+		return x.SpanDeletesFrom
+	}
+	return 0
+}
+
+func (x *ChainsQuery) GetSpanDeletesBefore() int64 {
+	if x != nil {
+		return x.SpanDeletesBefore
+	}
+	return 0
 }
 
 // Undated is a span delete that an undo sets out to switch, and that a later rewind may have overruled. The range cannot tell,
@@ -3172,8 +3237,10 @@ type ActivityQuery struct {
 	From  int64                  `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
 	Width int64                  `protobuf:"varint,2,opt,name=width,proto3" json:"width,omitempty"`
 	// If set, it counts only the listed keys that the range has staged for this attempt of a rewind. It needs cluster version 3.
-	Job           uint64 `protobuf:"varint,3,opt,name=job,proto3" json:"job,omitempty"`
-	Attempt       uint64 `protobuf:"varint,4,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	Job     uint64 `protobuf:"varint,3,opt,name=job,proto3" json:"job,omitempty"`
+	Attempt uint64 `protobuf:"varint,4,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	// Also sets PageResult.span_deleters and switches_span_delete.
+	SpanDeletes   bool `protobuf:"varint,5,opt,name=span_deletes,json=spanDeletes,proto3" json:"span_deletes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3236,6 +3303,13 @@ func (x *ActivityQuery) GetAttempt() uint64 {
 	return 0
 }
 
+func (x *ActivityQuery) GetSpanDeletes() bool {
+	if x != nil {
+		return x.SpanDeletes
+	}
+	return false
+}
+
 type PageResult struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	At    int64                  `protobuf:"varint,1,opt,name=at,proto3" json:"at,omitempty"`
@@ -3267,8 +3341,10 @@ type PageResult struct {
 	// With an aggregate, in no order.
 	Groups   []*GroupTotal `protobuf:"bytes,160,rep,name=groups,proto3" json:"groups,omitempty"`
 	Unjudged *Unjudged     `protobuf:"bytes,161,opt,name=unjudged,proto3" json:"unjudged,omitempty"`
-	// A plain rewind to VacantQuery.from would take back a span delete, or put one back in force.
+	// A plain rewind to VacantQuery.from would take back a span delete, or put one back in force. For an ActivityQuery, a rewind has done so since from.
 	SwitchesSpanDelete bool `protobuf:"varint,150,opt,name=switches_span_delete,json=switchesSpanDelete,proto3" json:"switches_span_delete,omitempty"`
+	// The transactions after ActivityQuery.from that deleted a span over the keys. They may repeat. Those that do not fit are counted in a bucket.
+	SpanDeleters []uint64 `protobuf:"fixed64,730,rep,packed,name=span_deleters,json=spanDeleters,proto3" json:"span_deleters,omitempty"`
 	// With the chains of a filtered rewind, those of the keys that it may change. A prefix may come more than once.
 	Trends []*Trend `protobuf:"bytes,151,rep,name=trends,proto3" json:"trends,omitempty"`
 	// For a VersionsQuery, unless it found nothing.
@@ -3459,6 +3535,13 @@ func (x *PageResult) GetSwitchesSpanDelete() bool {
 		return x.SwitchesSpanDelete
 	}
 	return false
+}
+
+func (x *PageResult) GetSpanDeleters() []uint64 {
+	if x != nil {
+		return x.SpanDeleters
+	}
+	return nil
 }
 
 func (x *PageResult) GetTrends() []*Trend {
@@ -4307,7 +4390,10 @@ type PremisesQuery struct {
 	// Sorted by key.
 	Check []*Premise `protobuf:"bytes,1,rep,name=check,proto3" json:"check,omitempty"`
 	// The keys that those others must be about. The asker needs the right to read their history.
-	About         []*Span `protobuf:"bytes,2,rep,name=about,proto3" json:"about,omitempty"`
+	About []*Span `protobuf:"bytes,2,rep,name=about,proto3" json:"about,omitempty"`
+	// Also lists, as failed premises without a condition, the puts and deletes above a switched write that other rewinds have taken back.
+	// It needs cluster version 5.
+	Overwrites    bool `protobuf:"varint,3,opt,name=overwrites,proto3" json:"overwrites,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4354,6 +4440,13 @@ func (x *PremisesQuery) GetAbout() []*Span {
 		return x.About
 	}
 	return nil
+}
+
+func (x *PremisesQuery) GetOverwrites() bool {
+	if x != nil {
+		return x.Overwrites
+	}
+	return false
 }
 
 // Premise is one condition of a transaction.
@@ -4481,15 +4574,18 @@ const file_data_proto_rawDesc = "" +
 	"\x05Route\x12#\n" +
 	"\x05range\x18\x01 \x01(\v2\r.ebb.v1.RangeR\x05range\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\rR\x06leader\x12\x12\n" +
-	"\x04term\x18\x03 \x01(\x04R\x04term\"\xe0\x01\n" +
+	"\x04term\x18\x03 \x01(\x04R\x04term\"\x9e\x02\n" +
 	"\x05Error\x12 \n" +
 	"\x04code\x18\x01 \x01(\x0e2\f.ebb.v1.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12%\n" +
 	"\x06routes\x18\x03 \x03(\v2\r.ebb.v1.RouteR\x06routes\x12\x1a\n" +
 	"\bearliest\x18\x04 \x01(\x03R\bearliest\x12&\n" +
 	"\x0ebefore_cluster\x18\x96\x01 \x01(\bR\rbeforeCluster\x12\x16\n" +
-	"\x06in_gap\x18\xf4\x03 \x01(\bR\x05inGap\x12\x18\n" +
-	"\asettled\x18\t \x01(\bR\asettled\"\xf0\x01\n" +
+	"\x06in_gap\x18\xf4\x03 \x01(\bR\x05inGap\x12 \n" +
+	"\vrestored_to\x18\x84\a \x01(\x03R\n" +
+	"restoredTo\x12\x18\n" +
+	"\asettled\x18\t \x01(\bR\asettled\x12\x1a\n" +
+	"\bin_doubt\x18\x98\a \x01(\bR\ainDoubt\"\xf0\x01\n" +
 	"\aVersion\x12\x0e\n" +
 	"\x02at\x18\x01 \x01(\x03R\x02at\x12\x16\n" +
 	"\x06exists\x18\x02 \x01(\bR\x06exists\x12\x14\n" +
@@ -4513,7 +4609,7 @@ const file_data_proto_rawDesc = "" +
 	"\alife_ms\x18\x04 \x01(\rR\x06lifeMs\"H\n" +
 	"\tGetResult\x12+\n" +
 	"\bversions\x18\x01 \x03(\v2\x0f.ebb.v1.VersionR\bversions\x12\x0e\n" +
-	"\x02at\x18\x02 \x01(\x03R\x02at\"\xfd\x02\n" +
+	"\x02at\x18\x02 \x01(\x03R\x02at\"\xc4\x03\n" +
 	"\tCondition\x120\n" +
 	"\x06target\x18\x01 \x01(\x0e2\x18.ebb.v1.Condition.TargetR\x06target\x12<\n" +
 	"\n" +
@@ -4523,7 +4619,8 @@ const file_data_proto_rawDesc = "" +
 	"\x03end\x18\x04 \x01(\fR\x03end\x12\x0e\n" +
 	"\x02at\x18\x05 \x01(\x03R\x02at\x12\x14\n" +
 	"\x05value\x18\x06 \x01(\fR\x05value\x12\x16\n" +
-	"\x06number\x18\a \x01(\x12R\x06number\"D\n" +
+	"\x06number\x18\a \x01(\x12R\x06number\x12/\n" +
+	"\x11not_deleted_after\x18\b \x01(\x03H\x00R\x0fnotDeletedAfter\x88\x01\x01\"D\n" +
 	"\x06Target\x12\x0e\n" +
 	"\n" +
 	"WRITTEN_AT\x10\x00\x12\t\n" +
@@ -4538,7 +4635,8 @@ const file_data_proto_rawDesc = "" +
 	"\x04LESS\x10\x02\x12\v\n" +
 	"\aGREATER\x10\x03\x12\f\n" +
 	"\bAT_LEAST\x10\x04\x12\v\n" +
-	"\aAT_MOST\x10\x05\"\xdb\x01\n" +
+	"\aAT_MOST\x10\x05B\x14\n" +
+	"\x12_not_deleted_after\"\xdb\x01\n" +
 	"\x05Write\x12&\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x12.ebb.v1.Write.KindR\x04kind\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x14\n" +
@@ -4577,7 +4675,7 @@ const file_data_proto_rawDesc = "" +
 	"\x06client\x18\x01 \x01(\x06R\x06client\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x18\n" +
 	"\aattempt\x18\x03 \x01(\rR\aattempt\x12\x12\n" +
-	"\x04sent\x18\x04 \x01(\x03R\x04sent\"\xc1\x01\n" +
+	"\x04sent\x18\x04 \x01(\x03R\x04sent\"\xda\x01\n" +
 	"\tTxnResult\x12\x1c\n" +
 	"\tsucceeded\x18\x01 \x01(\bR\tsucceeded\x12\x0e\n" +
 	"\x02at\x18\x02 \x01(\x03R\x02at\x12\x17\n" +
@@ -4585,7 +4683,8 @@ const file_data_proto_rawDesc = "" +
 	"\x04sums\x18\x04 \x03(\x12R\x04sums\x12\x1b\n" +
 	"\breplayed\x18\xb4\x01 \x01(\bR\breplayed\x12\x19\n" +
 	"\arewound\x18\xb5\x01 \x01(\bR\arewound\x12!\n" +
-	"\vuntraceable\x18\xb6\x01 \x01(\bR\vuntraceable\"?\n" +
+	"\vuntraceable\x18\xb6\x01 \x01(\bR\vuntraceable\x12\x17\n" +
+	"\x06erased\x18\xb7\x01 \x01(\bR\x06erased\"?\n" +
 	"\tTakenBack\x12\"\n" +
 	"\x05spans\x18\x01 \x03(\v2\f.ebb.v1.SpanR\x05spans\x12\x0e\n" +
 	"\x02at\x18\x02 \x01(\x03R\x02at\"p\n" +
@@ -4674,7 +4773,7 @@ const file_data_proto_rawDesc = "" +
 	"held_after\x18\x04 \x01(\x03R\theldAfter\"E\n" +
 	"\vVacantQuery\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x03R\x04from\x12\"\n" +
-	"\fspan_deletes\x18\x96\x01 \x01(\bR\vspanDeletes\"\x83\x05\n" +
+	"\fspan_deletes\x18\x96\x01 \x01(\bR\vspanDeletes\"\x90\x06\n" +
 	"\vChainsQuery\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\x03R\x02to\x12 \n" +
 	"\x04rule\x18\x02 \x01(\v2\f.ebb.v1.RuleR\x04rule\x12\x14\n" +
@@ -4699,7 +4798,10 @@ const file_data_proto_rawDesc = "" +
 	"\fcensus_limit\x18\xc2\x02 \x01(\x04R\vcensusLimit\x12\x18\n" +
 	"\amay_cut\x18\xc6\x02 \x01(\bR\x06mayCut\x12\x1c\n" +
 	"\tfold_adds\x18\xc3\x02 \x01(\bR\bfoldAdds\x12\x1c\n" +
-	"\topen_adds\x18\xc4\x02 \x01(\bR\bopenAddsJ\x06\b\xc5\x02\x10\xc6\x02\";\n" +
+	"\topen_adds\x18\xc4\x02 \x01(\bR\bopenAdds\x12-\n" +
+	"\x12pages_span_deletes\x18\xda\x05 \x01(\bR\x10pagesSpanDeletes\x12+\n" +
+	"\x11span_deletes_from\x18\xdb\x05 \x01(\x03R\x0fspanDeletesFrom\x12/\n" +
+	"\x13span_deletes_before\x18\xdc\x05 \x01(\x03R\x11spanDeletesBeforeJ\x06\b\xc5\x02\x10\xc6\x02\";\n" +
 	"\aUndated\x12\x1a\n" +
 	"\bswitched\x18\x01 \x03(\x03R\bswitched\x12\x14\n" +
 	"\x05chain\x18\x02 \x01(\fR\x05chain\"\xcb\x02\n" +
@@ -4715,12 +4817,13 @@ const file_data_proto_rawDesc = "" +
 	"\flast_entered\x18\xc2\x02 \x01(\x03R\vlastEntered\x12\x19\n" +
 	"\asamples\x18\xc3\x02 \x03(\x03R\asamples\x12\x19\n" +
 	"\aomitted\x18\xc4\x02 \x01(\bR\aomitted\x12\x1b\n" +
-	"\bchecksum\x18\x8a\x05 \x01(\fR\bchecksum\"e\n" +
+	"\bchecksum\x18\x8a\x05 \x01(\fR\bchecksum\"\x88\x01\n" +
 	"\rActivityQuery\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x03R\x04from\x12\x14\n" +
 	"\x05width\x18\x02 \x01(\x03R\x05width\x12\x10\n" +
 	"\x03job\x18\x03 \x01(\x04R\x03job\x12\x18\n" +
-	"\aattempt\x18\x04 \x01(\x04R\aattempt\"\xf3\a\n" +
+	"\aattempt\x18\x04 \x01(\x04R\aattempt\x12!\n" +
+	"\fspan_deletes\x18\x05 \x01(\bR\vspanDeletes\"\x99\b\n" +
 	"\n" +
 	"PageResult\x12\x0e\n" +
 	"\x02at\x18\x01 \x01(\x03R\x02at\x12\x12\n" +
@@ -4744,7 +4847,8 @@ const file_data_proto_rawDesc = "" +
 	"\aundated\x184 \x03(\v2\x0f.ebb.v1.UndatedR\aundated\x12+\n" +
 	"\x06groups\x18\xa0\x01 \x03(\v2\x12.ebb.v1.GroupTotalR\x06groups\x12-\n" +
 	"\bunjudged\x18\xa1\x01 \x01(\v2\x10.ebb.v1.UnjudgedR\bunjudged\x121\n" +
-	"\x14switches_span_delete\x18\x96\x01 \x01(\bR\x12switchesSpanDelete\x12&\n" +
+	"\x14switches_span_delete\x18\x96\x01 \x01(\bR\x12switchesSpanDelete\x12$\n" +
+	"\rspan_deleters\x18\xda\x05 \x03(\x06R\fspanDeleters\x12&\n" +
 	"\x06trends\x18\x97\x01 \x03(\v2\r.ebb.v1.TrendR\x06trends\x12:\n" +
 	"\fkey_versions\x18\xc8\x01 \x01(\v2\x16.ebb.v1.VersionsResultR\vkeyVersions\x12\x13\n" +
 	"\x04cuts\x18\xc0\x02 \x03(\fR\x04cuts\x12,\n" +
@@ -4829,10 +4933,13 @@ const file_data_proto_rawDesc = "" +
 	"\n" +
 	"conditions\x18\x01 \x03(\v2\x11.ebb.v1.ConditionR\n" +
 	"conditions\x12\x18\n" +
-	"\apartial\x18\x02 \x01(\bR\apartial\"Z\n" +
+	"\apartial\x18\x02 \x01(\bR\apartial\"z\n" +
 	"\rPremisesQuery\x12%\n" +
 	"\x05check\x18\x01 \x03(\v2\x0f.ebb.v1.PremiseR\x05check\x12\"\n" +
-	"\x05about\x18\x02 \x03(\v2\f.ebb.v1.SpanR\x05about\"\xd4\x01\n" +
+	"\x05about\x18\x02 \x03(\v2\f.ebb.v1.SpanR\x05about\x12\x1e\n" +
+	"\n" +
+	"overwrites\x18\x03 \x01(\bR\n" +
+	"overwrites\"\xd4\x01\n" +
 	"\aPremise\x12\x0e\n" +
 	"\x02at\x18\x01 \x01(\x03R\x02at\x12 \n" +
 	"\vtransaction\x18\x02 \x01(\x06R\vtransaction\x12/\n" +
@@ -5042,6 +5149,7 @@ func file_data_proto_init() {
 	file_query_proto_init()
 	file_rule_proto_init()
 	file_versions_proto_init()
+	file_data_proto_msgTypes[10].OneofWrappers = []any{}
 	file_data_proto_msgTypes[17].OneofWrappers = []any{
 		(*Page_Rows)(nil),
 		(*Page_History)(nil),

@@ -142,7 +142,9 @@ func (m *Error) CloneVT() *Error {
 	r.Earliest = m.Earliest
 	r.BeforeCluster = m.BeforeCluster
 	r.InGap = m.InGap
+	r.RestoredTo = m.RestoredTo
 	r.Settled = m.Settled
+	r.InDoubt = m.InDoubt
 	if rhs := m.Routes; rhs != nil {
 		tmpContainer := make([]*Route, len(rhs))
 		for k, v := range rhs {
@@ -287,6 +289,10 @@ func (m *Condition) CloneVT() *Condition {
 		copy(tmpBytes, rhs)
 		r.Value = tmpBytes
 	}
+	if rhs := m.NotDeletedAfter; rhs != nil {
+		tmpVal := *rhs
+		r.NotDeletedAfter = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -428,6 +434,7 @@ func (m *TxnResult) CloneVT() *TxnResult {
 	r.Replayed = m.Replayed
 	r.Rewound = m.Rewound
 	r.Untraceable = m.Untraceable
+	r.Erased = m.Erased
 	if rhs := m.Sums; rhs != nil {
 		tmpContainer := make([]int64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -827,6 +834,9 @@ func (m *ChainsQuery) CloneVT() *ChainsQuery {
 	r.MayCut = m.MayCut
 	r.FoldAdds = m.FoldAdds
 	r.OpenAdds = m.OpenAdds
+	r.PagesSpanDeletes = m.PagesSpanDeletes
+	r.SpanDeletesFrom = m.SpanDeletesFrom
+	r.SpanDeletesBefore = m.SpanDeletesBefore
 	if rhs := m.Known; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -935,6 +945,7 @@ func (m *ActivityQuery) CloneVT() *ActivityQuery {
 	r.Width = m.Width
 	r.Job = m.Job
 	r.Attempt = m.Attempt
+	r.SpanDeletes = m.SpanDeletes
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1029,6 +1040,11 @@ func (m *PageResult) CloneVT() *PageResult {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Groups = tmpContainer
+	}
+	if rhs := m.SpanDeleters; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.SpanDeleters = tmpContainer
 	}
 	if rhs := m.Trends; rhs != nil {
 		tmpContainer := make([]*Trend, len(rhs))
@@ -1353,6 +1369,7 @@ func (m *PremisesQuery) CloneVT() *PremisesQuery {
 		return (*PremisesQuery)(nil)
 	}
 	r := new(PremisesQuery)
+	r.Overwrites = m.Overwrites
 	if rhs := m.Check; rhs != nil {
 		tmpContainer := make([]*Premise, len(rhs))
 		for k, v := range rhs {
@@ -1717,6 +1734,25 @@ func (m *Error) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.InDoubt {
+		i--
+		if m.InDoubt {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x39
+		i--
+		dAtA[i] = 0xc0
+	}
+	if m.RestoredTo != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RestoredTo))
+		i--
+		dAtA[i] = 0x38
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.InGap {
 		i--
@@ -2097,6 +2133,11 @@ func (m *Condition) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.NotDeletedAfter != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.NotDeletedAfter))
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.Number != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64((uint64(m.Number)<<1)^uint64((m.Number>>63))))
 		i--
@@ -2470,6 +2511,18 @@ func (m *TxnResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Erased {
+		i--
+		if m.Erased {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xb8
 	}
 	if m.Untraceable {
 		i--
@@ -3660,6 +3713,32 @@ func (m *ChainsQuery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SpanDeletesBefore != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SpanDeletesBefore))
+		i--
+		dAtA[i] = 0x2d
+		i--
+		dAtA[i] = 0xe0
+	}
+	if m.SpanDeletesFrom != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SpanDeletesFrom))
+		i--
+		dAtA[i] = 0x2d
+		i--
+		dAtA[i] = 0xd8
+	}
+	if m.PagesSpanDeletes {
+		i--
+		if m.PagesSpanDeletes {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2d
+		i--
+		dAtA[i] = 0xd0
+	}
 	if len(m.SliceTimes) > 0 {
 		i -= len(m.SliceTimes)
 		copy(dAtA[i:], m.SliceTimes)
@@ -4060,6 +4139,16 @@ func (m *ActivityQuery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SpanDeletes {
+		i--
+		if m.SpanDeletes {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.Attempt != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Attempt))
 		i--
@@ -4112,6 +4201,17 @@ func (m *PageResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.SpanDeleters) > 0 {
+		for iNdEx := len(m.SpanDeleters) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.SpanDeleters[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.SpanDeleters)*8))
+		i--
+		dAtA[i] = 0x2d
+		i--
+		dAtA[i] = 0xd2
 	}
 	if len(m.Erased) > 0 {
 		for iNdEx := len(m.Erased) - 1; iNdEx >= 0; iNdEx-- {
@@ -5159,6 +5259,16 @@ func (m *PremisesQuery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Overwrites {
+		i--
+		if m.Overwrites {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
+	}
 	if len(m.About) > 0 {
 		for iNdEx := len(m.About) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.About[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -5419,6 +5529,12 @@ func (m *Error) SizeVT() (n int) {
 	if m.InGap {
 		n += 3
 	}
+	if m.RestoredTo != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RestoredTo))
+	}
+	if m.InDoubt {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5562,6 +5678,9 @@ func (m *Condition) SizeVT() (n int) {
 	}
 	if m.Number != 0 {
 		n += 1 + protohelpers.SizeOfZigzag(uint64(m.Number))
+	}
+	if m.NotDeletedAfter != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.NotDeletedAfter))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5727,6 +5846,9 @@ func (m *TxnResult) SizeVT() (n int) {
 		n += 3
 	}
 	if m.Untraceable {
+		n += 3
+	}
+	if m.Erased {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -6238,6 +6360,15 @@ func (m *ChainsQuery) SizeVT() (n int) {
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.PagesSpanDeletes {
+		n += 3
+	}
+	if m.SpanDeletesFrom != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SpanDeletesFrom))
+	}
+	if m.SpanDeletesBefore != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SpanDeletesBefore))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6329,6 +6460,9 @@ func (m *ActivityQuery) SizeVT() (n int) {
 	}
 	if m.Attempt != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Attempt))
+	}
+	if m.SpanDeletes {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6460,6 +6594,9 @@ func (m *PageResult) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if len(m.SpanDeleters) > 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.SpanDeleters)*8)) + len(m.SpanDeleters)*8
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6780,6 +6917,9 @@ func (m *PremisesQuery) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.Overwrites {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7669,6 +7809,45 @@ func (m *Error) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.InGap = bool(v != 0)
+		case 900:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RestoredTo", wireType)
+			}
+			m.RestoredTo = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RestoredTo |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 920:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InDoubt", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.InDoubt = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8559,6 +8738,26 @@ func (m *Condition) UnmarshalVT(dAtA []byte) error {
 			}
 			v = (v >> 1) ^ uint64((int64(v&1)<<63)>>63)
 			m.Number = int64(v)
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NotDeletedAfter", wireType)
+			}
+			var v int64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.NotDeletedAfter = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9627,6 +9826,26 @@ func (m *TxnResult) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Untraceable = bool(v != 0)
+		case 183:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Erased", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Erased = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12551,6 +12770,64 @@ func (m *ChainsQuery) UnmarshalVT(dAtA []byte) error {
 				m.SliceTimes = []byte{}
 			}
 			iNdEx = postIndex
+		case 730:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PagesSpanDeletes", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.PagesSpanDeletes = bool(v != 0)
+		case 731:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SpanDeletesFrom", wireType)
+			}
+			m.SpanDeletesFrom = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SpanDeletesFrom |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 732:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SpanDeletesBefore", wireType)
+			}
+			m.SpanDeletesBefore = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SpanDeletesBefore |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13220,6 +13497,26 @@ func (m *ActivityQuery) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SpanDeletes", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SpanDeletes = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -14060,6 +14357,58 @@ func (m *PageResult) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 730:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.SpanDeleters = append(m.SpanDeleters, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.SpanDeleters) == 0 {
+					m.SpanDeleters = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.SpanDeleters = append(m.SpanDeleters, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field SpanDeleters", wireType)
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -16065,6 +16414,26 @@ func (m *PremisesQuery) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Overwrites", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Overwrites = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -17161,6 +17530,45 @@ func (m *Error) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.InGap = bool(v != 0)
+		case 900:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RestoredTo", wireType)
+			}
+			m.RestoredTo = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RestoredTo |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 920:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InDoubt", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.InDoubt = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -18046,6 +18454,26 @@ func (m *Condition) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			v = (v >> 1) ^ uint64((int64(v&1)<<63)>>63)
 			m.Number = int64(v)
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NotDeletedAfter", wireType)
+			}
+			var v int64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.NotDeletedAfter = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -19107,6 +19535,26 @@ func (m *TxnResult) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Untraceable = bool(v != 0)
+		case 183:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Erased", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Erased = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -22034,6 +22482,64 @@ func (m *ChainsQuery) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.SliceTimes = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 730:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PagesSpanDeletes", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.PagesSpanDeletes = bool(v != 0)
+		case 731:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SpanDeletesFrom", wireType)
+			}
+			m.SpanDeletesFrom = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SpanDeletesFrom |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 732:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SpanDeletesBefore", wireType)
+			}
+			m.SpanDeletesBefore = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SpanDeletesBefore |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -22694,6 +23200,26 @@ func (m *ActivityQuery) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SpanDeletes", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SpanDeletes = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -23523,6 +24049,58 @@ func (m *PageResult) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 730:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.SpanDeleters = append(m.SpanDeleters, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.SpanDeleters) == 0 {
+					m.SpanDeleters = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.SpanDeleters = append(m.SpanDeleters, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field SpanDeleters", wireType)
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -25522,6 +26100,26 @@ func (m *PremisesQuery) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Overwrites", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Overwrites = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -190,7 +190,9 @@ type KeeperState struct {
 	Now   int64 `protobuf:"varint,7,opt,name=now,proto3" json:"now,omitempty"`
 	Ahead int64 `protobuf:"varint,8,opt,name=ahead,proto3" json:"ahead,omitempty"`
 	// Its monotonic clock, in nanoseconds.
-	Mono          int64 `protobuf:"varint,10,opt,name=mono,proto3" json:"mono,omitempty"`
+	Mono int64 `protobuf:"varint,10,opt,name=mono,proto3" json:"mono,omitempty"`
+	// The life before this one, if a token has shown that the disk is as that one left it. From cluster version 5 on.
+	Continues     uint64 `protobuf:"fixed64,11,opt,name=continues,proto3" json:"continues,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -291,6 +293,13 @@ func (x *KeeperState) GetAhead() int64 {
 func (x *KeeperState) GetMono() int64 {
 	if x != nil {
 		return x.Mono
+	}
+	return 0
+}
+
+func (x *KeeperState) GetContinues() uint64 {
+	if x != nil {
+		return x.Continues
 	}
 	return 0
 }
@@ -477,7 +486,7 @@ const file_epochs_proto_rawDesc = "" +
 	"\n" +
 	"ShareEpoch\x12#\n" +
 	"\x05epoch\x18\x01 \x01(\v2\r.ebb.v1.EpochR\x05epoch\x12\x12\n" +
-	"\x04seal\x18\x02 \x01(\bR\x04seal\"\xf6\x01\n" +
+	"\x04seal\x18\x02 \x01(\bR\x04seal\"\x94\x02\n" +
 	"\vKeeperState\x12#\n" +
 	"\x05later\x18\x01 \x01(\v2\r.ebb.v1.EpochR\x05later\x12\x14\n" +
 	"\x05saved\x18\x02 \x01(\x04R\x05saved\x12\x12\n" +
@@ -489,7 +498,8 @@ const file_epochs_proto_rawDesc = "" +
 	"\x03now\x18\a \x01(\x03R\x03now\x12\x14\n" +
 	"\x05ahead\x18\b \x01(\x03R\x05ahead\x12\x12\n" +
 	"\x04mono\x18\n" +
-	" \x01(\x03R\x04mono\"\"\n" +
+	" \x01(\x03R\x04mono\x12\x1c\n" +
+	"\tcontinues\x18\v \x01(\x06R\tcontinues\"\"\n" +
 	"\x0eReplaceKeepers\x12\x10\n" +
 	"\x03off\x18\x01 \x03(\rR\x03offB'Z%github.com/ebbkv/ebb/internal/base/pbb\x06proto3"
 

@@ -124,6 +124,7 @@ func (m *KeeperState) CloneVT() *KeeperState {
 	r.Now = m.Now
 	r.Ahead = m.Ahead
 	r.Mono = m.Mono
+	r.Continues = m.Continues
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -428,6 +429,12 @@ func (m *KeeperState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Continues != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Continues))
+		i--
+		dAtA[i] = 0x59
+	}
 	if m.Mono != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Mono))
 		i--
@@ -678,6 +685,9 @@ func (m *KeeperState) SizeVT() (n int) {
 	}
 	if m.Mono != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Mono))
+	}
+	if m.Continues != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1440,6 +1450,16 @@ func (m *KeeperState) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 11:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Continues", wireType)
+			}
+			m.Continues = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Continues = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2329,6 +2349,16 @@ func (m *KeeperState) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 11:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Continues", wireType)
+			}
+			m.Continues = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Continues = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

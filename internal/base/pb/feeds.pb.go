@@ -500,6 +500,7 @@ type SaveFeed struct {
 	Consumer      uint64                 `protobuf:"fixed64,3,opt,name=consumer,proto3" json:"consumer,omitempty"`
 	Cursor        string                 `protobuf:"bytes,4,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	Rights        *FeedRights            `protobuf:"bytes,5,opt,name=rights,proto3" json:"rights,omitempty"`
+	Scope         uint64                 `protobuf:"fixed64,6,opt,name=scope,proto3" json:"scope,omitempty"` // the cursor's, which is not stored; it needs cluster version 5
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -567,6 +568,13 @@ func (x *SaveFeed) GetRights() *FeedRights {
 		return x.Rights
 	}
 	return nil
+}
+
+func (x *SaveFeed) GetScope() uint64 {
+	if x != nil {
+		return x.Scope
+	}
+	return 0
 }
 
 // Progress is that of one partition.
@@ -671,13 +679,14 @@ const file_feeds_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\x11R\tpartition\x12\x1a\n" +
 	"\bconsumer\x18\x03 \x01(\x06R\bconsumer\x12*\n" +
-	"\x06rights\x18\x04 \x01(\v2\x12.ebb.v1.FeedRightsR\x06rights\"\x9c\x01\n" +
+	"\x06rights\x18\x04 \x01(\v2\x12.ebb.v1.FeedRightsR\x06rights\"\xb2\x01\n" +
 	"\bSaveFeed\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\rR\tpartition\x12\x1a\n" +
 	"\bconsumer\x18\x03 \x01(\x06R\bconsumer\x12\x16\n" +
 	"\x06cursor\x18\x04 \x01(\tR\x06cursor\x12*\n" +
-	"\x06rights\x18\x05 \x01(\v2\x12.ebb.v1.FeedRightsR\x06rightsB'Z%github.com/ebbkv/ebb/internal/base/pbb\x06proto3"
+	"\x06rights\x18\x05 \x01(\v2\x12.ebb.v1.FeedRightsR\x06rights\x12\x14\n" +
+	"\x05scope\x18\x06 \x01(\x06R\x05scopeB'Z%github.com/ebbkv/ebb/internal/base/pbb\x06proto3"
 
 var (
 	file_feeds_proto_rawDescOnce sync.Once

@@ -40,7 +40,11 @@ type Freeze struct {
 	Owner string `protobuf:"bytes,7,opt,name=owner,proto3" json:"owner,omitempty"`
 	At    int64  `protobuf:"varint,8,opt,name=at,proto3" json:"at,omitempty"`
 	// Not stored: it also covers keys that the user has no right to see, which spans leaves out.
-	Partial       bool `protobuf:"varint,9,opt,name=partial,proto3" json:"partial,omitempty"`
+	Partial bool `protobuf:"varint,9,opt,name=partial,proto3" json:"partial,omitempty"`
+	// Policy.skipped as of when expires was set. Since cluster version 5; a freeze without it expires by cluster time alone.
+	Skipped *int64 `protobuf:"varint,10,opt,name=skipped,proto3,oneof" json:"skipped,omitempty"`
+	// Only in a range's log: the freeze has expired, and is to be forgotten. Since cluster version 5.
+	Ended         bool `protobuf:"varint,11,opt,name=ended,proto3" json:"ended,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -134,6 +138,20 @@ func (x *Freeze) GetAt() int64 {
 func (x *Freeze) GetPartial() bool {
 	if x != nil {
 		return x.Partial
+	}
+	return false
+}
+
+func (x *Freeze) GetSkipped() int64 {
+	if x != nil && x.Skipped != nil {
+		return *x.Skipped
+	}
+	return 0
+}
+
+func (x *Freeze) GetEnded() bool {
+	if x != nil {
+		return x.Ended
 	}
 	return false
 }
@@ -346,7 +364,7 @@ var File_freeze_proto protoreflect.FileDescriptor
 const file_freeze_proto_rawDesc = "" +
 	"\n" +
 	"\ffreeze.proto\x12\x06ebb.v1\x1a\n" +
-	"data.proto\x1a\ffilter.proto\"\xf4\x01\n" +
+	"data.proto\x1a\ffilter.proto\"\xb5\x02\n" +
 	"\x06Freeze\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05added\x18\x02 \x01(\x03R\x05added\x12\"\n" +
@@ -356,7 +374,12 @@ const file_freeze_proto_rawDesc = "" +
 	"\breleased\x18\x06 \x01(\bR\breleased\x12\x14\n" +
 	"\x05owner\x18\a \x01(\tR\x05owner\x12\x0e\n" +
 	"\x02at\x18\b \x01(\x03R\x02at\x12\x18\n" +
-	"\apartial\x18\t \x01(\bR\apartial\"}\n" +
+	"\apartial\x18\t \x01(\bR\apartial\x12\x1d\n" +
+	"\askipped\x18\n" +
+	" \x01(\x03H\x00R\askipped\x88\x01\x01\x12\x14\n" +
+	"\x05ended\x18\v \x01(\bR\x05endedB\n" +
+	"\n" +
+	"\b_skipped\"}\n" +
 	"\tAddFreeze\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\"\n" +
 	"\x05spans\x18\x02 \x03(\v2\f.ebb.v1.SpanR\x05spans\x12&\n" +
@@ -412,6 +435,7 @@ func file_freeze_proto_init() {
 	}
 	file_data_proto_init()
 	file_filter_proto_init()
+	file_freeze_proto_msgTypes[0].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -128,6 +128,76 @@ func (x *Gaps) GetGaps() []*Gap {
 	return nil
 }
 
+// CheckNoTrace fails with UNKNOWN_OUTCOME if a transaction has left a trace in some spans after one timestamp, and up to another.
+// It needs cluster version 5.
+type CheckNoTrace struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Spans         []*Span                `protobuf:"bytes,1,rep,name=spans,proto3" json:"spans,omitempty"`
+	Trace         []byte                 `protobuf:"bytes,2,opt,name=trace,proto3" json:"trace,omitempty"`
+	After         int64                  `protobuf:"varint,3,opt,name=after,proto3" json:"after,omitempty"`
+	Until         int64                  `protobuf:"varint,4,opt,name=until,proto3" json:"until,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CheckNoTrace) Reset() {
+	*x = CheckNoTrace{}
+	mi := &file_gaps_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CheckNoTrace) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CheckNoTrace) ProtoMessage() {}
+
+func (x *CheckNoTrace) ProtoReflect() protoreflect.Message {
+	mi := &file_gaps_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CheckNoTrace.ProtoReflect.Descriptor instead.
+func (*CheckNoTrace) Descriptor() ([]byte, []int) {
+	return file_gaps_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *CheckNoTrace) GetSpans() []*Span {
+	if x != nil {
+		return x.Spans
+	}
+	return nil
+}
+
+func (x *CheckNoTrace) GetTrace() []byte {
+	if x != nil {
+		return x.Trace
+	}
+	return nil
+}
+
+func (x *CheckNoTrace) GetAfter() int64 {
+	if x != nil {
+		return x.After
+	}
+	return 0
+}
+
+func (x *CheckNoTrace) GetUntil() int64 {
+	if x != nil {
+		return x.Until
+	}
+	return 0
+}
+
 // RewindCommit shows that an attempt of a rewind has committed, even if the meta range has lost its decision.
 type RewindCommit struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -141,7 +211,7 @@ type RewindCommit struct {
 
 func (x *RewindCommit) Reset() {
 	*x = RewindCommit{}
-	mi := &file_gaps_proto_msgTypes[2]
+	mi := &file_gaps_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -153,7 +223,7 @@ func (x *RewindCommit) String() string {
 func (*RewindCommit) ProtoMessage() {}
 
 func (x *RewindCommit) ProtoReflect() protoreflect.Message {
-	mi := &file_gaps_proto_msgTypes[2]
+	mi := &file_gaps_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -166,7 +236,7 @@ func (x *RewindCommit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RewindCommit.ProtoReflect.Descriptor instead.
 func (*RewindCommit) Descriptor() ([]byte, []int) {
-	return file_gaps_proto_rawDescGZIP(), []int{2}
+	return file_gaps_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *RewindCommit) GetJob() uint64 {
@@ -206,7 +276,7 @@ type RewindCommits struct {
 
 func (x *RewindCommits) Reset() {
 	*x = RewindCommits{}
-	mi := &file_gaps_proto_msgTypes[3]
+	mi := &file_gaps_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -218,7 +288,7 @@ func (x *RewindCommits) String() string {
 func (*RewindCommits) ProtoMessage() {}
 
 func (x *RewindCommits) ProtoReflect() protoreflect.Message {
-	mi := &file_gaps_proto_msgTypes[3]
+	mi := &file_gaps_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -231,7 +301,7 @@ func (x *RewindCommits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RewindCommits.ProtoReflect.Descriptor instead.
 func (*RewindCommits) Descriptor() ([]byte, []int) {
-	return file_gaps_proto_rawDescGZIP(), []int{3}
+	return file_gaps_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *RewindCommits) GetCommits() []*RewindCommit {
@@ -253,7 +323,12 @@ const file_gaps_proto_rawDesc = "" +
 	"\x05after\x18\x02 \x01(\x03R\x05after\x12\x14\n" +
 	"\x05until\x18\x03 \x01(\x03R\x05until\"'\n" +
 	"\x04Gaps\x12\x1f\n" +
-	"\x04gaps\x18\x01 \x03(\v2\v.ebb.v1.GapR\x04gaps\"Z\n" +
+	"\x04gaps\x18\x01 \x03(\v2\v.ebb.v1.GapR\x04gaps\"t\n" +
+	"\fCheckNoTrace\x12\"\n" +
+	"\x05spans\x18\x01 \x03(\v2\f.ebb.v1.SpanR\x05spans\x12\x14\n" +
+	"\x05trace\x18\x02 \x01(\fR\x05trace\x12\x14\n" +
+	"\x05after\x18\x03 \x01(\x03R\x05after\x12\x14\n" +
+	"\x05until\x18\x04 \x01(\x03R\x05until\"Z\n" +
 	"\fRewindCommit\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\x04R\aattempt\x12\x0e\n" +
@@ -274,23 +349,25 @@ func file_gaps_proto_rawDescGZIP() []byte {
 	return file_gaps_proto_rawDescData
 }
 
-var file_gaps_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_gaps_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_gaps_proto_goTypes = []any{
 	(*Gap)(nil),           // 0: ebb.v1.Gap
 	(*Gaps)(nil),          // 1: ebb.v1.Gaps
-	(*RewindCommit)(nil),  // 2: ebb.v1.RewindCommit
-	(*RewindCommits)(nil), // 3: ebb.v1.RewindCommits
-	(*Span)(nil),          // 4: ebb.v1.Span
+	(*CheckNoTrace)(nil),  // 2: ebb.v1.CheckNoTrace
+	(*RewindCommit)(nil),  // 3: ebb.v1.RewindCommit
+	(*RewindCommits)(nil), // 4: ebb.v1.RewindCommits
+	(*Span)(nil),          // 5: ebb.v1.Span
 }
 var file_gaps_proto_depIdxs = []int32{
-	4, // 0: ebb.v1.Gap.span:type_name -> ebb.v1.Span
+	5, // 0: ebb.v1.Gap.span:type_name -> ebb.v1.Span
 	0, // 1: ebb.v1.Gaps.gaps:type_name -> ebb.v1.Gap
-	2, // 2: ebb.v1.RewindCommits.commits:type_name -> ebb.v1.RewindCommit
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	5, // 2: ebb.v1.CheckNoTrace.spans:type_name -> ebb.v1.Span
+	3, // 3: ebb.v1.RewindCommits.commits:type_name -> ebb.v1.RewindCommit
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_gaps_proto_init() }
@@ -305,7 +382,7 @@ func file_gaps_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_gaps_proto_rawDesc), len(file_gaps_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

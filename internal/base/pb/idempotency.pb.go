@@ -29,7 +29,11 @@ type Idempotency struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Key   []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
 	// A hash of what the transaction asks for, as keys.Digest makes it. One with the same key and another digest is refused.
-	Digest        []byte `protobuf:"bytes,2,opt,name=digest,proto3" json:"digest,omitempty"`
+	Digest []byte `protobuf:"bytes,2,opt,name=digest,proto3" json:"digest,omitempty"`
+	// User.added, which tells the user's keys from those of an earlier user of that name. The front door sets it.
+	UserAdded int64 `protobuf:"varint,3,opt,name=user_added,json=userAdded,proto3" json:"user_added,omitempty"`
+	// Only in a lock, from cluster version 5: as Command.trace.
+	Trace         []byte `protobuf:"bytes,4,opt,name=trace,proto3" json:"trace,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -74,6 +78,20 @@ func (x *Idempotency) GetKey() []byte {
 func (x *Idempotency) GetDigest() []byte {
 	if x != nil {
 		return x.Digest
+	}
+	return nil
+}
+
+func (x *Idempotency) GetUserAdded() int64 {
+	if x != nil {
+		return x.UserAdded
+	}
+	return 0
+}
+
+func (x *Idempotency) GetTrace() []byte {
+	if x != nil {
+		return x.Trace
 	}
 	return nil
 }
@@ -162,10 +180,13 @@ var File_idempotency_proto protoreflect.FileDescriptor
 
 const file_idempotency_proto_rawDesc = "" +
 	"\n" +
-	"\x11idempotency.proto\x12\x06ebb.v1\"7\n" +
+	"\x11idempotency.proto\x12\x06ebb.v1\"l\n" +
 	"\vIdempotency\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x16\n" +
-	"\x06digest\x18\x02 \x01(\fR\x06digest\"z\n" +
+	"\x06digest\x18\x02 \x01(\fR\x06digest\x12\x1d\n" +
+	"\n" +
+	"user_added\x18\x03 \x01(\x03R\tuserAdded\x12\x14\n" +
+	"\x05trace\x18\x04 \x01(\fR\x05trace\"z\n" +
 	"\n" +
 	"KeyReceipt\x12\x16\n" +
 	"\x06anchor\x18\x01 \x01(\fR\x06anchor\x12\x0e\n" +

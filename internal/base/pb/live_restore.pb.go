@@ -79,8 +79,10 @@ type FindBackup struct {
 	Url   string                 `protobuf:"bytes,1,opt,name=url,proto3" json:"url,omitempty"`
 	Spans []*Span                `protobuf:"bytes,2,rep,name=spans,proto3" json:"spans,omitempty"`
 	// As in Restore.
-	At            int64 `protobuf:"varint,3,opt,name=at,proto3" json:"at,omitempty"`
-	ByDate        bool  `protobuf:"varint,4,opt,name=by_date,json=byDate,proto3" json:"by_date,omitempty"`
+	At     int64 `protobuf:"varint,3,opt,name=at,proto3" json:"at,omitempty"`
+	ByDate bool  `protobuf:"varint,4,opt,name=by_date,json=byDate,proto3" json:"by_date,omitempty"`
+	// If set, the chains up to the one with this full backup are passed over. It needs cluster version 5.
+	AfterChain    int64 `protobuf:"varint,5,opt,name=after_chain,json=afterChain,proto3" json:"after_chain,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -143,6 +145,13 @@ func (x *FindBackup) GetByDate() bool {
 	return false
 }
 
+func (x *FindBackup) GetAfterChain() int64 {
+	if x != nil {
+		return x.AfterChain
+	}
+	return 0
+}
+
 type FoundBackup struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	At    int64                  `protobuf:"varint,1,opt,name=at,proto3" json:"at,omitempty"`
@@ -151,7 +160,9 @@ type FoundBackup struct {
 	// Those of the full backup come first.
 	Files []*BackupFile `protobuf:"bytes,3,rep,name=files,proto3" json:"files,omitempty"`
 	// The keys of the spans that the backup's cluster has erased.
-	Erased        []*Span `protobuf:"bytes,4,rep,name=erased,proto3" json:"erased,omitempty"`
+	Erased []*Span `protobuf:"bytes,4,rep,name=erased,proto3" json:"erased,omitempty"`
+	// The timestamp of the full backup.
+	Chain         int64 `protobuf:"varint,5,opt,name=chain,proto3" json:"chain,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -212,6 +223,13 @@ func (x *FoundBackup) GetErased() []*Span {
 		return x.Erased
 	}
 	return nil
+}
+
+func (x *FoundBackup) GetChain() int64 {
+	if x != nil {
+		return x.Chain
+	}
+	return 0
 }
 
 // ReadBackup reads the first rows of some spans as of a moment.
@@ -613,18 +631,21 @@ var File_live_restore_proto protoreflect.FileDescriptor
 const file_live_restore_proto_rawDesc = "" +
 	"\n" +
 	"\x12live_restore.proto\x12\x06ebb.v1\x1a\fbackup.proto\x1a\n" +
-	"data.proto\"k\n" +
+	"data.proto\"\x8c\x01\n" +
 	"\n" +
 	"FindBackup\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12\"\n" +
 	"\x05spans\x18\x02 \x03(\v2\f.ebb.v1.SpanR\x05spans\x12\x0e\n" +
 	"\x02at\x18\x03 \x01(\x03R\x02at\x12\x17\n" +
-	"\aby_date\x18\x04 \x01(\bR\x06byDate\"\x92\x01\n" +
+	"\aby_date\x18\x04 \x01(\bR\x06byDate\x12\x1f\n" +
+	"\vafter_chain\x18\x05 \x01(\x03R\n" +
+	"afterChain\"\xa8\x01\n" +
 	"\vFoundBackup\x12\x0e\n" +
 	"\x02at\x18\x01 \x01(\x03R\x02at\x12#\n" +
 	"\rother_cluster\x18\x02 \x01(\bR\fotherCluster\x12(\n" +
 	"\x05files\x18\x03 \x03(\v2\x12.ebb.v1.BackupFileR\x05files\x12$\n" +
-	"\x06erased\x18\x04 \x03(\v2\f.ebb.v1.SpanR\x06erased\"|\n" +
+	"\x06erased\x18\x04 \x03(\v2\f.ebb.v1.SpanR\x06erased\x12\x14\n" +
+	"\x05chain\x18\x05 \x01(\x03R\x05chain\"|\n" +
 	"\n" +
 	"ReadBackup\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12\"\n" +

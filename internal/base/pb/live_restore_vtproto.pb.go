@@ -28,6 +28,7 @@ func (m *FindBackup) CloneVT() *FindBackup {
 	r.Url = m.Url
 	r.At = m.At
 	r.ByDate = m.ByDate
+	r.AfterChain = m.AfterChain
 	if rhs := m.Spans; rhs != nil {
 		tmpContainer := make([]*Span, len(rhs))
 		for k, v := range rhs {
@@ -53,6 +54,7 @@ func (m *FoundBackup) CloneVT() *FoundBackup {
 	r := new(FoundBackup)
 	r.At = m.At
 	r.OtherCluster = m.OtherCluster
+	r.Chain = m.Chain
 	if rhs := m.Files; rhs != nil {
 		tmpContainer := make([]*BackupFile, len(rhs))
 		for k, v := range rhs {
@@ -253,6 +255,11 @@ func (m *FindBackup) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AfterChain != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AfterChain))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.ByDate {
 		i--
 		if m.ByDate {
@@ -319,6 +326,11 @@ func (m *FoundBackup) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Chain != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Chain))
+		i--
+		dAtA[i] = 0x28
 	}
 	if len(m.Erased) > 0 {
 		for iNdEx := len(m.Erased) - 1; iNdEx >= 0; iNdEx-- {
@@ -733,6 +745,9 @@ func (m *FindBackup) SizeVT() (n int) {
 	if m.ByDate {
 		n += 2
 	}
+	if m.AfterChain != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.AfterChain))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -760,6 +775,9 @@ func (m *FoundBackup) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.Chain != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Chain))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1045,6 +1063,25 @@ func (m *FindBackup) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ByDate = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AfterChain", wireType)
+			}
+			m.AfterChain = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AfterChain |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1203,6 +1240,25 @@ func (m *FoundBackup) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Chain", wireType)
+			}
+			m.Chain = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Chain |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2284,6 +2340,25 @@ func (m *FindBackup) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.ByDate = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AfterChain", wireType)
+			}
+			m.AfterChain = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AfterChain |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2442,6 +2517,25 @@ func (m *FoundBackup) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Chain", wireType)
+			}
+			m.Chain = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Chain |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -73,7 +73,7 @@ func (x RecoveredRange_Source) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use RecoveredRange_Source.Descriptor instead.
 func (RecoveredRange_Source) EnumDescriptor() ([]byte, []int) {
-	return file_recovery_proto_rawDescGZIP(), []int{4, 0}
+	return file_recovery_proto_rawDescGZIP(), []int{5, 0}
 }
 
 // Recover rebuilds every range that lacks a majority without the lost nodes. Sending it again finishes an earlier one.
@@ -204,18 +204,83 @@ func (*ListRecoveries) Descriptor() ([]byte, []int) {
 	return file_recovery_proto_rawDescGZIP(), []int{1}
 }
 
+// ConfirmRecovery gives an operator's word on what a recovery of the meta range could not know.
+type ConfirmRecovery struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The users and their rights are as they should be.
+	Users bool `protobuf:"varint,1,opt,name=users,proto3" json:"users,omitempty"`
+	// The cluster has backups only at the URLs that it knows, and at these.
+	Backups       bool     `protobuf:"varint,2,opt,name=backups,proto3" json:"backups,omitempty"`
+	Urls          []string `protobuf:"bytes,3,rep,name=urls,proto3" json:"urls,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ConfirmRecovery) Reset() {
+	*x = ConfirmRecovery{}
+	mi := &file_recovery_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ConfirmRecovery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ConfirmRecovery) ProtoMessage() {}
+
+func (x *ConfirmRecovery) ProtoReflect() protoreflect.Message {
+	mi := &file_recovery_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ConfirmRecovery.ProtoReflect.Descriptor instead.
+func (*ConfirmRecovery) Descriptor() ([]byte, []int) {
+	return file_recovery_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ConfirmRecovery) GetUsers() bool {
+	if x != nil {
+		return x.Users
+	}
+	return false
+}
+
+func (x *ConfirmRecovery) GetBackups() bool {
+	if x != nil {
+		return x.Backups
+	}
+	return false
+}
+
+func (x *ConfirmRecovery) GetUrls() []string {
+	if x != nil {
+		return x.Urls
+	}
+	return nil
+}
+
 type Recoveries struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Recoveries []*Recovery            `protobuf:"bytes,1,rep,name=recoveries,proto3" json:"recoveries,omitempty"`
 	// Why a recovery stopped after it had begun to change things. It is no error, since a client would send the request again at once.
-	Stopped       string `protobuf:"bytes,2,opt,name=stopped,proto3" json:"stopped,omitempty"`
+	Stopped string `protobuf:"bytes,2,opt,name=stopped,proto3" json:"stopped,omitempty"`
+	// In answer to Recover: the newest cluster version of the node's build.
+	Build         uint32 `protobuf:"varint,3,opt,name=build,proto3" json:"build,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Recoveries) Reset() {
 	*x = Recoveries{}
-	mi := &file_recovery_proto_msgTypes[2]
+	mi := &file_recovery_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -227,7 +292,7 @@ func (x *Recoveries) String() string {
 func (*Recoveries) ProtoMessage() {}
 
 func (x *Recoveries) ProtoReflect() protoreflect.Message {
-	mi := &file_recovery_proto_msgTypes[2]
+	mi := &file_recovery_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -240,7 +305,7 @@ func (x *Recoveries) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recoveries.ProtoReflect.Descriptor instead.
 func (*Recoveries) Descriptor() ([]byte, []int) {
-	return file_recovery_proto_rawDescGZIP(), []int{2}
+	return file_recovery_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Recoveries) GetRecoveries() []*Recovery {
@@ -255,6 +320,13 @@ func (x *Recoveries) GetStopped() string {
 		return x.Stopped
 	}
 	return ""
+}
+
+func (x *Recoveries) GetBuild() uint32 {
+	if x != nil {
+		return x.Build
+	}
+	return 0
 }
 
 // Recovery is the meta range's record of one recovery. It is kept for ever.
@@ -275,16 +347,18 @@ type Recovery struct {
 	// The rewinds that were undecided, in keys that were rebuilt or in the meta range's survivor.
 	CancelledRewinds []uint64 `protobuf:"varint,9,rep,packed,name=cancelled_rewinds,json=cancelledRewinds,proto3" json:"cancelled_rewinds,omitempty"`
 	// The rewinds that ranges had committed, and whose decision or whole record the meta range had lost.
-	FoundRewinds  []uint64 `protobuf:"varint,10,rep,packed,name=found_rewinds,json=foundRewinds,proto3" json:"found_rewinds,omitempty"`
-	Finished      bool     `protobuf:"varint,11,opt,name=finished,proto3" json:"finished,omitempty"`
-	Call          uint64   `protobuf:"fixed64,12,opt,name=call,proto3" json:"call,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	FoundRewinds []uint64 `protobuf:"varint,10,rep,packed,name=found_rewinds,json=foundRewinds,proto3" json:"found_rewinds,omitempty"`
+	Finished     bool     `protobuf:"varint,11,opt,name=finished,proto3" json:"finished,omitempty"`
+	Call         uint64   `protobuf:"fixed64,12,opt,name=call,proto3" json:"call,omitempty"`
+	// It set Settings.users_unconfirmed.
+	SuspendedUsers bool `protobuf:"varint,13,opt,name=suspended_users,json=suspendedUsers,proto3" json:"suspended_users,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Recovery) Reset() {
 	*x = Recovery{}
-	mi := &file_recovery_proto_msgTypes[3]
+	mi := &file_recovery_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -296,7 +370,7 @@ func (x *Recovery) String() string {
 func (*Recovery) ProtoMessage() {}
 
 func (x *Recovery) ProtoReflect() protoreflect.Message {
-	mi := &file_recovery_proto_msgTypes[3]
+	mi := &file_recovery_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -309,7 +383,7 @@ func (x *Recovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recovery.ProtoReflect.Descriptor instead.
 func (*Recovery) Descriptor() ([]byte, []int) {
-	return file_recovery_proto_rawDescGZIP(), []int{3}
+	return file_recovery_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Recovery) GetId() uint64 {
@@ -396,6 +470,13 @@ func (x *Recovery) GetCall() uint64 {
 	return 0
 }
 
+func (x *Recovery) GetSuspendedUsers() bool {
+	if x != nil {
+		return x.SuspendedUsers
+	}
+	return false
+}
+
 type RecoveredRange struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Gap    *Gap                   `protobuf:"bytes,1,opt,name=gap,proto3" json:"gap,omitempty"`
@@ -409,7 +490,7 @@ type RecoveredRange struct {
 
 func (x *RecoveredRange) Reset() {
 	*x = RecoveredRange{}
-	mi := &file_recovery_proto_msgTypes[4]
+	mi := &file_recovery_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -421,7 +502,7 @@ func (x *RecoveredRange) String() string {
 func (*RecoveredRange) ProtoMessage() {}
 
 func (x *RecoveredRange) ProtoReflect() protoreflect.Message {
-	mi := &file_recovery_proto_msgTypes[4]
+	mi := &file_recovery_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -434,7 +515,7 @@ func (x *RecoveredRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveredRange.ProtoReflect.Descriptor instead.
 func (*RecoveredRange) Descriptor() ([]byte, []int) {
-	return file_recovery_proto_rawDescGZIP(), []int{4}
+	return file_recovery_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *RecoveredRange) GetGap() *Gap {
@@ -483,7 +564,7 @@ type LockedTransaction struct {
 
 func (x *LockedTransaction) Reset() {
 	*x = LockedTransaction{}
-	mi := &file_recovery_proto_msgTypes[5]
+	mi := &file_recovery_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -495,7 +576,7 @@ func (x *LockedTransaction) String() string {
 func (*LockedTransaction) ProtoMessage() {}
 
 func (x *LockedTransaction) ProtoReflect() protoreflect.Message {
-	mi := &file_recovery_proto_msgTypes[5]
+	mi := &file_recovery_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -508,7 +589,7 @@ func (x *LockedTransaction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockedTransaction.ProtoReflect.Descriptor instead.
 func (*LockedTransaction) Descriptor() ([]byte, []int) {
-	return file_recovery_proto_rawDescGZIP(), []int{5}
+	return file_recovery_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *LockedTransaction) GetClient() uint64 {
@@ -574,14 +655,16 @@ type RecoveryStep struct {
 	Rebuild     *Rebuild     `protobuf:"bytes,5,opt,name=rebuild,proto3" json:"rebuild,omitempty"`
 	RebuildMeta *RebuildMeta `protobuf:"bytes,6,opt,name=rebuild_meta,json=rebuildMeta,proto3" json:"rebuild_meta,omitempty"`
 	// The ranges whose replicas are to be destroyed.
-	Drop          []uint64 `protobuf:"varint,7,rep,packed,name=drop,proto3" json:"drop,omitempty"`
+	Drop []uint64 `protobuf:"varint,7,rep,packed,name=drop,proto3" json:"drop,omitempty"`
+	// With claim: the newest cluster version of the sender's build.
+	Build         uint32 `protobuf:"varint,8,opt,name=build,proto3" json:"build,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RecoveryStep) Reset() {
 	*x = RecoveryStep{}
-	mi := &file_recovery_proto_msgTypes[6]
+	mi := &file_recovery_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -593,7 +676,7 @@ func (x *RecoveryStep) String() string {
 func (*RecoveryStep) ProtoMessage() {}
 
 func (x *RecoveryStep) ProtoReflect() protoreflect.Message {
-	mi := &file_recovery_proto_msgTypes[6]
+	mi := &file_recovery_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -606,7 +689,7 @@ func (x *RecoveryStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryStep.ProtoReflect.Descriptor instead.
 func (*RecoveryStep) Descriptor() ([]byte, []int) {
-	return file_recovery_proto_rawDescGZIP(), []int{6}
+	return file_recovery_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RecoveryStep) GetMeet() *Control_Meet {
@@ -658,6 +741,13 @@ func (x *RecoveryStep) GetDrop() []uint64 {
 	return nil
 }
 
+func (x *RecoveryStep) GetBuild() uint32 {
+	if x != nil {
+		return x.Build
+	}
+	return 0
+}
+
 type RecoveryStepResult struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Meet     *Control_Meet          `protobuf:"bytes,1,opt,name=meet,proto3" json:"meet,omitempty"`
@@ -671,14 +761,16 @@ type RecoveryStepResult struct {
 	Known   *Known `protobuf:"bytes,6,opt,name=known,proto3" json:"known,omitempty"`
 	Epoch   *Epoch `protobuf:"bytes,7,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// The descriptors that removed its earlier replicas.
-	Tombstones    []*Range `protobuf:"bytes,8,rep,name=tombstones,proto3" json:"tombstones,omitempty"`
+	Tombstones []*Range `protobuf:"bytes,8,rep,name=tombstones,proto3" json:"tombstones,omitempty"`
+	// The newest cluster version of the node's build.
+	Build         uint32 `protobuf:"varint,9,opt,name=build,proto3" json:"build,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RecoveryStepResult) Reset() {
 	*x = RecoveryStepResult{}
-	mi := &file_recovery_proto_msgTypes[7]
+	mi := &file_recovery_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -690,7 +782,7 @@ func (x *RecoveryStepResult) String() string {
 func (*RecoveryStepResult) ProtoMessage() {}
 
 func (x *RecoveryStepResult) ProtoReflect() protoreflect.Message {
-	mi := &file_recovery_proto_msgTypes[7]
+	mi := &file_recovery_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -703,7 +795,7 @@ func (x *RecoveryStepResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryStepResult.ProtoReflect.Descriptor instead.
 func (*RecoveryStepResult) Descriptor() ([]byte, []int) {
-	return file_recovery_proto_rawDescGZIP(), []int{7}
+	return file_recovery_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RecoveryStepResult) GetMeet() *Control_Meet {
@@ -769,6 +861,13 @@ func (x *RecoveryStepResult) GetTombstones() []*Range {
 	return nil
 }
 
+func (x *RecoveryStepResult) GetBuild() uint32 {
+	if x != nil {
+		return x.Build
+	}
+	return 0
+}
+
 // ReplicaState is what a recovery needs to know of one replica.
 type ReplicaState struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -780,16 +879,21 @@ type ReplicaState struct {
 	Bytes  uint64               `protobuf:"varint,5,opt,name=bytes,proto3" json:"bytes,omitempty"`
 	Locked []*LockedTransaction `protobuf:"bytes,6,rep,name=locked,proto3" json:"locked,omitempty"`
 	// The rewinds that have a fence here, without at.
-	Fences        []*RewindCommit `protobuf:"bytes,7,rep,name=fences,proto3" json:"fences,omitempty"`
-	Commits       []*RewindCommit `protobuf:"bytes,8,rep,name=commits,proto3" json:"commits,omitempty"`
-	Gaps          []*Gap          `protobuf:"bytes,592,rep,name=gaps,proto3" json:"gaps,omitempty"`
+	Fences  []*RewindCommit `protobuf:"bytes,7,rep,name=fences,proto3" json:"fences,omitempty"`
+	Commits []*RewindCommit `protobuf:"bytes,8,rep,name=commits,proto3" json:"commits,omitempty"`
+	Gaps    []*Gap          `protobuf:"bytes,592,rep,name=gaps,proto3" json:"gaps,omitempty"`
+	// It may no longer remember the rewinds that committed up to then.
+	ForgotUntil int64     `protobuf:"varint,9,opt,name=forgot_until,json=forgotUntil,proto3" json:"forgot_until,omitempty"`
+	Freezes     []*Freeze `protobuf:"bytes,10,rep,name=freezes,proto3" json:"freezes,omitempty"`
+	// It has refused a snapshot of its range, since no other replica was found of the keys that the range has split off.
+	LastCopy      bool `protobuf:"varint,11,opt,name=last_copy,json=lastCopy,proto3" json:"last_copy,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReplicaState) Reset() {
 	*x = ReplicaState{}
-	mi := &file_recovery_proto_msgTypes[8]
+	mi := &file_recovery_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -801,7 +905,7 @@ func (x *ReplicaState) String() string {
 func (*ReplicaState) ProtoMessage() {}
 
 func (x *ReplicaState) ProtoReflect() protoreflect.Message {
-	mi := &file_recovery_proto_msgTypes[8]
+	mi := &file_recovery_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -814,7 +918,7 @@ func (x *ReplicaState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaState.ProtoReflect.Descriptor instead.
 func (*ReplicaState) Descriptor() ([]byte, []int) {
-	return file_recovery_proto_rawDescGZIP(), []int{8}
+	return file_recovery_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ReplicaState) GetRange() *Range {
@@ -880,6 +984,27 @@ func (x *ReplicaState) GetGaps() []*Gap {
 	return nil
 }
 
+func (x *ReplicaState) GetForgotUntil() int64 {
+	if x != nil {
+		return x.ForgotUntil
+	}
+	return 0
+}
+
+func (x *ReplicaState) GetFreezes() []*Freeze {
+	if x != nil {
+		return x.Freezes
+	}
+	return nil
+}
+
+func (x *ReplicaState) GetLastCopy() bool {
+	if x != nil {
+		return x.LastCopy
+	}
+	return false
+}
+
 // Rebuild makes the first replicas of new ranges. Their other members get snapshots.
 type Rebuild struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -892,7 +1017,7 @@ type Rebuild struct {
 
 func (x *Rebuild) Reset() {
 	*x = Rebuild{}
-	mi := &file_recovery_proto_msgTypes[9]
+	mi := &file_recovery_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -904,7 +1029,7 @@ func (x *Rebuild) String() string {
 func (*Rebuild) ProtoMessage() {}
 
 func (x *Rebuild) ProtoReflect() protoreflect.Message {
-	mi := &file_recovery_proto_msgTypes[9]
+	mi := &file_recovery_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -917,7 +1042,7 @@ func (x *Rebuild) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rebuild.ProtoReflect.Descriptor instead.
 func (*Rebuild) Descriptor() ([]byte, []int) {
-	return file_recovery_proto_rawDescGZIP(), []int{9}
+	return file_recovery_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Rebuild) GetParts() []*Rebuild_Part {
@@ -952,17 +1077,21 @@ type RebuildMeta struct {
 	// Of all ranges.
 	HighestRange uint64          `protobuf:"varint,5,opt,name=highest_range,json=highestRange,proto3" json:"highest_range,omitempty"`
 	Rewinds      []*RewindCommit `protobuf:"bytes,6,rep,name=rewinds,proto3" json:"rewinds,omitempty"`
-	// Records from a backup, which replace the survivor's. If they are all that it has, records_at says when they were read.
-	Records       []*MetaRecord `protobuf:"bytes,7,rep,name=records,proto3" json:"records,omitempty"`
-	RecordsAt     int64         `protobuf:"varint,9,opt,name=records_at,json=recordsAt,proto3" json:"records_at,omitempty"`
-	Recovery      *Recovery     `protobuf:"bytes,8,opt,name=recovery,proto3" json:"recovery,omitempty"`
+	Freezes      []*Freeze       `protobuf:"bytes,10,rep,name=freezes,proto3" json:"freezes,omitempty"`
+	// The survivor has the records as they were at this timestamp.
+	SurvivorAt int64 `protobuf:"varint,11,opt,name=survivor_at,json=survivorAt,proto3" json:"survivor_at,omitempty"`
+	// The URL of the cluster's backups, if any.
+	Backup string `protobuf:"bytes,12,opt,name=backup,proto3" json:"backup,omitempty"`
+	// Those of the other ranges that are about to be rebuilt, without their ends.
+	Gaps          []*Gap    `protobuf:"bytes,13,rep,name=gaps,proto3" json:"gaps,omitempty"`
+	Recovery      *Recovery `protobuf:"bytes,8,opt,name=recovery,proto3" json:"recovery,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RebuildMeta) Reset() {
 	*x = RebuildMeta{}
-	mi := &file_recovery_proto_msgTypes[10]
+	mi := &file_recovery_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -974,7 +1103,7 @@ func (x *RebuildMeta) String() string {
 func (*RebuildMeta) ProtoMessage() {}
 
 func (x *RebuildMeta) ProtoReflect() protoreflect.Message {
-	mi := &file_recovery_proto_msgTypes[10]
+	mi := &file_recovery_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -987,7 +1116,7 @@ func (x *RebuildMeta) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebuildMeta.ProtoReflect.Descriptor instead.
 func (*RebuildMeta) Descriptor() ([]byte, []int) {
-	return file_recovery_proto_rawDescGZIP(), []int{10}
+	return file_recovery_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RebuildMeta) GetRange() *Range {
@@ -1032,18 +1161,32 @@ func (x *RebuildMeta) GetRewinds() []*RewindCommit {
 	return nil
 }
 
-func (x *RebuildMeta) GetRecords() []*MetaRecord {
+func (x *RebuildMeta) GetFreezes() []*Freeze {
 	if x != nil {
-		return x.Records
+		return x.Freezes
 	}
 	return nil
 }
 
-func (x *RebuildMeta) GetRecordsAt() int64 {
+func (x *RebuildMeta) GetSurvivorAt() int64 {
 	if x != nil {
-		return x.RecordsAt
+		return x.SurvivorAt
 	}
 	return 0
+}
+
+func (x *RebuildMeta) GetBackup() string {
+	if x != nil {
+		return x.Backup
+	}
+	return ""
+}
+
+func (x *RebuildMeta) GetGaps() []*Gap {
+	if x != nil {
+		return x.Gaps
+	}
+	return nil
 }
 
 func (x *RebuildMeta) GetRecovery() *Recovery {
@@ -1065,7 +1208,7 @@ type Rebuild_Part struct {
 
 func (x *Rebuild_Part) Reset() {
 	*x = Rebuild_Part{}
-	mi := &file_recovery_proto_msgTypes[11]
+	mi := &file_recovery_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1077,7 +1220,7 @@ func (x *Rebuild_Part) String() string {
 func (*Rebuild_Part) ProtoMessage() {}
 
 func (x *Rebuild_Part) ProtoReflect() protoreflect.Message {
-	mi := &file_recovery_proto_msgTypes[11]
+	mi := &file_recovery_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1090,7 +1233,7 @@ func (x *Rebuild_Part) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rebuild_Part.ProtoReflect.Descriptor instead.
 func (*Rebuild_Part) Descriptor() ([]byte, []int) {
-	return file_recovery_proto_rawDescGZIP(), []int{9, 0}
+	return file_recovery_proto_rawDescGZIP(), []int{10, 0}
 }
 
 func (x *Rebuild_Part) GetRange() *Range {
@@ -1129,13 +1272,18 @@ const file_recovery_proto_rawDesc = "" +
 	"\apreview\x18\x04 \x01(\bR\apreview\x12\x12\n" +
 	"\x04call\x18\x05 \x01(\x06R\x04call\x12\x15\n" +
 	"\x05probe\x18\xd1\x04 \x01(\bR\x05probe\"\x10\n" +
-	"\x0eListRecoveries\"X\n" +
+	"\x0eListRecoveries\"U\n" +
+	"\x0fConfirmRecovery\x12\x14\n" +
+	"\x05users\x18\x01 \x01(\bR\x05users\x12\x18\n" +
+	"\abackups\x18\x02 \x01(\bR\abackups\x12\x12\n" +
+	"\x04urls\x18\x03 \x03(\tR\x04urls\"n\n" +
 	"\n" +
 	"Recoveries\x120\n" +
 	"\n" +
 	"recoveries\x18\x01 \x03(\v2\x10.ebb.v1.RecoveryR\n" +
 	"recoveries\x12\x18\n" +
-	"\astopped\x18\x02 \x01(\tR\astopped\"\x8e\x03\n" +
+	"\astopped\x18\x02 \x01(\tR\astopped\x12\x14\n" +
+	"\x05build\x18\x03 \x01(\rR\x05build\"\xb7\x03\n" +
 	"\bRecovery\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x0e\n" +
 	"\x02at\x18\x02 \x01(\x03R\x02at\x12\x12\n" +
@@ -1149,7 +1297,8 @@ const file_recovery_proto_rawDesc = "" +
 	"\rfound_rewinds\x18\n" +
 	" \x03(\x04R\ffoundRewinds\x12\x1a\n" +
 	"\bfinished\x18\v \x01(\bR\bfinished\x12\x12\n" +
-	"\x04call\x18\f \x01(\x06R\x04call\"\xcc\x01\n" +
+	"\x04call\x18\f \x01(\x06R\x04call\x12'\n" +
+	"\x0fsuspended_users\x18\r \x01(\bR\x0esuspendedUsers\"\xcc\x01\n" +
 	"\x0eRecoveredRange\x12\x1d\n" +
 	"\x03gap\x18\x01 \x01(\v2\v.ebb.v1.GapR\x03gap\x125\n" +
 	"\x06source\x18\x02 \x01(\x0e2\x1d.ebb.v1.RecoveredRange.SourceR\x06source\x12\x12\n" +
@@ -1168,7 +1317,7 @@ const file_recovery_proto_rawDesc = "" +
 	"\x04user\x18\x04 \x01(\tR\x04user\x12\x14\n" +
 	"\x05stamp\x18\x05 \x01(\x03R\x05stamp\x12\x16\n" +
 	"\x06anchor\x18\x06 \x01(\fR\x06anchor\x12 \n" +
-	"\x04span\x18\a \x01(\v2\f.ebb.v1.SpanR\x04span\"\xf3\x01\n" +
+	"\x04span\x18\a \x01(\v2\f.ebb.v1.SpanR\x04span\"\x89\x02\n" +
 	"\fRecoveryStep\x12(\n" +
 	"\x04meet\x18\x01 \x01(\v2\x14.ebb.v1.Control.MeetR\x04meet\x12\x16\n" +
 	"\x06ticket\x18\x02 \x01(\x06R\x06ticket\x12\x14\n" +
@@ -1176,7 +1325,8 @@ const file_recovery_proto_rawDesc = "" +
 	"\x05known\x18\x04 \x01(\bR\x05known\x12)\n" +
 	"\arebuild\x18\x05 \x01(\v2\x0f.ebb.v1.RebuildR\arebuild\x126\n" +
 	"\frebuild_meta\x18\x06 \x01(\v2\x13.ebb.v1.RebuildMetaR\vrebuildMeta\x12\x12\n" +
-	"\x04drop\x18\a \x03(\x04R\x04drop\"\xcc\x02\n" +
+	"\x04drop\x18\a \x03(\x04R\x04drop\x12\x14\n" +
+	"\x05build\x18\b \x01(\rR\x05build\"\xe2\x02\n" +
 	"\x12RecoveryStepResult\x12(\n" +
 	"\x04meet\x18\x01 \x01(\v2\x14.ebb.v1.Control.MeetR\x04meet\x12\x16\n" +
 	"\x06ticket\x18\x02 \x01(\x06R\x06ticket\x12\x12\n" +
@@ -1188,7 +1338,8 @@ const file_recovery_proto_rawDesc = "" +
 	"\x05epoch\x18\a \x01(\v2\r.ebb.v1.EpochR\x05epoch\x12-\n" +
 	"\n" +
 	"tombstones\x18\b \x03(\v2\r.ebb.v1.RangeR\n" +
-	"tombstones\"\xbc\x02\n" +
+	"tombstones\x12\x14\n" +
+	"\x05build\x18\t \x01(\rR\x05build\"\xa6\x03\n" +
 	"\fReplicaState\x12#\n" +
 	"\x05range\x18\x01 \x01(\v2\r.ebb.v1.RangeR\x05range\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
@@ -1198,7 +1349,11 @@ const file_recovery_proto_rawDesc = "" +
 	"\x06locked\x18\x06 \x03(\v2\x19.ebb.v1.LockedTransactionR\x06locked\x12,\n" +
 	"\x06fences\x18\a \x03(\v2\x14.ebb.v1.RewindCommitR\x06fences\x12.\n" +
 	"\acommits\x18\b \x03(\v2\x14.ebb.v1.RewindCommitR\acommits\x12 \n" +
-	"\x04gaps\x18\xd0\x04 \x03(\v2\v.ebb.v1.GapR\x04gaps\"\x83\x02\n" +
+	"\x04gaps\x18\xd0\x04 \x03(\v2\v.ebb.v1.GapR\x04gaps\x12!\n" +
+	"\fforgot_until\x18\t \x01(\x03R\vforgotUntil\x12(\n" +
+	"\afreezes\x18\n" +
+	" \x03(\v2\x0e.ebb.v1.FreezeR\afreezes\x12\x1b\n" +
+	"\tlast_copy\x18\v \x01(\bR\blastCopy\"\x83\x02\n" +
 	"\aRebuild\x12*\n" +
 	"\x05parts\x18\x01 \x03(\v2\x14.ebb.v1.Rebuild.PartR\x05parts\x12(\n" +
 	"\afreezes\x18\x02 \x03(\v2\x0e.ebb.v1.FreezeR\afreezes\x12-\n" +
@@ -1206,18 +1361,22 @@ const file_recovery_proto_rawDesc = "" +
 	"\x04Part\x12#\n" +
 	"\x05range\x18\x01 \x01(\v2\r.ebb.v1.RangeR\x05range\x12*\n" +
 	"\x04from\x18\x02 \x01(\v2\x16.ebb.v1.RecoveredRangeR\x04from\x12\x1a\n" +
-	"\bsurvivor\x18\x03 \x01(\x04R\bsurvivor\"\xe0\x02\n" +
+	"\bsurvivor\x18\x03 \x01(\x04R\bsurvivor\"\xa9\x03\n" +
 	"\vRebuildMeta\x12#\n" +
 	"\x05range\x18\x01 \x01(\v2\r.ebb.v1.RangeR\x05range\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12#\n" +
 	"\x05known\x18\x03 \x01(\v2\r.ebb.v1.KnownR\x05known\x12#\n" +
 	"\x05epoch\x18\x04 \x01(\v2\r.ebb.v1.EpochR\x05epoch\x12#\n" +
 	"\rhighest_range\x18\x05 \x01(\x04R\fhighestRange\x12.\n" +
-	"\arewinds\x18\x06 \x03(\v2\x14.ebb.v1.RewindCommitR\arewinds\x12,\n" +
-	"\arecords\x18\a \x03(\v2\x12.ebb.v1.MetaRecordR\arecords\x12\x1d\n" +
-	"\n" +
-	"records_at\x18\t \x01(\x03R\trecordsAt\x12,\n" +
-	"\brecovery\x18\b \x01(\v2\x10.ebb.v1.RecoveryR\brecoveryB'Z%github.com/ebbkv/ebb/internal/base/pbb\x06proto3"
+	"\arewinds\x18\x06 \x03(\v2\x14.ebb.v1.RewindCommitR\arewinds\x12(\n" +
+	"\afreezes\x18\n" +
+	" \x03(\v2\x0e.ebb.v1.FreezeR\afreezes\x12\x1f\n" +
+	"\vsurvivor_at\x18\v \x01(\x03R\n" +
+	"survivorAt\x12\x16\n" +
+	"\x06backup\x18\f \x01(\tR\x06backup\x12\x1f\n" +
+	"\x04gaps\x18\r \x03(\v2\v.ebb.v1.GapR\x04gaps\x12,\n" +
+	"\brecovery\x18\b \x01(\v2\x10.ebb.v1.RecoveryR\brecoveryJ\x04\b\a\x10\bJ\x04\b\t\x10\n" +
+	"J\x04\b\x0e\x10\x0fB'Z%github.com/ebbkv/ebb/internal/base/pbb\x06proto3"
 
 var (
 	file_recovery_proto_rawDescOnce sync.Once
@@ -1232,69 +1391,71 @@ func file_recovery_proto_rawDescGZIP() []byte {
 }
 
 var file_recovery_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_recovery_proto_goTypes = []any{
 	(RecoveredRange_Source)(0), // 0: ebb.v1.RecoveredRange.Source
 	(*Recover)(nil),            // 1: ebb.v1.Recover
 	(*ListRecoveries)(nil),     // 2: ebb.v1.ListRecoveries
-	(*Recoveries)(nil),         // 3: ebb.v1.Recoveries
-	(*Recovery)(nil),           // 4: ebb.v1.Recovery
-	(*RecoveredRange)(nil),     // 5: ebb.v1.RecoveredRange
-	(*LockedTransaction)(nil),  // 6: ebb.v1.LockedTransaction
-	(*RecoveryStep)(nil),       // 7: ebb.v1.RecoveryStep
-	(*RecoveryStepResult)(nil), // 8: ebb.v1.RecoveryStepResult
-	(*ReplicaState)(nil),       // 9: ebb.v1.ReplicaState
-	(*Rebuild)(nil),            // 10: ebb.v1.Rebuild
-	(*RebuildMeta)(nil),        // 11: ebb.v1.RebuildMeta
-	(*Rebuild_Part)(nil),       // 12: ebb.v1.Rebuild.Part
-	(*Gap)(nil),                // 13: ebb.v1.Gap
-	(*Span)(nil),               // 14: ebb.v1.Span
-	(*Control_Meet)(nil),       // 15: ebb.v1.Control.Meet
-	(*Known)(nil),              // 16: ebb.v1.Known
-	(*Epoch)(nil),              // 17: ebb.v1.Epoch
-	(*Range)(nil),              // 18: ebb.v1.Range
-	(*RewindCommit)(nil),       // 19: ebb.v1.RewindCommit
-	(*Freeze)(nil),             // 20: ebb.v1.Freeze
-	(*RestoreSource)(nil),      // 21: ebb.v1.RestoreSource
-	(*MetaRecord)(nil),         // 22: ebb.v1.MetaRecord
+	(*ConfirmRecovery)(nil),    // 3: ebb.v1.ConfirmRecovery
+	(*Recoveries)(nil),         // 4: ebb.v1.Recoveries
+	(*Recovery)(nil),           // 5: ebb.v1.Recovery
+	(*RecoveredRange)(nil),     // 6: ebb.v1.RecoveredRange
+	(*LockedTransaction)(nil),  // 7: ebb.v1.LockedTransaction
+	(*RecoveryStep)(nil),       // 8: ebb.v1.RecoveryStep
+	(*RecoveryStepResult)(nil), // 9: ebb.v1.RecoveryStepResult
+	(*ReplicaState)(nil),       // 10: ebb.v1.ReplicaState
+	(*Rebuild)(nil),            // 11: ebb.v1.Rebuild
+	(*RebuildMeta)(nil),        // 12: ebb.v1.RebuildMeta
+	(*Rebuild_Part)(nil),       // 13: ebb.v1.Rebuild.Part
+	(*Gap)(nil),                // 14: ebb.v1.Gap
+	(*Span)(nil),               // 15: ebb.v1.Span
+	(*Control_Meet)(nil),       // 16: ebb.v1.Control.Meet
+	(*Known)(nil),              // 17: ebb.v1.Known
+	(*Epoch)(nil),              // 18: ebb.v1.Epoch
+	(*Range)(nil),              // 19: ebb.v1.Range
+	(*RewindCommit)(nil),       // 20: ebb.v1.RewindCommit
+	(*Freeze)(nil),             // 21: ebb.v1.Freeze
+	(*RestoreSource)(nil),      // 22: ebb.v1.RestoreSource
 }
 var file_recovery_proto_depIdxs = []int32{
-	4,  // 0: ebb.v1.Recoveries.recoveries:type_name -> ebb.v1.Recovery
-	5,  // 1: ebb.v1.Recovery.ranges:type_name -> ebb.v1.RecoveredRange
-	5,  // 2: ebb.v1.Recovery.meta:type_name -> ebb.v1.RecoveredRange
-	6,  // 3: ebb.v1.Recovery.stranded:type_name -> ebb.v1.LockedTransaction
-	13, // 4: ebb.v1.RecoveredRange.gap:type_name -> ebb.v1.Gap
+	5,  // 0: ebb.v1.Recoveries.recoveries:type_name -> ebb.v1.Recovery
+	6,  // 1: ebb.v1.Recovery.ranges:type_name -> ebb.v1.RecoveredRange
+	6,  // 2: ebb.v1.Recovery.meta:type_name -> ebb.v1.RecoveredRange
+	7,  // 3: ebb.v1.Recovery.stranded:type_name -> ebb.v1.LockedTransaction
+	14, // 4: ebb.v1.RecoveredRange.gap:type_name -> ebb.v1.Gap
 	0,  // 5: ebb.v1.RecoveredRange.source:type_name -> ebb.v1.RecoveredRange.Source
-	14, // 6: ebb.v1.LockedTransaction.span:type_name -> ebb.v1.Span
-	15, // 7: ebb.v1.RecoveryStep.meet:type_name -> ebb.v1.Control.Meet
-	10, // 8: ebb.v1.RecoveryStep.rebuild:type_name -> ebb.v1.Rebuild
-	11, // 9: ebb.v1.RecoveryStep.rebuild_meta:type_name -> ebb.v1.RebuildMeta
-	15, // 10: ebb.v1.RecoveryStepResult.meet:type_name -> ebb.v1.Control.Meet
-	9,  // 11: ebb.v1.RecoveryStepResult.replicas:type_name -> ebb.v1.ReplicaState
-	16, // 12: ebb.v1.RecoveryStepResult.known:type_name -> ebb.v1.Known
-	17, // 13: ebb.v1.RecoveryStepResult.epoch:type_name -> ebb.v1.Epoch
-	18, // 14: ebb.v1.RecoveryStepResult.tombstones:type_name -> ebb.v1.Range
-	18, // 15: ebb.v1.ReplicaState.range:type_name -> ebb.v1.Range
-	6,  // 16: ebb.v1.ReplicaState.locked:type_name -> ebb.v1.LockedTransaction
-	19, // 17: ebb.v1.ReplicaState.fences:type_name -> ebb.v1.RewindCommit
-	19, // 18: ebb.v1.ReplicaState.commits:type_name -> ebb.v1.RewindCommit
-	13, // 19: ebb.v1.ReplicaState.gaps:type_name -> ebb.v1.Gap
-	12, // 20: ebb.v1.Rebuild.parts:type_name -> ebb.v1.Rebuild.Part
-	20, // 21: ebb.v1.Rebuild.freezes:type_name -> ebb.v1.Freeze
-	21, // 22: ebb.v1.Rebuild.backup:type_name -> ebb.v1.RestoreSource
-	18, // 23: ebb.v1.RebuildMeta.range:type_name -> ebb.v1.Range
-	16, // 24: ebb.v1.RebuildMeta.known:type_name -> ebb.v1.Known
-	17, // 25: ebb.v1.RebuildMeta.epoch:type_name -> ebb.v1.Epoch
-	19, // 26: ebb.v1.RebuildMeta.rewinds:type_name -> ebb.v1.RewindCommit
-	22, // 27: ebb.v1.RebuildMeta.records:type_name -> ebb.v1.MetaRecord
-	4,  // 28: ebb.v1.RebuildMeta.recovery:type_name -> ebb.v1.Recovery
-	18, // 29: ebb.v1.Rebuild.Part.range:type_name -> ebb.v1.Range
-	5,  // 30: ebb.v1.Rebuild.Part.from:type_name -> ebb.v1.RecoveredRange
-	31, // [31:31] is the sub-list for method output_type
-	31, // [31:31] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	15, // 6: ebb.v1.LockedTransaction.span:type_name -> ebb.v1.Span
+	16, // 7: ebb.v1.RecoveryStep.meet:type_name -> ebb.v1.Control.Meet
+	11, // 8: ebb.v1.RecoveryStep.rebuild:type_name -> ebb.v1.Rebuild
+	12, // 9: ebb.v1.RecoveryStep.rebuild_meta:type_name -> ebb.v1.RebuildMeta
+	16, // 10: ebb.v1.RecoveryStepResult.meet:type_name -> ebb.v1.Control.Meet
+	10, // 11: ebb.v1.RecoveryStepResult.replicas:type_name -> ebb.v1.ReplicaState
+	17, // 12: ebb.v1.RecoveryStepResult.known:type_name -> ebb.v1.Known
+	18, // 13: ebb.v1.RecoveryStepResult.epoch:type_name -> ebb.v1.Epoch
+	19, // 14: ebb.v1.RecoveryStepResult.tombstones:type_name -> ebb.v1.Range
+	19, // 15: ebb.v1.ReplicaState.range:type_name -> ebb.v1.Range
+	7,  // 16: ebb.v1.ReplicaState.locked:type_name -> ebb.v1.LockedTransaction
+	20, // 17: ebb.v1.ReplicaState.fences:type_name -> ebb.v1.RewindCommit
+	20, // 18: ebb.v1.ReplicaState.commits:type_name -> ebb.v1.RewindCommit
+	14, // 19: ebb.v1.ReplicaState.gaps:type_name -> ebb.v1.Gap
+	21, // 20: ebb.v1.ReplicaState.freezes:type_name -> ebb.v1.Freeze
+	13, // 21: ebb.v1.Rebuild.parts:type_name -> ebb.v1.Rebuild.Part
+	21, // 22: ebb.v1.Rebuild.freezes:type_name -> ebb.v1.Freeze
+	22, // 23: ebb.v1.Rebuild.backup:type_name -> ebb.v1.RestoreSource
+	19, // 24: ebb.v1.RebuildMeta.range:type_name -> ebb.v1.Range
+	17, // 25: ebb.v1.RebuildMeta.known:type_name -> ebb.v1.Known
+	18, // 26: ebb.v1.RebuildMeta.epoch:type_name -> ebb.v1.Epoch
+	20, // 27: ebb.v1.RebuildMeta.rewinds:type_name -> ebb.v1.RewindCommit
+	21, // 28: ebb.v1.RebuildMeta.freezes:type_name -> ebb.v1.Freeze
+	14, // 29: ebb.v1.RebuildMeta.gaps:type_name -> ebb.v1.Gap
+	5,  // 30: ebb.v1.RebuildMeta.recovery:type_name -> ebb.v1.Recovery
+	19, // 31: ebb.v1.Rebuild.Part.range:type_name -> ebb.v1.Range
+	6,  // 32: ebb.v1.Rebuild.Part.from:type_name -> ebb.v1.RecoveredRange
+	33, // [33:33] is the sub-list for method output_type
+	33, // [33:33] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_recovery_proto_init() }
@@ -1314,7 +1475,7 @@ func file_recovery_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_recovery_proto_rawDesc), len(file_recovery_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

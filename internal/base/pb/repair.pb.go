@@ -319,8 +319,12 @@ type PreviewRewind struct {
 	AcceptOldHistory bool `protobuf:"varint,140,opt,name=accept_old_history,json=acceptOldHistory,proto3" json:"accept_old_history,omitempty"`
 	// leave has all that the rewind leaves, as from GetLeftKeys or from its record. Without this, the node adds Settings.always_leave.
 	LeaveIsComplete bool `protobuf:"varint,161,opt,name=leave_is_complete,json=leaveIsComplete,proto3" json:"leave_is_complete,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// A user is not told of always-left keys in which it has no right, so a node with logins adds those in any case. It takes them from
+	// the record of this rewind if one is named, and otherwise from the settings, unless the plan ignores those.
+	LeavesAsRewind    uint64 `protobuf:"varint,162,opt,name=leaves_as_rewind,json=leavesAsRewind,proto3" json:"leaves_as_rewind,omitempty"`
+	IgnoreAlwaysLeave bool   `protobuf:"varint,163,opt,name=ignore_always_leave,json=ignoreAlwaysLeave,proto3" json:"ignore_always_leave,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *PreviewRewind) Reset() {
@@ -455,6 +459,20 @@ func (x *PreviewRewind) GetAcceptOldHistory() bool {
 func (x *PreviewRewind) GetLeaveIsComplete() bool {
 	if x != nil {
 		return x.LeaveIsComplete
+	}
+	return false
+}
+
+func (x *PreviewRewind) GetLeavesAsRewind() uint64 {
+	if x != nil {
+		return x.LeavesAsRewind
+	}
+	return 0
+}
+
+func (x *PreviewRewind) GetIgnoreAlwaysLeave() bool {
+	if x != nil {
+		return x.IgnoreAlwaysLeave
 	}
 	return false
 }
@@ -1509,7 +1527,7 @@ const file_repair_proto_rawDesc = "" +
 	"\x0eadds_only_keys\x18\v \x03(\fR\faddsOnlyKeys\x12\x1f\n" +
 	"\vlast_chosen\x18\f \x01(\x03R\n" +
 	"lastChosen\x12\x1c\n" +
-	"\tunchecked\x18\r \x01(\x04R\tunchecked\"\xb6\x04\n" +
+	"\tunchecked\x18\r \x01(\x04R\tunchecked\"\x92\x05\n" +
 	"\rPreviewRewind\x12\"\n" +
 	"\x05spans\x18\x01 \x03(\v2\f.ebb.v1.SpanR\x05spans\x12\"\n" +
 	"\x05leave\x18\x02 \x03(\v2\f.ebb.v1.SpanR\x05leave\x12\x0e\n" +
@@ -1523,7 +1541,9 @@ const file_repair_proto_rawDesc = "" +
 	"\x06search\x18\xa0\x01 \x01(\v2\x19.ebb.v1.TransactionSearchH\x00R\x06search\x12(\n" +
 	"\x04view\x18\x90\x03 \x01(\v2\x11.ebb.v1.ViewQueryH\x00R\x04view\x12-\n" +
 	"\x12accept_old_history\x18\x8c\x01 \x01(\bR\x10acceptOldHistory\x12+\n" +
-	"\x11leave_is_complete\x18\xa1\x01 \x01(\bR\x0fleaveIsCompleteB\t\n" +
+	"\x11leave_is_complete\x18\xa1\x01 \x01(\bR\x0fleaveIsComplete\x12)\n" +
+	"\x10leaves_as_rewind\x18\xa2\x01 \x01(\x04R\x0eleavesAsRewind\x12/\n" +
+	"\x13ignore_always_leave\x18\xa3\x01 \x01(\bR\x11ignoreAlwaysLeaveB\t\n" +
 	"\alistingB\x0f\n" +
 	"\r_max_discards\"U\n" +
 	"\vGetLeftKeys\x12\"\n" +

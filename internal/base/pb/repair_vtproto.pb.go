@@ -95,6 +95,8 @@ func (m *PreviewRewind) CloneVT() *PreviewRewind {
 	r.At = m.At
 	r.AcceptOldHistory = m.AcceptOldHistory
 	r.LeaveIsComplete = m.LeaveIsComplete
+	r.LeavesAsRewind = m.LeavesAsRewind
+	r.IgnoreAlwaysLeave = m.IgnoreAlwaysLeave
 	if rhs := m.Spans; rhs != nil {
 		tmpContainer := make([]*Span, len(rhs))
 		for k, v := range rhs {
@@ -702,6 +704,25 @@ func (m *PreviewRewind) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			return 0, err
 		}
 		i -= size
+	}
+	if m.IgnoreAlwaysLeave {
+		i--
+		if m.IgnoreAlwaysLeave {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0x98
+	}
+	if m.LeavesAsRewind != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LeavesAsRewind))
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0x90
 	}
 	if m.LeaveIsComplete {
 		i--
@@ -1948,6 +1969,12 @@ func (m *PreviewRewind) SizeVT() (n int) {
 	if m.LeaveIsComplete {
 		n += 3
 	}
+	if m.LeavesAsRewind != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LeavesAsRewind))
+	}
+	if m.IgnoreAlwaysLeave {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3142,6 +3169,45 @@ func (m *PreviewRewind) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.LeaveIsComplete = bool(v != 0)
+		case 162:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeavesAsRewind", wireType)
+			}
+			m.LeavesAsRewind = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LeavesAsRewind |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 163:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IgnoreAlwaysLeave", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IgnoreAlwaysLeave = bool(v != 0)
 		case 400:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field View", wireType)
@@ -6248,6 +6314,45 @@ func (m *PreviewRewind) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.LeaveIsComplete = bool(v != 0)
+		case 162:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeavesAsRewind", wireType)
+			}
+			m.LeavesAsRewind = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LeavesAsRewind |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 163:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IgnoreAlwaysLeave", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IgnoreAlwaysLeave = bool(v != 0)
 		case 400:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field View", wireType)

@@ -1104,7 +1104,9 @@ type Command struct {
 	Count   uint64 `protobuf:"varint,16,opt,name=count,proto3" json:"count,omitempty"`
 	SpanSum uint32 `protobuf:"fixed32,18,opt,name=span_sum,json=spanSum,proto3" json:"span_sum,omitempty"`
 	// From cluster version 4.
-	KeyReceipt    *KeyReceipt    `protobuf:"bytes,180,opt,name=key_receipt,json=keyReceipt,proto3" json:"key_receipt,omitempty"`
+	KeyReceipt *KeyReceipt `protobuf:"bytes,180,opt,name=key_receipt,json=keyReceipt,proto3" json:"key_receipt,omitempty"`
+	// From cluster version 5: each write leaves a receipt with this id under its key. See keys.TraceID.
+	Trace         []byte         `protobuf:"bytes,181,opt,name=trace,proto3" json:"trace,omitempty"`
 	Freeze        *Freeze        `protobuf:"bytes,20,opt,name=freeze,proto3" json:"freeze,omitempty"`
 	Stage         *Stage         `protobuf:"bytes,30,opt,name=stage,proto3" json:"stage,omitempty"`
 	Mend          *Mend          `protobuf:"bytes,31,opt,name=mend,proto3" json:"mend,omitempty"`
@@ -1279,6 +1281,13 @@ func (x *Command) GetSpanSum() uint32 {
 func (x *Command) GetKeyReceipt() *KeyReceipt {
 	if x != nil {
 		return x.KeyReceipt
+	}
+	return nil
+}
+
+func (x *Command) GetTrace() []byte {
+	if x != nil {
+		return x.Trace
 	}
 	return nil
 }
@@ -1740,7 +1749,7 @@ const file_replication_proto_rawDesc = "" +
 	"\x04type\x18\x03 \x01(\rR\x04type\x12\x12\n" +
 	"\x04data\x18\x04 \x01(\fR\x04data\"7\n" +
 	"\bCommands\x12+\n" +
-	"\bcommands\x18\x01 \x03(\v2\x0f.ebb.v1.CommandR\bcommands\"\xc0\x06\n" +
+	"\bcommands\x18\x01 \x03(\v2\x0f.ebb.v1.CommandR\bcommands\"\xd7\x06\n" +
 	"\aCommand\x12\x14\n" +
 	"\x05stamp\x18\x01 \x01(\x03R\x05stamp\x12%\n" +
 	"\x06writes\x18\x02 \x03(\v2\r.ebb.v1.WriteR\x06writes\x12\x10\n" +
@@ -1764,7 +1773,8 @@ const file_replication_proto_rawDesc = "" +
 	"\x05count\x18\x10 \x01(\x04R\x05count\x12\x19\n" +
 	"\bspan_sum\x18\x12 \x01(\aR\aspanSum\x124\n" +
 	"\vkey_receipt\x18\xb4\x01 \x01(\v2\x12.ebb.v1.KeyReceiptR\n" +
-	"keyReceipt\x12&\n" +
+	"keyReceipt\x12\x15\n" +
+	"\x05trace\x18\xb5\x01 \x01(\fR\x05trace\x12&\n" +
 	"\x06freeze\x18\x14 \x01(\v2\x0e.ebb.v1.FreezeR\x06freeze\x12#\n" +
 	"\x05stage\x18\x1e \x01(\v2\r.ebb.v1.StageR\x05stage\x12 \n" +
 	"\x04mend\x18\x1f \x01(\v2\f.ebb.v1.MendR\x04mend\x122\n" +

@@ -37,8 +37,10 @@ type CleanStop struct {
 	// A run record has the machine's monotonic clock in place of wall.
 	Monotonic int64 `protobuf:"varint,220,opt,name=monotonic,proto3" json:"monotonic,omitempty"`
 	// The length of the Raft log, and the number of the epoch that the node had stored. Beside less of either, the record is void.
-	LogLength     uint64 `protobuf:"varint,221,opt,name=log_length,json=logLength,proto3" json:"log_length,omitempty"`
-	Epoch         uint64 `protobuf:"varint,222,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	LogLength uint64 `protobuf:"varint,221,opt,name=log_length,json=logLength,proto3" json:"log_length,omitempty"`
+	Epoch     uint64 `protobuf:"varint,222,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// The id of the same life as a timekeeper. From cluster version 5 on.
+	KeeperLife    uint64 `protobuf:"fixed64,223,opt,name=keeper_life,json=keeperLife,proto3" json:"keeper_life,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -125,6 +127,13 @@ func (x *CleanStop) GetLogLength() uint64 {
 func (x *CleanStop) GetEpoch() uint64 {
 	if x != nil {
 		return x.Epoch
+	}
+	return 0
+}
+
+func (x *CleanStop) GetKeeperLife() uint64 {
+	if x != nil {
+		return x.KeeperLife
 	}
 	return 0
 }
@@ -432,7 +441,7 @@ var File_restart_proto protoreflect.FileDescriptor
 const file_restart_proto_rawDesc = "" +
 	"\n" +
 	"\rrestart.proto\x12\x06ebb.v1\x1a\n" +
-	"data.proto\"\xfc\x01\n" +
+	"data.proto\"\x9e\x02\n" +
 	"\tCleanStop\x12\x12\n" +
 	"\x04life\x18\x01 \x01(\x06R\x04life\x122\n" +
 	"\breplicas\x18\x02 \x03(\v2\x16.ebb.v1.StoppedReplicaR\breplicas\x12\x12\n" +
@@ -442,7 +451,9 @@ const file_restart_proto_rawDesc = "" +
 	"\tmonotonic\x18\xdc\x01 \x01(\x03R\tmonotonic\x12\x1e\n" +
 	"\n" +
 	"log_length\x18\xdd\x01 \x01(\x04R\tlogLength\x12\x15\n" +
-	"\x05epoch\x18\xde\x01 \x01(\x04R\x05epoch\"g\n" +
+	"\x05epoch\x18\xde\x01 \x01(\x04R\x05epoch\x12 \n" +
+	"\vkeeper_life\x18\xdf\x01 \x01(\x06R\n" +
+	"keeperLife\"g\n" +
 	"\tPeerClock\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x12\n" +
 	"\x04life\x18\x02 \x01(\x06R\x04life\x12\x19\n" +

@@ -31,6 +31,7 @@ func (m *CleanStop) CloneVT() *CleanStop {
 	r.Monotonic = m.Monotonic
 	r.LogLength = m.LogLength
 	r.Epoch = m.Epoch
+	r.KeeperLife = m.KeeperLife
 	if rhs := m.Replicas; rhs != nil {
 		tmpContainer := make([]*StoppedReplica, len(rhs))
 		for k, v := range rhs {
@@ -179,6 +180,14 @@ func (m *CleanStop) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.KeeperLife != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.KeeperLife))
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0xf9
 	}
 	if m.Epoch != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Epoch))
@@ -564,6 +573,9 @@ func (m *CleanStop) SizeVT() (n int) {
 	if m.Epoch != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Epoch))
 	}
+	if m.KeeperLife != 0 {
+		n += 10
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -877,6 +889,16 @@ func (m *CleanStop) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 223:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeeperLife", wireType)
+			}
+			m.KeeperLife = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.KeeperLife = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1809,6 +1831,16 @@ func (m *CleanStop) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 223:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeeperLife", wireType)
+			}
+			m.KeeperLife = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.KeeperLife = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

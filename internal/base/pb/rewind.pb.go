@@ -133,6 +133,8 @@ type Job struct {
 	Seen   *Seen  `protobuf:"bytes,40,opt,name=seen,proto3" json:"seen,omitempty"`
 	// When the latest attempt began to fence, which is before any timestamp that it can commit at. It came with cluster version 3.
 	FencingSince int64 `protobuf:"varint,46,opt,name=fencing_since,json=fencingSince,proto3" json:"fencing_since,omitempty"`
+	// While the job is fencing, no range aborts the attempt before this, whatever its own fence's deadline. It is stored from cluster version 5.
+	FencingUntil int64 `protobuf:"varint,860,opt,name=fencing_until,json=fencingUntil,proto3" json:"fencing_until,omitempty"`
 	// As in StartRewind. It is stored from cluster version 4.
 	NotCounters []*Span `protobuf:"bytes,150,rep,name=not_counters,json=notCounters,proto3" json:"not_counters,omitempty"`
 	// Not stored: only its coordinator's node gives it, while the job arms.
@@ -423,6 +425,13 @@ func (x *Job) GetFencingSince() int64 {
 	return 0
 }
 
+func (x *Job) GetFencingUntil() int64 {
+	if x != nil {
+		return x.FencingUntil
+	}
+	return 0
+}
+
 func (x *Job) GetNotCounters() []*Span {
 	if x != nil {
 		return x.NotCounters
@@ -697,6 +706,8 @@ type StartRewind struct {
 	Filter     *Filter         `protobuf:"bytes,7,opt,name=filter,proto3" json:"filter,omitempty"`
 	Dependents Rule_Dependents `protobuf:"varint,8,opt,name=dependents,proto3,enum=ebb.v1.Rule_Dependents" json:"dependents,omitempty"`
 	Leave      []*Span         `protobuf:"bytes,9,rep,name=leave,proto3" json:"leave,omitempty"`
+	// The part of leave that the client took from Settings.always_leave. It is no part of the plan that the token names.
+	LeaveUnasked []*Span `protobuf:"bytes,920,rep,name=leave_unasked,json=leaveUnasked,proto3" json:"leave_unasked,omitempty"`
 	// Without this, the node adds Settings.always_leave to what a filtered rewind leaves.
 	IgnoreAlwaysLeave bool    `protobuf:"varint,160,opt,name=ignore_always_leave,json=ignoreAlwaysLeave,proto3" json:"ignore_always_leave,omitempty"`
 	MaxDiscards       *uint64 `protobuf:"varint,10,opt,name=max_discards,json=maxDiscards,proto3,oneof" json:"max_discards,omitempty"`
@@ -811,6 +822,13 @@ func (x *StartRewind) GetDependents() Rule_Dependents {
 func (x *StartRewind) GetLeave() []*Span {
 	if x != nil {
 		return x.Leave
+	}
+	return nil
+}
+
+func (x *StartRewind) GetLeaveUnasked() []*Span {
+	if x != nil {
+		return x.LeaveUnasked
 	}
 	return nil
 }
@@ -1101,8 +1119,7 @@ const file_rewind_proto_rawDesc = "" +
 	"\n" +
 	"\frewind.proto\x12\x06ebb.v1\x1a\n" +
 	"data.proto\x1a\ffilter.proto\x1a\frepair.proto\x1a\n" +
-	"rule.proto\x1a\x12transactions.proto\"\xe0\n" +
-	"\n" +
+	"rule.proto\x1a\x12transactions.proto\"\x86\v\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\"\n" +
 	"\x05spans\x18\x02 \x03(\v2\f.ebb.v1.SpanR\x05spans\x12\x1d\n" +
@@ -1142,7 +1159,8 @@ const file_rewind_proto_rawDesc = "" +
 	"\ttakeovers\x18\x1e \x01(\x04R\ttakeovers\x12\x16\n" +
 	"\x06rounds\x18- \x01(\x04R\x06rounds\x12 \n" +
 	"\x04seen\x18( \x01(\v2\f.ebb.v1.SeenR\x04seen\x12#\n" +
-	"\rfencing_since\x18. \x01(\x03R\ffencingSince\x120\n" +
+	"\rfencing_since\x18. \x01(\x03R\ffencingSince\x12$\n" +
+	"\rfencing_until\x18\xdc\x06 \x01(\x03R\ffencingUntil\x120\n" +
 	"\fnot_counters\x18\x96\x01 \x03(\v2\f.ebb.v1.SpanR\vnotCounters\x12-\n" +
 	"\bprogress\x18\xd4\x02 \x01(\v2\x10.ebb.v1.ProgressR\bprogress\"T\n" +
 	"\x05Phase\x12\n" +
@@ -1171,7 +1189,7 @@ const file_rewind_proto_rawDesc = "" +
 	"\x02at\x18\x01 \x01(\x03R\x02at\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\x04R\aattempt\x12'\n" +
 	"\x05phase\x18\x03 \x01(\x0e2\x11.ebb.v1.Job.PhaseR\x05phase\x12\x10\n" +
-	"\x03why\x18\x04 \x01(\tR\x03why\"\xed\x05\n" +
+	"\x03why\x18\x04 \x01(\tR\x03why\"\xa1\x06\n" +
 	"\vStartRewind\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\fR\x05token\x12\"\n" +
 	"\x05spans\x18\x02 \x03(\v2\f.ebb.v1.SpanR\x05spans\x12\x0e\n" +
@@ -1183,7 +1201,8 @@ const file_rewind_proto_rawDesc = "" +
 	"\n" +
 	"dependents\x18\b \x01(\x0e2\x17.ebb.v1.Rule.DependentsR\n" +
 	"dependents\x12\"\n" +
-	"\x05leave\x18\t \x03(\v2\f.ebb.v1.SpanR\x05leave\x12/\n" +
+	"\x05leave\x18\t \x03(\v2\f.ebb.v1.SpanR\x05leave\x122\n" +
+	"\rleave_unasked\x18\x98\a \x03(\v2\f.ebb.v1.SpanR\fleaveUnasked\x12/\n" +
 	"\x13ignore_always_leave\x18\xa0\x01 \x01(\bR\x11ignoreAlwaysLeave\x12&\n" +
 	"\fmax_discards\x18\n" +
 	" \x01(\x04H\x00R\vmaxDiscards\x88\x01\x01\x12#\n" +
@@ -1267,18 +1286,19 @@ var file_rewind_proto_depIdxs = []int32{
 	19, // 17: ebb.v1.StartRewind.filter:type_name -> ebb.v1.Filter
 	20, // 18: ebb.v1.StartRewind.dependents:type_name -> ebb.v1.Rule.Dependents
 	11, // 19: ebb.v1.StartRewind.leave:type_name -> ebb.v1.Span
-	3,  // 20: ebb.v1.StartRewind.list:type_name -> ebb.v1.KeyList
-	4,  // 21: ebb.v1.StartRewind.piece:type_name -> ebb.v1.ListPiece
-	2,  // 22: ebb.v1.StartRewind.seen:type_name -> ebb.v1.Seen
-	11, // 23: ebb.v1.StartRewind.not_counters:type_name -> ebb.v1.Span
-	13, // 24: ebb.v1.StartRewind.narrowing:type_name -> ebb.v1.Narrowing
-	14, // 25: ebb.v1.StartRewind.audit:type_name -> ebb.v1.Audit
-	1,  // 26: ebb.v1.JobList.jobs:type_name -> ebb.v1.Job
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	11, // 20: ebb.v1.StartRewind.leave_unasked:type_name -> ebb.v1.Span
+	3,  // 21: ebb.v1.StartRewind.list:type_name -> ebb.v1.KeyList
+	4,  // 22: ebb.v1.StartRewind.piece:type_name -> ebb.v1.ListPiece
+	2,  // 23: ebb.v1.StartRewind.seen:type_name -> ebb.v1.Seen
+	11, // 24: ebb.v1.StartRewind.not_counters:type_name -> ebb.v1.Span
+	13, // 25: ebb.v1.StartRewind.narrowing:type_name -> ebb.v1.Narrowing
+	14, // 26: ebb.v1.StartRewind.audit:type_name -> ebb.v1.Audit
+	1,  // 27: ebb.v1.JobList.jobs:type_name -> ebb.v1.Job
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_rewind_proto_init() }

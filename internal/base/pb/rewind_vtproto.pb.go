@@ -57,6 +57,7 @@ func (m *Job) CloneVT() *Job {
 	r.Rounds = m.Rounds
 	r.Seen = m.Seen.CloneVT()
 	r.FencingSince = m.FencingSince
+	r.FencingUntil = m.FencingUntil
 	r.Progress = m.Progress.CloneVT()
 	if rhs := m.Spans; rhs != nil {
 		tmpContainer := make([]*Span, len(rhs))
@@ -231,6 +232,13 @@ func (m *StartRewind) CloneVT() *StartRewind {
 		}
 		r.Leave = tmpContainer
 	}
+	if rhs := m.LeaveUnasked; rhs != nil {
+		tmpContainer := make([]*Span, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.LeaveUnasked = tmpContainer
+	}
 	if rhs := m.MaxDiscards; rhs != nil {
 		tmpVal := *rhs
 		r.MaxDiscards = &tmpVal
@@ -359,6 +367,13 @@ func (m *Job) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.FencingUntil != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FencingUntil))
+		i--
+		dAtA[i] = 0x35
+		i--
+		dAtA[i] = 0xe0
 	}
 	if m.Drift != nil {
 		size, err := m.Drift.MarshalToSizedBufferVT(dAtA[:i])
@@ -931,6 +946,20 @@ func (m *StartRewind) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.LeaveUnasked) > 0 {
+		for iNdEx := len(m.LeaveUnasked) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.LeaveUnasked[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x39
+			i--
+			dAtA[i] = 0xc2
+		}
+	}
 	if m.Audit != nil {
 		size, err := m.Audit.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1452,6 +1481,9 @@ func (m *Job) SizeVT() (n int) {
 		l = m.Drift.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.FencingUntil != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.FencingUntil))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1618,6 +1650,12 @@ func (m *StartRewind) SizeVT() (n int) {
 	if m.Audit != nil {
 		l = m.Audit.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.LeaveUnasked) > 0 {
+		for _, e := range m.LeaveUnasked {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2706,6 +2744,25 @@ func (m *Job) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 860:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FencingUntil", wireType)
+			}
+			m.FencingUntil = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FencingUntil |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3783,6 +3840,40 @@ func (m *StartRewind) UnmarshalVT(dAtA []byte) error {
 				m.Audit = &Audit{}
 			}
 			if err := m.Audit.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 920:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeaveUnasked", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LeaveUnasked = append(m.LeaveUnasked, &Span{})
+			if err := m.LeaveUnasked[len(m.LeaveUnasked)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -5197,6 +5288,25 @@ func (m *Job) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 860:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FencingUntil", wireType)
+			}
+			m.FencingUntil = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FencingUntil |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6277,6 +6387,40 @@ func (m *StartRewind) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.Audit = &Audit{}
 			}
 			if err := m.Audit.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 920:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeaveUnasked", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LeaveUnasked = append(m.LeaveUnasked, &Span{})
+			if err := m.LeaveUnasked[len(m.LeaveUnasked)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

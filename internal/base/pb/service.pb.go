@@ -90,7 +90,7 @@ type Request struct {
 	// The node and cluster meant; 0 for whichever answers.
 	Node    uint32 `protobuf:"varint,2,opt,name=node,proto3" json:"node,omitempty"`
 	Cluster uint64 `protobuf:"fixed64,3,opt,name=cluster,proto3" json:"cluster,omitempty"`
-	// The highest timestamp the sender has seen.
+	// The highest timestamp the sender has seen. In a change other than a Txn, it is the try's date.
 	Clock     int64  `protobuf:"varint,4,opt,name=clock,proto3" json:"clock,omitempty"`
 	TimeoutMs uint32 `protobuf:"varint,5,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
 	// Addresses the meta range's keys instead of users' keys. Only nodes may set it.
@@ -115,6 +115,8 @@ type Request struct {
 	Source *Source `protobuf:"bytes,550,opt,name=source,proto3" json:"source,omitempty"`
 	// Why the change is made, for the audit log. It needs cluster version 4.
 	Reason string `protobuf:"bytes,551,opt,name=reason,proto3" json:"reason,omitempty"`
+	// The highest Response.hidden_erasures that a client has had. A node that lacks some of those gives it no data.
+	HiddenErasures uint32 `protobuf:"varint,770,opt,name=hidden_erasures,json=hiddenErasures,proto3" json:"hidden_erasures,omitempty"`
 	// Types that are valid to be assigned to Op:
 	//
 	//	*Request_Get
@@ -133,7 +135,10 @@ type Request struct {
 	//	*Request_Instant
 	//	*Request_FindLeader
 	//	*Request_Renew
+	//	*Request_CancelTxn
+	//	*Request_CancelInstant
 	//	*Request_TakenBack
+	//	*Request_CheckNoTrace
 	//	*Request_Hello
 	//	*Request_Init
 	//	*Request_Lookup
@@ -200,6 +205,7 @@ type Request struct {
 	//	*Request_Recover
 	//	*Request_ListRecoveries
 	//	*Request_RecoveryStep
+	//	*Request_ConfirmRecovery
 	Op            isRequest_Op `protobuf_oneof:"op"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -345,6 +351,13 @@ func (x *Request) GetReason() string {
 		return x.Reason
 	}
 	return ""
+}
+
+func (x *Request) GetHiddenErasures() uint32 {
+	if x != nil {
+		return x.HiddenErasures
+	}
+	return 0
 }
 
 func (x *Request) GetOp() isRequest_Op {
@@ -498,10 +511,37 @@ func (x *Request) GetRenew() *Renew {
 	return nil
 }
 
+func (x *Request) GetCancelTxn() *CancelTxn {
+	if x != nil {
+		if x, ok := x.Op.(*Request_CancelTxn); ok {
+			return x.CancelTxn
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetCancelInstant() *CancelInstant {
+	if x != nil {
+		if x, ok := x.Op.(*Request_CancelInstant); ok {
+			return x.CancelInstant
+		}
+	}
+	return nil
+}
+
 func (x *Request) GetTakenBack() *TakenBack {
 	if x != nil {
 		if x, ok := x.Op.(*Request_TakenBack); ok {
 			return x.TakenBack
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetCheckNoTrace() *CheckNoTrace {
+	if x != nil {
+		if x, ok := x.Op.(*Request_CheckNoTrace); ok {
+			return x.CheckNoTrace
 		}
 	}
 	return nil
@@ -1101,6 +1141,15 @@ func (x *Request) GetRecoveryStep() *RecoveryStep {
 	return nil
 }
 
+func (x *Request) GetConfirmRecovery() *ConfirmRecovery {
+	if x != nil {
+		if x, ok := x.Op.(*Request_ConfirmRecovery); ok {
+			return x.ConfirmRecovery
+		}
+	}
+	return nil
+}
+
 type isRequest_Op interface {
 	isRequest_Op()
 }
@@ -1169,8 +1218,20 @@ type Request_Renew struct {
 	Renew *Renew `protobuf:"bytes,81,opt,name=renew,proto3,oneof"`
 }
 
+type Request_CancelTxn struct {
+	CancelTxn *CancelTxn `protobuf:"bytes,830,opt,name=cancel_txn,json=cancelTxn,proto3,oneof"`
+}
+
+type Request_CancelInstant struct {
+	CancelInstant *CancelInstant `protobuf:"bytes,831,opt,name=cancel_instant,json=cancelInstant,proto3,oneof"`
+}
+
 type Request_TakenBack struct {
 	TakenBack *TakenBack `protobuf:"bytes,180,opt,name=taken_back,json=takenBack,proto3,oneof"`
+}
+
+type Request_CheckNoTrace struct {
+	CheckNoTrace *CheckNoTrace `protobuf:"bytes,181,opt,name=check_no_trace,json=checkNoTrace,proto3,oneof"`
 }
 
 type Request_Hello struct {
@@ -1440,6 +1501,10 @@ type Request_RecoveryStep struct {
 	RecoveryStep *RecoveryStep `protobuf:"bytes,502,opt,name=recovery_step,json=recoveryStep,proto3,oneof"`
 }
 
+type Request_ConfirmRecovery struct {
+	ConfirmRecovery *ConfirmRecovery `protobuf:"bytes,503,opt,name=confirm_recovery,json=confirmRecovery,proto3,oneof"`
+}
+
 func (*Request_Get) isRequest_Op() {}
 
 func (*Request_Txn) isRequest_Op() {}
@@ -1472,7 +1537,13 @@ func (*Request_FindLeader) isRequest_Op() {}
 
 func (*Request_Renew) isRequest_Op() {}
 
+func (*Request_CancelTxn) isRequest_Op() {}
+
+func (*Request_CancelInstant) isRequest_Op() {}
+
 func (*Request_TakenBack) isRequest_Op() {}
+
+func (*Request_CheckNoTrace) isRequest_Op() {}
 
 func (*Request_Hello) isRequest_Op() {}
 
@@ -1606,6 +1677,8 @@ func (*Request_ListRecoveries) isRequest_Op() {}
 
 func (*Request_RecoveryStep) isRequest_Op() {}
 
+func (*Request_ConfirmRecovery) isRequest_Op() {}
+
 type Response struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -1618,8 +1691,16 @@ type Response struct {
 	Busy bool `protobuf:"varint,6,opt,name=busy,proto3" json:"busy,omitempty"`
 	// In a range's answer, as far as its node knows. A client sends no field that an earlier version lacks until it has seen this.
 	ClusterVersion uint32 `protobuf:"varint,7,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	// A time that a quorum of the timekeepers has reached, or 1. Callers date their changes by it. Release 0.4.0 gives none.
+	Date int64 `protobuf:"varint,8,opt,name=date,proto3" json:"date,omitempty"`
+	// The request's clock is a time that its range's leader has not reached. The sender should fall back to this response's.
+	SenderAhead bool `protobuf:"varint,9,opt,name=sender_ahead,json=senderAhead,proto3" json:"sender_ahead,omitempty"`
+	// A replica kept this FindLeader for an election before it refused it, so the delay says nothing of the network.
+	Kept bool `protobuf:"varint,771,opt,name=kept,proto3" json:"kept,omitempty"`
 	// The erased keys that a page or a preview has left out.
 	Erased []*Span `protobuf:"bytes,521,rep,name=erased,proto3" json:"erased,omitempty"`
+	// How many erasures the node knows to be hidden, and so to have reached every member. It is 0 below cluster version 5.
+	HiddenErasures uint32 `protobuf:"varint,770,opt,name=hidden_erasures,json=hiddenErasures,proto3" json:"hidden_erasures,omitempty"`
 	// Types that are valid to be assigned to Result:
 	//
 	//	*Response_Get
@@ -1751,11 +1832,39 @@ func (x *Response) GetClusterVersion() uint32 {
 	return 0
 }
 
+func (x *Response) GetDate() int64 {
+	if x != nil {
+		return x.Date
+	}
+	return 0
+}
+
+func (x *Response) GetSenderAhead() bool {
+	if x != nil {
+		return x.SenderAhead
+	}
+	return false
+}
+
+func (x *Response) GetKept() bool {
+	if x != nil {
+		return x.Kept
+	}
+	return false
+}
+
 func (x *Response) GetErased() []*Span {
 	if x != nil {
 		return x.Erased
 	}
 	return nil
+}
+
+func (x *Response) GetHiddenErasures() uint32 {
+	if x != nil {
+		return x.HiddenErasures
+	}
+	return 0
 }
 
 func (x *Response) GetResult() isResponse_Result {
@@ -2572,6 +2681,123 @@ func (x *FindLeader) GetKey() []byte {
 	return nil
 }
 
+// CancelInstant tells a node that the caller of an Instant has gone. It is only a hint.
+type CancelInstant struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in its Request.call, which a linearizable one has. Request.user must be the same too.
+	Client        uint64 `protobuf:"fixed64,1,opt,name=client,proto3" json:"client,omitempty"`
+	Sequence      uint64 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CancelInstant) Reset() {
+	*x = CancelInstant{}
+	mi := &file_service_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CancelInstant) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CancelInstant) ProtoMessage() {}
+
+func (x *CancelInstant) ProtoReflect() protoreflect.Message {
+	mi := &file_service_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CancelInstant.ProtoReflect.Descriptor instead.
+func (*CancelInstant) Descriptor() ([]byte, []int) {
+	return file_service_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *CancelInstant) GetClient() uint64 {
+	if x != nil {
+		return x.Client
+	}
+	return 0
+}
+
+func (x *CancelInstant) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+// CancelTxn tells a replica that the caller of a transaction has gone. If the try is still in the queue of the range or its coordinator, it
+// times out at once. This is only a hint, and the sender must still take the outcome for unknown.
+type CancelTxn struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in Txn. Request.user must be the transaction's too.
+	Client        uint64 `protobuf:"fixed64,1,opt,name=client,proto3" json:"client,omitempty"`
+	Sequence      uint64 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Anchor        []byte `protobuf:"bytes,3,opt,name=anchor,proto3" json:"anchor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CancelTxn) Reset() {
+	*x = CancelTxn{}
+	mi := &file_service_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CancelTxn) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CancelTxn) ProtoMessage() {}
+
+func (x *CancelTxn) ProtoReflect() protoreflect.Message {
+	mi := &file_service_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CancelTxn.ProtoReflect.Descriptor instead.
+func (*CancelTxn) Descriptor() ([]byte, []int) {
+	return file_service_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *CancelTxn) GetClient() uint64 {
+	if x != nil {
+		return x.Client
+	}
+	return 0
+}
+
+func (x *CancelTxn) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *CancelTxn) GetAnchor() []byte {
+	if x != nil {
+		return x.Anchor
+	}
+	return nil
+}
+
 // Part is one range's answer or refusal, for the request's keys within bounds.
 type WideResult_Part struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2583,7 +2809,7 @@ type WideResult_Part struct {
 
 func (x *WideResult_Part) Reset() {
 	*x = WideResult_Part{}
-	mi := &file_service_proto_msgTypes[5]
+	mi := &file_service_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2595,7 +2821,7 @@ func (x *WideResult_Part) String() string {
 func (*WideResult_Part) ProtoMessage() {}
 
 func (x *WideResult_Part) ProtoReflect() protoreflect.Message {
-	mi := &file_service_proto_msgTypes[5]
+	mi := &file_service_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2630,11 +2856,12 @@ var File_service_proto protoreflect.FileDescriptor
 const file_service_proto_rawDesc = "" +
 	"\n" +
 	"\rservice.proto\x12\x06ebb.v1\x1a\x0faudit_log.proto\x1a\fbackup.proto\x1a\vclock.proto\x1a\rcluster.proto\x1a\fcommit.proto\x1a\rcontrol.proto\x1a\n" +
-	"data.proto\x1a\fepochs.proto\x1a\rerasure.proto\x1a\vfeeds.proto\x1a\ffreeze.proto\x1a\x12live_restore.proto\x1a\x11maintenance.proto\x1a\x0epreviews.proto\x1a\x0erecovery.proto\x1a\frepair.proto\x1a\x11replication.proto\x1a\rrestart.proto\x1a\frewind.proto\x1a\fslices.proto\x1a\x12transactions.proto\x1a\vusers.proto\"P\n" +
+	"data.proto\x1a\fepochs.proto\x1a\rerasure.proto\x1a\vfeeds.proto\x1a\ffreeze.proto\x1a\n" +
+	"gaps.proto\x1a\x12live_restore.proto\x1a\x11maintenance.proto\x1a\x0epreviews.proto\x1a\x0erecovery.proto\x1a\frepair.proto\x1a\x11replication.proto\x1a\rrestart.proto\x1a\frewind.proto\x1a\fslices.proto\x1a\x12transactions.proto\x1a\vusers.proto\"P\n" +
 	"\x04Call\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\x06R\x06client\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x14\n" +
-	"\x05start\x18\x03 \x01(\x03R\x05start\"\xb6$\n" +
+	"\x05start\x18\x03 \x01(\x03R\x05start\"\xdc&\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\rR\x04node\x12\x18\n" +
@@ -2652,7 +2879,8 @@ const file_service_proto_rawDesc = "" +
 	"\x05login\x18g \x01(\fR\x05login\x12\x12\n" +
 	"\x04wide\x18n \x01(\bR\x04wide\x12'\n" +
 	"\x06source\x18\xa6\x04 \x01(\v2\x0e.ebb.v1.SourceR\x06source\x12\x17\n" +
-	"\x06reason\x18\xa7\x04 \x01(\tR\x06reason\x12\x1f\n" +
+	"\x06reason\x18\xa7\x04 \x01(\tR\x06reason\x12(\n" +
+	"\x0fhidden_erasures\x18\x82\x06 \x01(\rR\x0ehiddenErasures\x12\x1f\n" +
 	"\x03get\x18\n" +
 	" \x01(\v2\v.ebb.v1.GetH\x00R\x03get\x12\x1f\n" +
 	"\x03txn\x18\v \x01(\v2\v.ebb.v1.TxnH\x00R\x03txn\x12\"\n" +
@@ -2672,7 +2900,11 @@ const file_service_proto_rawDesc = "" +
 	"findLeader\x12%\n" +
 	"\x05renew\x18Q \x01(\v2\r.ebb.v1.RenewH\x00R\x05renew\x123\n" +
 	"\n" +
-	"taken_back\x18\xb4\x01 \x01(\v2\x11.ebb.v1.TakenBackH\x00R\ttakenBack\x12%\n" +
+	"cancel_txn\x18\xbe\x06 \x01(\v2\x11.ebb.v1.CancelTxnH\x00R\tcancelTxn\x12?\n" +
+	"\x0ecancel_instant\x18\xbf\x06 \x01(\v2\x15.ebb.v1.CancelInstantH\x00R\rcancelInstant\x123\n" +
+	"\n" +
+	"taken_back\x18\xb4\x01 \x01(\v2\x11.ebb.v1.TakenBackH\x00R\ttakenBack\x12=\n" +
+	"\x0echeck_no_trace\x18\xb5\x01 \x01(\v2\x14.ebb.v1.CheckNoTraceH\x00R\fcheckNoTrace\x12%\n" +
 	"\x05hello\x18\x1e \x01(\v2\r.ebb.v1.HelloH\x00R\x05hello\x12\"\n" +
 	"\x04init\x18\x1f \x01(\v2\f.ebb.v1.InitH\x00R\x04init\x12(\n" +
 	"\x06lookup\x18  \x01(\v2\x0e.ebb.v1.LookupH\x00R\x06lookup\x12\x1f\n" +
@@ -2758,8 +2990,9 @@ const file_service_proto_rawDesc = "" +
 	"keep_audit\x18\xa9\x04 \x01(\v2\x14.ebb.v1.AuditEntriesH\x00R\tkeepAudit\x12,\n" +
 	"\arecover\x18\xf4\x03 \x01(\v2\x0f.ebb.v1.RecoverH\x00R\arecover\x12B\n" +
 	"\x0flist_recoveries\x18\xf5\x03 \x01(\v2\x16.ebb.v1.ListRecoveriesH\x00R\x0elistRecoveries\x12<\n" +
-	"\rrecovery_step\x18\xf6\x03 \x01(\v2\x14.ebb.v1.RecoveryStepH\x00R\frecoveryStepB\x04\n" +
-	"\x02opJ\x04\b]\x10^\"\x99\x13\n" +
+	"\rrecovery_step\x18\xf6\x03 \x01(\v2\x14.ebb.v1.RecoveryStepH\x00R\frecoveryStep\x12E\n" +
+	"\x10confirm_recovery\x18\xf7\x03 \x01(\v2\x17.ebb.v1.ConfirmRecoveryH\x00R\x0fconfirmRecoveryB\x04\n" +
+	"\x02opJ\x04\b]\x10^\"\x8f\x14\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05clock\x18\x02 \x01(\x03R\x05clock\x12#\n" +
@@ -2767,8 +3000,12 @@ const file_service_proto_rawDesc = "" +
 	"\x02at\x18\x04 \x01(\x03R\x02at\x12&\n" +
 	"\x06permit\x18\x05 \x01(\v2\x0e.ebb.v1.PermitR\x06permit\x12\x12\n" +
 	"\x04busy\x18\x06 \x01(\bR\x04busy\x12'\n" +
-	"\x0fcluster_version\x18\a \x01(\rR\x0eclusterVersion\x12%\n" +
-	"\x06erased\x18\x89\x04 \x03(\v2\f.ebb.v1.SpanR\x06erased\x12%\n" +
+	"\x0fcluster_version\x18\a \x01(\rR\x0eclusterVersion\x12\x12\n" +
+	"\x04date\x18\b \x01(\x03R\x04date\x12!\n" +
+	"\fsender_ahead\x18\t \x01(\bR\vsenderAhead\x12\x13\n" +
+	"\x04kept\x18\x83\x06 \x01(\bR\x04kept\x12%\n" +
+	"\x06erased\x18\x89\x04 \x03(\v2\f.ebb.v1.SpanR\x06erased\x12(\n" +
+	"\x0fhidden_erasures\x18\x82\x06 \x01(\rR\x0ehiddenErasures\x12%\n" +
 	"\x03get\x18\n" +
 	" \x01(\v2\x11.ebb.v1.GetResultH\x00R\x03get\x12%\n" +
 	"\x03txn\x18\v \x01(\v2\x11.ebb.v1.TxnResultH\x00R\x03txn\x12(\n" +
@@ -2836,7 +3073,14 @@ const file_service_proto_rawDesc = "" +
 	"\bresponse\x18\x02 \x01(\v2\x10.ebb.v1.ResponseR\bresponse\"\x1e\n" +
 	"\n" +
 	"FindLeader\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\fR\x03keyB'Z%github.com/ebbkv/ebb/internal/base/pbb\x06proto3"
+	"\x03key\x18\x01 \x01(\fR\x03key\"C\n" +
+	"\rCancelInstant\x12\x16\n" +
+	"\x06client\x18\x01 \x01(\x06R\x06client\x12\x1a\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\"W\n" +
+	"\tCancelTxn\x12\x16\n" +
+	"\x06client\x18\x01 \x01(\x06R\x06client\x12\x1a\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x16\n" +
+	"\x06anchor\x18\x03 \x01(\fR\x06anchorB'Z%github.com/ebbkv/ebb/internal/base/pbb\x06proto3"
 
 var (
 	file_service_proto_rawDescOnce sync.Once
@@ -2850,281 +3094,289 @@ func file_service_proto_rawDescGZIP() []byte {
 	return file_service_proto_rawDescData
 }
 
-var file_service_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_service_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_service_proto_goTypes = []any{
 	(*Call)(nil),                  // 0: ebb.v1.Call
 	(*Request)(nil),               // 1: ebb.v1.Request
 	(*Response)(nil),              // 2: ebb.v1.Response
 	(*WideResult)(nil),            // 3: ebb.v1.WideResult
 	(*FindLeader)(nil),            // 4: ebb.v1.FindLeader
-	(*WideResult_Part)(nil),       // 5: ebb.v1.WideResult.Part
-	(*Source)(nil),                // 6: ebb.v1.Source
-	(*Get)(nil),                   // 7: ebb.v1.Get
-	(*Txn)(nil),                   // 8: ebb.v1.Txn
-	(*Page)(nil),                  // 9: ebb.v1.Page
-	(*Prepare)(nil),               // 10: ebb.v1.Prepare
-	(*Commit)(nil),                // 11: ebb.v1.Commit
-	(*Resolve)(nil),               // 12: ebb.v1.Resolve
-	(*Decide)(nil),                // 13: ebb.v1.Decide
-	(*Forget)(nil),                // 14: ebb.v1.Forget
-	(*Probe)(nil),                 // 15: ebb.v1.Probe
-	(*Hold)(nil),                  // 16: ebb.v1.Hold
-	(*Release)(nil),               // 17: ebb.v1.Release
-	(*Split)(nil),                 // 18: ebb.v1.Split
-	(*SnapshotChunk)(nil),         // 19: ebb.v1.SnapshotChunk
-	(*Instant)(nil),               // 20: ebb.v1.Instant
-	(*Renew)(nil),                 // 21: ebb.v1.Renew
-	(*TakenBack)(nil),             // 22: ebb.v1.TakenBack
-	(*Hello)(nil),                 // 23: ebb.v1.Hello
-	(*Init)(nil),                  // 24: ebb.v1.Init
-	(*Lookup)(nil),                // 25: ebb.v1.Lookup
-	(*Now)(nil),                   // 26: ebb.v1.Now
-	(*Configure)(nil),             // 27: ebb.v1.Configure
-	(*PutPin)(nil),                // 28: ebb.v1.PutPin
-	(*DropPin)(nil),               // 29: ebb.v1.DropPin
-	(*GetPolicy)(nil),             // 30: ebb.v1.GetPolicy
-	(*SetNode)(nil),               // 31: ebb.v1.SetNode
-	(*Maintain)(nil),              // 32: ebb.v1.Maintain
-	(*GetStatus)(nil),             // 33: ebb.v1.GetStatus
-	(*GetNodeStatus)(nil),         // 34: ebb.v1.GetNodeStatus
-	(*ListRanges)(nil),            // 35: ebb.v1.ListRanges
-	(*Bootstrap)(nil),             // 36: ebb.v1.Bootstrap
-	(*Join)(nil),                  // 37: ebb.v1.Join
-	(*Report)(nil),                // 38: ebb.v1.Report
-	(*Control)(nil),               // 39: ebb.v1.Control
-	(*Trust)(nil),                 // 40: ebb.v1.Trust
-	(*StartRewind)(nil),           // 41: ebb.v1.StartRewind
-	(*GetRewind)(nil),             // 42: ebb.v1.GetRewind
-	(*CancelRewind)(nil),          // 43: ebb.v1.CancelRewind
-	(*ListRewinds)(nil),           // 44: ebb.v1.ListRewinds
-	(*PreviewRewind)(nil),         // 45: ebb.v1.PreviewRewind
-	(*Stage)(nil),                 // 46: ebb.v1.Stage
-	(*Mend)(nil),                  // 47: ebb.v1.Mend
-	(*PutTransactionList)(nil),    // 48: ebb.v1.PutTransactionList
-	(*GetLeftKeys)(nil),           // 49: ebb.v1.GetLeftKeys
-	(*SavePreview)(nil),           // 50: ebb.v1.SavePreview
-	(*GetPreview)(nil),            // 51: ebb.v1.GetPreview
-	(*CountSlice)(nil),            // 52: ebb.v1.CountSlice
-	(*PutUser)(nil),               // 53: ebb.v1.PutUser
-	(*DropUser)(nil),              // 54: ebb.v1.DropUser
-	(*ListUsers)(nil),             // 55: ebb.v1.ListUsers
-	(*ChangeUser)(nil),            // 56: ebb.v1.ChangeUser
-	(*AddFreeze)(nil),             // 57: ebb.v1.AddFreeze
-	(*ReleaseFreeze)(nil),         // 58: ebb.v1.ReleaseFreeze
-	(*ListFreezes)(nil),           // 59: ebb.v1.ListFreezes
-	(*Freeze)(nil),                // 60: ebb.v1.Freeze
-	(*AddFeed)(nil),               // 61: ebb.v1.AddFeed
-	(*RemoveFeed)(nil),            // 62: ebb.v1.RemoveFeed
-	(*ListFeeds)(nil),             // 63: ebb.v1.ListFeeds
-	(*ClaimFeed)(nil),             // 64: ebb.v1.ClaimFeed
-	(*SaveFeed)(nil),              // 65: ebb.v1.SaveFeed
-	(*GetClocks)(nil),             // 66: ebb.v1.GetClocks
-	(*StepClock)(nil),             // 67: ebb.v1.StepClock
-	(*ReplaceKeepers)(nil),        // 68: ebb.v1.ReplaceKeepers
-	(*Doubt)(nil),                 // 69: ebb.v1.Doubt
-	(*ReadClock)(nil),             // 70: ebb.v1.ReadClock
-	(*SetBackup)(nil),             // 71: ebb.v1.SetBackup
-	(*ListBackupJobs)(nil),        // 72: ebb.v1.ListBackupJobs
-	(*WriteBackup)(nil),           // 73: ebb.v1.WriteBackup
-	(*InspectBackup)(nil),         // 74: ebb.v1.InspectBackup
-	(*Restore)(nil),               // 75: ebb.v1.Restore
-	(*FindBackup)(nil),            // 76: ebb.v1.FindBackup
-	(*ReadBackup)(nil),            // 77: ebb.v1.ReadBackup
-	(*RecordRestore)(nil),         // 78: ebb.v1.RecordRestore
-	(*GetLiveRestore)(nil),        // 79: ebb.v1.GetLiveRestore
-	(*Erase)(nil),                 // 80: ebb.v1.Erase
-	(*ListErasures)(nil),          // 81: ebb.v1.ListErasures
-	(*ConfirmErasures)(nil),       // 82: ebb.v1.ConfirmErasures
-	(*ForgetBackups)(nil),         // 83: ebb.v1.ForgetBackups
-	(*ListAudit)(nil),             // 84: ebb.v1.ListAudit
-	(*AuditEntries)(nil),          // 85: ebb.v1.AuditEntries
-	(*Recover)(nil),               // 86: ebb.v1.Recover
-	(*ListRecoveries)(nil),        // 87: ebb.v1.ListRecoveries
-	(*RecoveryStep)(nil),          // 88: ebb.v1.RecoveryStep
-	(*Error)(nil),                 // 89: ebb.v1.Error
-	(*Permit)(nil),                // 90: ebb.v1.Permit
-	(*Span)(nil),                  // 91: ebb.v1.Span
-	(*GetResult)(nil),             // 92: ebb.v1.GetResult
-	(*TxnResult)(nil),             // 93: ebb.v1.TxnResult
-	(*PageResult)(nil),            // 94: ebb.v1.PageResult
-	(*PrepareResult)(nil),         // 95: ebb.v1.PrepareResult
-	(*CommitResult)(nil),          // 96: ebb.v1.CommitResult
-	(*Outcome)(nil),               // 97: ebb.v1.Outcome
-	(*HelloResult)(nil),           // 98: ebb.v1.HelloResult
-	(*LookupResult)(nil),          // 99: ebb.v1.LookupResult
-	(*Policy)(nil),                // 100: ebb.v1.Policy
-	(*Pin)(nil),                   // 101: ebb.v1.Pin
-	(*Status)(nil),                // 102: ebb.v1.Status
-	(*NodeStatus)(nil),            // 103: ebb.v1.NodeStatus
-	(*RangeList)(nil),             // 104: ebb.v1.RangeList
-	(*JoinResult)(nil),            // 105: ebb.v1.JoinResult
-	(*ReportResult)(nil),          // 106: ebb.v1.ReportResult
-	(*ControlResult)(nil),         // 107: ebb.v1.ControlResult
-	(*Job)(nil),                   // 108: ebb.v1.Job
-	(*JobList)(nil),               // 109: ebb.v1.JobList
-	(*PreviewResult)(nil),         // 110: ebb.v1.PreviewResult
-	(*StoredTransactionList)(nil), // 111: ebb.v1.StoredTransactionList
-	(*LeftKeys)(nil),              // 112: ebb.v1.LeftKeys
-	(*SavedPreview)(nil),          // 113: ebb.v1.SavedPreview
-	(*SliceCount)(nil),            // 114: ebb.v1.SliceCount
-	(*UserList)(nil),              // 115: ebb.v1.UserList
-	(*User)(nil),                  // 116: ebb.v1.User
-	(*FreezeList)(nil),            // 117: ebb.v1.FreezeList
-	(*FeedList)(nil),              // 118: ebb.v1.FeedList
-	(*ErasureList)(nil),           // 119: ebb.v1.ErasureList
-	(*Clocks)(nil),                // 120: ebb.v1.Clocks
-	(*ClockReading)(nil),          // 121: ebb.v1.ClockReading
-	(*BackupJobs)(nil),            // 122: ebb.v1.BackupJobs
-	(*BackupFile)(nil),            // 123: ebb.v1.BackupFile
-	(*BackupInspection)(nil),      // 124: ebb.v1.BackupInspection
-	(*RestoreProgress)(nil),       // 125: ebb.v1.RestoreProgress
-	(*FoundBackup)(nil),           // 126: ebb.v1.FoundBackup
-	(*BackupRows)(nil),            // 127: ebb.v1.BackupRows
-	(*LiveRestore)(nil),           // 128: ebb.v1.LiveRestore
-	(*Recoveries)(nil),            // 129: ebb.v1.Recoveries
-	(*RecoveryStepResult)(nil),    // 130: ebb.v1.RecoveryStepResult
-	(*Written)(nil),               // 131: ebb.v1.Written
+	(*CancelInstant)(nil),         // 5: ebb.v1.CancelInstant
+	(*CancelTxn)(nil),             // 6: ebb.v1.CancelTxn
+	(*WideResult_Part)(nil),       // 7: ebb.v1.WideResult.Part
+	(*Source)(nil),                // 8: ebb.v1.Source
+	(*Get)(nil),                   // 9: ebb.v1.Get
+	(*Txn)(nil),                   // 10: ebb.v1.Txn
+	(*Page)(nil),                  // 11: ebb.v1.Page
+	(*Prepare)(nil),               // 12: ebb.v1.Prepare
+	(*Commit)(nil),                // 13: ebb.v1.Commit
+	(*Resolve)(nil),               // 14: ebb.v1.Resolve
+	(*Decide)(nil),                // 15: ebb.v1.Decide
+	(*Forget)(nil),                // 16: ebb.v1.Forget
+	(*Probe)(nil),                 // 17: ebb.v1.Probe
+	(*Hold)(nil),                  // 18: ebb.v1.Hold
+	(*Release)(nil),               // 19: ebb.v1.Release
+	(*Split)(nil),                 // 20: ebb.v1.Split
+	(*SnapshotChunk)(nil),         // 21: ebb.v1.SnapshotChunk
+	(*Instant)(nil),               // 22: ebb.v1.Instant
+	(*Renew)(nil),                 // 23: ebb.v1.Renew
+	(*TakenBack)(nil),             // 24: ebb.v1.TakenBack
+	(*CheckNoTrace)(nil),          // 25: ebb.v1.CheckNoTrace
+	(*Hello)(nil),                 // 26: ebb.v1.Hello
+	(*Init)(nil),                  // 27: ebb.v1.Init
+	(*Lookup)(nil),                // 28: ebb.v1.Lookup
+	(*Now)(nil),                   // 29: ebb.v1.Now
+	(*Configure)(nil),             // 30: ebb.v1.Configure
+	(*PutPin)(nil),                // 31: ebb.v1.PutPin
+	(*DropPin)(nil),               // 32: ebb.v1.DropPin
+	(*GetPolicy)(nil),             // 33: ebb.v1.GetPolicy
+	(*SetNode)(nil),               // 34: ebb.v1.SetNode
+	(*Maintain)(nil),              // 35: ebb.v1.Maintain
+	(*GetStatus)(nil),             // 36: ebb.v1.GetStatus
+	(*GetNodeStatus)(nil),         // 37: ebb.v1.GetNodeStatus
+	(*ListRanges)(nil),            // 38: ebb.v1.ListRanges
+	(*Bootstrap)(nil),             // 39: ebb.v1.Bootstrap
+	(*Join)(nil),                  // 40: ebb.v1.Join
+	(*Report)(nil),                // 41: ebb.v1.Report
+	(*Control)(nil),               // 42: ebb.v1.Control
+	(*Trust)(nil),                 // 43: ebb.v1.Trust
+	(*StartRewind)(nil),           // 44: ebb.v1.StartRewind
+	(*GetRewind)(nil),             // 45: ebb.v1.GetRewind
+	(*CancelRewind)(nil),          // 46: ebb.v1.CancelRewind
+	(*ListRewinds)(nil),           // 47: ebb.v1.ListRewinds
+	(*PreviewRewind)(nil),         // 48: ebb.v1.PreviewRewind
+	(*Stage)(nil),                 // 49: ebb.v1.Stage
+	(*Mend)(nil),                  // 50: ebb.v1.Mend
+	(*PutTransactionList)(nil),    // 51: ebb.v1.PutTransactionList
+	(*GetLeftKeys)(nil),           // 52: ebb.v1.GetLeftKeys
+	(*SavePreview)(nil),           // 53: ebb.v1.SavePreview
+	(*GetPreview)(nil),            // 54: ebb.v1.GetPreview
+	(*CountSlice)(nil),            // 55: ebb.v1.CountSlice
+	(*PutUser)(nil),               // 56: ebb.v1.PutUser
+	(*DropUser)(nil),              // 57: ebb.v1.DropUser
+	(*ListUsers)(nil),             // 58: ebb.v1.ListUsers
+	(*ChangeUser)(nil),            // 59: ebb.v1.ChangeUser
+	(*AddFreeze)(nil),             // 60: ebb.v1.AddFreeze
+	(*ReleaseFreeze)(nil),         // 61: ebb.v1.ReleaseFreeze
+	(*ListFreezes)(nil),           // 62: ebb.v1.ListFreezes
+	(*Freeze)(nil),                // 63: ebb.v1.Freeze
+	(*AddFeed)(nil),               // 64: ebb.v1.AddFeed
+	(*RemoveFeed)(nil),            // 65: ebb.v1.RemoveFeed
+	(*ListFeeds)(nil),             // 66: ebb.v1.ListFeeds
+	(*ClaimFeed)(nil),             // 67: ebb.v1.ClaimFeed
+	(*SaveFeed)(nil),              // 68: ebb.v1.SaveFeed
+	(*GetClocks)(nil),             // 69: ebb.v1.GetClocks
+	(*StepClock)(nil),             // 70: ebb.v1.StepClock
+	(*ReplaceKeepers)(nil),        // 71: ebb.v1.ReplaceKeepers
+	(*Doubt)(nil),                 // 72: ebb.v1.Doubt
+	(*ReadClock)(nil),             // 73: ebb.v1.ReadClock
+	(*SetBackup)(nil),             // 74: ebb.v1.SetBackup
+	(*ListBackupJobs)(nil),        // 75: ebb.v1.ListBackupJobs
+	(*WriteBackup)(nil),           // 76: ebb.v1.WriteBackup
+	(*InspectBackup)(nil),         // 77: ebb.v1.InspectBackup
+	(*Restore)(nil),               // 78: ebb.v1.Restore
+	(*FindBackup)(nil),            // 79: ebb.v1.FindBackup
+	(*ReadBackup)(nil),            // 80: ebb.v1.ReadBackup
+	(*RecordRestore)(nil),         // 81: ebb.v1.RecordRestore
+	(*GetLiveRestore)(nil),        // 82: ebb.v1.GetLiveRestore
+	(*Erase)(nil),                 // 83: ebb.v1.Erase
+	(*ListErasures)(nil),          // 84: ebb.v1.ListErasures
+	(*ConfirmErasures)(nil),       // 85: ebb.v1.ConfirmErasures
+	(*ForgetBackups)(nil),         // 86: ebb.v1.ForgetBackups
+	(*ListAudit)(nil),             // 87: ebb.v1.ListAudit
+	(*AuditEntries)(nil),          // 88: ebb.v1.AuditEntries
+	(*Recover)(nil),               // 89: ebb.v1.Recover
+	(*ListRecoveries)(nil),        // 90: ebb.v1.ListRecoveries
+	(*RecoveryStep)(nil),          // 91: ebb.v1.RecoveryStep
+	(*ConfirmRecovery)(nil),       // 92: ebb.v1.ConfirmRecovery
+	(*Error)(nil),                 // 93: ebb.v1.Error
+	(*Permit)(nil),                // 94: ebb.v1.Permit
+	(*Span)(nil),                  // 95: ebb.v1.Span
+	(*GetResult)(nil),             // 96: ebb.v1.GetResult
+	(*TxnResult)(nil),             // 97: ebb.v1.TxnResult
+	(*PageResult)(nil),            // 98: ebb.v1.PageResult
+	(*PrepareResult)(nil),         // 99: ebb.v1.PrepareResult
+	(*CommitResult)(nil),          // 100: ebb.v1.CommitResult
+	(*Outcome)(nil),               // 101: ebb.v1.Outcome
+	(*HelloResult)(nil),           // 102: ebb.v1.HelloResult
+	(*LookupResult)(nil),          // 103: ebb.v1.LookupResult
+	(*Policy)(nil),                // 104: ebb.v1.Policy
+	(*Pin)(nil),                   // 105: ebb.v1.Pin
+	(*Status)(nil),                // 106: ebb.v1.Status
+	(*NodeStatus)(nil),            // 107: ebb.v1.NodeStatus
+	(*RangeList)(nil),             // 108: ebb.v1.RangeList
+	(*JoinResult)(nil),            // 109: ebb.v1.JoinResult
+	(*ReportResult)(nil),          // 110: ebb.v1.ReportResult
+	(*ControlResult)(nil),         // 111: ebb.v1.ControlResult
+	(*Job)(nil),                   // 112: ebb.v1.Job
+	(*JobList)(nil),               // 113: ebb.v1.JobList
+	(*PreviewResult)(nil),         // 114: ebb.v1.PreviewResult
+	(*StoredTransactionList)(nil), // 115: ebb.v1.StoredTransactionList
+	(*LeftKeys)(nil),              // 116: ebb.v1.LeftKeys
+	(*SavedPreview)(nil),          // 117: ebb.v1.SavedPreview
+	(*SliceCount)(nil),            // 118: ebb.v1.SliceCount
+	(*UserList)(nil),              // 119: ebb.v1.UserList
+	(*User)(nil),                  // 120: ebb.v1.User
+	(*FreezeList)(nil),            // 121: ebb.v1.FreezeList
+	(*FeedList)(nil),              // 122: ebb.v1.FeedList
+	(*ErasureList)(nil),           // 123: ebb.v1.ErasureList
+	(*Clocks)(nil),                // 124: ebb.v1.Clocks
+	(*ClockReading)(nil),          // 125: ebb.v1.ClockReading
+	(*BackupJobs)(nil),            // 126: ebb.v1.BackupJobs
+	(*BackupFile)(nil),            // 127: ebb.v1.BackupFile
+	(*BackupInspection)(nil),      // 128: ebb.v1.BackupInspection
+	(*RestoreProgress)(nil),       // 129: ebb.v1.RestoreProgress
+	(*FoundBackup)(nil),           // 130: ebb.v1.FoundBackup
+	(*BackupRows)(nil),            // 131: ebb.v1.BackupRows
+	(*LiveRestore)(nil),           // 132: ebb.v1.LiveRestore
+	(*Recoveries)(nil),            // 133: ebb.v1.Recoveries
+	(*RecoveryStepResult)(nil),    // 134: ebb.v1.RecoveryStepResult
+	(*Written)(nil),               // 135: ebb.v1.Written
 }
 var file_service_proto_depIdxs = []int32{
 	0,   // 0: ebb.v1.Request.call:type_name -> ebb.v1.Call
-	6,   // 1: ebb.v1.Request.source:type_name -> ebb.v1.Source
-	7,   // 2: ebb.v1.Request.get:type_name -> ebb.v1.Get
-	8,   // 3: ebb.v1.Request.txn:type_name -> ebb.v1.Txn
-	9,   // 4: ebb.v1.Request.page:type_name -> ebb.v1.Page
-	10,  // 5: ebb.v1.Request.prepare:type_name -> ebb.v1.Prepare
-	11,  // 6: ebb.v1.Request.commit:type_name -> ebb.v1.Commit
-	12,  // 7: ebb.v1.Request.resolve:type_name -> ebb.v1.Resolve
-	13,  // 8: ebb.v1.Request.decide:type_name -> ebb.v1.Decide
-	14,  // 9: ebb.v1.Request.forget:type_name -> ebb.v1.Forget
-	15,  // 10: ebb.v1.Request.probe:type_name -> ebb.v1.Probe
-	16,  // 11: ebb.v1.Request.hold:type_name -> ebb.v1.Hold
-	17,  // 12: ebb.v1.Request.release:type_name -> ebb.v1.Release
-	18,  // 13: ebb.v1.Request.split:type_name -> ebb.v1.Split
-	19,  // 14: ebb.v1.Request.snapshot_chunk:type_name -> ebb.v1.SnapshotChunk
-	20,  // 15: ebb.v1.Request.instant:type_name -> ebb.v1.Instant
+	8,   // 1: ebb.v1.Request.source:type_name -> ebb.v1.Source
+	9,   // 2: ebb.v1.Request.get:type_name -> ebb.v1.Get
+	10,  // 3: ebb.v1.Request.txn:type_name -> ebb.v1.Txn
+	11,  // 4: ebb.v1.Request.page:type_name -> ebb.v1.Page
+	12,  // 5: ebb.v1.Request.prepare:type_name -> ebb.v1.Prepare
+	13,  // 6: ebb.v1.Request.commit:type_name -> ebb.v1.Commit
+	14,  // 7: ebb.v1.Request.resolve:type_name -> ebb.v1.Resolve
+	15,  // 8: ebb.v1.Request.decide:type_name -> ebb.v1.Decide
+	16,  // 9: ebb.v1.Request.forget:type_name -> ebb.v1.Forget
+	17,  // 10: ebb.v1.Request.probe:type_name -> ebb.v1.Probe
+	18,  // 11: ebb.v1.Request.hold:type_name -> ebb.v1.Hold
+	19,  // 12: ebb.v1.Request.release:type_name -> ebb.v1.Release
+	20,  // 13: ebb.v1.Request.split:type_name -> ebb.v1.Split
+	21,  // 14: ebb.v1.Request.snapshot_chunk:type_name -> ebb.v1.SnapshotChunk
+	22,  // 15: ebb.v1.Request.instant:type_name -> ebb.v1.Instant
 	4,   // 16: ebb.v1.Request.find_leader:type_name -> ebb.v1.FindLeader
-	21,  // 17: ebb.v1.Request.renew:type_name -> ebb.v1.Renew
-	22,  // 18: ebb.v1.Request.taken_back:type_name -> ebb.v1.TakenBack
-	23,  // 19: ebb.v1.Request.hello:type_name -> ebb.v1.Hello
-	24,  // 20: ebb.v1.Request.init:type_name -> ebb.v1.Init
-	25,  // 21: ebb.v1.Request.lookup:type_name -> ebb.v1.Lookup
-	26,  // 22: ebb.v1.Request.now:type_name -> ebb.v1.Now
-	27,  // 23: ebb.v1.Request.configure:type_name -> ebb.v1.Configure
-	28,  // 24: ebb.v1.Request.put_pin:type_name -> ebb.v1.PutPin
-	29,  // 25: ebb.v1.Request.drop_pin:type_name -> ebb.v1.DropPin
-	30,  // 26: ebb.v1.Request.get_policy:type_name -> ebb.v1.GetPolicy
-	31,  // 27: ebb.v1.Request.set_node:type_name -> ebb.v1.SetNode
-	32,  // 28: ebb.v1.Request.maintain:type_name -> ebb.v1.Maintain
-	33,  // 29: ebb.v1.Request.get_status:type_name -> ebb.v1.GetStatus
-	34,  // 30: ebb.v1.Request.get_node_status:type_name -> ebb.v1.GetNodeStatus
-	35,  // 31: ebb.v1.Request.list_ranges:type_name -> ebb.v1.ListRanges
-	36,  // 32: ebb.v1.Request.bootstrap:type_name -> ebb.v1.Bootstrap
-	37,  // 33: ebb.v1.Request.join:type_name -> ebb.v1.Join
-	38,  // 34: ebb.v1.Request.report:type_name -> ebb.v1.Report
-	39,  // 35: ebb.v1.Request.control:type_name -> ebb.v1.Control
-	40,  // 36: ebb.v1.Request.trust:type_name -> ebb.v1.Trust
-	41,  // 37: ebb.v1.Request.start_rewind:type_name -> ebb.v1.StartRewind
-	42,  // 38: ebb.v1.Request.get_rewind:type_name -> ebb.v1.GetRewind
-	43,  // 39: ebb.v1.Request.cancel_rewind:type_name -> ebb.v1.CancelRewind
-	44,  // 40: ebb.v1.Request.list_rewinds:type_name -> ebb.v1.ListRewinds
-	45,  // 41: ebb.v1.Request.preview_rewind:type_name -> ebb.v1.PreviewRewind
-	46,  // 42: ebb.v1.Request.stage:type_name -> ebb.v1.Stage
-	47,  // 43: ebb.v1.Request.mend:type_name -> ebb.v1.Mend
-	48,  // 44: ebb.v1.Request.put_transaction_list:type_name -> ebb.v1.PutTransactionList
-	49,  // 45: ebb.v1.Request.get_left_keys:type_name -> ebb.v1.GetLeftKeys
-	50,  // 46: ebb.v1.Request.save_preview:type_name -> ebb.v1.SavePreview
-	51,  // 47: ebb.v1.Request.get_preview:type_name -> ebb.v1.GetPreview
-	52,  // 48: ebb.v1.Request.count_slice:type_name -> ebb.v1.CountSlice
-	53,  // 49: ebb.v1.Request.put_user:type_name -> ebb.v1.PutUser
-	54,  // 50: ebb.v1.Request.drop_user:type_name -> ebb.v1.DropUser
-	55,  // 51: ebb.v1.Request.list_users:type_name -> ebb.v1.ListUsers
-	56,  // 52: ebb.v1.Request.change_user:type_name -> ebb.v1.ChangeUser
-	57,  // 53: ebb.v1.Request.add_freeze:type_name -> ebb.v1.AddFreeze
-	58,  // 54: ebb.v1.Request.release_freeze:type_name -> ebb.v1.ReleaseFreeze
-	59,  // 55: ebb.v1.Request.list_freezes:type_name -> ebb.v1.ListFreezes
-	60,  // 56: ebb.v1.Request.freeze:type_name -> ebb.v1.Freeze
-	61,  // 57: ebb.v1.Request.add_feed:type_name -> ebb.v1.AddFeed
-	62,  // 58: ebb.v1.Request.remove_feed:type_name -> ebb.v1.RemoveFeed
-	63,  // 59: ebb.v1.Request.list_feeds:type_name -> ebb.v1.ListFeeds
-	64,  // 60: ebb.v1.Request.claim_feed:type_name -> ebb.v1.ClaimFeed
-	65,  // 61: ebb.v1.Request.save_feed:type_name -> ebb.v1.SaveFeed
-	66,  // 62: ebb.v1.Request.get_clocks:type_name -> ebb.v1.GetClocks
-	67,  // 63: ebb.v1.Request.step_clock:type_name -> ebb.v1.StepClock
-	68,  // 64: ebb.v1.Request.replace_keepers:type_name -> ebb.v1.ReplaceKeepers
-	69,  // 65: ebb.v1.Request.attest_dates:type_name -> ebb.v1.Doubt
-	70,  // 66: ebb.v1.Request.read_clock:type_name -> ebb.v1.ReadClock
-	71,  // 67: ebb.v1.Request.set_backup:type_name -> ebb.v1.SetBackup
-	72,  // 68: ebb.v1.Request.list_backup_jobs:type_name -> ebb.v1.ListBackupJobs
-	73,  // 69: ebb.v1.Request.write_backup:type_name -> ebb.v1.WriteBackup
-	74,  // 70: ebb.v1.Request.inspect_backup:type_name -> ebb.v1.InspectBackup
-	75,  // 71: ebb.v1.Request.restore:type_name -> ebb.v1.Restore
-	76,  // 72: ebb.v1.Request.find_backup:type_name -> ebb.v1.FindBackup
-	77,  // 73: ebb.v1.Request.read_backup:type_name -> ebb.v1.ReadBackup
-	78,  // 74: ebb.v1.Request.record_restore:type_name -> ebb.v1.RecordRestore
-	79,  // 75: ebb.v1.Request.get_live_restore:type_name -> ebb.v1.GetLiveRestore
-	80,  // 76: ebb.v1.Request.erase:type_name -> ebb.v1.Erase
-	81,  // 77: ebb.v1.Request.list_erasures:type_name -> ebb.v1.ListErasures
-	82,  // 78: ebb.v1.Request.confirm_erasures:type_name -> ebb.v1.ConfirmErasures
-	83,  // 79: ebb.v1.Request.forget_backups:type_name -> ebb.v1.ForgetBackups
-	84,  // 80: ebb.v1.Request.list_audit:type_name -> ebb.v1.ListAudit
-	85,  // 81: ebb.v1.Request.keep_audit:type_name -> ebb.v1.AuditEntries
-	86,  // 82: ebb.v1.Request.recover:type_name -> ebb.v1.Recover
-	87,  // 83: ebb.v1.Request.list_recoveries:type_name -> ebb.v1.ListRecoveries
-	88,  // 84: ebb.v1.Request.recovery_step:type_name -> ebb.v1.RecoveryStep
-	89,  // 85: ebb.v1.Response.error:type_name -> ebb.v1.Error
-	90,  // 86: ebb.v1.Response.permit:type_name -> ebb.v1.Permit
-	91,  // 87: ebb.v1.Response.erased:type_name -> ebb.v1.Span
-	92,  // 88: ebb.v1.Response.get:type_name -> ebb.v1.GetResult
-	93,  // 89: ebb.v1.Response.txn:type_name -> ebb.v1.TxnResult
-	94,  // 90: ebb.v1.Response.page:type_name -> ebb.v1.PageResult
-	95,  // 91: ebb.v1.Response.prepare:type_name -> ebb.v1.PrepareResult
-	96,  // 92: ebb.v1.Response.commit:type_name -> ebb.v1.CommitResult
-	97,  // 93: ebb.v1.Response.outcome:type_name -> ebb.v1.Outcome
-	3,   // 94: ebb.v1.Response.wide:type_name -> ebb.v1.WideResult
-	98,  // 95: ebb.v1.Response.hello:type_name -> ebb.v1.HelloResult
-	99,  // 96: ebb.v1.Response.lookup:type_name -> ebb.v1.LookupResult
-	100, // 97: ebb.v1.Response.policy:type_name -> ebb.v1.Policy
-	101, // 98: ebb.v1.Response.pin:type_name -> ebb.v1.Pin
-	102, // 99: ebb.v1.Response.status:type_name -> ebb.v1.Status
-	103, // 100: ebb.v1.Response.node_status:type_name -> ebb.v1.NodeStatus
-	104, // 101: ebb.v1.Response.ranges:type_name -> ebb.v1.RangeList
-	105, // 102: ebb.v1.Response.join:type_name -> ebb.v1.JoinResult
-	106, // 103: ebb.v1.Response.report:type_name -> ebb.v1.ReportResult
-	107, // 104: ebb.v1.Response.control:type_name -> ebb.v1.ControlResult
-	108, // 105: ebb.v1.Response.job:type_name -> ebb.v1.Job
-	109, // 106: ebb.v1.Response.jobs:type_name -> ebb.v1.JobList
-	110, // 107: ebb.v1.Response.preview:type_name -> ebb.v1.PreviewResult
-	111, // 108: ebb.v1.Response.transaction_list:type_name -> ebb.v1.StoredTransactionList
-	112, // 109: ebb.v1.Response.left_keys:type_name -> ebb.v1.LeftKeys
-	113, // 110: ebb.v1.Response.saved_preview:type_name -> ebb.v1.SavedPreview
-	114, // 111: ebb.v1.Response.slice_count:type_name -> ebb.v1.SliceCount
-	115, // 112: ebb.v1.Response.users:type_name -> ebb.v1.UserList
-	116, // 113: ebb.v1.Response.user:type_name -> ebb.v1.User
-	117, // 114: ebb.v1.Response.freezes:type_name -> ebb.v1.FreezeList
-	118, // 115: ebb.v1.Response.feeds:type_name -> ebb.v1.FeedList
-	119, // 116: ebb.v1.Response.erasures:type_name -> ebb.v1.ErasureList
-	85,  // 117: ebb.v1.Response.audit_entries:type_name -> ebb.v1.AuditEntries
-	120, // 118: ebb.v1.Response.clocks:type_name -> ebb.v1.Clocks
-	121, // 119: ebb.v1.Response.clock_reading:type_name -> ebb.v1.ClockReading
-	122, // 120: ebb.v1.Response.backup_jobs:type_name -> ebb.v1.BackupJobs
-	123, // 121: ebb.v1.Response.backup_file:type_name -> ebb.v1.BackupFile
-	124, // 122: ebb.v1.Response.backup_inspection:type_name -> ebb.v1.BackupInspection
-	125, // 123: ebb.v1.Response.restore_progress:type_name -> ebb.v1.RestoreProgress
-	126, // 124: ebb.v1.Response.found_backup:type_name -> ebb.v1.FoundBackup
-	127, // 125: ebb.v1.Response.backup_rows:type_name -> ebb.v1.BackupRows
-	128, // 126: ebb.v1.Response.live_restore:type_name -> ebb.v1.LiveRestore
-	129, // 127: ebb.v1.Response.recoveries:type_name -> ebb.v1.Recoveries
-	130, // 128: ebb.v1.Response.recovery_step:type_name -> ebb.v1.RecoveryStepResult
-	131, // 129: ebb.v1.Response.written:type_name -> ebb.v1.Written
-	5,   // 130: ebb.v1.WideResult.parts:type_name -> ebb.v1.WideResult.Part
-	94,  // 131: ebb.v1.WideResult.sum:type_name -> ebb.v1.PageResult
-	91,  // 132: ebb.v1.WideResult.Part.bounds:type_name -> ebb.v1.Span
-	2,   // 133: ebb.v1.WideResult.Part.response:type_name -> ebb.v1.Response
-	134, // [134:134] is the sub-list for method output_type
-	134, // [134:134] is the sub-list for method input_type
-	134, // [134:134] is the sub-list for extension type_name
-	134, // [134:134] is the sub-list for extension extendee
-	0,   // [0:134] is the sub-list for field type_name
+	23,  // 17: ebb.v1.Request.renew:type_name -> ebb.v1.Renew
+	6,   // 18: ebb.v1.Request.cancel_txn:type_name -> ebb.v1.CancelTxn
+	5,   // 19: ebb.v1.Request.cancel_instant:type_name -> ebb.v1.CancelInstant
+	24,  // 20: ebb.v1.Request.taken_back:type_name -> ebb.v1.TakenBack
+	25,  // 21: ebb.v1.Request.check_no_trace:type_name -> ebb.v1.CheckNoTrace
+	26,  // 22: ebb.v1.Request.hello:type_name -> ebb.v1.Hello
+	27,  // 23: ebb.v1.Request.init:type_name -> ebb.v1.Init
+	28,  // 24: ebb.v1.Request.lookup:type_name -> ebb.v1.Lookup
+	29,  // 25: ebb.v1.Request.now:type_name -> ebb.v1.Now
+	30,  // 26: ebb.v1.Request.configure:type_name -> ebb.v1.Configure
+	31,  // 27: ebb.v1.Request.put_pin:type_name -> ebb.v1.PutPin
+	32,  // 28: ebb.v1.Request.drop_pin:type_name -> ebb.v1.DropPin
+	33,  // 29: ebb.v1.Request.get_policy:type_name -> ebb.v1.GetPolicy
+	34,  // 30: ebb.v1.Request.set_node:type_name -> ebb.v1.SetNode
+	35,  // 31: ebb.v1.Request.maintain:type_name -> ebb.v1.Maintain
+	36,  // 32: ebb.v1.Request.get_status:type_name -> ebb.v1.GetStatus
+	37,  // 33: ebb.v1.Request.get_node_status:type_name -> ebb.v1.GetNodeStatus
+	38,  // 34: ebb.v1.Request.list_ranges:type_name -> ebb.v1.ListRanges
+	39,  // 35: ebb.v1.Request.bootstrap:type_name -> ebb.v1.Bootstrap
+	40,  // 36: ebb.v1.Request.join:type_name -> ebb.v1.Join
+	41,  // 37: ebb.v1.Request.report:type_name -> ebb.v1.Report
+	42,  // 38: ebb.v1.Request.control:type_name -> ebb.v1.Control
+	43,  // 39: ebb.v1.Request.trust:type_name -> ebb.v1.Trust
+	44,  // 40: ebb.v1.Request.start_rewind:type_name -> ebb.v1.StartRewind
+	45,  // 41: ebb.v1.Request.get_rewind:type_name -> ebb.v1.GetRewind
+	46,  // 42: ebb.v1.Request.cancel_rewind:type_name -> ebb.v1.CancelRewind
+	47,  // 43: ebb.v1.Request.list_rewinds:type_name -> ebb.v1.ListRewinds
+	48,  // 44: ebb.v1.Request.preview_rewind:type_name -> ebb.v1.PreviewRewind
+	49,  // 45: ebb.v1.Request.stage:type_name -> ebb.v1.Stage
+	50,  // 46: ebb.v1.Request.mend:type_name -> ebb.v1.Mend
+	51,  // 47: ebb.v1.Request.put_transaction_list:type_name -> ebb.v1.PutTransactionList
+	52,  // 48: ebb.v1.Request.get_left_keys:type_name -> ebb.v1.GetLeftKeys
+	53,  // 49: ebb.v1.Request.save_preview:type_name -> ebb.v1.SavePreview
+	54,  // 50: ebb.v1.Request.get_preview:type_name -> ebb.v1.GetPreview
+	55,  // 51: ebb.v1.Request.count_slice:type_name -> ebb.v1.CountSlice
+	56,  // 52: ebb.v1.Request.put_user:type_name -> ebb.v1.PutUser
+	57,  // 53: ebb.v1.Request.drop_user:type_name -> ebb.v1.DropUser
+	58,  // 54: ebb.v1.Request.list_users:type_name -> ebb.v1.ListUsers
+	59,  // 55: ebb.v1.Request.change_user:type_name -> ebb.v1.ChangeUser
+	60,  // 56: ebb.v1.Request.add_freeze:type_name -> ebb.v1.AddFreeze
+	61,  // 57: ebb.v1.Request.release_freeze:type_name -> ebb.v1.ReleaseFreeze
+	62,  // 58: ebb.v1.Request.list_freezes:type_name -> ebb.v1.ListFreezes
+	63,  // 59: ebb.v1.Request.freeze:type_name -> ebb.v1.Freeze
+	64,  // 60: ebb.v1.Request.add_feed:type_name -> ebb.v1.AddFeed
+	65,  // 61: ebb.v1.Request.remove_feed:type_name -> ebb.v1.RemoveFeed
+	66,  // 62: ebb.v1.Request.list_feeds:type_name -> ebb.v1.ListFeeds
+	67,  // 63: ebb.v1.Request.claim_feed:type_name -> ebb.v1.ClaimFeed
+	68,  // 64: ebb.v1.Request.save_feed:type_name -> ebb.v1.SaveFeed
+	69,  // 65: ebb.v1.Request.get_clocks:type_name -> ebb.v1.GetClocks
+	70,  // 66: ebb.v1.Request.step_clock:type_name -> ebb.v1.StepClock
+	71,  // 67: ebb.v1.Request.replace_keepers:type_name -> ebb.v1.ReplaceKeepers
+	72,  // 68: ebb.v1.Request.attest_dates:type_name -> ebb.v1.Doubt
+	73,  // 69: ebb.v1.Request.read_clock:type_name -> ebb.v1.ReadClock
+	74,  // 70: ebb.v1.Request.set_backup:type_name -> ebb.v1.SetBackup
+	75,  // 71: ebb.v1.Request.list_backup_jobs:type_name -> ebb.v1.ListBackupJobs
+	76,  // 72: ebb.v1.Request.write_backup:type_name -> ebb.v1.WriteBackup
+	77,  // 73: ebb.v1.Request.inspect_backup:type_name -> ebb.v1.InspectBackup
+	78,  // 74: ebb.v1.Request.restore:type_name -> ebb.v1.Restore
+	79,  // 75: ebb.v1.Request.find_backup:type_name -> ebb.v1.FindBackup
+	80,  // 76: ebb.v1.Request.read_backup:type_name -> ebb.v1.ReadBackup
+	81,  // 77: ebb.v1.Request.record_restore:type_name -> ebb.v1.RecordRestore
+	82,  // 78: ebb.v1.Request.get_live_restore:type_name -> ebb.v1.GetLiveRestore
+	83,  // 79: ebb.v1.Request.erase:type_name -> ebb.v1.Erase
+	84,  // 80: ebb.v1.Request.list_erasures:type_name -> ebb.v1.ListErasures
+	85,  // 81: ebb.v1.Request.confirm_erasures:type_name -> ebb.v1.ConfirmErasures
+	86,  // 82: ebb.v1.Request.forget_backups:type_name -> ebb.v1.ForgetBackups
+	87,  // 83: ebb.v1.Request.list_audit:type_name -> ebb.v1.ListAudit
+	88,  // 84: ebb.v1.Request.keep_audit:type_name -> ebb.v1.AuditEntries
+	89,  // 85: ebb.v1.Request.recover:type_name -> ebb.v1.Recover
+	90,  // 86: ebb.v1.Request.list_recoveries:type_name -> ebb.v1.ListRecoveries
+	91,  // 87: ebb.v1.Request.recovery_step:type_name -> ebb.v1.RecoveryStep
+	92,  // 88: ebb.v1.Request.confirm_recovery:type_name -> ebb.v1.ConfirmRecovery
+	93,  // 89: ebb.v1.Response.error:type_name -> ebb.v1.Error
+	94,  // 90: ebb.v1.Response.permit:type_name -> ebb.v1.Permit
+	95,  // 91: ebb.v1.Response.erased:type_name -> ebb.v1.Span
+	96,  // 92: ebb.v1.Response.get:type_name -> ebb.v1.GetResult
+	97,  // 93: ebb.v1.Response.txn:type_name -> ebb.v1.TxnResult
+	98,  // 94: ebb.v1.Response.page:type_name -> ebb.v1.PageResult
+	99,  // 95: ebb.v1.Response.prepare:type_name -> ebb.v1.PrepareResult
+	100, // 96: ebb.v1.Response.commit:type_name -> ebb.v1.CommitResult
+	101, // 97: ebb.v1.Response.outcome:type_name -> ebb.v1.Outcome
+	3,   // 98: ebb.v1.Response.wide:type_name -> ebb.v1.WideResult
+	102, // 99: ebb.v1.Response.hello:type_name -> ebb.v1.HelloResult
+	103, // 100: ebb.v1.Response.lookup:type_name -> ebb.v1.LookupResult
+	104, // 101: ebb.v1.Response.policy:type_name -> ebb.v1.Policy
+	105, // 102: ebb.v1.Response.pin:type_name -> ebb.v1.Pin
+	106, // 103: ebb.v1.Response.status:type_name -> ebb.v1.Status
+	107, // 104: ebb.v1.Response.node_status:type_name -> ebb.v1.NodeStatus
+	108, // 105: ebb.v1.Response.ranges:type_name -> ebb.v1.RangeList
+	109, // 106: ebb.v1.Response.join:type_name -> ebb.v1.JoinResult
+	110, // 107: ebb.v1.Response.report:type_name -> ebb.v1.ReportResult
+	111, // 108: ebb.v1.Response.control:type_name -> ebb.v1.ControlResult
+	112, // 109: ebb.v1.Response.job:type_name -> ebb.v1.Job
+	113, // 110: ebb.v1.Response.jobs:type_name -> ebb.v1.JobList
+	114, // 111: ebb.v1.Response.preview:type_name -> ebb.v1.PreviewResult
+	115, // 112: ebb.v1.Response.transaction_list:type_name -> ebb.v1.StoredTransactionList
+	116, // 113: ebb.v1.Response.left_keys:type_name -> ebb.v1.LeftKeys
+	117, // 114: ebb.v1.Response.saved_preview:type_name -> ebb.v1.SavedPreview
+	118, // 115: ebb.v1.Response.slice_count:type_name -> ebb.v1.SliceCount
+	119, // 116: ebb.v1.Response.users:type_name -> ebb.v1.UserList
+	120, // 117: ebb.v1.Response.user:type_name -> ebb.v1.User
+	121, // 118: ebb.v1.Response.freezes:type_name -> ebb.v1.FreezeList
+	122, // 119: ebb.v1.Response.feeds:type_name -> ebb.v1.FeedList
+	123, // 120: ebb.v1.Response.erasures:type_name -> ebb.v1.ErasureList
+	88,  // 121: ebb.v1.Response.audit_entries:type_name -> ebb.v1.AuditEntries
+	124, // 122: ebb.v1.Response.clocks:type_name -> ebb.v1.Clocks
+	125, // 123: ebb.v1.Response.clock_reading:type_name -> ebb.v1.ClockReading
+	126, // 124: ebb.v1.Response.backup_jobs:type_name -> ebb.v1.BackupJobs
+	127, // 125: ebb.v1.Response.backup_file:type_name -> ebb.v1.BackupFile
+	128, // 126: ebb.v1.Response.backup_inspection:type_name -> ebb.v1.BackupInspection
+	129, // 127: ebb.v1.Response.restore_progress:type_name -> ebb.v1.RestoreProgress
+	130, // 128: ebb.v1.Response.found_backup:type_name -> ebb.v1.FoundBackup
+	131, // 129: ebb.v1.Response.backup_rows:type_name -> ebb.v1.BackupRows
+	132, // 130: ebb.v1.Response.live_restore:type_name -> ebb.v1.LiveRestore
+	133, // 131: ebb.v1.Response.recoveries:type_name -> ebb.v1.Recoveries
+	134, // 132: ebb.v1.Response.recovery_step:type_name -> ebb.v1.RecoveryStepResult
+	135, // 133: ebb.v1.Response.written:type_name -> ebb.v1.Written
+	7,   // 134: ebb.v1.WideResult.parts:type_name -> ebb.v1.WideResult.Part
+	98,  // 135: ebb.v1.WideResult.sum:type_name -> ebb.v1.PageResult
+	95,  // 136: ebb.v1.WideResult.Part.bounds:type_name -> ebb.v1.Span
+	2,   // 137: ebb.v1.WideResult.Part.response:type_name -> ebb.v1.Response
+	138, // [138:138] is the sub-list for method output_type
+	138, // [138:138] is the sub-list for method input_type
+	138, // [138:138] is the sub-list for extension type_name
+	138, // [138:138] is the sub-list for extension extendee
+	0,   // [0:138] is the sub-list for field type_name
 }
 
 func init() { file_service_proto_init() }
@@ -3143,6 +3395,7 @@ func file_service_proto_init() {
 	file_erasure_proto_init()
 	file_feeds_proto_init()
 	file_freeze_proto_init()
+	file_gaps_proto_init()
 	file_live_restore_proto_init()
 	file_maintenance_proto_init()
 	file_previews_proto_init()
@@ -3171,7 +3424,10 @@ func file_service_proto_init() {
 		(*Request_Instant)(nil),
 		(*Request_FindLeader)(nil),
 		(*Request_Renew)(nil),
+		(*Request_CancelTxn)(nil),
+		(*Request_CancelInstant)(nil),
 		(*Request_TakenBack)(nil),
+		(*Request_CheckNoTrace)(nil),
 		(*Request_Hello)(nil),
 		(*Request_Init)(nil),
 		(*Request_Lookup)(nil),
@@ -3238,6 +3494,7 @@ func file_service_proto_init() {
 		(*Request_Recover)(nil),
 		(*Request_ListRecoveries)(nil),
 		(*Request_RecoveryStep)(nil),
+		(*Request_ConfirmRecovery)(nil),
 	}
 	file_service_proto_msgTypes[2].OneofWrappers = []any{
 		(*Response_Get)(nil),
@@ -3292,7 +3549,7 @@ func file_service_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_service_proto_rawDesc), len(file_service_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -258,7 +258,11 @@ type Narrowing struct {
 	From int64 `protobuf:"varint,2,opt,name=from,proto3" json:"from,omitempty"`
 	At   int64 `protobuf:"varint,3,opt,name=at,proto3" json:"at,omitempty"`
 	// Filter.until as it was given, before the list's last transaction lowered it.
-	Until         int64 `protobuf:"varint,4,opt,name=until,proto3" json:"until,omitempty"`
+	Until int64 `protobuf:"varint,4,opt,name=until,proto3" json:"until,omitempty"`
+	// In place of where, if the expression only chose among transactions that were already named. It does not describe the list by itself.
+	WhereAmongNamed string `protobuf:"bytes,5,opt,name=where_among_named,json=whereAmongNamed,proto3" json:"where_among_named,omitempty"`
+	// How many transactions the expression could not judge. They are not in the list.
+	Unjudged      uint64 `protobuf:"varint,6,opt,name=unjudged,proto3" json:"unjudged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -321,6 +325,20 @@ func (x *Narrowing) GetUntil() int64 {
 	return 0
 }
 
+func (x *Narrowing) GetWhereAmongNamed() string {
+	if x != nil {
+		return x.WhereAmongNamed
+	}
+	return ""
+}
+
+func (x *Narrowing) GetUnjudged() uint64 {
+	if x != nil {
+		return x.Unjudged
+	}
+	return 0
+}
+
 var File_transactions_proto protoreflect.FileDescriptor
 
 const file_transactions_proto_rawDesc = "" +
@@ -344,12 +362,14 @@ const file_transactions_proto_rawDesc = "" +
 	"\x03ids\x18\x02 \x01(\x04R\x03ids\x12\x16\n" +
 	"\x06pieces\x18\x03 \x01(\rR\x06pieces\x12\x1d\n" +
 	"\n" +
-	"rewound_to\x18\x04 \x01(\x03R\trewoundTo\"[\n" +
+	"rewound_to\x18\x04 \x01(\x03R\trewoundTo\"\xa3\x01\n" +
 	"\tNarrowing\x12\x14\n" +
 	"\x05where\x18\x01 \x01(\tR\x05where\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x03R\x04from\x12\x0e\n" +
 	"\x02at\x18\x03 \x01(\x03R\x02at\x12\x14\n" +
-	"\x05until\x18\x04 \x01(\x03R\x05untilB'Z%github.com/ebbkv/ebb/internal/base/pbb\x06proto3"
+	"\x05until\x18\x04 \x01(\x03R\x05until\x12*\n" +
+	"\x11where_among_named\x18\x05 \x01(\tR\x0fwhereAmongNamed\x12\x1a\n" +
+	"\bunjudged\x18\x06 \x01(\x04R\bunjudgedB'Z%github.com/ebbkv/ebb/internal/base/pbb\x06proto3"
 
 var (
 	file_transactions_proto_rawDescOnce sync.Once

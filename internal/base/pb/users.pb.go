@@ -155,7 +155,9 @@ type User struct {
 	// The secret that signs the user's permits, from cluster version 3 on. Only the cluster sets it. Never listed.
 	PermitKey []byte `protobuf:"bytes,4,opt,name=permit_key,json=permitKey,proto3" json:"permit_key,omitempty"`
 	// The most reads and writes a second that each node serves for the user, or 0 for no limit. From cluster version 4 on.
-	Rate          uint32 `protobuf:"varint,450,opt,name=rate,proto3" json:"rate,omitempty"`
+	Rate uint32 `protobuf:"varint,450,opt,name=rate,proto3" json:"rate,omitempty"`
+	// When the user was added, or 0 if that was before cluster version 5. What its name did earlier was another user's doing.
+	Added         int64 `protobuf:"varint,451,opt,name=added,proto3" json:"added,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -221,6 +223,13 @@ func (x *User) GetPermitKey() []byte {
 func (x *User) GetRate() uint32 {
 	if x != nil {
 		return x.Rate
+	}
+	return 0
+}
+
+func (x *User) GetAdded() int64 {
+	if x != nil {
+		return x.Added
 	}
 	return 0
 }
@@ -554,7 +563,7 @@ const file_users_proto_rawDesc = "" +
 	"\x06REWIND\x10\x03\x12\t\n" +
 	"\x05ADMIN\x10\x04\x12\t\n" +
 	"\x05ERASE\x10\x05\x12\t\n" +
-	"\x05AUDIT\x10\x06\"\x94\x01\n" +
+	"\x05AUDIT\x10\x06\"\xab\x01\n" +
 	"\x04User\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12%\n" +
 	"\x06grants\x18\x02 \x03(\v2\r.ebb.v1.GrantR\x06grants\x12\x1d\n" +
@@ -562,7 +571,8 @@ const file_users_proto_rawDesc = "" +
 	"token_hash\x18\x03 \x01(\fR\ttokenHash\x12\x1d\n" +
 	"\n" +
 	"permit_key\x18\x04 \x01(\fR\tpermitKey\x12\x13\n" +
-	"\x04rate\x18\xc2\x03 \x01(\rR\x04rate\"+\n" +
+	"\x04rate\x18\xc2\x03 \x01(\rR\x04rate\x12\x15\n" +
+	"\x05added\x18\xc3\x03 \x01(\x03R\x05added\"+\n" +
 	"\aPutUser\x12 \n" +
 	"\x04user\x18\x01 \x01(\v2\f.ebb.v1.UserR\x04user\"\xc0\x01\n" +
 	"\n" +

@@ -18,12 +18,14 @@ const (
 	Version2 = 2
 	// Version3 is that of release 0.3.0. From it on, every span delete is on record with its transaction.
 	Version3 = 3
-	// Version4 is that of everything that is stored or logged and that release 0.3.0 lacks.
+	// Version4 is that of release 0.4.0, and of everything that it stores or logs and 0.3.0 lacks.
 	Version4 = 4
+	// Version5 is that of everything that a node of release 0.4.0 would misread or apply differently.
+	Version5 = 5
 )
 
 // BuildVersions returns the cluster versions at which this build can run.
-func BuildVersions() *Versions { return &Versions{Oldest: Version1, Newest: Version4} }
+func BuildVersions() *Versions { return &Versions{Oldest: Version1, Newest: Version5} }
 
 // Has reports whether a version is in the range.
 func (v *Versions) Has(version uint32) bool {

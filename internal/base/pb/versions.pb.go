@@ -50,6 +50,10 @@ type VersionsQuery struct {
 	FromReceipt *KeyReceipt `protobuf:"bytes,241,opt,name=from_receipt,json=fromReceipt,proto3" json:"from_receipt,omitempty"`
 	// Lists what has survived of an interval in which a recovery may have lost writes. Otherwise only a copy may cross one.
 	AcrossGaps bool `protobuf:"varint,500,opt,name=across_gaps,json=acrossGaps,proto3" json:"across_gaps,omitempty"`
+	// With copy, a page may leave unfinished_deletes. It needs cluster version 5.
+	PagesSpanDeletes bool `protobuf:"varint,730,opt,name=pages_span_deletes,json=pagesSpanDeletes,proto3" json:"pages_span_deletes,omitempty"`
+	// If set, a copy lists nothing but the span deletes that were made from this timestamp on.
+	SpanDeletesFrom int64 `protobuf:"varint,731,opt,name=span_deletes_from,json=spanDeletesFrom,proto3" json:"span_deletes_from,omitempty"`
 	// The writes that the filter chooses. It chooses no rewind's version, and its transaction is not tested.
 	Filter *Filter `protobuf:"bytes,7,opt,name=filter,proto3" json:"filter,omitempty"`
 	// Those of the commits that sort after one, or before one.
@@ -151,6 +155,20 @@ func (x *VersionsQuery) GetAcrossGaps() bool {
 		return x.AcrossGaps
 	}
 	return false
+}
+
+func (x *VersionsQuery) GetPagesSpanDeletes() bool {
+	if x != nil {
+		return x.PagesSpanDeletes
+	}
+	return false
+}
+
+func (x *VersionsQuery) GetSpanDeletesFrom() int64 {
+	if x != nil {
+		return x.SpanDeletesFrom
+	}
+	return 0
 }
 
 func (x *VersionsQuery) GetFilter() *Filter {
@@ -317,8 +335,12 @@ type VersionsResult struct {
 	Receipts []*KeyReceipt `protobuf:"bytes,240,rep,name=receipts,proto3" json:"receipts,omitempty"`
 	// If set, this receipt and the later ones of its anchor have not been listed. PageResult.resume is already past the anchor.
 	UnfinishedReceipt *KeyReceipt `protobuf:"bytes,241,opt,name=unfinished_receipt,json=unfinishedReceipt,proto3" json:"unfinished_receipt,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// If set, the span deletes that were made from this timestamp on have not been listed. The bounds are those of the page's keys.
+	UnfinishedDeletesFrom  int64  `protobuf:"varint,730,opt,name=unfinished_deletes_from,json=unfinishedDeletesFrom,proto3" json:"unfinished_deletes_from,omitempty"`
+	UnfinishedDeletesStart []byte `protobuf:"bytes,731,opt,name=unfinished_deletes_start,json=unfinishedDeletesStart,proto3" json:"unfinished_deletes_start,omitempty"`
+	UnfinishedDeletesEnd   []byte `protobuf:"bytes,732,opt,name=unfinished_deletes_end,json=unfinishedDeletesEnd,proto3" json:"unfinished_deletes_end,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *VersionsResult) Reset() {
@@ -389,6 +411,27 @@ func (x *VersionsResult) GetReceipts() []*KeyReceipt {
 func (x *VersionsResult) GetUnfinishedReceipt() *KeyReceipt {
 	if x != nil {
 		return x.UnfinishedReceipt
+	}
+	return nil
+}
+
+func (x *VersionsResult) GetUnfinishedDeletesFrom() int64 {
+	if x != nil {
+		return x.UnfinishedDeletesFrom
+	}
+	return 0
+}
+
+func (x *VersionsResult) GetUnfinishedDeletesStart() []byte {
+	if x != nil {
+		return x.UnfinishedDeletesStart
+	}
+	return nil
+}
+
+func (x *VersionsResult) GetUnfinishedDeletesEnd() []byte {
+	if x != nil {
+		return x.UnfinishedDeletesEnd
 	}
 	return nil
 }
@@ -691,7 +734,7 @@ var File_versions_proto protoreflect.FileDescriptor
 
 const file_versions_proto_rawDesc = "" +
 	"\n" +
-	"\x0eversions.proto\x12\x06ebb.v1\x1a\ffilter.proto\x1a\x11idempotency.proto\"\xc5\x03\n" +
+	"\x0eversions.proto\x12\x06ebb.v1\x1a\ffilter.proto\x1a\x11idempotency.proto\"\xa1\x04\n" +
 	"\rVersionsQuery\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x03R\x04from\x12\x13\n" +
 	"\x05up_to\x18\x02 \x01(\x03R\x04upTo\x12\x1a\n" +
@@ -702,7 +745,9 @@ const file_versions_proto_rawDesc = "" +
 	"\breceipts\x18\xf0\x01 \x01(\bR\breceipts\x126\n" +
 	"\ffrom_receipt\x18\xf1\x01 \x01(\v2\x12.ebb.v1.KeyReceiptR\vfromReceipt\x12 \n" +
 	"\vacross_gaps\x18\xf4\x03 \x01(\bR\n" +
-	"acrossGaps\x12&\n" +
+	"acrossGaps\x12-\n" +
+	"\x12pages_span_deletes\x18\xda\x05 \x01(\bR\x10pagesSpanDeletes\x12+\n" +
+	"\x11span_deletes_from\x18\xdb\x05 \x01(\x03R\x0fspanDeletesFrom\x12&\n" +
 	"\x06filter\x18\a \x01(\v2\x0e.ebb.v1.FilterR\x06filter\x12&\n" +
 	"\x05after\x18\b \x01(\v2\x10.ebb.v1.CommitIDR\x05after\x12(\n" +
 	"\x06before\x18\t \x01(\v2\x10.ebb.v1.CommitIDR\x06before\x12/\n" +
@@ -715,14 +760,17 @@ const file_versions_proto_rawDesc = "" +
 	"\tPartition\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\rR\x05count\x12\x15\n" +
-	"\x06by_key\x18\x03 \x01(\bR\x05byKey\"\xbb\x02\n" +
+	"\x06by_key\x18\x03 \x01(\bR\x05byKey\"\xe6\x03\n" +
 	"\x0eVersionsResult\x12.\n" +
 	"\bversions\x18\x01 \x03(\v2\x12.ebb.v1.KeyVersionR\bversions\x128\n" +
 	"\rdeleted_spans\x18\x02 \x03(\v2\x13.ebb.v1.DeletedSpanR\fdeletedSpans\x12%\n" +
 	"\x0eunfinished_key\x18\x03 \x01(\fR\runfinishedKey\x12#\n" +
 	"\runfinished_at\x18\x04 \x01(\x03R\funfinishedAt\x12/\n" +
 	"\breceipts\x18\xf0\x01 \x03(\v2\x12.ebb.v1.KeyReceiptR\breceipts\x12B\n" +
-	"\x12unfinished_receipt\x18\xf1\x01 \x01(\v2\x12.ebb.v1.KeyReceiptR\x11unfinishedReceipt\"\x91\x04\n" +
+	"\x12unfinished_receipt\x18\xf1\x01 \x01(\v2\x12.ebb.v1.KeyReceiptR\x11unfinishedReceipt\x127\n" +
+	"\x17unfinished_deletes_from\x18\xda\x05 \x01(\x03R\x15unfinishedDeletesFrom\x129\n" +
+	"\x18unfinished_deletes_start\x18\xdb\x05 \x01(\fR\x16unfinishedDeletesStart\x125\n" +
+	"\x16unfinished_deletes_end\x18\xdc\x05 \x01(\fR\x14unfinishedDeletesEnd\"\x91\x04\n" +
 	"\n" +
 	"KeyVersion\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x0e\n" +

@@ -35,6 +35,8 @@ func (m *VersionsQuery) CloneVT() *VersionsQuery {
 	r.Receipts = m.Receipts
 	r.FromReceipt = m.FromReceipt.CloneVT()
 	r.AcrossGaps = m.AcrossGaps
+	r.PagesSpanDeletes = m.PagesSpanDeletes
+	r.SpanDeletesFrom = m.SpanDeletesFrom
 	r.Filter = m.Filter.CloneVT()
 	r.After = m.After.CloneVT()
 	r.Before = m.Before.CloneVT()
@@ -95,6 +97,7 @@ func (m *VersionsResult) CloneVT() *VersionsResult {
 	r := new(VersionsResult)
 	r.UnfinishedAt = m.UnfinishedAt
 	r.UnfinishedReceipt = m.UnfinishedReceipt.CloneVT()
+	r.UnfinishedDeletesFrom = m.UnfinishedDeletesFrom
 	if rhs := m.Versions; rhs != nil {
 		tmpContainer := make([]*KeyVersion, len(rhs))
 		for k, v := range rhs {
@@ -120,6 +123,16 @@ func (m *VersionsResult) CloneVT() *VersionsResult {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Receipts = tmpContainer
+	}
+	if rhs := m.UnfinishedDeletesStart; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.UnfinishedDeletesStart = tmpBytes
+	}
+	if rhs := m.UnfinishedDeletesEnd; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.UnfinishedDeletesEnd = tmpBytes
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -252,6 +265,25 @@ func (m *VersionsQuery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SpanDeletesFrom != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SpanDeletesFrom))
+		i--
+		dAtA[i] = 0x2d
+		i--
+		dAtA[i] = 0xd8
+	}
+	if m.PagesSpanDeletes {
+		i--
+		if m.PagesSpanDeletes {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2d
+		i--
+		dAtA[i] = 0xd0
 	}
 	if m.AcrossGaps {
 		i--
@@ -513,6 +545,31 @@ func (m *VersionsResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.UnfinishedDeletesEnd) > 0 {
+		i -= len(m.UnfinishedDeletesEnd)
+		copy(dAtA[i:], m.UnfinishedDeletesEnd)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.UnfinishedDeletesEnd)))
+		i--
+		dAtA[i] = 0x2d
+		i--
+		dAtA[i] = 0xe2
+	}
+	if len(m.UnfinishedDeletesStart) > 0 {
+		i -= len(m.UnfinishedDeletesStart)
+		copy(dAtA[i:], m.UnfinishedDeletesStart)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.UnfinishedDeletesStart)))
+		i--
+		dAtA[i] = 0x2d
+		i--
+		dAtA[i] = 0xda
+	}
+	if m.UnfinishedDeletesFrom != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnfinishedDeletesFrom))
+		i--
+		dAtA[i] = 0x2d
+		i--
+		dAtA[i] = 0xd0
 	}
 	if m.UnfinishedReceipt != nil {
 		size, err := m.UnfinishedReceipt.MarshalToSizedBufferVT(dAtA[:i])
@@ -928,6 +985,12 @@ func (m *VersionsQuery) SizeVT() (n int) {
 	if m.AcrossGaps {
 		n += 3
 	}
+	if m.PagesSpanDeletes {
+		n += 3
+	}
+	if m.SpanDeletesFrom != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SpanDeletesFrom))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1003,6 +1066,17 @@ func (m *VersionsResult) SizeVT() (n int) {
 	}
 	if m.UnfinishedReceipt != nil {
 		l = m.UnfinishedReceipt.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.UnfinishedDeletesFrom != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnfinishedDeletesFrom))
+	}
+	l = len(m.UnfinishedDeletesStart)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.UnfinishedDeletesEnd)
+	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -1495,6 +1569,45 @@ func (m *VersionsQuery) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.AcrossGaps = bool(v != 0)
+		case 730:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PagesSpanDeletes", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.PagesSpanDeletes = bool(v != 0)
+		case 731:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SpanDeletesFrom", wireType)
+			}
+			m.SpanDeletesFrom = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SpanDeletesFrom |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1943,6 +2056,93 @@ func (m *VersionsResult) UnmarshalVT(dAtA []byte) error {
 			}
 			if err := m.UnfinishedReceipt.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
+			}
+			iNdEx = postIndex
+		case 730:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnfinishedDeletesFrom", wireType)
+			}
+			m.UnfinishedDeletesFrom = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnfinishedDeletesFrom |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 731:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnfinishedDeletesStart", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.UnfinishedDeletesStart = append(m.UnfinishedDeletesStart[:0], dAtA[iNdEx:postIndex]...)
+			if m.UnfinishedDeletesStart == nil {
+				m.UnfinishedDeletesStart = []byte{}
+			}
+			iNdEx = postIndex
+		case 732:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnfinishedDeletesEnd", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.UnfinishedDeletesEnd = append(m.UnfinishedDeletesEnd[:0], dAtA[iNdEx:postIndex]...)
+			if m.UnfinishedDeletesEnd == nil {
+				m.UnfinishedDeletesEnd = []byte{}
 			}
 			iNdEx = postIndex
 		default:
@@ -3193,6 +3393,45 @@ func (m *VersionsQuery) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.AcrossGaps = bool(v != 0)
+		case 730:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PagesSpanDeletes", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.PagesSpanDeletes = bool(v != 0)
+		case 731:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SpanDeletesFrom", wireType)
+			}
+			m.SpanDeletesFrom = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SpanDeletesFrom |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3639,6 +3878,87 @@ func (m *VersionsResult) UnmarshalVTUnsafe(dAtA []byte) error {
 			if err := m.UnfinishedReceipt.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 730:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnfinishedDeletesFrom", wireType)
+			}
+			m.UnfinishedDeletesFrom = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnfinishedDeletesFrom |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 731:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnfinishedDeletesStart", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.UnfinishedDeletesStart = dAtA[iNdEx:postIndex]
+			iNdEx = postIndex
+		case 732:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnfinishedDeletesEnd", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.UnfinishedDeletesEnd = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

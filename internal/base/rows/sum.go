@@ -14,6 +14,7 @@ type Sum struct {
 	firstWrite          int64
 	occupied            [][]byte
 	switchesSpanDelete  bool
+	spanDeleters        []uint64
 	chart               Chart
 	groups              Groups
 	unjudged            *pb.Unjudged
@@ -27,6 +28,7 @@ func (s *Sum) Add(page *pb.PageResult) {
 	s.count, s.firstWrite, s.occupied = s.count+page.Count, Earlier(s.firstWrite, page.FirstWrite), append(s.occupied, page.Occupied...)
 	s.unattributed += page.Unattributed
 	s.switchesSpanDelete = s.switchesSpanDelete || page.SwitchesSpanDelete
+	s.spanDeleters, s.bytes = append(s.spanDeleters, page.SpanDeleters...), s.bytes+8*len(page.SpanDeleters)
 	for _, key := range page.Occupied {
 		s.bytes += len(key)
 	}
@@ -66,7 +68,7 @@ func (s *Sum) Summary() *pb.Summary { return sumOf(s.summaries...) }
 // Page returns the sum of the pages.
 func (s *Sum) Page() *pb.PageResult {
 	page := &pb.PageResult{Count: s.count, Unattributed: s.unattributed, FirstWrite: s.firstWrite, Occupied: s.occupied, Buckets: s.chart.Buckets}
-	page.Groups, page.Unjudged, page.SwitchesSpanDelete = s.groups.Totals(), s.unjudged, s.switchesSpanDelete
+	page.Groups, page.Unjudged, page.SwitchesSpanDelete, page.SpanDeleters = s.groups.Totals(), s.unjudged, s.switchesSpanDelete, s.spanDeleters
 	if len(s.summaries) > 0 {
 		page.Summary = s.Summary()
 	}

@@ -37,7 +37,7 @@ func logPin[Op any](byReader func(*pb.Request) bool, describe func(*pb.Request) 
 	})
 }
 
-// isReadersPin reports whether a scan or a preview is taking or releasing its own pin. A person may use such a name too, but then waits.
+// isReadersPin reports whether a scan or a preview is taking or releasing its own pin. A person may release one too, but then waits.
 func isReadersPin(name string, noWait bool) bool {
-	return noWait && (keys.PinKind(name) == keys.ScanPin || keys.PinKind(name) == keys.PreviewPin)
+	return noWait && keys.IsReadersPin(name)
 }

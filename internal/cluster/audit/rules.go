@@ -73,6 +73,7 @@ func init() {
 	logChange[pb.Request_ClaimFeed]((*pb.Request).GetClaimFeed, named[*pb.ClaimFeed]("feed claim"))
 
 	skip[pb.Request_Txn]("each version records its own user, tag and time")
+	skip[pb.Request_CancelTxn]("it is a part of a transaction")
 	skip[pb.Request_Renew]("it is a part of a transaction")
 	skip[pb.Request_SaveFeed]("a consumer saves its cursor all the time, and its claim is logged")
 	skip[pb.Request_SavePreview]("the preview counts as a read, and its rewind is logged")
@@ -110,6 +111,13 @@ func init() {
 	logChange[pb.Request_Recover]((*pb.Request).GetRecover, func(r *pb.Recover) change {
 		return outside(when(!r.GetPreview(), "ranges recover"), r.GetCall(), when(r.GetBackup() != "", "from "+place(r.GetBackup())),
 			when(r.GetAllowEmpty(), "allow empty"), nodes("lost", r.GetLost()...))
+	})
+	logChange[pb.Request_ConfirmRecovery]((*pb.Request).GetConfirmRecovery, func(c *pb.ConfirmRecovery) change {
+		details := []string{when(c.GetUsers(), "users"), when(c.GetBackups(), "backups")}
+		for _, url := range c.GetUrls() {
+			details = append(details, place(url))
+		}
+		return inRecords("ranges confirm", details...)
 	})
 	logChange[pb.Request_SetNode]((*pb.Request).GetSetNode, func(s *pb.SetNode) change {
 		c := inRecords("node "+lower(s.GetState()), nodes("node", s.GetNode()), when(s.GetAbandonRanges(), "abandon ranges"))
@@ -167,6 +175,7 @@ func init() {
 	skip[pb.Request_FindLeader](noData)
 	skip[pb.Request_Now](noData)
 	skip[pb.Request_Instant](noData)
+	skip[pb.Request_CancelInstant](noData)
 	skip[pb.Request_InspectBackup](noData)
 }
 

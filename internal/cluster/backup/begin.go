@@ -68,12 +68,20 @@ func (c *coordinator) beginFull(base *pb.BackupID) error {
 	if err != nil {
 		return err
 	}
+	policy, err := c.policy()
+	if err != nil {
+		return err
+	}
 	return c.editUnbegun(func(tx *meta.Tx, record *pb.BackupJob, at int64) error {
-		horizon, pins, err := tx.History()
+		horizon, pins, err := tx.History(keys.NamedPin)
+		var forFeeds []*pb.Pin
+		if err == nil && policy.ClusterVersion() >= pb.Version5 {
+			forFeeds, err = holdForFeeds(tx, record)
+		}
 		if err != nil {
 			return err
 		}
-		run, kept := record.Run, historyToCopy(min(horizon, at), pins, forUndos)
+		run, kept := record.Run, historyToCopy(min(horizon, at), pins, slices.Concat(forUndos, forFeeds))
 		run.Id, run.From, run.Pinned = &pb.BackupID{Full: at, At: at}, kept.Highest, &pb.Pinned{Parts: kept.Pinned}
 		if base != nil && base.At < run.From { // the old chain is to get increments meanwhile
 			if err := holdHistory(tx, record, base.At); !pb.Is(err, pb.Code_TOO_OLD) {
@@ -84,7 +92,26 @@ func (c *coordinator) beginFull(base *pb.BackupID) error {
 	})
 }
 
-// historyToCopy returns where a full backup starts each key's history. What is kept only for undos never lowers Highest,
+// holdForFeeds copies the pins of the feeds that are behind the horizon, since those move on as a backup runs.
+// It leaves out any that does not fit, for a backup matters more.
+func holdForFeeds(tx *meta.Tx, record *pb.BackupJob) (held []*pb.Pin, _ error) {
+	const life = 7 * longestOutage // the run drops them, unless a recovery loses its record
+	horizon, pins, err := tx.History(keys.FeedPin)
+	for _, pin := range pins {
+		if pin.At >= horizon {
+			continue
+		}
+		own := &pb.Pin{Name: feedPinName(record.Url, record.Run.FeedPins), Spans: pin.Spans, At: pin.At, Expires: tx.Now() + life.Microseconds()}
+		if err := tx.PutPin(own); err == nil {
+			held, record.Run.FeedPins = append(held, own), record.Run.FeedPins+1
+		} else if !pb.Is(err, pb.Code_LIMIT) {
+			return nil, err
+		}
+	}
+	return held, err
+}
+
+// historyToCopy returns where a full backup starts each key's history. What is kept only for undos or feeds never lowers Highest,
 // even if it covers every key: no pin can be taken from that far back, and the backup needs one from Highest.
 func historyToCopy(horizon int64, pins, forUndos []*pb.Pin) mvcc.Thresholds {
 	readable := mvcc.Thresholds{}.Raise(keys.All(), horizon, pins).Highest
@@ -146,18 +173,15 @@ func fullIsDue(record *pb.BackupJob, base *pb.BackupID, at int64) bool {
 func (c *coordinator) findBase() (*pb.BackupID, error) {
 	found, err := c.claim(c.ctx, c.to)
 	base := c.record.Chain.GetNewest()
-	if err != nil || base == nil || found.newest().GetAt() != base.At {
+	if err != nil || base == nil || found.newest().GetAt() != base.At || base.Full == c.damaged.chain {
 		return nil, err
 	}
-	m, err := c.to.manifest(c.ctx, base)
+	if _, err = c.to.manifest(c.ctx, base); err == nil {
+		err = c.chains.check(c.ctx, c.to, base)
+	}
 	if isDamage(err) {
+		c.log.Warn("the chain cannot be restored, so this backup starts a new one", "cause", err)
 		return nil, nil
-	} else if err != nil {
-		return nil, err
 	}
-	ats, err := c.to.timestamps(c.ctx, chainPath(manifestFolder, base.Full))
-	if uint64(len(ats)) <= m.Chain.Increments { // some have been deleted
-		return nil, err
-	}
-	return base, nil
+	return base, err
 }

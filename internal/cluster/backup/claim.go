@@ -27,11 +27,21 @@ func (j *Jobs) claim(ctx context.Context, to Destination) (contents, error) {
 	if err != nil {
 		return contents{}, err
 	}
-	return to.claim(ctx, j.cfg.Cluster, len(used) > 0)
+	return to.claim(ctx, j.cfg.Cluster, len(used) > 0, j.probeUnclaimed)
+}
+
+// probeUnclaimed is probe, once no node can be of release 0.4.0. Those find nothing in a folder that has not been claimed.
+func (j *Jobs) probeUnclaimed(ctx context.Context, to Destination) error {
+	reading, cancel := j.rt.WithTimeout(ctx, metaTimeout)
+	defer cancel()
+	if records, err := j.cfg.Meta.Snapshot(reading); err != nil || records.Policy.ClusterVersion() < pb.Version5 {
+		return err
+	}
+	return j.probe(ctx, to)
 }
 
 // claim returns the contents of a destination that a cluster may write to: one that has its backups, or that it was the first to use.
-func (d Destination) claim(ctx context.Context, cluster uint64, usedBefore bool) (contents, error) {
+func (d Destination) claim(ctx context.Context, cluster uint64, usedBefore bool, probe func(context.Context, Destination) error) (contents, error) {
 	c, err := d.contents(ctx)
 	switch {
 	case err != nil || c.Cluster == cluster:
@@ -40,20 +50,49 @@ func (d Destination) claim(ctx context.Context, cluster uint64, usedBefore bool)
 		return c, errVanished
 	case c.newest() == nil:
 		d.store = object.Requiring(d.store)
-		c.Cluster, err = cluster, d.claimEmpty(ctx, cluster)
+		// A claim in one node's bare mount point would make that pass for the share from then on.
+		if c.Cluster, err = cluster, probe(ctx, d); err == nil {
+			err = d.claimEmpty(ctx, cluster)
+		}
 		d.store = object.Requiring(d.store, claimFolder) // the catalog must go where the claim went
-	case c.catalogDamage != nil:
-		var m *pb.BackupManifest
-		m, err = d.manifest(ctx, c.newest())
-		c.Cluster = m.GetCluster()
+	default:
+		c.Cluster, err = d.owner(ctx, c)
 	}
 	if err != nil {
 		return c, err
 	}
 	if c.Cluster != cluster {
-		return c, pb.Errorf(pb.Code_CONFLICT, "%s holds the backups of cluster %016x, and this is cluster %016x; use another path", d.url, c.Cluster, cluster)
+		return c, pb.Errorf(pb.Code_CONFLICT, "%v; use another path", d.foreign(c.Cluster, cluster))
 	}
 	return c, d.writeSealed(ctx, catalogFile, c)
+}
+
+// owner returns the cluster that some contents belong to, or 0 if they look unused.
+func (d Destination) owner(ctx context.Context, c contents) (uint64, error) {
+	if c.catalogDamage == nil || c.newest() == nil {
+		return c.Cluster, nil
+	}
+	m, err := d.manifest(ctx, c.newest())
+	return m.GetCluster(), err
+}
+
+// ownContents returns the contents of a destination, if that still belongs to a cluster. Another may have taken its URL since.
+func (d Destination) ownContents(ctx context.Context, cluster uint64) (contents, error) {
+	c, err := d.contents(ctx)
+	if err == nil {
+		c.Cluster, err = d.owner(ctx, c)
+	}
+	switch {
+	case err != nil || c.Cluster == cluster:
+		return c, err
+	case c.looksUnused():
+		return c, away{d.url}
+	}
+	return c, d.foreign(c.Cluster, cluster)
+}
+
+func (d Destination) foreign(owner, cluster uint64) error {
+	return pb.Errorf(pb.Code_CONFLICT, "%s holds the backups of cluster %016x, and this is cluster %016x", d.url, owner, cluster)
 }
 
 // claimEmpty succeeds for at most one cluster, though the store has no locks. Each writes a file with its id, and only then
@@ -64,7 +103,7 @@ func (d Destination) claimEmpty(ctx context.Context, cluster uint64) error {
 		return err
 	}
 	name := fmt.Sprintf("%s/%016x", claimFolder, cluster)
-	if _, err := retry(ctx, d, name, func(ctx context.Context) (bool, error) { return true, object.Put(ctx, d.store, name, nil) }); err != nil {
+	if err := d.put(ctx, name, nil); err != nil {
 		return err
 	}
 	return d.checkNoOtherClaim(ctx, cluster)

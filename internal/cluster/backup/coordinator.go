@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -46,12 +47,19 @@ type coordinator struct {
 	failures map[uint32]int
 	// noIncrements is set once the full backup under way has made way in vain.
 	noIncrements bool
+	// turnBegan is the monotonic time at which it got the job, or last finished an increment.
+	turnBegan time.Duration
+	// damaged is a chain that it has read, and found damaged.
+	damaged struct {
+		chain int64
+		cause error
+	}
 }
 
 func (j *Jobs) launch(record *pb.BackupJob) {
 	c := &coordinator{
 		Jobs: j, log: j.cfg.Logger.With("backup", record.Url), url: record.Url, takeovers: record.Takeovers, record: record,
-		progressed: j.rt.Mono(), failures: map[uint32]int{},
+		progressed: j.rt.Mono(), turnBegan: j.rt.Mono(), failures: map[uint32]int{},
 	}
 	ctx, cancel := j.rt.WithCancel(j.Context())
 	c.ctx = ctx
@@ -107,6 +115,11 @@ func (c *coordinator) edit(change func(*meta.Tx, *pb.BackupJob) error) error {
 	return err
 }
 
+// refresh reads the job's record again, if the job is still this coordinator's.
+func (c *coordinator) refresh() error {
+	return c.edit(func(*meta.Tx, *pb.BackupJob) error { return nil })
+}
+
 // setback records why an attempt failed. It then pauses, or ends a backup that nobody wants to wait for any longer.
 func (c *coordinator) setback(cause error) {
 	why := cause.Error()
@@ -119,6 +132,8 @@ func (c *coordinator) setback(cause error) {
 		case record.Every == 0 && (Final(cause) || c.setbacks > 0 && c.rt.Mono()-c.progressed > giveUpAfter):
 			endRun(tx, record)
 		case pb.Is(cause, pb.Code_TOO_OLD), isDamage(cause): // a pin has gone, or a file that the backup builds on
+			forgetFiles(tx, record)
+		case tx.Now()-record.Run.Progressed > longestOutage.Microseconds(): // or increments would renew its pin for ever
 			forgetFiles(tx, record)
 		}
 		return nil
@@ -137,14 +152,22 @@ func (c *coordinator) attempt() (err error) {
 		return err
 	}
 	if c.setbacks > 0 { // an edit that seemed to fail may have been made
-		if err := c.edit(func(*meta.Tx, *pb.BackupJob) error { return nil }); err != nil {
+		if err := c.refresh(); err != nil {
 			return err
+		}
+	}
+	if c.setbacks > 0 || c.hasRead() {
+		if err := c.prune(); err != nil { // the attempt meets any cause that matters
+			c.log.Debug("making room for a backup", "error", err)
 		}
 	}
 	if c.record.Run.Id == nil {
 		if err := c.begin(); err != nil {
 			return err
 		}
+	}
+	if c.setbacks > 0 && c.shouldMakeWay(c.rt.Mono()-c.turnBegan) { // its attempts may all fail before they have run for long
+		return c.pause()
 	}
 	ranges, err := c.ranges()
 	if err != nil {
@@ -211,30 +234,40 @@ func (c *coordinator) finish(files []*pb.BackupFile, ranges []*pb.Range) error {
 	if err != nil {
 		return err
 	}
+	if m.Id.IsFull() && m.Settings.GetVersion() >= pb.Version5 {
+		m.Chain.Continues = continued(c.record.Chain, found.Newest, m.Id.Full)
+	}
 	if err := c.to.writeSealed(c.ctx, backupPath(manifestFolder, m.Id), m); err != nil {
 		return err
 	}
 	note(found.BackupCatalog, m.Id)
-	expired, err := c.expire(found.BackupCatalog, m.Id.At)
-	if err != nil {
-		return err
-	}
 	if err := c.to.writeSealed(c.ctx, catalogFile, found); err != nil {
 		return err
 	}
-	if to := c.to; expired || m.Id.IsFull() {
-		c.Spawn(func() { c.sweepAfter(to, m) })
+	// A schedule's increments must not wait. Without one, there may be no later backup to do the deleting.
+	expired, err := c.expire(found, m.Id.At, c.record.Every == 0)
+	if err != nil {
+		return err
+	} else if c.damaged.chain == m.Id.Full {
+		return c.leaveDamagedChain(m)
 	}
+	if to := c.to; expired || m.Id.IsFull() {
+		c.Spawn(func() { c.sweepOwn(to, m.Began, m.Id.Full) })
+	}
+	c.turnBegan = c.rt.Mono()
 	c.log.Debug("backup written", "at", m.Id.At, "full", m.Id.IsFull(), "bytes", size)
 	return c.edit(func(tx *meta.Tx, record *pb.BackupJob) error {
 		if record.Run.Id.GetAt() != m.Id.At {
 			return errLateEdit
 		}
 		if record.Chain, record.Latest, record.LastBytes, record.Error = m.Chain, max(record.Latest, m.Id.At), size, ""; record.Paused != nil {
+			if record.FullRequested <= record.Answered { // nobody need wait for the full one
+				record.Answered, record.Succeeded = record.Run.Answers, record.Run.Answers
+			}
 			resume(tx, record)
 			return nil
 		}
-		record.Succeeded = record.Run.Answers
+		record.Succeeded = max(record.Succeeded, record.Run.Answers)
 		if endRun(tx, record); record.Every == 0 {
 			return nil
 		}
@@ -245,15 +278,39 @@ func (c *coordinator) finish(files []*pb.BackupFile, ranges []*pb.Range) error {
 	})
 }
 
+// leaveDamagedChain begins the run again, as a full backup. It records the one that it has written, so that the new chain is known to continue that.
+func (c *coordinator) leaveDamagedChain(m *pb.BackupManifest) error {
+	err := c.edit(func(tx *meta.Tx, record *pb.BackupJob) error {
+		if record.Run.Id.GetAt() != m.Id.At {
+			return errLateEdit
+		}
+		record.Chain = m.Chain
+		forgetFiles(tx, record)
+		return nil
+	})
+	if err == nil && m.Id.IsFull() { // a store that damages everything is not to be filled with full backups
+		return c.damaged.cause
+	}
+	return err
+}
+
+// continued returns BackupChain.Continues for a new chain. A cluster that has gone back to copies of its disks has not recorded the last backup before it.
+func continued(recorded *pb.BackupChain, chains []*pb.BackupID, full int64) int64 {
+	i, _ := slices.BinarySearchFunc(chains, &pb.BackupID{Full: full}, byChain)
+	if i == 0 || chains[i-1].At != recorded.GetNewest().GetAt() {
+		return 0
+	}
+	return cmp.Or(recorded.Continues, recorded.Newest.Full)
+}
+
 // describe returns the manifest of a backup whose data files have all been written, and their size.
 func (c *coordinator) describe(files []*pb.BackupFile, ranges []*pb.Range) (m *pb.BackupManifest, size uint64, err error) {
-	run, folder := c.record.Run, backupPath(dataFolder, c.record.Run.Id)
-	names, err := c.to.list(c.ctx, folder)
+	run := c.record.Run
+	sizes, err := c.to.sizes(c.ctx, backupPath(dataFolder, run.Id))
+	if err == nil {
+		err = c.to.checkListed(c.ctx, files, sizes)
+	}
 	for _, f := range files {
-		// A network file system may list a folder from its cache, so only a failed read proves that a file is not there.
-		if _, listed := slices.BinarySearch(names, strings.TrimPrefix(f.Name, folder+"/")); err == nil && !listed && f.Name != "" {
-			_, err = c.to.read(c.ctx, f.Name, 0, 1)
-		}
 		size += f.Size
 	}
 	m = &pb.BackupManifest{
@@ -263,6 +320,9 @@ func (c *coordinator) describe(files []*pb.BackupFile, ranges []*pb.Range) (m *p
 	var base *pb.BackupManifest
 	if err == nil && !run.Id.IsFull() {
 		base, err = c.to.manifest(c.ctx, &pb.BackupID{Full: run.Id.Full, At: run.From})
+		if err == nil { // hours may have passed since the backup began
+			err = c.chains.check(c.ctx, c.to, base.Id)
+		}
 	}
 	if err == nil {
 		err = c.addRecords(m, base, ranges)
@@ -272,6 +332,7 @@ func (c *coordinator) describe(files []*pb.BackupFile, ranges []*pb.Range) (m *p
 	}
 	if m.Chain.From = max(m.From, m.Began); base != nil {
 		m.Chain.From, m.Chain.Increments, m.Chain.Bytes = base.Chain.From, base.Chain.Increments+1, base.Chain.Bytes+size
+		m.Chain.Continues = base.Chain.Continues
 	}
 	return m, size, err
 }

@@ -22,7 +22,7 @@ import (
 //
 //	catalog                   a pb.BackupCatalog
 //	claims/CLUSTER            empty: see claim.go
-//	erasures/CLUSTER/…        see erasures.go
+//	erasures/CLUSTER/…        see erasure_lists.go
 //	manifests/FULL/AT         a pb.BackupManifest
 //	data/FULL/AT/NODE-RANDOM  see file.go
 //
@@ -77,6 +77,10 @@ func (d Destination) list(ctx context.Context, folder string) ([]string, error) 
 	return retry(ctx, d, folder, func(ctx context.Context) ([]string, error) { return d.store.List(ctx, folder) })
 }
 
+func (d Destination) sizes(ctx context.Context, folder string) (map[string]int64, error) {
+	return retry(ctx, d, folder, func(ctx context.Context) (map[string]int64, error) { return d.store.Sizes(ctx, folder) })
+}
+
 type marshaler interface{ MarshalVT() ([]byte, error) }
 
 func encode(m marshaler) []byte {
@@ -87,6 +91,10 @@ func encode(m marshaler) []byte {
 func (d Destination) writeSealed(ctx context.Context, name string, m marshaler) error {
 	data := append(append([]byte(magic), format), encode(m)...)
 	data = binary.BigEndian.AppendUint64(data, xxhash.Sum64(data))
+	return d.put(ctx, name, data)
+}
+
+func (d Destination) put(ctx context.Context, name string, data []byte) error {
 	_, err := retry(ctx, d, name, func(ctx context.Context) (bool, error) { return true, object.Put(ctx, d.store, name, data) })
 	return err
 }
@@ -173,15 +181,19 @@ func (d Destination) followChain(id *pb.BackupID, get func(*pb.BackupID) (*pb.Ba
 }
 
 // timestamps lists the names in a folder that are timestamps, in order.
-func (d Destination) timestamps(ctx context.Context, folder string) (found []int64, _ error) {
+func (d Destination) timestamps(ctx context.Context, folder string) ([]int64, error) {
 	names, err := d.list(ctx, folder)
+	return timestampsAmong(names), err
+}
+
+func timestampsAmong(names []string) (found []int64) {
 	for _, name := range names {
 		if at, err := strconv.ParseInt(name, 10, 64); err == nil {
 			found = append(found, at)
 		}
 	}
 	slices.Sort(found)
-	return found, err
+	return found
 }
 
 // catalog returns the catalog. If that is damaged it returns an empty one with the error.

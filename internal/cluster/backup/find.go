@@ -24,15 +24,23 @@ func (j *Jobs) Find(ctx context.Context, req *pb.FindBackup) (*pb.FoundBackup, e
 	if err = cmp.Or(err, j.requireLiveRestores(ctx)); err != nil {
 		return nil, err
 	}
-	plan, err := from.Plan(ctx, req.At, req.ByDate)
+	plan, err := from.PlanAfter(ctx, req.AfterChain, req.At, req.ByDate)
+	if err == nil {
+		err = plan.CheckExact(req.Spans...)
+	}
 	if err != nil {
 		return nil, err
 	}
-	found := &pb.FoundBackup{At: plan.Source.At, OtherCluster: plan.Cluster != j.cfg.Cluster, Erased: keys.Common(plan.Source.Erased, req.Spans)}
+	found := &pb.FoundBackup{At: plan.Source.At, Chain: plan.Source.Id.Full, OtherCluster: plan.Cluster != j.cfg.Cluster, Erased: keys.Common(plan.Source.Erased, req.Spans)}
 	if began := plan.Inheritance.Began; found.At < began { // restoring that would delete every key of the spans
 		return nil, pb.Errorf(pb.Code_CONFLICT, "the cluster of the backups at %s did not exist until %s", from.url, hlc.Format(began))
 	}
 	chain, err := from.manifestsOfSpans(ctx, plan.Source.Id, req.Spans)
+	if isDamage(err) {
+		if later, none := j.Find(ctx, &pb.FindBackup{Url: req.Url, Spans: req.Spans, At: found.At, AfterChain: found.Chain}); !Final(none) {
+			return later, none
+		}
+	}
 	for _, m := range chain {
 		found.Files = append(found.Files, m.Files...)
 	}

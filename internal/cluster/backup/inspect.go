@@ -29,7 +29,7 @@ func (d Destination) Inspect(ctx context.Context, req *pb.InspectBackup) (*pb.Ba
 		out.Cluster, errs[0] = found.Cluster, cmp.Or(err, found.catalogDamage)
 		if found.newest() != nil {
 			if latest, err := d.latestPresent(ctx, found); err == nil { // otherwise its chain names the damage
-				_, err = d.erasures(ctx, latest)
+				_, err = d.erasures(ctx, latest.Cluster, latest.Erasures)
 				errs = append(errs, err)
 			}
 		}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"sync"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -55,6 +56,8 @@ type Config struct {
 	Now func(context.Context) (int64, error)
 	// Nodes returns those that have not left the cluster.
 	Nodes func() []*pb.Node
+	// Erasures returns those that the node has heard of.
+	Erasures func() keys.Erasures
 	// Simulated makes files tiny, so that a little data needs several.
 	Simulated bool
 }
@@ -65,6 +68,9 @@ type Jobs struct {
 	cfg       Config
 	rt        sched.Runtime
 	fileBytes uint64
+	chains    wholeChains
+	// readings has the *reading of each URL, until its outcome has been taken.
+	readings sync.Map
 }
 
 // New returns a node's Jobs, which must be closed.
@@ -97,6 +103,8 @@ func getJob(tx *meta.Tx, url string) (*pb.BackupJob, error) {
 	return meta.Decode[pb.BackupJob](e)
 }
 
+func feedPinName(url string, n uint32) string { return fmt.Sprint(pinName(url), "/feed-", n) }
+
 // holdHistory pins every key from a timestamp, until the next backup is long overdue.
 func holdHistory(tx *meta.Tx, record *pb.BackupJob, from int64) error {
 	if record.Paused != nil {
@@ -108,6 +116,9 @@ func holdHistory(tx *meta.Tx, record *pb.BackupJob, from int64) error {
 // forgetFiles makes the backup under way, if there is one, start again from nothing.
 func forgetFiles(tx *meta.Tx, record *pb.BackupJob) {
 	if run := record.Run; run != nil {
+		for n := range run.FeedPins {
+			tx.DropPin(feedPinName(record.Url, n))
+		}
 		for n := range run.Checkpoints {
 			tx.Delete(fmt.Sprint(checkpointsOf(record), n))
 		}
@@ -291,6 +302,10 @@ func (j *Jobs) Adopt(ctx context.Context) (problems []*pb.Problem, _ error) {
 }
 
 func late(record *pb.BackupJob, now int64) *pb.Problem {
+	if !record.Behind(now) {
+		return &pb.Problem{Kind: pb.Problem_BACKUP_LATE, Node: record.Coordinator,
+			Message: fmt.Sprintf("the full backup to %s makes no progress: %s", record.Url, cmp.Or(record.Error, "see `ebb backup`"))}
+	}
 	age := (time.Duration(record.Age(now)) * time.Microsecond).Round(time.Second)
 	return &pb.Problem{Kind: pb.Problem_BACKUP_LATE, Node: record.Coordinator,
 		Message: fmt.Sprintf("%s has had no backup for %v: %s", record.Url, age, cmp.Or(record.Error, "the next is still being written"))}

@@ -172,6 +172,7 @@ func (r *rangeLoad) load(m *pb.BackupManifest, files []*fileReader, kinds ...pb.
 func (r *rangeLoad) store(m *pb.BackupManifest, block *pb.BackupBlock, within *pb.Span) (err error) {
 	for _, v := range block.Versions {
 		if err == nil && v.At <= r.Source.At && keys.Contains(within, v.Key) && !keys.Has(r.Source.Erased, v.Key) {
+			keys.BlankPremises(v.Premises, r.Source.Erased)
 			err = r.out.AddVersion(v)
 		}
 	}

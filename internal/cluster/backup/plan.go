@@ -2,6 +2,7 @@ package backup
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -24,10 +25,21 @@ type Plan struct {
 	Inheritance meta.Inheritance
 	// UsersAt is when the users were as they will be restored.
 	UsersAt int64
+
+	// around are the gaps in which its moment lies.
+	around []*pb.Gap
+	// unrestored are the times that earlier restores left out of the backup's cluster.
+	unrestored []*pb.Unrestored
 }
 
 // Plan finds the backup that holds a moment, which is the latest if it is 0, and reads the cluster's records from it.
 func (d Destination) Plan(ctx context.Context, at int64, byDate bool) (*Plan, error) {
+	return d.PlanAfter(ctx, 0, at, byDate)
+}
+
+// PlanAfter is Plan for the chains whose full backup is later than a timestamp, as when a data file of that one has turned out to be damaged.
+// It prefers the oldest, which has the most history, and passes over any in which it meets damage itself.
+func (d Destination) PlanAfter(ctx context.Context, after, at int64, byDate bool) (*Plan, error) {
 	found, err := d.contents(ctx)
 	switch {
 	case err != nil:
@@ -39,8 +51,28 @@ func (d Destination) Plan(ctx context.Context, at int64, byDate bool) (*Plan, er
 	case at == 0:
 		at = found.byAge()[0].At
 	}
-	m, err := d.covering(ctx, found, at)
-	if err != nil {
+	var damage error
+	for _, newest := range found.Newest {
+		if newest.Full <= after || newest.At < at {
+			continue
+		}
+		if p, err := d.planFrom(ctx, found, newest, after, at, byDate); isDamage(err) {
+			damage, after = cmp.Or(damage, err), cmp.Or(after, newest.Full)
+		} else if p != nil || err != nil {
+			return p, err
+		}
+	}
+	if damage != nil {
+		return nil, damage
+	}
+	return nil, d.notHeld(ctx, found, at)
+}
+
+// planFrom makes the plan from the chain that ends with newest. It returns nil if that begins after the moment,
+// or may have another history than the chain that it would stand in for, if that is not 0.
+func (d Destination) planFrom(ctx context.Context, found contents, newest *pb.BackupID, inPlaceOf, at int64, byDate bool) (*Plan, error) {
+	m, err := d.covering(ctx, newest, at)
+	if err != nil || m.Chain.From > at || inPlaceOf != 0 && cmp.Or(m.Chain.Continues, newest.Full) > inPlaceOf {
 		return nil, err
 	}
 	latest, err := d.latestPresent(ctx, found)
@@ -55,7 +87,7 @@ func (d Destination) Plan(ctx context.Context, at int64, byDate bool) (*Plan, er
 		Cluster: m.Cluster, Settings: m.Settings, UsersAt: latest.RecordsAt,
 		Inheritance: meta.Inheritance{Began: m.Began, Doubts: latest.Doubts},
 	}
-	if p.Inheritance.Erasures, err = d.erasures(ctx, latest); err != nil {
+	if p.Inheritance.Erasures, err = d.erasures(ctx, latest.Cluster, latest.Erasures); err != nil {
 		return nil, err
 	}
 	p.Source.Erased = keys.OfErasures(p.Inheritance.Erasures)
@@ -67,33 +99,29 @@ func (d Destination) Plan(ctx context.Context, at int64, byDate bool) (*Plan, er
 	return p, d.inherit(ctx, p, m, latest)
 }
 
-// covering returns the first manifest that reaches a moment. It prefers the oldest chain, which has the most history before it.
-func (d Destination) covering(ctx context.Context, found contents, at int64) (*pb.BackupManifest, error) {
-	for _, newest := range found.Newest {
-		if newest.At < at {
-			continue
-		}
-		ats, err := d.timestamps(ctx, chainPath(manifestFolder, newest.Full))
-		if err != nil {
-			return nil, err
-		}
-		id := newest
-		if i, _ := slices.BinarySearch(ats, at); i < len(ats) {
-			id = &pb.BackupID{Full: newest.Full, At: ats[i]}
-		}
-		if m, err := d.manifest(ctx, id); err != nil || m.Chain.From <= at {
-			return m, err
-		}
-	}
-	chains, err := d.chains(ctx, found)
+// covering returns the first manifest of a chain that reaches a moment.
+func (d Destination) covering(ctx context.Context, newest *pb.BackupID, at int64) (*pb.BackupManifest, error) {
+	ats, err := d.timestamps(ctx, chainPath(manifestFolder, newest.Full))
 	if err != nil {
 		return nil, err
+	}
+	if i, _ := slices.BinarySearch(ats, at); i < len(ats) {
+		return d.manifest(ctx, &pb.BackupID{Full: newest.Full, At: ats[i]})
+	}
+	return d.manifest(ctx, newest)
+}
+
+// notHeld returns the error for a moment that no chain holds.
+func (d Destination) notHeld(ctx context.Context, found contents, at int64) error {
+	chains, err := d.chains(ctx, found)
+	if err != nil {
+		return err
 	}
 	var held []string
 	for _, c := range chains[max(0, len(chains)-3):] {
 		held = append(held, fmt.Sprintf("%s to %s", hlc.Format(c.From), hlc.Format(c.Newest.At)))
 	}
-	return nil, pb.Errorf(pb.Code_CONFLICT, "no backup at %s holds the moment %s; the latest hold %s", d.url, hlc.Format(at), strings.Join(held, ", and "))
+	return pb.Errorf(pb.Code_CONFLICT, "no backup at %s holds the moment %s; the latest hold %s", d.url, hlc.Format(at), strings.Join(held, ", and "))
 }
 
 // latestPresent returns the newest manifest that has not gone missing.
@@ -119,6 +147,11 @@ func (d Destination) inherit(ctx context.Context, p *Plan, m, latest *pb.BackupM
 	if err != nil {
 		return err
 	}
+	records, err = rewind.AddLater(records, newer)
+	if err = cmp.Or(err, meta.DisownPins(records, newer)); err != nil {
+		return d.undecodable(latest.Records.Name, err)
+	}
+	p.Settings.UsersUnconfirmed = latest.Settings.UsersUnconfirmed
 	fromLatest := func(r *pb.MetaRecord) bool { return meta.IsUser(r) || meta.IsAudit(r) }
 	newer = slices.DeleteFunc(newer, func(r *pb.MetaRecord) bool { return !fromLatest(r) })
 	for _, r := range slices.Concat(slices.DeleteFunc(records, fromLatest), newer) {
@@ -135,19 +168,24 @@ func (d Destination) inherit(ctx context.Context, p *Plan, m, latest *pb.BackupM
 			}
 			p.Source.Freezes = append(p.Source.Freezes, f)
 		}
+		if meta.IsUnrestored(r) {
+			u := new(pb.Unrestored)
+			if err := pb.DecodeStored(u, r.Value); err != nil {
+				return d.undecodable(m.Records.Name, err)
+			}
+			p.unrestored = append(p.unrestored, u)
+		}
 		if meta.IsRecovery(r) {
 			recovery := new(pb.Recovery)
 			if err := pb.DecodeStored(recovery, r.Value); err != nil {
 				return d.undecodable(m.Records.Name, err)
 			} else if recovery.At > m.Id.At { // the data was read before the loss, and only the records after
 				continue
-			} else if err := p.inheritGaps(recovery); err != nil {
-				return err
-			} else if recovery.At > p.Source.At {
+			} else if p.inheritGaps(recovery); recovery.At > p.Source.At {
 				continue
 			}
 		}
-		if err := rewind.RestoreRecord(r, p.Source.At); err != nil {
+		if err := rewind.RestoreRecord(r, p.Source.At, p.Inheritance.Erasures); err != nil {
 			return d.undecodable(m.Records.Name, err)
 		}
 		p.Inheritance.Records = append(p.Inheritance.Records, r)
@@ -155,20 +193,26 @@ func (d Destination) inherit(ctx context.Context, p *Plan, m, latest *pb.BackupM
 	return nil
 }
 
-// inheritGaps has the restored ranges refuse the reads that the old cluster refused after a recovery. The restore is such a read itself.
-func (p *Plan) inheritGaps(recovery *pb.Recovery) error {
-	for _, r := range recovery.Ranges {
-		if at := p.Source.At; at >= r.Gap.Until {
-			p.Source.Gaps = append(p.Source.Gaps, r.Gap)
-		} else if at > r.Gap.After {
-			return pb.Errorf(pb.Code_CONFLICT, "%s; restore a moment before or after that", keys.InGap(r.Gap).Message)
+// CheckExact refuses to restore some keys as of a moment that a recovery or an earlier restore lost, as the old cluster refused to read them.
+func (p *Plan) CheckExact(spans ...*pb.Span) error {
+	if err := (&pb.Policy{Unrestored: p.unrestored}).CheckRestored(p.Source.At); err != nil {
+		return pb.Errorf(pb.Code_CONFLICT, "in these backups %s; restore a moment before or after those", pb.AsError(err).Message)
+	}
+	for _, gap := range p.around {
+		if len(keys.Overlapping(spans, gap.Span)) > 0 {
+			return pb.Errorf(pb.Code_CONFLICT, "%s; restore a moment before or after that", keys.InGap(gap).Message)
 		}
 	}
 	return nil
 }
 
-// UsedRecord returns the record by which the meta range knows to tell the plan's destination of erasures.
-func (p *Plan) UsedRecord() *pb.MetaRecord {
-	url := pb.BackupURL(p.Source.Url)
-	return &pb.MetaRecord{Key: []byte(usedKey(url)), Value: []byte(url)}
+// inheritGaps has the restored ranges refuse the reads that the old cluster refused after a recovery.
+func (p *Plan) inheritGaps(recovery *pb.Recovery) {
+	for _, r := range recovery.Ranges {
+		if at := p.Source.At; at >= r.Gap.Until {
+			p.Source.Gaps = append(p.Source.Gaps, r.Gap)
+		} else if at > r.Gap.After {
+			p.around = append(p.around, r.Gap)
+		}
+	}
 }

@@ -64,12 +64,12 @@ func TestPlanFindsTheBackupOfAMoment(t *testing.T) {
 func TestAnotherClusterCannotClaimADestination(t *testing.T) {
 	d, files := twoChains(t)
 	for range 2 {
-		if _, err := d.claim(t.Context(), 8, false); !pb.Is(err, pb.Code_CONFLICT) {
+		if _, err := d.claim(t.Context(), 8, false, noProbe); !pb.Is(err, pb.Code_CONFLICT) {
 			t.Errorf("got %v", err)
 		}
 		files.Swap(catalogFile, nil)
 	}
-	if found, err := d.claim(t.Context(), 7, false); err != nil || len(found.Newest) != 2 || files.Swap(catalogFile, nil) == nil {
+	if found, err := d.claim(t.Context(), 7, false, noProbe); err != nil || len(found.Newest) != 2 || files.Swap(catalogFile, nil) == nil {
 		t.Errorf("its own cluster did not write the catalog again: %v, %v", found, err)
 	}
 }
@@ -83,12 +83,69 @@ func TestOnlyOneClusterClaimsAnEmptyDestination(t *testing.T) {
 		_, first := Destination{rt: sched.Real, store: files.Through(func(ctx context.Context) error {
 			if calls++; calls == step {
 				overtaken = true
-				_, second = Destination{rt: sched.Real, store: files.Through(nil)}.claim(ctx, 8, false)
+				_, second = Destination{rt: sched.Real, store: files.Through(nil)}.claim(ctx, 8, false, noProbe)
 			}
 			return nil
-		})}.claim(t.Context(), 7, false)
+		})}.claim(t.Context(), 7, false, noProbe)
 		if overtaken && (first == nil) == (second == nil) {
 			t.Errorf("at step %d, the claims ended in %v and %v", step, first, second)
+		}
+	}
+}
+
+func noProbe(context.Context, Destination) error { return nil }
+
+func TestAFolderThatIsNotSharedIsNotClaimed(t *testing.T) {
+	files, unshared := new(objecttest.Memory), errors.New("another node does not see it")
+	_, err := Destination{rt: sched.Real, store: files.Through(nil)}.claim(t.Context(), 7, false, func(context.Context, Destination) error { return unshared })
+	if !errors.Is(err, unshared) || len(files.Names()) > 0 {
+		t.Errorf("the claim gave %v, and left %q", err, files.Names())
+	}
+}
+
+// The cluster may have gone back to copies of its disks between two chains.
+func TestADamagedChainIsPassedOverOnlyForOneOfTheSameHistory(t *testing.T) {
+	for continues, passes := range map[int64]bool{0: false, 100: true} {
+		d, files := twoChains(t)
+		files.Swap("manifests/100/100", nil)
+		m, err := d.manifest(t.Context(), &pb.BackupID{Full: 350, At: 350})
+		m.Chain.Continues = continues
+		if err = errors.Join(err, d.writeSealed(t.Context(), "manifests/350/350", m)); err != nil {
+			t.Fatal(err)
+		}
+		for _, after := range []int64{0, 100} {
+			if _, err := d.PlanAfter(t.Context(), after, 200, false); (err == nil) != passes {
+				t.Errorf("with a chain that continues %d, the plan after %d gave %v", continues, after, err)
+			}
+		}
+	}
+	chains := []*pb.BackupID{{Full: 100, At: 400}, {Full: 350, At: 350}}
+	for recorded, want := range map[int64]int64{400: 100, 200: 0} {
+		if got := continued(&pb.BackupChain{Newest: &pb.BackupID{Full: 100, At: recorded}}, chains, 350); got != want {
+			t.Errorf("with its last backup recorded at %d, a new chain continues %d", recorded, got)
+		}
+	}
+}
+
+func TestTheChainWithTheLatestMomentNeverExpires(t *testing.T) {
+	for at, want := range map[int64]bool{350: false, 450: true} {
+		if got := oldestExpires([]*pb.BackupID{{Full: 100, At: 400}, {Full: 350, At: at}}, 1000); got != want {
+			t.Errorf("beside a chain that ends at %d, it expires: %v", at, got)
+		}
+	}
+}
+
+func TestUsersAreSuspendedAsInTheBackupThatTheyComeFrom(t *testing.T) {
+	for suspendedAt, want := range map[int64]bool{400: true, 200: false} {
+		d, _ := twoChains(t)
+		id := &pb.BackupID{Full: 100, At: suspendedAt}
+		m, err := d.manifest(t.Context(), id)
+		m.Settings.UsersUnconfirmed = true
+		if err = errors.Join(err, d.writeSealed(t.Context(), backupPath(manifestFolder, id), m)); err != nil {
+			t.Fatal(err)
+		}
+		if p, err := d.Plan(t.Context(), 200, false); err != nil || p.Settings.UsersUnconfirmed != want {
+			t.Errorf("with the users suspended at %d, the plan is %+v, %v", suspendedAt, p, err)
 		}
 	}
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/cluster/freeze"
+	"github.com/ebbkv/ebb/internal/cluster/meta"
 	"github.com/ebbkv/ebb/internal/cluster/rewind"
 )
 
@@ -34,9 +35,15 @@ func (c *coordinator) addRecords(m, base *pb.BackupManifest, ranges []*pb.Range)
 
 	ctx, cancel := c.rt.WithTimeout(c.ctx, recordsTimeout)
 	defer cancel()
-	export, err := c.cfg.Meta.Export(ctx, append(rewind.BackedUp(), freeze.BackedUp)...)
+	export, err := c.cfg.Meta.Export(ctx, append(rewind.BackedUp(), freeze.BackedUp, meta.SkippedTotal)...)
 	if err != nil {
 		return err
+	}
+	// A recovery may have brought users back since the settings were read.
+	if policy, err = c.policy(); err != nil {
+		return err
+	} else if policy.Settings.UsersUnconfirmed {
+		m.Settings = policy.Settings
 	}
 	splits := new(pb.BackupBlock)
 	for _, r := range ranges[1:] {

@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"context"
 	"slices"
-	"strconv"
 	"sync"
 
 	"github.com/ebbkv/ebb/internal/base/keys"
@@ -63,15 +62,8 @@ func (j *Jobs) erasedFrom(ctx context.Context, from Destination) ([]*pb.Span, er
 	if err != nil {
 		return nil, err
 	}
-	names, err := from.list(ctx, erasuresFolder)
-	for _, name := range names {
-		if cluster, malformed := strconv.ParseUint(name, 16, 64); malformed == nil && err == nil {
-			var more []*pb.Erasure
-			more, err = from.erasures(ctx, &pb.BackupManifest{Cluster: cluster})
-			erasures = slices.Concat(erasures, more)
-		}
-	}
-	return keys.OfErasures(erasures), err
+	more, err := from.ownersErasures(ctx)
+	return keys.OfErasures(slices.Concat(erasures, more)), err
 }
 
 // rowPage gathers the first keys of some spans from files that come in any order, in bounded memory.

@@ -52,7 +52,7 @@ func throughEveryAbsence(t *testing.T, work func(Destination) (wrong error)) {
 	root, files := t.TempDir(), fstest.MapFS{}
 	share, bare, url := filepath.Join(root, "share"), filepath.Join(root, "bare"), filepath.Join(root, "b")
 	d, memory := twoChains(t)
-	err := d.putErasures(t.Context(), 7, []*pb.Erasure{{}})
+	err := d.tellOfErasures(t.Context(), 7, []*pb.Erasure{{}})
 	for _, name := range memory.Names() {
 		files[name] = &fstest.MapFile{Data: memory.Swap(name, nil)}
 	}
@@ -94,7 +94,7 @@ func throughEveryAbsence(t *testing.T, work func(Destination) (wrong error)) {
 
 func TestASweepDeletesNoBackupOfAShareThatWasAway(t *testing.T) {
 	throughEveryAbsence(t, func(d Destination) error {
-		_ = d.sweep(t.Context(), 1, 1000) // which may fail
+		_ = d.sweep(t.Context(), 7, 1, 1000) // which may fail
 		return nil
 	})
 }
@@ -114,7 +114,7 @@ func TestARestoreMissesNoErasureOfAShareThatWasAway(t *testing.T) {
 
 func TestNothingIsWrittenWhereAShareShouldBe(t *testing.T) {
 	throughEveryAbsence(t, func(d Destination) error {
-		found, err := d.claim(t.Context(), 7, true)
+		found, err := d.claim(t.Context(), 7, true, noProbe)
 		if err == nil {
 			err = d.writeSealed(t.Context(), catalogFile, found)
 		}

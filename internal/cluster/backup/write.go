@@ -9,6 +9,7 @@ import (
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/kv/route"
+	"github.com/ebbkv/ebb/internal/storage/object"
 )
 
 // A node ends a file at the next key once it has worked on it for fileTime, or put fileBytes in it. So a request that takes
@@ -47,8 +48,9 @@ func (j *Jobs) Write(ctx context.Context, req *pb.WriteBackup) (*pb.BackupFile, 
 
 // checkShared checks that this node sees a file that another has written.
 func (d Destination) checkShared(ctx context.Context, name string) error {
+	d.store = object.Requiring(d.store) // the folder may not have been claimed yet
 	_, err := d.read(ctx, name, 0, 1)
-	if isMissing(err) || isAway(err) {
+	if isMissing(err) {
 		return pb.Errorf(pb.Code_CONFLICT, "a file that one node wrote to %s is not there for another; all nodes must share that folder or bucket", d.url)
 	}
 	return err
@@ -57,10 +59,11 @@ func (d Destination) checkShared(ctx context.Context, name string) error {
 // copyVersions writes the versions and span deletes of the keys at the start of the request's span, and returns which those are.
 func (j *Jobs) copyVersions(ctx context.Context, w *fileWriter, req *pb.WriteBackup) (*pb.Span, error) {
 	query, began := &pb.VersionsQuery{From: req.From, Copy: true, Unchanged: req.Id.IsFull()}, j.rt.Mono()
+	query.PagesSpanDeletes = j.cfg.Meta.Require(ctx, pb.Version5, "paging span deletes") == nil
 	for page, err := range j.cfg.Router.Versions(ctx, []*pb.Span{req.Span}, req.Id.At, query, pinned) {
 		found := page.GetKeyVersions()
-		if pieces := found.GetDeletedSpans(); len(pieces) > 0 {
-			err = w.add(pb.BackupIndex_SPAN_DELETES, nil, &pb.BackupBlock{SpanDeletes: pieces})
+		if err == nil {
+			err = j.copySpanDeletes(ctx, w, req, found)
 		}
 		if err != nil {
 			return nil, err
@@ -68,6 +71,10 @@ func (j *Jobs) copyVersions(ctx context.Context, w *fileWriter, req *pb.WriteBac
 		versions := found.GetVersions()
 		if len(versions) == 0 {
 			continue
+		}
+		erased := j.cfg.Erasures().Hidden
+		for _, v := range versions {
+			keys.BlankPremises(v.Premises, erased)
 		}
 		hull := &pb.Span{Start: versions[0].Key, End: keys.Next(versions[len(versions)-1].Key)}
 		if err := w.add(pb.BackupIndex_VERSIONS, hull, &pb.BackupBlock{Versions: versions}); err != nil {

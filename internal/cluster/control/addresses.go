@@ -71,6 +71,28 @@ func (d *diagnosis) superseded(rg *pb.Range) {
 	}
 }
 
+// markHeirsBehind marks the running nodes whose addresses had replicas that are yet to be rebuilt, so that a drain waits for those.
+func (d *diagnosis) markHeirsBehind() {
+	owed := map[string]bool{}
+	for _, s := range d.status.Nodes {
+		if d.awaitsRepair[s.Node.Id] {
+			owed[s.Node.Address] = true
+		}
+	}
+	for _, s := range d.status.Nodes {
+		s.Behind = s.Behind || s.Live && owed[s.Node.Address]
+	}
+}
+
+// noteRepairs records the members of a range that are down.
+func (d *diagnosis) noteRepairs(rg *pb.Range) {
+	for _, m := range rg.GetMembers() {
+		if !d.live[m.Node] {
+			d.awaitsRepair[m.Node] = true
+		}
+	}
+}
+
 // standIns names the superseded nodes that are in no range. They matter only while they keep a later stand-in from taking replicas.
 func (d *diagnosis) standIns(nodes []*pb.Node) {
 	takers, barred := d.takers(nodes)

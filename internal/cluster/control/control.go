@@ -57,6 +57,8 @@ type Controller struct {
 
 	mu      sync.Mutex
 	current *leader
+	// joiners has the addresses of the nodes that have asked to join, by token.
+	joiners map[uint64]string
 }
 
 // New returns a controller whose tasks run in tasks and end with ctx.
@@ -66,6 +68,9 @@ func New(ctx context.Context, tasks *sched.Group, cfg Config) *Controller {
 
 // Handle serves a request to the meta leader: Report, Join, Lookup, ListRanges, GetStatus, ReplaceKeepers, Publish or Reserve.
 func (c *Controller) Handle(ctx context.Context, req *pb.Request) (*pb.Response, error) {
+	if req.GetJoin() != nil {
+		c.noteJoiner(req.GetJoin().Node)
+	}
 	l, err := c.leader()
 	if err != nil {
 		return nil, err

@@ -76,7 +76,7 @@ func (d *diagnosis) takers(nodes []*pb.Node) (takers int, replaced []uint32) {
 }
 
 // decommissions names those that cannot end as things stand. It follows the nodes and the ranges.
-func (d *diagnosis) decommissions(nodes []*pb.Node) {
+func (d *diagnosis) decommissions(nodes []*pb.Node, abandoned []*pb.Span, survivors map[uint32]bool) {
 	takers, replaced := d.takers(nodes)
 	for _, s := range d.status.Nodes {
 		switch n := s.Node; {
@@ -89,6 +89,9 @@ func (d *diagnosis) decommissions(nodes []*pb.Node) {
 				"Start or add one, or run `ebb nodes resume %[1]d`", n.Id, n.Address, meta.Replicas, takers)
 		case d.status.Unavailable > 0:
 			d.addf(pb.Problem_DECOMMISSION_STUCK, 0, n.Id, "node %d (%s) cannot be decommissioned while a range is unavailable", n.Id, n.Address)
+		case len(abandoned) > 0 && (!s.Live || survivors[n.Id]):
+			d.addf(pb.Problem_DECOMMISSION_STUCK, 0, n.Id, "node %d (%s) cannot be decommissioned while it may have the last copy of abandoned keys. "+
+				"Run `ebb ranges recover` first", n.Id, n.Address)
 		}
 	}
 }

@@ -47,7 +47,8 @@ func (l *leader) keepPlanning(tasks *sched.Group) {
 				tasks.Go(func() { l.nudge(l.ctx, told, &pb.Control_Nudge{}) })
 			}
 			worked, due = l.Runtime.Mono()-began, began+calmPlanEvery
-			if planned(); complete {
+			// A node of release 0.4.0 leaves its abandoned replicas out of its count.
+			if planned(); complete && (len(records.Policy.Abandoned) == 0 || records.Policy.ClusterVersion() >= pb.Version5) {
 				l.removeEmpty(records, ranges, emptySince)
 			}
 		}
@@ -119,12 +120,15 @@ func (l *leader) queue(records *meta.Snapshot, orders map[uint32][]*pb.Order) (t
 	return told
 }
 
-// countsReplicas reports whether a node is up and says that it has some.
-func (l *leader) countsReplicas(n *pb.Node) bool {
+// mayHaveReplicas reports whether a node that is in no sound range may still have some. One that is up says so itself.
+// One that is down may have the last copy of abandoned keys, even if no descriptor names it any more.
+func (l *leader) mayHaveReplicas(n *pb.Node, policy *pb.Policy) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	now := l.Runtime.Mono()
-	return l.picture.live(now, n) && l.picture.heardFrom(now, n.Id).status.Store.GetReplicas() > 0
+	if now := l.Runtime.Mono(); l.picture.live(now, n) {
+		return l.picture.heardFrom(now, n.Id).status.Store.GetReplicas() > 0
+	}
+	return len(policy.GetAbandoned()) > 0
 }
 
 // removeEmpty removes the decommissioning nodes that have stayed out of every range.
@@ -133,7 +137,7 @@ func (l *leader) removeEmpty(records *meta.Snapshot, ranges []*pb.RangeState, em
 		holds := func(state *pb.RangeState) bool { return state.Route.Range.Member(n.Id) != nil }
 		since, wasEmpty := emptySince[n.Id]
 		switch now := l.Runtime.Mono(); {
-		case n.State != pb.Node_DECOMMISSIONING || slices.ContainsFunc(ranges, holds) || l.countsReplicas(n) || records.Epoch.Needs(n.Id):
+		case n.State != pb.Node_DECOMMISSIONING || slices.ContainsFunc(ranges, holds) || l.mayHaveReplicas(n, records.Policy) || records.Epoch.Needs(n.Id):
 			delete(emptySince, n.Id)
 		case !wasEmpty:
 			emptySince[n.Id] = now

@@ -46,7 +46,7 @@ func (p *picture) diagnose(now time.Duration, f Facts) *diagnosis {
 	members := len(slices.DeleteFunc(slices.Clone(f.Nodes), (*pb.Node).Gone))
 	d := &diagnosis{
 		status: &pb.Status{Policy: f.Policy, Now: f.Now, Epoch: f.Epoch},
-		live:   map[uint32]bool{}, wanted: min(meta.Replicas, members),
+		live:   map[uint32]bool{}, awaitsRepair: map[uint32]bool{}, wanted: min(meta.Replicas, members),
 		counts: map[pb.Problem_Kind]int{}, told: map[subject]bool{}, reasons: map[uint64]string{},
 		absences: p.absences(now, f.Now, f.Nodes, f.Policy), stopping: nodesIn(f.zone, f.Nodes),
 	}
@@ -71,13 +71,20 @@ func (p *picture) diagnose(now time.Duration, f Facts) *diagnosis {
 	d.rangeNeedsZone(f.Meta.GetRange())
 	d.timekeepers(f)
 	d.superseded(f.Meta.GetRange())
-	zones := newZoneTally(f.Nodes)
+	zones, survivors := newZoneTally(f.Nodes), map[uint32]bool{}
+	d.markBehind(f.metaBehind)
+	d.noteRepairs(f.Meta.GetRange())
 	zones.count(f.Meta.GetRange())
 	p.walk(now, keys.All(), func(state *pb.RangeState, settled bool) bool {
 		if isAbandoned(state.Route.Range, f.Policy, f.Nodes) {
+			for _, member := range state.Route.Range.Members {
+				survivors[member.Node] = true
+			}
 			return true
 		}
 		d.userRange(state, settled)
+		d.markBehind(state.Behind)
+		d.noteRepairs(state.Route.Range)
 		d.rangeNeedsZone(state.Route.Range)
 		d.superseded(state.Route.Range)
 		zones.count(state.Route.Range)
@@ -87,9 +94,13 @@ func (p *picture) diagnose(now time.Duration, f Facts) *diagnosis {
 		d.addf(pb.Problem_RANGE_ABANDONED, 0, 0, "the keys %s can never be read or written again, since most of their nodes were declared lost, "+
 			"unless you rebuild them with `ebb ranges recover`", keys.Format(span))
 	}
+	if f.Policy.GetSettings().GetUsersUnconfirmed() {
+		d.addf(pb.Problem_USERS_SUSPENDED, 0, 0, "only root's token works, since a recovery may have lost a revocation; check `ebb users`, and run `ebb ranges confirm users`")
+	}
+	d.markHeirsBehind()
 	d.standIns(f.Nodes)
 	d.stores()
-	d.decommissions(f.Nodes)
+	d.decommissions(f.Nodes, f.Policy.GetAbandoned(), survivors)
 	d.fragile(members, zones)
 	d.history(f)
 	d.version(f)
@@ -110,6 +121,8 @@ type diagnosis struct {
 	wanted     int // live voters that a range should have
 	counts     map[pb.Problem_Kind]int
 	told       map[subject]bool
+	// awaitsRepair holds the nodes that are down, and still members of a range.
+	awaitsRepair map[uint32]bool
 	// reasons holds what replicas say of why their ranges have no leader.
 	reasons map[uint64]string
 	// changing says that a range has a problem which may be over in a moment, and nodeInDoubt that a node has one.
@@ -222,6 +235,14 @@ func (d *diagnosis) voters(rg *pb.Range) (up int, down []uint32) {
 		}
 	}
 	return up, down
+}
+
+func (d *diagnosis) markBehind(nodes []uint32) {
+	for _, id := range nodes {
+		if i := slices.IndexFunc(d.status.Nodes, func(s *pb.NodeStatus) bool { return s.Node.Id == id }); i >= 0 {
+			d.status.Nodes[i].Behind = true
+		}
+	}
 }
 
 // short reports whether a range has too few voters, or a member that is down. If a learner was a voter, the followers may still count on it.

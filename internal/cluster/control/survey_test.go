@@ -2,7 +2,10 @@ package control
 
 import (
 	"context"
+	"fmt"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
@@ -23,4 +26,33 @@ func TestANodeThatStopsGivesNoSurvey(t *testing.T) {
 	if status, err := c.SurveyStatus(t.Context(), Facts{Nodes: nodes}); !pb.Is(err, pb.Code_UNREACHABLE) {
 		t.Errorf("the status is %v: %v", status, err)
 	}
+}
+
+func TestLookupsDoNotKeepLargeSurveysRunning(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		nodes, surveys := []*pb.Node{{Id: 1}}, 0
+		report := &pb.Report{Status: &pb.NodeStatus{Node: nodes[0]}}
+		for i := range uint64(5000) {
+			rg := &pb.Range{Id: i + 2, Generation: 1, Span: keys.Point(fmt.Append(nil, i)), Members: []*pb.Member{{Node: 1}}}
+			report.Ranges = append(report.Ranges, &pb.RangeState{Route: &pb.Route{Range: rg}})
+		}
+		c := New(t.Context(), sched.NewGroup(sched.Real), Config{Runtime: sched.Real, Call: func(context.Context, uint32, *pb.Request) (*pb.Response, error) {
+			surveys++
+			return &pb.Response{Result: &pb.Response_Control{Control: &pb.ControlResult{Survey: report}}}, nil
+		}})
+		c.survey.routesExpire = sched.Real.Mono() // which is negative in a bubble
+		for range 10 {
+			if _, err := c.SurveyRoutes(t.Context(), nodes, keys.All(), 1); err != nil {
+				t.Fatal(err)
+			}
+			time.Sleep(time.Second)
+		}
+		if surveys != 2 {
+			t.Errorf("ten seconds of lookups made %d surveys", surveys)
+		}
+		before := surveys
+		if _, err := c.SurveyRanges(t.Context(), nodes, keys.All(), 1); err != nil || surveys == before {
+			t.Errorf("an operator got the lookups' old picture: %v", err)
+		}
+	})
 }

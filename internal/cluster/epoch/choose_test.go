@@ -160,3 +160,11 @@ func TestTimeIsConfirmedByAMajorityInTheEpoch(t *testing.T) {
 		t.Errorf("three of five confirm %d", a.confirmed(e, 5))
 	}
 }
+
+func TestCutOffLeaderRecordsNoLagOfItsOwnClock(t *testing.T) {
+	meta := &pb.Range{Members: []*pb.Member{{Node: 1}, {Node: 2}, {Node: 3}}}
+	slow := &pb.KeeperState{Ahead: -time.Hour.Microseconds()}
+	if alone, two := (answers{1: slow}).lag(3, meta), (answers{1: slow, 2: slow}).lag(3, meta); alone != 0 || two != time.Hour {
+		t.Errorf("one slow clock of three gives a lag of %v, and two give %v", alone, two)
+	}
+}

@@ -1,6 +1,7 @@
 package epoch
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -20,6 +21,8 @@ const (
 	firstWatch = 25 * time.Millisecond
 	// confirmEvery is how often the meta leader records that the time is right. A later doubt reaches back to that record.
 	confirmEvery = 2 * time.Second
+	// lagSlack is added to a lag of the wall clocks as it is recorded, so that its jitter needs no new record.
+	lagSlack = 100 * time.Millisecond
 	// reviewTimeout bounds one look, with the change that it leads to.
 	reviewTimeout = 2 * sealTimeout
 )
@@ -37,13 +40,15 @@ type Steward struct {
 	calls     *sched.Group
 	wake      sched.Signal
 
-	// reviewing is held for a whole look, and guards the next three fields.
+	// reviewing is held for a whole look, and guards the next four fields.
 	reviewing sched.Mutex
 	// recorded is the last epoch that this leader knows to be open in the meta range.
 	recorded uint64
 	// confirmedIn is the epoch in which it last confirmed the time, and confirmedAt when.
 	confirmedIn uint64
 	confirmedAt time.Duration
+	// lag is how far the present doubt is known to allow for wall clocks that are behind.
+	lag time.Duration
 
 	mu   sync.Mutex
 	view view
@@ -89,6 +94,20 @@ func (s *Steward) Run(ctx context.Context) {
 // Current returns the node's epoch.
 func (s *Steward) Current() *pb.Epoch { return s.holder.Current() }
 
+// Reached returns a time that a quorum of the keepers has reported, or 0. It never blocks.
+func (s *Steward) Reached() int64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	e := s.holder.Current()
+	var times []int64
+	for _, k := range e.GetKeepers() {
+		if state := s.view[k.Node].state; state.GetOpen() == e.Number && state.Life == k.Life {
+			times = append(times, state.Now)
+		}
+	}
+	return reachedBy(e.Quorum(false), times)
+}
+
 // Hear takes the state that a node has reported. It never blocks.
 func (s *Steward) Hear(node uint32, state *pb.KeeperState) {
 	s.mu.Lock()
@@ -101,7 +120,7 @@ func (s *Steward) Hear(node uint32, state *pb.KeeperState) {
 
 // differ reports whether a node has changed in a way that may hold writes up.
 func differ(a, b *pb.KeeperState) bool {
-	return a.GetLife() != b.GetLife() || a.GetFit() != b.GetFit() || a.GetTrusted() != b.GetTrusted() ||
+	return a.GetLife() != b.GetLife() || a.GetFit() != b.GetFit() || a.GetTrusted() != b.GetTrusted() || a.GetContinues() != b.GetContinues() ||
 		within(a.GetAhead(), hlc.DateError) != within(b.GetAhead(), hlc.DateError)
 }
 
@@ -112,7 +131,7 @@ func (s *Steward) locked(ctx context.Context, f func() error) error {
 
 // forget drops what would be out of date if the node led again.
 func (s *Steward) forget() {
-	s.recorded = 0
+	s.recorded, s.lag = 0, 0
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	clear(s.view)
@@ -123,7 +142,7 @@ func (s *Steward) look(ctx context.Context) error {
 	s.ask(ctx, s.due(), false)
 	if current := s.holder.Current(); current.Open() && s.recorded == current.Number {
 		if s.propose(current) == nil || !s.answering().seal(current, &override{nodes: s.Nodes()}) {
-			return s.confirm(ctx, current)
+			return cmp.Or(s.noteLag(ctx), s.confirm(ctx, current))
 		}
 	}
 	s.ask(ctx, s.members(), false)
@@ -142,14 +161,33 @@ func (s *Steward) confirm(ctx context.Context, e *pb.Epoch) error {
 	if at == 0 {
 		return nil
 	}
-	s.confirmedIn, s.confirmedAt = e.Number, now
+	s.confirmedIn, s.confirmedAt, s.lag = e.Number, now, 0
 	ctx, cancel := s.Runtime.WithTimeout(ctx, confirmEvery)
 	defer cancel()
 	return s.Meta.ConfirmTime(ctx, e.Number, at)
 }
 
+// noteLag has the dates refused that most wall clocks show while they are behind.
+func (s *Steward) noteLag(ctx context.Context) error {
+	route, _ := s.metaRoute()
+	lag := s.answering().lag(len(s.members()), route.GetRange())
+	if lag <= s.lag {
+		return nil
+	}
+	ctx, cancel := s.Runtime.WithTimeout(ctx, confirmEvery)
+	defer cancel()
+	err := s.Meta.DoubtEarlierDates(ctx, lag+lagSlack)
+	if err == nil {
+		s.lag = lag + lagSlack
+	}
+	return err
+}
+
 // review finishes a change that is under way, and makes another if the view calls for one.
 func (s *Steward) review(ctx context.Context, off []uint32) error {
+	if err := s.noteLag(ctx); err != nil { // before an undated epoch lets writes go on
+		return err
+	}
 	if err := s.finish(ctx, off); err != nil {
 		return err
 	}

@@ -64,6 +64,23 @@ func (a answers) agreeing(limit time.Duration) (count int) {
 	return count
 }
 
+func (a answers) walls(asked int) hlc.Walls {
+	w := hlc.Walls{Asked: asked}
+	for _, state := range a {
+		w.Ahead = append(w.Ahead, time.Duration(state.Ahead)*time.Microsecond)
+	}
+	return w
+}
+
+// lag returns how far most of so many nodes' wall clocks are behind. It is 0 if fewer have answered than the meta range needs:
+// the leader has then been cut off, and has little but its own clock to go by.
+func (a answers) lag(nodes int, meta *pb.Range) time.Duration {
+	if meta == nil || len(a) <= len(meta.Voters())/2 {
+		return 0
+	}
+	return a.walls(nodes).Lag()
+}
+
 // confirmed returns the latest time that a majority of so many nodes have reached with an epoch open and their wall clocks in agreement, or 0.
 func (a answers) confirmed(e *pb.Epoch, nodes int) int64 {
 	var times []int64
@@ -72,11 +89,16 @@ func (a answers) confirmed(e *pb.Epoch, nodes int) int64 {
 			times = append(times, state.Now)
 		}
 	}
-	if majority := nodes/2 + 1; len(times) >= majority {
-		slices.Sort(times)
-		return times[len(times)-majority]
+	return reachedBy(nodes/2+1, times)
+}
+
+// reachedBy returns the latest time that so many of some times have reached, or 0 if they are fewer.
+func reachedBy(count int, times []int64) int64 {
+	if len(times) < count {
+		return 0
 	}
-	return 0
+	slices.Sort(times)
+	return times[len(times)-count]
 }
 
 // facts is the rest of what decides the next epoch.

@@ -38,6 +38,8 @@ type Service struct {
 	Publish func(context.Context)
 	// TellBackups returns once every backup destination has a list of all the erasures so far.
 	TellBackups func(context.Context) error
+	// Unquote takes what may be values of some erasures out of the meta range's records.
+	Unquote func(context.Context, []*pb.ErasedKeys_Entry) error
 }
 
 // List serves ListErasures.
@@ -118,8 +120,11 @@ func (s Service) Purge(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if e := records.Erased; e.GetDue() > e.GetPurged() {
-		err = s.confirmPurged(ctx, e.Due)
+	// A recovery can make an erasure due before it is hidden.
+	if e, upTo := records.Erased, min(records.Erased.GetDue(), uint64(keys.CountHidden(records.Erased))); upTo > e.GetPurged() {
+		if err = s.Unquote(ctx, e.Entries[:e.Due]); err == nil {
+			err = s.confirmPurged(ctx, upTo)
+		}
 	}
 	if due := NextDue(records.Erased, records.Policy); err == nil && due > records.Erased.GetDue() {
 		return s.Meta.NoteDue(ctx, due)

@@ -31,14 +31,12 @@ type pile struct {
 func (p *pile) review(elapsed time.Duration, demand float64, least int) {
 	p.pace += (float64(p.started)/elapsed.Seconds() - p.pace) / demandMemory
 	piled := demand >= max(float64(least), p.pace*piledFrom.Seconds())
-	switch {
-	case piled:
+	if piled {
 		if p.grace = max(p.grace-elapsed, 0); p.grace == 0 {
 			p.lingers = floodLingers
 		}
-	case p.stays:
-		p.lingers -= elapsed
-	case p.started > 0:
+	} else if p.lingers = max(p.lingers-elapsed, 0); p.started > 0 {
+		// Even one that still counts as a flood earns grace. Without any, each brief stall would make it a flood afresh.
 		p.grace = min(p.grace+min(elapsed, 2*reviewEvery)/graceShare, mostGrace)
 	}
 	p.started, p.stays = 0, p.lingers > 0

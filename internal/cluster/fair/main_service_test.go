@@ -149,3 +149,33 @@ func TestAFloodThatComesAndGoesEarnsNoGrace(t *testing.T) {
 		t.Errorf("it is a flood for good: %+v", p)
 	}
 }
+
+// A node near its peak stalls now and then. Those short piles must not keep a service counted as the flood that it once was.
+func TestAServiceThatHasBeenOverThePeakIsNotHeldBackAfterwards(t *testing.T) {
+	const stall = 20 * time.Millisecond
+	runModel(t, func(m *model) {
+		b := m.serveInTurns()
+		stallEachSecond := func(seconds int) {
+			for range seconds {
+				b.stall = stall
+				m.rt.Sleep(time.Second)
+			}
+		}
+		main := m.offer("main", 18, 250*time.Microsecond)
+		for range 3000 {
+			for range 30 {
+				m.Submit("main", get(), func(*pb.Response) {})
+			}
+			m.rt.Sleep(time.Millisecond)
+		}
+		if !m.byName["main"].pile.stays {
+			t.Error("three seconds over the peak did not count as a flood")
+		}
+		stallEachSecond(5)
+		light := m.offer("light", 1, 2*time.Millisecond)
+		*main = tally{}
+		if stallEachSecond(3); main.refusal != nil || main.served < 3*71_000 || max(main.longest, light.longest) > 2*stall {
+			t.Errorf("the main service saw %+v, and the light user %+v", *main, *light)
+		}
+	})
+}

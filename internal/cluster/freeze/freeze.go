@@ -74,7 +74,11 @@ func (s Service) add(ctx context.Context, call *pb.Call, owner string, add *pb.A
 		for _, old := range expired {
 			tx.Delete(prefix + old.Name)
 		}
-		next, err := added(live, owner, add, tx.Now())
+		skipped, err := tx.Skipped()
+		if err != nil {
+			return err
+		}
+		next, err := added(live, owner, add, tx.Now(), skipped)
 		if err == nil {
 			proto.Reset(f)
 			proto.Merge(f, next)
@@ -109,8 +113,8 @@ func (s Service) add(ctx context.Context, call *pb.Call, owner string, add *pb.A
 }
 
 // added returns the record that a request makes: a new freeze, or one of live that lasts longer.
-func added(live []*pb.Freeze, owner string, add *pb.AddFreeze, now int64) (*pb.Freeze, error) {
-	f := &pb.Freeze{Name: add.Name, Added: now, Spans: add.Spans, Filter: add.Filter, Expires: now + add.Ttl, Owner: owner}
+func added(live []*pb.Freeze, owner string, add *pb.AddFreeze, now int64, skipped *int64) (*pb.Freeze, error) {
+	f := &pb.Freeze{Name: add.Name, Added: now, Spans: add.Spans, Filter: add.Filter, Expires: now + add.Ttl, Skipped: skipped, Owner: owner}
 	old := named(live, add.Name)
 	if old == nil {
 		others := slices.DeleteFunc(slices.Clone(live), func(f *pb.Freeze) bool { return f.Owner != owner })
@@ -127,7 +131,8 @@ func added(live []*pb.Freeze, owner string, add *pb.AddFreeze, now int64) (*pb.F
 	}
 	if old.Expires < f.Expires {
 		// It may lapse in some range before that hears of the new time.
-		old.Expires, old.At = f.Expires, 0
+		old.At = 0
+		old.Prolong(f)
 	}
 	return old, nil
 }
@@ -174,8 +179,7 @@ func (s Service) log(ctx context.Context, f *pb.Freeze) (int64, error) {
 	}
 	var tally route.Tally
 	err = s.Router.Ask(ctx, d, route.Question{Take: tally.Take, Request: func(spans []*pb.Span) *pb.Request {
-		part := &pb.Freeze{Name: f.Name, Added: f.Added, Spans: spans, Filter: f.Filter, Expires: f.Expires, Released: f.Released}
-		return &pb.Request{Op: &pb.Request_Freeze{Freeze: part}}
+		return &pb.Request{Op: &pb.Request_Freeze{Freeze: f.Part(spans)}}
 	}})
 	s.Clock.Forward(tally.At)
 	return tally.At, cmp.Or(err, tally.Err)
@@ -196,20 +200,25 @@ func (s Service) amend(ctx context.Context, f *pb.Freeze, change func(tx *meta.T
 	})
 }
 
-// read returns the recorded freezes, by name.
+// read returns the recorded freezes, by name, with their expiries as they now stand.
 func read(tx *meta.Tx) (live, expired []*pb.Freeze, err error) {
 	entries, err := tx.List(prefix)
-	for _, e := range entries {
-		switch f, err := meta.Decode[pb.Freeze](e); {
-		case err != nil:
-			return nil, nil, err
-		case f.Expires > tx.Now():
+	if len(entries) == 0 {
+		return nil, nil, err
+	}
+	all, undecodable := meta.DecodeAll[pb.Freeze](entries)
+	skipped, err := tx.Skipped()
+	for _, f := range all {
+		if skipped != nil {
+			f.Prolong(&pb.Freeze{Expires: f.ExpiresAfter(*skipped), Skipped: skipped})
+		}
+		if f.Expires > tx.Now() {
 			live = append(live, f)
-		default:
+		} else {
 			expired = append(expired, f)
 		}
 	}
-	return live, expired, err
+	return live, expired, cmp.Or(undecodable, err)
 }
 
 func named(freezes []*pb.Freeze, name string) *pb.Freeze {

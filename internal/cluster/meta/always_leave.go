@@ -7,14 +7,13 @@ import (
 	"github.com/ebbkv/ebb/internal/base/pb"
 )
 
-// AlwaysLeave returns the prefixes that every filtered rewind leaves.
-func (db *DB) AlwaysLeave(ctx context.Context) ([][]byte, error) {
+// AlwaysLeave returns the stored settings, which say what every rewind leaves.
+func (db *DB) AlwaysLeave(ctx context.Context) (*pb.Settings, error) {
 	e, err := db.Get(ctx, settingsKey)
 	if err != nil {
 		return nil, err
 	}
-	settings, err := Decode[pb.Settings](e)
-	return settings.GetAlwaysLeave(), err
+	return Decode[pb.Settings](e)
 }
 
 // changeAlwaysLeave applies that part of a request to settings.
@@ -26,5 +25,6 @@ func changeAlwaysLeave(settings *pb.Settings, req *pb.Configure) (err error) {
 		return err
 	}
 	settings.AlwaysLeave, err = keys.ChangeAlwaysLeft(settings.AlwaysLeave, req.AlwaysLeave, req.StopLeaving)
+	settings.CountersNamed = len(settings.AlwaysLeave) > 0 && (settings.CountersNamed || req.NamesCounters && settings.Version >= pb.Version5)
 	return err
 }

@@ -162,9 +162,6 @@ func hasMark(key, mark string) bool {
 	return strings.HasPrefix(key, auditEntryPrefix) && strings.Contains(key, mark)
 }
 
-// IsAuditCount reports whether an exported record counts reads or refusals.
-func IsAuditCount(r *pb.MetaRecord) bool { return hasMark(string(r.Key), countMark) }
-
 // IsAudit reports whether an exported record is the audit log's.
 func IsAudit(r *pb.MetaRecord) bool { return strings.HasPrefix(string(r.Key), auditPrefix) }
 

@@ -23,7 +23,7 @@ type Export struct {
 // Export reads the keys of those records, and of other packages' records under some prefixes. It does not read
 // their values, which may be large and seldom change.
 func (db *DB) Export(ctx context.Context, prefixes ...string) (*Export, error) {
-	x := &Export{tx: db.begin(ctx), prefixes: append([]string{auditPrefix, pinPrefix, userPrefix, recoveryPrefix}, prefixes...)}
+	x := &Export{tx: db.begin(ctx), prefixes: append([]string{auditPrefix, pinPrefix, userPrefix, recoveryPrefix, unrestoredPrefix}, prefixes...)}
 	entries, err := x.read(true)
 	x.Fingerprint = fingerprint(slices.DeleteFunc(entries, func(e Entry) bool { return canWait(e, x.At()) }))
 	return x, err
@@ -58,8 +58,8 @@ func (x *Export) read(keysOnly bool) (all []Entry, _ error) {
 // IsUser reports whether an exported record is a user's.
 func IsUser(r *pb.MetaRecord) bool { return strings.HasPrefix(string(r.Key), userPrefix) }
 
-// History returns the horizon, and the named pins, which may keep history from before it.
-func (tx *Tx) History() (horizon int64, pins []*pb.Pin, _ error) {
+// History returns the horizon, and the pins of one kind, which may keep history from before it.
+func (tx *Tx) History(kind string) (horizon int64, pins []*pb.Pin, _ error) {
 	w, err := tx.peekWindow()
 	if err != nil {
 		return 0, nil, err
@@ -70,7 +70,7 @@ func (tx *Tx) History() (horizon int64, pins []*pb.Pin, _ error) {
 	}
 	records, err := DecodeAll[pb.PinRecord](entries)
 	for _, r := range records {
-		if keys.PinKind(r.Pin.Name) == keys.NamedPin {
+		if keys.PinKind(r.Pin.Name) == kind {
 			pins = append(pins, r.Pin)
 		}
 	}
@@ -177,6 +177,7 @@ func (h Inheritance) storeWindow(tx *Tx) error {
 	tx.putInt(horizonKey, h.From)
 	tx.putInt(beganKey, h.Began)
 	tx.PutMessage(restoreKey, h.Restore)
+	tx.PutMessage(unrestoredKey(h.Restore.GetAt()), &pb.Unrestored{After: h.Restore.GetAt(), Before: tx.at})
 	tx.PutMessage(doubtsKey, &pb.Doubts{Spans: h.Doubts})
 	return err
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"time"
 
 	"github.com/ebbkv/ebb/internal/base/hlc"
 	"github.com/ebbkv/ebb/internal/base/pb"
@@ -12,6 +13,9 @@ import (
 // A doubt is a span of cluster time in which dates are refused. Each undated epoch lies inside one. It begins when most wall clocks
 // last agreed with cluster time before that epoch, and ends when they next agree in a dated one. The epochs' floors would not do
 // as its bounds, since those are read from the time that is in doubt. Doubts are kept for good, since a pin can hold history of any age.
+//
+// Wall clocks that are set back show dates from before that beginning, while the writes get timestamps after it. So a doubt also
+// reaches back by as much as most clocks have been behind during it.
 
 // maxDoubts bounds them. Past it the oldest two become one.
 const maxDoubts = 32
@@ -42,14 +46,35 @@ func (db *DB) DoubtTime(ctx context.Context, from int64) error {
 	return db.Update(ctx, func(tx *Tx) error { return tx.beginDoubt(from) })
 }
 
-// beginDoubt takes 0 for when the time was last confirmed or, if it never was, for the start of the cluster.
+// DoubtEarlierDates records that most wall clocks are behind cluster time. They may have been so ever since it was last confirmed.
+func (db *DB) DoubtEarlierDates(ctx context.Context, lag time.Duration) error {
+	return db.Update(ctx, func(tx *Tx) error {
+		since, err := tx.lastConfirmed()
+		if err != nil {
+			return err
+		}
+		return tx.beginDoubt(max(since-lag.Microseconds(), 1))
+	})
+}
+
+// lastConfirmed returns when the time was last confirmed or, if it never was, the start of the cluster.
+func (tx *Tx) lastConfirmed() (int64, error) {
+	confirmed, _, err := tx.doubts()
+	if err != nil {
+		return 0, err
+	}
+	seeded, err := tx.Peek(seededByKey)
+	return cmp.Or(confirmed, seeded.At), err
+}
+
+// beginDoubt takes 0 for lastConfirmed.
 func (tx *Tx) beginDoubt(from int64) error {
-	confirmed, doubts, err := tx.doubts()
+	_, doubts, err := tx.doubts()
 	if err != nil {
 		return err
 	}
-	seeded, err := tx.Peek(seededByKey)
-	tx.putDoubts(pb.MergeDoubts(doubts, []*pb.Doubt{{From: cmp.Or(from, confirmed, seeded.At)}}))
+	confirmed, err := tx.lastConfirmed()
+	tx.putDoubts(pb.MergeDoubts(doubts, []*pb.Doubt{{From: cmp.Or(from, confirmed)}}))
 	return err
 }
 

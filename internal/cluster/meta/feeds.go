@@ -1,7 +1,9 @@
 package meta
 
 import (
+	"cmp"
 	"context"
+	"fmt"
 	"math"
 	"slices"
 	"time"
@@ -32,7 +34,9 @@ func (db *DB) AddFeed(ctx context.Context, add *pb.AddFeed, start feed.Cursor, o
 		f, err := tx.feedToChange(add.Name, add.Rights)
 		switch {
 		case pb.Is(err, pb.Code_NOT_FOUND):
-			f, err = wanted, tx.createFeed(wanted)
+			if f, err = wanted, tx.checkFeedNotLost(add); err == nil {
+				err = tx.createFeed(wanted)
+			}
 		case err != nil:
 		case !sameFeedSettings(f, wanted):
 			err = pb.Errorf(pb.Code_CONFLICT, "there is a feed %q already, with other spans or settings; remove it, or choose another name", f.Name)
@@ -42,6 +46,35 @@ func (db *DB) AddFeed(ctx context.Context, add *pb.AddFeed, start feed.Cursor, o
 		added.Feeds, added.At = []*pb.Feed{f}, tx.Now()
 		return err
 	})
+}
+
+// checkFeedNotLost refuses to start a feed from now if a restore or a recovery may have lost one of that name, which would not yet have lapsed.
+func (tx *Tx) checkFeedNotLost(add *pb.AddFeed) error {
+	if add.ExactStart {
+		return nil
+	}
+	lostBy := func(cause string) error {
+		return pb.Errorf(pb.Code_CONFLICT, "%s may have lost a feed named %q, and one that starts now would skip its changes; "+
+			"give a timestamp to start from, and not `now`, as with `ebb feeds add --from`", cause, add.Name)
+	}
+	restores, err := tx.unrestored()
+	if err != nil {
+		return err
+	}
+	if slices.ContainsFunc(restores, func(u *pb.Unrestored) bool { return tx.Now()-u.Before < add.MaxLag }) {
+		return lostBy("the restore of this cluster")
+	}
+	entries, err := tx.List(recoveryPrefix)
+	if err != nil {
+		return err
+	}
+	recoveries, err := DecodeAll[pb.Recovery](entries)
+	for _, r := range recoveries {
+		if r.Meta != nil && tx.Now()-r.Meta.Gap.GetUntil() < add.MaxLag {
+			return lostBy(fmt.Sprint("recovery ", r.Id))
+		}
+	}
+	return err
 }
 
 func sameFeedSettings(a, b *pb.Feed) bool {
@@ -61,6 +94,9 @@ func (tx *Tx) createFeed(f *pb.Feed) error {
 		return pb.Errorf(pb.Code_FUTURE, "%s is in the future: the cluster's time is %s", hlc.Format(f.Resolved), hlc.Format(tx.Now()))
 	case f.Resolved+f.MaxLag < tx.Now():
 		return pb.Errorf(pb.Code_INVALID, "a feed that starts at %s is already past its greatest lag; allow a longer one", hlc.Format(f.Resolved))
+	}
+	if err := tx.checkRestored(f.Resolved); err != nil {
+		return err
 	}
 	// Earlier releases let users choose such a name. Their pin may hold other keys, so the feed cannot rely on it, or move it.
 	if pin, err := tx.pinToChange(FeedPinPrefix+f.Name, nil); err != nil {
@@ -165,6 +201,9 @@ func (db *DB) SaveFeed(ctx context.Context, save *pb.SaveFeed, cursor feed.Curso
 		}
 		if save.Partition >= uint32(len(f.Partitions)) || f.Partitions[save.Partition].Consumer != save.Consumer {
 			return pb.Errorf(pb.Code_CONFLICT, "another consumer has taken over the feed %q", f.Name)
+		}
+		if err := cmp.Or(feed.Scope(save.Scope), cursor.Scope).Check(f.Spans, feed.PartitionOf(f, save.Partition)); err != nil {
+			return err
 		}
 		f.Resolved = math.MaxInt64
 		for i, p := range f.Partitions {

@@ -115,6 +115,7 @@ func (tx *Tx) peekPins() (_ []Entry, err error) {
 
 // extendPin passes the pin to the caller, or its old owner could release what the caller relies on.
 func (tx *Tx) extendPin(w window, record *pb.PinRecord, wanted *pb.Pin) (*pb.Pin, error) {
+	w.postpone(record)
 	old := record.Pin
 	both := &pb.Pin{Name: old.Name, Spans: keys.Normalize(slices.Concat(old.Spans, wanted.Spans)), At: min(old.At, wanted.At), Owner: wanted.Owner}
 	both.KeepsFrom = min(keys.KeptFrom(old), keys.KeptFrom(wanted))
@@ -183,13 +184,14 @@ func (db *DB) ExpirePins(ctx context.Context, s *Snapshot) error {
 }
 
 // expired asks paced time as well as the clock, so that a jump of the clocks takes at most half
-// of a pin's remaining life.
+// of the remaining life even of a pin that is not postponed.
 func (w window) expired(r *pb.PinRecord) bool {
+	w.postpone(r)
 	return r.Pin.Expires != 0 && r.Pin.Expires < w.now && r.Due < w.paced
 }
 
 // windowKeys are the records that windowOf reads.
-var windowKeys = []string{horizonKey, pacedKey, settingsKey}
+var windowKeys = []string{horizonKey, pacedKey, settingsKey, skippedKey, tickedKey}
 
 func (tx *Tx) peekWindow() (window, error) {
 	entries, err := tx.peekAll(windowKeys...)
@@ -226,7 +228,7 @@ func (tx *Tx) putPin(w window, pin *pb.Pin, due int64) (*pb.Pin, error) {
 	if stored.Spans, err = tx.fit(pin, held); err != nil {
 		return nil, err
 	}
-	tx.PutMessage(pinPrefix+pin.Name, &pb.PinRecord{Pin: stored, Due: max(due, w.paced+pin.Expires-w.now)})
+	tx.PutMessage(pinPrefix+pin.Name, &pb.PinRecord{Pin: stored, Due: max(due, w.paced+pin.Expires-w.now), Skipped: w.skipped()})
 	return stored, nil
 }
 

@@ -26,6 +26,8 @@ const (
 	windowPrefix  = clusterPrefix + "window/"
 	horizonKey    = windowPrefix + "horizon"
 	pacedKey      = windowPrefix + "paced"
+	tickedKey     = windowPrefix + "ticked"
+	skippedKey    = windowPrefix + "skipped"
 	settingsKey   = windowPrefix + "settings"
 )
 
@@ -51,6 +53,7 @@ func (db *DB) Seed(ctx context.Context, call uint64, nodes []*pb.Node, settings 
 		tx.PutMessage(settingsKey, settings)
 		tx.putInt(horizonKey, max(intOf(inherited), tx.at-settings.Retention))
 		tx.putInt(pacedKey, tx.at)
+		window{settings: settings, now: tx.at}.tick(tx)
 		tx.putInt(nextRangeKey, int64(nextRange))
 		tx.putInt(seededByKey, int64(call))
 		for _, n := range nodes {
@@ -117,10 +120,10 @@ func (db *DB) Snapshot(ctx context.Context) (*Snapshot, error) {
 		return nil, err
 	}
 	nodes, pins, users := under(entries, nodePrefix), under(entries, pinPrefix), under(entries, userPrefix)
-	rules := fingerprint(under(entries, settingsKey), under(entries, seededByKey), under(entries, doubtsKey), under(entries, abandonedKey), under(entries, erasedKey), pins, nodes)
+	rules := fingerprint(under(entries, settingsKey), under(entries, skippedKey), under(entries, seededByKey), under(entries, doubtsKey), under(entries, abandonedKey), under(entries, erasedKey), pins, nodes)
 	s := &Snapshot{
 		Edition: &pb.Edition{At: tx.at, Rules: rules, Users: fingerprint(users)},
-		Policy:  &pb.Policy{Settings: w.settings, Horizon: w.horizon},
+		Policy:  &pb.Policy{Settings: w.settings, Horizon: w.horizon, Ticked: w.ticked, Skipped: w.skippedAtTick},
 	}
 	for _, seeded := range under(entries, seededByKey) { // written once, by Seed
 		s.Policy.Began = seeded.At
@@ -128,6 +131,11 @@ func (db *DB) Snapshot(ctx context.Context) (*Snapshot, error) {
 	}
 	for _, e := range under(entries, beganKey) {
 		s.Policy.Began = intOf(e)
+	}
+	if s.Policy.ClusterVersion() >= pb.Version5 {
+		if s.Policy.Unrestored, err = DecodeAll[pb.Unrestored](under(entries, unrestoredPrefix)); err != nil {
+			return nil, err
+		}
 	}
 	for _, e := range under(entries, doubtsKey) {
 		doubts, err := Decode[pb.Doubts](e)
@@ -169,6 +177,7 @@ func (db *DB) Snapshot(ctx context.Context) (*Snapshot, error) {
 	}
 	records, err := DecodeAll[pb.PinRecord](pins)
 	for i, r := range records {
+		w.postpone(r)
 		s.Policy.Pins = append(s.Policy.Pins, r.Pin)
 		if w.expired(r) {
 			s.expired = append(s.expired, pins[i])
@@ -180,7 +189,7 @@ func (db *DB) Snapshot(ctx context.Context) (*Snapshot, error) {
 // Since returns what a node that has seen an edition needs in order to catch up. While nothing
 // but the horizon changes, neither its size nor its cost depends on the size of the cluster.
 func (s *Snapshot) Since(seen *pb.Edition) *pb.Update {
-	u := &pb.Update{Edition: s.Edition, Horizon: s.Policy.Horizon, Confirmed: s.confirmed, Epoch: s.Epoch.GetNumber()}
+	u := &pb.Update{Edition: s.Edition, Horizon: s.Policy.Horizon, Ticked: s.Policy.Ticked, Confirmed: s.confirmed, Epoch: s.Epoch.GetNumber()}
 	if seen.GetRules() != s.Edition.Rules {
 		u.Rules = s.Policy
 	}

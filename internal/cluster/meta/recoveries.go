@@ -57,9 +57,15 @@ func (tx *Tx) checkNoRecovery(since int64) error {
 }
 
 // BeginRecovery records what a recovery is about to do. No keys count as abandoned from then on.
-func (db *DB) BeginRecovery(ctx context.Context, r *pb.Recovery) error {
+//
+// checkCurrent must fail if another run has overtaken the caller's. It is called after the records are read, and the commit depends on
+// that read. So a run that overtakes later either writes first, and the check is made again, or finds this record and replaces its gaps.
+func (db *DB) BeginRecovery(ctx context.Context, r *pb.Recovery, checkCurrent func() error) error {
 	return db.Update(ctx, func(tx *Tx) error {
 		last, err := tx.LastRecovery()
+		if err == nil {
+			err = checkCurrent()
+		}
 		if err == nil {
 			tx.continueRecovery(last, r)
 			tx.Delete(abandonedKey)
@@ -77,6 +83,7 @@ func (tx *Tx) continueRecovery(last, more *pb.Recovery) {
 	}
 	r.At, r.User, r.Call, r.Lost = max(r.At, more.At), more.User, more.Call, union(r.Lost, more.Lost)
 	r.CancelledRewinds, r.FoundRewinds = union(r.CancelledRewinds, more.CancelledRewinds), union(r.FoundRewinds, more.FoundRewinds)
+	r.SuspendedUsers = r.SuspendedUsers || more.SuspendedUsers
 	if earlier := r.Meta; more.Meta != nil {
 		r.Meta = more.Meta.CloneVT()
 		r.Meta.Gap.After = min(r.Meta.Gap.After, cmp.Or(earlier, r.Meta).Gap.After)
@@ -110,7 +117,7 @@ func union[T uint32 | uint64](a, b []T) []T {
 	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(a, b))))
 }
 
-// FinishRecovery marks a recovery as finished, with the ranges and missed rewinds of read, and returns it.
+// FinishRecovery marks a recovery as finished, with the ranges and rewinds of read, and returns it.
 // It fails with UNAVAILABLE if another try has added to it since it was read.
 func (db *DB) FinishRecovery(ctx context.Context, read *pb.Recovery) (r *pb.Recovery, err error) {
 	err = db.Update(ctx, func(tx *Tx) (err error) {
@@ -120,8 +127,27 @@ func (db *DB) FinishRecovery(ctx context.Context, read *pb.Recovery) (r *pb.Reco
 			return pb.Errorf(pb.Code_UNAVAILABLE, "another recovery is under way")
 		}
 		r.Finished, r.Ranges, r.MissedRewinds = true, read.Ranges, read.MissedRewinds
+		r.FoundRewinds, r.CancelledRewinds = read.FoundRewinds, read.CancelledRewinds
 		tx.PutMessage(recoveryKey(r.Id), r)
 		return nil
 	})
 	return r, err
+}
+
+// ConfirmUsers lets in the users that a recovery has suspended.
+func (tx *Tx) ConfirmUsers() error {
+	e, err := tx.Get(settingsKey)
+	if err != nil {
+		return err
+	}
+	return tx.setUsersUnconfirmed(e, false)
+}
+
+func (tx *Tx) setUsersUnconfirmed(stored Entry, unconfirmed bool) error {
+	settings, err := Decode[pb.Settings](stored)
+	if err == nil && settings.UsersUnconfirmed != unconfirmed {
+		settings.UsersUnconfirmed = unconfirmed
+		tx.PutMessage(settingsKey, settings)
+	}
+	return err
 }

@@ -107,7 +107,12 @@ func (tx *Tx) editUser(name string, tokenHash []byte, edit func(stored *pb.User,
 		return nil, err
 	}
 	tx.preparePermits(stored, before)
-	if stored.Name = name; len(tokenHash) > 0 {
+	if stored.Name = name; e.At == 0 {
+		if err := tx.welcome(stored); err != nil {
+			return nil, err
+		}
+	}
+	if len(tokenHash) > 0 {
 		stored.TokenHash, err = tokenHash, tx.checkRoomForToken(name, tokenHash)
 	} else if e.At == 0 {
 		err = pb.Errorf(pb.Code_NOT_FOUND, "there is no user %q, and a new one needs a token", name)

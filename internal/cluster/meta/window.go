@@ -34,7 +34,9 @@ type window struct {
 	horizon int64
 	// paced follows now. It lags after the clocks jump ahead or the whole cluster has been stopped.
 	paced int64
-	now   int64
+	// ticked is when Advance last ran, or 0, and skippedAtTick is Policy.Skipped.
+	ticked, skippedAtTick int64
+	now                   int64
 }
 
 func windowOf(entries []Entry, now int64) (w window, err error) {
@@ -45,6 +47,10 @@ func windowOf(entries []Entry, now int64) (w window, err error) {
 			w.horizon = intOf(e)
 		case pacedKey:
 			w.paced = intOf(e)
+		case tickedKey:
+			w.ticked = intOf(e)
+		case skippedKey:
+			w.skippedAtTick = intOf(e)
 		case settingsKey:
 			w.settingsWritten = e.At
 			w.settings, err = Decode[pb.Settings](e)
@@ -90,6 +96,7 @@ func (db *DB) Advance(ctx context.Context, elapsed time.Duration) error {
 		}
 		tx.putInt(horizonKey, max(w.horizon, min(w.now-w.settings.Retention, w.horizon+step)))
 		tx.putInt(pacedKey, max(w.paced, min(w.now, w.paced+step)))
+		w.tick(tx)
 		return nil
 	})
 }
@@ -156,8 +163,9 @@ func (db *DB) Configure(ctx context.Context, req *pb.Configure) error {
 func WithDefaults(settings *pb.Settings) *pb.Settings {
 	return overlay(settings, &pb.Settings{
 		Retention: defaultRetention.Microseconds(), RangeBytes: defaultRangeBytes, RepairAfter: defaultRepairAfter.Microseconds(),
-		AlwaysLeave: settings.GetAlwaysLeave(), OldHistoryUntil: cmp.Or(settings, new(pb.Settings)).OldHistoryUntil,
+		AlwaysLeave: settings.GetAlwaysLeave(), CountersNamed: settings.GetCountersNamed(), OldHistoryUntil: cmp.Or(settings, new(pb.Settings)).OldHistoryUntil,
 		Version: settings.GetVersion(), MendedAt: settings.GetMendedAt(), MendedHorizon: settings.GetMendedHorizon(),
+		UsersUnconfirmed: settings.GetUsersUnconfirmed(),
 	})
 }
 
@@ -169,10 +177,13 @@ func overlay(top, base *pb.Settings) *pb.Settings {
 		CopyRate:        cmp.Or(top.GetCopyRate(), base.CopyRate),
 		SingleNode:      top.GetSingleNode() || base.SingleNode,
 		AlwaysLeave:     base.AlwaysLeave,
+		CountersNamed:   base.CountersNamed,
 		Version:         base.Version,
 		MendedAt:        base.MendedAt,
 		MendedHorizon:   base.MendedHorizon,
 		OldHistoryUntil: base.OldHistoryUntil,
+
+		UsersUnconfirmed: base.UsersUnconfirmed,
 	}
 }
 

@@ -130,21 +130,43 @@ func TestDecommissionEndsBesideAnAbandonedRange(t *testing.T) {
 	besideAnAbandonedRange(t, func(l *lab, _ *machine, id uint32, c *client.Client) { l.decommission(c, id) })
 }
 
-func TestLastNodeOfAnAbandonedRangeIsDecommissioned(t *testing.T) {
+func TestLastNodeOfAnAbandonedRangeIsDecommissionedOnlyAfterARecovery(t *testing.T) {
 	inLab(t, func(l *lab) {
-		_, _, c := l.abandonARange(2)
-		nodes, voters := l.status(c).Nodes, l.ranges(c)[0].Voters
-		l.decommission(c, voters[slices.IndexFunc(voters, func(id uint32) bool { return nodes[id-1].Live })])
-		l.passesCheck(c, "can never be read")
+		c, dead, key := l.atRest()
+		third := dead.Voters[2]
+		stays := func() {
+			l.t.Helper()
+			l.driver.Sleep(time.Minute)
+			l.check(l.status(c).Nodes[third-1].State == client.Decommissioning, "the node with the last copy was removed")
+			l.names(c, "decommission_stuck", "last copy")
+		}
+		l.abandon(c, l.machines, dead.Voters[:2])
+		l.must(c.SetNodeState(ctx, third, client.Decommissioning))
+		stays()
+		l.stop(l.machines[third-1])
+		stays()
+		l.refused(c.SetNodeState(ctx, third, client.Lost), client.ErrConflict)
+		l.start(l.machines[third-1])
+		l.driver.Sleep(5 * time.Second)
+		l.recover(c, client.RecoverOptions{})
+		l.decommission(c, third)
+		l.expect(c, key, key)
 	})
 }
 
-func TestLossNeedsNoFlagBesideAnAbandonedRange(t *testing.T) {
-	besideAnAbandonedRange(t, func(l *lab, m *machine, id uint32, c *client.Client) {
-		l.stop(m)
-		l.driver.Sleep(5 * time.Second)
-		l.must(c.SetNodeState(ctx, id, client.Lost))
-	})
+// If no running node has the abandoned keys, any that is down may have their last copy.
+func TestLossNeedsNoFlagWhileAnotherNodeHasTheAbandonedKeys(t *testing.T) {
+	for lost, want := range map[int]error{2: nil, 3: client.ErrConflict} {
+		t.Run(fmt.Sprint(lost, " lost"), func(t *testing.T) {
+			inLab(t, func(l *lab) {
+				m, id, c := l.abandonARange(lost)
+				l.stop(m)
+				l.driver.Sleep(5 * time.Second)
+				l.refused(c.SetNodeState(ctx, id, client.Lost), want)
+				l.must(c.AbandonNode(ctx, id))
+			})
+		})
+	}
 }
 
 func TestCheckPassesBesideAnAbandonedRange(t *testing.T) {
@@ -202,8 +224,9 @@ func TestRewindFinishesBesideAnAbandonedRange(t *testing.T) {
 				l.passesCheck(c, "can never be read")
 				l.driver.Sleep(10 * time.Second) // a rewind counts as stuck only after a while
 				l.passesCheck(c, "can never be read")
-				_, err = c.WaitRewind(ctx, rewind.ID, nil)
-				l.must(err)
+				rewind, err = c.WaitRewind(ctx, rewind.ID, nil)
+				l.refused(err, client.ErrUnknownOutcome)
+				l.check(rewind.Phase == client.Done && rewind.Committed(), "the rewind is %+v", rewind)
 				l.expect(c, string(sound.Span.Start), string(sound.Span.Start))
 			})
 		})

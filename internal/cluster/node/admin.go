@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"slices"
+	"time"
 
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/sched"
@@ -63,11 +64,15 @@ func (m *member) announce(ctx context.Context, how *pb.Control_Publish) error {
 	return err
 }
 
+// statusPatience allows the meta leader two rounds of reports from nodes that are as far away as leases permit.
+const statusPatience = 4 * time.Second
+
 func (m *member) clusterStatus(ctx context.Context, zone string) (*pb.Response, error) {
 	if zone != "" && !slices.ContainsFunc(m.known.Load().Nodes, func(n *pb.Node) bool { return n.Zone == zone && !n.Gone() }) {
 		return nil, pb.Errorf(pb.Code_NOT_FOUND, "no node is in the zone %q", zone)
 	}
-	if resp, err := m.askMeta(ctx, metaPatience, &pb.Request{Op: &pb.Request_GetStatus{GetStatus: &pb.GetStatus{Zone: zone}}}); err == nil {
+	req := &pb.Request{TimeoutMs: uint32(statusPatience.Milliseconds()), Op: &pb.Request_GetStatus{GetStatus: &pb.GetStatus{Zone: zone}}}
+	if resp, err := m.askMeta(ctx, statusPatience, req); err == nil {
 		return &pb.Response{Result: resp.Result}, nil
 	}
 	known := m.known.Load()

@@ -3,6 +3,7 @@ package node
 import (
 	"cmp"
 	"context"
+	"slices"
 
 	"github.com/ebbkv/ebb/internal/base/kinds"
 	"github.com/ebbkv/ebb/internal/base/pb"
@@ -29,7 +30,7 @@ func init() {
 func (m *member) openBackups() error {
 	m.backups = backup.New(backup.Config{
 		Runtime: m.rt, Router: m.router, Meta: m.records, Clock: m.clock, Logger: m.log, Cluster: m.cluster, Node: m.id,
-		Budget: m.store.Budget(), Open: m.node.cfg.Backups, Now: m.now, Nodes: m.activeNodes, Simulated: m.node.cfg.Simulated,
+		Budget: m.store.Budget(), Open: m.node.cfg.Backups, Now: m.now, Nodes: m.activeNodes, Erasures: m.store.Erasures, Simulated: m.node.cfg.Simulated,
 	})
 	return nil
 }
@@ -38,7 +39,8 @@ func (m *member) openBackups() error {
 func (m *member) adoptJobs(ctx context.Context) ([]*pb.Problem, error) {
 	stuck, err := m.jobs.Adopt(ctx)
 	late, backupErr := m.backups.Adopt(ctx)
-	return append(stuck, late...), cmp.Or(err, backupErr)
+	unconfirmed, readErr := m.backups.Unconfirmed(ctx)
+	return slices.Concat(stuck, late, unconfirmed), cmp.Or(err, backupErr, readErr)
 }
 
 func (n *Node) inspectBackup(ctx context.Context, req *pb.Request) (*pb.Response, error) {

@@ -87,11 +87,12 @@ func (m *member) setClock() {
 			}
 		}
 		var awaited []uint32
-		if ok = ok && walls.Asked >= len(nodes) && believed && !m.clock.IsSet(); ok && !m.mayStartWith(walls.ids, walls.Asked) {
-			ok, awaited = false, silentAmong(nodes, walls.ids)
+		read := m.rt.Mono()
+		if ok = ok && walls.Asked >= len(nodes) && believed && !m.clock.IsSet(); ok {
+			awaited, ok = m.awaitedForStart(nodes, walls, limit)
 		}
-		if m.store.AwaitNodes(awaited); ok {
-			m.clock.Set(walls.At + by.Microseconds())
+		if m.store.AwaitNodes(awaited); ok && !m.clock.IsSet() {
+			m.clock.Set(walls.At + (by + m.rt.Mono() - read).Microseconds())
 			m.log.Info("cluster time is set by the wall clocks", "clocks", len(walls.Ahead), "of", walls.Asked)
 		} else if !m.clock.IsSet() {
 			sched.Sleep(m.ctx, m.rt, askPause+time.Duration(min(walls.Asked, startSample))*retryShare)
@@ -239,7 +240,7 @@ func (m *member) clocks(ctx context.Context, get *pb.GetClocks) (*pb.Response, e
 	unsure := get.GetUntilAgreed() && (r.Refute() || !m.knowsAllDoubts(ctx))
 	// If most nodes are out of reach, their clocks could yet outvote the keepers', and the doubt would then reach back.
 	if _, _, most := r.Bounds(); unsure || get.GetUntilAgreed() && !most {
-		r.doubts = append(r.doubts, &pb.Doubt{From: m.dates.confirmed.Load()})
+		r.doubts = append(r.doubts, &pb.Doubt{From: max(m.dates.confirmed.Load()-r.Lag().Microseconds(), 0)})
 	}
 	clocks := &pb.Clocks{Now: m.clock.Read(), Asked: uint32(r.Asked), Doubts: pb.MergeDoubts(r.doubts, m.policy().GetDoubts())}
 	if unsure || !m.dates.confirmedSinceStart() {

@@ -6,6 +6,7 @@ import (
 	"io/fs"
 
 	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/base/sched"
 )
 
 // A copy of a folder whose node is silent looks just like a backup that is being restored, and takes the node over. So a copy
@@ -20,16 +21,20 @@ const refusedFile = "refused"
 var ErrCopy = errors.New("is a copy")
 
 // runningElsewhere returns the process that answers as this node at another address, or nil. It asks through other nodes too,
-// so that one bad link does not make a running node pass for a dead one.
+// so that one bad link does not make a running node pass for a dead one, and until callTimeout, so that a broken connection does not.
 func (m *member) runningElsewhere(self *pb.Node) *pb.Node {
 	ctx, cancel := m.rt.WithTimeout(m.ctx, callTimeout)
 	defer cancel()
-	for _, resp := range m.router.Greetings(ctx, m.id, self.Address) {
-		if n := resp.GetHello().GetNode(); n.GetToken() == self.Token && n.Address != m.node.cfg.Address {
-			return n
+	for {
+		for _, resp := range m.router.Greetings(ctx, m.id, self.Address) {
+			if n := resp.GetHello().GetNode(); n.GetToken() == self.Token && n.Address != m.node.cfg.Address {
+				return n
+			}
+		}
+		if self.Address == m.node.cfg.Address || !sched.Sleep(ctx, m.rt, idlePoll) {
+			return nil
 		}
 	}
-	return nil
 }
 
 // refuseAsCopy ends this process for good, in favour of the one that runs.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/ebbkv/ebb/client"
+	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/cluster/node"
 )
 
@@ -80,6 +81,32 @@ func TestCopyThatCannotReachTheNodeLeavesItRunning(t *testing.T) {
 		l.healthy(c, active(3)...)
 		l.network.Cut(twin.address, machines[1].address)
 		l.start(twin)
+		l.endsAsCopy(twin)
+		l.healthy(c, active(3)...)
+	})
+}
+
+// hangingUp is a node whose connections break.
+type hangingUp struct{ *node.Node }
+
+func (hangingUp) Handle(req *pb.Request, done func(*pb.Response)) {
+	done(&pb.Response{Id: req.Id, Error: pb.Errorf(pb.Code_INTERRUPTED, "the connection broke")})
+}
+
+func TestCopyTakesNoBrokenConnectionForSilence(t *testing.T) {
+	inLab(t, func(l *lab) {
+		machines, c := l.cluster(3, client.Settings{}, "k")
+		original := machines[1]
+		l.stop(original)
+		twin := &machine{address: "twin:7100", disk: l.copyDisk(original)}
+		l.start(original)
+		l.healthy(c, active(3)...)
+		original.endpoint.Listen(hangingUp{original.node})
+		l.start(twin)
+		l.driver.Sleep(time.Second)
+		original.endpoint.Listen(original.node)
+		l.driver.Sleep(5 * time.Second)
+		l.must(original.fatal)
 		l.endsAsCopy(twin)
 		l.healthy(c, active(3)...)
 	})

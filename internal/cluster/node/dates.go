@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io/fs"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -15,8 +16,8 @@ import (
 // every write. An undated epoch is named together with a doubt, a span of cluster time in which dates are refused (meta/doubts.go).
 //
 // So a node may accept a date if it knows of every doubt that could include it. That holds for a date up to the last confirmation
-// of the time that it has heard of, since no later doubt begins before that. For a more recent date it makes a round, which shows
-// which epoch is the latest.
+// of the time that it has heard of, less any lag of the wall clocks, since no later doubt begins before that. For a more recent date
+// it makes a round, which shows which epoch is the latest.
 
 const (
 	// confirmedFile holds dates.confirmed, as the start of a doubt. If it is stale or missing, the node only refuses more.
@@ -87,11 +88,14 @@ func (m *member) knowsAllDoubts(ctx context.Context) bool {
 	ctx, cancel := m.rt.WithTimeout(ctx, min(roundPatience, m.rt.Remaining(ctx)/2))
 	defer cancel()
 	_, epoch, err := m.rounds.Round(ctx)
-	if err == nil && m.dates.epoch.Load() < epoch.Number {
+	// A dated epoch ends its doubt a moment after it opens, and another node may already have said so.
+	if err == nil && (m.dates.epoch.Load() < epoch.Number || epoch.Dated && slices.ContainsFunc(m.policy().GetDoubts(), isOpen)) {
 		_ = m.awaitReport(ctx) // a failure shows in the next line
 	}
 	return err == nil && epoch.Dated && m.dates.epoch.Load() >= epoch.Number
 }
+
+func isOpen(d *pb.Doubt) bool { return d.To == 0 }
 
 // awaitUndated reports whether the epoch is undated, or soon becomes so. Only then may cluster time be stepped, since that epoch's
 // doubt covers the dates that the step skips. Afterwards the clocks agree with the time, and nothing would show that they had not.

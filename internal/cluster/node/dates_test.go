@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"hash/crc32"
+	"slices"
 	"testing"
 	"time"
 
@@ -36,6 +37,36 @@ func TestStepDuringAnUpgradeLeavesADoubt(t *testing.T) {
 		l.refused(c.CheckDate(ctx, date), client.ErrClocksDisagree)
 		l.must(c.CheckDate(ctx, before))
 	})
+}
+
+// A restore by date goes by the doubts on record alone, so they must have the date from the start.
+func TestDateThatClocksShowAfterAFastStartIsRefused(t *testing.T) {
+	inLab(t, func(l *lab) {
+		machines, c := l.cluster(3, client.Settings{}, "invoice")
+		earlier := l.put(c, "invoice", "unpaid")
+		l.driver.Sleep(20 * time.Second)
+		l.stop(machines...)
+		setWalls(machines, 9*time.Second)
+		l.start(machines...)
+		l.within(15*time.Second, func() error { return c.CheckDate(ctx, l.put(c, "invoice", "unpaid")) })
+		setWalls(machines, 0)
+		l.put(c, "invoice", "paid")
+		date := client.Timestamp(l.driver.Wall().UnixMicro()).Add(2 * time.Second)
+
+		policy, err := c.Policy(ctx)
+		l.must(err)
+		l.check(slices.ContainsFunc(policy.Doubts, func(d client.Doubt) bool { return d.Has(date) }), "%v is in none of %v", date, policy.Doubts)
+		l.driver.Sleep(170 * time.Second)
+		l.within(time.Minute, func() error { return c.CheckDate(ctx, l.put(c, "other", "later")) })
+		l.refused(c.CheckDate(ctx, date), client.ErrClocksDisagree)
+		l.must(c.CheckDate(ctx, earlier))
+	})
+}
+
+func setWalls(machines []*machine, ahead time.Duration) {
+	for _, m := range machines {
+		m.clock.Offset = ahead
+	}
 }
 
 func TestNotesOfAnEarlierReleaseBecomeDoubts(t *testing.T) {

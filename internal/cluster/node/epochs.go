@@ -63,7 +63,7 @@ func (m *member) saveEpoch(e *pb.Epoch, urgent bool) error {
 func (m *member) keeperHealth() *pb.KeeperState {
 	return &pb.KeeperState{
 		Fit:       m.clock.IsSet() && m.store.Ceiling() != 0 && m.store.Serving() && !m.couldForgetSeal(),
-		Unwilling: m.stopping.Load() || m.store.Ailing(), Trusted: m.store.Trusted(),
+		Unwilling: m.stopping.Load() || m.store.Ailing(), Trusted: m.store.Trusted(), Continues: m.store.Continues(),
 	}
 }
 

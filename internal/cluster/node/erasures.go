@@ -32,7 +32,7 @@ func init() {
 
 func (m *member) erasures() erasure.Service {
 	return erasure.Service{
-		Runtime: m.rt, Meta: m.records, Router: m.router, TellBackups: m.backups.TellOfErasures,
+		Runtime: m.rt, Meta: m.records, Router: m.router, Unquote: m.jobs.Unquote, TellBackups: m.backups.TellAllOfErasures,
 		Publish: func(ctx context.Context) { _ = m.publish(ctx, nil) },
 	}
 }
@@ -55,23 +55,39 @@ func (m *member) erase(ctx context.Context, req *pb.Request) (*pb.Response, erro
 
 func (m *member) listErasures(ctx context.Context, id uint64) (*pb.Response, error) {
 	list, err := m.erasures().List(ctx, id)
-	return &pb.Response{Result: &pb.Response_Erasures{Erasures: list}}, err
+	resp := &pb.Response{Result: &pb.Response_Erasures{Erasures: list}}
+	for _, e := range list.GetErasures() { // the records may be ahead of what the node has been sent
+		if e.HiddenAt != 0 {
+			resp.HiddenErasures = uint32(e.Id)
+		}
+	}
+	return resp, err
 }
 
 // advanceErasures is a duty of the meta range's leader. It reads no record while nothing is due.
 func (m *member) advanceErasures() {
-	step := func(advance func(context.Context) error) {
+	step := func(advance func(context.Context) error) bool {
 		ctx, cancel := m.rt.WithTimeout(m.ctx, erasureStep)
 		defer cancel()
-		if err := advance(ctx); err != nil {
+		err := advance(ctx)
+		if err != nil {
 			m.log.Debug("advancing the erasures", "error", err)
 		}
+		return err == nil
 	}
+	mayHaveOld, mendAt := true, time.Duration(0)
 	for sched.Sleep(m.ctx, m.rt, reportEvery) {
+		k := m.known.Load()
+		upgraded := k.Policy.ClusterVersion() >= pb.Version5
+		if upgraded && len(k.Erased.GetEntries()) == 0 {
+			mayHaveOld = false
+		}
 		if _, leading := m.store.MetaRoute(); !leading {
 			continue
 		}
-		k := m.known.Load()
+		if upgraded && mayHaveOld && m.rt.Mono() >= mendAt {
+			mayHaveOld, mendAt = !step(m.erasures().MendOld), m.rt.Mono()+time.Minute
+		}
 		if erasure.IsHiding(k.Erased) {
 			step(m.erasures().Hide)
 		}
@@ -86,6 +102,9 @@ func (m *member) confirmErasures(ctx context.Context, c *pb.ConfirmErasures) err
 		err := m.store.ConfirmErasures(c)
 		if err == nil && uint64(len(m.saved.Load().GetErased().GetEntries())) < c.GetHidden() {
 			err = pb.Errorf(pb.Code_CONFLICT, "has yet to save it on its disk")
+		}
+		if err == nil && c.GetHidden() > 0 {
+			err = m.checkNoStrays()
 		}
 		if err == nil || c.GetHidden() == 0 || m.rt.Mono()-began > confirmWait || !sched.Sleep(ctx, m.rt, confirmPoll+(m.rt.Mono()-began)/4) {
 			return err

@@ -11,6 +11,7 @@ import (
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/sched"
+	"github.com/ebbkv/ebb/internal/base/text"
 	"github.com/ebbkv/ebb/internal/cluster/meta"
 	"github.com/ebbkv/ebb/internal/cluster/placement"
 )
@@ -72,6 +73,13 @@ func (n *Node) startCluster(ctx context.Context, init *pb.Init, from *restore) (
 	founders, begun, err := n.founders(ctx, hellos)
 	if err != nil {
 		return nil, err
+	}
+	if err := checkSize(init, len(founders)); err != nil {
+		return nil, err
+	}
+	if name := discoveryName(slices.Concat(n.cfg.Join, init.GetAddresses()), founders); name != "" && len(founders) < 3 && begun == 0 && init.Nodes == nil && !init.GetSettings().GetSingleNode() {
+		return nil, pb.Errorf(pb.Code_INVALID, "%s leads to only %s, and may leave out others that are off with a cluster on their disks, so nothing was changed; "+
+			"if there are no others, add --nodes %d", name, text.Count(len(founders), "node"), len(founders))
 	}
 	if init.GetSettings().GetSingleNode() {
 		if err := meta.CheckSingleNode(founders); err != nil {
@@ -143,6 +151,19 @@ func checkInit(init *pb.Init) error {
 		}
 	}
 	return meta.CheckSettings(init.GetSettings())
+}
+
+// checkSize refuses to start a cluster on fewer nodes than the caller has. The others may be off, with a cluster on their disks.
+func checkSize(init *pb.Init, found int) error {
+	switch {
+	case init.Nodes == nil || int(*init.Nodes) == found:
+		return nil
+	case *init.Nodes == 0:
+		return pb.Errorf(pb.Code_INVALID, "found no cluster on %s, but others may be off with one on their disks, so nothing was changed; "+
+			"for a new cluster, give the number of all its nodes as --nodes", text.Count(found, "node"))
+	}
+	return pb.Errorf(pb.Code_INVALID, "--nodes is %d, but --endpoints and --join lead to %s, so nothing was changed; start and list every node, or correct --nodes",
+		*init.Nodes, text.Count(found, "node"))
 }
 
 func clusterID(founders []*pb.Node, ranges []*pb.Range) uint64 {
@@ -223,6 +244,9 @@ func (n *Node) bootstrap(ctx context.Context, req *pb.Request) (*pb.Response, er
 		}
 	}
 	known := &pb.Known{Policy: &pb.Policy{Settings: meta.WithDefaults(b.Settings)}, Nodes: b.Nodes, Meta: &pb.Route{Range: b.Meta}}
+	if b.Restore != nil && known.Policy.ClusterVersion() >= pb.Version5 {
+		known.Policy.Unrestored = []*pb.Unrestored{{After: b.Restore.At}}
+	}
 	err := n.enter(ctx, &pb.Identity{Token: n.token, Cluster: b.Cluster, Node: b.Node}, known, makeStore)
 	return &pb.Response{}, cameSecond(err)
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"net/netip"
 	"slices"
 	"strings"
 	"time"
@@ -31,14 +32,14 @@ func (n *Node) greetSeeds(ctx context.Context, seeds []string, patience time.Dur
 	rt := n.cfg.Runtime
 	bySeed := map[string]seedReply{}
 	pending := slices.Compact(slices.Sorted(slices.Values(seeds)))
-	if err := checkUnfounded(n.hello()); err != nil {
+	if err := pb.CheckUnfounded(n.hello()); err != nil {
 		return nil, err
 	}
 	for deadline := sched.Forever; ; {
 		replies := make([]seedReply, len(pending))
 		sched.Parallel(rt, len(pending), foundingWidth, func(i int) { replies[i] = n.greetSeed(ctx, pending[i]) })
 		for i, reply := range replies {
-			if err := checkUnfounded(reply.hellos...); err != nil {
+			if err := pb.CheckUnfounded(reply.hellos...); err != nil {
 				return nil, err
 			}
 			bySeed[pending[i]] = reply
@@ -57,15 +58,6 @@ func (n *Node) greetSeeds(ctx context.Context, seeds []string, patience time.Dur
 			return nil, pb.Errorf(pb.Code_UNAVAILABLE, "no node answers at %q; start it, or take it out of %s (%v)", where, list, cmp.Or(why, errors.New("it has only just answered")))
 		}
 	}
-}
-
-func checkUnfounded(hellos ...*pb.HelloResult) error {
-	for _, h := range hellos {
-		if h.Cluster != 0 && !h.Founding {
-			return pb.Errorf(pb.Code_CONFLICT, "the cluster is already initialized, so nothing was changed: %s is node %d of cluster %016x", h.Node.Address, h.Node.Id, h.Cluster)
-		}
-	}
-	return nil
 }
 
 func (n *Node) greetSeed(ctx context.Context, seed string) (reply seedReply) {
@@ -131,9 +123,21 @@ func nodesOf(seeds []string, bySeed map[string]seedReply) (hellos []*pb.HelloRes
 	return hellos, nil
 }
 
+// discoveryName returns a seed that is a host name and no founder's own, or "". Such a name may list only the nodes that run.
+func discoveryName(seeds []string, founders []*pb.Node) string {
+	for _, seed := range seeds {
+		_, notNumeric := netip.ParseAddrPort(seed)
+		local := strings.HasPrefix(seed, "localhost:") || strings.HasPrefix(seed, ":")
+		if notNumeric != nil && !local && !slices.ContainsFunc(founders, func(f *pb.Node) bool { return f.Address == seed }) {
+			return seed
+		}
+	}
+	return ""
+}
+
 // founders returns the nodes of the new cluster, and its id if an earlier Init has begun it.
 func (n *Node) founders(ctx context.Context, hellos []*pb.HelloResult) (founders []*pb.Node, begun uint64, err error) {
-	seen := map[uint64]bool{}
+	addresses := map[uint64]string{}
 	for _, h := range hellos {
 		if h.Cluster != 0 {
 			if i := slices.IndexFunc(hellos, func(other *pb.HelloResult) bool { return other.Cluster != 0 && other.Cluster != h.Cluster }); i >= 0 {
@@ -146,8 +150,11 @@ func (n *Node) founders(ctx context.Context, hellos []*pb.HelloResult) (founders
 			}
 			return founders, h.Cluster, err
 		}
-		if !seen[h.Node.Token] {
-			seen[h.Node.Token] = true
+		if other, seen := addresses[h.Node.Token]; seen && other != h.Node.Address {
+			return nil, 0, pb.Errorf(pb.Code_INVALID, "the nodes at %s and %s have copies of one data folder, so nothing was changed; stop one, and start it with an empty folder",
+				other, h.Node.Address)
+		} else if !seen {
+			addresses[h.Node.Token] = h.Node.Address
 			founders = append(founders, &pb.Node{Id: uint32(len(founders) + 1), Address: h.Node.Address, Zone: h.Node.Zone, Token: h.Node.Token})
 		}
 	}

@@ -28,7 +28,7 @@ const (
 // perhaps inline, and done must not block.
 func (n *Node) Handle(req *pb.Request, done func(*pb.Response)) {
 	if m := n.relayFor(req); m != nil {
-		m.router.Relay(req, done)
+		m.router.Relay(req, m.withNewDate(req, m.datingRefusals(done)))
 		return
 	}
 	m, err := n.admit(req)
@@ -41,17 +41,26 @@ func (n *Node) Handle(req *pb.Request, done func(*pb.Response)) {
 		done(&pb.Response{Id: req.Id, Error: pb.AsError(err)})
 		return
 	}
-	id := req.Id
+	id, cluster := req.Id, req.Cluster
 	if m == nil && req.GetHello() != nil { // nor with the answer to a stranger's greeting
-		done(&pb.Response{Id: id, Result: &pb.Response_Hello{Hello: n.hello()}})
+		greeting := &pb.Response{Id: id, Result: &pb.Response_Hello{Hello: n.hello()}}
+		if req.Cluster == greeting.GetHello().Cluster {
+			greeting.ClusterVersion = n.ClusterVersion()
+		}
+		done(greeting)
 		return
 	}
 	reply := func(resp *pb.Response) {
 		resp.Id, resp.Clock, resp.Busy = id, max(resp.Clock, n.clock.Now()), resp.Busy || m != nil && m.store.Busy()
+		if resp.Date = route.NoDate; m != nil {
+			resp.Date = m.router.Date()
+			m.tellOfErasures(cluster, resp)
+		}
 		done(resp)
 	}
 	if m != nil {
-		if err := cmp.Or(m.checkMayJudge(req), m.router.Admit(req)); err != nil {
+		reply = m.withNewDate(req, reply)
+		if err := cmp.Or(m.checkMayJudge(req), m.policy().CheckRestoredIn(req), m.router.Admit(req)); err != nil {
 			reply(pb.Failure(err))
 			return
 		}
@@ -83,6 +92,9 @@ func (n *Node) dispatch(m *member, req *pb.Request, reply func(*pb.Response)) {
 	case h.onAnyNode != nil:
 		h.onAnyNode(n, req, reply)
 	default:
+		if cancel := req.GetCancelTxn(); cancel != nil { // its range may have passed the transaction on
+			m.coordinator.Cancel(cancel, req.User)
+		}
 		m.store.Submit(req, reply)
 	}
 }
@@ -112,6 +124,8 @@ func (n *Node) admit(req *pb.Request) (*member, error) {
 		return nil, pb.Errorf(pb.Code_WRONG_NODE, "%s belongs to cluster %016x, not %016x", n.cfg.Address, m.cluster, req.Cluster)
 	case req.Node != 0 && req.Node != m.id:
 		return nil, pb.Errorf(pb.Code_WRONG_NODE, "%s is node %d, not node %d", n.cfg.Address, m.id, req.Node)
+	case m.hasMissedErasures(req):
+		return nil, pb.Errorf(pb.Code_WRONG_NODE, "%s has missed erasure %d", n.cfg.Address, req.HiddenErasures)
 	}
 	return m, kinds.Check(req)
 }
@@ -136,13 +150,15 @@ func (n *Node) serve(life context.Context, req *pb.Request, reply func(*pb.Respo
 		return
 	}
 	timeout := cmp.Or(time.Duration(req.TimeoutMs)*time.Millisecond, defaultTimeout)
+	life, forget := n.untilAbandoned(life, req)
 	n.tasks.Go(func() {
+		defer forget()
 		defer n.serving.Add(-1)
 		ctx, cancel := n.cfg.Runtime.WithTimeout(life, timeout-max(timeout/10, min(timeout/2, replyTime)))
 		defer cancel()
 		if req.Serial != 0 && req.GetInit() == nil {
 			// The request's date may be as old as TryLife.
-			ctx = route.WithOrigin(ctx, &route.Origin{Expires: req.Clock + (route.TryLife + timeout).Microseconds()})
+			ctx = route.WithOrigin(ctx, &route.Origin{Expires: route.DateOf(req) + (route.TryLife + timeout).Microseconds()})
 		}
 		resp, err := f(ctx, req)
 		switch {

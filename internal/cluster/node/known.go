@@ -22,6 +22,7 @@ func updated(k *pb.Known, u *pb.Update) *pb.Known {
 	next.Erased = cmp.Or(u.Erased, k.Erased)
 	next.Policy = &pb.Policy{
 		Settings: rules.Settings, Horizon: u.Horizon, Began: rules.Began, Doubts: rules.Doubts, Pins: rules.Pins, Lost: rules.Lost, Abandoned: rules.Abandoned,
+		Unrestored: rules.Unrestored, Ticked: u.Ticked, Skipped: rules.Skipped,
 	}
 	next.Nodes = merged(k.Nodes, u.Nodes, func(old, registered *pb.Node) *pb.Node { return combine(registered, old) })
 	if u.Users != nil {
@@ -118,6 +119,7 @@ func (m *member) learn(change func(*pb.Known) *pb.Known) {
 	next.Meta = m.router.Directory().Meta()
 	m.known.Store(next)
 	if !sameNodes(old.Nodes, next.Nodes) {
+		m.noteLosses(old.Nodes, next.Nodes)
 		m.router.Directory().SetNodes(next.Nodes)
 	}
 	if old.Erased != next.Erased {

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/ebbkv/ebb/internal/base/pb"
-	"github.com/ebbkv/ebb/internal/cluster/control"
 	"github.com/ebbkv/ebb/internal/kv/route"
 )
 
@@ -109,8 +108,8 @@ func (m *member) fetch(ctx context.Context, from tier, l *pb.Lookup) (*pb.Lookup
 			}
 		}
 	}
-	states, err := m.control.SurveyRanges(ctx, nodes, l.Span, l.Limit)
-	return &pb.LookupResult{Routes: control.Routes(states)}, err
+	routes, err := m.control.SurveyRoutes(ctx, nodes, l.Span, l.Limit)
+	return &pb.LookupResult{Routes: routes}, err
 }
 
 // fetchFrom asks one tier, and the meta leader if a relay is of no help.

@@ -64,15 +64,15 @@ func (m *member) recordLoss(ctx context.Context, n *pb.Node, held []*pb.Range) e
 	return m.spreadLoss(ctx, n)
 }
 
-// checkMayJudge refuses a loss while the node is a sole voter that still waits. Its folder may be a copy from before the other
-// node took replicas, so it cannot tell whether a range needs that one. Nor would it learn the time, which the request needs.
+// checkMayJudge refuses a loss while the node waits to learn the time, which the request needs. A sole voter's folder may
+// also be a copy from before the other node took replicas, so it cannot tell whether a range needs that one.
 func (m *member) checkMayJudge(req *pb.Request) error {
 	set := req.GetSetNode()
 	if set.GetState() != pb.Node_LOST || m.clock.IsSet() || m.rt.Mono()-m.started < lease.Quiet+callTimeout {
 		return nil
 	}
 	if own, _ := m.store.MetaRoute(); !m.votesAlone(own.GetRange()) {
-		return nil
+		return pb.Errorf(pb.Code_UNAVAILABLE, "node %d has yet to learn the time, which after a full stop takes every node or `ebb nodes trust`; see `ebb status`", m.id)
 	}
 	return pb.Errorf(pb.Code_CONFLICT, "node %d has restarted alone, and if its folder is an old copy, a range may need node %d; %s, and then repeat this",
 		m.id, set.Node, text.TrustAdvice(m.id))

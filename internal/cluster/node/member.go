@@ -74,7 +74,10 @@ type member struct {
 	// rejoined is set once every replica has had a leader, and no leader can still count on a promise of the node's last life.
 	// Until then, stopping another node would stall ranges.
 	rejoined atomic.Bool
+	catchUp  catchUp
 	started  time.Duration
+	// straysUntil is the monotonic time before which it confirms no erasure.
+	straysUntil atomic.Int64
 
 	dates dates
 	// oldDoubt is the start of a doubt that an earlier release left in the folder, or 0.
@@ -126,11 +129,15 @@ func (n *Node) open(id *pb.Identity, known *pb.Known) error {
 		n.member.Store(m)
 		return nil
 	}
+	if !n.enteredNow.Load() && len(known.Nodes) > 1 {
+		m.noteStray()
+	}
 	m.records = meta.New(m.rt, m.router)
 	if err := m.loadEpochs(); err != nil {
 		return err
 	}
 	m.rounds = m.newRounds()
+	m.router.SetTimekeepers(m.rounds)
 	m.jobs = rewind.New(rewind.Config{
 		Runtime: m.rt, Router: m.router, Meta: m.records, Clock: n.clock, Node: m.id, Logger: m.log, Policy: m.policy, Memory: cfg.Memory / 3,
 		Simulated: cfg.Simulated, ThinSlices: cfg.ThinSlices, Order: m.rounds, Erasures: func() keys.Erasures { return m.store.Erasures() },
@@ -146,7 +153,7 @@ func (n *Node) open(id *pb.Identity, known *pb.Known) error {
 		Memory: cfg.Memory, Tuning: cfg.Tuning, Answers: cfg.Answers, Simulated: cfg.Simulated, Router: m.router, Loop: cfg.Loop, Send: m.send, LastStop: m.lastStop(), Others: m.others,
 		RunRecord: cfg.RunRecord, Epoch: m.epochs.Current().GetNumber(), Fatal: func(err error) { cfg.Fatal(n.folder.storeFailed(err)) },
 		NewLife: m.newLife, NewRangeID: m.newRangeID, DoubtMislaid: m.jobs.DoubtMislaid, Abandoned: func() []*pb.Span { return m.policy().GetAbandoned() },
-		Coordinator: m.coordinator, NeighbourSilent: m.reverts.Look, Order: m.rounds,
+		Coordinator: m.coordinator, NeighbourSilent: m.reverts.Look, Order: m.rounds, MayQuote: rewind.MayQuote,
 	})
 	if err != nil {
 		m.jobs.Close()

@@ -2,6 +2,7 @@ package node_test
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"strconv"
 	"strings"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/ebbkv/ebb/client"
 	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/harness/knownbug"
 	"github.com/ebbkv/ebb/internal/kv/route"
 )
 
@@ -105,6 +107,38 @@ func TestNodesAndClientsFollowANameToNewAddresses(t *testing.T) {
 	})
 }
 
+func TestInitStartsNoSecondClusterOnTheFewNodesThatANameLists(t *testing.T) {
+	inLab(t, func(l *lab) {
+		machines := l.behindOneName()
+		l.must(l.clientOfTheName().Init(ctx, client.InitOptions{}))
+		l.stop(machines...)
+		for i, m := range machines[:2] {
+			m.disk, l.hosts[oneName] = vfs.NewMem(), [2][]string{addresses(machines[:i+1])}
+			for _, m.join = range [][]string{{oneName}, nil} { // then only the client has the name
+				l.stop(m)
+				l.start(m)
+				l.refused(l.clientOfTheName().Init(ctx, client.InitOptions{}), client.ErrInvalid)
+			}
+		}
+		l.must(l.clientOfTheName().Init(ctx, client.InitOptions{Nodes: new(uint32(2))}))
+	})
+}
+
+// The node's disk, flags and messages are those of the first node of a new cluster.
+func TestInitStartsASecondClusterOnANodeThatIsToldOfNoOther(t *testing.T) {
+	inLab(t, func(l *lab) {
+		machines, _ := l.cluster(3, client.Settings{})
+		l.stop(machines...)
+		machines[0].disk, machines[0].join = vfs.NewMem(), nil
+		l.start(machines[0])
+		var verdict error
+		if l.client(machines[0]).Init(ctx, client.InitOptions{}) == nil {
+			verdict = errors.New("there is a second cluster")
+		}
+		knownbug.Shows(l.t, "second cluster", verdict)
+	})
+}
+
 func TestInitWaitsForNodesOfTheOtherAddressFamily(t *testing.T) {
 	inLab(t, func(l *lab) {
 		machines := l.behindOneName()
@@ -136,8 +170,18 @@ func TestInitWaitsForAsManyNodesInTheOtherFamilyAsHaveAnswered(t *testing.T) {
 				l.refused(err, client.ErrUnavailable)
 				l.check(strings.Contains(err.Error(), machines[each].address), "the refusal is %v", err)
 				l.start(machines[each:]...)
-				l.must(l.clientOfTheName().Init(ctx, client.InitOptions{}))
+				l.must(l.clientOfTheName().Init(ctx, client.InitOptions{Nodes: new(uint32(2 * each))}))
 			})
 		})
 	}
+}
+
+func TestInitRefusesCopiesOfOneFolder(t *testing.T) {
+	inLab(t, func(l *lab) {
+		machines := l.add(4)
+		l.stop(machines[2])
+		machines[2].disk = l.copyDisk(machines[1])
+		l.start(machines[2])
+		l.refused(l.client(machines...).Init(ctx, client.InitOptions{}), client.ErrInvalid)
+	})
 }

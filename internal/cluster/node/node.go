@@ -12,6 +12,7 @@ import (
 	"errors"
 	"io/fs"
 	"log/slog"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -85,6 +86,8 @@ type Node struct {
 	tasks  *sched.Group
 	// serving counts the requests that have a task of their own.
 	serving atomic.Int64
+	// abandonable has how to cancel each current read, by its readName.
+	abandonable sync.Map
 
 	// founding is taken to lead a cluster's start, and entering to become a member.
 	founding, entering sched.Mutex
@@ -178,6 +181,14 @@ const rejoinPatience = 10 * time.Second
 func (n *Node) Ready() bool {
 	m, err := n.active()
 	return err == nil && m.introduced.Load() && !m.stopping.Load() && m.store.Serving() && (m.rejoined.Load() || m.rt.Mono()-m.started > rejoinPatience)
+}
+
+// Policy returns the cluster's policy as last heard, or nil until the node has joined. The caller must not modify it.
+func (n *Node) Policy() *pb.Policy {
+	if m := n.member.Load(); m != nil {
+		return m.policy()
+	}
+	return nil
 }
 
 // Users returns the users as last heard, or nil if the node has never heard. The caller must not modify them.

@@ -118,3 +118,13 @@ func (m *member) askLeaders(ctx context.Context) error {
 	m.clock.Forward(at)
 	return err
 }
+
+// HearKeepers moves the node's clock past every acknowledged write, unless the timekeepers do not answer soon.
+// That holds in a small cluster too, where a quorum of them shares a node with every range's.
+func (n *Node) HearKeepers(ctx context.Context) {
+	if m, err := n.active(); err == nil {
+		ctx, cancel := m.rt.WithTimeout(ctx, min(keeperPatience, m.rt.Remaining(ctx)/2))
+		defer cancel()
+		_, _, _ = m.rounds.Round(ctx) // reads go on where writes cannot
+	}
+}

@@ -17,6 +17,7 @@ func init() {
 func (m *member) newRounds() *timekeep.Rounds {
 	return timekeep.New(timekeep.Config{
 		Runtime: m.rt, Clock: m.clock, Self: m.id, Epochs: m.epochs, Rejoined: m.rejoined.Load, Neighbour: m.lastNeighbour.Load,
+		InDoubt: m.reverts.InDoubt,
 		Nodes:   func() []*pb.Node { return m.known.Load().Nodes },
 		Ceiling: func() int64 { return m.store.Ceiling() },
 		Wake:    func() { m.store.Wake() },

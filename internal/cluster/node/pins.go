@@ -53,6 +53,12 @@ func (m *member) putPin(ctx context.Context, req *pb.Request, put *pb.PutPin) (*
 	if put.NoWait {
 		return m.records.PutPin(ctx, pin, ttl, put.Rights, m.neededByRepairs(pin))
 	}
+	if keys.IsReadersPin(pin.Name) { // it could be released with no entry in the audit log
+		return nil, pb.Errorf(pb.Code_INVALID, "names like %q belong to scans and previews; choose another", pin.Name)
+	}
+	if err := m.known.Load().Policy.CheckRestored(pin.At); err != nil && keys.PinKind(pin.Name) == keys.NamedPin {
+		return nil, err
+	}
 	stored, err := m.putLastingPin(ctx, m.records.For(req.Call), pin, ttl, put.Rights)
 	return stored, m.publish(ctx, err)
 }

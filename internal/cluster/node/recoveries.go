@@ -14,7 +14,7 @@ const recoveryFolder = "recovering"
 func init() {
 	register(service{open: (*member).openRecoveries})
 	serveInTask[pb.Request_Recover](func(m *member, ctx context.Context, req *pb.Request) (*pb.Response, error) {
-		list := new(pb.Recoveries)
+		list := &pb.Recoveries{Build: m.node.cfg.Versions.Newest}
 		done, err := m.recoveries.Recover(ctx, req.GetRecover(), req.User)
 		if done != nil {
 			list.Recoveries = append(list.Recoveries, done)
@@ -26,6 +26,9 @@ func init() {
 	serveInTask[pb.Request_ListRecoveries](func(m *member, ctx context.Context, _ *pb.Request) (*pb.Response, error) {
 		all, err := m.records.Recoveries(ctx)
 		return &pb.Response{Result: &pb.Response_Recoveries{Recoveries: &pb.Recoveries{Recoveries: all}}}, err
+	})
+	serveInTask[pb.Request_ConfirmRecovery](func(m *member, ctx context.Context, req *pb.Request) (*pb.Response, error) {
+		return &pb.Response{}, m.publish(ctx, m.recoveries.Confirm(ctx, req.Call, req.GetConfirmRecovery()))
 	})
 	serveInTask[pb.Request_RecoveryStep](func(m *member, ctx context.Context, req *pb.Request) (*pb.Response, error) {
 		result, err := m.recoveries.Step(ctx, req.GetRecoveryStep())

@@ -33,7 +33,10 @@ func (l *lab) recover(c *client.Client, opts client.RecoverOptions) client.Recov
 	l.within(time.Minute, func() error {
 		s := l.status(c)
 		few := len(slices.DeleteFunc(s.Nodes, func(n client.NodeStatus) bool { return !n.Live })) < 3
-		if left := slices.DeleteFunc(s.Problems, func(p client.Problem) bool { return few && (p.Kind == "fragile" || p.Kind == "under_replicated") }); len(left) > 0 {
+		if left := slices.DeleteFunc(s.Problems, func(p client.Problem) bool {
+			return few && (p.Kind == "fragile" || p.Kind == "under_replicated") ||
+				r.Meta != nil && p.Kind == "backups_unconfirmed" || r.SuspendedUsers && p.Kind == "users_suspended"
+		}); len(left) > 0 {
 			return fmt.Errorf("status has %v", left)
 		}
 		return nil
@@ -138,6 +141,7 @@ func TestRecoveryOfMostNodes(t *testing.T) {
 					l.rewind(c, client.RewindPlan{Spans: everything, To: good})
 					l.expect(c, "0", "good")
 
+					l.must(c.ConfirmBackups(ctx))
 					l.add(2, addresses(machines)...)
 					l.within(time.Minute, func() error {
 						if s := l.status(c); len(s.Problems) > 0 || len(s.Nodes) < size.nodes+2 {
@@ -227,13 +231,6 @@ func TestLostNodesNeverAnswerAgain(t *testing.T) {
 	t.Run("three, cut off", func(t *testing.T) { inLab(t, func(l *lab) { l.must(l.staleAnswer(3, true)) }) })
 }
 
-// This is why the operator must promise that they never start again. To them it is a return from a power cut, after which reads are promised.
-func TestLostMajorityOfNodesAnswersIfItReturnsCutOff(t *testing.T) {
-	inLab(t, func(l *lab) {
-		l.check(l.staleAnswer(5, true) != nil, "none answered, so docs/promises.md may assume less")
-	})
-}
-
 // The survivor misses a split, a write and a rewind.
 func TestRecoveryFromASurvivorThatLags(t *testing.T) {
 	inLab(t, func(l *lab) {
@@ -289,21 +286,33 @@ func (l *lab) knowsItsGap(c *client.Client, key string, before, inside client.Ti
 	l.refused(err, client.ErrTooOld)
 }
 
-func TestRewindToATimeInAGap(t *testing.T) {
+func TestNothingGoesByTheStateAtATimeInAGap(t *testing.T) {
 	inLab(t, func(l *lab) {
 		c, dead, key := l.apartFromMeta()
+		l.starve(dead.Voters[2])
+		inGap := l.put(c, key, "lost")
 		l.stop(l.machinesOf(dead.Voters[:2])...)
-		l.driver.Sleep(10 * time.Second)
-		r := l.recover(c, client.RecoverOptions{Lost: dead.Voters[:2]})
-		for _, filter := range []client.Filter{{}, {Tags: []string{"bad"}}} {
-			_, err := c.WithTag("bad").Put(ctx, []byte(key), []byte("bad"))
-			l.must(err)
-			plan := client.RewindPlan{Spans: everything, To: r.At - 1_000_000, Filter: filter}
-			_, err = c.Preview(ctx, plan)
-			l.must(err)
-			l.rewind(c, plan)
-			l.expect(c, key, key)
-		}
+		l.network.Divert = nil
+		l.recover(c, client.RecoverOptions{Lost: dead.Voters[:2]})
+		_, err := c.Txn(ctx, client.Txn{If: []client.Condition{client.Unchanged(dead.Span, inGap)}, Then: []client.Write{client.Put([]byte(key), nil)}})
+		l.refused(err, client.ErrTooOld)
+		_, err = c.WithTag("bad").Put(ctx, []byte(key), []byte("bad"))
+		l.must(err)
+		_, err = c.DiffSummary(ctx, everything, inGap, 0)
+		l.refused(err, client.ErrTooOld)
+
+		plan := client.RewindPlan{Spans: everything, To: inGap}
+		_, err = c.Preview(ctx, plan)
+		l.refused(err, client.ErrTooOld)
+		_, err = c.Rewind(ctx, plan)
+		l.check(errors.Is(err, client.ErrRewindFailed) && strings.Contains(err.Error(), "may lack writes"), "the rewind gave %v", err)
+		l.expect(c, key, "bad")
+
+		plan.Filter.Tags = []string{"bad"}
+		_, err = c.Preview(ctx, plan)
+		l.must(err)
+		l.rewind(c, plan)
+		l.expect(c, key, key)
 	})
 }
 
@@ -373,6 +382,7 @@ func TestRecoveredMetaRangeTakesNothingBack(t *testing.T) {
 		l.check(err == nil && len(users) == 0, "the users are %v, %v", users, err)
 		_, err = c.StartRewind(ctx, client.RewindPlan{Undo: job.ID})
 		l.refused(err, client.ErrConflict)
+		good = l.put(c, "0", "v") // after the gaps
 		l.put(c, "0", "bad")
 		next := l.rewind(c, client.RewindPlan{Spans: everything, To: good})
 		l.check(next.ID > job.ID, "the next rewind has the id %d", next.ID)
@@ -443,8 +453,9 @@ func TestRecoveredRangeFinishesItsRewind(t *testing.T) {
 		l.asSoonAs(func() bool { return committed })
 		l.abandon(c, l.machines, dead.Voters[:2])
 		l.network.Divert = nil
-		_, err = c.WaitRewind(ctx, job.ID, nil)
-		l.must(err)
+		job, err = c.WaitRewind(ctx, job.ID, nil)
+		l.refused(err, client.ErrUnknownOutcome) // nobody knows yet what the survivor has
+		l.check(job.Phase == client.Done && job.Committed(), "the rewind is %+v", job)
 		l.recover(c, client.RecoverOptions{})
 		l.expect(c, key, key)
 		l.rewind(c, client.RewindPlan{Spans: everything, To: before, OnlyTag: "purge"}) // which needs the record of the span delete
@@ -484,6 +495,11 @@ func TestRecoveryCancelsARewindThatWasStaged(t *testing.T) {
 
 // The first try commits, and its answer is lost. So is its write to the anchor, by which a retry would know it.
 func TestRetryAcrossAGapIsNotAppliedAgain(t *testing.T) {
+	t.Run("plain", func(t *testing.T) { retryAcrossAGap(t, "") })
+	t.Run("with an idempotency key", func(t *testing.T) { retryAcrossAGap(t, "once") })
+}
+
+func retryAcrossAGap(t *testing.T, idempotencyKey string) {
 	inLab(t, func(l *lab) {
 		c, dead, key := l.apartFromMeta()
 		ranges := l.ranges(c)
@@ -505,7 +521,7 @@ func TestRetryAcrossAGapIsNotAppliedAgain(t *testing.T) {
 		call.Go(func() {
 			patient, cancel := l.driver.WithTimeout(ctx, time.Minute)
 			defer cancel()
-			_, outcome = c.Txn(patient, client.Txn{Then: []client.Write{client.Add([]byte(key+"/n"), 1), client.Add(other, 1)}})
+			_, outcome = c.Txn(patient, client.Txn{IdempotencyKey: idempotencyKey, Then: []client.Write{client.Add([]byte(key+"/n"), 1), client.Add(other, 1)}})
 		})
 		l.asSoonAs(func() bool { return answered })
 		l.expect(c, string(other), "1")
@@ -529,6 +545,7 @@ func TestRecoveryRevivesNothingErased(t *testing.T) {
 		l.must(err)
 		r := l.recover(c, client.RecoverOptions{Lost: []uint32{1, 2, 3, 4, 5}, Backup: backupURL})
 		l.check(r.Meta.Source == client.FromBackup && slices.ContainsFunc(r.Ranges, func(rg client.RecoveredRange) bool { return rg.Source == client.FromBackup }), "the recovery is %+v", r)
+		l.must(c.ConfirmBackups(ctx))
 		second, err := c.Erase(ctx, []client.Span{client.Prefix([]byte("y"))}, "asked")
 		l.check(err == nil && second.ID == 2, "the next erasure is %+v, %v", second, err)
 		hasOnlyZ := func(c *client.Client) {

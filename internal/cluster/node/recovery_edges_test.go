@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -25,6 +26,17 @@ func (l *lab) atRest() (*client.Client, client.Range, string) {
 	return c, r, string(r.Span.Start)
 }
 
+// scene starts a cluster, and picks a range to lose.
+type scene func(*lab) (*client.Client, client.Range, string)
+
+// atRestAndNew runs a test in a cluster at rest, and in one whose ranges are still being spread.
+func atRestAndNew(t *testing.T, test func(*lab, scene)) {
+	t.Parallel()
+	for name, begin := range map[string]scene{"at rest": (*lab).atRest, "new": (*lab).apartFromMeta} {
+		t.Run(name, func(t *testing.T) { inLab(t, func(l *lab) { test(l, begin) }) })
+	}
+}
+
 // reports says whether a recovery admits that a write to a range's first key may be lost.
 func reports(r client.Recovery, key string, at client.Timestamp) bool {
 	return slices.ContainsFunc(r.Ranges, func(rg client.RecoveredRange) bool {
@@ -36,8 +48,8 @@ func reports(r client.Recovery, key string, at client.Timestamp) bool {
 func TestSecondLossKeepsTheFirstGapOnRecord(t *testing.T) {
 	for _, metaToo := range []bool{false, true} {
 		t.Run(fmt.Sprint("with the meta range ", metaToo), func(t *testing.T) {
-			inLab(t, func(l *lab) {
-				c, dead, key := l.atRest()
+			atRestAndNew(t, func(l *lab, begin scene) {
+				c, dead, key := begin(l)
 				l.starve(dead.Voters[2])
 				lost := l.put(c, key, "lost")
 				l.stop(l.machinesOf(dead.Voters[:2])...)
@@ -67,6 +79,7 @@ func TestSecondLossKeepsTheFirstGapOnRecord(t *testing.T) {
 				}
 				more := slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(voters))), func(id uint32) bool { return id == spared })
 				r := l.recover(c, client.RecoverOptions{Lost: more, AllowEmpty: true})
+				l.check(!metaToo || (r.Meta.Source == client.FromNothing) != slices.Contains(metas, spared), "of %v, node %d was spared, and the meta range is %+v", metas, spared, r.Meta)
 				l.expect(c, key, key)
 				l.check(reports(r, key, lost), "%q lacks its write of %d, which %+v does not allow", key, lost, r)
 			})
@@ -77,12 +90,14 @@ func TestSecondLossKeepsTheFirstGapOnRecord(t *testing.T) {
 // Only the lost nodes have one of its locks. Another range prepares it after the recovery, and its client has renewed its date all along.
 func TestLargeTransactionIsNotCutAfterARecovery(t *testing.T) {
 	for choice := range 4 { // an election in either of its sound ranges would end the try by itself
-		t.Run(fmt.Sprint(choice), func(t *testing.T) { inLab(t, func(l *lab) { l.commitLargeAcrossARecovery(choice) }) })
+		t.Run(fmt.Sprint(choice), func(t *testing.T) {
+			atRestAndNew(t, func(l *lab, begin scene) { l.commitLargeAcrossARecovery(begin, choice) })
+		})
 	}
 }
 
-func (l *lab) commitLargeAcrossARecovery(choice int) {
-	c, dead, key := l.atRest()
+func (l *lab) commitLargeAcrossARecovery(begin scene, choice int) {
+	c, dead, key := begin(l)
 	sound := slices.DeleteFunc(l.ranges(c)[1:], func(r client.Range) bool {
 		return slices.ContainsFunc(r.Voters, func(id uint32) bool { return slices.Contains(dead.Voters, id) })
 	})
@@ -149,8 +164,8 @@ func TestRecoveredMetaRangeTakesPinsFromTheNodeThatHasThem(t *testing.T) {
 }
 
 func TestRecoveryLoadsNothingErasedFromAForgottenBackup(t *testing.T) {
-	inLab(t, func(l *lab) {
-		c, dead, key := l.atRest()
+	atRestAndNew(t, func(l *lab, begin scene) {
+		c, dead, key := begin(l)
 		const secret, public = "q7Zp2LxW9vKd4TnB", "Hm5cY8rJ3fUa6EsG" // which no compression hides
 		l.put(c, key+"/erased", secret)
 		l.put(c, key+"/kept", public)
@@ -209,5 +224,21 @@ func TestRecoveryDoesNotCallAnErasedWriteLost(t *testing.T) {
 		l.must(err)
 		cuts := l.cuts(c, r)
 		l.check(len(cuts) == 1 && cuts[0].MayBeErased, "after the erasure, these are cut: %+v", cuts)
+	})
+}
+
+// Only the client can refuse if every node that remains is of release 0.4.0.
+func TestClientHasNoOldNodeRunARecovery(t *testing.T) {
+	inLab(t, func(l *lab) {
+		machines := l.add(3)
+		l.stop(machines[2])
+		machines[2].versions = &pb.Versions{Oldest: pb.Version1, Newest: pb.Version4}
+		l.start(machines[2])
+		c := l.client(machines...)
+		l.must(c.Init(ctx, client.InitOptions{}))
+		l.put(c, "a", "a")
+		l.stop(machines[:2]...)
+		_, err := c.Recover(ctx, client.RecoverOptions{Lost: []uint32{1, 2}})
+		l.check(err != nil && strings.Contains(err.Error(), "0.5.0"), "the recovery gave %v", err)
 	})
 }

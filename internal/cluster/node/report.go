@@ -43,6 +43,7 @@ type reporter struct {
 
 	due, fullDue, busyUntil time.Duration
 	failingSince            time.Duration // 0 if the last report arrived
+	complained              time.Duration
 	saveFailed              bool
 	// reached says that a report has arrived since the node started.
 	reached bool
@@ -140,7 +141,8 @@ func (r *reporter) round() {
 func (r *reporter) failed(err error) {
 	known := r.known.Load()
 	r.term, r.failingSince = 0, cmp.Or(r.failingSince, r.rt.Mono())
-	if r.rt.Mono()-r.failingSince > downAfter && r.ctx.Err() == nil && known.Edition != nil && !r.metaDown.Swap(true) {
+	if r.rt.Mono()-r.failingSince > downAfter && r.ctx.Err() == nil && known.Edition != nil && (!r.metaDown.Swap(true) || r.rt.Mono()-r.complained > complainEvery) {
+		r.complained = r.rt.Mono() // the cause may change, as when a node comes back with an older build
 		r.log.Warn("cannot report to the meta range; serving from what is known", "error", err)
 		r.introduced.Store(true)
 	}

@@ -111,11 +111,27 @@ func (n *Node) leadRestore(r *restore, call uint64) error {
 	if err != nil {
 		return err
 	}
+	// A file may be damaged, or for that reason an earlier try may have begun the cluster from a later chain.
+	for err = n.restoreByPlan(ctx, r, call); pb.Is(err, pb.Code_CONFLICT); err = n.restoreByPlan(ctx, r, call) {
+		later, none := from.PlanAfter(ctx, r.plan.Source.Id.Full, r.plan.Source.At, false)
+		if none != nil {
+			break
+		}
+		n.cfg.Logger.Warn("trying a later chain of backups", "cause", err)
+		r.plan = later
+	}
+	return err
+}
+
+func (n *Node) restoreByPlan(ctx context.Context, r *restore, call uint64) error {
+	if err := r.plan.CheckExact(new(pb.Span)); err != nil {
+		return err
+	}
 	r.report(nil)
 	n.cfg.Logger.Info("restoring a cluster", "from", r.asked.Url, "at", r.plan.Source.At)
 	init := r.asked.Init.CloneVT()
 	init.Call, init.SplitKeys, init.Settings = call, append(init.SplitKeys, r.plan.SplitKeys...), meta.InheritSettings(init.Settings, r.plan.Settings)
-	err = n.foundCluster(ctx, init, r)
+	err := n.foundCluster(ctx, init, r)
 	// Someone whose command was interrupted, and who repeats it after the end, must learn that the restore succeeded.
 	if m, _ := n.active(); m != nil && pb.Is(err, pb.Code_CONFLICT) {
 		if earlier, _ := m.records.Restore(ctx); earlier != nil { // otherwise the refusal stands as it is

@@ -18,6 +18,7 @@ func (m *member) newLife() {
 	m.router.NewLife()
 	m.epochs.NewLife()
 	m.reverted.Store(true)
+	m.noteStray()
 	m.node.enteredNow.Store(false)
 	m.node.usersCheck.began.Store(nil)
 	m.node.leaderCheck.began.Store(nil)

@@ -199,6 +199,7 @@ func TestNoNodeIsGivenUpWhileKeysAreUnaccountedFor(t *testing.T) {
 			}
 		}
 		l.driver.Sleep(5 * time.Second)
+		l.startByTrust(voters)
 		err := c.SetNodeState(ctx, voters[0], client.Lost)
 		l.check(strings.Contains(fmt.Sprint(err), "may have the last copy"), "giving up node %d: %v", voters[0], err)
 	})
@@ -232,6 +233,7 @@ func TestLossThatWasCutShortStillCounts(t *testing.T) {
 				switch then {
 				case "a restart":
 					l.restartWithoutLeaders(running[1:])
+					l.startByTrust(voters)
 				case "leaders":
 					l.network.Divert = func(from, to string, _ any) (time.Duration, bool) {
 						return 0, from == running[0].address || to == running[0].address
@@ -345,6 +347,7 @@ func TestLossWithoutTheMetaRangeOutlastsARestart(t *testing.T) {
 			m.disk = disks[i]
 		}
 		l.restartWithoutLeaders(running[1:])
+		l.startByTrust(voters)
 		l.stop(l.machines[voters[1]-1])
 		err := l.lose(l.machines[voters[2]-1], voters[1])
 		l.refused(err, client.ErrConflict)

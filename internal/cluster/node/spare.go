@@ -17,6 +17,7 @@ import (
 )
 
 // A node can be spared only if every range that is not abandoned shows a majority among the other nodes that answer.
+// Of an abandoned range, one of them must have a replica, since a recovery can still use that.
 // Silent nodes prove nothing: if they make up a range's majority, they may have moved it anywhere, also onto the node that is to be given up.
 
 const (
@@ -29,7 +30,7 @@ const (
 // proveSpare returns the ranges that a node belongs to, once all have shown that they can do without it, or only the meta range has.
 // Leaders move while nodes are asked, so each range need show it only once.
 func (m *member) proveSpare(ctx context.Context, id uint32, onlyMeta bool) (held []*pb.Range, _ error) {
-	unproven := keys.Subtract([]*pb.Span{keys.All()}, m.policy().GetAbandoned())
+	unproven := []*pb.Span{keys.All()}
 	if onlyMeta {
 		unproven = nil
 	}
@@ -55,7 +56,8 @@ func (m *member) proveSpare(ctx context.Context, id uint32, onlyMeta bool) (held
 				}
 				held = append(held, s.Range)
 			}
-			beyondHelp := s.Range.Id != 0 && counted == v.asked && control.LacksMajority(s.Range, nodes)
+			certain := counted == v.asked || !isMeta && keys.Covers(m.policy().GetAbandoned(), s.Range.Span)
+			beyondHelp := s.Range.Id != 0 && certain && control.LacksMajority(s.Range, nodes)
 			if err := m.checkStanding(id, s); err != nil && !beyondHelp {
 				doubt = cmp.Or(doubt, err)
 			} else if !isMeta {

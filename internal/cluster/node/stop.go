@@ -16,10 +16,8 @@ const withoutStopFile = "the node's replicas will need to hear from all their fe
 
 // recordStop must follow the store's last sync.
 func (m *member) recordStop() {
-	if stop := m.store.CleanStop(); stop != nil {
-		if err := m.write(stopFile, stop); err != nil {
-			m.log.Warn("cannot record a clean stop; "+withoutStopFile, "error", err)
-		}
+	if err := m.store.RecordStop(func(stop *pb.CleanStop) error { return m.write(stopFile, stop) }); err != nil {
+		m.log.Warn("cannot record a clean stop; "+withoutStopFile, "error", err)
 	}
 }
 

@@ -47,7 +47,10 @@ func (n *Node) usersAge() time.Duration { return n.usersCheck.age(n.cfg.Runtime)
 // UsersStanding says whether the node may grant what its users allow, and whether it may deny what they do not.
 // One that has left may grant, for all that it then serves is the addresses of the others.
 func (n *Node) UsersStanding() (grants, denies bool) {
-	return n.usersAge() < control.UsersLease || n.Left() != nil, n.leaderCheck.age(n.cfg.Runtime) < control.UsersCertain
+	checked := n.usersAge() < control.UsersLease // first, since the check that counts may have brought the policy
+	m := n.member.Load()
+	confirmed := m == nil || !m.policy().GetSettings().GetUsersUnconfirmed()
+	return confirmed && checked || n.Left() != nil, n.leaderCheck.age(n.cfg.Runtime) < control.UsersCertain
 }
 
 // Left returns why the node serves nothing, if it has left its cluster or is stopping.
@@ -78,7 +81,7 @@ func (m *member) keepUsersChecked() {
 // compareUsers checks the users with the nodes that answered last time, and a few more. It returns enough of those that answer.
 func (m *member) compareUsers(asked []uint32) (helpful []uint32) {
 	known, began := m.known.Load(), m.rt.Mono()
-	need := control.MaySilent(known.Nodes)
+	need := control.MustAsk(known)
 	if need == 0 {
 		m.node.usersCheck.passed(began)
 		return nil

@@ -235,6 +235,7 @@ func (c *cluster) settle(limit time.Duration) {
 // survey is the state of the nodes that should be in use, worked out without the planner.
 type survey struct {
 	worst          [measures]float64 // the largest departure from the mean, as a fraction; for a load, upwards
+	short          [measures]float64 // the same, downwards
 	neighbours     int               // the most, counting user ranges
 	meanNeighbours float64
 }
@@ -272,6 +273,7 @@ func (c *cluster) survey() (s survey) {
 		for m := range measures {
 			if mean[m] > 0 {
 				departure := has[n.Id][m]/mean[m] - 1
+				s.short[m] = max(s.short[m], -departure)
 				if !m.isLoad() {
 					departure = math.Abs(departure)
 				}

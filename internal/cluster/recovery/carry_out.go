@@ -4,13 +4,13 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"time"
 
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/sched"
+	"github.com/ebbkv/ebb/internal/cluster/control"
 	"github.com/ebbkv/ebb/internal/cluster/freeze"
-	"github.com/ebbkv/ebb/internal/cluster/meta"
-	"github.com/ebbkv/ebb/internal/kv/route"
 )
 
 // awaitWidth is how many new ranges are asked for their leader at once.
@@ -37,6 +37,9 @@ func (r *run) carryOut(p *plan) (*pb.Recovery, error) {
 	} else if after.rebuilds() {
 		r.claimedAt = 0
 		return nil, pb.Errorf(pb.Code_UNAVAILABLE, "more ranges have turned out to be dead")
+	}
+	if err := r.findForgottenRewinds(record, after.survey); err != nil {
+		return nil, err
 	}
 	return r.finish(record, after.survey)
 }
@@ -89,27 +92,33 @@ func (r *run) recoverMeta(p *plan) error {
 	generation := p.generation()
 	desc := &pb.Range{Id: pb.MetaRange, Span: keys.All(), Generation: generation, Members: p.members(p.meta.Node, generation)}
 	from := &pb.RebuildMeta{Range: desc, Known: known, Epoch: p.epoch(), Recovery: r.describePlan(&plan{meta: p.meta})}
+	from.SurvivorAt, from.Backup = p.metaAt, r.req.Backup
+	from.Recovery.SuspendedUsers = control.MayAllMissARevocation(len(p.nodes))
+	for _, part := range p.parts {
+		from.Gaps = append(from.Gaps, part.From.Gap.CloneVT())
+	}
 	for _, a := range p.nodes {
 		from.Term = max(from.Term, a.Meet.GetMeta().GetTerm())
 	}
 	for _, replica := range p.replicas {
 		from.HighestRange, from.Rewinds = max(from.HighestRange, replica.Range.Id), append(append(from.Rewinds, replica.Fences...), replica.Commits...)
-		if replica.Range.Id == pb.MetaRange {
+		if from.Freezes = append(from.Freezes, replica.Freezes...); replica.Range.Id == pb.MetaRange {
 			from.Term = max(from.Term, replica.Term)
 		}
 	}
-	// The ranges that come from a backup may have rewinds that only its records know of.
-	if from.Term += keys.RecoveryJump; r.backup != nil && r.backup.Source.At >= p.meta.Gap.After {
-		// They must all fit in one request, and the audit log's counts matter least.
-		from.Records, from.RecordsAt = slices.DeleteFunc(slices.Clone(r.backup.Inheritance.Records), meta.IsAuditCount), r.backup.UsersAt
-	}
-	if r.backup != nil {
-		from.Records = append(slices.Clip(from.Records), r.backup.UsedRecord())
-	}
-	if _, err = r.tell(p, metaTimeout, map[uint32]*pb.RecoveryStep{desc.Members[0].Node: {RebuildMeta: from}}); err == nil {
+	from.Term, from.Freezes = from.Term+keys.RecoveryJump, freeze.Unite(from.Freezes)
+	if _, err = r.tell(p, r.metaPatience(), map[uint32]*pb.RecoveryStep{desc.Members[0].Node: {RebuildMeta: from}}); err == nil {
 		r.Router.Directory().SetMeta(&pb.Route{Range: desc})
 	}
 	return err
+}
+
+// metaPatience bounds the rebuilding of the meta range. Reading a backup's records may take any time.
+func (r *run) metaPatience() time.Duration {
+	if r.backup != nil {
+		return r.Runtime.Remaining(r.ctx)
+	}
+	return metaTimeout
 }
 
 func (r *run) recoverRanges(p *plan) error {
@@ -146,14 +155,14 @@ func (r *run) recoverRanges(p *plan) error {
 // Those are read once every node knows that the keys are no longer abandoned, so a later freeze waits for the new ranges.
 func (r *run) record(p *plan) (firstID uint64, _ []*pb.Freeze, err error) {
 	// A dead range may have prepared a transaction that a sound one has yet to commit. The gap must outlast that.
-	sched.Sleep(r.ctx, r.Runtime, max(0, r.claimedAt+route.TryLife-r.Runtime.Mono()))
-	if err := r.checkTickets(p); err != nil {
+	r.outlastTries()
+	if err := r.checkTickets(p); err != nil { // so as to cancel no rewind in vain
 		return 0, nil, err
 	}
 	ctx, cancel := r.Runtime.WithTimeout(r.ctx, metaTimeout)
 	defer cancel()
 	// This also waits for the meta range to serve. Until then this node may not know the time.
-	cancelled, err := r.Rewinds.CancelIn(ctx, p.dead)
+	cancelled, err := r.prepareRewinds(ctx, p)
 	if err != nil {
 		return 0, nil, err
 	}
@@ -161,7 +170,7 @@ func (r *run) record(p *plan) (firstID uint64, _ []*pb.Freeze, err error) {
 	record.CancelledRewinds = cancelled
 	if firstID, err = r.Meta.ReserveRanges(ctx, uint64(len(p.parts))); err != nil {
 		return 0, nil, err
-	} else if err := r.Meta.BeginRecovery(ctx, record); err != nil {
+	} else if err := r.Meta.BeginRecovery(ctx, record, func() error { return r.checkTickets(p) }); err != nil {
 		return 0, nil, err
 	} else if err := r.Node.Publish(ctx); err != nil {
 		return 0, nil, pb.Errorf(pb.Code_UNAVAILABLE, "it is recorded, but %v", err)

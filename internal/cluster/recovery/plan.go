@@ -19,8 +19,12 @@ type plan struct {
 	parts []*pb.Rebuild_Part
 	// dead is their keys.
 	dead []*pb.Span
+	// reopened has the keys for which the backup is no source.
+	reopened []*pb.Span
 	// meta is nil if the meta range is sound.
 	meta *pb.RecoveredRange
+	// metaAt is the time of the records that its survivor has, with the tail of its log.
+	metaAt int64
 	// remnants are the replicas that will never serve again, of users' ranges.
 	remnants []held
 	stranded []*pb.LockedTransaction
@@ -29,8 +33,8 @@ type plan struct {
 }
 
 // newPlan chooses a source for each dead key. from is the latest backup, or nil.
-func newPlan(s *survey, from *backup.Plan) *plan {
-	p, remnant := &plan{survey: s, placed: map[uint32]int{}}, map[held]bool{}
+func newPlan(s *survey, from *backup.Plan, reopened []*pb.Span) *plan {
+	p, remnant := &plan{survey: s, reopened: reopened, placed: map[uint32]int{}}, map[held]bool{}
 	for _, c := range s.slices() {
 		sound, latest := s.sound(c), c.latest()
 		var survivors []held
@@ -40,10 +44,12 @@ func newPlan(s *survey, from *backup.Plan) *plan {
 			member := s.hasMajority(own) && !consensus.Excludes(own, consensus.ID(r.Range.Member(r.node)))
 			if keys.Replaces(latest, r.Range) || !sound && (!member || remnant[r]) {
 				remnant[r], survivors = true, append(survivors, r)
+			} else if !sound && r.LastCopy { // it cannot catch up, and gives up only its data
+				survivors = append(survivors, r)
 			}
 		}
 		if !sound {
-			p.add(c.span, best(survivors), from)
+			p.addAround(c.span, best(survivors), from)
 			p.dead = append(p.dead, c.span.CloneVT())
 		}
 	}
@@ -76,7 +82,7 @@ func (p *plan) planMeta(survivor held, from *backup.Plan) {
 	if survivor.ReplicaState != nil {
 		from = nil
 	}
-	p.meta = source(nil, survivor, from)
+	p.meta, p.metaAt = source(nil, survivor, from), max(survivor.GetExact(), survivor.GetReach())
 }
 
 // source chooses between a survivor and a backup, either of which may be missing.
@@ -89,6 +95,19 @@ func source(span *pb.Span, survivor held, from *backup.Plan) *pb.RecoveredRange 
 		return &pb.RecoveredRange{Gap: &pb.Gap{Span: span, After: survivor.Exact}, Source: pb.RecoveredRange_SURVIVOR, Node: survivor.node, Bytes: survivor.Bytes}
 	}
 	return &pb.RecoveredRange{Gap: &pb.Gap{Span: span}}
+}
+
+// addAround is add, but does without the backup for the keys that are reopened.
+func (p *plan) addAround(span *pb.Span, survivor held, from *backup.Plan) {
+	pieces := append(keys.Subtract([]*pb.Span{span}, p.reopened), keys.Clip(p.reopened, span)...)
+	slices.SortFunc(pieces, func(a, b *pb.Span) int { return bytes.Compare(a.Start, b.Start) })
+	for _, piece := range pieces {
+		if keys.Covers(p.reopened, piece) {
+			p.add(piece, survivor, nil)
+		} else {
+			p.add(piece, survivor, from)
+		}
+	}
 }
 
 // add plans for the next dead keys. They join the part before if they have its source, unless a backup had a bound between the two.
@@ -132,8 +151,13 @@ func (p *plan) checkSources() error {
 		return pb.Errorf(pb.Code_CONFLICT, "the meta range has no replica left, and only it had the records of rewinds and freezes; %s", advice)
 	}
 	for _, part := range p.parts {
-		if part.From.Source == pb.RecoveredRange_EMPTY {
-			return pb.Errorf(pb.Code_CONFLICT, "the keys %s have no replica left; %s", keys.Format(part.From.Gap.Span), advice)
+		switch span := part.From.Gap.Span; {
+		case part.From.Source != pb.RecoveredRange_EMPTY:
+		case keys.Covers(p.reopened, span):
+			return pb.Errorf(pb.Code_CONFLICT, "the keys %s have no replica left, and these backups leave them out for an erasure that an earlier recovery lost; "+
+				"name other backups, or add --allow-empty to do without", keys.Format(span))
+		default:
+			return pb.Errorf(pb.Code_CONFLICT, "the keys %s have no replica left; %s", keys.Format(span), advice)
 		}
 	}
 	return nil

@@ -12,6 +12,7 @@ import (
 	"github.com/ebbkv/ebb/internal/base/text"
 	"github.com/ebbkv/ebb/internal/cluster/backup"
 	"github.com/ebbkv/ebb/internal/cluster/meta"
+	"github.com/ebbkv/ebb/internal/kv/route"
 )
 
 const (
@@ -21,6 +22,10 @@ const (
 	metaTimeout = 30 * time.Second
 	tries       = 4
 	retryPause  = time.Second
+	// Every node that remains must run a build with leastBuild, for a recovery stores records of that cluster version.
+	// It cannot wait for the version itself, which the lost nodes hold back.
+	leastBuild    = pb.Version5
+	upgradeAdvice = "a recovery needs release 0.5.0 or later on every node that remains, so upgrade them"
 )
 
 // run is one request for a recovery, which may take a few tries.
@@ -62,18 +67,23 @@ func (s *Service) Recover(ctx context.Context, req *pb.Recover, user string) (*p
 	})
 }
 
-func (r *run) findBackup() error {
-	if r.req.Backup == "" {
-		return nil
-	}
-	from, err := backup.Open(r.Runtime, r.Backups, r.req.Backup)
-	if err == nil {
-		r.backup, err = from.Plan(r.ctx, 0, false)
-	}
-	if err == nil && r.backup.Cluster != r.Cluster {
-		return pb.Errorf(pb.Code_CONFLICT, "the backups at %s are of cluster %016x, and this is %016x", r.req.Backup, r.backup.Cluster, r.Cluster)
+func (r *run) findBackup() (err error) {
+	if r.req.Backup != "" {
+		r.backup, err = r.latestBackup(r.ctx, r.req.Backup)
 	}
 	return err
+}
+
+func (s *Service) latestBackup(ctx context.Context, url string) (*backup.Plan, error) {
+	from, err := backup.Open(s.Runtime, s.Backups, url)
+	if err != nil {
+		return nil, err
+	}
+	plan, err := from.Plan(ctx, 0, false)
+	if err == nil && plan.Cluster != s.Cluster {
+		return nil, pb.Errorf(pb.Code_CONFLICT, "the backups at %s are of cluster %016x, and this is %016x", url, plan.Cluster, s.Cluster)
+	}
+	return plan, err
 }
 
 func (r *run) try() (*pb.Recovery, error) {
@@ -100,6 +110,9 @@ func (r *run) try() (*pb.Recovery, error) {
 	if err := r.claim(first); err != nil {
 		return nil, err
 	}
+	if first.meta != nil && slices.ContainsFunc(first.replicas, func(r held) bool { return len(r.Fences) > 0 }) {
+		r.outlastTries() // a coordinator may still be delivering a decision that the meta range has lost
+	}
 	p, err := r.look()
 	if err != nil {
 		return nil, err
@@ -109,6 +122,11 @@ func (r *run) try() (*pb.Recovery, error) {
 		return nil, pb.Errorf(pb.Code_UNAVAILABLE, "the ranges kept changing")
 	}
 	return r.carryOut(p)
+}
+
+// outlastTries returns once whatever was under way at the claim has arrived or been given up.
+func (r *run) outlastTries() {
+	sched.Sleep(r.ctx, r.Runtime, max(0, r.claimedAt+route.TryLife-r.Runtime.Mono()))
 }
 
 // lastRecovery returns nil if there has been none.
@@ -133,6 +151,8 @@ func (r *run) look() (*plan, error) {
 		case r.loses(n.Id) && answered:
 			return nil, n.NotLost()
 		case r.loses(n.Id):
+		case errs[i] == nil && results[i].GetBuild() < leastBuild:
+			return nil, pb.Errorf(pb.Code_CONFLICT, "%s, starting with node %d", upgradeAdvice, n.Id)
 		case errs[i] == nil:
 			answers = append(answers, &answer{n, results[i]})
 			r.Node.Hear(results[i].Meet)
@@ -154,11 +174,30 @@ func (r *run) look() (*plan, error) {
 		return nil, pb.Errorf(pb.Code_CONFLICT, "a recovery needs every node that may have a replica, and there is no answer from %s; "+
 			"start those that still have their disks, and name the others with --lost", text.Nodes(silent))
 	}
-	p := newPlan(newSurvey(answers), r.backup)
+	s := newSurvey(answers)
+	reopened, err := r.reopened(s)
+	if err != nil {
+		return nil, err
+	}
+	p := newPlan(s, r.backup, reopened)
 	if r.req.AllowEmpty {
 		return p, nil
 	}
 	return p, p.checkSources()
+}
+
+// reopened returns the keys that the backup leaves out for an erasure which the cluster has lost.
+func (r *run) reopened(s *survey) ([]*pb.Span, error) {
+	if r.backup == nil || len(r.backup.Source.Erased) == 0 {
+		return nil, nil
+	}
+	p := newPlan(s, nil, nil)
+	known, err := r.latestKnown(p)
+	if err != nil {
+		return nil, err
+	}
+	unheard := meta.UnheardErasures(r.backup.Inheritance.Erasures, known, p.metaAt)
+	return keys.Subtract(r.backup.Source.Erased, keys.Union(keys.OfErasures(known.Erased.GetEntries()), keys.OfErasures(unheard))), nil
 }
 
 func (r *run) members() []*pb.Node {
@@ -220,7 +259,7 @@ func (r *run) claim(p *plan) error {
 	}
 	steps := map[uint32]*pb.RecoveryStep{}
 	for _, a := range p.nodes {
-		steps[a.node.Id] = &pb.RecoveryStep{Claim: true, Meet: news}
+		steps[a.node.Id] = &pb.RecoveryStep{Claim: true, Meet: news, Build: pb.BuildVersions().Newest}
 	}
 	r.begun = true
 	_, err := r.tell(p, metaTimeout, steps)

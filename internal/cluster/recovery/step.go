@@ -10,6 +10,7 @@ import (
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/sched"
 	"github.com/ebbkv/ebb/internal/cluster/backup"
+	"github.com/ebbkv/ebb/internal/cluster/freeze"
 	"github.com/ebbkv/ebb/internal/cluster/meta"
 	"github.com/ebbkv/ebb/internal/cluster/rewind"
 	"github.com/ebbkv/ebb/internal/kv/store"
@@ -17,12 +18,16 @@ import (
 
 // Step does this node's part of one step.
 func (s *Service) Step(ctx context.Context, step *pb.RecoveryStep) (*pb.RecoveryStepResult, error) {
-	if step.Ticket == 0 && !step.Claim {
+	if step.Known {
+		return &pb.RecoveryStepResult{Known: s.Node.Known()}, nil
+	} else if step.Ticket == 0 && !step.Claim {
 		return s.describe()
 	}
 	step = step.CloneVT() // replicas keep parts of it
 	return sched.WithLock(ctx, s.stepping, func() (*pb.RecoveryStepResult, error) {
 		switch {
+		case step.Claim && step.Build < leastBuild:
+			return nil, pb.Errorf(pb.Code_CONFLICT, "%s, starting with the one that runs it", upgradeAdvice)
 		case step.Claim:
 			s.Node.Hear(step.Meet)
 			s.Rewinds.ForgetPlans()
@@ -30,10 +35,8 @@ func (s *Service) Step(ctx context.Context, step *pb.RecoveryStep) (*pb.Recovery
 			return s.nextTicket(), s.Node.Save()
 		case step.Ticket != s.ticket:
 			return nil, pb.Errorf(pb.Code_UNAVAILABLE, "the node has restarted, or another recovery has begun")
-		case step.Known:
-			return &pb.RecoveryStepResult{Known: s.Node.Known()}, nil
 		case step.RebuildMeta != nil:
-			return s.nextTicket(), s.rebuildMeta(step.RebuildMeta)
+			return s.nextTicket(), s.rebuildMeta(ctx, step.RebuildMeta)
 		case step.Rebuild != nil:
 			return s.nextTicket(), s.rebuild(ctx, step.Rebuild)
 		case len(step.Drop) > 0:
@@ -56,12 +59,16 @@ func (s *Service) describe() (*pb.RecoveryStepResult, error) {
 	}
 	told := map[uint64]bool{} // a rewind is remembered by thousands of ranges
 	for _, r := range all.Replicas {
+		if r.Range.Id == pb.MetaRange { // the node may have rebuilt it, and crashed before it saved the route
+			s.Router.Directory().SetMeta(&pb.Route{Range: r.Range})
+		}
 		r.Commits = slices.DeleteFunc(slices.Clone(r.Commits), func(c *pb.RewindCommit) bool { return told[c.Job] })
 		for _, c := range r.Commits {
 			told[c.Job] = true
 		}
 	}
 	known := s.Node.Known()
+	all.Build = pb.BuildVersions().Newest
 	all.Meet, all.KnownAt, all.Epoch = &pb.Control_Meet{Nodes: known.Nodes, Meta: s.Router.Directory().Meta()}, known.Edition.GetAt(), s.Node.Epoch()
 	if known.Policy.ClusterVersion() >= pb.Version4 { // earlier ones are undated, and older than those of the node that asks
 		all.RulesAt = cmp.Or(known.RulesAt, all.KnownAt)
@@ -69,19 +76,26 @@ func (s *Service) describe() (*pb.RecoveryStepResult, error) {
 	return all, nil
 }
 
-func (s *Service) rebuildMeta(from *pb.RebuildMeta) error {
+// rebuildMeta reads the backup's records itself, since they need not fit in a request.
+func (s *Service) rebuildMeta(ctx context.Context, from *pb.RebuildMeta) error {
+	readings, backedUp := meta.KnownReadings(from.Known), meta.Inheritance{}
+	if from.Backup != "" {
+		plan, err := s.latestBackup(ctx, from.Backup)
+		if err != nil {
+			return err
+		}
+		readings, backedUp = append(readings, plan.Readings()...), plan.Inheritance
+	}
 	s.Logger.Warn("rebuilding the meta range", "from", from.Recovery.Meta.Source.String(), "nodes", from.Range.Voters())
 	s.Clock.Forward(from.Recovery.At)
-	reads := slices.Concat(meta.RebuildingReads(), rewind.RebuildingReads())
+	reads := append(slices.Concat(meta.RebuildingReads(), rewind.RebuildingReads()), freeze.BackedUp)
 	return s.Store.RebuildMeta(from.Range, from.Term, reads, func(records []*pb.MetaRecord) ([]*pb.Write, error) {
-		b := meta.Rebuild(slices.Concat(records, from.Records))
-		for _, r := range from.Records {
-			b.Tx.Put(string(r.Key), r.Value)
-		}
-		if err := rewind.Rebuild(b, from); err != nil {
+		b := meta.Rebuild(records, from.SurvivorAt, readings)
+		if err := cmp.Or(rewind.Rebuild(b, from), freeze.Rebuild(b, from.Freezes)); err != nil {
 			return nil, err
 		}
-		return b.Finish(from)
+		backup.Rebuild(b, from.Backup)
+		return b.Finish(from, backedUp)
 	})
 }
 

@@ -13,24 +13,19 @@ import (
 	"github.com/ebbkv/ebb/internal/base/rows"
 )
 
-// A filtered rewind must not lower a counter, since the numbers above its new value have been issued, some of them to writes
-// that stay. Ebb has no schema, so it goes by how a number has moved since the rewind's time. A key may be a counter if
-//
-//   - it only rose, by one, by a steady step or in a transaction of its own, and nothing under its prefix fell, as balances do; or
-//   - it only rose, and mostly by one, whatever its neighbours did.
+// A filtered rewind must not set a counter back, since the numbers beyond its new value have been issued, some of them to writes
+// that stay. Ebb has no schema, so it refuses to set back any key that may be one, as query/counters.go defines those, until the
+// user or the cluster's settings have said that it is none.
 //
 // The check has two steps, so that the usual repair pays for no second reading. As the ranges are read, they say which prefixes
 // have such keys. Once the exceptions are known, those prefixes alone are asked whether any is really lowered.
 
-// trends is what the ranges have said of the numbers that the rewind may change.
+// trends is what the ranges have said of such keys.
 type trends struct {
-	byPrefix map[string]trend
-	// crowded has the stretches of keys whose prefixes did not fit in byPrefix. All of them are asked again.
+	prefixes map[string]bool
+	// crowded has the stretches of keys whose prefixes did not fit. All of them are asked again.
 	crowded []*pb.Span
 }
-
-// trend says which of the counts of a pb.Trend are above zero.
-type trend struct{ counting, rising, fallen bool }
 
 const (
 	maxTrends  = 1 << 14
@@ -41,18 +36,14 @@ const (
 func (t *trends) take(covered *pb.Span, page []*pb.Trend) (size int64) {
 	crowded := false
 	for _, next := range page {
-		was, known := t.byPrefix[string(next.Prefix)]
-		if !known && len(t.byPrefix) == maxTrends {
-			crowded = crowded || next.Counting+next.Rising > 0
+		if next.Counting+next.Rising == 0 || t.prefixes[string(next.Prefix)] {
 			continue
+		} else if crowded = len(t.prefixes) == maxTrends; crowded {
+			break
+		} else if t.prefixes == nil {
+			t.prefixes = map[string]bool{}
 		}
-		if t.byPrefix == nil {
-			t.byPrefix = map[string]trend{}
-		}
-		t.byPrefix[string(next.Prefix)] = trend{was.counting || next.Counting > 0, was.rising || next.Rising > 0, was.fallen || next.Fallen > 0}
-		if !known {
-			size += trendBytes + int64(len(next.Prefix))
-		}
+		t.prefixes[string(next.Prefix)], size = true, size+trendBytes+int64(len(next.Prefix))
 	}
 	if crowded {
 		t.crowded, size = append(t.crowded, covered), size+partBytes
@@ -63,33 +54,34 @@ func (t *trends) take(covered *pb.Span, page []*pb.Trend) (size int64) {
 // suspects returns a set that holds every key which may be a counter.
 func (t *trends) suspects() []*pb.Span {
 	spans := slices.Clone(t.crowded)
-	for prefix, is := range t.byPrefix {
-		if is.counting || is.rising && !is.fallen {
-			spans = append(spans, keys.Prefix([]byte(prefix)))
-		}
+	for prefix := range t.prefixes {
+		spans = append(spans, keys.Prefix([]byte(prefix)))
 	}
 	return keys.Normalize(spans)
 }
 
-// LoweredCounters returns the prefixes in which the rewind, as last solved, lowers what may be counters. It passes over the keys
-// that the user says are none.
+// MayLowerCounters reports whether LoweredCounters has anything to look at.
+func (p *Plan) MayLowerCounters() bool { return len(p.trends.prefixes) > 0 }
+
+// LoweredCounters returns the prefixes in which the rewind, as last solved, sets back what may be counters, or the key if it is the only
+// such among others that change. It passes over the keys that are said to be none.
 func (p *Plan) LoweredCounters(ctx context.Context, notCounters []*pb.Span) ([]*pb.PrefixCount, error) {
 	suspects := keys.Subtract(keys.Common(p.trends.suspects(), p.Spans), notCounters)
-	if len(suspects) == 0 {
+	if len(suspects) == 0 || p.Rule.UndoesFormat1() { // such an undo has a filter
 		return nil, nil
 	}
 	var mu sync.Mutex
-	lowered := map[string]uint64{}
+	lowered := map[string]*pb.Trend{}
 	take := func(_ *pb.Span, page *pb.PageResult) error {
 		mu.Lock()
 		defer mu.Unlock()
 		for _, t := range page.Trends {
-			where, n := string(t.Prefix), t.Counting+t.Rising
-			if p.trends.byPrefix[where].fallen { // leaving the whole prefix would leave balances unrepaired
-				where, n = string(t.FirstCounting), min(t.Counting, 1)
-			}
-			if n > 0 && (len(lowered) < maxTrends || lowered[where] > 0) {
-				lowered[where] += n
+			if sum := lowered[string(t.Prefix)]; sum != nil {
+				if sum.Counting, sum.Rising, sum.Fallen = sum.Counting+t.Counting, sum.Rising+t.Rising, sum.Fallen+t.Fallen; t.Counting > 0 {
+					sum.FirstCounting = t.FirstCounting
+				}
+			} else if len(lowered) < maxTrends/2 || t.Counting+t.Rising > 0 && len(lowered) < maxTrends {
+				lowered[string(t.Prefix)] = t.CloneVT()
 			}
 		}
 		return nil
@@ -109,10 +101,15 @@ func (p *Plan) LoweredCounters(ctx context.Context, notCounters []*pb.Span) ([]*
 		return pass{Plan: p, at: asked[i].At, query: func([]*pb.Span, *pb.PageResult) *pb.Page { return query }, take: take}.run(ctx, asked[i].Spans, nil)
 	})
 	var found []*pb.PrefixCount
-	for _, prefix := range slices.Sorted(maps.Keys(lowered))[:min(len(lowered), rows.MaxPrefixes)] {
-		found = append(found, &pb.PrefixCount{Prefix: []byte(prefix), Count: lowered[prefix]})
+	for _, prefix := range slices.Sorted(maps.Keys(lowered)) {
+		switch t := lowered[prefix]; {
+		case t.Counting == 1 && t.Rising == 0 && t.Fallen > 0: // leaving the whole prefix would leave the others unrepaired
+			found = append(found, &pb.PrefixCount{Prefix: t.FirstCounting, Count: 1})
+		case t.Counting+t.Rising > 0:
+			found = append(found, &pb.PrefixCount{Prefix: t.Prefix, Count: t.Counting + t.Rising})
+		}
 	}
-	return found, err
+	return found[:min(len(found), rows.MaxPrefixes)], err
 }
 
 // CounterRefusal returns the refusal for what LoweredCounters has found, or nil if that is nothing.
@@ -128,6 +125,6 @@ func CounterRefusal(lowered []*pb.PrefixCount) *pb.Error {
 	if len(lowered) > named {
 		names = append(names, "and more")
 	}
-	return pb.Errorf(pb.Code_REFUSED, "numbers that only ever rose would be lowered in %s, and a counter would then issue numbers twice: "+
-		"leave those keys, or say that they are not counters", strings.Join(names, ", "))
+	return pb.Errorf(pb.Code_REFUSED, "it would set back what may be counters, in %s, and those would issue numbers twice: "+
+		"leave the counters and say that the other keys are none, or name all the cluster's counters once with `ebb settings --always-leave`", strings.Join(names, ", "))
 }

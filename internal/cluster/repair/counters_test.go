@@ -1,11 +1,13 @@
 package repair
 
 import (
+	"errors"
 	"strconv"
 	"strings"
 	"testing"
 
 	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/harness/knownbug"
 	"github.com/ebbkv/ebb/internal/storage/chain"
 )
 
@@ -18,7 +20,7 @@ var draws = map[string]func(n int) op{
 }
 
 func (s *store) lowersCounters(p *Plan) bool {
-	lowered, err := p.LoweredCounters(s.Context(), nil)
+	lowered, err := p.LoweredCounters(s.Context(), under("balance/"))
 	s.must(err)
 	return len(lowered) > 0
 }
@@ -67,22 +69,6 @@ func TestSingleBlockIsKnownByTheDrawBeforeIt(t *testing.T) {
 	}
 }
 
-func TestChargesAreNotTakenForDraws(t *testing.T) {
-	s := newStore(t)
-	s.commit("good", op{key: "owed/ada", amount: 30}, op{key: "owed/bob", amount: 30})
-	p := s.plan(s.now, pb.Rule_KEEP)
-	s.commit("bad", op{key: "owed/ada", amount: 3000})
-	s.commit("bad", op{key: "owed/bob", amount: 30}, put("invoice/bob", "due"))
-	for _, charges := range []int{chain.Short + 1, 1} {
-		for i := range charges {
-			s.commit("bad", op{key: "revenue", amount: int64(10 + i)}, put(numbered("invoice/", i), "due"))
-		}
-		if s.round(p, 1); len(p.trends.suspects()) > 0 {
-			t.Errorf("%v would be read again", p.trends.suspects())
-		}
-	}
-}
-
 // history is a key's writes, each "tag value", where a value with a sign is an add. Each trailing * is another key that the
 // transaction wrote. The rewind goes back to the bar, and takes back the tag b.
 func (s *store) history(key, history string) *Plan {
@@ -108,7 +94,7 @@ func (s *store) history(key, history string) *Plan {
 	return p
 }
 
-func TestCountersAreToldFromData(t *testing.T) {
+func TestRepairAsksAboutWhateverMayBeACounter(t *testing.T) {
 	t.Parallel()
 	for name, c := range map[string]struct {
 		key, history string
@@ -130,22 +116,29 @@ func TestCountersAreToldFromData(t *testing.T) {
 		"one for each record":       {"a/x", `| b+3*** g+5*****`, true},
 		"one for each two keys":     {"a/x", `| b+3****** g+2****`, true},
 		"beyond what fits a step":   {"seq/x", `g=-9000000000000000000 | b+9000000000000000000 b+9000000000000000000`, true},
+		"beside an edit":            {"a/x", `g={"p":"a","i":{"next":7}} | b={"p":"a","i":{"next":8}} b={"p":"b","i":{"next":8}}`, true},
+		"the second of two":         {"a/x", `g={"last":0,"Next":7,"at":"a"} | b={"last":0,"Next":8,"at":"b"} b={"last":0,"Next":9,"at":"c"}`, true},
+		"as text":                   {"a/x", `g=INV-7 g=INV-8 | b=INV-9`, true},
+		"downwards":                 {"a/x", `g=1000 | b-1 g-1`, true},
 		"by its name":               {"seq/x", `| b+30* g+45*`, true},
+		"a deposit after a refund":  {"a/x", `g-5 g+10 g+35 g+20 | b+9000`, true},
+		"charges":                   {"a/x", `g+30* g+30* | b+3000* g+45*`, true},
+		"a subscription":            {"a/x", `| b+30* g+30* g-30 g+30*`, true},
+		"deposits and a payment":    {"a/x", `| b+9000 g+50 g-20 g+75`, true},
+		"a revision":                {"a/x", `g={"rev":1,"total":5} | b={"rev":2,"total":0} b={"rev":3,"total":9}`, true},
+		"two equal blocks":          {"a/x", `g+100 | b+100`, true},
+		"a block after a number":    {"a/x", `g+1* | b+50`, true},
+		"a reset taken back":        {"seq/x", `g+500 | b=0 g+1 g+1`, true},
 
-		"a deposit":                {"a/x", `g=100 | b+9000`, false},
-		"a deposit after another":  {"a/x", `g+100 | b+9000`, false},
-		"a deposit after a refund": {"a/x", `g-5 g+10 g+35 g+20 | b+9000`, false},
-		"charges":                  {"a/x", `g+30* g+30* | b+3000* g+45*`, false},
-		"a subscription":           {"a/x", `| b+30* g+30* g-30 g+30*`, false},
-		"deposits and a payment":   {"a/x", `| b+9000 g+50 g-20 g+75`, false},
-		"a total":                  {"a/x", `g={"total":100} | b={"total":10000}`, false},
-		"a revision":               {"a/x", `g={"rev":1,"total":5} | b={"rev":2,"total":0} b={"rev":3,"total":9}`, false},
-		"a name":                   {"a/x", `g={"by":"v1"} | b={"by":"v2"}`, false},
-		"a price":                  {"a/x", `g={"price":1.1} | b={"price":1.2}`, false},
-		"a date":                   {"next_due/x", `g=1800000000 | b=1802600000*`, false},
-		"a counterparty":           {"counterparty/x", `| b+30* g+45*`, false},
-		"a reset taken back":       {"seq/x", `g+500 | b=0 g+1 g+1`, false},
-		"JSON that stays":          {"a/x", `g={"n":7} | b={"n":8} g={"n":9}`, false},
+		"a deposit":               {"a/x", `g=100 | b+9000`, false},
+		"a deposit after another": {"a/x", `g+100 | b+9000`, false},
+		"a double charge":         {"a/x", `g+50* | b+50*`, false},
+		"a total":                 {"a/x", `g={"total":100} | b={"total":10000}`, false},
+		"a name":                  {"a/x", `g={"by":"v1"} | b={"by":"v2"}`, false},
+		"a price":                 {"a/x", `g={"price":1.1} | b={"price":1.2}`, false},
+		"a date":                  {"next_due/x", `g=1800000000 | b=1802600000*`, false},
+		"a counterparty":          {"counterparty/x", `| b+30* g+45*`, false},
+		"JSON that stays":         {"a/x", `g={"n":7} | b={"n":8} g={"n":9}`, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newStore(t)
@@ -154,4 +147,35 @@ func TestCountersAreToldFromData(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestKeyFromBeforeTheHistoryKeptMayBeACounter(t *testing.T) {
+	s := newStore(t)
+	s.commit("good", put("number", "INV-4711"))
+	s.views[0].Threshold = s.now
+	p := s.plan(s.now, pb.Rule_KEEP)
+	s.commit("bad", put("number", "INV-4712"))
+	if s.round(p, 1); !s.lowersCounters(p) {
+		t.Error("the counter would be lowered unasked")
+	}
+}
+
+// Its history is that of two equal blocks of numbers.
+func TestLoneDoubleChargeIsTakenForACounter(t *testing.T) {
+	s := newStore(t)
+	var err error
+	if s.lowersCounters(s.history("account/ada", `g+999 | b+999`)) {
+		err = errors.New("its repair is refused")
+	}
+	knownbug.Shows(t, "refused", err)
+}
+
+// Its history is that of an invoice and its damage.
+func TestNewCounterInTextIsSetBackUnasked(t *testing.T) {
+	s := newStore(t)
+	var err error
+	if !s.lowersCounters(s.history("a/x", `g=INV-1 | b=INV-2`)) {
+		err = errors.New("it is set back unasked")
+	}
+	knownbug.Shows(t, "set back unasked", err)
 }

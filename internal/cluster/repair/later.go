@@ -70,7 +70,10 @@ func (p *Plan) readSwitched(ctx context.Context, own []Reading, at int64, fenced
 		return err
 	}
 	p.slowestAsking = min(max(p.slowestAsking, p.env.Runtime.Mono()-began), reachPatience/4)
-	switch err := p.readElsewhere(ctx, at, fenced); {
+	if err = p.readElsewhere(ctx, at, fenced); err == nil {
+		err = p.readMissed(ctx)
+	}
+	switch {
 	case !pb.Is(err, pb.Code_TOO_OLD):
 		return err
 	case !p.cuts:
@@ -93,6 +96,25 @@ func (p *Plan) askSwitched(ctx context.Context, r Reading, after int64) error {
 		return nil
 	}
 	return p.searchChains(ctx, r, p.withSpanDeletes(&pb.ChainsQuery{To: after, Tally: true}), take)
+}
+
+// readMissed does for earlier rewinds what askSwitched does for later ones. If a recovered range lacked one, the undone rewind
+// may have switched only the rest of its transactions. Nobody chose to cut those.
+func (p *Plan) readMissed(ctx context.Context) error {
+	if p.env.Missed == nil || p.switchedRead != 0 {
+		return nil
+	}
+	jobs, err := p.env.Missed(ctx, p.Rule.Undoes)
+	for _, job := range jobs {
+		spans := keys.Union(p.Spans, p.extent)
+		if len(job.Spans) > 0 { // or they were lost
+			spans = keys.Common(spans, job.Spans)
+		}
+		if err == nil && len(spans) > 0 {
+			err = p.searchChains(ctx, Reading{spans, job.At}, p.withSpanDeletes(&pb.ChainsQuery{To: job.At - 1, Tally: true}), p.takeSwitched)
+		}
+	}
+	return err
 }
 
 // readElsewhere is askSwitched for the extent.

@@ -62,7 +62,7 @@ func (s pass) all(ctx context.Context, spans []*pb.Span) error {
 			}
 			if page.More {
 				mu.Lock()
-				more = append(more, unfinished{remainder(a.Spans, page), &pb.PageResult{Count: page.Count, Cuts: page.Cuts}})
+				more = append(more, unfinished{remainder(a.Spans, page), &pb.PageResult{Count: page.Count, Cuts: page.Cuts, FirstWrite: page.FirstWrite}})
 				mu.Unlock()
 			}
 			return s.take(covered(a.Spans, page), page)

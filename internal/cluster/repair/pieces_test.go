@@ -50,7 +50,9 @@ func TestASearchThatIsRefusedNamesNoKey(t *testing.T) {
 	}
 	first := s.rewindPlainly(1, under("erased/"), to)
 	s.rewindPlainly(2, under("queue/"), to)
-	if err := s.planOf(undoOfJob(first)).Advance(t.Context(), s.now); !pb.Is(err, pb.Code_LIMIT) || strings.Contains(err.Error(), "queue/") {
+	p := s.planOf(undoOfJob(first))
+	p.env.Policy = func() *pb.Policy { return &pb.Policy{Settings: &pb.Settings{Version: pb.Version4}} } // which cannot page them
+	if err := p.Advance(t.Context(), s.now); !pb.Is(err, pb.Code_LIMIT) || strings.Contains(err.Error(), "queue/") {
 		t.Errorf("the undo ends with %v", err)
 	}
 }

@@ -43,7 +43,7 @@ func TestAPlainPreviewSeesAllOfASpanDelete(t *testing.T) {
 	}
 }
 
-// They fill several pages, and are too many for a repair on this store.
+// They fill several pages, and are too many for this store to hold.
 func TestAPlainPreviewCountsAnyNumberOfSpanDeletes(t *testing.T) {
 	const trims = 200_000
 	s := newSmallStore(t)
@@ -57,7 +57,8 @@ func TestAPlainPreviewCountsAnyNumberOfSpanDeletes(t *testing.T) {
 	if n := s.cutBy(Spec{Spans: everything, To: to}); n != 0 {
 		t.Errorf("a rewind of everything cuts %d", n)
 	}
-	if err := s.plan(to, pb.Rule_KEEP).Advance(t.Context(), s.now); !pb.Is(err, pb.Code_LIMIT) {
-		t.Errorf("a repair ends with %v", err)
+	p := s.plan(to, pb.Rule_KEEP)
+	if s.round(p, 1); p.Account().Undone != trims {
+		t.Errorf("a repair's account is %v", p.Account())
 	}
 }

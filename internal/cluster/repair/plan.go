@@ -57,6 +57,8 @@ type Env struct {
 	Erasures func() keys.Erasures
 	// HasSplit, if set, reports whether the cluster has ever split a range.
 	HasSplit func(context.Context) (bool, error)
+	// Missed, if set, returns the rewinds that recovered ranges may lack, and whose work the one that committed at a timestamp may have finished.
+	Missed func(ctx context.Context, at int64) ([]*pb.Job, error)
 	// LoadList returns the ids of a list that a filter names.
 	LoadList func(context.Context, *pb.TransactionList) (keys.TransactionSet, error)
 	// Memory bounds the plans together, in bytes. Reclaim, if set, is asked to close some before one fails for lack of it.
@@ -82,8 +84,6 @@ func (e *Env) erasures() keys.Erasures {
 type Limits struct {
 	// PieceBytes keeps a piece of exceptions from holding up a range's other writes. It is at least chain.ExceptionBytes.
 	PieceBytes int
-	// LastBytes is about the most that may come with a rewind's outcome instead.
-	LastBytes int
 	// A page of transactions has at most ListingLength, and is halved until its writes fit in ListingBytes.
 	ListingLength uint64
 	ListingBytes  int
@@ -104,11 +104,11 @@ type Limits struct {
 // NodeLimits are a real node's. With SmallLimits, the little data of a simulation or a test reaches them all.
 var (
 	NodeLimits = Limits{
-		PieceBytes: 256 << 10, LastBytes: 128 << 10, ListingLength: 8192, ListingBytes: 12 << 20, MaxUntold: 10_000, FewRanges: 512,
+		PieceBytes: 256 << 10, ListingLength: 8192, ListingBytes: 12 << 20, MaxUntold: 10_000, FewRanges: 512,
 		CensusWrites: 1024, GivenBytes: 1 << 30, SliceWrites: 64 << 10, LookUps: 16 << 10,
 	}
 	SmallLimits = Limits{
-		PieceBytes: 32, LastBytes: 200, ListingLength: 16, ListingBytes: 1 << 10, MaxUntold: 4, FewRanges: 3,
+		PieceBytes: 32, ListingLength: 16, ListingBytes: 1 << 10, MaxUntold: 4, FewRanges: 3,
 		CensusWrites: 2, GivenBytes: 100, SliceWrites: 4, LookUps: 2,
 	}
 )
@@ -116,7 +116,7 @@ var (
 // Thinned returns the limits with which a little damage is cut into slices, and told to the ranges in rounds, as a lot is.
 func (l Limits) Thinned() Limits {
 	small := SmallLimits
-	l.LastBytes, l.FewRanges, l.LookUps = small.LastBytes, small.FewRanges, small.LookUps
+	l.FewRanges, l.LookUps = small.FewRanges, small.LookUps
 	l.CensusWrites, l.GivenBytes, l.SliceWrites = small.CensusWrites, small.GivenBytes, small.SliceWrites
 	return l
 }

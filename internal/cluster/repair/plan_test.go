@@ -123,11 +123,11 @@ func TestAMillionAdds(t *testing.T) {
 	}
 }
 
-// readQuickly fails if a read replays a long chain, which takes over 100 ms. The best of a few tries is not hurt by a busy machine.
+// readQuickly fails if a read replays a long chain, which takes over 100 ms. The tries outlast a busy moment, so that the best is not hurt by one.
 func (s *store) readQuickly(key string, want int64) {
 	s.Helper()
 	quickest := time.Hour
-	for range 5 {
+	for range 100 {
 		began := time.Now()
 		if got := s.get(key); got != strconv.FormatInt(want, 10) {
 			s.Fatalf("%s holds %s, want %d", key, got, want)

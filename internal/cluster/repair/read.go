@@ -66,7 +66,10 @@ func (p *Plan) eachPage(ctx context.Context, r Reading, q *pb.ChainsQuery, take 
 	p.mu.Lock()
 	known := p.sortedLong()
 	p.mu.Unlock()
-	return pass{
+	// crowded has the keys whose later span deletes have yet to be read, each with the time from which on.
+	var crowded []Reading
+	paged := p.env.reached(pb.Version5)
+	err := pass{
 		Plan: p, at: r.At, meter: meterOf(ctx),
 		query: func(rest []*pb.Span, last *pb.PageResult) *pb.Page {
 			query := &pb.ChainsQuery{To: q.To, Rule: q.Rule, Since: q.Since, Tally: q.Tally, Locate: q.Locate, Summary: q.Summary, Remains: q.Remains, Skip: last.GetCount()}
@@ -74,6 +77,9 @@ func (p *Plan) eachPage(ctx context.Context, r Reading, q *pb.ChainsQuery, take 
 			query.SpanDeleteSieve, query.CensusLimit = q.SpanDeleteSieve, q.CensusLimit
 			query.FoldAdds, query.MayCut = q.Since == 0 && !q.Tally, q.Since == 0 && !q.Tally && last == nil
 			query.Dates = q.Rule.GetUndoes() != 0 && p.Later != nil
+			if query.PagesSpanDeletes, query.SpanDeletesFrom = paged, q.SpanDeletesFrom; query.Skip > 0 {
+				query.SpanDeletesBefore = last.FirstWrite
+			}
 			if q.Since != 0 && !q.Tally {
 				for _, l := range within(known, keys.Hull(rest)) {
 					query.Known = append(query.Known, l.key)
@@ -82,6 +88,11 @@ func (p *Plan) eachPage(ctx context.Context, r Reading, q *pb.ChainsQuery, take 
 			return &pb.Page{Query: &pb.Page_Chains{Chains: query}}
 		},
 		take: func(covered *pb.Span, page *pb.PageResult) error {
+			if page.FirstWrite != 0 && keys.Below(covered.Start, covered.End) && len(page.Cuts) == 0 {
+				p.mu.Lock()
+				crowded = append(crowded, Reading{keys.Clip(r.Spans, covered.CloneVT()), page.FirstWrite})
+				p.mu.Unlock()
+			}
 			if page.Count > 0 { // it ends within a key
 				covered.End = keys.Next(page.Resume)
 			}
@@ -94,6 +105,14 @@ func (p *Plan) eachPage(ctx context.Context, r Reading, q *pb.ChainsQuery, take 
 			return take(covered, page)
 		},
 	}.all(ctx, r.Spans)
+	if err != nil || len(crowded) == 0 {
+		return err
+	}
+	return p.parallel(ctx, len(crowded), p.env.readers(), func(ctx context.Context, i int) error {
+		rest := q.CloneVT()
+		rest.SpanDeletesFrom, rest.Summary = crowded[i].At, false
+		return p.eachPage(ctx, Reading{crowded[i].Spans, r.At}, rest, take)
+	})
 }
 
 // readPieces adds to a plain rewind's reading of the keys the span deletes that were made after a timestamp. Its pages go by time.
@@ -167,7 +186,7 @@ func (p *Plan) takeChains(part *part, q *pb.ChainsQuery, page *chain.Page) error
 		if head.Form&chain.Stale != 0 {
 			return ErrStale
 		}
-		l := p.open(head)
+		l, passing := p.open(head), head.Form&chain.Passing != 0
 		if p.cuts {
 			chain.Guess(page.Writes[next:head.End])
 		}
@@ -181,9 +200,11 @@ func (p *Plan) takeChains(part *part, q *pb.ChainsQuery, page *chain.Page) error
 					part.prints = append(part.prints, chain.Print(p.nodes.at(n).txn, w.Held))
 				}
 			}
-			p.follow(l, w, n, w.At > q.Since, w.At > p.To)
+			p.follow(l, w, n, w.At > q.Since && (!passing || w.Kind == chain.Pass), w.At > p.To)
 		}
-		p.close(l)
+		if !passing {
+			p.close(l)
+		}
 	}
 	p.noteFolds(page)
 	return nil

@@ -71,7 +71,10 @@ func (p *Plan) TakenBack(ctx context.Context, at int64, s *pb.TransactionSearch)
 	}
 	result.Transactions = slices.DeleteFunc(result.Transactions, func(t *pb.Transaction) bool { return !p.takeBack(t) })
 	p.markErasedWrites(result.Transactions)
-	return result, nil
+	if !p.Rule.Selective() {
+		err = p.confirmCuts(ctx, result.Transactions)
+	}
+	return result, err
 }
 
 // takeBack changes a listed transaction to what the rewind makes of it, and reports whether that is any change.
@@ -83,7 +86,7 @@ func (p *Plan) takeBack(t *pb.Transaction) (changed bool) {
 	case p.discards() || !p.Rule.Selective():
 		role = chain.Goes
 	}
-	versions, stays := uint64(0), false
+	var versions uint64
 	for _, w := range t.Writes {
 		write := chain.Write{Txn: txn, Kind: chain.Pass}
 		if !w.Span {
@@ -92,10 +95,14 @@ func (p *Plan) takeBack(t *pb.Transaction) (changed bool) {
 		if w.On && keys.Has(p.Spans, w.Key) {
 			n, _ := p.find(transaction{write.Unit(w.Key, p.Rule), t.At})
 			w.On = role.Ends(n != root && p.exceptions.has(n))
-			changed, stays = changed || !w.On, stays || w.On
+			changed = changed || !w.On
 		}
 	}
-	if outside := versions < t.Writes[0].Count || p.cuts && p.census.entry(transaction{txn, t.At}).short(); stays || outside && (p.cuts || !p.Rule.Selective()) {
+	cut := versions < t.Writes[0].Count
+	if whole := (transaction{txn, t.At}); p.Rule.Selective() { // the plan has also seen the writes that no listing may show
+		cut = p.cuts && (p.fates[whole] == pb.Transaction_CUT || p.census.entry(whole).short())
+	}
+	if cut {
 		t.Fate = pb.Transaction_CUT
 	}
 	t.LeftGone, t.Writes = p.leftGone.Load(), inKeyOrder(t.Writes)

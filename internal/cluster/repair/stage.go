@@ -1,10 +1,8 @@
 package repair
 
 import (
-	"bytes"
 	"context"
 	"slices"
-	"sync"
 	"sync/atomic"
 
 	"github.com/ebbkv/ebb/internal/base/keys"
@@ -64,18 +62,6 @@ func (p *Plan) news() news {
 	}
 }
 
-// bytes estimates the size of its pieces.
-func (n news) bytes() (size int) {
-	const pieceBytes = 32 // beside its keys
-	for _, part := range n.nodes {
-		size += pieceBytes + part.span.SizeVT() + chain.ExceptionBytes*len(part.found)
-	}
-	for _, l := range n.values {
-		size += l.result.SizeVT()
-	}
-	return size
-}
-
 // divide passes send each range's pieces of some news, from many tasks at once.
 func (p *Plan) divide(ctx context.Context, n news, send func(ctx context.Context, hull *pb.Span, pieces []*pb.Exceptions) error) error {
 	var spans []*pb.Span
@@ -129,26 +115,6 @@ func (p *Plan) PrepareStage(attempt *pb.Stage) (stage func(context.Context) erro
 			return p.tell(ctx, attempt, hull, pieces)
 		})
 	}
-}
-
-// Defers reports whether all that Stage would tell the ranges is likely to fit in so many bytes.
-func (p *Plan) Defers(room int) bool { return len(p.unsharedParts()) == 0 && p.news().bytes() <= room }
-
-// LastPieces returns what Stage would have the ranges log, in key order, so that it can come with the rewind's outcome instead.
-// It is for a plan that Defers. No range is told anything, and the plan does not take any to have been.
-func (p *Plan) LastPieces(ctx context.Context, attempt *pb.Stage) (last []*pb.Stage, _ error) {
-	var mu sync.Mutex
-	p.nextRound()
-	err := p.divide(ctx, p.news(), func(_ context.Context, hull *pb.Span, pieces []*pb.Exceptions) error {
-		mu.Lock()
-		defer mu.Unlock()
-		for _, piece := range pieces {
-			last = append(last, p.numbered(attempt, hull, piece))
-		}
-		return nil
-	})
-	slices.SortStableFunc(last, func(a, b *pb.Stage) int { return bytes.Compare(a.Spans[0].Start, b.Spans[0].Start) })
-	return last, err
 }
 
 // nextRound numbers the pieces that follow above those of the last round, however many that took before a revert.

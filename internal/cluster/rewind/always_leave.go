@@ -8,37 +8,42 @@ import (
 	"github.com/ebbkv/ebb/internal/base/pb"
 )
 
-// applyAlwaysLeave adds to a filtered rewind the keys that the cluster's settings say to leave. It asks the meta range,
+// applyAlwaysLeave adds to a rewind the keys that the cluster's settings say to leave, and returns those settings. It asks the meta range,
 // since a node that has been cut off may not have heard of them.
-func (j *Jobs) applyAlwaysLeave(ctx context.Context, plan *pb.Job, req *pb.StartRewind) error {
-	if plan.Undoes != 0 || !plan.Rule.Selective() {
-		return nil
+func (j *Jobs) applyAlwaysLeave(ctx context.Context, plan *pb.Job, req *pb.StartRewind) (*pb.Settings, error) {
+	if plan.Undoes != 0 {
+		return nil, nil
 	}
-	if plan.IgnoreAlwaysLeave = req.IgnoreAlwaysLeave; plan.IgnoreAlwaysLeave {
-		return nil
-	}
-	prefixes, err := j.cfg.Meta.AlwaysLeave(ctx)
-	if err == nil {
+	settings, err := j.cfg.Meta.AlwaysLeave(ctx)
+	prefixes := settings.GetAlwaysLeave()
+	switch plan.IgnoreAlwaysLeave = req.IgnoreAlwaysLeave; {
+	case err != nil || plan.IgnoreAlwaysLeave:
+	case plan.Rule.Selective():
 		plan.Leave, err = keys.WithAlwaysLeft(plan.Spans, req.Leave, prefixes)
 		plan.AlwaysLeft = keys.Subtract(plan.Leave, req.Leave)
+	case keys.Meet(keys.Subtract(keys.AlwaysLeft(prefixes), req.Leave), plan.Spans):
+		// A client previews a plain rewind by itself, so it must also name what that leaves. One of release 0.4.0 does not.
+		err = pb.Errorf(pb.Code_REFUSED, "the cluster's settings say to always leave some of these keys: leave them, or use a client of release 0.5.0 to override that")
+	default:
+		plan.AlwaysLeft = keys.Common(req.Leave, keys.AlwaysLeft(prefixes))
 	}
-	return err
+	return settings, err
 }
 
-// prefixesForPreview returns Settings.always_leave. A preview changes nothing and works without the meta range, so if
+// settingsForPreview returns those that say what to leave. A preview changes nothing and works without the meta range, so if
 // that is slow it goes by what this node last heard.
-func (j *Jobs) prefixesForPreview(ctx context.Context) [][]byte {
+func (j *Jobs) settingsForPreview(ctx context.Context) *pb.Settings {
 	ctx, cancel := j.rt.WithTimeout(ctx, min(time.Second, j.rt.Remaining(ctx)/2))
 	defer cancel()
-	prefixes, err := j.cfg.Meta.AlwaysLeave(ctx)
+	settings, err := j.cfg.Meta.AlwaysLeave(ctx)
 	if err != nil {
-		return j.cfg.Policy().GetSettings().GetAlwaysLeave()
+		return j.cfg.Policy().GetSettings()
 	}
-	return prefixes
+	return settings
 }
 
 func (j *Jobs) leftKeys(ctx context.Context, req *pb.GetLeftKeys) (*pb.Response, error) {
-	leave, err := keys.WithAlwaysLeft(req.GetSpans(), req.GetLeave(), j.prefixesForPreview(ctx))
+	leave, err := keys.WithAlwaysLeft(req.GetSpans(), req.GetLeave(), j.settingsForPreview(ctx).GetAlwaysLeave())
 	return &pb.Response{Result: &pb.Response_LeftKeys{LeftKeys: &pb.LeftKeys{Leave: leave}}}, err
 }
 
@@ -48,11 +53,22 @@ func (j *Jobs) leftKeys(ctx context.Context, req *pb.GetLeftKeys) (*pb.Response,
 // Such a client lists the transactions of a committed rewind with the same question, as of just before the commit.
 // That already has all that the rewind left, which today's setting must not change.
 func (j *Jobs) withAlwaysLeft(ctx context.Context, req *pb.PreviewRewind) (*pb.PreviewRewind, error) {
+	if req.LeavesAsRewind == keys.RewindJustAfter {
+		req = req.CloneVT()
+		err := j.eachUndoable(ctx, req.At+1, func(job *pb.Job, _ int64, _ bool) {
+			if job.At == req.At+1 && job.To == req.To && !keys.Meet(job.Leave, req.Spans) {
+				req.Leave, req.LeaveIsComplete = job.Leave, true
+			}
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
 	onlyLists := req.GetSearch() != nil && !req.GetSearch().TakenBack
 	if req.LeaveIsComplete || onlyLists || req.Rule.GetUndoes() != 0 || !req.Rule.Selective() {
 		return req, nil
 	}
-	prefixes := j.prefixesForPreview(ctx)
+	prefixes := j.settingsForPreview(ctx).GetAlwaysLeave()
 	if len(prefixes) == 0 {
 		return req, nil
 	}

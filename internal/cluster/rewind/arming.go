@@ -1,6 +1,8 @@
 package rewind
 
 import (
+	"time"
+
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/sched"
 )
@@ -15,22 +17,34 @@ type arming struct {
 	result *round
 }
 
-// beginArming starts one. If that fails and is not awaited within its own time limit, it calls interrupt, since the plan is
-// then most likely waiting for the same range. The job's record must say which that is.
+// armingSweeps is how many sweeps in a row a range may miss before it costs the job its plan. They outlast an election.
+const armingSweeps = 3
+
+// beginArming starts one. While that fails and is not awaited, it asks the missing ranges again. In the end it calls interrupt,
+// since the plan is then most likely waiting for the same range. The job's record must say which that is.
 func (c *coordinator) beginArming(interrupt func()) {
 	a := &arming{task: sched.NewGroup(c.rt), awaited: c.rt.NewSignal(), whole: len(c.unarmed) == 0}
 	c.arming = a
 	a.task.Go(func() {
-		began := c.rt.Mono()
-		a.result = c.sweep(&c.unarmed, func(part []*pb.Span) *pb.Request {
-			return &pb.Request{Pinned: true, Op: &pb.Request_Probe{Probe: &pb.Probe{Spans: part, Arm: c.job.To, Requested: c.job.Requested}}}
-		})
-		took := c.rt.Mono() - began
+		took := c.arm(a)
 		c.quick = min(max(quickRound, sweepsInRound*took), slowestQuickRound)
-		if a.result.err != nil && !a.awaited.Wait(c.ctx, max(c.patience()-took, 0)) {
-			interrupt()
+		for n := 1; a.result.err != nil && !a.awaited.Wait(c.ctx, max(c.patience()-took, 0)); n++ {
+			if n == armingSweeps || a.result.final() {
+				interrupt()
+				return
+			}
+			a.whole, took = false, c.arm(a)
 		}
 	})
+}
+
+// arm makes one sweep, and returns its time.
+func (c *coordinator) arm(a *arming) time.Duration {
+	began := c.rt.Mono()
+	a.result = c.sweep(&c.unarmed, func(part []*pb.Span) *pb.Request {
+		return &pb.Request{Pinned: true, Op: &pb.Request_Probe{Probe: &pb.Probe{Spans: part, Arm: c.job.To, Requested: c.job.Requested}}}
+	})
+	return c.rt.Mono() - began
 }
 
 // await returns once the sweep has ended, and reports whether every range has just said that it can be fenced.

@@ -16,7 +16,7 @@ import (
 //   - An undo goes back to just before the commit.
 //   - If other rewinds have left the window, it reads its transactions' writes, to see that those rewinds had none of them.
 //     No record says where those are, so this goes for every pin, whatever its keys: see keeping.go.
-//   - That of a list reads all of the list's outline, which only its own user and administrators are given.
+//   - That of a list reads all of the list's outline, which only its own user, administrators and those who could pin all of it are given.
 
 // UndoNeeds is what to add to a pin for that.
 type UndoNeeds struct {
@@ -55,9 +55,14 @@ func (j *Jobs) UndoNeeds(ctx context.Context, pin *pb.Pin, rights *pb.PinRights)
 		if err != nil {
 			return needs, err
 		}
+		mayPinAll := rights == nil || len(keys.Subtract(outline, rights.History)) == 0
 		met := slices.DeleteFunc(outline, func(s *pb.Span) bool { return len(keys.Overlapping(pin.Spans, s)) == 0 })
-		if rights != nil && rights.User != job.User && len(keys.Subtract(met, rights.Administers)) > 0 {
-			continue
+		if !mayPinAll && len(keys.Subtract(met, rights.Administers)) > 0 {
+			if namesake, err := j.cfg.Meta.WasNamesake(ctx, job.User, job.Requested); err != nil {
+				return needs, err
+			} else if namesake || rights.User != job.User {
+				continue
+			}
 		}
 		met = keys.Subtract(met, job.Leave)
 		if needs.Outlines = keys.Normalize(slices.Concat(needs.Outlines, met)); job == exact {

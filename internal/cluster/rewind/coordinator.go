@@ -47,7 +47,7 @@ type coordinator struct {
 
 	// matched says that the job is known to find something.
 	matched bool
-	// notCounters are the request's. Below cluster version 4 the record lacks them, so a coordinator that takes over may refuse the job.
+	// notCounters are the request's and the settings'. The record has only the former.
 	notCounters []*pb.Span
 	// plan is a selective rewind's, and staged names the attempt of which the ranges may have pieces.
 	plan    *repair.Plan
@@ -117,7 +117,8 @@ func (c *coordinator) stillOwns(tx *meta.Tx, id uint64) (bool, time.Duration, er
 }
 
 func (c *coordinator) loadSpans(ctx context.Context) (err error) {
-	if c.asked == nil {
+	if c.asked == nil { // it has been taken over
+		c.notCounters = keys.NotCounters(nil, c.settingsForPreview(ctx))
 		c.asked, err = c.allSpans(ctx, c.job)
 	}
 	c.spans = notLeft(c.job, c.asked)
@@ -143,9 +144,8 @@ func (c *coordinator) attempt() {
 	began := c.rt.Mono()
 	r := c.fence(attempt)
 	c.steps.Lap("fence")
-	var last []*pb.Stage
 	if r.err == nil {
-		last, r.err = c.decide(r.written, r.commit)
+		r.err = c.decide(r.written, r.commit)
 		c.steps.Lap("stage")
 	}
 	if r.err != nil {
@@ -160,14 +160,13 @@ func (c *coordinator) attempt() {
 		}
 		return
 	}
-	committed := c.advance(attempt, pb.Job_FENCING, func(tx *meta.Tx, job *pb.Job) {
-		putLastPieces(tx, job.Id, last)
+	committed := c.advance(attempt, pb.Job_FENCING, func(_ *meta.Tx, job *pb.Job) {
 		job.Phase, job.At, job.Ranges, job.WaitingForRange, job.Detail = pb.Job_RESOLVING, r.commit, uint64(r.Ranges), 0, ""
 		job.Account, job.Fenced, job.Rounds = c.account(), uint64(r.Stamped), 0
 		job.Drift = c.drift()
 	})
 	if c.steps.Lap("commit"); committed {
-		c.decided = &pb.Resolve{Id: pb.FenceID(c.job.Id, attempt), Outcome: outcome(c.job, attempt), Pieces: last}
+		c.decided = &pb.Resolve{Id: pb.FenceID(c.job.Id, attempt), Outcome: outcome(c.job, attempt)}
 		c.dropPlan()
 		if c.job.List == nil { // or spared ranges have pieces to drop
 			c.unresolved = r.fencedSpans()
@@ -228,10 +227,10 @@ func (c *coordinator) finish() {
 	}
 	abandoned := c.cfg.Policy().GetAbandoned()
 	if len(abandoned) > 0 {
-		c.unsent = true
 		if len(c.unresolved) == 0 {
 			c.unresolved = c.spans
 		}
+		c.unsent = c.unsent || keys.Meet(c.unresolved, abandoned)
 		c.unresolved = keys.Subtract(c.unresolved, abandoned)
 	}
 	if len(abandoned) == 0 || len(c.unresolved) > 0 {
@@ -250,6 +249,9 @@ func (c *coordinator) finish() {
 		return c.update(ctx, func(tx *meta.Tx, job *pb.Job) {
 			if !c.owns(job) {
 				return
+			}
+			if c.unsent {
+				noteLostRange(job)
 			}
 			if job.Phase, job.WaitingForRange, job.Detail = pb.Job_DONE, 0, ""; len(c.decided.Pieces) > 0 && !c.unsent {
 				tx.Delete(keyOf(lastPiecesPrefix, job.Id))

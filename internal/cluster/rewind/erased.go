@@ -14,6 +14,13 @@ func (j *Jobs) mayLackErasures() bool {
 	return j.cfg.MayLackErasures != nil && j.cfg.MayLackErasures()
 }
 
+func (j *Jobs) erasures() []*pb.ErasedKeys_Entry {
+	if j.cfg.Erasures == nil {
+		return nil
+	}
+	return j.cfg.Erasures().GetEntries()
+}
+
 // awaitErasures gives a node that has just started a moment to hear of the erasures, and otherwise sends the caller to another.
 // Ranges give a plan their erased keys too, so only the node's own list keeps those out of an answer.
 func (j *Jobs) awaitErasures(ctx context.Context) error {
@@ -30,7 +37,8 @@ func (j *Jobs) awaitErasures(ctx context.Context) error {
 // awaitErasuresFor is awaitErasures if hideErased could have anything to take out of the records.
 func (j *Jobs) awaitErasuresFor(ctx context.Context, jobs ...*pb.Job) error {
 	for _, job := range jobs {
-		if a := job.GetAccount(); len(a.GetNegativeKeys())+len(a.GetAddsOnlyKeys())+len(a.GetHolding())+len(a.GetOutsidePrefixes())+len(a.GetOutsideSpans()) > 0 {
+		if a := job.GetAccount(); job.GetNarrowing() != nil && !undecided(job) ||
+			len(a.GetNegativeKeys())+len(a.GetAddsOnlyKeys())+len(a.GetHolding())+len(a.GetOutsidePrefixes())+len(a.GetOutsideSpans()) > 0 {
 			return j.awaitErasures(ctx)
 		}
 	}
@@ -40,11 +48,13 @@ func (j *Jobs) awaitErasuresFor(ctx context.Context, jobs ...*pb.Job) error {
 // hideErased returns a job's record without what it says of keys that have since been erased.
 func (j *Jobs) hideErased(job *pb.Job) *pb.Job {
 	erased := j.plans.Erased()
-	if job.GetAccount() == nil || len(erased) == 0 {
+	if job == nil || len(erased) == 0 {
 		return job
 	}
 	job = job.CloneVT()
-	hideErasedIn(job.Account, erased)
+	if unquoteJob(job, j.erasures()); job.Account != nil {
+		hideErasedIn(job.Account, erased)
+	}
 	return job
 }
 

@@ -138,7 +138,10 @@ func (c *cluster) serve(from *node, req *pb.Request) (*pb.Response, error) {
 	case r.refusal != nil:
 		return nil, r.refusal
 	case req.GetPage() != nil: // it has a key, and a write that any filter chooses
-		page := &pb.PageResult{Occupied: [][]byte{spans[0].Start}, FirstWrite: 1}
+		page := &pb.PageResult{Occupied: [][]byte{spans[0].Start}}
+		if req.GetPage().GetChosen() != nil {
+			page.FirstWrite = 1
+		}
 		for _, b := range r.written {
 			if q := req.GetPage().GetActivity(); q != nil && q.From < b.FirstWrite && b.FirstWrite <= req.GetPage().At {
 				page.Buckets = append(page.Buckets, b)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/base/sched"
 	"github.com/ebbkv/ebb/internal/cluster/repair"
 	"github.com/ebbkv/ebb/internal/kv/route"
 )
@@ -34,32 +35,44 @@ type fencing struct {
 	// named has the spans of the ranges that have answered by themselves with a fence, and nameCount counts those.
 	named     []*pb.Span
 	nameCount int
+	// conflict is the first range to refuse with one. That cuts the other calls short, and their silence is not the cause.
+	conflict trouble
 }
 
 // fence locks the spans in every range that needs it. It gives up at the first refusal.
 func (c *coordinator) fence(attempt uint64) *fencing {
-	ctx, cancel := c.rt.WithTimeout(c.ctx, c.patience())
+	ctx, cancel := c.rt.WithCancel(c.ctx)
+	recording := sched.NewGroup(c.rt)
+	defer recording.Wait()
 	defer cancel()
 	c.interrupt.Store(&cancel)
-	id, deadline := pb.FenceID(c.job.Id, attempt), c.cfg.Clock.Now()+(c.patience()+decisionTime).Microseconds()
+	id, started, limit, toDecide := pb.FenceID(c.job.Id, attempt), c.rt.Mono(), c.newTimeLimit(), decisionTime
 	fence := &pb.Fence{Job: c.job.Id, Attempt: attempt, To: c.job.To, OnlyTag: c.job.OnlyTag, Rule: c.job.Rule, Expires: c.staged.GetExpires()}
 	fence.Remembered = c.cfg.Policy().ClusterVersion() >= pb.Version4
 	since, concerned := c.job.To, []*pb.Span(nil)
 	if c.plan != nil {
 		since, concerned = c.plan.At(), c.plan.Concerned()
-		deadline += c.patience().Microseconds() // its last round comes before the decision
+		toDecide += c.patience() // its last round comes before the decision
 	}
 	c.cfg.Clock.Forward(since)
+	deadline := func() int64 { return c.cfg.Clock.Now() + (limit.left() + toDecide).Microseconds() }
+	if c.cfg.Policy().ClusterVersion() < pb.Version5 {
+		limit.latest = 0 // the record cannot tell the ranges of an extension
+	}
+	recording.Go(func() {
+		c.recordExtensions(ctx, limit, fence, deadline)
+		cancel()
+	})
 	for n, began := 0, int64(0); ; n++ {
 		// Where rounds are slow, one that fences every range must still fit.
-		r, sparing := new(fencing), n < sparingRounds && c.timeouts < 2 && (n%2 == 1 || c.rt.Remaining(ctx) > c.patience()*2/3)
+		r, sparing := new(fencing), n < sparingRounds && c.timeouts < 2 && (n%2 == 1 || c.rt.Mono()-started < c.patience()/3)
 		if n%2 == 0 {
 			began = c.cfg.Clock.Now()
 		} else {
 			r.commit = c.cfg.Clock.Stamp()
 		}
-		err := c.cfg.Router.Ask(ctx, c.division, route.Question{Take: r.take, Request: func(part []*pb.Span) *pb.Request {
-			lock := &pb.Lock{Id: id, Deadline: deadline, Age: int64(fence.Job), Spans: part, Fence: fence}
+		err := c.askWithin(ctx, limit, c.division, route.Question{Take: r.take, Request: func(part []*pb.Span) *pb.Request {
+			lock := &pb.Lock{Id: id, Deadline: deadline(), Age: int64(fence.Job), Spans: part, Fence: fence}
 			prepare := &pb.Prepare{Lock: lock, Holding: true, Since: since, Watched: c.unseen.upTo}
 			if sparing {
 				prepare.Spare = &pb.Spare{At: r.commit, Began: began, Concerned: keys.Common(concerned, part)}
@@ -71,7 +84,7 @@ func (c *coordinator) fence(attempt uint64) *fencing {
 		}
 		slices.SortFunc(r.written, func(a, b repair.Reading) int { return bytes.Compare(a.Spans[0].Start, b.Spans[0].Start) })
 		switch c.cfg.Clock.Forward(r.At); {
-		case r.err != nil && ctx.Err() != nil:
+		case r.err != nil && (ctx.Err() != nil || limit.left() <= 0):
 			c.ranOut(&r.round)
 		case r.err != nil:
 		case r.Stamped == r.Ranges: // none was spared, so any later timestamp will do
@@ -93,7 +106,17 @@ func (r *fencing) take(a route.Answer) error {
 		}
 		r.mu.Unlock()
 	}
-	_ = r.round.take(a) // it has no error
+	if _ = r.round.take(a); a.Err == nil { // take has no error
+		return nil
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.conflict.err == nil && pb.Is(a.Err, pb.Code_CONFLICT) {
+		r.conflict = trouble{err: a.Err, rangeID: a.Range.GetId()}
+	}
+	if r.conflict.err != nil && pb.Is(r.err, pb.Code_UNAVAILABLE) {
+		r.trouble = r.conflict
+	}
 	return a.Err
 }
 

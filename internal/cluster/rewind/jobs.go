@@ -32,6 +32,7 @@ import (
 	"github.com/ebbkv/ebb/internal/cluster/repair"
 	"github.com/ebbkv/ebb/internal/cluster/runner"
 	"github.com/ebbkv/ebb/internal/cluster/timekeep"
+	"github.com/ebbkv/ebb/internal/kv/txn"
 )
 
 const (
@@ -98,7 +99,7 @@ func New(cfg Config) *Jobs {
 	j.previews = &previews{Jobs: j}
 	j.plans = &repair.Env{
 		Runtime: j.rt, Router: cfg.Router, Node: cfg.Node, Nodes: cfg.Nodes, Policy: cfg.Policy, Erasures: cfg.Erasures, HasSplit: cfg.Meta.HasSplit, LoadList: j.LoadList,
-		Memory: max(cfg.Memory, leastMemory), Reclaim: j.previews.reclaim, Limits: repair.NodeLimits,
+		Memory: max(cfg.Memory, leastMemory), Reclaim: j.previews.reclaim, Missed: j.missed, Limits: repair.NodeLimits,
 	}
 	if cfg.ThinSlices {
 		j.plans.Limits = repair.NodeLimits.Thinned()
@@ -120,24 +121,40 @@ func (j *Jobs) launch(c *coordinator) {
 	j.runner.Launch(runner.Coordinator{ID: id, Run: c.run, Owns: func(tx *meta.Tx) (bool, time.Duration, error) { return c.stillOwns(tx, id) }})
 }
 
-// ResolveFence returns how to resolve an overdue fence, without spans. It aborts the attempt if that has no outcome.
+// ResolveFence returns how to resolve an overdue fence, without spans. It aborts the attempt if that has no outcome,
+// unless its coordinator has asked for more time. The error is then a txn.FenceExtended.
 func (j *Jobs) ResolveFence(ctx context.Context, lock *pb.Lock) (*pb.Resolve, error) {
 	fence := lock.GetFence()
-	job, err := j.abort(ctx, fence.GetJob(), fence.GetAttempt(), "a range waited too long for the decision")
+	extended := false
+	job, err := j.change(ctx, fence.GetJob(), func(job *pb.Job) {
+		if extended = job.Phase == pb.Job_FENCING && job.Attempt == fence.GetAttempt() && j.cfg.Clock.Now() < job.FencingUntil; !extended {
+			j.endAttempt(job, fence.GetAttempt(), "a range waited too long for the decision")
+		}
+	})
 	if err != nil {
 		return nil, err
+	} else if extended {
+		return nil, txn.FenceExtended{Until: job.FencingUntil}
 	}
 	return j.resolution(ctx, job, fence.GetAttempt())
 }
 
 // abort ends an attempt unless it has committed or ended. Either way the record that it returns settles its outcome.
 func (j *Jobs) abort(ctx context.Context, id, attempt uint64, why string) (*pb.Job, error) {
-	return j.change(ctx, id, func(job *pb.Job) {
-		if undecided(job) && job.Attempt == attempt {
-			j.noteSetback(job, why)
-			job.Phase, job.Attempt, job.Rounds, job.Detail = pb.Job_ARMING, attempt+1, 0, why
-		}
-	})
+	return j.change(ctx, id, func(job *pb.Job) { j.endAttempt(job, attempt, why) })
+}
+
+func (j *Jobs) endAttempt(job *pb.Job, attempt uint64, why string) {
+	if undecided(job) && job.Attempt == attempt {
+		j.noteSetback(job, why)
+		job.Detail = why
+		beginNextAttempt(job)
+	}
+}
+
+// beginNextAttempt clears all that belonged to the last.
+func beginNextAttempt(job *pb.Job) {
+	job.Phase, job.Attempt, job.Rounds, job.FencingUntil = pb.Job_ARMING, job.Attempt+1, 0, 0
 }
 
 // Adopt takes over the jobs whose coordinator has gone quiet, and names those that are stuck. It also sees to what pins keep for undos.
@@ -180,7 +197,7 @@ func (j *Jobs) takeOver(ctx context.Context, id uint64) (*pb.Job, error) {
 			job.Coordinator, job.Takeovers, job.Priority = j.cfg.Node, job.Takeovers+1, false
 		}
 		if undecided(job) {
-			job.Phase, job.Attempt, job.Rounds = pb.Job_ARMING, job.Attempt+1, 0
+			beginNextAttempt(job)
 		}
 	})
 	if err == nil && !ended(job) {

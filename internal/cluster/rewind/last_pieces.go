@@ -9,39 +9,11 @@ import (
 	"github.com/ebbkv/ebb/internal/cluster/meta"
 )
 
-// Telling the ranges a round of exceptions takes two writes, one after the other: the count in the job's record, and the
-// pieces. Inside the fence, traffic would wait for both. So a few last pieces are stored with the commit itself, and
-// every outcome brings them along, whoever sends it. A plan with few exceptions has no other round.
-//
-// They need no count. Those of a coordinator that has been reverted reach a range only if it committed with them.
+// Release 0.4.0 stores a rewind's last few exceptions with its commit, and every outcome brings them along.
+// This build stages them all, but may have to finish a job that the older one committed.
 
 // lastPiecesPrefix + id has a pb.Resolve with nothing but pieces, if there are any, from the commit until every range has them.
 const lastPiecesPrefix = "rewind/pieces/"
-
-// maxLastBytes keeps that record within keys.MaxValue, since the plan only estimates its size.
-const maxLastBytes = 1 << 20
-
-// defers reports whether what the ranges have yet to be told can wait for the commit, and take no more than a share of the room there.
-func (c *coordinator) defers(share float64) bool {
-	return c.cfg.Policy().ClusterVersion() >= pb.Version4 && c.plan.Defers(int(share*float64(c.plans.LastBytes)))
-}
-
-// stageLast tells the ranges the last round, or returns it for the commit.
-func (c *coordinator) stageLast(ctx context.Context) ([]*pb.Stage, error) {
-	if c.defers(1) {
-		pieces, err := c.plan.LastPieces(ctx, c.staged)
-		if err != nil || (&pb.Resolve{Pieces: pieces}).SizeVT() <= maxLastBytes {
-			return pieces, err
-		}
-	}
-	return nil, c.plan.Stage(ctx, c.staged)
-}
-
-func putLastPieces(tx *meta.Tx, id uint64, pieces []*pb.Stage) {
-	if len(pieces) > 0 {
-		tx.PutMessage(keyOf(lastPiecesPrefix, id), &pb.Resolve{Pieces: pieces})
-	}
-}
 
 // resolution returns what becomes of the fences of an attempt that can no longer be decided, without spans.
 // If the job has ended since its record was read, that may lack the pieces, but then no fence needs them.

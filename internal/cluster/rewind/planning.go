@@ -14,8 +14,8 @@ import (
 
 // A selective rewind must obey its rule as of its commit, and traffic goes on while it is planned. So its coordinator
 // reads what has been written, tells the ranges the exceptions, and does so again until a round is short. Inside the
-// fence it reads a last time, and that round has only what was written during the one before. Pieces that are few
-// are not staged, but go with the outcome: see last_pieces.go.
+// fence it reads a last time, and that round has only what was written during the one before. The ranges have every
+// exception before the decision, so they need only its timestamp, even if the meta range is lost.
 //
 //	read everything ── stage ── read what is new ── … ── fence ── read ── decide ── resolve
 //	                                                     └── traffic in the spans waits ──┘
@@ -26,8 +26,6 @@ const (
 	// A round with nothing to read still asks the ranges several times. So where the network is slow, one is also
 	// quick if it takes no longer than sweepsInRound sweeps of arming, and at most slowestQuickRound.
 	sweepsInRound, slowestQuickRound = 6, time.Second
-	// roundShare is how much of the room in the commit the rounds before the fence may take. The fence may add as much again.
-	roundShare = 0.5
 	// stagedLife is how long an attempt has from its first piece to its fence.
 	stagedLife = 5 * time.Minute
 )
@@ -149,7 +147,7 @@ func (c *coordinator) catchUp(ctx context.Context, attempt uint64) error {
 			return err
 		}
 		// A preview has found nearly all the exceptions, so the ranges log those while the rest are sought.
-		if c.plan.At() != 0 && c.job.Rule.GetFilter().GetList() == nil && c.plan.Refusal(c.job.MaxDiscards) == nil && !c.defers(roundShare) {
+		if c.plan.At() != 0 && c.job.Rule.GetFilter().GetList() == nil && c.plan.Refusal(c.job.MaxDiscards) == nil {
 			c.beginStaging(attempt)
 			stage := c.plan.PrepareStage(c.staged)
 			staging.Go(func() { unstaged = stage(ctx) })
@@ -166,7 +164,7 @@ func (c *coordinator) catchUp(ctx context.Context, attempt uint64) error {
 		}
 		defer c.steps.Lap("stage")
 		staging.Wait()
-		if c.beginStaging(attempt); unstaged != nil || c.defers(roundShare) {
+		if c.beginStaging(attempt); unstaged != nil {
 			return unstaged
 		}
 		return c.plan.Stage(ctx, c.staged)
@@ -225,10 +223,9 @@ func (c *coordinator) solve(ctx context.Context, err error) error {
 // decide is the last round, inside the fences of the ranges that have been written since the one before.
 // It reads each at another timestamp, which makes one moment only if every fence still stands. The commit proves that,
 // and a failure could not. So none is final here: if it is real, the next attempt meets it before its fence.
-// It returns the pieces that are to go with the commit.
-func (c *coordinator) decide(fenced []repair.Reading, commit int64) (last []*pb.Stage, _ error) {
+func (c *coordinator) decide(fenced []repair.Reading, commit int64) error {
 	if c.plan == nil {
-		return nil, c.checkFenced(fenced)
+		return c.checkFenced(fenced)
 	}
 	ctx, cancel := c.rt.WithTimeout(c.steps.Watch(c.ctx), c.patience())
 	defer cancel()
@@ -237,7 +234,7 @@ func (c *coordinator) decide(fenced []repair.Reading, commit int64) (last []*pb.
 		err = c.plan.Finish(ctx, fenced)
 		if c.steps.Lap("read"); err == nil && c.plan.Unsolved()>>c.overruns > c.plans.MaxUntold {
 			c.overruns++
-			return nil, errTooManyChanged
+			return errTooManyChanged
 		}
 	}
 	if err != nil || len(fenced) > 0 {
@@ -246,16 +243,16 @@ func (c *coordinator) decide(fenced []repair.Reading, commit int64) (last []*pb.
 	switch {
 	case err != nil && (trouble{err: err}).final():
 		err = pb.Errorf(pb.Code_CONFLICT, "inside the fence: %v", err)
-	case err == nil && !c.defers(1) && c.plan.Untold()>>c.overruns > c.plans.MaxUntold:
+	case err == nil && c.plan.Untold()>>c.overruns > c.plans.MaxUntold:
 		c.overruns++
 		err = errTooManyChanged
 	case err == nil:
-		last, err = c.stageLast(ctx)
+		err = c.plan.Stage(ctx, c.staged)
 	}
 	if err != nil && ctx.Err() != nil {
 		c.timeouts++
 	}
-	return last, err
+	return err
 }
 
 // giveUp ends an attempt that has not got as far as its fence, and the job too if the error is final.

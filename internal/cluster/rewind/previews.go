@@ -13,6 +13,7 @@ import (
 	"github.com/ebbkv/ebb/internal/base/sched"
 	"github.com/ebbkv/ebb/internal/cluster/meta"
 	"github.com/ebbkv/ebb/internal/cluster/repair"
+	"github.com/ebbkv/ebb/internal/kv/route"
 )
 
 const (
@@ -69,6 +70,8 @@ type keptPlan struct {
 	plan   *repair.Plan
 	users  int
 	used   time.Duration
+	// erased has the keys that the ranges have left out of anything that the plan has read.
+	erased route.Erased
 }
 
 // ask returns the answer to a question if it is ready soon, and otherwise says that the node is at work.
@@ -87,6 +90,8 @@ func (p *previews) ask(ctx context.Context, req *pb.PreviewRewind) (*pb.Response
 		return &pb.Response{Result: &pb.Response_Preview{Preview: &pb.PreviewResult{Working: true, Progress: q.meter.Progress()}}}, nil
 	}
 	p.questions = slices.DeleteFunc(p.questions, func(other *question) bool { return other == q })
+	// The ranges, and by now this node too, may hide more than it knew of when it was asked.
+	erased = keys.Union(q.answer.Erased, p.erasedAmong(req.Spans, req.Leave))
 	resp := &pb.Response{Error: q.answer.Error, Result: q.answer.Result, Erased: erased}
 	if all := p.plans.Erased(); len(all) > 0 && resp.GetPreview().GetAccount() != nil { // it also tells of keys outside the spans
 		resp = resp.CloneVT()
@@ -131,7 +136,8 @@ var errStopping = pb.Errorf(pb.Code_UNREACHABLE, "the node is stopping")
 
 func (p *previews) work(ctx context.Context, q *question, req *pb.PreviewRewind) {
 	defer q.cancel()
-	steps := repair.NewStopwatch(p.rt)
+	steps, erased := repair.NewStopwatch(p.rt), new(route.Erased)
+	ctx = route.WithErased(ctx, erased)
 	result, err := p.answer(steps.Watch(q.meter.Watch(meta.WithPatience(ctx, repair.RangePatience))), req)
 	if steps.Lap("describe"); req.Listing == nil && err == nil {
 		p.cfg.Logger.Info("preview made", "total", steps.Elapsed(), "plans_bytes", p.plans.Used(), "steps_ms", steps.String())
@@ -144,6 +150,7 @@ func (p *previews) work(ctx context.Context, q *question, req *pb.PreviewRewind)
 	} else if err != nil {
 		answer = pb.Failure(err)
 	}
+	answer.Erased = keys.Common(erased.Spans(), keys.Union(req.Spans, req.Leave))
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	q.answer = answer
@@ -169,6 +176,8 @@ func (p *previews) answer(ctx context.Context, req *pb.PreviewRewind) (*pb.Previ
 	}
 	kept := p.hold(spec, req.At)
 	defer p.release(kept, spec.Rule.Selective())
+	defer func() { route.NoteErased(ctx, kept.erased.Spans()) }()
+	ctx = route.WithErased(ctx, &kept.erased)
 	plan, err := sched.WithLock(ctx, kept.making, func() (*repair.Plan, error) {
 		if kept.plan != nil {
 			return kept.plan, nil
@@ -190,7 +199,9 @@ func (p *previews) answer(ctx context.Context, req *pb.PreviewRewind) (*pb.Previ
 	switch {
 	case err != nil:
 	case search != nil:
-		return plan.TakenBack(ctx, req.At, search)
+		if result, err = plan.TakenBack(ctx, req.At, search); err == nil {
+			result.Account = plan.Account().CloneVT()
+		}
 	case req.GetView() != nil:
 		result.Exceptions, err = p.storeExceptions(ctx, req.GetView().Preview, plan)
 	case req.GetChanges() != nil:
@@ -213,8 +224,8 @@ func (p *previews) describe(ctx context.Context, req *pb.PreviewRewind, plan *re
 	if plan.Rule.Selective() {
 		summing.Go(func() { summary, unsummed = plan.Summary(ctx) })
 	}
-	if result.Refusal == nil {
-		result.Counters, err = plan.LoweredCounters(ctx, req.NotCounters)
+	if result.Refusal == nil && plan.MayLowerCounters() {
+		result.Counters, err = plan.LoweredCounters(ctx, keys.NotCounters(req.NotCounters, p.settingsForPreview(ctx)))
 		result.Refusal = repair.CounterRefusal(result.Counters)
 	}
 	if err == nil {

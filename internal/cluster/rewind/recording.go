@@ -18,6 +18,9 @@ func (j *Jobs) record(ctx context.Context, tx *meta.Tx, plan *pb.Job, number fun
 		return nil, pb.Errorf(pb.Code_FUTURE, "cannot rewind to %s, which is in the future; the cluster's time is %s",
 			hlc.Format(plan.To), hlc.Format(j.cfg.Clock.Now()))
 	}
+	if err := j.cfg.Policy().CheckRestored(plan.To); err != nil && !plan.Rule.Selective() {
+		return nil, err
+	}
 	if n := j.countRunning(); n >= j.maxRunning {
 		return nil, pb.Errorf(pb.Code_LIMIT, "%d rewinds are running, which is the limit; wait for some or cancel them", n)
 	}

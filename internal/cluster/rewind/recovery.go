@@ -1,6 +1,7 @@
 package rewind
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -51,8 +52,11 @@ func Rebuild(b *meta.Rebuilding, from *pb.RebuildMeta) error {
 	for _, id := range slices.Sorted(maps.Keys(jobs)) {
 		job := jobs[id]
 		// A backup's records show as cancelled the jobs that had not committed by its timestamp.
-		open := undecided(job) || job.Detail == notRestored && from.RecordsAt != 0
+		open := undecided(job) || job.Detail == notRestored && from.Backup != ""
 		if last = max(last, id); open || job.At == 0 && commits[id] != nil {
+			if mayMiss(from.Gaps, job, commits[id].GetAt()) {
+				job.Failure = pb.Code_UNKNOWN_OUTCOME
+			}
 			settle(b.Tx, job, commits[id], from.Recovery)
 		}
 		if running[id] && ended(job) {
@@ -62,6 +66,14 @@ func Rebuild(b *meta.Rebuilding, from *pb.RebuildMeta) error {
 	}
 	b.Tx.Put(lastIDKey, encodeID(last+skippedIDs))
 	return nil
+}
+
+// mayMiss reports whether some keys that are about to be rebuilt may lack a job's commit.
+func mayMiss(gaps []*pb.Gap, job *pb.Job, at int64) bool {
+	allKnown := job.SpanCount > 0 && uint64(len(job.Spans)) == job.SpanCount
+	return slices.ContainsFunc(gaps, func(gap *pb.Gap) bool {
+		return gap.After < at && (!allKnown || len(keys.Overlapping(job.Spans, gap.Span)) > 0)
+	})
 }
 
 // settle ends a job, by a commit unless that is nil.
@@ -75,6 +87,47 @@ func settle(tx *meta.Tx, job *pb.Job, commit *pb.RewindCommit, r *pb.Recovery) {
 	}
 	job.WaitingForRange, job.Priority = 0, false
 	putJob(tx, job)
+}
+
+// NoteFound records a commit that Rebuild did not hear of, unless the job's record has it, and notes that in the recovery.
+func (j *Jobs) NoteFound(ctx context.Context, commit *pb.RewindCommit, r *pb.Recovery) error {
+	var found bool
+	err := j.cfg.Meta.Update(ctx, func(tx *meta.Tx) error {
+		job, err := getJob(tx, commit.Job)
+		if pb.Is(err, pb.Code_NOT_FOUND) {
+			job = &pb.Job{Id: commit.Job, To: commit.To, Requested: commit.At, Reason: lostPlan}
+		} else if err != nil {
+			return err
+		}
+		// An earlier try may have got as far as the job's record.
+		if found = job.At == 0 || job.Reason == lostPlan || slices.Contains(r.CancelledRewinds, job.Id); job.At == 0 {
+			settle(tx, job, commit, new(pb.Recovery))
+		}
+		return nil
+	})
+	if err == nil && found {
+		r.FoundRewinds = slices.Compact(slices.Sorted(slices.Values(append(r.FoundRewinds, commit.Job))))
+		r.CancelledRewinds = slices.DeleteFunc(r.CancelledRewinds, func(id uint64) bool { return id == commit.Job })
+	}
+	return err
+}
+
+// missed is repair.Env.Missed.
+func (j *Jobs) missed(ctx context.Context, at int64) (found []*pb.Job, _ error) {
+	recoveries, err := j.cfg.Meta.Recoveries(ctx)
+	var ids []uint64
+	for _, r := range recoveries {
+		ids = append(ids, r.MissedRewinds...)
+	}
+	if len(ids) == 0 {
+		return nil, err
+	}
+	repeats, err := j.later(ctx, at-1, at)
+	if len(repeats) == 0 {
+		return nil, err
+	}
+	found, err = j.later(ctx, slices.MinFunc(repeats, func(a, b *pb.Job) int { return cmp.Compare(a.To, b.To) }).To, at-1)
+	return slices.DeleteFunc(found, func(job *pb.Job) bool { return !slices.Contains(ids, job.Id) }), err
 }
 
 // CommittedIn returns the ids of the rewinds that committed in a gap of their keys, or may have.
@@ -113,11 +166,11 @@ func (j *Jobs) all(ctx context.Context) ([]*pb.Job, error) {
 // Their plans may rest on writes that are lost, and the new ranges may lack the pieces that the old ones had acknowledged.
 func (j *Jobs) CancelIn(ctx context.Context, dead []*pb.Span) (ids []uint64, _ error) {
 	jobs, err := j.all(ctx)
-	for _, job := range slices.DeleteFunc(jobs, func(job *pb.Job) bool { return !undecided(job) }) {
+	for _, job := range slices.DeleteFunc(jobs, ended) {
 		spans, err := j.allSpans(ctx, job)
 		if err == nil && keys.Meet(spans, dead) {
 			job, err = j.change(ctx, job.Id, func(job *pb.Job) {
-				if undecided(job) {
+				if noteLostRange(job); undecided(job) {
 					job.Phase, job.WaitingForRange, job.Detail = pb.Job_CANCELLED, 0, "some of its keys were recovered after a loss of nodes; start it again"
 				}
 			})
@@ -129,6 +182,14 @@ func (j *Jobs) CancelIn(ctx context.Context, dead []*pb.Span) (ids []uint64, _ e
 		}
 	}
 	return ids, err
+}
+
+// noteLostRange keeps a job from passing for a success if one of its ranges may have been lost before it had heard the outcome.
+// The survivor may have missed the fence, and drops that of a selective rewind.
+func noteLostRange(job *pb.Job) {
+	if job.Phase == pb.Job_RESOLVING {
+		job.Failure = pb.Code_UNKNOWN_OUTCOME
+	}
 }
 
 // ForgetPlans keeps any rewind from taking over a plan that a preview has made so far.

@@ -24,6 +24,8 @@ const (
 	shortestPoll = 5 * time.Millisecond
 	longestPoll  = 100 * time.Millisecond
 	longestWait  = time.Minute
+	// resolvingWait is how long an answer waits for the jobs in it that are about to be done.
+	resolvingWait = time.Second
 	// longestMatch is how long a start looks for something to rewind. After that the job is recorded, and goes on looking.
 	longestMatch = 750 * time.Millisecond
 )
@@ -73,7 +75,31 @@ func (j *Jobs) Handle(ctx context.Context, req *pb.Request) (*pb.Response, error
 	if err != nil {
 		return nil, err
 	}
-	return &pb.Response{Result: &pb.Response_Job{Job: j.hideErased(job)}}, nil
+	return &pb.Response{Result: &pb.Response_Job{Job: j.shown(job)}}, nil
+}
+
+// shown returns a job as its users see it. They learn of its commit only once its ranges have logged that.
+// Until then the meta range alone may have the decision, and a recovery of that range would cancel the job.
+func (j *Jobs) shown(job *pb.Job) *pb.Job {
+	if job.GetPhase() == pb.Job_RESOLVING {
+		job = job.CloneVT()
+		job.At, job.Account, job.Drift = 0, nil, nil
+	}
+	return j.hideErased(job)
+}
+
+// awaitResolving replaces the jobs that are decided with their records once they are done, if that is soon.
+// So whoever has read a rewind's effect, and then asks for it, is as a rule told that it has committed.
+func (j *Jobs) awaitResolving(ctx context.Context, jobs []*pb.Job) []*pb.Job {
+	until := j.rt.Mono() + min(resolvingWait, j.rt.Remaining(ctx)/2)
+	for i, job := range jobs {
+		if job.Phase == pb.Job_RESOLVING {
+			if later, err := j.await(ctx, job.Id, until-j.rt.Mono()); err == nil {
+				jobs[i] = later
+			}
+		}
+	}
+	return jobs
 }
 
 // start records a job and coordinates it. If the outcome of recording it is lost, the job is adopted like any orphan.
@@ -83,23 +109,26 @@ func (j *Jobs) start(ctx context.Context, user string, req *pb.StartRewind) (*pb
 	}
 	steps := repair.NewStopwatch(j.rt)
 	plan, err := j.plan(ctx, req)
-	if err == nil {
-		err = j.applyAlwaysLeave(ctx, plan, req)
-	}
-	if err == nil {
-		err = j.applyAudit(ctx, plan, req.Audit)
-	}
 	if err != nil {
 		return nil, err
+	}
+	// A refusal goes by how things are now. It counts only if the token has not started a job already.
+	settings, refusal := j.applyAlwaysLeave(ctx, plan, req)
+	if refusal == nil {
+		refusal = j.applyAudit(ctx, plan, req.Audit)
+	} else if settings == nil { // they could not be read
+		return nil, refusal
 	}
 	plan.User = user
 	tokenKey := fmt.Sprintf("%s%x/%x", tokenPrefix, user, req.Token)
 	var job *pb.Job
 	var isNew bool
 	var matched bool
-	var refusal error
 	matching := sched.NewGroup(j.rt) // beside the reads of the records, so that it adds no round trip
 	matching.Go(func() {
+		if refusal != nil {
+			return
+		}
 		if matched, refusal = j.match(ctx, plan); refusal == nil {
 			refusal = j.checkOldHistory(ctx, req, plan)
 		}
@@ -115,14 +144,22 @@ func (j *Jobs) start(ctx context.Context, user string, req *pb.StartRewind) (*pb
 			return err
 		}
 		if isNew = token.At == 0; !isNew {
-			tx.Delete(keyOf(ticketPrefix, req.Ticket))
-			job, err = getJob(tx, decodeID(token.Value))
-			return err
+			if job, err = getJob(tx, decodeID(token.Value)); err != nil {
+				return err
+			}
+			if isNew, err = tx.WasNamesake(user, job.Requested); err != nil || !isNew {
+				tx.Delete(keyOf(ticketPrefix, req.Ticket))
+				return err
+			}
 		}
 		if err := useTicket(tx, req.Ticket); err != nil {
 			return err
 		}
-		job, err = j.record(ctx, tx, plan, func() (uint64, error) {
+		recorded := plan
+		if j.cfg.Policy().ClusterVersion() < pb.Version5 {
+			recorded = asRelease4(plan, req.LeaveUnasked)
+		}
+		job, err = j.record(ctx, tx, recorded, func() (uint64, error) {
 			if matching.Wait(); refusal != nil {
 				return 0, refusal
 			}
@@ -143,10 +180,10 @@ func (j *Jobs) start(ctx context.Context, user string, req *pb.StartRewind) (*pb
 		if req.FoundTo {
 			plan.To = job.To
 		}
-		return job, j.checkSamePlan(ctx, job, plan)
+		return job, j.checkSamePlan(ctx, job, plan, req.Leave)
 	}
 	steps.Lap("record")
-	j.launch(&coordinator{job: job, steps: steps, asked: plan.Spans, matched: matched, notCounters: plan.NotCounters})
+	j.launch(&coordinator{job: job, steps: steps, asked: plan.Spans, matched: matched, notCounters: keys.NotCounters(plan.NotCounters, settings)})
 	return job, nil
 }
 
@@ -168,20 +205,25 @@ func (j *Jobs) match(ctx context.Context, plan *pb.Job) (matched bool, unmatched
 }
 
 // checkSamePlan refuses a plan whose token has started a job that does something else. The reason may differ.
-func (j *Jobs) checkSamePlan(ctx context.Context, job, plan *pb.Job) error {
+func (j *Jobs) checkSamePlan(ctx context.Context, job, plan *pb.Job, leave []*pb.Span) error {
 	spans, err := j.allSpans(ctx, job)
 	if err != nil {
 		return err
 	}
-	if !bytes.Equal(meaning(job, spans), meaning(plan, plan.Spans)) {
+	// The settings may have changed in between, and a plain rewind does not say which of its left keys came from them.
+	leavesOthers := len(keys.Subtract(job.Leave, keys.Union(job.AlwaysLeft, leave)))+len(keys.Subtract(leave, keys.Union(plan.AlwaysLeft, job.Leave))) > 0
+	if len(keys.Subtract(job.Leave, plan.Leave))+len(keys.Subtract(plan.Leave, job.Leave)) == 0 { // the settings have made no difference
+		job, plan = asRelease4(job, nil), asRelease4(plan, nil)
+	}
+	if leavesOthers || !bytes.Equal(meaning(job, spans), meaning(plan, plan.Spans)) {
 		return pb.Errorf(pb.Code_CONFLICT, "the token has already started rewind %d, which has another plan; nothing was started", job.Id)
 	}
 	return nil
 }
 
-// meaning encodes what a job does, in whichever disk format it was recorded.
+// meaning encodes what a job does but for the keys that it leaves, in whichever disk format it was recorded.
 func meaning(job *pb.Job, spans []*pb.Span) []byte {
-	meant := &pb.Job{Spans: spans, To: job.To, Undoes: job.Undoes, Leave: keys.Subtract(job.Leave, job.AlwaysLeft), IgnoreAlwaysLeave: job.IgnoreAlwaysLeave, MaxDiscards: job.MaxDiscards}
+	meant := &pb.Job{Spans: spans, To: job.To, Undoes: job.Undoes, IgnoreAlwaysLeave: job.IgnoreAlwaysLeave, MaxDiscards: job.MaxDiscards}
 	if job.List != nil { // its spans are only an outline, which depends on the pins
 		meant.Spans, meant.List = nil, &pb.KeyList{Digest: job.List.Digest}
 	}
@@ -239,6 +281,9 @@ func (j *Jobs) get(ctx context.Context, req *pb.GetRewind, timeout time.Duration
 			job, err = j.read(ctx, req.GetId())
 		}
 	}
+	if err == nil && !req.GetWait() {
+		job = j.awaitResolving(ctx, []*pb.Job{job})[0]
+	}
 	found, _ := j.meters.Load(req.GetId())
 	if meter, _ := found.(*repair.Meter); err == nil && meter != nil && job.Phase == pb.Job_ARMING {
 		job.Progress = meter.Progress()
@@ -283,11 +328,12 @@ func (j *Jobs) cancelJob(ctx context.Context, user string, id uint64) (*pb.Job, 
 	if err != nil || job.At == 0 {
 		return job, err
 	}
-	// The refusal tells of the commit, so it waits as an acknowledgement does. A job that is done has waited already.
 	if job.Phase != pb.Job_DONE {
+		// The refusal tells of the decision, so it waits for the timekeepers. A job that is done has waited already.
 		if err := j.cfg.Order.AwaitCover(ctx, job.At); err != nil {
 			return nil, err
 		}
+		return nil, pb.Errorf(pb.Code_CONFLICT, "rewind %d is being committed, so it cannot be cancelled; wait for it, and then undo it", id)
 	}
 	return nil, pb.Errorf(pb.Code_CONFLICT, "rewind %d has committed, so it cannot be cancelled; undo it instead", id)
 }
@@ -304,11 +350,12 @@ func (j *Jobs) list(ctx context.Context, req *pb.ListRewinds) (*pb.Response, err
 		return nil, err
 	}
 	jobs, err := meta.DecodeAll[pb.Job](entries)
+	jobs = j.awaitResolving(ctx, jobs)
 	if err := j.awaitErasuresFor(ctx, jobs...); err != nil {
 		return nil, err
 	}
 	for i, job := range jobs {
-		jobs[i] = j.hideErased(job)
+		jobs[i] = j.shown(job)
 	}
 	return &pb.Response{Result: &pb.Response_Jobs{Jobs: &pb.JobList{Jobs: jobs}}}, err
 }

@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// A round gives its ranges basePatience plus patiencePerRange for each of them to answer. Every second
+	// A round gives its ranges basePatience plus patiencePerRange for each of them to make progress: see timeLimit. Every second
 	// attempt or arming that runs out of time adds as much again, up to maxStretch times, so a slow cluster gets there.
 	basePatience     = time.Second
 	patiencePerRange = 25 * time.Microsecond
@@ -118,9 +118,7 @@ func (c *coordinator) ask(spans []*pb.Span, request func(part []*pb.Span) *pb.Re
 	r := new(round)
 	d, err := c.divide(spans)
 	if err == nil {
-		ctx, cancel := c.rt.WithTimeout(c.ctx, c.patience())
-		defer cancel()
-		err = c.cfg.Router.Ask(ctx, d, route.Question{Request: request, Take: r.take})
+		err = c.askWithin(c.ctx, c.newTimeLimit(), d, route.Question{Request: request, Take: r.take})
 	}
 	if err != nil {
 		r.trouble, r.missed = trouble{err: err}, spans

@@ -30,6 +30,7 @@ const (
 	// Past these, a user's oldest previews make room. Nobody's are dropped for another's.
 	maxSaved      = 100
 	maxSavedBytes = 4 << 20
+	maxSavedIDs   = 2 * keys.MaxListedTransactions
 )
 
 // SavePreview serves that request.
@@ -47,19 +48,21 @@ func (j *Jobs) SavePreview(ctx context.Context, user string, req *pb.SavePreview
 		case pb.Is(err, pb.Code_NOT_FOUND):
 		case err != nil:
 			return err
+		case known.User == "" && user != "": // an earlier user of that name saved the same
 		case known.User != user || !bytes.Equal(encode(known.Plan), encode(saved.Plan)) || digestOf(known.Question) != digestOf(saved.Question):
 			return pb.Errorf(pb.Code_CONFLICT, "another preview has the id %s; preview the rewind again", saved.Id)
 		default:
 			saved.Expires = known.Expires
 			return nil
 		}
-		count, size := 1, entry.Bytes
+		lists := chosenLists{}
+		count, size, ids := 1, entry.Bytes, lists.add(entry)
 		_, err := j.dropPreviews(tx, func(other *pb.PreviewEntry) bool {
 			if other.User != user {
 				return false
 			}
-			count, size = count+1, size+other.Bytes
-			return count > maxSaved || size > maxSavedBytes
+			count, size, ids = count+1, size+other.Bytes, ids+lists.add(other)
+			return count > maxSaved || size > maxSavedBytes || ids > maxSavedIDs
 		})
 		saved.Expires = j.cfg.Clock.Now() + savedLife.Microseconds()
 		entry.Expires = saved.Expires
@@ -76,6 +79,10 @@ func (j *Jobs) GetPreview(ctx context.Context, id string) (saved *pb.SavedPrevie
 		saved, err = j.savedPreview(tx, id)
 		return err
 	})
+	if err == nil && saved.Plan.GetNarrowing() != nil {
+		err = j.awaitErasures(ctx)
+		unquotePreview(saved, j.erasures())
+	}
 	return saved, err
 }
 
@@ -86,7 +93,15 @@ func (j *Jobs) savedPreview(tx *meta.Tx, id string) (*pb.SavedPreview, error) {
 	} else if e.At == 0 {
 		return nil, pb.Errorf(pb.Code_NOT_FOUND, "there is no preview %s; the cluster keeps each user's last %d, for a day", id, maxSaved)
 	}
-	return meta.Decode[pb.SavedPreview](e)
+	saved, err := meta.Decode[pb.SavedPreview](e)
+	if err != nil {
+		return nil, err
+	}
+	namesake, err := tx.WasNamesake(saved.User, e.At)
+	if namesake {
+		saved.User = ""
+	}
+	return saved, err
 }
 
 // dropPreviews deletes some of the saved previews, and returns the others. It asks about them newest first.

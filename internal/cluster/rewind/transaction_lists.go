@@ -83,11 +83,20 @@ func (j *Jobs) PutTransactionList(ctx context.Context, put *pb.PutTransactionLis
 }
 
 // makeRoomForList drops the unused lists that were sent longest ago, as far as a new one needs their place.
+// Those that saved previews choose by stay, and count towards their own users' limits.
 func (j *Jobs) makeRoomForList(tx *meta.Tx, list *pb.TransactionList) error {
+	previews, err := j.dropPreviews(tx, func(*pb.PreviewEntry) bool { return false })
+	if err != nil {
+		return err
+	}
+	previewed := chosenLists{}
+	for _, entry := range previews {
+		previewed.add(entry)
+	}
 	var busy error
 	lists, ids := 1, list.Count
-	err := j.dropLists(tx, func(stored *pb.StoredTransactionList, age time.Duration) bool {
-		if stored.RewoundTo != 0 {
+	err = j.dropLists(tx, func(stored *pb.StoredTransactionList, age time.Duration) bool {
+		if stored.RewoundTo != 0 || previewed[nameOfList(stored.List)] {
 			return false
 		}
 		lists, ids = lists+1, ids+stored.List.Count
@@ -98,6 +107,18 @@ func (j *Jobs) makeRoomForList(tx *meta.Tx, list *pb.TransactionList) error {
 		return excess
 	})
 	return cmp.Or(err, busy)
+}
+
+// chosenLists has the names of the lists in the filters of some saved previews.
+type chosenLists map[string]bool
+
+// add returns how many ids that adds.
+func (c chosenLists) add(entry *pb.PreviewEntry) uint64 {
+	if entry.Chosen == nil || c[nameOfList(entry.Chosen)] {
+		return 0
+	}
+	c[nameOfList(entry.Chosen)] = true
+	return entry.Chosen.Count
 }
 
 // dropLists deletes some of the lists. It asks about them newest first.

@@ -81,3 +81,30 @@ func TestUnusedListsOfTransactionsGiveWayAndExpire(t *testing.T) {
 		wantKept(0)
 	})
 }
+
+func TestASavedPreviewsListGivesWayOnlyToItsOwnUsers(t *testing.T) {
+	simulate(t, 1, 3, func(c *cluster) {
+		jobs := c.nodes[0].jobs
+		save := func(user string, list *pb.TransactionList) string {
+			question := &pb.PreviewRewind{Rule: &pb.Rule{Filter: &pb.Filter{List: list}}}
+			saved, err := jobs.SavePreview(context.Background(), user, &pb.SavePreview{Plan: &pb.StartRewind{}, Question: question})
+			c.check(err == nil, "saving failed: %v", err)
+			return saved.GetId()
+		}
+		kept, ids := listOf(1)
+		_, _ = c.putIDs(kept, 0, ids)
+		save("support", kept)
+		for n := range uint64(maxUnusedLists) {
+			list, ids := listOf(n + 2)
+			c.main.Sleep(idleAfter / 100)
+			_, _ = c.putIDs(list, 0, ids)
+		}
+		c.check(c.useList(kept) == nil, "another user's list is gone")
+		var large []string
+		for n := range byte(3) {
+			large = append(large, save("analyst", &pb.TransactionList{Digest: []byte{n}, Count: keys.MaxListedTransactions}))
+		}
+		_, err := jobs.GetPreview(context.Background(), large[0])
+		c.check(pb.Is(err, pb.Code_NOT_FOUND), "one user's previews hold any number of ids: %v", err)
+	})
+}

@@ -72,6 +72,8 @@ func (c *coordinator) refuseUnseen(w repair.Written) error {
 	case w.Rewind != "":
 		return pb.Errorf(pb.Code_REFUSED, "rewind %s has changed its keys since the preview, and would be reversed: preview it again",
 			strings.TrimPrefix(w.Rewind, pb.RewindTagPrefix))
+	case w.SwitchedSpanDelete:
+		return pb.Errorf(pb.Code_REFUSED, "another rewind has switched a span delete over its keys since the preview, and would be reversed: preview it again")
 	case w.Writes > most:
 		return pb.Errorf(pb.Code_REFUSED, "%s made since the preview would be discarded too, and the limit is %d: freeze the keys, or preview it again",
 			text.Count(w.Writes, "write"), most)

@@ -200,7 +200,9 @@ func (a *asker) takeResult(now time.Duration, from uint32, m *pb.RoundMessage) {
 		return
 	}
 	f := a.flights[i]
-	a.takeClock(m)
+	if a.takeClock(m); a.InDoubt != nil && a.InDoubt() {
+		return
+	}
 	a.raiseCovered(m.Covered)
 	// Only the loop knows of the writes that wait to be stamped.
 	a.wake = a.wake || a.heard < a.wanted
@@ -213,10 +215,12 @@ func (a *asker) takeResult(now time.Duration, from uint32, m *pb.RoundMessage) {
 		// A relay needs two trips and a wait for this one. By the node's own pace it would always be late, and never be asked again.
 		took *= 3
 	}
-	a.usual = cmp.Or(a.usual, min(took, longestRetry))
-	took = min(took, 2*a.patience()) // one long outage says little about the next round
-	a.spread += ((took - a.usual).Abs() - a.spread) / 4
-	a.usual += (took - a.usual) / 8
+	if m.Version == version(f.epoch) { // or it has waited for an epoch to open
+		a.usual = cmp.Or(a.usual, min(took, longestRetry))
+		took = min(took, 2*a.patience()) // one long outage says little about the next round
+		a.spread += ((took - a.usual).Abs() - a.spread) / 4
+		a.usual += (took - a.usual) / 8
+	}
 
 	before := a.due()
 	if a.flights, a.since = slices.Delete(a.flights, 0, i+1), 0; len(a.flights) > 0 {

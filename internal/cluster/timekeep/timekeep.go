@@ -24,6 +24,7 @@ package timekeep
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/ebbkv/ebb/internal/base/hlc"
@@ -55,6 +56,8 @@ type Config struct {
 	Ceiling func() int64
 	// Rejoined reports whether the node's replicas have rejoined their ranges since the process started.
 	Rejoined func() bool
+	// InDoubt, if set, reports whether the time that a round has brought may show that the machine was reverted. That round does not count.
+	InDoubt func() bool
 	// Neighbour returns the node that last sent this one a packet, or 0.
 	Neighbour func() uint32
 	// Send may lose the message.
@@ -70,6 +73,8 @@ type Rounds struct {
 	keeper keeper
 	relay  relay
 	asker  asker
+
+	witnessed atomic.Int64
 }
 
 // host is what the three parts share.
@@ -200,6 +205,9 @@ func (r *Rounds) CanWait(left time.Duration) bool {
 	return a.due() == 0 && len(a.waiters)+len(r.relay.waiting) == 0 && !a.stalled && a.usual != 0 && a.usual+a.spread < left
 }
 
+// Life returns the id by which epochs know this run of the node.
+func (r *Rounds) Life() uint64 { return r.Epochs.Life() }
+
 // Small reports whether the cluster has so few nodes that some writes may go by their range's quorum alone. Keepers
 // need not have heard of those, so every write must then hear its range's quorum, with or without a round.
 func (r *Rounds) Small() bool { return r.Epochs.Current().GetSmall() }
@@ -254,6 +262,17 @@ func (r *Rounds) NoteCovered(at int64) { r.asker.raiseCovered(at) }
 
 // Covered reports whether every write that has yet to begin will be stamped above a timestamp.
 func (r *Rounds) Covered(at int64) bool { return at <= r.asker.covered.Load() }
+
+// Reached returns the highest time that a quorum of the keepers is known to have reached, or 0.
+func (r *Rounds) Reached() int64 { return max(r.asker.covered.Load(), r.witnessed.Load()) }
+
+// NoteWitnessed takes a time that both this node and a neighbour have reached. In a small cluster the two are a quorum.
+// Its calls come one at a time.
+func (r *Rounds) NoteWitnessed(at int64) {
+	if at > r.witnessed.Load() && r.EchoSuffices() {
+		r.witnessed.Store(at)
+	}
+}
 
 // AfterCover calls done, perhaps inline, once a timestamp is covered, or with an error if the keepers are out of
 // reach. done must not block.

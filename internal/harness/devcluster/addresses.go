@@ -41,7 +41,7 @@ func (c *Cluster) planAddresses() (err error) {
 	if c.addresses, err = Saved(c.options.Dir); err != nil {
 		return err
 	}
-	if len(c.addresses) > 0 && c.options.Port != 0 && c.addresses[0] != loopback(c.options.Port) {
+	if len(c.addresses) > 0 && c.options.Port != 0 && c.addresses[0] != c.addressOf(0, c.options.Port) {
 		return fmt.Errorf("the cluster in %s starts at %s, and cannot move to port %d", c.options.Dir, c.addresses[0], c.options.Port)
 	}
 	for _, address := range c.addresses {
@@ -64,9 +64,9 @@ func (c *Cluster) addAddress() (err error) {
 	for range 100 {
 		// The kernel's own choice would be among the ports that it gives outgoing connections,
 		// one of which could take it while the node is down.
-		address := loopback(10000 + rand.IntN(22000))
+		address := c.addressOf(len(c.addresses), 10000+rand.IntN(22000))
 		if c.options.Port != 0 {
-			address = loopback(c.options.Port + len(c.addresses))
+			address = c.addressOf(len(c.addresses), c.options.Port+len(c.addresses))
 		}
 		if err = c.reserve(address); err == nil {
 			c.addresses = append(c.addresses, address)
@@ -76,7 +76,13 @@ func (c *Cluster) addAddress() (err error) {
 	return err
 }
 
-func loopback(port int) string { return net.JoinHostPort("127.0.0.1", strconv.Itoa(port)) }
+func (c *Cluster) addressOf(i, port int) string {
+	host := "127.0.0.1"
+	if c.options.Host != nil {
+		host = c.options.Host(i)
+	}
+	return net.JoinHostPort(host, strconv.Itoa(port))
+}
 
 // reserve checks that an address is free, and keeps other clusters off it until Stop. A node holds
 // its port only while it runs, so the claim is the UDP port of the same number.

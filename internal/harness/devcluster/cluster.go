@@ -35,6 +35,8 @@ type Options struct {
 	Nodes int
 	// Port is node 0's; node i gets Port+i. If it is 0 they get free ones.
 	Port int
+	// Host gives node i's IP address, which must be one of this machine's. The default is 127.0.0.1.
+	Host func(i int) string
 	// SplitKeys divide a new cluster into ranges.
 	SplitKeys [][]byte
 	// Settings' non-zero fields are applied, to a resumed cluster too.
@@ -171,7 +173,7 @@ func (c *Cluster) launch(i int) error {
 			args = append(args, flag...)
 		}
 	}
-	p, err := startProcess(i, args, c.LogFile(i), c.crashes)
+	p, err := startProcess(c.addresses[i], args, c.LogFile(i), c.crashes)
 	if err == nil {
 		c.processes[i] = p
 	}

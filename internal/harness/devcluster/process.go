@@ -27,7 +27,7 @@ const stopTimeout = 30 * time.Second
 
 // process is one run of a node.
 type process struct {
-	node     int
+	address  string // it names the node, whose index is not its id
 	cmd      *exec.Cmd
 	log      string
 	lifeline io.Closer
@@ -35,13 +35,13 @@ type process struct {
 	exited   chan struct{}
 }
 
-func startProcess(node int, args []string, log string, crashes chan<- error) (*process, error) {
+func startProcess(address string, args []string, log string, crashes chan<- error) (*process, error) {
 	out, err := os.OpenFile(log, os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o644)
 	if err != nil {
 		return nil, err
 	}
 	defer out.Close()
-	p := &process{node: node, cmd: exec.Command(args[0], args[1:]...), log: log, exited: make(chan struct{})}
+	p := &process{address: address, cmd: exec.Command(args[0], args[1:]...), log: log, exited: make(chan struct{})}
 	p.cmd.Stdout, p.cmd.Stderr = out, out
 	p.cmd.SysProcAttr = processAttributes()
 	if p.lifeline, err = p.cmd.StdinPipe(); err != nil {
@@ -107,5 +107,16 @@ func (p *process) failure() error {
 	if at := strings.LastIndex(why, "\npanic: "); at >= 0 && p.cmd.ProcessState.Sys().(syscall.WaitStatus).Signal() == syscall.SIGABRT {
 		why, _, _ = strings.Cut(why[at+1:], "\n")
 	}
-	return fmt.Errorf("node %d ended (%v); from %s: %s", p.node, p.cmd.ProcessState, p.log, why[strings.LastIndex(why, "\n")+1:])
+	return &Crash{Address: p.address, State: p.cmd.ProcessState, log: p.log, why: why[strings.LastIndex(why, "\n")+1:]}
+}
+
+// Crash is the error for a node that has exited unasked.
+type Crash struct {
+	Address  string
+	State    *os.ProcessState
+	log, why string
+}
+
+func (c *Crash) Error() string {
+	return fmt.Sprintf("the node at %s ended (%v); from %s: %s", c.Address, c.State, c.log, c.why)
 }

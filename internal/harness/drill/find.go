@@ -59,7 +59,7 @@ func (d *drill) find(ctx context.Context, plan client.RewindPlan, firstBad int64
 
 func (d *drill) investigate(ctx context.Context, plan client.RewindPlan, firstBad int64) (findings, error) {
 	r := &d.report.Repair
-	bad, err := d.activityOf(ctx, plan.OnlyTag, plan.Spans, plan.To)
+	bad, err := d.activityOf(ctx, record.BadDeploy.String(), plan.Spans, plan.To)
 	if err != nil {
 		return findings{}, err
 	}

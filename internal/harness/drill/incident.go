@@ -34,6 +34,7 @@ func (d *drill) incident(ctx context.Context) error {
 	}
 	plan := client.RewindPlan{Spans: d.spans(d.data.Damage()), To: before, Reason: "drill: repair the bad deploy"}
 	if d.Filtered {
+		plan.NotCounters = []client.Span{client.All()}
 		if plan, err = d.find(ctx, plan, firstBad); err != nil {
 			return err
 		}
@@ -96,7 +97,8 @@ func (d *drill) repair(ctx context.Context, plan client.RewindPlan) (rewound, er
 	if err := d.awaitRewindTime(ctx); err != nil {
 		return rewound{}, err
 	}
-	done, err := d.rewind(ctx, report.Rewind, &r.RewindS, "Rewound", plan, record.Rewind{To: int64(plan.To), Only: record.ParseTag(plan.OnlyTag)})
+	tag, _ := plan.OnlyTag.(string)
+	done, err := d.rewind(ctx, report.Rewind, &r.RewindS, "Rewound", plan, record.Rewind{To: int64(plan.To), Only: record.ParseTag(tag)})
 	if err != nil {
 		return done, err
 	}

@@ -23,7 +23,7 @@ func (j *Job) Before(key string, at int64) (v Version, switched bool) {
 	return v, switched
 }
 
-// LeavesGood reports whether the transaction of some name came after the job's time, is not one that it chose in its keys, and is wholly in force.
+// LeavesGood reports whether the transaction of some name is not one that the job chose in its keys, and is in force: wholly, or in a key that is not left.
 func (j *Job) LeavesGood(name string) bool {
 	i := slices.IndexFunc(j.store.units, func(u *unit) bool { return u.Name == name })
 	if i < 0 {
@@ -31,5 +31,6 @@ func (j *Job) LeavesGood(name string) bool {
 	}
 	u := j.store.units[i]
 	chosen := j.Undoes == nil && j.choosesWrite(u.Txn, "") && slices.ContainsFunc(u.writes, func(w *write) bool { return j.reaches(w.Key) })
-	return u.At > j.goesBackTo() && !chosen && !slices.ContainsFunc(u.writes, func(w *write) bool { return !w.on() })
+	whole := !slices.ContainsFunc(u.writes, func(w *write) bool { return !w.on() })
+	return !chosen && (whole || slices.ContainsFunc(u.writes, func(w *write) bool { return w.on() && !j.first().Leaves(w.Key) }))
 }

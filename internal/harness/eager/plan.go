@@ -80,11 +80,17 @@ func (p Plan) Leaves(key string) bool {
 func (p Plan) reaches(key string) bool { return Covers(p.Spans, key) && !p.Leaves(key) }
 func (p Plan) outside(key string) bool { return !Covers(p.Spans, key) && !p.Leaves(key) }
 
-// Reach returns the keys on which a rewind's outcome depends.
-func (s *Store) Reach(p Plan) []string {
+// first returns the plan that says which keys a rewind reaches and leaves. For an undo, that is the first in its line.
+func (p Plan) first() Plan {
 	for p.Undoes != nil {
 		p = p.Undoes.Plan
 	}
+	return p
+}
+
+// Reach returns the keys on which a rewind's outcome depends.
+func (s *Store) Reach(p Plan) []string {
+	p = p.first()
 	return slices.DeleteFunc(s.keysIn(p.Spans), p.Leaves)
 }
 

@@ -73,7 +73,10 @@ func (a *actor) doubt(of *rewind) {
 	if a.logf(a.address, "doubts of %s: %d, %v", of.Name, len(doubts.Transactions), err); err != nil || len(doubts.Searched) > 0 || doubts.Unchecked > 0 {
 		return
 	}
-	of.Doubted = []int64{}
+	of.Doubted, of.DoubtedSince, of.DoubtsUnseen = []int64{}, int64(doubts.Since), nil
+	for _, id := range doubts.Overwrote {
+		of.DoubtsUnseen = append(of.DoubtsUnseen, int64(id.At()))
+	}
 	for _, t := range doubts.Transactions {
 		of.Doubted = append(of.Doubted, int64(t.At))
 	}

@@ -233,31 +233,40 @@ func TestNoAgeMissesAPauseThatTheWallClocksShow(t *testing.T) {
 	}
 }
 
-// A full stop before the others went down lies before the doubt. A second one follows a step of every clock.
+// A full stop before the others went down lies before the doubt. Every clock steps just before a second one, or during it.
 func TestAgeAcrossAFullStopWhileHalfOfTheNodesAreDown(t *testing.T) {
-	play(t, steady(4), func(c *cluster) {
-		c.dateBeforeTrouble()
-		left := c.replicasOf("a")[:2]
-		written, then := c.write("a"), c.world.Now()
-		c.during(c.onAll(c.machines, c.powerOff), time.Second)
-		c.driver.Sleep(30 * time.Second)
-		c.powerOffInTurn(c.except(left))
-		c.driver.Sleep(5 * time.Second) // so that no question goes through a dead relay
-		a := c.askingFirst(left[0])
-		if err := errors.Join(a.checkAge(c.world.Now()-then), a.checkAgeOf(written, c.world.Now()-then)); err != nil {
-			c.fail("scenario", "a sound age gives %v", err)
-		}
-		c.mislead()
-		c.stepEach(c.machines, 10*time.Second)
-		written, then = c.write("a"), c.world.Now()
-		c.onAll(left, c.powerOff)
-		c.startAll()
-		c.driver.Sleep(2 * time.Second)
-		c.onAll(c.except(left), c.powerOff)
-		if err := a.checkAgeOf(written, c.world.Now()-then); err != nil {
-			c.fail("wrong time", "%v", err)
-		}
-	})
+	t.Parallel()
+	for _, when := range []string{"before", "during"} {
+		t.Run(when, func(t *testing.T) {
+			play(t, steady(4), func(c *cluster) {
+				c.dateBeforeTrouble()
+				left := c.replicasOf("a")[:2]
+				written, then := c.write("a"), c.world.Now()
+				c.during(c.onAll(c.machines, c.powerOff), time.Second)
+				c.driver.Sleep(30 * time.Second)
+				c.powerOffInTurn(c.except(left))
+				c.driver.Sleep(5 * time.Second) // so that no question goes through a dead relay
+				a := c.askingFirst(left[0])
+				if err := errors.Join(a.checkAge(c.world.Now()-then), a.checkAgeOf(written, c.world.Now()-then)); err != nil {
+					c.fail("scenario", "a sound age gives %v", err)
+				}
+				if c.mislead(); when == "before" {
+					c.stepEach(c.machines, 10*time.Second)
+					written, then = c.write("a"), c.world.Now()
+					c.onAll(left, c.powerOff)
+				} else {
+					c.onAll(left, c.powerOff)
+					c.stepEach(c.machines, 10*time.Second)
+				}
+				c.startAll()
+				c.driver.Sleep(2 * time.Second)
+				c.onAll(c.except(left), c.powerOff)
+				if err := a.checkAgeOf(written, c.world.Now()-then); err != nil {
+					c.fail("wrong time", "%v", err)
+				}
+			})
+		})
+	}
 }
 
 // The two are all the timekeepers, and start by their own clocks. Those agree with the time, but the other half could outvote them.

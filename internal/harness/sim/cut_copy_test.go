@@ -34,10 +34,16 @@ func TestRepairGoesRoundALinkThatIsCutInTheCopy(t *testing.T) {
 
 // Each snapshot takes longer over its link than the writes take to turn the log over many times.
 func TestWritesOutrunASnapshot(t *testing.T) {
+	t.Parallel()
+	t.Run("with room for backlogs", func(t *testing.T) { outrunASnapshot(t, func(*cluster) {}) })
+	t.Run("without", func(t *testing.T) { outrunASnapshot(t, (*cluster).withoutBacklogs) })
+}
+
+func outrunASnapshot(t *testing.T, prepare func(*cluster)) {
 	s := calm(3)
 	s.splitKeys, s.settings.Retention, s.settings.RangeBytes = nil, time.Second, 64<<20
 	play(t, s, func(c *cluster) {
-		c.withoutBacklogs()
+		prepare(c)
 		follower := c.replicasOf("a")[1]
 		c.succeed(5*time.Second, "a write", func() *check.Call { return &c.admin.putBytes("b", 900<<10).Call })
 		defer c.meanwhile(15*time.Millisecond, func(a *actor) { a.putLarge("a") })()

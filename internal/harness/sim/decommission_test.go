@@ -66,6 +66,7 @@ func TestAncientReplicaEndsNoDecommission(t *testing.T) {
 		c.network.Divert = nil
 		startAncient()
 		startThird()
+		c.startByTrust(third, func(uint32) bool { return true })
 		c.driver.Sleep(20 * time.Second)
 		for _, n := range c.admin.ask(third[0], &pb.Request{Op: &pb.Request_Lookup{Lookup: &pb.Lookup{WithNodes: true}}}).GetLookup().GetNodes() {
 			if n.Gone() && slices.ContainsFunc(second, func(m *machine) bool { return m.id == n.Id }) {

@@ -3,10 +3,12 @@ package sim
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
 	"github.com/ebbkv/ebb/client"
+	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/sched"
 	"github.com/ebbkv/ebb/internal/cluster/meta"
 	"github.com/ebbkv/ebb/internal/harness/sim/check"
@@ -74,11 +76,15 @@ func (c *cluster) copyVault() *vault {
 
 func (c *cluster) startBackups(s client.BackupSchedule) {
 	c.vault = new(vault)
+	c.schedule(s)
+	c.backUp()
+}
+
+func (c *cluster) schedule(s client.BackupSchedule) {
 	c.eventually("backups to be scheduled", func() error {
 		_, err := c.admin.client.StartBackups(context.Background(), backupURL, s)
 		return err
 	})
-	c.backUp()
 }
 
 // backUp takes a backup, which must have every commit that any client has been told of.
@@ -186,9 +192,28 @@ func (c *cluster) restore(old *cluster, at client.Timestamp, faulty bool) {
 		c.fail("restore", "asked for %d, and got %d", at, restored.At)
 	}
 	c.inherit(old, restored)
+	c.learnEndOfRestore()
 	c.eventually("the restored freezes to be released", c.releaseFreezes)
 	c.eventually("the first write", c.admin.writeEverywhere)
 	c.firstWrite = c.commits[len(c.commits)-1]
+}
+
+// learnEndOfRestore tells the checker which times must be refused. They must have ended by now.
+func (c *cluster) learnEndOfRestore() {
+	now := c.witness.clock
+	c.eventually("the restored cluster's policy", func() error {
+		resp := c.admin.ask(c.machines[0], &pb.Request{Op: &pb.Request_GetPolicy{GetPolicy: new(pb.GetPolicy)}})
+		if !resp.GetPolicy().IsRead() {
+			return fmt.Errorf("the answer is %v", resp)
+		}
+		for _, u := range resp.GetPolicy().Unrestored {
+			c.record.RestoreEnded = u.Before
+		}
+		return nil
+	})
+	if ended := c.record.RestoreEnded; ended <= c.commits[0] || ended > now {
+		c.fail("restore", "it is said to have ended at %d, though it went back to %d and had returned by %d", ended, c.commits[0], now)
+	}
 }
 
 func (c *cluster) releaseFreezes() error {
@@ -246,7 +271,7 @@ func (c *cluster) lookBack() {
 	a, w, held := c.newActor(), c.world, c.pins[0]
 	commits, undoable := slices.Clone(c.commits), slices.Clone(c.committed)
 	for replica := 1; replica <= 3; replica++ {
-		for _, at := range []int64{held.At, commits[0], pick(w, commits...)} {
+		for _, at := range []int64{held.At, commits[0], pick(w, commits...), commits[0] + 1, c.record.RestoreEnded - 1, c.record.RestoreEnded} {
 			a.read(&check.Read{Query: check.Scan, Spans: everything, AsOf: at, Pin: &held.Pin}, replica)
 		}
 	}

@@ -15,7 +15,7 @@ func TestSearchesFromTheEdgeDoNotChaseIt(t *testing.T) {
 	play(t, s, func(c *cluster) {
 		c.driver.Sleep(s.settings.Retention + 5*time.Second)
 		db, r := c.admin.client, c.damage()
-		plan := client.RewindPlan{Spans: []client.Span{client.All()}, Filter: client.Filter{Tags: []string{"bad"}}}
+		plan := client.RewindPlan{Spans: []client.Span{client.All()}, NotCounters: []client.Span{client.All()}, Filter: client.Filter{Tags: []string{"bad"}}}
 		promptly := func(what string, call func(context.Context) error) {
 			ctx, cancel := c.admin.context()
 			defer cancel()

@@ -4,12 +4,12 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/ebbkv/ebb/client"
 	"github.com/ebbkv/ebb/internal/base/pb"
-	"github.com/ebbkv/ebb/internal/harness/knownbug"
 )
 
 // having returns the machines of some nodes.
@@ -134,18 +134,61 @@ func TestFourNodesWriteAfterAKeeperIsKilledJustAfterAnotherDies(t *testing.T) {
 	})
 }
 
-// The restarted keeper's run record shows that its disk is the latest. Its ranges accept that, but the epoch does not.
-func TestKeeperThatIsKilledJustAfterAnotherDiesStopsWritesAmongThree(t *testing.T) {
+// Three keepers need all three once one may have an old disk. A token shows that it has not.
+func TestThreeKeepersSurviveADeathAndARestartWithTheSameDisk(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		restart func(*cluster, *machine) (start func())
+		writes  bool
+	}{
+		"a kill":       {(*cluster).kill, true},
+		"a clean stop": {(*cluster).stopCleanly, true},
+		"an old disk":  {(*cluster).rollBackWithoutRebootLater, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := steady(4)
+			s.zones = 3
+			play(t, s, func(c *cluster) {
+				c.driver.Sleep(5 * time.Second)
+				keepers := c.having(c.epochOn(c.machines[0]).KeeperIDs())
+				c.loseRequests(func(_ string, req *pb.Request) bool { return req.GetControl().GetShareEpoch().GetSeal() })
+				c.powerOff(keepers[0])
+				c.driver.Sleep(time.Second)
+				c.during(test.restart(c, keepers[1]), 1200*time.Millisecond)
+				c.network.Divert = nil
+				c.driver.Sleep(15 * time.Second)
+				if test.writes {
+					c.write(keySpace...)
+				} else if c.admin.put("", "a").Err == nil {
+					c.fail("wrong answer", "a keeper with an old disk has counted")
+				}
+			})
+		})
+	}
+}
+
+// After two restarts, the keeper's run record no longer names the life that the epoch knows.
+func TestThreeKeepersAreReplacedAfterADeathAndTwoRestarts(t *testing.T) {
 	s := steady(4)
 	s.zones = 3
 	play(t, s, func(c *cluster) {
-		c.killAKeeperJustAfterAnotherDies()
+		c.driver.Sleep(5 * time.Second)
+		keepers := c.having(c.epochOn(c.machines[0]).KeeperIDs())
+		c.loseRequests(func(_ string, req *pb.Request) bool { return req.GetControl().GetShareEpoch().GetSeal() })
+		c.powerOff(keepers[0])
+		for range 2 {
+			c.driver.Sleep(5 * time.Second)
+			c.during(c.kill(keepers[1]), 1200*time.Millisecond)
+		}
+		c.network.Divert = nil
 		c.driver.Sleep(15 * time.Second)
-		knownbug.Shows(t, "3 of the 3 timekeepers", c.admin.put("", "a").Err)
+		if err := c.admin.put("", "a").Err; err == nil || !strings.Contains(err.Error(), "cannot put writes in order") {
+			c.fail("scenario", "a write has ended with %v", err)
+		}
 		if !c.replaceKeepers(c.stopped) {
 			c.fail("no progress", "the operator cannot replace the keepers")
 		}
-		c.write("a")
+		c.write(keySpace...)
 	})
 }
 

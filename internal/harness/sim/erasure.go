@@ -61,6 +61,7 @@ func (c *cluster) erasures(length, gap time.Duration) {
 		_, err := c.admin.client.Erase(context.Background(), []client.Span{client.Prefix([]byte("f/"))}, "between the usual keys")
 		return err
 	})
+	c.record.Purged = "f/"
 	c.storm(length, gap)
 }
 
@@ -137,8 +138,15 @@ func (y *tenancy) repeat(clients *sched.Group, until, pause time.Duration, work 
 func (y *tenancy) write(a *actor, t *erasable, tag string) error {
 	w, hidden := y.world, t.hidden
 	amount, copies := pick[int64](w, -7, 3, 12), t.copies()
+	anyKey := func(kind string) []byte {
+		name := fmt.Sprint(kind, w.Rand.IntN(1000))
+		if !y.varied { // or a good write could overwrite a bad one, which repairAll would then find kept
+			name += tag
+		}
+		return t.key(name)
+	}
 	txn := client.Txn{Then: []client.Write{
-		client.Put(t.key(fmt.Sprint("d", w.Rand.IntN(1000))), t.Value), client.Put(t.key(fmt.Sprint("n", w.Rand.IntN(1000))), t.Digits()),
+		client.Put(anyKey("d"), t.Value), client.Put(anyKey("n"), t.Digits()),
 		client.Add(t.key("sum"), amount), client.Add(copies[0], amount), client.Add(copies[1], amount),
 	}}
 	if y.varied {

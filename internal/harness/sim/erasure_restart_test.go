@@ -2,11 +2,13 @@ package sim
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/harness/sim/simnet"
 )
 
 // firstErasure plays a scenario on a follower that is about to go back to before the cluster's first erasure.
@@ -117,5 +119,84 @@ func (c *cluster) trustSoon(m *machine) {
 			return errors.New(m.address + " does not ask for it")
 		}
 		return nil
+	})
+}
+
+// The other nodes reach only the clone, so nobody asks the original. Then the client's connection leads there.
+func TestErasureHoldsForAClientThatReachesTheOriginalOfAClone(t *testing.T) {
+	play(t, calm(3), func(c *cluster) {
+		y := c.newTenancy(2)
+		y.pinAll()
+		y.writeEach("wrong", 2)
+		c.driver.Sleep(2 * time.Second)
+		m := c.replicasOf("t")[1]
+		life := c.admin.ask(m, &pb.Request{Op: &pb.Request_GetNodeStatus{GetNodeStatus: &pb.GetNodeStatus{}}}).GetNodeStatus().Keeper.Life
+		defer c.loseWhile(func(_, _ string, message any) bool {
+			req, _ := message.(*pb.Request)
+			return req.GetReport().GetStatus().GetKeeper().GetLife() == life
+		})()
+		revealed := false
+		c.clone(m, &simnet.Sharing{Apart: true, Reaches: func(from string) bool { return revealed && from == c.admin.address }})
+		y.eraseSoon(y.tenants[0])
+		revealed = true
+		if answered := y.readsAnswered(m); len(answered) > 0 {
+			c.fail(erasureRule, "the original has answered %v", answered)
+		}
+		for _, req := range y.readsOfThePast() {
+			if req.HiddenErasures = 1; y.admin.ask(m, req).Error.GetCode() != pb.Code_WRONG_NODE {
+				c.fail(erasureRule, "the original has not refused %v", req)
+			}
+		}
+		c.endOriginal(m)
+		y.end()
+	})
+}
+
+// Its clocks stand still meanwhile, so it wakes with its lease on history unspent.
+func TestPausedLostNodeGivesNoErasedHistoryAsItWakes(t *testing.T) {
+	play(t, calm(3), func(c *cluster) {
+		y := c.newTenancy(2)
+		y.pinAll()
+		y.writeEach("wrong", 2)
+		c.driver.Sleep(2 * time.Second)
+		m := c.replicasOf("t")[1]
+		reconnect, thaw := c.separate([]string{m.address}, c.others(m)), c.freezeMachine(m)
+		c.eventually("the loss", func() error { return c.declareLost(m.id) })
+		y.eraseSoon(y.tenants[0])
+		thaw()
+		y.mustHide(m)
+		c.wipe(m)()
+		reconnect()
+		y.end()
+	})
+}
+
+// They are no majority of the range, but they echo each other.
+func TestTwoPausedLostNodesGiveNoErasedHistoryAsTheyWake(t *testing.T) {
+	s := calm(5)
+	s.zones = 3
+	play(t, s, func(c *cluster) {
+		y := c.newTenancy(2)
+		y.pinAll()
+		y.writeEach("wrong", 2)
+		c.driver.Sleep(2 * time.Second)
+		m, other := c.machines[0], c.machines[3] // one zone
+		if slices.Contains(c.replicasOf("t"), other) {
+			m, other = other, m
+		}
+		reconnect := c.separate([]string{m.address, other.address}, c.others(m, other))
+		thaw := together(c.freezeMachine(m), c.freezeMachine(other))
+		c.eventually("the loss", func() error { return errors.Join(c.declareLost(m.id), c.declareLost(other.id)) })
+		y.eraseSoon(y.tenants[0])
+		thaw()
+		for until := c.driver.Mono() + 6*time.Second; c.driver.Mono() < until; c.driver.Sleep(100 * time.Millisecond) {
+			if len(y.readsAnswered(m)) > 0 {
+				t.Error("a lost node has given erased history")
+			}
+		}
+		y.mustHide(m)
+		together(c.wipe(m), c.wipe(other))()
+		reconnect()
+		y.end()
 	})
 }

@@ -60,7 +60,7 @@ func TestFewNodesThatReturnAloneAskForTrust(t *testing.T) {
 	})
 }
 
-func TestMinorityStartsByItselfWithTheKeepersOrTheMetaRange(t *testing.T) {
+func TestMinorityNeedsTrustEvenWithTheKeepersOrTheMetaRange(t *testing.T) {
 	t.Parallel()
 	for name, choose := range map[string]func(*cluster) []uint32{
 		"four timekeepers": func(c *cluster) []uint32 { return c.epochOn(c.machines[0]).KeeperIDs()[:4] },
@@ -75,13 +75,34 @@ func TestMinorityStartsByItselfWithTheKeepersOrTheMetaRange(t *testing.T) {
 				for _, m := range back {
 					c.start(m)
 				}
+				c.driver.Sleep(15 * time.Second)
+				c.require("a read", &c.admin.get(0, "a").Call, check.Failed)
+				c.startByTrust(back, c.stopped)
 				c.requireTrueTimeOfARead(15 * time.Second)
 			})
 		})
 	}
 }
 
-// They are enough to start the cluster, but could serve nothing, so they wait for the other clocks.
+// The first nodes to start wait for the other clocks.
+func TestMajorityThatStartsFirstHasSomeWrongClocks(t *testing.T) {
+	s := steady(9)
+	s.splitKeys = nil
+	play(t, s, func(c *cluster) {
+		late := append(c.having(c.metaRoute().Range.Voters()[:1]), c.replicasOf("a")[0])
+		first := slices.DeleteFunc(slices.Clone(c.machines), func(m *machine) bool { return slices.Contains(late, m) })[:5]
+		c.onAll(c.machines, c.powerOff)
+		c.driver.Sleep(time.Minute)
+		defer c.stepEach(first[:2], -4*time.Second)()
+		for _, m := range first {
+			c.start(m)
+		}
+		c.driver.Sleep(10 * time.Second)
+		c.heal()
+		c.requireTrueTime()
+	})
+}
+
 func TestKeepersThatStartFirstHaveWrongClocks(t *testing.T) {
 	s := steady(12)
 	s.splitKeys = nil

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -46,12 +47,20 @@ func TestHealthyOnlyOnceARestoredNodeHasEveryRange(t *testing.T) {
 		for until := c.world.Now() + 8*time.Second; c.world.Now() < until; c.driver.Sleep(50 * time.Millisecond) {
 			if c.safeToStop() == nil {
 				c.fail("scenario", "status has no problem while a node lacks a range")
+			} else if m.life.node != nil && m.life.node.CaughtUp() {
+				c.fail("scenario", "a node that lacks a range says that it has caught up")
 			}
 		}
 		if c.network.Divert = nil; held == 0 {
 			c.fail("scenario", "the half needed no snapshot")
 		}
 		c.eventually("a healthy status", c.safeToStop)
+		c.eventually("the node to catch up", func() error {
+			if !m.life.node.CaughtUp() {
+				return errors.New("it says that it has not")
+			}
+			return nil
+		})
 	})
 }
 

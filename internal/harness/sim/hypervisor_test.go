@@ -198,9 +198,8 @@ func TestLeaderClosesNoTimeForItselfWithoutAnEcho(t *testing.T) {
 		at := c.write("a")
 		c.driver.Sleep(time.Second)
 		leader := c.replicasOf("a")[0]
+		c.require("a read of a time that is long closed", &c.admin.probe(leader, "a", at).Call, check.OK)
 		defer c.isolate(leader)()
-		since := c.admin.probe(leader, "a", at)
-		c.require("a read of a time that is long closed", &since.Call, check.OK)
 		if read := c.admin.probe(leader, "a", c.witness.clock+150_000); read.Outcome == check.OK {
 			c.fail("wrong answer", "%v was answered on the leader's word alone", read)
 		}

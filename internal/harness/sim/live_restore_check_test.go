@@ -3,6 +3,8 @@ package sim
 import (
 	"context"
 	"errors"
+	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
@@ -30,6 +32,14 @@ func (r *restorers) checkAnswer(job *liveRestore, hidden []client.Span, resumed 
 		r.fail(liveRestoreRule, "%v had been erased, and a restore of %v says %+v", hidden, job.plan.Spans, job.result)
 	case err == nil:
 		r.counts["live restores"]++
+	case errors.Is(err, client.ErrNotResumable):
+		var id uint64
+		var key string
+		_, why, _ := strings.Cut(err.Error(), "since ")
+		if _, other := fmt.Sscanf(why, "rewind %d has reached parts that it had finished, and %q", &id, &key); other != nil {
+			r.fail("unexpected error", "a restore: %v", err)
+		}
+		job.blamed[id] = key
 	case errors.Is(err, client.ErrNeedsParts) && !job.plan.InParts:
 	case errors.Is(err, client.ErrConflict) && strings.Contains(err.Error(), "holds the moment"): // no backup has reached it yet
 	case !errors.Is(err, client.ErrUnavailable) && !errors.Is(err, client.ErrUnknownOutcome) && !errors.Is(err, client.ErrDiskFull):
@@ -77,6 +87,7 @@ func (r *restorers) checkAll() {
 			r.fail(liveRestoreRule, "%s of %v ended in %v, and wrote %v", tag, job.plan.Spans, job.err, written[tag])
 		}
 		r.checkParts(tag, job)
+		r.checkBlamed(tag, job, written)
 		if !job.plan.InParts { // whatever its caller was told, each commit must be the whole of it
 			slices.Sort(commits[tag])
 			for _, at := range slices.Compact(commits[tag]) {
@@ -86,6 +97,21 @@ func (r *restorers) checkAll() {
 	}
 	if last := r.restores[len(r.restores)-1].result; len(written[last.Tag()]) == 0 {
 		r.fail(liveRestoreRule, "no version has the tag of %+v", last)
+	}
+}
+
+// checkBlamed requires that a rewind which ended a restore came after its start, and made a version of the key that was named.
+func (r *restorers) checkBlamed(tag string, job *liveRestore, written map[string][]client.Span) {
+	for _, id := range slices.Sorted(maps.Keys(job.blamed)) {
+		var blamed client.Rewind
+		r.eventually("a rewind's record", func() (err error) {
+			blamed, err = r.admin.client.GetRewind(context.Background(), id)
+			return err
+		})
+		key := []byte(job.blamed[id]) // whose history cannot be read if it has been erased since
+		if blamed.At <= job.after || !keys.Has(keySet(job.plan.Spans), key) || !keys.Has(keySet(written[blamed.Tag()], r.asked), key) {
+			r.fail(liveRestoreRule, "%s of %v began after %d, and was ended by %+v", tag, job.plan.Spans, job.after, blamed)
+		}
 	}
 }
 

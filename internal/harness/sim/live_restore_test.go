@@ -31,6 +31,9 @@ type liveRestore struct {
 	err    error
 	// mayHaveWritten is false while every call has said that it wrote nothing.
 	mayHaveWritten bool
+	// after is a timestamp from before its first call, and blamed has the keys for which calls could not finish it, by rewind.
+	after  client.Timestamp
+	blamed map[uint64]string
 }
 
 // restorers restore the moments that they have seen, while others write, rewind, split and erase the same keys.
@@ -233,7 +236,7 @@ func (r *restorers) mustScan(at client.Timestamp) (s scanned) {
 
 func (r *restorers) newRestore(spans []client.Span, inParts bool) *liveRestore {
 	of := pick(r.world, r.seen...)
-	job := &liveRestore{plan: client.RestorePlan{URL: backupURL, Spans: spans, At: of.at, InParts: inParts}, of: of}
+	job := &liveRestore{plan: client.RestorePlan{URL: backupURL, Spans: spans, At: of.at, InParts: inParts}, of: of, after: slices.Max(r.times), blamed: map[uint64]string{}}
 	r.restores = append(r.restores, job)
 	return job
 }

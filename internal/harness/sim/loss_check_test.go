@@ -111,10 +111,12 @@ func (l *loss) judgeRewind(t *sentTxn, now map[string]string) {
 	}
 	l.eventually("a rewind to end", func() error {
 		found, err := l.admin.client.GetRewind(context.Background(), job.ID)
-		if slices.ContainsFunc(l.recoveries, func(r client.Recovery) bool {
-			return r.Meta != nil && r.Meta.Exact < job.At && slices.Contains(r.CancelledRewinds, job.ID)
-		}) {
-			job.At = 0 // its decision was lost, so it must be in no key
+		// As a write may, it can be lost with every range that had it, the meta range included. It must then be in no key.
+		if !slices.ContainsFunc(t.keys, func(key string) bool { return !l.inGap(keys.Point([]byte(key)), job.At) }) &&
+			slices.ContainsFunc(l.recoveries, func(r client.Recovery) bool {
+				return r.Meta != nil && r.Meta.Exact < job.At && slices.Contains(r.CancelledRewinds, job.ID)
+			}) {
+			job.At = 0
 		}
 		if job.At != 0 && found.At != job.At && err == nil {
 			l.fail("rewind", "rewind %d committed at %d, and is now %+v", job.ID, job.At, found)

@@ -133,12 +133,12 @@ func (l *loss) addAndRewind(a *actor) {
 	if t.err != nil {
 		return
 	}
-	plan := client.RewindPlan{To: t.at - 1, OnlyTag: pick(l.world, "", t.tag)}
+	plan := client.RewindPlan{To: t.at - 1}
 	for _, key := range t.keys {
 		plan.Spans = append(plan.Spans, client.Key([]byte(key)))
 	}
-	if plan.OnlyTag != "" {
-		plan.NotCounters = plan.Spans
+	if tag := pick(l.world, "", t.tag); tag != "" {
+		plan.OnlyTag, plan.NotCounters = tag, plan.Spans
 	}
 	ctx, cancel := a.context()
 	defer cancel()
@@ -256,6 +256,9 @@ func (l *loss) requireHealth(victims, rest []*machine) {
 	}
 	l.eventually("health", func() error {
 		l.trustBeside(lost, rest)
+		if err := errors.Join(l.admin.client.ConfirmUsers(context.Background()), l.admin.client.ConfirmBackups(context.Background())); err != nil {
+			return err
+		}
 		status, err := l.admin.client.Status(context.Background())
 		if len(status.Problems) > 0 {
 			return errors.Join(err, fmt.Errorf("status has %v", status.Problems))

@@ -99,3 +99,64 @@ func TestASlowAndLossyNetworkPushesNobodyOut(t *testing.T) {
 		}
 	})
 }
+
+// Each large message passes, but only once it has been sent again, and holds up the packets behind it.
+func TestANodeWhoseLargeMessagesStallLeadsNothingUntilItIsMended(t *testing.T) {
+	play(t, evenlyLed(3), func(c *cluster) {
+		c.network.Sturdy = true
+		c.driver.Sleep(6 * time.Second)
+		m, stalledUntil := c.machines[1], map[string]time.Duration{}
+		c.network.Divert = func(from, to string, message any) (delay time.Duration, lose bool) {
+			if from != m.address || !slices.Contains(c.others(m), to) {
+				return 0, false
+			}
+			if message.(interface{ SizeVT() int }).SizeVT() > 1400 {
+				delay = 400 * time.Millisecond
+			}
+			if _, streams := message.(*pb.Packet); streams {
+				if now := c.world.Now(); now >= stalledUntil[to] {
+					stalledUntil[to] = now + delay
+				}
+				delay = stalledUntil[to] - c.world.Now()
+			}
+			return delay, false
+		}
+		isSlow := func(s *pb.StoreState) bool {
+			return slices.ContainsFunc(s.GetProblems(), func(p *pb.Problem) bool { return p.Kind == pb.Problem_NODE_SLOW })
+		}
+		for i := 0; !isSlow(c.storeOf(m)); i++ {
+			if c.admin.putBytes(keySpace[i%len(keySpace)], 2<<10); i == 1000 {
+				c.fail("scenario", "the node was never found slow")
+			}
+		}
+		for second := range 60 {
+			if c.driver.Sleep(time.Second); !isSlow(c.storeOf(m)) {
+				c.fail("scenario", "the node came back unmended after %d s", second)
+			}
+		}
+		c.network.Divert = nil
+		if c.driver.Sleep(15 * time.Second); isSlow(c.storeOf(m)) {
+			c.fail("scenario", "the node did not come back")
+		}
+	})
+}
+
+// Behind a queue, a long message misses its time as it does on a narrow link.
+func TestAFullNetworkIsNotFilledWithTestsOfLinks(t *testing.T) {
+	play(t, evenlyLed(5), func(c *cluster) {
+		c.network.Sturdy = true
+		c.driver.Sleep(6 * time.Second)
+		padded := 0
+		c.network.Divert = func(_, _ string, message any) (delay time.Duration, lose bool) {
+			if req, ok := message.(*pb.Request); ok && len(req.GetControl().GetTestLink().GetPadding()) > 0 {
+				padded++
+				return 2 * time.Second, false
+			}
+			return 120 * time.Millisecond, false
+		}
+		c.driver.Sleep(20 * time.Second)
+		if c.network.Divert = nil; padded > 2*len(c.machines) {
+			c.fail("scenario", "%d long tests were sent in 20 s", padded)
+		}
+	})
+}

@@ -247,15 +247,31 @@ func TestRewindsBackToBackDoNotStarveAWrite(t *testing.T) {
 			c.require("the slow write", putSlowly(c), check.OK)
 		})
 	})
-	// Here the network breaks the connection of a slow try one time in two, so it may lose every answer.
+	// Here the network breaks the connection of a slow try one time in two, so it may lose every answer. Nothing else excuses a failure.
 	t.Run("it is applied though connections break", func(t *testing.T) {
 		play(t, longMemory(3), func(c *cluster) {
+			var sent, arrived []int64
+			c.ambush = func(_, to string, message any) {
+				if resp, _ := message.(*pb.Response); to == c.admin.address {
+					sent = append(sent, resp.GetTxn().GetAt())
+				}
+			}
+			c.network.Answered = func(caller string, resp *pb.Response) {
+				if caller == c.admin.address {
+					arrived = append(arrived, resp.GetTxn().GetAt())
+				}
+			}
 			call := putSlowly(c)
+			c.ambush, c.network.Answered = nil, nil
 			ctx, cancel := c.admin.context()
 			defer cancel()
 			history, err := c.admin.client.History(ctx, []byte("c"), client.HistoryOptions{}).Collect()
-			if !slices.ContainsFunc(history, func(v client.Version) bool { return v.Tag == "slow" }) {
+			i := slices.IndexFunc(history, func(v client.Version) bool { return v.Tag == "slow" })
+			if i < 0 {
 				c.fail("scenario", "the slow write ended with %v, and its key's history lacks it (%v)", call.Err, err)
+			}
+			if at := int64(history[i].At); !slices.Contains(sent, at) || slices.Contains(arrived, at) {
+				c.require("the slow write", call, check.OK)
 			}
 		})
 	})

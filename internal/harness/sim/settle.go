@@ -94,6 +94,17 @@ func (c *cluster) endJobs() error {
 		r.learn(job)
 		// A job fails only by a refusal, for which the checker wants a reason.
 		r.At, r.Tag, r.Counts, r.Refused = int64(job.At), job.Tag(), ask.Counts(job.Account), job.Phase == client.Failed
+		r.BlamesCounters = ask.BlamesCounters(job)
+		if strings.HasPrefix(job.Detail, "the purge of erasure") {
+			erasures, err := c.admin.client.Erasures(ctx)
+			if err != nil {
+				return err
+			}
+			r.BlamesPurge = slices.ContainsFunc(erasures, func(e client.Erasure) bool {
+				due := r.Outcome == check.Unknown || int64(e.HiddenAt.Add(c.settings.Retention)) <= r.Clock
+				return due && job.To < e.HiddenAt.Add(time.Minute) && r.Audit != nil && (e.PurgedAt == 0 || int64(e.PurgedAt) >= r.Audit.At)
+			})
+		}
 		r.Drift = eager.Drift{Stay: int(job.Drift.Stay), Go: int(job.Drift.Go), Later: int(job.Drift.Later)}
 	}
 	return nil

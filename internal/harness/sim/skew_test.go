@@ -87,9 +87,8 @@ func (k *skew) readAcross(wait time.Duration) {
 	for _, a := range []*actor{reader, first, witness, second} {
 		a.scan(0, 0) // learns the routes
 	}
-	// All but a majority of the fast range are deaf, which makes a quorum of the keepers.
-	hearing := slices.DeleteFunc(k.replicasOf(k.fastKey), func(m *machine) bool { return slices.Contains(k.deaf, m.address) })
-	k.deaf = k.others(hearing[:2]...)
+	// A read needs all of the fast range. The rest are deaf, and the cluster is so large that they make a quorum of the keepers.
+	k.deaf = k.others(k.replicasOf(k.fastKey)...)
 	reversed := false
 	for range 4 {
 		k.driver.Sleep(time.Second)
@@ -130,11 +129,11 @@ func (k *skew) readAcross(wait time.Duration) {
 }
 
 func TestReadAcrossRangesWhoseClocksDisagree(t *testing.T) {
-	playSkewed(t, func(k *skew) { k.readAcross(50 * time.Millisecond) })
+	playSkewedOn(t, 7, func(k *skew) { k.readAcross(50 * time.Millisecond) })
 }
 
 func TestReadAcrossRangesOutlastsItsHold(t *testing.T) {
-	playSkewed(t, func(k *skew) { k.readAcross(600 * time.Millisecond) })
+	playSkewedOn(t, 7, func(k *skew) { k.readAcross(600 * time.Millisecond) })
 }
 
 // commitAboveSlow has a transaction commit, and be acknowledged, above the clock of a range that has only prepared it.

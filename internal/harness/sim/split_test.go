@@ -62,6 +62,34 @@ func TestSplitOfManySpanDeletes(t *testing.T) {
 	}
 }
 
+// Moving the records at once would take no time here, and would stall a real node.
+func TestLaggingReplicaDividesInStepsBeforeItsNextSplit(t *testing.T) {
+	play(t, oneRangeFor(20*time.Second), func(c *cluster) {
+		before := c.eraseAfterManySpanDeletes()
+		lagging := c.replicasOf("k")[2]
+		heal := c.isolate(lagging)
+		c.eventually("a split", func() error { return c.admin.split("f") })
+		c.eventually("another", func() error { return c.admin.split("j") })
+		firstHeard := map[uint64]time.Duration{}
+		c.network.Divert = func(from, _ string, message any) (time.Duration, bool) {
+			p, _ := message.(*pb.Packet)
+			for _, m := range p.GetMessages() {
+				if from == lagging.address && firstHeard[m.Range] == 0 && m.Index > 0 {
+					firstHeard[m.Range] = c.driver.Mono()
+				}
+			}
+			return 0, false
+		}
+		heal()
+		c.driver.Sleep(5 * time.Second)
+		c.network.Divert = nil
+		if first, second := firstHeard[c.routeOf("f").Range.Id], firstHeard[c.routeOf("k").Range.Id]; first == 0 || second-first < 100*time.Millisecond {
+			c.fail("scenario", "the halves of the two splits began at %v and %v", first, second)
+		}
+		c.repairBeneathTheErasure(before)
+	})
+}
+
 // A replica that has missed it all asks for snapshots just after the split.
 func TestSnapshotJustAfterASplitOfManySpanDeletes(t *testing.T) {
 	play(t, oneRangeFor(20*time.Second), func(c *cluster) {

@@ -64,7 +64,7 @@ func TestPreviewThatNeedsADeadRangeEnds(t *testing.T) {
 		db := c.client()
 		at, err := db.WithTag("bad").Put(c.ctx, inRange(other, "k"), nil)
 		c.must(err)
-		plan := client.RewindPlan{Spans: []client.Span{client.Prefix(inRange(other, ""))}, Leave: []client.Span{client.Prefix(inRange(0, ""))}, To: at - 1, OnlyTag: "bad"}
+		plan := client.RewindPlan{Spans: []client.Span{client.Prefix(inRange(other, ""))}, Leave: []client.Span{client.Prefix(inRange(0, ""))}, To: at - 1, NotCounters: []client.Span{client.All()}, OnlyTag: "bad"}
 		ctx, cancel := c.driver.WithTimeout(c.ctx, time.Minute)
 		defer cancel()
 		for _, err = range db.PlanTransactions(ctx, plan, 0, client.TransactionOptions{}) {

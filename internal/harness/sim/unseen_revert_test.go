@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/harness/sim/check"
 )
 
@@ -57,6 +58,57 @@ func TestLongStopLosesNoToken(t *testing.T) {
 	play(t, calm(3), func(c *cluster) {
 		if !c.servesAfter(func(_, other *machine) { c.during(c.stopCleanly(other), 50*time.Second) }) {
 			c.fail("scenario", "the range waits")
+		}
+	})
+}
+
+// playWakingPair pauses a range's leader and one follower with their clocks, and kills the third node. A call arrives as they wake.
+func playWakingPair(t *testing.T, call func(c *cluster, leader *machine)) {
+	s := calm(12)
+	s.splitKeys = nil
+	play(t, s, func(c *cluster) {
+		c.driver.Sleep(40 * time.Second) // until each node has read every keeper's clock
+		meta, r := c.metaMachines(), c.replicasOf("a")
+		if slices.Contains(meta, r[0]) { // whose other neighbours would give it away
+			c.drain(r[0])
+			c.driver.Sleep(2 * time.Second)
+			r = c.replicasOf("a")
+		}
+		if slices.Contains(meta, r[1]) {
+			r[1], r[2] = r[2], r[1]
+		}
+		if slices.Contains(meta, r[0]) || slices.Contains(meta, r[1]) {
+			c.fail("scenario", "the range shares two nodes with the meta range")
+		}
+		// A reverted machine finds no messages waiting for it.
+		reconnect := c.onAll(r[:2], c.isolate)
+		c.driver.Sleep(5 * time.Millisecond)
+		thaw := c.onAll(r[:2], c.freezeMachine)
+		c.crash(r[2])
+		c.during(together(reconnect, thaw), 5*time.Second)
+		call(c, r[0])
+	})
+}
+
+func TestLeaderThatMayHaveBeenRevertedStampsNoWrite(t *testing.T) {
+	playWakingPair(t, func(c *cluster, leader *machine) {
+		now := c.driver.Wall().UnixMicro()
+		write := &pb.Txn{Client: 1, Sequence: 1, Start: now, Sent: now, Then: []*pb.Write{{Key: []byte("a")}}}
+		began := c.world.Now()
+		if c.admin.ask(leader, &pb.Request{Op: &pb.Request_Txn{Txn: write}}).GetTxn() != nil {
+			c.fail("wrong answer", "the write is acknowledged")
+		}
+		// Any later, and the write would race with the renewal of the leader's lease.
+		if took := c.world.Now() - began; took > 30*time.Millisecond {
+			c.fail("scenario", "the leader took %v to notice", took)
+		}
+	})
+}
+
+func TestLeaderThatMayHaveBeenRevertedAnswersNoRead(t *testing.T) {
+	playWakingPair(t, func(c *cluster, leader *machine) {
+		if c.admin.ask(leader, &pb.Request{Op: &pb.Request_Get{Get: &pb.Get{Keys: [][]byte{[]byte("a")}}}}).GetGet() != nil {
+			c.fail("wrong answer", "the read is answered")
 		}
 	})
 }

@@ -88,12 +88,16 @@ func TestRestartedNodeServesNothingOutsideTheWindow(t *testing.T) {
 
 func TestCutOffNodeServesNothingUnderAnExpiredPin(t *testing.T) {
 	play(t, calm(3), func(c *cluster) {
-		m, at := c.machines[0], c.write("a", "b")
+		m, at := c.at(c.others(c.having([]uint32{c.metaRoute().Leader})...)[0]), c.write("a", "b")
 		c.require("the short pin", &c.admin.pin(points("a"), at, 6*time.Second).Call, check.OK)
 		c.require("the long pin", &c.admin.pin(points("b"), at, time.Hour).Call, check.OK)
 		c.write("a", "b")
 		c.driver.Sleep(time.Second)
-		defer c.separate([]string{m.address}, []string{c.machines[1].address, c.machines[2].address})()
+		// It keeps its neighbours' packets, without which it would give no history at all.
+		defer c.loseWhile(func(from, _ string, message any) bool {
+			_, asks := message.(*pb.Request)
+			return asks && from == m.address
+		})()
 		c.driver.Sleep(10 * time.Second)
 		c.require("a read under the expired pin", &c.admin.probe(m, "a", at).Call, check.Failed, check.TooOld)
 		c.require("a read under the other", &c.admin.probe(m, "b", at).Call, check.OK)

@@ -51,20 +51,28 @@ func (p Position) Compare(other Position) int {
 
 // Cursor is a position in one cluster's changes. Users and the meta range store its text, which is base64url of
 //
-//	format (1 byte) | cluster (8) | at (8) | unless it is a watermark: client (8), uvarint sequence, key | CRC-32 (4)
+//	format (1 byte) | cluster (8) | in format 2: scope (8) | at (8) | unless it is a watermark: client (8), uvarint sequence, key | CRC-32 (4)
 //
-// A cursor that was cut short, or that came from another cluster, would skip changes without a sign. So both are refused.
+// A cursor that was cut short, or that came from another cluster or other keys, would skip changes without a sign. So all are refused.
 type Cursor struct {
 	Cluster uint64
+	Scope   Scope
 	Position
 }
 
-const cursorFormat = 1
+const (
+	bareFormat   = 1
+	scopedFormat = 2
+)
 
 // Append appends the cursor's text.
 func (c Cursor) Append(dst []byte) []byte {
-	b := append(make([]byte, 0, 48), cursorFormat)
-	b = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(b, c.Cluster), uint64(c.At))
+	b := binary.BigEndian.AppendUint64(append(make([]byte, 0, 56), bareFormat), c.Cluster)
+	if c.Scope != 0 {
+		b[0] = scopedFormat
+		b = binary.BigEndian.AppendUint64(b, uint64(c.Scope))
+	}
+	b = binary.BigEndian.AppendUint64(b, uint64(c.At))
 	if !c.IsWatermark() {
 		b = append(binary.AppendUvarint(binary.BigEndian.AppendUint64(b, c.Client), c.Sequence), c.Key...)
 	}
@@ -76,9 +84,13 @@ func (c Cursor) String() string { return string(c.Append(nil)) }
 // ParseCursor is the reverse of Cursor.String. Its error is INVALID.
 func ParseCursor(text string) (Cursor, error) {
 	b, err := base64.RawURLEncoding.DecodeString(text)
-	if body := len(b) - crc32.Size; err == nil && body > 0 && binary.BigEndian.Uint32(b[body:]) == crc32.ChecksumIEEE(b[:body]) && b[0] == cursorFormat {
+	if body := len(b) - crc32.Size; err == nil && body > 0 && binary.BigEndian.Uint32(b[body:]) == crc32.ChecksumIEEE(b[:body]) && (b[0] == bareFormat || b[0] == scopedFormat) {
 		in := rows.Fields{Rest: b[1:body]}
-		c := Cursor{binary.BigEndian.Uint64(in.Fixed(8)), Watermark(int64(binary.BigEndian.Uint64(in.Fixed(8))))}
+		c := Cursor{Cluster: binary.BigEndian.Uint64(in.Fixed(8))}
+		if b[0] == scopedFormat {
+			c.Scope = Scope(binary.BigEndian.Uint64(in.Fixed(8)))
+		}
+		c.Position = Watermark(int64(binary.BigEndian.Uint64(in.Fixed(8))))
 		if len(in.Rest) > 0 {
 			c.Client, c.Sequence = binary.BigEndian.Uint64(in.Fixed(8)), in.Uvarint()
 			c.Key = string(in.Rest)

@@ -47,9 +47,20 @@ var (
 const versionBytes = 512
 
 // Size returns what a version counts for in Limits.
-func Size(v *pb.KeyVersion) int {
-	return versionBytes + len(v.Key) + len(v.Value) + len(v.Previous.GetValue())
+func Size(v *pb.KeyVersion) int { return SizeOf(v.Key, v.Value, v.Previous.GetValue()) }
+
+// SizeOf is Size for a version's key, its value and the value before it.
+func SizeOf(key, value, previous []byte) int {
+	return versionBytes + len(key) + len(value) + len(previous)
 }
+
+// NodeLimits are for a feed that a node runs. They are less than a program's, since a node runs many.
+var NodeLimits = Limits{Window: 4 << 20, Transaction: 1 << 20, Rewind: 1 << 20}
+
+type onNodeKey struct{}
+
+// OnNode returns a context in which Events has NodeLimits, whatever its Config says.
+func OnNode(ctx context.Context) context.Context { return context.WithValue(ctx, onNodeKey{}, true) }
 
 // Router is the part of route.Router that a feed uses.
 type Router interface {
@@ -80,7 +91,7 @@ type Config struct {
 type Event struct {
 	// Position is where a feed resumes after this event.
 	Position
-	// Writes are in key order. A watermark has none.
+	// Writes are in key order. A watermark has none, and nor has a commit's last part if its keys have been erased.
 	Writes []*pb.KeyVersion
 	// Erased, if set, makes the event a notice that those keys have been erased. It does not move the position, and may be repeated.
 	Erased []*pb.Span
@@ -91,6 +102,9 @@ var errStopped = errors.New("the consumer has stopped")
 
 // Events yields a feed's events. It ends without an error only after the watermark at Until.
 func Events(ctx context.Context, cfg Config) iter.Seq2[Event, error] {
+	if ctx.Value(onNodeKey{}) != nil {
+		cfg.Limits = NodeLimits
+	}
 	return func(yield func(Event, error) bool) {
 		r := &reader{Config: cfg, yield: yield, position: cfg.Start}
 		for {
@@ -119,7 +133,7 @@ type reader struct {
 	// pending has the writes of the next event so far, and pendingBytes their size.
 	pending      []*pb.KeyVersion
 	pendingBytes int
-	// told is the erased keys of the last window that had any.
+	// told is the keys that the consumer has been told are erased. A replica that has yet to hear of that may still list them.
 	told []*pb.Span
 }
 
@@ -156,18 +170,26 @@ func (r *reader) follow(ctx context.Context) error {
 	return err
 }
 
-func (r *reader) deliver(w *window) error {
-	if news := keys.Subtract(w.erased.Spans(), r.told); len(news) > 0 {
-		if r.told = w.erased.Spans(); !r.yield(Event{Position: r.position, Erased: news}, nil) {
+// tell yields a notice of those erased keys that the consumer has not been told of.
+func (r *reader) tell(erased []*pb.Span) error {
+	if news := keys.Subtract(erased, r.told); len(news) > 0 {
+		if r.told = keys.Union(r.told, news); !r.yield(Event{Position: r.position, Erased: news}, nil) {
 			return errStopped
 		}
+	}
+	return nil
+}
+
+func (r *reader) deliver(w *window) error {
+	if err := r.tell(w.erased.Spans()); err != nil {
+		return err
 	}
 	for i, c := range w.changes {
 		if err := r.add(c.version); err != nil {
 			return err
 		}
 		if i+1 == len(w.changes) || w.changes[i+1].commit != c.commit {
-			if err := r.emit(Position{CommitKey: c.commit}); err != nil {
+			if err := r.end(c.commit); err != nil {
 				return err
 			}
 		}
@@ -182,9 +204,10 @@ func (r *reader) stream(ctx context.Context, commit pb.CommitKey) error {
 		// The keys that are skipped may have a later commit with the same timestamp.
 		spans, lastAtItsTime = keys.Clip(spans, &pb.Span{Start: keys.Next([]byte(r.position.Key))}), false
 	}
+	var erased route.Erased
 	if len(spans) > 0 {
 		q := &pb.VersionsQuery{From: commit.At - 1, Previous: true, Partition: r.Partition}
-		for page, err := range r.Router.Versions(ctx, spans, commit.At, q, route.ReadOptions{Narrow: r.Limits.Window < UsualLimits.Window}) {
+		for page, err := range r.Router.Versions(route.WithErased(ctx, &erased), spans, commit.At, q, route.ReadOptions{Narrow: r.Limits.Window < UsualLimits.Window}) {
 			for _, v := range page.GetKeyVersions().GetVersions() {
 				if order := v.Commit().Compare(commit); order > 0 {
 					lastAtItsTime = false
@@ -197,9 +220,10 @@ func (r *reader) stream(ctx context.Context, commit pb.CommitKey) error {
 			}
 		}
 	}
-	if len(r.pending) == 0 { // the position came from a feed of other spans
-		r.position = Position{CommitKey: commit}
-	} else if err := r.emit(Position{CommitKey: commit}); err != nil {
+	if err := r.end(commit); err != nil {
+		return err
+	}
+	if err := r.tell(erased.Spans()); err != nil { // a consumer may stop at the next watermark
 		return err
 	}
 	if lastAtItsTime {
@@ -211,6 +235,9 @@ func (r *reader) stream(ctx context.Context, commit pb.CommitKey) error {
 // add puts a write in the next event. If that is full, it is first yielded as a part of its commit. So where a commit
 // is divided depends only on its writes, and a feed that is resumed divides it in the same places.
 func (r *reader) add(v *pb.KeyVersion) error {
+	if keys.Has(r.told, v.Key) {
+		return nil
+	}
 	if r.pendingBytes >= r.Limits.Transaction || r.pendingBytes >= r.Limits.Rewind && pb.RewindOfTag(v.Tag) != 0 {
 		if err := r.emit(Position{v.Commit(), string(r.pending[len(r.pending)-1].Key)}); err != nil {
 			return err
@@ -218,6 +245,15 @@ func (r *reader) add(v *pb.KeyVersion) error {
 	}
 	r.pending, r.pendingBytes = append(r.pending, v), r.pendingBytes+Size(v)
 	return nil
+}
+
+// end yields a commit's last part. If all its keys have been erased, only a consumer that has had an earlier part needs it.
+func (r *reader) end(commit pb.CommitKey) error {
+	if len(r.pending) == 0 && !r.position.InsideCommit() {
+		r.position = Position{CommitKey: commit}
+		return nil
+	}
+	return r.emit(Position{CommitKey: commit})
 }
 
 // resolve yields a watermark, unless the reader is already there or further.

@@ -101,7 +101,7 @@ func TestResumingAnywhereGivesTheSameEvents(t *testing.T) {
 				if goesOn := i+1 < len(all) && all[i+1].CommitKey == e.CommitKey; goesOn != e.InsideCommit() {
 					t.Fatalf("event %d, at %+v, is wrong about whether its commit goes on", i, e.Position)
 				}
-				cursor, err := ParseCursor(Cursor{7, e.Position}.String())
+				cursor, err := ParseCursor(Cursor{7, Scope(i % 2), e.Position}.String())
 				if err != nil {
 					t.Fatal(err)
 				}
@@ -113,5 +113,88 @@ func TestResumingAnywhereGivesTheSameEvents(t *testing.T) {
 				t.Fatalf("it lists %d versions of %d, or in another order", len(listed), len(c.versions))
 			}
 		})
+	}
+}
+
+func TestScopeNeverChanges(t *testing.T) {
+	spans := []*pb.Span{{Start: []byte("c")}, {Start: []byte("a"), End: []byte("b")}}
+	if got := ScopeOf(spans, &pb.Partition{Index: 1, Count: 2}); got != 0x3f80e414c6984055 {
+		t.Errorf("the scope is %#x, so stored cursors would be refused", got)
+	}
+}
+
+// polled is a crowded history whose polls a test can refuse.
+type polled struct {
+	*crowded
+	before func(at int64) error
+}
+
+func (p polled) PollVersions(ctx context.Context, poll route.VersionPoll) error {
+	at, _ := poll.Query()
+	if err := p.before(at); err != nil {
+		return err
+	}
+	return p.crowded.PollVersions(ctx, poll)
+}
+
+func TestFeedFailsOnlyOnceItHasReachedAGap(t *testing.T) {
+	const lastBeforeGap = 7
+	router := polled{newCrowded(1), func(at int64) error {
+		if at > lastBeforeGap {
+			return &pb.Error{Code: pb.Code_TOO_OLD, InGap: true}
+		}
+		return nil
+	}}
+	var last Position
+	for e, err := range Events(t.Context(), Config{Runtime: sched.Real, Router: router, Limits: UsualLimits, Spans: []*pb.Span{keys.All()}, Start: Watermark(1), Until: lastAt}) {
+		if err == nil {
+			last = e.Position
+		}
+	}
+	if last != Watermark(lastBeforeGap) {
+		t.Errorf("it stopped at %+v", last)
+	}
+}
+
+// Each window may go to another replica, and one that is cut off has not heard of the erasure.
+func TestNoKeyFollowsTheNoticeOfItsErasure(t *testing.T) {
+	var listed []string
+	r := &reader{Config: Config{Limits: UsualLimits}, position: Watermark(1), yield: func(e Event, _ error) bool {
+		for _, v := range e.Writes {
+			listed = append(listed, string(v.Key))
+		}
+		return true
+	}}
+	for _, key := range []string{"a", "b"} {
+		if err := r.tell([]*pb.Span{keys.Point([]byte(key))}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	w := &window{limit: UsualLimits.Window, through: 3}
+	w.take([]*pb.KeyVersion{{Key: []byte("a"), At: 2}, {Key: []byte("b"), At: 3}, {Key: []byte("c"), At: 3}})
+	if err := r.deliver(w); err != nil || !slices.Equal(listed, []string{"c"}) {
+		t.Errorf("it listed %v: %v", listed, err)
+	}
+}
+
+// erasing is a crowded history whose key "~" is erased while a large commit is read.
+type erasing struct{ *crowded }
+
+func (e erasing) Versions(ctx context.Context, spans []*pb.Span, at int64, q *pb.VersionsQuery, _ ...route.ReadOptions) iter.Seq2[*pb.PageResult, error] {
+	route.NoteErased(ctx, []*pb.Span{keys.Point([]byte("~"))})
+	return e.crowded.Versions(ctx, spans, at, q)
+}
+
+func TestKeysLeftOutOfALargeCommitAreNamedBeforeItsWatermark(t *testing.T) {
+	history := newCrowded(1)
+	history.versions = nil
+	for key := range byte(40) {
+		history.versions = append(history.versions, &pb.KeyVersion{Key: []byte{'A' + key}, At: lastAt, Client: 1})
+	}
+	var told bool
+	for e, err := range Events(t.Context(), Config{Runtime: sched.Real, Router: erasing{history}, Limits: SmallLimits, Spans: []*pb.Span{keys.All()}, Start: Watermark(1), Until: lastAt}) {
+		if told = told || len(e.Erased) > 0; err != nil || e.Position == Watermark(lastAt) && !told {
+			t.Fatalf("it came to %+v with no notice: %v", e.Position, err)
+		}
 	}
 }

@@ -133,7 +133,12 @@ func (s *windows) read(ctx context.Context, after Position) (*window, error) {
 		return w.cut.At, q
 	}})
 	if err != nil {
-		return nil, err
+		other := s.otherEnd(from, at, pb.AsError(err))
+		if other <= from {
+			return nil, err
+		}
+		s.width = other - from
+		return s.read(ctx, after)
 	}
 	slices.SortFunc(w.changes, compareChanges)
 	if w.through >= now {
@@ -144,4 +149,15 @@ func (s *windows) read(ctx context.Context, after Position) (*window, error) {
 		s.width = max(1, int64(float64(w.through-from+1)*growth))
 	}
 	return w, nil
+}
+
+// otherEnd returns an end that may do for a window that has been refused. If there is none, that is no later than from.
+func (s *windows) otherEnd(from, at int64, refusal *pb.Error) int64 {
+	switch {
+	case refusal.InGap: // what comes before the gap can still be listed
+		return from + (at-from)/2
+	case refusal.RestoredTo != 0 && from == refusal.RestoredTo && (s.Until == 0 || s.Until >= refusal.Earliest):
+		return refusal.Earliest // the cluster's history goes on there
+	}
+	return refusal.RestoredTo
 }

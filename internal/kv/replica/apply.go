@@ -131,6 +131,9 @@ func (r *Replica) applyResolve(res *pb.Resolve) {
 	if l == nil || !l.commitsBy(res.Outcome) {
 		return
 	}
+	if r.lead != nil && l.Fence == nil {
+		r.lead.lockTimes.add(r.ageOf(l))
+	}
 	if l.Fence != nil {
 		r.commitFence(l, res.Outcome.At)
 		return
@@ -159,6 +162,7 @@ func (r *Replica) applyMembers(desc *pb.Range) {
 
 // changed follows a new descriptor.
 func (r *Replica) changed() {
+	r.LastCopy = false
 	if r.lead != nil {
 		r.lead.changing, r.lead.splitting = false, nil
 	}

@@ -69,9 +69,10 @@ func (r *Replica) Idle() *pb.ClosedRange { return r.idle }
 // HearClosed takes a leader's news of the range. A replica that is stopped for a snapshot needs it
 // too: the news is not repeated, and the set's time would go on closing past the writes that it missed.
 func (r *Replica) HearClosed(set *closedts.Set, news *pb.ClosedRange) {
+	covered := r.tracker.Covered()
 	r.tracker.Update(set, news, r.applied.Index)
 	r.group.Committed(news.Index, news.Term)
-	if !news.Idle {
+	if covered && !news.Idle { // otherwise it has not been left to sleep
 		r.env.Host.Wake(r)
 	}
 }

@@ -83,10 +83,12 @@ func (q *Request) awaitEcho() {
 	}
 	c.by = nil
 	switch r.noticeTerm(); {
+	case c.lead == nil:
+		r.awaitAnyEcho(q)
 	case r.lead != c.lead:
 		c.awaited = true
 		q.endWait(r.NotLeader())
-	case r.group.Confirmed() >= c.turn:
+	case r.confirmed() >= c.turn:
 	case len(r.lead.unconfirmed) >= maxUnconfirmed:
 		r.env.Refused++
 		c.awaited = true
@@ -144,11 +146,12 @@ func (r *Replica) refuseUnconfirmed(lead *leadership) {
 // other waits for, or 0.
 func (e *Env) SendConfirmed() (earliest uint64) {
 	var writes []*Request
+	earliest = e.sendPast()
 	e.confirming = slices.DeleteFunc(e.confirming, func(r *Replica) bool {
 		if r.noticeTerm(); r.lead == nil {
 			return true
 		}
-		waiting, confirmed, n := r.lead.unconfirmed, r.group.Confirmed(), 0
+		waiting, confirmed, n := r.lead.unconfirmed, r.confirmed(), 0
 		for ; n < len(waiting) && waiting[n].confirmation.turn <= confirmed; n++ {
 			r.published = max(r.published, waiting[n].confirmation.safe)
 			if q := waiting[n]; q.confirmation.unserved {
@@ -173,9 +176,9 @@ func (e *Env) SendConfirmed() (earliest uint64) {
 }
 
 // Confirming reports whether any answer may be waiting for an echo.
-func (e *Env) Confirming() bool { return len(e.confirming) > 0 }
+func (e *Env) Confirming() bool { return len(e.confirming)+len(e.past) > 0 }
 
-// AskForEchoes calls ping for as few neighbours as will confirm every waiting answer.
+// AskForEchoes calls ping for as few neighbours as will confirm every waiting answer. No stripe may be running.
 func (e *Env) AskForEchoes(ping func(*lease.Peer)) {
 	for _, r := range e.confirming {
 		if r.lead == nil || len(r.lead.unconfirmed) == 0 {
@@ -185,5 +188,9 @@ func (e *Env) AskForEchoes(ping func(*lease.Peer)) {
 		for p := r.group.NextToPing(turn); p != nil; p = r.group.NextToPing(turn) {
 			ping(p)
 		}
+		if turn > e.witness.turn && r.needsWitness() && !r.group.PingAll(turn, ping) {
+			e.askKeepers(turn)
+		}
 	}
+	e.askForAnyEcho(ping)
 }

@@ -7,12 +7,13 @@ import (
 	"sync/atomic"
 
 	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/replication/consensus"
 	"github.com/ebbkv/ebb/internal/storage/mvcc"
 )
 
 // A range may have millions of records of span deletes, and the loop cannot wait while a split moves them. So the split takes
 // one step, and leaves any more as a division, which each node works through by itself. Both halves serve meanwhile.
-// What needs their records waits: rewinds' reads, maintenance, snapshots and the next split. What cannot wait finishes the division first.
+// What needs their records waits: rewinds' reads, maintenance, snapshots, the next split and a removal. What cannot wait finishes the division first.
 // So a range is in one at most, and its span stays as it is until that ends.
 
 // divisionKey is a record of the left half. It has the right half's descriptor.
@@ -91,6 +92,35 @@ func (e *Env) Divide() (more bool) {
 		e.stepDivision(all[0], e.divisionStep())
 	}
 	return len(e.divisions.all) > 0
+}
+
+// PutsOff has a follower end its division at its own pace, before it applies the next split or its own removal.
+func (o owner) PutsOff(data []byte) bool {
+	if !o.env.Dividing(o.desc.Id) {
+		return false
+	}
+	defer o.env.scratch.decoder.Release()
+	commands, _ := o.env.scratch.decoder.Decode(data) // Apply reports an error
+	o.putOff = slices.ContainsFunc(commands, func(c pb.DecodedCommand) bool {
+		return c.Right != nil || c.Range != nil && consensus.Excludes(c.Range, o.group.ID())
+	})
+	return o.putOff
+}
+
+// HearRemoved is Remove for a replica that is told of it. One that is dividing stays, and will be told again.
+func (r *Replica) HearRemoved(by *pb.Range) {
+	if !r.env.Dividing(r.desc.Id) {
+		r.Remove(by)
+	}
+}
+
+// resumeAfterDivision wakes a replica that has put an entry off, once it need not. It reports whether it still waits.
+func (r *Replica) resumeAfterDivision() (waits bool) {
+	if r.putOff && !r.env.Dividing(r.desc.Id) {
+		r.putOff = false
+		r.env.Host.Wake(r)
+	}
+	return r.putOff
 }
 
 // FinishDivision must come before a range's records of span deletes are divided again, mended or cleared.

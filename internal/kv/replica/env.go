@@ -34,6 +34,7 @@ type Env struct {
 	rewinds recentRewinds
 	// confirming are the leaders that have answers waiting for an echo.
 	confirming []*Replica
+	past       []pastAnswer
 	unordered  unordered
 }
 
@@ -83,6 +84,7 @@ type Shared struct {
 	bulkClaimed atomic.Int64
 	deletions   nodeDeletions
 	divisions   divisions
+	witness     keeperWitness
 }
 
 // Limits are the sizes that bound a replica's work.
@@ -140,8 +142,10 @@ type Registry interface {
 	Born(*Replica)
 	// Tombstone returns the descriptor that removed the node's replica of a range, or nil.
 	Tombstone(rangeID uint64) *pb.Range
-	// Remove destroys a replica that a newer descriptor leaves out. Only Replica.Remove may call it.
+	// Remove destroys a replica that a newer descriptor leaves out. Replica.Remove checks that it may.
 	Remove(r *Replica, by *pb.Range)
+	// RemoveUnlessLastCopy does so a little later for one that has missed a split, if other nodes have the keys that were split off.
+	RemoveUnlessLastCopy(r *Replica, by *pb.Range)
 	// Discard destroys a replica whose range has gone on without it, and leaves the node a member.
 	Discard(*Replica)
 	// SendSnapshot copies a replica to a member.

@@ -3,11 +3,12 @@ package replica
 import (
 	"cmp"
 	"sync/atomic"
+	"time"
 
 	"github.com/ebbkv/ebb/internal/base/pb"
 )
 
-// An erasure returns only once every node has it, so a node that keeps running never misses one, even if it is cut off.
+// An erasure returns only once every node has it, so a member that keeps running never misses one, even if it is cut off.
 // One that starts may have a disk from before an erasure, and nothing on that disk would show it. The same goes for one whose
 // memory has gone back. So in each life of its node, a replica answers no read of the past until one of these has happened:
 //
@@ -16,9 +17,22 @@ import (
 //   - An operator has attested that the disk is the latest, and that the range's other nodes have stopped.
 //
 // Time never ends the doubt, and nor does silence.
+//
+// A node that is cut off may have been given up, or replaced by a clone, and no erasure then waits for it. So a replica also
+// stops giving the past once it has heard from neither the meta range nor a quorum of its own for HistoryLease.
+
+// HistoryLease outlasts a failover. An erasure waits it out after a loss or a restart, so no release may raise it.
+const HistoryLease = 5 * time.Second
 
 // ErasureDoubt says whether a node's list of erasures may lack some. It is safe for concurrent use. The zero value has no doubt.
-type ErasureDoubt struct{ raised, settled atomic.Uint64 }
+type ErasureDoubt struct {
+	raised, settled atomic.Uint64
+	// asked is when the node asked for the last list that it has had, in monotonic time.
+	asked atomic.Int64
+}
+
+// Renew says that the node has had a list which it asked for at that time.
+func (d *ErasureDoubt) Renew(asked time.Duration) { d.asked.Store(int64(asked)) }
 
 // Raise begins a doubt, and voids the numbers of earlier ones.
 func (d *ErasureDoubt) Raise() { d.raised.Add(1) }
@@ -33,11 +47,18 @@ func (d *ErasureDoubt) Settle(number uint64) { d.settled.Store(number) }
 func (d *ErasureDoubt) Stands() bool { return d.settled.Load() != d.raised.Load() }
 
 func (r *Replica) mayLackErasures() bool {
-	if !r.env.ErasureDoubt.Stands() || r.desc.Id == pb.MetaRange {
-		return false
-	}
 	caughtUp := r.lead != nil || r.leaderApplied != 0 && r.applied.Index >= r.leaderApplied
-	return !caughtUp && !r.group.TrustedAlone()
+	return (!caughtUp && r.env.ErasureDoubt.Stands() || r.mayBeStray()) && r.desc.Id != pb.MetaRange && !r.servesOnTrust()
+}
+
+// servesOnTrust is false once the node has been in touch with the meta range again, which could then give it up.
+func (r *Replica) servesOnTrust() bool {
+	return r.group.TrustedAlone() && time.Duration(r.env.ErasureDoubt.asked.Load()) < r.env.TrustedAt
+}
+
+func (r *Replica) mayBeStray() bool {
+	since := r.now() - HistoryLease
+	return time.Duration(r.env.ErasureDoubt.asked.Load()) < since && !r.group.HeardQuorumSince(since)
 }
 
 // HearApplied takes an index that a leader had applied after it heard from this life of the node.

@@ -40,9 +40,10 @@ func (r *Replica) erasedAmong(set []*pb.Span) []*pb.Span {
 	return keys.Union(keys.Common(set, own), keys.Common(set, listed))
 }
 
-// refuseErased refuses a request that names an erased key. A group's members are checked one by one.
+// refuseErased refuses a request that names an erased key. A group's members are checked one by one,
+// and a transaction with an idempotency key only once it is known to have no receipt.
 func (r *Replica) refuseErased(q *Request) error {
-	if !r.hides() || q.group() != nil {
+	if !r.hides() || q.group() != nil || q.GetTxn().GetIdempotency() != nil {
 		return nil
 	}
 	for _, key := range q.GetGet().GetKeys() {

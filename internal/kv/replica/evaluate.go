@@ -121,9 +121,21 @@ func (e *evaluator) holds(c *pb.Condition) (bool, error) {
 		return v.Exists && keys.Satisfies(bytes.Compare(v.Value, c.Value), c.Comparison), nil
 	case v.Exists:
 		return keys.Satisfies(cmp.Compare(v.At, c.At), c.Comparison), nil
+	case c.NotDeletedAfter != nil && v.At > *c.NotDeletedAfter:
+		return false, nil
 	default:
 		return keys.Satisfies(cmp.Compare(0, c.At), c.Comparison), nil
 	}
+}
+
+// checkSinceIsPast refuses a condition that nothing has changed since a time to come, as one in nanoseconds is. It would always hold.
+func (r *Replica) checkSinceIsPast(t *pb.Txn) error {
+	for _, c := range t.Conditions {
+		if c.Target == pb.Condition_UNCHANGED_SINCE && c.At > r.env.Clock.Now()+memory {
+			return pb.Errorf(pb.Code_FUTURE, "a condition asks what has changed since %d, which is in the future; a timestamp is in microseconds", c.At)
+		}
+	}
+	return nil
 }
 
 func (e *evaluator) number(key []byte) (int64, error) {

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"math"
 
 	"github.com/ebbkv/ebb/internal/base/keys"
@@ -14,10 +15,18 @@ func (r *Replica) fence(q *Request, p *pb.Prepare) (answered bool) {
 		return q.wait("a write in flight")
 	}
 	if l := r.locks.find(asked.Id); l != nil {
+		if err := r.checkCopy(asked, l); err != nil {
+			return q.fail(err)
+		}
 		return q.reply(fenced(p, l.Stamp, r.applied.LastWrite > max(p.Since, p.Watched)))
 	}
 	if err := r.checkWanted(asked.Id); err != nil {
 		return q.fail(err)
+	}
+	if restoresState(asked.Fence.Rule) {
+		if err := cmp.Or(r.checkRestored(asked.Fence.To), r.gaps.checkState(asked.Spans, asked.Fence.To)); err != nil {
+			return q.fail(err)
+		}
 	}
 	switch {
 	case p.Spare.GetAt() != 0 && r.undisturbed(q, p):
@@ -25,7 +34,7 @@ func (r *Replica) fence(q *Request, p *pb.Prepare) (answered bool) {
 	case p.Spare != nil && p.Spare.At == 0 && !r.concerns(p):
 		return r.holdWriters(q, p)
 	}
-	r.dropHoldOf(asked.Id)
+	r.dropHoldOn(asked.Id, asked.Spans)
 	if ok, answered := r.admit(q, writeAccess(nil, p.Holding)); !ok {
 		return answered
 	}
@@ -64,7 +73,7 @@ func (r *Replica) holdWriters(q *Request, p *pb.Prepare) (answered bool) {
 		return answered
 	}
 	l := p.Lock
-	r.dropHoldOf(l.Id)
+	r.dropHoldOn(l.Id, l.Spans)
 	// The range is not woken to watch the hold expire, since thousands are held at once. A writer that waits wakes it.
 	r.lead.holds.add(hold{id: idOf(l.Id), spans: l.Spans, age: l.Age, since: r.env.Clock.Now(), expires: r.now() + holdLife, why: "a rewind"})
 	return q.reply(&pb.Response{})
@@ -73,7 +82,7 @@ func (r *Replica) holdWriters(q *Request, p *pb.Prepare) (answered bool) {
 // undisturbed reports whether the keys are as they were when the range was spared: its hold still stands, or else
 // nothing has been written since before it was asked for, under this leader or another.
 func (r *Replica) undisturbed(q *Request, p *pb.Prepare) bool {
-	return r.lead.holds.held(p.Lock.Id, p.Spare.At, r.now()) ||
+	return r.lead.holds.held(p.Lock.Id, p.Lock.Spans, p.Spare.At, r.now()) ||
 		r.applied.LastWrite <= p.Spare.Began && !r.concerns(p) && r.locks.below(q, math.MaxInt64) == nil && !r.lead.changedInFlight(q)
 }
 
@@ -84,6 +93,6 @@ func (r *Replica) letWritersGo(q *Request, p *pb.Prepare) (answered bool) {
 	}
 	r.env.Clock.Forward(p.Spare.At)
 	r.env.rewinds.note(p.Lock.Fence.Job, p.Spare.At, p.Lock.Spans, r.env.Clock.Now())
-	r.dropHoldOf(p.Lock.Id)
+	r.dropHoldOn(p.Lock.Id, p.Lock.Spans)
 	return q.reply(&pb.Response{})
 }

@@ -15,10 +15,10 @@ import (
 // freeze logs a freeze or its release. It answers once no write that the freeze chooses can still
 // commit, with a timestamp at or above all those that did.
 func (r *Replica) freeze(q *Request, asked *pb.Freeze) (answered bool) {
-	if asked.Expires > r.applied.Stamp && !subsumes(r.freezes.find(asked), asked) {
+	_, passed := r.expiry(asked)
+	if (asked.Expires > r.applied.Stamp || !passed) && !subsumes(r.freezes.find(asked), asked) {
 		if !slices.ContainsFunc(r.lead.inflight, func(p proposal) bool { return subsumes(p.command.Freeze, asked) }) {
-			logged := &pb.Freeze{Name: asked.Name, Added: asked.Added, Spans: asked.Spans, Filter: asked.Filter, Expires: asked.Expires, Released: asked.Released}
-			r.log(&pb.Command{Stamp: r.env.Clock.Stamp(), Freeze: logged}, nil, nil)
+			r.log(&pb.Command{Stamp: r.env.Clock.Stamp(), Freeze: asked.Part(asked.Spans)}, nil, nil)
 		}
 		return q.wait("the freeze to replicate")
 	}
@@ -34,10 +34,6 @@ func subsumes(a, b *pb.Freeze) bool {
 }
 
 func sameFreeze(a, b *pb.Freeze) bool { return a.GetAdded() == b.Added && a.GetName() == b.Name }
-
-func (r *Replica) inForce(f *pb.Freeze) bool {
-	return !f.Released && r.env.Clock.Now() < f.Expires
-}
 
 // mayStillCommit reports whether a write that f chooses was admitted before f applied, and is prepared or in flight.
 // That holds even if f has expired on its way here. Writes admitted since then are no concern of its.
@@ -64,12 +60,15 @@ func choosesLock(f *pb.Freeze, l *pb.Lock) bool {
 // No other command may be applied between this check and the logging of those writes or their lock.
 func (r *Replica) checkFrozen(t *pb.Txn, branches ...[]*pb.Write) error {
 	for _, f := range r.freezes {
-		if !r.inForce(f) {
+		until, passed := r.expiry(f)
+		if f.Released || passed {
 			continue
 		}
-		if w := frozenWrite(f, t, branches...); w != nil {
+		if w := frozenWrite(f, t, branches...); w != nil && until <= r.env.Clock.Now() {
+			return pb.Errorf(pb.Code_UNAVAILABLE, "node %d has yet to hear from the meta range whether the freeze %q has expired", r.env.Node, f.Name)
+		} else if w != nil {
 			return pb.Errorf(pb.Code_FROZEN, "the freeze %q refuses this write to %s until %s, or until it is released",
-				f.Name, keys.Format(keys.OfWrite(w)), hlc.Format(f.Expires))
+				f.Name, keys.Format(keys.OfWrite(w)), hlc.Format(until))
 		}
 	}
 	return nil

@@ -35,11 +35,13 @@ func (s *freezeSet) apply(w recordWriter, logged *pb.Freeze, stamp int64) {
 	f := logged.CloneVT() // logged points into its entry
 	if old := s.find(f); old != nil {
 		f.Spans = keys.Normalize(slices.Concat(f.Spans, old.Spans))
-		f.Expires, f.Released = max(f.Expires, old.Expires), f.Released || old.Released
+		f.Released = f.Released || old.Released
+		f.Prolong(old)
 		s.drop(w, old)
 	}
-	s.dropExpired(w, stamp)
-	s.add(w, f)
+	if s.dropExpired(w, stamp); !f.Ended {
+		s.add(w, f)
+	}
 }
 
 func (s *freezeSet) add(w recordWriter, f *pb.Freeze) {
@@ -55,7 +57,7 @@ func (s *freezeSet) drop(w recordWriter, f *pb.Freeze) {
 
 func (s *freezeSet) dropExpired(w recordWriter, stamp int64) {
 	for _, f := range slices.Clone(*s) {
-		if f.Expires <= stamp {
+		if f.Expires <= stamp && f.Skipped == nil { // the others wait for EndFreezes
 			s.drop(w, f)
 		}
 	}

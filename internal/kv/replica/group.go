@@ -157,6 +157,7 @@ func (r *Replica) prepareGroup(q *Request, p *pb.Prepare) (answered bool) {
 			continue
 		}
 		members[i], s.keys = s.lockedPart(m.part, keys.NeedsReceipt(t)), slices.AppendSeq(s.keys, keys.NamedBy(m.part))
+		r.traceLocked(members[i], t)
 		onlyRead = onlyRead || slices.ContainsFunc(m.part.Conditions, func(c *pb.Condition) bool { return !keys.WritesKey(m.part.Then, c.Key) })
 	}
 	if g.Clearing {
@@ -286,6 +287,7 @@ func (r *Replica) commitMember(m *Request, t *pb.Txn, result *pb.TxnResult, outc
 	} else if keys.Contains(span, m.part.Anchor) {
 		command.KeyReceipt = keyReceiptOf(t, m.part.Anchor, outcome.At, v.holds)
 	}
+	r.traceCommand(command, t, m.part.Anchor)
 	r.env.Writes++
 	r.noteLogged(t)
 	r.logMember(command, t)

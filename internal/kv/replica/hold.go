@@ -3,6 +3,7 @@ package replica
 import (
 	"time"
 
+	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
 )
 
@@ -17,15 +18,21 @@ func (r *Replica) hold(q *Request, h *pb.Hold) (answered bool) {
 		return answered
 	}
 	now := r.env.Clock.Now()
-	life := holdLife + min(time.Duration(h.ExtraMs)*time.Millisecond, maxHoldExtra)
+	// The read's other ranges may be waiting for locks as slow as this one's.
+	life := holdLife + min(time.Duration(h.ExtraMs)*time.Millisecond+max(2*r.lead.lockTimes.usual()-stuckAfter, 0), maxHoldExtra)
 	r.addHold(hold{id: idOf(h.Id), spans: h.Spans, whole: h.Whole, age: h.Age, since: now, expires: r.now() + life, why: "a read across ranges"})
 	return q.reply(&pb.Response{At: now})
 }
 
 func (r *Replica) dropHoldOf(id *pb.LockID) { r.dropHolds(func(h hold) bool { return h.is(id) }) }
 
+// dropHoldOn leaves an attempt's holds on other keys. It has several in a range that a recovery has made of several.
+func (r *Replica) dropHoldOn(id *pb.LockID, spans []*pb.Span) {
+	r.dropHolds(func(h hold) bool { return h.is(id) && keys.Meet(h.spans, spans) })
+}
+
 func (r *Replica) release(q *Request, rel *pb.Release) (answered bool) {
-	held := r.lead.holds.held(rel.Id, rel.At, r.now())
+	held := r.lead.holds.held(rel.Id, rel.Spans, rel.At, r.now())
 	if bound, _ := r.group.Lease(); held && bound < rel.At {
 		return q.wait("its lease to cover the time asked for")
 	}

@@ -37,10 +37,12 @@ func (t *holdTable) drop(chosen func(hold) bool) bool {
 	return len(t.all) < before
 }
 
-// held reports whether a hold still stands. A late copy of its request may have been granted after the first broke.
+// held reports whether a hold on some keys still stands. A late copy of its request may have been granted after the first broke.
 // That counts only if it was granted by the timestamp at, since then every write before it is below that.
-func (t *holdTable) held(id *pb.LockID, at int64, now time.Duration) bool {
-	return slices.ContainsFunc(t.all, func(h hold) bool { return h.is(id) && now < h.expires && h.since <= at })
+func (t *holdTable) held(id *pb.LockID, spans []*pb.Span, at int64, now time.Duration) bool {
+	return slices.ContainsFunc(t.all, func(h hold) bool {
+		return h.is(id) && now < h.expires && h.since <= at && len(keys.Subtract(spans, h.spans)) == 0
+	})
 }
 
 // hasRival reports whether anyone but owner, and at least as old as age, has claimed any of some keys.

@@ -29,6 +29,9 @@ import (
 // testHost is a node that is its ranges' only voter, so that a command commits exactly when the script
 // lets the log sync. Time passes, and reads off the loop run, only when the script says so too.
 type testHost struct {
+	// extendedTo is the least deadline of any fence.
+	extendedTo int64
+
 	sched.Runtime
 	t    *testing.T
 	out  strings.Builder
@@ -208,6 +211,14 @@ func (h *testHost) Remove(r *Replica, by *pb.Range) {
 func (h *testHost) Run(_ *pb.Txn, _ *pb.Span, earlier *pb.TxnResult, _ time.Duration, answer func(*pb.Response)) {
 	answer(pb.Failure(pb.Errorf(pb.Code_CONFLICT, "is with the coordinator, after the try (%s)", kvtest.Format(earlier))))
 }
+
+func (h *testHost) RemoveUnlessLastCopy(r *Replica, by *pb.Range) { h.Remove(r, by) }
+
+func (h *testHost) RunUntraced(t *pb.Txn, home *pb.Span, _ *pb.CheckNoTrace, deadline time.Duration, answer func(*pb.Response)) {
+	h.Run(t, home, nil, deadline, answer)
+}
+
+func (h *testHost) FenceDeadline(l *pb.Lock) int64 { return max(l.Deadline, h.extendedTo) }
 
 func (h *testHost) Push(l *pb.Lock, patient bool, _ func()) {
 	h.printf("the range asks for the outcome of %d, patient=%t", l.Id.Low, patient)

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"bytes"
+	"cmp"
 	"maps"
 	"slices"
 	"sync/atomic"
@@ -59,7 +60,34 @@ func (r *Replica) findReceipt(q *Request, t *pb.Txn) (result *pb.TxnResult, ok, 
 			return nil, false, true
 		}
 	}
-	return r.searched(q, t)
+	result, ok, answered = r.searched(q, t)
+	switch {
+	case !ok || !r.hides():
+	case result == nil:
+		if err := cmp.Or(r.refuseErasedTxn(t), r.refuseErasedAtAnchor(t)); err != nil {
+			if r.mayHaveDroppedReceipts(keys.Anchor(t)) {
+				err = &pb.Error{Code: pb.Code_ERASED, InDoubt: true, Message: pb.AsError(err).Message +
+					"; nothing was written now, but if the transaction was also sent before the erasure, it may have applied then"}
+			}
+			return nil, false, q.fail(err)
+		}
+	case len(keys.Branch(t, result.Succeeded)) > 0:
+		for key := range keys.NamedBy(t) {
+			if keys.Has(r.env.Erasures.Hidden, key) || keys.Has(r.erasures.hidden, key) {
+				result.Erased, result.Untraceable = true, true
+			}
+		}
+	}
+	return result, ok, answered
+}
+
+// mayHaveDroppedReceipts reports whether a purge or a restore may have dropped receipts under an erased key before their time.
+func (r *Replica) mayHaveDroppedReceipts(anchor []byte) bool {
+	from := min(r.receiptsFrom(), r.env.Window.Policy.GetHorizon())
+	hiddenBefore := func(e *pb.ErasedKeys_Entry) bool {
+		return e.HiddenAt != 0 && e.HiddenAt <= from && keys.Has(e.Spans, anchor)
+	}
+	return keys.Has(r.erasures.deleted, anchor) && !slices.ContainsFunc(r.env.Erasures.GetEntries(), hiddenBefore)
 }
 
 // reserve reports whether a request has the reservation of its key, and gives it that if nobody else has.
@@ -116,11 +144,14 @@ func (r *Replica) mayLeaveReceipt(t *pb.Txn, name receiptName) bool {
 
 func (r *Replica) lookUpReceipt(q *Request, name receiptName) *lookup {
 	t := q.GetTxn()
+	mayBeLost := t.Attempt > 0 && r.gaps.mayHaveLost(t)
 	return r.lookUp(q, false, func(reader *mvcc.Reader, l *lookup) func() {
 		var receipt *pb.KeyReceipt
 		switch receipt, l.err = reader.Receipt([]byte(name.anchor), name.id[:]); {
+		case receipt == nil && l.err == nil && mayBeLost:
+			l.err = pb.Errorf(pb.Code_UNKNOWN_OUTCOME, "an earlier try may have applied, and a recovery may have lost the receipt of its idempotency key")
 		case receipt == nil:
-		case !bytes.Equal(receipt.Digest, t.Idempotency.Digest):
+		case !bytes.Equal(receipt.Digest, keys.Digest(t)): // and not the sender's, or a copy with other adds would be told those keys' past
 			l.err = &pb.Error{Code: pb.Code_KEY_REUSED, Settled: true, Message: "the idempotency key has been used for a different transaction, so this one was not run"}
 		default:
 			l.earlier = written(receipt.At, receipt.Succeeded)
@@ -162,6 +193,9 @@ func (r *Replica) takenBack(q *Request, _ int64) (answered bool) {
 		return r.awaitLock(q, l)
 	}
 	asked := q.GetTakenBack()
+	if err := r.gaps.checkState(asked.Spans, asked.At); err != nil {
+		return q.fail(pb.Errorf(pb.Code_CONFLICT, "%v", err)) // TOO_OLD would say that the writes were made, and only their history is gone
+	}
 	if r.applied.Rewound < asked.At {
 		return q.reply(&pb.Response{})
 	}

@@ -55,8 +55,18 @@ func (r *Replica) checkWanted(id *pb.LockID) error {
 // Where all locks are slow they could then pass it for ever, so it allows twice the time of any that
 // has passed it and ended. A stuck lock does not end, and so earns no other more time.
 func (r *Replica) patienceWith(l *lock, q *Request) time.Duration {
-	return max(stuckAfter, 2*q.slowestLock) - r.ageOf(l)
+	return max(stuckAfter, 2*r.lead.lockTimes.usual(), 2*q.slowestLock) - r.ageOf(l)
 }
+
+// lockTimes has how long the range's last few transactions kept their locks. Over long links or on little CPU, all take over stuckAfter.
+type lockTimes [3]time.Duration
+
+// longestUsualLock bounds what those show, since a failover ends many old locks together.
+const longestUsualLock = 500 * time.Millisecond
+
+func (t *lockTimes) add(took time.Duration) { t[0], t[1], t[2] = took, t[0], t[1] }
+
+func (t *lockTimes) usual() time.Duration { return min(t[0], t[1], t[2], longestUsualLock) }
 
 func (r *Replica) ageOf(l *lock) time.Duration {
 	return time.Duration(r.env.Clock.Now()-l.Stamp) * time.Microsecond

@@ -18,6 +18,8 @@ type lock struct {
 	*pb.Lock
 	sketch
 	exclusive []*pb.Span
+	// size is that of its stored encoding. It may be 0 for a small one.
+	size int
 	// sets is what the lock writes under the outcome replayed.
 	sets     []writeSet
 	replayed *pb.Outcome
@@ -106,19 +108,25 @@ func (t *lockTable) add(w recordWriter, l *pb.Lock) { t.take(w, newLock(l)) }
 
 func (t *lockTable) take(w recordWriter, l *lock) {
 	t.list = append(t.list, l)
-	t.carried.set(w, carriedLocks, idOf(l.Id), l.Lock)
+	if l.size = l.SizeVT(); l.size > lockPieceBytes && w.inPieces {
+		w.setPieces(carriedLocks.keyOf(idOf(l.Id)), encode(l.Lock))
+	} else {
+		t.carried.set(w, carriedLocks, idOf(l.Id), l.Lock)
+	}
 }
 
 func (t *lockTable) drop(w recordWriter, l *lock) {
 	l.dropped = true
 	t.list = slices.DeleteFunc(t.list, func(other *lock) bool { return other == l })
 	t.carried.delete(w, carriedLocks, idOf(l.Id))
+	w.deleteLaterPieces(idOf(l.Id), l.size)
 }
 
 func (t *lockTable) load(value []byte) error {
 	l := &pb.Lock{}
 	err := pb.DecodeStored(l, value)
 	t.remember(l)
+	t.list[len(t.list)-1].size = len(value)
 	return err
 }
 

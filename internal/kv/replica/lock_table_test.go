@@ -29,7 +29,10 @@ func TestHoldCountsOnlyFromItsGrantUntilItExpires(t *testing.T) {
 	id, spans := &pb.LockID{Low: 1}, between("a", "f")
 	holds.add(hold{id: idOf(id), spans: spans, since: 10, expires: time.Second})
 	holds.add(hold{owner: 7, age: 5, spans: spans, expires: time.Second})
-	if !holds.held(id, 10, 0) || holds.held(id, 9, 0) || holds.held(id, 10, time.Second) {
+	if holds.held(id, between("a", "g"), 10, 0) {
+		t.Error("the reader's hold must count only for its own keys")
+	}
+	if !holds.held(id, spans, 10, 0) || holds.held(id, spans, 9, 0) || holds.held(id, spans, 10, time.Second) {
 		t.Error("the reader's hold must count from timestamp 10, for a second")
 	}
 	if !holds.hasRival(spans, 8, 5, 0) || holds.hasRival(spans, 7, 5, 0) || holds.hasRival(spans, 8, 4, 0) || holds.hasRival(spans, 8, 5, time.Second) {

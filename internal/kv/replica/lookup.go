@@ -94,6 +94,9 @@ func (r *Replica) evaluate(q *Request, t *pb.Txn) (v verdict, ok, answered bool)
 	if t == nil || isBlind(t) {
 		return verdict{holds: true, then: effect{writes: t.GetThen()}}, true, false
 	}
+	if err := r.gaps.checkConditions(t); err != nil {
+		return v, false, q.fail(err)
+	}
 	if q.lookup != nil && q.lookup.lead != r.lead {
 		q.lookup = nil
 	}

@@ -13,7 +13,7 @@ import (
 const (
 	// moveLimit is how long an order stands without progress. A snapshot under way is progress.
 	moveLimit = 10 * time.Second
-	// handoverLimit is how long writes wait for those in flight to land, and for the transferee to catch up.
+	// handoverLimit is how long writes wait for those in flight to land, and for a near transferee to catch up.
 	// A reluctant leader's may take several slow syncs or resends, and those that wait would fare no better.
 	handoverLimit, reluctantLimit = 100 * time.Millisecond, 2 * time.Second
 	// minVoters is the fewest that a removal may leave. Two could not spare a disk.
@@ -205,8 +205,11 @@ func (r *Replica) logMembers(members []*pb.Member, swap *pb.Swap) []byte {
 // advanceHandover lets what is in flight land first, so that no write is left in doubt.
 func (r *Replica) advanceHandover(m *move) {
 	limit := handoverLimit
-	if r.env.Reluctant && r.fitToLead(m.transferee) {
-		limit = reluctantLimit
+	if r.fitToLead(m.transferee) {
+		limit = min(max(limit, 2*r.env.Leases.Peer(m.transferee).RoundTrip), reluctantLimit)
+		if r.env.Reluctant {
+			limit = reluctantLimit
+		}
 	}
 	switch {
 	case m.transferee == r.env.Node || r.desc.Member(m.transferee) == nil || m.handingOver() && r.now()-m.handover > limit:

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"maps"
 	"time"
 
@@ -48,7 +49,7 @@ func (r *Replica) checkOrder(t *pb.Txn) error {
 	if t.Sent < max(r.lead.began, r.env.Clock.Now()-memory, r.applied.Threshold) || t.Attempt < r.lead.retries[id].attempt {
 		return pb.Errorf(pb.Code_STALE, "the write was sent too long ago for range %d", r.desc.Id)
 	}
-	if err := r.checkSinceRewind(t); err != nil {
+	if err := cmp.Or(r.checkSinceRewind(t), r.checkSinceIsPast(t)); err != nil {
 		return err
 	}
 	if t.Attempt > 0 {

@@ -27,12 +27,14 @@ const (
 
 // Order is a node's rounds with the timekeepers. timekeep.Rounds implements it, and explains the methods. None blocks.
 type Order interface {
+	Life() uint64
 	Small() bool
 	EchoSuffices() bool
 	Want() (round uint64, err error)
 	Heard() (round uint64, err error)
 	Unavailable() error
 	WantCover(at int64)
+	NoteWitnessed(at int64)
 	CanWait(left time.Duration) bool
 	Flush() (wait time.Duration)
 }
@@ -122,12 +124,15 @@ func (e *Env) ServeOrdered() {
 	})
 }
 
-// RefuseUnordered answers the writes that still wait as the store stops.
+// RefuseUnordered answers the writes that still wait as the store stops, and the reads of the past.
 func (e *Env) RefuseUnordered(refusal func() *pb.Response) {
 	for _, q := range e.unordered.writes {
 		q.Done(refusal())
 	}
-	e.unordered.writes = nil
+	for _, a := range e.past {
+		a.q.endWait(refusal().Error)
+	}
+	e.unordered.writes, e.past = nil, nil
 }
 
 // noteStamp has the turn's round cover a command that will be acknowledged to a user, while the command replicates.

@@ -22,6 +22,8 @@ func (r *Replica) prepare(q *Request, p *pb.Prepare, safe int64) (answered bool)
 	}
 	if l := r.locks.find(asked.Id); l != nil && l.unlisted {
 		return q.fail(pb.Errorf(pb.Code_CONFLICT, "range %d has already answered the prepare, and has not kept its count of keys", r.desc.Id))
+	} else if err := r.checkCopy(asked, l); err != nil {
+		return q.fail(err)
 	} else if l != nil {
 		return q.reply(prepared(l.Lock))
 	}
@@ -50,6 +52,7 @@ func (r *Replica) prepare(q *Request, p *pb.Prepare, safe int64) (answered bool)
 		return q.fail(err)
 	}
 	l.Txn = &pb.Txn{Client: t.Client, Sequence: t.Sequence, Tag: t.Tag, User: t.User, Alone: t.Alone}
+	r.traceLocked(l.Txn, t)
 	l.Txn.Otherwise, l.OtherwiseError = v.otherwise.writes, v.otherwise.err
 	if succeeded {
 		l.Txn.Then, l.ThenError = v.then.writes, v.then.err
@@ -65,6 +68,15 @@ func (r *Replica) prepare(q *Request, p *pb.Prepare, safe int64) (answered bool)
 	q.listed = !r.unlist(l, !v.listed())
 	r.log(&pb.Command{Stamp: l.Stamp, Lock: l}, q, response)
 	return true
+}
+
+// checkCopy refuses a prepare that has the id of a lock, and keys that the lock lacks. It is no copy, but another part of the attempt,
+// which divided its keys by ranges that a recovery has since joined. The next attempt has the new route.
+func (r *Replica) checkCopy(asked *pb.Lock, found *lock) error {
+	if found != nil && len(keys.Subtract(asked.Spans, found.Spans)) > 0 {
+		return pb.Errorf(pb.Code_CONFLICT, "range %d has already locked other keys for the attempt", r.desc.Id)
+	}
+	return nil
 }
 
 // prepared returns the answer to a prepare that has come to a lock.

@@ -72,6 +72,7 @@ func (r *Replica) readAsOf(q *Request, at int64) (answered bool) {
 	if l := r.locks.below(q, at); l != nil {
 		why = describe(l.Lock)
 	} else if at <= r.closedTime() {
+		r.underEcho(q)
 		return r.read(q, at, false)
 	} else if safe, _ := r.safeTime(); leased && at <= safe {
 		r.underLease(q)
@@ -149,8 +150,9 @@ func (r *Replica) read(q *Request, at int64, current bool) (answered bool) {
 	if len(page.Spans) == 0 || r.hasNothingFor(p) {
 		return q.reply(pageResponse(page, &pb.PageResult{At: at}, erased))
 	}
-	if p.GetChains() != nil {
-		limits.Erased = r.erasedAmong(p.Spans)
+	if p.GetChains() != nil { // its chains have the erased keys, but its summary does not
+		erased = r.erasedAmong(p.Spans)
+		limits.Erased = erased
 	}
 	if p.GetHistory() != nil {
 		earliest := p.GetHistory().Earliest

@@ -36,16 +36,25 @@ var recordKinds = []recordKind{
 type recordKind struct {
 	prefix string
 	load   func(s *state, value []byte) error
-	split  func(b *mvcc.Batch, left, right *state)
+	split  func(left, right *state, toLeft, toRight recordWriter)
 }
 
 func kindOf[T recordSet[T]](prefix string, field func(*state) T) recordKind {
 	return recordKind{
 		prefix: prefix,
 		load:   func(s *state, value []byte) error { return field(s).load(value) },
-		split: func(b *mvcc.Batch, left, right *state) {
-			field(left).split(field(right), left.writer(b), right.writer(b))
+		split: func(left, right *state, toLeft, toRight recordWriter) {
+			field(left).split(field(right), toLeft, toRight)
 		},
+	}
+}
+
+// splitRecords shares the records of left with right, by their present ranges.
+func (r *Replica) splitRecords(left, right *state) {
+	toLeft, toRight, inPieces := left.writer(r.env.Batch), right.writer(r.env.Batch), r.records().inPieces
+	toLeft.inPieces, toRight.inPieces = inPieces, inPieces
+	for _, kind := range recordKinds {
+		kind.split(left, right, toLeft, toRight)
 	}
 }
 
@@ -57,6 +66,8 @@ type recordWriter struct {
 	stamp int64
 	// mayCarry says that new locks and decisions may go in the applied record. See carried.go.
 	mayCarry bool
+	// inPieces says that a large lock may be stored in pieces. See lock_pieces.go.
+	inPieces bool
 }
 
 func (s *state) writer(b *mvcc.Batch) recordWriter {
@@ -65,7 +76,8 @@ func (s *state) writer(b *mvcc.Batch) recordWriter {
 
 func (r *Replica) records() recordWriter {
 	w := r.writer(r.env.Batch)
-	w.mayCarry = r.env.Window.Policy.ClusterVersion() >= pb.Version4
+	version := r.env.Window.Policy.ClusterVersion()
+	w.mayCarry, w.inPieces = version >= pb.Version4, version >= pb.Version5
 	return w
 }
 

@@ -29,12 +29,16 @@ type Replica struct {
 	Marks uint16
 	// Counted is for the host too: what it last added to its totals for the replica.
 	Counted Census
+	// LastCopy is set by the host, as for pb.ReplicaState.
+	LastCopy bool
 
 	env   *Env
 	group *consensus.Group
 	state
 	// stopped is set while a snapshot is installed, and for good once the replica is removed.
 	stopped bool
+	// putOff says that the next entry waits for a division to end.
+	putOff bool
 	// unsaved says that applied has changed since it was last put in the batch.
 	unsaved bool
 	unseen  unseen
@@ -70,7 +74,8 @@ type leadership struct {
 	// unconfirmed are the requests whose answers wait for an echo, in the order of their turns.
 	unconfirmed []*Request
 
-	holds holdTable
+	holds     holdTable
+	lockTimes lockTimes
 	// doomed has the deletions that this leader has accepted. Some may have ended.
 	doomed []doomed
 	// unwanted are the last attempts that ended before their lock or hold was granted.
@@ -153,6 +158,7 @@ func (r *Replica) Stop() {
 
 // Restore restarts a stopped replica on the records of a snapshot.
 func (r *Replica) Restore(records []mvcc.Record) (err error) {
+	r.LastCopy = false
 	if r.state, err = decodeState(records); err == nil {
 		r.changes, err = r.openIndex(nil)
 		r.changes.sealed = r.now()
@@ -171,8 +177,10 @@ func (r *Replica) MayHaveUnappliedSplit(later *pb.Range) bool {
 
 // Remove destroys a replica that a later descriptor leaves out, unless it may have a split to apply. It will be told again.
 func (r *Replica) Remove(by *pb.Range) {
-	if !r.MayHaveUnappliedSplit(by) {
+	if keys.Encloses(by.Span, r.desc.Span) {
 		r.env.Registry.Remove(r, by)
+	} else if !r.MayHaveUnappliedSplit(by) {
+		r.env.Registry.RemoveUnlessLastCopy(r, by)
 	}
 }
 
@@ -246,7 +254,7 @@ func (r *Replica) Tick() (awake bool) {
 		awake = r.sweep() || r.moving() || len(r.lead.inflight) > 0 || awake
 		r.advanceMove()
 	}
-	return awake || r.queue.len() > 0
+	return r.resumeAfterDivision() || awake || r.queue.len() > 0
 }
 
 // noticeTerm starts or ends the leadership to match the group.
@@ -273,7 +281,7 @@ type owner struct{ *Replica }
 
 func (o owner) Wake()                  { o.env.Host.Wake(o.Replica) }
 func (o owner) SendSnapshot(to uint64) { o.env.Registry.SendSnapshot(o.Replica, to) }
-func (o owner) Removed(by *pb.Range)   { o.Remove(by) }
+func (o owner) Removed(by *pb.Range)   { o.HearRemoved(by) }
 func (o owner) Outgrown()              { o.env.Registry.Discard(o.Replica) }
 
 func (o owner) Republish() {

@@ -54,8 +54,8 @@ func (r *Replica) closed(withStranded bool) (at int64, cause string) {
 type Census struct {
 	Bytes                           uint64
 	Load, Markers, Locks, Decisions uint32
-	// These count replicas. One that is Waiting has yet to be admitted. One that is Abandoned counts as nothing else.
-	Uncollected, Leaders, Leaderless, Waiting, Abandoned uint32
+	// These count replicas. One that is Waiting has yet to be admitted. An abandoned one counts as none of them.
+	Uncollected, Leaders, Leaderless, Waiting uint32
 }
 
 // Replace takes one census out of the totals, and puts another in.
@@ -69,13 +69,12 @@ func (c *Census) Replace(was, is Census) {
 	c.Leaders += is.Leaders - was.Leaders
 	c.Leaderless += is.Leaderless - was.Leaderless
 	c.Waiting += is.Waiting - was.Waiting
-	c.Abandoned += is.Abandoned - was.Abandoned
 }
 
 // Census counts the replica.
 func (r *Replica) Census() Census {
 	if r.Abandoned() {
-		return Census{Abandoned: 1}
+		return Census{}
 	}
 	c := Census{Bytes: r.applied.Bytes, Load: r.load.rate, Markers: uint32(len(r.markers)), Locks: uint32(r.locks.len())}
 	c.Decisions = uint32(r.decisions.len() - r.decisions.receipts)

@@ -246,7 +246,7 @@ func (r *Replica) serve(q *Request) (answered bool) {
 		return q.wait("a split")
 	}
 	if seen := max(q.Clock, q.GetTxn().GetSent(), q.GetTxn().GetStart()); !r.env.Clock.Observe(seen) {
-		return r.awaitClock(q, seen)
+		return r.refuseEarly(q, pb.Errorf(pb.Code_UNAVAILABLE, "the sender has heard of a later time than range %d has reached", r.desc.Id))
 	}
 	if safe < q.Clock {
 		safe, _ = r.safeTime()
@@ -286,16 +286,23 @@ func (r *Replica) withoutLease(q *Request) (answered bool) {
 		}
 		return q.wait("a majority of its replicas")
 	}
-	return q.fail(r.NotLeader())
+	return q.reply(&pb.Response{Error: r.NotLeader(), Kept: q.GetFindLeader() != nil && q.why != ""})
 }
 
 // awaitClock keeps a request that names a time too far ahead to move the clock to.
 func (r *Replica) awaitClock(q *Request, at int64) (answered bool) {
 	const patience = time.Second
 	if now := r.env.Clock.Now(); at > now+patience.Microseconds() {
-		return q.fail(pb.Errorf(pb.Code_FUTURE, "%s is in the future: the cluster's time is %s", hlc.Format(at), hlc.Format(now)))
+		return r.refuseEarly(q, pb.Errorf(pb.Code_FUTURE, "%s is in the future: the cluster's time is %s", hlc.Format(at), hlc.Format(now)))
 	}
 	return q.wait("its clock to reach the time asked for")
+}
+
+// refuseEarly refuses a request for a time that has not come, and tells its sender if its own clock is such a time.
+// The sender then falls back to this node's, so an echo must first show that this node is not the one that was paused.
+func (r *Replica) refuseEarly(q *Request, err *pb.Error) (answered bool) {
+	q.awaitEcho()
+	return q.reply(&pb.Response{Error: err, SenderAhead: q.Clock > r.env.Clock.Now()})
 }
 
 // NotLeader returns the refusal that sends a request to another replica.

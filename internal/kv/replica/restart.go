@@ -25,6 +25,9 @@ func NewTokens(stop *pb.CleanStop) Tokens {
 	return t
 }
 
+// KeeperLife returns the id as a timekeeper of the life that left the tokens, or 0.
+func (t Tokens) KeeperLife() uint64 { return t.stop.GetKeeperLife() }
+
 // Holders returns the nodes that might vouch for some replica.
 func (t Tokens) Holders() (nodes []uint32) {
 	for _, r := range t.stop.GetReplicas() {

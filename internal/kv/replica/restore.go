@@ -30,8 +30,8 @@ func (s *state) inherit(b *mvcc.Batch, freezes []*pb.Freeze, gaps []*pb.Gap) {
 	}
 	s.saveApplied(b)
 	for _, f := range freezes {
-		if spans := keys.Clip(f.Spans, s.desc.Span); len(spans) > 0 {
-			s.freezes.add(s.writer(b), &pb.Freeze{Name: f.Name, Added: f.Added, Spans: spans, Filter: f.Filter, Expires: f.Expires})
+		if spans := keys.Clip(f.Spans, s.desc.Span); len(spans) > 0 && !f.Released {
+			s.freezes.add(s.writer(b), f.Part(spans))
 		}
 	}
 }

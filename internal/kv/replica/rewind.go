@@ -12,7 +12,7 @@ import (
 // A rewind reaches a range in three steps.
 //
 //	stage     A selective rewind logs its exceptions, in pieces. They block nobody and change no answer.
-//	fence     A lock on the range's part of the spans. The last pieces follow it, or come with the outcome.
+//	fence     A lock on the range's part of the spans. The last pieces follow it. Release 0.4.0 may send them with the outcome.
 //	resolve   The lock becomes a marker, which reads the pieces where they lie. They go when it has settled.
 //
 // The pieces of an attempt that is abandoned go with its abort or, if that never comes, once they have expired.

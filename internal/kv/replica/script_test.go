@@ -143,6 +143,8 @@ func (s *script) request(l *kvtest.Line) *pb.Request {
 		req.Op = &pb.Request_Page{Page: &pb.Page{Spans: spans(), At: l.Int("at", 0), Query: &pb.Page_Rows{Rows: &pb.RowsQuery{}}}}
 	case "txn": // STEP...
 		req.Op = &pb.Request_Txn{Txn: txn()}
+	case "cancel": // ID KEY user=
+		req.Op, req.User = &pb.Request_CancelTxn{CancelTxn: &pb.CancelTxn{Client: 1, Sequence: uint64(l.Number()), Anchor: l.Key()}}, l.Option("user")
 	case "prepare": // ID STEP... decided-at=KEY --holding --fail-fast
 		lock := &pb.Lock{Id: id(), Txn: txn(), Deadline: deadline(), Anchor: []byte(cmp.Or(l.Option("decided-at"), "afar"))}
 		lock.Spans, lock.Age = keys.OfTxn(lock.Txn), lock.Txn.Start
@@ -187,8 +189,11 @@ func (s *script) request(l *kvtest.Line) *pb.Request {
 			spare.Concerned = spans()
 		}
 		req.Op = &pb.Request_Prepare{Prepare: &pb.Prepare{Lock: lock, Since: l.Int("since", 1_999_999), Spare: spare}}
-	case "repair-resolve": // SPAN attempt= at=; without at= it aborts
+	case "repair-resolve": // SPAN attempt= at= piece=; without at= it aborts
 		req.Op = &pb.Request_Resolve{Resolve: &pb.Resolve{Id: pb.FenceID(1, uint64(l.Int("attempt", 1))), Spans: spans(), Outcome: &pb.Outcome{At: l.Int("at", 0)}}}
+		if res, n := req.GetResolve(), l.Int("piece", 0); n != 0 {
+			res.Pieces = []*pb.Stage{{Job: 1, Attempt: 1, Spans: res.Spans, Expires: now + 60_000_000, Exceptions: &pb.Exceptions{Sequence: uint64(n)}}}
+		}
 	case "probe": // SPAN arm=
 		req.Op = &pb.Request_Probe{Probe: &pb.Probe{Spans: spans(), Arm: l.Int("arm", 0)}}
 	case "hold": // ID SPAN, and a span in another range

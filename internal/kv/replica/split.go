@@ -48,9 +48,7 @@ func (r *Replica) applySplit(c *pb.Command) {
 	a.Bytes = uint64(float64(whole.Bytes) * (1 - float64(c.LeftShare)))
 	whole.Bytes -= min(whole.Bytes, a.Bytes)
 	right.saveApplied(b)
-	for _, kind := range recordKinds {
-		kind.split(b, &r.state, &right)
-	}
+	r.splitRecords(&r.state, &right)
 	r.env.beginDivision(r.desc, right.desc)
 
 	r.maintenance, r.load = maintenance{epoch: r.maintenance.epoch + 1}, load{}

@@ -76,10 +76,15 @@ func Tombstone(records []mvcc.Record) (*pb.Range, error) {
 
 func decodeState(records []mvcc.Record) (state, error) {
 	s := state{desc: &pb.Range{}, applied: &pb.Applied{}}
-	for _, rec := range records {
-		if err := s.loadRecord(rec.Key[:1], rec.Value); err != nil {
+	for len(records) > 0 {
+		rec, rest, err := cutRecord(records)
+		if err == nil {
+			err = s.loadRecord(rec.Key[:1], rec.Value)
+		}
+		if err != nil {
 			return s, fmt.Errorf("decoding record %q: %w", rec.Key, err)
 		}
+		records = rest
 	}
 	if s.desc.Id == 0 || s.applied.Index == 0 {
 		return s, fmt.Errorf("range %d lacks its descriptor or its applied index", s.desc.Id)

@@ -16,14 +16,12 @@ import (
 // A survivor is a replica whose range has lost its majority for good. A recovery never forces a membership on it.
 // It gives its data to new ranges, which start as the half of a split does. See package recovery.
 
-// tail returns the entries that the replica has logged and not applied, and their commands.
+// tail returns the entries that the replica has logged up to an index and not applied, and their commands.
 // They may have been acknowledged, since word of a commit comes later than the entry.
 //
 // Changes of members are left out. The tail ends before a split, because what follows is meant for half of the keys.
-func (r *Replica) tail() (tail []*pb.LogEntry, commands []*pb.Command, _ error) {
-	log := r.group.Log()
-	last, _ := log.LastIndex()
-	entries, err := log.Entries(r.applied.Index+1, last+1, math.MaxUint64)
+func (r *Replica) tail(last uint64) (tail []*pb.LogEntry, commands []*pb.Command, _ error) {
+	entries, err := r.group.Log().Entries(r.applied.Index+1, last+1, math.MaxUint64)
 	for _, e := range entries {
 		if raftpb.EntryType(e.Type) != raftpb.EntryNormal {
 			continue
@@ -41,9 +39,22 @@ func (r *Replica) tail() (tail []*pb.LogEntry, commands []*pb.Command, _ error) 
 	return tail, commands, err
 }
 
+// lastKept returns the index up to which a survivor applies its log.
+func (r *Replica) lastKept() uint64 {
+	log := r.group.Log()
+	if last, _ := log.LastIndex(); r.group.TailIsShared() {
+		return last
+	}
+	return max(r.applied.Index, log.HardState().Commit)
+}
+
 // Describe returns what a recovery needs to know of the replica. It fails with OVERLOADED if that is about to change for a survivor.
 func (r *Replica) Describe() (*pb.ReplicaState, error) {
 	s := &pb.ReplicaState{Range: r.desc, Term: r.group.Term(), Exact: r.closedTime(), Reach: r.applied.Stamp, Bytes: r.applied.Bytes, Commits: r.commits, Gaps: r.gaps}
+	s.LastCopy = r.LastCopy
+	if s.Freezes = slices.Clone(r.freezes); len(r.commits) == keptCommits {
+		s.ForgotUntil = r.commits[keptCommits-1].At // rewinds of other keys need not be logged in the order of their timestamps
+	}
 	for _, l := range r.locks.all() {
 		s.Exact = min(s.Exact, l.Stamp)
 		describeLock(s, l.Lock)
@@ -73,10 +84,18 @@ func describeLock(s *pb.ReplicaState, l *pb.Lock) {
 // describeTail adds what applying the tail would do. That may commit a rewind which no other range has heard the outcome of.
 // In a sound range that has just lost its leader, it may take a lock whose transaction has been acknowledged.
 func (r *Replica) describeTail(s *pb.ReplicaState) error {
-	_, commands, err := r.tail()
+	_, kept, err := r.tail(r.lastKept())
+	if err != nil {
+		return err
+	} else if len(kept) > 0 {
+		s.Reach = kept[len(kept)-1].Stamp
+	}
+	last, _ := r.group.Log().LastIndex()
+	_, commands, err := r.tail(last)
 	for _, c := range commands {
-		s.Reach = c.Stamp
-		describeLock(s, c.Lock)
+		if describeLock(s, c.Lock); c.Freeze != nil {
+			s.Freezes = append(s.Freezes, c.Freeze)
+		}
 		for _, f := range s.Fences {
 			if at := c.Resolve.GetOutcome().GetAt(); at != 0 && idOf(c.Resolve.Id) == idOf(pb.FenceID(f.Job, f.Attempt)) {
 				s.Commits = append(slices.Clip(s.Commits), &pb.RewindCommit{Job: f.Job, Attempt: f.Attempt, At: at, To: f.To})
@@ -86,9 +105,9 @@ func (r *Replica) describeTail(s *pb.ReplicaState) error {
 	return err
 }
 
-// ApplyTail stops a survivor for good, and applies its tail.
+// ApplyTail stops a survivor for good, and applies as much of its tail as it keeps.
 func (r *Replica) ApplyTail() error {
-	tail, _, err := r.tail()
+	tail, _, err := r.tail(r.lastKept())
 	if err != nil {
 		return err
 	}
@@ -124,9 +143,8 @@ func (r *Replica) Bequeath(records []mvcc.Record, heirs []*pb.Rebuild_Part, free
 		a.Index, a.Term = heir.applied.Index, heir.applied.Term
 		heir.applied = a
 		heir.setRange(b, part.Range)
-		for _, kind := range recordKinds {
-			kind.split(b, &whole, &heir)
-		}
+		r.splitRecords(&whole, &heir)
+		heir.dropSelectiveFences(b)
 		heir.inherit(b, freezes, []*pb.Gap{part.From.Gap})
 		b.CopySpanDeletes(r.desc.Id, part.Range)
 		unclaimed = keys.Subtract(unclaimed, []*pb.Span{part.Range.Span})
@@ -135,8 +153,20 @@ func (r *Replica) Bequeath(records []mvcc.Record, heirs []*pb.Rebuild_Part, free
 		b.Clear(r.desc.Id, mvcc.User, span)
 	}
 	b.ClearRecords(r.desc.Id)
-	b.SetRecord(r.desc.Id, tombstoneKey, encode(r.Epitaph()))
+	if !r.LastCopy { // or else its node stays a member, and is sent a snapshot
+		b.SetRecord(r.desc.Id, tombstoneKey, encode(r.Epitaph()))
+	}
 	return nil
+}
+
+// dropSelectiveFences leaves an heir without the rewinds whose last exceptions its survivor may have missed. With only some of
+// those, one would take back parts of the transactions that it kept. The recovery lists it, since the gap begins before its fence.
+func (s *state) dropSelectiveFences(b *mvcc.Batch) {
+	for _, l := range slices.Clone(s.locks.all()) {
+		if l.Fence.GetRule().Selective() {
+			s.locks.drop(s.writer(b), l)
+		}
+	}
 }
 
 // Latest returns what the keys under some prefixes hold after everything that has been applied.

@@ -19,8 +19,6 @@ const (
 	pushAfter = 500_000
 	// repairPatience is how long a lock may stand in the way of a repair. Only a large transaction asks for more.
 	repairPatience = 5 * time.Second
-	// watchFenceFor is how long before its deadline a fence keeps its range awake.
-	watchFenceFor = 2 * time.Second
 )
 
 // sweep finishes what dead coordinators have left, and reports whether anything is left to watch.
@@ -32,7 +30,11 @@ func (r *Replica) sweep() (awake bool) {
 		}
 		if overdue, patient := r.overdue(l); overdue {
 			l.pushing, l.pushed = true, r.now()
-			r.env.Coordinator.Push(l.Lock, patient, r.onLoop(func() { l.pushing = false }))
+			r.env.Coordinator.Push(l.Lock, patient, r.onLoop(func() {
+				if l.pushing = false; l.Fence != nil {
+					r.WatchLocks()
+				}
+			}))
 		}
 	}
 	if r.now() >= lead.nextSweep && r.mayLog() {
@@ -50,15 +52,15 @@ func (r *Replica) sweep() (awake bool) {
 	return r.decisions.len()+lead.holds.len()+len(lead.retries)+len(lead.reservations)+len(lead.forgotten) > 0 || r.watchesLocks()
 }
 
-// watchesLocks reports whether a lock may soon be overdue. A wide rewind gives its fences a long time, and ticking tens of
-// thousands of them meanwhile would leave a small node no time to fence the rest. So such a range sleeps, unless a request waits in it.
+// watchesLocks reports whether a lock may soon be overdue. Ticking the tens of thousands of fences of a wide rewind would leave
+// a small node no time to fence the rest. So such a range sleeps until its fence is overdue, and while it is chased, unless a request waits in it.
 func (r *Replica) watchesLocks() bool {
 	return slices.ContainsFunc(r.locks.all(), func(l *lock) bool {
-		return l.Fence == nil || l.Deadline-r.env.Clock.Now() < watchFenceFor.Microseconds()
+		return l.Fence == nil || !l.pushing && r.env.Clock.Now() >= r.env.Coordinator.FenceDeadline(l.Lock)
 	})
 }
 
-// WatchLocks wakes a leader whose fence is nearly due. It is to be called about every second.
+// WatchLocks wakes a leader whose fence is overdue. It is to be called about every second.
 func (r *Replica) WatchLocks() {
 	if r.lead != nil && r.locks.len() > 0 && r.watchesLocks() {
 		r.env.Host.Wake(r)
@@ -82,7 +84,7 @@ func (r *Replica) mayLog() bool {
 func (r *Replica) overdue(l *lock) (overdue, patient bool) {
 	now := r.env.Clock.Now()
 	if l.Fence != nil {
-		return now >= l.Deadline, false
+		return now >= r.env.Coordinator.FenceDeadline(l.Lock), false
 	}
 	fenced := r.queue.contains(func(w waiter) bool { return w.mayMeet(l.sketch) && w.isFence() && keys.Meet(w.keys(), l.Spans) })
 	due := min(l.Stamp+pushAfter, l.Deadline)

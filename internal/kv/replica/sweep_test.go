@@ -50,19 +50,30 @@ func TestRepairsLosePatienceWithALock(t *testing.T) {
 	}
 }
 
-func TestFencedRangeSleepsUntilItsFenceIsNearlyDue(t *testing.T) {
+func TestFencedRangeSleepsUntilItsFenceIsOverdue(t *testing.T) {
 	h := newTestHost(t, &pb.Member{Node: 1, Since: 1})
 	r, now := h.replicas[0], h.env.Clock.Now()
 	lock := &pb.Lock{Id: pb.FenceID(1, 1), Spans: []*pb.Span{keys.All()}, Deadline: now + time.Minute.Microseconds(), Fence: &pb.Fence{Job: 1, Attempt: 1, To: now}}
 	r.Submit(&Request{Request: &pb.Request{Clock: now, Op: &pb.Request_Prepare{Prepare: &pb.Prepare{Lock: lock}}}, Deadline: h.mono + time.Minute, Done: func(*pb.Response) {}})
 	h.turn()
 	h.sync()
-	for _, due := range []bool{false, true} {
-		h.wait((time.Minute - time.Second) / 2)
-		h.woken = false
-		r.WatchLocks()
-		if woken, awake := h.woken, r.Tick(); r.locks.len() != 1 || woken != due || awake != due {
-			t.Errorf("due=%t: the range has %d locks, woken=%t, awake=%t", due, r.locks.len(), woken, awake)
+	want := func(when string, due bool) {
+		t.Helper()
+		awake, fence := r.Tick(), r.locks.all()[0]
+		if fence.pushing != due || awake {
+			t.Errorf("%s: chased=%t, awake=%t", when, fence.pushing, awake)
+		}
+		fence.pushing, h.woken = false, false // as after a chase that has failed
+		if r.WatchLocks(); h.woken != due {
+			t.Errorf("%s: woken=%t", when, h.woken)
 		}
 	}
+	h.wait(time.Minute - time.Second)
+	want("just before the deadline", false)
+	h.wait(2 * time.Second)
+	want("just after it", true)
+	h.extendedTo = lock.Deadline + time.Minute.Microseconds()
+	want("once it is extended", false)
+	h.wait(time.Minute)
+	want("after the extension", true)
 }

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"errors"
 	"time"
 
@@ -79,27 +80,40 @@ func (r *Replica) earliest(spans []*pb.Span) int64 {
 // keeps answers right. The window is checked too so that a refusal does not depend on how far
 // collection happens to have got.
 func (r *Replica) checkHistory(q *Request, at int64) error {
-	if err := r.gaps.checkRead(q, at); err != nil {
+	states := statesRead(q.GetPage(), at)
+	if err := cmp.Or(r.checkRestored(states[:]...), r.gaps.checkRead(q, at)); err != nil {
 		return err
 	}
-	if from := keys.Oldest(q.GetPage()); from > 0 {
+	if p := q.GetPage(); p.GetPlan() == nil && keys.AfterRewindOf(p) != nil { // only the previewed keys are read as far back as that rewind goes
+		if previewed := keys.Common(keys.AfterRewindOf(p).Spans, p.Spans); len(previewed) > 0 {
+			if err := r.checkHistoryOf(q, func() []*pb.Span { return previewed }, min(at, keys.Oldest(p))); err != nil {
+				return err
+			}
+		}
+		at = min(at, cmp.Or(p.GetDiff().GetFrom(), at))
+	} else if from := keys.Oldest(p); from > 0 {
 		at = min(at, from)
 	}
+	return r.checkHistoryOf(q, q.keys, at)
+}
+
+// checkHistoryOf does so for some of a request's keys, which it asks for only near the window's edge.
+func (r *Replica) checkHistoryOf(q *Request, spans func() []*pb.Span, at int64) error {
 	if at < r.applied.Threshold {
-		if err := r.checkThreshold(at, r.thresholds(), q.keys()); err != nil {
+		if err := r.checkThreshold(at, r.thresholds(), spans()); err != nil {
 			return err
 		}
 	}
 	if w := &r.env.Window; !q.Pinned && r.desc.Id != pb.MetaRange && w.inDoubt(at, r.env.Clock) {
-		if r.now()-w.Heard < policyWait || !w.stillPinned(q.keys(), at, r.env.Clock.Now()) {
+		if r.now()-w.Heard < policyWait || !w.stillPinned(spans(), at, r.env.Clock.Now()) {
 			return r.unknownPins(at)
 		}
 	}
 	if q.Pinned || at >= r.env.Window.Earliest(r.env.Clock.Now(), r.now()) {
 		return nil
 	}
-	if earliest := r.earliest(q.keys()); at >= earliest {
-		if w := &r.env.Window; r.desc.Id != pb.MetaRange && r.now()-w.Heard >= policyWait && !w.stillPinned(q.keys(), at, r.env.Clock.Now()) {
+	if earliest := r.earliest(spans()); at >= earliest {
+		if w := &r.env.Window; r.desc.Id != pb.MetaRange && r.now()-w.Heard >= policyWait && !w.stillPinned(spans(), at, r.env.Clock.Now()) {
 			return r.unknownPins(at)
 		}
 		return nil

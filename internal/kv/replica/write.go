@@ -16,6 +16,10 @@ func isBlind(t *pb.Txn) bool {
 // transact runs a transaction whose keys are all in this range: a commit with nothing prepared.
 func (r *Replica) transact(q *Request, t *pb.Txn, safe int64) (answered bool) {
 	if err := r.checkOrder(t); err != nil {
+		// If reaching a limit took longer than a try may live, every later try would end in the same way.
+		if l := q.lookup; l != nil && l.done && !l.stale && pb.Is(l.err, pb.Code_LIMIT) && t.Attempt == 0 && t.Idempotency == nil {
+			err = r.explain(t, l.err)
+		}
 		return q.fail(err)
 	}
 	if result, ok, answered := r.earlier(q, t); !ok {
@@ -94,6 +98,7 @@ func (r *Replica) logCommit(q *Request, c *pb.Commit, here effect, count uint64,
 	command := commandOf(t, at, here.writes, count)
 	command.SpanSum = spanSum(c, succeeded)
 	command.KeyReceipt = keyReceiptOf(t, c.Anchor, at, succeeded)
+	r.traceCommand(command, t, c.Anchor)
 	result := written(at, succeeded)
 	result.Sums = here.sums()
 	if !wrote {

@@ -12,19 +12,21 @@ type writeSet struct {
 	at     int64
 	// by has the fields that all its versions share.
 	by mvcc.Stored
+	// trace is nil unless it has an idempotency key.
+	trace []byte
 }
 
 func writeSetOf(c *pb.Command) writeSet {
 	return writeSet{c.Writes, c.Stamp, mvcc.Stored{
 		Tag: c.Tag, User: c.User, Client: c.Client, Sequence: c.Sequence, Count: c.Count, SpanSum: c.SpanSum, Alone: c.Alone,
-	}}
+	}, c.Trace}
 }
 
 // writeSetOfPart is for a transaction's part in a lock, and an outcome by which it commits.
 func writeSetOfPart(t *pb.Txn, outcome *pb.Outcome) writeSet {
 	return writeSet{keys.Branch(t, outcome.Succeeded), outcome.At, mvcc.Stored{
 		Tag: t.Tag, User: t.User, Client: t.Client, Sequence: t.Sequence, Count: outcome.Count, SpanSum: outcome.SpanSum, Alone: t.Alone,
-	}}
+	}, t.Idempotency.GetTrace()}
 }
 
 // stored returns the version that one of the set's writes of a single key leaves.
@@ -40,13 +42,17 @@ func (s *writeSet) stored(w *pb.Write) mvcc.Stored {
 	return v
 }
 
+// versionOverhead is about the most that a version takes in a batch, beside its key, value, tag and user.
+const versionOverhead = 64
+
 func (r *Replica) write(s writeSet) {
 	if len(s.writes) == 0 {
 		return
 	}
 	space, bytes, keyBytes := Space(r.desc.Id), 0, 0
+	overhead := versionOverhead + len(s.by.Tag) + len(s.by.User)
 	for _, w := range s.writes {
-		bytes, keyBytes = bytes+len(w.Key)+len(w.Value), keyBytes+len(w.Key)
+		bytes, keyBytes = bytes+len(w.Key)+len(w.Value)+overhead, keyBytes+len(w.Key)
 	}
 	if keyBytes > maxIndexedBytes && r.indexed() {
 		r.changes.Skip(max(r.applied.LastWrite, s.at))
@@ -54,6 +60,9 @@ func (r *Replica) write(s writeSet) {
 	}
 	r.env.Batch.Grow(bytes)
 	for _, w := range s.writes {
+		if len(s.trace) > 0 {
+			r.storeReceipt(&pb.KeyReceipt{Anchor: w.Key, Id: s.trace, At: s.at})
+		}
 		if keys.DeletesSpan(w) {
 			r.env.Batch.NoteSpanDelete(r.desc.Id, keys.OfWrite(w), s.at, s.by)
 			r.changes.writers.noteUnattributed(s.at)

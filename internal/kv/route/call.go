@@ -90,6 +90,8 @@ type call struct {
 	// doubts counts the tries that may have had an effect, and doubt is the latest.
 	doubts uint32
 	doubt  cause
+	// corrected is set if the last try was refused for its clock or its date.
+	corrected correction
 
 	// passes counts the tries that were to be passed on, and failed. sameNode says that the last one's node is still to be tried.
 	passes   int
@@ -131,7 +133,7 @@ func (c *call) begin() {
 	c.size = c.txn.SizeVT() + c.req.GetPrepare().SizeVT()
 	c.extra = perMiB * time.Duration(c.size/LargeTxn)
 	changes := c.hasEffect()
-	if changes || c.txn != nil {
+	if changes || c.txn != nil || c.req.GetInstant().GetLinearizable() {
 		c.client, c.sequence = c.r.client.Load(), c.r.sequence.Add(1)
 	}
 	if changes {

@@ -1,8 +1,6 @@
 package route
 
 import (
-	"context"
-	"errors"
 	"math/bits"
 	"sync/atomic"
 	"time"
@@ -66,6 +64,8 @@ func (s *shortest) with(d time.Duration) time.Duration {
 	return d
 }
 
+func (s *shortest) get() time.Duration { return time.Duration(s.least.Load()) }
+
 // nodeSet has a bit for each node, which many nodes may share.
 type nodeSet struct{ bits atomic.Uint64 }
 
@@ -109,21 +109,12 @@ func (c *call) tryInWindow(s *search, node uint32, timeout time.Duration, outdat
 	c.sent = r.rt.Mono()
 	resp := c.tryInTurn(node, timeout, outdated)
 	now := r.rt.Mono()
-	switch code := resp.GetError().GetCode(); {
-	case code == pb.Code_INTERRUPTED && errors.Is(c.ctx.Err(), context.Canceled): // a node answers before a deadline, but cannot foresee this
-	case code == pb.Code_INTERRUPTED:
+	if late, missing := c.noteLateness(s, node, resp, now); missing {
 		g.silent.add(node)
-		r.link(node).late.observe(now, true)
-	case resp.GetClock() != 0:
-		// A follower keeps a probe until it has a leader. A node that says that it is busy has the queue itself, which is for its throttle.
-		took, l := now-c.sent, r.link(node)
-		late := g.isLate(l, took)
-		// However far a node is, it is not swamped while it answers as quickly as ever.
-		if slowed := late && took > lateBy+l.quickest.with(took); !slowed || s.probe == nil {
-			l.late.observe(now, slowed && !resp.Busy && !r.isExcused(node, l, now))
-		}
+	} else if code := resp.GetError().GetCode(); resp.GetClock() != 0 && code != pb.Code_INTERRUPTED {
+		took := now - c.sent
 		g.observe(node, now, late, s.probe != nil || resp.Busy, code == pb.Code_NOT_LEADER)
-		r.start.observe(now, late && !resp.Busy, took > queueSign+2*g.quickest.with(took))
+		r.start.observe(now, late && !resp.Busy, g.isQueued(took))
 	}
 	if next := g.nextVerdict.Load(); int64(now) >= next && g.nextVerdict.CompareAndSwap(next, int64(now+lateBy)) {
 		g.judge(now)
@@ -133,7 +124,13 @@ func (c *call) tryInWindow(s *search, node uint32, timeout time.Duration, outdat
 
 // isLate takes in the time that a node's answer took, and reports whether that is more than the distance explains.
 func (g *congestion) isLate(l *link, took time.Duration) bool {
-	return took > lateBy+max(2*min(g.quickest.with(took), longestRoundTrip), min(l.quickest.with(took), farthest))
+	quickest := g.quickest.with(took)
+	return took > lateBy+max(2*min(quickest, longestRoundTrip), min(max(quickest, l.quickest.get()), farthest), l.distance.with(took))
+}
+
+// isQueued reports whether an answer may have met a queue, if only a short one.
+func (g *congestion) isQueued(took time.Duration) bool {
+	return took > queueSign+2*g.quickest.with(took)
 }
 
 // observe takes in one answer. kept says that the node may have kept the request waiting.

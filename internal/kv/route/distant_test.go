@@ -7,7 +7,6 @@ import (
 
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/sched"
-	"github.com/ebbkv/ebb/internal/harness/knownbug"
 )
 
 const nearTrip, farTrip = 5 * time.Millisecond, 450 * time.Millisecond
@@ -58,11 +57,38 @@ func TestDistantClientFollowsAFailover(t *testing.T) {
 	}
 }
 
-func TestFailoverIsSlowOnceAClientsPathHasGrownLonger(t *testing.T) {
-	var verdict error
+func TestFailoverIsQuickOnceAClientsPathHasGrownLonger(t *testing.T) {
 	runDistant(t, 6, nearTrip, func(s *spreadOut) {
 		s.loseNode1()
-		verdict = s.putEverywhere(5 * farTrip)
+		s.succeeds(s.putEverywhere(5 * farTrip))
 	})
-	knownbug.Shows(t, "did not answer in time", verdict)
+}
+
+func TestAQueueThatLastsIsNotTakenForALongerPath(t *testing.T) {
+	runSpreadOut(t, func(s *spreadOut) {
+		s.load(50, 25*nearTrip)
+		s.delay = func(*pb.Request) time.Duration { return s.w.Between(300*time.Millisecond, 380*time.Millisecond) }
+		s.load(50, 20*time.Second)
+		s.require(s.r.link(1).late.lasted(s.rt.Mono()) > 19*time.Second, "the node has stopped counting as late")
+	})
+}
+
+func TestFailoverIsQuickOnAnUnevenPathThatHasGrown(t *testing.T) {
+	runSpreadOut(t, func(s *spreadOut) {
+		s.load(50, 25*nearTrip)
+		s.delay = func(*pb.Request) time.Duration { return s.w.Between(farTrip/2, farTrip) }
+		s.load(50, 25*farTrip)
+		s.loseNode1()
+		s.succeeds(s.putEverywhere(5 * farTrip))
+	})
+}
+
+func TestMovedLeadersImposeNoWindowOnAVeryDistantClient(t *testing.T) {
+	for _, first := range []time.Duration{farTrip, nearTrip} {
+		runDistant(t, 6, first, func(s *spreadOut) {
+			s.handOver(func(uint32) bool { return true })
+			served := s.load(600, 6*time.Second)
+			s.require(!s.imposed, "the window was imposed, and %d gets were served", served)
+		})
+	}
 }

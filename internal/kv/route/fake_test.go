@@ -305,6 +305,8 @@ func (f *fake) serveRange(node uint32, req *pb.Request) *pb.Response {
 	}
 	if req.GetTxn() != nil {
 		spans = append(spans, keys.Point(keys.Anchor(req.GetTxn())))
+	} else if req.GetCancelTxn() != nil {
+		return &pb.Response{}
 	} else if req.GetFindLeader() != nil {
 		spans = append(spans, keys.Point(req.GetFindLeader().Key))
 	} else if req.GetCommit() != nil {

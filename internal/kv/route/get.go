@@ -183,7 +183,7 @@ func (g *getter) collectTwice(ctx context.Context) (*pb.GetResult, error) {
 	if err != nil {
 		return nil, err
 	}
-	g.r.clock.Forward(first.At)
+	g.r.choose(first.At)
 	second, lowest, err := g.collect(ctx, 0)
 	if err != nil {
 		return nil, err
@@ -205,6 +205,6 @@ func (r *Router) Instant(ctx context.Context, spans []*pb.Span, linearizable boo
 	if resp.At <= 0 {
 		return 0, pb.Errorf(pb.Code_INTERNAL, "the answer to a request for a timestamp has none")
 	}
-	r.clock.Forward(resp.At)
+	r.choose(resp.At)
 	return resp.At, nil
 }

@@ -29,6 +29,12 @@ func (c *call) judge(from target, e *pb.Error) step {
 	if c.barred {
 		return stop
 	}
+	if c.corrected.ahead && e.Code == pb.Code_UNAVAILABLE {
+		if c.stales++; c.stales <= 3 && c.r.cfg.Clock == nil {
+			return again
+		}
+		return later // a node's clock cannot fall back, but its packets soon lift the other's
+	}
 	switch e.Code {
 	case pb.Code_NOT_LEADER, pb.Code_WRONG_RANGE, pb.Code_UNREACHABLE, pb.Code_WRONG_NODE:
 		return elsewhere
@@ -38,11 +44,14 @@ func (c *call) judge(from target, e *pb.Error) step {
 		if e.Code != pb.Code_UNAVAILABLE && c.effect != kinds.NoEffect {
 			c.doubts, c.doubt = c.doubts+1, cause{from, e}
 		}
-		if c.req.GetCommit() != nil {
+		if c.req.GetCommit() != nil || e.Settled { // no later try would learn more
 			return stop
 		}
 		return elsewhere
 	case pb.Code_STALE:
+		if c.origin != nil && c.origin.Refused != nil {
+			c.origin.Refused()
+		}
 		if c.req.GetPrepare() != nil || c.txn != nil && c.origin != nil && c.origin.FixedDate {
 			return stop // the date is the transaction's, which only its sender can renew
 		}

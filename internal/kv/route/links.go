@@ -40,8 +40,9 @@ type link struct {
 	throttle
 	// answered is about when the node last answered directly.
 	answered atomic.Int64
-	// quickest is the shortest time in which the node has answered.
+	// quickest is the shortest time in which the node has served a request.
 	quickest shortest
+	distance distance
 	late     lateness
 	probes   probeRation
 }
@@ -56,8 +57,9 @@ type links struct {
 	// nextSuspect is on the monotonic clock.
 	nextSuspect atomic.Int64
 	// settled is set once the router has left its seed.
-	settled atomic.Bool
-	greeter greeter
+	settled  atomic.Bool
+	greeter  greeter
+	distress distress
 }
 
 func (r *Router) link(node uint32) *link {

@@ -57,6 +57,9 @@ func (c *call) locate(key []byte) (segment, error) {
 			}
 			return segment{}, c.expire(fmt.Sprintf("the range that holds %q", key))
 		}
+		if fresh && !c.req.Meta && !c.r.mayAsk(&c.r.links.distress.lookups) {
+			continue
+		}
 		out := c.discover(key, fresh)
 		if out.err != nil {
 			return segment{}, c.fail(out.err)
@@ -72,8 +75,10 @@ func (c *call) discover(key []byte, retry bool) (out outcome) {
 		out = c.r.lookup(c.ctx, &pb.Lookup{}, retry)
 	} else {
 		w := &lookupRequest{span: &pb.Span{Start: slices.Clone(key)}, fresh: retry, done: c.r.rt.NewSignal()}
+		c.awaitsIdentity()
 		c.r.misses.add(w)
 		if !w.done.Wait(c.ctx, sched.Forever) {
+			c.blameStrangers()
 			return outcome{}
 		}
 		out = w.outcome
@@ -107,6 +112,7 @@ func (r *Router) lookup(ctx context.Context, q *pb.Lookup, anyone bool) outcome 
 	if resp == nil {
 		return outcome{causes: c.causes}
 	}
+	r.noteLookup(began)
 	r.start.hear(r.rt.Mono(), r.rt.Mono()-began > lateBy)
 	return outcome{answered: true, covered: r.absorb(resp), causes: c.causes}
 }
@@ -150,7 +156,7 @@ func (r *Router) Survey(ctx context.Context) (*pb.LookupResult, int64, error) {
 func (r *Router) surveySoon() {
 	now, last := r.rt.Mono(), r.surveyed.Load()
 	pause := min(max(surveyPause, time.Duration(last-r.surveysBegan.Load())/2), longestSurveyPause)
-	if (last == 0 || now-time.Duration(last) >= pause) && r.surveyed.CompareAndSwap(last, int64(now)) {
+	if (last == 0 || now-time.Duration(last) >= pause) && r.mayAsk(&r.links.distress.surveys) && r.surveyed.CompareAndSwap(last, int64(now)) {
 		if last == 0 || now-time.Duration(last) > 2*pause {
 			r.surveysBegan.Store(int64(now))
 		}

@@ -15,8 +15,6 @@ const (
 	// roundNodes is how many nodes, besides the seeds, a call tries before it pauses.
 	roundNodes = 8
 	nodePause  = 100 * time.Millisecond
-	// hedgeAfter is how long askSomeFirst waits for an answer before it asks the rest.
-	hedgeAfter = 100 * time.Millisecond
 )
 
 // Any sends a request that every node serves, trying others until one does or ctx ends.
@@ -209,34 +207,20 @@ func shuffle[T any](rt sched.Runtime, list []T, n int) {
 
 // askAll sends n requests at once, and yields their answers as they come, until ctx ends. It does not take up their clocks.
 func (r *Router) askAll(ctx context.Context, n int, request func(i int) (address string, req *pb.Request)) iter.Seq2[int, *pb.Response] {
-	return r.askSomeFirst(ctx, n, n, request)
-}
-
-// askSomeFirst is askAll, but sends only some requests until one of those has failed, all have answered, or hedgeAfter has passed.
-func (r *Router) askSomeFirst(ctx context.Context, some, n int, request func(i int) (address string, req *pb.Request)) iter.Seq2[int, *pb.Response] {
 	return func(yield func(int, *pb.Response) bool) {
 		answers, arrived := make([]atomic.Pointer[pb.Response], n), r.rt.NewSignal()
-		for left, sent := n, 0; left > 0; {
-			for ; sent < some; sent++ {
-				answer := &answers[sent]
-				address, req := request(sent)
-				r.cfg.Network.Send(address, req, func(resp *pb.Response) {
-					answer.Store(resp)
-					arrived.Notify()
-				})
-			}
-			if some == n && !arrived.Wait(ctx, sched.Forever) {
-				return
-			} else if some < n && !arrived.Wait(ctx, hedgeAfter) {
-				some = n
-			}
+		for i := range n {
+			address, req := request(i)
+			r.cfg.Network.Send(address, req, func(resp *pb.Response) {
+				answers[i].Store(resp)
+				arrived.Notify()
+			})
+		}
+		for left := n; left > 0 && arrived.Wait(ctx, sched.Forever); {
 			for i := range answers {
 				if resp := answers[i].Swap(nil); resp != nil {
 					if left--; !yield(i, resp) {
 						return
-					}
-					if resp.Error != nil || n-left == sent {
-						some = n
 					}
 				}
 			}
@@ -244,7 +228,7 @@ func (r *Router) askSomeFirst(ctx context.Context, some, n int, request func(i i
 	}
 }
 
-// Node sends a request to one node, once, and again only if that shows that it needs a relay or a newer date.
+// Node sends a request to one node, once, and again only if that shows that it needs another path or a newer date.
 // Its error may be UNREACHABLE or INTERRUPTED.
 func (r *Router) Node(ctx context.Context, id uint32, req *pb.Request) (*pb.Response, error) {
 	if id != r.cfg.Self && r.dir.node(id) == nil {
@@ -273,9 +257,13 @@ func (r *Router) once(ctx context.Context, to target, req *pb.Request) (*pb.Resp
 	if timeout == 0 {
 		return nil, c.expire(to.String())
 	}
+	detoured := r.hasDetour(to.node)
 	resp := c.try(to, timeout)
 	if lostTouch(resp, false) && (misaddressed(resp.Error) || !c.hasEffect()) && req.GetSnapshotChunk() == nil {
-		if c.bound(); r.awaitRelay(c.ctx, to.node) {
+		c.bound()
+		r.replaceRelay(c.ctx, to.node)
+		// If it was the relay that failed, the search may find that the direct path is back.
+		if r.awaitRelay(c.ctx, to.node) || detoured && !r.hasDetour(to.node) {
 			resp = c.try(to, max(c.timeLeft(), time.Millisecond))
 		}
 	}

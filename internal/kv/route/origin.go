@@ -24,6 +24,25 @@ type Origin struct {
 	Waiting func() (int64, error)
 	// FixedDate says that Waiting will never give a later time, so a try that is refused as too old ends the call.
 	FixedDate bool
+	// Refused, if set, is told of each try that is refused as too old.
+	Refused func()
+	// Tickets, if set, passes a rewind's ticket through the caller.
+	Tickets *TicketRelay
+}
+
+// TicketRelay lets a rewind start only with a ticket that the caller has brought. A listing voids those that are out,
+// so a request that is held up on its way to the node cannot start a rewind which that listing lacked.
+type TicketRelay struct {
+	// Held is the caller's ticket, or 0. If that is not valid, Issued is set to one for the caller's next request.
+	Held, Issued uint64
+}
+
+// TicketRelayOf returns that of ctx's origin, or nil.
+func TicketRelayOf(ctx context.Context) *TicketRelay {
+	if o := originOf(ctx); o != nil {
+		return o.Tickets
+	}
+	return nil
 }
 
 type originKey struct{}

@@ -21,6 +21,7 @@ import (
 func (r *Router) Pages(ctx context.Context, p *pb.Page, opts ...ReadOptions) iter.Seq2[*pb.PageResult, error] {
 	return func(yield func(*pb.PageResult, error) bool) {
 		s := &scan{r: r, opts: options(opts), query: p, at: p.GetAt(), left: p.GetLimit(), yield: yield}
+		s.opts.Narrow = s.opts.Narrow || s.left > 0 && !s.totals() && ctx.Value(narrowKey{}) != nil
 		defer func() { s.pin.Release() }()
 		if err := s.run(ctx); err != nil {
 			yield(nil, err)

@@ -20,6 +20,8 @@ const (
 	// waits probeShare for every one of them, which caps the router's polling.
 	probePause = 25 * time.Millisecond
 	probeShare = 100 * time.Microsecond
+	// A client also rests between rounds once they have outlasted a failover, or for queuedRest times as long as a refusal took that met a queue.
+	queuedRest = 32
 	// suspicion is how long a dead leader's followers take to miss it. From then on they keep a probe until they have another.
 	suspicion = 130 * time.Millisecond
 )
@@ -121,6 +123,10 @@ func (c *call) pauseProbe(s *search, seg segment) {
 		sched.Sleep(c.ctx, c.r.rt, suspicion-c.r.lostFor(leader))
 	}
 	c.backOff(min(max(probePause, time.Duration(c.r.probes.Load())*probeShare), maxPause))
+	age := c.r.rt.Mono() - s.probe.began
+	if rest := max(min((age-failoverOver)/8, maxPause), min(queuedRest*s.queued, age, longestLateGap)); rest > 0 && c.r.isClient() {
+		sched.Sleep(c.ctx, c.r.rt, sched.Jitter(c.r.rt, rest))
+	}
 }
 
 // endProbe wakes the calls that wait for a probe, unless it has ended already.

@@ -34,9 +34,14 @@ const (
 )
 
 // detours knows the nodes that a router cannot reach directly.
+//
+// Every call asks it several questions, and takes no lock unless a search is due. A long line for a mutex moves by one call
+// each time that a thread is woken. On a busy machine that is slower than calls arrive, so the line would never end.
 type detours struct {
-	// count is the length of byNode, so that a sound network costs no lock.
-	count  atomic.Int64
+	// published has a copy of each of byNode, and count is their number.
+	published sync.Map
+	count     atomic.Int64
+
 	mu     sync.Mutex
 	byNode map[uint32]*detour
 	// latest is the relay that was last found. One that reaches a node often reaches the others.
@@ -54,44 +59,30 @@ type detour struct {
 	waiters    []sched.Signal
 }
 
+// of returns a copy of a node's detour, if it has one.
+func (ds *detours) of(node uint32) (_ detour, found bool) {
+	if ds.count.Load() == 0 {
+		return detour{}, false
+	}
+	value, _ := ds.published.Load(node)
+	d, found := value.(detour)
+	return d, found
+}
+
 // relayTo returns the relay through which a node is reached, or zero.
 func (r *Router) relayTo(node uint32) target {
-	ds := &r.detours
-	if ds.count.Load() == 0 {
-		return target{}
-	}
-	ds.mu.Lock()
-	defer ds.mu.Unlock()
-	d := ds.byNode[node]
-	if d == nil {
-		return target{}
-	}
-	if r.rt.Mono() >= d.nextSearch+recheckEvery {
-		r.startSearch(node, d, segment{})
-	}
-	return d.via
+	return r.searchIf(node, segment{}, func(d detour) bool { return r.rt.Mono() >= d.nextSearch+recheckEvery }).via
 }
 
 // hasDetour reports whether the router has lost touch with a node, and has not reached it directly since.
 func (r *Router) hasDetour(node uint32) bool {
-	ds := &r.detours
-	if ds.count.Load() == 0 {
-		return false
-	}
-	ds.mu.Lock()
-	defer ds.mu.Unlock()
-	return ds.byNode[node] != nil
+	_, found := r.detours.of(node)
+	return found
 }
 
 // lostFor returns for how long a node has been out of reach by any path, or 0.
 func (r *Router) lostFor(node uint32) time.Duration {
-	ds := &r.detours
-	if ds.count.Load() == 0 {
-		return 0
-	}
-	ds.mu.Lock()
-	defer ds.mu.Unlock()
-	if d := ds.byNode[node]; d != nil && d.failures > 0 {
+	if d, _ := r.detours.of(node); d.failures > 0 {
 		return r.rt.Mono() - d.lost
 	}
 	return 0
@@ -99,12 +90,7 @@ func (r *Router) lostFor(node uint32) time.Duration {
 
 // foundAgain follows an answer from a node that was taken for lost.
 func (r *Router) foundAgain(node uint32) {
-	ds := &r.detours
-	ds.mu.Lock()
-	defer ds.mu.Unlock()
-	if d := ds.byNode[node]; d != nil && d.failures > 0 {
-		r.startSearch(node, d, segment{})
-	}
+	r.searchIf(node, segment{}, func(d detour) bool { return d.failures > 0 })
 }
 
 // lostTouch reports whether a try may have failed for want of a path. A node's own answers carry its clock.
@@ -115,29 +101,44 @@ func lostTouch(resp *pb.Response, relayed bool) bool {
 // seekPath looks for a path to a node, in the background. It reports whether the last search found none.
 // seg, if known, is a range that the node may lead, for then it is in touch with one of the other replicas.
 func (r *Router) seekPath(node uint32, seg segment) (foundNone bool) {
+	if !r.hasDetour(node) {
+		r.addDetour(node, seg)
+	}
+	return r.searchIf(node, seg, func(d detour) bool { return r.rt.Mono() >= d.nextSearch }).failures > 0
+}
+
+func (r *Router) addDetour(node uint32, seg segment) {
 	ds := &r.detours
 	ds.mu.Lock()
 	defer ds.mu.Unlock()
-	d := ds.byNode[node]
-	if d == nil {
-		if d = (&detour{lost: r.rt.Mono()}); ds.byNode == nil {
-			ds.byNode = map[uint32]*detour{}
-		}
-		ds.byNode[node] = d
+	if ds.byNode == nil {
+		ds.byNode = map[uint32]*detour{}
+	}
+	if ds.byNode[node] == nil {
+		ds.byNode[node] = &detour{lost: r.rt.Mono()}
 		ds.count.Add(1)
+		r.startSearch(node, ds.byNode[node], seg)
 	}
-	if r.rt.Mono() >= d.nextSearch {
-		r.startSearch(node, d, seg)
+}
+
+// searchIf starts a search for a node that has a detour, if one is due and none is running. It returns the detour, or zero.
+func (r *Router) searchIf(node uint32, seg segment, due func(detour) bool) detour {
+	ds := &r.detours
+	seen, found := ds.of(node)
+	if found && !seen.searching && due(seen) {
+		ds.mu.Lock()
+		defer ds.mu.Unlock()
+		if d := ds.byNode[node]; d != nil && !d.searching && due(*d) {
+			r.startSearch(node, d, seg)
+		}
 	}
-	return d.failures > 0
+	return seen
 }
 
 // startSearch needs detours.mu.
 func (r *Router) startSearch(node uint32, d *detour, seg segment) {
-	if d.searching {
-		return
-	}
 	d.searching = true
+	r.detours.published.Store(node, *d)
 	known := []target{d.via, r.detours.latest}
 	var peers []*pb.Member
 	if seg.Known() {
@@ -145,7 +146,7 @@ func (r *Router) startSearch(node uint32, d *detour, seg segment) {
 	}
 	r.rt.Go(func() {
 		via, found := r.firstPath(context.Background(), node, []target{{}})
-		if !found {
+		if !found && r.mayAsk(&r.links.distress.searches) {
 			via, found = r.firstPath(context.Background(), node, r.relays(node, known, peers))
 		}
 		r.endSearch(node, d, via, found)
@@ -163,11 +164,14 @@ func (r *Router) endSearch(node uint32, d *detour, via target, found bool) {
 	switch {
 	case found && via == target{}:
 		delete(ds.byNode, node)
+		ds.published.Delete(node)
 		ds.count.Add(-1)
+		return
 	case found:
 		ds.latest, pause, failures, d.lost = via, firstSearchPause, 0, r.rt.Mono()
 	}
 	*d = detour{via: via, lost: d.lost, nextSearch: r.rt.Mono() + pause, failures: failures}
+	ds.published.Store(node, *d)
 }
 
 // awaitRelay waits for the search for a node that has only just gone out of reach, and reports whether it has a relay.
@@ -181,6 +185,19 @@ func (r *Router) awaitRelay(ctx context.Context, node uint32) bool {
 	}
 	ds.mu.Unlock()
 	return worthWaiting && ended.Wait(ctx, sched.Forever) && r.relayTo(node) != target{}
+}
+
+// replaceRelay follows a failed try that has started no search, since its relay was only just found. It starts one when that is due.
+func (r *Router) replaceRelay(ctx context.Context, node uint32) {
+	ds, wait := &r.detours, time.Duration(0)
+	ds.mu.Lock()
+	if d := ds.byNode[node]; d != nil && !d.searching && d.via != (target{}) {
+		wait = d.nextSearch - r.rt.Mono()
+	}
+	ds.mu.Unlock()
+	if wait > 0 && sched.Sleep(ctx, r.rt, wait) {
+		r.seekPath(node, segment{})
+	}
 }
 
 // relays returns the few that are worth asking about a node. Beside the likely ones, they are the same two

@@ -46,6 +46,34 @@ func TestARelayThatDiesIsReplaced(t *testing.T) {
 	}
 }
 
+func TestARequestToOneNodeGoesDirectlyOnceItsRelayHasDied(t *testing.T) {
+	run(t, 1, 1, func(f *fake) {
+		greet := func() {
+			_, err := f.r.Node(f.ctx, 4, &pb.Request{Op: &pb.Request_Hello{Hello: &pb.Hello{}}})
+			f.succeeds(err)
+		}
+		f.cut = map[uint32]bool{4: true}
+		greet()
+		f.cut = nil
+		f.rt.Sleep(time.Second)
+		f.down[f.r.relayTo(4).node] = true
+		f.delivered = nil
+		greet()
+		f.require(!slices.ContainsFunc(f.delivered, relayed), "a relay is still in use")
+	})
+}
+
+func TestARequestToOneNodeOutlivesARelayThatDiesAsItIsFound(t *testing.T) {
+	run(t, 1, 1, func(f *fake) {
+		f.cut = map[uint32]bool{4: true}
+		for range 2 {
+			_, err := f.r.Node(f.ctx, 4, &pb.Request{Op: &pb.Request_Hello{Hello: &pb.Hello{}}})
+			f.succeeds(err)
+			f.down[f.r.relayTo(4).node] = true
+		}
+	})
+}
+
 func TestADeadNodeIsSoughtThroughFewOthers(t *testing.T) {
 	run(t, 1, 1, func(f *fake) {
 		f.down[1] = true

@@ -36,20 +36,10 @@ func (c *call) await(to, via target, answer sched.Signal) (arrived bool, waited 
 
 // renew does not wait for the answer, which only brings the time for the next renewal.
 func (c *call) renew(to target) {
-	r := c.r
-	now := r.clock.Now()
-	req := &pb.Request{
-		Node: to.node, Cluster: r.dir.Cluster(), Clock: now, TimeoutMs: uint32(TryLife.Milliseconds()), User: c.txn.User,
-		Op: &pb.Request_Renew{Renew: &pb.Renew{Client: c.client, Sequence: c.sequence, Attempt: c.doubts, Sent: now}},
-	}
-	if c.origin.vouch(req) != nil {
-		return
-	}
-	switch t, refusal := r.way(to, req); {
-	case refusal != nil:
-	case t.address == "":
-		r.cfg.Local(req, r.hear)
-	default:
-		r.cfg.Network.Send(t.address, req, r.hear)
+	now, date := c.times(to)
+	req := c.hint(to, now)
+	req.Op = &pb.Request_Renew{Renew: &pb.Renew{Client: c.client, Sequence: c.sequence, Attempt: c.doubts, Sent: date}}
+	if c.origin.vouch(req) == nil {
+		c.r.sendHint(to, target{}, req)
 	}
 }

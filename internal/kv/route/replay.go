@@ -10,7 +10,7 @@ import (
 	"github.com/ebbkv/ebb/internal/base/pb"
 )
 
-// TryLife is how long after its date, which is its sender's clock, a try of a change can be accepted.
+// TryLife is how long after its date a try of a change can be accepted.
 const TryLife = 10 * time.Second
 
 const (
@@ -81,7 +81,8 @@ func (r *replays) restart() {
 }
 
 func (r *replays) admit(req *pb.Request, now int64, timeKnown bool) error {
-	period := req.Clock / tryLife
+	date := DateOf(req)
+	period := date / tryLife
 	block, bit := serialBlock{cmp.Or(req.GetTxn().GetClient(), req.Call.GetClient()), req.Serial / 64}, uint64(1)<<(req.Serial%64)
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -92,9 +93,9 @@ func (r *replays) admit(req *pb.Request, now int64, timeKnown bool) error {
 	switch {
 	case seen&bit != 0:
 		return errReplayed
-	case req.Clock < now-tryLife, req.Clock < r.floor && needsFloor(req):
+	case date < now-tryLife, date < r.floor && needsFloor(req):
 		return errTooLate
-	case req.Clock > now+tryLife && timeKnown:
+	case date > now+tryLife && timeKnown:
 		return errTooEarly
 	case r.periods[period] == nil:
 		r.open(period, now)

@@ -35,6 +35,8 @@ type search struct {
 	housed           bool // a replica has said that it holds the range
 	disowned         bool // one has said that it does not
 	spared           bool // a probe has passed over one that it may not ask yet
+	// queued is the time of the slowest answer to a probe that has met a queue, or 0.
+	queued time.Duration
 
 	// guessed says that the call has tried the successor of a leader that is lost.
 	guessed bool
@@ -50,6 +52,7 @@ type search struct {
 
 func (s *search) newRound() {
 	s.tried, s.housed, s.disowned, s.spared = s.tried[:0], false, false, false
+	s.queued = 0
 }
 
 // next returns the node to try, or 0 at the end of a round. leader and term are the segment's.

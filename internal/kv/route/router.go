@@ -70,6 +70,11 @@ type Router struct {
 	dir   *Directory
 	// heard is when a response last told the time, on the monotonic clock. It stays 0 in a node, whose clock runs by itself.
 	heard atomic.Int64
+	// hiddenErasures is what hearOfErasures keeps.
+	hiddenErasures atomic.Uint32
+	// date is the latest that a response has told, and chosen the latest timestamp that was picked for a read. See dates.go.
+	date, chosen highest
+	timekeepers  Timekeepers
 
 	// client and sequence name each transaction, so that a range can recognize its retries.
 	client   atomic.Uint64
@@ -79,8 +84,11 @@ type Router struct {
 	replays replays
 
 	identifying sched.Mutex
-	seeds       seedList
-	detours     detours
+	// unfinishedPoll, which that guards, is one that a call had no time to finish, or nil.
+	unfinishedPoll *endpointPoll
+	pollWatch      pollWatch
+	seeds          seedList
+	detours        detours
 
 	// misses finds routes that the directory lacks, and repairs replaces those that have failed.
 	misses, repairs finder
@@ -179,6 +187,12 @@ type highest struct{ seen atomic.Int64 }
 func (h *highest) Now() int64 { return h.seen.Load() }
 
 func (h *highest) IsSet() bool { return true }
+
+func (h *highest) fallBack(t int64) {
+	if seen := h.seen.Load(); t < seen {
+		h.seen.CompareAndSwap(seen, t)
+	}
+}
 
 func (h *highest) Forward(t int64) {
 	for {

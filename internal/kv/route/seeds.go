@@ -74,6 +74,34 @@ func (r *Router) Expand(ctx context.Context, seeds []string) []string {
 	return slices.Concat(each...)
 }
 
+// strangers returns the seeds that lead to no member's address. It looks names up only if their spelling leaves some.
+func (r *Router) strangers(ctx context.Context, seeds, members []string) []string {
+	all := slices.Concat(seeds, members)
+	aliases := slices.Collect(slices.Chunk(all, 1))
+	unmatched := func() (rest []string) {
+		ofMember := map[string]bool{}
+		for _, alias := range slices.Concat(aliases[len(seeds):]...) {
+			ofMember[alias] = true
+		}
+		for i, seed := range seeds {
+			if !slices.ContainsFunc(aliases[i], func(alias string) bool { return ofMember[alias] }) {
+				rest = append(rest, seed)
+			}
+		}
+		return rest
+	}
+	if unmatched() == nil {
+		return nil
+	}
+	ctx, cancel := r.rt.WithTimeout(ctx, min(r.rt.Remaining(ctx)/2, resolveEvery))
+	defer cancel()
+	sched.Parallel(r.rt, len(all), resolveWidth, func(i int) {
+		families := r.Resolve(ctx, all[i])
+		aliases[i] = slices.Concat(aliases[i], families[0], families[1])
+	})
+	return unmatched()
+}
+
 // seedAddresses returns the router's seeds as last expanded. It never blocks.
 func (r *Router) seedAddresses() []string {
 	if expanded := r.seeds.expanded.Load(); expanded != nil {

@@ -53,6 +53,8 @@ type lane struct {
 type fetched struct {
 	page  *pb.PageResult
 	bytes int
+	// asked is the keys whose first page it is.
+	asked []*pb.Span
 }
 
 // stream reads a scan's ranges in parallel, ahead of its consumer.
@@ -87,8 +89,8 @@ type stream struct {
 	wanted uint64
 }
 
-func (s *scan) stream(ctx context.Context, spans []*pb.Span) error {
-	ctx, cancel := s.r.rt.WithCancel(ctx)
+func (s *scan) stream(outer context.Context, spans []*pb.Span) error {
+	ctx, cancel := s.r.rt.WithCancel(outer)
 	st := &stream{scan: s, ctx: ctx, arrived: s.r.rt.NewSignal(), fetches: sched.NewGroup(s.r.rt), cutter: cutter{r: s.r}, wanted: s.left, fan: firstFan}
 	defer st.fetches.Wait()
 	defer cancel()
@@ -104,10 +106,13 @@ func (s *scan) stream(ctx context.Context, spans []*pb.Span) error {
 	}
 	for {
 		st.open()
-		page, idle, err := st.take()
-		switch {
+		next, idle, err := st.take()
+		switch page := next.page; {
 		case err != nil:
 			return err
+		case s.left > 0 && page.GetCount() > s.left && page.Unjudged.GetCount() > 0:
+			cancel()
+			return s.finishIn(outer, next.asked)
 		case page != nil && !s.deliver(page):
 			return nil
 		case page == nil && !idle:
@@ -197,17 +202,26 @@ func (st *stream) open() {
 }
 
 // take returns the next page or error, if one is ready. Otherwise idle says that there are no lanes.
-func (st *stream) take() (page *pb.PageResult, idle bool, err error) {
+// finishIn reads a scan's last items from spans that are known to hold them. It stands in for a page that has more,
+// and that cannot be cut, since it does not say how many of its unjudged rows come before the cut.
+func (s *scan) finishIn(ctx context.Context, spans []*pb.Span) error {
+	last := &scan{r: s.r, opts: s.opts, query: s.page(spans, s.at, s.left), at: s.at, left: s.left, yield: s.yield}
+	last.opts.Pinned = s.pinned()
+	defer func() { last.pin.Release() }()
+	return last.run(ctx)
+}
+
+func (st *stream) take() (next fetched, idle bool, err error) {
 	st.mu.Lock()
 	defer st.mu.Unlock()
-	for i := 0; i < min(len(st.lanes), st.width) && page == nil; {
+	for i := 0; i < min(len(st.lanes), st.width) && next.page == nil; {
 		l := st.lanes[i]
 		if len(l.pages) > 0 {
-			page = l.pages[0].page
+			next = l.pages[0]
 			st.bytes -= l.pages[0].bytes
 			l.pages = slices.Delete(l.pages, 0, 1)
 		} else if l.err != nil {
-			return nil, false, l.err
+			return next, false, l.err
 		}
 		if len(l.pages) == 0 && len(l.rest) == 0 && l.err == nil {
 			// Close the gap from the front: after a great many splits, the tail is long.
@@ -218,12 +232,12 @@ func (st *stream) take() (page *pb.PageResult, idle bool, err error) {
 			break
 		}
 	}
-	if page != nil && st.left > 0 {
+	if page := next.page; page != nil && st.left > 0 {
 		st.wanted -= min(st.wanted, page.Count)
 		st.cross(page)
 	}
 	st.schedule()
-	return page, len(st.lanes) == 0, nil
+	return next, len(st.lanes) == 0, nil
 }
 
 // schedule starts a fetch in each lane that may have one. The caller holds the mutex.
@@ -288,7 +302,7 @@ func (st *stream) advance(l *lane, spans []*pb.Span, limit uint64, among int) {
 	if page != nil {
 		// An empty page still takes memory.
 		size += 256
-		l.pages = append(l.pages, fetched{page, size})
+		l.pages = append(l.pages, fetched{page, size, spans})
 		st.bytes += size
 		if st.resize(size); size < longPage {
 			took = 0

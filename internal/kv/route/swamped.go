@@ -38,29 +38,6 @@ const (
 
 var errSwamped = pb.Errorf(pb.Code_OVERLOADED, "it answers late, and earlier requests are still waiting to be sent to it")
 
-// lateness is what a link knows of whether its node is swamped.
-type lateness struct {
-	// since is when the node's answers began to be late or missing, on the monotonic clock, or 0 if the last was prompt.
-	since atomic.Int64
-	// Late answers do not count before excused, and no greeting is sent before nextCheck.
-	excused, nextCheck atomic.Int64
-}
-
-func (l *lateness) observe(now time.Duration, late bool) {
-	if since := l.since.Load(); late && since == 0 {
-		l.since.Store(int64(now))
-	} else if !late && since != 0 {
-		l.since.Store(0)
-	}
-}
-
-func (l *lateness) lasted(now time.Duration) time.Duration {
-	if since := l.since.Load(); since != 0 {
-		return now - time.Duration(since)
-	}
-	return 0
-}
-
 // isExcused follows a late answer, and reports whether the node's network has lately proved clear. If not, it may check that.
 func (r *Router) isExcused(node uint32, l *link, now time.Duration) bool {
 	if int64(now) < l.late.excused.Load() {
@@ -157,14 +134,14 @@ func (r *Router) leavePacer(p *pacer, held place, l *link) {
 // tryPaced is tryInWindow, after a wait for the range's pacer if it has one. Like that, it may return nil with nothing sent.
 func (c *call) tryPaced(s *search, node uint32, timeout time.Duration, outdated func() bool) *pb.Response {
 	r := c.r
+	if s.probe != nil && r.rationsProbes() {
+		return c.tryRationed(s, node, timeout, outdated)
+	}
 	// A claim is meant to wait at its node, for a commit that must not be queued behind it.
-	if !r.hasManyNodes() || s.probe == nil && (!c.isTraffic() || !c.isSmall() || c.isUrgent()) {
+	if !r.hasManyNodes() || !c.isTraffic() || !c.isSmall() || c.isUrgent() {
 		return c.tryInTurn(node, timeout, outdated)
 	}
 	l := r.link(node)
-	if s.probe != nil {
-		return c.tryRationed(s, node, timeout, outdated)
-	}
 	p := r.pacerOf(c.seg.ID(), l)
 	if p == nil {
 		return c.tryInWindow(s, node, timeout, outdated)

@@ -59,6 +59,35 @@ func TestNothingIsPacedIfEveryNodeIsLate(t *testing.T) {
 	})
 }
 
+// probesInAnOutage returns how many probes of a range without a leader reach its replicas in the fourth second.
+func (s *spreadOut) probesInAnOutage(meanwhile func()) int {
+	s.move(key(0), 1, 2, 3)
+	s.succeeds(s.get(s.ctx, key(0)))
+	s.elect(key(0), 0)
+	meanwhile()
+	s.rt.After(3*time.Second, func() { s.delivered = nil })
+	s.require(s.get(s.within(4*time.Second), key(0)) != nil, "a range without a leader answered")
+	return count(s.fake, (*pb.Request).GetFindLeader)
+}
+
+func TestANodesProbesAreRationedToo(t *testing.T) {
+	runLarge(t, func(s *spreadOut) {
+		s.r.cfg.FewNodes = 0
+		probes := s.probesInAnOutage(func() {})
+		s.require(probes < 10, "%d probes were sent", probes)
+	})
+}
+
+// Greetings to a swamped node time out, so it is taken for lost.
+func TestProbesAreRationedAtALostNodeThatStillGetsThem(t *testing.T) {
+	runLarge(t, func(s *spreadOut) {
+		probes := s.probesInAnOutage(func() {
+			s.lose = func(req *pb.Request, _ *pb.Response) bool { return req.Node == 1 && req.GetFindLeader() == nil }
+		})
+		s.require(s.r.lostFor(1) > 0 && probes < 10, "%d probes were sent", probes)
+	})
+}
+
 func TestProbesAreRationedInALongOutage(t *testing.T) {
 	runLarge(t, func(s *spreadOut) {
 		const ranges = 100

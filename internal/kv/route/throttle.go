@@ -41,6 +41,8 @@ type throttle struct {
 	flight atomic.Uint64 // a flight
 	// cuts counts the times that the limit fell. Only a request sent since the last can say if that was enough.
 	cuts atomic.Uint32
+	// tryTime is a running mean of how long the tries that had waited then took.
+	tryTime atomic.Int64
 
 	// waiting counts the waiters. Whoever raises it from 0 starts usher, which ends when it takes it back there.
 	waiting atomic.Int64
@@ -80,6 +82,8 @@ func (f flight) without(period uint16) flight {
 type place struct {
 	period uint16
 	cuts   uint32
+	// dequeued is when its wait ended, on the monotonic clock, or 0 if it had none.
+	dequeued time.Duration
 }
 
 type waiter struct {
@@ -113,7 +117,7 @@ func (t *throttle) full() bool {
 }
 
 func (t *throttle) take() place {
-	return place{flight(t.flight.Add(uint64(oneYoung))).period(), t.cuts.Load()}
+	return place{period: flight(t.flight.Add(uint64(oneYoung))).period(), cuts: t.cuts.Load()}
 }
 
 func (t *throttle) update(change func(flight) flight) {
@@ -149,6 +153,10 @@ func (t *throttle) await(ctx context.Context, w *waiter) bool {
 
 // leave gives a place back. resp is nil if the request was not sent.
 func (t *throttle) leave(p place, resp *pb.Response) {
+	if resp != nil && p.dequeued != 0 {
+		mean := t.tryTime.Load()
+		t.tryTime.CompareAndSwap(mean, mean+(int64(t.rt.Mono()-p.dequeued)-mean)/16)
+	}
 	bits := t.limit.Load()
 	switch {
 	case resp == nil || p.cuts != t.cuts.Load():
@@ -238,7 +246,8 @@ func (c *call) awaitPlace(t *throttle, urgent bool, timeout time.Duration, outda
 	}
 	// The head of a long queue is about to give up, and would be served for nothing.
 	p, timeout = w.place, c.timeLeft()
-	if timeout == 0 || c.r.rt.Remaining(c.ctx) < min(c.budget/8, lastTry) {
+	needed := max(min(c.budget/8, lastTry), min(c.budget/4, 2*time.Duration(t.tryTime.Load())))
+	if timeout == 0 || c.r.rt.Remaining(c.ctx) < needed {
 		t.leave(p, nil)
 		sched.Sleep(c.ctx, c.r.rt, lastTry)
 		return p, 0, &pb.Response{Error: full}
@@ -248,6 +257,7 @@ func (c *call) awaitPlace(t *throttle, urgent bool, timeout time.Duration, outda
 		return p, 0, nil
 	}
 	c.sent = c.r.rt.Mono()
+	p.dequeued = c.sent
 	return p, timeout, nil
 }
 

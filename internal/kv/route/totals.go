@@ -42,10 +42,10 @@ func (s *scan) addUp(ctx context.Context, spans []*pb.Span) error {
 			}
 			if rows.AggregateOf(s.query) == nil {
 				pages = append(pages, page)
-			} else if groups.Add(page); groups.TooManyGroups() {
-				return rows.ErrTooManyGroups
+				return nil
 			}
-			return nil
+			groups.Add(page)
+			return groups.CheckGroups(ctx)
 		},
 	})
 	if err != nil {

@@ -11,10 +11,10 @@ import (
 
 // message returns the request for one try. A node may still hold the previous one, so it is never reused.
 func (c *call) message(to target, timeout time.Duration) *pb.Request {
-	now := c.r.clock.Now()
+	now, date := c.times(to)
 	var req *pb.Request
 	if c.doubts == 0 {
-		c.start = now
+		c.start = date
 	}
 	if t := c.txn; t != nil {
 		m := &struct {
@@ -22,7 +22,7 @@ func (c *call) message(to target, timeout time.Duration) *pb.Request {
 			op  pb.Request_Txn
 			txn pb.Txn
 		}{txn: pb.Txn{
-			Client: c.client, Sequence: c.sequence, Attempt: c.doubts, Start: c.start, Sent: now, Age: cmp.Or(t.Age, c.ageAt(now)),
+			Client: c.client, Sequence: c.sequence, Attempt: c.doubts, Start: c.start, Sent: date, Age: cmp.Or(t.Age, c.ageAt(now)),
 			Conditions: t.Conditions, Then: t.Then, Otherwise: t.Otherwise, Reads: t.Reads, Tag: t.Tag, Claim: t.Claim, Yields: t.Yields,
 			User: t.User, Alone: t.Alone, Anchor: t.Anchor, Idempotency: t.Idempotency,
 		}}
@@ -30,13 +30,14 @@ func (c *call) message(to target, timeout time.Duration) *pb.Request {
 	} else {
 		req = &pb.Request{Op: c.req.Op}
 		if c.sequence != 0 {
-			req.Call = &pb.Call{Client: c.client, Sequence: c.sequence, Start: c.start}
+			req.Call = c.identity()
 		}
 	}
 	req.Node, req.Cluster, req.Clock = to.node, c.r.dir.Cluster(), now
 	req.TimeoutMs = uint32((timeout + time.Millisecond - 1) / time.Millisecond)
 	req.Meta, req.Pinned, req.User, req.Wide = c.req.Meta, c.req.Pinned, c.req.User, c.req.Wide
 	req.Source, req.Reason = c.req.Source, c.req.Reason
+	req.HiddenErasures = c.r.hiddenErasures.Load()
 	return req
 }
 
@@ -97,6 +98,7 @@ func (c *call) tryVia(to, via target, timeout time.Duration) *pb.Response {
 	c.send(t, p.done)
 	arrived, waited := c.await(to, via, p.arrived)
 	if !arrived {
+		c.cancelTry(to, via)
 		return &pb.Response{Error: errAbandoned}
 	}
 	resp := p.resp
@@ -166,23 +168,13 @@ func (c *call) receive(t outgoing, resp *pb.Response) *pb.Response {
 	if r.hear(resp); c.permits != nil {
 		c.permits.Learn(resp)
 	}
-	if len(resp.Erased) > 0 {
-		noteErased(c.ctx, resp.Erased)
+	if r.hearOfErasures(resp.HiddenErasures); len(resp.Erased) > 0 {
+		NoteErased(c.ctx, resp.Erased)
 	}
 	if t.mayRelay && lostTouch(resp, t.relayed) && r.seekPath(t.to.node, c.seg) {
 		return pb.Failure(pb.Errorf(resp.Error.Code, "%s, and no other node that was asked reaches it", resp.Error.Message))
 	}
-	return resp
-}
-
-// hear takes the time from a response.
-func (r *Router) hear(resp *pb.Response) {
-	// Another cluster's time must not enter this one's.
-	if hello := resp.GetHello(); resp.Error.GetCode() != pb.Code_WRONG_NODE && (hello == nil || hello.Cluster == r.dir.Cluster()) {
-		if r.clock.Forward(resp.Clock); resp.Clock != 0 && r.cfg.Clock == nil {
-			r.heard.Store(int64(r.rt.Mono()))
-		}
-	}
+	return c.correct(t, resp)
 }
 
 func misaddressed(e *pb.Error) bool {

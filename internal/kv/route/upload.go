@@ -32,7 +32,7 @@ func (c *call) transmit(t outgoing, done func(*pb.Response)) {
 			asked = now
 			r.rt.Go(func() { _, _ = r.once(ctx, to, &pb.Request{Op: &pb.Request_Lookup{Lookup: &pb.Lookup{}}}) }) // without it the date is only older
 		}
-		if now := r.clock.Now(); ctx.Err() == nil {
+		if now := r.Date(); ctx.Err() == nil {
 			return now
 		}
 		return 0

@@ -17,7 +17,7 @@ import (
 //
 // The directory is a hint, but the result is exact. A key is in one share, and a node accounts for every key of
 // its share. Whatever it could not serve, because a range has split or its leader has moved or died, goes
-// range by range through Do, which also corrects the directory.
+// range by range through Do, which also corrects the directory. Very many look for their leaders together: see wide_search.go.
 
 const (
 	// A share takes no more ranges once it has this many spans or bytes of keys.
@@ -46,16 +46,23 @@ type share struct {
 	node          uint32
 	spans         []*pb.Span
 	ranges, bytes int
+	// search is how it came to this node, if another has failed to serve its ranges.
+	search wideSearch
 }
 
 // Divide looks up the ranges of a set of spans.
 func (r *Router) Divide(ctx context.Context, spans []*pb.Span) (*Division, error) {
+	return r.divideAmong(ctx, spans, func(seg segment) uint32 { return seg.Leader() })
+}
+
+// divideAmong gives each range to the node that choose returns.
+func (r *Router) divideAmong(ctx context.Context, spans []*pb.Span, choose func(segment) uint32) (*Division, error) {
 	if !keys.IsSet(spans) {
 		return nil, errNoSet
 	}
 	d, c, filling := &Division{Spans: spans}, cutter{r: r, rest: spans}, map[uint32]*share{}
 	add := func(seg segment) {
-		leader := seg.Leader()
+		leader := choose(seg)
 		s := filling[leader]
 		if s == nil || len(s.spans) >= shareSpans || s.bytes >= shareBytes {
 			s = &share{node: leader}
@@ -115,14 +122,19 @@ type Answer struct {
 // Ask puts a question to every range of a division. If it returns nil, each key has been in exactly one answer.
 // A range that does not answer holds up no other node, and its own node's others for one try.
 func (r *Router) Ask(ctx context.Context, d *Division, q Question) error {
-	ctx, cancel := r.rt.WithCancel(ctx)
-	defer cancel()
 	shares, a := allShares, asking{r, q, allRanges}
 	if q.Width > 0 {
 		shares, a.width = q.Width, max(leastApart, q.Width/min(q.Width, max(1, len(d.shares))))
 	}
+	return a.all(ctx, d, shares)
+}
+
+// all asks the shares of a division, up to width at once.
+func (a asking) all(ctx context.Context, d *Division, width int) error {
+	ctx, cancel := a.r.rt.WithCancel(ctx)
+	defer cancel()
 	var first atomic.Pointer[error]
-	sched.Parallel(r.rt, len(d.shares), shares, func(i int) {
+	sched.Parallel(a.r.rt, len(d.shares), width, func(i int) {
 		if first.Load() != nil {
 			return
 		}
@@ -144,12 +156,13 @@ type asking struct {
 }
 
 func (a asking) share(ctx context.Context, s *share) error {
-	if s.node == 0 || s.ranges == 1 {
+	if s.node == 0 && s.ranges < ManyRanges || s.ranges == 1 {
 		return a.apart(ctx, s.spans)
 	}
 	rest, missed := s.spans, []*pb.Span(nil)
 	left, timeout := s.ranges, tryTimeout // left counts the ranges that are in either, as far as the directory knows
-	for len(rest) > 0 {
+	search := s.search.at(s.node, a.r.rt.Mono())
+	for len(rest) > 0 && s.node != 0 {
 		req, began := a.Request(rest), a.r.rt.Mono()
 		req.Wide, req.TimeoutMs = true, uint32(timeout.Milliseconds())
 		resp, _ := a.r.Node(ctx, s.node, req) // if there is a reason, the ranges will give it
@@ -161,6 +174,7 @@ func (a asking) share(ctx context.Context, s *share) error {
 		if result == nil || len(result.Resume) > 0 && bytes.Compare(result.Resume, rest[0].Start) <= 0 {
 			break
 		}
+		search.note(result)
 		refused, err := a.take(rest, resp.At, result)
 		if err != nil {
 			return err
@@ -172,7 +186,17 @@ func (a asking) share(ctx context.Context, s *share) error {
 		rest = keys.Clip(rest, &pb.Span{Start: result.Resume})
 	}
 	spans := keys.Normalize(append(missed, rest...))
-	if len(spans) > 0 && left >= ManyRanges && (ctx.Err() != nil || a.r.rt.Remaining(ctx) < lastTry) {
+	many := ManyRanges
+	if s.search.hops > 0 { // the share is one of many pieces, which would add up to as many calls
+		many, a.width = leastApart, leastApart
+		a.r.noteLeader(keys.Subtract(s.spans, spans), s.node)
+	}
+	if len(spans) > 0 && left-search.misplaced >= many && a.Request(spans).GetPage() == nil {
+		if d := a.r.searchOn(ctx, search, spans); d != nil {
+			return a.all(ctx, d, allShares)
+		}
+	}
+	if len(spans) > 0 && left >= many && a.r.outOfTime(ctx) {
 		sched.Sleep(ctx, a.r.rt, lastTry)
 		late := pb.Errorf(pb.Code_UNAVAILABLE, "%d ranges of node %d did not answer in time", left, s.node)
 		return a.Take(Answer{Spans: spans, Range: a.r.dir.find(spans[0].Start).Range(), Err: late, Ranges: left})
@@ -183,15 +207,16 @@ func (a asking) share(ctx context.Context, s *share) error {
 // take passes on a node's answers, and returns the spans that must be asked for again.
 func (a asking) take(asked []*pb.Span, at int64, result *pb.WideResult) (missed []*pb.Span, err error) {
 	var routes []*pb.Route
+	defer func() { a.r.dir.Learn(routes...) }()
 	for _, part := range result.Parts {
 		spans, refusal := keys.Clip(asked, part.Bounds), part.Response.GetError()
-		switch {
+		switch routes = append(routes, refusal.GetRoutes()...); {
 		case len(spans) == 0 || part.Response == nil:
 			return nil, pb.Errorf(pb.Code_INTERNAL, "a node answered for keys that it was not asked about")
 		case refusal == nil:
 			err = a.takeOne(spans, nil, part.Response, nil)
 		case mayPass(refusal):
-			missed, routes = append(missed, spans...), append(routes, refusal.Routes...)
+			missed = append(missed, spans...)
 		default:
 			err = a.takeOne(spans, a.r.dir.find(spans[0].Start).Range(), nil, refusal)
 		}
@@ -199,7 +224,6 @@ func (a asking) take(asked []*pb.Span, at int64, result *pb.WideResult) (missed 
 			return nil, err
 		}
 	}
-	a.r.dir.Learn(routes...)
 	if result.Quiet > 0 {
 		several := &pb.Response{At: at}
 		if result.Sum != nil {
@@ -216,7 +240,11 @@ func mayPass(refusal *pb.Error) bool {
 }
 
 func (a asking) takeOne(spans []*pb.Span, rg *pb.Range, resp *pb.Response, err error) error {
-	return a.Take(Answer{Spans: spans, Range: rg, Response: resp, Err: err, Ranges: 1, Stamped: int(min(resp.GetAt(), 1))})
+	return a.Take(answerOf(spans, rg, resp, err))
+}
+
+func answerOf(spans []*pb.Span, rg *pb.Range, resp *pb.Response, err error) Answer {
+	return Answer{Spans: spans, Range: rg, Response: resp, Err: err, Ranges: 1, Stamped: int(min(resp.GetAt(), 1))}
 }
 
 // apart asks each range of some spans by itself.

@@ -71,10 +71,14 @@ type statusSnapshot struct {
 	leadingMeta bool
 	electedMeta bool
 	admitted    bool
+	continues   uint64
 }
 
 func (s *Store) renewStatusSnapshot() {
-	g := &statusSnapshot{admitted: s.Admitted() || s.loop.allAdmitted()}
+	g := &statusSnapshot{admitted: s.Admitted() || s.loop.allAdmitted(), continues: s.Continues()}
+	if g.admitted && !s.Admitted() {
+		g.continues = s.continued()
+	}
 	if meta := s.loop.replicas.meta; meta != nil {
 		g.meta, g.leadingMeta, g.electedMeta = meta.Route(), meta.Leading(), meta.Group().Leading()
 	}

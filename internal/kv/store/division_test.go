@@ -1,14 +1,12 @@
 package store
 
 import (
-	"errors"
 	"math"
 	"testing"
 	"time"
 
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
-	"github.com/ebbkv/ebb/internal/harness/knownbug"
 	"github.com/ebbkv/ebb/internal/kv/replica"
 	"github.com/ebbkv/ebb/internal/storage/mvcc"
 )
@@ -72,18 +70,21 @@ func TestHalfThatLeavesInADivisionTakesOnlyItsOwnRecords(t *testing.T) {
 	}
 }
 
-// The turn of the loop that removes the left half moves every record that is left, however many there are.
-func TestRemovalInADivisionMovesEveryRecordAtOnce(t *testing.T) {
-	var verdict error
+func TestRemovalWaitsForTheDivision(t *testing.T) {
 	whileDividing(t, func(l *lone) {
-		l.do(func() {
-			r := l.loop.replicas.byID[2]
-			if (registry{l.Store}).Remove(r, &pb.Range{Id: 2, Span: r.Range().Span, Generation: 9}); !l.shared.Dividing(3) {
-				verdict = errors.New("the division ended in one step")
+		for _, dividing := range []bool{true, false} {
+			l.do(func() {
+				r := l.loop.replicas.byID[2]
+				r.HearRemoved(&pb.Range{Id: 2, Span: r.Range().Span, Generation: 9})
+				if l.shared.Dividing(3) != dividing || r.Stopped() == dividing {
+					t.Errorf("the replica has stopped (%t), and the division goes on (%t)", r.Stopped(), l.shared.Dividing(3))
+				}
+			})
+			if l.process.Sleep(5 * time.Second); t.Failed() {
+				return
 			}
-		})
+		}
 	})
-	knownbug.Shows(t, "in one step", verdict)
 }
 
 func TestSnapshotOfAHalfWaitsForTheDivision(t *testing.T) {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/sched"
+	"github.com/ebbkv/ebb/internal/replication/lease"
 	"github.com/ebbkv/ebb/internal/replication/slow"
 )
 
@@ -141,11 +142,17 @@ func (s *Store) watchDisk() {
 	}
 }
 
-func (s *Store) slow() bool { return s.ailments[slowness].Load() != nil }
+func (res *resources) slow() bool { return res.ailments[slowness].Load() != nil }
 
 // checkHealth runs on the loop, once a second.
 func (s *Store) checkHealth() {
 	h := &s.health
+	if s.links.stalling.Load() {
+		h.judge.NoteStalledTests(s.now())
+	}
+	if s.noteElections(); s.now() < s.loop.bulkUntil || min(s.state.Lag, s.loop.neighboursLag()) > lease.Interval {
+		h.judge.NoteBacklog(s.now())
+	}
 	h.judge.Tick(s.now())
 	var found *ailment
 	if why := h.judge.Why(); why != "" {

@@ -22,6 +22,10 @@ type index struct {
 	stripes int
 	// tombstones has the descriptor that removed each replica that this node once had.
 	tombstones map[uint64]*pb.Range
+	// removing has the replicas for which RemoveUnlessLastCopy is under way.
+	removing []*replica.Replica
+	// emptied has the members that have given their data to a recovery, and await a snapshot.
+	emptied map[memberLife]*replica.Replica
 	// census totals the replicas' Counted. uncounted and unreported may have changed since they were last counted and reported.
 	census                replica.Census
 	uncounted, unreported worklist
@@ -36,7 +40,7 @@ type placed struct {
 }
 
 func newIndex(stripes int) index {
-	return index{stripes: stripes, byID: map[uint64]*replica.Replica{}, tombstones: map[uint64]*pb.Range{},
+	return index{stripes: stripes, byID: map[uint64]*replica.Replica{}, tombstones: map[uint64]*pb.Range{}, emptied: map[memberLife]*replica.Replica{},
 		uncounted: worklist{mark: uncountedMark}, unreported: worklist{mark: unreportedMark}, troubled: worklist{mark: troubledMark}}
 }
 

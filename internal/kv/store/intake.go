@@ -71,7 +71,7 @@ func (l *loop) flooded() bool { return l.engine.Flooded() && l.state.Room == pb.
 // advanceOne is Advance, unless the replica would pour much more into a flooded engine, or anything into one that is
 // ingesting. The entries of several leaders can commit at once, however slowly they came.
 func (s *stripe) advanceOne(r *replica.Replica) (more bool) {
-	if l := s.loop; l.flooded() && r.Group().CanPutOff(l.sizes.turn/2) || l.ingesting > 0 && r.Group().CanPutOff(0) {
+	if l := s.loop; l.flooded() && r.CanPutOffLarge(l.sizes.turn/2) || l.ingesting > 0 && r.Group().CanPutOff(0) {
 		s.postponed.add(r)
 		return false
 	}

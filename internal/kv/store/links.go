@@ -18,6 +18,12 @@ import (
 // A link is narrow when only the padded message has failed, several times running. A node is choked when most
 // of its links are narrow, and at least two, since one link does not show which end is at fault. It then
 // stands aside, unless one of its ranges has nobody better. No answer's rightness depends on any of this.
+//
+// A padded message may also pass, but only once TCP has sent it again. Such links make a node slow while it leads, and look
+// sound as soon as it has nothing to send. So a slow node keeps testing them all, and has not recovered while most of them stall.
+//
+// A full network fails padded messages too, and a test of every link after each failure would keep it full. So an empty
+// message that has met a queue counts as unanswered, and no padded one follows it.
 
 const (
 	// linkPadding is more than a jumbo frame, and little enough to share a connection with small requests.
@@ -33,6 +39,10 @@ const (
 	greetFor, greetEvery = time.Second, 50 * time.Millisecond
 	// linkTestTimeout is over twice the longest round trip that leases allow.
 	linkTestTimeout = time.Second
+	// stalledBy is how much longer than the empty message a padded one takes if it stalls. TCP's shortest timeout is 200 ms.
+	stalledBy = 150 * time.Millisecond
+	// queuedBy is how much longer than the quickest heartbeat an empty message takes if it has met a queue.
+	queuedBy = 100 * time.Millisecond
 	// cutAfter is how long a neighbour is silent before status hears of it.
 	cutAfter = 5 * time.Second
 )
@@ -41,6 +51,8 @@ const (
 type linkState struct {
 	suspect atomic.Bool
 	passed  atomic.Uint64
+	// stalling says that most links, and at least two, stalled in their last tests.
+	stalling atomic.Bool
 	// narrow lists the nodes at the far ends of narrow links.
 	narrow atomic.Pointer[[]uint32]
 }
@@ -49,6 +61,8 @@ type linkState struct {
 type link struct {
 	// failures counts the padded messages lost since one last passed, and silences the unanswered tests in a row.
 	failures, silences int
+	// stalled says that the last padded message was lost or held up, though an empty one had just passed.
+	stalled bool
 	// word is the node's last answer, or nil if it seems dead. passed is the count that it gave as the failures began.
 	word   *pb.Control_TestLink
 	passed uint64
@@ -68,8 +82,17 @@ func (l link) unsettled() bool {
 	return l.failures < narrowAfter || l.failures < 4*narrowAfter && !l.sound() && !l.word.GetSuspect()
 }
 
-// after returns the link after a test. padded is nil if the empty message had no answer.
-func (l link) after(empty, padded *pb.Response) link {
+// linkTest is the outcome of one test.
+type linkTest struct {
+	// padded is nil if the empty message had no answer.
+	empty, padded *pb.Response
+	// longer is how much longer the padded one took.
+	longer time.Duration
+}
+
+// after returns the link after a test.
+func (l link) after(test linkTest) link {
+	empty, padded := test.empty, test.padded
 	if padded == nil {
 		if l.silences++; l.silences >= goneAfter {
 			return link{silences: goneAfter}
@@ -87,6 +110,7 @@ func (l link) after(empty, padded *pb.Response) link {
 	case padded.Error.Code == pb.Code_INTERRUPTED && padded.Clock == 0: // and not a busy node's refusal
 		l.failures++
 	}
+	l.stalled = l.failures > 0 || test.longer >= stalledBy
 	return l
 }
 
@@ -104,9 +128,13 @@ func (ls links) only(nodes []uint32) links {
 
 // mostFailed reports whether most links, and at least two, have failed so many tests in a row.
 func (ls links) mostFailed(times int) bool {
+	return ls.most(func(l link) bool { return l.failures >= times })
+}
+
+func (ls links) most(fails func(link) bool) bool {
 	failed := 0
 	for _, l := range ls {
-		if l.failures >= times {
+		if fails(l) {
 			failed++
 		}
 	}
@@ -145,11 +173,13 @@ type linkWatch struct {
 	ended   sched.Signal
 	mu      sync.Mutex
 	results []linkResult
+	// quickest has the quickest round trip of heartbeats to each neighbour, or 0.
+	quickest sync.Map
 }
 
 type linkResult struct {
-	node          uint32
-	empty, padded *pb.Response
+	node uint32
+	linkTest
 }
 
 func (s *Store) newLinkWatch() *linkWatch {
@@ -169,7 +199,7 @@ func (w *linkWatch) watchLinks() {
 		w.judgeLinks(w.known)
 		// A neighbour that is choked waits for this node's tests to pass. Those that fail stall a connection, so are rarer.
 		working := slices.DeleteFunc(slices.Clone(w.nodes), func(node uint32) bool { return w.known[node].failures > 0 })
-		if w.aside() {
+		if w.aside() || w.slow() {
 			w.start(w.testLink, w.nodes...)
 		} else if len(working) < len(w.nodes) {
 			w.start(w.testLink, working...)
@@ -185,16 +215,16 @@ func (w *linkWatch) watchLinks() {
 }
 
 // start tests the links to those of nodes that are not being tested.
-func (w *linkWatch) start(test func(node uint32) (empty, padded *pb.Response), nodes ...uint32) {
+func (w *linkWatch) start(test func(node uint32) linkTest, nodes ...uint32) {
 	for _, node := range nodes {
 		if w.testing[node] || w.ctx.Err() != nil {
 			continue
 		}
 		w.testing[node] = true
 		w.tasks.Go(func() {
-			empty, padded := test(node)
+			outcome := test(node)
 			w.mu.Lock()
-			w.results = append(w.results, linkResult{node, empty, padded})
+			w.results = append(w.results, linkResult{node, outcome})
 			w.mu.Unlock()
 			w.ended.Notify()
 		})
@@ -212,7 +242,7 @@ func (w *linkWatch) takeResults() {
 		if !wanted {
 			continue
 		}
-		is := was.after(r.empty, r.padded)
+		is := was.after(r.linkTest)
 		if w.known[r.node] = is; r.padded != nil && r.padded.Error == nil {
 			w.links.passed.Add(1)
 		}
@@ -232,6 +262,7 @@ func (w *linkWatch) nodesToTest() (nodes []uint32) {
 		for _, p := range w.loop.leases.Peers() {
 			if p.Shared > 0 {
 				nodes = append(nodes, p.Node)
+				w.quickest.Store(p.Node, p.Quickest)
 			}
 		}
 	})
@@ -253,23 +284,32 @@ func (w *linkWatch) sendLinkTest(node uint32, padding []byte) *pb.Response {
 }
 
 // tryLink is testLink in one message, for a link that is likely to pass. Any failure counts as silence.
-func (w *linkWatch) tryLink(node uint32) (empty, padded *pb.Response) {
+func (w *linkWatch) tryLink(node uint32) linkTest {
 	if resp := w.sendLinkTest(node, padding); resp.Error == nil {
-		return resp, resp
+		return linkTest{empty: resp, padded: resp}
 	}
-	return nil, nil
+	return linkTest{}
 }
 
 // testLink returns the answers to an empty message and to a padded one, which is sent only if the first arrives.
-func (w *linkWatch) testLink(node uint32) (empty, padded *pb.Response) {
+func (w *linkWatch) testLink(node uint32) linkTest {
 	for end := w.rt.Mono() + greetFor; ; {
-		if empty = w.sendLinkTest(node, nil); empty.Error == nil {
-			return empty, w.sendLinkTest(node, padding)
+		began := w.rt.Mono()
+		empty := w.sendLinkTest(node, nil)
+		if answered := w.rt.Mono(); empty.Error == nil && !w.metQueue(node, answered-began) {
+			padded := w.sendLinkTest(node, padding)
+			return linkTest{empty, padded, w.rt.Mono() - answered - (answered - began)}
 		}
 		if w.rt.Mono() >= end || !sched.Sleep(w.ctx, w.rt, greetEvery) {
-			return empty, nil
+			return linkTest{empty: empty}
 		}
 	}
+}
+
+func (w *linkWatch) metQueue(node uint32, took time.Duration) bool {
+	v, _ := w.quickest.Load(node)
+	quickest, _ := v.(time.Duration)
+	return quickest > 0 && took > quickest+queuedBy
 }
 
 // AnswerLinkTest answers another node's test, even while this one stands aside.
@@ -289,6 +329,7 @@ func (w *linkWatch) judgeLinks(known links) {
 		})
 	}
 	w.links.suspect.Store(known.mostFailed(1))
+	w.links.stalling.Store(known.most(func(l link) bool { return l.stalled }))
 	var narrow []uint32
 	for node, l := range known {
 		if l.failures >= narrowAfter {

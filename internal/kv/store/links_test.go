@@ -16,7 +16,7 @@ func linksAfter(histories ...string) links {
 	for i, history := range histories {
 		var l link
 		for _, outcome := range history {
-			l = l.after(&pb.Response{}, padded[outcome])
+			l = l.after(linkTest{empty: &pb.Response{}, padded: padded[outcome]})
 		}
 		ls[uint32(i+2)] = l
 	}

@@ -47,6 +47,8 @@ type loop struct {
 	applied atomic.Int64
 	// leasesChanged says that a neighbour's promise has changed since the stripes' untold were last filled.
 	leasesChanged bool
+	// Until bulkUntil, the node may be behind only because of bulk work: see outpaced.go.
+	bulkUntil time.Duration
 	// ingesting counts the snapshots whose tables the engine is taking in. A commit would block meanwhile, so the loop puts off writing.
 	ingesting int
 
@@ -155,7 +157,7 @@ type timers struct{ tick, upkeep, rounds time.Duration }
 func (l *loop) untilDue() time.Duration {
 	due := min(l.node.nextDue(), l.timers.rounds, l.pingsDue(), l.batchingDue(), l.admission.due())
 	for _, s := range l.stripes {
-		if s.hasLeftOver() {
+		if s.hasLeftOver() || l.leasesChanged {
 			return 0
 		}
 		if len(s.awake.replicas) > 0 || s.env.CandidatesWait() {
@@ -203,11 +205,11 @@ func (l *loop) runTimers() {
 	} else if l.upkeep.position > 0 && now >= l.upkeep.nextSlice {
 		l.lookAtSlice()
 	}
-	if now >= l.timers.tick && !slices.ContainsFunc(l.stripes, func(s *stripe) bool { return s.unticked > 0 }) {
+	if now >= l.timers.tick {
 		l.timers.tick = now + tickEvery
 		for _, s := range l.stripes {
 			s.env.CallCandidates()
-			s.unticked = len(s.awake.replicas)
+			s.beginTicks()
 		}
 	}
 }

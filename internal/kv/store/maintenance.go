@@ -57,7 +57,7 @@ func (s *Store) maintain() {
 			if step != nil {
 				step.End()
 			}
-			if step, waiting = nil, s.space.awaitsReclaiming(); !waiting {
+			if step, waiting = nil, s.space.awaitsReclaiming() || s.loop.flooded(); !waiting {
 				step = s.nextStep(s.now() - began)
 			}
 		}

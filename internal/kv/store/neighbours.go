@@ -21,8 +21,9 @@ const (
 type neighbours struct {
 	byNode map[uint32]*neighbour
 	// addressed have something to be sent in this turn.
-	addressed     []*neighbour
-	nextHeartbeat time.Duration
+	addressed []*neighbour
+	// nextGreeting comes before nextHeartbeat, and is only for pairs of which one lags.
+	nextHeartbeat, nextGreeting time.Duration
 	// closedAt is the time that the last heartbeat closed.
 	closedAt int64
 	sent     uint64
@@ -199,6 +200,9 @@ func (s *Store) heartbeat() {
 	s.shared.Window.Advance(s.cfg.Clock.Now(), s.now())
 	s.raiseCeiling(s.cfg.Clock.Physical())
 	s.shared.Overloaded = s.engine.Pressure() >= 1
+	if s.now() < s.loop.bulkUntil {
+		s.health.pace.excuse(s.now())
+	}
 	s.health.pace.judge(s.now(), s.state.Lag, leases.Peers())
 
 	tell := func(node uint32, news *pb.ClosedRange) { s.neighbour(node).closing.Change(news) }
@@ -215,6 +219,9 @@ func (s *Store) heartbeat() {
 		set := n.closing.Next(at, func() []*pb.ClosedRange { return s.loop.idleWith(n.Node) })
 		if s.greet(n) {
 			n.packet.Closed = set
+		}
+		if s.cfg.Order != nil {
+			s.cfg.Order.NoteWitnessed(p.Witnessed())
 		}
 	}
 	s.timeEchoes()

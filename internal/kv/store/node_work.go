@@ -69,6 +69,15 @@ func (s *Store) renewLeases() {
 		s.neighbours.nextHeartbeat = s.now() + (lease.Interval*3/2-past)%lease.Interval + lease.Interval/2
 		s.heartbeat()
 		s.loop.runner.Align(time.Duration(s.cfg.Clock.Read()) * time.Microsecond)
+		s.neighbours.nextGreeting = s.now() + lease.Interval/4
+	} else if s.now() >= s.neighbours.nextGreeting {
+		// A renewal waits for a heartbeat and about two turns at either end. When the turns are long, there is no time for the former.
+		s.neighbours.nextGreeting = s.now() + lease.Interval/4
+		for _, p := range s.leases.Peers() {
+			if max(s.state.Lag, p.Lag) > lease.Interval && !p.Silent(s.now()) {
+				s.greet(s.neighbour(p.Node))
+			}
+		}
 	}
 	s.keepSuccession()
 }

@@ -53,3 +53,21 @@ func TestOutpacedNodeAsksForNoPromises(t *testing.T) {
 		})
 	})
 }
+
+func TestNodeThatIsBehindWithAWideRewindKeepsItsLeases(t *testing.T) {
+	alone(t, pb.Version4, func(l *lone) {
+		l.do(func() {
+			for _, node := range []uint32{2, 3} {
+				p := l.neighbour(node).Peer
+				p.Shared = 1
+				l.leases.Receive(p, 1, &pb.Heartbeat{Sent: 1})
+			}
+			l.state.Lag, l.health.pace.kept, l.loop.bulkUntil = longestLag, l.now()-outpacedAfter, l.now()+bulkLasts
+			l.heartbeat()
+			l.checkHealth()
+			if h := l.neighbour(2).packet.GetHeartbeat(); h.GetBound() == 0 || l.state.Reluctant {
+				t.Errorf("the heartbeat is %v, and whether the node is reluctant is %t", h, l.state.Reluctant)
+			}
+		})
+	})
+}

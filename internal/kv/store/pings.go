@@ -32,7 +32,7 @@ type pings struct {
 // since none may come to show that a leader has stood down.
 func (l *loop) planReview(packets bool) {
 	p := &l.pings
-	p.review = packets || p.out && l.now() >= p.sent+pingGap
+	p.review = l.shared.HearKeepers() || packets || p.out && l.now() >= p.sent+pingGap
 }
 
 func (l *loop) confirming() bool { return slices.ContainsFunc(l.envs, (*replica.Env).Confirming) }

@@ -21,6 +21,11 @@ const (
 	fullRation, shortRation = 20 * time.Millisecond, 8 * time.Millisecond
 	// leastSteps is about a millisecond of work. A node with few ranges that is kept from its cores gains nothing by shorter turns.
 	leastSteps = 256
+	// Even that takes long if the loop shares its core with the collector and many other tasks. So once a turn
+	// has lasted for overrun, a node of manyReplicas takes only lastSteps in the parts that remain.
+	overrun, manyReplicas, lastSteps = lease.Interval / 2, 1024, 32
+	// Most ticks find nothing due. Their rounds are spaced to take one part in tickShare of the time, but by no more than longestTickGap.
+	tickShare, longestTickGap = 8, 3 * lease.Interval
 	// longestLag is the most that timers allow for.
 	longestLag = 5 * time.Second
 	// longestTurn is the most that one turn adds to a wait. A node that has left no work over for caughtUpAfter has no lag.
@@ -51,12 +56,14 @@ type ration struct {
 
 func (l *loop) newRation(p part) ration {
 	r := ration{rt: l.rt, least: leastSteps}
-	switch {
+	switch favoured := l.leases.Turn()%uint64(parts) == uint64(p); {
 	case l.cfg.Simulated: // where work takes no time
 		r.least = max(6, len(l.replicas.byID)/8)
+	case !favoured && len(l.replicas.byID) >= manyReplicas && l.rt.Mono()-l.now() >= overrun:
+		r.least = lastSteps
 	case l.state.Lag <= lease.Interval:
 		r.length = fullRation
-	case l.leases.Turn()%uint64(parts) == uint64(p):
+	case favoured:
 		r.length = shortRation
 	}
 	return r
@@ -164,6 +171,16 @@ func (l *loop) noteLag(took time.Duration) {
 	for _, s := range l.stripes {
 		l.state.Lag = max(l.state.Lag, s.lag.endTurn(l.now(), took))
 	}
+}
+
+// neighboursLag returns the worst of those that are heard from.
+func (l *loop) neighboursLag() (worst time.Duration) {
+	for _, p := range l.leases.Peers() {
+		if p.Shared > 0 && !p.Silent(l.now()) {
+			worst = max(worst, p.Lag)
+		}
+	}
+	return worst
 }
 
 // lag measures how long the work of a stripe's replicas waits.

@@ -79,7 +79,7 @@ func (s *Store) RebuildFromSurvivors(parts []*pb.Rebuild_Part, freezes []*pb.Fre
 	for _, p := range parts {
 		if own := heirs[p.Survivor]; own[0] == p && err == nil {
 			err = s.change(func() error {
-				r, err := s.bequeath(own, freezes)
+				r, err := s.bequeath(p.Survivor, own, freezes)
 				if err == nil {
 					made = append(made, rebirth{r, rangesOf(own)})
 				}
@@ -108,8 +108,7 @@ func (s *Store) change(f func() error) (err error) {
 	return cmp.Or(stopped, err)
 }
 
-func (s *Store) bequeath(heirs []*pb.Rebuild_Part, freezes []*pb.Freeze) (*replica.Replica, error) {
-	id := heirs[0].Survivor
+func (s *Store) bequeath(id uint64, heirs []*pb.Rebuild_Part, freezes []*pb.Freeze) (*replica.Replica, error) {
 	r := s.loop.replicas.byID[id]
 	if r == nil || r.Stopped() {
 		return nil, errSurvivorChanged
@@ -122,7 +121,9 @@ func (s *Store) bequeath(heirs []*pb.Rebuild_Part, freezes []*pb.Freeze) (*repli
 	if err == nil {
 		err = r.Bequeath(records, heirs, freezes)
 	}
-	s.loop.replicas.tombstones[id] = r.Epitaph()
+	if !r.LastCopy {
+		s.loop.replicas.tombstones[id] = r.Epitaph()
+	}
 	s.fail(err)
 	return r, err
 }
@@ -185,7 +186,11 @@ func (s *Store) startInPlace(b rebirth) error {
 	if old := b.survivor; old != nil {
 		s.strikeFromRunRecord(old)
 		s.loop.replicas.remove(old)
-		s.log.Remove(old.Range().Id, old.Group().ID())
+		if old.LastCopy { // it keeps its vote and its admission
+			s.loop.replicas.emptied[s.loop.memberOf(old.Range())] = old
+		} else {
+			s.log.Remove(old.Range().Id, old.Group().ID())
+		}
 		s.absences.backlog.Drop(old.Range().Id)
 	}
 	for _, desc := range b.ranges {
@@ -203,6 +208,21 @@ func (s *Store) startInPlace(b rebirth) error {
 	return nil
 }
 
+// evict destroys a survivor whose keys come from elsewhere.
+func (s *Store) evict(r *replica.Replica) error {
+	switch {
+	case r.LastCopy:
+		if _, err := s.bequeath(r.Range().Id, nil, nil); err != nil {
+			return err
+		}
+		return s.startInPlace(rebirth{survivor: r})
+	case r.Stopped() || r.Group().Led():
+		return errSurvivorChanged
+	}
+	r.Drop()
+	return nil
+}
+
 // Adopt copies a replica from a store that has been filled from a backup. It destroys the survivors that are in its way.
 func (s *Store) Adopt(ctx context.Context, from *Restoring, desc *pb.Range) error {
 	out, err := from.Engine.NewOutgoing(desc.Id, mvcc.User, desc.Span)
@@ -212,10 +232,9 @@ func (s *Store) Adopt(ctx context.Context, from *Restoring, desc *pb.Range) erro
 	defer out.Close()
 	err = s.change(func() error {
 		for r := s.loop.replicas.intruder(desc); r != nil; r = s.loop.replicas.intruder(desc) {
-			if r.Stopped() || r.Group().Led() {
-				return errSurvivorChanged
+			if err := s.evict(r); err != nil {
+				return err
 			}
-			r.Drop()
 		}
 		return nil
 	})

@@ -93,7 +93,7 @@ func (l *loop) count(state *pb.StoreState) {
 	})
 	state.Problems = append(state.Problems, stranded...)
 	c := x.census
-	state.Replicas, state.Leaders, state.Leaderless = uint32(len(x.byID))-c.Abandoned, c.Leaders, c.Leaderless
+	state.Replicas, state.Leaders, state.Leaderless = uint32(len(x.byID)), c.Leaders, c.Leaderless
 	state.Bytes, state.Load, state.Markers, state.Locks = c.Bytes, c.Load, c.Markers, c.Locks
 	state.Decisions, state.CollectionBacklog = c.Decisions, c.Uncollected
 }

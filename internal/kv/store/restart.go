@@ -68,6 +68,28 @@ func (l *loop) allAdmitted() bool {
 	return true
 }
 
+// Continues returns the id as a timekeeper of the last life, if this one is its only heir and has all that it left. Otherwise it returns 0.
+// It never blocks.
+func (s *Store) Continues() uint64 { return s.statusSnapshot.Load().continues }
+
+// continued works Continues out. One token shows that the disk is the latest, and Admitted that no copy of it can show the same.
+func (s *Store) continued() uint64 {
+	for r := range s.loop.replicas.all() {
+		if r.Group().AdmittedByToken() {
+			return s.shared.Tokens.KeeperLife()
+		}
+	}
+	return 0
+}
+
+// keeperLife is for the next life to know this one by. It is 0 while some node would refuse a report that named it.
+func (s *Store) keeperLife() uint64 {
+	if s.cfg.Order == nil || s.shared.Window.Policy.ClusterVersion() < pb.Version5 {
+		return 0
+	}
+	return s.cfg.Order.Life()
+}
+
 // takeTokens gives the loaded replicas what the last clean stop left them. The record counts only with the files that it
 // was written for: copying a backup over a folder can leave the newer record beside older files.
 func (s *Store) takeTokens(stop *pb.CleanStop) error {
@@ -85,10 +107,9 @@ func (s *Store) takeTokens(stop *pb.CleanStop) error {
 
 // prepareStop runs after the loop has ended, and before the log's last sync.
 func (s *Store) prepareStop() {
-	s.running.begin(0)
 	// The next life need not wait for bounds that this one never used.
 	s.log.SetCeiling(min(s.log.Ceiling(), max(s.leases.Promised(), s.cfg.Clock.Now())))
-	stop := &pb.CleanStop{Life: s.boot, Turn: s.leases.Turn(), LogLength: uint64(s.log.Appended())}
+	stop := &pb.CleanStop{Life: s.boot, Turn: s.leases.Turn(), LogLength: uint64(s.log.Appended()), KeeperLife: s.keeperLife()}
 	for r := range s.loop.replicas.all() {
 		if entry := r.AtStop(); entry != nil {
 			stop.Replicas = append(stop.Replicas, entry)
@@ -181,6 +202,7 @@ func (s *Store) Trust(word *pb.Trust) (refusal error) {
 		default:
 			s.cfg.Logger.Warn("an operator has vouched for this node's disk", "replicas", w.Replicas, "stopped", word.GetStopped())
 			s.state.Trust = &pb.Trust{Stopped: slices.Concat(s.state.Trust.GetStopped(), word.GetStopped())}
+			s.state.TrustedAt = s.now()
 			s.health.trusted.Store(true)
 		}
 	})

@@ -17,7 +17,8 @@ import (
 //   - The log's length is stored before anything in it is acknowledged. So a log that is as long has all that this life promised.
 //   - A replica is struck off before its log is deleted. Older engine files would bring it back, with no log to show that they are old.
 //   - A life voids the last one's record before it says anything. If two lives used one record, each could find its own voter to vouch.
-//   - For the same reason a clean stop voids the record, before it leaves its own tokens on the disk.
+//   - For the same reason a clean stop narrows the record to its own tokens, before it leaves those on the disk. Each replica
+//     then has one holder, whichever of the two a life starts from.
 
 type runState struct {
 	record   runrecord.Record
@@ -79,6 +80,26 @@ func (run *runState) begin(life uint64) {
 	run.listed, run.unsaved = nil, true
 }
 
+// RecordStop has write store what CleanStop returns, if anything. Until that has succeeded, the run record stands in for it.
+func (s *Store) RecordStop(write func(*pb.CleanStop) error) error {
+	run, stop := &s.running, s.CleanStop()
+	if stop != nil {
+		run.counters.Synced.Store(stop.LogLength)
+		run.listed = nil
+		for _, entry := range stop.Replicas {
+			run.list(nil, entry)
+		}
+		if s.saveRunRecord(); run.unsaved {
+			run.begin(0)
+		}
+		if err := write(stop); err != nil {
+			return err
+		}
+	}
+	run.begin(0)
+	return nil
+}
+
 // takeRunTokens comes before the replicas are loaded.
 func (s *Store) takeRunTokens(last *pb.CleanStop) {
 	if last != nil {
@@ -116,7 +137,7 @@ func (s *Store) strikeFromRunRecord(r *replica.Replica) {
 // saveRunRecord is called at least every second.
 func (s *Store) saveRunRecord() {
 	run := &s.running
-	clocks := &pb.CleanStop{Monotonic: int64(s.now())}
+	clocks := &pb.CleanStop{Monotonic: int64(s.now()), KeeperLife: s.keeperLife()}
 	for _, p := range s.leases.Peers() {
 		if clock := s.leases.PeerClock(p); clock != nil {
 			clocks.Clocks = append(clocks.Clocks, clock)

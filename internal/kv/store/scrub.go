@@ -42,6 +42,8 @@ type scrubber struct {
 // SetErased gives the store the cluster's erasures. The first are those that the node had saved, which may lack some. Calls must not overlap.
 func (s *Store) SetErased(e *pb.ErasedKeys) {
 	erasures := keys.IndexErasures(e)
+	erasures.Heard(s.cfg.Clock.Now(), s.Erasures())
+	s.engine.SetErased(erasures.Hidden)
 	if s.scrub.erasures.Swap(&erasures) == nil {
 		s.shared.ErasureDoubt.Raise()
 	}
@@ -51,9 +53,9 @@ func (s *Store) SetErased(e *pb.ErasedKeys) {
 // AskingForErasures must be called before the node asks the meta range for them, and answered once SetErased has had the answer.
 func (s *Store) AskingForErasures() (answered func()) {
 	doubt := &s.shared.ErasureDoubt
-	number := doubt.Number()
+	number, asked := doubt.Number(), s.rt.Mono()
 	return func() {
-		if doubt.Stands() {
+		if doubt.Renew(asked); doubt.Stands() {
 			s.loop.soon(func() { doubt.Settle(number) })
 		}
 	}
@@ -118,7 +120,7 @@ func (s *Store) checkScrub() {
 }
 
 func (s *Store) scrubFiles(set []*pb.Span) error {
-	for _, step := range []func([]*pb.Span) error{s.awaitDeletions, s.scrubIndexes, s.scrubLog, s.scrubEngine, s.awaitBacklog} {
+	for _, step := range []func([]*pb.Span) error{s.awaitDeletions, s.awaitMeta, s.scrubIndexes, s.scrubLog, s.scrubEngine, s.awaitBacklog} {
 		if err := step(set); err != nil {
 			return err
 		}
@@ -176,6 +178,17 @@ func (s *Store) awaitDeletions(set []*pb.Span) error {
 		s.loop.commit()
 		return ""
 	}))
+}
+
+func (s *Store) awaitMeta([]*pb.Span) error {
+	quotes := func(key, value []byte) bool { return s.cfg.MayQuote != nil && s.cfg.MayQuote(key, value, s.Erasures()) }
+	return s.poll(func() (string, error) {
+		if has, err := s.engine.MetaHas(s.ctx, quotes); !has || err != nil {
+			return "", err
+		}
+		sched.Sleep(s.ctx, s.rt, time.Second) // each look reads the whole range
+		return "has yet to collect the meta range's old records of rewinds", nil
+	})
 }
 
 // scrubIndexes looks again after each pass, since a split may have copied the chunks meanwhile.

@@ -30,6 +30,9 @@ type snapshotReceiver struct {
 
 	incoming  []*incoming
 	installed uint64
+	// withheld is how many of the maxReceiving places are not offered. Snapshots that share a slow link can all
+	// be abandoned between two pieces, over and over. So each that is halves the places, and each that arrives adds one.
+	withheld int
 }
 
 // incoming is a snapshot on its way in.
@@ -59,6 +62,11 @@ func (s *snapshotReceiver) largeIncoming() (count int) {
 }
 
 func (s *snapshotReceiver) receiveChunk(chunk *pb.SnapshotChunk) (err error) {
+	if chunk.Sequence == 0 {
+		if err := s.loop.checkNotLastCopy(chunk.Range); err != nil {
+			return err
+		}
+	}
 	var in *incoming
 	if stopped := s.loop.onLoop(func() { in, err = s.admitChunk(chunk) }); stopped != nil || in == nil {
 		return cmp.Or(stopped, err)
@@ -101,7 +109,7 @@ func (s *snapshotReceiver) admitChunk(chunk *pb.SnapshotChunk) (*incoming, error
 	if err := s.checkOffer(chunk); err != nil {
 		return nil, err
 	}
-	full := !s.hasRoomFor(chunk) || chunk.Large && s.largeIncoming() >= s.sizes.largeSnapshots
+	full := !s.hasRoomFor(chunk) || len(s.incoming) >= maxReceiving-s.withheld || chunk.Large && s.largeIncoming() >= s.sizes.largeSnapshots
 	if full && desc.Id != pb.MetaRange || len(s.incoming) >= maxReceiving {
 		return nil, s.noRoom()
 	}
@@ -155,7 +163,7 @@ func (s *snapshotReceiver) checkOffer(offer *pb.SnapshotChunk) error {
 	case r.MayHaveUnappliedSplit(desc):
 		return refuse("it has yet to apply its own log")
 	case !r.Stopped() && consensus.Excludes(desc, r.Group().ID()):
-		r.Remove(desc)
+		s.loop.shared.Registry.Remove(r, desc)
 	case r.Index() >= offer.Index:
 		return pb.Errorf(pb.Code_STALE, "node %d has no need of a snapshot of range %d", s.cfg.Node, desc.Id)
 	}
@@ -174,6 +182,9 @@ func (s *snapshotReceiver) checkOffer(offer *pb.SnapshotChunk) error {
 func (s *snapshotReceiver) install(in *incoming) (err error) {
 	var old *replica.Replica
 	desc := in.offer.Range
+	if err := s.loop.checkNotLastCopy(desc); err != nil { // the copy may have taken minutes
+		return err
+	}
 	stopped := s.loop.onLoop(func() {
 		if err = s.checkOffer(in.offer); err != nil {
 			return
@@ -198,7 +209,7 @@ func (s *snapshotReceiver) install(in *incoming) (err error) {
 			stopped = s.loop.onLoop(func() { err = old.Resume() })
 		}
 	} else if err == nil {
-		stopped = s.loop.onLoop(func() { err = s.restore(desc.Id, old, records) })
+		stopped = s.loop.onLoop(func() { err = s.restore(desc, old, records) })
 	}
 	s.fail(err)
 	return cmp.Or(stopped, err, refusal)
@@ -221,12 +232,17 @@ func (s *snapshotReceiver) commitSnapshot(in *incoming) ([]mvcc.Record, error) {
 	return in.data.Commit(in.clearing)
 }
 
-func (s *snapshotReceiver) restore(rangeID uint64, old *replica.Replica, records []mvcc.Record) error {
-	s.installed++
+func (s *snapshotReceiver) restore(desc *pb.Range, old *replica.Replica, records []mvcc.Record) error {
+	s.installed, s.withheld = s.installed+1, max(s.withheld-1, 0)
 	if old != nil {
 		return old.Restore(records)
 	}
-	r, err := replica.Load(s.loop.stripeFor(rangeID).env, records)
+	if r := s.loop.replicas.emptied[s.loop.memberOf(desc)]; r != nil {
+		delete(s.loop.replicas.emptied, s.loop.memberOf(desc))
+		defer s.loop.replicas.add(r)
+		return r.Restore(records)
+	}
+	r, err := replica.Load(s.loop.stripeFor(desc.Id).env, records)
 	if err == nil {
 		s.loop.replicas.add(r)
 	}
@@ -244,7 +260,11 @@ func (s *snapshotReceiver) dropIncoming(drop func(*incoming) bool) {
 }
 
 func (s *snapshotReceiver) expireSnapshots() {
+	sharing := len(s.incoming)
 	s.dropIncoming(func(in *incoming) bool { return !in.busy && s.loop.now()-in.heard > abandonAfter })
+	if len(s.incoming) < sharing && sharing > 1 {
+		s.withheld = max(s.withheld, maxReceiving-sharing/2)
+	}
 }
 
 func (s *snapshotReceiver) abortSnapshots() {

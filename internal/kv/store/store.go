@@ -29,6 +29,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/ebbkv/ebb/internal/base/hlc"
+	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/sched"
 	"github.com/ebbkv/ebb/internal/kv/replica"
@@ -72,6 +73,8 @@ type Config struct {
 	Loop sched.Loop
 	// Send must not block, and may drop the packet.
 	Send func(*pb.Packet)
+	// MayQuote, if set, reports whether a version in the meta range may have an erased value. A scrub waits until those have been collected.
+	MayQuote func(key, value []byte, all keys.Erasures) bool
 	// Fatal is told of a failure after which the store serves nothing.
 	Fatal func(error)
 	// NewLife is told that the node's memory may have gone back, so that it may already have used what it holds in reserve.

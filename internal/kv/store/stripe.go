@@ -37,6 +37,8 @@ type stripe struct {
 	ready, awake, changed, untold, postponed, gathering, touched worklist
 	// unticked counts the replicas that the present round of ticks has yet to reach.
 	unticked int
+	// That round began at ticksBegan, and has taken ticksCost.
+	ticksBegan, ticksCost time.Duration
 
 	inbox inbox
 	// mail is what the turn has taken from the inbox, and admitted are the requests that the loop has passed on.
@@ -229,20 +231,29 @@ func (s *stripe) send(m *pb.RangeMessage) {
 	}
 }
 
+// beginTicks starts a round of ticks, unless it is too soon after the last. The meta range's replica never waits for one.
+func (s *stripe) beginTicks() {
+	now, awake := s.loop.now(), len(s.awake.replicas)
+	if s.unticked == 0 && (awake <= leastSteps || now-s.ticksBegan >= min(tickShare*s.ticksCost, s.ticksCost+longestTickGap)) {
+		s.unticked, s.ticksBegan, s.ticksCost = awake, now, 0
+	} else if meta := s.meta(); s.awake.has(meta) {
+		meta.Tick()
+	}
+}
+
 // tick goes on with the round of ticks, if there is one.
 func (s *stripe) tick() {
 	share := s.newRation(ticking)
 	if s.unticked > 0 {
+		began := s.rt.Mono()
 		// Work that has been left for a later turn may need ticks once it is done.
 		s.awake.eachWhile(func() bool { return share.steps < s.unticked && share.take() }, func(r *replica.Replica) bool {
 			s.touched.add(r)
 			return r.Tick() || s.ready.has(r)
 		})
+		s.ticksCost += s.rt.Mono() - began
 	}
 	s.unticked -= share.steps
-	if meta := s.meta(); s.unticked > 0 && s.awake.has(meta) {
-		meta.Tick()
-	}
 	s.lag.ticks.note(share.steps, s.unticked)
 }
 
@@ -278,9 +289,10 @@ func (s *stripe) advance() {
 	s.env.Stamped = 0
 }
 
-// spreadLeaseNews has every replica told, if a neighbour's promise has changed.
+// spreadLeaseNews has every replica told, if a neighbour's promise has changed. That alone touches them all. So further changes
+// wait until all have been told of the last, or else a promise that lapses in a long turn would make the next turn long too.
 func (l *loop) spreadLeaseNews() {
-	if l.leasesChanged {
+	if l.leasesChanged && !slices.ContainsFunc(l.stripes, (*stripe).hasUntold) {
 		l.leasesChanged = false
 		for r := range l.replicas.all() {
 			l.stripeOf(r).untold.add(r)
@@ -290,8 +302,10 @@ func (l *loop) spreadLeaseNews() {
 
 // allTold reports whether every replica has noticed the last change in the leases.
 func (l *loop) allTold() bool {
-	return !l.leasesChanged && !slices.ContainsFunc(l.stripes, func(s *stripe) bool { return len(s.untold.replicas) > 0 })
+	return !l.leasesChanged && !slices.ContainsFunc(l.stripes, (*stripe).hasUntold)
 }
+
+func (s *stripe) hasUntold() bool { return len(s.untold.replicas) > 0 }
 
 // tellReplicas has the replicas notice a change in the leases, for as long as a ration lasts.
 func (s *stripe) tellReplicas() {

@@ -83,6 +83,7 @@ func (l *loop) lookAt(r *replica.Replica) {
 	plan, split := r.PlanSplit()
 	r.RaiseThreshold()
 	r.LogErasures()
+	r.EndFreezes()
 	r.HandOverIfUnfit()
 	l.node.checkReplica(r)
 	l.keepDividing(r)
@@ -140,7 +141,7 @@ func (l *loop) checkRemoved(r *replica.Replica) {
 		return l.onLoop(func() {
 			for _, route := range append([]*pb.Route{response.GetLookup().GetMeta()}, response.GetLookup().GetRoutes()...) {
 				if by := route.GetRange(); by.GetId() == desc.Id && !r.Stopped() && consensus.Excludes(by, r.Group().ID()) {
-					r.Remove(by)
+					r.HearRemoved(by)
 				}
 			}
 			if !r.Stopped() && replaced(r.Range(), response.GetLookup().GetRoutes()) {

@@ -25,9 +25,14 @@ const (
 	wideCounts = 48
 	// wideBytes is the size of the answer at which no more ranges are started.
 	wideBytes = 4 << 20
-	// slowStep is the time between two steps that shows a node to be short of CPU. It then starts no more ranges that would
-	// log, and is asked for the rest once it has answered. Otherwise they would queue for longer than a try lasts, and all else behind them.
-	slowStep = 50 * time.Millisecond
+	// wideEntries is how many ranges of one request may be logging at once. Each is ticked, and named in every heartbeat, until its entry
+	// has applied. So more would only cost more, and make every other entry and election on the node and its neighbours queue behind them.
+	// A quorum does not wait for its slowest follower, which would fall ever further behind. So the window
+	// narrows, as far as leastEntries, in proportion as the lag of the node or of any neighbour passes pacedLag.
+	wideEntries, leastEntries = 1024, 64
+	pacedLag                  = 25 * time.Millisecond
+	// answerAfter is when such a request starts no more ranges, and is asked for the rest once it has answered. The caller so learns of its progress.
+	answerAfter = 250 * time.Millisecond
 )
 
 // spread is a wide request that is being served.
@@ -42,8 +47,8 @@ type spread struct {
 	// What has not been started is the keys of rest from the key from onward. Both belong to the loop.
 	rest []*pb.Span
 	from []byte
-	// stepped is when the last step began.
-	stepped time.Duration
+	// lastStart is the time after which no range is started, but for the first.
+	lastStart time.Duration
 
 	mu       sync.Mutex
 	response *pb.Response
@@ -64,8 +69,17 @@ func (l *loop) spreadOut(q *replica.Request) {
 	if w.response = (&pb.Response{Result: &pb.Response_Wide{Wide: w.result}}); q.GetPage() != nil {
 		w.window = widePages
 	}
+	if w.lastStart = w.deadline; w.logs() {
+		w.lastStart = min(w.deadline, l.now()+answerAfter)
+		if min(len(w.rest), len(l.replicas.byID)) >= manyReplicas {
+			l.bulkUntil = l.now() + bulkLasts
+		}
+	}
 	w.step()
 }
+
+// logs reports whether each range may log an entry.
+func (w *spread) logs() bool { return w.request.GetPrepare() != nil || w.request.GetResolve() != nil }
 
 // step starts some more ranges. It runs on the loop.
 func (w *spread) step() {
@@ -73,15 +87,15 @@ func (w *spread) step() {
 	if w.cfg.Simulated {
 		limit, room = 3, 1
 	}
-	slow := w.from != nil && (w.request.GetPrepare() != nil || w.request.GetResolve() != nil) && w.now()-w.stepped > slowStep
-	w.stepped = w.now()
-	w.resize()
+	if w.resize(); w.logs() {
+		w.window = max(int(wideEntries*pacedLag/max(w.state.Lag, w.neighboursLag(), pacedLag)), leastEntries)
+	}
 	for started := 0; ; started++ {
 		w.mu.Lock()
 		begun := w.from != nil
 		full := w.bytes+w.sum.Bytes() >= room || w.request.GetPage() != nil && w.gathered.Load() >= w.sizes.gathered
 		full = full || w.found
-		w.ended = len(w.rest) == 0 || begun && (full || slow || w.now() >= w.deadline || w.ctx.Err() != nil)
+		w.ended = len(w.rest) == 0 || begun && (full || w.now() >= w.lastStart || w.ctx.Err() != nil)
 		if w.ended || started == limit || w.waiting >= w.window {
 			w.stepping = false
 			w.proceed()

@@ -1,10 +1,6 @@
 package store
 
-import (
-	"slices"
-
-	"github.com/ebbkv/ebb/internal/kv/replica"
-)
+import "github.com/ebbkv/ebb/internal/kv/replica"
 
 // Each work list has one bit of Replica.Marks, which is set while the replica is on that list.
 const (
@@ -23,19 +19,42 @@ const (
 	troubledMark                       // was in some trouble when it was last counted
 )
 
-// worklist is a set of replicas in order of arrival.
+// worklist is a set of replicas in order of arrival. A turn may visit only a few of tens of thousands, so the rest must cost it nothing.
 type worklist struct {
-	mark            uint16
-	replicas, spare []*replica.Replica
+	mark uint16
+	// replicas slides along array.
+	replicas, array []*replica.Replica
 }
 
 func (w *worklist) has(r *replica.Replica) bool { return r != nil && r.Marks&w.mark != 0 }
 
 func (w *worklist) add(r *replica.Replica) {
-	if r.Marks&w.mark == 0 {
-		r.Marks |= w.mark
-		w.replicas = append(w.replicas, r)
+	if r.Marks&w.mark != 0 {
+		return
 	}
+	if len(w.replicas) == cap(w.replicas) {
+		w.makeRoom()
+	}
+	r.Marks |= w.mark
+	w.replicas = append(w.replicas, r)
+}
+
+// makeRoom moves the list to the start of an array that is over twice as long.
+func (w *worklist) makeRoom() {
+	old := w.replicas
+	if len(w.array) <= 2*len(old) {
+		w.array = make([]*replica.Replica, 3*len(old)+64)
+	}
+	w.replicas = w.array[:copy(w.array, old)]
+	clear(old)
+}
+
+// takeFirst takes the first replica off the list.
+func (w *worklist) takeFirst() *replica.Replica {
+	r := w.replicas[0]
+	r.Marks &^= w.mark
+	w.replicas[0], w.replicas = nil, w.replicas[1:]
+	return r
 }
 
 // each takes every replica off the list and visits it. Those for which visit returns true go back on.
@@ -45,30 +64,19 @@ func (w *worklist) each(visit func(*replica.Replica) bool) {
 
 // eachWhile is each, but stops when more returns false. Those that it did not reach are then first on the list.
 func (w *worklist) eachWhile(more func() bool, visit func(*replica.Replica) bool) {
-	taken := w.replicas
-	w.replicas = w.spare[:0]
-	for i, r := range taken {
-		if !more() {
-			w.replicas = slices.Insert(w.replicas, 0, taken[i:]...)
-			break
-		}
-		r.Marks &^= w.mark
-		if visit(r) {
+	for left := len(w.replicas); left > 0 && len(w.replicas) > 0 && more(); left-- {
+		if r := w.takeFirst(); visit(r) {
 			w.add(r)
 		}
 	}
-	clear(taken)
-	w.spare = taken
 }
 
 // first drops replicas from the front of the list until it finds one that is wanted, and returns that one or nil.
 func (w *worklist) first(wanted func(*replica.Replica) bool) *replica.Replica {
-	for len(w.replicas) > 0 {
+	for ; len(w.replicas) > 0; w.takeFirst() {
 		if wanted(w.replicas[0]) {
 			return w.replicas[0]
 		}
-		w.replicas[0].Marks &^= w.mark
-		w.replicas[0], w.replicas = nil, w.replicas[1:]
 	}
 	return nil
 }

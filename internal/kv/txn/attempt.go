@@ -45,7 +45,7 @@ func (c *Coordinator) runAlone(m *member) {
 		defer stop()
 	}
 
-	for pause := time.Millisecond; ; pause = min(2*pause, longestPause) {
+	for pause := time.Millisecond; !c.leavesIfCancelled(m); pause = min(2*pause, longestPause) {
 		a := &attempt{
 			Coordinator: c, txn: t, allowed: allowed, sent: sent,
 			decision: &pb.Decision{

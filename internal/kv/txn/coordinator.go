@@ -66,6 +66,8 @@ type Coordinator struct {
 	queues  queues
 	heat    heat
 	fences  chases
+	holds   holdRounds
+	cancels cancels
 
 	// running counts the transactions that have not been answered.
 	running atomic.Int64

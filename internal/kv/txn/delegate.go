@@ -20,8 +20,9 @@ func (c *Coordinator) mayDelegate(m *member, home *pb.Span) bool {
 func (c *Coordinator) delegate(m *member, to []byte) {
 	c.queues.contend(m.contended, 1)
 	g := &pb.Group{Members: []*pb.Txn{m.txn}, Span: keys.Point(to), Awaited: m.contended, Delegated: true, Clearing: m.clears}
+	forget := c.onCancel(m, func() { c.passCancel(m, to) })
 	c.starter.Start(&pb.Request{Op: &pb.Request_Commit{Commit: &pb.Commit{Id: c.newID(), Anchor: to, Group: g}}}, m.deadline, func(response *pb.Response, err error) {
-		if len(response.GetCommit().GetGroup().GetResults()) > 0 {
+		if forget(); len(response.GetCommit().GetGroup().GetResults()) > 0 {
 			c.queues.served(g.Awaited)
 			c.queues.tangles.note(c.rt.Mono(), response.GetCommit().Group.Tangled...)
 		}

@@ -2,6 +2,7 @@ package txn
 
 import (
 	"context"
+	"errors"
 	"sync"
 
 	"github.com/ebbkv/ebb/internal/base/keys"
@@ -15,6 +16,31 @@ import (
 type chases struct {
 	mu   sync.Mutex
 	byID map[[2]uint64]*chase
+	// extended has the later deadline of each attempt that has been given one, as an int64 under its key.
+	extended sync.Map
+}
+
+// FenceExtended says that an attempt is making progress, so its fences are not overdue before a timestamp.
+type FenceExtended struct{ Until int64 }
+
+func (FenceExtended) Error() string { return "the rewind's coordinator has asked for more time" }
+
+// FenceDeadline returns when a fence is overdue, as far as this node has heard. Any task may call it.
+func (c *Coordinator) FenceDeadline(l *pb.Lock) int64 {
+	if until, ok := c.fences.extended.Load(keyOf(l.Id)); ok {
+		return max(until.(int64), l.Deadline)
+	}
+	return l.Deadline
+}
+
+// extend notes an attempt's later deadline, and forgets those that have passed.
+func (cs *chases) extend(id *pb.LockID, until, now int64) {
+	cs.extended.Store(keyOf(id), until)
+	for key, deadline := range cs.extended.Range {
+		if deadline.(int64) <= now {
+			cs.extended.CompareAndDelete(key, deadline)
+		}
+	}
 }
 
 type chase struct {
@@ -63,7 +89,10 @@ func (c *Coordinator) pushFence(l *pb.Lock, done func()) {
 	}
 	c.errand("chasing a fence", func() { c.fences.end(l.Id) }, func(ctx context.Context) error {
 		decided, err := c.cfg.DecideFence(ctx, l)
-		if err != nil {
+		if more, ok := errors.AsType[FenceExtended](err); ok {
+			c.fences.extend(l.Id, more.Until, c.cfg.Clock.Now())
+			return nil
+		} else if err != nil {
 			return err
 		}
 		for rest := keys.Normalize(c.fences.takeSpans(l.Id)); len(rest) > 0; {

@@ -54,7 +54,7 @@ var absent = &pb.Txn{}
 
 // startGroup sends the prepares of a queue's next group, if it has one.
 func (c *Coordinator) startGroup(q *queue) {
-	members, deadline := c.queues.next(q, c.spread)
+	members, deadline := c.nextWanted(q)
 	if members == nil {
 		return
 	}

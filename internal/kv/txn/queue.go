@@ -110,6 +110,9 @@ type contention struct {
 
 // enqueue puts a transaction in its queue, and starts a group if none is under way there.
 func (c *Coordinator) enqueue(m *member) {
+	if c.leavesIfCancelled(m) {
+		return
+	}
 	if m.home = c.heat.home(m.txn.Then); m.home == nil {
 		m.home = keys.Anchor(m.txn)
 	}

@@ -19,17 +19,27 @@ func (c *Coordinator) complete(t *pb.Txn, earlier *pb.TxnResult, deadline time.D
 	var err error
 	if earlier.Replayed && len(branch) > 0 {
 		err = c.checkRewound(ctx, branch, earlier)
+	} else if len(branch) > 0 && c.clock.Now()-earlier.At > route.TryLife.Microseconds() { // which a recovery takes at least
+		err = c.checkNotLost(ctx, branch, earlier.At)
 	}
-	if err == nil && !earlier.Rewound {
+	if err == nil && !earlier.Rewound && !earlier.Erased {
 		err = c.readSums(ctx, branch, earlier)
 	}
 	switch {
 	case earlier.Replayed && (pb.Is(err, pb.Code_TOO_OLD) || pb.Is(err, pb.Code_LIMIT)):
 		earlier.Untraceable = true
 	case earlier.Replayed && pb.Is(err, pb.Code_ERASED):
-		return err
+		earlier.Erased, earlier.Untraceable = true, true
 	case err != nil:
 		return pb.Errorf(pb.Code_UNKNOWN_OUTCOME, "an earlier try committed, but what became of its writes cannot be read: %v", err)
+	}
+	return nil
+}
+
+// checkNotLost fails if a recovery may have lost some of the writes. Whether a rewind has taken them back does not matter.
+func (c *Coordinator) checkNotLost(ctx context.Context, branch []*pb.Write, at int64) error {
+	if err := c.checkRewound(ctx, branch, &pb.TxnResult{At: at}); !pb.Is(err, pb.Code_TOO_OLD) && !pb.Is(err, pb.Code_LIMIT) && !pb.Is(err, pb.Code_ERASED) {
+		return err
 	}
 	return nil
 }
@@ -66,4 +76,28 @@ func (c *Coordinator) readSums(ctx context.Context, branch []*pb.Write, earlier 
 		earlier.Sums[i], _ = keys.Number(v.Exists, v.Value)
 	}
 	return err
+}
+
+// RunUntraced is Run for a transaction whose receipt a recovery may have lost. It first puts check to every range that it may write.
+func (c *Coordinator) RunUntraced(t *pb.Txn, anchorRange *pb.Span, check *pb.CheckNoTrace, deadline time.Duration, done func(*pb.Response)) {
+	m, ok := c.admit(t, deadline, func(checked *pb.Response) {
+		if checked.Error != nil {
+			done(checked)
+		} else {
+			c.Run(t, anchorRange, nil, deadline, done)
+		}
+	})
+	if !ok {
+		return
+	}
+	c.aside([]*member{m}, func() {
+		ctx, cancel := c.until(deadline)
+		defer cancel()
+		m.answer(respond(nil, c.router.Each(ctx, keys.Written(t), width, func(ctx context.Context, _ *pb.Range, spans []*pb.Span) error {
+			part := check.CloneVT()
+			part.Spans = spans
+			_, err := c.router.Do(ctx, &pb.Request{Op: &pb.Request_CheckNoTrace{CheckNoTrace: part}})
+			return err
+		})))
+	})
 }

@@ -72,6 +72,8 @@ func (s *script) run(lines []*kvtest.Line) {
 				at, err := c.Instant(life, in)
 				s.printf("answer: %d, %v", at, err)
 			})
+		case "cancel": // line=N
+			c.Cancel(&pb.CancelTxn{Sequence: uint64(l.Int("line", 0))}, "")
 		case "led-elsewhere": // KEY
 			route := router.Directory().Routes(keys.Point(l.Key()), 1)[0]
 			router.Directory().SetNodes([]*pb.Node{{Id: 2, Address: "other"}})

@@ -57,3 +57,45 @@ func (g *Group) NextToPing(turn uint64) *lease.Peer {
 	}
 	return best
 }
+
+// EchoedByAll returns the latest of this node's turns that every voter has echoed.
+func (g *Group) EchoedByAll() uint64 {
+	turn := uint64(math.MaxInt64)
+	for _, f := range g.others {
+		if votes(g.desc, g.desc.Member(f.peer.Node)) {
+			turn = min(turn, f.peer.LastEchoed())
+		}
+	}
+	return turn
+}
+
+// promptEcho is the longest that an echo may usually take, if it is to be waited for alone.
+const promptEcho = 5 * time.Millisecond
+
+// PingAll pings the voters that have yet to be asked for an echo of a turn, and reports whether all of those are expected soon.
+func (g *Group) PingAll(turn uint64, ping func(*lease.Peer)) (expected bool) {
+	now, expected := g.now(), true
+	for _, f := range g.others {
+		p := f.peer
+		if !votes(g.desc, g.desc.Member(p.Node)) || p.LastEchoed() >= turn {
+			continue
+		}
+		if p.Pinged() < turn && !p.Silent(now) {
+			ping(p)
+		}
+		likely, _ := p.EchoTime(now)
+		expected = expected && likely <= promptEcho && !p.Silent(now)
+	}
+	return expected
+}
+
+// HeardQuorumSince reports whether a quorum has answered heartbeats that left at or after a monotonic time.
+func (g *Group) HeardQuorumSince(since time.Duration) bool {
+	return quorum(g.desc, func(node uint32) bool {
+		if node == g.env.Node {
+			return true
+		}
+		p := g.otherOn(node).peer
+		return p.Heard()-p.RoundTrip >= since
+	})
+}

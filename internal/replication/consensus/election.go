@@ -154,14 +154,16 @@ func (g *Group) tickFollower(covered bool) (awake bool) {
 			return false
 		}
 	}
-	if g.overdue(e.heard + pokeAfter) {
+	if g.dueToAsk(e.heard + pokeAfter) {
 		e.heard = g.now()
 		if supporting {
 			g.PokeLeader()
 			return true
 		}
 		for _, f := range g.others {
-			g.post(&pb.RangeMessage{Kind: pb.RangeMessage_POKE, To: f.id})
+			if !f.peer.Silent(g.now()) { // or they would all be ahead of the first heartbeats once it is back
+				g.post(&pb.RangeMessage{Kind: pb.RangeMessage_POKE, To: f.id})
+			}
 		}
 	}
 	return true

@@ -42,6 +42,8 @@ type Env struct {
 type NodeState struct {
 	// Trust is an operator's word for this life of the node, or nil: see recall.go.
 	Trust *pb.Trust
+	// TrustedAt is when that was last given.
+	TrustedAt time.Duration
 	// Room is what this node's disk can take.
 	Room pb.Room
 	// Reluctant says that this node ails or is about to stop. Its replicas are then slow to stand for election.
@@ -59,6 +61,8 @@ type NodeState struct {
 type Owner interface {
 	// Apply takes the next committed entry. For a change of members, data is what was proposed with it.
 	Apply(index, term uint64, data []byte)
+	// PutsOff reports whether a follower should wait with that entry. The owner must then wake the group once it need not.
+	PutsOff(data []byte) bool
 	// Wake asks for Advance and then Tick to be called.
 	Wake()
 	// Republish says that the lease or the set of followers may have changed.
@@ -94,6 +98,7 @@ type Group struct {
 	noticed uint64
 
 	others   []*follower
+	voters   *lease.Voters
 	changes  LoggedChanges
 	recall   recall
 	stuck    stuck
@@ -163,6 +168,7 @@ func (g *Group) Tick(covered bool) (awake bool) {
 		return false
 	}
 	g.NoticePeers()
+	g.saveOwnCommit()
 	awake = g.tickRecall()
 	g.tickRelay()
 	switch {
@@ -184,6 +190,7 @@ func (g *Group) observe() {
 	sameTerm := g.raw.Term == g.term
 	stood := g.state == raft.StateCandidate && sameTerm
 	g.state, g.term, g.lead = g.raw.role, g.raw.Term, g.raw.lead
+	g.concede()
 	switch leads := g.state == raft.StateLeader; {
 	case leads && (!led || !sameTerm):
 		g.beginTenure()

@@ -10,7 +10,8 @@ import (
 
 // A group's timers say when to take a message for lost, and to send it again or give up. On a node that is behind, the message
 // is more likely to be in a queue. Acting then would lengthen the queue, and throw away the work that is in it, without end.
-// So every timer also waits for as long as the members say that their queues take. No answer's rightness depends on these timers.
+// So every timer also waits for as long as the members say that their queues take, and for any queue in the network.
+// No answer's rightness depends on these timers.
 
 // slightLag is within what the timers themselves allow for.
 const slightLag = 25 * time.Millisecond
@@ -28,6 +29,23 @@ func (g *Group) overdue(at time.Duration) bool {
 	return oneTrip < slightLag || now >= at+2*oneTrip
 }
 
+// networkQueue returns how long a round trip to a peer waits, beyond what the two nodes' lags explain.
+func (e *Env) networkQueue(p *lease.Peer) time.Duration { return max(p.Queue-e.Lag-p.Lag, 0) }
+
+// queuedAsking is how many times the network's queue a replica without a leader adds to the time between its questions.
+const queuedAsking = 16
+
+// dueToAsk is overdue for a question that every replica without a leader repeats. Thousands of those would keep a queue from ever draining.
+func (g *Group) dueToAsk(at time.Duration) bool {
+	var queue time.Duration
+	for _, f := range g.others {
+		if !f.peer.Silent(g.now()) && g.desc.Id != pb.MetaRange {
+			queue = max(queue, g.env.networkQueue(f.peer)-slightLag)
+		}
+	}
+	return g.overdue(at + queuedAsking*queue)
+}
+
 // quorumLag returns the lag within which enough other voters answer, or 0 if too many are silent. One that a quorum can do without holds nobody up.
 func (g *Group) quorumLag() time.Duration {
 	const never = math.MinInt64
@@ -35,7 +53,7 @@ func (g *Group) quorumLag() time.Duration {
 		if node == g.env.Node {
 			return 0
 		} else if peer := g.otherOn(node).peer; !peer.Silent(g.now()) {
-			return -int64(peer.Lag)
+			return -int64(peer.Lag + g.env.networkQueue(peer)/2)
 		}
 		return never
 	})

@@ -32,8 +32,13 @@ type follower struct {
 	joined uint64
 	// owed is the log's last index at the previous beat. A follower still short of it needs a probe.
 	owed uint64
+	// Until spared, what it was last sent may still be in its node's queues. Probes from thousands of ranges would keep it from ever catching up.
+	spared time.Duration
 	// answered is the turn in which it last answered a heartbeat.
 	answered time.Duration
+	// The leader had applied goal at goalAt. reachedAt is the goalAt of the last goal that the follower has reached.
+	goal              uint64
+	goalAt, reachedAt time.Duration
 }
 
 // tenure is the state of one term as leader.
@@ -47,22 +52,28 @@ type tenure struct {
 
 func (g *Group) setOthers(members []*pb.Member) {
 	var others []*follower
+	var voters []*lease.Peer
+	voting := false
 	for _, m := range members {
 		if m.Node == g.env.Node {
+			voting = !m.Learner
 			continue
 		}
 		f := g.other(ID(m))
 		if f == nil {
 			f = &follower{id: ID(m), peer: g.env.Leases.Peer(m.Node)}
 		}
-		f.voter = !m.Learner
+		if f.voter = !m.Learner; f.voter {
+			voters = append(voters, f.peer)
+		}
 		g.env.Leases.Share(f.peer, 1)
 		others = append(others, f)
 	}
 	for _, f := range g.others {
 		g.env.Leases.Share(f.peer, -1)
 	}
-	g.others = others
+	g.env.Leases.DropVoters(g.voters)
+	g.others, g.voters = others, g.env.Leases.AddVoters(voters, voting)
 }
 
 func (g *Group) otherOn(node uint32) *follower {
@@ -86,6 +97,7 @@ func (g *Group) beginTenure() {
 	g.election.support, g.election.candidacies, g.election.likely = support{}, 0, 0
 	for _, f := range g.others {
 		f.backed, f.match, f.owed = 0, 0, 0
+		f.goal, f.goalAt, f.reachedAt = 0, 0, 0
 	}
 	if g.env.Elections++; g.election.invited {
 		g.env.Handovers++
@@ -146,9 +158,9 @@ func (g *Group) tickLeader() (awake bool) {
 		}
 		unsupported, fed := f.peer.Backs(f.epoch()) == 0, !g.Cramped(f.peer.Node) // RoomChanged wakes the group too
 		awake = awake || unsupported || fed && f.match < last
-		if due {
+		if due && (!leased || now >= f.spared || f.peer.Lag <= lease.Interval) {
 			beat = beat || unsupported || fed && f.match < f.owed
-			f.owed = last
+			f.owed, f.spared = last, now+f.peer.Lag
 		}
 	}
 	if due {
@@ -171,11 +183,14 @@ func (g *Group) standDown(why string) {
 }
 
 // Supported reports whether the member on a node supports this leader and has all that it has applied,
-// but for the last few entries.
+// but for the last few entries, or those of the last few round trips.
 func (g *Group) Supported(node uint32) bool {
 	const nearly = 16
 	f := g.otherOn(node)
-	return f != nil && f.peer.Backs(f.epoch()) != 0 && f.match > 0 && f.match+nearly >= g.applied
+	if f == nil || f.peer.Backs(f.epoch()) == 0 || f.match == 0 {
+		return false
+	}
+	return f.match+nearly >= g.applied || f.reachedAt != 0 && g.now()-f.reachedAt <= 3*f.peer.RoundTrip
 }
 
 // Behind returns the voters that have not shown this leader, in their present lives, that they have all that they ever had.

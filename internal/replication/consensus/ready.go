@@ -22,8 +22,8 @@ func (g *Group) Advance() (more bool) {
 	if raw.askForSync() {
 		g.env.AfterSync(g.onSync)
 	}
-	g.apply()
-	return g.raw == raw && (len(raw.outbox) > 0 || raw.dirty || g.applied < raw.applicable())
+	putOff := g.apply()
+	return g.raw == raw && (len(raw.outbox) > 0 || raw.dirty || g.applied < raw.applicable() && !putOff)
 }
 
 // syncHandler returns what is to run after each sync that a Raft node asks for. That node may have been stopped by then.
@@ -53,25 +53,29 @@ func (g *Group) flush() {
 	raw.outbox = raw.outbox[:0]
 }
 
-func (g *Group) apply() {
+func (g *Group) apply() (putOff bool) {
 	raw := g.raw
 	if raw == nil || g.applied >= raw.applicable() {
-		return
+		return false
 	}
 	var room [4]*pb.LogEntry
 	entries, _ := g.log.AppendEntries(room[:0], g.applied+1, raw.applicable()+1, applyBytes) // after an error the log has stopped the node
 	for _, e := range entries {
-		g.applied, g.appliedTerm, raw.applied = e.Index, e.Term, e.Index
 		data := e.Data
 		if change := ChangeIn(raftpb.EntryType(e.Type), data); change != nil {
 			data = change.Context
 		}
+		if putOff = g.state == raft.StateFollower && g.owner.PutsOff(data); putOff {
+			break
+		}
+		g.applied, g.appliedTerm, raw.applied = e.Index, e.Term, e.Index
 		g.owner.Apply(e.Index, e.Term, data)
 		if g.raw != raw {
-			return
+			return false
 		}
 	}
 	g.log.Release(g.applied)
+	return putOff
 }
 
 // Committed tells a follower that an entry is committed.

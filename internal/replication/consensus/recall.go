@@ -39,7 +39,7 @@ const (
 )
 
 type recall struct {
-	admitted bool
+	admitted, byToken bool
 	// term is the last in which an earlier life may have voted.
 	term  uint64
 	token Token
@@ -151,8 +151,11 @@ func (g *Group) unheard() []uint32 {
 func (g *Group) excused(node uint32) bool { return slices.Contains(g.env.Trust.GetStopped(), node) }
 
 // TrustedAlone reports whether an operator has vouched for this node's disk, and said that every other voter has stopped.
+// It ends once one of those has been heard again.
 func (g *Group) TrustedAlone() bool {
-	return g.env.Trust != nil && !slices.ContainsFunc(g.otherVoters(), func(node uint32) bool { return !g.excused(node) })
+	return g.env.Trust != nil && !slices.ContainsFunc(g.otherVoters(), func(node uint32) bool {
+		return !g.excused(node) || g.env.Leases.Peer(node).Heard() > g.env.TrustedAt
+	})
 }
 
 func (g *Group) vouched() bool { return slices.ContainsFunc(g.recall.token.Holders, g.vouchedBy) }
@@ -177,7 +180,7 @@ func (g *Group) decide() {
 	r := &g.recall
 	latest := g.vouched()
 	if !r.admitted && (latest || !g.AwaitsTrust() && len(g.unheard()) == 0) {
-		r.admitted, r.term = true, g.term
+		r.admitted, r.byToken, r.term = true, latest, g.term
 		for _, a := range r.answers {
 			r.term = max(r.term, a.term)
 		}
@@ -192,6 +195,9 @@ func (g *Group) decide() {
 		r.answers = nil
 	}
 }
+
+// AdmittedByToken reports whether the replica was admitted because a holder vouched for its disk.
+func (g *Group) AdmittedByToken() bool { return g.recall.byToken }
 
 // floor returns the position that a candidate's log must have reached. A learner's log counts too,
 // since it may have been promoted. It cannot stand, so the others fetch its entries: see relay.go.

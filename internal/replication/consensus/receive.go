@@ -43,8 +43,10 @@ func (g *Group) Receive(peer *lease.Peer, m *pb.RangeMessage) {
 	case m.Kind == pb.RangeMessage_FETCH: // addressed, like a RECALL, to whichever replica the node has
 		g.hearFetch(m)
 	case m.To != g.id:
-		if reply := Missing(m); reply != nil && m.To > g.id {
-			g.env.Send(reply) // the snapshot that this draws replaces this outdated member
+		// For a later member, the reply draws a snapshot that replaces this outdated one. An earlier member may have led, and a
+		// follower that missed its removal would support it for as long as this node runs.
+		if reply := Missing(m); reply != nil && (m.To > g.id || reply.Kind == pb.RangeMessage_RESIGNED) {
+			g.env.Send(reply)
 		}
 	case m.Kind == pb.RangeMessage_MISSING:
 		// A member without the range cannot vote, so with no leader to send it one there might never be a leader.
@@ -155,7 +157,9 @@ func (g *Group) hearFollower(peer *lease.Peer, m *pb.RangeMessage) {
 		f.answered = g.now()
 	}
 	if !heartbeat && !m.Reject {
-		f.match = max(f.match, m.Index)
+		if f.match = max(f.match, m.Index); f.match >= f.goal {
+			f.goal, f.goalAt, f.reachedAt = g.applied, g.now(), f.goalAt
+		}
 	}
 	g.raw.step(m)
 }

@@ -37,10 +37,12 @@ func (g *Group) tickRelay() {
 		r.next = 0
 	case r.next == 0:
 		r.next = g.now() + fetchAfter
-	case g.overdue(r.next) && !g.awaitsTurn():
+	case g.dueToAsk(r.next) && !g.awaitsTurn():
 		r.next = g.now() + fetchAfter
 		for _, f := range g.others {
-			g.fetch(NodeOf(f.id), lastOf(g.log))
+			if !f.peer.Silent(g.now()) {
+				g.fetch(NodeOf(f.id), lastOf(g.log))
+			}
 		}
 		for _, a := range g.recall.answers {
 			if g.otherOn(a.node) == nil {

@@ -44,6 +44,7 @@ func coexist(a, b terms) bool {
 
 type idleOwner struct{ Owner }
 
+func (idleOwner) PutsOff([]byte) bool          { return false }
 func (idleOwner) Wake()                        {}
 func (idleOwner) Apply(uint64, uint64, []byte) {}
 

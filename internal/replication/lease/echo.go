@@ -58,6 +58,7 @@ func (t *Table) Hear(p *Peer, packet *pb.Packet) {
 		return
 	}
 	e.turn, e.epoch = packet.Echo, packet.Epoch
+	t.countEcho(p)
 	if e.marked != 0 && e.turn >= e.marked {
 		e.marked, e.witnessed = 0, e.markedClock
 	}
@@ -85,6 +86,9 @@ func (p *Peer) Echoed(epoch uint64) uint64 {
 	}
 	return 0
 }
+
+// LastEchoed is Echoed, whatever the peer has promised.
+func (p *Peer) LastEchoed() uint64 { return p.echoes.turn }
 
 // Witnessed returns a timestamp that this node's clock had reached before the peer last echoed it. Had the
 // node been reverted by then, the echo would have shown it.

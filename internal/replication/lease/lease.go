@@ -57,6 +57,8 @@ type Table struct {
 	started, now time.Duration
 	// turn counts the calls of Advance.
 	turn uint64
+	// echoedByMajority is at most turn, unless the node has been reverted.
+	echoedByMajority uint64
 	// stalled is when this node last woke from a stall.
 	stalled time.Duration
 	// ceiling is on disk, and no bound asked for or promised is above it.
@@ -66,7 +68,7 @@ type Table struct {
 	// owed is the highest bound promised before NewLife, which the clock must pass before Quiet ends, or 0.
 	owed int64
 
-	// mu guards the rest, and each peer's Shared.
+	// mu guards the rest, and each peer's Shared and votesIn.
 	mu     *sync.Mutex
 	byNode map[uint32]*Peer
 	peers  []*Peer
@@ -99,8 +101,12 @@ func (t *Table) Ceiling() int64 {
 // SetCeiling records that a ceiling has reached the disk.
 func (t *Table) SetCeiling(ceiling int64) { t.ceiling = ceiling }
 
-// Peers returns the neighbours, oldest first.
-func (t *Table) Peers() []*Peer { return t.peers }
+// Peers returns the neighbours, oldest first. A stripe may add to them meanwhile.
+func (t *Table) Peers() []*Peer {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.peers
+}
 
 // Peer returns a neighbour, adding it if it is new.
 func (t *Table) Peer(node uint32) *Peer {
@@ -255,7 +261,8 @@ func (t *Table) Receive(p *Peer, boot uint64, h *pb.Heartbeat) (answer bool) {
 	}
 	// A peer whose heartbeat is overdue has little of its lease left, and cannot wait for the next beat.
 	answer = answer || t.now-p.heard >= overdue
-	p.heard = t.now
+	p.timeRoundTrip(h, t.now)
+	p.heard, p.RoundTrip = t.now, t.now-time.Duration(h.Echo)
 	p.pace.bound(h, t.now)
 	p.Room, p.Overloaded, p.Swamped = h.Room, h.Overloaded, h.Swamped
 	p.Reluctant, p.Lag = h.Reluctant, time.Duration(h.Lag)

@@ -11,10 +11,10 @@ func (t *Table) Life() uint64 { return t.boot }
 // NewLife makes the table what it would be after a restart of the process. The peers keep their
 // identities, for replicas point to them. What was promised is kept as after any start, by waiting for Quiet.
 func (t *Table) NewLife(boot uint64) {
-	t.boot, t.started, t.lives.standing = boot, t.now, standing{}
+	t.boot, t.started, t.lives.standing, t.echoedByMajority = boot, t.now, standing{}, 0
 	for _, p := range t.peers {
 		t.owed = max(t.owed, p.given.bound)
-		*p = Peer{Node: p.Node, Shared: p.Shared, heard: t.now, needed: t.now}
+		*p = Peer{Node: p.Node, Shared: p.Shared, votesIn: p.votesIn, heard: t.now, needed: t.now}
 	}
 }
 

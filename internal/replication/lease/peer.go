@@ -1,6 +1,7 @@
 package lease
 
 import (
+	"cmp"
 	"sync/atomic"
 	"time"
 
@@ -21,6 +22,10 @@ type Peer struct {
 	Reluctant bool
 	// Lag is its last word on how long its replicas' work waits.
 	Lag time.Duration
+	// RoundTrip is how old the heartbeat was that it last echoed. That is up to an Interval more than the network takes.
+	RoundTrip time.Duration
+	// Queue is how much longer the last round trip of heartbeats took than the Quickest.
+	Queue, Quickest time.Duration
 
 	// boot is the life of the peer that this node has adopted, and previous the one adopted just before it, or 0.
 	boot, previous uint64
@@ -32,8 +37,9 @@ type Peer struct {
 	echoBoot uint64
 	echo     int64
 
-	echoes echoes
-	pace   pace
+	echoes  echoes
+	votesIn []*Voters
+	pace    pace
 
 	given, held promise
 	holds       bool
@@ -70,6 +76,20 @@ func (p *Peer) Backs(epoch uint64) int64 {
 
 // Silent reports whether the peer has not been heard for as long as a promise lasts.
 func (p *Peer) Silent(now time.Duration) bool { return now-p.heard >= Duration }
+
+// The quickest round trip rises by quickestAges with each heartbeat, so that a path which has grown does not pass for a queue for ever.
+const quickestAges, longestQueue = 100 * time.Microsecond, 2 * time.Second
+
+// timeRoundTrip takes a heartbeat, before it counts as heard.
+func (p *Peer) timeRoundTrip(h *pb.Heartbeat, now time.Duration) {
+	if returned := time.Duration(h.Pace.GetReturned()); returned != 0 {
+		took := max(now-returned, 1) // the two clocks' rates differ
+		p.Quickest = min(cmp.Or(p.Quickest, took)+quickestAges, took)
+		p.Queue = min(took-p.Quickest, longestQueue)
+	} else if p.Quickest != 0 && p.Silent(now) { // nothing is known yet of the network that has come back
+		p.Queue = Duration
+	}
+}
 
 // Use keeps heartbeats going for a while to a peer that this node must talk to, though it may share no range.
 func (p *Peer) Use(now time.Duration) { atomic.StoreInt64(&p.usedUntil, int64(now+linger)) }

@@ -81,8 +81,12 @@ type Judge struct {
 	nearest time.Duration
 	// over counts the seconds in a row in which each figure has been over its limit.
 	over [measures]int
+	// Until excused, the figures of its links may be the doing of a backlog.
+	excused time.Duration
 
 	why string
+	// network says that it is slow by a measure of its links.
+	network bool
 	// unwell is when it was last not well, and proof how long after that it stays slow.
 	unwell, proof time.Duration
 }
@@ -92,6 +96,20 @@ func (j *Judge) Synced(took time.Duration, bytes int64) {
 	micros := max(1, min(took, time.Minute).Microseconds()-bytes/bytesPerMicrosecond)
 	j.syncTime.Add(micros)
 	j.syncSquares.Add(micros * micros)
+}
+
+// NoteStalledTests says that large messages stall on most of the node's links. A node that has shed its ranges for a slow network
+// sends few of those, so its heartbeats alone would show it to be well.
+func (j *Judge) NoteStalledTests(now time.Duration) {
+	if j.why != "" && j.network {
+		j.unwell = now
+	}
+}
+
+// NoteBacklog says that the node and its neighbours have work for thousands of replicas. Their heartbeats
+// are then late on a sound network, and handing thousands of leaderships over would only add to the work.
+func (j *Judge) NoteBacklog(now time.Duration) {
+	j.excused = now + time.Duration(len(series{}))*time.Second
 }
 
 // Tick must be called once a second.
@@ -120,17 +138,17 @@ func (j *Judge) Tick(now time.Duration) {
 		if j.over[m]++; !known || usual <= limit {
 			j.over[m] = 0
 		}
-		if slow := j.over[m] > measured[m].patience || known && usual > 2*limit; slow && why == "" && !j.mayBeInherited(m) {
-			why = fmt.Sprintf(measured[m].words, rounded(usual), rounded(others))
+		if slow := j.over[m] > measured[m].patience || known && usual > 2*limit; slow && why == "" && !j.mayBeInherited(m, now) {
+			why, j.network = fmt.Sprintf(measured[m].words, rounded(usual), rounded(others)), m != syncs
 		}
 		well = well && (!known || usual <= limit/2)
 	}
 	j.decide(now, why, well)
 }
 
-// mayBeInherited reports whether a bad figure could come from the load that a neighbour has just shed. Heartbeats
+// mayBeInherited reports whether a bad figure could come from a backlog, or the load that a neighbour has just shed. Heartbeats
 // wait for a busy node, so one load could otherwise make each node slow in turn, until the last led everything.
-func (j *Judge) mayBeInherited(m measure) bool {
+func (j *Judge) mayBeInherited(m measure, now time.Duration) bool {
 	if m == syncs || j.why != "" {
 		return false
 	}
@@ -139,7 +157,7 @@ func (j *Judge) mayBeInherited(m measure) bool {
 			return true
 		}
 	}
-	return false
+	return now < j.excused
 }
 
 func (j *Judge) decide(now time.Duration, why string, well bool) {
@@ -193,10 +211,11 @@ func (j *Judge) own(m measure, statistic func(*series) time.Duration) time.Durat
 }
 
 // neighbours returns a figure that most of the neighbours are at or below. One alone is no standard.
+// Nor is one that has yet to measure its links, as after an outage: its figures are 0 however full the network is.
 func (j *Judge) neighbours(m measure) (figure time.Duration, known bool) {
 	var all []time.Duration
 	for _, l := range j.links {
-		if len(l.figures) > int(m) {
+		if len(l.figures) > int(m) && (m == syncs || l.figures[roundTrip] > 0) {
 			all = append(all, time.Duration(l.figures[m]))
 		}
 	}

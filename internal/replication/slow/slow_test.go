@@ -79,6 +79,24 @@ func TestOnlyANodeThatIsSlowerThanTheRestIsSlow(t *testing.T) {
 	}
 }
 
+// After an outage, one node may have timed its links through a full network before the others have.
+func TestNeighboursThatHaveMeasuredNothingAreNoStandard(t *testing.T) {
+	c := three()
+	n := c.nodes[0]
+	for range 100 {
+		c.now, c.beats = c.now+lease.Interval, c.beats+1
+		for _, from := range []uint32{1, 2} {
+			n.Hear(from, 1, &pb.Heartbeat{Sent: int64(c.now), Pace: &pb.Pace{Returned: int64(c.now - 120*ms), Figures: make([]int64, measures)}}, c.now)
+		}
+		if c.beats%10 == 0 {
+			n.Tick(c.now)
+		}
+	}
+	if n.Why() != "" {
+		t.Errorf("it is slow: %s", n.Why())
+	}
+}
+
 func TestTwoOutagesMakeNoNodeSlow(t *testing.T) {
 	for length := time.Second / 2; length <= 5*time.Second; length += time.Second / 2 {
 		c := three()
@@ -200,4 +218,29 @@ func TestEachRelapseDoublesTheProof(t *testing.T) {
 	spell(4 * firstProof)
 	c.run(longestProof)
 	spell(firstProof)
+}
+
+func TestBacklogExcusesStallsForAWhileButNoDisk(t *testing.T) {
+	c := three()
+	stalling, syncing := c.nodes[1], c.nodes[2]
+	stalling.loseEvery = 4
+	behind := func(seconds int) (slow string) {
+		for range seconds {
+			stalling.NoteBacklog(c.now)
+			syncing.NoteBacklog(c.now)
+			slow = c.run(time.Second)
+		}
+		return slow
+	}
+	if slow := behind(20); slow != "" {
+		t.Errorf("during a backlog, the slow nodes are %q", slow)
+	}
+	syncing.sync = 100 * ms
+	if slow := behind(5); slow != "2" {
+		t.Errorf("with a slow disk, the slow nodes are %q", slow)
+	}
+	syncing.sync = ms
+	if slow := c.run(30 * time.Second); !strings.Contains(slow, "1") {
+		t.Errorf("after the backlog, the slow nodes are %q", slow)
+	}
 }

@@ -25,7 +25,7 @@ func vetFreezes(u *User, _ *pb.Request, node asker) (*pb.Response, error) {
 			seen.Freezes = append(seen.Freezes, f)
 		}
 	}
-	return &pb.Response{Clock: resp.Clock, Result: &pb.Response_Freezes{Freezes: seen}}, nil
+	return &pb.Response{Clock: resp.Clock, Date: resp.Date, Result: &pb.Response_Freezes{Freezes: seen}}, nil
 }
 
 // vetReleaseFreeze needs the right to rewind all of a freeze's keys. It ties the request to the freeze
@@ -46,7 +46,9 @@ func vetReleaseFreeze(u *User, req *pb.Request, node asker) (*pb.Response, error
 		if !u.Can(pb.Grant_REWIND, f.Spans...) {
 			return nil, u.denied(pb.Grant_REWIND, "all the keys of that freeze")
 		}
-		release.Added = f.Added
+		if meant := req.GetReleaseFreeze().GetAdded(); meant == 0 || meant == f.Added {
+			release.Added = f.Added
+		}
 	}
 	req.Op = &pb.Request_ReleaseFreeze{ReleaseFreeze: release}
 	return node.pass()

@@ -33,7 +33,7 @@ func TestFreezesNeedTheRightToRewind(t *testing.T) {
 		for req, allowed := range map[*pb.Request]bool{
 			request(&pb.AddFreeze{Spans: prefixes("a/1")}):       right == rewind,
 			request(&pb.AddFreeze{Spans: prefixes("a/1", "b/")}): false,
-			request(&pb.ReleaseFreeze{Name: "in", Added: 9}):     right == rewind,
+			request(&pb.ReleaseFreeze{Name: "in"}):               right == rewind,
 			request(&pb.ReleaseFreeze{Name: "both"}):             false,
 		} {
 			if err := ask(req).Error; (err == nil) != allowed {
@@ -42,6 +42,10 @@ func TestFreezesNeedTheRightToRewind(t *testing.T) {
 		}
 		if right == rewind && (len(*released) != 1 || (*released)[0].Added != 1) {
 			t.Errorf("the release is not tied to the freeze that was checked: %v", *released)
+		}
+		err := ask(request(&pb.ReleaseFreeze{Name: "in", Added: 9})).Error
+		if (err == nil) != (right == rewind) || err == nil && (*released)[1].Added != -1 {
+			t.Errorf("with the right %v, the release of a freeze that was not checked gave %v and %v", right, err, *released)
 		}
 	}
 }

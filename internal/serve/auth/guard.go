@@ -94,7 +94,8 @@ var (
 	ErrNoTLS        = pb.Errorf(pb.Code_UNAUTHENTICATED, "this cluster needs TLS: give its ca.crt (--ca or EBB_CA) and a token")
 	ErrNoToken      = pb.Errorf(pb.Code_UNAUTHENTICATED, "this cluster needs a token (--token-file or EBB_TOKEN)")
 	ErrBadToken     = pb.Errorf(pb.Code_UNAUTHENTICATED, "the token is not valid, or has been revoked")
-	ErrUsersUnknown = pb.Errorf(pb.Code_UNREACHABLE, "this node has not heard from enough of the cluster lately to know its users, other than root")
+	ErrUsersUnknown = pb.Errorf(pb.Code_UNREACHABLE, "this node has not heard from enough of the cluster lately to know its users, other than root, "+
+		"or a recovery has suspended them until `ebb ranges confirm users`")
 )
 
 // Login checks a connection, whose state is nil without TLS, and a token, which a node does not need.

@@ -102,7 +102,9 @@ func (u *User) shown(job *pb.Job, spans []*pb.Span, allSpans bool) *pb.Job {
 	u.hideOutside(job.Account)
 	job.NotCounters = keys.Common(job.NotCounters, visible)
 	hidden := keys.Subtract(spans, visible)
-	visible = keys.Normalize(slices.Concat(visible, job.AlwaysLeft)) // the settings show those to everyone
+	foreign := u.foreign(job.AlwaysLeft)
+	job.Leave, job.AlwaysLeft = keys.Subtract(job.Leave, foreign), keys.Subtract(job.AlwaysLeft, foreign)
+	visible = keys.Normalize(slices.Concat(visible, job.AlwaysLeft)) // the settings show u those too
 	if job.Partial, job.PartialLeave = len(hidden) > 0, len(keys.Subtract(job.Leave, visible)) > 0; !job.Partial && !job.PartialLeave {
 		return job
 	}
@@ -137,7 +139,7 @@ func vetGetRewind(u *User, req *pb.Request, node asker) (*pb.Response, error) {
 	}
 	resp, err := node.pass()
 	if job := resp.GetJob(); job != nil {
-		resp = &pb.Response{Clock: resp.Clock, Result: &pb.Response_Job{Job: u.shown(job, spans, req.GetGetRewind().GetAllSpans())}}
+		resp = &pb.Response{Clock: resp.Clock, Date: resp.Date, Result: &pb.Response_Job{Job: u.shown(job, spans, req.GetGetRewind().GetAllSpans())}}
 	}
 	return resp, err
 }

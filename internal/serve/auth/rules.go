@@ -27,7 +27,9 @@ func init() {
 	allow[pb.Request_Page](rule{check: checkPage})
 	allow[pb.Request_Txn](rule{check: checkTxn})
 	allow[pb.Request_Instant](rule{check: checkInstant})
-	allow[pb.Request_Renew](rule{check: anyUser}) // it finds only the user's own transactions
+	allow[pb.Request_Renew](rule{check: anyUser})     // it finds only the user's own transactions
+	allow[pb.Request_CancelTxn](rule{check: anyUser}) // likewise
+	allow[pb.Request_CancelInstant](rule{check: anyUser})
 
 	allow[pb.Request_Hello](rule{check: anyUser})
 	allow[pb.Request_Lookup](rule{check: anyUser})
@@ -37,7 +39,7 @@ func init() {
 	allow[pb.Request_FindLeader](rule{check: anyUser})
 
 	allow[pb.Request_GetPolicy](rule{check: anyUser, vet: vetPolicy})
-	allow[pb.Request_PutPin](rule{check: checkPin})
+	allow[pb.Request_PutPin](rule{check: checkPin, vet: vetPin})
 	allow[pb.Request_DropPin](rule{check: checkDropPin})
 
 	allow[pb.Request_StartRewind](rule{check: checkRewind, vet: vetStart})
@@ -101,7 +103,9 @@ func (u *User) serve(req *pb.Request, next Handler, done func(*pb.Response)) err
 			if err != nil {
 				resp = pb.Failure(err)
 			}
-			done(&pb.Response{Id: req.Id, Clock: resp.Clock, Error: resp.Error, Result: resp.Result, Erased: resp.Erased})
+			// A preview also tells of the keys that the cluster always leaves, over which u may have no right.
+			erased := keys.Common(resp.Erased, u.seesJobsIn())
+			done(&pb.Response{Id: req.Id, Clock: resp.Clock, Date: resp.Date, Error: resp.Error, Result: resp.Result, Erased: erased, HiddenErasures: resp.HiddenErasures})
 		}()
 	case u.needsPermit(req):
 		next(req, func(resp *pb.Response) { done(u.withPermit(resp)) })
@@ -138,7 +142,8 @@ func (u *User) withPermit(resp *pb.Response) *pb.Response {
 	if resp.Error != nil || at == 0 {
 		return resp
 	}
-	return &pb.Response{Id: resp.Id, Clock: resp.Clock, At: resp.At, Result: resp.Result, Erased: resp.Erased, Permit: &pb.Permit{At: at, Signature: u.permit(at)}}
+	permit := &pb.Permit{At: at, Signature: u.permit(at)}
+	return &pb.Response{Id: resp.Id, Clock: resp.Clock, Date: resp.Date, At: resp.At, Result: resp.Result, Erased: resp.Erased, HiddenErasures: resp.HiddenErasures, Permit: permit}
 }
 
 func checkGet(u *User, req *pb.Request) error {
@@ -181,6 +186,10 @@ func checkTxn(u *User, req *pb.Request) error {
 	t := req.GetTxn()
 	if t != nil {
 		t.User = u.Name
+	}
+	if i := t.GetIdempotency(); i != nil && i.UserAdded != u.added {
+		t.Idempotency = i.CloneVT() // the call's other tries share it
+		t.Idempotency.UserAdded = u.added
 	}
 	return u.NeedTxn(t)
 }
@@ -238,7 +247,7 @@ func checkDropPin(u *User, req *pb.Request) error {
 
 // pinRights goes with a change to a pin, whose owner is known for sure only as the change commits.
 func (u *User) pinRights() *pb.PinRights {
-	return &pb.PinRights{User: u.Name, Administers: u.spans[pb.Grant_ADMIN]}
+	return &pb.PinRights{User: u.Name, Administers: u.spans[pb.Grant_ADMIN], History: u.spans[pb.Grant_HISTORY]}
 }
 
 func checkPutUser(u *User, req *pb.Request) error {

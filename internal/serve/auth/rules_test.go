@@ -244,9 +244,9 @@ func TestUnboundedAndMalformedSpansAreNotWithinAPrefix(t *testing.T) {
 
 // This fails when an operation is added, until it has both a rule and a place here.
 func TestEveryOperationHasARule(t *testing.T) {
-	forAnyUser := []string{"hello", "lookup", "now", "get_policy", "get_left_keys", "get_preview", "drop_pin", "list_rewinds", "list_freezes", "release_freeze", "get_clocks", "find_leader", "renew",
+	forAnyUser := []string{"hello", "lookup", "now", "get_policy", "get_preview", "drop_pin", "list_rewinds", "list_freezes", "release_freeze", "get_clocks", "find_leader", "renew", "cancel_txn", "cancel_instant",
 		"list_erasures", "list_feeds", "remove_feed", "claim_feed", "save_feed"}
-	onKeys := map[reflect.Type]bool{reflect.TypeFor[*pb.Request_GetRewind](): true}
+	onKeys := map[reflect.Type]bool{reflect.TypeFor[*pb.Request_GetRewind](): true, reflect.TypeFor[*pb.Request_GetLeftKeys](): true}
 	for _, requests := range []map[*pb.Request][]pb.Grant_Right{keyed(prefixes("a/")), ofJob(1)} {
 		for req := range requests {
 			onKeys[reflect.TypeOf(req.Op)] = true

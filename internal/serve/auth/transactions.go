@@ -9,7 +9,6 @@ import (
 
 func init() {
 	allow[pb.Request_PutTransactionList](rule{check: checkPutTransactionList})
-	allow[pb.Request_GetLeftKeys](rule{check: anyUser}) // the settings show those to everyone
 }
 
 // checkPutTransactionList lets whoever may preview or start some rewind store a list. Using it takes the rights of that rewind.
@@ -27,13 +26,16 @@ func checkPutTransactionList(u *User, req *pb.Request) error {
 func passPreview(u *User, p *pb.PreviewRewind, node asker) (*pb.Response, error) {
 	readable := u.spans[pb.Grant_HISTORY]
 	if hidden := keys.Subtract(keys.Normalize(slices.Clone(p.GetLeave())), readable); len(hidden) > 0 {
-		policy, err := node.ask(&pb.Request{Op: &pb.Request_GetPolicy{GetPolicy: &pb.GetPolicy{}}})
+		policy, err := node.policy()
 		if err == nil {
 			err = u.Need(pb.Grant_HISTORY, keys.Subtract(hidden, keys.AlwaysLeft(policy.GetPolicy().GetSettings().GetAlwaysLeave()))...)
 		}
 		if err != nil {
 			return nil, err
 		}
+	}
+	if err := u.putBackForeign(p, node); err != nil {
+		return nil, err
 	}
 	resp, err := node.pass()
 	// This goes by the answer, since the node may leave keys that the question does not name.

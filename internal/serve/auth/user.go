@@ -23,6 +23,7 @@ type User struct {
 	Name string
 
 	node    bool
+	added   int64
 	spans   [pb.Grant_AUDIT + 1][]*pb.Span // the set of keys for each right
 	permits permitKeys
 }
@@ -31,7 +32,7 @@ type User struct {
 var trusted = &User{node: true}
 
 func newUser(record *pb.User, root []byte) *User {
-	u := &User{Name: record.Name, permits: newPermitKeys(record, root)}
+	u := &User{Name: record.Name, added: record.Added, permits: newPermitKeys(record, root)}
 	for _, grant := range record.Grants {
 		for right := range pb.Grant_AUDIT + 1 {
 			if grant.Gives(right) {

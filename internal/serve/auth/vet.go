@@ -16,7 +16,7 @@ type asker struct {
 // ask sends another request with the header of the user's.
 func (a asker) ask(req *pb.Request) (*pb.Response, error) {
 	req.Node, req.Cluster, req.Clock, req.TimeoutMs, req.User = a.req.Node, a.req.Cluster, a.req.Clock, a.req.TimeoutMs, a.req.User
-	req.Relay = a.req.Relay
+	req.Relay, req.HiddenErasures = a.req.Relay, a.req.HiddenErasures
 	resp := a.call(req)
 	if resp.Error != nil {
 		return nil, resp.Error
@@ -47,14 +47,33 @@ func vetPolicy(u *User, _ *pb.Request, node asker) (*pb.Response, error) {
 	resp = resp.CloneVT()
 	policy := resp.GetPolicy()
 	policy.Reach = &pb.Reach{Write: u.spans[pb.Grant_WRITE], Rewind: keys.Common(u.spans[pb.Grant_HISTORY], u.spans[pb.Grant_REWIND])}
+	foreign := u.foreignLeft(policy)
+	if s := policy.Settings; s != nil {
+		s.AlwaysLeave = slices.DeleteFunc(s.AlwaysLeave, func(prefix []byte) bool { return !u.hasRightIn(keys.Prefix(prefix)) })
+	}
 	for _, pin := range policy.Pins {
+		if keys.PinKind(pin.Name) == keys.FeedPin && pin.Owner != u.Name && !u.Can(pb.Grant_ADMIN, pin.Spans...) {
+			pin.Name, pin.Owner = keys.FeedPin+"/", "" // u may not list that feed
+		}
 		if u.Can(pb.Grant_HISTORY, pin.Spans...) {
 			continue
 		}
 		if visible := keys.Common(pin.Spans, u.spans[pb.Grant_HISTORY]); len(visible) > 0 || pin.Owner != u.Name {
 			pin.Spans, pin.Partial = visible, true
+		} else if own := keys.Subtract(pin.Spans, foreign); len(own) > 0 {
+			pin.Spans = own
 		}
 	}
 	policy.Pins = slices.DeleteFunc(policy.Pins, func(pin *pb.Pin) bool { return len(pin.Spans) == 0 })
 	return resp, nil
+}
+
+// hasRightIn reports whether u has any right over some of a span's keys.
+func (u *User) hasRightIn(span *pb.Span) bool {
+	for _, granted := range u.spans {
+		if len(keys.Overlapping(granted, span)) > 0 {
+			return true
+		}
+	}
+	return false
 }

@@ -21,16 +21,16 @@ func (c *call) awaitCaller(t *pb.Txn) (func() (int64, error), error) {
 		return nil, nil
 	}
 	conn := c.loan.conn
-	for since := c.router.Seen() - heardLately.Microseconds(); conn.heard.Load() < since; {
+	for since := c.router.Date() - heardLately.Microseconds(); conn.heard.Load() < since; {
 		select {
-		case <-conn.ask(c.router.Seen()):
+		case <-conn.ask(c.router.Date()):
 		case <-c.ctx.Done():
 			return nil, errCallerGone
 		}
 	}
 	retry := false
 	return func() (int64, error) {
-		heard, now := conn.heard.Load(), c.router.Seen()
+		heard, now := conn.heard.Load(), c.router.Date()
 		if c.ctx.Err() != nil { // a reset from before that answer shows by now
 			return 0, errCallerGone
 		}

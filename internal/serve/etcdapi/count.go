@@ -12,7 +12,7 @@ import (
 )
 
 // A limited range reports how many keys it has in all, so a client that pages through n keys would have them
-// counted n/limit times. But a count as of a revision never changes. So the node remembers what lay beyond the
+// counted n/limit times. But a count as of a revision changes only by an erasure. So the node remembers what lay beyond the
 // last page that it served, and counts only the keys that the client has passed since, through whichever nodes.
 
 const (
@@ -33,6 +33,8 @@ type remainder struct {
 	reverse bool
 	span    *pb.Span
 	count   int64
+	// erasures is how many the node had heard of before it counted.
+	erasures int
 }
 
 // precedes reports whether later could follow r in the same paging.
@@ -41,7 +43,7 @@ func (r remainder) precedes(later remainder) bool {
 	if r.reverse {
 		sameGoal = bytes.Equal(r.span.Start, later.span.Start)
 	}
-	return r.user == later.user && r.at == later.at && r.reverse == later.reverse && sameGoal && keys.Encloses(r.span, later.span)
+	return r.user == later.user && r.at == later.at && r.erasures == later.erasures && r.reverse == later.reverse && sameGoal && keys.Encloses(r.span, later.span)
 }
 
 // remainders has the latest, oldest first. Its zero value is ready.
@@ -81,24 +83,28 @@ func (c *call) countRest(q *query, spans []*pb.Span, at int64) (err error) {
 	}
 	var n int64
 	if spans = keys.Clip(spans, beyond); len(spans) == 1 {
-		n, err = c.countRemainder(remainder{user: c.user.Name, at: at, reverse: q.reverse, span: spans[0]})
+		n, err = c.countRemainder(q, remainder{user: c.user.Name, at: at, reverse: q.reverse, span: spans[0]})
 	} else {
-		n, err = c.count(spans, at)
+		n, err = c.count(q, spans, at)
 	}
 	q.count += n
 	return err
 }
 
-func (c *call) countRemainder(r remainder) (_ int64, err error) {
-	rest := []*pb.Span{r.span}
+func (c *call) countRemainder(q *query, r remainder) (_ int64, err error) {
+	rest, erasures := []*pb.Span{r.span}, c.node.Erasures()
+	r.erasures = len(erasures.GetEntries())
 	earlier, found := c.remainders.take(r)
 	if found {
-		r.count, err = c.count(keys.Subtract([]*pb.Span{earlier.span}, rest), r.at)
+		if err := c.passErased(q, keys.Clip(erasures.Hidden, r.span)); err != nil {
+			return 0, err
+		}
+		r.count, err = c.count(q, keys.Subtract([]*pb.Span{earlier.span}, rest), r.at)
 		r.count = earlier.count - r.count
 	}
 	// The keys that were passed are no part of this request, which must not fail if their history has gone.
 	if !found || err != nil {
-		r.count, err = c.count(rest, r.at)
+		r.count, err = c.count(q, rest, r.at)
 	}
 	if err == nil && r.count >= leastRemainder {
 		c.remainders.keep(r)
@@ -106,8 +112,8 @@ func (c *call) countRemainder(r remainder) (_ int64, err error) {
 	return r.count, err
 }
 
-func (c *call) count(spans []*pb.Span, at int64) (int64, error) {
-	q := &query{countOnly: true}
+func (c *call) count(of *query, spans []*pb.Span, at int64) (int64, error) {
+	q := &query{countOnly: true, revision: of.revision}
 	_, err := c.scan(q, spans, at)
 	return q.count, err
 }

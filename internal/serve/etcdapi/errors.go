@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 
+	etcd "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -22,6 +23,9 @@ const causeTrailer = "ebb-cause-bin"
 // a call again after every code that would fit better. It also searches messages for etcd's, so
 // these never quote a key.
 var errUnknownOutcome = status.Error(codes.DataLoss, "ebb: outcome unknown: the write may or may not have been applied")
+
+// errElsewhere makes clients try another node.
+var errElsewhere = status.Error(codes.Unavailable, "ebb: this node cannot serve the call just now")
 
 // lostAnswer is the error of a transaction that wrote, and whose reads then failed.
 type lostAnswer struct {
@@ -42,7 +46,8 @@ func report(ctx context.Context, err error) error {
 	}
 	// A trailer that is too long for the client would turn the error into one that it retries.
 	_ = grpc.SetTrailer(ctx, metadata.Pairs(causeTrailer, fmt.Sprintf("%.500s", err))) // it fails only if the caller has gone
-	return Refusal(err)
+	method, _ := grpc.Method(ctx)
+	return RefusalOf(method, err)
 }
 
 // Refusal puts one of Ebb's errors in etcd's terms.
@@ -75,6 +80,15 @@ func Refusal(err error) error {
 		// Of etcd's errors that invite a retry, this is the one that says nothing was written.
 		return rpctypes.ErrGRPCNoLeader
 	}
+}
+
+// RefusalOf is Refusal for a call of a method. etcd's Go client ends its watches for good if it is told "no leader"
+// by a Watch, or by the login that comes before one. So those are sent elsewhere in other words.
+func RefusalOf(method string, err error) error {
+	if err = Refusal(err); errors.Is(err, rpctypes.ErrGRPCNoLeader) && (method == etcd.Watch_Watch_FullMethodName || method == etcd.Auth_Authenticate_FullMethodName) {
+		return errElsewhere
+	}
+	return err
 }
 
 func loginRefusal(e *pb.Error) error {

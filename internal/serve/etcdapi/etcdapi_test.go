@@ -39,13 +39,19 @@ func (s script) call(t *testing.T, timeout time.Duration) *call {
 	ctx, cancel := context.WithTimeout(t.Context(), timeout)
 	t.Cleanup(cancel)
 	c := &call{
-		Service: &Service{port: openPort{}, guard: auth.NewGuard(nil, nil)}, ctx: auth.WithSession(ctx, session), router: router, user: user, expires: math.MaxInt64,
+		Service: &Service{node: runningNode{}, port: openPort{}, guard: auth.NewGuard(nil, nil)}, ctx: auth.WithSession(ctx, session), router: router, user: user, expires: math.MaxInt64,
 		loan: &loan{memory: transport.NewMemory(256 << 20), conn: new(acceptedConn)},
 	}
 	c.loan.conn.heard.Store(math.MaxInt64)
 	c.hello.Store(new(pb.HelloResult))
 	return c
 }
+
+type runningNode struct{ Node }
+
+func (runningNode) Policy() *pb.Policy { return &pb.Policy{Began: 1} }
+
+func (runningNode) HearKeepers(context.Context) {}
 
 type openPort struct{}
 

@@ -17,14 +17,19 @@ func (c *call) get(req *etcd.RangeRequest) (*etcd.RangeResponse, error) {
 	if err != nil {
 		return nil, err
 	}
+	if !req.Serializable {
+		c.node.HearKeepers(c.ctx)
+	}
 	at, err := c.read(o.query, o.query.revision, nil)
 	if err != nil {
 		return nil, err
 	}
 	if o.query.revision > 0 {
-		at = c.router.Seen()
+		if at, err = c.router.Instant(c.ctx, []*pb.Span{o.query.keys()}, false); err != nil {
+			return nil, err
+		}
 	}
-	return o.rangeResponse(c.header(at)), nil
+	return o.rangeResponse(c.header(max(at, o.query.revision))), nil
 }
 
 func (c *call) put(req *etcd.PutRequest) (*etcd.PutResponse, error) {
@@ -80,19 +85,8 @@ func (c *call) compact(req *etcd.CompactionRequest) (*etcd.CompactionResponse, e
 	if err := c.checkIssued(req.Revision); err != nil {
 		return nil, err
 	}
-	return &etcd.CompactionResponse{Header: c.header(c.router.Seen())}, nil
-}
-
-// checkIssued returns nil if some node may have given revision out, and FUTURE if none can have.
-func (c *call) checkIssued(revision int64) error {
-	if revision <= c.router.Seen() {
-		return nil
-	}
-	now, err := c.router.Any(c.ctx, &pb.Request{Op: &pb.Request_Now{Now: new(pb.Now)}})
-	if err == nil && revision > max(now.At, c.router.Seen()) {
-		return pb.Errorf(pb.Code_FUTURE, "revision %d is after the cluster's time, %d", revision, now.At)
-	}
-	return err
+	now, err := clusterNow(c.ctx, c.router)
+	return &etcd.CompactionResponse{Header: c.header(now)}, err
 }
 
 func (o op) response(header *etcd.ResponseHeader) *etcd.ResponseOp {

@@ -2,13 +2,10 @@ package etcdapi
 
 import (
 	"bytes"
-	"fmt"
 	"slices"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
-	"google.golang.org/grpc"
-	"google.golang.org/grpc/metadata"
 
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
@@ -137,10 +134,9 @@ func (c *call) scan(q *query, spans []*pb.Span, at int64) (int64, error) {
 		if err != nil {
 			return 0, err
 		}
-		if q.named && len(result.Erased) > 0 {
-			return 0, keys.ErrErased(result.Erased[0].Start)
+		if err := c.passErased(q, result.Erased); err != nil {
+			return 0, err
 		}
-		c.noteErased(result.Erased)
 		if at = result.At; q.countOnly {
 			q.count += int64(result.Count)
 			continue
@@ -158,18 +154,6 @@ func (c *call) scan(q *query, spans []*pb.Span, at int64) (int64, error) {
 		return at, c.countRest(q, spans, at)
 	}
 	return at, nil
-}
-
-// erasedTrailer names each erased span that a call has left out, since etcd's answer has no field for that.
-const erasedTrailer = "ebb-erased-bin"
-
-func (c *call) noteErased(spans []*pb.Span) {
-	const most = 8 // or the trailer could be too long for the client
-	for _, span := range spans {
-		if c.erased.Add(1) <= most {
-			_ = grpc.SetTrailer(c.ctx, metadata.Pairs(erasedTrailer, fmt.Sprintf("%.300s", keys.Format(span)))) // it fails only if the caller has gone
-		}
-	}
 }
 
 // layOver adds the branch's own puts to an answer.

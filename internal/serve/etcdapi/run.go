@@ -34,6 +34,9 @@ func (c *call) run(p *plan) (*pb.TxnResult, error) {
 	if len(t.Reads) > 1 {
 		t.Reads = keys.Normalize(t.Reads)
 	}
+	if len(t.Then) == 0 && len(t.Conditions)+len(t.Reads) > 0 { // a range does so for a write
+		c.node.HearKeepers(c.ctx)
+	}
 
 	if len(t.Conditions)+len(t.Then) == 0 {
 		if thenErr != nil {
@@ -70,10 +73,27 @@ func (c *call) readOnly(ops []op, spans []*pb.Span) (_ *pb.TxnResult, err error)
 		}
 	}
 	if len(spans) == 0 {
-		at = c.router.Seen()
+		if at, err = c.revisionAfter(ops); err != nil {
+			return nil, err
+		}
 	}
 	at, err = c.readPresent(ops, at, 0)
 	return &pb.TxnResult{Succeeded: true, At: at, ReadAt: at}, err
+}
+
+// revisionAfter returns the header's revision for ops that read only the past. Without the timekeepers, their ranges' leaders give it.
+func (c *call) revisionAfter(ops []op) (int64, error) {
+	if len(ops) == 0 {
+		return clusterNow(c.ctx, c.router)
+	}
+	var spans []*pb.Span
+	var latest int64
+	for _, o := range ops {
+		spans, latest = append(spans, o.query.keys()), max(latest, o.query.revision)
+	}
+	c.node.HearKeepers(c.ctx)
+	at, err := c.router.Instant(c.ctx, keys.Normalize(spans), false)
+	return max(at, latest), err
 }
 
 // addBranch adds what ops write, and what they read of the present, to a transaction.

@@ -17,6 +17,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/kv/route"
 	"github.com/ebbkv/ebb/internal/serve/auth"
@@ -42,7 +43,11 @@ type Node interface {
 	Handle(req *pb.Request, done func(*pb.Response))
 	// Router is nil until the node has joined a cluster.
 	Router() *route.Router
+	Policy() *pb.Policy
 	Status(ctx context.Context) (*pb.NodeStatus, error)
+	Erasures() keys.Erasures
+	// HearKeepers has the next reads of the present follow every acknowledged write, in whichever range.
+	HearKeepers(ctx context.Context)
 }
 
 // Port is what the service needs of the connection that a call came on.

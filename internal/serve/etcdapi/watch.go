@@ -34,14 +34,13 @@ const (
 	recheckEvery = 20 * time.Millisecond
 )
 
-// errWatchElsewhere makes clients resume on another node. After etcd's "no leader", the Go one would give up.
-var errWatchElsewhere = status.Error(codes.Unavailable, "ebb: this node cannot serve watches just now")
-
 // watchStream is one Watch call, which carries any number of watchers.
 type watchStream struct {
 	*call
 	// wake tells the sender that there is something to do.
 	wake chan struct{}
+	// keepersFailed says that the timekeepers did not answer for the last new watcher. Only the receiver uses it.
+	keepersFailed bool
 
 	// mu also guards the watchers' positions, which must move together with the outbox.
 	mu          sync.Mutex
@@ -68,22 +67,18 @@ func (s *Service) serveWatch(_ any, stream grpc.ServerStream) error {
 	defer end(nil)
 	ws := &watchStream{call: &call{Service: s, ctx: ctx, router: s.node.Router()}, wake: make(chan struct{}, 1), watchers: map[int64]*watcher{}}
 	if ws.router == nil {
-		return errWatchElsewhere
+		return errElsewhere
 	}
 	// A watch never finishes by itself, so a node that is stopping or cut off must end it.
-	defer context.AfterFunc(s.watches.ctx, func() { end(errWatchElsewhere) })()
-	defer context.AfterFunc(connIn(ctx).welcome, func() { end(errWatchElsewhere) })()
+	defer context.AfterFunc(s.watches.ctx, func() { end(errElsewhere) })()
+	defer context.AfterFunc(connIn(ctx).welcome, func() { end(errElsewhere) })()
 	defer ws.close()
 	go func() {
 		if err := ws.receiveAll(); !errors.Is(err, io.EOF) { // a client that has no more to ask may still listen
 			end(err)
 		}
 	}()
-	err := ws.sendAll(stream)
-	if _, worded := status.FromError(err); !worded && pb.Is(err, pb.Code_UNAVAILABLE) {
-		return errWatchElsewhere
-	}
-	return report(ctx, err)
+	return report(ctx, ws.sendAll(stream))
 }
 
 func (ws *watchStream) close() {
@@ -172,8 +167,8 @@ func (ws *watchStream) create(req *etcd.WatchCreateRequest) (err error) {
 		ws.watches.place(w)
 		return nil
 	case worded:
-	case pb.Is(err, pb.Code_UNAVAILABLE), pb.Is(err, pb.Code_OVERLOADED):
-		return errWatchElsewhere
+	case errors.Is(RefusalOf(etcd.Watch_Watch_FullMethodName, err), errElsewhere), pb.Is(err, pb.Code_OVERLOADED):
+		return errElsewhere
 	default:
 		err = Refusal(err)
 	}
@@ -191,7 +186,7 @@ func (ws *watchStream) add(w *watcher) error {
 	defer ws.mu.Unlock()
 	switch {
 	case ws.watchers == nil:
-		return errWatchElsewhere
+		return errElsewhere
 	case w.WatchId < 0 || w.WatchId != 0 && ws.watchers[w.WatchId] != nil:
 		return status.Error(codes.InvalidArgument, "mvcc: duplicate watch ID provided on the WatchStream")
 	case ws.watches.bytes.Add(w.cost()) > maxWatcherBytes:

@@ -14,7 +14,6 @@ import (
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/sched"
 	"github.com/ebbkv/ebb/internal/kv/feed"
-	"github.com/ebbkv/ebb/internal/kv/route"
 )
 
 const (
@@ -25,20 +24,19 @@ const (
 	shortestRest, longestRest = 20 * time.Millisecond, feed.DefaultInterval
 	// liveLag is how far behind a watcher may be and join the live ones, in microseconds.
 	liveLag = int64(time.Second / time.Microsecond)
+	// resumeMargin is how far inside the window a compacted watcher is told to resume.
+	resumeMargin = 30 * time.Second
 	// catchUpWidth is how many watchers may catch up at once.
 	catchUpWidth = 4
 	// A read that has made no progress for stallAfter looks for the ranges that do not answer within probeTimeout.
 	stallAfter, probeTimeout = time.Second, time.Second
 )
 
-// A node has less memory for a window than a client does. Watchers put the parts of a commit together again.
-var watchLimits = feed.Limits{Window: 4 << 20, Transaction: 1 << 20, Rewind: 1 << 20}
-
 // watchHub reads the changes for all of a node's watchers. Each watcher is in one of four places:
 //
 //   - Live. These share one change feed of all their spans, so a thousand watchers cost the ranges no more than one.
 //   - Catching up from the past, with a feed of its own. Those that a live read has shed share one.
-//   - Stalled, because one of its ranges does not answer. It is kept out of the shared feed, which it would stop.
+//   - Stalled, because one of its ranges does not answer, or one of its keys stays locked. It is kept out of the shared feed, which it would stop.
 //   - Parked in its stream, because its client is slow.
 //
 // All that passes from one place to the next is the watcher's position, so a read can be abandoned at any moment.
@@ -50,6 +48,9 @@ type watchHub struct {
 	// bytes is the cost of all the watchers.
 	bytes    atomic.Int64
 	catching chan struct{}
+	// down has the spans that did not answer when they were last asked.
+	downMu sync.Mutex
+	down   []*pb.Span
 
 	live, stalled watcherPool
 }
@@ -124,8 +125,15 @@ func (h *watchHub) poll(set *watcherSet) []*watcher {
 	return staying
 }
 
-func (h *watchHub) catchUp(watchers ...*watcher) {
+func (h *watchHub) catchUp(watchers ...*watcher) { h.catchUpUnless(h.stallIfDown, watchers...) }
+
+func (h *watchHub) catchUpUnless(stalls func(*watcher) bool, watchers ...*watcher) {
 	h.catching <- struct{}{}
+	// Each watcher of a range that is down would otherwise take seconds of a turn to find that out.
+	if watchers = slices.DeleteFunc(watchers, stalls); len(watchers) == 0 {
+		<-h.catching
+		return
+	}
 	staying, err := h.read(newWatcherSet(watchers))
 	<-h.catching
 	for _, w := range staying {
@@ -135,11 +143,16 @@ func (h *watchHub) catchUp(watchers ...*watcher) {
 		case len(watchers) > 1:
 			go h.catchUp(w)
 		case pb.Is(err, pb.Code_TOO_OLD):
-			w.compact(max(pb.AsError(err).Earliest, w.position+1)+1, rpctypes.ErrCompacted.Error())
+			w.compact(max(h.resumable(pb.AsError(err).Earliest), w.position+1)+1, rpctypes.ErrCompacted.Error())
 		default:
 			h.stalled.add(w)
 		}
 	}
+}
+
+// resumable returns a revision that is still kept when a client has been told of it and comes back, although the window's edge moves on.
+func (h *watchHub) resumable(earliest int64) int64 {
+	return max(earliest, min(earliest+resumeMargin.Microseconds(), h.node.Router().Seen()-1))
 }
 
 func (h *watchHub) retryStalled(set *watcherSet) (staying []*watcher) {
@@ -151,6 +164,12 @@ func (h *watchHub) retryStalled(set *watcherSet) (staying []*watcher) {
 		} else {
 			h.place(w)
 		}
+	}
+	ctx, cancel := context.WithTimeout(h.ctx, probeTimeout)
+	defer cancel()
+	readable, staying := h.askApart(ctx, staying)
+	for _, w := range readable {
+		go h.catchUpUnless(func(*watcher) bool { return false }, w)
 	}
 	return staying
 }
@@ -195,10 +214,13 @@ func (h *watchHub) read(set *watcherSet) (staying []*watcher, err error) {
 // dispatch gives the watchers their changes up to now, and counts the feed's events.
 // Those that end or are parked leave their groups.
 func (h *watchHub) dispatch(ctx context.Context, set *watcherSet, events *atomic.Int64) error {
-	cfg := feed.Config{Runtime: sched.Real, Router: h.node.Router(), Limits: watchLimits, Spans: set.spans}
+	cfg := feed.Config{Runtime: sched.Real, Router: h.node.Router(), Limits: feed.NodeLimits, Spans: set.spans}
 	cfg.Until = cfg.Router.Seen()
 	cfg.Start = feed.Watermark(cfg.Until)
 	for _, g := range set.groups {
+		if err := checkOwn(h.node.Policy(), g.position); err != nil {
+			return err
+		}
 		cfg.Start.At = min(cfg.Start.At, g.position)
 	}
 	for event, err := range feed.Events(ctx, cfg) {
@@ -207,34 +229,4 @@ func (h *watchHub) dispatch(ctx context.Context, set *watcherSet, events *atomic
 		}
 	}
 	return nil
-}
-
-// silent returns the part of some spans that cannot be read just now.
-func (h *watchHub) silent(ctx context.Context, spans []*pb.Span) (silent []*pb.Span) {
-	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
-	defer cancel()
-	router := h.node.Router()
-	division, err := router.Divide(ctx, spans)
-	if err != nil {
-		return spans
-	}
-	var mu sync.Mutex
-	now := router.Seen()
-	err = router.Ask(ctx, division, route.Question{
-		Request: func(spans []*pb.Span) *pb.Request {
-			return &pb.Request{Op: &pb.Request_Page{Page: &pb.Page{Spans: spans, At: now, Query: &pb.Page_Versions{Versions: &pb.VersionsQuery{From: now}}}}}
-		},
-		Take: func(a route.Answer) error {
-			if a.Err != nil {
-				mu.Lock()
-				defer mu.Unlock()
-				silent = append(silent, a.Spans...)
-			}
-			return nil
-		},
-	})
-	if err != nil {
-		return spans
-	}
-	return keys.Normalize(silent)
 }

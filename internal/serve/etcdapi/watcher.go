@@ -61,6 +61,17 @@ func (ws *watchStream) newWatcher(req *etcd.WatchCreateRequest) (*watcher, error
 func (ws *watchStream) present(span *pb.Span) (int64, error) {
 	ctx, cancel := context.WithTimeout(ws.ctx, defaultTimeout)
 	defer cancel()
+	// The timekeepers answer even if the span's range is down. Meanwhile the stream's other requests wait.
+	patience := probeTimeout
+	if ws.keepersFailed {
+		patience /= 50
+	}
+	brief, stop := context.WithTimeout(ctx, patience)
+	defer stop()
+	now, err := clusterNow(brief, ws.router)
+	if ws.keepersFailed = err != nil; err == nil {
+		return now, nil
+	}
 	spans := []*pb.Span{span}
 	at, err := ws.router.Instant(ctx, spans, false)
 	if err != nil {

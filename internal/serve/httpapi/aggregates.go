@@ -67,7 +67,7 @@ func (c *call) totals(in *aggregateParams) (totals client.Totals, _ error) {
 	if err != nil {
 		return totals, err
 	}
-	totals, err = c.DB.Aggregate(c.ctx, spans, in.orPresent(at), in.of(in.WhereParams, after))
+	totals, err = c.DB.Aggregate(c.loan.coverGroups(c.ctx), spans, in.orPresent(at), in.of(in.WhereParams, after))
 	if err == nil && (len(totals.Groups) == 0 || totals.Groups[0].Count == 0) {
 		err = c.checkBegun(at)
 	}
@@ -85,6 +85,6 @@ func (c *call) aggregateDiff(in *aggregateDiffParams) (*Page[result.Group], erro
 	if err != nil {
 		return nil, err
 	}
-	totals, err := c.DB.AggregateDiff(c.ctx, spans, p.From, p.At, in.of(in.WhereParams, p.after))
+	totals, err := c.DB.AggregateDiff(c.loan.coverGroups(c.ctx), spans, p.From, p.At, in.of(in.WhereParams, p.after))
 	return groupsOf(totals), cmp.Or(err, in.check(totals.Unjudged))
 }

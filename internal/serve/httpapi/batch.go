@@ -60,6 +60,14 @@ func (c *call) batch(in *BatchRequest, out *stream) error {
 	var cancel context.CancelFunc
 	c.ctx, cancel = context.WithCancel(c.ctx)
 	defer cancel()
+	probes, probed := make(chan struct{}), make(chan struct{})
+	c.probe = func() {
+		select {
+		case probes <- struct{}{}:
+			<-probed
+		case <-c.ctx.Done():
+		}
+	}
 
 	type answer struct {
 		line []byte
@@ -91,6 +99,10 @@ func (c *call) batch(in *BatchRequest, out *stream) error {
 			left--
 		case <-due:
 			flush()
+		case <-probes:
+			out.pending = append(out.pending, ' ') // JSON allows it before the line that is still to come
+			flush()
+			probed <- struct{}{}
 		}
 	}
 	return nil

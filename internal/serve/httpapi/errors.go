@@ -26,6 +26,7 @@ const (
 	codeNotFound        Code = "not_found"
 	codeOverloaded      Code = "overloaded"
 	codeTooOld          Code = "too_old"
+	codeErased          Code = "erased"
 	codeUnavailable     Code = "unavailable"
 	codeUnknownOutcome  Code = "unknown_outcome"
 	codeInternal        Code = "internal"
@@ -52,7 +53,7 @@ var codes = []struct {
 	{codeDenied, http.StatusForbidden, client.ErrDenied, pb.Code_DENIED},
 	{codeNotFound, http.StatusNotFound, client.ErrNotFound, noWire},
 	{codeTooOld, http.StatusGone, client.ErrTooOld, noWire},
-	{"erased", http.StatusGone, client.ErrErased, noWire},
+	{codeErased, http.StatusGone, client.ErrErased, noWire},
 	{"future", http.StatusBadRequest, client.ErrFuture, noWire},
 	{"frozen", http.StatusLocked, client.ErrFrozen, noWire},
 	{"clocks_disagree", http.StatusConflict, client.ErrClocksDisagree, noWire},
@@ -118,6 +119,9 @@ func problemOf(err error, changes bool) *Problem {
 	if p.Code == codeUnknownOutcome || p.Code == codeInternal && changes {
 		p.Outcome = unknown
 	}
+	if errors.Is(err, client.ErrErased) { // whatever the outcome, since clients resend after unknown_outcome and would learn no more
+		p.Code = codeErased
+	}
 	return p
 }
 
@@ -141,7 +145,7 @@ func Refuse(w http.ResponseWriter, err error) {
 	if p.Code == codeUnauthenticated {
 		w.Header().Set("WWW-Authenticate", "Bearer")
 		p.Message = "use https, and give a valid token in the header Authorization: Bearer TOKEN"
-	} else if p.Code != codeDenied {
+	} else if p.Code != codeDenied && p.Code != codeInvalid {
 		p.Code = codeUnavailable
 	}
 	writeProblem(w, p)

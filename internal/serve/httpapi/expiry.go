@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"strconv"
+	"sync/atomic"
 	"time"
 
 	"github.com/ebbkv/ebb/internal/base/pb"
@@ -11,10 +12,10 @@ import (
 )
 
 // A write must not land long after its caller has given up, or after a rewind has repaired that caller's damage. The Go
-// client dates each try with the latest cluster time that it has heard, and ranges refuse a date that is too old.
+// client dates each try with the latest time that it has been told, and ranges refuse a date that is too old.
 //
 // An HTTP caller can do the same. Every response has the time in timeHeader, and the caller sends the latest back in
-// sentHeader. A request without it is dated as it arrives, and is tried again for as long as its connection stays open.
+// sentHeader. A request without it is dated by the latest moment at which its connection is known to have been open.
 
 const (
 	timeHeader    = "Ebb-Time"
@@ -25,11 +26,26 @@ const (
 	longestTimeout = time.Hour
 	// changeLife is how long after its arrival a request may still start a change.
 	changeLife = 50 * time.Second
+	// HeardLately is how recently an undated change's caller must have been there, for each try.
+	HeardLately = 5 * time.Second
 	// cutOffTimeout bounds a read on a node that is cut off. It can still serve the past from its own replicas, but little else.
 	cutOffTimeout = time.Second
 )
 
+// Moment is a node's clock, and the date that it was telling callers then.
+type Moment struct{ Clock, Date int64 }
+
+// Before reports whether either of its times is lower than the other's.
+func (m Moment) Before(other Moment) bool { return m.Clock < other.Clock || m.Date < other.Date }
+
 var errCallerGone = pb.Errorf(pb.Code_UNAVAILABLE, "the caller no longer waits for the write")
+
+// tellTime gives the caller a date. That stands still without the timekeepers, yet pins and feeds must be changed meanwhile.
+// So it then follows the meta range's clock, which judges those changes, at a distance at which no transaction is accepted.
+func (c *call) tellTime() {
+	const distance = route.TryLife * 3 / 2
+	c.w.Header()[timeHeader] = []string{strconv.FormatInt(max(c.Date(), c.RecordsReadAt()-distance.Microseconds()), 10)}
+}
 
 // limit gives the call its deadline and, if it may change anything, its date.
 func (c *call) limit() error {
@@ -64,28 +80,47 @@ func (c *call) origin() (*route.Origin, error) {
 	}
 	arrived, err := c.DateOf(c.r)
 	deadline, _ := c.ctx.Deadline()
-	expires := arrived + min(time.Until(deadline), changeLife).Microseconds()
-	if sent != 0 {
-		expires = min(expires, min(sent, arrived)+changeLife.Microseconds())
+	began := min(cmp.Or(sent, arrived-HeardLately.Microseconds()), arrived)
+	origin := &route.Origin{
+		Expires: min(arrived+time.Until(deadline).Microseconds(), began+changeLife.Microseconds()), FixedDate: sent != 0,
+		Allowed: c.checkCaller, Waiting: func() (int64, error) { return sent, nil },
 	}
-	return &route.Origin{
-		Expires: expires, FixedDate: sent != 0,
-		Allowed: func() error {
-			// A request that has waited for the node may have the end of its connection right behind it. The
-			// request's context shows that only once another goroutine has read so far, which can be too late.
-			if c.HungUp(c.r) {
-				return errCallerGone
-			}
-			_, err := c.DateOf(c.r)
-			return err
-		},
-		Waiting: func() (int64, error) {
-			if c.r.Context().Err() != nil {
-				return 0, errCallerGone
-			}
-			return cmp.Or(sent, c.Now()), nil
-		},
-	}, err
+	if sent == 0 {
+		c.dateByConnection(origin)
+	}
+	return origin, err
+}
+
+func (c *call) checkCaller() error {
+	// A request that has waited for the node may have the end of its connection right behind it. The
+	// request's context shows that only once another goroutine has read so far, which can be too late.
+	if c.HungUp(c.r) || c.r.Context().Err() != nil {
+		return errCallerGone
+	}
+	_, err := c.DateOf(c.r)
+	return err
+}
+
+// dateByConnection completes the origin of a change that has no date of its own.
+func (c *call) dateByConnection(origin *route.Origin) {
+	ctx, needed := c.ctx, new(atomic.Int64)
+	origin.Refused = func() { needed.Store(c.Date()) }
+	origin.Waiting = func() (int64, error) {
+		since := Moment{c.Now() - HeardLately.Microseconds(), needed.Load()}
+		heard, err := c.AwaitCaller(ctx, c.r, since)
+		if err == nil && heard.Before(since) && c.probe != nil {
+			c.probe()
+			heard, err = c.AwaitCaller(ctx, c.r, since)
+		}
+		if err != nil {
+			return 0, errCallerGone
+		}
+		return heard.Date, nil
+	}
+	origin.Allowed = func() error {
+		_, err := origin.Waiting()
+		return cmp.Or(err, c.checkCaller())
+	}
 }
 
 // numberIn returns the positive number in a header, or 0 if there is no such header.

@@ -2,6 +2,7 @@ package httpapi_test
 
 import (
 	"bufio"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -15,6 +16,7 @@ import (
 	"time"
 
 	"github.com/ebbkv/ebb/internal/harness/devcluster"
+	"github.com/ebbkv/ebb/internal/harness/knownbug"
 )
 
 func (a *api) dial() *net.TCPConn {
@@ -83,4 +85,29 @@ func TestBodyThatOutlastsItsRequestIsNotReadToItsEnd(t *testing.T) {
 	if _ = r.Body.Close(); r.StatusCode != http.StatusServiceUnavailable {
 		t.Errorf("the status is %d", r.StatusCode)
 	}
+}
+
+func TestUndatedWriteThatAProxyHeldLandsAfterARewind(t *testing.T) {
+	t.Parallel()
+	a := start(t, false, devcluster.Options{Nodes: 1})
+	good := decode[struct{ At string }](t, a.want(a.do("POST", "/v1/txn", addOne), http.StatusOK)).At
+	a.want(a.do("POST", "/v1/txn", addOne), http.StatusOK)
+	caller, proxy := net.Pipe()
+	go func() {
+		_, _ = fmt.Fprintf(caller, txnHead+"Content-Length: %d\r\n\r\n%s", len(addOne), addOne)
+		_ = caller.Close()
+	}()
+	held, err := io.ReadAll(proxy)
+	check(t, err)
+	a.want(a.do("POST", "/v1/rewinds", `{"spans":[{"all":true}],"to":"`+good+`"}`), http.StatusOK)
+	conn := a.dial()
+	_, err = conn.Write(held)
+	check(t, err)
+	answer, err := http.ReadResponse(bufio.NewReader(conn), nil)
+	check(t, err)
+	var verdict error
+	if _ = answer.Body.Close(); answer.StatusCode == http.StatusOK {
+		verdict = errors.New("the write landed after its caller had gone")
+	}
+	knownbug.Shows(t, "landed", verdict)
 }

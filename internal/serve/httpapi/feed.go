@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/ebbkv/ebb/client"
+	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/kv/feed"
 	"github.com/ebbkv/ebb/internal/ui/result"
 )
 
@@ -18,7 +20,7 @@ func init() {
 	}, (*call).feed)
 	register(operation{pattern: "GET /v1/feeds", id: "feeds", summary: "List the named feeds"}, func(c *call, _ *struct{}) (*Page[result.Feed], error) {
 		feeds, err := c.DB.Feeds(c.ctx)
-		return whole(feeds, result.FeedOf), err
+		return whole(feeds, c.feedOf), err
 	})
 	register(change("POST /v1/feeds", "addFeed", "Add a feed whose cursors and history the cluster keeps"), (*call).addFeed)
 	register(change("DELETE /v1/feeds", "removeFeed", "Remove a named feed"), func(c *call, in *nameParams) (result.RemovedFeed, error) {
@@ -27,9 +29,6 @@ func init() {
 	register(change("POST /v1/feeds/open", "openFeed", "Become the consumer of a named feed, in place of any other"), (*call).openFeed)
 	register(change("POST /v1/feeds/save", "saveFeed", "Record how far a named feed has been consumed"), (*call).saveFeed)
 }
-
-// feedWindow is how much of a feed a node reads at a time. It is less than a program would, since a node serves many.
-const feedWindow = 4 << 20
 
 type feedParams struct {
 	SpanParams
@@ -47,7 +46,7 @@ func partitionNumber(n uint64) int { return int(min(n, client.MaxFeedPartitions+
 
 func (c *call) feed(in *feedParams, out *stream) error {
 	defer c.feeds.Add(-1)
-	if most := 2 * c.Memory.LargestAnswer() / feedWindow; c.feeds.Add(1) > most {
+	if most := 2 * c.Memory.LargestAnswer() / int64(feed.NodeLimits.Window); c.feeds.Add(1) > most {
 		return problemf(codeOverloaded, "with its --memory, this node serves %d feeds at once", most)
 	}
 	spans, opts, err := c.feedOptions(in)
@@ -55,20 +54,46 @@ func (c *call) feed(in *feedParams, out *stream) error {
 		return err
 	}
 	// The Go client would wait out any outage. Here the trouble may be this node's alone, so the caller should try another.
-	ctx, stall := context.WithCancelCause(c.ctx)
+	ctx, stall := context.WithCancelCause(feed.OnNode(c.ctx))
 	defer stall(nil)
-	opts.Stalled, opts.WindowBytes = stall, feedWindow
+	opts.Stalled = stall
+	lines := result.FeedLines{Spill: out.spill}
+	cursor, resolved := opts.Cursor, false
 	for event, err := range c.DB.Feed(ctx, spans, opts) {
 		if err != nil {
 			return cmp.Or(context.Cause(ctx), err)
 		}
-		if out.pending = append(result.AppendFeedEvent(out.pending, event), '\n'); event.Kind == client.FeedResolved || len(out.pending) >= pieceBytes {
-			if err := out.flush(); err != nil {
-				return err
-			}
+		event.Cursor = c.portable(event.Cursor)
+		cursor, resolved = event.Cursor, event.Kind == client.FeedResolved
+		if !lines.MayAppend(event) { // some of its keys have just been erased
+			return problemf(codeUnavailable, "a transaction has changed while it was being sent")
+		}
+		out.pending = out.spill(lines.Append(out.pending, event))
+		if out.inLine = lines.Open(); out.broken == nil && resolved {
+			out.broken = out.flush()
+		}
+		if out.broken != nil {
+			return out.broken
 		}
 	}
+	if !resolved { // It began at its end. The caller still needs that watermark, to tell this from a response that was cut short.
+		end := client.FeedEvent{Kind: client.FeedResolved, At: cursor.Resolved(), Cursor: cursor}
+		out.pending = append(result.AppendFeedEvent(out.pending, end), '\n')
+	}
 	return nil
+}
+
+// portable returns a cursor in a form that every node of the cluster can read.
+func (c *call) portable(cursor client.FeedCursor) client.FeedCursor {
+	if c.ClusterVersion() < pb.Version5 {
+		return cursor.ForAnyKeys()
+	}
+	return cursor
+}
+
+func (c *call) feedOf(f client.NamedFeed) result.Feed {
+	f.Cursors = result.Each(f.Cursors, c.portable)
+	return result.FeedOf(f)
 }
 
 func (c *call) feedOptions(in *feedParams) (spans []client.Span, opts client.FeedOptions, _ error) {
@@ -119,7 +144,7 @@ func (c *call) addFeed(in *FeedRequest) (result.Feed, error) {
 	}
 	settings := client.FeedSettings{Name: in.Name, Spans: spans, Partitions: partitionNumber(in.Partitions), ByKey: in.ByKey, MaxLag: time.Duration(in.MaxLag)}
 	f, err := c.DB.AddFeed(c.ctx, settings, max(from, 0))
-	return result.FeedOf(f), err
+	return c.feedOf(f), err
 }
 
 // OpenFeedRequest names a feed, and one of its partitions if it has several.
@@ -145,7 +170,7 @@ func (c *call) openFeed(in *OpenFeedRequest) (*FeedProgress, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &FeedProgress{f.Name, uint64(f.Partition), strconv.FormatUint(f.Consumer, 16), f.Feed.Cursors[f.Partition].String()}, nil
+	return &FeedProgress{f.Name, uint64(f.Partition), strconv.FormatUint(f.Consumer, 16), c.portable(f.Feed.Cursors[f.Partition]).String()}, nil
 }
 
 func (c *call) saveFeed(in *FeedProgress) (*FeedProgress, error) {

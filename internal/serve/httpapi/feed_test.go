@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"io"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 
@@ -62,5 +63,37 @@ func TestFeedThatFailsCannotPassForWhole(t *testing.T) {
 	check(t, a.db.DropUser(t.Context(), "ann"))
 	if rest, err := io.ReadAll(lines); err == nil || !strings.Contains(string(rest), `{"error":{"code":"unauthenticated"`) {
 		t.Errorf("the feed ended with %q, %v", rest, err)
+	}
+}
+
+func TestFeedFromItsEndRepeatsTheWatermark(t *testing.T) {
+	t.Parallel()
+	a := start(t, false, devcluster.Options{Nodes: 1})
+	at := decode[struct{ At string }](t, a.want(a.do("POST", "/v1/txn", addOne), http.StatusOK)).At
+	end := a.want(a.do("GET", "/v1/feed?all=true&from="+at+"&until="+at, ""), http.StatusOK, `"resolved"`)
+	a.want(a.do("GET", "/v1/feed?all=true&until="+at+"&cursor="+decode[page](t, end).Cursor, ""), http.StatusOK, end.body)
+}
+
+func TestLargeTransactionIsOneLineOfTheFeed(t *testing.T) {
+	t.Parallel()
+	a := start(t, false, devcluster.Options{Nodes: 1})
+	from := decode[struct{ At string }](t, a.want(a.do("POST", "/v1/txn", addOne), http.StatusOK)).At
+	var puts []client.Write
+	for key := range byte(3) {
+		puts = append(puts, client.Put([]byte{'p', '0' + key}, []byte(strings.Repeat("v", 1<<20))))
+	}
+	_, err := a.db.Txn(t.Context(), client.Txn{Then: puts})
+	check(t, err)
+	until := decode[struct{ At string }](t, a.want(a.do("POST", "/v1/txn", addOne), http.StatusOK)).At
+	transactions := func(start string) []string {
+		lines := slices.Collect(strings.Lines(a.want(a.do("GET", "/v1/feed?prefix=p&until="+until+start, ""), http.StatusOK).body))
+		return slices.DeleteFunc(lines, func(line string) bool { return strings.HasPrefix(line, `{"type":"resolved"`) })
+	}
+	lines := transactions("&from=" + from)
+	if len(lines) != 1 || strings.Count(lines[0], `"key":"p`) != 3 || member(lines[0], "more") != "" {
+		t.Fatalf("the feed has %.200q", lines)
+	}
+	if rest := transactions("&cursor=" + strings.Trim(member(lines[0], "cursor"), `"`)); len(rest) > 0 {
+		t.Errorf("after its cursor come %.200q", rest)
 	}
 }

@@ -1,7 +1,6 @@
 package httpapi_test
 
 import (
-	"errors"
 	"fmt"
 	"io"
 	"testing"
@@ -10,12 +9,12 @@ import (
 	"github.com/ebbkv/ebb/client"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/harness/devcluster"
-	"github.com/ebbkv/ebb/internal/harness/knownbug"
 	"github.com/ebbkv/ebb/internal/transport"
 )
 
 // The write waits for another client's turn at its key. On a slow machine that turn may end too soon, so each round has a longer one.
-func TestWriteStaysQueuedAfterItsCallerHangsUp(t *testing.T) {
+// A write can also fail to apply by chance, so it must leave in several rounds running.
+func TestWriteLeavesItsQueueWhenItsCallerHangsUp(t *testing.T) {
 	t.Parallel()
 	a := start(t, false, devcluster.Options{Nodes: 1})
 	db, err := client.Open(client.Options{Endpoints: a.Endpoints(), Timeout: time.Minute})
@@ -23,13 +22,16 @@ func TestWriteStaysQueuedAfterItsCallerHangsUp(t *testing.T) {
 	defer db.Close()
 	pool := transport.NewPool(transport.Config{})
 	defer pool.Close()
-	exists := func(key []byte) bool {
-		versions, _, err := db.GetMany(t.Context(), [][]byte{key}, 0)
+	// A younger write waits behind any that is still queued.
+	applied := func(key []byte) bool {
+		_, err := db.Txn(t.Context(), client.Txn{Then: []client.Write{client.Add(key, 1)}})
 		check(t, err)
-		return versions[0].Exists
+		v, err := db.Get(t.Context(), key)
+		check(t, err)
+		return string(v.Value) != "1"
 	}
-	var verdict error
-	for round := 1; round <= 30 && verdict == nil; round++ {
+	const enough = 3
+	for round, left := 1, 0; round <= 30; round++ {
 		key, turn := fmt.Appendf(nil, "k%d", round), time.Duration(min(round, 4))*500*time.Millisecond
 		now, err := db.Now(t.Context())
 		check(t, err)
@@ -40,17 +42,17 @@ func TestWriteStaysQueuedAfterItsCallerHangsUp(t *testing.T) {
 			time.Sleep(turn)
 			continue
 		}
-		conn, body := a.dial(), fmt.Sprintf(`{"then":[{"put":%q,"value":"v"}]}`, key)
+		conn, body := a.dial(), fmt.Sprintf(`{"then":[{"add":%q,"amount":"1"}]}`, key)
 		_, err = fmt.Fprintf(conn, txnHead+"Content-Length: %d\r\n\r\n%s", len(body), body)
 		check(t, err)
 		time.Sleep(turn / 4)
 		check(t, conn.CloseWrite())
 		_, _ = io.Copy(io.Discard, conn) // however it ends, the node has seen the caller go
-		if !exists(key) {
-			if time.Sleep(turn); exists(key) {
-				verdict = errors.New("the write was made after its caller had gone")
-			}
+		if applied(key) {
+			left = 0
+		} else if left++; left == enough {
+			return
 		}
 	}
-	knownbug.Shows(t, "after its caller had gone", verdict)
+	t.Error("writes were still made after their callers had gone")
 }

@@ -11,7 +11,6 @@ import (
 	"io"
 	"net/http"
 	"reflect"
-	"strconv"
 	"sync/atomic"
 	"time"
 
@@ -34,14 +33,23 @@ type Config struct {
 	DateOf func(*http.Request) (int64, error)
 	// HungUp reports whether the caller is known to have closed the request's connection.
 	HungUp func(*http.Request) bool
+	// AwaitCaller returns the latest moment at which the caller is known to have been there. It first tries for one from since on.
+	AwaitCaller func(ctx context.Context, r *http.Request, since Moment) (Moment, error)
 	// Now returns the node's clock, and CutOff whether it is out of touch with the cluster.
 	Now    func() int64
 	CutOff func() bool
-	// Memory is the node's, and counts the answers. Bodies counts the requests, and must be apart from it: a write goes on
-	// to a node, often this one, where it would otherwise wait for the room that its own body holds.
+	// Date returns the time to tell callers: see route.Router.Date.
+	Date func() int64
+	// RecordsReadAt returns the timestamp of the latest reading of the meta range that the node has heard of.
+	RecordsReadAt func() int64
+	// Cluster returns the id of the node's cluster.
+	Cluster func() uint64
+	// Memory is the node's. Bodies counts the requests and the pages that answer them, and must be apart from it: a call goes
+	// on to a node, often this one, where it would otherwise wait for the room that its own body or page holds.
 	Memory, Bodies *transport.Memory
-	// Version is that of the build.
-	Version string
+	// Version is that of the build, and ClusterVersion the one that the node has heard of.
+	Version        string
+	ClusterVersion func() uint32
 }
 
 // operation is one method and path.
@@ -74,6 +82,9 @@ func register[In, Out any](op operation, run func(*call, *In) (Out, error)) {
 		if err := c.read(&in); err != nil {
 			return err
 		}
+		if err := c.identify(&in); err != nil {
+			return err
+		}
 		out, err := withErased(c, &in, run)
 		if err == nil {
 			c.answer(out)
@@ -97,14 +108,14 @@ func registerStream[In, Line any](op operation, run func(*call, *In, *stream) er
 	operations = append(operations, op)
 }
 
-// Handler returns the API. Its caller must first check the login, the host and [CheckOrigin].
+// Handler returns the API. Its caller must first check the login, the host, [CheckOrigin] and [CheckCluster].
 func Handler(config Config) http.Handler {
 	mux, feeds := http.NewServeMux(), new(atomic.Int64)
 	for i := range operations {
 		op := &operations[i]
 		mux.HandleFunc(op.pattern, func(w http.ResponseWriter, r *http.Request) {
 			c := &call{Config: &config, DB: config.Connect(r), op: op, w: w, r: r, began: time.Now(), feeds: feeds}
-			c.ctx, c.loan.memory = route.WithPermits(r.Context(), &c.Permits), config.Memory
+			c.ctx, c.loan.memory = route.WithPermits(r.Context(), &c.Permits), config.Bodies
 			defer c.release()
 			c.ctx = client.WithReason(c.ctx, r.Header.Get(reasonHeader))
 			err := c.limit()
@@ -148,6 +159,8 @@ type call struct {
 	began   time.Time
 	// feeds counts those that the node is serving.
 	feeds *atomic.Int64
+	// probe, if set, sends the caller something to acknowledge in the midst of the answer, where AwaitCaller cannot.
+	probe func()
 
 	cancel context.CancelFunc
 	grant  transport.Grant
@@ -160,8 +173,6 @@ func (c *call) release() {
 		c.cancel()
 	}
 }
-
-func (c *call) tellTime() { c.w.Header()[timeHeader] = []string{strconv.FormatInt(c.Now(), 10)} }
 
 func (c *call) answer(out any) {
 	c.tellTime()

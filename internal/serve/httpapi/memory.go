@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/base/rows"
 	"github.com/ebbkv/ebb/internal/kv/route"
 	"github.com/ebbkv/ebb/internal/transport"
 )
@@ -56,9 +57,30 @@ func (l *loan) repay() {
 
 // metered returns a context for a read that gathers many responses, whose sizes nobody knows beforehand.
 // Each is covered as it arrives, and the read ends at the first that cannot be.
+// Pages that were read ahead would take the room of other callers, so they are read one at a time.
 func (c *call) metered() context.Context {
-	ctx, cancel := context.WithCancel(c.ctx)
+	ctx, cancel := context.WithCancel(route.WithNarrow(c.ctx))
 	return route.WithPermits(ctx, &meter{&c.Permits, &c.loan, cancel})
+}
+
+// coverGroups returns a context for one aggregate, whose groups the loan covers as they grow.
+func (l *loan) coverGroups(ctx context.Context) context.Context {
+	covered := 0
+	return rows.WithRoom(ctx, func(bytes int) error {
+		if most := l.memory.LargestAnswer(); int64(bytes) > most {
+			return pb.Errorf(pb.Code_LIMIT, "the groups take more than the %d MiB that this node has for one answer; "+
+				"group by something shorter or coarser, or use `ebb scan`", most>>20)
+		}
+		more := max(bytes-covered, 0)
+		covered += more
+		return l.cover(more)
+	})
+}
+
+// CoverGroups counts the groups of one aggregate that is made with the context against a node's memory, until repay is called.
+func CoverGroups(ctx context.Context, memory *transport.Memory) (_ context.Context, repay func()) {
+	l := &loan{memory: memory}
+	return l.coverGroups(ctx), l.repay
 }
 
 // meter stands in for a call's permits, since those are shown every response.

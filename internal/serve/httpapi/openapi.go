@@ -93,7 +93,8 @@ func (op *operation) describe(schemas registry) *huma.Operation {
 	}
 	timestamp := schemas.Schema(reflect.TypeFor[client.Timestamp](), true, "")
 	success := &huma.Response{Description: "The result.", Content: content(jsonType, op.out), Headers: map[string]*huma.Param{
-		timeHeader: {Description: "The node's clock.", Schema: timestamp},
+		timeHeader:    {Description: "The node's clock.", Schema: timestamp},
+		clusterHeader: {Description: "The id of the node's cluster.", Schema: &huma.Schema{Type: huma.TypeString}},
 	}}
 	if op.lines {
 		success.Description, success.Content = "One of these on each line.", content(linesType, op.out)
@@ -124,7 +125,10 @@ func (op *operation) describe(schemas registry) *huma.Operation {
 	header(op.keyed, keyHeader, &huma.Schema{Type: huma.TypeString, MaxLength: new(client.MaxIdempotencyKey)},
 		"Makes it safe to send the request again, to any node. It applies once, and each copy gets the first answer.")
 	header(op.changes, sentHeader, timestamp, "The latest "+timeHeader+" that the caller has seen. A request that is held up on its way is then refused.")
+	header(op.changes && !op.keyed && !op.lines, callHeader, &huma.Schema{Type: huma.TypeString},
+		"A recent timestamp, a dash and some unique text. For a minute from that time, the request may be sent again to any node, and applies once.")
 	header(op.changes && !op.keyed, reasonHeader, &huma.Schema{Type: huma.TypeString}, "Why the change is made, for the audit log.")
+	header(true, clusterHeader, &huma.Schema{Type: huma.TypeString}, "The id of the cluster that is meant. A node of any other refuses the request.")
 	header(true, timeoutHeader, &huma.Schema{Type: huma.TypeInteger}, "How long the node may work on the request.")
 	return described
 }

@@ -40,6 +40,8 @@ func (p *Paging) paging() *Paging { return p }
 type cursor struct {
 	// Request is a hash of the listing's arguments. With others, the cursor would skip items unseen.
 	Request uint64 `json:"r"`
+	// Origin is the id of the cluster. A restored one has other data at the same timestamps. Nodes of release 0.4.0 leave it out.
+	Origin uint64 `json:"c,omitzero"`
 	// At and From fix the listing's times, however they were first given.
 	At   client.Timestamp `json:"a,omitzero"`
 	From client.Timestamp `json:"f,omitzero"`
@@ -84,6 +86,9 @@ func (c *call) pager(in interface{ paging() *Paging }) (*pager, error) {
 	encoded, err := base64.RawURLEncoding.DecodeString(asked.Cursor)
 	if err != nil || json.Unmarshal(encoded, &p.cursor) != nil || p.Request != request {
 		return nil, invalid("the cursor is not from this listing; give it with the same arguments as the request that it came from")
+	}
+	if p.Origin != 0 && p.Origin != c.Cluster() {
+		return nil, invalid("the cursor is from another cluster, or from before a restore; start the listing again")
 	}
 	if p.Permit != 0 {
 		c.Permits.Learn(&pb.Response{Permit: &pb.Permit{At: int64(p.At), Signature: p.Permit}})
@@ -142,7 +147,7 @@ func (page *Page[T]) seal(p *pager) error {
 	if page.AsOf = p.At; page.Complete {
 		return nil
 	}
-	p.Permit = p.Permits.Signature(int64(p.At))
+	p.Permit, p.Origin = p.Permits.Signature(int64(p.At)), p.Cluster()
 	encoded, err := json.Marshal(p.cursor)
 	page.Cursor = base64.RawURLEncoding.EncodeToString(encoded)
 	return err

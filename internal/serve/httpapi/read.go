@@ -27,8 +27,12 @@ const (
 	maxBody = client.MaxTxnBytes * 3 / 2
 	// maxTokens bounds what a body decodes to, since the two bytes of an empty object become a whole struct.
 	maxTokens = 8 * client.MaxRewindSpans
-	// smallBody is too short to need that bound.
+	// A body of up to smallBody bytes and fewParts objects needs no such bound.
 	smallBody = 16 << 10
+	fewParts  = 64
+	// objectBytes and stringBytes are about what those decode to, besides their text.
+	objectBytes = 256
+	stringBytes = 24
 )
 
 // read fills in an operation's input from the request's path, and from its query or, for a POST, its body.
@@ -139,8 +143,16 @@ func (c *call) readBody(in any) error {
 		return err
 	}
 	body = bytes.TrimPrefix(body, []byte("\ufeff")) // as editors on Windows save a file
-	if len(body) > smallBody || bytes.Contains(body, []byte("null")) {
-		if err := checkTokens(body); err != nil {
+	if len(body) > smallBody || bytes.Count(body, []byte("{")) > fewParts || bytes.Contains(body, []byte("null")) {
+		longestList := client.MaxRewindSpans
+		if _, ok := in.(*TxnRequest); ok {
+			longestList = client.MaxTxnOps
+		}
+		decoded, err := checkTokens(body, int64(longestList))
+		if err == nil && decoded > len(body) {
+			err = c.holdBody(decoded)
+		}
+		if err != nil {
 			return err
 		}
 	}
@@ -183,12 +195,20 @@ func unreceived(err error) error {
 	return problemf(codeUnavailable, "the request did not arrive in full: %v", err)
 }
 
-// receiveMore reads on from the start of a body, until it has size bytes or has ended.
-func (c *call) receiveMore(start []byte, size int) ([]byte, error) {
+// holdBody replaces the memory that the body holds.
+func (c *call) holdBody(size int) error {
 	c.Bodies.Release(c.grant)
 	grant, refusal := c.Bodies.Admit(c.ctx, min(size, client.MaxTxnBytes))
 	if c.grant = grant; refusal != nil {
-		return nil, refusal
+		return refusal
+	}
+	return nil
+}
+
+// receiveMore reads on from the start of a body, until it has size bytes or has ended.
+func (c *call) receiveMore(start []byte, size int) ([]byte, error) {
+	if err := c.holdBody(size); err != nil {
+		return nil, err
 	}
 	body := make([]byte, size)
 	n := copy(body, start)
@@ -207,17 +227,27 @@ func (c *call) receiveMore(start []byte, size int) ([]byte, error) {
 	return body[:n], nil
 }
 
-func checkTokens(body []byte) error {
+var errManyParts = problemf(codeLimit, "the request has too many parts: a transaction may have %d operations, and a rewind %d spans", client.MaxTxnOps, client.MaxRewindSpans)
+
+// checkTokens returns about how many bytes a body's structure decodes to. longestList bounds each array of objects.
+func checkTokens(body []byte, longestList int64) (decoded int, _ error) {
 	tokens := jsontext.NewDecoder(bytes.NewBuffer(body))
 	for range maxTokens {
 		switch token, err := tokens.ReadToken(); {
 		case err != nil:
-			return nil // the end, or else a mistake for the decoder to report
+			return decoded, nil // the end, or else a mistake for the decoder to report
 		case token.Kind() == 'n':
-			return invalid("%s is null; leave a member out if it has no value", placeOf(tokens.StackPointer()))
+			return 0, invalid("%s is null; leave a member out if it has no value", placeOf(tokens.StackPointer()))
+		case token.Kind() == '"':
+			decoded += stringBytes
+		case token.Kind() == '{':
+			if _, length := tokens.StackIndex(tokens.StackDepth() - 1); length > longestList {
+				return 0, errManyParts
+			}
+			decoded += objectBytes
 		}
 	}
-	return problemf(codeLimit, "the request has too many parts: a transaction may have %d operations, and a rewind %d spans", client.MaxTxnOps, client.MaxRewindSpans)
+	return 0, errManyParts
 }
 
 func placeOf(pointer jsontext.Pointer) string {

@@ -38,7 +38,7 @@ type RewindPlan struct {
 	ChosenTransactions
 	Leave             []SpanChoice `json:"leave,omitzero" doc:"Keys that the rewind never changes, such as counters and outboxes."`
 	IgnoreAlwaysLeave bool         `json:"ignore_always_leave,omitzero" doc:"Also rewind the keys that the settings always leave."`
-	NotCounters       []SpanChoice `json:"not_counters,omitzero" doc:"Keys that are no counters. Elsewhere, a filtered rewind is refused if it would lower a number that has moved like one."`
+	NotCounters       []SpanChoice `json:"not_counters,omitzero" doc:"Keys that are no counters. Unless the settings name the counters, a filtered rewind is refused if it would set back another key that several transactions have written."`
 	Dependents        string       `json:"dependents,omitzero" enum:"keep,undo,cut" doc:"What to do with a chosen transaction that a later one builds on. The default is keep."`
 	MaxDiscards       *uint64      `json:"max_discards,omitzero" doc:"Refuse the rewind if it would discard more transactions than this."`
 	Seen              *Seen        `json:"seen,omitzero"`
@@ -111,6 +111,9 @@ func (c *call) preview(in *RewindPlan) (*PreviewResult, error) {
 		return &PreviewResult{result.PreviewOf(preview, id), in}, nil
 	}
 	plan = preview.Confirmed()
+	for _, span := range plan.Leave[len(preview.Plan.Leave):] {
+		in.Leave = append(in.Leave, SpanChoice{Start: span.Start, End: append(Bytes(nil), span.End...)}) // an empty end would be refused
+	}
 	in.ChosenTransactions = ChosenTransactions{TransactionList: plan.Filter.List}
 	if in.MaxDiscards, in.Seen = plan.MaxDiscards, (*Seen)(plan.Seen); in.Undo == 0 && in.OnlyTransaction == nil {
 		in.To = Time(plan.To.String())
@@ -136,7 +139,12 @@ func (c *call) rewind(in *RewindRequest) (*result.Rewind, error) {
 		return nil, invalid("with an idempotency key, to and until must name the same moments each time; give timestamps, or the plan from a preview")
 	}
 	plan, err := c.plan(&in.RewindPlan)
-	if err != nil {
+	if err != nil && key != "" && problemOf(err, false).Code != codeInvalid {
+		// Its preview may have expired, or its date fallen into doubt, since another copy started a rewind.
+		p := problemf(problemOf(err, false).Code, "%v; if this idempotency key has been used before, look for its rewind in GET /v1/rewinds", err)
+		p.Outcome = unknown
+		return nil, p
+	} else if err != nil {
 		return nil, err
 	}
 	if key != "" {

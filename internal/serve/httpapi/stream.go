@@ -13,6 +13,20 @@ type stream struct {
 	// pending has the lines that have yet to be sent. begun says that the status has been.
 	pending []byte
 	begun   bool
+	// inLine says that the last line is not finished. broken is why a spill failed.
+	inLine bool
+	broken error
+}
+
+// spill sends what has been appended to pending, once that fills a piece. After a failure it only drops it.
+func (s *stream) spill(pending []byte) []byte {
+	if len(pending) < pieceBytes {
+		return pending
+	}
+	if s.pending = pending; s.broken == nil {
+		s.broken = s.flush()
+	}
+	return s.pending[:0]
 }
 
 // flush sends the queued lines now.
@@ -30,7 +44,7 @@ func (s *stream) sendPending() error {
 	if !s.begun {
 		s.begun = true
 		s.tellTime()
-		setHeaders(s.w, linesType)
+		setHeaders(s.w, linesType).Set("X-Accel-Buffering", "no") // or nginx holds lines back, and the stream seems silent
 	}
 	_, err := s.Write(s.pending)
 	if s.pending = s.pending[:0]; cap(s.pending) > 4*pieceBytes {
@@ -44,6 +58,9 @@ func (s *stream) sendPending() error {
 func (s *stream) end(failure error) error {
 	if failure != nil && !s.begun && len(s.pending) == 0 {
 		return failure
+	}
+	if s.inLine { // nothing may follow, or a part of the line could pass for all
+		panic(http.ErrAbortHandler)
 	}
 	if failure != nil {
 		line, _ := json.Marshal(Failure{problemOf(failure, s.op.changes)}) // all its text is UTF-8

@@ -36,7 +36,7 @@ func (c *call) findTransactions(in *transactionParams) (*Page[result.Transaction
 		to = from + client.Timestamp(p.Next)
 	}
 	query := client.TransactionQuery{From: from, To: p.At, Filter: in.filter(), Where: in.Where}
-	query.Filter.Until = to // an earlier To would hide the rewinds that came after it
+	query.Filter.Until = max(to, 0) // an earlier To would hide the rewinds that came after it
 	listing := c.DB.Transactions(p.ctx, spans, query)
 	// A later page starts with all the transactions of its first one's timestamp. Those with lower ids have been listed.
 	firstID, began := string(p.Key), client.Timestamp(0)

@@ -104,8 +104,9 @@ func (w *Write) write() (client.Write, error) {
 // TxnResult is what a transaction did.
 type TxnResult struct {
 	result.Txn
-	Replayed bool          `json:"replayed,omitzero" doc:"The answer comes from the receipt of the idempotency key, and nothing was written again."`
-	Erased   []result.Span `json:"erased,omitempty" doc:"The erased spans that the reads leave out, if any."`
+	Replayed     bool          `json:"replayed,omitzero" doc:"The answer comes from the receipt of the idempotency key, and nothing was written again."`
+	Erased       []result.Span `json:"erased,omitempty" doc:"The erased spans that the reads leave out, if any."`
+	ReadsOmitted string        `json:"reads_omitted,omitzero" doc:"In an error, why the reads are not given."`
 }
 
 func (c *call) txn(in *TxnRequest, key string) (*TxnResult, error) {
@@ -138,6 +139,9 @@ func (c *call) txn(in *TxnRequest, key string) (*TxnResult, error) {
 		ctx, erased := client.WatchErased(c.metered())
 		out.Reads, readErr = c.collect(ctx, t.Reads, done.ReadAt)
 		out.Erased, err = result.Each(erased(), result.SpanOf), cmp.Or(err, readErr)
+		if readErr != nil {
+			out.ReadsOmitted = problemOf(readErr, false).Message
+		}
 	}
 	if err == nil {
 		return out, nil

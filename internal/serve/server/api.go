@@ -2,6 +2,7 @@ package server
 
 import (
 	"cmp"
+	"context"
 	"net"
 	"net/http"
 	"sync"
@@ -25,14 +26,20 @@ func (f *front) apiHandler() http.Handler {
 			return dateOf(r.Context().Value(http.LocalAddrContextKey).(net.Addr))
 		},
 		HungUp: func(r *http.Request) bool {
-			return socket.HungUp(r.Context().Value(connKey{}).(*sortedConn).tcp)
+			return socket.HungUp(connOf(r).tcp)
 		},
-		Now: f.clusterTime, CutOff: f.node.CutOff, Memory: f.requests, Bodies: f.bodies, Version: f.version,
+		AwaitCaller: func(ctx context.Context, r *http.Request, since httpapi.Moment) (httpapi.Moment, error) {
+			return connOf(r).awaitCaller(ctx, since)
+		},
+		Now: f.clusterTime, Date: f.date, RecordsReadAt: f.node.RecordsReadAt, CutOff: f.node.CutOff, Cluster: f.cluster, Memory: f.requests, Bodies: f.bodies, Version: f.version,
+		ClusterVersion: f.node.ClusterVersion,
 	})
 	route := webRoute{pattern: httpapi.Prefix, audience: users}
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		r, err := f.logIn(route, w, r)
-		if err = cmp.Or(f.checkHost(r.Host), httpapi.CheckOrigin(r), err); err == nil && !f.servesAPI() {
+		cluster := f.cluster()
+		httpapi.TellCluster(w, cluster)
+		if err = cmp.Or(f.checkHost(r.Host), httpapi.CheckOrigin(r), httpapi.CheckCluster(r, cluster), err); err == nil && !f.servesAPI() {
 			err = errNotReady
 		}
 		if f.draining.Load() {
@@ -44,6 +51,14 @@ func (f *front) apiHandler() http.Handler {
 		}
 		api.ServeHTTP(w, r)
 	})
+}
+
+// cluster returns the id of the node's cluster, or 0 until it has joined one.
+func (f *front) cluster() uint64 {
+	if router := f.node.Router(); router != nil {
+		return router.Directory().Cluster()
+	}
+	return 0
 }
 
 // servesAPI is true of a node that is stopping too, since a load balancer takes a while to notice that.
@@ -77,7 +92,7 @@ func (l *apiLogins) of(session auth.Session) *client.Client {
 			delete(l.byToken, other)
 		}
 	}
-	network := &userNetwork{peers: l.front.onBehalf, session: session}
+	network := &userNetwork{front: l.front, peers: l.front.onBehalf, session: session}
 	options := client.Options{Endpoints: []string{l.front.address}, Cluster: l.front.node.Router().Directory().Cluster()}
 	login = client.Over(sched.Real, network, options)
 	l.byToken[string(token)] = login

@@ -14,6 +14,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/ebbkv/ebb/internal/base/budget"
+	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/sched"
 	"github.com/ebbkv/ebb/internal/cluster/audit"
@@ -30,10 +31,16 @@ type backend interface {
 	Deliver(*pb.Packet)
 	DeliverLarge(context.Context, *pb.Packet)
 	Router() *route.Router
+	Policy() *pb.Policy
+	Erasures() keys.Erasures
+	HearKeepers(context.Context)
 	AuditLog() *audit.Log
 	Ready() bool
+	CaughtUp() bool
 	Left() error
 	CutOff() bool
+	RecordsReadAt() int64
+	ClusterVersion() uint32
 	Users() []*pb.User
 	UsersStanding() (grants, denies bool)
 	Status(ctx context.Context) (*pb.NodeStatus, error)
@@ -185,11 +192,12 @@ func (f *front) ask(ctx context.Context, req *pb.Request) *pb.Response {
 
 // networkFor returns the cluster as a session may use it, for a Go client inside this process (client.Over).
 func (f *front) networkFor(session auth.Session) route.Network {
-	return &userNetwork{peers: f.peers, session: session, permits: new(transport.Permits)}
+	return &userNetwork{front: f, peers: f.peers, session: session, permits: new(transport.Permits)}
 }
 
 // userNetwork sends each request as the node, with the user's login, so the receiver checks it as the user's own.
 type userNetwork struct {
+	front   *front
 	peers   route.Network
 	session auth.Session
 	permits *transport.Permits // nil if each call keeps its own
@@ -205,6 +213,9 @@ func (n *userNetwork) Send(address string, req *pb.Request, done func(*pb.Respon
 	route.DropUnusedSource(req)
 	n.peers.Send(address, n.permits.Attach(req), func(resp *pb.Response) {
 		n.permits.Learn(resp)
+		if router := n.front.node.Router(); router != nil && req.Cluster == router.Directory().Cluster() {
+			router.NoteDate(resp.Date) // a refusal's is the one that the caller must be told
+		}
 		done(resp)
 	})
 }

@@ -27,6 +27,7 @@ import (
 	"google.golang.org/protobuf/types/known/emptypb"
 
 	"github.com/ebbkv/ebb/internal/base/budget"
+	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/cluster/audit"
 	"github.com/ebbkv/ebb/internal/cluster/node"
@@ -65,11 +66,17 @@ func (stubNode) DeliverLarge(context.Context, *pb.Packet) {}
 
 func (stubNode) Deliver(*pb.Packet)                   {}
 func (stubNode) Router() *route.Router                { return nil }
+func (stubNode) Policy() *pb.Policy                   { return nil }
+func (stubNode) Erasures() keys.Erasures              { return keys.Erasures{} }
+func (stubNode) HearKeepers(context.Context)          {}
 func (stubNode) AuditLog() *audit.Log                 { return nil }
 func (stubNode) Left() error                          { return nil }
+func (stubNode) RecordsReadAt() int64                 { return 0 }
 func (stubNode) CutOff() bool                         { return false }
+func (stubNode) ClusterVersion() uint32               { return pb.Version5 }
 func (stubNode) UsersStanding() (grants, denies bool) { return true, true }
 func (stubNode) Ready() bool                          { return true }
+func (stubNode) CaughtUp() bool                       { return true }
 
 func (stubNode) Users() []*pb.User {
 	hash := sha256.Sum256([]byte("reader"))

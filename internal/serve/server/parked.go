@@ -21,9 +21,15 @@ func (p *port) awaitCall(conn *sortedConn) {
 	defer context.AfterFunc(p.rpc.ctx, hangUp)()
 	defer context.AfterFunc(welcome, hangUp)()
 	_ = conn.SetDeadline(time.Time{})
+	stop := context.AfterFunc(conn.seat.hope, func() { _ = conn.SetReadDeadline(time.Now()) })
 	head, err := etcdapi.AwaitCall(conn)
-	if err != nil || !conn.seat.wake() {
-		hangUp()
+	if stop(); err != nil || !conn.seat.wake() {
+		if conn.seat.hope.Err() != nil {
+			etcdapi.TurnAwayIdle(conn)
+			time.AfterFunc(p.seats.partingTime, hangUp)
+		} else {
+			hangUp()
+		}
 		return
 	}
 	conn.head = head

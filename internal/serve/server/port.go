@@ -100,7 +100,7 @@ func (p *port) sort(tcp *net.TCPConn, seat *seat) {
 	case string(conn.head) == http2Preface:
 		p.rpc.push(conn)
 	default:
-		p.web.push(conn)
+		p.web.push(&webConn{sortedConn: conn})
 	}
 }
 
@@ -235,6 +235,9 @@ func (c sortedCredentials) ServerHandshake(conn net.Conn) (net.Conn, credentials
 		return nil, nil, err
 	}
 	accepted := etcdapi.Accepted(welcome, conn)
+	if hope := conn.(*sortedConn).seat.hope; hope != nil {
+		context.AfterFunc(hope, func() { etcdapi.TurnAway(accepted.RemoteAddr()) })
+	}
 	if state := conn.(*sortedConn).tls; state != nil {
 		return accepted, credentials.TLSInfo{State: *state}, nil
 	}

@@ -105,12 +105,16 @@ func (f *front) admitRPC(ctx context.Context, call *tap.Info) (context.Context, 
 	session = session.From(sourceOf(from.Addr.String(), "etcd"))
 	if err := cmp.Or(f.node.Left(), audience.admit(session, login)); err != nil {
 		f.guard.NoteRefusal(session, path.Base(call.FullMethodName), err)
-		return nil, etcdapi.Refusal(err)
+		return nil, etcdapi.RefusalOf(call.FullMethodName, err)
 	}
 	seat := seatOfCall(ctx)
 	if login == nil && f.port.logInRPC(seat) != nil || !seat.mayTryLogin() {
-		_ = seat.conn.Close()
-		return nil, etcdapi.Refusal(errPortFull)
+		if seat.hope != nil && seat.hope.Err() != nil {
+			etcdapi.TurnAway(from.Addr) // before the refusal, which would end the call
+		} else {
+			_ = seat.conn.Close()
+		}
+		return nil, etcdapi.RefusalOf(call.FullMethodName, errPortFull)
 	}
 	return etcdapi.Begin(auth.WithSession(ctx, session)), nil
 }

@@ -2,6 +2,7 @@ package server
 
 import (
 	"container/list"
+	"context"
 	"io"
 	"net"
 	"net/netip"
@@ -42,6 +43,8 @@ var (
 // seats shares out the room for connections.
 type seats struct {
 	limit, strangerLimit, parkedLimit, userLimit, rpcLimit int
+	// partingTime is how long an etcd client that is turned away has to read that, before a reset might overtake it.
+	partingTime time.Duration
 
 	mu               sync.Mutex
 	taken, strangers int
@@ -61,7 +64,7 @@ func newSeats(connections int, memory int64) *seats {
 	return &seats{
 		limit: connections, strangerLimit: min(connections/4, int(memory/strangerBytes)), userLimit: connections - connections/16,
 		parkedLimit: int(memory / parkedBytes), rpcLimit: int(memory / rpcShare), waiting: map[netip.Addr]*list.List{},
-		greeted: map[*seat]struct{}{},
+		greeted: map[*seat]struct{}{}, partingTime: time.Second,
 	}
 }
 
@@ -76,6 +79,9 @@ type seat struct {
 	logins atomic.Int32
 	// received counts the bytes that have come until then.
 	received atomic.Int64
+	// hope is set for an etcd client that has been greeted. It ends if the last seat goes before that has logged in.
+	hope     context.Context
+	turnAway context.CancelFunc
 
 	// The lock of seats guards these. place is nil unless it is a stranger's, and parking unless it is parked.
 	place, parking *list.Element
@@ -190,6 +196,7 @@ func (t *seat) greet() error {
 		return errPortFull
 	}
 	s.greeted[t] = struct{}{}
+	t.hope, t.turnAway = context.WithCancel(context.Background())
 	return nil
 }
 
@@ -207,12 +214,6 @@ func (t *seat) logIn(node, rpc bool) error {
 		return nil
 	}
 	s := t.seats
-	var late []*seat
-	defer func() {
-		for _, other := range late {
-			_ = other.conn.Close()
-		}
-	}()
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	switch {
@@ -230,7 +231,8 @@ func (t *seat) logIn(node, rpc bool) error {
 	if delete(s.greeted, t); s.fullForRPCs() {
 		for other := range s.greeted {
 			other.free()
-			late = append(late, other)
+			other.turnAway()
+			time.AfterFunc(s.partingTime, func() { _ = other.conn.Close() })
 		}
 	}
 	return nil

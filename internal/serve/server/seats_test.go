@@ -22,7 +22,6 @@ import (
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/metadata"
 
-	"github.com/ebbkv/ebb/internal/harness/knownbug"
 	"github.com/ebbkv/ebb/internal/transport"
 )
 
@@ -129,12 +128,18 @@ func (l farLink) Write(data []byte) (int, error) {
 	return len(data), nil
 }
 
-// Were the client told that its call was never read, gRPC would dial again and send it to the node that has room.
-func TestFirstEtcdCallFailsAsTheLastSeatGoes(t *testing.T) {
+// The client is told that its call was never read, so gRPC dials again and sends it to the node that has room.
+func TestFirstEtcdCallGoesElsewhereAsTheLastSeatGoes(t *testing.T) {
+	t.Run("served by gRPC", func(t *testing.T) { loseTheLastSeat(t, 100) })
+	t.Run("parked", func(t *testing.T) { loseTheLastSeat(t, 3) })
+}
+
+func loseTheLastSeat(t *testing.T, strangerLimit int) {
 	ours := issue(t)
 	full, other := startFront(t, ours.certs), startFront(t, ours.certs)
 	full.port.seats.mu.Lock()
-	full.port.seats.rpcLimit = 1
+	full.port.seats.rpcLimit, full.port.seats.strangerLimit = 1, strangerLimit
+	full.port.seats.partingTime = time.Minute // the test may be starved
 	full.port.seats.mu.Unlock()
 	ctx, cancel := context.WithTimeout(metadata.AppendToOutgoingContext(t.Context(), "token", "reader"), time.Minute)
 	defer cancel()
@@ -167,7 +172,9 @@ func TestFirstEtcdCallFailsAsTheLastSeatGoes(t *testing.T) {
 	if err := put(dialRPC(t, full.address, ours.client)); err != nil {
 		t.Fatal(err)
 	}
-	knownbug.Shows(t, "code = Unavailable", <-verdict)
+	if err := <-verdict; err != nil {
+		t.Error(err)
+	}
 }
 
 func TestIdleStrangersAreFewAndKeepNobodyOut(t *testing.T) {

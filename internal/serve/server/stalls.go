@@ -144,6 +144,14 @@ func (c *datedConn) Close() error {
 	return c.Conn.Close()
 }
 
+// date returns the time by which callers date their changes.
+func (f *front) date() int64 {
+	if router := f.node.Router(); router != nil {
+		return router.Date()
+	}
+	return 0
+}
+
 // dateOf returns the cluster time at which a request arrived on the connection with a local address, to within stallGap.
 func dateOf(local net.Addr) (int64, error) {
 	c := local.(datedAddr).conn

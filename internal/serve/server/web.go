@@ -28,9 +28,9 @@ const metricsRoute = "GET /metrics"
 
 func (f *front) webRoutes() []webRoute {
 	return append(f.consoleRoutes(), []webRoute{
-		{"GET /healthz", anyone, probe(func() bool { return true })},
-		{"GET /readyz", anyone, probe(f.ready)},
-		{metricsRoute, users, metrics.Handler(f.measure)},
+		{"GET /healthz", anyone, f.probe(func() bool { return true })},
+		{"GET /readyz", anyone, f.readiness()},
+		{metricsRoute, users, f.serveMetrics()},
 		{"GET /debug/pprof/", administrators, http.HandlerFunc(pprof.Index)},
 		{"GET /debug/pprof/profile", administrators, http.HandlerFunc(pprof.Profile)},
 		{"GET /debug/pprof/trace", administrators, http.HandlerFunc(pprof.Trace)},
@@ -38,6 +38,8 @@ func (f *front) webRoutes() []webRoute {
 }
 
 type connKey struct{}
+
+func connOf(r *http.Request) *webConn { return r.Context().Value(connKey{}).(*webConn) }
 
 func (f *front) newWebServer() *http.Server {
 	mux := http.NewServeMux()
@@ -47,6 +49,7 @@ func (f *front) newWebServer() *http.Server {
 	pages, api := http.NewCrossOriginProtection().Handler(mux), f.apiHandler()
 	return &http.Server{
 		Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			connOf(r).beginRequest()
 			if strings.HasPrefix(r.URL.Path, httpapi.Prefix) {
 				api.ServeHTTP(w, r) // which gives its refusals in JSON
 			} else {
@@ -54,6 +57,7 @@ func (f *front) newWebServer() *http.Server {
 			}
 		}),
 		ConnContext: func(ctx context.Context, conn net.Conn) context.Context {
+			conn.(*webConn).now = func() httpapi.Moment { return httpapi.Moment{Clock: f.clusterTime(), Date: f.date()} }
 			return context.WithValue(ctx, connKey{}, conn)
 		},
 		ReadHeaderTimeout: greetTimeout,
@@ -74,7 +78,7 @@ func (f *front) closeWeb() {
 // logIn checks a request against its route's audience, and returns it with the caller's session in its context.
 func (f *front) logIn(route webRoute, w http.ResponseWriter, r *http.Request) (*http.Request, error) {
 	r = r.WithContext(r.Context())
-	conn := r.Context().Value(connKey{}).(*sortedConn)
+	conn := connOf(r)
 	r.TLS = conn.tls
 	session, login := f.guard.LoginHTTP(r)
 	via := "console"
@@ -130,9 +134,15 @@ func (f *front) checkHost(host string) error {
 	return pb.Errorf(pb.Code_DENIED, "without certificates, this node answers only to localhost, IP addresses and the address that it advertises")
 }
 
-func probe(ok func() bool) http.Handler {
+func (f *front) readiness() http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		f.probe(func() bool { return f.ready() && (!r.URL.Query().Has("caught-up") || f.node.CaughtUp()) }).ServeHTTP(w, r)
+	})
+}
+
+func (f *front) probe(ok func() bool) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
-		if ok() {
+		if httpapi.TellCluster(w, f.cluster()); ok() {
 			_, _ = fmt.Fprintln(w, "ok")
 		} else {
 			http.Error(w, "not ready", http.StatusServiceUnavailable)

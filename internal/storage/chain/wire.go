@@ -35,6 +35,8 @@ const (
 	Spanning
 	// Folded chains have a Fold in place of their writes.
 	Folded
+	// Passing chains have been sent before, and come again with other span deletes. Only those are new.
+	Passing
 )
 
 // Extent is what a search tells of a piece of a span delete.

@@ -1,6 +1,7 @@
 package expr
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -15,7 +16,7 @@ import (
 func check(environment *cel.Env, source string, scope Scope, result Result) error {
 	tree, issues := environment.Parse(source)
 	if issues.Err() == nil {
-		if err := checkSupported(tree.NativeRep()); err != nil {
+		if err := cmp.Or(checkSupported(tree.NativeRep()), checkLiterals(tree.NativeRep(), source)); err != nil {
 			return err
 		}
 		simplifyTypes(tree.NativeRep())

@@ -3,9 +3,12 @@ package expr
 import (
 	"fmt"
 	"regexp"
+	"slices"
+	"strings"
 	"sync"
 
 	"cel.dev/cel-go/cel"
+	"cel.dev/cel-go/common"
 	"cel.dev/cel-go/common/ast"
 	"cel.dev/cel-go/common/env"
 	"cel.dev/cel-go/common/types"
@@ -120,6 +123,7 @@ func compile(source string, scope Scope, result Result) (*Expr, error) {
 	if err != nil {
 		return nil, err
 	}
+	source = widenIntegers(environment, source)
 	if err := check(environment, source, scope, result); err != nil {
 		return nil, err
 	}
@@ -134,6 +138,7 @@ func compile(source string, scope Scope, result Result) (*Expr, error) {
 	if err != nil {
 		return nil, err
 	}
+	addGuards(tree)
 	e.program, err = environment.Program(parsed,
 		cel.OptimizeRegex(interpreter.MatchesRegexOptimization),
 		cel.CustomDecoratorV2(func(step interpreter.InterpretableV2) (interpreter.InterpretableV2, error) {
@@ -170,6 +175,27 @@ func inexactLiterals(tree *ast.AST) (literals []ast.Expr) {
 		}
 	}
 	return literals
+}
+
+var integerLiteral = regexp.MustCompile(`^-?\s*[0-9]+\b`)
+
+// widenIntegers gives a fraction to each integer that the parser refuses for taking over 64 bits.
+func widenIntegers(environment *cel.Env, source string) string {
+	_, issues := environment.Parse(source)
+	text, runes := common.NewTextSource(source), []rune(source)
+	var ends []int
+	for _, issue := range issues.Errors() {
+		if start, ok := text.LocationOffset(issue.Location); ok && strings.Contains(issue.Message, "invalid int literal") {
+			if digits := integerLiteral.FindString(string(runes[min(int(start), len(runes)):])); digits != "" {
+				ends = append(ends, int(start)+len(digits))
+			}
+		}
+	}
+	slices.Sort(ends)
+	for _, end := range slices.Backward(ends) {
+		runes = slices.Insert(runes, end, '.', '0')
+	}
+	return string(runes)
 }
 
 var floatLiteral = regexp.MustCompile(`^(-?)\s*([0-9]*\.?[0-9]+(?:[eE][-+]?[0-9]+)?)`)

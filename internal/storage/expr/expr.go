@@ -3,6 +3,7 @@
 // The language is CEL, with one change: there are no floats. A number, in a value or in the expression, is an exact decimal,
 // so 0.1 + 0.2 == 0.3, and whole numbers and fractions mix freely (number.go). A value is parsed only if the expression
 // reads it, and only as deep as it reads (json.go). The work for one row is bounded by the row's size (meter.go).
+// An expression is right about a row, or has no result for it (equal.go and guards.go).
 //
 // Only nodes link this package. Clients send expressions as text.
 package expr
@@ -30,8 +31,6 @@ type Row struct {
 	key []byte
 	// A scan's value is after.
 	before, after document
-	// unreadable is set once a number in the row turns out to be past the limits.
-	unreadable error
 }
 
 // SetValue moves to a row of a scan. The Row uses the bytes until it moves again.
@@ -39,7 +38,7 @@ func (r *Row) SetValue(key, value []byte) { r.SetChange(key, nil, false, value, 
 
 // SetChange moves to a change of a key. A value that does not exist is null.
 func (r *Row) SetChange(key, before []byte, existed bool, after []byte, exists bool) {
-	r.key, r.unreadable = key, nil
+	r.key = key
 	r.before.reset(before, existed)
 	r.after.reset(after, exists)
 	r.allow(len(key) + len(before) + len(after))
@@ -76,8 +75,6 @@ func (r *Row) eval(e *Expr) (ref.Val, error) {
 	v, _, err := e.program.Eval(r)
 	if r.overspent() { // CEL's || and && would hide the error
 		return nil, ErrTooCostly
-	} else if r.unreadable != nil { // CEL takes an error in a list to equal anything
-		return nil, r.unreadable
 	}
 	return v, err
 }

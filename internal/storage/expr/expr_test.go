@@ -159,7 +159,10 @@ func TestBadExpressionsAreRefused(t *testing.T) {
 		`value in {0.19: 1}`:       "literal strings or integers",
 		`[1].map(l, {l: l}) == []`: "literal strings or integers",
 		`[1, total] == []`:         "column 5",
-		`key.matches("` + strings.Repeat("(.?){1000}", 700) + `")`: "too large",
+		`key.matches("` + strings.Repeat("(.?){1000}", 700) + `")`:            "too large",
+		`key.matches("(?i)` + strings.Repeat("[a-\U0010ffff]", 100) + `")`:    "wide classes",
+		`matches(key, r"(?si:[` + strings.Repeat(`b-\x{1e900}`, 100) + `])")`: "wide classes",
+		`key.matches(r"` + strings.Repeat(`\pL`, 5000) + `")`:                 "wide classes",
 		`value == 1e-999`: "400 places",
 		` `:               "Syntax error",
 	} {

@@ -55,7 +55,10 @@ func (d *document) value(r *Row) ref.Val {
 func (r *Row) convert(raw []byte) ref.Val {
 	switch raw[0] {
 	case '"':
-		return types.String(unquote(raw))
+		if text, exact := unquote(raw); exact {
+			return types.String(text)
+		}
+		return types.WrapErr(errNotUnicode)
 	case 't', 'f':
 		return types.Bool(raw[0] == 't')
 	case 'n':
@@ -63,29 +66,20 @@ func (r *Row) convert(raw []byte) ref.Val {
 	case '{':
 		return new(object).parse(r, raw)
 	case '[':
-		var parts [][]byte
-		if split(raw, func(_, part []byte) { parts = append(parts, part) }); !r.charge(len(parts) + len(raw)/bytesPerStep) {
-			return types.WrapErr(ErrTooCostly)
-		}
-		items := make([]ref.Val, len(parts))
-		for i, part := range parts {
-			items[i] = r.convert(part)
-		}
-		return types.NewRefValList(types.DefaultTypeAdapter, items)
+		return r.list(raw)
 	}
-	n := parseNumber(raw)
-	if err, failed := n.(*types.Err); failed {
-		r.unreadable = err
-	}
-	return n
+	return parseNumber(raw)
 }
 
-func unquote(quoted []byte) []byte {
+var errNotUnicode = errors.New("a string in the value is not Unicode")
+
+// unquote fails if the text would not be exact, as for half of a surrogate pair.
+func unquote(quoted []byte) (text []byte, exact bool) {
 	if bytes.IndexByte(quoted, '\\') < 0 {
-		return quoted[1 : len(quoted)-1]
+		return quoted[1 : len(quoted)-1], true
 	}
-	text, _ := jsontext.AppendUnquote(nil, quoted) // it is valid, but for bytes that are not Unicode, which become U+FFFD
-	return text
+	text, err := jsontext.AppendUnquote(nil, quoted)
+	return text, err == nil
 }
 
 // object is a JSON object whose members are converted when they are first read.
@@ -106,11 +100,17 @@ const fewMembers = 128
 
 func (o *object) parse(r *Row, raw []byte) ref.Val {
 	*o = object{row: r, bytes: len(raw), members: o.members[:0]}
-	valid := split(raw, func(name, value []byte) { o.members = append(o.members, member{name: unquote(name), raw: value}) })
+	named := true
+	valid := split(raw, func(quoted, value []byte) {
+		name, exact := unquote(quoted)
+		o.members, named = append(o.members, member{name: name, raw: value}), named && exact
+	})
 	if !r.charge(len(o.members) + len(raw)/bytesPerStep) {
 		return types.WrapErr(ErrTooCostly)
 	} else if !valid {
 		return types.WrapErr(errNotJSON)
+	} else if !named {
+		return types.WrapErr(errNotUnicode)
 	}
 	return o
 }
@@ -151,7 +151,10 @@ func (o *object) member(name string) ref.Val {
 func (o *object) Find(key ref.Val) (ref.Val, bool) {
 	name, ok := key.(types.String)
 	if !ok {
-		return nil, false
+		if !o.row.charge(len(o.members) + o.bytes/bytesPerStep) {
+			return types.WrapErr(ErrTooCostly), false
+		}
+		return notFound(key, o)
 	}
 	v := o.member(string(name))
 	return v, v != nil
@@ -180,24 +183,6 @@ func (o *object) Iterator() traits.Iterator {
 	return types.NewStringList(types.DefaultTypeAdapter, names).Iterator()
 }
 
-func (o *object) Equal(other ref.Val) ref.Val {
-	entries, ok := other.(traits.Mapper)
-	if !ok || o.Size() != entries.Size() {
-		return types.False
-	}
-	for it := o.Iterator(); it.HasNext() == types.True; {
-		name := it.Next()
-		v, found := entries.Find(name)
-		if !found {
-			return types.False
-		}
-		if equal := types.Equal(o.Get(name), v); equal != types.True {
-			return equal
-		}
-	}
-	return types.True
-}
-
 func (o *object) ConvertToType(t ref.Type) ref.Val {
 	if t == types.TypeType {
 		return types.MapType
@@ -206,6 +191,8 @@ func (o *object) ConvertToType(t ref.Type) ref.Val {
 }
 
 func (o *object) ConvertToNative(reflect.Type) (any, error) { return nil, errNotNative }
+func (o *object) Equal(other ref.Val) ref.Val               { return equal(o, other) }
+func (o *object) IsZeroValue() bool                         { return len(o.members) == 0 }
 func (o *object) Size() ref.Val                             { return types.Int(len(o.index())) }
 func (o *object) Type() ref.Type                            { return types.MapType }
 func (o *object) Value() any                                { return o }

@@ -120,7 +120,7 @@ func addMeters(tree *ast.AST) error {
 		node.SetKindCase(factory.NewCall(0, meter, inner, factory.NewLiteral(id+2, types.Int(factor))))
 		id += 2
 	}
-	patterns := 0
+	patterns, classes := 0, 0
 	for _, node := range nodesOf(tree.Expr()) {
 		switch node.Kind() {
 		case ast.ComprehensionKind:
@@ -129,6 +129,9 @@ func addMeters(tree *ast.AST) error {
 		case ast.StructKind:
 			return fmt.Errorf("there is no type %s", node.AsStruct().TypeName())
 		case ast.CallKind:
+			if classes += classWork(patternOf(node.AsCall())); classes > maxClassWork {
+				return errWideClasses
+			}
 			arguments, passes, err := costlyArguments(node.AsCall())
 			if err != nil {
 				return err
@@ -145,6 +148,21 @@ func addMeters(tree *ast.AST) error {
 		}
 	}
 	return nil
+}
+
+// patternOf returns the literal pattern of a call of matches, or "".
+func patternOf(call ast.CallExpr) string {
+	args := call.Args()
+	if call.FunctionName() != "matches" {
+		return ""
+	}
+	var patterns strings.Builder
+	for i, arg := range args {
+		if arg.Kind() == ast.LiteralKind && (i > 0 || call.IsMemberFunction()) {
+			fmt.Fprint(&patterns, arg.AsLiteral().Value())
+		}
+	}
+	return patterns.String()
 }
 
 // costlyArguments returns the arguments that a call may go over, and how many times it may do so.

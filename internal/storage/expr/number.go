@@ -14,8 +14,8 @@ import (
 	"github.com/ebbkv/ebb/internal/base/decimal"
 )
 
-// Every number has exactly one form: CEL's own int if it is whole and fits, and otherwise an *exact. So CEL's equality of
-// lists and maps and its indexing are right as they are. No expression may be able to tell the two forms apart.
+// Every number has exactly one form: CEL's own int if it is whole and fits, and otherwise an *exact. So CEL's
+// indexing is right as it is. No expression may be able to tell the two forms apart.
 
 // exact stands where CEL has double.
 type exact struct{ apd.Decimal }
@@ -98,10 +98,15 @@ func (n *exact) Equal(other ref.Val) ref.Val {
 	return types.Bool(ok && n.Cmp(&m.Decimal) == 0)
 }
 
-// unaryFunctions replace CEL's.
+// unaryFunctions replace CEL's, or are guards.
 var unaryFunctions = map[string]func(ref.Val) ref.Val{
 	celoperators.Negate: negate,
 	"type":              typeOf,
+	guardFields:         withFields,
+	guardCharacters:     withCharacters,
+	guardZone:           namedZone,
+	guardOffset:         fixedOffset,
+	guardMap:            asLiteralMap,
 }
 
 func negate(v ref.Val) ref.Val {
@@ -133,48 +138,6 @@ func divide(result, x, y *apd.Decimal) (apd.Condition, error) {
 	}
 	result.Set(&quotient)
 	return condition, nil
-}
-
-// equal has no result for a number and a string that spells it. CEL says that they differ, so a filter for a total of 0
-// would pass over "0.00" without a word. Any other string does differ, which lets a filter exclude a total of "n/a".
-func equal(a, b ref.Val) ref.Val {
-	if spells(a, b) || spells(b, a) {
-		return types.NewErr("a string cannot be compared with a number; decimal(x) reads a number from a string")
-	}
-	return types.Equal(a, b)
-}
-
-func spells(text, number ref.Val) bool {
-	switch number.(type) {
-	case types.Int, *exact:
-		s, ok := text.(types.String)
-		return ok && number.Equal(parseNumber(string(s))) == types.True
-	}
-	return false
-}
-
-func notEqual(a, b ref.Val) ref.Val {
-	result := equal(a, b)
-	if same, ok := result.(types.Bool); ok {
-		return !same
-	}
-	return result
-}
-
-func isIn(item, container ref.Val) ref.Val {
-	switch container := container.(type) {
-	case traits.Lister:
-		var result ref.Val = types.False
-		for it := container.Iterator(); result != types.True && it.HasNext() == types.True; {
-			if same := equal(item, it.Next()); same != types.False {
-				result = same
-			}
-		}
-		return result
-	case traits.Mapper:
-		return container.Contains(item)
-	}
-	return types.NewErr("in does not apply to %s", describe(container))
 }
 
 // operators replace CEL's.

@@ -108,6 +108,7 @@ func (b *Batch) Apply(edits *Edits) {
 	if edits.Empty() {
 		return
 	}
+	b.Grow(edits.batch.Len())
 	b.check(b.batch.Apply(&edits.batch, nil))
 	b.freed += edits.Freed
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/google/btree"
+	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
@@ -29,6 +30,8 @@ const (
 	leastDead = 16
 	// leastStoredDead keeps most of a queue's reads from writing anything.
 	leastStoredDead = 256
+	// longList is the bytes of a batch's keys that are worth freeing early.
+	longList = 1 << 20
 )
 
 // deadIndex is an engine's dead spans.
@@ -180,30 +183,35 @@ func (x *deadIndex) commit(batch *pebble.Batch, replaced []*pb.Span, unless func
 		return err
 	}
 	err = batch.Commit(pebble.NoSync)
-	x.visible.Swap(w).next.Store(w)
+	if x.visible.Swap(w).next.Store(w); len(w.keys) >= longList { // or it would stay in memory until the next write
+		end := new(written)
+		x.visible.Swap(end).next.Store(end)
+	}
 	return err
 }
 
-var keyLists = sync.Pool{New: func() any { return new([]byte) }}
-
 // writtenBy returns what a batch changes of users' keys, or nil, and the latest timestamp that it writes.
 func writtenBy(batch *pebble.Batch, replaced []*pb.Span) (w *written, latest int64, err error) {
-	list := keyLists.Get().(*[]byte)
-	defer keyLists.Put(list)
-	*list = (*list)[:0]
+	size := 0
+	err = eachUserKey(batch, func(key []byte, at int64) { size, latest = size+protowire.SizeBytes(len(key)), max(latest, at) })
+	if err != nil || size == 0 && len(replaced) == 0 {
+		return nil, 0, err
+	}
+	w = &written{keys: make([]byte, 0, size), replaced: replaced}
+	return w, latest, eachUserKey(batch, func(key []byte, _ int64) { w.keys = rows.AppendField(w.keys, key) })
+}
+
+func eachUserKey(batch *pebble.Batch, visit func(key []byte, at int64)) error {
 	for reader := batch.Reader(); len(reader) > 0; {
 		kind, key, _, _, err := reader.Next()
 		if err != nil {
-			return nil, 0, err
+			return err
 		}
 		if prefix, at, ok := splitVersion(key); ok && kind == pebble.InternalKeyKindSet && key[0] == regionUser {
-			*list, latest = rows.AppendField(*list, nameOf(prefix)), max(latest, at)
+			visit(nameOf(prefix), at)
 		}
 	}
-	if len(*list) == 0 && len(replaced) == 0 {
-		return nil, 0, nil
-	}
-	return &written{keys: bytes.Clone(*list), replaced: replaced}, latest, nil
+	return nil
 }
 
 // makeWayFor takes a batch's keys out of the spans, and stores that ahead of the batch.

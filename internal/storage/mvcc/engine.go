@@ -35,8 +35,10 @@ type Engine struct {
 	pebble  *pebble.Options
 	upkeep  *upkeep
 	yield   func()
-	loan    loan
-	tables  atomic.Uint64 // names the tables of incoming snapshots
+	// erased is what SetErased was last given.
+	erased atomic.Pointer[[]*pb.Span]
+	loan   loan
+	tables atomic.Uint64 // names the tables of incoming snapshots
 
 	// slowReads says that the last walk to look was waiting for the disk. See readAhead.
 	slowReads atomic.Bool
@@ -154,7 +156,14 @@ func (e *Engine) Close() error {
 	if errors.Is(err, errStuck) {
 		err = nil
 	}
-	return errors.Join(err, e.db.Close(), e.files.mark.Close())
+	closed := make(chan error, 1)
+	go func() { closed <- errors.Join(e.db.Close(), e.files.mark.Close()) }()
+	select {
+	case closeErr := <-closed:
+		return errors.Join(err, closeErr)
+	case <-e.upkeep.abandoned:
+		return err
+	}
 }
 
 // Pressure says how far flushes and compactions are behind. From 1 up, writes should be refused.

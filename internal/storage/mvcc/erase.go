@@ -14,7 +14,8 @@ import (
 
 // This file deletes erased keys, and scrub.go gets what has been deleted out of the files.
 
-// scrubbedKey holds the id of the last erasure whose values are in none of the node's files.
+// scrubbedKey holds the id of the last erasure whose values are in none of the node's files, and then one more byte.
+// Release 0.4.0 wrote only the id. That does not count, since its scrubs left the values that were quoted elsewhere.
 var scrubbedKey = appendPrefix(nil, regionOwn, []byte("scrubbed"))
 
 // Erase deletes every version and receipt in a span of users' keys. The files then count as not scrubbed.
@@ -27,7 +28,7 @@ func (b *Batch) Erase(span *pb.Span) {
 
 // SetScrubbed records that the node's files have no value of the erasures up to an id.
 func (b *Batch) SetScrubbed(id uint64) {
-	b.check(b.batch.Set(scrubbedKey, binary.AppendUvarint(nil, id), nil))
+	b.check(b.batch.Set(scrubbedKey, append(binary.AppendUvarint(nil, id), 1), nil))
 }
 
 // Scrubbed returns what SetScrubbed has recorded since the last Erase, or 0.
@@ -38,7 +39,10 @@ func (e *Engine) Scrubbed() (uint64, error) {
 	} else if err != nil {
 		return 0, err
 	}
-	id, _ := binary.Uvarint(value)
+	id, n := binary.Uvarint(value)
+	if n == len(value) {
+		id = 0
+	}
 	return id, closer.Close()
 }
 

@@ -36,29 +36,39 @@ type bufferedFS struct {
 
 func (fs bufferedFS) Unwrap() vfs.FS { return fs.FS }
 
+// GetDiskUsage leaves out what compactions may not use. Pebble widens one only within half of what is free.
+func (fs bufferedFS) GetDiskUsage(path string) (vfs.DiskUsage, error) {
+	usage, err := fs.FS.GetDiskUsage(path)
+	usage.AvailBytes -= min(usage.AvailBytes, fs.upkeep.floor.Load())
+	return usage, err
+}
+
 func (fs bufferedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	file, err := fs.FS.Create(name, category)
 	if err != nil || !IsDataFile(name) {
 		return file, pauseOn(err)
 	}
-	if strings.HasSuffix(name, blobSuffix) {
-		output := &blobOutput{File: file}
-		if err := output.reserve(0); err != nil {
-			return nil, pauseOn(errors.Join(err, file.Close(), fs.Remove(name)))
-		}
-		file = output
-	} else {
+	u := fs.upkeep
+	paced := &pacedFile{File: file, upkeep: u, flush: category == flushCategory, work: u.options.Budget.Begin(classOf(category))}
+	if !strings.HasSuffix(name, blobSuffix) {
 		buffer := writeBuffers.Get().(*bufio.Writer)
 		buffer.Reset(file)
-		file = &bufferedFile{File: file, buffer: buffer}
+		paced.File = &bufferedFile{File: file, buffer: buffer}
+		return paced, nil
 	}
-	file = &pacedFile{File: file, upkeep: fs.upkeep, flush: category == flushCategory, work: fs.upkeep.options.Budget.Begin(classOf(category))}
+	blob := &blobOutput{File: paced, name: name, upkeep: u, failures: &u.failedCompactions}
+	if paced.flush {
+		blob.failures = &u.failedFlushes
+	}
+	if err := blob.reserve(0); err != nil {
+		return nil, errors.Join(err, blob.Close(), fs.Remove(name))
+	}
 	if category == rewriteCategory {
-		output := &rewriteOutput{File: file, name: name}
+		output := &rewriteOutput{File: blob, name: name}
 		fs.upkeep.blobs.output.Store(output)
 		return output, nil
 	}
-	return file, nil
+	return blob, nil
 }
 
 func (fs bufferedFS) Open(name string, opts ...vfs.OpenOption) (vfs.File, error) {

@@ -113,6 +113,11 @@ func (in *Incoming) add(key, value []byte) error {
 	} else if isReceipt {
 		return in.addReceipt(key, value)
 	}
+	if len(in.scratch.Premises) > 0 { // the sender may be behind this node with its scrub
+		if blank := in.engine.blanked(value, &in.scratch); blank != nil {
+			value = blank
+		}
+	}
 	if in.recordTable && len(in.paths) == 1 {
 		if err := in.closeTable(); err != nil {
 			return err

@@ -172,7 +172,7 @@ func (r *Reader) Rebuild(p *Rebuild, budget, chunkBytes int) (*Edits, error) {
 			v = c.AsOf(below - 1)
 		}
 		for ; v.At > after; v = c.Before(v) {
-			if p.run = p.run.with(c.Key(), v.At, c.Load(v)); c.work >= budget {
+			if p.run = p.run.with(c.Key(), v.At, c.Load(v)); c.work >= budget || len(p.run) >= chunksPerRun*chunkBytes {
 				p.below = v.At
 				return false
 			}

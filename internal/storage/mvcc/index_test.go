@@ -121,3 +121,27 @@ func TestRebuildClosesTheGapOnce(t *testing.T) {
 		t.Errorf("collection up to the middle left %d versions in the index", versions)
 	}
 }
+
+func TestStepOfARebuildIsBoundedInBytes(t *testing.T) {
+	const count, keyBytes, chunkBytes = 500, 4000, 1 << 10
+	f, x := indexed(t, 1)
+	f.view.Span = keys.All()
+	random, key := rand.NewChaCha8([32]byte{}), make([]byte, keyBytes)
+	for range count {
+		_, _ = random.Read(key)
+		f.put(string(key), 1, "v", "")
+	}
+	for p, done := x.NewRebuild(), false; !done; {
+		f.view.Index = *x
+		f.read(func(r *Reader) {
+			edits, err := r.Rebuild(p, 5000, chunkBytes)
+			if f.must(err); edits.batch.Len() > 8*chunksPerRun*chunkBytes { // a chunk of one change has its key six times
+				t.Errorf("a step stores %d bytes", edits.batch.Len())
+			}
+			f.commit(func(b *Batch) { b.Apply(edits); done = x.Finish(b, p) })
+		})
+	}
+	if versions, _, whole := f.tally(x, 0, 1); !whole || versions != 50_000+count {
+		t.Errorf("the index has %d versions (%t)", versions, whole)
+	}
+}

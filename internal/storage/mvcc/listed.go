@@ -30,6 +30,11 @@ func (r *Reader) Listed(job, attempt uint64) func(key []byte) bool {
 	return func(key []byte) bool { return lists(pieces, key) }
 }
 
+// ListedIn returns those keys within a set.
+func (r *Reader) ListedIn(job, attempt uint64, set []*pb.Span) []*pb.Span {
+	return r.view.coveredBy(&pb.Marker{Job: job, Attempt: attempt, Spans: set, Rule: &pb.Rule{Listed: true}}, set)
+}
+
 // piecesOf returns about how many spans a marker covers within bounds.
 func (v *View) piecesOf(m *pb.Marker, bounds *pb.Span) (n int) {
 	if !m.Rule.GetListed() {

@@ -100,13 +100,20 @@ func (o Options) pebble(files vfs.FS, u *upkeep) *pebble.Options {
 		LBaseMaxBytes:               4 * memtable,
 		TargetByteDeletionRate:      deletionRate,
 		MaxOpenFiles:                o.OpenTables,
-		CompactionConcurrencyRange:  func() (int, int) { return 1, compactions },
+	}
+	p.CompactionConcurrencyRange = func() (int, int) {
+		if u.narrow.singly.Load() {
+			return 1, 1
+		}
+		return 1, compactions
 	}
 	// A table's writer keeps every old version's value until the table ends, in buffers of twice the size.
 	// So the tables of the compactions and of one flush take at most about half as much again as Memory.
 	largest := max(4<<20, o.Memory/4/int64(compactions+1))
-	for level := range p.TargetFileSizes {
-		p.TargetFileSizes[level] = min(8<<20<<level, largest)
+	// A table can reach twice its target, and a full disk must have room to rewrite one. So they are small
+	// in all the levels that a node can have while its reserve is still the least.
+	for level, mib := range [len(p.TargetFileSizes)]int64{8, 16, 32, 32, 32, 128, 256} {
+		p.TargetFileSizes[level] = min(mib<<20, largest)
 	}
 	// The levels above the last hold the deletions on their way down, so their share bounds the garbage.
 	p.Experimental.LevelMultiplier = 8
@@ -128,7 +135,7 @@ func (o Options) pebble(files vfs.FS, u *upkeep) *pebble.Options {
 			Enabled: true, MinimumSize: largeValue, MaxBlobReferenceDepth: 100, RewriteMinimumAge: cmp.Or(o.blobAge, blobAge), TargetGarbageRatio: u.blobGarbageRatio(),
 		}
 	}
-	p.Experimental.SpanPolicyFunc = keepUsersApart
+	p.Experimental.SpanPolicyFunc = u.tableEnd
 	if o.ManualFlush {
 		p.FS, p.TargetByteDeletionRate = files, 0
 		// Memtables start small and double; Pebble flushes by itself only at half of this.
@@ -141,15 +148,15 @@ func (o Options) pebble(files vfs.FS, u *upkeep) *pebble.Options {
 	return p
 }
 
-// keepUsersApart ends a table where the users' keys begin, and where they end. Every flush has records in it, and a
+// endOfKind ends a table where the users' keys begin, and where they end. Every flush has records in it, and a
 // table that reached from them to its first user key would overlap all the keys between.
-func keepUsersApart(start []byte) (policy pebble.SpanPolicy, end []byte, err error) {
+func endOfKind(start []byte) (end []byte) {
 	if users, _ := User.bounds(nil); compare(start, users) < 0 {
 		end = users
 	} else if receipts, _ := receiptBounds(nil); compare(start, receipts) < 0 {
 		end = receipts
 	}
-	return policy, end, nil
+	return end
 }
 
 // logger passes Pebble's messages on.

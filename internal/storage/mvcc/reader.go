@@ -147,6 +147,11 @@ func (r *Reader) Threshold() int64 { return r.threshold }
 // Readable fails with TOO_OLD if history at ts may have been collected.
 func (r *Reader) Readable(ts int64) error { return readable(ts, r.threshold) }
 
+// ReadableIn is Readable for only some of the keys.
+func (r *Reader) ReadableIn(spans []*pb.Span, ts int64) error {
+	return readable(ts, r.view.thresholds().Of(spans...))
+}
+
 func readable(ts, threshold int64) error {
 	if ts >= threshold {
 		return nil

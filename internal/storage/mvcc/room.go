@@ -22,7 +22,11 @@ func (e *Engine) TransientBytes() uint64 {
 	if e.options.ManualFlush {
 		return 0
 	}
-	m := e.db.Metrics()
+	return e.upkeep.transientBytes()
+}
+
+func (u *upkeep) transientBytes() uint64 {
+	m := u.db.Metrics()
 	return uint64(m.Compact.InProgressBytes) + m.Table.Local.ObsoleteSize + m.BlobFiles.Local.ObsoleteSize
 }
 
@@ -79,7 +83,11 @@ func (f *failures) lasting() error {
 
 // checkFloor fails a table that would take the last of the disk from flushes and the Raft log.
 func (u *upkeep) checkFloor() error {
-	if usage, err := u.options.FS.GetDiskUsage(u.options.Dir); err == nil && usage.AvailBytes < u.floor.Load() {
+	floor := u.floor.Load()
+	if u.narrow.indivisible.Load() {
+		floor /= 4
+	}
+	if usage, err := u.options.FS.GetDiskUsage(u.options.Dir); err == nil && usage.AvailBytes < floor {
 		return fmt.Errorf("only %d bytes are free: %w", usage.AvailBytes, syscall.ENOSPC)
 	}
 	return nil

@@ -31,8 +31,7 @@ func (d *smallDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
 	return vfs.DiskUsage{AvailBytes: size - min(size, d.used()), TotalBytes: size}, nil
 }
 
-// onSmallDisk returns an engine with four ranges of 4 MB, all in level 0.
-func onSmallDisk(t *testing.T) (*fixture, *smallDisk) {
+func emptyOnSmallDisk(t *testing.T) (*fixture, *smallDisk) {
 	t.Parallel()
 	disk := &smallDisk{FS: vfs.NewMem()}
 	disk.size.Store(1 << 30)
@@ -40,10 +39,16 @@ func onSmallDisk(t *testing.T) (*fixture, *smallDisk) {
 	f := &fixture{t: t, engine: engine}
 	f.must(err)
 	t.Cleanup(func() { f.must(engine.Close()) })
+	return f, disk
+}
+
+// onSmallDisk returns an engine with four ranges of 4 MB, all in level 0.
+func onSmallDisk(t *testing.T) (*fixture, *smallDisk) {
+	f, disk := emptyOnSmallDisk(t)
 	for id := range 4 {
 		f.fill(fmt.Sprint(id), 4000, 10, 1000)
 	}
-	f.must(engine.Flush())
+	f.must(f.engine.Flush())
 	return f, disk
 }
 

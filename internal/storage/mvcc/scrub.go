@@ -30,7 +30,9 @@ func (e *Engine) Scrub(ctx context.Context, set []*pb.Span) (gone func() (bool, 
 		ctx = context.Background() // Pebble cannot wait for a simulated one
 	}
 	steps := []func() error{
+		func() error { return e.blankPremises(ctx) },
 		e.FlushSeldom,
+		func() error { return e.compactBlanked(ctx) },
 		func() error { return e.compactErased(ctx, set) },
 		// Pebble goes only as deep as the tables were when it was asked, and may have moved one down meanwhile.
 		func() error { return e.compactErased(ctx, set) },
@@ -48,8 +50,8 @@ func (e *Engine) Scrub(ctx context.Context, set []*pb.Span) (gone func() (bool, 
 func (e *Engine) compactErased(ctx context.Context, set []*pb.Span) error {
 	lower, _ := indexBounds(0)
 	_, upper := indexBounds(math.MaxUint64)
-	// The records have had the values of prepared transactions.
-	err := cmp.Or(e.db.Compact(ctx, lower, upper, false), e.compactRegion(ctx, regionRecords, nil))
+	// The records have had the values of prepared transactions, and the meta range those of rewinds.
+	err := cmp.Or(e.db.Compact(ctx, lower, upper, false), e.compactRegion(ctx, regionRecords, nil), e.compactRegion(ctx, regionMeta, nil))
 	for i := 0; i < len(set) && err == nil; i++ {
 		err = cmp.Or(e.compactRegion(ctx, regionUser, set[i]), e.compactRegion(ctx, regionReceipts, set[i]))
 	}
@@ -87,6 +89,11 @@ func (e *Engine) rewriteVirtualTables(ctx context.Context) error {
 
 // touch writes a Pebble key again as it is. Pebble rewrites a table only to merge something into it.
 func (e *Engine) touch(key []byte) error {
+	return e.rewrite(key, func(value []byte) []byte { return value })
+}
+
+// rewrite changes the value of a Pebble key, unless that is gone. No batch or snapshot comes in between.
+func (e *Engine) rewrite(key []byte, change func(value []byte) []byte) error {
 	e.ingesting.Lock()
 	defer e.ingesting.Unlock()
 	e.dead.commits.Lock()
@@ -97,7 +104,7 @@ func (e *Engine) touch(key []byte) error {
 	} else if err != nil {
 		return err
 	}
-	return errors.Join(e.db.Set(key, value, pebble.NoSync), closer.Close())
+	return errors.Join(e.db.Set(key, change(value), pebble.NoSync), closer.Close())
 }
 
 // rewriteBlobs returns once the blob files have lost the garbage that they have now. Pebble cannot be told to

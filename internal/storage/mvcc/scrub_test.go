@@ -68,3 +68,26 @@ func TestScrubLeavesAnErasedValueInNoFile(t *testing.T) {
 		})
 	}
 }
+
+// The sender has yet to scrub its files, and the receiver may have finished.
+func TestSnapshotBringsNoPremiseAboutAnErasedKey(t *testing.T) {
+	from, to, span := newFixture(t), newFixture(t), keys.Prefix([]byte("m"))
+	premises, err := (&pb.Premises{Conditions: []*pb.Condition{
+		{Target: pb.Condition_VALUE, Key: []byte("erased"), Value: []byte("secret")}, {Target: pb.Condition_VALUE, Key: []byte("other"), Value: []byte("stays")},
+	}}).MarshalVT()
+	from.must(err)
+	from.commit(func(b *Batch) {
+		b.Write(User, []byte("m"), 10, Stored{Exists: true, Value: []byte("own"), Premises: premises})
+	})
+	to.engine.SetErased([]*pb.Span{keys.Point([]byte("erased"))})
+	_, err = to.receive(2, span, from.pieces(2, span, func() {})).Commit(span)
+	to.must(err)
+	var stored []byte
+	to.must(to.engine.walk(t.Context(), regionUser, nil, func(_, value []byte) error {
+		stored = append(stored, value...)
+		return nil
+	}))
+	if bytes.Contains(stored, []byte("secret")) || !bytes.HasSuffix(stored, []byte("staysown")) {
+		t.Errorf("the receiver has %q", stored)
+	}
+}

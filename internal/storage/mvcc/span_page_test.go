@@ -31,7 +31,8 @@ func TestAPageHoldsJustTheSpanDeletesThatStartBeforeItsEnd(t *testing.T) {
 	}
 	f.read(func(r *Reader) {
 		for pages, rest := 1, (&pb.Span{}); ; pages++ {
-			found, end, err := r.FirstSpanDeletes([]*pb.Span{rest}, 0, latest, nil, SpanLimits{Page: most})
+			page, err := r.FirstSpanDeletes([]*pb.Span{rest}, 0, latest, nil, SpanLimits{Page: most})
+			found, end := page.Found, page.End
 			f.must(err)
 			want, err := r.SpanDeletes([]*pb.Span{{Start: rest.Start, End: end}}, 0, latest)
 			f.must(err)
@@ -55,7 +56,8 @@ func TestSpanDeletesOverOneKeyAreBoundedInBytes(t *testing.T) {
 	f := trims(t, 100_000)
 	f.read(func(r *Reader) {
 		for most, refused := range map[int]bool{100 << 10: true, 1 << 20: false} {
-			found, _, err := r.FirstSpanDeletes([]*pb.Span{{Start: item(0)}}, 0, latest, nil, SpanLimits{Overlap: most, Page: 1})
+			page, err := r.FirstSpanDeletes([]*pb.Span{{Start: item(0)}}, 0, latest, nil, SpanLimits{Overlap: most, Page: 1})
+			found := page.Found
 			if pb.Is(err, pb.Code_LIMIT) != refused || !refused && len(found) != 1000 {
 				t.Errorf("%d bytes hold %d trims: %v", most, len(found), err)
 			}

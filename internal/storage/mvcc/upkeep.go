@@ -52,6 +52,9 @@ type upkeep struct {
 	impatient atomic.Bool
 	stuck     chan struct{}
 	giveUp    sync.Once
+	// abandoned is closed when one of Pebble's jobs will never end.
+	abandoned  chan struct{}
+	abandoning sync.Once
 
 	// floor and short are set by Engine.SetRoom.
 	floor atomic.Uint64
@@ -59,13 +62,16 @@ type upkeep struct {
 
 	garbage reclaimer
 	blobs   blobRewrites
+	narrow  narrowing
 	reads   readCounts
 
 	failedFlushes, failedCompactions failures
 }
 
 func newUpkeep(o Options) *upkeep {
-	return &upkeep{options: o, wake: make(chan struct{}, 1), stuck: make(chan struct{}), cancel: func() {}}
+	u := &upkeep{options: o, wake: make(chan struct{}, 1), stuck: make(chan struct{}), abandoned: make(chan struct{}), cancel: func() {}}
+	u.narrow.tooWide = make(chan []pebble.LevelInfo, 1)
+	return u
 }
 
 // listener's functions run under Pebble's lock, so they cannot read its metrics themselves.
@@ -73,7 +79,7 @@ func (u *upkeep) listener() *pebble.EventListener {
 	return &pebble.EventListener{
 		FlushBegin:         func(pebble.FlushInfo) { u.flushBegins() },
 		FlushEnd:           u.flushEnds,
-		CompactionEnd:      func(info pebble.CompactionInfo) { u.failedCompactions.note(info.Err); u.notify() },
+		CompactionEnd:      u.compactionEnds,
 		BlobFileRewriteEnd: u.rewriteEnds,
 		BlobFileDeleted:    func(pebble.BlobFileDeleteInfo) { u.notify() },
 		TableIngested:      func(pebble.TableIngestInfo) { u.notify() },
@@ -130,6 +136,7 @@ func (u *upkeep) start(db *pebble.DB, memtable uint64) {
 	u.measure()
 	u.running.Go(func() { u.watch(ctx) })
 	u.running.Go(func() { u.keepReclaiming(ctx) })
+	u.running.Go(func() { u.keepCutting(ctx) })
 }
 
 func (u *upkeep) stop() {
@@ -203,6 +210,7 @@ func (u *upkeep) watch(ctx context.Context) {
 		case <-tick.C:
 		}
 		u.measure()
+		u.drawBorders()
 	}
 }
 

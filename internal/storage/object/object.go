@@ -17,6 +17,8 @@ type Store interface {
 	Read(ctx context.Context, name string, offset, length int64) ([]byte, error)
 	// List returns the sorted names of the files and folders directly in a folder. One that does not exist is empty.
 	List(ctx context.Context, folder string) ([]string, error)
+	// Sizes returns the size of every file in or below a folder, by its whole name.
+	Sizes(ctx context.Context, folder string) (map[string]int64, error)
 	// RemoveAll deletes a folder and all that it holds, if it exists. It may fail halfway.
 	RemoveAll(ctx context.Context, folder string) error
 }

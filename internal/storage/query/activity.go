@@ -3,6 +3,7 @@ package query
 import (
 	"math"
 
+	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/rows"
 	"github.com/ebbkv/ebb/internal/storage/mvcc"
@@ -17,6 +18,37 @@ const (
 
 // activity counts versions in Count too. Its buckets are in no order. With Page.Limit it may stop at the first.
 func (p *page) activity(q *pb.ActivityQuery) error {
+	if err := p.countVersions(q); err != nil || !q.SpanDeletes {
+		return err
+	}
+	return p.findSpanDeleters(q)
+}
+
+// findSpanDeleters adds what no version shows, since a span delete may have found no key.
+func (p *page) findSpanDeleters(q *pb.ActivityQuery) error {
+	spans := keys.Clip(p.request.Spans, &pb.Span{End: p.result.Resume})
+	if q.Job != 0 {
+		spans = p.reader.ListedIn(q.Job, q.Attempt, spans)
+	}
+	var unnamed uint64
+	err := p.reader.VisitSpanDeletes(spans, q.From, p.request.At, nil, func(d mvcc.SpanDelete) error {
+		p.result.SwitchesSpanDelete = p.result.SwitchesSpanDelete || d.LastSwitch() > q.From
+		switch w := d.Writes[0]; {
+		case w.At <= q.From:
+		case len(p.result.SpanDeleters) < maxBuckets:
+			p.result.SpanDeleters = append(p.result.SpanDeleters, w.Txn)
+		default:
+			unnamed++
+		}
+		return nil
+	})
+	if unnamed > 0 {
+		p.result.Buckets = append(p.result.Buckets, &pb.Bucket{Writes: unnamed})
+	}
+	return err
+}
+
+func (p *page) countVersions(q *pb.ActivityQuery) error {
 	from, width := q.GetFrom(), q.GetWidth()
 	if from < 0 || width <= 0 || (p.request.At-from)/width > math.MaxUint32 {
 		return pb.Errorf(pb.Code_INVALID, "cannot divide the time from %d to %d into buckets of %d microseconds", from, p.request.At, width)

@@ -21,10 +21,11 @@ type afterRewind struct {
 }
 
 func (p *page) afterRewind(a *pb.AfterRewind) (*afterRewind, error) {
-	if a == nil || len(keys.Common(a.Spans, p.request.Spans)) == 0 {
+	previewed := keys.Common(a.GetSpans(), p.request.Spans)
+	if len(previewed) == 0 {
 		return nil, nil
 	}
-	return &afterRewind{AfterRewind: a, at: p.request.At, exceptions: exceptionsOf(a)}, p.reader.Readable(a.To)
+	return &afterRewind{AfterRewind: a, at: p.request.At, exceptions: exceptionsOf(a)}, p.reader.ReadableIn(previewed, a.To)
 }
 
 // exceptionsOf returns those that the node has loaded for a preview, which may be nil.

@@ -25,7 +25,6 @@ type chainsPage struct {
 	begun  bool
 	older  *bool // hasSpanDeletes, once it is known
 	doubts doubts
-	latest latestWrites
 	// totals is set if the planner wants a summary.
 	totals *changes
 	// countsOnly says that it wants to know only which transactions wrote, and not what builds on what.
@@ -69,64 +68,7 @@ func (p *page) chains(q *pb.ChainsQuery) error {
 	if !q.Rule.Selective() || c.expired() {
 		return c.walk(nil)
 	}
-	// The planner already has all that earlier span deletes build on, and the reading inside the fence must not follow their number.
-	passes, err := p.spanDeletes(max(q.To, q.Since, q.SliceAfter), q.To, q.Rule)
-	if c.passes = passes; err != nil {
-		return err
-	}
-	if c.doubts = doubtsOf(passes.all, q, p.request.At); c.doubts.refusal != nil {
-		return c.doubts.refusal
-	}
-	// A new span delete builds on keys that it does not write.
-	var erased []*pb.Span
-	// Those that are off or left count too, so that a listing knows where to ask for them.
-	var counted []mvcc.SpanDelete
-	for _, d := range passes.all {
-		switch w := &d.Writes[0]; {
-		case q.Tally:
-			w.Role = chain.StaysOff
-		case q.Since != 0 && d.LastSwitch() > q.Since:
-			c.pack(chain.Stale, &chain.Chain{})
-			return nil
-		case w.At > q.Since && w.Role != chain.StaysOff:
-			erased = append(erased, d.Hull)
-		}
-		if w := d.Writes[0]; w.At > q.Since && w.Counted && c.inSlice(w.At) {
-			counted = append(counted, d)
-		}
-	}
-	passes.gatherTrims(c.LongChain, c.tie)
-	if err = c.walk(erased); err == nil && c.doubts.refusal != nil {
-		return c.doubts.refusal
-	}
-	// These come last, since they could fill the page and leave it room for only one key.
-	for _, d := range counted {
-		if !p.covered(d.Hull.Start) || len(p.result.Cuts) > 0 {
-			continue
-		}
-		if w := &d.Writes[0]; w.SpanSum != 0 {
-			w.Number = int64(d.Sum(&pb.Span{End: p.result.Resume}))
-		}
-		if c.count(d.Writes); !c.sliced() {
-			c.overrule(d)
-		}
-	}
-	return err
-}
-
-// overrule tells the planner of a span delete that a later rewind has overruled, or may have. It may be in no key's chain.
-func (c *chainsPage) overrule(d mvcc.SpanDelete) {
-	q := c.query
-	if d.Overrule(q.Rule); d.Writes[0].Overruled() {
-		c.pack(0, &chain.Chain{Writes: d.Writes})
-	} else if w := d.Writes[0]; q.Dates && w.Role.Open() && d.Undated(q.Rule) {
-		w.Moved = true
-		u := &pb.Undated{Chain: chain.Append(nil, 0, nil, chain.Value{}, []chain.Write{w}, q.To)}
-		for _, s := range d.Switches {
-			u.Switched = append(u.Switched, s.At)
-		}
-		c.result.Undated, c.size = append(c.result.Undated, u), c.size+u.SizeVT()
-	}
+	return c.walkWithSpanDeletes()
 }
 
 // expired reports whether the page tells only of the writes that remain.
@@ -246,8 +188,8 @@ func (c *chainsPage) visit(cursor *mvcc.Cursor) bool {
 			c.totals.summarize(cursor, writes, q, 1)
 		}
 	}
-	if surveys && !resumed && mayLower(form, writes) {
-		defer c.surveyTrend(cursor, c.surveyOf(cursor, form, writes)) // last, since it may spoil the chain
+	if surveys && !resumed && maySetBack(writes) && (form != 0 || !isNewRecord(writes)) {
+		defer c.noteCounter(cursor, surveyOf(form, writes)) // last, since it may spoil the chain
 	}
 	long := len(writes.Writes) > c.LongChain && !c.countsOnly && !c.sliced()
 	if c.gather(writes, form); long {

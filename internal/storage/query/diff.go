@@ -21,11 +21,14 @@ func (p *page) diff(q *pb.DiffQuery) error {
 	if err != nil {
 		return err
 	}
-	since, only := rewind.since(from)
+	if err := p.reader.Readable(from); err != nil {
+		return err
+	}
+	since, only := rewind.since(from) // the time before from matters only in the rewind's keys
 	out := p.newChanges(q.GetSummary())
 	defer out.finish()
 	var value []byte
-	err = p.eachWritten(since, func(c *mvcc.Cursor) bool {
+	err = p.each(mvcc.Walk{After: since, Only: only}, func(c *mvcc.Cursor) bool {
 		held, at := rewind.value(c)
 		is := *held
 		value = append(value[:0], is.Value...)
@@ -48,6 +51,6 @@ func (p *page) diff(q *pb.DiffQuery) error {
 			out.add(&pb.Change{Key: bytes.Clone(c.Key()), Before: c.Copy(before), After: is.Version(at)})
 		}
 		return true
-	}, only...)
+	})
 	return eval.finish(err)
 }

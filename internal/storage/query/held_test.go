@@ -66,7 +66,8 @@ func TestOldWritesThatAValueRestsOnAreFoundOrDoubted(t *testing.T) {
 			}
 			found, doubted = found+page.Count, doubted+page.Unattributed
 		}
-		if runtime.ReadMemStats(&after); after.TotalAlloc-before.TotalAlloc > 20<<20 {
+		// Under the race detector, one in ten of Pebble's iterators copies every row, so the count is not the search's.
+		if runtime.ReadMemStats(&after); !racing() && after.TotalAlloc-before.TotalAlloc > 20<<20 {
 			t.Errorf("%s: it took %d MiB", c.name, (after.TotalAlloc-before.TotalAlloc)>>20)
 		}
 		if err := errors.Join(r.Close(), engine.Close()); err != nil || found != c.found || doubted != c.doubted {

@@ -68,3 +68,43 @@ func TestManySpanDeletesEndAPage(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestACopyPagesMoreSpanDeletesOverOneKeyThanANodeHolds(t *testing.T) {
+	const last = 6500
+	engine, err := mvcc.Open(mvcc.Options{Dir: t.TempDir(), Memory: 16 << 20})
+	if err != nil {
+		t.Fatal(err)
+	}
+	b := engine.NewBatch()
+	for at := int64(1); at <= last; at++ {
+		b.NoteSpanDelete(2, keys.Prefix(fmt.Appendf(nil, "%04000d", 0)), at, mvcc.Stored{})
+	}
+	committed := b.Commit()
+	r, err := engine.NewReader(mvcc.View{Range: 2, Span: keys.All()})
+	if err := errors.Join(committed, err); err != nil {
+		t.Fatal(err)
+	}
+	var count func(rest *pb.Span, from int64) int
+	count = func(rest *pb.Span, from int64) int {
+		q := &pb.VersionsQuery{Copy: true, PagesSpanDeletes: true, SpanDeletesFrom: from}
+		page, err := query.Run(r, &pb.Page{Spans: []*pb.Span{rest}, At: last, Query: &pb.Page_Versions{Versions: q}}, query.NodeLimits)
+		if err != nil {
+			t.Fatal(err)
+		}
+		found := page.KeyVersions
+		n := len(found.GetDeletedSpans())
+		if found.GetUnfinishedDeletesFrom() != 0 {
+			n += count(&pb.Span{Start: found.UnfinishedDeletesStart, End: found.UnfinishedDeletesEnd}, found.UnfinishedDeletesFrom)
+		}
+		if page.More {
+			n += count(&pb.Span{Start: page.Resume, End: rest.End}, from)
+		}
+		return n
+	}
+	if n := count(keys.All(), 0); n != last {
+		t.Errorf("the copy has %d span deletes", n)
+	}
+	if err := errors.Join(r.Close(), engine.Close()); err != nil {
+		t.Error(err)
+	}
+}

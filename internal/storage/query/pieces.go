@@ -19,18 +19,19 @@ func (p *page) withPieces(q *pb.ChainsQuery, wanted func(mvcc.SpanDelete) bool, 
 	if q.LastSpanDelete == 0 {
 		return search()
 	}
-	var found []mvcc.SpanDelete
-	found, p.end, err = p.reader.FirstSpanDeletes(p.request.Spans, max(q.To, q.FirstSpanDelete-1), p.request.At, func(d mvcc.SpanDelete) bool {
+	held, err := p.reader.FirstSpanDeletes(p.request.Spans, max(q.To, q.FirstSpanDelete-1), p.request.At, func(d mvcc.SpanDelete) bool {
 		w := &d.Writes[0]
 		return w.SpanSum != 0 && q.FirstSpanDelete <= w.At && w.At <= q.LastSpanDelete && chain.Sieve(q.SpanDeleteSieve).Passes(w.At) && wanted(d)
-	}, p.reader.SpanLimits(p.Bytes))
+	}, p.spanLimits(q))
 	if err != nil {
 		return err
 	}
-	if err := search(); err != nil {
+	if p.end, p.result.FirstWrite = held.End, held.Next; q.SpanDeletesFrom != 0 {
+		p.endAt(nil)
+	} else if err := search(); err != nil {
 		return err
 	}
-	for _, d := range found {
+	for _, d := range held.Found {
 		if p.covered(d.Hull.Start) {
 			p.result.Chains = chain.AppendPiece(p.result.Chains, d.Hull, d.Sum(&pb.Span{End: p.result.Resume}), d.Writes[0], q.To)
 		}

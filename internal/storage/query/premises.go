@@ -65,7 +65,7 @@ func (r *premisesPage) replay(c *mvcc.Cursor) {
 	if q.Committed {
 		writes.Reopen(r.request.At)
 	} else if r.preview != nil && keys.Has(r.preview.Spans, c.Key()) {
-		writes.Assign(q.To, r.rule)
+		writes.Assign(r.preview.To, r.rule)
 		r.preview.decide(writes)
 	}
 	v := writes.Base
@@ -90,21 +90,24 @@ func (r *premisesPage) list(c *mvcc.Cursor) bool {
 		premises []byte
 	}
 	var all []kept
+	var rewound bool
 	for v := c.Newest(); v.At > r.query.To; v = c.Before(v) {
 		if c.Load(v).RewoundTo != 0 {
-			continue
+			rewound = rewound || r.query.Premises.Overwrites && (!r.query.Committed || v.At < r.request.At)
 		} else if s := c.LoadSettled(v); len(s.Premises) > 0 {
 			all = append(all, kept{v.At, bytes.Clone(s.Premises)})
 		}
 	}
-	if len(all) == 0 {
+	if len(all) == 0 && !rewound {
 		return true
 	}
-	r.replay(c)
 	began := r.size
+	if r.replay(c); rewound {
+		r.listOverwrites()
+	}
 	for _, k := range slices.Backward(all) {
 		i := r.before(k.at)
-		if i == len(r.writes) || !r.stays(&r.writes[i]) {
+		if i == len(r.writes) || !r.mayStay(&r.writes[i]) {
 			continue
 		}
 		// A rewind takes back, or lists as kept, only the chosen transactions that wrote its keys. For any other key, the asker must tell.
@@ -134,10 +137,27 @@ func (r *premisesPage) list(c *mvcc.Cursor) bool {
 	return true
 }
 
-// stays reports whether a write is in force after the rewind, and a preview does not discard its transaction. The write may be to a key that the rewind leaves.
-func (r *premisesPage) stays(w *chain.Write) bool {
-	discarded := r.rule.Dependents == pb.Rule_UNDO && exceptionsOf(r.query.AfterRewind).Has(w.Txn|chain.Returning, w.At)
-	return w.On != w.Flips && !discarded
+// listOverwrites does that for the present key. The asker must tell whether anything of their transactions is left.
+func (r *premisesPage) listOverwrites() {
+	began := r.size
+	for _, w := range r.writes[r.first:] {
+		switch {
+		case w.On || w.Flips || w.Kind == chain.Add || !r.mayStay(&w) || r.rule.Undoes == 0 && w.Chosen(r.rule.Filter):
+		case r.size-began > r.Bytes:
+			r.result.UncheckedTransactions++
+		default:
+			r.add(&pb.Premise{At: w.At, Transaction: w.Txn &^ chain.Returning, Fails: true})
+		}
+	}
+}
+
+// mayStay reports whether some of a write's transaction may be in force after the rewind. The write may be to a key that the rewind
+// leaves. If another rewind has taken it back, or this one is an undo, it says nothing of the others, and the asker must tell.
+func (r *premisesPage) mayStay(w *chain.Write) bool {
+	if r.rule.Dependents == pb.Rule_UNDO && exceptionsOf(r.query.AfterRewind).Has(w.Txn|chain.Returning, w.At) { // a preview discards it
+		return false
+	}
+	return w.On != w.Flips || (w.Count != 1 || w.SpanSum != 0) && (!w.Flips || r.rule.Undoes != 0)
 }
 
 // before returns how many of the present key's writes precede a timestamp.

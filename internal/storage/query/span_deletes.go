@@ -34,13 +34,25 @@ type spanDeletes struct {
 	found []chain.Write
 	// returning says that the role of some is chain.Returns.
 	returning bool
+	// next is as in mvcc.SpanPage.
+	next int64
+}
+
+// spanLimits returns those for a page of chains. A key that fills several pages must be shown the same span deletes in each.
+func (p *page) spanLimits(q *pb.ChainsQuery) mvcc.SpanLimits {
+	l := p.reader.SpanLimits(p.Bytes)
+	if l.From, l.Before = q.SpanDeletesFrom, q.SpanDeletesBefore; !q.PagesSpanDeletes || q.Skip > 0 {
+		l.Oldest = 0
+	}
+	return l
 }
 
 // spanDeletes returns those that were made or switched after a timestamp, for a rewind to one no later. If they are many, it sets the page's end.
-func (p *page) spanDeletes(after, to int64, rule *pb.Rule) (*spanDeletes, error) {
-	all, end, err := p.reader.FirstSpanDeletes(p.request.Spans, after, p.request.At, nil, p.reader.SpanLimits(p.Bytes))
-	p.end = end
-	s := &spanDeletes{all: all, ahead: all, byKey: rule.ByKey(), undo: rule.GetUndoes() != 0}
+func (p *page) spanDeletes(after int64, q rewind, only func(mvcc.SpanDelete) bool, l mvcc.SpanLimits) (*spanDeletes, error) {
+	held, err := p.reader.FirstSpanDeletes(p.request.Spans, after, p.request.At, only, l)
+	all, to, rule := held.Found, q.GetTo(), q.GetRule()
+	p.end = held.End
+	s := &spanDeletes{all: all, ahead: all, byKey: rule.ByKey(), undo: rule.GetUndoes() != 0, next: held.Next}
 	for _, d := range all {
 		d.Assign(to, rule)
 		s.returning = s.returning || d.Writes[0].Role == chain.Returns

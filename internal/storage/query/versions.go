@@ -31,19 +31,30 @@ func (p *page) versions(q *pb.VersionsQuery) error {
 			return err
 		}
 	}
-	err := p.each(l.walk(), func(c *mvcc.Cursor) bool {
-		if p.size >= p.Bytes || l.out.UnfinishedKey != nil {
-			return false
-		}
-		l.listKey(c)
-		return true
-	})
-	l.endDeletedSpans(p.result.Resume)
+	err := l.listKeys()
+	if l.endDeletedSpans(p.result.Resume); l.out.UnfinishedDeletesFrom != 0 {
+		hull := keys.Hull(keys.Clip(p.request.Spans, &pb.Span{End: p.result.Resume}))
+		l.out.UnfinishedDeletesStart, l.out.UnfinishedDeletesEnd = hull.Start, hull.End
+	}
 	// A page with nothing in it stays empty, so that a node can leave it out of a wide answer.
 	if p.result.Count = uint64(len(l.out.Versions)); p.result.Count > 0 || len(l.out.DeletedSpans) > 0 || l.out.UnfinishedKey != nil {
 		p.result.KeyVersions = l.out
 	}
 	return err
+}
+
+func (l versionsPage) listKeys() error {
+	if l.query.SpanDeletesFrom != 0 {
+		l.endAt(nil)
+		return nil
+	}
+	return l.each(l.walk(), func(c *mvcc.Cursor) bool {
+		if l.size >= l.Bytes || l.out.UnfinishedKey != nil {
+			return false
+		}
+		l.listKey(c)
+		return true
+	})
 }
 
 func (l versionsPage) walk() mvcc.Walk {
@@ -135,10 +146,15 @@ func (l versionsPage) add(v *pb.KeyVersion) *pb.KeyVersion {
 
 // findDeletedSpans lists the pieces of the page's span deletes. If they are many, it sets the page's end.
 func (l versionsPage) findDeletedSpans() error {
-	found, end, err := l.reader.FirstSpanDeletes(l.request.Spans, l.query.From, l.request.At, nil, l.reader.SpanLimits(l.Bytes))
-	l.end = end
+	const pages = 8 // of span deletes over the first key
+	limits := l.reader.SpanLimits(l.Bytes)
+	if limits.From, limits.Oldest = l.query.SpanDeletesFrom, pages*l.Bytes; !l.query.PagesSpanDeletes {
+		limits.Oldest = 0
+	}
+	held, err := l.reader.FirstSpanDeletes(l.request.Spans, l.query.From, l.request.At, nil, limits)
+	l.end, l.out.UnfinishedDeletesFrom = held.End, held.Next
 	most := l.Bytes/itemBytes + 1
-	for _, d := range found {
+	for _, d := range held.Found {
 		pieces := append(l.out.DeletedSpans, d.Pieces(&pb.Span{End: l.end})...) //nolint:gocritic // it is assigned next
 		if l.out.DeletedSpans = pieces; len(pieces) <= 2*most {
 			continue

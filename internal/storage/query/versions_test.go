@@ -30,10 +30,16 @@ func (l *ledger) readVersions(at int64, q *pb.VersionsQuery) *pb.VersionsResult 
 		all.DeletedSpans = append(all.DeletedSpans, page.KeyVersions.GetDeletedSpans()...)
 		return page
 	}
-	for i, r := range l.nodes[0].replicas {
-		for rest, more := r.span, true; more; {
+	var readSpan func(i int, span *pb.Span, q *pb.VersionsQuery)
+	readSpan = func(i int, span *pb.Span, q *pb.VersionsQuery) {
+		for rest, more := span, true; more; {
 			page := read(i, rest, q)
 			rest, more = &pb.Span{Start: page.Resume, End: rest.End}, page.More
+			if found := page.KeyVersions; found.GetUnfinishedDeletesFrom() != 0 {
+				next := q.CloneVT()
+				next.SpanDeletesFrom = found.UnfinishedDeletesFrom
+				readSpan(i, &pb.Span{Start: found.UnfinishedDeletesStart, End: found.UnfinishedDeletesEnd}, next)
+			}
 			for page.KeyVersions.GetUnfinishedAt() != 0 {
 				l.seen["a page that ends inside a key"]++
 				next := q.CloneVT()
@@ -41,6 +47,9 @@ func (l *ledger) readVersions(at int64, q *pb.VersionsQuery) *pb.VersionsResult 
 				page = read(i, keys.Point(page.KeyVersions.UnfinishedKey), next)
 			}
 		}
+	}
+	for i, r := range l.nodes[0].replicas {
+		readSpan(i, r.span, q)
 	}
 	return all
 }
@@ -80,7 +89,7 @@ func (l *ledger) checkVersions() error {
 
 // replaceWithCopy gives a node a new engine, which holds only a full copy that spoil has had its way with.
 func (l *ledger) replaceWithCopy(n *node, spoil func(*pb.VersionsResult)) {
-	copied := l.readVersions(l.now, &pb.VersionsQuery{From: l.model.threshold, Copy: true, Unchanged: true})
+	copied := l.readVersions(l.now, &pb.VersionsQuery{From: l.model.threshold, Copy: true, Unchanged: true, PagesSpanDeletes: true})
 	spoil(copied)
 	l.must(n.engine.Close())
 	var err error

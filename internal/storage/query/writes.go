@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"slices"
+	"sort"
 	"sync"
 
 	"github.com/ebbkv/ebb/internal/base/keys"
@@ -26,7 +27,13 @@ func (p *page) writes(q *pb.PlanQuery) error {
 	if err := p.reader.Readable(q.To); err != nil {
 		return err
 	}
-	passes, err := p.spanDeletes(q.To, q.To, q.Rule)
+	limits := p.reader.SpanLimits(p.Bytes)
+	passes, err := p.spanDeletes(q.To, q, nil, limits)
+	crowded := passes.next != 0 && err == nil
+	if crowded { // the others are only causes
+		passes, err = p.spanDeletes(q.To, q, func(d mvcc.SpanDelete) bool { return isWanted(d.Writes[0]) }, limits)
+		p.result.FirstWrite = passes.next
+	}
 	if err != nil {
 		return err
 	}
@@ -55,6 +62,7 @@ func (p *page) writes(q *pb.PlanQuery) error {
 	if len(q.Times) > 0 && len(barred) == 0 {
 		walk.Only = []mvcc.Selection{mvcc.WrittenAt(q.Times)}
 	}
+	var unexplained []*pb.ListedWrite
 	resume, err := p.reader.Each(walk, func(c *mvcc.Cursor) bool {
 		if p.size >= p.Bytes {
 			return false
@@ -91,6 +99,8 @@ func (p *page) writes(q *pb.PlanQuery) error {
 					later := c.AsOf(writes.LastSwitchOf(w.At))
 					listed.Cause = c.Load(later).Version(later.At)
 					listed.Cause.Value = nil
+				} else if crowded && !wanted.Left && w.Role.Open() && listed.On == (w.Role == chain.Leaves) {
+					unexplained = append(unexplained, listed)
 				}
 			}
 		}
@@ -98,7 +108,31 @@ func (p *page) writes(q *pb.PlanQuery) error {
 	})
 	p.endAt(resume)
 	p.listSpans(slices.DeleteFunc(passes.all, func(d mvcc.SpanDelete) bool { return !isWanted(d.Writes[0]) }), barred)
-	return err
+	if err != nil || len(unexplained) == 0 {
+		return err
+	}
+	return p.findCovers(q, unexplained)
+}
+
+// findCovers gives some exceptions' writes, which are in key order, a span delete that covers each as its cause. It holds none of those.
+func (p *page) findCovers(q *pb.PlanQuery, writes []*pb.ListedWrite) error {
+	exceptions := chain.ExceptionsOf(q.Exceptions)
+	return p.reader.VisitSpanDeletes(p.spans(), q.To, p.request.At, nil, func(d mvcc.SpanDelete) error {
+		d.Assign(q.To, q.Rule)
+		if d.Decide(q.Rule, exceptions); !covers(&d.Writes[0]) {
+			return nil
+		}
+		first := sort.Search(len(writes), func(i int) bool { return bytes.Compare(writes[i].Key, d.Hull.Start) >= 0 })
+		end := sort.Search(len(writes), func(i int) bool { return endsBy(&d, writes[i].Key) })
+		rest := slices.DeleteFunc(writes[first:end], func(w *pb.ListedWrite) bool {
+			if w.Version.At < d.Writes[0].At && d.Has(w.Key) {
+				w.Cause = versionOf(d.Writes[0])
+			}
+			return w.Cause != nil
+		})
+		writes = slices.Delete(writes, first+len(rest), end)
+		return nil
+	})
 }
 
 // listSpans lists some span deletes, as far as the page's pass went. If they have too many pieces, it lists the oldest.

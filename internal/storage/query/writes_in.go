@@ -34,19 +34,21 @@ func (p *page) writesIn(q *pb.WritesInQuery) (err error) {
 	if q.Unchosen {
 		only.Filter = nil
 	}
-	var spanDeletes []mvcc.SpanDelete
-	spanDeletes, p.end, err = p.reader.FirstSpanDeletes(p.request.Spans, q.After, p.request.At, func(d mvcc.SpanDelete) bool {
+	held, err := p.reader.FirstSpanDeletes(p.request.Spans, q.After, p.request.At, func(d mvcc.SpanDelete) bool {
 		write := &d.Writes[0]
 		return q.After < write.At && write.At <= w.upTo && (q.Unchosen || write.Chosen(q.Filter))
 	}, p.reader.SpanLimits(p.Bytes))
 	if err != nil {
 		return err
 	}
+	if p.end = held.End; held.Next != 0 {
+		w.add(w.gather(held.Next - 1))
+	}
 	w.rewound = !q.IdsOnly && !p.reader.NoRewind(p.request.Spans, q.After, p.request.At)
 	walk := mvcc.Walk{Spans: p.spans(), After: q.After, UpTo: w.upTo, SeesLater: w.rewound, Only: []mvcc.Selection{only}, Budget: p.Work}
 	resume, err := p.reader.Each(walk, w.visit)
 	p.endAt(resume)
-	w.listSpanDeletes(spanDeletes)
+	w.listSpanDeletes(held.Found)
 	return w.eval.finish(err)
 }
 

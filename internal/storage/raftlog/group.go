@@ -35,6 +35,8 @@ type Group struct {
 	// lastChange is at or after the last entry that is not of the normal type.
 	lastChange uint64
 	written    uint64 // the position of the group's newest record
+	// commitUnsaved says that that record has a lower commit index than state.
+	commitUnsaved bool
 }
 
 // Append buffers a hard state (zero: unchanged) and entries, which replace those at and after their
@@ -48,6 +50,7 @@ func (g *Group) Append(state HardState, entries []*pb.LogEntry) {
 		g.state = state
 	}
 	if len(entries) == 0 {
+		g.commitUnsaved = g.commitUnsaved || g.state.Commit != before.Commit
 		if g.state.Term != before.Term || g.state.Vote != before.Vote {
 			g.write(nil)
 		}
@@ -65,6 +68,9 @@ func (g *Group) Append(state HardState, entries []*pb.LogEntry) {
 // SaveCommit logs the commit index, which Append does only along with something else.
 func (g *Group) SaveCommit() { g.write(nil) }
 
+// CommitUnsaved reports whether SaveCommit would log anything new.
+func (g *Group) CommitUnsaved() bool { return g.commitUnsaved }
+
 // write buffers a record of the group's state and of entries that follow its last, and indexes them.
 func (g *Group) write(entries []*pb.LogEntry) {
 	l, last := g.log, g.last()
@@ -72,7 +78,7 @@ func (g *Group) write(entries []*pb.LogEntry) {
 	defer l.mu.Unlock()
 	l.record(groupRecord, g.rangeID, g.member, g.state.Term, g.state.Vote, g.state.Commit,
 		last, g.termAt(last), uint64(len(entries)))
-	g.written = l.end() - 1
+	g.written, g.commitUnsaved = l.end()-1, false
 	data := l.open.data
 	for _, e := range entries {
 		data = appendFields(data, e.Term, uint64(1+len(e.Data)))

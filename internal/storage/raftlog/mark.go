@@ -25,17 +25,30 @@ func (f *folder) checkMark() error {
 func (f *folder) setMark(s *segment) (err error) {
 	old := f.mark
 	if f.mark = s.name() + markSuffix; old == "" {
-		var file vfs.File
-		if file, err = f.FS.Create(f.path(f.mark), vfs.WriteCategoryUnspecified); err == nil {
-			err = file.Close()
-		}
+		err = f.createMark()
 	} else if old != f.mark {
 		err = f.FS.Rename(f.path(old), f.path(f.mark))
 	}
 	if err != nil {
 		return err
 	}
-	return f.handle.Sync()
+	if err := f.handle.Sync(); err != nil || s.version == 1 {
+		return err
+	}
+	// The frames that it had for a segment of version 1 must not outlive the log, since their keys may be erased.
+	if info, err := f.FS.Stat(f.path(f.mark)); err != nil || info.Size() == 0 {
+		return err
+	}
+	return errors.Join(f.createMark(), f.handle.Sync())
+}
+
+// createMark makes the mark an empty file.
+func (f *folder) createMark() error {
+	file, err := f.FS.Create(f.path(f.mark), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	return file.Close()
 }
 
 // unmark durably forgets the newest segment, which is about to go.

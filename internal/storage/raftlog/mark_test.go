@@ -247,5 +247,10 @@ func TestLogOfVersion1(t *testing.T) {
 		if fill(l.Group(1, 1, 0, 0), 6); !holdsAll(must(Open(small(afterPowerCut(fs)))), 12) {
 			t.Fatalf("with damage %t, entries are missing once both versions have some", damaged)
 		}
+		for _, name := range must(fs.List("log")) {
+			if size := must(fs.Stat("log/" + name)).Size(); strings.HasSuffix(name, markSuffix) && size > 0 {
+				t.Errorf("the mark still has %d bytes of old frames", size)
+			}
+		}
 	}
 }

@@ -26,6 +26,8 @@ type role struct {
 	turns                 uint64
 	cost                  estimate
 	ended                 *sync.Cond
+	// took is the time of the last turn.
+	took time.Duration
 	// holder runs the turn, and is nil before the first. fork is set while some of its parts may wait, and helpers counts the other workers that are running any.
 	holder   *worker
 	fork     *fork
@@ -163,7 +165,8 @@ func (w *worker) turn() {
 	wait := turn(late)
 	ended := w.now()
 	w.mu.Lock()
-	r.cost.learn(ended - began)
+	r.took = ended - began
+	r.cost.learn(r.took)
 	r.running, r.guest, r.stuck, r.deadline = false, false, false, ended+min(wait, time.Hour)
 	r.tick(ended)
 	r.ended.Broadcast()

@@ -3,6 +3,7 @@ package socket
 import (
 	"io"
 	"net"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -148,4 +149,43 @@ func TestAConnectionIsBehindOnlyWhileItsBytesWaitForThePoller(t *testing.T) {
 	m.conn.Flush()
 	c := m.conn.(*polled)
 	eventually(t, "a full socket", func() bool { return c.blocked.Load() && caughtUp() && caughtUp() })
+}
+
+// The loop always has more to do, and each connection is too dear to share a batch.
+func TestLongTurnsDoNotKeepNodesWaitingInLine(t *testing.T) {
+	const nodes = 16
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1)) // or a spare worker would read during the turns
+	p := newPoller(t, 1)
+	var sends []func()
+	var turns, heard atomic.Int64
+	for range nodes {
+		_, far := connect(t, Options{Poller: p, Urgent: true}, func(*mirror, []byte) {
+			spin(2 * serveFor)
+			heard.Add(1)
+		})
+		sends = append(sends, func() { _, _ = far.Write([]byte("x")) })
+	}
+	// Whenever all have been heard, a turn sends again. prompt counts the lots in a row that took only a few turns.
+	var sent, sentIn int64
+	var prompt atomic.Int64
+	runLoop(t, p, func(time.Duration) time.Duration {
+		if turn := turns.Add(1); heard.Load() == sent {
+			if prompt.Add(1); turn-sentIn > nodes/4 {
+				prompt.Store(0)
+			}
+			for _, send := range sends {
+				send()
+			}
+			sent, sentIn = sent+nodes, turn
+		}
+		spin(4 * longTurn)
+		return 0
+	})
+	eventually(t, "hearing every node promptly", func() bool { return prompt.Load() >= 8 })
+}
+
+func spin(d time.Duration) {
+	for began := time.Now(); time.Since(began) < d; {
+		continue
+	}
 }

@@ -17,6 +17,8 @@ const (
 	yieldEvery = 250 * time.Microsecond
 	// longestDeferral is how long newer work is left waiting so that older work is finished first.
 	longestDeferral = time.Millisecond
+	// longTurn is longer than the turns of a node that only serves requests.
+	longTurn = 2 * time.Millisecond
 )
 
 // worker is the buffers of one goroutine that works for a poller. Its methods are called with the poller's mutex held.
@@ -68,7 +70,7 @@ func (w *worker) cycle() {
 	w.found = nil
 	w.lookAtClients(now)
 	w.loop.tick(now)
-	w.serve(&w.urgentReads)
+	w.catchUp(&w.urgentReads)
 	w.serve(&w.clientReads)
 	if w.loop.ready() && (w.clientReads.len() == 0 || now-w.loop.since > longestDeferral) {
 		w.turn()
@@ -78,9 +80,9 @@ func (w *worker) cycle() {
 
 // send does some of the work that a turn leaves.
 func (w *worker) send() {
-	w.serve(&w.urgentWrites)
-	w.serve(&w.shared)
-	w.serve(&w.clientWrites)
+	w.catchUp(&w.urgentWrites)
+	w.catchUp(&w.shared)
+	w.catchUp(&w.clientWrites)
 }
 
 // rest waits for events if no other worker is going to look for them, or else until this one is needed.
@@ -115,6 +117,17 @@ func (w *worker) takeEvents(events []unix.EpollEvent, since time.Duration) {
 		} else if b := &w.beat; int(e.Fd) == w.clients && !b.holding && !b.waiting {
 			b.waiting, b.at = true, since
 		}
+	}
+}
+
+// catchUp is serve, but after a long turn it goes on for as long again. A loop with a backlog runs one turn after another. If only a
+// connection or two were served between them, a heartbeat would wait a turn for each other connection, at both ends, and the leases would lapse.
+func (w *worker) catchUp(q *queue) {
+	if w.serve(q); q.len() == 0 || w.loop.took <= longTurn {
+		return
+	}
+	for end := w.now() + min(w.loop.took, stuckAfter); q.len() > 0 && w.now() < end; {
+		w.serve(q)
 	}
 }
 

@@ -34,8 +34,6 @@ type Contents struct {
 	bytes     int
 	parts     []*part // in the order of the files
 	samples   []sample
-	files     []File
-	opts      ReadOptions
 }
 
 // sample is a key that stands for so many bytes of rows.
@@ -70,7 +68,7 @@ func (k checker) all(ctx context.Context, files []File) (*Contents, error) {
 	if err := g.Wait(); err != nil {
 		return nil, err
 	}
-	all := &Contents{Keys: k.none, files: files, opts: k.opts}
+	all := &Contents{Keys: k.none}
 	// Other imports may begin with the same small file, so the wave goes on into the next.
 	if first.room > 0 {
 		// A row would keep alive a whole buffer of each small file.
@@ -150,9 +148,13 @@ func (k checker) file(ctx context.Context, f File, out *Contents, first *head) e
 	}
 	p, samples := &part{file: f, keys: k.none}, sampler{}
 	out.parts = append(out.parts, p)
+	var refused error
 	err = readChunks(in, k.opts, func(c *chunk) bool {
 		keys, size := k.none, 0
 		for _, row := range c.rows {
+			if refused = keys.Admit(row); refused != nil {
+				return false
+			}
 			keys.Add(row.Key)
 			first.add(row)
 			size += row.size()
@@ -169,7 +171,7 @@ func (k checker) file(ctx context.Context, f File, out *Contents, first *head) e
 		k.checked.Add(int64(len(c.rows)))
 		return ctx.Err() == nil
 	})
-	if err = cmp.Or(err, ctx.Err()); err != nil {
+	if err = cmp.Or(refused, err, ctx.Err()); err != nil {
 		return err
 	}
 	out.samples = samples.kept

@@ -56,7 +56,7 @@ func TestKeyLists(t *testing.T) {
 		"\ufeff\"Key\"\r\n\"a\"\r\n\"é\"\r\n": {},
 		"key\na\né\n(2 rows)\n":               {},
 		" key \n-----\n a\n é\n(2 rows)\n\n":  {},
-		"Damaged rows\n\nkey\na\né\n":         {},
+		"Damaged rows\n\nkey,why\na,\né,\n":   {},
 		"why\tkey\n\"x, y\"\ta\nz\té\n":       {},
 		"sep=,\nkey,why\na,x\né,y\n":          {},
 		"Damage\nwhy;key\nx;a\ny;é\n":         {},

@@ -10,7 +10,7 @@ import (
 // doubtfulKey matches how a line starts in which --doubtful lists a key, as JSON or as text, after its transactions.
 var doubtfulKey = regexp.MustCompile(`^(\{"key(_base64)?":"([^"\\]|\\.)*","change":|[^\t]+\t(restored|revived|deleted|unchanged)\t[^\t]*\t->\t)`)
 
-// withoutDoubtfulKeys blanks such lines, so that the others keep their numbers.
+// withoutDoubtfulKeys blanks such lines, and the one that says what the search could not see, so that the others keep their numbers.
 type withoutDoubtfulKeys struct {
 	in   *bufio.Reader
 	rest []byte
@@ -25,7 +25,8 @@ func (r *withoutDoubtfulKeys) Read(p []byte) (int, error) {
 			return 0, r.err
 		}
 		if r.rest, r.err = r.in.ReadSlice('\n'); !r.inLine {
-			r.dropping = (bytes.HasPrefix(r.rest, []byte(`{"key`)) || bytes.Contains(r.rest, []byte("\t->\t"))) && doubtfulKey.Match(r.rest)
+			r.dropping = (bytes.HasPrefix(r.rest, []byte(`{"key`)) || bytes.Contains(r.rest, []byte("\t->\t"))) && doubtfulKey.Match(r.rest) ||
+				bytes.HasPrefix(r.rest, []byte(`{"unseen":[`))
 		}
 		if r.inLine = errors.Is(r.err, bufio.ErrBufferFull); r.inLine {
 			r.err = nil

@@ -15,7 +15,8 @@ type Extent struct {
 	Unwritable bool
 
 	write, rewind []*pb.Span // sets, and the second lies within the first
-	unrewindable  bool       // some key is in write, and not in rewind
+	erased        []*pb.Span
+	unrewindable  bool // some key is in write, and not in rewind
 }
 
 // NewExtent returns an Extent of no keys, for a user.
@@ -29,6 +30,17 @@ func setOf(spans []client.Span) (set []*pb.Span) {
 		set = append(set, &pb.Span{Start: s.Start, End: s.End})
 	}
 	return set
+}
+
+// Refuse has Admit refuse some erased keys.
+func (e *Extent) Refuse(erased []client.Span) { e.erased = keys.Normalize(setOf(erased)) }
+
+// Admit fails for a row that can never be written.
+func (e *Extent) Admit(row Row) error {
+	if keys.Has(e.erased, row.Key) {
+		return &InputError{Line: row.Line, Err: keys.ErrErased(row.Key)}
+	}
+	return nil
 }
 
 // Add takes in a key.

@@ -159,6 +159,39 @@ func headerName(cell string) string {
 	return strings.ToLower(strings.TrimSpace(strings.TrimPrefix(cell, "\ufeff")))
 }
 
+// checkTitles refuses a line above the header that could be one of its rows, as after sort.
+func (t *table) checkTitles(opts ReadOptions) error {
+	isRow, number := opts.isRow, 0
+	if isRow == nil {
+		isRow = func(line []byte) bool { return t.couldBeRow(line, opts.KeysOnly) }
+	}
+	for line := range bytes.Lines(t.above) {
+		if number++; isRow(bytes.TrimRight(line, "\r\n")) {
+			return &InputError{number, fmt.Errorf("this could be a row, and it is above the header on line %d; "+
+				"if the file was sorted, move the header to the top, and if this is a title, delete it", t.line)}
+		}
+	}
+	return nil
+}
+
+// couldBeRow does not parse the line, since a row that would be refused must not pass for a title either.
+func (t *table) couldBeRow(line []byte, keysOnly bool) bool {
+	cells := strings.Split(string(line), string(t.delimiter))
+	switch {
+	case isRule(line) && t.format == Aligned, string(line) == "sep="+string(t.delimiter), t.width == 1 && bytes.HasPrefix(line, []byte("sep=")):
+		return false
+	case t.format == Aligned:
+		cells = t.layout.cells(line)
+	case t.format == CSV && bytes.Count(line, []byte(`"`))%2 == 1: // a cell goes on in the next line
+		return true
+	case t.format == CSV:
+		cells = headerCells(line, t.delimiter)
+	}
+	// A short row has all that is read of it. A title that gets as far is told by its spaces.
+	short := len(cells) > t.key.text && (keysOnly || len(cells) > t.value.text) && t.key.text >= 0 && !strings.Contains(strings.TrimSpace(cells[t.key.text]), " ")
+	return (short || len(cells) >= t.width) && strings.Trim(strings.Join(cells, ""), ` "`) != ""
+}
+
 var quotedText = regexp.MustCompile(`"[^"]*"`)
 
 // checkHeader refuses a header that leaves the rows' meaning open, and notes what is left out.

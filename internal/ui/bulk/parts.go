@@ -22,9 +22,6 @@ type part struct {
 	sum    seal
 	order  ordered
 	bytes  int // of its rows
-	// lastKey and lastRow, a checksum, are of its last row, which no other of its rows replaces.
-	lastKey []byte
-	lastRow seal
 
 	// A part of a UTF-8 file is one wave, and is read from where it lies.
 	syntax                   syntax
@@ -42,14 +39,7 @@ func (p *part) add(c *chunk, keys Extent, size int) {
 	p.sum.merge(c.audit.read)
 	if len(c.rows) > 0 {
 		p.order.add(uint64(c.order))
-		last := c.rows[len(c.rows)-1]
-		p.lastKey, p.lastRow = bytes.Clone(last.Key), sealOf(last.Key, last.Value)
 	}
-}
-
-func sealOf(key, value []byte) (s seal) {
-	s.add(key, value)
-	return s
 }
 
 // ordered is a checksum of checksums. Unlike a seal it changes with the order of rows, which decides between two with one key.
@@ -68,7 +58,6 @@ func joinParts(parts []*part, in *Rereader, opts ReadOptions) *part {
 		whole.keys.merge(p.keys)
 		whole.sum.merge(p.sum)
 		whole.order.add(uint64(p.order))
-		whole.lastKey, whole.lastRow = p.lastKey, p.lastRow
 	}
 	opts.Note = nil
 	whole.blocks, whole.opts = in.sums, opts
@@ -115,8 +104,15 @@ func (p *part) start(w *window, done func()) error {
 	return err
 }
 
-// stream is start for a file that is read from its start. It returns once the file is written.
-func (p *part) stream(w *window, done func()) error {
+// eachWave reads the part again, and visits its rows a wave at a time.
+func (p *part) eachWave(waveBytes int, visit func(wave) error) error {
+	if p.blocks == nil {
+		rows, err := p.read()
+		if err != nil || len(rows) == 0 {
+			return p.file.blame(err)
+		}
+		return visit(newWave(rows))
+	}
 	raw, closeFile, err := p.file.Open()
 	if err != nil {
 		return p.file.blame(err)
@@ -127,13 +123,24 @@ func (p *part) stream(w *window, done func()) error {
 	if err = cmp.Or(err, in.Restart()); err != nil {
 		return p.file.blame(err)
 	}
-	for next := range gather(Read(in, p.opts), w.loader.waveBytes) {
+	for next := range gather(Read(in, p.opts), waveBytes) {
 		if next.err != nil {
 			return p.file.blame(next.err)
 		}
-		if _, err := w.start(next.size(), func() wave { return next }, func() {}); err != nil {
+		if err := visit(next); err != nil {
 			return err
 		}
+	}
+	return nil
+}
+
+// stream is start for a file that is read from its start. It returns once the file is written.
+func (p *part) stream(w *window, done func()) error {
+	if err := p.eachWave(w.loader.waveBytes, func(next wave) error {
+		_, err := w.start(next.size(), func() wave { return next }, func() {})
+		return err
+	}); err != nil {
+		return err
 	}
 	if w.running.Wait(); w.ctx.Err() == nil {
 		done()

@@ -2,20 +2,16 @@ package bulk
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"fmt"
 	"io/fs"
-	"maps"
 	"os"
 	"path/filepath"
-	"slices"
 	"strconv"
 	"strings"
 	"sync"
 
 	"github.com/cespare/xxhash/v2"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/ebbkv/ebb/client"
 )
@@ -72,51 +68,6 @@ func (p *Progress) Resume() error {
 	}
 	p.text = string(text[:whole])
 	return err
-}
-
-// Verify looks whether the rows that earlier tries wrote are still there. It reads a key of each part, or of 4,096 of them.
-// Each must hold a row of this import: anyone else's write could hide that the rest of the part has been taken back.
-func (p *Progress) Verify(ctx context.Context, db *client.Client, c *Contents) error {
-	written := spread(slices.DeleteFunc(slices.Clone(c.parts), func(part *part) bool { return !p.earlier[part.number] }))
-	found := make([]client.Version, min(len(written), 4096))
-	g, reading := errgroup.WithContext(ctx)
-	g.SetLimit(16)
-	for i := range found {
-		g.Go(func() error {
-			got, _, err := db.GetMany(reading, [][]byte{written[i].lastKey}, client.Current)
-			copy(found[i:], got)
-			return err
-		})
-	}
-	if err := g.Wait(); err != nil {
-		return err
-	}
-	unexplained := map[string][]byte{}
-	for i, v := range found {
-		if key := written[i].lastKey; !v.Exists || v.At <= p.Before || v.Tag != p.tag {
-			return errNotAsImported(string(key))
-		} else if sealOf(key, v.Value) != written[i].lastRow {
-			unexplained[string(key)] = v.Value
-		}
-	}
-	if len(unexplained) == 0 {
-		return nil
-	}
-	// Those values are from later parts, or from another writer with the same tag.
-	err := eachRow(c.files, c.opts, func(row Row) bool {
-		if value, sought := unexplained[string(row.Key)]; sought && slices.Equal(value, row.Value) {
-			delete(unexplained, string(row.Key))
-		}
-		return len(unexplained) > 0 && ctx.Err() == nil
-	})
-	if err = cmp.Or(err, ctx.Err()); err == nil && len(unexplained) > 0 {
-		return errNotAsImported(slices.Sorted(maps.Keys(unexplained))[0])
-	}
-	return err
-}
-
-func errNotAsImported(key string) error {
-	return &InputError{Err: fmt.Errorf("the key %.80q was imported, but has since been overwritten, deleted or rewound; import again without --resume", key)}
 }
 
 // Begin makes the file, with now as Before unless that is set. If it fails, the import can go on but cannot be resumed.

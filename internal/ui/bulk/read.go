@@ -61,6 +61,8 @@ type ReadOptions struct {
 	NoVerify               bool         // skip the check of an export's seal
 	KeysOnly               bool         // the file is a list of keys, and any values are passed over
 	Note                   func(string) // told of anything in the file that is left out; may be nil
+	// isRow, if set, tells a row from a title by the text of its line.
+	isRow func(line []byte) bool
 }
 
 // Read yields the rows of a file in order. A failure is a last (Row{}, err).
@@ -156,6 +158,9 @@ func open(r io.Reader, opts ReadOptions, total *audit) (iter.Seq2[*chunk, error]
 		return chunks(in, listSyntax{guessed: true}, 1, limit), nil
 	} else if t == nil {
 		return nil, &InputError{1, explainNoHeader(head, opts)}
+	}
+	if err := t.checkTitles(opts); err != nil {
+		return nil, err
 	}
 	if err := t.checkHeader(opts); err != nil {
 		return nil, &InputError{t.line, err}

@@ -118,14 +118,8 @@ func (v *visit) plan() (plan client.RewindPlan, err error) {
 	case f.Empty() && plan.Dependents != client.KeepDependents:
 		return plan, mistakef("without a tag, a user or an end, every write since that time is discarded, so there are no dependents to choose for")
 	}
-	if typed := v.Param("most"); typed != "" {
-		most, err := strconv.ParseUint(typed, 10, 64)
-		if err != nil {
-			return plan, mistakef("%q is not a number of transactions", typed)
-		}
-		plan.MaxDiscards = &most
-	}
-	return plan, nil
+	plan.MaxDiscards, err = v.limit("most")
+	return plan, err
 }
 
 // planLink returns the address of a plan's preview.

@@ -53,10 +53,15 @@ func (v *visit) conflicts(r client.Rewind) (*changeList, error) {
 		list.Ticks.Next = next.query.Get("start")
 	}
 	open := list.Pager != pager{} || slices.ContainsFunc(list.Rows, func(row changeRow) bool { return !row.Prospect.Settled })
-	if open && r.Undoes == 0 && len(r.Spans) <= linkedSpans {
+	if !open || r.Undoes != 0 || len(r.Spans) > linkedSpans {
+		return list, nil
+	}
+	// Once the rewind is undone, a plan for all its spans would also take back the rest again.
+	undos, err := view.Undos(v.ctx, v.db, r)
+	if len(undos) == 0 || undos[len(undos)-1].Redoes {
 		list.Ticks.All = new(planLink(view.Settling(r, r.Spans)))
 	}
-	return list, nil
+	return list, err
 }
 
 // listConflicts returns a page of conflicts. Their keys link to their values at to. committed is 0 for a preview.

@@ -8,6 +8,7 @@ import (
 	"embed"
 	"net/http"
 	"path"
+	"strings"
 	"time"
 
 	"github.com/ebbkv/ebb/client"
@@ -36,6 +37,8 @@ type Login struct {
 	User string
 	// Rewindable is the keys that they may rewind and freeze, so that a page need not offer what would be refused.
 	Rewindable []client.Span
+	// NoRepairs says that they may neither rewind any key nor preview that.
+	NoRepairs bool
 }
 
 // Connect returns the login of a request.
@@ -48,9 +51,15 @@ type Route struct {
 	Handler http.Handler
 }
 
+// Changes reports whether the route may change the cluster. The server must not let such a request arrive late.
+func (r Route) Changes() bool {
+	return strings.HasPrefix(r.Pattern, "POST ") && r.Pattern != uploadRoute
+}
+
 type console struct {
 	connect Connect
 	turns   chan struct{}
+	uploads uploads
 }
 
 // page is a kind of page. Its name is that of the template above its results.
@@ -61,7 +70,7 @@ type page struct {
 
 // Routes returns all of the console.
 func Routes(connect Connect) []Route {
-	c := &console{connect, make(chan struct{}, maxVisits)}
+	c := &console{connect: connect, turns: make(chan struct{}, maxVisits)}
 	routes := []Route{
 		{"GET /{$}", http.RedirectHandler(Path, http.StatusSeeOther)},
 		{"GET /console/{$}", c.handler(page{"timeline", "Timeline", "timeline", (*visit).timeline})},

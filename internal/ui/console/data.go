@@ -62,6 +62,9 @@ type dataRow struct {
 // keyLink leads to a key as it was at a timestamp, or if that is 0 at the moment picked.
 func (v *visit) keyLink(key []byte, at client.Timestamp) link {
 	l := v.Carry("key").With("key", text.Value(key))
+	if id := v.Param("after"); id != "" {
+		l = l.With("unapplied", id)
+	}
 	if at == 0 {
 		return l
 	}
@@ -134,6 +137,9 @@ func (v *visit) history() error {
 	at, ok, err := v.times("at", "from")
 	if !ok {
 		return err
+	}
+	if id := v.Param("unapplied"); id != "" {
+		_ = v.add("unapplied", id)
 	}
 	// A time outside the window leaves the rest of the history worth showing.
 	if err := v.section("value", "Reading", func() (any, error) { return v.valueAt(key, at[0]) }); err != nil {

@@ -75,6 +75,13 @@ func (v *visit) found(spans []client.Span, q client.TransactionQuery, start clie
 	}
 	here := v.Here().Without("start", "id").With("until", listing.At().String())
 	rewind := v.Carry("rewind").With("where", q.Where).With("upto", cmp.Or(q.Filter.Until, listing.At()).String())
+	if err == nil && v.Param("at") == "" && q.Where == "" && !q.Filter.NamesTags() { // the rewind cannot find its own time
+		q.From = 0
+		for first, failure := range v.db.Transactions(v.ctx, spans, q).All() {
+			rewind, err = rewind.With("at", (first.At-1).String()), failure
+			break
+		}
+	}
 	if v.unscoped {
 		here, rewind = here.With("all", "1"), rewind.With("all", "1")
 	}
@@ -100,9 +107,15 @@ func (v *visit) chooseTicked() error {
 
 // chooseUploaded does the same for a file.
 func (v *visit) chooseUploaded() error {
-	if err := v.takeTurn(); err != nil {
+	if v.uploads == nil {
+		return &client.Error{Kind: client.ErrDenied, Message: "a file of transactions needs the history right or the rewind right"}
+	}
+	end, err := v.uploads.begin(v.User)
+	if err != nil {
 		return err
 	}
+	defer end()
+	v.r.Body = &steadyBody{ReadCloser: v.r.Body, control: http.NewResponseController(v.w)}
 	var file io.Reader
 	parts, err := v.r.MultipartReader()
 	if err == nil {
@@ -111,7 +124,7 @@ func (v *visit) chooseUploaded() error {
 	if err != nil {
 		return mistakef("choose a file of transactions")
 	}
-	ids, err := bulk.AppendTransactionIDs(nil, file)
+	ids, err := bulk.AppendTransactionIDs(nil, file, bulk.ReadOptions{})
 	if _, tooLarge := errors.AsType[*http.MaxBytesError](err); tooLarge {
 		return mistakef("the file is over %d MiB: keep only the ids, or give it to ebb rewind --transactions-from", maxUpload>>20)
 	} else if err != nil {

@@ -3,6 +3,7 @@ package console
 import (
 	"errors"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -29,7 +30,7 @@ func (v *visit) freezes() error {
 	for i, f := range freezes {
 		rows[i] = freezeRow{Freeze: f, State: view.FreezeState(f), Scope: view.FreezeScope(f), Refuses: view.Chosen(f.Filter, v.show), From: v.moment(f.At), Until: v.moment(f.Expires)}
 		if !f.Partial && v.mayRewind(f.Spans) {
-			rows[i].Release = new(v.Carry("freezes/release").With("name", text.Value(f.Name)))
+			rows[i].Release = new(v.Carry("freezes/release").With("name", text.Value(f.Name)).With("which", strconv.FormatInt(int64(f.Added), 10)))
 		}
 	}
 	err = v.add("freezeList", map[string]any{"Rows": rows, "Whole": v.mayRewind([]client.Span{client.All()}), "Longer": v.Param("longer") != ""})
@@ -85,8 +86,14 @@ func (v *visit) unfreeze() error {
 	if err != nil {
 		return err
 	}
-	if err = v.db.Unfreeze(v.ctx, string(name)); err == nil {
+	added, err := strconv.ParseInt(v.Param("which"), 10, 64)
+	if err != nil && v.Param("which") != "" {
+		return mistakef("release a freeze from the list of freezes")
+	}
+	if err = v.db.UnfreezeIf(v.ctx, string(name), client.Timestamp(added)); err == nil {
 		v.redirect(v.Carry("freezes"))
+	} else if errors.Is(err, client.ErrNotFound) && added != 0 {
+		return &client.Error{Kind: client.ErrNotFound, Message: "the freeze that the page showed has ended already; any later one of that name still holds"}
 	}
 	return err
 }

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/ebbkv/ebb/client"
+	"github.com/ebbkv/ebb/internal/kv/route"
 	"github.com/ebbkv/ebb/internal/ui/view"
 )
 
@@ -91,10 +92,15 @@ type previewed struct {
 	Form    link
 	Phrase  string
 	Held    *moment
+	// AsksAboutCounters says that confirming also answers for those.
+	AsksAboutCounters bool
 }
 
 func (v *visit) describePreview(p *client.Preview) (d previewed, err error) {
 	self := planLink(p.Plan)
+	if audit := p.Plan.Audit; audit != nil {
+		self = self.With("preview", audit.Preview)
+	}
 	d = previewed{
 		Preview: p, Extent: view.Extent(p), Scope: view.AllSpans(p.Spans),
 		Back: v.moment(p.To), AsOf: v.moment(p.At), Began: v.moment(view.BeganAfter(v.ctx, v.db, p.To)), Tally: v.tally(p.Summary, rewindStyle),
@@ -116,13 +122,10 @@ func (v *visit) describePreview(p *client.Preview) (d previewed, err error) {
 		d.Chosen, d.Dependents = view.Chosen(p.Plan.Filter, v.show), view.Dependents(p.Plan.Dependents)
 	}
 	if _, ok := view.WorthFreezing(p); ok && d.Allowed {
-		d.Freeze = new(self.To("freezes"))
+		d.Freeze = new(self.To("freezes").Without("preview"))
 	}
 	if d.Saved, _ = view.Save(v.ctx, p); d.Saved != "" { // without an id it can still be confirmed
 		d.After = v.Link("", "prefix", "key", "range").With("after", d.Saved)
-	}
-	if p.Plan.Audit != nil {
-		d.Form = d.Form.With("preview", d.Saved)
 	}
 	if p.Plan.Undo != 0 {
 		d.Form = d.Form.With("previewed", p.At.String())
@@ -131,7 +134,7 @@ func (v *visit) describePreview(p *client.Preview) (d previewed, err error) {
 		d.Form = d.Form.With("seen", seen.At.String()).With("unseen", strconv.FormatUint(seen.MostUnseen, 10))
 	}
 	if d.Allowed && p.Refusal == nil && d.Extent != "" {
-		d.Held = v.hold(p)
+		d.Held, d.AsksAboutCounters = v.hold(p), view.AsksAboutCounters(v.ctx, v.db, p)
 	}
 	if d.Outcome.Listed() > 0 {
 		if d.Transactions, err = v.transactionRows(p.Transactions(v.ctx, client.TransactionOptions{Limit: shownTransactions}), nil); err != nil {
@@ -230,7 +233,8 @@ func (v *visit) seen() (*client.Seen, error) {
 // The form is then stale or sent twice, and its user is shown that undo instead.
 func (v *visit) overtakingUndo(plan client.RewindPlan) (uint64, error) {
 	previewed, err := v.exact("previewed")
-	if previewed == 0 || plan.Undo == 0 {
+	// A form that brings a ticket was checked as that was issued, and a listing now would void it.
+	if relay := route.TicketRelayOf(v.ctx); previewed == 0 || plan.Undo == 0 || relay != nil && relay.Held != 0 {
 		return 0, err
 	}
 	undos, err := view.Undos(v.ctx, v.db, client.Rewind{ID: plan.Undo})

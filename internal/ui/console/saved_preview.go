@@ -1,6 +1,7 @@
 package console
 
 import (
+	"cmp"
 	"strconv"
 	"strings"
 
@@ -19,20 +20,44 @@ func (v *visit) view() (*client.View, error) {
 	}
 	after := func(path string) link { return v.Carry(path, "at").With("after", id) }
 	return view, v.add("afterRewind", map[string]any{
-		"ID": id, "At": v.moment(view.At()), "Real": v.Here().Without("after", "start", "skip").With("at", view.At().String()),
+		"ID": id, "At": v.moment(view.At()), "Real": v.withoutPreview(view.At()),
 		"Data": after("data"), "Totals": after("totals"), "Changes": after("diff"), "Commit": v.Link("rewind").With("preview", id),
 	})
 }
 
-// savedPlan returns the plan of the saved preview that a page names.
+// withoutPreview returns the address of what the page shows, as it really was at a preview's moment.
+func (v *visit) withoutPreview(at client.Timestamp) link {
+	here := v.Here().Without("after", "start", "skip", "until")
+	switch changes := v.Page.Name == "diff" || v.Param("changes") != ""; {
+	case changes && v.Param("at") != "":
+		return here.With("until", at.String())
+	case changes: // they are only the rewind's
+		return v.Carry("data").With("at", at.String())
+	}
+	return here.With("at", at.String())
+}
+
+// savedPlan returns the plan of the saved preview that a page names, with the limits that its form gives.
 func (v *visit) savedPlan() (client.RewindPlan, error) {
 	saved, err := v.db.SavedPreview(v.ctx, v.Param("preview"))
-	if typed := strings.TrimSpace(v.Param("mostchanged")); err == nil && typed != "" {
-		most, err := strconv.ParseUint(typed, 10, 64)
-		if err != nil {
-			return client.RewindPlan{}, mistakef("%q is not a number of transactions", typed)
-		}
-		saved.Plan.Audit.MaxChanged = &most
+	if err != nil {
+		return client.RewindPlan{}, err
 	}
-	return saved.Plan, err
+	changed, badChanged := v.limit("mostchanged")
+	discards, badDiscards := v.limit("most")
+	saved.Plan.Audit.MaxChanged, saved.Plan.MaxDiscards = changed, cmp.Or(discards, saved.Plan.MaxDiscards)
+	return saved.Plan, cmp.Or(badChanged, badDiscards)
+}
+
+// limit reads a number of transactions, or nil if the parameter is empty.
+func (v *visit) limit(name string) (*uint64, error) {
+	typed := strings.TrimSpace(v.Param(name))
+	if typed == "" {
+		return nil, nil
+	}
+	most, err := strconv.ParseUint(typed, 10, 64)
+	if err != nil {
+		return nil, mistakef("%q is not a number of transactions", typed)
+	}
+	return &most, nil
 }

@@ -48,8 +48,10 @@ type chart struct {
 	Crowded bool
 	// Clipped says that the chart starts later than was asked.
 	Clipped bool
-	Visit   *visit
-	Closer  string // the length of a chart that is zoomed in
+	// Unscoped says that it has every key because the page names none, and Expired that the moment picked has left the window.
+	Unscoped, Expired bool
+	Visit             *visit
+	Closer            string // the length of a chart that is zoomed in
 }
 
 type lane struct {
@@ -127,6 +129,10 @@ func (v *visit) showChart() error {
 		}
 		c := v.drawChart(activity, view.FetchEarlier(v.ctx, v.db, spans, activity), at[2])
 		c.Scope, c.Clipped = view.Spans(spans, len(spans)), at[0] != 0 && at[0] == window.From && activity.From > at[0]
+		if c.Unscoped = v.unscoped && v.Param("all") == ""; at[2] != 0 && at[2] < activity.From {
+			policy, err := v.db.Policy(v.ctx)
+			c.Expired = err == nil && at[2] < policy.Earliest(v.now)
+		}
 		// The data can be read while the log cannot, and then the chart is still of use.
 		c.Unmarked = v.markRewinds(c, spans)
 		spreadCircles(c.Marks)

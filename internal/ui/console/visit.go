@@ -63,6 +63,8 @@ type visit struct {
 	// turns has an item for each visit that is reading data, and turn is set if this is one.
 	turns chan struct{}
 	turn  bool
+	// uploads is nil for a user who has no use for one.
+	uploads *uploads
 	// unscoped is set if the page covers every key because it names none.
 	unscoped bool
 	// ready holds the sections that have not been sent.
@@ -82,6 +84,9 @@ func (c *console) handler(p page) http.Handler {
 		v := &visit{Page: p, ctx: ctx, erased: erased, turns: c.turns, w: w, r: r, zone: zoneOf(r), now: client.TimestampOf(time.Now())}
 		login := c.connect(r)
 		v.db, v.User, v.Rewindable = login.DB, login.User, login.Rewindable
+		if !login.NoRepairs {
+			v.uploads = &c.uploads
+		}
 		v.finish(v.serve())
 	})
 }
@@ -246,6 +251,9 @@ func (v *visit) explain(err error) failure {
 		if f.Title = "That is before this cluster began"; e.Earliest > 0 {
 			f.Message = fmt.Sprintf("This cluster did not exist at that time. It began at %s.", v.show(e.Earliest))
 		}
+	} else if ok && e.RestoredTo > 0 {
+		f.Title = "A restore left that time out"
+		f.Message = fmt.Sprintf("The cluster was restored to %s, and its own history begins at %s.", v.show(e.RestoredTo), v.show(e.Earliest))
 	} else if ok && e.Earliest > 0 {
 		f.Message = fmt.Sprintf("History is kept from %s, and that edge moves on.", when.FormatSecond(int64(e.Earliest), v.zone))
 		f.Early = v.moment(view.Readable(e.Earliest, v.now))

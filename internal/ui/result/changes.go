@@ -22,20 +22,20 @@ type Change struct {
 
 // AppendDiffChange appends a diff's Change.
 func AppendDiffChange(dst []byte, c client.Change) []byte {
-	return append(openChange(dst, c, view.Style{}), '}')
+	return append(openChange(dst, c, view.Style{}, nil), '}')
 }
 
 // AppendRewindChange appends a rewind's Change.
 func AppendRewindChange(dst []byte, c client.Change) []byte {
-	return append(openChange(dst, c, view.Style{Rewind: true}), '}')
+	return append(openChange(dst, c, view.Style{Rewind: true}, nil), '}')
 }
 
 // openChange appends a Change but for its closing brace.
-func openChange(dst []byte, c client.Change, style view.Style) []byte {
+func openChange(dst []byte, c client.Change, style view.Style, spill text.Spill) []byte {
 	dst = text.AppendJSONField(append(dst, '{'), "key", c.Key)
 	dst = append(append(dst, `,"change":"`...), style.Kind(c)...)
-	dst = AppendVersion(append(dst, `","before":`...), c.Before)
-	dst = AppendVersion(append(dst, `,"after":`...), c.After)
+	dst = closeWithVersion(append(dst, `","before":{`...), c.Before, spill)
+	dst = closeWithVersion(append(dst, `,"after":{`...), c.After, spill)
 	if c.Negative {
 		dst = append(dst, `,"negative":true`...)
 	}
@@ -64,7 +64,7 @@ type Conflict struct {
 
 // AppendConflict appends a Conflict.
 func AppendConflict(dst []byte, c view.Conflict) []byte {
-	dst = AppendVersion(append(openChange(dst, c.Change, view.Style{Rewind: true}), `,"holds":`...), c.Holds)
+	dst = AppendVersion(append(openChange(dst, c.Change, view.Style{Rewind: true}, nil), `,"holds":`...), c.Holds)
 	if c.Repaired != nil {
 		dst = AppendVersion(append(dst, `,"repaired":`...), *c.Repaired)
 	}

@@ -49,26 +49,28 @@ type KeyVersion struct {
 }
 
 // AppendVersion appends a Version.
-func AppendVersion(dst []byte, v client.Version) []byte { return closeWithVersion(append(dst, '{'), v) }
+func AppendVersion(dst []byte, v client.Version) []byte {
+	return closeWithVersion(append(dst, '{'), v, nil)
+}
 
 // AppendKeyVersion appends a KeyVersion.
 func AppendKeyVersion(dst, key []byte, v client.Version) []byte {
-	return closeWithVersion(append(text.AppendJSONField(append(dst, '{'), "key", key), ','), v)
+	return closeWithVersion(append(text.AppendJSONField(append(dst, '{'), "key", key), ','), v, nil)
 }
 
 // closeWithVersion appends a version's members, and closes their object.
-func closeWithVersion(dst []byte, v client.Version) []byte {
+func closeWithVersion(dst []byte, v client.Version, spill text.Spill) []byte {
 	dst = strconv.AppendBool(append(dst, `"exists":`...), v.Exists)
-	if dst = appendWriter(appendContent(dst, v), v); v.Transaction.Given() {
+	if dst = appendWriter(appendContent(dst, v, spill), v); v.Transaction.Given() {
 		dst = append(append(append(dst, `,"transaction":"`...), v.Transaction.String()...), '"')
 	}
 	return append(dst, '}')
 }
 
 // appendContent appends a version's value and amount, if it has them. Like those below, it begins with a comma.
-func appendContent(dst []byte, v client.Version) []byte {
+func appendContent(dst []byte, v client.Version, spill text.Spill) []byte {
 	if v.Exists {
-		dst = text.AppendJSONField(append(dst, ','), "value", v.Value)
+		dst = spill.AppendJSONField(append(dst, ','), "value", v.Value)
 	}
 	if v.Added {
 		dst = append(strconv.AppendInt(append(dst, `,"amount":"`...), v.Amount, 10), '"')

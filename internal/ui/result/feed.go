@@ -4,6 +4,9 @@ import (
 	"strconv"
 
 	"github.com/ebbkv/ebb/client"
+	"github.com/ebbkv/ebb/internal/base/text"
+	"github.com/ebbkv/ebb/internal/kv/feed"
+	"github.com/ebbkv/ebb/internal/ui/view"
 )
 
 // FeedEvent is one item of a change feed.
@@ -22,10 +25,52 @@ type FeedEvent struct {
 
 // AppendFeedEvent appends a FeedEvent.
 func AppendFeedEvent(dst []byte, e client.FeedEvent) []byte {
+	return closeFeedEvent(appendWrites(openFeedEvent(dst, e, true), `,"writes":[`, e, nil), e, false)
+}
+
+// FeedLines appends a line for each FeedEvent of a feed that comes in small parts. It joins the parts of a transaction, as far as
+// a client's feed would keep it whole, so that the line can be sent as they arrive. Such a line has its cursor at the end.
+type FeedLines struct {
+	// Spill is called between the writes, and within long values.
+	Spill text.Spill
+	// joined is the size of the parts in a line that is not finished, and open is the last of them, without its writes.
+	joined int
+	open   client.FeedEvent
+}
+
+// Open reports whether a line is not finished.
+func (l *FeedLines) Open() bool { return l.joined > 0 }
+
+// MayAppend reports whether an event can come next. In an open line, only the next part of its transaction can.
+func (l *FeedLines) MayAppend(e client.FeedEvent) bool {
+	return !l.Open() || e.Kind == client.FeedTransaction && e.At == l.open.At && e.Transaction == l.open.Transaction
+}
+
+// Append appends an event, and a newline if that finishes a line.
+func (l *FeedLines) Append(dst []byte, e client.FeedEvent) []byte {
+	first, separator := !l.Open(), ","
+	for _, w := range e.Writes {
+		l.joined += feed.SizeOf(w.Key, w.After.Value, w.Before.Value)
+	}
+	last := e.Kind != client.FeedTransaction || !e.More || l.joined >= feed.UsualLimits.Transaction
+	if first {
+		dst, separator = openFeedEvent(dst, e, last), `,"writes":[`
+	}
+	if dst = appendWrites(dst, separator, e, l.Spill); !last {
+		l.open = client.FeedEvent{At: e.At, Transaction: e.Transaction}
+		return dst
+	}
+	l.joined = 0
+	return append(closeFeedEvent(dst, e, !first), '\n')
+}
+
+// openFeedEvent appends what comes before an event's writes.
+func openFeedEvent(dst []byte, e client.FeedEvent, withCursor bool) []byte {
 	dst = append(append(dst, `{"type":"`...), e.Kind.String()...)
 	dst = strconv.AppendInt(append(dst, `","at":"`...), int64(e.At), 10)
-	dst, _ = e.Cursor.AppendText(append(dst, `","cursor":"`...)) // it has no error
-	dst = append(dst, '"')
+	if dst = append(dst, '"'); withCursor {
+		dst = appendCursor(dst, e.Cursor)
+	}
 	if e.Transaction.Given() {
 		dst = append(append(append(dst, `,"transaction":"`...), e.Transaction.String()...), '"')
 	}
@@ -38,15 +83,34 @@ func AppendFeedEvent(dst []byte, e client.FeedEvent) []byte {
 	if e.RewoundTo != 0 {
 		dst = append(strconv.AppendInt(append(dst, `,"to":"`...), int64(e.RewoundTo), 10), '"')
 	}
-	if e.More {
+	if withCursor && e.More {
 		dst = append(dst, `,"more":true`...)
 	}
-	separator := `,"writes":[`
+	return dst
+}
+
+func appendCursor(dst []byte, cursor client.FeedCursor) []byte {
+	dst, _ = cursor.AppendText(append(dst, `,"cursor":"`...)) // it has no error
+	return append(dst, '"')
+}
+
+func appendWrites(dst []byte, separator string, e client.FeedEvent, spill text.Spill) []byte {
 	for _, w := range e.Writes {
-		dst, separator = AppendDiffChange(append(dst, separator...), w), ","
+		if dst, separator = append(openChange(append(dst, separator...), w, view.Style{}, spill), '}'), ","; spill != nil {
+			dst = spill(dst)
+		}
 	}
-	if len(e.Writes) > 0 {
+	return dst
+}
+
+func closeFeedEvent(dst []byte, e client.FeedEvent, joined bool) []byte {
+	if len(e.Writes) > 0 || joined { // after an erasure, a last part may be empty
 		dst = append(dst, ']')
+	}
+	if joined {
+		if dst = appendCursor(dst, e.Cursor); e.More {
+			dst = append(dst, `,"more":true`...)
+		}
 	}
 	return append(AppendErased(dst, e.Erased), '}')
 }

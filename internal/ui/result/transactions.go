@@ -60,7 +60,7 @@ func AppendTransaction(dst []byte, t client.Transaction) []byte {
 		} else {
 			dst = text.AppendJSONField(dst, "key", w.Key)
 		}
-		dst = strconv.AppendBool(append(appendContent(dst, w.Version), `,"in_force":`...), w.InForce)
+		dst = strconv.AppendBool(append(appendContent(dst, w.Version, nil), `,"in_force":`...), w.InForce)
 		if w.Cause.At != 0 {
 			members := appendWriter(nil, w.Cause)
 			dst = append(append(append(dst, `,"cause":{`...), members[len(","):]...), '}')

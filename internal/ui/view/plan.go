@@ -240,11 +240,17 @@ func (o Outcome) Alternatives(p *client.Preview) (all []Alternative) {
 	case p == nil:
 		offer("See whether counters or outboxes hold them, which can be left", func(*client.RewindPlan) {})
 	default:
-		offer(fmt.Sprintf("If %s holds only counters or outboxes, and no balances or other data to repair, leave it as it is", strings.Join(prefixNames(spans), " or ")),
-			func(plan *client.RewindPlan) { plan.Leave = slices.Concat(plan.Leave, spans) })
+		why := fmt.Sprintf("If %s holds only counters or outboxes, and no balances or other data to repair, leave it as it is", strings.Join(prefixNames(spans), " or "))
+		rest := slices.DeleteFunc(prefixSpans(p.Counters), func(s client.Span) bool { return Covers(spans, []client.Span{s}) })
+		if len(rest) > 0 {
+			why += fmt.Sprintf(". This also says that no counter is in %s", strings.Join(prefixNames(rest), " or "))
+		}
+		offer(why, func(plan *client.RewindPlan) {
+			plan.Leave, plan.NotCounters = slices.Concat(plan.Leave, spans), slices.Concat(plan.NotCounters, rest)
+		})
 	}
 	if spans := worthClearing(p); len(spans) > 0 {
-		offer(fmt.Sprintf("If no counter is in %s, say so, and the numbers there are lowered", strings.Join(prefixNames(spans), " or ")),
+		offer(fmt.Sprintf("If no counter is in %s, say so, and the keys there are repaired", strings.Join(prefixNames(spans), " or ")),
 			func(plan *client.RewindPlan) { plan.NotCounters = slices.Concat(plan.NotCounters, spans) })
 	}
 	if o.Account.Kept > 0 {
@@ -267,17 +273,20 @@ func (o Outcome) worthLeaving(p *client.Preview) []client.Span {
 		counts = slices.DeleteFunc(slices.Clone(a.Holding), func(c client.PrefixCount) bool { return 2*c.Count <= a.Holding[0].Count })
 	}
 	if p != nil {
-		counts = slices.DeleteFunc(slices.Concat(counts, lowered(p)), func(c client.PrefixCount) bool {
-			return mayList(p.Fallen, c.Prefix) || mayList(p.Data, c.Prefix)
-		})
+		counts = slices.DeleteFunc(slices.Concat(counts, lowered(p)), func(c client.PrefixCount) bool { return looksLikeData(p, c.Prefix) })
 	}
 	return prefixSpans(counts)
 }
 
 // lowered returns the prefixes in which a preview lowers what may be counters, other than those that are said to be none.
+// Where its refusal names only a key of a prefix, that takes its place.
 func lowered(p *client.Preview) []client.PrefixCount {
 	return slices.DeleteFunc(slices.Concat(p.Lowered, p.Counters), func(c client.PrefixCount) bool {
-		return Covers(p.Plan.NotCounters, []client.Span{client.Prefix(c.Prefix)})
+		narrows := func(key client.PrefixCount) bool {
+			return len(key.Prefix) > len(c.Prefix) && bytes.HasPrefix(key.Prefix, c.Prefix)
+		}
+		isIt := func(other client.PrefixCount) bool { return bytes.Equal(other.Prefix, c.Prefix) }
+		return Covers(p.Plan.NotCounters, []client.Span{client.Prefix(c.Prefix)}) || slices.ContainsFunc(p.Counters, narrows) && !slices.ContainsFunc(p.Counters, isIt)
 	})
 }
 
@@ -286,10 +295,15 @@ func worthClearing(p *client.Preview) []client.Span {
 	if p == nil {
 		return nil
 	}
-	if data := slices.DeleteFunc(slices.Clone(p.Counters), func(c client.PrefixCount) bool { return !mayList(p.Data, c.Prefix) }); len(data) > 0 {
+	if data := slices.DeleteFunc(slices.Clone(p.Counters), func(c client.PrefixCount) bool { return !looksLikeData(p, c.Prefix) }); len(data) > 0 {
 		return prefixSpans(data)
 	}
 	return prefixSpans(p.Counters)
+}
+
+// looksLikeData reports whether numbers have fallen under a prefix, or values have been rewritten there.
+func looksLikeData(p *client.Preview, prefix []byte) bool {
+	return mayList(p.Fallen, prefix) || mayList(p.Data, prefix)
 }
 
 // NotCounters returns a plan's NotCounters as prefixes are typed, or that they are all keys. It leaves out any other span,
@@ -305,10 +319,12 @@ func NotCounters(plan client.RewindPlan) (prefixes []string, all bool) {
 	return prefixes, false
 }
 
-// mayList reports whether a summary's list has a prefix or one under it, or is full before it gets that far.
+// mayList reports whether a summary's list has a prefix, or one under or above it, or is full before it gets that far.
 func mayList(list []client.PrefixCount, prefix []byte) bool {
 	return len(list) == rows.MaxPrefixes && bytes.Compare(list[len(list)-1].Prefix, prefix) < 0 ||
-		slices.ContainsFunc(list, func(c client.PrefixCount) bool { return bytes.HasPrefix(c.Prefix, prefix) })
+		slices.ContainsFunc(list, func(c client.PrefixCount) bool {
+			return bytes.HasPrefix(c.Prefix, prefix) || bytes.HasPrefix(prefix, c.Prefix)
+		})
 }
 
 func prefixSpans(counts []client.PrefixCount) (spans []client.Span) {

@@ -27,6 +27,7 @@ func (t *trial) preview(op *record.Op) *eager.Job {
 
 // verify compares a report with a job. An undo that cuts may have had to do without the history of a later rewind.
 func (t *trial) verify(job *eager.Job, op *record.Op, r eager.Report, same func(got, want eager.Version) bool) error {
+	r.Gone = int64(t.horizon(op))
 	err := job.Verify(r, same)
 	if err == nil || job.Undoes == nil {
 		return err
@@ -85,19 +86,20 @@ type doubt struct {
 
 // doubts lists the refusals that the replay must find a reason for.
 func (t *trial) doubts() (all []*doubt) {
-	failed := map[string]bool{}
+	records := map[string]record.Job{}
 	for _, job := range t.round.Jobs {
-		failed[job.Reason] = job.Failed
+		records[job.Reason] = job
 	}
 	for _, op := range t.round.Ops {
 		d := &doubt{op: op, from: op.Since + 1, to: math.MaxInt64 - 1, stale: true}
-		switch {
+		switch ended := records[record.Mark(op.ID, true)]; {
 		case op.Outcome == record.NotFound:
 			d.right = (*eager.Job).Idle
-		case op.Kind == record.Rewind && failed[record.Mark(op.ID, true)]:
+		case op.Kind == record.Rewind && ended.Failed:
 			// A client that did not wait for the end cannot tell a refusal from a job that found nothing.
 			d.right = func(job *eager.Job) bool {
-				return job.Refused() || job.MayLowerCounter() || job.Idle() && (op.Cancel || op.Outcome == record.Unknown) || job.LacksHistory(int64(t.horizon(op)))
+				gone := int64(t.horizon(op))
+				return job.Refused() || ended.BlamesCounters && job.MayLowerCounter("", gone) || job.Idle() && (op.Cancel || op.Outcome == record.Unknown) || job.LacksHistory(gone)
 			}
 		default:
 			continue

@@ -2,12 +2,13 @@ package faults
 
 import (
 	"errors"
-	"fmt"
 	"os"
 	"regexp"
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/ebbkv/ebb/internal/harness/devcluster"
 )
 
 // These are the reasons that a node may give for ending by itself.
@@ -27,10 +28,11 @@ func (c *Cluster) excuseExit(node int, reason *regexp.Regexp) (ended bool) {
 	for {
 		select {
 		case err := <-c.Crashes():
-			if strings.HasPrefix(err.Error(), fmt.Sprintf("node %d ended", node)) {
+			var crash *devcluster.Crash
+			if errors.As(err, &crash) && node >= 0 && crash.Address == c.Endpoints()[node] {
 				ended = true
 				log, _ := os.ReadFile(c.LogFile(node)) // without it there is no excuse
-				if gaveReason(err.Error(), string(log), reason) {
+				if gaveReason(crash.State.ExitCode(), string(log), reason) {
 					continue
 				}
 			}
@@ -52,7 +54,7 @@ func (c *Cluster) awaitExit(node int, reason *regexp.Regexp, limit time.Duration
 }
 
 // gaveReason reports whether a node ended with the reason's status, and its last words match. Other goroutines may log a few lines after those.
-func gaveReason(exit, log string, reason *regexp.Regexp) bool {
+func gaveReason(exit int, log string, reason *regexp.Regexp) bool {
 	lines := strings.Split(strings.TrimSpace(log), "\n")
 	words := lines[len(lines)-1]
 	for _, line := range slices.Backward(lines[max(0, len(lines)-10):]) {
@@ -65,5 +67,5 @@ func gaveReason(exit, log string, reason *regexp.Regexp) bool {
 	if reason == namesTheCopy {
 		status = 2
 	}
-	return strings.Contains(exit, fmt.Sprintf(" ended (exit status %d);", status)) && reason.MatchString(words)
+	return exit == status && reason.MatchString(words)
 }

@@ -319,6 +319,8 @@ type Job struct {
 	At     Timestamp
 	Failed bool
 	Counts *eager.Counts
+	// BlamesCounters says that it was refused for what may be counters.
+	BlamesCounters bool `json:",omitzero"`
 }
 
 // Fault is something that was done to the cluster.

@@ -36,6 +36,7 @@ const (
 	doTurn
 	doKill
 	doKillAndLeave
+	doKillInStop
 	doWipe
 )
 
@@ -83,6 +84,8 @@ func (m *model) Describe(st step) string {
 		return f("%c's process is killed%s", a, [2]string{"", ", and its disk goes back"}[st.k])
 	case doKillAndLeave:
 		return f("%c's process is killed, and it starts on another machine, leaving a copy beside its run record", a)
+	case doKillInStop:
+		return f("%c is killed as it stops with %c as holder, and starts on another machine, leaving a copy beside its run record", a, b)
 	case doStop:
 		return f("%c stops cleanly, with %c as holder", a, b)
 	case doStart:

@@ -21,6 +21,12 @@ func (m *model) killSteps(s *cluster, n uint8, e *emitter) {
 	t.copy.atHome = true
 	m.loseRunRecord(t, n)
 	e.end(step{kind: doKillAndLeave, a: n})
+	for holder := range m.nodes {
+		if holder != n {
+			m.killInStop(e.begin(), n, holder)
+			e.end(step{kind: doKillInStop, a: n, b: holder})
+		}
+	}
 
 	if m.recordAnyDisk && m.mayLoseData(s, n) {
 		m.earlierDisks(s, parent, n, func(disk stored) {
@@ -59,6 +65,25 @@ func (m *model) kill(s *cluster, n uint8) {
 	for g := range m.groups() {
 		r := &me.replica[g]
 		r.holder, r.holderAgain, r.killed = vouchers[g], again[g], true
+	}
+}
+
+// killInStop ends a life that has written its stop record, and still has its run record. The node then starts
+// from a copy on another machine, by the stop record, and the original stays beside the run record.
+func (m *model) killInStop(s *cluster, n, holder uint8) {
+	m.stop(s, n, holder)
+	m.copyDisk(s, n)
+	s.copy.atHome = true
+	for g := range m.groups() {
+		s.copy.replica[g].killed = true
+	}
+	if r := &s.copy.replica[parent]; m.recordStaysWide && r.holder != 0 {
+		r.holder = m.members(parent, r.applied).voters() &^ bit(n)
+		for w := range m.nodes {
+			if r.holder&bit(w) != 0 {
+				s.node[w].previous[n] |= onCopy
+			}
+		}
 	}
 }
 

@@ -8,6 +8,7 @@ func TestNoWrongAnswerAfterAKill(t *testing.T) {
 		"the log's length is not checked":     {recordAnyDisk: true},
 		"the record is in the data folder":    {recordOnDisk: true},
 		"nobody need vouch":                   {recordAlone: true},
+		"a clean stop does not narrow it":     {recordStaysWide: true},
 	})
 	needs(t, "three, any node", bounds(three, 2, 1, 1).killing().limit(2), nil)
 	needs(t, "unsynced writes", bounds(three, 2, 1, 1).killing().only(B).limit(2).withUnsynced(), map[string]rule{

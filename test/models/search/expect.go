@@ -6,8 +6,8 @@ import (
 	"testing"
 )
 
-// Most searches fit a small table. The largest takes 4 GiB, of which a search touches only what it needs.
-var tableBits = []int{22, 25, 29}
+// Most searches fit a small table. The largest takes 8 GiB, of which a search touches only what it needs.
+var tableBits = []int{22, 25, 30}
 
 // Holds fails a test unless every reachable state of a model is right.
 func Holds[S any, T comparable](t *testing.T, m Model[S, T]) {

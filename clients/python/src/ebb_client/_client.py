@@ -1,23 +1,26 @@
-import re
-import uuid
 import warnings
 from collections.abc import Callable, Generator, Iterator, Mapping, Sequence
 from contextlib import closing
+from enum import Enum
 from itertools import chain, islice
 from typing import Any, Self, Unpack, cast
 
 from . import queries, schema
 from ._encoding import binary, with_query
 from ._error import EbbError, ErasedWarning, unanswered
+from ._keys import fixed_time, new_key, using_key
 from ._nodes import Nodes, Request
 from ._resend import may_pass, resend
 
 # How long one node may take over a get or a transaction before the next is asked.
 TRY = 5.0
+# The same for a change to the cluster's records, and for the wait for a rewind.
+CHANGE_TRY = 10.0
+REWIND_TRY = 60.0
 
 
 class Ebb:
-    """A client of one cluster. Threads may share it, but a process that forks needs one of its own.
+    """A client of one cluster. Threads may share it, and forked processes may inherit it.
 
     A time is a timestamp, "now", an age such as "-5m", or a date with a zone. A listing raises an error unless it
     reaches its end, and its `limit` sizes its pages.
@@ -29,12 +32,15 @@ class Ebb:
         *,
         token: str | None = None,
         ca_file: str | None = None,
+        cluster: str | None = None,
         tag: str = "",
         timeout: float = 30.0,
     ) -> None:
-        """Take the URLs of some nodes. `tag` labels writes, and a call that fails is resent for `timeout` seconds."""
-        self._nodes, self._tag, self._timeout = Nodes(endpoints, token, ca_file), tag, timeout
-        self._try = min(timeout, TRY)
+        """Take the URLs of some nodes. `tag` labels writes, and each call or page has `timeout` seconds.
+
+        `cluster` is the id of the only cluster to use. Without it, endpoints in different clusters are an error.
+        """
+        self._nodes, self._tag, self._timeout = Nodes(endpoints, token, ca_file, cluster), tag, timeout
 
     def close(self) -> None:
         """Drop the client's idle connections."""
@@ -48,11 +54,13 @@ class Ebb:
 
     def get(self, key: str | bytes, as_of: str | None = None) -> schema.GetResult:
         """Read a key. If it is absent, "exists" is false. Without a time, the read is linearizable."""
-        request = Request("GET", with_query("/v1/get", {"key": key, "as_of": as_of}), timeout=self._try)
+        request = Request("GET", with_query("/v1/get", {"key": key, "as_of": as_of}), timeout=TRY)
         return cast(schema.GetResult, self._ask(request))
 
     def get_many(self, keys: list[str] | list[bytes], as_of: str | None = None) -> schema.GetManyResult:
         """Read several keys at one time."""
+        if isinstance(keys, str):
+            raise TypeError("give a list of keys, and not one string")
         body: schema.GetManyRequest = {"keys": [binary(key) for key in keys]}
         if as_of is not None:
             body["as_of"] = as_of
@@ -64,7 +72,10 @@ class Ebb:
         With an idempotency key, it applies once even if the whole call is made again, as after a crash. Use the id of
         the request or the message that asked for it. Without one, the client makes up a key for its own resending.
         """
-        return cast(schema.TxnResult, self._keyed("/v1/txn", {"tag": self._tag, **txn}, idempotency_key, self._try))
+        key = new_key() if idempotency_key is None else idempotency_key
+        with using_key(key, given=idempotency_key is not None):
+            request = Request("POST", "/v1/txn", {"tag": self._tag, **txn}, key, TRY)
+            return cast(schema.TxnResult, self._ask(request, changes=True))
 
     def put(self, key: str | bytes, value: str | bytes, *, idempotency_key: str | None = None) -> str:
         """Set a key's value, and return the commit timestamp."""
@@ -76,7 +87,8 @@ class Ebb:
 
     def add(self, key: str | bytes, amount: int, *, idempotency_key: str | None = None) -> int:
         """Add to a key's number, and return the result. An absent key counts as 0."""
-        done = self.txn({"then": [{"add": binary(key), "amount": str(amount)}]}, idempotency_key=idempotency_key)
+        digits = str(amount.value if isinstance(amount, Enum) else amount)
+        done = self.txn({"then": [{"add": binary(key), "amount": digits}]}, idempotency_key=idempotency_key)
         return int(done["sums"][0]["value"])
 
     def timestamp(self, of: str = "now") -> str:
@@ -123,13 +135,14 @@ class Ebb:
         again from the last cursor.
         """
         rest: dict[str, Any] = {"from": since, **query}  # every try must name the same moments
-        if "name" not in query and query.get("cursor") is None:
+        if query.get("name") is None and query.get("cursor") is None:
             rest["from"] = self.timestamp("now" if since is None else since)
         if query.get("until"):
             rest["until"] = self.timestamp(query["until"])
 
-        def start(_: bool) -> tuple[list[Any], Generator[Any, None, None]]:
-            events = self._feed_once(rest)
+        def start(left: float, in_doubt: bool) -> tuple[list[Any], Generator[Any, None, None]]:
+            # The first try leaves time for another, in case its connection is dead.
+            events = self._feed_once(rest, left if in_doubt else left / 3)
             return list(islice(events, 1)), events
 
         while True:
@@ -145,7 +158,7 @@ class Ebb:
                     raise
 
     def add_feed(self, feed: schema.FeedRequest) -> schema.Feed:
-        return cast(schema.Feed, self._ask(Request("POST", "/v1/feeds", feed), changes=True))
+        return cast(schema.Feed, self._change("/v1/feeds", feed))
 
     def feeds(self) -> Iterator[schema.Feed]:
         return self._list("/v1/feeds", {})
@@ -155,14 +168,14 @@ class Ebb:
 
     def open_feed(self, feed: schema.OpenFeedRequest) -> schema.FeedProgress:
         """Become the consumer of a named feed. An earlier consumer can then no longer save."""
-        return cast(schema.FeedProgress, self._ask(Request("POST", "/v1/feeds/open", feed), changes=True))
+        return cast(schema.FeedProgress, self._change("/v1/feeds/open", feed))
 
     def save_feed(self, opened: schema.FeedProgress, cursor: str) -> None:
         """Record that the events of an opened feed have been dealt with, up to a cursor."""
-        self._ask(Request("POST", "/v1/feeds/save", {**opened, "cursor": cursor}), changes=True)
+        self._ask(Request("POST", "/v1/feeds/save", {**opened, "cursor": cursor}, timeout=CHANGE_TRY), changes=True)
 
     def freeze(self, freeze: schema.FreezeRequest) -> schema.Freeze:
-        return cast(schema.Freeze, self._ask(Request("POST", "/v1/freezes", freeze), changes=True))
+        return cast(schema.Freeze, self._change("/v1/freezes", freeze))
 
     def freezes(self) -> Iterator[schema.Freeze]:
         return self._list("/v1/freezes", {})
@@ -171,7 +184,7 @@ class Ebb:
         self._release("/v1/freezes", name)
 
     def pin(self, pin: schema.PinRequest) -> schema.Pin:
-        return cast(schema.Pin, self._ask(Request("POST", "/v1/pins", pin), changes=True))
+        return cast(schema.Pin, self._change("/v1/pins", pin))
 
     def pins(self) -> Iterator[schema.Pin]:
         return self._list("/v1/pins", {})
@@ -181,7 +194,7 @@ class Ebb:
 
     def erase(self, erasure: schema.EraseRequest) -> schema.Erasure:
         """Erase some keys and all their history. Nothing can undo that, and they can never be written again."""
-        return cast(schema.Erasure, self._ask(Request("POST", "/v1/erasures", erasure), changes=True))
+        return cast(schema.Erasure, self._change("/v1/erasures", erasure))
 
     def erasures(self) -> Iterator[schema.Erasure]:
         return self._list("/v1/erasures", {})
@@ -197,22 +210,28 @@ class Ebb:
     def rewind(
         self, plan: schema.RewindPlan, *, idempotency_key: str | None = None, wait: bool = True
     ) -> schema.Rewind:
-        """Rewind some keys or, with "undo", undo a rewind. It returns once that has committed."""
+        """Rewind some keys or, with "undo", undo a rewind. It returns once that has committed.
+
+        With a key of your own, its times must not be ages, which would name other moments in a later call.
+        """
         body: dict[str, Any] = {**plan, "no_wait": not wait}
-        for member in ("to", "until"):  # every try must name the same moments
-            if body.get(member):
-                body[member] = self.timestamp(body[member])
-        return cast(schema.Rewind, self._keyed("/v1/rewinds", body, idempotency_key, None))
+        times, key = {member: body[member] for member in ("to", "until") if body.get(member)}, idempotency_key
+        if key is None:
+            key = new_key({time: self.timestamp(time) for time in times.values()})
+        body |= {member: fixed_time(key, time) for member, time in times.items()}
+        with using_key(key, given=idempotency_key is not None):
+            return cast(schema.Rewind, self._ask(Request("POST", "/v1/rewinds", body, key, REWIND_TRY), changes=True))
 
     def rewinds(self) -> Iterator[schema.Rewind]:
         """Yield the records of rewinds, newest first."""
         return self._list("/v1/rewinds", {})
 
     def get_rewind(self, rewind: int, *, wait: bool = False) -> schema.Rewind:
-        return cast(schema.Rewind, self._read(f"/v1/rewinds/{rewind}", {"wait": wait}))
+        path = with_query(f"/v1/rewinds/{rewind}", {"wait": wait})
+        return cast(schema.Rewind, self._ask(Request("GET", path, timeout=REWIND_TRY)))
 
     def cancel_rewind(self, rewind: int) -> schema.Rewind:
-        return cast(schema.Rewind, self._ask(Request("POST", f"/v1/rewinds/{rewind}/cancel"), changes=True))
+        return cast(schema.Rewind, self._change(f"/v1/rewinds/{rewind}/cancel", None))
 
     def rewind_summary(self, rewind: int) -> schema.RewindSummary:
         return cast(schema.RewindSummary, self._read(f"/v1/rewinds/{rewind}/summary", {}))
@@ -233,30 +252,36 @@ class Ebb:
     def taken_back_by(self, of: int | schema.PreviewResult) -> Iterator[schema.Transaction]:
         return self._list_of(of, "taken_back")
 
-    def _feed_once(self, query: Mapping[str, object]) -> Generator[Any, None, None]:
-        with closing(self._nodes.stream(Request("GET", with_query("/v1/feed", query)))) as lines:
+    def _feed_once(self, query: Mapping[str, object], patience: float) -> Generator[Any, None, None]:
+        """Only the last watermark shows that a feed is complete. A proxy may end the response of a node that died."""
+        with closing(self._nodes.stream(Request("GET", with_query("/v1/feed", query)), patience)) as lines:
             for line in lines:
                 if "error" in line:
                     raise EbbError(line["error"])
+                last = line["type"] == "resolved" and line["at"] == query.get("until")
                 yield line
-        if not query.get("until"):
-            raise unanswered("the feed ended", may_have_arrived=True)
+                if last:
+                    return
+        raise unanswered("the feed was cut short", may_have_arrived=True)
 
     def _ask(self, request: Request, *, changes: bool = False) -> Any:
-        return resend(self._timeout, lambda _: self._nodes.ask(request), changes=changes)
+        return resend(self._timeout, lambda left, _: self._nodes.ask(request, left), changes=changes)
+
+    def _change(self, path: str, body: object, method: str = "POST") -> Any:
+        """Change the cluster's records. The tries that may have applied share one name, so only one of them does."""
+        call = ""
+
+        def attempt(left: float, in_doubt: bool) -> Any:
+            nonlocal call
+            if not in_doubt:  # its time must be recent, and losing this read leaves no doubt
+                began = resend(0, lambda *_: self._nodes.time(min(left, TRY)), changes=False)
+                call = f"{began}-{new_key()}"
+            return self._nodes.ask(Request(method, path, body, timeout=CHANGE_TRY, call=call), left)
+
+        return resend(self._timeout, attempt, changes=True)
 
     def _read(self, path: str, query: Mapping[str, object]) -> Any:
         return self._ask(Request("GET", with_query(path, query)))
-
-    def _keyed(self, path: str, body: object, key: str | None, timeout: float | None) -> Any:
-        key = str(uuid.uuid4()) if key is None else key
-        if not re.fullmatch("[!-~]+", key):
-            raise ValueError("an idempotency key is printable ASCII, without spaces")
-        try:
-            return self._ask(Request("POST", path, body, key, timeout), changes=True)
-        except EbbError as error:
-            error.idempotency_key = key
-            raise
 
     def _list(self, path: str, query: Mapping[str, object]) -> Iterator[Any]:
         return _pages(lambda next_page: self._read(path, {**query, **next_page}))
@@ -268,14 +293,7 @@ class Ebb:
         return _pages(lambda next_page: self._ask(Request("POST", f"/v1/previews/{name}", {**body, **next_page})))
 
     def _release(self, path: str, name: str) -> None:
-        def attempt(in_doubt: bool) -> None:
-            try:
-                self._nodes.ask(Request("DELETE", with_query(path, {"name": name})))
-            except EbbError as error:
-                if not (in_doubt and error.code == "not_found"):  # or an earlier try released it
-                    raise
-
-        resend(self._timeout, attempt, changes=True)
+        self._change(with_query(path, {"name": name}), None, "DELETE")
 
 
 def _pages(fetch: Callable[[dict[str, str]], Any]) -> Iterator[Any]:

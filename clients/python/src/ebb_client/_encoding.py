@@ -1,9 +1,14 @@
+import json
 from base64 import b64decode, b64encode
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
+from decimal import Decimal
 from typing import Any
 from urllib.parse import urlencode
 
 from .schema import Bytes
+
+# Left out, each of these chooses every writer.
+WRITERS = ("only_tags", "tag_prefixes", "only_users")
 
 
 def binary(data: str | bytes) -> Bytes:
@@ -28,7 +33,38 @@ def _member(item: Mapping[str, Any], name: str) -> bytes | None:
 
 
 def with_query(path: str, query: Mapping[str, object]) -> str:
-    """Return a path with a query. A list repeats its parameter, and None leaves it out."""
-    # An empty list goes as an empty parameter, which the node refuses. Left out, only_tags would choose every tag.
-    given = {name: "" if value == [] else value for name, value in query.items() if value is not None}
-    return f"{path}?{urlencode(given, doseq=True)}"
+    """Return a path with a query. A collection repeats its parameter, and None leaves it out.
+
+    An empty collection goes as an empty parameter, which the node refuses. So does None for a choice of writers.
+    """
+    pairs: list[tuple[str, str | bytes]] = []
+    for name, value in query.items():
+        if value is None:
+            pairs += [(name, "")] if name in WRITERS else []
+        elif isinstance(value, Collection) and not isinstance(value, str | bytes | bytearray | memoryview | Mapping):
+            pairs += [(name, _parameter(name, item)) for item in value] or [(name, "")]
+        else:
+            pairs.append((name, _parameter(name, value)))
+    return f"{path}?{urlencode(pairs)}"
+
+
+def _parameter(name: str, value: object) -> str | bytes:
+    if isinstance(value, str):
+        return value.encode()  # str() of an Enum's member would give its name
+    if isinstance(value, bytes | bytearray | memoryview):
+        return bytes(value)
+    if isinstance(value, int):
+        return json.dumps(value)
+    raise TypeError(f"{name} cannot be given as {type(value).__name__}")
+
+
+def _exact(literal: str) -> float | Decimal:
+    return float(literal) if Decimal(repr(float(literal))) == Decimal(literal) else Decimal(literal)
+
+
+_DECODER = json.JSONDecoder(parse_float=_exact)
+
+
+def parse_exactly(line: bytes) -> Any:
+    """Parse JSON. A fraction that would lose digits as a float is a Decimal."""
+    return _DECODER.decode(line.decode())

@@ -1,28 +1,32 @@
 """Single requests to a cluster's nodes."""
 
 import http.client
-import io
 import json
 import random
-import socket
 import ssl
 import time
-from collections import deque
-from collections.abc import Callable, Generator, Iterator, Sequence
-from contextlib import closing
+from collections.abc import Generator, Iterator, Sequence
 from dataclasses import dataclass
 from typing import Any
 from urllib.parse import urlsplit
 
+from ._cluster import choose_cluster
+from ._encoding import parse_exactly
 from ._error import EbbError, unanswered
+from ._node import PROBE, Node
 
-# A node that has been silent for SILENCE seconds is asked whether it is alive, and must then say so within PROBE.
-SILENCE = 1.0
-PROBE = 2.0
 # For so long, a node that has failed gets requests only if all the others have too.
 SHUN = 2.0
 # The time that is allowed for sending each byte of a body.
 PER_BYTE = 20.0 / (1 << 20)
+# A node adds this to a request's timeout for each byte of its body, and its answer then has SLACK seconds to arrive.
+EXTRA_PER_BYTE = 2.0 / (1 << 20)
+SLACK = 1.0
+# A node reads 64 KiB of a request's URL and headers.
+LONGEST_PATH = 60 << 10
+# With these statuses, a server or a proxy refuses a request that it will not read.
+TOO_LARGE = (413, 414, 431)
+ANY_TIMESTAMP = 1_700_000_000_000_000
 
 
 @dataclass(frozen=True)
@@ -32,36 +36,9 @@ class Request:
     body: object = None
     idempotency_key: str | None = None
     timeout: float | None = None
-    """How long the node may work on it. Without this, it takes as long as it needs."""
-
-
-class _Watched(io.RawIOBase):
-    """Reads a socket for as long as its node is alive.
-
-    A request may rightly take minutes, so it has no time limit. But a paused node closes no connection.
-    """
-
-    def __init__(self, sock: socket.socket, alive: Callable[[], bool]) -> None:
-        # The file keeps the socket open if the connection is closed before the response has been read.
-        self._sock, self._file, self._alive = sock, sock.makefile("rb", buffering=0), alive
-
-    def readable(self) -> bool:
-        return True
-
-    def readinto(self, buffer: Any) -> int:
-        while True:
-            try:
-                return self._sock.recv_into(buffer)
-            except TimeoutError:
-                if not self._alive():
-                    raise
-
-    def close(self) -> None:
-        self._file.close()
-        super().close()
-
-    def makefile(self, _mode: str) -> io.BufferedIOBase:
-        return io.BufferedReader(self)
+    """The most that a node may spend on one try. Without this, it works for as long as the client waits."""
+    call: str | None = None
+    """What the copies of a change to the cluster's records have in common."""
 
 
 def _lines(response: http.client.HTTPResponse) -> Iterator[bytes]:
@@ -77,110 +54,100 @@ def _lines(response: http.client.HTTPResponse) -> Iterator[bytes]:
         raise http.client.IncompleteRead(b"")
 
 
-class _Node:
-    def __init__(self, endpoint: str, trust: ssl.SSLContext | None) -> None:
-        self.host, self._trust = urlsplit(endpoint).netloc, trust
-        self.shunned_until = 0.0
-        self.idle: deque[http.client.HTTPConnection] = deque()
+def _too_large(message: str) -> EbbError:
+    return EbbError({"code": "limit", "outcome": "not_applied", "message": message})
 
-        def watched(sock: socket.socket, **options: Any) -> http.client.HTTPResponse:
-            sock.settimeout(SILENCE)
-            return http.client.HTTPResponse(_Watched(sock, self._alive), **options)  # type: ignore[arg-type]
 
-        self._response_class: Any = watched
-
-    def take(self) -> http.client.HTTPConnection:
-        """Return a connection that is open."""
-        try:
-            return self.idle.pop()
-        except IndexError:
-            connection = self._new()
-            connection.response_class = self._response_class
-            connection.connect()
-            return connection
-
-    def drop_idle(self) -> None:
-        try:
-            while True:
-                self.idle.pop().close()
-        except IndexError:
-            pass
-
-    def _new(self) -> http.client.HTTPConnection:
-        if self._trust:
-            return http.client.HTTPSConnection(self.host, timeout=PROBE, context=self._trust)
-        return http.client.HTTPConnection(self.host, timeout=PROBE)
-
-    def _alive(self) -> bool:
-        try:
-            with closing(self._new()) as probe:
-                probe.request("GET", "/healthz")
-                probe.getresponse().read()
-        except (OSError, http.client.HTTPException):
-            return False
-        return True
+def _failure(response: http.client.HTTPResponse) -> EbbError:
+    body = response.read()
+    if response.status in TOO_LARGE and "Ebb-Time" not in response.headers:
+        return _too_large(f"a proxy has refused the request as too large, with status {response.status}")
+    return EbbError(json.loads(body)["error"])
 
 
 class Nodes:
     """Safe to share among threads."""
 
-    def __init__(self, endpoints: Sequence[str], token: str | None, ca_file: str | None) -> None:
+    def __init__(self, endpoints: Sequence[str], token: str | None, ca_file: str | None, cluster: str | None) -> None:
         schemes = {urlsplit(endpoint).scheme for endpoint in endpoints}
         if schemes not in ({"http"}, {"https"}):
             raise ValueError("give a list of endpoints that all start with https://, or all with http://")
         if token and schemes == {"http"}:
             raise ValueError("a token is sent only over https")
+        if cluster == "":
+            raise ValueError("the cluster's id is empty")
         trust = ssl.create_default_context(cafile=ca_file) if schemes == {"https"} else None
-        self._nodes = [_Node(endpoint, trust) for endpoint in endpoints]
+        self._nodes = [Node(endpoint, trust) for endpoint in endpoints]
         self._token = token
         # The latest cluster time that a node has given. It dates writes, so that one which is held up is refused.
         self._seen = 1
+        # Every request names it, and the nodes of any other refuse. If it is "", the first answer to name one sets it.
+        self._cluster = cluster or ("" if len(endpoints) == 1 else None)
 
     def close(self) -> None:
         for node in self._nodes:
             node.drop_idle()
 
-    def ask(self, request: Request) -> Any:
-        """Send a request once, and return the one object that answers it."""
-        for answer in list(self.stream(request)):
+    def time(self, left: float) -> int:
+        """Ask a node for its time. Unlike "now", that needs no quorum of the timekeepers."""
+        self.ask(Request("GET", f"/v1/timestamp?of={ANY_TIMESTAMP}"), left)
+        return self._seen
+
+    def ask(self, request: Request, left: float) -> Any:
+        """Send a request once, and return the one object that answers it. The call has `left` seconds."""
+        for answer in list(self.stream(request, left)):
             return answer
         raise unanswered("the answer is empty", may_have_arrived=True)
 
-    def stream(self, request: Request) -> Generator[Any, None, None]:
-        """Send a request once, and yield the lines of its answer as they come."""
+    def stream(self, request: Request, left: float) -> Generator[Any, None, None]:
+        """Send a request once, and yield the lines of its answer until it ends, or is silent for `left` seconds."""
+        if len(request.path) > LONGEST_PATH:
+            raise _too_large(f"a query may have {LONGEST_PATH >> 10} KiB; name fewer keys in each call")
         body = None if request.body is None else json.dumps(request.body, ensure_ascii=False).encode()
+        size, timeout = len(body or b""), min(left, request.timeout or left)
+        patience = timeout + EXTRA_PER_BYTE * size + SLACK
+        if self._cluster is None:
+            chosen = choose_cluster(self._nodes)
+            self._cluster = self._cluster or chosen
         node = random.choice([n for n in self._nodes if n.shunned_until < time.monotonic()] or self._nodes)
         connection, failure = None, None
         try:
             connection = node.take()
-            connection.sock.settimeout(PROBE + PER_BYTE * len(body or b""))
-            connection.request(request.method, request.path, body, self._headers(request, body))
-            with connection.getresponse() as response:
+            connection.wire.sock.settimeout(min(PROBE + PER_BYTE * size, patience))
+            connection.wire.request(request.method, request.path, body, self._headers(request, body, timeout))
+            with node.response(connection, patience) as response:
                 self._seen = max(self._seen, int(response.headers.get("Ebb-Time", 0)))
+                self._cluster = self._cluster or response.headers.get("Ebb-Cluster", "")
                 if response.status == 200:
-                    yield from map(json.loads, _lines(response))
+                    yield from map(parse_exactly, _lines(response))
                 else:
-                    failure = EbbError(json.load(response)["error"])
-            if connection.sock:
-                node.idle.append(connection)
-                connection = None
+                    failure = _failure(response)
+            # A signal's exception may come between any two steps, and must not close what another call can take.
+            finished, connection = connection, None
+            node.give_back(finished)
         except (OSError, http.client.HTTPException, ValueError, LookupError, TypeError) as error:
             node.shunned_until = time.monotonic() + SHUN
-            node.drop_idle()
+            # A firewall that has forgotten this connection has probably forgotten the other nodes' too.
+            for suspect in self._nodes if connection and isinstance(error, TimeoutError) else [node]:
+                suspect.drop_idle()
             raise unanswered(f"{node.host}: {error!r}", may_have_arrived=connection is not None) from error
         finally:
             if connection:
-                connection.close()
+                connection.wire.close()
         if failure:
             raise failure
 
-    def _headers(self, request: Request, body: bytes | None) -> dict[str, str]:
+    def _headers(self, request: Request, body: bytes | None, timeout: float) -> dict[str, str]:
         headers = {"Content-Type": "application/json"} if body else {}
         if self._token:
             headers["Authorization"] = f"Bearer {self._token.strip()}"
+        if self._cluster:
+            headers["Ebb-Cluster"] = self._cluster
+        if request.call is not None:
+            headers["Ebb-Call"] = request.call
         headers["Ebb-Sent"] = str(self._seen)
         if request.idempotency_key is not None:
             headers["Idempotency-Key"] = request.idempotency_key
         if request.timeout is not None:
-            headers["Ebb-Timeout-Ms"] = str(max(1, int(request.timeout * 1000)))
+            headers["Ebb-Timeout-Ms"] = str(max(1, int(timeout * 1000)))
         return headers

@@ -6,6 +6,8 @@ from typing import TypeVar
 from ._error import EbbError, unanswered
 
 LONGEST_PAUSE = 0.5
+# A last try with less time than this would only turn a clear refusal into an unknown outcome.
+SHORTEST_TRY = 1.0
 
 Answer = TypeVar("Answer")
 
@@ -15,8 +17,10 @@ def may_pass(error: EbbError) -> bool:
     return error.code in ("unavailable", "overloaded", "unknown_outcome")
 
 
-def resend(timeout: float, attempt: Callable[[bool], Answer], *, changes: bool) -> Answer:
-    """Make tries until one is answered or the time is up. A try is told whether an earlier one may have applied.
+def resend(timeout: float, attempt: Callable[[float, bool], Answer], *, changes: bool) -> Answer:
+    """Make tries until one is answered or the time is up.
+
+    A try is told how long it has, and whether an earlier one may have applied.
 
     A node's "not_applied" speaks only of the try that it refused. So once a try has been lost, the outcome of a change
     stays unknown, unless a later answer tells of the transaction or the rewind itself.
@@ -24,12 +28,13 @@ def resend(timeout: float, attempt: Callable[[bool], Answer], *, changes: bool) 
     deadline, pause, in_doubt = time.monotonic() + timeout, 0.001, False
     while True:
         try:
-            return attempt(in_doubt)
+            return attempt(max(deadline - time.monotonic(), min(timeout, SHORTEST_TRY)), in_doubt)
         except EbbError as error:
             in_doubt = in_doubt or error.outcome != "not_applied"
             if not may_pass(error) or time.monotonic() + pause >= deadline:
                 settled = "txn" in error.problem or "rewind" in error.problem or error.code == "key_reused"
-                if changes and in_doubt and not settled:
+                erased_in_doubt = error.code == "erased" and error.outcome == "unknown"
+                if changes and in_doubt and not settled and not erased_in_doubt:
                     message = f"the call may or may not have been applied; its last try ended with: {error}"
                     raise unanswered(message, may_have_arrived=True) from error
                 if not changes and error.code == "unknown_outcome":

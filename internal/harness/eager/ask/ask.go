@@ -36,6 +36,11 @@ func Counts(a client.Account) *eager.Counts {
 	}
 }
 
+// BlamesCounters reports whether a rewind says that it was refused for what may be counters.
+func BlamesCounters(job client.Rewind) bool {
+	return strings.Contains(job.Detail, "what may be counters")
+}
+
 // Spans converts spans. With a Prefix, each needs an End.
 func (c Client) Spans(spans ...eager.Span) (list []client.Span) {
 	for _, s := range spans {
@@ -83,6 +88,9 @@ func (c Client) previewed(ctx context.Context, plan client.RewindPlan, more func
 		Changed: int(p.Total.Changed), Created: int(p.Total.Created), Deleted: int(p.Total.Deleted), Unchanged: int(p.Total.Unchanged),
 		Conflicts: int(p.Total.Conflicts), Discarded: int(p.Total.Discarded),
 	}}
+	for _, counter := range p.Counters {
+		r.Counters = append(r.Counters, []byte(c.prefix(counter.Prefix)))
+	}
 	if len(plan.Spans) > client.MaxRewindSpans && slices.ContainsFunc(p.Warnings, func(w client.Warning) bool { return w.Kind == client.CutsTransactions }) {
 		r.Counts = nil // the preview of a list warns that it has not counted what was written outside
 	}
@@ -108,6 +116,14 @@ func (c Client) Accounted(ctx context.Context, id uint64, plain bool) (r eager.R
 }
 
 func (c Client) key(key []byte) string { return strings.TrimPrefix(string(key), c.Prefix) }
+
+// prefix converts a prefix that the cluster has chosen. One that ends inside Prefix covers all the model's keys.
+func (c Client) prefix(prefix []byte) string {
+	if strings.HasPrefix(c.Prefix, string(prefix)) {
+		return ""
+	}
+	return c.key(prefix)
+}
 
 func (c Client) keys(listing *client.Listing[client.Change]) ([]eager.KeyReport, error) {
 	changes, err := listing.Collect()

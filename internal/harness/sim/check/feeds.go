@@ -16,7 +16,7 @@ func (j *judge) checkFeeds() error {
 		if err := j.store.CheckFeed(&f.Feed, j.writerOf); err != nil {
 			return violation("wrong feed", "%v of %q: %v", f, f.Spans, err)
 		}
-		if f.Outcome == TooOld && (f.Named || f.Resolved() > j.horizon(&f.Call)) {
+		if f.Outcome == TooOld && !j.unrestored(f.From) && (f.Named || f.Resolved() > j.horizon(&f.Call)) {
 			return violation("feed refused", "%v at %d, with the clock near %d: %v", f, f.Resolved(), f.Clock, f.Err)
 		}
 	}

@@ -30,6 +30,12 @@ type Record struct {
 
 	// Retention is in microseconds, like timestamps.
 	Retention int64
+	// restoredAt is the moment that the cluster was restored to, or 0. The record has none of its source's reads.
+	restoredAt int64
+	// RestoreEnded is when a restored cluster's own history began.
+	RestoreEnded int64
+	// Purged, if set, is a key that was erased between two storms, and purged during the second.
+	Purged string
 }
 
 // Span is the model's.
@@ -235,7 +241,7 @@ func (c *Call) acknowledgedBefore(other *Call) bool {
 // Check returns the first Violation in the record, or nil.
 func (r *Record) Check() error {
 	j := &judge{Record: r, model: model{}, store: eager.New(r.Keys), taken: map[*Txn]Branch{}, jobs: map[*Rewind]*eager.Job{}, previews: map[*Read]*eager.Job{}}
-	for _, step := range []func() error{j.replay, j.checkReads, j.checkInstants, j.checkRetention, j.checkOrder, j.checkLogs, j.checkNumbers, j.checkFreezes, j.checkFeeds, j.checkCopies} {
+	for _, step := range []func() error{j.replay, j.checkReads, j.checkInstants, j.checkRetention, j.checkUnrestored, j.checkOrder, j.checkLogs, j.checkNumbers, j.checkFreezes, j.checkFeeds, j.checkCopies} {
 		if err := step(); err != nil {
 			return err
 		}

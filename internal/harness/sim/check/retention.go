@@ -17,12 +17,12 @@ func (r *Read) oldest() int64 {
 	return r.AsOf
 }
 
-// checkRetention demands that history is refused outside the window, and never inside it or under a pin.
+// checkRetention demands that history is refused outside the window, and never inside it or under a pin. It leaves to checkUnrestored what that judges.
 func (j *judge) checkRetention() error {
 	for _, r := range j.Reads {
 		at := r.oldest()
 		switch {
-		case at == 0:
+		case at == 0, j.readsUnrestored(r):
 		case r.Outcome == TooOld && at > j.horizon(&r.Call):
 			return violation("refused in the window", "%v at %d, when no clock was past %d", r, at, r.Clock)
 		case r.Outcome == TooOld && j.surelyPinned(r):
@@ -32,7 +32,7 @@ func (j *judge) checkRetention() error {
 		}
 	}
 	for _, r := range j.Rewinds {
-		if _, to := r.Target(); r.Outcome == TooOld && (to > j.horizon(&r.Call) || r.FindsTo) {
+		if _, to := r.Target(); r.Outcome == TooOld && !j.rewindsToUnrestored(r) && (to > j.horizon(&r.Call) || r.FindsTo) {
 			return violation("refused in the window", "%v to %d, when no clock was past %d", r, to, r.Clock)
 		}
 	}

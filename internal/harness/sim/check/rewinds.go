@@ -29,6 +29,14 @@ type Rewind struct {
 	Drift eager.Drift
 	// Doubted, unless it is nil, has the timestamps of the good transactions whose conditions it is said to fail.
 	Doubted []int64
+	// DoubtedSince is the time up to which that list says that it could not be searched.
+	DoubtedSince int64
+	// DoubtsUnseen has the timestamps of those that it has named as having conditions that were not kept.
+	DoubtsUnseen []int64
+	// BlamesPurge says that it was refused for a purge that was due by then, and had not ended before its preview.
+	BlamesPurge bool
+	// BlamesCounters says that it was refused for what may be counters.
+	BlamesCounters bool
 }
 
 func (r *Rewind) String() string { return r.Call.String() }
@@ -54,6 +62,7 @@ func (j *judge) preview(r *Rewind) *eager.Job {
 
 // verify compares a report with a job. An undo, or a rewind of pinned keys, may have had to do without the history of other keys.
 func (j *judge) verify(job *eager.Job, gone int64, r eager.Report, same func(got, want Version) bool) error {
+	r.Gone = gone
 	err := job.Verify(r, same)
 	if err == nil || job.Undoes == nil && !j.pinsHold(job) {
 		return err
@@ -115,7 +124,7 @@ func (j *judge) applyRewind(r *Rewind) error {
 
 // checkDrift compares an applied preview's record with the model. A cut has no one count.
 func (j *judge) checkDrift(r *Rewind, job *eager.Job) error {
-	if r.Audit == nil || r.Dependents == eager.Cut || !slices.Contains(j.Reads, r.Audit) { // a restored cluster's record has none of its source's reads
+	if r.Audit == nil || r.Dependents == eager.Cut || r.At <= j.restoredAt { // the source's own record answers for those
 		return nil
 	} else if r.At <= r.Audit.At {
 		return violation("rewind outcome", "%v committed at %d, before its preview at %d", r, r.At, r.Audit.At)
@@ -126,9 +135,17 @@ func (j *judge) checkDrift(r *Rewind, job *eager.Job) error {
 	return nil
 }
 
-// overtaken reports whether another rewind has committed since the preview that one applies.
+// overtaken reports whether another rewind, of some of the same keys, committed between the preview that one applies and its refusal.
+// For an undo any keys will do, since the other may have switched its transactions' writes elsewhere.
 func (j *judge) overtaken(r *Rewind) bool {
-	return r.Audit != nil && slices.ContainsFunc(j.Rewinds, func(other *Rewind) bool { return other.At > r.Audit.At })
+	ours, _ := r.Target()
+	startsIn := func(a, b []Span) bool {
+		return slices.ContainsFunc(a, func(s Span) bool { return eager.Covers(b, s.Start) })
+	}
+	return r.Audit != nil && slices.ContainsFunc(j.Rewinds, func(other *Rewind) bool {
+		theirs, _ := other.Target()
+		return other.At > r.Audit.At && (other.At <= r.Clock || r.Outcome == Unknown) && (r.Undoes != nil || startsIn(ours, theirs) || startsIn(theirs, ours))
+	})
 }
 
 // leaving is how near the window's edge, in microseconds, a write may be passed over: the edge moves while a search is on its way.
@@ -185,7 +202,7 @@ func (j *judge) doubts() (all []*doubt) {
 			add(&r.Call, r, func(job *eager.Job) bool {
 				late := job.Idle() && r.Outcome == Unknown // it may have found nothing only once it was on record
 				gone := j.gone(&r.Call)
-				return job.Refused() || job.MayLowerCounter() || j.overtaken(r) || late || job.LacksHistory(gone) || job.LacksLeftHistory(gone) && j.pinsHold(job)
+				return job.Refused() || r.BlamesCounters && job.MayLowerCounter("", gone) || j.overtaken(r) || j.metPurge(r) || late || job.LacksHistory(gone) || job.LacksLeftHistory(gone) && j.pinsHold(job)
 			})
 		}
 	}
@@ -195,6 +212,12 @@ func (j *judge) doubts() (all []*doubt) {
 		}
 	}
 	return all
+}
+
+// metPurge reports whether the rewind of a saved preview was refused for a purge that was indeed among its keys.
+func (j *judge) metPurge(r *Rewind) bool {
+	spans, _ := r.Target()
+	return r.BlamesPurge && r.Audit != nil && j.Purged != "" && eager.Covers(spans, j.Purged)
 }
 
 // settleDoubts drops the doubts that the model explains as it is until a timestamp.

@@ -147,6 +147,9 @@ func (c *call) serve(receiver *Endpoint, data []byte) {
 		c.from.process.After(delay, func() {
 			copied := &pb.Response{}
 			must(copied.UnmarshalVT(data))
+			if see := c.from.network.Answered; see != nil && c.done != nil {
+				see(c.from.address, copied)
+			}
 			c.finish(copied)
 		})
 	})

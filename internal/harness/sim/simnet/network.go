@@ -35,6 +35,8 @@ type Network struct {
 	Weather Weather
 	// Watch, if set, sees each *pb.Packet, *pb.Request and *pb.Response as it is sent. It must not change it.
 	Watch func(from, to string, message any)
+	// Answered, if set, sees each response that reaches a caller which still waits for it.
+	Answered func(caller string, resp *pb.Response)
 	// Divert, if set, is asked about each message, and may delay it further or lose it.
 	Divert func(from, to string, message any) (delay time.Duration, lose bool)
 	// Lag, if set, is asked how much longer to hold up each request, and each copy of one.

@@ -1,7 +1,7 @@
 // Package rangemap holds the routes of very many ranges in little memory, and moves them in bulk at little cost.
 //
-// A Map divides all keys into entries. Each has the newest route that has covered its keys, or none. Ranges split and
-// never merge, so every bound of an entry is a true boundary, for ever. When only one half of a split is learned, the
+// A Map divides all keys into entries. Each has the newest route that has covered its keys, or none. Only a recovery joins
+// ranges. Until that is learned, two entries may lead to one range. When only one half of a split is learned, the
 // other keeps the parent's route and is marked as outdated: its replicas are the best guess, and the only one while the
 // meta range is down.
 //

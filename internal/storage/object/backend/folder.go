@@ -25,10 +25,14 @@ const abortTimeout = 2 * time.Second
 type folder struct {
 	root, below string
 	marks       []string
+	// mounts guards the calls that require no mark, as a first claim's must.
+	mounts mounts
 }
 
 // Requiring serves object.Requiring.
-func (s folder) Requiring(marks ...string) object.Store { return folder{s.root, s.below, marks} }
+func (s folder) Requiring(marks ...string) object.Store {
+	return folder{s.root, s.below, marks, s.mounts}
+}
 
 // openMarked opens the store's own folder, if that holds one of the marks. What is then done through it
 // reaches that same folder or fails, even if its share is unmounted meanwhile.
@@ -84,7 +88,9 @@ func inRoot[T any](ctx context.Context, s folder, name string, f func(root *os.R
 		defer root.Close()
 		var own *os.Root
 		if len(s.marks) == 0 {
-			result, err = f(root, path.Join(s.below, name))
+			if err = s.mounts.check(path.Join(s.root, s.below)); err == nil {
+				result, err = f(root, path.Join(s.below, name))
+			}
 		} else if own, err = s.openMarked(root); err == nil {
 			defer own.Close()
 			result, err = f(own, name)
@@ -149,6 +155,24 @@ func (s folder) List(ctx context.Context, dir string) ([]string, error) {
 			names = append(names, e.Name())
 		}
 		return names, err
+	})
+}
+
+func (s folder) Sizes(ctx context.Context, dir string) (map[string]int64, error) {
+	return inRoot(ctx, s, dir, func(root *os.Root, top string) (map[string]int64, error) {
+		sizes := map[string]int64{}
+		return sizes, fs.WalkDir(root.FS(), top, func(name string, entry fs.DirEntry, err error) error {
+			if err == nil && !entry.IsDir() {
+				var info fs.FileInfo
+				if info, err = root.Stat(name); err == nil {
+					sizes[dir+name[len(top):]] = info.Size()
+				}
+			}
+			if err == nil || errors.Is(err, fs.ErrNotExist) {
+				return ctx.Err()
+			}
+			return err
+		})
 	})
 }
 

@@ -4,6 +4,10 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/md5"
+	"encoding/base64"
+	"encoding/xml"
+	"errors"
 	"fmt"
 	"io"
 	"io/fs"
@@ -62,7 +66,7 @@ func s3Root(u *url.URL, keys Credentials) (root, error) {
 	}
 	transport.Proxy = nil // the endpoint is the only host that is ever dialled
 	client, err := minio.NewCore(endpoint.Host, &minio.Options{
-		Creds: credentials.NewStaticV4(keys.AccessKey, keys.SecretKey, ""), Secure: secure, Transport: transport,
+		Creds: credentials.NewStaticV4(keys.AccessKey, keys.SecretKey, ""), Secure: secure, Transport: only404sOfS3{transport},
 		Region: cmp.Or(query.Get("region"), "us-east-1"), MaxRetries: s3Tries,
 	})
 	if err != nil {
@@ -73,6 +77,24 @@ func s3Root(u *url.URL, keys Credentials) (root, error) {
 	return root{strings.TrimSuffix("s3://"+u.Host+prefix, "/"), func(below string) object.Store {
 		return s3Store{*client, u.Host, path.Join(prefix, below)}
 	}}, nil
+}
+
+// only404sOfS3 turns a 404 that lacks S3's document into a failure that may pass. A gateway gives one while it has no route
+// to the store, and the client library would report it as a missing file or bucket.
+type only404sOfS3 struct{ http.RoundTripper }
+
+func (t only404sOfS3) RoundTrip(req *http.Request) (*http.Response, error) {
+	resp, err := t.RoundTripper.RoundTrip(req)
+	if err != nil || resp.StatusCode != http.StatusNotFound {
+		return resp, err
+	}
+	defer resp.Body.Close()
+	body, err := io.ReadAll(io.LimitReader(resp.Body, 1<<20))
+	if err != nil || xml.Unmarshal(body, new(minio.ErrorResponse)) != nil {
+		return nil, errors.New("the endpoint gave a 404 that did not come from an S3 server")
+	}
+	resp.Body = io.NopCloser(bytes.NewReader(body))
+	return resp, nil
 }
 
 func (s s3Store) key(name string) (string, error) {
@@ -127,6 +149,21 @@ func (s s3Store) List(ctx context.Context, dir string) (names []string, _ error)
 	return names, ctx.Err() // the listing ends early, and silently, with its context
 }
 
+func (s s3Store) Sizes(ctx context.Context, dir string) (map[string]int64, error) {
+	key, err := s.key(dir)
+	if err != nil {
+		return nil, err
+	}
+	sizes := map[string]int64{}
+	for o := range s.client.ListObjectsIter(ctx, s.bucket, minio.ListObjectsOptions{Prefix: key + "/", Recursive: true}) {
+		if o.Err != nil {
+			return nil, s.classify(o.Err)
+		}
+		sizes[dir+strings.TrimPrefix(o.Key, key)] = o.Size
+	}
+	return sizes, ctx.Err()
+}
+
 func (s s3Store) RemoveAll(ctx context.Context, dir string) error {
 	key, err := s.key(dir)
 	if err != nil {
@@ -159,8 +196,14 @@ type s3Writer struct {
 	parts  []minio.CompletePart
 }
 
-// unsignedPayload saves hashing every byte with SHA-256. A backup's files carry checksums of their own.
+// unsignedPayload saves hashing every byte with SHA-256.
 var unsignedPayload = minio.PutObjectOptions{DisableContentSha256: true}
+
+// checksum returns the buffer's Content-MD5, by which the store refuses an upload that was altered on its way.
+func (w *s3Writer) checksum() string {
+	sum := md5.Sum(w.buffer)
+	return base64.StdEncoding.EncodeToString(sum[:])
+}
 
 func (s s3Store) Create(ctx context.Context, name string) (object.Writer, error) {
 	key, err := s.key(name)
@@ -182,14 +225,14 @@ func (w *s3Writer) sendPart() (err error) {
 	}
 	number := len(w.parts) + 1
 	part, err := w.client.PutObjectPart(w.ctx, w.bucket, w.name, w.upload, number, bytes.NewReader(w.buffer), int64(len(w.buffer)),
-		minio.PutObjectPartOptions{DisableContentSha256: true})
+		minio.PutObjectPartOptions{Md5Base64: w.checksum(), DisableContentSha256: true})
 	w.parts, w.buffer = append(w.parts, minio.CompletePart{PartNumber: number, ETag: part.ETag}), w.buffer[:0]
 	return err
 }
 
 func (w *s3Writer) Commit() (err error) {
 	if w.upload == "" {
-		_, err = w.client.PutObject(w.ctx, w.bucket, w.name, bytes.NewReader(w.buffer), int64(len(w.buffer)), "", "", unsignedPayload)
+		_, err = w.client.PutObject(w.ctx, w.bucket, w.name, bytes.NewReader(w.buffer), int64(len(w.buffer)), w.checksum(), "", unsignedPayload)
 		return w.classify(err)
 	}
 	if len(w.buffer) > 0 {

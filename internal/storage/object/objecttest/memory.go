@@ -14,6 +14,9 @@ import (
 
 // Memory is a store. Its zero value is empty and never fails.
 type Memory struct {
+	// Refuse, if set, is asked before each file is stored.
+	Refuse func(name string, size int) error
+
 	mu    sync.Mutex
 	files map[string][]byte
 }
@@ -23,6 +26,13 @@ func (m *Memory) Names() []string {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	return slices.Sorted(maps.Keys(m.files))
+}
+
+// Get returns what a file holds, or nil.
+func (m *Memory) Get(name string) []byte {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.files[name]
 }
 
 // Swap replaces a file, or deletes it if data is nil, and returns what it held.
@@ -80,6 +90,19 @@ func (v view) List(ctx context.Context, folder string) (names []string, _ error)
 	return slices.Compact(names), nil
 }
 
+func (v view) Sizes(ctx context.Context, folder string) (map[string]int64, error) {
+	if err := v.fault(ctx); err != nil {
+		return nil, err
+	}
+	sizes := map[string]int64{}
+	for _, name := range v.Names() {
+		if strings.HasPrefix(name, folder+"/") {
+			sizes[name] = int64(len(v.Get(name)))
+		}
+	}
+	return sizes, nil
+}
+
 func (v view) RemoveAll(ctx context.Context, folder string) error {
 	if err := v.fault(ctx); err != nil {
 		return err
@@ -114,6 +137,11 @@ func (w *writer) Write(data []byte) error {
 func (w *writer) Commit() error {
 	if err := w.fault(w.ctx); err != nil {
 		return err
+	}
+	if w.Refuse != nil {
+		if err := w.Refuse(w.name, len(w.data)); err != nil {
+			return err
+		}
 	}
 	w.Swap(w.name, w.data)
 	return w.fault(w.ctx)

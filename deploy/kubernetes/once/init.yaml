@@ -1,12 +1,11 @@
-# Starts a cluster on the nodes of nodes.yaml. If they have one already, it changes nothing and succeeds.
-# Leave it out when you restore from a backup.
+# Starts a new cluster on the nodes of ../nodes.yaml. Create it once, by hand, and not when you restore from a backup.
+# It is kept out of the folder that every deploy applies.
 apiVersion: batch/v1
 kind: Job
 metadata:
   name: ebb-init
 spec:
   backoffLimit: 10
-  # A job cannot be edited, so it is removed in time for the next deploy.
   ttlSecondsAfterFinished: 300
   template:
     spec:
@@ -21,10 +20,12 @@ spec:
         seccompProfile: {type: RuntimeDefault}
       containers:
         - name: init
-          image: ebb:0.4.0
+          image: ebb:0.5.0
           args:
             - init
             - --if-needed
+            # As many as the StatefulSet has replicas.
+            - --nodes=3
             # The service lists only pods that have been scheduled. Naming three makes the job wait for them all.
             - --endpoints=ebb-0.ebb:7100,ebb-1.ebb:7100,ebb-2.ebb:7100
             - --ca=/etc/ebb/root/ca.crt

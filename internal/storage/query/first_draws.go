@@ -12,6 +12,27 @@ import (
 	"github.com/ebbkv/ebb/internal/storage/mvcc"
 )
 
+// A key's first two writes may be an invoice and its damage, which a repair must be able to mend without a question. This file
+// recognises those that are a counter's first draws all the same. It can only add questions to the rule in counters.go.
+
+// beginsLikeCounter judges the trend of such a key.
+func (t trend) beginsLikeCounter(key []byte) bool {
+	if t.rises == 0 || namedAsCounter(key, t.added) {
+		return t.rises > 0
+	}
+	return t.falls == 0 && !t.rewritten && (t.numbering > 1 || t.added && t.numbering == t.rises || !t.mixed && t.repeats() && (t.counts() || t.lone))
+}
+
+// drawsAgain reports whether a lone rise follows a first draw, which the present key holds as of a timestamp: an add of the same
+// block, or of one number for each record. It spoils any chain that the cursor has returned.
+func (t trend) drawsAgain(cursor *mvcc.Cursor, at int64) bool {
+	if !t.lone {
+		return false
+	}
+	s := cursor.Load(cursor.AsOf(at))
+	return s.Added && (s.Amount == t.step || move{s.Amount, int64(s.Count) - 1}.numbering())
+}
+
 // move is what one write did to a number: a key's whole value, or an integer inside a JSON value.
 type move struct {
 	step int64
@@ -29,68 +50,9 @@ func (m move) numbering() bool {
 	return m.step == 1 || m.step > 0 && spare >= 0 && (spare <= 2 || spare == m.step || spare == 2*m.step)
 }
 
-// lookBack is how many of a key's versions are read to judge it, beyond its chain.
-const lookBack = 8
-
-// draws is the unbroken run of draws that ends at some time. The zero value is a key with none.
-type draws struct {
-	// count is how many there are, and numbering how many of those are move.numbering.
-	count, numbering int
-	// step is that of the latest, and steady says that the one before it took the same.
-	step   int64
-	steady bool
-	// broken says that the run follows a write which was no draw, and neither created the key nor has been collected.
-	broken bool
-}
-
-// drawsUpTo reads the present key's versions backwards from a timestamp. For a balance or a document it usually stops at the first.
-// It moves the cursor in time, which spoils any chain that the cursor has returned.
-func (p *page) drawsUpTo(cursor *mvcc.Cursor, at int64) (d draws) {
-	for version := cursor.AsOf(at); d.count < lookBack; version = cursor.Before(version) {
-		m, known, first := p.moveOf(cursor, version)
-		if first {
-			break
-		}
-		if d.broken = !known || m.step <= 0 || !m.lone() && !m.numbering(); d.broken {
-			return d
-		}
-		if d.count++; d.count == 1 {
-			d.step = m.step
-		} else if d.count == 2 {
-			d.steady = d.step == m.step
-		}
-		if m.numbering() {
-			d.numbering++
-		}
-		if version.At <= p.reader.Threshold() {
-			break
-		}
-	}
-	return d
-}
-
-// moveOf returns what a version's write did, if that was to move a number. first says that nothing before it can be compared with it.
-func (p *page) moveOf(cursor *mvcc.Cursor, version mvcc.Version) (m move, known, first bool) {
-	s := cursor.Load(version)
-	switch m = (move{s.Amount, int64(s.Count) - 1}); {
-	case !s.Exists || s.RewoundTo != 0:
-		return m, false, true
-	case s.Added:
-		return m, true, false
-	case version.At <= p.reader.Threshold() || len(s.Value) > maxCounterDocument: // the one before it may have been collected
-		return m, false, true
-	}
-	value := bytes.Clone(s.Value)
-	if s = cursor.Load(cursor.Before(version)); !s.Exists {
-		return m, false, true
-	}
-	m.step, known = stepBetween(s.Value, value)
-	return m, known, false
-}
-
 // latestWrites is a copy of the last few writes of a chain that are on, newest first, and of the one beneath them.
 type latestWrites struct {
-	writes [lookBack + 1]chain.Write
+	writes [severalWrites]chain.Write
 	n      int
 }
 
@@ -106,24 +68,23 @@ func latestOf(writes []chain.Write, base chain.Value) (l latestWrites) {
 	return l
 }
 
-// documentTrend returns the trend of a counter that the present key may keep inside a JSON value, and how far the
-// writes that have Flips set have raised it. It spoils any chain that the cursor has returned.
-func (l *latestWrites) documentTrend(cursor *mvcc.Cursor) (t trend, takenBack int64) {
+// documentTrend returns the trend of a counter that the present key may keep inside a JSON value. It spoils any chain that the cursor has returned.
+func (l *latestWrites) documentTrend(cursor *mvcc.Cursor) (t trend) {
 	var value []byte
 	for _, w := range slices.Backward(l.writes[:l.n]) {
 		s := cursor.Load(cursor.AsOf(w.At))
 		if len(value) > 0 {
 			if step, ok := stepBetween(value, s.Value); !ok {
 				t.rewritten = true
-			} else if t.take(&w, step, true); w.Flips {
-				takenBack += step
+			} else {
+				t.take(&w, step, true)
 			}
 		}
 		if value = value[:0]; len(s.Value) <= maxCounterDocument {
 			value = append(value, s.Value...)
 		}
 	}
-	return t, takenBack
+	return t
 }
 
 // maxCounterDocument is the size of the largest value in which a counter is looked for. Every draw writes the whole value.

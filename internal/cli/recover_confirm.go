@@ -1,0 +1,43 @@
+package cli
+
+import (
+	"context"
+
+	"github.com/spf13/cobra"
+)
+
+func confirmRecoveryCommand(a *app) *cobra.Command {
+	return &cobra.Command{
+		Use:   "confirm users | backups [URL...]",
+		Short: "Vouch for what a recovery of the meta range could not know",
+		Long: `Vouch for what a recovery of the meta range could not know.
+
+With "users", say that ebb users shows no user, right or token that was revoked. If the recovery suspended them, they work again.
+
+With "backups", name every URL that has backups of this cluster, or none if there is none. Erasures wait for that, since a
+restore from a URL that they missed would give the erased data. URLs that the cluster already knows stay known.
+A URL is refused if it lists an erasure that the cluster has lost. Repeat that erasure, and confirm again.
+Old backups then expire again, so first check that ebb backup shows the right --keep.`,
+		Example: `  ebb ranges confirm users
+  ebb ranges confirm backups s3://backups/billing /mnt/backups/billing`,
+		Args: arguments(1, -1),
+		RunE: a.connected(func(ctx context.Context, args []string) (err error) {
+			switch {
+			case args[0] == "users" && len(args) == 1:
+				err = a.client.ConfirmUsers(ctx)
+			case args[0] == "backups":
+				err = a.client.ConfirmBackups(ctx, args[1:]...)
+			default:
+				err = exitf(exitUsage, `give "users", or "backups" and their URLs`)
+			}
+			if err != nil {
+				return err
+			}
+			if a.done(); a.json {
+				return a.printJSON(object{"confirmed": args[0]})
+			}
+			a.printf("The %s are confirmed.", args[0])
+			return nil
+		}),
+	}
+}

@@ -1,0 +1,94 @@
+package node_test
+
+import (
+	"errors"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/ebbkv/ebb/client"
+	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/base/sched"
+	"github.com/ebbkv/ebb/internal/harness/knownbug"
+)
+
+// A leader sends a write to one follower, and loses power before it has synced that. The follower hears nothing more.
+func TestRecoveryAppliesARefusedWriteThatOnlyTheSurvivorWasSent(t *testing.T) {
+	inLab(t, func(l *lab) {
+		c, dead, key := l.atRest()
+		followers := slices.DeleteFunc(slices.Clone(dead.Voters), func(id uint32) bool { return id == dead.Leader })
+		survivor, lost := followers[0], []uint32{dead.Leader, followers[1]}
+		swap := func(value string) error {
+			_, err := c.Txn(ctx, client.Txn{
+				Tag: value, If: []client.Condition{client.ValueIs([]byte(key), []byte(key))}, Then: []client.Write{client.Put([]byte(key), []byte(value))},
+			})
+			return err
+		}
+		restart := func(id uint32) {
+			l.start(l.machines[id-1])
+			l.driver.Sleep(2 * time.Second)
+			l.trust(c, id)
+		}
+		l.expect(c, key, key)
+		leader, synced := l.machines[dead.Leader-1], vfs.NewMem()
+		_, err := vfs.Clone(leader.disk, synced, "data", "data")
+		l.must(err)
+		sent, overtaken := false, false
+		l.network.Divert = func(_, _ string, message any) (time.Duration, bool) {
+			if req, _ := message.(*pb.Request); req.GetTxn().GetTag() == "refused" {
+				return 0, sent && !overtaken
+			}
+			p, _ := message.(*pb.Packet)
+			hasIt := slices.ContainsFunc(p.GetMessages(), func(m *pb.RangeMessage) bool { return strings.Contains(m.String(), "refused") })
+			sent = sent || hasIt && p.GetTo() == survivor
+			return 0, hasIt && p.GetTo() != survivor || sent && p.GetFrom() == survivor
+		}
+		call := sched.NewGroup(l.driver)
+		var outcome error
+		call.Go(func() { outcome = swap("refused") })
+		l.asSoonAs(func() bool { return sent })
+		l.driver.Sleep(5 * time.Millisecond)
+		l.stop(leader, l.machines[survivor-1])
+		leader.disk = synced
+		restart(dead.Leader)
+		l.must(swap("first"))
+		overtaken = true
+		call.Wait()
+		l.check(errors.Is(outcome, client.ErrConditionFailed), "the retry gave %v", outcome)
+
+		l.stop(l.machinesOf(lost)...)
+		l.network.Divert = nil
+		restart(survivor)
+		l.recover(c, client.RecoverOptions{Lost: lost})
+		knownbug.Shows(t, `holds "refused"`, l.holds(c, key, key))
+	})
+}
+
+func TestResendFromBeforeVersion5AppliesAgainIfItsReceiptWasLost(t *testing.T) {
+	inLab(t, func(l *lab) {
+		machines := l.add(9)
+		l.upgrade(machines[0], &pb.Versions{Oldest: pb.Version1, Newest: pb.Version4})
+		c, options := l.client(machines...), client.InitOptions{}
+		for _, key := range alphabet() {
+			options.SplitKeys = append(options.SplitKeys, []byte(key))
+		}
+		l.must(c.Init(ctx, options))
+		l.driver.Sleep(30 * time.Second)
+		ranges := l.ranges(c)[2:]
+		dead := ranges[slices.IndexFunc(ranges, func(r client.Range) bool { return slices.Min(r.Voters) > 3 })]
+		other := l.apartFrom(c, dead)[0] + "/n"
+		txn := client.Txn{IdempotencyKey: "once", Then: []client.Write{client.Put(dead.Span.Start, nil), client.Add([]byte(other), 1)}}
+		l.loseAWrite(c, dead, func() {
+			_, err := c.Txn(ctx, txn)
+			l.must(err)
+			l.upgrade(machines[0], nil)
+			l.driver.Sleep(3 * time.Second)
+		})
+		_, err := c.Txn(ctx, txn)
+		l.check(err == nil || errors.Is(err, client.ErrUnknownOutcome), "the resend gave %v", err)
+		knownbug.Shows(t, `holds "2"`, l.holds(c, other, "1"))
+	})
+}

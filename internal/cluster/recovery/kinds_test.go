@@ -1,0 +1,76 @@
+package recovery
+
+import (
+	"go/ast"
+	"go/parser"
+	"go/token"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+)
+
+// sources says, for each constant that names a kind of the meta range's records, where a rebuilt range gets its later changes.
+// The tests of recoveries in cluster/node check that it does, and docs/lost-ranges.md tells the operator.
+var sources = map[string]string{
+	"the newest reading, of the nodes or the backup": `meta.settingsKey meta.doubtsKey meta.pinPrefix meta.userPrefix meta.unrestoredPrefix
+		meta.auditEntryPrefix meta.auditCallPrefix meta.recoveryPrefix rewind.spansPrefix rewind.tokenPrefix rewind.listRecordPrefix rewind.listPiecePrefix`,
+	"all that any source has": `meta.nodePrefix meta.epochKey meta.erasedKey meta.erasurePrefix meta.horizonKey meta.nextRangeKey meta.skippedKey
+		freeze.BackedUp rewind.jobPrefix rewind.lastIDKey`,
+	"an operator, who is asked":          `backup.usedPrefix backup.jobPrefix meta.feedPrefix`,
+	"the recovery, which writes it anew": `backup.unconfirmedKey meta.abandonedKey meta.seededByKey meta.beganKey meta.pacedKey`,
+	"nobody: its work is done again, or its user is told that it has gone": `backup.checkpointPrefix backup.restorePrefix backup.beats
+		meta.hidingWaitsKey meta.purgingWaitsKey meta.confirmedKey meta.tickedKey meta.restoreKey meta.receiptPrefix meta.receiptFloorKey
+		rewind.beats rewind.priorityPrefix rewind.ticketPrefix rewind.lastPiecesPrefix rewind.uploadPrefix rewind.piecePrefix rewind.activePrefix
+		rewind.previewEntryPrefix rewind.previewPrefix`,
+	"it names no kind of record": `meta.clusterPrefix meta.windowPrefix meta.auditPrefix meta.FeedPinPrefix meta.RewindPinPrefix meta.shortKey backup.splitPrefix`,
+}
+
+func TestEveryKindOfRecordHasASource(t *testing.T) {
+	declared := keyConstants(t)
+	for _, names := range sources {
+		for name := range strings.FieldsSeq(names) {
+			if !declared[name] {
+				t.Errorf("%s is listed twice, or no longer exists", name)
+			}
+			delete(declared, name)
+		}
+	}
+	for name := range declared {
+		t.Errorf("a recovery loses the later changes under %s: have rebuildMeta take them if that matters, and list it in sources", name)
+	}
+}
+
+func keyConstants(t *testing.T) map[string]bool {
+	paths, err := filepath.Glob("../*/*.go")
+	if err != nil {
+		t.Fatal(err)
+	}
+	found, isKey := map[string]bool{}, regexp.MustCompile(`(Key|Prefix|^beats|^BackedUp)$`)
+	for _, path := range paths {
+		if strings.HasSuffix(path, "_test.go") {
+			continue
+		}
+		file, err := parser.ParseFile(token.NewFileSet(), path, nil, parser.SkipObjectResolution)
+		if err != nil {
+			t.Fatal(err)
+		}
+		for _, name := range constantsOf(file) {
+			if isKey.MatchString(name.Name) {
+				found[file.Name.Name+"."+name.Name] = true
+			}
+		}
+	}
+	return found
+}
+
+func constantsOf(file *ast.File) (names []*ast.Ident) {
+	for _, d := range file.Decls {
+		if d, ok := d.(*ast.GenDecl); ok && d.Tok == token.CONST {
+			for _, spec := range d.Specs {
+				names = append(names, spec.(*ast.ValueSpec).Names...)
+			}
+		}
+	}
+	return names
+}

@@ -1,0 +1,95 @@
+package sim
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/ebbkv/ebb/client"
+)
+
+// awaitPurged searches every disk for the tenant's secret, which each of these puts somewhere outside the tenant's keys.
+
+func TestPurgeReachesAConditionThatAnotherKeyKeeps(t *testing.T) {
+	play(t, calm(3), func(c *cluster) {
+		y := c.newTenancy(2)
+		gone := y.tenants[0]
+		c.eventually("a write", func() error {
+			_, err := c.admin.client.Txn(context.Background(), client.Txn{
+				If:   []client.Condition{client.AtMost(gone.key("sum"), gone.Number), client.CompareValue(gone.key("sum"), client.NotEqual, gone.Value)},
+				Then: []client.Write{client.Put([]byte("u/statement"), nil)},
+			})
+			return err
+		})
+		y.eraseSoon(gone)
+		c.vault = new(vault)
+		c.backUp()
+		for _, name := range c.vault.Names() {
+			if strings.Contains(string(c.vault.Get(name)), string(gone.Value)) {
+				c.fail(erasureRule, "the later backup has the secret in %s", name)
+			}
+		}
+		y.awaitPurged()
+		y.end()
+	})
+}
+
+// With over 256 writes to a key, the plan works its number out, and tells the ranges.
+func TestPurgeReachesTheNumbersOfARewindsPlan(t *testing.T) {
+	play(t, calm(3), func(c *cluster) {
+		y := c.newTenancy(2)
+		gone := y.tenants[0]
+		add := func(tag string, n int64) {
+			c.eventually("an add", func() error {
+				_, err := c.admin.client.Txn(context.Background(), client.Txn{Tag: tag, Then: []client.Write{client.Add(gone.key("busy"), n)}})
+				return err
+			})
+		}
+		y.pinAll()
+		add("right", gone.Number)
+		add("wrong", 1)
+		for i := range int64(300) {
+			add("right", 5-i%2*10)
+		}
+		if _, err := y.rewind(c.admin, client.RewindPlan{Spans: tenantKeys, To: y.times[0], OnlyTag: "wrong", NotCounters: tenantKeys}); err != nil {
+			c.fail("scenario", "the rewind: %v", err)
+		}
+		y.eraseSoon(gone)
+		y.awaitPurged()
+		y.end()
+	})
+}
+
+func TestErasureReachesTheExpressionOfARewind(t *testing.T) {
+	play(t, calm(3), func(c *cluster) {
+		y := c.newTenancy(2)
+		y.pinAll()
+		y.writeEach("wrong", 1)
+		gone, ctx, db := y.tenants[0], context.Background(), c.admin.client
+		must := func(err error) {
+			if err != nil {
+				c.fail("scenario", "%v", err)
+			}
+		}
+		plan, _, err := db.Narrow(ctx, client.RewindPlan{Spans: tenantKeys, To: y.times[0], NotCounters: tenantKeys}, client.NarrowOptions{Where: fmt.Sprintf(`key != "%d"`, gone.Number)})
+		must(err)
+		preview, err := db.Preview(ctx, plan)
+		must(err)
+		id, err := preview.Save(ctx)
+		must(err)
+		preview.Close()
+		job, err := y.rewind(c.admin, plan)
+		must(err)
+		y.eraseSoon(gone)
+		job, err = db.GetRewind(ctx, job.ID)
+		must(err)
+		saved, err := db.SavedPreview(ctx, id)
+		must(err)
+		if strings.Contains(job.Where+saved.Plan.Filter.List.Where(), string(gone.Digits())) {
+			c.fail(erasureRule, "the rewind has the expression %s, and its preview %s", job.Where, saved.Plan.Filter.List.Where())
+		}
+		y.awaitPurged()
+		y.end()
+	})
+}

@@ -1,0 +1,22 @@
+package replica
+
+import "github.com/ebbkv/ebb/internal/base/pb"
+
+func init() { onAnyLeader[pb.Request_CancelTxn]((*Replica).cancelTxn) }
+
+// cancelTxn ends the wait of a user's transaction by bringing its deadline forward. That allows nothing that a
+// shorter timeout would not.
+func (r *Replica) cancelTxn(q *Request, _ int64) (answered bool) {
+	c := q.GetCancelTxn()
+	if r.queue.unblock(func(w *waiter) bool {
+		t := w.GetTxn()
+		chosen := t != nil && t.Client == c.GetClient() && t.Sequence == c.GetSequence() && t.User == q.User
+		if chosen {
+			w.Deadline = min(w.Deadline, r.now())
+		}
+		return chosen
+	}) {
+		r.retrySoon()
+	}
+	return q.reply(&pb.Response{})
+}

@@ -1,0 +1,91 @@
+package replica
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/ebbkv/ebb/internal/base/keys"
+	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/storage/mvcc"
+)
+
+// A recovery may lose the receipt of an idempotency key, while other ranges keep their part of its transaction. So such a transaction
+// also leaves a trace at each key that it writes. One for each range would not do, since ranges split. A trace is stored as a receipt is.
+// Nothing reads it, unless a later copy finds no receipt at an anchor that has a gap.
+
+func init() { onAnyLeader[pb.Request_CheckNoTrace]((*Replica).checkNoTrace) }
+
+// traceOf returns nil if a transaction leaves none.
+func (r *Replica) traceOf(t *pb.Txn) []byte {
+	if t.Idempotency == nil || r.env.Window.Policy.ClusterVersion() < pb.Version5 {
+		return nil
+	}
+	return keys.TraceID(t)
+}
+
+// traceCommand leaves out a write of nothing but the anchor, which shares the fate of its receipt.
+func (r *Replica) traceCommand(c *pb.Command, t *pb.Txn, anchor []byte) {
+	if t.Idempotency != nil && (len(c.Writes) > 1 || !keys.WritesKey(c.Writes, anchor)) {
+		c.Trace = r.traceOf(t)
+	}
+}
+
+// traceLocked gives a transaction's trace to the part of it that a lock keeps.
+func (r *Replica) traceLocked(kept, t *pb.Txn) {
+	if trace := r.traceOf(t); trace != nil {
+		if kept.Idempotency = kept.Idempotency.CloneVT(); kept.Idempotency == nil {
+			kept.Idempotency = new(pb.Idempotency)
+		}
+		kept.Idempotency.Trace = trace
+	}
+}
+
+// traceToCheck returns what the other ranges must be asked before a transaction that has no receipt may run, without spans, or nil.
+func (r *Replica) traceToCheck(t *pb.Txn) (check *pb.CheckNoTrace) {
+	if len(r.gaps) == 0 {
+		return nil
+	}
+	trace, anchor := r.traceOf(t), keys.Anchor(t)
+	for _, gap := range r.gaps {
+		switch {
+		case trace == nil || !keys.Contains(gap.Span, anchor) || gap.Until < min(r.receiptsFrom(), r.thresholds().OfKey(anchor)):
+		case check == nil:
+			check = &pb.CheckNoTrace{Trace: trace, After: gap.After, Until: gap.Until}
+		default:
+			check.After, check.Until = min(check.After, gap.After), max(check.Until, gap.Until)
+		}
+	}
+	return check
+}
+
+func (r *Replica) checkNoTrace(q *Request, _ int64) (answered bool) {
+	c := q.GetCheckNoTrace()
+	leavesIt := func(t *pb.Txn) bool { return bytes.Equal(t.Idempotency.GetTrace(), c.Trace) }
+	if l := r.locks.first(func(l *lock) bool { return l.Stamp < c.Until && slices.ContainsFunc(transactions(l.Lock), leavesIt) }); l != nil {
+		return r.awaitLock(q, l)
+	}
+	matches := func(found *pb.KeyReceipt) bool {
+		return bytes.Equal(found.GetId(), c.Trace) && c.After < found.At && found.At <= c.Until
+	}
+	bulk := len(c.Spans) > fewKeys || slices.ContainsFunc(c.Spans, func(s *pb.Span) bool { return !keys.IsPoint(s) })
+	return r.offload(q, getsUnless(bulk), func(reader *mvcc.Reader) (_ *pb.Response, err error) {
+		traced := false
+		for i := 0; i < len(c.Spans) && !traced && err == nil; i++ {
+			if span := c.Spans[i]; keys.IsPoint(span) {
+				var found *pb.KeyReceipt
+				found, err = reader.Receipt(span.Start, c.Trace)
+				traced = matches(found)
+			} else {
+				_, err = reader.EachReceipt(span, nil, func(found *pb.KeyReceipt) bool {
+					traced = matches(found)
+					return !traced
+				})
+			}
+		}
+		if traced {
+			err = &pb.Error{Code: pb.Code_UNKNOWN_OUTCOME, Settled: true, Message: "a transaction with this idempotency key has applied, and a recovery has lost its receipt and " +
+				"perhaps some of its writes, so it was not run again; see `ebb ranges recoveries`"}
+		}
+		return &pb.Response{}, err
+	})
+}

@@ -1,0 +1,91 @@
+package auth
+
+import (
+	"slices"
+
+	"github.com/ebbkv/ebb/internal/base/keys"
+	"github.com/ebbkv/ebb/internal/base/pb"
+)
+
+// Every repair leaves the prefixes that the settings name, though its user may have no right in some, and must not learn of those.
+// So they are taken out of each answer, and put back into each question that the user's client makes from one.
+
+func init() {
+	allow[pb.Request_GetLeftKeys](rule{check: checkGetLeftKeys, vet: vetLeftKeys})
+}
+
+// checkGetLeftKeys tells only those who may preview or start some rewind what it would leave.
+func checkGetLeftKeys(u *User, _ *pb.Request) error {
+	if len(u.seesJobsIn()) > 0 {
+		return nil
+	}
+	return u.denied(pb.Grant_HISTORY, "any key")
+}
+
+func vetLeftKeys(u *User, req *pb.Request, node asker) (*pb.Response, error) {
+	resp, err := node.pass()
+	if resp.GetLeftKeys() != nil {
+		resp = resp.CloneVT()
+		resp.GetLeftKeys().Leave, err = u.withoutForeign(resp.GetLeftKeys().Leave, req.GetGetLeftKeys().GetLeave(), node)
+	}
+	return resp, err
+}
+
+// foreign returns those of some spans in which u has no right at all.
+func (u *User) foreign(spans []*pb.Span) []*pb.Span {
+	return slices.DeleteFunc(slices.Clone(spans), u.hasRightIn)
+}
+
+// foreignLeft returns the keys that a policy always leaves, and that u is not told of.
+func (u *User) foreignLeft(policy *pb.Policy) []*pb.Span {
+	return u.foreign(keys.AlwaysLeft(policy.GetSettings().GetAlwaysLeave()))
+}
+
+// withoutForeign takes those keys out of all that a rewind leaves, but for any that it was asked to leave.
+func (u *User) withoutForeign(leave, asked []*pb.Span, node asker) ([]*pb.Span, error) {
+	if canAny(u, toSeeJobs, leave...) {
+		return leave, nil
+	}
+	resp, err := node.policy()
+	if err != nil || resp.GetPolicy().ClusterVersion() < pb.Version5 { // a node of release 0.4.0 would not put them back
+		return leave, err
+	}
+	return keys.Subtract(leave, keys.Subtract(u.foreignLeft(resp.GetPolicy()), keys.Normalize(slices.Clone(asked)))), nil
+}
+
+// putBackForeign completes what a question about a rewind leaves.
+func (u *User) putBackForeign(q *pb.PreviewRewind, node asker) error {
+	var foreign []*pb.Span
+	switch onlyLists := q.GetSearch() != nil && !q.GetSearch().TakenBack; {
+	case !q.GetRule().Selective() || onlyLists || canAny(u, toSeeJobs, everything):
+	case q.LeavesAsRewind != 0:
+		resp, err := node.ask(&pb.Request{Op: &pb.Request_GetRewind{GetRewind: &pb.GetRewind{Id: q.LeavesAsRewind}}})
+		if err != nil {
+			return err
+		}
+		foreign = u.foreign(resp.GetJob().GetAlwaysLeft())
+	case !q.IgnoreAlwaysLeave && q.Rule.Undoes == 0:
+		resp, err := node.policy()
+		if err != nil || resp.GetPolicy().ClusterVersion() < pb.Version5 { // nothing has been taken out
+			return err
+		}
+		foreign = u.foreignLeft(resp.GetPolicy())
+		if q.GetTransactions() != nil || q.GetSearch() != nil { // a client of release 0.4.0 lists a committed rewind without naming it
+			q.LeavesAsRewind = keys.RewindJustAfter
+		}
+	}
+	if len(foreign) > 0 {
+		q.Leave = keys.Normalize(slices.Concat(q.Leave, foreign))
+	}
+	return nil
+}
+
+// vetPin shows a pin without the keys that the node has added to it, unless u has a right in them.
+func vetPin(u *User, _ *pb.Request, node asker) (*pb.Response, error) {
+	resp, err := node.pass()
+	if pin := resp.GetPin(); len(u.foreign(pin.GetSpans())) > 0 {
+		resp = resp.CloneVT()
+		resp.GetPin().Spans = keys.Subtract(pin.Spans, u.foreign(pin.Spans))
+	}
+	return resp, err
+}

@@ -1,0 +1,93 @@
+package httpapi_test
+
+import (
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"regexp"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/ebbkv/ebb/internal/harness/devcluster"
+)
+
+// rewindForm returns the console's request to rewind a/ to a timestamp.
+func (a *api) rewindForm(query, to string) *http.Request {
+	form := strings.NewReader("prefix=a/&nonce=1&reason=late&confirm=a/&at=" + to)
+	r, err := http.NewRequestWithContext(a.t.Context(), http.MethodPost, "http://"+a.Endpoints()[0]+"/console/rewinds"+query, form)
+	check(a.t, err)
+	r.Header.Set("Content-Type", "application/x-www-form-urlencoded")
+	r.Header.Set("Origin", "http://"+r.Host)
+	return r
+}
+
+// A proxy takes the answer, but nobody is left to act on it.
+func TestConsoleFormThatAProxyHeldChangesNothing(t *testing.T) {
+	t.Parallel()
+	a := start(t, false, devcluster.Options{Nodes: 1})
+	good := decode[struct{ At string }](t, a.want(a.do("POST", "/v1/txn", `{"then":[{"put":"a/1","value":"good"}]}`), http.StatusOK)).At
+	a.want(a.do("POST", "/v1/txn", `{"then":[{"put":"a/1","value":"paid"}]}`), http.StatusOK)
+	at, err := strconv.ParseInt(good, 10, 64)
+	check(t, err)
+	send := func(via func(*http.Request) (*http.Response, error), query string) {
+		answer, err := via(a.rewindForm(query, good))
+		check(t, err)
+		check(t, answer.Body.Close())
+	}
+	stale := fmt.Sprint("?&sent=", at-(25*time.Second).Microseconds())
+	send(http.DefaultTransport.RoundTrip, "")
+	send(http.DefaultTransport.RoundTrip, stale)
+	a.want(a.do("GET", "/v1/rewinds", ""), http.StatusOK, `"items":[]`)
+
+	send(http.DefaultClient.Do, stale) // as a browser does
+	a.want(a.do("GET", "/v1/rewinds", ""), http.StatusOK, `"reason":"late"`)
+}
+
+func TestConsoleFormStartsNoRewindThatAListingLacked(t *testing.T) {
+	t.Parallel()
+	a := start(t, false, devcluster.Options{Nodes: 1})
+	good := decode[struct{ At string }](t, a.want(a.do("POST", "/v1/txn", `{"then":[{"put":"a/1","value":"good"}]}`), http.StatusOK)).At
+	a.want(a.do("POST", "/v1/txn", `{"then":[{"put":"a/1","value":"paid"}]}`), http.StatusOK)
+	var query string
+	for range 3 { // whichever of the browser's copies the proxy holds
+		answer, err := http.DefaultTransport.RoundTrip(a.rewindForm("?"+query, good))
+		check(t, err)
+		check(t, answer.Body.Close())
+		_, query, _ = strings.Cut(answer.Header.Get("Location"), "?")
+		a.want(a.do("GET", "/v1/rewinds", ""), http.StatusOK, `"items":[]`)
+	}
+	answer, err := http.DefaultClient.Do(a.rewindForm("?"+query, good))
+	check(t, err)
+	check(t, answer.Body.Close())
+	a.want(a.do("GET", "/v1/rewinds", ""), http.StatusOK, `"reason":"late"`)
+}
+
+func TestConsoleReleasesOnlyTheFreezeThatItShowed(t *testing.T) {
+	t.Parallel()
+	a := start(t, false, devcluster.Options{Nodes: 1})
+	visit := func(method, path string) string {
+		r, err := http.NewRequestWithContext(t.Context(), method, "http://"+a.Endpoints()[0]+"/console/"+path, nil)
+		check(t, err)
+		answer, err := http.DefaultClient.Do(r)
+		check(t, err)
+		defer answer.Body.Close()
+		page, err := io.ReadAll(answer.Body)
+		check(t, err)
+		return string(page)
+	}
+	const freeze = `{"name":"incident","spans":[{"prefix":"a/"}]}`
+	a.want(a.do("POST", "/v1/freezes", freeze), http.StatusOK)
+	_, form, _ := strings.Cut(visit("GET", "freezes"), "freezes/release")
+	fields := url.Values{}
+	for _, field := range regexp.MustCompile(`name="([^"]*)" value="([^"]*)"`).FindAllStringSubmatch(form, -1) {
+		fields.Add(field[1], field[2])
+	}
+	visit("POST", "freezes/release?"+fields.Encode())
+	a.want(a.do("GET", "/v1/freezes", ""), http.StatusOK, `"items":[]`)
+	a.want(a.do("POST", "/v1/freezes", freeze), http.StatusOK)
+	visit("POST", "freezes/release?"+fields.Encode())
+	a.want(a.do("GET", "/v1/freezes", ""), http.StatusOK, `"incident"`)
+}

@@ -1,0 +1,45 @@
+package transport
+
+import (
+	"crypto/tls"
+	"net"
+	"sync/atomic"
+	"testing"
+
+	"github.com/ebbkv/ebb/internal/base/pb"
+)
+
+func TestClientsOfOneProcessTakeTurnsToGreetANode(t *testing.T) {
+	const clients = addressWidth + 10
+	var greeted atomic.Int64
+	resumed := make(chan struct{})
+	service, address := startService(t, plenty, Caller{})
+	service.Accept = func(net.Addr, *tls.ConnectionState, *pb.Greeting) (Caller, error) {
+		greeted.Add(1)
+		select {
+		case <-resumed:
+		case <-t.Context().Done():
+		}
+		return Caller{Handle: echo}, nil
+	}
+	pools := make([]*Pool, clients)
+	for i := range pools {
+		pools[i] = newPool(t)
+		pools[i].Send(address, get([]byte("k")), func(*pb.Response) {})
+	}
+	eventually(t, "the places are full, and some wait", func() bool {
+		for _, pool := range pools {
+			pool.Send(address, get([]byte("k")), func(*pb.Response) {})
+		}
+		clientDials.mu.Lock()
+		defer clientDials.mu.Unlock()
+		q := clientDials.queues[address]
+		return q != nil && q.users > addressWidth && len(q.places) == addressWidth && greeted.Load() >= addressWidth
+	})
+	_, other := serve(t, plenty, Caller{Handle: echo})
+	answered(t, pools[0], other, get([]byte("k")))
+	close(resumed)
+	for _, pool := range pools {
+		answered(t, pool, address, get([]byte("k")))
+	}
+}
