@@ -8,6 +8,7 @@ as it was when it was written, and may use older names. [The manual](../README.m
 
 ## Rewinds and repairs
 
+- [pacing-wide-rewinds](pacing-wide-rewinds.md): Committing a wide rewind on little CPU.
 - [preview-cpu](preview-cpu.md): Local gains in a preview's processor time, each alone.
 - [counting-by-checksum](counting-by-checksum.md): Showing that every transaction is whole without moving its writes between nodes.
 - [serial-rounds](serial-rounds.md): The round trips that a repair makes in series, and a wait at the window's edge.
@@ -18,6 +19,7 @@ as it was when it was written, and may use older names. [The manual](../README.m
 - [damage-that-spread](damage-that-spread.md): What a transaction records of its conditions, so that a repair can name those that relied on the damage.
 - [chosen-transactions](chosen-transactions.md): Listing transactions in commit order, where a list of 10 million ids lives, and prefixes that are always left.
 - [refusing-to-lower-counters](refusing-to-lower-counters.md): Three rules for what a counter is, and why the node checks in two steps.
+- [what-a-pin-cannot-keep](what-a-pin-cannot-keep.md): The common cause of the pins that lose a repair or an undo.
 - [old-history](old-history.md): Repairs of what early releases wrote need consent, and finding when that history ends.
 - [whole-transactions](whole-transactions.md): The rule that keeps transactions whole, and the planner that carries it out.
 - [repair-at-its-limits](repair-at-its-limits.md): What reading and large inputs found in the repair that its checkers had not.
@@ -44,6 +46,7 @@ as it was when it was written, and may use older names. [The manual](../README.m
 
 ## Serving
 
+- [dating-plain-http-writes](dating-plain-http-writes.md): How a write expires when its caller sends no date.
 - [fair-queues](fair-queues.md): A window for each user, and what each size costs the flood.
 - [filters-and-sums](filters-and-sums.md): Exact decimals in CEL, bounding the cost of an expression, and pacing sums.
 - [http-api](http-api.md): What the HTTP API's handlers call, its library, and its cost.
@@ -88,6 +91,8 @@ as it was when it was written, and may use older names. [The manual](../README.m
 - [clearing](clearing.md): One queue for transfers among many busy keys.
 - [stripes](stripes.md): One turn on many cores, and why gets stay on the loop.
 - [stalls](stalls.md): Stalls of seconds that turned out to be the client's.
+- [quiet-clients-and-elections](quiet-clients-and-elections.md): Leaving room for heartbeats after an outage.
+- [fewer-packets-in-a-queue](fewer-packets-in-a-queue.md): Sending a swamped node fewer packets.
 - [congestion](congestion.md): Why a full network kept the cluster down, and the window that lets it recover.
 - [warming-clients](warming-clients.md): How long a new client stays cold, and why it starts slowly.
 - [swamped-nodes](swamped-nodes.md): Sparing a few nodes whose networks are full, and the healthy clusters that this first slowed.
@@ -116,6 +121,7 @@ as it was when it was written, and may use older names. [The manual](../README.m
 
 ## Replication and time
 
+- [callers-time](callers-time.md): Which time callers are told.
 - [fewer-packets](fewer-packets.md): One round for a batch, and fewer neighbours against the time to rebuild.
 - [rounds-on-a-slow-network](rounds-on-a-slow-network.md): Why rounds keep their relays on 300 nodes, and send half the offers.
 - [two-disks](two-disks.md): Letting two followers commit while their leader's disk pauses.
@@ -181,6 +187,8 @@ as it was when it was written, and may use older names. [The manual](../README.m
 - [ledger-drill](ledger-drill.md): Auditing a repair by the books, and the first runs at full size.
 - [bugs-found-by-simulation](bugs-found-by-simulation.md): The bugs that seeds found.
 - [bugs-found-by-review](bugs-found-by-review.md): The bugs that seeds missed, and why.
+- [strict-tests](strict-tests.md): Which loosened tests were put back, and which were right.
+- [weakened-promises](weakened-promises.md): The promises and caveats that a review of 0.4.0 found too weak, and what became of each.
 - [ci-time](ci-time.md): Lanes, the race detector, and the tests on two cores.
 - [callers-that-hang-up](callers-that-hang-up.md): Why the HTTP form of the black-box test failed on two cores.
 - [long-tests](long-tests.md): What the long tests showed before release 0.4.0.
@@ -191,6 +199,7 @@ as it was when it was written, and may use older names. [The manual](../README.m
 - [repair-results](repair-results.md): What is known of each of the repair's misses.
 - [three-hundred-nodes](three-hundred-nodes.md): The goal's load and its incident on 300 nodes.
 - [rehearsal-on-thirty-machines](rehearsal-on-thirty-machines.md): What 42 nodes showed before the large run.
+- [cost-of-the-fixes](cost-of-the-fixes.md): What the fixes after 0.4.0 cost in speed, availability and formats.
 - [cost-of-the-features](cost-of-the-features.md): What timekeepers and the features of 0.4.0 cost ordinary requests.
 - [runs-on-one-machine](runs-on-one-machine.md): The first release's benchmarks, with their commits.
 - [runs-on-many-machines](runs-on-many-machines.md): The first release's runs on up to 180 machines.

@@ -32,14 +32,60 @@ The other nine trials passed once each beside the busy loops, in at most 11.3 s.
 
 ## The choice
 
-The nodes are unchanged. Cancelling a request at its leader needs a new message, and would at best come close to the second row. HTTP/2 would let a caller give up without closing, but the port gives all HTTP/2 to etcd's protocol. A cure in the nodes probably needs both, and neither was built.
+The nodes were at first unchanged. Cancelling a request at its leader needs a new message, and would at best come close to the second row. HTTP/2 would let a caller give up without closing, but the port gives all HTTP/2 to etcd's protocol. A cure in the nodes probably needs both, and neither was built.
 
 `TestUnderFaults/http` now uses `--deadlines`. Its calls, their time limits, the faults and the checks are as before. A call still returns at its deadline with an unknown outcome, and a copy still overtakes a try that is running.
 It catches a node that ignores idempotency keys, with "applied twice".
 
 Plain HTTP libraries do hang up, so the old form stays unchanged as `TestUnderFaults/hang-ups`. It is skipped on fewer than four cores, and its failure there is a known issue.
 
+## Cancelling at the leader
+
+The first half was built later. A router whose caller cancels sends `CancelTxn` to the node that has the try, and does not wait. The replica brings the waiter's deadline forward, so it allows nothing that a shorter timeout would not.
+Nothing is sent when a deadline passes, since the node knows of that.
+`TestWriteLeavesItsQueueWhenItsCallerHangsUp` shows it. The handshakes remain, and by the second row above they are enough for a failure, so the skip on fewer than four cores stays.
+
+That test at first passed with the cancel taken out. It slept, and was content if the write was missing in any one of thirty rounds. It now queues a younger write behind, and needs three rounds running. Without the cancel it failed three runs of three.
+
+## Cancelling at the coordinator
+
+The records of failed runs showed that only a few hot keys missed the limit. Their transactions and current reads span ranges, so the cancel missed them. Each stayed for 3 s, while its caller left after 300 ms and sent the next.
+The calls that demand progress hang up after a second, and each new try began at the back. Now [both kinds are cancelled](bugs/write-stayed-queued-after-its-caller-left.md).
+
+These are seconds to serve, on two cores of a machine with two to four times as much work as cores. Runs in one column were partly side by side.
+
+| Cancelled | A link drops large packets | A node loses packets |
+|---|---|---|
+| Only at the leader | 14, 25, failed | 17, failed |
+| At the coordinator too | 7, failed | 11, 16, 21 |
+| Current reads too | 9, failed | 8, 17 |
+
+I first cancelled reads inside the node, with no message. That did nothing here: the HTTP API reaches even its own node through a connection.
+Then I named each read in a new field, which a node of 0.4.0 refused. It now goes by `Request.call`.
+
 ## A limit of the test itself
 
 One of two runs with the test built under `-race`, at a load of 125, stalled in the test's own process. 6,100 goroutines waited for the lock of the proxy that also carries the nodes' traffic.
 2,300 handshakes were open, since `net/http` goes on with a dial after its request has ended. CI does not run this test under `-race`. A `TLSHandshakeTimeout` might prevent it, and was not tried.
+
+With five to eight times as much work as cores, the builds with and without the newer cancels both failed in six pairs of runs out of six.
+
+## On a crowded machine, hanging up is not what fails
+
+These ran at low priority on 32 cores, from a host that also took up to a third of the time. One cluster that was measured got two cores in all, and a fifth of that went on handshakes.
+
+| Run | Load average | Passed |
+|---|---|---|
+| `hang-ups` | 130 to 160 | 0 of 6 |
+| `http`, whose callers stay connected | 145 to 165 | 0 of 3 |
+| `hang-ups` at release 0.4.0 | 150 to 180 | 0 of 4 |
+| `hang-ups`, later | 80 to 140 | 1 of 13 |
+| That, with a current read counting as 3 s older once it has waited 300 ms | 100 to 120 | 0 of 6 |
+
+The records show three kinds of failure.
+
+- In the worst, hardly any call succeeds, and a transaction takes half a second even after the traffic has stopped.
+- With more CPU, only the hottest keys miss the limit. In one run they were offered 28 transactions a second, and under two a second succeeded. A current scan that is given up after a second never reaches the front of their queue.
+- Rewinds of those keys begin faster than they commit, so the status keeps listing some as stuck. The test then prints "slow to answer", probably from a last check that ran out of time.
+
+The last row was aimed at the second kind. Its runs failed like those beside them, so it was not kept. It would take turns from writers, and needs a quieter machine to be judged.

@@ -81,4 +81,4 @@ A machine that is reverted with its memory is noticed by its neighbours' monoton
 | Hold each vote until the keepers have answered | It slows every failover, and a side without keepers could elect no leader for its reads. |
 | Compare monotonic clocks with the keepers when a neighbour has missed two heartbeats, or the time leaps | Built. In the simulator the node notices within 0.25 s, and an election takes 0.6 s. |
 
-It narrows the gap and does not close it. A reverted leader can still act in that quarter of a second, and a loss of under about 2.5 s is not seen. So the case is now among the assumptions.
+It narrows the gap and does not close it. Writes and current reads [wait for the comparison](bugs/reverted-leader-acts-before-it-notices.md), but a loss of under about 2.5 s is not seen. So the case is now among the assumptions.

@@ -49,16 +49,16 @@ So a set may start without an operator only if no recovery can give it up. There
 | A lease from the rest of the cluster, which a recovery waits out | It would also stop lost nodes that never stopped. But a running minority could no longer go on reading. |
 | Refuse to recover a range that has no survivor | It closes this case, since two nodes cannot be admitted without the third. It leaves a restore of the whole cluster, beside which the old nodes answer just the same. |
 | Only ask for the operator's word that no lost node starts again | The first choice, since the next option "only narrows" the hole. That undervalued it: three nodes of 300 that boot behind a dead switch are the likely case, and 151 are not. |
-| **Also let no small set start the cluster's time** | Chosen. It takes a quorum of the timekeepers, the meta range's leader, a majority of at least four nodes, or `ebb nodes trust`. |
+| Also let no small set start the cluster's time | Released in 0.4.0, and [since replaced](bugs/given-up-nodes-started-by-themselves.md) by waiting for every node. It took a quorum of the timekeepers, the meta range's leader, a majority of at least four nodes, or `ebb nodes trust`. |
 
 The first two of those are needed for a write anyway, so the rule costs only the reads of a few nodes that have all restarted, until an operator trusts them. A minority that keeps running reads as before, and so does one in which any node has kept running.
-Three lost nodes now serve nothing in a cluster that has five or six timekeepers and five replicas of the meta range. `TestLostNodesNeverAnswerAgain` shows that, and `TestLostMajorityOfNodesAnswersIfItReturnsCutOff` that the operator's word is still needed.
+Three lost nodes now serve nothing in a cluster that has five or six timekeepers and five replicas of the meta range. `TestLostNodesNeverAnswerAgain` shows that.
 `TestOneRangeReturnsFromAFullStop` and the tests of dates in a restarted minority now have an operator trust the nodes first.
 
 ## Gaps
 
 Raising the range's threshold to the recovery would have been one line, but it refuses the history before the failure, which is what a repair needs. So a range records the interval.
-Rewinds into a gap are allowed. A survivor that has restarted vouches only up to its last write, so an idle range can have a gap of days, and refusing would stop every rewind of all keys.
+Rewinds into a gap were allowed at first. A survivor that has restarted vouches only up to its last write, so an idle range can have a gap of days, and refusing stops every plain rewind of all keys to those days. But allowing them [gave wrong data](bugs/rewind-into-a-gap.md).
 
 ## Stranded locks
 
@@ -104,9 +104,6 @@ Every node has the users, pins, settings, erasures and registry, so a survivor's
 
 These are from reasoning, and none has been shown.
 
-- A backup's records go to the rebuilt meta range in one request, so they must fit in 60 MiB.
 - If a second loss takes the record of an unfinished recovery, its gaps are found again, but not its list of stranded transactions. Those that kept some writes are still listed as cut.
-- A lagging replica that missed a split is removed by its sound left half in the ordinary way, even if it was the last copy of the right half.
-- A coordinator that has a lost decision in memory could still deliver it to a range that was down during the survey.
 - The search for cut transactions does not see a lost span delete that found no key. Nor can it tell a lost write from an erased one, so after an erasure it lists such a transaction as "cut or erased". Counting the hidden versions would have put their keys in the pages' bounds.
-- The usual simulator checker and the black-box test allow no lost write, so recoveries run only in their own scenario.
+- The usual checkers of the simulator and the black-box test allow no lost write, so recoveries run only in their own scenarios.

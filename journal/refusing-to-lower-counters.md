@@ -63,3 +63,61 @@ The word `next` in a key was at first enough too. A browser test with plain data
 
 The simulator and the black-box test used to declare every key no counter. A sixth of their filtered rewinds now do not, and one kind of work draws numbers and asks for them back.
 The model does not copy the judgement. It demands a refusal after several adds of one and nothing else, and allows one only if a changed key has held a number.
+
+## Asking instead of guessing
+
+An independent test then [lowered six more kinds](bugs/repair-set-back-unrecognised-counters.md). Guessing had failed three times, so the check no longer tries to tell a counter from a balance.
+
+| Rule | Verdict |
+|---|---|
+| Ask before every filtered rewind | The only complete one. It was [built later, and withdrawn](#asking-about-every-key). |
+| Ask about any key with two writes | The same put would need the flag. |
+| **Ask about any key with three puts and adds, or with a value older than the history kept** | Chosen. It reads no value. The second half covers a counter that is drawn less than once a day. |
+| Take any `--leave` for the answer | Not built. Someone who leaves an outbox has not been asked about counters. |
+| A new setting that says "these are all" | At first any list of `--always-leave` stood for it. An independent test then upgraded a cluster that had named only its outbox, and lowered its counter. The list now counts only once it has been added to from cluster version 5 on. |
+
+What is left of the old judgement applies only to a key's first two writes, so that those which it refused are still refused.
+Two equal adds at first passed with a warning, for the sake of a double charge. They are also two blocks of numbers, so they are refused again if the second was all of its transaction.
+The look back over eight writes, and the allowance for neighbours that fell, are gone.
+
+A plain rewind now leaves the named prefixes, as a live restore did. Refusing it instead was not built, since the spans around a long list of keys would have met counters that it does not list.
+
+## Asking about every key
+
+`put k INV-1` and a bad `put k INV-2` are the same two writes as the README's invoice and its damage. Only the meaning of the bytes differs, and Ebb has no schema. So any rule refuses both or neither.
+
+The rule that refuses both was built: a filtered rewind changes no key until someone has said that it is no counter. It read no value and counted no writes, so the model could demand each refusal exactly, and the simulator's tests passed.
+It also refused the first repair that anyone makes.
+
+| What it refused | |
+|---|---|
+| Scenarios of earlier bugs that choose writes for a rewind, written from the manual of 0.4.0 | 21 of 36, against 5 for the rule of three writes |
+| The project's own tests | 31 of the command, 9 of the console, 7 of the Go client and 7 of upgrades |
+| Documented programs | The Go client's example, and the program of 0.3.0 that the upgrade tests run. The README's demo passed only because its prompt took the answer. |
+
+To look for a threshold between the two, a build logged every key in which those scenarios take back a put or an add. Each wider class has a key of a scenario that passes today.
+
+| Also ask about | Scenarios that now pass, and have such a key |
+|---|---|
+| A second put of text | 6 |
+| A second put of a number | 2 |
+| Any add | 5 |
+| A second add, if the number only rose | 1 |
+
+So the threshold stays at three. A person is now asked whenever any key is unanswered for: by the prompts of `rewind` and `restore`, and by the console's form. That breaks no program.
+`--yes` and a program's call count as the answer, which is what remains open.
+
+The withdrawn blanket rule is commit `7fdf29af`, which is in the history but changes nothing there.
+
+## A lone double charge
+
+`add k 100` and a bad `add k 100`, each a transaction by itself, are a double charge. They are also a service's first two blocks of numbers. Ebb stores the same for both, so it asks about both or neither.
+
+| Rule | Verdict |
+|---|---|
+| Ask about neither | Built, and undone after a review. The second block's numbers were issued again, which 0.4.0 had refused. |
+| Go by the amount or the key's name | Not built. It is a fourth guess from shapes: a fee can be 100, and a block 999. |
+| Ask only if some later write stays | Not built. A live cluster always has one, and a service can still use its block after the repair. |
+| **Ask about both** | Chosen, as in 0.4.0. The question costs one flag, and ends for good once the cluster's counters are named. |
+
+`TestLoneDoubleChargeIsTakenForACounter` is expected to fail.

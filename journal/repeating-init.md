@@ -11,3 +11,5 @@ Container platforms run `init` as a job at every deploy, and retry a job that fa
 
 Two runs that clash and leave no cluster get the same error code as a repeat. So the flag succeeds only once the cluster has listed its nodes.
 It is refused beside `--restore`, where success with nothing restored would be a wrong answer.
+
+The flag at first also started a cluster on whatever empty nodes it found. [That was a bug](bugs/repeated-init-started-a-second-cluster.md).

@@ -43,6 +43,6 @@ On twelve seeds that test now recovers in 12 to 25 s, and one seed fails 29 call
 A client began a new connection to a silent node every 300 ms, the kernel repeated each, and all were given up after 3 s. That is about six SYNs a second from each client, each with its answer and its reset. And a handshake cannot end in 3 s once a round trip takes one.
 A client of over 32 nodes now makes one attempt of about 10 s, and asks neither its endpoints nor its favourite to relay. This rests on arithmetic, since the simulator has no TCP.
 
-**Not changed.** Nodes still dial each other every 300 ms, and a connection is still reset after 0.4 to 2.4 s of silence.
+**Since then** [real TCP has shown](fewer-packets-in-a-queue.md) that most of the packets were the nodes' own, and the rule for dialling has been replaced.
 
 These limits at first [held back calls to nodes that were only slow or distant](bugs/slow-nodes-were-taken-for-swamped.md).

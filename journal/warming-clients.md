@@ -66,4 +66,4 @@ In a run of a minute the nodes spent 735 µs on a call over all, and 762 in the 
 
 Three nodes and their clients shared eight busy cores. With 4,000 new clients, 255 calls failed and all was well after 7.5 s. With 9,000 it never was: the nodes have seats for 2,048 strangers, and drop the oldest after a second.
 The clients then spent their cores on key shares for 7,000 connections a second, and on asking again. Letting a client's handshakes that were under way go before its new ones changed nothing, and was dropped without a commit.
-Each process held 900 clients, so real clients may fare better. That has not been shown.
+Each process held 900 clients, so real clients may fare better. That has not been shown. [A limit on dials](bugs/a-crowd-of-clients-was-never-seated.md) has since ended this.

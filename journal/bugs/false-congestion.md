@@ -18,4 +18,4 @@ A lost zone, a paused client, hot keys and ranges that stay down did no harm. A 
 
 **The cost.** A client that first hears a node amid congestion takes up to 400 ms from it as prompt, until it has heard better. In the simulator the recovery takes 43 s, against 42. It has not been tried on real machines.
 
-**What is left.** A client that is over 400 ms from its nodes still finds every answer late. And while the window is in force, one node in nine that is always slow, and does not say that it is busy, keeps it small for up to a minute.
+**What is left.** A client that is over 400 ms from its nodes finds every answer late until [5 s of steady answers](../quiet-clients-and-elections.md#a-long-path-is-not-a-queue) have shown the distance (`TestMovedLeadersImposeNoWindowOnAVeryDistantClient`). And while the window is in force, one node in nine that is always slow, and does not say that it is busy, keeps it small for up to a minute.

@@ -8,7 +8,9 @@
 
 **Fix.** A node with no seat for an etcd client hangs up before the greeting, so the client backs off and uses the others. As the last seat goes, it also hangs up on those that it has greeted and that have yet to log in.
 
-**What is left.** A first call that is on its way as the last seat goes still fails, with nothing written. Seating every greeted client would pass the bound on memory by half.
-A GOAWAY that names no stream would have gRPC send the call elsewhere, but its server sends none such for one connection. Writing one behind its back, and closing slowly enough for it to arrive, was not tried.
+**A first call that was on its way** as the last seat went still failed. Such a client now gets a GOAWAY that names no stream, so gRPC sends the call elsewhere. That is true, since its seat has gone before it logged in.
+gRPC's server sends none such, so the connection puts it between gRPC's frames. Writing one only to parked connections was tried first, and missed most. Seating every greeted client would pass the bound on memory by half.
 
-**Test.** `TestFullNodeKeepsNoEtcdClientWaiting`. `TestFirstEtcdCallFailsAsTheLastSeatGoes` is expected to fail.
+**Cost.** Those connections stay open for one more second.
+
+**Tests.** `TestFullNodeKeepsNoEtcdClientWaiting`, `TestFirstEtcdCallGoesElsewhereAsTheLastSeatGoes`.

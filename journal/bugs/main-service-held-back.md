@@ -48,3 +48,21 @@ With that, the steady user had 25, 35 and 27 ms beside the flood. But the servic
 My guess is that the 2 s undid the gain. The benchmark finds the peak as the same user, which spends its grace, and it earns none while a pile recurs within 2 s. Earning grace whenever it is served promptly is the next thing to try. **So the hold is gone in the model, and not shown to be gone on real nodes.**
 
 A job that starts gently and then floods now slows the others for 2 s. A service whose requests always take over 10 ms, as on a slow disk, still counts as a flood, and so does one that has been over the peak for 2 s. They get the relief as before.
+
+## Grace while it still counts as a flood
+
+The guess was right, at least in the model. A user with no grace earned none until it had gone 2 s without a pile, and each pile began those 2 s again. So one stall of 20 ms a second kept a service a flood for good.
+`TestAServiceThatHasBeenOverThePeakIsNotHeldBackAfterwards` shows it: five seconds after the overload, the service waited up to 175 ms beside a light user. It now earns grace whenever it is served promptly, and waits under 40 ms.
+A flood that moves among three nodes is piled up at each for a third of the time, which spends more than it earns.
+
+On real nodes the result is **not clear**. These builds ran in turn, with `TestOverload` on other cores and the same disk, and the host took CPU away in the second pair.
+
+| p99, ms | Before | After |
+|---|---|---|
+| The service alone | 532, 50, 46 | 31, 95, 35 |
+| Beside the steady user | 214, 154, 170 | 301, 569, 43 |
+| Alone again, when nothing can hold it back | 144, 385, 98 | 184, 251, 183 |
+| A steady user beside a real flood | 24, 165, 49 | 22, 37, 49 |
+
+One run of the new build shows no hold, and none of the old. But the other two are worse than any of the old, and the third row is as slow as a hold would be. A count of held requests would tell the two apart, and was not taken.
+A service that is piled up for over a fifth of the time still counts as a flood.

@@ -22,5 +22,8 @@ An independent model's test of it found that. The outline now goes only to the r
 **A pin from earlier still lost the undo.** Now any pin that holds the commit is widened, if the keys between can be read at its time. For pins that were there first, the client cuts the job's spans down to them, whatever their time.
 The cost is that more pins hold keys that were not named.
 
-**Still open.** Another user's pin is not widened (`TestAnothersPinsLoseTheUndoOfAListedRewind`). Nor is one from before the rewind, if the pins then held only part of the list (`TestPinsOnBothSidesOfAListedRewindLoseTheUndo`); adding it again within the window mends that.
+**Another user's pins lost the undo too.** The outline now also goes to anyone with the `history` right over all of it, who could have read it in the record and pinned it by hand. That takes one field of a request.
+The test is `TestAnothersPinsKeepTheUndoOfAListedRewind`.
+
+**Still open.** A pin is not widened if its user lacks that right between some of the keys (`TestPinsWithoutARightBetweenTheKeysLoseTheUndoOfAListedRewind`). Nor is one from before the rewind, if the pins then held only part of the list (`TestPinsOnBothSidesOfAListedRewindLoseTheUndo`); adding it again within the window mends that.
 An undo of only the pinned keys cannot tell whether it has the whole list, which is dropped when its job ends, and would undo part in silence. To keep each list of up to 256 MiB in the meta range for as long as a pin may last would stall it.

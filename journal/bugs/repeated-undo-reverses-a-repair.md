@@ -12,4 +12,6 @@ author is overruled, and the planner makes its transaction an exception, so it i
 **Not chosen.** Refusing any second undo: one that follows a redo is wanted, and so is one that retries what the first had to keep. Changing the roles in `Assign`: replicas of two
 builds would then read one marker differently.
 
+A later test of repairs took an undo after a redo for a breach of the manual, which had not mentioned that case. It does now.
+
 **Tests.** The model has the rule (`TestStories`), `checkUndo` states it without the model's terms, and `TestRepairsEqualTheEagerModel` fails without the fix.

@@ -1,18 +1,36 @@
-# Scattered deletes on a full disk free nothing (open)
+# Scattered deletes on a full disk freed nothing
 
 **Found by** an independent model's test of the core.
 
-**How it shows.** Another program fills a node's disk. Keys are deleted in random order until that is refused, and the retention is lowered. No room comes back, and every compaction fails at its floor. A restart does not help. Freeing space does, and nothing is lost.
+**How it showed.** Another program filled a node's disk. Keys were deleted in random order until that was refused, and the retention was lowered. No room came back, and every compaction failed at its floor. A restart did not help. Freeing space did, and nothing was lost.
 
-**Cause**, from reading and the node's log. Deletes are taken down to a quarter of the reserve, which is an eighth above the floor of compactions. Scattered ones presumably make level 0 overlap all of the level below, so the next compaction needs more than that. Collection waits for it.
+**Cause.** Deletes are taken down to 64 MiB above the floor of compactions, and Pebble sizes a compaction of level 0 with no regard for the room. A log of each compaction showed three things.
 
-**No fix was tried.** These were considered.
+- A flush of scattered deletes makes wide tables, which pull in all that they overlap. Compactions of 80 to 160 MiB failed, and were tried for ever.
+- We had blamed the level below. But keys that were loaded in order had left 650 MiB in level 0 itself, where tables that do not overlap may stay.
+- While one compaction ran, Pebble began a second, of 600 MiB within level 0. That took the room from a first that would have fitted.
+
+**Fix,** in `mvcc/narrow.go`.
+
+- A disk that is short divides its keys into at most 64 shares, and ends every new table at their borders.
+- Once a compaction has found no room, they run one at a time until the disk is no longer short. Pebble is told of only the room above the floor.
+- A compaction that fails all the same is cut in two, as often as it takes. Removing the span of a key that cannot exist makes Pebble divide the tables there, without writing any. This is for tables from before the disk was short.
+
+That passed with 1 GB of data, and failed with 3 GB: the last level then had tables of up to 128 MiB, and a cut within one frees nothing.
+So tables now aim at no more than 32 MiB until the reserve has grown, and a compaction that cannot be cut may use three quarters of the floor.
 
 | Option | Why not |
 |---|---|
 | Refuse deletes while compactions find no room | The compaction that does not fit is already due by then. |
 | Stop all deletes at half a reserve | A disk that another program has filled starts there, and would take none. |
-| Bound a compaction by the room that is left | It removes the cause, but changes how the engine picks every compaction, and needs long runs. |
+| Only cut | A table that is cut keeps its file until all its parts are compacted, so the deletes could be on disk twice. |
+| Always end tables at borders | Every flush of a sound node would make up to 64 files. |
 
-**Test.** `TestScatteredDeletesOnAFullDiskFreeNothing`, which has the tag `long`, is expected to fail.
-With its keys of 4,000 bytes deleted in order, the room came back in one run, and in another had not after a minute. So order alone is no sure way round it. With keys of 100 bytes it came back in the one run made.
+None of those was built.
+
+**Tests.** `TestShortDiskFlushesNoWideTables`, `TestCompactionThatIsWiderThanTheRoomIsCut`, `TestCompactionThatCannotBeCutUsesSomeOfTheFloor`, `TestCutsChangeNothingThatIsStored` and, with the tag `long`, `TestScatteredDeletesOnAFullDiskFreeSpace`.
+That failed in two runs of two before. With 1 GB it passed in seven of seven after, on nodes of 256 MiB to 4 GiB, with keys of 900 and 4,000 bytes that were loaded in order or scattered. With 3 GB it passed in the one run that ended after the last change.
+
+**Cost.** A flush on a short disk makes up to 64 more files. A table that is cut gives back its room only once both parts have been compacted.
+A node with much memory and data has two to four times as many tables, which was not benchmarked.
+A compaction still needs room for one table of the level that it writes to, and those that release 0.4.0 wrote can be larger.

@@ -20,7 +20,7 @@
 Only the first claim of a URL may write to a folder that has neither. The URL now counts as used as soon as the request is accepted, so the job cannot claim the mount point after the request has claimed the share.
 No file can stray any more, so a scheduled backup keeps the files that it has finished.
 
-**What is left.** A URL that is first used while its share is away is claimed in the mount point. Nothing tells that from a folder that was meant.
+**What is left.** A URL that is [first used while its share is away](first-backup-claimed-a-bare-mount-point.md).
 
 **Tests.** Those in `backup/share_test.go` take a real folder away for every stretch of calls in turn. `TestAShareThatComesAndGoesGetsWholeBackups` does so at random under a real node.
 Both swap a symbolic link. Once, on three nodes, a bind mount at `--backup-root` was taken away 144 times during 150 backups and six erasures.

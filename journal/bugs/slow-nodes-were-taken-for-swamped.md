@@ -28,6 +28,6 @@ A round trip of over 400 ms always counted as late, so each node got one probe a
 I expected the two together to be best, as they cover more causes of lateness. But one helpful answer then frees every probe, which probably fills the network again.
 Besides the last option, a prompt answer ends the ration at once, and the first round of a probe that only asks the time is free.
 
-**Left.** A node's quickest answer never ages. So a client whose path grows longer for good is still rationed in a failover, which is a known issue.
+A node's quickest answer never aged, so a client whose path grew longer for good was still rationed in a failover. Now [a node that serves late earns probes](../quiet-clients-and-elections.md#a-long-path-is-not-a-queue), and a steady delay counts as distance.
 
-**Tests.** `TestANodeThatIsSlowToCommitIsNotPaced`, `TestDistantClientWritesPromptlyAfterARest` and `TestDistantClientFollowsAFailover`.
+**Tests.** `TestANodeThatIsSlowToCommitIsNotPaced`, `TestFailoverIsQuickOnceAClientsPathHasGrownLonger`, `TestFailoverIsQuickOnAnUnevenPathThatHasGrown`, `TestDistantClientWritesPromptlyAfterARest` and `TestDistantClientFollowsAFailover`.

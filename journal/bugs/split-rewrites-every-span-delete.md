@@ -21,6 +21,15 @@ The simulator's step is two records, so its random runs reach every guard. `stor
 
 **Cost.** For about 10 s for each million records, the halves' repairs, previews, snapshots, collection and splits wait.
 
-**What is left.** A replica that is removed, or applies another split, before it has finished moves the rest at once. The leader starts neither a split nor a snapshot until it has finished itself, so that takes a replica that lags.
-`TestRemovalInADivisionMovesEveryRecordAtOnce` shows it in one store, and is expected to fail. It was not provoked on real processes, where the figure above suggests 2 s for each million records.
-A fix must keep a removed range's records, and the note of what it owes, past its tombstone and through restarts and a new replica of that range. That was not tried.
+## A replica that lags
+
+At first, a replica that was removed, or applied another split, before it had finished moved the rest at once. That was shown in one store. It was not provoked on real processes, where the figure above suggests a stall of 2 s for each million records.
+
+**Fix.** A follower puts off the entry that splits or removes it until its division has ended, and goes on logging and voting meanwhile. One that is merely told of its removal stays, and is told again.
+The other way was to keep a removed range's records past its tombstone, through restarts and a new replica of that range. That needs a new stored form.
+
+**Cost.** For that time the follower serves no recent reads, and the new half has one replica fewer.
+
+**Tests.** `TestLaggingReplicaDividesInStepsBeforeItsNextSplit` and `TestRemovalWaitsForTheDivision`.
+
+**What is left.** A replica that stands for election cannot wait, and nor can a recovery. Those still move the rest at once.

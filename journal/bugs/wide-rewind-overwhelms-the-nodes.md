@@ -1,4 +1,4 @@
-# A plain rewind of very many ranges overwhelms nodes that are short of CPU (open)
+# A plain rewind of very many ranges overwhelms nodes that are short of CPU
 
 **Found by** running `test/wide` to its end, since the rows of the widest rewind had never been checked.
 
@@ -56,4 +56,6 @@ A node now makes one listing at a time, and skips one whose asker has gone. In o
 That did not end the miss. With a kill and splits, on a core that other work used too, none of three runs committed within 120 s before the change. One of three did after it, in 85 s.
 The other two ended with about 8,000 ranges of one node not answering in time. Ticks are the largest cost again, at 28%. Skipping the listing's search for each replica, which was 17% before the change, was not tried.
 
-**Tests.** `TestWiderRewindDoesNotAlwaysCommitOnLittleCPU` is expected to fail until ten runs in ten commit. It, `TestElectionsEndOnLittleCPU` and `TestWideRewindCommitsOnLittleCPU` need the `long` tag. `TestSlowFencingGetsTheTimeThatItsPaceCallsFor`, `TestManyRangesRunOutOfTimeTogether` and `TestOverdueFencesShareOneChase` do not.
+**The end.** A trace of each node found nine causes, and [pacing wide rewinds](../pacing-wide-rewinds.md) has them. The first leases lapsed because the poller served one connection between two turns.
+
+**Tests.** `TestWiderRewindAlwaysCommitsOnLittleCPU` wants ten commits in ten. It, `TestElectionsEndOnLittleCPU` and `TestWideRewindCommitsOnLittleCPU` need the `long` tag. `TestSlowFencingGetsTheTimeThatItsPaceCallsFor`, `TestManyRangesRunOutOfTimeTogether` and `TestOverdueFencesShareOneChase` do not.

@@ -1,0 +1,26 @@
+# Hot keys stayed jammed after a pause
+
+**Found by** an independent test of overload.
+
+**How it showed.** Three nodes carried 600 transfers and multi-gets a second on 36 keys, a third of their peak. One node paused for 3 s. A minute later over 90% of the calls still timed out.
+
+**Cause.** A multi-get that meets a write falls back on holding writers off. Each took its own holds, in all its ranges at once, and kept those it had for up to 50 ms while it waited for the rest. So writers kept their locks for long, every new multi-get met a write, and the crowd fed itself.
+
+**Fix.** A node's reads of the same keys take their holds in rounds, and up to 64 that have waited share one. A round keeps others out for at most 200 ms, and a read shares with a quarter as many after each failure. So a stuck key or a dead range soon holds up only its own readers. A shared round's error names nobody's keys.
+
+At first wide reads still took holds of their own, and the simulator sends a quarter of all reads that way. The test then stayed jammed in 5 of 14 runs under other seeds and schedules. With those reads in the rounds too, it recovered in 16 of 16.
+
+An independent attempt to break the fix found two regressions. A wide read starved, since narrow ones kept overtaking it. And 400 readers of a stuck key slowed overlapping reads from 5 ms to 550, since each of their retries took a turn. Now nobody passes the read that has waited longest, and reads that have failed three times take turns only with each other.
+That still left 2.1 s in the simulator, for a free read that shared all three tries with stuck ones. A fourth try outside the rounds gave up to 670 ms, and jammed again under one seed of six. A second try outside them gave 65 ms, against 21 with no rounds, but jammed under three seeds of 26, and on real nodes. So no try leaves the rounds. Instead a read that wants all the keys of one that has failed alone shares with nobody, and a first try alone goes ahead of the rest. That recovers under 20 seeds of 20. A free read then takes up to 160 ms in the simulator, and took 41 on real nodes. The new test had begun with a limit of 150 ms, and now allows for three shared rounds.
+The new test also showed that a simulated kill during the wait unlocked a mutex twice.
+
+| Option | Verdict |
+|---|---|
+| Give way after 400 ms, or pause longer between tries | The finder tried both. The first stayed jammed, and the second starved the reads. |
+| Try the double read four times | It recovered, but only moves the threshold. |
+| At most two reads hold at a node | It recovered, but caps such reads at one a round trip, even with no writer about. |
+| One round for all of a node's reads | It recovered, but one range without a leader would fail them all. |
+
+**Cost.** A read that overlaps another's round waits for it, usually two round trips. Reads of other keys wait for nothing.
+
+**Tests.** `TestNarrowReadsDoNotStarveAWideOne`, `TestReadersOfAStuckKeyHoldUpNoOtherRead` and `TestHotKeysRecoverFromAPause`. Without the fix, 229 of 400 calls were still slow 10 s after the pause. At half its load the old code recovered too. At 625 a second the simulated cluster is past its peak with no pause, before and after.

@@ -1,0 +1,16 @@
+# One locked key stopped every watcher of a sound range
+
+**Found by** an independent test of the clients. 0.4.0 has it too.
+
+**How it showed.** A range lost its majority amid transfers, which left keys locked in a sound one. Someone watched those, and that node's watchers of the sound range's other keys got nothing until the outage ended.
+
+**Cause.** A node asked each range one question for all its watched keys, and took no answer for silence of them all.
+
+**Fix.** It also asks for each stalled watcher's own keys, 16 spans at a time in each range. One that is answered catches up and goes on.
+Remembering only the silent keys would let [a crowd of resuming watchers](dead-range-held-up-other-watchers.md) use up the turns again.
+
+**What is open.** An independent test of the fix locked 1,000 keys, each with its own watcher. In its one run, 14 of 20 watchers of other keys had heard nothing 20 s after a write. By reading, the silent spans hold all 16 places. No event was lost.
+
+**Cost.** Such a watcher still pauses for a few seconds. A range that is down gets up to 16 more questions from a node every 2 s, and its watchers may resume a second later.
+
+**Test.** `TestALockedKeyStallsOnlyItsOwnWatchers`.

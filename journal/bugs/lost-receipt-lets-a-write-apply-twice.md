@@ -1,0 +1,22 @@
+# A write applied twice if a recovery had lost its receipt
+
+**Found by** reasoning, and then shown in the simulator.
+
+**How it showed.** A transaction with an idempotency key added to keys in two ranges. The range with its receipt was recovered without it. A new call with that key added to the other key again.
+
+**Cause.** Only the anchor's range knew the key. A call that was still being retried [was refused](receipt-vouched-for-a-lost-write.md), but a new call looked like a new transaction.
+
+**Fix.** Such a transaction leaves a trace at each key that it writes. If a call finds no receipt at an anchor that has a gap, its coordinator first asks the other ranges for a trace from that gap. If there is one, nothing runs and the outcome is unknown.
+
+| Option | Verdict |
+|---|---|
+| Refuse every unknown key that writes beyond a range with a recent gap | It stops such transactions for as long as receipts last, which is an hour at least. |
+| Compare the transaction with the cut ones' surviving writes | Two invoices that each add one to a counter look the same, so it would refuse every later one. |
+| Put the key's hash in each version, as its client's id | It stores nothing more. But each new call would search a hot key's versions through the whole gap, and a short retention would drop them first. |
+| One trace in each range | A range may split after the commit, and then lose only the anchor's half. |
+| **One trace at each key** | Chosen. It is stored, copied, backed up and collected as a receipt is. |
+
+**Cost.** Each write of a keyed transaction stores 44 more bytes and its key, unless it writes only its anchor. Followers decode its locks by the slower, general code.
+For as long as receipts last after a recovery, keyed transactions across ranges make one more round trip if their anchor was rebuilt. It needs cluster version 5, and earlier writes have no trace.
+
+**Test.** `TestResendDoesNotApplyAgainIfItsReceiptWasLost` and `TestResentSpanDeleteDoesNotApplyAgainIfItsReceiptWasLost`. `TestResendAppliesIfAllOfItWasLost` shows what stays allowed.

@@ -1,0 +1,25 @@
+# A recovery applied a transaction that had been refused
+
+**Found by** an independent test of the operator's tools. An attempt to break the first fix found that a restart undid it.
+
+**How it showed.** A leader was cut off with a withdrawal in its log. The retry at the next leader failed its condition. That leader and the third node were lost, and after the recovery the withdrawal was in force.
+If the retry had succeeded, a transfer had one half from each try, with two timestamps.
+
+**Cause.** A survivor applied the whole tail of its log, in case it had been acknowledged.
+
+**Fix.** It applies entries past its commit index only if another member sent them, as the leader of the latest term that it knows. Its stored term and vote show that after a restart too. A beaten candidate gives its vote to the winner, so as not to pass for the leader.
+A leader logs its commit index at the next tick, or it would lose an idle range's last write after a crash. What is left out lies in the reported gap.
+
+| Option | Verdict |
+|---|---|
+| Remember in memory which term it led | The first fix. The upgrade that a recovery may need is itself a restart. |
+| Log a mark on stepping down | It misses a leader that is killed before it notices, and needs a new record. |
+| Sync the commit index before each answer | It would lose nothing, and add a sync to every write. |
+| Apply no tail at all | A follower is the usual survivor, and would lose acknowledged writes that it has on its disk. |
+
+**What no rule can mend.** A leader sends an entry before it has synced it. Suppose that it crashes just then, and that the one follower which got the entry hears nothing more until both other nodes are lost. That follower's disk is the same whether the leader acknowledged the write, or lost it and refused the retry.
+So any rule either loses the one or applies the other. Ebb keeps the write.
+
+**Cost.** A leader logs a small record at each tick in which its commit index has moved without an entry, so a lightly loaded node syncs up to 50 more times a second. A survivor that led and was killed can lose the writes of its last 20 ms.
+
+**Test.** `TestRecoveryAppliesNoWriteThatTheNextLeaderRefused`, `TestRestartedLeaderBringsBackNoRefusedWrite` and `TestLeaderThatLostPowerKeepsItsLastWrite`.
