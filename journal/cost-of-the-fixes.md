@@ -1,6 +1,6 @@
 # What the fixes after 0.4.0 cost
 
-The work that followed 0.4.0, on merges, speed and splitting packages, never passed CI. Its commits were lost, and its tree is kept as the one commit `910923ac`, which is in main's history but changes nothing there.
+The work that followed 0.4.0, on merges, speed and splitting packages, never passed CI. Its commits and its tree are lost.
 Only its bug fixes were brought over. Its floor of 76 MiB for span deletes was not, since those are now paged. Nor was its fix for a repair that takes an outdated plan, which costs one more attempt and no right answer.
 
 ## Speed

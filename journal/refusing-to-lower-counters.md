@@ -107,8 +107,6 @@ To look for a threshold between the two, a build logged every key in which those
 So the threshold stays at three. A person is now asked whenever any key is unanswered for: by the prompts of `rewind` and `restore`, and by the console's form. That breaks no program.
 `--yes` and a program's call count as the answer, which is what remains open.
 
-The withdrawn blanket rule is commit `7fdf29af`, which is in the history but changes nothing there.
-
 ## A lone double charge
 
 `add k 100` and a bad `add k 100`, each a transaction by itself, are a double charge. They are also a service's first two blocks of numbers. Ebb stores the same for both, so it asks about both or neither.

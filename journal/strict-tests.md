@@ -68,7 +68,7 @@ Reviewers who wrote none of them read the changes that the fixes made to tests. 
 - The planted fault "closing time without an echo" removes two guards, so the loss of only the first would go unseen.
 - The black box cannot tell why a rewind was refused, so it accepts any refusal where the rule for counters allows one.
 - The simulator confirms users and backups after every recovery, so it would miss a needless suspension.
-- No test covers `89b51998`, which keeps a node of 0.4.0 from rewinding always-left keys for a client with a token. It was checked on real processes.
+- No test covers the guard that keeps a node of 0.4.0 from rewinding always-left keys for a client with a token. It was checked on real processes.
 
 ## Not reached
 

@@ -13,7 +13,7 @@ The policy brings the tick and the total to the ranges. A range lets a freeze go
 |---|---|
 | The step extends the freezes first | It would not cover a start. |
 | Expire by paced time | It gives half the life, and those added after the leap last too long. |
-| Each node remembers its last leap, and the leader has the ranges log new expiries | Built in `5a6007ae`, and undone. A node that joined leapt from zero, and enforced an expired freeze. One node's time off moved the listed expiry and not the ranges'. One dead range kept the rest from being logged. The mistake was to take a node's leap for the cluster's. |
+| Each node remembers its last leap, and the leader has the ranges log new expiries | Built, and undone. A node that joined leapt from zero, and enforced an expired freeze. One node's time off moved the listed expiry and not the ranges'. One dead range kept the rest from being logged. The mistake was to take a node's leap for the cluster's. |
 | The tick rewrites every record | One transaction of all pins and freezes could be too large, and would then stop the ticks. |
 | **One total, which the policy carries** | Chosen. The five cases that broke the earlier fix pass. |
 

@@ -1,6 +1,6 @@
 # The model forgot what an undo leaves
 
-**Found by** a run of about a thousand simulator seeds: 93002353, at `fc344307`.
+**Found by** a run of about a thousand simulator seeds: 93002353, on a build that was not kept.
 
 **How it showed.** "Wrong account": an undo's doubtful transactions lacked one that the undo had kept off. Only its write to a left key was in force.
 

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"strconv"
 	"testing"
-	"time"
 
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/storage/chain"
@@ -123,19 +122,20 @@ func TestAMillionAdds(t *testing.T) {
 	}
 }
 
-// readQuickly fails if a read replays a long chain, which takes over 100 ms. The tries outlast a busy moment, so that the best is not hurt by one.
+// readQuickly fails if a read replays a long chain. A step passes at most one version, and a marker may cost a few short chains.
 func (s *store) readQuickly(key string, want int64) {
 	s.Helper()
-	quickest := time.Hour
-	for range 100 {
-		began := time.Now()
-		if got := s.get(key); got != strconv.FormatInt(want, 10) {
-			s.Fatalf("%s holds %s, want %d", key, got, want)
-		}
-		quickest = min(quickest, time.Since(began))
+	view := s.view([]byte(key))
+	reader, err := s.engine.NewReader(*view)
+	s.must(err)
+	defer reader.Close()
+	got, err := reader.Get([]byte(key), s.now)
+	s.must(err)
+	if string(got.Value) != strconv.FormatInt(want, 10) {
+		s.Fatalf("%s holds %s, want %d", key, got.Value, want)
 	}
-	if quickest > 5*time.Millisecond {
-		s.Errorf("reading %s took %v", key, quickest)
+	if steps := reader.KeySteps(); steps == 0 || steps > 4*chain.Short*len(view.Markers) {
+		s.Errorf("reading %s took %d steps", key, steps)
 	}
 }
 

@@ -114,6 +114,9 @@ func (r *Reader) Close() error {
 // this many steps.
 func (r *Reader) Ration(steps int) { r.ration = steps }
 
+// KeySteps returns the steps that the reads of single keys have taken.
+func (r *Reader) KeySteps() int { return r.key.work }
+
 // ExpectAbsent has reads of single keys ask the last level's filters too. That spares a key that is absent its
 // one read of the disk. It is not the default, since a key that is present may have to read the filter as well.
 func (r *Reader) ExpectAbsent() {
