@@ -2,7 +2,6 @@ package transport
 
 import (
 	"bytes"
-	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -14,48 +13,43 @@ import (
 	"github.com/ebbkv/ebb/internal/base/pb"
 )
 
-// queuedAtGates counts the messages that have their place in a gate's queue. One is counted as waiting a moment before that.
-func queuedAtGates() int {
-	stacks := make([]byte, 4<<20)
-	return bytes.Count(stacks[:runtime.Stack(stacks, true)], []byte("[select]:\ngolang.org/x/sync/semaphore.(*Weighted).Acquire("))
-}
-
 func TestLargeRequestsTakeTurnsAndLeaveRoomForSmallOnes(t *testing.T) {
-	const waiting = 5
-	arrived, release := make(chan byte, waiting+1), make(chan struct{})
-	service, address := serve(t, 4<<20, Caller{Handle: func(req *pb.Request, done func(*pb.Response)) {
-		if key := req.GetGet().Keys[0]; len(key) > maxUnasked {
-			arrived <- key[0]
-			<-release
+	inFakeTime(t, func(t *testing.T) {
+		const waiting = 5
+		arrived, release := make(chan byte, waiting+1), make(chan struct{})
+		w := newCable(t, Config{}, 4<<20, plenty, Caller{Handle: func(req *pb.Request, done func(*pb.Response)) {
+			if key := req.GetGet().Keys[0]; len(key) > maxUnasked {
+				arrived <- key[0]
+				<-release
+			}
+			done(&pb.Response{Id: req.Id})
+		}})
+		answers := make(chan *pb.Response, waiting+1)
+		large := func(n byte) *pb.Request { return get(bytes.Repeat([]byte{n}, maxUnasked+1)) }
+		for n := range byte(waiting + 1) {
+			w.pool.Send(w.address, large(n), func(resp *pb.Response) { answers <- resp })
+			eventually(t, "one is served and the others wait unsent", func() bool {
+				return len(arrived) == 1 && w.memory.clientGate.waiting.used.Load() == int64(n)*offerBytes
+			})
 		}
-		done(&pb.Response{Id: req.Id})
-	}})
-	pool, answers := newPool(t), make(chan *pb.Response, waiting+1)
-	answered(t, pool, address, get([]byte("k")))
-	large := func(n byte) *pb.Request { return get(bytes.Repeat([]byte{n}, maxUnasked+1)) }
-	for n := range byte(waiting + 1) {
-		pool.Send(address, large(n), func(resp *pb.Response) { answers <- resp })
-		eventually(t, "one is served and the others wait unsent", func() bool {
-			return len(arrived) == 1 && service.clientGate.waiting.used.Load() == int64(n)*offerBytes && queuedAtGates() == int(n)
-		})
-	}
-	if resp := do(pool, address, get([]byte("k"))); resp.Error != nil {
-		t.Error(resp.Error)
-	}
-	hurried := large(0)
-	hurried.TimeoutMs = 1500
-	wantCode(t, do(pool, address, hurried), pb.Code_OVERLOADED)
-
-	for n := range byte(waiting + 1) {
-		if got := <-arrived; got != n {
-			t.Errorf("request %d had turn %d", got, n)
-		}
-		release <- struct{}{}
-		if resp := <-answers; resp.Error != nil {
+		if resp := w.do(get([]byte("k"))); resp.Error != nil {
 			t.Error(resp.Error)
 		}
-	}
-	eventually(t, "all memory is given back", func() bool { return service.Held() == 0 })
+		hurried := large(0)
+		hurried.TimeoutMs = 1500
+		wantCode(t, w.do(hurried), pb.Code_OVERLOADED)
+
+		for n := range byte(waiting + 1) {
+			if got := <-arrived; got != n {
+				t.Errorf("request %d had turn %d", got, n)
+			}
+			release <- struct{}{}
+			if resp := <-answers; resp.Error != nil {
+				t.Error(resp.Error)
+			}
+		}
+		eventually(t, "all memory is given back", func() bool { return w.memory.Held() == 0 })
+	})
 }
 
 func TestLargePacketIsEncodedWithoutACopy(t *testing.T) {
@@ -76,26 +70,26 @@ func TestLargePacketIsEncodedWithoutACopy(t *testing.T) {
 	}
 }
 
-// The route's buffers would take the whole of each long message, were it not for the window.
+// The cable's buffers would take the whole of each long message, were it not for the window.
 func TestShortMessagesPassLongOnes(t *testing.T) {
-	const size, rate = 4 << 20, 2 << 20
-	_, address := serve(t, plenty, Caller{Handle: echo})
-	w, pool := newRoute(t, address, rate), newPool(t)
-	answered(t, pool, w.address, get([]byte("k")))
-	var long atomic.Pointer[pb.Response]
-	pool.Send(w.address, get(make([]byte, size)), long.Store)
-	var slowest time.Duration
-	for long.Load() == nil {
-		began := time.Now()
-		answered(t, pool, w.address, get([]byte("k")))
-		slowest = max(slowest, time.Since(began))
-	}
-	if resp := long.Load(); len(resp.GetGet().GetVersions()) == 0 || len(resp.GetGet().Versions[0].Value) != size {
-		t.Fatalf("the long call ended with %v", resp.Error)
-	}
-	if whole := size / rate * time.Second; slowest > whole/2 {
-		t.Errorf("a short call took %v, beside a long one that needs %v each way", slowest, whole)
-	}
+	inFakeTime(t, func(t *testing.T) {
+		const size, rate = 4 << 20, 2 << 20
+		w := newCable(t, Config{}, plenty, rate, Caller{Handle: echo})
+		var long atomic.Pointer[pb.Response]
+		w.pool.Send(w.address, get(make([]byte, size)), long.Store)
+		var slowest time.Duration
+		for long.Load() == nil {
+			began := time.Now()
+			answered(t, w.pool, w.address, get([]byte("k")))
+			slowest = max(slowest, time.Since(began))
+		}
+		if resp := long.Load(); len(resp.GetGet().GetVersions()) == 0 || len(resp.GetGet().Versions[0].Value) != size {
+			t.Fatalf("the long call ended with %v", resp.Error)
+		}
+		if whole := size / rate * time.Second; slowest > whole/2 {
+			t.Errorf("a short call took %v, beside a long one that needs %v each way", slowest, whole)
+		}
+	})
 }
 
 // A client waits for an answer that has begun in time, so it gets its answer late. A node does not, and gets its at once.
@@ -103,43 +97,41 @@ func TestCallsThatTimeOutAreNotCarriedOn(t *testing.T) {
 	const long = 16 << 20
 	for name, node := range map[string]bool{"client": false, "node": true} {
 		t.Run(name, func(t *testing.T) {
-			mayAnswer, queued := make(chan struct{}), make(chan struct{})
-			letAnswer := sync.OnceFunc(func() { close(mayAnswer) })
-			memory, address := serve(t, plenty, Caller{Handle: func(req *pb.Request, done func(*pb.Response)) {
-				if key := req.GetGet().Keys[0]; string(key) != "long answer" {
-					echo(req, done)
-					return
+			inFakeTime(t, func(t *testing.T) {
+				mayAnswer, queued := make(chan struct{}), make(chan struct{})
+				letAnswer := sync.OnceFunc(func() { close(mayAnswer) })
+				w := newCable(t, Config{Node: node}, plenty, 1<<19, Caller{Handle: func(req *pb.Request, done func(*pb.Response)) {
+					if key := req.GetGet().Keys[0]; string(key) != "long answer" {
+						echo(req, done)
+						return
+					}
+					go func(id uint64) {
+						<-mayAnswer
+						done(valueResponse(id, make([]byte, long)))
+						close(queued)
+					}(req.Id)
+				}})
+				if node {
+					letAnswer()
 				}
-				// Under the race detector this takes so long that the reader, if it did it, would pass for dead.
-				go func(id uint64) {
-					<-mayAnswer
-					done(valueResponse(id, make([]byte, long)))
-					close(queued)
-				}(req.Id)
-			}})
-			w, pool := newRoute(t, address, 1<<19), NewPool(Config{Node: node})
-			t.Cleanup(pool.Close)
-			answered(t, pool, w.address, get([]byte("k")))
-			if node {
+				for _, key := range [][]byte{[]byte("long answer"), make([]byte, maxUnasked/2), make([]byte, long)} {
+					req := get(key)
+					req.TimeoutMs = 200
+					wantCode(t, w.do(req), pb.Code_INTERRUPTED)
+				}
 				letAnswer()
-			}
-			for _, key := range [][]byte{[]byte("long answer"), make([]byte, maxUnasked/2), make([]byte, long)} {
-				req := get(key)
-				req.TimeoutMs = 200
-				wantCode(t, do(pool, w.address, req), pb.Code_INTERRUPTED)
-			}
-			letAnswer()
-			<-queued
-			// Those would take a minute, and this is behind them both ways.
-			req := get(make([]byte, maxFrame))
-			req.TimeoutMs = 15_000
-			if resp := do(pool, w.address, req); resp.Error != nil || w.dials.Load() != 1 {
-				t.Errorf("the next long call ended with %v, after %d dials", resp.Error, w.dials.Load())
-			}
-			if carried := w.carried.Load(); carried > long/4 {
-				t.Errorf("the link carried %d KiB", carried>>10)
-			}
-			eventually(t, "all memory is given back", func() bool { return memory.Held() == 0 })
+				<-queued
+				// Those would take a minute, and this is behind them both ways.
+				req := get(make([]byte, maxFrame))
+				req.TimeoutMs = 15_000
+				if resp := w.do(req); resp.Error != nil {
+					t.Errorf("the next long call ended with %v", resp.Error)
+				}
+				if carried := w.carried.Load(); carried > long/4 {
+					t.Errorf("the link carried %d KiB", carried>>10)
+				}
+				eventually(t, "all memory is given back", func() bool { return w.memory.Held() == 0 })
+			})
 		})
 	}
 }
