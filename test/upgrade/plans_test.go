@@ -54,6 +54,7 @@ func TestAPlanMeansTheSameToNodesOfBothReleases(t *testing.T) {
 		s.old.want("counter/invoice", "scan", "--all", "--keys-only")
 		s.old.run("put", "invoice/1", "wrong again")
 		sendTwice("bare", "{"+plain+"}")
+		sendTwice("undo", `{"undo":`+s.post(next, "rewinds", fmt.Sprint("bare", i), "{"+plain+"}", "id")+"}")
 		s.old.run("put", "invoice/1", "wrong once more")
 		sendTwice("ignoring", `{"ignore_always_leave":true,`+plain+"}")
 	}

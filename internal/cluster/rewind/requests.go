@@ -210,6 +210,9 @@ func (j *Jobs) checkSamePlan(ctx context.Context, job, plan *pb.Job, leave []*pb
 	if err != nil {
 		return err
 	}
+	if plan.Undoes != 0 { // its request names no keys
+		leave = plan.Leave
+	}
 	// The settings may have changed in between, and a plain rewind does not say which of its left keys came from them.
 	leavesOthers := len(keys.Subtract(job.Leave, keys.Union(job.AlwaysLeft, leave)))+len(keys.Subtract(leave, keys.Union(plan.AlwaysLeft, job.Leave))) > 0
 	if len(keys.Subtract(job.Leave, plan.Leave))+len(keys.Subtract(plan.Leave, job.Leave)) == 0 { // the settings have made no difference
@@ -266,7 +269,7 @@ func (j *Jobs) plan(ctx context.Context, req *pb.StartRewind) (*pb.Job, error) {
 	}
 	j.cfg.Clock.Forward(undone.At) // another node's clock issued it, and may be ahead
 	spans, err := j.allSpans(ctx, undone)
-	return &pb.Job{Spans: spans, To: undone.At - 1, Leave: undone.Leave, Rule: undone.UndoRule(req.Dependents), Undoes: undone.Id, Reason: req.Reason}, err
+	return &pb.Job{Spans: spans, To: undone.At - 1, Leave: undone.Leave, AlwaysLeft: undone.AlwaysLeft, Rule: undone.UndoRule(req.Dependents), Undoes: undone.Id, Reason: req.Reason}, err
 }
 
 func (j *Jobs) get(ctx context.Context, req *pb.GetRewind, timeout time.Duration) (*pb.Job, error) {

@@ -31,9 +31,12 @@ func vetLeftKeys(u *User, req *pb.Request, node asker) (*pb.Response, error) {
 	return resp, err
 }
 
-// foreign returns those of some spans in which u has no right at all.
-func (u *User) foreign(spans []*pb.Span) []*pb.Span {
-	return slices.DeleteFunc(slices.Clone(spans), u.hasRightIn)
+// foreign returns the keys of a set over which u has no right at all. It goes by keys, since one span may stand for several prefixes.
+func (u *User) foreign(set []*pb.Span) []*pb.Span {
+	for _, granted := range u.spans {
+		set = keys.Subtract(set, granted)
+	}
+	return set
 }
 
 // foreignLeft returns the keys that a policy always leaves, and that u is not told of.

@@ -48,3 +48,26 @@ func TestResentRewindIsFoundWhateverIsAlwaysLeftByNow(t *testing.T) {
 	}
 	resendAfter(nil, counters)
 }
+
+func TestResentUndoIsFoundWhateverItsRewindLeft(t *testing.T) {
+	t.Parallel()
+	a := start(t, false, devcluster.Options{Nodes: 1})
+	db, err := client.Open(client.Options{Endpoints: a.Endpoints()})
+	check(t, err)
+	defer db.Close()
+	_, err = db.AlwaysLeave(t.Context(), [][]byte{[]byte("n/")}, nil)
+	check(t, err)
+	for _, filter := range []client.Filter{{}, {Tags: []string{"bad"}}} {
+		to, err := db.Put(t.Context(), []byte("a"), []byte("good"))
+		check(t, err)
+		a.want(a.do("POST", "/v1/txn", `{"tag":"bad","then":[{"put":"a","value":"bad"}]}`), http.StatusOK)
+		r, err := db.Rewind(t.Context(), client.RewindPlan{Spans: []client.Span{client.All()}, To: to, Filter: filter, Leave: []client.Span{client.Prefix([]byte("outbox/"))}})
+		check(t, err)
+		undo := client.RewindPlan{Undo: r.ID, Token: to.String()}
+		first, err := db.Rewind(t.Context(), undo)
+		check(t, err)
+		if again, err := db.Rewind(t.Context(), undo); err != nil || again.ID != first.ID {
+			t.Errorf("the undo was rewind %d, and is now %d: %v", first.ID, again.ID, err)
+		}
+	}
+}
