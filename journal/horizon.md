@@ -41,3 +41,19 @@ any term, and the horizon's top speed of two makes up the rest.
 and stopped failing before anyone had traced them. Built at their old commits, seeds 244473, 248431 and 250173 all show the search dropping its pin before the job took its own, with the horizon already past
 the time found. Holding the pin until the job is recorded had mended that. The same refusal remained where the pin took over a second to grant, since the search then went on without one.
 A start needs the meta range anyway, so it now waits for its pin. A preview still goes on without.
+
+## Reads that are answered past the retention
+
+An independent test under faults, with a retention of 6 s, counted five gets that were answered over 5 s outside it. Its checker had compared each with the key's history, as it does every get, and found none wrong.
+
+To find the cause, three nodes with that retention were given overwrites of five keys, and gets as of those puts' timestamps. Each fault lasted 15 s, and was watched for 30 s more.
+
+| Fault | Answered | Wrong | Furthest past the retention | Last answer over 1 s past it |
+|---|---|---|---|---|
+| None | 3,812 | 0 | 0 s | |
+| One node killed | 907 | 0 | 0 s | |
+| Two killed | 573 | 0 | 16.0 s | 16.2 s after their return |
+| All killed | 923 | 0 | 15.8 s | 16.0 s after their return |
+
+So such answers are right, and only late to be refused. The window stands still while the meta range is down, and then takes as long again to catch up, as the manual says.
+A replica checks each read against its own threshold of collection first, whatever the window is. Nothing was changed.

@@ -1,4 +1,4 @@
-# A console form started a rewind after its browser had closed
+# A console form can land after its browser has closed (open)
 
 **Found by** an independent test of [the dating of plain HTTP writes](../dating-plain-http-writes.md), which had left the console out. 0.4.0 has the bug too.
 
@@ -37,3 +37,27 @@ At first no undo could be started, as the tests in a browser showed. Its form li
 **Cost.** One more round trip for a rewind. Other forms still have their 10 s, as any dated request does: no node can tell a held form from one on a slow link.
 
 **Test.** `TestConsoleFormStartsNoRewindThatAListingLacked`.
+
+## The other forms
+
+A dated form that freezes, releases a freeze or cancels a rewind can still be held for 10 s, and land after a page has shown it not made. That is within the minute that [the promises](../../docs/promises.md) give any such change.
+A release names the freeze that its page showed, and a cancel its rewind, so neither can reach a later one. These rules for all forms were weighed, and none was built.
+
+| Option | Why not |
+|---|---|
+| More redirects, or a shorter life for the date | The proxy can hold the last copy. A shorter life only narrows the gap, and shuts out slow links. |
+| A ticket in the node's memory, which its next page voids | It misses a listing by another node or by a command, and a proxy often has several nodes behind it. |
+| A rewind's ticket for every change | Three more requests would need a field for it, and each listing of freezes would have to wait up to 2 s for tickets and void them in the meta range. |
+
+**Test.** `TestDatedFormThatAProxyHeldFreezesAfterAListing` is expected to fail.
+
+## Leads from a review
+
+The first two were tried on three nodes.
+
+| Lead | Result |
+|---|---|
+| An undo's form with a ticket misses an undo that commits during its redirect. | It does, and a second undo is recorded. That [takes nothing back twice](repeated-undo-reverses-a-repair.md): a write made between the two stayed. The same goes for an undo that is still running when the form looks, so this was left. |
+| Forms that are sent together void each other's tickets. | Only if a redirect takes over 2 s. Six undo forms needed two redirects each at 0, 0.3 and 1.5 s a redirect. At 2.5 s they needed two to six, and each started once. |
+| A void ticket has no test. | `TestConsoleFormWithAVoidTicketIsCheckedAgain` fails if the form is simply given a new one. |
+| No test has a dated form wait for a sign of its browser. | `TestDatedConsoleFormAlsoWaitsForASignOfItsBrowser` does. |

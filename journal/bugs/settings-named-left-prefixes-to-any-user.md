@@ -21,8 +21,12 @@ With `--ignore-always-leave`, such a user's client of 0.4.0 gets a preview that 
 
 **What a test of that found.** A client of 0.4.0 does not name the rewind whose transactions it lists, so it got them by today's settings, and with wrong fates if those had changed.
 The node now looks for a rewind that committed just after the question's time. So a narrow user's list of a preview's transactions reads the rewinds' records, and needs the meta range.
-It also found that prefixes which touch, such as `seq1` and `seq2`, are merged first, so a right in one shows both. That is open, and so is that an undo's record tells such a user `partial_leave`.
+It also found that prefixes which touch, such as `seq1` and `seq2`, are merged first, so a right in one shows both. And an undo's record told such a user `partial_leave`.
+
+**Their fix.** The node hid whole spans, and now hides each left key over which the user has no right. So a user with a right in part of a prefix is shown that part, and only the settings give it the prefix.
+Keeping the prefixes apart would not have done for records and pins, which store them merged. An undo's record now copies which of its rewind's left keys came from the settings.
+It does so from cluster version 5, since a node of 0.4.0 would take its resend for another plan. Earlier undos still say `partial_leave`, as they did in 0.4.0, and name no key.
 
 **What CI found.** A node of 0.4.0 refuses the two new fields, so the new `ebb undo` failed amid an upgrade, in `TestRollingUpgradeFromRelease4`. Below version 5 the client now asks again without them, and a node puts nothing back.
 
-**Tests.** `TestSettingsNameOnlyTheLeftPrefixesThatAUserHasRightsIn`, `TestUnnamedRewindIsListedByWhatItLeft` and `TestANarrowUsersRepairLeavesPrefixesThatItIsNeverToldOf`.
+**Tests.** `TestSettingsNameOnlyTheLeftPrefixesThatAUserHasRightsIn`, `TestUnnamedRewindIsListedByWhatItLeft`, `TestANarrowUserIsNotToldOfLeftPrefixesThatTouchItsOwn` and `TestANarrowUsersRepairLeavesPrefixesThatItIsNeverToldOf`.

@@ -3,7 +3,7 @@
 **Found by** a review of the promises.
 
 **How it shows.** A program that speaks Ebb's protocol releases a person's pin named `scan/mine` as a scan would release its own. The log counts the request, and has no entry for it.
-The entries of [eight actions](../../docs/audit.md#how-far-to-rely-on-it) can also be lost with the disks that hold them. That has not been reproduced.
+The entries of [eight actions](../../docs/audit.md#how-far-to-rely-on-it) can also be lost with the disks that hold them. In the simulator, an operator trusts the only node of three that is up. That node is then lost, the others return, and the log has no entry for it.
 
 **Cause.** Scans take their pins from the client, so [a node cannot tell them from a program that passes for one](pin-escapes-the-audit-log.md). The eight must work while the meta range is down, so their entries cannot commit with them.
 
@@ -13,6 +13,6 @@ The entries of [eight actions](../../docs/audit.md#how-far-to-rely-on-it) can al
 
 **By reading, and not shown.** A program that speaks Ebb's protocol can still add a lasting pin under a reader's name, and release it with no entry.
 
-**Why the rest is open.** An entry cannot be on a majority of the meta range's disks while that range is down.
+**Why the rest is open.** An entry cannot be on a majority of the meta range's disks while that range is down. A node that is alone could only refuse the action, which may be what ends the outage.
 
-**Test.** `TestPinReleasedAsAReadersHasAnEntry`.
+**Tests.** `TestPinReleasedAsAReadersHasAnEntry`. `TestAuditEntryIsLostWithTheOnlyDiskThatHasIt` is expected to fail.

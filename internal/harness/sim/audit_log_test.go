@@ -9,6 +9,7 @@ import (
 
 	"github.com/ebbkv/ebb/client"
 	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/harness/knownbug"
 )
 
 func TestAuditLogInAStorm(t *testing.T) {
@@ -47,23 +48,54 @@ func TestAuditLogHasOneEntryForManyTries(t *testing.T) {
 	})
 }
 
+// trustALoneNode returns the only node that has the entry for that, since the others are off.
+func (c *cluster) trustALoneNode() (m *machine, startOthers func()) {
+	c.awaitEntry("init")
+	m = c.replicasOf("a")[0]
+	others := slices.DeleteFunc(c.replicasOf("a"), func(other *machine) bool { return other == m })
+	startOthers = c.onAll(others, c.powerOff)
+	c.powerOff(m)()
+	c.eventually("the node to be trusted", func() error {
+		w := c.admin.ask(m, &pb.Request{Op: &pb.Request_GetNodeStatus{GetNodeStatus: &pb.GetNodeStatus{}}}).GetNodeStatus().GetStore().GetWaiting()
+		if resp := c.admin.ask(m, &pb.Request{Op: &pb.Request_Trust{Trust: &pb.Trust{Life: w.GetLife(), Stopped: w.GetUnreachable()}}}); resp.Error != nil {
+			return resp.Error
+		}
+		return nil
+	})
+	return m, startOthers
+}
+
 func TestAuditLogGetsAnEntryThatWaitedThroughAPowerCut(t *testing.T) {
 	play(t, calm(3), func(c *cluster) {
-		c.awaitEntry("init")
-		m := c.replicasOf("a")[0]
-		others := slices.DeleteFunc(c.replicasOf("a"), func(other *machine) bool { return other == m })
-		startOthers := c.onAll(others, c.powerOff)
-		c.powerOff(m)()
-		c.eventually("the node to be trusted", func() error {
-			w := c.admin.ask(m, &pb.Request{Op: &pb.Request_GetNodeStatus{GetNodeStatus: &pb.GetNodeStatus{}}}).GetNodeStatus().GetStore().GetWaiting()
-			if resp := c.admin.ask(m, &pb.Request{Op: &pb.Request_Trust{Trust: &pb.Trust{Life: w.GetLife(), Stopped: w.GetUnreachable()}}}); resp.Error != nil {
-				return resp.Error
-			}
-			return nil
-		})
+		m, startOthers := c.trustALoneNode()
 		c.powerOff(m)()
 		startOthers()
 		c.awaitEntry("node trust")
+	})
+}
+
+func TestAuditEntryIsLostWithTheOnlyDiskThatHasIt(t *testing.T) {
+	play(t, calm(3), func(c *cluster) {
+		m, startOthers := c.trustALoneNode()
+		c.powerOff(m) // for good
+		startOthers()
+		others := slices.DeleteFunc(slices.Clone(c.machines), func(other *machine) bool { return other == m })
+		var log []client.AuditEntry
+		c.eventually("the others to serve the log", func() (err error) {
+			for _, other := range others {
+				if w := c.admin.ask(other, &pb.Request{Op: &pb.Request_GetNodeStatus{GetNodeStatus: &pb.GetNodeStatus{}}}).GetNodeStatus().GetStore().GetWaiting(); len(w.GetUnreachable()) == 1 {
+					c.admin.ask(other, &pb.Request{Reason: "later", Op: &pb.Request_Trust{Trust: &pb.Trust{Life: w.Life, Stopped: w.Unreachable}}})
+				}
+			}
+			log, err = collect(c.admin.client.AuditLog(context.Background(), client.AuditOptions{Action: "node trust"}))
+			return err
+		})
+		var verdict error
+		if !slices.ContainsFunc(log, func(e client.AuditEntry) bool { return e.Reason != "later" }) {
+			verdict = errors.New("the first trust was acknowledged, and has no entry")
+		}
+		knownbug.Shows(t, "has no entry", verdict)
+		c.wipe(m)()
 	})
 }
 

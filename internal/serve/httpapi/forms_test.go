@@ -1,6 +1,7 @@
 package httpapi_test
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -12,16 +13,29 @@ import (
 	"time"
 
 	"github.com/ebbkv/ebb/internal/harness/devcluster"
+	"github.com/ebbkv/ebb/internal/harness/knownbug"
 )
 
 // rewindForm returns the console's request to rewind a/ to a timestamp.
 func (a *api) rewindForm(query, to string) *http.Request {
-	form := strings.NewReader("prefix=a/&nonce=1&reason=late&confirm=a/&at=" + to)
-	r, err := http.NewRequestWithContext(a.t.Context(), http.MethodPost, "http://"+a.Endpoints()[0]+"/console/rewinds"+query, form)
+	return a.form("/console/rewinds"+query, "prefix=a/&nonce=1&reason=late&confirm=a/&at="+to)
+}
+
+// form returns a request as a browser makes it.
+func (a *api) form(address, fields string) *http.Request {
+	r, err := http.NewRequestWithContext(a.t.Context(), http.MethodPost, "http://"+a.Endpoints()[0]+address, strings.NewReader(fields))
 	check(a.t, err)
 	r.Header.Set("Content-Type", "application/x-www-form-urlencoded")
 	r.Header.Set("Origin", "http://"+r.Host)
 	return r
+}
+
+// deliver sends a form once, and returns its answer's status and where that leads.
+func (a *api) deliver(form *http.Request) (status int, location string) {
+	answer, err := http.DefaultTransport.RoundTrip(form)
+	check(a.t, err)
+	check(a.t, answer.Body.Close())
+	return answer.StatusCode, answer.Header.Get("Location")
 }
 
 // A proxy takes the answer, but nobody is left to act on it.
@@ -63,6 +77,45 @@ func TestConsoleFormStartsNoRewindThatAListingLacked(t *testing.T) {
 	check(t, err)
 	check(t, answer.Body.Close())
 	a.want(a.do("GET", "/v1/rewinds", ""), http.StatusOK, `"reason":"late"`)
+}
+
+func TestConsoleFormWithAVoidTicketIsCheckedAgain(t *testing.T) {
+	t.Parallel()
+	a := start(t, false, devcluster.Options{Nodes: 1})
+	good := decode[struct{ At string }](t, a.want(a.do("POST", "/v1/txn", `{"then":[{"put":"a/1","value":"good"}]}`), http.StatusOK)).At
+	a.want(a.do("POST", "/v1/txn", `{"then":[{"put":"a/1","value":"paid"}]}`), http.StatusOK)
+	a.want(a.do("POST", "/v1/rewinds", `{"spans":[{"prefix":"a/"}],"to":"`+good+`"}`), http.StatusOK)
+	address, fields := "/console/rewinds", "undo=1&nonce=1&reason=stale&confirm=undo+1&previewed="+good
+	for !strings.Contains(address, "&ticket=") {
+		var status int
+		if status, address = a.deliver(a.form(address, fields)); status != http.StatusTemporaryRedirect {
+			t.Fatalf("a form without a ticket got %d", status)
+		}
+	}
+	a.want(a.do("GET", "/v1/rewinds", ""), http.StatusOK) // which voids the ticket
+	a.want(a.do("POST", "/v1/rewinds", `{"undo":1}`), http.StatusOK)
+
+	answer, err := http.DefaultClient.Do(a.form(address, fields))
+	check(t, err)
+	check(t, answer.Body.Close())
+	if page := answer.Request.URL.Path; page != "/console/rewinds/2" {
+		t.Errorf("the form led to %s, and not to the undo that overtook it", page)
+	}
+}
+
+func TestDatedFormThatAProxyHeldFreezesAfterAListing(t *testing.T) {
+	t.Parallel()
+	a := start(t, false, devcluster.Options{Nodes: 1})
+	var verdict error
+	address, status := "/console/freezes", http.StatusTemporaryRedirect
+	for copies := 0; copies < 20 && status == http.StatusTemporaryRedirect; copies++ { // whichever of them the proxy holds
+		a.want(a.do("GET", "/v1/freezes", ""), http.StatusOK, `"items":[]`)
+		status, address = a.deliver(a.form(address, "name=late&prefix=a/&everyone=1&for=1h"))
+	}
+	if strings.Contains(a.do("GET", "/v1/freezes", "").body, `"late"`) {
+		verdict = errors.New("a form that was sent before a listing made a freeze after it")
+	}
+	knownbug.Shows(t, "made a freeze after it", verdict)
 }
 
 func TestConsoleReleasesOnlyTheFreezeThatItShowed(t *testing.T) {

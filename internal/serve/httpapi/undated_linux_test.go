@@ -98,6 +98,25 @@ func TestConsoleFormWaitsForASignOfItsBrowser(t *testing.T) {
 	wantAnswer(http.StatusSeeOther)
 }
 
+func TestDatedConsoleFormAlsoWaitsForASignOfItsBrowser(t *testing.T) {
+	t.Parallel()
+	a := start(t, false, devcluster.Options{Nodes: 1})
+	const fields = "name=late&prefix=a/&everyone=1&for=1h"
+	for status, address := a.deliver(a.form("/console/freezes", fields)); status == http.StatusTemporaryRedirect; {
+		conn := a.dial()
+		setDeaf(t, conn, true)
+		check(t, a.form(address, fields).Write(conn))
+		time.Sleep(time.Second)
+		a.want(a.do("GET", "/v1/freezes", ""), http.StatusOK, `"items":[]`)
+		setDeaf(t, conn, false)
+		answer, err := http.ReadResponse(bufio.NewReader(conn), nil)
+		check(t, err)
+		check(t, answer.Body.Close())
+		status, address = answer.StatusCode, answer.Header.Get("Location")
+	}
+	a.want(a.do("GET", "/v1/freezes", ""), http.StatusOK, `"late"`)
+}
+
 // The empty call is refused at once, so the answer has begun before a new leader asks for a later date.
 func TestUndatedBatchOutlastsAFailover(t *testing.T) {
 	t.Parallel()
