@@ -220,7 +220,8 @@ func (c *Client) StartRewind(ctx context.Context, plan RewindPlan) (Rewind, erro
 func (c *Client) start(ctx context.Context, start *pb.StartRewind) (Rewind, error) {
 	req := &pb.Request{Op: &pb.Request_StartRewind{StartRewind: start}}
 	// The token lets any node recognize a retry.
-	if len(start.Token) == 0 {
+	mayBeResent := len(start.Token) > 0
+	if !mayBeResent {
 		start.Token = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, c.rt.Uint64()), c.rt.Uint64())
 	}
 	ctx, cancel := c.bounded(ctx)
@@ -244,6 +245,13 @@ func (c *Client) start(ctx context.Context, start *pb.StartRewind) (Rewind, erro
 			req = req.CloneVT()
 			start = req.GetStartRewind()
 			start.LeaveUnasked = nil
+			if mayBeResent { // its record would not match a resend after a change to the settings
+				r, err := c.startedEarlier(ctx, start, explainUnasked(err))
+				if errors.Is(err, ErrUnavailable) {
+					c.router.MoveOn() // the next try may find a node that has been upgraded
+				}
+				return r, err
+			}
 			continue
 		}
 		if resp.GetTicket() == 0 {
@@ -256,6 +264,15 @@ func (c *Client) start(ctx context.Context, start *pb.StartRewind) (Rewind, erro
 		req = req.CloneVT()
 		req.GetStartRewind().Ticket = resp.GetTicket()
 	}
+}
+
+// explainUnasked says what to do if a node has refused a request for not knowing LeaveUnasked. It returns any other refusal as it is.
+func explainUnasked(refusal error) error {
+	if !strings.Contains(refusal.Error(), "StartRewind has the unknown field") { // the words of release 0.4.0
+		return refusal
+	}
+	return errorf(ErrUnavailable, "a node of release 0.4.0 cannot record that the settings leave some of these keys, and so might not recognize "+
+		"this rewind if it is sent again; upgrade the nodes, or name the always-left keys among those to leave")
 }
 
 // startedEarlier returns the rewind that a request's token has started, or else the refusal. It starts none, at a node of any release.

@@ -12,6 +12,15 @@ And a rewind with `ignore_always_leave` that was sent again to the other release
 **What that missed.** A plan that was never previewed left the counters only at a new node, so an old node called its resend another plan. So did every node after `--stop-leaving`.
 The request now says which left keys its client added. The record lists just those as always left, and 0.4.0 leaves them out of its comparison. A Go client that an old node refuses asks for the token's rewind without them.
 
-**Cost.** A field in the request. I took 0.4.0 to ignore it, but it refuses it, so the client then sends the request without. So if a program is rebuilt before the nodes are upgraded, against the manual, an old node records the added keys as asked for. A resend after a change to the setting is then a conflict that names the rewind.
+**What that missed in turn.** I took 0.4.0 to ignore the field, but it refuses it, so the client sent the request without. An old node then recorded the added keys as asked for, and a resend after a change to the setting was a conflict.
+No later node can tell that record from one of a plan that did leave more. So a plan with a caller's token now starts nothing at such a node. It still finds a rewind that the token has started.
 
-**Test.** `TestAPlanMeansTheSameToNodesOfBothReleases`.
+| Option | Against it |
+|---|---|
+| Match a record that leaves more than the resend | A plan that really differs would be told that it had run. |
+| Keep the added keys in a field that 0.4.0 stores and does not compare, such as the reason | The record would say what nobody had said. |
+| Refuse every plain rewind at an old node | One without a token cannot be resent, and `ebb rewind --yes` has none. |
+
+**Cost.** A field in the request. At a node of 0.4.0, a plain rewind with a token is `ErrUnavailable` if it relies on the settings to leave some of its keys. A confirmed preview names those keys, and so is not refused.
+
+**Tests.** `TestAPlanMeansTheSameToNodesOfBothReleases`, `TestProgramThatIsRebuiltFirstStartsNoRewindThatItCouldNotResend`.
