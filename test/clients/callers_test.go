@@ -21,6 +21,7 @@ import (
 // caller has a client make one call, and returns its result or its error as text. The calls are:
 //
 //	add KEY                adds 1, and gives the sum
+//	scan PREFIX            gives the number of rows
 //	feed PREFIX FROM UNTIL gives the number of writes
 //	hold NAME              freezes and pins the key NAME, and adds a feed of it
 //	release NAME           ends those three
@@ -83,6 +84,15 @@ func callGo(t *testing.T, db *client.Client, words []string) (result any, err er
 			return nil, err
 		}
 		return done.Sums[0], nil
+	case "scan":
+		rows := 0
+		for _, err := range db.Scan(ctx, spans, client.ScanOptions{}).All() {
+			if err != nil {
+				return nil, err
+			}
+			rows++
+		}
+		return rows, nil
 	case "feed":
 		from, _ := strconv.ParseInt(words[2], 10, 64)
 		until, _ := strconv.ParseInt(words[3], 10, 64)

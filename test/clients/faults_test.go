@@ -24,6 +24,7 @@ import (
 var faults = map[string]func(*testing.T, *faulty){
 	"answer is cut short":   answerIsCutShort,
 	"connection dies":       connectionDies,
+	"idle connection dies":  idleConnectionDies,
 	"feed is cut short":     feedIsCutShort,
 	"feed falls silent":     feedFallsSilent,
 	"requests are repeated": requestsAreRepeated,
@@ -101,6 +102,15 @@ func connectionDies(t *testing.T, f *faulty) {
 	f.want(t, 1, "add n")
 	f.forget()
 	f.want(t, 2, "add n")
+}
+
+// A listing may rightly take all of its call's time, so it has only one try to spend.
+func idleConnectionDies(t *testing.T, f *faulty) {
+	const idle = 1100 * time.Millisecond // any time over a second will do
+	f.want(t, 1, "add n")
+	f.forget()
+	time.Sleep(idle)
+	f.want(t, 1, "scan n")
 }
 
 func requestsAreRepeated(t *testing.T, f *faulty) {

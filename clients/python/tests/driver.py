@@ -74,6 +74,8 @@ def call(verb: str, name: str, *times: str) -> object:
     spans: list[SpanChoice] = [{"prefix": name}]
     if verb == "add":
         return db.add(name, 1)
+    if verb == "scan":
+        return len(list(db.scan(prefix=name)))
     if verb == "feed":
         return sum(len(event.get("writes", [])) for event in db.feed(times[0], prefix=name, until=times[1]))
     if verb == "hold":

@@ -32,6 +32,8 @@ export interface Request {
 /** A node that has been silent for so long is asked whether it is alive, and must then say so within PROBE_MS. */
 const SILENCE_MS = 1000;
 const PROBE_MS = 2000;
+/** A firewall may have forgotten a connection that has been idle for longer. */
+const FRESH_MS = 1000;
 /** How long a node that has failed gets requests only if all the others have too. */
 const SHUN_MS = 2000;
 /** A node adds this to a request's timeout for each byte of its body, and its answer then has SLACK_MS to arrive. */
@@ -52,6 +54,8 @@ interface Node {
 
 export class Nodes {
   readonly #nodes: Node[];
+  /** When each connection was last used. */
+  readonly #used = new WeakMap<object, number>();
   #turn = Math.floor(Math.random() * 1000);
   /** The latest cluster time that any node has given. It dates writes, so that one which is held up on its way is refused. */
   #seen = 1n;
@@ -65,6 +69,7 @@ export class Nodes {
       if (!secure && !endpoint.startsWith("http://")) throw new TypeError(`${endpoint} lacks https:// or http://`);
       if (!secure && connection.token) throw new TypeError("a token is sent only over https");
       const agent = new (secure ? https : http).Agent({ keepAlive: true, ca: connection.ca });
+      agent.on("free", (socket) => this.#used.set(socket, performance.now()));
       return { url: new URL(endpoint), agent, shunnedUntil: 0 };
     });
     if (this.#nodes.length === 0) throw new TypeError("there are no endpoints");
@@ -104,6 +109,8 @@ export class Nodes {
     const timeoutMs = Math.min(leftMs, request.timeoutMs ?? leftMs);
     const patienceMs = timeoutMs + EXTRA_MS_PER_BYTE * Buffer.byteLength(request.body ?? "") + SLACK_MS;
     const node = this.#next();
+    // A dead connection looks like a slow answer, so a try that leaves no time for another must not risk one.
+    if (patienceMs >= leftMs) this.#freshen(node);
     const outgoing = this.#open(node, request.method, request.path, this.#headers(request, timeoutMs));
     let [connected, waiting, silentMs] = [false, true, 0];
     outgoing.once("socket", (socket) => {
@@ -160,6 +167,14 @@ export class Nodes {
   /** A firewall that has forgotten one connection has probably forgotten the others too. */
   #dropIdle(): void {
     for (const socket of this.#nodes.flatMap((node) => Object.values(node.agent.freeSockets).flat())) socket?.destroy();
+  }
+
+  /** Has a node's next request take a connection that is new, or has only just worked. The agent takes the latest. */
+  #freshen(node: Node): void {
+    const idle = Object.values(node.agent.freeSockets).flatMap((sockets) => sockets ?? []);
+    const latest = idle.filter((socket) => !socket.destroyed).at(-1);
+    if (!latest || performance.now() - (this.#used.get(latest) ?? 0) <= FRESH_MS) return;
+    for (const socket of idle) socket.destroy();
   }
 
   #next(): Node {

@@ -80,6 +80,11 @@ async function follow(from: string): Promise<void> {
 async function call([verb, name = "", from, until]: string[]): Promise<unknown> {
   const spans = [{ prefix: name }];
   if (verb === "add") return db.add(name, 1n);
+  if (verb === "scan") {
+    let rows = 0;
+    for await (const _ of db.scan({ prefix: name })) rows++;
+    return rows;
+  }
   if (verb === "feed") {
     let writes = 0;
     for await (const event of db.feed({ prefix: name, from, until })) writes += event.writes?.length ?? 0;

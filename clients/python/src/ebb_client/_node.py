@@ -16,6 +16,8 @@ from urllib.parse import urlsplit
 # A node that has been silent for SILENCE seconds is asked whether it is alive, and must then say so within PROBE.
 SILENCE = 1.0
 PROBE = 2.0
+# A firewall may have forgotten a connection that has been idle for longer.
+FRESH = 1.0
 
 
 @dataclass(frozen=True)
@@ -69,14 +71,19 @@ class Node:
         self.shunned_until = 0.0
         self.trouble = ""
         """Why a probe last failed."""
-        self._idle: deque[Connection] = deque()
+        self._idle: deque[tuple[Connection, float]] = deque()
+        """Each has the time at which it was last used."""
 
-    def take(self) -> Connection:
-        """Return a connection that is open, and that nobody else uses."""
+    def take(self, *, fresh: bool) -> Connection:
+        """Return a connection that is open, and that nobody else uses. A fresh one is new, or has only just worked."""
         with suppress(IndexError):
-            while (connection := self._idle.pop()).inherited():
+            connection, used = self._idle.pop()
+            while connection.inherited():
                 connection.wire.close()  # which sends nothing, so its owner can go on using it
-            return connection
+                connection, used = self._idle.pop()
+            if not fresh or time.monotonic() - used <= FRESH:
+                return connection
+            connection.wire.close()
         connection = Connection(self._new())
         connection.wire.connect()
         return connection
@@ -94,12 +101,12 @@ class Node:
     def give_back(self, connection: Connection) -> None:
         """Keep a connection whose response has been read to its end, unless the node has closed it."""
         if connection.wire.sock:
-            self._idle.append(connection)
+            self._idle.append((connection, time.monotonic()))
 
     def drop_idle(self) -> None:
         with suppress(IndexError):
             while True:
-                self._idle.pop().wire.close()
+                self._idle.pop()[0].wire.close()
 
     def _new(self) -> http.client.HTTPConnection:
         if self._trust:

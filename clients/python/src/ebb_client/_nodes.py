@@ -112,7 +112,8 @@ class Nodes:
         node = random.choice([n for n in self._nodes if n.shunned_until < time.monotonic()] or self._nodes)
         connection, failure = None, None
         try:
-            connection = node.take()
+            # A dead connection looks like a slow answer, so a try that leaves no time for another must not risk one.
+            connection = node.take(fresh=patience >= left)
             connection.wire.sock.settimeout(min(PROBE + PER_BYTE * size, patience))
             connection.wire.request(request.method, request.path, body, self._headers(request, body, timeout))
             with node.response(connection, patience) as response:
