@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/harness/knownbug"
 )
 
 // stranger answers for a node of another cluster, whose clock is a day ahead.
@@ -199,4 +200,27 @@ func TestASilentProxyLeavesAGetTimeForItsWork(t *testing.T) {
 		f.fails(f.get(f.within(time.Second), key(0)), pb.Code_UNAVAILABLE) // the street has no ranges
 		f.require(f.r.dir.Cluster() == 'a', "it still waits")
 	})
+}
+
+// Until it answers, a slow endpoint of another cluster looks just like a silent proxy.
+func TestAShortCallDoesNotPassOverASlowClusterBehindProxies(t *testing.T) {
+	run(t, 1, 1, func(f *fake) {
+		s := &street{fake: f, owners: "aab", advertised: "hidden", dialled: map[string]bool{}}
+		f.r = New(Config{Runtime: f.rt, Network: s, Seeds: []string{"e0", "e1", "e2"}})
+		c := call{r: f.r, ctx: f.within(250 * time.Millisecond)}
+		f.succeeds(c.identify())
+		f.require(f.r.dir.Cluster() == 0, "it chose the quicker cluster")
+	})
+}
+
+func TestVeryShortCallFailsBesideASilentProxy(t *testing.T) {
+	var verdict error
+	run(t, 1, 1, func(f *fake) {
+		s := &street{fake: f, owners: "aa?", advertised: "hidden", dialled: map[string]bool{}}
+		f.r = New(Config{Runtime: f.rt, Network: s, Seeds: []string{"e0", "e1", "e2"}})
+		if err := f.get(f.within(250*time.Millisecond), key(0)); f.r.dir.Cluster() == 0 { // the street has no ranges, so a get fails anyway
+			verdict = err
+		}
+	})
+	knownbug.Shows(t, "e2.*has not said which cluster", verdict)
 }
