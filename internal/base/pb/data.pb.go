@@ -3355,7 +3355,9 @@ type PageResult struct {
 	Premises              []*Premise `protobuf:"bytes,400,rep,name=premises,proto3" json:"premises,omitempty"`
 	UncheckedTransactions uint64     `protobuf:"varint,401,opt,name=unchecked_transactions,json=uncheckedTransactions,proto3" json:"unchecked_transactions,omitempty"`
 	// Never sent. The router copies Response.erased here.
-	Erased        []*Span `protobuf:"bytes,520,rep,name=erased,proto3" json:"erased,omitempty"`
+	Erased []*Span `protobuf:"bytes,520,rep,name=erased,proto3" json:"erased,omitempty"`
+	// With VersionsQuery.only_locked: the keys that have long been locked against reads, or as many as fit.
+	Locked        []*Span `protobuf:"bytes,940,rep,name=locked,proto3" json:"locked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3582,6 +3584,13 @@ func (x *PageResult) GetUncheckedTransactions() uint64 {
 func (x *PageResult) GetErased() []*Span {
 	if x != nil {
 		return x.Erased
+	}
+	return nil
+}
+
+func (x *PageResult) GetLocked() []*Span {
+	if x != nil {
+		return x.Locked
 	}
 	return nil
 }
@@ -4823,7 +4832,7 @@ const file_data_proto_rawDesc = "" +
 	"\x05width\x18\x02 \x01(\x03R\x05width\x12\x10\n" +
 	"\x03job\x18\x03 \x01(\x04R\x03job\x12\x18\n" +
 	"\aattempt\x18\x04 \x01(\x04R\aattempt\x12!\n" +
-	"\fspan_deletes\x18\x05 \x01(\bR\vspanDeletes\"\x99\b\n" +
+	"\fspan_deletes\x18\x05 \x01(\bR\vspanDeletes\"\xc0\b\n" +
 	"\n" +
 	"PageResult\x12\x0e\n" +
 	"\x02at\x18\x01 \x01(\x03R\x02at\x12\x12\n" +
@@ -4854,7 +4863,8 @@ const file_data_proto_rawDesc = "" +
 	"\x04cuts\x18\xc0\x02 \x03(\fR\x04cuts\x12,\n" +
 	"\bpremises\x18\x90\x03 \x03(\v2\x0f.ebb.v1.PremiseR\bpremises\x126\n" +
 	"\x16unchecked_transactions\x18\x91\x03 \x01(\x04R\x15uncheckedTransactions\x12%\n" +
-	"\x06erased\x18\x88\x04 \x03(\v2\f.ebb.v1.SpanR\x06erased\"\xf0\x02\n" +
+	"\x06erased\x18\x88\x04 \x03(\v2\f.ebb.v1.SpanR\x06erased\x12%\n" +
+	"\x06locked\x18\xac\a \x03(\v2\f.ebb.v1.SpanR\x06locked\"\xf0\x02\n" +
 	"\x06Change\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12'\n" +
 	"\x06before\x18\x02 \x01(\v2\x0f.ebb.v1.VersionR\x06before\x12%\n" +
@@ -5111,32 +5121,33 @@ var file_data_proto_depIdxs = []int32{
 	56, // 52: ebb.v1.PageResult.key_versions:type_name -> ebb.v1.VersionsResult
 	47, // 53: ebb.v1.PageResult.premises:type_name -> ebb.v1.Premise
 	6,  // 54: ebb.v1.PageResult.erased:type_name -> ebb.v1.Span
-	12, // 55: ebb.v1.Change.before:type_name -> ebb.v1.Version
-	12, // 56: ebb.v1.Change.after:type_name -> ebb.v1.Version
-	12, // 57: ebb.v1.Change.discarded:type_name -> ebb.v1.Version
-	12, // 58: ebb.v1.Change.undamaged:type_name -> ebb.v1.Version
-	12, // 59: ebb.v1.ListedWrite.version:type_name -> ebb.v1.Version
-	12, // 60: ebb.v1.ListedWrite.cause:type_name -> ebb.v1.Version
-	5,  // 61: ebb.v1.ListedWrite.verdict:type_name -> ebb.v1.ListedWrite.Verdict
-	42, // 62: ebb.v1.Summary.tags:type_name -> ebb.v1.TagSummary
-	37, // 63: ebb.v1.Summary.samples:type_name -> ebb.v1.Change
-	39, // 64: ebb.v1.Summary.lowered:type_name -> ebb.v1.PrefixCount
-	39, // 65: ebb.v1.Summary.fallen:type_name -> ebb.v1.PrefixCount
-	39, // 66: ebb.v1.Summary.risen:type_name -> ebb.v1.PrefixCount
-	39, // 67: ebb.v1.Summary.data:type_name -> ebb.v1.PrefixCount
-	6,  // 68: ebb.v1.AfterRewind.spans:type_name -> ebb.v1.Span
-	51, // 69: ebb.v1.AfterRewind.rule:type_name -> ebb.v1.Rule
-	57, // 70: ebb.v1.AfterRewind.exceptions:type_name -> ebb.v1.TransactionList
-	16, // 71: ebb.v1.Premises.conditions:type_name -> ebb.v1.Condition
-	47, // 72: ebb.v1.PremisesQuery.check:type_name -> ebb.v1.Premise
-	6,  // 73: ebb.v1.PremisesQuery.about:type_name -> ebb.v1.Span
-	16, // 74: ebb.v1.Premise.condition:type_name -> ebb.v1.Condition
-	12, // 75: ebb.v1.Premise.found:type_name -> ebb.v1.Version
-	76, // [76:76] is the sub-list for method output_type
-	76, // [76:76] is the sub-list for method input_type
-	76, // [76:76] is the sub-list for extension type_name
-	76, // [76:76] is the sub-list for extension extendee
-	0,  // [0:76] is the sub-list for field type_name
+	6,  // 55: ebb.v1.PageResult.locked:type_name -> ebb.v1.Span
+	12, // 56: ebb.v1.Change.before:type_name -> ebb.v1.Version
+	12, // 57: ebb.v1.Change.after:type_name -> ebb.v1.Version
+	12, // 58: ebb.v1.Change.discarded:type_name -> ebb.v1.Version
+	12, // 59: ebb.v1.Change.undamaged:type_name -> ebb.v1.Version
+	12, // 60: ebb.v1.ListedWrite.version:type_name -> ebb.v1.Version
+	12, // 61: ebb.v1.ListedWrite.cause:type_name -> ebb.v1.Version
+	5,  // 62: ebb.v1.ListedWrite.verdict:type_name -> ebb.v1.ListedWrite.Verdict
+	42, // 63: ebb.v1.Summary.tags:type_name -> ebb.v1.TagSummary
+	37, // 64: ebb.v1.Summary.samples:type_name -> ebb.v1.Change
+	39, // 65: ebb.v1.Summary.lowered:type_name -> ebb.v1.PrefixCount
+	39, // 66: ebb.v1.Summary.fallen:type_name -> ebb.v1.PrefixCount
+	39, // 67: ebb.v1.Summary.risen:type_name -> ebb.v1.PrefixCount
+	39, // 68: ebb.v1.Summary.data:type_name -> ebb.v1.PrefixCount
+	6,  // 69: ebb.v1.AfterRewind.spans:type_name -> ebb.v1.Span
+	51, // 70: ebb.v1.AfterRewind.rule:type_name -> ebb.v1.Rule
+	57, // 71: ebb.v1.AfterRewind.exceptions:type_name -> ebb.v1.TransactionList
+	16, // 72: ebb.v1.Premises.conditions:type_name -> ebb.v1.Condition
+	47, // 73: ebb.v1.PremisesQuery.check:type_name -> ebb.v1.Premise
+	6,  // 74: ebb.v1.PremisesQuery.about:type_name -> ebb.v1.Span
+	16, // 75: ebb.v1.Premise.condition:type_name -> ebb.v1.Condition
+	12, // 76: ebb.v1.Premise.found:type_name -> ebb.v1.Version
+	77, // [77:77] is the sub-list for method output_type
+	77, // [77:77] is the sub-list for method input_type
+	77, // [77:77] is the sub-list for extension type_name
+	77, // [77:77] is the sub-list for extension extendee
+	0,  // [0:77] is the sub-list for field type_name
 }
 
 func init() { file_data_proto_init() }

@@ -54,6 +54,8 @@ type VersionsQuery struct {
 	PagesSpanDeletes bool `protobuf:"varint,730,opt,name=pages_span_deletes,json=pagesSpanDeletes,proto3" json:"pages_span_deletes,omitempty"`
 	// If set, a copy lists nothing but the span deletes that were made from this timestamp on.
 	SpanDeletesFrom int64 `protobuf:"varint,731,opt,name=span_deletes_from,json=spanDeletesFrom,proto3" json:"span_deletes_from,omitempty"`
+	// Lists nothing, waits for no lock, and sets PageResult.locked. A node of release 0.4.0 ignores it.
+	OnlyLocked bool `protobuf:"varint,940,opt,name=only_locked,json=onlyLocked,proto3" json:"only_locked,omitempty"`
 	// The writes that the filter chooses. It chooses no rewind's version, and its transaction is not tested.
 	Filter *Filter `protobuf:"bytes,7,opt,name=filter,proto3" json:"filter,omitempty"`
 	// Those of the commits that sort after one, or before one.
@@ -169,6 +171,13 @@ func (x *VersionsQuery) GetSpanDeletesFrom() int64 {
 		return x.SpanDeletesFrom
 	}
 	return 0
+}
+
+func (x *VersionsQuery) GetOnlyLocked() bool {
+	if x != nil {
+		return x.OnlyLocked
+	}
+	return false
 }
 
 func (x *VersionsQuery) GetFilter() *Filter {
@@ -734,7 +743,7 @@ var File_versions_proto protoreflect.FileDescriptor
 
 const file_versions_proto_rawDesc = "" +
 	"\n" +
-	"\x0eversions.proto\x12\x06ebb.v1\x1a\ffilter.proto\x1a\x11idempotency.proto\"\xa1\x04\n" +
+	"\x0eversions.proto\x12\x06ebb.v1\x1a\ffilter.proto\x1a\x11idempotency.proto\"\xc3\x04\n" +
 	"\rVersionsQuery\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x03R\x04from\x12\x13\n" +
 	"\x05up_to\x18\x02 \x01(\x03R\x04upTo\x12\x1a\n" +
@@ -747,7 +756,9 @@ const file_versions_proto_rawDesc = "" +
 	"\vacross_gaps\x18\xf4\x03 \x01(\bR\n" +
 	"acrossGaps\x12-\n" +
 	"\x12pages_span_deletes\x18\xda\x05 \x01(\bR\x10pagesSpanDeletes\x12+\n" +
-	"\x11span_deletes_from\x18\xdb\x05 \x01(\x03R\x0fspanDeletesFrom\x12&\n" +
+	"\x11span_deletes_from\x18\xdb\x05 \x01(\x03R\x0fspanDeletesFrom\x12 \n" +
+	"\vonly_locked\x18\xac\a \x01(\bR\n" +
+	"onlyLocked\x12&\n" +
 	"\x06filter\x18\a \x01(\v2\x0e.ebb.v1.FilterR\x06filter\x12&\n" +
 	"\x05after\x18\b \x01(\v2\x10.ebb.v1.CommitIDR\x05after\x12(\n" +
 	"\x06before\x18\t \x01(\v2\x10.ebb.v1.CommitIDR\x06before\x12/\n" +

@@ -37,6 +37,7 @@ func (m *VersionsQuery) CloneVT() *VersionsQuery {
 	r.AcrossGaps = m.AcrossGaps
 	r.PagesSpanDeletes = m.PagesSpanDeletes
 	r.SpanDeletesFrom = m.SpanDeletesFrom
+	r.OnlyLocked = m.OnlyLocked
 	r.Filter = m.Filter.CloneVT()
 	r.After = m.After.CloneVT()
 	r.Before = m.Before.CloneVT()
@@ -265,6 +266,18 @@ func (m *VersionsQuery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.OnlyLocked {
+		i--
+		if m.OnlyLocked {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3a
+		i--
+		dAtA[i] = 0xe0
 	}
 	if m.SpanDeletesFrom != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SpanDeletesFrom))
@@ -991,6 +1004,9 @@ func (m *VersionsQuery) SizeVT() (n int) {
 	if m.SpanDeletesFrom != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.SpanDeletesFrom))
 	}
+	if m.OnlyLocked {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1608,6 +1624,26 @@ func (m *VersionsQuery) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 940:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OnlyLocked", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OnlyLocked = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3432,6 +3468,26 @@ func (m *VersionsQuery) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 940:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OnlyLocked", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OnlyLocked = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

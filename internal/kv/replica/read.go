@@ -61,6 +61,9 @@ func (r *Replica) readAsOf(q *Request, at int64) (answered bool) {
 	if err := r.checkHistory(q, at); err != nil {
 		return q.refuse(err)
 	}
+	if q.GetPage().GetVersions().GetOnlyLocked() {
+		return r.listLocked(q)
+	}
 	_, leased := r.safeTime()
 	// A time that the sender has only named is waited for. Moving the clock there would stamp this
 	// node's next writes after later ones elsewhere.

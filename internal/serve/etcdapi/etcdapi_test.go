@@ -29,11 +29,18 @@ type script func(*pb.Request) *pb.Response
 
 func (s script) Send(_ string, req *pb.Request, done func(*pb.Response)) { done(s(req)) }
 
-func (s script) call(t *testing.T, timeout time.Duration) *call {
-	router := route.New(route.Config{Runtime: sched.Real, Network: s})
+// routerOver returns a router that knows one node, with one range.
+func routerOver(network route.Network) *route.Router {
+	// The routers of sched.Real itself share channels, and one that is made in a synctest bubble must not leave it.
+	router := route.New(route.Config{Runtime: struct{ sched.Runtime }{sched.Real}, Network: network})
 	router.Directory().SetCluster(1)
 	router.Directory().SetNodes([]*pb.Node{{Id: 1, Address: "node"}})
 	router.Directory().Learn(&pb.Route{Range: &pb.Range{Id: 2, Span: keys.All(), Generation: 1, Members: []*pb.Member{{Node: 1}}}, Leader: 1})
+	return router
+}
+
+func (s script) call(t *testing.T, timeout time.Duration) *call {
+	router := routerOver(s)
 	session, _ := auth.NewGuard(nil, nil).Login(nil, "")
 	user, _ := session.User()
 	ctx, cancel := context.WithTimeout(t.Context(), timeout)

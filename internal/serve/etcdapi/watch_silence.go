@@ -65,8 +65,13 @@ func (h *watchHub) askApart(ctx context.Context, stalled []*watcher) (readable, 
 	for _, bySpan := range byRange {
 		alike := slices.Collect(maps.Values(bySpan)) // in another order each time, so the silent ones do not always use up the time
 		probes.Go(func() {
+			var locked []*pb.Span
+			if len(alike) > perRange { // the watchers of locked keys could take every place
+				locked = h.lockedAmong(ctx, alike)
+			}
 			sched.Parallel(sched.Real, len(alike), perRange, func(i int) {
-				answered := ctx.Err() == nil && len(h.probe(ctx, []*pb.Span{alike[i][0].span})) == 0
+				span := alike[i][0].span
+				answered := ctx.Err() == nil && len(keys.Overlapping(locked, span)) == 0 && len(h.probe(ctx, []*pb.Span{span})) == 0
 				mu.Lock()
 				defer mu.Unlock()
 				if answered {
@@ -79,6 +84,21 @@ func (h *watchHub) askApart(ctx context.Context, stalled []*watcher) (readable, 
 	}
 	probes.Wait()
 	return readable, rest
+}
+
+// lockedAmong asks the range in which some watchers' spans start which of their keys stay locked. It returns none if that does not say.
+func (h *watchHub) lockedAmong(ctx context.Context, alike [][]*watcher) []*pb.Span {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout/2)
+	defer cancel()
+	var spans []*pb.Span
+	for _, watchers := range alike {
+		spans = append(spans, watchers[0].span)
+	}
+	router := h.node.Router()
+	bounds, now := router.Directory().Bounds(spans[0].Start), router.Seen()
+	page := &pb.Page{Spans: keys.Clip(keys.Normalize(spans), bounds), At: now, Query: &pb.Page_Versions{Versions: &pb.VersionsQuery{From: now, OnlyLocked: true}}}
+	resp, _ := router.Do(ctx, &pb.Request{Op: &pb.Request_Page{Page: page}})
+	return resp.GetPage().GetLocked()
 }
 
 func (h *watchHub) probe(ctx context.Context, spans []*pb.Span) (silent []*pb.Span) {

@@ -2,6 +2,8 @@ package etcdapi
 
 import (
 	"context"
+	"fmt"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -32,6 +34,41 @@ func TestALockedKeyStallsOnlyItsOwnWatchers(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), probeTimeout)
 		defer cancel()
 		if readable, rest := h.askApart(ctx, []*watcher{config, accounts, all}); len(readable) != 1 || readable[0] != config || len(rest) != 2 {
+			t.Errorf("%d watchers go on, and %d stay", len(readable), len(rest))
+		}
+	})
+}
+
+// lockedRange keeps each read of its locked keys waiting until that times out.
+type lockedRange []*pb.Span
+
+func (locked lockedRange) Send(_ string, req *pb.Request, done func(*pb.Response)) {
+	met := keys.Common(locked, req.GetPage().GetSpans())
+	if len(met) > 0 && !req.GetPage().GetVersions().GetOnlyLocked() {
+		time.AfterFunc(time.Duration(req.TimeoutMs)*time.Millisecond, func() { done(failure(pb.Code_UNAVAILABLE)) })
+		return
+	}
+	done(&pb.Response{Result: &pb.Response_Page{Page: &pb.PageResult{Locked: met}}})
+}
+
+func TestManyLockedKeysStallOnlyTheirOwnWatchers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const free = 20
+		var locked []*pb.Span
+		watchers := []*watcher{{span: keys.Prefix([]byte("b/"))}}
+		for i := range 50 * free {
+			span := keys.Point(fmt.Appendf(nil, "b/%04d", i))
+			if watchers = append(watchers, &watcher{span: span}); i%50 != 0 {
+				locked = append(locked, span)
+			}
+		}
+		h := newWatchHub(routedNode{router: routerOver(lockedRange(locked))})
+		defer h.stop()
+		ctx, cancel := context.WithTimeout(t.Context(), probeTimeout)
+		defer cancel()
+		readable, rest := h.askApart(ctx, watchers)
+		isLocked := func(w *watcher) bool { return len(keys.Overlapping(locked, w.span)) > 0 }
+		if len(readable) != free || slices.ContainsFunc(readable, isLocked) || len(rest) != len(watchers)-free {
 			t.Errorf("%d watchers go on, and %d stay", len(readable), len(rest))
 		}
 	})
