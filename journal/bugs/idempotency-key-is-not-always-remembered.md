@@ -6,7 +6,7 @@
 
 **Cause.** A receipt commits with the writes, and lies under the first written key. Without writes there is none, and another first key's range does not have it.
 
-**Why it is open.** No fix has been built. These were weighed.
+**Why it is open.** These were weighed.
 
 | Option | Against it |
 |---|---|
@@ -14,5 +14,8 @@
 | Refuse a key without writes | It would break every such transaction from the clients of 0.4.0. |
 | Refuse it unless it looks like theirs | A UUID with `Ebb-Sent` is also what a careful caller sends, who would be misled as before. |
 | Store receipts by the idempotency key | Nearly every keyed write would span two ranges, and existing receipts would need a migration. |
+
+I tried the first, for transactions with conditions. Lifting the checks in `setIdempotencyKey` and `checkIdempotency` makes the test's resend get its first answer. I did not keep it, for the reasons in the table and two that I found by reading.
+`EffectOfTxn` and `awaitClocks` would still take such a transaction for a read, though it logs a receipt. And a node of 0.4.0 refuses it as invalid.
 
 **Tests.** `TestKeyOfATransactionWithoutWritesIsForgotten` and `TestKeyIsNotKnownUnderAnotherFirstWrite` are expected to fail.

@@ -164,7 +164,7 @@ func (ws *watchStream) create(req *etcd.WatchCreateRequest) (err error) {
 	switch _, worded := status.FromError(err); {
 	case err == nil:
 		ws.guard.Log.NoteRead(ws.user.Name, auth.SessionOf(ws.ctx).Source(), "watch")
-		ws.watches.place(w)
+		ws.watches.admit(w)
 		return nil
 	case worded:
 	case errors.Is(RefusalOf(etcd.Watch_Watch_FullMethodName, err), errElsewhere), pb.Is(err, pb.Code_OVERLOADED):

@@ -98,6 +98,13 @@ func (p *watcherPool) run() {
 	}
 }
 
+// admit places a new watcher. One of a range that is down would cost the live watchers a whole poll.
+func (h *watchHub) admit(w *watcher) {
+	if !h.stallIfDown(w) {
+		h.place(w)
+	}
+}
+
 // place starts reading for a watcher that is in none of the four places.
 func (h *watchHub) place(w *watcher) {
 	if w.position >= h.node.Router().Seen()-liveLag {

@@ -73,3 +73,22 @@ func TestManyLockedKeysStallOnlyTheirOwnWatchers(t *testing.T) {
 		}
 	})
 }
+
+func TestNewWatcherOfARangeThatIsDownStaysOutOfTheSharedFeed(t *testing.T) {
+	h := newWatchHub(routedNode{router: routerOver(lockedRange(nil))})
+	defer h.stop()
+	h.down = []*pb.Span{keys.Prefix([]byte("down/"))}
+	joined := make(chan string)
+	for name, pool := range map[string]*watcherPool{"live": &h.live, "stalled": &h.stalled} {
+		pool.round = func(*watcherSet) []*watcher {
+			joined <- name
+			return nil
+		}
+	}
+	for key, want := range map[string]string{"down/1": "stalled", "up/1": "live"} {
+		h.admit(&watcher{span: keys.Point([]byte(key)), position: h.node.Router().Seen()})
+		if got := <-joined; got != want {
+			t.Errorf("the watcher of %s is %s", key, got)
+		}
+	}
+}
