@@ -81,7 +81,7 @@ func TestSearchForToIgnoresARewindsPin(t *testing.T) {
 	s, cluster := ownCluster(t, nil)
 	one := []client.Span{client.Key(s.key(0))}
 	before := s.txn("app", s.putOf(0, "good"))
-	_, err := s.Pin(ctx, "preview/like-a-rewinds", one, before, 50*time.Second)
+	_, err := s.Pin(ctx, "preview/console-0123456789abcdef", one, before, 50*time.Second)
 	s.ok(err)
 	s.outliveWindow([]byte("unpinned"), s.txn("bad", s.putOf(0, "old")))
 	_, err = s.Configure(ctx, client.Settings{Retention: time.Hour})
@@ -119,7 +119,7 @@ func TestLeftKeysInsideTheSpansNeedNoPin(t *testing.T) {
 func TestSearchForToIgnoresAPreviewsPinIfKeysAreLeft(t *testing.T) {
 	s, _ := ownCluster(t, nil)
 	one := []client.Span{client.Key(s.key(0))}
-	_, err := s.Pin(ctx, "preview/console", one, s.txn("app", s.putOf(0, "good")), 15*time.Minute)
+	_, err := s.Pin(ctx, "preview/console-0123456789abcdef", one, s.txn("app", s.putOf(0, "good")), 15*time.Minute)
 	s.ok(err)
 	s.outliveWindow(s.key(1), s.txn("bad", s.putOf(0, "old")))
 	_, err = s.Configure(ctx, client.Settings{Retention: time.Hour})

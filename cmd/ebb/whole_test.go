@@ -107,9 +107,10 @@ func TestPinAtACommitKeepsItsUndoBesideOtherTenantsRewinds(t *testing.T) {
 
 // pinTooLate pins a/ once only the commit is left of its history, and the other tenant's rewind to a time has left the window.
 func (s *shell) pinTooLate(commit, to string) {
-	s.run("ebb pin add preview/bridge --prefix a/ --at $((%s - 1))", commit) // only a named pin keeps more than it says
+	const bridge = "preview/console-0123456789abcdef" // only a named pin keeps more than it says
+	s.run("ebb pin add %s --prefix a/ --at $((%s - 1))", bridge, commit)
 	s.outliveOtherTenant(to)
-	s.run("ebb pin add late --prefix a/ --at %s; ebb pin release preview/bridge", commit)
+	s.run("ebb pin add late --prefix a/ --at %s; ebb pin release %s", commit, bridge)
 }
 
 // A rewind that goes back less far cannot have had any of the transaction.

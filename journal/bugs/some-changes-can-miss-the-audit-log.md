@@ -11,7 +11,7 @@ The entries of [eight actions](../../docs/audit.md#how-far-to-rely-on-it) can al
 
 **Cost.** `ebb pin add` refuses those names.
 
-**By reading, and not shown.** A program that speaks Ebb's protocol can still add a lasting pin under a reader's name, and release it with no entry.
+**A slip.** A program that speaks Ebb's protocol could still [add a lasting pin under a reader's name](persons-pin-passed-for-a-readers.md).
 
 **Why the rest is open.** An entry cannot be on a majority of the meta range's disks while that range is down. A node that is alone could only refuse the action, which may be what ends the outage.
 

@@ -17,9 +17,10 @@ const (
 	NamedPin   = "named"
 )
 
-// PinKind returns the kind of the pin with some name.
+// PinKind returns the kind of the pin with some name. A person's may start like a scan's or a preview's, so those go by their whole form.
 func PinKind(name string) string {
-	if kind, _, found := strings.Cut(name, "/"); found && (kind == ScanPin || kind == PreviewPin || kind == RewindPin || kind == FeedPin || kind == BackupPin) {
+	kind, _, found := strings.Cut(name, "/")
+	if found && (kind == RewindPin || kind == FeedPin || kind == BackupPin || IsReadersPin(name) || madeUp(name, consolePinPrefix)) {
 		return kind
 	}
 	return NamedPin

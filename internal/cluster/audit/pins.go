@@ -1,8 +1,6 @@
 package audit
 
 import (
-	"time"
-
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/kinds"
 	"github.com/ebbkv/ebb/internal/base/pb"
@@ -12,14 +10,13 @@ import (
 // requests, so those are counted as reads are, under its user and address.
 func init() {
 	logPin[pb.Request_PutPin](func(req *pb.Request) bool {
-		p := req.GetPutPin()
-		return isReadersPin(p.GetPin().GetName(), p.GetNoWait()) && p.Ttl > 0 && p.Ttl <= (24*time.Hour).Microseconds()
+		return keys.PutsReadersPin(req.GetPutPin())
 	}, func(req *pb.Request) change {
 		pin := req.GetPutPin().GetPin()
 		return inRecords("pin add", quote(pin.GetName()), moment("at", pin.GetAt()), period("for", req.GetPutPin().GetTtl()), spans("keys", pin.GetSpans()))
 	})
 	logPin[pb.Request_DropPin](func(req *pb.Request) bool {
-		return isReadersPin(req.GetDropPin().GetName(), req.GetDropPin().GetNoWait())
+		return req.GetDropPin().GetNoWait() && keys.IsReadersPin(req.GetDropPin().GetName()) // a person may release one too, but then waits
 	}, func(req *pb.Request) change {
 		return inRecords("pin release", quote(req.GetDropPin().GetName()))
 	})
@@ -35,9 +32,4 @@ func logPin[Op any](byReader func(*pb.Request) bool, describe func(*pb.Request) 
 			return describe(req)
 		},
 	})
-}
-
-// isReadersPin reports whether a scan or a preview is taking or releasing its own pin. A person may release one too, but then waits.
-func isReadersPin(name string, noWait bool) bool {
-	return noWait && keys.IsReadersPin(name)
 }

@@ -52,10 +52,10 @@ func TestScanCannotPinATimeThatHasLeftTheWindow(t *testing.T) {
 		_, err := db.PutPin(t.Context(), &pb.Pin{Name: name, Spans: prefix("a"), At: at}, time.Minute, nil)
 		return err
 	}
-	wantCode(t, pin("scan/1", at), pb.Code_TOO_OLD)
-	must(t, pin("scan/2", at+20e6))
+	wantCode(t, pin("scan/0000000000000001", at), pb.Code_TOO_OLD)
+	must(t, pin("scan/0000000000000002", at+20e6))
 	must(t, pin("named", at))
-	must(t, pin("scan/1", at))
+	must(t, pin("scan/0000000000000001", at))
 }
 
 // manyKeys returns as many keys as a pin keeps apart, which differ only at their ends.

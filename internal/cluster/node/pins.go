@@ -49,15 +49,15 @@ func (m *member) putPin(ctx context.Context, req *pb.Request, put *pb.PutPin) (*
 		pin.KeepsFrom = keys.KeptByName(m.known.Load().Policy.Pins, pin) // it stands for those pins once they are released
 	}
 	ttl := time.Duration(min(put.Ttl, sched.Forever.Microseconds())) * time.Microsecond
-	// A reader's pin has a name that is used once, and expires, so it needs no receipt.
-	if put.NoWait {
-		return m.records.PutPin(ctx, pin, ttl, put.Rights, m.neededByRepairs(pin))
-	}
-	if keys.IsReadersPin(pin.Name) { // it could be released with no entry in the audit log
+	if keys.IsReadersPin(pin.Name) && !keys.PutsReadersPin(put) { // it could be released with no entry in the audit log
 		return nil, pb.Errorf(pb.Code_INVALID, "names like %q belong to scans and previews; choose another", pin.Name)
 	}
 	if err := m.known.Load().Policy.CheckRestored(pin.At); err != nil && keys.PinKind(pin.Name) == keys.NamedPin {
 		return nil, err
+	}
+	// A reader's pin has a name that is used once, and expires, so it needs no receipt.
+	if put.NoWait {
+		return m.records.PutPin(ctx, pin, ttl, put.Rights, m.neededByRepairs(pin))
 	}
 	stored, err := m.putLastingPin(ctx, m.records.For(req.Call), pin, ttl, put.Rights)
 	return stored, m.publish(ctx, err)

@@ -14,23 +14,24 @@ func TestScansAndOneTenantCannotUseUpThePins(t *testing.T) {
 	inLab(t, func(l *lab) {
 		machines, _ := l.cluster(1, client.Settings{})
 		pin := func(user, name string) error {
-			put := &pb.PutPin{Pin: &pb.Pin{Name: name, Spans: []*pb.Span{keys.All()}, At: machines[0].node.Router().Seen()}, NoWait: true}
+			put := &pb.PutPin{Pin: &pb.Pin{Name: name, Spans: []*pb.Span{keys.All()}, At: machines[0].node.Router().Seen()}, Ttl: time.Hour.Microseconds(), NoWait: true}
 			_, err := machines[0].node.Router().Any(ctx, &pb.Request{User: user, Op: &pb.Request_PutPin{PutPin: put}})
 			return err
 		}
 		fill := func(user, prefix string) {
+			name := func(i int) string { return fmt.Sprintf("%s%016x", prefix, i) }
 			for i := range 1000 {
-				l.must(pin(user, fmt.Sprint(prefix, i)))
+				l.must(pin(user, name(i)))
 			}
 			l.driver.Sleep(3 * time.Second)
-			l.check(pb.Is(pin(user, prefix+"more"), pb.Code_LIMIT), "there is no limit on %s", prefix)
-			l.must(pin(user, prefix+"1"))
+			l.check(pb.Is(pin(user, name(1000)), pb.Code_LIMIT), "there is no limit on %s", prefix)
+			l.must(pin(user, name(1)))
 		}
 		fill("", "scan/")
-		l.must(pin("", "preview/1"))
+		l.must(pin("", "preview/0000000000000001"))
 		fill("tenant", "mine-")
 		l.must(pin("support", "INC-88"))
-		l.must(pin("support", "scan/own"))
+		l.must(pin("support", "scan/ffffffffffffffff"))
 	})
 }
 

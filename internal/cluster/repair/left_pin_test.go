@@ -10,7 +10,7 @@ import (
 // The named pin under which a job was recorded has been released, and its left keys have no history.
 func TestAJobsOwnPinStandsForAReleasedOne(t *testing.T) {
 	spans, leave := []*pb.Span{keys.Prefix([]byte("a"))}, []*pb.Span{keys.Prefix([]byte("b"))}
-	for name, want := range map[string]bool{"rewind/4": true, "scan/4": false} {
+	for name, want := range map[string]bool{"rewind/4": true, "scan/0000000000000004": false} {
 		policy := &pb.Policy{Pins: []*pb.Pin{{Name: name, Spans: spans, At: 10}}}
 		p := &Plan{Spec: Spec{Spans: spans, Leave: leave, To: 10}, env: &Env{Policy: func() *pb.Policy { return policy }}}
 		if got := len(keys.Subtract(spans, p.pinned())) == 0; got != want {

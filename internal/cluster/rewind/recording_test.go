@@ -29,7 +29,7 @@ func TestPinnedRepairStartsThoughAPinOfLeftKeysHasJustGone(t *testing.T) {
 func TestAJobTakesOverWhatItsPreviewHolds(t *testing.T) {
 	simulate(t, 1, 3, func(c *cluster) {
 		jobs, to := c.nodes[0].jobs, c.epoch-time.Hour.Microseconds()
-		preview := &pb.Pin{Name: "preview/mine", Spans: slices.Concat(span(0, 1), span(2, 3)), At: to, KeepsFrom: to - 5}
+		preview := &pb.Pin{Name: "preview/0000000000000001", Spans: slices.Concat(span(0, 1), span(2, 3)), At: to, KeepsFrom: to - 5}
 		db := c.meta.Seeded(t)
 		_, err := db.PutPin(t.Context(), preview, 0, nil)
 		c.check(err == nil, "pinning: %v", err)
@@ -51,7 +51,7 @@ func TestAJobTakesOverWhatItsPreviewHolds(t *testing.T) {
 
 // A job's user may see all of its pin.
 func TestAJobTakesNoKeysFromAnotherUsersPreview(t *testing.T) {
-	pins := []*pb.Pin{{Name: "preview/roots", Spans: span(0, 3), At: 5, Owner: "root"}}
+	pins := []*pb.Pin{{Name: "preview/0000000000000002", Spans: span(0, 3), At: 5, Owner: "root"}}
 	for user, takes := range map[string]bool{"root": true, "ann": false} {
 		if spans, _ := heldByPreviews(pins, &pb.Job{Undoes: 1, To: 5, User: user}, span(0, 1)); (len(spans) > 0) != takes {
 			t.Errorf("a job of %s takes over %v", user, spans)
