@@ -97,7 +97,7 @@ func damageEveryFile(t *testing.T, root string, files backupFiles) {
 	if harmedFiles != 10 { // the catalog, three manifests, the records, the erasures, and four files of data
 		t.Fatalf("harmed %d files of %q", harmedFiles, files.Names())
 	}
-	s.exits(5, "ebb get a --timeout 500ms").says("has not joined a cluster")
+	s.timesOutSaying("has not joined a cluster", "ebb get a --timeout 500ms")
 	s.run("ebb init --restore %s/b >&2; ebb scan --all --json", url).has("value", "2 3")
 }
 

@@ -3,6 +3,7 @@ package main
 import (
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"net"
 	"strings"
 	"testing"
@@ -118,13 +119,16 @@ func TestDevAsksBeforeItShortensTheRetention(t *testing.T) {
 	s.onTerminal("ebb dev --retention 1h").answer("Retention is 24h", "y\n").answer("ready:", "\x03").exits(0)
 }
 
+// freePort returns one that stays free: neither the kernel nor a test's cluster chooses one so low.
 func freePort(t *testing.T) int {
-	l, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		t.Fatal(err)
+	for range 100 {
+		port := 7200 + rand.IntN(400)
+		if l, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", port)); err == nil && l.Close() == nil {
+			return port
+		}
 	}
-	defer l.Close()
-	return l.Addr().(*net.TCPAddr).Port
+	t.Fatal("no port is free")
+	return 0
 }
 
 // The damage cannot be repaired any more, but the version in force at the window's edge shows that it is there.

@@ -66,7 +66,7 @@ func TestEndpointsOfTwoClusters(t *testing.T) {
 	s.exits(2, "ebb put k v").says("different clusters", stray)
 	s.run("EBB_CLUSTER=%s ebb put k v", id)
 	s.use(stray)
-	s.exits(5, "EBB_CLUSTER=%s ebb put k v --timeout 1s", id).says("belongs to cluster")
+	s.timesOutSaying("belongs to cluster", "EBB_CLUSTER="+id+" ebb put k v --timeout 1s")
 	other.run("ebb scan --all --count").prints("0\n")
 }
 

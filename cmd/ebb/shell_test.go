@@ -120,6 +120,17 @@ func (s *shell) eventually(line string) {
 	s.run("%s", line)
 }
 
+// timesOutSaying is for a line that only its timeout ends. It is repeated, since no node need have answered in so short a time.
+func (s *shell) timesOutSaying(phrase, line string) {
+	s.t.Helper()
+	for deadline := time.Now().Add(time.Minute); ; {
+		if r := s.exits(5, "%s", line); strings.Contains(r.stderr, phrase) || time.Now().After(deadline) {
+			r.says(phrase)
+			return
+		}
+	}
+}
+
 // prints checks the whole of standard output.
 func (r result) prints(want string) {
 	r.t.Helper()

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/ebbkv/ebb/internal/harness/devcluster"
 )
@@ -32,13 +33,28 @@ func powerCut(t *testing.T) *shell {
 	return s
 }
 
+// askToTrustAll returns at the question. It repeats the command, as that advises, while one running node cannot reach another.
+func (s *shell) askToTrustAll() *terminal {
+	s.t.Helper()
+	for deadline := time.Now().Add(time.Minute); ; time.Sleep(100 * time.Millisecond) {
+		term := s.onTerminal("ebb nodes trust --all")
+		for !strings.Contains(term.shown(), "which is running") {
+			if strings.Contains(term.shown(), "[y/N]") || time.Now().After(deadline) {
+				return term
+			}
+			time.Sleep(5 * time.Millisecond)
+		}
+		term.exits(1)
+	}
+}
+
 func TestTrustAllAfterAPowerCut(t *testing.T) {
 	t.Parallel()
 	s := powerCut(t)
 	s.exits(2, "ebb nodes trust").says("--all")
 	s.exits(2, "ebb nodes trust 1 --all").says("--all")
-	s.exits(2, "ebb nodes trust --all").says("node 9 has stopped", "--yes")
-	s.onTerminal("ebb nodes trust --all").answer("node 9 has stopped", "n\n").exits(1)
+	s.eventually("code=0; ebb nodes trust --all 2>said || code=$?; cat said; test $code = 2; grep 'node 9 has stopped' said; grep -e --yes said")
+	s.askToTrustAll().answer("node 9 has stopped", "n\n").exits(1)
 	s.exits(5, "ebb scan --prefix k --timeout 1s")
 
 	// A node that has been trusted must leave its line in status to another.
@@ -46,6 +62,6 @@ func TestTrustAllAfterAPowerCut(t *testing.T) {
 	s.run("ebb nodes trust %s --yes", first)
 	s.eventually(fmt.Sprintf("ebb status > status; ! grep 'from voting.*trust %s' status", first))
 
-	s.onTerminal("ebb nodes trust --all").answer("node 9 has stopped", "y\n").exits(0)
+	s.askToTrustAll().answer("node 9 has stopped", "y\n").exits(0)
 	s.eventually("ebb scan --prefix k | grep v")
 }

@@ -31,7 +31,7 @@ func crashBesideADeadNode(t *testing.T) (s *shell, cluster *devcluster.Cluster, 
 func TestTrustAfterACrashBesideADeadNode(t *testing.T) {
 	t.Parallel()
 	s, cluster, restarted, dead := crashBesideADeadNode(t)
-	s.exits(5, "ebb get k --timeout 2s").says("`ebb nodes trust " + restarted + "`")
+	s.timesOutSaying("`ebb nodes trust "+restarted+"`", "ebb get k --timeout 2s")
 	s.exits(2, "ebb nodes trust %s", restarted).says("node "+dead+" has stopped", "--yes")
 	s.onTerminal("ebb nodes trust %s", restarted).answer("node "+dead+" has stopped", "n\n").exits(1)
 	s.exits(5, "ebb get k --timeout 1s")

@@ -9,12 +9,13 @@ import { join } from "node:path";
 import { createInterface } from "node:readline";
 
 /**
- * Returns the first of some free ports in a row, below those that the kernel hands out.
+ * Returns the first of some free ports in a row. They lie below those that the kernel hands out, and those of
+ * the Go tests' clusters, which look free while their nodes are down.
  * @param {number} count
  * @returns {Promise<number>}
  */
 async function freePorts(count) {
-  const first = randomInt(20000, 30000);
+  const first = randomInt(8000, 9000);
   for (let port = first; port < first + count; port++) {
     const server = createServer().listen(port, "127.0.0.1");
     try {

@@ -9,7 +9,8 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
-	"time"
+
+	"github.com/ebbkv/ebb/internal/harness/devcluster/devtest"
 )
 
 // secretOf returns what `kubectl create secret generic --from-file` stores for the files that match.
@@ -109,10 +110,8 @@ func TestManifestsRunACluster(t *testing.T) {
 	t.Log("A container that crashes beside a dead node rejoins by its run record.")
 	root.await("status", "--check")
 	nodes[0].kill()
-	// That is promised only of a process that has been up for about three seconds, and nothing shows when it has.
-	for began := time.Now(); time.Since(began) < 5*time.Second; time.Sleep(200 * time.Millisecond) {
-		root.await("put", "invoice/2", "sent")
-	}
+	root.await("put", "invoice/2", "sent")
+	devtest.AwaitRunRecord(t, nodes[1].flag("--run-dir"), nodes[1].flag("--data"), 2)
 	nodes[1].kill()
 	nodes[1].start()
 	root.await("put", "invoice/2", "paid")

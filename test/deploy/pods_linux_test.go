@@ -130,6 +130,17 @@ func (s *site) volume(name string, volumes []core.Volume, claims []core.Persiste
 	return dir
 }
 
+// flag returns the local value of one of the container's flags.
+func (p *pod) flag(name string) string {
+	for _, arg := range p.args {
+		if value, found := strings.CutPrefix(arg, name+"="); found {
+			return value
+		}
+	}
+	p.t.Fatalf("the container has no flag %s", name)
+	return ""
+}
+
 // start runs a new container in the pod.
 func (p *pod) start() {
 	p.cmd = exec.Command(devtest.Binary(p.t), p.args...)

@@ -4,7 +4,9 @@ import (
 	"context"
 	"io"
 	"net"
+	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -18,6 +20,18 @@ type holdUp struct {
 	sync.Mutex
 	address string
 	drained chan struct{}
+	// sent is all that has come from the client, held up or not.
+	sent atomic.Value
+}
+
+// awaitCall returns once the client has sent a call that names a key.
+func (h *holdUp) awaitCall(t *testing.T, key string) {
+	for ctx := patient(t); ; time.Sleep(time.Millisecond) {
+		if sent, _ := h.sent.Load().(string); strings.Contains(sent, key) {
+			return
+		}
+		check(t, ctx.Err())
+	}
 }
 
 func newHoldUp(t *testing.T, address string) *holdUp {
@@ -36,9 +50,11 @@ func newHoldUp(t *testing.T, address string) *holdUp {
 		go func() {
 			defer close(pieces)
 			defer in.Close()
-			for {
+			for sent := ""; ; {
 				buf := make([]byte, 4096)
 				n, err := in.Read(buf)
+				sent += string(buf[:n])
+				h.sent.Store(sent)
 				if pieces <- (piece{buf[:n], time.Now()}); err != nil {
 					return
 				}

@@ -57,7 +57,8 @@ func testForgetting(t *testing.T, age time.Duration, alone bool) {
 	}
 
 	if age == 0 {
-		s.must(s.client.SetNodeState(s.ctx, replaced.Node.ID, client.Lost))
+		// That is refused until a has been heard from again.
+		s.await(time.Minute, func(client.Status) error { return s.client.SetNodeState(s.ctx, replaced.Node.ID, client.Lost) })
 	}
 	took := s.await(time.Minute, healthy(3))
 	t.Logf("healed in %v", took)
@@ -69,7 +70,7 @@ func testForgetting(t *testing.T, age time.Duration, alone bool) {
 	traffic.finish()
 }
 
-// A range has lost a voter, and another restarts. Its disk may be an old one, so it waits for the operator's word.
+// A range has lost a voter, and another's machine restarts. Its disk may be an old one, so it waits for the operator's word.
 func TestCrashBesideALostVoterWaitsForTrust(t *testing.T) {
 	s, key := newSite(t, devcluster.Options{Nodes: 4}), []byte("witness")
 	_, err := s.client.Put(s.ctx, key, []byte("newest"))
@@ -87,6 +88,7 @@ func TestCrashBesideALostVoterWaitsForTrust(t *testing.T) {
 	for _, id := range []uint32{lost, restarts} {
 		s.Kill(process(id))
 	}
+	s.must(devcluster.Reboot(s.DataDir(process(restarts))))
 	s.must(s.Restart(process(restarts)))
 	s.must(s.client.SetNodeState(s.ctx, lost, client.Lost))
 	s.await(time.Minute, func(status client.Status) error {

@@ -5,6 +5,7 @@ import (
 	"bufio"
 	"bytes"
 	"encoding/json"
+	"math/rand/v2"
 	"net"
 	"os"
 	"os/exec"
@@ -93,7 +94,12 @@ func TestCloneRunsTheDrillAndServesAnotherModule(t *testing.T) {
 
 // startDev runs one node until the test ends, and returns its address.
 func startDev(t *testing.T, ebb string) string {
-	probe, err := net.Listen("tcp", "127.0.0.1:0")
+	// Neither the kernel nor a test's cluster chooses a port so low, so it stays free.
+	listen := func() (net.Listener, error) { return net.Listen("tcp", "127.0.0.1:"+strconv.Itoa(7600+rand.IntN(400))) }
+	probe, err := listen()
+	for tries := 1; err != nil && tries < 100; tries++ {
+		probe, err = listen()
+	}
 	check(t, err)
 	check(t, probe.Close())
 	address := probe.Addr().(*net.TCPAddr)
