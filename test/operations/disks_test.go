@@ -14,6 +14,12 @@ import (
 	"github.com/ebbkv/ebb/internal/harness/devcluster"
 )
 
+// declareLost tries again, as the refusal advises, while a node that has just come back does not answer yet.
+func (s *site) declareLost(id uint32) {
+	s.t.Helper()
+	s.await(time.Minute, func(client.Status) error { return s.client.SetNodeState(s.ctx, id, client.Lost) })
+}
+
 func TestEmptyDisk(t *testing.T) { testForgetting(t, 0, true) }
 
 // testForgetting brings node b back with a copy of its disk that is age old, or with an empty one if
@@ -57,8 +63,7 @@ func testForgetting(t *testing.T, age time.Duration, alone bool) {
 	}
 
 	if age == 0 {
-		// That is refused until a has been heard from again.
-		s.await(time.Minute, func(client.Status) error { return s.client.SetNodeState(s.ctx, replaced.Node.ID, client.Lost) })
+		s.declareLost(replaced.Node.ID)
 	}
 	took := s.await(time.Minute, healthy(3))
 	t.Logf("healed in %v", took)
@@ -90,7 +95,7 @@ func TestCrashBesideALostVoterWaitsForTrust(t *testing.T) {
 	}
 	s.must(devcluster.Reboot(s.DataDir(process(restarts))))
 	s.must(s.Restart(process(restarts)))
-	s.must(s.client.SetNodeState(s.ctx, lost, client.Lost))
+	s.declareLost(lost)
 	s.await(time.Minute, func(status client.Status) error {
 		names := func(p client.Problem) bool {
 			return strings.Contains(p.Message, fmt.Sprintf("`ebb nodes trust %d`", restarts))
