@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/ebbkv/ebb/client"
 )
@@ -89,6 +90,35 @@ func TestErasureReachesTheExpressionOfARewind(t *testing.T) {
 		if strings.Contains(job.Where+saved.Plan.Filter.List.Where(), string(gone.Digits())) {
 			c.fail(erasureRule, "the rewind has the expression %s, and its preview %s", job.Where, saved.Plan.Filter.List.Where())
 		}
+		y.awaitPurged()
+		y.end()
+	})
+}
+
+// The node without the meta range ends its scrub at once, while the others wait for that range's old versions to be collected.
+func TestPurgeReachesANodeThatIsGivenTheMetaRangeAfterItsScrub(t *testing.T) {
+	play(t, calm(4), func(c *cluster) {
+		y := c.newTenancy(2)
+		y.pinAll()
+		y.writeEach("wrong", 1)
+		gone, ctx, db := y.tenants[0], context.Background(), c.admin.client
+		plan, _, err := db.Narrow(ctx, client.RewindPlan{Spans: tenantKeys, To: y.times[0], NotCounters: tenantKeys}, client.NarrowOptions{Where: fmt.Sprintf(`key != "%d"`, gone.Number)})
+		if err == nil {
+			_, err = y.rewind(c.admin, plan)
+		}
+		if err != nil {
+			c.fail("scenario", "the rewind: %v", err)
+		}
+		y.eraseSoon(gone)
+		c.eventually("the purge to wait for the meta range", func() error {
+			list, err := db.Erasures(ctx)
+			if err == nil && !strings.Contains(list[0].WaitingFor, "old records of rewinds") {
+				return fmt.Errorf("it waits for %q", list[0].WaitingFor)
+			}
+			return err
+		})
+		c.driver.Sleep(10 * time.Second)
+		c.retire(c.metaMachines()[0])
 		y.awaitPurged()
 		y.end()
 	})

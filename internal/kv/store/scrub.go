@@ -32,6 +32,8 @@ type scrubber struct {
 	// done is the last erasure whose values are in no file.
 	done    uint64
 	running bool
+	// void says that the running scrub will not count.
+	void bool
 	// cutsLog is set while the log before the position logCut is being removed.
 	cutsLog  bool
 	logCut   int64
@@ -107,16 +109,31 @@ func (s *Store) checkScrub() {
 			}
 		}
 		_ = s.awaitOnLoop(func() string { // if the store stops, the next start scrubs again
-			if s.scrub.running, s.scrub.done = false, due; len(s.shared.Unscrubbed) == 0 {
-				s.loop.commit()
-				b := s.engine.NewBatch()
-				b.SetScrubbed(due)
-				s.fail(b.Commit())
+			if s.scrub.running = false; s.scrub.void {
+				s.scrub.void = false
+			} else if s.scrub.done = due; len(s.shared.Unscrubbed) == 0 {
+				s.saveScrubbed(due)
 			}
 			s.scrub.doing.Store(nil)
 			return ""
 		})
 	})
+}
+
+// voidScrub has the node scrub again for a purge that is under way. A snapshot of the meta range calls for that, since
+// its old versions may quote erased values, and no deletion in its log will say so. The snapshot reaches the disk after this batch.
+func (s *Store) voidScrub() {
+	if purged := s.shared.Erasures.GetPurged(); s.scrub.running || s.scrub.done > purged {
+		s.scrub.void, s.scrub.done = s.scrub.running, min(s.scrub.done, purged)
+		s.saveScrubbed(0)
+	}
+}
+
+func (s *Store) saveScrubbed(id uint64) {
+	s.loop.commit()
+	b := s.engine.NewBatch()
+	b.SetScrubbed(id)
+	s.fail(b.Commit())
 }
 
 func (s *Store) scrubFiles(set []*pb.Span) error {
@@ -181,6 +198,15 @@ func (s *Store) awaitDeletions(set []*pb.Span) error {
 }
 
 func (s *Store) awaitMeta([]*pb.Span) error {
+	if err := s.awaitOnLoop(func() string {
+		if s.receiver.receiving(pb.MetaRange) {
+			return installing
+		}
+		s.scrub.void = false // the steps from here on see all that has arrived
+		return ""
+	}); err != nil {
+		return err
+	}
 	quotes := func(key, value []byte) bool { return s.cfg.MayQuote != nil && s.cfg.MayQuote(key, value, s.Erasures()) }
 	return s.poll(func() (string, error) {
 		if has, err := s.engine.MetaHas(s.ctx, quotes); !has || err != nil {

@@ -27,6 +27,8 @@ type snapshotReceiver struct {
 	*resources
 	loop  *loop
 	space *diskSpace
+	// expectMeta is called when an offer of the meta range is accepted, before any of its data arrives.
+	expectMeta func()
 
 	incoming  []*incoming
 	installed uint64
@@ -50,6 +52,10 @@ type incoming struct {
 
 func (s *snapshotReceiver) installing(rangeID uint64) bool {
 	return slices.ContainsFunc(s.incoming, func(in *incoming) bool { return in.clearing != nil && in.offer.Range.Id == rangeID })
+}
+
+func (s *snapshotReceiver) receiving(rangeID uint64) bool {
+	return slices.ContainsFunc(s.incoming, func(in *incoming) bool { return in.offer.Range.Id == rangeID })
 }
 
 func (s *snapshotReceiver) largeIncoming() (count int) {
@@ -117,6 +123,9 @@ func (s *snapshotReceiver) admitChunk(chunk *pb.SnapshotChunk) (*incoming, error
 	if err == nil {
 		if s.space.room.cramped() {
 			data.Cramped()
+		}
+		if desc.Id == pb.MetaRange {
+			s.expectMeta()
 		}
 		s.incoming = append(s.incoming, &incoming{offer: chunk, data: data, next: 1, heard: s.loop.now()})
 	}
