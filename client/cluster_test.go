@@ -160,39 +160,27 @@ func TestWithoutAMajorityNothingSucceeds(t *testing.T) {
 	s.same(now > at, true)
 }
 
-func (s space) awaitPin() {
-	s.Helper()
-	for deadline := time.Now().Add(time.Minute); ; time.Sleep(50 * time.Millisecond) {
-		policy, err := s.Policy(ctx)
-		if s.ok(err); len(policy.Pins) > 0 {
-			return
-		} else if time.Now().After(deadline) {
-			s.Fatal("nothing has been pinned")
-		}
-	}
-}
-
 func TestAScanOutlastsTheWindow(t *testing.T) {
-	const ranges = 40
+	const retention, ranges = 4 * time.Second, 40
 	splits := make([]int, ranges)
 	values := map[int]string{}
 	for i := range splits {
 		splits[i], values[i] = i, "old"
 	}
-	s, _ := ownCluster(t, nil, splits...)
+	s, _ := ownCluster(t, &pb.Settings{Retention: retention.Microseconds()}, splits...)
 	at := s.set("", values)
 	for i := range values {
 		values[i] = "new"
 	}
-	replaced := s.set("", values)
+	s.set("", values)
+	time.Sleep(time.Until(at.Add(retention / 2).Time()))
 
 	var got []string
 	for row, err := range s.Scan(ctx, s.all(), client.ScanOptions{At: at}).All() {
 		s.ok(err)
 		if got = append(got, string(row.Value)); len(got) == 1 {
 			// Most ranges have not been read yet.
-			s.awaitPin()
-			s.outliveWindow([]byte("unpinned"), replaced.Add(4*time.Second))
+			time.Sleep(time.Until(at.Add(2 * retention).Time()))
 		}
 	}
 	s.same(got, slices.Repeat([]string{"old"}, ranges))

@@ -70,14 +70,6 @@ Reviewers who wrote none of them read the changes that the fixes made to tests. 
 - The simulator confirms users and backups after every recovery, so it would miss a needless suspension.
 - No test covers the guard that keeps a node of 0.4.0 from rewinding always-left keys for a client with a token. It was checked on real processes.
 
-## Changed without a second reader
-
-The [tests that measured the machine](bugs/tests-that-measured-the-machine.md) and [those that raced the clock](bugs/process-tests-that-raced-the-clock.md) were replaced, and only their authors have checked that. Three are looser.
-
-- `TestUnknownOutcomeHasACodeOfItsOwn` is content with one clean round in four.
-- `TestGetOfManyOverASlowLink` has three times the timeout, on a link a third as fast.
-- `TestAScanOutlastsTheWindow` no longer starts near the window's edge.
-
 ## Not reached
 
 - Tests that were both added and loosened between the two commits, beyond the sample. The comparison was of the two ends, and not of each commit.

@@ -24,10 +24,16 @@
 **Not fixed.**
 
 - `TestLostAsksForTheSameWord` failed once under stalls: `ebb nodes lost` did not offer to trust the waiting node.
-- No purge ended within a minute while all processes stalled about every 3 s. With a stall every 8 s, all did.
+- Some purges did not end within a minute while all processes stalled about every 3 s. With a stall every 8 s, all did.
 - In the overload, `TestDiskWithoutInodesIsNoWorseThanADeadNode` had a write refused for the full disk. A member whose lease has lapsed counts as having no room, which would explain it.
 - In the overload, a change of settings printed the old ones, since reading them back took over 3 s. Other commands passed their timeout of 10 s.
 
 **A wrong guess.** Two tests that kill every node seemed to need young nodes too. They pass with run records, and are as they were in that.
 
 **Cost.** None in the product. The slow link's test takes 16 s longer.
+
+## Put back
+
+Three replacements were looser than the tests that they replaced, so the old tests stand, and can still fail on a machine that stalls.
+`TestUnknownOutcomeHasACodeOfItsOwn` was content with one clean round in four. `TestGetOfManyOverASlowLink` had three times the timeout, on a link a third as fast. `TestAScanOutlastsTheWindow` no longer started near the window's edge.
+`TestLargeGetsKeepToTheMemoryLimit` is also as it was.

@@ -93,24 +93,12 @@ func TestClientsDoNotNoticeFailovers(t *testing.T) {
 }
 
 // With a majority paused, each write must end before its deadline, and say truly whether it may have happened.
-// The node answers only 300 ms early, so a round may be late if the machine stalls. Its refusals must be true even then.
 func TestUnknownOutcomeHasACodeOfItsOwn(t *testing.T) {
-	var err error
-	for range 4 {
-		if err = pauseAMajority(t, start(t)); err == nil {
-			return
-		}
-		t.Log(err)
-	}
-	t.Fatal(err)
-}
-
-// pauseAMajority fails the test for a wrong answer. It returns an error if any came late, or a kind did not come at all.
-func pauseAMajority(t *testing.T, c *cluster) error {
+	c := start(t)
 	kv := etcd.NewKVClient(dial(t, c.Endpoints()[0]))
 	var paused atomic.Bool
 	var warm, group sync.WaitGroup
-	var unknown, late atomic.Int64
+	var unknown atomic.Int64
 	var refused sync.Map
 	for w := range 12 {
 		warm.Add(1)
@@ -126,12 +114,9 @@ func pauseAMajority(t *testing.T, c *cluster) error {
 					warmed()
 					continue
 				}
-				switch status.Code(err) {
-				case codes.DataLoss:
+				if status.Code(err) == codes.DataLoss {
 					unknown.Add(1)
-				case codes.DeadlineExceeded:
-					late.Add(1)
-				default:
+				} else {
 					wantError(t, err, rpctypes.ErrNoLeader)
 					refused.Store(string(key), true)
 				}
@@ -155,8 +140,7 @@ func pauseAMajority(t *testing.T, c *cluster) error {
 			t.Errorf("%s was refused, and written", key)
 		}
 	}
-	if late.Load() > 0 || unknown.Load() == 0 || sure == 0 {
-		return fmt.Errorf("%d answers were late, %d outcomes unknown and %d sure; want only the last two, and both", late.Load(), unknown.Load(), sure)
+	if unknown.Load() == 0 || sure == 0 {
+		t.Errorf("%d outcomes were unknown and %d were sure; the test needs both", unknown.Load(), sure)
 	}
-	return nil
 }
