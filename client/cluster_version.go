@@ -7,15 +7,15 @@ import (
 	"github.com/ebbkv/ebb/internal/base/pb"
 )
 
-// reached reports whether the cluster has reached a version. Until then, a node may refuse the fields that came with it.
+// reached reports whether the cluster has reached a gate's version. Until then, a node may refuse the fields that came with it.
 // It asks a node until the answer is yes.
-func (c *Client) reached(ctx context.Context, version uint32) (bool, error) {
-	if c.version.Load() >= version {
+func (c *Client) reached(ctx context.Context, gate pb.Gate) (bool, error) {
+	if gate.OpenAt(c.version.Load()) {
 		return true, nil
 	}
 	resp, err := c.ask(ctx, &pb.Request{Op: &pb.Request_Hello{Hello: &pb.Hello{}}})
 	c.version.Store(resp.GetClusterVersion())
-	return resp.GetClusterVersion() >= version, err
+	return gate.OpenAt(resp.GetClusterVersion()), err
 }
 
 // fitNarrowing leaves out of a plan what nodes cannot store before cluster version 5.

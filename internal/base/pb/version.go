@@ -7,7 +7,7 @@ import (
 
 // The cluster version says what every node is sure to understand. It only rises, and only once every
 // node runs a build that has the next. So a leader must not log a command, and no node may store a record,
-// that came with a version above the cluster's: see Policy.Require.
+// that came with a version above the cluster's: see Gate.
 //
 // What came with versions 2 and 3 needs no such check, although an upgraded cluster stays at 1 or 2 while a node is off.
 // No build without Version4 can connect to a node of this one, or open its folder.
@@ -20,12 +20,14 @@ const (
 	Version3 = 3
 	// Version4 is that of release 0.4.0, and of everything that it stores or logs and 0.3.0 lacks.
 	Version4 = 4
-	// Version5 is that of everything that a node of release 0.4.0 would misread or apply differently.
+	// Version5 is that of release 0.5.0.
 	Version5 = 5
+	// Version6 is that of release 0.6.0. Its features are listed in gates.go.
+	Version6 = 6
 )
 
 // BuildVersions returns the cluster versions at which this build can run.
-func BuildVersions() *Versions { return &Versions{Oldest: Version1, Newest: Version5} }
+func BuildVersions() *Versions { return &Versions{Oldest: Version1, Newest: Version6} }
 
 // Has reports whether a version is in the range.
 func (v *Versions) Has(version uint32) bool {
@@ -45,17 +47,6 @@ func (p *Policy) ClusterVersion() uint32 { return max(p.GetSettings().GetVersion
 
 // IsRead reports whether the policy comes from the meta range. The one that a founder starts with has no window.
 func (p *Policy) IsRead() bool { return p.GetHorizon() != 0 || p.GetBegan() != 0 }
-
-// Require refuses a feature, such as "an add", that came with a version which the cluster has yet to reach.
-// Callers try again, since the version moves within seconds of the last node's upgrade.
-func (p *Policy) Require(version uint32, feature string) error {
-	if p.ClusterVersion() >= version {
-		return nil
-	}
-	return Errorf(Code_UNAVAILABLE, "%s needs cluster version %d, and the cluster is at %d until every node has run this build; "+
-		"`ebb status` names those that have not: start or upgrade each, or run `ebb nodes lost` for one that is gone for good",
-		feature, version, p.ClusterVersion())
-}
 
 // Unmended is the MendedAt of a cluster that may still have mislaid span deletes.
 const Unmended = math.MaxInt64

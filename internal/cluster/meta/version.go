@@ -7,13 +7,13 @@ import (
 	"github.com/ebbkv/ebb/internal/base/pb"
 )
 
-// Require fails unless the cluster has reached a version. what names whatever needs it.
-func (db *DB) Require(ctx context.Context, version uint32, what string) error {
+// Require fails unless a gate is open. what names whatever needs it.
+func (db *DB) Require(ctx context.Context, gate pb.Gate, what string) error {
 	w, err := db.begin(ctx).peekWindow()
 	if err != nil {
 		return err
 	}
-	return (&pb.Policy{Settings: w.settings}).Require(version, what)
+	return (&pb.Policy{Settings: w.settings}).Require(gate, what)
 }
 
 // RaiseVersion moves the cluster version up to version, given the nodes that can run at it. It changes

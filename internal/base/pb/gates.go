@@ -1,0 +1,31 @@
+package pb
+
+// A Gate holds a feature back until the cluster version says that every node understands it. Its value is that version.
+//
+// Whatever a node of the last release would misread, refuse or apply differently needs one: a field of a request, a command in a
+// range's log, a stored record. Code asks Policy.Allows or Policy.Require with the feature's gate, and never names the version.
+// When the oldest supported release has the version, the gate is deleted, with the code that ran while it was shut.
+type Gate uint32
+
+// The gates of cluster version 6. Each says what a node of release 0.5.0 would get wrong.
+const (
+	// GateNewest opens with the newest version of this build. It is for tests and tools that wait for every feature.
+	GateNewest Gate = Version6
+)
+
+// OpenAt reports whether the feature may be used at a cluster version.
+func (g Gate) OpenAt(version uint32) bool { return version >= uint32(g) }
+
+// Allows reports whether a feature may be used, as of the policy's reading.
+func (p *Policy) Allows(g Gate) bool { return g.OpenAt(p.ClusterVersion()) }
+
+// Require refuses a feature, such as "an add", whose gate is still shut.
+// Callers try again, since the version moves within seconds of the last node's upgrade.
+func (p *Policy) Require(g Gate, feature string) error {
+	if p.Allows(g) {
+		return nil
+	}
+	return Errorf(Code_UNAVAILABLE, "%s needs cluster version %d, and the cluster is at %d until every node has run this build; "+
+		"`ebb status` names those that have not: start or upgrade each, or run `ebb nodes lost` for one that is gone for good",
+		feature, g, p.ClusterVersion())
+}
