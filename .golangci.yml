@@ -1,7 +1,7 @@
 version: "2"
 run:
   timeout: 10m
-  build-tags: [long, clients]
+  build-tags: [integration, long, clients]
 linters:
   default: standard
   enable:

@@ -2,5 +2,5 @@
 //
 // The tests that take minutes need a build tag, and log their figures:
 //
-//	go test -tags long -timeout 30m -v ./test/operations
+//	go test -tags integration,long -timeout 30m -v ./test/operations
 package operations

@@ -11,7 +11,7 @@ func (f fault) runUnit(root, scratch string) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	args := []string{"-vet=off", "-run=^" + f.unit + "$", "./internal/" + cmp.Or(f.unitIn, f.edits[0].folder())}
+	args := []string{"-tags=integration", "-vet=off", "-run=^" + f.unit + "$", "./internal/" + cmp.Or(f.unitIn, f.edits[0].folder())}
 	if _, err := goCommand(root, append([]string{"test"}, args...)...); err != nil {
 		return "", err
 	}

@@ -6,7 +6,7 @@
 // soon to be stopped amid them, so its unfinished work is only in a killed node's log.
 // Never change one. Add more with each release, and whenever what is stored changes:
 //
-//	go test ./test/stored -run Save -save NAME -save-unfinished NAME -save-backup NAME
+//	go test -tags integration ./test/stored -run Save -save NAME -save-unfinished NAME -save-backup NAME
 //
 // The archives in testdata/backups are backups, with the answers that their cluster went on to give.
 package stored

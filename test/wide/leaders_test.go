@@ -1,4 +1,4 @@
-//go:build linux
+//go:build integration && linux
 
 package wide
 
@@ -25,7 +25,7 @@ var (
 
 // BenchmarkZone counts the elections of a new cluster under uneven load, and then takes away the zone of the meta leader.
 //
-//	go test ./test/wide -run - -bench Zone -benchtime 1x -nodes 60 -zones 3 -ranges 16000 -procs 2 -memory 512MiB -rate 20000
+//	go test -tags integration ./test/wide -run - -bench Zone -benchtime 1x -nodes 60 -zones 3 -ranges 16000 -procs 2 -memory 512MiB -rate 20000
 func BenchmarkZone(b *testing.B) {
 	r := newRig(b, *ranges)
 	r.reportLeaders("start")

@@ -1,4 +1,4 @@
-//go:build linux
+//go:build integration && linux
 
 package wide
 
@@ -70,7 +70,7 @@ func document() []byte {
 // BenchmarkLedger finds, previews and repairs a bad deploy's transactions under traffic. It then undoes that, and repairs them again with no preview.
 // Staging takes far longer than any of it, so several runs can share that:
 //
-//	go test ./test/wide -run - -bench Ledger -benchtime 1x -nodes 12 -procs 2 -damaged 3000000 -staged /var/tmp/ledger
+//	go test -tags integration ./test/wide -run - -bench Ledger -benchtime 1x -nodes 12 -procs 2 -damaged 3000000 -staged /var/tmp/ledger
 func BenchmarkLedger(b *testing.B) {
 	var options devcluster.Options
 	for name, n := range ledgerRanges {

@@ -1,4 +1,4 @@
-//go:build linux
+//go:build integration && linux
 
 package wide
 
@@ -78,7 +78,7 @@ func TestEditsOfBenchmarkOrderStillApply(t *testing.T) {
 
 // BenchmarkOrder measures what the order of writes costs a put, and what the deaths of a relay and of two keepers do.
 //
-//	go test ./test/wide -run - -bench Order -benchtime 1x -nodes 60 -ranges 600 -procs 2 -memory 256MiB -rate 10000
+//	go test -tags integration ./test/wide -run - -bench Order -benchtime 1x -nodes 60 -ranges 600 -procs 2 -memory 256MiB -rate 10000
 func BenchmarkOrder(b *testing.B) {
 	for _, build := range orderBuilds {
 		b.Run(build.name, func(b *testing.B) {

@@ -1,4 +1,4 @@
-//go:build linux
+//go:build integration && linux
 
 package wide
 
@@ -32,7 +32,7 @@ type books struct {
 
 // BenchmarkQuestions times a sum, a rewind by an expression and a scan after a preview, and small writes beside each.
 //
-//	go test ./test/wide -run - -bench Questions -benchtime 1x -nodes 3 -procs 2 -ranges 72 -rate 1000 -damaged 250000
+//	go test -tags integration ./test/wide -run - -bench Questions -benchtime 1x -nodes 3 -procs 2 -ranges 72 -rate 1000 -damaged 250000
 func BenchmarkQuestions(b *testing.B) {
 	r := &books{rig: newRig(b, *ranges)}
 	r.support = r.open()

@@ -1,4 +1,4 @@
-//go:build linux
+//go:build integration && linux
 
 package wide
 
@@ -14,7 +14,7 @@ import (
 
 // BenchmarkStrained rewinds every range while all the nodes share one core, one is killed, and ranges split.
 //
-//	go test ./test/wide -run - -bench Strained -benchtime 1x -ranges 60000 -procs 1
+//	go test -tags integration ./test/wide -run - -bench Strained -benchtime 1x -ranges 60000 -procs 1
 func BenchmarkStrained(b *testing.B) {
 	r := newRig(b, *ranges)
 	good := r.now()

@@ -1,3 +1,5 @@
+//go:build integration
+
 package view_test
 
 import (
