@@ -351,8 +351,12 @@ type Settings struct {
 	MendedHorizon int64 `protobuf:"varint,41,opt,name=mended_horizon,json=mendedHorizon,proto3" json:"mended_horizon,omitempty"`
 	// Sorted prefixes that every rewind leaves, unless it says otherwise. Since cluster version 4.
 	AlwaysLeave [][]byte `protobuf:"bytes,160,rep,name=always_leave,json=alwaysLeave,proto3" json:"always_leave,omitempty"`
-	// A prefix has been added to that from cluster version 5 on, by someone who was told that it must then have every counter.
+	// A client of release 0.5.0 has added a prefix to that, and told its user that it must then have every counter.
 	CountersNamed bool `protobuf:"varint,730,opt,name=counters_named,json=countersNamed,proto3" json:"counters_named,omitempty"`
+	// Sorted prefixes of the keys that are counters, or that the cluster has said it has none. Read them with
+	// keys.CountersOf and keys.CountersAnswered. Since cluster version 6.
+	Counters   [][]byte `protobuf:"bytes,1100,rep,name=counters,proto3" json:"counters,omitempty"`
+	NoCounters bool     `protobuf:"varint,1101,opt,name=no_counters,json=noCounters,proto3" json:"no_counters,omitempty"`
 	// No node may join, so the one that there is needs no operator when it restarts. It is never cleared.
 	SingleNode bool `protobuf:"varint,140,opt,name=single_node,json=singleNode,proto3" json:"single_node,omitempty"`
 	// Writes up to this timestamp may be from before cluster version 3. Read it with Policy.OldHistoryUntil.
@@ -447,6 +451,20 @@ func (x *Settings) GetAlwaysLeave() [][]byte {
 func (x *Settings) GetCountersNamed() bool {
 	if x != nil {
 		return x.CountersNamed
+	}
+	return false
+}
+
+func (x *Settings) GetCounters() [][]byte {
+	if x != nil {
+		return x.Counters
+	}
+	return nil
+}
+
+func (x *Settings) GetNoCounters() bool {
+	if x != nil {
+		return x.NoCounters
 	}
 	return false
 }
@@ -2900,7 +2918,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\bDRAINING\x10\x01\x12\x13\n" +
 	"\x0fDECOMMISSIONING\x10\x02\x12\v\n" +
 	"\aREMOVED\x10\x03\x12\b\n" +
-	"\x04LOST\x10\x04J\x04\b\a\x10\b\"\xcc\x03\n" +
+	"\x04LOST\x10\x04J\x04\b\a\x10\b\"\x8b\x04\n" +
 	"\bSettings\x12\x1c\n" +
 	"\tretention\x18\x01 \x01(\x03R\tretention\x12\x1f\n" +
 	"\vrange_bytes\x18\x02 \x01(\x04R\n" +
@@ -2910,7 +2928,10 @@ const file_cluster_proto_rawDesc = "" +
 	"\tmended_at\x18( \x01(\x03R\bmendedAt\x12%\n" +
 	"\x0emended_horizon\x18) \x01(\x03R\rmendedHorizon\x12\"\n" +
 	"\falways_leave\x18\xa0\x01 \x03(\fR\valwaysLeave\x12&\n" +
-	"\x0ecounters_named\x18\xda\x05 \x01(\bR\rcountersNamed\x12 \n" +
+	"\x0ecounters_named\x18\xda\x05 \x01(\bR\rcountersNamed\x12\x1b\n" +
+	"\bcounters\x18\xcc\b \x03(\fR\bcounters\x12 \n" +
+	"\vno_counters\x18\xcd\b \x01(\bR\n" +
+	"noCounters\x12 \n" +
 	"\vsingle_node\x18\x8c\x01 \x01(\bR\n" +
 	"singleNode\x120\n" +
 	"\x11old_history_until\x18\x8d\x01 \x01(\x03H\x00R\x0foldHistoryUntil\x88\x01\x01\x12\x1c\n" +

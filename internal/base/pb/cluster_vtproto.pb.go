@@ -58,6 +58,7 @@ func (m *Settings) CloneVT() *Settings {
 	r.MendedAt = m.MendedAt
 	r.MendedHorizon = m.MendedHorizon
 	r.CountersNamed = m.CountersNamed
+	r.NoCounters = m.NoCounters
 	r.SingleNode = m.SingleNode
 	r.CopyRate = m.CopyRate
 	r.UsersUnconfirmed = m.UsersUnconfirmed
@@ -69,6 +70,15 @@ func (m *Settings) CloneVT() *Settings {
 			tmpContainer[k] = tmpBytes
 		}
 		r.AlwaysLeave = tmpContainer
+	}
+	if rhs := m.Counters; rhs != nil {
+		tmpContainer := make([][]byte, len(rhs))
+		for k, v := range rhs {
+			tmpBytes := make([]byte, len(v))
+			copy(tmpBytes, v)
+			tmpContainer[k] = tmpBytes
+		}
+		r.Counters = tmpContainer
 	}
 	if rhs := m.OldHistoryUntil; rhs != nil {
 		tmpVal := *rhs
@@ -1010,6 +1020,29 @@ func (m *Settings) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.NoCounters {
+		i--
+		if m.NoCounters {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x44
+		i--
+		dAtA[i] = 0xe8
+	}
+	if len(m.Counters) > 0 {
+		for iNdEx := len(m.Counters) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.Counters[iNdEx])
+			copy(dAtA[i:], m.Counters[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Counters[iNdEx])))
+			i--
+			dAtA[i] = 0x44
+			i--
+			dAtA[i] = 0xe2
+		}
 	}
 	if m.CountersNamed {
 		i--
@@ -3451,6 +3484,15 @@ func (m *Settings) SizeVT() (n int) {
 	if m.CountersNamed {
 		n += 3
 	}
+	if len(m.Counters) > 0 {
+		for _, b := range m.Counters {
+			l = len(b)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if m.NoCounters {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4828,6 +4870,58 @@ func (m *Settings) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.CountersNamed = bool(v != 0)
+		case 1100:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Counters", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Counters = append(m.Counters, make([]byte, postIndex-iNdEx))
+			copy(m.Counters[len(m.Counters)-1], dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 1101:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NoCounters", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.NoCounters = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10771,6 +10865,57 @@ func (m *Settings) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.CountersNamed = bool(v != 0)
+		case 1100:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Counters", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Counters = append(m.Counters, dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 1101:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NoCounters", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.NoCounters = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
