@@ -5,4 +5,7 @@ plugins:
     opt: paths=source_relative
   - local: protoc-gen-go-vtproto
     out: ../internal/base/pb
-    opt: paths=source_relative,features=marshal+unmarshal+unmarshal_unsafe+size+clone
+    opt: paths=source_relative,features=marshal+size+clone
+  - local: protoc-gen-go-decode
+    out: ../internal/base/pb
+    opt: paths=source_relative

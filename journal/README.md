@@ -170,6 +170,7 @@ as it was when it was written, and may use older names. [The manual](../README.m
 - [small-segments](small-segments.md): Redialling with small packets beat judging the node sooner.
 - [serving-thread](serving-thread.md): Serving a request on the thread that read it, and what more cores give.
 - [frames](frames.md): Frames in place of gRPC, with chunks and credit for long messages.
+- [one-decoder](one-decoder.md): One small generated decoder for each message, in place of two large ones.
 - [transport-cost](transport-cost.md): What a request cost to carry over gRPC. **Superseded** by [frames](frames.md).
 - [silent-peers](silent-peers.md): Telling a dead peer from a slow one.
 - [large-entries](large-entries.md): Large entries from many neighbours. **Partly superseded:** its second connection by [frames](frames.md).
