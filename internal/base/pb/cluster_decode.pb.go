@@ -54,6 +54,10 @@ func (m *Settings) decode(data []byte, borrow bool) error {
 			m.AlwaysLeave = append(m.AlwaysLeave, d.bytes())
 		case 730:
 			m.CountersNamed = d.varint() != 0
+		case 1100:
+			m.Counters = append(m.Counters, d.bytes())
+		case 1101:
+			m.NoCounters = d.varint() != 0
 		case 140:
 			m.SingleNode = d.varint() != 0
 		case 141:
