@@ -24,6 +24,9 @@ func CheckRewind(r *pb.StartRewind) error {
 	if err != nil {
 		return err
 	}
+	if r.Fix != nil {
+		return checkStartFix(r)
+	}
 	rule, filtered := &pb.Rule{Filter: r.GetFilter(), Dependents: r.GetDependents()}, r.GetOnlyTag() != "" || !r.GetFilter().Empty()
 	if err := checkList(r, filtered); err != nil {
 		return err
@@ -90,7 +93,7 @@ func CheckPreview(p *pb.PreviewRewind) error {
 	if p.GetAt() <= 0 {
 		return invalid("a preview needs a timestamp")
 	}
-	if err := cmp.Or(CheckSpans(p.Spans), checkPast(p.To, p.At), checkSearch(p), checkRule(p.Rule), checkNotCounters(p.NotCounters)); err != nil {
+	if err := cmp.Or(CheckSpans(p.Spans), checkPast(p.To, p.At), checkSearch(p), checkRule(p.Rule), checkNotCounters(p.NotCounters), checkFixPreview(p)); err != nil {
 		return err
 	}
 	if changes := p.GetChanges(); changes != nil {

@@ -3614,7 +3614,9 @@ type Change struct {
 	Negative bool `protobuf:"varint,9,opt,name=negative,proto3" json:"negative,omitempty"`
 	AddsOnly bool `protobuf:"varint,10,opt,name=adds_only,json=addsOnly,proto3" json:"adds_only,omitempty"`
 	// The version that the rewind gives the key holds the same as before.
-	Unchanged     bool `protobuf:"varint,150,opt,name=unchanged,proto3" json:"unchanged,omitempty"`
+	Unchanged bool `protobuf:"varint,150,opt,name=unchanged,proto3" json:"unchanged,omitempty"`
+	// For a conflict of a fix.
+	Why           *FixConflict `protobuf:"bytes,1100,opt,name=why,proto3" json:"why,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3724,6 +3726,13 @@ func (x *Change) GetUnchanged() bool {
 		return x.Unchanged
 	}
 	return false
+}
+
+func (x *Change) GetWhy() *FixConflict {
+	if x != nil {
+		return x.Why
+	}
+	return nil
 }
 
 // ListedWrite is a write of a transaction that a rewind keeps, discards or cuts.
@@ -4273,7 +4282,9 @@ type AfterRewind struct {
 	To    int64   `protobuf:"varint,2,opt,name=to,proto3" json:"to,omitempty"`
 	Rule  *Rule   `protobuf:"bytes,3,opt,name=rule,proto3" json:"rule,omitempty"`
 	// Its exceptions, unless it has none. See PreviewRewind.view.
-	Exceptions    *TransactionList `protobuf:"bytes,4,opt,name=exceptions,proto3" json:"exceptions,omitempty"`
+	Exceptions *TransactionList `protobuf:"bytes,4,opt,name=exceptions,proto3" json:"exceptions,omitempty"`
+	// If set, the data is read as this fix would leave it.
+	Fix           *Fix `protobuf:"bytes,1100,opt,name=fix,proto3" json:"fix,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4332,6 +4343,13 @@ func (x *AfterRewind) GetRule() *Rule {
 func (x *AfterRewind) GetExceptions() *TransactionList {
 	if x != nil {
 		return x.Exceptions
+	}
+	return nil
+}
+
+func (x *AfterRewind) GetFix() *Fix {
+	if x != nil {
+		return x.Fix
 	}
 	return nil
 }
@@ -4558,7 +4576,7 @@ var File_data_proto protoreflect.FileDescriptor
 const file_data_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"data.proto\x12\x06ebb.v1\x1a\ffilter.proto\x1a\x11idempotency.proto\x1a\vquery.proto\x1a\n" +
+	"data.proto\x12\x06ebb.v1\x1a\ffilter.proto\x1a\tfix.proto\x1a\x11idempotency.proto\x1a\vquery.proto\x1a\n" +
 	"rule.proto\x1a\x0eversions.proto\".\n" +
 	"\x04Span\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
@@ -4864,7 +4882,7 @@ const file_data_proto_rawDesc = "" +
 	"\bpremises\x18\x90\x03 \x03(\v2\x0f.ebb.v1.PremiseR\bpremises\x126\n" +
 	"\x16unchecked_transactions\x18\x91\x03 \x01(\x04R\x15uncheckedTransactions\x12%\n" +
 	"\x06erased\x18\x88\x04 \x03(\v2\f.ebb.v1.SpanR\x06erased\x12%\n" +
-	"\x06locked\x18\xac\a \x03(\v2\f.ebb.v1.SpanR\x06locked\"\xf0\x02\n" +
+	"\x06locked\x18\xac\a \x03(\v2\f.ebb.v1.SpanR\x06locked\"\x98\x03\n" +
 	"\x06Change\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12'\n" +
 	"\x06before\x18\x02 \x01(\v2\x0f.ebb.v1.VersionR\x06before\x12%\n" +
@@ -4877,7 +4895,8 @@ const file_data_proto_rawDesc = "" +
 	"\bnegative\x18\t \x01(\bR\bnegative\x12\x1b\n" +
 	"\tadds_only\x18\n" +
 	" \x01(\bR\baddsOnly\x12\x1d\n" +
-	"\tunchanged\x18\x96\x01 \x01(\bR\tunchanged\"\xcc\x02\n" +
+	"\tunchanged\x18\x96\x01 \x01(\bR\tunchanged\x12&\n" +
+	"\x03why\x18\xcc\b \x01(\v2\x13.ebb.v1.FixConflictR\x03why\"\xcc\x02\n" +
 	"\vListedWrite\x12 \n" +
 	"\vtransaction\x18\x01 \x01(\x06R\vtransaction\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x12\n" +
@@ -4931,14 +4950,15 @@ const file_data_proto_rawDesc = "" +
 	"firstWrite\x12\x1d\n" +
 	"\n" +
 	"last_write\x18\x05 \x01(\x03R\tlastWrite\x12\x12\n" +
-	"\x04user\x18\x06 \x01(\tR\x04user\"\x9c\x01\n" +
+	"\x04user\x18\x06 \x01(\tR\x04user\"\xbc\x01\n" +
 	"\vAfterRewind\x12\"\n" +
 	"\x05spans\x18\x01 \x03(\v2\f.ebb.v1.SpanR\x05spans\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x03R\x02to\x12 \n" +
 	"\x04rule\x18\x03 \x01(\v2\f.ebb.v1.RuleR\x04rule\x127\n" +
 	"\n" +
 	"exceptions\x18\x04 \x01(\v2\x17.ebb.v1.TransactionListR\n" +
-	"exceptions\"W\n" +
+	"exceptions\x12\x1e\n" +
+	"\x03fix\x18\xcc\b \x01(\v2\v.ebb.v1.FixR\x03fix\"W\n" +
 	"\bPremises\x121\n" +
 	"\n" +
 	"conditions\x18\x01 \x03(\v2\x11.ebb.v1.ConditionR\n" +
@@ -5063,7 +5083,9 @@ var file_data_proto_goTypes = []any{
 	(*GroupTotal)(nil),        // 54: ebb.v1.GroupTotal
 	(*Unjudged)(nil),          // 55: ebb.v1.Unjudged
 	(*VersionsResult)(nil),    // 56: ebb.v1.VersionsResult
-	(*TransactionList)(nil),   // 57: ebb.v1.TransactionList
+	(*FixConflict)(nil),       // 57: ebb.v1.FixConflict
+	(*TransactionList)(nil),   // 58: ebb.v1.TransactionList
+	(*Fix)(nil),               // 59: ebb.v1.Fix
 }
 var file_data_proto_depIdxs = []int32{
 	6,  // 0: ebb.v1.Range.span:type_name -> ebb.v1.Span
@@ -5126,28 +5148,30 @@ var file_data_proto_depIdxs = []int32{
 	12, // 57: ebb.v1.Change.after:type_name -> ebb.v1.Version
 	12, // 58: ebb.v1.Change.discarded:type_name -> ebb.v1.Version
 	12, // 59: ebb.v1.Change.undamaged:type_name -> ebb.v1.Version
-	12, // 60: ebb.v1.ListedWrite.version:type_name -> ebb.v1.Version
-	12, // 61: ebb.v1.ListedWrite.cause:type_name -> ebb.v1.Version
-	5,  // 62: ebb.v1.ListedWrite.verdict:type_name -> ebb.v1.ListedWrite.Verdict
-	42, // 63: ebb.v1.Summary.tags:type_name -> ebb.v1.TagSummary
-	37, // 64: ebb.v1.Summary.samples:type_name -> ebb.v1.Change
-	39, // 65: ebb.v1.Summary.lowered:type_name -> ebb.v1.PrefixCount
-	39, // 66: ebb.v1.Summary.fallen:type_name -> ebb.v1.PrefixCount
-	39, // 67: ebb.v1.Summary.risen:type_name -> ebb.v1.PrefixCount
-	39, // 68: ebb.v1.Summary.data:type_name -> ebb.v1.PrefixCount
-	6,  // 69: ebb.v1.AfterRewind.spans:type_name -> ebb.v1.Span
-	51, // 70: ebb.v1.AfterRewind.rule:type_name -> ebb.v1.Rule
-	57, // 71: ebb.v1.AfterRewind.exceptions:type_name -> ebb.v1.TransactionList
-	16, // 72: ebb.v1.Premises.conditions:type_name -> ebb.v1.Condition
-	47, // 73: ebb.v1.PremisesQuery.check:type_name -> ebb.v1.Premise
-	6,  // 74: ebb.v1.PremisesQuery.about:type_name -> ebb.v1.Span
-	16, // 75: ebb.v1.Premise.condition:type_name -> ebb.v1.Condition
-	12, // 76: ebb.v1.Premise.found:type_name -> ebb.v1.Version
-	77, // [77:77] is the sub-list for method output_type
-	77, // [77:77] is the sub-list for method input_type
-	77, // [77:77] is the sub-list for extension type_name
-	77, // [77:77] is the sub-list for extension extendee
-	0,  // [0:77] is the sub-list for field type_name
+	57, // 60: ebb.v1.Change.why:type_name -> ebb.v1.FixConflict
+	12, // 61: ebb.v1.ListedWrite.version:type_name -> ebb.v1.Version
+	12, // 62: ebb.v1.ListedWrite.cause:type_name -> ebb.v1.Version
+	5,  // 63: ebb.v1.ListedWrite.verdict:type_name -> ebb.v1.ListedWrite.Verdict
+	42, // 64: ebb.v1.Summary.tags:type_name -> ebb.v1.TagSummary
+	37, // 65: ebb.v1.Summary.samples:type_name -> ebb.v1.Change
+	39, // 66: ebb.v1.Summary.lowered:type_name -> ebb.v1.PrefixCount
+	39, // 67: ebb.v1.Summary.fallen:type_name -> ebb.v1.PrefixCount
+	39, // 68: ebb.v1.Summary.risen:type_name -> ebb.v1.PrefixCount
+	39, // 69: ebb.v1.Summary.data:type_name -> ebb.v1.PrefixCount
+	6,  // 70: ebb.v1.AfterRewind.spans:type_name -> ebb.v1.Span
+	51, // 71: ebb.v1.AfterRewind.rule:type_name -> ebb.v1.Rule
+	58, // 72: ebb.v1.AfterRewind.exceptions:type_name -> ebb.v1.TransactionList
+	59, // 73: ebb.v1.AfterRewind.fix:type_name -> ebb.v1.Fix
+	16, // 74: ebb.v1.Premises.conditions:type_name -> ebb.v1.Condition
+	47, // 75: ebb.v1.PremisesQuery.check:type_name -> ebb.v1.Premise
+	6,  // 76: ebb.v1.PremisesQuery.about:type_name -> ebb.v1.Span
+	16, // 77: ebb.v1.Premise.condition:type_name -> ebb.v1.Condition
+	12, // 78: ebb.v1.Premise.found:type_name -> ebb.v1.Version
+	79, // [79:79] is the sub-list for method output_type
+	79, // [79:79] is the sub-list for method input_type
+	79, // [79:79] is the sub-list for extension type_name
+	79, // [79:79] is the sub-list for extension extendee
+	0,  // [0:79] is the sub-list for field type_name
 }
 
 func init() { file_data_proto_init() }
@@ -5156,6 +5180,7 @@ func file_data_proto_init() {
 		return
 	}
 	file_filter_proto_init()
+	file_fix_proto_init()
 	file_idempotency_proto_init()
 	file_query_proto_init()
 	file_rule_proto_init()

@@ -32,6 +32,9 @@ const (
 	Progress_COUNTING Progress_Step = 2
 	Progress_SUMMING  Progress_Step = 3
 	Progress_STAGING  Progress_Step = 4
+	// Only a fix has these. They count ranges, and then the transactions that cross them.
+	Progress_FIXING        Progress_Step = 5
+	Progress_FIXING_ACROSS Progress_Step = 6
 )
 
 // Enum value maps for Progress_Step.
@@ -42,13 +45,17 @@ var (
 		2: "COUNTING",
 		3: "SUMMING",
 		4: "STAGING",
+		5: "FIXING",
+		6: "FIXING_ACROSS",
 	}
 	Progress_Step_value = map[string]int32{
-		"NONE":     0,
-		"READING":  1,
-		"COUNTING": 2,
-		"SUMMING":  3,
-		"STAGING":  4,
+		"NONE":          0,
+		"READING":       1,
+		"COUNTING":      2,
+		"SUMMING":       3,
+		"STAGING":       4,
+		"FIXING":        5,
+		"FIXING_ACROSS": 6,
 	}
 )
 
@@ -323,8 +330,10 @@ type PreviewRewind struct {
 	// the record of this rewind if one is named, and otherwise from the settings, unless the plan ignores those.
 	LeavesAsRewind    uint64 `protobuf:"varint,162,opt,name=leaves_as_rewind,json=leavesAsRewind,proto3" json:"leaves_as_rewind,omitempty"`
 	IgnoreAlwaysLeave bool   `protobuf:"varint,163,opt,name=ignore_always_leave,json=ignoreAlwaysLeave,proto3" json:"ignore_always_leave,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// If set, it asks about a fix. The only listings are then changes and view.
+	Fix           *Fix `protobuf:"bytes,1100,opt,name=fix,proto3" json:"fix,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PreviewRewind) Reset() {
@@ -475,6 +484,13 @@ func (x *PreviewRewind) GetIgnoreAlwaysLeave() bool {
 		return x.IgnoreAlwaysLeave
 	}
 	return false
+}
+
+func (x *PreviewRewind) GetFix() *Fix {
+	if x != nil {
+		return x.Fix
+	}
+	return nil
 }
 
 type isPreviewRewind_Listing interface {
@@ -681,7 +697,9 @@ type PreviewResult struct {
 	// For a view. Its count is 0 if there are none.
 	Exceptions *TransactionList `protobuf:"bytes,400,opt,name=exceptions,proto3" json:"exceptions,omitempty"`
 	// With working.
-	Progress      *Progress `protobuf:"bytes,340,opt,name=progress,proto3" json:"progress,omitempty"`
+	Progress *Progress `protobuf:"bytes,340,opt,name=progress,proto3" json:"progress,omitempty"`
+	// For a fix, in place of the account and the summary.
+	Fix           *FixAccount `protobuf:"bytes,1100,opt,name=fix,proto3" json:"fix,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -810,6 +828,13 @@ func (x *PreviewResult) GetExceptions() *TransactionList {
 func (x *PreviewResult) GetProgress() *Progress {
 	if x != nil {
 		return x.Progress
+	}
+	return nil
+}
+
+func (x *PreviewResult) GetFix() *FixAccount {
+	if x != nil {
+		return x.Fix
 	}
 	return nil
 }
@@ -1509,7 +1534,7 @@ var File_repair_proto protoreflect.FileDescriptor
 const file_repair_proto_rawDesc = "" +
 	"\n" +
 	"\frepair.proto\x12\x06ebb.v1\x1a\n" +
-	"data.proto\x1a\ffilter.proto\x1a\vquery.proto\x1a\n" +
+	"data.proto\x1a\ffilter.proto\x1a\tfix.proto\x1a\vquery.proto\x1a\n" +
 	"rule.proto\x1a\x12transactions.proto\"\xe5\x03\n" +
 	"\aAccount\x12\x16\n" +
 	"\x06undone\x18\x01 \x01(\x04R\x06undone\x12\x12\n" +
@@ -1527,7 +1552,7 @@ const file_repair_proto_rawDesc = "" +
 	"\x0eadds_only_keys\x18\v \x03(\fR\faddsOnlyKeys\x12\x1f\n" +
 	"\vlast_chosen\x18\f \x01(\x03R\n" +
 	"lastChosen\x12\x1c\n" +
-	"\tunchecked\x18\r \x01(\x04R\tunchecked\"\x92\x05\n" +
+	"\tunchecked\x18\r \x01(\x04R\tunchecked\"\xb2\x05\n" +
 	"\rPreviewRewind\x12\"\n" +
 	"\x05spans\x18\x01 \x03(\v2\f.ebb.v1.SpanR\x05spans\x12\"\n" +
 	"\x05leave\x18\x02 \x03(\v2\f.ebb.v1.SpanR\x05leave\x12\x0e\n" +
@@ -1543,7 +1568,8 @@ const file_repair_proto_rawDesc = "" +
 	"\x12accept_old_history\x18\x8c\x01 \x01(\bR\x10acceptOldHistory\x12+\n" +
 	"\x11leave_is_complete\x18\xa1\x01 \x01(\bR\x0fleaveIsComplete\x12)\n" +
 	"\x10leaves_as_rewind\x18\xa2\x01 \x01(\x04R\x0eleavesAsRewind\x12/\n" +
-	"\x13ignore_always_leave\x18\xa3\x01 \x01(\bR\x11ignoreAlwaysLeaveB\t\n" +
+	"\x13ignore_always_leave\x18\xa3\x01 \x01(\bR\x11ignoreAlwaysLeave\x12\x1e\n" +
+	"\x03fix\x18\xcc\b \x01(\v2\v.ebb.v1.FixR\x03fixB\t\n" +
 	"\alistingB\x0f\n" +
 	"\r_max_discards\"U\n" +
 	"\vGetLeftKeys\x12\"\n" +
@@ -1553,7 +1579,7 @@ const file_repair_proto_rawDesc = "" +
 	"\x05leave\x18\x01 \x03(\v2\f.ebb.v1.SpanR\x05leave\"=\n" +
 	"\x11TransactionsQuery\x12\x12\n" +
 	"\x04skip\x18\x01 \x01(\x04R\x04skip\x12\x14\n" +
-	"\x05limit\x18\x02 \x01(\x04R\x05limit\"\xde\x04\n" +
+	"\x05limit\x18\x02 \x01(\x04R\x05limit\"\x85\x05\n" +
 	"\rPreviewResult\x12\x18\n" +
 	"\aworking\x18\x01 \x01(\bR\aworking\x12)\n" +
 	"\aaccount\x18\x02 \x01(\v2\x0f.ebb.v1.AccountR\aaccount\x12'\n" +
@@ -1571,17 +1597,21 @@ const file_repair_proto_rawDesc = "" +
 	"\n" +
 	"exceptions\x18\x90\x03 \x01(\v2\x17.ebb.v1.TransactionListR\n" +
 	"exceptions\x12-\n" +
-	"\bprogress\x18\xd4\x02 \x01(\v2\x10.ebb.v1.ProgressR\bprogress\"\xa6\x01\n" +
+	"\bprogress\x18\xd4\x02 \x01(\v2\x10.ebb.v1.ProgressR\bprogress\x12%\n" +
+	"\x03fix\x18\xcc\b \x01(\v2\x12.ebb.v1.FixAccountR\x03fix\"\xc5\x01\n" +
 	"\bProgress\x12)\n" +
 	"\x04step\x18\x01 \x01(\x0e2\x15.ebb.v1.Progress.StepR\x04step\x12\x12\n" +
 	"\x04done\x18\x02 \x01(\x04R\x04done\x12\x14\n" +
-	"\x05total\x18\x03 \x01(\x04R\x05total\"E\n" +
+	"\x05total\x18\x03 \x01(\x04R\x05total\"d\n" +
 	"\x04Step\x12\b\n" +
 	"\x04NONE\x10\x00\x12\v\n" +
 	"\aREADING\x10\x01\x12\f\n" +
 	"\bCOUNTING\x10\x02\x12\v\n" +
 	"\aSUMMING\x10\x03\x12\v\n" +
-	"\aSTAGING\x10\x04\"\xdc\x01\n" +
+	"\aSTAGING\x10\x04\x12\n" +
+	"\n" +
+	"\x06FIXING\x10\x05\x12\x11\n" +
+	"\rFIXING_ACROSS\x10\x06\"\xdc\x01\n" +
 	"\vTransaction\x12\x0e\n" +
 	"\x02at\x18\x01 \x01(\x03R\x02at\x12,\n" +
 	"\x04fate\x18\x02 \x01(\x0e2\x18.ebb.v1.Transaction.FateR\x04fate\x12+\n" +
@@ -1676,12 +1706,14 @@ var file_repair_proto_goTypes = []any{
 	(*Rule)(nil),              // 20: ebb.v1.Rule
 	(*Page)(nil),              // 21: ebb.v1.Page
 	(*TransactionSearch)(nil), // 22: ebb.v1.TransactionSearch
-	(*Error)(nil),             // 23: ebb.v1.Error
-	(*PageResult)(nil),        // 24: ebb.v1.PageResult
-	(*Unjudged)(nil),          // 25: ebb.v1.Unjudged
-	(*TransactionList)(nil),   // 26: ebb.v1.TransactionList
-	(*ListedWrite)(nil),       // 27: ebb.v1.ListedWrite
-	(*Exceptions)(nil),        // 28: ebb.v1.Exceptions
+	(*Fix)(nil),               // 23: ebb.v1.Fix
+	(*Error)(nil),             // 24: ebb.v1.Error
+	(*PageResult)(nil),        // 25: ebb.v1.PageResult
+	(*Unjudged)(nil),          // 26: ebb.v1.Unjudged
+	(*TransactionList)(nil),   // 27: ebb.v1.TransactionList
+	(*FixAccount)(nil),        // 28: ebb.v1.FixAccount
+	(*ListedWrite)(nil),       // 29: ebb.v1.ListedWrite
+	(*Exceptions)(nil),        // 30: ebb.v1.Exceptions
 }
 var file_repair_proto_depIdxs = []int32{
 	18, // 0: ebb.v1.Account.outside_prefixes:type_name -> ebb.v1.PrefixCount
@@ -1695,34 +1727,36 @@ var file_repair_proto_depIdxs = []int32{
 	6,  // 8: ebb.v1.PreviewRewind.transactions:type_name -> ebb.v1.TransactionsQuery
 	22, // 9: ebb.v1.PreviewRewind.search:type_name -> ebb.v1.TransactionSearch
 	13, // 10: ebb.v1.PreviewRewind.view:type_name -> ebb.v1.ViewQuery
-	19, // 11: ebb.v1.GetLeftKeys.spans:type_name -> ebb.v1.Span
-	19, // 12: ebb.v1.GetLeftKeys.leave:type_name -> ebb.v1.Span
-	19, // 13: ebb.v1.LeftKeys.leave:type_name -> ebb.v1.Span
-	2,  // 14: ebb.v1.PreviewResult.account:type_name -> ebb.v1.Account
-	23, // 15: ebb.v1.PreviewResult.refusal:type_name -> ebb.v1.Error
-	24, // 16: ebb.v1.PreviewResult.page:type_name -> ebb.v1.PageResult
-	9,  // 17: ebb.v1.PreviewResult.transactions:type_name -> ebb.v1.Transaction
-	23, // 18: ebb.v1.PreviewResult.setback:type_name -> ebb.v1.Error
-	18, // 19: ebb.v1.PreviewResult.counters:type_name -> ebb.v1.PrefixCount
-	22, // 20: ebb.v1.PreviewResult.next:type_name -> ebb.v1.TransactionSearch
-	25, // 21: ebb.v1.PreviewResult.unjudged:type_name -> ebb.v1.Unjudged
-	26, // 22: ebb.v1.PreviewResult.exceptions:type_name -> ebb.v1.TransactionList
-	8,  // 23: ebb.v1.PreviewResult.progress:type_name -> ebb.v1.Progress
-	0,  // 24: ebb.v1.Progress.step:type_name -> ebb.v1.Progress.Step
-	1,  // 25: ebb.v1.Transaction.fate:type_name -> ebb.v1.Transaction.Fate
-	27, // 26: ebb.v1.Transaction.writes:type_name -> ebb.v1.ListedWrite
-	19, // 27: ebb.v1.Stage.spans:type_name -> ebb.v1.Span
-	28, // 28: ebb.v1.Stage.exceptions:type_name -> ebb.v1.Exceptions
-	17, // 29: ebb.v1.SpanDelete.parts:type_name -> ebb.v1.SpanDelete.Part
-	19, // 30: ebb.v1.Mend.span:type_name -> ebb.v1.Span
-	11, // 31: ebb.v1.Mend.records:type_name -> ebb.v1.SpanDelete
-	16, // 32: ebb.v1.Drift.first:type_name -> ebb.v1.ChangedSide
-	19, // 33: ebb.v1.SpanDelete.Part.spans:type_name -> ebb.v1.Span
-	34, // [34:34] is the sub-list for method output_type
-	34, // [34:34] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	23, // 11: ebb.v1.PreviewRewind.fix:type_name -> ebb.v1.Fix
+	19, // 12: ebb.v1.GetLeftKeys.spans:type_name -> ebb.v1.Span
+	19, // 13: ebb.v1.GetLeftKeys.leave:type_name -> ebb.v1.Span
+	19, // 14: ebb.v1.LeftKeys.leave:type_name -> ebb.v1.Span
+	2,  // 15: ebb.v1.PreviewResult.account:type_name -> ebb.v1.Account
+	24, // 16: ebb.v1.PreviewResult.refusal:type_name -> ebb.v1.Error
+	25, // 17: ebb.v1.PreviewResult.page:type_name -> ebb.v1.PageResult
+	9,  // 18: ebb.v1.PreviewResult.transactions:type_name -> ebb.v1.Transaction
+	24, // 19: ebb.v1.PreviewResult.setback:type_name -> ebb.v1.Error
+	18, // 20: ebb.v1.PreviewResult.counters:type_name -> ebb.v1.PrefixCount
+	22, // 21: ebb.v1.PreviewResult.next:type_name -> ebb.v1.TransactionSearch
+	26, // 22: ebb.v1.PreviewResult.unjudged:type_name -> ebb.v1.Unjudged
+	27, // 23: ebb.v1.PreviewResult.exceptions:type_name -> ebb.v1.TransactionList
+	8,  // 24: ebb.v1.PreviewResult.progress:type_name -> ebb.v1.Progress
+	28, // 25: ebb.v1.PreviewResult.fix:type_name -> ebb.v1.FixAccount
+	0,  // 26: ebb.v1.Progress.step:type_name -> ebb.v1.Progress.Step
+	1,  // 27: ebb.v1.Transaction.fate:type_name -> ebb.v1.Transaction.Fate
+	29, // 28: ebb.v1.Transaction.writes:type_name -> ebb.v1.ListedWrite
+	19, // 29: ebb.v1.Stage.spans:type_name -> ebb.v1.Span
+	30, // 30: ebb.v1.Stage.exceptions:type_name -> ebb.v1.Exceptions
+	17, // 31: ebb.v1.SpanDelete.parts:type_name -> ebb.v1.SpanDelete.Part
+	19, // 32: ebb.v1.Mend.span:type_name -> ebb.v1.Span
+	11, // 33: ebb.v1.Mend.records:type_name -> ebb.v1.SpanDelete
+	16, // 34: ebb.v1.Drift.first:type_name -> ebb.v1.ChangedSide
+	19, // 35: ebb.v1.SpanDelete.Part.spans:type_name -> ebb.v1.Span
+	36, // [36:36] is the sub-list for method output_type
+	36, // [36:36] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_repair_proto_init() }
@@ -1732,6 +1766,7 @@ func file_repair_proto_init() {
 	}
 	file_data_proto_init()
 	file_filter_proto_init()
+	file_fix_proto_init()
 	file_query_proto_init()
 	file_rule_proto_init()
 	file_transactions_proto_init()

@@ -12,6 +12,9 @@ func FenceID(job, attempt uint64) *LockID {
 // UndoRule returns the rule of a rewind that undoes a committed job. The versions of a job of disk format 1 do not say
 // what they switched, so they are taken back as writes.
 func (j *Job) UndoRule(dependents Rule_Dependents) *Rule {
+	if j.Fix != nil {
+		return &Rule{Filter: &Filter{Tags: []string{FixTag(j.Id)}}, Dependents: dependents}
+	}
 	if j.Rule == nil {
 		return &Rule{Filter: &Filter{Tags: []string{RewindTag(j.Id)}}, Dependents: dependents}
 	}

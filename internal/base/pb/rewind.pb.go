@@ -33,6 +33,8 @@ const (
 	Job_DONE      Job_Phase = 3
 	Job_CANCELLED Job_Phase = 4
 	Job_FAILED    Job_Phase = 5
+	// A fix is committing its transactions.
+	Job_WRITING Job_Phase = 6
 )
 
 // Enum value maps for Job_Phase.
@@ -44,6 +46,7 @@ var (
 		3: "DONE",
 		4: "CANCELLED",
 		5: "FAILED",
+		6: "WRITING",
 	}
 	Job_Phase_value = map[string]int32{
 		"ARMING":    0,
@@ -52,6 +55,7 @@ var (
 		"DONE":      3,
 		"CANCELLED": 4,
 		"FAILED":    5,
+		"WRITING":   6,
 	}
 )
 
@@ -138,7 +142,10 @@ type Job struct {
 	// As in StartRewind. It is stored from cluster version 4.
 	NotCounters []*Span `protobuf:"bytes,150,rep,name=not_counters,json=notCounters,proto3" json:"not_counters,omitempty"`
 	// Not stored: only its coordinator's node gives it, while the job arms.
-	Progress      *Progress `protobuf:"bytes,340,opt,name=progress,proto3" json:"progress,omitempty"`
+	Progress *Progress `protobuf:"bytes,340,opt,name=progress,proto3" json:"progress,omitempty"`
+	// Set if the job is a fix. It makes no marker, so at stays 0.
+	Fix           *Fix        `protobuf:"bytes,1100,opt,name=fix,proto3" json:"fix,omitempty"`
+	FixAccount    *FixAccount `protobuf:"bytes,1101,opt,name=fix_account,json=fixAccount,proto3" json:"fix_account,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -446,6 +453,20 @@ func (x *Job) GetProgress() *Progress {
 	return nil
 }
 
+func (x *Job) GetFix() *Fix {
+	if x != nil {
+		return x.Fix
+	}
+	return nil
+}
+
+func (x *Job) GetFixAccount() *FixAccount {
+	if x != nil {
+		return x.FixAccount
+	}
+	return nil
+}
+
 // Seen bounds a plain rewind by a preview that was made at a timestamp. The rewind is refused if its spans have had more
 // than most_unseen writes since, or if another rewind has changed them.
 type Seen struct {
@@ -728,7 +749,9 @@ type StartRewind struct {
 	// Set if an expression made the filter's list. It is no part of the plan that the token names.
 	Narrowing *Narrowing `protobuf:"bytes,400,opt,name=narrowing,proto3" json:"narrowing,omitempty"`
 	// It is no part of the plan that the token names.
-	Audit         *Audit `protobuf:"bytes,401,opt,name=audit,proto3" json:"audit,omitempty"`
+	Audit *Audit `protobuf:"bytes,401,opt,name=audit,proto3" json:"audit,omitempty"`
+	// If set, the job is a fix.
+	Fix           *Fix `protobuf:"bytes,1100,opt,name=fix,proto3" json:"fix,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -906,6 +929,13 @@ func (x *StartRewind) GetNarrowing() *Narrowing {
 func (x *StartRewind) GetAudit() *Audit {
 	if x != nil {
 		return x.Audit
+	}
+	return nil
+}
+
+func (x *StartRewind) GetFix() *Fix {
+	if x != nil {
+		return x.Fix
 	}
 	return nil
 }
@@ -1118,8 +1148,8 @@ var File_rewind_proto protoreflect.FileDescriptor
 const file_rewind_proto_rawDesc = "" +
 	"\n" +
 	"\frewind.proto\x12\x06ebb.v1\x1a\n" +
-	"data.proto\x1a\ffilter.proto\x1a\frepair.proto\x1a\n" +
-	"rule.proto\x1a\x12transactions.proto\"\x86\v\n" +
+	"data.proto\x1a\ffilter.proto\x1a\tfix.proto\x1a\frepair.proto\x1a\n" +
+	"rule.proto\x1a\x12transactions.proto\"\xe9\v\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\"\n" +
 	"\x05spans\x18\x02 \x03(\v2\f.ebb.v1.SpanR\x05spans\x12\x1d\n" +
@@ -1162,7 +1192,10 @@ const file_rewind_proto_rawDesc = "" +
 	"\rfencing_since\x18. \x01(\x03R\ffencingSince\x12$\n" +
 	"\rfencing_until\x18\xdc\x06 \x01(\x03R\ffencingUntil\x120\n" +
 	"\fnot_counters\x18\x96\x01 \x03(\v2\f.ebb.v1.SpanR\vnotCounters\x12-\n" +
-	"\bprogress\x18\xd4\x02 \x01(\v2\x10.ebb.v1.ProgressR\bprogress\"T\n" +
+	"\bprogress\x18\xd4\x02 \x01(\v2\x10.ebb.v1.ProgressR\bprogress\x12\x1e\n" +
+	"\x03fix\x18\xcc\b \x01(\v2\v.ebb.v1.FixR\x03fix\x124\n" +
+	"\vfix_account\x18\xcd\b \x01(\v2\x12.ebb.v1.FixAccountR\n" +
+	"fixAccount\"a\n" +
 	"\x05Phase\x12\n" +
 	"\n" +
 	"\x06ARMING\x10\x00\x12\v\n" +
@@ -1171,7 +1204,8 @@ const file_rewind_proto_rawDesc = "" +
 	"\x04DONE\x10\x03\x12\r\n" +
 	"\tCANCELLED\x10\x04\x12\n" +
 	"\n" +
-	"\x06FAILED\x10\x05B\x0f\n" +
+	"\x06FAILED\x10\x05\x12\v\n" +
+	"\aWRITING\x10\x06B\x0f\n" +
 	"\r_max_discards\"7\n" +
 	"\x04Seen\x12\x0e\n" +
 	"\x02at\x18\x01 \x01(\x03R\x02at\x12\x1f\n" +
@@ -1189,7 +1223,7 @@ const file_rewind_proto_rawDesc = "" +
 	"\x02at\x18\x01 \x01(\x03R\x02at\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\x04R\aattempt\x12'\n" +
 	"\x05phase\x18\x03 \x01(\x0e2\x11.ebb.v1.Job.PhaseR\x05phase\x12\x10\n" +
-	"\x03why\x18\x04 \x01(\tR\x03why\"\xa1\x06\n" +
+	"\x03why\x18\x04 \x01(\tR\x03why\"\xc1\x06\n" +
 	"\vStartRewind\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\fR\x05token\x12\"\n" +
 	"\x05spans\x18\x02 \x03(\v2\f.ebb.v1.SpanR\x05spans\x12\x0e\n" +
@@ -1214,7 +1248,8 @@ const file_rewind_proto_rawDesc = "" +
 	"\fnot_counters\x18\x96\x01 \x03(\v2\f.ebb.v1.SpanR\vnotCounters\x12-\n" +
 	"\x12accept_old_history\x18\x8c\x01 \x01(\bR\x10acceptOldHistory\x120\n" +
 	"\tnarrowing\x18\x90\x03 \x01(\v2\x11.ebb.v1.NarrowingR\tnarrowing\x12$\n" +
-	"\x05audit\x18\x91\x03 \x01(\v2\r.ebb.v1.AuditR\x05auditB\x0f\n" +
+	"\x05audit\x18\x91\x03 \x01(\v2\r.ebb.v1.AuditR\x05audit\x12\x1e\n" +
+	"\x03fix\x18\xcc\b \x01(\v2\v.ebb.v1.FixR\x03fixB\x0f\n" +
 	"\r_max_discards\"L\n" +
 	"\tGetRewind\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
@@ -1262,8 +1297,10 @@ var file_rewind_proto_goTypes = []any{
 	(*Account)(nil),      // 16: ebb.v1.Account
 	(Code)(0),            // 17: ebb.v1.Code
 	(*Progress)(nil),     // 18: ebb.v1.Progress
-	(*Filter)(nil),       // 19: ebb.v1.Filter
-	(Rule_Dependents)(0), // 20: ebb.v1.Rule.Dependents
+	(*Fix)(nil),          // 19: ebb.v1.Fix
+	(*FixAccount)(nil),   // 20: ebb.v1.FixAccount
+	(*Filter)(nil),       // 21: ebb.v1.Filter
+	(Rule_Dependents)(0), // 22: ebb.v1.Rule.Dependents
 }
 var file_rewind_proto_depIdxs = []int32{
 	11, // 0: ebb.v1.Job.spans:type_name -> ebb.v1.Span
@@ -1281,24 +1318,27 @@ var file_rewind_proto_depIdxs = []int32{
 	2,  // 12: ebb.v1.Job.seen:type_name -> ebb.v1.Seen
 	11, // 13: ebb.v1.Job.not_counters:type_name -> ebb.v1.Span
 	18, // 14: ebb.v1.Job.progress:type_name -> ebb.v1.Progress
-	0,  // 15: ebb.v1.Setback.phase:type_name -> ebb.v1.Job.Phase
-	11, // 16: ebb.v1.StartRewind.spans:type_name -> ebb.v1.Span
-	19, // 17: ebb.v1.StartRewind.filter:type_name -> ebb.v1.Filter
-	20, // 18: ebb.v1.StartRewind.dependents:type_name -> ebb.v1.Rule.Dependents
-	11, // 19: ebb.v1.StartRewind.leave:type_name -> ebb.v1.Span
-	11, // 20: ebb.v1.StartRewind.leave_unasked:type_name -> ebb.v1.Span
-	3,  // 21: ebb.v1.StartRewind.list:type_name -> ebb.v1.KeyList
-	4,  // 22: ebb.v1.StartRewind.piece:type_name -> ebb.v1.ListPiece
-	2,  // 23: ebb.v1.StartRewind.seen:type_name -> ebb.v1.Seen
-	11, // 24: ebb.v1.StartRewind.not_counters:type_name -> ebb.v1.Span
-	13, // 25: ebb.v1.StartRewind.narrowing:type_name -> ebb.v1.Narrowing
-	14, // 26: ebb.v1.StartRewind.audit:type_name -> ebb.v1.Audit
-	1,  // 27: ebb.v1.JobList.jobs:type_name -> ebb.v1.Job
-	28, // [28:28] is the sub-list for method output_type
-	28, // [28:28] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	19, // 15: ebb.v1.Job.fix:type_name -> ebb.v1.Fix
+	20, // 16: ebb.v1.Job.fix_account:type_name -> ebb.v1.FixAccount
+	0,  // 17: ebb.v1.Setback.phase:type_name -> ebb.v1.Job.Phase
+	11, // 18: ebb.v1.StartRewind.spans:type_name -> ebb.v1.Span
+	21, // 19: ebb.v1.StartRewind.filter:type_name -> ebb.v1.Filter
+	22, // 20: ebb.v1.StartRewind.dependents:type_name -> ebb.v1.Rule.Dependents
+	11, // 21: ebb.v1.StartRewind.leave:type_name -> ebb.v1.Span
+	11, // 22: ebb.v1.StartRewind.leave_unasked:type_name -> ebb.v1.Span
+	3,  // 23: ebb.v1.StartRewind.list:type_name -> ebb.v1.KeyList
+	4,  // 24: ebb.v1.StartRewind.piece:type_name -> ebb.v1.ListPiece
+	2,  // 25: ebb.v1.StartRewind.seen:type_name -> ebb.v1.Seen
+	11, // 26: ebb.v1.StartRewind.not_counters:type_name -> ebb.v1.Span
+	13, // 27: ebb.v1.StartRewind.narrowing:type_name -> ebb.v1.Narrowing
+	14, // 28: ebb.v1.StartRewind.audit:type_name -> ebb.v1.Audit
+	19, // 29: ebb.v1.StartRewind.fix:type_name -> ebb.v1.Fix
+	1,  // 30: ebb.v1.JobList.jobs:type_name -> ebb.v1.Job
+	31, // [31:31] is the sub-list for method output_type
+	31, // [31:31] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_rewind_proto_init() }
@@ -1308,6 +1348,7 @@ func file_rewind_proto_init() {
 	}
 	file_data_proto_init()
 	file_filter_proto_init()
+	file_fix_proto_init()
 	file_repair_proto_init()
 	file_rule_proto_init()
 	file_transactions_proto_init()

@@ -169,6 +169,7 @@ type Request struct {
 	//	*Request_SavePreview
 	//	*Request_GetPreview
 	//	*Request_CountSlice
+	//	*Request_PutDraft
 	//	*Request_PutUser
 	//	*Request_DropUser
 	//	*Request_ListUsers
@@ -817,6 +818,15 @@ func (x *Request) GetCountSlice() *CountSlice {
 	return nil
 }
 
+func (x *Request) GetPutDraft() *PutDraft {
+	if x != nil {
+		if x, ok := x.Op.(*Request_PutDraft); ok {
+			return x.PutDraft
+		}
+	}
+	return nil
+}
+
 func (x *Request) GetPutUser() *PutUser {
 	if x != nil {
 		if x, ok := x.Op.(*Request_PutUser); ok {
@@ -1354,6 +1364,10 @@ type Request_CountSlice struct {
 	CountSlice *CountSlice `protobuf:"bytes,340,opt,name=count_slice,json=countSlice,proto3,oneof"`
 }
 
+type Request_PutDraft struct {
+	PutDraft *PutDraft `protobuf:"bytes,1100,opt,name=put_draft,json=putDraft,proto3,oneof"`
+}
+
 type Request_PutUser struct {
 	PutUser *PutUser `protobuf:"bytes,60,opt,name=put_user,json=putUser,proto3,oneof"`
 }
@@ -1605,6 +1619,8 @@ func (*Request_GetPreview) isRequest_Op() {}
 
 func (*Request_CountSlice) isRequest_Op() {}
 
+func (*Request_PutDraft) isRequest_Op() {}
+
 func (*Request_PutUser) isRequest_Op() {}
 
 func (*Request_DropUser) isRequest_Op() {}
@@ -1730,6 +1746,7 @@ type Response struct {
 	//	*Response_LeftKeys
 	//	*Response_SavedPreview
 	//	*Response_SliceCount
+	//	*Response_Draft
 	//	*Response_Users
 	//	*Response_User
 	//	*Response_Freezes
@@ -2117,6 +2134,15 @@ func (x *Response) GetSliceCount() *SliceCount {
 	return nil
 }
 
+func (x *Response) GetDraft() *StoredDraft {
+	if x != nil {
+		if x, ok := x.Result.(*Response_Draft); ok {
+			return x.Draft
+		}
+	}
+	return nil
+}
+
 func (x *Response) GetUsers() *UserList {
 	if x != nil {
 		if x, ok := x.Result.(*Response_Users); ok {
@@ -2393,6 +2419,10 @@ type Response_SliceCount struct {
 	SliceCount *SliceCount `protobuf:"bytes,340,opt,name=slice_count,json=sliceCount,proto3,oneof"`
 }
 
+type Response_Draft struct {
+	Draft *StoredDraft `protobuf:"bytes,1100,opt,name=draft,proto3,oneof"`
+}
+
 type Response_Users struct {
 	Users *UserList `protobuf:"bytes,60,opt,name=users,proto3,oneof"`
 }
@@ -2518,6 +2548,8 @@ func (*Response_LeftKeys) isResponse_Result() {}
 func (*Response_SavedPreview) isResponse_Result() {}
 
 func (*Response_SliceCount) isResponse_Result() {}
+
+func (*Response_Draft) isResponse_Result() {}
 
 func (*Response_Users) isResponse_Result() {}
 
@@ -2856,12 +2888,12 @@ var File_service_proto protoreflect.FileDescriptor
 const file_service_proto_rawDesc = "" +
 	"\n" +
 	"\rservice.proto\x12\x06ebb.v1\x1a\x0faudit_log.proto\x1a\fbackup.proto\x1a\vclock.proto\x1a\rcluster.proto\x1a\fcommit.proto\x1a\rcontrol.proto\x1a\n" +
-	"data.proto\x1a\fepochs.proto\x1a\rerasure.proto\x1a\vfeeds.proto\x1a\ffreeze.proto\x1a\n" +
+	"data.proto\x1a\fepochs.proto\x1a\rerasure.proto\x1a\vfeeds.proto\x1a\x0efix_work.proto\x1a\ffreeze.proto\x1a\n" +
 	"gaps.proto\x1a\x12live_restore.proto\x1a\x11maintenance.proto\x1a\x0epreviews.proto\x1a\x0erecovery.proto\x1a\frepair.proto\x1a\x11replication.proto\x1a\rrestart.proto\x1a\frewind.proto\x1a\fslices.proto\x1a\x12transactions.proto\x1a\vusers.proto\"P\n" +
 	"\x04Call\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\x06R\x06client\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x14\n" +
-	"\x05start\x18\x03 \x01(\x03R\x05start\"\xdc&\n" +
+	"\x05start\x18\x03 \x01(\x03R\x05start\"\x8e'\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\rR\x04node\x12\x18\n" +
@@ -2940,7 +2972,8 @@ const file_service_proto_rawDesc = "" +
 	"\vget_preview\x18\x91\x03 \x01(\v2\x12.ebb.v1.GetPreviewH\x00R\n" +
 	"getPreview\x126\n" +
 	"\vcount_slice\x18\xd4\x02 \x01(\v2\x12.ebb.v1.CountSliceH\x00R\n" +
-	"countSlice\x12,\n" +
+	"countSlice\x120\n" +
+	"\tput_draft\x18\xcc\b \x01(\v2\x10.ebb.v1.PutDraftH\x00R\bputDraft\x12,\n" +
 	"\bput_user\x18< \x01(\v2\x0f.ebb.v1.PutUserH\x00R\aputUser\x12/\n" +
 	"\tdrop_user\x18= \x01(\v2\x10.ebb.v1.DropUserH\x00R\bdropUser\x122\n" +
 	"\n" +
@@ -2992,7 +3025,7 @@ const file_service_proto_rawDesc = "" +
 	"\x0flist_recoveries\x18\xf5\x03 \x01(\v2\x16.ebb.v1.ListRecoveriesH\x00R\x0elistRecoveries\x12<\n" +
 	"\rrecovery_step\x18\xf6\x03 \x01(\v2\x14.ebb.v1.RecoveryStepH\x00R\frecoveryStep\x12E\n" +
 	"\x10confirm_recovery\x18\xf7\x03 \x01(\v2\x17.ebb.v1.ConfirmRecoveryH\x00R\x0fconfirmRecoveryB\x04\n" +
-	"\x02opJ\x04\b]\x10^\"\x8f\x14\n" +
+	"\x02opJ\x04\b]\x10^\"\xbd\x14\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05clock\x18\x02 \x01(\x03R\x05clock\x12#\n" +
@@ -3036,7 +3069,8 @@ const file_service_proto_rawDesc = "" +
 	"\tleft_keys\x18\xa1\x01 \x01(\v2\x10.ebb.v1.LeftKeysH\x00R\bleftKeys\x12<\n" +
 	"\rsaved_preview\x18\x90\x03 \x01(\v2\x14.ebb.v1.SavedPreviewH\x00R\fsavedPreview\x126\n" +
 	"\vslice_count\x18\xd4\x02 \x01(\v2\x12.ebb.v1.SliceCountH\x00R\n" +
-	"sliceCount\x12(\n" +
+	"sliceCount\x12,\n" +
+	"\x05draft\x18\xcc\b \x01(\v2\x13.ebb.v1.StoredDraftH\x00R\x05draft\x12(\n" +
 	"\x05users\x18< \x01(\v2\x10.ebb.v1.UserListH\x00R\x05users\x12\"\n" +
 	"\x04user\x18= \x01(\v2\f.ebb.v1.UserH\x00R\x04user\x12.\n" +
 	"\afreezes\x18F \x01(\v2\x12.ebb.v1.FreezeListH\x00R\afreezes\x12)\n" +
@@ -3152,86 +3186,88 @@ var file_service_proto_goTypes = []any{
 	(*SavePreview)(nil),           // 53: ebb.v1.SavePreview
 	(*GetPreview)(nil),            // 54: ebb.v1.GetPreview
 	(*CountSlice)(nil),            // 55: ebb.v1.CountSlice
-	(*PutUser)(nil),               // 56: ebb.v1.PutUser
-	(*DropUser)(nil),              // 57: ebb.v1.DropUser
-	(*ListUsers)(nil),             // 58: ebb.v1.ListUsers
-	(*ChangeUser)(nil),            // 59: ebb.v1.ChangeUser
-	(*AddFreeze)(nil),             // 60: ebb.v1.AddFreeze
-	(*ReleaseFreeze)(nil),         // 61: ebb.v1.ReleaseFreeze
-	(*ListFreezes)(nil),           // 62: ebb.v1.ListFreezes
-	(*Freeze)(nil),                // 63: ebb.v1.Freeze
-	(*AddFeed)(nil),               // 64: ebb.v1.AddFeed
-	(*RemoveFeed)(nil),            // 65: ebb.v1.RemoveFeed
-	(*ListFeeds)(nil),             // 66: ebb.v1.ListFeeds
-	(*ClaimFeed)(nil),             // 67: ebb.v1.ClaimFeed
-	(*SaveFeed)(nil),              // 68: ebb.v1.SaveFeed
-	(*GetClocks)(nil),             // 69: ebb.v1.GetClocks
-	(*StepClock)(nil),             // 70: ebb.v1.StepClock
-	(*ReplaceKeepers)(nil),        // 71: ebb.v1.ReplaceKeepers
-	(*Doubt)(nil),                 // 72: ebb.v1.Doubt
-	(*ReadClock)(nil),             // 73: ebb.v1.ReadClock
-	(*SetBackup)(nil),             // 74: ebb.v1.SetBackup
-	(*ListBackupJobs)(nil),        // 75: ebb.v1.ListBackupJobs
-	(*WriteBackup)(nil),           // 76: ebb.v1.WriteBackup
-	(*InspectBackup)(nil),         // 77: ebb.v1.InspectBackup
-	(*Restore)(nil),               // 78: ebb.v1.Restore
-	(*FindBackup)(nil),            // 79: ebb.v1.FindBackup
-	(*ReadBackup)(nil),            // 80: ebb.v1.ReadBackup
-	(*RecordRestore)(nil),         // 81: ebb.v1.RecordRestore
-	(*GetLiveRestore)(nil),        // 82: ebb.v1.GetLiveRestore
-	(*Erase)(nil),                 // 83: ebb.v1.Erase
-	(*ListErasures)(nil),          // 84: ebb.v1.ListErasures
-	(*ConfirmErasures)(nil),       // 85: ebb.v1.ConfirmErasures
-	(*ForgetBackups)(nil),         // 86: ebb.v1.ForgetBackups
-	(*ListAudit)(nil),             // 87: ebb.v1.ListAudit
-	(*AuditEntries)(nil),          // 88: ebb.v1.AuditEntries
-	(*Recover)(nil),               // 89: ebb.v1.Recover
-	(*ListRecoveries)(nil),        // 90: ebb.v1.ListRecoveries
-	(*RecoveryStep)(nil),          // 91: ebb.v1.RecoveryStep
-	(*ConfirmRecovery)(nil),       // 92: ebb.v1.ConfirmRecovery
-	(*Error)(nil),                 // 93: ebb.v1.Error
-	(*Permit)(nil),                // 94: ebb.v1.Permit
-	(*Span)(nil),                  // 95: ebb.v1.Span
-	(*GetResult)(nil),             // 96: ebb.v1.GetResult
-	(*TxnResult)(nil),             // 97: ebb.v1.TxnResult
-	(*PageResult)(nil),            // 98: ebb.v1.PageResult
-	(*PrepareResult)(nil),         // 99: ebb.v1.PrepareResult
-	(*CommitResult)(nil),          // 100: ebb.v1.CommitResult
-	(*Outcome)(nil),               // 101: ebb.v1.Outcome
-	(*HelloResult)(nil),           // 102: ebb.v1.HelloResult
-	(*LookupResult)(nil),          // 103: ebb.v1.LookupResult
-	(*Policy)(nil),                // 104: ebb.v1.Policy
-	(*Pin)(nil),                   // 105: ebb.v1.Pin
-	(*Status)(nil),                // 106: ebb.v1.Status
-	(*NodeStatus)(nil),            // 107: ebb.v1.NodeStatus
-	(*RangeList)(nil),             // 108: ebb.v1.RangeList
-	(*JoinResult)(nil),            // 109: ebb.v1.JoinResult
-	(*ReportResult)(nil),          // 110: ebb.v1.ReportResult
-	(*ControlResult)(nil),         // 111: ebb.v1.ControlResult
-	(*Job)(nil),                   // 112: ebb.v1.Job
-	(*JobList)(nil),               // 113: ebb.v1.JobList
-	(*PreviewResult)(nil),         // 114: ebb.v1.PreviewResult
-	(*StoredTransactionList)(nil), // 115: ebb.v1.StoredTransactionList
-	(*LeftKeys)(nil),              // 116: ebb.v1.LeftKeys
-	(*SavedPreview)(nil),          // 117: ebb.v1.SavedPreview
-	(*SliceCount)(nil),            // 118: ebb.v1.SliceCount
-	(*UserList)(nil),              // 119: ebb.v1.UserList
-	(*User)(nil),                  // 120: ebb.v1.User
-	(*FreezeList)(nil),            // 121: ebb.v1.FreezeList
-	(*FeedList)(nil),              // 122: ebb.v1.FeedList
-	(*ErasureList)(nil),           // 123: ebb.v1.ErasureList
-	(*Clocks)(nil),                // 124: ebb.v1.Clocks
-	(*ClockReading)(nil),          // 125: ebb.v1.ClockReading
-	(*BackupJobs)(nil),            // 126: ebb.v1.BackupJobs
-	(*BackupFile)(nil),            // 127: ebb.v1.BackupFile
-	(*BackupInspection)(nil),      // 128: ebb.v1.BackupInspection
-	(*RestoreProgress)(nil),       // 129: ebb.v1.RestoreProgress
-	(*FoundBackup)(nil),           // 130: ebb.v1.FoundBackup
-	(*BackupRows)(nil),            // 131: ebb.v1.BackupRows
-	(*LiveRestore)(nil),           // 132: ebb.v1.LiveRestore
-	(*Recoveries)(nil),            // 133: ebb.v1.Recoveries
-	(*RecoveryStepResult)(nil),    // 134: ebb.v1.RecoveryStepResult
-	(*Written)(nil),               // 135: ebb.v1.Written
+	(*PutDraft)(nil),              // 56: ebb.v1.PutDraft
+	(*PutUser)(nil),               // 57: ebb.v1.PutUser
+	(*DropUser)(nil),              // 58: ebb.v1.DropUser
+	(*ListUsers)(nil),             // 59: ebb.v1.ListUsers
+	(*ChangeUser)(nil),            // 60: ebb.v1.ChangeUser
+	(*AddFreeze)(nil),             // 61: ebb.v1.AddFreeze
+	(*ReleaseFreeze)(nil),         // 62: ebb.v1.ReleaseFreeze
+	(*ListFreezes)(nil),           // 63: ebb.v1.ListFreezes
+	(*Freeze)(nil),                // 64: ebb.v1.Freeze
+	(*AddFeed)(nil),               // 65: ebb.v1.AddFeed
+	(*RemoveFeed)(nil),            // 66: ebb.v1.RemoveFeed
+	(*ListFeeds)(nil),             // 67: ebb.v1.ListFeeds
+	(*ClaimFeed)(nil),             // 68: ebb.v1.ClaimFeed
+	(*SaveFeed)(nil),              // 69: ebb.v1.SaveFeed
+	(*GetClocks)(nil),             // 70: ebb.v1.GetClocks
+	(*StepClock)(nil),             // 71: ebb.v1.StepClock
+	(*ReplaceKeepers)(nil),        // 72: ebb.v1.ReplaceKeepers
+	(*Doubt)(nil),                 // 73: ebb.v1.Doubt
+	(*ReadClock)(nil),             // 74: ebb.v1.ReadClock
+	(*SetBackup)(nil),             // 75: ebb.v1.SetBackup
+	(*ListBackupJobs)(nil),        // 76: ebb.v1.ListBackupJobs
+	(*WriteBackup)(nil),           // 77: ebb.v1.WriteBackup
+	(*InspectBackup)(nil),         // 78: ebb.v1.InspectBackup
+	(*Restore)(nil),               // 79: ebb.v1.Restore
+	(*FindBackup)(nil),            // 80: ebb.v1.FindBackup
+	(*ReadBackup)(nil),            // 81: ebb.v1.ReadBackup
+	(*RecordRestore)(nil),         // 82: ebb.v1.RecordRestore
+	(*GetLiveRestore)(nil),        // 83: ebb.v1.GetLiveRestore
+	(*Erase)(nil),                 // 84: ebb.v1.Erase
+	(*ListErasures)(nil),          // 85: ebb.v1.ListErasures
+	(*ConfirmErasures)(nil),       // 86: ebb.v1.ConfirmErasures
+	(*ForgetBackups)(nil),         // 87: ebb.v1.ForgetBackups
+	(*ListAudit)(nil),             // 88: ebb.v1.ListAudit
+	(*AuditEntries)(nil),          // 89: ebb.v1.AuditEntries
+	(*Recover)(nil),               // 90: ebb.v1.Recover
+	(*ListRecoveries)(nil),        // 91: ebb.v1.ListRecoveries
+	(*RecoveryStep)(nil),          // 92: ebb.v1.RecoveryStep
+	(*ConfirmRecovery)(nil),       // 93: ebb.v1.ConfirmRecovery
+	(*Error)(nil),                 // 94: ebb.v1.Error
+	(*Permit)(nil),                // 95: ebb.v1.Permit
+	(*Span)(nil),                  // 96: ebb.v1.Span
+	(*GetResult)(nil),             // 97: ebb.v1.GetResult
+	(*TxnResult)(nil),             // 98: ebb.v1.TxnResult
+	(*PageResult)(nil),            // 99: ebb.v1.PageResult
+	(*PrepareResult)(nil),         // 100: ebb.v1.PrepareResult
+	(*CommitResult)(nil),          // 101: ebb.v1.CommitResult
+	(*Outcome)(nil),               // 102: ebb.v1.Outcome
+	(*HelloResult)(nil),           // 103: ebb.v1.HelloResult
+	(*LookupResult)(nil),          // 104: ebb.v1.LookupResult
+	(*Policy)(nil),                // 105: ebb.v1.Policy
+	(*Pin)(nil),                   // 106: ebb.v1.Pin
+	(*Status)(nil),                // 107: ebb.v1.Status
+	(*NodeStatus)(nil),            // 108: ebb.v1.NodeStatus
+	(*RangeList)(nil),             // 109: ebb.v1.RangeList
+	(*JoinResult)(nil),            // 110: ebb.v1.JoinResult
+	(*ReportResult)(nil),          // 111: ebb.v1.ReportResult
+	(*ControlResult)(nil),         // 112: ebb.v1.ControlResult
+	(*Job)(nil),                   // 113: ebb.v1.Job
+	(*JobList)(nil),               // 114: ebb.v1.JobList
+	(*PreviewResult)(nil),         // 115: ebb.v1.PreviewResult
+	(*StoredTransactionList)(nil), // 116: ebb.v1.StoredTransactionList
+	(*LeftKeys)(nil),              // 117: ebb.v1.LeftKeys
+	(*SavedPreview)(nil),          // 118: ebb.v1.SavedPreview
+	(*SliceCount)(nil),            // 119: ebb.v1.SliceCount
+	(*StoredDraft)(nil),           // 120: ebb.v1.StoredDraft
+	(*UserList)(nil),              // 121: ebb.v1.UserList
+	(*User)(nil),                  // 122: ebb.v1.User
+	(*FreezeList)(nil),            // 123: ebb.v1.FreezeList
+	(*FeedList)(nil),              // 124: ebb.v1.FeedList
+	(*ErasureList)(nil),           // 125: ebb.v1.ErasureList
+	(*Clocks)(nil),                // 126: ebb.v1.Clocks
+	(*ClockReading)(nil),          // 127: ebb.v1.ClockReading
+	(*BackupJobs)(nil),            // 128: ebb.v1.BackupJobs
+	(*BackupFile)(nil),            // 129: ebb.v1.BackupFile
+	(*BackupInspection)(nil),      // 130: ebb.v1.BackupInspection
+	(*RestoreProgress)(nil),       // 131: ebb.v1.RestoreProgress
+	(*FoundBackup)(nil),           // 132: ebb.v1.FoundBackup
+	(*BackupRows)(nil),            // 133: ebb.v1.BackupRows
+	(*LiveRestore)(nil),           // 134: ebb.v1.LiveRestore
+	(*Recoveries)(nil),            // 135: ebb.v1.Recoveries
+	(*RecoveryStepResult)(nil),    // 136: ebb.v1.RecoveryStepResult
+	(*Written)(nil),               // 137: ebb.v1.Written
 }
 var file_service_proto_depIdxs = []int32{
 	0,   // 0: ebb.v1.Request.call:type_name -> ebb.v1.Call
@@ -3286,97 +3322,99 @@ var file_service_proto_depIdxs = []int32{
 	53,  // 49: ebb.v1.Request.save_preview:type_name -> ebb.v1.SavePreview
 	54,  // 50: ebb.v1.Request.get_preview:type_name -> ebb.v1.GetPreview
 	55,  // 51: ebb.v1.Request.count_slice:type_name -> ebb.v1.CountSlice
-	56,  // 52: ebb.v1.Request.put_user:type_name -> ebb.v1.PutUser
-	57,  // 53: ebb.v1.Request.drop_user:type_name -> ebb.v1.DropUser
-	58,  // 54: ebb.v1.Request.list_users:type_name -> ebb.v1.ListUsers
-	59,  // 55: ebb.v1.Request.change_user:type_name -> ebb.v1.ChangeUser
-	60,  // 56: ebb.v1.Request.add_freeze:type_name -> ebb.v1.AddFreeze
-	61,  // 57: ebb.v1.Request.release_freeze:type_name -> ebb.v1.ReleaseFreeze
-	62,  // 58: ebb.v1.Request.list_freezes:type_name -> ebb.v1.ListFreezes
-	63,  // 59: ebb.v1.Request.freeze:type_name -> ebb.v1.Freeze
-	64,  // 60: ebb.v1.Request.add_feed:type_name -> ebb.v1.AddFeed
-	65,  // 61: ebb.v1.Request.remove_feed:type_name -> ebb.v1.RemoveFeed
-	66,  // 62: ebb.v1.Request.list_feeds:type_name -> ebb.v1.ListFeeds
-	67,  // 63: ebb.v1.Request.claim_feed:type_name -> ebb.v1.ClaimFeed
-	68,  // 64: ebb.v1.Request.save_feed:type_name -> ebb.v1.SaveFeed
-	69,  // 65: ebb.v1.Request.get_clocks:type_name -> ebb.v1.GetClocks
-	70,  // 66: ebb.v1.Request.step_clock:type_name -> ebb.v1.StepClock
-	71,  // 67: ebb.v1.Request.replace_keepers:type_name -> ebb.v1.ReplaceKeepers
-	72,  // 68: ebb.v1.Request.attest_dates:type_name -> ebb.v1.Doubt
-	73,  // 69: ebb.v1.Request.read_clock:type_name -> ebb.v1.ReadClock
-	74,  // 70: ebb.v1.Request.set_backup:type_name -> ebb.v1.SetBackup
-	75,  // 71: ebb.v1.Request.list_backup_jobs:type_name -> ebb.v1.ListBackupJobs
-	76,  // 72: ebb.v1.Request.write_backup:type_name -> ebb.v1.WriteBackup
-	77,  // 73: ebb.v1.Request.inspect_backup:type_name -> ebb.v1.InspectBackup
-	78,  // 74: ebb.v1.Request.restore:type_name -> ebb.v1.Restore
-	79,  // 75: ebb.v1.Request.find_backup:type_name -> ebb.v1.FindBackup
-	80,  // 76: ebb.v1.Request.read_backup:type_name -> ebb.v1.ReadBackup
-	81,  // 77: ebb.v1.Request.record_restore:type_name -> ebb.v1.RecordRestore
-	82,  // 78: ebb.v1.Request.get_live_restore:type_name -> ebb.v1.GetLiveRestore
-	83,  // 79: ebb.v1.Request.erase:type_name -> ebb.v1.Erase
-	84,  // 80: ebb.v1.Request.list_erasures:type_name -> ebb.v1.ListErasures
-	85,  // 81: ebb.v1.Request.confirm_erasures:type_name -> ebb.v1.ConfirmErasures
-	86,  // 82: ebb.v1.Request.forget_backups:type_name -> ebb.v1.ForgetBackups
-	87,  // 83: ebb.v1.Request.list_audit:type_name -> ebb.v1.ListAudit
-	88,  // 84: ebb.v1.Request.keep_audit:type_name -> ebb.v1.AuditEntries
-	89,  // 85: ebb.v1.Request.recover:type_name -> ebb.v1.Recover
-	90,  // 86: ebb.v1.Request.list_recoveries:type_name -> ebb.v1.ListRecoveries
-	91,  // 87: ebb.v1.Request.recovery_step:type_name -> ebb.v1.RecoveryStep
-	92,  // 88: ebb.v1.Request.confirm_recovery:type_name -> ebb.v1.ConfirmRecovery
-	93,  // 89: ebb.v1.Response.error:type_name -> ebb.v1.Error
-	94,  // 90: ebb.v1.Response.permit:type_name -> ebb.v1.Permit
-	95,  // 91: ebb.v1.Response.erased:type_name -> ebb.v1.Span
-	96,  // 92: ebb.v1.Response.get:type_name -> ebb.v1.GetResult
-	97,  // 93: ebb.v1.Response.txn:type_name -> ebb.v1.TxnResult
-	98,  // 94: ebb.v1.Response.page:type_name -> ebb.v1.PageResult
-	99,  // 95: ebb.v1.Response.prepare:type_name -> ebb.v1.PrepareResult
-	100, // 96: ebb.v1.Response.commit:type_name -> ebb.v1.CommitResult
-	101, // 97: ebb.v1.Response.outcome:type_name -> ebb.v1.Outcome
-	3,   // 98: ebb.v1.Response.wide:type_name -> ebb.v1.WideResult
-	102, // 99: ebb.v1.Response.hello:type_name -> ebb.v1.HelloResult
-	103, // 100: ebb.v1.Response.lookup:type_name -> ebb.v1.LookupResult
-	104, // 101: ebb.v1.Response.policy:type_name -> ebb.v1.Policy
-	105, // 102: ebb.v1.Response.pin:type_name -> ebb.v1.Pin
-	106, // 103: ebb.v1.Response.status:type_name -> ebb.v1.Status
-	107, // 104: ebb.v1.Response.node_status:type_name -> ebb.v1.NodeStatus
-	108, // 105: ebb.v1.Response.ranges:type_name -> ebb.v1.RangeList
-	109, // 106: ebb.v1.Response.join:type_name -> ebb.v1.JoinResult
-	110, // 107: ebb.v1.Response.report:type_name -> ebb.v1.ReportResult
-	111, // 108: ebb.v1.Response.control:type_name -> ebb.v1.ControlResult
-	112, // 109: ebb.v1.Response.job:type_name -> ebb.v1.Job
-	113, // 110: ebb.v1.Response.jobs:type_name -> ebb.v1.JobList
-	114, // 111: ebb.v1.Response.preview:type_name -> ebb.v1.PreviewResult
-	115, // 112: ebb.v1.Response.transaction_list:type_name -> ebb.v1.StoredTransactionList
-	116, // 113: ebb.v1.Response.left_keys:type_name -> ebb.v1.LeftKeys
-	117, // 114: ebb.v1.Response.saved_preview:type_name -> ebb.v1.SavedPreview
-	118, // 115: ebb.v1.Response.slice_count:type_name -> ebb.v1.SliceCount
-	119, // 116: ebb.v1.Response.users:type_name -> ebb.v1.UserList
-	120, // 117: ebb.v1.Response.user:type_name -> ebb.v1.User
-	121, // 118: ebb.v1.Response.freezes:type_name -> ebb.v1.FreezeList
-	122, // 119: ebb.v1.Response.feeds:type_name -> ebb.v1.FeedList
-	123, // 120: ebb.v1.Response.erasures:type_name -> ebb.v1.ErasureList
-	88,  // 121: ebb.v1.Response.audit_entries:type_name -> ebb.v1.AuditEntries
-	124, // 122: ebb.v1.Response.clocks:type_name -> ebb.v1.Clocks
-	125, // 123: ebb.v1.Response.clock_reading:type_name -> ebb.v1.ClockReading
-	126, // 124: ebb.v1.Response.backup_jobs:type_name -> ebb.v1.BackupJobs
-	127, // 125: ebb.v1.Response.backup_file:type_name -> ebb.v1.BackupFile
-	128, // 126: ebb.v1.Response.backup_inspection:type_name -> ebb.v1.BackupInspection
-	129, // 127: ebb.v1.Response.restore_progress:type_name -> ebb.v1.RestoreProgress
-	130, // 128: ebb.v1.Response.found_backup:type_name -> ebb.v1.FoundBackup
-	131, // 129: ebb.v1.Response.backup_rows:type_name -> ebb.v1.BackupRows
-	132, // 130: ebb.v1.Response.live_restore:type_name -> ebb.v1.LiveRestore
-	133, // 131: ebb.v1.Response.recoveries:type_name -> ebb.v1.Recoveries
-	134, // 132: ebb.v1.Response.recovery_step:type_name -> ebb.v1.RecoveryStepResult
-	135, // 133: ebb.v1.Response.written:type_name -> ebb.v1.Written
-	7,   // 134: ebb.v1.WideResult.parts:type_name -> ebb.v1.WideResult.Part
-	98,  // 135: ebb.v1.WideResult.sum:type_name -> ebb.v1.PageResult
-	95,  // 136: ebb.v1.WideResult.Part.bounds:type_name -> ebb.v1.Span
-	2,   // 137: ebb.v1.WideResult.Part.response:type_name -> ebb.v1.Response
-	138, // [138:138] is the sub-list for method output_type
-	138, // [138:138] is the sub-list for method input_type
-	138, // [138:138] is the sub-list for extension type_name
-	138, // [138:138] is the sub-list for extension extendee
-	0,   // [0:138] is the sub-list for field type_name
+	56,  // 52: ebb.v1.Request.put_draft:type_name -> ebb.v1.PutDraft
+	57,  // 53: ebb.v1.Request.put_user:type_name -> ebb.v1.PutUser
+	58,  // 54: ebb.v1.Request.drop_user:type_name -> ebb.v1.DropUser
+	59,  // 55: ebb.v1.Request.list_users:type_name -> ebb.v1.ListUsers
+	60,  // 56: ebb.v1.Request.change_user:type_name -> ebb.v1.ChangeUser
+	61,  // 57: ebb.v1.Request.add_freeze:type_name -> ebb.v1.AddFreeze
+	62,  // 58: ebb.v1.Request.release_freeze:type_name -> ebb.v1.ReleaseFreeze
+	63,  // 59: ebb.v1.Request.list_freezes:type_name -> ebb.v1.ListFreezes
+	64,  // 60: ebb.v1.Request.freeze:type_name -> ebb.v1.Freeze
+	65,  // 61: ebb.v1.Request.add_feed:type_name -> ebb.v1.AddFeed
+	66,  // 62: ebb.v1.Request.remove_feed:type_name -> ebb.v1.RemoveFeed
+	67,  // 63: ebb.v1.Request.list_feeds:type_name -> ebb.v1.ListFeeds
+	68,  // 64: ebb.v1.Request.claim_feed:type_name -> ebb.v1.ClaimFeed
+	69,  // 65: ebb.v1.Request.save_feed:type_name -> ebb.v1.SaveFeed
+	70,  // 66: ebb.v1.Request.get_clocks:type_name -> ebb.v1.GetClocks
+	71,  // 67: ebb.v1.Request.step_clock:type_name -> ebb.v1.StepClock
+	72,  // 68: ebb.v1.Request.replace_keepers:type_name -> ebb.v1.ReplaceKeepers
+	73,  // 69: ebb.v1.Request.attest_dates:type_name -> ebb.v1.Doubt
+	74,  // 70: ebb.v1.Request.read_clock:type_name -> ebb.v1.ReadClock
+	75,  // 71: ebb.v1.Request.set_backup:type_name -> ebb.v1.SetBackup
+	76,  // 72: ebb.v1.Request.list_backup_jobs:type_name -> ebb.v1.ListBackupJobs
+	77,  // 73: ebb.v1.Request.write_backup:type_name -> ebb.v1.WriteBackup
+	78,  // 74: ebb.v1.Request.inspect_backup:type_name -> ebb.v1.InspectBackup
+	79,  // 75: ebb.v1.Request.restore:type_name -> ebb.v1.Restore
+	80,  // 76: ebb.v1.Request.find_backup:type_name -> ebb.v1.FindBackup
+	81,  // 77: ebb.v1.Request.read_backup:type_name -> ebb.v1.ReadBackup
+	82,  // 78: ebb.v1.Request.record_restore:type_name -> ebb.v1.RecordRestore
+	83,  // 79: ebb.v1.Request.get_live_restore:type_name -> ebb.v1.GetLiveRestore
+	84,  // 80: ebb.v1.Request.erase:type_name -> ebb.v1.Erase
+	85,  // 81: ebb.v1.Request.list_erasures:type_name -> ebb.v1.ListErasures
+	86,  // 82: ebb.v1.Request.confirm_erasures:type_name -> ebb.v1.ConfirmErasures
+	87,  // 83: ebb.v1.Request.forget_backups:type_name -> ebb.v1.ForgetBackups
+	88,  // 84: ebb.v1.Request.list_audit:type_name -> ebb.v1.ListAudit
+	89,  // 85: ebb.v1.Request.keep_audit:type_name -> ebb.v1.AuditEntries
+	90,  // 86: ebb.v1.Request.recover:type_name -> ebb.v1.Recover
+	91,  // 87: ebb.v1.Request.list_recoveries:type_name -> ebb.v1.ListRecoveries
+	92,  // 88: ebb.v1.Request.recovery_step:type_name -> ebb.v1.RecoveryStep
+	93,  // 89: ebb.v1.Request.confirm_recovery:type_name -> ebb.v1.ConfirmRecovery
+	94,  // 90: ebb.v1.Response.error:type_name -> ebb.v1.Error
+	95,  // 91: ebb.v1.Response.permit:type_name -> ebb.v1.Permit
+	96,  // 92: ebb.v1.Response.erased:type_name -> ebb.v1.Span
+	97,  // 93: ebb.v1.Response.get:type_name -> ebb.v1.GetResult
+	98,  // 94: ebb.v1.Response.txn:type_name -> ebb.v1.TxnResult
+	99,  // 95: ebb.v1.Response.page:type_name -> ebb.v1.PageResult
+	100, // 96: ebb.v1.Response.prepare:type_name -> ebb.v1.PrepareResult
+	101, // 97: ebb.v1.Response.commit:type_name -> ebb.v1.CommitResult
+	102, // 98: ebb.v1.Response.outcome:type_name -> ebb.v1.Outcome
+	3,   // 99: ebb.v1.Response.wide:type_name -> ebb.v1.WideResult
+	103, // 100: ebb.v1.Response.hello:type_name -> ebb.v1.HelloResult
+	104, // 101: ebb.v1.Response.lookup:type_name -> ebb.v1.LookupResult
+	105, // 102: ebb.v1.Response.policy:type_name -> ebb.v1.Policy
+	106, // 103: ebb.v1.Response.pin:type_name -> ebb.v1.Pin
+	107, // 104: ebb.v1.Response.status:type_name -> ebb.v1.Status
+	108, // 105: ebb.v1.Response.node_status:type_name -> ebb.v1.NodeStatus
+	109, // 106: ebb.v1.Response.ranges:type_name -> ebb.v1.RangeList
+	110, // 107: ebb.v1.Response.join:type_name -> ebb.v1.JoinResult
+	111, // 108: ebb.v1.Response.report:type_name -> ebb.v1.ReportResult
+	112, // 109: ebb.v1.Response.control:type_name -> ebb.v1.ControlResult
+	113, // 110: ebb.v1.Response.job:type_name -> ebb.v1.Job
+	114, // 111: ebb.v1.Response.jobs:type_name -> ebb.v1.JobList
+	115, // 112: ebb.v1.Response.preview:type_name -> ebb.v1.PreviewResult
+	116, // 113: ebb.v1.Response.transaction_list:type_name -> ebb.v1.StoredTransactionList
+	117, // 114: ebb.v1.Response.left_keys:type_name -> ebb.v1.LeftKeys
+	118, // 115: ebb.v1.Response.saved_preview:type_name -> ebb.v1.SavedPreview
+	119, // 116: ebb.v1.Response.slice_count:type_name -> ebb.v1.SliceCount
+	120, // 117: ebb.v1.Response.draft:type_name -> ebb.v1.StoredDraft
+	121, // 118: ebb.v1.Response.users:type_name -> ebb.v1.UserList
+	122, // 119: ebb.v1.Response.user:type_name -> ebb.v1.User
+	123, // 120: ebb.v1.Response.freezes:type_name -> ebb.v1.FreezeList
+	124, // 121: ebb.v1.Response.feeds:type_name -> ebb.v1.FeedList
+	125, // 122: ebb.v1.Response.erasures:type_name -> ebb.v1.ErasureList
+	89,  // 123: ebb.v1.Response.audit_entries:type_name -> ebb.v1.AuditEntries
+	126, // 124: ebb.v1.Response.clocks:type_name -> ebb.v1.Clocks
+	127, // 125: ebb.v1.Response.clock_reading:type_name -> ebb.v1.ClockReading
+	128, // 126: ebb.v1.Response.backup_jobs:type_name -> ebb.v1.BackupJobs
+	129, // 127: ebb.v1.Response.backup_file:type_name -> ebb.v1.BackupFile
+	130, // 128: ebb.v1.Response.backup_inspection:type_name -> ebb.v1.BackupInspection
+	131, // 129: ebb.v1.Response.restore_progress:type_name -> ebb.v1.RestoreProgress
+	132, // 130: ebb.v1.Response.found_backup:type_name -> ebb.v1.FoundBackup
+	133, // 131: ebb.v1.Response.backup_rows:type_name -> ebb.v1.BackupRows
+	134, // 132: ebb.v1.Response.live_restore:type_name -> ebb.v1.LiveRestore
+	135, // 133: ebb.v1.Response.recoveries:type_name -> ebb.v1.Recoveries
+	136, // 134: ebb.v1.Response.recovery_step:type_name -> ebb.v1.RecoveryStepResult
+	137, // 135: ebb.v1.Response.written:type_name -> ebb.v1.Written
+	7,   // 136: ebb.v1.WideResult.parts:type_name -> ebb.v1.WideResult.Part
+	99,  // 137: ebb.v1.WideResult.sum:type_name -> ebb.v1.PageResult
+	96,  // 138: ebb.v1.WideResult.Part.bounds:type_name -> ebb.v1.Span
+	2,   // 139: ebb.v1.WideResult.Part.response:type_name -> ebb.v1.Response
+	140, // [140:140] is the sub-list for method output_type
+	140, // [140:140] is the sub-list for method input_type
+	140, // [140:140] is the sub-list for extension type_name
+	140, // [140:140] is the sub-list for extension extendee
+	0,   // [0:140] is the sub-list for field type_name
 }
 
 func init() { file_service_proto_init() }
@@ -3394,6 +3432,7 @@ func file_service_proto_init() {
 	file_epochs_proto_init()
 	file_erasure_proto_init()
 	file_feeds_proto_init()
+	file_fix_work_proto_init()
 	file_freeze_proto_init()
 	file_gaps_proto_init()
 	file_live_restore_proto_init()
@@ -3458,6 +3497,7 @@ func file_service_proto_init() {
 		(*Request_SavePreview)(nil),
 		(*Request_GetPreview)(nil),
 		(*Request_CountSlice)(nil),
+		(*Request_PutDraft)(nil),
 		(*Request_PutUser)(nil),
 		(*Request_DropUser)(nil),
 		(*Request_ListUsers)(nil),
@@ -3524,6 +3564,7 @@ func file_service_proto_init() {
 		(*Response_LeftKeys)(nil),
 		(*Response_SavedPreview)(nil),
 		(*Response_SliceCount)(nil),
+		(*Response_Draft)(nil),
 		(*Response_Users)(nil),
 		(*Response_User)(nil),
 		(*Response_Freezes)(nil),

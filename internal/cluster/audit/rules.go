@@ -77,6 +77,7 @@ func init() {
 	skip[pb.Request_Renew]("it is a part of a transaction")
 	skip[pb.Request_SaveFeed]("a consumer saves its cursor all the time, and its claim is logged")
 	skip[pb.Request_SavePreview]("the preview counts as a read, and its rewind is logged")
+	skip[pb.Request_PutDraft]("the fix that uses the draft is logged")
 	skip[pb.Request_PutTransactionList]("the rewind that uses the list is logged")
 }
 

@@ -104,6 +104,9 @@ func (j *Jobs) awaitResolving(ctx context.Context, jobs []*pb.Job) []*pb.Job {
 
 // start records a job and coordinates it. If the outcome of recording it is lost, the job is adopted like any orphan.
 func (j *Jobs) start(ctx context.Context, user string, req *pb.StartRewind) (*pb.Job, error) {
+	if req.Fix != nil {
+		return nil, pb.Errorf(pb.Code_INVALID, "this build cannot run a fix")
+	}
 	if req.Ticket == 0 {
 		return nil, errNoTicket
 	}

@@ -12,7 +12,11 @@ import (
 func checkRewind(u *User, req *pb.Request) error {
 	start := req.GetStartRewind()
 	unseen := slices.DeleteFunc(slices.Clone(start.GetLeave()), func(s *pb.Span) bool { return u.Can(pb.Grant_REWIND, s) })
-	return cmp.Or(u.Need(pb.Grant_REWIND, start.GetSpans()...), u.Need(pb.Grant_HISTORY, unseen...))
+	err := cmp.Or(u.Need(pb.Grant_REWIND, start.GetSpans()...), u.Need(pb.Grant_HISTORY, unseen...))
+	if fix := start.GetFix(); err == nil && fix != nil && fix.GetRevert() == nil { // it writes values of its own, which may come from the past
+		err = cmp.Or(u.Need(pb.Grant_WRITE, start.Spans...), u.Need(pb.Grant_HISTORY, start.Spans...))
+	}
+	return err
 }
 
 // checkPreview leaves the keys that are left to passPreview.

@@ -8,12 +8,14 @@ import (
 )
 
 func init() {
-	allow[pb.Request_PutTransactionList](rule{check: checkPutTransactionList})
+	allow[pb.Request_PutTransactionList](rule{check: func(u *User, req *pb.Request) error {
+		return mayStore(u, req.GetPutTransactionList().GetSpans())
+	}})
+	allow[pb.Request_PutDraft](rule{check: func(u *User, req *pb.Request) error { return mayStore(u, req.GetPutDraft().GetSpans()) }})
 }
 
-// checkPutTransactionList lets whoever may preview or start some rewind store a list. Using it takes the rights of that rewind.
-func checkPutTransactionList(u *User, req *pb.Request) error {
-	spans := req.GetPutTransactionList().GetSpans()
+// mayStore lets whoever may preview or start some rewind store a list or a draft. Using it takes the rights of that rewind.
+func mayStore(u *User, spans []*pb.Span) error {
 	if u.Can(pb.Grant_REWIND, spans...) {
 		return nil
 	}

@@ -1,0 +1,100 @@
+package keys
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"slices"
+
+	"github.com/ebbkv/ebb/internal/base/pb"
+)
+
+const (
+	// MaxDraftBytes bounds the encoding of a draft, which the meta range stores in pieces of at most MaxDraftPiece.
+	MaxDraftBytes = 64 << 20
+	MaxDraftPiece = 1 << 20
+	// MaxFixFields bounds the fields that a fix names, and maxFixBytes its encoding.
+	MaxFixFields = 64
+	maxFixBytes  = 64 << 10
+)
+
+func checkStartFix(r *pb.StartRewind) error {
+	switch {
+	case r.Undoes != 0 || r.OnlyTag != "" || r.MaxDiscards != nil || r.List != nil || r.Piece != nil || r.Seen != nil:
+		return invalid("a fix has spans, a time and a filter, and none of a rewind's other options")
+	case r.Audit != nil && r.Audit.MaxChanged != nil:
+		return invalid("a fix has no limit on how far it differs from its preview: it changes only what that chose")
+	case r.Fix.Job != 0:
+		return invalid("a fix gets its id as it starts")
+	}
+	return cmp.Or(CheckSpans(r.Spans), checkLeave(r.Spans, r.Leave), CheckFix(r.Fix, r.To, &pb.Rule{Filter: r.Filter, Dependents: r.Dependents}),
+		within("the list of spans", (&pb.Job{Spans: r.Spans}).SizeVT(), "bytes", MaxSpanBytes))
+}
+
+func checkFixPreview(p *pb.PreviewRewind) error {
+	switch {
+	case p.Fix == nil:
+		return nil
+	case p.GetTransactions() != nil || p.GetSearch() != nil:
+		return invalid("the preview of a fix lists keys, and not transactions")
+	case p.At < p.Fix.At:
+		return invalid("a fix cannot be previewed as of a time before its snapshot")
+	}
+	return CheckFix(p.Fix, p.To, p.Rule)
+}
+
+// CheckFix refuses a fix that is malformed or past a limit, given its time and its rule. It does not compile expressions.
+func CheckFix(f *pb.Fix, to int64, rule *pb.Rule) error {
+	if f.GetAt() <= 0 {
+		return invalid("a fix needs the timestamp of its snapshot")
+	}
+	if err := cmp.Or(checkPast(to, f.At), checkRule(rule), within("the fix", f.SizeVT(), "bytes", maxFixBytes)); err != nil {
+		return err
+	}
+	if rule.GetUndoes() != 0 || rule.GetDependents() == pb.Rule_UNDO {
+		return invalid("a fix never discards later writes: it keeps the transactions that they hold, or cuts them")
+	}
+	switch source := f.Source.(type) {
+	case *pb.Fix_Revert:
+		if !rule.Selective() {
+			return invalid("a fix that reverts needs a filter, to choose the transactions")
+		}
+		return cmp.Or(checkFields(source.Revert.GetFields()), checkFields(source.Revert.GetAdditive()))
+	case *pb.Fix_Set:
+		return checkSet(source.Set, f.At)
+	case *pb.Fix_Draft:
+		if rule.Selective() || rule.GetDependents() != pb.Rule_KEEP {
+			return invalid("a draft names its own transactions, so it takes no filter")
+		}
+		return checkDraft(source.Draft)
+	}
+	return invalid("a fix needs something to revert, fields to set, or a draft")
+}
+
+func checkSet(s *pb.FixSet, at int64) error {
+	if len(s.GetAssignments()) == 0 {
+		return invalid("the fix sets no field")
+	}
+	if s.Old < 0 || s.Old > at {
+		return invalid("the time of the old values must not be after the fix's snapshot")
+	}
+	return within("the fix", len(s.Assignments), "fields", MaxFixFields)
+}
+
+func checkFields(fields []string) error {
+	if slices.Contains(fields, "") {
+		return invalid("a field's name is empty")
+	}
+	return within("the fix", len(fields), "fields", MaxFixFields)
+}
+
+func checkDraft(d *pb.Draft) error {
+	if len(d.GetDigest()) != sha256.Size || d.Bytes == 0 {
+		return invalid("the draft is empty, or lacks its digest")
+	}
+	return within("the draft", int(min(d.Bytes, 1<<40)), "bytes", MaxDraftBytes)
+}
+
+// CheckPutDraft refuses a malformed piece of a draft.
+func CheckPutDraft(p *pb.PutDraft) error {
+	return cmp.Or(checkDraft(p.GetDraft()), CheckSpans(p.GetSpans()), within("a piece of a draft", len(p.GetData()), "bytes", MaxDraftPiece))
+}
