@@ -11,6 +11,8 @@ type Gate uint32
 const (
 	// GateNewest opens with the newest version of this build. It is for tests and tools that wait for every feature.
 	GateNewest Gate = Version6
+	// GateFix is for fixes. It would take one's record for a rewind's, and refuse its requests.
+	GateFix Gate = Version6
 )
 
 // OpenAt reports whether the feature may be used at a cluster version.

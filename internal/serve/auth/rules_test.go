@@ -176,6 +176,7 @@ func keyed(spans []*pb.Span) map[*pb.Request][]pb.Grant_Right {
 		request(&pb.SavePreview{Question: &pb.PreviewRewind{Spans: spans}}):                                          historians,
 		request(&pb.Page{Spans: spans, Query: &pb.Page_Rows{Rows: &pb.RowsQuery{AfterRewind: new(pb.AfterRewind)}}}): historians,
 		request(&pb.PutTransactionList{Spans: spans}):                                                                {history, rewind},
+		request(&pb.PutDraft{Spans: spans}):                                                                          {history, rewind},
 		request(&pb.StartRewind{Spans: spans}):                                                                       {rewind},
 		request(&pb.Erase{Spans: spans}):                                                                             {pb.Grant_ERASE},
 		request(&pb.AddFreeze{Spans: spans}):                                                                         {rewind},
