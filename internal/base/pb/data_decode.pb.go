@@ -946,6 +946,8 @@ func (m *Change) decode(data []byte, borrow bool) error {
 			m.AddsOnly = d.varint() != 0
 		case 150:
 			m.Unchanged = d.varint() != 0
+		case 1100:
+			d.check(orNew(&m.Why).decode(d.delimited(), borrow))
 		default:
 			d.unknown(&m.unknownFields)
 		}
@@ -1121,6 +1123,8 @@ func (m *AfterRewind) decode(data []byte, borrow bool) error {
 			d.check(orNew(&m.Rule).decode(d.delimited(), borrow))
 		case 4:
 			d.check(orNew(&m.Exceptions).decode(d.delimited(), borrow))
+		case 1100:
+			d.check(orNew(&m.Fix).decode(d.delimited(), borrow))
 		default:
 			d.unknown(&m.unknownFields)
 		}

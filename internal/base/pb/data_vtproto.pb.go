@@ -1105,6 +1105,7 @@ func (m *Change) CloneVT() *Change {
 	r.Negative = m.Negative
 	r.AddsOnly = m.AddsOnly
 	r.Unchanged = m.Unchanged
+	r.Why = m.Why.CloneVT()
 	if rhs := m.Key; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1326,6 +1327,7 @@ func (m *AfterRewind) CloneVT() *AfterRewind {
 	r.To = m.To
 	r.Rule = m.Rule.CloneVT()
 	r.Exceptions = m.Exceptions.CloneVT()
+	r.Fix = m.Fix.CloneVT()
 	if rhs := m.Spans; rhs != nil {
 		tmpContainer := make([]*Span, len(rhs))
 		for k, v := range rhs {
@@ -4542,6 +4544,18 @@ func (m *Change) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Why != nil {
+		size, err := m.Why.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x44
+		i--
+		dAtA[i] = 0xe2
+	}
 	if m.Unchanged {
 		i--
 		if m.Unchanged {
@@ -5151,6 +5165,18 @@ func (m *AfterRewind) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Fix != nil {
+		size, err := m.Fix.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x44
+		i--
+		dAtA[i] = 0xe2
 	}
 	if m.Exceptions != nil {
 		size, err := m.Exceptions.MarshalToSizedBufferVT(dAtA[:i])
@@ -6672,6 +6698,10 @@ func (m *Change) SizeVT() (n int) {
 	if m.Unchanged {
 		n += 3
 	}
+	if m.Why != nil {
+		l = m.Why.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6900,6 +6930,10 @@ func (m *AfterRewind) SizeVT() (n int) {
 	if m.Exceptions != nil {
 		l = m.Exceptions.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Fix != nil {
+		l = m.Fix.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n

@@ -100,6 +100,8 @@ func (m *PreviewRewind) decode(data []byte, borrow bool) error {
 			m.LeavesAsRewind = d.varint()
 		case 163:
 			m.IgnoreAlwaysLeave = d.varint() != 0
+		case 1100:
+			d.check(orNew(&m.Fix).decode(d.delimited(), borrow))
 		default:
 			d.unknown(&m.unknownFields)
 		}
@@ -190,6 +192,8 @@ func (m *PreviewResult) decode(data []byte, borrow bool) error {
 			d.check(orNew(&m.Exceptions).decode(d.delimited(), borrow))
 		case 340:
 			d.check(orNew(&m.Progress).decode(d.delimited(), borrow))
+		case 1100:
+			d.check(orNew(&m.Fix).decode(d.delimited(), borrow))
 		default:
 			d.unknown(&m.unknownFields)
 		}

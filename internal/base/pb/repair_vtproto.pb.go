@@ -94,6 +94,7 @@ func (m *PreviewRewind) CloneVT() *PreviewRewind {
 	r.LeaveIsComplete = m.LeaveIsComplete
 	r.LeavesAsRewind = m.LeavesAsRewind
 	r.IgnoreAlwaysLeave = m.IgnoreAlwaysLeave
+	r.Fix = m.Fix.CloneVT()
 	if rhs := m.Spans; rhs != nil {
 		tmpContainer := make([]*Span, len(rhs))
 		for k, v := range rhs {
@@ -259,6 +260,7 @@ func (m *PreviewResult) CloneVT() *PreviewResult {
 	r.OldHistory = m.OldHistory
 	r.Exceptions = m.Exceptions.CloneVT()
 	r.Progress = m.Progress.CloneVT()
+	r.Fix = m.Fix.CloneVT()
 	if rhs := m.Transactions; rhs != nil {
 		tmpContainer := make([]*Transaction, len(rhs))
 		for k, v := range rhs {
@@ -702,6 +704,18 @@ func (m *PreviewRewind) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
+	if m.Fix != nil {
+		size, err := m.Fix.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x44
+		i--
+		dAtA[i] = 0xe2
+	}
 	if m.IgnoreAlwaysLeave {
 		i--
 		if m.IgnoreAlwaysLeave {
@@ -1065,6 +1079,18 @@ func (m *PreviewResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Fix != nil {
+		size, err := m.Fix.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x44
+		i--
+		dAtA[i] = 0xe2
 	}
 	if m.Exceptions != nil {
 		size, err := m.Exceptions.MarshalToSizedBufferVT(dAtA[:i])
@@ -1972,6 +1998,10 @@ func (m *PreviewRewind) SizeVT() (n int) {
 	if m.IgnoreAlwaysLeave {
 		n += 3
 	}
+	if m.Fix != nil {
+		l = m.Fix.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2138,6 +2168,10 @@ func (m *PreviewResult) SizeVT() (n int) {
 	}
 	if m.Exceptions != nil {
 		l = m.Exceptions.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Fix != nil {
+		l = m.Fix.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)

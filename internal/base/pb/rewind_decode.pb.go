@@ -87,6 +87,10 @@ func (m *Job) decode(data []byte, borrow bool) error {
 			d.check(appendNew(&m.NotCounters).decode(d.delimited(), borrow))
 		case 340:
 			d.check(orNew(&m.Progress).decode(d.delimited(), borrow))
+		case 1100:
+			d.check(orNew(&m.Fix).decode(d.delimited(), borrow))
+		case 1101:
+			d.check(orNew(&m.FixAccount).decode(d.delimited(), borrow))
 		default:
 			d.unknown(&m.unknownFields)
 		}
@@ -218,6 +222,8 @@ func (m *StartRewind) decode(data []byte, borrow bool) error {
 			d.check(orNew(&m.Narrowing).decode(d.delimited(), borrow))
 		case 401:
 			d.check(orNew(&m.Audit).decode(d.delimited(), borrow))
+		case 1100:
+			d.check(orNew(&m.Fix).decode(d.delimited(), borrow))
 		default:
 			d.unknown(&m.unknownFields)
 		}

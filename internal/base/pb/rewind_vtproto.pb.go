@@ -56,6 +56,8 @@ func (m *Job) CloneVT() *Job {
 	r.FencingSince = m.FencingSince
 	r.FencingUntil = m.FencingUntil
 	r.Progress = m.Progress.CloneVT()
+	r.Fix = m.Fix.CloneVT()
+	r.FixAccount = m.FixAccount.CloneVT()
 	if rhs := m.Spans; rhs != nil {
 		tmpContainer := make([]*Span, len(rhs))
 		for k, v := range rhs {
@@ -210,6 +212,7 @@ func (m *StartRewind) CloneVT() *StartRewind {
 	r.AcceptOldHistory = m.AcceptOldHistory
 	r.Narrowing = m.Narrowing.CloneVT()
 	r.Audit = m.Audit.CloneVT()
+	r.Fix = m.Fix.CloneVT()
 	if rhs := m.Token; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -364,6 +367,30 @@ func (m *Job) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.FixAccount != nil {
+		size, err := m.FixAccount.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x44
+		i--
+		dAtA[i] = 0xea
+	}
+	if m.Fix != nil {
+		size, err := m.Fix.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x44
+		i--
+		dAtA[i] = 0xe2
 	}
 	if m.FencingUntil != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FencingUntil))
@@ -943,6 +970,18 @@ func (m *StartRewind) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Fix != nil {
+		size, err := m.Fix.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x44
+		i--
+		dAtA[i] = 0xe2
+	}
 	if len(m.LeaveUnasked) > 0 {
 		for iNdEx := len(m.LeaveUnasked) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.LeaveUnasked[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -1481,6 +1520,14 @@ func (m *Job) SizeVT() (n int) {
 	if m.FencingUntil != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.FencingUntil))
 	}
+	if m.Fix != nil {
+		l = m.Fix.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.FixAccount != nil {
+		l = m.FixAccount.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1653,6 +1700,10 @@ func (m *StartRewind) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.Fix != nil {
+		l = m.Fix.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n

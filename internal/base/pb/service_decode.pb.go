@@ -412,6 +412,13 @@ func (m *Request) decode(data []byte, borrow bool) error {
 				m.Op = v
 			}
 			d.check(orNew(&v.CountSlice).decode(d.delimited(), borrow))
+		case 1100:
+			v, ok := m.Op.(*Request_PutDraft)
+			if !ok {
+				v = new(Request_PutDraft)
+				m.Op = v
+			}
+			d.check(orNew(&v.PutDraft).decode(d.delimited(), borrow))
 		case 60:
 			v, ok := m.Op.(*Request_PutUser)
 			if !ok {
@@ -882,6 +889,13 @@ func (m *Response) decode(data []byte, borrow bool) error {
 				m.Result = v
 			}
 			d.check(orNew(&v.SliceCount).decode(d.delimited(), borrow))
+		case 1100:
+			v, ok := m.Result.(*Response_Draft)
+			if !ok {
+				v = new(Response_Draft)
+				m.Result = v
+			}
+			d.check(orNew(&v.Draft).decode(d.delimited(), borrow))
 		case 60:
 			v, ok := m.Result.(*Response_Users)
 			if !ok {

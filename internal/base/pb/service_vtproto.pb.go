@@ -527,6 +527,15 @@ func (m *Request_CountSlice) CloneVT() isRequest_Op {
 	return r
 }
 
+func (m *Request_PutDraft) CloneVT() isRequest_Op {
+	if m == nil {
+		return (*Request_PutDraft)(nil)
+	}
+	r := new(Request_PutDraft)
+	r.PutDraft = m.PutDraft.CloneVT()
+	return r
+}
+
 func (m *Request_PutUser) CloneVT() isRequest_Op {
 	if m == nil {
 		return (*Request_PutUser)(nil)
@@ -1137,6 +1146,15 @@ func (m *Response_SliceCount) CloneVT() isResponse_Result {
 	}
 	r := new(Response_SliceCount)
 	r.SliceCount = m.SliceCount.CloneVT()
+	return r
+}
+
+func (m *Response_Draft) CloneVT() isResponse_Result {
+	if m == nil {
+		return (*Response_Draft)(nil)
+	}
+	r := new(Response_Draft)
+	r.Draft = m.Draft.CloneVT()
 	return r
 }
 
@@ -3458,6 +3476,27 @@ func (m *Request_CancelInstant) MarshalToSizedBufferVT(dAtA []byte) (int, error)
 	}
 	return len(dAtA) - i, nil
 }
+func (m *Request_PutDraft) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Request_PutDraft) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.PutDraft != nil {
+		size, err := m.PutDraft.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x44
+		i--
+		dAtA[i] = 0xe2
+	}
+	return len(dAtA) - i, nil
+}
 func (m *Response) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -4513,6 +4552,27 @@ func (m *Response_LiveRestore) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 		dAtA[i] = 0x2b
 		i--
 		dAtA[i] = 0xa2
+	}
+	return len(dAtA) - i, nil
+}
+func (m *Response_Draft) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Response_Draft) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.Draft != nil {
+		size, err := m.Draft.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x44
+		i--
+		dAtA[i] = 0xe2
 	}
 	return len(dAtA) - i, nil
 }
@@ -5908,6 +5968,18 @@ func (m *Request_CancelInstant) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *Request_PutDraft) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.PutDraft != nil {
+		l = m.PutDraft.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
 func (m *Response) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -6489,6 +6561,18 @@ func (m *Response_LiveRestore) SizeVT() (n int) {
 	_ = l
 	if m.LiveRestore != nil {
 		l = m.LiveRestore.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
+func (m *Response_Draft) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Draft != nil {
+		l = m.Draft.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	return n
