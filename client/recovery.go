@@ -46,6 +46,9 @@ type RecoveredRange struct {
 	// Node and Bytes are those of the surviving replica.
 	Node  uint32
 	Bytes uint64
+	// UnconfirmedFrom is 0 if the survivor knew all its writes to be committed. Otherwise those from then on were kept because they
+	// may have been acknowledged, though their callers may have been told that they failed. CutOptions.Unconfirmed lists them.
+	UnconfirmedFrom Timestamp
 }
 
 // Recovery describes one last-resort recovery. The zero value says that there was nothing to recover.
@@ -94,8 +97,8 @@ func (c *Client) recover(ctx context.Context, opts RecoverOptions, preview bool)
 		return Recovery{}, err
 	} else if probed, err := c.ask(ctx, &pb.Request{Op: &pb.Request_Recover{Recover: &pb.Recover{Preview: true, Probe: true}}}); err != nil {
 		return Recovery{}, err
-	} else if probed.GetRecoveries().GetBuild() < pb.Version5 { // any later node would refuse, but there may be none
-		return Recovery{}, errorf(ErrConflict, "a recovery needs release 0.5.0 or later on every node that remains, so upgrade them")
+	} else if !pb.GateRecovery.OpenAt(probed.GetRecoveries().GetBuild()) { // any later node would refuse, but there may be none
+		return Recovery{}, errorf(ErrConflict, "a recovery needs release 0.6.0 or later on every node that remains, so upgrade them")
 	}
 	ctx, cancel := c.rt.WithTimeout(ctx, recoveryTimeout)
 	defer cancel()
@@ -145,5 +148,8 @@ func recoveryOf(r *pb.Recovery) Recovery {
 }
 
 func recoveredRangeOf(r *pb.RecoveredRange) RecoveredRange {
-	return RecoveredRange{spanOf(r.Gap.GetSpan()), Timestamp(r.Gap.GetAfter()), Timestamp(r.Gap.GetUntil()), RecoverySource(r.Source), r.Node, r.Bytes}
+	return RecoveredRange{
+		Span: spanOf(r.Gap.GetSpan()), Exact: Timestamp(r.Gap.GetAfter()), Until: Timestamp(r.Gap.GetUntil()),
+		Source: RecoverySource(r.Source), Node: r.Node, Bytes: r.Bytes, UnconfirmedFrom: Timestamp(r.UnconfirmedFrom),
+	}
 }

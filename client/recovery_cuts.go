@@ -31,12 +31,16 @@ type CutTransaction struct {
 	Aborted []Span
 	// MayBeErased says that keys have been erased since the gap began. The writes that it lacks may be to those, and not lost.
 	MayBeErased bool
+	// Unconfirmed says that the recovery kept it on the word of one replica. Its caller may have been told that it failed.
+	Unconfirmed bool
 }
 
 // CutOptions adjusts CutTransactions.
 type CutOptions struct {
 	// From, if set, leaves out the transactions that committed up to then. It is for a gap that starts before the retention window.
 	From Timestamp
+	// Unconfirmed also lists the whole transactions that are unconfirmed.
+	Unconfirmed bool
 	// Progress, if set, is told up to when the search has got.
 	Progress func(Timestamp)
 }
@@ -82,7 +86,8 @@ func (c *Client) CutTransactions(ctx context.Context, r Recovery, opts CutOption
 		}
 		unsure := len(erased()) > 0
 		for _, t := range cuts {
-			if t.MayBeErased = unsure; t.Kept < t.Total && !yield(*t, nil) {
+			cut := t.Kept < t.Total
+			if t.MayBeErased = unsure && cut; (cut || opts.Unconfirmed && t.Unconfirmed) && !yield(*t, nil) {
 				return
 			}
 		}
@@ -96,7 +101,15 @@ func (c *Client) CutTransactions(ctx context.Context, r Recovery, opts CutOption
 	}
 }
 
-// findCuts returns the commits that lack writes, and removes from stranded every transaction that has committed.
+// unconfirmed reports whether a write may be there only because the recovery applied a survivor's whole log.
+// That log may also have held the decision for a stranded transaction's writes in other ranges.
+func (r Recovery) unconfirmed(v *pb.KeyVersion, stranded bool) bool {
+	return slices.ContainsFunc(r.Ranges, func(rg RecoveredRange) bool {
+		return rg.UnconfirmedFrom != 0 && rg.UnconfirmedFrom <= Timestamp(v.At) && Timestamp(v.At) <= rg.Until && (stranded || rg.Span.Contains(v.Key))
+	})
+}
+
+// findCuts returns the commits that lack writes or are unconfirmed, and removes from stranded every transaction that has committed.
 //
 // It adds up the commits of one transaction. A survivor that was a deposed leader may have a part of one try, and the sound ranges the rest of the next.
 func (c *Client) findCuts(ctx context.Context, r Recovery, opts CutOptions, stranded map[sender][]Span) (cuts []*CutTransaction, _ error) {
@@ -109,6 +122,7 @@ func (c *Client) findCuts(ctx context.Context, r Recovery, opts CutOptions, stra
 			t.Keys = append(t.Keys, v.Key)
 		}
 		for _, v := range event.Writes {
+			t.Unconfirmed = t.Unconfirmed || r.unconfirmed(v, stranded[sender{v.Client, v.Sequence}] != nil)
 			if v.Alone {
 				notePartOfBatch(stranded, v)
 			}
@@ -122,14 +136,16 @@ func (c *Client) findCuts(ctx context.Context, r Recovery, opts CutOptions, stra
 		v := event.Writes[0]
 		by := sender{v.Client, v.Sequence}
 		switch earlier := bySender[by]; {
-		case v.RewoundTo != 0 || t.Kept >= v.Count:
-		case earlier != nil:
-			earlier.Kept += t.Kept
+		case v.RewoundTo != 0 || t.Kept >= v.Count && !t.Unconfirmed:
+		case earlier != nil && t.Kept < v.Count:
+			earlier.Kept, earlier.Unconfirmed = earlier.Kept+t.Kept, earlier.Unconfirmed || t.Unconfirmed
 			earlier.Keys = append(earlier.Keys, each(t.Keys[:min(len(t.Keys), mostCutKeys-len(earlier.Keys))], bytes.Clone)...)
 		default:
 			t.ID, t.At, t.Tag, t.User = transactionID(v.At, chain.TxnOf(v.At, v.Client, v.Sequence)), Timestamp(v.At), strings.Clone(v.Tag), strings.Clone(v.User)
-			t.Total, t.Keys, t.Aborted = v.Count, each(t.Keys, bytes.Clone), stranded[by] // a key would keep its whole page in memory
-			cuts, bySender[by] = append(cuts, t), t
+			t.Total, t.Keys = max(v.Count, t.Kept), each(t.Keys, bytes.Clone) // a key would keep its whole page in memory
+			if cuts = append(cuts, t); t.Kept < t.Total {
+				t.Aborted, bySender[by] = stranded[by], t
+			}
 		}
 		if !v.Alone {
 			delete(stranded, by)
@@ -175,6 +191,11 @@ func (c *Client) survivingCommits(ctx context.Context, r Recovery, from Timestam
 	start := int64(r.Exact())
 	for _, l := range r.record.Stranded {
 		start = min(start, l.Stamp)
+	}
+	for _, rg := range r.Ranges {
+		if rg.UnconfirmedFrom != 0 {
+			start = min(start, int64(rg.UnconfirmedFrom)-1)
+		}
 	}
 	return feed.Events(ctx, feed.Config{
 		Runtime: c.rt, Router: acrossGaps{c.router}, Limits: feed.UsualLimits,

@@ -28,7 +28,8 @@ func recoverCommand(a *app) *cobra.Command {
 acknowledged writes. If a node that is down still has its disk, start it instead.
 
 Each range is rebuilt from its best surviving replica, or from the latest backup if that is newer. The command first shows
-up to when each is sure to have every write, and asks. Afterwards it lists the transactions that have lost some of theirs.
+up to when each is sure to have every write, and asks. Afterwards it lists the transactions that have lost some of theirs,
+and those that it kept although their callers may have been told that they failed.
 
 Every node must be running, already declared lost, or named with --lost. Lost nodes must have stopped, and must never start
 again with their data. If the command is interrupted, run it again.`,
@@ -153,6 +154,14 @@ func (a *app) printRecovery(r client.Recovery) error {
 	if t.flush(); r.Stranded > 0 && !r.Finished {
 		a.printf("It would free the locks of %s in other ranges.", text.Count(r.Stranded, "transaction"))
 	}
+	for _, rg := range r.Ranges {
+		if rg.UnconfirmedFrom != 0 {
+			a.printf("The writes to %s from %s on are unconfirmed. They are kept, though their callers may have been told that they failed.", formatSpan(rg.Span), a.showTime(rg.UnconfirmedFrom))
+		}
+	}
+	if r.Meta != nil && r.Meta.UnconfirmedFrom != 0 {
+		a.printf("The meta range's changes from %s on are unconfirmed. They are kept, though their callers may have been told that they failed. `ebb audit` lists them.", a.showTime(r.Meta.UnconfirmedFrom))
+	}
 	if r.Meta != nil {
 		a.printf("The meta range lacks any later change that only the lost nodes had heard of. " +
 			"Afterwards, check `ebb users`, `ebb settings`, `ebb pin`, `ebb freeze`, `ebb feeds` and `ebb erasures`.")
@@ -177,7 +186,7 @@ func formatSpan(s client.Span) string { return keys.Format(&pb.Span{Start: s.Sta
 
 func recoveryJSON(r client.Recovery) object {
 	describe := func(rg client.RecoveredRange) object {
-		return object{"source": rg.Source.String(), "node": rg.Node, "bytes": rg.Bytes, "exact": rg.Exact, "until": rg.Until}
+		return object{"source": rg.Source.String(), "node": rg.Node, "bytes": rg.Bytes, "exact": rg.Exact, "until": rg.Until, "unconfirmed_from": rg.UnconfirmedFrom}
 	}
 	var meta object
 	if r.Meta != nil {
@@ -199,7 +208,7 @@ func recoveryJSON(r client.Recovery) object {
 func (a *app) printCuts(ctx context.Context, r client.Recovery) error {
 	progress, set := a.following("Looking for cut transactions")
 	defer progress.stop()
-	found, opts := 0, client.CutOptions{Progress: func(at client.Timestamp) { set("Looking for cut transactions, at " + a.showSecond(at)) }}
+	found, cut, opts := 0, false, client.CutOptions{Unconfirmed: true, Progress: func(at client.Timestamp) { set("Looking for cut transactions, at " + a.showSecond(at)) }}
 	search := func() error {
 		for t, err := range a.client.CutTransactions(ctx, r, opts) {
 			if err == nil {
@@ -208,7 +217,7 @@ func (a *app) printCuts(ctx context.Context, r client.Recovery) error {
 			if err != nil {
 				return err
 			}
-			found++
+			found, cut = found+1, cut || t.Kept == 0 || t.Kept < t.Total
 		}
 		return nil
 	}
@@ -221,7 +230,7 @@ func (a *app) printCuts(ctx context.Context, r client.Recovery) error {
 		}
 		err = search()
 	}
-	if err == nil && found == 0 {
+	if err == nil && !cut {
 		progress.note("No transaction was found cut.")
 	}
 	return err
@@ -239,9 +248,15 @@ func (a *app) printCut(t client.CutTransaction) error {
 	if t.MayBeErased {
 		orErased = " or erased"
 	}
-	switch {
+	if t.Unconfirmed && !a.json {
+		a.printf("Unconfirmed: transaction %s (tag %q) was kept, though its caller may have been told that it failed. It wrote %s", t.ID, t.Tag, strings.Join(kept, ", "))
+	}
+	switch whole := t.Kept > 0 && t.Kept == t.Total; {
+	case whole && a.json:
+		return a.printJSON(object{"transaction": t.ID.String(), "unconfirmed": true, "at": t.At, "tag": t.Tag, "user": t.User, "kept": t.Kept, "total": t.Total, "quoted_keys": kept})
+	case whole:
 	case a.json && t.Kept > 0:
-		return a.printJSON(object{"cut": t.ID.String(), "at": t.At, "tag": t.Tag, "user": t.User, "kept": t.Kept, "total": t.Total, "quoted_keys": kept, "aborted": spans, "may_be_erased": t.MayBeErased})
+		return a.printJSON(object{"cut": t.ID.String(), "at": t.At, "tag": t.Tag, "user": t.User, "kept": t.Kept, "total": t.Total, "quoted_keys": kept, "unconfirmed": t.Unconfirmed, "aborted": spans, "may_be_erased": t.MayBeErased})
 	case a.json:
 		return a.printJSON(object{"at": t.At, "tag": t.Tag, "user": t.User, "kept": 0, "aborted": spans, "may_be_erased": t.MayBeErased})
 	case t.Kept > 0:

@@ -18,8 +18,16 @@ A leader logs its commit index at the next tick, or it would lose an idle range'
 | Apply no tail at all | A follower is the usual survivor, and would lose acknowledged writes that it has on its disk. |
 
 **What no rule can mend.** A leader sends an entry before it has synced it. Suppose that it crashes just then, and that the one follower which got the entry hears nothing more until both other nodes are lost. That follower's disk is the same whether the leader acknowledged the write, or lost it and refused the retry.
-So any rule either loses the one or applies the other. Ebb keeps the write.
+So any rule either loses the one or applies the other. Ebb keeps the write, and reports it.
+
+**The report.** Each survivor gives the earliest timestamp that its log writes or decides past its commit index. The preview and the record have that for each range, and the search for cut transactions lists the commits from then on as unconfirmed.
+
+| Option | Verdict |
+|---|---|
+| List every write in the gap | It needs no new field, but under load that is hundreds of milliseconds of writes, where only the last entries are in doubt. |
+| Store the transactions in the recovery's record | It would outlast the retention window, but a thousand busy ranges would not fit in one record. |
+| **Store one timestamp for each range** | Chosen. Once the history has gone, the keys and the time are still on record. |
 
 **Cost.** A leader logs a small record at each tick in which its commit index has moved without an entry, so a lightly loaded node syncs up to 50 more times a second. A survivor that led and was killed can lose the writes of its last 20 ms.
 
-**Test.** `TestRecoveryAppliesNoWriteThatTheNextLeaderRefused`, `TestRestartedLeaderBringsBackNoRefusedWrite` and `TestLeaderThatLostPowerKeepsItsLastWrite`.
+**Test.** `TestRecoveryAppliesNoWriteThatTheNextLeaderRefused`, `TestRestartedLeaderBringsBackNoRefusedWrite`, `TestLeaderThatLostPowerKeepsItsLastWrite` and `TestRecoveryReportsARefusedWriteThatOnlyTheSurvivorWasSent`.

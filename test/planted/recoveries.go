@@ -15,11 +15,20 @@ func init() {
 		{name: "recovery: a retry applies again though its first try may be in a gap", unit: "TestRetryAcrossAGapIsNotAppliedAgain", unitIn: node, edits: []edit{
 			{"kv/replica.mayHaveLost", "t.Start < gap.Until", "t.Start < 0"},
 		}},
+		{name: "recovery: a forgotten id is given again", unit: "TestRecoveryGivesNoIDOfAJoinThatItLost", unitIn: node, edits: []edit{
+			{"cluster/meta.Register", "forgotten.Highest()", "min(forgotten.Highest(), 0)"},
+		}},
+		{name: "recovery: a folder passes for its namesake", unit: "TestFolderFromALostRecoveryDoesNotPassForItsNamesake", unitIn: node, edits: []edit{
+			{"cluster/node.ownToken", "return m.node.token", "return 0"},
+		}},
+		{name: "recovery: an unconfirmed write goes unreported", unit: "TestRecoveryReportsARefusedWriteThatOnlyTheSurvivorWasSent", unitIn: node, edits: []edit{
+			{"kv/replica.earliestWrite", "stamp != 0 &&", "stamp < 0 &&"},
+		}},
 		{name: "recovery: a step needs no ticket", unit: "TestLateStepOfAnEarlierRecoveryDoesNothing", unitIn: node, edits: []edit{
 			{"cluster/recovery.Step", "step.Ticket != s.ticket", "false"},
 		}},
 		{name: "recovery: a lost node is told the time", unit: "TestLostNodesNeverAnswerAgain", unitIn: node, edits: []edit{
-			{"cluster/node.readClock", "ask.GetSender()", "0"},
+			{"cluster/node.readClock", "FindNode(known.Nodes, ask.GetSender())", "FindNode(known.Nodes, 0)"},
 		}},
 		{name: "recovery: the meta range cancels a rewind that a range has committed", unit: "TestRecoveredMetaRangeTakesNothingBack", unitIn: node, edits: []edit{
 			{"cluster/rewind.Rebuild", "seen.At != 0", "seen.At < 0"},

@@ -13,6 +13,9 @@ import (
 // MaxErasedBytes bounds the spans of all of a cluster's erasures, since every node keeps them for good.
 const MaxErasedBytes = 1 << 20
 
+// MaxErasures follows from that, since the time at which one was hidden takes more than eight bytes.
+const MaxErasures = MaxErasedBytes / 8
+
 // CheckErase validates a request for an erasure.
 func CheckErase(e *pb.Erase) error {
 	err := cmp.Or(CheckSpans(e.GetSpans()), checkText("the reason", e.GetReason(), MaxReason), within("the erasure", e.SizeVT(), "bytes", MaxErasedBytes))

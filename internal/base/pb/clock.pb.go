@@ -300,8 +300,10 @@ type ReadClock struct {
 	// The sender's cluster time, or 0 if it does not know it yet.
 	Physical int64 `protobuf:"varint,1,opt,name=physical,proto3" json:"physical,omitempty"`
 	// From the meta range's leader, the time by the wall clocks of the whole cluster. Otherwise 0.
-	Reference     int64  `protobuf:"varint,2,opt,name=reference,proto3" json:"reference,omitempty"`
-	Sender        uint32 `protobuf:"varint,500,opt,name=sender,proto3" json:"sender,omitempty"`
+	Reference int64  `protobuf:"varint,2,opt,name=reference,proto3" json:"reference,omitempty"`
+	Sender    uint32 `protobuf:"varint,500,opt,name=sender,proto3" json:"sender,omitempty"`
+	// As in Packet.
+	Token         uint64 `protobuf:"fixed64,1680,opt,name=token,proto3" json:"token,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -353,6 +355,13 @@ func (x *ReadClock) GetReference() int64 {
 func (x *ReadClock) GetSender() uint32 {
 	if x != nil {
 		return x.Sender
+	}
+	return 0
+}
+
+func (x *ReadClock) GetToken() uint64 {
+	if x != nil {
+		return x.Token
 	}
 	return 0
 }
@@ -512,11 +521,12 @@ const file_clock_proto_rawDesc = "" +
 	"\x04from\x18\x01 \x01(\x03R\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x03R\x02to\"-\n" +
 	"\x06Doubts\x12#\n" +
-	"\x05spans\x18\x01 \x03(\v2\r.ebb.v1.DoubtR\x05spans\"d\n" +
+	"\x05spans\x18\x01 \x03(\v2\r.ebb.v1.DoubtR\x05spans\"{\n" +
 	"\tReadClock\x12\x1a\n" +
 	"\bphysical\x18\x01 \x01(\x03R\bphysical\x12\x1c\n" +
 	"\treference\x18\x02 \x01(\x03R\treference\x12\x17\n" +
-	"\x06sender\x18\xf4\x03 \x01(\rR\x06senderJ\x04\b\x03\x10\x04\"\xa4\x01\n" +
+	"\x06sender\x18\xf4\x03 \x01(\rR\x06sender\x12\x15\n" +
+	"\x05token\x18\x90\r \x01(\x06R\x05tokenJ\x04\b\x03\x10\x04\"\xa4\x01\n" +
 	"\fClockReading\x12\x13\n" +
 	"\x04lost\x18\xf4\x03 \x01(\bR\x04lost\x12\x1a\n" +
 	"\bphysical\x18\x01 \x01(\x03R\bphysical\x12\x12\n" +

@@ -186,8 +186,10 @@ type ErasedKeys struct {
 	// The ranges are to delete the keys of the erasures up to this id.
 	Due uint64 `protobuf:"varint,2,opt,name=due,proto3" json:"due,omitempty"`
 	// Those up to this id have been purged, the last at purged_at.
-	Purged        uint64 `protobuf:"varint,3,opt,name=purged,proto3" json:"purged,omitempty"`
-	PurgedAt      int64  `protobuf:"varint,4,opt,name=purged_at,json=purgedAt,proto3" json:"purged_at,omitempty"`
+	Purged   uint64 `protobuf:"varint,3,opt,name=purged,proto3" json:"purged,omitempty"`
+	PurgedAt int64  `protobuf:"varint,4,opt,name=purged_at,json=purgedAt,proto3" json:"purged_at,omitempty"`
+	// Response.hidden_erasures counts from here. A recovery may lose erasures, so it raises this above every count that was given out.
+	CountFrom     uint32 `protobuf:"varint,1680,opt,name=count_from,json=countFrom,proto3" json:"count_from,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -246,6 +248,13 @@ func (x *ErasedKeys) GetPurged() uint64 {
 func (x *ErasedKeys) GetPurgedAt() int64 {
 	if x != nil {
 		return x.PurgedAt
+	}
+	return 0
+}
+
+func (x *ErasedKeys) GetCountFrom() uint32 {
+	if x != nil {
+		return x.CountFrom
 	}
 	return 0
 }
@@ -580,13 +589,15 @@ const file_erasure_proto_rawDesc = "" +
 	"waitingFor\x12\x18\n" +
 	"\apartial\x18\t \x01(\bR\apartial\":\n" +
 	"\vErasureList\x12+\n" +
-	"\berasures\x18\x01 \x03(\v2\x0f.ebb.v1.ErasureR\berasures\"\xd1\x01\n" +
+	"\berasures\x18\x01 \x03(\v2\x0f.ebb.v1.ErasureR\berasures\"\xf1\x01\n" +
 	"\n" +
 	"ErasedKeys\x122\n" +
 	"\aentries\x18\x01 \x03(\v2\x18.ebb.v1.ErasedKeys.EntryR\aentries\x12\x10\n" +
 	"\x03due\x18\x02 \x01(\x04R\x03due\x12\x16\n" +
 	"\x06purged\x18\x03 \x01(\x04R\x06purged\x12\x1b\n" +
-	"\tpurged_at\x18\x04 \x01(\x03R\bpurgedAt\x1aH\n" +
+	"\tpurged_at\x18\x04 \x01(\x03R\bpurgedAt\x12\x1e\n" +
+	"\n" +
+	"count_from\x18\x90\r \x01(\rR\tcountFrom\x1aH\n" +
 	"\x05Entry\x12\"\n" +
 	"\x05spans\x18\x01 \x03(\v2\f.ebb.v1.SpanR\x05spans\x12\x1b\n" +
 	"\thidden_at\x18\x02 \x01(\x03R\bhiddenAt\"z\n" +

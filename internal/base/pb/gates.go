@@ -13,6 +13,9 @@ const (
 	GateNewest Gate = Version6
 	// GateFix is for fixes. It would take one's record for a rewind's, and refuse its requests.
 	GateFix Gate = Version6
+	// GateRecovery is tested on the builds of the nodes that remain, since the lost ones hold the cluster version back.
+	// An older node would admit a folder that the recovery has forgotten, and report no unconfirmed write.
+	GateRecovery Gate = Version6
 )
 
 // OpenAt reports whether the feature may be used at a cluster version.

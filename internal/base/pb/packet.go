@@ -10,7 +10,7 @@ func (p *Packet) With(messages []*RangeMessage) *Packet {
 	return &Packet{
 		Cluster: p.Cluster, From: p.From, To: p.To, Boot: p.Boot, Clock: p.Clock, Heartbeat: p.Heartbeat, Closed: p.Closed, Messages: messages,
 		Turn: p.Turn, Sent: p.Sent, EchoBoot: p.EchoBoot, Echo: p.Echo, Epoch: p.Epoch, Ping: p.Ping,
-		KeepersEpoch: p.KeepersEpoch, WallDisagrees: p.WallDisagrees, Round: p.Round,
+		KeepersEpoch: p.KeepersEpoch, WallDisagrees: p.WallDisagrees, Round: p.Round, Token: p.Token,
 	}
 }
 

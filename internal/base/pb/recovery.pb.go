@@ -482,10 +482,12 @@ type RecoveredRange struct {
 	Gap    *Gap                   `protobuf:"bytes,1,opt,name=gap,proto3" json:"gap,omitempty"`
 	Source RecoveredRange_Source  `protobuf:"varint,2,opt,name=source,proto3,enum=ebb.v1.RecoveredRange_Source" json:"source,omitempty"`
 	// The survivor's node and size.
-	Node          uint32 `protobuf:"varint,3,opt,name=node,proto3" json:"node,omitempty"`
-	Bytes         uint64 `protobuf:"varint,4,opt,name=bytes,proto3" json:"bytes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Node  uint32 `protobuf:"varint,3,opt,name=node,proto3" json:"node,omitempty"`
+	Bytes uint64 `protobuf:"varint,4,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	// As in the survivor's ReplicaState.
+	UnconfirmedFrom int64 `protobuf:"varint,1680,opt,name=unconfirmed_from,json=unconfirmedFrom,proto3" json:"unconfirmed_from,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *RecoveredRange) Reset() {
@@ -542,6 +544,13 @@ func (x *RecoveredRange) GetNode() uint32 {
 func (x *RecoveredRange) GetBytes() uint64 {
 	if x != nil {
 		return x.Bytes
+	}
+	return 0
+}
+
+func (x *RecoveredRange) GetUnconfirmedFrom() int64 {
+	if x != nil {
+		return x.UnconfirmedFrom
 	}
 	return 0
 }
@@ -886,9 +895,11 @@ type ReplicaState struct {
 	ForgotUntil int64     `protobuf:"varint,9,opt,name=forgot_until,json=forgotUntil,proto3" json:"forgot_until,omitempty"`
 	Freezes     []*Freeze `protobuf:"bytes,10,rep,name=freezes,proto3" json:"freezes,omitempty"`
 	// It has refused a snapshot of its range, since no other replica was found of the keys that the range has split off.
-	LastCopy      bool `protobuf:"varint,11,opt,name=last_copy,json=lastCopy,proto3" json:"last_copy,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LastCopy bool `protobuf:"varint,11,opt,name=last_copy,json=lastCopy,proto3" json:"last_copy,omitempty"`
+	// Unless it is 0, a recovery would apply writes from this timestamp on that the replica does not know to be committed.
+	UnconfirmedFrom int64 `protobuf:"varint,1680,opt,name=unconfirmed_from,json=unconfirmedFrom,proto3" json:"unconfirmed_from,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ReplicaState) Reset() {
@@ -1003,6 +1014,13 @@ func (x *ReplicaState) GetLastCopy() bool {
 		return x.LastCopy
 	}
 	return false
+}
+
+func (x *ReplicaState) GetUnconfirmedFrom() int64 {
+	if x != nil {
+		return x.UnconfirmedFrom
+	}
+	return 0
 }
 
 // Rebuild makes the first replicas of new ranges. Their other members get snapshots.
@@ -1298,12 +1316,13 @@ const file_recovery_proto_rawDesc = "" +
 	" \x03(\x04R\ffoundRewinds\x12\x1a\n" +
 	"\bfinished\x18\v \x01(\bR\bfinished\x12\x12\n" +
 	"\x04call\x18\f \x01(\x06R\x04call\x12'\n" +
-	"\x0fsuspended_users\x18\r \x01(\bR\x0esuspendedUsers\"\xcc\x01\n" +
+	"\x0fsuspended_users\x18\r \x01(\bR\x0esuspendedUsers\"\xf8\x01\n" +
 	"\x0eRecoveredRange\x12\x1d\n" +
 	"\x03gap\x18\x01 \x01(\v2\v.ebb.v1.GapR\x03gap\x125\n" +
 	"\x06source\x18\x02 \x01(\x0e2\x1d.ebb.v1.RecoveredRange.SourceR\x06source\x12\x12\n" +
 	"\x04node\x18\x03 \x01(\rR\x04node\x12\x14\n" +
-	"\x05bytes\x18\x04 \x01(\x04R\x05bytes\":\n" +
+	"\x05bytes\x18\x04 \x01(\x04R\x05bytes\x12*\n" +
+	"\x10unconfirmed_from\x18\x90\r \x01(\x03R\x0funconfirmedFrom\":\n" +
 	"\x06Source\x12\t\n" +
 	"\x05EMPTY\x10\x00\x12\f\n" +
 	"\bSURVIVOR\x10\x01\x12\n" +
@@ -1339,7 +1358,7 @@ const file_recovery_proto_rawDesc = "" +
 	"\n" +
 	"tombstones\x18\b \x03(\v2\r.ebb.v1.RangeR\n" +
 	"tombstones\x12\x14\n" +
-	"\x05build\x18\t \x01(\rR\x05build\"\xa6\x03\n" +
+	"\x05build\x18\t \x01(\rR\x05build\"\xd2\x03\n" +
 	"\fReplicaState\x12#\n" +
 	"\x05range\x18\x01 \x01(\v2\r.ebb.v1.RangeR\x05range\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
@@ -1353,7 +1372,8 @@ const file_recovery_proto_rawDesc = "" +
 	"\fforgot_until\x18\t \x01(\x03R\vforgotUntil\x12(\n" +
 	"\afreezes\x18\n" +
 	" \x03(\v2\x0e.ebb.v1.FreezeR\afreezes\x12\x1b\n" +
-	"\tlast_copy\x18\v \x01(\bR\blastCopy\"\x83\x02\n" +
+	"\tlast_copy\x18\v \x01(\bR\blastCopy\x12*\n" +
+	"\x10unconfirmed_from\x18\x90\r \x01(\x03R\x0funconfirmedFrom\"\x83\x02\n" +
 	"\aRebuild\x12*\n" +
 	"\x05parts\x18\x01 \x03(\v2\x14.ebb.v1.Rebuild.PartR\x05parts\x12(\n" +
 	"\afreezes\x18\x02 \x03(\v2\x0e.ebb.v1.FreezeR\afreezes\x12-\n" +

@@ -173,7 +173,9 @@ type Packet struct {
 	// A packet with this has nothing else, and is not for the store.
 	Round *RoundMessage `protobuf:"bytes,120,opt,name=round,proto3" json:"round,omitempty"`
 	// Asks for a packet in return, at once.
-	Ping          bool `protobuf:"varint,14,opt,name=ping,proto3" json:"ping,omitempty"`
+	Ping bool `protobuf:"varint,14,opt,name=ping,proto3" json:"ping,omitempty"`
+	// The sender's Node.token, once the meta range has been recovered.
+	Token         uint64 `protobuf:"fixed64,1680,opt,name=token,proto3" json:"token,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -325,6 +327,13 @@ func (x *Packet) GetPing() bool {
 		return x.Ping
 	}
 	return false
+}
+
+func (x *Packet) GetToken() uint64 {
+	if x != nil {
+		return x.Token
+	}
+	return 0
 }
 
 // Heartbeat asks for a promise and answers the peer's last request for one.
@@ -1646,7 +1655,7 @@ var File_replication_proto protoreflect.FileDescriptor
 const file_replication_proto_rawDesc = "" +
 	"\n" +
 	"\x11replication.proto\x12\x06ebb.v1\x1a\rcluster.proto\x1a\fcommit.proto\x1a\n" +
-	"data.proto\x1a\rerasure.proto\x1a\rkeepers.proto\x1a\ffreeze.proto\x1a\x11idempotency.proto\x1a\frepair.proto\"\x81\x04\n" +
+	"data.proto\x1a\rerasure.proto\x1a\rkeepers.proto\x1a\ffreeze.proto\x1a\x11idempotency.proto\x1a\frepair.proto\"\x98\x04\n" +
 	"\x06Packet\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\rR\x04from\x12\x0e\n" +
@@ -1665,7 +1674,8 @@ const file_replication_proto_rawDesc = "" +
 	"\rkeepers_epoch\x18\x82\x01 \x01(\x04R\fkeepersEpoch\x12&\n" +
 	"\x0ewall_disagrees\x18\x83\x01 \x01(\bR\rwallDisagrees\x12*\n" +
 	"\x05round\x18x \x01(\v2\x14.ebb.v1.RoundMessageR\x05round\x12\x12\n" +
-	"\x04ping\x18\x0e \x01(\bR\x04pingJ\x04\b\x0f\x10\x10\"\xc2\x04\n" +
+	"\x04ping\x18\x0e \x01(\bR\x04ping\x12\x15\n" +
+	"\x05token\x18\x90\r \x01(\x06R\x05tokenJ\x04\b\x0f\x10\x10\"\xc2\x04\n" +
 	"\tHeartbeat\x12\x12\n" +
 	"\x04sent\x18\x01 \x01(\x03R\x04sent\x12\x14\n" +
 	"\x05bound\x18\x02 \x01(\x03R\x05bound\x12\x1b\n" +

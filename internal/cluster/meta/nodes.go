@@ -15,7 +15,7 @@ import (
 // Replicas is how many nodes a range wants.
 const Replicas = 3
 
-// Records of nodes are never deleted, so the highest id in the registry is the highest ever given.
+// Records of nodes are never deleted, so no id has been given above those of the registry and of Policy.Forgotten.
 func nodeKey(id uint32) string { return fmt.Sprintf("%s%010d", nodePrefix, id) }
 
 // FindNode returns the node with an id in a list that is sorted by id, or nil.
@@ -46,7 +46,11 @@ func (db *DB) Register(ctx context.Context, joiner *pb.Node) (id uint32, err err
 		if err := tx.checkMayGrow(); err != nil {
 			return err
 		}
-		id = nodes[len(nodes)-1].Id + 1
+		forgotten, err := getMessage[pb.NodeIDs](tx, forgottenKey)
+		if err != nil {
+			return err
+		}
+		id = max(nodes[len(nodes)-1].Id, forgotten.Highest()) + 1
 		tx.PutMessage(nodeKey(id), &pb.Node{Id: id, Address: joiner.Address, Zone: joiner.Zone, Token: joiner.Token})
 		return nil
 	})

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
@@ -17,6 +18,8 @@ import (
 type Rebuilding struct {
 	// Tx gathers the changes. It cannot read.
 	Tx *Tx
+	// Wall is what the rebuilding node's wall clock shows. Cluster time may not be known yet.
+	Wall time.Time
 	// entries are the survivor's, and readings have been laid over them, oldest first.
 	entries  map[string]Entry
 	readings []Reading
@@ -151,7 +154,8 @@ func (b *Rebuilding) Finish(from *pb.RebuildMeta, backedUp Inheritance) ([]*pb.W
 	}
 	last, err := Decode[pb.Recovery](lastOf(b.List(recoveryPrefix)))
 	unheard := UnheardErasures(backedUp.Erasures, from.Known, from.SurvivorAt)
-	err = cmp.Or(err, b.takeNodes(from.Known.Nodes), b.takeEpoch(from.Epoch), b.takeErasures(from.Known.Erased, unheard))
+	err = cmp.Or(err, b.takeNodes(from.Known.Nodes), b.closeUnknownIDs(policy.Forgotten), b.takeEpoch(from.Epoch),
+		b.takeErasures(from.Known.Erased, unheard))
 	from.Recovery.SuspendedUsers = from.Recovery.SuspendedUsers && len(b.List(userPrefix)) > 0
 	if err == nil && from.Recovery.SuspendedUsers {
 		err = tx.setUsersUnconfirmed(b.Get(settingsKey), true)
@@ -192,6 +196,9 @@ func UnheardErasures(backedUp []*pb.Erasure, known *pb.Known, survivorAt int64) 
 	return slices.DeleteFunc(slices.Clone(backedUp), func(e *pb.Erasure) bool { return e.RequestedAt < max(known.RulesAt, survivorAt) })
 }
 
+// latestCountFrom leaves room above ErasedKeys.CountFrom, however wrong a wall clock is.
+const latestCountFrom = 4_000_000_000
+
 // takeErasures adds the erasures that the records lack. Their stages are then gone through again.
 // The nodes' keep their ids. A backup's may have been numbered otherwise, so those go by their keys.
 func (b *Rebuilding) takeErasures(known *pb.ErasedKeys, backedUp []*pb.Erasure) error {
@@ -199,8 +206,10 @@ func (b *Rebuilding) takeErasures(known *pb.ErasedKeys, backedUp []*pb.Erasure) 
 	if err != nil {
 		return err
 	}
-	had, wasDue := len(all.Entries), all.Due
-	all.Due = max(wasDue, known.GetDue()) // the ranges have deleted those keys, and repairs must allow for it
+	had := len(all.Entries)
+	// Running clients may have heard of erasures that are lost. The time in seconds covers the loss of an earlier recovery too.
+	all.CountFrom = max(max(all.CountFrom, known.GetCountFrom())+keys.MaxErasures, uint32(min(max(b.Wall.Unix(), 0), latestCountFrom)))
+	all.Due = max(all.Due, known.GetDue()) // the ranges have deleted those keys, and repairs must allow for it
 	add := func(e *pb.Erasure) {
 		all.Entries = append(all.Entries, &pb.ErasedKeys_Entry{Spans: e.Spans, HiddenAt: e.HiddenAt})
 		e.Id = uint64(len(all.Entries))
@@ -215,8 +224,6 @@ func (b *Rebuilding) takeErasures(known *pb.ErasedKeys, backedUp []*pb.Erasure) 
 			add(&pb.Erasure{Spans: e.Spans, Reason: e.Reason, User: e.User, RequestedAt: e.RequestedAt})
 		}
 	}
-	if len(all.Entries) > had || all.Due > wasDue {
-		b.Tx.PutMessage(erasedKey, all)
-	}
+	b.Tx.PutMessage(erasedKey, all)
 	return nil
 }

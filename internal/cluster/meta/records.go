@@ -120,7 +120,7 @@ func (db *DB) Snapshot(ctx context.Context) (*Snapshot, error) {
 		return nil, err
 	}
 	nodes, pins, users := under(entries, nodePrefix), under(entries, pinPrefix), under(entries, userPrefix)
-	rules := fingerprint(under(entries, settingsKey), under(entries, skippedKey), under(entries, seededByKey), under(entries, doubtsKey), under(entries, abandonedKey), under(entries, erasedKey), pins, nodes)
+	rules := fingerprint(under(entries, settingsKey), under(entries, skippedKey), under(entries, seededByKey), under(entries, doubtsKey), under(entries, abandonedKey), under(entries, erasedKey), under(entries, forgottenKey), pins, nodes)
 	s := &Snapshot{
 		Edition: &pb.Edition{At: tx.at, Rules: rules, Users: fingerprint(users)},
 		Policy:  &pb.Policy{Settings: w.settings, Horizon: w.horizon, Ticked: w.ticked, Skipped: w.skippedAtTick},
@@ -158,6 +158,11 @@ func (db *DB) Snapshot(ctx context.Context) (*Snapshot, error) {
 			return nil, err
 		}
 		s.Policy.Abandoned = abandoned.Spans
+	}
+	for _, e := range under(entries, forgottenKey) {
+		if s.Policy.Forgotten, err = Decode[pb.NodeIDs](e); err != nil {
+			return nil, err
+		}
 	}
 	if err := s.readErased(entries); err != nil {
 		return nil, err

@@ -87,6 +87,9 @@ func (tx *Tx) continueRecovery(last, more *pb.Recovery) {
 	if earlier := r.Meta; more.Meta != nil {
 		r.Meta = more.Meta.CloneVT()
 		r.Meta.Gap.After = min(r.Meta.Gap.After, cmp.Or(earlier, r.Meta).Gap.After)
+		if from := earlier.GetUnconfirmedFrom(); from != 0 {
+			r.Meta.UnconfirmedFrom = min(from, cmp.Or(r.Meta.UnconfirmedFrom, from))
+		}
 	}
 	var again []*pb.Span
 	for _, rg := range more.Ranges {

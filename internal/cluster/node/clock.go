@@ -150,7 +150,7 @@ func (m *member) readClocks(ctx context.Context, nodes []*pb.Node, reference int
 		}
 		return walls
 	}
-	ask, asked := &pb.ReadClock{Physical: m.knownTime(), Reference: reference, Sender: m.id}, m.rt.Mono()
+	ask, asked := &pb.ReadClock{Physical: m.knownTime(), Reference: reference, Sender: m.id, Token: m.ownToken()}, m.rt.Mono()
 	m.poll(ctx, nodes, &pb.Request{Op: &pb.Request_ReadClock{ReadClock: ask}}, sched.Forever, func(n *pb.Node, resp *pb.Response) bool {
 		reading := resp.GetClockReading()
 		if reading.GetLost() {
@@ -204,7 +204,7 @@ func (m *member) knownTime() int64 {
 
 // readClock answers another node. It needs no store, which does not serve until the time is known.
 func (m *member) readClock(ask *pb.ReadClock) *pb.Response {
-	if meta.FindNode(m.known.Load().Nodes, ask.GetSender()).GetState() == pb.Node_LOST {
+	if known := m.known.Load(); meta.FindNode(known.Nodes, ask.GetSender()).GetState() == pb.Node_LOST || isStranger(known, ask.GetSender(), ask.GetToken()) {
 		return &pb.Response{Result: &pb.Response_ClockReading{ClockReading: &pb.ClockReading{Lost: true}}}
 	}
 	m.clock.Lift(ask.GetPhysical()) // not Set, since a request may be of any age

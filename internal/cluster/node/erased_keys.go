@@ -9,7 +9,7 @@ import (
 // tellOfErasures sets Response.HiddenErasures for a caller that named a cluster. It sends that back, which a node of release 0.4.0 would refuse.
 func (m *member) tellOfErasures(cluster uint64, resp *pb.Response) {
 	if known := m.known.Load(); cluster == m.cluster && known.Policy.ClusterVersion() >= pb.Version5 {
-		resp.HiddenErasures = max(resp.HiddenErasures, uint32(keys.CountHidden(known.Erased)))
+		resp.HiddenErasures = max(resp.HiddenErasures, known.Erased.GetCountFrom()+uint32(keys.CountHidden(known.Erased)))
 	} else {
 		resp.HiddenErasures = 0
 	}
@@ -18,7 +18,7 @@ func (m *member) tellOfErasures(cluster uint64, resp *pb.Response) {
 // hasMissedErasures reports whether a request could be given data that its sender knows to be erased. Every member had that erasure
 // before it was hidden, so this is a lost node, a clone or an old disk. An operator must still be able to trust or recover from such a disk.
 func (m *member) hasMissedErasures(req *pb.Request) bool {
-	if req.HiddenErasures == 0 || int(req.HiddenErasures) <= len(m.known.Load().Erased.GetEntries()) {
+	if erased := m.known.Load().Erased; req.HiddenErasures <= erased.GetCountFrom()+uint32(len(erased.GetEntries())) {
 		return false
 	}
 	return kinds.Of(req).Sender == kinds.Users && req.GetHello() == nil || req.GetReadBackup() != nil

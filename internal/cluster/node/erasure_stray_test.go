@@ -60,7 +60,7 @@ func TestLostNodeThatRunsOnGivesNoErasedData(t *testing.T) {
 		heal := l.part(readers, rest)
 		_, err = reader.GetAt(ctx, []byte("k"), at)
 		l.refused(err, client.ErrUnavailable)
-		l.check(strings.Contains(err.Error(), "has missed erasure 1"), "the refusal is %v", err)
+		l.check(strings.Contains(err.Error(), "has missed an erasure"), "the refusal is %v", err)
 		heal()
 		_, err = reader.GetAt(ctx, []byte("k"), at)
 		l.refused(err, client.ErrErased)

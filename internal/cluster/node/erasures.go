@@ -58,7 +58,7 @@ func (m *member) listErasures(ctx context.Context, id uint64) (*pb.Response, err
 	resp := &pb.Response{Result: &pb.Response_Erasures{Erasures: list}}
 	for _, e := range list.GetErasures() { // the records may be ahead of what the node has been sent
 		if e.HiddenAt != 0 {
-			resp.HiddenErasures = uint32(e.Id)
+			resp.HiddenErasures = m.known.Load().Erased.GetCountFrom() + uint32(e.Id)
 		}
 	}
 	return resp, err

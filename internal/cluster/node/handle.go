@@ -125,7 +125,7 @@ func (n *Node) admit(req *pb.Request) (*member, error) {
 	case req.Node != 0 && req.Node != m.id:
 		return nil, pb.Errorf(pb.Code_WRONG_NODE, "%s is node %d, not node %d", n.cfg.Address, m.id, req.Node)
 	case m.hasMissedErasures(req):
-		return nil, pb.Errorf(pb.Code_WRONG_NODE, "%s has missed erasure %d", n.cfg.Address, req.HiddenErasures)
+		return nil, pb.Errorf(pb.Code_WRONG_NODE, "%s has missed an erasure or a recovery that this client has heard of", n.cfg.Address)
 	}
 	return m, kinds.Check(req)
 }

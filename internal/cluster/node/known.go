@@ -22,9 +22,12 @@ func updated(k *pb.Known, u *pb.Update) *pb.Known {
 	next.Erased = cmp.Or(u.Erased, k.Erased)
 	next.Policy = &pb.Policy{
 		Settings: rules.Settings, Horizon: u.Horizon, Began: rules.Began, Doubts: rules.Doubts, Pins: rules.Pins, Lost: rules.Lost, Abandoned: rules.Abandoned,
-		Unrestored: rules.Unrestored, Ticked: u.Ticked, Skipped: rules.Skipped,
+		Unrestored: rules.Unrestored, Ticked: u.Ticked, Skipped: rules.Skipped, Forgotten: rules.Forgotten,
 	}
 	next.Nodes = merged(k.Nodes, u.Nodes, func(old, registered *pb.Node) *pb.Node { return combine(registered, old) })
+	if forgot := func(n *pb.Node) bool { return rules.Forgot(n.Id) }; rules.Forgotten != nil && slices.ContainsFunc(next.Nodes, forgot) {
+		next.Nodes = slices.DeleteFunc(slices.Clone(next.Nodes), forgot) // it came by another node's word
+	}
 	if u.Users != nil {
 		next.Users = u.Users.Users
 	}
@@ -34,6 +37,7 @@ func updated(k *pb.Known, u *pb.Update) *pb.Known {
 // told returns what is known after another node's word, which counts only for moves and departures.
 func told(k *pb.Known, news []*pb.Node) *pb.Known {
 	next := copyOf(k)
+	news = slices.DeleteFunc(slices.Clone(news), func(n *pb.Node) bool { return isStranger(k, n.Id, n.Token) })
 	next.Nodes = merged(k.Nodes, news, combine)
 	for _, n := range news {
 		if n.State == pb.Node_LOST && !meta.FindNode(k.Nodes, n.Id).Gone() {
@@ -45,6 +49,9 @@ func told(k *pb.Known, news []*pb.Node) *pb.Known {
 
 // combine returns base, but for a later address or a departure that only other knows of.
 func combine(base, other *pb.Node) *pb.Node {
+	if other.Token != base.Token {
+		return base
+	}
 	moved, left := other.Revision > base.Revision, other.Gone() && !base.Gone()
 	if moved || left {
 		base = base.CloneVT()

@@ -222,13 +222,18 @@ func (m *member) send(p *pb.Packet) {
 	// A copy of the folder that is started at another address must not displace a node that runs: see claimAddress.
 	if peer := m.peer(p.To); peer != nil && m.self().Address == m.node.cfg.Address {
 		m.epochs.Mark(p)
+		p.Token = m.ownToken()
 		m.node.cfg.SendPacket(peer.Address, p)
 	}
 }
 
 // accepts reports whether the store may be given a packet.
 func (m *member) accepts(p *pb.Packet) bool {
-	return p.Cluster == m.cluster && p.To == m.id && m.refusal.Load() == nil && m.peer(p.From) != nil
+	if p.Cluster != m.cluster || p.To != m.id || m.refusal.Load() != nil {
+		return false
+	}
+	peer := m.peer(p.From)
+	return peer != nil && (p.Token == 0 || p.Token == peer.Token)
 }
 
 func (m *member) status(ctx context.Context) (*pb.NodeStatus, error) {

@@ -34,7 +34,7 @@ func (m *member) answerPeer(ctx context.Context, c *pb.Control) (*pb.ControlResu
 			return nil, err
 		}
 		news := m.news(op.Meet.GetHighest()) // no older than the losses that have ended other notices
-		news.Notices = standing
+		news.Nodes, news.Notices = append(news.Nodes, m.dismissals(op.Meet.GetNodes())...), standing
 		return &pb.ControlResult{Meet: news}, nil
 	case *pb.Control_CompareUsers_:
 		return &pb.ControlResult{LaterUsers: m.laterUsers(op.CompareUsers.GetEdition())}, nil
@@ -55,9 +55,10 @@ func (m *member) answerPeer(ctx context.Context, c *pb.Control) (*pb.ControlResu
 // news returns what a peer that knows the nodes up to highest may have missed. This node is always
 // among it, since a peer on an old disk may know no other that could name it.
 func (m *member) news(highest uint32) *pb.Control_Meet {
-	nodes := m.known.Load().Nodes
+	known := m.known.Load()
 	meet := &pb.Control_Meet{Meta: m.router.Directory().Meta()}
-	for _, n := range nodes {
+	for _, n := range known.Nodes {
+		meet.Highest = known.Policy.GetForgotten().Skip(meet.Highest)
 		if n.Id == meet.Highest+1 { // a peer may have named itself ahead of others
 			meet.Highest++
 		}

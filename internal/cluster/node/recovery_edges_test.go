@@ -239,6 +239,6 @@ func TestClientHasNoOldNodeRunARecovery(t *testing.T) {
 		l.put(c, "a", "a")
 		l.stop(machines[:2]...)
 		_, err := c.Recover(ctx, client.RecoverOptions{Lost: []uint32{1, 2}})
-		l.check(err != nil && strings.Contains(err.Error(), "0.5.0"), "the recovery gave %v", err)
+		l.check(err != nil && strings.Contains(err.Error(), "0.6.0"), "the recovery gave %v", err)
 	})
 }

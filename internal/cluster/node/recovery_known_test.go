@@ -16,7 +16,7 @@ import (
 )
 
 // A leader sends a write to one follower, and loses power before it has synced that. The follower hears nothing more.
-func TestRecoveryAppliesARefusedWriteThatOnlyTheSurvivorWasSent(t *testing.T) {
+func TestRecoveryReportsARefusedWriteThatOnlyTheSurvivorWasSent(t *testing.T) {
 	inLab(t, func(l *lab) {
 		c, dead, key := l.atRest()
 		followers := slices.DeleteFunc(slices.Clone(dead.Voters), func(id uint32) bool { return id == dead.Leader })
@@ -62,8 +62,47 @@ func TestRecoveryAppliesARefusedWriteThatOnlyTheSurvivorWasSent(t *testing.T) {
 		l.stop(l.machinesOf(lost)...)
 		l.network.Divert = nil
 		restart(survivor)
-		l.recover(c, client.RecoverOptions{Lost: lost})
-		knownbug.Shows(t, `holds "refused"`, l.holds(c, key, key))
+		preview, err := c.PreviewRecovery(ctx, client.RecoverOptions{Lost: lost})
+		l.must(err)
+		r := l.recover(c, client.RecoverOptions{Lost: lost})
+		kept, err := c.Get(ctx, []byte(key))
+		l.check(err == nil && string(kept.Value) == "refused", "the key holds %+v, %v", kept, err)
+		for _, report := range []client.Recovery{preview, r} {
+			l.check(slices.ContainsFunc(report.Ranges, func(rg client.RecoveredRange) bool {
+				return rg.Span.Contains([]byte(key)) && rg.UnconfirmedFrom == kept.At
+			}), "the report has %+v, and the write is at %v", report.Ranges, kept.At)
+		}
+		var tags []string
+		for listed, err := range c.CutTransactions(ctx, r, client.CutOptions{Unconfirmed: true}) {
+			l.check(err == nil && listed.Unconfirmed && listed.Kept == listed.Total, "it lists %+v, %v", listed, err)
+			tags = append(tags, listed.Tag)
+		}
+		l.check(slices.Equal(tags, []string{"refused"}), "it lists the tags %q", tags)
+		l.check(len(l.cuts(c, r)) == 0, "some transaction counts as cut")
+	})
+}
+
+// The survivor's disk is put back to before the erasure, for the second time to before the first recovery too.
+func TestRunningClientIsServedAfterARecoveryLosesItsErasure(t *testing.T) {
+	inLab(t, func(l *lab) {
+		machines, c := l.cluster(3, client.Settings{}, "a")
+		survivor := machines[2]
+		l.driver.Sleep(2 * time.Second)
+		l.stop(survivor)
+		disks := []*vfs.MemFS{l.copyDisk(survivor), l.copyDisk(survivor)}
+		l.start(survivor)
+		for _, old := range disks {
+			l.driver.Sleep(10 * time.Second)
+			_, err := c.Erase(ctx, []client.Span{client.Prefix([]byte("tenant/"))}, "asked")
+			l.must(err)
+			l.stop(machines...)
+			survivor.disk = old
+			l.start(survivor)
+			l.recover(l.client(survivor), client.RecoverOptions{Lost: []uint32{1, 2}})
+			l.expect(c, "a", "a")
+			l.put(c, "tenant/1", "again")
+			l.must(c.ConfirmBackups(ctx))
+		}
 	})
 }
 

@@ -30,6 +30,11 @@ func (r *run) carryOut(p *plan) (*pb.Recovery, error) {
 	if err := r.awaitLeaders(record); err != nil {
 		return nil, err
 	}
+	if record.Meta != nil { // so that every node knows which ids are closed
+		if err := r.publish(); err != nil {
+			return nil, err
+		}
+	}
 	// A range that seemed sound may since have applied a change of members that moved it onto the lost nodes.
 	after, err := r.look()
 	if err != nil {
@@ -53,7 +58,7 @@ func (r *run) finish(record *pb.Recovery, s *survey) (*pb.Recovery, error) {
 		return nil, err
 	}
 	for _, gap := range s.unrecordedGaps(all) {
-		record.Ranges = append(record.Ranges, &pb.RecoveredRange{Gap: gap, Source: pb.RecoveredRange_EARLIER})
+		record.Ranges = append(record.Ranges, &pb.RecoveredRange{Gap: gap, Source: pb.RecoveredRange_EARLIER, UnconfirmedFrom: gap.After + 1})
 	}
 	if record.MissedRewinds, err = r.missedRewinds(record); err != nil {
 		return nil, err
@@ -172,11 +177,20 @@ func (r *run) record(p *plan) (firstID uint64, _ []*pb.Freeze, err error) {
 		return 0, nil, err
 	} else if err := r.Meta.BeginRecovery(ctx, record, func() error { return r.checkTickets(p) }); err != nil {
 		return 0, nil, err
-	} else if err := r.Node.Publish(ctx); err != nil {
-		return 0, nil, pb.Errorf(pb.Code_UNAVAILABLE, "it is recorded, but %v", err)
+	} else if err := r.publish(); err != nil {
+		return 0, nil, err
 	}
 	listed, err := freeze.Service{Meta: r.Meta}.Handle(ctx, &pb.Request{Op: &pb.Request_ListFreezes{}})
 	return firstID, listed.GetFreezes().GetFreezes(), err
+}
+
+func (r *run) publish() error {
+	ctx, cancel := r.Runtime.WithTimeout(r.ctx, metaTimeout)
+	defer cancel()
+	if err := r.Node.Publish(ctx); err != nil {
+		return pb.Errorf(pb.Code_UNAVAILABLE, "it is recorded, but %v", err)
+	}
+	return nil
 }
 
 // checkTickets fails if another run has claimed the nodes. That one may have finished, and this one would then record gaps that no range has.

@@ -92,7 +92,10 @@ func source(span *pb.Span, survivor held, from *backup.Plan) *pb.RecoveredRange 
 	case from != nil && from.Source.At > max(survivor.GetReach(), survivor.GetExact()):
 		return &pb.RecoveredRange{Gap: &pb.Gap{Span: span, After: from.Source.At}, Source: pb.RecoveredRange_BACKUP}
 	case survivor.ReplicaState != nil:
-		return &pb.RecoveredRange{Gap: &pb.Gap{Span: span, After: survivor.Exact}, Source: pb.RecoveredRange_SURVIVOR, Node: survivor.node, Bytes: survivor.Bytes}
+		return &pb.RecoveredRange{
+			Gap: &pb.Gap{Span: span, After: survivor.Exact}, Source: pb.RecoveredRange_SURVIVOR, Node: survivor.node, Bytes: survivor.Bytes,
+			UnconfirmedFrom: survivor.UnconfirmedFrom,
+		}
 	}
 	return &pb.RecoveredRange{Gap: &pb.Gap{Span: span}}
 }

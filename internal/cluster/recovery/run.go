@@ -22,10 +22,8 @@ const (
 	metaTimeout = 30 * time.Second
 	tries       = 4
 	retryPause  = time.Second
-	// Every node that remains must run a build with leastBuild, for a recovery stores records of that cluster version.
-	// It cannot wait for the version itself, which the lost nodes hold back.
-	leastBuild    = pb.Version5
-	upgradeAdvice = "a recovery needs release 0.5.0 or later on every node that remains, so upgrade them"
+	// upgradeAdvice goes with pb.GateRecovery.
+	upgradeAdvice = "a recovery needs release 0.6.0 or later on every node that remains, so upgrade them"
 )
 
 // run is one request for a recovery, which may take a few tries.
@@ -151,7 +149,7 @@ func (r *run) look() (*plan, error) {
 		case r.loses(n.Id) && answered:
 			return nil, n.NotLost()
 		case r.loses(n.Id):
-		case errs[i] == nil && results[i].GetBuild() < leastBuild:
+		case errs[i] == nil && !pb.GateRecovery.OpenAt(results[i].GetBuild()):
 			return nil, pb.Errorf(pb.Code_CONFLICT, "%s, starting with node %d", upgradeAdvice, n.Id)
 		case errs[i] == nil:
 			answers = append(answers, &answer{n, results[i]})

@@ -26,7 +26,7 @@ func (s *Service) Step(ctx context.Context, step *pb.RecoveryStep) (*pb.Recovery
 	step = step.CloneVT() // replicas keep parts of it
 	return sched.WithLock(ctx, s.stepping, func() (*pb.RecoveryStepResult, error) {
 		switch {
-		case step.Claim && step.Build < leastBuild:
+		case step.Claim && !pb.GateRecovery.OpenAt(step.Build):
 			return nil, pb.Errorf(pb.Code_CONFLICT, "%s, starting with the one that runs it", upgradeAdvice)
 		case step.Claim:
 			s.Node.Hear(step.Meet)
@@ -91,6 +91,7 @@ func (s *Service) rebuildMeta(ctx context.Context, from *pb.RebuildMeta) error {
 	reads := append(slices.Concat(meta.RebuildingReads(), rewind.RebuildingReads()), freeze.BackedUp)
 	return s.Store.RebuildMeta(from.Range, from.Term, reads, func(records []*pb.MetaRecord) ([]*pb.Write, error) {
 		b := meta.Rebuild(records, from.SurvivorAt, readings)
+		b.Wall = s.Runtime.Wall()
 		if err := cmp.Or(rewind.Rebuild(b, from), freeze.Rebuild(b, from.Freezes)); err != nil {
 			return nil, err
 		}

@@ -90,6 +90,11 @@ func (r *Replica) describeTail(s *pb.ReplicaState) error {
 	} else if len(kept) > 0 {
 		s.Reach = kept[len(kept)-1].Stamp
 	}
+	_, confirmed, err := r.tail(max(r.applied.Index, r.group.Log().HardState().Commit))
+	if err != nil {
+		return err
+	}
+	s.UnconfirmedFrom = earliestWrite(kept[min(len(confirmed), len(kept)):])
 	last, _ := r.group.Log().LastIndex()
 	_, commands, err := r.tail(last)
 	for _, c := range commands {
@@ -103,6 +108,18 @@ func (r *Replica) describeTail(s *pb.ReplicaState) error {
 		}
 	}
 	return err
+}
+
+// earliestWrite returns a timestamp at or below all that some commands write or decide, or 0 if there are none.
+func earliestWrite(commands []*pb.Command) (at int64) {
+	for _, c := range commands {
+		for _, stamp := range []int64{c.Stamp, c.Decision.GetOutcome().GetAt(), c.Resolve.GetOutcome().GetAt(), c.Deletion.GetOutcome().GetAt()} {
+			if stamp != 0 && (at == 0 || stamp < at) {
+				at = stamp
+			}
+		}
+	}
+	return at
 }
 
 // ApplyTail stops a survivor for good, and applies as much of its tail as it keeps.
