@@ -36,7 +36,7 @@ func init() {
 		{name: "restart: excusing a voter whose address is taken", scenario: "TestOldDiskWhileAddressesAreSwapped", edits: excusing(
 			"slices.ContainsFunc(nodes, func(o *pb.Node) bool { return o.Address == n.Address && o.Revision > n.Revision })")},
 		{name: "restart: a new node at an address makes the old one lost", scenario: "TestTwoBootsWithoutTheirVolumes", edits: []edit{
-			{"cluster/meta.Register", "id = nodes[len(nodes)-1].Id + 1",
+			{"cluster/meta.Register", "id = max(nodes[len(nodes)-1].Id, forgotten.Highest()) + 1",
 				"for _, n := range nodes { if n.Address == joiner.Address { n.State = pb.Node_LOST; tx.PutMessage(nodeKey(n.Id), n) } }\n$0"},
 		}},
 		{name: "restart: a majority besides itself is enough", scenario: "TestOneOfFiveWaitsForAllTheOthers", edits: []edit{

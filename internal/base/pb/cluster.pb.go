@@ -125,7 +125,7 @@ func (x Lookup_Source) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Lookup_Source.Descriptor instead.
 func (Lookup_Source) EnumDescriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{12, 0}
+	return file_cluster_proto_rawDescGZIP(), []int{13, 0}
 }
 
 type Problem_Kind int32
@@ -228,7 +228,7 @@ func (x Problem_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Problem_Kind.Descriptor instead.
 func (Problem_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{26, 0}
+	return file_cluster_proto_rawDescGZIP(), []int{27, 0}
 }
 
 // Node is a data folder's entry in the registry. An empty disk is a new node.
@@ -713,7 +713,9 @@ type Policy struct {
 	Ticked  int64 `protobuf:"varint,18,opt,name=ticked,proto3" json:"ticked,omitempty"`
 	Skipped int64 `protobuf:"varint,19,opt,name=skipped,proto3" json:"skipped,omitempty"`
 	// One for each restore that the cluster descends from. Since cluster version 5.
-	Unrestored    []*Unrestored `protobuf:"bytes,900,rep,name=unrestored,proto3" json:"unrestored,omitempty"`
+	Unrestored []*Unrestored `protobuf:"bytes,900,rep,name=unrestored,proto3" json:"unrestored,omitempty"`
+	// The ids that a recovery of the meta range has closed, since it may have lost the record of their nodes. Only such a recovery sets it.
+	Forgotten     *NodeIDs `protobuf:"bytes,1680,opt,name=forgotten,proto3" json:"forgotten,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -832,6 +834,57 @@ func (x *Policy) GetUnrestored() []*Unrestored {
 	return nil
 }
 
+func (x *Policy) GetForgotten() *NodeIDs {
+	if x != nil {
+		return x.Forgotten
+	}
+	return nil
+}
+
+type NodeIDs struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Runs          []*NodeIDs_Run         `protobuf:"bytes,1,rep,name=runs,proto3" json:"runs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NodeIDs) Reset() {
+	*x = NodeIDs{}
+	mi := &file_cluster_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NodeIDs) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NodeIDs) ProtoMessage() {}
+
+func (x *NodeIDs) ProtoReflect() protoreflect.Message {
+	mi := &file_cluster_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NodeIDs.ProtoReflect.Descriptor instead.
+func (*NodeIDs) Descriptor() ([]byte, []int) {
+	return file_cluster_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *NodeIDs) GetRuns() []*NodeIDs_Run {
+	if x != nil {
+		return x.Runs
+	}
+	return nil
+}
+
 // Unrestored is the time from the moment that a restore went back to until its end. Only the old cluster had a history then.
 type Unrestored struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -843,7 +896,7 @@ type Unrestored struct {
 
 func (x *Unrestored) Reset() {
 	*x = Unrestored{}
-	mi := &file_cluster_proto_msgTypes[6]
+	mi := &file_cluster_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -855,7 +908,7 @@ func (x *Unrestored) String() string {
 func (*Unrestored) ProtoMessage() {}
 
 func (x *Unrestored) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[6]
+	mi := &file_cluster_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -868,7 +921,7 @@ func (x *Unrestored) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unrestored.ProtoReflect.Descriptor instead.
 func (*Unrestored) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{6}
+	return file_cluster_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Unrestored) GetAfter() int64 {
@@ -897,7 +950,7 @@ type Reach struct {
 
 func (x *Reach) Reset() {
 	*x = Reach{}
-	mi := &file_cluster_proto_msgTypes[7]
+	mi := &file_cluster_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -909,7 +962,7 @@ func (x *Reach) String() string {
 func (*Reach) ProtoMessage() {}
 
 func (x *Reach) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[7]
+	mi := &file_cluster_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -922,7 +975,7 @@ func (x *Reach) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reach.ProtoReflect.Descriptor instead.
 func (*Reach) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{7}
+	return file_cluster_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Reach) GetWrite() []*Span {
@@ -949,7 +1002,7 @@ type Abandoned struct {
 
 func (x *Abandoned) Reset() {
 	*x = Abandoned{}
-	mi := &file_cluster_proto_msgTypes[8]
+	mi := &file_cluster_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -961,7 +1014,7 @@ func (x *Abandoned) String() string {
 func (*Abandoned) ProtoMessage() {}
 
 func (x *Abandoned) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[8]
+	mi := &file_cluster_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -974,7 +1027,7 @@ func (x *Abandoned) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Abandoned.ProtoReflect.Descriptor instead.
 func (*Abandoned) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{8}
+	return file_cluster_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Abandoned) GetSpans() []*Span {
@@ -993,7 +1046,7 @@ type Hello struct {
 
 func (x *Hello) Reset() {
 	*x = Hello{}
-	mi := &file_cluster_proto_msgTypes[9]
+	mi := &file_cluster_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1005,7 +1058,7 @@ func (x *Hello) String() string {
 func (*Hello) ProtoMessage() {}
 
 func (x *Hello) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[9]
+	mi := &file_cluster_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1018,7 +1071,7 @@ func (x *Hello) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hello.ProtoReflect.Descriptor instead.
 func (*Hello) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{9}
+	return file_cluster_proto_rawDescGZIP(), []int{10}
 }
 
 type HelloResult struct {
@@ -1040,7 +1093,7 @@ type HelloResult struct {
 
 func (x *HelloResult) Reset() {
 	*x = HelloResult{}
-	mi := &file_cluster_proto_msgTypes[10]
+	mi := &file_cluster_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1052,7 +1105,7 @@ func (x *HelloResult) String() string {
 func (*HelloResult) ProtoMessage() {}
 
 func (x *HelloResult) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[10]
+	mi := &file_cluster_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1065,7 +1118,7 @@ func (x *HelloResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HelloResult.ProtoReflect.Descriptor instead.
 func (*HelloResult) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{10}
+	return file_cluster_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *HelloResult) GetCluster() uint64 {
@@ -1142,7 +1195,7 @@ type Init struct {
 
 func (x *Init) Reset() {
 	*x = Init{}
-	mi := &file_cluster_proto_msgTypes[11]
+	mi := &file_cluster_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1154,7 +1207,7 @@ func (x *Init) String() string {
 func (*Init) ProtoMessage() {}
 
 func (x *Init) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[11]
+	mi := &file_cluster_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1167,7 +1220,7 @@ func (x *Init) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Init.ProtoReflect.Descriptor instead.
 func (*Init) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{11}
+	return file_cluster_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Init) GetAddresses() []string {
@@ -1231,7 +1284,7 @@ type Lookup struct {
 
 func (x *Lookup) Reset() {
 	*x = Lookup{}
-	mi := &file_cluster_proto_msgTypes[12]
+	mi := &file_cluster_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1243,7 +1296,7 @@ func (x *Lookup) String() string {
 func (*Lookup) ProtoMessage() {}
 
 func (x *Lookup) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[12]
+	mi := &file_cluster_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1256,7 +1309,7 @@ func (x *Lookup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lookup.ProtoReflect.Descriptor instead.
 func (*Lookup) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{12}
+	return file_cluster_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Lookup) GetSpan() *Span {
@@ -1326,7 +1379,7 @@ type LookupResult struct {
 
 func (x *LookupResult) Reset() {
 	*x = LookupResult{}
-	mi := &file_cluster_proto_msgTypes[13]
+	mi := &file_cluster_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1338,7 +1391,7 @@ func (x *LookupResult) String() string {
 func (*LookupResult) ProtoMessage() {}
 
 func (x *LookupResult) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[13]
+	mi := &file_cluster_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1351,7 +1404,7 @@ func (x *LookupResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupResult.ProtoReflect.Descriptor instead.
 func (*LookupResult) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{13}
+	return file_cluster_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *LookupResult) GetCluster() uint64 {
@@ -1413,7 +1466,7 @@ type Split struct {
 
 func (x *Split) Reset() {
 	*x = Split{}
-	mi := &file_cluster_proto_msgTypes[14]
+	mi := &file_cluster_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1425,7 +1478,7 @@ func (x *Split) String() string {
 func (*Split) ProtoMessage() {}
 
 func (x *Split) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[14]
+	mi := &file_cluster_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1438,7 +1491,7 @@ func (x *Split) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Split.ProtoReflect.Descriptor instead.
 func (*Split) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{14}
+	return file_cluster_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Split) GetKey() []byte {
@@ -1457,7 +1510,7 @@ type Now struct {
 
 func (x *Now) Reset() {
 	*x = Now{}
-	mi := &file_cluster_proto_msgTypes[15]
+	mi := &file_cluster_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1469,7 +1522,7 @@ func (x *Now) String() string {
 func (*Now) ProtoMessage() {}
 
 func (x *Now) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[15]
+	mi := &file_cluster_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1482,7 +1535,7 @@ func (x *Now) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Now.ProtoReflect.Descriptor instead.
 func (*Now) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{15}
+	return file_cluster_proto_rawDescGZIP(), []int{16}
 }
 
 // Configure changes the non-zero settings and returns the policy.
@@ -1502,7 +1555,7 @@ type Configure struct {
 
 func (x *Configure) Reset() {
 	*x = Configure{}
-	mi := &file_cluster_proto_msgTypes[16]
+	mi := &file_cluster_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1514,7 +1567,7 @@ func (x *Configure) String() string {
 func (*Configure) ProtoMessage() {}
 
 func (x *Configure) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[16]
+	mi := &file_cluster_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1527,7 +1580,7 @@ func (x *Configure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Configure.ProtoReflect.Descriptor instead.
 func (*Configure) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{16}
+	return file_cluster_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Configure) GetSettings() *Settings {
@@ -1579,7 +1632,7 @@ type PutPin struct {
 
 func (x *PutPin) Reset() {
 	*x = PutPin{}
-	mi := &file_cluster_proto_msgTypes[17]
+	mi := &file_cluster_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1591,7 +1644,7 @@ func (x *PutPin) String() string {
 func (*PutPin) ProtoMessage() {}
 
 func (x *PutPin) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[17]
+	mi := &file_cluster_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1604,7 +1657,7 @@ func (x *PutPin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutPin.ProtoReflect.Descriptor instead.
 func (*PutPin) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{17}
+	return file_cluster_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *PutPin) GetPin() *Pin {
@@ -1649,7 +1702,7 @@ type PinRights struct {
 
 func (x *PinRights) Reset() {
 	*x = PinRights{}
-	mi := &file_cluster_proto_msgTypes[18]
+	mi := &file_cluster_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1661,7 +1714,7 @@ func (x *PinRights) String() string {
 func (*PinRights) ProtoMessage() {}
 
 func (x *PinRights) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[18]
+	mi := &file_cluster_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1674,7 +1727,7 @@ func (x *PinRights) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinRights.ProtoReflect.Descriptor instead.
 func (*PinRights) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{18}
+	return file_cluster_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *PinRights) GetUser() string {
@@ -1709,7 +1762,7 @@ type DropPin struct {
 
 func (x *DropPin) Reset() {
 	*x = DropPin{}
-	mi := &file_cluster_proto_msgTypes[19]
+	mi := &file_cluster_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1721,7 +1774,7 @@ func (x *DropPin) String() string {
 func (*DropPin) ProtoMessage() {}
 
 func (x *DropPin) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[19]
+	mi := &file_cluster_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1734,7 +1787,7 @@ func (x *DropPin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropPin.ProtoReflect.Descriptor instead.
 func (*DropPin) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{19}
+	return file_cluster_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *DropPin) GetName() string {
@@ -1766,7 +1819,7 @@ type GetPolicy struct {
 
 func (x *GetPolicy) Reset() {
 	*x = GetPolicy{}
-	mi := &file_cluster_proto_msgTypes[20]
+	mi := &file_cluster_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1778,7 +1831,7 @@ func (x *GetPolicy) String() string {
 func (*GetPolicy) ProtoMessage() {}
 
 func (x *GetPolicy) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[20]
+	mi := &file_cluster_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1791,7 +1844,7 @@ func (x *GetPolicy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPolicy.ProtoReflect.Descriptor instead.
 func (*GetPolicy) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{20}
+	return file_cluster_proto_rawDescGZIP(), []int{21}
 }
 
 type SetNode struct {
@@ -1806,7 +1859,7 @@ type SetNode struct {
 
 func (x *SetNode) Reset() {
 	*x = SetNode{}
-	mi := &file_cluster_proto_msgTypes[21]
+	mi := &file_cluster_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1818,7 +1871,7 @@ func (x *SetNode) String() string {
 func (*SetNode) ProtoMessage() {}
 
 func (x *SetNode) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[21]
+	mi := &file_cluster_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1831,7 +1884,7 @@ func (x *SetNode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetNode.ProtoReflect.Descriptor instead.
 func (*SetNode) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{21}
+	return file_cluster_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *SetNode) GetNode() uint32 {
@@ -1865,7 +1918,7 @@ type GetStatus struct {
 
 func (x *GetStatus) Reset() {
 	*x = GetStatus{}
-	mi := &file_cluster_proto_msgTypes[22]
+	mi := &file_cluster_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1877,7 +1930,7 @@ func (x *GetStatus) String() string {
 func (*GetStatus) ProtoMessage() {}
 
 func (x *GetStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[22]
+	mi := &file_cluster_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1890,7 +1943,7 @@ func (x *GetStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatus.ProtoReflect.Descriptor instead.
 func (*GetStatus) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{22}
+	return file_cluster_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *GetStatus) GetZone() string {
@@ -1920,7 +1973,7 @@ type RangeState struct {
 
 func (x *RangeState) Reset() {
 	*x = RangeState{}
-	mi := &file_cluster_proto_msgTypes[23]
+	mi := &file_cluster_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1932,7 +1985,7 @@ func (x *RangeState) String() string {
 func (*RangeState) ProtoMessage() {}
 
 func (x *RangeState) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[23]
+	mi := &file_cluster_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1945,7 +1998,7 @@ func (x *RangeState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeState.ProtoReflect.Descriptor instead.
 func (*RangeState) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{23}
+	return file_cluster_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *RangeState) GetRoute() *Route {
@@ -2022,7 +2075,7 @@ type ListRanges struct {
 
 func (x *ListRanges) Reset() {
 	*x = ListRanges{}
-	mi := &file_cluster_proto_msgTypes[24]
+	mi := &file_cluster_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2034,7 +2087,7 @@ func (x *ListRanges) String() string {
 func (*ListRanges) ProtoMessage() {}
 
 func (x *ListRanges) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[24]
+	mi := &file_cluster_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2047,7 +2100,7 @@ func (x *ListRanges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRanges.ProtoReflect.Descriptor instead.
 func (*ListRanges) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{24}
+	return file_cluster_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ListRanges) GetSpan() *Span {
@@ -2073,7 +2126,7 @@ type RangeList struct {
 
 func (x *RangeList) Reset() {
 	*x = RangeList{}
-	mi := &file_cluster_proto_msgTypes[25]
+	mi := &file_cluster_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2085,7 +2138,7 @@ func (x *RangeList) String() string {
 func (*RangeList) ProtoMessage() {}
 
 func (x *RangeList) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[25]
+	mi := &file_cluster_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2098,7 +2151,7 @@ func (x *RangeList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeList.ProtoReflect.Descriptor instead.
 func (*RangeList) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{25}
+	return file_cluster_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *RangeList) GetRanges() []*RangeState {
@@ -2120,7 +2173,7 @@ type Problem struct {
 
 func (x *Problem) Reset() {
 	*x = Problem{}
-	mi := &file_cluster_proto_msgTypes[26]
+	mi := &file_cluster_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2132,7 +2185,7 @@ func (x *Problem) String() string {
 func (*Problem) ProtoMessage() {}
 
 func (x *Problem) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[26]
+	mi := &file_cluster_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2145,7 +2198,7 @@ func (x *Problem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Problem.ProtoReflect.Descriptor instead.
 func (*Problem) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{26}
+	return file_cluster_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Problem) GetKind() Problem_Kind {
@@ -2222,7 +2275,7 @@ type StoreState struct {
 
 func (x *StoreState) Reset() {
 	*x = StoreState{}
-	mi := &file_cluster_proto_msgTypes[27]
+	mi := &file_cluster_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2234,7 +2287,7 @@ func (x *StoreState) String() string {
 func (*StoreState) ProtoMessage() {}
 
 func (x *StoreState) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[27]
+	mi := &file_cluster_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2247,7 +2300,7 @@ func (x *StoreState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreState.ProtoReflect.Descriptor instead.
 func (*StoreState) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{27}
+	return file_cluster_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *StoreState) GetReplicas() uint32 {
@@ -2491,7 +2544,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_cluster_proto_msgTypes[28]
+	mi := &file_cluster_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2503,7 +2556,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[28]
+	mi := &file_cluster_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2516,7 +2569,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{28}
+	return file_cluster_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *NodeStatus) GetNode() *Node {
@@ -2624,7 +2677,7 @@ type Status struct {
 
 func (x *Status) Reset() {
 	*x = Status{}
-	mi := &file_cluster_proto_msgTypes[29]
+	mi := &file_cluster_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2636,7 +2689,7 @@ func (x *Status) String() string {
 func (*Status) ProtoMessage() {}
 
 func (x *Status) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[29]
+	mi := &file_cluster_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2649,7 +2702,7 @@ func (x *Status) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Status.ProtoReflect.Descriptor instead.
 func (*Status) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{29}
+	return file_cluster_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Status) GetProblems() []*Problem {
@@ -2738,7 +2791,7 @@ type GetNodeStatus struct {
 
 func (x *GetNodeStatus) Reset() {
 	*x = GetNodeStatus{}
-	mi := &file_cluster_proto_msgTypes[30]
+	mi := &file_cluster_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2750,7 +2803,7 @@ func (x *GetNodeStatus) String() string {
 func (*GetNodeStatus) ProtoMessage() {}
 
 func (x *GetNodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[30]
+	mi := &file_cluster_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2763,7 +2816,7 @@ func (x *GetNodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeStatus.ProtoReflect.Descriptor instead.
 func (*GetNodeStatus) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{30}
+	return file_cluster_proto_rawDescGZIP(), []int{31}
 }
 
 // Order tells a range's leader to add a replica, then remove one, then hand over. Each step is optional.
@@ -2782,7 +2835,7 @@ type Order struct {
 
 func (x *Order) Reset() {
 	*x = Order{}
-	mi := &file_cluster_proto_msgTypes[31]
+	mi := &file_cluster_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2794,7 +2847,7 @@ func (x *Order) String() string {
 func (*Order) ProtoMessage() {}
 
 func (x *Order) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[31]
+	mi := &file_cluster_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2807,7 +2860,7 @@ func (x *Order) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Order.ProtoReflect.Descriptor instead.
 func (*Order) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{31}
+	return file_cluster_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Order) GetRange() uint64 {
@@ -2855,7 +2908,7 @@ type Pinned_Part struct {
 
 func (x *Pinned_Part) Reset() {
 	*x = Pinned_Part{}
-	mi := &file_cluster_proto_msgTypes[32]
+	mi := &file_cluster_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2867,7 +2920,7 @@ func (x *Pinned_Part) String() string {
 func (*Pinned_Part) ProtoMessage() {}
 
 func (x *Pinned_Part) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[32]
+	mi := &file_cluster_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2893,6 +2946,58 @@ func (x *Pinned_Part) GetSpan() *Span {
 func (x *Pinned_Part) GetThreshold() int64 {
 	if x != nil {
 		return x.Threshold
+	}
+	return 0
+}
+
+type NodeIDs_Run struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	First         uint32                 `protobuf:"varint,1,opt,name=first,proto3" json:"first,omitempty"`
+	Last          uint32                 `protobuf:"varint,2,opt,name=last,proto3" json:"last,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NodeIDs_Run) Reset() {
+	*x = NodeIDs_Run{}
+	mi := &file_cluster_proto_msgTypes[34]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NodeIDs_Run) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NodeIDs_Run) ProtoMessage() {}
+
+func (x *NodeIDs_Run) ProtoReflect() protoreflect.Message {
+	mi := &file_cluster_proto_msgTypes[34]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NodeIDs_Run.ProtoReflect.Descriptor instead.
+func (*NodeIDs_Run) Descriptor() ([]byte, []int) {
+	return file_cluster_proto_rawDescGZIP(), []int{6, 0}
+}
+
+func (x *NodeIDs_Run) GetFirst() uint32 {
+	if x != nil {
+		return x.First
+	}
+	return 0
+}
+
+func (x *NodeIDs_Run) GetLast() uint32 {
+	if x != nil {
+		return x.Last
 	}
 	return 0
 }
@@ -2954,7 +3059,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\x05parts\x18\x01 \x03(\v2\x13.ebb.v1.Pinned.PartR\x05parts\x1aF\n" +
 	"\x04Part\x12 \n" +
 	"\x04span\x18\x01 \x01(\v2\f.ebb.v1.SpanR\x04span\x12\x1c\n" +
-	"\tthreshold\x18\x02 \x01(\x03R\tthreshold\"\x9c\x03\n" +
+	"\tthreshold\x18\x02 \x01(\x03R\tthreshold\"\xcc\x03\n" +
 	"\x06Policy\x12,\n" +
 	"\bsettings\x18\x01 \x01(\v2\x10.ebb.v1.SettingsR\bsettings\x12\x18\n" +
 	"\ahorizon\x18\x02 \x01(\x03R\ahorizon\x12\x1f\n" +
@@ -2969,7 +3074,13 @@ const file_cluster_proto_rawDesc = "" +
 	"\askipped\x18\x13 \x01(\x03R\askipped\x123\n" +
 	"\n" +
 	"unrestored\x18\x84\a \x03(\v2\x12.ebb.v1.UnrestoredR\n" +
-	"unrestoredJ\x04\b\x05\x10\x06J\x04\b\x06\x10\a\":\n" +
+	"unrestored\x12.\n" +
+	"\tforgotten\x18\x90\r \x01(\v2\x0f.ebb.v1.NodeIDsR\tforgottenJ\x04\b\x05\x10\x06J\x04\b\x06\x10\a\"c\n" +
+	"\aNodeIDs\x12'\n" +
+	"\x04runs\x18\x01 \x03(\v2\x13.ebb.v1.NodeIDs.RunR\x04runs\x1a/\n" +
+	"\x03Run\x12\x14\n" +
+	"\x05first\x18\x01 \x01(\rR\x05first\x12\x12\n" +
+	"\x04last\x18\x02 \x01(\rR\x04last\":\n" +
 	"\n" +
 	"Unrestored\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x03R\x05after\x12\x16\n" +
@@ -3187,7 +3298,7 @@ func file_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
+var file_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
 var file_cluster_proto_goTypes = []any{
 	(Node_State)(0),       // 0: ebb.v1.Node.State
 	(Lookup_Source)(0),    // 1: ebb.v1.Lookup.Source
@@ -3198,88 +3309,92 @@ var file_cluster_proto_goTypes = []any{
 	(*Pin)(nil),           // 6: ebb.v1.Pin
 	(*Pinned)(nil),        // 7: ebb.v1.Pinned
 	(*Policy)(nil),        // 8: ebb.v1.Policy
-	(*Unrestored)(nil),    // 9: ebb.v1.Unrestored
-	(*Reach)(nil),         // 10: ebb.v1.Reach
-	(*Abandoned)(nil),     // 11: ebb.v1.Abandoned
-	(*Hello)(nil),         // 12: ebb.v1.Hello
-	(*HelloResult)(nil),   // 13: ebb.v1.HelloResult
-	(*Init)(nil),          // 14: ebb.v1.Init
-	(*Lookup)(nil),        // 15: ebb.v1.Lookup
-	(*LookupResult)(nil),  // 16: ebb.v1.LookupResult
-	(*Split)(nil),         // 17: ebb.v1.Split
-	(*Now)(nil),           // 18: ebb.v1.Now
-	(*Configure)(nil),     // 19: ebb.v1.Configure
-	(*PutPin)(nil),        // 20: ebb.v1.PutPin
-	(*PinRights)(nil),     // 21: ebb.v1.PinRights
-	(*DropPin)(nil),       // 22: ebb.v1.DropPin
-	(*GetPolicy)(nil),     // 23: ebb.v1.GetPolicy
-	(*SetNode)(nil),       // 24: ebb.v1.SetNode
-	(*GetStatus)(nil),     // 25: ebb.v1.GetStatus
-	(*RangeState)(nil),    // 26: ebb.v1.RangeState
-	(*ListRanges)(nil),    // 27: ebb.v1.ListRanges
-	(*RangeList)(nil),     // 28: ebb.v1.RangeList
-	(*Problem)(nil),       // 29: ebb.v1.Problem
-	(*StoreState)(nil),    // 30: ebb.v1.StoreState
-	(*NodeStatus)(nil),    // 31: ebb.v1.NodeStatus
-	(*Status)(nil),        // 32: ebb.v1.Status
-	(*GetNodeStatus)(nil), // 33: ebb.v1.GetNodeStatus
-	(*Order)(nil),         // 34: ebb.v1.Order
-	(*Pinned_Part)(nil),   // 35: ebb.v1.Pinned.Part
-	(*Span)(nil),          // 36: ebb.v1.Span
-	(*Doubt)(nil),         // 37: ebb.v1.Doubt
-	(*Route)(nil),         // 38: ebb.v1.Route
-	(*Waiting)(nil),       // 39: ebb.v1.Waiting
-	(*KeeperState)(nil),   // 40: ebb.v1.KeeperState
-	(*Epoch)(nil),         // 41: ebb.v1.Epoch
+	(*NodeIDs)(nil),       // 9: ebb.v1.NodeIDs
+	(*Unrestored)(nil),    // 10: ebb.v1.Unrestored
+	(*Reach)(nil),         // 11: ebb.v1.Reach
+	(*Abandoned)(nil),     // 12: ebb.v1.Abandoned
+	(*Hello)(nil),         // 13: ebb.v1.Hello
+	(*HelloResult)(nil),   // 14: ebb.v1.HelloResult
+	(*Init)(nil),          // 15: ebb.v1.Init
+	(*Lookup)(nil),        // 16: ebb.v1.Lookup
+	(*LookupResult)(nil),  // 17: ebb.v1.LookupResult
+	(*Split)(nil),         // 18: ebb.v1.Split
+	(*Now)(nil),           // 19: ebb.v1.Now
+	(*Configure)(nil),     // 20: ebb.v1.Configure
+	(*PutPin)(nil),        // 21: ebb.v1.PutPin
+	(*PinRights)(nil),     // 22: ebb.v1.PinRights
+	(*DropPin)(nil),       // 23: ebb.v1.DropPin
+	(*GetPolicy)(nil),     // 24: ebb.v1.GetPolicy
+	(*SetNode)(nil),       // 25: ebb.v1.SetNode
+	(*GetStatus)(nil),     // 26: ebb.v1.GetStatus
+	(*RangeState)(nil),    // 27: ebb.v1.RangeState
+	(*ListRanges)(nil),    // 28: ebb.v1.ListRanges
+	(*RangeList)(nil),     // 29: ebb.v1.RangeList
+	(*Problem)(nil),       // 30: ebb.v1.Problem
+	(*StoreState)(nil),    // 31: ebb.v1.StoreState
+	(*NodeStatus)(nil),    // 32: ebb.v1.NodeStatus
+	(*Status)(nil),        // 33: ebb.v1.Status
+	(*GetNodeStatus)(nil), // 34: ebb.v1.GetNodeStatus
+	(*Order)(nil),         // 35: ebb.v1.Order
+	(*Pinned_Part)(nil),   // 36: ebb.v1.Pinned.Part
+	(*NodeIDs_Run)(nil),   // 37: ebb.v1.NodeIDs.Run
+	(*Span)(nil),          // 38: ebb.v1.Span
+	(*Doubt)(nil),         // 39: ebb.v1.Doubt
+	(*Route)(nil),         // 40: ebb.v1.Route
+	(*Waiting)(nil),       // 41: ebb.v1.Waiting
+	(*KeeperState)(nil),   // 42: ebb.v1.KeeperState
+	(*Epoch)(nil),         // 43: ebb.v1.Epoch
 }
 var file_cluster_proto_depIdxs = []int32{
 	0,  // 0: ebb.v1.Node.state:type_name -> ebb.v1.Node.State
-	36, // 1: ebb.v1.Pin.spans:type_name -> ebb.v1.Span
-	35, // 2: ebb.v1.Pinned.parts:type_name -> ebb.v1.Pinned.Part
+	38, // 1: ebb.v1.Pin.spans:type_name -> ebb.v1.Span
+	36, // 2: ebb.v1.Pinned.parts:type_name -> ebb.v1.Pinned.Part
 	4,  // 3: ebb.v1.Policy.settings:type_name -> ebb.v1.Settings
 	6,  // 4: ebb.v1.Policy.pins:type_name -> ebb.v1.Pin
-	37, // 5: ebb.v1.Policy.doubts:type_name -> ebb.v1.Doubt
-	36, // 6: ebb.v1.Policy.abandoned:type_name -> ebb.v1.Span
-	10, // 7: ebb.v1.Policy.reach:type_name -> ebb.v1.Reach
-	9,  // 8: ebb.v1.Policy.unrestored:type_name -> ebb.v1.Unrestored
-	36, // 9: ebb.v1.Reach.write:type_name -> ebb.v1.Span
-	36, // 10: ebb.v1.Reach.rewind:type_name -> ebb.v1.Span
-	36, // 11: ebb.v1.Abandoned.spans:type_name -> ebb.v1.Span
-	3,  // 12: ebb.v1.HelloResult.node:type_name -> ebb.v1.Node
-	5,  // 13: ebb.v1.HelloResult.versions:type_name -> ebb.v1.Versions
-	4,  // 14: ebb.v1.Init.settings:type_name -> ebb.v1.Settings
-	36, // 15: ebb.v1.Lookup.span:type_name -> ebb.v1.Span
-	1,  // 16: ebb.v1.Lookup.source:type_name -> ebb.v1.Lookup.Source
-	38, // 17: ebb.v1.LookupResult.routes:type_name -> ebb.v1.Route
-	38, // 18: ebb.v1.LookupResult.meta:type_name -> ebb.v1.Route
-	3,  // 19: ebb.v1.LookupResult.nodes:type_name -> ebb.v1.Node
-	4,  // 20: ebb.v1.Configure.settings:type_name -> ebb.v1.Settings
-	6,  // 21: ebb.v1.PutPin.pin:type_name -> ebb.v1.Pin
-	21, // 22: ebb.v1.PutPin.rights:type_name -> ebb.v1.PinRights
-	36, // 23: ebb.v1.PinRights.administers:type_name -> ebb.v1.Span
-	36, // 24: ebb.v1.PinRights.history:type_name -> ebb.v1.Span
-	21, // 25: ebb.v1.DropPin.rights:type_name -> ebb.v1.PinRights
-	0,  // 26: ebb.v1.SetNode.state:type_name -> ebb.v1.Node.State
-	38, // 27: ebb.v1.RangeState.route:type_name -> ebb.v1.Route
-	36, // 28: ebb.v1.ListRanges.span:type_name -> ebb.v1.Span
-	26, // 29: ebb.v1.RangeList.ranges:type_name -> ebb.v1.RangeState
-	2,  // 30: ebb.v1.Problem.kind:type_name -> ebb.v1.Problem.Kind
-	29, // 31: ebb.v1.StoreState.problems:type_name -> ebb.v1.Problem
-	39, // 32: ebb.v1.StoreState.waiting:type_name -> ebb.v1.Waiting
-	3,  // 33: ebb.v1.NodeStatus.node:type_name -> ebb.v1.Node
-	30, // 34: ebb.v1.NodeStatus.store:type_name -> ebb.v1.StoreState
-	40, // 35: ebb.v1.NodeStatus.keeper:type_name -> ebb.v1.KeeperState
-	5,  // 36: ebb.v1.NodeStatus.versions:type_name -> ebb.v1.Versions
-	29, // 37: ebb.v1.Status.problems:type_name -> ebb.v1.Problem
-	31, // 38: ebb.v1.Status.nodes:type_name -> ebb.v1.NodeStatus
-	8,  // 39: ebb.v1.Status.policy:type_name -> ebb.v1.Policy
-	41, // 40: ebb.v1.Status.epoch:type_name -> ebb.v1.Epoch
-	36, // 41: ebb.v1.Pinned.Part.span:type_name -> ebb.v1.Span
-	42, // [42:42] is the sub-list for method output_type
-	42, // [42:42] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	39, // 5: ebb.v1.Policy.doubts:type_name -> ebb.v1.Doubt
+	38, // 6: ebb.v1.Policy.abandoned:type_name -> ebb.v1.Span
+	11, // 7: ebb.v1.Policy.reach:type_name -> ebb.v1.Reach
+	10, // 8: ebb.v1.Policy.unrestored:type_name -> ebb.v1.Unrestored
+	9,  // 9: ebb.v1.Policy.forgotten:type_name -> ebb.v1.NodeIDs
+	37, // 10: ebb.v1.NodeIDs.runs:type_name -> ebb.v1.NodeIDs.Run
+	38, // 11: ebb.v1.Reach.write:type_name -> ebb.v1.Span
+	38, // 12: ebb.v1.Reach.rewind:type_name -> ebb.v1.Span
+	38, // 13: ebb.v1.Abandoned.spans:type_name -> ebb.v1.Span
+	3,  // 14: ebb.v1.HelloResult.node:type_name -> ebb.v1.Node
+	5,  // 15: ebb.v1.HelloResult.versions:type_name -> ebb.v1.Versions
+	4,  // 16: ebb.v1.Init.settings:type_name -> ebb.v1.Settings
+	38, // 17: ebb.v1.Lookup.span:type_name -> ebb.v1.Span
+	1,  // 18: ebb.v1.Lookup.source:type_name -> ebb.v1.Lookup.Source
+	40, // 19: ebb.v1.LookupResult.routes:type_name -> ebb.v1.Route
+	40, // 20: ebb.v1.LookupResult.meta:type_name -> ebb.v1.Route
+	3,  // 21: ebb.v1.LookupResult.nodes:type_name -> ebb.v1.Node
+	4,  // 22: ebb.v1.Configure.settings:type_name -> ebb.v1.Settings
+	6,  // 23: ebb.v1.PutPin.pin:type_name -> ebb.v1.Pin
+	22, // 24: ebb.v1.PutPin.rights:type_name -> ebb.v1.PinRights
+	38, // 25: ebb.v1.PinRights.administers:type_name -> ebb.v1.Span
+	38, // 26: ebb.v1.PinRights.history:type_name -> ebb.v1.Span
+	22, // 27: ebb.v1.DropPin.rights:type_name -> ebb.v1.PinRights
+	0,  // 28: ebb.v1.SetNode.state:type_name -> ebb.v1.Node.State
+	40, // 29: ebb.v1.RangeState.route:type_name -> ebb.v1.Route
+	38, // 30: ebb.v1.ListRanges.span:type_name -> ebb.v1.Span
+	27, // 31: ebb.v1.RangeList.ranges:type_name -> ebb.v1.RangeState
+	2,  // 32: ebb.v1.Problem.kind:type_name -> ebb.v1.Problem.Kind
+	30, // 33: ebb.v1.StoreState.problems:type_name -> ebb.v1.Problem
+	41, // 34: ebb.v1.StoreState.waiting:type_name -> ebb.v1.Waiting
+	3,  // 35: ebb.v1.NodeStatus.node:type_name -> ebb.v1.Node
+	31, // 36: ebb.v1.NodeStatus.store:type_name -> ebb.v1.StoreState
+	42, // 37: ebb.v1.NodeStatus.keeper:type_name -> ebb.v1.KeeperState
+	5,  // 38: ebb.v1.NodeStatus.versions:type_name -> ebb.v1.Versions
+	30, // 39: ebb.v1.Status.problems:type_name -> ebb.v1.Problem
+	32, // 40: ebb.v1.Status.nodes:type_name -> ebb.v1.NodeStatus
+	8,  // 41: ebb.v1.Status.policy:type_name -> ebb.v1.Policy
+	43, // 42: ebb.v1.Status.epoch:type_name -> ebb.v1.Epoch
+	38, // 43: ebb.v1.Pinned.Part.span:type_name -> ebb.v1.Span
+	44, // [44:44] is the sub-list for method output_type
+	44, // [44:44] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_cluster_proto_init() }
@@ -3292,14 +3407,14 @@ func file_cluster_proto_init() {
 	file_epochs_proto_init()
 	file_restart_proto_init()
 	file_cluster_proto_msgTypes[1].OneofWrappers = []any{}
-	file_cluster_proto_msgTypes[11].OneofWrappers = []any{}
+	file_cluster_proto_msgTypes[12].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cluster_proto_rawDesc), len(file_cluster_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   33,
+			NumMessages:   35,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

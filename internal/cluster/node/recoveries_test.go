@@ -19,7 +19,11 @@ var everything = []client.Span{client.All()}
 
 func (l *lab) machinesOf(ids []uint32) (machines []*machine) {
 	for _, id := range ids {
-		machines = append(machines, l.machines[id-1])
+		if i := slices.IndexFunc(l.machines, func(m *machine) bool { return m.node != nil && m.node.Router() != nil && m.node.Router().Self() == id }); i >= 0 {
+			machines = append(machines, l.machines[i])
+		} else {
+			machines = append(machines, l.machines[id-1])
+		}
 	}
 	return machines
 }

@@ -328,7 +328,6 @@ func TestSecondRecoveryErasesNothingThatTheFirstReopened(t *testing.T) {
 		joined := l.add(2, l.machines[2].address)
 		l.driver.Sleep(time.Minute)
 		lost := []uint32{joined[0].node.Router().Self(), joined[1].node.Router().Self()}
-		l.stop(joined...)
 		r := l.recover(c, client.RecoverOptions{Lost: lost, Backup: backupURL})
 		l.check(r.Meta != nil, "the recovery is %+v", r)
 		l.expect(c, "tenant/1", "paid")
