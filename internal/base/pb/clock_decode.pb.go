@@ -117,6 +117,8 @@ func (m *ReadClock) decode(data []byte, borrow bool) error {
 			m.Reference = int64(d.varint())
 		case 500:
 			m.Sender = uint32(d.varint())
+		case 1680:
+			m.Token = d.fixed64()
 		default:
 			d.unknown(&m.unknownFields)
 		}

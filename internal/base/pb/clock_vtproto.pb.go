@@ -5,6 +5,7 @@
 package pb
 
 import (
+	binary "encoding/binary"
 	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
 	proto "google.golang.org/protobuf/proto"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
@@ -151,6 +152,7 @@ func (m *ReadClock) CloneVT() *ReadClock {
 	r.Physical = m.Physical
 	r.Reference = m.Reference
 	r.Sender = m.Sender
+	r.Token = m.Token
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -503,6 +505,14 @@ func (m *ReadClock) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Token != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Token))
+		i--
+		dAtA[i] = 0x69
+		i--
+		dAtA[i] = 0x81
+	}
 	if m.Sender != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Sender))
 		i--
@@ -714,6 +724,9 @@ func (m *ReadClock) SizeVT() (n int) {
 	}
 	if m.Sender != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Sender))
+	}
+	if m.Token != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n

@@ -181,6 +181,40 @@ func (m *Policy) decode(data []byte, borrow bool) error {
 			m.Skipped = int64(d.varint())
 		case 900:
 			d.check(appendNew(&m.Unrestored).decode(d.delimited(), borrow))
+		case 1680:
+			d.check(orNew(&m.Forgotten).decode(d.delimited(), borrow))
+		default:
+			d.unknown(&m.unknownFields)
+		}
+	}
+	return d.err
+}
+
+func (m *NodeIDs) UnmarshalVT(data []byte) error       { return m.decode(data, false) }
+func (m *NodeIDs) UnmarshalVTUnsafe(data []byte) error { return m.decode(data, true) }
+func (m *NodeIDs) decode(data []byte, borrow bool) error {
+	d := decoder{data: data, borrow: borrow}
+	for d.next() {
+		switch d.field {
+		case 1:
+			d.check(appendNew(&m.Runs).decode(d.delimited(), borrow))
+		default:
+			d.unknown(&m.unknownFields)
+		}
+	}
+	return d.err
+}
+
+func (m *NodeIDs_Run) UnmarshalVT(data []byte) error       { return m.decode(data, false) }
+func (m *NodeIDs_Run) UnmarshalVTUnsafe(data []byte) error { return m.decode(data, true) }
+func (m *NodeIDs_Run) decode(data []byte, borrow bool) error {
+	d := decoder{data: data, borrow: borrow}
+	for d.next() {
+		switch d.field {
+		case 1:
+			m.First = uint32(d.varint())
+		case 2:
+			m.Last = uint32(d.varint())
 		default:
 			d.unknown(&m.unknownFields)
 		}

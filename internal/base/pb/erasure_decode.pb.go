@@ -63,6 +63,8 @@ func (m *ErasedKeys) decode(data []byte, borrow bool) error {
 			m.Purged = d.varint()
 		case 4:
 			m.PurgedAt = int64(d.varint())
+		case 1680:
+			m.CountFrom = uint32(d.varint())
 		default:
 			d.unknown(&m.unknownFields)
 		}

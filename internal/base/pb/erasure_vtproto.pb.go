@@ -103,6 +103,7 @@ func (m *ErasedKeys) CloneVT() *ErasedKeys {
 	r.Due = m.Due
 	r.Purged = m.Purged
 	r.PurgedAt = m.PurgedAt
+	r.CountFrom = m.CountFrom
 	if rhs := m.Entries; rhs != nil {
 		tmpContainer := make([]*ErasedKeys_Entry, len(rhs))
 		for k, v := range rhs {
@@ -448,6 +449,13 @@ func (m *ErasedKeys) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.CountFrom != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CountFrom))
+		i--
+		dAtA[i] = 0x69
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.PurgedAt != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PurgedAt))
@@ -812,6 +820,9 @@ func (m *ErasedKeys) SizeVT() (n int) {
 	}
 	if m.PurgedAt != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.PurgedAt))
+	}
+	if m.CountFrom != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.CountFrom))
 	}
 	n += len(m.unknownFields)
 	return n

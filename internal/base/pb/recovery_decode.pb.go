@@ -142,6 +142,8 @@ func (m *RecoveredRange) decode(data []byte, borrow bool) error {
 			m.Node = uint32(d.varint())
 		case 4:
 			m.Bytes = d.varint()
+		case 1680:
+			m.UnconfirmedFrom = int64(d.varint())
 		default:
 			d.unknown(&m.unknownFields)
 		}
@@ -270,6 +272,8 @@ func (m *ReplicaState) decode(data []byte, borrow bool) error {
 			d.check(appendNew(&m.Freezes).decode(d.delimited(), borrow))
 		case 11:
 			m.LastCopy = d.varint() != 0
+		case 1680:
+			m.UnconfirmedFrom = int64(d.varint())
 		default:
 			d.unknown(&m.unknownFields)
 		}

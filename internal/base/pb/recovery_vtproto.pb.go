@@ -174,6 +174,7 @@ func (m *RecoveredRange) CloneVT() *RecoveredRange {
 	r.Source = m.Source
 	r.Node = m.Node
 	r.Bytes = m.Bytes
+	r.UnconfirmedFrom = m.UnconfirmedFrom
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -290,6 +291,7 @@ func (m *ReplicaState) CloneVT() *ReplicaState {
 	r.Bytes = m.Bytes
 	r.ForgotUntil = m.ForgotUntil
 	r.LastCopy = m.LastCopy
+	r.UnconfirmedFrom = m.UnconfirmedFrom
 	if rhs := m.Locked; rhs != nil {
 		tmpContainer := make([]*LockedTransaction, len(rhs))
 		for k, v := range rhs {
@@ -901,6 +903,13 @@ func (m *RecoveredRange) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.UnconfirmedFrom != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnconfirmedFrom))
+		i--
+		dAtA[i] = 0x69
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.Bytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Bytes))
 		i--
@@ -1268,6 +1277,13 @@ func (m *ReplicaState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.UnconfirmedFrom != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnconfirmedFrom))
+		i--
+		dAtA[i] = 0x69
+		i--
+		dAtA[i] = 0x80
 	}
 	if len(m.Gaps) > 0 {
 		for iNdEx := len(m.Gaps) - 1; iNdEx >= 0; iNdEx-- {
@@ -1815,6 +1831,9 @@ func (m *RecoveredRange) SizeVT() (n int) {
 	if m.Bytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Bytes))
 	}
+	if m.UnconfirmedFrom != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnconfirmedFrom))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2001,6 +2020,9 @@ func (m *ReplicaState) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.UnconfirmedFrom != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnconfirmedFrom))
 	}
 	n += len(m.unknownFields)
 	return n

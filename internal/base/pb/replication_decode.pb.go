@@ -43,6 +43,8 @@ func (m *Packet) decode(data []byte, borrow bool) error {
 			d.check(orNew(&m.Round).decode(d.delimited(), borrow))
 		case 14:
 			m.Ping = d.varint() != 0
+		case 1680:
+			m.Token = d.fixed64()
 		default:
 			d.unknown(&m.unknownFields)
 		}

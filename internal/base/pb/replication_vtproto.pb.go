@@ -40,6 +40,7 @@ func (m *Packet) CloneVT() *Packet {
 	r.WallDisagrees = m.WallDisagrees
 	r.Round = m.Round.CloneVT()
 	r.Ping = m.Ping
+	r.Token = m.Token
 	if rhs := m.Messages; rhs != nil {
 		tmpContainer := make([]*RangeMessage, len(rhs))
 		for k, v := range rhs {
@@ -448,6 +449,14 @@ func (m *Packet) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Token != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Token))
+		i--
+		dAtA[i] = 0x69
+		i--
+		dAtA[i] = 0x81
 	}
 	if m.WallDisagrees {
 		i--
@@ -1869,6 +1878,9 @@ func (m *Packet) SizeVT() (n int) {
 	}
 	if m.WallDisagrees {
 		n += 3
+	}
+	if m.Token != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
