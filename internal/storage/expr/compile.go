@@ -26,13 +26,11 @@ type Scope int
 const (
 	Values  Scope = iota // key and value
 	Changes              // key, before and after
+	Fixes                // key, old and value. Only this scope has the function round.
 )
 
 func (s Scope) values() []string {
-	if s == Values {
-		return []string{"value"}
-	}
-	return []string{"before", "after"}
+	return [...][]string{Values: {"value"}, Changes: {"before", "after"}, Fixes: {"old", "value"}}[s]
 }
 
 // Result is what an expression has to give.
@@ -50,8 +48,15 @@ type Expr struct {
 	source  string
 	program cel.Program
 	// path is set if the expression only selects fields from a variable.
-	path []string
+	path    []string
+	scope   Scope
+	usesOld bool
+	// places says how an assignment writes the result.
+	places places
 }
+
+// UsesOld reports whether the expression names the variable old.
+func (e *Expr) UsesOld() bool { return e != nil && e.usesOld }
 
 type cacheKey struct {
 	source string
@@ -100,6 +105,7 @@ func Compile(source string, scope Scope, result Result) (*Expr, error) {
 var environments = [...]func() (*cel.Env, error){
 	Values:  sync.OnceValues(Values.environment),
 	Changes: sync.OnceValues(Changes.environment),
+	Fixes:   sync.OnceValues(Fixes.environment),
 }
 
 func (s Scope) environment() (*cel.Env, error) {
@@ -111,6 +117,9 @@ func (s Scope) environment() (*cel.Env, error) {
 	}
 	for _, name := range []string{"decimal", "double"} {
 		options = append(options, cel.Function(name, cel.Overload("to_"+name, []*cel.Type{cel.DynType}, cel.IntType, cel.UnaryBinding(toNumber))))
+	}
+	if s == Fixes {
+		options = append(options, cel.Function("round", cel.Overload("round", []*cel.Type{cel.DynType, cel.IntType}, cel.IntType, cel.BinaryBinding(round))))
 	}
 	for _, name := range s.values() {
 		options = append(options, cel.Variable(name, cel.DynType))
@@ -130,7 +139,8 @@ func compile(source string, scope Scope, result Result) (*Expr, error) {
 	// The program is made from a tree without types, so that each call goes by the values that it meets.
 	parsed, _ := environment.Parse(source) // check has done so
 	tree := parsed.NativeRep()
-	e := &Expr{source: source, path: pathOf(tree.Expr())}
+	e := &Expr{source: source, path: pathOf(tree.Expr()), scope: scope, places: placesOf(tree.Expr())}
+	e.usesOld = slices.ContainsFunc(nodesOf(tree.Expr()), func(node ast.Expr) bool { return node.AsIdent() == "old" })
 	literals, err := exactLiterals(tree, source)
 	if err == nil {
 		err = addMeters(tree)

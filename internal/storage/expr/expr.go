@@ -18,6 +18,7 @@ import (
 	"cel.dev/cel-go/interpreter"
 	"github.com/cockroachdb/apd/v3"
 
+	"github.com/ebbkv/ebb/internal/base/document"
 	"github.com/ebbkv/ebb/internal/base/rows"
 )
 
@@ -29,8 +30,11 @@ type Row struct {
 	Yield func()
 	meter
 	key []byte
-	// A scan's value is after.
-	before, after document
+	// A scan's value is after, and so is a fix's. A fix's old is before.
+	before, after stored
+	// scope is that of the latest expression, for Explain.
+	scope  Scope
+	editor editor
 }
 
 // SetValue moves to a row of a scan. The Row uses the bytes until it moves again.
@@ -62,13 +66,14 @@ func (r *Row) variable(name string) ref.Val {
 		return types.String(r.key)
 	case "value", "after":
 		return r.after.value(r)
-	case "before":
+	case "before", "old":
 		return r.before.value(r)
 	}
 	return nil
 }
 
 func (r *Row) eval(e *Expr) (ref.Val, error) {
+	r.scope = e.scope
 	if v := r.follow(e.path); v != nil {
 		return v, nil
 	}
@@ -146,9 +151,9 @@ func (r *Row) Explain(err error) string {
 	} else if strings.HasPrefix(reason, "no such overload") {
 		reason = "a value has the wrong type for what is done with it (" + reason + ")"
 	}
-	if r.before.readAbsent() && !errors.Is(err, errNotJSON) {
-		reason += "; the key did not exist, so before is null"
-	} else if r.after.readAbsent() && !errors.Is(err, errNotJSON) {
+	if r.before.readAbsent() && !errors.Is(err, document.ErrNotJSON) {
+		reason += "; the key did not exist, so " + r.scope.values()[0] + " is null"
+	} else if r.after.readAbsent() && !errors.Is(err, document.ErrNotJSON) {
 		reason += "; the key was deleted, so after is null"
 	}
 	return strings.ToValidUTF8(reason[:min(len(reason), longest)], "?")

@@ -14,13 +14,12 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/ebbkv/ebb/internal/base/decimal"
+	"github.com/ebbkv/ebb/internal/base/document"
 	"github.com/ebbkv/ebb/internal/base/rows"
 )
 
-var errNotJSON = errors.New("the value is not JSON")
-
-// document is a stored value, which is parsed when an expression first reads it.
-type document struct {
+// stored is a value of a key, which is parsed when an expression first reads it.
+type stored struct {
 	raw    []byte
 	exists bool
 	parsed ref.Val
@@ -28,24 +27,24 @@ type document struct {
 	top object
 }
 
-func (d *document) reset(raw []byte, exists bool) { d.raw, d.exists, d.parsed = raw, exists, nil }
+func (d *stored) reset(raw []byte, exists bool) { d.raw, d.exists, d.parsed = raw, exists, nil }
 
 // readAbsent reports whether an expression has read the value, and found none.
-func (d *document) readAbsent() bool { return d.parsed != nil && !d.exists }
+func (d *stored) readAbsent() bool { return d.parsed != nil && !d.exists }
 
-func (d *document) value(r *Row) ref.Val {
+func (d *stored) value(r *Row) ref.Val {
 	switch {
 	case d.parsed != nil:
 	case !d.exists:
 		d.parsed = types.NullValue
 	default:
-		raw := bytes.Trim(d.raw, " \t\r\n")
+		raw := document.Trim(d.raw)
 		if len(raw) > 0 && raw[0] == '{' {
 			d.parsed = d.top.parse(r, raw)
-		} else if split(raw, nil) {
+		} else if document.Split(raw, nil) {
 			d.parsed = r.convert(raw)
 		} else {
-			d.parsed = types.WrapErr(errNotJSON)
+			d.parsed = types.WrapErr(document.ErrNotJSON)
 		}
 	}
 	return d.parsed
@@ -55,7 +54,7 @@ func (d *document) value(r *Row) ref.Val {
 func (r *Row) convert(raw []byte) ref.Val {
 	switch raw[0] {
 	case '"':
-		if text, exact := unquote(raw); exact {
+		if text, exact := document.Unquote(raw); exact {
 			return types.String(text)
 		}
 		return types.WrapErr(errNotUnicode)
@@ -73,19 +72,10 @@ func (r *Row) convert(raw []byte) ref.Val {
 
 var errNotUnicode = errors.New("a string in the value is not Unicode")
 
-// unquote fails if the text would not be exact, as for half of a surrogate pair.
-func unquote(quoted []byte) (text []byte, exact bool) {
-	if bytes.IndexByte(quoted, '\\') < 0 {
-		return quoted[1 : len(quoted)-1], true
-	}
-	text, err := jsontext.AppendUnquote(nil, quoted)
-	return text, err == nil
-}
-
 // object is a JSON object whose members are converted when they are first read.
 type object struct {
 	row     *Row
-	bytes   int
+	raw     []byte
 	members []member
 	// byName is made only for an expression that takes the object as a whole, or if searching members would be slow.
 	byName map[string]*member
@@ -99,16 +89,16 @@ type member struct {
 const fewMembers = 128
 
 func (o *object) parse(r *Row, raw []byte) ref.Val {
-	*o = object{row: r, bytes: len(raw), members: o.members[:0]}
+	*o = object{row: r, raw: raw, members: o.members[:0]}
 	named := true
-	valid := split(raw, func(quoted, value []byte) {
-		name, exact := unquote(quoted)
+	valid := document.Split(raw, func(quoted, value []byte) {
+		name, exact := document.Unquote(quoted)
 		o.members, named = append(o.members, member{name: name, raw: value}), named && exact
 	})
 	if !r.charge(len(o.members) + len(raw)/bytesPerStep) {
 		return types.WrapErr(ErrTooCostly)
 	} else if !valid {
-		return types.WrapErr(errNotJSON)
+		return types.WrapErr(document.ErrNotJSON)
 	} else if !named {
 		return types.WrapErr(errNotUnicode)
 	}
@@ -125,18 +115,21 @@ func (o *object) index() map[string]*member {
 	return o.byName
 }
 
-// member returns nil if there is none of that name.
-func (o *object) member(name string) ref.Val {
-	var found *member
+func (o *object) lookUp(name string) *member {
 	if len(o.members) > fewMembers {
-		found = o.index()[name]
-	} else {
-		for i := len(o.members) - 1; i >= 0 && found == nil; i-- {
-			if string(o.members[i].name) == name {
-				found = &o.members[i]
-			}
+		return o.index()[name]
+	}
+	for i := len(o.members) - 1; i >= 0; i-- {
+		if string(o.members[i].name) == name {
+			return &o.members[i]
 		}
 	}
+	return nil
+}
+
+// member returns nil if there is none of that name.
+func (o *object) member(name string) ref.Val {
+	found := o.lookUp(name)
 	if found == nil {
 		return nil
 	}
@@ -151,7 +144,7 @@ func (o *object) member(name string) ref.Val {
 func (o *object) Find(key ref.Val) (ref.Val, bool) {
 	name, ok := key.(types.String)
 	if !ok {
-		if !o.row.charge(len(o.members) + o.bytes/bytesPerStep) {
+		if !o.row.charge(len(o.members) + len(o.raw)/bytesPerStep) {
 			return types.WrapErr(ErrTooCostly), false
 		}
 		return notFound(key, o)

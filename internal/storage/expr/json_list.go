@@ -3,6 +3,8 @@ package expr
 import (
 	"cel.dev/cel-go/common/types"
 	"cel.dev/cel-go/common/types/ref"
+
+	"github.com/ebbkv/ebb/internal/base/document"
 )
 
 // shortList is the longest text of a list whose items are all converted at once. That takes up to twenty times its size.
@@ -11,16 +13,16 @@ const shortList = 64 << 10
 // list returns the value of a JSON array that is known to be valid.
 func (r *Row) list(raw []byte) ref.Val {
 	count := 0
-	if split(raw, func(_, _ []byte) { count++ }); !r.charge(count + len(raw)/bytesPerStep) {
+	if document.Split(raw, func(_, _ []byte) { count++ }); !r.charge(count + len(raw)/bytesPerStep) {
 		return types.WrapErr(ErrTooCostly)
 	}
 	if len(raw) <= shortList {
 		items := make([]ref.Val, 0, count)
-		split(raw, func(_, item []byte) { items = append(items, r.convert(item)) })
+		document.Split(raw, func(_, item []byte) { items = append(items, r.convert(item)) })
 		return types.NewRefValList(types.DefaultTypeAdapter, items)
 	}
 	starts := make([]itemStart, 0, count)
-	split(raw, func(_, item []byte) { starts = append(starts, itemStart(cap(raw)-cap(item))) })
+	document.Split(raw, func(_, item []byte) { starts = append(starts, itemStart(cap(raw)-cap(item))) })
 	return types.NewDynamicList(&longList{row: r, raw: raw}, starts)
 }
 
@@ -41,7 +43,7 @@ func (l *longList) NativeToValue(value any) ref.Val {
 		return types.DefaultTypeAdapter.NativeToValue(value)
 	}
 	if start != l.at {
-		item := l.raw[start:skipValue(l.raw, int(start), 0, nil)]
+		item := document.First(l.raw[start:])
 		if !l.row.charge(len(item) / bytesPerStep) {
 			return types.WrapErr(ErrTooCostly)
 		}

@@ -72,7 +72,7 @@ func (r *Row) chargeFor(v ref.Val, times int) bool {
 	case types.Bytes:
 		return r.charge(1 + (len(v)+1)*times/bytesPerStep)
 	case *object:
-		return r.charge(1 + v.bytes*times/bytesPerStep)
+		return r.charge(1 + len(v.raw)*times/bytesPerStep)
 	case *types.Optional:
 		return !v.HasValue() || r.chargeFor(v.GetValue(), times)
 	case traits.Iterable:

@@ -3,6 +3,7 @@ package expr
 import (
 	"cmp"
 	"errors"
+	"math"
 	"reflect"
 
 	celoperators "cel.dev/cel-go/common/operators"
@@ -127,10 +128,13 @@ func typeOf(v ref.Val) ref.Val {
 	return v.ConvertToType(types.TypeType)
 }
 
-// quotientDigits is where a division that does not come out is rounded. Nothing else ever is.
+// quotientDigits is where a division that does not come out is rounded. Nothing else is, unasked.
 const quotientDigits = 50
 
 func divide(result, x, y *apd.Decimal) (apd.Condition, error) {
+	if divideSmall(result, x, y) {
+		return 0, nil
+	}
 	var quotient apd.Decimal
 	condition, err := apd.BaseContext.WithPrecision(decimal.MaxDigits).Quo(&quotient, x, y)
 	if err != nil || condition.Inexact() {
@@ -139,6 +143,45 @@ func divide(result, x, y *apd.Decimal) (apd.Condition, error) {
 	result.Set(&quotient)
 	return condition, nil
 }
+
+// divideSmall does the usual division of money, which comes out within 64 bits, several times as quickly as apd.
+func divideSmall(result, x, y *apd.Decimal) bool {
+	if !x.Coeff.IsInt64() || !y.Coeff.IsInt64() || y.IsZero() {
+		return false
+	}
+	n, divisor, exponent, negative := x.Coeff.Int64(), y.Coeff.Int64(), x.Exponent-y.Exponent, x.Negative != y.Negative
+	for ; n%divisor != 0; n, exponent = 10*n, exponent-1 {
+		if n > math.MaxInt64/10 {
+			return false
+		}
+	}
+	result.SetFinite(n/divisor, exponent)
+	result.Negative = negative
+	return true
+}
+
+// round takes a half away from zero, as SQL does for exact numbers.
+func round(v, places ref.Val) ref.Val {
+	n := new(exact)
+	if !toDecimal(&n.Decimal, v) {
+		return types.NewErr("round does not apply to %s", describe(v))
+	}
+	count, whole := places.(types.Int)
+	if !whole || count < 0 || count > maxRoundedPlaces {
+		return types.NewErr("round takes from 0 to %d decimal places", maxRoundedPlaces)
+	}
+	if n.Exponent >= -int32(count) {
+		return v
+	}
+	context := apd.BaseContext.WithPrecision(decimal.MaxDigits)
+	context.Rounding = apd.RoundHalfUp
+	if _, err := context.Quantize(&n.Decimal, &n.Decimal, -int32(count)); err != nil {
+		return types.WrapErr(err)
+	}
+	return n.canonical()
+}
+
+const maxRoundedPlaces = 40
 
 // operators replace CEL's.
 var operators = map[string]func(a, b ref.Val) ref.Val{

@@ -1,6 +1,10 @@
-package expr
+package document
 
-import "bytes"
+import (
+	"bytes"
+
+	"github.com/go-json-experiment/json/jsontext"
+)
 
 // This file checks JSON and finds its outermost parts in one pass, which is most of what a filter costs. It accepts what
 // encoding/json does, and a fuzz test holds it to that. journal/filters-and-sums.md compares it with the libraries.
@@ -12,10 +16,31 @@ const maxDepth = 10_000
 // others pass it on without a test.
 const invalid = 1 << 30
 
-// split reports whether text is one JSON value, with no space around it. If that is a list, it passes each item to take.
+// Split reports whether text is one JSON value, with no space around it. If that is a list, it passes each item to take.
 // If it is an object, it passes each member, with its name in quotes. take may be nil.
-func split(text []byte, take func(name, value []byte)) bool {
+func Split(text []byte, take func(name, value []byte)) bool {
 	return skipValue(text, 0, 0, take) == len(text)
+}
+
+// First returns the value that valid JSON starts with.
+func First(text []byte) []byte { return text[:skipValue(text, 0, 0, nil)] }
+
+// Trim removes the space around a value.
+func Trim(text []byte) []byte {
+	text = text[skipSpace(text, 0):]
+	for len(text) > 0 && isSpace(text[len(text)-1]) {
+		text = text[:len(text)-1]
+	}
+	return text
+}
+
+// Unquote returns the text of a valid string. It fails if that would not be exact, as for half of a surrogate pair.
+func Unquote(quoted []byte) (text []byte, exact bool) {
+	if bytes.IndexByte(quoted, '\\') < 0 {
+		return quoted[1 : len(quoted)-1], true
+	}
+	text, err := jsontext.AppendUnquote(nil, quoted)
+	return text, err == nil
 }
 
 // skipValue returns where the value that starts at i ends.
@@ -45,8 +70,10 @@ func at(text []byte, i int) byte {
 	return 0
 }
 
+func isSpace(c byte) bool { return c <= ' ' && (c == ' ' || c == '\n' || c == '\t' || c == '\r') }
+
 func skipSpace(text []byte, i int) int {
-	for c := at(text, i); c <= ' ' && (c == ' ' || c == '\n' || c == '\t' || c == '\r'); c = at(text, i) {
+	for isSpace(at(text, i)) {
 		i++
 	}
 	return i

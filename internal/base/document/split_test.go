@@ -1,4 +1,4 @@
-package expr
+package document
 
 import (
 	"bytes"
@@ -12,7 +12,7 @@ import (
 func checkSplit(t rapid.TB, text []byte) {
 	text = bytes.Trim(text, " \t\r\n")
 	var parts [][]byte
-	valid := split(text, func(name, value []byte) {
+	valid := Split(text, func(name, value []byte) {
 		if name != nil {
 			value = bytes.Join([][]byte{name, value}, []byte(":"))
 		}
