@@ -58,6 +58,15 @@ type BackupJob struct {
 	Running *BackupProgress
 	// Error says why the backup under way is held up, or else why the last one failed.
 	Error string
+	// Hold, if set, is the reader that keeps the oldest backups from expiring. Only BackupJobs sets it.
+	Hold *BackupHold
+}
+
+// BackupHold keeps every chain that reaches the moment From, at all destinations, whatever their Keep.
+// It ends at Until, unless its reader goes on.
+type BackupHold struct {
+	Reader      string
+	From, Until Timestamp
 }
 
 // BackupProgress is how far a backup has got.
@@ -143,8 +152,19 @@ func (c *Client) StopBackups(ctx context.Context, url string) error {
 func (c *Client) BackupJobs(ctx context.Context) ([]BackupJob, error) {
 	list, err := c.listBackupJobs(ctx)
 	jobs := each(list.GetJobs(), func(j *pb.BackupJob) BackupJob { return backupJobOf(j, list.Now) })
+	if holds := list.GetHolds(); len(holds) > 0 {
+		for i := range jobs {
+			jobs[i].Hold = &BackupHold{holds[0].Reader, Timestamp(holds[0].From), Timestamp(holds[0].Until)}
+		}
+	}
 	slices.SortFunc(jobs, func(a, b BackupJob) int { return cmp.Compare(a.URL, b.URL) })
 	return jobs, err
+}
+
+// ReleaseBackups ends every BackupHold. An unfinished restore cannot be resumed once its backups have expired.
+func (c *Client) ReleaseBackups(ctx context.Context) error {
+	_, err := c.ask(ctx, &pb.Request{Op: &pb.Request_ReleaseBackups{ReleaseBackups: new(pb.ReleaseBackups)}})
+	return err
 }
 
 func (c *Client) setBackup(ctx context.Context, set *pb.SetBackup) (*pb.BackupJobs, error) {

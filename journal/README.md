@@ -69,6 +69,7 @@ as it was when it was written, and may use older names. [The manual](../README.m
 - [repeating-init](repeating-init.md): Why a repeated `init` fails unless it is given `--if-needed`.
 - [backups](backups.md): A backup as a read of versions, a store without locks, and loading replicas before they exist.
 - [backup-latency](backup-latency.md): Five ways of keeping a full backup from slowing the traffic.
+- [backup-holds](backup-holds.md): How a reader keeps backups from expiring, and why the record is not in the destination.
 - [live-restore](live-restore.md): Why a restore into a running cluster is made of ordinary transactions.
 - [full-stop-upgrade](full-stop-upgrade.md): Why this release does not roll, and how older builds are refused.
 - [clusters-of-one](clusters-of-one.md): A lone node waits for trust, or is marked as alone for good.

@@ -39,7 +39,8 @@ ebb init --restore starts a new cluster from them.
 		Args: arguments(0, 0),
 		RunE: a.connected(func(ctx context.Context, _ []string) error { return a.listBackupJobs(ctx) }),
 	}
-	cmd.AddCommand(backupRunCommand(a), backupStartCommand(a), backupStopCommand(a), backupListCommand(a), backupVerifyCommand(a), backupForgetCommand(a))
+	cmd.AddCommand(backupRunCommand(a), backupStartCommand(a), backupStopCommand(a), backupListCommand(a), backupVerifyCommand(a),
+		backupReleaseCommand(a), backupForgetCommand(a))
 	return cmd
 }
 
@@ -161,6 +162,27 @@ func backupStopCommand(a *app) *cobra.Command {
 	}
 }
 
+func backupReleaseCommand(a *app) *cobra.Command {
+	return &cobra.Command{
+		Use:   "release",
+		Short: "Let --keep delete the backups that are held for restores",
+		Long: `Backups do not expire for an hour after ebb restore has read them, or for a week after a restore in parts was interrupted.
+This ends those holds, which ebb backup shows. An unfinished restore cannot be resumed once its backups have expired.`,
+		Example: "  ebb backup release",
+		Args:    arguments(0, 0),
+		RunE: a.connected(func(ctx context.Context, _ []string) error {
+			if err := a.client.ReleaseBackups(ctx); err != nil {
+				return err
+			}
+			if a.done(); a.json {
+				return a.printJSON(object{"released": true})
+			}
+			a.printf("No backups are held now. Those past their --keep go after the next backup.")
+			return nil
+		}),
+	}
+}
+
 func backupForgetCommand(a *app) *cobra.Command {
 	return &cobra.Command{
 		Use:   "forget URL",
@@ -249,6 +271,10 @@ func (a *app) listBackupJobs(ctx context.Context) error {
 	}
 	if len(jobs) == 0 {
 		return err
+	}
+	if hold := jobs[0].Hold; hold != nil {
+		defer a.notef("The backups from %s on are held for %s, and do not expire before %s. To let them go: %s",
+			a.showSecond(hold.From), hold.Reader, a.showSecond(hold.Until), a.command("backup", "release"))
 	}
 	return printAll(a, jobs, result.BackupJobOf, []any{"URL", "SCHEDULE", "LATEST", "STATE"}, func(job client.BackupJob) []any {
 		return []any{job.URL, backupSchedule(job.Schedule), backupAge(job), backupState(job)}

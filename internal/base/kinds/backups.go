@@ -11,6 +11,7 @@ import (
 func init() {
 	define[pb.Request_SetBackup](Kind{Sender: Operators, Service: Member, Effect: recordChange, Check: checkSetBackup})
 	define[pb.Request_ListBackupJobs](Kind{Sender: Operators, Service: Member, Effect: noEffect, Check: checkedWhenServed})
+	define[pb.Request_ReleaseBackups](Kind{Sender: Operators, Service: Member, Effect: recordChange, Check: checkedWhenServed})
 	define[pb.Request_WriteBackup](Kind{
 		Sender: NodesOnly, Service: Member, Effect: noEffect, Duration: always(Long),
 		Check: func(req *pb.Request) error {

@@ -1160,9 +1160,11 @@ func (*ListBackupJobs) Descriptor() ([]byte, []int) {
 }
 
 type BackupJobs struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Jobs          []*BackupJob           `protobuf:"bytes,1,rep,name=jobs,proto3" json:"jobs,omitempty"`
-	Now           int64                  `protobuf:"varint,2,opt,name=now,proto3" json:"now,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Jobs  []*BackupJob           `protobuf:"bytes,1,rep,name=jobs,proto3" json:"jobs,omitempty"`
+	Now   int64                  `protobuf:"varint,2,opt,name=now,proto3" json:"now,omitempty"`
+	// Only in the answer to ListBackupJobs, with the earliest moment first.
+	Holds         []*BackupHold `protobuf:"bytes,3,rep,name=holds,proto3" json:"holds,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1209,6 +1211,13 @@ func (x *BackupJobs) GetNow() int64 {
 		return x.Now
 	}
 	return 0
+}
+
+func (x *BackupJobs) GetHolds() []*BackupHold {
+	if x != nil {
+		return x.Holds
+	}
+	return nil
 }
 
 // WriteBackup has a node write a file for the keys at the start of a span. The file's own span says how far it got.
@@ -1792,7 +1801,7 @@ var File_backup_proto protoreflect.FileDescriptor
 
 const file_backup_proto_rawDesc = "" +
 	"\n" +
-	"\fbackup.proto\x12\x06ebb.v1\x1a\vclock.proto\x1a\rcluster.proto\x1a\n" +
+	"\fbackup.proto\x12\x06ebb.v1\x1a\x11backup_hold.proto\x1a\vclock.proto\x1a\rcluster.proto\x1a\n" +
 	"data.proto\x1a\ffreeze.proto\x1a\n" +
 	"gaps.proto\x1a\x11idempotency.proto\x1a\x0eversions.proto\".\n" +
 	"\bBackupID\x12\x12\n" +
@@ -1905,11 +1914,12 @@ const file_backup_proto_rawDesc = "" +
 	"\x03RUN\x10\x00\x12\t\n" +
 	"\x05START\x10\x01\x12\b\n" +
 	"\x04STOP\x10\x02\"\x10\n" +
-	"\x0eListBackupJobs\"E\n" +
+	"\x0eListBackupJobs\"o\n" +
 	"\n" +
 	"BackupJobs\x12%\n" +
 	"\x04jobs\x18\x01 \x03(\v2\x11.ebb.v1.BackupJobR\x04jobs\x12\x10\n" +
-	"\x03now\x18\x02 \x01(\x03R\x03now\"\x8d\x01\n" +
+	"\x03now\x18\x02 \x01(\x03R\x03now\x12(\n" +
+	"\x05holds\x18\x03 \x03(\v2\x12.ebb.v1.BackupHoldR\x05holds\"\x8d\x01\n" +
 	"\vWriteBackup\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12 \n" +
 	"\x02id\x18\x02 \x01(\v2\x10.ebb.v1.BackupIDR\x02id\x12\x12\n" +
@@ -1995,9 +2005,10 @@ var file_backup_proto_goTypes = []any{
 	(*KeyVersion)(nil),        // 26: ebb.v1.KeyVersion
 	(*DeletedSpan)(nil),       // 27: ebb.v1.DeletedSpan
 	(*KeyReceipt)(nil),        // 28: ebb.v1.KeyReceipt
-	(*Init)(nil),              // 29: ebb.v1.Init
-	(*Freeze)(nil),            // 30: ebb.v1.Freeze
-	(*Gap)(nil),               // 31: ebb.v1.Gap
+	(*BackupHold)(nil),        // 29: ebb.v1.BackupHold
+	(*Init)(nil),              // 30: ebb.v1.Init
+	(*Freeze)(nil),            // 31: ebb.v1.Freeze
+	(*Gap)(nil),               // 32: ebb.v1.Gap
 }
 var file_backup_proto_depIdxs = []int32{
 	2,  // 0: ebb.v1.BackupCatalog.newest:type_name -> ebb.v1.BackupID
@@ -2022,24 +2033,25 @@ var file_backup_proto_depIdxs = []int32{
 	22, // 19: ebb.v1.BackupRun.pinned:type_name -> ebb.v1.Pinned
 	1,  // 20: ebb.v1.SetBackup.action:type_name -> ebb.v1.SetBackup.Action
 	10, // 21: ebb.v1.BackupJobs.jobs:type_name -> ebb.v1.BackupJob
-	2,  // 22: ebb.v1.WriteBackup.id:type_name -> ebb.v1.BackupID
-	25, // 23: ebb.v1.WriteBackup.span:type_name -> ebb.v1.Span
-	2,  // 24: ebb.v1.InspectBackup.manifest:type_name -> ebb.v1.BackupID
-	6,  // 25: ebb.v1.InspectBackup.verify:type_name -> ebb.v1.BackupFile
-	5,  // 26: ebb.v1.BackupInspection.chains:type_name -> ebb.v1.BackupChain
-	4,  // 27: ebb.v1.BackupInspection.manifest:type_name -> ebb.v1.BackupManifest
-	29, // 28: ebb.v1.Restore.init:type_name -> ebb.v1.Init
-	2,  // 29: ebb.v1.RestoreSource.id:type_name -> ebb.v1.BackupID
-	30, // 30: ebb.v1.RestoreSource.freezes:type_name -> ebb.v1.Freeze
-	25, // 31: ebb.v1.RestoreSource.erased:type_name -> ebb.v1.Span
-	31, // 32: ebb.v1.RestoreSource.gaps:type_name -> ebb.v1.Gap
-	0,  // 33: ebb.v1.BackupIndex.Entry.kind:type_name -> ebb.v1.BackupIndex.Kind
-	25, // 34: ebb.v1.BackupIndex.Entry.span:type_name -> ebb.v1.Span
-	35, // [35:35] is the sub-list for method output_type
-	35, // [35:35] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	29, // 22: ebb.v1.BackupJobs.holds:type_name -> ebb.v1.BackupHold
+	2,  // 23: ebb.v1.WriteBackup.id:type_name -> ebb.v1.BackupID
+	25, // 24: ebb.v1.WriteBackup.span:type_name -> ebb.v1.Span
+	2,  // 25: ebb.v1.InspectBackup.manifest:type_name -> ebb.v1.BackupID
+	6,  // 26: ebb.v1.InspectBackup.verify:type_name -> ebb.v1.BackupFile
+	5,  // 27: ebb.v1.BackupInspection.chains:type_name -> ebb.v1.BackupChain
+	4,  // 28: ebb.v1.BackupInspection.manifest:type_name -> ebb.v1.BackupManifest
+	30, // 29: ebb.v1.Restore.init:type_name -> ebb.v1.Init
+	2,  // 30: ebb.v1.RestoreSource.id:type_name -> ebb.v1.BackupID
+	31, // 31: ebb.v1.RestoreSource.freezes:type_name -> ebb.v1.Freeze
+	25, // 32: ebb.v1.RestoreSource.erased:type_name -> ebb.v1.Span
+	32, // 33: ebb.v1.RestoreSource.gaps:type_name -> ebb.v1.Gap
+	0,  // 34: ebb.v1.BackupIndex.Entry.kind:type_name -> ebb.v1.BackupIndex.Kind
+	25, // 35: ebb.v1.BackupIndex.Entry.span:type_name -> ebb.v1.Span
+	36, // [36:36] is the sub-list for method output_type
+	36, // [36:36] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_backup_proto_init() }
@@ -2047,6 +2059,7 @@ func file_backup_proto_init() {
 	if File_backup_proto != nil {
 		return
 	}
+	file_backup_hold_proto_init()
 	file_clock_proto_init()
 	file_cluster_proto_init()
 	file_data_proto_init()

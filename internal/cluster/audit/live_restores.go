@@ -9,6 +9,7 @@ import (
 // Restores into a running cluster. Their entries name the tag, by which the writes can be found.
 func init() {
 	logChange[pb.Request_RecordRestore]((*pb.Request).GetRecordRestore, describeLiveRestore)
+	logChange[pb.Request_ReleaseBackups]((*pb.Request).GetReleaseBackups, func(*pb.ReleaseBackups) change { return inRecords("backup release") })
 	logRead[pb.Request_ReadBackup](func(*pb.Request) string { return "backup" })
 	skip[pb.Request_FindBackup]("it gives only the names of files")
 }

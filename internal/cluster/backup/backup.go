@@ -12,7 +12,7 @@
 // of time, whoever wrote it. So a node that wakes from a pause and finishes old work can do no harm, and the store needs no locks.
 //
 // destination.go and file.go are the format. jobs.go, coordinator.go, begin.go and copy.go run a backup, and write.go is each node's part.
-// claim.go keeps other clusters out, chain_check.go looks for lost files, and expire.go deletes old backups.
+// claim.go keeps other clusters out, chain_check.go looks for lost files, and expire.go deletes the old backups that holds.go lets go.
 // plan.go decides what a restore needs, and load.go is each founder's part. inspect.go lists and verifies.
 // For a restore into a running cluster, find.go and rows.go read some spans as of a moment, and live_restores.go records the progress.
 package backup

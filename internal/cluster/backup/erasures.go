@@ -68,6 +68,7 @@ func (j *Jobs) Forget(ctx context.Context, call *pb.Call, url string) error {
 			return pb.Errorf(pb.Code_CONFLICT, "the cluster is still making backups to %s; stop them first", url)
 		}
 		tx.Delete(usedKey(url))
+		tx.Delete(expiredKey(url))
 		return nil
 	})
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/cluster/meta"
 )
 
 // sweepTimeout bounds the deleting of expired backups. What is left goes after the next full backup.
@@ -15,39 +16,69 @@ const sweepTimeout = time.Hour
 
 // expire drops from a destination's catalog the chains that the job need no longer keep, now that it has a backup at a timestamp.
 // The newest always stays. Unless it waits for a later chain to be read, they go only in a later call.
-//
-// Ages go by paced time as well, as those of pins do. Otherwise one wrong step of the clocks would delete every older chain at once.
 func (c *coordinator) expire(found contents, at int64, wait bool) (dropped bool, _ error) {
-	due := func() bool { return c.record.Keep > 0 && oldestExpires(found.Newest, at-c.record.Keep) }
-	if !due() {
+	if c.record.Keep == 0 || !oldestExpires(found.Newest, at-c.record.Keep) {
 		return false, nil
 	}
 	ctx, cancel := c.rt.WithTimeout(c.ctx, metaTimeout)
 	defer cancel()
-	// A recovery may have brought back an older, shorter Keep.
-	if unconfirmed, err := c.cfg.Meta.Get(ctx, unconfirmedKey); err != nil || unconfirmed.At != 0 {
-		return false, err
-	}
-	paced, err := c.cfg.Meta.Paced(ctx)
-	if at = min(at, paced); err != nil || !due() {
+	var before int64
+	err := c.cfg.Meta.View(ctx, func(tx *meta.Tx) (err error) {
+		before, err = expiresBefore(tx, c.record.Keep, at)
+		return err
+	})
+	if err != nil || !oldestExpires(found.Newest, before) {
 		return false, err
 	}
 	sound := c.soundBackup(found, wait)
 	if sound == nil {
 		return false, nil
 	}
-	// During a wait, the job may have got another coordinator or a longer Keep.
-	if err := c.refresh(); err != nil {
+	// During a wait, the job may have got another coordinator or a longer Keep, and a reader may have come.
+	chains, n := found.Newest, 0
+	err = c.edit(func(tx *meta.Tx, record *pb.BackupJob) error {
+		before, err := expiresBefore(tx, record.Keep, at)
+		for n = 0; err == nil && oldestExpires(chains[n:], before) && chains[n].At < sound.At; {
+			n++
+		}
+		if n == 0 {
+			return err
+		}
+		return noteExpired(tx, c.url, chains[:n], chains[n].Full)
+	})
+	if err != nil || n == 0 {
 		return false, err
 	}
-	chains := found.Newest
-	for due() && found.Newest[0].At < sound.At {
-		found.Newest, found.KeptFrom, dropped = found.Newest[1:], found.Newest[1].Full, true
+	found.Newest, found.KeptFrom = chains[n:], chains[n].Full
+	return true, c.to.recordExpiry(c.ctx, found.BackupCatalog, chains[:n])
+}
+
+// expiresBefore returns the timestamp before which a chain must end in order to expire, or 0 if none may.
+//
+// Ages go by paced time as well, as those of pins do. Otherwise one wrong step of the clocks would delete every older chain at once.
+func expiresBefore(tx *meta.Tx, keep, at int64) (int64, error) {
+	// A recovery may have brought back an older, shorter Keep, or have lost a hold.
+	if unconfirmed, err := tx.Get(unconfirmedKey); err != nil || unconfirmed.At != 0 || keep == 0 {
+		return 0, err
 	}
-	if dropped {
-		err = c.to.recordExpiry(c.ctx, found.BackupCatalog, chains[:len(chains)-len(found.Newest)])
+	paced, err := tx.Paced()
+	if err != nil {
+		return 0, err
 	}
-	return dropped, err
+	return unheldBefore(tx, min(at, paced)-keep)
+}
+
+// noteExpired tells later readers to stay away from some chains.
+func noteExpired(tx *meta.Tx, url string, chains []*pb.BackupID, keptFrom int64) error {
+	expired, err := expiredAt(tx, url)
+	if err != nil {
+		return err
+	}
+	for _, id := range chains {
+		expired.KeptFrom, expired.Last = max(expired.KeptFrom, keptFrom), max(expired.Last, id.At)
+	}
+	tx.PutMessage(expiredKey(url), expired)
+	return nil
 }
 
 // oldestExpires reports whether the first of some chains ends before a timestamp, and before another does. It may end last, since it

@@ -35,8 +35,17 @@ func (j *Jobs) Find(ctx context.Context, req *pb.FindBackup) (*pb.FoundBackup, e
 	if began := plan.Inheritance.Began; found.At < began { // restoring that would delete every key of the spans
 		return nil, pb.Errorf(pb.Code_CONFLICT, "the cluster of the backups at %s did not exist until %s", from.url, hlc.Format(began))
 	}
-	chain, err := from.manifestsOfSpans(ctx, plan.Source.Id, req.Spans)
-	if isDamage(err) {
+	expired, err := j.holdForRead(ctx, from.url, found.At)
+	if err != nil {
+		return nil, err
+	}
+	var chain []*pb.BackupManifest
+	if found.Chain < expired.KeptFrom && !found.OtherCluster {
+		err = errExpired(from.url)
+	} else {
+		chain, err = from.manifestsOfSpans(ctx, plan.Source.Id, req.Spans)
+	}
+	if pb.Is(err, pb.Code_CONFLICT) {
 		if later, none := j.Find(ctx, &pb.FindBackup{Url: req.Url, Spans: req.Spans, At: found.At, AfterChain: found.Chain}); !Final(none) {
 			return later, none
 		}

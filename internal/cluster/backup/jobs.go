@@ -193,8 +193,13 @@ func stop(tx *meta.Tx, record *pb.BackupJob, url string) error {
 		return pb.Errorf(pb.Code_NOT_FOUND, "the cluster makes no backups to %s", url)
 	}
 	endRun(tx, record)
-	tx.Delete(jobKey(url))
+	dropJob(tx, url)
 	return nil
+}
+
+func dropJob(tx *meta.Tx, url string) {
+	tx.Delete(jobKey(url))
+	tx.Delete(expiredKey(url))
 }
 
 // makeRoom forgets the idle destination with the oldest backup, if there are too many for one more.
@@ -213,7 +218,7 @@ func makeRoom(tx *meta.Tx) error {
 	if oldest == nil {
 		return cmp.Or(err, error(pb.Errorf(pb.Code_LIMIT, "the cluster is making backups to its limit of %d destinations; stop one first", maxJobs)))
 	}
-	tx.Delete(jobKey(oldest.Url))
+	dropJob(tx, oldest.Url)
 	return nil
 }
 

@@ -46,16 +46,43 @@ func (j *Jobs) RecordRestore(ctx context.Context, call *pb.Call, req *pb.RecordR
 	next := req.Restore.CloneVT()
 	return j.cfg.Meta.For(call).Once(ctx, nil, func(tx *meta.Tx) error {
 		if req.Step == pb.RecordRestore_START {
-			if err := makeRoomForRestore(tx); err != nil {
+			if err := cmp.Or(checkStillHeld(tx, next), makeRoomForRestore(tx)); err != nil {
 				return err
 			}
-		} else if stored, err := getRestore(tx, next.Id); err != nil || req.Step != pb.RecordRestore_ADVANCE || !isAhead(next, stored) {
+		} else if stored, err := getRestore(tx, next.Id); err != nil {
 			return err
+		} else if req.Step != pb.RecordRestore_ADVANCE || !isAhead(next, stored) {
+			return holdForRestore(tx, stored)
 		}
 		next.Updated = tx.Now()
 		tx.PutMessage(restorePrefix+next.Id, next)
-		return nil
+		return holdForRestore(tx, next)
 	})
+}
+
+func restoreHold(id string) string { return "restore/" + id }
+
+// holdForRestore keeps the backups of a restore that can be left half done. One of a single part has read all its rows when it starts.
+func holdForRestore(tx *meta.Tx, r *pb.LiveRestore) error {
+	if r.Finished || !r.InParts {
+		dropHold(tx, restoreHold(r.Id))
+		return nil
+	}
+	_, err := putHold(tx, r.Url, restoreHold(r.Id), &pb.BackupHold{Reader: "restore " + r.Id, From: r.At, Until: tx.Now() + jobHoldLife.Microseconds()})
+	return err
+}
+
+// checkStillHeld keeps a restore from starting if its client has stood still for so long since its first read that its chain may have expired.
+func checkStillHeld(tx *meta.Tx, r *pb.LiveRestore) error {
+	expired, err := expiredAt(tx, r.Url)
+	if err != nil || !r.InParts || r.At > expired.Last {
+		return err
+	}
+	before, err := unheldBefore(tx, r.At+1)
+	if err == nil && before > r.At {
+		return errExpired(r.Url)
+	}
+	return err
 }
 
 func (j *Jobs) requireLiveRestores(ctx context.Context) error {
@@ -80,6 +107,8 @@ func makeRoomForRestore(tx *meta.Tx) error {
 	if slices.ContainsFunc(records, (*pb.LiveRestore).GetFinished) {
 		records = slices.DeleteFunc(records, func(r *pb.LiveRestore) bool { return !r.Finished })
 	}
-	tx.Delete(restorePrefix + slices.MinFunc(records, func(a, b *pb.LiveRestore) int { return cmp.Compare(a.Updated, b.Updated) }).Id)
+	oldest := slices.MinFunc(records, func(a, b *pb.LiveRestore) int { return cmp.Compare(a.Updated, b.Updated) })
+	tx.Delete(restorePrefix + oldest.Id)
+	dropHold(tx, restoreHold(oldest.Id))
 	return nil
 }

@@ -28,6 +28,10 @@ func (j *Jobs) Read(ctx context.Context, req *pb.ReadBackup) (*pb.BackupRows, er
 	if err != nil {
 		return nil, err
 	}
+	// A chain that has expired since it was found is read for as long as its files last. They never change, so the rows are right.
+	if _, err := j.holdForRead(ctx, from.url, req.At); err != nil {
+		return nil, err
+	}
 	erased, err := j.erasedFrom(ctx, from)
 	if err != nil {
 		return nil, err

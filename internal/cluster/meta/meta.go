@@ -72,6 +72,9 @@ func (db *DB) Update(ctx context.Context, f func(tx *Tx) error) error {
 	}
 }
 
+// View runs f on one snapshot, and discards its writes.
+func (db *DB) View(ctx context.Context, f func(tx *Tx) error) error { return f(db.begin(ctx)) }
+
 // Increment adds one to a record that holds a decimal number, and returns the sum. It loses no race.
 func (db *DB) Increment(ctx context.Context, key string) (uint64, error) {
 	txn := &pb.Txn{Then: []*pb.Write{{Kind: pb.Write_ADD, Key: []byte(key), Amount: 1}}}

@@ -116,8 +116,11 @@ func (w *window) redate(tx *Tx) error {
 }
 
 // Paced returns paced time, which follows the clock but does not jump with it.
-func (db *DB) Paced(ctx context.Context) (int64, error) {
-	w, err := db.begin(ctx).peekWindow()
+func (db *DB) Paced(ctx context.Context) (int64, error) { return db.begin(ctx).Paced() }
+
+// Paced is DB.Paced as of the snapshot. The commit does not depend on it.
+func (tx *Tx) Paced() (int64, error) {
+	w, err := tx.peekWindow()
 	return w.paced, err
 }
 

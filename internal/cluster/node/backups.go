@@ -18,7 +18,13 @@ func init() {
 	})
 	serveInTask[pb.Request_ListBackupJobs](func(m *member, ctx context.Context, _ *pb.Request) (*pb.Response, error) {
 		jobs, err := m.backups.List(ctx)
+		if err == nil && len(jobs.Jobs) > 0 {
+			jobs.Holds, err = m.backups.Holds(ctx)
+		}
 		return &pb.Response{Result: &pb.Response_BackupJobs{BackupJobs: jobs}}, err
+	})
+	serveInTask[pb.Request_ReleaseBackups](func(m *member, ctx context.Context, req *pb.Request) (*pb.Response, error) {
+		return &pb.Response{}, m.backups.Release(ctx, req.Call)
 	})
 	serveInTask[pb.Request_WriteBackup](func(m *member, ctx context.Context, req *pb.Request) (*pb.Response, error) {
 		file, err := m.backups.Write(ctx, req.GetWriteBackup())

@@ -6,6 +6,7 @@ import "github.com/ebbkv/ebb/internal/base/pb"
 func init() {
 	allow[pb.Request_SetBackup](rule{check: admin})
 	allow[pb.Request_ListBackupJobs](rule{check: admin})
+	allow[pb.Request_ReleaseBackups](rule{check: admin})
 	allow[pb.Request_InspectBackup](rule{check: admin})
 	allow[pb.Request_FindBackup](rule{check: admin})
 	allow[pb.Request_ReadBackup](rule{check: admin})

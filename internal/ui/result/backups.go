@@ -35,6 +35,14 @@ type BackupJob struct {
 	Late      bool            `json:"late"`
 	Running   *BackupProgress `json:"running,omitempty"`
 	Error     string          `json:"error,omitempty" doc:"Why the running backup is held up, or else why the last one failed."`
+	Hold      *BackupHold     `json:"hold,omitempty" doc:"The reader that keeps the oldest backups from expiring."`
+}
+
+// BackupHold keeps backups from expiring while they are read.
+type BackupHold struct {
+	Reader string           `json:"reader"`
+	From   client.Timestamp `json:"from" doc:"Every chain that reaches this moment stays."`
+	Until  client.Timestamp `json:"until" doc:"When it ends, unless its reader goes on."`
 }
 
 // BackupJobOf converts a job.
@@ -42,6 +50,7 @@ func BackupJobOf(j client.BackupJob) BackupJob {
 	job := BackupJob{
 		URL: j.URL, Every: j.Schedule.Every.Seconds(), FullEvery: j.Schedule.FullEvery.Seconds(), Keep: j.Schedule.Keep.Seconds(),
 		LastBytes: j.LastBytes, Age: j.Age.Seconds(), Late: j.Late, Running: (*BackupProgress)(j.Running), Error: j.Error,
+		Hold: (*BackupHold)(j.Hold),
 	}
 	if j.Chain.To != 0 {
 		job.Chain = new(BackupChain(j.Chain))
