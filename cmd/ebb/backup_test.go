@@ -130,6 +130,14 @@ func TestRestoreHasTheLatestUsers(t *testing.T) {
 	s.run("ebb init --restore $ROOT/b --at %s", then)
 	s.run("EBB_TOKEN=%s ebb get a", tokens["stays"]).prints("1\n")
 	s.exits(1, "EBB_TOKEN=%s ebb get a", tokens["leaves"]).says("token")
+
+	// A copy lacks the files of the backup that has the removal.
+	s = secure(devcluster.Options{Unformed: true})
+	s.run(`cp -r $ROOT/b $ROOT/copy; rm -r "$(ls -d $ROOT/copy/data/*/* | tail -1)"`)
+	s.exits(1, "ebb init --restore $ROOT/copy").says("--at")
+	s.run("ebb init --restore $ROOT/copy --at %s", then).says("ebb ranges confirm users")
+	s.run("! EBB_TOKEN=%s ebb get a --timeout 1s", tokens["leaves"])
+	s.run("ebb get a").prints("1\n")
 }
 
 func TestBackupLeavesFoldersThatItDidNotWrite(t *testing.T) {

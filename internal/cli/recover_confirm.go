@@ -12,7 +12,7 @@ func confirmRecoveryCommand(a *app) *cobra.Command {
 		Short: "Vouch for what a recovery of the meta range could not know",
 		Long: `Vouch for what a recovery of the meta range could not know.
 
-With "users", say that ebb users shows no user, right or token that was revoked. If the recovery suspended them, they work again.
+With "users", say that ebb users shows no user, right or token that was revoked. If a recovery or a restore suspended them, they work again.
 
 With "backups", name every URL that has backups of this cluster, or none if there is none. Erasures wait for that, since a
 restore from a URL that they missed would give the erased data. URLs that the cluster already knows stay known.

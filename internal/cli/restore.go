@@ -39,6 +39,7 @@ func (a *app) restore(ctx context.Context, url string, at timeFlag, init client.
 	if len(nodes) == 1 {
 		defer a.explainOneNode(init.Settings.SingleNode)
 	}
+	defer a.noteSuspendedUsers(ctx)
 	if a.json {
 		return a.printJSON(object{"nodes": len(nodes), "at": restored.At, "from": restored.From, "users_at": restored.UsersAt, "bytes": restored.Bytes})
 	}
@@ -47,4 +48,13 @@ func (a *app) restore(ctx context.Context, url string, at timeFlag, init client.
 	a.notef("A pin keeps that history, and all that follows, for a week. To free its room sooner: %s\n"+
 		"This cluster takes no backups until you start them, to a new URL.", a.command("pin", "release", meta.RestorePin))
 	return nil
+}
+
+func (a *app) noteSuspendedUsers(ctx context.Context) {
+	status, _ := a.client.Status(ctx) // the restore has succeeded, and ebb status goes on saying this
+	for _, p := range status.Problems {
+		if p.Kind == "users_suspended" {
+			a.notef("Users are suspended: %s.", p.Message)
+		}
+	}
 }

@@ -223,6 +223,8 @@ type contents struct {
 	*pb.BackupCatalog
 	// catalogDamage is set if there are backups, and the catalog cannot say whether they are all.
 	catalogDamage error
+	// cataloged has, by full backup, the timestamp of each chain's newest backup as the catalog's file has it.
+	cataloged map[int64]int64
 }
 
 // contents returns the catalog, with any backups that it lacks. It is written after each manifest, so a crash can leave it
@@ -234,7 +236,10 @@ func (d Destination) contents(ctx context.Context) (contents, error) {
 	} else if damage != nil && !isDamage(damage) {
 		return contents{}, damage
 	}
-	listed := slices.Clone(catalog.Newest)
+	listed, cataloged := slices.Clone(catalog.Newest), map[int64]int64{}
+	for _, id := range listed {
+		cataloged[id.Full] = id.At
+	}
 	fulls, err := d.timestamps(ctx, manifestFolder)
 	for _, full := range fulls {
 		if i, found := slices.BinarySearchFunc(listed, &pb.BackupID{Full: full}, byChain); found && i < len(listed)-1 || full < catalog.KeptFrom {
@@ -251,7 +256,7 @@ func (d Destination) contents(ctx context.Context) (contents, error) {
 	if len(catalog.Newest) == 0 && isMissing(damage) {
 		damage = nil
 	}
-	return contents{catalog, damage}, err
+	return contents{catalog, damage, cataloged}, err
 }
 
 // byAge returns the newest backup of each chain, the latest first. A chain gets increments while the next one's full backup is being written.

@@ -33,7 +33,7 @@ func TestRestoreGivesNoPinToANewUserOfItsOwnersName(t *testing.T) {
 		{user("other", 0), user("support", 0), ""},
 	} {
 		p, got := &Plan{Source: &pb.RestoreSource{At: 100}, Settings: new(pb.Settings)}, new(pb.PinRecord)
-		err := d.inherit(t.Context(), p, backUp(100, pin, c.then), backUp(200, c.now))
+		err := d.inherit(t.Context(), p, backUp(100, pin, c.then), backUp(200, c.now), []*pb.MetaRecord{c.now})
 		if err == nil {
 			err = pb.DecodeStored(got, p.Inheritance.Records[0].Value)
 		}

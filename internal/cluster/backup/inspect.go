@@ -3,6 +3,7 @@ package backup
 import (
 	"cmp"
 	"context"
+	"slices"
 
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/sched"
@@ -28,7 +29,7 @@ func (d Destination) Inspect(ctx context.Context, req *pb.InspectBackup) (*pb.Ba
 		out.Chains, err = d.chains(ctx, found)
 		out.Cluster, errs[0] = found.Cluster, cmp.Or(err, found.catalogDamage)
 		if found.newest() != nil {
-			if latest, err := d.latestPresent(ctx, found); err == nil { // otherwise its chain names the damage
+			if latest, err := d.latestManifest(ctx, found); err == nil { // otherwise its chain names the damage
 				_, err = d.erasures(ctx, latest.Cluster, latest.Erasures)
 				errs = append(errs, err)
 			}
@@ -47,25 +48,49 @@ func (d Destination) Inspect(ctx context.Context, req *pb.InspectBackup) (*pb.Ba
 // chains describes each chain by its newest manifest.
 func (d Destination) chains(ctx context.Context, found contents) ([]*pb.BackupChain, error) {
 	chains, errs := make([]*pb.BackupChain, len(found.Newest)), make([]error, len(found.Newest))
-	sched.Parallel(d.rt, len(chains), inspectWidth, func(i int) { chains[i], errs[i] = d.chain(ctx, found.Newest[i]) })
+	sched.Parallel(d.rt, len(chains), inspectWidth, func(i int) { chains[i], errs[i] = d.chain(ctx, found, found.Newest[i]) })
 	return chains, cmp.Or(errs...)
 }
 
-// chain describes a chain. If its newest manifest is damaged, it says so, and goes by the one before.
-func (d Destination) chain(ctx context.Context, newest *pb.BackupID) (*pb.BackupChain, error) {
-	m, damage := d.manifest(ctx, newest)
-	if !isDamage(damage) {
-		return m.GetChain(), damage
-	}
+// chain describes a chain. If it has lost its end, it says so, and goes by the last backup that is whole.
+//
+// It checks the files of the newest backup, and of any that the catalog lacks. Those are the ones that a copy of a folder in use may have in part.
+func (d Destination) chain(ctx context.Context, found contents, newest *pb.BackupID) (*pb.BackupChain, error) {
 	ats, err := d.timestamps(ctx, chainPath(manifestFolder, newest.Full))
-	for i := len(ats) - 1; i >= 0 && m == nil && err == nil; i-- {
-		if m, err = d.manifest(ctx, &pb.BackupID{Full: newest.Full, At: ats[i]}); isDamage(err) {
-			err = nil
+	if err != nil {
+		return nil, err
+	}
+	ats = append(slices.DeleteFunc(ats, func(at int64) bool { return at >= newest.At }), newest.At)
+	var whole *pb.BackupChain
+	var damage error
+	for i := len(ats) - 1; i >= 0 && (whole == nil || ats[i] > found.cataloged[newest.Full]); i-- {
+		m, err := d.wholeManifest(ctx, &pb.BackupID{Full: newest.Full, At: ats[i]})
+		switch {
+		case err == nil:
+			whole = cmp.Or(whole, m.Chain)
+		case isDamage(err):
+			whole, damage = nil, err
+		default:
+			return nil, err
 		}
 	}
-	chain := cmp.Or(m.GetChain(), &pb.BackupChain{Newest: &pb.BackupID{Full: newest.Full}})
-	chain.Damage = damage.Error()
-	return chain, err
+	if whole = cmp.Or(whole, &pb.BackupChain{Newest: &pb.BackupID{Full: newest.Full}}); damage != nil {
+		whole.Damage = damage.Error()
+	}
+	return whole, nil
+}
+
+// wholeManifest returns the manifest of a backup whose own files are all there, at their right sizes.
+func (d Destination) wholeManifest(ctx context.Context, id *pb.BackupID) (*pb.BackupManifest, error) {
+	m, err := d.manifest(ctx, id)
+	if err != nil {
+		return nil, err
+	}
+	sizes, err := d.sizes(ctx, backupPath(dataFolder, id))
+	if err != nil {
+		return nil, err
+	}
+	return m, d.checkListed(ctx, append(m.Files, m.Records), sizes)
 }
 
 // verify reads every byte of a file, and checks it against its checksum.

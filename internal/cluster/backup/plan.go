@@ -68,6 +68,19 @@ func (d Destination) PlanAfter(ctx context.Context, after, at int64, byDate bool
 	return nil, d.notHeld(ctx, found, at)
 }
 
+// CheckLatest fails, before a whole restore has loaded anything, if the latest backup is not all there. Only an operator may settle for an earlier moment.
+func (d Destination) CheckLatest(ctx context.Context) error {
+	found, err := d.contents(ctx)
+	if err != nil || found.catalogDamage != nil || found.newest() == nil { // Plan words these
+		return err
+	}
+	chain, err := d.chain(ctx, found, found.byAge()[0])
+	if chain.GetDamage() != "" {
+		return pb.Errorf(pb.Code_CONFLICT, "%s, so the latest moment cannot be restored; `ebb backup list` shows what is left, and --at restores a moment of that", chain.Damage)
+	}
+	return err
+}
+
 // planFrom makes the plan from the chain that ends with newest. It returns nil if that begins after the moment,
 // or may have another history than the chain that it would stand in for, if that is not 0.
 func (d Destination) planFrom(ctx context.Context, found contents, newest *pb.BackupID, inPlaceOf, at int64, byDate bool) (*Plan, error) {
@@ -75,7 +88,7 @@ func (d Destination) planFrom(ctx context.Context, found contents, newest *pb.Ba
 	if err != nil || m.Chain.From > at || inPlaceOf != 0 && cmp.Or(m.Chain.Continues, newest.Full) > inPlaceOf {
 		return nil, err
 	}
-	latest, err := d.latestPresent(ctx, found)
+	latest, err := d.latestManifest(ctx, found)
 	if err != nil {
 		return nil, err
 	}
@@ -84,7 +97,7 @@ func (d Destination) planFrom(ctx context.Context, found contents, newest *pb.Ba
 	}
 	p := &Plan{
 		Source:  &pb.RestoreSource{Url: d.url, Id: m.Id, At: at, Attempt: d.rt.Uint64(), Clock: max(latest.RecordsAt, found.byAge()[0].At)},
-		Cluster: m.Cluster, Settings: m.Settings, UsersAt: latest.RecordsAt,
+		Cluster: m.Cluster, Settings: m.Settings,
 		Inheritance: meta.Inheritance{Began: m.Began, Doubts: latest.Doubts},
 	}
 	if p.Inheritance.Erasures, err = d.erasures(ctx, latest.Cluster, latest.Erasures); err != nil {
@@ -96,7 +109,14 @@ func (d Destination) planFrom(ctx context.Context, found contents, newest *pb.Ba
 		return nil, err
 	}
 	p.Inheritance.From, p.Inheritance.HistoryOf = full.From, thresholdsOf(full).Of
-	return p, d.inherit(ctx, p, m, latest)
+	latest, newer, err := d.latestRecords(ctx, found, m.Id.At)
+	if err != nil {
+		return nil, err
+	}
+	// With the latest records, a revocation may have been lost.
+	lostLater := latest.Id.At < found.byAge()[0].At && slices.ContainsFunc(newer, meta.IsUser)
+	p.UsersAt, p.Settings.UsersUnconfirmed = latest.RecordsAt, latest.Settings.UsersUnconfirmed || lostLater
+	return p, d.inherit(ctx, p, m, latest, newer)
 }
 
 // covering returns the first manifest of a chain that reaches a moment.
@@ -124,26 +144,59 @@ func (d Destination) notHeld(ctx context.Context, found contents, at int64) erro
 	return pb.Errorf(pb.Code_CONFLICT, "no backup at %s holds the moment %s; the latest hold %s", d.url, hlc.Format(at), strings.Join(held, ", and "))
 }
 
-// latestPresent returns the newest manifest that has not gone missing.
-func (d Destination) latestPresent(ctx context.Context, found contents) (*pb.BackupManifest, error) {
+// latestUsable returns the newest manifest that use accepts, from the backups that reach a timestamp. It passes over damage,
+// since a copy of a folder that is in use has manifests whose files it lacks. If there is none, it returns the damage of the newest.
+func (d Destination) latestUsable(ctx context.Context, found contents, from int64, use func(*pb.BackupManifest) error) (latest *pb.BackupManifest, damage error) {
 	for _, newest := range found.byAge() {
-		if ats, err := d.timestamps(ctx, chainPath(manifestFolder, newest.Full)); err != nil {
+		if newest.At < from {
+			break
+		}
+		ats, err := d.timestamps(ctx, chainPath(manifestFolder, newest.Full))
+		if err != nil {
 			return nil, err
-		} else if len(ats) > 0 {
-			return d.manifest(ctx, &pb.BackupID{Full: newest.Full, At: ats[len(ats)-1]})
+		}
+		if !slices.Contains(ats, newest.At) { // to name it as missing
+			ats = append(ats, newest.At)
+		}
+		for i := len(ats) - 1; i >= 0 && ats[i] >= from; i-- {
+			m, err := d.manifest(ctx, &pb.BackupID{Full: newest.Full, At: ats[i]})
+			if err == nil {
+				err = use(m)
+			}
+			if err == nil {
+				latest, from = m, ats[i]+1
+			} else if damage = cmp.Or(damage, err); !isDamage(err) {
+				return nil, err
+			}
 		}
 	}
-	return d.manifest(ctx, found.newest())
+	if latest != nil {
+		return latest, nil
+	}
+	return nil, damage
+}
+
+// latestManifest returns the newest manifest that can be read.
+func (d Destination) latestManifest(ctx context.Context, found contents) (*pb.BackupManifest, error) {
+	return d.latestUsable(ctx, found, 0, func(*pb.BackupManifest) error { return nil })
+}
+
+// latestRecords returns the newest records that can be read, from those of one backup on, with their manifest.
+func (d Destination) latestRecords(ctx context.Context, found contents, from int64) (latest *pb.BackupManifest, records []*pb.MetaRecord, err error) {
+	latest, err = d.latestUsable(ctx, found, from, func(m *pb.BackupManifest) error {
+		read, err := d.records(ctx, m)
+		if err == nil {
+			records = read
+		}
+		return err
+	})
+	return latest, records, err
 }
 
 // inherit gives a plan the records of one backup, but the users and the audit log of the latest. Going back in time must not
 // bring back a token that was revoked, nor hide what was done.
-func (d Destination) inherit(ctx context.Context, p *Plan, m, latest *pb.BackupManifest) error {
+func (d Destination) inherit(ctx context.Context, p *Plan, m, latest *pb.BackupManifest, newer []*pb.MetaRecord) error {
 	records, err := d.records(ctx, m)
-	if err != nil {
-		return err
-	}
-	newer, err := d.records(ctx, latest)
 	if err != nil {
 		return err
 	}
@@ -151,7 +204,6 @@ func (d Destination) inherit(ctx context.Context, p *Plan, m, latest *pb.BackupM
 	if err = cmp.Or(err, meta.DisownPins(records, newer)); err != nil {
 		return d.undecodable(latest.Records.Name, err)
 	}
-	p.Settings.UsersUnconfirmed = latest.Settings.UsersUnconfirmed
 	fromLatest := func(r *pb.MetaRecord) bool { return meta.IsUser(r) || meta.IsAudit(r) }
 	newer = slices.DeleteFunc(newer, func(r *pb.MetaRecord) bool { return !fromLatest(r) })
 	for _, r := range slices.Concat(slices.DeleteFunc(records, fromLatest), newer) {

@@ -95,7 +95,7 @@ func (p *picture) diagnose(now time.Duration, f Facts) *diagnosis {
 			"unless you rebuild them with `ebb ranges recover`", keys.Format(span))
 	}
 	if f.Policy.GetSettings().GetUsersUnconfirmed() {
-		d.addf(pb.Problem_USERS_SUSPENDED, 0, 0, "only root's token works, since a recovery may have lost a revocation; check `ebb users`, and run `ebb ranges confirm users`")
+		d.addf(pb.Problem_USERS_SUSPENDED, 0, 0, "only root's token works, since a recovery or a restore may have lost a revocation; check `ebb users`, and run `ebb ranges confirm users`")
 	}
 	d.markHeirsBehind()
 	d.standIns(f.Nodes)

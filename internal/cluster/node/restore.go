@@ -105,6 +105,9 @@ func (n *Node) leadRestore(r *restore, call uint64) error {
 		}
 	})
 	from, err := backup.Open(rt, n.cfg.Backups, r.asked.Url)
+	if err == nil && r.asked.At == 0 {
+		err = from.CheckLatest(ctx)
+	}
 	if err == nil {
 		r.plan, err = from.Plan(ctx, r.asked.At, r.asked.ByDate)
 	}
