@@ -330,6 +330,8 @@ func (m *BackupJobs) decode(data []byte, borrow bool) error {
 			d.check(appendNew(&m.Jobs).decode(d.delimited(), borrow))
 		case 2:
 			m.Now = int64(d.varint())
+		case 3:
+			d.check(appendNew(&m.Holds).decode(d.delimited(), borrow))
 		default:
 			d.unknown(&m.unknownFields)
 		}
