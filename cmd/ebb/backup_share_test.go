@@ -40,3 +40,14 @@ func TestAShareThatComesAndGoesGetsWholeBackups(t *testing.T) {
 	stop()
 	s.run("find $ROOT/bare; rmdir $ROOT/bare; ebb backup run $ROOT/b; ebb backup verify $ROOT/b")
 }
+
+func TestOnlyAFirstBackupNeedsTheRootsMark(t *testing.T) {
+	t.Parallel()
+	s, _ := startWithRoot(t, t.TempDir(), devcluster.Options{})
+	s.run("rm $ROOT/.ebb-backups")
+	for _, command := range []string{"run $ROOT", "run $ROOT/b", "start $ROOT/b"} {
+		s.exits(1, "ebb backup %s", command).says("may not be mounted").says("/.ebb-backups")
+	}
+	s.run("ls -A $ROOT").prints("")
+	s.run("touch $ROOT/.ebb-backups; ebb backup run $ROOT/b; rm $ROOT/.ebb-backups; ebb backup run $ROOT/b --full; ebb backup verify $ROOT/b")
+}

@@ -9,10 +9,14 @@ import (
 
 	"github.com/ebbkv/ebb/internal/harness/devcluster"
 	"github.com/ebbkv/ebb/internal/harness/devcluster/devtest"
+	"github.com/ebbkv/ebb/internal/storage/object"
 )
 
 // startWithRoot starts nodes that have a folder for backups. The shell has it as $ROOT.
 func startWithRoot(t *testing.T, root string, options devcluster.Options) (*shell, *devcluster.Cluster) {
+	if err := object.MarkRoot(root); err != nil {
+		t.Fatal(err)
+	}
 	others := options.NodeArgs
 	options.NodeArgs = func(i int) []string {
 		if others == nil {
@@ -94,7 +98,7 @@ func TestBackupNeedsAFolderThatAllNodesShare(t *testing.T) {
 	s, _ = startWith(t, devcluster.Options{NodeArgs: func(i int) []string {
 		return []string{"--backup-root", dir + "/unmounted", "--backup-root", dir + "/" + strconv.Itoa(min(i, 1))}
 	}})
-	s.run("mkdir %[1]s/0 %[1]s/1", dir)
+	s.run("mkdir %[1]s/0 %[1]s/1; touch %[1]s/1/.ebb-backups", dir)
 	s.exits(2, "ebb backup run %s/elsewhere", dir).says("not a plain path under")
 	s.exits(2, "ebb backup start %s/1/b", dir).says("not a plain path under")
 	s.exits(1, "ebb backup run %s/unmounted/b", dir).says("the backup root cannot be opened")

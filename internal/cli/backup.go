@@ -49,7 +49,7 @@ type backupRootsFlag []string
 
 func (f *backupRootsFlag) add(cmd *cobra.Command) {
 	cmd.Flags().StringArrayVar((*[]string)(f), "backup-root", nil,
-		"a shared folder, or a `URL` such as s3://bucket?endpoint=https://host, under which backups may be; may be repeated")
+		"a shared folder with a file "+objects.RootMark+", or a `URL` such as s3://bucket?endpoint=https://host, under which backups may be; may be repeated")
 }
 
 // opener makes the folders' paths absolute, and checks the roots.

@@ -15,6 +15,7 @@ import (
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/text"
 	"github.com/ebbkv/ebb/internal/harness/devcluster"
+	objects "github.com/ebbkv/ebb/internal/storage/object"
 	"github.com/ebbkv/ebb/internal/ui/console"
 )
 
@@ -67,6 +68,11 @@ The same --dir resumes the cluster, with its nodes, ports and settings.`,
 			var nodeArgs []string
 			for _, root := range roots {
 				nodeArgs = append(nodeArgs, "--backup-root", root)
+				if dir, isFolder := strings.CutPrefix(pb.BackupURL(root), "file://"); isFolder {
+					if err := objects.MarkRoot(dir); err != nil { // it may be read-only, and only to be restored from
+						a.notef("No first backup can go to %s: %v", dir, err)
+					}
+				}
 			}
 			if memory > 0 {
 				nodeArgs = append(nodeArgs, "--memory", strconv.FormatUint(uint64(memory), 10))

@@ -1,4 +1,4 @@
-# A first backup can claim a bare mount point (open)
+# A first backup claimed a bare mount point
 
 **Found by** the work on [a share that goes and returns](share-that-goes-and-returns.md).
 
@@ -10,14 +10,16 @@ With several machines it was refused, but only after the claim and the catalog h
 | Option | Verdict |
 |---|---|
 | Require the root to be a mount point | Not built. It refuses a rehearsal in a plain folder. |
-| Require a file that the operator creates on the share | Built, and never released. It is the only one that closes the gap, but every existing script's first backup to a folder fails. |
-| **Ask the other nodes before the claim** | Chosen, for several machines. |
-| **Refuse a folder below a mount point that the machine expects, and that is not mounted** | Chosen, for one machine. It goes by `/etc/fstab`, and by what was mounted when the node started. |
+| **Require a file that the operator creates on the share** | Chosen in the end. It is the only one that closes the gap. It was first built and dropped, because every existing script's first backup to a folder fails. |
+| **Ask the other nodes before the claim** | Kept, since it also finds a folder that is not shared. It does nothing on one machine. |
+| Refuse a folder below a mount point that the machine expects, and that is not mounted | Released in 0.5.0 (`8a50ef5f`), and removed. It went by `/etc/fstab`, and by what was mounted when the node started. |
 
-An entry of `/etc/fstab` counts as mounted only if it is on another device than its parent. The table of mounts would not do, since systemd's `ReadWritePaths` binds a bare mount point to itself.
+**Why the guess lost.** It never covered a share that no table listed. An independent test then found three entries that it misread: a bind mount, an option with "bind" in it (`username=binder`), and a path through a link. Mending those meant reading the table as `mount` does, and automounters and containers would still have been left.
 
-**What is open.** All nodes are on one machine, no `/etc/fstab` that they see lists the share, and it was not mounted when they started. Nothing tells that from a plain folder.
+**Fix.** Any call that has no catalog or claim to look for looks for `.ebb-backups`, through the same open folder that it then uses. So a share that goes in between cannot mislead it.
 
-**Cost.** A first claim takes one more round of requests.
+**What it rests on.** The file is on the share. A root above the mount point, with the file on the local disk, protects nothing. The test of the three entries had such a root, so its copy gives each mount point as a root of its own, and also requires that nothing is written there.
 
-**Tests.** `TestAFirstWriteIsRefusedWhereAShareShouldBeMounted` and `TestAFolderThatIsNotSharedIsNotClaimed`. `TestAShareThatNoTableListsPassesForAPlainFolder` is expected to fail.
+**Cost.** One step for the operator, and a breaking change. A first claim takes one more round of requests.
+
+**Tests.** `TestOnlyAFirstWriteNeedsTheRootsMark`, `TestOnlyAFirstBackupNeedsTheRootsMark` and `TestAFolderThatIsNotSharedIsNotClaimed`.

@@ -77,8 +77,10 @@ func destroy(t testing.TB, cluster *devcluster.Cluster) {
 	}
 }
 
-func TestIncidentIsRepairedAfterARestoreFromAFolder(t *testing.T) { testIncident(t, t.TempDir(), 3, 5) }
-func TestIncidentIsRepairedAfterARestoreFromS3(t *testing.T)      { testIncident(t, s3Root(t), 4, 3) }
+func TestIncidentIsRepairedAfterARestoreFromAFolder(t *testing.T) {
+	testIncident(t, devtest.BackupRoot(t), 3, 5)
+}
+func TestIncidentIsRepairedAfterARestoreFromS3(t *testing.T) { testIncident(t, s3Root(t), 4, 3) }
 
 // testIncident loses a whole cluster while a bad deploy is writing to its ledger. Support then repairs the deploy in
 // the restored cluster, and the service's own journal judges the books before and after each step.

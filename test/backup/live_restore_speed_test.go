@@ -13,6 +13,7 @@ import (
 
 	"github.com/ebbkv/ebb/client"
 	"github.com/ebbkv/ebb/internal/harness/devcluster"
+	"github.com/ebbkv/ebb/internal/harness/devcluster/devtest"
 )
 
 func invoiceKey(i int) []byte { return fmt.Appendf(nil, "invoice/%08d", i) }
@@ -37,7 +38,7 @@ func writeInvoices(b testing.TB, c *client.Client, n int) {
 // BenchmarkLiveRestore damages every invoice after a full backup and 100 increments, and restores more and more of them.
 // Run it with -benchtime 1x.
 func BenchmarkLiveRestore(b *testing.B) {
-	ctx, root := b.Context(), b.TempDir()
+	ctx, root := b.Context(), devtest.BackupRoot(b)
 	var splits [][]byte
 	for i := 1; i < 24; i++ {
 		splits = append(splits, invoiceKey(i**invoices/24))

@@ -13,9 +13,10 @@ import (
 
 	"github.com/ebbkv/ebb/client"
 	"github.com/ebbkv/ebb/internal/harness/devcluster"
+	"github.com/ebbkv/ebb/internal/harness/devcluster/devtest"
 )
 
-func TestLiveRestoreFromAFolder(t *testing.T) { testLiveRestore(t, t.TempDir()) }
+func TestLiveRestoreFromAFolder(t *testing.T) { testLiveRestore(t, devtest.BackupRoot(t)) }
 func TestLiveRestoreFromS3(t *testing.T)      { testLiveRestore(t, s3Root(t)) }
 
 // testLiveRestore restores three ranges at once, with a node down, while others change, create and delete their keys.

@@ -13,6 +13,7 @@ import (
 	"github.com/ebbkv/ebb/client"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/harness/devcluster"
+	"github.com/ebbkv/ebb/internal/harness/devcluster/devtest"
 )
 
 func BenchmarkRecoverFromSurvivor(b *testing.B) { benchmarkRecovery(b, 1, 2) }
@@ -23,7 +24,7 @@ func BenchmarkRecoverManyRanges(b *testing.B)   { benchmarkRecovery(b, 4096, 2) 
 func benchmarkRecovery(b *testing.B, ranges, lost int) {
 	const rows, batch, size = 512 << 10, 1 << 10, 1 << 10
 	key := func(i int) []byte { return fmt.Appendf(nil, "row/%07d", i) }
-	ctx, root := b.Context(), b.TempDir()
+	ctx, root := b.Context(), devtest.BackupRoot(b)
 	options := devcluster.Options{Nodes: 6, Settings: &pb.Settings{RangeBytes: 1 << 30}}
 	for i := 1; i < ranges; i++ {
 		options.SplitKeys = append(options.SplitKeys, key(i*rows/ranges))

@@ -17,6 +17,7 @@ import (
 
 	"github.com/ebbkv/ebb/client"
 	"github.com/ebbkv/ebb/internal/harness/devcluster"
+	"github.com/ebbkv/ebb/internal/harness/devcluster/devtest"
 	"github.com/ebbkv/ebb/internal/harness/drill/ledger"
 )
 
@@ -62,7 +63,7 @@ func p99During(b *testing.B, service *ledger.Service, work func()) time.Duration
 	return latencies[len(latencies)*99/100]
 }
 
-func BenchmarkFolder(b *testing.B) { benchmark(b, b.TempDir()) }
+func BenchmarkFolder(b *testing.B) { benchmark(b, devtest.BackupRoot(b)) }
 func BenchmarkS3(b *testing.B)     { benchmark(b, s3Root(b)) }
 
 // benchmark takes a ledger through every step once, so run it with -benchtime 1x. Its rates are for each

@@ -10,6 +10,7 @@ import (
 
 	"github.com/ebbkv/ebb/client"
 	"github.com/ebbkv/ebb/internal/harness/devcluster"
+	"github.com/ebbkv/ebb/internal/storage/object"
 	"github.com/ebbkv/ebb/test/blackbox/record"
 )
 
@@ -26,7 +27,7 @@ func (r *runner) allowBackups(cluster *devcluster.Options) error {
 	cluster.NodeArgs = func(int) []string { return args[:len(args):len(args)] }
 	r.backupURL = root
 	r.heir = devcluster.Options{Binary: cluster.Binary, Dir: filepath.Join(r.dir, "restored"), NodeArgs: cluster.NodeArgs, Admin: cluster.Admin, Unformed: true}
-	return errors.Join(err, os.Mkdir(root, 0o755))
+	return errors.Join(err, object.MarkRoot(root))
 }
 
 func (r *runner) startBackups(ctx context.Context) (err error) {

@@ -81,7 +81,7 @@ func checkReported(query, pages string) error {
 
 func TestNodesReportWhatTheDashboardShows(t *testing.T) {
 	var options devcluster.Options
-	certs, backups := filepath.Dir(devtest.Secure(t, &options)), t.TempDir()
+	certs, backups := filepath.Dir(devtest.Secure(t, &options)), devtest.BackupRoot(t)
 	secure := options.NodeArgs
 	options.NodeArgs = func(i int) []string { return append(secure(i), "--backup-root", backups) }
 	root := admin{t, certs, devtest.Start(t, options).Endpoints()}

@@ -26,7 +26,7 @@ func (c *cluster) scanPage(t *testing.T, cursor string) string {
 
 // Each reader has seen a transfer that came after the backup.
 func TestNoListingOrWatchGoesOnAcrossARestore(t *testing.T) {
-	ctx, root := patient(t), t.TempDir()
+	ctx, root := patient(t), devtest.BackupRoot(t)
 	old := start(t, "--backup-root", root)
 	kv := old.connect(t, clientv3.Config{})
 	saved := must(kv.Txn(ctx).Then(clientv3.OpPut("a/1", "100"), clientv3.OpPut("a/9", "100")).Commit()).Header.Revision

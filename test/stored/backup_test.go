@@ -72,7 +72,7 @@ func TestSaveBackup(t *testing.T) {
 	if *saveBackup == "" {
 		t.Skip("needs -save-backup")
 	}
-	root, ctx, all := t.TempDir(), t.Context(), []client.Span{client.All()}
+	root, ctx, all := devtest.BackupRoot(t), t.Context(), []client.Span{client.All()}
 	c := open(t, devtest.Start(t, devcluster.Options{SplitKeys: [][]byte{[]byte("m")}, NodeArgs: withBackupRoot(root)}))
 	write := func(tag string, writes ...client.Write) client.Timestamp {
 		return must(c.Txn(ctx, client.Txn{Tag: tag, Then: writes}))(t).At

@@ -11,7 +11,7 @@ import (
 
 func TestRestoreKeepsTheHistoryOfARelease(t *testing.T) {
 	eachRelease(t, func(t *testing.T, r release) {
-		s, root := startRelease(t, r, nodes), t.TempDir()
+		s, root := startRelease(t, r, nodes), devtest.BackupRoot(t)
 		s.old.eraseNothing("old")
 		s.old.run("put", "k", "good")
 		s.old.run("put", "k", "wrong", "--tag", "wrong")

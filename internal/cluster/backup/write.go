@@ -48,9 +48,9 @@ func (j *Jobs) Write(ctx context.Context, req *pb.WriteBackup) (*pb.BackupFile, 
 
 // checkShared checks that this node sees a file that another has written.
 func (d Destination) checkShared(ctx context.Context, name string) error {
-	d.store = object.Requiring(d.store) // the folder may not have been claimed yet
+	d.store = object.Requiring(d.store, name) // the folder may not have been claimed yet
 	_, err := d.read(ctx, name, 0, 1)
-	if isMissing(err) {
+	if isMissing(err) || isAway(err) {
 		return pb.Errorf(pb.Code_CONFLICT, "a file that one node wrote to %s is not there for another; all nodes must share that folder or bucket", d.url)
 	}
 	return err

@@ -39,7 +39,11 @@ func realS3(t *testing.T) (root string, keys Credentials) {
 }
 
 func TestMemory(t *testing.T) { testStore(t, new(objecttest.Memory).Through(nil)) }
-func TestFolder(t *testing.T) { testStore(t, open(t.TempDir(), "a b/c", Credentials{})) }
+func TestFolder(t *testing.T) {
+	root := t.TempDir()
+	must(0, object.MarkRoot(root))
+	testStore(t, open(root, "a b/c", Credentials{}))
+}
 
 func TestS3(t *testing.T) {
 	root, keys := realS3(t)
@@ -138,7 +142,7 @@ func TestNothingIsWrittenOutsideARoot(t *testing.T) {
 	if err := put(root+"/a", "f"); !errors.Is(err, fs.ErrPermission) || errors.Is(err, fs.ErrNotExist) {
 		t.Errorf("with the root missing: %v", err)
 	}
-	must(0, errors.Join(os.Mkdir(root, 0o700), os.Symlink(outside, root+"/link")))
+	must(0, errors.Join(object.MarkRoot(root), os.Symlink(outside, root+"/link")))
 	if put(root+"/link", "f") == nil || put(root+"/a", "../f") == nil || len(must(os.ReadDir(outside))) > 0 {
 		t.Error("a file was written outside its store")
 	}
@@ -146,7 +150,7 @@ func TestNothingIsWrittenOutsideARoot(t *testing.T) {
 
 func TestPathThroughAFileOrOutOfTheRootIsRefusedForGood(t *testing.T) {
 	root, outside := t.TempDir(), t.TempDir()
-	if err := errors.Join(os.WriteFile(filepath.Join(root, "file"), nil, 0o600),
+	if err := errors.Join(object.MarkRoot(root), os.WriteFile(filepath.Join(root, "file"), nil, 0o600),
 		os.Symlink(outside, filepath.Join(root, "out")), os.Symlink("loop", filepath.Join(root, "loop"))); err != nil {
 		t.Fatal(err)
 	}
@@ -160,4 +164,15 @@ func TestPathThroughAFileOrOutOfTheRootIsRefusedForGood(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestOnlyAFirstWriteNeedsTheRootsMark(t *testing.T) {
+	root := t.TempDir()
+	store := open(root, "billing", Credentials{})
+	err := object.Put(t.Context(), store, "claims/1", nil)
+	if !errors.Is(err, fs.ErrPermission) || !strings.Contains(err.Error(), filepath.Join(root, object.RootMark)) || len(must(os.ReadDir(root))) > 0 {
+		t.Errorf("a write to a bare mount point gave %v", err)
+	}
+	must(0, errors.Join(object.MarkRoot(root), object.Put(t.Context(), store, "claims/1", nil), os.Remove(filepath.Join(root, object.RootMark))))
+	must(0, object.Put(t.Context(), object.Requiring(store, "claims"), "catalog", nil))
 }

@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"os"
 	"path"
+	"path/filepath"
 	"slices"
 	"syscall"
 	"time"
@@ -25,13 +26,20 @@ const abortTimeout = 2 * time.Second
 type folder struct {
 	root, below string
 	marks       []string
-	// mounts guards the calls that require no mark, as a first claim's must.
-	mounts mounts
 }
 
 // Requiring serves object.Requiring.
 func (s folder) Requiring(marks ...string) object.Store {
-	return folder{s.root, s.below, marks, s.mounts}
+	return folder{s.root, s.below, marks}
+}
+
+func checkRootMark(root *os.Root) error {
+	_, err := root.Lstat(object.RootMark)
+	if errors.Is(err, fs.ErrNotExist) {
+		return refusal{fmt.Errorf("the backup root has no file %s, so its share may not be mounted; once it is, create the empty file %s",
+			object.RootMark, filepath.Join(root.Name(), object.RootMark))}
+	}
+	return err
 }
 
 // openMarked opens the store's own folder, if that holds one of the marks. What is then done through it
@@ -88,7 +96,7 @@ func inRoot[T any](ctx context.Context, s folder, name string, f func(root *os.R
 		defer root.Close()
 		var own *os.Root
 		if len(s.marks) == 0 {
-			if err = s.mounts.check(path.Join(s.root, s.below)); err == nil {
+			if err = checkRootMark(root); err == nil {
 				result, err = f(root, path.Join(s.below, name))
 			}
 		} else if own, err = s.openMarked(root); err == nil {

@@ -52,8 +52,8 @@ func Roots(urls []string, credentials Credentials) (object.Opener, error) {
 
 func parseRoot(raw string, credentials Credentials) (root, error) {
 	if dir, ok := strings.CutPrefix(pb.BackupURL(raw), "file://"); ok && path.IsAbs(dir) {
-		dir, mounts := path.Clean(dir), newMounts("/etc/fstab", "/proc/self/mounts")
-		return root{pb.BackupURL(dir), func(below string) object.Store { return folder{root: dir, below: below, mounts: mounts} }}, nil
+		dir = path.Clean(dir)
+		return root{pb.BackupURL(dir), func(below string) object.Store { return folder{root: dir, below: below} }}, nil
 	}
 	// The text is not repeated, since a mistaken one may hold a secret.
 	u, err := url.Parse(raw)
