@@ -197,6 +197,7 @@ type Request struct {
 	//	*Request_ReadBackup
 	//	*Request_RecordRestore
 	//	*Request_GetLiveRestore
+	//	*Request_ReleaseBackups
 	//	*Request_Erase
 	//	*Request_ListErasures
 	//	*Request_ConfirmErasures
@@ -1070,6 +1071,15 @@ func (x *Request) GetGetLiveRestore() *GetLiveRestore {
 	return nil
 }
 
+func (x *Request) GetReleaseBackups() *ReleaseBackups {
+	if x != nil {
+		if x, ok := x.Op.(*Request_ReleaseBackups); ok {
+			return x.ReleaseBackups
+		}
+	}
+	return nil
+}
+
 func (x *Request) GetErase() *Erase {
 	if x != nil {
 		if x, ok := x.Op.(*Request_Erase); ok {
@@ -1478,6 +1488,10 @@ type Request_GetLiveRestore struct {
 	GetLiveRestore *GetLiveRestore `protobuf:"bytes,693,opt,name=get_live_restore,json=getLiveRestore,proto3,oneof"`
 }
 
+type Request_ReleaseBackups struct {
+	ReleaseBackups *ReleaseBackups `protobuf:"bytes,694,opt,name=release_backups,json=releaseBackups,proto3,oneof"`
+}
+
 type Request_Erase struct {
 	Erase *Erase `protobuf:"bytes,520,opt,name=erase,proto3,oneof"`
 }
@@ -1674,6 +1688,8 @@ func (*Request_ReadBackup) isRequest_Op() {}
 func (*Request_RecordRestore) isRequest_Op() {}
 
 func (*Request_GetLiveRestore) isRequest_Op() {}
+
+func (*Request_ReleaseBackups) isRequest_Op() {}
 
 func (*Request_Erase) isRequest_Op() {}
 
@@ -2887,13 +2903,13 @@ var File_service_proto protoreflect.FileDescriptor
 
 const file_service_proto_rawDesc = "" +
 	"\n" +
-	"\rservice.proto\x12\x06ebb.v1\x1a\x0faudit_log.proto\x1a\fbackup.proto\x1a\vclock.proto\x1a\rcluster.proto\x1a\fcommit.proto\x1a\rcontrol.proto\x1a\n" +
+	"\rservice.proto\x12\x06ebb.v1\x1a\x0faudit_log.proto\x1a\fbackup.proto\x1a\x11backup_hold.proto\x1a\vclock.proto\x1a\rcluster.proto\x1a\fcommit.proto\x1a\rcontrol.proto\x1a\n" +
 	"data.proto\x1a\fepochs.proto\x1a\rerasure.proto\x1a\vfeeds.proto\x1a\x0efix_work.proto\x1a\ffreeze.proto\x1a\n" +
 	"gaps.proto\x1a\x12live_restore.proto\x1a\x11maintenance.proto\x1a\x0epreviews.proto\x1a\x0erecovery.proto\x1a\frepair.proto\x1a\x11replication.proto\x1a\rrestart.proto\x1a\frewind.proto\x1a\fslices.proto\x1a\x12transactions.proto\x1a\vusers.proto\"P\n" +
 	"\x04Call\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\x06R\x06client\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x14\n" +
-	"\x05start\x18\x03 \x01(\x03R\x05start\"\x8e'\n" +
+	"\x05start\x18\x03 \x01(\x03R\x05start\"\xd2'\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\rR\x04node\x12\x18\n" +
@@ -3012,7 +3028,8 @@ const file_service_proto_rawDesc = "" +
 	"\vread_backup\x18\xb3\x05 \x01(\v2\x12.ebb.v1.ReadBackupH\x00R\n" +
 	"readBackup\x12?\n" +
 	"\x0erecord_restore\x18\xb4\x05 \x01(\v2\x15.ebb.v1.RecordRestoreH\x00R\rrecordRestore\x12C\n" +
-	"\x10get_live_restore\x18\xb5\x05 \x01(\v2\x16.ebb.v1.GetLiveRestoreH\x00R\x0egetLiveRestore\x12&\n" +
+	"\x10get_live_restore\x18\xb5\x05 \x01(\v2\x16.ebb.v1.GetLiveRestoreH\x00R\x0egetLiveRestore\x12B\n" +
+	"\x0frelease_backups\x18\xb6\x05 \x01(\v2\x16.ebb.v1.ReleaseBackupsH\x00R\x0ereleaseBackups\x12&\n" +
 	"\x05erase\x18\x88\x04 \x01(\v2\r.ebb.v1.EraseH\x00R\x05erase\x12<\n" +
 	"\rlist_erasures\x18\x89\x04 \x01(\v2\x14.ebb.v1.ListErasuresH\x00R\flistErasures\x12E\n" +
 	"\x10confirm_erasures\x18\x8a\x04 \x01(\v2\x17.ebb.v1.ConfirmErasuresH\x00R\x0fconfirmErasures\x12?\n" +
@@ -3214,60 +3231,61 @@ var file_service_proto_goTypes = []any{
 	(*ReadBackup)(nil),            // 81: ebb.v1.ReadBackup
 	(*RecordRestore)(nil),         // 82: ebb.v1.RecordRestore
 	(*GetLiveRestore)(nil),        // 83: ebb.v1.GetLiveRestore
-	(*Erase)(nil),                 // 84: ebb.v1.Erase
-	(*ListErasures)(nil),          // 85: ebb.v1.ListErasures
-	(*ConfirmErasures)(nil),       // 86: ebb.v1.ConfirmErasures
-	(*ForgetBackups)(nil),         // 87: ebb.v1.ForgetBackups
-	(*ListAudit)(nil),             // 88: ebb.v1.ListAudit
-	(*AuditEntries)(nil),          // 89: ebb.v1.AuditEntries
-	(*Recover)(nil),               // 90: ebb.v1.Recover
-	(*ListRecoveries)(nil),        // 91: ebb.v1.ListRecoveries
-	(*RecoveryStep)(nil),          // 92: ebb.v1.RecoveryStep
-	(*ConfirmRecovery)(nil),       // 93: ebb.v1.ConfirmRecovery
-	(*Error)(nil),                 // 94: ebb.v1.Error
-	(*Permit)(nil),                // 95: ebb.v1.Permit
-	(*Span)(nil),                  // 96: ebb.v1.Span
-	(*GetResult)(nil),             // 97: ebb.v1.GetResult
-	(*TxnResult)(nil),             // 98: ebb.v1.TxnResult
-	(*PageResult)(nil),            // 99: ebb.v1.PageResult
-	(*PrepareResult)(nil),         // 100: ebb.v1.PrepareResult
-	(*CommitResult)(nil),          // 101: ebb.v1.CommitResult
-	(*Outcome)(nil),               // 102: ebb.v1.Outcome
-	(*HelloResult)(nil),           // 103: ebb.v1.HelloResult
-	(*LookupResult)(nil),          // 104: ebb.v1.LookupResult
-	(*Policy)(nil),                // 105: ebb.v1.Policy
-	(*Pin)(nil),                   // 106: ebb.v1.Pin
-	(*Status)(nil),                // 107: ebb.v1.Status
-	(*NodeStatus)(nil),            // 108: ebb.v1.NodeStatus
-	(*RangeList)(nil),             // 109: ebb.v1.RangeList
-	(*JoinResult)(nil),            // 110: ebb.v1.JoinResult
-	(*ReportResult)(nil),          // 111: ebb.v1.ReportResult
-	(*ControlResult)(nil),         // 112: ebb.v1.ControlResult
-	(*Job)(nil),                   // 113: ebb.v1.Job
-	(*JobList)(nil),               // 114: ebb.v1.JobList
-	(*PreviewResult)(nil),         // 115: ebb.v1.PreviewResult
-	(*StoredTransactionList)(nil), // 116: ebb.v1.StoredTransactionList
-	(*LeftKeys)(nil),              // 117: ebb.v1.LeftKeys
-	(*SavedPreview)(nil),          // 118: ebb.v1.SavedPreview
-	(*SliceCount)(nil),            // 119: ebb.v1.SliceCount
-	(*StoredDraft)(nil),           // 120: ebb.v1.StoredDraft
-	(*UserList)(nil),              // 121: ebb.v1.UserList
-	(*User)(nil),                  // 122: ebb.v1.User
-	(*FreezeList)(nil),            // 123: ebb.v1.FreezeList
-	(*FeedList)(nil),              // 124: ebb.v1.FeedList
-	(*ErasureList)(nil),           // 125: ebb.v1.ErasureList
-	(*Clocks)(nil),                // 126: ebb.v1.Clocks
-	(*ClockReading)(nil),          // 127: ebb.v1.ClockReading
-	(*BackupJobs)(nil),            // 128: ebb.v1.BackupJobs
-	(*BackupFile)(nil),            // 129: ebb.v1.BackupFile
-	(*BackupInspection)(nil),      // 130: ebb.v1.BackupInspection
-	(*RestoreProgress)(nil),       // 131: ebb.v1.RestoreProgress
-	(*FoundBackup)(nil),           // 132: ebb.v1.FoundBackup
-	(*BackupRows)(nil),            // 133: ebb.v1.BackupRows
-	(*LiveRestore)(nil),           // 134: ebb.v1.LiveRestore
-	(*Recoveries)(nil),            // 135: ebb.v1.Recoveries
-	(*RecoveryStepResult)(nil),    // 136: ebb.v1.RecoveryStepResult
-	(*Written)(nil),               // 137: ebb.v1.Written
+	(*ReleaseBackups)(nil),        // 84: ebb.v1.ReleaseBackups
+	(*Erase)(nil),                 // 85: ebb.v1.Erase
+	(*ListErasures)(nil),          // 86: ebb.v1.ListErasures
+	(*ConfirmErasures)(nil),       // 87: ebb.v1.ConfirmErasures
+	(*ForgetBackups)(nil),         // 88: ebb.v1.ForgetBackups
+	(*ListAudit)(nil),             // 89: ebb.v1.ListAudit
+	(*AuditEntries)(nil),          // 90: ebb.v1.AuditEntries
+	(*Recover)(nil),               // 91: ebb.v1.Recover
+	(*ListRecoveries)(nil),        // 92: ebb.v1.ListRecoveries
+	(*RecoveryStep)(nil),          // 93: ebb.v1.RecoveryStep
+	(*ConfirmRecovery)(nil),       // 94: ebb.v1.ConfirmRecovery
+	(*Error)(nil),                 // 95: ebb.v1.Error
+	(*Permit)(nil),                // 96: ebb.v1.Permit
+	(*Span)(nil),                  // 97: ebb.v1.Span
+	(*GetResult)(nil),             // 98: ebb.v1.GetResult
+	(*TxnResult)(nil),             // 99: ebb.v1.TxnResult
+	(*PageResult)(nil),            // 100: ebb.v1.PageResult
+	(*PrepareResult)(nil),         // 101: ebb.v1.PrepareResult
+	(*CommitResult)(nil),          // 102: ebb.v1.CommitResult
+	(*Outcome)(nil),               // 103: ebb.v1.Outcome
+	(*HelloResult)(nil),           // 104: ebb.v1.HelloResult
+	(*LookupResult)(nil),          // 105: ebb.v1.LookupResult
+	(*Policy)(nil),                // 106: ebb.v1.Policy
+	(*Pin)(nil),                   // 107: ebb.v1.Pin
+	(*Status)(nil),                // 108: ebb.v1.Status
+	(*NodeStatus)(nil),            // 109: ebb.v1.NodeStatus
+	(*RangeList)(nil),             // 110: ebb.v1.RangeList
+	(*JoinResult)(nil),            // 111: ebb.v1.JoinResult
+	(*ReportResult)(nil),          // 112: ebb.v1.ReportResult
+	(*ControlResult)(nil),         // 113: ebb.v1.ControlResult
+	(*Job)(nil),                   // 114: ebb.v1.Job
+	(*JobList)(nil),               // 115: ebb.v1.JobList
+	(*PreviewResult)(nil),         // 116: ebb.v1.PreviewResult
+	(*StoredTransactionList)(nil), // 117: ebb.v1.StoredTransactionList
+	(*LeftKeys)(nil),              // 118: ebb.v1.LeftKeys
+	(*SavedPreview)(nil),          // 119: ebb.v1.SavedPreview
+	(*SliceCount)(nil),            // 120: ebb.v1.SliceCount
+	(*StoredDraft)(nil),           // 121: ebb.v1.StoredDraft
+	(*UserList)(nil),              // 122: ebb.v1.UserList
+	(*User)(nil),                  // 123: ebb.v1.User
+	(*FreezeList)(nil),            // 124: ebb.v1.FreezeList
+	(*FeedList)(nil),              // 125: ebb.v1.FeedList
+	(*ErasureList)(nil),           // 126: ebb.v1.ErasureList
+	(*Clocks)(nil),                // 127: ebb.v1.Clocks
+	(*ClockReading)(nil),          // 128: ebb.v1.ClockReading
+	(*BackupJobs)(nil),            // 129: ebb.v1.BackupJobs
+	(*BackupFile)(nil),            // 130: ebb.v1.BackupFile
+	(*BackupInspection)(nil),      // 131: ebb.v1.BackupInspection
+	(*RestoreProgress)(nil),       // 132: ebb.v1.RestoreProgress
+	(*FoundBackup)(nil),           // 133: ebb.v1.FoundBackup
+	(*BackupRows)(nil),            // 134: ebb.v1.BackupRows
+	(*LiveRestore)(nil),           // 135: ebb.v1.LiveRestore
+	(*Recoveries)(nil),            // 136: ebb.v1.Recoveries
+	(*RecoveryStepResult)(nil),    // 137: ebb.v1.RecoveryStepResult
+	(*Written)(nil),               // 138: ebb.v1.Written
 }
 var file_service_proto_depIdxs = []int32{
 	0,   // 0: ebb.v1.Request.call:type_name -> ebb.v1.Call
@@ -3350,71 +3368,72 @@ var file_service_proto_depIdxs = []int32{
 	81,  // 77: ebb.v1.Request.read_backup:type_name -> ebb.v1.ReadBackup
 	82,  // 78: ebb.v1.Request.record_restore:type_name -> ebb.v1.RecordRestore
 	83,  // 79: ebb.v1.Request.get_live_restore:type_name -> ebb.v1.GetLiveRestore
-	84,  // 80: ebb.v1.Request.erase:type_name -> ebb.v1.Erase
-	85,  // 81: ebb.v1.Request.list_erasures:type_name -> ebb.v1.ListErasures
-	86,  // 82: ebb.v1.Request.confirm_erasures:type_name -> ebb.v1.ConfirmErasures
-	87,  // 83: ebb.v1.Request.forget_backups:type_name -> ebb.v1.ForgetBackups
-	88,  // 84: ebb.v1.Request.list_audit:type_name -> ebb.v1.ListAudit
-	89,  // 85: ebb.v1.Request.keep_audit:type_name -> ebb.v1.AuditEntries
-	90,  // 86: ebb.v1.Request.recover:type_name -> ebb.v1.Recover
-	91,  // 87: ebb.v1.Request.list_recoveries:type_name -> ebb.v1.ListRecoveries
-	92,  // 88: ebb.v1.Request.recovery_step:type_name -> ebb.v1.RecoveryStep
-	93,  // 89: ebb.v1.Request.confirm_recovery:type_name -> ebb.v1.ConfirmRecovery
-	94,  // 90: ebb.v1.Response.error:type_name -> ebb.v1.Error
-	95,  // 91: ebb.v1.Response.permit:type_name -> ebb.v1.Permit
-	96,  // 92: ebb.v1.Response.erased:type_name -> ebb.v1.Span
-	97,  // 93: ebb.v1.Response.get:type_name -> ebb.v1.GetResult
-	98,  // 94: ebb.v1.Response.txn:type_name -> ebb.v1.TxnResult
-	99,  // 95: ebb.v1.Response.page:type_name -> ebb.v1.PageResult
-	100, // 96: ebb.v1.Response.prepare:type_name -> ebb.v1.PrepareResult
-	101, // 97: ebb.v1.Response.commit:type_name -> ebb.v1.CommitResult
-	102, // 98: ebb.v1.Response.outcome:type_name -> ebb.v1.Outcome
-	3,   // 99: ebb.v1.Response.wide:type_name -> ebb.v1.WideResult
-	103, // 100: ebb.v1.Response.hello:type_name -> ebb.v1.HelloResult
-	104, // 101: ebb.v1.Response.lookup:type_name -> ebb.v1.LookupResult
-	105, // 102: ebb.v1.Response.policy:type_name -> ebb.v1.Policy
-	106, // 103: ebb.v1.Response.pin:type_name -> ebb.v1.Pin
-	107, // 104: ebb.v1.Response.status:type_name -> ebb.v1.Status
-	108, // 105: ebb.v1.Response.node_status:type_name -> ebb.v1.NodeStatus
-	109, // 106: ebb.v1.Response.ranges:type_name -> ebb.v1.RangeList
-	110, // 107: ebb.v1.Response.join:type_name -> ebb.v1.JoinResult
-	111, // 108: ebb.v1.Response.report:type_name -> ebb.v1.ReportResult
-	112, // 109: ebb.v1.Response.control:type_name -> ebb.v1.ControlResult
-	113, // 110: ebb.v1.Response.job:type_name -> ebb.v1.Job
-	114, // 111: ebb.v1.Response.jobs:type_name -> ebb.v1.JobList
-	115, // 112: ebb.v1.Response.preview:type_name -> ebb.v1.PreviewResult
-	116, // 113: ebb.v1.Response.transaction_list:type_name -> ebb.v1.StoredTransactionList
-	117, // 114: ebb.v1.Response.left_keys:type_name -> ebb.v1.LeftKeys
-	118, // 115: ebb.v1.Response.saved_preview:type_name -> ebb.v1.SavedPreview
-	119, // 116: ebb.v1.Response.slice_count:type_name -> ebb.v1.SliceCount
-	120, // 117: ebb.v1.Response.draft:type_name -> ebb.v1.StoredDraft
-	121, // 118: ebb.v1.Response.users:type_name -> ebb.v1.UserList
-	122, // 119: ebb.v1.Response.user:type_name -> ebb.v1.User
-	123, // 120: ebb.v1.Response.freezes:type_name -> ebb.v1.FreezeList
-	124, // 121: ebb.v1.Response.feeds:type_name -> ebb.v1.FeedList
-	125, // 122: ebb.v1.Response.erasures:type_name -> ebb.v1.ErasureList
-	89,  // 123: ebb.v1.Response.audit_entries:type_name -> ebb.v1.AuditEntries
-	126, // 124: ebb.v1.Response.clocks:type_name -> ebb.v1.Clocks
-	127, // 125: ebb.v1.Response.clock_reading:type_name -> ebb.v1.ClockReading
-	128, // 126: ebb.v1.Response.backup_jobs:type_name -> ebb.v1.BackupJobs
-	129, // 127: ebb.v1.Response.backup_file:type_name -> ebb.v1.BackupFile
-	130, // 128: ebb.v1.Response.backup_inspection:type_name -> ebb.v1.BackupInspection
-	131, // 129: ebb.v1.Response.restore_progress:type_name -> ebb.v1.RestoreProgress
-	132, // 130: ebb.v1.Response.found_backup:type_name -> ebb.v1.FoundBackup
-	133, // 131: ebb.v1.Response.backup_rows:type_name -> ebb.v1.BackupRows
-	134, // 132: ebb.v1.Response.live_restore:type_name -> ebb.v1.LiveRestore
-	135, // 133: ebb.v1.Response.recoveries:type_name -> ebb.v1.Recoveries
-	136, // 134: ebb.v1.Response.recovery_step:type_name -> ebb.v1.RecoveryStepResult
-	137, // 135: ebb.v1.Response.written:type_name -> ebb.v1.Written
-	7,   // 136: ebb.v1.WideResult.parts:type_name -> ebb.v1.WideResult.Part
-	99,  // 137: ebb.v1.WideResult.sum:type_name -> ebb.v1.PageResult
-	96,  // 138: ebb.v1.WideResult.Part.bounds:type_name -> ebb.v1.Span
-	2,   // 139: ebb.v1.WideResult.Part.response:type_name -> ebb.v1.Response
-	140, // [140:140] is the sub-list for method output_type
-	140, // [140:140] is the sub-list for method input_type
-	140, // [140:140] is the sub-list for extension type_name
-	140, // [140:140] is the sub-list for extension extendee
-	0,   // [0:140] is the sub-list for field type_name
+	84,  // 80: ebb.v1.Request.release_backups:type_name -> ebb.v1.ReleaseBackups
+	85,  // 81: ebb.v1.Request.erase:type_name -> ebb.v1.Erase
+	86,  // 82: ebb.v1.Request.list_erasures:type_name -> ebb.v1.ListErasures
+	87,  // 83: ebb.v1.Request.confirm_erasures:type_name -> ebb.v1.ConfirmErasures
+	88,  // 84: ebb.v1.Request.forget_backups:type_name -> ebb.v1.ForgetBackups
+	89,  // 85: ebb.v1.Request.list_audit:type_name -> ebb.v1.ListAudit
+	90,  // 86: ebb.v1.Request.keep_audit:type_name -> ebb.v1.AuditEntries
+	91,  // 87: ebb.v1.Request.recover:type_name -> ebb.v1.Recover
+	92,  // 88: ebb.v1.Request.list_recoveries:type_name -> ebb.v1.ListRecoveries
+	93,  // 89: ebb.v1.Request.recovery_step:type_name -> ebb.v1.RecoveryStep
+	94,  // 90: ebb.v1.Request.confirm_recovery:type_name -> ebb.v1.ConfirmRecovery
+	95,  // 91: ebb.v1.Response.error:type_name -> ebb.v1.Error
+	96,  // 92: ebb.v1.Response.permit:type_name -> ebb.v1.Permit
+	97,  // 93: ebb.v1.Response.erased:type_name -> ebb.v1.Span
+	98,  // 94: ebb.v1.Response.get:type_name -> ebb.v1.GetResult
+	99,  // 95: ebb.v1.Response.txn:type_name -> ebb.v1.TxnResult
+	100, // 96: ebb.v1.Response.page:type_name -> ebb.v1.PageResult
+	101, // 97: ebb.v1.Response.prepare:type_name -> ebb.v1.PrepareResult
+	102, // 98: ebb.v1.Response.commit:type_name -> ebb.v1.CommitResult
+	103, // 99: ebb.v1.Response.outcome:type_name -> ebb.v1.Outcome
+	3,   // 100: ebb.v1.Response.wide:type_name -> ebb.v1.WideResult
+	104, // 101: ebb.v1.Response.hello:type_name -> ebb.v1.HelloResult
+	105, // 102: ebb.v1.Response.lookup:type_name -> ebb.v1.LookupResult
+	106, // 103: ebb.v1.Response.policy:type_name -> ebb.v1.Policy
+	107, // 104: ebb.v1.Response.pin:type_name -> ebb.v1.Pin
+	108, // 105: ebb.v1.Response.status:type_name -> ebb.v1.Status
+	109, // 106: ebb.v1.Response.node_status:type_name -> ebb.v1.NodeStatus
+	110, // 107: ebb.v1.Response.ranges:type_name -> ebb.v1.RangeList
+	111, // 108: ebb.v1.Response.join:type_name -> ebb.v1.JoinResult
+	112, // 109: ebb.v1.Response.report:type_name -> ebb.v1.ReportResult
+	113, // 110: ebb.v1.Response.control:type_name -> ebb.v1.ControlResult
+	114, // 111: ebb.v1.Response.job:type_name -> ebb.v1.Job
+	115, // 112: ebb.v1.Response.jobs:type_name -> ebb.v1.JobList
+	116, // 113: ebb.v1.Response.preview:type_name -> ebb.v1.PreviewResult
+	117, // 114: ebb.v1.Response.transaction_list:type_name -> ebb.v1.StoredTransactionList
+	118, // 115: ebb.v1.Response.left_keys:type_name -> ebb.v1.LeftKeys
+	119, // 116: ebb.v1.Response.saved_preview:type_name -> ebb.v1.SavedPreview
+	120, // 117: ebb.v1.Response.slice_count:type_name -> ebb.v1.SliceCount
+	121, // 118: ebb.v1.Response.draft:type_name -> ebb.v1.StoredDraft
+	122, // 119: ebb.v1.Response.users:type_name -> ebb.v1.UserList
+	123, // 120: ebb.v1.Response.user:type_name -> ebb.v1.User
+	124, // 121: ebb.v1.Response.freezes:type_name -> ebb.v1.FreezeList
+	125, // 122: ebb.v1.Response.feeds:type_name -> ebb.v1.FeedList
+	126, // 123: ebb.v1.Response.erasures:type_name -> ebb.v1.ErasureList
+	90,  // 124: ebb.v1.Response.audit_entries:type_name -> ebb.v1.AuditEntries
+	127, // 125: ebb.v1.Response.clocks:type_name -> ebb.v1.Clocks
+	128, // 126: ebb.v1.Response.clock_reading:type_name -> ebb.v1.ClockReading
+	129, // 127: ebb.v1.Response.backup_jobs:type_name -> ebb.v1.BackupJobs
+	130, // 128: ebb.v1.Response.backup_file:type_name -> ebb.v1.BackupFile
+	131, // 129: ebb.v1.Response.backup_inspection:type_name -> ebb.v1.BackupInspection
+	132, // 130: ebb.v1.Response.restore_progress:type_name -> ebb.v1.RestoreProgress
+	133, // 131: ebb.v1.Response.found_backup:type_name -> ebb.v1.FoundBackup
+	134, // 132: ebb.v1.Response.backup_rows:type_name -> ebb.v1.BackupRows
+	135, // 133: ebb.v1.Response.live_restore:type_name -> ebb.v1.LiveRestore
+	136, // 134: ebb.v1.Response.recoveries:type_name -> ebb.v1.Recoveries
+	137, // 135: ebb.v1.Response.recovery_step:type_name -> ebb.v1.RecoveryStepResult
+	138, // 136: ebb.v1.Response.written:type_name -> ebb.v1.Written
+	7,   // 137: ebb.v1.WideResult.parts:type_name -> ebb.v1.WideResult.Part
+	100, // 138: ebb.v1.WideResult.sum:type_name -> ebb.v1.PageResult
+	97,  // 139: ebb.v1.WideResult.Part.bounds:type_name -> ebb.v1.Span
+	2,   // 140: ebb.v1.WideResult.Part.response:type_name -> ebb.v1.Response
+	141, // [141:141] is the sub-list for method output_type
+	141, // [141:141] is the sub-list for method input_type
+	141, // [141:141] is the sub-list for extension type_name
+	141, // [141:141] is the sub-list for extension extendee
+	0,   // [0:141] is the sub-list for field type_name
 }
 
 func init() { file_service_proto_init() }
@@ -3424,6 +3443,7 @@ func file_service_proto_init() {
 	}
 	file_audit_log_proto_init()
 	file_backup_proto_init()
+	file_backup_hold_proto_init()
 	file_clock_proto_init()
 	file_cluster_proto_init()
 	file_commit_proto_init()
@@ -3525,6 +3545,7 @@ func file_service_proto_init() {
 		(*Request_ReadBackup)(nil),
 		(*Request_RecordRestore)(nil),
 		(*Request_GetLiveRestore)(nil),
+		(*Request_ReleaseBackups)(nil),
 		(*Request_Erase)(nil),
 		(*Request_ListErasures)(nil),
 		(*Request_ConfirmErasures)(nil),

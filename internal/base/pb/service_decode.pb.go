@@ -608,6 +608,13 @@ func (m *Request) decode(data []byte, borrow bool) error {
 				m.Op = v
 			}
 			d.check(orNew(&v.GetLiveRestore).decode(d.delimited(), borrow))
+		case 694:
+			v, ok := m.Op.(*Request_ReleaseBackups)
+			if !ok {
+				v = new(Request_ReleaseBackups)
+				m.Op = v
+			}
+			d.check(orNew(&v.ReleaseBackups).decode(d.delimited(), borrow))
 		case 520:
 			v, ok := m.Op.(*Request_Erase)
 			if !ok {

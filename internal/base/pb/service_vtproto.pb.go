@@ -779,6 +779,15 @@ func (m *Request_GetLiveRestore) CloneVT() isRequest_Op {
 	return r
 }
 
+func (m *Request_ReleaseBackups) CloneVT() isRequest_Op {
+	if m == nil {
+		return (*Request_ReleaseBackups)(nil)
+	}
+	r := new(Request_ReleaseBackups)
+	r.ReleaseBackups = m.ReleaseBackups.CloneVT()
+	return r
+}
+
 func (m *Request_Erase) CloneVT() isRequest_Op {
 	if m == nil {
 		return (*Request_Erase)(nil)
@@ -3434,6 +3443,27 @@ func (m *Request_GetLiveRestore) MarshalToSizedBufferVT(dAtA []byte) (int, error
 	}
 	return len(dAtA) - i, nil
 }
+func (m *Request_ReleaseBackups) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Request_ReleaseBackups) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.ReleaseBackups != nil {
+		size, err := m.ReleaseBackups.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x2b
+		i--
+		dAtA[i] = 0xb2
+	}
+	return len(dAtA) - i, nil
+}
 func (m *Request_CancelTxn) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
@@ -5940,6 +5970,18 @@ func (m *Request_GetLiveRestore) SizeVT() (n int) {
 	_ = l
 	if m.GetLiveRestore != nil {
 		l = m.GetLiveRestore.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
+func (m *Request_ReleaseBackups) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.ReleaseBackups != nil {
+		l = m.ReleaseBackups.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	return n
