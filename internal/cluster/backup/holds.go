@@ -82,7 +82,9 @@ func liveHolds(tx *meta.Tx) (live []*pb.BackupHold, _ error) {
 			live = append(live, hold)
 		}
 	}
-	slices.SortStableFunc(live, func(a, b *pb.BackupHold) int { return cmp.Or(cmp.Compare(a.From, b.From), cmp.Compare(b.Until, a.Until)) })
+	slices.SortStableFunc(live, func(a, b *pb.BackupHold) int {
+		return cmp.Or(cmp.Compare(a.From, b.From), cmp.Compare(b.Until, a.Until))
+	})
 	return live, err
 }
 
