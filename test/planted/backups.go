@@ -54,7 +54,10 @@ func init() {
 			{"cluster/backup.endRun", "record.Every == 0 &&", "false &&"},
 		}},
 		{name: "backup: chains expire by a clock that has jumped", scenario: "TestClockStepDeletesNoBackup", edits: []edit{
-			{"cluster/backup.expire", "min(at, paced)", "max(at, paced)"},
+			{"cluster/backup.expiresBefore", "min(at, paced)", "max(at, paced)"},
+		}},
+		{name: "backup: a chain expires while a restore holds it", scenario: "TestInterruptedRestoreHoldsItsBackupsUntilItHasFinished", edits: []edit{
+			{"cluster/backup.unheldBefore", "len(holds) > 0", "false"},
 		}},
 		{name: "backup: a sweep deletes another job's files", scenario: "TestBackupLeavesTheFilesOfAnotherJob", edits: []edit{
 			{"cluster/backup.sweepOwn", "job.Url != to.url", "false"},
