@@ -26,7 +26,7 @@ Splits, `nodes trust`, `ranges recover` and five more are not one write to the m
    No fault was in force at the acknowledgement, so the likely cause is a caller whose 30 ms left no time to deliver the outcome.
 4. As 3, but a failed delivery wakes the flusher at once. 160 seeds pass, that one among them.
 
-The emergency commands still rely on one disk if no other node answers. Refusing them would keep the cluster down for the sake of its log.
+[Later](bugs/some-changes-can-miss-the-audit-log.md) every node came to be asked. The emergency commands still rely on one disk if no other node answers. Refusing them would keep the cluster down for the sake of its log.
 
 ## Reads and refusals
 

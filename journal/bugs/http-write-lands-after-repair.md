@@ -1,4 +1,4 @@
-# HTTP writes landed after a repair, though their callers had given up (open)
+# HTTP writes landed after a repair, though their callers had given up (the rest is assumed)
 
 **Found by** checking the API against the promise that a write lands after a rewind only if its sender is still there. It is open only behind a proxy.
 

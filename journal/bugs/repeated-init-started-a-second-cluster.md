@@ -1,4 +1,4 @@
-# A job that repeats `init` started a second cluster, and a plain `init` still can (open)
+# A job that repeats `init` started a second cluster, and a plain `init` still can (the rest is assumed)
 
 **Found by** an independent test of the known faults, on real processes.
 

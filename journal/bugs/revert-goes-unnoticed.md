@@ -1,4 +1,4 @@
-# A revert with memory can go unnoticed (open)
+# A revert with memory can go unnoticed (the rest is assumed)
 
 **Found by** independent models' readings of [reverts](../reverts.md) and of the kernel's driver.
 

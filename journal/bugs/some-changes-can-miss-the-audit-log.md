@@ -1,4 +1,4 @@
-# Some changes can miss the audit log (open)
+# Some changes could miss the audit log
 
 **Found by** a review of the promises.
 
@@ -13,6 +13,15 @@ The entries of [eight actions](../../docs/audit.md#how-far-to-rely-on-it) can al
 
 **A slip.** A program that speaks Ebb's protocol could still [add a lasting pin under a reader's name](persons-pin-passed-for-a-readers.md).
 
-**Why the rest is open.** An entry cannot be on a majority of the meta range's disks while that range is down. A node that is alone could only refuse the action, which may be what ends the outage.
+**Fix for the eight.** Three gaps left an entry on one disk although a second node was in reach. The node asked only three others. It never asked again. And it answered when its caller's time ran out, whether or not anybody had the entry.
+It now asks 3 nodes, then 24 more, then all, and asks again at each flush until one has it. It asks for two keepers if its own disk has failed to save the entry. If time runs out before every node has had 1.5 s, the caller gets an unknown outcome. The flush that follows has time, and its finding answers the retry.
 
-**Tests.** `TestPinReleasedAsAReadersHasAnEntry`. `TestAuditEntryIsLostWithTheOnlyDiskThatHasIt` is expected to fail.
+| Option | Verdict |
+|---|---|
+| Put every entry on a second disk before its action, as for a split | `init` has no second node yet. Each refused `trust` would also be listed as of unknown outcome. |
+| Ask all nodes at once | Hundreds would each sync the entry, and then race to deliver it. |
+| Refuse the action if no node can be reached | It may be what ends the outage. So a node that is alone still relies on its one disk. |
+
+**Cost.** With the meta range down and every other node silent, the answer takes 1.5 s where it took 0.5.
+
+**Tests.** `TestPinReleasedAsAReadersHasAnEntry`, `TestAuditEntryGoesToTheOnlyOtherNodeThatIsUp`, `TestAuditEntryGoesToANodeThatReturnsLater` and `TestChangeIsNotAcknowledgedWhileItsEntryIsOnItsWay`. `TestAuditEntryIsLostWithTheOnlyDiskThatHasIt` shows the limit for a node that is alone.

@@ -1,4 +1,4 @@
-# A lost node or a clone that ran on gave erased history, and several together still can (open)
+# A lost node or a clone that ran on gave erased history, and several together still can (the rest is assumed)
 
 **Found by** a review of the documents against the promises.
 

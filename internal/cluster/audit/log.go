@@ -3,7 +3,8 @@
 //
 //   - A change to the cluster's records stores its entry in its own transaction. See meta.Tx.Audit.
 //   - Any other change, such as a split or trusting a node, has no such transaction, and may have to work while the meta
-//     range is down. Its node first saves the entry on its own disk, and passes it on afterwards (outbox.go).
+//     range is down. Its node first saves the entry on its own disk, and passes it on afterwards (outbox.go). It answers only
+//     once the meta range or another node has the entry, or every other node has been asked in vain (second_disk.go).
 //   - Reads of the past and refusals are counted in memory, and added to the log every few seconds (counts.go).
 //
 // The meta range's leader keeps the log within its bounds (trim.go).
@@ -37,8 +38,9 @@ type Config struct {
 	Enabled func() bool
 	// Records returns nil while the node has no meta range within reach.
 	Records func() *meta.DB
-	// Share reports whether some other node has been given an entry, and has called Keep.
-	Share func(context.Context, *pb.AuditEntry) bool
+	// Share offers entries to the other nodes, until so many have called Keep, or all have failed, or ctx ends. It reports whether they have.
+	// It has asked every node by the time that SharePatience is half over.
+	Share func(ctx context.Context, entries []*pb.AuditEntry, keepers int) bool
 	// Save replaces the node's file of entries, durably. Saved is what that held when the node started.
 	Save  func(*pb.AuditEntries) error
 	Saved *pb.AuditEntries
@@ -55,7 +57,7 @@ type Log struct {
 
 // New returns a Log. Its owner must call AwaitFlush and Flush in turn.
 func New(cfg Config) *Log {
-	return &Log{cfg: cfg, due: cfg.Runtime.NewSignal(), outbox: outbox{ended: cfg.Saved.GetEntries(), saving: sched.NewMutex(cfg.Runtime)}}
+	return &Log{cfg: cfg, due: cfg.Runtime.NewSignal(), outbox: outbox{ended: cfg.Saved.GetEntries(), offers: map[string]safety{}, saving: sched.NewMutex(cfg.Runtime)}}
 }
 
 // Enabled reports whether the cluster has an audit log.
@@ -84,13 +86,20 @@ func (l *Log) Serve(ctx context.Context, req *pb.Request, handle func(context.Co
 		return handle(ctx)
 	}
 	l.begin(ctx, e, c.call, req.Call)
-	if c.patient && !l.secure(ctx, e, true) {
+	if c.patient && l.secure(ctx, e) != safe && !l.deliverNow(ctx, []*pb.AuditEntry{e}) {
 		l.end(e, notMade)
 		return nil, pb.Errorf(pb.Code_UNAVAILABLE, "neither the meta range nor another node has taken the change's entry in the audit log")
 	}
 	resp, err := handle(ctx)
-	if e = l.end(e, outcomeOf(resp, err)); e != nil && !l.secure(ctx, e, false) {
-		l.due.Notify() // perhaps only the request's time has run out
+	if e = l.end(e, outcomeOf(resp, err)); e == nil {
+		return resp, err
+	}
+	found := l.secure(ctx, e)
+	if found != safe {
+		l.due.Notify()
+	}
+	if found == untried && !c.patient {
+		return nil, pb.Errorf(pb.Code_INTERRUPTED, "the change was made, but there was no time to give its entry in the audit log to another node")
 	}
 	return resp, err
 }
@@ -117,8 +126,16 @@ func (l *Log) AwaitFlush(ctx context.Context, nodes int) bool {
 // Flush passes on to the meta range what the node has gathered. What it cannot is kept for the next call. Calls must not overlap.
 func (l *Log) Flush(ctx context.Context) error {
 	defer l.saveOrWarn(ctx)
+	if !l.Enabled() {
+		return nil
+	}
+	for batch := range slices.Chunk(l.outbox.unshared(), batchEntries) {
+		if !l.deliverBriefly(ctx, batch) {
+			l.share(ctx, batch)
+		}
+	}
 	records := l.cfg.Records()
-	if records == nil || !l.Enabled() {
+	if records == nil {
 		return nil
 	}
 	for batch := range slices.Chunk(l.outbox.waiting(), batchEntries) {

@@ -7,26 +7,23 @@ import (
 	"fmt"
 	"slices"
 	"sync"
-	"time"
 
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/sched"
 	"github.com/ebbkv/ebb/internal/cluster/meta"
 )
 
-const (
-	// maxWaiting bounds the entries that wait for the meta range. Further ones go only to the node's own log,
-	// since to refuse their changes could keep an operator from bringing the meta range back.
-	maxWaiting = 1000
-	// deliveryPatience is how long an answer waits for its entry to reach the meta range, and then another node.
-	deliveryPatience = 500 * time.Millisecond
-)
+// maxWaiting bounds the entries that wait for the meta range. Further ones go only to the node's own log,
+// since to refuse their changes could keep an operator from bringing the meta range back.
+const maxWaiting = 1000
 
 // outbox holds the entries of changes made outside the meta range, until that has them. An entry in it is never modified.
 type outbox struct {
 	mu sync.Mutex
 	// begun are the changes under way. They are saved as of unknown outcome, which is right if the node crashes.
 	begun, ended []*pb.AuditEntry
+	// offers says, by call, how it went when an entry of ended was last offered to other nodes.
+	offers map[string]safety
 	// dirty says that the file differs from those.
 	dirty  bool
 	saving sched.Mutex
@@ -89,6 +86,9 @@ func (l *Log) add(e *pb.AuditEntry) (room bool) {
 		switch i := slices.IndexFunc(o.ended, func(other *pb.AuditEntry) bool { return other.Call == e.Call }); {
 		case i >= 0 && e.OutcomeUnknown:
 		case i >= 0:
+			if o.ended[i].OutcomeUnknown { // the other copy lacks the outcome
+				delete(o.offers, e.Call)
+			}
 			o.ended[i] = e
 		case len(o.ended) < maxWaiting:
 			o.ended = append(o.ended, e)
@@ -103,25 +103,6 @@ func (l *Log) add(e *pb.AuditEntry) (room bool) {
 	return room
 }
 
-// secure reports whether an entry would now outlast the node's disk: the meta range has it, or else another node.
-func (l *Log) secure(ctx context.Context, e *pb.AuditEntry, patient bool) bool {
-	rt := l.cfg.Runtime
-	briefly := func(try func(context.Context, *pb.AuditEntry) bool) bool {
-		ctx, cancel := rt.WithTimeout(ctx, min(deliveryPatience, rt.Remaining(ctx)/2))
-		defer cancel()
-		return try(ctx, e)
-	}
-	deliver := func(ctx context.Context, e *pb.AuditEntry) bool {
-		records := l.cfg.Records()
-		return records != nil && l.Enabled() && l.deliver(ctx, records, []*pb.AuditEntry{e}) == nil
-	}
-	if briefly(deliver) {
-		return true
-	}
-	l.saveOrWarn(ctx)
-	return l.Enabled() && briefly(l.cfg.Share) || patient && deliver(ctx, e)
-}
-
 // Keep saves another node's entries, and passes them on later as if they were this one's.
 func (l *Log) Keep(ctx context.Context, entries *pb.AuditEntries) error {
 	for _, e := range entries.CloneVT().GetEntries() {
@@ -129,6 +110,7 @@ func (l *Log) Keep(ctx context.Context, entries *pb.AuditEntries) error {
 			return pb.Errorf(pb.Code_LIMIT, "%d entries already wait for the audit log", maxWaiting)
 		}
 	}
+	l.outbox.noteOffer(entries.GetEntries(), safe)
 	return l.save(ctx)
 }
 
@@ -136,7 +118,12 @@ func (l *Log) Keep(ctx context.Context, entries *pb.AuditEntries) error {
 func (l *Log) deliver(ctx context.Context, records *meta.DB, entries []*pb.AuditEntry) error {
 	err := records.MergeAudit(ctx, entries)
 	if o := &l.outbox; err == nil {
-		o.edit(func() { o.ended = without(o.ended, entries...) })
+		o.edit(func() {
+			o.ended = without(o.ended, entries...)
+			for _, e := range entries {
+				delete(o.offers, e.Call)
+			}
+		})
 	}
 	return err
 }
@@ -162,10 +149,12 @@ func (l *Log) save(ctx context.Context) error {
 }
 
 // saveOrWarn lets a failure stop no change, since that may be what mends the node.
-func (l *Log) saveOrWarn(ctx context.Context) {
-	if err := l.save(ctx); err != nil && ctx.Err() == nil {
+func (l *Log) saveOrWarn(ctx context.Context) (saved bool) {
+	err := l.save(ctx)
+	if err != nil && ctx.Err() == nil {
 		l.cfg.Logger.Warn("cannot save the entries that wait for the audit log", "error", err)
 	}
+	return err == nil
 }
 
 func (o *outbox) edit(change func()) {

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io/fs"
@@ -20,8 +21,8 @@ const (
 	// auditStep bounds one flush or one trim.
 	auditStep = time.Minute
 	trimEvery = 15 * time.Second
-	// auditKeepers is how many nodes are asked to keep an entry that the meta range has not taken.
-	auditKeepers = 3
+	// Entries that the meta range has not taken are offered to firstKeepers nodes, then to nextKeepers, and then to all.
+	firstKeepers, nextKeepers = 3, 24
 )
 
 func init() {
@@ -45,7 +46,7 @@ func (n *Node) openAuditLog() error {
 		return err
 	}
 	n.audit = audit.New(audit.Config{
-		Runtime: n.cfg.Runtime, Logger: n.cfg.Logger, Saved: saved, Share: n.shareAuditEntry,
+		Runtime: n.cfg.Runtime, Logger: n.cfg.Logger, Saved: saved, Share: n.shareAuditEntries,
 		Now: func() int64 {
 			if n.clock.IsSet() {
 				return n.clock.Now()
@@ -67,32 +68,36 @@ func (n *Node) openAuditLog() error {
 	return nil
 }
 
-// shareAuditEntry asks the neighbour that was heard last, and the next few nodes by id. One is enough.
-func (n *Node) shareAuditEntry(ctx context.Context, e *pb.AuditEntry) bool {
-	m, err := n.active()
-	if err != nil {
+// shareAuditEntries starts with the neighbour that was heard last, and goes on by id. A node that serves nothing can still ask.
+func (n *Node) shareAuditEntries(ctx context.Context, entries []*pb.AuditEntry, keepers int) bool {
+	m := n.member.Load()
+	if m == nil {
 		return false
 	}
-	var ids []uint32
-	if id := m.lastNeighbour.Load(); id != 0 {
-		ids = append(ids, id)
-	}
-	nodes := m.known.Load().Nodes
-	for i := 0; i < len(nodes) && len(ids) < auditKeepers; i++ {
-		if other := nodes[(int(m.id)+i)%len(nodes)]; other.Id != m.id && !other.Gone() && !slices.Contains(ids, other.Id) {
-			ids = append(ids, other.Id)
+	others := slices.DeleteFunc(m.activeNodes(), func(other *pb.Node) bool { return other.Id == m.id })
+	neighbour := m.lastNeighbour.Load()
+	distance := func(other *pb.Node) uint32 {
+		if other.Id == neighbour {
+			return 0
 		}
+		return other.Id - m.id // which wraps around
 	}
+	slices.SortFunc(others, func(a, b *pb.Node) int { return cmp.Compare(distance(a), distance(b)) })
 	ctx, cancel := m.rt.WithCancel(ctx)
 	defer cancel()
-	var shared atomic.Bool
-	sched.Parallel(m.rt, len(ids), auditKeepers, func(i int) {
-		if _, err := m.router.Node(ctx, ids[i], &pb.Request{Op: &pb.Request_KeepAudit{KeepAudit: &pb.AuditEntries{Entries: []*pb.AuditEntry{e}}}}); err == nil {
-			shared.Store(true)
+	var kept atomic.Int64
+	sched.Parallel(m.rt, len(others), len(others), func(i int) {
+		for _, wave := range []int{firstKeepers, firstKeepers + nextKeepers} {
+			if i >= wave && !sched.Sleep(ctx, m.rt, audit.SharePatience/8) {
+				return
+			}
+		}
+		_, err := m.router.Node(ctx, others[i].Id, &pb.Request{Op: &pb.Request_KeepAudit{KeepAudit: &pb.AuditEntries{Entries: entries}}})
+		if err == nil && kept.Add(1) >= int64(keepers) {
 			cancel()
 		}
 	})
-	return shared.Load()
+	return kept.Load() >= int64(keepers)
 }
 
 func (m *member) flushAuditLog() {

@@ -1,4 +1,4 @@
-// Package knownbug marks a test as expected to fail, for a bug in docs/known-issues.md.
+// Package knownbug marks a test as expected to fail, for a bug in docs/known-issues.md or a broken assumption in docs/promises.md.
 //
 // Such a test sets the scene as any other does, so a failure there is a real one. It then judges the product
 // with a check that returns an error, and hands that to Shows:
