@@ -11,11 +11,7 @@ import (
 
 // AlwaysLeave adds some prefixes to Policy.AlwaysLeave, and removes others. It needs the admin right.
 func (c *Client) AlwaysLeave(ctx context.Context, add, remove [][]byte) (Policy, error) {
-	known, err := c.ask(ctx, &pb.Request{Op: &pb.Request_GetPolicy{GetPolicy: &pb.GetPolicy{}}})
-	if err != nil {
-		return Policy{}, err
-	}
-	change := &pb.Configure{AlwaysLeave: add, StopLeaving: remove, NamesCounters: len(add) > 0 && known.GetPolicy().ClusterVersion() >= pb.Version5}
+	change := &pb.Configure{AlwaysLeave: add, StopLeaving: remove, NamesCounters: len(add) > 0}
 	resp, err := c.ask(ctx, &pb.Request{Op: &pb.Request_Configure{Configure: change}})
 	return policyOf(resp.GetPolicy()), err
 }

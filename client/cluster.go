@@ -48,12 +48,6 @@ func (c *Client) Init(ctx context.Context, opts InitOptions) error {
 	defer cancel()
 	call := c.rt.Uint64()
 	ask := func(address string, repeated bool) error {
-		if opts.Nodes != nil && !repeated { // a running node of release 0.4.0 would refuse that field, and not name its cluster
-			resp, _ := c.router.Address(ctx, address, &pb.Request{Op: &pb.Request_Hello{Hello: new(pb.Hello)}})
-			if err := pb.CheckUnfounded(resp.GetHello()); err != nil {
-				return err
-			}
-		}
 		_, err := c.router.Address(ctx, address, &pb.Request{Op: &pb.Request_Init{Init: &pb.Init{
 			Addresses: opts.Addresses, SplitKeys: opts.SplitKeys, Settings: opts.Settings.wire(), Nodes: opts.Nodes, Call: call, Repeated: repeated,
 		}}})

@@ -139,11 +139,6 @@ func (c *Client) doubts(ctx context.Context, r rewinding, at Timestamp, q *pb.Pl
 		return Doubts{}, err
 	}
 	s, starts := doubtSearch{c: c, at: at, query: q, rewinding: r}, []int64{oldest, r.To}
-	if s.upgraded, err = c.reached(ctx, pb.Version5); err != nil {
-		return Doubts{}, err
-	} else if !s.upgraded && !q.Committed { // an older node takes the start for the preview's To
-		starts = starts[1:]
-	}
 	var d Doubts
 	for _, q.To = range slices.Compact(starts) {
 		d, err = s.run(ctx, []Span{All()})
@@ -197,8 +192,6 @@ type doubtSearch struct {
 	at    Timestamp
 	query *pb.PlanQuery
 	rewinding
-	// upgraded says that the cluster has reached version 5.
-	upgraded bool
 	// suspects are the transactions with a failed premise that have yet to be fetched.
 	suspects map[TransactionID]suspect
 }
@@ -279,7 +272,7 @@ func (s *doubtSearch) reaches(w TransactionWrite) bool {
 func (s *doubtSearch) pages(ctx context.Context, spans []Span, check []*pb.Premise) iter.Seq2[*pb.PageResult, error] {
 	q := s.query.CloneVT()
 	if q.Premises = (&pb.PremisesQuery{Check: check}); check == nil {
-		q.Premises.About, q.Premises.Overwrites = s.switched, s.upgraded
+		q.Premises.About, q.Premises.Overwrites = s.switched, true
 	}
 	return s.c.pages(ctx, query{spans: spans, at: s.at, opts: route.ReadOptions{Unordered: true}, kind: &pb.Page{Query: &pb.Page_Plan{Plan: q}}})
 }

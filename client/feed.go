@@ -37,7 +37,7 @@ func ParseFeedCursor(text string) (FeedCursor, error) {
 func (c FeedCursor) IsZero() bool { return c == FeedCursor{} }
 
 // ForAnyKeys returns the cursor without its record of the spans and the partition that it came from. A feed of other
-// keys then accepts it, and lists none of their earlier changes. Releases before 0.5.0 can read only such a cursor.
+// keys then accepts it, and lists none of their earlier changes.
 func (c FeedCursor) ForAnyKeys() FeedCursor {
 	c.cursor.Scope = 0
 	return c

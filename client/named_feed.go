@@ -139,11 +139,7 @@ func (c *Client) SaveFeed(ctx context.Context, claim FeedClaim, cursor FeedCurso
 		return errorf(ErrInvalid, "no feed has a partition %d", claim.Partition)
 	}
 	save := &pb.SaveFeed{Name: claim.Name, Partition: uint32(claim.Partition), Consumer: claim.Consumer, Cursor: cursor.ForAnyKeys().String()}
-	if known, err := c.reached(ctx, pb.Version5); err != nil {
-		return err
-	} else if known {
-		save.Scope = uint64(cursor.cursor.Scope)
-	}
+	save.Scope = uint64(cursor.cursor.Scope)
 	_, err := c.ask(ctx, &pb.Request{Op: &pb.Request_SaveFeed{SaveFeed: save}})
 	return err
 }

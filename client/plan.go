@@ -133,9 +133,6 @@ func (c *Client) complete(ctx context.Context, plan RewindPlan, hold holder) (_ 
 		start.Leave, err = c.leftBy(ctx, plan, start.Spans)
 	}
 	if err == nil {
-		err = c.fitNarrowing(ctx, start)
-	}
-	if err == nil {
 		err = c.sendList(ctx, plan.Filter.List, start.Spans)
 	}
 	if err != nil || !find {

@@ -109,10 +109,6 @@ func (r rewinding) question(at Timestamp) *pb.PreviewRewind {
 func (c *Client) askPreview(ctx context.Context, question *pb.PreviewRewind) (*pb.PreviewResult, error) {
 	for began := c.rt.Mono(); ; {
 		resp, err := c.ask(ctx, &pb.Request{Op: &pb.Request_PreviewRewind{PreviewRewind: question}})
-		if older := c.olderQuestion(ctx, question, err); older != nil {
-			question = older
-			continue
-		}
 		if !resp.GetPreview().GetWorking() {
 			if page := resp.GetPreview().GetPage(); page != nil {
 				page.Erased = resp.Erased
@@ -147,7 +143,7 @@ func (c *Client) awaitMending(ctx context.Context, began time.Duration) bool {
 		resp, err := c.ask(ctx, &pb.Request{Op: &pb.Request_GetPolicy{GetPolicy: &pb.GetPolicy{}}})
 		if policy := resp.GetPolicy(); err != nil || policy.MendedAt() != pb.Unmended {
 			return err == nil
-		} else if policy.ClusterVersion() >= pb.Version3 {
+		} else if policy.ClusterVersion() >= pb.SpanDeletesRecorded {
 			patience = versionLag + mendingLag
 		}
 	}
@@ -175,7 +171,7 @@ func (c *Client) preview(ctx context.Context, plan RewindPlan) (*Preview, error)
 func (p *Preview) Confirmed() RewindPlan {
 	plan := p.Plan
 	if !p.meant.selective() {
-		plan.Leave = slices.Concat(plan.Leave, p.AlwaysLeft) // release 0.4.0 would not add them
+		plan.Leave = slices.Concat(plan.Leave, p.AlwaysLeft) // also if the settings change
 		plan.Seen = &Seen{At: p.At, MostUnseen: p.Total.Discarded}
 		if slices.ContainsFunc(p.Warnings, func(w Warning) bool { return w.Kind == StillWriting }) {
 			plan.Seen.MostUnseen += 100

@@ -10,7 +10,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/sched"
 	"github.com/ebbkv/ebb/internal/kv/route"
@@ -188,8 +187,6 @@ func (c *Client) StartRewind(ctx context.Context, plan RewindPlan) (Rewind, erro
 		}
 		if asked, _ := wireSpans(plan.Leave); start.GetFilter() != nil { // the node adds what is always left
 			start.Leave = asked
-		} else if start != nil {
-			start.LeaveUnasked = keys.Subtract(start.Leave, asked)
 		}
 		if errors.Is(err, ErrNotFound) && plan.Token != "" && start.GetFoundTo() { // the writes may have expired since the token was used
 			start.To = 1
@@ -220,8 +217,7 @@ func (c *Client) StartRewind(ctx context.Context, plan RewindPlan) (Rewind, erro
 func (c *Client) start(ctx context.Context, start *pb.StartRewind) (Rewind, error) {
 	req := &pb.Request{Op: &pb.Request_StartRewind{StartRewind: start}}
 	// The token lets any node recognize a retry.
-	mayBeResent := len(start.Token) > 0
-	if !mayBeResent {
+	if len(start.Token) == 0 {
 		start.Token = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, c.rt.Uint64()), c.rt.Uint64())
 	}
 	ctx, cancel := c.bounded(ctx)
@@ -232,28 +228,6 @@ func (c *Client) start(ctx context.Context, start *pb.StartRewind) (Rewind, erro
 	}
 	for {
 		resp, err := c.ask(ctx, req)
-		if len(start.LeaveUnasked) > 0 && (errors.Is(err, ErrInvalid) || errors.Is(err, ErrUnknownOutcome)) {
-			// A node of release 0.4.0 refuses that field, and without it takes those keys for part of the plan.
-			switch r, failed := c.startedEarlier(ctx, start, err); {
-			case r.ID != 0:
-				return r, nil
-			case errors.Is(err, ErrUnknownOutcome):
-				return r, err
-			case !errors.Is(failed, ErrInvalid) && !errors.Is(failed, ErrConflict):
-				return r, failed
-			}
-			req = req.CloneVT()
-			start = req.GetStartRewind()
-			start.LeaveUnasked = nil
-			if mayBeResent { // its record would not match a resend after a change to the settings
-				r, err := c.startedEarlier(ctx, start, explainUnasked(err))
-				if errors.Is(err, ErrUnavailable) {
-					c.router.MoveOn() // the next try may find a node that has been upgraded
-				}
-				return r, err
-			}
-			continue
-		}
 		if resp.GetTicket() == 0 {
 			return rewindOf(resp.GetJob()), err
 		}
@@ -266,19 +240,9 @@ func (c *Client) start(ctx context.Context, start *pb.StartRewind) (Rewind, erro
 	}
 }
 
-// explainUnasked says what to do if a node has refused a request for not knowing LeaveUnasked. It returns any other refusal as it is.
-func explainUnasked(refusal error) error {
-	if !strings.Contains(refusal.Error(), "StartRewind has the unknown field") { // the words of release 0.4.0
-		return refusal
-	}
-	return errorf(ErrUnavailable, "a node of release 0.4.0 cannot record that the settings leave some of these keys, and so might not recognize "+
-		"this rewind if it is sent again; upgrade the nodes, or name the always-left keys among those to leave")
-}
-
-// startedEarlier returns the rewind that a request's token has started, or else the refusal. It starts none, at a node of any release.
+// startedEarlier returns the rewind that a request's token has started, or else the refusal. It starts none.
 func (c *Client) startedEarlier(ctx context.Context, start *pb.StartRewind, refusal error) (Rewind, error) {
-	start = start.CloneVT()
-	start.Ticket, start.Leave, start.LeaveUnasked = pb.VoidTicket, keys.Subtract(start.Leave, start.LeaveUnasked), nil
+	start.Ticket = pb.VoidTicket
 	r, err := c.askRewind(ctx, &pb.Request{Op: &pb.Request_StartRewind{StartRewind: start}})
 	if err == nil && r.ID == 0 {
 		err = refusal

@@ -22,9 +22,6 @@ func (p *Preview) Save(ctx context.Context) (id string, err error) {
 	if err != nil {
 		return "", failure(ctx, err)
 	}
-	if err := p.client.fitNarrowing(ctx, start); err != nil {
-		return "", err
-	}
 	resp, err := p.client.ask(ctx, &pb.Request{Op: &pb.Request_SavePreview{SavePreview: &pb.SavePreview{Plan: start, Question: p.meant.question(p.At)}}})
 	p.id = resp.GetSavedPreview().GetId()
 	return p.id, err

@@ -189,9 +189,7 @@ func (u *update) txn(ctx context.Context, writes []Write) (*pb.Txn, error) {
 	for i, v := range u.seen {
 		if t.If[i] = Absent(u.keys[i]); v.GetExists() {
 			t.If[i] = WrittenAt(u.keys[i], Timestamp(v.At))
-		} else if known, err := u.c.reached(ctx, pb.Version5); err != nil {
-			return nil, err
-		} else if known {
+		} else {
 			t.If[i].wire.NotDeletedAfter = new(v.GetAt())
 		}
 	}

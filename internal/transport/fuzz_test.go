@@ -104,7 +104,7 @@ func FuzzWelcome(f *testing.F) {
 		err := welcome(struct {
 			io.Reader
 			io.Writer
-		}{bytes.NewReader(data), io.Discard}, "", func(g *pb.Greeting) error {
+		}{bytes.NewReader(data), io.Discard}, nil, func(g *pb.Greeting) error {
 			admitted = g.Versions.Meets(pb.BuildVersions())
 			return nil
 		})

@@ -18,22 +18,21 @@ const Preface, prefaceEnd = "EBB", "\r\n"
 const maxGreeting = 16 << 10
 
 // UpgradeAdvice is for whoever finds too old a build at the other end.
-const UpgradeAdvice = "upgrade the older: rebuild a Go program, and for a node stop every node and start them all with the newer build"
+const UpgradeAdvice = "upgrade the older: a Go program or command to release 0.5.0 or later, and a node to the other's build. " +
+	"A cluster whose version is below 5 cannot roll, so stop all its nodes and start them with that build"
 
 var errOtherBuild = errors.New("the two builds of Ebb cannot work together")
 
+// SetClusterVersion tells a node's pool, and the Service that shares it, the version of the node's cluster.
+func (p *Pool) SetClusterVersion(version uint32) { p.clusterVersion.Store(version) }
+
 // statedVersions returns the cluster versions that this build states on a connection, at either end of it. Each end
-// refuses the other unless their versions meet. This build opens the folders of every version, but it states fewer,
-// so that older builds refuse it just as it refuses them.
-//
-// The clients' protocol has only been added to since version 3. But nodes without version 4 order writes in another way,
-// and beside this build could stamp a write before one that was already acknowledged.
-func statedVersions(role pb.Greeting_Role) *pb.Versions {
-	versions := &pb.Versions{Oldest: pb.Version4, Newest: pb.BuildVersions().Newest}
-	if role == pb.Greeting_CLIENT {
-		versions.Oldest = pb.Version3
+// refuses the other unless their versions meet, so older builds refuse this one just as it refuses them. The pool may be nil.
+func (p *Pool) statedVersions(role pb.Greeting_Role) *pb.Versions {
+	if p == nil || role == pb.Greeting_CLIENT {
+		return pb.BuildVersions()
 	}
-	return versions
+	return pb.BuildVersions().AmongNodes(p.clusterVersion.Load())
 }
 
 // checkVersions judges the versions of the other end, which the error calls who.
@@ -46,7 +45,6 @@ func checkVersions(own, theirs *pb.Versions, who string) error {
 
 // greet is the dialler's part of the handshake, and fills in welcome. A node's refusal is a *pb.Error.
 func greet(stream io.ReadWriter, greeting *pb.Greeting, welcome *pb.Welcome) error {
-	greeting.Versions = statedVersions(greeting.Role)
 	if err := writeFrame(stream, Preface+prefaceEnd, kindGreeting, greeting); err != nil {
 		return err
 	}
@@ -81,14 +79,15 @@ func challenge(stream io.ReadWriter) error {
 	return breach("it answered the challenge of another connection")
 }
 
-// welcome is the node's part, from after the Preface. admit judges a greeting from a build that this one can work with.
-func welcome(stream io.ReadWriter, address string, admit func(*pb.Greeting) error) error {
+// welcome is the node's part, from after the Preface. pool is the node's own, or nil.
+// admit judges a greeting from a build that this one can work with.
+func welcome(stream io.ReadWriter, pool *Pool, admit func(*pb.Greeting) error) error {
 	if _, err := io.ReadFull(stream, make([]byte, len(prefaceEnd))); err != nil {
 		return err
 	}
 	greeting := new(pb.Greeting)
 	err := readFrame(stream, kindGreeting, greeting)
-	own := statedVersions(greeting.Role)
+	own := pool.statedVersions(greeting.Role)
 	if err == nil {
 		err = checkVersions(own, greeting.Versions, "caller")
 	}
@@ -98,8 +97,8 @@ func welcome(stream io.ReadWriter, address string, admit func(*pb.Greeting) erro
 	answer := &pb.Welcome{Versions: own}
 	if err != nil {
 		answer.Refusal = pb.AsError(err)
-	} else {
-		answer.Address = address
+	} else if pool != nil {
+		answer.Address = pool.home.Load().address
 	}
 	return errors.Join(err, writeFrame(stream, "", kindWelcome, answer))
 }

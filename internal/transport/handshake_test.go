@@ -19,10 +19,11 @@ func TestGreetingsThatAreRefused(t *testing.T) {
 		{Versions: pb.BuildVersions()}:                                              "",
 		{Versions: &pb.Versions{Oldest: newest, Newest: newest + 1}}:                "",
 		{Versions: &pb.Versions{Oldest: newest + 1, Newest: newest + 2}}:            "upgrade the older",
-		{Versions: &pb.Versions{Oldest: 1, Newest: 2}}:                              "upgrade the older",
-		{Versions: &pb.Versions{Oldest: 1, Newest: 3}}:                              "",
-		{Versions: &pb.Versions{Oldest: 1, Newest: 3}, Role: pb.Greeting_PEER}:      "upgrade the older",
-		{Versions: &pb.Versions{Oldest: 1, Newest: 3}, Role: pb.Greeting_NEIGHBOUR}: "upgrade the older",
+		{Versions: &pb.Versions{Oldest: 3, Newest: 4}}:                              "to release 0.5.0 or later",
+		{Versions: &pb.Versions{Oldest: 3, Newest: 5}}:                              "",
+		{Versions: &pb.Versions{Oldest: 4, Newest: 4}, Role: pb.Greeting_PEER}:      "upgrade the older",
+		{Versions: &pb.Versions{Oldest: 4, Newest: 5}, Role: pb.Greeting_PEER}:      "",
+		{Versions: &pb.Versions{Oldest: 4, Newest: 4}, Role: pb.Greeting_NEIGHBOUR}: "upgrade the older",
 		{}:                                       "upgrade the older",
 		{Versions: pb.BuildVersions(), Role: 99}: "does not know the role",
 		{Versions: pb.BuildVersions(), Token: strings.Repeat("x", maxGreeting)}: "broke the protocol",
@@ -37,6 +38,21 @@ func TestGreetingsThatAreRefused(t *testing.T) {
 		}
 		if conn.Close(); err != nil || (answer.Refusal == nil) != (want == "") || !strings.Contains(answer.Refusal.GetMessage(), want) {
 			t.Errorf("%.60v: got %v, %v", greeting, answer, err)
+		}
+	}
+}
+
+func TestNodeOfTheLastReleaseIsLetInOnlyAtItsVersion(t *testing.T) {
+	pool, last := newPool(t), &pb.Versions{Oldest: 4, Newest: 5}
+	for version, want := range map[uint32]bool{0: true, 1: false, 4: false, 5: true, 6: false} {
+		pool.SetClusterVersion(version)
+		for _, role := range []pb.Greeting_Role{pb.Greeting_PEER, pb.Greeting_NEIGHBOUR} {
+			if stated := pool.statedVersions(role); stated.Meets(last) != want || !stated.Meets(pb.BuildVersions()) {
+				t.Errorf("at cluster version %d a %v states %s", version, role, stated.Format())
+			}
+		}
+		if !pool.statedVersions(pb.Greeting_CLIENT).Meets(last) {
+			t.Errorf("at cluster version %d its clients are refused", version)
 		}
 	}
 }
@@ -75,7 +91,7 @@ func TestAConnectionsBytesAreRefusedOnAnother(t *testing.T) {
 		io.Reader
 		io.Writer
 	}{conns[0], io.MultiWriter(conns[0], &tape)}
-	if err := greet(taped, new(pb.Greeting), new(pb.Welcome)); err != nil {
+	if err := greet(taped, &pb.Greeting{Versions: pb.BuildVersions()}, new(pb.Welcome)); err != nil {
 		t.Fatal(err)
 	}
 	_ = conns[1].SetDeadline(time.Now().Add(2 * time.Second))

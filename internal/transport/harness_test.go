@@ -72,7 +72,7 @@ func greeted(t *testing.T, address string) net.Conn {
 	conn, err := net.Dial("tcp", address)
 	if err == nil {
 		t.Cleanup(func() { conn.Close() })
-		err = greet(conn, new(pb.Greeting), new(pb.Welcome))
+		err = greet(conn, &pb.Greeting{Versions: pb.BuildVersions()}, new(pb.Welcome))
 	}
 	if err != nil {
 		t.Fatal(err)

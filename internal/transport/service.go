@@ -86,7 +86,7 @@ func (s *Service) Serve(raw *net.TCPConn, secure *Secure, seat Seat) {
 	}
 	var greeting *pb.Greeting
 	var caller Caller
-	err := welcome(stream, s.advertised(), func(g *pb.Greeting) (err error) {
+	err := welcome(stream, s.shared(), func(g *pb.Greeting) (err error) {
 		if _, known := pb.Greeting_Role_name[int32(g.Role)]; !known {
 			return pb.Errorf(pb.Code_INVALID, "the node does not know the role %d", g.Role)
 		}
@@ -110,8 +110,7 @@ func (s *Service) Serve(raw *net.TCPConn, secure *Secure, seat Seat) {
 		roundTrip, _ := socket.RoundTrips(socket.Of(raw))
 		c = s.acceptLink(caller, greeting, roundTrip).conn
 	} else {
-		session := newSession(s.Memory, caller, greeting.Role == pb.Greeting_PEER)
-		c, session.missesErased = session.conn, greeting.Versions.GetNewest() < pb.Version4
+		c = newSession(s.Memory, caller, greeting.Role == pb.Greeting_PEER).conn
 	}
 	s.watch(c, seat.Leave)
 	c.start(raw, secure, socket.Options{Poller: s.Poller, Urgent: greeting.Role != pb.Greeting_CLIENT})

@@ -4,20 +4,17 @@ import (
 	"context"
 	"time"
 
-	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/rows"
 )
 
 // session is the node's end of a connection for requests.
 type session struct {
-	conn   *conn
-	memory *Memory
-	caller Caller
-	node   bool
-	// missesErased is set for a client of release 0.3.0, which does not read which erased keys an answer has left out.
-	missesErased bool
-	rereads      rereads
+	conn    *conn
+	memory  *Memory
+	caller  Caller
+	node    bool
+	rereads rereads
 }
 
 func newSession(memory *Memory, caller Caller, node bool) *session {
@@ -137,10 +134,6 @@ func (s *session) serve(req *pb.Request, data []byte, grant Grant) {
 	}
 	done := func(resp *pb.Response) {
 		s.memory.Release(grant)
-		if s.missesErased && len(resp.Erased) > 0 {
-			resp = &pb.Response{Id: resp.Id, Clock: resp.Clock, Error: pb.Errorf(pb.Code_INVALID,
-				"%s has been erased, and this client cannot report what it would leave out; upgrade it, or read around those keys", keys.Format(resp.Erased[0]))}
-		}
 		size := resp.SizeVT()
 		if read != nil && !s.keepsAnswer(read, int64(size), reserved, resp.Clock) {
 			resp = &pb.Response{Id: resp.Id, Clock: resp.Clock, Error: ErrNoMemory}

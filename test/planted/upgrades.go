@@ -2,7 +2,7 @@ package main
 
 func init() {
 	faults = append(faults, []fault{
-		{name: "upgrade: nodes of release 0.3.0 are let in", unit: "TestGreetingsThatAreRefused", edits: []edit{
+		{name: "upgrade: nodes of the last release are let in at any cluster version", unit: "TestNodeOfTheLastReleaseIsLetInOnlyAtItsVersion", edits: []edit{
 			{"transport.statedVersions", "role == pb.Greeting_CLIENT", "role >= pb.Greeting_CLIENT"},
 		}},
 		{name: "seeds: init hears only the first address of a name", unit: "TestOneNameStandsForAllItsNodes", edits: []edit{

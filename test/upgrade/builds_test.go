@@ -18,14 +18,15 @@ import (
 // release is a build that users have run.
 type release struct {
 	name, commit string
-	// build returns a folder with the release's ebb, and a program from testdata that is linked with its client.
+	// build returns a folder with the release's ebb, and any programs from testdata, linked with its client.
 	build func() (string, error)
 }
 
 var (
 	release2 = newRelease("0.2.0", "07d86dc", "mislay")
-	release3 = newRelease("0.3.0", "32b9b05b", "updater")
-	release4 = newRelease("0.4.0", "92e4fd0d", "updater")
+	release3 = newRelease("0.3.0", "32b9b05b")
+	release4 = newRelease("0.4.0", "92e4fd0d")
+	release5 = newRelease("0.5.0", "8a50ef5f", "updater", "load")
 )
 
 // builds holds what the tests build, each thing once.
@@ -40,16 +41,22 @@ func TestMain(m *testing.M) {
 	m.Run()
 }
 
-func newRelease(name, commit, program string) release {
+func newRelease(name, commit string, programs ...string) release {
 	return release{name, commit, sync.OnceValues(func() (string, error) {
 		dir := filepath.Join(builds, name)
-		if err := os.CopyFS(filepath.Join(dir, "cmd", program), os.DirFS(filepath.Join("testdata", program))); err != nil {
+		build := []string{"-C", dir, "build", "-trimpath", "-o", ".", "./cmd/ebb"} // -trimpath lets the build cache serve any folder
+		err := os.Mkdir(dir, 0o755)
+		for _, program := range programs {
+			err = errors.Join(err, os.CopyFS(filepath.Join(dir, "cmd", program), os.DirFS(filepath.Join("testdata", program))))
+			build = append(build, "./cmd/"+program)
+		}
+		if err != nil {
 			return "", err
 		}
 		return dir, runAll(
 			exec.Command("git", "-C", "../..", "archive", "--output", dir+".tar", commit),
 			exec.Command("tar", "-C", dir, "-xf", dir+".tar"),
-			exec.Command("go", "-C", dir, "build", "-trimpath", "-o", ".", "./cmd/ebb", "./cmd/"+program), // -trimpath lets the build cache serve any folder
+			exec.Command("go", build...),
 		)
 	})}
 }
@@ -65,10 +72,10 @@ func (r release) path(t *testing.T, program string) string {
 	return filepath.Join(dir, program)
 }
 
-// eachRelease runs a test for each release whose nodes speak today's protocol.
+// eachRelease runs a test for each release that takes a full stop to leave, and whose nodes speak today's protocol.
 func eachRelease(t *testing.T, test func(*testing.T, release)) {
 	t.Parallel()
-	for _, r := range []release{release2, release3} {
+	for _, r := range []release{release2, release3, release4} {
 		t.Run(r.name, func(t *testing.T) { test(t, r) })
 	}
 }
@@ -86,6 +93,13 @@ func buildNext(t *testing.T) string {
 	check(t, errors.Join(err, os.WriteFile(altered, source, 0o600), os.WriteFile(overlay, replace, 0o600)))
 	check(t, runAll(exec.Command("go", "build", "-buildvcs=false", "-overlay", overlay, "-o", program, "../../cmd/ebb")))
 	return program
+}
+
+// buildProgram returns the path of a program from testdata, linked with this build's client.
+func buildProgram(t *testing.T, name string) string {
+	path := filepath.Join(t.TempDir(), name)
+	check(t, runAll(exec.Command("go", "build", "-buildvcs=false", "-o", path, "./testdata/"+name)))
+	return path
 }
 
 func runAll(commands ...*exec.Cmd) error {

@@ -57,6 +57,13 @@ func (s *site) install(p program) {
 	check(s.t, errors.Join(os.Remove(s.installed), os.Symlink(p.path, s.installed)))
 }
 
+// restartWith stops a node, and starts it with a build.
+func (s *site) restartWith(p program, node int) {
+	s.Terminate(node)
+	s.install(p)
+	check(s.t, s.Restart(node))
+}
+
 // upgrade stops every node, and starts all but some with the next build. It does not wait for them to serve.
 func (s *site) upgrade(leftOff ...int) {
 	var stopping sync.WaitGroup

@@ -84,7 +84,7 @@ func TestClusterThatBeganWithRelease3HasNoOldHistory(t *testing.T) {
 	s.old.run("retention", "48h")
 	s.upgrade()
 	s.next.awaitHealth(newest)
-	s.old.commit("rewind", "--key", "k", "--only-tag", "bad")
+	s.next.commit("rewind", "--key", "k", "--only-tag", "bad")
 	s.next.want("good", "get", "k")
 }
 

@@ -122,5 +122,5 @@ func (p program) commit(args ...string) string {
 	return record.ID.String()
 }
 
-// nameCounters is the step that the upgrade to 0.5.0 asks for, so that repairs go on needing no flag.
+// nameCounters lets repairs run without a flag.
 func (p program) nameCounters() { p.run("settings", "--always-leave", "next/") }

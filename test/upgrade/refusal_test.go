@@ -7,6 +7,8 @@ import (
 	"os"
 	"strings"
 	"testing"
+
+	"github.com/ebbkv/ebb/internal/base/pb"
 )
 
 const otherBuild = "the two builds of Ebb cannot work together"
@@ -19,18 +21,10 @@ func TestOlderNodeTakesNoPart(t *testing.T) {
 		s.old.run("users", "add", "eve")
 		s.upgrade(2)
 		s.install(s.old)
-		logs := func(node int, words string) {
-			eventually(t, func() error {
-				if log, err := os.ReadFile(s.LogFile(node)); err != nil || strings.Contains(string(log), words) {
-					return err
-				}
-				return fmt.Errorf("the log of node %d does not say %q", node, words)
-			})
-		}
-		logs(0, "cannot report to the meta range") // for another reason, so far
+		s.awaitLog(0, "cannot report to the meta range") // for another reason, so far
 		check(t, s.Restart(2))
-		logs(0, otherBuild)
-		logs(2, otherBuild)
+		s.awaitLog(0, otherBuild)
+		s.awaitLog(2, otherBuild)
 		s.trustUntil(func() error { return s.next.command("put", "k", "after", "--tag", "bad", "--timeout", "1s").Run() })
 
 		// The old node can neither coordinate a repair nor change the cluster.
@@ -54,13 +48,76 @@ func TestOlderBuildRefusesAFolderThatThisOneHasOpened(t *testing.T) {
 		s := startRelease(t, r, nodes)
 		s.upgrade(1, 2)
 		s.Kill(0)
-		s.old.wantFailure("disk format 3", "node", "--stop-with-stdin", "--data", s.DataDir(0), "--listen", s.Endpoints()[0])
+		s.wantFolderRefused(0)
 	})
 }
 
-// Its commands would skip the checks that the client makes since release 0.3.0.
-func TestCommandOfRelease2IsRefused(t *testing.T) {
-	s := startRelease(t, release2, nodes)
+func (s *site) wantFolderRefused(node int) {
+	s.t.Helper()
+	s.old.wantFailure("has disk format", "node", "--stop-with-stdin", "--data", s.DataDir(node), "--listen", s.Endpoints()[node])
+}
+
+func TestOlderCommandsAreRefused(t *testing.T) {
+	eachRelease(t, func(t *testing.T, r release) {
+		s := startRelease(t, r, 1)
+		s.next.wantFailure("stop all its nodes", "get", "k")
+		s.upgrade()
+		s.old.wantFailure(otherBuild, "users", "remove", "eve")
+	})
+}
+
+// A node that was left off has kept the last upgrade from ending, and still has release 0.4.0.
+func TestClusterBelowVersion5DoesNotRollButServesAfterAFullStop(t *testing.T) {
+	s := startRelease(t, release4, nodes)
+	s.old.run("put", "k", "before")
+	current := s.next
+	s.next.path = release5.path(t, "ebb")
+	s.upgrade(2)
+	put := func(p program, value string) func() error {
+		return func() error { return p.command("put", "k", value, "--timeout", "1s").Run() }
+	}
+	s.trustUntil(put(s.next, "between"))
+
+	s.old, s.next = s.next, current
+	s.restartWith(s.next, 0)
+	s.awaitLog(0, "too old for a rolling upgrade")
+	s.awaitLog(1, otherBuild)
+	s.upgrade(2)
+	s.trustUntil(put(s.next, "after"))
+	s.old.repairAnIncident("old", "--no-counters")
+	s.next.repairAnIncident("new", "--no-counters")
+	if status := s.next.run("status", "--json"); !strings.Contains(status, `"cluster_version":4`) {
+		t.Fatalf("the version has moved without the last node: %s", status)
+	}
+
+	check(t, s.Restart(2))
+	s.next.awaitHealth(newest)
+	s.next.wantLines(3, "history", "k")
+}
+
+func TestNodeCanGoBackUntilTheVersionRises(t *testing.T) {
+	s := startRelease(t, release5, nodes)
+	for _, build := range []program{s.next, s.old} {
+		for node := range nodes - 1 {
+			s.restartWith(build, node)
+			s.next.awaitHealth(pb.Version5)
+		}
+		build.repairAnIncident(build.name, "--no-counters")
+	}
+	s.old.want("105", "get", "account/new")
 	s.upgrade()
-	s.old.wantFailure(otherBuild, "users", "remove", "eve")
+	s.next.awaitHealth(newest)
+	s.next.run("users", "add", "eve") // every node has now heard of the version
+	s.Terminate(0)
+	s.wantFolderRefused(0)
+}
+
+func (s *site) awaitLog(node int, words string) {
+	s.t.Helper()
+	eventually(s.t, func() error {
+		if log, err := os.ReadFile(s.LogFile(node)); err != nil || strings.Contains(string(log), words) {
+			return err
+		}
+		return fmt.Errorf("the log of node %d does not say %q", node, words)
+	})
 }

@@ -6,7 +6,6 @@ import (
 	"bufio"
 	"fmt"
 	"os/exec"
-	"path/filepath"
 	"testing"
 
 	"github.com/ebbkv/ebb/internal/base/pb"
@@ -30,19 +29,13 @@ func TestFullStopUpgrade(t *testing.T) {
 
 // The Go program runs on through the full stop.
 func TestProgramsOfTheLastReleaseWorkUnchanged(t *testing.T) {
-	s := startRelease(t, release3, 5)
-	update := s.startUpdater(release3.path(t, "updater"))
+	s := startRelease(t, release5, 5)
+	s.old.nameCounters()
+	update := s.startProgram(release5.path(t, "updater"))
 	update("before")
 	s.upgrade()
 	s.old.awaitHealth(newest)
 	update("after")
-	// The one exception is a repair of a balance, which needs the step that the changelog gives.
-	for _, tag := range []string{"good", "wrong", "good"} {
-		s.old.run("add", "balance", "30", "--tag", tag)
-	}
-	s.old.wantFailure("settings --always-leave", "rewind", "--key", "balance", "--only-tag", "wrong", "--yes")
-	s.next.nameCounters()
-	s.old.commit("rewind", "--key", "balance", "--only-tag", "wrong")
 	s.old.repairAnIncident("after")
 	s.old.want("105", "get", "account/after", "--as-of", "now")
 	s.old.want("105", "get", "account/after", "--as-of", "-1ms")
@@ -56,43 +49,46 @@ func TestProgramsOfTheLastReleaseWorkUnchanged(t *testing.T) {
 // The nodes go to a pretended next build one at a time. Before, between and after, both builds' commands repair an incident.
 func TestRollingUpgrade(t *testing.T) {
 	watchesProcesses(t)
-	updater := filepath.Join(t.TempDir(), "updater")
-	check(t, runAll(exec.Command("go", "build", "-buildvcs=false", "-o", updater, "./testdata/updater")))
 	s := start(t, devtest.Binary(t), buildNext(t), nodes)
 	s.old.nameCounters()
-	s.roll(updater, newest)
+	s.roll(newest, buildProgram(t, "updater"))
 }
 
-// The counters can be named only once it has ended, so until then each repair says that it has none.
-func TestRollingUpgradeFromRelease4(t *testing.T) {
-	startRelease(t, release4, nodes).roll(release4.path(t, "updater"), pb.Version4, "--no-counters")
+// Go programs of both releases are at work all the while, and none of their calls may fail.
+func TestRollingUpgradeFromTheLastReleaseUnderLoad(t *testing.T) {
+	s := startRelease(t, release5, nodes)
+	s.old.nameCounters()
+	s.roll(pb.Version5, release5.path(t, "updater"), release5.path(t, "load"), buildProgram(t, "updater"), buildProgram(t, "load"))
 }
 
-// roll upgrades from a cluster version to the next. Repairs are given some flags.
-func (s *site) roll(updater string, from uint32, flags ...string) {
-	t, update := s.t, s.startUpdater(updater)
-	s.install(s.next)
+// roll upgrades from a cluster version to the next, beside some programs from testdata.
+func (s *site) roll(from uint32, programs ...string) {
+	var running []func(round string)
+	for _, path := range programs {
+		running = append(running, s.startProgram(path))
+	}
 	var repaired []string
 	for upgraded, version := range [nodes + 1]uint32{from, from, from, from + 1} {
 		if upgraded > 0 {
-			s.Terminate(upgraded - 1)
-			check(t, s.Restart(upgraded-1))
+			s.restartWith(s.next, upgraded-1)
 		}
 		s.next.awaitHealth(version)
 		for _, p := range []program{s.old, s.next} {
 			tenant := fmt.Sprint(p.name, upgraded)
-			p.repairAnIncident(tenant, flags...)
+			p.repairAnIncident(tenant)
 			repaired = append(repaired, tenant)
 			for _, tenant := range repaired {
 				p.want("105", "get", "account/"+tenant)
 			}
 		}
-		update(fmt.Sprint(upgraded))
+		for i, do := range running {
+			do(fmt.Sprint(upgraded, "-", i))
+		}
 	}
 }
 
-// startUpdater starts a build of testdata/updater, and returns a function that has it do one round.
-func (s *site) startUpdater(path string) func(round string) {
+// startProgram starts one from testdata, and returns a function that has it do one round.
+func (s *site) startProgram(path string) func(round string) {
 	cmd := exec.CommandContext(s.t.Context(), path, s.Endpoints()...)
 	in, err := cmd.StdinPipe()
 	check(s.t, err)

@@ -14,9 +14,6 @@ const (
 	maxAlwaysLeftPrefix = 256
 )
 
-// RewindJustAfter is the PreviewRewind.leaves_as_rewind that stands for the rewind that committed just after the question's time, if one did.
-const RewindJustAfter = 1<<64 - 1
-
 // AlwaysLeft returns the set of keys that Settings.always_leave stands for.
 func AlwaysLeft(prefixes [][]byte) (spans []*pb.Span) {
 	for _, prefix := range prefixes {

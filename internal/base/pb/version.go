@@ -1,24 +1,15 @@
 package pb
 
-import (
-	"fmt"
-	"math"
-)
+import "fmt"
 
 // The cluster version says what every node is sure to understand. It only rises, and only once every
 // node runs a build that has the next. So a leader must not log a command, and no node may store a record,
 // that came with a version above the cluster's: see Gate.
 //
-// What came with versions 2 and 3 needs no such check, although an upgraded cluster stays at 1 or 2 while a node is off.
-// No build without Version4 can connect to a node of this one, or open its folder.
+// A build works beside the last release, and opens what all earlier ones stored. It has no gates for those. So while a
+// cluster's version is below the build's oldest, a node talks only to nodes of its own release: see Versions.AmongNodes.
 const (
-	// Version1 is that of a cluster that release 0.1.0 made.
-	Version1 = 1
-	// Version2 brought adds, rewinds that keep transactions whole, and freezes.
-	Version2 = 2
-	// Version3 is that of release 0.3.0. From it on, every span delete is on record with its transaction.
-	Version3 = 3
-	// Version4 is that of release 0.4.0, and of everything that it stores or logs and 0.3.0 lacks.
+	// Version4 is that of release 0.4.0.
 	Version4 = 4
 	// Version5 is that of release 0.5.0.
 	Version5 = 5
@@ -26,8 +17,8 @@ const (
 	Version6 = 6
 )
 
-// BuildVersions returns the cluster versions at which this build can run.
-func BuildVersions() *Versions { return &Versions{Oldest: Version1, Newest: Version6} }
+// BuildVersions returns the cluster versions of the builds that this one works beside.
+func BuildVersions() *Versions { return &Versions{Oldest: Version5, Newest: Version6} }
 
 // Has reports whether a version is in the range.
 func (v *Versions) Has(version uint32) bool {
@@ -39,30 +30,23 @@ func (v *Versions) Meets(other *Versions) bool {
 	return v.Has(other.GetOldest()) || other.Has(v.GetOldest())
 }
 
+// AmongNodes returns the versions of which another node must have one, once this one knows its cluster's. Zero stands for no cluster.
+// Below the oldest, a node of the last release could pass on what this one logs to a still older node, which would misread it.
+func (v *Versions) AmongNodes(cluster uint32) *Versions {
+	switch {
+	case cluster == 0:
+		return v
+	case v.Has(cluster):
+		return &Versions{Oldest: cluster, Newest: v.Newest}
+	}
+	return &Versions{Oldest: v.Newest, Newest: v.Newest}
+}
+
 // Format shows the range in a message.
 func (v *Versions) Format() string { return fmt.Sprintf("%d to %d", v.GetOldest(), v.GetNewest()) }
 
-// ClusterVersion returns the cluster version as of the policy's reading.
-func (p *Policy) ClusterVersion() uint32 { return max(p.GetSettings().GetVersion(), Version1) }
+// ClusterVersion returns the cluster version as of the policy's reading. Release 0.1.0 stored none, which counts as 1.
+func (p *Policy) ClusterVersion() uint32 { return max(p.GetSettings().GetVersion(), 1) }
 
 // IsRead reports whether the policy comes from the meta range. The one that a founder starts with has no window.
 func (p *Policy) IsRead() bool { return p.GetHorizon() != 0 || p.GetBegan() != 0 }
-
-// Unmended is the MendedAt of a cluster that may still have mislaid span deletes.
-const Unmended = math.MaxInt64
-
-// MendedAt returns the timestamp from which no range lacks a span delete that a split of release 0.2.0 mislaid.
-func (p *Policy) MendedAt() int64 {
-	if p.ClusterVersion() < Version3 {
-		return Unmended
-	}
-	return p.Settings.MendedAt
-}
-
-// OldHistoryUntil returns a timestamp after every write from before Version3: 0 if there is none, and the highest there is if that is not known yet.
-func (p *Policy) OldHistoryUntil() int64 {
-	if s := p.GetSettings(); p.ClusterVersion() < Version4 && (s == nil || s.OldHistoryUntil == nil) {
-		return math.MaxInt64
-	}
-	return p.Settings.GetOldHistoryUntil()
-}

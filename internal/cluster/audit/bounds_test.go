@@ -75,7 +75,7 @@ func TestAFloodPushesOutOnlyItself(t *testing.T) {
 }
 
 func countingLog() *Log {
-	return New(Config{Runtime: sched.Real, Now: func() int64 { return 1 }, Enabled: func() bool { return true }})
+	return New(Config{Runtime: sched.Real, Now: func() int64 { return 1 }})
 }
 
 func TestAFloodOfAddressesTakesBoundedMemoryAndIsCountedWhole(t *testing.T) {

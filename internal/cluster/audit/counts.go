@@ -51,7 +51,7 @@ func (l *Log) NoteRefusal(user string, from *pb.Source, operation string, err er
 }
 
 func (l *Log) count(t topic, from *pb.Source) {
-	if from == nil || !l.Enabled() {
+	if l == nil || from == nil {
 		return
 	}
 	c := &l.counts

@@ -34,8 +34,6 @@ type Config struct {
 	Runtime sched.Runtime
 	Logger  *slog.Logger
 	Now     func() int64
-	// Enabled is false in a cluster whose version has no audit log.
-	Enabled func() bool
 	// Records returns nil while the node has no meta range within reach.
 	Records func() *meta.DB
 	// Share offers entries to the other nodes, until so many have called Keep, or all have failed, or ctx ends. It reports whether they have.
@@ -60,9 +58,6 @@ func New(cfg Config) *Log {
 	return &Log{cfg: cfg, due: cfg.Runtime.NewSignal(), outbox: outbox{ended: cfg.Saved.GetEntries(), offers: map[string]safety{}, saving: sched.NewMutex(cfg.Runtime)}}
 }
 
-// Enabled reports whether the cluster has an audit log.
-func (l *Log) Enabled() bool { return l != nil && l.cfg.Enabled() }
-
 // Serve runs a request's handler, and logs the change that it makes, if any.
 func (l *Log) Serve(ctx context.Context, req *pb.Request, handle func(context.Context) (*pb.Response, error)) (*pb.Response, error) {
 	describe := rules.For(req).change
@@ -79,11 +74,8 @@ func (l *Log) Serve(ctx context.Context, req *pb.Request, handle func(context.Co
 	e := &pb.AuditEntry{
 		User: clip(req.User, maxDetails), Source: clipSource(req.Source), Action: c.action, Details: clip(c.details, maxDetails), Reason: clip(c.reason, keys.MaxReason),
 	}
-	switch {
-	case !c.outside:
+	if !c.outside {
 		return handle(meta.WithAudit(ctx, e))
-	case !l.Enabled():
-		return handle(ctx)
 	}
 	l.begin(ctx, e, c.call, req.Call)
 	if c.patient && l.secure(ctx, e) != safe && !l.deliverNow(ctx, []*pb.AuditEntry{e}) {
@@ -148,9 +140,6 @@ func (l *Log) Flush(ctx context.Context) error {
 
 // List answers a request for a page of the log.
 func List(ctx context.Context, records *meta.DB, q *pb.ListAudit) (*pb.AuditEntries, error) {
-	if err := records.Require(ctx, pb.Version4, "the audit log"); err != nil {
-		return nil, err
-	}
 	// A count has the time at which its minute began.
 	entries, err := records.AuditEntries(ctx, q.GetSince()-q.GetSince()%time.Minute.Microseconds(), q.GetUntil(), q.GetBefore(), pageEntries)
 	page := new(pb.AuditEntries)

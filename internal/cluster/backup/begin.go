@@ -68,14 +68,10 @@ func (c *coordinator) beginFull(base *pb.BackupID) error {
 	if err != nil {
 		return err
 	}
-	policy, err := c.policy()
-	if err != nil {
-		return err
-	}
 	return c.editUnbegun(func(tx *meta.Tx, record *pb.BackupJob, at int64) error {
 		horizon, pins, err := tx.History(keys.NamedPin)
 		var forFeeds []*pb.Pin
-		if err == nil && policy.ClusterVersion() >= pb.Version5 {
+		if err == nil {
 			forFeeds, err = holdForFeeds(tx, record)
 		}
 		if err != nil {

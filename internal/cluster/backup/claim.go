@@ -27,17 +27,7 @@ func (j *Jobs) claim(ctx context.Context, to Destination) (contents, error) {
 	if err != nil {
 		return contents{}, err
 	}
-	return to.claim(ctx, j.cfg.Cluster, len(used) > 0, j.probeUnclaimed)
-}
-
-// probeUnclaimed is probe, once no node can be of release 0.4.0. Those find nothing in a folder that has not been claimed.
-func (j *Jobs) probeUnclaimed(ctx context.Context, to Destination) error {
-	reading, cancel := j.rt.WithTimeout(ctx, metaTimeout)
-	defer cancel()
-	if records, err := j.cfg.Meta.Snapshot(reading); err != nil || records.Policy.ClusterVersion() < pb.Version5 {
-		return err
-	}
-	return j.probe(ctx, to)
+	return to.claim(ctx, j.cfg.Cluster, len(used) > 0, j.probe)
 }
 
 // claim returns the contents of a destination that a cluster may write to: one that has its backups, or that it was the first to use.

@@ -234,7 +234,7 @@ func (c *coordinator) finish(files []*pb.BackupFile, ranges []*pb.Range) error {
 	if err != nil {
 		return err
 	}
-	if m.Id.IsFull() && m.Settings.GetVersion() >= pb.Version5 {
+	if m.Id.IsFull() {
 		m.Chain.Continues = continued(c.record.Chain, found.Newest, m.Id.Full)
 	}
 	if err := c.to.writeSealed(c.ctx, backupPath(manifestFolder, m.Id), m); err != nil {

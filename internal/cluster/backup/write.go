@@ -58,8 +58,7 @@ func (d Destination) checkShared(ctx context.Context, name string) error {
 
 // copyVersions writes the versions and span deletes of the keys at the start of the request's span, and returns which those are.
 func (j *Jobs) copyVersions(ctx context.Context, w *fileWriter, req *pb.WriteBackup) (*pb.Span, error) {
-	query, began := &pb.VersionsQuery{From: req.From, Copy: true, Unchanged: req.Id.IsFull()}, j.rt.Mono()
-	query.PagesSpanDeletes = j.cfg.Meta.Require(ctx, pb.Version5, "paging span deletes") == nil
+	query, began := &pb.VersionsQuery{From: req.From, Copy: true, Unchanged: req.Id.IsFull(), PagesSpanDeletes: true}, j.rt.Mono()
 	for page, err := range j.cfg.Router.Versions(ctx, []*pb.Span{req.Span}, req.Id.At, query, pinned) {
 		found := page.GetKeyVersions()
 		if err == nil {

@@ -25,7 +25,7 @@ func TestOnlyKeysWithNoSoundRangeAreRecordedAsAbandoned(t *testing.T) {
 		}
 		return &pb.Response{Result: &pb.Response_Control{Control: &pb.ControlResult{Survey: answer}}}, nil
 	}
-	if _, err := r.db.RaiseVersion(t.Context(), pb.Version3, []uint32{1, 2, 3}); err != nil {
+	if _, err := r.db.RaiseVersion(t.Context(), pb.SpanDeletesRecorded, []uint32{1, 2, 3}); err != nil {
 		t.Fatal(err)
 	}
 	if err := r.db.SetNodeState(t.Context(), 3, pb.Node_LOST); err != nil {

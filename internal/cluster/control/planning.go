@@ -47,8 +47,7 @@ func (l *leader) keepPlanning(tasks *sched.Group) {
 				tasks.Go(func() { l.nudge(l.ctx, told, &pb.Control_Nudge{}) })
 			}
 			worked, due = l.Runtime.Mono()-began, began+calmPlanEvery
-			// A node of release 0.4.0 leaves its abandoned replicas out of its count.
-			if planned(); complete && (len(records.Policy.Abandoned) == 0 || records.Policy.ClusterVersion() >= pb.Version5) {
+			if planned(); complete {
 				l.removeEmpty(records, ranges, emptySince)
 			}
 		}

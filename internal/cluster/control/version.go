@@ -67,7 +67,7 @@ func (l *leader) noteMended(ctx context.Context, records *meta.Snapshot) error {
 // the node registers, the node finds that out from its first policy, and stops.
 func (l *leader) checkJoiner(hello *pb.HelloResult) error {
 	records, err := l.recent()
-	if err == nil && !hello.Versions.Has(records.Policy.ClusterVersion()) {
+	if err == nil && hello.Versions.GetNewest() < records.Policy.ClusterVersion() {
 		return pb.Errorf(pb.Code_INVALID, "the cluster is at version %d, and the node's build (%s) runs at %s",
 			records.Policy.ClusterVersion(), hello.Version, hello.Versions.Format())
 	}

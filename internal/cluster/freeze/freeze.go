@@ -78,7 +78,7 @@ func (s Service) add(ctx context.Context, call *pb.Call, owner string, add *pb.A
 		if err != nil {
 			return err
 		}
-		next, err := added(live, owner, add, tx.Now(), skipped)
+		next, err := added(live, owner, add, tx.Now(), &skipped)
 		if err == nil {
 			proto.Reset(f)
 			proto.Merge(f, next)
@@ -209,9 +209,7 @@ func read(tx *meta.Tx) (live, expired []*pb.Freeze, err error) {
 	all, undecodable := meta.DecodeAll[pb.Freeze](entries)
 	skipped, err := tx.Skipped()
 	for _, f := range all {
-		if skipped != nil {
-			f.Prolong(&pb.Freeze{Expires: f.ExpiresAfter(*skipped), Skipped: skipped})
-		}
+		f.Prolong(&pb.Freeze{Expires: f.ExpiresAfter(skipped), Skipped: &skipped})
 		if f.Expires > tx.Now() {
 			live = append(live, f)
 		} else {

@@ -21,10 +21,7 @@ func changeAlwaysLeave(settings *pb.Settings, req *pb.Configure) (err error) {
 	if len(req.GetAlwaysLeave())+len(req.GetStopLeaving()) == 0 {
 		return nil
 	}
-	if err := (&pb.Policy{Settings: settings}).Require(pb.Version4, "a prefix that is always left"); err != nil {
-		return err
-	}
 	settings.AlwaysLeave, err = keys.ChangeAlwaysLeft(settings.AlwaysLeave, req.AlwaysLeave, req.StopLeaving)
-	settings.CountersNamed = len(settings.AlwaysLeave) > 0 && (settings.CountersNamed || req.NamesCounters && settings.Version >= pb.Version5)
+	settings.CountersNamed = len(settings.AlwaysLeave) > 0 && (settings.CountersNamed || req.NamesCounters)
 	return err
 }

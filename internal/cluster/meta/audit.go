@@ -42,10 +42,6 @@ func (tx *Tx) Audit(subject string) error {
 	if e == nil {
 		return nil
 	}
-	w, err := tx.peekWindow()
-	if err != nil || w.settings.GetVersion() < pb.Version4 {
-		return err
-	}
 	e = e.CloneVT()
 	if e.At = tx.at; subject != "" {
 		e.Details = subject + ": " + e.Details
@@ -54,7 +50,7 @@ func (tx *Tx) Audit(subject string) error {
 	return nil
 }
 
-// PutAudit adds an entry for a change, and returns its key. The cluster must have version 4.
+// PutAudit adds an entry for a change, and returns its key.
 func (tx *Tx) PutAudit(e *pb.AuditEntry) string {
 	mark := changeMark
 	if e.Action == backupAction {

@@ -12,7 +12,7 @@ import (
 
 func TestRestoredClusterKnowsWhatIsWrongWithItsHistory(t *testing.T) {
 	ctx, db := t.Context(), meta.New(sched.Real, new(metatest.Range))
-	old := meta.WithDefaults(&pb.Settings{Version: pb.Version4, SingleNode: true, MendedAt: 30, AlwaysLeave: [][]byte{[]byte("counter/")}})
+	old := meta.WithDefaults(&pb.Settings{Version: 4, SingleNode: true, MendedAt: 30, AlwaysLeave: [][]byte{[]byte("counter/")}})
 	old.OldHistoryUntil = new(int64(20))
 	err := errors.Join(
 		db.Inherit(ctx, meta.Inheritance{From: 10, Began: 5, Doubts: []*pb.Doubt{{From: 11, To: 12}}}),

@@ -41,9 +41,6 @@ func (s *Snapshot) readErased(entries []Entry) (err error) {
 
 // AddErasure records an erasure and returns its id, or that of an earlier one which has all its keys.
 func (db *DB) AddErasure(ctx context.Context, user string, asked *pb.Erase) (uint64, error) {
-	if err := db.Require(ctx, pb.Version4, "an erasure"); err != nil {
-		return 0, err
-	}
 	result := new(pb.Erasure)
 	err := db.Once(ctx, result, func(tx *Tx) error {
 		all, err := getMessage[pb.ErasedKeys](tx, erasedKey)

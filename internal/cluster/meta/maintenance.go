@@ -9,9 +9,6 @@ import (
 
 // Maintain sets the MaintainedUntil and Rebuild of some nodes: of all, or after an error of none.
 func (db *DB) Maintain(ctx context.Context, ids []uint32, until int64, rebuild bool) error {
-	if err := db.Require(ctx, pb.Version4, "maintenance"); err != nil {
-		return err
-	}
 	return db.Once(ctx, nil, func(tx *Tx) error {
 		nodes, err := tx.nodes()
 		if err != nil {

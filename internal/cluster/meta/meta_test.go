@@ -126,8 +126,15 @@ func TestClockJumpErasesNothingAtOnce(t *testing.T) {
 	if p := advance(time.Second); p.Horizon != before.Policy.Horizon+2e6 || len(p.Pins) != 1 {
 		t.Fatalf("a second after the jump: %v, from %v", p, before.Policy)
 	}
-	if p := advance(31 * time.Minute); len(p.Pins) != 0 {
-		t.Fatalf("the pin outlived half its life at double speed: %v", p)
+	if p := advance(31 * time.Minute); len(p.Pins) != 1 {
+		t.Fatalf("the pin has aged by the jump: %v", p)
+	}
+	for range time.Hour / (5 * time.Second) {
+		r.Jump(5 * time.Second)
+		must(t, db.Advance(ctx, 5*time.Second))
+	}
+	if p := advance(24 * time.Hour); len(p.Pins) != 0 {
+		t.Fatalf("the pin outlived its life: %v", p)
 	}
 }
 

@@ -13,13 +13,7 @@ import (
 
 // welcome completes the record of a user that is being added.
 func (tx *Tx) welcome(u *pb.User) error {
-	w, err := tx.peekWindow()
-	if err != nil {
-		return err
-	}
-	if w.settings.GetVersion() >= pb.Version5 { // or nodes would differ on which idempotency keys are the user's
-		u.Added = tx.at
-	}
+	u.Added = tx.at
 	if err := disown(tx, feedPrefix, u.Name, func(f *pb.Feed) *string { return &f.Owner }); err != nil {
 		return err
 	}

@@ -20,7 +20,7 @@ const versionSpread = time.Minute
 // findOldHistory fills in OldHistoryUntil for a cluster that release 0.3.0 has left at version 3, given when it began.
 func (w *window) findOldHistory(began int64) {
 	switch s := w.settings; {
-	case s.OldHistoryUntil != nil || s.Version != pb.Version3:
+	case s.OldHistoryUntil != nil || s.Version != pb.SpanDeletesRecorded:
 	case s.MendedAt != 0 && s.MendedAt != pb.Unmended: // each node began to mend when it heard of version 3
 		s.OldHistoryUntil = new(s.MendedAt)
 	case w.settingsWritten == began: // the version has never risen

@@ -19,22 +19,16 @@ func (w window) skipped() int64 {
 }
 
 func (w window) tick(tx *Tx) {
-	if w.settings.Version < pb.Version5 {
-		return
-	}
 	tx.putInt(tickedKey, w.now)
 	if w.skipped() > w.skippedAtTick {
 		tx.putInt(skippedKey, w.skipped())
 	}
 }
 
-// Skipped returns the total as of the transaction's snapshot, or nil while some node may not know the rule.
-func (tx *Tx) Skipped() (total *int64, _ error) {
+// Skipped returns the total as of the transaction's snapshot.
+func (tx *Tx) Skipped() (int64, error) {
 	w, err := tx.peekWindow()
-	if w.settings.GetVersion() >= pb.Version5 {
-		total = new(w.skipped())
-	}
-	return total, err
+	return w.skipped(), err
 }
 
 // postpone brings a named pin's expiry up to date.

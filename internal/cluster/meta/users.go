@@ -38,7 +38,7 @@ func (db *DB) Users(ctx context.Context) ([]*pb.User, error) {
 
 // PutUser adds or replaces a user. An empty token hash keeps the present one.
 func (db *DB) PutUser(ctx context.Context, user *pb.User) error {
-	if err := cmp.Or(checkUser(user), db.checkRights(ctx, user.GetGrants())); err != nil {
+	if err := checkUser(user); err != nil {
 		return err
 	}
 	return db.Once(ctx, nil, func(tx *Tx) error {
@@ -53,13 +53,8 @@ func (db *DB) PutUser(ctx context.Context, user *pb.User) error {
 // ChangeUser applies a change to a user's current record, whole or not at all. It returns the result, without the token's hash.
 func (db *DB) ChangeUser(ctx context.Context, c *pb.ChangeUser) (*pb.User, error) {
 	asked := &pb.User{Name: c.GetName(), TokenHash: c.GetTokenHash(), Grants: slices.Concat(c.GetGrant(), c.GetRevoke())}
-	if err := cmp.Or(checkUser(asked), db.checkRights(ctx, c.GetGrant())); err != nil {
+	if err := checkUser(asked); err != nil {
 		return nil, err
-	}
-	if c.GetRate() != 0 {
-		if err := db.Require(ctx, pb.Version4, "a user's rate"); err != nil {
-			return nil, err
-		}
 	}
 	result := &pb.User{}
 	err := db.Once(ctx, result, func(tx *Tx) error {
@@ -80,16 +75,6 @@ func (db *DB) ChangeUser(ctx context.Context, c *pb.ChangeUser) (*pb.User, error
 		return err
 	})
 	return result, err
-}
-
-// checkRights refuses a right that some node may not know yet.
-func (db *DB) checkRights(ctx context.Context, grants []*pb.Grant) error {
-	for _, g := range grants {
-		if i := slices.IndexFunc(g.GetRights(), func(r pb.Grant_Right) bool { return r > pb.Grant_ADMIN }); i >= 0 {
-			return db.Require(ctx, pb.Version4, "the "+strings.ToLower(g.Rights[i].String())+" right")
-		}
-	}
-	return nil
 }
 
 // editUser stores what edit makes of a user's record, with a new token unless tokenHash is empty.

@@ -32,7 +32,7 @@ func (db *DB) RaiseVersion(ctx context.Context, version uint32, able []uint32) (
 		if raised = w.settings.Version < version && !slices.ContainsFunc(nodes, unable); !raised {
 			return nil
 		}
-		if w.settings.Version < pb.Version3 && version >= pb.Version3 {
+		if w.settings.Version < pb.SpanDeletesRecorded && version >= pb.SpanDeletesRecorded {
 			w.settings.OldHistoryUntil = new(tx.at) // every node has reported, and so has stopped running the old build
 			if split, err := tx.hasSplit(); err != nil {
 				return err

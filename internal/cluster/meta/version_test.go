@@ -15,7 +15,7 @@ func TestTheHorizonAtTheMendingIsKept(t *testing.T) {
 	for _, n := range snapshot(t, db).Nodes {
 		ids = append(ids, n.Id)
 	}
-	_, err = db.RaiseVersion(ctx, pb.Version3, ids)
+	_, err = db.RaiseVersion(ctx, pb.SpanDeletesRecorded, ids)
 	must(t, err)
 	must(t, db.Configure(ctx, &pb.Configure{Settings: &pb.Settings{Retention: 30e6}}))
 	then := snapshot(t, db)

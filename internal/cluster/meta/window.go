@@ -69,7 +69,7 @@ func (tx *Tx) window() (window, error) {
 		return window{}, err
 	}
 	w, err := windowOf(entries, tx.at)
-	if err != nil || w.settings.Version != pb.Version3 {
+	if err != nil || w.settings.Version != pb.SpanDeletesRecorded {
 		return w, err
 	}
 	seeded, err := tx.Peek(seededByKey)

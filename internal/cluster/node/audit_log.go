@@ -53,10 +53,6 @@ func (n *Node) openAuditLog() error {
 			}
 			return n.cfg.Runtime.Wall().UnixMicro()
 		},
-		Enabled: func() bool {
-			m := n.member.Load()
-			return m == nil || m.policy().ClusterVersion() >= pb.Version4
-		},
 		Records: func() *meta.DB {
 			if m, err := n.active(); err == nil && !m.metaDown.Load() {
 				return m.records

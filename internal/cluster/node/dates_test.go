@@ -17,11 +17,7 @@ import (
 // Epochs, and so doubts, do not wait for the cluster version.
 func TestStepDuringAnUpgradeLeavesADoubt(t *testing.T) {
 	inLab(t, func(l *lab) {
-		machines := l.add(3)
-		l.upgrade(machines[2], &pb.Versions{Oldest: pb.Version1, Newest: pb.Version2})
-		c := l.client(machines...)
-		l.must(c.Init(ctx, client.InitOptions{}))
-		l.atVersion(c, pb.Version2, 3)
+		machines, c := l.clusterHeldAt(2)
 		before := l.put(c, "k", "good")
 		l.driver.Sleep(5 * time.Second)
 		for _, m := range machines {

@@ -78,7 +78,7 @@ func (m *member) advanceErasures() {
 	mayHaveOld, mendAt := true, time.Duration(0)
 	for sched.Sleep(m.ctx, m.rt, reportEvery) {
 		k := m.known.Load()
-		upgraded := k.Policy.ClusterVersion() >= pb.Version5
+		upgraded := k.Policy.ClusterVersion() >= pb.ErasuresComplete
 		if upgraded && len(k.Erased.GetEntries()) == 0 {
 			mayHaveOld = false
 		}

@@ -30,9 +30,6 @@ func init() {
 
 func (m *member) addFeed(ctx context.Context, req *pb.Request) (*pb.Response, error) {
 	start, err := m.feedCursor(req.GetAddFeed().Cursor)
-	if err == nil {
-		err = m.records.Require(ctx, pb.Version4, "a named feed")
-	}
 	if err != nil {
 		return nil, err
 	}

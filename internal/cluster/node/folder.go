@@ -25,12 +25,21 @@ const (
 	storeFolder  = "store"
 )
 
-// A small file is magic, a format version, a message and a checksum of all three. Every build reads the
-// identity before it touches anything else, so that file's format is the whole folder's.
+// A small file is magic, a format version, a message and a checksum of all three. Every build reads the identity
+// and knownFile before it opens the store, so the higher of their formats is the whole folder's.
 const (
 	magic         = "ebb\x00"
-	formatVersion = 3
+	formatVersion = 4
+	// sharedFormat is that of releases 0.4.0 and 0.5.0. A folder keeps it while its cluster is at version 5, so that its node can go back.
+	sharedFormat = 3
 )
+
+func formatOf(m marshaler) byte {
+	if known, ok := m.(*pb.Known); ok && known.Policy.ClusterVersion() != pb.Version5 {
+		return formatVersion
+	}
+	return sharedFormat
+}
 
 const remedy = "restore the whole folder, or empty it and start the node with --join, and it will be rebuilt"
 
@@ -74,17 +83,17 @@ func (f *folder) identify(token uint64) (*pb.Identity, error) {
 		return id, f.write(identityFile, id)
 	case err == nil && id.Cluster != 0 && !hasStore:
 		return nil, f.damaged(storeFolder, "is missing")
-	case err == nil && format < formatVersion:
-		return id, f.stamp(id)
+	case err == nil && format < sharedFormat:
+		return id, f.stamp(identityFile, id)
 	default:
 		return id, err
 	}
 }
 
-// stamp gives the folder this build's format. That comes before the store opens, and so must draw on the ballast by itself.
-func (f *folder) stamp(id *pb.Identity) error {
+// stamp rewrites a file in this build's format. That comes before the store opens, and so must draw on the ballast by itself.
+func (f *folder) stamp(name string, m marshaler) error {
 	for {
-		if err := f.write(identityFile, id); err == nil || !store.MakeRoom(f.fs, f.path(storeFolder), err) {
+		if err := f.write(name, m); err == nil || !store.MakeRoom(f.fs, f.path(storeFolder), err) {
 			return err
 		}
 	}
@@ -166,7 +175,7 @@ func (f *folder) contents(name string) ([]byte, error) {
 
 func frame(m marshaler) ([]byte, error) {
 	body, err := m.MarshalVT()
-	data := append(append([]byte(magic), formatVersion), body...)
+	data := append(append([]byte(magic), formatOf(m)), body...)
 	return binary.BigEndian.AppendUint32(data, crc32.ChecksumIEEE(data)), err
 }
 

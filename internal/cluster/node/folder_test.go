@@ -47,14 +47,14 @@ func TestFolderOfFormat1IsStampedOnAFullDisk(t *testing.T) {
 	f, _, err := openFolder(fullUntilGone{disk, "data/store/ballast/1"}, "data", 8)
 	must(err)
 	id := &pb.Identity{}
-	if format, err := f.readFormat(identityFile, id); err != nil || format != formatVersion || id.Token != 7 {
+	if format, err := f.readFormat(identityFile, id); err != nil || format != sharedFormat || id.Token != 7 {
 		t.Errorf("the identity is %v, of format %d (%v)", id, format, err)
 	}
 	_, err = disk.Stat("data/store/ballast/0") // it was not needed
 	must(err)
 
 	f.fs = fullUntilGone{disk, "data/identity"}
-	if err := f.stamp(id); !errors.Is(err, syscall.ENOSPC) {
+	if err := f.stamp(identityFile, id); !errors.Is(err, syscall.ENOSPC) {
 		t.Errorf("with the ballast used up, the stamp ends with %v", err)
 	}
 }

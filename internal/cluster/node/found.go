@@ -244,7 +244,7 @@ func (n *Node) bootstrap(ctx context.Context, req *pb.Request) (*pb.Response, er
 		}
 	}
 	known := &pb.Known{Policy: &pb.Policy{Settings: meta.WithDefaults(b.Settings)}, Nodes: b.Nodes, Meta: &pb.Route{Range: b.Meta}}
-	if b.Restore != nil && known.Policy.ClusterVersion() >= pb.Version5 {
+	if b.Restore != nil {
 		known.Policy.Unrestored = []*pb.Unrestored{{After: b.Restore.At}}
 	}
 	err := n.enter(ctx, &pb.Identity{Token: n.token, Cluster: b.Cluster, Node: b.Node}, known, makeStore)

@@ -35,7 +35,7 @@ func init() {
 	serveOnAnyNode[pb.Request_Bootstrap]((*Node).bootstrap)
 	serveInline[pb.Request_Hello](func(m *member, req *pb.Request, reply func(*pb.Response)) {
 		m.clock.Observe(req.Clock)
-		reply(&pb.Response{ClusterVersion: m.policy().ClusterVersion(), Result: &pb.Response_Hello{Hello: m.node.hello()}})
+		reply(&pb.Response{ClusterVersion: m.node.ClusterVersion(), Result: &pb.Response_Hello{Hello: m.node.hello()}})
 	})
 	serveInline[pb.Request_SnapshotChunk](func(m *member, req *pb.Request, reply func(*pb.Response)) {
 		m.store.Submit(req, reply)

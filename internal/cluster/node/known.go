@@ -133,6 +133,7 @@ func (m *member) learn(change func(*pb.Known) *pb.Known) {
 		m.store.SetErased(next.Erased)
 	}
 	if old.Policy != next.Policy {
+		m.node.cfg.NoteVersion(next.Policy.ClusterVersion())
 		m.store.SetPolicy(m.policy())
 	}
 }

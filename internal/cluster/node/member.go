@@ -114,7 +114,7 @@ func (n *Node) open(id *pb.Identity, known *pb.Known) error {
 	if m.self().GetToken() != id.Token {
 		return n.folder.damaged(knownFile, "belongs to another node")
 	}
-	if err := n.checkVersion(known.Policy); err != nil {
+	if err := n.adoptVersion(known); err != nil {
 		return err
 	}
 	if err := m.loadNotices(); err != nil {

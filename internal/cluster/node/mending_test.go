@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/ebbkv/ebb/client"
-	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/sched"
 )
 
@@ -34,11 +33,7 @@ func TestPreviewWaitsForAnUpgradeThatIsAboutToEnd(t *testing.T) {
 
 func repairAsTheUpgradeEnds(t *testing.T, run func(*client.Client, client.RewindPlan) error) {
 	inLab(t, func(l *lab) {
-		machines := l.add(3)
-		l.upgrade(machines[2], &pb.Versions{Oldest: pb.Version1, Newest: pb.Version2})
-		c := l.client(machines...)
-		l.must(c.Init(ctx, client.InitOptions{}))
-		l.atVersion(c, pb.Version2, 3)
+		machines, c := l.clusterHeldAt(2)
 		l.must(c.Split(ctx, []byte("f")))
 		plan := client.RewindPlan{Spans: []client.Span{client.All()}, To: l.put(c, "k", "good"), Filter: client.Filter{Tags: []string{"bad"}}, AcceptOldHistory: true}
 		_, err := c.Txn(ctx, client.Txn{Tag: "bad", Then: []client.Write{client.Delete([]byte("k"))}})

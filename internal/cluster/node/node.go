@@ -44,6 +44,8 @@ type Config struct {
 	Machine []string
 	// Versions is the cluster versions that the node can run at. Only a test needs other than the build's.
 	Versions *pb.Versions
+	// NoteVersion, if set, is told the cluster version before the node sends anything as a member, and whenever the policy changes.
+	NoteVersion func(uint32)
 	// Join lists nodes of the cluster, or of the cluster to be. It may include Address, and names of several nodes.
 	Join []string
 	// Memory is the store's budget in bytes.
@@ -112,6 +114,9 @@ func Start(cfg Config) (*Node, error) {
 		cfg.Logger = slog.New(slog.DiscardHandler)
 	}
 	cfg.Versions = cmp.Or(cfg.Versions, pb.BuildVersions())
+	if cfg.NoteVersion == nil {
+		cfg.NoteVersion = func(uint32) {}
+	}
 	f, id, err := openFolder(cfg.FS, cfg.Dir, max(1, rt.Uint64()))
 	if err != nil {
 		return nil, err

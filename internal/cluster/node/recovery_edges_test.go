@@ -231,9 +231,9 @@ func TestRecoveryDoesNotCallAnErasedWriteLost(t *testing.T) {
 func TestClientHasNoOldNodeRunARecovery(t *testing.T) {
 	inLab(t, func(l *lab) {
 		machines := l.add(3)
-		l.stop(machines[2])
-		machines[2].versions = &pb.Versions{Oldest: pb.Version1, Newest: pb.Version4}
-		l.start(machines[2])
+		for _, m := range machines {
+			l.upgrade(m, &pb.Versions{Oldest: 4, Newest: 4})
+		}
 		c := l.client(machines...)
 		l.must(c.Init(ctx, client.InitOptions{}))
 		l.put(c, "a", "a")

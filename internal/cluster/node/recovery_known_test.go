@@ -105,29 +105,3 @@ func TestRunningClientIsServedAfterARecoveryLosesItsErasure(t *testing.T) {
 		}
 	})
 }
-
-func TestResendFromBeforeVersion5AppliesAgainIfItsReceiptWasLost(t *testing.T) {
-	inLab(t, func(l *lab) {
-		machines := l.add(9)
-		l.upgrade(machines[0], &pb.Versions{Oldest: pb.Version1, Newest: pb.Version4})
-		c, options := l.client(machines...), client.InitOptions{}
-		for _, key := range alphabet() {
-			options.SplitKeys = append(options.SplitKeys, []byte(key))
-		}
-		l.must(c.Init(ctx, options))
-		l.driver.Sleep(30 * time.Second)
-		ranges := l.ranges(c)[2:]
-		dead := ranges[slices.IndexFunc(ranges, func(r client.Range) bool { return slices.Min(r.Voters) > 3 })]
-		other := l.apartFrom(c, dead)[0] + "/n"
-		txn := client.Txn{IdempotencyKey: "once", Then: []client.Write{client.Put(dead.Span.Start, nil), client.Add([]byte(other), 1)}}
-		l.loseAWrite(c, dead, func() {
-			_, err := c.Txn(ctx, txn)
-			l.must(err)
-			l.upgrade(machines[0], nil)
-			l.driver.Sleep(3 * time.Second)
-		})
-		_, err := c.Txn(ctx, txn)
-		l.check(err == nil || errors.Is(err, client.ErrUnknownOutcome), "the resend gave %v", err)
-		knownbug.Shows(t, `holds "2"`, l.holds(c, other, "1"))
-	})
-}

@@ -130,9 +130,7 @@ func withUsers(k *pb.Known, later *pb.Update) *pb.Known {
 	next := copyOf(k)
 	if later.Edition.GetAt() > k.Edition.GetAt() {
 		next.Edition, next.Users = k.Edition.CloneVT(), later.Users.GetUsers()
-		if k.Policy.ClusterVersion() >= pb.Version4 { // it is stored
-			next.RulesAt = cmp.Or(k.RulesAt, k.Edition.GetAt())
-		}
+		next.RulesAt = cmp.Or(k.RulesAt, k.Edition.GetAt())
 		next.Edition.At, next.Edition.Users = later.Edition.At, later.Edition.Users
 	}
 	return next
@@ -151,7 +149,6 @@ func (m *member) changeUser(ctx context.Context, req *pb.Request) (*pb.Response,
 	if err != nil {
 		return nil, pb.Errorf(pb.Code_UNKNOWN_OUTCOME, "the change is recorded, but may not be in force on every node yet: %v", err)
 	}
-	resp.ClusterVersion = m.policy().ClusterVersion() // without it, a client of release 0.3.0 doubts the answer
 	return resp, nil
 }
 

@@ -39,6 +39,23 @@ func (l *lab) atVersion(c *client.Client, version uint32, heldBy ...uint32) {
 	})
 }
 
+// clusterHeldAt returns a cluster of three whose last node has a build of an old version.
+func (l *lab) clusterHeldAt(version uint32) ([]*machine, *client.Client) {
+	machines := l.add(3)
+	for _, m := range machines {
+		l.upgrade(m, &pb.Versions{Oldest: version, Newest: version})
+	}
+	c := l.client(machines...)
+	l.must(c.Init(ctx, client.InitOptions{}))
+	for _, m := range machines[:2] {
+		l.driver.Sleep(10 * time.Second)
+		l.upgrade(m, nil)
+	}
+	l.driver.Sleep(10 * time.Second)
+	l.atVersion(c, version, 3)
+	return machines, c
+}
+
 func TestVersionMovesOnceEveryNodeCan(t *testing.T) {
 	inLab(t, func(l *lab) {
 		machines, c := l.cluster(3, client.Settings{}, "k")

@@ -70,9 +70,7 @@ func (s *Service) describe() (*pb.RecoveryStepResult, error) {
 	known := s.Node.Known()
 	all.Build = pb.BuildVersions().Newest
 	all.Meet, all.KnownAt, all.Epoch = &pb.Control_Meet{Nodes: known.Nodes, Meta: s.Router.Directory().Meta()}, known.Edition.GetAt(), s.Node.Epoch()
-	if known.Policy.ClusterVersion() >= pb.Version4 { // earlier ones are undated, and older than those of the node that asks
-		all.RulesAt = cmp.Or(known.RulesAt, all.KnownAt)
-	}
+	all.RulesAt = cmp.Or(known.RulesAt, all.KnownAt)
 	return all, nil
 }
 

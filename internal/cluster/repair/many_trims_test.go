@@ -48,7 +48,7 @@ func TestAnUndoFindsMoreTrimsThanANodeHoldsOutsideItsSpans(t *testing.T) {
 	s := newSmallStore(t)
 	to := s.now
 	for i := range tooManyTrims {
-		s.erase(pb.Version3, trimOfQueue(i))
+		s.erase(pb.SpanDeletesRecorded, trimOfQueue(i))
 	}
 	first := s.rewindPlainly(1, under("erased/"), to)
 	s.rewindPlainly(2, under("queue/"), to)

@@ -59,7 +59,7 @@ func TestMendedSpanDeleteHoldsItsKeys(t *testing.T) {
 func TestNoRepairRevivesAKeyBeforeTheMending(t *testing.T) {
 	s, before := mislay(t, spanOf("c", "p"))
 	s.commit("wrong", put("z", "wrong"), put("new", "wrong"))
-	settings, split := &pb.Settings{Version: pb.Version2}, true
+	settings, split := &pb.Settings{Version: 2}, true
 	solve := func(p *Plan) *Plan {
 		p.env.Policy = func() *pb.Policy { return &pb.Policy{Settings: settings} }
 		p.env.HasSplit = func(context.Context) (bool, error) { return split, nil }
@@ -76,7 +76,7 @@ func TestNoRepairRevivesAKeyBeforeTheMending(t *testing.T) {
 	split = false
 	check("a cluster that has never split", Spec{To: before, Rule: byTag("bad", pb.Rule_KEEP)}, false)
 	split = true
-	for _, settings = range []*pb.Settings{settings, {Version: pb.Version3, MendedAt: s.now + 1}, {Version: pb.Version3, MendedAt: pb.Unmended}} {
+	for _, settings = range []*pb.Settings{settings, {Version: pb.SpanDeletesRecorded, MendedAt: s.now + 1}, {Version: pb.SpanDeletesRecorded, MendedAt: pb.Unmended}} {
 		for _, dependents := range []pb.Rule_Dependents{pb.Rule_KEEP, pb.Rule_UNDO, pb.Rule_CUT} {
 			check("a repair of the deletion", Spec{To: before, Rule: byTag("bad", dependents)}, true)
 		}
@@ -103,7 +103,7 @@ func TestNoRepairRevivesAKeyThatTheMendingCameTooLateFor(t *testing.T) {
 	s, before := mislay(t, spanOf("c", "d"))
 	s.commit("wrong", put("z", "wrong"), put("new", "wrong"))
 	s.now++
-	policy := &pb.Policy{Settings: &pb.Settings{Version: pb.Version3, MendedAt: s.now, MendedHorizon: s.now}}
+	policy := &pb.Policy{Settings: &pb.Settings{Version: pb.SpanDeletesRecorded, MendedAt: s.now, MendedHorizon: s.now}}
 	s.now++
 	s.write("new", mvcc.Stored{Tag: "recent", Client: 1, Sequence: 3, Count: 1})
 	check := func(name string, spec Spec, refused bool) {

@@ -41,7 +41,7 @@ func TestNewRecordsCountAsTheirVersionsDoUnderAnyRewinds(t *testing.T) {
 				}
 				s.apply(job+1, spec)
 				if rewinds = append(rewinds, s.now); s.random.IntN(3) == 0 {
-					s.settleAt(pb.Version4)
+					s.settleAt(4)
 				}
 				for range 6 {
 					s.auditChains(anyRepair())

@@ -16,7 +16,7 @@ func under(prefix string) []*pb.Span { return []*pb.Span{keys.Prefix([]byte(pref
 func (s *store) erase(version uint32, spans []*pb.Span) {
 	s.now++
 	by := mvcc.Stored{Tag: "bad", Client: 1, Sequence: uint64(s.now), Count: 1}
-	if version >= pb.Version3 {
+	if version >= pb.SpanDeletesRecorded {
 		by.SpanSum = keys.Sum(spans)
 	}
 	for _, v := range s.views {
@@ -53,7 +53,7 @@ func TestARepairSeesAllOfASpanDelete(t *testing.T) {
 	} {
 		s := newStore(t, "cart/3", "d")
 		to := s.now
-		s.erase(pb.Version3, under("cart/"))
+		s.erase(pb.SpanDeletesRecorded, under("cart/"))
 		p := s.planOf(Spec{Spans: c.spans, Leave: c.leave, To: to, Rule: byTag("bad", pb.Rule_KEEP)})
 		s.round(p, 1)
 		p.Locate(t.Context())
@@ -81,7 +81,7 @@ func TestAnUndoFindsItsSpanDeleteBesideADeadRange(t *testing.T) {
 	} {
 		s := newStore(t, "cart/3", "d", "m")
 		to := s.now
-		s.erase(pb.Version3, c.erased)
+		s.erase(pb.SpanDeletesRecorded, c.erased)
 		earlier := s.rewindPlainly(1, under("erased/5"), to)
 		s.now += 10
 		first := s.rewindPlainly(2, under("erased/"), to)
@@ -96,7 +96,7 @@ func TestAnUndoOfASpanDeleteOutlastsAnotherTenantsRewind(t *testing.T) {
 	for _, erased := range []string{"cart/", "tenant/"} {
 		s := newStore(t, "m")
 		to := s.now
-		s.erase(pb.Version3, under(erased))
+		s.erase(pb.SpanDeletesRecorded, under(erased))
 		undo := undoOfJob(s.rewindPlainly(1, under("erased/"), to))
 		other := &pb.Job{Id: 2, Spans: under("tenant/"), Rule: &pb.Rule{}, To: to, At: s.now + 1}
 		undo.Later = func(context.Context, int64, int64) ([]*pb.Job, error) { return []*pb.Job{other}, nil }
@@ -115,7 +115,7 @@ func TestAnUndoOfASpanDeleteOutlastsAnotherTenantsRewind(t *testing.T) {
 func TestAnUndoNoticesALateRewindOfItsSpanDelete(t *testing.T) {
 	s := newStore(t, "d")
 	to := s.now
-	s.erase(pb.Version3, under("cart/"))
+	s.erase(pb.SpanDeletesRecorded, under("cart/"))
 	p := s.planOf(undoOfJob(s.rewindPlainly(1, under("erased/"), to)))
 	s.round(p, 3)
 	s.rewindPlainly(2, under("cart/"), to)

@@ -27,33 +27,18 @@ func trimOfQueue(i int) []*pb.Span {
 func TestAnUndoHoldsNoSpanDeletesButItsOwn(t *testing.T) {
 	s := newSmallStore(t)
 	to := s.now
-	s.erase(pb.Version3, under("tenant/"))
+	s.erase(pb.SpanDeletesRecorded, under("tenant/"))
 	for i := range tooManyTrims {
 		s.now++
 		trim := trimOfQueue(i)
 		s.batch.NoteSpanDelete(s.views[1].Range, trim[0], s.now, mvcc.Stored{Client: 2, Sequence: uint64(s.now), SpanSum: keys.Sum(trim)})
 	}
-	s.erase(pb.Version3, under("queue/y"))
+	s.erase(pb.SpanDeletesRecorded, under("queue/y"))
 	first := s.rewindPlainly(1, under("erased/"), to)
 	s.rewindPlainly(2, under("queue/"), to)
 	p := s.planOf(undoOfJob(first))
 	if s.round(p, 3); p.Account().Undone != 1 || p.Account().Kept != 1 {
 		t.Errorf("the account is %v", p.Account())
-	}
-}
-
-func TestASearchThatIsRefusedNamesNoKey(t *testing.T) {
-	s := newSmallStore(t)
-	to := s.now
-	for i := range tooManyTrims {
-		s.erase(pb.Version3, trimOfQueue(i))
-	}
-	first := s.rewindPlainly(1, under("erased/"), to)
-	s.rewindPlainly(2, under("queue/"), to)
-	p := s.planOf(undoOfJob(first))
-	p.env.Policy = func() *pb.Policy { return &pb.Policy{Settings: &pb.Settings{Version: pb.Version4}} } // which cannot page them
-	if err := p.Advance(t.Context(), s.now); !pb.Is(err, pb.Code_LIMIT) || strings.Contains(err.Error(), "queue/") {
-		t.Errorf("the undo ends with %v", err)
 	}
 }
 
@@ -72,7 +57,7 @@ func (s *store) pinnedPastTheWindow(spec Spec) *Plan {
 func TestExpiredSpanDeleteInLeftKeysRefusesAPinnedRepair(t *testing.T) {
 	s := newStore(t, "m", "w")
 	to := s.now
-	s.erase(pb.Version3, under("tenant/"))
+	s.erase(pb.SpanDeletesRecorded, under("tenant/"))
 	s.views[2].Threshold = s.now
 	p := s.pinnedPastTheWindow(Spec{Spans: under("erased/"), Leave: under("tenant/"), To: to, Rule: byTag("bad", pb.Rule_KEEP)})
 	s.round(p, 1)
@@ -82,7 +67,7 @@ func TestExpiredSpanDeleteInLeftKeysRefusesAPinnedRepair(t *testing.T) {
 func TestExpiredSpanDeleteLosesAPinnedUndoToAnotherTenantsRewind(t *testing.T) {
 	s := newStore(t, "m")
 	to := s.now
-	s.erase(pb.Version3, under("tenant/"))
+	s.erase(pb.SpanDeletesRecorded, under("tenant/"))
 	undo := undoOfJob(s.rewindPlainly(1, under("erased/"), to))
 	other := s.rewindPlainly(2, under("unrelated/"), to)
 	undo.Later = func(context.Context, int64, int64) ([]*pb.Job, error) { return []*pb.Job{other}, nil }

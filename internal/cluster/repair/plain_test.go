@@ -19,7 +19,7 @@ func (s *store) cutBy(spec Spec) uint64 {
 func TestAPlainPreviewSeesAllOfASpanDelete(t *testing.T) {
 	s := newStore(t, "cart/3", "d")
 	to := s.now
-	s.erase(pb.Version3, under("cart/"))
+	s.erase(pb.SpanDeletesRecorded, under("cart/"))
 	gapped := []*pb.Span{spanOf("a", "cart/5"), spanOf("cart/6", "z")}
 	for _, c := range []struct {
 		Spec
@@ -49,7 +49,7 @@ func TestAPlainPreviewCountsAnyNumberOfSpanDeletes(t *testing.T) {
 	s := newSmallStore(t)
 	to, queue := s.now, under("queue/")
 	for range trims {
-		s.erase(pb.Version3, queue)
+		s.erase(pb.SpanDeletesRecorded, queue)
 	}
 	if n := s.cutBy(Spec{Spans: queue, To: to}); n != trims {
 		t.Errorf("a rewind of the queue cuts %d", n)

@@ -68,7 +68,6 @@ func (p *Plan) eachPage(ctx context.Context, r Reading, q *pb.ChainsQuery, take 
 	p.mu.Unlock()
 	// crowded has the keys whose later span deletes have yet to be read, each with the time from which on.
 	var crowded []Reading
-	paged := p.env.reached(pb.Version5)
 	err := pass{
 		Plan: p, at: r.At, meter: meterOf(ctx),
 		query: func(rest []*pb.Span, last *pb.PageResult) *pb.Page {
@@ -77,7 +76,7 @@ func (p *Plan) eachPage(ctx context.Context, r Reading, q *pb.ChainsQuery, take 
 			query.SpanDeleteSieve, query.CensusLimit = q.SpanDeleteSieve, q.CensusLimit
 			query.FoldAdds, query.MayCut = q.Since == 0 && !q.Tally, q.Since == 0 && !q.Tally && last == nil
 			query.Dates = q.Rule.GetUndoes() != 0 && p.Later != nil
-			if query.PagesSpanDeletes, query.SpanDeletesFrom = paged, q.SpanDeletesFrom; query.Skip > 0 {
+			if query.PagesSpanDeletes, query.SpanDeletesFrom = true, q.SpanDeletesFrom; query.Skip > 0 {
 				query.SpanDeletesBefore = last.FirstWrite
 			}
 			if q.Since != 0 && !q.Tally {

@@ -16,7 +16,7 @@ func (s *store) settleAt(version uint32) {
 	for v := &s.views[0]; len(v.Markers) > 0; v.Markers = v.Markers[1:] {
 		for from, first := []byte(nil), true; first || from != nil; first = false {
 			reader, err := s.engine.NewReader(*v)
-			if s.must(err); version >= pb.Version3 {
+			if s.must(err); version >= pb.SpanDeletesRecorded {
 				reader.StoreBackTo()
 			}
 			var edits *mvcc.Edits
@@ -56,15 +56,15 @@ func TestAnUndoTreatsASpanDeleteAlikeWhicheverBuildSwitchedIt(t *testing.T) {
 			}
 			spec.Later = laterOf(jobs)
 			p := s.planOf(spec)
-			p.env.Policy = func() *pb.Policy { return &pb.Policy{Settings: &pb.Settings{Version: pb.Version3}} }
+			p.env.Policy = func() *pb.Policy { return &pb.Policy{Settings: &pb.Settings{Version: pb.SpanDeletesRecorded}} }
 			s.now += 10
 			s.round(p, uint64(i+1))
 			s.mark(p, uint64(i+1))
 			jobs = append(jobs, &pb.Job{Id: uint64(i + 1), Spans: everything, At: s.now, To: spec.To, Rule: spec.Rule})
 			if kept = append(kept, p.Account().Kept); i < upgrade {
-				s.settleAt(pb.Version2)
+				s.settleAt(2)
 			} else {
-				s.settleAt(pb.Version3)
+				s.settleAt(pb.SpanDeletesRecorded)
 			}
 		}
 		return kept
@@ -95,7 +95,7 @@ func TestRepeatedUndoReversesNoLaterRewindBeforeTheVersionRises(t *testing.T) {
 	apply := func(spec Spec) *Plan {
 		spec.Later = laterOf(jobs)
 		p, id := s.planOf(spec), uint64(len(jobs)+1)
-		p.env.Policy = func() *pb.Policy { return &pb.Policy{Settings: &pb.Settings{Version: pb.Version2}} }
+		p.env.Policy = func() *pb.Policy { return &pb.Policy{Settings: &pb.Settings{Version: 2}} }
 		s.round(p, id)
 		s.mark(p, id)
 		jobs = append(jobs, &pb.Job{Id: id, Spans: everything, At: s.now, To: spec.To, Rule: spec.Rule})
@@ -105,7 +105,7 @@ func TestRepeatedUndoReversesNoLaterRewindBeforeTheVersionRises(t *testing.T) {
 	undo := undoOf(s.now)
 	apply(undo)
 	apply(repair)
-	s.settleAt(pb.Version2)
+	s.settleAt(2)
 	if apply(undo).Account().Undone > 0 {
 		t.Error("the second repair is reversed")
 	}

@@ -28,7 +28,7 @@ func (e *Env) Count(ctx context.Context, w *Written, from int64, listed *pb.Stag
 		if at <= from || len(readings[i].Spans) == 0 {
 			return nil
 		}
-		query := &pb.Page{Query: &pb.Page_Activity{Activity: &pb.ActivityQuery{From: from, Width: at - from, Job: listed.GetJob(), Attempt: listed.GetAttempt(), SpanDeletes: e.reached(pb.Version5)}}}
+		query := &pb.Page{Query: &pb.Page_Activity{Activity: &pb.ActivityQuery{From: from, Width: at - from, Job: listed.GetJob(), Attempt: listed.GetAttempt(), SpanDeletes: true}}}
 		return pass{
 			Plan: plan, at: at,
 			query: func([]*pb.Span, *pb.PageResult) *pb.Page { return query },
@@ -53,9 +53,4 @@ func (e *Env) Count(ctx context.Context, w *Written, from int64, listed *pb.Stag
 		*w = sum
 	}
 	return err
-}
-
-// reached reports whether every node knows the fields that came with a cluster version.
-func (e *Env) reached(version uint32) bool {
-	return e.Policy == nil || e.Policy().ClusterVersion() >= version
 }

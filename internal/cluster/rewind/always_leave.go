@@ -22,8 +22,8 @@ func (j *Jobs) applyAlwaysLeave(ctx context.Context, plan *pb.Job, req *pb.Start
 		plan.Leave, err = keys.WithAlwaysLeft(plan.Spans, req.Leave, prefixes)
 		plan.AlwaysLeft = keys.Subtract(plan.Leave, req.Leave)
 	case keys.Meet(keys.Subtract(keys.AlwaysLeft(prefixes), req.Leave), plan.Spans):
-		// A client previews a plain rewind by itself, so it must also name what that leaves. One of release 0.4.0 does not.
-		err = pb.Errorf(pb.Code_REFUSED, "the cluster's settings say to always leave some of these keys: leave them, or use a client of release 0.5.0 to override that")
+		// A client previews a plain rewind by itself, so it must also name what that leaves.
+		err = pb.Errorf(pb.Code_REFUSED, "the cluster's settings say to always leave some of these keys: leave them, or pass --ignore-always-leave")
 	default:
 		plan.AlwaysLeft = keys.Common(req.Leave, keys.AlwaysLeft(prefixes))
 	}
@@ -45,44 +45,4 @@ func (j *Jobs) settingsForPreview(ctx context.Context) *pb.Settings {
 func (j *Jobs) leftKeys(ctx context.Context, req *pb.GetLeftKeys) (*pb.Response, error) {
 	leave, err := keys.WithAlwaysLeft(req.GetSpans(), req.GetLeave(), j.settingsForPreview(ctx).GetAlwaysLeave())
 	return &pb.Response{Result: &pb.Response_LeftKeys{LeftKeys: &pb.LeftKeys{Leave: leave}}}, err
-}
-
-// withAlwaysLeft completes the question of a client that does not know the setting, such as one of release 0.3.0.
-// Its rewind will leave those keys, so its preview must too.
-//
-// Such a client lists the transactions of a committed rewind with the same question, as of just before the commit.
-// That already has all that the rewind left, which today's setting must not change.
-func (j *Jobs) withAlwaysLeft(ctx context.Context, req *pb.PreviewRewind) (*pb.PreviewRewind, error) {
-	if req.LeavesAsRewind == keys.RewindJustAfter {
-		req = req.CloneVT()
-		err := j.eachUndoable(ctx, req.At+1, func(job *pb.Job, _ int64, _ bool) {
-			if job.At == req.At+1 && job.To == req.To && !keys.Meet(job.Leave, req.Spans) {
-				req.Leave, req.LeaveIsComplete = job.Leave, true
-			}
-		})
-		if err != nil {
-			return nil, err
-		}
-	}
-	onlyLists := req.GetSearch() != nil && !req.GetSearch().TakenBack
-	if req.LeaveIsComplete || onlyLists || req.Rule.GetUndoes() != 0 || !req.Rule.Selective() {
-		return req, nil
-	}
-	prefixes := j.settingsForPreview(ctx).GetAlwaysLeave()
-	if len(prefixes) == 0 {
-		return req, nil
-	}
-	if req.GetTransactions() != nil {
-		var committed bool
-		err := j.eachUndoable(ctx, req.At+1, func(job *pb.Job, _ int64, _ bool) {
-			committed = committed || job.At == req.At+1 && job.To == req.To
-		})
-		if err != nil || committed {
-			return req, err
-		}
-	}
-	leave, err := keys.WithAlwaysLeft(req.Spans, req.Leave, prefixes)
-	req = req.CloneVT()
-	req.Spans, req.Leave = keys.Subtract(req.Spans, leave), leave
-	return req, err
 }

@@ -21,8 +21,6 @@ func (j *Jobs) logDecision(tx *meta.Tx, job *pb.Job) error {
 	case job.Phase == pb.Job_CANCELLED:
 		e.Action, e.User = "rewind cancelled", ""
 	}
-	if j.cfg.Policy().ClusterVersion() >= pb.Version4 {
-		tx.PutAudit(e)
-	}
+	tx.PutAudit(e)
 	return nil
 }

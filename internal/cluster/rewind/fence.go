@@ -47,8 +47,7 @@ func (c *coordinator) fence(attempt uint64) *fencing {
 	defer cancel()
 	c.interrupt.Store(&cancel)
 	id, started, limit, toDecide := pb.FenceID(c.job.Id, attempt), c.rt.Mono(), c.newTimeLimit(), decisionTime
-	fence := &pb.Fence{Job: c.job.Id, Attempt: attempt, To: c.job.To, OnlyTag: c.job.OnlyTag, Rule: c.job.Rule, Expires: c.staged.GetExpires()}
-	fence.Remembered = c.cfg.Policy().ClusterVersion() >= pb.Version4
+	fence := &pb.Fence{Job: c.job.Id, Attempt: attempt, To: c.job.To, OnlyTag: c.job.OnlyTag, Rule: c.job.Rule, Expires: c.staged.GetExpires(), Remembered: true}
 	since, concerned := c.job.To, []*pb.Span(nil)
 	if c.plan != nil {
 		since, concerned = c.plan.At(), c.plan.Concerned()
@@ -56,9 +55,6 @@ func (c *coordinator) fence(attempt uint64) *fencing {
 	}
 	c.cfg.Clock.Forward(since)
 	deadline := func() int64 { return c.cfg.Clock.Now() + (limit.left() + toDecide).Microseconds() }
-	if c.cfg.Policy().ClusterVersion() < pb.Version5 {
-		limit.latest = 0 // the record cannot tell the ranges of an extension
-	}
 	recording.Go(func() {
 		c.recordExtensions(ctx, limit, fence, deadline)
 		cancel()

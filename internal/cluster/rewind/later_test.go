@@ -9,7 +9,7 @@ import (
 
 func TestARecordSaysWhenItsAttemptBeganToFence(t *testing.T) {
 	simulate(t, 1, 3, func(c *cluster) {
-		c.nodes[0].jobs.cfg.Policy = func() *pb.Policy { return &pb.Policy{Settings: &pb.Settings{Version: pb.Version3}} }
+		c.nodes[0].jobs.cfg.Policy = func() *pb.Policy { return &pb.Policy{Settings: &pb.Settings{Version: pb.SpanDeletesRecorded}} }
 		c.ranges[1].refusal = pb.Errorf(pb.Code_UNAVAILABLE, "the range is down")
 		id := c.start(0, span(0, 3))
 		c.main.Sleep(time.Minute)

@@ -24,7 +24,7 @@ func (c *coordinator) waitsForMending() bool {
 	if n := len(c.job.Setbacks); c.takeovers > 0 && n > 0 { // the last is the takeover, or the first wait since
 		until = c.job.Setbacks[n-1].At + restartLag.Microseconds()
 	}
-	return c.cfg.Policy().ClusterVersion() >= pb.Version3 || c.cfg.Clock.Now() < until
+	return c.cfg.Policy().ClusterVersion() >= pb.SpanDeletesRecorded || c.cfg.Clock.Now() < until
 }
 
 // DoubtMislaid gives each span delete that a split of release 0.2.0 mislaid, as its UnsureUntil, the last rewind that should

@@ -9,7 +9,7 @@ import (
 )
 
 func TestAMislaidSpanDeleteIsDoubtedAfterARewindOfItsKeys(t *testing.T) {
-	simulateAt(t, pb.Version3, 1, 3, func(c *cluster) {
+	simulateAt(t, pb.SpanDeletesRecorded, 1, 3, func(c *cluster) {
 		made := c.now() - 1000
 		rewind := func(start *pb.StartRewind) int64 {
 			job, err := c.try(0, start)

@@ -32,7 +32,7 @@ func TestLapsedFencesRefuseNothing(t *testing.T) {
 // that must be kept, tells a range so, and is gone. What the saved coordinator then sees has nothing to keep.
 func TestRevertedCoordinatorCommitsNoPieceThatItHasForgotten(t *testing.T) {
 	simulate(t, 1, 2, func(c *cluster) {
-		current := func() *pb.Policy { return &pb.Policy{Settings: &pb.Settings{Version: pb.Version3}} }
+		current := func() *pb.Policy { return &pb.Policy{Settings: &pb.Settings{Version: pb.SpanDeletesRecorded}} }
 		saved, held, staged := c.nodes[1], true, uint64(0)
 		saved.jobs.cfg.Policy = current
 		c.chains = func(r *fakeRange) []chain.Write {

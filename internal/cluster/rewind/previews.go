@@ -160,10 +160,6 @@ func (p *previews) work(ctx context.Context, q *question, req *pb.PreviewRewind)
 }
 
 func (p *previews) answer(ctx context.Context, req *pb.PreviewRewind) (*pb.PreviewResult, error) {
-	req, err := p.withAlwaysLeft(ctx, req)
-	if err != nil {
-		return nil, err
-	}
 	spec := repair.Spec{Spans: req.Spans, Leave: req.Leave, To: req.To, Rule: req.Rule, Later: p.later}
 	search := req.GetSearch()
 	if search != nil && !search.TakenBack {

@@ -31,10 +31,7 @@ func (j *Jobs) record(ctx context.Context, tx *meta.Tx, plan *pb.Job, number fun
 	job := &pb.Job{
 		Id: id, To: plan.To, Rule: plan.Rule, Leave: plan.Leave, AlwaysLeft: plan.AlwaysLeft, IgnoreAlwaysLeave: plan.IgnoreAlwaysLeave, MaxDiscards: plan.MaxDiscards,
 		Undoes: plan.Undoes, User: plan.User, Reason: plan.Reason, List: plan.List, Seen: plan.Seen, Audit: plan.Audit,
-		Requested: tx.Now(), Phase: pb.Job_ARMING, Coordinator: j.cfg.Node, Attempt: 1,
-	}
-	if j.cfg.Policy().ClusterVersion() >= pb.Version4 {
-		job.NotCounters, job.Narrowing = plan.NotCounters, plan.Narrowing
+		Requested: tx.Now(), Phase: pb.Job_ARMING, Coordinator: j.cfg.Node, Attempt: 1, NotCounters: plan.NotCounters, Narrowing: plan.Narrowing,
 	}
 	putSpans(tx, job, plan.Spans)
 	if job.List != nil {

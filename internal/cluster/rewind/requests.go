@@ -158,11 +158,7 @@ func (j *Jobs) start(ctx context.Context, user string, req *pb.StartRewind) (*pb
 		if err := useTicket(tx, req.Ticket); err != nil {
 			return err
 		}
-		recorded := plan
-		if j.cfg.Policy().ClusterVersion() < pb.Version5 {
-			recorded = asRelease4(plan, req.LeaveUnasked)
-		}
-		job, err = j.record(ctx, tx, recorded, func() (uint64, error) {
+		job, err = j.record(ctx, tx, plan, func() (uint64, error) {
 			if matching.Wait(); refusal != nil {
 				return 0, refusal
 			}
@@ -218,8 +214,10 @@ func (j *Jobs) checkSamePlan(ctx context.Context, job, plan *pb.Job, leave []*pb
 	}
 	// The settings may have changed in between, and a plain rewind does not say which of its left keys came from them.
 	leavesOthers := len(keys.Subtract(job.Leave, keys.Union(job.AlwaysLeft, leave)))+len(keys.Subtract(leave, keys.Union(plan.AlwaysLeft, job.Leave))) > 0
-	if len(keys.Subtract(job.Leave, plan.Leave))+len(keys.Subtract(plan.Leave, job.Leave)) == 0 { // the settings have made no difference
-		job, plan = asRelease4(job, nil), asRelease4(plan, nil)
+	sameLeave := len(keys.Subtract(job.Leave, plan.Leave))+len(keys.Subtract(plan.Leave, job.Leave)) == 0
+	if sameLeave && (!plan.Rule.Selective() || plan.Undoes != 0) { // the flag has made no difference, and records below cluster version 5 lack it
+		plan = plan.CloneVT()
+		plan.IgnoreAlwaysLeave = job.IgnoreAlwaysLeave
 	}
 	if leavesOthers || !bytes.Equal(meaning(job, spans), meaning(plan, plan.Spans)) {
 		return pb.Errorf(pb.Code_CONFLICT, "the token has already started rewind %d, which has another plan; nothing was started", job.Id)

@@ -30,16 +30,6 @@ func TestSlowArmingGetsMoreTime(t *testing.T) {
 	})
 }
 
-// The ranges take their fences one after another, in longer than maxStretch alone allows, and the attempt cannot be extended.
-func TestSlowFencingGetsTheTimeThatItsPaceCallsFor(t *testing.T) {
-	const ranges, each = 999, 4500 * time.Microsecond
-	simulate(t, 1, ranges, func(c *cluster) {
-		c.fenceInTurn(each)
-		job := c.wantEnd(c.start(1, span(0, ranges)), pb.Job_DONE)
-		c.check(job.Attempt == 2, "it did not commit in its second attempt: %v", job)
-	})
-}
-
 // fenceInTurn lets each range take an attempt's fence only some time after the range before.
 func (c *cluster) fenceInTurn(each time.Duration) {
 	began := map[uint64]time.Duration{}
@@ -55,18 +45,10 @@ func (c *cluster) fenceInTurn(each time.Duration) {
 	}
 }
 
-// allowExtensions tells the nodes of a cluster version at which a job's record can extend its fences.
-func (c *cluster) allowExtensions() {
-	for _, n := range c.nodes {
-		n.jobs.cfg.Policy = func() *pb.Policy { return &pb.Policy{Settings: &pb.Settings{Version: pb.Version5}} }
-	}
-}
-
 // The first fences are overdue long before the last is logged.
 func TestSlowFencingCommitsInItsFirstAttempt(t *testing.T) {
 	const ranges, each = 999, 4500 * time.Microsecond
 	simulate(t, 1, ranges, func(c *cluster) {
-		c.allowExtensions()
 		c.fenceInTurn(each)
 		job := c.wantEnd(c.start(1, span(0, ranges)), pb.Job_DONE)
 		c.check(job.Attempt == 1 && len(job.Setbacks) == 0, "it did not commit at once: %v", job)
@@ -88,7 +70,6 @@ func TestExtendedAttemptStillEnds(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			simulate(t, 1, test.ranges, func(c *cluster) {
-				c.allowExtensions()
 				c.fenceInTurn(test.each)
 				id, began := c.start(1, span(0, test.ranges)), c.world.Now()
 				stands := func() bool { return c.ranges[0].fence.GetFence().GetAttempt() == 1 }

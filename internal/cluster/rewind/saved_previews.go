@@ -35,9 +35,6 @@ const (
 
 // SavePreview serves that request.
 func (j *Jobs) SavePreview(ctx context.Context, user string, req *pb.SavePreview) (*pb.SavedPreview, error) {
-	if err := j.cfg.Meta.Require(ctx, pb.Version4, "a saved preview"); err != nil {
-		return nil, err
-	}
 	saved := &pb.SavedPreview{Plan: req.Plan, Question: req.Question, User: user}
 	data := encode(saved)
 	sum := sha256.Sum256(data)

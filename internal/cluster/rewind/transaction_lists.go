@@ -54,9 +54,6 @@ func getStoredList(tx *meta.Tx, list *pb.TransactionList) (meta.Entry, *pb.Store
 
 // PutTransactionList serves that request.
 func (j *Jobs) PutTransactionList(ctx context.Context, put *pb.PutTransactionList) (stored *pb.StoredTransactionList, err error) {
-	if err := j.cfg.Meta.Require(ctx, pb.Version4, "a rewind of listed transactions"); err != nil {
-		return nil, err
-	}
 	err = j.cfg.Meta.Update(ctx, func(tx *meta.Tx) (err error) {
 		var e meta.Entry
 		if e, stored, err = getStoredList(tx, put.List); err != nil {

@@ -13,7 +13,7 @@ func TestWritesUpToTheFenceCountAgainstThePreview(t *testing.T) {
 		writes  uint64
 		refusal string
 	}{{"app", 2, ""}, {"app", 3, "6 writes made since"}, {pb.RewindTag(7), 1, "rewind 7 has changed"}} {
-		simulateAt(t, pb.Version3, 1, 3, func(c *cluster) {
+		simulateAt(t, pb.SpanDeletesRecorded, 1, 3, func(c *cluster) {
 			previewed := c.now() - 1000
 			c.ranges[0].written = []*pb.Bucket{{Tag: "app", Writes: 3, FirstWrite: previewed + 1}}
 			c.when(isPrepare, func() { c.ranges[1].written = []*pb.Bucket{{Tag: late.tag, Writes: late.writes, FirstWrite: c.now()}} })
@@ -30,7 +30,7 @@ func TestWritesUpToTheFenceCountAgainstThePreview(t *testing.T) {
 }
 
 func TestLastWritesToListedKeysCountAgainstThePreview(t *testing.T) {
-	simulateAt(t, pb.Version3, 1, 3, func(c *cluster) {
+	simulateAt(t, pb.SpanDeletesRecorded, 1, 3, func(c *cluster) {
 		list := &pb.KeyList{Id: 1, Pieces: 1, Keys: 1}
 		c.check(c.sendPiece("ann", list, 0, 1) == nil, "the piece was refused")
 		c.when(isPrepare, func() { c.ranges[1].written = []*pb.Bucket{{Tag: "app", Writes: 6, FirstWrite: c.now()}} })

@@ -11,7 +11,7 @@ import (
 
 func TestAJobWaitsForAVersionThatMayBeAboutToMove(t *testing.T) {
 	clock := hlc.New(sched.Real)
-	policy := &pb.Policy{Settings: &pb.Settings{Version: pb.Version2}}
+	policy := &pb.Policy{Settings: &pb.Settings{Version: 2}}
 	jobs := &Jobs{cfg: Config{Clock: clock, Policy: func() *pb.Policy { return policy }}}
 	for age, want := range map[time.Duration]bool{0: true, time.Minute: false} {
 		c := &coordinator{Jobs: jobs, job: &pb.Job{Requested: clock.Now() - age.Microseconds()}}
@@ -23,7 +23,7 @@ func TestAJobWaitsForAVersionThatMayBeAboutToMove(t *testing.T) {
 
 func TestAnInterruptedJobDoesNotWaitForTheUpgradeForEver(t *testing.T) {
 	clock := hlc.New(sched.Real)
-	policy := &pb.Policy{Settings: &pb.Settings{Version: pb.Version2}}
+	policy := &pb.Policy{Settings: &pb.Settings{Version: 2}}
 	jobs := &Jobs{cfg: Config{Clock: clock, Policy: func() *pb.Policy { return policy }}}
 	for since, want := range map[time.Duration]bool{5 * time.Second: true, time.Minute: false} {
 		job := &pb.Job{Requested: clock.Now() - time.Hour.Microseconds(), Setbacks: []*pb.Setback{{At: clock.Now() - since.Microseconds()}}}

@@ -104,18 +104,6 @@ func TestEveryBatchLeavesJustTheLiveLocksAndDecisions(t *testing.T) {
 	}
 }
 
-func TestNothingIsCarriedBelowVersion4(t *testing.T) {
-	t.Parallel()
-	for version, want := range map[uint32]int{pb.Version3: 1, pb.Version4: 0} {
-		h := newTestHost(t, &pb.Member{Node: 1, Since: 1})
-		h.env.Window.Policy.Settings.Version = version
-		h.follow(h.replicas[0], &pb.Command{Lock: groupLock(1, "k", nil)})
-		if _, apart := h.storedState(h.replicas[0]); apart != want {
-			t.Errorf("at version %d, %d locks have records of their own", version, apart)
-		}
-	}
-}
-
 func TestTombstoneReplacesTheAppliedRecordOfItsBatch(t *testing.T) {
 	t.Parallel()
 	h := newTestHost(t, &pb.Member{Node: 1, Since: 1})

@@ -32,7 +32,7 @@ type forgotten struct {
 func (r *Replica) forget(q *Request, f *pb.Forget) (answered bool) {
 	if d := r.decisions.find(f.Id); d != nil {
 		d.resolved = true
-		if len(d.Outcome.GetMembers()) > 0 && r.env.Window.Policy.ClusterVersion() >= pb.Version4 {
+		if len(d.Outcome.GetMembers()) > 0 {
 			r.lead.spent = append(r.lead.spent, d)
 		}
 	}

@@ -49,9 +49,6 @@ type reservation struct {
 func (r *Replica) findReceipt(q *Request, t *pb.Txn) (result *pb.TxnResult, ok, answered bool) {
 	s := &q.search
 	if s.lookup == nil || s.lead != r.lead {
-		if err := r.env.Window.Policy.Require(pb.Version4, "an idempotency key"); err != nil {
-			return nil, false, q.fail(err)
-		}
 		name := receiptName{string(keys.Anchor(t)), keys.ReceiptID(t)}
 		if !r.reserve(q, name) || r.mayLeaveReceipt(t, name) {
 			return nil, false, q.wait("another request with the same idempotency key")

@@ -10,8 +10,8 @@ import (
 	"github.com/ebbkv/ebb/internal/storage/mvcc"
 )
 
-// A lock can be as large as a transaction, and the engine makes four copies of a record as it flushes it. So from
-// cluster version 5 a large lock's encoding is stored in pieces, which are set and deleted in one batch.
+// A lock can be as large as a transaction, and the engine makes four copies of a record as it flushes it. So
+// a large lock's encoding is stored in pieces, which are set and deleted in one batch.
 // The first has the lock's own key, and the others add their number to it.
 
 // lockPieceBytes is part of the stored form, since a lock's size says how many pieces there are to delete.

@@ -18,22 +18,34 @@ func largeLock(id uint64) *pb.Lock {
 	}}
 }
 
-func TestLargeLockIsStoredInPiecesFromVersion5(t *testing.T) {
-	for version, pieces := range map[uint32]int{pb.Version4: 1, pb.Version5: 5} {
-		h := newTestHost(t, &pb.Member{Node: 1, Since: 1})
-		h.env.Window.Policy.Settings.Version = version
-		r := h.replicas[0]
-		r.locks.add(r.records(), largeLock(1))
-		r.locks.add(r.records(), largeLock(2))
-		loaded, apart := h.storedState(r)
-		if all := loaded.locks.all(); apart != 2*pieces || len(all) != 2 || !all[0].equals(largeLock(1)) || !all[1].equals(largeLock(2)) {
-			t.Fatalf("at version %d, %d records load as %d locks, or as other ones", version, apart, len(all))
-		}
-		r.locks.remove(r.records(), &pb.LockID{Low: 1})
-		loaded.locks.remove(loaded.writer(h.env.Batch), &pb.LockID{Low: 2}) // as after a restart
-		if _, apart = h.storedState(r); apart > 0 {
-			t.Errorf("at version %d, %d records outlast their locks", version, apart)
-		}
+func TestLargeLockIsStoredInPieces(t *testing.T) {
+	h := newTestHost(t, &pb.Member{Node: 1, Since: 1})
+	r := h.replicas[0]
+	r.locks.add(r.records(), largeLock(1))
+	r.locks.add(r.records(), largeLock(2))
+	loaded, apart := h.storedState(r)
+	if all := loaded.locks.all(); apart != 10 || len(all) != 2 || !all[0].equals(largeLock(1)) || !all[1].equals(largeLock(2)) {
+		t.Fatalf("%d records load as %d locks, or as other ones", apart, len(all))
+	}
+	r.locks.remove(r.records(), &pb.LockID{Low: 1})
+	loaded.locks.remove(loaded.writer(h.env.Batch), &pb.LockID{Low: 2}) // as after a restart
+	if _, apart = h.storedState(r); apart > 0 {
+		t.Errorf("%d records outlast their locks", apart)
+	}
+}
+
+// Below cluster version 5 a lock of any size had one record.
+func TestLargeLockOfAnEarlierReleaseLoadsWhole(t *testing.T) {
+	h := newTestHost(t, &pb.Member{Node: 1, Since: 1})
+	r := h.replicas[0]
+	r.records().set(carriedLocks.keyOf(lockID{low: 1}), largeLock(1))
+	loaded, _ := h.storedState(r)
+	if all := loaded.locks.all(); len(all) != 1 || !all[0].equals(largeLock(1)) {
+		t.Fatalf("it loads as %d locks, or as another one", len(all))
+	}
+	loaded.locks.remove(loaded.writer(h.env.Batch), &pb.LockID{Low: 1})
+	if _, apart := h.storedState(r); apart > 0 {
+		t.Errorf("%d records outlast their lock", apart)
 	}
 }
 
@@ -48,16 +60,13 @@ func TestSplitLeavesNoPieceOfTheWholeLock(t *testing.T) {
 	}
 }
 
-func TestSplitStoresALargeLockInPiecesFromVersion5(t *testing.T) {
-	for version, pieces := range map[uint32]int{pb.Version4: 1, pb.Version5: 3} {
-		h := newTestHost(t, &pb.Member{Node: 1, Since: 1})
-		h.env.Window.Policy.Settings.Version = version
-		h.replicas[0].locks.add(h.replicas[0].records(), largeLock(1))
-		h.splitAt("m")
-		for i, half := range h.replicas {
-			if _, apart := h.storedState(half); apart != pieces {
-				t.Errorf("at version %d, half %d has its lock in %d records", version, i, apart)
-			}
+func TestSplitStoresALargeLockInPieces(t *testing.T) {
+	h := newTestHost(t, &pb.Member{Node: 1, Since: 1})
+	h.replicas[0].locks.add(h.replicas[0].records(), largeLock(1))
+	h.splitAt("m")
+	for i, half := range h.replicas {
+		if _, apart := h.storedState(half); apart != 3 {
+			t.Errorf("half %d has its lock in %d records", i, apart)
 		}
 	}
 }

@@ -108,7 +108,7 @@ func (t *lockTable) add(w recordWriter, l *pb.Lock) { t.take(w, newLock(l)) }
 
 func (t *lockTable) take(w recordWriter, l *lock) {
 	t.list = append(t.list, l)
-	if l.size = l.SizeVT(); l.size > lockPieceBytes && w.inPieces {
+	if l.size = l.SizeVT(); l.size > lockPieceBytes {
 		w.setPieces(carriedLocks.keyOf(idOf(l.Id)), encode(l.Lock))
 	} else {
 		t.carried.set(w, carriedLocks, idOf(l.Id), l.Lock)

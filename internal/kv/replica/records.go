@@ -51,8 +51,7 @@ func kindOf[T recordSet[T]](prefix string, field func(*state) T) recordKind {
 
 // splitRecords shares the records of left with right, by their present ranges.
 func (r *Replica) splitRecords(left, right *state) {
-	toLeft, toRight, inPieces := left.writer(r.env.Batch), right.writer(r.env.Batch), r.records().inPieces
-	toLeft.inPieces, toRight.inPieces = inPieces, inPieces
+	toLeft, toRight := left.writer(r.env.Batch), right.writer(r.env.Batch)
 	for _, kind := range recordKinds {
 		kind.split(left, right, toLeft, toRight)
 	}
@@ -66,8 +65,6 @@ type recordWriter struct {
 	stamp int64
 	// mayCarry says that new locks and decisions may go in the applied record. See carried.go.
 	mayCarry bool
-	// inPieces says that a large lock may be stored in pieces. See lock_pieces.go.
-	inPieces bool
 }
 
 func (s *state) writer(b *mvcc.Batch) recordWriter {
@@ -76,8 +73,7 @@ func (s *state) writer(b *mvcc.Batch) recordWriter {
 
 func (r *Replica) records() recordWriter {
 	w := r.writer(r.env.Batch)
-	version := r.env.Window.Policy.ClusterVersion()
-	w.mayCarry, w.inPieces = version >= pb.Version4, version >= pb.Version5
+	w.mayCarry = true
 	return w
 }
 

@@ -17,7 +17,7 @@ func init() { onAnyLeader[pb.Request_CheckNoTrace]((*Replica).checkNoTrace) }
 
 // traceOf returns nil if a transaction leaves none.
 func (r *Replica) traceOf(t *pb.Txn) []byte {
-	if t.Idempotency == nil || r.env.Window.Policy.ClusterVersion() < pb.Version5 {
+	if t.Idempotency == nil {
 		return nil
 	}
 	return keys.TraceID(t)

@@ -11,7 +11,7 @@ import (
 // The cluster version may not have risen yet, but no node of an earlier release can read the record.
 func TestASpanSumIsStoredAtEveryVersion(t *testing.T) {
 	span := []*pb.Span{keys.Prefix([]byte("a00"))}
-	for version, want := range map[uint32]uint32{pb.Version2: keys.Sum(span), pb.Version4: keys.Sum(span)} {
+	for version, want := range map[uint32]uint32{2: keys.Sum(span), 4: keys.Sum(span)} {
 		h := newDeletions(t)
 		h.env.Window.Policy.Settings.Version = version
 		r, now := h.replicas[0], h.env.Clock.Stamp()

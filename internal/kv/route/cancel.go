@@ -17,7 +17,6 @@ const keptAfter = 750 * time.Millisecond
 
 // cancelTry follows a try that the call has stopped waiting for. The node knows the try's deadline, but not that its caller
 // has left sooner. A write, or a current read across ranges, would keep its place at a busy key, ahead of those whose callers still wait.
-// A node of release 0.4.0 refuses the hint, which does no harm.
 func (c *call) cancelTry(to, via target) {
 	if c.req.Meta || !errors.Is(c.ctx.Err(), context.Canceled) {
 		return

@@ -24,7 +24,7 @@ type Timekeepers interface {
 // SetTimekeepers completes a node's router, before it is used.
 func (r *Router) SetTimekeepers(t Timekeepers) { r.timekeepers = t }
 
-// NoDate is the date of a node that knows none. It is not 0, which marks an answer of release 0.4.0.
+// NoDate is the date of a node that knows none. Release 0.5.0 would take 0 to mean that the clock is the date.
 const NoDate = 1
 
 // Date returns the latest time that a quorum of the timekeepers is known to have reached, or NoDate.
@@ -54,9 +54,6 @@ func (r *Router) hear(resp *pb.Response) {
 		return
 	}
 	r.heard.Store(int64(r.rt.Mono()))
-	if resp.Date == 0 && (resp.Error == nil || resp.Error.Code == pb.Code_STALE) { // from a node of release 0.4.0
-		r.date.Forward(resp.Clock)
-	}
 }
 
 // correction is what the refusal of a call's last try has said of its times.

@@ -231,7 +231,7 @@ func (f *fake) Send(address string, req *pb.Request, done func(*pb.Response)) {
 	f.rt.After(f.w.Between(f.latency/10, f.latency), func() {
 		f.delivered = append(f.delivered, req)
 		resp := f.serve(uint32(i+1), req)
-		resp.Clock = f.now()
+		resp.Clock, resp.Date = f.now(), f.now()
 		delay := f.w.Between(f.latency/10, f.latency)
 		if f.lose != nil && f.lose(req, resp) {
 			resp, delay = refuse(pb.Code_INTERRUPTED), min(400*time.Millisecond, time.Duration(req.TimeoutMs)*time.Millisecond)

@@ -22,7 +22,7 @@ func (n *copying) Send(address string, req *pb.Request, done func(*pb.Response))
 	switch {
 	case req.GetRenew() != nil:
 		n.renewals, n.users = append(n.renewals, req.GetRenew()), append(n.users, req.User)
-		done(&pb.Response{Clock: n.now()})
+		done(&pb.Response{Clock: n.now(), Date: n.now()})
 	case req.GetTxn() != nil && len(n.tries) == 0:
 		n.tries = append(n.tries, req.GetTxn())
 		n.rt.After(n.takes, func() { n.fake.Send(address, req, done) })

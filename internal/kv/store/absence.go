@@ -5,7 +5,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/kv/replica"
 	"github.com/ebbkv/ebb/internal/replication/lease"
 	"github.com/ebbkv/ebb/internal/storage/backlog"
@@ -79,7 +78,7 @@ type backlogCopy struct {
 
 // planBacklogCopy chooses them from all but the last logKeep bytes of the log. It returns nil if no voter lacks any.
 func (a *absences) planBacklogCopy(logKeep int64) *backlogCopy {
-	if a.backlogRoom() == 0 || a.version.Load() < pb.Version4 {
+	if a.backlogRoom() == 0 {
 		return nil
 	}
 	excerpt, wanted := a.log.Excerpt(logKeep), false

@@ -10,7 +10,7 @@ import (
 
 func TestReaderWaitsForAHandedBatchUnlessItHasOnlyWrites(t *testing.T) {
 	t.Parallel()
-	alone(t, pb.Version4, func(l *lone) {
+	alone(t, pb.Version6, func(l *lone) {
 		for _, needed := range []bool{false, true} {
 			l.do(func() {
 				s := l.loop.stripeFor(2)

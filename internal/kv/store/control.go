@@ -18,7 +18,6 @@ type indexedPins struct {
 // SetPolicy gives the store a reading of the meta range. The first is the one that the node had saved.
 // Calls must not overlap. The caller indexes the pins, since there may be too many for the loop.
 func (s *Store) SetPolicy(p *pb.Policy) {
-	s.version.Store(p.ClusterVersion())
 	if !slices.Equal(p.Pins, s.indexed.pins) {
 		s.indexed = indexedPins{p.Pins, keys.IndexPins(p.Pins)}
 	}

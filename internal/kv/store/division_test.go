@@ -15,7 +15,7 @@ const manySpanDeletes = 200
 
 // whileDividing runs a test just after range 3 has been split off, with most of its span deletes still in range 2.
 func whileDividing(t *testing.T, test func(l *lone)) {
-	alone(t, pb.Version3, func(l *lone) {
+	alone(t, pb.Version6, func(l *lone) {
 		split := false
 		l.do(func() {
 			for range manySpanDeletes {

@@ -13,7 +13,7 @@ import (
 )
 
 func TestMislaidRecordOutlivesItsReplicaAndARestart(t *testing.T) {
-	alone(t, pb.Version2, func(l *lone) {
+	alone(t, 2, func(l *lone) {
 		var sent []*pb.SpanDelete
 		cfg, metaDown := l.cfg, true
 		cfg.Abandoned = func() []*pb.Span { return []*pb.Span{keys.All()} } // so that there is nobody to wait for

@@ -37,7 +37,7 @@ func TestOnlyANodeFarBehindMostNeighboursIsOutpaced(t *testing.T) {
 }
 
 func TestOutpacedNodeAsksForNoPromises(t *testing.T) {
-	alone(t, pb.Version4, func(l *lone) {
+	alone(t, pb.Version6, func(l *lone) {
 		l.do(func() {
 			for _, node := range []uint32{2, 3} {
 				p := l.neighbour(node).Peer
@@ -55,7 +55,7 @@ func TestOutpacedNodeAsksForNoPromises(t *testing.T) {
 }
 
 func TestNodeThatIsBehindWithAWideRewindKeepsItsLeases(t *testing.T) {
-	alone(t, pb.Version4, func(l *lone) {
+	alone(t, pb.Version6, func(l *lone) {
 		l.do(func() {
 			for _, node := range []uint32{2, 3} {
 				p := l.neighbour(node).Peer

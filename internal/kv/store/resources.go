@@ -33,8 +33,6 @@ type resources struct {
 	gets, scans, plans *lane
 	// ailments are each set by one task: see health.go.
 	ailments [watches]atomic.Pointer[ailment]
-	// version is the cluster's, for answers to carry.
-	version atomic.Uint32
 	// gathered is the bytes of the ranges' answers that wide requests hold.
 	gathered atomic.Int64
 }

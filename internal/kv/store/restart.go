@@ -82,9 +82,9 @@ func (s *Store) continued() uint64 {
 	return 0
 }
 
-// keeperLife is for the next life to know this one by. It is 0 while some node would refuse a report that named it.
+// keeperLife is for the next life to know this one by.
 func (s *Store) keeperLife() uint64 {
-	if s.cfg.Order == nil || s.shared.Window.Policy.ClusterVersion() < pb.Version5 {
+	if s.cfg.Order == nil {
 		return 0
 	}
 	return s.cfg.Order.Life()

@@ -99,7 +99,7 @@ func TestSettlingLeavesHeadroomForTraffic(t *testing.T) {
 }
 
 func TestReplicasAreToldOfACrampedDisk(t *testing.T) {
-	alone(t, pb.Version3, func(l *lone) {
+	alone(t, pb.Version6, func(l *lone) {
 		l.do(func() {
 			for free, cramped := range map[uint64]bool{leastReserve: false, leastReserve / 3: true} {
 				if l.setRoom(room{free: free, reserve: leastReserve}); l.shared.Cramped != cramped || l.shared.MostUncollected != leastReserve/32 {

@@ -182,7 +182,7 @@ func (s *snapshotSender) readChunk(previous *pb.SnapshotChunk, out *mvcc.Outgoin
 		s.fail(err)
 		return nil, err
 	}
-	if data := chunk.Data; s.version.Load() >= pb.Version4 && len(data) <= mostUncompressed {
+	if data := chunk.Data; len(data) <= mostUncompressed {
 		compressChunk(chunk)
 		out.Reuse(data)
 	}

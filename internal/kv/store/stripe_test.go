@@ -50,7 +50,7 @@ func (l *lone) split(applied, started func()) {
 
 func TestNewHalfReadsWhatTheOldStripeHadApplied(t *testing.T) {
 	t.Parallel()
-	alone(t, pb.Version4, func(l *lone) {
+	alone(t, pb.Version6, func(l *lone) {
 		key := []byte("x")
 		l.split(func() {
 			l.env(2).Batch.Write(mvcc.User, key, l.cfg.Clock.Stamp(), mvcc.Stored{Exists: true, Count: 1})
@@ -67,7 +67,7 @@ func TestNewHalfReadsWhatTheOldStripeHadApplied(t *testing.T) {
 
 func TestLogIsShortenedOnlyOnceEveryStripeHasCommitted(t *testing.T) {
 	t.Parallel()
-	alone(t, pb.Version4, func(l *lone) {
+	alone(t, pb.Version6, func(l *lone) {
 		l.do(func() {
 			for _, env := range l.loop.envs {
 				env.Batch.Write(mvcc.User, []byte("k"), l.cfg.Clock.Stamp(), mvcc.Stored{Exists: true, Count: 1})
@@ -81,7 +81,7 @@ func TestLogIsShortenedOnlyOnceEveryStripeHasCommitted(t *testing.T) {
 
 func TestRequestFollowsItsKeyToAnotherStripe(t *testing.T) {
 	t.Parallel()
-	alone(t, pb.Version4, func(l *lone) {
+	alone(t, pb.Version6, func(l *lone) {
 		var answer *pb.Response
 		get := &pb.Request{Op: &pb.Request_Get{Get: &pb.Get{Keys: [][]byte{[]byte("x")}}}}
 		l.split(func() { l.Submit(get, func(r *pb.Response) { answer = r }) }, func() {
@@ -97,7 +97,7 @@ func TestRequestFollowsItsKeyToAnotherStripe(t *testing.T) {
 
 func TestNoTimeIsClosedWhileAnyStripeHasYetToHearOfALease(t *testing.T) {
 	t.Parallel()
-	alone(t, pb.Version4, func(l *lone) {
+	alone(t, pb.Version6, func(l *lone) {
 		l.split(func() {}, func() {})
 		for _, id := range []uint64{2, 3} {
 			l.process.Sleep(time.Second)

@@ -36,7 +36,7 @@ func openOnThreads(t *testing.T) *Store {
 	if err != nil {
 		t.Fatal(err)
 	}
-	s.SetPolicy(&pb.Policy{Settings: &pb.Settings{Version: pb.Version4, Retention: time.Hour.Microseconds(), RangeBytes: 1 << 30}})
+	s.SetPolicy(&pb.Policy{Settings: &pb.Settings{Version: pb.Version6, Retention: time.Hour.Microseconds(), RangeBytes: 1 << 30}})
 	t.Cleanup(func() {
 		if err := s.Close(); err != nil {
 			t.Error(err)

@@ -99,7 +99,6 @@ func (res *resources) finish(q *timedRequest, response *pb.Response) {
 	if res.timings.requests[q.operation].Observe((now - q.arrived).Seconds()); now-q.arrived >= slowRequest {
 		res.timings.noteStages(q.Timeline, now)
 	}
-	response.ClusterVersion = res.version.Load()
 	q.done(response)
 }
 

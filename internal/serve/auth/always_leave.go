@@ -50,7 +50,7 @@ func (u *User) withoutForeign(leave, asked []*pb.Span, node asker) ([]*pb.Span, 
 		return leave, nil
 	}
 	resp, err := node.policy()
-	if err != nil || resp.GetPolicy().ClusterVersion() < pb.Version5 { // a node of release 0.4.0 would not put them back
+	if err != nil {
 		return leave, err
 	}
 	return keys.Subtract(leave, keys.Subtract(u.foreignLeft(resp.GetPolicy()), keys.Normalize(slices.Clone(asked)))), nil
@@ -69,13 +69,10 @@ func (u *User) putBackForeign(q *pb.PreviewRewind, node asker) error {
 		foreign = u.foreign(resp.GetJob().GetAlwaysLeft())
 	case !q.IgnoreAlwaysLeave && q.Rule.Undoes == 0:
 		resp, err := node.policy()
-		if err != nil || resp.GetPolicy().ClusterVersion() < pb.Version5 { // nothing has been taken out
+		if err != nil {
 			return err
 		}
 		foreign = u.foreignLeft(resp.GetPolicy())
-		if q.GetTransactions() != nil || q.GetSearch() != nil { // a client of release 0.4.0 lists a committed rewind without naming it
-			q.LeavesAsRewind = keys.RewindJustAfter
-		}
 	}
 	if len(foreign) > 0 {
 		q.Leave = keys.Normalize(slices.Concat(q.Leave, foreign))

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/ebbkv/ebb/client"
-	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/kv/feed"
 	"github.com/ebbkv/ebb/internal/ui/result"
 )
@@ -20,7 +19,7 @@ func init() {
 	}, (*call).feed)
 	register(operation{pattern: "GET /v1/feeds", id: "feeds", summary: "List the named feeds"}, func(c *call, _ *struct{}) (*Page[result.Feed], error) {
 		feeds, err := c.DB.Feeds(c.ctx)
-		return whole(feeds, c.feedOf), err
+		return whole(feeds, result.FeedOf), err
 	})
 	register(change("POST /v1/feeds", "addFeed", "Add a feed whose cursors and history the cluster keeps"), (*call).addFeed)
 	register(change("DELETE /v1/feeds", "removeFeed", "Remove a named feed"), func(c *call, in *nameParams) (result.RemovedFeed, error) {
@@ -63,7 +62,6 @@ func (c *call) feed(in *feedParams, out *stream) error {
 		if err != nil {
 			return cmp.Or(context.Cause(ctx), err)
 		}
-		event.Cursor = c.portable(event.Cursor)
 		cursor, resolved = event.Cursor, event.Kind == client.FeedResolved
 		if !lines.MayAppend(event) { // some of its keys have just been erased
 			return problemf(codeUnavailable, "a transaction has changed while it was being sent")
@@ -81,19 +79,6 @@ func (c *call) feed(in *feedParams, out *stream) error {
 		out.pending = append(result.AppendFeedEvent(out.pending, end), '\n')
 	}
 	return nil
-}
-
-// portable returns a cursor in a form that every node of the cluster can read.
-func (c *call) portable(cursor client.FeedCursor) client.FeedCursor {
-	if c.ClusterVersion() < pb.Version5 {
-		return cursor.ForAnyKeys()
-	}
-	return cursor
-}
-
-func (c *call) feedOf(f client.NamedFeed) result.Feed {
-	f.Cursors = result.Each(f.Cursors, c.portable)
-	return result.FeedOf(f)
 }
 
 func (c *call) feedOptions(in *feedParams) (spans []client.Span, opts client.FeedOptions, _ error) {
@@ -144,7 +129,7 @@ func (c *call) addFeed(in *FeedRequest) (result.Feed, error) {
 	}
 	settings := client.FeedSettings{Name: in.Name, Spans: spans, Partitions: partitionNumber(in.Partitions), ByKey: in.ByKey, MaxLag: time.Duration(in.MaxLag)}
 	f, err := c.DB.AddFeed(c.ctx, settings, max(from, 0))
-	return c.feedOf(f), err
+	return result.FeedOf(f), err
 }
 
 // OpenFeedRequest names a feed, and one of its partitions if it has several.
@@ -170,7 +155,7 @@ func (c *call) openFeed(in *OpenFeedRequest) (*FeedProgress, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &FeedProgress{f.Name, uint64(f.Partition), strconv.FormatUint(f.Consumer, 16), c.portable(f.Feed.Cursors[f.Partition]).String()}, nil
+	return &FeedProgress{f.Name, uint64(f.Partition), strconv.FormatUint(f.Consumer, 16), f.Feed.Cursors[f.Partition].String()}, nil
 }
 
 func (c *call) saveFeed(in *FeedProgress) (*FeedProgress, error) {
