@@ -324,7 +324,7 @@ type PreviewRewind struct {
 	Listing isPreviewRewind_Listing `protobuf_oneof:"listing"`
 	// As in StartRewind.
 	AcceptOldHistory bool `protobuf:"varint,140,opt,name=accept_old_history,json=acceptOldHistory,proto3" json:"accept_old_history,omitempty"`
-	// leave has all that the rewind leaves, as from GetLeftKeys or from its record. Without this, the node adds Settings.always_leave.
+	// leave has all that the rewind leaves, as from GetLeftKeys or from its record. Without this, a node of release 0.5.0 adds Settings.always_leave.
 	LeaveIsComplete bool `protobuf:"varint,161,opt,name=leave_is_complete,json=leaveIsComplete,proto3" json:"leave_is_complete,omitempty"`
 	// A user is not told of always-left keys in which it has no right, so a node with logins adds those in any case. It takes them from
 	// the record of this rewind if one is named, and otherwise from the settings, unless the plan ignores those.

@@ -727,7 +727,7 @@ type StartRewind struct {
 	Filter     *Filter         `protobuf:"bytes,7,opt,name=filter,proto3" json:"filter,omitempty"`
 	Dependents Rule_Dependents `protobuf:"varint,8,opt,name=dependents,proto3,enum=ebb.v1.Rule_Dependents" json:"dependents,omitempty"`
 	Leave      []*Span         `protobuf:"bytes,9,rep,name=leave,proto3" json:"leave,omitempty"`
-	// The part of leave that the client took from Settings.always_leave. It is no part of the plan that the token names.
+	// Clients of release 0.5.0 send it. Nodes only check its size.
 	LeaveUnasked []*Span `protobuf:"bytes,920,rep,name=leave_unasked,json=leaveUnasked,proto3" json:"leave_unasked,omitempty"`
 	// Without this, the node adds Settings.always_leave to what a filtered rewind leaves.
 	IgnoreAlwaysLeave bool    `protobuf:"varint,160,opt,name=ignore_always_leave,json=ignoreAlwaysLeave,proto3" json:"ignore_always_leave,omitempty"`

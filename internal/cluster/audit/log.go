@@ -118,9 +118,6 @@ func (l *Log) AwaitFlush(ctx context.Context, nodes int) bool {
 // Flush passes on to the meta range what the node has gathered. What it cannot is kept for the next call. Calls must not overlap.
 func (l *Log) Flush(ctx context.Context) error {
 	defer l.saveOrWarn(ctx)
-	if !l.Enabled() {
-		return nil
-	}
 	for batch := range slices.Chunk(l.outbox.unshared(), batchEntries) {
 		if !l.deliverBriefly(ctx, batch) {
 			l.share(ctx, batch)

@@ -30,9 +30,7 @@ const (
 // secure tries to get an entry onto a second disk: the meta range's, or else another node's.
 func (l *Log) secure(ctx context.Context, e *pb.AuditEntry) safety {
 	entries := []*pb.AuditEntry{e}
-	if !l.Enabled() { // the change has made this node a member of a cluster without the log
-		return alone
-	} else if l.deliverBriefly(ctx, entries) {
+	if l.deliverBriefly(ctx, entries) {
 		return safe
 	}
 	found := l.share(ctx, entries)

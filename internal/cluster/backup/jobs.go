@@ -225,7 +225,7 @@ func makeRoom(tx *meta.Tx) error {
 // check refuses a destination that some node surely cannot use, so that a mistake shows at once. Trouble that may pass is left to the job.
 func (j *Jobs) check(ctx context.Context, url string) (claimed bool, _ error) {
 	to, err := j.open(url)
-	if err = cmp.Or(err, j.cfg.Meta.Require(ctx, pb.Version4, "a backup")); err != nil {
+	if err != nil {
 		return false, err
 	}
 	ctx, cancel := j.rt.WithTimeout(ctx, min(2*probeTimeout, j.rt.Remaining(ctx)/2))

@@ -132,10 +132,8 @@ func (db *DB) Snapshot(ctx context.Context) (*Snapshot, error) {
 	for _, e := range under(entries, beganKey) {
 		s.Policy.Began = intOf(e)
 	}
-	if s.Policy.ClusterVersion() >= pb.Version5 {
-		if s.Policy.Unrestored, err = DecodeAll[pb.Unrestored](under(entries, unrestoredPrefix)); err != nil {
-			return nil, err
-		}
+	if s.Policy.Unrestored, err = DecodeAll[pb.Unrestored](under(entries, unrestoredPrefix)); err != nil {
+		return nil, err
 	}
 	for _, e := range under(entries, doubtsKey) {
 		doubts, err := Decode[pb.Doubts](e)

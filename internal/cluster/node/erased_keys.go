@@ -6,9 +6,9 @@ import (
 	"github.com/ebbkv/ebb/internal/base/pb"
 )
 
-// tellOfErasures sets Response.HiddenErasures for a caller that named a cluster. It sends that back, which a node of release 0.4.0 would refuse.
+// tellOfErasures sets Response.HiddenErasures for a caller that named a cluster. It sends that back.
 func (m *member) tellOfErasures(cluster uint64, resp *pb.Response) {
-	if known := m.known.Load(); cluster == m.cluster && known.Policy.ClusterVersion() >= pb.Version5 {
+	if known := m.known.Load(); cluster == m.cluster {
 		resp.HiddenErasures = max(resp.HiddenErasures, known.Erased.GetCountFrom()+uint32(keys.CountHidden(known.Erased)))
 	} else {
 		resp.HiddenErasures = 0

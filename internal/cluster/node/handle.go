@@ -65,7 +65,7 @@ func (n *Node) Handle(req *pb.Request, done func(*pb.Response)) {
 			return
 		}
 		if t := req.GetTxn(); t != nil {
-			keys.NotePremises(t, !req.Meta && m.policy().ClusterVersion() >= pb.Version4)
+			keys.NotePremises(t, !req.Meta)
 		}
 		n.audit.NoteRequest(req)
 		reply = m.inOrder(req, reply)

@@ -12,7 +12,6 @@ import (
 	"github.com/ebbkv/ebb/client"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/sched"
-	"github.com/ebbkv/ebb/internal/harness/knownbug"
 )
 
 // A leader sends a write to one follower, and loses power before it has synced that. The follower hears nothing more.

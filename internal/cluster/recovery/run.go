@@ -48,7 +48,7 @@ func (s *Service) Recover(ctx context.Context, req *pb.Recover, user string) (*p
 		return nil, nil
 	}
 	r := &run{Service: s, ctx: ctx, req: req, user: user}
-	if err := cmp.Or(s.Node.Known().Policy.Require(pb.Version4, "recovering ranges"), r.findBackup()); err != nil {
+	if err := r.findBackup(); err != nil {
 		return nil, err
 	}
 	return sched.WithLock(ctx, s.running, func() (*pb.Recovery, error) {
