@@ -1,7 +1,11 @@
 package main
 
 import (
+	"maps"
+	"os"
+	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 )
 
@@ -11,10 +15,56 @@ func TestEveryFaultStillApplies(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
+	compiler := newCompiler(t)
 	for _, f := range slices.Concat(faults, syncFaults) {
-		if _, err := src.plant(f); err != nil {
+		changed, err := src.plant(f)
+		if err == nil {
+			err = compiler.check(changed)
+		}
+		if err != nil {
 			t.Errorf("%s: %v", f.name, err)
 		}
+	}
+}
+
+func TestEveryFaultsTestExists(t *testing.T) {
+	tests := map[string]string{}
+	for _, f := range faults {
+		folder, name := "harness/sim", f.scenario
+		if f.unit != "" {
+			folder, name = f.unitFolder(), f.unit
+		}
+		if _, read := tests[folder]; !read {
+			files, _ := filepath.Glob(filepath.Join("../../internal", folder, "*_test.go")) // only a bad pattern is an error
+			for _, file := range files {
+				text, err := os.ReadFile(file)
+				if err != nil {
+					t.Fatal(err)
+				}
+				tests[folder] += string(text)
+			}
+		}
+		if name, _, _ = strings.Cut(name, "/"); name != "" && !strings.Contains(tests[folder], "\nfunc "+strings.TrimSuffix(name, "$")+"(") {
+			t.Errorf("%s: internal/%s has no %s", f.name, folder, name)
+		}
+	}
+}
+
+func TestSampleFollowsTheSourceAlone(t *testing.T) {
+	names := func(list []fault, src source) (names []string) {
+		for _, f := range sampleOf(list, 12, src) {
+			names = append(names, f.name)
+		}
+		return names
+	}
+	src, reversed := source{"a.go": "1", "b.go": "2"}, slices.Clone(faults)
+	slices.Reverse(reversed)
+	first := names(faults, src)
+	if again := names(reversed, maps.Clone(src)); len(first) != 12 || !slices.Equal(first, again) {
+		t.Errorf("one source gave %q and %q", first, again)
+	}
+	if slices.Equal(first, names(faults, source{"a.go": "1", "b.go": "3"})) {
+		t.Error("another source gave the same sample")
 	}
 }
 

@@ -3,7 +3,7 @@
 //
 //	go run ./test/planted              every fault
 //	go run ./test/planted lease        those whose name contains "lease"
-//	go run ./test/planted -sample 12   some that are quick to catch, as CI does
+//	go run ./test/planted -sample 12   some that are quick to catch, and others once the source changes, as CI does
 //	go run ./test/planted -scripts     those in packages that have scripted tests, hunted by these alone
 //	go run ./test/planted -power-loss  faults in syncing, hunted by the black-box test instead (needs root)
 //
@@ -13,11 +13,11 @@ package main
 
 import (
 	"cmp"
+	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"flag"
 	"fmt"
-	"hash/crc32"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -25,6 +25,9 @@ import (
 	"runtime"
 	"slices"
 	"strings"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
 )
 
 var (
@@ -76,9 +79,17 @@ func plantAll(filter string) (missed int, err error) {
 	if *powerLoss {
 		list, hunt = syncFaults, fault.cutPower
 	}
+	var hunts errgroup.Group
+	hunts.SetLimit(1)
 	if *sample > 0 {
-		list = sampleOf(list, *sample)
+		src, err := readSource(root)
+		if err != nil {
+			return 0, err
+		}
+		list = sampleOf(list, *sample, src)
+		hunts.SetLimit(max(1, *workers/8)) // these mostly compile, on few cores
 	}
+	var misses atomic.Int64
 	for _, f := range list {
 		if !strings.Contains(f.name, filter) || *scripts && !f.inScriptedPackage() {
 			continue
@@ -89,27 +100,41 @@ func plantAll(filter string) (missed int, err error) {
 		} else if f.unit != "" {
 			hunt = fault.runUnit
 		}
-		verdict, err := hunt(f, root, scratch)
-		if planted++; err != nil {
-			missed, verdict = missed+1, "ERROR: "+err.Error()
-		} else if verdict == "" {
-			missed, verdict = missed+1, "NOT CAUGHT"
-		}
-		fmt.Printf("%-52s %s\n", f.name, verdict)
+		planted++
+		hunts.Go(func() error {
+			own, err := os.MkdirTemp(scratch, "")
+			if err != nil {
+				return err
+			}
+			verdict, err := hunt(f, root, own)
+			if verdict == "" {
+				misses.Add(1)
+				verdict = "NOT CAUGHT"
+			}
+			if err != nil {
+				verdict = "ERROR: " + err.Error()
+			}
+			fmt.Printf("%-52s %s\n", f.name, verdict)
+			return os.RemoveAll(own)
+		})
 	}
-	if planted == 0 {
+	if err := hunts.Wait(); err != nil {
+		return 0, err
+	}
+	if missed = int(misses.Load()); planted == 0 {
 		return 0, fmt.Errorf("no fault's name contains %q", filter)
 	}
 	fmt.Printf("%d of %d faults caught\n", planted-missed, planted)
 	return missed, nil
 }
 
-// sampleOf picks by a hash of the names, so that the sample covers all subjects and changes little when a fault is added.
-func sampleOf(list []fault, n int) []fault {
+// sampleOf picks by a hash of each name and of the product's source. So each change to the product tries other faults, and
+// any clone of it the same ones. Mending a test or a fault leaves the sample as it is, so that the mend can be checked.
+func sampleOf(list []fault, n int, src source) []fault {
+	salt := sha256.Sum256(fmt.Append(nil, src)) // fmt prints a map in the order of its keys
+	rank := func(f fault) string { return fmt.Sprintf("%x", sha256.Sum256(append(salt[:], f.name...))) }
 	list = slices.DeleteFunc(slices.Clone(list), func(f fault) bool { return f.scenario == "" && f.unit == "" && !f.script })
-	slices.SortFunc(list, func(a, b fault) int {
-		return cmp.Compare(crc32.ChecksumIEEE([]byte(a.name)), crc32.ChecksumIEEE([]byte(b.name)))
-	})
+	slices.SortFunc(list, func(a, b fault) int { return cmp.Compare(rank(a), rank(b)) })
 	return list[:min(n, len(list))]
 }
 
@@ -131,6 +156,9 @@ func (f fault) overlay(root, scratch string) (path string, err error) {
 	return path, errors.Join(err, marshalErr, os.WriteFile(path, description, 0o600))
 }
 
+// A scenario runs with scenarioSeeds, and with moreScenarioSeeds before its fault counts as missed.
+const scenarioSeeds, moreScenarioSeeds = 100, 1000
+
 var (
 	failedSeed     = regexp.MustCompile(`(?m)^seed (\d+): ([^:\n]+)`)
 	failedScenario = regexp.MustCompile(`--- FAIL: \S+/(\d+).*\n\s+\S+\.go:\d+: ([^:\n]+)`)
@@ -143,7 +171,11 @@ func (f fault) hunt(root, scratch string) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	out, err := f.simulate(root, overlay, "")
+	out, err := f.simulate(root, overlay, "", scenarioSeeds)
+	if err == nil && f.scenario != "" {
+		// Any change to the source changes what each seed does, so a fault that few seeds catch may slip through by chance.
+		out, err = f.simulate(root, overlay, "", moreScenarioSeeds)
+	}
 	failure, where := failedSeed, "seed"
 	if f.scenario != "" {
 		failure, where = failedScenario, f.scenario+", seed"
@@ -152,19 +184,19 @@ func (f fault) hunt(root, scratch string) (string, error) {
 	if match == nil {
 		return "", err
 	}
-	if _, err := f.simulate(root, "", match[1]); err != nil {
+	if _, err := f.simulate(root, "", match[1], moreScenarioSeeds); err != nil {
 		return "", fmt.Errorf("%s %s fails without the fault too: %w", where, match[1], err)
 	}
 	return fmt.Sprintf("%s (%s %s)", match[2], where, match[1]), nil
 }
 
 // simulate runs one seed or, if seed is empty, seeds up to the first that fails.
-func (f fault) simulate(root, overlay, seed string) (string, error) {
+func (f fault) simulate(root, overlay, seed string, upTo int) (string, error) {
 	var args []string
 	switch {
 	case f.scenario != "":
 		pattern := "^" + f.scenario + "$/^" + cmp.Or(seed, ".*") + "$"
-		args = []string{"test", "-overlay=" + overlay, "-vet=off", "-failfast", "-run=" + pattern, "./internal/harness/sim", "-seeds=100"}
+		args = []string{"test", "-tags=integration", "-overlay=" + overlay, "-vet=off", "-failfast", "-run=" + pattern, "./internal/harness/sim", fmt.Sprint("-seeds=", upTo)}
 	case seed != "":
 		args = []string{"run", "./internal/harness/sim/seeds", "-seed=" + seed}
 	default:
