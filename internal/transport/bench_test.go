@@ -20,6 +20,8 @@ import (
 const serverVariable = "EBB_BENCHMARK_SERVER"
 
 // TestBenchmarkServer is BenchmarkGet's other process. It answers with as many bytes as a request's time says.
+//
+//ci:tool only that benchmark runs it
 func TestBenchmarkServer(t *testing.T) {
 	if os.Getenv(serverVariable) == "" {
 		t.Skip("only BenchmarkGet runs this")

@@ -80,6 +80,8 @@ func destroy(t testing.TB, cluster *devcluster.Cluster) {
 func TestIncidentIsRepairedAfterARestoreFromAFolder(t *testing.T) {
 	testIncident(t, devtest.BackupRoot(t), 3, 5)
 }
+
+//ci:s3
 func TestIncidentIsRepairedAfterARestoreFromS3(t *testing.T) { testIncident(t, s3Root(t), 4, 3) }
 
 // testIncident loses a whole cluster while a bad deploy is writing to its ledger. Support then repairs the deploy in

@@ -17,7 +17,9 @@ import (
 )
 
 func TestLiveRestoreFromAFolder(t *testing.T) { testLiveRestore(t, devtest.BackupRoot(t)) }
-func TestLiveRestoreFromS3(t *testing.T)      { testLiveRestore(t, s3Root(t)) }
+
+//ci:s3
+func TestLiveRestoreFromS3(t *testing.T) { testLiveRestore(t, s3Root(t)) }
 
 // testLiveRestore restores three ranges at once, with a node down, while others change, create and delete their keys.
 func testLiveRestore(t *testing.T, root string) {

@@ -26,10 +26,10 @@ const invoice = (n, changes) => JSON.stringify({ customer: `c-${n % 37}`, total:
  * @param {string} tag
  * @param {number} from
  * @param {number} to
- * @param {(n: number) => string} valueOf
+ * @param {(n: number) => string} valueFor
  */
-function write(tag, from, to, valueOf) {
-  const rows = Array.from({ length: to - from }, (_, i) => JSON.stringify({ key: keyOf(from + i), value: valueOf(from + i) }));
+function write(tag, from, to, valueFor) {
+  const rows = Array.from({ length: to - from }, (_, i) => JSON.stringify({ key: keyOf(from + i), value: valueFor(from + i) }));
   cluster.ebb(["import", "--tag", tag], rows.join("\n"));
 }
 
@@ -196,6 +196,7 @@ test("shows keys, values and tags as text", async (t) => {
     await page.goto(`${cluster.url}${path}prefix=odd/`);
     await see(page, "<b>&amp;");
     assert.equal(await page.locator("main :is(img, i, code b, bdi b)").count(), 0);
+    // biome-ignore lint/suspicious/noControlCharactersInRegex: they are what it looks for
     assert.doesNotMatch(await page.locator("main").innerText(), /[\0\x1b\u202e\ufffd]/);
     assert.ok(await page.evaluate(() => document.documentElement.scrollWidth <= innerWidth));
   }

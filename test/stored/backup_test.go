@@ -68,6 +68,8 @@ func TestBackupsRestoreWhole(t *testing.T) {
 }
 
 // TestSaveBackup writes a full backup, an increment in which a rewind switches its span delete, and a list of erasures.
+//
+//ci:tool it writes test data at a release
 func TestSaveBackup(t *testing.T) {
 	if *saveBackup == "" {
 		t.Skip("needs -save-backup")

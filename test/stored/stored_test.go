@@ -57,6 +57,8 @@ func rewind(t *testing.T, c *client.Client, plan client.RewindPlan) (client.Rewi
 }
 
 // TestSave leaves some writes in tables and the rest only in the Raft log.
+//
+//ci:tool it writes test data at a release
 func TestSave(t *testing.T) {
 	if *save == "" {
 		t.Skip("needs -save")

@@ -36,6 +36,8 @@ const (
 )
 
 // TestSaveUnfinished kills a node amid all that a range can have under way, which is then only in its log.
+//
+//ci:tool it writes test data at a release
 func TestSaveUnfinished(t *testing.T) {
 	if *saveUnfinished == "" {
 		t.Skip("needs -save-unfinished")

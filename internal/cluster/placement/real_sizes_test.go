@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"github.com/ebbkv/ebb/internal/harness/tier"
 )
 
 const realRange = 500e6
@@ -53,7 +55,7 @@ func fillAddedNodes(t *testing.T, replicasEach int) {
 	}
 }
 
-func TestAddedNodesFillAtTheirPace(t *testing.T) { fillAddedNodes(t, 100) }
+func TestAddedNodesFillAtTheirPace(t *testing.T) { fillAddedNodes(t, tier.Size(40, 100)) }
 
 // BenchmarkDeadNode reports what follows the death of one of 60 nodes of 450 GB each.
 func BenchmarkDeadNode(b *testing.B) {

@@ -14,10 +14,11 @@ import (
 	"github.com/ebbkv/ebb/internal/harness/sim/check"
 	"github.com/ebbkv/ebb/internal/harness/sim/simnet"
 	"github.com/ebbkv/ebb/internal/harness/sim/world"
+	"github.com/ebbkv/ebb/internal/harness/tier"
 )
 
 var (
-	scriptSeeds = flag.Uint64("seeds", 2, "how many seeds each scenario runs with")
+	scriptSeeds = flag.Uint64("seeds", tier.Size[uint64](1, 2), "how many seeds each scenario runs with")
 	showLog     = flag.Bool("log", false, "show each scenario's log")
 )
 

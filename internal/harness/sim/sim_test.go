@@ -6,11 +6,13 @@ import (
 	"runtime"
 	"testing"
 	"time"
+
+	"github.com/ebbkv/ebb/internal/harness/tier"
 )
 
 func TestSeeds(t *testing.T) {
 	t.Parallel()
-	for seed := range share(20) {
+	for seed := range share(tier.Size[uint64](5, 20)) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			if err := Run(Options{Seed: seed}).Err; err != nil {

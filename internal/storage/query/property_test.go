@@ -15,6 +15,7 @@ import (
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/rows"
+	"github.com/ebbkv/ebb/internal/harness/tier"
 	"github.com/ebbkv/ebb/internal/storage/mvcc"
 	"github.com/ebbkv/ebb/internal/storage/query"
 )
@@ -35,7 +36,7 @@ func defaultSeeds() uint64 {
 	if racing() {
 		return 3
 	}
-	return 40
+	return tier.Size[uint64](5, 40)
 }
 
 func TestMarkersEqualTheEagerMeaning(t *testing.T) {

@@ -45,6 +45,7 @@ func TestFolder(t *testing.T) {
 	testStore(t, open(root, "a b/c", Credentials{}))
 }
 
+//ci:s3
 func TestS3(t *testing.T) {
 	root, keys := realS3(t)
 	testStore(t, open(root, rand.Text(), keys))
@@ -95,6 +96,7 @@ func testStore(t *testing.T, s object.Store) {
 	}
 }
 
+//ci:s3
 func TestS3RefusalsAreFinal(t *testing.T) {
 	root, keys := realS3(t)
 	wrong := open(root, "x", Credentials{keys.AccessKey, "wrong"})

@@ -1,0 +1,5 @@
+//go:build !integration
+
+package tier
+
+const integration = false
