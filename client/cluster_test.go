@@ -162,6 +162,7 @@ func TestWithoutAMajorityNothingSucceeds(t *testing.T) {
 	s.same(now > at, true)
 }
 
+//ci:alone the scan has 2 s to take its pin
 func TestAScanOutlastsTheWindow(t *testing.T) {
 	const retention, ranges = 4 * time.Second, 40
 	splits := make([]int, ranges)

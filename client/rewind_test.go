@@ -109,6 +109,15 @@ func TestFilteredRewindAndItsUndo(t *testing.T) {
 }
 
 func TestPreviewWarnsAndPins(t *testing.T) {
+	// A tag is still writing for 5 s. A round that took longer must lack that warning, and so does not end the test.
+	for deadline := time.Now().Add(2 * time.Minute); !previewWarnsAndPins(t); {
+		if time.Now().After(deadline) {
+			t.Fatal("no preview came within 5 s of its damage")
+		}
+	}
+}
+
+func previewWarnsAndPins(t *testing.T) (prompt bool) {
 	s, good, _ := incident(t)
 	pins := func() (n int) {
 		policy, err := s.Policy(ctx)
@@ -123,10 +132,11 @@ func TestPreviewWarnsAndPins(t *testing.T) {
 	preview, err := s.Preview(ctx, client.RewindPlan{Spans: []client.Span{client.Key(s.key(0))}, To: good, OnlyTag: "bad", Dependents: client.CutTransactions})
 	s.ok(err)
 	want := []client.WarningKind{client.StillWriting, client.CutsTransactions}
-	if preview.At.Time().Sub(preview.Total.LastWrite.Time()) > 5*time.Second {
-		want = want[1:] // the machine is very slow
+	if prompt = preview.At.Time().Sub(preview.Total.LastWrite.Time()) < 5*time.Second; !prompt {
+		want = want[1:]
 	}
 	s.same([]any{kinds(preview.Warnings), pins()}, []any{want, 1})
 	preview.Close()
 	s.same(pins(), 0)
+	return prompt
 }

@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -122,11 +123,14 @@ func (s *shell) eventually(line string) {
 	s.run("%s", line)
 }
 
-// timesOutSaying is for a line that only its timeout ends. It is repeated, since no node need have answered in so short a time.
+// nodeWasSilent matches a timeout that names no reason, or has a node's silence among its reasons.
+var nodeWasSilent = regexp.MustCompile(`(?m)did not answer in time$|: no answer|:\d+ did not answer in time`)
+
+// timesOutSaying is for a line that only its timeout ends. A node need not answer in so short a time, so the line is repeated if one was silent.
 func (s *shell) timesOutSaying(phrase, line string) {
 	s.t.Helper()
 	for deadline := time.Now().Add(time.Minute); ; {
-		if r := s.exits(5, "%s", line); strings.Contains(r.stderr, phrase) || time.Now().After(deadline) {
+		if r := s.exits(5, "%s", line); strings.Contains(r.stderr, phrase) || !nodeWasSilent.MatchString(r.stderr) || time.Now().After(deadline) {
 			r.says(phrase)
 			return
 		}

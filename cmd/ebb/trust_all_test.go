@@ -55,7 +55,11 @@ func TestTrustAllAfterAPowerCut(t *testing.T) {
 	s := powerCut(t)
 	s.exits(2, "ebb nodes trust").says("--all")
 	s.exits(2, "ebb nodes trust 1 --all").says("--all")
-	s.eventually("code=0; ebb nodes trust --all 2>said || code=$?; cat said; test $code = 2; grep 'node 9 has stopped' said; grep -e --yes said")
+	// As in askToTrustAll, only one refusal is a reason to repeat it.
+	s.exits(2, `for try in $(seq 600); do
+		code=0; ebb nodes trust --all 2>said || code=$?
+		if test $code = 1 && grep -q 'which is running' said; then sleep 0.1; else break; fi
+	done; cat said >&2; exit $code`).says("node 9 has stopped", "--yes")
 	s.askToTrustAll().answer("node 9 has stopped", "n\n").exits(1)
 	s.exits(5, "ebb scan --prefix k --timeout 1s")
 

@@ -6,7 +6,7 @@ import (
 	"io"
 	"slices"
 	"testing"
-	"time"
+	"testing/synctest"
 
 	"github.com/ebbkv/ebb/internal/base/pb"
 )
@@ -45,32 +45,32 @@ func addSeeds(f *testing.F) {
 func FuzzReceive(f *testing.F) {
 	addSeeds(f)
 	f.Fuzz(func(t *testing.T, data []byte, cut uint8) {
-		memory, pool := NewMemory(16<<20), NewPool(Config{})
-		caller := Caller{
-			Handle: func(req *pb.Request, done func(*pb.Response)) {
-				done(valueResponse(req.Id, make([]byte, req.Id%3*maxFrame)))
-			},
-			Deliver: func(*pb.Packet) {}, DeliverLarge: func(context.Context, *pb.Packet) {},
-		}
-		// The ends that send have messages under way, for the bytes to refer to.
-		peer, link := newPeer(pool, "fuzz"), newLink(memory, caller)
-		peer.watched = true
-		long := get(make([]byte, maxFrame))
-		_, _ = peer.send(long, long.SizeVT(), requestTransfer(long, long.SizeVT()), func(*pb.Response) {})
-		link.conn.sendChunked(&transfer{Transfer: &pb.Transfer{Id: 1}, body: pieces{make([]byte, 2*chunkBytes)}, offered: true, order: 1})
-		for _, c := range []*conn{newSession(memory, caller, false).conn, peer.conn, link.conn} {
-			for piece := range slices.Chunk(data, int(cut)+1) {
-				if output(c); c.Receive(piece) != nil {
-					break
-				}
+		synctest.Test(t, func(t *testing.T) {
+			memory, pool := NewMemory(16<<20), NewPool(Config{})
+			caller := Caller{
+				Handle: func(req *pb.Request, done func(*pb.Response)) {
+					done(valueResponse(req.Id, make([]byte, req.Id%3*maxFrame)))
+				},
+				Deliver: func(*pb.Packet) {}, DeliverLarge: func(context.Context, *pb.Packet) {},
 			}
-			c.Closed(io.EOF)
-		}
-		for began := time.Now(); memory.Held() != 0; time.Sleep(100 * time.Microsecond) {
-			if time.Since(began) > 5*time.Second {
+			// The ends that send have messages under way, for the bytes to refer to.
+			peer, link := newPeer(pool, "fuzz"), newLink(memory, caller)
+			peer.watched = true
+			long := get(make([]byte, maxFrame))
+			_, _ = peer.send(long, long.SizeVT(), requestTransfer(long, long.SizeVT()), func(*pb.Response) {})
+			link.conn.sendChunked(&transfer{Transfer: &pb.Transfer{Id: 1}, body: pieces{make([]byte, 2*chunkBytes)}, offered: true, order: 1})
+			for _, c := range []*conn{newSession(memory, caller, false).conn, peer.conn, link.conn} {
+				for piece := range slices.Chunk(data, int(cut)+1) {
+					if output(c); c.Receive(piece) != nil {
+						break
+					}
+				}
+				c.Closed(io.EOF)
+			}
+			if synctest.Wait(); memory.Held() != 0 {
 				t.Fatalf("%d bytes are still held", memory.Held())
 			}
-		}
+		})
 	})
 }
 

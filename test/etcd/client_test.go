@@ -250,6 +250,7 @@ func TestAnswersStayWithinMemory(t *testing.T) {
 	}
 }
 
+//ci:alone a node's peak of memory rises when its garbage collector is short of CPU
 func TestLargeCallsAtOnceStayWithinMemory(t *testing.T) {
 	const memory = 512 << 20
 	c := start(t, "--memory", fmt.Sprint(memory>>20, "MiB"))

@@ -93,6 +93,8 @@ func TestClientsDoNotNoticeFailovers(t *testing.T) {
 }
 
 // With a majority paused, each write must end before its deadline, and say truly whether it may have happened.
+//
+//ci:alone the node answers only 300 ms before each call's deadline
 func TestUnknownOutcomeHasACodeOfItsOwn(t *testing.T) {
 	c := start(t)
 	kv := etcd.NewKVClient(dial(t, c.Endpoints()[0]))

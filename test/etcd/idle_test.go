@@ -16,6 +16,8 @@ import (
 )
 
 // Each client makes one call over TLS and stays, until the node takes no more.
+//
+//ci:alone a node's peak of memory rises when its garbage collector is short of CPU
 func TestIdleClientsStayWithinTheMemoryLimit(t *testing.T) {
 	const mebibytes, perMebibyte, tried, visitors = 256, 8, 6000, 16
 	c, certs := issue(t)

@@ -43,6 +43,7 @@ func TestAStoppingNodeAnswersACallThatIsOnItsWay(t *testing.T) {
 	check(t, <-answer)
 }
 
+//ci:alone it times a stop
 func TestAHalfOpenedConnectionHoldsNoStopUp(t *testing.T) {
 	c := start(t)
 	conn := must(new(net.Dialer).DialContext(patient(t), "tcp", c.Endpoints()[0]))
@@ -56,6 +57,8 @@ func TestAHalfOpenedConnectionHoldsNoStopUp(t *testing.T) {
 }
 
 // The clients have stopped reading their answers, so the node waits for them for as long as it ever does.
+//
+//ci:alone it times a stop
 func TestStalledClientsHoldAStopUpForUnderHalfAMinute(t *testing.T) {
 	c := start(t)
 	ctx := patient(t)

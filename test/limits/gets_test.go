@@ -34,6 +34,7 @@ func (l *ledger) readMany(db *client.Client, all [][]byte, at client.Timestamp) 
 	return err
 }
 
+//ci:alone a node's peak of memory rises when its garbage collector is short of CPU
 func TestLargeGetsKeepToTheMemoryLimit(t *testing.T) {
 	const memory = 256 * mib
 	l := newRig(t, devcluster.Options{Nodes: 1, NodeArgs: withMemory(memory)}).newLedger()
@@ -84,6 +85,8 @@ func slowLink(l net.Listener, to func() string, bytesPerSec *atomic.Int64) {
 }
 
 // The node has room for the values of one range at a time, so the other's are refused for longer than the timeout.
+//
+//ci:alone a stall of 2 s rightly times the read out
 func TestGetOfManyOverASlowLink(t *testing.T) {
 	t.Parallel()
 	link, err := net.Listen("tcp", "127.0.0.1:0")

@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -19,12 +20,14 @@ import (
 	"github.com/ebbkv/ebb/client"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/sched"
+	"github.com/ebbkv/ebb/internal/base/sched/schedtest"
 	"github.com/ebbkv/ebb/internal/cluster/node"
 )
 
 // bench is nodes in this process, with the real engine, on disks of which a test can hang chosen calls.
 type bench struct {
 	*ledger
+	rt    sched.Runtime
 	nodes sync.Map // by address
 	// hangs picks the calls that wait, at any address, until it is replaced.
 	hangs atomic.Pointer[func(address string, op errorfs.Op) bool]
@@ -34,9 +37,9 @@ type bench struct {
 	refuses atomic.Pointer[func(errorfs.Op) error]
 }
 
-func newBench(t *testing.T, splitKeys ...[]byte) *bench {
-	b, addresses := &bench{}, []string{"n1", "n2", "n3"}
-	b.ledger = (&rig{TB: t, Client: client.Over(sched.Real, b, client.Options{Endpoints: addresses, Timeout: 20 * time.Second})}).newLedger()
+func newBench(t *testing.T, rt sched.Runtime, splitKeys ...[]byte) *bench {
+	b, addresses := &bench{rt: rt}, []string{"n1", "n2", "n3"}
+	b.ledger = (&rig{TB: t, Client: client.Over(rt, b, client.Options{Endpoints: addresses, Timeout: 20 * time.Second})}).newLedger()
 	for _, address := range addresses {
 		b.start(address)
 	}
@@ -60,7 +63,7 @@ func (b *bench) start(address string) {
 		return nil
 	}))
 	n, err := node.Start(node.Config{
-		Runtime: sched.Real, FS: fs, Dir: "data", Address: address, Join: []string{"n1", "n2", "n3"}, Memory: 256 * mib, Network: b,
+		Runtime: b.rt, FS: fs, Dir: "data", Address: address, Join: []string{"n1", "n2", "n3"}, Memory: 256 * mib, Network: b,
 		SendPacket: func(to string, p *pb.Packet) {
 			if n, ok := b.nodes.Load(to); ok {
 				n.(*node.Node).Deliver(p.CloneVT())
@@ -94,45 +97,51 @@ func (b *bench) Send(address string, req *pb.Request, done func(*pb.Response)) {
 
 // The log goes on syncing, so the node would keep its leases while its memtables piled up, and every leader would wait for it.
 func TestHungTablesAreNoWorseThanADeadNode(t *testing.T) {
-	b := newBench(t, []byte("b"), []byte("c"))
-	hangs := func(address string, op errorfs.Op) bool {
-		return address == "n1" && op.Kind == errorfs.OpFileWrite && strings.HasSuffix(op.Path, ".sst")
-	}
-	b.hangs.Store(&hangs)
-	for _, prefix := range []string{"a", "b", "c"} {
-		b.load(500, 32*kib, numbered(prefix))
-	}
-	b.eventually(10*time.Second, func() error {
-		if err := b.healthy(); err == nil || !strings.Contains(err.Error(), "(n1) is down") {
-			return fmt.Errorf("status does not name the node: %w", err)
+	synctest.Test(t, func(t *testing.T) {
+		b := newBench(t, schedtest.Bubble, []byte("b"), []byte("c"))
+		hangs := func(address string, op errorfs.Op) bool {
+			return address == "n1" && op.Kind == errorfs.OpFileWrite && strings.HasSuffix(op.Path, ".sst")
 		}
-		return nil
+		b.hangs.Store(&hangs)
+		for _, prefix := range []string{"a", "b", "c"} {
+			b.load(500, 32*kib, numbered(prefix))
+		}
+		b.eventually(10*time.Second, func() error {
+			if err := b.healthy(); err == nil || !strings.Contains(err.Error(), "(n1) is down") {
+				return fmt.Errorf("status does not name the node: %w", err)
+			}
+			return nil
+		})
+		b.hangs.Store(nil)
+		b.eventually(30*time.Second, b.healthy)
+		b.audit()
 	})
-	b.hangs.Store(nil)
-	b.eventually(30*time.Second, b.healthy)
-	b.audit()
 }
 
 func TestDiskWithoutInodesIsNoWorseThanADeadNode(t *testing.T) {
-	b := newBench(t, []byte("b"), []byte("c"))
-	b.noInodes.Store(true)
-	for _, prefix := range []string{"a", "b", "c"} {
-		b.load(500, 32*kib, numbered(prefix))
-	}
-	b.eventually(10*time.Second, func() error {
-		if err := b.healthy(); err == nil || !strings.Contains(err.Error(), "inodes") {
-			return fmt.Errorf("status does not give the cause: %w", err)
+	synctest.Test(t, func(t *testing.T) {
+		b := newBench(t, schedtest.Bubble, []byte("b"), []byte("c"))
+		b.noInodes.Store(true)
+		for _, prefix := range []string{"a", "b", "c"} {
+			b.load(500, 32*kib, numbered(prefix))
 		}
-		return nil
+		b.eventually(10*time.Second, func() error {
+			if err := b.healthy(); err == nil || !strings.Contains(err.Error(), "inodes") {
+				return fmt.Errorf("status does not give the cause: %w", err)
+			}
+			return nil
+		})
+		b.noInodes.Store(false)
+		b.eventually(time.Minute, b.healthy)
+		b.audit()
 	})
-	b.noInodes.Store(false)
-	b.eventually(time.Minute, b.healthy)
-	b.audit()
 }
 
 // Pebble holds every batch back while it records an ingestion in its manifest.
+//
+//ci:alone the loop has 2 s to answer, and Pebble waits on a mutex, which would stop a virtual clock
 func TestSlowIngestionLeavesTheLoopFree(t *testing.T) {
-	b := newBench(t, []byte("b"), []byte("c"), []byte("d"))
+	b := newBench(t, sched.Real, []byte("b"), []byte("c"), []byte("d"))
 	for _, prefix := range []string{"a", "b", "c", "d"} {
 		b.load(100, 32*kib, numbered(prefix))
 	}

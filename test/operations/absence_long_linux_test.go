@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/ebbkv/ebb/internal/harness/devcluster"
+	"github.com/ebbkv/ebb/internal/serve/server"
 )
 
 // loopbackBytes counts other tests' traffic too, unless this one runs alone.
@@ -56,6 +57,9 @@ func TestCatchingUpOnSmallWrites(t *testing.T) {
 	after, err := s.client.NodeStatus(s.ctx, 1)
 	s.must(err)
 	t.Logf("meanwhile node 1 used %.0f s of CPU, peaked at %d MiB, and made %d files of backlog", after.CPUSeconds-before.CPUSeconds, after.PeakMemory>>20, s.backlogFiles(0))
+	if after.PeakMemory > server.DefaultMemory {
+		t.Errorf("that is over its %d MiB", server.DefaultMemory>>20)
+	}
 	s.Terminate(0)
 	began := time.Now()
 	s.must(s.Restart(0))
@@ -67,5 +71,10 @@ func TestCatchingUpOnSmallWrites(t *testing.T) {
 	took := s.await(10*time.Minute, healthy(3))
 	back, err := s.client.NodeStatus(s.ctx, 3)
 	s.must(err)
-	t.Logf("the node missed %d puts of 300 bytes, was sent %d MB, and was healthy after %v and %.0f s of CPU", missed, (s.loopbackBytes()-carried)/1e6, took, back.CPUSeconds)
+	sent := s.loopbackBytes() - carried
+	t.Logf("the node missed %d puts of 300 bytes, was sent %d MB, and was healthy after %v and %.0f s of CPU", missed, sent/1e6, took, back.CPUSeconds)
+	// Snapshots would come to three times the missed values.
+	if sent > missed*300*3/2 {
+		t.Error("that is over one and a half times the values that it missed")
+	}
 }

@@ -19,7 +19,13 @@ import (
 // declareLost tries again, as the refusal advises, while a node that has just come back does not answer yet.
 func (s *site) declareLost(id uint32) {
 	s.t.Helper()
-	s.await(time.Minute, func(client.Status) error { return s.client.SetNodeState(s.ctx, id, client.Lost) })
+	s.await(time.Minute, func(client.Status) error {
+		err := s.client.SetNodeState(s.ctx, id, client.Lost)
+		if err != nil && !strings.Contains(err.Error(), "start the nodes that are down") {
+			s.must(err)
+		}
+		return err
+	})
 }
 
 func TestEmptyDisk(t *testing.T) { testForgetting(t, 0, true) }

@@ -3,7 +3,6 @@ package sched
 import (
 	"os"
 	"runtime"
-	"sync"
 	"sync/atomic"
 	"testing"
 )
@@ -16,15 +15,17 @@ func TestYieldLetsInputIn(t *testing.T) {
 		t.Fatal(err)
 	}
 	var received atomic.Int64
-	var reader sync.WaitGroup
-	reader.Go(func() {
+	handled := make(chan struct{}, 1)
+	go func() {
+		defer close(handled)
 		defer in.Close()
-		for b := make([]byte, 1); ; received.Add(1) {
+		for b := make([]byte, 1); ; handled <- struct{}{} {
 			if _, err := in.Read(b); err != nil {
 				return
 			}
+			received.Add(1)
 		}
-	})
+	}()
 	const steps = 200
 	prompt := 0
 	for sent := range int64(steps) {
@@ -34,9 +35,11 @@ func TestYieldLetsInputIn(t *testing.T) {
 		if Real.Yield(); received.Load() > sent {
 			prompt++
 		}
+		// The kernel may hold up the thread that has the input. That must cost one step, and not all that fit in the time.
+		<-handled
 	}
 	_ = out.Close()
-	reader.Wait()
+	<-handled
 	// Now and then the scheduler takes a goroutine out of turn, to be fair to it.
 	if prompt < steps/2 {
 		t.Errorf("input was handled during %d of %d yields", prompt, steps)

@@ -4,11 +4,12 @@ import (
 	"context"
 	"fmt"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
-	"github.com/ebbkv/ebb/internal/base/sched"
+	"github.com/ebbkv/ebb/internal/base/sched/schedtest"
 	"github.com/ebbkv/ebb/internal/cluster/meta"
 	"github.com/ebbkv/ebb/internal/cluster/meta/metatest"
 	"github.com/ebbkv/ebb/internal/harness/knownbug"
@@ -30,10 +31,9 @@ func (r slowRange) Meta(ctx context.Context, req *pb.Request) (*pb.Response, err
 
 // largePinBytes stores a pin of 2 MB as release 0.2.0 does, before or after a leader starts. It returns the size that is left.
 func largePinBytes(t *testing.T, at int64, slow, late bool, patience time.Duration) (size int) {
-	t.Parallel()
 	records := new(metatest.Range)
 	db := records.Seeded(t)
-	r, pin := rigOver(t, meta.New(sched.Real, slowRange{records, slow})), &pb.Pin{Name: "large", At: at}
+	r, pin := rigOver(t, meta.New(schedtest.Bubble, slowRange{records, slow})), &pb.Pin{Name: "large", At: at}
 	for i := range 256 {
 		pin.Spans = append(pin.Spans, keys.Point(fmt.Appendf(nil, "%04000d", 2*i)))
 	}
@@ -63,18 +63,22 @@ func TestLeaderWidensLargePins(t *testing.T) {
 	for _, slow := range []bool{false, true} {
 		for _, late := range []bool{false, true} {
 			t.Run(fmt.Sprintf("slow=%v,late=%v", slow, late), func(t *testing.T) {
-				if size := largePinBytes(t, time.Now().UnixMicro(), slow, late, 30*time.Second); size >= 4<<10 {
-					t.Errorf("the pin takes %d bytes", size)
-				}
+				synctest.Test(t, func(t *testing.T) {
+					if size := largePinBytes(t, time.Now().UnixMicro(), slow, late, 30*time.Second); size >= 4<<10 {
+						t.Errorf("the pin takes %d bytes", size)
+					}
+				})
 			})
 		}
 	}
 }
 
 func TestLargePinOutsideTheWindowKeepsItsSize(t *testing.T) {
-	var verdict error
-	if size := largePinBytes(t, 1, false, false, 2*tickEvery); size >= 4<<10 {
-		verdict = fmt.Errorf("the pin takes %d bytes", size)
-	}
-	knownbug.Shows(t, "^the pin takes", verdict)
+	synctest.Test(t, func(t *testing.T) {
+		var verdict error
+		if size := largePinBytes(t, 1, false, false, 2*tickEvery); size >= 4<<10 {
+			verdict = fmt.Errorf("the pin takes %d bytes", size)
+		}
+		knownbug.Shows(t, "^the pin takes", verdict)
+	})
 }

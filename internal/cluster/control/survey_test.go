@@ -10,6 +10,7 @@ import (
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/sched"
+	"github.com/ebbkv/ebb/internal/base/sched/schedtest"
 )
 
 // Its calls all fail at once, which says nothing of the other nodes.
@@ -36,11 +37,10 @@ func TestLookupsDoNotKeepLargeSurveysRunning(t *testing.T) {
 			rg := &pb.Range{Id: i + 2, Generation: 1, Span: keys.Point(fmt.Append(nil, i)), Members: []*pb.Member{{Node: 1}}}
 			report.Ranges = append(report.Ranges, &pb.RangeState{Route: &pb.Route{Range: rg}})
 		}
-		c := New(t.Context(), sched.NewGroup(sched.Real), Config{Runtime: sched.Real, Call: func(context.Context, uint32, *pb.Request) (*pb.Response, error) {
+		c := New(t.Context(), sched.NewGroup(schedtest.Bubble), Config{Runtime: schedtest.Bubble, Call: func(context.Context, uint32, *pb.Request) (*pb.Response, error) {
 			surveys++
 			return &pb.Response{Result: &pb.Response_Control{Control: &pb.ControlResult{Survey: report}}}, nil
 		}})
-		c.survey.routesExpire = sched.Real.Mono() // which is negative in a bubble
 		for range 10 {
 			if _, err := c.SurveyRoutes(t.Context(), nodes, keys.All(), 1); err != nil {
 				t.Fatal(err)

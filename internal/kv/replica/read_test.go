@@ -1,12 +1,12 @@
 package replica
 
 import (
-	"runtime"
 	"syscall"
 	"testing"
 
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/harness/allocs"
 	"github.com/ebbkv/ebb/internal/storage/mvcc"
 )
 
@@ -38,16 +38,15 @@ func TestGetThatIsRefusedForMemoryCopiesNoValue(t *testing.T) {
 	submit(&pb.Request{Op: &pb.Request_Txn{Txn: &pb.Txn{Client: 1, Sequence: 1, Start: now, Sent: now, Then: []*pb.Write{put}}}})
 
 	const gets = 100
-	var before, after runtime.MemStats
 	h.env.Answers = noRoom{}
-	runtime.ReadMemStats(&before)
-	for range gets {
-		if submit(&pb.Request{Op: &pb.Request_Get{Get: &pb.Get{Keys: [][]byte{key}}}}); answer.GetError().GetCode() != pb.Code_OVERLOADED {
-			t.Fatalf("the error is %v", answer.GetError())
+	took := allocs.Of(func() {
+		for range gets {
+			if submit(&pb.Request{Op: &pb.Request_Get{Get: &pb.Get{Keys: [][]byte{key}}}}); answer.GetError().GetCode() != pb.Code_OVERLOADED {
+				t.Fatalf("the error is %v", answer.GetError())
+			}
 		}
-	}
-	runtime.ReadMemStats(&after)
-	if copies := (after.TotalAlloc - before.TotalAlloc) / keys.MaxValue; copies > gets/4 {
+	})
+	if copies := took.Allocated / keys.MaxValue; copies > gets/4 {
 		t.Errorf("%d refused gets allocated room for %d copies of the value", gets, copies)
 	}
 }

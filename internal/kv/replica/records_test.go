@@ -3,7 +3,6 @@ package replica
 import (
 	"fmt"
 	"testing"
-	"time"
 
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
@@ -20,7 +19,12 @@ func TestRetriesFindTheirReceiptsAmongAMillion(t *testing.T) {
 	for i := 1; i <= receipts; i++ {
 		r.decisions.remember(receiptOf(txn(i), []byte("k"), &pb.Outcome{At: int64(i)}))
 	}
-	began, found := time.Now(), 0
+	// Whatever walks the table, or looks into a receipt that no retry asks for, now meets a nil pointer.
+	others := r.decisions.all()[:receipts-retries]
+	for i, d := range others {
+		d.Decision, others[i] = nil, nil
+	}
+	found := 0
 	for i := receipts; i > receipts-retries; i-- {
 		r.Submit(&Request{Request: &pb.Request{Op: &pb.Request_Txn{Txn: txn(i)}}, Deadline: 2 * h.mono, Done: func(resp *pb.Response) {
 			if found++; resp.GetTxn().GetAt() != int64(i) {
@@ -31,8 +35,8 @@ func TestRetriesFindTheirReceiptsAmongAMillion(t *testing.T) {
 			h.turn()
 		}
 	}
-	if h.turn(); found != retries || time.Since(began) > 3*time.Second {
-		t.Errorf("%d retries were answered in %v", found, time.Since(began))
+	if h.turn(); found != retries {
+		t.Errorf("%d of %d retries were answered", found, retries)
 	}
 }
 

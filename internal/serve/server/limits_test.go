@@ -42,6 +42,7 @@ func checkMemory(t *testing.T, c *client.Client) {
 	}
 }
 
+//ci:alone a node's peak of memory rises when its garbage collector is short of CPU
 func TestEachLimitJustUnderAndFarOver(t *testing.T) {
 	var splitKeys [][]byte
 	for i := range keys.MaxCurrentRanges + 2 {
@@ -154,6 +155,7 @@ func pastTheLimits(to int64) []excess {
 	}
 }
 
+//ci:alone a node's peak of memory rises when its garbage collector is short of CPU
 func TestManyLargeValuesAtOnceStayWithinMemory(t *testing.T) {
 	cluster, c := startCapped(t, [][]byte{numbered("", 16), numbered("", 32)})
 	value := bytes.Repeat([]byte("v"), keys.MaxValue)

@@ -4,6 +4,8 @@ import (
 	"runtime"
 	"strings"
 	"testing"
+
+	"github.com/ebbkv/ebb/internal/harness/allocs"
 )
 
 func TestLongListsAreJudgedLikeShortOnes(t *testing.T) {
@@ -24,18 +26,12 @@ func TestLongListIsNotHeldConverted(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	heap := func() int {
-		var m runtime.MemStats
-		runtime.GC()
-		runtime.ReadMemStats(&m)
-		return int(m.HeapAlloc)
-	}
 	var r Row
 	value := []byte(`{"l":[0` + strings.Repeat(",0", 499_999) + "]}")
 	r.SetValue([]byte("k"), value)
-	before := heap()
-	got, err := r.AppendGroup(nil, e)
-	if held := heap() - before; string(got) != "500000" || held > 3*len(value) {
+	var got []byte
+	held := allocs.Of(func() { got, err = r.AppendGroup(nil, e) }).Held
+	if string(got) != "500000" || held > 3*len(value) {
 		t.Errorf("got %s, %v, and a row of %d bytes holds %d", got, err, len(value), held)
 	}
 	runtime.KeepAlive(&r)

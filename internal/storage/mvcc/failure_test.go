@@ -8,8 +8,10 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"testing/synctest"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 )
@@ -63,28 +65,31 @@ func TestUnreadableSectorStopsTheEngine(t *testing.T) {
 }
 
 func TestDamagedLargeValueStopsTheEngineAtOnce(t *testing.T) {
-	dir := t.TempDir()
-	f, _ := openFragile(t, nil, dir)
-	f.fill("k", 1, 10, 4<<20)
-	f.must(f.engine.Close())
-	blobs, err := filepath.Glob(filepath.Join(dir, "*"+blobSuffix))
-	f.must(err)
-	data, err := os.ReadFile(blobs[0])
-	f.must(err)
-	data[len(data)/2] ^= 0xff
-	f.must(os.WriteFile(blobs[0], data, 0o600))
+	synctest.Test(t, func(t *testing.T) {
+		dir := t.TempDir()
+		f, _ := openFragile(t, nil, dir)
+		f.fill("k", 1, 10, 4<<20)
+		f.must(f.engine.Close())
+		blobs, err := filepath.Glob(filepath.Join(dir, "*"+blobSuffix))
+		f.must(err)
+		data, err := os.ReadFile(blobs[0])
+		f.must(err)
+		data[len(data)/2] ^= 0xff
+		f.must(os.WriteFile(blobs[0], data, 0o600))
 
-	f, stopsWith := openFragile(t, nil, dir)
-	began := time.Now()
-	f.read(func(r *Reader) {
-		if _, err := r.Get([]byte("k000000"), 10); err == nil {
-			t.Error("the value was read")
+		f, stopsWith := openFragile(t, nil, dir)
+		began := time.Now()
+		f.read(func(r *Reader) {
+			// Pebble reports a bad checksum only after it has summed the block 300,000 times, so it must never see this one.
+			if _, err := r.Get([]byte("k000000"), 10); !errors.Is(err, ErrCorrupt) || pebble.IsCorruptionError(err) {
+				t.Errorf("the read gave %v, and not the engine's own error", err)
+			}
+		})
+		if err := stopsWith(blobs[0], "fails its checksum"); !errors.Is(err, ErrCorrupt) || time.Since(began) > 0 {
+			t.Errorf("after %v: %v", time.Since(began), err)
 		}
+		f.must(f.engine.Close())
 	})
-	if err := stopsWith(blobs[0]); !errors.Is(err, ErrCorrupt) || time.Since(began) > 5*time.Second {
-		t.Errorf("after %v: %v", time.Since(began), err)
-	}
-	f.must(f.engine.Close())
 }
 
 // Pebble's reads of this size must all be whole blocks, or a sound file would be taken for a damaged one.

@@ -6,7 +6,7 @@ import (
 	"runtime"
 	"sync/atomic"
 	"testing"
-	"time"
+	"testing/synctest"
 
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/sstable"
@@ -68,17 +68,17 @@ func manyTables(t testing.TB, o Options, tables, keysEach int) (f *fixture, get 
 }
 
 func TestOpenTablesStayWithinTheirShare(t *testing.T) {
-	fs := countingFS{vfs.NewMem(), new(atomic.Int64)}
-	_, get := manyTables(t, Options{FS: fs, Dir: "data", OpenTables: 100}, 400, 3)
-	for range 2000 {
-		get()
-	}
-	// Pebble closes them in the background, which a busy machine may hold up.
-	for began := time.Now(); fs.open.Load() > 100; time.Sleep(time.Millisecond) {
-		if time.Since(began) > 5*time.Second {
-			t.Fatalf("%d tables are open", fs.open.Load())
+	synctest.Test(t, func(t *testing.T) {
+		fs := countingFS{vfs.NewMem(), new(atomic.Int64)}
+		_, get := manyTables(t, Options{FS: fs, Dir: "data", OpenTables: 100}, 400, 3)
+		for range 2000 {
+			get()
 		}
-	}
+		synctest.Wait() // Pebble closes them in the background
+		if open := fs.open.Load(); open > 100 {
+			t.Fatalf("%d tables are open", open)
+		}
+	})
 }
 
 // BenchmarkManyTables reads at random from 30,000 tables, which is 465 GB of a small node's.

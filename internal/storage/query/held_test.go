@@ -2,12 +2,12 @@ package query_test
 
 import (
 	"errors"
-	"runtime"
 	"slices"
 	"testing"
 
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/harness/allocs"
 	"github.com/ebbkv/ebb/internal/storage/mvcc"
 	"github.com/ebbkv/ebb/internal/storage/query"
 )
@@ -49,26 +49,25 @@ func TestOldWritesThatAValueRestsOnAreFoundOrDoubted(t *testing.T) {
 		for i, v := range c.versions {
 			b.Write(mvcc.User, []byte("k"), int64(10*i+10), v)
 		}
-		// A flush that was still running would add its allocations to the search's.
 		committed, end := errors.Join(b.Commit(), engine.Flush()), int64(10*len(c.versions)+20)
 		r, err := engine.NewReader(mvcc.View{Range: 2, Span: keys.All(), Threshold: c.threshold, Rewound: end})
 		if err := errors.Join(committed, err); err != nil {
 			t.Fatal(err)
 		}
 		var found, doubted uint64
-		var before, after runtime.MemStats
-		runtime.ReadMemStats(&before)
-		for _, step := range [][2]int64{{15, 40}, {1, 15}} {
-			q := &pb.ChosenQuery{From: end, Filter: &pb.Filter{Tags: []string{"bad"}, Until: step[1]}, HeldAfter: step[0]}
-			page, err := query.Run(r, &pb.Page{Spans: []*pb.Span{keys.All()}, At: end + 10, Query: &pb.Page_Chosen{Chosen: q}}, query.NodeLimits)
-			if err != nil {
-				t.Fatal(err)
+		search := func() {
+			for _, step := range [][2]int64{{15, 40}, {1, 15}} {
+				q := &pb.ChosenQuery{From: end, Filter: &pb.Filter{Tags: []string{"bad"}, Until: step[1]}, HeldAfter: step[0]}
+				page, err := query.Run(r, &pb.Page{Spans: []*pb.Span{keys.All()}, At: end + 10, Query: &pb.Page_Chosen{Chosen: q}}, query.NodeLimits)
+				if err != nil {
+					t.Fatal(err)
+				}
+				found, doubted = found+page.Count, doubted+page.Unattributed
 			}
-			found, doubted = found+page.Count, doubted+page.Unattributed
 		}
-		// Under the race detector, one in ten of Pebble's iterators copies every row, so the count is not the search's.
-		if runtime.ReadMemStats(&after); !racing() && after.TotalAlloc-before.TotalAlloc > 20<<20 {
-			t.Errorf("%s: it took %d MiB", c.name, (after.TotalAlloc-before.TotalAlloc)>>20)
+		// Under the race detector, Pebble checks itself by having one in ten of its iterators copy every row.
+		if took := allocs.Of(search, "/invalidating.(*iter).update").Allocated; took > 20<<20 {
+			t.Errorf("%s: it took %d MiB", c.name, took>>20)
 		}
 		if err := errors.Join(r.Close(), engine.Close()); err != nil || found != c.found || doubted != c.doubted {
 			t.Errorf("%s: %d found and %d doubted, %v", c.name, found, doubted, err)

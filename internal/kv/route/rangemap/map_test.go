@@ -12,6 +12,7 @@ import (
 
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/harness/allocs"
 )
 
 func key(i int) []byte { return fmt.Appendf(nil, "tenant/%016x/%08d", uint64(i)<<44, i) }
@@ -160,22 +161,15 @@ func FuzzLearnPacked(f *testing.F) {
 	})
 }
 
-// It runs alone, since it weighs the heap.
 func TestRouteTakesLittleMemory(t *testing.T) {
 	const n = 20_000
-	heap := func() int {
-		var stats runtime.MemStats
-		runtime.GC()
-		runtime.GC() // the first leaves drafts in their pool's reserve
-		runtime.ReadMemStats(&stats)
-		return int(stats.HeapAlloc)
-	}
 	routes, m := evenRoutes(n), New[int]()
-	before := heap()
-	for run := range slices.Chunk(routes, 1000) {
-		m.Learn(run, nil)
-	}
-	if each := (heap() - before) / n; each > len(key(0))+36 {
+	took := allocs.Of(func() {
+		for run := range slices.Chunk(routes, 1000) {
+			m.Learn(run, nil)
+		}
+	})
+	if each := took.Held / n; each > len(key(0))+36 {
 		t.Errorf("a route with a key of %d bytes takes %d", len(key(0)), each)
 	}
 	runtime.KeepAlive(routes)
