@@ -6,11 +6,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
-	"slices"
-	"sync"
-	"sync/atomic"
 	"testing"
-	"time"
 
 	"github.com/ebbkv/ebb/client"
 )
@@ -38,25 +34,7 @@ func BenchmarkHotKey(b *testing.B) {
 	}
 	measure := func(name string, update func(...[]byte) error) {
 		b.Run(name, func(b *testing.B) {
-			took := make([]time.Duration, b.N)
-			var next atomic.Int64
-			var running sync.WaitGroup
-			for caller := range callers {
-				running.Go(func() {
-					for i := next.Add(1) - 1; i < int64(b.N); i = next.Add(1) - 1 {
-						began := time.Now()
-						if err := update(hot, s.key(caller+caller/(callers/2))); err != nil {
-							b.Error(err)
-						}
-						took[i] = time.Since(began)
-					}
-				})
-			}
-			running.Wait()
-			slices.Sort(took)
-			b.ReportMetric(float64(b.N)/b.Elapsed().Seconds(), "updates/s")
-			b.ReportMetric(took[b.N/2].Seconds()*1000, "p50-ms")
-			b.ReportMetric(took[b.N-1].Seconds()*1000, "max-ms")
+			timeCallers(b, callers, func(caller int) error { return update(hot, s.key(caller+caller/(callers/2))) })
 		})
 	}
 	measure("update", s.increment)

@@ -87,6 +87,8 @@ type Error struct {
 	InGap bool
 	// RestoredTo, if set, is the moment that the cluster was restored to. It has no history between that and Earliest.
 	RestoredTo Timestamp
+	// FirstUse is what became of the transaction that has used the key, if Kind is ErrKeyReused.
+	FirstUse *FirstUse
 
 	ended, doubt error
 }
@@ -123,6 +125,9 @@ func failure(ctx context.Context, err error) error {
 	}
 	if errors.Is(e, ErrUnavailable) || errors.Is(e, ErrUnknownOutcome) {
 		e.ended = ctx.Err()
+	}
+	if first := wire.FirstUse; first != nil {
+		e.FirstUse = &FirstUse{At: Timestamp(first.At), Succeeded: first.Succeeded}
 	}
 	if wire.InDoubt {
 		e.doubt = ErrUnknownOutcome

@@ -19,8 +19,8 @@ type Txn struct {
 	// IdempotencyKey, if set, makes it safe to run the transaction again from any process, as after ErrUnknownOutcome
 	// or a crash. It applies once, and every run gets the first result, even if that was a failed condition.
 	//
-	// A key counts for one user and one first written key. It is remembered for the retention window, and for
-	// at least an hour. See also ErrKeyReused and ErrRewound. A client's own retries need no key.
+	// A key counts for one user, whatever the transaction writes. It is remembered for the retention window, and for
+	// at least an hour. See also ErrKeyReused and ErrRewound. A client's own retries need no key, and one costs a further range.
 	IdempotencyKey string
 }
 
@@ -149,7 +149,9 @@ func (c *Client) Txn(ctx context.Context, t Txn) (TxnResult, error) {
 	if err != nil {
 		return TxnResult{}, err
 	}
-	setIdempotencyKey(wire, t.IdempotencyKey)
+	if err := setIdempotencyKey(ctx, c, wire, t.IdempotencyKey); err != nil {
+		return TxnResult{}, err
+	}
 	done, err := c.commit(ctx, wire)
 	if err != nil {
 		return TxnResult{}, err

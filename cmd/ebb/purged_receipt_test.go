@@ -41,6 +41,10 @@ func TestResendAfterAnEarlyPurgeIsToldThatItMayHaveApplied(t *testing.T) {
 		t.Errorf("the resend over HTTP got %s", body)
 	}
 	slices.Reverse(order.Then) // the receipts under this first key are all there
+	if _, err := db.Txn(t.Context(), order); !errors.Is(err, client.ErrKeyReused) {
+		t.Errorf("another transaction with the same key got %v", err)
+	}
+	order.IdempotencyKey = "another"
 	if _, err := db.Txn(t.Context(), order); !errors.Is(err, client.ErrErased) || errors.Is(err, client.ErrUnknownOutcome) {
 		t.Errorf("a new transaction got %v", err)
 	}

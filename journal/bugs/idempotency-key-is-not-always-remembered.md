@@ -1,21 +1,15 @@
-# An idempotency key is not always remembered (open)
+# An idempotency key was not always remembered
 
-**Found by** an independent check of recorded histories, and a review of the promises.
+**Found by** an independent check of recorded histories, and again by a service that handled one message twice and drew a new invoice number the second time.
 
-**How it shows.** A transaction with conditions and no writes is judged anew each time that it is sent with one key. A transaction whose first written key has changed runs again under a key that has been used.
+**How it showed.** A transaction whose first written key had changed ran again under a key that had been used, so the message was billed twice. One with conditions and no writes was judged anew each time.
 
-**Cause.** A receipt commits with the writes, and lies under the first written key. Without writes there is none, and another first key's range does not have it.
+**Cause.** A receipt commits with the writes, and lay under the first written key. Without writes there was none, and another first key's range did not have it.
 
-**Why it is open.** These were weighed.
+**Why it stayed open.** Receipts by the idempotency key would have made nearly every write of the thin clients span two ranges, and receipts without writes would have let a reader fill disks.
 
-| Option | Against it |
-|---|---|
-| Store a receipt without writes | A user who may only read could fill disks. The clients give every transaction a key, so their read-only ones would become writes, which a full disk or a loss of timekeepers refuses. |
-| Refuse a key without writes | It would break every such transaction from the clients of 0.4.0. |
-| Refuse it unless it looks like theirs | A UUID with `Ebb-Sent` is also what a careful caller sends, who would be misled as before. |
-| Store receipts by the idempotency key | Nearly every keyed write would span two ranges, and existing receipts would need a migration. |
+**Fix.** A caller's key has its receipt under a hash of that key. The clients mark the keys that they make up, which stay where they were. The key of a user who may write nothing is ignored.
+[receipt-keys](../receipt-keys.md) has the design and its cost.
 
-I tried the first, for transactions with conditions. Lifting the checks in `setIdempotencyKey` and `checkIdempotency` makes the test's resend get its first answer. I did not keep it, for the reasons in the table and two that I found by reading.
-`EffectOfTxn` and `awaitClocks` would still take such a transaction for a read, though it logs a receipt. And a node of 0.4.0 refuses it as invalid.
-
-**Tests.** `TestKeyOfATransactionWithoutWritesIsForgotten` and `TestKeyIsNotKnownUnderAnotherFirstWrite` are expected to fail.
+**Tests.** `TestKeyIsKnownWhateverTheTransactionWrites` and `TestKeyOfATransactionWithoutWritesIsRemembered` were the tests that were expected to fail.
+`TestOneMessageIsBilledOnceWhateverItsHandlersWrite` races three handlers through restarts, and `TestCopiesApplyOnceWhileReceiptsMoveToTheirOwnKeys` resends through the upgrade.

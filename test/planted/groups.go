@@ -50,7 +50,7 @@ func init() {
 			{"kv/replica.holdsTry", "return len(l.Members) > 0 &&", "return false &&"},
 		}},
 		{name: "a group locks a try that its retry has overtaken", script: true, edits: []edit{
-			{"kv/replica.screen", "keys.WritesKey(t.Then, t.Anchor) || ", ""},
+			{"kv/replica.screen", "keys.HasAnchor(t) || ", ""},
 		}},
 		{name: "a group leaves no receipt at a member's anchor", script: true, edits: []edit{
 			{"kv/replica.applyResolve", "r.leaveReceipts(l, res.Outcome)", ""},

@@ -1,12 +1,25 @@
 package main
 
 func init() {
+	const node = "cluster/node"
 	faults = append(faults, []fault{
 		{name: "a copy does not wait for a lock that will leave its receipt", edits: []edit{
 			{"kv/replica.mayLeaveReceipt", "return r.locks.contains(holds)", "return false"},
 		}},
 		{name: "a failed condition leaves no receipt", edits: []edit{
 			{"kv/replica.commitMember", " && t.Idempotency == nil", ""},
+		}},
+		{name: "a caller's key is looked for only under the first write", unit: "TestOneMessageIsBilledOnceWhateverItsHandlersWrite", unitIn: node, edits: []edit{
+			{"kv/replica.forwards", "keys.HasCallersKey(t) &&", "false &&"},
+		}},
+		{name: "a locked receipt key gets no receipt", unit: "TestOneMessageIsBilledOnceWhateverItsHandlersWrite", unitIn: node, edits: []edit{
+			{"kv/replica.lockedPart", "t.Idempotency, t.AtReceiptKey", "t.Idempotency, false"},
+		}},
+		{name: "a forwarded transaction is not renewed", unit: "TestForwardedLargeTransactionIsRenewed", unitIn: node, edits: []edit{
+			{"kv/txn.Forward", "moved.SizeVT() >= route.LargeTxn", "moved.SizeVT() < route.LargeTxn"},
+		}},
+		{name: "a leader that has not heard of the version stops forwarding", unit: "TestScripts/idempotency", unitIn: "kv/replica", edits: []edit{
+			{"kv/replica.forwards", "r.applied.ForwardsKeys ||", "false ||"},
 		}},
 		{name: "a snapshot leaves out the receipts", edits: []edit{
 			{"storage/mvcc.NewOutgoing", "s == User", "false"},

@@ -9,9 +9,8 @@ db = Ebb(os.environ.get("EBB_URLS", "http://127.0.0.1:7100").split(","))
 
 def issue(deploy: str, request: str, customer: str, total: int) -> None:
     """An invoice is its total, and an account is what its customer owes."""
-    # A key counts for one first written key, so both steps can use the request's id.
-    # A request that comes again gets the same number.
-    n = db.add("counter/invoice", 1, idempotency_key=request)
+    # Each step has a key of its own. A request that comes again gets the same number.
+    n = db.add("counter/invoice", 1, idempotency_key=f"{request}/number")
     db.txn(
         {
             "tag": f"{deploy}/issue",

@@ -5,9 +5,8 @@ const db = new Ebb({ endpoints: (process.env.EBB_URLS ?? "http://127.0.0.1:7100"
 
 /** An invoice is its total, and an account is what its customer owes. */
 async function issue(deploy: string, request: string, customer: string, total: bigint): Promise<void> {
-  // A key counts for one first written key, so both steps can use the request's id. A request that comes again gets the same number.
-  const once = { idempotencyKey: request };
-  const n = await db.add("counter/invoice", 1n, once);
+  // Each step has a key of its own. A request that comes again gets the same number.
+  const n = await db.add("counter/invoice", 1n, { idempotencyKey: `${request}/number` });
   await db.txn(
     {
       tag: `${deploy}/issue`,
@@ -17,7 +16,7 @@ async function issue(deploy: string, request: string, customer: string, total: b
         { put: `outbox/${n}`, value: `mail ${customer}` },
       ],
     },
-    once,
+    { idempotencyKey: request },
   );
   await db.txn({ tag: "mailer", then: [{ delete: `outbox/${n}` }] });
 }

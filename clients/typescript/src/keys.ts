@@ -2,6 +2,8 @@
 import { randomUUID } from "node:crypto";
 import { EbbError } from "./error.js";
 
+/** This marks a key whose copies are all the same, which costs the cluster less than a key of the caller's. */
+const AUTOMATIC = "ebb-auto:";
 /** In a key that the client has made, this comes before the timestamps that the call's ages and dates stood for. */
 const TIMES = ";ebb-times;";
 /** These refusals come before anyone has looked for an earlier call with the same key. */
@@ -9,7 +11,7 @@ const BEFORE_LOOKUP = ["unavailable", "overloaded", "unauthenticated", "denied"]
 
 /** Makes up a key. It carries some times, so that the same call with it names the same moments. */
 export function newKey(times: [string, string][] = []): string {
-  return randomUUID() + (times.length > 0 ? TIMES + new URLSearchParams(times) : "");
+  return AUTOMATIC + randomUUID() + (times.length > 0 ? TIMES + new URLSearchParams(times) : "");
 }
 
 /** Returns what a time stands for in every call with a key. It must be a timestamp, a date, or in the key. */

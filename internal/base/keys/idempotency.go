@@ -1,6 +1,7 @@
 package keys
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
 
@@ -12,7 +13,27 @@ const (
 	MaxIdempotencyKey = 255
 	// HashBytes is the length of a receipt's id, and of a transaction's digest.
 	HashBytes = 16
+	// AutomaticKeyPrefix marks an idempotency key that a client has made up for the copies of one call. Those are all the same,
+	// so its receipt can stay under the transaction's own anchor, which costs no further range.
+	AutomaticKeyPrefix = "ebb-auto:"
+	// receiptKeyPrefix sorts after all text. It is part of the disk format.
+	receiptKeyPrefix = "\xff\xffreceipt/"
 )
+
+// HasCallersKey reports whether a transaction has an idempotency key that a different transaction may come with too.
+func HasCallersKey(t *pb.Txn) bool {
+	return t.GetIdempotency() != nil && !bytes.HasPrefix(t.Idempotency.Key, []byte(AutomaticKeyPrefix))
+}
+
+// ReceiptKey returns the anchor of every transaction that has a caller's idempotency key. It is a place among the users' keys,
+// so that some range answers for it, and never has a version. The user is left to ReceiptID.
+func ReceiptKey(idempotencyKey []byte) []byte {
+	sum := sha256.Sum256(idempotencyKey)
+	return append([]byte(receiptKeyPrefix), sum[:8]...)
+}
+
+// ReceiptKeys returns the span of all those.
+func ReceiptKeys() *pb.Span { return Prefix([]byte(receiptKeyPrefix)) }
 
 // ReceiptID names a transaction's receipt among those of its anchor. Receipts store it, so it is part of the disk format.
 func ReceiptID(t *pb.Txn) [HashBytes]byte {
@@ -72,10 +93,10 @@ func Digest(t *pb.Txn) []byte {
 func checkIdempotency(t *pb.Txn) error {
 	i := t.Idempotency
 	switch {
+	case t.AtReceiptKey && (!HasCallersKey(t) || !bytes.Equal(t.Anchor, ReceiptKey(i.Key))):
+		return invalid("the anchor is not the receipt key of a caller's idempotency key")
 	case i == nil:
 		return nil
-	case len(t.Then)+len(t.Otherwise) == 0:
-		return invalid("an idempotency key needs a transaction that may write")
 	case len(i.Key) == 0 || len(i.Digest) != HashBytes:
 		return invalid("the idempotency key is empty, or has no digest")
 	case len(i.Trace) > 0:

@@ -170,7 +170,7 @@ func CheckTxn(t *pb.Txn) error {
 	if err := cmp.Or(err, checkBranch(t.Then), checkBranch(t.Otherwise)); err != nil {
 		return err
 	}
-	if len(t.Anchor) > 0 && !WritesKey(t.Then, t.Anchor) {
+	if len(t.Anchor) > 0 && !HasAnchor(t) {
 		return invalid("the anchor %q is not a key that the transaction writes", t.Anchor)
 	}
 	if t.Alone && (len(t.Conditions)+len(t.Otherwise)+len(t.Reads) > 0 || slices.ContainsFunc(t.Then, DeletesSpan)) {

@@ -17,6 +17,9 @@ func NamesOnlyKeys(t *pb.Txn) bool {
 // NamedBy yields a transaction's keys, some perhaps more than once.
 func NamedBy(t *pb.Txn) iter.Seq[[]byte] {
 	return func(yield func([]byte) bool) {
+		if t.AtReceiptKey && !yield(t.Anchor) {
+			return
+		}
 		for _, c := range t.Conditions {
 			if !yield(c.Key) {
 				return
@@ -56,6 +59,7 @@ func FilterTxn(t *pb.Txn, wanted func(key []byte) bool) *pb.Txn {
 	unwanted := func(w *pb.Write) bool { return !wanted(w.Key) }
 	part.Then, part.Otherwise = slices.DeleteFunc(part.Then, unwanted), slices.DeleteFunc(part.Otherwise, unwanted)
 	part.Conditions = slices.DeleteFunc(part.Conditions, func(c *pb.Condition) bool { return !wanted(c.Key) })
+	part.AtReceiptKey = t.AtReceiptKey && wanted(t.Anchor)
 	return part
 }
 
@@ -101,5 +105,11 @@ func roomForPoints(n, endBytes int) (set []*pb.Span, spans []pb.Span, ends []byt
 	return room.set[:0], room.spans[:], room.ends[:0]
 }
 
-// Steps returns the number of a transaction's conditions and writes.
-func Steps(t *pb.Txn) int { return len(t.GetConditions()) + len(t.GetThen()) + len(t.GetOtherwise()) }
+// Steps returns the number of a transaction's conditions and writes. Its receipt key counts as one.
+func Steps(t *pb.Txn) int {
+	steps := len(t.GetConditions()) + len(t.GetThen()) + len(t.GetOtherwise())
+	if t.GetAtReceiptKey() {
+		steps++
+	}
+	return steps
+}

@@ -20,6 +20,9 @@ func Anchor(t *pb.Txn) []byte {
 	return OfTxn(t)[0].Start
 }
 
+// HasAnchor reports whether the anchor that a part of a transaction names is among the part's own keys.
+func HasAnchor(part *pb.Txn) bool { return part.AtReceiptKey || WritesKey(part.Then, part.Anchor) }
+
 // NeedsReceipt reports whether a transaction can write without leaving a version of its anchor.
 // A retry looks for that version; when there may be none, the range keeps a receipt instead.
 // An idempotency key has a receipt of its own, which serves retries too.
@@ -113,7 +116,9 @@ func OfTxn(t *pb.Txn) []*pb.Span {
 	for _, w := range t.Otherwise {
 		spans = append(spans, OfWrite(w))
 	}
-	spans = append(spans, t.Reads...)
+	if spans = append(spans, t.Reads...); t.AtReceiptKey {
+		spans = append(spans, Point(t.Anchor))
+	}
 	if len(spans) == 1 {
 		return spans
 	}
@@ -140,7 +145,7 @@ func TxnWithin(t *pb.Txn, span *pb.Span) bool {
 			}
 		}
 	}
-	return len(t.Reads) == 0 || Encloses(span, Hull(t.Reads))
+	return (len(t.Reads) == 0 || Encloses(span, Hull(t.Reads))) && (!t.AtReceiptKey || Contains(span, t.Anchor))
 }
 
 // Written returns the set of the keys that a transaction may write.
@@ -155,7 +160,7 @@ func clipInto(part, t *pb.Txn, bounds *pb.Span) *pb.Txn {
 		Client: t.Client, Sequence: t.Sequence, Attempt: t.Attempt, Start: t.Start, Sent: t.Sent, Age: t.Age,
 		Tag: t.Tag, User: t.User, Alone: t.Alone, Anchor: t.Anchor, Claim: t.Claim, Yields: t.Yields, Idempotency: t.Idempotency,
 		Then: clipWrites(part.Then[:0], t.Then, bounds), Otherwise: clipWrites(part.Otherwise[:0], t.Otherwise, bounds),
-		Conditions: part.Conditions[:0], Reads: Clip(t.Reads, bounds),
+		Conditions: part.Conditions[:0], Reads: Clip(t.Reads, bounds), AtReceiptKey: t.AtReceiptKey && Contains(bounds, t.Anchor),
 	}
 	for _, c := range t.Conditions {
 		if c.Target != pb.Condition_UNCHANGED_SINCE {

@@ -77,7 +77,7 @@ func stepOnAnchor[M interface {
 
 // EffectOfTxn is EffectOf for a transaction that is not yet in a request.
 func EffectOfTxn(t *pb.Txn) Effect {
-	if len(t.GetThen())+len(t.GetOtherwise()) > 0 {
+	if len(t.GetThen())+len(t.GetOtherwise()) > 0 || t.GetIdempotency() != nil { // which leaves a receipt
 		return Change
 	}
 	return NoEffect

@@ -770,7 +770,9 @@ type Error struct {
 	// With UNKNOWN_OUTCOME: no further try would learn more.
 	Settled bool `protobuf:"varint,9,opt,name=settled,proto3" json:"settled,omitempty"`
 	// With ERASED: an earlier copy with the transaction's idempotency key may have applied, and its receipt has gone.
-	InDoubt       bool `protobuf:"varint,920,opt,name=in_doubt,json=inDoubt,proto3" json:"in_doubt,omitempty"`
+	InDoubt bool `protobuf:"varint,920,opt,name=in_doubt,json=inDoubt,proto3" json:"in_doubt,omitempty"`
+	// With KEY_REUSED.
+	FirstUse      *FirstUse `protobuf:"bytes,182,opt,name=first_use,json=firstUse,proto3" json:"first_use,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -866,6 +868,13 @@ func (x *Error) GetInDoubt() bool {
 		return x.InDoubt
 	}
 	return false
+}
+
+func (x *Error) GetFirstUse() *FirstUse {
+	if x != nil {
+		return x.FirstUse
+	}
+	return nil
 }
 
 // Version is what a key held from one timestamp on.
@@ -1402,12 +1411,15 @@ type Txn struct {
 	User string `protobuf:"bytes,13,opt,name=user,proto3" json:"user,omitempty"`
 	// The writes are unrelated, so a rewind may take back some and leave the others.
 	Alone bool `protobuf:"varint,14,opt,name=alone,proto3" json:"alone,omitempty"`
-	// If set, the anchor: a key that then puts, deletes or adds to. The same in every attempt.
+	// If set, the anchor: a key that then puts, deletes or adds to, but see at_receipt_key. The same in every attempt.
 	Anchor []byte `protobuf:"bytes,15,opt,name=anchor,proto3" json:"anchor,omitempty"`
 	// About when the call began, which gives it its place in every queue. The anchor's leader lowers it to the time
 	// of arrival, or sets that if it is 0. It has no bearing on any answer.
-	Age           int64        `protobuf:"varint,16,opt,name=age,proto3" json:"age,omitempty"`
-	Idempotency   *Idempotency `protobuf:"bytes,180,opt,name=idempotency,proto3" json:"idempotency,omitempty"`
+	Age         int64        `protobuf:"varint,16,opt,name=age,proto3" json:"age,omitempty"`
+	Idempotency *Idempotency `protobuf:"bytes,180,opt,name=idempotency,proto3" json:"idempotency,omitempty"`
+	// The anchor is the receipt key of the idempotency key. It is locked like a key that the transaction writes, and gets only
+	// the receipt. A node sets this as it forwards the transaction, and a part has it only if the anchor is among its keys.
+	AtReceiptKey  bool `protobuf:"varint,182,opt,name=at_receipt_key,json=atReceiptKey,proto3" json:"at_receipt_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1559,6 +1571,13 @@ func (x *Txn) GetIdempotency() *Idempotency {
 		return x.Idempotency
 	}
 	return nil
+}
+
+func (x *Txn) GetAtReceiptKey() bool {
+	if x != nil {
+		return x.AtReceiptKey
+	}
+	return false
 }
 
 // Renew tells the node that has an attempt of a large transaction that its sender still waits for it. The attempt
@@ -4601,7 +4620,7 @@ const file_data_proto_rawDesc = "" +
 	"\x05Route\x12#\n" +
 	"\x05range\x18\x01 \x01(\v2\r.ebb.v1.RangeR\x05range\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\rR\x06leader\x12\x12\n" +
-	"\x04term\x18\x03 \x01(\x04R\x04term\"\x9e\x02\n" +
+	"\x04term\x18\x03 \x01(\x04R\x04term\"\xce\x02\n" +
 	"\x05Error\x12 \n" +
 	"\x04code\x18\x01 \x01(\x0e2\f.ebb.v1.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12%\n" +
@@ -4612,7 +4631,8 @@ const file_data_proto_rawDesc = "" +
 	"\vrestored_to\x18\x84\a \x01(\x03R\n" +
 	"restoredTo\x12\x18\n" +
 	"\asettled\x18\t \x01(\bR\asettled\x12\x1a\n" +
-	"\bin_doubt\x18\x98\a \x01(\bR\ainDoubt\"\xf0\x01\n" +
+	"\bin_doubt\x18\x98\a \x01(\bR\ainDoubt\x12.\n" +
+	"\tfirst_use\x18\xb6\x01 \x01(\v2\x10.ebb.v1.FirstUseR\bfirstUse\"\xf0\x01\n" +
 	"\aVersion\x12\x0e\n" +
 	"\x02at\x18\x01 \x01(\x03R\x02at\x12\x16\n" +
 	"\x06exists\x18\x02 \x01(\bR\x06exists\x12\x14\n" +
@@ -4676,7 +4696,7 @@ const file_data_proto_rawDesc = "" +
 	"\n" +
 	"\x06DELETE\x10\x01\x12\x0f\n" +
 	"\vDELETE_SPAN\x10\x02\x12\a\n" +
-	"\x03ADD\x10\x03J\x04\b\x05\x10\x06\"\xf0\x03\n" +
+	"\x03ADD\x10\x03J\x04\b\x05\x10\x06\"\x97\x04\n" +
 	"\x03Txn\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\x06R\x06client\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x18\n" +
@@ -4697,7 +4717,8 @@ const file_data_proto_rawDesc = "" +
 	"\x05alone\x18\x0e \x01(\bR\x05alone\x12\x16\n" +
 	"\x06anchor\x18\x0f \x01(\fR\x06anchor\x12\x10\n" +
 	"\x03age\x18\x10 \x01(\x03R\x03age\x126\n" +
-	"\vidempotency\x18\xb4\x01 \x01(\v2\x13.ebb.v1.IdempotencyR\vidempotency\"i\n" +
+	"\vidempotency\x18\xb4\x01 \x01(\v2\x13.ebb.v1.IdempotencyR\vidempotency\x12%\n" +
+	"\x0eat_receipt_key\x18\xb6\x01 \x01(\bR\fatReceiptKey\"i\n" +
 	"\x05Renew\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\x06R\x06client\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x18\n" +
@@ -5074,18 +5095,19 @@ var file_data_proto_goTypes = []any{
 	(*Premises)(nil),          // 45: ebb.v1.Premises
 	(*PremisesQuery)(nil),     // 46: ebb.v1.PremisesQuery
 	(*Premise)(nil),           // 47: ebb.v1.Premise
-	(*Idempotency)(nil),       // 48: ebb.v1.Idempotency
-	(*VersionsQuery)(nil),     // 49: ebb.v1.VersionsQuery
-	(*Aggregate)(nil),         // 50: ebb.v1.Aggregate
-	(*Rule)(nil),              // 51: ebb.v1.Rule
-	(*Exceptions)(nil),        // 52: ebb.v1.Exceptions
-	(*Filter)(nil),            // 53: ebb.v1.Filter
-	(*GroupTotal)(nil),        // 54: ebb.v1.GroupTotal
-	(*Unjudged)(nil),          // 55: ebb.v1.Unjudged
-	(*VersionsResult)(nil),    // 56: ebb.v1.VersionsResult
-	(*FixConflict)(nil),       // 57: ebb.v1.FixConflict
-	(*TransactionList)(nil),   // 58: ebb.v1.TransactionList
-	(*Fix)(nil),               // 59: ebb.v1.Fix
+	(*FirstUse)(nil),          // 48: ebb.v1.FirstUse
+	(*Idempotency)(nil),       // 49: ebb.v1.Idempotency
+	(*VersionsQuery)(nil),     // 50: ebb.v1.VersionsQuery
+	(*Aggregate)(nil),         // 51: ebb.v1.Aggregate
+	(*Rule)(nil),              // 52: ebb.v1.Rule
+	(*Exceptions)(nil),        // 53: ebb.v1.Exceptions
+	(*Filter)(nil),            // 54: ebb.v1.Filter
+	(*GroupTotal)(nil),        // 55: ebb.v1.GroupTotal
+	(*Unjudged)(nil),          // 56: ebb.v1.Unjudged
+	(*VersionsResult)(nil),    // 57: ebb.v1.VersionsResult
+	(*FixConflict)(nil),       // 58: ebb.v1.FixConflict
+	(*TransactionList)(nil),   // 59: ebb.v1.TransactionList
+	(*Fix)(nil),               // 60: ebb.v1.Fix
 }
 var file_data_proto_depIdxs = []int32{
 	6,  // 0: ebb.v1.Range.span:type_name -> ebb.v1.Span
@@ -5094,84 +5116,85 @@ var file_data_proto_depIdxs = []int32{
 	8,  // 3: ebb.v1.Route.range:type_name -> ebb.v1.Range
 	0,  // 4: ebb.v1.Error.code:type_name -> ebb.v1.Code
 	10, // 5: ebb.v1.Error.routes:type_name -> ebb.v1.Route
-	14, // 6: ebb.v1.Get.claim:type_name -> ebb.v1.Claim
-	12, // 7: ebb.v1.GetResult.versions:type_name -> ebb.v1.Version
-	1,  // 8: ebb.v1.Condition.target:type_name -> ebb.v1.Condition.Target
-	2,  // 9: ebb.v1.Condition.comparison:type_name -> ebb.v1.Condition.Comparison
-	3,  // 10: ebb.v1.Write.kind:type_name -> ebb.v1.Write.Kind
-	16, // 11: ebb.v1.Txn.conditions:type_name -> ebb.v1.Condition
-	17, // 12: ebb.v1.Txn.then:type_name -> ebb.v1.Write
-	17, // 13: ebb.v1.Txn.otherwise:type_name -> ebb.v1.Write
-	6,  // 14: ebb.v1.Txn.reads:type_name -> ebb.v1.Span
-	48, // 15: ebb.v1.Txn.idempotency:type_name -> ebb.v1.Idempotency
-	6,  // 16: ebb.v1.TakenBack.spans:type_name -> ebb.v1.Span
-	6,  // 17: ebb.v1.Instant.spans:type_name -> ebb.v1.Span
-	6,  // 18: ebb.v1.Page.spans:type_name -> ebb.v1.Span
-	24, // 19: ebb.v1.Page.rows:type_name -> ebb.v1.RowsQuery
-	25, // 20: ebb.v1.Page.history:type_name -> ebb.v1.HistoryQuery
-	26, // 21: ebb.v1.Page.diff:type_name -> ebb.v1.DiffQuery
-	27, // 22: ebb.v1.Page.plan:type_name -> ebb.v1.PlanQuery
-	35, // 23: ebb.v1.Page.activity:type_name -> ebb.v1.ActivityQuery
-	30, // 24: ebb.v1.Page.chosen:type_name -> ebb.v1.ChosenQuery
-	31, // 25: ebb.v1.Page.vacant:type_name -> ebb.v1.VacantQuery
-	32, // 26: ebb.v1.Page.chains:type_name -> ebb.v1.ChainsQuery
-	29, // 27: ebb.v1.Page.writes_in:type_name -> ebb.v1.WritesInQuery
-	49, // 28: ebb.v1.Page.versions:type_name -> ebb.v1.VersionsQuery
-	50, // 29: ebb.v1.RowsQuery.aggregate:type_name -> ebb.v1.Aggregate
-	44, // 30: ebb.v1.RowsQuery.after_rewind:type_name -> ebb.v1.AfterRewind
-	50, // 31: ebb.v1.DiffQuery.aggregate:type_name -> ebb.v1.Aggregate
-	44, // 32: ebb.v1.DiffQuery.after_rewind:type_name -> ebb.v1.AfterRewind
-	51, // 33: ebb.v1.PlanQuery.rule:type_name -> ebb.v1.Rule
-	52, // 34: ebb.v1.PlanQuery.exceptions:type_name -> ebb.v1.Exceptions
-	28, // 35: ebb.v1.PlanQuery.writes:type_name -> ebb.v1.WritesQuery
-	4,  // 36: ebb.v1.PlanQuery.format1:type_name -> ebb.v1.PlanQuery.Format1
-	46, // 37: ebb.v1.PlanQuery.premises:type_name -> ebb.v1.PremisesQuery
-	44, // 38: ebb.v1.PlanQuery.after_rewind:type_name -> ebb.v1.AfterRewind
-	53, // 39: ebb.v1.WritesInQuery.filter:type_name -> ebb.v1.Filter
-	53, // 40: ebb.v1.ChosenQuery.filter:type_name -> ebb.v1.Filter
-	51, // 41: ebb.v1.ChainsQuery.rule:type_name -> ebb.v1.Rule
-	12, // 42: ebb.v1.PageResult.versions:type_name -> ebb.v1.Version
-	37, // 43: ebb.v1.PageResult.changes:type_name -> ebb.v1.Change
-	41, // 44: ebb.v1.PageResult.summary:type_name -> ebb.v1.Summary
-	43, // 45: ebb.v1.PageResult.buckets:type_name -> ebb.v1.Bucket
-	38, // 46: ebb.v1.PageResult.writes:type_name -> ebb.v1.ListedWrite
-	34, // 47: ebb.v1.PageResult.census:type_name -> ebb.v1.Census
-	33, // 48: ebb.v1.PageResult.undated:type_name -> ebb.v1.Undated
-	54, // 49: ebb.v1.PageResult.groups:type_name -> ebb.v1.GroupTotal
-	55, // 50: ebb.v1.PageResult.unjudged:type_name -> ebb.v1.Unjudged
-	40, // 51: ebb.v1.PageResult.trends:type_name -> ebb.v1.Trend
-	56, // 52: ebb.v1.PageResult.key_versions:type_name -> ebb.v1.VersionsResult
-	47, // 53: ebb.v1.PageResult.premises:type_name -> ebb.v1.Premise
-	6,  // 54: ebb.v1.PageResult.erased:type_name -> ebb.v1.Span
-	6,  // 55: ebb.v1.PageResult.locked:type_name -> ebb.v1.Span
-	12, // 56: ebb.v1.Change.before:type_name -> ebb.v1.Version
-	12, // 57: ebb.v1.Change.after:type_name -> ebb.v1.Version
-	12, // 58: ebb.v1.Change.discarded:type_name -> ebb.v1.Version
-	12, // 59: ebb.v1.Change.undamaged:type_name -> ebb.v1.Version
-	57, // 60: ebb.v1.Change.why:type_name -> ebb.v1.FixConflict
-	12, // 61: ebb.v1.ListedWrite.version:type_name -> ebb.v1.Version
-	12, // 62: ebb.v1.ListedWrite.cause:type_name -> ebb.v1.Version
-	5,  // 63: ebb.v1.ListedWrite.verdict:type_name -> ebb.v1.ListedWrite.Verdict
-	42, // 64: ebb.v1.Summary.tags:type_name -> ebb.v1.TagSummary
-	37, // 65: ebb.v1.Summary.samples:type_name -> ebb.v1.Change
-	39, // 66: ebb.v1.Summary.lowered:type_name -> ebb.v1.PrefixCount
-	39, // 67: ebb.v1.Summary.fallen:type_name -> ebb.v1.PrefixCount
-	39, // 68: ebb.v1.Summary.risen:type_name -> ebb.v1.PrefixCount
-	39, // 69: ebb.v1.Summary.data:type_name -> ebb.v1.PrefixCount
-	6,  // 70: ebb.v1.AfterRewind.spans:type_name -> ebb.v1.Span
-	51, // 71: ebb.v1.AfterRewind.rule:type_name -> ebb.v1.Rule
-	58, // 72: ebb.v1.AfterRewind.exceptions:type_name -> ebb.v1.TransactionList
-	59, // 73: ebb.v1.AfterRewind.fix:type_name -> ebb.v1.Fix
-	16, // 74: ebb.v1.Premises.conditions:type_name -> ebb.v1.Condition
-	47, // 75: ebb.v1.PremisesQuery.check:type_name -> ebb.v1.Premise
-	6,  // 76: ebb.v1.PremisesQuery.about:type_name -> ebb.v1.Span
-	16, // 77: ebb.v1.Premise.condition:type_name -> ebb.v1.Condition
-	12, // 78: ebb.v1.Premise.found:type_name -> ebb.v1.Version
-	79, // [79:79] is the sub-list for method output_type
-	79, // [79:79] is the sub-list for method input_type
-	79, // [79:79] is the sub-list for extension type_name
-	79, // [79:79] is the sub-list for extension extendee
-	0,  // [0:79] is the sub-list for field type_name
+	48, // 6: ebb.v1.Error.first_use:type_name -> ebb.v1.FirstUse
+	14, // 7: ebb.v1.Get.claim:type_name -> ebb.v1.Claim
+	12, // 8: ebb.v1.GetResult.versions:type_name -> ebb.v1.Version
+	1,  // 9: ebb.v1.Condition.target:type_name -> ebb.v1.Condition.Target
+	2,  // 10: ebb.v1.Condition.comparison:type_name -> ebb.v1.Condition.Comparison
+	3,  // 11: ebb.v1.Write.kind:type_name -> ebb.v1.Write.Kind
+	16, // 12: ebb.v1.Txn.conditions:type_name -> ebb.v1.Condition
+	17, // 13: ebb.v1.Txn.then:type_name -> ebb.v1.Write
+	17, // 14: ebb.v1.Txn.otherwise:type_name -> ebb.v1.Write
+	6,  // 15: ebb.v1.Txn.reads:type_name -> ebb.v1.Span
+	49, // 16: ebb.v1.Txn.idempotency:type_name -> ebb.v1.Idempotency
+	6,  // 17: ebb.v1.TakenBack.spans:type_name -> ebb.v1.Span
+	6,  // 18: ebb.v1.Instant.spans:type_name -> ebb.v1.Span
+	6,  // 19: ebb.v1.Page.spans:type_name -> ebb.v1.Span
+	24, // 20: ebb.v1.Page.rows:type_name -> ebb.v1.RowsQuery
+	25, // 21: ebb.v1.Page.history:type_name -> ebb.v1.HistoryQuery
+	26, // 22: ebb.v1.Page.diff:type_name -> ebb.v1.DiffQuery
+	27, // 23: ebb.v1.Page.plan:type_name -> ebb.v1.PlanQuery
+	35, // 24: ebb.v1.Page.activity:type_name -> ebb.v1.ActivityQuery
+	30, // 25: ebb.v1.Page.chosen:type_name -> ebb.v1.ChosenQuery
+	31, // 26: ebb.v1.Page.vacant:type_name -> ebb.v1.VacantQuery
+	32, // 27: ebb.v1.Page.chains:type_name -> ebb.v1.ChainsQuery
+	29, // 28: ebb.v1.Page.writes_in:type_name -> ebb.v1.WritesInQuery
+	50, // 29: ebb.v1.Page.versions:type_name -> ebb.v1.VersionsQuery
+	51, // 30: ebb.v1.RowsQuery.aggregate:type_name -> ebb.v1.Aggregate
+	44, // 31: ebb.v1.RowsQuery.after_rewind:type_name -> ebb.v1.AfterRewind
+	51, // 32: ebb.v1.DiffQuery.aggregate:type_name -> ebb.v1.Aggregate
+	44, // 33: ebb.v1.DiffQuery.after_rewind:type_name -> ebb.v1.AfterRewind
+	52, // 34: ebb.v1.PlanQuery.rule:type_name -> ebb.v1.Rule
+	53, // 35: ebb.v1.PlanQuery.exceptions:type_name -> ebb.v1.Exceptions
+	28, // 36: ebb.v1.PlanQuery.writes:type_name -> ebb.v1.WritesQuery
+	4,  // 37: ebb.v1.PlanQuery.format1:type_name -> ebb.v1.PlanQuery.Format1
+	46, // 38: ebb.v1.PlanQuery.premises:type_name -> ebb.v1.PremisesQuery
+	44, // 39: ebb.v1.PlanQuery.after_rewind:type_name -> ebb.v1.AfterRewind
+	54, // 40: ebb.v1.WritesInQuery.filter:type_name -> ebb.v1.Filter
+	54, // 41: ebb.v1.ChosenQuery.filter:type_name -> ebb.v1.Filter
+	52, // 42: ebb.v1.ChainsQuery.rule:type_name -> ebb.v1.Rule
+	12, // 43: ebb.v1.PageResult.versions:type_name -> ebb.v1.Version
+	37, // 44: ebb.v1.PageResult.changes:type_name -> ebb.v1.Change
+	41, // 45: ebb.v1.PageResult.summary:type_name -> ebb.v1.Summary
+	43, // 46: ebb.v1.PageResult.buckets:type_name -> ebb.v1.Bucket
+	38, // 47: ebb.v1.PageResult.writes:type_name -> ebb.v1.ListedWrite
+	34, // 48: ebb.v1.PageResult.census:type_name -> ebb.v1.Census
+	33, // 49: ebb.v1.PageResult.undated:type_name -> ebb.v1.Undated
+	55, // 50: ebb.v1.PageResult.groups:type_name -> ebb.v1.GroupTotal
+	56, // 51: ebb.v1.PageResult.unjudged:type_name -> ebb.v1.Unjudged
+	40, // 52: ebb.v1.PageResult.trends:type_name -> ebb.v1.Trend
+	57, // 53: ebb.v1.PageResult.key_versions:type_name -> ebb.v1.VersionsResult
+	47, // 54: ebb.v1.PageResult.premises:type_name -> ebb.v1.Premise
+	6,  // 55: ebb.v1.PageResult.erased:type_name -> ebb.v1.Span
+	6,  // 56: ebb.v1.PageResult.locked:type_name -> ebb.v1.Span
+	12, // 57: ebb.v1.Change.before:type_name -> ebb.v1.Version
+	12, // 58: ebb.v1.Change.after:type_name -> ebb.v1.Version
+	12, // 59: ebb.v1.Change.discarded:type_name -> ebb.v1.Version
+	12, // 60: ebb.v1.Change.undamaged:type_name -> ebb.v1.Version
+	58, // 61: ebb.v1.Change.why:type_name -> ebb.v1.FixConflict
+	12, // 62: ebb.v1.ListedWrite.version:type_name -> ebb.v1.Version
+	12, // 63: ebb.v1.ListedWrite.cause:type_name -> ebb.v1.Version
+	5,  // 64: ebb.v1.ListedWrite.verdict:type_name -> ebb.v1.ListedWrite.Verdict
+	42, // 65: ebb.v1.Summary.tags:type_name -> ebb.v1.TagSummary
+	37, // 66: ebb.v1.Summary.samples:type_name -> ebb.v1.Change
+	39, // 67: ebb.v1.Summary.lowered:type_name -> ebb.v1.PrefixCount
+	39, // 68: ebb.v1.Summary.fallen:type_name -> ebb.v1.PrefixCount
+	39, // 69: ebb.v1.Summary.risen:type_name -> ebb.v1.PrefixCount
+	39, // 70: ebb.v1.Summary.data:type_name -> ebb.v1.PrefixCount
+	6,  // 71: ebb.v1.AfterRewind.spans:type_name -> ebb.v1.Span
+	52, // 72: ebb.v1.AfterRewind.rule:type_name -> ebb.v1.Rule
+	59, // 73: ebb.v1.AfterRewind.exceptions:type_name -> ebb.v1.TransactionList
+	60, // 74: ebb.v1.AfterRewind.fix:type_name -> ebb.v1.Fix
+	16, // 75: ebb.v1.Premises.conditions:type_name -> ebb.v1.Condition
+	47, // 76: ebb.v1.PremisesQuery.check:type_name -> ebb.v1.Premise
+	6,  // 77: ebb.v1.PremisesQuery.about:type_name -> ebb.v1.Span
+	16, // 78: ebb.v1.Premise.condition:type_name -> ebb.v1.Condition
+	12, // 79: ebb.v1.Premise.found:type_name -> ebb.v1.Version
+	80, // [80:80] is the sub-list for method output_type
+	80, // [80:80] is the sub-list for method input_type
+	80, // [80:80] is the sub-list for extension type_name
+	80, // [80:80] is the sub-list for extension extendee
+	0,  // [0:80] is the sub-list for field type_name
 }
 
 func init() { file_data_proto_init() }

@@ -126,6 +126,8 @@ func (m *Error) decode(data []byte, borrow bool) error {
 			m.Settled = d.varint() != 0
 		case 920:
 			m.InDoubt = d.varint() != 0
+		case 182:
+			d.check(orNew(&m.FirstUse).decode(d.delimited(), borrow))
 		default:
 			d.unknown(&m.unknownFields)
 		}
@@ -319,6 +321,8 @@ func (m *Txn) decode(data []byte, borrow bool) error {
 			m.Age = int64(d.varint())
 		case 180:
 			d.check(orNew(&m.Idempotency).decode(d.delimited(), borrow))
+		case 182:
+			m.AtReceiptKey = d.varint() != 0
 		default:
 			d.unknown(&m.unknownFields)
 		}

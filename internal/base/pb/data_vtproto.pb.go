@@ -142,6 +142,7 @@ func (m *Error) CloneVT() *Error {
 	r.RestoredTo = m.RestoredTo
 	r.Settled = m.Settled
 	r.InDoubt = m.InDoubt
+	r.FirstUse = m.FirstUse.CloneVT()
 	if rhs := m.Routes; rhs != nil {
 		tmpContainer := make([]*Route, len(rhs))
 		for k, v := range rhs {
@@ -356,6 +357,7 @@ func (m *Txn) CloneVT() *Txn {
 	r.Alone = m.Alone
 	r.Age = m.Age
 	r.Idempotency = m.Idempotency.CloneVT()
+	r.AtReceiptKey = m.AtReceiptKey
 	if rhs := m.Conditions; rhs != nil {
 		tmpContainer := make([]*Condition, len(rhs))
 		for k, v := range rhs {
@@ -1772,6 +1774,18 @@ func (m *Error) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa0
 	}
+	if m.FirstUse != nil {
+		size, err := m.FirstUse.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xb2
+	}
 	if m.BeforeCluster {
 		i--
 		if m.BeforeCluster {
@@ -2290,6 +2304,18 @@ func (m *Txn) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.AtReceiptKey {
+		i--
+		if m.AtReceiptKey {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.Idempotency != nil {
 		size, err := m.Idempotency.MarshalToSizedBufferVT(dAtA[:i])
@@ -5570,6 +5596,10 @@ func (m *Error) SizeVT() (n int) {
 	if m.BeforeCluster {
 		n += 3
 	}
+	if m.FirstUse != nil {
+		l = m.FirstUse.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	if m.InGap {
 		n += 3
 	}
@@ -5834,6 +5864,9 @@ func (m *Txn) SizeVT() (n int) {
 	if m.Idempotency != nil {
 		l = m.Idempotency.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.AtReceiptKey {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n

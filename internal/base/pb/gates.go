@@ -16,6 +16,8 @@ const (
 	// GateRecovery is tested on the builds of the nodes that remain, since the lost ones hold the cluster version back.
 	// An older node would admit a folder that the recovery has forgotten, and report no unconfirmed write.
 	GateRecovery Gate = Version6
+	// GateReceiptKeys: it would refuse a transaction that is anchored at a receipt key, or that has an idempotency key and no writes.
+	GateReceiptKeys Gate = Version6
 )
 
 // OpenAt reports whether the feature may be used at a cluster version.

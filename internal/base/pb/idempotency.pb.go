@@ -23,8 +23,8 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// Idempotency makes a transaction apply once among all those that have its user, its anchor and its key.
-// It needs cluster version 4.
+// Idempotency makes a transaction apply once among all those that have its user and its key.
+// A key that starts with keys.AutomaticKeyPrefix counts only among those that have its anchor too.
 type Idempotency struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Key   []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -176,6 +176,60 @@ func (x *KeyReceipt) GetSucceeded() bool {
 	return false
 }
 
+// FirstUse is what the receipt of an idempotency key says of the transaction that has used it.
+type FirstUse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in KeyReceipt.
+	At            int64 `protobuf:"varint,1,opt,name=at,proto3" json:"at,omitempty"`
+	Succeeded     bool  `protobuf:"varint,2,opt,name=succeeded,proto3" json:"succeeded,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FirstUse) Reset() {
+	*x = FirstUse{}
+	mi := &file_idempotency_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FirstUse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FirstUse) ProtoMessage() {}
+
+func (x *FirstUse) ProtoReflect() protoreflect.Message {
+	mi := &file_idempotency_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FirstUse.ProtoReflect.Descriptor instead.
+func (*FirstUse) Descriptor() ([]byte, []int) {
+	return file_idempotency_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *FirstUse) GetAt() int64 {
+	if x != nil {
+		return x.At
+	}
+	return 0
+}
+
+func (x *FirstUse) GetSucceeded() bool {
+	if x != nil {
+		return x.Succeeded
+	}
+	return false
+}
+
 var File_idempotency_proto protoreflect.FileDescriptor
 
 const file_idempotency_proto_rawDesc = "" +
@@ -193,7 +247,10 @@ const file_idempotency_proto_rawDesc = "" +
 	"\x02id\x18\x02 \x01(\fR\x02id\x12\x16\n" +
 	"\x06digest\x18\x03 \x01(\fR\x06digest\x12\x0e\n" +
 	"\x02at\x18\x04 \x01(\x03R\x02at\x12\x1c\n" +
-	"\tsucceeded\x18\x05 \x01(\bR\tsucceededB'Z%github.com/ebbkv/ebb/internal/base/pbb\x06proto3"
+	"\tsucceeded\x18\x05 \x01(\bR\tsucceeded\"8\n" +
+	"\bFirstUse\x12\x0e\n" +
+	"\x02at\x18\x01 \x01(\x03R\x02at\x12\x1c\n" +
+	"\tsucceeded\x18\x02 \x01(\bR\tsucceededB'Z%github.com/ebbkv/ebb/internal/base/pbb\x06proto3"
 
 var (
 	file_idempotency_proto_rawDescOnce sync.Once
@@ -207,10 +264,11 @@ func file_idempotency_proto_rawDescGZIP() []byte {
 	return file_idempotency_proto_rawDescData
 }
 
-var file_idempotency_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_idempotency_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
 var file_idempotency_proto_goTypes = []any{
 	(*Idempotency)(nil), // 0: ebb.v1.Idempotency
 	(*KeyReceipt)(nil),  // 1: ebb.v1.KeyReceipt
+	(*FirstUse)(nil),    // 2: ebb.v1.FirstUse
 }
 var file_idempotency_proto_depIdxs = []int32{
 	0, // [0:0] is the sub-list for method output_type
@@ -231,7 +289,7 @@ func file_idempotency_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_idempotency_proto_rawDesc), len(file_idempotency_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   2,
+			NumMessages:   3,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -46,3 +46,20 @@ func (m *KeyReceipt) decode(data []byte, borrow bool) error {
 	}
 	return d.err
 }
+
+func (m *FirstUse) UnmarshalVT(data []byte) error       { return m.decode(data, false) }
+func (m *FirstUse) UnmarshalVTUnsafe(data []byte) error { return m.decode(data, true) }
+func (m *FirstUse) decode(data []byte, borrow bool) error {
+	d := decoder{data: data, borrow: borrow}
+	for d.next() {
+		switch d.field {
+		case 1:
+			m.At = int64(d.varint())
+		case 2:
+			m.Succeeded = d.varint() != 0
+		default:
+			d.unknown(&m.unknownFields)
+		}
+	}
+	return d.err
+}

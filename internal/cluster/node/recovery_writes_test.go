@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"cmp"
 	"slices"
 	"testing"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/ebbkv/ebb/client"
+	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/sched"
 )
@@ -32,8 +34,9 @@ func (l *lab) apartFrom(c *client.Client, dead client.Range) (starts []string) {
 }
 
 // resendAcrossALoss sends a transaction with an idempotency key before a recovery and after it, and returns the second error.
+// Unless it has a key, it gets an automatic one, whose receipt is under its first write.
 func (l *lab) resendAcrossALoss(c *client.Client, dead client.Range, txn client.Txn) error {
-	txn.IdempotencyKey = "once"
+	txn.IdempotencyKey = cmp.Or(txn.IdempotencyKey, keys.AutomaticKeyPrefix+"once")
 	l.loseAWrite(c, dead, func() {
 		_, err := c.Txn(ctx, txn)
 		l.must(err)

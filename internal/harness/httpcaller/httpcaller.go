@@ -20,6 +20,7 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/ebbkv/ebb/client"
+	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/sched"
 	"github.com/ebbkv/ebb/internal/serve/httpapi"
 	"github.com/ebbkv/ebb/internal/ui/result"
@@ -241,8 +242,8 @@ func (c *Caller) Scan(ctx context.Context, query url.Values, limit int) (rows []
 	}
 }
 
-// NewKey returns an idempotency key that nobody has used.
-func NewKey() string { return rand.Text() }
+// NewKey returns an idempotency key that nobody has used, marked as a client marks those that it makes up.
+func NewKey() string { return keys.AutomaticKeyPrefix + rand.Text() }
 
 // Txn runs a transaction. If it was decided, there is a result even beside an error.
 func (c *Caller) Txn(ctx context.Context, txn *httpapi.TxnRequest, key string) (out *TxnResult, err error) {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/ebbkv/ebb/client"
+	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/sched"
 	"github.com/ebbkv/ebb/internal/harness/sim/check"
 )
@@ -39,6 +40,9 @@ func (a *actor) becomeResender() {
 func (a *actor) sendCopies(t *check.Txn, request client.Txn) *check.Txn {
 	a.beginTxn(t)
 	request.IdempotencyKey, t.Err = t.Name, client.ErrUnknownOutcome
+	if len(a.resender.sent)%3 == 2 { // whose receipt stays under its own anchor
+		request.IdempotencyKey = keys.AutomaticKeyPrefix + t.Name
+	}
 	keyed, running := keyedTxn{t, request}, sched.NewGroup(a.process)
 	a.resender.sent = append(a.resender.sent, keyed)
 	for _, other := range a.resender.others[:a.world.Rand.IntN(len(a.resender.others)+1)] {

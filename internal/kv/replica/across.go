@@ -12,8 +12,10 @@ type Coordinator interface {
 	// Run runs a transaction that reaches beyond home, its anchor's range, or needs a lock there, until a deadline in monotonic time.
 	// No earlier try can still commit, and earlier is the result of the one that has, if any.
 	Run(t *pb.Txn, home *pb.Span, earlier *pb.TxnResult, deadline time.Duration, answer func(*pb.Response))
-	// RunUntraced is Run for a transaction whose receipt a recovery may have lost. It first puts check to every range that it may write.
-	RunUntraced(t *pb.Txn, home *pb.Span, check *pb.CheckNoTrace, deadline time.Duration, answer func(*pb.Response))
+	// Forward has the leader of its receipt key run a transaction that has a caller's idempotency key.
+	Forward(t *pb.Txn, deadline time.Duration, answer func(*pb.Response))
+	// CheckNoTrace puts check to every range that a transaction may write. A recovery may have lost its receipt.
+	CheckNoTrace(t *pb.Txn, check *pb.CheckNoTrace, deadline time.Duration, answer func(*pb.Response))
 	// Push learns an overdue lock's outcome and resolves it.
 	// If patient, it leaves an attempt alone whose coordinator has asked for time.
 	Push(lock *pb.Lock, patient bool, done func())
@@ -29,7 +31,7 @@ func (q *Request) crosses(span *pb.Span) bool {
 	return t != nil && !keys.TxnWithin(t, span) && keys.Contains(span, keys.Anchor(t))
 }
 
-// passOn gives the coordinator a transaction that crosses ranges, or that needs a lock in its only one.
+// passOn gives the coordinator a transaction that crosses ranges, that needs a lock in its only one, or that is to be forwarded.
 //
 // A retry first concludes here, as if its conditions had failed. After that no leader of the anchor
 // accepts an earlier try, so the coordinator can treat it as a first.
@@ -46,30 +48,47 @@ func (r *Replica) passOn(q *Request, t *pb.Txn, safe int64) (answered bool) {
 	}
 	coordinator, home, answer := r.env.Coordinator, r.desc.Span, q.Done
 	q.Timeline.stage = Coordination
-	q.spans, q.writeSpans = nil, nil // they have a copy of every key, and the request is kept until its answer
-	check := r.traceToCheck(t)
-	if t.Attempt == 0 && earlier == nil {
-		runAnew(coordinator, t, home, check, q.Deadline, answer)
+	q.spans, q.writeSpans = nil, nil            // they have a copy of every key, and the request is kept until its answer
+	if t.Attempt == 0 && t.Idempotency == nil { // the usual case, which needs none of the closures below
+		coordinator.Run(t, home, nil, q.Deadline, answer)
 		return true
 	}
-	q.Done = func(response *pb.Response) {
-		switch {
-		case response.Error != nil:
-			answer(response)
-		case earlier != nil:
-			coordinator.Run(t, home, earlier, q.Deadline, answer)
-		default:
-			runAnew(coordinator, t, home, check, q.Deadline, func(response *pb.Response) { answer(finalRefusal(t, response)) })
+	run := func(answer func(*pb.Response)) { coordinator.Run(t, home, earlier, q.Deadline, answer) }
+	forwards := earlier == nil && r.forwards(t)
+	if forwards {
+		run = func(answer func(*pb.Response)) { coordinator.Forward(t, q.Deadline, answer) }
+	}
+	if check, checked := r.traceToCheck(t), run; check != nil && earlier == nil {
+		run = func(answer func(*pb.Response)) {
+			coordinator.CheckNoTrace(t, check, q.Deadline, andThen(checked, answer))
 		}
+	}
+	switch {
+	case forwards && !r.applied.ForwardsKeys:
+		q.Done = andThen(run, answer)
+		r.log(&pb.Command{Stamp: r.env.Clock.Stamp(), ForwardKeys: true}, q, &pb.Response{})
+		return true
+	case forwards || t.Attempt == 0 && earlier == nil:
+		run(answer)
+		return true
+	case earlier == nil:
+		q.Done = andThen(func(answer func(*pb.Response)) {
+			run(func(response *pb.Response) { answer(finalRefusal(t, response)) })
+		}, answer)
+	default:
+		q.Done = andThen(run, answer)
 	}
 	return r.conclude(q, safe, func(int64) *pb.Response { return &pb.Response{} })
 }
 
-func runAnew(c Coordinator, t *pb.Txn, home *pb.Span, check *pb.CheckNoTrace, deadline time.Duration, answer func(*pb.Response)) {
-	if check != nil {
-		c.RunUntraced(t, home, check, deadline, answer)
-	} else {
-		c.Run(t, home, nil, deadline, answer)
+// andThen returns what to do with the response to one step: answer with its error, or else go on to the next.
+func andThen(next func(answer func(*pb.Response)), answer func(*pb.Response)) func(*pb.Response) {
+	return func(response *pb.Response) {
+		if response.Error != nil {
+			answer(response)
+		} else {
+			next(answer)
+		}
 	}
 }
 

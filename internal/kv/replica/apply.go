@@ -89,6 +89,8 @@ func (r *Replica) applyCommand(decoded pb.DecodedCommand, takes *lock) {
 		r.freezes.apply(r.records(), c.Freeze, r.applied.Stamp)
 	case c.Erasures != nil:
 		r.applyErasures(c.Erasures)
+	case c.ForwardKeys:
+		r.applied.ForwardsKeys = true
 	case c.Threshold != 0:
 		r.applyThresholds(c)
 	case c.Right != nil:

@@ -97,11 +97,11 @@ func (r *Replica) lookUpMissing(q *Request, missing [][]byte) *lookup {
 // screen returns why a member must be left out before it is judged, or nil. m stands in for its part in this range.
 func (r *Replica) screen(m *Request, holding bool) *pb.LeftOut {
 	t, check := m.part, r.checkSinceRewind
-	if keys.WritesKey(t.Then, t.Anchor) || m.GetCommit() != nil {
+	if keys.HasAnchor(t) || m.GetCommit() != nil {
 		check = r.checkOrder
 	}
 	err := cmp.Or(r.refuseErasedTxn(t), check(t))
-	if err == nil && keys.WritesKey(t.Then, t.Anchor) {
+	if err == nil && keys.HasAnchor(t) {
 		err = r.checkReserved(t, t.Anchor)
 	}
 	if err != nil {

@@ -29,8 +29,8 @@ func (s *groupScratch) lockedPart(t *pb.Txn, needsReceipt bool) *pb.Txn {
 	kept.Then, kept.Otherwise = based(m.then[:0], t.Then), based(nil, t.Otherwise)
 	if needsReceipt {
 		kept.Anchor, kept.Start = t.Anchor, t.Start
-	} else if t.Idempotency != nil && keys.WritesKey(t.Then, t.Anchor) {
-		kept.Anchor, kept.Idempotency = t.Anchor, t.Idempotency
+	} else if t.Idempotency != nil && keys.HasAnchor(t) {
+		kept.Anchor, kept.Idempotency, kept.AtReceiptKey = t.Anchor, t.Idempotency, t.AtReceiptKey
 	}
 	return kept
 }
@@ -138,7 +138,7 @@ func (p *replay) reset() {
 func (r *Replica) leaveReceipts(l *lock, outcome *pb.Outcome) {
 	for i, t := range l.Members[:min(len(outcome.Members), len(l.Members))] {
 		switch own := outcome.Members[i]; {
-		case own.At == 0 || !keys.WritesKey(t.Then, t.Anchor):
+		case own.At == 0 || !keys.HasAnchor(t):
 		case t.Idempotency != nil:
 			r.storeReceipt(keyReceiptOf(t, t.Anchor, own.At, own.Succeeded))
 		default:

@@ -214,8 +214,12 @@ func (h *testHost) Run(_ *pb.Txn, _ *pb.Span, earlier *pb.TxnResult, _ time.Dura
 
 func (h *testHost) RemoveUnlessLastCopy(r *Replica, by *pb.Range) { h.Remove(r, by) }
 
-func (h *testHost) RunUntraced(t *pb.Txn, home *pb.Span, _ *pb.CheckNoTrace, deadline time.Duration, answer func(*pb.Response)) {
-	h.Run(t, home, nil, deadline, answer)
+func (h *testHost) CheckNoTrace(_ *pb.Txn, _ *pb.CheckNoTrace, _ time.Duration, answer func(*pb.Response)) {
+	answer(&pb.Response{})
+}
+
+func (h *testHost) Forward(_ *pb.Txn, _ time.Duration, answer func(*pb.Response)) {
+	answer(pb.Failure(pb.Errorf(pb.Code_CONFLICT, "is forwarded to its receipt key")))
 }
 
 func (h *testHost) FenceDeadline(l *pb.Lock) int64 { return max(l.Deadline, h.extendedTo) }

@@ -24,6 +24,11 @@ import (
 // across ranges may be answered with "interrupted" while its prepare or its commit is still on the way. So the anchor's
 // range refuses either one unless its try still has the reservation. Otherwise it could commit after the next copy had
 // found no receipt. A new leader has no reservations, and so refuses whatever an earlier one let through.
+//
+// A caller's own key may come again with another transaction, so its receipt belongs under keys.ReceiptKey. Senders do not know that.
+// The leader of the transaction's own anchor takes the three steps, which find a receipt from before cluster version 6, and then
+// forwards it to the leader of the receipt key, which takes them again. Before it first does so, the range logs that it forwards.
+// Otherwise a later leader that had not yet heard of that version would run a copy itself.
 
 // shortestReceiptLife applies where the retention window is shorter, so that a caller can always resend through an outage.
 const shortestReceiptLife = time.Hour
@@ -45,6 +50,13 @@ type reservation struct {
 	ended atomic.Bool
 }
 
+// forwards reports whether a transaction is for the leader of its receipt key, unless its receipt is here.
+// An erasure from before cluster version 6 may have taken the receipt keys.
+func (r *Replica) forwards(t *pb.Txn) bool {
+	return keys.HasCallersKey(t) && !t.AtReceiptKey && (r.applied.ForwardsKeys ||
+		r.env.Window.Policy.Allows(pb.GateReceiptKeys) && !keys.Meet(r.env.Erasures.Hidden, []*pb.Span{keys.ReceiptKeys()}))
+}
+
 // findReceipt is earlier for a transaction with an idempotency key.
 func (r *Replica) findReceipt(q *Request, t *pb.Txn) (result *pb.TxnResult, ok, answered bool) {
 	s := &q.search
@@ -61,11 +73,11 @@ func (r *Replica) findReceipt(q *Request, t *pb.Txn) (result *pb.TxnResult, ok, 
 	switch {
 	case !ok || !r.hides():
 	case result == nil:
-		if err := cmp.Or(r.refuseErasedTxn(t), r.refuseErasedAtAnchor(t)); err != nil {
-			if r.mayHaveDroppedReceipts(keys.Anchor(t)) {
-				err = &pb.Error{Code: pb.Code_ERASED, InDoubt: true, Message: pb.AsError(err).Message +
-					"; nothing was written now, but if the transaction was also sent before the erasure, it may have applied then"}
-			}
+		err := cmp.Or(r.refuseErasedTxn(t), r.refuseErasedAtAnchor(t))
+		if err != nil && r.mayHaveDroppedReceipts(keys.Anchor(t)) {
+			return nil, false, q.fail(&pb.Error{Code: pb.Code_ERASED, InDoubt: true, Message: pb.AsError(err).Message +
+				"; nothing was written now, but if the transaction was also sent before the erasure, it may have applied then"})
+		} else if err != nil && !r.forwards(t) {
 			return nil, false, q.fail(err)
 		}
 	case len(keys.Branch(t, result.Succeeded)) > 0:
@@ -149,7 +161,7 @@ func (r *Replica) lookUpReceipt(q *Request, name receiptName) *lookup {
 			l.err = pb.Errorf(pb.Code_UNKNOWN_OUTCOME, "an earlier try may have applied, and a recovery may have lost the receipt of its idempotency key")
 		case receipt == nil:
 		case !bytes.Equal(receipt.Digest, keys.Digest(t)): // and not the sender's, or a copy with other adds would be told those keys' past
-			l.err = &pb.Error{Code: pb.Code_KEY_REUSED, Settled: true, Message: "the idempotency key has been used for a different transaction, so this one was not run"}
+			l.err = errKeyReused(receipt)
 		default:
 			l.earlier = written(receipt.At, receipt.Succeeded)
 			if l.earlier.Replayed = true; len(keys.Branch(t, receipt.Succeeded)) == 0 {
@@ -158,6 +170,16 @@ func (r *Replica) lookUpReceipt(q *Request, name receiptName) *lookup {
 		}
 		return nil
 	})
+}
+
+func errKeyReused(first *pb.KeyReceipt) error {
+	held := "held"
+	if !first.Succeeded {
+		held = "failed"
+	}
+	err := pb.Errorf(pb.Code_KEY_REUSED, "the idempotency key has been used for a different transaction, whose conditions %s at %d, so this one was not run", held, first.At)
+	err.Settled, err.FirstUse = true, &pb.FirstUse{At: first.At, Succeeded: first.Succeeded}
+	return err
 }
 
 // keyReceiptOf returns the receipt of a transaction that is decided at a timestamp, or nil if it has no idempotency key.

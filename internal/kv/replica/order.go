@@ -59,7 +59,7 @@ type unordered struct {
 // awaitClocks reports whether a request must wait before it is stamped. It is then submitted again, or refused.
 func (r *Replica) awaitClocks(q *Request) bool {
 	t, o, order := q.GetTxn(), &q.confirmation.ordering, r.env.Order
-	if o.ordered || q.Meta || len(t.GetThen())+len(t.GetOtherwise()) == 0 || r.stopped || !keys.Contains(r.desc.Span, keys.Anchor(t)) {
+	if o.ordered || q.Meta || len(t.GetThen())+len(t.GetOtherwise()) == 0 || r.stopped || !keys.Contains(r.desc.Span, keys.Anchor(t)) || r.forwards(t) {
 		return false
 	}
 	if _, leased := r.safeTime(); !leased {

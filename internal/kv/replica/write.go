@@ -15,6 +15,9 @@ func isBlind(t *pb.Txn) bool {
 
 // transact runs a transaction whose keys are all in this range: a commit with nothing prepared.
 func (r *Replica) transact(q *Request, t *pb.Txn, safe int64) (answered bool) {
+	if r.forwards(t) {
+		return r.passOn(q, t, safe)
+	}
 	if err := r.checkOrder(t); err != nil {
 		// If reaching a limit took longer than a try may live, every later try would end in the same way.
 		if l := q.lookup; l != nil && l.done && !l.stale && pb.Is(l.err, pb.Code_LIMIT) && t.Attempt == 0 && t.Idempotency == nil {

@@ -110,7 +110,9 @@ type cause struct {
 func (c cause) String() string { return fmt.Sprintf("%v: %s", c.from, c.err.Message) }
 
 func (c *call) init(ctx context.Context, r *Router, req *pb.Request) {
-	c.r, c.ctx, c.txn = r, ctx, req.GetTxn()
+	if c.r, c.ctx = r, ctx; !req.GetTxn().GetAtReceiptKey() {
+		c.txn = req.GetTxn()
+	}
 	c.req.Op, c.req.TimeoutMs, c.req.Meta, c.req.Pinned, c.req.User = req.Op, req.TimeoutMs, req.Meta, req.Pinned, req.User
 	c.req.Wide = req.Wide
 	c.begin()
@@ -143,6 +145,9 @@ func (c *call) begin() {
 		c.began = c.r.rt.Wall()
 	}
 }
+
+// forwards reports whether the call carries one try of another sender's transaction, whose number and date it must keep.
+func (c *call) forwards() bool { return c.req.GetTxn().GetAtReceiptKey() }
 
 // bound puts the router's timeout into ctx. The network times the first try, so this is put off until
 // the call has to wait for anything else. A wall clock that steps can shift it by one try at most.

@@ -44,7 +44,7 @@ func (c *call) judge(from target, e *pb.Error) step {
 		if e.Code != pb.Code_UNAVAILABLE && c.effect != kinds.NoEffect {
 			c.doubts, c.doubt = c.doubts+1, cause{from, e}
 		}
-		if c.req.GetCommit() != nil || e.Settled { // no later try would learn more
+		if c.req.GetCommit() != nil || c.forwards() || e.Settled { // no later try would learn more
 			return stop
 		}
 		return elsewhere
@@ -52,7 +52,7 @@ func (c *call) judge(from target, e *pb.Error) step {
 		if c.origin != nil && c.origin.Refused != nil {
 			c.origin.Refused()
 		}
-		if c.req.GetPrepare() != nil || c.txn != nil && c.origin != nil && c.origin.FixedDate {
+		if c.req.GetPrepare() != nil || c.forwards() || c.txn != nil && c.origin != nil && c.origin.FixedDate {
 			return stop // the date is the transaction's, which only its sender can renew
 		}
 		if c.stales++; c.stales <= 3 {

@@ -83,7 +83,8 @@ func (r *replays) restart() {
 func (r *replays) admit(req *pb.Request, now int64, timeKnown bool) error {
 	date := DateOf(req)
 	period := date / tryLife
-	block, bit := serialBlock{cmp.Or(req.GetTxn().GetClient(), req.Call.GetClient()), req.Serial / 64}, uint64(1)<<(req.Serial%64)
+	// A forwarded transaction has the call, and the serial number, of the node that forwards it.
+	block, bit := serialBlock{cmp.Or(req.Call.GetClient(), req.GetTxn().GetClient()), req.Serial / 64}, uint64(1)<<(req.Serial%64)
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.floor == 0 && timeKnown {

@@ -73,8 +73,8 @@ type Coordinator struct {
 	running atomic.Int64
 	// spared has a reprieve for each running attempt.
 	spared sync.Map
-	// renewals has the dates of the large transactions that are running, by tryName.
-	renewals sync.Map
+	// renewals has the dates of the large transactions that are running, by tryName, and forwarded has those that run elsewhere.
+	renewals, forwarded sync.Map
 
 	// closing is held for reading to start a task, so that none starts after Close has waited for them all.
 	closing sync.RWMutex

@@ -52,7 +52,7 @@ func (c *Coordinator) leaveAlone(m *member) {
 // forSender returns the error of a commit as the transaction's sender should hear it. If the outcome
 // is unknown it retries, and the anchor tells that try whether this one committed.
 func forSender(err error) error {
-	if pb.Is(err, pb.Code_UNKNOWN_OUTCOME) {
+	if pb.Is(err, pb.Code_UNKNOWN_OUTCOME) && !pb.AsError(err).Settled {
 		return pb.Errorf(pb.Code_INTERRUPTED, "%s", pb.AsError(err).Message)
 	}
 	return err

@@ -2,6 +2,7 @@ package txn
 
 import (
 	"sync/atomic"
+	"time"
 
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/kv/route"
@@ -25,6 +26,13 @@ func (c *Coordinator) renewable(t *pb.Txn) (sent *atomic.Int64, stop func()) {
 	return sent, func() { c.renewals.CompareAndDelete(name, sent) }
 }
 
+// passRenewals has the renewals of a try that is being forwarded follow it, until stop is called.
+func (c *Coordinator) passRenewals(t *pb.Txn) (stop func()) {
+	name := tryName{t.Client, t.Sequence, t.Attempt, t.User}
+	c.forwarded.Store(name, t)
+	return func() { c.forwarded.CompareAndDelete(name, t) }
+}
+
 // StopRenewals keeps the tries that are running from committing later than route.TryLife from now. Their senders then try again.
 func (c *Coordinator) StopRenewals() { c.renewals.Clear() }
 
@@ -35,12 +43,23 @@ func (c *Coordinator) mayCommit(sent int64) bool {
 
 // Renew raises the date of a user's try, if it is running here. It never blocks.
 func (c *Coordinator) Renew(r *pb.Renew, user string) {
-	found, running := c.renewals.Load(tryName{r.GetClient(), r.GetSequence(), r.GetAttempt(), user})
+	name := tryName{r.GetClient(), r.GetSequence(), r.GetAttempt(), user}
+	found, running := c.renewals.Load(name)
 	if !running {
+		if t, ok := c.forwarded.Load(name); ok && c.router.LedElsewhere(t.(*pb.Txn).Anchor) {
+			c.passRenewal(r, user, c.router.LeaderOf(t.(*pb.Txn).Anchor))
+		}
 		return
 	}
 	sent, at := found.(*atomic.Int64), min(r.GetSent(), c.clock.Now())
 	for old := sent.Load(); old < at && !sent.CompareAndSwap(old, at); {
 		old = sent.Load()
 	}
+}
+
+// passRenewal does not say whether it arrived, since the sender makes another every second.
+func (c *Coordinator) passRenewal(r *pb.Renew, user string, node uint32) {
+	c.spawn(func() {
+		c.router.Direct(c.life, node, &pb.Request{User: user, Op: &pb.Request_Renew{Renew: r}}, time.Second)
+	})
 }

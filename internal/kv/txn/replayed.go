@@ -78,15 +78,9 @@ func (c *Coordinator) readSums(ctx context.Context, branch []*pb.Write, earlier 
 	return err
 }
 
-// RunUntraced is Run for a transaction whose receipt a recovery may have lost. It first puts check to every range that it may write.
-func (c *Coordinator) RunUntraced(t *pb.Txn, anchorRange *pb.Span, check *pb.CheckNoTrace, deadline time.Duration, done func(*pb.Response)) {
-	m, ok := c.admit(t, deadline, func(checked *pb.Response) {
-		if checked.Error != nil {
-			done(checked)
-		} else {
-			c.Run(t, anchorRange, nil, deadline, done)
-		}
-	})
+// CheckNoTrace puts check to every range that a transaction may write, since a recovery may have lost its receipt. It never blocks.
+func (c *Coordinator) CheckNoTrace(t *pb.Txn, check *pb.CheckNoTrace, deadline time.Duration, done func(*pb.Response)) {
+	m, ok := c.admit(t, deadline, done)
 	if !ok {
 		return
 	}

@@ -185,9 +185,11 @@ func checkSplit(u *User, req *pb.Request) error {
 func checkTxn(u *User, req *pb.Request) error {
 	t := req.GetTxn()
 	if t != nil {
-		t.User = u.Name
+		t.User, t.AtReceiptKey = u.Name, false
 	}
-	if i := t.GetIdempotency(); i != nil && i.UserAdded != u.added {
+	if i := t.GetIdempotency(); i != nil && len(u.Keys(pb.Grant_WRITE)) == 0 {
+		t.Idempotency = nil // a user who may only read may not store receipts either, and has nothing to apply twice
+	} else if i != nil && i.UserAdded != u.added {
 		t.Idempotency = i.CloneVT() // the call's other tries share it
 		t.Idempotency.UserAdded = u.added
 	}

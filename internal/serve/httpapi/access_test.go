@@ -65,6 +65,14 @@ func TestUsersHaveTheirOwnRightsAndKeys(t *testing.T) {
 	first := a.want(a.do("POST", "/v1/txn", addOne, ann, "Idempotency-Key: k"), http.StatusOK, `"value":"1"`, `"replayed":true`)
 	a.want(a.do("GET", "/v1/get?key=account/ada", "", ann), http.StatusOK, `"user":"bob"`)
 
+	const exists = `{"if":[{"exists":"account/ada"}]}`
+	for user, replayed := range map[string]bool{ann: true, login("eve", client.CanRead): false} { // a reader stores nothing
+		a.want(a.do("POST", "/v1/txn", exists, user, "Idempotency-Key: check"), http.StatusOK)
+		if r := a.want(a.do("POST", "/v1/txn", exists, user, "Idempotency-Key: check"), http.StatusOK); strings.Contains(r.body, "replayed") != replayed {
+			t.Errorf("a second check got %s", r.body)
+		}
+	}
+
 	past := decode[struct{ At string }](t, first).At
 	for _, denied := range [][3]string{
 		{"GET", "/v1/get?key=secret", ""},

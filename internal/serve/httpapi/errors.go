@@ -96,7 +96,14 @@ type Problem struct {
 	Outcome  string           `json:"outcome" enum:"not_applied,unknown,applied" doc:"not_applied: this request changed nothing. unknown: it may have, or may yet. applied: the transaction committed, but part of its answer cannot be given."`
 	Earliest client.Timestamp `json:"earliest,omitzero" doc:"With too_old, the earliest time that can be read."`
 	Txn      *TxnResult       `json:"txn,omitzero" doc:"What is known of a transaction that was decided, such as one whose condition failed."`
+	FirstUse *FirstUse        `json:"first_use,omitzero" doc:"With key_reused, what became of the transaction that has used the key."`
 	Rewind   *result.Rewind   `json:"rewind,omitzero" doc:"The record of a rewind that was started, as it was last seen."`
+}
+
+// FirstUse describes the transaction that has used an idempotency key.
+type FirstUse struct {
+	At        client.Timestamp `json:"at" doc:"When it was decided. If it wrote, this is its commit timestamp."`
+	Succeeded bool             `json:"succeeded" doc:"Whether its conditions held."`
 }
 
 func (p *Problem) Error() string { return p.Message }
@@ -114,7 +121,7 @@ func problemOf(err error, changes bool) *Problem {
 	}
 	p := problemf(codeOf(err), "%v", err)
 	if e, ok := errors.AsType[*client.Error](err); ok {
-		p.Earliest = e.Earliest
+		p.Earliest, p.FirstUse = e.Earliest, (*FirstUse)(e.FirstUse)
 	}
 	if p.Code == codeUnknownOutcome || p.Code == codeInternal && changes {
 		p.Outcome = unknown

@@ -3,12 +3,10 @@
 package httpapi_test
 
 import (
-	"errors"
 	"net/http"
 	"testing"
 
 	"github.com/ebbkv/ebb/internal/harness/devcluster"
-	"github.com/ebbkv/ebb/internal/harness/knownbug"
 )
 
 func TestResendAfterAnErasureIsToldOfItsCommit(t *testing.T) {
@@ -38,26 +36,27 @@ func TestResendAfterAnErasureIsToldOfItsCommit(t *testing.T) {
 	a.want(a.do("GET", "/v1/get?key=revenue", ""), http.StatusOK, `"value":"4"`)
 }
 
-// ranAgain returns an error if a request with a key that has been used ran as a new one.
-func ranAgain(r response) error {
-	if r.StatusCode == http.StatusOK && member(r.body, "replayed") == "" {
-		return errors.New("it ran again")
-	}
-	return nil
-}
-
-func TestKeyOfATransactionWithoutWritesIsForgotten(t *testing.T) {
+func TestKeyOfATransactionWithoutWritesIsRemembered(t *testing.T) {
 	t.Parallel()
 	a := start(t, false, devcluster.Options{Nodes: 1})
 	const check = `{"if":[{"exists":"paid"}]}`
 	a.want(a.do("POST", "/v1/txn", check, "Idempotency-Key: k"), http.StatusPreconditionFailed)
 	a.want(a.do("POST", "/v1/txn", `{"then":[{"put":"paid","value":""}]}`), http.StatusOK)
-	knownbug.Shows(t, "ran again", ranAgain(a.do("POST", "/v1/txn", check, "Idempotency-Key: k")))
+	a.want(a.do("POST", "/v1/txn", check, "Idempotency-Key: k"), http.StatusPreconditionFailed, `"replayed":true`)
+	a.want(a.do("POST", "/v1/txn", `{"then":[{"delete":"paid"}]}`, "Idempotency-Key: k"), http.StatusUnprocessableEntity, `"succeeded":false`)
+	a.want(a.do("POST", "/v1/txn", check, "Idempotency-Key: other"), http.StatusOK)
 }
 
-func TestKeyIsNotKnownUnderAnotherFirstWrite(t *testing.T) {
+func TestKeyIsKnownWhateverTheTransactionWrites(t *testing.T) {
 	t.Parallel()
 	a := start(t, false, devcluster.Options{Nodes: 1})
-	a.want(a.do("POST", "/v1/txn", `{"then":[{"delete":"a"},{"add":"n","amount":"1"}]}`, "Idempotency-Key: k"), http.StatusOK)
-	knownbug.Shows(t, "ran again", ranAgain(a.do("POST", "/v1/txn", `{"then":[{"add":"n","amount":"1"},{"delete":"a"}]}`, "Idempotency-Key: k")))
+	bill := func(number, key string) response {
+		return a.do("POST", "/v1/txn", `{"then":[{"put":"invoice/`+number+`","value":"50"},{"add":"owed","amount":"50"}]}`, "Idempotency-Key: "+key)
+	}
+	first := bill("1", "message")
+	a.want(first, http.StatusOK)
+	a.want(bill("2", "message"), http.StatusUnprocessableEntity, `"code":"key_reused"`, `"first_use":{"at":`+member(first.body, "at")+`,"succeeded":true}`)
+	a.want(bill("1", "message"), http.StatusOK, `"replayed":true`)
+	a.want(a.do("GET", "/v1/get?key=owed", ""), http.StatusOK, `"value":"50"`)
+	a.want(a.do("POST", "/v1/erasures", `{"spans":[{"start":"z"}],"reason":"test"}`), http.StatusBadRequest, "receipts of all idempotency keys")
 }

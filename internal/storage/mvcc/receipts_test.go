@@ -1,7 +1,9 @@
 package mvcc
 
 import (
+	"bytes"
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/ebbkv/ebb/internal/base/keys"
@@ -90,4 +92,22 @@ func TestCollectionDropsOnlyExpiredReceipts(t *testing.T) {
 	f.view.ReceiptsFrom, f.view.Pinned = 100, nil
 	f.collect(0, 30, 10, func() {})
 	f.wantReceipts("window@40:1")
+}
+
+func TestRangeOfReceiptKeysSplitsAmongThem(t *testing.T) {
+	f := newFixture(t)
+	f.view.Span = keys.All()
+	f.put("a", 1, "value", "")
+	var anchors [][]byte
+	for i := range 1000 {
+		anchors = append(anchors, keys.ReceiptKey(receiptID(i)))
+		f.addReceipts(string(anchors[i]), 1, 10)
+	}
+	f.read(func(r *Reader) {
+		key, left, total, err := r.SplitKey(0)
+		below := len(slices.DeleteFunc(anchors, func(anchor []byte) bool { return bytes.Compare(anchor, key) >= 0 }))
+		if share := float64(left) / float64(total); err != nil || below < 490 || below > 510 || share < 0.49 || share > 0.51 {
+			t.Errorf("%d receipts and %d bytes of %d are below %q: %v", below, left, total, key, err)
+		}
+	})
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
 )
 
@@ -69,13 +70,35 @@ func (r *Reader) SplitKey(full uint64) (key []byte, left, total uint64, err erro
 			key, left = c.key, c.left
 		}
 	}
-	// Receipts count in a range's size. They are taken to be spread like its versions.
-	var receipts uint64
+	return r.countReceipts(key, left, total)
+}
+
+// countReceipts corrects a split of the view's versions for its receipts. Those under receipt keys are taken to lie above
+// every version, and the others to be spread like the versions. If the first are most of the bytes, the split falls among them.
+func (r *Reader) countReceipts(key []byte, left, versions uint64) (_ []byte, _, total uint64, err error) {
+	var spread, above uint64
+	receiptKeys := keys.ReceiptKeys()
 	_, err = r.EachReceipt(r.view.Span, nil, func(receipt *pb.KeyReceipt) bool {
-		receipts += receiptSize(receipt)
+		if keys.Contains(receiptKeys, receipt.Anchor) {
+			above += receiptSize(receipt)
+		} else {
+			spread += receiptSize(receipt)
+		}
 		return true
 	})
-	return key, left + uint64(float64(receipts)*float64(left)/float64(max(total, 1))), total + receipts, err
+	if total = versions + spread + above; err != nil || above <= total/2 {
+		return key, left + uint64(float64(spread)*float64(left)/float64(max(versions, 1))), total, err
+	}
+	below := total - above
+	_, err = r.EachReceipt(keys.Intersect(r.view.Span, receiptKeys), nil, func(receipt *pb.KeyReceipt) bool {
+		if below >= total/2 && bytes.Compare(receipt.Anchor, r.view.Span.Start) > 0 {
+			key, left = bytes.Clone(receipt.Anchor), below
+			return false
+		}
+		below += receiptSize(receipt)
+		return true
+	})
+	return key, left, total, err
 }
 
 // aim returns how many bytes should lie below the split.

@@ -136,6 +136,9 @@ func (h overHTTP) txn(ctx context.Context, op *record.Op) error {
 	}
 	request := &httpapi.TxnRequest{If: convert(op.If, h.condition), Then: h.branch(op, true), Else: h.branch(op, false), Reads: convert(op.Spans, h.span), Tag: op.Tag}
 	key := httpcaller.NewKey()
+	if op.ID%2 == 0 { // a key of the caller's own, whose receipt is in another range
+		key = "own/" + key
+	}
 	done, err := h.Txn(ctx, request, key)
 	if done != nil && op.ID%3 == 0 {
 		if again, err2 := h.Txn(ctx, request, key); err2 == nil || errors.Is(err2, client.ErrConditionFailed) {

@@ -8,6 +8,8 @@ from urllib.parse import parse_qsl, urlencode
 
 from ._error import EbbError
 
+# This marks a key whose copies are all the same, which costs the cluster less than a key of the caller's.
+AUTOMATIC = "ebb-auto:"
 # In a key that the client has made, this comes before the timestamps that the call's ages and dates stood for.
 TIMES = ";ebb-times;"
 # These refusals come before anyone has looked for an earlier call with the same key.
@@ -16,7 +18,7 @@ BEFORE_LOOKUP = ("unavailable", "overloaded", "unauthenticated", "denied")
 
 def new_key(times: Mapping[str, str] | None = None) -> str:
     """Make up a key. It carries some times, so that the same call with it names the same moments."""
-    return str(uuid.uuid4()) + (TIMES + urlencode(times) if times else "")
+    return AUTOMATIC + str(uuid.uuid4()) + (TIMES + urlencode(times) if times else "")
 
 
 def fixed_time(key: str, time: str) -> str:

@@ -1,0 +1,44 @@
+# Finding a caller's idempotency key whatever the transaction writes
+
+**Problem.** A receipt lay under the transaction's first written key ([idempotency-keys](idempotency-keys.md)). A handler that draws an invoice number, commits, crashes and is given
+the message again draws another number. Its second transaction went to another place, found nothing, and billed the message twice. That is the usual way to write a handler.
+
+## Where the receipt lies
+
+| Option | Outcome |
+|---|---|
+| Commit as before, and record a pointer under the key's hash afterwards | A model let two copies commit. |
+| Record the pointer first | A sender that dies between the two leaves a key that is used and never ran. Mending that needs a way to abort at the first place, and so three log entries in series. The pointer would also quote a user's key outside the span that an erasure takes. |
+| A hidden row, put if absent | A rewind takes it back, and a failed condition does not write it. |
+| **The anchor is a hash of the key, and is named like a written key without being one** | Chosen. Reservations, receipts, traces, backups and collection work as they did. |
+
+The hash leaves the user out, since the receipt's id has that. It lies under one prefix that sorts after all text. A bare hash would not spread the load, as I first thought it would:
+real keys share a few prefixes, so nearly every hash falls into the first range or the last.
+
+Groups still work. The receipt key is locked like any other key when the group's home is at a busy balance, and the resolve leaves the receipt.
+
+Two things had assumed that receipts lie among versions. A range of nothing but receipts could never split. And an erasure without an end would have taken every receipt and then refused every key, so it is refused.
+
+## The switch
+
+Receipts from before the upgrade last a day, or as long as a pin. Go programs of 0.5.0 go on sending to the first written key for good.
+
+| Option | Outcome |
+|---|---|
+| Clients go to the hash, whose leader asks the old place for a day | It needs a new request, the time of the upgrade in the settings and in backups, and still a way to forward the older programs. Otherwise a message that a new program has handled is billed again by an old one, during the very deploy that replaces it. |
+| **Everyone goes to the old place, which looks there and forwards** | Chosen. The lookup is local and hits a bloom filter, so it can stay for good, and no client knows of the change. It costs a hop between nodes, and no log entry. |
+
+My first version forwarded whenever the leader had heard of cluster version 6. But nodes hear of it one by one. A leader that has heard forwards one copy, a successor that has not runs the next copy
+itself, and both commit. Asking the meta range before each write would have closed that, at the price of a round trip during the whole upgrade. Instead each range logs once that it forwards, before it first does.
+
+A forwarded try keeps its number and its date, and is sent only once. The router would have renumbered it and retried, and two tries with one number both pass the check of the reservation.
+
+The benchmark found what the checkers could not: a first call could stall for 9 s. A node refuses a try that is delivered twice, by its sender and serial number. It took the sender from the transaction,
+and the number was the forwarding node's, so the client's own earlier tries seemed to be copies. No answer was wrong, since the client retried until the numbers had passed its own.
+
+The example ledgers had relied on the old rule, and used one key for drawing a number and for issuing the invoice. Such programs now get `key_reused`, so the changelog has them changed first.
+
+## Marking the clients' own keys
+
+A field in the request would have reached nodes of 0.5.0, which copy unknown fields into their logs and then refuse the entry. A header would have been lost when a program resends with the key from an error.
+So the mark is the key's prefix, `ebb-auto:`, which needs no version.
