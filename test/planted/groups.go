@@ -56,7 +56,7 @@ func init() {
 			{"kv/replica.applyResolve", "r.leaveReceipts(l, res.Outcome)", ""},
 		}},
 		{name: "a retry across ranges looks for no earlier try", edits: []edit{
-			{"kv/replica.passOn", "if t.Attempt == 0 && earlier == nil {", "if true {"},
+			{"kv/replica.passOn", "if t.Attempt == 0 && t.Idempotency == nil {", "if true {"},
 		}},
 		{name: "a delegated transaction is said not to have run when its answer is lost", edits: []edit{
 			{"kv/txn.delegate", "m.answer(pb.Failure(forSender(err)))", "m.answer(pb.Failure(errTaken))"},

@@ -1115,7 +1115,9 @@ type Command struct {
 	// From cluster version 4.
 	KeyReceipt *KeyReceipt `protobuf:"bytes,180,opt,name=key_receipt,json=keyReceipt,proto3" json:"key_receipt,omitempty"`
 	// From cluster version 5: each write leaves a receipt with this id under its key. See keys.TraceID.
-	Trace         []byte         `protobuf:"bytes,181,opt,name=trace,proto3" json:"trace,omitempty"`
+	Trace []byte `protobuf:"bytes,181,opt,name=trace,proto3" json:"trace,omitempty"`
+	// Sets Applied.forwards_keys.
+	ForwardKeys   bool           `protobuf:"varint,182,opt,name=forward_keys,json=forwardKeys,proto3" json:"forward_keys,omitempty"`
 	Freeze        *Freeze        `protobuf:"bytes,20,opt,name=freeze,proto3" json:"freeze,omitempty"`
 	Stage         *Stage         `protobuf:"bytes,30,opt,name=stage,proto3" json:"stage,omitempty"`
 	Mend          *Mend          `protobuf:"bytes,31,opt,name=mend,proto3" json:"mend,omitempty"`
@@ -1301,6 +1303,13 @@ func (x *Command) GetTrace() []byte {
 	return nil
 }
 
+func (x *Command) GetForwardKeys() bool {
+	if x != nil {
+		return x.ForwardKeys
+	}
+	return false
+}
+
 func (x *Command) GetFreeze() *Freeze {
 	if x != nil {
 		return x.Freeze
@@ -1407,6 +1416,8 @@ type Applied struct {
 	Rewound int64 `protobuf:"varint,30,opt,name=rewound,proto3" json:"rewound,omitempty"`
 	// Many deletions have yet to be surveyed for dead spans. It is local to the replica.
 	Unsurveyed bool `protobuf:"varint,45,opt,name=unsurveyed,proto3" json:"unsurveyed,omitempty"`
+	// No leader may leave the receipt of a caller's idempotency key under one of the transaction's own keys any more.
+	ForwardsKeys bool `protobuf:"varint,182,opt,name=forwards_keys,json=forwardsKeys,proto3" json:"forwards_keys,omitempty"`
 	// Short-lived locks and decisions, which have no records of their own. From cluster version 4.
 	Locks         []*Lock     `protobuf:"bytes,280,rep,name=locks,proto3" json:"locks,omitempty"`
 	Decisions     []*Decision `protobuf:"bytes,281,rep,name=decisions,proto3" json:"decisions,omitempty"`
@@ -1510,6 +1521,13 @@ func (x *Applied) GetRewound() int64 {
 func (x *Applied) GetUnsurveyed() bool {
 	if x != nil {
 		return x.Unsurveyed
+	}
+	return false
+}
+
+func (x *Applied) GetForwardsKeys() bool {
+	if x != nil {
+		return x.ForwardsKeys
 	}
 	return false
 }
@@ -1759,7 +1777,7 @@ const file_replication_proto_rawDesc = "" +
 	"\x04type\x18\x03 \x01(\rR\x04type\x12\x12\n" +
 	"\x04data\x18\x04 \x01(\fR\x04data\"7\n" +
 	"\bCommands\x12+\n" +
-	"\bcommands\x18\x01 \x03(\v2\x0f.ebb.v1.CommandR\bcommands\"\xd7\x06\n" +
+	"\bcommands\x18\x01 \x03(\v2\x0f.ebb.v1.CommandR\bcommands\"\xfb\x06\n" +
 	"\aCommand\x12\x14\n" +
 	"\x05stamp\x18\x01 \x01(\x03R\x05stamp\x12%\n" +
 	"\x06writes\x18\x02 \x03(\v2\r.ebb.v1.WriteR\x06writes\x12\x10\n" +
@@ -1784,7 +1802,8 @@ const file_replication_proto_rawDesc = "" +
 	"\bspan_sum\x18\x12 \x01(\aR\aspanSum\x124\n" +
 	"\vkey_receipt\x18\xb4\x01 \x01(\v2\x12.ebb.v1.KeyReceiptR\n" +
 	"keyReceipt\x12\x15\n" +
-	"\x05trace\x18\xb5\x01 \x01(\fR\x05trace\x12&\n" +
+	"\x05trace\x18\xb5\x01 \x01(\fR\x05trace\x12\"\n" +
+	"\fforward_keys\x18\xb6\x01 \x01(\bR\vforwardKeys\x12&\n" +
 	"\x06freeze\x18\x14 \x01(\v2\x0e.ebb.v1.FreezeR\x06freeze\x12#\n" +
 	"\x05stage\x18\x1e \x01(\v2\r.ebb.v1.StageR\x05stage\x12 \n" +
 	"\x04mend\x18\x1f \x01(\v2\f.ebb.v1.MendR\x04mend\x122\n" +
@@ -1792,7 +1811,7 @@ const file_replication_proto_rawDesc = "" +
 	"\bDeletion\x12\x1e\n" +
 	"\x02id\x18\x01 \x01(\v2\x0e.ebb.v1.LockIDR\x02id\x12)\n" +
 	"\aoutcome\x18\x02 \x01(\v2\x0f.ebb.v1.OutcomeR\aoutcome\x12\x12\n" +
-	"\x04keys\x18\x03 \x03(\fR\x04keys\"\xeb\x02\n" +
+	"\x04keys\x18\x03 \x03(\fR\x04keys\"\x91\x03\n" +
 	"\aApplied\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
@@ -1807,7 +1826,8 @@ const file_replication_proto_rawDesc = "" +
 	"\arewound\x18\x1e \x01(\x03R\arewound\x12\x1e\n" +
 	"\n" +
 	"unsurveyed\x18- \x01(\bR\n" +
-	"unsurveyed\x12#\n" +
+	"unsurveyed\x12$\n" +
+	"\rforwards_keys\x18\xb6\x01 \x01(\bR\fforwardsKeys\x12#\n" +
 	"\x05locks\x18\x98\x02 \x03(\v2\f.ebb.v1.LockR\x05locks\x12/\n" +
 	"\tdecisions\x18\x99\x02 \x03(\v2\x10.ebb.v1.DecisionR\tdecisions\"\xa6\x02\n" +
 	"\rSnapshotChunk\x12\x16\n" +

@@ -311,6 +311,8 @@ func (m *Command) decode(data []byte, borrow bool) error {
 			d.check(orNew(&m.KeyReceipt).decode(d.delimited(), borrow))
 		case 181:
 			m.Trace = d.bytes()
+		case 182:
+			m.ForwardKeys = d.varint() != 0
 		case 20:
 			d.check(orNew(&m.Freeze).decode(d.delimited(), borrow))
 		case 30:
@@ -371,6 +373,8 @@ func (m *Applied) decode(data []byte, borrow bool) error {
 			m.Rewound = int64(d.varint())
 		case 45:
 			m.Unsurveyed = d.varint() != 0
+		case 182:
+			m.ForwardsKeys = d.varint() != 0
 		case 280:
 			d.check(appendNew(&m.Locks).decode(d.delimited(), borrow))
 		case 281:

@@ -289,6 +289,7 @@ func (m *Command) CloneVT() *Command {
 	r.Count = m.Count
 	r.SpanSum = m.SpanSum
 	r.KeyReceipt = m.KeyReceipt.CloneVT()
+	r.ForwardKeys = m.ForwardKeys
 	r.Freeze = m.Freeze.CloneVT()
 	r.Stage = m.Stage.CloneVT()
 	r.Mend = m.Mend.CloneVT()
@@ -365,6 +366,7 @@ func (m *Applied) CloneVT() *Applied {
 	r.FirstWrite = m.FirstWrite
 	r.Rewound = m.Rewound
 	r.Unsurveyed = m.Unsurveyed
+	r.ForwardsKeys = m.ForwardsKeys
 	if rhs := m.Locks; rhs != nil {
 		tmpContainer := make([]*Lock, len(rhs))
 		for k, v := range rhs {
@@ -1295,6 +1297,18 @@ func (m *Command) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc2
 	}
+	if m.ForwardKeys {
+		i--
+		if m.ForwardKeys {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xb0
+	}
 	if len(m.Trace) > 0 {
 		i -= len(m.Trace)
 		copy(dAtA[i:], m.Trace)
@@ -1638,6 +1652,18 @@ func (m *Applied) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i--
 			dAtA[i] = 0xc2
 		}
+	}
+	if m.ForwardsKeys {
+		i--
+		if m.ForwardsKeys {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.Unsurveyed {
 		i--
@@ -2250,6 +2276,9 @@ func (m *Command) SizeVT() (n int) {
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.ForwardKeys {
+		n += 3
+	}
 	if m.Erasures != nil {
 		l = m.Erasures.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -2316,6 +2345,9 @@ func (m *Applied) SizeVT() (n int) {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Rewound))
 	}
 	if m.Unsurveyed {
+		n += 3
+	}
+	if m.ForwardsKeys {
 		n += 3
 	}
 	if len(m.Locks) > 0 {

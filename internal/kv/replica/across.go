@@ -48,8 +48,9 @@ func (r *Replica) passOn(q *Request, t *pb.Txn, safe int64) (answered bool) {
 	}
 	coordinator, home, answer := r.env.Coordinator, r.desc.Span, q.Done
 	q.Timeline.stage = Coordination
-	q.spans, q.writeSpans = nil, nil            // they have a copy of every key, and the request is kept until its answer
-	if t.Attempt == 0 && t.Idempotency == nil { // the usual case, which needs none of the closures below
+	q.spans, q.writeSpans = nil, nil // they have a copy of every key, and the request is kept until its answer
+	if t.Attempt == 0 && t.Idempotency == nil {
+		// The usual case needs none of the closures below.
 		coordinator.Run(t, home, nil, q.Deadline, answer)
 		return true
 	}

@@ -6,6 +6,9 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
+	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/sched"
 )
@@ -364,6 +367,15 @@ func TestATryCarriesEveryFieldOfATransaction(t *testing.T) {
 		_, err = f.r.Txn(f.ctx, &pb.Txn{Then: writes, Alone: true})
 		f.succeeds(err)
 		retry.Alone = f.delivered[len(f.delivered)-1].GetTxn().GetAlone()
+		// A forwarded try goes as it is, with its sender's number and dates.
+		forwarded := retry.CloneVT()
+		forwarded.Client, forwarded.Alone, forwarded.AtReceiptKey = retry.Client+1, false, true
+		forwarded.Anchor = keys.ReceiptKey(retry.Idempotency.Key)
+		_, err = f.r.Do(f.ctx, &pb.Request{Op: &pb.Request_Txn{Txn: forwarded}})
+		f.succeeds(err)
+		arrived := f.delivered[len(f.delivered)-1].GetTxn()
+		f.require(proto.Equal(arrived, forwarded), "%v was forwarded as %v", forwarded, arrived)
+		retry.AtReceiptKey = arrived.AtReceiptKey
 		sent := retry.ProtoReflect()
 		for fields, i := sent.Descriptor().Fields(), 0; i < fields.Len(); i++ {
 			f.require(sent.Has(fields.Get(i)), "%s was not sent", fields.Get(i).Name())
