@@ -23,8 +23,8 @@ func TestFeed(t *testing.T) {
 	s.run("ebb feed --all --json --from %s --until %[1]s", from).has("type", "resolved").has("at", from)
 	s.run("ebb feed --key z --from %s --until now", from).says("z\tcreated\t(absent)\t->\t5 (add +5)\t", "\trewind:1\n", "--cursor A")
 
-	s.run("ebb feed --name copy " + commits).prints(listed.stdout)
-	s.run("ebb put b 2 >&2; ebb feed --name copy "+commits).has("writes.0.key", "b")
+	s.run("ebb feed --name copy --exec cat " + commits).prints(listed.stdout)
+	s.run("ebb put b 2 >&2; ebb feed --name copy --exec cat "+commits).has("writes.0.key", "b")
 	s.run("ebb status").says("the furthest behind, copy, lags by")
 	s.run("ebb status --json").has("feeds.0.name", "copy")
 	var metrics strings.Builder
@@ -49,10 +49,10 @@ func TestFeed(t *testing.T) {
 
 	// An interrupt is how a feed without an end is meant to stop, and it saves the cursor.
 	s.run(`ebb feed --name copy > live & ebb put c 3; until grep -q ^c live; do sleep 0.05; done; kill -TERM $!; wait $!`)
-	s.run("ebb feed --name copy --until now").prints("")
+	s.run("ebb feed --name copy --no-save --until now").prints("")
 
 	// A reader that stores its own cursors can go back behind the saved one.
-	s.run("ebb feed --name copy --until now --cursor %s", strings.Fields(listed.field("cursor"))[0]).says("\trewind:1\n")
+	s.run("ebb feed --name copy --exec cat --until now --cursor %s", strings.Fields(listed.field("cursor"))[0]).says("\trewind:1\n")
 
 	// A full disk has cut the last run's line short.
 	s.run(`printf '{"type":"tra' > cut; ebb put d 4; ebb feed --name copy --json --until now >> cut`).says("middle of a line")
@@ -65,7 +65,10 @@ func TestFeed(t *testing.T) {
 		"feed --all --partition 1":                     "together",
 		"feed --all --partition 2 --partitions 2":      "no partition 2",
 		"feed --name copy --all":                       "its own spans",
-		"feed --name copy --partition 1":               "from 0 to 0",
+		"feed --name copy --no-save --partition 1":     "from 0 to 0",
+		"feed --name copy --exec ' '":                  "empty",
+		"feed --all --exec cat":                        "--name",
+		"feed --name copy --exec cat --partition 1":    "from 0 to 0",
 		"feed --all --from now --until -1m":            "after its end",
 		"feeds add late --all --from -1h --max-lag 1m": "past its greatest lag",
 	} {
@@ -73,7 +76,8 @@ func TestFeed(t *testing.T) {
 	}
 	s.exits(4, "ebb feed --all --from -30d").prints("")
 	s.run("ebb feeds remove copy; ebb pin").says("There are no pins")
-	s.exits(3, "ebb feed --name copy")
+	s.exits(3, "ebb feed --name copy > gone")
+	s.exits(3, "ebb feed --name copy --no-save")
 }
 
 func TestNamedFeedIsItsOwners(t *testing.T) {
@@ -83,21 +87,12 @@ func TestNamedFeedIsItsOwners(t *testing.T) {
 	s.exits(1, "ebb --token-file ada feeds add wide --all").says("history right")
 	s.exits(1, "ebb --token-file ada feed --all").says("history right")
 	s.run("ebb --token-file ada feeds add mine --prefix a/; ebb put a/1 x")
-	s.exits(1, "ebb --token-file bob feed --name mine").says("another user")
+	s.exits(1, "ebb --token-file bob feed --name mine > out").says("another user")
+	s.exits(3, "ebb --token-file bob feed --name mine --no-save")
 	s.exits(1, "ebb --token-file bob feeds remove mine").says("another user")
 	s.run("ebb --token-file bob feeds --json").prints("")
-	s.run("ebb --token-file ada feed --name mine --until now").says("a/1\tcreated")
+	s.run("ebb --token-file ada feed --name mine --exec cat --until now").says("a/1\tcreated")
 	s.run("ebb feeds --json").has("owner", "ada")
-}
-
-func TestNamedFeedKeepsWhatItsPipesReaderHasNotRead(t *testing.T) {
-	t.Parallel()
-	s, _ := startCluster(t, "m")
-	s.run("ebb feeds add mail --all; ebb put a 1; ebb put b 2")
-	// The shell reads no further than the line's end.
-	s.run("ebb feed --name mail --until now | { read -r line; sleep 1; } || true")
-	s.run("ebb feed --name mail --until now").says("b\tcreated")
-	s.run("ebb feed --name mail --until now").prints("")
 }
 
 func TestRewindInAFeedEndsAfterItsLastKeysAreErased(t *testing.T) {

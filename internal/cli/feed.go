@@ -3,9 +3,9 @@ package cli
 import (
 	"context"
 	"errors"
-	"fmt"
 	"iter"
 	"os"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -25,6 +25,8 @@ type feedFlags struct {
 	partition    int
 	partitions   countFlag
 	byKey        bool
+	exec         string
+	noSave       bool
 	interval     durationFlag
 }
 
@@ -40,13 +42,16 @@ As text, each write is a line: key, kind of change, value before, value after, t
 is a whole transaction, a part of a rewind, or a watermark, and has a cursor from which to resume.
 
 With --name, it consumes a feed that "ebb feeds add" has made. It starts at that feed's cursor, unless --cursor
-gives another, and every second it saves the cursor of what it has printed.
+gives another. Every second it saves the cursor of what has been acknowledged: lines that it has synced to a file,
+or a batch for which the command of --exec has exited with 0. A pipe or a terminal acknowledges nothing, and needs --no-save.
 
 ` + spansHelp + "\n" + timeHelp,
 		Example: `  ebb feed --prefix invoice/
   ebb feed --all --from -10m --until now --json > changes.jsonl
   ebb feed --all --cursor "$(tail -1 changes.jsonl | jq -r .cursor)" --json
-  ebb feed --name warehouse --json >> changes.jsonl`,
+  ebb feed --name warehouse --json >> changes.jsonl
+  ebb feed --name mailer --json --exec ./send-mails
+  ebb feed --name mailer --no-save --until now`,
 		Args: arguments(0, 0),
 	}
 	cmd.RunE = a.connected(func(ctx context.Context, _ []string) error {
@@ -54,6 +59,10 @@ gives another, and every second it saves the cursor of what it has printed.
 		switch {
 		case given("cursor") && f.cursor == "":
 			return usagef("--cursor is empty; to start without one, give --from")
+		case given("exec") && strings.TrimSpace(f.exec) == "": // which would acknowledge everything
+			return usagef("--exec is empty")
+		case !given("name") && (given("exec") || f.noSave):
+			return usagef("--exec and --no-save are for a named feed; give --name")
 		case f.partition < 0:
 			return usagef("--partition counts from 0")
 		case !given("name") && (given("partition") != given("partitions") || f.byKey && !given("partitions")):
@@ -65,7 +74,7 @@ gives another, and every second it saves the cursor of what it has printed.
 		case !given("partition"):
 			f.partition = client.WholeFeed
 		}
-		return a.consumeFeed(ctx, &f)
+		return a.namedFeed(ctx, &f)
 	})
 	flags := cmd.Flags()
 	f.spans.add(cmd)
@@ -73,11 +82,14 @@ gives another, and every second it saves the cursor of what it has printed.
 	f.until.add(cmd, "until", "end with the changes up to the time `T`")
 	flags.StringVar(&f.cursor, "cursor", "", "resume after the event that had the cursor `C`")
 	flags.StringVar(&f.name, "name", "", "consume the named feed `NAME`")
+	flags.StringVar(&f.exec, "exec", "", "run the shell `COMMAND` with each batch of lines as its input, and move the feed's place if it exits with 0")
+	flags.BoolVar(&f.noSave, "no-save", false, "print from the feed's place, and leave that where it is")
 	flags.IntVar(&f.partition, "partition", 0, "print only partition `I`, counting from 0")
 	addPartitionFlags(cmd, &f.partitions, &f.byKey)
 	flags.Var(&f.interval, "interval", "how often to look for changes")
 	cmd.MarkFlagsMutuallyExclusive("from", "cursor")
 	cmd.MarkFlagsMutuallyExclusive("from", "name")
+	cmd.MarkFlagsMutuallyExclusive("exec", "no-save")
 	cmd.MarkFlagsMutuallyExclusive("partitions", "name")
 	cmd.MarkFlagsMutuallyExclusive("by-key", "name")
 	return cmd
@@ -111,15 +123,14 @@ func (a *app) feed(ctx context.Context, f *feedFlags) error {
 		return err
 	}
 	opts.Partition = client.FeedPartition{Index: f.partition, Count: int(f.partitions), ByKey: f.byKey}
-	last, err := a.printFeed(a.client.Feed(ctx, spans, opts), func(client.FeedCursor) error { return nil })
+	last, err := a.printFeed(a.client.Feed(ctx, spans, opts), func(client.FeedEvent) error { return nil })
 	if !a.json && !last.IsZero() && a.stdout.Flush() == nil {
 		a.notef("To go on from here, give the same spans and --cursor %s", last)
 	}
 	return endOfFeed(ctx, opts, err)
 }
 
-// consumeFeed saves a cursor only once the events before it are in a file or have been read, so a crash repeats events and loses none.
-func (a *app) consumeFeed(ctx context.Context, f *feedFlags) error {
+func (a *app) namedFeed(ctx context.Context, f *feedFlags) error {
 	opts, err := a.feedOptions(ctx, f)
 	if err != nil {
 		return err
@@ -128,37 +139,10 @@ func (a *app) consumeFeed(ctx context.Context, f *feedFlags) error {
 	if err != nil {
 		return err
 	}
-	consumer, err := a.client.OpenFeed(ctx, string(name), f.partition)
-	if err != nil {
-		return err
+	if f.noSave {
+		return a.peekFeed(ctx, string(name), f.partition, opts)
 	}
-	save := func(cursor client.FeedCursor) error {
-		if err := a.deliver(); err != nil {
-			return err
-		}
-		if err := a.awaitReader(ctx); err != nil {
-			return err
-		}
-		return consumer.Save(context.WithoutCancel(ctx), cursor)
-	}
-	last, err := a.printFeed(consumer.Events(ctx, opts), func(cursor client.FeedCursor) error {
-		if !consumer.SaveDue() {
-			return nil
-		}
-		err := save(cursor)
-		if errors.Is(err, client.ErrUnavailable) || errors.Is(err, client.ErrUnknownOutcome) {
-			a.notef("The cursor will be saved later: %v", err)
-			return nil
-		}
-		return err
-	})
-	if err = endOfFeed(ctx, opts, err); last.IsZero() {
-		return err
-	}
-	if failed := save(last); err == nil && failed != nil {
-		return fmt.Errorf("the last cursor may not have been saved, so some events may be printed again: %w", failed)
-	}
-	return err
+	return a.consumeFeed(ctx, f, string(name), opts)
 }
 
 // endOfFeed returns a feed's error, unless that is the interrupt by which one without --until is meant to end.
@@ -170,7 +154,7 @@ func endOfFeed(ctx context.Context, opts client.FeedOptions, err error) error {
 }
 
 // printFeed calls printed after each event, and returns the last one's cursor.
-func (a *app) printFeed(events iter.Seq2[client.FeedEvent, error], printed func(client.FeedCursor) error) (last client.FeedCursor, _ error) {
+func (a *app) printFeed(events iter.Seq2[client.FeedEvent, error], printed func(client.FeedEvent) error) (last client.FeedCursor, _ error) {
 	a.endUnfinishedLine()
 	for event, err := range events {
 		if err == nil {
@@ -180,7 +164,7 @@ func (a *app) printFeed(events iter.Seq2[client.FeedEvent, error], printed func(
 			err = a.stdout.Flush()
 		}
 		if err == nil {
-			last, err = event.Cursor, printed(event.Cursor)
+			last, err = event.Cursor, printed(event)
 		}
 		if err != nil {
 			return last, err

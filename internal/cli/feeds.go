@@ -29,7 +29,7 @@ func feedsCommand(a *app) *cobra.Command {
 		Args: arguments(0, 0),
 		RunE: listFeeds,
 	}
-	cmd.AddCommand(feedsAddCommand(a), &cobra.Command{
+	cmd.AddCommand(feedsAddCommand(a), feedsSaveCommand(a), &cobra.Command{
 		Use: "list", Short: "List the named feeds", Example: "  ebb feeds list", Args: arguments(0, 0), RunE: listFeeds,
 	}, &cobra.Command{
 		Use: "remove NAME", Short: "Forget a feed's place, and let the history that it holds expire", Example: "  ebb feeds remove warehouse", Args: arguments(1, 1),
@@ -86,11 +86,50 @@ func (a *app) addFeed(ctx context.Context, settings client.FeedSettings, from ti
 	a.printf("The feed %s has the changes in %s\n  after %s", text.Value(f.Name), view.Spans(f.Spans, len(f.Spans)), a.describe(f.Resolved))
 	consume := []string{"feed", "--name", f.Name, "--json"}
 	if f.Partitions == 1 {
-		a.printf("To consume it: %s", a.command(consume...))
+		a.printf("To consume it: %s >> changes.jsonl", a.command(consume...))
 	} else {
-		a.printf("To consume the first of its %d partitions: %s", f.Partitions, a.command(append(consume, "--partition", "0")...))
+		a.printf("To consume the first of its %d partitions: %s >> changes.jsonl", f.Partitions, a.command(append(consume, "--partition", "0")...))
 	}
 	return nil
+}
+
+func feedsSaveCommand(a *app) *cobra.Command {
+	var partition int
+	cmd := &cobra.Command{
+		Use:   "save NAME CURSOR",
+		Short: "Say that a feed's changes up to a cursor have been handled",
+		Long: `Move a named feed's place forward to a cursor, for a program that reads ebb feed --name NAME --no-save --json.
+Like any new consumer, it makes the next save of a running one fail.`,
+		Example: `  ebb feeds save mailer "$cursor"`,
+		Args:    arguments(2, 2),
+	}
+	cmd.RunE = a.named(func(ctx context.Context, args []string) error {
+		cursor, err := client.ParseFeedCursor(args[1])
+		switch {
+		case err != nil:
+			return err
+		case cursor.IsZero():
+			return usagef("the cursor is empty")
+		case partition < 0:
+			return usagef("--partition counts from 0")
+		case !cmd.Flags().Changed("partition"):
+			partition = client.WholeFeed
+		}
+		consumer, err := a.client.OpenFeed(ctx, args[0], partition)
+		if err == nil {
+			err = consumer.Save(ctx, cursor)
+		}
+		if err != nil {
+			return err
+		}
+		if a.done(); a.json {
+			return a.printJSON(object{"name": args[0], "partition": consumer.Partition, "cursor": cursor})
+		}
+		a.printf("The feed %s has been consumed up to %s, or further.", text.Value(args[0]), a.describe(cursor.Resolved()))
+		return nil
+	})
+	cmd.Flags().IntVar(&partition, "partition", 0, "the partition `I` that the cursor is from")
+	return cmd
 }
 
 func (a *app) removeFeed(ctx context.Context, name string) error {

@@ -19,11 +19,7 @@ A digest cannot show that one set of keys lies within another. So narrowing is a
 
 **How it showed.** `ebb feed --name mail | reader` saved the cursor of lines that lay in the pipe. If the reader ended, they were lost.
 
-**Fix.** Before it saves, the command waits until the kernel says that the pipe is empty, and still has a reader 200 ms later. Without that wait, `| head -1` lost events in a tenth of runs. No pipe can tell what a reader has done with the lines that it took, so one that may crash with some in hand must keep its own cursor.
-
-**Cost.** The command does not end until its output has been read, and it pauses for those 200 ms at each save. The calls for macOS have been compiled, but not run.
-
-**Test.** `TestNamedFeedKeepsWhatItsPipesReaderHasNotRead`.
+**The first fix** (`8a50ef5f`) waited until the kernel said that the pipe was empty, and still had a reader 200 ms later. It [was replaced](named-feed-took-delivered-for-handled.md).
 
 ## A rewind's last part
 
@@ -40,6 +36,3 @@ A digest cannot show that one set of keys lies within another. So narrowing is a
 **A cursor of 0.4.0** is the same bytes whichever keys it came from, and the cluster kept no record of it. So any rule that refuses it for other keys refuses it for its own too.
 Every consumer would then stop at the upgrade, and start again from the cursor's time, with the same unchecked keys. The first event after such a cursor has one that is checked.
 `TestCursorOfAnEarlierReleaseIsTakenForOtherKeys` is expected to fail.
-
-**A pipe's reader** that has taken a line and is working on it looks, from the writing end, exactly like one that has finished with it. Nothing flows back through a pipe, and no wait is long enough for every reader.
-So the command either saves such a line's cursor at some time, or never saves. Only the reader can know, which is why it may store the cursor and give it back with `--cursor`.
