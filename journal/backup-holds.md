@@ -31,5 +31,6 @@ Work that has changed data takes a hold of its own name, for a week from its las
 ## Left open
 
 - Another cluster's restore holds nothing. A whole restore then fails and leaves its nodes empty, and one in parts can stop half way.
+- A recovery of the meta range can lose a hold. Expiry then waits for an operator anyway, and a reader takes its hold again with its next request.
 - A read through a second URL that begins between an expiry's record and its catalog is not refused.
 - The records need no cluster version, since a node of 0.5.0 never reads them. While one coordinates a backup, it ignores the holds.
