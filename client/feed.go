@@ -36,10 +36,12 @@ func ParseFeedCursor(text string) (FeedCursor, error) {
 // IsZero reports whether c is the zero cursor.
 func (c FeedCursor) IsZero() bool { return c == FeedCursor{} }
 
-// ForAnyKeys returns the cursor without its record of the spans and the partition that it came from. A feed of other
+// ForAnyKeys returns the cursor as if it came from a feed of all keys and all partitions. A feed of other
 // keys then accepts it, and lists none of their earlier changes.
 func (c FeedCursor) ForAnyKeys() FeedCursor {
-	c.cursor.Scope = 0
+	if !c.IsZero() {
+		c.cursor.Scope = feed.AnyScope()
+	}
 	return c
 }
 
@@ -199,7 +201,10 @@ func (c *Client) feedConfig(ctx context.Context, spans []Span, opts FeedOptions)
 		return cfg, 0, err
 	}
 	cfg.Partition, err = opts.Partition.wire()
-	if err = cmp.Or(err, keys.CheckSpans(cfg.Spans), opts.Cursor.cursor.Scope.Check(cfg.Spans, cfg.Partition)); err != nil {
+	if err = cmp.Or(err, keys.CheckSpans(cfg.Spans)); err == nil && !opts.Cursor.IsZero() {
+		err = opts.Cursor.cursor.CheckScope(cfg.Spans, cfg.Partition)
+	}
+	if err != nil {
 		return cfg, 0, err
 	}
 	if cluster = c.router.Directory().Cluster(); cluster == 0 {

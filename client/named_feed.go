@@ -138,7 +138,8 @@ func (c *Client) SaveFeed(ctx context.Context, claim FeedClaim, cursor FeedCurso
 	if claim.Partition < 0 || claim.Partition >= MaxFeedPartitions {
 		return errorf(ErrInvalid, "no feed has a partition %d", claim.Partition)
 	}
-	save := &pb.SaveFeed{Name: claim.Name, Partition: uint32(claim.Partition), Consumer: claim.Consumer, Cursor: cursor.ForAnyKeys().String()}
+	bare := feed.Cursor{Cluster: cursor.cursor.Cluster, Position: cursor.cursor.Position}
+	save := &pb.SaveFeed{Name: claim.Name, Partition: uint32(claim.Partition), Consumer: claim.Consumer, Cursor: bare.String()}
 	save.Scope = uint64(cursor.cursor.Scope)
 	_, err := c.ask(ctx, &pb.Request{Op: &pb.Request_SaveFeed{SaveFeed: save}})
 	return err

@@ -11,7 +11,7 @@
 **Fix.** It also holds a digest of its spans and partition, which is checked when it is resumed or saved. The spans themselves would make every event's cursor up to megabytes long.
 A digest cannot show that one set of keys lies within another. So narrowing is allowed only from all keys, or from all partitions.
 
-**Cost.** Cursors have a new format, 11 characters longer, which programs of 0.4.0 cannot read. Nodes give it to HTTP callers only from cluster version 5. Older cursors are still accepted for any keys.
+**Cost.** Cursors have a new format, 11 characters longer, which programs of 0.4.0 cannot read. Nodes give it to HTTP callers only from cluster version 5.
 
 **Test.** `TestCursorIsRefusedForKeysThatItDidNotCover`.
 
@@ -31,8 +31,13 @@ A digest cannot show that one set of keys lies within another. So narrowing is a
 
 **Test.** `TestRewindInAFeedEndsAfterItsLastKeysAreErased`.
 
-## What cannot be fixed
+## A cursor of 0.4.0
 
-**A cursor of 0.4.0** is the same bytes whichever keys it came from, and the cluster kept no record of it. So any rule that refuses it for other keys refuses it for its own too.
-Every consumer would then stop at the upgrade, and start again from the cursor's time, with the same unchecked keys. The first event after such a cursor has one that is checked.
-`TestCursorOfAnEarlierReleaseIsTakenForOtherKeys` is expected to fail.
+**How it showed.** It was accepted for any keys, so the earlier changes of added keys were skipped.
+
+**Cause.** It is the same bytes whichever keys it came from, and the cluster kept no record of it. So any rule that refuses it for other keys refuses it for its own too. 0.5.0 took that for a reason to accept it, lest every consumer stop at the upgrade.
+
+**Fix.** It is refused, for resuming and for saving, and the error gives the time to start from. A consumer that has had one event from 0.5.0 holds a checked cursor, so few stop.
+A named feed's stored cursors have the same form. They are never refused, since the client gives them the scope of the feed's own spans as it reads them. `ForAnyKeys` used to make that form too, and now gives the scope of all keys, which 0.5.0 also accepts.
+
+**Test.** `TestCursorOfAnEarlierReleaseIsRefusedWithTheTimeToStartFrom`.

@@ -202,7 +202,8 @@ func (db *DB) SaveFeed(ctx context.Context, save *pb.SaveFeed, cursor feed.Curso
 		if save.Partition >= uint32(len(f.Partitions)) || f.Partitions[save.Partition].Consumer != save.Consumer {
 			return pb.Errorf(pb.Code_CONFLICT, "another consumer has taken over the feed %q", f.Name)
 		}
-		if err := cmp.Or(feed.Scope(save.Scope), cursor.Scope).Check(f.Spans, feed.PartitionOf(f, save.Partition)); err != nil {
+		claimed := feed.Cursor{Scope: cmp.Or(feed.Scope(save.Scope), cursor.Scope), Position: cursor.Position}
+		if err := claimed.CheckScope(f.Spans, feed.PartitionOf(f, save.Partition)); err != nil {
 			return err
 		}
 		f.Resolved = math.MaxInt64

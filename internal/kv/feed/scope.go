@@ -10,7 +10,7 @@ import (
 	"github.com/ebbkv/ebb/internal/base/pb"
 )
 
-// Scope is a digest of the spans and the partition that a feed lists. Zero stands for any, as in the cursors of releases before 0.5.0.
+// Scope is a digest of the spans and the partition that a feed lists. Zero is none. A named feed's stored cursors have none, since the feed has the spans.
 type Scope uint64
 
 // ScopeOf returns a feed's scope. Stored cursors rely on the result, so it must never change.
@@ -30,10 +30,16 @@ func PartitionOf(f *pb.Feed, index uint32) *pb.Partition {
 	return &pb.Partition{Index: index, Count: uint32(len(f.Partitions)), ByKey: f.ByKey}
 }
 
-// Check refuses a cursor for a feed, unless the feed that gave it out is known to have listed all of that one's changes.
-func (s Scope) Check(spans []*pb.Span, partition *pb.Partition) error {
-	all := []*pb.Span{keys.All()}
-	if slices.Contains([]Scope{0, ScopeOf(spans, partition), ScopeOf(spans, nil), ScopeOf(all, partition), ScopeOf(all, nil)}, s) {
+// AnyScope is that of a feed of everything, whose cursors every feed accepts.
+func AnyScope() Scope { return ScopeOf([]*pb.Span{keys.All()}, nil) }
+
+// CheckScope refuses a cursor for a feed, unless the feed that gave it out is known to have listed all of that one's changes.
+func (c Cursor) CheckScope(spans []*pb.Span, partition *pb.Partition) error {
+	switch {
+	case c.Scope == 0:
+		return pb.Errorf(pb.Code_INVALID, "the cursor is from release 0.4.0, and does not say which keys it has covered, so changes before it could be skipped; "+
+			"start a named feed without it, or a feed of the same keys from the time %d (--from), which may repeat the changes of one timestamp", c.Resolved())
+	case slices.Contains([]Scope{ScopeOf(spans, partition), ScopeOf(spans, nil), ScopeOf([]*pb.Span{keys.All()}, partition), AnyScope()}, c.Scope):
 		return nil
 	}
 	return pb.Errorf(pb.Code_INVALID, "the cursor is from a feed of other keys or another partition, so changes before it would be skipped; "+
