@@ -41,7 +41,7 @@ What must hold, and what goes wrong otherwise:
 
 ## The model
 
-`test/models/gates` has two nodes, two ranges, a split, failovers with a deposed leader, restarts, a coordinator that may die and timekeepers that may be lost. It checks in every state
+The model was removed, since the design is not built. Commit `8a50ef5f` has it in `test/models/gates`. It has two nodes, two ranges, a split, failovers with a deposed leader, restarts, a coordinator that may die and timekeepers that may be lost. It checks in every state
 that no range has the wrong outcome, that none was read at or above the rewind without it, that no write came between the plan and the marker, that the rewind is above an earlier acknowledged write,
 and that the ranges could all serve again with no coordinator and no timekeepers. The design holds in all 578,730 states of one call and one fault. Each of twelve mistakes, which are the rules above, breaks it.
 
