@@ -15,6 +15,7 @@ as it was when it was written, and may use older names. [The manual](../README.m
 - [slices-of-time](slices-of-time.md): Counting a plan's transactions on many nodes.
 - [summaries](summaries.md): Passing over ranges that the bad writer never touched.
 - [gates](gates.md): A rewind that is armed in the log and fenced in memory.
+- [drafts](drafts.md): One timestamp for a fix of any size, with every read as a condition. Modelled, and not built.
 - [reading-a-preview](reading-a-preview.md): Reading the data as a repair would leave it, and committing that plan by its id.
 - [damage-that-spread](damage-that-spread.md): What a transaction records of its conditions, so that a repair can name those that relied on the damage.
 - [chosen-transactions](chosen-transactions.md): Listing transactions in commit order, where a list of 10 million ids lives, and prefixes that are always left.
