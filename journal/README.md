@@ -91,6 +91,7 @@ as it was when it was written, and may use older names. [The manual](../README.m
 
 - [wide-current-reads](wide-current-reads.md): Current reads past 256 ranges.
 - [cheaper-transactions](cheaper-transactions.md): What each change saved, and what is left.
+- [shorter-commit](shorter-commit.md): The first round beside the prepare, against parallel commits. Modelled, and not built.
 - [clearing](clearing.md): One queue for transfers among many busy keys.
 - [stripes](stripes.md): One turn on many cores, and why gets stay on the loop.
 - [stalls](stalls.md): Stalls of seconds that turned out to be the client's.
