@@ -162,7 +162,11 @@ func (a *absences) trimBacklog() {
 
 func (a *absences) trimBacklogOf(r *replica.Replica) {
 	id := r.Range().Id
-	if _, known := a.missed[id]; !known || r.Group().Away() > 0 {
+	var brief time.Duration
+	if a.holdsUpScrub.Load() {
+		brief = a.catchUpTime() // or a stall every few seconds would put the erasure off for ever
+	}
+	if _, known := a.missed[id]; !known || r.Group().Away() > brief {
 		a.missed[id] = a.leases.Now()
 	}
 	switch after, ok := a.lacked(r); {
