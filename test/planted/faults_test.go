@@ -51,20 +51,24 @@ func TestEveryFaultsTestExists(t *testing.T) {
 }
 
 func TestSampleFollowsTheSourceAlone(t *testing.T) {
-	names := func(list []fault, src source) (names []string) {
+	names := func(list []fault, src source) (steady, drawn []string) {
 		for _, f := range sampleOf(list, 12, src) {
-			names = append(names, f.name)
+			if f.drawn {
+				drawn = append(drawn, f.name)
+			} else {
+				steady = append(steady, f.name)
+			}
 		}
-		return names
+		return steady, drawn
 	}
 	src, reversed := source{"a.go": "1", "b.go": "2"}, slices.Clone(faults)
 	slices.Reverse(reversed)
-	first := names(faults, src)
-	if again := names(reversed, maps.Clone(src)); len(first) != 12 || !slices.Equal(first, again) {
-		t.Errorf("one source gave %q and %q", first, again)
+	steady, drawn := names(faults, src)
+	if _, again := names(reversed, maps.Clone(src)); len(steady) != 12 || len(drawn) != 12 || !slices.Equal(drawn, again) {
+		t.Errorf("one source gave %q and %q, beside %q", drawn, again, steady)
 	}
-	if slices.Equal(first, names(faults, source{"a.go": "1", "b.go": "3"})) {
-		t.Error("another source gave the same sample")
+	if same, other := names(faults, source{"a.go": "1", "b.go": "3"}); !slices.Equal(steady, same) || slices.Equal(drawn, other) {
+		t.Errorf("another source gave %q and %q", same, other)
 	}
 }
 

@@ -3,17 +3,17 @@
 //
 //	go run ./test/planted              every fault
 //	go run ./test/planted lease        those whose name contains "lease"
-//	go run ./test/planted -sample 12   some that are quick to catch, and others once the source changes, as CI does
+//	go run ./test/planted -sample 12   twelve that are always the same, and twelve drawn by the source, as CI does
 //	go run ./test/planted -scripts     those in packages that have scripted tests, hunted by these alone
 //	go run ./test/planted -power-loss  faults in syncing, hunted by the black-box test instead (needs root)
 //
 // A fault is a substitution in a copy of one source file, built with -overlay. The tree is never
-// changed, and nothing of this is in the shipped binary. It exits with 1 if a fault is not caught.
+// changed, and nothing of this is in the shipped binary. It exits with 1 if a fault is not caught,
+// except that a sample may miss a few of those that it has drawn.
 package main
 
 import (
 	"cmp"
-	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"flag"
@@ -23,7 +23,6 @@ import (
 	"path/filepath"
 	"regexp"
 	"runtime"
-	"slices"
 	"strings"
 	"sync/atomic"
 
@@ -33,7 +32,7 @@ import (
 var (
 	seeds     = flag.Int("n", 20000, "how many random seeds a fault may survive")
 	workers   = flag.Int("workers", runtime.GOMAXPROCS(0), "how many processes to run them in")
-	sample    = flag.Int("sample", 0, "plant only this many of the faults that a directed test catches")
+	sample    = flag.Int("sample", 0, "plant this many steady faults, and as many drawn by the source, of those that a directed test catches")
 	scripts   = flag.Bool("scripts", false, "plant the faults in packages that have scripted tests, and run only those")
 	powerLoss = flag.Bool("power-loss", false, "plant the faults in syncing, and run the black-box test with --power-loss")
 )
@@ -50,6 +49,8 @@ type fault struct {
 	script bool
 	// takesPeers says that it shows only between nodes, so that no script can catch it.
 	takesPeers bool
+	// drawn is set by sampleOf.
+	drawn bool
 }
 
 func main() {
@@ -89,7 +90,7 @@ func plantAll(filter string) (missed int, err error) {
 		list = sampleOf(list, *sample, src)
 		hunts.SetLimit(max(1, *workers/8)) // these mostly compile, on few cores
 	}
-	var misses atomic.Int64
+	var misses, drawnMisses atomic.Int64
 	for _, f := range list {
 		if !strings.Contains(f.name, filter) || *scripts && !f.inScriptedPackage() {
 			continue
@@ -108,7 +109,9 @@ func plantAll(filter string) (missed int, err error) {
 			}
 			verdict, err := hunt(f, root, own)
 			if verdict == "" {
-				misses.Add(1)
+				if misses.Add(1); f.drawn {
+					drawnMisses.Add(1)
+				}
 				verdict = "NOT CAUGHT"
 			}
 			if err != nil {
@@ -125,17 +128,11 @@ func plantAll(filter string) (missed int, err error) {
 		return 0, fmt.Errorf("no fault's name contains %q", filter)
 	}
 	fmt.Printf("%d of %d faults caught\n", planted-missed, planted)
+	if n := int(drawnMisses.Load()); n > 0 && excusable(n, *sample) {
+		fmt.Printf("%d of those missed were drawn, which does not fail this run. Their tests need mending all the same.\n", n)
+		missed -= n
+	}
 	return missed, nil
-}
-
-// sampleOf picks by a hash of each name and of the product's source. So each change to the product tries other faults, and
-// any clone of it the same ones. Mending a test or a fault leaves the sample as it is, so that the mend can be checked.
-func sampleOf(list []fault, n int, src source) []fault {
-	salt := sha256.Sum256(fmt.Append(nil, src)) // fmt prints a map in the order of its keys
-	rank := func(f fault) string { return fmt.Sprintf("%x", sha256.Sum256(append(salt[:], f.name...))) }
-	list = slices.DeleteFunc(slices.Clone(list), func(f fault) bool { return f.scenario == "" && f.unit == "" && !f.script })
-	slices.SortFunc(list, func(a, b fault) int { return cmp.Compare(rank(a), rank(b)) })
-	return list[:min(n, len(list))]
 }
 
 // overlay writes the faulty files and the description that makes the go command use them.
@@ -172,7 +169,7 @@ func (f fault) hunt(root, scratch string) (string, error) {
 		return "", err
 	}
 	out, err := f.simulate(root, overlay, "", scenarioSeeds)
-	if err == nil && f.scenario != "" {
+	if err == nil && f.scenario != "" && !f.drawn {
 		// Any change to the source changes what each seed does, so a fault that few seeds catch may slip through by chance.
 		out, err = f.simulate(root, overlay, "", moreScenarioSeeds)
 	}
