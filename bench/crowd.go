@@ -107,7 +107,7 @@ func (r *crowdRig) start(ctx context.Context) error {
 	}
 	r.job.CAFile, r.job.Token = filepath.Join(certs, auth.CAFile), strings.TrimSpace(string(token))
 	options := devcluster.Options{
-		Binary: r.system.binary, Dir: r.dataDir(), Nodes: *crowdNodes, Zones: crowdZones, Admin: transport.Config{Token: r.job.Token},
+		Binary: r.system.binary, Undeclared: true, Dir: r.dataDir(), Nodes: *crowdNodes, Zones: crowdZones, Admin: transport.Config{Token: r.job.Token},
 		NodeArgs: func(int) []string { return []string{"--certs", filepath.Join(certs, auth.NodeDir), "--memory", "2GiB"} },
 		Wrap:     func(int) []string { return []string{"env", "GOMAXPROCS=2"} },
 	}

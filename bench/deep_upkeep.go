@@ -216,7 +216,7 @@ func (d *deepData) damageAndRewind(ctx context.Context, share float64) (bytes fl
 	if err = errors.Join(err, d.rewrite(ctx, share)); err != nil {
 		return 0, err
 	}
-	_, err = d.Rewind(ctx, client.RewindPlan{Spans: []client.Span{client.All()}, To: before})
+	_, err = d.Rewind(ctx, client.RewindPlan{Spans: []client.Span{client.All()}, To: before, NotCounters: []client.Span{client.All()}})
 	d.writes = writes
 	return float64(d.bytes.Load() - written), err
 }

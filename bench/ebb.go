@@ -26,7 +26,7 @@ type ebbCluster struct {
 }
 
 func (t *trial) ebbOptions(dir string) devcluster.Options {
-	return devcluster.Options{Binary: t.system.binary, Dir: dir, Nodes: nodes, Wrap: t.pinned}
+	return devcluster.Options{Binary: t.system.binary, Dir: dir, Nodes: nodes, Wrap: t.pinned, Undeclared: true} // it may be an earlier release
 }
 
 func (t *trial) startEbb(ctx context.Context, dir string, retention time.Duration) (cluster, error) {

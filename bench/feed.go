@@ -55,7 +55,7 @@ func (t *trial) feed(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	rewind, err := db.Rewind(ctx, client.RewindPlan{Spans: everyKey, To: from})
+	rewind, err := db.Rewind(ctx, client.RewindPlan{Spans: everyKey, To: from, NotCounters: everyKey})
 	if err != nil {
 		return err
 	}

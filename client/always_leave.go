@@ -9,9 +9,9 @@ import (
 	"github.com/ebbkv/ebb/internal/kv/route"
 )
 
-// AlwaysLeave adds some prefixes to Policy.AlwaysLeave, and removes others. It needs the admin right.
+// AlwaysLeave adds some prefixes to Policy.AlwaysLeave, and removes others. It needs the admin right. For counters, use DeclareCounters.
 func (c *Client) AlwaysLeave(ctx context.Context, add, remove [][]byte) (Policy, error) {
-	change := &pb.Configure{AlwaysLeave: add, StopLeaving: remove, NamesCounters: len(add) > 0}
+	change := &pb.Configure{AlwaysLeave: add, StopLeaving: remove}
 	resp, err := c.ask(ctx, &pb.Request{Op: &pb.Request_Configure{Configure: change}})
 	return policyOf(resp.GetPolicy()), err
 }
@@ -19,13 +19,18 @@ func (c *Client) AlwaysLeave(ctx context.Context, add, remove [][]byte) (Policy,
 // leftBy asks a node for all that a rewind of spans leaves. A preview has to know that first, to pin and search the right keys.
 func (c *Client) leftBy(ctx context.Context, plan RewindPlan, spans []*pb.Span) ([]*pb.Span, error) {
 	leave, err := wireSpans(plan.Leave)
-	if err != nil || plan.IgnoreAlwaysLeave {
-		return leave, err
+	if err != nil {
+		return nil, err
+	}
+	if plan.IgnoreAlwaysLeave {
+		policy, err := c.Policy(ctx)
+		if err != nil {
+			return nil, err
+		}
+		leave, err = keys.Repair{Spans: spans, Leave: leave, IgnoreAlwaysLeave: true, NoCounters: true}.Left(policy.leaving())
+		return leave, failure(ctx, err)
 	}
 	resp, err := c.ask(ctx, &pb.Request{Op: &pb.Request_GetLeftKeys{GetLeftKeys: &pb.GetLeftKeys{Spans: spans, Leave: leave}}})
-	if plan.filter().Empty() {
-		return keys.LeftByPlain(spans, leave, resp.GetLeftKeys().GetLeave()), err
-	}
 	return resp.GetLeftKeys().GetLeave(), err
 }
 

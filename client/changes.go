@@ -1,7 +1,6 @@
 package client
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"iter"
@@ -126,13 +125,7 @@ type Summary struct {
 	Tags []TagCounts
 	// Samples holds the first few changes and conflicts, with long values cut short.
 	Samples []Change
-	// Lowered has the prefixes where a rewind lowers what may be counters, the most first: numbers that
-	// only ever rose, among none that fell. If they are counters, they belong in Leave.
-	Lowered []PrefixCount
-	// Fallen has the prefixes where a number that it changes, or leaves in conflict, has fallen. They hold no counters.
-	Fallen []PrefixCount
-	// Data has other prefixes that look like data to repair, and not like counters or outboxes: a value that is no
-	// number has been put over another, or numbers have not risen repeatedly by one, or by a step that good writes take too.
+	// Data has the prefixes in which a filtered rewind concerns values that have been changed, as is never done in an outbox.
 	Data []PrefixCount
 	// BroughtBack counts the writes that an earlier rewind took back and this one brings back.
 	BroughtBack uint64
@@ -156,22 +149,9 @@ func summarize(pages iter.Seq2[*pb.PageResult, error]) (s Summary, err error) {
 			s.Total.add(counts)
 		}
 	}
-	sum.Fallen = slices.DeleteFunc(sum.Fallen, none)
-	sum.Lowered = slices.DeleteFunc(sum.Lowered, none)
-	// A prefix in which nothing has shown itself to be a counter is warned of, and yet taken for data.
-	sum.Data = rows.AddPrefixes(sum.Data, slices.DeleteFunc(slices.Clone(sum.Risen), func(risen *pb.PrefixCount) bool { return none(risen) || hasPrefix(sum.Lowered, risen) }))
-	sum.Lowered = slices.DeleteFunc(rows.AddPrefixes(sum.Lowered, sum.Risen), func(lowered *pb.PrefixCount) bool {
-		return none(lowered) || hasPrefix(sum.Fallen, lowered)
-	})
 	s.Samples, s.BroughtBack = each(sum.Samples, changeOf), sum.BroughtBack
-	s.Lowered, s.Fallen = each(sum.Lowered, prefixCountOf), each(sum.Fallen, prefixCountOf)
 	s.Data = each(slices.DeleteFunc(sum.Data, none), prefixCountOf)
-	slices.SortStableFunc(s.Lowered, func(a, b PrefixCount) int { return cmp.Compare(b.Count, a.Count) })
 	return s, nil
-}
-
-func hasPrefix(list []*pb.PrefixCount, wanted *pb.PrefixCount) bool {
-	return slices.ContainsFunc(list, func(c *pb.PrefixCount) bool { return bytes.Equal(c.Prefix, wanted.Prefix) })
 }
 
 // deferred returns the pages of a query that takes a request to work out.

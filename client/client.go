@@ -70,6 +70,8 @@ type Options struct {
 	// Tag labels every write, for example with the deploy that makes it, so that a rewind can undo
 	// just those writes.
 	Tag string
+	// Force makes every write of the client as with Txn.Force.
+	Force bool
 	// TLS, if set, secures every connection.
 	TLS *tls.Config
 	// Token is the user's secret. It needs TLS.
@@ -84,6 +86,7 @@ type Client struct {
 	endpoints []string
 	timeout   time.Duration
 	tag       string
+	force     bool
 	lists     listLimits
 	close     func()
 	// version is the cluster's, as last heard.
@@ -133,7 +136,7 @@ func Over(rt sched.Runtime, network route.Network, opts Options) *Client {
 const fewNodes = 4
 
 func newClient(rt sched.Runtime, network route.Network, opts Options, fewNodes int) *Client {
-	c := &Client{rt: rt, endpoints: slices.Clone(opts.Endpoints), timeout: cmp.Or(opts.Timeout, DefaultTimeout), tag: opts.Tag, lists: usualLists}
+	c := &Client{rt: rt, endpoints: slices.Clone(opts.Endpoints), timeout: cmp.Or(opts.Timeout, DefaultTimeout), tag: opts.Tag, force: opts.Force, lists: usualLists}
 	if rt != sched.Real {
 		c.lists = smallLists
 	}

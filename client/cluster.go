@@ -27,6 +27,9 @@ type InitOptions struct {
 	SplitKeys [][]byte
 	// Settings that are zero take their defaults.
 	Settings Settings
+	// Counters and NoCounters are as in Policy. A restored cluster has those of its backup instead.
+	Counters   [][]byte
+	NoCounters bool
 	// Nodes, if set, is how many nodes there are in all. Init starts no cluster on any other number, since
 	// nodes that are off may have one already. With 0 it only fails, with ErrConflict if it finds a cluster.
 	Nodes *uint32
@@ -46,10 +49,11 @@ func (c *Client) Init(ctx context.Context, opts InitOptions) error {
 	}
 	ctx, cancel := c.bounded(ctx)
 	defer cancel()
-	call := c.rt.Uint64()
+	call, settings := c.rt.Uint64(), opts.Settings.wire()
+	settings.Counters, settings.NoCounters = opts.Counters, opts.NoCounters
 	ask := func(address string, repeated bool) error {
 		_, err := c.router.Address(ctx, address, &pb.Request{Op: &pb.Request_Init{Init: &pb.Init{
-			Addresses: opts.Addresses, SplitKeys: opts.SplitKeys, Settings: opts.Settings.wire(), Nodes: opts.Nodes, Call: call, Repeated: repeated,
+			Addresses: opts.Addresses, SplitKeys: opts.SplitKeys, Settings: settings, Nodes: opts.Nodes, Call: call, Repeated: repeated,
 		}}})
 		return err
 	}

@@ -3,132 +3,207 @@
 package client_test
 
 import (
+	"errors"
 	"fmt"
-	"slices"
+	"sync"
 	"testing"
 
 	"github.com/ebbkv/ebb/client"
 )
 
-// guardedRepairOf says nothing of counters.
-func (s space) guardedRepairOf(to client.Timestamp, tag string) client.RewindPlan {
-	return client.RewindPlan{Spans: s.all(), To: to, Filter: client.Filter{Tags: []string{tag}}}
+// counting is a space of a cluster of its own, whose keys under n/ are counters. They lie in two ranges, apart from the other keys.
+type counting struct{ space }
+
+func newCounting(t *testing.T) counting {
+	own, _ := ownCluster(t, nil)
+	s := counting{own}
+	for _, split := range []string{"n/", "n/m", "o"} {
+		s.ok(s.Split(ctx, s.named(split)))
+	}
+	_, err := s.DeclareCounters(ctx, client.CounterChange{Add: [][]byte{s.named("n/")}})
+	s.ok(err)
+	return s
 }
 
-func TestPreviewTellsCountersFromData(t *testing.T) {
-	s := newSpace(t, c)
-	key := func(name string) []byte { return []byte(s.prefix + name) }
-	names := func(counts []client.PrefixCount) (all []string) {
-		for _, c := range counts {
-			all = append(all, string(c.Prefix[len(s.prefix):]))
+func (s counting) named(name string) []byte { return []byte(s.prefix + name) }
+
+func (s counting) put(name, value string) client.Write {
+	return client.Put(s.named(name), []byte(value))
+}
+
+func (s counting) holds(name, want string) {
+	s.Helper()
+	v, err := s.Get(ctx, s.named(name))
+	s.ok(err)
+	s.same(string(v.Value), want)
+}
+
+func TestACounterTakesOnlyWritesThatRaiseIt(t *testing.T) {
+	s := newCounting(t)
+	s.txn("app", s.put("n/a", "0"), s.put("n/z", "7"))
+	s.txn("app", client.Add(s.named("n/a"), 5), s.put("n/z", "8"), client.Delete(s.named("n/absent")), client.DeleteSpan(client.Prefix(s.named("n/empty/"))))
+	for name, w := range map[string]client.Write{
+		"a lower put": s.put("n/a", "4"), "the same again": s.put("n/a", "5"), "text": s.put("n/a", "INV-6"), "a start below zero": s.put("n/new", "-1"),
+		"an add of zero": client.Add(s.named("n/a"), 0), "a subtraction": client.Add(s.named("n/z"), -1),
+		"a delete": client.Delete(s.named("n/a")), "a span": client.DeleteSpan(client.Prefix(s.named("n/"))),
+	} {
+		for _, txn := range []client.Txn{
+			{Then: []client.Write{w}},
+			{Then: []client.Write{s.put("invoice", "x"), w}},
+			{Then: []client.Write{w, s.put("outbox", "x")}, IdempotencyKey: name},
+			{If: []client.Condition{client.Exists(s.named("invoice"))}, Else: []client.Write{s.put("outbox", "x"), w}},
+		} {
+			if _, err := s.Txn(ctx, txn); !errors.Is(err, client.ErrInvalid) {
+				t.Errorf("%s: %v", name, err)
+			}
 		}
-		return slices.Sorted(slices.Values(all))
+		_, err := s.Txn(ctx, client.Txn{If: []client.Condition{client.Absent(s.named("invoice"))}, Then: []client.Write{s.put("other", "x")}, Else: []client.Write{w}})
+		s.ok(err) // the branch is not taken
 	}
-	to := s.txn("app", client.Put(key("json/a"), []byte(`{"owed":0}`)), client.Add(key("once/a"), 41))
-	for i, tag := range []string{"bad", "bad", "app"} {
-		s.txn(tag, client.Add(key("batch/a"), int64(max(i, 1))), client.Add(key("block/a"), 100), client.Add(key("charged/a"), []int64{9000, 9000, 15}[i]))
-		s.txn(tag, client.Put(key("json/a"), fmt.Appendf(nil, `{"owed":%d}`, i)))
-	}
-	s.txn("bad", client.Add(key("once/a"), 1), client.Put(key("outbox/a"), []byte("mail")), client.Put(key("flag/a"), []byte("1")))
-	p := s.preview(s.guardedRepairOf(to, "bad"))
-	s.same([]any{names(p.Lowered), names(p.Data)}, "[[batch/ block/ charged/ once/] [charged/ json/ once/]]")
-	p = s.preview(client.RewindPlan{Spans: s.all(), To: to})
-	s.same(names(p.Lowered), "[batch/ block/ charged/ once/]")
-	s.same(slices.ContainsFunc(p.Warnings, func(w client.Warning) bool { return w.Kind == client.LowersCounters }), true)
+	s.holds("n/a", "5")
+	s.holds("n/z", "8")
+	_, err := s.Txn(ctx, client.Txn{Then: []client.Write{s.put("invoice", "x"), s.put("n/a", "1"), client.Delete(s.named("n/z"))}, Force: true})
+	s.ok(err)
+	s.holds("n/a", "1")
 }
 
-func TestNodeRefusesToLowerWhatMayBeACounter(t *testing.T) {
-	type write struct {
-		tag, key string
-		add      int64
-		put      string
+// Transactions on a busy key commit in groups, which another range may judge.
+func TestOfRacingPutsOfOneNumberOnlyOneCommits(t *testing.T) {
+	s := newCounting(t)
+	const numbers = 100
+	var mu sync.Mutex
+	won := map[int]int{}
+	var racers sync.WaitGroup
+	for racer := range 8 {
+		racers.Go(func() {
+			for n := 1; n <= numbers; n++ {
+				_, err := s.Txn(ctx, client.Txn{Then: []client.Write{s.put(fmt.Sprint("invoice/", racer), "x"), s.put("n/a", fmt.Sprint(n))}})
+				mu.Lock()
+				if err == nil {
+					won[n]++
+				} else if !errors.Is(err, client.ErrInvalid) {
+					t.Error(err)
+				}
+				mu.Unlock()
+			}
+		})
 	}
-	for name, story := range map[string]struct {
-		writes     [][]write // each is a transaction
-		dependents client.Dependents
-		refused    string
+	racers.Wait()
+	for n := 1; n <= numbers; n++ {
+		s.same(won[n], 1)
+	}
+}
+
+func TestEveryRewindLeavesTheCounters(t *testing.T) {
+	s := newCounting(t)
+	for i, filter := range []client.Filter{{}, {Tags: []string{"bad"}}} {
+		for j, ignore := range []bool{false, true} {
+			to := s.txn("app", s.put("invoice", "good"))
+			s.txn("bad", s.put("invoice", "bad"), client.Add(s.named("n/a"), 1))
+			plan := client.RewindPlan{Spans: s.all(), To: to, Filter: filter, IgnoreAlwaysLeave: ignore, NotCounters: s.all()}
+			s.same(s.preview(plan).Total.Keys(), 1)
+			s.rewind(plan)
+			s.holds("invoice", "good")
+			s.holds("n/a", fmt.Sprint(2*i+j+1))
+			plan.Spans = []client.Span{client.Prefix(s.named("n/"))}
+			_, err := s.Rewind(ctx, plan)
+			s.fails(err, client.ErrInvalid)
+		}
+	}
+}
+
+func TestARewindIsRefusedWhileTheDamageHasLeftANumberTooLow(t *testing.T) {
+	s := newCounting(t)
+	_, err := s.AlwaysLeave(ctx, [][]byte{s.named("left/")}, nil)
+	s.ok(err)
+	for i, c := range []struct {
+		number string
+		damage func(key []byte) client.Write
+		now    int64
 	}{
-		"one number":                     {writes: [][]write{{{"bad", "n/a", 1, ""}}}, refused: "n/"},
-		"uneven blocks":                  {writes: [][]write{{{"bad", "n/a", 10, ""}}, {{"app", "n/a", 25, ""}}}, refused: "n/"},
-		"created at zero":                {writes: [][]write{{{"app", "n/a", 0, "0"}}, {{"bad", "n/a", 0, "1"}}}, refused: "n/"},
-		"among balances":                 {writes: [][]write{{{"bad", "n/ada", -5, ""}, {"bad", "n/next", 1, ""}}, {{"app", "n/next", 1, ""}}}, refused: "n/next"},
-		"cut":                            {writes: [][]write{{{"bad", "n/a", 1, ""}, {"bad", "x", 0, "bad"}}, {{"app", "x", 0, "good"}}}, dependents: client.CutTransactions, refused: "n/"},
-		"by a discarded one":             {writes: [][]write{{{"bad", "x", 0, "bad"}}, {{"app", "x", 0, "good"}, {"app", "n/a", 1, ""}}}, dependents: client.UndoDependents, refused: "n/"},
-		"kept":                           {writes: [][]write{{{"bad", "n/a", 1, ""}, {"bad", "x", 0, "bad"}}, {{"app", "x", 0, "good"}}}},
-		"unrelated":                      {writes: [][]write{{{"bad", "x", 0, "bad"}}, {{"app", "n/a", 1, ""}}}, dependents: client.UndoDependents},
-		"only charged":                   {writes: [][]write{{{"bad", "n/a", 50, ""}, {"bad", "x", 0, "due"}}, {{"app", "n/a", 20, ""}, {"app", "y", 0, "due"}}}},
-		"balances":                       {writes: [][]write{{{"bad", "n/ada", 50, ""}, {"bad", "n/bob", 50, ""}}, {{"app", "n/ada", -20, ""}, {"app", "n/bob", 70, ""}}}},
-		"equal charges beside a balance": {writes: [][]write{{{"bad", "n/ada", 50, ""}, {"bad", "n/bob", 50, ""}}, {{"app", "n/ada", -20, ""}, {"app", "n/bob", 50, ""}}}, refused: "n/bob"},
-		"in text":                        {writes: [][]write{{{"app", "n/a", 0, "INV-9"}}, {{"app", "n/a", 0, "INV-8"}}, {{"bad", "n/a", 0, "INV-7"}}}, refused: "n/"},
-		"among invoices":                 {writes: [][]write{{{"bad", "n/1", 0, "due"}, {"bad", "n/next", 1, ""}}}, refused: "n/next"},
+		{"left/", client.Delete, 0},
+		{"left/", func(key []byte) client.Write { return client.DeleteSpan(client.Prefix(key)) }, 0},
+		{"left/", func(key []byte) client.Write { return client.Add(key, -2) }, 1},
+		{"n/", func(key []byte) client.Write { return client.Put(key, []byte("1")) }, 1},
 	} {
-		t.Run(name, func(t *testing.T) {
-			s := newSpace(t, c)
-			s.ok(c.Split(ctx, []byte(s.prefix+"n/b")))
-			plan := s.guardedRepairOf(s.set("app", map[int]string{0: "good"}), "bad")
-			plan.Dependents = story.dependents
-			s.set("bad", map[int]string{0: "bad"})
-			s.ok(s.preview(plan).Refusal) // the rewind goes on from this preview's plan
-			for _, txn := range story.writes {
-				var writes []client.Write
-				for _, w := range txn {
-					if key := []byte(s.prefix + w.key); w.put != "" {
-						writes = append(writes, client.Put(key, []byte(w.put)))
-					} else {
-						writes = append(writes, client.Add(key, w.add))
-					}
-				}
-				s.txn(txn[0].tag, writes...)
-			}
-			if story.refused != "" {
-				_, err := s.Rewind(ctx, plan)
-				s.fails(err, client.ErrRefused)
-				s.same(s.preview(plan).Counters, []client.PrefixCount{{Prefix: []byte(s.prefix + story.refused), Count: 1}})
-				plan.NotCounters = []client.Span{client.Prefix([]byte(s.prefix + story.refused))}
-			}
-			s.same(s.rewind(plan).NotCounters, plan.NotCounters)
-		})
-	}
-}
+		for _, filter := range []client.Filter{{}, {Tags: []string{"bad"}}} {
+			tenant := fmt.Sprintf("%d.%d/", i, len(filter.Tags))
+			key, invoice := s.named(c.number+tenant), "invoice/"+tenant
+			to := s.txn("app", s.put(invoice, "good"), s.put("other/"+tenant, "good"))
+			s.txn("app", client.Add(key, 3)) // after the time to go back to
+			s.txn("other", s.put("other/"+tenant, "bad"))
+			_, err := s.Txn(ctx, client.Txn{Tag: "bad", Then: []client.Write{client.Delete(s.named(invoice)), c.damage(key)}, Force: true})
+			s.ok(err)
+			s.txn("app", client.Add(key, 1))                                                                     // a draw that does not get it back
+			s.rewind(client.RewindPlan{Spans: []client.Span{client.Prefix(s.named("other/" + tenant))}, To: to}) // its transactions wrote no number
 
-func TestCounterIsFoundAmongMorePrefixesThanThePlannerKeeps(t *testing.T) {
-	s := newSpace(t, c)
-	plan := s.guardedRepairOf(s.set("app", map[int]string{0: "good"}), "bad")
-	var refunds []client.Write
-	for i := range 26 * 26 * 26 { // a digit would end the prefix
-		refunds = append(refunds, client.Add(fmt.Appendf(nil, "%s%c%c%c/owed", s.prefix, 'a'+i/676, 'a'+i/26%26, 'a'+i%26), -5))
-	}
-	for writes := range slices.Chunk(refunds, 5000) {
-		s.txn("bad", writes...)
-	}
-	s.ok(s.preview(plan).Refusal)
-	s.txn("bad", client.Add([]byte(s.prefix+"~/next"), 1))
-	_, err := s.Rewind(ctx, plan)
-	s.fails(err, client.ErrRefused)
-	s.same(s.preview(plan).Counters, []client.PrefixCount{{Prefix: []byte(s.prefix + "~/"), Count: 1}})
-}
-
-// A service's first block of numbers and a customer's first deposit are the same write. So are uneven blocks that are drawn
-// beside other writes, and charges. Until a third write both are only warned of, and a setting decides.
-func TestCounterThatHasABalancesHistoryIsWarnedOf(t *testing.T) {
-	for name, writes := range map[string]func(key, other []byte) [][]client.Write{
-		"once": func(key, _ []byte) [][]client.Write { return [][]client.Write{{client.Add(key, 500)}} },
-		"beside other writes": func(key, other []byte) [][]client.Write {
-			return [][]client.Write{{client.Add(key, 500), client.Put(other, nil)}, {client.Add(key, 70), client.Put(other, nil)}}
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			s := newSpace(t, c)
-			plan := s.guardedRepairOf(s.set("app", map[int]string{0: "good"}), "bad")
-			for _, kind := range []string{"numbers/", "owed/"} {
-				for _, txn := range writes([]byte(s.prefix+kind+"a"), []byte(s.prefix+"note/"+kind)) {
-					s.txn("bad", txn...)
-				}
-			}
+			plan := client.RewindPlan{Spans: []client.Span{client.Prefix(s.named(invoice))}, To: to, Filter: filter}
 			p := s.preview(plan)
-			s.ok(p.Refusal)
-			s.same(p.Lowered, []client.PrefixCount{{Prefix: []byte(s.prefix + "numbers/"), Count: 1}, {Prefix: []byte(s.prefix + "owed/"), Count: 1}})
-			s.same(slices.ContainsFunc(p.Warnings, func(w client.Warning) bool { return w.Kind == client.LowersCounters }), true)
-		})
+			s.fails(p.Refusal, client.ErrRefused)
+			s.same(p.LoweredNumbers, []client.LoweredNumber{{Key: key, Was: 3, Now: c.now + 1}})
+			_, err = s.Rewind(ctx, plan)
+			s.fails(err, client.ErrRefused)
+
+			s.txn("support", client.Add(key, 2-c.now))
+			s.rewind(plan)
+			s.holds(invoice, "good")
+		}
 	}
+}
+
+func TestAnUndoNeverLowersACounter(t *testing.T) {
+	own, _ := ownCluster(t, nil)
+	s := counting{own}
+	to := s.txn("app", client.Add(s.named("n/a"), 1))
+	s.txn("bad", client.Add(s.named("n/a"), 2), s.put("invoice", "bad"))
+	lowered := s.rewind(s.repairOf(to, "bad"))
+	s.txn("worse", s.put("note", "bad"))
+	harmless := s.rewind(s.repairOf(to, "worse"))
+	_, err := s.DeclareCounters(ctx, client.CounterChange{Add: [][]byte{s.named("n/")}})
+	s.ok(err)
+
+	s.rewind(client.RewindPlan{Undo: harmless.ID})
+	again := client.RewindPlan{Undo: s.rewind(client.RewindPlan{Undo: lowered.ID}).ID}
+	s.holds("n/a", "3")
+	s.same(s.preview(again).LoweredNumbers, []client.LoweredNumber{{Key: s.named("n/a"), Was: 3, Now: 1}})
+	_, err = s.Rewind(ctx, again)
+	s.fails(err, client.ErrRefused)
+	s.holds("n/a", "3")
+}
+
+func TestTheNodesAskUntilCountersAreDeclared(t *testing.T) {
+	s := newCounting(t)
+	_, err := s.DeclareCounters(ctx, client.CounterChange{None: true})
+	s.fails(err, client.ErrConflict)
+	_, err = s.DeclareCounters(ctx, client.CounterChange{Remove: [][]byte{s.named("n/")}})
+	s.ok(err)
+	_, err = s.AlwaysLeave(ctx, [][]byte{s.named("outbox/")}, nil) // which is no answer
+	s.ok(err)
+	to := s.txn("app", s.put("invoice", "good"))
+	for _, filter := range []client.Filter{{}, {Tags: []string{"bad"}}} {
+		s.txn("bad", s.put("invoice", "bad"))
+		plan := client.RewindPlan{Spans: s.all(), To: to, Filter: filter}
+		for _, plan.NotCounters = range [][]client.Span{nil, {client.Prefix(s.named("invoice"))}} {
+			s.same(s.preview(plan).CountersUndeclared, true)
+			_, err = s.StartRewind(ctx, plan)
+			s.fails(err, client.ErrRefused)
+		}
+		plan.NotCounters = s.all()
+		s.ok(s.preview(plan).Refusal)
+		s.rewind(plan)
+	}
+	_, err = s.DeclareCounters(ctx, client.CounterChange{Add: [][]byte{s.named("invoice")}})
+	s.fails(err, client.ErrInvalid) // it holds text
+	_, err = s.DeclareCounters(ctx, client.CounterChange{None: true})
+	s.ok(err)
+	s.txn("bad", s.put("invoice", "bad"))
+	s.rewind(client.RewindPlan{Spans: s.all(), To: to})
+}
+
+func TestPreviewTellsDataFromAnOutbox(t *testing.T) {
+	s := counting{newSpace(t, c)}
+	to := s.txn("app", s.put("account/a", `{"owed":0}`))
+	s.txn("bad", s.put("account/a", `{"owed":9}`), s.put("outbox/a", "mail"))
+	s.txn("app", s.put("account/a", `{"owed":8}`), client.Delete(s.named("outbox/a")))
+	s.same(s.preview(s.repairOf(to, "bad")).Data, []client.PrefixCount{{Prefix: s.named("account/"), Count: 1}})
 }

@@ -45,7 +45,7 @@ var (
 	ErrRewindCancelled = errors.New("rewind cancelled")
 	// ErrRewindFailed is a rewind that gave up. It changed nothing.
 	ErrRewindFailed = errors.New("rewind failed")
-	// ErrRefused is a rewind that would cut transactions unasked, or discard too many. It is also ErrRewindFailed.
+	// ErrRefused is a repair that would cut transactions unasked, discard too many, or might have numbers issued twice. It is also ErrRewindFailed.
 	ErrRefused = fmt.Errorf("%w: refused", ErrRewindFailed)
 )
 

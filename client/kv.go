@@ -82,6 +82,7 @@ func (c *Client) commit(ctx context.Context, t *pb.Txn) (*pb.TxnResult, error) {
 	if err := cmp.Or(keys.CheckTxn(t), keys.CheckOrder(t.Then), keys.CheckOrder(t.Otherwise)); err != nil {
 		return nil, failure(ctx, err)
 	}
+	t.Force = t.Force || c.force
 	result, err := c.router.Txn(ctx, t)
 	return result, failure(ctx, err)
 }

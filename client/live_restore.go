@@ -34,9 +34,15 @@ type RestorePlan struct {
 	// At and AtIsDate are as in RestoreOptions.
 	At       Timestamp
 	AtIsDate bool
-	// Leave are keys that it does not change. Nor does it change those of Policy.AlwaysLeave, unless told to ignore that.
+	// Leave are keys that it does not change. Nor does it change Policy.Counters or, unless told to ignore that, Policy.AlwaysLeave.
 	Leave             []Span
 	IgnoreAlwaysLeave bool
+	// NoCounters answers for one restore in a cluster that has not declared its counters: no key is one, other than those left.
+	// Without an answer the error is ErrRefused.
+	NoCounters bool
+	// RaiseCounters has it first raise the numbers in Spans that the settings leave, where the backup's are higher. That stays even if
+	// the restore then fails or is taken back. Without it, such a number is ErrRefused, since it would be issued twice.
+	RaiseCounters bool
 	// InParts lets a large restore go through its keys in order, with one transaction for each part.
 	InParts bool
 	// Resume is the id of a restore to go on with. The plan must name the same URL and keys, and its At is ignored.
@@ -58,6 +64,8 @@ type RestoredSpans struct {
 	At    Timestamp
 	// Changed keys get another value, Revived ones exist only in the backup, and Deleted ones only in the cluster.
 	Changed, Revived, Deleted, Unchanged uint64
+	// Raised counts the numbers of RestorePlan.RaiseCounters.
+	Raised uint64
 	// Samples are the first few changes.
 	Samples []Change
 	// Left and Erased are the keys of the spans that it does not touch. Either cluster may have made an erasure.
@@ -113,6 +121,10 @@ type liveRestore struct {
 	inspect func(difference) error
 	// partOps bounds the next part. It shrinks when a patch fails, and grows again.
 	partOps int
+	// watched are the left keys of the spans whose numbers must be no lower than the backup's.
+	watched []*pb.Span
+	// answers says that the node must be told that there are no counters.
+	answers bool
 	// began says that the call is in the audit log.
 	began bool
 	// wroteAt is the timestamp of the call's latest commit, or 0.
@@ -180,10 +192,12 @@ func (r *liveRestore) open(ctx context.Context) error {
 		return err
 	}
 	r.result.AsOf, r.result.OtherCluster, r.backup.erased = Timestamp(found.GetAt()), found.GetOtherCluster(), found.GetErased()
-	if r.backup.leaveOut(found.GetErased()); r.plan.Resume == "" {
-		return nil
+	if r.backup.leaveOut(found.GetErased()); r.plan.Resume != "" {
+		return r.checkFinishedParts(ctx)
+	} else if len(r.watched) > 0 {
+		return r.mendNumbers(ctx, r.watched)
 	}
-	return r.checkFinishedParts(ctx)
+	return nil
 }
 
 // chosenKeys returns the plan's spans without the keys that it leaves.
@@ -193,17 +207,21 @@ func (r *liveRestore) chosenKeys(ctx context.Context) ([]*pb.Span, error) {
 	if err := cmp.Or(badSpans, badLeave, keys.CheckSpans(spans)); err != nil {
 		return nil, err
 	}
-	if !r.plan.IgnoreAlwaysLeave {
-		policy, err := r.Policy(ctx)
-		if err != nil {
-			return nil, err
-		}
-		leave = keys.Union(leave, keys.AlwaysLeft(policy.AlwaysLeave))
+	resp, err := r.ask(ctx, &pb.Request{Op: &pb.Request_GetPolicy{GetPolicy: &pb.GetPolicy{}}})
+	if err != nil {
+		return nil, err
 	}
+	policy := resp.GetPolicy()
 	spans = keys.Clip(spans, &pb.Span{Start: []byte{0}}) // the lowest key, so that no cut leaves a span without any
+	leave = keys.Union(leave, keys.LeftBySettings(policy.Settings, r.plan.IgnoreAlwaysLeave))
 	r.result.Left = spansOf(keys.Common(spans, leave))
-	if spans = keys.Subtract(spans, leave); len(spans) == 0 {
-		return nil, errorf(ErrInvalid, "nothing is to be restored: every key of the spans is left, by the restore itself or by the setting always-leave")
+	r.watched = keys.Common(spans, keys.Repair{Leave: leave, IgnoreAlwaysLeave: r.plan.IgnoreAlwaysLeave}.Watched(policy.Settings))
+	r.answers = r.plan.NoCounters && policy.Allows(pb.GateCounters)
+	switch spans = keys.Subtract(spans, leave); {
+	case len(spans) == 0:
+		return nil, errorf(ErrInvalid, "nothing is to be restored: every key of the spans is left, by the restore itself, as a counter, or by the setting always-leave")
+	case !r.plan.NoCounters && r.plan.Resume == "" && !keys.CountersAnswered(policy.Settings):
+		return nil, keys.ErrCountersUndeclared
 	}
 	return spans, nil
 }
@@ -272,7 +290,7 @@ func (r *liveRestore) record(ctx context.Context, step pb.RecordRestore_Step, id
 		req.Restore.Next = left[0].Start
 	}
 	if step == pb.RecordRestore_START {
-		req.Spans = left
+		req.Spans, req.NoCounters = left, r.answers
 	}
 	_, err := r.ask(ctx, &pb.Request{Op: &pb.Request_RecordRestore{RecordRestore: req}})
 	return err

@@ -30,13 +30,13 @@ type RewindPlan struct {
 	// OnlyTag, if it is not nil, is a string that is added to Filter.Tags. Its type lets an empty tag, as from
 	// an unset variable, be ErrInvalid instead of choosing every write.
 	OnlyTag any
-	// Leave holds keys that the rewind never changes, such as counters and outboxes. Writes there build on
+	// Leave holds keys that the rewind never changes, such as an outbox. Writes there build on
 	// nothing, and a transaction may be taken back though it also wrote there.
 	Leave []Span
-	// A rewind also leaves Policy.AlwaysLeave, unless IgnoreAlwaysLeave is set.
+	// A rewind also leaves Policy.Counters and, unless IgnoreAlwaysLeave is set, Policy.AlwaysLeave.
 	IgnoreAlwaysLeave bool
-	// NotCounters holds keys that are known to be no counters, such as balances. Once Policy.AlwaysLeave names any prefix, all others are.
-	// Anywhere else, a filtered rewind that would set back a key which several transactions have written ends in ErrRefused.
+	// NotCounters answers for one rewind in a cluster that has not declared its counters: none of these keys is one, other than those left.
+	// It must include all the keys that the rewind may change, or the error is ErrRefused. See Client.DeclareCounters.
 	NotCounters []Span
 	Dependents  Dependents
 	// MaxDiscards, if set, refuses a rewind that would discard more transactions when it commits.

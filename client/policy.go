@@ -83,9 +83,12 @@ type Policy struct {
 	// Began is when the cluster was started. A read as of an earlier time finds no keys.
 	Began Timestamp
 	Pins  []Pin
-	// AlwaysLeave has the prefixes that every rewind leaves, such as those of counters and outboxes.
+	// AlwaysLeave has the prefixes that every rewind leaves, such as those of outboxes.
 	AlwaysLeave [][]byte
-	// CountersNamed says that those are taken to have every counter, so that nobody is asked about other keys.
+	// Counters has the prefixes of the keys that are declared counters, and NoCounters says that there are none. See Client.DeclareCounters.
+	Counters   [][]byte
+	NoCounters bool
+	// CountersNamed says that release 0.5.0 took AlwaysLeave to have every counter. That counts as a declaration, but restricts no write.
 	CountersNamed bool
 	// Doubts are those on record. CheckDate also asks the nodes for theirs.
 	Doubts []Doubt
@@ -114,7 +117,7 @@ func policyOf(p *pb.Policy) Policy {
 		Doubts:  each(p.GetDoubts(), doubtOf),
 		Stale:   p.GetStale(),
 
-		AlwaysLeave: s.GetAlwaysLeave(), CountersNamed: s.GetCountersNamed(),
+		AlwaysLeave: s.GetAlwaysLeave(), CountersNamed: s.GetCountersNamed(), Counters: s.GetCounters(), NoCounters: s.GetNoCounters(),
 	}
 }
 

@@ -26,14 +26,17 @@ type Preview struct {
 	To      Timestamp
 	Filter  Filter
 	OnlyTag string
-	// AlwaysLeft is what Policy.AlwaysLeave adds to Plan.Leave.
+	// AlwaysLeft is what Policy.Counters and Policy.AlwaysLeave add to Plan.Leave.
 	AlwaysLeft []Span
 	Summary
 	Account Account
 	// Refusal, if not nil, is the ErrRefused that the rewind would end in.
 	Refusal error
-	// Counters is set if it is refused for lowering what may be counters, and has their prefixes. Each belongs in Leave or NotCounters.
-	Counters []PrefixCount
+	// CountersUndeclared says that it is refused because neither the cluster nor Plan.NotCounters has said which keys are counters.
+	CountersUndeclared bool
+	// LoweredNumbers has the first thousand left numbers for which it is refused, as far as the user may read them: a transaction that it
+	// takes back deleted or lowered each. Raise them again first. An undo is refused for the counters that it would lower itself.
+	LoweredNumbers []LoweredNumber
 	// SwitchesSpanDelete says that a rewind without a filter, which changes no key, still takes back the deletion of a span or puts
 	// one back in force. That matters, since no repair revives a key beneath a span delete that is in force.
 	SwitchesSpanDelete bool
@@ -171,7 +174,9 @@ func (c *Client) preview(ctx context.Context, plan RewindPlan) (*Preview, error)
 func (p *Preview) Confirmed() RewindPlan {
 	plan := p.Plan
 	if !p.meant.selective() {
-		plan.Leave = slices.Concat(plan.Leave, p.AlwaysLeft) // also if the settings change
+		asked, _ := wireSpans(plan.Leave) // the preview has checked them
+		// It leaves what the preview did, even if the settings change.
+		plan.Leave = slices.Concat(plan.Leave, spansOf(keys.Subtract(keys.LeftByPlain(p.meant.Spans, asked, p.meant.Leave), asked)))
 		plan.Seen = &Seen{At: p.At, MostUnseen: p.Total.Discarded}
 		if slices.ContainsFunc(p.Warnings, func(w Warning) bool { return w.Kind == StillWriting }) {
 			plan.Seen.MostUnseen += 100
@@ -261,7 +266,8 @@ func (p *Preview) compute(ctx context.Context) error {
 		return err
 	}
 	var uncounted bool
-	var errs [5]error
+	var counters counterVerdict
+	var errs [6]error
 	sched.Parallel(c.rt, len(errs), len(errs), func(i int) {
 		switch {
 		case i == 0 && meant.selective():
@@ -274,6 +280,8 @@ func (p *Preview) compute(ctx context.Context) error {
 			p.Summary, errs[i] = c.summarizeList(ctx, meant.list, q)
 		case i == 2:
 			errs[i] = p.countEarlier(ctx)
+		case i == 5:
+			counters, errs[i] = p.judgeCounters(ctx, at)
 		case i == 4:
 			p.lateMatches = c.warnOfUnlisted(ctx, meant.Job, at)
 		case i == 3 && !meant.selective():
@@ -295,6 +303,9 @@ func (p *Preview) compute(ctx context.Context) error {
 	if err == nil {
 		p.warn(ctx, uncounted)
 	}
+	if counters.refusal != nil && !p.AwaitsUpgrade {
+		p.Refusal, p.CountersUndeclared, p.LoweredNumbers = counters.refusal, counters.undeclared, counters.lowered
+	}
 	return err
 }
 
@@ -312,7 +323,6 @@ func (p *Preview) count(ctx context.Context, at Timestamp) (tooMany bool, err er
 	if errors.Is(err, ErrLimit) && !p.meant.selective() {
 		return true, nil
 	}
-	p.Counters = each(result.GetCounters(), prefixCountOf)
 	p.lastChosen = Timestamp(result.GetAccount().GetLastChosen())
 	if p.Account = accountOf(result.GetAccount()); result.GetRefusal() != nil {
 		p.Refusal, p.AwaitsUpgrade = refusal(result.Refusal.Message, p.Account), result.AwaitsUpgrade

@@ -133,7 +133,7 @@ func TestWritesOutsideTheSpansAreRefusedUnlessLeft(t *testing.T) {
 	s.same(s.rows(client.Current), "[0=19590 2=paid 3=i 4=i]")
 }
 
-func TestPreviewNamesWhatHoldsBackAndWhatCounts(t *testing.T) {
+func TestPreviewNamesWhatHoldsBack(t *testing.T) {
 	s := newSpace(t, c)
 	key := func(name string) []byte { return []byte(s.prefix + name) }
 	to := s.txn("app", client.Add(key("balance/a"), 50))
@@ -143,8 +143,7 @@ func TestPreviewNamesWhatHoldsBackAndWhatCounts(t *testing.T) {
 	plan := s.repairOf(to, "bad")
 	s.same(s.preview(plan).Account.Holding, []client.PrefixCount{{Prefix: key("last/"), Count: 2}})
 	plan.Leave = []client.Span{client.Prefix(key("last/"))}
-	p := s.preview(plan)
-	s.same([]any{p.Account.Undone, p.Lowered}, []any{2, []client.PrefixCount{{Prefix: key("next/"), Count: 1}}})
+	s.same(s.preview(plan).Account.Undone, 2)
 }
 
 func TestAConfirmedPreviewLimitsTheDiscards(t *testing.T) {

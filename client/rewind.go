@@ -10,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/sched"
 	"github.com/ebbkv/ebb/internal/kv/route"
@@ -187,6 +188,8 @@ func (c *Client) StartRewind(ctx context.Context, plan RewindPlan) (Rewind, erro
 		}
 		if asked, _ := wireSpans(plan.Leave); start.GetFilter() != nil { // the node adds what is always left
 			start.Leave = asked
+		} else if start != nil {
+			start.Leave = keys.LeftByPlain(start.Spans, asked, start.Leave)
 		}
 		if errors.Is(err, ErrNotFound) && plan.Token != "" && start.GetFoundTo() { // the writes may have expired since the token was used
 			start.To = 1

@@ -17,7 +17,7 @@ func (p *Preview) Save(ctx context.Context) (id string, err error) {
 		return "", errorf(ErrLimit, "a preview of so many keys cannot be saved")
 	}
 	plan := p.Confirmed()
-	plan.Token, plan.Audit = "", nil
+	plan.Token, plan.Audit, plan.Leave = "", nil, p.Plan.Leave // so that a change to the settings shows
 	start, err := plan.start()
 	if err != nil {
 		return "", failure(ctx, err)
@@ -65,7 +65,7 @@ func (c *Client) savedPreview(ctx context.Context, id string) (*pb.SavedPreview,
 }
 
 // Audit ties a plan to the saved preview that it carries out. The rewind's record then has a Drift. It is refused if another
-// rewind has changed its keys since the preview, and it is not started if the plan or Policy.AlwaysLeave has changed.
+// rewind has changed its keys since the preview, and it is not started if the plan or the keys that the settings leave have changed.
 type Audit struct {
 	Preview string
 	At      Timestamp

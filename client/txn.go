@@ -16,6 +16,8 @@ type Txn struct {
 	Reads []Span
 	// Tag, if set, replaces the client's.
 	Tag string
+	// Force lets the writes lower or delete counters. It needs the admin right over the keys written.
+	Force bool
 	// IdempotencyKey, if set, makes it safe to run the transaction again from any process, as after ErrUnknownOutcome
 	// or a crash. It applies once, and every run gets the first result, even if that was a failed condition.
 	//
@@ -135,7 +137,7 @@ func (t Txn) wire() (*pb.Txn, error) {
 		bad = cmp.Or(bad, c.err)
 		return c.wire
 	}
-	wire := &pb.Txn{Conditions: each(t.If, condition), Then: each(t.Then, write), Otherwise: each(t.Else, write), Tag: t.Tag}
+	wire := &pb.Txn{Conditions: each(t.If, condition), Then: each(t.Then, write), Otherwise: each(t.Else, write), Tag: t.Tag, Force: t.Force}
 	reads, err := wireSpans(t.Reads)
 	wire.Reads = reads
 	return wire, cmp.Or(bad, err)

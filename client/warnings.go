@@ -44,9 +44,6 @@ const (
 	UnmatchedSpans
 	// BringsBack is a rewind without a filter that would bring back writes which an earlier one took back.
 	BringsBack
-	// LowersCounters is a rewind that would lower numbers which only ever rose. See Summary.Lowered.
-	// With a filter it may be refused too: see Preview.Counters.
-	LowersCounters
 	// DoubtfulKeys is a rewind that would leave keys below zero, or existing only through adds. See Account.Negative.
 	DoubtfulKeys
 	// UnmatchedNames is a filter with some tags or users that choose nothing. See Preview.UnmatchedNames.
@@ -67,7 +64,7 @@ const (
 
 func (k WarningKind) String() string {
 	return name(k, "discards_other_tags", "still_writing", "cuts_transactions",
-		"earlier_writes", "unmatched_spans", "brings_back", "lowers_counters", "doubtful_keys", "unmatched_names", "revives_old_keys", "earlier_unchecked",
+		"earlier_writes", "unmatched_spans", "brings_back", "doubtful_keys", "unmatched_names", "revives_old_keys", "earlier_unchecked",
 		"reaches_old_history", "late_matches", "unjudged_transactions")
 }
 
@@ -114,12 +111,6 @@ func (p *Preview) warn(ctx context.Context, uncounted bool) {
 			inPart = ", but nothing that the same transactions wrote outside the spans"
 		}
 		add(BringsBack, "%s that an earlier rewind took back would be brought back%s", text.Count(p.BroughtBack, "write"), inPart)
-	}
-	lowered := slices.DeleteFunc(slices.Clone(p.Lowered), func(c PrefixCount) bool { return keys.Covers(p.meant.NotCounters, keys.Prefix(c.Prefix)) })
-	if len(p.Counters) > 0 {
-		add(LowersCounters, "keys would be set back in %s: leave them if they are counters, or numbers will be issued twice", listPrefixes(p.Counters))
-	} else if len(lowered) > 0 {
-		add(LowersCounters, "numbers that only ever rose would be lowered in %s: leave them if they are counters, or numbers will be issued twice", listPrefixes(lowered))
 	}
 	p.warnOfOldHistory()
 	if p.format1Revivals > 0 {

@@ -19,7 +19,8 @@ as it was when it was written, and may use older names. [The manual](../README.m
 - [reading-a-preview](reading-a-preview.md): Reading the data as a repair would leave it, and committing that plan by its id.
 - [damage-that-spread](damage-that-spread.md): What a transaction records of its conditions, so that a repair can name those that relied on the damage.
 - [chosen-transactions](chosen-transactions.md): Listing transactions in commit order, where a list of 10 million ids lives, and prefixes that are always left.
-- [refusing-to-lower-counters](refusing-to-lower-counters.md): Three rules for what a counter is, and why the node checks in two steps.
+- [declared-counters](declared-counters.md): A cluster says which keys are counters, and they only rise.
+- [refusing-to-lower-counters](refusing-to-lower-counters.md): Three rules for guessing what a counter is. **Superseded** by the entry above.
 - [what-a-pin-cannot-keep](what-a-pin-cannot-keep.md): The common cause of the pins that lose a repair or an undo.
 - [old-history](old-history.md): Repairs of what early releases wrote need consent, and finding when that history ends.
 - [whole-transactions](whole-transactions.md): The rule that keeps transactions whole, and the planner that carries it out.

@@ -3,36 +3,111 @@
 package main
 
 import (
-	"strings"
+	"fmt"
 	"testing"
+
+	"github.com/ebbkv/ebb/internal/harness/devcluster"
 )
 
-func TestThePromptAsksAboutCountersUntilSomeoneHasAnswered(t *testing.T) {
+func TestEveryRepairAsksUntilCountersAreDeclared(t *testing.T) {
 	t.Parallel()
-	s, _ := startCluster(t)
-	const question = "only if none of these keys is a counter"
-	s.run("ebb put number INV-1")
-	rewinds := []string{"ebb rewind --all --only-tag bad", "ebb rewind --all --to " + s.now()}
-	s.run("ebb put number INV-2 --tag bad")
-	prompt := func(line string) result {
-		term := s.onTerminal("%s", line)
-		term.answer("[y/N]", "n\n")
-		return term.exits(1)
+	s, _ := startWithRoot(t, t.TempDir(), devcluster.Options{Nodes: 1, Undeclared: true})
+	s.run("ebb txn add next 1 put invoice/1 good; ebb backup run $ROOT/b; ebb settings --always-leave outbox/").says("not declared")
+	repairs := []string{"ebb rewind --all --only-tag bad", "ebb rewind --all --to " + s.now(), "ebb restore $ROOT/b --all --at latest"}
+	draws := 1
+	repair := func(line string) {
+		t.Helper()
+		draws++
+		s.run("ebb txn --tag bad add next 1 put invoice/1 bad; %s --yes", line)
+		s.run("ebb get next; ebb get invoice/1").prints(fmt.Sprint(draws, "\ngood\n"))
 	}
-	for _, rewind := range rewinds {
-		prompt(rewind).says(question)
-		prompt(rewind + " --no-counters").lacks(question)
+	for _, line := range repairs {
+		s.run("ebb put invoice/1 bad --tag bad")
+		s.exits(2, "%s --yes", line).says("ebb settings --counters PREFIX").lacks("--dry-run")
+		repair(line + " --leave next --no-counters")
 	}
-	s.run("ebb settings --always-leave counter/")
-	prompt(rewinds[0]).lacks(question)
-	prompt(rewinds[1] + " --ignore-always-leave").says(question)
+	s.run("ebb settings --counters next --json").has("counters_declared", "true")
+	for _, line := range repairs {
+		repair(line)
+		repair(line + " --ignore-always-leave --no-counters")
+	}
+	s.run("ebb audit --action settings").says("counters", "next")
 }
 
-func TestTheAdviceLeavesACounterAndNotItsInvoices(t *testing.T) {
+func TestOnlyAnAdministratorLowersACounter(t *testing.T) {
 	t.Parallel()
-	s, _ := startCluster(t)
-	s.run("for i in 1 2; do ebb txn --tag bad add invoice/next 1 put invoice/$i due put note/$i sent; done")
-	advice := s.exits(2, "ebb rewind --all --only-tag bad --yes | grep -e --leave").suggested("ebb rewind")
-	s.run("%s", strings.Replace(advice, "--dry-run", "--yes", 1))
-	s.run("ebb scan --all").prints("invoice/next\t2\n")
+	s := startSecure(t)
+	s.run("ebb users add app >token; ebb users grant app read,write --all; ebb settings --counters counter/; ebb add counter/a 5")
+	s.write("rows.jsonl", `{"key":"counter/a","value":"2"}`+"\n")
+	for _, write := range []string{"put counter/a 1", "add counter/a -1", "del counter/a", "txn del-prefix counter/", "txn put x y del counter/a", "import rows.jsonl"} {
+		s.run("ebb %s 2>&1 || true", write).says("is a counter")
+		s.run("ebb %s --force --token-file token 2>&1 || true", write).says("admin")
+		s.run("ebb get counter/a").prints("5\n")
+		s.run("ebb %s --force; ebb put counter/a 5", write)
+	}
+	s.exits(2, "ebb put note text; ebb settings --counters no").says("holds no whole number", "--always-leave")
+}
+
+func TestALeftNumberThatTheDamageDeletedIsRaisedFirst(t *testing.T) {
+	t.Parallel()
+	s, _ := startWithRoot(t, t.TempDir(), devcluster.Options{Nodes: 1})
+	s.run("ebb settings --always-leave counter/; ebb txn add counter/t7 3 put invoice/t7/1 100; ebb backup run $ROOT/b")
+	const damage = "ebb txn --tag oops del-prefix invoice/t7/ del counter/t7"
+	s.run(damage)
+	s.run("%s", s.exits(2, "ebb rewind --all --only-tag oops --yes").says(`"counter/t7" from 3 to 0`).suggested("ebb add"))
+	s.run("ebb rewind --all --only-tag oops --yes")
+	s.run("ebb scan --all").prints("counter/t7\t3\ninvoice/t7/1\t100\n")
+
+	s.run(damage)
+	const restore = "ebb restore $ROOT/b --all --at latest"
+	s.exits(2, "%s --yes", restore).says(`"counter/t7" from 3 to 0`, "--raise-counters")
+	s.run("%s --raise-counters --dry-run", restore).says("1 number")
+	s.run("ebb scan --all").prints("")
+	s.run("%s --raise-counters --yes", restore)
+	s.run("ebb scan --all").prints("counter/t7\t3\ninvoice/t7/1\t100\n")
+
+	s.run(damage) // as if it were an outbox of numbers
+	s.run("ebb rewind --all --only-tag oops --ignore-always-leave --leave counter/ --yes")
+	s.run("ebb scan --all").prints("invoice/t7/1\t100\n")
+}
+
+func TestARefusalDoesNotNameAnotherTenantsNumber(t *testing.T) {
+	t.Parallel()
+	s := startSecure(t)
+	s.run("ebb users add u >token; ebb users grant u read,history,rewind --prefix own/; ebb settings --counters foreign/; ebb add foreign/next 3")
+	s.run("ebb txn --tag bad --force put own/invoice wrong del foreign/next")
+	s.exits(2, "ebb rewind --prefix own/ --only-tag bad --yes --token-file token").says("deleted or lowered a number").lacks("foreign")
+	s.run("ebb add foreign/next 3; ebb rewind --prefix own/ --only-tag bad --yes --token-file token").lacks("foreign")
+}
+
+func TestCountersAreMovedAhead(t *testing.T) {
+	t.Parallel()
+	s, _ := startWith(t, devcluster.Options{Nodes: 1})
+	s.exits(3, "ebb counters --advance 5").says("--counters")
+	s.run("ebb settings --counters n/; ebb put other 1; for i in $(seq 100 199); do printf 'n/%%d\\t7\\n' $i; done > rows.tsv; ebb import rows.tsv --columns key,value")
+	s.run("ebb counters --advance 1000").says("100 counters")
+	s.run("ebb counters | cut -f2 | uniq; ebb get other").prints("1007\n1\n")
+}
+
+func TestAPlainRewindLeavesWhatTheSettingsDoOutsideItsSpansToo(t *testing.T) {
+	t.Parallel()
+	s, _ := startWith(t, devcluster.Options{Nodes: 1})
+	s.run("ebb settings --always-leave outbox/ --counters counter/")
+	rewind := "ebb rewind --prefix invoice/ --to " + s.now()
+	s.run("ebb txn add counter/n 1 put invoice/1 5 put outbox/1 mail")
+	s.run("%s --dry-run", rewind).lacks("only in part")
+	s.run("%s --dry-run --taken-back --json", rewind).has("fate", "undone")
+	s.run("ebb rewind --yes --apply %s", s.run("%s --dry-run --json", rewind).field("preview"))
+	s.run("ebb rewinds 1 --taken-back --json").has("fate", "undone")
+}
+
+func TestAPlainPreviewIsNotAppliedOnceItsLeftKeysHaveChanged(t *testing.T) {
+	t.Parallel()
+	s, _ := startWith(t, devcluster.Options{Nodes: 1})
+	s.run("ebb settings --always-leave t/list/")
+	rewind := "ebb rewind --prefix t/ --to " + s.now()
+	preview := s.run("ebb txn put t/list/1 bad put t/a bad >&2; %s --dry-run --json", rewind).field("preview")
+	s.run("ebb settings --stop-leaving t/list/")
+	s.run("ebb rewind --apply %s --yes 2>&1 || true", preview).says("preview it again")
+	s.run("ebb get t/a").prints("bad\n")
 }

@@ -10,6 +10,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/ebbkv/ebb/internal/harness/devcluster"
 )
 
 // blocks returns a page's fenced blocks in one language.
@@ -68,7 +70,7 @@ const (
 
 func TestRecoveryGuide(t *testing.T) {
 	t.Parallel()
-	s, _ := startCluster(t, "counter/", "invoice/", "invoice/1044")
+	s, _ := startWith(t, devcluster.Options{Undeclared: true, SplitKeys: [][]byte{[]byte("counter/"), []byte("invoice/"), []byte("invoice/1044")}})
 	before, _ := strconv.ParseInt(damageLedger(s), 10, 64)
 	clock := time.UnixMicro(before).UTC().Format("15:04:05.000000")
 	steps := []struct {
@@ -78,7 +80,7 @@ func TestRecoveryGuide(t *testing.T) {
 		{[]string{"Pinned all keys", "appeared last has 2 tags", "--only-tag deploy-4711/issue --to", fmt.Sprintf("%-26s2000", "deploy-4711/issue")}, damagedLedger},
 		{[]string{"Froze all keys"}, damagedLedger},
 		{[]string{"9\nRead as of", "invoice/1042"}, damagedLedger},
-		{[]string{"takes back 0 of 3 chosen transactions", "later writes in counter/", "--leave counter/ --dry-run"}, damagedLedger},
+		{[]string{"Counters"}, damagedLedger},
 		{[]string{"Nothing was changed"}, damagedLedger},
 		{[]string{"Rewind 1 committed, all but 1 transaction", "took back 2 of 3", "1 key below zero: account/ada", "To undo it: ebb undo 1"}, keptLedger},
 		{[]string{"\tkept\tdeploy-4711/issue\t"}, keptLedger},
@@ -119,11 +121,11 @@ func TestSupportFollowsTheRecoveryGuide(t *testing.T) {
 		t.Fatal(err)
 	}
 	s.run("%s", regexp.MustCompile(`ebb users add support.*\n.*ebb users grant support.*`).Find(security))
-	s.run("ebb settings --always-leave counter/")
+	s.run("ebb settings --counters counter/")
 	before := damageLedger(s)
 	const prefixes = "--prefix invoice/ --prefix account/"
 	asTold := strings.NewReplacer("--all", prefixes, "pin add INC-88", "pin add INC-88 "+prefixes, "ebb activity", "ebb activity "+prefixes,
-		" --leave counter/", "", "14:01", before)
+		"ebb settings --counters counter/", "ebb settings", "14:01", before)
 	data := []string{damagedLedger, damagedLedger, damagedLedger, damagedLedger, damagedLedger,
 		keptLedger, keptLedger, cleanLedger, cleanLedger, keptLedger, keptLedger}
 	for i, block := range blocks(t, "recovery.md", "sh") {
@@ -131,7 +133,7 @@ func TestSupportFollowsTheRecoveryGuide(t *testing.T) {
 			s.onTerminal("env EBB_TOKEN_FILE=support.token %s", line).answer("", "y\n").exits(0)
 		}
 		if s.run(everything).prints(data[i]); i == 0 {
-			s.run("ebb add counter/invoice 1; ebb add counter/invoice -1") // no bad write remains as its value
+			s.run("ebb add counter/invoice 1; ebb add counter/invoice -1 --force") // no bad write remains as its value
 			s.passHorizon(s.now())
 			s.run("ebb retention 1h >/dev/null; ebb get counter/invoice --as-of %s", before).prints("1041\n")
 		}
@@ -151,6 +153,7 @@ func TestNarrowUsersPreviewPinsTheKeysThatAreAlwaysLeft(t *testing.T) {
 func TestLedgerPage(t *testing.T) {
 	t.Parallel()
 	s, _ := startCluster(t, "counter/", "invoice/")
+	s.run("ebb settings --counters counter/") // as ebb dev does
 	example := s.run("%s", strings.Join(blocks(t, "ledger.md", "sh"), "")+"pay v3 r3 ada 30 > /dev/null || test $? = 6")
 	if want := blocks(t, "ledger.md", "")[0]; !strings.HasSuffix(example.stdout, want) {
 		t.Errorf("the example printed\n%s\nand should end with\n%s", example.stdout, want)

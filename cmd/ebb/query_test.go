@@ -67,9 +67,7 @@ func TestChoosingTransactions(t *testing.T) {
 		s.write("bad", content)
 		s.exits(2, "ebb rewind --all --transactions-from bad --yes").says(complaint)
 	}
-	s.exits(2, "ebb rewind --all --transactions-from wrong.jsonl --dry-run >advice").says("counter/")
-	advised := s.run("grep 'ebb rewind.*--leave' advice").stdout
-	s.run("%s", strings.Replace(advised, "--dry-run", "--yes --json", 1)).has("transactions_undone", "2").has("listed_transactions", "2")
+	s.run("ebb rewind --all --leave counter/ --transactions-from wrong.jsonl --yes --json").has("transactions_undone", "2").has("listed_transactions", "2")
 	s.run(everything).prints(mendedInvoices)
 	s.run("ebb rewinds 1 --taken-back --json").has("id", ids).has("fate", "undone undone")
 	s.run("ebb rewinds 1 --changes --json").has("key", "account/ada invoice/1 invoice/3")
@@ -106,7 +104,6 @@ func TestWhatIsAlwaysLeft(t *testing.T) {
 	before := s.now()
 	s.run("ebb put counter/invoice 0 --tag bad")
 	s.exits(2, "ebb rewind --prefix counter/ --only-tag bad --yes").says("--ignore-always-leave")
-	s.exits(2, "ebb rewind --prefix counter/ --only-tag bad --yes --ignore-always-leave").says("--not-counter counter/")
 	s.run("ebb rewind --prefix counter/ --only-tag bad --yes --ignore-always-leave --no-counters; ebb txn put counter/other 1 put other 1")
 	s.run("ebb rewind --all --to %s --dry-run --json", before).has("deleted", "1").has("always_left.0.start", "counter/")
 	s.run("ebb rewind --all --to %s --yes --no-preview >&2; ebb scan --prefix counter/o --prefix o", before).prints("counter/other\t1\n")

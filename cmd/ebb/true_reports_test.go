@@ -6,6 +6,8 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+
+	"github.com/ebbkv/ebb/internal/harness/devcluster"
 )
 
 func TestKeysThatEndAsTheyWereAreNotCountedAsRestored(t *testing.T) {
@@ -66,20 +68,6 @@ func TestAFreezeWarnsOfAWriterThatNeverWrote(t *testing.T) {
 	s.run("! ebb freeze add right --all --tag-prefix deploy- 2>&1 | grep WARNING")
 }
 
-func TestARepairThatLowersACounterIsRefused(t *testing.T) {
-	t.Parallel()
-	s, _ := startCluster(t)
-	s.run("for i in 1 2; do ebb txn --tag bad add counter/invoice 1 put invoice/$i 500; ebb add account/ada 500 --tag bad; done; ebb add counter/invoice 1; ebb add account/ada 20")
-	s.exits(2, "ebb rewind --all --only-tag bad --yes --no-preview").says(`"account/", "counter/"`)
-	refused := s.exits(2, "ebb rewind --all --only-tag bad --yes").says("--leave counter/", "--not-counter account/")
-	if strings.Contains(refused.stdout, "--not-counter counter/") || strings.Contains(refused.stdout, "--dependents cut") {
-		t.Errorf("it offers a way to lower the counter:\n%s", refused.stdout)
-	}
-	s.exits(2, "ebb rewind --all --only-tag bad --not-counter account/ --yes").says(`counters, in "counter/",`)
-	s.run("ebb rewind --all --only-tag bad --not-counter account/ --leave counter/ --yes")
-	s.run("ebb scan --all").prints("account/ada\t20\ncounter/invoice\t3\n")
-}
-
 func TestWholeTransactionsThatAnUndoTakesForCutAreUnchecked(t *testing.T) {
 	t.Parallel()
 	s, _ := startCluster(t)
@@ -100,8 +88,8 @@ func TestWholeTransactionsThatAnUndoTakesForCutAreUnchecked(t *testing.T) {
 
 func TestTakingBackAnImportAsksAboutCounters(t *testing.T) {
 	t.Parallel()
-	s, _ := startCluster(t)
+	s, _ := startWith(t, devcluster.Options{Nodes: 1, Undeclared: true})
 	s.write("rows.csv", "key,value\nnumber,12\n")
 	takeBack := s.run("ebb put number 10 >&2; ebb import rows.csv --json").field("rewind")
-	s.exits(2, "ebb add number 3; %s --yes", takeBack).says("may be counters")
+	s.exits(2, "ebb add number 3; %s --yes", takeBack).says("has not declared its counters")
 }

@@ -46,14 +46,8 @@ func (a *app) planArgs(plan client.RewindPlan) []string {
 			args = append(args, "--quoted")
 		}
 	}
-	prefixes, all := view.NotCounters(plan)
-	if all {
+	if view.SaysNoCounters(plan) {
 		args = append(args, "--no-counters")
-	}
-	for _, prefix := range prefixes {
-		if args = append(args, "--not-counter", prefix); needsQuoted(prefix) && !slices.Contains(args, "--quoted") {
-			args = append(args, "--quoted")
-		}
 	}
 	if plan.AcceptOldHistory {
 		args = append(args, "--accept-old-history")
@@ -115,5 +109,8 @@ func (a *app) printAccount(ctx context.Context, job client.Rewind, plan client.R
 	}
 	if outcome.Counted() {
 		a.printf("%s", outcome.Result())
+	}
+	if unseen := outcome.NotLookedFor(); unseen != "" {
+		a.printf("%s To list those that checked a condition: %s", unseen, a.command("rewinds", id, "--doubtful"))
 	}
 }

@@ -73,7 +73,7 @@ func (a *app) activity(ctx context.Context, f *activityFlags) error {
 		return nil
 	}
 	shown, newest := view.Shown(activity, earlier, int(f.tags))
-	total := len(activity.Tags)
+	total, untaggedSince := len(activity.Tags), view.UntaggedSince(activity, newest)
 	activity.Tags = shown
 	a.printChart(activity)
 	a.printOnsets(shown, earlier)
@@ -81,13 +81,22 @@ func (a *app) activity(ctx context.Context, f *activityFlags) error {
 		a.printf("Not shown: %s with fewer writes. Add --tags %d.", text.Count(total-len(shown), "tag"), total)
 	}
 	switch {
+	case len(newest) == 1 && newest[0].Tag == "":
+		a.printf("\nThe writer that appeared last has no tag. To see what undoing its writes would change:")
 	case len(newest) == 1:
 		a.printf("\nThe tag that appeared last is %s. To see what undoing it would change:", view.Tag(newest[0].Tag))
 	case len(newest) > 1:
-		a.printf("\nThe deploy that appeared last has %s. To see what undoing one would change:", text.Count(len(newest), "tag"))
+		a.printf("\nThe deploy that appeared last has %s, of which %s came last. To see what undoing one would change:", text.Count(len(newest), "tag"), view.Tag(newest[0].Tag))
 	}
 	for _, tag := range newest[:min(len(newest), int(f.tags))] {
-		a.printf("  %s", a.previewCommand(client.RewindPlan{Spans: spans, To: tag.FirstWrite - 1, Filter: client.Filter{Tags: []string{tag.Tag}}}))
+		filter := client.Filter{Tags: []string{tag.Tag}}
+		if tag.Tag == "" {
+			filter = client.Filter{Untagged: true}
+		}
+		a.printf("  %s", a.previewCommand(client.RewindPlan{Spans: spans, To: tag.FirstWrite - 1, Filter: filter}))
+	}
+	if untaggedSince {
+		a.printf("There have also been writes without a tag since then, and a new writer among those cannot be told from the old ones.")
 	}
 	return nil
 }

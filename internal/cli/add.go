@@ -46,6 +46,7 @@ the exit code is 2. Unlike a put, an add can be taken back by a rewind while lat
 		}),
 	}
 	a.addTagFlag(cmd)
+	a.addForceFlag(cmd)
 	return takingNumbers(cmd)
 }
 

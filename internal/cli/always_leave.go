@@ -11,20 +11,20 @@ import (
 	"github.com/ebbkv/ebb/internal/ui/result"
 )
 
-// onlyWithoutCounters opens a question about keys that nobody has said to be no counters.
-const onlyWithoutCounters = "Say yes only if none of these keys is a counter, which would issue its numbers twice: name those with --leave. "
+// leavingFlags change the keys that every repair leaves.
+type leavingFlags struct {
+	counters    counterFlags
+	leave, stop []string
+}
 
-// alwaysLeaveFlags change the prefixes that every rewind leaves.
-type alwaysLeaveFlags struct{ leave, stop []string }
-
-func (f *alwaysLeaveFlags) add(cmd *cobra.Command) {
-	cmd.Flags().StringArrayVar(&f.leave, "always-leave", nil, "have every rewind and restore leave the keys that start with `P`; name all counters so, and no repair asks about others (repeatable)")
+func (f *leavingFlags) add(cmd *cobra.Command) {
+	f.counters.declare(cmd)
+	cmd.Flags().StringArrayVar(&f.counters.stop, "stop-counting", nil, "the keys that start with `P` are counters no longer (repeatable)")
+	cmd.Flags().StringArrayVar(&f.leave, "always-leave", nil, "have every repair leave the keys that start with `P`, such as an outbox (repeatable)")
 	cmd.Flags().StringArrayVar(&f.stop, "stop-leaving", nil, "take the prefix `P` off that list (repeatable)")
 }
 
-func (f *alwaysLeaveFlags) given() bool { return len(f.leave)+len(f.stop) > 0 }
-
-func (a *app) changeAlwaysLeave(ctx context.Context, f alwaysLeaveFlags) (client.Policy, error) {
+func (a *app) changeAlwaysLeave(ctx context.Context, f leavingFlags) (client.Policy, error) {
 	add, badAdd := a.bytesOfAll(f.leave)
 	remove, badRemove := a.bytesOfAll(f.stop)
 	if err := cmp.Or(badAdd, badRemove); err != nil {
@@ -34,17 +34,7 @@ func (a *app) changeAlwaysLeave(ctx context.Context, f alwaysLeaveFlags) (client
 	if err == nil {
 		a.done()
 	}
-	if policy.CountersNamed {
-		a.notef("Repairs now take every other key for no counter, so the list must have all of them.")
-	}
 	return policy, err
-}
-
-// noteIfCountersUnnamed tells of a list that was made before cluster version 5, or with the command of release 0.4.0.
-func (a *app) noteIfCountersUnnamed(policy client.Policy) {
-	if len(policy.AlwaysLeave) > 0 && !policy.CountersNamed {
-		a.notef("Repairs still ask which other keys are counters. If the list has them all, give --always-leave again once the cluster is at version 5.")
-	}
 }
 
 func alwaysLeft(policy client.Policy) []string { return result.Each(policy.AlwaysLeave, text.Value) }

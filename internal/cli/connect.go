@@ -17,7 +17,7 @@ import (
 // clientOptions returns what the shared flags and the environment say about the cluster.
 func (a *app) clientOptions() (client.Options, error) {
 	opts := client.Options{
-		Endpoints: a.endpoints(), Timeout: a.timeout,
+		Endpoints: a.endpoints(), Timeout: a.timeout, Force: a.force,
 		Tag: cmp.Or(a.tag, os.Getenv("EBB_TAG")), Token: os.Getenv("EBB_TOKEN"),
 	}
 	if a.timeout <= 0 {

@@ -33,5 +33,6 @@ func delCommand(a *app) *cobra.Command {
 		}),
 	}
 	a.addTagFlag(cmd)
+	a.addForceFlag(cmd)
 	return cmd
 }

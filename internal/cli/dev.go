@@ -21,9 +21,12 @@ import (
 
 func init() { register(groupStart, devCommand) }
 
+// devCounters is the prefix that a new cluster has for its counters.
+const devCounters = "counter/"
+
 func devCommand(a *app) *cobra.Command {
 	var (
-		options     = devcluster.Options{Dir: "ebb-data"}
+		options     = devcluster.Options{Dir: "ebb-data", Undeclared: true}
 		nodes, port = countFlag(3), countFlag(7100)
 		settings    settingsFlags
 		memory      sizeFlag
@@ -36,7 +39,8 @@ func devCommand(a *app) *cobra.Command {
 		Long: `Run a cluster on this machine, one process for each node, until Ctrl-C.
 
 Node i listens on 127.0.0.1 at --port plus i, keeps its data in DIR/n<i> and logs to DIR/n<i>.log.
-The same --dir resumes the cluster, with its nodes, ports and settings.`,
+The same --dir resumes the cluster, with its nodes, ports and settings. A new one declares the keys
+that start with ` + devCounters + ` its counters, which ebb settings can change.`,
 		Example: `  ebb dev
   ebb dev --nodes 5 --dir /tmp/ebb --port 7200 --retention 1h`,
 		Args: arguments(0, 0),
@@ -60,7 +64,7 @@ The same --dir resumes the cluster, with its nodes, ports and settings.`,
 			s := settings.settings()
 			if len(saved) == 0 {
 				options.Settings = &pb.Settings{Retention: s.Retention.Microseconds(), RangeBytes: s.RangeBytes, RepairAfter: s.RepairAfter.Microseconds(), CopyRate: s.CopyRate}
-				s = client.Settings{}
+				options.Settings.Counters, s = [][]byte{[]byte(devCounters)}, client.Settings{}
 			}
 			if _, err := roots.opener(); err != nil {
 				return err

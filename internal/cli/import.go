@@ -73,6 +73,7 @@ administrator's command also splits the ranges that it will fill, so that all no
 		}),
 	}
 	flags := cmd.Flags()
+	a.addForceFlag(cmd)
 	flags.StringVar(&a.tag, "tag", "", "label the writes (default $EBB_TAG, or import: and a checksum of the file, or of a pipe's first rows)")
 	addInputFlags(cmd, &f.read)
 	flags.Var(flags.Lookup("input-format").Value, "format", "another `name` for --input-format")

@@ -22,6 +22,7 @@ func initCommand(a *app) *cobra.Command {
 	var at timeFlag
 	var ifNeeded bool
 	var size uint32
+	var counters counterFlags
 	cmd := &cobra.Command{
 		Use:   "init",
 		Short: "Start a new cluster on empty nodes, once",
@@ -39,7 +40,7 @@ A cluster of one node waits for ebb nodes trust whenever it restarts, unless it 
 With --restore, the cluster starts with the data, history, users, rewinds and settings of the backups at a URL, on any
 number of nodes. That goes on if the command is interrupted, and the same command follows it again.`,
 		Example: `  ebb init --endpoints 10.0.0.1:7100,10.0.0.2:7100,10.0.0.3:7100
-  ebb init --split account/ --split invoice/ --retention 48h
+  ebb init --split account/ --split invoice/ --retention 48h --counters counter/
   ebb init --single-node
   ebb init --if-needed --nodes 3
   ebb init --restore s3://backups/billing --at 14:00`,
@@ -54,7 +55,11 @@ number of nodes. That goes on if the command is interrupted, and the same comman
 			if err != nil {
 				return err
 			}
-			opts := client.InitOptions{SplitKeys: keys, Settings: f.settings()}
+			declared, err := a.counterChange(counters)
+			if err != nil {
+				return err
+			}
+			opts := client.InitOptions{SplitKeys: keys, Settings: f.settings(), Counters: declared.Add, NoCounters: declared.None}
 			if ifNeeded && f.singleNode {
 				size = max(size, 1)
 			}
@@ -94,10 +99,12 @@ number of nodes. That goes on if the command is interrupted, and the same comman
 	}
 	f.add(cmd)
 	f.addSingleNode(cmd)
+	counters.declare(cmd)
 	cmd.Flags().StringArrayVar(&splitKeys, "split", nil, "start a range at `KEY`; may be repeated")
 	filesFlag(cmd, &splitsFrom, "splits-from", "a `file` of split keys, one a line")
 	addInputFlags(cmd, &input)
 	cmd.Flags().StringVar(&backup, "restore", "", "start with the data of the backups at `URL`")
+	cmd.MarkFlagsMutuallyExclusive("restore", "counters", "no-counters")
 	at.add(cmd, "at", "with --restore, the moment `T` to restore (default the latest)")
 	cmd.Flags().BoolVar(&ifNeeded, "if-needed", false, "succeed, and change nothing, if the nodes have a cluster already")
 	cmd.Flags().Uint32Var(&size, "nodes", 0, "start a cluster only on exactly `N` nodes; --if-needed starts none without it")

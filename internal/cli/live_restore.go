@@ -39,6 +39,8 @@ It appears at one timestamp, which has room for about 10,000 of the backup's key
 unless you add --in-parts. It then goes through the keys in order, and each part appears at a timestamp of its own.
 If it is interrupted it exits with 7. Run the same command with --resume ID to finish it.
 
+It leaves counters as a rewind does. If one in SPANS is lower than the backup's, it is refused without --raise-counters.
+
 ` + backupURLHelp + "\n" + spansHelp + "\n" + timeHelp + ` For the backup's last moment, type --at latest.`,
 		Example: `  ebb restore /mnt/backups/billing --prefix tenant/42/ --at "2027-01-05 14:00" --dry-run
   ebb restore s3://backups/billing --keys-from damaged.txt --at -20d --reason INC-91
@@ -66,7 +68,9 @@ If it is interrupted it exits with 7. Run the same command with --resume ID to f
 	f.at.add(cmd, "at", "the moment `T` of the backup to restore, or latest")
 	flags.StringArrayVar(&f.leave, "leave", nil, "never change the keys that start with `P` (repeatable)")
 	flags.StringArrayVar(&f.leaveRanges, "leave-range", nil, "never change the keys in `START..END` (repeatable)")
-	flags.BoolVar(&f.plan.IgnoreAlwaysLeave, "ignore-always-leave", false, "do not leave the prefixes that ebb settings says to")
+	flags.BoolVar(&f.plan.IgnoreAlwaysLeave, "ignore-always-leave", false, "do not leave the prefixes of ebb settings --always-leave; counters are left all the same")
+	addNoCounters(cmd, &f.plan.NoCounters)
+	flags.BoolVar(&f.plan.RaiseCounters, "raise-counters", false, "first raise the numbers that are left, where the backup has higher ones")
 	flags.BoolVar(&f.plan.InParts, "in-parts", false, "if it is too large for one timestamp, restore one part after another")
 	flags.StringVar(&f.plan.Resume, "resume", "", "go on with the restore that has this `ID`, as of its own moment")
 	flags.BoolVarP(&f.yes, "yes", "y", false, "do not ask")
@@ -104,11 +108,7 @@ func (a *app) confirmRestore(ctx context.Context, plan client.RestorePlan, yes b
 	case !isTerminal(a.stdin):
 		return shown, usagef("there is no terminal to ask on: add --yes to go ahead")
 	}
-	question := "Whatever has been written to these keys since that moment is overwritten. Restore them?"
-	if view.MayHoldCounters(ctx, a.client, plan.Spans, shown.Left) {
-		question = onlyWithoutCounters + question
-	}
-	return shown, a.confirm(ctx, question)
+	return shown, a.confirm(ctx, "Whatever has been written to these keys since that moment is overwritten. Restore them?")
 }
 
 func (a *app) previewRestore(ctx context.Context, plan client.RestorePlan) (client.RestoredSpans, error) {
@@ -120,7 +120,7 @@ func (a *app) previewRestore(ctx context.Context, plan client.RestorePlan) (clie
 	switch progress.stop(); {
 	case err != nil:
 		return r, adviseOnParts(err)
-	case r.Keys()+r.Unchanged == 0 && len(r.Erased) == 0:
+	case r.Keys()+r.Unchanged+r.Raised == 0 && len(r.Erased) == 0:
 		return r, exitf(exitNotFound, "neither the cluster nor the backup as of %s has a key in %s", a.describe(r.AsOf), view.AllSpans(plan.Spans))
 	case r.Parts == 0:
 		return r, exitf(exitErased, "there is nothing to restore, since these keys have been erased: %s", view.AllSpans(r.Erased))
@@ -155,6 +155,9 @@ func (a *app) printUntouched(r client.RestoredSpans) {
 	if len(r.Left) > 0 {
 		a.printf("Left as they are: %s", view.AllSpans(r.Left))
 	}
+	if r.Raised > 0 {
+		a.printf("But raised to the backup's: %s.", text.Count(r.Raised, "number"))
+	}
 	if len(r.Erased) > 0 {
 		a.printf("Erased, and so not restored: %s", view.AllSpans(r.Erased))
 	}
@@ -163,6 +166,7 @@ func (a *app) printUntouched(r client.RestoredSpans) {
 func restoredObject(r client.RestoredSpans, o object) object {
 	o["as_of"], o["other_cluster"], o["parts"] = r.AsOf, r.OtherCluster, r.Parts
 	o["restored"], o["revived"], o["deleted"], o["unchanged"] = r.Changed, r.Revived, r.Deleted, r.Unchanged
+	o["raised"] = r.Raised
 	o["left"], o["erased"] = result.Each(r.Left, result.SpanOf), result.Each(r.Erased, result.SpanOf)
 	return o
 }
@@ -209,6 +213,9 @@ func (a *app) takeBackRestore(plan client.RestorePlan, r client.RestoredSpans) s
 	args := slices.Concat([]string{"rewind"}, spanArgs(spans), []string{"--only-tag", r.Tag(), "--dependents", "cut"})
 	if plan.IgnoreAlwaysLeave {
 		args = append(args, "--ignore-always-leave")
+	}
+	if plan.NoCounters {
+		args = append(args, "--no-counters")
 	}
 	return a.command(args...)
 }

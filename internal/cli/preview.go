@@ -134,9 +134,6 @@ func (a *app) approve(ctx context.Context, p *client.Preview, yes bool) (bool, e
 	if n := p.Account.Discarded; n > 0 {
 		question += ", and discard " + text.Count(n, "other transaction")
 	}
-	if view.AsksAboutCounters(ctx, a.client, p) {
-		question = onlyWithoutCounters + question
-	}
 	err := out.confirm(ctx, question+"?")
 	return err == nil, err
 }
@@ -194,7 +191,23 @@ func (a *app) printAdvice(p *client.Preview) {
 	if outcome.Listed() > 0 && p.Refusal == nil {
 		a.printf("List the %s:\n  %s --transactions", text.Count(outcome.Listed(), "transaction"), a.previewCommand(p.Plan))
 	}
+	a.printNotLookedFor(p, outcome)
+	a.printLowered(p)
 	a.printAlternatives(outcome.Alternatives(p))
+}
+
+// printNotLookedFor points to the list of good writes that relied on the damage. Only a rewind with a filter has one.
+func (a *app) printNotLookedFor(p *client.Preview, outcome view.Outcome) {
+	plan, unseen := p.Plan, outcome.NotLookedFor()
+	if plan.Undo == 0 && plan.Filter.Empty() {
+		plan.Filter.Until, plan.Dependents, unseen = p.At, client.CutTransactions, ""
+		if p.Total.Discarded > 0 && !view.Covers(plan.Spans, []client.Span{client.All()}) {
+			unseen = "Writes to other keys that relied on what it changes stay, and were not looked for."
+		}
+	}
+	if unseen != "" && p.Refusal == nil {
+		a.printf("%s To list those that checked a condition:\n  %s --doubtful", unseen, a.previewCommand(plan))
+	}
 }
 
 func (a *app) printWarnings(warnings []client.Warning) {

@@ -42,6 +42,7 @@ func putCommand(a *app) *cobra.Command {
 		}),
 	}
 	a.addTagFlag(cmd)
+	a.addForceFlag(cmd)
 	fileFlag(cmd, &from, "from", "take the value from a `file`, byte for byte; - is standard input")
 	return cmd
 }

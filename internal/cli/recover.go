@@ -85,6 +85,7 @@ func (a *app) recoverRanges(ctx context.Context, opts client.RecoverOptions, yes
 	if err := a.printRecovery(r); err != nil || !r.Needed() {
 		return err
 	}
+	defer a.offerToAdvance(ctx, result.Each(r.Ranges, func(rg client.RecoveredRange) client.Span { return rg.Span }))
 	if err := a.printCuts(ctx, r); err != nil {
 		return unfinished("the ranges serve again, but the search for cut transactions stopped: %v. To repeat it: %s", err, a.command("ranges", "recoveries", fmt.Sprint(r.ID)))
 	}

@@ -36,6 +36,7 @@ func (a *app) restore(ctx context.Context, url string, at timeFlag, init client.
 	if err != nil {
 		return err
 	}
+	defer a.offerToAdvance(ctx, []client.Span{client.All()})
 	if len(nodes) == 1 {
 		defer a.explainOneNode(init.Settings.SingleNode)
 	}

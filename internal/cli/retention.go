@@ -60,7 +60,7 @@ for good, so it asks first, or needs --yes. A longer one fills as time passes.`,
 					return usagef("retention: %w", err)
 				}
 			}
-			return a.configure(ctx, f.settings(), alwaysLeaveFlags{}, yes, false)
+			return a.configure(ctx, f.settings(), leavingFlags{}, yes, false)
 		}),
 	}
 	addShorten(cmd, &yes)
@@ -73,14 +73,14 @@ func addShorten(cmd *cobra.Command, yes *bool) {
 
 func settingsCommand(a *app) *cobra.Command {
 	var f settingsFlags
-	var leave alwaysLeaveFlags
+	var leave leavingFlags
 	var yes bool
 	cmd := &cobra.Command{
 		Use:   "settings",
 		Short: "Show or change the cluster's settings",
 		Example: `  ebb settings
   ebb settings --repair-after 30m
-  ebb settings --always-leave counter/ --always-leave outbox/`,
+  ebb settings --counters counter/ --always-leave outbox/`,
 		Args: arguments(0, 0),
 		RunE: a.connected(func(ctx context.Context, _ []string) error { return a.configure(ctx, f.settings(), leave, yes, true) }),
 	}
@@ -124,21 +124,21 @@ func (a *app) confirmSingleNode(ctx context.Context) error {
 	return a.confirm(ctx, "This cannot be undone: no node can then ever join the cluster. Mark it as a single node?")
 }
 
-func (a *app) configure(ctx context.Context, changes client.Settings, leave alwaysLeaveFlags, yes, showAll bool) error {
+func (a *app) configure(ctx context.Context, changes client.Settings, leave leavingFlags, yes, showAll bool) error {
 	policy, err := a.client.Policy(ctx)
 	if err == nil && changes != (client.Settings{}) {
 		policy, err = a.changeSettings(ctx, changes, policy.Retention, yes)
 	}
-	if err == nil && leave.given() {
+	if err == nil && leave.counters.given() { // first, so that keys which move from one list to the other are never on neither
+		policy, err = a.declareCounters(ctx, leave.counters)
+	}
+	if err == nil && len(leave.leave)+len(leave.stop) > 0 {
 		policy, err = a.changeAlwaysLeave(ctx, leave)
 	}
 	if err != nil {
 		return err
 	}
 	a.noteIfStale(policy)
-	if showAll {
-		a.noteIfCountersUnnamed(policy)
-	}
 	cluster, err := a.client.ClusterID(ctx)
 	if err != nil {
 		return err
@@ -150,7 +150,8 @@ func (a *app) configure(ctx context.Context, changes client.Settings, leave alwa
 	a.setClock(now)
 	earliest := policy.Earliest(now)
 	if a.json {
-		return a.printJSON(addSettings(object{"earliest": earliest, "cluster": fmt.Sprintf("%016x", cluster), "always_leave": alwaysLeft(policy)}, policy.Settings))
+		return a.printJSON(addSettings(object{"earliest": earliest, "cluster": fmt.Sprintf("%016x", cluster), "always_leave": alwaysLeft(policy),
+			"counters": counterPrefixes(policy), "counters_declared": policy.CountersAnswered()}, policy.Settings))
 	}
 	t := a.table()
 	t.row("Retention", when.Duration(policy.Retention))
@@ -159,6 +160,7 @@ func (a *app) configure(ctx context.Context, changes client.Settings, leave alwa
 		t.row("Range size", text.Bytes(policy.RangeBytes))
 		t.row("Repair after", when.Duration(policy.RepairAfter))
 		t.row("Copy rate", text.Bytes(policy.CopyRate)+" a second")
+		t.row("Counters", describeCounters(policy))
 		if left := alwaysLeft(policy); len(left) > 0 {
 			t.row("Always leave", strings.Join(left, ", "))
 		}

@@ -17,7 +17,6 @@ type rewindFlags struct {
 	to                 timeFlag
 	filter             filterFlags
 	leave, leaveRanges []string
-	notCounters        []string
 	noCounters         bool
 	dependents         client.Dependents
 	maxDiscards        uint64
@@ -45,17 +44,16 @@ the chosen one wrote. --dependents says what happens then:
   undo   Both are taken back, so no bad write stays.
   cut    Each key is decided by itself, which can leave part of a transaction.
 
-Name counters and outboxes with --leave, or they tie every transaction to the next. A counter that is
-set back issues its numbers twice, and any key that several transactions have written may be one. So a filtered
-rewind of such a key is refused until you leave it, or say with --not-counter or --no-counters that it is none.
-Once ebb settings --always-leave names the counters, every rewind leaves those and none asks.
+A counter that is set back issues its numbers twice, so every rewind leaves those of ebb settings --counters. Until
+the cluster has declared its counters or that it has none, a rewind is refused unless it names them with --leave and
+adds --no-counters. Leave outboxes too, or their deletions keep the chosen transactions in force.
 
 --dry-run gives the preview an id. With --after-rewind ID, get, scan, export and diff show the data as it
 would be. --apply ID commits that plan, and reports the transactions that have changed sides since.
 
 ` + spansHelp + "\n" + filterHelp + "\n" + timeHelp + "\n" + exprHelp,
 		Example: `  ebb rewind --prefix invoice/ --to 14:01 --dry-run
-  ebb rewind --all --only-tag deploy-4711 --leave counter/ --leave outbox/ --reason INC-88
+  ebb rewind --all --only-tag deploy-4711 --leave outbox/ --reason INC-88
   ebb rewind --all --transactions-from wrong.jsonl
   ebb rewind --all --only-tag deploy-4711 --where 'key.startsWith("invoice/") && after.currency == "EUR"'
   ebb rewind --all --only-user billing --to 14:01 --until 14:04 --dependents undo --max-discards 50
@@ -102,11 +100,10 @@ would be. --apply ID commits that plan, and reports the transactions that have c
 	cmd.MarkFlagsMutuallyExclusive("only-transaction", "to")
 	cmd.MarkFlagsMutuallyExclusive("only-transaction", "until")
 	what.chosen.add(cmd)
-	cmd.Flags().BoolVar(&what.ignoreAlwaysLeave, "ignore-always-leave", false, "do not leave the prefixes that ebb settings says to")
+	cmd.Flags().BoolVar(&what.ignoreAlwaysLeave, "ignore-always-leave", false, "do not leave the prefixes of ebb settings --always-leave; counters are left all the same")
 	cmd.Flags().StringArrayVar(&what.leave, "leave", nil, "never change the keys that start with `P` (repeatable)")
 	cmd.Flags().StringArrayVar(&what.leaveRanges, "leave-range", nil, "never change the keys in `START..END` (repeatable)")
-	cmd.Flags().StringArrayVar(&what.notCounters, "not-counter", nil, "the keys that start with `P` are no counters, and may be lowered (repeatable)")
-	cmd.Flags().BoolVar(&what.noCounters, "no-counters", false, "no key is a counter, other than those that are left")
+	addNoCounters(cmd, &what.noCounters)
 	addDependents(cmd, &what.dependents, client.KeepDependents, client.UndoDependents, client.CutTransactions)
 	cmd.Flags().Uint64Var(&what.maxDiscards, "max-discards", 0, "refuse to discard more than `N` other transactions (default after a preview: twice its count)")
 	ofPlan = saved.add(cmd)
@@ -129,9 +126,6 @@ func (a *app) plan(f *rewindFlags, given func(flag string) bool) (plan client.Re
 	}
 	prefixes, err := a.parseSpans("leave", "prefix", f.leave)
 	if err != nil {
-		return plan, err
-	}
-	if plan.NotCounters, err = a.parseSpans("not-counter", "prefix", f.notCounters); err != nil {
 		return plan, err
 	}
 	if f.noCounters {

@@ -45,6 +45,7 @@ type app struct {
 	caFile       string
 	tokenFile    string
 	tag          string // of the commands that write
+	force        bool   // likewise
 
 	client *client.Client // set by connected
 	began  time.Time      // which ages count from, however long the input takes

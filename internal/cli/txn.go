@@ -51,6 +51,7 @@ If a value is no number, or an add overflows, nothing is written and the exit co
 		}),
 	}
 	a.addTagFlag(cmd)
+	a.addForceFlag(cmd)
 	return takingNumbers(cmd)
 }
 

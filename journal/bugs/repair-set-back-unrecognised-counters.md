@@ -1,4 +1,4 @@
-# A repair set back counters that it did not recognise (partly open)
+# A repair set back counters that it did not recognise
 
 **Found by** an independent test of repairs, and a review of the journal.
 
@@ -19,7 +19,9 @@ The advice for a counter at `invoice/next` still said to leave all of `invoice/`
 **Cost.** On a cluster that has named no counters, a repair of balances now needs `--no-counters` or `--not-counter`. A client of 0.3.0 has neither, and needs the setting. A plain rewind from a client of 0.4.0 needs `--leave` for the named prefixes. A cluster that names only some is no longer asked about the rest.
 The first reading of a repair looks up to three versions back in each overwritten key. A plain rewind makes one more request, and reads the settings. Nodes of 0.4.0 go by the old rules until they are upgraded.
 
-**Still open.** A counter in its first two writes, in a form other than a number that rose, has the history of an invoice and its damage. `TestNewCounterInTextIsSetBackUnasked` is expected to fail.
+**What that left.** A counter in its first two writes, in a form other than a number that rose, has the history of an invoice and its damage.
 [Refusing those too](../refusing-to-lower-counters.md#asking-about-every-key) was built, and stopped most programs that repair. The prompt and the console ask instead, as they do for a plain rewind, and the prompt for a restore. A script is not asked.
 
-**Tests.** `TestThePromptAsksAboutCountersUntilSomeoneHasAnswered`, `TestTheAdviceLeavesACounterAndNotItsInvoices`, `TestRepairAsksAboutWhateverMayBeACounter`, `TestKeyFromBeforeTheHistoryKeptMayBeACounter`, `TestNodeRefusesToLowerWhatMayBeACounter`, `TestWhatIsAlwaysLeft`, `TestTakingBackAnImportAsksAboutCounters` and `TestCountersAreGuardedThroughTheUpgradeFromRelease4`.
+**Last fix.** The guessing is gone. A cluster [declares its counters](../declared-counters.md), and until it has, every repair is refused, whoever calls.
+
+**Tests.** `TestTheNodesAskUntilCountersAreDeclared`, `TestEveryRepairAsksUntilCountersAreDeclared` and `TestEveryRewindLeavesTheCounters`.

@@ -47,8 +47,7 @@ test("freezes a deploy, and takes its transactions back whole", async (t) => {
   await press(page, "Preview rewind");
   await page.getByLabel("Every key").check();
   await press(page, "Preview");
-  await see(page, "It takes back 0 of 7 chosen transactions.");
-  await screenshot(page, "ledger-held");
+  await see(page, "It takes back 5 of 7 chosen transactions.");
 
   // A freeze is offered only for a few seconds after a write, so the deploy goes on until a preview has come that soon.
   let notes = 0;
@@ -56,7 +55,7 @@ test("freezes a deploy, and takes its transactions back whole", async (t) => {
     assert.ok(notes < 20, "no freeze is offered");
     txn("v2/issue", `put note/${++notes} sent`);
     await page.reload();
-    await see(page, `It takes back ${notes} of ${7 + notes} chosen transactions.`);
+    await see(page, `It takes back ${5 + notes} of ${7 + notes} chosen transactions.`);
   } while (!(await page.getByRole("link", { name: "Freeze them…" }).count()));
   await press(page, "Freeze them…");
   await page.getByLabel("Name").fill("INC-88");
@@ -67,8 +66,6 @@ test("freezes a deploy, and takes its transactions back whole", async (t) => {
   txn("v1/pay", "add account/cy -1");
 
   await page.getByRole("link", { name: "Rewind", exact: true }).click();
-  await press(page, "If counter/ holds only counters");
-  await press(page, "If no counter is in account/");
   await see(page, `It takes back ${5 + notes} of ${7 + notes} chosen transactions.`);
   await see(page, "1 key below zero: account/ada");
   await screenshot(page, "ledger-preview");
@@ -124,7 +121,6 @@ test("rewinds a ticked conflict to what its row shows, and then shows it as sett
   const conflicts = page.url();
   await page.getByLabel("Rewind tick/a").check();
   await press(page, "Preview rewinding the ticked keys");
-  await press(page, "If no counter is in tick/");
   await confirm(page, "settling", "tick/a");
   await see(page, "It changed 1 key");
   assert.deepEqual(stored("tick/"), { a: "paid" });
@@ -177,7 +173,6 @@ test("keeps ticks from page to page, and ticks them all", async (t) => {
   await see(page, "this changes 51 keys");
   await page.goBack();
   await press(page, "all of them, on every page");
-  await press(page, "If no counter is in many/");
   await confirm(page, "all", "many/");
   await see(page, "It changed 120 keys");
   assert.deepEqual(new Set(Object.values(stored("many/"))), new Set(["good"]));

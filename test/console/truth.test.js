@@ -286,13 +286,19 @@ test("takes back those that stay, and no later write of the same tag", async (t)
   }
 });
 
-test("lowers numbers that only rose once told that they are no counters", async (t) => {
-  for (const amount of [40, 70]) txn("overcharge", `add dues/ada ${amount}`);
+test("asks about counters until they are declared, and offers no link that answers", async (t) => {
+  cluster.ebb(["settings", "--stop-counting", "counter/"]);
+  t.after(() => cluster.ebb(["settings", "--counters", "counter/"]));
+  for (const amount of [40, 70]) txn("overcharge", `add dues/ada ${amount} add dues/next 1`);
   const page = await openConsole(t, browser, `${cluster.url}rewind?prefix=dues/&tag=overcharge`);
-  await see(page, "This rewind would be refused");
-  await press(page, "If no counter is in dues/");
+  await see(page, "Which keys are counters?");
+  assert.equal(await page.locator(".confirm, a[href*=nocounters]").count(), 0);
+  await page.getByLabel("But leave as it is").fill("dues/next");
+  await page.getByLabel("No key is a counter").check();
+  await press(page, "Preview again");
   await confirm(page, "INC-1", "dues/");
   await see(page, "It changed 1 key");
+  assert.deepEqual(stored("dues/"), { next: "2" });
 });
 
 test("starts nothing from an undo's form once someone else has undone the rewind", async (t) => {

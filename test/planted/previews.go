@@ -1,6 +1,6 @@
 package main
 
-// Faults in reading and applying a preview, and in the refusal to lower a counter.
+// Faults in reading and applying a preview.
 func init() {
 	one := func(name, anchor, old, replacement string) fault {
 		return fault{name: "preview: " + name, edits: []edit{{anchor, old, replacement}}}
@@ -16,6 +16,5 @@ func init() {
 			edits: []edit{{"storage/query/premises.go", "chosen && keys.Has(r.query.Premises.About, c.Key())", "chosen"}},
 		},
 		one("a version loses its premises", "kv/replica/write_set.go", "v.Premises = w.Premises", ""),
-		one("a counter is lowered", "cluster/rewind/planning.go", "len(lowered) > 0", "false && $0"),
 	)
 }

@@ -48,7 +48,6 @@ preview = db.preview(
         "spans": [{"all": True}],
         "only_tags": ["v2/issue"],
         "leave": [{"prefix": "outbox/"}],
-        "not_counters": [{"prefix": "account/"}],
     }
 )
 rewind = db.rewind(preview["plan"])

@@ -43,7 +43,6 @@ const preview = await db.preview({
   spans: [{ all: true }],
   only_tags: ["v2/issue"],
   leave: [{ prefix: "outbox/" }],
-  not_counters: [{ prefix: "account/" }],
 });
 const rewind = await db.rewind(preview.plan);
 console.log(`took back ${rewind.transactions_undone} invoices`);

@@ -71,9 +71,73 @@ func LeftBySettings(s *pb.Settings, ignoreAlwaysLeave bool) []*pb.Span {
 	return Union(CountersOf(s).Spans(), AlwaysLeft(s.GetAlwaysLeave()))
 }
 
+// ErrOnlyCounters refuses a repair that would leave all its keys, since they are counters.
+var ErrOnlyCounters = invalid("these keys are counters, which no repair changes; an administrator can set one with `ebb put --force`")
+
 func errAllLeft(spans []*pb.Span, s *pb.Settings) error {
 	if !Meet(spans, AlwaysLeft(s.GetAlwaysLeave())) {
-		return invalid("these keys are counters, which no repair changes; an administrator can set one with `ebb put --force`")
+		return ErrOnlyCounters
 	}
 	return invalid("the cluster's settings have every rewind leave these keys; to change them all the same, add --ignore-always-leave")
 }
+
+// Count returns how many of a transaction's writes name a counter.
+func (c Counters) Count(t *pb.Txn) (n int) {
+	if !c.Any() {
+		return 0
+	}
+	for _, branch := range [...][]*pb.Write{t.GetThen(), t.GetOtherwise()} {
+		for _, w := range branch {
+			if !DeletesSpan(w) && c.Has(w.Key) {
+				n++
+			}
+		}
+	}
+	return n
+}
+
+// CheckCounterWrite refuses a write unless it raises a counter that holds a version. A put may also start an absent one at 0.
+// The refusal does not tell what the counter holds, since the writer may have no right to read it.
+func CheckCounterWrite(w *pb.Write, held *pb.Version) error {
+	was, wasNumber := Number(held.Exists, held.Value)
+	switch n, isNumber := Number(true, w.Value); {
+	case w.Kind == pb.Write_DELETE && held.Exists:
+		return ErrCounterDeleted(w.Key)
+	case w.Kind == pb.Write_ADD && w.Amount <= 0:
+		return refuseCounterWrite(w.Key, "an add to it must be above zero")
+	case w.Kind != pb.Write_PUT:
+	case !isNumber:
+		return refuseCounterWrite(w.Key, "its value must be a whole number")
+	case !wasNumber || n < was || n == was && held.Exists:
+		return refuseCounterWrite(w.Key, "a put must raise it")
+	}
+	return nil
+}
+
+// ErrCounterDeleted refuses the deletion of a counter.
+func ErrCounterDeleted(key []byte) error { return refuseCounterWrite(key, "it cannot be deleted") }
+
+func refuseCounterWrite(key []byte, rule string) error {
+	return invalid("%.200q is a counter, so %s, or its numbers could be issued twice; an administrator can force the write", key, rule)
+}
+
+// Watched returns the left keys whose numbers the damage must not have set back: those that the settings have a repair leave,
+// and in a cluster that has not answered also the caller's own, since those then stand for its counters.
+func (r Repair) Watched(s *pb.Settings) []*pb.Span {
+	if !CountersAnswered(s) {
+		return Union(r.Leave, LeftBySettings(s, r.IgnoreAlwaysLeave))
+	}
+	return LeftBySettings(s, r.IgnoreAlwaysLeave)
+}
+
+// LoweredRefusal refuses a rewind or an undo for the numbers that it would leave too low. It names no key, since its user may have no right to them.
+func LoweredRefusal(isUndo bool) *pb.Error {
+	if isUndo {
+		return pb.Errorf(pb.Code_REFUSED, "it would lower a counter, whose numbers would then be issued twice")
+	}
+	return pb.Errorf(pb.Code_REFUSED, "a transaction that it takes back deleted or lowered a number that it leaves, which would then be issued twice: "+
+		"first raise that again to what it was; or, if it is no counter, add --ignore-always-leave and name with --leave all that should stay")
+}
+
+// SaysNoCounters reports whether the keys that a rewind's caller says are no counters include all that it may change.
+func SaysNoCounters(said, switched []*pb.Span) bool { return len(Subtract(switched, said)) == 0 }

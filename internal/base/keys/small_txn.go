@@ -36,7 +36,7 @@ func NamedBy(t *pb.Txn) iter.Seq[[]byte] {
 }
 
 // ReadBy yields the keys that a transaction's effect depends on, each with whether it depends on the value.
-func ReadBy(t *pb.Txn) iter.Seq2[[]byte, bool] {
+func ReadBy(t *pb.Txn, counters Counters) iter.Seq2[[]byte, bool] {
 	return func(yield func([]byte, bool) bool) {
 		for _, c := range t.Conditions {
 			if !yield(c.Key, c.Target != pb.Condition_WRITTEN_AT) {
@@ -45,7 +45,7 @@ func ReadBy(t *pb.Txn) iter.Seq2[[]byte, bool] {
 		}
 		for _, branch := range [...][]*pb.Write{t.Then, t.Otherwise} {
 			for _, w := range branch {
-				if w.Kind == pb.Write_ADD && !yield(w.Key, true) {
+				if (w.Kind == pb.Write_ADD || counters.Has(w.Key)) && !yield(w.Key, true) {
 					return
 				}
 			}

@@ -158,7 +158,7 @@ func ClipTxn(t *pb.Txn, bounds *pb.Span) *pb.Txn { return clipInto(&pb.Txn{}, t,
 func clipInto(part, t *pb.Txn, bounds *pb.Span) *pb.Txn {
 	*part = pb.Txn{
 		Client: t.Client, Sequence: t.Sequence, Attempt: t.Attempt, Start: t.Start, Sent: t.Sent, Age: t.Age,
-		Tag: t.Tag, User: t.User, Alone: t.Alone, Anchor: t.Anchor, Claim: t.Claim, Yields: t.Yields, Idempotency: t.Idempotency,
+		Tag: t.Tag, User: t.User, Alone: t.Alone, Force: t.Force, Anchor: t.Anchor, Claim: t.Claim, Yields: t.Yields, Idempotency: t.Idempotency,
 		Then: clipWrites(part.Then[:0], t.Then, bounds), Otherwise: clipWrites(part.Otherwise[:0], t.Otherwise, bounds),
 		Conditions: part.Conditions[:0], Reads: Clip(t.Reads, bounds), AtReceiptKey: t.AtReceiptKey && Contains(bounds, t.Anchor),
 	}

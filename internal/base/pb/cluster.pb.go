@@ -1547,8 +1547,12 @@ type Configure struct {
 	// Prefixes to add to Settings.always_leave, and to remove from it. That field of settings is ignored.
 	AlwaysLeave [][]byte `protobuf:"bytes,160,rep,name=always_leave,json=alwaysLeave,proto3" json:"always_leave,omitempty"`
 	StopLeaving [][]byte `protobuf:"bytes,161,rep,name=stop_leaving,json=stopLeaving,proto3" json:"stop_leaving,omitempty"`
-	// The caller knows that always_leave then stands for all counters. Since cluster version 5.
+	// The caller knows that always_leave then stands for all counters. Only clients of release 0.5.0 say so.
 	NamesCounters bool `protobuf:"varint,900,opt,name=names_counters,json=namesCounters,proto3" json:"names_counters,omitempty"`
+	// The same for Settings.counters, and that there are none. Those fields of settings are ignored.
+	Counters      [][]byte `protobuf:"bytes,1100,rep,name=counters,proto3" json:"counters,omitempty"`
+	StopCounting  [][]byte `protobuf:"bytes,1101,rep,name=stop_counting,json=stopCounting,proto3" json:"stop_counting,omitempty"`
+	NoCounters    bool     `protobuf:"varint,1102,opt,name=no_counters,json=noCounters,proto3" json:"no_counters,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1614,6 +1618,27 @@ func (x *Configure) GetStopLeaving() [][]byte {
 func (x *Configure) GetNamesCounters() bool {
 	if x != nil {
 		return x.NamesCounters
+	}
+	return false
+}
+
+func (x *Configure) GetCounters() [][]byte {
+	if x != nil {
+		return x.Counters
+	}
+	return nil
+}
+
+func (x *Configure) GetStopCounting() [][]byte {
+	if x != nil {
+		return x.StopCounting
+	}
+	return nil
+}
+
+func (x *Configure) GetNoCounters() bool {
+	if x != nil {
+		return x.NoCounters
 	}
 	return false
 }
@@ -3133,13 +3158,17 @@ const file_cluster_proto_rawDesc = "" +
 	"\x05packs\x18\xe9\x02 \x01(\bR\x05packs\"\x19\n" +
 	"\x05Split\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\"\x05\n" +
-	"\x03Now\"\xd3\x01\n" +
+	"\x03Now\"\xb8\x02\n" +
 	"\tConfigure\x12,\n" +
 	"\bsettings\x18\x01 \x01(\v2\x10.ebb.v1.SettingsR\bsettings\x12(\n" +
 	"\x10replaces_at_most\x18\x02 \x01(\x03R\x0ereplacesAtMost\x12\"\n" +
 	"\falways_leave\x18\xa0\x01 \x03(\fR\valwaysLeave\x12\"\n" +
 	"\fstop_leaving\x18\xa1\x01 \x03(\fR\vstopLeaving\x12&\n" +
-	"\x0enames_counters\x18\x84\a \x01(\bR\rnamesCounters\"}\n" +
+	"\x0enames_counters\x18\x84\a \x01(\bR\rnamesCounters\x12\x1b\n" +
+	"\bcounters\x18\xcc\b \x03(\fR\bcounters\x12$\n" +
+	"\rstop_counting\x18\xcd\b \x03(\fR\fstopCounting\x12 \n" +
+	"\vno_counters\x18\xce\b \x01(\bR\n" +
+	"noCounters\"}\n" +
 	"\x06PutPin\x12\x1d\n" +
 	"\x03pin\x18\x01 \x01(\v2\v.ebb.v1.PinR\x03pin\x12\x10\n" +
 	"\x03ttl\x18\x02 \x01(\x03R\x03ttl\x12\x17\n" +

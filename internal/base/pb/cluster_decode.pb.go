@@ -436,6 +436,12 @@ func (m *Configure) decode(data []byte, borrow bool) error {
 			m.StopLeaving = append(m.StopLeaving, d.bytes())
 		case 900:
 			m.NamesCounters = d.varint() != 0
+		case 1100:
+			m.Counters = append(m.Counters, d.bytes())
+		case 1101:
+			m.StopCounting = append(m.StopCounting, d.bytes())
+		case 1102:
+			m.NoCounters = d.varint() != 0
 		default:
 			d.unknown(&m.unknownFields)
 		}

@@ -545,6 +545,7 @@ func (m *Configure) CloneVT() *Configure {
 	r.Settings = m.Settings.CloneVT()
 	r.ReplacesAtMost = m.ReplacesAtMost
 	r.NamesCounters = m.NamesCounters
+	r.NoCounters = m.NoCounters
 	if rhs := m.AlwaysLeave; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -562,6 +563,24 @@ func (m *Configure) CloneVT() *Configure {
 			tmpContainer[k] = tmpBytes
 		}
 		r.StopLeaving = tmpContainer
+	}
+	if rhs := m.Counters; rhs != nil {
+		tmpContainer := make([][]byte, len(rhs))
+		for k, v := range rhs {
+			tmpBytes := make([]byte, len(v))
+			copy(tmpBytes, v)
+			tmpContainer[k] = tmpBytes
+		}
+		r.Counters = tmpContainer
+	}
+	if rhs := m.StopCounting; rhs != nil {
+		tmpContainer := make([][]byte, len(rhs))
+		for k, v := range rhs {
+			tmpBytes := make([]byte, len(v))
+			copy(tmpBytes, v)
+			tmpContainer[k] = tmpBytes
+		}
+		r.StopCounting = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -2328,6 +2347,40 @@ func (m *Configure) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.NoCounters {
+		i--
+		if m.NoCounters {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x44
+		i--
+		dAtA[i] = 0xf0
+	}
+	if len(m.StopCounting) > 0 {
+		for iNdEx := len(m.StopCounting) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.StopCounting[iNdEx])
+			copy(dAtA[i:], m.StopCounting[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.StopCounting[iNdEx])))
+			i--
+			dAtA[i] = 0x44
+			i--
+			dAtA[i] = 0xea
+		}
+	}
+	if len(m.Counters) > 0 {
+		for iNdEx := len(m.Counters) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.Counters[iNdEx])
+			copy(dAtA[i:], m.Counters[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Counters[iNdEx])))
+			i--
+			dAtA[i] = 0x44
+			i--
+			dAtA[i] = 0xe2
+		}
+	}
 	if m.NamesCounters {
 		i--
 		if m.NamesCounters {
@@ -4087,6 +4140,21 @@ func (m *Configure) SizeVT() (n int) {
 		}
 	}
 	if m.NamesCounters {
+		n += 3
+	}
+	if len(m.Counters) > 0 {
+		for _, b := range m.Counters {
+			l = len(b)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.StopCounting) > 0 {
+		for _, b := range m.StopCounting {
+			l = len(b)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if m.NoCounters {
 		n += 3
 	}
 	n += len(m.unknownFields)

@@ -9,6 +9,8 @@ type Gate uint32
 
 // The gates of cluster version 6. Each says what a node of release 0.5.0 would get wrong.
 const (
+	// GateCounters is declared counters. It would drop the setting, accept a write that lowers one, and set them back in a repair.
+	GateCounters Gate = Version6
 	// GateNewest opens with the newest version of this build. It is for tests and tools that wait for every feature.
 	GateNewest Gate = Version6
 	// GateFix is for fixes. It would take one's record for a rewind's, and refuse its requests.

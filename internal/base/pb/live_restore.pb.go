@@ -525,8 +525,10 @@ type RecordRestore struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Step    RecordRestore_Step     `protobuf:"varint,1,opt,name=step,proto3,enum=ebb.v1.RecordRestore_Step" json:"step,omitempty"`
 	Restore *LiveRestore           `protobuf:"bytes,2,opt,name=restore,proto3" json:"restore,omitempty"`
-	// With START, for the audit log.
-	Spans         []*Span `protobuf:"bytes,3,rep,name=spans,proto3" json:"spans,omitempty"`
+	// With START: the keys that it may change.
+	Spans []*Span `protobuf:"bytes,3,rep,name=spans,proto3" json:"spans,omitempty"`
+	// With START, in a cluster that has not declared its counters: the user says that those keys have none. Since cluster version 6.
+	NoCounters    bool `protobuf:"varint,1200,opt,name=no_counters,json=noCounters,proto3" json:"no_counters,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -580,6 +582,13 @@ func (x *RecordRestore) GetSpans() []*Span {
 		return x.Spans
 	}
 	return nil
+}
+
+func (x *RecordRestore) GetNoCounters() bool {
+	if x != nil {
+		return x.NoCounters
+	}
+	return false
 }
 
 type GetLiveRestore struct {
@@ -672,11 +681,13 @@ const file_live_restore_proto_rawDesc = "" +
 	"\adeleted\x18\v \x01(\x04R\adeleted\x12\x1c\n" +
 	"\tunchanged\x18\f \x01(\x04R\tunchanged\x12\x1c\n" +
 	"\tcommitted\x18\r \x01(\x03R\tcommitted\x12\x19\n" +
-	"\bin_parts\x18\x0e \x01(\bR\ainParts\"\xbe\x01\n" +
+	"\bin_parts\x18\x0e \x01(\bR\ainParts\"\xe0\x01\n" +
 	"\rRecordRestore\x12.\n" +
 	"\x04step\x18\x01 \x01(\x0e2\x1a.ebb.v1.RecordRestore.StepR\x04step\x12-\n" +
 	"\arestore\x18\x02 \x01(\v2\x13.ebb.v1.LiveRestoreR\arestore\x12\"\n" +
-	"\x05spans\x18\x03 \x03(\v2\f.ebb.v1.SpanR\x05spans\"*\n" +
+	"\x05spans\x18\x03 \x03(\v2\f.ebb.v1.SpanR\x05spans\x12 \n" +
+	"\vno_counters\x18\xb0\t \x01(\bR\n" +
+	"noCounters\"*\n" +
 	"\x04Step\x12\t\n" +
 	"\x05START\x10\x00\x12\n" +
 	"\n" +

@@ -142,6 +142,8 @@ func (m *RecordRestore) decode(data []byte, borrow bool) error {
 			d.check(orNew(&m.Restore).decode(d.delimited(), borrow))
 		case 3:
 			d.check(appendNew(&m.Spans).decode(d.delimited(), borrow))
+		case 1200:
+			m.NoCounters = d.varint() != 0
 		default:
 			d.unknown(&m.unknownFields)
 		}

@@ -187,6 +187,7 @@ func (m *RecordRestore) CloneVT() *RecordRestore {
 	r := new(RecordRestore)
 	r.Step = m.Step
 	r.Restore = m.Restore.CloneVT()
+	r.NoCounters = m.NoCounters
 	if rhs := m.Spans; rhs != nil {
 		tmpContainer := make([]*Span, len(rhs))
 		for k, v := range rhs {
@@ -650,6 +651,18 @@ func (m *RecordRestore) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.NoCounters {
+		i--
+		if m.NoCounters {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4b
+		i--
+		dAtA[i] = 0x80
+	}
 	if len(m.Spans) > 0 {
 		for iNdEx := len(m.Spans) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Spans[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -907,6 +920,9 @@ func (m *RecordRestore) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.NoCounters {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n

@@ -92,6 +92,13 @@ func (m *PreviewRewind) decode(data []byte, borrow bool) error {
 				m.Listing = v
 			}
 			d.check(orNew(&v.View).decode(d.delimited(), borrow))
+		case 1200:
+			v, ok := m.Listing.(*PreviewRewind_Lowered)
+			if !ok {
+				v = new(PreviewRewind_Lowered)
+				m.Listing = v
+			}
+			d.check(orNew(&v.Lowered).decode(d.delimited(), borrow))
 		case 140:
 			m.AcceptOldHistory = d.varint() != 0
 		case 161:
@@ -141,6 +148,21 @@ func (m *LeftKeys) decode(data []byte, borrow bool) error {
 	return d.err
 }
 
+func (m *LoweredQuery) UnmarshalVT(data []byte) error       { return m.decode(data, false) }
+func (m *LoweredQuery) UnmarshalVTUnsafe(data []byte) error { return m.decode(data, true) }
+func (m *LoweredQuery) decode(data []byte, borrow bool) error {
+	d := decoder{data: data, borrow: borrow}
+	for d.next() {
+		switch d.field {
+		case 1:
+			d.check(appendNew(&m.Spans).decode(d.delimited(), borrow))
+		default:
+			d.unknown(&m.unknownFields)
+		}
+	}
+	return d.err
+}
+
 func (m *TransactionsQuery) UnmarshalVT(data []byte) error       { return m.decode(data, false) }
 func (m *TransactionsQuery) UnmarshalVTUnsafe(data []byte) error { return m.decode(data, true) }
 func (m *TransactionsQuery) decode(data []byte, borrow bool) error {
@@ -178,8 +200,8 @@ func (m *PreviewResult) decode(data []byte, borrow bool) error {
 			m.More = d.varint() != 0
 		case 7:
 			d.check(orNew(&m.Setback).decode(d.delimited(), borrow))
-		case 150:
-			d.check(appendNew(&m.Counters).decode(d.delimited(), borrow))
+		case 1200:
+			d.check(appendNew(&m.LoweredNumbers).decode(d.delimited(), borrow))
 		case 40:
 			m.AwaitsUpgrade = d.varint() != 0
 		case 160:

@@ -172,6 +172,15 @@ func (m *PreviewRewind_View) CloneVT() isPreviewRewind_Listing {
 	return r
 }
 
+func (m *PreviewRewind_Lowered) CloneVT() isPreviewRewind_Listing {
+	if m == nil {
+		return (*PreviewRewind_Lowered)(nil)
+	}
+	r := new(PreviewRewind_Lowered)
+	r.Lowered = m.Lowered.CloneVT()
+	return r
+}
+
 func (m *GetLeftKeys) CloneVT() *GetLeftKeys {
 	if m == nil {
 		return (*GetLeftKeys)(nil)
@@ -225,6 +234,29 @@ func (m *LeftKeys) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
+func (m *LoweredQuery) CloneVT() *LoweredQuery {
+	if m == nil {
+		return (*LoweredQuery)(nil)
+	}
+	r := new(LoweredQuery)
+	if rhs := m.Spans; rhs != nil {
+		tmpContainer := make([]*Span, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Spans = tmpContainer
+	}
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *LoweredQuery) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
 func (m *TransactionsQuery) CloneVT() *TransactionsQuery {
 	if m == nil {
 		return (*TransactionsQuery)(nil)
@@ -268,12 +300,12 @@ func (m *PreviewResult) CloneVT() *PreviewResult {
 		}
 		r.Transactions = tmpContainer
 	}
-	if rhs := m.Counters; rhs != nil {
-		tmpContainer := make([]*PrefixCount, len(rhs))
+	if rhs := m.LoweredNumbers; rhs != nil {
+		tmpContainer := make([]*LoweredNumber, len(rhs))
 		for k, v := range rhs {
 			tmpContainer[k] = v.CloneVT()
 		}
-		r.Counters = tmpContainer
+		r.LoweredNumbers = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -905,6 +937,27 @@ func (m *PreviewRewind_View) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	return len(dAtA) - i, nil
 }
+func (m *PreviewRewind_Lowered) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *PreviewRewind_Lowered) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.Lowered != nil {
+		size, err := m.Lowered.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x4b
+		i--
+		dAtA[i] = 0x82
+	}
+	return len(dAtA) - i, nil
+}
 func (m *GetLeftKeys) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -1007,6 +1060,51 @@ func (m *LeftKeys) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
+func (m *LoweredQuery) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *LoweredQuery) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *LoweredQuery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Spans) > 0 {
+		for iNdEx := len(m.Spans) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Spans[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0xa
+		}
+	}
+	return len(dAtA) - i, nil
+}
+
 func (m *TransactionsQuery) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -1080,6 +1178,20 @@ func (m *PreviewResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.LoweredNumbers) > 0 {
+		for iNdEx := len(m.LoweredNumbers) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.LoweredNumbers[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x4b
+			i--
+			dAtA[i] = 0x82
+		}
+	}
 	if m.Fix != nil {
 		size, err := m.Fix.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1139,20 +1251,6 @@ func (m *PreviewResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0xa
 		i--
 		dAtA[i] = 0x82
-	}
-	if len(m.Counters) > 0 {
-		for iNdEx := len(m.Counters) - 1; iNdEx >= 0; iNdEx-- {
-			size, err := m.Counters[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-			i--
-			dAtA[i] = 0x9
-			i--
-			dAtA[i] = 0xb2
-		}
 	}
 	if m.OldHistory {
 		i--
@@ -2054,6 +2152,18 @@ func (m *PreviewRewind_View) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *PreviewRewind_Lowered) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Lowered != nil {
+		l = m.Lowered.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
 func (m *GetLeftKeys) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -2084,6 +2194,22 @@ func (m *LeftKeys) SizeVT() (n int) {
 	_ = l
 	if len(m.Leave) > 0 {
 		for _, e := range m.Leave {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *LoweredQuery) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if len(m.Spans) > 0 {
+		for _, e := range m.Spans {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -2148,12 +2274,6 @@ func (m *PreviewResult) SizeVT() (n int) {
 	if m.OldHistory {
 		n += 3
 	}
-	if len(m.Counters) > 0 {
-		for _, e := range m.Counters {
-			l = e.SizeVT()
-			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-		}
-	}
 	if m.Next != nil {
 		l = m.Next.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -2173,6 +2293,12 @@ func (m *PreviewResult) SizeVT() (n int) {
 	if m.Fix != nil {
 		l = m.Fix.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.LoweredNumbers) > 0 {
+		for _, e := range m.LoweredNumbers {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n

@@ -37,9 +37,6 @@ func AddPrefixes(into, from []*pb.PrefixCount) []*pb.PrefixCount {
 // samples are those with the lowest keys, so the order of additions does not matter.
 func AddSummary(into, from *pb.Summary) {
 	into.BroughtBack += from.GetBroughtBack()
-	into.Lowered = AddPrefixes(into.Lowered, from.GetLowered())
-	into.Fallen = AddPrefixes(into.Fallen, from.GetFallen())
-	into.Risen = AddPrefixes(into.Risen, from.GetRisen())
 	into.Data = AddPrefixes(into.Data, from.GetData())
 	into.Tags = merge(into.Tags, from.GetTags(), CompareTags, func(a, b *pb.TagSummary) *pb.TagSummary {
 		return &pb.TagSummary{

@@ -70,16 +70,16 @@ func TestAddSummary(t *testing.T) {
 		}
 		return list
 	}
-	a := &pb.Summary{BroughtBack: 2, Lowered: []*pb.PrefixCount{{Prefix: []byte("n/"), Count: 1}}, Samples: samples("mnopqrs"), Tags: []*pb.TagSummary{
+	a := &pb.Summary{BroughtBack: 2, Data: []*pb.PrefixCount{{Prefix: []byte("n/"), Count: 1}}, Samples: samples("mnopqrs"), Tags: []*pb.TagSummary{
 		{Tag: "a", Changed: 1},
 		{Tag: "b", Changed: 1, Created: 2, Deleted: 3, Conflicts: 4, Discarded: 5, FirstWrite: 20, LastWrite: 50},
 	}}
-	b := &pb.Summary{BroughtBack: 1, Lowered: []*pb.PrefixCount{{Prefix: []byte("m/"), Count: 5}, {Prefix: []byte("n/"), Count: 2}}, Samples: samples("abcde"), Tags: []*pb.TagSummary{
+	b := &pb.Summary{BroughtBack: 1, Data: []*pb.PrefixCount{{Prefix: []byte("m/"), Count: 5}, {Prefix: []byte("n/"), Count: 2}}, Samples: samples("abcde"), Tags: []*pb.TagSummary{
 		{Tag: "b", Changed: 10, Created: 20, Deleted: 30, Conflicts: 40, Discarded: 50, FirstWrite: 10, LastWrite: 40},
 		{Tag: "c", Deleted: 1},
 	}}
 	lowered := []*pb.PrefixCount{{Prefix: []byte("m/"), Count: 5}, {Prefix: []byte("n/"), Count: 3}}
-	want := &pb.Summary{BroughtBack: 3, Lowered: lowered, Samples: samples("abcdemnopq"), Tags: []*pb.TagSummary{
+	want := &pb.Summary{BroughtBack: 3, Data: lowered, Samples: samples("abcdemnopq"), Tags: []*pb.TagSummary{
 		{Tag: "a", Changed: 1},
 		{Tag: "b", Changed: 11, Created: 22, Deleted: 33, Conflicts: 44, Discarded: 55, FirstWrite: 10, LastWrite: 50},
 		{Tag: "c", Deleted: 1},

@@ -6,6 +6,7 @@ import (
 	"context"
 	"slices"
 
+	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/cluster/meta"
 )
@@ -42,6 +43,11 @@ func getRestore(tx *meta.Tx, id string) (*pb.LiveRestore, error) {
 func (j *Jobs) RecordRestore(ctx context.Context, call *pb.Call, req *pb.RecordRestore) error {
 	if err := j.requireLiveRestores(ctx); err != nil {
 		return err
+	}
+	if req.Step == pb.RecordRestore_START {
+		if err := j.checkCounters(ctx, req); err != nil {
+			return err
+		}
 	}
 	next := req.Restore.CloneVT()
 	return j.cfg.Meta.For(call).Once(ctx, nil, func(tx *meta.Tx) error {
@@ -87,6 +93,20 @@ func checkStillHeld(tx *meta.Tx, r *pb.LiveRestore) error {
 
 func (j *Jobs) requireLiveRestores(ctx context.Context) error {
 	return j.cfg.Meta.Require(ctx, pb.Version4, "a restore into a running cluster")
+}
+
+// checkCounters refuses to start a restore that names a counter, or for which nobody has said which keys those are.
+func (j *Jobs) checkCounters(ctx context.Context, req *pb.RecordRestore) error {
+	settings, err := j.cfg.Meta.AlwaysLeave(ctx)
+	switch {
+	case err != nil || !(&pb.Policy{Settings: settings}).Allows(pb.GateCounters):
+		return err
+	case !req.NoCounters && !keys.CountersAnswered(settings):
+		return keys.ErrCountersUndeclared
+	case keys.Meet(keys.CountersOf(settings).Spans(), req.Spans):
+		return pb.Errorf(pb.Code_REFUSED, "some of these keys are counters, which a restore must leave: name them with --leave")
+	}
+	return nil
 }
 
 // isAhead keeps a record from going back when two clients resume one restore.

@@ -21,7 +21,7 @@ func changeAlwaysLeave(settings *pb.Settings, req *pb.Configure) (err error) {
 	if len(req.GetAlwaysLeave())+len(req.GetStopLeaving()) == 0 {
 		return nil
 	}
-	settings.AlwaysLeave, err = keys.ChangeAlwaysLeft(settings.AlwaysLeave, req.AlwaysLeave, req.StopLeaving)
+	settings.AlwaysLeave, err = keys.ChangePrefixes(settings.AlwaysLeave, req.AlwaysLeave, req.StopLeaving, keys.AlwaysLeftPrefixes)
 	settings.CountersNamed = len(settings.AlwaysLeave) > 0 && (settings.CountersNamed || req.NamesCounters)
 	return err
 }

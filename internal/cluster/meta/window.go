@@ -151,7 +151,7 @@ func (db *DB) Configure(ctx context.Context, req *pb.Configure) error {
 			}
 		}
 		settings := overlay(change, w.settings)
-		if err := changeAlwaysLeave(settings, req); err != nil {
+		if err := cmp.Or(changeAlwaysLeave(settings, req), changeCounters(settings, req)); err != nil {
 			return err
 		}
 		tx.PutMessage(settingsKey, settings)
@@ -168,7 +168,7 @@ func WithDefaults(settings *pb.Settings) *pb.Settings {
 		Retention: defaultRetention.Microseconds(), RangeBytes: defaultRangeBytes, RepairAfter: defaultRepairAfter.Microseconds(),
 		AlwaysLeave: settings.GetAlwaysLeave(), CountersNamed: settings.GetCountersNamed(), OldHistoryUntil: cmp.Or(settings, new(pb.Settings)).OldHistoryUntil,
 		Version: settings.GetVersion(), MendedAt: settings.GetMendedAt(), MendedHorizon: settings.GetMendedHorizon(),
-		UsersUnconfirmed: settings.GetUsersUnconfirmed(),
+		UsersUnconfirmed: settings.GetUsersUnconfirmed(), Counters: settings.GetCounters(), NoCounters: settings.GetNoCounters(),
 	})
 }
 
@@ -181,6 +181,8 @@ func overlay(top, base *pb.Settings) *pb.Settings {
 		SingleNode:      top.GetSingleNode() || base.SingleNode,
 		AlwaysLeave:     base.AlwaysLeave,
 		CountersNamed:   base.CountersNamed,
+		Counters:        base.Counters,
+		NoCounters:      base.NoCounters,
 		Version:         base.Version,
 		MendedAt:        base.MendedAt,
 		MendedHorizon:   base.MendedHorizon,

@@ -95,6 +95,9 @@ func (n *Node) startCluster(ctx context.Context, init *pb.Init, from *restore) (
 	if plan.Settings.Version, err = foundingVersion(hellos); err != nil {
 		return nil, err
 	}
+	if err := meta.DeclareFirstCounters(plan.Settings); err != nil {
+		return nil, err
+	}
 	n.starting.Store(cluster)
 	defer n.starting.Store(0)
 	order := byToken(founders)

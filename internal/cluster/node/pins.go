@@ -69,7 +69,7 @@ func (m *member) neededByRepairs(pin *pb.Pin) []*pb.Span {
 	if kind := keys.PinKind(pin.Name); kind != keys.NamedPin && kind != keys.PreviewPin {
 		return nil
 	}
-	return keys.AlwaysLeft(m.known.Load().Policy.GetSettings().GetAlwaysLeave())
+	return keys.LeftBySettings(m.known.Load().Policy.GetSettings(), false)
 }
 
 // putLastingPin also holds what the undos of rewinds from the pin's time on need, if that history is still there.

@@ -169,7 +169,6 @@ type Plan struct {
 	// held is the bytes counted in Env.used, and located those of the parts and the summary.
 	held, located int64
 	outside
-	trends trends
 	format1
 	mislaid
 

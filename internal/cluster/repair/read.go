@@ -153,7 +153,7 @@ func (p *Plan) withSpanDeletes(q *pb.ChainsQuery) *pb.ChainsQuery {
 
 // takePage unpacks a page's chains, and only then needs the plan to itself.
 func (p *Plan) takePage(ctx context.Context, source *source, covered *pb.Span, q *pb.ChainsQuery, page *pb.PageResult) error {
-	if page.Census == nil && page.Summary == nil && len(page.Chains) == 0 && len(page.Trends) == 0 {
+	if page.Census == nil && page.Summary == nil && len(page.Chains) == 0 {
 		return nil
 	}
 	var chains chain.Page
@@ -172,7 +172,6 @@ func (p *Plan) takePage(ctx context.Context, source *source, covered *pb.Span, q
 		p.summary.AddSummary(page.Summary)
 		p.located += int64(p.summary.Bytes())
 	}
-	p.located += p.trends.take(covered, page.Trends)
 	p.mu.Unlock()
 	return cmp.Or(err, p.recharge(ctx))
 }

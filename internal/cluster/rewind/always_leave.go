@@ -8,24 +8,23 @@ import (
 	"github.com/ebbkv/ebb/internal/base/pb"
 )
 
-// applyAlwaysLeave adds to a rewind the keys that the cluster's settings say to leave, and returns those settings. It asks the meta range,
-// since a node that has been cut off may not have heard of them.
+// applyAlwaysLeave adds to a rewind the keys that the cluster's settings say to leave, or refuses it if nobody has said which are counters.
+// It returns those settings. It asks the meta range, since a node that has been cut off may not have heard of them.
 func (j *Jobs) applyAlwaysLeave(ctx context.Context, plan *pb.Job, req *pb.StartRewind) (*pb.Settings, error) {
-	if plan.Undoes != 0 {
-		return nil, nil
-	}
 	settings, err := j.cfg.Meta.AlwaysLeave(ctx)
-	prefixes := settings.GetAlwaysLeave()
-	switch plan.IgnoreAlwaysLeave = req.IgnoreAlwaysLeave; {
-	case err != nil || plan.IgnoreAlwaysLeave:
-	case plan.Rule.Selective():
-		plan.Leave, err = keys.WithAlwaysLeft(plan.Spans, req.Leave, prefixes)
-		plan.AlwaysLeft = keys.Subtract(plan.Leave, req.Leave)
-	case keys.Meet(keys.Subtract(keys.AlwaysLeft(prefixes), req.Leave), plan.Spans):
-		// A client previews a plain rewind by itself, so it must also name what that leaves.
-		err = pb.Errorf(pb.Code_REFUSED, "the cluster's settings say to always leave some of these keys: leave them, or pass --ignore-always-leave")
-	default:
-		plan.AlwaysLeft = keys.Common(req.Leave, keys.AlwaysLeft(prefixes))
+	if err != nil || plan.Undoes != 0 {
+		return settings, err
+	}
+	plan.IgnoreAlwaysLeave = req.IgnoreAlwaysLeave
+	always := keys.LeftBySettings(settings, req.IgnoreAlwaysLeave)
+	said := keys.SaysNoCounters(req.NotCounters, keys.Subtract(plan.Spans, keys.Union(req.Leave, always)))
+	left, err := keys.Repair{Spans: plan.Spans, Leave: req.Leave, IgnoreAlwaysLeave: req.IgnoreAlwaysLeave, NoCounters: said}.Left(settings)
+	if plan.Leave, plan.AlwaysLeft = left, keys.Subtract(left, req.Leave); plan.Rule.Selective() {
+		return settings, err
+	}
+	// A client previews a plain rewind by itself, so it must also name what that leaves of its spans.
+	if plan.AlwaysLeft = always; err == nil && keys.Meet(keys.Subtract(always, req.Leave), plan.Spans) {
+		err = pb.Errorf(pb.Code_REFUSED, "the cluster's settings say to leave some of these keys, and the request does not name them: name them with --leave")
 	}
 	return settings, err
 }
@@ -43,6 +42,6 @@ func (j *Jobs) settingsForPreview(ctx context.Context) *pb.Settings {
 }
 
 func (j *Jobs) leftKeys(ctx context.Context, req *pb.GetLeftKeys) (*pb.Response, error) {
-	leave, err := keys.WithAlwaysLeft(req.GetSpans(), req.GetLeave(), j.settingsForPreview(ctx).GetAlwaysLeave())
+	leave, err := keys.Repair{Spans: req.GetSpans(), Leave: req.GetLeave(), NoCounters: true}.Left(j.settingsForPreview(ctx))
 	return &pb.Response{Result: &pb.Response_LeftKeys{LeftKeys: &pb.LeftKeys{Leave: leave}}}, err
 }

@@ -47,8 +47,8 @@ type coordinator struct {
 
 	// matched says that the job is known to find something.
 	matched bool
-	// notCounters are the request's and the settings'. The record has only the former.
-	notCounters []*pb.Span
+	// numbers is what remains to be asked about the numbers that the job leaves.
+	numbers repair.Numbers
 	// plan is a selective rewind's, and staged names the attempt of which the ranges may have pieces.
 	plan    *repair.Plan
 	staged  *pb.Stage
@@ -118,8 +118,8 @@ func (c *coordinator) stillOwns(tx *meta.Tx, id uint64) (bool, time.Duration, er
 
 func (c *coordinator) loadSpans(ctx context.Context) (err error) {
 	if c.asked == nil { // it has been taken over
-		c.notCounters = keys.NotCounters(nil, c.settingsForPreview(ctx))
 		c.asked, err = c.allSpans(ctx, c.job)
+		c.numbers = numbersOf(c.job, c.asked, c.settingsForPreview(ctx))
 	}
 	c.spans = notLeft(c.job, c.asked)
 	return err

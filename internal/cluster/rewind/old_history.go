@@ -56,7 +56,7 @@ func (j *Jobs) checkOldHistory(ctx context.Context, req *pb.StartRewind, plan *p
 func (j *Jobs) noteOldHistory(ctx context.Context, req *pb.PreviewRewind, result *pb.PreviewResult) error {
 	reaches, until, err := j.reachesOldHistory(ctx, req.Spans, req.To, req.Rule)
 	if result.OldHistory = reaches; reaches && !req.AcceptOldHistory {
-		result.Refusal, result.AwaitsUpgrade, result.Counters = keys.OldHistoryRefusal(until), false, nil
+		result.Refusal, result.AwaitsUpgrade = keys.OldHistoryRefusal(until), false
 	}
 	return err
 }

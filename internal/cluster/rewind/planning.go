@@ -1,6 +1,7 @@
 package rewind
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -109,6 +110,9 @@ func (c *coordinator) workOut(ctx context.Context, attempt uint64) error {
 	}
 	if err == nil && c.job.Rule.Selective() {
 		err = c.catchUp(ctx, attempt)
+	} else if err == nil {
+		c.cfg.Clock.Forward(c.job.To)
+		err = c.checkNumbers(ctx, c.cfg.Clock.Now())
 	}
 	return err
 }
@@ -155,8 +159,12 @@ func (c *coordinator) catchUp(ctx context.Context, attempt uint64) error {
 	}
 	return c.untilQuick(func() error {
 		c.cfg.Clock.Forward(max(c.plan.At(), c.job.To))
-		if err := c.solve(ctx, c.plan.Advance(ctx, c.cfg.Clock.Now())); err != nil {
-			return c.voidingAudit(err)
+		var lowered error
+		at, checking := c.cfg.Clock.Now(), sched.NewGroup(c.rt) // beside the reading, so that it adds no round trip
+		checking.Go(func() { lowered = c.checkNumbers(ctx, at) })
+		err := c.solve(ctx, c.plan.Advance(ctx, at))
+		if checking.Wait(); err != nil || lowered != nil {
+			return cmp.Or(c.voidingAudit(err), lowered)
 		}
 		if !located {
 			c.plan.Locate(ctx)
@@ -210,14 +218,7 @@ func (c *coordinator) solve(ctx context.Context, err error) error {
 	if refusal := c.plan.Refusal(c.job.MaxDiscards); refusal != nil {
 		return refusal
 	}
-	if err := c.refuseDrift(); err != nil {
-		return err
-	}
-	lowered, err := c.plan.LoweredCounters(ctx, keys.Normalize(slices.Concat(c.job.NotCounters, c.notCounters)))
-	if c.steps.Lap("counters"); err == nil && len(lowered) > 0 {
-		return repair.CounterRefusal(lowered)
-	}
-	return err
+	return c.refuseDrift()
 }
 
 // decide is the last round, inside the fences of the ranges that have been written since the one before.

@@ -160,6 +160,9 @@ func (p *previews) work(ctx context.Context, q *question, req *pb.PreviewRewind)
 }
 
 func (p *previews) answer(ctx context.Context, req *pb.PreviewRewind) (*pb.PreviewResult, error) {
+	if req.GetLowered() != nil {
+		return p.lowered(ctx, req)
+	}
 	spec := repair.Spec{Spans: req.Spans, Leave: req.Leave, To: req.To, Rule: req.Rule, Later: p.later}
 	search := req.GetSearch()
 	if search != nil && !search.TakenBack {
@@ -215,18 +218,12 @@ func (p *previews) answer(ctx context.Context, req *pb.PreviewRewind) (*pb.Previ
 func (p *previews) describe(ctx context.Context, req *pb.PreviewRewind, plan *repair.Plan) (*pb.PreviewResult, error) {
 	result := &pb.PreviewResult{AwaitsUpgrade: plan.AwaitsMending(), Account: plan.Account().CloneVT(), Refusal: plan.Refusal(req.MaxDiscards)}
 	var summary *pb.PageResult
-	var unsummed, err error
+	var unsummed error
 	summing := sched.NewGroup(p.rt) // beside the checks, so that they add no round trips
 	if plan.Rule.Selective() {
 		summing.Go(func() { summary, unsummed = plan.Summary(ctx) })
 	}
-	if result.Refusal == nil && plan.MayLowerCounters() {
-		result.Counters, err = plan.LoweredCounters(ctx, keys.NotCounters(req.NotCounters, p.settingsForPreview(ctx)))
-		result.Refusal = repair.CounterRefusal(result.Counters)
-	}
-	if err == nil {
-		err = p.noteOldHistory(ctx, req, result)
-	}
+	err := p.noteOldHistory(ctx, req, result)
 	summing.Wait()
 	result.Page = summary
 	return result, cmp.Or(unsummed, err)

@@ -182,7 +182,7 @@ func (j *Jobs) start(ctx context.Context, user string, req *pb.StartRewind) (*pb
 		return job, j.checkSamePlan(ctx, job, plan, req.Leave)
 	}
 	steps.Lap("record")
-	j.launch(&coordinator{job: job, steps: steps, asked: plan.Spans, matched: matched, notCounters: keys.NotCounters(plan.NotCounters, settings)})
+	j.launch(&coordinator{job: job, steps: steps, asked: plan.Spans, matched: matched, numbers: numbersOf(job, plan.Spans, settings)})
 	return job, nil
 }
 

@@ -143,6 +143,9 @@ func (j *Jobs) dropExpiredPreviews(tx *meta.Tx, paced int64) (needed map[string]
 // previewed reports whether a saved preview is of a rewind as of a timestamp.
 func previewed(saved *pb.SavedPreview, spec repair.Spec, at int64) bool {
 	q := saved.Question
+	if !spec.Rule.Selective() { // what it leaves outside its spans changes nothing
+		spec.Leave = q.Leave
+	}
 	return q.At == at && digestOfSpec(repair.Spec{Spans: q.Spans, Leave: q.Leave, To: q.To, Rule: q.Rule}) == digestOfSpec(spec)
 }
 

@@ -41,6 +41,8 @@ type Options struct {
 	SplitKeys [][]byte
 	// Settings' non-zero fields are applied, to a resumed cluster too.
 	Settings *pb.Settings
+	// Undeclared leaves a new cluster whose Settings name no counters as `ebb init` does, so that its repairs ask. Otherwise it declares none.
+	Undeclared bool
 	// Zones, if set, puts node i in zone z<i mod Zones>.
 	Zones int
 	// NodeArgs gives node i more flags. They replace the usual ones of the same names.

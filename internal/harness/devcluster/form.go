@@ -1,6 +1,7 @@
 package devcluster
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -19,8 +20,10 @@ func (c *Cluster) form(ctx context.Context, everStarted int) error {
 	pool := transport.NewPool(c.options.Admin)
 	defer pool.Close()
 	c.trustFirst(ctx, pool, everStarted) // an earlier start may have been interrupted, and then Init needs the meta range
+	settings := cmp.Or(c.options.Settings.CloneVT(), new(pb.Settings))
+	settings.NoCounters = len(settings.Counters) == 0 && !c.options.Undeclared
 	err := c.ask(ctx, pool, 0, &pb.Request{Op: &pb.Request_Init{Init: &pb.Init{
-		Addresses: c.addresses, SplitKeys: c.options.SplitKeys, Settings: c.options.Settings,
+		Addresses: c.addresses, SplitKeys: c.options.SplitKeys, Settings: settings,
 	}}})
 	resumed := pb.Is(err, pb.Code_CONFLICT)
 	if err != nil && !resumed {

@@ -33,8 +33,7 @@ func (d *drill) incident(ctx context.Context) error {
 		return err
 	}
 	plan := client.RewindPlan{Spans: d.spans(d.data.Damage()), To: before, Reason: "drill: repair the bad deploy"}
-	if d.Filtered {
-		plan.NotCounters = []client.Span{client.All()}
+	if plan.NotCounters = []client.Span{client.All()}; d.Filtered {
 		if plan, err = d.find(ctx, plan, firstBad); err != nil {
 			return err
 		}

@@ -69,6 +69,11 @@ func (l *ledgerDrill) makeRanges(ctx context.Context) error {
 	if len(rows) > 0 {
 		return fmt.Errorf("a ledger needs an empty prefix, and there is the key %s: choose another --prefix", text.Short(rows[0].Key, 100))
 	}
+	if l.cluster != nil {
+		if _, err := l.Client.DeclareCounters(ctx, client.CounterChange{Add: [][]byte{l.service.Counters()}}); err != nil {
+			return err
+		}
+	}
 	return l.split(ctx)
 }
 

@@ -74,9 +74,11 @@ func (l *ledgerDrill) incident(ctx context.Context) error {
 func (l *ledgerDrill) find(ctx context.Context, from client.Timestamp) (plan client.RewindPlan, err error) {
 	plan = client.RewindPlan{
 		Spans: []client.Span{l.everything()}, Filter: client.Filter{Tags: []string{ledger.BadTag}},
-		Leave: []client.Span{client.Prefix(l.service.Counters())}, Dependents: l.Dependents, Reason: "drill: repair the bad deploy",
+		Dependents: l.Dependents, Reason: "drill: repair the bad deploy",
 	}
-	plan.NotCounters = plan.Spans // in a short drill, no balance may have fallen yet
+	if l.cluster == nil { // it does not change the settings of another's cluster, so it answers for itself
+		plan.Leave, plan.NotCounters = []client.Span{client.Prefix(l.service.Counters())}, plan.Spans
+	}
 	if l.Untagged {
 		plan.To, plan.Filter = from, client.Filter{}
 		return l.narrow(ctx, plan)

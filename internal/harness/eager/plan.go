@@ -57,8 +57,6 @@ type Plan struct {
 	Dependents Dependents
 	// MaxDiscards, if set, limits Account.Discarded.
 	MaxDiscards *int
-	// GuardsCounters leaves a filtered rewind open to refusal for lowering a counter.
-	GuardsCounters bool
 	// Undoes, if set, replaces everything but Dependents, which is Keep or Cut.
 	Undoes *Job
 }
@@ -129,8 +127,6 @@ func (s *Store) Preview(p Plan) (*Job, error) {
 		j.Refusal = ErrOutside
 	case p.MaxDiscards != nil && len(j.Discarded) > *p.MaxDiscards:
 		j.Refusal = ErrDiscards
-	case j.lowersCounter():
-		j.Refusal = ErrCounter
 	}
 	return j, j.Refusal
 }

@@ -19,8 +19,6 @@ type Report struct {
 	Keys []KeyReport `json:",omitzero"`
 	Txns []TxnReport `json:",omitzero"`
 	View *View       `json:",omitzero"`
-	// Counters has the prefixes that a preview is refused for.
-	Counters [][]byte `json:",omitzero"`
 	// Gone is the time up to which the store may have lost history. Only a checker knows it.
 	Gone int64 `json:"-"`
 }
@@ -80,8 +78,8 @@ func (j *Job) Verify(r Report, same func(got, want Version) bool) error {
 	switch {
 	case errors.Is(j.Refusal, ErrNothing):
 		return errors.New("it matches nothing, and should not have been found")
-	case r.Refused != j.Refused() && !j.explains(r):
-		return fmt.Errorf("refused is %t, for the counters %q; the model's refusal is %v, and it discards %v and finds %q outside", r.Refused, r.Counters, fmt.Sprint(j.Refusal), j.Discarded, j.Outside)
+	case r.Refused != j.Refused():
+		return fmt.Errorf("refused is %t; the model's refusal is %v, and it discards %v and finds %q outside", r.Refused, fmt.Sprint(j.Refusal), j.Discarded, j.Outside)
 	}
 	var err error
 	if want := j.counts(r); r.Counts != nil {

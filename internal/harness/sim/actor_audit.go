@@ -3,12 +3,11 @@ package sim
 import (
 	"time"
 
-	"github.com/ebbkv/ebb/internal/harness/eager"
 	"github.com/ebbkv/ebb/internal/harness/sim/check"
 )
 
 func init() {
-	repairing = append(repairing, work{4, "audit", (*actor).auditAndApply}, work{1, "lower a counter", (*actor).lowerCounter})
+	repairing = append(repairing, work{4, "audit", (*actor).auditAndApply})
 }
 
 // auditAndApply reads the data as a preview would leave it, and often commits that preview a little later.
@@ -37,29 +36,6 @@ func (a *actor) audit(of *rewind, spans []check.Span) (r *check.Read, id string)
 	a.finishRewind(&r.Call, err)
 	a.show(&r.Call, []any{r.At, id, r.Report.View != nil, err})
 	return r, id
-}
-
-// lowerCounter draws some numbers, and asks for the draws to be taken back. Other clients' writes may blur what the key is.
-func (a *actor) lowerCounter() {
-	key, tag := a.keys(1)[0], "bad/draw"
-	opened := a.txn(&check.Txn{Then: check.Branch{Writes: []check.Write{{Key: key, Value: "0"}}}})
-	if opened.Outcome != check.OK {
-		return
-	}
-	r := rewindOf(points(key), opened.At, tag)
-	r.GuardsCounters, r.Dependents = true, pick(a.world, eager.Keep, eager.Undo, eager.Cut)
-	draw := func() {
-		a.txn(&check.Txn{Tag: tag, Then: check.Branch{Writes: []check.Write{{Key: key, Add: true, Amount: 1}}}})
-	}
-	for range 2 {
-		draw()
-	}
-	if a.world.OneIn(2) {
-		a.preview(r)
-	}
-	if a.rewind(r).Outcome != check.OK {
-		a.counts["counter not lowered"]++
-	}
 }
 
 // doubt lists the good transactions whose conditions a recent repair has taken the ground from.

@@ -107,7 +107,7 @@ func (c *cluster) found() {
 	c.driver.Sleep(100 * time.Millisecond)
 	ctx, cancel := c.admin.process.WithTimeout(context.Background(), 30*time.Second)
 	defer cancel()
-	if err := c.admin.client.Init(ctx, client.InitOptions{SplitKeys: toBytes(c.splitKeys), Settings: c.settings}); err != nil {
+	if err := c.admin.client.Init(ctx, client.InitOptions{SplitKeys: toBytes(c.splitKeys), Settings: c.settings, NoCounters: true}); err != nil {
 		c.fail("no progress", "init: %v", err)
 	}
 	for _, m := range c.machines { // one without replicas sends no packet that would show its id

@@ -94,7 +94,6 @@ func (c *cluster) endJobs() error {
 		r.learn(job)
 		// A job fails only by a refusal, for which the checker wants a reason.
 		r.At, r.Tag, r.Counts, r.Refused = int64(job.At), job.Tag(), ask.Counts(job.Account), job.Phase == client.Failed
-		r.BlamesCounters = ask.BlamesCounters(job)
 		if strings.HasPrefix(job.Detail, "the purge of erasure") {
 			erasures, err := c.admin.client.Erasures(ctx)
 			if err != nil {

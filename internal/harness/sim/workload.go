@@ -300,7 +300,6 @@ func (a *actor) anyRewind() *rewind {
 	if r.Dependents == eager.Undo && w.OneIn(3) {
 		r.MaxDiscards = new(w.Rand.IntN(4))
 	}
-	r.GuardsCounters = w.OneIn(6)
 	return r
 }
 

@@ -25,6 +25,8 @@ type evaluator struct {
 	reader *mvcc.Reader
 	// listable is the most bytes of keys that a branch lists for its deleted spans. Past that it only counts them.
 	listable int
+	// counters may only be raised.
+	counters keys.Counters
 }
 
 // verdict is what a transaction's part comes to, whichever way the other ranges decide.
@@ -152,13 +154,11 @@ func (e *evaluator) number(key []byte) (int64, error) {
 
 // effect keeps an error that is the branch's own, since it matters only if the branch is taken.
 func (e *evaluator) effect(writes []*pb.Write) (effect, error) {
-	if !slices.ContainsFunc(writes, needsData) {
-		return effect{writes: writes}, nil
-	}
-	writes, err := e.sum(writes)
-	f := effect{writes: writes}
-	if err == nil && slices.ContainsFunc(writes, keys.DeletesSpan) {
-		f, err = e.expand(writes)
+	f, err := effect{writes: writes}, e.checkCounters(writes)
+	if err == nil && slices.ContainsFunc(writes, needsData) {
+		if f.writes, err = e.sum(writes); err == nil && slices.ContainsFunc(writes, keys.DeletesSpan) {
+			f, err = e.expand(f.writes)
+		}
 	}
 	if pb.Is(err, pb.Code_INVALID) || pb.Is(err, pb.Code_LIMIT) {
 		return effect{err: pb.AsError(err)}, nil
@@ -196,12 +196,16 @@ func (e *evaluator) expand(writes []*pb.Write) (f effect, _ error) {
 	doomed, expanded := keys.DeletedBySpans(writes), slices.DeleteFunc(slices.Clone(writes), keys.DeletesSpan)
 	named, found, size := len(expanded), 0, 0
 	for _, span := range doomed {
+		var counter error
 		err := e.reader.EachLive(span, maxSpanKeys, func(key []byte) {
+			if counter == nil && e.counters.Has(key) {
+				counter = keys.ErrCounterDeleted(key)
+			}
 			if found, size = found+1, size+len(key); size <= e.listable {
 				expanded = append(expanded, &pb.Write{Kind: pb.Write_DELETE, Key: bytes.Clone(key)})
 			}
 		})
-		if err != nil {
+		if err = cmp.Or(counter, err); err != nil {
 			return f, err
 		}
 		if named+found > maxSpanKeys+len(writes) {

@@ -67,7 +67,7 @@ func (r *Replica) fetch(q *Request, g *pb.Group) (ok, answered bool) {
 	}
 	var missing [][]byte
 	for _, t := range g.Members {
-		for key := range keys.ReadBy(t) {
+		for key := range keys.ReadBy(t, countersFor(t, r.desc, r.env.Window.Policy)) {
 			if keys.Contains(g.Span, key) && r.see(key) == nil {
 				missing = append(missing, key)
 			}
@@ -190,7 +190,7 @@ func (r *Replica) readPart(t *pb.Txn, result *pb.GroupResult) *pb.LeftOut {
 	if err := r.checkWrite(t, t.Then, t.Otherwise); err != nil {
 		return &pb.LeftOut{Error: pb.AsError(err)}
 	}
-	for key, needsValue := range keys.ReadBy(t) {
+	for key, needsValue := range keys.ReadBy(t, countersFor(t, r.desc, r.env.Window.Policy)) {
 		seen := r.see(key)
 		if seen == nil || needsValue && len(seen.value) > maxLockedValue {
 			return &pb.LeftOut{}
@@ -247,7 +247,7 @@ func (r *Replica) commitGroup(q *Request, c *pb.Commit) (answered bool) {
 // It fills in result and outcome, or returns why the member is left out.
 func (r *Replica) commitMember(m *Request, t *pb.Txn, result *pb.TxnResult, outcome *pb.Outcome) *pb.LeftOut {
 	span, s := m.group().Span, &r.env.scratch.group
-	e := evaluator{newest: func(key []byte) (*pb.Version, error) {
+	e := evaluator{counters: countersFor(t, r.desc, r.env.Window.Policy), newest: func(key []byte) (*pb.Version, error) {
 		seen := s.find(key)
 		if seen == nil && keys.Contains(span, key) {
 			seen = r.see(key)

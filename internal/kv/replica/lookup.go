@@ -91,7 +91,9 @@ func (q *Request) await(l *lookup) (answered bool) {
 // evaluate returns the verdict on a transaction's part that no lock stands in the way of. It is as of
 // the end of the log, writes in flight included. If not ok, the request waits or has been answered.
 func (r *Replica) evaluate(q *Request, t *pb.Txn) (v verdict, ok, answered bool) {
-	if t == nil || isBlind(t) {
+	counters := countersFor(t, r.desc, r.env.Window.Policy)
+	toRaise := counters.Count(t)
+	if t == nil || isBlind(t) && toRaise == 0 {
 		return verdict{holds: true, then: effect{writes: t.GetThen()}}, true, false
 	}
 	if err := r.gaps.checkConditions(t); err != nil {
@@ -100,12 +102,12 @@ func (r *Replica) evaluate(q *Request, t *pb.Txn) (v verdict, ok, answered bool)
 	if q.lookup != nil && q.lookup.lead != r.lead {
 		q.lookup = nil
 	}
-	l, few := q.lookup, readsFewKeys(t)
+	l, few := q.lookup, readsFewKeys(t) && toRaise <= fewKeys
 	if l != nil && !l.done {
 		return v, false, q.await(l)
 	}
 	if few {
-		e := evaluator{newest: r.newest}
+		e := evaluator{newest: r.newest, counters: counters}
 		if v, err := e.evaluate(t); err == nil {
 			return v, true, false
 		}
@@ -129,14 +131,14 @@ func (r *Replica) evaluate(q *Request, t *pb.Txn) (v verdict, ok, answered bool)
 }
 
 func (r *Replica) evaluateStored(q *Request, t *pb.Txn, few bool) *lookup {
-	listable := r.env.FoundBytes
+	listable, counters := r.env.FoundBytes, countersFor(t, r.desc, r.env.Window.Policy)
 	var cached func(key []byte) bool
 	if few {
 		cached = q.has
 	}
 	return r.lookUpKeys(q, !few && hasSpans(t), cached, func(e *evaluator, l *lookup) {
 		e.reader.Ration(maxSteps)
-		if e.listable = listable; onlyCreates(t) {
+		if e.listable, e.counters = listable, counters; onlyCreates(t) && counters.Count(t) == 0 {
 			e.reader.ExpectAbsent()
 		}
 		l.verdict, l.err = e.evaluate(t)

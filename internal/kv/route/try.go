@@ -24,7 +24,7 @@ func (c *call) message(to target, timeout time.Duration) *pb.Request {
 		}{txn: pb.Txn{
 			Client: c.client, Sequence: c.sequence, Attempt: c.doubts, Start: c.start, Sent: date, Age: cmp.Or(t.Age, c.ageAt(now)),
 			Conditions: t.Conditions, Then: t.Then, Otherwise: t.Otherwise, Reads: t.Reads, Tag: t.Tag, Claim: t.Claim, Yields: t.Yields,
-			User: t.User, Alone: t.Alone, Anchor: t.Anchor, Idempotency: t.Idempotency,
+			User: t.User, Alone: t.Alone, Force: t.Force, Anchor: t.Anchor, Idempotency: t.Idempotency,
 		}}
 		m.op.Txn, m.req.Op, req = &m.txn, &m.op, &m.req
 	} else {

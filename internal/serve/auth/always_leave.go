@@ -41,7 +41,7 @@ func (u *User) foreign(set []*pb.Span) []*pb.Span {
 
 // foreignLeft returns the keys that a policy always leaves, and that u is not told of.
 func (u *User) foreignLeft(policy *pb.Policy) []*pb.Span {
-	return u.foreign(keys.AlwaysLeft(policy.GetSettings().GetAlwaysLeave()))
+	return u.foreign(keys.LeftBySettings(policy.GetSettings(), false))
 }
 
 // withoutForeign takes those keys out of all that a rewind leaves, but for any that it was asked to leave.
@@ -60,19 +60,19 @@ func (u *User) withoutForeign(leave, asked []*pb.Span, node asker) ([]*pb.Span, 
 func (u *User) putBackForeign(q *pb.PreviewRewind, node asker) error {
 	var foreign []*pb.Span
 	switch onlyLists := q.GetSearch() != nil && !q.GetSearch().TakenBack; {
-	case !q.GetRule().Selective() || onlyLists || canAny(u, toSeeJobs, everything):
+	case onlyLists || canAny(u, toSeeJobs, everything):
 	case q.LeavesAsRewind != 0:
 		resp, err := node.ask(&pb.Request{Op: &pb.Request_GetRewind{GetRewind: &pb.GetRewind{Id: q.LeavesAsRewind}}})
 		if err != nil {
 			return err
 		}
 		foreign = u.foreign(resp.GetJob().GetAlwaysLeft())
-	case !q.IgnoreAlwaysLeave && q.Rule.Undoes == 0:
+	case q.GetRule().GetUndoes() == 0:
 		resp, err := node.policy()
 		if err != nil {
 			return err
 		}
-		foreign = u.foreignLeft(resp.GetPolicy())
+		foreign = u.foreign(keys.LeftBySettings(resp.GetPolicy().GetSettings(), q.IgnoreAlwaysLeave))
 	}
 	if len(foreign) > 0 {
 		q.Leave = keys.Normalize(slices.Concat(q.Leave, foreign))

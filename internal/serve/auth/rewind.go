@@ -21,7 +21,8 @@ func checkRewind(u *User, req *pb.Request) error {
 
 // checkPreview leaves the keys that are left to passPreview.
 func checkPreview(u *User, req *pb.Request) error {
-	return u.Need(pb.Grant_HISTORY, req.GetPreviewRewind().GetSpans()...)
+	p := req.GetPreviewRewind()
+	return u.Need(pb.Grant_HISTORY, slices.Concat(p.GetSpans(), keys.Subtract(p.GetLowered().GetSpans(), p.GetLeave()))...)
 }
 
 // mayTouch reports whether u has one of rights over all the spans of a job. They never change, so

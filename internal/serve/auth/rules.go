@@ -197,7 +197,7 @@ func checkTxn(u *User, req *pb.Request) error {
 }
 
 // NeedTxn returns a DENIED error unless u may read a transaction's conditions and reads, and write both its branches.
-// An add needs both rights, since it returns its result.
+// An add needs both rights, since it returns its result. A forced write needs the admin right too.
 func (u *User) NeedTxn(t *pb.Txn) error {
 	for _, c := range t.GetConditions() {
 		if err := u.needKeys(pb.Grant_READ, c.GetKey(), c.GetEnd(), c.GetTarget() == pb.Condition_UNCHANGED_SINCE); err != nil {
@@ -208,6 +208,11 @@ func (u *User) NeedTxn(t *pb.Txn) error {
 		for _, w := range branch {
 			if err := u.needKeys(pb.Grant_WRITE, w.GetKey(), w.GetEnd(), w.GetKind() == pb.Write_DELETE_SPAN); err != nil {
 				return err
+			}
+			if t.GetForce() {
+				if err := u.needKeys(pb.Grant_ADMIN, w.GetKey(), w.GetEnd(), w.GetKind() == pb.Write_DELETE_SPAN); err != nil {
+					return err
+				}
 			}
 			if w.GetKind() == pb.Write_ADD {
 				if err := u.NeedKey(pb.Grant_READ, w.GetKey()); err != nil {

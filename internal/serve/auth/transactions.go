@@ -30,7 +30,7 @@ func passPreview(u *User, p *pb.PreviewRewind, node asker) (*pb.Response, error)
 	if hidden := keys.Subtract(keys.Normalize(slices.Clone(p.GetLeave())), readable); len(hidden) > 0 {
 		policy, err := node.policy()
 		if err == nil {
-			err = u.Need(pb.Grant_HISTORY, keys.Subtract(hidden, keys.AlwaysLeft(policy.GetPolicy().GetSettings().GetAlwaysLeave()))...)
+			err = u.Need(pb.Grant_HISTORY, keys.Subtract(hidden, keys.LeftBySettings(policy.GetPolicy().GetSettings(), false))...)
 		}
 		if err != nil {
 			return nil, err
@@ -40,6 +40,10 @@ func passPreview(u *User, p *pb.PreviewRewind, node asker) (*pb.Response, error)
 		return nil, err
 	}
 	resp, err := node.pass()
+	if resp.GetPreview().GetLoweredNumbers() != nil {
+		resp = resp.CloneVT()
+		resp.GetPreview().LoweredNumbers = slices.DeleteFunc(resp.GetPreview().LoweredNumbers, func(n *pb.LoweredNumber) bool { return !keys.Has(readable, n.Key) })
+	}
 	// This goes by the answer, since the node may leave keys that the question does not name.
 	isHidden := func(w *pb.ListedWrite) bool {
 		if w.Span {

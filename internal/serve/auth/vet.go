@@ -49,7 +49,10 @@ func vetPolicy(u *User, _ *pb.Request, node asker) (*pb.Response, error) {
 	policy.Reach = &pb.Reach{Write: u.spans[pb.Grant_WRITE], Rewind: keys.Common(u.spans[pb.Grant_HISTORY], u.spans[pb.Grant_REWIND])}
 	foreign := u.foreignLeft(policy)
 	if s := policy.Settings; s != nil {
-		s.AlwaysLeave = slices.DeleteFunc(s.AlwaysLeave, func(prefix []byte) bool { return !u.hasRightIn(keys.Prefix(prefix)) })
+		isForeign := func(prefix []byte) bool { return !u.hasRightIn(keys.Prefix(prefix)) }
+		answered := keys.CountersAnswered(s)
+		s.AlwaysLeave, s.Counters = slices.DeleteFunc(s.AlwaysLeave, isForeign), slices.DeleteFunc(s.Counters, isForeign)
+		s.NoCounters = s.NoCounters || answered && !keys.CountersAnswered(s) // none that concern u
 	}
 	for _, pin := range policy.Pins {
 		if keys.PinKind(pin.Name) == keys.FeedPin && pin.Owner != u.Name && !u.Can(pb.Grant_ADMIN, pin.Spans...) {

@@ -36,9 +36,9 @@ type RewindPlan struct {
 	Until           Time                  `json:"until,omitzero" doc:"Only the writes made at or before this time."`
 	OnlyTransaction *client.TransactionID `json:"only_transaction,omitzero" doc:"Only this transaction. It takes the place of to and until."`
 	ChosenTransactions
-	Leave             []SpanChoice `json:"leave,omitzero" doc:"Keys that the rewind never changes, such as counters and outboxes."`
-	IgnoreAlwaysLeave bool         `json:"ignore_always_leave,omitzero" doc:"Also rewind the keys that the settings always leave."`
-	NotCounters       []SpanChoice `json:"not_counters,omitzero" doc:"Keys that are no counters. Unless the settings name the counters, a filtered rewind is refused if it would set back another key that several transactions have written."`
+	Leave             []SpanChoice `json:"leave,omitzero" doc:"Keys that the rewind never changes, such as an outbox."`
+	IgnoreAlwaysLeave bool         `json:"ignore_always_leave,omitzero" doc:"Also rewind the keys that the settings always leave. Counters are left all the same."`
+	NotCounters       []SpanChoice `json:"not_counters,omitzero" doc:"For a cluster that has not declared its counters: keys that are none. They must include all that the rewind changes."`
 	Dependents        string       `json:"dependents,omitzero" enum:"keep,undo,cut" doc:"What to do with a chosen transaction that a later one builds on. The default is keep."`
 	MaxDiscards       *uint64      `json:"max_discards,omitzero" doc:"Refuse the rewind if it would discard more transactions than this."`
 	Seen              *Seen        `json:"seen,omitzero"`

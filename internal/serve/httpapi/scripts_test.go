@@ -13,6 +13,7 @@ import (
 
 	"github.com/cockroachdb/datadriven"
 
+	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/harness/devcluster"
 )
 
@@ -30,7 +31,7 @@ var (
 func TestScripts(t *testing.T) {
 	t.Parallel()
 	datadriven.Walk(t, "testdata", func(t *testing.T, path string) {
-		s := &script{api: start(t, false, devcluster.Options{Nodes: 3})}
+		s := &script{api: start(t, false, devcluster.Options{Nodes: 3, Settings: &pb.Settings{Counters: [][]byte{[]byte("counter/")}}})}
 		datadriven.RunTest(t, path, func(_ *testing.T, d *datadriven.TestData) (out string) {
 			for line := range strings.Lines(d.Input) {
 				out += s.run(strings.TrimSpace(line))

@@ -26,6 +26,7 @@ type TxnRequest struct {
 	If    []Condition  `json:"if,omitzero"`
 	Then  []Write      `json:"then,omitzero" doc:"The writes to make if every condition holds. A branch may write each key once."`
 	Else  []Write      `json:"else,omitzero" doc:"The writes to make otherwise. Without any, a condition that fails is the error condition_failed."`
+	Force bool         `json:"force,omitzero" doc:"Lets the writes lower or delete counters. It needs the admin right over the keys written."`
 	Reads []SpanChoice `json:"reads,omitzero" doc:"Spans to read in the state that the conditions saw. They may hold about 4 MiB."`
 }
 
@@ -110,7 +111,7 @@ type TxnResult struct {
 }
 
 func (c *call) txn(in *TxnRequest, key string) (*TxnResult, error) {
-	t := client.Txn{Tag: in.Tag, IdempotencyKey: key}
+	t := client.Txn{Tag: in.Tag, Force: in.Force, IdempotencyKey: key}
 	var errs [4]error
 	t.If, errs[0] = convertAll("if", in.If, (*Condition).condition)
 	t.Then, errs[1] = convertAll("then", in.Then, (*Write).write)

@@ -81,6 +81,8 @@ func (c *chainsPage) finish() {
 	}
 	if c.result.Census.Checksum = c.checksum.Pack(); c.result.Census.SizeVT() == 0 {
 		c.result.Census = nil
+	} else if !c.countsOnly && c.query.Rule.Undoes == 0 {
+		c.result.Trends = anyMayBeCounters(nil)
 	}
 	if c.result.Summary.SizeVT() == 0 {
 		c.result.Summary = nil
@@ -162,10 +164,6 @@ func (c *chainsPage) visit(cursor *mvcc.Cursor) bool {
 	}
 	q := c.query
 	shown := !keys.Has(c.Erased, cursor.Key())
-	surveys := shown && !c.countsOnly && !c.sliced() && !q.Locate && q.Rule.Undoes == 0
-	if surveys { // which compares a document's versions
-		cursor.Remember()
-	}
 	if c.begun = true; c.totals != nil {
 		c.totals.prior.takeAsOf(cursor, c.request.At)
 	}
@@ -187,9 +185,6 @@ func (c *chainsPage) visit(cursor *mvcc.Cursor) bool {
 		if chain.Guess(writes.Writes); shown {
 			c.totals.summarize(cursor, writes, q, 1)
 		}
-	}
-	if surveys && !resumed && maySetBack(writes) && (form != 0 || !isNewRecord(writes)) {
-		defer c.noteCounter(cursor, surveyOf(form, writes)) // last, since it may spoil the chain
 	}
 	long := len(writes.Writes) > c.LongChain && !c.countsOnly && !c.sliced()
 	if c.gather(writes, form); long {

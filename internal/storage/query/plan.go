@@ -20,6 +20,11 @@ type planner struct {
 
 func (p *page) plan(q *pb.PlanQuery) error {
 	switch {
+	case q.GetLoweredNumbers():
+		return p.loweredNumbers(q)
+	case q.GetCounters():
+		p.result.Trends = anyMayBeCounters(p.request.Spans[0].Start)
+		return nil
 	case q.GetPremises() != nil:
 		return p.premises(q)
 	case q.GetWrites() != nil:
@@ -97,9 +102,6 @@ func (pl *planner) restore(c *mvcc.Cursor, v mvcc.Version) bool {
 	if change != nil {
 		change.After, change.Unchanged = c.Copy(v), unchanged
 		pl.out.add(change)
-	}
-	if summary && pl.onlyTag == "" {
-		pl.out.notePlainTrend(c, pl.to, newestAt)
 	}
 	return true
 }

@@ -199,3 +199,10 @@ func (r *premisesPage) judge(c *mvcc.Cursor, p *pb.Premise) (fails bool) {
 func (r *premisesPage) add(p *pb.Premise) {
 	r.result.Premises, r.result.Count, r.size = append(r.result.Premises, p), r.result.Count+1, r.size+itemBytes+p.SizeVT()
 }
+
+func one(is bool) int {
+	if is {
+		return 1
+	}
+	return 0
+}

@@ -22,7 +22,7 @@ type Limits struct {
 	LongChain int
 	// Audit has each page for a planner checked against the versions. It makes plans many times slower, so only the simulator and tests set it.
 	Audit bool
-	// Erased is the set of keys that a page of chains keeps out of its summary and its trends, which users see.
+	// Erased is the set of keys that a page of chains keeps out of its summary, which users see.
 	Erased []*pb.Span
 }
 

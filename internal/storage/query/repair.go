@@ -29,8 +29,6 @@ func (p *page) repair(q *pb.PlanQuery) error {
 	visit := r.visit
 	if q.Correction && q.Summary {
 		visit = r.correct
-	} else if q.Counters {
-		visit = r.findCounter
 	}
 	if err := p.reader.Readable(q.To); err != nil {
 		return err
@@ -194,6 +192,6 @@ func (c *changes) summarize(cursor *mvcc.Cursor, writes *chain.Chain, q rewind, 
 		c.countKind(switched.By.Tag, switched.At, c.prior.effectOf(cursor, writes, after), n)
 	}
 	if rule.Undoes == 0 {
-		c.noteTrend(writes, after, n)
+		c.noteRewritten(writes, n)
 	}
 }

@@ -85,7 +85,7 @@ func (v *visit) plan() (plan client.RewindPlan, err error) {
 		plan.Undo, err = rewindID(v.Param("undo"))
 		return plan, err
 	}
-	var errs [8]error
+	var errs [7]error
 	var prefixes, ranges []client.Span
 	plan.Spans, errs[0] = v.chosenSpans()
 	plan.Filter, errs[1] = v.writers()
@@ -93,10 +93,10 @@ func (v *visit) plan() (plan client.RewindPlan, err error) {
 	plan.Filter.Until, errs[3] = v.exact("upto")
 	prefixes, errs[4] = v.spansOf("leave", "prefix")
 	ranges, errs[5] = v.spansOf("leaverange", "range")
-	if plan.NotCounters, errs[6] = v.spansOf("notcounter", "prefix"); v.Param("nocounters") != "" {
+	if v.Param("nocounters") != "" {
 		plan.NotCounters = []client.Span{client.All()}
 	}
-	plan.Filter.List, errs[7] = v.list()
+	plan.Filter.List, errs[6] = v.list()
 	plan.Leave, plan.IgnoreAlwaysLeave = slices.Concat(prefixes, ranges), v.Param("ignorealwaysleave") != ""
 	if typed := strings.TrimSpace(v.Param("transaction")); typed != "" {
 		var id client.TransactionID
@@ -139,12 +139,8 @@ func planLink(plan client.RewindPlan) link {
 			query.Add("leaverange", view.Range(span))
 		}
 	}
-	prefixes, all := view.NotCounters(plan)
-	if all {
+	if view.SaysNoCounters(plan) {
 		query.Add("nocounters", "1")
-	}
-	for _, prefix := range prefixes {
-		query.Add("notcounter", prefix)
 	}
 	for name, at := range map[string]client.Timestamp{"at": plan.To, "upto": plan.Filter.Until} {
 		if at != 0 {

@@ -72,7 +72,7 @@ func (v *visit) Link(path string, keep ...string) link {
 // picks are the parameters that say which keys, moment and writers someone is looking into. Every
 // link and form carries them on, so that what is picked on one page is there on the next. A plan's end and its
 // choice for dependents are not among them: each is made for one plan, and must not slip into the next.
-var picks = []string{"prefix", "key", "range", "all", "at", "tag", "tagprefix", "untagged", "user", "leave", "leaverange", "notcounter"}
+var picks = []string{"prefix", "key", "range", "all", "at", "tag", "tagprefix", "untagged", "user", "leave", "leaverange"}
 
 // Carry returns the address of a page, with what has been picked but for some parameters.
 func (v *visit) Carry(path string, but ...string) link {

@@ -92,8 +92,6 @@ type previewed struct {
 	Form    link
 	Phrase  string
 	Held    *moment
-	// AsksAboutCounters says that confirming also answers for those.
-	AsksAboutCounters bool
 }
 
 func (v *visit) describePreview(p *client.Preview) (d previewed, err error) {
@@ -134,7 +132,7 @@ func (v *visit) describePreview(p *client.Preview) (d previewed, err error) {
 		d.Form = d.Form.With("seen", seen.At.String()).With("unseen", strconv.FormatUint(seen.MostUnseen, 10))
 	}
 	if d.Allowed && p.Refusal == nil && d.Extent != "" {
-		d.Held, d.AsksAboutCounters = v.hold(p), view.AsksAboutCounters(v.ctx, v.db, p)
+		d.Held = v.hold(p)
 	}
 	if d.Outcome.Listed() > 0 {
 		if d.Transactions, err = v.transactionRows(p.Transactions(v.ctx, client.TransactionOptions{Limit: shownTransactions}), nil); err != nil {

@@ -59,11 +59,12 @@ type lane struct {
 	Total, Earlier uint64
 	Users          string
 	Class          string
-	Newest         bool
-	First          *moment
-	Bars           []bar
-	Onset          column // just before its first write
-	FilterBy       string
+	// Newest marks the deploy that appeared last, and Last the one of its tags that did.
+	Newest, Last bool
+	First        *moment
+	Bars         []bar
+	Onset        column // just before its first write
+	FilterBy     string
 }
 
 type bar struct{ X, Y, Width, Height float64 }
@@ -191,7 +192,9 @@ func (v *visit) drawChart(a client.Activity, earlier view.Earlier, picked client
 		c.Columns = append(c.Columns, col)
 	}
 	for _, tag := range tags {
-		c.Lanes = append(c.Lanes, v.drawLane(c, tag, earlier, view.HasTag(newest, tag.Tag)))
+		l := v.drawLane(c, tag, earlier, view.HasTag(newest, tag.Tag))
+		l.Last = l.Newest && tag.Tag == newest[0].Tag
+		c.Lanes = append(c.Lanes, l)
 	}
 	if picked != 0 {
 		c.Picked = new(v.column(c, picked))

@@ -2,6 +2,7 @@ package result
 
 import (
 	"slices"
+	"strconv"
 
 	"github.com/ebbkv/ebb/client"
 	"github.com/ebbkv/ebb/internal/ui/view"
@@ -60,10 +61,16 @@ type Account struct {
 	NegativeKeys          []Key         `json:"negative_keys"`
 	AddsOnly              uint64        `json:"adds_only" doc:"The keys that are left in existence only through adds."`
 	AddsOnlyKeys          []Key         `json:"adds_only_keys"`
+	NotLookedFor          string        `json:"not_looked_for,omitzero" doc:"Says that good writes which relied on the damage were not looked for, and how to list them."`
 }
 
 func accountOf(a client.Account) Account {
+	var unseen string
+	if (view.Outcome{Account: a}).NotLookedFor() != "" {
+		unseen = "good writes that relied on what it changes; --doubtful lists those that checked a condition"
+	}
 	return Account{
+		NotLookedFor:       unseen,
 		TransactionsUndone: a.Undone, TransactionsKept: a.Kept, TransactionsCut: a.Cut,
 		TransactionsDiscarded: a.Discarded, TransactionsOutside: a.Outside, TransactionsUnchecked: a.Unchecked,
 		Holding: Each(a.Holding, prefixCountOf), Outside: Each(a.OutsidePrefixes, prefixCountOf),
@@ -102,20 +109,31 @@ type Preview struct {
 	Plan
 	Account
 	RewindSummary
-	Refusal   string        `json:"refusal,omitzero" doc:"Why the rewind would be refused, if it would."`
-	Warnings  []Warning     `json:"warnings"`
-	Earlier   uint64        `json:"earlier" doc:"The chosen writes that came at or before the time to go back to, and so would stay."`
-	Unmatched []Span        `json:"unmatched" doc:"The spans that hold nothing."`
-	Lowered   []PrefixCount `json:"lowered" doc:"The prefixes in which what may be counters would be lowered."`
-	Counters  []PrefixCount `json:"counters" doc:"Those for which the rewind would be refused. Each must be left, or said to hold no counters."`
+	Refusal            string          `json:"refusal,omitzero" doc:"Why the rewind would be refused, if it would."`
+	Warnings           []Warning       `json:"warnings"`
+	Earlier            uint64          `json:"earlier" doc:"The chosen writes that came at or before the time to go back to, and so would stay."`
+	Unmatched          []Span          `json:"unmatched" doc:"The spans that hold nothing."`
+	CountersUndeclared bool            `json:"counters_undeclared" doc:"It would be refused until the cluster declares its counters, or not_counters covers all that it changes."`
+	LoweredNumbers     []LoweredNumber `json:"lowered_numbers" doc:"The left numbers for which it would be refused, the first 1,000. Raise each to what it was."`
+}
+
+// LoweredNumber is one that a rewind leaves, and that the damage has deleted or lowered.
+type LoweredNumber struct {
+	Key
+	Was string `json:"was" doc:"What it held, in decimal."`
+	Now string `json:"now" doc:"What it holds, or 0 if that is no number."`
+}
+
+func loweredNumberOf(s client.LoweredNumber) LoweredNumber {
+	return LoweredNumber{KeyOf(s.Key), strconv.FormatInt(s.Was, 10), strconv.FormatInt(s.Now, 10)}
 }
 
 // PreviewOf converts a preview that has been saved under an id, which may be empty.
 func PreviewOf(p *client.Preview, id string) Preview {
 	preview := Preview{
 		DryRun: true, ID: id, To: p.To, AsOf: p.At, Plan: planOf(p.Plan, p.OnlyTag, slices.Concat(p.Plan.Leave, p.AlwaysLeft), p.AlwaysLeft), Account: accountOf(p.Account), RewindSummary: RewindSummaryOf(p.Summary),
-		Warnings: Each(p.Warnings, WarningOf), Earlier: p.Earlier, Unmatched: Each(p.Unmatched, SpanOf), Lowered: Each(p.Lowered, prefixCountOf),
-		Counters: Each(p.Counters, prefixCountOf),
+		Warnings: Each(p.Warnings, WarningOf), Earlier: p.Earlier, Unmatched: Each(p.Unmatched, SpanOf),
+		CountersUndeclared: p.CountersUndeclared, LoweredNumbers: Each(p.LoweredNumbers, loweredNumberOf),
 	}
 	if p.Refusal != nil {
 		preview.Refusal = p.Refusal.Error()

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/ebbkv/ebb/client"
-	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/text"
 )
 
@@ -132,16 +131,16 @@ func (e Earlier) FirstWrite(tag client.TagActivity) client.Timestamp {
 
 // Shown returns the n tags that wrote most, with the newest if they are not among them, in order of first write.
 //
-// newest is the clients' tag that appeared last of all, and the others that share its name up to a slash, since
-// one deploy's operations appear in any order. It has the busiest first, and is empty if no tag is known to have
-// appeared last within the chart. One that writes in the first column is as old as the chart, or older.
+// newest begins with the clients' tag that appeared last of all, which may be the empty one. Since one deploy's operations appear in
+// any order, it goes back through those that share its name up to a slash, as far as the first that does not. It is empty
+// if no tag is known to have appeared last within the chart. One that writes in the first column is as old as the chart, or older.
 func Shown(activity client.Activity, earlier Earlier, n int) (tags, newest []client.TagActivity) {
 	newest = slices.DeleteFunc(slices.Clone(activity.Tags), func(tag client.TagActivity) bool {
-		return activity.Others != nil || tag.Writes[0] > 0 || earlier.Tags[tag.Tag].Total > 0 || tag.Tag == "" || strings.HasPrefix(tag.Tag, pb.RewindTagPrefix)
+		return activity.Others != nil || tag.Writes[0] > 0 || earlier.Tags[tag.Tag].Total > 0 || IsRewindTag(tag.Tag)
 	})
-	if len(newest) > 0 {
-		last := deployOf(slices.MaxFunc(newest, byOnset))
-		newest = slices.DeleteFunc(newest, func(tag client.TagActivity) bool { return deployOf(tag) != last })
+	slices.SortStableFunc(newest, func(a, b client.TagActivity) int { return byOnset(b, a) })
+	if other := slices.IndexFunc(newest, func(tag client.TagActivity) bool { return deployOf(tag) != deployOf(newest[0]) }); other >= 0 {
+		newest = newest[:other]
 	}
 	// A rewind writes as much as the damage that it repairs, so its line gets only the room that clients' tags leave.
 	var rewinds []client.TagActivity
@@ -160,6 +159,12 @@ func Shown(activity client.Activity, earlier Earlier, n int) (tags, newest []cli
 func deployOf(tag client.TagActivity) string {
 	deploy, _, _ := strings.Cut(tag.Tag, "/")
 	return deploy
+}
+
+// UntaggedSince reports whether there are writes without a tag after the newest tag's first. A newer writer could hide among those.
+func UntaggedSince(activity client.Activity, newest []client.TagActivity) bool {
+	return len(newest) > 0 && newest[0].Tag != "" &&
+		slices.ContainsFunc(activity.Tags, func(tag client.TagActivity) bool { return tag.Tag == "" && tag.LastWrite > newest[0].FirstWrite })
 }
 
 // HasTag reports whether one of tags has this name.

@@ -4,6 +4,7 @@ package view_test
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -53,5 +54,27 @@ func TestRewindsTakeNoClientsLine(t *testing.T) {
 	}
 	if tags, _ := view.Shown(activity, view.Earlier{}, 3); len(tags) != 3 || view.HasTag(tags, "rewind:2") {
 		t.Errorf("the lines are %v", tags)
+	}
+}
+
+func TestNewestIsTheWriterThatAppearedLast(t *testing.T) {
+	for appeared, want := range map[string]string{
+		"invoicer payments ":           "",
+		" v1/issue v2/issue v2/pay":    "v2/pay v2/issue",
+		"v2/issue v2/pay web v2/later": "v2/later",
+		"web rewind:1":                 "web",
+	} {
+		var activity client.Activity
+		for i, tag := range strings.Split(appeared, " ") {
+			activity.Tags = append(activity.Tags, client.TagActivity{Tag: tag, Writes: []uint64{0, 1}, FirstWrite: client.Timestamp(i + 1)})
+		}
+		_, newest := view.Shown(activity, view.Earlier{}, 10)
+		var got []string
+		for _, tag := range newest {
+			got = append(got, tag.Tag)
+		}
+		if !slices.Equal(got, strings.Split(want, " ")) {
+			t.Errorf("of %q the newest are %q", appeared, got)
+		}
 	}
 }

@@ -163,6 +163,15 @@ func (o Outcome) Exceptions() (sentences []string) {
 	return sentences
 }
 
+// NotLookedFor says that the rewind does not search for the damage that has spread through reads, or is empty if it switches nothing.
+// That search reads every write since the rewind's time, in all keys, so it is made only on request.
+func (o Outcome) NotLookedFor() string {
+	if a := o.Account; a.Undone+a.Cut+a.Discarded == 0 {
+		return ""
+	}
+	return fmt.Sprintf("Good writes that relied on what it %s %s, and were not looked for.", o.tense("changes", "changed"), o.tense("stay", "stayed"))
+}
+
 // Doubts has a sentence for each kind of key that the adds which stay leave in a doubtful state.
 func (o Outcome) Doubts() (sentences []string) {
 	say := func(n uint64, state string, keys [][]byte) {
@@ -204,7 +213,7 @@ func (o Outcome) Alternatives(p *client.Preview) (all []Alternative) {
 		accepted.AcceptOldHistory, accepted.MaxDiscards = true, nil
 		return []Alternative{{"If no span of keys was deleted in that time, or you have checked the keys, accept that risk", accepted}}
 	}
-	if o.Plan.Undo != 0 {
+	if o.Plan.Undo != 0 || p != nil && (p.CountersUndeclared || len(p.LoweredNumbers) > 0) { // only a person can answer those
 		return nil
 	}
 	offer := func(why string, change func(*client.RewindPlan)) {
@@ -222,7 +231,7 @@ func (o Outcome) Alternatives(p *client.Preview) (all []Alternative) {
 	}
 	if outside := outsideSpans(o.Account); len(outside) > 0 && !o.Done {
 		offer("Include the other keys that those transactions wrote", func(plan *client.RewindPlan) { plan.Spans = slices.Concat(plan.Spans, outside) })
-		return all // only then can a preview tell their counters from their balances
+		return all
 	}
 	if p != nil && p.Refusal != nil && o.Plan.Dependents == client.UndoDependents && o.Plan.Filter.Until == p.To+1 && !o.Plan.Filter.ByID() {
 		return all // the refusal says how to name one transaction, or all
@@ -231,27 +240,17 @@ func (o Outcome) Alternatives(p *client.Preview) (all []Alternative) {
 		return all
 	}
 	// Any other refusal but for its discards says that history is too scant to keep transactions whole.
-	if limit := o.Plan.MaxDiscards; p != nil && p.Refusal != nil && len(p.Counters) == 0 && o.Account.Outside == 0 && (limit == nil || o.Account.Discarded <= *limit) {
+	if limit := o.Plan.MaxDiscards; p != nil && p.Refusal != nil && o.Account.Outside == 0 && (limit == nil || o.Account.Discarded <= *limit) {
 		offer("Decide each key by itself, which may cut transactions", func(plan *client.RewindPlan) { plan.Dependents = client.CutTransactions })
 		return all
 	}
 	switch spans := o.worthLeaving(p); {
 	case len(spans) == 0 || Covers(slices.Concat(o.Plan.Leave, spans), o.Plan.Spans): // nothing would be left to rewind
 	case p == nil:
-		offer("See whether counters or outboxes hold them, which can be left", func(*client.RewindPlan) {})
+		offer("See whether an outbox holds them, which can be left", func(*client.RewindPlan) {})
 	default:
-		why := fmt.Sprintf("If %s holds only counters or outboxes, and no balances or other data to repair, leave it as it is", strings.Join(prefixNames(spans), " or "))
-		rest := slices.DeleteFunc(prefixSpans(p.Counters), func(s client.Span) bool { return Covers(spans, []client.Span{s}) })
-		if len(rest) > 0 {
-			why += fmt.Sprintf(". This also says that no counter is in %s", strings.Join(prefixNames(rest), " or "))
-		}
-		offer(why, func(plan *client.RewindPlan) {
-			plan.Leave, plan.NotCounters = slices.Concat(plan.Leave, spans), slices.Concat(plan.NotCounters, rest)
-		})
-	}
-	if spans := worthClearing(p); len(spans) > 0 {
-		offer(fmt.Sprintf("If no counter is in %s, say so, and the keys there are repaired", strings.Join(prefixNames(spans), " or ")),
-			func(plan *client.RewindPlan) { plan.NotCounters = slices.Concat(plan.NotCounters, spans) })
+		why := fmt.Sprintf("If %s is an outbox or the like, with no data to repair, leave it as it is", strings.Join(prefixNames(spans), " or "))
+		offer(why, func(plan *client.RewindPlan) { plan.Leave = slices.Concat(plan.Leave, spans) })
 	}
 	if o.Account.Kept > 0 {
 		offer("Take back those that stay too, and discard the transactions that build on them", func(plan *client.RewindPlan) {
@@ -264,59 +263,17 @@ func (o Outcome) Alternatives(p *client.Preview) (all []Alternative) {
 	return all
 }
 
-// worthLeaving returns the prefixes whose numbers would fall for the first time and, if over a third of the
-// transactions are tied up, those that do most of it. One that ties up only a few is most likely the damaged data itself,
-// and so is one whose numbers have fallen, or that holds other data.
+// worthLeaving returns, if over a third of the transactions are tied up, the prefixes that do most of it. One that ties up
+// only a few is most likely the damaged data itself, and so is one in which values are changed.
 func (o Outcome) worthLeaving(p *client.Preview) []client.Span {
 	var counts []client.PrefixCount
 	if a := o.Account; a.Kept > max(a.Undone/2, 1) || a.Discarded > a.Undone && !o.Done {
 		counts = slices.DeleteFunc(slices.Clone(a.Holding), func(c client.PrefixCount) bool { return 2*c.Count <= a.Holding[0].Count })
 	}
 	if p != nil {
-		counts = slices.DeleteFunc(slices.Concat(counts, lowered(p)), func(c client.PrefixCount) bool { return looksLikeData(p, c.Prefix) })
+		counts = slices.DeleteFunc(counts, func(c client.PrefixCount) bool { return mayList(p.Data, c.Prefix) })
 	}
 	return prefixSpans(counts)
-}
-
-// lowered returns the prefixes in which a preview lowers what may be counters, other than those that are said to be none.
-// Where its refusal names only a key of a prefix, that takes its place.
-func lowered(p *client.Preview) []client.PrefixCount {
-	return slices.DeleteFunc(slices.Concat(p.Lowered, p.Counters), func(c client.PrefixCount) bool {
-		narrows := func(key client.PrefixCount) bool {
-			return len(key.Prefix) > len(c.Prefix) && bytes.HasPrefix(key.Prefix, c.Prefix)
-		}
-		isIt := func(other client.PrefixCount) bool { return bytes.Equal(other.Prefix, c.Prefix) }
-		return Covers(p.Plan.NotCounters, []client.Span{client.Prefix(c.Prefix)}) || slices.ContainsFunc(p.Counters, narrows) && !slices.ContainsFunc(p.Counters, isIt)
-	})
-}
-
-// worthClearing returns the prefixes that a preview is refused for and that look like data. If none does, it returns them all.
-func worthClearing(p *client.Preview) []client.Span {
-	if p == nil {
-		return nil
-	}
-	if data := slices.DeleteFunc(slices.Clone(p.Counters), func(c client.PrefixCount) bool { return !looksLikeData(p, c.Prefix) }); len(data) > 0 {
-		return prefixSpans(data)
-	}
-	return prefixSpans(p.Counters)
-}
-
-// looksLikeData reports whether numbers have fallen under a prefix, or values have been rewritten there.
-func looksLikeData(p *client.Preview, prefix []byte) bool {
-	return mayList(p.Fallen, prefix) || mayList(p.Data, prefix)
-}
-
-// NotCounters returns a plan's NotCounters as prefixes are typed, or that they are all keys. It leaves out any other span,
-// as a program may give, so that a plan made from the result is refused rather than allowed more.
-func NotCounters(plan client.RewindPlan) (prefixes []string, all bool) {
-	for _, span := range plan.NotCounters {
-		if kind, arg := SpanWords(span); span.IsAll() {
-			return nil, true
-		} else if kind == "prefix" {
-			prefixes = append(prefixes, arg)
-		}
-	}
-	return prefixes, false
 }
 
 // mayList reports whether a summary's list has a prefix, or one under or above it, or is full before it gets that far.
@@ -351,9 +308,7 @@ func prefixNames(spans []client.Span) (names []string) {
 
 // Cautions returns the warnings of a preview that its Outcome and its Refusal do not give.
 func Cautions(p *client.Preview) []client.Warning {
-	return slices.DeleteFunc(slices.Clone(p.Warnings), func(w client.Warning) bool {
-		return w.Kind == client.DoubtfulKeys || w.Kind == client.LowersCounters && len(p.Counters) > 0
-	})
+	return slices.DeleteFunc(slices.Clone(p.Warnings), func(w client.Warning) bool { return w.Kind == client.DoubtfulKeys })
 }
 
 // WorthFreezing returns the filter of a freeze, if the chosen writers are still at work.

@@ -18,30 +18,28 @@ func TestAlternatives(t *testing.T) {
 	for name, c := range map[string]struct {
 		spans   []client.Span
 		account client.Account
-		lowered counts
 		want    []string
 	}{
-		"nothing stays":           {all, client.Account{Undone: 100}, nil, nil},
-		"a few invoices are paid": {all, client.Account{Undone: 94, Kept: 6, Holding: counts{under("invoice/", 6)}}, nil, []string{"1 spans, leave [], undo"}},
-		"a counter and an outbox": {
-			all, client.Account{Kept: 100, Holding: counts{under("counter/", 50), under("outbox/", 44), under("invoice/", 6)}}, nil,
-			[]string{"1 spans, leave [prefix counter/, prefix outbox/], keep", "1 spans, leave [], undo"},
+		"nothing stays":           {all, client.Account{Undone: 100}, nil},
+		"a few invoices are paid": {all, client.Account{Undone: 94, Kept: 6, Holding: counts{under("invoice/", 6)}}, []string{"1 spans, leave [], undo"}},
+		"two outboxes": {
+			all, client.Account{Kept: 100, Holding: counts{under("mail/", 50), under("outbox/", 44), under("invoice/", 6)}},
+			[]string{"1 spans, leave [prefix mail/, prefix outbox/], keep", "1 spans, leave [], undo"},
 		},
-		"a counter by add":           {all, client.Account{Undone: 100}, counts{under("counter/", 1)}, []string{"1 spans, leave [prefix counter/], keep"}},
-		"the only span holds them":   {invoices, client.Account{Kept: 100, Holding: counts{under("invoice/", 100)}}, nil, []string{"1 spans, leave [], undo"}},
-		"a payment for each invoice": {all, client.Account{Undone: 6, Discarded: 6, Holding: counts{under("invoice/", 6)}}, nil, nil},
+		"the only span holds them":   {invoices, client.Account{Kept: 100, Holding: counts{under("invoice/", 100)}}, []string{"1 spans, leave [], undo"}},
+		"a payment for each invoice": {all, client.Account{Undone: 6, Discarded: 6, Holding: counts{under("invoice/", 6)}}, nil},
 		"writes outside": {
-			invoices, client.Account{Undone: 94, Kept: 6, Outside: 94, OutsidePrefixes: counts{under("outbox/", 94)}}, nil,
+			invoices, client.Account{Undone: 94, Kept: 6, Outside: 94, OutsidePrefixes: counts{under("outbox/", 94)}},
 			[]string{"2 spans, leave [], keep"},
 		},
-		"balances and a counter by put": {
-			all, client.Account{Kept: 100, Holding: counts{under("balance/", 55), under("counter/", 45)}}, nil,
-			[]string{"1 spans, leave [prefix counter/], keep", "1 spans, leave [], undo"},
+		"balances and an outbox": {
+			all, client.Account{Kept: 100, Holding: counts{under("balance/", 55), under("outbox/", 45)}},
+			[]string{"1 spans, leave [prefix outbox/], keep", "1 spans, leave [], undo"},
 		},
 	} {
 		var got []string
 		outcome := view.Outcome{Plan: client.RewindPlan{Spans: c.spans}, Account: c.account}
-		for _, alt := range outcome.Alternatives(&client.Preview{Summary: client.Summary{Lowered: c.lowered, Fallen: counts{under("balance/", 9)}}}) {
+		for _, alt := range outcome.Alternatives(&client.Preview{Summary: client.Summary{Data: counts{under("balance/", 9)}}}) {
 			got = append(got, fmt.Sprintf("%d spans, leave [%s], %s", len(alt.Plan.Spans), view.Spans(alt.Plan.Leave, len(alt.Plan.Leave)), alt.Plan.Dependents))
 		}
 		if !slices.Equal(got, c.want) {

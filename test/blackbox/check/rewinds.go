@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"math"
 	"slices"
-	"strings"
 
 	"github.com/ebbkv/ebb/internal/harness/eager"
 	"github.com/ebbkv/ebb/test/blackbox/record"
@@ -13,7 +12,6 @@ import (
 // planOf returns the model's form of a Rewind or a Plan.
 func (t *trial) planOf(op *record.Op) eager.Plan {
 	p := eager.Plan{To: int64(op.Since), Filter: op.Filter, Leave: op.Leave, Dependents: op.Dependents, MaxDiscards: op.MaxDiscards, Undoes: t.jobs[op.Undoes]}
-	p.GuardsCounters = op.GuardsCounters
 	for _, s := range op.Spans {
 		p.Spans = append(p.Spans, s.Named())
 	}
@@ -99,7 +97,7 @@ func (t *trial) doubts() (all []*doubt) {
 			// A client that did not wait for the end cannot tell a refusal from a job that found nothing.
 			d.right = func(job *eager.Job) bool {
 				gone := int64(t.horizon(op))
-				return job.Refused() || ended.BlamesCounters && job.MayLowerCounter("", gone) || job.Idle() && (op.Cancel || op.Outcome == record.Unknown) || job.LacksHistory(gone)
+				return job.Refused() || job.Idle() && (op.Cancel || op.Outcome == record.Unknown) || job.LacksHistory(gone)
 			}
 		default:
 			continue
@@ -133,9 +131,7 @@ func (t *trial) settleDoubts(doubts []*doubt, next *commit) []*doubt {
 			return false
 		}
 		if d.stale && d.right(t.preview(d.op)) {
-			if t.Tally["rewinds refused, or that found nothing"]++; strings.Contains(d.op.Error, "counter") {
-				t.Tally["rewinds refused for a counter"]++
-			}
+			t.Tally["rewinds refused, or that found nothing"]++
 			return true
 		}
 		if next.at > d.to {

@@ -228,13 +228,12 @@ type Op struct {
 	Receipt bool `json:",omitzero"`
 	Batch   bool `json:",omitzero"`
 	// These are as in a rewind's plan. A freeze has a Filter too.
-	Filter         eager.Filter     `json:",omitzero"`
-	Leave          []string         `json:",omitzero"`
-	Dependents     eager.Dependents `json:",omitzero"`
-	MaxDiscards    *int             `json:",omitzero"`
-	GuardsCounters bool             `json:",omitzero"`
-	Undoes         uint64           `json:",omitzero"`
-	Items          []string         `json:",omitzero"`
+	Filter      eager.Filter     `json:",omitzero"`
+	Leave       []string         `json:",omitzero"`
+	Dependents  eager.Dependents `json:",omitzero"`
+	MaxDiscards *int             `json:",omitzero"`
+	Undoes      uint64           `json:",omitzero"`
+	Items       []string         `json:",omitzero"`
 	// Listed is set if a rewind's keys went as a list, among many that are never written. Count is then its length.
 	Listed bool `json:",omitzero"`
 	// Cancel is set if the client tried to cancel its rewind.
@@ -319,8 +318,6 @@ type Job struct {
 	At     Timestamp
 	Failed bool
 	Counts *eager.Counts
-	// BlamesCounters says that it was refused for what may be counters.
-	BlamesCounters bool `json:",omitzero"`
 }
 
 // Fault is something that was done to the cluster.

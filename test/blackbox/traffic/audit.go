@@ -202,7 +202,7 @@ func (t *Traffic) awaitRewinds(ctx context.Context) error {
 			case job.Committed():
 				t.round.Jobs = append(t.round.Jobs, record.Job{ID: job.ID, Reason: job.Reason, At: record.Timestamp(job.At), Counts: ask.Counts(job.Account)})
 			default:
-				t.round.Jobs = append(t.round.Jobs, record.Job{ID: job.ID, Reason: job.Reason, Failed: job.Phase == client.Failed, BlamesCounters: ask.BlamesCounters(job)})
+				t.round.Jobs = append(t.round.Jobs, record.Job{ID: job.ID, Reason: job.Reason, Failed: job.Phase == client.Failed})
 			}
 		}
 		return nil

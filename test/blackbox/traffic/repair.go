@@ -119,7 +119,6 @@ func (w *worker) someRewind() *record.Op {
 	if op.Dependents == eager.Undo && w.oneIn(3) {
 		op.MaxDiscards = new(w.rand.IntN(30))
 	}
-	op.GuardsCounters = w.oneIn(6)
 	return op
 }
 
@@ -133,31 +132,7 @@ func (w *worker) listSome(op *record.Op) *record.Op {
 	return op
 }
 
-func (w *worker) rewindSome() {
-	if w.oneIn(8) {
-		w.lowerCounter()
-	} else {
-		w.rewind(w.someRewind())
-	}
-}
-
-// lowerCounter draws some numbers from an account, and asks for the draws to be taken back. Other workers' writes may blur what the key is.
-func (w *worker) lowerCounter() {
-	group := w.groupOf(w.rand.IntN(teams))
-	key, op := record.One(group.From+record.Key(w.rand.IntN(record.GroupSize))), w.newOp(record.Rewind)
-	opened := w.newTxn(group)
-	if opened.Then = w.puts(opened, true, []record.Span{key}); !keepsBooks(group) || !w.call(opened, w.native.txn) {
-		return
-	}
-	for range 2 {
-		draw := w.newMarkedTxn(group)
-		draw.Then, op.Filter.Tags = []record.Write{{Action: record.Add, Span: key, Amount: 1}}, append(op.Filter.Tags, draw.Tag)
-		w.call(draw, w.native.txn)
-	}
-	op.Spans, op.Since, op.Born = []record.Span{key}, opened.At, opened.Interval
-	op.Leave, op.GuardsCounters = []string{record.ReceiptPrefix}, true
-	w.rewind(op)
-}
+func (w *worker) rewindSome() { w.rewind(w.someRewind()) }
 
 // rewind rewinds or undoes. It may preview first, try to cancel, and ask for the account afterwards.
 func (w *worker) rewind(op *record.Op) {
@@ -203,7 +178,6 @@ func (n native) asker() ask.Client { return ask.Client{Client: n.Client, Prefix:
 
 func (n native) rewindPlan(op *record.Op) client.RewindPlan {
 	p := eager.Plan{Spans: convert(op.Spans, record.Span.Named), To: int64(op.Since), Filter: op.Filter, Leave: op.Leave, Dependents: op.Dependents, MaxDiscards: op.MaxDiscards}
-	p.GuardsCounters = op.GuardsCounters
 	plan := n.asker().Plan(p, op.Undoes, record.Mark(op.ID, true))
 	if op.Listed {
 		for i := range client.MaxRewindSpans { // with any more spans, a rewind goes as a list

@@ -36,11 +36,6 @@ func Counts(a client.Account) *eager.Counts {
 	}
 }
 
-// BlamesCounters reports whether a rewind says that it was refused for what may be counters.
-func BlamesCounters(job client.Rewind) bool {
-	return strings.Contains(job.Detail, "what may be counters")
-}
-
 // Spans converts spans. With a Prefix, each needs an End.
 func (c Client) Spans(spans ...eager.Span) (list []client.Span) {
 	for _, s := range spans {
@@ -64,9 +59,7 @@ func (c Client) Plan(p eager.Plan, undoes uint64, reason string) client.RewindPl
 	for _, prefix := range p.Leave {
 		plan.Leave = append(plan.Leave, client.Prefix([]byte(c.Prefix+prefix)))
 	}
-	if p.Given() && !p.GuardsCounters {
-		plan.NotCounters = []client.Span{client.All()}
-	}
+	plan.NotCounters = []client.Span{client.All()} // an upgraded cluster has not declared any
 	if p.MaxDiscards != nil {
 		plan.MaxDiscards = new(uint64(*p.MaxDiscards))
 	}
@@ -88,9 +81,6 @@ func (c Client) previewed(ctx context.Context, plan client.RewindPlan, more func
 		Changed: int(p.Total.Changed), Created: int(p.Total.Created), Deleted: int(p.Total.Deleted), Unchanged: int(p.Total.Unchanged),
 		Conflicts: int(p.Total.Conflicts), Discarded: int(p.Total.Discarded),
 	}}
-	for _, counter := range p.Counters {
-		r.Counters = append(r.Counters, []byte(c.prefix(counter.Prefix)))
-	}
 	if len(plan.Spans) > client.MaxRewindSpans && slices.ContainsFunc(p.Warnings, func(w client.Warning) bool { return w.Kind == client.CutsTransactions }) {
 		r.Counts = nil // the preview of a list warns that it has not counted what was written outside
 	}

@@ -35,8 +35,6 @@ type Rewind struct {
 	DoubtsUnseen []int64
 	// BlamesPurge says that it was refused for a purge that was due by then, and had not ended before its preview.
 	BlamesPurge bool
-	// BlamesCounters says that it was refused for what may be counters.
-	BlamesCounters bool
 }
 
 func (r *Rewind) String() string { return r.Call.String() }
@@ -202,7 +200,7 @@ func (j *judge) doubts() (all []*doubt) {
 			add(&r.Call, r, func(job *eager.Job) bool {
 				late := job.Idle() && r.Outcome == Unknown // it may have found nothing only once it was on record
 				gone := j.gone(&r.Call)
-				return job.Refused() || r.BlamesCounters && job.MayLowerCounter("", gone) || j.overtaken(r) || j.metPurge(r) || late || job.LacksHistory(gone) || job.LacksLeftHistory(gone) && j.pinsHold(job)
+				return job.Refused() || j.overtaken(r) || j.metPurge(r) || late || job.LacksHistory(gone) || job.LacksLeftHistory(gone) && j.pinsHold(job)
 			})
 		}
 	}

@@ -1,0 +1,94 @@
+package client
+
+import (
+	"cmp"
+	"context"
+
+	"github.com/ebbkv/ebb/internal/base/keys"
+	"github.com/ebbkv/ebb/internal/base/pb"
+)
+
+// CounterChange changes what a cluster has declared about its counters.
+type CounterChange struct {
+	// Add and Remove are prefixes. Every key that starts with one of Policy.Counters is a counter.
+	Add, Remove [][]byte
+	// None declares that there are none. It is ErrConflict if any would remain.
+	None bool
+}
+
+// DeclareCounters changes Policy.Counters, and needs the admin right. A counter is a whole number that only rises: every repair leaves it,
+// and any write but an add or a put that raises it is ErrInvalid, unless it is forced. The error is also ErrInvalid if a key
+// under a new prefix holds something else. Until a cluster has declared its counters, or none, each repair must answer for itself.
+func (c *Client) DeclareCounters(ctx context.Context, change CounterChange) (Policy, error) {
+	if _, err := keys.ChangePrefixes(nil, change.Add, nil, keys.CounterPrefixes); err != nil {
+		return Policy{}, failure(ctx, err)
+	}
+	if open, err := c.reached(ctx, pb.GateCounters); !open {
+		return Policy{}, cmp.Or[error](err, errorf(ErrUnavailable, "counters can be declared only once every node runs this release; until then each repair answers with --leave and --no-counters"))
+	}
+	if len(change.Add) > 0 {
+		for row, err := range c.Scan(ctx, each(change.Add, Prefix), ScanOptions{}).All() {
+			if err == nil {
+				_, err = counterValue(row)
+			}
+			if err != nil {
+				return Policy{}, err
+			}
+		}
+	}
+	configure := &pb.Configure{Counters: change.Add, StopCounting: change.Remove, NoCounters: change.None}
+	resp, err := c.ask(ctx, &pb.Request{Op: &pb.Request_Configure{Configure: configure}})
+	return policyOf(resp.GetPolicy()), err
+}
+
+func counterValue(row Row) (int64, error) {
+	n, ok := keys.Number(true, row.Value)
+	if !ok {
+		return 0, errorf(ErrInvalid, "%.200q holds no whole number, so it cannot be a counter; repairs can leave such keys with `ebb settings --always-leave`", row.Key)
+	}
+	return n, nil
+}
+
+// CounterSpans returns the keys that are counters.
+func (p Policy) CounterSpans() []Span { return spansOf(keys.CountersOf(p.leaving()).Spans()) }
+
+// CountersAnswered reports whether the cluster has declared its counters, or that it has none.
+func (p Policy) CountersAnswered() bool { return keys.CountersAnswered(p.leaving()) }
+
+// leaving returns the settings that say what repairs leave.
+func (p Policy) leaving() *pb.Settings {
+	return &pb.Settings{AlwaysLeave: p.AlwaysLeave, CountersNamed: p.CountersNamed, Counters: p.Counters, NoCounters: p.NoCounters}
+}
+
+// AdvanceCounters adds n to every counter that exists, and returns how many that is. Do so after a whole restore or a recovery, which may
+// have lost draws whose numbers are in use elsewhere. It takes several transactions. After an error, run it again: that only skips more numbers.
+func (c *Client) AdvanceCounters(ctx context.Context, n int64) (advanced int, err error) {
+	if n <= 0 {
+		return 0, errorf(ErrInvalid, "counters can only be moved ahead, by a number above zero")
+	}
+	policy, err := c.Policy(ctx)
+	if err != nil || len(policy.Counters) == 0 {
+		return 0, err
+	}
+	const batch = 64 // few enough to hold up no draw for long
+	var adds []Write
+	flush := func() error {
+		if len(adds) > 0 {
+			if _, err := c.Batch(ctx, adds); err != nil {
+				return err
+			}
+		}
+		advanced, adds = advanced+len(adds), nil
+		return nil
+	}
+	for row, err := range c.Scan(ctx, policy.CounterSpans(), ScanOptions{}).All() {
+		if adds = append(adds, Add(row.Key, n)); err == nil && len(adds) == batch {
+			err = flush()
+		}
+		if err != nil {
+			return advanced, err
+		}
+	}
+	err = flush()
+	return advanced, err
+}

@@ -1,0 +1,171 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"strconv"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ebbkv/ebb/client"
+	"github.com/ebbkv/ebb/internal/base/text"
+	"github.com/ebbkv/ebb/internal/ui/result"
+)
+
+func init() { register(groupRecover, countersCommand) }
+
+func countersCommand(a *app) *cobra.Command {
+	var ahead countFlag
+	cmd := &cobra.Command{
+		Use:   "counters [--advance N]",
+		Short: "List the counters, or move them all ahead",
+		Long: `List the keys that ebb settings --counters has declared, with their numbers.
+
+A whole restore or a recovery may lose the latest draws, while their numbers are already on invoices elsewhere.
+--advance adds N to every counter, so choose more than any can have issued in the time that was lost. A counter that
+was first drawn in that time is gone, and needs an ebb add of its own. If the command is interrupted, run it again.`,
+		Example: `  ebb counters
+  ebb counters --advance 100000`,
+		Args: arguments(0, 0),
+		RunE: a.connected(func(ctx context.Context, _ []string) error {
+			policy, err := a.client.Policy(ctx)
+			switch {
+			case err != nil:
+				return err
+			case len(policy.Counters) == 0:
+				return exitf(exitNotFound, "no key is declared a counter; to declare some: %s", a.command("settings", "--counters", "PREFIX"))
+			case ahead == 0:
+				return a.listCounters(ctx, policy)
+			}
+			return a.advanceCounters(ctx, int64(ahead))
+		}),
+	}
+	cmd.Flags().Var(&ahead, "advance", "add `N` to every counter")
+	return cmd
+}
+
+func (a *app) listCounters(ctx context.Context, policy client.Policy) error {
+	for row, err := range a.client.Scan(ctx, policy.CounterSpans(), client.ScanOptions{}).All() {
+		if err == nil && a.json {
+			err = a.printJSON(object{"key": text.Value(row.Key), "value": string(row.Value)})
+		} else if err == nil {
+			a.printf("%s\t%s", text.Value(row.Key), text.Value(row.Value))
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (a *app) advanceCounters(ctx context.Context, by int64) error {
+	progress := a.busy("Moving the counters ahead")
+	n, err := a.client.AdvanceCounters(ctx, by)
+	if progress.stop(); err != nil && n > 0 {
+		return unfinished("%s moved ahead, and then: %v. Run it again, which only skips more numbers", text.Count(n, "counter"), err)
+	} else if err != nil {
+		return err
+	}
+	if a.done(); a.json {
+		return a.printJSON(object{"advanced": n, "by": by})
+	}
+	a.printf("Moved %s ahead by %s.", text.Count(n, "counter"), text.Number(by))
+	return nil
+}
+
+// offerToAdvance follows a whole restore or a recovery, which may have lost the latest writes to some spans.
+func (a *app) offerToAdvance(ctx context.Context, lost []client.Span) {
+	const lead = "Numbers that were drawn in the time that is lost would be issued again."
+	policy, err := a.client.Policy(ctx)
+	switch counters := policy.CounterSpans(); {
+	case err != nil || meet(counters, lost):
+		a.notef("%s Before the applications write, move the counters ahead by more than any can have issued: %s", lead, a.command("counters", "--advance", "N"))
+	case len(counters) == 0 && !policy.NoCounters:
+		a.notef("%s If the cluster has counters, declare them and move them ahead before the applications write:\n  %s\n  %s",
+			lead, a.command("settings", "--counters", "PREFIX"), a.command("counters", "--advance", "N"))
+	}
+}
+
+func meet(a, b []client.Span) bool {
+	for _, s := range a {
+		for _, other := range b {
+			if s.Contains(other.Start) || other.Contains(s.Start) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// counterFlags declare a cluster's counters.
+type counterFlags struct {
+	add, stop []string
+	none      bool
+}
+
+func (f *counterFlags) declare(cmd *cobra.Command) {
+	cmd.Flags().StringArrayVar(&f.add, "counters", nil, "the keys that start with `P` are counters: whole numbers that only rise, and that every repair leaves (repeatable)")
+	cmd.Flags().BoolVar(&f.none, "no-counters", false, "the cluster has no counters, so no repair need ask")
+	cmd.MarkFlagsMutuallyExclusive("counters", "no-counters")
+}
+
+func (f *counterFlags) given() bool { return len(f.add)+len(f.stop) > 0 || f.none }
+
+func (a *app) counterChange(f counterFlags) (client.CounterChange, error) {
+	add, badAdd := a.bytesOfAll(f.add)
+	remove, badRemove := a.bytesOfAll(f.stop)
+	return client.CounterChange{Add: add, Remove: remove, None: f.none}, cmp.Or(badAdd, badRemove)
+}
+
+func (a *app) declareCounters(ctx context.Context, f counterFlags) (client.Policy, error) {
+	change, err := a.counterChange(f)
+	if err != nil {
+		return client.Policy{}, err
+	}
+	policy, err := a.client.DeclareCounters(ctx, change)
+	if err == nil {
+		a.done()
+	}
+	return policy, err
+}
+
+func counterPrefixes(policy client.Policy) []string { return result.Each(policy.Counters, text.Value) }
+
+func describeCounters(policy client.Policy) string {
+	switch {
+	case len(policy.Counters) > 0:
+		return strings.Join(counterPrefixes(policy), ", ")
+	case policy.NoCounters:
+		return "none"
+	case policy.CountersNamed:
+		return "among the keys that are always left, where any write can lower them; declare them with --counters"
+	}
+	return "not declared, so every repair asks; use --counters or --no-counters"
+}
+
+func (a *app) addForceFlag(cmd *cobra.Command) {
+	cmd.Flags().BoolVar(&a.force, "force", false, "write even if that lowers or deletes a counter; it needs the admin right")
+}
+
+func addNoCounters(cmd *cobra.Command, said *bool) {
+	cmd.Flags().BoolVar(said, "no-counters", false, "for a cluster that has not declared its counters: no key is one, other than those that are left")
+}
+
+// printLowered prints the commands that raise the numbers for which a rewind is refused. An add is safe beside live draws.
+func (a *app) printLowered(p *client.Preview) {
+	if len(p.LoweredNumbers) == 0 || p.Plan.Undo != 0 {
+		return
+	}
+	a.printf("First raise each number again:")
+	for _, s := range p.LoweredNumbers[:min(len(p.LoweredNumbers), shownSamples)] {
+		args := []string{"add", text.Value(s.Key), strconv.FormatInt(s.Was-s.Now, 10)}
+		if needsQuoted(args[1]) {
+			args = append(args, "--quoted")
+		}
+		a.printf("  %s", a.command(args...))
+	}
+	if len(p.LoweredNumbers) > shownSamples {
+		a.printf("  The preview's JSON lists more, as lowered_numbers.")
+	}
+}

@@ -1,0 +1,51 @@
+package rewind
+
+import (
+	"context"
+
+	"github.com/ebbkv/ebb/internal/base/keys"
+	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/cluster/repair"
+)
+
+// numbersOf returns the question whose answer refuses a rewind for the numbers that it would leave too low. It is given all its spans.
+func numbersOf(job *pb.Job, spans []*pb.Span, settings *pb.Settings) repair.Numbers {
+	n := repair.Numbers{Spans: spans, Rule: job.Rule, After: job.To}
+	switch {
+	case !(&pb.Policy{Settings: settings}).Allows(pb.GateCounters), job.Rule.UndoesFormat1():
+	case job.Rule.GetUndoes() != 0:
+		n.Watched = keys.Common(keys.CountersOf(settings).Spans(), notLeft(job, spans))
+	default:
+		n.Watched = keys.Repair{Leave: job.Leave, IgnoreAlwaysLeave: job.IgnoreAlwaysLeave}.Watched(settings)
+	}
+	return n
+}
+
+// lowered answers that question of a preview.
+func (p *previews) lowered(ctx context.Context, req *pb.PreviewRewind) (*pb.PreviewResult, error) {
+	job := &pb.Job{To: req.To, Rule: req.Rule, Leave: req.Leave, IgnoreAlwaysLeave: req.IgnoreAlwaysLeave}
+	n := numbersOf(job, req.GetLowered().Spans, p.settingsForPreview(ctx))
+	n.At = req.At
+	found, err := p.plans.LoweredNumbers(ctx, n)
+	if err != nil || len(found) == 0 {
+		return &pb.PreviewResult{}, err
+	}
+	return &pb.PreviewResult{LoweredNumbers: found, Refusal: keys.LoweredRefusal(job.Rule.GetUndoes() != 0)}, nil
+}
+
+// checkNumbers refuses the job for what has been written up to a timestamp. Each call goes on from the last that passed.
+func (c *coordinator) checkNumbers(ctx context.Context, at int64) error {
+	n := c.numbers
+	n.At = at
+	found, err := c.plans.LoweredNumbers(ctx, n)
+	switch {
+	case err != nil:
+		return err
+	case len(found) > 0:
+		return keys.LoweredRefusal(c.job.Rule.GetUndoes() != 0)
+	case c.job.Rule.GetUndoes() != 0: // later writes do not change what it takes back
+		c.numbers.Watched = nil
+	}
+	c.numbers.After = max(n.After, at)
+	return nil
+}

@@ -1,0 +1,114 @@
+package query
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+
+	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/storage/chain"
+	"github.com/ebbkv/ebb/internal/storage/mvcc"
+)
+
+// maxLoweringsOfKey bounds the writes that a page lists of one key. The ones from the highest numbers are kept.
+const maxLoweringsOfKey = 256
+
+// loweredNumbers answers the query of that name.
+func (p *page) loweredNumbers(q *pb.PlanQuery) error {
+	if len(q.Times) > 0 {
+		return p.timesWritten(q)
+	}
+	if err := p.reader.Readable(q.To); err != nil {
+		return err
+	}
+	w := mvcc.Walk{After: q.To, Chains: true}
+	if q.Rule.Selective() {
+		w.Only = []mvcc.Selection{mvcc.SwitchedBy(q.Rule, q.To, p.request.At)}
+	}
+	return p.each(w, func(c *mvcc.Cursor) bool {
+		if p.full() {
+			return false
+		}
+		find := loweredByWrites
+		if q.Rule.GetUndoes() != 0 {
+			find = loweredByUndo
+		}
+		for _, s := range find(c.Chain(q.To, p.request.At), q) {
+			s.Key = bytes.Clone(c.Key())
+			p.result.LoweredNumbers, p.size = append(p.result.LoweredNumbers, s), p.size+itemBytes+len(s.Key)
+		}
+		return true
+	})
+}
+
+// loweredByWrites returns the chosen writes in force that took a number from above its present one. With a filter, it returns only the worst.
+func loweredByWrites(c *chain.Chain, q *pb.PlanQuery) (found []*pb.LoweredNumber) {
+	now, filter := valueOf(c), q.Rule.GetFilter()
+	v := c.Base
+	for i := range c.Writes {
+		w, before := &c.Writes[i], v
+		if !w.On {
+			continue
+		}
+		v.Apply(w.Kind, w.At, w.Number, false)
+		if w.At > q.To && isBelow(v, before) && isBelow(now, before) && (filter.Empty() || chain.Chooses(filter, w.By, w.At) && w.Named(filter)) {
+			found = append(found, lowered(w.At, before, now))
+		}
+	}
+	slices.SortStableFunc(found, func(a, b *pb.LoweredNumber) int { return cmp.Compare(b.Was, a.Was) })
+	if filter.Empty() {
+		return found[:min(len(found), maxLoweringsOfKey)]
+	}
+	return found[:min(len(found), 1)]
+}
+
+// loweredByUndo returns what an undo would itself do to a key, if that lowers it. It goes by the key alone.
+func loweredByUndo(c *chain.Chain, q *pb.PlanQuery) []*pb.LoweredNumber {
+	before := valueOf(c)
+	c.Assign(q.To, q.Rule)
+	chain.Guess(c.Writes)
+	if after := c.Replay(q.To); isBelow(after, before) {
+		return []*pb.LoweredNumber{lowered(q.Rule.Undoes, before, after)}
+	}
+	return nil
+}
+
+func valueOf(c *chain.Chain) chain.Value {
+	v := c.Base
+	for i := range c.Writes {
+		if w := &c.Writes[i]; w.On {
+			v.Apply(w.Kind, w.At, w.Number, false)
+		}
+	}
+	return v
+}
+
+// isBelow reports whether a key has lost a number. An absent one counts as 0, as it does for an add.
+func isBelow(v, was chain.Value) bool {
+	return was.Kind == chain.Number && (v.Kind == chain.Text || v.Number < was.Number)
+}
+
+func lowered(at int64, was, now chain.Value) *pb.LoweredNumber {
+	s := &pb.LoweredNumber{At: at, Was: was.Number}
+	if now.Kind == chain.Number {
+		s.Now = &now.Number
+	}
+	return s
+}
+
+// timesWritten lists those of the query's times at which some key was written.
+func (p *page) timesWritten(q *pb.PlanQuery) error {
+	seen := map[int64]bool{}
+	return p.eachWritten(q.To, func(c *mvcc.Cursor) bool {
+		for v := c.AsOf(q.Times[len(q.Times)-1]); v.At >= q.Times[0]; v = c.Before(v) {
+			if _, wanted := slices.BinarySearch(q.Times, v.At); wanted && !seen[v.At] {
+				seen[v.At], p.result.LoweredNumbers = true, append(p.result.LoweredNumbers, &pb.LoweredNumber{At: v.At})
+			}
+		}
+		return true
+	}, mvcc.WrittenAt(q.Times))
+}
+
+// A node of release 0.5.0 that plans a rewind leaves it to the ranges to say which keys may be counters. It is told that any may,
+// and so refuses unless the cluster or the caller has answered, as a node of this release does.
+func anyMayBeCounters(prefix []byte) []*pb.Trend { return []*pb.Trend{{Prefix: prefix, Counting: 1}} }

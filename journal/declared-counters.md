@@ -1,0 +1,68 @@
+# Declaring counters
+
+## The problem
+
+Three releases tried to tell a counter from a balance by its writes, and [each rule](refusing-to-lower-counters.md) failed both ways. At 0.5.0:
+
+- A script's repair set back a counter with one or two writes, and its plain rewind or restore set back any.
+- The console's only link for a refusal said that `billing/` held no counters. Following it set `billing/next-invoice` from 40 to 20.
+- Repairs of JSON invoices were refused, since they "may be counters".
+- The advised cure, `--always-leave counter/`, had a hole of its own. A tenant's invoices and counter were deleted together, the repair left the counter deleted, and the next invoice overwrote the first.
+
+The first three come from guessing. The last shows that leaving is not enough: a counter needs a rule for writes too.
+
+## The rule
+
+A cluster declares its counters by prefix. Repairs leave them, and only a write that raises one is accepted. An exhaustive search of histories of up to six steps
+found no number issued twice under that rule, and found one under each alternative:
+
+| Option | What goes wrong |
+|---|---|
+| Keep it by adds, like a balance | The repair takes the bad draws out from under the good ones. |
+| Only leave it | A bad delete or reset is left too. |
+| A kind of write that is never switched off | A bad put beneath it goes, and takes the count with it. |
+| The rule, but a restore puts the old number back | The numbers since the backup repeat. |
+
+The search allowed only adds. Puts that raise the number are accepted too, since many services keep a counter by compare-and-set. A put of the same number is refused:
+that is two writers who both drew it. `TestOfRacingPutsOfOneNumberOnlyOneCommits` shows that this alone makes blind puts safe.
+
+## Where the check runs
+
+| Option | |
+|---|---|
+| At the front door | It cannot judge a put, which needs the value, or a span delete, which should pass if no counter is in it. |
+| Logged in each range, as a freeze is | Exact from one timestamp on. But it needs a job that reaches every range, a record that splits, and a wait for ranges that are down, for a setting that changes once. |
+| **In the leader's evaluator, by the settings that its node last heard** | Chosen. Every path already goes through it: one range, a prepare, a group. A refusal is the branch's own error, so it counts only if that branch is taken. |
+
+The price is that a node which has not heard the declaration does not enforce it. The command waits for the live nodes, and the next section catches what slips through.
+A cluster without counters pays one length test for each transaction. With some, each written key is compared with each prefix, and a blind put to a counter reads it, as an add does.
+The refusal is `INVALID`, like an add to text. `REFUSED` was the first choice, but clients take that for a failed rewind, and every path already treats `INVALID` as final.
+
+## Numbers that are only left
+
+`--always-leave` lists of 0.5.0 may name outboxes, or counters in text, so they cannot become declarations that restrict writes. They count as an answer, and a repair is refused if the damage lowered one of their numbers.
+
+- **Comparing the value at the rewind's time with the present one** needs no new query. It misses a counter that rose to 10, was deleted, and has since been drawn to 5. So each range replays the key's chain.
+- **Refusing whenever a chosen write lowered it** leaves no way out. The refusal lasts only while the key is below what it was, so one `ebb add` lifts it.
+- **Raising it in the rewind** would make a marker write a key that it leaves. A restore is ordinary transactions, so it has `--raise-counters`.
+- **Which keys.** Watching every `--leave` would refuse a person who leaves a balance on purpose. But until counters are declared, `--leave` is how one names them, so then it is watched.
+- **Which transactions.** With a filter, all that it chooses, since a script often deletes the counter and the rows in separate transactions. Without one, only those that wrote in the spans, or one tenant's deletion would block every other's rewind.
+
+The coordinator asks beside each round of reading, from where it last stopped. Left keys are not fenced, so a deletion in the last round's few milliseconds is missed, as one just after the commit would be.
+Where the left keys' history has gone, it goes by what remains.
+
+An undo cannot leave more than its rewind did, since it finds its transactions by that rewind's switches. So it is refused if it would lower a declared counter. It does not ask.
+
+## Asking
+
+The node that records a rewind or a live restore refuses it until the cluster or the call has answered. The answer for one call is the old field `not_counters`, which must now cover all that the rewind changes.
+That keeps `--no-counters` of 0.5.0 working, and needs no gate. The console offers no link that answers: a person ticks a box.
+
+A planner of 0.5.0 relies on the ranges to name suspects. Had upgraded ranges named none, it would have set counters back unasked in the middle of an upgrade. They now say that any key may be one.
+
+## What was deleted
+
+The ranges' survey of each key's last three versions, the search of JSON documents for fields named like counters, the planner's second pass, the summary's three lists of trends, `--not-counter` and the prompt's question: about 650 lines, and 50 of the model.
+One hint stays. A preview advises leaving a prefix that holds most transactions only if its values are never changed, as in an outbox.
+
+Three scripts that showed the guesses' misses expected a refusal or a warning, and still get the refusal. The script for a plain rewind's `cut` transactions took `--always-leave` for an answer, so its copy also says `--no-counters`.
