@@ -27,7 +27,7 @@ func (c *Client) DeclareCounters(ctx context.Context, change CounterChange) (Pol
 		return Policy{}, cmp.Or[error](err, errorf(ErrUnavailable, "counters can be declared only once every node runs this release; until then each repair answers with --leave and --no-counters"))
 	}
 	if len(change.Add) > 0 {
-		for row, err := range c.Scan(ctx, each(change.Add, Prefix), ScanOptions{}).All() {
+		for row, err := range c.Scan(ctx, each(change.Add, Prefix), ScanOptions{At: AsOfNow}).All() {
 			if err == nil {
 				_, err = counterValue(row)
 			}
@@ -81,7 +81,7 @@ func (c *Client) AdvanceCounters(ctx context.Context, n int64) (advanced int, er
 		advanced, adds = advanced+len(adds), nil
 		return nil
 	}
-	for row, err := range c.Scan(ctx, policy.CounterSpans(), ScanOptions{}).All() {
+	for row, err := range c.Scan(ctx, policy.CounterSpans(), ScanOptions{At: AsOfNow}).All() {
 		if adds = append(adds, Add(row.Key, n)); err == nil && len(adds) == batch {
 			err = flush()
 		}

@@ -111,3 +111,24 @@ func TestAPlainPreviewIsNotAppliedOnceItsLeftKeysHaveChanged(t *testing.T) {
 	s.run("ebb rewind --apply %s --yes 2>&1 || true", preview).says("preview it again")
 	s.run("ebb get t/a").prints("bad\n")
 }
+
+func TestAWholeRestoreAndARecoveryOfferToMoveCountersAhead(t *testing.T) {
+	t.Parallel()
+	root := t.TempDir()
+	s, cluster := startWithRoot(t, root, devcluster.Options{})
+	s.run("ebb settings --counters n/; ebb add n/a 5; ebb backup run $ROOT/b")
+	follow := func(s *shell, offer result) {
+		t.Helper()
+		offer.says("would be issued again", "counters --advance N")
+		s.exits(2, "ebb del n/a").says("is a counter")
+		s.run("ebb counters --advance 100 >&2; ebb get n/a").prints("105\n")
+	}
+	restored, _ := startWithRoot(t, root, devcluster.Options{Nodes: 1, Unformed: true})
+	follow(restored, restored.run("ebb init --restore $ROOT/b"))
+
+	s.eventually("ebb status --check")
+	_, lost := destroy(s, cluster, 1, 2)
+	s.eventually("(ebb status; true) | grep -F 'ebb ranges recover'")
+	s.eventually("ebb ranges recover --yes --lost " + lost + " 2>notes")
+	follow(s, s.run("cat notes"))
+}

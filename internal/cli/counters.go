@@ -10,6 +10,7 @@ import (
 
 	"github.com/ebbkv/ebb/client"
 	"github.com/ebbkv/ebb/internal/base/text"
+	"github.com/ebbkv/ebb/internal/ui/bulk"
 	"github.com/ebbkv/ebb/internal/ui/result"
 )
 
@@ -36,27 +37,14 @@ was first drawn in that time is gone, and needs an ebb add of its own. If the co
 			case len(policy.Counters) == 0:
 				return exitf(exitNotFound, "no key is declared a counter; to declare some: %s", a.command("settings", "--counters", "PREFIX"))
 			case ahead == 0:
-				return a.listCounters(ctx, policy)
+				_, err := list(a, a.client.Scan(ctx, policy.CounterSpans(), client.ScanOptions{At: client.AsOfNow}).All(), bulk.RowSize, a.appendRow)
+				return err
 			}
 			return a.advanceCounters(ctx, int64(ahead))
 		}),
 	}
 	cmd.Flags().Var(&ahead, "advance", "add `N` to every counter")
 	return cmd
-}
-
-func (a *app) listCounters(ctx context.Context, policy client.Policy) error {
-	for row, err := range a.client.Scan(ctx, policy.CounterSpans(), client.ScanOptions{}).All() {
-		if err == nil && a.json {
-			err = a.printJSON(object{"key": text.Value(row.Key), "value": string(row.Value)})
-		} else if err == nil {
-			a.printf("%s\t%s", text.Value(row.Key), text.Value(row.Value))
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 func (a *app) advanceCounters(ctx context.Context, by int64) error {

@@ -87,7 +87,9 @@ func (l language) ownTests(t *testing.T) {
 
 func (l language) ledger(t *testing.T) {
 	const want = "took back 2 invoices\nr2 was rewound\naccount/ada 120\naccount/bob 20\ninvoice/1 100\ninvoice/4 50\ninvoice/5 20\n"
-	c, _ := start(t)
+	c, db := start(t)
+	_, err := db.DeclareCounters(t.Context(), client.CounterChange{Add: [][]byte{[]byte("counter/")}}) // as ebb dev does
+	check(t, err)
 	if got := output(t, l.against(t, c, "http://", l.example...)); got != want {
 		t.Errorf("the example printed:\n%s", got)
 	}

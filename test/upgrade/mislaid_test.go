@@ -25,7 +25,7 @@ func TestMislaidSpanDeletesHoldAfterTheUpgrade(t *testing.T) {
 
 	// The repair is asked for as soon as the nodes listen. It is refused until the mending has ended.
 	c, ctx, all := s.client(), t.Context(), []client.Span{client.Prefix([]byte("tenant"))}
-	plan := client.RewindPlan{Spans: all, Filter: client.Filter{Tags: []string{"bad"}}, AcceptOldHistory: true}
+	plan := client.RewindPlan{Spans: all, Filter: client.Filter{Tags: []string{"bad"}}, AcceptOldHistory: true, NotCounters: all}
 	eventually(t, func() error {
 		_, err := c.Rewind(ctx, plan)
 		if !errors.Is(err, client.ErrRefused) && !errors.Is(err, client.ErrUnavailable) {
@@ -54,7 +54,7 @@ func TestMendingEndsBesideAnAbandonedRange(t *testing.T) {
 			_, err = c.Txn(ctx, client.Txn{Tag: "bad", Then: []client.Write{client.Delete(key)}})
 		}
 		if err == nil {
-			_, err = c.Rewind(ctx, client.RewindPlan{Spans: []client.Span{client.Prefix(key)}, To: before, Filter: client.Filter{Tags: []string{"bad"}}})
+			_, err = c.Rewind(ctx, client.RewindPlan{Spans: []client.Span{client.Prefix(key)}, To: before, NotCounters: []client.Span{client.All()}, Filter: client.Filter{Tags: []string{"bad"}}})
 		}
 		return err
 	}

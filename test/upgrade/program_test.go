@@ -98,7 +98,7 @@ func (p program) repairAnIncident(tenant string, flags ...string) {
 	p.commit("undo", id)
 	p.want("1105", "get", account)
 
-	id = p.commit(with("rewind", "--to", before)...)
+	id = p.commit(append(with("rewind", "--to", before), flags...)...)
 	p.want("100", "get", account)
 	p.commit("undo", id)
 	p.commit(append(repair, "--to", before)...)
@@ -122,5 +122,8 @@ func (p program) commit(args ...string) string {
 	return record.ID.String()
 }
 
-// nameCounters lets repairs run without a flag.
+// declareCounters lets repairs run without a flag.
+func (p program) declareCounters() { p.run("settings", "--counters", "next/") }
+
+// nameCounters is how release 0.5.0 did that.
 func (p program) nameCounters() { p.run("settings", "--always-leave", "next/") }

@@ -21,7 +21,7 @@ func TestFullStopUpgrade(t *testing.T) {
 		s.old.repairAnIncident("before")
 		s.upgrade()
 		s.next.awaitHealth(newest)
-		s.next.nameCounters()
+		s.next.declareCounters()
 		s.next.repairAnIncident("after")
 		s.next.want("105", "get", "account/before")
 	})
@@ -50,7 +50,7 @@ func TestProgramsOfTheLastReleaseWorkUnchanged(t *testing.T) {
 func TestRollingUpgrade(t *testing.T) {
 	watchesProcesses(t)
 	s := start(t, devtest.Binary(t), buildNext(t), nodes)
-	s.old.nameCounters()
+	s.old.declareCounters()
 	s.roll(newest, buildProgram(t, "updater"))
 }
 

@@ -83,7 +83,7 @@ func (x Progress_Step) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Progress_Step.Descriptor instead.
 func (Progress_Step) EnumDescriptor() ([]byte, []int) {
-	return file_repair_proto_rawDescGZIP(), []int{6, 0}
+	return file_repair_proto_rawDescGZIP(), []int{7, 0}
 }
 
 type Transaction_Fate int32
@@ -139,7 +139,7 @@ func (x Transaction_Fate) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Transaction_Fate.Descriptor instead.
 func (Transaction_Fate) EnumDescriptor() ([]byte, []int) {
-	return file_repair_proto_rawDescGZIP(), []int{7, 0}
+	return file_repair_proto_rawDescGZIP(), []int{8, 0}
 }
 
 // Account counts the transactions of a rewind.
@@ -321,6 +321,7 @@ type PreviewRewind struct {
 	//	*PreviewRewind_Transactions
 	//	*PreviewRewind_Search
 	//	*PreviewRewind_View
+	//	*PreviewRewind_Lowered
 	Listing isPreviewRewind_Listing `protobuf_oneof:"listing"`
 	// As in StartRewind.
 	AcceptOldHistory bool `protobuf:"varint,140,opt,name=accept_old_history,json=acceptOldHistory,proto3" json:"accept_old_history,omitempty"`
@@ -458,6 +459,15 @@ func (x *PreviewRewind) GetView() *ViewQuery {
 	return nil
 }
 
+func (x *PreviewRewind) GetLowered() *LoweredQuery {
+	if x != nil {
+		if x, ok := x.Listing.(*PreviewRewind_Lowered); ok {
+			return x.Lowered
+		}
+	}
+	return nil
+}
+
 func (x *PreviewRewind) GetAcceptOldHistory() bool {
 	if x != nil {
 		return x.AcceptOldHistory
@@ -514,6 +524,11 @@ type PreviewRewind_View struct {
 	View *ViewQuery `protobuf:"bytes,400,opt,name=view,proto3,oneof"`
 }
 
+type PreviewRewind_Lowered struct {
+	// Since cluster version 6.
+	Lowered *LoweredQuery `protobuf:"bytes,1200,opt,name=lowered,proto3,oneof"`
+}
+
 func (*PreviewRewind_Changes) isPreviewRewind_Listing() {}
 
 func (*PreviewRewind_Transactions) isPreviewRewind_Listing() {}
@@ -521,6 +536,8 @@ func (*PreviewRewind_Transactions) isPreviewRewind_Listing() {}
 func (*PreviewRewind_Search) isPreviewRewind_Listing() {}
 
 func (*PreviewRewind_View) isPreviewRewind_Listing() {}
+
+func (*PreviewRewind_Lowered) isPreviewRewind_Listing() {}
 
 // GetLeftKeys asks which keys a filtered rewind would leave if it started now, given those that it is told to leave.
 type GetLeftKeys struct {
@@ -619,6 +636,52 @@ func (x *LeftKeys) GetLeave() []*Span {
 	return nil
 }
 
+// LoweredQuery asks for the numbers for which the rewind would be refused, and for that refusal.
+type LoweredQuery struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The rewind's spans, with those that it leaves.
+	Spans         []*Span `protobuf:"bytes,1,rep,name=spans,proto3" json:"spans,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LoweredQuery) Reset() {
+	*x = LoweredQuery{}
+	mi := &file_repair_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LoweredQuery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LoweredQuery) ProtoMessage() {}
+
+func (x *LoweredQuery) ProtoReflect() protoreflect.Message {
+	mi := &file_repair_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LoweredQuery.ProtoReflect.Descriptor instead.
+func (*LoweredQuery) Descriptor() ([]byte, []int) {
+	return file_repair_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *LoweredQuery) GetSpans() []*Span {
+	if x != nil {
+		return x.Spans
+	}
+	return nil
+}
+
 // TransactionsQuery lists the transactions that are kept, discarded or cut, in commit order.
 type TransactionsQuery struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -630,7 +693,7 @@ type TransactionsQuery struct {
 
 func (x *TransactionsQuery) Reset() {
 	*x = TransactionsQuery{}
-	mi := &file_repair_proto_msgTypes[4]
+	mi := &file_repair_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -642,7 +705,7 @@ func (x *TransactionsQuery) String() string {
 func (*TransactionsQuery) ProtoMessage() {}
 
 func (x *TransactionsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_repair_proto_msgTypes[4]
+	mi := &file_repair_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -655,7 +718,7 @@ func (x *TransactionsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransactionsQuery.ProtoReflect.Descriptor instead.
 func (*TransactionsQuery) Descriptor() ([]byte, []int) {
-	return file_repair_proto_rawDescGZIP(), []int{4}
+	return file_repair_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *TransactionsQuery) GetSkip() uint64 {
@@ -684,9 +747,8 @@ type PreviewResult struct {
 	// More transactions follow these.
 	More bool `protobuf:"varint,6,opt,name=more,proto3" json:"more,omitempty"`
 	// With working: the node has given up waiting for a range, and the next question starts again.
-	Setback *Error `protobuf:"bytes,7,opt,name=setback,proto3" json:"setback,omitempty"`
-	// If the refusal is for lowering what may be counters, the prefixes that they are in.
-	Counters []*PrefixCount `protobuf:"bytes,150,rep,name=counters,proto3" json:"counters,omitempty"`
+	Setback        *Error           `protobuf:"bytes,7,opt,name=setback,proto3" json:"setback,omitempty"`
+	LoweredNumbers []*LoweredNumber `protobuf:"bytes,1200,rep,name=lowered_numbers,json=loweredNumbers,proto3" json:"lowered_numbers,omitempty"`
 	// The refusal lasts only until an upgrade has ended, whatever becomes of the dependents.
 	AwaitsUpgrade bool `protobuf:"varint,40,opt,name=awaits_upgrade,json=awaitsUpgrade,proto3" json:"awaits_upgrade,omitempty"`
 	// For a search: the next one, unless it has ended, and the transactions that its expression could not judge.
@@ -706,7 +768,7 @@ type PreviewResult struct {
 
 func (x *PreviewResult) Reset() {
 	*x = PreviewResult{}
-	mi := &file_repair_proto_msgTypes[5]
+	mi := &file_repair_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -718,7 +780,7 @@ func (x *PreviewResult) String() string {
 func (*PreviewResult) ProtoMessage() {}
 
 func (x *PreviewResult) ProtoReflect() protoreflect.Message {
-	mi := &file_repair_proto_msgTypes[5]
+	mi := &file_repair_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -731,7 +793,7 @@ func (x *PreviewResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PreviewResult.ProtoReflect.Descriptor instead.
 func (*PreviewResult) Descriptor() ([]byte, []int) {
-	return file_repair_proto_rawDescGZIP(), []int{5}
+	return file_repair_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *PreviewResult) GetWorking() bool {
@@ -783,9 +845,9 @@ func (x *PreviewResult) GetSetback() *Error {
 	return nil
 }
 
-func (x *PreviewResult) GetCounters() []*PrefixCount {
+func (x *PreviewResult) GetLoweredNumbers() []*LoweredNumber {
 	if x != nil {
-		return x.Counters
+		return x.LoweredNumbers
 	}
 	return nil
 }
@@ -852,7 +914,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_repair_proto_msgTypes[6]
+	mi := &file_repair_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -864,7 +926,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_repair_proto_msgTypes[6]
+	mi := &file_repair_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -877,7 +939,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_repair_proto_rawDescGZIP(), []int{6}
+	return file_repair_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Progress) GetStep() Progress_Step {
@@ -915,7 +977,7 @@ type Transaction struct {
 
 func (x *Transaction) Reset() {
 	*x = Transaction{}
-	mi := &file_repair_proto_msgTypes[7]
+	mi := &file_repair_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -927,7 +989,7 @@ func (x *Transaction) String() string {
 func (*Transaction) ProtoMessage() {}
 
 func (x *Transaction) ProtoReflect() protoreflect.Message {
-	mi := &file_repair_proto_msgTypes[7]
+	mi := &file_repair_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -940,7 +1002,7 @@ func (x *Transaction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transaction.ProtoReflect.Descriptor instead.
 func (*Transaction) Descriptor() ([]byte, []int) {
-	return file_repair_proto_rawDescGZIP(), []int{7}
+	return file_repair_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Transaction) GetAt() int64 {
@@ -988,7 +1050,7 @@ type Stage struct {
 
 func (x *Stage) Reset() {
 	*x = Stage{}
-	mi := &file_repair_proto_msgTypes[8]
+	mi := &file_repair_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1000,7 +1062,7 @@ func (x *Stage) String() string {
 func (*Stage) ProtoMessage() {}
 
 func (x *Stage) ProtoReflect() protoreflect.Message {
-	mi := &file_repair_proto_msgTypes[8]
+	mi := &file_repair_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1013,7 +1075,7 @@ func (x *Stage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stage.ProtoReflect.Descriptor instead.
 func (*Stage) Descriptor() ([]byte, []int) {
-	return file_repair_proto_rawDescGZIP(), []int{8}
+	return file_repair_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Stage) GetJob() uint64 {
@@ -1071,7 +1133,7 @@ type SpanDelete struct {
 
 func (x *SpanDelete) Reset() {
 	*x = SpanDelete{}
-	mi := &file_repair_proto_msgTypes[9]
+	mi := &file_repair_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1083,7 +1145,7 @@ func (x *SpanDelete) String() string {
 func (*SpanDelete) ProtoMessage() {}
 
 func (x *SpanDelete) ProtoReflect() protoreflect.Message {
-	mi := &file_repair_proto_msgTypes[9]
+	mi := &file_repair_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1096,7 +1158,7 @@ func (x *SpanDelete) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpanDelete.ProtoReflect.Descriptor instead.
 func (*SpanDelete) Descriptor() ([]byte, []int) {
-	return file_repair_proto_rawDescGZIP(), []int{9}
+	return file_repair_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SpanDelete) GetAt() int64 {
@@ -1175,7 +1237,7 @@ type Mend struct {
 
 func (x *Mend) Reset() {
 	*x = Mend{}
-	mi := &file_repair_proto_msgTypes[10]
+	mi := &file_repair_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1187,7 +1249,7 @@ func (x *Mend) String() string {
 func (*Mend) ProtoMessage() {}
 
 func (x *Mend) ProtoReflect() protoreflect.Message {
-	mi := &file_repair_proto_msgTypes[10]
+	mi := &file_repair_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1200,7 +1262,7 @@ func (x *Mend) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mend.ProtoReflect.Descriptor instead.
 func (*Mend) Descriptor() ([]byte, []int) {
-	return file_repair_proto_rawDescGZIP(), []int{10}
+	return file_repair_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Mend) GetSpan() *Span {
@@ -1228,7 +1290,7 @@ type ViewQuery struct {
 
 func (x *ViewQuery) Reset() {
 	*x = ViewQuery{}
-	mi := &file_repair_proto_msgTypes[11]
+	mi := &file_repair_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1240,7 +1302,7 @@ func (x *ViewQuery) String() string {
 func (*ViewQuery) ProtoMessage() {}
 
 func (x *ViewQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_repair_proto_msgTypes[11]
+	mi := &file_repair_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1253,7 +1315,7 @@ func (x *ViewQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ViewQuery.ProtoReflect.Descriptor instead.
 func (*ViewQuery) Descriptor() ([]byte, []int) {
-	return file_repair_proto_rawDescGZIP(), []int{11}
+	return file_repair_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ViewQuery) GetPreview() string {
@@ -1276,7 +1338,7 @@ type Audit struct {
 
 func (x *Audit) Reset() {
 	*x = Audit{}
-	mi := &file_repair_proto_msgTypes[12]
+	mi := &file_repair_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1288,7 +1350,7 @@ func (x *Audit) String() string {
 func (*Audit) ProtoMessage() {}
 
 func (x *Audit) ProtoReflect() protoreflect.Message {
-	mi := &file_repair_proto_msgTypes[12]
+	mi := &file_repair_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1301,7 +1363,7 @@ func (x *Audit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Audit.ProtoReflect.Descriptor instead.
 func (*Audit) Descriptor() ([]byte, []int) {
-	return file_repair_proto_rawDescGZIP(), []int{12}
+	return file_repair_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Audit) GetPreview() string {
@@ -1341,7 +1403,7 @@ type Drift struct {
 
 func (x *Drift) Reset() {
 	*x = Drift{}
-	mi := &file_repair_proto_msgTypes[13]
+	mi := &file_repair_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1353,7 +1415,7 @@ func (x *Drift) String() string {
 func (*Drift) ProtoMessage() {}
 
 func (x *Drift) ProtoReflect() protoreflect.Message {
-	mi := &file_repair_proto_msgTypes[13]
+	mi := &file_repair_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1366,7 +1428,7 @@ func (x *Drift) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Drift.ProtoReflect.Descriptor instead.
 func (*Drift) Descriptor() ([]byte, []int) {
-	return file_repair_proto_rawDescGZIP(), []int{13}
+	return file_repair_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Drift) GetStay() uint64 {
@@ -1408,7 +1470,7 @@ type ChangedSide struct {
 
 func (x *ChangedSide) Reset() {
 	*x = ChangedSide{}
-	mi := &file_repair_proto_msgTypes[14]
+	mi := &file_repair_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1420,7 +1482,7 @@ func (x *ChangedSide) String() string {
 func (*ChangedSide) ProtoMessage() {}
 
 func (x *ChangedSide) ProtoReflect() protoreflect.Message {
-	mi := &file_repair_proto_msgTypes[14]
+	mi := &file_repair_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1433,7 +1495,7 @@ func (x *ChangedSide) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangedSide.ProtoReflect.Descriptor instead.
 func (*ChangedSide) Descriptor() ([]byte, []int) {
-	return file_repair_proto_rawDescGZIP(), []int{14}
+	return file_repair_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ChangedSide) GetAt() int64 {
@@ -1473,7 +1535,7 @@ type SpanDelete_Part struct {
 
 func (x *SpanDelete_Part) Reset() {
 	*x = SpanDelete_Part{}
-	mi := &file_repair_proto_msgTypes[15]
+	mi := &file_repair_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1485,7 +1547,7 @@ func (x *SpanDelete_Part) String() string {
 func (*SpanDelete_Part) ProtoMessage() {}
 
 func (x *SpanDelete_Part) ProtoReflect() protoreflect.Message {
-	mi := &file_repair_proto_msgTypes[15]
+	mi := &file_repair_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1498,7 +1560,7 @@ func (x *SpanDelete_Part) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpanDelete_Part.ProtoReflect.Descriptor instead.
 func (*SpanDelete_Part) Descriptor() ([]byte, []int) {
-	return file_repair_proto_rawDescGZIP(), []int{9, 0}
+	return file_repair_proto_rawDescGZIP(), []int{10, 0}
 }
 
 func (x *SpanDelete_Part) GetSpans() []*Span {
@@ -1533,7 +1595,7 @@ var File_repair_proto protoreflect.FileDescriptor
 
 const file_repair_proto_rawDesc = "" +
 	"\n" +
-	"\frepair.proto\x12\x06ebb.v1\x1a\n" +
+	"\frepair.proto\x12\x06ebb.v1\x1a\x0ecounters.proto\x1a\n" +
 	"data.proto\x1a\ffilter.proto\x1a\tfix.proto\x1a\vquery.proto\x1a\n" +
 	"rule.proto\x1a\x12transactions.proto\"\xe5\x03\n" +
 	"\aAccount\x12\x16\n" +
@@ -1552,7 +1614,7 @@ const file_repair_proto_rawDesc = "" +
 	"\x0eadds_only_keys\x18\v \x03(\fR\faddsOnlyKeys\x12\x1f\n" +
 	"\vlast_chosen\x18\f \x01(\x03R\n" +
 	"lastChosen\x12\x1c\n" +
-	"\tunchecked\x18\r \x01(\x04R\tunchecked\"\xb2\x05\n" +
+	"\tunchecked\x18\r \x01(\x04R\tunchecked\"\xe5\x05\n" +
 	"\rPreviewRewind\x12\"\n" +
 	"\x05spans\x18\x01 \x03(\v2\f.ebb.v1.SpanR\x05spans\x12\"\n" +
 	"\x05leave\x18\x02 \x03(\v2\f.ebb.v1.SpanR\x05leave\x12\x0e\n" +
@@ -1564,7 +1626,8 @@ const file_repair_proto_rawDesc = "" +
 	"\achanges\x18\x06 \x01(\v2\f.ebb.v1.PageH\x00R\achanges\x12?\n" +
 	"\ftransactions\x18\a \x01(\v2\x19.ebb.v1.TransactionsQueryH\x00R\ftransactions\x124\n" +
 	"\x06search\x18\xa0\x01 \x01(\v2\x19.ebb.v1.TransactionSearchH\x00R\x06search\x12(\n" +
-	"\x04view\x18\x90\x03 \x01(\v2\x11.ebb.v1.ViewQueryH\x00R\x04view\x12-\n" +
+	"\x04view\x18\x90\x03 \x01(\v2\x11.ebb.v1.ViewQueryH\x00R\x04view\x121\n" +
+	"\alowered\x18\xb0\t \x01(\v2\x14.ebb.v1.LoweredQueryH\x00R\alowered\x12-\n" +
 	"\x12accept_old_history\x18\x8c\x01 \x01(\bR\x10acceptOldHistory\x12+\n" +
 	"\x11leave_is_complete\x18\xa1\x01 \x01(\bR\x0fleaveIsComplete\x12)\n" +
 	"\x10leaves_as_rewind\x18\xa2\x01 \x01(\x04R\x0eleavesAsRewind\x12/\n" +
@@ -1576,10 +1639,12 @@ const file_repair_proto_rawDesc = "" +
 	"\x05spans\x18\x01 \x03(\v2\f.ebb.v1.SpanR\x05spans\x12\"\n" +
 	"\x05leave\x18\x02 \x03(\v2\f.ebb.v1.SpanR\x05leave\".\n" +
 	"\bLeftKeys\x12\"\n" +
-	"\x05leave\x18\x01 \x03(\v2\f.ebb.v1.SpanR\x05leave\"=\n" +
+	"\x05leave\x18\x01 \x03(\v2\f.ebb.v1.SpanR\x05leave\"2\n" +
+	"\fLoweredQuery\x12\"\n" +
+	"\x05spans\x18\x01 \x03(\v2\f.ebb.v1.SpanR\x05spans\"=\n" +
 	"\x11TransactionsQuery\x12\x12\n" +
 	"\x04skip\x18\x01 \x01(\x04R\x04skip\x12\x14\n" +
-	"\x05limit\x18\x02 \x01(\x04R\x05limit\"\x85\x05\n" +
+	"\x05limit\x18\x02 \x01(\x04R\x05limit\"\x9c\x05\n" +
 	"\rPreviewResult\x12\x18\n" +
 	"\aworking\x18\x01 \x01(\bR\aworking\x12)\n" +
 	"\aaccount\x18\x02 \x01(\v2\x0f.ebb.v1.AccountR\aaccount\x12'\n" +
@@ -1587,8 +1652,8 @@ const file_repair_proto_rawDesc = "" +
 	"\x04page\x18\x04 \x01(\v2\x12.ebb.v1.PageResultR\x04page\x127\n" +
 	"\ftransactions\x18\x05 \x03(\v2\x13.ebb.v1.TransactionR\ftransactions\x12\x12\n" +
 	"\x04more\x18\x06 \x01(\bR\x04more\x12'\n" +
-	"\asetback\x18\a \x01(\v2\r.ebb.v1.ErrorR\asetback\x120\n" +
-	"\bcounters\x18\x96\x01 \x03(\v2\x13.ebb.v1.PrefixCountR\bcounters\x12%\n" +
+	"\asetback\x18\a \x01(\v2\r.ebb.v1.ErrorR\asetback\x12?\n" +
+	"\x0flowered_numbers\x18\xb0\t \x03(\v2\x15.ebb.v1.LoweredNumberR\x0eloweredNumbers\x12%\n" +
 	"\x0eawaits_upgrade\x18( \x01(\bR\rawaitsUpgrade\x12.\n" +
 	"\x04next\x18\xa0\x01 \x01(\v2\x19.ebb.v1.TransactionSearchR\x04next\x12-\n" +
 	"\bunjudged\x18\xa1\x01 \x01(\v2\x10.ebb.v1.UnjudgedR\bunjudged\x12 \n" +
@@ -1598,7 +1663,7 @@ const file_repair_proto_rawDesc = "" +
 	"exceptions\x18\x90\x03 \x01(\v2\x17.ebb.v1.TransactionListR\n" +
 	"exceptions\x12-\n" +
 	"\bprogress\x18\xd4\x02 \x01(\v2\x10.ebb.v1.ProgressR\bprogress\x12%\n" +
-	"\x03fix\x18\xcc\b \x01(\v2\x12.ebb.v1.FixAccountR\x03fix\"\xc5\x01\n" +
+	"\x03fix\x18\xcc\b \x01(\v2\x12.ebb.v1.FixAccountR\x03fixJ\x06\b\x96\x01\x10\x97\x01\"\xc5\x01\n" +
 	"\bProgress\x12)\n" +
 	"\x04step\x18\x01 \x01(\x0e2\x15.ebb.v1.Progress.StepR\x04step\x12\x12\n" +
 	"\x04done\x18\x02 \x01(\x04R\x04done\x12\x14\n" +
@@ -1681,7 +1746,7 @@ func file_repair_proto_rawDescGZIP() []byte {
 }
 
 var file_repair_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_repair_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_repair_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_repair_proto_goTypes = []any{
 	(Progress_Step)(0),        // 0: ebb.v1.Progress.Step
 	(Transaction_Fate)(0),     // 1: ebb.v1.Transaction.Fate
@@ -1689,74 +1754,78 @@ var file_repair_proto_goTypes = []any{
 	(*PreviewRewind)(nil),     // 3: ebb.v1.PreviewRewind
 	(*GetLeftKeys)(nil),       // 4: ebb.v1.GetLeftKeys
 	(*LeftKeys)(nil),          // 5: ebb.v1.LeftKeys
-	(*TransactionsQuery)(nil), // 6: ebb.v1.TransactionsQuery
-	(*PreviewResult)(nil),     // 7: ebb.v1.PreviewResult
-	(*Progress)(nil),          // 8: ebb.v1.Progress
-	(*Transaction)(nil),       // 9: ebb.v1.Transaction
-	(*Stage)(nil),             // 10: ebb.v1.Stage
-	(*SpanDelete)(nil),        // 11: ebb.v1.SpanDelete
-	(*Mend)(nil),              // 12: ebb.v1.Mend
-	(*ViewQuery)(nil),         // 13: ebb.v1.ViewQuery
-	(*Audit)(nil),             // 14: ebb.v1.Audit
-	(*Drift)(nil),             // 15: ebb.v1.Drift
-	(*ChangedSide)(nil),       // 16: ebb.v1.ChangedSide
-	(*SpanDelete_Part)(nil),   // 17: ebb.v1.SpanDelete.Part
-	(*PrefixCount)(nil),       // 18: ebb.v1.PrefixCount
-	(*Span)(nil),              // 19: ebb.v1.Span
-	(*Rule)(nil),              // 20: ebb.v1.Rule
-	(*Page)(nil),              // 21: ebb.v1.Page
-	(*TransactionSearch)(nil), // 22: ebb.v1.TransactionSearch
-	(*Fix)(nil),               // 23: ebb.v1.Fix
-	(*Error)(nil),             // 24: ebb.v1.Error
-	(*PageResult)(nil),        // 25: ebb.v1.PageResult
-	(*Unjudged)(nil),          // 26: ebb.v1.Unjudged
-	(*TransactionList)(nil),   // 27: ebb.v1.TransactionList
-	(*FixAccount)(nil),        // 28: ebb.v1.FixAccount
-	(*ListedWrite)(nil),       // 29: ebb.v1.ListedWrite
-	(*Exceptions)(nil),        // 30: ebb.v1.Exceptions
+	(*LoweredQuery)(nil),      // 6: ebb.v1.LoweredQuery
+	(*TransactionsQuery)(nil), // 7: ebb.v1.TransactionsQuery
+	(*PreviewResult)(nil),     // 8: ebb.v1.PreviewResult
+	(*Progress)(nil),          // 9: ebb.v1.Progress
+	(*Transaction)(nil),       // 10: ebb.v1.Transaction
+	(*Stage)(nil),             // 11: ebb.v1.Stage
+	(*SpanDelete)(nil),        // 12: ebb.v1.SpanDelete
+	(*Mend)(nil),              // 13: ebb.v1.Mend
+	(*ViewQuery)(nil),         // 14: ebb.v1.ViewQuery
+	(*Audit)(nil),             // 15: ebb.v1.Audit
+	(*Drift)(nil),             // 16: ebb.v1.Drift
+	(*ChangedSide)(nil),       // 17: ebb.v1.ChangedSide
+	(*SpanDelete_Part)(nil),   // 18: ebb.v1.SpanDelete.Part
+	(*PrefixCount)(nil),       // 19: ebb.v1.PrefixCount
+	(*Span)(nil),              // 20: ebb.v1.Span
+	(*Rule)(nil),              // 21: ebb.v1.Rule
+	(*Page)(nil),              // 22: ebb.v1.Page
+	(*TransactionSearch)(nil), // 23: ebb.v1.TransactionSearch
+	(*Fix)(nil),               // 24: ebb.v1.Fix
+	(*Error)(nil),             // 25: ebb.v1.Error
+	(*PageResult)(nil),        // 26: ebb.v1.PageResult
+	(*LoweredNumber)(nil),     // 27: ebb.v1.LoweredNumber
+	(*Unjudged)(nil),          // 28: ebb.v1.Unjudged
+	(*TransactionList)(nil),   // 29: ebb.v1.TransactionList
+	(*FixAccount)(nil),        // 30: ebb.v1.FixAccount
+	(*ListedWrite)(nil),       // 31: ebb.v1.ListedWrite
+	(*Exceptions)(nil),        // 32: ebb.v1.Exceptions
 }
 var file_repair_proto_depIdxs = []int32{
-	18, // 0: ebb.v1.Account.outside_prefixes:type_name -> ebb.v1.PrefixCount
-	19, // 1: ebb.v1.Account.outside_spans:type_name -> ebb.v1.Span
-	18, // 2: ebb.v1.Account.holding:type_name -> ebb.v1.PrefixCount
-	19, // 3: ebb.v1.PreviewRewind.spans:type_name -> ebb.v1.Span
-	19, // 4: ebb.v1.PreviewRewind.leave:type_name -> ebb.v1.Span
-	20, // 5: ebb.v1.PreviewRewind.rule:type_name -> ebb.v1.Rule
-	19, // 6: ebb.v1.PreviewRewind.not_counters:type_name -> ebb.v1.Span
-	21, // 7: ebb.v1.PreviewRewind.changes:type_name -> ebb.v1.Page
-	6,  // 8: ebb.v1.PreviewRewind.transactions:type_name -> ebb.v1.TransactionsQuery
-	22, // 9: ebb.v1.PreviewRewind.search:type_name -> ebb.v1.TransactionSearch
-	13, // 10: ebb.v1.PreviewRewind.view:type_name -> ebb.v1.ViewQuery
-	23, // 11: ebb.v1.PreviewRewind.fix:type_name -> ebb.v1.Fix
-	19, // 12: ebb.v1.GetLeftKeys.spans:type_name -> ebb.v1.Span
-	19, // 13: ebb.v1.GetLeftKeys.leave:type_name -> ebb.v1.Span
-	19, // 14: ebb.v1.LeftKeys.leave:type_name -> ebb.v1.Span
-	2,  // 15: ebb.v1.PreviewResult.account:type_name -> ebb.v1.Account
-	24, // 16: ebb.v1.PreviewResult.refusal:type_name -> ebb.v1.Error
-	25, // 17: ebb.v1.PreviewResult.page:type_name -> ebb.v1.PageResult
-	9,  // 18: ebb.v1.PreviewResult.transactions:type_name -> ebb.v1.Transaction
-	24, // 19: ebb.v1.PreviewResult.setback:type_name -> ebb.v1.Error
-	18, // 20: ebb.v1.PreviewResult.counters:type_name -> ebb.v1.PrefixCount
-	22, // 21: ebb.v1.PreviewResult.next:type_name -> ebb.v1.TransactionSearch
-	26, // 22: ebb.v1.PreviewResult.unjudged:type_name -> ebb.v1.Unjudged
-	27, // 23: ebb.v1.PreviewResult.exceptions:type_name -> ebb.v1.TransactionList
-	8,  // 24: ebb.v1.PreviewResult.progress:type_name -> ebb.v1.Progress
-	28, // 25: ebb.v1.PreviewResult.fix:type_name -> ebb.v1.FixAccount
-	0,  // 26: ebb.v1.Progress.step:type_name -> ebb.v1.Progress.Step
-	1,  // 27: ebb.v1.Transaction.fate:type_name -> ebb.v1.Transaction.Fate
-	29, // 28: ebb.v1.Transaction.writes:type_name -> ebb.v1.ListedWrite
-	19, // 29: ebb.v1.Stage.spans:type_name -> ebb.v1.Span
-	30, // 30: ebb.v1.Stage.exceptions:type_name -> ebb.v1.Exceptions
-	17, // 31: ebb.v1.SpanDelete.parts:type_name -> ebb.v1.SpanDelete.Part
-	19, // 32: ebb.v1.Mend.span:type_name -> ebb.v1.Span
-	11, // 33: ebb.v1.Mend.records:type_name -> ebb.v1.SpanDelete
-	16, // 34: ebb.v1.Drift.first:type_name -> ebb.v1.ChangedSide
-	19, // 35: ebb.v1.SpanDelete.Part.spans:type_name -> ebb.v1.Span
-	36, // [36:36] is the sub-list for method output_type
-	36, // [36:36] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	19, // 0: ebb.v1.Account.outside_prefixes:type_name -> ebb.v1.PrefixCount
+	20, // 1: ebb.v1.Account.outside_spans:type_name -> ebb.v1.Span
+	19, // 2: ebb.v1.Account.holding:type_name -> ebb.v1.PrefixCount
+	20, // 3: ebb.v1.PreviewRewind.spans:type_name -> ebb.v1.Span
+	20, // 4: ebb.v1.PreviewRewind.leave:type_name -> ebb.v1.Span
+	21, // 5: ebb.v1.PreviewRewind.rule:type_name -> ebb.v1.Rule
+	20, // 6: ebb.v1.PreviewRewind.not_counters:type_name -> ebb.v1.Span
+	22, // 7: ebb.v1.PreviewRewind.changes:type_name -> ebb.v1.Page
+	7,  // 8: ebb.v1.PreviewRewind.transactions:type_name -> ebb.v1.TransactionsQuery
+	23, // 9: ebb.v1.PreviewRewind.search:type_name -> ebb.v1.TransactionSearch
+	14, // 10: ebb.v1.PreviewRewind.view:type_name -> ebb.v1.ViewQuery
+	6,  // 11: ebb.v1.PreviewRewind.lowered:type_name -> ebb.v1.LoweredQuery
+	24, // 12: ebb.v1.PreviewRewind.fix:type_name -> ebb.v1.Fix
+	20, // 13: ebb.v1.GetLeftKeys.spans:type_name -> ebb.v1.Span
+	20, // 14: ebb.v1.GetLeftKeys.leave:type_name -> ebb.v1.Span
+	20, // 15: ebb.v1.LeftKeys.leave:type_name -> ebb.v1.Span
+	20, // 16: ebb.v1.LoweredQuery.spans:type_name -> ebb.v1.Span
+	2,  // 17: ebb.v1.PreviewResult.account:type_name -> ebb.v1.Account
+	25, // 18: ebb.v1.PreviewResult.refusal:type_name -> ebb.v1.Error
+	26, // 19: ebb.v1.PreviewResult.page:type_name -> ebb.v1.PageResult
+	10, // 20: ebb.v1.PreviewResult.transactions:type_name -> ebb.v1.Transaction
+	25, // 21: ebb.v1.PreviewResult.setback:type_name -> ebb.v1.Error
+	27, // 22: ebb.v1.PreviewResult.lowered_numbers:type_name -> ebb.v1.LoweredNumber
+	23, // 23: ebb.v1.PreviewResult.next:type_name -> ebb.v1.TransactionSearch
+	28, // 24: ebb.v1.PreviewResult.unjudged:type_name -> ebb.v1.Unjudged
+	29, // 25: ebb.v1.PreviewResult.exceptions:type_name -> ebb.v1.TransactionList
+	9,  // 26: ebb.v1.PreviewResult.progress:type_name -> ebb.v1.Progress
+	30, // 27: ebb.v1.PreviewResult.fix:type_name -> ebb.v1.FixAccount
+	0,  // 28: ebb.v1.Progress.step:type_name -> ebb.v1.Progress.Step
+	1,  // 29: ebb.v1.Transaction.fate:type_name -> ebb.v1.Transaction.Fate
+	31, // 30: ebb.v1.Transaction.writes:type_name -> ebb.v1.ListedWrite
+	20, // 31: ebb.v1.Stage.spans:type_name -> ebb.v1.Span
+	32, // 32: ebb.v1.Stage.exceptions:type_name -> ebb.v1.Exceptions
+	18, // 33: ebb.v1.SpanDelete.parts:type_name -> ebb.v1.SpanDelete.Part
+	20, // 34: ebb.v1.Mend.span:type_name -> ebb.v1.Span
+	12, // 35: ebb.v1.Mend.records:type_name -> ebb.v1.SpanDelete
+	17, // 36: ebb.v1.Drift.first:type_name -> ebb.v1.ChangedSide
+	20, // 37: ebb.v1.SpanDelete.Part.spans:type_name -> ebb.v1.Span
+	38, // [38:38] is the sub-list for method output_type
+	38, // [38:38] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_repair_proto_init() }
@@ -1764,6 +1833,7 @@ func file_repair_proto_init() {
 	if File_repair_proto != nil {
 		return
 	}
+	file_counters_proto_init()
 	file_data_proto_init()
 	file_filter_proto_init()
 	file_fix_proto_init()
@@ -1775,15 +1845,16 @@ func file_repair_proto_init() {
 		(*PreviewRewind_Transactions)(nil),
 		(*PreviewRewind_Search)(nil),
 		(*PreviewRewind_View)(nil),
+		(*PreviewRewind_Lowered)(nil),
 	}
-	file_repair_proto_msgTypes[12].OneofWrappers = []any{}
+	file_repair_proto_msgTypes[13].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_repair_proto_rawDesc), len(file_repair_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -741,7 +741,7 @@ type StartRewind struct {
 	Seen *Seen `protobuf:"bytes,19,opt,name=seen,proto3" json:"seen,omitempty"`
 	// From the answer to an earlier StartRewind. Without a valid one, the request starts nothing and is given one.
 	Ticket uint64 `protobuf:"fixed64,20,opt,name=ticket,proto3" json:"ticket,omitempty"`
-	// Keys that the user says are no counters. Elsewhere, a filtered rewind is refused if it would lower a number that has moved like one.
+	// Keys that the user says are no counters. Until the cluster has declared its counters, they must include all that the rewind may change.
 	// It is no part of the plan that the token names.
 	NotCounters []*Span `protobuf:"bytes,150,rep,name=not_counters,json=notCounters,proto3" json:"not_counters,omitempty"`
 	// The user accepts the risk of reaching before cluster version 3. It is no part of the plan that the token names.

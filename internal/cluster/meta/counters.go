@@ -25,6 +25,9 @@ func changeCounters(settings *pb.Settings, req *pb.Configure) (err error) {
 
 // DeclareFirstCounters checks and sorts the counters that a new cluster starts with, as a running one would.
 func DeclareFirstCounters(settings *pb.Settings) error {
+	if len(settings.Counters) == 0 { // no_counters needs no gate: a node that drops it only has repairs ask
+		return nil
+	}
 	req := &pb.Configure{Counters: settings.Counters, NoCounters: settings.NoCounters}
 	settings.Counters = nil
 	return changeCounters(settings, req)

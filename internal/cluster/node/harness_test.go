@@ -142,7 +142,7 @@ func (l *lab) cluster(n int, settings client.Settings, keys ...string) ([]*machi
 	l.t.Helper()
 	machines := l.add(n)
 	c := l.client(machines...)
-	options := client.InitOptions{Settings: settings}
+	options := client.InitOptions{Settings: settings, NoCounters: true}
 	for _, key := range keys {
 		options.SplitKeys = append(options.SplitKeys, []byte(key))
 	}

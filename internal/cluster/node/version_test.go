@@ -46,7 +46,7 @@ func (l *lab) clusterHeldAt(version uint32) ([]*machine, *client.Client) {
 		l.upgrade(m, &pb.Versions{Oldest: version, Newest: version})
 	}
 	c := l.client(machines...)
-	l.must(c.Init(ctx, client.InitOptions{}))
+	l.must(c.Init(ctx, client.InitOptions{NoCounters: true}))
 	for _, m := range machines[:2] {
 		l.driver.Sleep(10 * time.Second)
 		l.upgrade(m, nil)

@@ -60,7 +60,7 @@ func (u *User) withoutForeign(leave, asked []*pb.Span, node asker) ([]*pb.Span, 
 func (u *User) putBackForeign(q *pb.PreviewRewind, node asker) error {
 	var foreign []*pb.Span
 	switch onlyLists := q.GetSearch() != nil && !q.GetSearch().TakenBack; {
-	case onlyLists || canAny(u, toSeeJobs, everything):
+	case q == nil || onlyLists || canAny(u, toSeeJobs, everything):
 	case q.LeavesAsRewind != 0:
 		resp, err := node.ask(&pb.Request{Op: &pb.Request_GetRewind{GetRewind: &pb.GetRewind{Id: q.LeavesAsRewind}}})
 		if err != nil {

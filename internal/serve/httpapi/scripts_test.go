@@ -5,6 +5,7 @@ package httpapi_test
 import (
 	"encoding/json"
 	"fmt"
+	"path/filepath"
 	"regexp"
 	"slices"
 	"strconv"
@@ -31,7 +32,11 @@ var (
 func TestScripts(t *testing.T) {
 	t.Parallel()
 	datadriven.Walk(t, "testdata", func(t *testing.T, path string) {
-		s := &script{api: start(t, false, devcluster.Options{Nodes: 3, Settings: &pb.Settings{Counters: [][]byte{[]byte("counter/")}}})}
+		options := devcluster.Options{Nodes: 3}
+		if filepath.Base(path) == "counters.txt" {
+			options.Settings = &pb.Settings{Counters: [][]byte{[]byte("counter/")}}
+		}
+		s := &script{api: start(t, false, options)}
 		datadriven.RunTest(t, path, func(_ *testing.T, d *datadriven.TestData) (out string) {
 			for line := range strings.Lines(d.Input) {
 				out += s.run(strings.TrimSpace(line))

@@ -38,7 +38,7 @@ func (r *Range) Seeded(t testing.TB) *meta.DB {
 	t.Helper()
 	db := meta.New(sched.Real, r)
 	nodes := []*pb.Node{{Id: 1, Address: "a", Token: 1}, {Id: 2, Address: "b", Token: 2}, {Id: 3, Address: "c", Token: 3}}
-	if err := db.Seed(context.Background(), 1, nodes, nil, 3); err != nil {
+	if err := db.Seed(context.Background(), 1, nodes, &pb.Settings{NoCounters: true}, 3); err != nil {
 		t.Fatal(err)
 	}
 	return db
