@@ -62,7 +62,7 @@ export async function startSecureCluster() {
   commandWith()(["certs", "--dir", certs, "--hosts", "127.0.0.1"]);
   const { stop } = launch("node", "--data", join(scratch, "secure"), "--listen", address, "--certs", join(certs, "node"), "--log-level", "error");
   const ebb = commandWith("--endpoints", address, "--ca", join(certs, "ca.crt"), "--token-file", join(certs, "root.token"));
-  ebb(["init"]);
+  ebb(["init", "--no-counters"]);
   return { url: `https://${address}/`, ebb, stop };
 }
 

@@ -19,6 +19,7 @@ func TestRestoreKeepsTheHistoryOfARelease(t *testing.T) {
 		s.nodeArgs = []string{"--backup-root", root}
 		s.upgrade()
 		s.next.awaitHealth(newest)
+		s.next.run("settings", "--no-counters")
 		s.next.run("backup", "run", root+"/first")
 
 		heir := devtest.Start(t, devcluster.Options{Unformed: true, NodeArgs: func(int) []string { return s.nodeArgs }})

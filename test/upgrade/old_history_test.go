@@ -31,6 +31,7 @@ func TestRepairsOfOldHistoryNeedConsent(t *testing.T) {
 	s.upgrade()
 	ebb := s.next
 	ebb.awaitHealth(newest)
+	ebb.run("settings", "--no-counters")
 	ebb.wantRefusal("rewind", "--prefix", "cart/", "--only-tag", "bad")
 
 	// The undo of the first of these would put the record back beside the cart that the second has revived.
@@ -74,6 +75,7 @@ func TestOldHistoryIsFoundAfterTwoUpgrades(t *testing.T) {
 	s.next = last
 	s.upgrade()
 	s.next.awaitHealth(newest)
+	s.next.run("settings", "--no-counters")
 	s.next.wantRefusal("rewind", "--prefix", "cart/", "--only-tag", "bad")
 }
 
@@ -84,6 +86,7 @@ func TestClusterThatBeganWithRelease3HasNoOldHistory(t *testing.T) {
 	s.old.run("retention", "48h")
 	s.upgrade()
 	s.next.awaitHealth(newest)
+	s.next.run("settings", "--no-counters")
 	s.next.commit("rewind", "--key", "k", "--only-tag", "bad")
 	s.next.want("good", "get", "k")
 }
@@ -96,6 +99,7 @@ func TestConsoleAndHTTPTakeConsent(t *testing.T) {
 	}
 	s.upgrade()
 	s.next.awaitHealth(newest)
+	s.next.run("settings", "--no-counters")
 	node := "http://" + s.Endpoints()[0]
 	fetch := func(method, path, kind, content string) string {
 		t.Helper()
@@ -148,6 +152,7 @@ func TestEveryUndoInAChainFromRelease2NeedsConsent(t *testing.T) {
 	s.upgrade()
 	ebb := s.next
 	ebb.awaitHealth(newest)
+	ebb.run("settings", "--no-counters")
 	for _, want := range [][2]string{{"good", "57"}, {"bad", "44"}, {"good", "71"}} {
 		ebb.run("add", "k/owed", "7")
 		ebb.wantRefusal("undo", id)

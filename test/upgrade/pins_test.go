@@ -19,6 +19,7 @@ func TestAnOldPinKeepsItsUndoAfterTheUpgrade(t *testing.T) {
 	old.run("rewind", "--key", "a/invoice", "--to", before, "--yes")
 	s.upgrade()
 	current.awaitHealth(newest)
+	current.run("settings", "--no-counters")
 	current.run("put", "b/x", "2")
 	current.run("rewind", "--prefix", "b/", "--to", before, "--yes")
 	current.run("retention", "3s", "--yes")

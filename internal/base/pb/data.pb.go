@@ -1415,7 +1415,9 @@ type Txn struct {
 	Anchor []byte `protobuf:"bytes,15,opt,name=anchor,proto3" json:"anchor,omitempty"`
 	// About when the call began, which gives it its place in every queue. The anchor's leader lowers it to the time
 	// of arrival, or sets that if it is 0. It has no bearing on any answer.
-	Age         int64        `protobuf:"varint,16,opt,name=age,proto3" json:"age,omitempty"`
+	Age int64 `protobuf:"varint,16,opt,name=age,proto3" json:"age,omitempty"`
+	// The writes may lower or delete counters. A user needs the admin right over the keys written.
+	Force       bool         `protobuf:"varint,1200,opt,name=force,proto3" json:"force,omitempty"`
 	Idempotency *Idempotency `protobuf:"bytes,180,opt,name=idempotency,proto3" json:"idempotency,omitempty"`
 	// The anchor is the receipt key of the idempotency key. It is locked like a key that the transaction writes, and gets only
 	// the receipt. A node sets this as it forwards the transaction, and a part has it only if the anchor is among its keys.
@@ -1564,6 +1566,13 @@ func (x *Txn) GetAge() int64 {
 		return x.Age
 	}
 	return 0
+}
+
+func (x *Txn) GetForce() bool {
+	if x != nil {
+		return x.Force
+	}
+	return false
 }
 
 func (x *Txn) GetIdempotency() *Idempotency {
@@ -2361,10 +2370,13 @@ type PlanQuery struct {
 	AfterRewind *AfterRewind   `protobuf:"bytes,401,opt,name=after_rewind,json=afterRewind,proto3" json:"after_rewind,omitempty"`
 	// Leaves out of a list the keys that are unchanged, unless they are conflicts.
 	SkipUnchanged bool `protobuf:"varint,150,opt,name=skip_unchanged,json=skipUnchanged,proto3" json:"skip_unchanged,omitempty"`
-	// The answer is instead the trends of the keys that moved like a counter, and that the rewind lowers.
-	Counters      bool `protobuf:"varint,151,opt,name=counters,proto3" json:"counters,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The answer is instead the trends. Only a node of release 0.5.0 asks that.
+	Counters bool `protobuf:"varint,151,opt,name=counters,proto3" json:"counters,omitempty"`
+	// The answer is instead the numbers that the writes after to which the rule chooses have lowered, or those that an undo would lower itself.
+	// With times, it is one without a key for each of them at which a key was written. Since cluster version 6.
+	LoweredNumbers bool `protobuf:"varint,1200,opt,name=lowered_numbers,json=loweredNumbers,proto3" json:"lowered_numbers,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *PlanQuery) Reset() {
@@ -2512,6 +2524,13 @@ func (x *PlanQuery) GetSkipUnchanged() bool {
 func (x *PlanQuery) GetCounters() bool {
 	if x != nil {
 		return x.Counters
+	}
+	return false
+}
+
+func (x *PlanQuery) GetLoweredNumbers() bool {
+	if x != nil {
+		return x.LoweredNumbers
 	}
 	return false
 }
@@ -3363,9 +3382,9 @@ type PageResult struct {
 	// A plain rewind to VacantQuery.from would take back a span delete, or put one back in force. For an ActivityQuery, a rewind has done so since from.
 	SwitchesSpanDelete bool `protobuf:"varint,150,opt,name=switches_span_delete,json=switchesSpanDelete,proto3" json:"switches_span_delete,omitempty"`
 	// The transactions after ActivityQuery.from that deleted a span over the keys. They may repeat. Those that do not fit are counted in a bucket.
-	SpanDeleters []uint64 `protobuf:"fixed64,730,rep,packed,name=span_deleters,json=spanDeleters,proto3" json:"span_deleters,omitempty"`
-	// With the chains of a filtered rewind, those of the keys that it may change. A prefix may come more than once.
-	Trends []*Trend `protobuf:"bytes,151,rep,name=trends,proto3" json:"trends,omitempty"`
+	SpanDeleters   []uint64         `protobuf:"fixed64,730,rep,packed,name=span_deleters,json=spanDeleters,proto3" json:"span_deleters,omitempty"`
+	Trends         []*Trend         `protobuf:"bytes,151,rep,name=trends,proto3" json:"trends,omitempty"`
+	LoweredNumbers []*LoweredNumber `protobuf:"bytes,1200,rep,name=lowered_numbers,json=loweredNumbers,proto3" json:"lowered_numbers,omitempty"`
 	// For a VersionsQuery, unless it found nothing.
 	KeyVersions *VersionsResult `protobuf:"bytes,200,opt,name=key_versions,json=keyVersions,proto3" json:"key_versions,omitempty"`
 	// With more: keys above resume, in order, that divide the rest of a large range into parts worth reading at the same time.
@@ -3568,6 +3587,13 @@ func (x *PageResult) GetSpanDeleters() []uint64 {
 func (x *PageResult) GetTrends() []*Trend {
 	if x != nil {
 		return x.Trends
+	}
+	return nil
+}
+
+func (x *PageResult) GetLoweredNumbers() []*LoweredNumber {
+	if x != nil {
+		return x.LoweredNumbers
 	}
 	return nil
 }
@@ -3920,15 +3946,11 @@ func (x *PrefixCount) GetCount() uint64 {
 	return 0
 }
 
-// Trend counts the keys under a prefix by how their numbers have moved.
+// Trend tells a node of release 0.5.0 that keys under a prefix may be counters.
 type Trend struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Prefix []byte                 `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
-	// Those that only rose, and mostly by one; the others that moved like a counter; and those that fell.
-	Counting      uint64 `protobuf:"varint,2,opt,name=counting,proto3" json:"counting,omitempty"`
-	Rising        uint64 `protobuf:"varint,3,opt,name=rising,proto3" json:"rising,omitempty"`
-	Fallen        uint64 `protobuf:"varint,4,opt,name=fallen,proto3" json:"fallen,omitempty"`
-	FirstCounting []byte `protobuf:"bytes,5,opt,name=first_counting,json=firstCounting,proto3" json:"first_counting,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Prefix        []byte                 `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	Counting      uint64                 `protobuf:"varint,2,opt,name=counting,proto3" json:"counting,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3977,39 +3999,12 @@ func (x *Trend) GetCounting() uint64 {
 	return 0
 }
 
-func (x *Trend) GetRising() uint64 {
-	if x != nil {
-		return x.Rising
-	}
-	return 0
-}
-
-func (x *Trend) GetFallen() uint64 {
-	if x != nil {
-		return x.Fallen
-	}
-	return 0
-}
-
-func (x *Trend) GetFirstCounting() []byte {
-	if x != nil {
-		return x.FirstCounting
-	}
-	return nil
-}
-
 // Summary totals changes. Summaries of disjoint spans add up.
 type Summary struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Tags    []*TagSummary          `protobuf:"bytes,1,rep,name=tags,proto3" json:"tags,omitempty"`
 	Samples []*Change              `protobuf:"bytes,2,rep,name=samples,proto3" json:"samples,omitempty"` // the first few, with values cut to 1 KiB
-	// The keys that a rewind lowers and whose number only ever rose, as a counter does; and those that it changes
-	// and whose number has fallen. A prefix with only the first kind most likely holds counters.
-	Lowered []*PrefixCount `protobuf:"bytes,4,rep,name=lowered,proto3" json:"lowered,omitempty"`
-	Fallen  []*PrefixCount `protobuf:"bytes,6,rep,name=fallen,proto3" json:"fallen,omitempty"`
-	// The other keys that it lowers and whose number only ever rose.
-	Risen []*PrefixCount `protobuf:"bytes,10,rep,name=risen,proto3" json:"risen,omitempty"`
-	// The keys that it concerns and that, though they have not fallen, are like neither a counter nor an outbox.
+	// The keys that a rewind concerns and in which a put or an add has changed a value, as is never done in an outbox.
 	Data []*PrefixCount `protobuf:"bytes,11,rep,name=data,proto3" json:"data,omitempty"`
 	// How many writes it brings back that an earlier rewind took back.
 	BroughtBack   uint64 `protobuf:"varint,5,opt,name=brought_back,json=broughtBack,proto3" json:"brought_back,omitempty"`
@@ -4057,27 +4052,6 @@ func (x *Summary) GetTags() []*TagSummary {
 func (x *Summary) GetSamples() []*Change {
 	if x != nil {
 		return x.Samples
-	}
-	return nil
-}
-
-func (x *Summary) GetLowered() []*PrefixCount {
-	if x != nil {
-		return x.Lowered
-	}
-	return nil
-}
-
-func (x *Summary) GetFallen() []*PrefixCount {
-	if x != nil {
-		return x.Fallen
-	}
-	return nil
-}
-
-func (x *Summary) GetRisen() []*PrefixCount {
-	if x != nil {
-		return x.Risen
 	}
 	return nil
 }
@@ -4595,7 +4569,7 @@ var File_data_proto protoreflect.FileDescriptor
 const file_data_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"data.proto\x12\x06ebb.v1\x1a\ffilter.proto\x1a\tfix.proto\x1a\x11idempotency.proto\x1a\vquery.proto\x1a\n" +
+	"data.proto\x12\x06ebb.v1\x1a\x0ecounters.proto\x1a\ffilter.proto\x1a\tfix.proto\x1a\x11idempotency.proto\x1a\vquery.proto\x1a\n" +
 	"rule.proto\x1a\x0eversions.proto\".\n" +
 	"\x04Span\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
@@ -4696,7 +4670,7 @@ const file_data_proto_rawDesc = "" +
 	"\n" +
 	"\x06DELETE\x10\x01\x12\x0f\n" +
 	"\vDELETE_SPAN\x10\x02\x12\a\n" +
-	"\x03ADD\x10\x03J\x04\b\x05\x10\x06\"\x97\x04\n" +
+	"\x03ADD\x10\x03J\x04\b\x05\x10\x06\"\xae\x04\n" +
 	"\x03Txn\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\x06R\x06client\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x18\n" +
@@ -4716,7 +4690,8 @@ const file_data_proto_rawDesc = "" +
 	"\x04user\x18\r \x01(\tR\x04user\x12\x14\n" +
 	"\x05alone\x18\x0e \x01(\bR\x05alone\x12\x16\n" +
 	"\x06anchor\x18\x0f \x01(\fR\x06anchor\x12\x10\n" +
-	"\x03age\x18\x10 \x01(\x03R\x03age\x126\n" +
+	"\x03age\x18\x10 \x01(\x03R\x03age\x12\x15\n" +
+	"\x05force\x18\xb0\t \x01(\bR\x05force\x126\n" +
 	"\vidempotency\x18\xb4\x01 \x01(\v2\x13.ebb.v1.IdempotencyR\vidempotency\x12%\n" +
 	"\x0eat_receipt_key\x18\xb6\x01 \x01(\bR\fatReceiptKey\"i\n" +
 	"\x05Renew\x12\x16\n" +
@@ -4771,7 +4746,7 @@ const file_data_proto_rawDesc = "" +
 	"\asummary\x18\x02 \x01(\bR\asummary\x12\x15\n" +
 	"\x05where\x18\xa0\x01 \x01(\tR\x05where\x120\n" +
 	"\taggregate\x18\xa1\x01 \x01(\v2\x11.ebb.v1.AggregateR\taggregate\x127\n" +
-	"\fafter_rewind\x18\x90\x03 \x01(\v2\x13.ebb.v1.AfterRewindR\vafterRewind\"\xc5\x05\n" +
+	"\fafter_rewind\x18\x90\x03 \x01(\v2\x13.ebb.v1.AfterRewindR\vafterRewind\"\xef\x05\n" +
 	"\tPlanQuery\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\x03R\x02to\x12\x19\n" +
 	"\bonly_tag\x18\x02 \x01(\tR\aonlyTag\x12\x18\n" +
@@ -4794,7 +4769,8 @@ const file_data_proto_rawDesc = "" +
 	"\bpremises\x18\x90\x03 \x01(\v2\x15.ebb.v1.PremisesQueryR\bpremises\x127\n" +
 	"\fafter_rewind\x18\x91\x03 \x01(\v2\x13.ebb.v1.AfterRewindR\vafterRewind\x12&\n" +
 	"\x0eskip_unchanged\x18\x96\x01 \x01(\bR\rskipUnchanged\x12\x1b\n" +
-	"\bcounters\x18\x97\x01 \x01(\bR\bcounters\"K\n" +
+	"\bcounters\x18\x97\x01 \x01(\bR\bcounters\x12(\n" +
+	"\x0flowered_numbers\x18\xb0\t \x01(\bR\x0eloweredNumbers\"K\n" +
 	"\aFormat1\x12\b\n" +
 	"\x04NONE\x10\x00\x12\f\n" +
 	"\bREVIVALS\x10\x01\x12\x13\n" +
@@ -4871,7 +4847,7 @@ const file_data_proto_rawDesc = "" +
 	"\x05width\x18\x02 \x01(\x03R\x05width\x12\x10\n" +
 	"\x03job\x18\x03 \x01(\x04R\x03job\x12\x18\n" +
 	"\aattempt\x18\x04 \x01(\x04R\aattempt\x12!\n" +
-	"\fspan_deletes\x18\x05 \x01(\bR\vspanDeletes\"\xc0\b\n" +
+	"\fspan_deletes\x18\x05 \x01(\bR\vspanDeletes\"\x81\t\n" +
 	"\n" +
 	"PageResult\x12\x0e\n" +
 	"\x02at\x18\x01 \x01(\x03R\x02at\x12\x12\n" +
@@ -4897,7 +4873,8 @@ const file_data_proto_rawDesc = "" +
 	"\bunjudged\x18\xa1\x01 \x01(\v2\x10.ebb.v1.UnjudgedR\bunjudged\x121\n" +
 	"\x14switches_span_delete\x18\x96\x01 \x01(\bR\x12switchesSpanDelete\x12$\n" +
 	"\rspan_deleters\x18\xda\x05 \x03(\x06R\fspanDeleters\x12&\n" +
-	"\x06trends\x18\x97\x01 \x03(\v2\r.ebb.v1.TrendR\x06trends\x12:\n" +
+	"\x06trends\x18\x97\x01 \x03(\v2\r.ebb.v1.TrendR\x06trends\x12?\n" +
+	"\x0flowered_numbers\x18\xb0\t \x03(\v2\x15.ebb.v1.LoweredNumberR\x0eloweredNumbers\x12:\n" +
 	"\fkey_versions\x18\xc8\x01 \x01(\v2\x16.ebb.v1.VersionsResultR\vkeyVersions\x12\x13\n" +
 	"\x04cuts\x18\xc0\x02 \x03(\fR\x04cuts\x12,\n" +
 	"\bpremises\x18\x90\x03 \x03(\v2\x0f.ebb.v1.PremiseR\bpremises\x126\n" +
@@ -4934,22 +4911,16 @@ const file_data_proto_rawDesc = "" +
 	"\bUNJUDGED\x10\x02\";\n" +
 	"\vPrefixCount\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\fR\x06prefix\x12\x14\n" +
-	"\x05count\x18\x02 \x01(\x04R\x05count\"\x92\x01\n" +
+	"\x05count\x18\x02 \x01(\x04R\x05count\"M\n" +
 	"\x05Trend\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\fR\x06prefix\x12\x1a\n" +
-	"\bcounting\x18\x02 \x01(\x04R\bcounting\x12\x16\n" +
-	"\x06rising\x18\x03 \x01(\x04R\x06rising\x12\x16\n" +
-	"\x06fallen\x18\x04 \x01(\x04R\x06fallen\x12%\n" +
-	"\x0efirst_counting\x18\x05 \x01(\fR\rfirstCounting\"\xb4\x02\n" +
+	"\bcounting\x18\x02 \x01(\x04R\bcountingJ\x04\b\x03\x10\x04J\x04\b\x04\x10\x05J\x04\b\x05\x10\x06\"\xbf\x01\n" +
 	"\aSummary\x12&\n" +
 	"\x04tags\x18\x01 \x03(\v2\x12.ebb.v1.TagSummaryR\x04tags\x12(\n" +
-	"\asamples\x18\x02 \x03(\v2\x0e.ebb.v1.ChangeR\asamples\x12-\n" +
-	"\alowered\x18\x04 \x03(\v2\x13.ebb.v1.PrefixCountR\alowered\x12+\n" +
-	"\x06fallen\x18\x06 \x03(\v2\x13.ebb.v1.PrefixCountR\x06fallen\x12)\n" +
-	"\x05risen\x18\n" +
-	" \x03(\v2\x13.ebb.v1.PrefixCountR\x05risen\x12'\n" +
+	"\asamples\x18\x02 \x03(\v2\x0e.ebb.v1.ChangeR\asamples\x12'\n" +
 	"\x04data\x18\v \x03(\v2\x13.ebb.v1.PrefixCountR\x04data\x12!\n" +
-	"\fbrought_back\x18\x05 \x01(\x04R\vbroughtBackJ\x04\b\x03\x10\x04\"\x87\x02\n" +
+	"\fbrought_back\x18\x05 \x01(\x04R\vbroughtBackJ\x04\b\x03\x10\x04J\x04\b\x04\x10\x05J\x04\b\x06\x10\aJ\x04\b\n" +
+	"\x10\v\"\x87\x02\n" +
 	"\n" +
 	"TagSummary\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\tR\x03tag\x12\x18\n" +
@@ -5104,10 +5075,11 @@ var file_data_proto_goTypes = []any{
 	(*Filter)(nil),            // 54: ebb.v1.Filter
 	(*GroupTotal)(nil),        // 55: ebb.v1.GroupTotal
 	(*Unjudged)(nil),          // 56: ebb.v1.Unjudged
-	(*VersionsResult)(nil),    // 57: ebb.v1.VersionsResult
-	(*FixConflict)(nil),       // 58: ebb.v1.FixConflict
-	(*TransactionList)(nil),   // 59: ebb.v1.TransactionList
-	(*Fix)(nil),               // 60: ebb.v1.Fix
+	(*LoweredNumber)(nil),     // 57: ebb.v1.LoweredNumber
+	(*VersionsResult)(nil),    // 58: ebb.v1.VersionsResult
+	(*FixConflict)(nil),       // 59: ebb.v1.FixConflict
+	(*TransactionList)(nil),   // 60: ebb.v1.TransactionList
+	(*Fix)(nil),               // 61: ebb.v1.Fix
 }
 var file_data_proto_depIdxs = []int32{
 	6,  // 0: ebb.v1.Range.span:type_name -> ebb.v1.Span
@@ -5163,38 +5135,36 @@ var file_data_proto_depIdxs = []int32{
 	55, // 50: ebb.v1.PageResult.groups:type_name -> ebb.v1.GroupTotal
 	56, // 51: ebb.v1.PageResult.unjudged:type_name -> ebb.v1.Unjudged
 	40, // 52: ebb.v1.PageResult.trends:type_name -> ebb.v1.Trend
-	57, // 53: ebb.v1.PageResult.key_versions:type_name -> ebb.v1.VersionsResult
-	47, // 54: ebb.v1.PageResult.premises:type_name -> ebb.v1.Premise
-	6,  // 55: ebb.v1.PageResult.erased:type_name -> ebb.v1.Span
-	6,  // 56: ebb.v1.PageResult.locked:type_name -> ebb.v1.Span
-	12, // 57: ebb.v1.Change.before:type_name -> ebb.v1.Version
-	12, // 58: ebb.v1.Change.after:type_name -> ebb.v1.Version
-	12, // 59: ebb.v1.Change.discarded:type_name -> ebb.v1.Version
-	12, // 60: ebb.v1.Change.undamaged:type_name -> ebb.v1.Version
-	58, // 61: ebb.v1.Change.why:type_name -> ebb.v1.FixConflict
-	12, // 62: ebb.v1.ListedWrite.version:type_name -> ebb.v1.Version
-	12, // 63: ebb.v1.ListedWrite.cause:type_name -> ebb.v1.Version
-	5,  // 64: ebb.v1.ListedWrite.verdict:type_name -> ebb.v1.ListedWrite.Verdict
-	42, // 65: ebb.v1.Summary.tags:type_name -> ebb.v1.TagSummary
-	37, // 66: ebb.v1.Summary.samples:type_name -> ebb.v1.Change
-	39, // 67: ebb.v1.Summary.lowered:type_name -> ebb.v1.PrefixCount
-	39, // 68: ebb.v1.Summary.fallen:type_name -> ebb.v1.PrefixCount
-	39, // 69: ebb.v1.Summary.risen:type_name -> ebb.v1.PrefixCount
-	39, // 70: ebb.v1.Summary.data:type_name -> ebb.v1.PrefixCount
-	6,  // 71: ebb.v1.AfterRewind.spans:type_name -> ebb.v1.Span
-	52, // 72: ebb.v1.AfterRewind.rule:type_name -> ebb.v1.Rule
-	59, // 73: ebb.v1.AfterRewind.exceptions:type_name -> ebb.v1.TransactionList
-	60, // 74: ebb.v1.AfterRewind.fix:type_name -> ebb.v1.Fix
-	16, // 75: ebb.v1.Premises.conditions:type_name -> ebb.v1.Condition
-	47, // 76: ebb.v1.PremisesQuery.check:type_name -> ebb.v1.Premise
-	6,  // 77: ebb.v1.PremisesQuery.about:type_name -> ebb.v1.Span
-	16, // 78: ebb.v1.Premise.condition:type_name -> ebb.v1.Condition
-	12, // 79: ebb.v1.Premise.found:type_name -> ebb.v1.Version
-	80, // [80:80] is the sub-list for method output_type
-	80, // [80:80] is the sub-list for method input_type
-	80, // [80:80] is the sub-list for extension type_name
-	80, // [80:80] is the sub-list for extension extendee
-	0,  // [0:80] is the sub-list for field type_name
+	57, // 53: ebb.v1.PageResult.lowered_numbers:type_name -> ebb.v1.LoweredNumber
+	58, // 54: ebb.v1.PageResult.key_versions:type_name -> ebb.v1.VersionsResult
+	47, // 55: ebb.v1.PageResult.premises:type_name -> ebb.v1.Premise
+	6,  // 56: ebb.v1.PageResult.erased:type_name -> ebb.v1.Span
+	6,  // 57: ebb.v1.PageResult.locked:type_name -> ebb.v1.Span
+	12, // 58: ebb.v1.Change.before:type_name -> ebb.v1.Version
+	12, // 59: ebb.v1.Change.after:type_name -> ebb.v1.Version
+	12, // 60: ebb.v1.Change.discarded:type_name -> ebb.v1.Version
+	12, // 61: ebb.v1.Change.undamaged:type_name -> ebb.v1.Version
+	59, // 62: ebb.v1.Change.why:type_name -> ebb.v1.FixConflict
+	12, // 63: ebb.v1.ListedWrite.version:type_name -> ebb.v1.Version
+	12, // 64: ebb.v1.ListedWrite.cause:type_name -> ebb.v1.Version
+	5,  // 65: ebb.v1.ListedWrite.verdict:type_name -> ebb.v1.ListedWrite.Verdict
+	42, // 66: ebb.v1.Summary.tags:type_name -> ebb.v1.TagSummary
+	37, // 67: ebb.v1.Summary.samples:type_name -> ebb.v1.Change
+	39, // 68: ebb.v1.Summary.data:type_name -> ebb.v1.PrefixCount
+	6,  // 69: ebb.v1.AfterRewind.spans:type_name -> ebb.v1.Span
+	52, // 70: ebb.v1.AfterRewind.rule:type_name -> ebb.v1.Rule
+	60, // 71: ebb.v1.AfterRewind.exceptions:type_name -> ebb.v1.TransactionList
+	61, // 72: ebb.v1.AfterRewind.fix:type_name -> ebb.v1.Fix
+	16, // 73: ebb.v1.Premises.conditions:type_name -> ebb.v1.Condition
+	47, // 74: ebb.v1.PremisesQuery.check:type_name -> ebb.v1.Premise
+	6,  // 75: ebb.v1.PremisesQuery.about:type_name -> ebb.v1.Span
+	16, // 76: ebb.v1.Premise.condition:type_name -> ebb.v1.Condition
+	12, // 77: ebb.v1.Premise.found:type_name -> ebb.v1.Version
+	78, // [78:78] is the sub-list for method output_type
+	78, // [78:78] is the sub-list for method input_type
+	78, // [78:78] is the sub-list for extension type_name
+	78, // [78:78] is the sub-list for extension extendee
+	0,  // [0:78] is the sub-list for field type_name
 }
 
 func init() { file_data_proto_init() }
@@ -5202,6 +5172,7 @@ func file_data_proto_init() {
 	if File_data_proto != nil {
 		return
 	}
+	file_counters_proto_init()
 	file_filter_proto_init()
 	file_fix_proto_init()
 	file_idempotency_proto_init()

@@ -319,6 +319,8 @@ func (m *Txn) decode(data []byte, borrow bool) error {
 			m.Anchor = d.bytes()
 		case 16:
 			m.Age = int64(d.varint())
+		case 1200:
+			m.Force = d.varint() != 0
 		case 180:
 			d.check(orNew(&m.Idempotency).decode(d.delimited(), borrow))
 		case 182:
@@ -614,6 +616,8 @@ func (m *PlanQuery) decode(data []byte, borrow bool) error {
 			m.SkipUnchanged = d.varint() != 0
 		case 151:
 			m.Counters = d.varint() != 0
+		case 1200:
+			m.LoweredNumbers = d.varint() != 0
 		default:
 			d.unknown(&m.unknownFields)
 		}
@@ -903,6 +907,8 @@ func (m *PageResult) decode(data []byte, borrow bool) error {
 			}
 		case 151:
 			d.check(appendNew(&m.Trends).decode(d.delimited(), borrow))
+		case 1200:
+			d.check(appendNew(&m.LoweredNumbers).decode(d.delimited(), borrow))
 		case 200:
 			d.check(orNew(&m.KeyVersions).decode(d.delimited(), borrow))
 		case 320:
@@ -1017,12 +1023,6 @@ func (m *Trend) decode(data []byte, borrow bool) error {
 			m.Prefix = d.bytes()
 		case 2:
 			m.Counting = d.varint()
-		case 3:
-			m.Rising = d.varint()
-		case 4:
-			m.Fallen = d.varint()
-		case 5:
-			m.FirstCounting = d.bytes()
 		default:
 			d.unknown(&m.unknownFields)
 		}
@@ -1040,12 +1040,6 @@ func (m *Summary) decode(data []byte, borrow bool) error {
 			d.check(appendNew(&m.Tags).decode(d.delimited(), borrow))
 		case 2:
 			d.check(appendNew(&m.Samples).decode(d.delimited(), borrow))
-		case 4:
-			d.check(appendNew(&m.Lowered).decode(d.delimited(), borrow))
-		case 6:
-			d.check(appendNew(&m.Fallen).decode(d.delimited(), borrow))
-		case 10:
-			d.check(appendNew(&m.Risen).decode(d.delimited(), borrow))
 		case 11:
 			d.check(appendNew(&m.Data).decode(d.delimited(), borrow))
 		case 5:

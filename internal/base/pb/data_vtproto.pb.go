@@ -356,6 +356,7 @@ func (m *Txn) CloneVT() *Txn {
 	r.User = m.User
 	r.Alone = m.Alone
 	r.Age = m.Age
+	r.Force = m.Force
 	r.Idempotency = m.Idempotency.CloneVT()
 	r.AtReceiptKey = m.AtReceiptKey
 	if rhs := m.Conditions; rhs != nil {
@@ -698,6 +699,7 @@ func (m *PlanQuery) CloneVT() *PlanQuery {
 	r.AfterRewind = m.AfterRewind.CloneVT()
 	r.SkipUnchanged = m.SkipUnchanged
 	r.Counters = m.Counters
+	r.LoweredNumbers = m.LoweredNumbers
 	if rhs := m.Exceptions; rhs != nil {
 		tmpContainer := make([]*Exceptions, len(rhs))
 		for k, v := range rhs {
@@ -1052,6 +1054,13 @@ func (m *PageResult) CloneVT() *PageResult {
 		}
 		r.Trends = tmpContainer
 	}
+	if rhs := m.LoweredNumbers; rhs != nil {
+		tmpContainer := make([]*LoweredNumber, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.LoweredNumbers = tmpContainer
+	}
 	if rhs := m.Cuts; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -1192,17 +1201,10 @@ func (m *Trend) CloneVT() *Trend {
 	}
 	r := new(Trend)
 	r.Counting = m.Counting
-	r.Rising = m.Rising
-	r.Fallen = m.Fallen
 	if rhs := m.Prefix; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
 		r.Prefix = tmpBytes
-	}
-	if rhs := m.FirstCounting; rhs != nil {
-		tmpBytes := make([]byte, len(rhs))
-		copy(tmpBytes, rhs)
-		r.FirstCounting = tmpBytes
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1234,27 +1236,6 @@ func (m *Summary) CloneVT() *Summary {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Samples = tmpContainer
-	}
-	if rhs := m.Lowered; rhs != nil {
-		tmpContainer := make([]*PrefixCount, len(rhs))
-		for k, v := range rhs {
-			tmpContainer[k] = v.CloneVT()
-		}
-		r.Lowered = tmpContainer
-	}
-	if rhs := m.Fallen; rhs != nil {
-		tmpContainer := make([]*PrefixCount, len(rhs))
-		for k, v := range rhs {
-			tmpContainer[k] = v.CloneVT()
-		}
-		r.Fallen = tmpContainer
-	}
-	if rhs := m.Risen; rhs != nil {
-		tmpContainer := make([]*PrefixCount, len(rhs))
-		for k, v := range rhs {
-			tmpContainer[k] = v.CloneVT()
-		}
-		r.Risen = tmpContainer
 	}
 	if rhs := m.Data; rhs != nil {
 		tmpContainer := make([]*PrefixCount, len(rhs))
@@ -2305,6 +2286,18 @@ func (m *Txn) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Force {
+		i--
+		if m.Force {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4b
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.AtReceiptKey {
 		i--
 		if m.AtReceiptKey {
@@ -3274,6 +3267,18 @@ func (m *PlanQuery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LoweredNumbers {
+		i--
+		if m.LoweredNumbers {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4b
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.AfterRewind != nil {
 		size, err := m.AfterRewind.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -4234,6 +4239,20 @@ func (m *PageResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.LoweredNumbers) > 0 {
+		for iNdEx := len(m.LoweredNumbers) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.LoweredNumbers[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x4b
+			i--
+			dAtA[i] = 0x82
+		}
+	}
 	if len(m.Locked) > 0 {
 		for iNdEx := len(m.Locked) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Locked[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -4871,23 +4890,6 @@ func (m *Trend) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.FirstCounting) > 0 {
-		i -= len(m.FirstCounting)
-		copy(dAtA[i:], m.FirstCounting)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.FirstCounting)))
-		i--
-		dAtA[i] = 0x2a
-	}
-	if m.Fallen != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Fallen))
-		i--
-		dAtA[i] = 0x20
-	}
-	if m.Rising != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Rising))
-		i--
-		dAtA[i] = 0x18
-	}
 	if m.Counting != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Counting))
 		i--
@@ -4945,46 +4947,10 @@ func (m *Summary) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x5a
 		}
 	}
-	if len(m.Risen) > 0 {
-		for iNdEx := len(m.Risen) - 1; iNdEx >= 0; iNdEx-- {
-			size, err := m.Risen[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-			i--
-			dAtA[i] = 0x52
-		}
-	}
-	if len(m.Fallen) > 0 {
-		for iNdEx := len(m.Fallen) - 1; iNdEx >= 0; iNdEx-- {
-			size, err := m.Fallen[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-			i--
-			dAtA[i] = 0x32
-		}
-	}
 	if m.BroughtBack != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BroughtBack))
 		i--
 		dAtA[i] = 0x28
-	}
-	if len(m.Lowered) > 0 {
-		for iNdEx := len(m.Lowered) - 1; iNdEx >= 0; iNdEx-- {
-			size, err := m.Lowered[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-			i--
-			dAtA[i] = 0x22
-		}
 	}
 	if len(m.Samples) > 0 {
 		for iNdEx := len(m.Samples) - 1; iNdEx >= 0; iNdEx-- {
@@ -5868,6 +5834,9 @@ func (m *Txn) SizeVT() (n int) {
 	if m.AtReceiptKey {
 		n += 3
 	}
+	if m.Force {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6261,6 +6230,9 @@ func (m *PlanQuery) SizeVT() (n int) {
 	if m.AfterRewind != nil {
 		l = m.AfterRewind.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.LoweredNumbers {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6681,6 +6653,12 @@ func (m *PageResult) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if len(m.LoweredNumbers) > 0 {
+		for _, e := range m.LoweredNumbers {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6810,16 +6788,6 @@ func (m *Trend) SizeVT() (n int) {
 	if m.Counting != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Counting))
 	}
-	if m.Rising != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Rising))
-	}
-	if m.Fallen != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Fallen))
-	}
-	l = len(m.FirstCounting)
-	if l > 0 {
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6842,26 +6810,8 @@ func (m *Summary) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-	if len(m.Lowered) > 0 {
-		for _, e := range m.Lowered {
-			l = e.SizeVT()
-			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-		}
-	}
 	if m.BroughtBack != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.BroughtBack))
-	}
-	if len(m.Fallen) > 0 {
-		for _, e := range m.Fallen {
-			l = e.SizeVT()
-			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-		}
-	}
-	if len(m.Risen) > 0 {
-		for _, e := range m.Risen {
-			l = e.SizeVT()
-			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-		}
 	}
 	if len(m.Data) > 0 {
 		for _, e := range m.Data {

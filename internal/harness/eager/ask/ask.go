@@ -107,14 +107,6 @@ func (c Client) Accounted(ctx context.Context, id uint64, plain bool) (r eager.R
 
 func (c Client) key(key []byte) string { return strings.TrimPrefix(string(key), c.Prefix) }
 
-// prefix converts a prefix that the cluster has chosen. One that ends inside Prefix covers all the model's keys.
-func (c Client) prefix(prefix []byte) string {
-	if strings.HasPrefix(c.Prefix, string(prefix)) {
-		return ""
-	}
-	return c.key(prefix)
-}
-
 func (c Client) keys(listing *client.Listing[client.Change]) ([]eager.KeyReport, error) {
 	changes, err := listing.Collect()
 	keys := []eager.KeyReport{}
