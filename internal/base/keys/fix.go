@@ -98,3 +98,49 @@ func checkDraft(d *pb.Draft) error {
 func CheckPutDraft(p *pb.PutDraft) error {
 	return cmp.Or(checkDraft(p.GetDraft()), CheckSpans(p.GetSpans()), within("a piece of a draft", len(p.GetData()), "bytes", MaxDraftPiece))
 }
+
+// OldestOfFix returns the earliest timestamp that a fix reads, given its time. f may be nil.
+func OldestOfFix(f *pb.Fix, to int64) int64 { return min(to, cmp.Or(f.GetSet().GetOld(), to)) }
+
+func checkFixQuery(q *pb.FixQuery) error {
+	switch {
+	case q.GetFix().GetDraft() != nil:
+		return invalid("the ranges know nothing of a draft")
+	case !TransactionSet(q.GetOnly()).Valid():
+		return invalid("the ids of a list of transactions must be sorted and distinct")
+	case q.GetRule() == nil:
+		return invalid("the query of a fix needs its rule")
+	case q.Exceptions != nil:
+		if err := checkTransactionList(q.Exceptions); err != nil {
+			return err
+		}
+	}
+	return CheckFix(q.Fix, q.To, q.Rule)
+}
+
+// After returns what a put, a deletion or an add makes of a value. An add that cannot be made leaves it.
+func After(exists bool, value []byte, w *pb.Write) (_ []byte, stillExists bool) {
+	if w.Kind != pb.Write_ADD {
+		return w.Value, w.Kind == pb.Write_PUT
+	}
+	n, isNumber := Number(exists, value)
+	if sum, fits := Add(n, w.Amount); isNumber && fits {
+		return AppendNumber(nil, sum), true
+	}
+	return value, exists
+}
+
+// CheckFixWork refuses a malformed request for a part of a fix.
+func CheckFixWork(w *pb.FixWork) error {
+	if len(w.GetGroups()) == 0 {
+		if err := CheckSpans(w.GetSpans()); err != nil {
+			return err
+		}
+	}
+	if slices.ContainsFunc(w.Groups, func(g *pb.FixGroup) bool { return len(g.GetKeys()) == 0 || !TransactionSet(g.Transactions).Valid() }) {
+		return invalid("a group of the fix has no keys, or malformed ids")
+	} else if w.At == 0 && w.Query.GetFix().GetJob() == 0 {
+		return invalid("only a fix that has started can write")
+	}
+	return checkFixQuery(w.Query)
+}

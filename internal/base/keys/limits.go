@@ -136,6 +136,14 @@ func CheckGet(g *pb.Get) error {
 
 // CheckTag refuses a tag that a client may not write with.
 func CheckTag(tag string) error {
+	if pb.FixOfTag(tag) != 0 {
+		return invalid("the tags %q, %q and so on are reserved for fixes", pb.FixTag(1), pb.FixTag(2))
+	}
+	return checkWrittenTag(tag)
+}
+
+// checkWrittenTag also allows a fix's tag. A node takes that only from other nodes.
+func checkWrittenTag(tag string) error {
 	if strings.HasPrefix(tag, pb.RewindTagPrefix) {
 		return invalid("tags that start with %q are reserved for rewinds", pb.RewindTagPrefix)
 	}
@@ -151,7 +159,7 @@ func CheckTxn(t *pb.Txn) error {
 	err := cmp.Or(
 		within("the transaction", ops, "operations", MaxTxnOps),
 		within("the transaction", len(t.Conditions), "conditions", MaxTxnOps),
-		CheckTag(t.Tag),
+		checkWrittenTag(t.Tag),
 		checkIdempotency(t),
 		checkText("the user", t.User, MaxUserName),
 		checkTime(min(t.Start, t.Sent)),
@@ -159,9 +167,12 @@ func CheckTxn(t *pb.Txn) error {
 	if err != nil {
 		return err
 	}
+	isFix := pb.FixOfTag(t.Tag) != 0
 	for _, c := range t.Conditions {
 		if err := checkCondition(c); err != nil {
 			return err
+		} else if c.ButForAdds && (!isFix || !IsPoint(OfCondition(c))) {
+			return invalid("only a fix may ask whether a key has been only added to")
 		}
 	}
 	if len(t.Reads) > 0 {
@@ -173,7 +184,7 @@ func CheckTxn(t *pb.Txn) error {
 	if len(t.Anchor) > 0 && !HasAnchor(t) {
 		return invalid("the anchor %q is not a key that the transaction writes", t.Anchor)
 	}
-	if t.Alone && (len(t.Conditions)+len(t.Otherwise)+len(t.Reads) > 0 || slices.ContainsFunc(t.Then, DeletesSpan)) {
+	if t.Alone && !isFix && (len(t.Conditions)+len(t.Otherwise)+len(t.Reads) > 0 || slices.ContainsFunc(t.Then, DeletesSpan)) {
 		return invalid("a batch may only put, delete and add to single keys")
 	}
 	return within("the transaction", txnBytes(t), "bytes", MaxTxnBytes)
@@ -319,6 +330,8 @@ func CheckPage(p *pb.Page) error {
 		return checkVersions(p.GetVersions(), p.At)
 	case p.GetWritesIn() != nil:
 		return cmp.Or(checkPast(p.GetWritesIn().After, p.At), CheckFilter(p.GetWritesIn().Filter), checkExpressions(p.GetWritesIn().Where, nil))
+	case p.GetFix() != nil:
+		return checkFixQuery(p.GetFix())
 	case p.GetVacant() != nil:
 		return checkPast(p.GetVacant().From, p.At)
 	case p.GetChains() != nil:

@@ -44,6 +44,11 @@ func checkAfterRewind(p *pb.Page) error {
 		return invalid("a read after a rewind needs its preview's timestamp, and its rule")
 	}
 	err := cmp.Or(CheckSpans(a.Spans), checkPast(a.To, p.At), checkRule(a.Rule))
+	if len(a.Drafted) > 0 || a.Fix != nil && (p.GetPlan() != nil || a.Fix.At > p.At) {
+		return invalid("only a scan or a diff can read the data as a fix would leave it, and not as of before its snapshot")
+	} else if err == nil && a.Fix != nil {
+		err = CheckFix(a.Fix, a.To, a.Rule)
+	}
 	if err == nil && a.Exceptions != nil {
 		err = checkTransactionList(a.Exceptions)
 	}

@@ -146,7 +146,10 @@ func Oldest(p *pb.Page) int64 {
 		return 0
 	}
 	if after := AfterRewindOf(p); after != nil {
-		return min(after.To, cmp.Or(p.GetDiff().GetFrom(), after.To))
+		return min(OldestOfFix(after.Fix, after.To), cmp.Or(p.GetDiff().GetFrom(), after.To))
+	}
+	if q := p.GetFix(); q != nil {
+		return OldestOfFix(q.Fix, q.To)
 	}
 	return max(p.GetDiff().GetFrom(), p.GetPlan().GetTo(), p.GetActivity().GetFrom(), p.GetChosen().GetFrom(), p.GetVacant().GetFrom(), p.GetWritesIn().GetAfter(), p.GetChains().GetTo(),
 		p.GetVersions().GetFrom())

@@ -79,8 +79,9 @@ func (s TransactionSet) Valid() bool {
 // TransactionListsOf returns the list that a page's filter names, and that of a previewed rewind's exceptions. Either may be nil.
 func TransactionListsOf(p *pb.Page) [2]*pb.TransactionList {
 	after := AfterRewindOf(p)
-	filter := cmp.Or(after.GetRule().GetFilter(), p.GetChains().GetRule().GetFilter(), p.GetPlan().GetRule().GetFilter(), p.GetChosen().GetFilter(), p.GetWritesIn().GetFilter())
-	return [2]*pb.TransactionList{filter.GetList(), after.GetExceptions()}
+	filter := cmp.Or(after.GetRule().GetFilter(), p.GetChains().GetRule().GetFilter(), p.GetPlan().GetRule().GetFilter(), p.GetChosen().GetFilter(), p.GetWritesIn().GetFilter(),
+		p.GetFix().GetRule().GetFilter())
+	return [2]*pb.TransactionList{filter.GetList(), cmp.Or(after.GetExceptions(), p.GetFix().GetExceptions())}
 }
 
 func checkTransactionList(l *pb.TransactionList) error {

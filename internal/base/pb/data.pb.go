@@ -1209,8 +1209,10 @@ type Condition struct {
 	Number     int64                  `protobuf:"zigzag64,7,opt,name=number,proto3" json:"number,omitempty"`
 	// With WRITTEN_AT: if set, the condition is false of a key that was deleted after this timestamp.
 	NotDeletedAfter *int64 `protobuf:"varint,8,opt,name=not_deleted_after,json=notDeletedAfter,proto3,oneof" json:"not_deleted_after,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// With UNCHANGED_SINCE, and only for a fix: adds are no change, and the deletion of a span is one even if it found no key.
+	ButForAdds    bool `protobuf:"varint,1100,opt,name=but_for_adds,json=butForAdds,proto3" json:"but_for_adds,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Condition) Reset() {
@@ -1297,6 +1299,13 @@ func (x *Condition) GetNotDeletedAfter() int64 {
 		return *x.NotDeletedAfter
 	}
 	return 0
+}
+
+func (x *Condition) GetButForAdds() bool {
+	if x != nil {
+		return x.ButForAdds
+	}
+	return false
 }
 
 type Write struct {
@@ -1905,6 +1914,7 @@ type Page struct {
 	//	*Page_Chains
 	//	*Page_WritesIn
 	//	*Page_Versions
+	//	*Page_Fix
 	Query         isPage_Query `protobuf_oneof:"query"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2058,6 +2068,15 @@ func (x *Page) GetVersions() *VersionsQuery {
 	return nil
 }
 
+func (x *Page) GetFix() *FixQuery {
+	if x != nil {
+		if x, ok := x.Query.(*Page_Fix); ok {
+			return x.Fix
+		}
+	}
+	return nil
+}
+
 type isPage_Query interface {
 	isPage_Query()
 }
@@ -2102,6 +2121,10 @@ type Page_Versions struct {
 	Versions *VersionsQuery `protobuf:"bytes,200,opt,name=versions,proto3,oneof"`
 }
 
+type Page_Fix struct {
+	Fix *FixQuery `protobuf:"bytes,1100,opt,name=fix,proto3,oneof"`
+}
+
 func (*Page_Rows) isPage_Query() {}
 
 func (*Page_History) isPage_Query() {}
@@ -2121,6 +2144,8 @@ func (*Page_Chains) isPage_Query() {}
 func (*Page_WritesIn) isPage_Query() {}
 
 func (*Page_Versions) isPage_Query() {}
+
+func (*Page_Fix) isPage_Query() {}
 
 type RowsQuery struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -3395,7 +3420,10 @@ type PageResult struct {
 	// Never sent. The router copies Response.erased here.
 	Erased []*Span `protobuf:"bytes,520,rep,name=erased,proto3" json:"erased,omitempty"`
 	// With VersionsQuery.only_locked: the keys that have long been locked against reads, or as many as fit.
-	Locked        []*Span `protobuf:"bytes,940,rep,name=locked,proto3" json:"locked,omitempty"`
+	Locked []*Span `protobuf:"bytes,940,rep,name=locked,proto3" json:"locked,omitempty"`
+	// For a FixQuery, and how many rows match and have the values to be set already.
+	FixKeys       []*FixKey `protobuf:"bytes,1100,rep,name=fix_keys,json=fixKeys,proto3" json:"fix_keys,omitempty"`
+	FixUnchanged  uint64    `protobuf:"varint,1101,opt,name=fix_unchanged,json=fixUnchanged,proto3" json:"fix_unchanged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3638,6 +3666,20 @@ func (x *PageResult) GetLocked() []*Span {
 		return x.Locked
 	}
 	return nil
+}
+
+func (x *PageResult) GetFixKeys() []*FixKey {
+	if x != nil {
+		return x.FixKeys
+	}
+	return nil
+}
+
+func (x *PageResult) GetFixUnchanged() uint64 {
+	if x != nil {
+		return x.FixUnchanged
+	}
+	return 0
 }
 
 // Change is one key of a diff or a plan. In a plan, before is what the key holds and after is what it gets.
@@ -4277,7 +4319,9 @@ type AfterRewind struct {
 	// Its exceptions, unless it has none. See PreviewRewind.view.
 	Exceptions *TransactionList `protobuf:"bytes,4,opt,name=exceptions,proto3" json:"exceptions,omitempty"`
 	// If set, the data is read as this fix would leave it.
-	Fix           *Fix `protobuf:"bytes,1100,opt,name=fix,proto3" json:"fix,omitempty"`
+	Fix *Fix `protobuf:"bytes,1100,opt,name=fix,proto3" json:"fix,omitempty"`
+	// Never sent or stored. A node fills it in from a draft: what that does to each of the page's keys, in their order.
+	Drafted       []*Write `protobuf:"bytes,1101,rep,name=drafted,proto3" json:"drafted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4343,6 +4387,13 @@ func (x *AfterRewind) GetExceptions() *TransactionList {
 func (x *AfterRewind) GetFix() *Fix {
 	if x != nil {
 		return x.Fix
+	}
+	return nil
+}
+
+func (x *AfterRewind) GetDrafted() []*Write {
+	if x != nil {
+		return x.Drafted
 	}
 	return nil
 }
@@ -4630,7 +4681,7 @@ const file_data_proto_rawDesc = "" +
 	"\alife_ms\x18\x04 \x01(\rR\x06lifeMs\"H\n" +
 	"\tGetResult\x12+\n" +
 	"\bversions\x18\x01 \x03(\v2\x0f.ebb.v1.VersionR\bversions\x12\x0e\n" +
-	"\x02at\x18\x02 \x01(\x03R\x02at\"\xc4\x03\n" +
+	"\x02at\x18\x02 \x01(\x03R\x02at\"\xe7\x03\n" +
 	"\tCondition\x120\n" +
 	"\x06target\x18\x01 \x01(\x0e2\x18.ebb.v1.Condition.TargetR\x06target\x12<\n" +
 	"\n" +
@@ -4641,7 +4692,9 @@ const file_data_proto_rawDesc = "" +
 	"\x02at\x18\x05 \x01(\x03R\x02at\x12\x14\n" +
 	"\x05value\x18\x06 \x01(\fR\x05value\x12\x16\n" +
 	"\x06number\x18\a \x01(\x12R\x06number\x12/\n" +
-	"\x11not_deleted_after\x18\b \x01(\x03H\x00R\x0fnotDeletedAfter\x88\x01\x01\"D\n" +
+	"\x11not_deleted_after\x18\b \x01(\x03H\x00R\x0fnotDeletedAfter\x88\x01\x01\x12!\n" +
+	"\fbut_for_adds\x18\xcc\b \x01(\bR\n" +
+	"butForAdds\"D\n" +
 	"\x06Target\x12\x0e\n" +
 	"\n" +
 	"WRITTEN_AT\x10\x00\x12\t\n" +
@@ -4714,7 +4767,7 @@ const file_data_proto_rawDesc = "" +
 	"\aInstant\x12\"\n" +
 	"\x05spans\x18\x01 \x03(\v2\f.ebb.v1.SpanR\x05spans\x12\"\n" +
 	"\flinearizable\x18\x02 \x01(\bR\flinearizable\x12\x1d\n" +
-	"\tdelegated\x18\xd3\x04 \x01(\bR\tdelegated\"\xb5\x04\n" +
+	"\tdelegated\x18\xd3\x04 \x01(\bR\tdelegated\"\xdc\x04\n" +
 	"\x04Page\x12\"\n" +
 	"\x05spans\x18\x01 \x03(\v2\f.ebb.v1.SpanR\x05spans\x12\x0e\n" +
 	"\x02at\x18\x02 \x01(\x03R\x02at\x12\x14\n" +
@@ -4728,7 +4781,8 @@ const file_data_proto_rawDesc = "" +
 	"\x06vacant\x18\x15 \x01(\v2\x13.ebb.v1.VacantQueryH\x00R\x06vacant\x12-\n" +
 	"\x06chains\x18\x16 \x01(\v2\x13.ebb.v1.ChainsQueryH\x00R\x06chains\x125\n" +
 	"\twrites_in\x18\xa0\x01 \x01(\v2\x15.ebb.v1.WritesInQueryH\x00R\bwritesIn\x124\n" +
-	"\bversions\x18\xc8\x01 \x01(\v2\x15.ebb.v1.VersionsQueryH\x00R\bversionsB\a\n" +
+	"\bversions\x18\xc8\x01 \x01(\v2\x15.ebb.v1.VersionsQueryH\x00R\bversions\x12%\n" +
+	"\x03fix\x18\xcc\b \x01(\v2\x10.ebb.v1.FixQueryH\x00R\x03fixB\a\n" +
 	"\x05query\"\xe3\x01\n" +
 	"\tRowsQuery\x12\x18\n" +
 	"\areverse\x18\x01 \x01(\bR\areverse\x12\x1b\n" +
@@ -4847,7 +4901,7 @@ const file_data_proto_rawDesc = "" +
 	"\x05width\x18\x02 \x01(\x03R\x05width\x12\x10\n" +
 	"\x03job\x18\x03 \x01(\x04R\x03job\x12\x18\n" +
 	"\aattempt\x18\x04 \x01(\x04R\aattempt\x12!\n" +
-	"\fspan_deletes\x18\x05 \x01(\bR\vspanDeletes\"\x81\t\n" +
+	"\fspan_deletes\x18\x05 \x01(\bR\vspanDeletes\"\xd3\t\n" +
 	"\n" +
 	"PageResult\x12\x0e\n" +
 	"\x02at\x18\x01 \x01(\x03R\x02at\x12\x12\n" +
@@ -4880,7 +4934,9 @@ const file_data_proto_rawDesc = "" +
 	"\bpremises\x18\x90\x03 \x03(\v2\x0f.ebb.v1.PremiseR\bpremises\x126\n" +
 	"\x16unchecked_transactions\x18\x91\x03 \x01(\x04R\x15uncheckedTransactions\x12%\n" +
 	"\x06erased\x18\x88\x04 \x03(\v2\f.ebb.v1.SpanR\x06erased\x12%\n" +
-	"\x06locked\x18\xac\a \x03(\v2\f.ebb.v1.SpanR\x06locked\"\x98\x03\n" +
+	"\x06locked\x18\xac\a \x03(\v2\f.ebb.v1.SpanR\x06locked\x12*\n" +
+	"\bfix_keys\x18\xcc\b \x03(\v2\x0e.ebb.v1.FixKeyR\afixKeys\x12$\n" +
+	"\rfix_unchanged\x18\xcd\b \x01(\x04R\ffixUnchanged\"\x98\x03\n" +
 	"\x06Change\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12'\n" +
 	"\x06before\x18\x02 \x01(\v2\x0f.ebb.v1.VersionR\x06before\x12%\n" +
@@ -4942,7 +4998,7 @@ const file_data_proto_rawDesc = "" +
 	"firstWrite\x12\x1d\n" +
 	"\n" +
 	"last_write\x18\x05 \x01(\x03R\tlastWrite\x12\x12\n" +
-	"\x04user\x18\x06 \x01(\tR\x04user\"\xbc\x01\n" +
+	"\x04user\x18\x06 \x01(\tR\x04user\"\xe6\x01\n" +
 	"\vAfterRewind\x12\"\n" +
 	"\x05spans\x18\x01 \x03(\v2\f.ebb.v1.SpanR\x05spans\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x03R\x02to\x12 \n" +
@@ -4950,7 +5006,8 @@ const file_data_proto_rawDesc = "" +
 	"\n" +
 	"exceptions\x18\x04 \x01(\v2\x17.ebb.v1.TransactionListR\n" +
 	"exceptions\x12\x1e\n" +
-	"\x03fix\x18\xcc\b \x01(\v2\v.ebb.v1.FixR\x03fix\"W\n" +
+	"\x03fix\x18\xcc\b \x01(\v2\v.ebb.v1.FixR\x03fix\x12(\n" +
+	"\adrafted\x18\xcd\b \x03(\v2\r.ebb.v1.WriteR\adrafted\"W\n" +
 	"\bPremises\x121\n" +
 	"\n" +
 	"conditions\x18\x01 \x03(\v2\x11.ebb.v1.ConditionR\n" +
@@ -5069,17 +5126,19 @@ var file_data_proto_goTypes = []any{
 	(*FirstUse)(nil),          // 48: ebb.v1.FirstUse
 	(*Idempotency)(nil),       // 49: ebb.v1.Idempotency
 	(*VersionsQuery)(nil),     // 50: ebb.v1.VersionsQuery
-	(*Aggregate)(nil),         // 51: ebb.v1.Aggregate
-	(*Rule)(nil),              // 52: ebb.v1.Rule
-	(*Exceptions)(nil),        // 53: ebb.v1.Exceptions
-	(*Filter)(nil),            // 54: ebb.v1.Filter
-	(*GroupTotal)(nil),        // 55: ebb.v1.GroupTotal
-	(*Unjudged)(nil),          // 56: ebb.v1.Unjudged
-	(*LoweredNumber)(nil),     // 57: ebb.v1.LoweredNumber
-	(*VersionsResult)(nil),    // 58: ebb.v1.VersionsResult
-	(*FixConflict)(nil),       // 59: ebb.v1.FixConflict
-	(*TransactionList)(nil),   // 60: ebb.v1.TransactionList
-	(*Fix)(nil),               // 61: ebb.v1.Fix
+	(*FixQuery)(nil),          // 51: ebb.v1.FixQuery
+	(*Aggregate)(nil),         // 52: ebb.v1.Aggregate
+	(*Rule)(nil),              // 53: ebb.v1.Rule
+	(*Exceptions)(nil),        // 54: ebb.v1.Exceptions
+	(*Filter)(nil),            // 55: ebb.v1.Filter
+	(*GroupTotal)(nil),        // 56: ebb.v1.GroupTotal
+	(*Unjudged)(nil),          // 57: ebb.v1.Unjudged
+	(*LoweredNumber)(nil),     // 58: ebb.v1.LoweredNumber
+	(*VersionsResult)(nil),    // 59: ebb.v1.VersionsResult
+	(*FixKey)(nil),            // 60: ebb.v1.FixKey
+	(*FixConflict)(nil),       // 61: ebb.v1.FixConflict
+	(*TransactionList)(nil),   // 62: ebb.v1.TransactionList
+	(*Fix)(nil),               // 63: ebb.v1.Fix
 }
 var file_data_proto_depIdxs = []int32{
 	6,  // 0: ebb.v1.Range.span:type_name -> ebb.v1.Span
@@ -5112,59 +5171,62 @@ var file_data_proto_depIdxs = []int32{
 	32, // 27: ebb.v1.Page.chains:type_name -> ebb.v1.ChainsQuery
 	29, // 28: ebb.v1.Page.writes_in:type_name -> ebb.v1.WritesInQuery
 	50, // 29: ebb.v1.Page.versions:type_name -> ebb.v1.VersionsQuery
-	51, // 30: ebb.v1.RowsQuery.aggregate:type_name -> ebb.v1.Aggregate
-	44, // 31: ebb.v1.RowsQuery.after_rewind:type_name -> ebb.v1.AfterRewind
-	51, // 32: ebb.v1.DiffQuery.aggregate:type_name -> ebb.v1.Aggregate
-	44, // 33: ebb.v1.DiffQuery.after_rewind:type_name -> ebb.v1.AfterRewind
-	52, // 34: ebb.v1.PlanQuery.rule:type_name -> ebb.v1.Rule
-	53, // 35: ebb.v1.PlanQuery.exceptions:type_name -> ebb.v1.Exceptions
-	28, // 36: ebb.v1.PlanQuery.writes:type_name -> ebb.v1.WritesQuery
-	4,  // 37: ebb.v1.PlanQuery.format1:type_name -> ebb.v1.PlanQuery.Format1
-	46, // 38: ebb.v1.PlanQuery.premises:type_name -> ebb.v1.PremisesQuery
-	44, // 39: ebb.v1.PlanQuery.after_rewind:type_name -> ebb.v1.AfterRewind
-	54, // 40: ebb.v1.WritesInQuery.filter:type_name -> ebb.v1.Filter
-	54, // 41: ebb.v1.ChosenQuery.filter:type_name -> ebb.v1.Filter
-	52, // 42: ebb.v1.ChainsQuery.rule:type_name -> ebb.v1.Rule
-	12, // 43: ebb.v1.PageResult.versions:type_name -> ebb.v1.Version
-	37, // 44: ebb.v1.PageResult.changes:type_name -> ebb.v1.Change
-	41, // 45: ebb.v1.PageResult.summary:type_name -> ebb.v1.Summary
-	43, // 46: ebb.v1.PageResult.buckets:type_name -> ebb.v1.Bucket
-	38, // 47: ebb.v1.PageResult.writes:type_name -> ebb.v1.ListedWrite
-	34, // 48: ebb.v1.PageResult.census:type_name -> ebb.v1.Census
-	33, // 49: ebb.v1.PageResult.undated:type_name -> ebb.v1.Undated
-	55, // 50: ebb.v1.PageResult.groups:type_name -> ebb.v1.GroupTotal
-	56, // 51: ebb.v1.PageResult.unjudged:type_name -> ebb.v1.Unjudged
-	40, // 52: ebb.v1.PageResult.trends:type_name -> ebb.v1.Trend
-	57, // 53: ebb.v1.PageResult.lowered_numbers:type_name -> ebb.v1.LoweredNumber
-	58, // 54: ebb.v1.PageResult.key_versions:type_name -> ebb.v1.VersionsResult
-	47, // 55: ebb.v1.PageResult.premises:type_name -> ebb.v1.Premise
-	6,  // 56: ebb.v1.PageResult.erased:type_name -> ebb.v1.Span
-	6,  // 57: ebb.v1.PageResult.locked:type_name -> ebb.v1.Span
-	12, // 58: ebb.v1.Change.before:type_name -> ebb.v1.Version
-	12, // 59: ebb.v1.Change.after:type_name -> ebb.v1.Version
-	12, // 60: ebb.v1.Change.discarded:type_name -> ebb.v1.Version
-	12, // 61: ebb.v1.Change.undamaged:type_name -> ebb.v1.Version
-	59, // 62: ebb.v1.Change.why:type_name -> ebb.v1.FixConflict
-	12, // 63: ebb.v1.ListedWrite.version:type_name -> ebb.v1.Version
-	12, // 64: ebb.v1.ListedWrite.cause:type_name -> ebb.v1.Version
-	5,  // 65: ebb.v1.ListedWrite.verdict:type_name -> ebb.v1.ListedWrite.Verdict
-	42, // 66: ebb.v1.Summary.tags:type_name -> ebb.v1.TagSummary
-	37, // 67: ebb.v1.Summary.samples:type_name -> ebb.v1.Change
-	39, // 68: ebb.v1.Summary.data:type_name -> ebb.v1.PrefixCount
-	6,  // 69: ebb.v1.AfterRewind.spans:type_name -> ebb.v1.Span
-	52, // 70: ebb.v1.AfterRewind.rule:type_name -> ebb.v1.Rule
-	60, // 71: ebb.v1.AfterRewind.exceptions:type_name -> ebb.v1.TransactionList
-	61, // 72: ebb.v1.AfterRewind.fix:type_name -> ebb.v1.Fix
-	16, // 73: ebb.v1.Premises.conditions:type_name -> ebb.v1.Condition
-	47, // 74: ebb.v1.PremisesQuery.check:type_name -> ebb.v1.Premise
-	6,  // 75: ebb.v1.PremisesQuery.about:type_name -> ebb.v1.Span
-	16, // 76: ebb.v1.Premise.condition:type_name -> ebb.v1.Condition
-	12, // 77: ebb.v1.Premise.found:type_name -> ebb.v1.Version
-	78, // [78:78] is the sub-list for method output_type
-	78, // [78:78] is the sub-list for method input_type
-	78, // [78:78] is the sub-list for extension type_name
-	78, // [78:78] is the sub-list for extension extendee
-	0,  // [0:78] is the sub-list for field type_name
+	51, // 30: ebb.v1.Page.fix:type_name -> ebb.v1.FixQuery
+	52, // 31: ebb.v1.RowsQuery.aggregate:type_name -> ebb.v1.Aggregate
+	44, // 32: ebb.v1.RowsQuery.after_rewind:type_name -> ebb.v1.AfterRewind
+	52, // 33: ebb.v1.DiffQuery.aggregate:type_name -> ebb.v1.Aggregate
+	44, // 34: ebb.v1.DiffQuery.after_rewind:type_name -> ebb.v1.AfterRewind
+	53, // 35: ebb.v1.PlanQuery.rule:type_name -> ebb.v1.Rule
+	54, // 36: ebb.v1.PlanQuery.exceptions:type_name -> ebb.v1.Exceptions
+	28, // 37: ebb.v1.PlanQuery.writes:type_name -> ebb.v1.WritesQuery
+	4,  // 38: ebb.v1.PlanQuery.format1:type_name -> ebb.v1.PlanQuery.Format1
+	46, // 39: ebb.v1.PlanQuery.premises:type_name -> ebb.v1.PremisesQuery
+	44, // 40: ebb.v1.PlanQuery.after_rewind:type_name -> ebb.v1.AfterRewind
+	55, // 41: ebb.v1.WritesInQuery.filter:type_name -> ebb.v1.Filter
+	55, // 42: ebb.v1.ChosenQuery.filter:type_name -> ebb.v1.Filter
+	53, // 43: ebb.v1.ChainsQuery.rule:type_name -> ebb.v1.Rule
+	12, // 44: ebb.v1.PageResult.versions:type_name -> ebb.v1.Version
+	37, // 45: ebb.v1.PageResult.changes:type_name -> ebb.v1.Change
+	41, // 46: ebb.v1.PageResult.summary:type_name -> ebb.v1.Summary
+	43, // 47: ebb.v1.PageResult.buckets:type_name -> ebb.v1.Bucket
+	38, // 48: ebb.v1.PageResult.writes:type_name -> ebb.v1.ListedWrite
+	34, // 49: ebb.v1.PageResult.census:type_name -> ebb.v1.Census
+	33, // 50: ebb.v1.PageResult.undated:type_name -> ebb.v1.Undated
+	56, // 51: ebb.v1.PageResult.groups:type_name -> ebb.v1.GroupTotal
+	57, // 52: ebb.v1.PageResult.unjudged:type_name -> ebb.v1.Unjudged
+	40, // 53: ebb.v1.PageResult.trends:type_name -> ebb.v1.Trend
+	58, // 54: ebb.v1.PageResult.lowered_numbers:type_name -> ebb.v1.LoweredNumber
+	59, // 55: ebb.v1.PageResult.key_versions:type_name -> ebb.v1.VersionsResult
+	47, // 56: ebb.v1.PageResult.premises:type_name -> ebb.v1.Premise
+	6,  // 57: ebb.v1.PageResult.erased:type_name -> ebb.v1.Span
+	6,  // 58: ebb.v1.PageResult.locked:type_name -> ebb.v1.Span
+	60, // 59: ebb.v1.PageResult.fix_keys:type_name -> ebb.v1.FixKey
+	12, // 60: ebb.v1.Change.before:type_name -> ebb.v1.Version
+	12, // 61: ebb.v1.Change.after:type_name -> ebb.v1.Version
+	12, // 62: ebb.v1.Change.discarded:type_name -> ebb.v1.Version
+	12, // 63: ebb.v1.Change.undamaged:type_name -> ebb.v1.Version
+	61, // 64: ebb.v1.Change.why:type_name -> ebb.v1.FixConflict
+	12, // 65: ebb.v1.ListedWrite.version:type_name -> ebb.v1.Version
+	12, // 66: ebb.v1.ListedWrite.cause:type_name -> ebb.v1.Version
+	5,  // 67: ebb.v1.ListedWrite.verdict:type_name -> ebb.v1.ListedWrite.Verdict
+	42, // 68: ebb.v1.Summary.tags:type_name -> ebb.v1.TagSummary
+	37, // 69: ebb.v1.Summary.samples:type_name -> ebb.v1.Change
+	39, // 70: ebb.v1.Summary.data:type_name -> ebb.v1.PrefixCount
+	6,  // 71: ebb.v1.AfterRewind.spans:type_name -> ebb.v1.Span
+	53, // 72: ebb.v1.AfterRewind.rule:type_name -> ebb.v1.Rule
+	62, // 73: ebb.v1.AfterRewind.exceptions:type_name -> ebb.v1.TransactionList
+	63, // 74: ebb.v1.AfterRewind.fix:type_name -> ebb.v1.Fix
+	17, // 75: ebb.v1.AfterRewind.drafted:type_name -> ebb.v1.Write
+	16, // 76: ebb.v1.Premises.conditions:type_name -> ebb.v1.Condition
+	47, // 77: ebb.v1.PremisesQuery.check:type_name -> ebb.v1.Premise
+	6,  // 78: ebb.v1.PremisesQuery.about:type_name -> ebb.v1.Span
+	16, // 79: ebb.v1.Premise.condition:type_name -> ebb.v1.Condition
+	12, // 80: ebb.v1.Premise.found:type_name -> ebb.v1.Version
+	81, // [81:81] is the sub-list for method output_type
+	81, // [81:81] is the sub-list for method input_type
+	81, // [81:81] is the sub-list for extension type_name
+	81, // [81:81] is the sub-list for extension extendee
+	0,  // [0:81] is the sub-list for field type_name
 }
 
 func init() { file_data_proto_init() }
@@ -5191,6 +5253,7 @@ func file_data_proto_init() {
 		(*Page_Chains)(nil),
 		(*Page_WritesIn)(nil),
 		(*Page_Versions)(nil),
+		(*Page_Fix)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -249,6 +249,8 @@ func (m *Condition) decode(data []byte, borrow bool) error {
 			m.Number = d.sint64()
 		case 8:
 			m.NotDeletedAfter = new(int64(d.varint()))
+		case 1100:
+			m.ButForAdds = d.varint() != 0
 		default:
 			d.unknown(&m.unknownFields)
 		}
@@ -502,6 +504,13 @@ func (m *Page) decode(data []byte, borrow bool) error {
 				m.Query = v
 			}
 			d.check(orNew(&v.Versions).decode(d.delimited(), borrow))
+		case 1100:
+			v, ok := m.Query.(*Page_Fix)
+			if !ok {
+				v = new(Page_Fix)
+				m.Query = v
+			}
+			d.check(orNew(&v.Fix).decode(d.delimited(), borrow))
 		default:
 			d.unknown(&m.unknownFields)
 		}
@@ -921,6 +930,10 @@ func (m *PageResult) decode(data []byte, borrow bool) error {
 			d.check(appendNew(&m.Erased).decode(d.delimited(), borrow))
 		case 940:
 			d.check(appendNew(&m.Locked).decode(d.delimited(), borrow))
+		case 1100:
+			d.check(appendNew(&m.FixKeys).decode(d.delimited(), borrow))
+		case 1101:
+			m.FixUnchanged = d.varint()
 		default:
 			d.unknown(&m.unknownFields)
 		}
@@ -1123,6 +1136,8 @@ func (m *AfterRewind) decode(data []byte, borrow bool) error {
 			d.check(orNew(&m.Exceptions).decode(d.delimited(), borrow))
 		case 1100:
 			d.check(orNew(&m.Fix).decode(d.delimited(), borrow))
+		case 1101:
+			d.check(appendNew(&m.Drafted).decode(d.delimited(), borrow))
 		default:
 			d.unknown(&m.unknownFields)
 		}

@@ -272,6 +272,7 @@ func (m *Condition) CloneVT() *Condition {
 	r.Comparison = m.Comparison
 	r.At = m.At
 	r.Number = m.Number
+	r.ButForAdds = m.ButForAdds
 	if rhs := m.Key; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -615,6 +616,15 @@ func (m *Page_Versions) CloneVT() isPage_Query {
 	}
 	r := new(Page_Versions)
 	r.Versions = m.Versions.CloneVT()
+	return r
+}
+
+func (m *Page_Fix) CloneVT() isPage_Query {
+	if m == nil {
+		return (*Page_Fix)(nil)
+	}
+	r := new(Page_Fix)
+	r.Fix = m.Fix.CloneVT()
 	return r
 }
 
@@ -976,6 +986,7 @@ func (m *PageResult) CloneVT() *PageResult {
 	r.SwitchesSpanDelete = m.SwitchesSpanDelete
 	r.KeyVersions = m.KeyVersions.CloneVT()
 	r.UncheckedTransactions = m.UncheckedTransactions
+	r.FixUnchanged = m.FixUnchanged
 	if rhs := m.Resume; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1090,6 +1101,13 @@ func (m *PageResult) CloneVT() *PageResult {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Locked = tmpContainer
+	}
+	if rhs := m.FixKeys; rhs != nil {
+		tmpContainer := make([]*FixKey, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.FixKeys = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1317,6 +1335,13 @@ func (m *AfterRewind) CloneVT() *AfterRewind {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Spans = tmpContainer
+	}
+	if rhs := m.Drafted; rhs != nil {
+		tmpContainer := make([]*Write, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Drafted = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -2133,6 +2158,18 @@ func (m *Condition) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ButForAdds {
+		i--
+		if m.ButForAdds {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x44
+		i--
+		dAtA[i] = 0xe0
 	}
 	if m.NotDeletedAfter != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.NotDeletedAfter))
@@ -3007,6 +3044,27 @@ func (m *Page_Versions) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0xc
 		i--
 		dAtA[i] = 0xc2
+	}
+	return len(dAtA) - i, nil
+}
+func (m *Page_Fix) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Page_Fix) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.Fix != nil {
+		size, err := m.Fix.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x44
+		i--
+		dAtA[i] = 0xe2
 	}
 	return len(dAtA) - i, nil
 }
@@ -4253,6 +4311,27 @@ func (m *PageResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x82
 		}
 	}
+	if m.FixUnchanged != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FixUnchanged))
+		i--
+		dAtA[i] = 0x44
+		i--
+		dAtA[i] = 0xe8
+	}
+	if len(m.FixKeys) > 0 {
+		for iNdEx := len(m.FixKeys) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.FixKeys[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x44
+			i--
+			dAtA[i] = 0xe2
+		}
+	}
 	if len(m.Locked) > 0 {
 		for iNdEx := len(m.Locked) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Locked[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -5158,6 +5237,20 @@ func (m *AfterRewind) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Drafted) > 0 {
+		for iNdEx := len(m.Drafted) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Drafted[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x44
+			i--
+			dAtA[i] = 0xea
+		}
+	}
 	if m.Fix != nil {
 		size, err := m.Fix.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -5722,6 +5815,9 @@ func (m *Condition) SizeVT() (n int) {
 	if m.NotDeletedAfter != nil {
 		n += 1 + protohelpers.SizeOfVarint(uint64(*m.NotDeletedAfter))
 	}
+	if m.ButForAdds {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6083,6 +6179,18 @@ func (m *Page_Versions) SizeVT() (n int) {
 	_ = l
 	if m.Versions != nil {
 		l = m.Versions.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
+func (m *Page_Fix) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Fix != nil {
+		l = m.Fix.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	return n
@@ -6653,6 +6761,15 @@ func (m *PageResult) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if len(m.FixKeys) > 0 {
+		for _, e := range m.FixKeys {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if m.FixUnchanged != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.FixUnchanged))
+	}
 	if len(m.LoweredNumbers) > 0 {
 		for _, e := range m.LoweredNumbers {
 			l = e.SizeVT()
@@ -6917,6 +7034,12 @@ func (m *AfterRewind) SizeVT() (n int) {
 	if m.Fix != nil {
 		l = m.Fix.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.Drafted) > 0 {
+		for _, e := range m.Drafted {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n

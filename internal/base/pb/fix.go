@@ -1,6 +1,8 @@
 package pb
 
 import (
+	"cmp"
+	"slices"
 	"strconv"
 	"strings"
 )
@@ -24,10 +26,10 @@ func FixOfTag(tag string) uint64 {
 	return job
 }
 
-// Undoable reports whether a job has changed the data, and will change no more.
+// Undoable reports whether a job may have changed the data, and will change no more.
 func (j *Job) Undoable() bool {
 	if j.GetFix() != nil {
-		return j.FixAccount.GetEnded() != 0 && j.FixAccount.First != 0
+		return j.Phase == Job_DONE || j.Phase == Job_CANCELLED || j.Phase == Job_FAILED
 	}
 	return j.GetAt() != 0
 }
@@ -35,7 +37,23 @@ func (j *Job) Undoable() bool {
 // UndoTo returns the time that an undo of the job goes back to.
 func (j *Job) UndoTo() int64 {
 	if j.Fix != nil {
-		return j.FixAccount.GetFirst() - 1
+		return j.Requested
 	}
 	return j.At - 1
+}
+
+// maxLaterWriters bounds those that are named.
+const maxLaterWriters = 32
+
+// AddLaterWriter adds a writer's writes to a list, which it keeps in order. It leaves out the last of too many. It does not modify w.
+func AddLaterWriter(list []*LaterWriter, w *LaterWriter) []*LaterWriter {
+	i, found := slices.BinarySearchFunc(list, w, func(a, b *LaterWriter) int {
+		return cmp.Or(strings.Compare(a.Tag, b.Tag), strings.Compare(a.User, b.User))
+	})
+	if found {
+		list[i].Writes += w.Writes
+		return list
+	}
+	list = slices.Insert(list, i, w.CloneVT())
+	return list[:min(len(list), maxLaterWriters)]
 }

@@ -51,6 +51,8 @@ const (
 	FixReason_LEFT_KEY   FixReason = 12
 	// The fix ended first, or the keys changed each time that it had read them.
 	FixReason_NOT_WRITTEN FixReason = 13
+	// The fix names fields, and the write created or deleted the document, or replaced it with another kind of value.
+	FixReason_NO_FIELDS FixReason = 14
 )
 
 // Enum value maps for FixReason.
@@ -70,6 +72,7 @@ var (
 		11: "ERASED_KEY",
 		12: "LEFT_KEY",
 		13: "NOT_WRITTEN",
+		14: "NO_FIELDS",
 	}
 	FixReason_value = map[string]int32{
 		"NO_REASON":        0,
@@ -86,6 +89,7 @@ var (
 		"ERASED_KEY":       11,
 		"LEFT_KEY":         12,
 		"NOT_WRITTEN":      13,
+		"NO_FIELDS":        14,
 	}
 )
 
@@ -114,6 +118,66 @@ func (x FixReason) Number() protoreflect.EnumNumber {
 // Deprecated: Use FixReason.Descriptor instead.
 func (FixReason) EnumDescriptor() ([]byte, []int) {
 	return file_fix_proto_rawDescGZIP(), []int{0}
+}
+
+type FixClaim_State int32
+
+const (
+	// It goes unless its transaction stays.
+	FixClaim_FREE FixClaim_State = 0
+	// It stays, and so does its transaction.
+	FixClaim_HELD FixClaim_State = 1
+	// It stays, and the rest of its transaction may go.
+	FixClaim_SKIPPED FixClaim_State = 2
+	// It changed nothing that the fix covers.
+	FixClaim_UNCONCERNED FixClaim_State = 3
+	// A rewind has taken it back.
+	FixClaim_OFF FixClaim_State = 4
+)
+
+// Enum value maps for FixClaim_State.
+var (
+	FixClaim_State_name = map[int32]string{
+		0: "FREE",
+		1: "HELD",
+		2: "SKIPPED",
+		3: "UNCONCERNED",
+		4: "OFF",
+	}
+	FixClaim_State_value = map[string]int32{
+		"FREE":        0,
+		"HELD":        1,
+		"SKIPPED":     2,
+		"UNCONCERNED": 3,
+		"OFF":         4,
+	}
+)
+
+func (x FixClaim_State) Enum() *FixClaim_State {
+	p := new(FixClaim_State)
+	*p = x
+	return p
+}
+
+func (x FixClaim_State) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (FixClaim_State) Descriptor() protoreflect.EnumDescriptor {
+	return file_fix_proto_enumTypes[1].Descriptor()
+}
+
+func (FixClaim_State) Type() protoreflect.EnumType {
+	return &file_fix_proto_enumTypes[1]
+}
+
+func (x FixClaim_State) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use FixClaim_State.Descriptor instead.
+func (FixClaim_State) EnumDescriptor() ([]byte, []int) {
+	return file_fix_proto_rawDescGZIP(), []int{10, 0}
 }
 
 // Fix says where a fix's transactions come from. Its spans, its time and its filter are those of the message that it is in.
@@ -410,14 +474,16 @@ func (x *Draft) GetBytes() uint64 {
 type FixConflict struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Reason FixReason              `protobuf:"varint,1,opt,name=reason,proto3,enum=ebb.v1.FixReason" json:"reason,omitempty"`
-	// Not set within a Change.
+	// Within a Change it is set only for a draft, whose transaction may be held up by another key.
 	Key []byte `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
 	// The field that is to blame, or an expression's error.
 	Detail string `protobuf:"bytes,3,opt,name=detail,proto3" json:"detail,omitempty"`
 	// The write that is in the way, if one is.
-	ByAt          int64  `protobuf:"varint,4,opt,name=by_at,json=byAt,proto3" json:"by_at,omitempty"`
-	ByTag         string `protobuf:"bytes,5,opt,name=by_tag,json=byTag,proto3" json:"by_tag,omitempty"`
-	ByUser        string `protobuf:"bytes,6,opt,name=by_user,json=byUser,proto3" json:"by_user,omitempty"`
+	ByAt   int64  `protobuf:"varint,4,opt,name=by_at,json=byAt,proto3" json:"by_at,omitempty"`
+	ByTag  string `protobuf:"bytes,5,opt,name=by_tag,json=byTag,proto3" json:"by_tag,omitempty"`
+	ByUser string `protobuf:"bytes,6,opt,name=by_user,json=byUser,proto3" json:"by_user,omitempty"`
+	// Within a Change of a draft: the indexes of the transactions that write the key and are left out, but for those that an earlier fix committed.
+	DraftTxns     []uint32 `protobuf:"varint,7,rep,packed,name=draft_txns,json=draftTxns,proto3" json:"draft_txns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -494,6 +560,13 @@ func (x *FixConflict) GetByUser() string {
 	return ""
 }
 
+func (x *FixConflict) GetDraftTxns() []uint32 {
+	if x != nil {
+		return x.DraftTxns
+	}
+	return nil
+}
+
 // FixAccount counts what a fix would do, or has done.
 type FixAccount struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -513,7 +586,8 @@ type FixAccount struct {
 	// Only a preview has these: the first few conflicts in key order, and who has put the keys since a chosen change to an additive field.
 	Conflicts    []*FixConflict `protobuf:"bytes,9,rep,name=conflicts,proto3" json:"conflicts,omitempty"`
 	LaterWriters []*LaterWriter `protobuf:"bytes,10,rep,name=later_writers,json=laterWriters,proto3" json:"later_writers,omitempty"`
-	// Only a job has these. Its writes have timestamps from first to last, which are 0 if it has made none. Once it has ended, none is after ended.
+	// Only a job has these. The writes that it has counted are from first to last. Once it has ended, none is after ended.
+	// A job that is cancelled, or fails, just as a node does may have made more than it has counted.
 	First         int64 `protobuf:"varint,11,opt,name=first,proto3" json:"first,omitempty"`
 	Last          int64 `protobuf:"varint,12,opt,name=last,proto3" json:"last,omitempty"`
 	Ended         int64 `protobuf:"varint,13,opt,name=ended,proto3" json:"ended,omitempty"`
@@ -754,11 +828,349 @@ func (x *LaterWriter) GetWrites() uint64 {
 	return 0
 }
 
+// FixQuery reads what a revert, or a fix that sets fields, would do to each key as of Page.at. The answer is PageResult.fix_keys.
+type FixQuery struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Fix   *Fix                   `protobuf:"bytes,1,opt,name=fix,proto3" json:"fix,omitempty"`
+	To    int64                  `protobuf:"varint,2,opt,name=to,proto3" json:"to,omitempty"`
+	Rule  *Rule                  `protobuf:"bytes,3,opt,name=rule,proto3" json:"rule,omitempty"`
+	// Sets FixKey.value.
+	Values bool `protobuf:"varint,4,opt,name=values,proto3" json:"values,omitempty"`
+	// The spans are left alone, and the fix wants only to know which transactions wrote there.
+	Tally bool `protobuf:"varint,5,opt,name=tally,proto3" json:"tally,omitempty"`
+	// The spans are single keys that have been read before. A revert then concerns only the transactions in this keys.TransactionSet,
+	// of which none committed before first.
+	Again bool   `protobuf:"varint,6,opt,name=again,proto3" json:"again,omitempty"`
+	Only  []byte `protobuf:"bytes,7,opt,name=only,proto3" json:"only,omitempty"`
+	First int64  `protobuf:"varint,8,opt,name=first,proto3" json:"first,omitempty"`
+	// The answer is PageResult.changes instead, given the transactions that stay for other keys' sake.
+	Listing       bool             `protobuf:"varint,9,opt,name=listing,proto3" json:"listing,omitempty"`
+	ConflictsOnly bool             `protobuf:"varint,10,opt,name=conflicts_only,json=conflictsOnly,proto3" json:"conflicts_only,omitempty"`
+	Exceptions    *TransactionList `protobuf:"bytes,11,opt,name=exceptions,proto3" json:"exceptions,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FixQuery) Reset() {
+	*x = FixQuery{}
+	mi := &file_fix_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FixQuery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FixQuery) ProtoMessage() {}
+
+func (x *FixQuery) ProtoReflect() protoreflect.Message {
+	mi := &file_fix_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FixQuery.ProtoReflect.Descriptor instead.
+func (*FixQuery) Descriptor() ([]byte, []int) {
+	return file_fix_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *FixQuery) GetFix() *Fix {
+	if x != nil {
+		return x.Fix
+	}
+	return nil
+}
+
+func (x *FixQuery) GetTo() int64 {
+	if x != nil {
+		return x.To
+	}
+	return 0
+}
+
+func (x *FixQuery) GetRule() *Rule {
+	if x != nil {
+		return x.Rule
+	}
+	return nil
+}
+
+func (x *FixQuery) GetValues() bool {
+	if x != nil {
+		return x.Values
+	}
+	return false
+}
+
+func (x *FixQuery) GetTally() bool {
+	if x != nil {
+		return x.Tally
+	}
+	return false
+}
+
+func (x *FixQuery) GetAgain() bool {
+	if x != nil {
+		return x.Again
+	}
+	return false
+}
+
+func (x *FixQuery) GetOnly() []byte {
+	if x != nil {
+		return x.Only
+	}
+	return nil
+}
+
+func (x *FixQuery) GetFirst() int64 {
+	if x != nil {
+		return x.First
+	}
+	return 0
+}
+
+func (x *FixQuery) GetListing() bool {
+	if x != nil {
+		return x.Listing
+	}
+	return false
+}
+
+func (x *FixQuery) GetConflictsOnly() bool {
+	if x != nil {
+		return x.ConflictsOnly
+	}
+	return false
+}
+
+func (x *FixQuery) GetExceptions() *TransactionList {
+	if x != nil {
+		return x.Exceptions
+	}
+	return nil
+}
+
+// FixKey is what one key's own history shows.
+type FixKey struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Key   []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	// The timestamp of its value, or 0 if it is absent.
+	At int64 `protobuf:"varint,2,opt,name=at,proto3" json:"at,omitempty"`
+	// Its chosen writes, oldest first. A row whose fields are set has one.
+	Claims []*FixClaim `protobuf:"bytes,3,rep,name=claims,proto3" json:"claims,omitempty"`
+	// Pairs of indexes of claims. If the first stays, so does the second.
+	Links []uint32 `protobuf:"varint,4,rep,packed,name=links,proto3" json:"links,omitempty"`
+	// What the key holds if every claim that is FREE goes.
+	Exists bool   `protobuf:"varint,5,opt,name=exists,proto3" json:"exists,omitempty"`
+	Value  []byte `protobuf:"bytes,6,opt,name=value,proto3" json:"value,omitempty"`
+	Size   uint32 `protobuf:"varint,7,opt,name=size,proto3" json:"size,omitempty"`
+	// The timestamp at which this fix has put or deleted the key, if it has. The rest is then as of just before.
+	Done          int64          `protobuf:"varint,8,opt,name=done,proto3" json:"done,omitempty"`
+	LaterWriters  []*LaterWriter `protobuf:"bytes,9,rep,name=later_writers,json=laterWriters,proto3" json:"later_writers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FixKey) Reset() {
+	*x = FixKey{}
+	mi := &file_fix_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FixKey) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FixKey) ProtoMessage() {}
+
+func (x *FixKey) ProtoReflect() protoreflect.Message {
+	mi := &file_fix_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FixKey.ProtoReflect.Descriptor instead.
+func (*FixKey) Descriptor() ([]byte, []int) {
+	return file_fix_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *FixKey) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *FixKey) GetAt() int64 {
+	if x != nil {
+		return x.At
+	}
+	return 0
+}
+
+func (x *FixKey) GetClaims() []*FixClaim {
+	if x != nil {
+		return x.Claims
+	}
+	return nil
+}
+
+func (x *FixKey) GetLinks() []uint32 {
+	if x != nil {
+		return x.Links
+	}
+	return nil
+}
+
+func (x *FixKey) GetExists() bool {
+	if x != nil {
+		return x.Exists
+	}
+	return false
+}
+
+func (x *FixKey) GetValue() []byte {
+	if x != nil {
+		return x.Value
+	}
+	return nil
+}
+
+func (x *FixKey) GetSize() uint32 {
+	if x != nil {
+		return x.Size
+	}
+	return 0
+}
+
+func (x *FixKey) GetDone() int64 {
+	if x != nil {
+		return x.Done
+	}
+	return 0
+}
+
+func (x *FixKey) GetLaterWriters() []*LaterWriter {
+	if x != nil {
+		return x.LaterWriters
+	}
+	return nil
+}
+
+type FixClaim struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	State FixClaim_State         `protobuf:"varint,1,opt,name=state,proto3,enum=ebb.v1.FixClaim_State" json:"state,omitempty"`
+	// What goes or stays as one, when that committed, and how many writes it has, or 0 if that is not known.
+	Transaction   uint64       `protobuf:"fixed64,2,opt,name=transaction,proto3" json:"transaction,omitempty"`
+	At            int64        `protobuf:"varint,3,opt,name=at,proto3" json:"at,omitempty"`
+	Count         uint32       `protobuf:"varint,4,opt,name=count,proto3" json:"count,omitempty"`
+	Add           bool         `protobuf:"varint,5,opt,name=add,proto3" json:"add,omitempty"`
+	Amount        int64        `protobuf:"zigzag64,6,opt,name=amount,proto3" json:"amount,omitempty"`
+	Why           *FixConflict `protobuf:"bytes,7,opt,name=why,proto3" json:"why,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FixClaim) Reset() {
+	*x = FixClaim{}
+	mi := &file_fix_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FixClaim) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FixClaim) ProtoMessage() {}
+
+func (x *FixClaim) ProtoReflect() protoreflect.Message {
+	mi := &file_fix_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FixClaim.ProtoReflect.Descriptor instead.
+func (*FixClaim) Descriptor() ([]byte, []int) {
+	return file_fix_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *FixClaim) GetState() FixClaim_State {
+	if x != nil {
+		return x.State
+	}
+	return FixClaim_FREE
+}
+
+func (x *FixClaim) GetTransaction() uint64 {
+	if x != nil {
+		return x.Transaction
+	}
+	return 0
+}
+
+func (x *FixClaim) GetAt() int64 {
+	if x != nil {
+		return x.At
+	}
+	return 0
+}
+
+func (x *FixClaim) GetCount() uint32 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
+func (x *FixClaim) GetAdd() bool {
+	if x != nil {
+		return x.Add
+	}
+	return false
+}
+
+func (x *FixClaim) GetAmount() int64 {
+	if x != nil {
+		return x.Amount
+	}
+	return 0
+}
+
+func (x *FixClaim) GetWhy() *FixConflict {
+	if x != nil {
+		return x.Why
+	}
+	return nil
+}
+
 var File_fix_proto protoreflect.FileDescriptor
 
 const file_fix_proto_rawDesc = "" +
 	"\n" +
-	"\tfix.proto\x12\x06ebb.v1\"\xa9\x01\n" +
+	"\tfix.proto\x12\x06ebb.v1\x1a\ffilter.proto\x1a\n" +
+	"rule.proto\"\xa9\x01\n" +
 	"\x03Fix\x12\x0e\n" +
 	"\x02at\x18\x01 \x01(\x03R\x02at\x12+\n" +
 	"\x06revert\x18\x02 \x01(\v2\x11.ebb.v1.FixRevertH\x00R\x06revert\x12\"\n" +
@@ -775,14 +1187,16 @@ const file_fix_proto_rawDesc = "" +
 	"\x03old\x18\x03 \x01(\x03R\x03old\"5\n" +
 	"\x05Draft\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\fR\x06digest\x12\x14\n" +
-	"\x05bytes\x18\x02 \x01(\x04R\x05bytes\"\xa7\x01\n" +
+	"\x05bytes\x18\x02 \x01(\x04R\x05bytes\"\xc6\x01\n" +
 	"\vFixConflict\x12)\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x11.ebb.v1.FixReasonR\x06reason\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x16\n" +
 	"\x06detail\x18\x03 \x01(\tR\x06detail\x12\x13\n" +
 	"\x05by_at\x18\x04 \x01(\x03R\x04byAt\x12\x15\n" +
 	"\x06by_tag\x18\x05 \x01(\tR\x05byTag\x12\x17\n" +
-	"\aby_user\x18\x06 \x01(\tR\x06byUser\"\x96\x03\n" +
+	"\aby_user\x18\x06 \x01(\tR\x06byUser\x12\x1d\n" +
+	"\n" +
+	"draft_txns\x18\a \x03(\rR\tdraftTxns\"\x96\x03\n" +
 	"\n" +
 	"FixAccount\x12\x14\n" +
 	"\x05fixed\x18\x01 \x01(\x04R\x05fixed\x12\x12\n" +
@@ -805,7 +1219,46 @@ const file_fix_proto_rawDesc = "" +
 	"\vLaterWriter\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\tR\x03tag\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12\x16\n" +
-	"\x06writes\x18\x03 \x01(\x04R\x06writes*\xec\x01\n" +
+	"\x06writes\x18\x03 \x01(\x04R\x06writes\"\xc3\x02\n" +
+	"\bFixQuery\x12\x1d\n" +
+	"\x03fix\x18\x01 \x01(\v2\v.ebb.v1.FixR\x03fix\x12\x0e\n" +
+	"\x02to\x18\x02 \x01(\x03R\x02to\x12 \n" +
+	"\x04rule\x18\x03 \x01(\v2\f.ebb.v1.RuleR\x04rule\x12\x16\n" +
+	"\x06values\x18\x04 \x01(\bR\x06values\x12\x14\n" +
+	"\x05tally\x18\x05 \x01(\bR\x05tally\x12\x14\n" +
+	"\x05again\x18\x06 \x01(\bR\x05again\x12\x12\n" +
+	"\x04only\x18\a \x01(\fR\x04only\x12\x14\n" +
+	"\x05first\x18\b \x01(\x03R\x05first\x12\x18\n" +
+	"\alisting\x18\t \x01(\bR\alisting\x12%\n" +
+	"\x0econflicts_only\x18\n" +
+	" \x01(\bR\rconflictsOnly\x127\n" +
+	"\n" +
+	"exceptions\x18\v \x01(\v2\x17.ebb.v1.TransactionListR\n" +
+	"exceptions\"\xfa\x01\n" +
+	"\x06FixKey\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\x12\x0e\n" +
+	"\x02at\x18\x02 \x01(\x03R\x02at\x12(\n" +
+	"\x06claims\x18\x03 \x03(\v2\x10.ebb.v1.FixClaimR\x06claims\x12\x14\n" +
+	"\x05links\x18\x04 \x03(\rR\x05links\x12\x16\n" +
+	"\x06exists\x18\x05 \x01(\bR\x06exists\x12\x14\n" +
+	"\x05value\x18\x06 \x01(\fR\x05value\x12\x12\n" +
+	"\x04size\x18\a \x01(\rR\x04size\x12\x12\n" +
+	"\x04done\x18\b \x01(\x03R\x04done\x128\n" +
+	"\rlater_writers\x18\t \x03(\v2\x13.ebb.v1.LaterWriterR\flaterWriters\"\x95\x02\n" +
+	"\bFixClaim\x12,\n" +
+	"\x05state\x18\x01 \x01(\x0e2\x16.ebb.v1.FixClaim.StateR\x05state\x12 \n" +
+	"\vtransaction\x18\x02 \x01(\x06R\vtransaction\x12\x0e\n" +
+	"\x02at\x18\x03 \x01(\x03R\x02at\x12\x14\n" +
+	"\x05count\x18\x04 \x01(\rR\x05count\x12\x10\n" +
+	"\x03add\x18\x05 \x01(\bR\x03add\x12\x16\n" +
+	"\x06amount\x18\x06 \x01(\x12R\x06amount\x12%\n" +
+	"\x03why\x18\a \x01(\v2\x13.ebb.v1.FixConflictR\x03why\"B\n" +
+	"\x05State\x12\b\n" +
+	"\x04FREE\x10\x00\x12\b\n" +
+	"\x04HELD\x10\x01\x12\v\n" +
+	"\aSKIPPED\x10\x02\x12\x0f\n" +
+	"\vUNCONCERNED\x10\x03\x12\a\n" +
+	"\x03OFF\x10\x04*\xfb\x01\n" +
 	"\tFixReason\x12\r\n" +
 	"\tNO_REASON\x10\x00\x12\x0f\n" +
 	"\vOVERWRITTEN\x10\x01\x12\x0f\n" +
@@ -823,7 +1276,8 @@ const file_fix_proto_rawDesc = "" +
 	"\n" +
 	"ERASED_KEY\x10\v\x12\f\n" +
 	"\bLEFT_KEY\x10\f\x12\x0f\n" +
-	"\vNOT_WRITTEN\x10\rB'Z%github.com/ebbkv/ebb/internal/base/pbb\x06proto3"
+	"\vNOT_WRITTEN\x10\r\x12\r\n" +
+	"\tNO_FIELDS\x10\x0eB'Z%github.com/ebbkv/ebb/internal/base/pbb\x06proto3"
 
 var (
 	file_fix_proto_rawDescOnce sync.Once
@@ -837,33 +1291,46 @@ func file_fix_proto_rawDescGZIP() []byte {
 	return file_fix_proto_rawDescData
 }
 
-var file_fix_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_fix_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_fix_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_fix_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_fix_proto_goTypes = []any{
-	(FixReason)(0),      // 0: ebb.v1.FixReason
-	(*Fix)(nil),         // 1: ebb.v1.Fix
-	(*FixRevert)(nil),   // 2: ebb.v1.FixRevert
-	(*FixSet)(nil),      // 3: ebb.v1.FixSet
-	(*Draft)(nil),       // 4: ebb.v1.Draft
-	(*FixConflict)(nil), // 5: ebb.v1.FixConflict
-	(*FixAccount)(nil),  // 6: ebb.v1.FixAccount
-	(*ReasonCount)(nil), // 7: ebb.v1.ReasonCount
-	(*LaterWriter)(nil), // 8: ebb.v1.LaterWriter
+	(FixReason)(0),          // 0: ebb.v1.FixReason
+	(FixClaim_State)(0),     // 1: ebb.v1.FixClaim.State
+	(*Fix)(nil),             // 2: ebb.v1.Fix
+	(*FixRevert)(nil),       // 3: ebb.v1.FixRevert
+	(*FixSet)(nil),          // 4: ebb.v1.FixSet
+	(*Draft)(nil),           // 5: ebb.v1.Draft
+	(*FixConflict)(nil),     // 6: ebb.v1.FixConflict
+	(*FixAccount)(nil),      // 7: ebb.v1.FixAccount
+	(*ReasonCount)(nil),     // 8: ebb.v1.ReasonCount
+	(*LaterWriter)(nil),     // 9: ebb.v1.LaterWriter
+	(*FixQuery)(nil),        // 10: ebb.v1.FixQuery
+	(*FixKey)(nil),          // 11: ebb.v1.FixKey
+	(*FixClaim)(nil),        // 12: ebb.v1.FixClaim
+	(*Rule)(nil),            // 13: ebb.v1.Rule
+	(*TransactionList)(nil), // 14: ebb.v1.TransactionList
 }
 var file_fix_proto_depIdxs = []int32{
-	2, // 0: ebb.v1.Fix.revert:type_name -> ebb.v1.FixRevert
-	3, // 1: ebb.v1.Fix.set:type_name -> ebb.v1.FixSet
-	4, // 2: ebb.v1.Fix.draft:type_name -> ebb.v1.Draft
-	0, // 3: ebb.v1.FixConflict.reason:type_name -> ebb.v1.FixReason
-	7, // 4: ebb.v1.FixAccount.reasons:type_name -> ebb.v1.ReasonCount
-	5, // 5: ebb.v1.FixAccount.conflicts:type_name -> ebb.v1.FixConflict
-	8, // 6: ebb.v1.FixAccount.later_writers:type_name -> ebb.v1.LaterWriter
-	0, // 7: ebb.v1.ReasonCount.reason:type_name -> ebb.v1.FixReason
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	3,  // 0: ebb.v1.Fix.revert:type_name -> ebb.v1.FixRevert
+	4,  // 1: ebb.v1.Fix.set:type_name -> ebb.v1.FixSet
+	5,  // 2: ebb.v1.Fix.draft:type_name -> ebb.v1.Draft
+	0,  // 3: ebb.v1.FixConflict.reason:type_name -> ebb.v1.FixReason
+	8,  // 4: ebb.v1.FixAccount.reasons:type_name -> ebb.v1.ReasonCount
+	6,  // 5: ebb.v1.FixAccount.conflicts:type_name -> ebb.v1.FixConflict
+	9,  // 6: ebb.v1.FixAccount.later_writers:type_name -> ebb.v1.LaterWriter
+	0,  // 7: ebb.v1.ReasonCount.reason:type_name -> ebb.v1.FixReason
+	2,  // 8: ebb.v1.FixQuery.fix:type_name -> ebb.v1.Fix
+	13, // 9: ebb.v1.FixQuery.rule:type_name -> ebb.v1.Rule
+	14, // 10: ebb.v1.FixQuery.exceptions:type_name -> ebb.v1.TransactionList
+	12, // 11: ebb.v1.FixKey.claims:type_name -> ebb.v1.FixClaim
+	9,  // 12: ebb.v1.FixKey.later_writers:type_name -> ebb.v1.LaterWriter
+	1,  // 13: ebb.v1.FixClaim.state:type_name -> ebb.v1.FixClaim.State
+	6,  // 14: ebb.v1.FixClaim.why:type_name -> ebb.v1.FixConflict
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_fix_proto_init() }
@@ -871,6 +1338,8 @@ func file_fix_proto_init() {
 	if File_fix_proto != nil {
 		return
 	}
+	file_filter_proto_init()
+	file_rule_proto_init()
 	file_fix_proto_msgTypes[0].OneofWrappers = []any{
 		(*Fix_Revert)(nil),
 		(*Fix_Set)(nil),
@@ -881,8 +1350,8 @@ func file_fix_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fix_proto_rawDesc), len(file_fix_proto_rawDesc)),
-			NumEnums:      1,
-			NumMessages:   8,
+			NumEnums:      2,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -112,6 +112,10 @@ func (m *FixConflict) decode(data []byte, borrow bool) error {
 			m.ByTag = d.string()
 		case 6:
 			m.ByUser = d.string()
+		case 7:
+			for end := unpack(&d, wireVarint, &m.DraftTxns); d.before(end); {
+				m.DraftTxns = append(m.DraftTxns, uint32(d.varint()))
+			}
 		default:
 			d.unknown(&m.unknownFields)
 		}
@@ -187,6 +191,101 @@ func (m *LaterWriter) decode(data []byte, borrow bool) error {
 			m.User = d.string()
 		case 3:
 			m.Writes = d.varint()
+		default:
+			d.unknown(&m.unknownFields)
+		}
+	}
+	return d.err
+}
+
+func (m *FixQuery) UnmarshalVT(data []byte) error       { return m.decode(data, false) }
+func (m *FixQuery) UnmarshalVTUnsafe(data []byte) error { return m.decode(data, true) }
+func (m *FixQuery) decode(data []byte, borrow bool) error {
+	d := decoder{data: data, borrow: borrow}
+	for d.next() {
+		switch d.field {
+		case 1:
+			d.check(orNew(&m.Fix).decode(d.delimited(), borrow))
+		case 2:
+			m.To = int64(d.varint())
+		case 3:
+			d.check(orNew(&m.Rule).decode(d.delimited(), borrow))
+		case 4:
+			m.Values = d.varint() != 0
+		case 5:
+			m.Tally = d.varint() != 0
+		case 6:
+			m.Again = d.varint() != 0
+		case 7:
+			m.Only = d.bytes()
+		case 8:
+			m.First = int64(d.varint())
+		case 9:
+			m.Listing = d.varint() != 0
+		case 10:
+			m.ConflictsOnly = d.varint() != 0
+		case 11:
+			d.check(orNew(&m.Exceptions).decode(d.delimited(), borrow))
+		default:
+			d.unknown(&m.unknownFields)
+		}
+	}
+	return d.err
+}
+
+func (m *FixKey) UnmarshalVT(data []byte) error       { return m.decode(data, false) }
+func (m *FixKey) UnmarshalVTUnsafe(data []byte) error { return m.decode(data, true) }
+func (m *FixKey) decode(data []byte, borrow bool) error {
+	d := decoder{data: data, borrow: borrow}
+	for d.next() {
+		switch d.field {
+		case 1:
+			m.Key = d.bytes()
+		case 2:
+			m.At = int64(d.varint())
+		case 3:
+			d.check(appendNew(&m.Claims).decode(d.delimited(), borrow))
+		case 4:
+			for end := unpack(&d, wireVarint, &m.Links); d.before(end); {
+				m.Links = append(m.Links, uint32(d.varint()))
+			}
+		case 5:
+			m.Exists = d.varint() != 0
+		case 6:
+			m.Value = d.bytes()
+		case 7:
+			m.Size = uint32(d.varint())
+		case 8:
+			m.Done = int64(d.varint())
+		case 9:
+			d.check(appendNew(&m.LaterWriters).decode(d.delimited(), borrow))
+		default:
+			d.unknown(&m.unknownFields)
+		}
+	}
+	return d.err
+}
+
+func (m *FixClaim) UnmarshalVT(data []byte) error       { return m.decode(data, false) }
+func (m *FixClaim) UnmarshalVTUnsafe(data []byte) error { return m.decode(data, true) }
+func (m *FixClaim) decode(data []byte, borrow bool) error {
+	d := decoder{data: data, borrow: borrow}
+	for d.next() {
+		switch d.field {
+		case 1:
+			m.State = FixClaim_State(d.varint())
+		case 2:
+			m.Transaction = d.fixed64()
+		case 3:
+			m.At = int64(d.varint())
+		case 4:
+			m.Count = uint32(d.varint())
+		case 5:
+			m.Add = d.varint() != 0
+		case 6:
+			m.Amount = d.sint64()
+		case 7:
+			d.check(orNew(&m.Why).decode(d.delimited(), borrow))
 		default:
 			d.unknown(&m.unknownFields)
 		}

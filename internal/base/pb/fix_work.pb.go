@@ -215,10 +215,13 @@ type StoredDraft struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Draft *Draft                 `protobuf:"bytes,1,opt,name=draft,proto3" json:"draft,omitempty"`
 	// How many of its bytes are stored, and in how many pieces.
-	Bytes         uint64 `protobuf:"varint,2,opt,name=bytes,proto3" json:"bytes,omitempty"`
-	Pieces        uint32 `protobuf:"varint,3,opt,name=pieces,proto3" json:"pieces,omitempty"`
-	Expires       int64  `protobuf:"varint,4,opt,name=expires,proto3" json:"expires,omitempty"`
-	User          string `protobuf:"bytes,5,opt,name=user,proto3" json:"user,omitempty"`
+	Bytes   uint64 `protobuf:"varint,2,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	Pieces  uint32 `protobuf:"varint,3,opt,name=pieces,proto3" json:"pieces,omitempty"`
+	Expires int64  `protobuf:"varint,4,opt,name=expires,proto3" json:"expires,omitempty"`
+	User    string `protobuf:"bytes,5,opt,name=user,proto3" json:"user,omitempty"`
+	// The fixes that have applied it, which are all one user's.
+	Jobs          []uint64 `protobuf:"varint,6,rep,packed,name=jobs,proto3" json:"jobs,omitempty"`
+	AppliedBy     string   `protobuf:"bytes,7,opt,name=applied_by,json=appliedBy,proto3" json:"applied_by,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -288,6 +291,243 @@ func (x *StoredDraft) GetUser() string {
 	return ""
 }
 
+func (x *StoredDraft) GetJobs() []uint64 {
+	if x != nil {
+		return x.Jobs
+	}
+	return nil
+}
+
+func (x *StoredDraft) GetAppliedBy() string {
+	if x != nil {
+		return x.AppliedBy
+	}
+	return ""
+}
+
+// FixWork has a node plan a part of a fix, and unless it is a preview, commit that. Repeating it is harmless. The answer is a FixResult.
+type FixWork struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Only its fix, time, rule and tally are set.
+	Query *FixQuery `protobuf:"bytes,1,opt,name=query,proto3" json:"query,omitempty"`
+	// A preview's timestamp, or 0 to commit.
+	At int64 `protobuf:"varint,2,opt,name=at,proto3" json:"at,omitempty"`
+	// Who writes, and the latest date of a try.
+	User    string `protobuf:"bytes,3,opt,name=user,proto3" json:"user,omitempty"`
+	Expires int64  `protobuf:"varint,4,opt,name=expires,proto3" json:"expires,omitempty"`
+	// The part is some keys of one range, or else some groups.
+	Spans         []*Span     `protobuf:"bytes,5,rep,name=spans,proto3" json:"spans,omitempty"`
+	Groups        []*FixGroup `protobuf:"bytes,6,rep,name=groups,proto3" json:"groups,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FixWork) Reset() {
+	*x = FixWork{}
+	mi := &file_fix_work_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FixWork) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FixWork) ProtoMessage() {}
+
+func (x *FixWork) ProtoReflect() protoreflect.Message {
+	mi := &file_fix_work_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FixWork.ProtoReflect.Descriptor instead.
+func (*FixWork) Descriptor() ([]byte, []int) {
+	return file_fix_work_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *FixWork) GetQuery() *FixQuery {
+	if x != nil {
+		return x.Query
+	}
+	return nil
+}
+
+func (x *FixWork) GetAt() int64 {
+	if x != nil {
+		return x.At
+	}
+	return 0
+}
+
+func (x *FixWork) GetUser() string {
+	if x != nil {
+		return x.User
+	}
+	return ""
+}
+
+func (x *FixWork) GetExpires() int64 {
+	if x != nil {
+		return x.Expires
+	}
+	return 0
+}
+
+func (x *FixWork) GetSpans() []*Span {
+	if x != nil {
+		return x.Spans
+	}
+	return nil
+}
+
+func (x *FixWork) GetGroups() []*FixGroup {
+	if x != nil {
+		return x.Groups
+	}
+	return nil
+}
+
+// FixGroup is transactions that can only be taken back together.
+type FixGroup struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A keys.TransactionSet, and when the first of them committed.
+	Transactions []byte `protobuf:"bytes,1,opt,name=transactions,proto3" json:"transactions,omitempty"`
+	First        int64  `protobuf:"varint,2,opt,name=first,proto3" json:"first,omitempty"`
+	// The keys in which they changed something, in order.
+	Keys          [][]byte `protobuf:"bytes,3,rep,name=keys,proto3" json:"keys,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FixGroup) Reset() {
+	*x = FixGroup{}
+	mi := &file_fix_work_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FixGroup) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FixGroup) ProtoMessage() {}
+
+func (x *FixGroup) ProtoReflect() protoreflect.Message {
+	mi := &file_fix_work_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FixGroup.ProtoReflect.Descriptor instead.
+func (*FixGroup) Descriptor() ([]byte, []int) {
+	return file_fix_work_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *FixGroup) GetTransactions() []byte {
+	if x != nil {
+		return x.Transactions
+	}
+	return nil
+}
+
+func (x *FixGroup) GetFirst() int64 {
+	if x != nil {
+		return x.First
+	}
+	return 0
+}
+
+func (x *FixGroup) GetKeys() [][]byte {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
+type FixResult struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Account *FixAccount            `protobuf:"bytes,1,opt,name=account,proto3" json:"account,omitempty"`
+	// The keys whose transactions may reach past the part, without their values. The account leaves them out.
+	Open []*FixKey `protobuf:"bytes,2,rep,name=open,proto3" json:"open,omitempty"`
+	// For a preview, the transactions that stay although some write of theirs is FREE, as in a keys.TransactionSet but in no order.
+	Exceptions []byte `protobuf:"bytes,3,opt,name=exceptions,proto3" json:"exceptions,omitempty"`
+	// If set, the keys from here on have not been read.
+	Resume        []byte `protobuf:"bytes,4,opt,name=resume,proto3" json:"resume,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FixResult) Reset() {
+	*x = FixResult{}
+	mi := &file_fix_work_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FixResult) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FixResult) ProtoMessage() {}
+
+func (x *FixResult) ProtoReflect() protoreflect.Message {
+	mi := &file_fix_work_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FixResult.ProtoReflect.Descriptor instead.
+func (*FixResult) Descriptor() ([]byte, []int) {
+	return file_fix_work_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *FixResult) GetAccount() *FixAccount {
+	if x != nil {
+		return x.Account
+	}
+	return nil
+}
+
+func (x *FixResult) GetOpen() []*FixKey {
+	if x != nil {
+		return x.Open
+	}
+	return nil
+}
+
+func (x *FixResult) GetExceptions() []byte {
+	if x != nil {
+		return x.Exceptions
+	}
+	return nil
+}
+
+func (x *FixResult) GetResume() []byte {
+	if x != nil {
+		return x.Resume
+	}
+	return nil
+}
+
 var File_fix_work_proto protoreflect.FileDescriptor
 
 const file_fix_work_proto_rawDesc = "" +
@@ -306,13 +546,34 @@ const file_fix_work_proto_rawDesc = "" +
 	"\x05draft\x18\x01 \x01(\v2\r.ebb.v1.DraftR\x05draft\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12\x12\n" +
 	"\x04data\x18\x03 \x01(\fR\x04data\x12\"\n" +
-	"\x05spans\x18\x04 \x03(\v2\f.ebb.v1.SpanR\x05spans\"\x8e\x01\n" +
+	"\x05spans\x18\x04 \x03(\v2\f.ebb.v1.SpanR\x05spans\"\xc1\x01\n" +
 	"\vStoredDraft\x12#\n" +
 	"\x05draft\x18\x01 \x01(\v2\r.ebb.v1.DraftR\x05draft\x12\x14\n" +
 	"\x05bytes\x18\x02 \x01(\x04R\x05bytes\x12\x16\n" +
 	"\x06pieces\x18\x03 \x01(\rR\x06pieces\x12\x18\n" +
 	"\aexpires\x18\x04 \x01(\x03R\aexpires\x12\x12\n" +
-	"\x04user\x18\x05 \x01(\tR\x04userB'Z%github.com/ebbkv/ebb/internal/base/pbb\x06proto3"
+	"\x04user\x18\x05 \x01(\tR\x04user\x12\x12\n" +
+	"\x04jobs\x18\x06 \x03(\x04R\x04jobs\x12\x1d\n" +
+	"\n" +
+	"applied_by\x18\a \x01(\tR\tappliedBy\"\xbd\x01\n" +
+	"\aFixWork\x12&\n" +
+	"\x05query\x18\x01 \x01(\v2\x10.ebb.v1.FixQueryR\x05query\x12\x0e\n" +
+	"\x02at\x18\x02 \x01(\x03R\x02at\x12\x12\n" +
+	"\x04user\x18\x03 \x01(\tR\x04user\x12\x18\n" +
+	"\aexpires\x18\x04 \x01(\x03R\aexpires\x12\"\n" +
+	"\x05spans\x18\x05 \x03(\v2\f.ebb.v1.SpanR\x05spans\x12(\n" +
+	"\x06groups\x18\x06 \x03(\v2\x10.ebb.v1.FixGroupR\x06groups\"X\n" +
+	"\bFixGroup\x12\"\n" +
+	"\ftransactions\x18\x01 \x01(\fR\ftransactions\x12\x14\n" +
+	"\x05first\x18\x02 \x01(\x03R\x05first\x12\x12\n" +
+	"\x04keys\x18\x03 \x03(\fR\x04keys\"\x95\x01\n" +
+	"\tFixResult\x12,\n" +
+	"\aaccount\x18\x01 \x01(\v2\x12.ebb.v1.FixAccountR\aaccount\x12\"\n" +
+	"\x04open\x18\x02 \x03(\v2\x0e.ebb.v1.FixKeyR\x04open\x12\x1e\n" +
+	"\n" +
+	"exceptions\x18\x03 \x01(\fR\n" +
+	"exceptions\x12\x16\n" +
+	"\x06resume\x18\x04 \x01(\fR\x06resumeB'Z%github.com/ebbkv/ebb/internal/base/pbb\x06proto3"
 
 var (
 	file_fix_work_proto_rawDescOnce sync.Once
@@ -326,28 +587,39 @@ func file_fix_work_proto_rawDescGZIP() []byte {
 	return file_fix_work_proto_rawDescData
 }
 
-var file_fix_work_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_fix_work_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_fix_work_proto_goTypes = []any{
 	(*DraftContent)(nil), // 0: ebb.v1.DraftContent
 	(*DraftTxn)(nil),     // 1: ebb.v1.DraftTxn
 	(*PutDraft)(nil),     // 2: ebb.v1.PutDraft
 	(*StoredDraft)(nil),  // 3: ebb.v1.StoredDraft
-	(*Span)(nil),         // 4: ebb.v1.Span
-	(*Write)(nil),        // 5: ebb.v1.Write
-	(*Draft)(nil),        // 6: ebb.v1.Draft
+	(*FixWork)(nil),      // 4: ebb.v1.FixWork
+	(*FixGroup)(nil),     // 5: ebb.v1.FixGroup
+	(*FixResult)(nil),    // 6: ebb.v1.FixResult
+	(*Span)(nil),         // 7: ebb.v1.Span
+	(*Write)(nil),        // 8: ebb.v1.Write
+	(*Draft)(nil),        // 9: ebb.v1.Draft
+	(*FixQuery)(nil),     // 10: ebb.v1.FixQuery
+	(*FixAccount)(nil),   // 11: ebb.v1.FixAccount
+	(*FixKey)(nil),       // 12: ebb.v1.FixKey
 }
 var file_fix_work_proto_depIdxs = []int32{
-	1, // 0: ebb.v1.DraftContent.transactions:type_name -> ebb.v1.DraftTxn
-	4, // 1: ebb.v1.DraftTxn.read_spans:type_name -> ebb.v1.Span
-	5, // 2: ebb.v1.DraftTxn.writes:type_name -> ebb.v1.Write
-	6, // 3: ebb.v1.PutDraft.draft:type_name -> ebb.v1.Draft
-	4, // 4: ebb.v1.PutDraft.spans:type_name -> ebb.v1.Span
-	6, // 5: ebb.v1.StoredDraft.draft:type_name -> ebb.v1.Draft
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	1,  // 0: ebb.v1.DraftContent.transactions:type_name -> ebb.v1.DraftTxn
+	7,  // 1: ebb.v1.DraftTxn.read_spans:type_name -> ebb.v1.Span
+	8,  // 2: ebb.v1.DraftTxn.writes:type_name -> ebb.v1.Write
+	9,  // 3: ebb.v1.PutDraft.draft:type_name -> ebb.v1.Draft
+	7,  // 4: ebb.v1.PutDraft.spans:type_name -> ebb.v1.Span
+	9,  // 5: ebb.v1.StoredDraft.draft:type_name -> ebb.v1.Draft
+	10, // 6: ebb.v1.FixWork.query:type_name -> ebb.v1.FixQuery
+	7,  // 7: ebb.v1.FixWork.spans:type_name -> ebb.v1.Span
+	5,  // 8: ebb.v1.FixWork.groups:type_name -> ebb.v1.FixGroup
+	11, // 9: ebb.v1.FixResult.account:type_name -> ebb.v1.FixAccount
+	12, // 10: ebb.v1.FixResult.open:type_name -> ebb.v1.FixKey
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_fix_work_proto_init() }
@@ -363,7 +635,7 @@ func file_fix_work_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fix_work_proto_rawDesc), len(file_fix_work_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -76,6 +76,77 @@ func (m *StoredDraft) decode(data []byte, borrow bool) error {
 			m.Expires = int64(d.varint())
 		case 5:
 			m.User = d.string()
+		case 6:
+			for end := unpack(&d, wireVarint, &m.Jobs); d.before(end); {
+				m.Jobs = append(m.Jobs, d.varint())
+			}
+		case 7:
+			m.AppliedBy = d.string()
+		default:
+			d.unknown(&m.unknownFields)
+		}
+	}
+	return d.err
+}
+
+func (m *FixWork) UnmarshalVT(data []byte) error       { return m.decode(data, false) }
+func (m *FixWork) UnmarshalVTUnsafe(data []byte) error { return m.decode(data, true) }
+func (m *FixWork) decode(data []byte, borrow bool) error {
+	d := decoder{data: data, borrow: borrow}
+	for d.next() {
+		switch d.field {
+		case 1:
+			d.check(orNew(&m.Query).decode(d.delimited(), borrow))
+		case 2:
+			m.At = int64(d.varint())
+		case 3:
+			m.User = d.string()
+		case 4:
+			m.Expires = int64(d.varint())
+		case 5:
+			d.check(appendNew(&m.Spans).decode(d.delimited(), borrow))
+		case 6:
+			d.check(appendNew(&m.Groups).decode(d.delimited(), borrow))
+		default:
+			d.unknown(&m.unknownFields)
+		}
+	}
+	return d.err
+}
+
+func (m *FixGroup) UnmarshalVT(data []byte) error       { return m.decode(data, false) }
+func (m *FixGroup) UnmarshalVTUnsafe(data []byte) error { return m.decode(data, true) }
+func (m *FixGroup) decode(data []byte, borrow bool) error {
+	d := decoder{data: data, borrow: borrow}
+	for d.next() {
+		switch d.field {
+		case 1:
+			m.Transactions = d.bytes()
+		case 2:
+			m.First = int64(d.varint())
+		case 3:
+			m.Keys = append(m.Keys, d.bytes())
+		default:
+			d.unknown(&m.unknownFields)
+		}
+	}
+	return d.err
+}
+
+func (m *FixResult) UnmarshalVT(data []byte) error       { return m.decode(data, false) }
+func (m *FixResult) UnmarshalVTUnsafe(data []byte) error { return m.decode(data, true) }
+func (m *FixResult) decode(data []byte, borrow bool) error {
+	d := decoder{data: data, borrow: borrow}
+	for d.next() {
+		switch d.field {
+		case 1:
+			d.check(orNew(&m.Account).decode(d.delimited(), borrow))
+		case 2:
+			d.check(appendNew(&m.Open).decode(d.delimited(), borrow))
+		case 3:
+			m.Exceptions = d.bytes()
+		case 4:
+			m.Resume = d.bytes()
 		default:
 			d.unknown(&m.unknownFields)
 		}

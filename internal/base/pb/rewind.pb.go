@@ -141,11 +141,13 @@ type Job struct {
 	FencingUntil int64 `protobuf:"varint,860,opt,name=fencing_until,json=fencingUntil,proto3" json:"fencing_until,omitempty"`
 	// As in StartRewind. It is stored from cluster version 4.
 	NotCounters []*Span `protobuf:"bytes,150,rep,name=not_counters,json=notCounters,proto3" json:"not_counters,omitempty"`
-	// Not stored: only its coordinator's node gives it, while the job arms.
+	// A rewind's is not stored: only its coordinator's node gives it, while the job arms.
 	Progress *Progress `protobuf:"bytes,340,opt,name=progress,proto3" json:"progress,omitempty"`
 	// Set if the job is a fix. It makes no marker, so at stays 0.
-	Fix           *Fix        `protobuf:"bytes,1100,opt,name=fix,proto3" json:"fix,omitempty"`
-	FixAccount    *FixAccount `protobuf:"bytes,1101,opt,name=fix_account,json=fixAccount,proto3" json:"fix_account,omitempty"`
+	Fix        *Fix        `protobuf:"bytes,1100,opt,name=fix,proto3" json:"fix,omitempty"`
+	FixAccount *FixAccount `protobuf:"bytes,1101,opt,name=fix_account,json=fixAccount,proto3" json:"fix_account,omitempty"`
+	// A fix has been cancelled, and ends once none of its writes can still commit.
+	Cancelling    bool `protobuf:"varint,1102,opt,name=cancelling,proto3" json:"cancelling,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -465,6 +467,13 @@ func (x *Job) GetFixAccount() *FixAccount {
 		return x.FixAccount
 	}
 	return nil
+}
+
+func (x *Job) GetCancelling() bool {
+	if x != nil {
+		return x.Cancelling
+	}
+	return false
 }
 
 // Seen bounds a plain rewind by a preview that was made at a timestamp. The rewind is refused if its spans have had more
@@ -1149,7 +1158,7 @@ const file_rewind_proto_rawDesc = "" +
 	"\n" +
 	"\frewind.proto\x12\x06ebb.v1\x1a\n" +
 	"data.proto\x1a\ffilter.proto\x1a\tfix.proto\x1a\frepair.proto\x1a\n" +
-	"rule.proto\x1a\x12transactions.proto\"\xe9\v\n" +
+	"rule.proto\x1a\x12transactions.proto\"\x8a\f\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\"\n" +
 	"\x05spans\x18\x02 \x03(\v2\f.ebb.v1.SpanR\x05spans\x12\x1d\n" +
@@ -1195,7 +1204,10 @@ const file_rewind_proto_rawDesc = "" +
 	"\bprogress\x18\xd4\x02 \x01(\v2\x10.ebb.v1.ProgressR\bprogress\x12\x1e\n" +
 	"\x03fix\x18\xcc\b \x01(\v2\v.ebb.v1.FixR\x03fix\x124\n" +
 	"\vfix_account\x18\xcd\b \x01(\v2\x12.ebb.v1.FixAccountR\n" +
-	"fixAccount\"a\n" +
+	"fixAccount\x12\x1f\n" +
+	"\n" +
+	"cancelling\x18\xce\b \x01(\bR\n" +
+	"cancelling\"a\n" +
 	"\x05Phase\x12\n" +
 	"\n" +
 	"\x06ARMING\x10\x00\x12\v\n" +

@@ -170,6 +170,7 @@ type Request struct {
 	//	*Request_GetPreview
 	//	*Request_CountSlice
 	//	*Request_PutDraft
+	//	*Request_FixWork
 	//	*Request_PutUser
 	//	*Request_DropUser
 	//	*Request_ListUsers
@@ -828,6 +829,15 @@ func (x *Request) GetPutDraft() *PutDraft {
 	return nil
 }
 
+func (x *Request) GetFixWork() *FixWork {
+	if x != nil {
+		if x, ok := x.Op.(*Request_FixWork); ok {
+			return x.FixWork
+		}
+	}
+	return nil
+}
+
 func (x *Request) GetPutUser() *PutUser {
 	if x != nil {
 		if x, ok := x.Op.(*Request_PutUser); ok {
@@ -1378,6 +1388,10 @@ type Request_PutDraft struct {
 	PutDraft *PutDraft `protobuf:"bytes,1100,opt,name=put_draft,json=putDraft,proto3,oneof"`
 }
 
+type Request_FixWork struct {
+	FixWork *FixWork `protobuf:"bytes,1101,opt,name=fix_work,json=fixWork,proto3,oneof"`
+}
+
 type Request_PutUser struct {
 	PutUser *PutUser `protobuf:"bytes,60,opt,name=put_user,json=putUser,proto3,oneof"`
 }
@@ -1635,6 +1649,8 @@ func (*Request_CountSlice) isRequest_Op() {}
 
 func (*Request_PutDraft) isRequest_Op() {}
 
+func (*Request_FixWork) isRequest_Op() {}
+
 func (*Request_PutUser) isRequest_Op() {}
 
 func (*Request_DropUser) isRequest_Op() {}
@@ -1763,6 +1779,7 @@ type Response struct {
 	//	*Response_SavedPreview
 	//	*Response_SliceCount
 	//	*Response_Draft
+	//	*Response_FixResult
 	//	*Response_Users
 	//	*Response_User
 	//	*Response_Freezes
@@ -2159,6 +2176,15 @@ func (x *Response) GetDraft() *StoredDraft {
 	return nil
 }
 
+func (x *Response) GetFixResult() *FixResult {
+	if x != nil {
+		if x, ok := x.Result.(*Response_FixResult); ok {
+			return x.FixResult
+		}
+	}
+	return nil
+}
+
 func (x *Response) GetUsers() *UserList {
 	if x != nil {
 		if x, ok := x.Result.(*Response_Users); ok {
@@ -2439,6 +2465,10 @@ type Response_Draft struct {
 	Draft *StoredDraft `protobuf:"bytes,1100,opt,name=draft,proto3,oneof"`
 }
 
+type Response_FixResult struct {
+	FixResult *FixResult `protobuf:"bytes,1101,opt,name=fix_result,json=fixResult,proto3,oneof"`
+}
+
 type Response_Users struct {
 	Users *UserList `protobuf:"bytes,60,opt,name=users,proto3,oneof"`
 }
@@ -2566,6 +2596,8 @@ func (*Response_SavedPreview) isResponse_Result() {}
 func (*Response_SliceCount) isResponse_Result() {}
 
 func (*Response_Draft) isResponse_Result() {}
+
+func (*Response_FixResult) isResponse_Result() {}
 
 func (*Response_Users) isResponse_Result() {}
 
@@ -2909,7 +2941,7 @@ const file_service_proto_rawDesc = "" +
 	"\x04Call\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\x06R\x06client\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x14\n" +
-	"\x05start\x18\x03 \x01(\x03R\x05start\"\xd2'\n" +
+	"\x05start\x18\x03 \x01(\x03R\x05start\"\x81(\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\rR\x04node\x12\x18\n" +
@@ -2989,7 +3021,8 @@ const file_service_proto_rawDesc = "" +
 	"getPreview\x126\n" +
 	"\vcount_slice\x18\xd4\x02 \x01(\v2\x12.ebb.v1.CountSliceH\x00R\n" +
 	"countSlice\x120\n" +
-	"\tput_draft\x18\xcc\b \x01(\v2\x10.ebb.v1.PutDraftH\x00R\bputDraft\x12,\n" +
+	"\tput_draft\x18\xcc\b \x01(\v2\x10.ebb.v1.PutDraftH\x00R\bputDraft\x12-\n" +
+	"\bfix_work\x18\xcd\b \x01(\v2\x0f.ebb.v1.FixWorkH\x00R\afixWork\x12,\n" +
 	"\bput_user\x18< \x01(\v2\x0f.ebb.v1.PutUserH\x00R\aputUser\x12/\n" +
 	"\tdrop_user\x18= \x01(\v2\x10.ebb.v1.DropUserH\x00R\bdropUser\x122\n" +
 	"\n" +
@@ -3042,7 +3075,7 @@ const file_service_proto_rawDesc = "" +
 	"\x0flist_recoveries\x18\xf5\x03 \x01(\v2\x16.ebb.v1.ListRecoveriesH\x00R\x0elistRecoveries\x12<\n" +
 	"\rrecovery_step\x18\xf6\x03 \x01(\v2\x14.ebb.v1.RecoveryStepH\x00R\frecoveryStep\x12E\n" +
 	"\x10confirm_recovery\x18\xf7\x03 \x01(\v2\x17.ebb.v1.ConfirmRecoveryH\x00R\x0fconfirmRecoveryB\x04\n" +
-	"\x02opJ\x04\b]\x10^\"\xbd\x14\n" +
+	"\x02opJ\x04\b]\x10^\"\xf2\x14\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05clock\x18\x02 \x01(\x03R\x05clock\x12#\n" +
@@ -3087,7 +3120,9 @@ const file_service_proto_rawDesc = "" +
 	"\rsaved_preview\x18\x90\x03 \x01(\v2\x14.ebb.v1.SavedPreviewH\x00R\fsavedPreview\x126\n" +
 	"\vslice_count\x18\xd4\x02 \x01(\v2\x12.ebb.v1.SliceCountH\x00R\n" +
 	"sliceCount\x12,\n" +
-	"\x05draft\x18\xcc\b \x01(\v2\x13.ebb.v1.StoredDraftH\x00R\x05draft\x12(\n" +
+	"\x05draft\x18\xcc\b \x01(\v2\x13.ebb.v1.StoredDraftH\x00R\x05draft\x123\n" +
+	"\n" +
+	"fix_result\x18\xcd\b \x01(\v2\x11.ebb.v1.FixResultH\x00R\tfixResult\x12(\n" +
 	"\x05users\x18< \x01(\v2\x10.ebb.v1.UserListH\x00R\x05users\x12\"\n" +
 	"\x04user\x18= \x01(\v2\f.ebb.v1.UserH\x00R\x04user\x12.\n" +
 	"\afreezes\x18F \x01(\v2\x12.ebb.v1.FreezeListH\x00R\afreezes\x12)\n" +
@@ -3204,88 +3239,90 @@ var file_service_proto_goTypes = []any{
 	(*GetPreview)(nil),            // 54: ebb.v1.GetPreview
 	(*CountSlice)(nil),            // 55: ebb.v1.CountSlice
 	(*PutDraft)(nil),              // 56: ebb.v1.PutDraft
-	(*PutUser)(nil),               // 57: ebb.v1.PutUser
-	(*DropUser)(nil),              // 58: ebb.v1.DropUser
-	(*ListUsers)(nil),             // 59: ebb.v1.ListUsers
-	(*ChangeUser)(nil),            // 60: ebb.v1.ChangeUser
-	(*AddFreeze)(nil),             // 61: ebb.v1.AddFreeze
-	(*ReleaseFreeze)(nil),         // 62: ebb.v1.ReleaseFreeze
-	(*ListFreezes)(nil),           // 63: ebb.v1.ListFreezes
-	(*Freeze)(nil),                // 64: ebb.v1.Freeze
-	(*AddFeed)(nil),               // 65: ebb.v1.AddFeed
-	(*RemoveFeed)(nil),            // 66: ebb.v1.RemoveFeed
-	(*ListFeeds)(nil),             // 67: ebb.v1.ListFeeds
-	(*ClaimFeed)(nil),             // 68: ebb.v1.ClaimFeed
-	(*SaveFeed)(nil),              // 69: ebb.v1.SaveFeed
-	(*GetClocks)(nil),             // 70: ebb.v1.GetClocks
-	(*StepClock)(nil),             // 71: ebb.v1.StepClock
-	(*ReplaceKeepers)(nil),        // 72: ebb.v1.ReplaceKeepers
-	(*Doubt)(nil),                 // 73: ebb.v1.Doubt
-	(*ReadClock)(nil),             // 74: ebb.v1.ReadClock
-	(*SetBackup)(nil),             // 75: ebb.v1.SetBackup
-	(*ListBackupJobs)(nil),        // 76: ebb.v1.ListBackupJobs
-	(*WriteBackup)(nil),           // 77: ebb.v1.WriteBackup
-	(*InspectBackup)(nil),         // 78: ebb.v1.InspectBackup
-	(*Restore)(nil),               // 79: ebb.v1.Restore
-	(*FindBackup)(nil),            // 80: ebb.v1.FindBackup
-	(*ReadBackup)(nil),            // 81: ebb.v1.ReadBackup
-	(*RecordRestore)(nil),         // 82: ebb.v1.RecordRestore
-	(*GetLiveRestore)(nil),        // 83: ebb.v1.GetLiveRestore
-	(*ReleaseBackups)(nil),        // 84: ebb.v1.ReleaseBackups
-	(*Erase)(nil),                 // 85: ebb.v1.Erase
-	(*ListErasures)(nil),          // 86: ebb.v1.ListErasures
-	(*ConfirmErasures)(nil),       // 87: ebb.v1.ConfirmErasures
-	(*ForgetBackups)(nil),         // 88: ebb.v1.ForgetBackups
-	(*ListAudit)(nil),             // 89: ebb.v1.ListAudit
-	(*AuditEntries)(nil),          // 90: ebb.v1.AuditEntries
-	(*Recover)(nil),               // 91: ebb.v1.Recover
-	(*ListRecoveries)(nil),        // 92: ebb.v1.ListRecoveries
-	(*RecoveryStep)(nil),          // 93: ebb.v1.RecoveryStep
-	(*ConfirmRecovery)(nil),       // 94: ebb.v1.ConfirmRecovery
-	(*Error)(nil),                 // 95: ebb.v1.Error
-	(*Permit)(nil),                // 96: ebb.v1.Permit
-	(*Span)(nil),                  // 97: ebb.v1.Span
-	(*GetResult)(nil),             // 98: ebb.v1.GetResult
-	(*TxnResult)(nil),             // 99: ebb.v1.TxnResult
-	(*PageResult)(nil),            // 100: ebb.v1.PageResult
-	(*PrepareResult)(nil),         // 101: ebb.v1.PrepareResult
-	(*CommitResult)(nil),          // 102: ebb.v1.CommitResult
-	(*Outcome)(nil),               // 103: ebb.v1.Outcome
-	(*HelloResult)(nil),           // 104: ebb.v1.HelloResult
-	(*LookupResult)(nil),          // 105: ebb.v1.LookupResult
-	(*Policy)(nil),                // 106: ebb.v1.Policy
-	(*Pin)(nil),                   // 107: ebb.v1.Pin
-	(*Status)(nil),                // 108: ebb.v1.Status
-	(*NodeStatus)(nil),            // 109: ebb.v1.NodeStatus
-	(*RangeList)(nil),             // 110: ebb.v1.RangeList
-	(*JoinResult)(nil),            // 111: ebb.v1.JoinResult
-	(*ReportResult)(nil),          // 112: ebb.v1.ReportResult
-	(*ControlResult)(nil),         // 113: ebb.v1.ControlResult
-	(*Job)(nil),                   // 114: ebb.v1.Job
-	(*JobList)(nil),               // 115: ebb.v1.JobList
-	(*PreviewResult)(nil),         // 116: ebb.v1.PreviewResult
-	(*StoredTransactionList)(nil), // 117: ebb.v1.StoredTransactionList
-	(*LeftKeys)(nil),              // 118: ebb.v1.LeftKeys
-	(*SavedPreview)(nil),          // 119: ebb.v1.SavedPreview
-	(*SliceCount)(nil),            // 120: ebb.v1.SliceCount
-	(*StoredDraft)(nil),           // 121: ebb.v1.StoredDraft
-	(*UserList)(nil),              // 122: ebb.v1.UserList
-	(*User)(nil),                  // 123: ebb.v1.User
-	(*FreezeList)(nil),            // 124: ebb.v1.FreezeList
-	(*FeedList)(nil),              // 125: ebb.v1.FeedList
-	(*ErasureList)(nil),           // 126: ebb.v1.ErasureList
-	(*Clocks)(nil),                // 127: ebb.v1.Clocks
-	(*ClockReading)(nil),          // 128: ebb.v1.ClockReading
-	(*BackupJobs)(nil),            // 129: ebb.v1.BackupJobs
-	(*BackupFile)(nil),            // 130: ebb.v1.BackupFile
-	(*BackupInspection)(nil),      // 131: ebb.v1.BackupInspection
-	(*RestoreProgress)(nil),       // 132: ebb.v1.RestoreProgress
-	(*FoundBackup)(nil),           // 133: ebb.v1.FoundBackup
-	(*BackupRows)(nil),            // 134: ebb.v1.BackupRows
-	(*LiveRestore)(nil),           // 135: ebb.v1.LiveRestore
-	(*Recoveries)(nil),            // 136: ebb.v1.Recoveries
-	(*RecoveryStepResult)(nil),    // 137: ebb.v1.RecoveryStepResult
-	(*Written)(nil),               // 138: ebb.v1.Written
+	(*FixWork)(nil),               // 57: ebb.v1.FixWork
+	(*PutUser)(nil),               // 58: ebb.v1.PutUser
+	(*DropUser)(nil),              // 59: ebb.v1.DropUser
+	(*ListUsers)(nil),             // 60: ebb.v1.ListUsers
+	(*ChangeUser)(nil),            // 61: ebb.v1.ChangeUser
+	(*AddFreeze)(nil),             // 62: ebb.v1.AddFreeze
+	(*ReleaseFreeze)(nil),         // 63: ebb.v1.ReleaseFreeze
+	(*ListFreezes)(nil),           // 64: ebb.v1.ListFreezes
+	(*Freeze)(nil),                // 65: ebb.v1.Freeze
+	(*AddFeed)(nil),               // 66: ebb.v1.AddFeed
+	(*RemoveFeed)(nil),            // 67: ebb.v1.RemoveFeed
+	(*ListFeeds)(nil),             // 68: ebb.v1.ListFeeds
+	(*ClaimFeed)(nil),             // 69: ebb.v1.ClaimFeed
+	(*SaveFeed)(nil),              // 70: ebb.v1.SaveFeed
+	(*GetClocks)(nil),             // 71: ebb.v1.GetClocks
+	(*StepClock)(nil),             // 72: ebb.v1.StepClock
+	(*ReplaceKeepers)(nil),        // 73: ebb.v1.ReplaceKeepers
+	(*Doubt)(nil),                 // 74: ebb.v1.Doubt
+	(*ReadClock)(nil),             // 75: ebb.v1.ReadClock
+	(*SetBackup)(nil),             // 76: ebb.v1.SetBackup
+	(*ListBackupJobs)(nil),        // 77: ebb.v1.ListBackupJobs
+	(*WriteBackup)(nil),           // 78: ebb.v1.WriteBackup
+	(*InspectBackup)(nil),         // 79: ebb.v1.InspectBackup
+	(*Restore)(nil),               // 80: ebb.v1.Restore
+	(*FindBackup)(nil),            // 81: ebb.v1.FindBackup
+	(*ReadBackup)(nil),            // 82: ebb.v1.ReadBackup
+	(*RecordRestore)(nil),         // 83: ebb.v1.RecordRestore
+	(*GetLiveRestore)(nil),        // 84: ebb.v1.GetLiveRestore
+	(*ReleaseBackups)(nil),        // 85: ebb.v1.ReleaseBackups
+	(*Erase)(nil),                 // 86: ebb.v1.Erase
+	(*ListErasures)(nil),          // 87: ebb.v1.ListErasures
+	(*ConfirmErasures)(nil),       // 88: ebb.v1.ConfirmErasures
+	(*ForgetBackups)(nil),         // 89: ebb.v1.ForgetBackups
+	(*ListAudit)(nil),             // 90: ebb.v1.ListAudit
+	(*AuditEntries)(nil),          // 91: ebb.v1.AuditEntries
+	(*Recover)(nil),               // 92: ebb.v1.Recover
+	(*ListRecoveries)(nil),        // 93: ebb.v1.ListRecoveries
+	(*RecoveryStep)(nil),          // 94: ebb.v1.RecoveryStep
+	(*ConfirmRecovery)(nil),       // 95: ebb.v1.ConfirmRecovery
+	(*Error)(nil),                 // 96: ebb.v1.Error
+	(*Permit)(nil),                // 97: ebb.v1.Permit
+	(*Span)(nil),                  // 98: ebb.v1.Span
+	(*GetResult)(nil),             // 99: ebb.v1.GetResult
+	(*TxnResult)(nil),             // 100: ebb.v1.TxnResult
+	(*PageResult)(nil),            // 101: ebb.v1.PageResult
+	(*PrepareResult)(nil),         // 102: ebb.v1.PrepareResult
+	(*CommitResult)(nil),          // 103: ebb.v1.CommitResult
+	(*Outcome)(nil),               // 104: ebb.v1.Outcome
+	(*HelloResult)(nil),           // 105: ebb.v1.HelloResult
+	(*LookupResult)(nil),          // 106: ebb.v1.LookupResult
+	(*Policy)(nil),                // 107: ebb.v1.Policy
+	(*Pin)(nil),                   // 108: ebb.v1.Pin
+	(*Status)(nil),                // 109: ebb.v1.Status
+	(*NodeStatus)(nil),            // 110: ebb.v1.NodeStatus
+	(*RangeList)(nil),             // 111: ebb.v1.RangeList
+	(*JoinResult)(nil),            // 112: ebb.v1.JoinResult
+	(*ReportResult)(nil),          // 113: ebb.v1.ReportResult
+	(*ControlResult)(nil),         // 114: ebb.v1.ControlResult
+	(*Job)(nil),                   // 115: ebb.v1.Job
+	(*JobList)(nil),               // 116: ebb.v1.JobList
+	(*PreviewResult)(nil),         // 117: ebb.v1.PreviewResult
+	(*StoredTransactionList)(nil), // 118: ebb.v1.StoredTransactionList
+	(*LeftKeys)(nil),              // 119: ebb.v1.LeftKeys
+	(*SavedPreview)(nil),          // 120: ebb.v1.SavedPreview
+	(*SliceCount)(nil),            // 121: ebb.v1.SliceCount
+	(*StoredDraft)(nil),           // 122: ebb.v1.StoredDraft
+	(*FixResult)(nil),             // 123: ebb.v1.FixResult
+	(*UserList)(nil),              // 124: ebb.v1.UserList
+	(*User)(nil),                  // 125: ebb.v1.User
+	(*FreezeList)(nil),            // 126: ebb.v1.FreezeList
+	(*FeedList)(nil),              // 127: ebb.v1.FeedList
+	(*ErasureList)(nil),           // 128: ebb.v1.ErasureList
+	(*Clocks)(nil),                // 129: ebb.v1.Clocks
+	(*ClockReading)(nil),          // 130: ebb.v1.ClockReading
+	(*BackupJobs)(nil),            // 131: ebb.v1.BackupJobs
+	(*BackupFile)(nil),            // 132: ebb.v1.BackupFile
+	(*BackupInspection)(nil),      // 133: ebb.v1.BackupInspection
+	(*RestoreProgress)(nil),       // 134: ebb.v1.RestoreProgress
+	(*FoundBackup)(nil),           // 135: ebb.v1.FoundBackup
+	(*BackupRows)(nil),            // 136: ebb.v1.BackupRows
+	(*LiveRestore)(nil),           // 137: ebb.v1.LiveRestore
+	(*Recoveries)(nil),            // 138: ebb.v1.Recoveries
+	(*RecoveryStepResult)(nil),    // 139: ebb.v1.RecoveryStepResult
+	(*Written)(nil),               // 140: ebb.v1.Written
 }
 var file_service_proto_depIdxs = []int32{
 	0,   // 0: ebb.v1.Request.call:type_name -> ebb.v1.Call
@@ -3341,99 +3378,101 @@ var file_service_proto_depIdxs = []int32{
 	54,  // 50: ebb.v1.Request.get_preview:type_name -> ebb.v1.GetPreview
 	55,  // 51: ebb.v1.Request.count_slice:type_name -> ebb.v1.CountSlice
 	56,  // 52: ebb.v1.Request.put_draft:type_name -> ebb.v1.PutDraft
-	57,  // 53: ebb.v1.Request.put_user:type_name -> ebb.v1.PutUser
-	58,  // 54: ebb.v1.Request.drop_user:type_name -> ebb.v1.DropUser
-	59,  // 55: ebb.v1.Request.list_users:type_name -> ebb.v1.ListUsers
-	60,  // 56: ebb.v1.Request.change_user:type_name -> ebb.v1.ChangeUser
-	61,  // 57: ebb.v1.Request.add_freeze:type_name -> ebb.v1.AddFreeze
-	62,  // 58: ebb.v1.Request.release_freeze:type_name -> ebb.v1.ReleaseFreeze
-	63,  // 59: ebb.v1.Request.list_freezes:type_name -> ebb.v1.ListFreezes
-	64,  // 60: ebb.v1.Request.freeze:type_name -> ebb.v1.Freeze
-	65,  // 61: ebb.v1.Request.add_feed:type_name -> ebb.v1.AddFeed
-	66,  // 62: ebb.v1.Request.remove_feed:type_name -> ebb.v1.RemoveFeed
-	67,  // 63: ebb.v1.Request.list_feeds:type_name -> ebb.v1.ListFeeds
-	68,  // 64: ebb.v1.Request.claim_feed:type_name -> ebb.v1.ClaimFeed
-	69,  // 65: ebb.v1.Request.save_feed:type_name -> ebb.v1.SaveFeed
-	70,  // 66: ebb.v1.Request.get_clocks:type_name -> ebb.v1.GetClocks
-	71,  // 67: ebb.v1.Request.step_clock:type_name -> ebb.v1.StepClock
-	72,  // 68: ebb.v1.Request.replace_keepers:type_name -> ebb.v1.ReplaceKeepers
-	73,  // 69: ebb.v1.Request.attest_dates:type_name -> ebb.v1.Doubt
-	74,  // 70: ebb.v1.Request.read_clock:type_name -> ebb.v1.ReadClock
-	75,  // 71: ebb.v1.Request.set_backup:type_name -> ebb.v1.SetBackup
-	76,  // 72: ebb.v1.Request.list_backup_jobs:type_name -> ebb.v1.ListBackupJobs
-	77,  // 73: ebb.v1.Request.write_backup:type_name -> ebb.v1.WriteBackup
-	78,  // 74: ebb.v1.Request.inspect_backup:type_name -> ebb.v1.InspectBackup
-	79,  // 75: ebb.v1.Request.restore:type_name -> ebb.v1.Restore
-	80,  // 76: ebb.v1.Request.find_backup:type_name -> ebb.v1.FindBackup
-	81,  // 77: ebb.v1.Request.read_backup:type_name -> ebb.v1.ReadBackup
-	82,  // 78: ebb.v1.Request.record_restore:type_name -> ebb.v1.RecordRestore
-	83,  // 79: ebb.v1.Request.get_live_restore:type_name -> ebb.v1.GetLiveRestore
-	84,  // 80: ebb.v1.Request.release_backups:type_name -> ebb.v1.ReleaseBackups
-	85,  // 81: ebb.v1.Request.erase:type_name -> ebb.v1.Erase
-	86,  // 82: ebb.v1.Request.list_erasures:type_name -> ebb.v1.ListErasures
-	87,  // 83: ebb.v1.Request.confirm_erasures:type_name -> ebb.v1.ConfirmErasures
-	88,  // 84: ebb.v1.Request.forget_backups:type_name -> ebb.v1.ForgetBackups
-	89,  // 85: ebb.v1.Request.list_audit:type_name -> ebb.v1.ListAudit
-	90,  // 86: ebb.v1.Request.keep_audit:type_name -> ebb.v1.AuditEntries
-	91,  // 87: ebb.v1.Request.recover:type_name -> ebb.v1.Recover
-	92,  // 88: ebb.v1.Request.list_recoveries:type_name -> ebb.v1.ListRecoveries
-	93,  // 89: ebb.v1.Request.recovery_step:type_name -> ebb.v1.RecoveryStep
-	94,  // 90: ebb.v1.Request.confirm_recovery:type_name -> ebb.v1.ConfirmRecovery
-	95,  // 91: ebb.v1.Response.error:type_name -> ebb.v1.Error
-	96,  // 92: ebb.v1.Response.permit:type_name -> ebb.v1.Permit
-	97,  // 93: ebb.v1.Response.erased:type_name -> ebb.v1.Span
-	98,  // 94: ebb.v1.Response.get:type_name -> ebb.v1.GetResult
-	99,  // 95: ebb.v1.Response.txn:type_name -> ebb.v1.TxnResult
-	100, // 96: ebb.v1.Response.page:type_name -> ebb.v1.PageResult
-	101, // 97: ebb.v1.Response.prepare:type_name -> ebb.v1.PrepareResult
-	102, // 98: ebb.v1.Response.commit:type_name -> ebb.v1.CommitResult
-	103, // 99: ebb.v1.Response.outcome:type_name -> ebb.v1.Outcome
-	3,   // 100: ebb.v1.Response.wide:type_name -> ebb.v1.WideResult
-	104, // 101: ebb.v1.Response.hello:type_name -> ebb.v1.HelloResult
-	105, // 102: ebb.v1.Response.lookup:type_name -> ebb.v1.LookupResult
-	106, // 103: ebb.v1.Response.policy:type_name -> ebb.v1.Policy
-	107, // 104: ebb.v1.Response.pin:type_name -> ebb.v1.Pin
-	108, // 105: ebb.v1.Response.status:type_name -> ebb.v1.Status
-	109, // 106: ebb.v1.Response.node_status:type_name -> ebb.v1.NodeStatus
-	110, // 107: ebb.v1.Response.ranges:type_name -> ebb.v1.RangeList
-	111, // 108: ebb.v1.Response.join:type_name -> ebb.v1.JoinResult
-	112, // 109: ebb.v1.Response.report:type_name -> ebb.v1.ReportResult
-	113, // 110: ebb.v1.Response.control:type_name -> ebb.v1.ControlResult
-	114, // 111: ebb.v1.Response.job:type_name -> ebb.v1.Job
-	115, // 112: ebb.v1.Response.jobs:type_name -> ebb.v1.JobList
-	116, // 113: ebb.v1.Response.preview:type_name -> ebb.v1.PreviewResult
-	117, // 114: ebb.v1.Response.transaction_list:type_name -> ebb.v1.StoredTransactionList
-	118, // 115: ebb.v1.Response.left_keys:type_name -> ebb.v1.LeftKeys
-	119, // 116: ebb.v1.Response.saved_preview:type_name -> ebb.v1.SavedPreview
-	120, // 117: ebb.v1.Response.slice_count:type_name -> ebb.v1.SliceCount
-	121, // 118: ebb.v1.Response.draft:type_name -> ebb.v1.StoredDraft
-	122, // 119: ebb.v1.Response.users:type_name -> ebb.v1.UserList
-	123, // 120: ebb.v1.Response.user:type_name -> ebb.v1.User
-	124, // 121: ebb.v1.Response.freezes:type_name -> ebb.v1.FreezeList
-	125, // 122: ebb.v1.Response.feeds:type_name -> ebb.v1.FeedList
-	126, // 123: ebb.v1.Response.erasures:type_name -> ebb.v1.ErasureList
-	90,  // 124: ebb.v1.Response.audit_entries:type_name -> ebb.v1.AuditEntries
-	127, // 125: ebb.v1.Response.clocks:type_name -> ebb.v1.Clocks
-	128, // 126: ebb.v1.Response.clock_reading:type_name -> ebb.v1.ClockReading
-	129, // 127: ebb.v1.Response.backup_jobs:type_name -> ebb.v1.BackupJobs
-	130, // 128: ebb.v1.Response.backup_file:type_name -> ebb.v1.BackupFile
-	131, // 129: ebb.v1.Response.backup_inspection:type_name -> ebb.v1.BackupInspection
-	132, // 130: ebb.v1.Response.restore_progress:type_name -> ebb.v1.RestoreProgress
-	133, // 131: ebb.v1.Response.found_backup:type_name -> ebb.v1.FoundBackup
-	134, // 132: ebb.v1.Response.backup_rows:type_name -> ebb.v1.BackupRows
-	135, // 133: ebb.v1.Response.live_restore:type_name -> ebb.v1.LiveRestore
-	136, // 134: ebb.v1.Response.recoveries:type_name -> ebb.v1.Recoveries
-	137, // 135: ebb.v1.Response.recovery_step:type_name -> ebb.v1.RecoveryStepResult
-	138, // 136: ebb.v1.Response.written:type_name -> ebb.v1.Written
-	7,   // 137: ebb.v1.WideResult.parts:type_name -> ebb.v1.WideResult.Part
-	100, // 138: ebb.v1.WideResult.sum:type_name -> ebb.v1.PageResult
-	97,  // 139: ebb.v1.WideResult.Part.bounds:type_name -> ebb.v1.Span
-	2,   // 140: ebb.v1.WideResult.Part.response:type_name -> ebb.v1.Response
-	141, // [141:141] is the sub-list for method output_type
-	141, // [141:141] is the sub-list for method input_type
-	141, // [141:141] is the sub-list for extension type_name
-	141, // [141:141] is the sub-list for extension extendee
-	0,   // [0:141] is the sub-list for field type_name
+	57,  // 53: ebb.v1.Request.fix_work:type_name -> ebb.v1.FixWork
+	58,  // 54: ebb.v1.Request.put_user:type_name -> ebb.v1.PutUser
+	59,  // 55: ebb.v1.Request.drop_user:type_name -> ebb.v1.DropUser
+	60,  // 56: ebb.v1.Request.list_users:type_name -> ebb.v1.ListUsers
+	61,  // 57: ebb.v1.Request.change_user:type_name -> ebb.v1.ChangeUser
+	62,  // 58: ebb.v1.Request.add_freeze:type_name -> ebb.v1.AddFreeze
+	63,  // 59: ebb.v1.Request.release_freeze:type_name -> ebb.v1.ReleaseFreeze
+	64,  // 60: ebb.v1.Request.list_freezes:type_name -> ebb.v1.ListFreezes
+	65,  // 61: ebb.v1.Request.freeze:type_name -> ebb.v1.Freeze
+	66,  // 62: ebb.v1.Request.add_feed:type_name -> ebb.v1.AddFeed
+	67,  // 63: ebb.v1.Request.remove_feed:type_name -> ebb.v1.RemoveFeed
+	68,  // 64: ebb.v1.Request.list_feeds:type_name -> ebb.v1.ListFeeds
+	69,  // 65: ebb.v1.Request.claim_feed:type_name -> ebb.v1.ClaimFeed
+	70,  // 66: ebb.v1.Request.save_feed:type_name -> ebb.v1.SaveFeed
+	71,  // 67: ebb.v1.Request.get_clocks:type_name -> ebb.v1.GetClocks
+	72,  // 68: ebb.v1.Request.step_clock:type_name -> ebb.v1.StepClock
+	73,  // 69: ebb.v1.Request.replace_keepers:type_name -> ebb.v1.ReplaceKeepers
+	74,  // 70: ebb.v1.Request.attest_dates:type_name -> ebb.v1.Doubt
+	75,  // 71: ebb.v1.Request.read_clock:type_name -> ebb.v1.ReadClock
+	76,  // 72: ebb.v1.Request.set_backup:type_name -> ebb.v1.SetBackup
+	77,  // 73: ebb.v1.Request.list_backup_jobs:type_name -> ebb.v1.ListBackupJobs
+	78,  // 74: ebb.v1.Request.write_backup:type_name -> ebb.v1.WriteBackup
+	79,  // 75: ebb.v1.Request.inspect_backup:type_name -> ebb.v1.InspectBackup
+	80,  // 76: ebb.v1.Request.restore:type_name -> ebb.v1.Restore
+	81,  // 77: ebb.v1.Request.find_backup:type_name -> ebb.v1.FindBackup
+	82,  // 78: ebb.v1.Request.read_backup:type_name -> ebb.v1.ReadBackup
+	83,  // 79: ebb.v1.Request.record_restore:type_name -> ebb.v1.RecordRestore
+	84,  // 80: ebb.v1.Request.get_live_restore:type_name -> ebb.v1.GetLiveRestore
+	85,  // 81: ebb.v1.Request.release_backups:type_name -> ebb.v1.ReleaseBackups
+	86,  // 82: ebb.v1.Request.erase:type_name -> ebb.v1.Erase
+	87,  // 83: ebb.v1.Request.list_erasures:type_name -> ebb.v1.ListErasures
+	88,  // 84: ebb.v1.Request.confirm_erasures:type_name -> ebb.v1.ConfirmErasures
+	89,  // 85: ebb.v1.Request.forget_backups:type_name -> ebb.v1.ForgetBackups
+	90,  // 86: ebb.v1.Request.list_audit:type_name -> ebb.v1.ListAudit
+	91,  // 87: ebb.v1.Request.keep_audit:type_name -> ebb.v1.AuditEntries
+	92,  // 88: ebb.v1.Request.recover:type_name -> ebb.v1.Recover
+	93,  // 89: ebb.v1.Request.list_recoveries:type_name -> ebb.v1.ListRecoveries
+	94,  // 90: ebb.v1.Request.recovery_step:type_name -> ebb.v1.RecoveryStep
+	95,  // 91: ebb.v1.Request.confirm_recovery:type_name -> ebb.v1.ConfirmRecovery
+	96,  // 92: ebb.v1.Response.error:type_name -> ebb.v1.Error
+	97,  // 93: ebb.v1.Response.permit:type_name -> ebb.v1.Permit
+	98,  // 94: ebb.v1.Response.erased:type_name -> ebb.v1.Span
+	99,  // 95: ebb.v1.Response.get:type_name -> ebb.v1.GetResult
+	100, // 96: ebb.v1.Response.txn:type_name -> ebb.v1.TxnResult
+	101, // 97: ebb.v1.Response.page:type_name -> ebb.v1.PageResult
+	102, // 98: ebb.v1.Response.prepare:type_name -> ebb.v1.PrepareResult
+	103, // 99: ebb.v1.Response.commit:type_name -> ebb.v1.CommitResult
+	104, // 100: ebb.v1.Response.outcome:type_name -> ebb.v1.Outcome
+	3,   // 101: ebb.v1.Response.wide:type_name -> ebb.v1.WideResult
+	105, // 102: ebb.v1.Response.hello:type_name -> ebb.v1.HelloResult
+	106, // 103: ebb.v1.Response.lookup:type_name -> ebb.v1.LookupResult
+	107, // 104: ebb.v1.Response.policy:type_name -> ebb.v1.Policy
+	108, // 105: ebb.v1.Response.pin:type_name -> ebb.v1.Pin
+	109, // 106: ebb.v1.Response.status:type_name -> ebb.v1.Status
+	110, // 107: ebb.v1.Response.node_status:type_name -> ebb.v1.NodeStatus
+	111, // 108: ebb.v1.Response.ranges:type_name -> ebb.v1.RangeList
+	112, // 109: ebb.v1.Response.join:type_name -> ebb.v1.JoinResult
+	113, // 110: ebb.v1.Response.report:type_name -> ebb.v1.ReportResult
+	114, // 111: ebb.v1.Response.control:type_name -> ebb.v1.ControlResult
+	115, // 112: ebb.v1.Response.job:type_name -> ebb.v1.Job
+	116, // 113: ebb.v1.Response.jobs:type_name -> ebb.v1.JobList
+	117, // 114: ebb.v1.Response.preview:type_name -> ebb.v1.PreviewResult
+	118, // 115: ebb.v1.Response.transaction_list:type_name -> ebb.v1.StoredTransactionList
+	119, // 116: ebb.v1.Response.left_keys:type_name -> ebb.v1.LeftKeys
+	120, // 117: ebb.v1.Response.saved_preview:type_name -> ebb.v1.SavedPreview
+	121, // 118: ebb.v1.Response.slice_count:type_name -> ebb.v1.SliceCount
+	122, // 119: ebb.v1.Response.draft:type_name -> ebb.v1.StoredDraft
+	123, // 120: ebb.v1.Response.fix_result:type_name -> ebb.v1.FixResult
+	124, // 121: ebb.v1.Response.users:type_name -> ebb.v1.UserList
+	125, // 122: ebb.v1.Response.user:type_name -> ebb.v1.User
+	126, // 123: ebb.v1.Response.freezes:type_name -> ebb.v1.FreezeList
+	127, // 124: ebb.v1.Response.feeds:type_name -> ebb.v1.FeedList
+	128, // 125: ebb.v1.Response.erasures:type_name -> ebb.v1.ErasureList
+	91,  // 126: ebb.v1.Response.audit_entries:type_name -> ebb.v1.AuditEntries
+	129, // 127: ebb.v1.Response.clocks:type_name -> ebb.v1.Clocks
+	130, // 128: ebb.v1.Response.clock_reading:type_name -> ebb.v1.ClockReading
+	131, // 129: ebb.v1.Response.backup_jobs:type_name -> ebb.v1.BackupJobs
+	132, // 130: ebb.v1.Response.backup_file:type_name -> ebb.v1.BackupFile
+	133, // 131: ebb.v1.Response.backup_inspection:type_name -> ebb.v1.BackupInspection
+	134, // 132: ebb.v1.Response.restore_progress:type_name -> ebb.v1.RestoreProgress
+	135, // 133: ebb.v1.Response.found_backup:type_name -> ebb.v1.FoundBackup
+	136, // 134: ebb.v1.Response.backup_rows:type_name -> ebb.v1.BackupRows
+	137, // 135: ebb.v1.Response.live_restore:type_name -> ebb.v1.LiveRestore
+	138, // 136: ebb.v1.Response.recoveries:type_name -> ebb.v1.Recoveries
+	139, // 137: ebb.v1.Response.recovery_step:type_name -> ebb.v1.RecoveryStepResult
+	140, // 138: ebb.v1.Response.written:type_name -> ebb.v1.Written
+	7,   // 139: ebb.v1.WideResult.parts:type_name -> ebb.v1.WideResult.Part
+	101, // 140: ebb.v1.WideResult.sum:type_name -> ebb.v1.PageResult
+	98,  // 141: ebb.v1.WideResult.Part.bounds:type_name -> ebb.v1.Span
+	2,   // 142: ebb.v1.WideResult.Part.response:type_name -> ebb.v1.Response
+	143, // [143:143] is the sub-list for method output_type
+	143, // [143:143] is the sub-list for method input_type
+	143, // [143:143] is the sub-list for extension type_name
+	143, // [143:143] is the sub-list for extension extendee
+	0,   // [0:143] is the sub-list for field type_name
 }
 
 func init() { file_service_proto_init() }
@@ -3518,6 +3557,7 @@ func file_service_proto_init() {
 		(*Request_GetPreview)(nil),
 		(*Request_CountSlice)(nil),
 		(*Request_PutDraft)(nil),
+		(*Request_FixWork)(nil),
 		(*Request_PutUser)(nil),
 		(*Request_DropUser)(nil),
 		(*Request_ListUsers)(nil),
@@ -3586,6 +3626,7 @@ func file_service_proto_init() {
 		(*Response_SavedPreview)(nil),
 		(*Response_SliceCount)(nil),
 		(*Response_Draft)(nil),
+		(*Response_FixResult)(nil),
 		(*Response_Users)(nil),
 		(*Response_User)(nil),
 		(*Response_Freezes)(nil),

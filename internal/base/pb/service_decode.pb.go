@@ -419,6 +419,13 @@ func (m *Request) decode(data []byte, borrow bool) error {
 				m.Op = v
 			}
 			d.check(orNew(&v.PutDraft).decode(d.delimited(), borrow))
+		case 1101:
+			v, ok := m.Op.(*Request_FixWork)
+			if !ok {
+				v = new(Request_FixWork)
+				m.Op = v
+			}
+			d.check(orNew(&v.FixWork).decode(d.delimited(), borrow))
 		case 60:
 			v, ok := m.Op.(*Request_PutUser)
 			if !ok {
@@ -903,6 +910,13 @@ func (m *Response) decode(data []byte, borrow bool) error {
 				m.Result = v
 			}
 			d.check(orNew(&v.Draft).decode(d.delimited(), borrow))
+		case 1101:
+			v, ok := m.Result.(*Response_FixResult)
+			if !ok {
+				v = new(Response_FixResult)
+				m.Result = v
+			}
+			d.check(orNew(&v.FixResult).decode(d.delimited(), borrow))
 		case 60:
 			v, ok := m.Result.(*Response_Users)
 			if !ok {

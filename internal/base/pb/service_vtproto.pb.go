@@ -536,6 +536,15 @@ func (m *Request_PutDraft) CloneVT() isRequest_Op {
 	return r
 }
 
+func (m *Request_FixWork) CloneVT() isRequest_Op {
+	if m == nil {
+		return (*Request_FixWork)(nil)
+	}
+	r := new(Request_FixWork)
+	r.FixWork = m.FixWork.CloneVT()
+	return r
+}
+
 func (m *Request_PutUser) CloneVT() isRequest_Op {
 	if m == nil {
 		return (*Request_PutUser)(nil)
@@ -1164,6 +1173,15 @@ func (m *Response_Draft) CloneVT() isResponse_Result {
 	}
 	r := new(Response_Draft)
 	r.Draft = m.Draft.CloneVT()
+	return r
+}
+
+func (m *Response_FixResult) CloneVT() isResponse_Result {
+	if m == nil {
+		return (*Response_FixResult)(nil)
+	}
+	r := new(Response_FixResult)
+	r.FixResult = m.FixResult.CloneVT()
 	return r
 }
 
@@ -3527,6 +3545,27 @@ func (m *Request_PutDraft) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	return len(dAtA) - i, nil
 }
+func (m *Request_FixWork) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Request_FixWork) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.FixWork != nil {
+		size, err := m.FixWork.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x44
+		i--
+		dAtA[i] = 0xea
+	}
+	return len(dAtA) - i, nil
+}
 func (m *Response) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -4603,6 +4642,27 @@ func (m *Response_Draft) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x44
 		i--
 		dAtA[i] = 0xe2
+	}
+	return len(dAtA) - i, nil
+}
+func (m *Response_FixResult) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Response_FixResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.FixResult != nil {
+		size, err := m.FixResult.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x44
+		i--
+		dAtA[i] = 0xea
 	}
 	return len(dAtA) - i, nil
 }
@@ -6022,6 +6082,18 @@ func (m *Request_PutDraft) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *Request_FixWork) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.FixWork != nil {
+		l = m.FixWork.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
 func (m *Response) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -6615,6 +6687,18 @@ func (m *Response_Draft) SizeVT() (n int) {
 	_ = l
 	if m.Draft != nil {
 		l = m.Draft.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
+func (m *Response_FixResult) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.FixResult != nil {
+		l = m.FixResult.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	return n

@@ -107,6 +107,19 @@ func describeRewind(r *pb.StartRewind) change {
 		when(r.GetOnlyTag() != "", "only tag "+quote(r.GetOnlyTag())), filter(r.GetFilter()), when(r.GetDependents() != 0, "dependents "+lower(r.GetDependents())),
 		when(r.GetIgnoreAlwaysLeave(), "ignore always-leave"), when(r.GetAcceptOldHistory(), "accept old history"),
 		spans(cmp.Or(when(r.GetList() != nil, "listed keys within"), "keys"), r.GetSpans()), spans("leave", r.GetLeave()))
-	c.reason = r.GetReason()
+	if c.reason = r.GetReason(); r.GetFix() != nil {
+		c.action, c.details = "fix started", join(describeFix(r.Fix), c.details)
+	}
 	return c
+}
+
+// describeFix leaves out the expressions, which may quote values that are erased later.
+func describeFix(f *pb.Fix) string {
+	switch source := f.Source.(type) {
+	case *pb.Fix_Revert:
+		return join("revert", list("fields", source.Revert.GetFields(), quote), list("additive", source.Revert.GetAdditive(), quote))
+	case *pb.Fix_Set:
+		return join(fmt.Sprint("set ", len(source.Set.GetAssignments()), " fields"), moment("old", source.Set.GetOld()))
+	}
+	return fmt.Sprintf("draft %x", f.GetDraft().GetDigest())
 }

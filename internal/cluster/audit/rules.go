@@ -163,7 +163,7 @@ func init() {
 			return "diff"
 		case *pb.Page_Versions:
 			return "feed"
-		case *pb.Page_Plan:
+		case *pb.Page_Plan, *pb.Page_Fix:
 			return "preview"
 		}
 		return "history"

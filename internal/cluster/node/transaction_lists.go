@@ -15,9 +15,9 @@ func init() {
 	})
 }
 
-// servePage passes a page to the store. If it names lists of transactions, it first gives those their ids.
+// servePage passes a page to the store. If it names lists of transactions or a draft, it first loads those.
 func (m *member) servePage(req *pb.Request, reply func(*pb.Response)) {
-	if keys.TransactionListsOf(req.GetPage()) == [2]*pb.TransactionList{} {
+	if keys.TransactionListsOf(req.GetPage()) == [2]*pb.TransactionList{} && keys.AfterRewindOf(req.GetPage()).GetFix().GetDraft() == nil {
 		m.store.Submit(req, reply)
 		return
 	}
@@ -40,6 +40,6 @@ func (m *member) servePage(req *pb.Request, reply func(*pb.Response)) {
 			}
 			list.Ids = [][]byte{ids}
 		}
-		return &pb.Response{}, nil
+		return &pb.Response{}, m.loadDraft(ctx, req.GetPage())
 	})
 }

@@ -50,6 +50,14 @@ func (q *queue) place(p *Plan) (i, length int) {
 // Used returns the bytes that the node's plans hold.
 func (e *Env) Used() int64 { return e.used.Load() }
 
+// Charge counts memory that a fix has taken or given back, and reports whether all the plans still fit.
+func (e *Env) Charge(bytes int64) (fits bool) {
+	if e.used.Add(bytes) > e.Memory && bytes > 0 && e.Reclaim != nil {
+		e.Reclaim()
+	}
+	return e.used.Load() <= e.Memory
+}
+
 // recharge counts what a plan has grown by, and returns once it may go on. Only one that is too large by itself is refused for good.
 func (p *Plan) recharge(ctx context.Context) error {
 	p.mu.Lock()

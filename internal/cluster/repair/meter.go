@@ -39,6 +39,15 @@ func (m *Meter) Progress() *pb.Progress {
 	return &pb.Progress{Step: m.step, Done: min(m.done, m.total), Total: m.total} // ranges may have split
 }
 
+// Reporter returns a function by which work other than a plan's tells the meter of ctx how far it has got.
+func Reporter(ctx context.Context) func(*pb.Progress) {
+	m := meterOf(ctx)
+	return func(p *pb.Progress) {
+		m.begin(p.Step, int(p.Total))
+		m.add(p.Step, int(p.Done), 0)
+	}
+}
+
 // begin starts a step, of which so much work is known.
 func (m *Meter) begin(step pb.Progress_Step, total int) {
 	if m != nil {

@@ -127,6 +127,8 @@ type Spec struct {
 	Spans, Leave []*pb.Span
 	To           int64
 	Rule         *pb.Rule
+	// Fix is set in the spec of a fix, which another package plans.
+	Fix *pb.Fix
 	// Later, if set, returns the rewinds that committed in (after, upTo] or still may, with all their spans.
 	Later func(ctx context.Context, after, upTo int64) ([]*pb.Job, error)
 }

@@ -19,7 +19,7 @@ func (j *Jobs) applyAlwaysLeave(ctx context.Context, plan *pb.Job, req *pb.Start
 	always := keys.LeftBySettings(settings, req.IgnoreAlwaysLeave)
 	said := keys.SaysNoCounters(req.NotCounters, keys.Subtract(plan.Spans, keys.Union(req.Leave, always)))
 	left, err := keys.Repair{Spans: plan.Spans, Leave: req.Leave, IgnoreAlwaysLeave: req.IgnoreAlwaysLeave, NoCounters: said}.Left(settings)
-	if plan.Leave, plan.AlwaysLeft = left, keys.Subtract(left, req.Leave); plan.Rule.Selective() {
+	if plan.Leave, plan.AlwaysLeft = left, keys.Subtract(left, req.Leave); plan.Rule.Selective() || plan.Fix != nil {
 		return settings, err
 	}
 	// A client previews a plain rewind by itself, so it must also name what that leaves of its spans.

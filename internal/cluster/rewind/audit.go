@@ -27,7 +27,7 @@ func (j *Jobs) applyAudit(ctx context.Context, plan *pb.Job, audit *pb.Audit) er
 	} else if !j.cfg.Clock.Await(ctx, audit.At) { // its coordinators move their clocks there
 		return pb.Errorf(pb.Code_FUTURE, "the time of preview %s has yet to come", audit.Preview)
 	}
-	if plan.Audit = audit; !plan.Rule.Selective() {
+	if plan.Audit = audit; !plan.Rule.Selective() && plan.Fix == nil {
 		if plan.Seen = saved.Plan.Seen; audit.MaxChanged != nil || plan.Seen.GetAt() != audit.At {
 			plan.Seen = &pb.Seen{At: audit.At, MostUnseen: audit.GetMaxChanged()}
 		}

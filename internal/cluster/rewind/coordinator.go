@@ -78,6 +78,10 @@ func (c *coordinator) run() {
 	if !c.persist(c.loadSpans) {
 		return
 	}
+	if c.job.Fix != nil {
+		c.runFix()
+		return
+	}
 	if c.orphaned != 0 {
 		c.unfence(c.orphaned)
 	}

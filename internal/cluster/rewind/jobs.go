@@ -28,10 +28,12 @@ import (
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/sched"
+	"github.com/ebbkv/ebb/internal/cluster/fix"
 	"github.com/ebbkv/ebb/internal/cluster/meta"
 	"github.com/ebbkv/ebb/internal/cluster/repair"
 	"github.com/ebbkv/ebb/internal/cluster/runner"
 	"github.com/ebbkv/ebb/internal/cluster/timekeep"
+	"github.com/ebbkv/ebb/internal/kv/route"
 	"github.com/ebbkv/ebb/internal/kv/txn"
 )
 
@@ -48,11 +50,13 @@ const (
 type Config struct {
 	Runtime sched.Runtime
 	Router  Router
-	Meta    *meta.DB
-	Clock   *hlc.Clock
-	Order   timekeep.Order
-	Node    uint32
-	Logger  *slog.Logger
+	// FixRouter is the same router. Fixes need more of it than rewinds do.
+	FixRouter *route.Router
+	Meta      *meta.DB
+	Clock     *hlc.Clock
+	Order     timekeep.Order
+	Node      uint32
+	Logger    *slog.Logger
 	// Nodes, if set, returns about how many the cluster has.
 	Nodes func() int
 	// Policy returns the latest that the node has heard, or nil.
@@ -75,6 +79,7 @@ type Jobs struct {
 	runner *runner.Runner
 
 	plans                  *repair.Env
+	fixes                  *fix.Env
 	previews               *previews
 	maxRunning, maxUploads int
 	// crowded and swept are monotonic times: until which ids are reserved, and after which tickets are next looked over.
@@ -101,14 +106,22 @@ func New(cfg Config) *Jobs {
 		Runtime: j.rt, Router: cfg.Router, Node: cfg.Node, Nodes: cfg.Nodes, Policy: cfg.Policy, Erasures: cfg.Erasures, HasSplit: cfg.Meta.HasSplit, LoadList: j.LoadList,
 		Memory: max(cfg.Memory, leastMemory), Reclaim: j.previews.reclaim, Missed: j.missed, Limits: repair.NodeLimits,
 	}
+	j.fixes = &fix.Env{
+		Runtime: j.rt, Router: cfg.FixRouter, Meta: cfg.Meta, Erased: j.plans.Erased, Memory: j.plans.Memory, Charge: j.plans.Charge, Limits: fix.NodeLimits,
+		Spawn: func(task func(context.Context)) { j.runner.Spawn(func() { task(j.ctx) }) },
+	}
 	if cfg.ThinSlices {
 		j.plans.Limits = repair.NodeLimits.Thinned()
 	}
 	if cfg.Simulated {
 		j.plans.Limits, j.maxUploads = repair.SmallLimits, maxRunning // every client there sends lists
+		j.fixes.Limits = fix.SmallLimits
 	}
 	return j
 }
+
+// Fixes returns what serves other nodes' fixes.
+func (j *Jobs) Fixes() *fix.Env { return j.fixes }
 
 // Close stops this node's coordinators. Their jobs are left for others to adopt.
 func (j *Jobs) Close() { j.runner.Close() }
@@ -211,8 +224,10 @@ func stuck(job *pb.Job, now int64) *pb.Problem {
 	state := "has changed nothing yet and can be cancelled"
 	if job.Phase == pb.Job_RESOLVING {
 		state = "has committed but has not reached every range"
+	} else if job.Fix != nil {
+		state = "keeps what it has written, and can be cancelled"
 	}
 	age := time.Duration(now-job.Requested) * time.Microsecond
 	return &pb.Problem{Kind: pb.Problem_REWIND_STUCK, Range: job.WaitingForRange, Node: job.Coordinator,
-		Message: fmt.Sprintf("rewind %d, started %v ago, %s: %s", job.Id, age.Round(time.Second), state, job.Detail)}
+		Message: fmt.Sprintf("%s, started %v ago, %s: %s", subjectOf(job), age.Round(time.Second), state, job.Detail)}
 }

@@ -13,6 +13,7 @@ func numbersOf(job *pb.Job, spans []*pb.Span, settings *pb.Settings) repair.Numb
 	n := repair.Numbers{Spans: spans, Rule: job.Rule, After: job.To}
 	switch {
 	case !(&pb.Policy{Settings: settings}).Allows(pb.GateCounters), job.Rule.UndoesFormat1():
+	case job.Fix != nil && (job.Fix.GetRevert() == nil || len(job.Fix.GetRevert().Fields) > 0): // it revives no record
 	case job.Rule.GetUndoes() != 0:
 		n.Watched = keys.Common(keys.CountersOf(settings).Spans(), notLeft(job, spans))
 	default:
@@ -21,10 +22,10 @@ func numbersOf(job *pb.Job, spans []*pb.Span, settings *pb.Settings) repair.Numb
 	return n
 }
 
-// lowered answers that question of a preview.
-func (p *previews) lowered(ctx context.Context, req *pb.PreviewRewind) (*pb.PreviewResult, error) {
-	job := &pb.Job{To: req.To, Rule: req.Rule, Leave: req.Leave, IgnoreAlwaysLeave: req.IgnoreAlwaysLeave}
-	n := numbersOf(job, req.GetLowered().Spans, p.settingsForPreview(ctx))
+// lowered answers that question of a preview, given all its spans.
+func (p *previews) lowered(ctx context.Context, req *pb.PreviewRewind, spans []*pb.Span) (*pb.PreviewResult, error) {
+	job := &pb.Job{To: req.To, Rule: req.Rule, Leave: req.Leave, IgnoreAlwaysLeave: req.IgnoreAlwaysLeave, Fix: req.Fix}
+	n := numbersOf(job, spans, p.settingsForPreview(ctx))
 	n.At = req.At
 	found, err := p.plans.LoweredNumbers(ctx, n)
 	if err != nil || len(found) == 0 {

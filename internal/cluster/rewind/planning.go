@@ -36,7 +36,7 @@ var errTooManyChanged = pb.Errorf(pb.Code_CONFLICT, "a late write changed the fa
 var errMending = pb.Errorf(pb.Code_CONFLICT, "waiting for every node to be up with this build, and to mend the span deletes that the last one mislaid")
 
 func specOf(job *pb.Job, spans []*pb.Span) repair.Spec {
-	return repair.Spec{Spans: notLeft(job, spans), Leave: job.Leave, To: job.To, Rule: job.Rule}
+	return repair.Spec{Spans: notLeft(job, spans), Leave: job.Leave, To: job.To, Rule: job.Rule, Fix: job.Fix}
 }
 
 // notLeft returns the part of spans that a job does not leave. It shares them if it can: a coordinator

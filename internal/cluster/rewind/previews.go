@@ -33,6 +33,7 @@ type previews struct {
 	mu        sync.Mutex
 	questions []*question
 	kept      []*keptPlan
+	keptFixes []*keptFix
 	sweeping  bool
 }
 
@@ -50,7 +51,7 @@ func (p *previews) digestOfPlan(s repair.Spec) digest {
 }
 
 func digestOfSpec(s repair.Spec, erased ...*pb.Span) digest {
-	return digestOf(&pb.PreviewRewind{Spans: s.Spans, Leave: s.Leave, To: s.To, Rule: s.Rule}, erased...)
+	return digestOf(&pb.PreviewRewind{Spans: s.Spans, Leave: s.Leave, To: s.To, Rule: s.Rule, Fix: s.Fix}, erased...)
 }
 
 type question struct {
@@ -161,7 +162,10 @@ func (p *previews) work(ctx context.Context, q *question, req *pb.PreviewRewind)
 
 func (p *previews) answer(ctx context.Context, req *pb.PreviewRewind) (*pb.PreviewResult, error) {
 	if req.GetLowered() != nil {
-		return p.lowered(ctx, req)
+		return p.lowered(ctx, req, req.GetLowered().Spans)
+	}
+	if req.Fix != nil {
+		return p.answerFix(ctx, req)
 	}
 	spec := repair.Spec{Spans: req.Spans, Leave: req.Leave, To: req.To, Rule: req.Rule, Later: p.later}
 	search := req.GetSearch()
@@ -309,7 +313,8 @@ func (p *previews) sweep() {
 			return gone
 		})
 		p.drop(func(k *keptPlan) bool { return now-k.used > planLife })
-		more = len(p.questions)+len(p.kept) > 0
+		p.keptFixes = slices.DeleteFunc(p.keptFixes, func(k *keptFix) bool { return now-k.used > planLife })
+		more = len(p.questions)+len(p.kept)+len(p.keptFixes) > 0
 		p.sweeping = more
 		p.mu.Unlock()
 	}

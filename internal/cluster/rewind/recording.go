@@ -9,6 +9,7 @@ import (
 	"github.com/ebbkv/ebb/internal/base/hlc"
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/cluster/fix"
 	"github.com/ebbkv/ebb/internal/cluster/meta"
 )
 
@@ -33,6 +34,14 @@ func (j *Jobs) record(ctx context.Context, tx *meta.Tx, plan *pb.Job, number fun
 		Undoes: plan.Undoes, User: plan.User, Reason: plan.Reason, List: plan.List, Seen: plan.Seen, Audit: plan.Audit,
 		Requested: tx.Now(), Phase: pb.Job_ARMING, Coordinator: j.cfg.Node, Attempt: 1, NotCounters: plan.NotCounters, Narrowing: plan.Narrowing,
 	}
+	if plan.Fix != nil {
+		job.Fix = plan.Fix.CloneVT()
+		if job.Fix.Job = id; job.Fix.GetDraft() != nil {
+			if err := fix.UseDraft(tx, job.Fix, job.User); err != nil {
+				return nil, err
+			}
+		}
+	}
 	putSpans(tx, job, plan.Spans)
 	if job.List != nil {
 		if err := claimList(tx, job); err != nil {
@@ -44,13 +53,13 @@ func (j *Jobs) record(ctx context.Context, tx *meta.Tx, plan *pb.Job, number fun
 	}
 	putJob(tx, job)
 	pinned := plan.Spans
-	if job.Rule.Selective() && job.Undoes == 0 { // it counts the writes in the keys that it leaves
+	if job.Rule.Selective() && job.Undoes == 0 || job.Fix.GetDraft() != nil { // it counts the writes in the keys that it leaves
 		pinned = keys.Normalize(slices.Concat(pinned, job.Leave))
 	}
 	pins, switched := j.cfg.Policy().GetPins(), keys.Subtract(plan.Spans, job.Leave)
 	previewed, keepsFrom := heldByPreviews(pins, job, switched)
 	put := func(spans []*pb.Span) error {
-		pin := &pb.Pin{Name: pinName(job.Id), At: job.To, Owner: job.User, KeepsFrom: keepsFrom}
+		pin := &pb.Pin{Name: pinName(job.Id), At: keys.OldestOfFix(job.Fix, job.To), Owner: job.User, KeepsFrom: keepsFrom}
 		if len(previewed) > 0 {
 			if pin.Spans = keys.Normalize(slices.Concat(spans, previewed)); tx.PutPin(pin) == nil {
 				return nil

@@ -48,7 +48,9 @@ func encode(m interface{ MarshalVT() ([]byte, error) }) []byte {
 	return value
 }
 
-func undecided(job *pb.Job) bool { return job.Phase == pb.Job_ARMING || job.Phase == pb.Job_FENCING }
+func undecided(job *pb.Job) bool {
+	return job.Phase == pb.Job_ARMING || job.Phase == pb.Job_FENCING || job.Phase == pb.Job_WRITING
+}
 
 func ended(job *pb.Job) bool { return !undecided(job) && job.Phase != pb.Job_RESOLVING }
 

@@ -104,8 +104,8 @@ func (j *Jobs) awaitResolving(ctx context.Context, jobs []*pb.Job) []*pb.Job {
 
 // start records a job and coordinates it. If the outcome of recording it is lost, the job is adopted like any orphan.
 func (j *Jobs) start(ctx context.Context, user string, req *pb.StartRewind) (*pb.Job, error) {
-	if req.Fix != nil {
-		return nil, pb.Errorf(pb.Code_INVALID, "this build cannot run a fix")
+	if err := j.checkFix(ctx, req.Fix); err != nil {
+		return nil, err
 	}
 	if req.Ticket == 0 {
 		return nil, errNoTicket
@@ -176,7 +176,7 @@ func (j *Jobs) start(ctx context.Context, user string, req *pb.StartRewind) (*pb
 		return nil, err
 	}
 	if !isNew {
-		if req.FoundTo {
+		if req.FoundTo || plan.Fix != nil && !plan.Rule.Selective() {
 			plan.To = job.To
 		}
 		return job, j.checkSamePlan(ctx, job, plan, req.Leave)
@@ -188,7 +188,7 @@ func (j *Jobs) start(ctx context.Context, user string, req *pb.StartRewind) (*pb
 
 // match looks briefly for something that a plan would rewind. It returns NOT_FOUND if there is surely nothing, and no other error.
 func (j *Jobs) match(ctx context.Context, plan *pb.Job) (matched bool, unmatched error) {
-	if plan.Undoes != 0 || plan.Rule.Selective() && j.previews.finds(specOf(plan, plan.Spans)) {
+	if plan.Undoes != 0 || plan.Fix != nil && !plan.Rule.Selective() || plan.Rule.Selective() && j.previews.finds(specOf(plan, plan.Spans)) {
 		return true, nil
 	}
 	if !j.cfg.Clock.Await(ctx, plan.To) {
@@ -232,6 +232,9 @@ func meaning(job *pb.Job, spans []*pb.Span) []byte {
 		meant.Spans, meant.List = nil, &pb.KeyList{Digest: job.List.Digest}
 	}
 	meant.Rule = &pb.Rule{Filter: filterWith(job.Rule.GetFilter(), job.OnlyTag), Dependents: job.Rule.GetDependents()}
+	if job.Fix != nil { // a sender that tries again takes a later snapshot
+		meant.Fix = &pb.Fix{Source: job.Fix.Source}
+	}
 	return encode(meant)
 }
 
@@ -254,7 +257,7 @@ func (j *Jobs) plan(ctx context.Context, req *pb.StartRewind) (*pb.Job, error) {
 	}
 	if req.Undoes == 0 {
 		job := &pb.Job{Spans: req.Spans, To: req.To, Leave: req.Leave, MaxDiscards: req.MaxDiscards, Reason: req.Reason, List: req.List, Seen: req.Seen}
-		job.NotCounters, job.Narrowing = req.NotCounters, req.Narrowing
+		job.NotCounters, job.Narrowing, job.Fix = req.NotCounters, req.Narrowing, req.Fix
 		job.Rule = &pb.Rule{Filter: filterWith(req.Filter, req.OnlyTag), Dependents: req.Dependents, Listed: req.List != nil}
 		return job, nil
 	}
@@ -262,15 +265,17 @@ func (j *Jobs) plan(ctx context.Context, req *pb.StartRewind) (*pb.Job, error) {
 	if err != nil {
 		return nil, err
 	}
-	if undone.At == 0 {
+	if undone.Fix != nil && !undone.Undoable() {
+		return nil, pb.Errorf(pb.Code_CONFLICT, "fix %d is still writing: wait for it or cancel it, and then undo it", undone.Id)
+	} else if !undone.Undoable() {
 		return nil, pb.Errorf(pb.Code_CONFLICT, "rewind %d has not committed, so there is nothing to undo", undone.Id)
 	}
 	if undone.SpanCount == 0 {
 		return nil, pb.Errorf(pb.Code_CONFLICT, "rewind %d cannot be undone: %s; rewind its keys to %d instead", undone.Id, lostPlan, undone.At-1)
 	}
-	j.cfg.Clock.Forward(undone.At) // another node's clock issued it, and may be ahead
+	j.cfg.Clock.Forward(max(undone.At, undone.FixAccount.GetEnded())) // another node's clock issued it, and may be ahead
 	spans, err := j.allSpans(ctx, undone)
-	return &pb.Job{Spans: spans, To: undone.At - 1, Leave: undone.Leave, AlwaysLeft: undone.AlwaysLeft, Rule: undone.UndoRule(req.Dependents), Undoes: undone.Id, Reason: req.Reason}, err
+	return &pb.Job{Spans: spans, To: undone.UndoTo(), Leave: undone.Leave, AlwaysLeft: undone.AlwaysLeft, Rule: undone.UndoRule(req.Dependents), Undoes: undone.Id, Reason: req.Reason}, err
 }
 
 func (j *Jobs) get(ctx context.Context, req *pb.GetRewind, timeout time.Duration) (*pb.Job, error) {
@@ -322,14 +327,16 @@ func (j *Jobs) await(ctx context.Context, id uint64, patience time.Duration) (*p
 // cancelJob ends a job that has not committed. Its coordinator lifts any fences, or else they lapse.
 func (j *Jobs) cancelJob(ctx context.Context, user string, id uint64) (*pb.Job, error) {
 	job, err := j.change(ctx, id, func(job *pb.Job) {
-		if undecided(job) {
+		if undecided(job) && job.Fix == nil {
 			job.Phase, job.WaitingForRange, job.Detail = pb.Job_CANCELLED, 0, ""
 			if user != "" {
 				job.Detail = "cancelled by " + user
 			}
 		}
 	})
-	if err != nil || job.At == 0 {
+	if job.GetFix() != nil {
+		return j.cancelFix(ctx, user, id)
+	} else if err != nil || job.At == 0 {
 		return job, err
 	}
 	if job.Phase != pb.Job_DONE {

@@ -146,7 +146,7 @@ func previewed(saved *pb.SavedPreview, spec repair.Spec, at int64) bool {
 	if !spec.Rule.Selective() { // what it leaves outside its spans changes nothing
 		spec.Leave = q.Leave
 	}
-	return q.At == at && digestOfSpec(repair.Spec{Spans: q.Spans, Leave: q.Leave, To: q.To, Rule: q.Rule}) == digestOfSpec(spec)
+	return q.At == at && digestOfSpec(specOfQuestion(q)) == digestOfSpec(spec)
 }
 
 // editEntry lets edit change the entry of a saved preview, unless that is gone or is not of the given rewind.
@@ -194,6 +194,14 @@ func (j *Jobs) storeExceptions(ctx context.Context, id string, plan *repair.Plan
 	if err != nil {
 		return nil, err
 	}
+	list, err := j.storeList(ctx, ids)
+	if err != nil {
+		return nil, err
+	}
+	return list, j.noteExceptions(ctx, id, plan.Spec, plan.At(), list)
+}
+
+func (j *Jobs) storeList(ctx context.Context, ids keys.TransactionSet) (*pb.TransactionList, error) {
 	sum := sha256.Sum256(ids)
 	list := &pb.TransactionList{Digest: sum[:], Count: uint64(ids.Len())}
 	for offset := 0; offset < ids.Len(); {
@@ -204,7 +212,11 @@ func (j *Jobs) storeExceptions(ctx context.Context, id string, plan *repair.Plan
 		}
 		offset = int(stored.Ids)
 	}
-	return list, j.editEntry(ctx, id, plan.Spec, plan.At(), func(tx *meta.Tx, entry *pb.PreviewEntry) error {
+	return list, nil
+}
+
+func (j *Jobs) noteExceptions(ctx context.Context, id string, spec repair.Spec, at int64, list *pb.TransactionList) error {
+	return j.editEntry(ctx, id, spec, at, func(tx *meta.Tx, entry *pb.PreviewEntry) error {
 		entry.Exceptions = list
 		tx.PutMessage(previewEntryPrefix+id, entry)
 		return nil

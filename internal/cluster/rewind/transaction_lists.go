@@ -10,6 +10,7 @@ import (
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/rows"
+	"github.com/ebbkv/ebb/internal/cluster/fix"
 	"github.com/ebbkv/ebb/internal/cluster/meta"
 )
 
@@ -151,7 +152,7 @@ func (j *Jobs) dropExpiredLists(ctx context.Context) error {
 	}
 	return j.cfg.Meta.Update(ctx, func(tx *meta.Tx) error {
 		previewed, err := j.dropExpiredPreviews(tx, paced)
-		return cmp.Or(err, j.dropLists(tx, func(stored *pb.StoredTransactionList, age time.Duration) bool {
+		return cmp.Or(err, fix.DropExpiredDrafts(tx, paced), j.dropLists(tx, func(stored *pb.StoredTransactionList, age time.Duration) bool {
 			return err == nil && age > listLife && (stored.RewoundTo == 0 || stored.RewoundTo < kept) && !previewed[nameOfList(stored.List)]
 		}))
 	})

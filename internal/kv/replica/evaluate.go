@@ -109,6 +109,10 @@ func (e *evaluator) evaluate(t *pb.Txn) (v verdict, err error) {
 func (e *evaluator) holds(c *pb.Condition) (bool, error) {
 	switch c.Target {
 	case pb.Condition_UNCHANGED_SINCE:
+		if c.ButForAdds {
+			replaced, err := e.reader.ReplacedSince(c.Key, c.At)
+			return !replaced, err
+		}
 		changed, err := e.reader.ChangedSince(keys.OfCondition(c), c.At, maxSpanKeys)
 		return !changed, err
 	case pb.Condition_NUMBER:

@@ -36,6 +36,8 @@ func (s *gapSet) checkRead(q *Request, at int64) error {
 // restoredBy returns the time whose state a page's rewind would bring back, or 0.
 func restoredBy(p *pb.Page) int64 {
 	switch after, plan, chains := keys.AfterRewindOf(p), p.GetPlan(), p.GetChains(); {
+	case p.GetFix() != nil || after.GetFix() != nil:
+		return cmp.Or(p.GetFix().GetFix(), after.GetFix()).GetSet().GetOld()
 	case restoresState(after.GetRule()):
 		return after.To
 	case restoresState(plan.GetRule()) && !plan.Committed:

@@ -27,7 +27,7 @@ func getsUnless(bulk bool) Lane {
 
 func laneOf(p *pb.Page) Lane {
 	bulk := p.Limit == 0 || p.Limit > smallPage || rows.Evaluates(p) // a filter may read a whole page for one row
-	if p.GetChosen() != nil || p.GetActivity() != nil || bulk && (p.GetChains() != nil || p.GetPlan() != nil) {
+	if p.GetChosen() != nil || p.GetActivity() != nil || bulk && (p.GetChains() != nil || p.GetPlan() != nil || p.GetFix() != nil) {
 		return Plans
 	}
 	return getsUnless(bulk)

@@ -97,6 +97,8 @@ func (r *Replica) hasNothingFor(p *pb.Page) bool {
 		return q.Chosen.GetHeldAfter() == 0 && !by.mayChoose(q.Chosen.GetFilter(), q.Chosen.GetFrom())
 	case *pb.Page_WritesIn:
 		return q.WritesIn.GetWhere() == "" && (last <= q.WritesIn.GetAfter() || !q.WritesIn.GetUnchosen() && !by.mayChoose(q.WritesIn.GetFilter(), q.WritesIn.GetAfter()))
+	case *pb.Page_Fix:
+		return q.Fix.GetRule().Selective() && !by.mayChoose(q.Fix.Rule.Filter, q.Fix.To)
 	case *pb.Page_Chains:
 		return q.Chains != nil && r.hasNoChains(q.Chains, p.Spans)
 	}

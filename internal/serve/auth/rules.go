@@ -69,10 +69,20 @@ func init() {
 	allow[pb.Request_ListUsers](rule{check: admin})
 }
 
-// ruleFor returns the rule for a request, unless only a node may send it. That includes a page for a planner, which sees erased keys.
+// ruleFor returns the rule for a request, unless only a node may send it. That includes a page for a planner, which sees erased keys,
+// and a transaction with a fix's tag.
 func ruleFor(req *pb.Request) (r rule, ok bool) {
 	r = rules.For(req)
-	return r, r.check != nil && kinds.Of(req).Sender != kinds.NodesOnly && !req.Meta && req.GetPage().GetChains() == nil
+	return r, r.check != nil && kinds.Of(req).Sender != kinds.NodesOnly && !req.Meta && req.GetPage().GetChains() == nil &&
+		pb.FixOfTag(req.GetTxn().GetTag()) == 0
+}
+
+// onlyForNodes is the refusal of a request that has no rule.
+func onlyForNodes(req *pb.Request) *pb.Error {
+	if err := keys.CheckTag(req.GetTxn().GetTag()); err != nil {
+		return pb.AsError(err)
+	}
+	return ErrNotANode
 }
 
 // FromClient returns a handler that refuses what only peers may send, whatever the sender's rights.
@@ -81,7 +91,7 @@ func FromClient(next Handler) Handler {
 		if _, ok := ruleFor(req); ok {
 			next(req, done)
 		} else {
-			done(&pb.Response{Id: req.Id, Error: ErrNotANode})
+			done(&pb.Response{Id: req.Id, Error: onlyForNodes(req)})
 		}
 	}
 }
@@ -90,7 +100,7 @@ func FromClient(next Handler) Handler {
 func (u *User) serve(req *pb.Request, next Handler, done func(*pb.Response)) error {
 	rule, ok := ruleFor(req)
 	if !ok {
-		return ErrNotANode
+		return onlyForNodes(req)
 	}
 	if err := rule.check(u, req); err != nil {
 		return err

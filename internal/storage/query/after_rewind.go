@@ -18,6 +18,9 @@ type afterRewind struct {
 	// one and held keep their memory from key to key. held has a copy of a value, and given does not.
 	one         chain.Chain
 	held, given mvcc.Stored
+	// fixer is set for a fix other than a draft, and err is its failure.
+	fixer fixer
+	err   error
 }
 
 func (p *page) afterRewind(a *pb.AfterRewind) (*afterRewind, error) {
@@ -25,7 +28,11 @@ func (p *page) afterRewind(a *pb.AfterRewind) (*afterRewind, error) {
 	if len(previewed) == 0 {
 		return nil, nil
 	}
-	return &afterRewind{AfterRewind: a, at: p.request.At, exceptions: exceptionsOf(a)}, p.reader.ReadableIn(previewed, a.To)
+	r := &afterRewind{AfterRewind: a, at: p.request.At, exceptions: exceptionsOf(a)}
+	if err := p.reader.ReadableIn(previewed, keys.OldestOfFix(a.Fix, a.To)); err != nil {
+		return nil, err
+	}
+	return r, r.readFix(p)
 }
 
 // exceptionsOf returns those that the node has loaded for a preview, which may be nil.
@@ -37,7 +44,10 @@ func exceptionsOf(a *pb.AfterRewind) keys.TransactionSet {
 }
 
 // value returns what the present key would hold, and when that was written. It is valid until the cursor is next used.
-func (r *afterRewind) value(c *mvcc.Cursor) (_ *mvcc.Stored, at int64) {
+func (r *afterRewind) value(key []byte, c *mvcc.Cursor) (_ *mvcc.Stored, at int64) {
+	if r != nil && r.Fix != nil {
+		return r.fixed(key, c)
+	}
 	v := c.Newest()
 	if r == nil || v.At <= r.To || !keys.Has(r.Spans, c.Key()) {
 		return c.Load(v), v.At
@@ -88,6 +98,8 @@ func (r *afterRewind) hold(c *mvcc.Cursor, v mvcc.Version) {
 // since returns a timestamp after which every key that differs from how it was at from has a version.
 func (r *afterRewind) since(from int64) (int64, []mvcc.Selection) {
 	switch {
+	case r != nil && r.Fix != nil && !r.Rule.Selective():
+		return 0, nil
 	case r == nil || from <= r.To:
 		return from, nil
 	case from == r.at && r.Rule.Selective():

@@ -28,12 +28,16 @@ func (p *page) diff(q *pb.DiffQuery) error {
 	out := p.newChanges(q.GetSummary())
 	defer out.finish()
 	var value []byte
-	err = p.each(mvcc.Walk{After: since, Only: only}, func(c *mvcc.Cursor) bool {
-		held, at := rewind.value(c)
+	var never mvcc.Stored
+	err = p.eachAfter(rewind, mvcc.Walk{After: since, Only: only}, func(key []byte, c *mvcc.Cursor) bool {
+		held, at := rewind.value(key, c)
 		is := *held
 		value = append(value[:0], is.Value...)
-		before := c.AsOf(from)
-		was := c.Load(before)
+		before, was := mvcc.Version{}, &never
+		if c != nil {
+			before = c.AsOf(from)
+			was = c.Load(before)
+		}
 		if was.Exists == is.Exists && bytes.Equal(was.Value, value) {
 			return true
 		}
@@ -41,14 +45,18 @@ func (p *page) diff(q *pb.DiffQuery) error {
 			return false
 		}
 		if eval != nil {
-			if eval.row.SetChange(c.Key(), was.Value, was.Exists, value, is.Exists); !eval.lists(c.Key()) {
+			if eval.row.SetChange(key, was.Value, was.Exists, value, is.Exists); !eval.lists(key) {
 				return true
 			}
 		}
 		out.count(is.Tag, at, effect{before: was.Exists, after: is.Exists})
 		if out.wantsChange() {
 			is.Value = append([]byte(nil), value...)
-			out.add(&pb.Change{Key: bytes.Clone(c.Key()), Before: c.Copy(before), After: is.Version(at)})
+			change := &pb.Change{Key: bytes.Clone(key), Before: new(pb.Version), After: is.Version(at)}
+			if c != nil {
+				change.Before = c.Copy(before)
+			}
+			out.add(change)
 		}
 		return true
 	})

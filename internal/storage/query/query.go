@@ -78,6 +78,8 @@ func Run(r *mvcc.Reader, request *pb.Page, l Limits) (*pb.PageResult, error) {
 		err = p.vacant(q.Vacant)
 	case *pb.Page_Chains:
 		err = p.chains(q.Chains)
+	case *pb.Page_Fix:
+		err = p.fix(q.Fix)
 	case *pb.Page_Versions:
 		err = p.versions(q.Versions)
 	default:

@@ -24,11 +24,11 @@ func (p *page) rows(q *pb.RowsQuery) error {
 	if err != nil {
 		return err
 	}
-	err = p.each(mvcc.Walk{Live: after == nil, Reverse: q.GetReverse()}, func(c *mvcc.Cursor) bool {
+	err = p.eachAfter(after, mvcc.Walk{Live: after == nil, Reverse: q.GetReverse()}, func(key []byte, c *mvcc.Cursor) bool {
 		var v *mvcc.Stored
 		var at int64
 		if after != nil || eval != nil || !countOnly {
-			if v, at = after.value(c); !v.Exists {
+			if v, at = after.value(key, c); !v.Exists {
 				return true
 			}
 		}
@@ -36,7 +36,7 @@ func (p *page) rows(q *pb.RowsQuery) error {
 			return false
 		}
 		if eval != nil {
-			if eval.row.SetValue(c.Key(), v.Value); !eval.lists(c.Key()) {
+			if eval.row.SetValue(key, v.Value); !eval.lists(key) {
 				return true
 			}
 		}
@@ -48,7 +48,7 @@ func (p *page) rows(q *pb.RowsQuery) error {
 		if keysOnly {
 			value = nil
 		}
-		result.Rows = rows.Append(result.Rows, c.Key(), at, v.Tag, value)
+		result.Rows = rows.Append(result.Rows, key, at, v.Tag, value)
 		if size := len(result.Rows); p.size < longScan && size >= longScan && size < p.Bytes {
 			p.makeRoom()
 		}

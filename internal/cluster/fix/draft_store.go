@@ -1,9 +1,10 @@
-// Package fix plans and commits fixes.
 package fix
 
 import (
+	"bytes"
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"fmt"
 	"slices"
 	"time"
@@ -18,12 +19,15 @@ import (
 const (
 	draftRecordPrefix = "fix/draft/"       // + the draft's name: a pb.StoredDraft
 	draftPiecePrefix  = "fix/draft-piece/" // + the draft's name + index: some of its bytes
+	// + the draft's name + a job: the pb.FixReason of each transaction, in a byte
+	draftOutcomePrefix = "fix/draft-outcome/"
 	// draftLife is how long a draft is kept after it was last sent or started. That outlasts a saved preview of it.
 	draftLife = 25 * time.Hour
 	// Past these, a user's oldest drafts make room. Nobody's are dropped for another's.
 	maxDrafts      = 100
 	maxDraftsBytes = 2 * keys.MaxDraftBytes
 	maxDraftPieces = 256
+	maxDraftJobs   = 32
 )
 
 var errDraftGone = pb.Errorf(pb.Code_NOT_FOUND, "the cluster does not have the fix's draft: it keeps one for a day, and drops it if any of its keys is erased")
@@ -87,17 +91,19 @@ func makeRoomForDraft(tx *meta.Tx, user string, d *pb.Draft) error {
 	})
 }
 
-// UseDraft goes in the transaction that records a fix. It makes the draft, if there is one, last while that runs.
-func UseDraft(tx *meta.Tx, f *pb.Fix) error {
-	if f.GetDraft() == nil {
-		return nil
-	}
+// UseDraft goes in the transaction that records the fix of a draft. It makes the draft last while that runs.
+func UseDraft(tx *meta.Tx, f *pb.Fix, user string) error {
 	stored, err := getDraft(tx, f.GetDraft())
 	if err != nil {
 		return err
 	} else if stored.Bytes != f.GetDraft().Bytes {
 		return errDraftGone
+	} else if len(stored.Jobs) > 0 && stored.AppliedBy != user { // a receipt is its user's own
+		return pb.Errorf(pb.Code_REFUSED, "another user has applied this draft, as fix %d, and only that user can apply what is left of it", stored.Jobs[0])
+	} else if len(stored.Jobs) == maxDraftJobs {
+		return pb.Errorf(pb.Code_LIMIT, "the draft has been applied %d times", maxDraftJobs)
 	}
+	stored.Jobs, stored.AppliedBy = append(stored.Jobs, f.Job), user
 	renewDraft(tx, stored)
 	return nil
 }
@@ -121,8 +127,54 @@ func dropDrafts(tx *meta.Tx, doomed func(*pb.StoredDraft) bool) error {
 			for piece := range stored.Pieces {
 				tx.Delete(keyOfPiece(stored.Draft, piece))
 			}
-			deletes += 1 + stored.Pieces
+			for _, job := range stored.Jobs {
+				tx.Delete(keyOfOutcome(stored.Draft, job))
+			}
+			deletes += 1 + stored.Pieces + uint32(len(stored.Jobs))
 		}
 	}
 	return err
+}
+
+// loadDraft reads and decodes a draft.
+func loadDraft(ctx context.Context, db *meta.DB, d *pb.Draft) (*pb.DraftContent, error) {
+	data := make([]byte, 0, d.Bytes)
+	for piece := uint32(0); uint64(len(data)) < d.Bytes; piece++ {
+		e, err := db.Get(ctx, keyOfPiece(d, piece))
+		if err != nil {
+			return nil, err
+		} else if e.At == 0 {
+			return nil, errDraftGone
+		}
+		data = append(data, e.Value...)
+	}
+	content := new(pb.DraftContent)
+	if sum := sha256.Sum256(data); !bytes.Equal(sum[:], d.Digest) || content.UnmarshalVT(data) != nil {
+		return nil, pb.Errorf(pb.Code_INVALID, "the stored draft is malformed, or does not have its digest")
+	}
+	return content, nil
+}
+
+func keyOfOutcome(d *pb.Draft, job uint64) string {
+	return fmt.Sprintf("%s%s/%d", draftOutcomePrefix, nameOfDraft(d), job)
+}
+
+// storeOutcome records which of a draft's transactions a job has left out, for as long as the draft is kept.
+func storeOutcome(ctx context.Context, db *meta.DB, f *pb.Fix, reasons []byte) error {
+	return db.Update(ctx, func(tx *meta.Tx) error {
+		stored, err := getDraft(tx, f.GetDraft())
+		if err == nil && slices.Contains(stored.Jobs, f.Job) {
+			tx.Put(keyOfOutcome(f.GetDraft(), f.Job), reasons)
+		}
+		return err
+	})
+}
+
+func loadOutcome(ctx context.Context, db *meta.DB, f *pb.Fix) ([]byte, error) {
+	e, err := db.Get(ctx, keyOfOutcome(f.GetDraft(), f.Job))
+	if err == nil && e.At == 0 {
+		err = pb.Errorf(pb.Code_NOT_FOUND, "fix %d has not got through its draft, so it has no list of what it left out: "+
+			"apply the same draft again to finish it, which repeats nothing", f.Job)
+	}
+	return e.Value, err
 }

@@ -1,0 +1,240 @@
+package fix
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+
+	"github.com/ebbkv/ebb/internal/base/keys"
+	"github.com/ebbkv/ebb/internal/base/pb"
+)
+
+// A draft's transactions were computed in order, each seeing the writes of those before. One commits only if the keys that it
+// read are as it saw them: unchanged since its snapshot or, if an earlier one wrote the key, since that one's commit.
+//
+//	                 key a              key b
+//	transaction 0    reads, puts                        a is unchanged since its snapshot
+//	transaction 1                       reads, puts     independent, so it runs beside the others
+//	transaction 2    reads              adds            a is unchanged since 0 committed, and b since 1 did
+//
+// A key that no transaction reads, puts or deletes is only added to. Adds commute, so it has no condition.
+
+// maxTouches bounds how often the draft's transactions name or scan the keys that it writes.
+const maxTouches = 4 << 20
+
+const maxDraftTxns = 1_000_000
+
+// draft is a DraftContent that has been checked, with the order among its transactions. It is never modified.
+type draft struct {
+	txns []draftTxn
+	// written has the keys that it writes, in order.
+	written []*draftKey
+	// runs divide the transactions into those that depend on each other. Each is in order.
+	runs [][]int
+}
+
+type draftTxn struct {
+	*pb.DraftTxn
+	// snapshot has the keys that must be unchanged since ReadAt, and follows has the others that must be unchanged.
+	snapshot []*pb.Span
+	follows  []dependency
+}
+
+// dependency is a key that an earlier transaction has written.
+type dependency struct {
+	key []byte
+	txn int
+}
+
+type draftKey struct {
+	key []byte
+	// writers are in order.
+	writers []draftWrite
+	// guarded says that some transaction depends on what the key holds.
+	guarded bool
+}
+
+type draftWrite struct {
+	*pb.Write
+	txn int
+}
+
+func (d *draft) find(key []byte) int {
+	i, _ := slices.BinarySearchFunc(d.written, key, func(k *draftKey, key []byte) int { return bytes.Compare(k.key, key) })
+	return i
+}
+
+// within returns the written keys of a span.
+func (d *draft) within(span *pb.Span) []*draftKey {
+	if len(span.End) == 0 {
+		return d.written[d.find(span.Start):]
+	}
+	return d.written[d.find(span.Start):d.find(span.End)]
+}
+
+func newDraft(content *pb.DraftContent) (*draft, error) {
+	if len(content.Transactions) > maxDraftTxns {
+		return nil, pb.Errorf(pb.Code_LIMIT, "the draft has %d transactions; the limit is %d", len(content.Transactions), maxDraftTxns)
+	}
+	d, byKey := &draft{txns: make([]draftTxn, len(content.Transactions))}, map[string]*draftKey{}
+	for i, t := range content.Transactions {
+		if err := checkDraftTxn(t); err != nil {
+			return nil, pb.Errorf(pb.AsError(err).Code, "transaction %d of the draft: %v", i+1, err)
+		}
+		var named [][]byte
+		for _, w := range t.Writes {
+			k := byKey[string(w.Key)]
+			if k == nil {
+				k = &draftKey{key: w.Key}
+				byKey[string(w.Key)], d.written = k, append(d.written, k)
+			}
+			if k.writers = append(k.writers, draftWrite{w, i}); w.Kind != pb.Write_ADD {
+				named = append(named, w.Key)
+			}
+		}
+		d.txns[i] = draftTxn{DraftTxn: t, snapshot: keys.Normalize(slices.Concat(keys.Points(append(named, t.ReadKeys...)), t.ReadSpans))}
+	}
+	slices.SortFunc(d.written, func(a, b *draftKey) int { return bytes.Compare(a.key, b.key) })
+	if err := d.markGuarded(); err != nil {
+		return nil, err
+	}
+	d.order()
+	return d, nil
+}
+
+func checkDraftTxn(t *pb.DraftTxn) error {
+	whole := &pb.Txn{Then: t.Writes}
+	for _, key := range t.ReadKeys {
+		if err := keys.CheckKey(key); err != nil {
+			return err
+		}
+	}
+	for _, span := range t.ReadSpans {
+		if err := keys.CheckSpans([]*pb.Span{span}); err != nil {
+			return err
+		}
+	}
+	switch {
+	case len(t.Writes) == 0:
+		return pb.Errorf(pb.Code_INVALID, "it writes nothing")
+	case slices.ContainsFunc(t.Writes, keys.DeletesSpan):
+		return pb.Errorf(pb.Code_INVALID, "a fix cannot delete a span: read the span, and delete its keys")
+	}
+	return keys.CheckTxn(whole)
+}
+
+func (d *draft) markGuarded() error {
+	touches := 0
+	for _, t := range d.txns {
+		for _, span := range t.snapshot {
+			met := d.within(span)
+			if touches += len(met); touches > maxTouches {
+				return pb.Errorf(pb.Code_LIMIT, "the draft's transactions read the keys that it writes over %d times: have each read only the keys that it needs", maxTouches)
+			}
+			for _, k := range met {
+				k.guarded = true
+			}
+		}
+	}
+	return nil
+}
+
+// order finds what each transaction follows, and puts together those that touch one guarded key.
+func (d *draft) order() {
+	parents := make([]int, len(d.txns))
+	for i := range parents {
+		parents[i] = i
+	}
+	root := func(i int) int {
+		for parents[i] != i {
+			parents[i] = parents[parents[i]]
+			i = parents[i]
+		}
+		return i
+	}
+	for i := range d.txns {
+		t := &d.txns[i]
+		var added, followed [][]byte
+		for _, w := range t.Writes {
+			if w.Kind == pb.Write_ADD && d.written[d.find(w.Key)].guarded {
+				added = append(added, w.Key)
+			}
+		}
+		t.snapshot = keys.Union(t.snapshot, keys.Points(added))
+		for _, span := range t.snapshot {
+			for _, k := range d.within(span) {
+				parents[root(i)] = root(k.writers[0].txn)
+				if n, _ := slices.BinarySearchFunc(k.writers, i, func(w draftWrite, i int) int { return w.txn - i }); n > 0 {
+					t.follows, followed = append(t.follows, dependency{k.key, k.writers[n-1].txn}), append(followed, k.key)
+				}
+			}
+		}
+		t.snapshot = keys.Subtract(t.snapshot, keys.Points(followed))
+	}
+	index := map[int]int{}
+	for i := range d.txns {
+		if _, known := index[root(i)]; !known {
+			index[root(i)], d.runs = len(d.runs), append(d.runs, nil)
+		}
+		d.runs[index[root(i)]] = append(d.runs[index[root(i)]], i)
+	}
+}
+
+// checkWithin refuses a draft that reaches outside its fix, whose spans are what its user's rights were checked for.
+func (d *draft) checkWithin(s Spec) error {
+	all := keys.Union(s.Spans, s.Leave)
+	for i, t := range d.txns {
+		var problem string
+		if t.ReadAt < s.To || t.ReadAt > s.Fix.At {
+			problem = "was read outside the fix's times"
+		} else if j := slices.IndexFunc(t.snapshot, func(span *pb.Span) bool { return !keys.Covers(all, span) }); j >= 0 {
+			problem = fmt.Sprintf("names %s, which is outside the fix's keys", keys.Format(t.snapshot[j]))
+		} else if j := slices.IndexFunc(t.Writes, func(w *pb.Write) bool { return !keys.Has(all, w.Key) }); j >= 0 {
+			problem = fmt.Sprintf("writes %.200q, which is outside the fix's keys", t.Writes[j].Key)
+		}
+		if problem != "" {
+			return pb.Errorf(pb.Code_INVALID, "transaction %d of the draft %s", i+1, problem)
+		}
+	}
+	return nil
+}
+
+// obstacle returns why a transaction stays whatever the data is, given which of the earlier ones do.
+func (t *draftTxn) obstacle(leave, erased []*pb.Span, stays func(txn int) bool) *pb.FixConflict {
+	for _, w := range t.Writes {
+		if keys.Has(erased, w.Key) {
+			return &pb.FixConflict{Reason: pb.FixReason_ERASED_KEY}
+		} else if keys.Has(leave, w.Key) {
+			return &pb.FixConflict{Reason: pb.FixReason_LEFT_KEY, Key: w.Key}
+		}
+	}
+	if slices.ContainsFunc(t.ReadKeys, func(key []byte) bool { return keys.Has(erased, key) }) {
+		return &pb.FixConflict{Reason: pb.FixReason_ERASED_KEY}
+	}
+	for _, earlier := range t.follows {
+		if stays(earlier.txn) {
+			return &pb.FixConflict{Reason: pb.FixReason_WITH_TRANSACTION, Key: earlier.key, Detail: fmt.Sprintf("it builds on transaction %d of the draft", earlier.txn+1)}
+		}
+	}
+	if len(t.snapshot)+len(t.follows) > keys.MaxTxnOps {
+		return &pb.FixConflict{Reason: pb.FixReason_TOO_LARGE}
+	}
+	return nil
+}
+
+// effect returns one write that does to a key what the transactions that go do, or nil.
+func (k *draftKey) effect(stays func(txn int) bool) (all *pb.Write) {
+	for _, w := range k.writers {
+		switch {
+		case stays(w.txn):
+		case all == nil || w.Kind != pb.Write_ADD:
+			all = w.Write
+		case all.Kind == pb.Write_ADD:
+			all = &pb.Write{Kind: pb.Write_ADD, Key: k.key, Amount: all.Amount + w.Amount}
+		default:
+			value, _ := keys.After(all.Kind == pb.Write_PUT, all.Value, w.Write)
+			all = &pb.Write{Key: k.key, Value: value}
+		}
+	}
+	return all
+}

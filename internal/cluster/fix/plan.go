@@ -1,0 +1,55 @@
+package fix
+
+import (
+	"context"
+
+	"github.com/ebbkv/ebb/internal/base/keys"
+	"github.com/ebbkv/ebb/internal/base/pb"
+)
+
+// Plan is what a fix would do as of a timestamp. It is never modified.
+type Plan struct {
+	Account *pb.FixAccount
+	// Exceptions are the transactions that stay for other keys' sake. With those, each key's fate follows from its own history.
+	Exceptions keys.TransactionSet
+
+	env  *Env
+	spec Spec
+	at   int64
+	// whys has, for each of a draft's transactions, why it stays.
+	whys []*pb.FixConflict
+}
+
+// Preview works out a fix as of a timestamp.
+func (e *Env) Preview(ctx context.Context, s Spec, at int64, t *Tally) (_ *Plan, err error) {
+	plan := &Plan{env: e, spec: s, at: at}
+	if s.Fix.GetDraft() != nil {
+		err = plan.previewDraft(ctx, t)
+	} else {
+		p := &pass{Env: e, Spec: s, at: at, tally: t, stop: ctx}
+		err = p.run(ctx)
+		plan.Exceptions = sorted(p.exceptions)
+	}
+	plan.Account = t.Account()
+	return plan, err
+}
+
+// Unsolved returns a plan without an account. It is enough to list the changes of a fix that is ByKey.
+func (e *Env) Unsolved(s Spec, at int64) *Plan { return &Plan{env: e, spec: s, at: at} }
+
+// Changes lists the first keys of a page that the fix changes or leaves in conflict. stored names its exceptions.
+func (p *Plan) Changes(ctx context.Context, stored *pb.TransactionList, listing *pb.Page) (*pb.PageResult, error) {
+	if p.spec.Fix.GetDraft() != nil { // it may have written to keys that are left
+		return p.draftChanges(ctx, keys.Common(listing.Spans, keys.Union(p.spec.Spans, p.spec.Leave)), listing)
+	}
+	spans := keys.Common(listing.Spans, p.spec.Spans)
+	if len(spans) == 0 {
+		return &pb.PageResult{At: p.at}, nil
+	}
+	q := p.spec.query()
+	q.Listing, q.ConflictsOnly = true, listing.GetPlan().GetConflictsOnly()
+	if stored.GetCount() > 0 {
+		q.Exceptions = stored
+	}
+	return p.env.page(ctx, &pb.Page{Spans: spans, At: p.at, Limit: listing.Limit, Query: &pb.Page_Fix{Fix: q}})
+}

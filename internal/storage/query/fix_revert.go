@@ -1,0 +1,288 @@
+package query
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/ebbkv/ebb/internal/base/keys"
+	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/storage/chain"
+	"github.com/ebbkv/ebb/internal/storage/mvcc"
+	"github.com/ebbkv/ebb/internal/storage/revert"
+)
+
+// historyPages is how many pages' worth of one key's values a revert may hold. The chosen writes beneath more are listed as too large.
+const historyPages = 32
+
+// reverter reads each key's writes, and has package revert judge them.
+type reverter struct {
+	*page
+	query *pb.FixQuery
+	rule  revert.Rule
+	stays func(txn uint64, at int64) bool
+	// after is the timestamp above which writes may be chosen.
+	after int64
+	// passes are the span deletes that stay, oldest first.
+	passes []mvcc.SpanDelete
+
+	// The rest is of the present key, and keeps its memory for the next.
+	key revert.Key
+	// past has the writes since after, and values has their values.
+	past   []pastWrite
+	values []byte
+	// writes are those of past that are on, from the first that is chosen, and origins has their indexes in past.
+	writes  []revert.Write
+	origins []int
+}
+
+type pastWrite struct {
+	chain.Write
+	// Its value is values[from:to], unless it was too far down to be held.
+	from, to     int
+	held, chosen bool
+	// claim is its index among the key's claims.
+	claim int
+}
+
+func (p *page) newReverter(q *pb.FixQuery, stays func(txn uint64, at int64) bool) (*reverter, error) {
+	r := &reverter{page: p, query: q, stays: stays, after: max(q.To, q.First-1)}
+	r.rule = revert.Rule{Fields: q.Fix.GetRevert().GetFields(), Additive: q.Fix.GetRevert().GetAdditive()}
+	if q.Tally {
+		return r, nil
+	}
+	limits := p.reader.SpanLimits(p.Bytes)
+	limits.Oldest = 0
+	held, err := p.reader.FirstSpanDeletes(p.request.Spans, r.after, p.request.At, func(d mvcc.SpanDelete) bool {
+		w := &d.Writes[0]
+		return w.On && w.At > r.after && !r.chooses(w)
+	}, limits)
+	r.passes, p.end = held.Found, held.End
+	slices.SortStableFunc(r.passes, func(a, b mvcc.SpanDelete) int { return int(a.Writes[0].At - b.Writes[0].At) })
+	return r, err
+}
+
+func (r *reverter) exhausted() bool { return false }
+
+func (r *reverter) chooses(w *chain.Write) bool {
+	return w.At <= r.query.Fix.At && w.Chosen(r.query.Rule.Filter)
+}
+
+// unit names what goes or stays as one with a write.
+func (r *reverter) unit(key []byte, w *chain.Write) uint64 {
+	if r.query.Rule.Dependents == pb.Rule_CUT {
+		return chain.Alone(w.Txn, key)
+	}
+	return w.Txn
+}
+
+func (r *reverter) judge(c *mvcc.Cursor) (fixed, error) {
+	k, room := newFixKey()
+	base, err := r.read(c, k)
+	if err != nil {
+		return fixed{}, err
+	}
+	for i := range r.past {
+		w := &r.past[i]
+		if w.claim = -1; !w.chosen {
+			continue
+		}
+		txn := r.unit(c.Key(), &w.Write)
+		if r.query.Again && r.stays(txn, w.At) {
+			continue
+		}
+		claim := room
+		if len(k.Claims) > 0 {
+			claim = new(pb.FixClaim)
+		}
+		claim.State, claim.Transaction, claim.At, claim.Count = pb.FixClaim_UNCONCERNED, txn, w.At, uint32(max(w.Count, 0))
+		if r.query.Rule.Dependents == pb.Rule_CUT {
+			claim.Count = 1
+		}
+		if claim.Add = w.Kind == chain.Add; claim.Add {
+			claim.Amount = w.Number
+		}
+		if !w.On {
+			claim.State = pb.FixClaim_OFF
+		}
+		w.claim, k.Claims = len(k.Claims), append(k.Claims, claim)
+	}
+	if len(k.Claims) == 0 {
+		return fixed{}, nil
+	} else if r.query.Tally {
+		return fixed{FixKey: k}, nil
+	}
+	return fixed{FixKey: k, changes: r.decide(c.Key(), k, base)}, nil
+}
+
+// read fills past, and returns what lies beneath it. It leaves out all from the fix's own write on.
+func (r *reverter) read(c *mvcc.Cursor, k *pb.FixKey) (base pastWrite, _ error) {
+	const versionsPerYield = 256
+	r.past, r.values = r.past[:0], r.values[:0]
+	rewound, upTo, v := false, r.request.At, c.Newest()
+	for newest := true; ; v, newest = c.Before(v), false {
+		s := c.Load(v)
+		if newest && s.Exists {
+			k.At = v.At
+		}
+		switch {
+		case v.At <= r.after:
+			base = r.hold(pastWrite{}, s)
+			if slices.Reverse(r.past); rewound && !r.query.Tally {
+				base = r.noteSwitches(c, upTo)
+			}
+			return base, nil
+		case isOwn(r.query.Fix, v.At, s):
+			r.past, r.values, rewound, upTo, k.Done = r.past[:0], r.values[:0], false, v.At-1, v.At
+		case s.RewoundTo != 0:
+			rewound = true
+		case len(r.past) > r.Work*historyPages && len(r.past) > chain.Short:
+			return base, pb.Errorf(pb.Code_LIMIT, "%.200q has had over %d writes since that time, which is more than a fix can read: go back less far", c.Key(), len(r.past))
+		default:
+			w := r.hold(pastWrite{}, s)
+			w.Write, _ = c.WriteOf(v)
+			w.chosen = r.chooses(&w.Write)
+			if r.past = append(r.past, w); len(r.past)%versionsPerYield == 0 {
+				r.reader.Yield()
+			}
+		}
+	}
+}
+
+// hold copies a write's value, if there is room.
+func (r *reverter) hold(w pastWrite, s *mvcc.Stored) pastWrite {
+	w.Kind, w.Number = chain.KindOf(s.Exists, s.Value)
+	if w.held = !r.query.Tally && len(r.values) <= historyPages*max(r.Bytes, NodeLimits.Bytes); w.held {
+		w.from, r.values = len(r.values), append(r.values, s.Value...)
+		w.to = len(r.values)
+	}
+	return w
+}
+
+// noteSwitches says which of past are on, and returns the replay of the earlier writes that are.
+func (r *reverter) noteSwitches(c *mvcc.Cursor, upTo int64) (base pastWrite) {
+	all := c.Chain(r.after, upTo)
+	first, value := all.After(r.after), all.Base
+	for _, w := range all.Writes[:first] {
+		if w.On {
+			value.Apply(w.Kind, w.At, w.Number, false)
+		}
+	}
+	for i := range min(len(r.past), len(all.Writes)-first) { // the chain is empty if reading it has failed the page
+		r.past[i].On = all.Writes[first+i].On
+	}
+	return r.hold(pastWrite{}, c.Load(c.Holding(value)))
+}
+
+// gather fills writes, and returns the value beneath them. It reports whether it had all the values.
+func (r *reverter) gather(key []byte, base pastWrite) (value []byte, exists, whole bool) {
+	r.writes, r.origins, whole = r.writes[:0], r.origins[:0], true
+	number, passes := chain.Value{Kind: base.Kind, Number: base.Number}, r.passes
+	value, added := r.values[base.from:base.to], false
+	// pass enters a span delete that found the key absent, and so left no version.
+	pass := func(before int64) {
+		for ; len(passes) > 0 && passes[0].Writes[0].At < before; passes = passes[1:] {
+			if n := len(r.writes); n > 0 && r.writes[n-1].Kind == chain.Absent && passes[0].Has(key) {
+				r.past = append(r.past, pastWrite{Write: passes[0].Writes[0], claim: -1})
+				r.writes, r.origins = append(r.writes, revert.Write{Kind: chain.Absent}), append(r.origins, len(r.past)-1)
+			}
+		}
+	}
+	for i := range len(r.past) {
+		w := r.past[i]
+		switch pass(w.At); {
+		case !w.On:
+		case len(r.writes) == 0 && !w.chosen:
+			if number.Apply(w.Kind, w.At, w.Number, false); w.Kind != chain.Add {
+				base, value = w, r.values[w.from:w.to]
+			}
+			added = w.Kind == chain.Add
+		default:
+			whole = whole && (w.held || w.Kind == chain.Add)
+			write := revert.Write{Value: r.values[w.from:w.to], Kind: w.Kind, Chosen: w.chosen, Fix: pb.FixOfTag(w.By.Tag) != 0}
+			if w.Kind == chain.Add {
+				write.Value, write.Amount = nil, w.Number
+			}
+			r.writes, r.origins = append(r.writes, write), append(r.origins, i)
+		}
+	}
+	if pass(r.request.At + 1); added {
+		return keys.AppendNumber(nil, number.Number), true, whole
+	}
+	return value, number.Kind != chain.Absent, whole && base.held
+}
+
+// decide completes a key's claims and its result, and reports whether any claim goes.
+func (r *reverter) decide(key []byte, k *pb.FixKey, base pastWrite) (changes bool) {
+	value, exists, whole := r.gather(key, base)
+	if !whole {
+		for _, claim := range k.Claims {
+			if claim.State != pb.FixClaim_OFF {
+				claim.State, claim.Why = pb.FixClaim_HELD, &pb.FixConflict{Reason: pb.FixReason_TOO_LARGE, Detail: "the key's history is too long"}
+			}
+		}
+		return false
+	}
+	r.key.Judge(&r.rule, value, exists, r.writes)
+	result, err := r.key.Revert(func(i int) bool { return r.staysItself(key, i) != pb.FixReason_NO_REASON })
+	for i := range r.writes {
+		w, past := &r.writes[i], &r.past[r.origins[i]]
+		if w.Assumed {
+			k.LaterWriters = pb.AddLaterWriter(k.LaterWriters, &pb.LaterWriter{Tag: past.By.Tag, User: past.By.User, Writes: 1})
+		}
+		if past.claim < 0 || w.Verdict == revert.Unconcerned {
+			continue
+		}
+		claim := k.Claims[past.claim]
+		if claim.State, claim.Why = pb.FixClaim_HELD, r.why(key, i, err); claim.Why == nil {
+			claim.State, changes = pb.FixClaim_FREE, true
+		} else if w.Verdict == revert.Skipped {
+			claim.State = pb.FixClaim_SKIPPED
+		}
+	}
+	if len(k.Claims) > 1 {
+		for later, earlier := range r.key.Links() {
+			if a, b := r.past[r.origins[later]].claim, r.past[r.origins[earlier]].claim; a >= 0 && b >= 0 {
+				k.Links = append(k.Links, uint32(a), uint32(b))
+			}
+		}
+	}
+	k.Exists, k.Value = result.Exists, result.Value
+	return changes
+}
+
+// staysItself returns why a write stays that nothing in its key holds, if it does.
+func (r *reverter) staysItself(key []byte, i int) pb.FixReason {
+	switch w := &r.past[r.origins[i]]; {
+	case w.Kind == chain.Add && (w.Count == 1 || r.query.Rule.Dependents == pb.Rule_CUT):
+		return pb.FixReason_ONLY_ADDS
+	case r.stays != nil && r.stays(r.unit(key, &w.Write), w.At):
+		return pb.FixReason_WITH_TRANSACTION
+	}
+	return pb.FixReason_NO_REASON
+}
+
+var reasons = map[revert.Reason]pb.FixReason{
+	revert.SameField: pb.FixReason_OVERWRITTEN, revert.Replaced: pb.FixReason_OVERWRITTEN, revert.BuiltOn: pb.FixReason_OVERWRITTEN,
+	revert.Fixed: pb.FixReason_EARLIER_FIX, revert.NotJSON: pb.FixReason_NOT_JSON, revert.NoFields: pb.FixReason_NO_FIELDS,
+}
+
+// why returns nil for a write that goes, given the error of working out the key's value.
+func (r *reverter) why(key []byte, i int, err error) *pb.FixConflict {
+	switch w := &r.writes[i]; {
+	case w.Verdict == revert.Skipped:
+		return &pb.FixConflict{Reason: reasons[w.Reason]}
+	case w.Verdict == revert.Held:
+		by := &r.past[r.origins[w.By]]
+		return &pb.FixConflict{Reason: reasons[w.Reason], Detail: w.Field, ByAt: by.At, ByTag: by.By.Tag, ByUser: by.By.User}
+	case !w.Goes:
+		if reason := r.staysItself(key, i); reason != pb.FixReason_NO_REASON {
+			return &pb.FixConflict{Reason: reason}
+		}
+		return &pb.FixConflict{Reason: pb.FixReason_OVERWRITTEN} // by a chosen write that stays
+	case errors.Is(err, revert.ErrTooLong):
+		return &pb.FixConflict{Reason: pb.FixReason_TOO_LARGE, Detail: err.Error()}
+	case err != nil:
+		return &pb.FixConflict{Reason: pb.FixReason_NOT_NUMBER, Detail: err.Error()}
+	}
+	return nil
+}
