@@ -9,8 +9,9 @@ import (
 )
 
 const (
-	// MaxDraftBytes bounds the encoding of a draft, which the meta range stores in pieces of at most MaxDraftPiece.
+	// MaxDraftBytes bounds the encoding of a draft.
 	MaxDraftBytes = 64 << 20
+	// MaxDraftPiece is the most of it that one request stores.
 	MaxDraftPiece = 1 << 20
 	// MaxFixFields bounds the fields that a fix names, and maxFixBytes its encoding.
 	MaxFixFields = 64

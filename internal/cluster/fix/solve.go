@@ -48,7 +48,7 @@ type txnState struct {
 	// seen counts its writes.
 	seen uint32
 	// concerned says that it has a write that is free or held, and free that it has the former.
-	concerned, free, off, open bool
+	concerned, free, off bool
 	// why is the reason that it stays, and key is a key to show that by.
 	why *pb.FixConflict
 	key []byte
