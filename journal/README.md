@@ -74,6 +74,7 @@ as it was when it was written, and may use older names. [The manual](../README.m
 - [backup-latency](backup-latency.md): Five ways of keeping a full backup from slowing the traffic.
 - [backup-holds](backup-holds.md): How a reader keeps backups from expiring, and why the record is not in the destination.
 - [live-restore](live-restore.md): Why a restore into a running cluster is made of ordinary transactions.
+- [version-floor](version-floor.md): Working beside the last release only, and what a cluster below its version does.
 - [full-stop-upgrade](full-stop-upgrade.md): Why this release does not roll, and how older builds are refused.
 - [clusters-of-one](clusters-of-one.md): A lone node waits for trust, or is marked as alone for good.
 - [stalled-meta-leader](stalled-meta-leader.md): A watchdog for the meta leader's duties.

@@ -9,8 +9,6 @@ import "fmt"
 // A build works beside the last release, and opens what all earlier ones stored. It has no gates for those. So while a
 // cluster's version is below the build's oldest, a node talks only to nodes of its own release: see Versions.AmongNodes.
 const (
-	// Version4 is that of release 0.4.0.
-	Version4 = 4
 	// Version5 is that of release 0.5.0.
 	Version5 = 5
 	// Version6 is that of release 0.6.0. Its features are listed in gates.go.

@@ -1,7 +1,6 @@
 package backup
 
 import (
-	"cmp"
 	"context"
 	"slices"
 
@@ -21,7 +20,7 @@ const (
 // Find serves FindBackup.
 func (j *Jobs) Find(ctx context.Context, req *pb.FindBackup) (*pb.FoundBackup, error) {
 	from, err := j.open(req.Url)
-	if err = cmp.Or(err, j.requireLiveRestores(ctx)); err != nil {
+	if err != nil {
 		return nil, err
 	}
 	plan, err := from.PlanAfter(ctx, req.AfterChain, req.At, req.ByDate)

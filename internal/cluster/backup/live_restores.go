@@ -41,9 +41,6 @@ func getRestore(tx *meta.Tx, id string) (*pb.LiveRestore, error) {
 
 // RecordRestore serves the request of that name.
 func (j *Jobs) RecordRestore(ctx context.Context, call *pb.Call, req *pb.RecordRestore) error {
-	if err := j.requireLiveRestores(ctx); err != nil {
-		return err
-	}
 	if req.Step == pb.RecordRestore_START {
 		if err := j.checkCounters(ctx, req); err != nil {
 			return err
@@ -89,10 +86,6 @@ func checkStillHeld(tx *meta.Tx, r *pb.LiveRestore) error {
 		return errExpired(r.Url)
 	}
 	return err
-}
-
-func (j *Jobs) requireLiveRestores(ctx context.Context) error {
-	return j.cfg.Meta.Require(ctx, pb.Version4, "a restore into a running cluster")
 }
 
 // checkCounters refuses to start a restore that names a counter, or for which nobody has said which keys those are.

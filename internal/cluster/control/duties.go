@@ -35,7 +35,6 @@ func (l *leader) run() {
 		if records == nil && !l.leadsAfter(5*recheck) {
 			return
 		}
-		l.widenPins()
 	}
 	started := l.watchdog.watch("starting", stalledAfter+time.Duration(len(records.Nodes))*route.ConnectShare)
 	l.Logger.Info("leading the meta range", "term", l.term)
@@ -55,7 +54,6 @@ func (l *leader) run() {
 	tasks.Go(func() {
 		for l.leadsAfter(tickEvery) {
 			l.step("calling silent nodes", l.callSilent)
-			l.widenPins()
 		}
 	})
 	tasks.Go(func() {

@@ -59,8 +59,8 @@ func (tx *Tx) fit(pin *pb.Pin, held []*pb.Span) ([]*pb.Span, error) {
 }
 
 // HasLargePins reports whether ShrinkPins may have work to do.
-func (s *Snapshot) HasLargePins() bool {
-	return slices.ContainsFunc(s.Policy.GetPins(), func(p *pb.Pin) bool { return p.At >= s.Policy.Horizon && p.SizeVT() > 2*largePin })
+func HasLargePins(policy *pb.Policy) bool {
+	return slices.ContainsFunc(policy.GetPins(), func(p *pb.Pin) bool { return p.At >= policy.Horizon && p.SizeVT() > 2*largePin })
 }
 
 // ShrinkPins widens the large pins that release 0.2.0 stored, of which there may be too many to read at once.

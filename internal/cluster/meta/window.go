@@ -145,11 +145,6 @@ func (db *DB) Configure(ctx context.Context, req *pb.Configure) error {
 				return err
 			}
 		}
-		if change.GetCopyRate() != 0 {
-			if err := (&pb.Policy{Settings: w.settings}).Require(pb.Version4, "a copy rate"); err != nil {
-				return err
-			}
-		}
 		settings := overlay(change, w.settings)
 		if err := cmp.Or(changeAlwaysLeave(settings, req), changeCounters(settings, req)); err != nil {
 			return err

@@ -66,27 +66,17 @@ func (m *member) listErasures(ctx context.Context, id uint64) (*pb.Response, err
 
 // advanceErasures is a duty of the meta range's leader. It reads no record while nothing is due.
 func (m *member) advanceErasures() {
-	step := func(advance func(context.Context) error) bool {
+	step := func(advance func(context.Context) error) {
 		ctx, cancel := m.rt.WithTimeout(m.ctx, erasureStep)
 		defer cancel()
-		err := advance(ctx)
-		if err != nil {
+		if err := advance(ctx); err != nil {
 			m.log.Debug("advancing the erasures", "error", err)
 		}
-		return err == nil
 	}
-	mayHaveOld, mendAt := true, time.Duration(0)
 	for sched.Sleep(m.ctx, m.rt, reportEvery) {
 		k := m.known.Load()
-		upgraded := k.Policy.ClusterVersion() >= pb.ErasuresComplete
-		if upgraded && len(k.Erased.GetEntries()) == 0 {
-			mayHaveOld = false
-		}
-		if _, leading := m.store.MetaRoute(); !leading {
+		if !m.leadsMeta() {
 			continue
-		}
-		if upgraded && mayHaveOld && m.rt.Mono() >= mendAt {
-			mayHaveOld, mendAt = !step(m.erasures().MendOld), m.rt.Mono()+time.Minute
 		}
 		if erasure.IsHiding(k.Erased) {
 			step(m.erasures().Hide)

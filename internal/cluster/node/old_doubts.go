@@ -1,18 +1,18 @@
 package node
 
 import (
+	"context"
 	"errors"
 	"io/fs"
 
 	"github.com/ebbkv/ebb/internal/base/pb"
-	"github.com/ebbkv/ebb/internal/base/sched"
 )
 
 // Release 0.3.0 let a node acknowledge writes while it doubted the time, if it kept a note of that in its folder until the meta
 // range could be told. A folder may still have such a note. It counts as a doubt until it is on record, and is then removed.
 var noteFiles = []string{"guessed", "doubted"}
 
-func init() { register(service{open: (*member).loadOldDoubt, run: (*member).recordOldDoubt}) }
+func init() { register(service{open: (*member).loadOldDoubt}) }
 
 func (m *member) loadOldDoubt() error {
 	for _, name := range noteFiles {
@@ -36,17 +36,7 @@ func (m *member) unrecordedDoubts() []*pb.Doubt {
 	return nil
 }
 
-func (m *member) recordOldDoubt() {
-	for m.oldDoubt.Load() != 0 && sched.Sleep(m.ctx, m.rt, reportEvery) {
-		if m.clock.IsSet() && m.handOverNotes() == nil {
-			m.oldDoubt.Store(0)
-		}
-	}
-}
-
-func (m *member) handOverNotes() error {
-	ctx, cancel := m.rt.WithTimeout(m.ctx, 2*metaPatience)
-	defer cancel()
+func (m *member) recordOldDoubt(ctx context.Context) error {
 	if err := m.publish(ctx, m.records.DoubtTime(ctx, m.oldDoubt.Load())); err != nil {
 		return err
 	}
@@ -59,5 +49,9 @@ func (m *member) handOverNotes() error {
 			return err
 		}
 	}
-	return f.syncDir(f.dir)
+	if err := f.syncDir(f.dir); err != nil {
+		return err
+	}
+	m.oldDoubt.Store(0)
+	return nil
 }

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"context"
 	"math"
 	"testing"
 	"time"
@@ -105,7 +106,7 @@ func TestSnapshotOfAHalfWaitsForTheDivision(t *testing.T) {
 
 func TestRecordsThatAwaitTheDivisionAreNotMislaid(t *testing.T) {
 	whileDividing(t, func(l *lone) {
-		if batches := l.mender.findMislaid(); len(batches) > 0 {
+		if batches := l.mender.findMislaid(context.Background()); len(batches) > 0 {
 			t.Errorf("%d batches would be mended", len(batches))
 		}
 	})

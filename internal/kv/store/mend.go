@@ -20,7 +20,7 @@ const (
 	mendRecords = 16
 )
 
-// mender repairs stored data of release 0.2.0, on a task of its own.
+// mender repairs stored data of release 0.2.0.
 type mender struct {
 	*resources
 	loop *loop
@@ -28,28 +28,31 @@ type mender struct {
 	mended atomic.Bool
 }
 
-// mendSpanDeletes sends the records that splits of release 0.2.0 left with this node's replicas to the ranges that
-// have their keys. It does so after each start, until the records have been collected.
-func (m *mender) mendSpanDeletes() {
-	batches := m.keepMislaid(m.findMislaid())
-	for len(batches) > 0 && !m.checkAgainstRewinds(slices.Concat(batches...)) {
-		if !sched.Sleep(m.ctx, m.rt, mendEvery) {
-			return
+// MendSpanDeletes sends the records that splits of release 0.2.0 left with this node's replicas to the ranges that
+// have their keys. It is needed after each start, until the records have been collected. It fails only if ctx ends, which must be before Close.
+func (s *Store) MendSpanDeletes(ctx context.Context) error {
+	m := &s.mender
+	batches := m.keepMislaid(m.findMislaid(ctx))
+	for len(batches) > 0 && !m.checkAgainstRewinds(ctx, slices.Concat(batches...)) {
+		if !sched.Sleep(ctx, m.rt, mendEvery) {
+			return ctx.Err()
 		}
 	}
 	for len(batches) > 0 {
-		if batches = slices.DeleteFunc(batches, m.sendMislaid); len(batches) == 0 {
+		sent := func(batch []*pb.SpanDelete) bool { return m.sendMislaid(ctx, batch) }
+		if batches = slices.DeleteFunc(batches, sent); len(batches) == 0 {
 			m.cfg.Logger.Info("the span deletes that an earlier build's splits mislaid on this node have reached their ranges")
 			m.forgetMislaid()
-		} else if !sched.Sleep(m.ctx, m.rt, mendEvery) {
-			return
+		} else if !sched.Sleep(ctx, m.rt, mendEvery) {
+			return ctx.Err()
 		}
 	}
-	m.mended.Store(m.ctx.Err() == nil) // a search that was cut short finds too few
+	m.mended.Store(ctx.Err() == nil) // a search that was cut short finds too few
+	return ctx.Err()
 }
 
 // findMislaid returns the records in batches, each from one range.
-func (m *mender) findMislaid() (batches [][]*pb.SpanDelete) {
+func (m *mender) findMislaid(ctx context.Context) (batches [][]*pb.SpanDelete) {
 	var ranges []*pb.Range
 	var reader *mvcc.Reader
 	var err error
@@ -63,7 +66,7 @@ func (m *mender) findMislaid() (batches [][]*pb.SpanDelete) {
 		m.fail(err)
 		return nil
 	}
-	for i := 0; i < len(ranges) && err == nil && m.ctx.Err() == nil; i++ {
+	for i := 0; i < len(ranges) && err == nil && ctx.Err() == nil; i++ {
 		var found []*pb.SpanDelete
 		found, err = reader.Mislaid(ranges[i])
 		batches = slices.AppendSeq(batches, slices.Chunk(found, mendRecords))
@@ -73,8 +76,8 @@ func (m *mender) findMislaid() (batches [][]*pb.SpanDelete) {
 }
 
 // checkAgainstRewinds reports whether the records have been checked against those of the rewinds.
-func (m *mender) checkAgainstRewinds(records []*pb.SpanDelete) (done bool) {
-	err := m.cfg.DoubtMislaid(m.ctx, records)
+func (m *mender) checkAgainstRewinds(ctx context.Context, records []*pb.SpanDelete) (done bool) {
+	err := m.cfg.DoubtMislaid(ctx, records)
 	if err != nil {
 		m.cfg.Logger.Debug("mending span deletes", "error", err)
 	}
@@ -93,9 +96,9 @@ func hullsOf(records []*pb.SpanDelete) []*pb.Span {
 }
 
 // sendMislaid reports whether every range with keys of some records has logged them, but for those that are abandoned.
-func (m *mender) sendMislaid(records []*pb.SpanDelete) (sent bool) {
+func (m *mender) sendMislaid(ctx context.Context, records []*pb.SpanDelete) (sent bool) {
 	router := m.cfg.Router
-	err := router.Each(m.ctx, keys.Subtract(hullsOf(records), m.cfg.Abandoned()), 1, func(ctx context.Context, _ *pb.Range, part []*pb.Span) error {
+	err := router.Each(ctx, keys.Subtract(hullsOf(records), m.cfg.Abandoned()), 1, func(ctx context.Context, _ *pb.Range, part []*pb.Span) error {
 		ctx, cancel := m.rt.WithTimeout(ctx, errandLimit)
 		defer cancel()
 		_, err := router.Do(ctx, &pb.Request{Op: &pb.Request_Mend{Mend: &pb.Mend{Span: keys.Hull(part), Records: records}}})

@@ -29,6 +29,11 @@ func TestMislaidRecordOutlivesItsReplicaAndARestart(t *testing.T) {
 			l.check(l.Close())
 			l.open(cfg)
 			l.process.Sleep(3 * time.Second)
+			ctx, cancel := l.process.WithTimeout(context.Background(), time.Second)
+			defer cancel()
+			if err := l.MendSpanDeletes(ctx); (err != nil) != metaDown {
+				t.Errorf("the mending ends with %v", err)
+			}
 		}
 		l.do(func() {
 			l.loop.replicas.byID[2].Submit(&replica.Request{
@@ -44,7 +49,7 @@ func TestMislaidRecordOutlivesItsReplicaAndARestart(t *testing.T) {
 			r := l.loop.replicas.byID[2]
 			registry{l.Store}.Remove(r, &pb.Range{Id: 2, Span: r.Range().Span, Generation: 9})
 		})
-		if restart(); len(l.mender.findMislaid()) > 0 {
+		if restart(); len(l.mender.findMislaid(context.Background())) > 0 {
 			l.check(errors.New("a replica still has the record"))
 		}
 		l.check(l.Close())

@@ -177,7 +177,6 @@ func Open(cfg Config) (*Store, error) {
 		s.tasks.Go(st.runCommitter)
 	}
 	s.tasks.Go(s.maintain)
-	s.tasks.Go(s.mender.mendSpanDeletes)
 	return s, nil
 }
 
