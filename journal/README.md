@@ -197,6 +197,7 @@ as it was when it was written, and may use older names. [The manual](../README.m
 - [bugs-found-by-review](bugs-found-by-review.md): The bugs that seeds missed, and why.
 - [strict-tests](strict-tests.md): Which loosened tests were put back, and which were right.
 - [weakened-promises](weakened-promises.md): The promises and caveats that a review of 0.4.0 found too weak, and what became of each.
+- [tests-in-tiers](tests-in-tiers.md): Tiers, tests that no longer measure the machine, skips, and drawing planted faults.
 - [ci-time](ci-time.md): Lanes, the race detector, and the tests on two cores.
 - [callers-that-hang-up](callers-that-hang-up.md): Why the HTTP form of the black-box test failed on two cores.
 - [long-tests](long-tests.md): What the long tests showed before release 0.4.0.

@@ -24,7 +24,7 @@
 **Not fixed.**
 
 - `TestLostAsksForTheSameWord` failed once under stalls: `ebb nodes lost` did not offer to trust the waiting node.
-- Some purges did not end within a minute while all processes stalled about every 3 s. With a stall every 8 s, all did.
+- Some purges did not end within a minute while all processes stalled about every 3 s. With a stall every 8 s, all did. That was [the product's fault](stalls-put-off-a-purge.md), and has been fixed since.
 - In the overload, `TestDiskWithoutInodesIsNoWorseThanADeadNode` had a write refused for the full disk. A member whose lease has lapsed counts as having no room, which would explain it.
 - In the overload, a change of settings printed the old ones, since reading them back took over 3 s. Other commands passed their timeout of 10 s.
 
