@@ -26,7 +26,7 @@ func TestSeeds(t *testing.T) {
 func TestSeedsWithRelays(t *testing.T) {
 	t.Parallel()
 	const nodes = 36
-	for seed := range share(4) {
+	for seed := range share(tier.Size[uint64](1, 4)) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			if err := Run(Options{Seed: seed, Nodes: nodes}).Err; err != nil {
