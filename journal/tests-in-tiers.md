@@ -62,13 +62,13 @@ The purges that timed out under stalls were [the product's fault](bugs/stalls-pu
 | Option | Why not, or why |
 |---|---|
 | `-short` as the quick tier | The README's command would be the slow one, and the tests left out would show as skipped. |
-| A tag on each heavy file | Chosen for processes, and for five files of scenarios. It failed for others, whose helpers lighter tests share. |
+| A tag on each heavy file | Chosen for processes, and for the heaviest files of scenarios. It failed for others, whose helpers lighter tests share. |
 | Fewer seeds without the tag | Chosen, through `tier.Size`. With the tag every number is as it was. |
 | A tag for the tests that run alone | They would have to leave their files, and would not be compiled by a usual run. |
 | A list of their names in `.ci/run` | A renamed test would drop out in silence. |
 | A mark in the test's comment | Chosen. The same search leaves it out of one check and puts it in the other. |
 
-TIMINGS
+On a crowded machine the quick tier took 1,010 s of CPU, where the whole of `go test ./...` had taken over 3,650. More scenarios were tagged after that.
 
 ## Planted faults
 
