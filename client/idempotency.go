@@ -30,18 +30,24 @@ type FirstUse struct {
 	Succeeded bool
 }
 
-// setIdempotencyKey gives a transaction a key, unless that is empty. One that cannot write needs no automatic key.
-func setIdempotencyKey(ctx context.Context, c *Client, t *pb.Txn, key string) (err error) {
-	wanted := key != ""
-	if wanted && len(t.Then)+len(t.Otherwise) == 0 {
-		if wanted = !strings.HasPrefix(key, keys.AutomaticKeyPrefix); wanted {
-			wanted, err = c.reached(ctx, pb.GateReceiptKeys)
+// setIdempotencyKey gives wire the transaction's key, if it has one. One that cannot write needs no automatic key.
+func (t Txn) setIdempotencyKey(ctx context.Context, c *Client, wire *pb.Txn) error {
+	writes := len(t.Then)+len(t.Else) > 0
+	if t.IdempotencyKey == "" || !writes && strings.HasPrefix(t.IdempotencyKey, keys.AutomaticKeyPrefix) {
+		return nil
+	}
+	if !writes || t.ForgetFailure {
+		switch upgraded, err := c.reached(ctx, pb.GateReceiptKeys); {
+		case err != nil:
+			return err
+		case !upgraded && t.ForgetFailure:
+			return failure(ctx, (&pb.Policy{Settings: &pb.Settings{Version: c.version.Load()}}).Require(pb.GateReceiptKeys, "forgetting a failure"))
+		case !upgraded:
+			return nil
 		}
 	}
-	if wanted {
-		t.Idempotency = &pb.Idempotency{Key: []byte(key), Digest: keys.Digest(t)}
-	}
-	return err
+	wire.Idempotency = &pb.Idempotency{Key: []byte(t.IdempotencyKey), Digest: keys.Digest(wire), ForgetFailure: t.ForgetFailure}
+	return nil
 }
 
 // checkReplayed returns why a transaction that was found by its idempotency key does not simply get its first answer, or nil.

@@ -24,6 +24,9 @@ type Txn struct {
 	// A key counts for one user, whatever the transaction writes. It is remembered for the retention window, and for
 	// at least an hour. See also ErrKeyReused and ErrRewound. A client's own retries need no key, and one costs a further range.
 	IdempotencyKey string
+	// ForgetFailure leaves IdempotencyKey unused if If does not hold, so that a program can read again, and send another
+	// transaction with the same key. At most one of them all applies. It rules out Else.
+	ForgetFailure bool
 }
 
 // TxnResult is what a transaction did.
@@ -151,7 +154,7 @@ func (c *Client) Txn(ctx context.Context, t Txn) (TxnResult, error) {
 	if err != nil {
 		return TxnResult{}, err
 	}
-	if err := setIdempotencyKey(ctx, c, wire, t.IdempotencyKey); err != nil {
+	if err := t.setIdempotencyKey(ctx, c, wire); err != nil {
 		return TxnResult{}, err
 	}
 	done, err := c.commit(ctx, wire)

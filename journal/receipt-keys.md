@@ -42,3 +42,18 @@ The example ledgers had relied on the old rule, and used one key for drawing a n
 
 A field in the request would have reached nodes of 0.5.0, which copy unknown fields into their logs and then refuse the entry. A header would have been lost when a program resends with the key from an error.
 So the mark is the key's prefix, `ebb-auto:`, which needs no version.
+
+## Cost
+
+`BenchmarkIdempotencyKey` in `client`, on three nodes of one idle machine of 32 cores, in turn with 0.5.0 (`8a50ef5f`). Each cell has the three runs' range, with a caller's own key.
+
+| | 0.5.0 | `7d1fa329` |
+|---|---|---|
+| A put from one caller, median in ms | 1.2 to 1.4 | 3.0 to 3.6 |
+| Puts a second from 256 callers | 23,600 to 24,800 | 11,300 to 13,500 |
+| An invoice that adds to one busy balance in another range, from one caller, median in ms | 2.6 to 2.9 | 3.6 to 3.9 |
+| Such invoices a second from 256 callers | 13,500 to 16,300 | 11,900 to 12,400 |
+
+With an automatic key, or none, the two builds' ranges overlap, but for a lone put without a key: 1.0 to 1.2 ms against 1.25 to 1.34. An earlier set of three runs had 1.00 to 1.04 against 0.97 to 1.06, so I take that for noise.
+
+So a write within one range pays the whole price of a second, and one that crossed ranges anyway pays about a fifth. Sending straight to the receipt key would save the hop, but not the lock.

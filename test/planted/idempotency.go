@@ -7,7 +7,7 @@ func init() {
 			{"kv/replica.mayLeaveReceipt", "return r.locks.contains(holds)", "return false"},
 		}},
 		{name: "a failed condition leaves no receipt", edits: []edit{
-			{"kv/replica.commitMember", " && t.Idempotency == nil", ""},
+			{"kv/replica.commitMember", " && !keys.UsesUpKey(t, v.holds)", ""},
 		}},
 		{name: "a caller's key is looked for only under the first write", unit: "TestOneMessageIsBilledOnceWhateverItsHandlersWrite", unitIn: node, edits: []edit{
 			{"kv/replica.forwards", "keys.HasCallersKey(t) &&", "false &&"},

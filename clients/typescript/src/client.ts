@@ -5,6 +5,7 @@ import { fixedTime, newKey, usingKey } from "./keys.js";
 import { type Connection, Nodes, type Request } from "./nodes.js";
 import { parseExactly } from "./numbers.js";
 import { mayPass, resend } from "./resend.js";
+import { type Transaction, type TransactOptions, transact } from "./transaction.js";
 import type {
   Bytes,
   Change,
@@ -96,6 +97,19 @@ export class Ebb {
       const answer = await resend(this.#timeoutMs, true, (left) => this.#txns.call(json, Math.min(left, TRY_MS)));
       return answer.txn as TxnResult;
     });
+  }
+
+  /**
+   * Runs a function as one transaction, and returns its result. If it throws, nothing is written.
+   *
+   * It is run again if another writer has changed what it read, so it should have no other effects. If a call with
+   * the same idempotency key has committed, the error has the code "key_reused", and nothing is written.
+   */
+  transact<Result>(
+    work: (tx: Transaction) => Result | Promise<Result>,
+    options: TransactOptions = {},
+  ): Promise<Result> {
+    return transact(this, work, options, this.#timeoutMs);
   }
 
   /** Sets a key's value, and returns the commit timestamp. */

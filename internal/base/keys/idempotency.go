@@ -25,6 +25,11 @@ func HasCallersKey(t *pb.Txn) bool {
 	return t.GetIdempotency() != nil && !bytes.HasPrefix(t.Idempotency.Key, []byte(AutomaticKeyPrefix))
 }
 
+// UsesUpKey reports whether a transaction leaves the receipt of an idempotency key if its conditions hold, or if they do not.
+func UsesUpKey(t *pb.Txn, succeeded bool) bool {
+	return t.Idempotency != nil && (succeeded || !t.Idempotency.ForgetFailure)
+}
+
 // ReceiptKey returns the anchor of every transaction that has a caller's idempotency key. It is a place among the users' keys,
 // so that some range answers for it, and never has a version. The user is left to ReceiptID.
 func ReceiptKey(idempotencyKey []byte) []byte {
@@ -99,6 +104,8 @@ func checkIdempotency(t *pb.Txn) error {
 		return nil
 	case len(i.Key) == 0 || len(i.Digest) != HashBytes:
 		return invalid("the idempotency key is empty, or has no digest")
+	case i.ForgetFailure && len(t.Otherwise) > 0:
+		return invalid("a transaction that writes if its conditions fail cannot have that failure forgotten")
 	case len(i.Trace) > 0:
 		return invalid("only a range gives a transaction its trace")
 	}

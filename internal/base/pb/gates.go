@@ -19,6 +19,7 @@ const (
 	// An older node would admit a folder that the recovery has forgotten, and report no unconfirmed write.
 	GateRecovery Gate = Version6
 	// GateReceiptKeys: it would refuse a transaction that is anchored at a receipt key, or that has an idempotency key and no writes.
+	// It would also remember a failure that is to be forgotten.
 	GateReceiptKeys Gate = Version6
 )
 

@@ -33,7 +33,9 @@ type Idempotency struct {
 	// User.added, which tells the user's keys from those of an earlier user of that name. The front door sets it.
 	UserAdded int64 `protobuf:"varint,3,opt,name=user_added,json=userAdded,proto3" json:"user_added,omitempty"`
 	// Only in a lock, from cluster version 5: as Command.trace.
-	Trace         []byte `protobuf:"bytes,4,opt,name=trace,proto3" json:"trace,omitempty"`
+	Trace []byte `protobuf:"bytes,4,opt,name=trace,proto3" json:"trace,omitempty"`
+	// Conditions that fail leave no receipt, so the key is still free for the transaction that its sender computes next.
+	ForgetFailure bool `protobuf:"varint,5,opt,name=forget_failure,json=forgetFailure,proto3" json:"forget_failure,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -94,6 +96,13 @@ func (x *Idempotency) GetTrace() []byte {
 		return x.Trace
 	}
 	return nil
+}
+
+func (x *Idempotency) GetForgetFailure() bool {
+	if x != nil {
+		return x.ForgetFailure
+	}
+	return false
 }
 
 // KeyReceipt is the record that a transaction with an idempotency key has been decided. It is stored under its anchor.
@@ -234,13 +243,14 @@ var File_idempotency_proto protoreflect.FileDescriptor
 
 const file_idempotency_proto_rawDesc = "" +
 	"\n" +
-	"\x11idempotency.proto\x12\x06ebb.v1\"l\n" +
+	"\x11idempotency.proto\x12\x06ebb.v1\"\x93\x01\n" +
 	"\vIdempotency\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x12\x1d\n" +
 	"\n" +
 	"user_added\x18\x03 \x01(\x03R\tuserAdded\x12\x14\n" +
-	"\x05trace\x18\x04 \x01(\fR\x05trace\"z\n" +
+	"\x05trace\x18\x04 \x01(\fR\x05trace\x12%\n" +
+	"\x0eforget_failure\x18\x05 \x01(\bR\rforgetFailure\"z\n" +
 	"\n" +
 	"KeyReceipt\x12\x16\n" +
 	"\x06anchor\x18\x01 \x01(\fR\x06anchor\x12\x0e\n" +

@@ -17,6 +17,8 @@ func (m *Idempotency) decode(data []byte, borrow bool) error {
 			m.UserAdded = int64(d.varint())
 		case 4:
 			m.Trace = d.bytes()
+		case 5:
+			m.ForgetFailure = d.varint() != 0
 		default:
 			d.unknown(&m.unknownFields)
 		}

@@ -23,6 +23,7 @@ func (m *Idempotency) CloneVT() *Idempotency {
 	}
 	r := new(Idempotency)
 	r.UserAdded = m.UserAdded
+	r.ForgetFailure = m.ForgetFailure
 	if rhs := m.Key; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -129,6 +130,16 @@ func (m *Idempotency) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ForgetFailure {
+		i--
+		if m.ForgetFailure {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
 	}
 	if len(m.Trace) > 0 {
 		i -= len(m.Trace)
@@ -296,6 +307,9 @@ func (m *Idempotency) SizeVT() (n int) {
 	l = len(m.Trace)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ForgetFailure {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n

@@ -168,3 +168,26 @@ func TestForwardedTryIsNotTakenForACopy(t *testing.T) {
 		l.check(interrupted == 0, "%d tries were interrupted", interrupted)
 	})
 }
+
+// The condition fails in the receipt key's range and in another, in a group and alone.
+func TestForgottenFailureLeavesItsKeyUnused(t *testing.T) {
+	inLab(t, func(l *lab) {
+		_, c := l.cluster(3, client.Settings{}, "a", "z")
+		for i, shape := range []struct {
+			tested, written string
+			padding         int
+			reads           []client.Span
+		}{{"z", "z/", 0, nil}, {"a", "z/", 0, nil}, {"z", "a/", 100 << 10, nil}, {"a", "z/", 100 << 10, nil}, {"a", "a/", 0, []client.Span{client.Prefix([]byte("b"))}}} {
+			send := func(condition func([]byte) client.Condition) error {
+				_, err := c.Txn(ctx, client.Txn{
+					IdempotencyKey: fmt.Sprint(i), ForgetFailure: true, If: []client.Condition{condition([]byte(shape.tested))},
+					Then: []client.Write{client.Put([]byte(shape.written), make([]byte, shape.padding))}, Reads: shape.reads,
+				})
+				return err
+			}
+			l.refused(send(client.Absent), client.ErrConditionFailed)
+			l.must(send(client.Exists))
+			l.refused(send(client.Absent), client.ErrKeyReused)
+		}
+	})
+}

@@ -262,7 +262,7 @@ func (r *Replica) commitMember(m *Request, t *pb.Txn, result *pb.TxnResult, outc
 	if taken.err != nil {
 		return &pb.LeftOut{Error: taken.err}
 	}
-	if len(taken.writes) == 0 && t.Idempotency == nil {
+	if len(taken.writes) == 0 && !keys.UsesUpKey(t, v.holds) {
 		result.At = r.env.Clock.Stamp()
 		result.ReadAt = result.At
 		return nil

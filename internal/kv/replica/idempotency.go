@@ -182,9 +182,9 @@ func errKeyReused(first *pb.KeyReceipt) error {
 	return err
 }
 
-// keyReceiptOf returns the receipt of a transaction that is decided at a timestamp, or nil if it has no idempotency key.
+// keyReceiptOf returns the receipt of a transaction that is decided at a timestamp, or nil if it leaves none.
 func keyReceiptOf(t *pb.Txn, anchor []byte, at int64, succeeded bool) *pb.KeyReceipt {
-	if t.Idempotency == nil {
+	if !keys.UsesUpKey(t, succeeded) {
 		return nil
 	}
 	id := keys.ReceiptID(t)

@@ -72,7 +72,7 @@ func (r *Replica) commit(q *Request, c *pb.Commit, safe int64) (answered bool) {
 		}
 		return r.conclude(q, safe, func(int64) *pb.Response { return failure })
 	}
-	if !wrote && t.Idempotency == nil && (c.Id == nil || c.FailFast && !succeeded && c.PreparedSucceeded) {
+	if !wrote && !keys.UsesUpKey(t, succeeded) && (c.Id == nil || c.FailFast && !succeeded && c.PreparedSucceeded) {
 		return r.conclude(q, safe, func(at int64) *pb.Response {
 			return commitResponse(c, &pb.TxnResult{Succeeded: succeeded, At: at, ReadAt: at}, &pb.Outcome{})
 		})

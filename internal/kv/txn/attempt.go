@@ -106,8 +106,8 @@ type attempt struct {
 func (a *attempt) run(ctx context.Context, home *pb.Span) (*pb.TxnResult, error) {
 	t, d := a.txn, a.decision
 	d.Outcome = &pb.Outcome{} // only this attempt's Commit can make it anything else
-	// With nothing to read or write on failure, one false condition is the whole answer. An idempotency key needs its receipt even then.
-	failFast := len(t.Otherwise) == 0 && len(t.Reads) == 0 && t.Idempotency == nil
+	// With nothing to read or write on failure, one false condition is the whole answer. An idempotency key may need its receipt even then.
+	failFast := len(t.Otherwise) == 0 && len(t.Reads) == 0 && !keys.UsesUpKey(t, false)
 	// A claimant must still ask the anchor, to give its turn back.
 	early := failFast && t.Claim == 0
 	failed, err := a.prepare(ctx, early)

@@ -28,6 +28,8 @@ type TxnRequest struct {
 	Else  []Write      `json:"else,omitzero" doc:"The writes to make otherwise. Without any, a condition that fails is the error condition_failed."`
 	Force bool         `json:"force,omitzero" doc:"Lets the writes lower or delete counters. It needs the admin right over the keys written."`
 	Reads []SpanChoice `json:"reads,omitzero" doc:"Spans to read in the state that the conditions saw. They may hold about 4 MiB."`
+
+	ForgetFailure bool `json:"forget_failure,omitzero" doc:"A condition that fails leaves the idempotency key unused, for the transaction that you compute next. It rules out else."`
 }
 
 // Condition has one of its first seven members, and what that one goes with.
@@ -111,7 +113,7 @@ type TxnResult struct {
 }
 
 func (c *call) txn(in *TxnRequest, key string) (*TxnResult, error) {
-	t := client.Txn{Tag: in.Tag, Force: in.Force, IdempotencyKey: key}
+	t := client.Txn{Tag: in.Tag, Force: in.Force, IdempotencyKey: key, ForgetFailure: in.ForgetFailure}
 	var errs [4]error
 	t.If, errs[0] = convertAll("if", in.If, (*Condition).condition)
 	t.Then, errs[1] = convertAll("then", in.Then, (*Write).write)

@@ -3,5 +3,6 @@
 from ._client import Ebb
 from ._encoding import binary, key_of, value_of
 from ._error import EbbError, ErasedWarning
+from ._transaction import Transaction
 
-__all__ = ["Ebb", "EbbError", "ErasedWarning", "binary", "key_of", "value_of"]
+__all__ = ["Ebb", "EbbError", "ErasedWarning", "Transaction", "binary", "key_of", "value_of"]

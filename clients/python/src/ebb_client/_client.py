@@ -11,6 +11,7 @@ from ._error import EbbError, ErasedWarning, unanswered
 from ._keys import fixed_time, new_key, using_key
 from ._nodes import Nodes, Request
 from ._resend import may_pass, resend
+from ._transaction import Result, Transaction, transact
 
 # How long one node may take over a get or a transaction before the next is asked.
 TRY = 5.0
@@ -76,6 +77,16 @@ class Ebb:
         with using_key(key, given=idempotency_key is not None):
             request = Request("POST", "/v1/txn", {"tag": self._tag, **txn}, key, TRY)
             return cast(schema.TxnResult, self._ask(request, changes=True))
+
+    def transact(
+        self, function: Callable[[Transaction], Result], *, tag: str | None = None, idempotency_key: str | None = None
+    ) -> Result:
+        """Run a function as one transaction, and return its result. If it raises an error, nothing is written.
+
+        It is run again if another writer has changed what it read, so it should have no other effects. If a call with
+        the same idempotency key has committed, the error has the code "key_reused", and nothing is written.
+        """
+        return transact(self, function, tag, idempotency_key, self._timeout)
 
     def put(self, key: str | bytes, value: str | bytes, *, idempotency_key: str | None = None) -> str:
         """Set a key's value, and return the commit timestamp."""

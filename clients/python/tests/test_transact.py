@@ -1,0 +1,108 @@
+"""test/clients runs this against a cluster with TLS and logins."""
+
+import contextlib
+import os
+import unittest
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+
+from ebb_client import Ebb, EbbError, Transaction, value_of
+
+
+class TransactTest(unittest.TestCase):
+    def open(self, timeout: float = 120) -> Ebb:
+        urls, token, ca = os.environ["EBB_URLS"].split(","), os.environ["EBB_TOKEN"], os.environ["EBB_CA"]
+        return self.enterContext(Ebb(urls, token=token, ca_file=ca, timeout=timeout))
+
+    def test_handlers_of_the_same_messages_leave_no_gap_and_bill_once(self) -> None:
+        db = self.open()
+
+        def issue(tx: Transaction) -> int:
+            tx.add("once/next", 1)
+            number = int(tx.get("once/next") or 0)
+            tx.put(f"once/invoice/{number:02}", "50")
+            tx.add("once/owed", 50)
+            return number
+
+        def handle(message: int) -> int | None:
+            try:
+                return db.transact(issue, tag="v7", idempotency_key=f"python-message-{message}")
+            except EbbError as error:
+                self.assertEqual((error.code, error.problem["first_use"]["succeeded"]), ("key_reused", True))
+                return None
+
+        with ThreadPoolExecutor(4) as pool:
+            numbers = list(pool.map(handle, [message // 2 for message in range(24)]))
+        self.assertEqual(set(numbers) - {None}, set(range(1, 13)))  # handlers that drew the same number both get it
+        self.assertIsNone(handle(0))
+        self.assertEqual([row["tag"] for row in db.scan(prefix="once/invoice/")], ["v7"] * 12)
+        self.assertEqual(value_of(db.get("once/owed")), b"600")
+
+    def test_a_function_never_sees_half_of_a_transfer(self) -> None:
+        self.read_around_a_transfer(lambda tx: tx.get("half/b") or b"")
+        self.read_around_a_transfer(lambda tx: tx.scan("half/b")[0][1])
+
+    def read_around_a_transfer(self, second: Callable[[Transaction], bytes]) -> None:
+        db = self.open()
+        db.txn({"then": [{"put": "half/a", "value": "10"}, {"put": "half/b", "value": "0"}]})
+        seen: list[int] = []
+
+        def total(tx: Transaction) -> int:
+            seen.append(int(tx.get("half/a") or 0))
+            if len(seen) == 1:
+                db.txn({"then": [{"add": "half/a", "amount": "-3"}, {"add": "half/b", "amount": "3"}]})
+            with contextlib.suppress(BaseException):  # even this does not hide the conflict
+                return seen[-1] + int(second(tx))
+            return -1
+
+        self.assertEqual((db.transact(total), seen), (10, [10, 7]))
+
+    def test_absent_keys_and_scans_are_conditions(self) -> None:
+        self.read_before_a_new_key("gone/", lambda tx: tx.get("gone/new"))
+        self.read_before_a_new_key("span/", lambda tx: tx.scan("span/n"))
+
+    def read_before_a_new_key(self, prefix: str, read: Callable[[Transaction], object]) -> None:
+        db = self.open()
+
+        def note(tx: Transaction) -> None:
+            tx.put(prefix + "found", str(found := bool(read(tx))))
+            if not found:
+                db.put(prefix + "new", "1")
+
+        db.transact(note)
+        self.assertEqual(value_of(db.get(prefix + "found")), b"True")
+
+    def test_a_function_reads_its_own_writes_and_an_error_drops_them(self) -> None:
+        db = self.open()
+        db.txn({"then": [{"put": f"own/{key}", "value": "5"} for key in "abc"]})
+        want = [(b"own/b", b"7"), (b"own/c", b"2"), (b"own/d", b"-1"), (b"own/\xff", b"")]
+
+        def edit(tx: Transaction, fail: bool) -> None:
+            tx.delete("own/a")
+            tx.add("own/b", 2)
+            tx.put("own/c", "1")
+            tx.add("own/c", 1)
+            tx.add("own/d", -1)
+            tx.put(b"own/\xff", b"")
+            self.assertEqual(tx.get_many(["own/a", "own/b", "own/b"]), [None, b"7", b"7"])
+            self.assertEqual(tx.scan("own/"), want)
+            if fail:
+                raise LookupError
+
+        self.assertRaises(LookupError, db.transact, lambda tx: edit(tx, True))
+        self.assertEqual(db.count(prefix="own/")["count"], 3)
+        db.transact(lambda tx: edit(tx, False))
+        self.assertEqual(db.transact(lambda tx: tx.scan("own/")), want)
+        self.assertEqual(db.get("own/b")["amount"], "2")
+
+    def test_endless_conflicts_end_at_the_timeout(self) -> None:
+        db, other = self.open(timeout=2), self.open()
+
+        def lose(tx: Transaction) -> None:
+            tx.put("lose/copy", tx.get("lose/n") or "")
+            other.add("lose/n", 1)
+
+        with self.assertRaises(EbbError) as raised:
+            db.transact(lose)
+        self.assertIn(raised.exception.code, ("conflict", "unavailable", "unknown_outcome"))
+        self.assertFalse(other.get("lose/copy")["exists"])

@@ -1,0 +1,110 @@
+// test/clients runs this against a cluster with TLS and logins.
+import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
+import { type TestContext, test } from "node:test";
+import { Ebb, EbbError, type Transaction } from "ebb-client";
+
+function open(t: TestContext): Ebb {
+  const { EBB_URLS, EBB_CA, EBB_TOKEN } = process.env;
+  const db = new Ebb({
+    endpoints: `${EBB_URLS}`.split(","),
+    ca: readFileSync(`${EBB_CA}`),
+    token: EBB_TOKEN,
+    timeoutMs: 120_000,
+  });
+  t.after(() => db.close());
+  return db;
+}
+
+test("handlers of the same messages leave no gap and bill once", async (t) => {
+  const db = open(t);
+  const issue = async (tx: Transaction) => {
+    tx.add("once/next", 1n);
+    const number = Number(await tx.get("once/next"));
+    tx.put(`once/invoice/${number}`, "50");
+    tx.add("once/owed", 50n);
+    return number;
+  };
+  const handle = (_: unknown, i: number) =>
+    db.transact(issue, { tag: "v7", idempotencyKey: `typescript-message-${i >> 1}` }).catch((error) => {
+      assert(error instanceof EbbError && error.code === "key_reused" && error.problem.first_use?.succeeded, error);
+      return 0;
+    });
+  const numbers = await Promise.all(Array.from({ length: 12 }, handle));
+  // Handlers that drew the same number both get it.
+  assert.deepEqual(new Set(numbers.filter(Boolean)), new Set([1, 2, 3, 4, 5, 6]));
+  assert.equal(await handle(undefined, 0), 0);
+  const owed = await db.get("once/owed");
+  assert.deepEqual([owed.value, owed.tag], ["300", "v7"]);
+});
+
+test("a function never sees half of a transfer", async (t) => {
+  const db = open(t);
+  for (const second of [
+    (tx: Transaction) => tx.get("half/b"),
+    async (tx: Transaction) => (await tx.scan("half/b"))[0]?.[1],
+  ]) {
+    await db.txn({
+      then: [
+        { put: "half/a", value: "10" },
+        { put: "half/b", value: "0" },
+      ],
+    });
+    const seen: number[] = [];
+    const total = await db.transact(async (tx) => {
+      const a = Number(await tx.get("half/a"));
+      if (seen.push(a) === 1)
+        await db.txn({
+          then: [
+            { add: "half/a", amount: "-3" },
+            { add: "half/b", amount: "3" },
+          ],
+        });
+      return a + Number(await second(tx).catch(() => -1)); // even this does not hide the conflict
+    });
+    assert.deepEqual([total, seen], [10, [10, 7]]);
+  }
+});
+
+test("absent keys and scans are conditions", async (t) => {
+  const db = open(t);
+  const reads = {
+    "gone/": (tx: Transaction) => tx.get("gone/new"),
+    "span/": async (tx: Transaction) => (await tx.scan("span/n"))[0],
+  };
+  for (const [prefix, read] of Object.entries(reads)) {
+    await db.transact(async (tx) => {
+      const found = Boolean(await read(tx));
+      tx.put(`${prefix}found`, `${found}`);
+      if (!found) await db.put(`${prefix}new`, "1");
+    });
+    assert.equal((await db.get(`${prefix}found`)).value, "true");
+  }
+});
+
+test("a function reads its own writes, and an error drops them", async (t) => {
+  const db = open(t);
+  await db.txn({ then: [..."abc"].map((key) => ({ put: `own/${key}`, value: "5" })) });
+  const listed = async (tx: Transaction) => (await tx.scan("own/")).map((row) => row.join("="));
+  const want = ["own/b=7", "own/c=2", "own/d=-1", "own/é="];
+  const edit = async (tx: Transaction) => {
+    tx.delete("own/a");
+    tx.add("own/b", 2n);
+    tx.put("own/c", "1");
+    tx.add("own/c", 1n);
+    tx.add("own/d", -1n);
+    tx.put("own/é", "");
+    assert.deepEqual((await tx.getMany(["own/a", "own/b", "own/b"])).map(String), ["undefined", "7", "7"]);
+    assert.deepEqual(await listed(tx), want);
+    return tx;
+  };
+  await assert.rejects(
+    db.transact((tx) => edit(tx).then(() => Promise.reject(new RangeError()))),
+    RangeError,
+  );
+  assert.equal((await db.count({ prefix: "own/" })).count, 3);
+  const ended = await db.transact(edit);
+  assert.throws(() => ended.put("own/late", ""), /has returned/);
+  assert.deepEqual(await db.transact(listed), want);
+  assert.equal((await db.get("own/b")).amount, "2");
+});
