@@ -26,7 +26,7 @@ type Preview struct {
 	To      Timestamp
 	Filter  Filter
 	OnlyTag string
-	// AlwaysLeft is what Policy.Counters and Policy.AlwaysLeave add to Plan.Leave.
+	// AlwaysLeft is what Policy.Counters and Policy.AlwaysLeave add to Plan.Leave. Without a filter, it has only what meets the spans.
 	AlwaysLeft []Span
 	Summary
 	Account Account
@@ -174,9 +174,7 @@ func (c *Client) preview(ctx context.Context, plan RewindPlan) (*Preview, error)
 func (p *Preview) Confirmed() RewindPlan {
 	plan := p.Plan
 	if !p.meant.selective() {
-		asked, _ := wireSpans(plan.Leave) // the preview has checked them
-		// It leaves what the preview did, even if the settings change.
-		plan.Leave = slices.Concat(plan.Leave, spansOf(keys.Subtract(keys.LeftByPlain(p.meant.Spans, asked, p.meant.Leave), asked)))
+		plan.Leave = slices.Concat(plan.Leave, p.AlwaysLeft) // also if the settings change
 		plan.Seen = &Seen{At: p.At, MostUnseen: p.Total.Discarded}
 		if slices.ContainsFunc(p.Warnings, func(w Warning) bool { return w.Kind == StillWriting }) {
 			plan.Seen.MostUnseen += 100
@@ -210,7 +208,11 @@ func (c *Client) openPreview(ctx context.Context, plan RewindPlan) (*Preview, er
 	}
 	p := &Preview{Plan: plan, Spans: record.Spans, To: record.To, Filter: record.Filter, OnlyTag: record.OnlyTag, client: c, meant: meant, givenTo: givenTo}
 	asked, _ := wireSpans(plan.Leave) // complete has checked them
-	p.AlwaysLeft = spansOf(keys.Subtract(start.Leave, asked))
+	left := start.Leave
+	if !meant.selective() {
+		left = keys.LeftByPlain(start.Spans, asked, left)
+	}
+	p.AlwaysLeft = spansOf(keys.Subtract(left, asked))
 	p.hold(ctx)
 	return p, nil
 }

@@ -65,4 +65,4 @@ A planner of 0.5.0 relies on the ranges to name suspects. Had upgraded ranges na
 The ranges' survey of each key's last three versions, the search of JSON documents for fields named like counters, the planner's second pass, the summary's three lists of trends, `--not-counter` and the prompt's question: about 650 lines, and 50 of the model.
 One hint stays. A preview advises leaving a prefix that holds most transactions only if its values are never changed, as in an outbox.
 
-Three scripts that showed the guesses' misses expected a refusal or a warning, and still get the refusal. The script for a plain rewind's `cut` transactions took `--always-leave` for an answer, so its copy also says `--no-counters`.
+Three scripts that showed the guesses' misses expected a refusal or a warning, and still get the refusal. The script for a plain rewind's `cut` transactions took `--always-leave` for an answer, so its copy also says `--no-counters`. So does the copy of one other that starts its own cluster.

@@ -87,6 +87,9 @@ type previewed struct {
 	Saved string
 	After link
 
+	// Overridable says that some of what the settings leave are no counters.
+	Overridable bool
+
 	// Allowed says that the user has the right to start it.
 	Allowed bool
 	Form    link
@@ -112,6 +115,10 @@ func (v *visit) describePreview(p *client.Preview) (d previewed, err error) {
 	// Wider spans would take in the transactions of every conflict there, and not only those of the keys that were ticked.
 	if id, err := rewindID(v.Param("ticked")); err == nil && p.Refusal != nil && p.Account.Outside > 0 {
 		d.Alternatives = []alternative{{"Choose from the list of transactions instead, which takes each back with all its keys", v.jobLink(id).Without("key").With("transactions", "1")}}
+	}
+	if len(p.AlwaysLeft) > 0 && !p.Plan.IgnoreAlwaysLeave {
+		policy, _ := v.db.Policy(v.ctx) // without it, the link is offered
+		d.Overridable = !view.Covers(policy.CounterSpans(), p.AlwaysLeft)
 	}
 	if p.Plan.Undo == 0 {
 		d.Scope = view.AllSpans(p.Plan.Spans)

@@ -1,0 +1,22 @@
+package main
+
+// Faults in keeping counters from going back.
+func init() {
+	const storm = "TestNoNumberIsIssuedTwiceInAStorm"
+	inStorm := func(name, anchor, old, replacement string) fault {
+		return fault{name: "counter: " + name, scenario: storm, edits: []edit{{anchor, old, replacement}}}
+	}
+	byClient := func(name, test, anchor, old, replacement string) fault {
+		return fault{name: "counter: " + name, unit: test, unitIn: "../client", edits: []edit{{anchor, old, replacement}}}
+	}
+	const tooLow = "TestARewindIsRefusedWhileTheDamageHasLeftANumberTooLow"
+	faults = append(faults,
+		inStorm("a put may repeat the number", "base/keys/counters.go", " || n == was && held.Exists", ""),
+		inStorm("a span delete takes it along", "kv/replica/evaluate.go", "e.counters.Has(key)", "false && $0"),
+		inStorm("--ignore-always-leave sets it back", "base/keys/counters.go", "return CountersOf(s).Spans()\n", "return nil\n"),
+		byClient("a group's member is not checked", "TestOfRacingPutsOfOneNumberOnlyOneCommits", "kv/replica/group.go", "counters: countersFor(t, r.desc, r.env.Window.Policy), ", ""),
+		byClient("only the client asks", "TestTheNodesAskUntilCountersAreDeclared", "cluster/rewind/always_leave.go", "NoCounters: said", "NoCounters: said || true"),
+		byClient("a rewind leaves one too low", tooLow, "cluster/rewind/lowered.go", "case len(found) > 0:", "case len(found) < 0:"),
+		byClient("a plain rewind answers for other tenants", tooLow, "cluster/repair/lowered.go", "!wroteInSpans[s.At]", "false"),
+	)
+}
