@@ -38,6 +38,8 @@ CSV can be divided for parallel parsing because a line feed ends a row exactly w
 A profile of the leader showed its store loop busy for two thirds of the time, and 40% of that in filling the cache of
 latest values. So waves do not overlap, which would have cost the simple account of a failure.
 
+Since 0.6.0 the later row wins only with `--allow-repeats`: see [the bug](bugs/import-changed-data-in-silence.md).
+
 ## Many parts at once
 
 **Problem.** A sorted file fed one range at a time, at about 70 MB/s however many nodes there were. On 12 nodes, an import of 740 MB had one range for 11 of its 13 s, so nine nodes did nothing.

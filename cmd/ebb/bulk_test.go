@@ -79,7 +79,7 @@ func TestImportAndExport(t *testing.T) {
 	s.holds("in.jsonl")
 
 	s.write("sheet.csv", "\ufeffID;Name;Total\r\nk;Ada;1,5\r\nk;Ada;=2\r\n")
-	s.run("ebb import sheet.csv --key-column id --value-column total").says(`leaving out the column "name"`)
+	s.run("ebb import sheet.csv --key-column id --value-column total --allow-repeats").says(`leaving out the column "name"`)
 	s.run("ebb get k").prints("=2\n")
 	s.run("ebb export --key k --format csv").says("\nk,'=2,")
 }

@@ -166,7 +166,7 @@ func TestImportsRewindKeepsWithinItsUsersRights(t *testing.T) {
 	// The first wave is written, and the import then ends at a key that is not the user's.
 	// Waves are written side by side unless they share a key, so the last repeats one of the first's.
 	s.run("(%s; echo account/1,x; echo audit/1,x; echo z,x) >denied", manyRows)
-	for _, line := range []string{"ebb import denied --token-file token", "ebb import --token-file token < <(cat denied)"} {
+	for _, line := range []string{"ebb import denied --allow-repeats --token-file token", "ebb import --allow-repeats --token-file token < <(cat denied)"} {
 		takeBack(s.exits(7, "%s", line).says("within the keys that you may write now").suggested("ebb rewind"))
 	}
 

@@ -25,8 +25,8 @@ import (
 func init() { register(groupData, importCommand) }
 
 type importFlags struct {
-	read           bulk.ReadOptions
-	dryRun, resume bool
+	read                         bulk.ReadOptions
+	dryRun, resume, allowRepeats bool
 }
 
 func importCommand(a *app) *cobra.Command {
@@ -35,7 +35,7 @@ func importCommand(a *app) *cobra.Command {
 		Use:   "import [FILE...]",
 		Short: "Load keys from JSON, CSV or the output of a SQL shell",
 		Long: `Load keys from files or standard input: JSON with "key" and "value", or a table with those columns.
-Other bytes go in "key_base64" and "value_base64". If a key appears twice, the later row or file wins.
+Other bytes go in "key_base64" and "value_base64". A key that appears twice is refused, unless you add --allow-repeats.
 
 A file that could be read in two ways is refused until --input-format says what it is:
 
@@ -43,7 +43,7 @@ A file that could be read in two ways is refused until --input-format says what 
   json      one array of objects
   csv       quoted cells, as a spreadsheet saves them with any delimiter
   plain     no quoting, as from sqlite3 -tabs or psql -A
-  copy      backslash escapes, as from PostgreSQL's COPY
+  copy      backslash escapes, as from PostgreSQL's COPY, of a table or of JSON objects
   aligned   padded columns, as psql and sqlite3 -box print them
 
 Files are checked before anything is written; a pipe is written as it comes. An import is not atomic,
@@ -69,6 +69,7 @@ administrator's command also splits the ranges that it will fill, so that all no
 			if len(args) == 0 {
 				args = []string{"-"}
 			}
+			f.read.Unique = !f.allowRepeats
 			return a.importFiles(ctx, args, f)
 		}),
 	}
@@ -79,6 +80,7 @@ administrator's command also splits the ranges that it will fill, so that all no
 	flags.Var(flags.Lookup("input-format").Value, "format", "another `name` for --input-format")
 	flags.StringVar(&f.read.ValueColumn, "value-column", "value", "the `name` of the column or member that holds the value")
 	flags.BoolVar(&f.dryRun, "dry-run", false, "check the file and write nothing")
+	flags.BoolVar(&f.allowRepeats, "allow-repeats", false, "if a key appears twice, let the later row or file win")
 	flags.BoolVar(&f.resume, "resume", false, "go on from where an import of the same files stopped on this machine")
 	return cmd
 }

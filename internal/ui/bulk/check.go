@@ -56,6 +56,8 @@ type checker struct {
 
 func (k checker) all(ctx context.Context, files []File) (*Contents, error) {
 	each, first := make([]Contents, len(files)), &head{room: k.waveBytes}
+	seen := newRepeats(k.opts, files)
+	defer seen.close()
 	g, ctx := errgroup.WithContext(ctx)
 	g.SetLimit(1 + runtime.GOMAXPROCS(0)/4)
 	for i, f := range files {
@@ -63,9 +65,16 @@ func (k checker) all(ctx context.Context, files []File) (*Contents, error) {
 		if i > 0 {
 			kept = &head{}
 		}
-		g.Go(func() error { return f.blame(k.file(ctx, f, &each[i], kept)) })
+		unique := func(rows []Row) error {
+			_, err := seen.add(i, rows)
+			return err
+		}
+		g.Go(func() error { return f.blame(k.file(ctx, f, &each[i], kept, unique)) })
 	}
 	if err := g.Wait(); err != nil {
+		return nil, err
+	}
+	if err := seen.finish(); err != nil {
 		return nil, err
 	}
 	all := &Contents{Keys: k.none}
@@ -135,7 +144,7 @@ func (f File) blame(err error) error {
 }
 
 // file fills in the parts and samples of one file.
-func (k checker) file(ctx context.Context, f File, out *Contents, first *head) error {
+func (k checker) file(ctx context.Context, f File, out *Contents, first *head, unique func([]Row) error) error {
 	raw, closeFile, err := f.Open()
 	if err != nil {
 		return err
@@ -150,6 +159,9 @@ func (k checker) file(ctx context.Context, f File, out *Contents, first *head) e
 	out.parts = append(out.parts, p)
 	var refused error
 	err = readChunks(in, k.opts, func(c *chunk) bool {
+		if refused = unique(c.rows); refused != nil {
+			return false
+		}
 		keys, size := k.none, 0
 		for _, row := range c.rows {
 			if refused = keys.Admit(row); refused != nil {

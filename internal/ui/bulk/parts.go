@@ -59,7 +59,7 @@ func joinParts(parts []*part, in *Rereader, opts ReadOptions) *part {
 		whole.sum.merge(p.sum)
 		whole.order.add(uint64(p.order))
 	}
-	opts.Note = nil
+	opts.Note, opts.Unique = nil, false
 	whole.blocks, whole.opts = in.sums, opts
 	return whole
 }

@@ -58,7 +58,8 @@ type ReadOptions struct {
 	Columns []string
 	// The columns, or JSON members, to read; by default "key" and "value". Each may have a _base64 twin.
 	KeyColumn, ValueColumn string
-	NoVerify               bool         // skip the check of an export's seal
+	NoVerify               bool         // skip the checks of an export's seal, and of the last row's end
+	Unique                 bool         // refuse a key that two rows have
 	KeysOnly               bool         // the file is a list of keys, and any values are passed over
 	Note                   func(string) // told of anything in the file that is left out; may be nil
 	// isRow, if set, tells a row from a title by the text of its line.
@@ -68,15 +69,24 @@ type ReadOptions struct {
 // Read yields the rows of a file in order. A failure is a last (Row{}, err).
 func Read(r io.Reader, opts ReadOptions) iter.Seq2[Row, error] {
 	return func(yield func(Row, error) bool) {
-		each := func(c *chunk) bool {
-			for _, row := range c.rows {
-				if !yield(row, nil) {
+		seen := newRepeats(opts, nil)
+		defer seen.close()
+		var repeat error
+		wanted := true
+		err := readChunks(r, opts, func(c *chunk) bool {
+			var n int
+			n, repeat = seen.add(0, c.rows)
+			for _, row := range c.rows[:n] {
+				if wanted = yield(row, nil); !wanted {
 					return false
 				}
 			}
-			return true
+			return repeat == nil
+		})
+		if err = cmp.Or(repeat, err); err == nil && wanted {
+			err = seen.finish()
 		}
-		if err := readChunks(r, opts, each); err != nil {
+		if err != nil && wanted {
 			yield(Row{}, err)
 		}
 	}
@@ -102,6 +112,9 @@ func readChunks(r io.Reader, opts ReadOptions, each func(*chunk) bool) error {
 			if !opts.KeysOnly && addName(&ignored, name) {
 				opts.Note(fmt.Sprintf("leaving out the member %.80q", name))
 			}
+		}
+		if c.note != "" {
+			opts.Note(c.note)
 		}
 		if !each(c) {
 			return nil
@@ -144,10 +157,14 @@ func open(r io.Reader, opts ReadOptions, total *audit) (iter.Seq2[*chunk, error]
 	}
 	first := bytes.TrimSpace(head)
 	switch guess := opts.Format == "" && opts.Columns == nil; {
-	case opts.Format == JSONLines || len(first) == 0 && !opts.mayBeList() && opts.Format != List || guess && bytes.HasPrefix(first, []byte("{")):
-		return chunks(in, newJSONSyntax(opts), 1, limit), nil
+	case opts.Format == JSONLines || len(first) == 0 && !opts.mayBeList() && opts.Format != List ||
+		(guess || opts.Format == Copy && opts.Columns == nil) && bytes.HasPrefix(first, []byte("{")):
+		return chunks(in, newJSONSyntax(opts, head, errDoubledInLines), 1, limit), nil
 	case opts.Format == JSONArray || guess && startsArray(first):
-		return newJSONSyntax(opts).array(in, limit), nil
+		if bytes.ContainsRune(first, '\n') { // COPY would have escaped that
+			opts.Format = JSONArray
+		}
+		return newJSONSyntax(opts, head, errDoubledInArray).array(in, limit), nil
 	case opts.Format == List && !opts.KeysOnly:
 		return nil, &InputError{Err: errors.New("a list has only keys, and an import needs values too")}
 	case opts.Format == List:
@@ -165,6 +182,9 @@ func open(r io.Reader, opts ReadOptions, total *audit) (iter.Seq2[*chunk, error]
 	if err := t.checkHeader(opts); err != nil {
 		return nil, &InputError{t.line, err}
 	}
+	// Without a header, only quotes or escapes show that a carriage return is no part of a value.
+	t.crlf = t.endsInCRLF(t.text) || t.text == nil && (t.format == CSV || t.format == Copy) && t.endsInCRLF(head)
+	t.mayBeUnended = opts.NoVerify || opts.KeysOnly && t.format != Copy
 	if t.seal >= 0 {
 		total.begun++
 	}

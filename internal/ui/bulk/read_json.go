@@ -16,10 +16,17 @@ var errOpenObject = errors.New("the line ends inside its object: the file is cut
 type jsonSyntax struct {
 	key, value string
 	keysOnly   bool
+	// copied says that each line has COPY's escapes. ifCopied, if set, is the error for a row that may have them.
+	copied   bool
+	ifCopied error
 }
 
-func newJSONSyntax(opts ReadOptions) jsonSyntax {
-	return jsonSyntax{opts.KeyColumn, opts.ValueColumn, opts.KeysOnly}
+// newJSONSyntax is given the start of the file.
+func newJSONSyntax(opts ReadOptions, head []byte, ifCopied error) jsonSyntax {
+	if opts.Format != "" || opts.KeysOnly || bytes.Contains(head, []byte(`{"`+sealName+`"`)) {
+		ifCopied = nil
+	}
+	return jsonSyntax{opts.KeyColumn, opts.ValueColumn, opts.KeysOnly, opts.Format == Copy, ifCopied}
 }
 
 func (jsonSyntax) cut(text []byte) int { return wholeLines(text) }
@@ -27,6 +34,11 @@ func (jsonSyntax) cut(text []byte) int { return wholeLines(text) }
 func (s jsonSyntax) parse(c *chunk, text []byte, line int) error {
 	p := jsonParser{jsonSyntax: s, chunk: c}
 	return eachLine(text, line, func(object []byte, number int) error {
+		if s.copied {
+			if object = uncopy(object); len(bytes.TrimSpace(object)) == 0 {
+				return errors.New("this is not JSON as COPY writes it; pass --input-format jsonl if it has no doubled backslashes")
+			}
+		}
 		if err := p.parseLine(bytes.TrimSpace(object), number); err != nil {
 			return explainJSON(object, err)
 		}
@@ -64,6 +76,9 @@ func (p *jsonParser) parseLine(line []byte, number int) error {
 	}
 	if line[0] != '{' {
 		return fmt.Errorf(`expected an object such as {%q:"k",%q:"v"}`, p.key, p.value)
+	}
+	if p.ifCopied != nil && p.mayBeCopied(line) {
+		return p.ifCopied
 	}
 	row, mark, err := p.members(line)
 	switch {

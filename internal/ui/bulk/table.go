@@ -24,6 +24,9 @@ type table struct {
 	key, value column
 	seal       int // the column that marks an export, or -1
 
+	// crlf says that its rows end in CRLF, and mayBeUnended that the last one need not end at all.
+	crlf, mayBeUnended bool
+
 	// The header's line number, its text, and the text above it. The texts are valid until the file is read further.
 	line        int
 	text, above []byte
@@ -54,18 +57,38 @@ func (t *table) parse(c *chunk, text []byte, first int) error {
 	if t.format == CSV {
 		return t.parseCSV(c, text, first)
 	}
-	return eachLine(text, first, func(line []byte, number int) error {
-		record, err := t.split(line)
-		if err != nil {
-			return err
+	number := first
+	for line := range bytes.Lines(text) {
+		if err := t.parseLine(c, line, number); err != nil {
+			return &InputError{number, err}
 		}
-		return t.parseRecord(c, record, number)
-	})
+		number++
+	}
+	return nil
+}
+
+// parseLine takes a line with its end.
+func (t *table) parseLine(c *chunk, line []byte, number int) error {
+	if len(bytes.TrimSpace(line)) == 0 {
+		return nil
+	}
+	record, err := t.split(bytes.TrimRight(line, "\r\n"))
+	if err == nil && len(record) >= t.width && (len(record) > 1 || !footer.MatchString(record[0])) {
+		err = t.checkLineEnd(line)
+	}
+	if err != nil {
+		return err
+	}
+	return t.parseRecord(c, record, number)
 }
 
 func (t *table) parseCSV(c *chunk, text []byte, first int) error {
 	records := csv.NewReader(bytes.NewReader(text))
 	records.Comma, records.FieldsPerRecord, records.ReuseRecord = t.delimiter, -1, true
+	hasReturns := !t.crlf && t.seal < 0 && bytes.Contains(text, []byte("\r\n"))
+	if len(bytes.TrimSpace(text[wholeLines(text):])) > 0 && t.seal < 0 && !t.mayBeUnended {
+		c.note = noteUnendedCSV
+	}
 	for {
 		record, err := records.Read()
 		if bad, ok := errors.AsType[*csv.ParseError](err); ok {
@@ -73,6 +96,9 @@ func (t *table) parseCSV(c *chunk, text []byte, first int) error {
 		}
 		if err != nil { // the end, since text is in memory
 			return nil
+		}
+		if hasReturns {
+			restoreReturns(record, text[:records.InputOffset()])
 		}
 		line, _ := records.FieldPos(0)
 		if err := t.parseRecord(c, record, first+line-1); err != nil {

@@ -1,0 +1,35 @@
+# An import changed data in silence
+
+**Found by** an independent test with 195 exports of `psql` and `sqlite3`, and by a trial of Ebb as a billing database.
+
+In each case the command chose one of two readings, and exited with 0. It now stores what was exported, or stops and names the line.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| A pipe ended inside a row of `COPY`, and `120` was stored for `120000`. | The input's end passed for a row's end. | A last row without a line end is refused, in every table format but CSV. |
+| Three tenants' invoice 1 gave "Imported 3 rows" and one key. | The later row won, as documented. | A repeat is refused, unless `--allow-repeats` is given. |
+| A value lost its last carriage return in `psql -A`. | Every CR before a line feed was trimmed. | The header's line end says what a line end is. Any other CR there is refused. |
+| `\copy` of `row_to_json` stored `\n` for a line feed. | JSON with doubled backslashes is mostly still JSON. | A row is refused if undoing `COPY`'s escapes gives another valid row, until the format is named. `copy` now reads such lines. |
+| A CRLF inside a quoted cell of `psql --csv` became LF, as documented. | Package `csv` drops it. | It is put back if the rows end in LF. |
+
+Keeping the carriage return in place of refusing it would have stored one after half the values of a file with mixed line ends.
+
+## Finding repeats
+
+| Option | Verdict |
+|---|---|
+| Compare within each wave, and the waves in memory | Free, but it misses rows that are over about 100 MB apart. |
+| Write each row only if its key is absent | It would refuse an import over existing keys, and any second try. |
+| A set of all keys in memory | About 50 bytes a row, in a command whose memory was bounded. |
+| **A set of a million hashes, spilled to a temporary file in 256 buckets** | Chosen. It takes 24 bytes a row on disk, and one bucket in memory. |
+
+COSTS
+
+## Left
+
+- CSV may end without a line end, and spreadsheets save it so. A cut inside its last unquoted value gets only a note.
+- No format but Ebb's own, and psql's with its count, shows a cut between two rows.
+- In CSV whose rows end in CRLF, one inside a cell still becomes LF. It is far more often a converted line end than data.
+- A pipe's repeat across two runs is found at the end, when it has been written. The command then prints the rewind.
+
+**Tests.** `TestRowIsReadAsExportedOrItsLineIsNamed`, `TestRepeatedKeyIsFoundHoweverFarApart` and `TestImportOfSeveralFiles`. Five tests that repeat keys on purpose now pass the flag, and one table of a test of UTF-16 got its last line end.
