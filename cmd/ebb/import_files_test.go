@@ -94,6 +94,6 @@ func TestResumeLeavesOutOnlyWhatIsThere(t *testing.T) {
 	// An import may overwrite its own rows.
 	stop("rows other")
 	early := s.run("ebb get b --json").field("at")
-	s.run("ebb import rows other last --resume")
+	s.run("ebb import rows other last --allow-repeats --resume")
 	s.run("ebb get b --json").has("at", early)
 }

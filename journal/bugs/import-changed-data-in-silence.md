@@ -21,15 +21,21 @@ Keeping the carriage return in place of refusing it would have stored one after 
 | Compare within each wave, and the waves in memory | Free, but it misses rows that are over about 100 MB apart. |
 | Write each row only if its key is absent | It would refuse an import over existing keys, and any second try. |
 | A set of all keys in memory | About 50 bytes a row, in a command whose memory was bounded. |
-| **A set of a million hashes, spilled to a temporary file in 256 buckets** | Chosen. It takes 24 bytes a row on disk, and one bucket in memory. |
+| A set of a million hashes, spilled whole to a temporary file | Built (FIRST). It finds a repeat sooner, but each row misses the processor's cache, under one lock. |
+| **A set of 16,384 hashes, and 256 buckets that spill** | Chosen. It takes 24 bytes a row on disk, and one bucket in memory. |
 
-COSTS
+These are three runs each of `import --dry-run` on 3 million shuffled rows, alternating with `--allow-repeats`, on a busy machine.
+
+| | CPU | Without the search | Peak memory |
+|---|---|---|---|
+| The large set | 9.1 to 9.7 s | 3.3 to 4.6 s | 560 to 590 MB |
+| The small set | 4.0 to 5.4 s | 2.7 to 3.4 s | 430 to 440 MB, against 330 to 370 |
 
 ## Left
 
 - CSV may end without a line end, and spreadsheets save it so. A cut inside its last unquoted value gets only a note.
 - No format but Ebb's own, and psql's with its count, shows a cut between two rows.
 - In CSV whose rows end in CRLF, one inside a cell still becomes LF. It is far more often a converted line end than data.
-- A pipe's repeat across two runs is found at the end, when it has been written. The command then prints the rewind.
+- A pipe's repeat that is over about 16,000 rows from the first is found at the end, when it may have been written. The command then prints the rewind.
 
 **Tests.** `TestRowIsReadAsExportedOrItsLineIsNamed`, `TestRepeatedKeyIsFoundHoweverFarApart` and `TestImportOfSeveralFiles`. Five tests that repeat keys on purpose now pass the flag, and one table of a test of UTF-16 got its last line end.

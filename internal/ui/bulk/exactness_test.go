@@ -56,28 +56,29 @@ func TestRowIsReadAsExportedOrItsLineIsNamed(t *testing.T) {
 }
 
 func TestRepeatedKeyIsFoundHoweverFarApart(t *testing.T) {
-	defer func(was int) { runKeys = was }(runKeys)
+	defer func(keys, bytes int) { recentKeys, bucketBytes = keys, bytes }(recentKeys, bucketBytes)
 	rows := func(from, to int) (text string) {
 		for i := from; i < to; i++ {
 			text += fmt.Sprintf("k%d,%d\n", i, i)
 		}
 		return "key,value\n" + text
 	}
-	for _, runKeys = range []int{7, 1000} {
+	for _, sizes := range [][2]int{{7, 1}, {7, 2 * spilledBytes}, {7, 1000}, {1000, 1000}} {
+		recentKeys, bucketBytes = sizes[0], sizes[1]
 		first, second, unique := rows(0, 50), rows(50, 100), ReadOptions{Unique: true}
 		check := func() error {
 			_, err := Check(t.Context(), []File{inMemory(&first), inMemory(&second)}, unique, Extent{}, new(atomic.Int64))
 			return err
 		}
 		if got, err := read(rows(0, 100), unique); err != nil || len(got) != 200 || check() != nil {
-			t.Errorf("with runs of %d, unique keys gave %d strings, %v and %v", runKeys, len(got), err, check())
+			t.Errorf("with the sizes %v, unique keys gave %d strings, %v and %v", sizes, len(got), err, check())
 		}
 		if _, err := read(rows(0, 100)+"k3,x\n", unique); !strings.HasPrefix(fmt.Sprint(err), "line 102: ") || !strings.Contains(err.Error(), "also on line 5,") {
-			t.Errorf("with runs of %d, a pipe gave %v", runKeys, err)
+			t.Errorf("with the sizes %v, a pipe gave %v", sizes, err)
 		}
 		second += "k3,x\n"
 		if err := fmt.Sprint(check()); !strings.Contains(err, "line 52") || !strings.Contains(err, "line 5 of rows") && !strings.Contains(err, "rows: line 5:") {
-			t.Errorf("with runs of %d, two files gave %v", runKeys, err)
+			t.Errorf("with the sizes %v, two files gave %v", sizes, err)
 		}
 	}
 }

@@ -5,31 +5,42 @@ import (
 	"fmt"
 	"hash/maphash"
 	"os"
+	"slices"
 	"sync"
 )
 
-// runKeys is how many keys are remembered in memory. It is a variable so that tests can make small files spill.
-var runKeys = 1 << 20
+// These are variables so that tests can make small files take every path.
+var (
+	// recentKeys is how many keys are compared as they come. A set of more would not stay in the processor's cache.
+	recentKeys = 1 << 14
+	// bucketBytes is how much of a bucket is kept in memory.
+	bucketBytes = 96 << 10
+)
 
 const (
-	// repeatBuckets divides the spilled keys by their hashes, so that one bucket at a time fits in memory.
 	repeatBuckets = 256
 	spilledBytes  = 24
 )
 
 // repeats finds a key that two rows have, in input of any size. It is safe for concurrent use.
 //
-// A repeat within one run of keys is found as it is added. Full runs go to a temporary file, and finish compares them.
-// Keys are known by a hash of 128 bits, so a false repeat is less likely than a fault of the memory.
+// A repeat among recent rows is found as it is added. All keys also go to buckets, by their hashes, which spill to a temporary file.
+// finish searches one bucket at a time. A hash has 128 bits, so a false repeat is less likely than a fault of the memory.
 type repeats struct {
 	files []File // empty for a pipe
 	seeds [2]maphash.Seed
 
 	mu      sync.Mutex
-	run     map[keyHash]place
+	seen    map[keyHash]place
+	buckets [repeatBuckets]bucket
 	spill   *os.File
 	size    int64
-	buckets [repeatBuckets][]segment
+}
+
+// bucket has hashes and places: first in segments of the temporary file, and then in memory.
+type bucket struct {
+	spilled []segment
+	rest    []byte
 }
 
 type keyHash [2]uint64
@@ -42,7 +53,6 @@ const lineBits = 40
 func (p place) file() int { return int(p >> lineBits) }
 func (p place) line() int { return int(p & (1<<lineBits - 1)) }
 
-// segment is the part of the temporary file that has one bucket of one run.
 type segment struct{ offset, length int64 }
 
 // newRepeats returns nil, which accepts every row, unless the options ask for unique keys.
@@ -50,7 +60,7 @@ func newRepeats(opts ReadOptions, files []File) *repeats {
 	if !opts.Unique {
 		return nil
 	}
-	return &repeats{files: files, seeds: [...]maphash.Seed{maphash.MakeSeed(), maphash.MakeSeed()}, run: map[keyHash]place{}}
+	return &repeats{files: files, seeds: [...]maphash.Seed{maphash.MakeSeed(), maphash.MakeSeed()}, seen: map[keyHash]place{}}
 }
 
 // add returns how many of some rows come before a repeat, and the error for that.
@@ -62,11 +72,18 @@ func (r *repeats) add(file int, rows []Row) (int, error) {
 	defer r.mu.Unlock()
 	for i, row := range rows {
 		hash, here := keyHash{maphash.Bytes(r.seeds[0], row.Key), maphash.Bytes(r.seeds[1], row.Key)}, place(file)<<lineBits|place(row.Line)
-		if other, seen := r.run[hash]; seen {
+		if other, again := r.seen[hash]; again {
 			return i, r.refuse(fmt.Sprintf("the key %.80q", row.Key), here, other)
 		}
-		if r.run[hash] = here; len(r.run) == runKeys {
-			if err := r.spillRun(); err != nil {
+		if r.seen[hash] = here; len(r.seen) == recentKeys {
+			clear(r.seen)
+		}
+		b := &r.buckets[hash[0]%repeatBuckets]
+		for _, word := range [...]uint64{hash[0], hash[1], uint64(here)} {
+			b.rest = binary.BigEndian.AppendUint64(b.rest, word)
+		}
+		if len(b.rest) >= bucketBytes {
+			if err := r.spillBucket(b); err != nil {
 				return i, err
 			}
 		}
@@ -84,25 +101,17 @@ func (r *repeats) refuse(key string, here, other place) error {
 		"make the keys unique, or pass --allow-repeats to let the later row win", key, where)}
 }
 
-func (r *repeats) spillRun() (err error) {
+func (r *repeats) spillBucket(b *bucket) (err error) {
 	if r.spill == nil {
 		if r.spill, err = os.CreateTemp("", "ebb-import"); err == nil {
 			err = os.Remove(r.spill.Name())
 		}
 	}
-	var buckets [repeatBuckets][]byte
-	for hash, at := range r.run {
-		b := &buckets[hash[0]%repeatBuckets]
-		for _, word := range [...]uint64{hash[0], hash[1], uint64(at)} {
-			*b = binary.BigEndian.AppendUint64(*b, word)
-		}
+	if err == nil {
+		_, err = r.spill.Write(b.rest)
 	}
-	for i := 0; i < repeatBuckets && err == nil; i++ {
-		_, err = r.spill.Write(buckets[i])
-		r.buckets[i] = append(r.buckets[i], segment{r.size, int64(len(buckets[i]))})
-		r.size += int64(len(buckets[i]))
-	}
-	clear(r.run)
+	length := int64(len(b.rest))
+	b.spilled, b.rest, r.size = append(b.spilled, segment{r.size, length}), b.rest[:0], r.size+length
 	return spillFailure(err)
 }
 
@@ -113,28 +122,26 @@ func spillFailure(err error) error {
 	return fmt.Errorf("the search for repeated keys needs %d bytes a row in a temporary file; set TMPDIR, or pass --allow-repeats: %w", spilledBytes, err)
 }
 
-// finish looks for a repeat between two runs, once every row has been added.
+// finish looks for a repeat among all the rows, once they have been added.
 func (r *repeats) finish() error {
-	if r == nil || r.spill == nil {
+	if r == nil {
 		return nil
 	}
-	if err := r.spillRun(); err != nil {
-		return err
-	}
-	for _, segments := range r.buckets {
-		clear(r.run)
-		for _, s := range segments {
-			data := make([]byte, s.length)
-			if _, err := r.spill.ReadAt(data, s.offset); err != nil {
+	for _, b := range r.buckets {
+		var data []byte
+		for _, s := range b.spilled {
+			data = append(data, make([]byte, s.length)...)
+			if _, err := r.spill.ReadAt(data[int64(len(data))-s.length:], s.offset); err != nil {
 				return spillFailure(err)
 			}
-			for ; len(data) > 0; data = data[spilledBytes:] {
-				hash, here := keyHash{binary.BigEndian.Uint64(data), binary.BigEndian.Uint64(data[8:])}, place(binary.BigEndian.Uint64(data[16:]))
-				if other, seen := r.run[hash]; seen {
-					return r.blame(here, r.refuse("its key", here, other))
-				}
-				r.run[hash] = here
+		}
+		clear(r.seen)
+		for entry := range slices.Chunk(append(data, b.rest...), spilledBytes) {
+			hash, here := keyHash{binary.BigEndian.Uint64(entry), binary.BigEndian.Uint64(entry[8:])}, place(binary.BigEndian.Uint64(entry[16:]))
+			if other, again := r.seen[hash]; again {
+				return r.blame(here, r.refuse("its key", here, other))
 			}
+			r.seen[hash] = here
 		}
 	}
 	return nil
