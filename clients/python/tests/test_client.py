@@ -13,6 +13,7 @@ from collections.abc import Callable
 from decimal import Decimal
 from enum import Enum
 from typing import Any
+from unittest import mock
 
 from ebb_client import Ebb, EbbError, ErasedWarning, key_of, value_of
 from ebb_client.schema import SpanChoice
@@ -45,6 +46,25 @@ class ClientTest(unittest.TestCase):
         threading.Thread(target=server.serve_forever).start()
         self.addCleanup(server.shutdown)
         return f"https://127.0.0.1:{server.server_address[1]}"
+
+    def test_refusal_is_read_though_a_large_body_could_not_be_sent(self) -> None:
+        ca = os.environ["EBB_CA"]
+        for db, code in [
+            (Ebb(URLS, token="replaced" * 6, ca_file=ca, timeout=5), "unauthenticated"),
+            (Ebb(URLS, token=os.environ["EBB_TOKEN"], ca_file=ca, cluster="0123456789abcdef", timeout=2), None),
+        ]:
+            with db, self.assertRaises(EbbError) as small:
+                db.put("large/refused", "")
+            with db, self.assertRaises(EbbError) as large:
+                db.txn({"then": [{"put": f"large/{n}", "value": "x" * (4 << 20)} for n in range(3)]})
+            self.assertEqual(large.exception.code, code or small.exception.code)
+            self.assertEqual(large.exception.outcome, "not_applied")
+
+    def test_first_call_needs_no_thread(self) -> None:
+        db = self.open([*URLS, *URLS])
+        with mock.patch.object(threading.Thread, "start", side_effect=RuntimeError("at interpreter shutdown")):
+            db.put("exit/state", "done")
+        self.assertEqual(value_of(db.get("exit/state")), b"done")
 
     def test_keys_and_values_may_be_any_bytes(self) -> None:
         db = self.open(tag="v1")

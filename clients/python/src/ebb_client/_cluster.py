@@ -15,9 +15,15 @@ def choose_cluster(nodes: Sequence[Node]) -> str:
         if (cluster := node.probe()) is not None:
             hosts.setdefault(cluster, []).append(node.host)
 
-    asking = [Thread(target=ask, args=[node], daemon=True) for node in nodes]
-    for thread in asking:
-        thread.start()
+    asking = []
+    for node in nodes:
+        # Threads only let the waits for silent nodes overlap. None can start at exit, or at a process's limit.
+        thread = Thread(target=ask, args=[node], daemon=True)
+        try:
+            thread.start()
+            asking.append(thread)
+        except RuntimeError:
+            ask(node)
     for thread in asking:
         thread.join()
     if not hosts:

@@ -30,6 +30,17 @@ class Connection:
     def inherited(self) -> bool:
         return self.owner != os.getpid()
 
+    def send(self, method: str, path: str, body: bytes | None, headers: dict[str, str]) -> bool:
+        """Report whether all of a request went. If not, its answer may still wait to be read.
+
+        A node or a proxy that refuses a request by its headers answers and hangs up, without reading a large body.
+        """
+        try:
+            self.wire.request(method, path, body, headers)
+        except (ConnectionError, ssl.SSLError):
+            return False
+        return True
+
 
 class _Watched(io.RawIOBase):
     """Reads a connection until it has been silent for `patience` seconds, or its node is no longer alive."""

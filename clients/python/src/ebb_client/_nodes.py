@@ -115,7 +115,7 @@ class Nodes:
             # A dead connection looks like a slow answer, so a try that leaves no time for another must not risk one.
             connection = node.take(fresh=patience >= left)
             connection.wire.sock.settimeout(min(PROBE + PER_BYTE * size, patience))
-            connection.wire.request(request.method, request.path, body, self._headers(request, body, timeout))
+            sent = connection.send(request.method, request.path, body, self._headers(request, body, timeout))
             with node.response(connection, patience) as response:
                 self._seen = max(self._seen, int(response.headers.get("Ebb-Time", 0)))
                 self._cluster = self._cluster or response.headers.get("Ebb-Cluster", "")
@@ -123,6 +123,8 @@ class Nodes:
                     yield from map(parse_exactly, _lines(response))
                 else:
                     failure = _failure(response)
+            if not sent:
+                connection.wire.close()
             # A signal's exception may come between any two steps, and must not close what another call can take.
             finished, connection = connection, None
             node.give_back(finished)
