@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -268,29 +269,44 @@ func (c *Client) meaning(ctx context.Context, start *pb.StartRewind) (rewinding,
 		return rewindingOf(&pb.Job{Spans: start.Spans, Leave: start.Leave, To: start.To, Rule: rule, MaxDiscards: start.MaxDiscards, NotCounters: start.NotCounters,
 			Narrowing: start.Narrowing, IgnoreAlwaysLeave: start.IgnoreAlwaysLeave}), nil
 	}
-	undone, err := c.whole(ctx, start.Undoes)
-	if err != nil {
+	undone, err := c.undoable(ctx, start.Undoes)
+	if err = cmp.Or(err, undone.seenWhole()); err != nil {
 		return rewinding{}, err
 	}
-	return rewindingOf(&pb.Job{Spans: undone.Spans, Leave: undone.Leave, To: undone.At - 1, Rule: undone.UndoRule(start.Dependents), Undoes: undone.Id}), nil
+	return rewindingOf(&pb.Job{Spans: undone.Spans, Leave: undone.Leave, To: undone.UndoTo(), Rule: undone.UndoRule(start.Dependents), Undoes: undone.Id}), nil
 }
 
 // whole is committed for a use that needs all of the rewind's keys.
 func (c *Client) whole(ctx context.Context, id uint64) (rewinding, error) {
 	r, err := c.committed(ctx, id)
-	if err == nil && r.Partial {
-		err = errorf(ErrDenied, "the user has rights over only some of the keys of rewind %d", id)
+	return r, cmp.Or(err, r.seenWhole())
+}
+
+func (r rewinding) seenWhole() error {
+	if r.GetPartial() {
+		return errorf(ErrDenied, "the user has rights over only some of the keys of rewind %d", r.Id)
 	}
-	return r, err
+	return nil
 }
 
 // committed returns what a rewind did, provided that it has changed anything.
 func (c *Client) committed(ctx context.Context, id uint64) (rewinding, error) {
+	r, err := c.undoable(ctx, id)
+	if r.GetFix() != nil {
+		return rewinding{}, errorf(ErrInvalid, "%d is a fix, which lists only its changes and its conflicts, and not as a rewind does", id)
+	}
+	return r, err
+}
+
+// undoable is committed, or returns a fix that has ended and has changed something.
+func (c *Client) undoable(ctx context.Context, id uint64) (rewinding, error) {
 	resp, err := c.ask(ctx, &pb.Request{Op: &pb.Request_GetRewind{GetRewind: &pb.GetRewind{Id: id, AllSpans: true}}})
 	switch job := resp.GetJob(); {
 	case err != nil:
 		return rewinding{}, err
-	case job.GetAt() == 0:
+	case job.GetFix() != nil && !job.Undoable():
+		return rewinding{}, errorf(ErrConflict, "fix %d has written nothing, or has not ended: it is %v", id, Phase(job.GetPhase()))
+	case !job.Undoable():
 		return rewinding{}, errorf(ErrConflict, "rewind %d has not committed: it is %v", id, Phase(job.GetPhase()))
 	default:
 		return rewindingOf(job), nil

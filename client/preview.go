@@ -404,13 +404,18 @@ func (c *Client) previewPages(ctx context.Context, meant rewinding, at Timestamp
 	if q.opts.Pinned = pinned; !meant.selective() {
 		return c.listPages(ctx, meant.list, q)
 	}
+	return c.plannedPages(ctx, meant.question(at), q)
+}
+
+// plannedPages lists the changes of a plan that a node works out. It takes the kind, the start and the limit from q.
+func (c *Client) plannedPages(ctx context.Context, plan *pb.PreviewRewind, q query) iter.Seq2[*pb.PageResult, error] {
 	return func(yield func(*pb.PageResult, error) bool) {
-		if opts.Limit < 0 {
+		if q.limit < 0 {
 			yield(nil, errorf(ErrInvalid, "the limit is negative"))
 			return
 		}
-		for rest, left := keys.Clip(meant.switched, &pb.Span{Start: opts.Start}), uint64(opts.Limit); len(rest) > 0; {
-			question := meant.question(at) // it has the spans, so the listing need only say where among them
+		for rest, left := keys.Clip(plan.Spans, &pb.Span{Start: q.start}), uint64(q.limit); len(rest) > 0; {
+			question := plan.CloneVT() // it has the spans, so the listing need only say where among them
 			question.Listing = &pb.PreviewRewind_Changes{Changes: &pb.Page{Spans: []*pb.Span{keys.Hull(rest)}, Limit: left, Query: q.kind.Query}}
 			result, err := c.askPreview(ctx, question)
 			page := result.GetPage()

@@ -22,6 +22,9 @@ var progressSteps = map[pb.Progress_Step]string{
 	pb.Progress_COUNTING: "counting transactions",
 	pb.Progress_SUMMING:  "totalling the changes",
 	pb.Progress_STAGING:  "preparing the ranges",
+
+	pb.Progress_FIXING:        "going through the ranges",
+	pb.Progress_FIXING_ACROSS: "going through the transactions that cross ranges",
 }
 
 func progressOf(p *pb.Progress) Progress {

@@ -38,6 +38,8 @@ const (
 	Done      = Phase(pb.Job_DONE)
 	Cancelled = Phase(pb.Job_CANCELLED)
 	Failed    = Phase(pb.Job_FAILED)
+	// Writing is a fix that is committing its transactions.
+	Writing = Phase(pb.Job_WRITING)
 )
 
 func (p Phase) String() string { return strings.ToLower(pb.Job_Phase(p).String()) }
@@ -95,6 +97,8 @@ type Rewind struct {
 	Where string
 	// Warnings say what a committed rewind has missed, and is still in force. Rewind, WaitRewind and GetRewind set them.
 	Warnings []Warning
+	// Fix is set if it is a fix. That has no one commit, so At stays 0.
+	Fix *FixRecord
 
 	failure pb.Code
 }
@@ -117,8 +121,18 @@ func (r Rewind) Committed() bool { return r.At != 0 }
 // Ended reports whether the record will change no more.
 func (r Rewind) Ended() bool { return r.Phase == Done || r.Phase == Cancelled || r.Phase == Failed }
 
+// Undoable reports whether there is anything to undo: the rewind has committed, or the fix has ended and has written.
+func (r Rewind) Undoable() bool {
+	return r.Committed() || r.Fix != nil && r.Fix.First != 0 && r.Ended()
+}
+
 // Tag returns the tag of the versions that the rewind makes.
-func (r Rewind) Tag() string { return pb.RewindTag(r.ID) }
+func (r Rewind) Tag() string {
+	if r.Fix != nil {
+		return pb.FixTag(r.ID)
+	}
+	return pb.RewindTag(r.ID)
+}
 
 func rewindOf(j *pb.Job) Rewind {
 	if j == nil {
@@ -131,12 +145,14 @@ func rewindOf(j *pb.Job) Rewind {
 		Undoes: j.Undoes, User: j.User, Reason: j.Reason, Requested: Timestamp(j.Requested), At: Timestamp(j.At),
 		Phase: Phase(j.Phase), Ranges: int(j.Ranges), Fenced: int(j.Fenced), WaitingForRange: j.WaitingForRange, Detail: j.Detail,
 		AlwaysLeft: spansOf(j.AlwaysLeft), IgnoreAlwaysLeave: j.IgnoreAlwaysLeave, Where: j.Narrowing.GetWhere() + j.Narrowing.GetWhereAmongNamed(), Audit: auditOf(j.Audit), Drift: driftOf(j.Drift),
-		Coordinator: j.Coordinator, Attempt: j.Attempt, Setbacks: each(j.Setbacks, setbackOf), Progress: progressOf(j.Progress),
+		Coordinator: j.Coordinator, Attempt: j.Attempt, Setbacks: each(j.Setbacks, setbackOf), Progress: progressOf(j.Progress), Fix: fixRecordOf(j),
 	}
 	if j.Rule == nil && j.OnlyTag != "" {
 		r.Filter, r.Dependents = Filter{Tags: []string{j.OnlyTag}}, CutTransactions
 	}
-	if r.OnlyTag = r.Filter.onlyTag(); j.Undoes != 0 {
+	if r.OnlyTag = r.Filter.onlyTag(); j.Undoes != 0 && pb.FixOfTag(r.OnlyTag) == j.Undoes {
+		r.Filter = Filter{}
+	} else if j.Undoes != 0 {
 		r.Filter, r.OnlyTag = Filter{}, pb.RewindTag(j.Undoes)
 	}
 	return r
@@ -258,15 +274,20 @@ func (c *Client) startedEarlier(ctx context.Context, start *pb.StartRewind, refu
 //
 // The error is ErrRewindCancelled, ErrRefused or ErrRewindFailed if the rewind ended without changing anything,
 // and ErrUnknownOutcome if the wait ended first. The rewind then carries on unless it is cancelled.
+// For a fix it waits until that has ended, for as long as the cluster answers, and the error may also be ErrFixStopped.
 func (c *Client) WaitRewind(ctx context.Context, id uint64, progress func(Rewind)) (Rewind, error) {
 	return c.await(ctx, Rewind{ID: id}, progress)
 }
 
-func (c *Client) await(ctx context.Context, last Rewind, progress func(Rewind)) (Rewind, error) {
-	ctx, cancel := c.bounded(ctx)
+func pollRewind(id uint64) *pb.Request {
+	return &pb.Request{TimeoutMs: uint32(rewindPoll.Milliseconds()), Op: &pb.Request_GetRewind{GetRewind: &pb.GetRewind{Id: id, Wait: true}}}
+}
+
+func (c *Client) await(unbounded context.Context, last Rewind, progress func(Rewind)) (Rewind, error) {
+	ctx, cancel := c.bounded(unbounded)
 	defer cancel()
-	req := &pb.Request{TimeoutMs: uint32(rewindPoll.Milliseconds()), Op: &pb.Request_GetRewind{GetRewind: &pb.GetRewind{Id: last.ID, Wait: true}}}
-	for polls := 0; !last.Committed() && !last.Ended(); polls++ {
+	req := pollRewind(last.ID)
+	for polls := 0; !last.Committed() && !last.Ended() && last.Fix == nil; polls++ {
 		if polls > 0 {
 			sched.Sleep(ctx, c.rt, rewindPause)
 		}
@@ -288,6 +309,8 @@ func (c *Client) await(ctx context.Context, last Rewind, progress func(Rewind)) 
 		}
 	}
 	switch {
+	case last.Fix != nil:
+		return c.Fixes().await(unbounded, last, progress)
 	case last.Committed() && last.failure == pb.Code_UNKNOWN_OUTCOME:
 		return last, errorf(ErrUnknownOutcome, "rewind %d committed, but a range was lost before it had heard so; repeat the rewind once that range has been recovered", last.ID)
 	case last.Committed():

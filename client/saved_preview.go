@@ -43,6 +43,8 @@ func (c *Client) SavedPreview(ctx context.Context, id string) (SavedPreview, err
 	saved, err := c.savedPreview(ctx, id)
 	if err != nil {
 		return SavedPreview{}, err
+	} else if saved.Plan.Fix != nil {
+		return SavedPreview{}, errorf(ErrInvalid, "preview %s is of a fix, and not of a rewind; apply it as a fix", id)
 	}
 	start, at := saved.Plan, Timestamp(saved.Question.At)
 	plan := RewindPlan{

@@ -41,8 +41,8 @@ func (c *Client) View(ctx context.Context, id string) (*View, error) {
 }
 
 func (c *Client) view(ctx context.Context, question *pb.PreviewRewind, id string) (*View, error) {
-	v := &View{c, Timestamp(question.At), &pb.AfterRewind{Spans: question.Spans, To: question.To, Rule: question.Rule}}
-	if !question.Rule.Selective() {
+	v := &View{c, Timestamp(question.At), &pb.AfterRewind{Spans: question.Spans, To: question.To, Rule: question.Rule, Fix: question.Fix}}
+	if !question.Rule.Selective() && question.Fix == nil {
 		return v, nil
 	}
 	question.Listing = &pb.PreviewRewind_View{View: &pb.ViewQuery{Preview: id}}
@@ -84,7 +84,7 @@ func (v *View) apply(q *query, set []*pb.Span) error {
 		return errorf(ErrInvalid, "a read after a rewind is as of its preview, and takes no other time")
 	}
 	q.at = v.at
-	rewind := &pb.AfterRewind{Spans: keys.Clip(v.rewind.Spans, keys.Hull(set)), To: v.rewind.To, Rule: v.rewind.Rule, Exceptions: v.rewind.Exceptions}
+	rewind := &pb.AfterRewind{Spans: keys.Clip(v.rewind.Spans, keys.Hull(set)), To: v.rewind.To, Rule: v.rewind.Rule, Exceptions: v.rewind.Exceptions, Fix: v.rewind.Fix}
 	if len(rewind.Spans) == 0 {
 		return nil
 	}

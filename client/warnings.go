@@ -83,7 +83,7 @@ func (p *Preview) warn(ctx context.Context, uncounted bool) {
 		return t.LastWrite < p.At.Add(-recentWrite) || strings.HasPrefix(t.Tag, pb.RewindTagPrefix)
 	})
 	if p.meant.selective() {
-		if p.Plan.Undo == 0 && p.lastChosen > p.At.Add(-recentWrite) && (p.Filter.Until == 0 || p.Filter.Until > p.At) && !p.frozen(ctx) {
+		if p.Plan.Undo == 0 && p.lastChosen > p.At.Add(-recentWrite) && (p.Filter.Until == 0 || p.Filter.Until > p.At) && !p.client.frozen(ctx, p.Filter, p.meant.switched) {
 			add(StillWriting, "the filter chooses a write of %s, and may choose more: writes before the rewind commits are taken back too, and later ones stay", p.ageOf(p.lastChosen))
 		}
 	} else if len(writing) > 0 {
@@ -134,12 +134,12 @@ func (p *Preview) ageOf(at Timestamp) string {
 	return age + " ago"
 }
 
-// frozen reports whether one freeze is known to refuse every write that the rewind would choose.
-func (p *Preview) frozen(ctx context.Context) bool {
-	freezes, _ := p.client.Freezes(ctx) // without them, the warning stands
+// frozen reports whether one freeze is known to refuse every write that a filter chooses in a set of spans.
+func (c *Client) frozen(ctx context.Context, filter Filter, set []*pb.Span) bool {
+	freezes, _ := c.Freezes(ctx) // without them, the warning stands
 	return slices.ContainsFunc(freezes, func(f Freeze) bool {
 		spans, _ := wireSpans(f.Spans)
-		return f.At != 0 && !f.Releasing && f.Filter.includes(p.Filter) && len(keys.Subtract(p.meant.switched, spans)) == 0
+		return f.At != 0 && !f.Releasing && f.Filter.includes(filter) && len(keys.Subtract(set, spans)) == 0
 	})
 }
 

@@ -5,48 +5,15 @@ import (
 	"errors"
 	"slices"
 	"time"
-	"unicode/utf8"
-
-	"github.com/go-json-experiment/json"
-	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/ebbkv/ebb/client"
+	"github.com/ebbkv/ebb/internal/base/document"
 	"github.com/ebbkv/ebb/internal/base/when"
 	"github.com/ebbkv/ebb/internal/ui/view"
 )
 
 // Bytes is a key or a value in a request. It is nil only if it was not given.
-type Bytes []byte
-
-// UnmarshalJSON reads a string, or an object with the member base64.
-func (b *Bytes) UnmarshalJSON(data []byte) (err error) {
-	if data[0] == '"' {
-		*b, err = jsontext.AppendUnquote(make([]byte, 0, len(data)), data)
-		return err
-	}
-	var binary struct {
-		Base64 *[]byte `json:"base64"`
-	}
-	if err = json.Unmarshal(data, &binary, json.RejectUnknownMembers(true)); err != nil || binary.Base64 == nil {
-		return errors.New("not bytes")
-	}
-	*b = append(Bytes{}, *binary.Base64...)
-	return nil
-}
-
-// MarshalJSON writes what UnmarshalJSON reads.
-func (b Bytes) MarshalJSON() ([]byte, error) {
-	if utf8.Valid(b) {
-		return jsontext.AppendQuote(nil, b)
-	}
-	return json.Marshal(map[string][]byte{"base64": b})
-}
-
-// UnmarshalText reads a parameter of a query, where percent-encoding can give any byte.
-func (b *Bytes) UnmarshalText(text []byte) error {
-	*b = append(Bytes{}, text...)
-	return nil
-}
+type Bytes = document.Bytes
 
 // given counts the members of a choice that are set.
 func given(members ...bool) int {

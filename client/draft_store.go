@@ -1,0 +1,98 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"encoding/hex"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/ebbkv/ebb/internal/base/keys"
+	"github.com/ebbkv/ebb/internal/base/pb"
+)
+
+// DraftID names a draft that the cluster has stored for a preview or a fix.
+type DraftID struct {
+	digest [sha256.Size]byte
+	bytes  uint64
+}
+
+// Given reports whether the id is not the zero one.
+func (id DraftID) Given() bool { return id.bytes != 0 }
+
+func (id DraftID) String() string { return fmt.Sprintf("%x-%d", id.digest, id.bytes) }
+
+// MarshalText returns what String does.
+func (id DraftID) MarshalText() ([]byte, error) { return []byte(id.String()), nil }
+
+// UnmarshalText reads what String returns.
+func (id *DraftID) UnmarshalText(b []byte) error {
+	digits, size, _ := strings.Cut(string(b), "-")
+	digest, badDigest := hex.DecodeString(digits)
+	n, badSize := strconv.ParseUint(size, 10, 64)
+	if badDigest != nil || badSize != nil || len(digest) != sha256.Size || n == 0 {
+		return errorf(ErrInvalid, "%.80q is not the id of a draft; the plan in a preview's answer has it", b)
+	}
+	*id = draftIDOf(&pb.Draft{Digest: digest, Bytes: n})
+	return nil
+}
+
+func (id DraftID) message() *pb.Draft { return &pb.Draft{Digest: id.digest[:], Bytes: id.bytes} }
+
+func draftIDOf(d *pb.Draft) (id DraftID) {
+	copy(id.digest[:], d.GetDigest())
+	id.bytes = d.GetBytes()
+	return id
+}
+
+func encodeDraft(transactions []*pb.DraftTxn) (DraftID, []byte, error) {
+	if len(transactions) == 0 {
+		return DraftID{}, nil, errorf(ErrNotFound, "the draft has no transaction, so there is nothing to fix")
+	}
+	data, err := (&pb.DraftContent{Transactions: transactions}).MarshalVT()
+	return DraftID{sha256.Sum256(data), uint64(len(data))}, data, err
+}
+
+// store uploads a plan's draft, and returns the plan that names it.
+func (f Fixes) store(ctx context.Context, plan FixPlan) (FixPlan, error) {
+	transactions := plan.Draft.transactions()
+	id, data, err := encodeDraft(transactions)
+	if err != nil {
+		return plan, err
+	}
+	spans, first, last := extentOf(transactions)
+	now, err := f.c.instant(ctx, spansOf(spans), plan.At, 0)
+	if err == nil && last > now {
+		err = errorf(ErrInvalid, "the draft has a transaction that read at %v, which is after the fix's snapshot, %v", last, now)
+	}
+	// The first request has no data, and finds out how much the cluster has already.
+	put := &pb.PutDraft{Draft: id.message(), Spans: spans}
+	for err == nil && put.Offset < id.bytes {
+		var resp *pb.Response
+		resp, err = f.c.ask(ctx, &pb.Request{Op: &pb.Request_PutDraft{PutDraft: put}})
+		stored := min(resp.GetDraft().GetBytes(), id.bytes)
+		put = &pb.PutDraft{Draft: put.Draft, Spans: spans, Offset: stored, Data: data[stored:min(stored+keys.MaxDraftPiece, id.bytes)]}
+	}
+	plan.Draft, plan.Stored, plan.Spans, plan.To, plan.At = nil, id, spansOf(spans), first, now
+	return plan, err
+}
+
+// extentOf returns a few spans that hold every key of some transactions, and the first and last of their snapshots.
+func extentOf(transactions []*pb.DraftTxn) (spans []*pb.Span, first, last Timestamp) {
+	list := &keyList{listLimits: usualLists}
+	first = Timestamp(transactions[0].ReadAt)
+	for _, t := range transactions {
+		first, last = min(first, Timestamp(t.ReadAt)), max(last, Timestamp(t.ReadAt))
+		list.keys, spans = append(list.keys, t.ReadKeys...), append(spans, t.ReadSpans...)
+		for _, w := range t.Writes {
+			list.keys = append(list.keys, w.Key)
+		}
+	}
+	slices.SortFunc(list.keys, bytes.Compare)
+	list.keys = slices.CompactFunc(list.keys, bytes.Equal)
+	around, _ := wireSpans(list.spansAround()) // the draft has checked each key
+	return keys.Normalize(append(spans, around...)), first, last
+}
