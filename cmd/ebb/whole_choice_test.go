@@ -15,7 +15,8 @@ func TestPrintedFollowUpsChooseTheSameTransactions(t *testing.T) {
 	previewed := s.run(choice)
 	applied := s.run("ebb rewind --apply %s --yes", s.run(choice+" --json").field("preview"))
 	for _, printed := range []result{previewed, applied, s.run("ebb rewinds 1").says(`after == "EUR"`)} {
-		_, advice, _ := strings.Cut(printed.stdout, "build on them:\n")
+		_, advice, _ := strings.Cut(printed.stdout, "Take back those that stay too")
+		_, advice, _ = strings.Cut(advice, "\n")
 		advice, _, _ = strings.Cut(advice, "\n")
 		s.run("%s --changes --json", advice).has("key", "invoice/1")
 	}

@@ -102,6 +102,9 @@ func (a *app) printAccount(ctx context.Context, job client.Rewind, plan client.R
 	a.printRediscarded(outcome)
 	if outcome.Listed() > 0 {
 		a.printf("To list them: %s", a.command("rewinds", id, "--transactions"))
+		if view.SeenWhole(job) {
+			a.offerFix(ctx, view.Outcome{Plan: view.SameWrites(job, plan), Account: job.Account}, nil)
+		}
 		a.printAlternatives(view.FollowUps(ctx, a.client, job, plan))
 	}
 	if doubts := outcome.Doubts(); len(doubts) > 0 {

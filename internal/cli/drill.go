@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -27,6 +28,7 @@ type drillFlags struct {
 	drill.Config
 	worker, plot                    string
 	noIncident, ladder, printSplits bool
+	fixes                           bool
 	step, retention                 durationFlag
 	valueSize, memory               sizeFlag
 }
@@ -44,6 +46,7 @@ With --endpoints it uses that cluster instead, and writes only under --prefix. I
 		Example: `  ebb drill
   ebb drill --filtered                     # undo only the bad deploy's writes
   ebb drill --ledger                       # repair a ledger, and audit its books
+  ebb drill --fixes                        # fix a blanked field and a wrong tax, in an ordinary service
   ebb drill --nodes 5 --invoices 6000000 --corrupt 3000000 --kill
   ebb drill --no-incident --mix plain --invoices 1000000 --ranges 30 --ladder
   ebb drill --endpoints db1:7100 --seed 7 --worker 0/30 --rate 1250000`,
@@ -67,7 +70,7 @@ func (f *drillFlags) define(cmd *cobra.Command) {
 	flags.SortFlags = false
 	f.valueSize, f.step = sizeFlag(f.ValueSize), durationFlag(3*time.Second)
 	flags.IntVar(&f.Invoices, "invoices", f.Invoices, "invoices to load, ten to an account")
-	flags.IntVar(&f.Corrupt, "corrupt", 0, "invoices that the bad deploy damages (default half of them)")
+	flags.IntVar(&f.Corrupt, "corrupt", 0, "invoices that the bad deploy damages (default half of them, or with --fixes a hundredth)")
 	flags.IntVar(&f.Ranges, "ranges", f.Ranges, "ranges that hold the damage, or all the data if there is no incident")
 	flags.IntVar(&f.OtherRanges, "other-ranges", 0, "ranges for the rest of the data (default as many as make all ranges alike)")
 	flags.IntVar(&f.Spans, "spans", f.Spans, "separate spans that hold the damage")
@@ -96,6 +99,7 @@ func (f *drillFlags) define(cmd *cobra.Command) {
 	flags.TimeVar(&f.RewindAt, "rewind-at", time.Time{}, []string{time.RFC3339}, "hold the rewind until this RFC 3339 `time`, to meet a fault from outside")
 	flags.BoolVar(&f.Checksum, "checksum", false, "under traffic, read all the data as of one time from each replica")
 
+	flags.BoolVar(&f.fixes, "fixes", false, "run a service that keeps everything by put, repair a blanked field and a wrong tax with fixes, and audit its books")
 	flags.BoolVar(&f.Ledger, "ledger", false, "run a billing service with JSON invoices and real balances, repair it by tag, and audit its books")
 	flags.StringVar(&f.Transfers, "transfers", f.Transfers, "how transfers change balances: add or update")
 	addDependents(cmd, &f.Dependents, client.KeepDependents, client.UndoDependents)
@@ -147,7 +151,11 @@ func (f *drillFlags) resolve(flags *pflag.FlagSet, running bool) error {
 	case !flags.Changed("seed"):
 		f.Seed = rand.Uint64N(1_000_000_000)
 	}
-	if !f.noIncident && !flags.Changed("corrupt") {
+	if f.fixes {
+		if err := f.resolveFixes(flags); err != nil {
+			return err
+		}
+	} else if !f.noIncident && !flags.Changed("corrupt") {
 		f.Corrupt = f.Invoices / 2
 	}
 	if f.ladder {
@@ -159,6 +167,38 @@ func (f *drillFlags) resolve(flags *pflag.FlagSet, running bool) error {
 		f.Cluster.NodeArgs = func(int) []string { return []string{"--memory", fmt.Sprint(uint64(f.memory))} }
 	}
 	return nil
+}
+
+func (f *drillFlags) resolveFixes(flags *pflag.FlagSet) (err error) {
+	taken := []string{"fixes", "invoices", "corrupt", "seed", "prefix", "nodes", "node-memory", "retention", "dir", "endpoints", "timeout", "json", "ca", "token-file", "tz"}
+	flags.Visit(func(flag *pflag.Flag) {
+		if !slices.Contains(taken, flag.Name) {
+			err = usagef("--fixes takes no --%s", flag.Name)
+		}
+	})
+	if !flags.Changed("corrupt") {
+		f.Corrupt = max(1, f.Invoices/100)
+	}
+	if f.Invoices < 1 || f.Corrupt < 1 {
+		return usagef("--fixes needs some --invoices, and some to --corrupt")
+	}
+	return err
+}
+
+func (a *app) drillFixes(ctx context.Context, config drill.Config) error {
+	result, err := drill.RunFixes(ctx, config)
+	if err != nil {
+		return err
+	} else if a.json {
+		err = a.printJSON(result)
+	} else {
+		a.notef("")
+		a.printf("%s", result)
+	}
+	if result.Wrong() > 0 {
+		return fmt.Errorf("the repairs left %s in the books", text.Count(result.Wrong(), "fault"))
+	}
+	return err
 }
 
 func (a *app) printSplits(config drill.Config) error {
@@ -180,15 +220,16 @@ func (a *app) drill(ctx context.Context, f *drillFlags) (err error) {
 		defer func() { _ = f.Client.Close() }()
 		f.Open = a.connect
 	}
-	f.Timeout = a.timeout
+	story := &story{app: a}
+	if f.Timeout, f.Tell, f.Progress = a.timeout, story.tell, story.progress; f.fixes {
+		return a.drillFixes(ctx, f.Config)
+	}
 	if err := f.Check(); err != nil {
 		return usagef("%w", err)
 	}
 	if _, err := os.Stat(filepath.Dir(f.plot)); err != nil { // now, rather than after a long run
 		return usagef("--plot: %w", err)
 	}
-	story := &story{app: a}
-	f.Tell, f.Progress = story.tell, story.progress
 	result, err := drill.Run(ctx, f.Config)
 	if err != nil {
 		return err

@@ -32,13 +32,18 @@ type planFlags struct {
 }
 
 func (f *planFlags) add(cmd *cobra.Command) {
+	f.addConsent(cmd)
+	cmd.Flags().BoolVar(&f.acceptOldHistory, "accept-old-history", false, "repair or undo writes of releases before 0.3.0, which may revive erased keys or cut transactions")
+	f.changeFlags.add(cmd, "with --dry-run: ")
+}
+
+// addConsent adds the flags that a fix has too.
+func (f *planFlags) addConsent(cmd *cobra.Command) {
 	flags := cmd.Flags()
 	flags.BoolVar(&f.dryRun, "dry-run", false, "show the preview and change nothing")
 	flags.BoolVarP(&f.yes, "yes", "y", false, "do not ask")
-	flags.BoolVar(&f.noPreview, "no-preview", false, "with --yes: skip counting the changes, which takes longer than the rewind")
+	flags.BoolVar(&f.noPreview, "no-preview", false, "with --yes: start at once, without the preview")
 	flags.StringVar(&f.reason, "reason", "", "why, for the record in ebb rewinds")
-	flags.BoolVar(&f.acceptOldHistory, "accept-old-history", false, "repair or undo writes of releases before 0.3.0, which may revive erased keys or cut transactions")
-	f.changeFlags.add(cmd, "with --dry-run: ")
 	cmd.MarkFlagsMutuallyExclusive("dry-run", "no-preview")
 }
 

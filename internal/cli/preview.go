@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/ebbkv/ebb/client"
+	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/text"
 	"github.com/ebbkv/ebb/internal/ui/result"
 	"github.com/ebbkv/ebb/internal/ui/view"
@@ -99,7 +100,7 @@ func (a *app) dryRun(ctx context.Context, p *client.Preview, f changeFlags) (err
 	default:
 		a.printPreview(ctx, p)
 		a.printf("")
-		a.printAdvice(p)
+		a.printAdvice(ctx, p)
 		a.printSaved(a.savePreview(ctx, p))
 		a.printf("This was a dry run. Nothing was changed.")
 	}
@@ -120,7 +121,7 @@ func (a *app) approve(ctx context.Context, p *client.Preview, yes bool) (bool, e
 		out.printf("")
 	}
 	if !yes || p.Refusal != nil {
-		out.printAdvice(p)
+		out.printAdvice(ctx, p)
 	}
 	switch {
 	case p.Refusal != nil:
@@ -139,7 +140,9 @@ func (a *app) approve(ctx context.Context, p *client.Preview, yes bool) (bool, e
 }
 
 func (a *app) printPreview(ctx context.Context, p *client.Preview) {
-	if p.Plan.Undo != 0 {
+	if p.Plan.Undo != 0 && pb.FixOfTag(p.OnlyTag) == p.Plan.Undo {
+		a.printf("Undo fix %d, by taking back its transactions", p.Plan.Undo)
+	} else if p.Plan.Undo != 0 {
 		a.printf("Undo rewind %d of %s", p.Plan.Undo, view.Spans(p.Spans, len(p.Spans)))
 	} else {
 		a.printf("Rewind %s", view.Spans(p.Plan.Spans, len(p.Plan.Spans)))
@@ -180,7 +183,7 @@ func (a *app) printPreview(ctx context.Context, p *client.Preview) {
 }
 
 // printAdvice prints the commands that answer what a preview has found.
-func (a *app) printAdvice(p *client.Preview) {
+func (a *app) printAdvice(ctx context.Context, p *client.Preview) {
 	outcome := view.Outcome{Plan: p.Plan, Account: p.Account}
 	if filter, ok := view.WorthFreezing(p); ok && len(p.Plan.Spans) <= spelledSpans {
 		// A name stands for one choice of keys and writers, so it is made from them.
@@ -193,7 +196,10 @@ func (a *app) printAdvice(p *client.Preview) {
 	}
 	a.printNotLookedFor(p, outcome)
 	a.printLowered(p)
-	a.printAlternatives(outcome.Alternatives(p))
+	if p.Refusal == nil {
+		a.offerFix(ctx, outcome, p.Samples)
+	}
+	a.printAlternatives(view.NameDiscards(ctx, a.client, p.Plan, outcome.Alternatives(p)))
 }
 
 // printNotLookedFor points to the list of good writes that relied on the damage. Only a rewind with a filter has one.

@@ -69,40 +69,14 @@ would be. --apply ID commits that plan, and reports the transactions that have c
 			err = how.check(a)
 		}
 		if err == nil {
-			plan.To, err = a.fixedInstant(ctx, what.to)
-		}
-		if err == nil {
-			plan.Filter, err = a.filter(ctx, &what.filter)
+			err = a.chooseWrites(ctx, &plan, &what, how)
 		}
 		if err != nil {
 			return err
 		}
-		if what.only.Given() {
-			plan = plan.Only(what.only)
-		}
-		if until := plan.Filter.Until; until != 0 && until <= plan.To {
-			return usagef("--until is %s, which is not after --to, %s", a.describe(until), a.describe(plan.To))
-		}
-		a.noteSince(ctx, plan.To)
-		what.chosen.describe(&what.spans)
-		if err := a.choose(ctx, &plan, &what.chosen, how.yes && !how.dryRun); err != nil {
-			return err
-		}
 		return a.rewind(ctx, plan, how)
 	})
-	what.spans.add(cmd)
-	what.to.add(cmd, "to", "the time `T` to go back to; writes at exactly T are kept (default with tags: before their first write)")
-	what.filter.add(cmd)
-	what.filter.until.add(cmd, "until", "only the writes up to time `T`")
-	cmd.Flags().Func("only-transaction", "only the one transaction that has this `ID` in the list of --transactions", func(id string) error {
-		return what.only.UnmarshalText([]byte(id))
-	})
-	cmd.MarkFlagsMutuallyExclusive("only-transaction", "to")
-	cmd.MarkFlagsMutuallyExclusive("only-transaction", "until")
-	what.chosen.add(cmd)
-	cmd.Flags().BoolVar(&what.ignoreAlwaysLeave, "ignore-always-leave", false, "do not leave the prefixes of ebb settings --always-leave; counters are left all the same")
-	cmd.Flags().StringArrayVar(&what.leave, "leave", nil, "never change the keys that start with `P` (repeatable)")
-	cmd.Flags().StringArrayVar(&what.leaveRanges, "leave-range", nil, "never change the keys in `START..END` (repeatable)")
+	what.addChoice(cmd, "the time `T` to go back to; writes at exactly T are kept (default with tags: before their first write)")
 	addNoCounters(cmd, &what.noCounters)
 	addDependents(cmd, &what.dependents, client.KeepDependents, client.UndoDependents, client.CutTransactions)
 	cmd.Flags().Uint64Var(&what.maxDiscards, "max-discards", 0, "refuse to discard more than `N` other transactions (default after a preview: twice its count)")
@@ -111,9 +85,59 @@ would be. --apply ID commits that plan, and reports the transactions that have c
 	return cmd
 }
 
+// addChoice adds the flags that choose keys and writes, which a fix has too.
+func (f *rewindFlags) addChoice(cmd *cobra.Command, toUsage string) {
+	f.spans.add(cmd)
+	f.to.add(cmd, "to", toUsage)
+	f.filter.add(cmd)
+	f.filter.until.add(cmd, "until", "only the writes up to time `T`")
+	cmd.Flags().Func("only-transaction", "only the one transaction that has this `ID` in the list of --transactions", func(id string) error {
+		return f.only.UnmarshalText([]byte(id))
+	})
+	cmd.MarkFlagsMutuallyExclusive("only-transaction", "to")
+	cmd.MarkFlagsMutuallyExclusive("only-transaction", "until")
+	f.chosen.add(cmd)
+	cmd.Flags().BoolVar(&f.ignoreAlwaysLeave, "ignore-always-leave", false, "do not leave the prefixes of ebb settings --always-leave; counters are left all the same")
+	cmd.Flags().StringArrayVar(&f.leave, "leave", nil, "never change the keys that start with `P` (repeatable)")
+	cmd.Flags().StringArrayVar(&f.leaveRanges, "leave-range", nil, "never change the keys in `START..END` (repeatable)")
+}
+
+// keysOf returns a plan that has only the keys to change and to leave.
+func (a *app) keysOf(f *rewindFlags) (plan client.RewindPlan, err error) {
+	if plan.Spans, err = a.spans(&f.spans); err != nil {
+		return plan, err
+	}
+	prefixes, err := a.parseSpans("leave", "prefix", f.leave)
+	if err != nil {
+		return plan, err
+	}
+	ranges, err := a.parseSpans("leave-range", "range", f.leaveRanges)
+	plan.Leave, plan.IgnoreAlwaysLeave = slices.Concat(prefixes, ranges), f.ignoreAlwaysLeave
+	return plan, err
+}
+
+// chooseWrites gives a plan its times and its filter.
+func (a *app) chooseWrites(ctx context.Context, plan *client.RewindPlan, f *rewindFlags, how planFlags) (err error) {
+	if plan.To, err = a.fixedInstant(ctx, f.to); err != nil {
+		return err
+	}
+	if plan.Filter, err = a.filter(ctx, &f.filter); err != nil {
+		return err
+	}
+	if f.only.Given() {
+		*plan = plan.Only(f.only)
+	}
+	if until := plan.Filter.Until; until != 0 && until <= plan.To {
+		return usagef("--until is %s, which is not after --to, %s", a.describe(until), a.describe(plan.To))
+	}
+	a.noteSince(ctx, plan.To)
+	f.chosen.describe(&f.spans)
+	return a.choose(ctx, plan, &f.chosen, how.yes && !how.dryRun)
+}
+
 // plan returns as much of a plan as needs no cluster: all but its times and its filter.
 func (a *app) plan(f *rewindFlags, given func(flag string) bool) (plan client.RewindPlan, err error) {
-	if plan.Spans, err = a.spans(&f.spans); err != nil {
+	if plan, err = a.keysOf(f); err != nil {
 		return plan, err
 	}
 	switch {
@@ -124,16 +148,10 @@ func (a *app) plan(f *rewindFlags, given func(flag string) bool) (plan client.Re
 		return plan, usagef("without a filter, every write since that time is discarded, so --dependents and --max-discards do not apply; " +
 			"say which writes are bad, as in --only-tag deploy-4711")
 	}
-	prefixes, err := a.parseSpans("leave", "prefix", f.leave)
-	if err != nil {
-		return plan, err
-	}
 	if f.noCounters {
 		plan.NotCounters = []client.Span{client.All()}
 	}
-	ranges, err := a.parseSpans("leave-range", "range", f.leaveRanges)
-	plan.Leave, plan.Dependents = slices.Concat(prefixes, ranges), f.dependents
-	plan.IgnoreAlwaysLeave = f.ignoreAlwaysLeave
+	plan.Dependents = f.dependents
 	if given("max-discards") {
 		plan.MaxDiscards = &f.maxDiscards
 	}

@@ -24,8 +24,8 @@ func rewindsCommand(a *app) *cobra.Command {
 	var limit countFlag
 	cmd := &cobra.Command{
 		Use:   "rewinds [ID]",
-		Short: "List rewinds with who, when and why, or show one and what it changed",
-		Long: `List rewinds, newest first, or show one. The records are kept for ever. A rewind's changes,
+		Short: "List rewinds and fixes with who, when and why, or show one and what it changed",
+		Long: `List rewinds and fixes, newest first, or show one. They share their ids. The records are kept for ever. A rewind's changes,
 conflicts and transactions can be listed while the time it went back to is still readable.`,
 		Example: `  ebb rewinds
   ebb rewinds 12
@@ -57,7 +57,7 @@ conflicts and transactions can be listed while the time it went back to is still
 func cancelCommand(a *app) *cobra.Command {
 	return &cobra.Command{
 		Use:     "cancel ID",
-		Short:   "Stop a rewind that has not committed",
+		Short:   "Stop a rewind that has not committed, or a fix that has not ended",
 		Example: "  ebb rewinds cancel 13",
 		Args:    arguments(1, 1),
 		RunE: a.connected(func(ctx context.Context, args []string) error {
@@ -73,15 +73,20 @@ func cancelCommand(a *app) *cobra.Command {
 			if a.json {
 				return a.printJSON(result.RewindOf(job))
 			}
+			if job.Fix != nil {
+				a.printf("Fix %d is %s.", id, job.Phase)
+				a.printFixOutcome(job)
+				return nil
+			}
 			a.printf("Rewind %d is %s. It changed nothing.", id, job.Phase)
 			return nil
 		}),
 	}
 }
 
-// parseRewindID accepts 12, and rewind:12 as it appears in tags.
+// parseRewindID accepts 12, and rewind:12 or fix:12 as it appears in tags.
 func parseRewindID(arg string) (uint64, error) {
-	id, err := strconv.ParseUint(strings.TrimPrefix(arg, pb.RewindTagPrefix), 10, 64)
+	id, err := strconv.ParseUint(strings.TrimPrefix(strings.TrimPrefix(arg, pb.RewindTagPrefix), pb.FixTagPrefix), 10, 64)
 	if err != nil || id == 0 {
 		return 0, usagef("%q is not the id of a rewind, which is a number; `ebb rewinds` lists them", arg)
 	}
@@ -116,6 +121,9 @@ func (a *app) showPlan(r client.Rewind) string {
 		return fmt.Sprintf("undo of %d", r.Undoes)
 	}
 	r.Spans = r.Spans[:min(len(r.Spans), 2)]
+	if r.Fix != nil {
+		return "fix of " + view.Scope(r) + ", " + strings.Join(view.FixClauses(r.Fix.Plan, a.showTime), ", ")
+	}
 	s := view.Scope(r) + " to " + a.showTime(r.To)
 	if !r.Filter.Empty() {
 		s += ", only " + view.Chosen(r.Filter, a.showTime)
@@ -131,6 +139,9 @@ func (a *app) showPlan(r client.Rewind) string {
 
 func (a *app) showRewind(ctx context.Context, id uint64, f changeFlags, wait bool) error {
 	job, err := a.client.GetRewind(ctx, id)
+	if job.Fix != nil {
+		return a.showFix(ctx, job, f, wait)
+	}
 	if err == nil && wait && !job.Committed() {
 		if _, err = a.follow(ctx, job); err == nil {
 			job, err = a.client.GetRewind(ctx, id)
@@ -156,13 +167,7 @@ func (a *app) showRewind(ctx context.Context, id uint64, f changeFlags, wait boo
 		_, _ = a.syncClock(ctx) // without it there are just no ages
 		a.printRewind(job)
 		if job.Committed() {
-			undos, err := view.Undos(ctx, a.client, job)
-			if err != nil {
-				a.notef("Could not see whether it has been undone: %v", err)
-			}
-			for _, undo := range undos {
-				a.printf("Rewind %d %s.", undo.ID, undo.Effect())
-			}
+			a.printUndos(ctx, job)
 			a.printAccount(ctx, job, view.PlanOf(job))
 			a.printWarnings(job.Warnings)
 		}
@@ -192,9 +197,19 @@ func (a *app) countRewound(ctx context.Context, job client.Rewind, report *resul
 	}
 }
 
-func (a *app) printRewind(r client.Rewind) {
-	t := a.table()
-	t.row("Rewind", r.ID)
+func (a *app) printUndos(ctx context.Context, job client.Rewind) {
+	undos, err := view.Undos(ctx, a.client, job)
+	if err != nil {
+		a.notef("Could not see whether it has been undone: %v", err)
+	}
+	for _, undo := range undos {
+		a.printf("Rewind %d %s.", undo.ID, undo.Effect())
+	}
+}
+
+// describeJob adds the rows that the records of rewinds and fixes share.
+func (a *app) describeJob(t table, kind string, r client.Rewind) {
+	t.row(kind, r.ID)
 	t.row("State", view.Phase(r))
 	t.row("Requested", a.describe(r.Requested))
 	t.row("By", cmp.Or(r.User, "-"))
@@ -202,10 +217,25 @@ func (a *app) printRewind(r client.Rewind) {
 	if r.Undoes != 0 {
 		t.row("Undoes", r.Undoes)
 	}
-	t.row("Spans", view.Scope(r)+", in "+text.Count(r.Ranges, "range"))
+	if r.Fix != nil {
+		t.row("Spans", view.Scope(r))
+	} else {
+		t.row("Spans", view.Scope(r)+", in "+text.Count(r.Ranges, "range"))
+	}
 	if left := view.LeftScope(r); left != "" {
 		t.row("Leaving", left)
 	}
+}
+
+func (a *app) describeSetbacks(t table, r client.Rewind) {
+	for _, s := range r.Setbacks {
+		t.row("Setback", a.showTime(s.At)+", "+view.Setback(s))
+	}
+}
+
+func (a *app) printRewind(r client.Rewind) {
+	t := a.table()
+	a.describeJob(t, "Rewind", r)
 	t.row("To", a.describe(r.To))
 	if !r.Filter.Empty() {
 		t.row("Only", view.Chosen(r.Filter, a.describe))
@@ -222,8 +252,6 @@ func (a *app) printRewind(r client.Rewind) {
 	if r.Committed() {
 		t.row("Committed", a.describe(r.At))
 	}
-	for _, s := range r.Setbacks {
-		t.row("Setback", a.showTime(s.At)+", "+view.Setback(s))
-	}
+	a.describeSetbacks(t, r)
 	t.flush()
 }

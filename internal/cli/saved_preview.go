@@ -16,7 +16,7 @@ type afterFlag struct{ id string }
 
 // add is given the command's flag of a time, which it must have already.
 func (f *afterFlag) add(cmd *cobra.Command, timeFlag string) {
-	cmd.Flags().StringVar(&f.id, "after-rewind", "", "show the data as the rewind would leave it whose --dry-run gave this `ID`")
+	cmd.Flags().StringVar(&f.id, "after-rewind", "", "show the data as the rewind or fix would leave it whose --dry-run gave this `ID`")
 	cmd.MarkFlagsMutuallyExclusive("after-rewind", timeFlag)
 }
 

@@ -15,10 +15,12 @@ func undoCommand(a *app) *cobra.Command {
 	var dependents client.Dependents
 	cmd := &cobra.Command{
 		Use:   "undo ID",
-		Short: "Put back what a rewind changed",
+		Short: "Put back what a rewind or a fix changed",
 		Long: `Put back what a rewind changed. A transaction stays as the rewind left it, whole, if any of its keys has
 been put or deleted since, or a later rewind has taken back any of it.
 With --dependents cut, each key is decided by itself.
+The undo of a fix takes back the transactions that have its tag. To keep later changes to the same keys' other
+fields instead, revert it: ebb fix --all --only-tag fix:ID --revert.
 An undo is itself a rewind, with an id of its own, so it can be undone too.
 A rewind can be undone for as long as the retention window, or a pin, reaches back to it.`,
 		Example: `  ebb rewinds

@@ -14,18 +14,16 @@ import (
 
 // onOwnCluster starts a cluster, runs the drill on it and stops it. A node that exits by itself fails
 // the drill. The cluster's folder is removed unless the caller named it, or it holds evidence of a bug.
-func (d *drill) onOwnCluster(ctx context.Context) (err error) {
+func (d *drill) onOwnCluster(ctx context.Context, splits [][]byte, run func(context.Context) error, wrong func() bool) (err error) {
 	options := d.Cluster
-	if options.SplitKeys, err = d.SplitKeys(); err != nil {
-		return err
-	}
+	options.SplitKeys = splits
 	var crash error
 	if options.Dir == "" {
 		if options.Dir, err = os.MkdirTemp("", "ebb-drill-"); err != nil {
 			return err
 		}
 		defer func() {
-			if crash != nil || d.record.Verdict().Wrong > 0 {
+			if crash != nil || wrong() {
 				d.tell("The nodes' data and logs are kept in %s.", options.Dir)
 			} else {
 				err = errors.Join(err, os.RemoveAll(options.Dir))
@@ -56,7 +54,7 @@ func (d *drill) onOwnCluster(ctx context.Context) (err error) {
 		case <-finished:
 		}
 	})
-	err = d.join(ctx)
+	err = run(ctx)
 	close(finished)
 	watching.Wait()
 	return cmp.Or(crash, err)

@@ -66,10 +66,11 @@ func Run(ctx context.Context, config Config) (*report.Report, error) {
 	if err := d.openRecord(); err != nil {
 		return nil, err
 	}
-	if d.Client == nil {
-		err = d.onOwnCluster(ctx)
-	} else {
+	var splits [][]byte
+	if d.Client != nil {
 		err = d.join(ctx)
+	} else if splits, err = d.SplitKeys(); err == nil {
+		err = d.onOwnCluster(ctx, splits, d.join, func() bool { return d.record.Verdict().Wrong > 0 })
 	}
 	if err != nil {
 		return nil, d.withWrongAnswers(err)

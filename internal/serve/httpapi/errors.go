@@ -61,6 +61,7 @@ var codes = []struct {
 	{"refused", http.StatusConflict, client.ErrRefused, noWire},
 	{"rewind_cancelled", http.StatusConflict, client.ErrRewindCancelled, noWire},
 	{"rewind_failed", http.StatusConflict, client.ErrRewindFailed, noWire},
+	{"fix_stopped", http.StatusConflict, client.ErrFixStopped, noWire},
 	{"disk_full", http.StatusInsufficientStorage, client.ErrDiskFull, noWire},
 	{codeOverloaded, http.StatusTooManyRequests, client.ErrOverloaded, pb.Code_OVERLOADED},
 	{codeUnavailable, http.StatusServiceUnavailable, client.ErrUnavailable, pb.Code_UNAVAILABLE},
@@ -93,7 +94,7 @@ type Failure struct {
 type Problem struct {
 	Code     Code             `json:"code"`
 	Message  string           `json:"message" doc:"For people. It may change."`
-	Outcome  string           `json:"outcome" enum:"not_applied,unknown,applied" doc:"not_applied: this request changed nothing. unknown: it may have, or may yet. applied: the transaction committed, but part of its answer cannot be given."`
+	Outcome  string           `json:"outcome" enum:"not_applied,unknown,applied" doc:"not_applied: this request changed nothing. unknown: it may have, or may yet. applied: the transaction committed, but part of its answer cannot be given; or a fix stopped after some of its writes."`
 	Earliest client.Timestamp `json:"earliest,omitzero" doc:"With too_old, the earliest time that can be read."`
 	Txn      *TxnResult       `json:"txn,omitzero" doc:"What is known of a transaction that was decided, such as one whose condition failed."`
 	FirstUse *FirstUse        `json:"first_use,omitzero" doc:"With key_reused, what became of the transaction that has used the key."`

@@ -131,30 +131,45 @@ type RewindRequest struct {
 }
 
 func (c *call) rewind(in *RewindRequest) (*result.Rewind, error) {
-	key, err := c.idempotencyKey()
+	token, err := c.jobToken(in.To.moves() || in.Until.moves(), "to and until")
 	if err != nil {
 		return nil, err
-	}
-	if key != "" && (in.To.moves() || in.Until.moves()) {
-		return nil, invalid("with an idempotency key, to and until must name the same moments each time; give timestamps, or the plan from a preview")
 	}
 	plan, err := c.plan(&in.RewindPlan)
-	if err != nil && key != "" && problemOf(err, false).Code != codeInvalid {
-		// Its preview may have expired, or its date fallen into doubt, since another copy started a rewind.
-		p := problemf(problemOf(err, false).Code, "%v; if this idempotency key has been used before, look for its rewind in GET /v1/rewinds", err)
-		p.Outcome = unknown
-		return nil, p
-	} else if err != nil {
-		return nil, err
+	if err != nil {
+		return nil, unstarted(token, err)
 	}
-	if key != "" {
-		plan.Token = fmt.Sprintf("%x", sha256.Sum256([]byte(key))) // a token is shorter than a key may be
-	}
+	plan.Token = token
 	job, err := c.DB.StartRewind(c.ctx, plan)
+	return c.started(job, err, in.NoWait)
+}
+
+// jobToken returns the token that the request's idempotency key stands for, or "". moves says that one of the named times is an age.
+func (c *call) jobToken(moves bool, times string) (string, error) {
+	key, err := c.idempotencyKey()
+	if err != nil || key == "" {
+		return "", err
+	} else if moves {
+		return "", invalid("with an idempotency key, %s must name the same moments each time; give timestamps, or the plan from a preview", times)
+	}
+	return fmt.Sprintf("%x", sha256.Sum256([]byte(key))), nil // a token is shorter than a key may be
+}
+
+// unstarted is given the error of a plan. Its preview may have expired, or its date fallen into doubt, since another copy started a job.
+func unstarted(token string, err error) error {
+	if token == "" || problemOf(err, false).Code == codeInvalid {
+		return err
+	}
+	p := problemf(problemOf(err, false).Code, "%v; if this idempotency key has been used before, look for its rewind in GET /v1/rewinds", err)
+	p.Outcome = unknown
+	return p
+}
+
+// started answers a request that has tried to start a job.
+func (c *call) started(job client.Rewind, err error, noWait bool) (*result.Rewind, error) {
 	if err != nil {
 		return nil, err
-	}
-	if in.NoWait && !job.Ended() {
+	} else if noWait && !job.Ended() {
 		return new(result.RewindOf(job)), nil
 	}
 	return c.await(job)
@@ -167,7 +182,9 @@ func (c *call) await(job client.Rewind) (*result.Rewind, error) {
 		return new(result.RewindOf(last)), nil
 	}
 	p := problemOf(err, true)
-	if errors.Is(err, client.ErrRewindFailed) || errors.Is(err, client.ErrRewindCancelled) {
+	if errors.Is(err, client.ErrFixStopped) {
+		job, p.Outcome = last, applied
+	} else if errors.Is(err, client.ErrRewindFailed) || errors.Is(err, client.ErrRewindCancelled) {
 		job = last
 	} else {
 		p.Outcome = unknown

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"iter"
 	"strconv"
+	"strings"
 
 	"github.com/ebbkv/ebb/client"
 	"github.com/ebbkv/ebb/internal/ui/view"
@@ -21,6 +22,9 @@ type record struct {
 	// Running is set while it may yet commit.
 	Running  bool
 	Troubles []trouble
+	// Does and Did describe a fix.
+	Does string
+	Did  []string
 }
 
 type trouble struct {
@@ -38,6 +42,13 @@ func (v *visit) record(r client.Rewind) record {
 	shown := record{
 		Rewind: r, Troubles: troubles, Link: v.jobLink(r.ID), UndoesLink: v.jobLink(r.Undoes), Scope: view.Scope(r), Left: view.LeftScope(r), State: view.Phase(r),
 		Asked: v.moment(r.Requested), Back: v.moment(r.To), Committed: v.moment(r.At), Running: !r.Committed() && !r.Ended(),
+	}
+	if r.Fix != nil {
+		shown.Does = strings.Join(view.FixClauses(r.Fix.Plan, v.show), ", ")
+		if !r.Partial {
+			shown.Did = view.FixOutcome{Plan: r.Fix.Plan, Account: r.Fix.Account, Done: true}.Lines()
+		}
+		return shown
 	}
 	if !r.Filter.Empty() {
 		shown.Chosen = view.Chosen(r.Filter, v.show)
@@ -114,6 +125,9 @@ func (v *visit) job() error {
 	if err != nil {
 		return err
 	}
+	if r.Fix != nil {
+		return v.add("fixRecord", head)
+	}
 	if err := v.add("record", head); err != nil || !r.Committed() {
 		return err
 	}
@@ -148,10 +162,10 @@ type undoRow struct {
 func (v *visit) jobHead(r client.Rewind) (h jobHead, err error) {
 	h = jobHead{Job: v.record(r), Allowed: !r.Partial && v.mayRewind(r.Spans), Drift: view.Drift(r)}
 	h.Progress, h.Cancel = link{path: h.Job.Link.path + "/progress"}, h.Job.Link.To(h.Job.Link.path+"/cancel")
-	if r.Phase == client.Failed && view.SeenWhole(r) && len(r.Spans) <= linkedSpans && r.ListedKeys == 0 {
+	if r.Phase == client.Failed && r.Fix == nil && view.SeenWhole(r) && len(r.Spans) <= linkedSpans && r.ListedKeys == 0 {
 		h.Again = new(planLink(view.PlanOf(r)))
 	}
-	if !r.Committed() {
+	if !r.Undoable() {
 		return h, nil
 	}
 	undos, err := view.Undos(v.ctx, v.db, r)

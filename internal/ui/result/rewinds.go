@@ -167,6 +167,7 @@ type Rewind struct {
 	Missed          []Warning `json:"missed,omitzero" doc:"Warnings of matches of that expression which came too late for the rewind."`
 	Preview         string    `json:"preview,omitzero" doc:"The id of the preview that it applies."`
 	Changed         *Drift    `json:"changed_sides,omitzero" doc:"How it differs from that preview, once it has committed."`
+	Fix             *Fix      `json:"fix,omitzero" doc:"It is present if this is a fix. That has no one commit, and is over once its phase is done."`
 }
 
 // Drift counts the transactions that a rewind has treated otherwise than its preview did.
@@ -204,7 +205,7 @@ func RewindOf(r client.Rewind) Rewind {
 	if rewind.Where = r.Where; len(r.Warnings) > 0 {
 		rewind.Missed = Each(r.Warnings, WarningOf)
 	}
-	if r.Committed() {
+	if rewind.Fix = fixOf(r); r.Committed() {
 		rewind.At = r.At
 	}
 	if r.Audit != nil {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/ebbkv/ebb/client"
+	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/text"
 )
 
@@ -136,7 +137,7 @@ func (e Earlier) FirstWrite(tag client.TagActivity) client.Timestamp {
 // if no tag is known to have appeared last within the chart. One that writes in the first column is as old as the chart, or older.
 func Shown(activity client.Activity, earlier Earlier, n int) (tags, newest []client.TagActivity) {
 	newest = slices.DeleteFunc(slices.Clone(activity.Tags), func(tag client.TagActivity) bool {
-		return activity.Others != nil || tag.Writes[0] > 0 || earlier.Tags[tag.Tag].Total > 0 || IsRewindTag(tag.Tag)
+		return activity.Others != nil || tag.Writes[0] > 0 || earlier.Tags[tag.Tag].Total > 0 || isRepairTag(tag.Tag)
 	})
 	slices.SortStableFunc(newest, func(a, b client.TagActivity) int { return byOnset(b, a) })
 	if other := slices.IndexFunc(newest, func(tag client.TagActivity) bool { return deployOf(tag) != deployOf(newest[0]) }); other >= 0 {
@@ -145,7 +146,7 @@ func Shown(activity client.Activity, earlier Earlier, n int) (tags, newest []cli
 	// A rewind writes as much as the damage that it repairs, so its line gets only the room that clients' tags leave.
 	var rewinds []client.TagActivity
 	for _, tag := range activity.Tags {
-		if IsRewindTag(tag.Tag) {
+		if isRepairTag(tag.Tag) {
 			rewinds = append(rewinds, tag)
 		} else if len(tags) < n || HasTag(newest[:min(len(newest), n)], tag.Tag) {
 			tags = append(tags, tag)
@@ -155,6 +156,8 @@ func Shown(activity client.Activity, earlier Earlier, n int) (tags, newest []cli
 	slices.SortStableFunc(tags, byOnset)
 	return tags, newest
 }
+
+func isRepairTag(tag string) bool { return IsRewindTag(tag) || pb.FixOfTag(tag) != 0 }
 
 func deployOf(tag client.TagActivity) string {
 	deploy, _, _ := strings.Cut(tag.Tag, "/")

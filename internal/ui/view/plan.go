@@ -24,6 +24,9 @@ func SeenWhole(r client.Rewind) bool { return !r.Partial && !r.PartialLeave }
 
 // Scope names the keys of a rewind's record.
 func Scope(r client.Rewind) string {
+	if r.Fix != nil && !r.Partial {
+		return FixScope(client.FixPlan{Spans: r.Spans, Stored: r.Fix.Plan.Stored}, r.SpanCount)
+	}
 	if r.ListedKeys > 0 && !r.Partial {
 		return text.Count(r.ListedKeys, "listed key") + " within " + Spans(r.Spans, r.SpanCount)
 	}
@@ -253,7 +256,7 @@ func (o Outcome) Alternatives(p *client.Preview) (all []Alternative) {
 		offer(why, func(plan *client.RewindPlan) { plan.Leave = slices.Concat(plan.Leave, spans) })
 	}
 	if o.Account.Kept > 0 {
-		offer("Take back those that stay too, and discard the transactions that build on them", func(plan *client.RewindPlan) {
+		offer(discardsIn(o.Account), func(plan *client.RewindPlan) {
 			// A window of one timestamp would be taken for the name of one transaction.
 			if plan.Dependents = client.UndoDependents; p != nil && p.Earlier == 0 && plan.Filter.Until == plan.To+1 && !plan.Filter.ByID() {
 				plan.To--

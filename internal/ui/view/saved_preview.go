@@ -25,6 +25,16 @@ func Save(ctx context.Context, p *client.Preview) (string, error) {
 	return p.Save(ctx)
 }
 
+// SaveFix is Save for a fix.
+func SaveFix(ctx context.Context, p *client.FixPreview) (string, error) {
+	if p.Account.Writes() == 0 {
+		return p.Plan.Preview, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, saveTime)
+	defer cancel()
+	return p.Save(ctx)
+}
+
 // SavedBy returns a clause that names who saved a preview, or "" in a cluster without logins.
 func SavedBy(saved client.SavedPreview) string {
 	if saved.User == "" {

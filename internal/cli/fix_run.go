@@ -1,0 +1,318 @@
+package cli
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/ebbkv/ebb/client"
+	"github.com/ebbkv/ebb/internal/base/text"
+	"github.com/ebbkv/ebb/internal/ui/bulk"
+	"github.com/ebbkv/ebb/internal/ui/result"
+	"github.com/ebbkv/ebb/internal/ui/view"
+)
+
+// This file previews a fix, carries it out, and shows its record.
+
+func (a *app) fix(ctx context.Context, plan client.FixPlan, f planFlags, skipUnjudged bool) error {
+	plan.Reason = cmp.Or(f.reason, plan.Reason)
+	var warnings []client.Warning
+	if !f.noPreview {
+		const counting = "Working out the fix"
+		progress, set := a.following(counting)
+		p, err := a.client.Fixes().Preview(client.WithProgress(ctx, func(p client.Progress) { set(counting + ": " + p.String()) }), plan)
+		if progress.stop(); err != nil {
+			return a.explainNoFix(err, plan)
+		}
+		defer p.Close() // its pin holds history until the job has its own
+		if f.dryRun {
+			return a.dryRunFix(ctx, p, f.changeFlags)
+		}
+		if proceed, err := a.approveFix(ctx, p, f.yes, skipUnjudged); !proceed {
+			return err
+		}
+		plan, warnings = p.Plan, p.Warnings
+	}
+	if ctx.Err() != nil {
+		return errDeclined
+	}
+	// An interruption here would lose the job's id.
+	job, err := a.client.Fixes().Start(context.WithoutCancel(ctx), plan)
+	if errors.Is(err, client.ErrUnknownOutcome) {
+		return fmt.Errorf("%w\nThe fix may have started. Look before you try again: %s", err, a.command("rewinds"))
+	} else if err != nil {
+		return a.explainNoFix(err, plan)
+	}
+	if job, err = a.followFix(ctx, job); err != nil {
+		return err
+	}
+	a.done()
+	return a.reportFix(job, warnings)
+}
+
+func (a *app) explainNoFix(err error, plan client.FixPlan) error {
+	if !errors.Is(err, client.ErrNotFound) || plan.Filter.Empty() || len(plan.Spans) > spelledSpans {
+		return err
+	}
+	return fmt.Errorf("%w\nNo fix was started. You chose %s. To see who has written: %s",
+		err, view.Chosen(plan.Filter, a.describe), a.command(append([]string{"activity"}, spanArgs(plan.Spans)...)...))
+}
+
+// nothingMatches returns an error for a preview that has found nothing at all, as when a field's name is mistyped.
+func (a *app) nothingMatches(p *client.FixPreview) error {
+	switch r := p.Plan.Revert; {
+	case p.Account.Fixed+p.Account.Kept+p.Account.Unchanged > 0:
+		return nil
+	case r == nil:
+		return exitf(exitNotFound, "no row matches, so there is nothing to fix")
+	case len(r.Fields) > 0:
+		return exitf(exitNotFound, "no chosen write that is in force has changed those top-level fields, so there is nothing to fix\nTo see which have changed: %s",
+			a.command(append(append([]string{"diff"}, spanArgs(p.Plan.Spans[:min(len(p.Plan.Spans), spelledSpans)])...), "--from", p.Plan.To.String(), "--summary")...))
+	}
+	return exitf(exitNotFound, "no chosen write that is in force has changed anything, so there is nothing to fix")
+}
+
+func (a *app) dryRunFix(ctx context.Context, p *client.FixPreview, f changeFlags) error {
+	if err := a.nothingMatches(p); err != nil {
+		return err
+	} else if f.wanted() {
+		return a.listFixChanges(p.Changes(ctx, client.FixChangeOptions{ConflictsOnly: f.conflicts}), p.Plan)
+	}
+	id, err := view.SaveFix(ctx, p)
+	if err != nil {
+		a.notef("The preview has no id, since it could not be saved: %v", err)
+	}
+	if a.json {
+		return a.printJSON(result.FixPreviewOf(p, id))
+	}
+	a.printFixPreview(p)
+	a.printFixAdvice(p)
+	if id != "" {
+		a.printf("This is preview %s. To read the data as it would be, give get, scan, export or diff --after-rewind %[1]s.\n"+
+			"To commit it: %s", id, a.command("fix", "--apply", id))
+	}
+	a.printf("This was a dry run. Nothing was changed.")
+	return nil
+}
+
+// approveFix shows a preview where the person will see it, and asks unless told not to.
+func (a *app) approveFix(ctx context.Context, p *client.FixPreview, yes, skipUnjudged bool) (bool, error) {
+	if err := a.nothingMatches(p); err != nil {
+		return false, err
+	}
+	out, outcome := a, view.FixOutcome{Plan: p.Plan, Account: p.Account}
+	if a.json || !yes && !isTerminal(a.rawStdout) {
+		out = a.aside()
+	}
+	out.printFixPreview(p)
+	if !yes || p.Account.Writes() == 0 {
+		out.printFixAdvice(p)
+	}
+	_ = out.stdout.Flush()
+	unjudged := outcome.Count(client.NoResult, client.NotJSON)
+	switch {
+	case yes && unjudged > 0 && p.Plan.Set != nil && p.Plan.Preview == "" && !skipUnjudged:
+		return false, usagef("the expressions have no result for %s, so no fix was started; mend them, or add --skip-unjudged to fix the others", text.Count(unjudged, "row"))
+	case p.Account.Writes() == 0 && a.json:
+		return false, a.printJSON(result.FixPreviewOf(p, ""))
+	case p.Account.Writes() == 0:
+		return false, nil
+	case yes:
+		return true, nil
+	}
+	err := out.confirm(ctx, "Fix "+outcome.Extent()+"?")
+	return err == nil, err
+}
+
+func (a *app) printFixPreview(p *client.FixPreview) {
+	a.printf("Fix %s", view.FixScope(p.Plan, len(p.Plan.Spans)))
+	if leave := p.Plan.Leave; len(leave) > 0 {
+		a.printf("  but not %s", view.Spans(leave, len(leave)))
+	}
+	if left := p.AlwaysLeft; len(left) > 0 {
+		a.printf("  leaving %s, as ebb settings says to always do", view.Spans(left, len(left)))
+	}
+	a.printf("  %s\n", strings.Join(view.FixClauses(p.Plan, a.describe), "\n  "))
+	a.printf("%s", strings.Join(view.FixOutcome{Plan: p.Plan, Account: p.Account}.Lines(), "\n"))
+	printRows(a, "For example:", p.Samples, func(c client.FixChange) []any { return []any{"  " + text.Short(c.Key, 60), showFixChange(c)} })
+	printRows(a, "The first that stay:", p.Conflicts[:min(len(p.Conflicts), shownSamples)], func(c client.FixConflict) []any {
+		return []any{"  " + text.Short(c.Key, 60), view.FixConflict(c, p.Plan, a.showTime)}
+	})
+	printRows(a, "CHECK these writers, which have put the additive amounts since. The fix is right only if each added to what it read.\n"+
+		"If one set an amount outright, as a job that recomputes balances does, the bad change is gone and would be subtracted again.",
+		p.Account.LaterWriters, func(w client.LaterWriter) []any {
+			return []any{"  " + view.Writer(w.Tag, w.User), text.Count(w.Writes, "write")}
+		})
+	if p.Account.Fixed > 1 {
+		a.printf("\n%s", view.Separately)
+	}
+	a.printWarnings(p.Warnings)
+	a.printf("")
+}
+
+// printRows prints a table under a heading, or nothing if it has no rows.
+func printRows[T any](a *app, heading string, items []T, row func(T) []any) {
+	if len(items) == 0 {
+		return
+	}
+	a.printf("\n%s", heading)
+	t := a.table()
+	for _, item := range items {
+		t.row(row(item)...)
+	}
+	t.flush()
+}
+
+func showFixChange(c client.FixChange) string {
+	if fields := view.FieldChanges(c.Before, c.After, sampleBytes); fields != "" {
+		return fields
+	}
+	before, after := showDifference(c.Before, c.After)
+	return before + " -> " + after
+}
+
+func (a *app) printFixAdvice(p *client.FixPreview) {
+	if p.Account.Kept > 0 {
+		a.printf("To list what stays, run this again with --dry-run --conflicts.")
+	}
+	outcome := view.FixOutcome{Plan: p.Plan, Account: p.Account}
+	for _, alt := range outcome.Alternatives() {
+		a.printf("%s:\n  %s", alt.Why, a.command(append(a.fixArgs(alt.Plan), "--dry-run")...))
+	}
+	if outcome.Count(client.OnlyAdds) > 0 && p.Plan.Revert != nil {
+		a.printf("After the fix, take back the transactions that only added:\n  %s", a.previewCommand(p.Plan.Choice()))
+	}
+}
+
+// offerFix follows the account of a rewind or an undo, if a fix would lose less. samples are some of the rewind's changes.
+func (a *app) offerFix(ctx context.Context, outcome view.Outcome, samples []client.Change) {
+	deletesDocuments := slices.ContainsFunc(samples, func(c client.Change) bool { return !c.After.Exists && bytes.HasPrefix(c.Before.Value, []byte("{")) })
+	if revert := view.RevertInstead(ctx, a.client, outcome); revert != nil {
+		a.printf("%s:\n  %s", revert.Why, a.command(append(a.fixArgs(revert.Plan), "--dry-run")...))
+	} else if outcome.Plan.Undo == 0 && (outcome.Account.Kept > 0 || deletesDocuments && outcome.Counted()) {
+		a.printf("To correct the values instead, and lose no write, see --set and --apply in: ebb fix --help")
+	}
+}
+
+// followFix shows a job's progress until it ends.
+func (a *app) followFix(ctx context.Context, job client.Rewind) (client.Rewind, error) {
+	var latest atomic.Pointer[client.Rewind]
+	latest.Store(&job)
+	progress := a.startProgress(func(elapsed time.Duration) string {
+		r := latest.Load()
+		return fmt.Sprintf("Fix %d (%.0fs): %s so far; %s", r.ID, elapsed.Seconds(), view.FixOutcome{Plan: r.Fix.Plan, Account: r.Fix.Account}.Extent(), view.Phase(*r))
+	})
+	last, err := a.client.WaitRewind(ctx, job.ID, func(r client.Rewind) { latest.Store(&r) })
+	if progress.stop(); err == nil {
+		return last, nil
+	} else if a.json {
+		_ = a.printJSON(result.RewindOf(*latest.Load()))
+	}
+	switch id := strconv.FormatUint(job.ID, 10); {
+	case errors.Is(err, client.ErrUnknownOutcome):
+		err = exitf(exitUnknown, "stopped waiting, but fix %s carries on in the cluster. Last seen: %s\n  Follow it: %s\n  Stop it: %s",
+			id, view.Phase(*latest.Load()), a.command("rewinds", id, "--wait"), a.command("rewinds", "cancel", id))
+	case errors.Is(err, client.ErrFixStopped):
+		err = unfinished("%w\n  List them: %s\n  Undo them: %s", err, a.command("rewinds", id, "--changes"), a.command("undo", id))
+	}
+	return last, err
+}
+
+func (a *app) reportFix(job client.Rewind, previewed []client.Warning) error {
+	for _, w := range job.Warnings {
+		a.notef("WARNING: %s", w.Message)
+	}
+	if a.json {
+		report := result.RewindReport{Rewind: result.RewindOf(job), Warnings: result.Each(previewed, result.WarningOf)}
+		if job.Fix.First != 0 {
+			report.Undo = a.command("undo", strconv.FormatUint(job.ID, 10))
+		}
+		return a.printJSON(report)
+	}
+	a.printf("Fix %d is done.", job.ID)
+	a.printFixOutcome(job)
+	return nil
+}
+
+func (a *app) printFixOutcome(job client.Rewind) {
+	if job.Partial {
+		return
+	}
+	id := strconv.FormatUint(job.ID, 10)
+	a.printf("%s", strings.Join(view.FixOutcome{Plan: job.Fix.Plan, Account: job.Fix.Account, Done: true}.Lines(), "\n"))
+	if !job.Ended() {
+		return
+	}
+	if job.Fix.Account.Kept > 0 {
+		a.printf("To list what it left: %s", a.command("rewinds", id, "--conflicts"))
+		if job.Fix.Plan.Stored.Given() {
+			a.printf("To fix that too, draft it again from the present values.")
+		}
+	}
+	if job.Fix.First != 0 {
+		a.printf("To list what it wrote: %s\nTo undo it: %s", a.command("rewinds", id, "--changes"), a.command("undo", id))
+	}
+}
+
+// showFix is ebb rewinds ID, for a fix.
+func (a *app) showFix(ctx context.Context, job client.Rewind, f changeFlags, wait bool) (err error) {
+	if wait {
+		if job, err = a.followFix(ctx, job); err != nil {
+			return err
+		}
+	}
+	switch {
+	case f.changes || f.conflicts:
+		return a.listFixChanges(a.client.Fixes().Changes(ctx, job.ID, client.FixChangeOptions{ConflictsOnly: f.conflicts}), job.Fix.Plan)
+	case f.wanted():
+		return usagef("%d is a fix, which has no list for --%s; it has --changes and --conflicts. To list its own transactions: %s",
+			job.ID, f.name(), a.command("transactions", "--all", "--only-tag", job.Tag()))
+	case a.json:
+		return a.printJSON(result.RewindReport{Rewind: result.RewindOf(job)})
+	}
+	_, _ = a.syncClock(ctx) // without it there are just no ages
+	t := a.table()
+	a.describeJob(t, "Fix", job)
+	t.row("Does", strings.Join(view.FixClauses(job.Fix.Plan, a.describe), ", "))
+	t.row("As of", a.describe(job.Fix.Plan.At))
+	if job.Fix.Plan.Preview != "" {
+		t.row("Preview", job.Fix.Plan.Preview)
+	}
+	if job.Fix.First != 0 {
+		t.row("Wrote", fmt.Sprintf("from %s to %s, with the tag %s", a.showTime(job.Fix.First), a.showTime(job.Fix.Last), job.Tag()))
+	}
+	a.describeSetbacks(t, job)
+	t.flush()
+	a.printUndos(ctx, job)
+	a.printFixOutcome(job)
+	return nil
+}
+
+func (a *app) listFixChanges(changes *client.Listing[client.FixChange], plan client.FixPlan) error {
+	appendLine := func(dst []byte, c client.FixChange) []byte {
+		start, kind := len(dst), client.Change{Before: c.Before, After: c.After, Conflict: c.Conflict != nil}.Kind()
+		dst = append(append(appendKey(dst, c.Key), '\t'), kind.String()...)
+		dst = appendVersionValue(append(appendVersionValue(append(dst, '\t'), c.Before), "\t->\t"...), c.After)
+		if dst = append(dst, '\t'); c.Conflict != nil {
+			dst = text.AppendValue(dst, []byte(view.FixConflict(*c.Conflict, plan, a.showTime)))
+		} else {
+			dst = append(dst, view.Tag(c.Before.Tag)...)
+		}
+		return bulk.Unmistakable(dst, start)
+	}
+	if a.json {
+		appendLine = result.AppendFixChange
+	}
+	n, err := list(a, changes.All(), func(c client.FixChange) int { return len(c.Key) + versionSize(c.Before) + versionSize(c.After) }, appendLine)
+	if err == nil {
+		a.notef("%s", text.Count(n, "key"))
+	}
+	return err
+}
