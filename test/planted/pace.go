@@ -3,7 +3,7 @@ package main
 func init() {
 	faults = append(faults, []fault{
 		{name: "pace: a round that is put off counts as heard", scenario: "TestLaterWriteIsStampedLaterThoughItsRoundIsPutOff", edits: []edit{
-			{"kv/replica.ServeOrdered", "u.writes[n].confirmation.round <= heard", "(u.writes[n].confirmation.round <= heard || e.RoundPutOff)"},
+			{"kv/order.ServeOrdered", "u.writes[n].ordering.round <= heard", "(u.writes[n].ordering.round <= heard || s.node.RoundPutOff)"},
 		}},
 		{name: "pace: on a slow network the fence reads nothing", scenario: "TestRepairsOnASlowNetwork", edits: []edit{
 			{"cluster/rewind.decide", "err == nil && len(fenced) > 0", "err == nil && len(fenced) > 0 && c.quick == quickRound"},

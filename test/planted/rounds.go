@@ -4,13 +4,13 @@ func init() {
 	const nothingLogged, nothingAcknowledged = "TestNothingIsLoggedBeforeARound", "TestNothingIsAcknowledgedBeforeItIsCovered"
 	faults = append(faults, []fault{
 		{name: "rounds: stamping before the round", scenario: "TestPausedMajorityStampsAboveWhatItMissed", edits: []edit{
-			{"kv/replica.ServeOrdered", "confirmation.round <= heard", "confirmation.round <= heard+1"},
+			{"kv/order.ServeOrdered", "ordering.round <= heard", "ordering.round <= heard+1"},
 		}},
 		{name: "rounds: stamping before the echo, among three", scenario: "TestPausedLeaderOfThreeStampsAboveWhatItMissed", edits: []edit{
-			{"kv/replica.awaitClocks", "r.deferUntilEcho(q)", "false"},
+			{"kv/order.BeforeStamp", "r.deferUntilEcho(w)", "false"},
 		}},
 		{name: "rounds: taking an echo for a round", scenario: "TestSlowPairStampsAboveWhatItMissed", edits: []edit{
-			{"kv/replica.awaitClocks", "order.Small()", "true"}, {"kv/replica.awaitClocks", "order.EchoSuffices()", "true"},
+			{"kv/order.BeforeStamp", "oracle.Small()", "true"}, {"kv/order.BeforeStamp", "oracle.EchoSuffices()", "true"},
 		}},
 		{name: "rounds: none after a wait for the lease", scenario: nothingLogged + "AfterAWaitForTheLease", edits: []edit{
 			{"kv/replica.passOn", "r.awaitClocks(q)", "false"},

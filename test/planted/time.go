@@ -1,7 +1,7 @@
 package main
 
 // withoutEcho lets answers go on the lease alone. It is part of the faults that an echo would otherwise make harmless.
-var withoutEcho = edit{"kv/replica/confirm.go", "case r.confirmed() >= c.turn:", "case true:"}
+var withoutEcho = edit{"kv/order/confirm.go", "case r.confirmed() >= c.turn:", "case true:"}
 
 // blindToLostTime is likewise part of those that a long pause would give away first.
 var blindToLostTime = edit{"replication/lease/revert.go", "lost > leap {", "lost > leap && false {"}
@@ -11,11 +11,11 @@ func init() {
 	faults = append(faults, []fault{
 		{name: "echo: answering on the lease alone", edits: []edit{withoutEcho}, takesPeers: true},
 		{name: "echo: refusing on the lease alone", scenario: frozen, takesPeers: true, edits: []edit{
-			{"kv/replica/confirm.go", "if !c.awaited && isVerdict(response) {", "if !c.awaited && response.Error == nil {"},
-			{"kv/replica.refuseEarly", "q.awaitEcho()", ""},
+			{"kv/order/confirm.go", "if !c.awaited && isVerdict(response) {", "if !c.awaited && response.Error == nil {"},
+			{"kv/replica.refuseEarly", "q.BeforeReply()", ""},
 		}},
 		{name: "echo: confirming only reads", scenario: frozen, takesPeers: true, edits: []edit{
-			{"kv/replica/confirm.go", "get.GetClaim() == nil && !get.GetCountClaims()", "get != nil || q.GetPage() != nil"},
+			{"kv/replica.underLease", "get.GetClaim() == nil && !get.GetCountClaims()", "get != nil || q.GetPage() != nil"},
 		}},
 		{name: "echo: taking any packet for one", scenario: "TestPacketThatPredatesTheReadConfirmsNothing", edits: []edit{
 			{"replication/lease/echo.go", "e.turn, e.epoch = packet.Echo, packet.Epoch", "e.turn, e.epoch = t.turn-1, packet.Epoch"},
@@ -30,7 +30,7 @@ func init() {
 		{name: "revert: ignoring lost time", scenario: "TestRevertedFollowerSeesThatItHasLostTime", edits: []edit{blindToLostTime}},
 		{name: "revert: closing time without an echo", scenario: "TestLeaderClosesNoTimeForItselfWithoutAnEcho", takesPeers: true, edits: []edit{
 			{"kv/replica/closed.go", "min(safe, r.group.Witnessed())", "safe"},
-			{"kv/replica.readAsOf", "r.underEcho(q)", ""}, // a second guard
+			{"kv/replica.readAsOf", "r.order.AsMember(&q.Wait)", ""}, // a second guard
 		}},
 		{name: "revert: ignoring a new generation", scenario: "TestRevertedFollowerHeedsANewGeneration", edits: []edit{
 			{"kv/store/revert.go", "s.neighbours.reverted.Store(&evidence)", ""},

@@ -37,8 +37,8 @@ var orderBuilds = []struct {
 }{
 	{"unordered", []sourceEdit{
 		{"cluster/node/order.go", `kind.CommittedAt == nil`, "true"},
-		{"kv/replica/order.go", `o.ordered \|\| q.Meta`, "true"},
-		{"kv/replica/order.go", `if uncovered != 0`, "if false"},
+		{"kv/replica/order.go", `q.Ordered\(\) \|\| q.Meta`, "true"},
+		{"kv/order/writes.go", `if uncovered != 0`, "if false"},
 	}},
 	{"direct", []sourceEdit{{"cluster/timekeep/routes.go", `directUpTo = \d+`, "directUpTo = 1 << 20"}}},
 	{"relayed", []sourceEdit{{"cluster/timekeep/routes.go", `directUpTo = \d+`, "directUpTo = 6"}}},

@@ -7,7 +7,7 @@ import (
 )
 
 // This file connects package timekeep to the node, and holds acknowledgements back until they are covered.
-// The wait before a write is stamped is in replica/order.go.
+// The wait before a write is stamped is in kv/order.
 
 func init() {
 	register(service{close: func(m *member) { m.rounds.Close() }})

@@ -5,6 +5,7 @@ import (
 
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/kv/timeline"
 )
 
 // Coordinator is how a leader reaches other ranges. No method blocks, and each may call back from any task.
@@ -47,7 +48,7 @@ func (r *Replica) passOn(q *Request, t *pb.Txn, safe int64) (answered bool) {
 		return answered
 	}
 	coordinator, home, answer := r.env.Coordinator, r.desc.Span, q.Done
-	q.Timeline.stage = Coordination
+	q.Timeline.Correct(timeline.Coordination)
 	q.spans, q.writeSpans = nil, nil // they have a copy of every key, and the request is kept until its answer
 	if t.Attempt == 0 && t.Idempotency == nil {
 		// The usual case needs none of the closures below.

@@ -15,11 +15,11 @@ func TestLargeWriteWaitsForOneInAnotherStripe(t *testing.T) {
 	answered := 0
 	for i, key := range []string{"a", "x"} {
 		txn := &pb.Txn{Client: 1, Sequence: uint64(1 + i), Sent: h.env.Clock.Stamp(), Then: []*pb.Write{{Key: []byte(key), Value: make([]byte, 2*bulkInFlight)}}}
-		h.replicas[i].Submit(&Request{Request: &pb.Request{Op: &pb.Request_Txn{Txn: txn}}, Deadline: h.mono + time.Minute, Done: func(r *pb.Response) {
+		h.replicas[i].Submit(NewRequest(&pb.Request{Op: &pb.Request_Txn{Txn: txn}}, h.mono+time.Minute, func(r *pb.Response) {
 			if r.Error == nil {
 				answered++
 			}
-		}})
+		}))
 		h.env.Stamped = 0 // as another stripe sees it
 	}
 	if first, second := len(h.replicas[0].lead.inflight), len(h.replicas[1].lead.inflight); first != 1 || second != 0 {

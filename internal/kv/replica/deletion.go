@@ -309,7 +309,7 @@ func (r *Replica) startDeletion(q *Request, l *lock, outcome *pb.Outcome) (ok bo
 			} else {
 				r.env.Clock.Forward(outcome.At)
 				step := &pb.Deletion{Id: l.Id, Outcome: outcome, Keys: live}
-				r.log(&pb.Command{Stamp: r.env.Clock.Stamp(), Deletion: step}, &Request{Request: q.Request, Done: end}, nil)
+				r.log(&pb.Command{Stamp: r.env.Clock.Stamp(), Deletion: step}, NewRequest(q.Request, 0, end), nil)
 			}
 		}
 	})

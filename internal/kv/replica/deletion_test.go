@@ -24,7 +24,7 @@ func newDeletions(t *testing.T) deletions {
 // submit returns where the answer will be.
 func (h deletions) submit(r *Replica, req *pb.Request) **pb.Response {
 	answer := new(*pb.Response)
-	r.Submit(&Request{Request: req, Deadline: 100 * h.mono, Done: func(resp *pb.Response) { *answer = resp }})
+	r.Submit(NewRequest(req, 100*h.mono, func(resp *pb.Response) { *answer = resp }))
 	return answer
 }
 

@@ -90,9 +90,7 @@ func TestLeaderBeginsNoSplitOfADividingHalf(t *testing.T) {
 	h := withManySpanDeletes(t)
 	h.splitAt("m")
 	var answer *pb.Response
-	h.replicas[0].Submit(&Request{
-		Request: &pb.Request{Op: &pb.Request_Split{Split: &pb.Split{Key: []byte("f")}}}, RightID: 4, Deadline: 2 * h.mono, Done: func(resp *pb.Response) { answer = resp },
-	})
+	h.replicas[0].Submit(NewRequest(&pb.Request{Op: &pb.Request_Split{Split: &pb.Split{Key: []byte("f")}}}, 2*h.mono, func(resp *pb.Response) { answer = resp }).WithHalf(4, 0))
 	for h.turn(); answer == nil; {
 		h.syncOnce()
 	}

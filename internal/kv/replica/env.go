@@ -7,6 +7,7 @@ import (
 	"github.com/ebbkv/ebb/internal/base/hlc"
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/kv/order"
 	"github.com/ebbkv/ebb/internal/replication/consensus"
 	"github.com/ebbkv/ebb/internal/storage/cache"
 	"github.com/ebbkv/ebb/internal/storage/mvcc"
@@ -24,6 +25,8 @@ type Env struct {
 	Batch *mvcc.Batch
 	// Cache has the latest values of the stripe's leaders.
 	Cache *cache.Cache
+	// Order has the requests that wait to be stamped or answered.
+	Order *order.Stripe
 	// Stamped is the size of the commands that leaders have made since the loop last advanced them.
 	Stamped int64
 	// Reads, Writes and Refused count requests.
@@ -32,10 +35,13 @@ type Env struct {
 	scratch scratch
 	heat    heat
 	rewinds recentRewinds
-	// confirming are the leaders that have answers waiting for an echo.
-	confirming []*Replica
-	past       []pastAnswer
-	unordered  unordered
+}
+
+// NewEnv returns that of a new stripe.
+func (s *Shared) NewEnv(raft consensus.Env, host Host, batch *mvcc.Batch, latest *cache.Cache) *Env {
+	e := &Env{Env: raft, Shared: s, Host: host, Batch: batch, Cache: latest}
+	e.Order = s.Rounds.NewStripe(order.Needs{Env: &e.Env, Doubt: s.ErasureDoubt.Number, Refused: &e.Refused})
+	return e
 }
 
 // Shared is the state that all of a node's replicas share. While stripes run, they only read it, unless a field
@@ -51,10 +57,8 @@ type Shared struct {
 	// Replicas of any stripe may call these.
 	Registry Registry
 	Log      *raftlog.Log
-	// Order may be nil. Writes then wait only for an echo.
-	Order Order
-	// RoundPutOff says that the last FlushRounds left a round to a later beat.
-	RoundPutOff bool
+	// Rounds is the node's part of package order.
+	Rounds order.Node
 
 	// The store sets these, and replicas only read them.
 	Window   Window
@@ -84,7 +88,6 @@ type Shared struct {
 	bulkClaimed atomic.Int64
 	deletions   nodeDeletions
 	divisions   divisions
-	witness     keeperWitness
 }
 
 // Limits are the sizes that bound a replica's work.

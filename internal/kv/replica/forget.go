@@ -36,7 +36,7 @@ func (r *Replica) forget(q *Request, f *pb.Forget) (answered bool) {
 			r.lead.spent = append(r.lead.spent, d)
 		}
 	}
-	q.confirmation.by = nil // the answer says nothing, so it needs no echo
+	q.Unmark() // the answer says nothing, so it needs no echo
 	return q.reply(&pb.Response{})
 }
 

@@ -77,14 +77,14 @@ func (h *testHost) start() {
 	old := h.env
 	h.Fatal(old.Batch.Commit())
 	h.unsynced, h.deferred, h.replicas = nil, nil, nil
-	h.env = &Env{Host: h, Batch: old.Batch, Cache: cache.New(1 << 20), Shared: &Shared{
+	shared := &Shared{
 		Registry: h, Coordinator: h, Clock: old.Clock, Log: old.Log, Window: old.Window, Limits: Limits{PageLimits: query.NodeLimits, ChunkBytes: 256, FoundBytes: 32},
-	}}
-	h.env.Env = consensus.Env{
+	}
+	h.env = shared.NewEnv(consensus.Env{
 		Node: 1, Leases: lease.NewTable(old.Clock, uint64(h.mono), h.mono, func(*lease.Peer) {}), Logger: slog.New(slog.DiscardHandler),
 		Random: func() uint64 { return 1 }, Send: func(*pb.RangeMessage) {}, AfterSync: func(f func()) { h.unsynced = append(h.unsynced, f) },
 		NodeState: &consensus.NodeState{}, Others: func() ([]uint32, bool) { return nil, false },
-	}
+	}, h, old.Batch, cache.New(1<<20))
 	h.env.Leases.SetCeiling(math.MaxInt64 / 2)
 	records, err := h.engine.Records()
 	h.Fatal(err)

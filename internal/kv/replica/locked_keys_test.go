@@ -13,7 +13,7 @@ func TestRangeNamesTheKeysThatHaveLongBeenLocked(t *testing.T) {
 	r, now := h.replicas[0], h.env.Clock.Now()
 	submit := func(req *pb.Request) (resp *pb.Response) {
 		req.Clock = h.env.Clock.Now()
-		r.Submit(&Request{Request: req, Deadline: h.mono + time.Minute, Done: func(got *pb.Response) { resp = got }})
+		r.Submit(NewRequest(req, h.mono+time.Minute, func(got *pb.Response) { resp = got }))
 		h.turn()
 		h.sync()
 		return resp

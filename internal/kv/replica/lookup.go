@@ -7,6 +7,7 @@ import (
 
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/kv/timeline"
 	"github.com/ebbkv/ebb/internal/storage/mvcc"
 )
 
@@ -84,7 +85,8 @@ func (r *Replica) lookUpOnly(q *Request, wanted func(key []byte) bool, bulk bool
 
 func (q *Request) await(l *lookup) (answered bool) {
 	q.queued, q.exclusive, q.blocker.lookup = l.exclusive, l.exclusive, l
-	q.why, q.Timeline.stage = "a read from its disk", Storage
+	q.why = "a read from its disk"
+	q.Timeline.Correct(timeline.Storage)
 	return false
 }
 

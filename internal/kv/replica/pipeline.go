@@ -210,11 +210,14 @@ func (r *Replica) logProposal(next proposal) {
 	p.outdate(&next)
 	p.inflight = append(p.inflight, next)
 	r.env.Stamped += int64(size)
-	r.env.noteStamp(c, q)
+	if q != nil && !q.Meta && (q.GetTxn() != nil || q.GetCommit() != nil) {
+		r.env.Order.Cover(c.Stamp)
+	}
 	p.bytes += size
 	p.gathered += size
-	p.urgent = p.urgent || q != nil && r.isUrgent(c, q)
-	r.env.unordered.hurried = r.env.unordered.hurried || p.urgent
+	if p.urgent = p.urgent || q != nil && r.isUrgent(c, q); p.urgent {
+		r.env.Order.Hurry()
+	}
 	r.env.Host.Wake(r)
 }
 

@@ -10,7 +10,7 @@ import (
 func TestCommandThatNoPacketCouldCarry(t *testing.T) {
 	r := newTestHost(t, &pb.Member{Node: 1, Since: 1}).find(nil)
 	var refusal *pb.Error
-	q := &Request{Request: &pb.Request{}, Done: func(response *pb.Response) { refusal = response.Error }}
+	q := NewRequest(&pb.Request{}, 0, func(response *pb.Response) { refusal = response.Error })
 	before := len(r.lead.inflight)
 	r.log(&pb.Command{Stamp: r.env.Clock.Stamp(), Writes: []*pb.Write{{Key: []byte("k"), Value: make([]byte, maxCommandBytes)}}}, q, &pb.Response{})
 	if refusal.GetCode() != pb.Code_LIMIT || len(r.lead.inflight) != before {

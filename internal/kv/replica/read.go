@@ -68,17 +68,17 @@ func (r *Replica) readAsOf(q *Request, at int64) (answered bool) {
 	// A time that the sender has only named is waited for. Moving the clock there would stamp this
 	// node's next writes after later ones elsewhere.
 	if r.env.Clock.Observe(q.Clock); leased && at > r.env.Clock.Now() && at > r.closedTime() {
-		r.underLease(q) // a leader that was paused may take the present for the future
+		q.underLease() // a leader that was paused may take the present for the future
 		return r.awaitClock(q, at)
 	}
 	why := "earlier writes to replicate"
 	if l := r.locks.below(q, at); l != nil {
 		why = describe(l.Lock)
 	} else if at <= r.closedTime() {
-		r.underEcho(q)
+		r.order.AsMember(&q.Wait)
 		return r.read(q, at, false)
 	} else if safe, _ := r.safeTime(); leased && at <= safe {
-		r.underLease(q)
+		q.underLease()
 		return r.read(q, at, false)
 	}
 	if !leased {
@@ -243,7 +243,7 @@ func (r *Replica) offload(q *Request, lane Lane, read func(*mvcc.Reader) (*pb.Re
 	if err != nil {
 		return q.fail(err)
 	}
-	q.awaitEcho()
+	q.BeforeReply()
 	host := r.env.Host
 	accepted := host.Offload(lane, func() {
 		work := q.pace(host.Budget(), lane, reader)

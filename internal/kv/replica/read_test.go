@@ -13,7 +13,7 @@ import (
 func TestReadThatTheDiskFailsGoesToAnotherReplica(t *testing.T) {
 	h := newTestHost(t, &pb.Member{Node: 1, Since: 1})
 	var answer *pb.Response
-	q := &Request{Request: &pb.Request{}, Done: func(response *pb.Response) { answer = response }}
+	q := NewRequest(&pb.Request{}, 0, func(response *pb.Response) { answer = response })
 	h.replicas[0].offload(q, getsUnless(false), func(*mvcc.Reader) (*pb.Response, error) { return nil, syscall.EIO })
 	if run(&h.reads); answer.GetError().GetCode() != pb.Code_UNAVAILABLE || len(h.calls) == 0 {
 		t.Errorf("the answer is %v, and %d calls are left to stop the node", answer, len(h.calls))
@@ -29,7 +29,7 @@ func TestGetThatIsRefusedForMemoryCopiesNoValue(t *testing.T) {
 	h := newTestHost(t, &pb.Member{Node: 1, Since: 1})
 	var answer *pb.Response
 	submit := func(request *pb.Request) {
-		h.replicas[0].Submit(&Request{Request: request, Deadline: 2 * h.mono, Done: func(response *pb.Response) { answer = response }})
+		h.replicas[0].Submit(NewRequest(request, 2*h.mono, func(response *pb.Response) { answer = response }))
 		h.turn()
 		h.sync()
 	}

@@ -26,11 +26,11 @@ func TestRetriesFindTheirReceiptsAmongAMillion(t *testing.T) {
 	}
 	found := 0
 	for i := receipts; i > receipts-retries; i-- {
-		r.Submit(&Request{Request: &pb.Request{Op: &pb.Request_Txn{Txn: txn(i)}}, Deadline: 2 * h.mono, Done: func(resp *pb.Response) {
+		r.Submit(NewRequest(&pb.Request{Op: &pb.Request_Txn{Txn: txn(i)}}, 2*h.mono, func(resp *pb.Response) {
 			if found++; resp.GetTxn().GetAt() != int64(i) {
 				t.Fatalf("retry %d was answered %v", i, resp)
 			}
-		}})
+		}))
 		if i%1000 == 0 { // only so many may wait
 			h.turn()
 		}

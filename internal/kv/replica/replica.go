@@ -17,6 +17,7 @@ import (
 
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/kv/order"
 	"github.com/ebbkv/ebb/internal/replication/closedts"
 	"github.com/ebbkv/ebb/internal/replication/consensus"
 	"github.com/ebbkv/ebb/internal/storage/mvcc"
@@ -56,6 +57,7 @@ type Replica struct {
 	// lead is nil unless this replica leads and has applied an entry of its own term.
 	lead  *leadership
 	queue waitQueue
+	order order.Range
 
 	changes     changes
 	maintenance maintenance
@@ -71,8 +73,6 @@ type leadership struct {
 	cacheEpoch uint64
 
 	pipeline
-	// unconfirmed are the requests whose answers wait for an echo, in the order of their turns.
-	unconfirmed []*Request
 
 	holds     holdTable
 	lockTimes lockTimes
@@ -125,6 +125,7 @@ func start(env *Env, s state, index changes) (*Replica, error) {
 		token = consensus.Token{}
 	}
 	r.group = consensus.New(&env.Env, owner{r}, me, token)
+	r.order = env.Order.NewRange(ordered{r}, r.group)
 	// Any other replica drops such a log, and gets back from its peers what that had.
 	if r.group.AloneIn(s.desc) && misfit {
 		return nil, ErrMisfit
@@ -264,7 +265,7 @@ func (r *Replica) noticeTerm() {
 		lead := r.lead
 		r.lead, r.queue.needsRetry = nil, true
 		lead.abandon(r.NotLeader())
-		r.refuseUnconfirmed(lead)
+		r.order.EndTerm()
 		r.env.Host.Republish(r)
 	}
 	if leading && r.lead == nil {
@@ -272,6 +273,7 @@ func (r *Replica) noticeTerm() {
 			term: r.group.Term(), began: r.env.Clock.Stamp(), cacheEpoch: r.env.newEpoch(),
 		}
 		r.queue.needsRetry = true
+		r.order.BeginTerm()
 		r.env.Host.Republish(r)
 	}
 }

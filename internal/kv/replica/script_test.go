@@ -83,7 +83,7 @@ func (s *script) showOpen() {
 
 func (s *script) submit(name string, l *kvtest.Line) {
 	s.sent++
-	q := &Request{Request: s.request(l), Deadline: s.mono + 3*time.Second, RightID: uint64(2 + len(s.replicas)), LeftShare: 0.5}
+	q := NewRequest(s.request(l), s.mono+3*time.Second, nil).WithHalf(uint64(2+len(s.replicas)), 0.5)
 	q.Clock = l.Int("clock", 0)
 	// The name "_" is for setting a scene. Only its errors are shown.
 	q.Done = func(response *pb.Response) {

@@ -51,7 +51,7 @@ func (r *Replica) startSearch(name searchName, retries []*lookup) {
 	}
 	lead.searches[name] = nil
 	// The search belongs to no one request, and a refusal is for them all.
-	all := &Request{Done: func(refusal *pb.Response) { finish(refusal.Error) }}
+	all := NewRequest(nil, 0, func(refusal *pb.Response) { finish(refusal.Error) })
 	r.lookUp(all, false, func(reader *mvcc.Reader, l *lookup) func() {
 		l.err = findTries(reader, []byte(name.anchor), sought)
 		return func() { finish(l.err) }

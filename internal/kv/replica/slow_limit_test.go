@@ -15,7 +15,7 @@ func TestLimitThatTookLongToReachIsReported(t *testing.T) {
 	var answer *pb.Response
 	submit := func(txn *pb.Txn) {
 		txn.Anchor, txn.Start, txn.Sent, answer = key, h.env.Clock.Now(), h.env.Clock.Now(), nil
-		r.Submit(&Request{Request: &pb.Request{Op: &pb.Request_Txn{Txn: txn}}, Deadline: h.mono + time.Minute, Done: func(resp *pb.Response) { answer = resp }})
+		r.Submit(NewRequest(&pb.Request{Op: &pb.Request_Txn{Txn: txn}}, h.mono+time.Minute, func(resp *pb.Response) { answer = resp }))
 		h.turn()
 		h.sync()
 		h.wait(100 * time.Millisecond)

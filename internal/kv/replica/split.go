@@ -21,9 +21,9 @@ func (r *Replica) split(q *Request, key []byte) (answered bool) {
 		return &pb.Range{Id: id, Span: span, Generation: r.desc.Generation + 1, Members: r.desc.Members}
 	}
 	c := &pb.Command{
-		Stamp: r.env.Clock.Stamp(), LeftShare: q.LeftShare,
+		Stamp: r.env.Clock.Stamp(), LeftShare: q.leftShare,
 		Range: half(r.desc.Id, &pb.Span{Start: r.desc.Span.GetStart(), End: key}),
-		Right: half(q.RightID, &pb.Span{Start: key, End: r.desc.Span.GetEnd()}),
+		Right: half(q.rightID, &pb.Span{Start: key, End: r.desc.Span.GetEnd()}),
 	}
 	c.Right.Members = r.bornNow()
 	r.lead.changing, r.lead.splitting = true, c.Right.Span

@@ -27,9 +27,7 @@ func TestACrashJustAfterASplitLosesNoState(t *testing.T) {
 // splitAt returns once the split has been applied.
 func (h *testHost) splitAt(key string) {
 	answered := false
-	h.replicas[0].Submit(&Request{
-		Request: &pb.Request{Op: &pb.Request_Split{Split: &pb.Split{Key: []byte(key)}}}, RightID: 3, Deadline: 2 * h.mono, Done: func(*pb.Response) { answered = true },
-	})
+	h.replicas[0].Submit(NewRequest(&pb.Request{Op: &pb.Request_Split{Split: &pb.Split{Key: []byte(key)}}}, 2*h.mono, func(*pb.Response) { answered = true }).WithHalf(3, 0))
 	for h.turn(); !answered; {
 		h.syncOnce()
 	}

@@ -31,7 +31,7 @@ func TestRepairsLosePatienceWithALock(t *testing.T) {
 		r, now := h.replicas[0], h.env.Clock.Now()
 		submit := func(req *pb.Request) {
 			req.Clock = h.env.Clock.Now()
-			r.Submit(&Request{Request: req, Deadline: h.mono + time.Minute, Done: func(*pb.Response) {}})
+			r.Submit(NewRequest(req, h.mono+time.Minute, func(*pb.Response) {}))
 			h.turn()
 			h.sync()
 		}
@@ -54,7 +54,7 @@ func TestFencedRangeSleepsUntilItsFenceIsOverdue(t *testing.T) {
 	h := newTestHost(t, &pb.Member{Node: 1, Since: 1})
 	r, now := h.replicas[0], h.env.Clock.Now()
 	lock := &pb.Lock{Id: pb.FenceID(1, 1), Spans: []*pb.Span{keys.All()}, Deadline: now + time.Minute.Microseconds(), Fence: &pb.Fence{Job: 1, Attempt: 1, To: now}}
-	r.Submit(&Request{Request: &pb.Request{Clock: now, Op: &pb.Request_Prepare{Prepare: &pb.Prepare{Lock: lock}}}, Deadline: h.mono + time.Minute, Done: func(*pb.Response) {}})
+	r.Submit(NewRequest(&pb.Request{Clock: now, Op: &pb.Request_Prepare{Prepare: &pb.Prepare{Lock: lock}}}, h.mono+time.Minute, func(*pb.Response) {}))
 	h.turn()
 	h.sync()
 	want := func(when string, due bool) {

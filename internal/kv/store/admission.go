@@ -8,6 +8,7 @@ import (
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/sched"
 	"github.com/ebbkv/ebb/internal/kv/replica"
+	"github.com/ebbkv/ebb/internal/kv/timeline"
 )
 
 // A stream of batches costs a node far more than its share of the requests, so batches spend from the budget, in order.
@@ -59,7 +60,7 @@ type heldWrite struct {
 func (l *loop) admit(q *replica.Request) {
 	q.Deadline = l.now() + patience(q.Request)
 	if q.Wide {
-		q.Timeline.Enter(replica.Coordination, l.now())
+		q.Timeline.Enter(timeline.Coordination, l.now())
 		l.spreadOut(q)
 		return
 	}
@@ -93,7 +94,7 @@ func isBatch(t *pb.Txn, writes int) bool {
 }
 
 func (l *line) add(q *replica.Request, now time.Duration) {
-	q.Timeline.Enter(replica.Admission, now)
+	q.Timeline.Enter(timeline.Admission, now)
 	h := heldWrite{q, q.GetTxn().SizeVT(), now + min(longestHold, (q.Deadline-now)/4)}
 	l.held, l.bytes = append(l.held, h), l.bytes+h.bytes
 	// They leave in order, so those ahead must not outstay this one.

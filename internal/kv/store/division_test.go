@@ -22,10 +22,7 @@ func whileDividing(t *testing.T, test func(l *lone)) {
 			for range manySpanDeletes {
 				l.env(2).Batch.NoteSpanDelete(2, keys.All(), l.cfg.Clock.Stamp(), mvcc.Stored{})
 			}
-			l.loop.replicas.byID[2].Submit(&replica.Request{
-				Request: &pb.Request{Op: &pb.Request_Split{Split: &pb.Split{Key: []byte("m")}}}, RightID: 3, Deadline: l.now() + time.Minute,
-				Done: func(*pb.Response) { split = true },
-			})
+			l.loop.replicas.byID[2].Submit(replica.NewRequest(&pb.Request{Op: &pb.Request_Split{Split: &pb.Split{Key: []byte("m")}}}, l.now()+time.Minute, func(*pb.Response) { split = true }).WithHalf(3, 0))
 		})
 		for !split {
 			l.process.Sleep(time.Millisecond)

@@ -134,7 +134,7 @@ func (l *loop) stop() {
 	l.admission.release(sched.Forever-1, refuse)
 	for _, s := range l.stripes {
 		m.requests, m.calls = slices.Concat(m.requests, s.mail.requests, s.admitted), append(m.calls, s.mail.calls...)
-		s.env.RefuseUnordered(l.notServing)
+		s.env.Order.RefuseAll(l.notServing)
 	}
 	for _, q := range m.requests {
 		refuse(q)
@@ -187,7 +187,7 @@ func (l *loop) turn(m *mail) {
 	l.node.renewLeases()
 	l.sealUnlessEarly()
 	l.node.flushPackets()
-	l.timers.rounds = l.now() + min(l.shared.FlushRounds(l.envs, l.leftAfterNextBeat()), upkeepEvery)
+	l.timers.rounds = l.now() + min(l.shared.Rounds.FlushRounds(l.leftAfterNextBeat()), upkeepEvery)
 	l.gets.start()
 	l.scans.start()
 	l.plans.start()

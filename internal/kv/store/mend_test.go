@@ -36,10 +36,7 @@ func TestMislaidRecordOutlivesItsReplicaAndARestart(t *testing.T) {
 			}
 		}
 		l.do(func() {
-			l.loop.replicas.byID[2].Submit(&replica.Request{
-				Request: &pb.Request{Op: &pb.Request_Split{Split: &pb.Split{Key: []byte("m")}}}, RightID: 3, Deadline: l.now() + time.Minute,
-				Done: func(*pb.Response) {},
-			})
+			l.loop.replicas.byID[2].Submit(replica.NewRequest(&pb.Request{Op: &pb.Request_Split{Split: &pb.Split{Key: []byte("m")}}}, l.now()+time.Minute, func(*pb.Response) {}).WithHalf(3, 0))
 		})
 		l.process.Sleep(time.Second)
 		l.do(func() { l.env(2).Batch.NoteSpanDelete(2, keys.All(), l.cfg.Clock.Stamp(), mvcc.Stored{}) })

@@ -220,8 +220,8 @@ func (s *Store) heartbeat() {
 		if s.greet(n) {
 			n.packet.Closed = set
 		}
-		if s.cfg.Order != nil {
-			s.cfg.Order.NoteWitnessed(p.Witnessed())
+		if s.cfg.Oracle != nil {
+			s.cfg.Oracle.NoteWitnessed(p.Witnessed())
 		}
 	}
 	s.timeEchoes()

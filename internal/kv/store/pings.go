@@ -32,10 +32,12 @@ type pings struct {
 // since none may come to show that a leader has stood down.
 func (l *loop) planReview(packets bool) {
 	p := &l.pings
-	p.review = l.shared.HearKeepers() || packets || p.out && l.now() >= p.sent+pingGap
+	p.review = l.shared.Rounds.HearOracle() || packets || p.out && l.now() >= p.sent+pingGap
 }
 
-func (l *loop) confirming() bool { return slices.ContainsFunc(l.envs, (*replica.Env).Confirming) }
+func (l *loop) confirming() bool {
+	return slices.ContainsFunc(l.envs, func(e *replica.Env) bool { return e.Order.Confirming() })
+}
 
 // sendPings starts a round, if one is due.
 func (l *loop) sendPings() {
@@ -48,7 +50,7 @@ func (l *loop) sendPings() {
 	}
 	*p = pings{turn: l.leases.Turn(), sent: l.now(), out: true, recent: true}
 	for _, env := range l.envs {
-		env.AskForEchoes(l.node.ping)
+		env.Order.AskForEchoes(l.node.ping)
 	}
 }
 

@@ -84,10 +84,10 @@ func (s *Store) continued() uint64 {
 
 // keeperLife is for the next life to know this one by.
 func (s *Store) keeperLife() uint64 {
-	if s.cfg.Order == nil {
+	if s.cfg.Oracle == nil {
 		return 0
 	}
-	return s.cfg.Order.Life()
+	return s.cfg.Oracle.Life()
 }
 
 // takeTokens gives the loaded replicas what the last clean stop left them. The record counts only with the files that it

@@ -32,6 +32,7 @@ import (
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/sched"
+	"github.com/ebbkv/ebb/internal/kv/order"
 	"github.com/ebbkv/ebb/internal/kv/replica"
 	"github.com/ebbkv/ebb/internal/kv/route"
 	"github.com/ebbkv/ebb/internal/replication/consensus"
@@ -89,8 +90,8 @@ type Config struct {
 	Abandoned func() []*pb.Span
 	// Coordinator runs the transactions that reach beyond a range.
 	Coordinator replica.Coordinator
-	// Order is replica.Shared's.
-	Order replica.Order
+	// Oracle is order.Node's.
+	Oracle order.Oracle
 }
 
 // Store is a node's replicas. Its exported methods are safe for concurrent use.
@@ -155,7 +156,7 @@ func Open(cfg Config) (*Store, error) {
 	s.loop.leases, s.absences.leases, s.sender.backlog = s.leases, s.leases, s.absences.backlog
 	s.shared = replica.Shared{
 		Limits:   replica.Limits{PageLimits: s.sizes.page, ChunkBytes: s.sizes.indexChunk, ListedBytes: s.sizes.listed, DeletionBytes: s.sizes.deletion, FoundBytes: s.sizes.found},
-		Registry: registry{s}, Order: cfg.Order, Answers: cfg.Answers, Coordinator: cfg.Coordinator, Clock: cfg.Clock, Log: s.log,
+		Registry: registry{s}, Rounds: order.Node{Oracle: cfg.Oracle}, Answers: cfg.Answers, Coordinator: cfg.Coordinator, Clock: cfg.Clock, Log: s.log,
 	}
 	s.openStripes()
 	s.takeRunTokens(lastRun)
@@ -190,13 +191,10 @@ func (s *Store) openStripes() {
 
 // newEnv returns what a stripe's replicas share.
 func (s *Store) newEnv(st *stripe, latest *cache.Cache) *replica.Env {
-	return &replica.Env{
-		Shared: &s.shared, Host: host{st}, Batch: s.engine.NewBatch(), Cache: latest,
-		Env: consensus.Env{
-			Node: s.cfg.Node, NodeState: &s.state, Leases: s.leases, Logger: s.cfg.Logger, Random: s.rt.Uint64,
-			Send: st.send, AfterSync: st.syncWaiters.add, Others: s.cfg.Others,
-		},
-	}
+	return s.shared.NewEnv(consensus.Env{
+		Node: s.cfg.Node, NodeState: &s.state, Leases: s.leases, Logger: s.cfg.Logger, Random: s.rt.Uint64,
+		Send: st.send, AfterSync: st.syncWaiters.add, Others: s.cfg.Others,
+	}, host{st}, s.engine.NewBatch(), latest)
 }
 
 func (s *Store) load() error {

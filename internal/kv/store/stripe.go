@@ -111,7 +111,7 @@ func (s *stripe) hasLeftOver() bool {
 // hasWork is false only if work would do nothing in this turn.
 func (s *stripe) hasWork() bool {
 	return len(s.mail.requests)+len(s.mail.calls)+len(s.postponed.replicas) > 0 || s.hasLeftOver() ||
-		s.syncWaiters.due(s.loop.synced) || s.loop.pings.review && s.env.Confirming() || s.env.AwaitsRounds()
+		s.syncWaiters.due(s.loop.synced) || s.loop.pings.review && s.env.Order.Confirming() || s.env.Order.AwaitsRounds()
 }
 
 // work is the stripe's part of a turn.
@@ -123,9 +123,9 @@ func (s *stripe) work() {
 	}
 	s.tellReplicas()
 	if s.loop.pings.review {
-		s.unconfirmed = s.env.SendConfirmed()
+		s.unconfirmed = s.env.Order.SendConfirmed()
 	}
-	s.env.ServeOrdered()
+	s.env.Order.ServeOrdered()
 	s.sendAnswers()
 	s.collectAnswers()
 	s.syncWaiters.release(s.loop.synced)

@@ -34,14 +34,11 @@ func (l *lone) split(applied, started func()) {
 	done := false
 	l.do(func() {
 		l.sizes.turn = 1 << 20 // or the stripe would commit for the batch's size
-		l.loop.replicas.byID[2].Submit(&replica.Request{
-			Request: &pb.Request{Op: &pb.Request_Split{Split: &pb.Split{Key: []byte("m")}}}, RightID: 3, Deadline: l.now() + time.Minute,
-			Done: func(*pb.Response) {
-				applied()
-				l.env(2).Host.Defer(started)
-				done = true
-			},
-		})
+		l.loop.replicas.byID[2].Submit(replica.NewRequest(&pb.Request{Op: &pb.Request_Split{Split: &pb.Split{Key: []byte("m")}}}, l.now()+time.Minute, func(*pb.Response) {
+			applied()
+			l.env(2).Host.Defer(started)
+			done = true
+		}).WithHalf(3, 0))
 	})
 	for !done {
 		l.process.Sleep(time.Millisecond)

@@ -9,6 +9,7 @@ import (
 	"github.com/ebbkv/ebb/internal/base/budget"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/kv/replica"
+	"github.com/ebbkv/ebb/internal/kv/timeline"
 	"github.com/ebbkv/ebb/internal/storage/mvcc"
 )
 
@@ -41,7 +42,7 @@ func operationOf(req *pb.Request) int {
 type timings struct {
 	all             []prometheus.Collector
 	requests        [len(operations)]prometheus.Observer
-	stages          [replica.Stages]prometheus.Observer
+	stages          [timeline.Stages]prometheus.Observer
 	loopDelay, sync prometheus.Observer
 }
 
@@ -58,7 +59,7 @@ func newTimings() *timings {
 		t.requests[i] = requests.WithLabelValues(name)
 	}
 	stages := histogram("ebb_slow_request_stage_seconds", "Time that requests of "+slowRequest.String()+" or more spent in each stage.", "stage")
-	for s := range replica.Stages {
+	for s := range timeline.Stages {
 		t.stages[s] = stages.WithLabelValues(s.String())
 	}
 	t.loopDelay = histogram("ebb_loop_delay_seconds", "Time from when the node had something to do to the end of the turn that did it.").WithLabelValues()
@@ -89,7 +90,7 @@ type timedRequest struct {
 
 func (s *stripe) timed(req *pb.Request, done func(*pb.Response)) *replica.Request {
 	q := &timedRequest{Request: replica.Request{Request: req}, arrived: s.rt.Mono(), operation: operationOf(req), done: done}
-	q.Timeline.Enter(replica.Queue, q.arrived)
+	q.Timeline.Enter(timeline.Queue, q.arrived)
 	q.Done = func(response *pb.Response) { s.post(answer{q, response}) }
 	return &q.Request
 }
@@ -102,8 +103,8 @@ func (res *resources) finish(q *timedRequest, response *pb.Response) {
 	q.done(response)
 }
 
-func (t *timings) noteStages(line replica.Timeline, now time.Duration) {
-	line.Enter(replica.Queue, now)
+func (t *timings) noteStages(line timeline.Timeline, now time.Duration) {
+	line.Enter(timeline.Queue, now)
 	for s, spent := range line.Spent {
 		if spent > 0 {
 			t.stages[s].Observe(spent.Seconds())

@@ -9,7 +9,7 @@ import (
 
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/sched"
-	"github.com/ebbkv/ebb/internal/kv/replica"
+	"github.com/ebbkv/ebb/internal/kv/timeline"
 )
 
 // steppedClock is a runtime whose monotonic clock the test moves.
@@ -25,7 +25,7 @@ func TestOnlySlowRequestsHaveTheirStagesRecorded(t *testing.T) {
 	s := &stripe{resources: &resources{rt: clock, timings: newTimings()}}
 	serve := func(req *pb.Request, unit time.Duration) {
 		q := s.timed(req, func(*pb.Response) {})
-		for _, stage := range []replica.Stage{replica.Conflict, replica.Conflict, replica.Replication} {
+		for _, stage := range []timeline.Stage{timeline.Conflict, timeline.Conflict, timeline.Replication} {
 			clock.now += unit
 			q.Timeline.Enter(stage, clock.now)
 		}

@@ -215,6 +215,6 @@ func (l *loop) split(ctx context.Context, key []byte, leftShare float32) error {
 		return err
 	}
 	req := &pb.Request{Op: &pb.Request_Split{Split: &pb.Split{Key: key}}}
-	_, err = l.await(ctx, &replica.Request{Request: req, RightID: id, LeftShare: leftShare})
+	_, err = l.await(ctx, replica.NewRequest(req, 0, nil).WithHalf(id, leftShare))
 	return err
 }

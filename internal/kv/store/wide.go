@@ -150,7 +150,8 @@ func (w *spread) start() {
 		spans = keys.Clip(spans, bounds)
 	}
 	w.from = bounds.End
-	q := &replica.Request{Request: kinds.Narrowed(w.request.Request, spans), Deadline: w.deadline, Turn: w.turn}
+	q := replica.NewRequest(kinds.Narrowed(w.request.Request, spans), w.deadline, nil)
+	q.Turn = w.turn
 	if q.Done = func(response *pb.Response) { w.take(bounds, response) }; r != nil {
 		r.Submit(q)
 	} else {

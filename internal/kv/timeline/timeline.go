@@ -1,4 +1,5 @@
-package replica
+// Package timeline measures where the time of a request to a range goes.
+package timeline
 
 import "time"
 
@@ -44,11 +45,5 @@ func (t *Timeline) Enter(s Stage, now time.Duration) {
 	t.stage, t.since = s, max(now, t.since)
 }
 
-// noteTry begins the stage that follows if this try at the request succeeds. If it does not, wait corrects that.
-func (q *Request) noteTry(now time.Duration) {
-	if q.GetGet() != nil || q.GetPage() != nil {
-		q.Timeline.Enter(Storage, now)
-	} else {
-		q.Timeline.Enter(Replication, now)
-	}
-}
+// Correct says what the present stage has turned out to be.
+func (t *Timeline) Correct(s Stage) { t.stage = s }
