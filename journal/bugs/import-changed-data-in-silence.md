@@ -21,7 +21,7 @@ Keeping the carriage return in place of refusing it would have stored one after 
 | Compare within each wave, and the waves in memory | Free, but it misses rows that are over about 100 MB apart. |
 | Write each row only if its key is absent | It would refuse an import over existing keys, and any second try. |
 | A set of all keys in memory | About 50 bytes a row, in a command whose memory was bounded. |
-| A set of a million hashes, spilled whole to a temporary file | Built (FIRST). It finds a repeat sooner, but each row misses the processor's cache, under one lock. |
+| A set of a million hashes, spilled whole to a temporary file | Built (`edb6a52f`). It finds a repeat sooner, but each row misses the processor's cache, under one lock. |
 | **A set of 16,384 hashes, and 256 buckets that spill** | Chosen. It takes 24 bytes a row on disk, and one bucket in memory. |
 
 These are three runs each of `import --dry-run` on 3 million shuffled rows, alternating with `--allow-repeats`, on a busy machine.
