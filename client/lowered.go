@@ -41,7 +41,7 @@ func (p *Preview) judgeCounters(ctx context.Context, at Timestamp) (v counterVer
 		return v, nil
 	}
 	question := meant.question(at)
-	question.Listing = &pb.PreviewRewind_Lowered{Lowered: &pb.LoweredQuery{Spans: meant.Spans}}
+	question.Listing = &pb.PreviewRewind_Lowered{Lowered: &pb.LoweredQuery{Spans: keys.Common(meant.Spans, meant.Leave)}}
 	result, err := c.askPreview(ctx, question)
 	if result.GetRefusal() == nil {
 		return v, err

@@ -52,7 +52,7 @@ func (r Repair) Left(s *pb.Settings) ([]*pb.Span, error) {
 	left := r.Leave
 	if always := LeftBySettings(s, r.IgnoreAlwaysLeave); len(always) > 0 {
 		if left = Normalize(slices.Concat(left, always)); len(Subtract(r.Spans, left)) == 0 {
-			return nil, errAllLeft(r.Spans, s)
+			return nil, errAllLeft(r.Spans, Union(r.Leave, CountersOf(s).Spans()))
 		} else if err := checkLeave(r.Spans, left); err != nil {
 			return nil, err
 		}
@@ -74,8 +74,9 @@ func LeftBySettings(s *pb.Settings, ignoreAlwaysLeave bool) []*pb.Span {
 // ErrOnlyCounters refuses a repair that would leave all its keys, since they are counters.
 var ErrOnlyCounters = invalid("these keys are counters, which no repair changes; an administrator can set one with `ebb put --force`")
 
-func errAllLeft(spans []*pb.Span, s *pb.Settings) error {
-	if !Meet(spans, AlwaysLeft(s.GetAlwaysLeave())) {
+// errAllLeft is given the keys that would be left even with IgnoreAlwaysLeave.
+func errAllLeft(spans, stillLeft []*pb.Span) error {
+	if len(Subtract(spans, stillLeft)) == 0 {
 		return ErrOnlyCounters
 	}
 	return invalid("the cluster's settings have every rewind leave these keys; to change them all the same, add --ignore-always-leave")

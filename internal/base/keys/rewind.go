@@ -96,8 +96,8 @@ func CheckPreview(p *pb.PreviewRewind) error {
 	if err := cmp.Or(CheckSpans(p.Spans), checkPast(p.To, p.At), checkSearch(p), checkRule(p.Rule), checkNotCounters(p.NotCounters), checkFixPreview(p)); err != nil {
 		return err
 	}
-	if lowered := p.GetLowered(); lowered != nil {
-		return cmp.Or(checkLeave(p.Spans, p.Leave), CheckSpans(lowered.Spans))
+	if left := p.GetLowered().GetSpans(); len(left) > 0 {
+		return cmp.Or(checkLeave(p.Spans, p.Leave), CheckSpans(left))
 	}
 	if changes := p.GetChanges(); changes != nil {
 		return cmp.Or(checkLeave(p.Spans, p.Leave), CheckSpans(changes.Spans))

@@ -639,7 +639,7 @@ func (x *LeftKeys) GetLeave() []*Span {
 // LoweredQuery asks for the numbers for which the rewind would be refused, and for that refusal.
 type LoweredQuery struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The rewind's spans, with those that it leaves.
+	// The part of the rewind's spans that it leaves, which the question's own spans lack.
 	Spans         []*Span `protobuf:"bytes,1,rep,name=spans,proto3" json:"spans,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

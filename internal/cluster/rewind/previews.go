@@ -162,7 +162,7 @@ func (p *previews) work(ctx context.Context, q *question, req *pb.PreviewRewind)
 
 func (p *previews) answer(ctx context.Context, req *pb.PreviewRewind) (*pb.PreviewResult, error) {
 	if req.GetLowered() != nil {
-		return p.lowered(ctx, req, req.GetLowered().Spans)
+		return p.lowered(ctx, req, keys.Union(req.Spans, req.GetLowered().Spans))
 	}
 	if req.Fix != nil {
 		return p.answerFix(ctx, req)
