@@ -17,7 +17,8 @@ real keys share a few prefixes, so nearly every hash falls into the first range 
 
 Groups still work. The receipt key is locked like any other key when the group's home is at a busy balance, and the resolve leaves the receipt.
 
-Two things had assumed that receipts lie among versions. A range of nothing but receipts could never split. And an erasure without an end would have taken every receipt and then refused every key, so it is refused.
+Two things had assumed that receipts lie among versions. A range of nothing but receipts could never split. And an erasure without an end would have taken every receipt and then refused every key.
+At first such an erasure was refused. That [did nothing for the clusters that had made one](bugs/open-ended-erasure-hid-idempotency-keys.md), so erasures now spare the receipt keys.
 
 ## The switch
 

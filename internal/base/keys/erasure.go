@@ -26,11 +26,13 @@ func CheckErase(e *pb.Erase) error {
 		return invalid("an erasure needs a reason")
 	case len(Subtract([]*pb.Span{{Start: []byte{0}}}, e.Spans)) == 0:
 		return invalid("erasing every key would leave a cluster that can never be written again; name some keys")
-	case Meet(e.Spans, []*pb.Span{ReceiptKeys()}):
-		return invalid("the erasure would take the receipts of all idempotency keys, which are kept under %q; end its span before that", receiptKeyPrefix)
 	}
 	return nil
 }
+
+// ErasedReceipts returns the anchors whose receipts go when a set is erased. That spares the receipt keys,
+// which say nothing of anyone's data, and which every span without an end includes.
+func ErasedReceipts(erased []*pb.Span) []*pb.Span { return Subtract(erased, []*pb.Span{ReceiptKeys()}) }
 
 // ErrErased refuses a call that names an erased key.
 func ErrErased(key []byte) error {

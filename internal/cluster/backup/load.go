@@ -176,8 +176,12 @@ func (r *rangeLoad) store(m *pb.BackupManifest, block *pb.BackupBlock, within *p
 			err = r.out.AddVersion(v)
 		}
 	}
+	var erased []*pb.Span
+	if len(block.Receipts) > 0 {
+		erased = keys.ErasedReceipts(r.Source.Erased)
+	}
 	for _, receipt := range block.Receipts {
-		if err == nil && receipt.At <= r.Source.At && keys.Contains(within, receipt.Anchor) && !keys.Has(r.Source.Erased, receipt.Anchor) {
+		if err == nil && receipt.At <= r.Source.At && keys.Contains(within, receipt.Anchor) && !keys.Has(erased, receipt.Anchor) {
 			err = r.out.AddReceipt(receipt)
 		}
 	}

@@ -68,7 +68,7 @@ func (r *Replica) refuseErasedAtAnchor(t *pb.Txn) error {
 	}
 	// The anchor may be just where a span starts. Purges and restores drop the receipts there, so this could be
 	// a second copy. That does no harm only if all that it writes is erased too.
-	if t.GetIdempotency() != nil && erased(keys.Anchor(t)) && len(keys.Subtract(keys.Subtract(keys.Written(t), own), all)) > 0 {
+	if t.GetIdempotency() != nil && !t.AtReceiptKey && erased(keys.Anchor(t)) && len(keys.Subtract(keys.Subtract(keys.Written(t), own), all)) > 0 {
 		return pb.Errorf(pb.Code_ERASED, "the transaction's lowest key, %.200q, has been erased, so its idempotency key cannot be remembered: begin its spans after the erased keys", keys.Anchor(t))
 	}
 	return nil
@@ -102,7 +102,10 @@ func (r *Replica) hideErased(p *pb.Page) (erased []*pb.Span) {
 		plan = plan.CloneVT()
 		plan.Premises.About, p.Query = keys.Subtract(plan.Premises.About, r.env.Erasures.Hidden), &pb.Page_Plan{Plan: plan}
 	}
-	if erased = r.erasedAmong(p.Spans); len(erased) == 0 {
+	if erased = r.erasedAmong(p.Spans); p.GetVersions().GetReceipts() {
+		erased = keys.ErasedReceipts(erased)
+	}
+	if len(erased) == 0 {
 		return nil
 	}
 	if p.Spans = keys.Subtract(p.Spans, erased); p.GetVersions() != nil {

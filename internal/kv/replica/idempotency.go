@@ -51,10 +51,8 @@ type reservation struct {
 }
 
 // forwards reports whether a transaction is for the leader of its receipt key, unless its receipt is here.
-// An erasure from before cluster version 6 may have taken the receipt keys.
 func (r *Replica) forwards(t *pb.Txn) bool {
-	return keys.HasCallersKey(t) && !t.AtReceiptKey && (r.applied.ForwardsKeys ||
-		r.env.Window.Policy.Allows(pb.GateReceiptKeys) && !keys.Meet(r.env.Erasures.Hidden, []*pb.Span{keys.ReceiptKeys()}))
+	return keys.HasCallersKey(t) && !t.AtReceiptKey && (r.applied.ForwardsKeys || r.env.Window.Policy.Allows(pb.GateReceiptKeys))
 }
 
 // findReceipt is earlier for a transaction with an idempotency key.
@@ -74,7 +72,7 @@ func (r *Replica) findReceipt(q *Request, t *pb.Txn) (result *pb.TxnResult, ok, 
 	case !ok || !r.hides():
 	case result == nil:
 		err := cmp.Or(r.refuseErasedTxn(t), r.refuseErasedAtAnchor(t))
-		if err != nil && r.mayHaveDroppedReceipts(keys.Anchor(t)) {
+		if err != nil && !t.AtReceiptKey && r.mayHaveDroppedReceipts(keys.Anchor(t)) {
 			return nil, false, q.fail(&pb.Error{Code: pb.Code_ERASED, InDoubt: true, Message: pb.AsError(err).Message +
 				"; nothing was written now, but if the transaction was also sent before the erasure, it may have applied then"})
 		} else if err != nil && !r.forwards(t) {
@@ -82,7 +80,8 @@ func (r *Replica) findReceipt(q *Request, t *pb.Txn) (result *pb.TxnResult, ok, 
 		}
 	case len(keys.Branch(t, result.Succeeded)) > 0:
 		for key := range keys.NamedBy(t) {
-			if keys.Has(r.env.Erasures.Hidden, key) || keys.Has(r.erasures.hidden, key) {
+			receiptKey := t.AtReceiptKey && bytes.Equal(key, t.Anchor)
+			if !receiptKey && (keys.Has(r.env.Erasures.Hidden, key) || keys.Has(r.erasures.hidden, key)) {
 				result.Erased, result.Untraceable = true, true
 			}
 		}

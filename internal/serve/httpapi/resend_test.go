@@ -58,5 +58,6 @@ func TestKeyIsKnownWhateverTheTransactionWrites(t *testing.T) {
 	a.want(bill("2", "message"), http.StatusUnprocessableEntity, `"code":"key_reused"`, `"first_use":{"at":`+member(first.body, "at")+`,"succeeded":true}`)
 	a.want(bill("1", "message"), http.StatusOK, `"replayed":true`)
 	a.want(a.do("GET", "/v1/get?key=owed", ""), http.StatusOK, `"value":"50"`)
-	a.want(a.do("POST", "/v1/erasures", `{"spans":[{"start":"z"}],"reason":"test"}`), http.StatusBadRequest, "receipts of all idempotency keys")
+	a.want(a.do("POST", "/v1/erasures", `{"spans":[{"start":"z"}],"reason":"test"}`), http.StatusOK)
+	a.want(bill("3", "message"), http.StatusUnprocessableEntity, `"code":"key_reused"`)
 }

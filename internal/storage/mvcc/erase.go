@@ -18,10 +18,12 @@ import (
 // Release 0.4.0 wrote only the id. That does not count, since its scrubs left the values that were quoted elsewhere.
 var scrubbedKey = appendPrefix(nil, regionOwn, []byte("scrubbed"))
 
-// Erase deletes every version and receipt in a span of users' keys. The files then count as not scrubbed.
+// Erase deletes every version in a span of users' keys, and their receipts. The files then count as not scrubbed.
 func (b *Batch) Erase(span *pb.Span) {
 	b.clearVersions(User.bounds(span))
-	b.clearReceipts(span)
+	for _, anchors := range keys.ErasedReceipts([]*pb.Span{span}) {
+		b.clearReceipts(anchors)
+	}
 	b.replace(User, span)
 	b.check(b.batch.Delete(scrubbedKey, nil))
 }
