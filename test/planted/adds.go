@@ -7,19 +7,19 @@ func init() {
 			{"kv/replica.pending", "for i := len(p.inflight) - 1; i >= 0; i-- {", "for i := range p.inflight {"},
 		}},
 		{name: "an add misses a resolve in flight", edits: []edit{
-			{"kv/replica.pending", "l.commitsBy(next.command.Resolve.Outcome)", "false"},
+			{"kv/replica.pending", "l.CommitsBy(next.command.Resolve.Outcome)", "false"},
 		}},
 		{name: "an add sees an aborted lock's write", edits: []edit{
-			{"kv/replica.pending", "l.commitsBy(next.command.Resolve.Outcome)", "true"},
+			{"kv/replica.pending", "l.CommitsBy(next.command.Resolve.Outcome)", "true"},
 		}},
 		{name: "an add sees a second resolve as a new write", script: true, edits: []edit{
 			{"kv/replica.free", "return p.command.Resolve != nil &&", "return false &&"},
 		}},
 		{name: "an add is refused before the writes that it saw commit", edits: []edit{
-			{"kv/replica.conclude", "ok && !r.lead.changedInFlight(q) {", "ok {"},
+			{"kv/replica.conclude", "ok && !r.lead.changedInFlight(&q.Guard) {", "ok {"},
 		}},
 		{name: "an add passes a lock in flight", edits: []edit{
-			{"kv/replica.obstacle", "p.takes != nil && p.takes.blocks(q) || ", ""},
+			{"kv/replica.InFlight", "p.takes != nil && p.takes.Blocks(g) || ", ""},
 		}},
 		{name: "an add wraps around", script: true, edits: []edit{
 			{"kv/replica.sum", "keys.Add(n, w.Amount)", "n+w.Amount, true"},
@@ -39,7 +39,7 @@ func init() {
 			{"kv/replica.logProposal", "\tp.outdate(&next)\n", ""},
 		}},
 		{name: "a lookup misses a write already in flight", script: true, edits: []edit{
-			{"kv/replica.evaluate", "= exclusive, r.lead.changedInFlight(q)", "= exclusive, false"},
+			{"kv/replica.evaluate", "= exclusive, r.lead.changedInFlight(&q.Guard)", "= exclusive, false"},
 		}},
 		{name: "a lookup is used after it is no longer watched", script: true, edits: []edit{
 			{"kv/replica.retireLookups", "l.stale, l.verdict = true, verdict{}", ""},
@@ -58,28 +58,28 @@ func init() {
 
 		// Locks.
 		{name: "a writer passes a shared lock", edits: []edit{
-			{"kv/replica.blocks", "len(l.Shared) > 0 && l.mayMeet", "false && l.mayMeet"},
+			{"kv/concurrency.Blocks", "len(l.Shared) > 0 && l.MayMeet", "false && l.MayMeet"},
 		}},
 		{name: "locks share nothing", script: true, edits: []edit{
-			{"kv/replica.prepare", "l.Shared = keys.Subtract(l.Spans, q.written())", "_ = keys.Subtract"},
+			{"kv/replica.prepare", "l.Shared = keys.Subtract(l.Spans, q.Written())", "_ = keys.Subtract"},
 		}},
 		{name: "a waiting scan keeps puts waiting", script: true, edits: []edit{
-			{"kv/replica.ahead", "(w.excludes || !fleeting)", "(true || fleeting)"},
+			{"kv/concurrency.ahead", "(w.excludes || !fleeting)", "(true || fleeting)"},
 		}},
 		{name: "a stuck lock keeps a queue behind it", script: true, edits: []edit{
-			{"kv/replica.patienceWith", "2*q.slowestLock) - r.ageOf(l)", "2*q.slowestLock)"},
+			{"kv/concurrency.patienceWith", "2*g.slowestLock) - m.AgeOf(l)", "2*g.slowestLock)"},
 		}},
 		{name: "slow locks pass a waiting scan for ever", script: true, edits: []edit{
-			{"kv/replica.patienceWith", "2*q.slowestLock", "0"},
+			{"kv/concurrency.patienceWith", "2*g.slowestLock", "0"},
 		}},
 		{name: "two commits that wait for each other take their time", script: true, edits: []edit{
-			{"kv/replica.obstacle", " || keys.Has(q.elsewhere(), l.Anchor)", ""},
+			{"kv/concurrency.obstacle", " || keys.Has(g.elsewhere(), l.Anchor)", ""},
 		}},
 		{name: "an attempt that has ended still takes its lock", script: true, edits: []edit{
-			{"kv/replica.resolve", "r.turnAway(res.Id)\n", "\n"},
+			{"kv/replica.resolve", "r.conflicts.TurnAway(res.Id)\n", "\n"},
 		}},
 		{name: "arming ignores locks", script: true, edits: []edit{
-			{"kv/replica.probe", "l.Stamp <= q.since &&", "$0 false &&"},
+			{"kv/replica.probe", "l.Stamp <= q.Since &&", "$0 false &&"},
 		}},
 	}...)
 }

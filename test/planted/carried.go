@@ -13,7 +13,7 @@ func init() {
 			{"kv/replica.shed", "w.batch.SetRecord(w.desc.Id, kind.keyOf(c.records[0].id), c.valueAt(0))", ""},
 		}},
 		{name: "a restart stops carrying the locks that it has found", unit: model, takesPeers: true, edits: []edit{
-			{"kv/replica.loadApplied", "encodeInto(s.locks.carried.add(carriedLocks, idOf(l.Id), l.SizeVT(), a.Stamp), l)", ""},
+			{"kv/replica.loadApplied", "encodeInto(s.locks.carried.add(carriedLocks, concurrency.IDOf(l.Id), l.SizeVT(), a.Stamp), l)", ""},
 		}},
 		{name: "a removed replica keeps the applied record that it carried last", unit: "TestTombstoneReplacesTheAppliedRecordOfItsBatch", unitIn: "kv/replica", edits: []edit{
 			{"storage/mvcc.ClearRecords", "b.rewrites.forget(rangeID)", ""},
@@ -25,7 +25,7 @@ func init() {
 			{"kv/replica.expireForgotten", "now > d.keepUntil", "now > d.at"},
 		}},
 		{name: "a follower reads past a lock that it has left packed", unit: "TestFollowerWaitsForAPackedLock", takesPeers: true, edits: []edit{
-			{"kv/replica/lock_table.go", "t.carried.unpack(t)", ""},
+			{"kv/replica/lock_records.go", "t.carried.unpack(t)", ""},
 		}},
 		{name: "a new leader misses a decision that it has left packed", unit: "TestFollowerWaitsForAPackedLock", takesPeers: true, edits: []edit{
 			{"kv/replica/decision_table.go", "t.carried.unpack(t)\n\treturn t.byID", "return t.byID"},

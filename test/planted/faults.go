@@ -91,7 +91,7 @@ var faults = []fault{
 
 	// Closed timestamps and reads.
 	{name: "closing past a prepared transaction", edits: []edit{
-		{"kv/replica.readAsOf", "r.locks.below(q, at); l != nil", "r.locks.below(q, at); l != nil && false"},
+		{"kv/replica.readAsOf", "r.lockTable().Below(&q.Guard, at); l != nil", "r.lockTable().Below(&q.Guard, at); l != nil && false"},
 	}},
 	{name: "closing past a write in flight", edits: []edit{
 		{"kv/replica.safeTime", "safe = min(safe, r.lead.inflight[0].command.Stamp-1)", ""},
@@ -106,13 +106,13 @@ var faults = []fault{
 		{"replication/closedts.Receive", "m.Full || m.Sequence != s.sequence+1", "m.Full"},
 	}},
 	{name: "a current read passes a prepared transaction", edits: []edit{
-		{"kv/replica.readCurrent", "r.locks.below(q, math.MaxInt64); l != nil", "r.locks.below(q, math.MinInt64); l != nil"},
+		{"kv/replica.readCurrent", "r.lockTable().Below(&q.Guard, math.MaxInt64); l != nil", "r.lockTable().Below(&q.Guard, math.MinInt64); l != nil"},
 	}},
 	{name: "a current read picks its timestamp before waiting", scenario: "TestCurrentReadSeesTheTransactionThatItWaitedFor", edits: []edit{
-		{"kv/replica.readCurrent", "return r.read(q, at, true)", "return r.read(q, min(at, q.age), q.age >= at)"},
+		{"kv/replica.readCurrent", "return r.read(q, at, true)", "return r.read(q, min(at, q.Age), q.Age >= at)"},
 	}},
 	{name: "as of now passes a prepared transaction", scenario: "TestAsOfNowWaitsForAPreparedTransaction", edits: []edit{
-		{"kv/replica.probe", "r.locks.below(q, q.age+1); l != nil", "r.locks.below(q, 0); l != nil"},
+		{"kv/replica.probe", "r.lockTable().Below(&q.Guard, q.Age+1); l != nil", "r.lockTable().Below(&q.Guard, 0); l != nil"},
 	}},
 	{name: "reading below the last applied stamp", script: true, edits: []edit{
 		{"kv/replica.safeTime", "return max(safe, r.applied.Stamp), true", "return safe, true"},
@@ -121,7 +121,7 @@ var faults = []fault{
 		{"kv/txn.Instant", "!in.Linearizable", "true"},
 	}},
 	{name: "a hold passes writes in flight and locks", scenario: "TestHoldWaitsForAPreparedTransaction", edits: []edit{
-		{"kv/replica.hold", "holding: true}); !ok {", "holding: true}); !ok && answered {"},
+		{"kv/replica.hold", "Holding: true}); !ok {", "Holding: true}); !ok && answered {"},
 	}},
 	{name: "releasing a broken hold", scenario: "TestReadAcrossRangesOutlastsItsHold", edits: []edit{
 		{"kv/replica.release", "if !held {", "if false {"},
@@ -165,7 +165,7 @@ var faults = []fault{
 		{"kv/replica.checkUndecided", "if c.Id != nil && (at > c.Deadline", "if false && (at > c.Deadline"},
 	}},
 	{name: "applying a duplicate prepare", scenario: "TestPrepareArrivesAfterItsTransactionResolved", edits: []edit{
-		{"kv/replica.commitsBy", "outcome.GetAt() > l.Stamp", "outcome.GetAt() > 0"},
+		{"kv/concurrency.CommitsBy", "outcome.GetAt() > l.Stamp", "outcome.GetAt() > 0"},
 	}},
 	{name: "a split leaves locks with the left half", edits: []edit{
 		{"kv/replica.split", "right.addPart(toRight, l.Lock)", ""},

@@ -10,19 +10,19 @@ func init() {
 			{coordinator, "case r.At >= r.commit:", "case r.At >= r.commit:\nr.commit = c.cfg.Clock.Stamp()\ncase false:"},
 		}},
 		{name: "fences: a hold that has lapsed is taken to stand", scenario: late, edits: []edit{
-			{replica, "r.lead.holds.held(p.Lock.Id, p.Lock.Spans, p.Spare.At, r.now()) ||", "true ||"},
+			{replica, "r.conflicts.Held(p.Lock.Id, p.Lock.Spans, p.Spare.At) ||", "true ||"},
 		}},
 		{name: "fences: a prepared transaction disturbs no range", script: true, edits: []edit{
-			{replica, "r.locks.below(q, math.MaxInt64) == nil", "math.MaxInt64 > 0"},
+			{replica, "r.lockTable().Below(&q.Guard, math.MaxInt64) == nil", "math.MaxInt64 > 0"},
 		}},
 		{name: "fences: a write in flight disturbs no range", script: true, edits: []edit{
-			{replica, " && !r.lead.changedInFlight(q)", ""},
+			{replica, " && !r.lead.changedInFlight(&q.Guard)", ""},
 		}},
 		{name: "fences: a write that is not chosen disturbs no range", script: true, edits: []edit{
 			{replica, "r.applied.LastWrite <= p.Spare.Began && ", ""},
 		}},
 		{name: "fences: a range is spared with writes still replicating", script: true, edits: []edit{
-			{replica, "applied: true, ", ""},
+			{replica, "Applied: true, ", ""},
 		}},
 		{name: "fences: a spared range takes writes sent before the rewind", scenario: "TestAbandonedWriteDoesNotLandInASparedRange", edits: []edit{
 			{replica, "r.env.rewinds.note(", "_ = r.env.rewinds.note\nfunc(...any) {}("},

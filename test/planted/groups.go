@@ -30,7 +30,7 @@ func init() {
 
 		// Atomicity.
 		{name: "a group's member passes a lock", edits: []edit{
-			{"kv/replica.screen", `if r.obstacle(m, a).why == "" {`, "if true {"},
+			{"kv/replica.screen", `if !r.conflicts.Obstructed(m, a) {`, "if true {"},
 		}},
 		{name: "a group commits after it was aborted", edits: []edit{
 			{"kv/replica.commitGroup", "r.checkUndecided(c, r.env.Clock.Now()); err != nil", "$0 && false"},
@@ -47,7 +47,7 @@ func init() {
 
 		// Exactly once.
 		{name: "a retry passes the group that holds its first try", edits: []edit{
-			{"kv/replica.holdsTry", "return len(l.Members) > 0 &&", "return false &&"},
+			{"kv/concurrency.HoldsTry", "return len(l.Members) > 0 &&", "return false &&"},
 		}},
 		{name: "a group locks a try that its retry has overtaken", script: true, edits: []edit{
 			{"kv/replica.screen", "keys.HasAnchor(t) || ", ""},
@@ -70,7 +70,7 @@ func init() {
 			{"kv/replica.readPart", "r.checkWrite(t, t.Then, t.Otherwise); err != nil", "$0 && false"},
 		}},
 		{name: "a group passes a freeze at its home", edits: []edit{
-			{"kv/replica.commitMember", "keys.Branch(m.part, v.holds)); err != nil", "$0 && false"},
+			{"kv/replica.commitMember", "keys.Branch(m.Part, v.holds)); err != nil", "$0 && false"},
 		}},
 	}...)
 }
@@ -87,7 +87,7 @@ func init() {
 			{"kv/replica.prepareGroup", "r.sendToClearing(q, result.LeftOut)", ""},
 		}},
 		{name: "clearing: a group passes the resolve of the one before", script: true, edits: []edit{
-			{"kv/replica.admitClearing", "l != nil && r.stands(l)", "false && r.stands(l)"},
+			{"kv/replica.admitClearing", "l != nil && r.conflicts.Stands(l)", "false && r.conflicts.Stands(l)"},
 		}},
 	}...)
 }

@@ -4,7 +4,7 @@ func init() {
 	const node = "cluster/node"
 	faults = append(faults, []fault{
 		{name: "a copy does not wait for a lock that will leave its receipt", edits: []edit{
-			{"kv/replica.mayLeaveReceipt", "return r.locks.contains(holds)", "return false"},
+			{"kv/replica.mayLeaveReceipt", "return r.lockTable().Contains(holds)", "return false"},
 		}},
 		{name: "a failed condition leaves no receipt", edits: []edit{
 			{"kv/replica.commitMember", " && !keys.UsesUpKey(t, v.holds)", ""},

@@ -19,7 +19,7 @@ func init() {
 		}},
 		{name: "a request from before a rewind is refused only at its anchor", scenario: "TestAbandonedWriteDoesNotLandBehindARewind", edits: []edit{
 			{"kv/replica.prepare", "r.checkSinceRewind(asked.Txn)", "nil"},
-			{"kv/replica.screen", "m.part, r.checkSinceRewind", "m.part, func(*pb.Txn) error { return nil }"},
+			{"kv/replica.screen", "m.Part, r.checkSinceRewind", "m.Part, func(*pb.Txn) error { return nil }"},
 		}},
 		{name: "a node that wakes sends a request again under a new date", scenario: "TestFrozenNodeDoesNotMakeAnOldChange", edits: []edit{
 			{"kv/route.vouch", "case req.Clock > o.Expires:", "case false:"},

@@ -20,7 +20,7 @@ func (r *Replica) stranded(l *lock) bool { return l.Fence == nil && r.isAbandone
 // Stranded returns what status is to say of the keys that are locked for good, or nil if there are none.
 func (r *Replica) Stranded() *pb.Problem {
 	var locked []*pb.Span
-	for _, l := range r.locks.all() {
+	for _, l := range r.lockTable().All() {
 		if r.stranded(l) {
 			locked = append(locked, keys.Hull(l.Spans))
 		}

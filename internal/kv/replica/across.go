@@ -49,7 +49,7 @@ func (r *Replica) passOn(q *Request, t *pb.Txn, safe int64) (answered bool) {
 	}
 	coordinator, home, answer := r.env.Coordinator, r.desc.Span, q.Done
 	q.Timeline.Correct(timeline.Coordination)
-	q.spans, q.writeSpans = nil, nil // they have a copy of every key, and the request is kept until its answer
+	q.DropKeys() // the request is kept until its answer
 	if t.Attempt == 0 && t.Idempotency == nil {
 		// The usual case needs none of the closures below.
 		coordinator.Run(t, home, nil, q.Deadline, answer)

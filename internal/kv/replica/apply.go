@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/kv/concurrency"
 	"github.com/ebbkv/ebb/internal/replication/consensus"
 )
 
@@ -28,13 +29,13 @@ func (o owner) Apply(index, term uint64, data []byte) {
 	if len(data) == 0 {
 		return
 	}
-	r.queue.needsRetry = true
+	r.conflicts.Changed()
 	if own {
 		landed := r.lead.land(r.env.scratch.landed)
 		for i := range landed {
 			p := &landed[i]
 			if p.takes != nil && p.request.listed {
-				p.takes.unlisted = false
+				intentOf(p.takes).unlisted = false
 			}
 			r.applyCommand(pb.DecodedCommand{Command: p.command}, p.takes)
 			p.answer()
@@ -104,23 +105,20 @@ func (r *Replica) applyCommand(decoded pb.DecodedCommand, takes *lock) {
 func (r *Replica) applyLock(l *pb.Lock, record []byte) {
 	if record == nil {
 		r.locks.add(r.records(), l)
-	} else if !r.locks.carried.pack(r.records(), carriedLocks, idOf(l.Id), record) {
+	} else if !r.locks.carried.pack(r.records(), carriedLocks, concurrency.IDOf(l.Id), record) {
 		r.locks.add(r.records(), l.CloneVT())
 	}
 }
 
 func (r *Replica) applyDecision(d *pb.Decision, record []byte) {
 	switch t := &r.decisions; {
-	case record != nil && t.byID[idOf(d.Id)] == nil && t.carried.pack(r.records(), carriedDecisions, idOf(d.Id), record):
+	case record != nil && t.byID[concurrency.IDOf(d.Id)] == nil && t.carried.pack(r.records(), carriedDecisions, concurrency.IDOf(d.Id), record):
 	case r.lead != nil && record == nil && len(d.Outcome.GetMembers()) > 0:
 		t.add(r.records(), d) // a group's is small, and soon goes
 	default:
 		t.add(r.records(), d.CloneVT())
 	}
 }
-
-// commitsBy is false for an abort, and for a late copy of a prepare whose first lock has been resolved.
-func (l *lock) commitsBy(outcome *pb.Outcome) bool { return outcome.GetAt() > l.Stamp }
 
 func (r *Replica) applyResolve(res *pb.Resolve) {
 	if r.abandons(res) {
@@ -130,18 +128,20 @@ func (r *Replica) applyResolve(res *pb.Resolve) {
 	if record != nil {
 		l = &lock{Lock: r.env.scratch.decoder.Lock(record)}
 	}
-	if l == nil || !l.commitsBy(res.Outcome) {
+	if l == nil || !l.CommitsBy(res.Outcome) {
 		return
 	}
 	if r.lead != nil && l.Fence == nil {
-		r.lead.lockTimes.add(r.ageOf(l))
+		r.conflicts.NoteCommitted(l)
 	}
 	if l.Fence != nil {
 		r.commitFence(l, res.Outcome.At)
 		return
 	}
-	sets := l.sets
-	if l.replayed != res.Outcome {
+	var sets []writeSet
+	if record == nil && intentOf(l).replayed == res.Outcome {
+		sets = intentOf(l).sets
+	} else {
 		defer r.env.scratch.replay.reset()
 		sets = r.env.scratch.replay.run(l.Lock, res.Outcome)
 	}

@@ -1,6 +1,9 @@
 package replica
 
-import "github.com/ebbkv/ebb/internal/base/pb"
+import (
+	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/kv/concurrency"
+)
 
 func init() { onAnyLeader[pb.Request_CancelTxn]((*Replica).cancelTxn) }
 
@@ -8,15 +11,13 @@ func init() { onAnyLeader[pb.Request_CancelTxn]((*Replica).cancelTxn) }
 // shorter timeout would not.
 func (r *Replica) cancelTxn(q *Request, _ int64) (answered bool) {
 	c := q.GetCancelTxn()
-	if r.queue.unblock(func(w *waiter) bool {
+	r.conflicts.Unblock(func(w *concurrency.Guard) bool {
 		t := w.GetTxn()
 		chosen := t != nil && t.Client == c.GetClient() && t.Sequence == c.GetSequence() && t.User == q.User
 		if chosen {
 			w.Deadline = min(w.Deadline, r.now())
 		}
 		return chosen
-	}) {
-		r.retrySoon()
-	}
+	})
 	return q.reply(&pb.Response{})
 }

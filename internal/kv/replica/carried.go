@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/kv/concurrency"
 )
 
 // Most locks and decisions last for milliseconds. A record for each would cost two insertions in the engine, which is
@@ -34,7 +35,7 @@ type carriedKind struct {
 
 var carriedLocks, carriedDecisions = carriedKind{280, lockKey}, carriedKind{281, decisionKey}
 
-func (k carriedKind) keyOf(id lockID) string { return keyOf(k.prefix, id.high, id.low) }
+func (k carriedKind) keyOf(id concurrency.LockID) string { return keyOf(k.prefix, id.High, id.Low) }
 
 // carriedSet is the records of one kind that the applied record carries, oldest first.
 type carriedSet struct {
@@ -46,7 +47,7 @@ type carriedSet struct {
 }
 
 type carriedRecord struct {
-	id lockID
+	id concurrency.LockID
 	// size is that of its field.
 	size  int
 	since int64
@@ -57,7 +58,7 @@ type carriedRecord struct {
 func (w recordWriter) carries(size int) bool { return w.mayCarry && size <= carriedBytes/4 }
 
 // pack stores a new record without its table's knowledge, unless it cannot be carried. value must never change.
-func (c *carriedSet) pack(w recordWriter, kind carriedKind, id lockID, value []byte) (ok bool) {
+func (c *carriedSet) pack(w recordWriter, kind carriedKind, id concurrency.LockID, value []byte) (ok bool) {
 	if i, _ := c.find(id); i >= 0 || !w.carries(len(value)) {
 		return false
 	}
@@ -68,7 +69,7 @@ func (c *carriedSet) pack(w recordWriter, kind carriedKind, id lockID, value []b
 }
 
 // takePacked removes a record and returns its encoding, if it is packed.
-func (c *carriedSet) takePacked(id lockID) (value []byte) {
+func (c *carriedSet) takePacked(id concurrency.LockID) (value []byte) {
 	if c.packed == 0 {
 		return nil
 	}
@@ -101,7 +102,7 @@ func (c *carriedSet) unpackOne(i int, table loader) {
 }
 
 // set stores a record that has no stored version.
-func (c *carriedSet) set(w recordWriter, kind carriedKind, id lockID, m record) {
+func (c *carriedSet) set(w recordWriter, kind carriedKind, id concurrency.LockID, m record) {
 	if size := m.SizeVT(); w.carries(size) {
 		encodeInto(c.add(kind, id, size, w.stamp), m)
 	} else {
@@ -110,7 +111,7 @@ func (c *carriedSet) set(w recordWriter, kind carriedKind, id lockID, m record) 
 }
 
 // add returns the room for a new record's value.
-func (c *carriedSet) add(kind carriedKind, id lockID, size int, since int64) []byte {
+func (c *carriedSet) add(kind carriedKind, id concurrency.LockID, size int, since int64) []byte {
 	start := len(c.fields)
 	head := protowire.AppendVarint(protowire.AppendTag(c.fields, kind.field, protowire.BytesType), uint64(size))
 	c.fields = slices.Grow(head, size)[:len(head)+size]
@@ -119,7 +120,7 @@ func (c *carriedSet) add(kind carriedKind, id lockID, size int, since int64) []b
 }
 
 // find returns the place of a record in records and in fields. i is -1 if it is not carried.
-func (c *carriedSet) find(id lockID) (i, offset int) {
+func (c *carriedSet) find(id concurrency.LockID) (i, offset int) {
 	for i, r := range c.records {
 		if r.id == id {
 			return i, offset
@@ -142,7 +143,7 @@ func (c *carriedSet) remove(i, offset int) {
 }
 
 // delete removes a record from wherever it is stored.
-func (c *carriedSet) delete(w recordWriter, kind carriedKind, id lockID) {
+func (c *carriedSet) delete(w recordWriter, kind carriedKind, id concurrency.LockID) {
 	if i, offset := c.find(id); i >= 0 {
 		c.remove(i, offset)
 	} else {
@@ -175,11 +176,11 @@ func (s *state) loadApplied(value []byte) error {
 	}
 	for _, l := range a.Locks {
 		s.locks.remember(l)
-		encodeInto(s.locks.carried.add(carriedLocks, idOf(l.Id), l.SizeVT(), a.Stamp), l)
+		encodeInto(s.locks.carried.add(carriedLocks, concurrency.IDOf(l.Id), l.SizeVT(), a.Stamp), l)
 	}
 	for _, d := range a.Decisions {
 		s.decisions.remember(d)
-		encodeInto(s.decisions.carried.add(carriedDecisions, idOf(d.Id), d.SizeVT(), a.Stamp), d)
+		encodeInto(s.decisions.carried.add(carriedDecisions, concurrency.IDOf(d.Id), d.SizeVT(), a.Stamp), d)
 	}
 	a.Locks, a.Decisions = nil, nil
 	return nil

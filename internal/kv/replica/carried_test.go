@@ -9,6 +9,7 @@ import (
 
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/kv/concurrency"
 )
 
 // follow applies commands as a follower does: from their encoding, in one entry.
@@ -48,7 +49,7 @@ func (h *testHost) storedState(r *Replica) (s state, apart int) {
 }
 
 func listLocksAndDecisions(s *state) (list []string) {
-	for _, l := range s.locks.all() {
+	for _, l := range s.lockTable().All() {
 		list = append(list, fmt.Sprint("lock ", l.Id.Low))
 	}
 	for _, d := range s.decisions.all() {
@@ -126,7 +127,7 @@ func TestFollowerWaitsForAPackedLock(t *testing.T) {
 	if r.locks.carried.packed != 1 || r.decisions.carried.packed != 1 {
 		t.Fatal("the follower has decoded them")
 	}
-	if r.locks.below(putOf("k"), r.applied.Stamp) == nil || r.decisions.find(id) == nil {
+	if r.lockTable().Below(&concurrency.Guard{Request: &pb.Request{Op: &pb.Request_Get{Get: &pb.Get{Keys: [][]byte{[]byte("k")}}}}}, r.applied.Stamp) == nil || r.decisions.find(id) == nil {
 		t.Error("the follower has overlooked its lock or its decision")
 	}
 }

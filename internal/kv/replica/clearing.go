@@ -6,6 +6,7 @@ import (
 
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/kv/concurrency"
 )
 
 // A key is tangled if the groups of several queues wait for its lock. Coordinators then send its transactions to
@@ -14,10 +15,10 @@ import (
 // admitClearing reports whether a clearing group's prepare may go ahead. Each comes with the resolve of the one before.
 // It waits for that, and for those who have waited for that, or they would leave out the members that need its busiest keys.
 func (r *Replica) admitClearing(q *Request, g *pb.Group) bool {
-	if l := r.locks.find(&pb.LockID{High: g.FollowsHigh, Low: g.FollowsLow}); l != nil && r.stands(l) && r.patienceWith(l, q) > 0 {
-		return r.awaitLock(q, l)
+	if l := r.lockTable().Find(&pb.LockID{High: g.FollowsHigh, Low: g.FollowsLow}); l != nil && r.conflicts.Stands(l) && !r.conflicts.Stuck(l, &q.Guard) {
+		return q.awaitLock(l)
 	}
-	if q.why == "" && r.queue.retryDue() && r.queue.len() > 0 {
+	if q.Why == "" && r.conflicts.RetryDue() && r.conflicts.Waiting() > 0 {
 		return q.wait("older requests for the same keys")
 	}
 	return true
@@ -28,8 +29,10 @@ func (r *Replica) admitClearing(q *Request, g *pb.Group) bool {
 func (r *Replica) sendToClearing(q *Request, leftOut []*pb.LeftOut) {
 	var taken [][]byte
 	for _, left := range leftOut {
-		stuck := func(l *lock) bool { return r.stands(l) && keys.Has(l.Spans, left.Taken) && r.patienceWith(l, q) <= 0 }
-		if len(left.Taken) > 0 && !isAmong(left.Taken, taken) && !r.locks.contains(stuck) {
+		stuck := func(l *lock) bool {
+			return r.conflicts.Stands(l) && keys.Has(l.Spans, left.Taken) && r.conflicts.Stuck(l, &q.Guard)
+		}
+		if len(left.Taken) > 0 && !isAmong(left.Taken, taken) && !r.lockTable().Contains(stuck) {
 			taken = append(taken, left.Taken)
 		}
 	}
@@ -38,14 +41,11 @@ func (r *Replica) sendToClearing(q *Request, leftOut []*pb.LeftOut) {
 	}
 	// The queue may be in the middle of a pass, in which it has only those ahead of this request.
 	r.env.Host.Soon(func() {
-		dismiss := func(w *waiter) bool {
+		r.conflicts.Unblock(func(w *concurrency.Guard) bool {
 			chosen := slices.ContainsFunc(w.GetPrepare().GetGroup().GetAwaited(), func(key []byte) bool { return isAmong(key, taken) })
-			w.dismissed = w.dismissed || chosen
+			w.Dismissed = w.Dismissed || chosen
 			return chosen
-		}
-		if r.queue.unblock(dismiss) {
-			r.retrySoon()
-		}
+		})
 	})
 }
 

@@ -5,6 +5,7 @@ import (
 
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/kv/concurrency"
 )
 
 // decision is a transaction record: the outcome of one attempt, kept in the range of its anchor key.
@@ -22,7 +23,7 @@ type decision struct {
 type decisionTable struct {
 	// list is in about the order in which they were added or loaded. It and byID lack those that are packed.
 	list []*decision
-	byID map[lockID]*decision
+	byID map[concurrency.LockID]*decision
 	// byRequest has those by which retries find their earlier tries.
 	byRequest map[requestID]*decision
 	// receipts counts those that serve retries.
@@ -41,16 +42,16 @@ func (t *decisionTable) all() []*decision {
 // find returns an attempt's decision, or nil.
 func (t *decisionTable) find(id *pb.LockID) *decision {
 	t.carried.unpack(t)
-	return t.byID[idOf(id)]
+	return t.byID[concurrency.IDOf(id)]
 }
 
 func (t *decisionTable) remember(d *pb.Decision) {
 	if t.byID == nil {
-		t.byID, t.byRequest = map[lockID]*decision{}, map[requestID]*decision{}
+		t.byID, t.byRequest = map[concurrency.LockID]*decision{}, map[requestID]*decision{}
 	}
 	known := &decision{Decision: d, resolved: len(d.Prepared) == 0}
 	t.list = append(t.list, known)
-	if t.byID[idOf(d.Id)] = known; d.Client != 0 {
+	if t.byID[concurrency.IDOf(d.Id)] = known; d.Client != 0 {
 		t.byRequest[requestID{d.Client, d.Sequence}] = known
 		t.receipts++
 	}
@@ -63,24 +64,24 @@ func (t *decisionTable) add(w recordWriter, d *pb.Decision) {
 	}
 	t.remember(d)
 	w.mayCarry = w.mayCarry && d.Client == 0 // a receipt lasts
-	t.carried.set(w, carriedDecisions, idOf(d.Id), d)
+	t.carried.set(w, carriedDecisions, concurrency.IDOf(d.Id), d)
 }
 
 func (t *decisionTable) drop(w recordWriter, ids []*pb.LockID) {
 	for _, id := range ids {
-		if t.carried.takePacked(idOf(id)) != nil {
+		if t.carried.takePacked(concurrency.IDOf(id)) != nil {
 			continue
 		}
-		if d := t.byID[idOf(id)]; d != nil {
+		if d := t.byID[concurrency.IDOf(id)]; d != nil {
 			d.dropped = true
-			delete(t.byID, idOf(id))
+			delete(t.byID, concurrency.IDOf(id))
 			if request := (requestID{d.Client, d.Sequence}); t.byRequest[request] == d {
 				delete(t.byRequest, request)
 			}
 			if d.Client != 0 {
 				t.receipts--
 			}
-			t.carried.delete(w, carriedDecisions, idOf(id))
+			t.carried.delete(w, carriedDecisions, concurrency.IDOf(id))
 		}
 	}
 	if len(t.list) > 2*len(t.byID) { // a drop may come with every command, so it must not look at them all

@@ -97,10 +97,10 @@ type deleting struct {
 
 // deleteUnlisted reports whether a lock may be resolved. If not, the request waits or has been answered.
 func (r *Replica) deleteUnlisted(q *Request, l *lock, outcome *pb.Outcome) (ok, answered bool) {
-	if l == nil || !l.unlisted || !l.commitsBy(outcome) {
+	if l == nil || !intentOf(l).unlisted || !l.CommitsBy(outcome) {
 		return true, false
 	}
-	d := &l.deleting
+	d := &intentOf(l).deleting
 	if d.lead != r.lead {
 		d.lead, d.left = r.lead, deletedSpans(keys.Branch(l.Txn, outcome.Succeeded))
 	}
@@ -134,7 +134,7 @@ func (s *Shared) ReviewDeletions() {
 	if s.Cramped {
 		d.uncollected = s.uncollectedBytes()
 	}
-	if d.deleter.l != nil && d.deleter.l.dropped {
+	if d.deleter.l != nil && d.deleter.l.Dropped() {
 		d.deleter = deleter{}
 	}
 	d.goesOn = d.deleter.l != nil && d.deleter.goesOn()
@@ -165,7 +165,7 @@ func (r *Replica) hasRoomToDelete(l *lock) bool {
 // a lock. One that a rewind waits for would wait for ever, since the rewind's pin keeps that room from coming back.
 // So would one whose own lock does that, since it or another large one has begun in the range.
 func (r *Replica) holdsBack(l *lock) bool {
-	d := &l.deleting
+	d := &intentOf(l).deleting
 	return d.large && r.now() >= d.awaitedUntil && r.deleted.largeAt < l.Stamp && !r.mayBeginDeleting()
 }
 
@@ -188,8 +188,8 @@ func (r *Replica) mayBeginDeleting() bool {
 }
 
 func (d deleter) goesOn() bool {
-	r, progress := d.r, &d.l.deleting
-	return !d.l.dropped && !r.stopped && r.lead != nil && progress.lead == r.lead && len(progress.left) > 0 && r.mayLog() &&
+	r, progress := d.r, &intentOf(d.l).deleting
+	return !d.l.Dropped() && !r.stopped && r.lead != nil && progress.lead == r.lead && len(progress.left) > 0 && r.mayLog() &&
 		r.group.Room() != pb.Room_SPENT && !r.holdsBack(d.l)
 }
 
@@ -240,7 +240,7 @@ func (r *Replica) noteDeleted(bytes uint64, at int64) {
 func (s *Shared) uncollectedBytes() (sum uint64) {
 	for _, r := range s.deletions.in {
 		r.deleted.forget(r.applied.Collected)
-		stalled := r.now()-r.deleted.stepped > stalledAfter && r.locks.contains(func(l *lock) bool { return l.unlisted })
+		stalled := r.now()-r.deleted.stepped > stalledAfter && r.lockTable().Contains(func(l *lock) bool { return intentOf(l).unlisted })
 		switch {
 		case !r.uncollected() || stalled:
 		case r.deleted.at <= r.applied.Threshold:
@@ -265,7 +265,7 @@ func (r *Replica) claimRoomToDelete(id *pb.LockID, then, otherwise effect) error
 	if bytes == 0 {
 		return nil
 	}
-	lead.doomed = slices.DeleteFunc(lead.doomed, func(d doomed) bool { return r.locks.find(d.lock) == nil && !r.lead.locking(d.lock) })
+	lead.doomed = slices.DeleteFunc(lead.doomed, func(d doomed) bool { return r.lockTable().Find(d.lock) == nil && !r.lead.locking(d.lock) })
 	all := bytes
 	for _, d := range lead.doomed {
 		all += d.bytes
@@ -281,7 +281,7 @@ func (r *Replica) claimRoomToDelete(id *pb.LockID, then, otherwise effect) error
 // startDeletion finds a lock's next keys off the loop, and logs their deletion. If not ok, it has refused the request.
 // The step counts until it has applied, so the pace is that of the range's replicas.
 func (r *Replica) startDeletion(q *Request, l *lock, outcome *pb.Outcome) (ok bool) {
-	d, lead, left, most := &l.deleting, r.lead, l.deleting.left, r.env.DeletionBytes
+	d, lead, left, most := &intentOf(l).deleting, r.lead, intentOf(l).deleting.left, r.env.DeletionBytes
 	end := func(*pb.Response) {
 		d.busy = false
 		r.env.deletions.steps.Add(-1)
@@ -302,7 +302,7 @@ func (r *Replica) startDeletion(q *Request, l *lock, outcome *pb.Outcome) (ok bo
 				d.judged, d.large = true, r.isLarge(outcome, live)
 			}
 			// A split replaces a lock with its parts.
-			if r.noticeTerm(); found.err != nil || r.lead != lead || l.dropped || !r.mayLog() || r.holdsBack(l) {
+			if r.noticeTerm(); found.err != nil || r.lead != lead || l.Dropped() || !r.mayLog() || r.holdsBack(l) {
 				end(nil)
 			} else if d.left = rest; len(live) == 0 {
 				end(nil)
@@ -322,7 +322,7 @@ func (r *Replica) startDeletion(q *Request, l *lock, outcome *pb.Outcome) (ok bo
 
 // applyDeletion writes versions that nobody can read yet, since the lock stands.
 func (r *Replica) applyDeletion(d *pb.Deletion) {
-	l := r.locks.find(d.Id)
+	l := r.lockTable().Find(d.Id)
 	if l == nil {
 		return
 	}

@@ -213,8 +213,8 @@ func TestCrampedDiskHoldsNoDeletionBackWhileARewindWaitsForIt(t *testing.T) {
 	if h.run(100); h.left()[0] != 100 {
 		t.Fatalf("on a spent disk, %v are left", h.left())
 	}
-	h.env.Room, h.replicas[0].locks.all()[0].deleting.awaitedUntil = pb.Room_FULL, 0
-	if !h.replicas[0].holdsBack(h.replicas[0].locks.all()[0]) {
+	h.env.Room, intentOf(h.replicas[0].lockTable().All()[0]).deleting.awaitedUntil = pb.Room_FULL, 0
+	if !h.replicas[0].holdsBack(h.replicas[0].lockTable().All()[0]) {
 		t.Error("a deletion goes on for a rewind that no longer waits")
 	}
 }

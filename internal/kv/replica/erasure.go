@@ -69,7 +69,7 @@ func (r *Replica) LogErasures() {
 			return slices.ContainsFunc(t.Then, stores) || slices.ContainsFunc(t.Otherwise, stores)
 		})
 	}
-	if r.locks.contains(func(l *lock) bool { return l.unlisted || mayStore(l.Lock) }) ||
+	if r.lockTable().Contains(func(l *lock) bool { return intentOf(l).unlisted || mayStore(l.Lock) }) ||
 		slices.ContainsFunc(r.lead.inflight, func(p proposal) bool { return mayStore(p.command.Lock) }) {
 		c.Deleted = nil
 	}

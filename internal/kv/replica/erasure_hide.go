@@ -43,7 +43,7 @@ func (r *Replica) erasedAmong(set []*pb.Span) []*pb.Span {
 // refuseErased refuses a request that names an erased key. A group's members are checked one by one,
 // and a transaction with an idempotency key only once it is known to have no receipt.
 func (r *Replica) refuseErased(q *Request) error {
-	if !r.hides() || q.group() != nil || q.GetTxn().GetIdempotency() != nil {
+	if !r.hides() || q.Group() != nil || q.GetTxn().GetIdempotency() != nil {
 		return nil
 	}
 	for _, key := range q.GetGet().GetKeys() {
@@ -54,7 +54,7 @@ func (r *Replica) refuseErased(q *Request) error {
 	if p := q.GetPage(); p.GetHistory() != nil {
 		return r.checkNotErased(p.Spans[0].Start)
 	}
-	return cmp.Or(r.refuseErasedTxn(q.txn()), r.refuseErasedAtAnchor(q.GetTxn()))
+	return cmp.Or(r.refuseErasedTxn(q.Txn()), r.refuseErasedAtAnchor(q.GetTxn()))
 }
 
 // refuseErasedAtAnchor makes the checks that need the whole transaction. In one range's part, a span may have been cut down to a key.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/kv/concurrency"
 )
 
 // fence locks this range's part of a rewind, unless the range may be spared and the rewind would change nothing in it.
@@ -14,7 +15,7 @@ func (r *Replica) fence(q *Request, p *pb.Prepare) (answered bool) {
 	if r.lead.locking(asked.Id) {
 		return q.wait("a write in flight")
 	}
-	if l := r.locks.find(asked.Id); l != nil {
+	if l := r.lockTable().Find(asked.Id); l != nil {
 		if err := r.checkCopy(asked, l); err != nil {
 			return q.fail(err)
 		}
@@ -34,8 +35,8 @@ func (r *Replica) fence(q *Request, p *pb.Prepare) (answered bool) {
 	case p.Spare != nil && p.Spare.At == 0 && !r.concerns(p):
 		return r.holdWriters(q, p)
 	}
-	r.dropHoldOn(asked.Id, asked.Spans)
-	if ok, answered := r.admit(q, writeAccess(nil, p.Holding)); !ok {
+	r.conflicts.ReleaseOn(asked.Id, asked.Spans)
+	if ok, answered := r.admit(q, concurrency.WriteAccess(nil, p.Holding)); !ok {
 		return answered
 	}
 	l := &pb.Lock{Id: asked.Id, Stamp: r.env.Clock.Stamp(), Deadline: asked.Deadline, Age: asked.Age, Spans: asked.Spans, Fence: asked.Fence}
@@ -69,21 +70,18 @@ func (r *Replica) concerns(p *pb.Prepare) bool {
 
 // holdWriters spares a range its fence. It waits as a fence would, and for writes in flight, so concerns has seen them all.
 func (r *Replica) holdWriters(q *Request, p *pb.Prepare) (answered bool) {
-	if ok, answered := r.admit(q, access{applied: true, holding: p.Holding}); !ok {
+	if ok, answered := r.admit(q, concurrency.Access{Applied: true, Holding: p.Holding}); !ok {
 		return answered
 	}
-	l := p.Lock
-	r.dropHoldOn(l.Id, l.Spans)
-	// The range is not woken to watch the hold expire, since thousands are held at once. A writer that waits wakes it.
-	r.lead.holds.add(hold{id: idOf(l.Id), spans: l.Spans, age: l.Age, since: r.env.Clock.Now(), expires: r.now() + holdLife, why: "a rewind"})
+	r.conflicts.HoldForRewind(p.Lock)
 	return q.reply(&pb.Response{})
 }
 
 // undisturbed reports whether the keys are as they were when the range was spared: its hold still stands, or else
 // nothing has been written since before it was asked for, under this leader or another.
 func (r *Replica) undisturbed(q *Request, p *pb.Prepare) bool {
-	return r.lead.holds.held(p.Lock.Id, p.Lock.Spans, p.Spare.At, r.now()) ||
-		r.applied.LastWrite <= p.Spare.Began && !r.concerns(p) && r.locks.below(q, math.MaxInt64) == nil && !r.lead.changedInFlight(q)
+	return r.conflicts.Held(p.Lock.Id, p.Lock.Spans, p.Spare.At) ||
+		r.applied.LastWrite <= p.Spare.Began && !r.concerns(p) && r.lockTable().Below(&q.Guard, math.MaxInt64) == nil && !r.lead.changedInFlight(&q.Guard)
 }
 
 // letWritersGo promises that every later write is stamped above the rewind, and was sent after it.
@@ -93,6 +91,6 @@ func (r *Replica) letWritersGo(q *Request, p *pb.Prepare) (answered bool) {
 	}
 	r.env.Clock.Forward(p.Spare.At)
 	r.env.rewinds.note(p.Lock.Fence.Job, p.Spare.At, p.Lock.Spans, r.env.Clock.Now())
-	r.dropHoldOn(p.Lock.Id, p.Lock.Spans)
+	r.conflicts.ReleaseOn(p.Lock.Id, p.Lock.Spans)
 	return q.reply(&pb.Response{})
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/kv/concurrency"
 )
 
 // A decision has two jobs. It tells locks their outcome, and until its deadline it refuses a second copy of its commit.
@@ -24,7 +25,7 @@ type forgetting struct {
 }
 
 type forgotten struct {
-	id            lockID
+	id            concurrency.LockID
 	at, keepUntil int64
 }
 
@@ -50,7 +51,7 @@ func (lead *leadership) addRiders(c *pb.Command) bool {
 	for _, d := range lead.spent[:n] {
 		if !d.dropped && d.sweptBy != lead {
 			d.sweptBy, c.Forget = lead, append(c.Forget, d.Id)
-			lead.forgotten = append(lead.forgotten, forgotten{idOf(d.Id), c.Stamp, d.KeepUntil})
+			lead.forgotten = append(lead.forgotten, forgotten{concurrency.IDOf(d.Id), c.Stamp, d.KeepUntil})
 		}
 	}
 	lead.spent = slices.Delete(lead.spent, 0, n)
@@ -61,7 +62,7 @@ func (lead *leadership) addRiders(c *pb.Command) bool {
 // at which it was made, and the search need go no further back.
 func (f *forgetting) hasForgotten(id *pb.LockID) bool {
 	for i := len(f.forgotten) - 1; i >= 0 && uint64(f.forgotten[i].at) >= id.High; i-- {
-		if f.forgotten[i].id == idOf(id) {
+		if f.forgotten[i].id == concurrency.IDOf(id) {
 			return true
 		}
 	}

@@ -39,7 +39,7 @@ func sameFreeze(a, b *pb.Freeze) bool { return a.GetAdded() == b.Added && a.GetN
 // That holds even if f has expired on its way here. Writes admitted since then are no concern of its.
 func (r *Replica) mayStillCommit(f *pb.Freeze) bool {
 	prepared := func(l *lock) bool { return !r.stranded(l) && choosesLock(f, l.Lock) }
-	return r.locks.contains(prepared) ||
+	return r.lockTable().Contains(prepared) ||
 		slices.ContainsFunc(r.lead.inflight, func(p proposal) bool {
 			if l := p.command.Lock; l != nil {
 				return choosesLock(f, l)

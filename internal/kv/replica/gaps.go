@@ -26,11 +26,11 @@ func (s *gapSet) checkRead(q *Request, at int64) error {
 		case v != nil && !v.Copy:
 			from = v.From
 		}
-		if from < gap.Until && at > gap.After && len(keys.Overlapping(q.keys(), gap.Span)) > 0 {
+		if from < gap.Until && at > gap.After && len(keys.Overlapping(q.Keys(), gap.Span)) > 0 {
 			return keys.InGap(gap)
 		}
 	}
-	return cmp.Or(s.checkState(q.keys(), q.GetPage().GetDiff().GetFrom()), s.checkState(q.keys(), restoredBy(q.GetPage())))
+	return cmp.Or(s.checkState(q.Keys(), q.GetPage().GetDiff().GetFrom()), s.checkState(q.Keys(), restoredBy(q.GetPage())))
 }
 
 // restoredBy returns the time whose state a page's rewind would bring back, or 0.

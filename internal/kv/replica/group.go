@@ -7,6 +7,7 @@ import (
 
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/kv/concurrency"
 )
 
 // A group is several small transactions with one lock in each range, and one decision. Its prepares only lock and
@@ -17,11 +18,6 @@ import (
 
 // maxLockedValue bounds the values that a prepare reports.
 const maxLockedValue = 1 << 10
-
-// group returns the request's share of a group, or nil.
-func (q *Request) group() *pb.Group {
-	return cmp.Or(q.GetPrepare().GetGroup(), q.GetCommit().GetGroup())
-}
 
 // hasLeft reports whether a member is only a placeholder.
 func hasLeft(member *pb.Txn) bool { return keys.Steps(member) == 0 }
@@ -40,24 +36,19 @@ func awaitedPart(g *pb.Group) *pb.Txn {
 	})
 }
 
-// standIn overwrites m with a request for a part of one of a group's members, and returns it. It is never answered.
-func (q *Request) standIn(m *Request, part *pb.Txn) *Request {
-	*m = Request{Request: q.Request, Deadline: q.Deadline, part: part, age: q.age, since: q.since}
-	return m
-}
-
 // memberOf returns a stand-in for a member's part in this range. It is valid until the next call.
-func (r *Replica) memberOf(q *Request, t *pb.Txn) *Request {
+func (r *Replica) memberOf(q *Request, t *pb.Txn) *concurrency.Guard {
 	s := &r.env.scratch.group
-	return q.standIn(&s.member, keys.PartOf(t, q.group().Span, &s.part))
+	s.member = q.StandIn(keys.PartOf(t, q.Group().Span, &s.part))
+	return &s.member
 }
 
 // admitGroup reports whether a group may go ahead, as admit does.
 func (r *Replica) admitGroup(q *Request, g *pb.Group, holding bool) (ok, answered bool) {
-	if ok, answered := r.fetch(q, g); !ok || hasLeft(q.part) {
+	if ok, answered := r.fetch(q, g); !ok || hasLeft(q.Part) {
 		return ok, answered
 	}
-	return r.admit(q, writeAccess(q.part, holding))
+	return r.admit(q, concurrency.WriteAccess(q.Part, holding))
 }
 
 // fetch brings what a group reads into memory, with one lookup at most. If not ok, the request waits or has been answered.
@@ -95,8 +86,8 @@ func (r *Replica) lookUpMissing(q *Request, missing [][]byte) *lookup {
 }
 
 // screen returns why a member must be left out before it is judged, or nil. m stands in for its part in this range.
-func (r *Replica) screen(m *Request, holding bool) *pb.LeftOut {
-	t, check := m.part, r.checkSinceRewind
+func (r *Replica) screen(m *concurrency.Guard, holding bool) *pb.LeftOut {
+	t, check := m.Part, r.checkSinceRewind
 	if keys.HasAnchor(t) || m.GetCommit() != nil {
 		check = r.checkOrder
 	}
@@ -107,12 +98,13 @@ func (r *Replica) screen(m *Request, holding bool) *pb.LeftOut {
 	if err != nil {
 		return &pb.LeftOut{Error: pb.AsError(err)}
 	}
-	a := writeAccess(t, holding)
-	if r.obstacle(m, a).why == "" {
+	a := concurrency.WriteAccess(t, holding)
+	if !r.conflicts.Obstructed(m, a) {
 		return nil
 	}
+	probe := &r.env.scratch.group.probe
 	for key := range keys.NamedBy(t) {
-		if r.obstacle(m.standIn(&Request{}, keys.FilterTxn(t, func(k []byte) bool { return bytes.Equal(k, key) })), a).why != "" {
+		if *probe = m.StandIn(keys.FilterTxn(t, func(k []byte) bool { return bytes.Equal(k, key) })); r.conflicts.Obstructed(probe, a) {
 			return &pb.LeftOut{Taken: key}
 		}
 	}
@@ -122,13 +114,13 @@ func (r *Replica) screen(m *Request, holding bool) *pb.LeftOut {
 // prepareGroup locks the keys of the members that nothing stands in the way of.
 func (r *Replica) prepareGroup(q *Request, p *pb.Prepare) (answered bool) {
 	asked, g := p.Lock, p.Group
-	if r.lead.locking(asked.Id) || r.locks.find(asked.Id) != nil {
+	if r.lead.locking(asked.Id) || r.lockTable().Find(asked.Id) != nil {
 		return q.fail(pb.Errorf(pb.Code_CONFLICT, "range %d has already answered the group", r.desc.Id))
 	}
 	if err := r.checkWanted(asked.Id); err != nil {
 		return q.fail(err)
 	}
-	if q.dismissed {
+	if q.Dismissed {
 		return q.reply(turnedAway(g))
 	}
 	if g.Clearing && !r.admitClearing(q, g) {
@@ -149,16 +141,16 @@ func (r *Replica) prepareGroup(q *Request, p *pb.Prepare) (answered bool) {
 		m := r.memberOf(q, t)
 		left := r.screen(m, p.Holding)
 		if left == nil {
-			left = r.readPart(m.part, result)
+			left = r.readPart(m.Part, result)
 		}
 		if left != nil {
 			left.Member = uint32(i)
 			result.LeftOut = append(result.LeftOut, left)
 			continue
 		}
-		members[i], s.keys = s.lockedPart(m.part, keys.NeedsReceipt(t)), slices.AppendSeq(s.keys, keys.NamedBy(m.part))
+		members[i], s.keys = s.lockedPart(m.Part, keys.NeedsReceipt(t)), slices.AppendSeq(s.keys, keys.NamedBy(m.Part))
 		r.traceLocked(members[i], t)
-		onlyRead = onlyRead || slices.ContainsFunc(m.part.Conditions, func(c *pb.Condition) bool { return !keys.WritesKey(m.part.Then, c.Key) })
+		onlyRead = onlyRead || slices.ContainsFunc(m.Part.Conditions, func(c *pb.Condition) bool { return !keys.WritesKey(m.Part.Then, c.Key) })
 	}
 	if g.Clearing {
 		r.sendToClearing(q, result.LeftOut)
@@ -245,8 +237,8 @@ func (r *Replica) commitGroup(q *Request, c *pb.Commit) (answered bool) {
 
 // commitMember judges a whole transaction, logs its writes in this range, and notes them all for the later members.
 // It fills in result and outcome, or returns why the member is left out.
-func (r *Replica) commitMember(m *Request, t *pb.Txn, result *pb.TxnResult, outcome *pb.Outcome) *pb.LeftOut {
-	span, s := m.group().Span, &r.env.scratch.group
+func (r *Replica) commitMember(m *concurrency.Guard, t *pb.Txn, result *pb.TxnResult, outcome *pb.Outcome) *pb.LeftOut {
+	span, s := m.Group().Span, &r.env.scratch.group
 	e := evaluator{counters: countersFor(t, r.desc, r.env.Window.Policy), newest: func(key []byte) (*pb.Version, error) {
 		seen := s.find(key)
 		if seen == nil && keys.Contains(span, key) {
@@ -267,7 +259,7 @@ func (r *Replica) commitMember(m *Request, t *pb.Txn, result *pb.TxnResult, outc
 		result.ReadAt = result.At
 		return nil
 	}
-	if err := r.checkWrite(t, keys.Branch(m.part, v.holds)); err != nil {
+	if err := r.checkWrite(t, keys.Branch(m.Part, v.holds)); err != nil {
 		return &pb.LeftOut{Error: pb.AsError(err)}
 	}
 	outcome.At, outcome.Succeeded, outcome.Count = r.env.Clock.Stamp(), v.holds, taken.count()
@@ -282,12 +274,12 @@ func (r *Replica) commitMember(m *Request, t *pb.Txn, result *pb.TxnResult, outc
 		}
 		s.note(w.Key, outcome.At, w.Kind != pb.Write_DELETE, w.Value)
 	}
-	if keys.NeedsReceipt(t) && keys.Contains(span, m.part.Anchor) {
-		command.Decision = receiptOf(t, m.part.Anchor, outcome)
-	} else if keys.Contains(span, m.part.Anchor) {
-		command.KeyReceipt = keyReceiptOf(t, m.part.Anchor, outcome.At, v.holds)
+	if keys.NeedsReceipt(t) && keys.Contains(span, m.Part.Anchor) {
+		command.Decision = receiptOf(t, m.Part.Anchor, outcome)
+	} else if keys.Contains(span, m.Part.Anchor) {
+		command.KeyReceipt = keyReceiptOf(t, m.Part.Anchor, outcome.At, v.holds)
 	}
-	r.traceCommand(command, t, m.part.Anchor)
+	r.traceCommand(command, t, m.Part.Anchor)
 	r.env.Writes++
 	r.noteLogged(t)
 	r.logMember(command, t)

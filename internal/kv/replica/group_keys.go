@@ -4,6 +4,7 @@ import (
 	"bytes"
 
 	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/kv/concurrency"
 )
 
 // searchedKeys is how many keys a group may have seen before they are found through a map.
@@ -18,9 +19,10 @@ type groupScratch struct {
 	// keys are those that a prepare is to lock.
 	keys [][]byte
 
-	member  Request
-	part    pb.Txn
-	version pb.Version
+	// member stands in for one member, and probe for one of its keys.
+	member, probe concurrency.Guard
+	part          pb.Txn
+	version       pb.Version
 }
 
 // seenKey is what a key holds after the members so far.

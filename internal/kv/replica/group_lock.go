@@ -44,12 +44,12 @@ func transactions(l *pb.Lock) []*pb.Txn {
 }
 
 // writeSets returns, in order, what the transactions of a lock write under an outcome by which it commits.
-func (l *lock) writeSets(outcome *pb.Outcome) []writeSet {
-	if l.replayed != outcome {
-		room := replayFor(l.Lock)
-		l.replayed, l.sets = outcome, room.run(l.Lock, outcome)
+func (in *intent) writeSets(l *pb.Lock, outcome *pb.Outcome) []writeSet {
+	if in.replayed != outcome {
+		room := replayFor(l)
+		in.replayed, in.sets = outcome, room.run(l, outcome)
 	}
-	return l.sets
+	return in.sets
 }
 
 // replay is the room in which a lock's writes are worked out.
@@ -145,13 +145,4 @@ func (r *Replica) leaveReceipts(l *lock, outcome *pb.Outcome) {
 			r.decisions.add(r.records(), receiptOf(t, t.Anchor, own).CloneVT())
 		}
 	}
-}
-
-// holdsTry reports whether a lock has a try of a transaction that may yet commit at its anchor.
-func (l *lock) holdsTry(t *pb.Txn) bool {
-	same := func(m *pb.Txn) bool { return m.Client == t.Client && m.Sequence == t.Sequence }
-	if l.Txn != nil {
-		return same(l.Txn) && keys.Has(l.exclusive, keys.Anchor(t))
-	}
-	return len(l.Members) > 0 && keys.Has(l.exclusive, keys.Anchor(t)) && slices.ContainsFunc(l.Members, same)
 }

@@ -147,7 +147,7 @@ func (r *Replica) mayLeaveReceipt(t *pb.Txn, name receiptName) bool {
 			return true
 		}
 	}
-	return r.locks.contains(holds)
+	return r.lockTable().Contains(holds)
 }
 
 func (r *Replica) lookUpReceipt(q *Request, name receiptName) *lookup {
@@ -207,8 +207,8 @@ func (r *Replica) receiptsFrom() int64 {
 // takenBack answers whether a committed transaction's writes in this range are still in force.
 func (r *Replica) takenBack(q *Request, _ int64) (answered bool) {
 	// A fence may be that of a rewind which has been acknowledged. Other locks take nothing back, and at a hot key they never end.
-	if l := r.locks.first(func(l *lock) bool { return l.Fence != nil && l.mayWrite(q) }); l != nil {
-		return r.awaitLock(q, l)
+	if l := r.lockTable().First(func(l *lock) bool { return l.Fence != nil && l.MayWrite(&q.Guard) }); l != nil {
+		return q.awaitLock(l)
 	}
 	asked := q.GetTakenBack()
 	if err := r.gaps.checkState(asked.Spans, asked.At); err != nil {

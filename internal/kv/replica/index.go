@@ -55,7 +55,7 @@ func (r *Replica) indexed() bool { return r.desc.Id != pb.MetaRange }
 // finalTime returns the timestamp at or below which this replica will write no more versions.
 func (r *Replica) finalTime() int64 {
 	final := r.applied.Stamp
-	for _, l := range r.locks.all() {
+	for _, l := range r.lockTable().All() {
 		final = min(final, l.Stamp)
 	}
 	return final

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/ebbkv/ebb/internal/kv/concurrency"
 	"github.com/ebbkv/ebb/internal/storage/mvcc"
 )
 
@@ -32,7 +33,7 @@ func (w recordWriter) setPieces(key string, value []byte) {
 }
 
 // deleteLaterPieces does no harm if the lock, which has size bytes, was stored whole.
-func (w recordWriter) deleteLaterPieces(id lockID, size int) {
+func (w recordWriter) deleteLaterPieces(id concurrency.LockID, size int) {
 	for i := 1; i*lockPieceBytes < size; i++ {
 		w.delete(pieceKey(carriedLocks.keyOf(id), i))
 	}
@@ -60,7 +61,7 @@ func cutRecord(records []mvcc.Record) (first mvcc.Record, rest []mvcc.Record, er
 // CanPutOffLarge reports whether applying the committed entries may store over so many bytes, and could wait.
 // The entry that resolves a lock is small, but it stores all of the lock's writes.
 func (r *Replica) CanPutOffLarge(bytes int64) bool {
-	if slices.ContainsFunc(r.locks.list, func(l *lock) bool { return int64(l.size) > bytes }) {
+	if slices.ContainsFunc(r.locks.table.All(), func(l *lock) bool { return int64(intentOf(l).size) > bytes }) {
 		bytes = 0
 	}
 	return r.group.CanPutOff(bytes)

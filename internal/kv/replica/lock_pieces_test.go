@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/kv/concurrency"
 	"github.com/ebbkv/ebb/internal/storage/mvcc"
 )
 
@@ -24,7 +25,7 @@ func TestLargeLockIsStoredInPieces(t *testing.T) {
 	r.locks.add(r.records(), largeLock(1))
 	r.locks.add(r.records(), largeLock(2))
 	loaded, apart := h.storedState(r)
-	if all := loaded.locks.all(); apart != 10 || len(all) != 2 || !all[0].equals(largeLock(1)) || !all[1].equals(largeLock(2)) {
+	if all := loaded.lockTable().All(); apart != 10 || len(all) != 2 || !equal(all[0], largeLock(1)) || !equal(all[1], largeLock(2)) {
 		t.Fatalf("%d records load as %d locks, or as other ones", apart, len(all))
 	}
 	r.locks.remove(r.records(), &pb.LockID{Low: 1})
@@ -38,9 +39,9 @@ func TestLargeLockIsStoredInPieces(t *testing.T) {
 func TestLargeLockOfAnEarlierReleaseLoadsWhole(t *testing.T) {
 	h := newTestHost(t, &pb.Member{Node: 1, Since: 1})
 	r := h.replicas[0]
-	r.records().set(carriedLocks.keyOf(lockID{low: 1}), largeLock(1))
+	r.records().set(carriedLocks.keyOf(concurrency.LockID{Low: 1}), largeLock(1))
 	loaded, _ := h.storedState(r)
-	if all := loaded.locks.all(); len(all) != 1 || !all[0].equals(largeLock(1)) {
+	if all := loaded.lockTable().All(); len(all) != 1 || !equal(all[0], largeLock(1)) {
 		t.Fatalf("it loads as %d locks, or as another one", len(all))
 	}
 	loaded.locks.remove(loaded.writer(h.env.Batch), &pb.LockID{Low: 1})
@@ -54,7 +55,7 @@ func TestSplitLeavesNoPieceOfTheWholeLock(t *testing.T) {
 	h.replicas[0].locks.add(h.replicas[0].records(), largeLock(1))
 	h.splitAt("m")
 	for i, half := range h.replicas {
-		if loaded, _ := h.storedState(half); loaded.locks.len() != 1 || !loaded.locks.all()[0].equals(half.locks.all()[0].Lock) {
+		if loaded, _ := h.storedState(half); loaded.locks.len() != 1 || !equal(loaded.lockTable().All()[0], half.lockTable().All()[0].Lock) {
 			t.Errorf("half %d has stored another lock than it has in memory", i)
 		}
 	}
@@ -78,11 +79,11 @@ func TestLockThatLacksAPieceIsRefused(t *testing.T) {
 	h.Fatal(h.env.Batch.Commit())
 	stored, err := h.engine.Records()
 	h.Fatal(err)
-	lost := pieceKey(carriedLocks.keyOf(lockID{low: 1}), 2)
+	lost := pieceKey(carriedLocks.keyOf(concurrency.LockID{Low: 1}), 2)
 	_, err = decodeState(slices.DeleteFunc(stored[r.desc.Id], func(rec mvcc.Record) bool { return rec.Key == lost }))
 	if err == nil || !strings.Contains(err.Error(), "lacks piece 2") {
 		t.Errorf("loading it gives %v", err)
 	}
 }
 
-func (l *lock) equals(other *pb.Lock) bool { return bytes.Equal(encode(l.Lock), encode(other)) }
+func equal(l *lock, other *pb.Lock) bool { return bytes.Equal(encode(l.Lock), encode(other)) }

@@ -3,6 +3,7 @@ package replica
 import (
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/kv/concurrency"
 )
 
 // maxLockedBytes is the size at which a list of locked keys takes no more.
@@ -11,9 +12,9 @@ const maxLockedBytes = 1 << 20
 // listLocked tells a reader which of its keys to leave out, if it is not to wait for locks that are stuck.
 func (r *Replica) listLocked(q *Request) (answered bool) {
 	var locked []*pb.Span
-	for _, l := range r.locks.all() {
-		if r.ageOf(l) > longestUsualLock {
-			locked = append(locked, keys.Common(l.exclusive, q.GetPage().Spans)...)
+	for _, l := range r.lockTable().All() {
+		if r.conflicts.AgeOf(l) > concurrency.LongestUsualLock {
+			locked = append(locked, keys.Common(l.Exclusive, q.GetPage().Spans)...)
 		}
 	}
 	locked = keys.Normalize(locked)

@@ -70,7 +70,7 @@ func (r *Replica) lookUpOnly(q *Request, wanted func(key []byte) bool, bulk bool
 				then()
 			}
 			if r.lead == l.lead {
-				r.queue.needsRetry = true
+				r.conflicts.Changed()
 				host.Wake(r)
 			}
 		})
@@ -84,8 +84,8 @@ func (r *Replica) lookUpOnly(q *Request, wanted func(key []byte) bool, bulk bool
 }
 
 func (q *Request) await(l *lookup) (answered bool) {
-	q.queued, q.exclusive, q.blocker.lookup = l.exclusive, l.exclusive, l
-	q.why = "a read from its disk"
+	q.AwaitWork(l, l.exclusive)
+	q.Why = "a read from its disk"
 	q.Timeline.Correct(timeline.Storage)
 	return false
 }
@@ -119,14 +119,14 @@ func (r *Replica) evaluate(q *Request, t *pb.Txn) (v verdict, ok, answered bool)
 		return v, false, q.fail(r.explain(t, l.err))
 	case l != nil && !l.stale:
 		return l.verdict, true, false
-	case exclusive && r.lead.changedInFlight(q):
-		q.queued, q.exclusive = true, true
+	case exclusive && r.lead.changedInFlight(&q.Guard):
+		q.AwaitWork(nil, true)
 		return v, false, q.wait("a write in flight")
 	default:
 		if q.lookup = r.evaluateStored(q, t, few); q.lookup == nil {
 			return v, false, true
 		}
-		q.lookup.exclusive, q.lookup.stale = exclusive, r.lead.changedInFlight(q)
+		q.lookup.exclusive, q.lookup.stale = exclusive, r.lead.changedInFlight(&q.Guard)
 		r.lead.lookups = append(r.lead.lookups, q.lookup)
 		return v, false, q.await(q.lookup)
 	}
@@ -136,7 +136,7 @@ func (r *Replica) evaluateStored(q *Request, t *pb.Txn, few bool) *lookup {
 	listable, counters := r.env.FoundBytes, countersFor(t, r.desc, r.env.Window.Policy)
 	var cached func(key []byte) bool
 	if few {
-		cached = q.has
+		cached = q.Has
 	}
 	return r.lookUpKeys(q, !few && hasSpans(t), cached, func(e *evaluator, l *lookup) {
 		e.reader.Ration(maxSteps)
@@ -190,7 +190,7 @@ func (r *Replica) explain(t *pb.Txn, err error) error {
 // outdate tells the lookups of a command that is being logged.
 func (p *pipeline) outdate(next *proposal) {
 	for _, l := range p.lookups {
-		l.stale = l.stale || next.changes(l.request)
+		l.stale = l.stale || next.changes(&l.request.Guard)
 	}
 }
 

@@ -104,7 +104,8 @@ func (r *Replica) advanceMove() {
 }
 
 func (r *Replica) endMove() {
-	r.lead.move, r.queue.needsRetry = move{}, true
+	r.lead.move = move{}
+	r.conflicts.Changed()
 	r.env.Host.Wake(r)
 }
 

@@ -89,8 +89,8 @@ func (r *Replica) earlier(q *Request, t *pb.Txn) (result *pb.TxnResult, ok, answ
 	if r.lead.replicating(t) {
 		return nil, false, q.wait("a write in flight")
 	}
-	if l := r.locks.first(func(l *lock) bool { return l.holdsTry(t) }); l != nil {
-		return nil, false, q.wait(describe(l.Lock))
+	if l := r.lockTable().First(func(l *lock) bool { return l.HoldsTry(t) }); l != nil {
+		return nil, false, q.wait(l.Describe())
 	}
 	if logged := r.lead.retries[requestID{t.Client, t.Sequence}].logged; s.lookup == nil || s.lead != r.lead || s.logged != logged {
 		*s = search{lookup: r.searchEarlier(q), logged: logged}
@@ -108,7 +108,7 @@ func (r *Replica) searched(q *Request, t *pb.Txn) (result *pb.TxnResult, ok, ans
 		return nil, false, q.fail(s.err)
 	}
 	if s.earlier != nil {
-		r.unclaim(t.Claim)
+		r.conflicts.Unclaim(t.Claim)
 	}
 	return s.earlier, true, false
 }

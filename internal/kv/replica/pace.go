@@ -26,7 +26,7 @@ func (q *Request) pace(b *budget.Budget, lane Lane, reader *mvcc.Reader) *budget
 	} else if page.GetVersions().GetUnchanged() {
 		class = budget.Backup
 	}
-	half := q.arrived + (q.Deadline-q.arrived)/2
+	half := q.Arrived + (q.Deadline-q.Arrived)/2
 	work, end := b.BeginRead(class, half), max(half, b.Runtime.Mono())+shortestPage
 	reader.Pace(work.Step)
 	reader.EndWhen(func() bool { return b.Runtime.Mono() > end })

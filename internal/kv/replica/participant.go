@@ -5,6 +5,7 @@ import (
 
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/kv/concurrency"
 )
 
 // maxSharedBytes bounds a lock's second list of the keys that it only reads. Past it, the lock keeps readers off those too.
@@ -20,7 +21,7 @@ func (r *Replica) prepare(q *Request, p *pb.Prepare, safe int64) (answered bool)
 	if r.lead.locking(asked.Id) {
 		return q.wait("a write in flight")
 	}
-	if l := r.locks.find(asked.Id); l != nil && l.unlisted {
+	if l := r.lockTable().Find(asked.Id); l != nil && intentOf(l).unlisted {
 		return q.fail(pb.Errorf(pb.Code_CONFLICT, "range %d has already answered the prepare, and has not kept its count of keys", r.desc.Id))
 	} else if err := r.checkCopy(asked, l); err != nil {
 		return q.fail(err)
@@ -30,14 +31,14 @@ func (r *Replica) prepare(q *Request, p *pb.Prepare, safe int64) (answered bool)
 	if err := cmp.Or(r.checkWanted(asked.Id), r.checkSinceRewind(asked.Txn)); err != nil {
 		return q.fail(err)
 	}
-	if ok, answered := r.admit(q, writeAccess(asked.Txn, p.Holding)); !ok {
+	if ok, answered := r.admit(q, concurrency.WriteAccess(asked.Txn, p.Holding)); !ok {
 		return answered
 	}
 	v, ok, answered := r.evaluate(q, asked.Txn)
 	if !ok {
 		return answered
 	}
-	succeeded := r.useClaims(q, asked.Txn) && v.holds
+	succeeded := r.conflicts.UseClaims(&q.Guard, asked.Txn) && v.holds
 	if !succeeded && p.FailFast {
 		return r.conclude(q, safe, func(at int64) *pb.Response { return prepared(&pb.Lock{Stamp: at, Failed: true}) })
 	}
@@ -57,7 +58,7 @@ func (r *Replica) prepare(q *Request, p *pb.Prepare, safe int64) (answered bool)
 	if succeeded {
 		l.Txn.Then, l.ThenError = v.then.writes, v.then.err
 	}
-	l.Shared = keys.Subtract(l.Spans, q.written())
+	l.Shared = keys.Subtract(l.Spans, q.Written())
 	if (&pb.Lock{Shared: l.Shared}).SizeVT() > maxSharedBytes {
 		l.Shared = nil
 	}
@@ -97,15 +98,15 @@ func preparedAs(l *pb.Lock, then, otherwise effect) *pb.Response {
 }
 
 func (r *Replica) resolve(q *Request, res *pb.Resolve) (answered bool) {
-	r.dropHoldOf(res.Id)
-	if r.locks.find(res.Id) == nil && !r.lead.locking(res.Id) && !r.abandons(res) {
-		r.turnAway(res.Id)
+	r.conflicts.Release(res.Id)
+	if r.lockTable().Find(res.Id) == nil && !r.lead.locking(res.Id) && !r.abandons(res) {
+		r.conflicts.TurnAway(res.Id)
 		return q.reply(&pb.Response{})
 	}
-	if l := r.locks.find(res.Id); l != nil && l.Fence != nil {
-		r.turnAway(res.Id) // or a late copy would stop its spans again, until it was overdue
+	if l := r.lockTable().Find(res.Id); l != nil && l.Fence != nil {
+		r.conflicts.TurnAway(res.Id) // or a late copy would stop its spans again, until it was overdue
 	}
-	if ok, answered := r.deleteUnlisted(q, r.locks.find(res.Id), res.Outcome); !ok {
+	if ok, answered := r.deleteUnlisted(q, r.lockTable().Find(res.Id), res.Outcome); !ok {
 		return answered
 	}
 	r.stageLast(res)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/kv/concurrency"
 )
 
 const (
@@ -57,7 +58,7 @@ type proposal struct {
 	member   *pb.Txn
 	response *pb.Response
 	// changed sketches the keys that the command writes or locks, or more. Every read looks through it.
-	changed sketch
+	changed concurrency.Sketch
 	// takes is the lock that the command takes, and frees the transaction's lock that it resolves.
 	takes, frees *lock
 	// inert says that the command has no effect. It only marks the place of an answer in the log.
@@ -71,41 +72,41 @@ func (p *proposal) txn() *pb.Txn {
 	if p.request == nil {
 		return p.member
 	}
-	return p.request.txn()
+	return p.request.Txn()
 }
 
 // changes reports whether a command in flight writes any of a request's keys, or locks one in order to.
-func (p *proposal) changes(q *Request) bool {
-	if !p.changed.mayMeet(q.sketched()) {
+func (p *proposal) changes(q *concurrency.Guard) bool {
+	if !p.changed.MayMeet(q.Sketched()) {
 		return false
 	}
 	if writes := p.command.Writes; p.member != nil || q.GetGet() != nil && len(writes) == 1 && !keys.DeletesSpan(writes[0]) {
-		return slices.ContainsFunc(writes, func(w *pb.Write) bool { return q.has(w.Key) })
+		return slices.ContainsFunc(writes, func(w *pb.Write) bool { return q.Has(w.Key) })
 	}
-	return q.meets(p.written())
+	return q.Meets(p.written())
 }
 
 func (p *proposal) written() []*pb.Span {
 	if l := cmp.Or(p.takes, p.frees); l != nil {
-		return l.exclusive
+		return l.Exclusive
 	}
 	if p.member != nil {
 		return keys.Written(&pb.Txn{Then: p.command.Writes})
 	}
-	return p.request.written()
+	return p.request.Written()
 }
 
 // locking reports whether a lock is in flight.
 func (p *pipeline) locking(id *pb.LockID) bool {
 	return p.preparing > 0 && slices.ContainsFunc(p.inflight, func(next proposal) bool {
-		return next.command.Lock != nil && idOf(next.command.Lock.Id) == idOf(id)
+		return next.command.Lock != nil && concurrency.IDOf(next.command.Lock.Id) == concurrency.IDOf(id)
 	})
 }
 
 // deciding reports whether a decision is in flight.
 func (p *pipeline) deciding(id *pb.LockID) bool {
 	return slices.ContainsFunc(p.inflight, func(next proposal) bool {
-		return next.command.Decision != nil && idOf(next.command.Decision.Id) == idOf(id)
+		return next.command.Decision != nil && concurrency.IDOf(next.command.Decision.Id) == concurrency.IDOf(id)
 	})
 }
 
@@ -113,12 +114,12 @@ func (p *pipeline) deciding(id *pb.LockID) bool {
 // A retry waits for no other write: after a failover there are hundreds for a hot key.
 func (p *pipeline) replicating(t *pb.Txn) bool {
 	return slices.ContainsFunc(p.inflight, func(next proposal) bool {
-		return next.command.Client == t.Client && next.command.Sequence == t.Sequence || next.takes != nil && next.takes.holdsTry(t)
+		return next.command.Client == t.Client && next.command.Sequence == t.Sequence || next.takes != nil && next.takes.HoldsTry(t)
 	})
 }
 
 // changedInFlight reports whether any command in flight changes a request's keys.
-func (p *pipeline) changedInFlight(q *Request) bool {
+func (p *pipeline) changedInFlight(q *concurrency.Guard) bool {
 	for i := range p.inflight {
 		if p.inflight[i].changes(q) {
 			return true
@@ -129,18 +130,18 @@ func (p *pipeline) changedInFlight(q *Request) bool {
 
 // pending returns the last version that a command in flight gives a key, and that command, or nil.
 func (p *pipeline) pending(key []byte) (*pb.Version, *proposal, error) {
-	sought := sketchOfKey(key)
+	sought := concurrency.SketchOfKey(key)
 	for i := len(p.inflight) - 1; i >= 0; i-- {
 		next := &p.inflight[i]
-		if !next.changed.mayMeet(sought) {
+		if !next.changed.MayMeet(sought) {
 			continue
 		}
 		sets := []writeSet{writeSetOf(next.command)}
-		if l := next.frees; l != nil && l.commitsBy(next.command.Resolve.Outcome) && keys.Has(l.exclusive, key) {
-			if l.unlisted {
+		if l := next.frees; l != nil && l.CommitsBy(next.command.Resolve.Outcome) && keys.Has(l.Exclusive, key) {
+			if intentOf(l).unlisted {
 				return nil, nil, errNotInMemory
 			}
-			sets = l.writeSets(next.command.Resolve.Outcome)
+			sets = intentOf(l).writeSets(l.Lock, next.command.Resolve.Outcome)
 		}
 		for j := len(sets) - 1; j >= 0; j-- {
 			s := &sets[j]
@@ -194,17 +195,17 @@ func (r *Replica) logProposal(next proposal) {
 	switch next.bytes = size; {
 	case next.member != nil:
 		for _, w := range c.Writes {
-			next.changed.add(w.Key)
+			next.changed.Add(w.Key)
 		}
 	case len(c.Writes) > 0:
-		next.changed = q.sketched()
+		next.changed = q.Sketched()
 	case c.Lock != nil:
 		next.takes = newLock(c.Lock)
-		next.changed = next.takes.sketch
+		next.changed = next.takes.Sketch
 		p.preparing++
 	case c.Resolve != nil:
 		if next.frees = r.free(c.Resolve.Id); next.frees != nil {
-			next.changed = next.frees.sketch
+			next.changed = next.frees.Sketch
 		}
 	}
 	p.outdate(&next)
@@ -225,7 +226,7 @@ func (r *Replica) logProposal(next proposal) {
 // as of which the answer holds. If the answer may rest on writes in flight, it follows them through the log.
 func (r *Replica) conclude(q *Request, safe int64, respond func(at int64) *pb.Response) (answered bool) {
 	r.env.Reads++
-	if at, ok := r.readTime(q, safe); ok && !r.lead.changedInFlight(q) {
+	if at, ok := r.readTime(q, safe); ok && !r.lead.changedInFlight(&q.Guard) {
 		return q.reply(respond(at))
 	}
 	at := r.env.Clock.Stamp()
@@ -238,10 +239,10 @@ func (r *Replica) conclude(q *Request, safe int64, respond func(at int64) *pb.Re
 // The meta range has too few writes to gain by gathering them, and one of them decides a rewind.
 func (r *Replica) isUrgent(c *pb.Command, q *Request) bool {
 	if c.Resolve != nil {
-		l := r.locks.find(c.Resolve.Id)
-		return r.queue.len() > 0 || l != nil && l.Fence != nil
+		l := r.lockTable().Find(c.Resolve.Id)
+		return r.conflicts.Waiting() > 0 || l != nil && l.Fence != nil
 	}
-	return q.hasClaim() || q.group().GetUrgent() || q.isFence() || c.Stage != nil || q.Meta
+	return q.HasClaim() || q.Group().GetUrgent() || q.IsFence() || c.Stage != nil || q.Meta
 }
 
 // propose passes gathered commands to Raft if it is their turn, and reports whether it did.

@@ -17,8 +17,8 @@ const (
 // readCurrent answers with what has been applied. It does not queue behind writers, and nobody has
 // been told of a write in flight. It does wait for locks: their transactions may have been acknowledged.
 func (r *Replica) readCurrent(q *Request, safe int64) (answered bool) {
-	if l := r.locks.below(q, math.MaxInt64); l != nil {
-		return r.awaitLock(q, l)
+	if l := r.lockTable().Below(&q.Guard, math.MaxInt64); l != nil {
+		return q.awaitLock(l)
 	}
 	at, ok := r.readTime(q, safe)
 	if !ok {
@@ -43,11 +43,11 @@ func (r *Replica) readTime(q *Request, safe int64) (at int64, ok bool) {
 		return 0, false
 	}
 	for i := range r.lead.inflight {
-		if p := &r.lead.inflight[i]; p.changes(q) {
+		if p := &r.lead.inflight[i]; p.changes(&q.Guard) {
 			if p.command.Stamp > least {
 				break
 			}
-			q.blocker.stamp = p.command.Stamp
+			q.AwaitStamp(p.command.Stamp)
 			return 0, false
 		}
 	}
@@ -72,8 +72,8 @@ func (r *Replica) readAsOf(q *Request, at int64) (answered bool) {
 		return r.awaitClock(q, at)
 	}
 	why := "earlier writes to replicate"
-	if l := r.locks.below(q, at); l != nil {
-		why = describe(l.Lock)
+	if l := r.lockTable().Below(&q.Guard, at); l != nil {
+		why = l.Describe()
 	} else if at <= r.closedTime() {
 		r.order.AsMember(&q.Wait)
 		return r.read(q, at, false)
@@ -90,8 +90,8 @@ func (r *Replica) readAsOf(q *Request, at int64) (answered bool) {
 func (r *Replica) probe(q *Request, p *pb.Probe, safe int64) (answered bool) {
 	if p.Arm == 0 {
 		// Locks taken since the probe arrived belong to transactions that had not been acknowledged.
-		if l := r.locks.below(q, q.age+1); l != nil {
-			return q.wait(describe(l.Lock))
+		if l := r.lockTable().Below(&q.Guard, q.Age+1); l != nil {
+			return q.wait(l.Describe())
 		}
 		if safe < max(q.Clock, p.Through) {
 			return q.wait("earlier writes to replicate")
@@ -104,10 +104,10 @@ func (r *Replica) probe(q *Request, p *pb.Probe, safe int64) (answered bool) {
 		return q.reply(&pb.Response{At: safe})
 	}
 	// The fence would wait for these with other ranges already stopped. Later ones get their chance then.
-	for _, l := range r.locks.all() {
-		if l.Stamp <= q.since && keys.Meet(l.Spans, p.Spans) {
-			l.deleting.awaitedUntil = max(l.deleting.awaitedUntil, q.Deadline)
-			return q.wait(describe(l.Lock))
+	for _, l := range r.lockTable().All() {
+		if l.Stamp <= q.Since && keys.Meet(l.Spans, p.Spans) {
+			intentOf(l).deleting.awaitedUntil = max(intentOf(l).deleting.awaitedUntil, q.Deadline)
+			return q.wait(l.Describe())
 		}
 	}
 	if err := r.checkThreshold(p.Arm, r.proposedThresholds(), p.Spans); err != nil {
@@ -130,7 +130,7 @@ func (r *Replica) probe(q *Request, p *pb.Probe, safe int64) (answered bool) {
 
 // lastWritten returns pb.Written.At for a request's keys.
 func (r *Replica) lastWritten(q *Request) int64 {
-	if r.locks.below(q, math.MaxInt64) != nil || r.lead.changedInFlight(q) {
+	if r.lockTable().Below(&q.Guard, math.MaxInt64) != nil || r.lead.changedInFlight(&q.Guard) {
 		return math.MaxInt64
 	}
 	return r.applied.LastWrite
@@ -160,7 +160,7 @@ func (r *Replica) read(q *Request, at int64, current bool) (answered bool) {
 	if p.GetHistory() != nil {
 		earliest := p.GetHistory().Earliest
 		if earliest <= 0 || !q.Pinned {
-			earliest = r.earliest(q.keys())
+			earliest = r.earliest(q.Keys())
 		}
 		page.Query = &pb.Page_History{History: &pb.HistoryQuery{Earliest: min(at, earliest), Transactions: p.GetHistory().Transactions}}
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/kv/concurrency"
 )
 
 // A try that was sent before a rewind of its keys is refused. Its sender may be the very program whose damage was
@@ -72,15 +73,15 @@ type recentRewind struct {
 	heard int64
 	// hull and sketch outline its keys on this node.
 	hull *pb.Span
-	sketch
+	concurrency.Sketch
 }
 
 // note adds one range's part of a rewind. The parts of a wide one come in a run, and share an entry.
 func (rs *recentRewinds) note(job uint64, at int64, spans []*pb.Span, now int64) {
-	hull, outline := keys.Hull(spans), sketchOf(spans)
+	hull, outline := keys.Hull(spans), concurrency.SketchOf(spans)
 	if n := len(rs.list); n > 0 && rs.list[n-1].job == job && rs.list[n-1].at == at {
 		last := &rs.list[n-1]
-		if last.sketch = (sketch{mask: last.mask | outline.mask}); bytes.Compare(hull.Start, last.hull.Start) < 0 {
+		if last.Sketch = last.Join(outline); bytes.Compare(hull.Start, last.hull.Start) < 0 {
 			last.hull.Start = bytes.Clone(hull.Start)
 		}
 		if !keys.Encloses(last.hull, hull) {
@@ -97,16 +98,16 @@ func (rs *recentRewinds) note(job uint64, at int64, spans []*pb.Span, now int64)
 // after reports whether a rewind of a try's keys may have come after it was sent.
 func (rs *recentRewinds) after(t *pb.Txn) bool {
 	var spans []*pb.Span
-	var outline sketch
+	var outline concurrency.Sketch
 	for _, r := range slices.Backward(rs.list) {
 		if r.heard <= t.Sent {
 			return false
 		}
 		if spans == nil {
 			spans = keys.OfTxn(t)
-			outline = sketchOf(spans)
+			outline = concurrency.SketchOf(spans)
 		}
-		if r.at > t.Sent && r.mayMeet(outline) && keys.Meet([]*pb.Span{r.hull}, spans) {
+		if r.at > t.Sent && r.MayMeet(outline) && keys.Meet([]*pb.Span{r.hull}, spans) {
 			return true
 		}
 	}

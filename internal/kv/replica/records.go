@@ -23,7 +23,7 @@ type recordSet[T any] interface {
 var recordKinds = []recordKind{
 	kindOf(gapsKey, func(s *state) *gapSet { return &s.gaps }),
 	kindOf(commitsKey, func(s *state) *commitSet { return &s.commits }),
-	kindOf(lockKey, func(s *state) *lockTable { return &s.locks }),
+	kindOf(lockKey, func(s *state) *lockRecords { return &s.locks }),
 	kindOf(pinnedKey, func(s *state) *pinnedSet { return &s.pinned }),
 	kindOf(markerKey, func(s *state) *markerSet { return &s.markers }),
 	kindOf(stagedKey, func(s *state) *stagedSet { return &s.staged }),

@@ -17,6 +17,7 @@ import (
 
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/kv/concurrency"
 	"github.com/ebbkv/ebb/internal/kv/order"
 	"github.com/ebbkv/ebb/internal/replication/closedts"
 	"github.com/ebbkv/ebb/internal/replication/consensus"
@@ -55,9 +56,9 @@ type Replica struct {
 	idleWith *pb.Range
 
 	// lead is nil unless this replica leads and has applied an entry of its own term.
-	lead  *leadership
-	queue waitQueue
-	order order.Range
+	lead      *leadership
+	conflicts concurrency.Manager
+	order     order.Range
 
 	changes     changes
 	maintenance maintenance
@@ -74,15 +75,9 @@ type leadership struct {
 
 	pipeline
 
-	holds     holdTable
-	lockTimes lockTimes
 	// doomed has the deletions that this leader has accepted. Some may have ended.
-	doomed []doomed
-	// unwanted are the last attempts that ended before their lock or hold was granted.
-	unwanted []lockID
-	// withdrawn are the last updates that gave up claims which may still be on their way.
-	withdrawn []withdrawal
-	retries   map[requestID]retry
+	doomed  []doomed
+	retries map[requestID]retry
 	// searches has an entry for each search under way, with the retries that wait for the next.
 	searches map[searchName][]*lookup
 	// reservations are those of idempotency keys. Some may have ended.
@@ -125,6 +120,7 @@ func start(env *Env, s state, index changes) (*Replica, error) {
 		token = consensus.Token{}
 	}
 	r.group = consensus.New(&env.Env, owner{r}, me, token)
+	r.conflicts = concurrency.NewManager(sequenced{r})
 	r.order = env.Order.NewRange(ordered{r}, r.group)
 	// Any other replica drops such a log, and gets back from its peers what that had.
 	if r.group.AloneIn(s.desc) && misfit {
@@ -234,7 +230,7 @@ func (r *Replica) Advance() (more bool) {
 	r.save()
 	r.sealIfFull()
 	r.noticeTerm()
-	if r.queue.retryDue() {
+	if r.conflicts.RetryDue() {
 		r.retryWaiters()
 	}
 	if r.lead != nil && r.moving() {
@@ -255,7 +251,7 @@ func (r *Replica) Tick() (awake bool) {
 		awake = r.sweep() || r.moving() || len(r.lead.inflight) > 0 || awake
 		r.advanceMove()
 	}
-	return r.resumeAfterDivision() || awake || r.queue.len() > 0
+	return r.resumeAfterDivision() || awake || r.conflicts.Waiting() > 0
 }
 
 // noticeTerm starts or ends the leadership to match the group.
@@ -263,7 +259,8 @@ func (r *Replica) noticeTerm() {
 	leading := r.group.Leading() && r.applied.Term == r.group.Term()
 	if r.lead != nil && (!leading || r.lead.term != r.group.Term()) {
 		lead := r.lead
-		r.lead, r.queue.needsRetry = nil, true
+		r.lead = nil
+		r.conflicts.EndTerm()
 		lead.abandon(r.NotLeader())
 		r.order.EndTerm()
 		r.env.Host.Republish(r)
@@ -272,7 +269,7 @@ func (r *Replica) noticeTerm() {
 		r.lead = &leadership{
 			term: r.group.Term(), began: r.env.Clock.Stamp(), cacheEpoch: r.env.newEpoch(),
 		}
-		r.queue.needsRetry = true
+		r.conflicts.BeginTerm()
 		r.order.BeginTerm()
 		r.env.Host.Republish(r)
 	}
@@ -287,6 +284,6 @@ func (o owner) Removed(by *pb.Range)   { o.HearRemoved(by) }
 func (o owner) Outgrown()              { o.env.Registry.Discard(o.Replica) }
 
 func (o owner) Republish() {
-	o.queue.needsRetry = true
+	o.conflicts.Changed()
 	o.env.Host.Republish(o.Replica)
 }

@@ -42,9 +42,9 @@ func (r *Replica) closed(withStranded bool) (at int64, cause string) {
 	case r.lead != nil:
 		cause = "writes to replicate"
 	}
-	for _, l := range r.locks.all() {
+	for _, l := range r.lockTable().All() {
 		if l.Stamp < at && (withStranded || !r.stranded(l)) {
-			at, cause = l.Stamp, describe(l.Lock)
+			at, cause = l.Stamp, l.Describe()
 		}
 	}
 	return at, cause

@@ -6,6 +6,7 @@ import (
 
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/kv/concurrency"
 	"github.com/ebbkv/ebb/internal/storage/mvcc"
 )
 
@@ -40,7 +41,7 @@ func (r *Replica) stage(q *Request, s *pb.Stage) (answered bool) {
 // stageLast logs the pieces that came with a rewind's outcome, which must follow at once. The log keeps that order, and
 // a leader that loses the outcome leaves the fence standing, so the marker never lacks them.
 func (r *Replica) stageLast(res *pb.Resolve) {
-	if len(res.Pieces) == 0 || r.locks.find(res.Id) == nil && !r.lead.locking(res.Id) {
+	if len(res.Pieces) == 0 || r.lockTable().Find(res.Id) == nil && !r.lead.locking(res.Id) {
 		return
 	}
 	for _, piece := range res.Pieces {
@@ -90,19 +91,19 @@ func (r *Replica) commitFence(l *lock, at int64) {
 func owns(m *pb.Marker, s *pb.Stage) bool { return m.Job == s.Job && m.Attempt == s.Attempt }
 
 func stagedBy(id *pb.LockID) func(*pb.Stage) bool {
-	return func(s *pb.Stage) bool { return idOf(pb.FenceID(s.Job, s.Attempt)) == idOf(id) }
+	return func(s *pb.Stage) bool { return concurrency.IDOf(pb.FenceID(s.Job, s.Attempt)) == concurrency.IDOf(id) }
 }
 
 // abandons reports whether a resolve leaves pieces here of no use: their attempt has aborted, or has spared the range.
 func (s *state) abandons(res *pb.Resolve) bool {
 	i := slices.IndexFunc(s.staged, stagedBy(res.Id))
-	return i >= 0 && (res.Outcome.GetAt() == 0 || s.locks.find(res.Id) == nil && !s.markers.owns(s.staged[i]))
+	return i >= 0 && (res.Outcome.GetAt() == 0 || s.lockTable().Find(res.Id) == nil && !s.markers.owns(s.staged[i]))
 }
 
 // expireStaged drops the pieces that no fence can claim any more.
 func (r *Replica) expireStaged() {
 	r.staged.drop(r.records(), func(s *pb.Stage) bool {
-		return s.Expires < r.applied.Stamp && !r.markers.owns(s) && r.locks.find(pb.FenceID(s.Job, s.Attempt)) == nil
+		return s.Expires < r.applied.Stamp && !r.markers.owns(s) && r.lockTable().Find(pb.FenceID(s.Job, s.Attempt)) == nil
 	})
 }
 

@@ -14,6 +14,7 @@ import (
 	"github.com/ebbkv/ebb/internal/base/kinds"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/rows"
+	"github.com/ebbkv/ebb/internal/kv/concurrency"
 	"github.com/ebbkv/ebb/internal/kv/kvtest"
 	"github.com/ebbkv/ebb/internal/storage/cache"
 	"github.com/ebbkv/ebb/internal/storage/mvcc"
@@ -71,8 +72,8 @@ func (s *script) run(t *testing.T, input string) string {
 
 func (s *script) showOpen() {
 	for _, q := range s.open {
-		if s.find(kinds.FirstKey(q.Request.Request)).queue.contains(func(w waiter) bool { return w.Request == q.Request }) {
-			s.printf("%s waits for %s", q.name, q.why)
+		if s.find(kinds.FirstKey(q.Request.Request)).conflicts.AnyWaiter(func(w *concurrency.Guard) bool { return w == &q.Guard }) {
+			s.printf("%s waits for %s", q.name, q.Why)
 		} else if r := s.find(kinds.FirstKey(q.Request.Request)); r.lead != nil && len(r.lead.inflight) > 0 {
 			s.printf("%s is in the log", q.name)
 		} else {

@@ -31,7 +31,7 @@ type state struct {
 
 	gaps      gapSet
 	commits   commitSet
-	locks     lockTable
+	locks     lockRecords
 	decisions decisionTable
 	markers   markerSet
 	staged    stagedSet

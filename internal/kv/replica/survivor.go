@@ -10,6 +10,7 @@ import (
 
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/kv/concurrency"
 	"github.com/ebbkv/ebb/internal/storage/mvcc"
 )
 
@@ -55,7 +56,7 @@ func (r *Replica) Describe() (*pb.ReplicaState, error) {
 	if s.Freezes = slices.Clone(r.freezes); len(r.commits) == keptCommits {
 		s.ForgotUntil = r.commits[keptCommits-1].At // rewinds of other keys need not be logged in the order of their timestamps
 	}
-	for _, l := range r.locks.all() {
+	for _, l := range r.lockTable().All() {
 		s.Exact = min(s.Exact, l.Stamp)
 		describeLock(s, l.Lock)
 	}
@@ -102,7 +103,7 @@ func (r *Replica) describeTail(s *pb.ReplicaState) error {
 			s.Freezes = append(s.Freezes, c.Freeze)
 		}
 		for _, f := range s.Fences {
-			if at := c.Resolve.GetOutcome().GetAt(); at != 0 && idOf(c.Resolve.Id) == idOf(pb.FenceID(f.Job, f.Attempt)) {
+			if at := c.Resolve.GetOutcome().GetAt(); at != 0 && concurrency.IDOf(c.Resolve.Id) == concurrency.IDOf(pb.FenceID(f.Job, f.Attempt)) {
 				s.Commits = append(slices.Clip(s.Commits), &pb.RewindCommit{Job: f.Job, Attempt: f.Attempt, At: at, To: f.To})
 			}
 		}
@@ -179,7 +180,7 @@ func (r *Replica) Bequeath(records []mvcc.Record, heirs []*pb.Rebuild_Part, free
 // dropSelectiveFences leaves an heir without the rewinds whose last exceptions its survivor may have missed. With only some of
 // those, one would take back parts of the transactions that it kept. The recovery lists it, since the gap begins before its fence.
 func (s *state) dropSelectiveFences(b *mvcc.Batch) {
-	for _, l := range slices.Clone(s.locks.all()) {
+	for _, l := range slices.Clone(s.lockTable().All()) {
 		if l.Fence.GetRule().Selective() {
 			s.locks.drop(s.writer(b), l)
 		}

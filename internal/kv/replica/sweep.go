@@ -6,6 +6,7 @@ import (
 
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/kv/concurrency"
 )
 
 const (
@@ -24,14 +25,14 @@ const (
 // sweep finishes what dead coordinators have left, and reports whether anything is left to watch.
 func (r *Replica) sweep() (awake bool) {
 	lead := r.lead
-	for _, l := range r.locks.all() {
-		if l.pushing || r.now()-l.pushed < pushEvery {
+	for _, l := range r.lockTable().All() {
+		if intentOf(l).pushing || r.now()-intentOf(l).pushed < pushEvery {
 			continue
 		}
 		if overdue, patient := r.overdue(l); overdue {
-			l.pushing, l.pushed = true, r.now()
+			intentOf(l).pushing, intentOf(l).pushed = true, r.now()
 			r.env.Coordinator.Push(l.Lock, patient, r.onLoop(func() {
-				if l.pushing = false; l.Fence != nil {
+				if intentOf(l).pushing = false; l.Fence != nil {
 					r.WatchLocks()
 				}
 			}))
@@ -49,14 +50,14 @@ func (r *Replica) sweep() (awake bool) {
 			r.sweepDecisions(all[:kept])
 		}
 	}
-	return r.decisions.len()+lead.holds.len()+len(lead.retries)+len(lead.reservations)+len(lead.forgotten) > 0 || r.watchesLocks()
+	return r.decisions.len()+r.conflicts.Holds()+len(lead.retries)+len(lead.reservations)+len(lead.forgotten) > 0 || r.watchesLocks()
 }
 
 // watchesLocks reports whether a lock may soon be overdue. Ticking the tens of thousands of fences of a wide rewind would leave
 // a small node no time to fence the rest. So such a range sleeps until its fence is overdue, and while it is chased, unless a request waits in it.
 func (r *Replica) watchesLocks() bool {
-	return slices.ContainsFunc(r.locks.all(), func(l *lock) bool {
-		return l.Fence == nil || !l.pushing && r.env.Clock.Now() >= r.env.Coordinator.FenceDeadline(l.Lock)
+	return slices.ContainsFunc(r.lockTable().All(), func(l *lock) bool {
+		return l.Fence == nil || !intentOf(l).pushing && r.env.Clock.Now() >= r.env.Coordinator.FenceDeadline(l.Lock)
 	})
 }
 
@@ -86,13 +87,13 @@ func (r *Replica) overdue(l *lock) (overdue, patient bool) {
 	if l.Fence != nil {
 		return now >= r.env.Coordinator.FenceDeadline(l.Lock), false
 	}
-	fenced := r.queue.contains(func(w waiter) bool { return w.mayMeet(l.sketch) && w.isFence() && keys.Meet(w.keys(), l.Spans) })
+	fenced := r.conflicts.FenceAwaits(l)
 	due := min(l.Stamp+pushAfter, l.Deadline)
 	if len(l.Members) > 0 {
 		// A group's coordinator need not be at its home, to be asked. It asks for time by its deadline.
 		due = max(due, l.Stamp+(l.Deadline-l.Stamp)/4)
 	}
-	urgent := fenced || r.ageOf(l) >= repairPatience && r.queue.contains(func(w waiter) bool { return w.repairAwaits(l) })
+	urgent := fenced || r.conflicts.AgeOf(l) >= repairPatience && r.conflicts.AnyWaiter(func(w *concurrency.Guard) bool { return requestOf(w).repairAwaits(l) })
 	return urgent || now >= due, !urgent
 }
 
@@ -101,7 +102,7 @@ func (q *Request) repairAwaits(l *lock) bool {
 	if f := q.GetFreeze(); f != nil {
 		return !f.Released && choosesLock(f, l.Lock)
 	}
-	return q.GetProbe().GetArm() != 0 && keys.Meet(q.keys(), l.Spans)
+	return q.GetProbe().GetArm() != 0 && keys.Meet(q.Keys(), l.Spans)
 }
 
 // sweepDecisions drops the decisions that no commit can contradict and no lock can need.

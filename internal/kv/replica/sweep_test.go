@@ -40,11 +40,11 @@ func TestRepairsLosePatienceWithALock(t *testing.T) {
 		submit(&pb.Request{Op: &pb.Request_Prepare{Prepare: &pb.Prepare{Lock: lock}}})
 		h.wait(time.Second)
 		submit(c.waiter)
-		if _, patient := r.overdue(r.locks.all()[0]); !patient {
+		if _, patient := r.overdue(r.lockTable().All()[0]); !patient {
 			t.Errorf("%s has no patience with a new lock", name)
 		}
 		h.wait(repairPatience)
-		if _, patient := r.overdue(r.locks.all()[0]); patient != c.patient {
+		if _, patient := r.overdue(r.lockTable().All()[0]); patient != c.patient {
 			t.Errorf("with %s and an old lock, patient is %t", name, patient)
 		}
 	}
@@ -59,11 +59,11 @@ func TestFencedRangeSleepsUntilItsFenceIsOverdue(t *testing.T) {
 	h.sync()
 	want := func(when string, due bool) {
 		t.Helper()
-		awake, fence := r.Tick(), r.locks.all()[0]
-		if fence.pushing != due || awake {
-			t.Errorf("%s: chased=%t, awake=%t", when, fence.pushing, awake)
+		awake, fence := r.Tick(), r.lockTable().All()[0]
+		if intentOf(fence).pushing != due || awake {
+			t.Errorf("%s: chased=%t, awake=%t", when, intentOf(fence).pushing, awake)
 		}
-		fence.pushing, h.woken = false, false // as after a chase that has failed
+		intentOf(fence).pushing, h.woken = false, false // as after a chase that has failed
 		if r.WatchLocks(); h.woken != due {
 			t.Errorf("%s: woken=%t", when, h.woken)
 		}

@@ -54,7 +54,7 @@ func (r *Replica) collectable() (limit, step int64, pins []*pb.Pin) {
 			limit = min(limit, l.Fence.To)
 		}
 	}
-	for _, l := range r.locks.all() {
+	for _, l := range r.lockTable().All() {
 		hold(l.Lock)
 	}
 	for _, p := range r.lead.inflight {

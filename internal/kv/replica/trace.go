@@ -61,8 +61,8 @@ func (r *Replica) traceToCheck(t *pb.Txn) (check *pb.CheckNoTrace) {
 func (r *Replica) checkNoTrace(q *Request, _ int64) (answered bool) {
 	c := q.GetCheckNoTrace()
 	leavesIt := func(t *pb.Txn) bool { return bytes.Equal(t.Idempotency.GetTrace(), c.Trace) }
-	if l := r.locks.first(func(l *lock) bool { return l.Stamp < c.Until && slices.ContainsFunc(transactions(l.Lock), leavesIt) }); l != nil {
-		return r.awaitLock(q, l)
+	if l := r.lockTable().First(func(l *lock) bool { return l.Stamp < c.Until && slices.ContainsFunc(transactions(l.Lock), leavesIt) }); l != nil {
+		return q.awaitLock(l)
 	}
 	matches := func(found *pb.KeyReceipt) bool {
 		return bytes.Equal(found.GetId(), c.Trace) && c.After < found.At && found.At <= c.Until

@@ -67,7 +67,7 @@ func (r *Replica) readerOf(wanted func(key []byte) bool) (*mvcc.Reader, error) {
 func (q *Request) keysRead() func(key []byte) bool {
 	switch p := q.GetPage(); {
 	case q.GetGet() != nil:
-		return q.has
+		return q.Has
 	case p.GetRows() != nil && p.GetRows().AfterRewind == nil:
 		return within(p.Spans)
 	}

@@ -94,7 +94,7 @@ func (r *Replica) checkHistory(q *Request, at int64) error {
 	} else if from := keys.Oldest(p); from > 0 {
 		at = min(at, from)
 	}
-	return r.checkHistoryOf(q, q.keys, at)
+	return r.checkHistoryOf(q, q.Keys, at)
 }
 
 // checkHistoryOf does so for some of a request's keys, which it asks for only near the window's edge.

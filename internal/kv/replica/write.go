@@ -6,6 +6,7 @@ import (
 
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/kv/concurrency"
 )
 
 // isBlind reports whether a transaction's effect depends on nothing that it could read.
@@ -44,7 +45,7 @@ func (r *Replica) commit(q *Request, c *pb.Commit, safe int64) (answered bool) {
 	t := c.Txn
 	// An attempt that has locked its anchor has nothing left to wait for.
 	if !keys.Has(c.Prepared, c.Anchor) {
-		if ok, answered := r.admit(q, writeAccess(t, c.Id != nil)); !ok {
+		if ok, answered := r.admit(q, concurrency.WriteAccess(t, c.Id != nil)); !ok {
 			return answered
 		}
 	}
@@ -57,7 +58,7 @@ func (r *Replica) commit(q *Request, c *pb.Commit, safe int64) (answered bool) {
 	} else if !v.listed() {
 		return q.fail(pb.ErrNeedsLock)
 	}
-	turn := r.useClaims(q, t)
+	turn := r.conflicts.UseClaims(&q.Guard, t)
 	succeeded := v.holds && turn && c.PreparedSucceeded
 	wrote := succeeded && c.ThenWrites || !succeeded && c.OtherwiseWrites
 	here, elsewhere := v.taken(succeeded), c.PreparedOtherwise

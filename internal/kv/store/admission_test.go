@@ -26,7 +26,7 @@ func departures(t *testing.T, cores float64, queue ...testBatch) (at []int) {
 	a, began := newAdmission(budget.New(t.Context(), config), testRoom), clock.now
 	for i, b := range queue {
 		txn := &pb.Txn{Then: []*pb.Write{{Key: []byte("k"), Value: make([]byte, b.bytes)}}}
-		a.batches.add(&replica.Request{Request: &pb.Request{Clock: int64(i), Op: &pb.Request_Txn{Txn: txn}}, Deadline: began + b.patience}, began)
+		a.batches.add(replica.NewRequest(&pb.Request{Clock: int64(i), Op: &pb.Request_Txn{Txn: txn}}, began+b.patience, nil), began)
 	}
 	for ; len(at) < len(queue); clock.now = max(clock.now, a.due()) {
 		a.release(clock.now, func(q *replica.Request) {
@@ -80,7 +80,7 @@ func TestWhichRequestsWait(t *testing.T) {
 		"a batch":               {txn(&pb.Txn{Then: two}), batches, batches},
 	} {
 		for debt, want := range map[float64]*line{1: c.usual, 1.1: c.behind} {
-			if s.budget.SetDebt(budget.Compaction, debt); s.lineFor(&replica.Request{Request: c.request}) != want {
+			if s.budget.SetDebt(budget.Compaction, debt); s.lineFor(replica.NewRequest(c.request, 0, nil)) != want {
 				t.Errorf("at a debt of %v, %s is in the wrong line", debt, name)
 			}
 		}

@@ -89,7 +89,8 @@ type timedRequest struct {
 }
 
 func (s *stripe) timed(req *pb.Request, done func(*pb.Response)) *replica.Request {
-	q := &timedRequest{Request: replica.Request{Request: req}, arrived: s.rt.Mono(), operation: operationOf(req), done: done}
+	q := &timedRequest{arrived: s.rt.Mono(), operation: operationOf(req), done: done}
+	q.Guard.Request = req
 	q.Timeline.Enter(timeline.Queue, q.arrived)
 	q.Done = func(response *pb.Response) { s.post(answer{q, response}) }
 	return &q.Request

@@ -1,4 +1,4 @@
-package replica
+package concurrency
 
 import (
 	"slices"
@@ -11,7 +11,7 @@ import (
 // hold is an unreplicated lock, which keeps writers off some keys. It lives only in the leader's memory: a reader learns from
 // Release whether it lasted, and a claim is a courtesy that conditions back up.
 type hold struct {
-	id      lockID
+	id      LockID
 	owner   uint64 // of a claim; 0 for a reader or a rewind
 	spans   []*pb.Span
 	whole   []*pb.Span // pb.Hold.Whole
@@ -21,7 +21,7 @@ type hold struct {
 	why     string // what a writer is told that it waits for
 }
 
-func (h *hold) is(id *pb.LockID) bool { return h.owner == 0 && h.id == idOf(id) }
+func (h *hold) is(id *pb.LockID) bool { return h.owner == 0 && h.id == IDOf(id) }
 
 // holdTable is a leader's holds. An expired one stays until it is dropped, so each question takes the time.
 type holdTable struct{ all []hold }

@@ -5,40 +5,10 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/storage/mvcc"
 )
-
-func TestLockHoldsUpOnlyLaterReadsOfKeysThatItMayWrite(t *testing.T) {
-	locks := lockTable{list: []*lock{newLock(&pb.Lock{Stamp: 10, Spans: between("a", "f"), Shared: between("d", "f")})}}
-	for _, c := range []struct {
-		key   string
-		at    int64
-		waits bool
-	}{{"b", 11, true}, {"b", 10, false}, {"e", 11, false}, {"g", 11, false}} {
-		if waits := locks.below(putOf(c.key), c.at) != nil; waits != c.waits {
-			t.Errorf("%+v: got %t", c, waits)
-		}
-	}
-}
-
-func TestHoldCountsOnlyFromItsGrantUntilItExpires(t *testing.T) {
-	var holds holdTable
-	id, spans := &pb.LockID{Low: 1}, between("a", "f")
-	holds.add(hold{id: idOf(id), spans: spans, since: 10, expires: time.Second})
-	holds.add(hold{owner: 7, age: 5, spans: spans, expires: time.Second})
-	if holds.held(id, between("a", "g"), 10, 0) {
-		t.Error("the reader's hold must count only for its own keys")
-	}
-	if !holds.held(id, spans, 10, 0) || holds.held(id, spans, 9, 0) || holds.held(id, spans, 10, time.Second) {
-		t.Error("the reader's hold must count from timestamp 10, for a second")
-	}
-	if !holds.hasRival(spans, 8, 5, 0) || holds.hasRival(spans, 7, 5, 0) || holds.hasRival(spans, 8, 4, 0) || holds.hasRival(spans, 8, 5, time.Second) {
-		t.Error("the claim must be a rival only to others who are no older, for a second")
-	}
-}
 
 // A new kind of record fails this test until it has an example here.
 func TestEveryKindOfRecordIsSplitOnDiskAsInMemory(t *testing.T) {
@@ -61,7 +31,7 @@ func TestEveryKindOfRecordIsSplitOnDiskAsInMemory(t *testing.T) {
 	stored, err := h.engine.Records()
 	h.Fatal(err)
 	show := func(s *state) string {
-		return fmt.Sprint(s.locks.all(), s.decisions.all(), s.markers, s.staged, s.freezes, s.pinned, s.erasures.hidden, s.erasures.deleted, s.gaps, s.commits)
+		return fmt.Sprint(s.lockTable().All(), s.decisions.all(), s.markers, s.staged, s.freezes, s.pinned, s.erasures.hidden, s.erasures.deleted, s.gaps, s.commits)
 	}
 	for i, half := range h.replicas {
 		records := stored[half.desc.Id]

@@ -1,4 +1,4 @@
-package replica
+package concurrency
 
 import (
 	"cmp"
@@ -15,29 +15,29 @@ type waitQueue struct {
 	needsRetry bool
 }
 
-// queueServer is what a waitQueue needs from its replica.
+// queueServer is what a waitQueue needs from its Manager.
 type queueServer interface {
 	// serve tries a request. If it leaves it unanswered, it notes in the request what that waits for.
-	serve(*Request) (answered bool)
+	serve(*Guard) (answered bool)
 	stillBlocks(blocker) bool
 	// timeOut refuses a request whose deadline has passed.
-	timeOut(*Request)
+	timeOut(*Guard)
 }
 
-// blocker is what must end before a request is worth trying again: a lock, a lookup, or the replication of the command
+// blocker is what must end before a request is worth trying again: a lock, some work, or the replication of the command
 // with a stamp. If until is set, the request is tried then at the latest.
 type blocker struct {
-	lock   *lock
-	lookup *lookup
-	stamp  int64
-	until  time.Duration
+	lock  *Lock
+	work  any
+	stamp int64
+	until time.Duration
 }
 
 // waiter is a request in the queue. Every write looks through the queue, which at a hot key is long,
 // so the fields that it needs are copied here and not left behind the pointer.
 type waiter struct {
-	*Request
-	sketch
+	*Guard
+	Sketch
 	claims, excludes bool
 	// answered is set between the two passes of retry.
 	answered bool
@@ -48,10 +48,10 @@ type waiter struct {
 	follows   bool
 }
 
-func waiterOf(q *Request) waiter {
+func waiterOf(g *Guard) waiter {
 	return waiter{
-		Request: q, sketch: q.sketched(), claims: q.GetGet().GetClaim() != nil, excludes: q.exclusive,
-		skipUntil: min(q.Deadline, cmp.Or(q.blocker.until, q.Deadline)), blocker: q.blocker, follows: q.behind != nil,
+		Guard: g, Sketch: g.Sketched(), claims: g.GetGet().GetClaim() != nil, excludes: g.exclusive,
+		skipUntil: min(g.Deadline, cmp.Or(g.blocker.until, g.Deadline)), blocker: g.blocker, follows: g.behind != nil,
 	}
 }
 
@@ -62,41 +62,41 @@ func (wq *waitQueue) contains(matches func(waiter) bool) bool {
 }
 
 // placeFor returns how many waiters go before a request: all that are at least as old.
-func (wq *waitQueue) placeFor(q *Request) int {
-	return sort.Search(len(wq.waiters), func(i int) bool { return wq.waiters[i].age > q.age })
+func (wq *waitQueue) placeFor(g *Guard) int {
+	return sort.Search(len(wq.waiters), func(i int) bool { return wq.waiters[i].Age > g.Age })
 }
 
-func (wq *waitQueue) insert(place int, q *Request) {
-	wq.waiters = slices.Insert(wq.waiters, place, waiterOf(q))
+func (wq *waitQueue) insert(place int, g *Guard) {
+	wq.waiters = slices.Insert(wq.waiters, place, waiterOf(g))
 }
 
-// ahead returns the last request that is queued before q, and that q could keep waiting by going first, or nil.
-func (wq *waitQueue) ahead(q *Request, a access) *Request {
+// ahead returns the last request that is queued before g, and that g could keep waiting by going first, or nil.
+func (wq *waitQueue) ahead(g *Guard, a Access) *Guard {
 	if len(wq.waiters) == 0 {
 		return nil
 	}
 	// A transaction's commit is done with its keys as soon as it is logged.
-	mine, fleeting := q.sketched(), q.GetTxn() != nil || q.GetCommit() != nil
+	mine, fleeting := g.Sketched(), g.GetTxn() != nil || g.GetCommit() != nil
 	for i := len(wq.waiters) - 1; i >= 0; i-- {
 		w := &wq.waiters[i]
-		if w.mayMeet(mine) && (w.excludes || !fleeting) && a.heeds(w) && w.queued && w.age <= q.age && q.conflicts(w.Request) {
-			return w.Request
+		if w.MayMeet(mine) && (w.excludes || !fleeting) && a.heeds(w) && w.queued && w.Age <= g.Age && g.conflicts(w.Guard) {
+			return w.Guard
 		}
 	}
 	return nil
 }
 
 // heeds reports whether a waiter's place in the queue counts.
-func (a access) heeds(w *waiter) bool {
+func (a Access) heeds(w *waiter) bool {
 	if w.claims {
-		return a.claims
+		return a.Claims
 	}
-	return a.claims && !a.holding || !w.behindClaim
+	return a.Claims && !a.Holding || !w.behindClaim
 }
 
 // claimsOn counts the waiters that claim just one key.
 func (wq *waitQueue) claimsOn(key []byte) (n uint32) {
-	hash := sketchOfKey(key).only
+	hash := SketchOfKey(key).only
 	for _, w := range wq.waiters {
 		if w.only == hash && w.claims {
 			n++
@@ -139,16 +139,16 @@ func (wq *waitQueue) retry(server queueServer, now time.Duration) {
 			wq.waiters = append(wq.waiters, w)
 			continue
 		}
-		q := w.Request
+		g := w.Guard
 		switch {
-		case (q.behind == nil || !q.behind.queued) && (now < q.Deadline || !q.behindClaim) && server.serve(q):
-		case now >= q.Deadline:
-			q.queued, q.behind = false, nil
-			server.timeOut(q)
+		case (g.behind == nil || !g.behind.queued) && (now < g.Deadline || !g.behindClaim) && server.serve(g):
+		case now >= g.Deadline:
+			g.queued, g.behind = false, nil
+			server.timeOut(g)
 		default:
-			wq.waiters = append(wq.waiters, waiterOf(q))
+			wq.waiters = append(wq.waiters, waiterOf(g))
 		}
-		if !q.queued {
+		if !g.queued {
 			freed |= w.mask
 		}
 	}
@@ -160,8 +160,8 @@ func (wq *waitQueue) retry(server queueServer, now time.Duration) {
 func (wq *waitQueue) retryCommits(server queueServer) (freed uint64) {
 	for i := range wq.waiters {
 		if w := &wq.waiters[i]; w.blocker.lock != nil && !server.stillBlocks(w.blocker) && w.GetCommit() != nil {
-			answered := server.serve(w.Request)
-			*w = waiterOf(w.Request)
+			answered := server.serve(w.Guard)
+			*w = waiterOf(w.Guard)
 			w.answered, freed = answered, freed|w.mask
 		}
 	}
