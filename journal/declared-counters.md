@@ -51,6 +51,9 @@ The refusal is `INVALID`, like an add to text. `REFUSED` was the first choice, b
 The coordinator asks beside each round of reading, from where it last stopped. Left keys are not fenced, so a deletion in the last round's few milliseconds is missed, as one just after the commit would be.
 Where the left keys' history has gone, it goes by what remains.
 
+It is a second pass over the left keys, from the index of changes. With 500,000 bad invoices and 5,000 counters on three nodes, a profile of six seconds of previews, which is one or two, gave it 0.31 s of processor time.
+A whole preview took 1.0 to 2.9 s of that with or without it, on a machine too busy to show the difference. Folding it into the planner's own reading of the left keys would save the pass, but that reading has no values.
+
 An undo cannot leave more than its rewind did, since it finds its transactions by that rewind's switches. So it is refused if it would lower a declared counter. It does not ask.
 
 ## Asking
