@@ -25,7 +25,7 @@ func init() {
 			{"kv/route.vouch", "case req.Clock > o.Expires:", "case false:"},
 		}},
 		{name: "a request for a rewind outlives a listing without it", scenario: "TestRewindThatIsNotOnRecordNeverRuns", edits: []edit{
-			{"cluster/rewind.voidTickets", "tx.Delete(ticket.Key)", "_ = ticket"},
+			{"cluster/meta.Void", "tx.Delete(ticket.Key)", "_ = ticket"},
 		}},
 		{name: "a request to change a user writes back a record that it read earlier", edits: []edit{
 			{"cluster/meta.editUser", "e, err := tx.Get(userPrefix + name)\n\tif err != nil {", "e, err := tx.Peek(userPrefix + name)\n\tif err != nil {"},

@@ -21,6 +21,8 @@ const (
 	// GateReceiptKeys: it would refuse a transaction that is anchored at a receipt key, or that has an idempotency key and no writes.
 	// It would also remember a failure that is to be forgotten.
 	GateReceiptKeys Gate = Version6
+	// GateFormTickets is for Request.ticket. An older node would refuse it, and its listings would void none.
+	GateFormTickets Gate = Version6
 )
 
 // OpenAt reports whether the feature may be used at a cluster version.

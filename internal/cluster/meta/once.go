@@ -44,10 +44,7 @@ func (db *DB) Once(ctx context.Context, result Result, f func(tx *Tx) error, pre
 					return err
 				}
 			}
-			if err := f(tx); err != nil {
-				return err
-			}
-			return tx.Audit("")
+			return tx.makeChange(f)
 		})
 	}
 	if result == nil {
@@ -73,15 +70,21 @@ func (db *DB) Once(ctx context.Context, result Result, f func(tx *Tx) error, pre
 		if call.Start < max(intOf(floor), tx.at-receiptLife) || call.Start > tx.at+receiptLife {
 			return pb.Errorf(pb.Code_STALE, "the request was sent too long ago")
 		}
-		if err := f(tx); err != nil {
-			return err
-		}
-		if err := tx.Audit(""); err != nil {
+		if err := tx.makeChange(f); err != nil {
 			return err
 		}
 		tx.PutMessage(key, result)
 		return tx.dropReceipts(intOf(floor))
 	})
+}
+
+func (tx *Tx) makeChange(f func(*Tx) error) error {
+	if err := f(tx); err != nil {
+		return err
+	} else if err := tx.Confirm(); err != nil {
+		return err
+	}
+	return tx.Audit("")
 }
 
 func receiptsFrom(start int64) string { return fmt.Sprintf("%s%016x", receiptPrefix, start) }

@@ -83,7 +83,9 @@ func serveInline[Op any](f func(m *member, req *pb.Request, reply func(*pb.Respo
 // serveInTask registers a handler that may block until ctx ends. With Request.Meta, the request goes to the meta leader's controller instead.
 func serveInTask[Op any](f func(m *member, ctx context.Context, req *pb.Request) (*pb.Response, error)) {
 	kinds.Set[Op](&handlers, handler{inTask: func(m *member, ctx context.Context, req *pb.Request) (*pb.Response, error) {
-		return m.node.audit.Serve(ctx, req, func(ctx context.Context) (*pb.Response, error) { return f(m, ctx, req) })
+		return m.withTickets(ctx, req, func(ctx context.Context) (*pb.Response, error) {
+			return m.node.audit.Serve(ctx, req, func(ctx context.Context) (*pb.Response, error) { return f(m, ctx, req) })
+		})
 	}})
 }
 

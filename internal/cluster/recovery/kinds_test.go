@@ -21,7 +21,7 @@ var sources = map[string]string{
 	"the recovery, which writes it anew": `backup.unconfirmedKey meta.forgottenKey meta.abandonedKey meta.seededByKey meta.beganKey meta.pacedKey`,
 	"nobody: its work is done again, or its user is told that it has gone": `backup.checkpointPrefix backup.restorePrefix backup.beats backup.holdPrefix backup.expiredPrefix
 		meta.hidingWaitsKey meta.purgingWaitsKey meta.confirmedKey meta.tickedKey meta.restoreKey meta.receiptPrefix meta.receiptFloorKey
-		rewind.beats rewind.priorityPrefix rewind.ticketPrefix rewind.lastPiecesPrefix rewind.uploadPrefix rewind.piecePrefix rewind.activePrefix
+		rewind.beats rewind.priorityPrefix rewind.ticketPrefix node.formTicketPrefix rewind.lastPiecesPrefix rewind.uploadPrefix rewind.piecePrefix rewind.activePrefix
 		rewind.previewEntryPrefix rewind.previewPrefix fix.draftRecordPrefix fix.draftPiecePrefix fix.draftOutcomePrefix`,
 	"it names no kind of record": `meta.clusterPrefix meta.windowPrefix meta.auditPrefix meta.FeedPinPrefix meta.RewindPinPrefix meta.shortKey backup.splitPrefix`,
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/cluster/meta"
@@ -162,6 +163,9 @@ func (j *Jobs) changeFrom(ctx context.Context, id uint64, guess meta.Entry, edit
 			writer, stored.Value = tx, after
 		}
 		if wasUndecided && !undecided(job) {
+			if err := tx.Confirm(); err != nil { // a cancellation may need a ticket
+				return err
+			}
 			return j.logDecision(tx, job)
 		}
 		return nil
@@ -190,4 +194,8 @@ func (j *Jobs) changeFrom(ctx context.Context, id uint64, guess meta.Entry, edit
 
 func (j *Jobs) read(ctx context.Context, id uint64) (*pb.Job, error) {
 	return j.change(ctx, id, func(*pb.Job) {})
+}
+
+func (j *Jobs) ageOf(e meta.Entry) time.Duration {
+	return time.Duration(j.cfg.Clock.Now()-e.At) * time.Microsecond
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/cluster/meta"
 )
 
 func (c *cluster) sendStart(ticket uint64) *pb.Response {
@@ -41,7 +42,7 @@ func TestListingWaitsForAStartUnderWay(t *testing.T) {
 	simulate(t, 1, 3, func(c *cluster) {
 		ticket, done, listed := c.sendStart(0).GetTicket(), c.main.NewSignal(), 0
 		c.main.Go(func() { listed = c.listed(); done.Notify() })
-		c.main.Sleep(ticketGrace / 2)
+		c.main.Sleep(meta.TicketGrace / 2)
 		c.check(c.sendStart(ticket).GetJob() != nil, "a listing voided a young ticket")
 		c.check(done.Wait(context.Background(), time.Second) && listed == 1, "the listing has %d rewinds", listed)
 	})

@@ -1,6 +1,7 @@
 package route
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/ebbkv/ebb/internal/base/pb"
@@ -26,15 +27,17 @@ type Origin struct {
 	FixedDate bool
 	// Refused, if set, is told of each try that is refused as too old.
 	Refused func()
-	// Tickets, if set, passes a rewind's ticket through the caller.
+	// Tickets, if set, passes the change's ticket through the caller.
 	Tickets *TicketRelay
 }
 
-// TicketRelay lets a rewind start only with a ticket that the caller has brought. A listing voids those that are out,
-// so a request that is held up on its way to the node cannot start a rewind which that listing lacked.
+// TicketRelay lets a change be made only with a ticket that the caller has brought. A listing voids those that are out,
+// so a request that is held up on its way to the node cannot make a change which that listing lacked.
 type TicketRelay struct {
 	// Held is the caller's ticket, or 0. If that is not valid, Issued is set to one for the caller's next request.
 	Held, Issued uint64
+	// OnlyRewinds leaves out every change but the start of a rewind, until pb.GateFormTickets opens.
+	OnlyRewinds bool
 }
 
 // TicketRelayOf returns that of ctx's origin, or nil.
@@ -84,8 +87,20 @@ func (o *Origin) vouch(req *pb.Request) *pb.Error {
 		}
 		*sent = min(*sent, at)
 	}
+	if o.Tickets != nil && !o.Tickets.OnlyRewinds {
+		if _, takesOne := req.TicketSubject(); takesOne {
+			req.Ticket = cmp.Or(o.Tickets.Held, pb.VoidTicket)
+		}
+	}
 	req.Login = o.Login
 	return nil
+}
+
+// hearTicket passes on the ticket with which a change was refused.
+func (o *Origin) hearTicket(resp *pb.Response) {
+	if o != nil && o.Tickets != nil && resp.Error != nil && resp.GetTicket() != 0 {
+		o.Tickets.Issued = resp.GetTicket()
+	}
 }
 
 // sentOf returns the date that a request gives a transaction, if any.

@@ -171,6 +171,7 @@ func (c *call) receive(t outgoing, resp *pb.Response) *pb.Response {
 	if r.hearOfErasures(resp.HiddenErasures); len(resp.Erased) > 0 {
 		NoteErased(c.ctx, resp.Erased)
 	}
+	c.origin.hearTicket(resp)
 	if t.mayRelay && lostTouch(resp, t.relayed) && r.seekPath(t.to.node, c.seg) {
 		return pb.Failure(pb.Errorf(resp.Error.Code, "%s, and no other node that was asked reaches it", resp.Error.Message))
 	}

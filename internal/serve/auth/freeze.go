@@ -34,7 +34,7 @@ func vetReleaseFreeze(u *User, req *pb.Request, node asker) (*pb.Response, error
 	if u.Can(pb.Grant_REWIND, everything) {
 		return node.pass()
 	}
-	resp, err := node.ask(&pb.Request{Op: &pb.Request_ListFreezes{ListFreezes: new(pb.ListFreezes)}})
+	resp, err := node.ask(&pb.Request{Ticket: req.Ticket, Op: &pb.Request_ListFreezes{ListFreezes: new(pb.ListFreezes)}})
 	if err != nil {
 		return nil, err
 	}

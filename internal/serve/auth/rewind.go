@@ -36,7 +36,7 @@ func mayTouch(u *User, id uint64, node asker, rights ...pb.Grant_Right) (bool, e
 }
 
 func (a asker) spansOf(job uint64) ([]*pb.Span, error) {
-	resp, err := a.ask(&pb.Request{Op: &pb.Request_GetRewind{GetRewind: &pb.GetRewind{Id: job, AllSpans: true}}})
+	resp, err := a.ask(&pb.Request{Ticket: a.req.Ticket, Op: &pb.Request_GetRewind{GetRewind: &pb.GetRewind{Id: job, AllSpans: true}}})
 	return resp.GetJob().GetSpans(), err
 }
 

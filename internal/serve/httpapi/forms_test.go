@@ -3,7 +3,6 @@
 package httpapi_test
 
 import (
-	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -14,8 +13,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ebbkv/ebb/client"
 	"github.com/ebbkv/ebb/internal/harness/devcluster"
-	"github.com/ebbkv/ebb/internal/harness/knownbug"
 )
 
 // rewindForm returns the console's request to rewind a/ to a timestamp.
@@ -105,19 +104,43 @@ func TestConsoleFormWithAVoidTicketIsCheckedAgain(t *testing.T) {
 	}
 }
 
-func TestDatedFormThatAProxyHeldFreezesAfterAListing(t *testing.T) {
+func TestConsoleFormChangesNoFreezeAfterAListingWithoutIt(t *testing.T) {
 	t.Parallel()
 	a := start(t, false, devcluster.Options{Nodes: 1})
-	var verdict error
-	address, status := "/console/freezes", http.StatusTemporaryRedirect
-	for copies := 0; copies < 20 && status == http.StatusTemporaryRedirect; copies++ { // whichever of them the proxy holds
-		a.want(a.do("GET", "/v1/freezes", ""), http.StatusOK, `"items":[]`)
-		status, address = a.deliver(a.form(address, "name=late&prefix=a/&everyone=1&for=1h"))
+	for _, form := range []struct{ address, fields, before, after string }{
+		{"/console/freezes", "name=late&prefix=a/&everyone=1&for=1h", `"items":[]`, `"late"`},
+		{"/console/freezes/release", "name=late", `"late"`, `"items":[]`},
+	} {
+		address := form.address
+		for range 4 { // whichever of the browser's copies the proxy holds
+			var status int
+			if status, address = a.deliver(a.form(address, form.fields)); status != http.StatusTemporaryRedirect {
+				t.Fatalf("%s got %d after a listing", form.address, status)
+			}
+			a.want(a.do("GET", "/v1/freezes", ""), http.StatusOK, form.before)
+		}
+		answer, err := http.DefaultClient.Do(a.form(address, form.fields)) // as a browser does
+		check(t, err)
+		check(t, answer.Body.Close())
+		a.want(a.do("GET", "/v1/freezes", ""), http.StatusOK, form.after)
 	}
-	if strings.Contains(a.do("GET", "/v1/freezes", "").body, `"late"`) {
-		verdict = errors.New("a form that was sent before a listing made a freeze after it")
-	}
-	knownbug.Shows(t, "made a freeze after it", verdict)
+}
+
+// To check such a user's rights, the front door lists the freezes. That must not void the form's own ticket.
+func TestUserWithRightsOverSomeKeysReleasesAFreezeByForm(t *testing.T) {
+	t.Parallel()
+	a, token, own := start(t, true, devcluster.Options{Nodes: 1}), client.NewToken(), client.Prefix([]byte("a/"))
+	check(t, a.db.AddUser(t.Context(), client.User{Name: "support", Grants: []client.Grant{{Prefix: own.Start, Rights: []client.Right{client.CanRewind}}}}, token))
+	_, err := a.db.Freeze(t.Context(), "incident", []client.Span{own}, client.Filter{}, time.Hour)
+	check(t, err)
+	form := a.form("/console/freezes/release", "name=incident")
+	form.URL.Scheme = "https"
+	form.Header.Set("Origin", "https://"+form.Host)
+	form.SetBasicAuth("support", token)
+	answer, err := a.http.Do(form)
+	check(t, err)
+	check(t, answer.Body.Close())
+	a.want(a.do("GET", "/v1/freezes", ""), http.StatusOK, `"items":[]`)
 }
 
 func TestConsoleReleasesOnlyTheFreezeThatItShowed(t *testing.T) {

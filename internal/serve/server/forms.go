@@ -16,7 +16,7 @@ import (
 
 // A proxy can deliver a form long after its browser has gone, and a page may be open for hours before its form is sent.
 // So a form without a fresh date is redirected to an address that has one. Only a browser that still waits sends it again.
-// A rewind's ticket goes through the browser in the same way.
+// The ticket that its change needs goes through the browser in the same way: see meta.Tickets.
 // Every browser names a form's Origin. Other programs may follow no redirect, so they are treated as the API's undated callers are.
 
 const (
@@ -49,7 +49,7 @@ func (f *front) whileBrowserWaits(next http.Handler) http.Handler {
 		}
 		page := &formAnswer{ResponseWriter: w}
 		if page.Held, _ = strconv.ParseUint(ticket, 10, 64); dated {
-			origin.Tickets = &page.TicketRelay
+			origin.Tickets, page.OnlyRewinds = &page.TicketRelay, !f.node.Policy().Allows(pb.GateFormTickets)
 		}
 		form := r.Clone(route.WithOrigin(r.Context(), origin))
 		form.URL.RawQuery = query // or the page's links would carry the date

@@ -10,6 +10,7 @@ import (
 	"github.com/ebbkv/ebb/client"
 	"github.com/ebbkv/ebb/internal/base/text"
 	"github.com/ebbkv/ebb/internal/base/when"
+	"github.com/ebbkv/ebb/internal/kv/route"
 	"github.com/ebbkv/ebb/internal/ui/view"
 )
 
@@ -46,6 +47,9 @@ func (v *visit) freezes() error {
 // freeze shows the list even if the form is refused, since someone may need to see what is frozen, or release it.
 func (v *visit) freeze() error {
 	err := v.addFreeze()
+	if relay := route.TicketRelayOf(v.ctx); relay != nil && relay.Issued != 0 { // which a listing would void
+		return err
+	}
 	if err != nil && !errors.Is(err, client.ErrUnavailable) {
 		_ = v.freezes()
 	}
