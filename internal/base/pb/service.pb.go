@@ -117,6 +117,9 @@ type Request struct {
 	Reason string `protobuf:"bytes,551,opt,name=reason,proto3" json:"reason,omitempty"`
 	// The highest Response.hidden_erasures that a client has had. A node that lacks some of those gives it no data.
 	HiddenErasures uint32 `protobuf:"varint,770,opt,name=hidden_erasures,json=hiddenErasures,proto3" json:"hidden_erasures,omitempty"`
+	// If set, a change that has a TicketSubject is made only if this ticket is valid. If it is not, the refusal has a new one
+	// in Response.ticket. It needs cluster version 6.
+	Ticket uint64 `protobuf:"fixed64,1680,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	// Types that are valid to be assigned to Op:
 	//
 	//	*Request_Get
@@ -359,6 +362,13 @@ func (x *Request) GetReason() string {
 func (x *Request) GetHiddenErasures() uint32 {
 	if x != nil {
 		return x.HiddenErasures
+	}
+	return 0
+}
+
+func (x *Request) GetTicket() uint64 {
+	if x != nil {
+		return x.Ticket
 	}
 	return 0
 }
@@ -2941,7 +2951,7 @@ const file_service_proto_rawDesc = "" +
 	"\x04Call\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\x06R\x06client\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x14\n" +
-	"\x05start\x18\x03 \x01(\x03R\x05start\"\x81(\n" +
+	"\x05start\x18\x03 \x01(\x03R\x05start\"\x9a(\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\rR\x04node\x12\x18\n" +
@@ -2960,7 +2970,8 @@ const file_service_proto_rawDesc = "" +
 	"\x04wide\x18n \x01(\bR\x04wide\x12'\n" +
 	"\x06source\x18\xa6\x04 \x01(\v2\x0e.ebb.v1.SourceR\x06source\x12\x17\n" +
 	"\x06reason\x18\xa7\x04 \x01(\tR\x06reason\x12(\n" +
-	"\x0fhidden_erasures\x18\x82\x06 \x01(\rR\x0ehiddenErasures\x12\x1f\n" +
+	"\x0fhidden_erasures\x18\x82\x06 \x01(\rR\x0ehiddenErasures\x12\x17\n" +
+	"\x06ticket\x18\x90\r \x01(\x06R\x06ticket\x12\x1f\n" +
 	"\x03get\x18\n" +
 	" \x01(\v2\v.ebb.v1.GetH\x00R\x03get\x12\x1f\n" +
 	"\x03txn\x18\v \x01(\v2\v.ebb.v1.TxnH\x00R\x03txn\x12\"\n" +

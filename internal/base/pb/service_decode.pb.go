@@ -62,6 +62,8 @@ func (m *Request) decode(data []byte, borrow bool) error {
 			m.Reason = d.string()
 		case 770:
 			m.HiddenErasures = uint32(d.varint())
+		case 1680:
+			m.Ticket = d.fixed64()
 		case 10:
 			v, ok := m.Op.(*Request_Get)
 			if !ok {

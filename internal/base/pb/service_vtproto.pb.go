@@ -58,6 +58,7 @@ func (m *Request) CloneVT() *Request {
 	r.Source = m.Source.CloneVT()
 	r.Reason = m.Reason
 	r.HiddenErasures = m.HiddenErasures
+	r.Ticket = m.Ticket
 	if rhs := m.Login; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1545,6 +1546,14 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			return 0, err
 		}
 		i -= size
+	}
+	if m.Ticket != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Ticket))
+		i--
+		dAtA[i] = 0x69
+		i--
+		dAtA[i] = 0x81
 	}
 	if m.HiddenErasures != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HiddenErasures))
@@ -5009,6 +5018,9 @@ func (m *Request) SizeVT() (n int) {
 	}
 	if m.HiddenErasures != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.HiddenErasures))
+	}
+	if m.Ticket != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
