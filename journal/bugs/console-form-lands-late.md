@@ -1,4 +1,4 @@
-# A console form can land after its browser has closed (open)
+# A console form could land after its browser had closed
 
 **Found by** an independent test of [the dating of plain HTTP writes](../dating-plain-http-writes.md), which had left the console out. 0.4.0 has the bug too.
 
@@ -40,8 +40,8 @@ At first no undo could be started, as the tests in a browser showed. Its form li
 
 ## The other forms
 
-A dated form that freezes, releases a freeze or cancels a rewind can still be held for 10 s, and land after a page has shown it not made. That is within the minute that [the promises](../../docs/promises.md) give any such change.
-A release names the freeze that its page showed, and a cancel its rewind, so neither can reach a later one. These rules for all forms were weighed, and none was built.
+A dated form that freezes, releases a freeze or cancels a rewind could still be held for 10 s, and land after a page had shown it not made. That is within the minute that [the promises](../../docs/promises.md) give any such change.
+A release names the freeze that its page showed, and a cancel its rewind, so neither can reach a later one. These rules for all forms were weighed, and at first none was built.
 
 | Option | Why not |
 |---|---|
@@ -49,7 +49,13 @@ A release names the freeze that its page showed, and a cancel its rewind, so nei
 | A ticket in the node's memory, which its next page voids | It misses a listing by another node or by a command, and a proxy often has several nodes behind it. |
 | A rewind's ticket for every change | Three more requests would need a field for it, and each listing of freezes would have to wait up to 2 s for tickets and void them in the meta range. |
 
-**Test.** `TestDatedFormThatAProxyHeldFreezesAfterAListing` is expected to fail.
+**Fix.** The last option, which cost less than its row feared. One field of the request's header serves all three, and the ticket is used up where every change gets its audit entry. Tickets have a subject, so a listing of freezes leaves a cancellation's alone, and a look at one rewind only voids those for that rewind.
+
+Two listings had to be kept from voiding the form's own ticket. The front door lists the freezes, or reads the rewind, to check the rights of a user who has them over only some keys, so it passes the ticket along. And the page of a refused freeze lists the others.
+
+**Cost.** One more round trip for each of those forms. A listing of freezes or rewinds, and a look at one rewind, make one more read of the meta range, and wait up to 2 s if such a form is under way. On a link where a redirect takes over 2 s, a page that polls the rewind can void its own cancellation's ticket again and again. `ebb rewinds cancel` needs none.
+
+**Tests.** `TestConsoleFormChangesNoFreezeAfterAListingWithoutIt`, `TestFormCancelsNoRewindThatWasSinceShownRunning` and `TestUserWithRightsOverSomeKeysReleasesAFreezeByForm`.
 
 ## Leads from a review
 
