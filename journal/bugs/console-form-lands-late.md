@@ -55,7 +55,7 @@ Two listings had to be kept from voiding the form's own ticket. The front door l
 
 **Cost.** One more round trip for each of those forms. A listing of freezes or rewinds, and a look at one rewind, make one more read of the meta range, and wait up to 2 s if such a form is under way. On a link where a redirect takes over 2 s, a page that polls the rewind can void its own cancellation's ticket again and again. `ebb rewinds cancel` needs none.
 
-**Tests.** `TestConsoleFormChangesNoFreezeAfterAListingWithoutIt`, `TestFormCancelsNoRewindThatWasSinceShownRunning` and `TestUserWithRightsOverSomeKeysReleasesAFreezeByForm`.
+**Tests.** `TestConsoleFormChangesNoFreezeAfterAListingWithoutIt`, `TestFormCancelsNoRewindThatWasSinceShownRunning` and `TestUserWithRightsOverSomeKeysReleasesAFreezeByForm`. `TestDatedConsoleFormAlsoWaitsForASignOfItsBrowser` listed the freezes before every copy of its form, and so never ended. It now holds only the copy that has a ticket.
 
 ## Leads from a review
 

@@ -104,18 +104,25 @@ func TestDatedConsoleFormAlsoWaitsForASignOfItsBrowser(t *testing.T) {
 	t.Parallel()
 	a := start(t, false, devcluster.Options{Nodes: 1})
 	const fields = "name=late&prefix=a/&everyone=1&for=1h"
-	for status, address := a.deliver(a.form("/console/freezes", fields)); status == http.StatusTemporaryRedirect; {
-		conn := a.dial()
-		setDeaf(t, conn, true)
-		check(t, a.form(address, fields).Write(conn))
-		time.Sleep(time.Second)
-		a.want(a.do("GET", "/v1/freezes", ""), http.StatusOK, `"items":[]`)
-		setDeaf(t, conn, false)
-		answer, err := http.ReadResponse(bufio.NewReader(conn), nil)
-		check(t, err)
-		check(t, answer.Body.Close())
-		status, address = answer.StatusCode, answer.Header.Get("Location")
+	address := "/console/freezes"
+	for !strings.Contains(address, "&ticket=") { // the copy that would freeze
+		var status int
+		if status, address = a.deliver(a.form(address, fields)); status != http.StatusTemporaryRedirect {
+			t.Fatalf("a form without a ticket got %d", status)
+		}
 	}
+	conn := a.dial()
+	setDeaf(t, conn, true)
+	check(t, a.form(address, fields).Write(conn))
+	time.Sleep(time.Second)
+	a.want(a.do("GET", "/v1/freezes", ""), http.StatusOK, `"items":[]`)
+	setDeaf(t, conn, false)
+	answer, err := http.ReadResponse(bufio.NewReader(conn), nil)
+	check(t, err)
+	check(t, answer.Body.Close())
+	answer, err = http.DefaultClient.Do(a.form(answer.Header.Get("Location"), fields)) // the listing has voided its ticket
+	check(t, err)
+	check(t, answer.Body.Close())
 	a.want(a.do("GET", "/v1/freezes", ""), http.StatusOK, `"late"`)
 }
 
