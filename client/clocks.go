@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -14,6 +15,7 @@ import (
 
 // ErrClocksDisagree says that most of the nodes' wall clocks are more than five seconds from cluster time, or did not bear it
 // out at the time asked for, or are out of reach, so that a date or a time of day may name the wrong moment. It is also ErrConflict.
+// Where nothing shows a clock to be wrong, and the nodes in reach only cannot tell, the error is ErrUnavailable too.
 var ErrClocksDisagree = fmt.Errorf("%w: the clocks disagree", ErrConflict)
 
 // Clocks compares the nodes' wall clocks with cluster time, which is what timestamps count.
@@ -92,32 +94,33 @@ func (c *Client) CheckClocks(ctx context.Context) error { return c.CheckDate(ctx
 
 // CheckDate is CheckClocks, and also fails if cluster time may have been wrong at a timestamp. Call it on one that you have made from a date.
 func (c *Client) CheckDate(ctx context.Context, at Timestamp) error {
-	clocks, err := c.sharedClocks(ctx)
-	if err != nil {
-		return err
-	}
-	if i := slices.IndexFunc(clocks.Doubts, func(d Doubt) bool { return d.Has(at) }); i >= 0 && clocks.Check() == nil {
-		return clocks.refusal(clocks.Doubts[i])
-	}
-	return clocks.Check()
+	_, err := c.sharedClocks(ctx, func(clocks Clocks) error {
+		if i := slices.IndexFunc(clocks.Doubts, func(d Doubt) bool { return d.Has(at) }); i >= 0 {
+			return clocks.refusal(clocks.Doubts[i])
+		}
+		return clocks.Check()
+	})
+	return err
 }
 
 // Ago returns the timestamp of an age before the call. It fails if cluster time may have been wrong then or may be wrong now,
 // and while most nodes are out of reach, since they may have corrected it.
 func (c *Client) Ago(ctx context.Context, age time.Duration) (Timestamp, error) {
 	began := c.rt.Mono()
-	clocks, err := c.sharedClocks(ctx)
+	then := func(clocks Clocks) Timestamp { return clocks.Now.Add(began - c.rt.Mono() - age) }
+	clocks, err := c.sharedClocks(ctx, func(clocks Clocks) error {
+		if 2*len(clocks.Nodes) < clocks.Asked {
+			return clocks.outOfReach()
+		}
+		if i := slices.IndexFunc(clocks.Doubts, func(d Doubt) bool { return age > 0 && clocks.upsets(d, then(clocks)) }); i >= 0 {
+			return clocks.refusal(clocks.Doubts[i])
+		}
+		return nil
+	})
 	if err != nil {
 		return 0, err
 	}
-	if 2*len(clocks.Nodes) < clocks.Asked {
-		return 0, errorf(ErrClocksDisagree, "only %d of %d nodes answer, and the others may have corrected cluster time", len(clocks.Nodes), clocks.Asked)
-	}
-	at := clocks.Now.Add(began - c.rt.Mono() - age)
-	if i := slices.IndexFunc(clocks.Doubts, func(d Doubt) bool { return age > 0 && clocks.upsets(d, at) }); i >= 0 {
-		return 0, cmp.Or(clocks.Check(), clocks.refusal(clocks.Doubts[i]))
-	}
-	return at, nil
+	return then(clocks), nil
 }
 
 // upsets reports whether a doubt may have made cluster time a wrong measure of how long ago a timestamp was.
@@ -126,8 +129,11 @@ func (c Clocks) upsets(d Doubt, at Timestamp) bool {
 	if d.To != 0 || c.walls().Confirm() { // a doubt is ended some time after the correction
 		return d.Has(at)
 	}
-	disputed := slices.ContainsFunc(c.Nodes, func(w WallClock) bool { return w.Ahead.Abs() > hlc.DateError })
-	return d.Has(at) || disputed || c.unsure
+	return d.Has(at) || c.disputed() || c.unsure
+}
+
+func (c Clocks) disputed() bool {
+	return slices.ContainsFunc(c.Nodes, func(w WallClock) bool { return w.Ahead.Abs() > hlc.DateError })
 }
 
 const (
@@ -136,48 +142,81 @@ const (
 	opinionWait    = 3 * time.Second
 )
 
-// sharedClocks asks a node that hears most of the others. It makes do with one that hears a few only if those that it misses do no better.
-func (c *Client) sharedClocks(ctx context.Context) (Clocks, error) {
+// sharedClocks has judge look at the clocks as a node sees them that hears most of the others, and can tell.
+// It makes do with any other node only if the rest do no better.
+func (c *Client) sharedClocks(ctx context.Context, judge func(Clocks) error) (Clocks, error) {
 	question := func() *pb.Request {
 		return &pb.Request{Op: &pb.Request_GetClocks{GetClocks: &pb.GetClocks{UntilAgreed: true}}}
 	}
-	first, err := c.clocks(ctx, question())
-	if err != nil || first.ofMost() {
-		return first, err
+	hear := func(clocks Clocks) opinion {
+		o := opinion{Clocks: clocks, answered: c.rt.Mono()}
+		if clocks.ofMost() {
+			if o.worth = canTell; errors.Is(judge(clocks), ErrUnavailable) {
+				o.worth = hearsMost
+			}
+		}
+		return o
 	}
-	answered := c.rt.Mono()
+	clocks, err := c.clocks(ctx, question())
+	if err != nil {
+		return Clocks{}, err
+	}
+	first := hear(clocks)
+	if first.worth == canTell {
+		return clocks, judge(clocks)
+	}
 	survey, _, err := c.router.Survey(ctx)
 	if err != nil {
 		return Clocks{}, failure(ctx, err)
 	}
-	missed := slices.DeleteFunc(slices.Clone(survey.GetNodes()), func(n *pb.Node) bool {
-		return n.Gone() || slices.ContainsFunc(first.Nodes, func(w WallClock) bool { return w.Node == n.Id })
+	others := slices.DeleteFunc(slices.Clone(survey.GetNodes()), func(n *pb.Node) bool { // a minority's own nodes know no better
+		return n.Gone() || !first.ofMost() && slices.ContainsFunc(first.Nodes, func(w WallClock) bool { return w.Node == n.Id })
 	})
 	asking, cancel := c.rt.WithTimeout(ctx, min(opinionWait, c.rt.Remaining(ctx)/2))
 	defer cancel()
-	answers, calls := make([]Clocks, min(len(missed), secondOpinions)), sched.NewGroup(c.rt)
-	for i := range answers {
-		calls.Go(func() {
-			resp, _ := c.router.Node(asking, missed[i*len(missed)/len(answers)].Id, question()) // most are down, as a rule
-			if answers[i] = clocksOf(resp.GetClocks()); answers[i].ofMost() {
-				cancel()
-			}
-		})
+	opinions := make([]opinion, min(len(others), secondOpinions))
+	sched.Parallel(c.rt, len(opinions), len(opinions), func(i int) {
+		resp, _ := c.router.Node(asking, others[i*len(others)/len(opinions)].Id, question()) // most are down, as a rule
+		if opinions[i] = hear(clocksOf(resp.GetClocks())); opinions[i].worth == canTell {
+			cancel()
+		}
+	})
+	if ctx.Err() != nil {
+		return Clocks{}, failure(ctx, ctx.Err())
 	}
-	calls.Wait()
-	if i := slices.IndexFunc(answers, Clocks.ofMost); i >= 0 {
-		return answers[i], nil
-	}
-	first.Now = first.Now.Add(c.rt.Mono() - answered)
-	return first, failure(ctx, ctx.Err())
+	best := slices.MaxFunc(append([]opinion{first}, opinions...), func(a, b opinion) int { return cmp.Compare(a.worth, b.worth) })
+	best.Now = best.Now.Add(c.rt.Mono() - best.answered)
+	return best.Clocks, judge(best.Clocks)
 }
 
-// refusal also names the nodes that do not answer, where they may be why a doubt is open.
+// opinion is a node's answer, with its monotonic time of arrival.
+type opinion struct {
+	Clocks
+	answered time.Duration
+	worth    int
+}
+
+// The worth of an opinion, which is 0 if its node hears only a few.
+const hearsMost, canTell = 1, 2
+
+// errCannotTell is for a node that finds no fault with the time, and cannot rule one out. Another may.
+var errCannotTell = fmt.Errorf("%w, or the nodes in reach cannot tell: %w", ErrClocksDisagree, ErrUnavailable)
+
+func (c Clocks) outOfReach() error {
+	return errorf(errCannotTell, "only %d of %d nodes answer, and the others may have corrected cluster time", len(c.Nodes), c.Asked)
+}
+
+// refusal blames the clocks for a doubt only if it is on record, or most nodes are heard and some clock is wrong.
 func (c Clocks) refusal(d Doubt) error {
-	if d.To != 0 || c.ofMost() {
-		return d.Err()
+	switch disagreement := c.Check(); {
+	case disagreement != nil:
+		return disagreement
+	case d.To == 0 && !c.ofMost():
+		return c.outOfReach()
+	case d.To == 0 && c.unsure && !c.disputed():
+		return errorf(errCannotTell, "the node has yet to hear from the meta range and the timekeepers whether cluster time has been right %v; see `ebb status`", d)
 	}
-	return fmt.Errorf("%w; only %d of %d nodes answer", d.Err(), len(c.Nodes), c.Asked)
+	return d.Err()
 }
 
 func (c Clocks) ofMost() bool { return 2*len(c.Nodes) > c.Asked }

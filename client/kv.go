@@ -96,7 +96,7 @@ func (c *Client) Now(ctx context.Context) (Timestamp, error) {
 // Clock returns cluster time, from a node that is in touch with most others if there is one. Unlike Now it works while
 // ranges are down, and may be a little behind the latest write. Use Ago to turn "five minutes ago" into a timestamp.
 func (c *Client) Clock(ctx context.Context) (Timestamp, error) {
-	clocks, err := c.sharedClocks(ctx)
+	clocks, err := c.sharedClocks(ctx, func(Clocks) error { return nil })
 	return clocks.Now, err
 }
 

@@ -131,6 +131,12 @@ func (c *Client) ConfirmBackups(ctx context.Context, urls ...string) error {
 	return c.confirmRecovery(ctx, &pb.ConfirmRecovery{Backups: true, Urls: urls})
 }
 
+// ConfirmResends says that no transaction that a recovery has cut will be sent again. It is needed only if the recovery's gaps
+// begin before an upgrade from release 0.5.0 or earlier, and an error then asks for it.
+func (c *Client) ConfirmResends(ctx context.Context) error {
+	return c.confirmRecovery(ctx, &pb.ConfirmRecovery{Resends: true})
+}
+
 func (c *Client) confirmRecovery(ctx context.Context, what *pb.ConfirmRecovery) error {
 	_, err := c.ask(ctx, &pb.Request{Op: &pb.Request_ConfirmRecovery{ConfirmRecovery: what}})
 	return err

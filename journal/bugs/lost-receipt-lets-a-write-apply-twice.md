@@ -20,3 +20,19 @@
 For as long as receipts last after a recovery, keyed transactions across ranges make one more round trip if their anchor was rebuilt. It needs cluster version 5, and earlier writes have no trace.
 
 **Test.** `TestResendDoesNotApplyAgainIfItsReceiptWasLost` and `TestResentSpanDeleteDoesNotApplyAgainIfItsReceiptWasLost`. `TestResendAppliesIfAllOfItWasLost` shows what stays allowed.
+
+## Writes from before traces
+
+A write of release 0.4.0 left no trace, so it still applied twice if a recovery lost its receipt after the upgrade.
+
+**Fix.** The first option above, but only for a gap that begins before traces did, and only while receipts from then would last. No release recorded when that was. So the rise to cluster version 6 stores a bound: that moment if the cluster was below version 5, and otherwise a minute after the last write of its settings, or nothing if they are as they were founded. Below version 6 no bound can be stored, so the transaction waits.
+
+| Option | Verdict |
+|---|---|
+| Take the rise to version 6 as the bound for every cluster | One that had run 0.5.0 for months would refuse its keyed transactions for a day, after any recovery that spans the upgrade. |
+| Look for an untraced version of the written keys in the gap | Writes without a key have no trace either, so a busy balance would refuse everything. |
+| No way out but to wait | The bound can be far too late, and no new key passes either. So an operator can end it, with `ebb ranges confirm resends`. |
+
+**Not covered.** A cluster restored from a backup of 0.5.0 has no bound. That matters only if the backup has a gap from before version 5, and is restored while those receipts would last.
+
+**Test.** `TestResendIsRefusedIfItsGapBeginsBeforeTraces`. It cannot make an untraced write, so it shows that an unused key is refused.

@@ -365,8 +365,10 @@ type Settings struct {
 	CopyRate uint64 `protobuf:"varint,480,opt,name=copy_rate,json=copyRate,proto3" json:"copy_rate,omitempty"`
 	// A recovery may have lost a revocation, so only root is served until an operator has confirmed the users.
 	UsersUnconfirmed bool `protobuf:"varint,500,opt,name=users_unconfirmed,json=usersUnconfirmed,proto3" json:"users_unconfirmed,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Up to this timestamp, a write with an idempotency key may have left no trace: see Command.trace. Since cluster version 6.
+	UntracedUntil int64 `protobuf:"varint,1680,opt,name=untraced_until,json=untracedUntil,proto3" json:"untraced_until,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Settings) Reset() {
@@ -495,6 +497,13 @@ func (x *Settings) GetUsersUnconfirmed() bool {
 		return x.UsersUnconfirmed
 	}
 	return false
+}
+
+func (x *Settings) GetUntracedUntil() int64 {
+	if x != nil {
+		return x.UntracedUntil
+	}
+	return 0
 }
 
 // Versions is the cluster versions at which a build can run.
@@ -3048,7 +3057,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\bDRAINING\x10\x01\x12\x13\n" +
 	"\x0fDECOMMISSIONING\x10\x02\x12\v\n" +
 	"\aREMOVED\x10\x03\x12\b\n" +
-	"\x04LOST\x10\x04J\x04\b\a\x10\b\"\x8b\x04\n" +
+	"\x04LOST\x10\x04J\x04\b\a\x10\b\"\xb3\x04\n" +
 	"\bSettings\x12\x1c\n" +
 	"\tretention\x18\x01 \x01(\x03R\tretention\x12\x1f\n" +
 	"\vrange_bytes\x18\x02 \x01(\x04R\n" +
@@ -3066,7 +3075,8 @@ const file_cluster_proto_rawDesc = "" +
 	"singleNode\x120\n" +
 	"\x11old_history_until\x18\x8d\x01 \x01(\x03H\x00R\x0foldHistoryUntil\x88\x01\x01\x12\x1c\n" +
 	"\tcopy_rate\x18\xe0\x03 \x01(\x04R\bcopyRate\x12,\n" +
-	"\x11users_unconfirmed\x18\xf4\x03 \x01(\bR\x10usersUnconfirmedB\x14\n" +
+	"\x11users_unconfirmed\x18\xf4\x03 \x01(\bR\x10usersUnconfirmed\x12&\n" +
+	"\x0euntraced_until\x18\x90\r \x01(\x03R\runtracedUntilB\x14\n" +
 	"\x12_old_history_until\":\n" +
 	"\bVersions\x12\x16\n" +
 	"\x06oldest\x18\x01 \x01(\rR\x06oldest\x12\x16\n" +

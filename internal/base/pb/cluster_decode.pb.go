@@ -66,6 +66,8 @@ func (m *Settings) decode(data []byte, borrow bool) error {
 			m.CopyRate = d.varint()
 		case 500:
 			m.UsersUnconfirmed = d.varint() != 0
+		case 1680:
+			m.UntracedUntil = int64(d.varint())
 		default:
 			d.unknown(&m.unknownFields)
 		}

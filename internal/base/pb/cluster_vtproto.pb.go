@@ -59,6 +59,7 @@ func (m *Settings) CloneVT() *Settings {
 	r.SingleNode = m.SingleNode
 	r.CopyRate = m.CopyRate
 	r.UsersUnconfirmed = m.UsersUnconfirmed
+	r.UntracedUntil = m.UntracedUntil
 	if rhs := m.AlwaysLeave; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -1078,6 +1079,13 @@ func (m *Settings) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.UntracedUntil != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UntracedUntil))
+		i--
+		dAtA[i] = 0x69
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.NoCounters {
 		i--
@@ -3684,6 +3692,9 @@ func (m *Settings) SizeVT() (n int) {
 	}
 	if m.NoCounters {
 		n += 3
+	}
+	if m.UntracedUntil != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.UntracedUntil))
 	}
 	n += len(m.unknownFields)
 	return n

@@ -18,6 +18,8 @@ const (
 	// GateRecovery is tested on the builds of the nodes that remain, since the lost ones hold the cluster version back.
 	// An older node would admit a folder that the recovery has forgotten, and report no unconfirmed write.
 	GateRecovery Gate = Version6
+	// GateUntraced is for Settings.untraced_until. An older node would drop it, and run a resend that it cannot recognise.
+	GateUntraced Gate = Version6
 	// GateReceiptKeys: it would refuse a transaction that is anchored at a receipt key, or that has an idempotency key and no writes.
 	// It would also remember a failure that is to be forgotten.
 	GateReceiptKeys Gate = Version6

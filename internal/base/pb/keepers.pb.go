@@ -89,7 +89,7 @@ const (
 	RoundMessage_SEALED RoundMessage_Refusal = 1
 	// The offer was meant for another life of the keeper.
 	RoundMessage_OTHER_LIFE RoundMessage_Refusal = 2
-	// The keeper's disk does not yet hold a time as high as the offer.
+	// The keeper's disk does not yet hold a time as high as the offer, or it does not know the time.
 	RoundMessage_OVER_CEILING RoundMessage_Refusal = 3
 	// The epoch is dated, and the time is too far from the keeper's wall clock.
 	RoundMessage_WRONG_DATE RoundMessage_Refusal = 4

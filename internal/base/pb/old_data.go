@@ -8,6 +8,8 @@ const (
 	SpanDeletesRecorded = 3
 	// ErasuresComplete is the one from which an erasure also clears the values that other records quote.
 	ErasuresComplete = Version5
+	// WritesTraced is the one from which a write with an idempotency key leaves a trace at each of its keys.
+	WritesTraced = Version5
 )
 
 // Unmended is the MendedAt of a cluster that may still have mislaid span deletes.

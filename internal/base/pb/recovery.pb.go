@@ -210,8 +210,10 @@ type ConfirmRecovery struct {
 	// The users and their rights are as they should be.
 	Users bool `protobuf:"varint,1,opt,name=users,proto3" json:"users,omitempty"`
 	// The cluster has backups only at the URLs that it knows, and at these.
-	Backups       bool     `protobuf:"varint,2,opt,name=backups,proto3" json:"backups,omitempty"`
-	Urls          []string `protobuf:"bytes,3,rep,name=urls,proto3" json:"urls,omitempty"`
+	Backups bool     `protobuf:"varint,2,opt,name=backups,proto3" json:"backups,omitempty"`
+	Urls    []string `protobuf:"bytes,3,rep,name=urls,proto3" json:"urls,omitempty"`
+	// No write from before Settings.untraced_until will be sent again.
+	Resends       bool `protobuf:"varint,1680,opt,name=resends,proto3" json:"resends,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -265,6 +267,13 @@ func (x *ConfirmRecovery) GetUrls() []string {
 		return x.Urls
 	}
 	return nil
+}
+
+func (x *ConfirmRecovery) GetResends() bool {
+	if x != nil {
+		return x.Resends
+	}
+	return false
 }
 
 type Recoveries struct {
@@ -1290,11 +1299,12 @@ const file_recovery_proto_rawDesc = "" +
 	"\apreview\x18\x04 \x01(\bR\apreview\x12\x12\n" +
 	"\x04call\x18\x05 \x01(\x06R\x04call\x12\x15\n" +
 	"\x05probe\x18\xd1\x04 \x01(\bR\x05probe\"\x10\n" +
-	"\x0eListRecoveries\"U\n" +
+	"\x0eListRecoveries\"p\n" +
 	"\x0fConfirmRecovery\x12\x14\n" +
 	"\x05users\x18\x01 \x01(\bR\x05users\x12\x18\n" +
 	"\abackups\x18\x02 \x01(\bR\abackups\x12\x12\n" +
-	"\x04urls\x18\x03 \x03(\tR\x04urls\"n\n" +
+	"\x04urls\x18\x03 \x03(\tR\x04urls\x12\x19\n" +
+	"\aresends\x18\x90\r \x01(\bR\aresends\"n\n" +
 	"\n" +
 	"Recoveries\x120\n" +
 	"\n" +

@@ -67,6 +67,7 @@ func (m *ConfirmRecovery) CloneVT() *ConfirmRecovery {
 	r := new(ConfirmRecovery)
 	r.Users = m.Users
 	r.Backups = m.Backups
+	r.Resends = m.Resends
 	if rhs := m.Urls; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -593,6 +594,18 @@ func (m *ConfirmRecovery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Resends {
+		i--
+		if m.Resends {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x69
+		i--
+		dAtA[i] = 0x80
 	}
 	if len(m.Urls) > 0 {
 		for iNdEx := len(m.Urls) - 1; iNdEx >= 0; iNdEx-- {
@@ -1711,6 +1724,9 @@ func (m *ConfirmRecovery) SizeVT() (n int) {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.Resends {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n

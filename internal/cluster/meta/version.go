@@ -1,6 +1,7 @@
 package meta
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -32,7 +33,7 @@ func (db *DB) RaiseVersion(ctx context.Context, version uint32, able []uint32) (
 		if raised = w.settings.Version < version && !slices.ContainsFunc(nodes, unable); !raised {
 			return nil
 		}
-		if err := tx.endOldHistory(w.settings, version); err != nil {
+		if err := cmp.Or(tx.endOldHistory(w.settings, version), tx.endUntraced(w, version)); err != nil {
 			return err
 		}
 		w.settings.Version = version

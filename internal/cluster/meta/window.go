@@ -163,6 +163,7 @@ func WithDefaults(settings *pb.Settings) *pb.Settings {
 		Retention: defaultRetention.Microseconds(), RangeBytes: defaultRangeBytes, RepairAfter: defaultRepairAfter.Microseconds(),
 		AlwaysLeave: settings.GetAlwaysLeave(), CountersNamed: settings.GetCountersNamed(), OldHistoryUntil: cmp.Or(settings, new(pb.Settings)).OldHistoryUntil,
 		Version: settings.GetVersion(), MendedAt: settings.GetMendedAt(), MendedHorizon: settings.GetMendedHorizon(),
+		UntracedUntil:    settings.GetUntracedUntil(),
 		UsersUnconfirmed: settings.GetUsersUnconfirmed(), Counters: settings.GetCounters(), NoCounters: settings.GetNoCounters(),
 	})
 }
@@ -184,6 +185,7 @@ func overlay(top, base *pb.Settings) *pb.Settings {
 		OldHistoryUntil: base.OldHistoryUntil,
 
 		UsersUnconfirmed: base.UsersUnconfirmed,
+		UntracedUntil:    base.UntracedUntil,
 	}
 }
 

@@ -104,3 +104,48 @@ func TestRunningClientIsServedAfterARecoveryLosesItsErasure(t *testing.T) {
 		}
 	})
 }
+
+// A write of release 0.4.0 left no trace, so even a key that was never used must be refused.
+func TestResendIsRefusedIfItsGapBeginsBeforeTraces(t *testing.T) {
+	t.Parallel()
+	t.Run("from 0.4.0", func(t *testing.T) { resendAfterAnUpgrade(t, pb.WritesTraced-1, true) })
+	t.Run("from 0.5.0", func(t *testing.T) { resendAfterAnUpgrade(t, pb.WritesTraced, false) })
+}
+
+func resendAfterAnUpgrade(t *testing.T, version uint32, refused bool) {
+	inLab(t, func(l *lab) {
+		machines := l.add(9)
+		for _, m := range machines {
+			l.upgrade(m, &pb.Versions{Oldest: version, Newest: version})
+		}
+		c, options := l.client(machines...), client.InitOptions{}
+		for _, key := range alphabet() {
+			options.SplitKeys = append(options.SplitKeys, []byte(key))
+		}
+		l.must(c.Init(ctx, options))
+		l.driver.Sleep(30 * time.Second)
+		ranges := l.ranges(c)[2:]
+		dead := ranges[slices.IndexFunc(ranges, func(r client.Range) bool { return slices.Min(r.Voters) > 3 })]
+		other := l.apartFrom(c, dead)[0] + "/n"
+		for _, m := range machines { // one that is to be lost keeps the cluster at its version
+			if !slices.Contains(l.machinesOf(dead.Voters[:1]), m) {
+				l.upgrade(m, nil)
+				l.driver.Sleep(5 * time.Second)
+			}
+		}
+		l.recover(c, client.RecoverOptions{Lost: dead.Voters[:2]})
+		l.atVersion(c, uint32(pb.GateNewest))
+		_, err := c.Txn(ctx, client.Txn{IdempotencyKey: "within", Then: []client.Write{client.Put(dead.Span.Start, nil)}})
+		l.must(err)
+		txn := client.Txn{IdempotencyKey: "across", Then: []client.Write{client.Put(dead.Span.Start, nil), client.Add([]byte(other), 1)}}
+		if _, err = c.Txn(ctx, txn); refused {
+			l.check(errors.Is(err, client.ErrUnknownOutcome) && strings.Contains(err.Error(), "ebb ranges confirm resends"), "it gave %v", err)
+			_, err = c.Get(ctx, []byte(other))
+			l.refused(err, client.ErrNotFound)
+			l.must(c.ConfirmResends(ctx))
+			_, err = c.Txn(ctx, txn)
+		}
+		l.must(err)
+		l.expect(c, other, "1")
+	})
+}

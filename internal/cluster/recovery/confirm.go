@@ -24,6 +24,11 @@ func (s *Service) Confirm(ctx context.Context, call *pb.Call, c *pb.ConfirmRecov
 		if c.Backups {
 			backup.ConfirmDestinations(tx, c.Urls)
 		}
+		if c.Resends {
+			if err := tx.ConfirmResends(); err != nil {
+				return err
+			}
+		}
 		if c.Users {
 			return tx.ConfirmUsers()
 		}

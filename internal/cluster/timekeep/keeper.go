@@ -44,7 +44,9 @@ func (k *keeper) take(offer *pb.RoundMessage, life uint64) pb.RoundMessage_Refus
 	}
 	k.Clock.Tick()
 	apart := time.Duration(max(offer.Clock, k.Clock.Now())-k.Runtime.Wall().UnixMicro()) * time.Microsecond
-	if offer.Dated && (!k.Clock.IsSet() || apart.Abs() > hlc.DateError) {
+	if offer.Dated && !k.Clock.IsSet() { // no fault of its wall clock's
+		return pb.RoundMessage_OVER_CEILING
+	} else if offer.Dated && apart.Abs() > hlc.DateError {
 		return pb.RoundMessage_WRONG_DATE
 	}
 	// The clock moves before the two checks. Sealing an epoch and stopping the node work the other way round: they first make

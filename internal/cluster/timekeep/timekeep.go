@@ -30,6 +30,7 @@ import (
 	"github.com/ebbkv/ebb/internal/base/hlc"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/sched"
+	"github.com/ebbkv/ebb/internal/kv/route"
 )
 
 // Epochs is a node's knowledge of who the keepers are. No method may block.
@@ -246,6 +247,8 @@ func (r *Rounds) Unavailable() error {
 func (r *Rounds) unavailable() error {
 	if r.asker.closed {
 		return pb.Errorf(pb.Code_UNAVAILABLE, "the node is stopping")
+	} else if !r.Clock.IsSet() {
+		return route.ErrTimeUnknown
 	}
 	return pb.Errorf(pb.Code_UNAVAILABLE, "node %d cannot put writes in order: %s", r.Self, r.relay.explain(r.Runtime.Mono()))
 }

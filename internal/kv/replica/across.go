@@ -61,6 +61,9 @@ func (r *Replica) passOn(q *Request, t *pb.Txn, safe int64) (answered bool) {
 		run = func(answer func(*pb.Response)) { coordinator.Forward(t, q.Deadline, answer) }
 	}
 	if check, checked := r.traceToCheck(t), run; check != nil && earlier == nil {
+		if err := r.refuseUntraced(t, check); err != nil {
+			return q.fail(err)
+		}
 		run = func(answer func(*pb.Response)) {
 			coordinator.CheckNoTrace(t, check, q.Deadline, andThen(checked, answer))
 		}

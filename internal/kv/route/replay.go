@@ -53,7 +53,8 @@ var (
 )
 
 // ErrTimeUnknown is the answer of a node whose clock is not set yet.
-var ErrTimeUnknown = pb.Errorf(pb.Code_UNAVAILABLE, "the node has restarted, and has yet to reach enough other nodes to know the time, or their wall clocks disagree")
+var ErrTimeUnknown = pb.Errorf(pb.Code_UNAVAILABLE, "the node has restarted, and does not know the time yet. After a full stop that takes every node: "+
+	"start those that are down, or run `ebb nodes trust --all`. If all are up, compare their wall clocks")
 
 // Admit returns nil if the router's node may serve a request that has just arrived.
 func (r *Router) Admit(req *pb.Request) error {

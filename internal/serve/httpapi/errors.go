@@ -56,6 +56,8 @@ var codes = []struct {
 	{codeErased, http.StatusGone, client.ErrErased, noWire},
 	{"future", http.StatusBadRequest, client.ErrFuture, noWire},
 	{"frozen", http.StatusLocked, client.ErrFrozen, noWire},
+	{codeOverloaded, http.StatusTooManyRequests, client.ErrOverloaded, pb.Code_OVERLOADED},
+	{codeUnavailable, http.StatusServiceUnavailable, client.ErrUnavailable, pb.Code_UNAVAILABLE},
 	{"clocks_disagree", http.StatusConflict, client.ErrClocksDisagree, noWire},
 	{"conflict", http.StatusConflict, client.ErrConflict, noWire},
 	{"refused", http.StatusConflict, client.ErrRefused, noWire},
@@ -63,8 +65,6 @@ var codes = []struct {
 	{"rewind_failed", http.StatusConflict, client.ErrRewindFailed, noWire},
 	{"fix_stopped", http.StatusConflict, client.ErrFixStopped, noWire},
 	{"disk_full", http.StatusInsufficientStorage, client.ErrDiskFull, noWire},
-	{codeOverloaded, http.StatusTooManyRequests, client.ErrOverloaded, pb.Code_OVERLOADED},
-	{codeUnavailable, http.StatusServiceUnavailable, client.ErrUnavailable, pb.Code_UNAVAILABLE},
 	{codeInternal, http.StatusInternalServerError, nil, noWire},
 }
 
