@@ -44,6 +44,8 @@ func (r *runner) startAudited(ctx context.Context) (finish func() error) {
 	})
 }
 
+var fixEndings = map[client.Phase]string{client.Done: "fix committed", client.Cancelled: "fix stopped", client.Failed: "fix failed"}
+
 // changesMade reads the round's changes from the cluster's own records.
 func (a *auditor) changesMade(ctx context.Context, c *client.Client) (made []change, lastRewind uint64, _ error) {
 	policy, err := c.Policy(ctx)
@@ -60,7 +62,12 @@ func (a *auditor) changesMade(ctx context.Context, c *client.Client) (made []cha
 			return made, lastRewind, err
 		}
 		subject := fmt.Sprint("rewind ", rewind.ID)
-		if made = append(made, change{"rewind started", subject}); rewind.Committed() {
+		if rewind.Fix != nil {
+			subject = fmt.Sprint("fix ", rewind.ID)
+			if made = append(made, change{"fix started", subject}); rewind.Ended() {
+				made = append(made, change{fixEndings[rewind.Phase], subject})
+			}
+		} else if made = append(made, change{"rewind started", subject}); rewind.Committed() {
 			made = append(made, change{"rewind committed", subject})
 		} else if rewind.Phase == client.Failed {
 			made = append(made, change{"rewind failed", subject})
@@ -74,8 +81,10 @@ func (a *auditor) changesMade(ctx context.Context, c *client.Client) (made []cha
 // changeOf returns what an entry says, if that is for this round to judge.
 func (a *auditor) changeOf(e client.AuditEntry) (_ change, ok bool) {
 	var id uint64
-	if _, err := fmt.Sscanf(e.Details, "rewind %d", &id); err == nil {
-		return change{e.Action, fmt.Sprint("rewind ", id)}, id > a.lastRewind
+	for _, kind := range []string{"rewind ", "fix "} {
+		if _, err := fmt.Sscanf(e.Details, kind+"%d", &id); err == nil {
+			return change{e.Action, fmt.Sprint(kind, id)}, id > a.lastRewind
+		}
 	}
 	return change{e.Action, e.Reason}, strings.HasPrefix(e.Reason, a.prefix)
 }
@@ -86,7 +95,7 @@ func (a *auditor) judge(before []change, log []client.AuditEntry, after []change
 	for _, e := range log {
 		present[e] = true
 		c, ok := a.changeOf(e)
-		switch called := c.action == "pin add" || c.action == "rewind started"; {
+		switch called := c.action == "pin add" || c.action == "rewind started" || c.action == "fix started"; {
 		case !ok:
 			continue
 		case logged[c]:
