@@ -2,9 +2,11 @@ package client
 
 import (
 	"bufio"
+	"cmp"
 	"errors"
 	"io"
 	"strconv"
+	"strings"
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
@@ -96,9 +98,9 @@ func explainDraftError(err error) string {
 	case wrongShape && errors.Is(err, json.ErrUnknownName):
 		return "the member " + string(misfit.JSONPointer) + " is not known; " + form
 	case wrongShape:
-		return "the value at " + string(misfit.JSONPointer) + "/ is of the wrong kind; values, amounts and timestamps are strings, and " + form
+		return cmp.Or(string(misfit.JSONPointer), "it") + " is of the wrong kind; values, amounts and timestamps are strings, and " + form
 	}
-	return err.Error()
+	return strings.TrimPrefix(err.Error(), "jsontext: ")
 }
 
 func (d *Draft) appendLine(line draftLine) error {

@@ -210,6 +210,9 @@ func (f Fixes) prepare(ctx context.Context, plan FixPlan, hold holder) (p prepar
 			return p, err
 		}
 	}
+	if err := f.checkReadable(ctx, plan); err != nil {
+		return p, err
+	}
 	if plan.Filter.Empty() && plan.Set != nil {
 		if plan.At, err = f.c.instant(ctx, plan.Spans, plan.At, plan.Set.Old); err != nil {
 			return p, err
@@ -236,6 +239,24 @@ func (f Fixes) prepare(ctx context.Context, plan FixPlan, hold holder) (p prepar
 	}
 	p.pin, _ = holdRepair(ctx, hold, choice, start.Spans, p.leave, int64(from)) // without one, the ranges decide
 	return p, nil
+}
+
+// checkReadable refuses a time of old values, or of a draft, as a read would. Before the cluster began, every row would seem absent.
+func (f Fixes) checkReadable(ctx context.Context, plan FixPlan) error {
+	var at Timestamp
+	if plan.Set != nil {
+		at = plan.Set.Old
+	} else if plan.Stored.Given() {
+		at = plan.To
+	}
+	if at == 0 {
+		return nil
+	}
+	policy, err := f.c.Policy(ctx)
+	if err == nil && at < policy.Began {
+		_, err = f.c.Scan(ctx, plan.Spans, ScanOptions{At: at, Limit: 1, KeysOnly: true}).Collect()
+	}
+	return err
 }
 
 // Run starts a fix and waits for it, as Start and Client.WaitRewind do.
@@ -278,22 +299,15 @@ func (f Fixes) await(ctx context.Context, last Rewind, progress func(Rewind)) (R
 		last.Warnings = f.warnOfLater(ctx, last.Fix.Plan)
 		return last, nil
 	}
-	kind, how := ErrRewindCancelled, "was cancelled"
+	how := "was cancelled"
 	if last.Phase == Failed {
-		kind, how = ErrRewindFailed, "failed ("+last.Detail+")"
+		how = "failed (" + last.Detail + ")"
 	}
-	switch {
-	case last.Fix.First != 0:
-		return last, errorf(ErrFixStopped, "fix %d %s after it had made %s, which stay", last.ID, how, text.Count(last.Fix.Account.Writes(), "write"))
-	case last.failure == pb.Code_NOT_FOUND:
-		kind = ErrNotFound
-	case last.failure == pb.Code_REFUSED:
-		kind = ErrRefused
-	}
-	return last, errorf(kind, "fix %d %s, and changed nothing", last.ID, how)
+	// A node that was lost just then may not have reported its last writes.
+	return last, errorf(ErrFixStopped, "fix %d %s after it had counted %s; whatever it has written stays", last.ID, how, text.Count(last.Fix.Account.Writes(), "write"))
 }
 
-// ErrFixStopped is a fix that was cancelled or gave up after it had written something. Each of its transactions is whole.
+// ErrFixStopped is a fix that was cancelled or gave up, and may have written something. Each of its transactions is whole.
 // Undo it, or fix the rest.
 var ErrFixStopped = errors.New("fix stopped")
 

@@ -298,14 +298,14 @@ func (c *Client) committed(ctx context.Context, id uint64) (rewinding, error) {
 	return r, err
 }
 
-// undoable is committed, or returns a fix that has ended and has changed something.
+// undoable is committed, or returns a fix that has ended.
 func (c *Client) undoable(ctx context.Context, id uint64) (rewinding, error) {
 	resp, err := c.ask(ctx, &pb.Request{Op: &pb.Request_GetRewind{GetRewind: &pb.GetRewind{Id: id, AllSpans: true}}})
 	switch job := resp.GetJob(); {
 	case err != nil:
 		return rewinding{}, err
 	case job.GetFix() != nil && !job.Undoable():
-		return rewinding{}, errorf(ErrConflict, "fix %d has written nothing, or has not ended: it is %v", id, Phase(job.GetPhase()))
+		return rewinding{}, errorf(ErrConflict, "fix %d has not ended: it is %v", id, Phase(job.GetPhase()))
 	case !job.Undoable():
 		return rewinding{}, errorf(ErrConflict, "rewind %d has not committed: it is %v", id, Phase(job.GetPhase()))
 	default:

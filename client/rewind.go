@@ -121,9 +121,9 @@ func (r Rewind) Committed() bool { return r.At != 0 }
 // Ended reports whether the record will change no more.
 func (r Rewind) Ended() bool { return r.Phase == Done || r.Phase == Cancelled || r.Phase == Failed }
 
-// Undoable reports whether there is anything to undo: the rewind has committed, or the fix has ended and has written.
+// Undoable reports whether there is anything to undo: the rewind has committed, or the fix has ended and may have written.
 func (r Rewind) Undoable() bool {
-	return r.Committed() || r.Fix != nil && r.Fix.First != 0 && r.Ended()
+	return r.Committed() || r.Fix != nil && r.Ended() && (r.Fix.First != 0 || r.Phase != Done)
 }
 
 // Tag returns the tag of the versions that the rewind makes.

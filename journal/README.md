@@ -9,6 +9,7 @@ as it was when it was written, and may use older names. [The manual](../README.m
 ## Rewinds and repairs
 
 - [reverting-fields](reverting-fields.md): What can be told of a writer's meaning from whole documents, editing JSON in place, and keeping money exact.
+- [drafting-a-fix](drafting-a-fix.md): Giving an application's own correction a preview, a record and an undo, and advice that names what it would lose.
 - [pacing-wide-rewinds](pacing-wide-rewinds.md): Committing a wide rewind on little CPU.
 - [preview-cpu](preview-cpu.md): Local gains in a preview's processor time, each alone.
 - [counting-by-checksum](counting-by-checksum.md): Showing that every transaction is whole without moving its writes between nodes.

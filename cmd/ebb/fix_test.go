@@ -98,6 +98,15 @@ func TestRewindThatKeepsDamageOffersTheRevert(t *testing.T) {
 	s.run("%s --yes >/dev/null; ebb get a; ebb get b", strings.TrimSuffix(offered, " --dry-run")).prints(`{"to":"x","paid":true}` + "\n{}\n")
 }
 
+func TestConflictInABalanceOffersToSubtract(t *testing.T) {
+	t.Parallel()
+	s, _ := startCluster(t)
+	s.run(`ebb put balance 100; ebb txn --tag v2 put posting '{"amount":5}' put balance 105; ebb put balance 95 --tag pay`)
+	offered := s.run("ebb fix --all --only-tag v2 --revert --dry-run").suggested("--additive")
+	s.run("ebb fix --all --only-tag v2 --revert %s --yes", strings.TrimSuffix(offered, " --dry-run")).says("CHECK these writers", "pay  1 write")
+	s.run("ebb scan --all").prints("balance\t90\n")
+}
+
 func TestSetLeavesWhatItCannotCompute(t *testing.T) {
 	t.Parallel()
 	s, _ := startCluster(t)
@@ -131,6 +140,7 @@ func TestMistakenFixesChangeNothing(t *testing.T) {
 		"--all --set a=1 --to -1s":                               {2, "use --old"},
 		"--all --set a=old.a":                                    {2, "old"},
 		"--all --set a=1 --where ''":                             {2, "empty"},
+		"--all --set 'a=old.?a' --old -1000d":                    {4, "before this cluster existed"},
 		"--all --set a==1":                                       {2, "FIELD=EXPRESSION"},
 		"--all --set a=1 --where false":                          {3, "no row matches"},
 		"--all --only-tag migrat --revert":                       {3, "ebb activity"},

@@ -93,7 +93,7 @@ func (a *app) dryRunFix(ctx context.Context, p *client.FixPreview, f changeFlags
 		return a.printJSON(result.FixPreviewOf(p, id))
 	}
 	a.printFixPreview(p)
-	a.printFixAdvice(p)
+	a.printFixAdvice(ctx, p)
 	if id != "" {
 		a.printf("This is preview %s. To read the data as it would be, give get, scan, export or diff --after-rewind %[1]s.\n"+
 			"To commit it: %s", id, a.command("fix", "--apply", id))
@@ -113,7 +113,7 @@ func (a *app) approveFix(ctx context.Context, p *client.FixPreview, yes, skipUnj
 	}
 	out.printFixPreview(p)
 	if !yes || p.Account.Writes() == 0 {
-		out.printFixAdvice(p)
+		out.printFixAdvice(ctx, p)
 	}
 	_ = out.stdout.Flush()
 	unjudged := outcome.Count(client.NoResult, client.NotJSON)
@@ -150,11 +150,10 @@ func (a *app) printFixPreview(p *client.FixPreview) {
 		p.Account.LaterWriters, func(w client.LaterWriter) []any {
 			return []any{"  " + view.Writer(w.Tag, w.User), text.Count(w.Writes, "write")}
 		})
-	if p.Account.Fixed > 1 {
-		a.printf("\n%s", view.Separately)
+	if a.printf(""); p.Account.Fixed > 1 {
+		a.printf("%s", view.Separately)
 	}
 	a.printWarnings(p.Warnings)
-	a.printf("")
 }
 
 // printRows prints a table under a heading, or nothing if it has no rows.
@@ -178,12 +177,12 @@ func showFixChange(c client.FixChange) string {
 	return before + " -> " + after
 }
 
-func (a *app) printFixAdvice(p *client.FixPreview) {
+func (a *app) printFixAdvice(ctx context.Context, p *client.FixPreview) {
 	if p.Account.Kept > 0 {
 		a.printf("To list what stays, run this again with --dry-run --conflicts.")
 	}
 	outcome := view.FixOutcome{Plan: p.Plan, Account: p.Account}
-	for _, alt := range outcome.Alternatives() {
+	for _, alt := range view.FixAlternatives(ctx, p) {
 		a.printf("%s:\n  %s", alt.Why, a.command(append(a.fixArgs(alt.Plan), "--dry-run")...))
 	}
 	if outcome.Count(client.OnlyAdds) > 0 && p.Plan.Revert != nil {
@@ -207,7 +206,7 @@ func (a *app) followFix(ctx context.Context, job client.Rewind) (client.Rewind, 
 	latest.Store(&job)
 	progress := a.startProgress(func(elapsed time.Duration) string {
 		r := latest.Load()
-		return fmt.Sprintf("Fix %d (%.0fs): %s so far; %s", r.ID, elapsed.Seconds(), view.FixOutcome{Plan: r.Fix.Plan, Account: r.Fix.Account}.Extent(), view.Phase(*r))
+		return fmt.Sprintf("Fix %d (%.0fs): %s so far; %s", r.ID, elapsed.Seconds(), view.OutcomeOfFix(*r).Extent(), view.Phase(*r))
 	})
 	last, err := a.client.WaitRewind(ctx, job.ID, func(r client.Rewind) { latest.Store(&r) })
 	if progress.stop(); err == nil {
@@ -220,7 +219,7 @@ func (a *app) followFix(ctx context.Context, job client.Rewind) (client.Rewind, 
 		err = exitf(exitUnknown, "stopped waiting, but fix %s carries on in the cluster. Last seen: %s\n  Follow it: %s\n  Stop it: %s",
 			id, view.Phase(*latest.Load()), a.command("rewinds", id, "--wait"), a.command("rewinds", "cancel", id))
 	case errors.Is(err, client.ErrFixStopped):
-		err = unfinished("%w\n  List them: %s\n  Undo them: %s", err, a.command("rewinds", id, "--changes"), a.command("undo", id))
+		err = unfinished("%w\n  List that: %s\n  Undo it:   %s", err, a.command("rewinds", id, "--changes"), a.command("undo", id))
 	}
 	return last, err
 }
@@ -231,7 +230,7 @@ func (a *app) reportFix(job client.Rewind, previewed []client.Warning) error {
 	}
 	if a.json {
 		report := result.RewindReport{Rewind: result.RewindOf(job), Warnings: result.Each(previewed, result.WarningOf)}
-		if job.Fix.First != 0 {
+		if job.Undoable() {
 			report.Undo = a.command("undo", strconv.FormatUint(job.ID, 10))
 		}
 		return a.printJSON(report)
@@ -246,7 +245,7 @@ func (a *app) printFixOutcome(job client.Rewind) {
 		return
 	}
 	id := strconv.FormatUint(job.ID, 10)
-	a.printf("%s", strings.Join(view.FixOutcome{Plan: job.Fix.Plan, Account: job.Fix.Account, Done: true}.Lines(), "\n"))
+	a.printf("%s", strings.Join(view.OutcomeOfFix(job).Lines(), "\n"))
 	if !job.Ended() {
 		return
 	}
@@ -256,7 +255,7 @@ func (a *app) printFixOutcome(job client.Rewind) {
 			a.printf("To fix that too, draft it again from the present values.")
 		}
 	}
-	if job.Fix.First != 0 {
+	if job.Undoable() {
 		a.printf("To list what it wrote: %s\nTo undo it: %s", a.command("rewinds", id, "--changes"), a.command("undo", id))
 	}
 }

@@ -183,7 +183,9 @@ func (c *call) await(job client.Rewind) (*result.Rewind, error) {
 	}
 	p := problemOf(err, true)
 	if errors.Is(err, client.ErrFixStopped) {
-		job, p.Outcome = last, applied
+		if job, p.Outcome = last, applied; last.Fix.First == 0 {
+			p.Outcome = unknown
+		}
 	} else if errors.Is(err, client.ErrRewindFailed) || errors.Is(err, client.ErrRewindCancelled) {
 		job = last
 	} else {

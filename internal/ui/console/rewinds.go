@@ -46,7 +46,7 @@ func (v *visit) record(r client.Rewind) record {
 	if r.Fix != nil {
 		shown.Does = strings.Join(view.FixClauses(r.Fix.Plan, v.show), ", ")
 		if !r.Partial {
-			shown.Did = view.FixOutcome{Plan: r.Fix.Plan, Account: r.Fix.Account, Done: true}.Lines()
+			shown.Did = view.OutcomeOfFix(r).Lines()
 		}
 		return shown
 	}

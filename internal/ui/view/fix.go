@@ -2,9 +2,12 @@ package view
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"slices"
 	"strings"
+
+	"github.com/cockroachdb/apd/v3"
 
 	"github.com/ebbkv/ebb/client"
 	"github.com/ebbkv/ebb/internal/base/document"
@@ -77,6 +80,13 @@ type FixOutcome struct {
 	Account client.FixAccount
 	// Done puts the sentences in the past.
 	Done bool
+	// Stopped says that it has not run to its end.
+	Stopped bool
+}
+
+// OutcomeOfFix returns what a fix's record says.
+func OutcomeOfFix(r client.Rewind) FixOutcome {
+	return FixOutcome{Plan: r.Fix.Plan, Account: r.Fix.Account, Done: true, Stopped: r.Phase != client.Done}
 }
 
 // unit returns what the account counts, and what the fix does to one.
@@ -106,6 +116,8 @@ func (o FixOutcome) Lines() (lines []string) {
 	noun, verb := o.unit()
 	if a.Writes() > 0 {
 		say("It %s %s, with %s.", verb, o.Extent(), writesOf(a))
+	} else if o.Stopped {
+		say("It has counted no write.")
 	} else {
 		say("It %s nothing.", tense("changes", "changed"))
 	}
@@ -153,7 +165,7 @@ const Separately = "Its transactions commit separately. Each is whole, but until
 
 var fixReasons = map[client.FixReason]string{
 	client.Overwritten:     "a later write changed the same field, or the whole value",
-	client.EarlierFix:      "a fix has written the key since, and may have reverted this already",
+	client.EarlierFix:      "a fix has written the key since, and may have made this change already",
 	client.NotJSON:         "the value is not a JSON object with distinct fields",
 	client.NotNumber:       "an amount is no number, or would overflow",
 	client.NoResult:        "an expression has no result",
@@ -231,20 +243,47 @@ type FixAlternative struct {
 	Plan client.FixPlan
 }
 
-// Alternatives returns the fixes that would revert more of what stays.
-func (o FixOutcome) Alternatives() (all []FixAlternative) {
-	if o.Plan.Revert == nil || o.Plan.Revert.Cut {
+// FixAlternatives returns the fixes that would revert more of what a preview leaves, going by its first conflicts.
+func FixAlternatives(ctx context.Context, p *client.FixPreview) (all []FixAlternative) {
+	const searched = 200
+	if p.Plan.Revert == nil || p.Account.Kept == 0 {
 		return nil
 	}
-	if o.Count(client.Outside) > 0 && !slices.ContainsFunc(o.Plan.Spans, client.Span.IsAll) {
-		wider := o.Plan
-		wider.Spans = []client.Span{client.All()}
-		all = append(all, FixAlternative{"Include the other keys that those transactions wrote", wider})
+	offer := func(why string, change func(*client.FixPlan)) {
+		plan := p.Plan
+		plan.Revert = new(*plan.Revert)
+		change(&plan)
+		all = append(all, FixAlternative{why, plan})
 	}
-	if o.Count(client.Overwritten, client.WithTransaction, client.NotJSON, client.TooLarge, client.Outside) > 0 {
-		cut := o.Plan
-		cut.Revert = &client.Revert{Fields: cut.Revert.Fields, Additive: cut.Revert.Additive, Cut: true}
-		all = append(all, FixAlternative{"If the rows of one transaction have nothing to do with each other, as in a batch, decide each key by itself", cut})
+	conflicts, _ := p.Changes(ctx, client.FixChangeOptions{ConflictsOnly: true, Limit: searched}).Collect() // without them there is less advice
+	if amounts := amountsAmong(conflicts, p.Plan.Revert.Additive); len(amounts) > 0 {
+		offer(fmt.Sprintf("If every later writer of %s only added to what it read, as with a balance, subtract the chosen changes", fieldNames(amounts)),
+			func(plan *client.FixPlan) { plan.Revert.Additive = slices.Concat(plan.Revert.Additive, amounts) })
+	}
+	o := FixOutcome{Account: p.Account}
+	if o.Count(client.Outside) > 0 && !slices.ContainsFunc(p.Plan.Spans, client.Span.IsAll) {
+		offer("Include the other keys that those transactions wrote", func(plan *client.FixPlan) { plan.Spans = []client.Span{client.All()} })
+	}
+	tied := slices.ContainsFunc(conflicts, func(c client.FixChange) bool { return c.Conflict.Reason == client.WithTransaction })
+	if !p.Plan.Revert.Cut && (tied || o.Count(client.TooLarge, client.Outside) > 0) {
+		offer("If the rows of one transaction have nothing to do with each other, as in a batch, decide each key by itself",
+			func(plan *client.FixPlan) { plan.Revert.Cut = true })
 	}
 	return all
+}
+
+// amountsAmong returns the fields in conflict that hold amounts, and are not yet called additive.
+func amountsAmong(conflicts []client.FixChange, additive []string) (names []string) {
+	var fields document.Object
+	var amount apd.Decimal
+	for _, c := range conflicts {
+		name, value := "value", c.Before.Value
+		if fields.Parse(value) == nil {
+			name, value = c.Conflict.Detail, fields.Get([]byte(c.Conflict.Detail))
+		}
+		if c.Conflict.Reason == client.Overwritten && document.Amount(&amount, value) && !slices.Contains(additive, name) && !slices.Contains(names, name) {
+			names = append(names, name)
+		}
+	}
+	return names[:min(len(names), shownNames)]
 }
