@@ -40,9 +40,10 @@ The rewind's preview used to end by offering `--dependents undo`, without saying
 | Source | Verdict |
 |---|---|
 | The preview's own table of tags, whose conflicts are counted by each key's last writer | Free, but it blames a good writer that only added to a balance, whose transaction would stay. |
-| **A preview of the offer itself** | Chosen. It is exact. It may take three seconds, after which the offer names only the prefixes. |
+| A preview of the offer itself, for up to three seconds | It is exact, and I landed it with a preview of the revert beside it. That was a bad mistake: with 500,000 bad invoices a rewind's dry run went from 0.5 s to 4 s, and `--no-preview --yes` from 0.15 s to 2.7-5 s. A bound on the wait does not bound the nodes' work. |
+| **A preview of the offer only for a rewind of up to 10,000 writes that has not committed** | Chosen. A larger one names the prefixes that hold its transactions, and their keys' last writers as just that. |
 
-A revert is offered the same way, and only if its preview leaves fewer transactions than the rewind does.
+A revert is offered as a command to try, and is never previewed inside a rewind.
 
 ## The two incidents
 

@@ -79,10 +79,7 @@ func TestOneConflictKeepsItsTransactionUnlessThatIsCut(t *testing.T) {
 	t.Parallel()
 	s, _ := startCluster(t, "invoice/2")
 	blankAddresses(s)
-	rewind := s.run("ebb rewind --all --only-tag migrate-17 --dry-run").says("DISCARDS 2 good transactions", "1 write by pay", "1 write by support", "see --set and --apply")
-	if strings.Contains(rewind.stdout, "--revert") {
-		t.Errorf("a revert of whole transactions would keep just as much, and is offered:\n%s", rewind.stdout)
-	}
+	s.run("ebb rewind --all --only-tag migrate-17 --dry-run").says("DISCARDS 2 good transactions", "pay (1 write)", "support (1 write)", "see --set and --apply")
 	whole := s.run("ebb fix --all --only-tag migrate-17 --revert --yes").says("It changes nothing", "LEAVES 1 chosen transaction")
 	s.run("ebb rewinds --json").prints("")
 	s.run("ebb fix --all --only-tag migrate-17 --revert --dry-run --conflicts --json").has("conflict.reason", "with_transaction with_transaction overwritten")
@@ -94,7 +91,7 @@ func TestRewindThatKeepsDamageOffersTheRevert(t *testing.T) {
 	t.Parallel()
 	s, _ := startCluster(t)
 	s.run(`ebb put a '{"to":"x"}'; ebb put a '{"to":""}' --tag v2; ebb put a '{"to":"","paid":true}' --tag pay; ebb put b '{}'; ebb put b '{"to":""}' --tag v2`)
-	offered := s.run("ebb rewind --all --only-tag v2 --yes").says("To lose no later write").suggested("ebb fix")
+	offered := s.run("ebb rewind --all --only-tag v2 --yes").says("loses no later write").suggested("ebb fix")
 	s.run("%s --yes >/dev/null; ebb get a; ebb get b", strings.TrimSuffix(offered, " --dry-run")).prints(`{"to":"x","paid":true}` + "\n{}\n")
 }
 

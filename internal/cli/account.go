@@ -102,10 +102,11 @@ func (a *app) printAccount(ctx context.Context, job client.Rewind, plan client.R
 	a.printRediscarded(outcome)
 	if outcome.Listed() > 0 {
 		a.printf("To list them: %s", a.command("rewinds", id, "--transactions"))
-		if view.SeenWhole(job) {
+		followUps := view.FollowUps(ctx, a.client, job, plan)
+		if len(followUps) > 0 || plan.Undo != 0 && view.SeenWhole(job) {
 			a.offerFix(ctx, view.Outcome{Plan: view.SameWrites(job, plan), Account: job.Account}, nil)
 		}
-		a.printAlternatives(view.FollowUps(ctx, a.client, job, plan))
+		a.printAlternatives(followUps)
 	}
 	if doubts := outcome.Doubts(); len(doubts) > 0 {
 		a.printf("%s\nTo list them: %s", strings.Join(doubts, "\n"), a.command("rewinds", id, "--doubtful"))

@@ -185,18 +185,22 @@ func (a *app) printFixAdvice(ctx context.Context, p *client.FixPreview) {
 	for _, alt := range view.FixAlternatives(ctx, p) {
 		a.printf("%s:\n  %s", alt.Why, a.command(append(a.fixArgs(alt.Plan), "--dry-run")...))
 	}
+	if outcome.Count(client.Overwritten, client.NoFields) > 0 && p.Plan.Revert != nil {
+		a.printf("What cannot be reverted can be corrected, with --set or a draft.")
+	}
 	if outcome.Count(client.OnlyAdds) > 0 && p.Plan.Revert != nil {
 		a.printf("After the fix, take back the transactions that only added:\n  %s", a.previewCommand(p.Plan.Choice()))
 	}
 }
 
-// offerFix follows the account of a rewind or an undo, if a fix would lose less. samples are some of the rewind's changes.
-func (a *app) offerFix(ctx context.Context, outcome view.Outcome, samples []client.Change) {
-	deletesDocuments := slices.ContainsFunc(samples, func(c client.Change) bool { return !c.After.Exists && bytes.HasPrefix(c.Before.Value, []byte("{")) })
+// offerFix follows the account of a rewind or an undo, if a fix would lose less. p is its preview, or nil once it has committed.
+func (a *app) offerFix(ctx context.Context, outcome view.Outcome, p *client.Preview) {
+	deletesDocuments := p != nil && slices.ContainsFunc(p.Samples, func(c client.Change) bool { return !c.After.Exists && bytes.HasPrefix(c.Before.Value, []byte("{")) })
 	if revert := view.RevertInstead(ctx, a.client, outcome); revert != nil {
 		a.printf("%s:\n  %s", revert.Why, a.command(append(a.fixArgs(revert.Plan), "--dry-run")...))
-	} else if outcome.Plan.Undo == 0 && (outcome.Account.Kept > 0 || deletesDocuments && outcome.Counted()) {
-		a.printf("To correct the values instead, and lose no write, see --set and --apply in: ebb fix --help")
+	}
+	if outcome.Plan.Undo == 0 && (outcome.Account.Kept > 0 || deletesDocuments && outcome.Counted()) {
+		a.printf("To correct values that were wrong from the start, and lose no write, see --set and --apply in `ebb help fix`.")
 	}
 }
 

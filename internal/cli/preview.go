@@ -197,9 +197,9 @@ func (a *app) printAdvice(ctx context.Context, p *client.Preview) {
 	a.printNotLookedFor(p, outcome)
 	a.printLowered(p)
 	if p.Refusal == nil {
-		a.offerFix(ctx, outcome, p.Samples)
+		a.offerFix(ctx, outcome, p)
 	}
-	a.printAlternatives(view.NameDiscards(ctx, a.client, p.Plan, outcome.Alternatives(p)))
+	a.printAlternatives(view.WeighedAlternatives(ctx, a.client, p))
 }
 
 // printNotLookedFor points to the list of good writes that relied on the damage. Only a rewind with a filter has one.

@@ -111,7 +111,7 @@ func (v *visit) describePreview(p *client.Preview) (d previewed, err error) {
 	if d.Outcome, err = view.OutcomeOf(v.ctx, v.db, p.Plan, p.Account, false); err != nil {
 		return d, err
 	}
-	d.Alternatives, d.Cautions = alternatives(view.NameDiscards(v.ctx, v.db, p.Plan, d.Outcome.Alternatives(p))), view.Cautions(p)
+	d.Alternatives, d.Cautions = alternatives(view.WeighedAlternatives(v.ctx, v.db, p)), view.Cautions(p)
 	// Wider spans would take in the transactions of every conflict there, and not only those of the keys that were ticked.
 	if id, err := rewindID(v.Param("ticked")); err == nil && p.Refusal != nil && p.Account.Outside > 0 {
 		d.Alternatives = []alternative{{"Choose from the list of transactions instead, which takes each back with all its keys", v.jobLink(id).Without("key").With("transactions", "1")}}

@@ -26,7 +26,7 @@ func FollowUps(ctx context.Context, db *client.Client, r client.Rewind, plan cli
 	if len(offers) == 0 || !SeenWhole(r) || overtaken(ctx, db, r, plan.Spans) {
 		return nil
 	}
-	return NameDiscards(ctx, db, plan, offers)
+	return offers
 }
 
 // overtaken reports whether later rewinds are known to have undone one, or to have taken back all that it left.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/ebbkv/ebb/client"
@@ -12,60 +13,67 @@ import (
 	"github.com/ebbkv/ebb/internal/base/text"
 )
 
-// adviceTime bounds a preview that is made only to advise. Past it, the advice is given without its figures.
-const adviceTime = 3 * time.Second
+// The offer to discard is previewed only for a rewind of up to mostWeighed writes that has not committed, so that advice never
+// slows a repair. Otherwise it is made without its figures.
+const (
+	mostWeighed = 10_000
+	adviceTime  = 3 * time.Second
+)
 
 // discardOffer begins the one offer that loses good writes.
 const discardOffer = "Take back those that stay too, which DISCARDS "
 
-// discardsIn words that offer from the account of the rewind that keeps those writes.
-func discardsIn(a client.Account) string {
-	where := ""
+// discardsIn words that offer from what is known of the rewind that keeps those writes. p may be nil.
+func discardsIn(a client.Account, p *client.Preview) string {
+	words := discardOffer + "every good transaction that has since put or deleted their keys"
 	if len(a.Holding) > 0 {
-		where = " in " + Prefixes(a.Holding)
+		words += " in " + Prefixes(a.Holding)
 	}
-	return discardOffer + "every good transaction that has since put or deleted their keys" + where + ", and all that built on those"
+	if words += ", and all that built on those"; p != nil {
+		if writers := goodWriters(p, "key", func(c client.Counts) uint64 { return c.Conflicts }); writers != "" {
+			words += ". The last to write their keys were " + writers
+		}
+	}
+	return words
 }
 
-// NameDiscards has each alternative that discards good transactions say how many, and whose.
-func NameDiscards(ctx context.Context, db *client.Client, kept client.RewindPlan, all []Alternative) []Alternative {
+// WeighedAlternatives returns a preview's Alternatives. If it can, the one that discards good transactions says how many, and whose.
+func WeighedAlternatives(ctx context.Context, db *client.Client, kept *client.Preview) []Alternative {
 	ctx, cancel := context.WithTimeout(ctx, adviceTime)
 	defer cancel()
+	all := Outcome{Plan: kept.Plan, Account: kept.Account}.Alternatives(kept)
 	for i, alt := range all {
-		if alt.Plan.Dependents != client.UndoDependents || kept.Dependents == client.UndoDependents {
+		if kept.Total.Discarded+kept.Total.Conflicts+kept.Account.Kept > mostWeighed || !strings.HasPrefix(alt.Why, discardOffer) {
 			continue
 		}
 		p, err := db.Preview(ctx, alt.Plan)
 		if err != nil {
 			continue
 		}
-		p.Close()
-		if n := p.Account.Discarded; n > 0 {
-			all[i].Why = discardOffer + text.Count(n, "good transaction") + goodWriters(p)
+		if p.Close(); p.Account.Discarded > 0 {
+			writers := goodWriters(p, "write", func(c client.Counts) uint64 { return c.Discarded })
+			all[i].Why = discardOffer + text.Count(p.Account.Discarded, "good transaction") + ", by " + cmp.Or(writers, "writers with the chosen tags")
 		}
 	}
 	return all
 }
 
-// goodWriters names the tags whose writes a preview discards, other than those that it chooses.
-func goodWriters(p *client.Preview) string {
+// goodWriters names the tags that a preview does not choose, and of which it counts something.
+func goodWriters(p *client.Preview, noun string, count func(client.Counts) uint64) string {
 	byTag := client.Filter{Tags: p.Filter.Tags, TagPrefixes: p.Filter.TagPrefixes, Untagged: p.Filter.Untagged}
 	good := slices.DeleteFunc(slices.Clone(p.Tags), func(t client.TagCounts) bool {
-		return t.Discarded == 0 || !byTag.Empty() && byTag.Matches(t.Tag, "", 0)
+		return count(t.Counts) == 0 || !byTag.Empty() && byTag.Matches(t.Tag, "", 0)
 	})
-	if len(good) == 0 {
-		return ", which have the same tags as the chosen ones"
-	}
-	slices.SortStableFunc(good, func(a, b client.TagCounts) int { return cmp.Compare(b.Discarded, a.Discarded) })
+	slices.SortStableFunc(good, func(a, b client.TagCounts) int { return cmp.Compare(count(b.Counts), count(a.Counts)) })
 	var names []string
 	for _, t := range good[:min(len(good), shownNames)] {
-		names = append(names, fmt.Sprintf("%s by %s", text.Count(t.Discarded, "write"), Tag(t.Tag)))
+		names = append(names, fmt.Sprintf("%s (%s)", Tag(t.Tag), text.Count(count(t.Counts), noun)))
 	}
-	return ", with " + some(names, len(good))
+	return some(names, len(good))
 }
 
-// RevertInstead returns a fix that would take out some of what a rewind or an undo keeps, and lose no later write.
-// It returns nil if it finds that there is none. The outcome's plan must have its To.
+// RevertInstead returns the fix to try on what a rewind or an undo keeps, or nil. The outcome's plan must have its To.
+// It does not preview that fix, which would take longer than the rewind.
 func RevertInstead(ctx context.Context, db *client.Client, o Outcome) *FixAlternative {
 	if o.Account.Kept == 0 {
 		return nil
@@ -87,20 +95,5 @@ func RevertInstead(ctx context.Context, db *client.Client, o Outcome) *FixAltern
 			plan.Revert.Additive = append(plan.Revert.Additive, "value")
 		}
 	}
-	const instead = "To lose no later write, revert only the fields that those transactions changed"
-	p, err := db.Fixes().Preview(ctx, plan)
-	if err != nil && ctx.Err() != nil {
-		return &FixAlternative{instead, plan}
-	} else if err != nil {
-		return nil
-	}
-	p.Close()
-	switch stay := p.Account.Kept; {
-	case p.Account.Fixed == 0 || stay >= o.Account.Kept:
-		return nil
-	case stay == 0:
-		return &FixAlternative{instead + ". None would then stay", plan}
-	default:
-		return &FixAlternative{fmt.Sprintf("%s. Only %s would then stay", instead, text.Number(stay)), plan}
-	}
+	return &FixAlternative{"If the values are JSON objects, revert only the fields that those transactions changed, which loses no later write", plan}
 }

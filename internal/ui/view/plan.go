@@ -256,7 +256,7 @@ func (o Outcome) Alternatives(p *client.Preview) (all []Alternative) {
 		offer(why, func(plan *client.RewindPlan) { plan.Leave = slices.Concat(plan.Leave, spans) })
 	}
 	if o.Account.Kept > 0 {
-		offer(discardsIn(o.Account), func(plan *client.RewindPlan) {
+		offer(discardsIn(o.Account, p), func(plan *client.RewindPlan) {
 			// A window of one timestamp would be taken for the name of one transaction.
 			if plan.Dependents = client.UndoDependents; p != nil && p.Earlier == 0 && plan.Filter.Until == plan.To+1 && !plan.Filter.ByID() {
 				plan.To--
