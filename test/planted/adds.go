@@ -16,13 +16,13 @@ func init() {
 			{"kv/replica.free", "return p.command.Resolve != nil &&", "return false &&"},
 		}},
 		{name: "an add is refused before the writes that it saw commit", edits: []edit{
-			{"kv/replica.conclude", "ok && !r.lead.changedInFlight(&q.Guard) {", "ok {"},
+			{"kv/replica.ReadTime", "ok && !p.lead.changedInFlight(g) {", "ok {"},
 		}},
 		{name: "an add passes a lock in flight", edits: []edit{
 			{"kv/replica.InFlight", "p.takes != nil && p.takes.Blocks(g) || ", ""},
 		}},
 		{name: "an add wraps around", script: true, edits: []edit{
-			{"kv/replica.sum", "keys.Add(n, w.Amount)", "n+w.Amount, true"},
+			{"kv/eval.sum", "keys.Add(n, w.Amount)", "n+w.Amount, true"},
 		}},
 		{name: "an add that fails elsewhere commits at the anchor", edits: []edit{
 			{"kv/txn.total", "cmp.Or(total.Error, f.GetError())", "cmp.Or(total.Error)"},
@@ -42,7 +42,7 @@ func init() {
 			{"kv/replica.evaluate", "= exclusive, r.lead.changedInFlight(&q.Guard)", "= exclusive, false"},
 		}},
 		{name: "a lookup is used after it is no longer watched", script: true, edits: []edit{
-			{"kv/replica.retireLookups", "l.stale, l.verdict = true, verdict{}", ""},
+			{"kv/replica.retireLookups", "l.stale, l.verdict = true, eval.Verdict{}", ""},
 		}},
 		{name: "a lookup runs on the loop", script: true, edits: []edit{
 			{"kv/replica.lookUpOnly", "accepted := host.Offload(getsUnless(bulk), func() {", "accepted := func(f func()) bool { f(); return true }(func() {"},
@@ -50,10 +50,10 @@ func init() {
 
 		// What a version records.
 		{name: "a count leaves out the other ranges", script: true, edits: []edit{
-			{"kv/replica.commit", "here.count()+elsewhere.GetCount()", "here.count()"},
+			{"kv/commit.Commit", "here.Count()+elsewhere.GetCount()", "here.Count()"},
 		}},
 		{name: "a lock forgets its user", script: true, edits: []edit{
-			{"kv/replica.prepare", " User: t.User,", ""},
+			{"kv/commit.Prepare", " User: t.User,", ""},
 		}},
 
 		// Locks.
@@ -61,7 +61,7 @@ func init() {
 			{"kv/concurrency.Blocks", "len(l.Shared) > 0 && l.MayMeet", "false && l.MayMeet"},
 		}},
 		{name: "locks share nothing", script: true, edits: []edit{
-			{"kv/replica.prepare", "l.Shared = keys.Subtract(l.Spans, q.Written())", "_ = keys.Subtract"},
+			{"kv/commit.Prepare", "l.Shared = keys.Subtract(l.Spans, q.Written())", "_ = keys.Subtract"},
 		}},
 		{name: "a waiting scan keeps puts waiting", script: true, edits: []edit{
 			{"kv/concurrency.ahead", "(w.excludes || !fleeting)", "(true || fleeting)"},
@@ -76,7 +76,7 @@ func init() {
 			{"kv/concurrency.obstacle", " || keys.Has(g.elsewhere(), l.Anchor)", ""},
 		}},
 		{name: "an attempt that has ended still takes its lock", script: true, edits: []edit{
-			{"kv/replica.resolve", "r.conflicts.TurnAway(res.Id)\n", "\n"},
+			{"kv/commit.Resolve", "p.conflicts.TurnAway(res.Id)\n", "\n"},
 		}},
 		{name: "arming ignores locks", script: true, edits: []edit{
 			{"kv/replica.probe", "l.Stamp <= q.Since &&", "$0 false &&"},

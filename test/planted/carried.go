@@ -19,16 +19,16 @@ func init() {
 			{"storage/mvcc.ClearRecords", "b.rewrites.forget(rangeID)", ""},
 		}},
 		{name: "a forgotten decision lets a second copy of its commit through", script: true, edits: []edit{
-			{"kv/replica.checkUndecided", " || r.lead.hasForgotten(c.Id)", ""},
+			{"kv/commit.checkUndecided", " || p.term.hasForgotten(c.Id)", ""},
 		}},
 		{name: "a leader forgets a forgotten decision before its deadline", script: true, edits: []edit{
-			{"kv/replica.expireForgotten", "now > d.keepUntil", "now > d.at"},
+			{"kv/commit.expireForgotten", "now > d.keepUntil", "now > d.at"},
 		}},
 		{name: "a follower reads past a lock that it has left packed", unit: "TestFollowerWaitsForAPackedLock", takesPeers: true, edits: []edit{
 			{"kv/replica/lock_records.go", "t.carried.unpack(t)", ""},
 		}},
 		{name: "a new leader misses a decision that it has left packed", unit: "TestFollowerWaitsForAPackedLock", takesPeers: true, edits: []edit{
-			{"kv/replica/decision_table.go", "t.carried.unpack(t)\n\treturn t.byID", "return t.byID"},
+			{"kv/replica/decision_records.go", "t.carried.unpack(t)\n\treturn &t.table", "return &t.table"},
 		}},
 	}...)
 }

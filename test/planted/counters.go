@@ -12,9 +12,9 @@ func init() {
 	const tooLow = "TestARewindIsRefusedWhileTheDamageHasLeftANumberTooLow"
 	faults = append(faults,
 		inStorm("a put may repeat the number", "base/keys/counters.go", " || n == was && held.Exists", ""),
-		inStorm("a span delete takes it along", "kv/replica/evaluate.go", "e.counters.Has(key)", "false && $0"),
+		inStorm("a span delete takes it along", "kv/eval/eval.go", "e.Counters.Has(key)", "false && $0"),
 		inStorm("--ignore-always-leave sets it back", "base/keys/counters.go", "return CountersOf(s).Spans()\n", "return nil\n"),
-		byClient("a group's member is not checked", "TestOfRacingPutsOfOneNumberOnlyOneCommits", "kv/replica/group.go", "counters: countersFor(t, r.desc, r.env.Window.Policy), ", ""),
+		byClient("a group's member is not checked", "TestOfRacingPutsOfOneNumberOnlyOneCommits", "kv/commit/group.go", "Counters: p.replica.Counters(t), ", ""),
 		byClient("only the client asks", "TestTheNodesAskUntilCountersAreDeclared", "cluster/rewind/always_leave.go", "NoCounters: said", "NoCounters: said || true"),
 		byClient("a rewind leaves one too low", tooLow, "cluster/rewind/lowered.go", "case len(found) > 0:", "case len(found) < 0:"),
 		byClient("a plain rewind answers for other tenants", tooLow, "cluster/repair/lowered.go", "!wroteInSpans[s.At]", "false"),

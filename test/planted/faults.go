@@ -135,13 +135,13 @@ var faults = []fault{
 
 	// Transactions.
 	{name: "committing after the deadline", scenario: "TestPrepareAnsweredAfterTheAbort", edits: []edit{
-		{"kv/replica.checkUndecided", "at > c.Deadline || ", ""},
+		{"kv/commit.checkUndecided", "at > c.Deadline || ", ""},
 	}},
 	{name: "conditions ignore writes in flight", edits: []edit{
 		{"kv/replica.newest", "v, _, err := r.lead.pending(key)", "v, _, err := new(pipeline).pending(key)"},
 	}},
 	{name: "a retry passes its first try in flight", scenario: "TestRetryMeetsItsFirstTryInFlight", edits: []edit{
-		{"kv/replica.earlier", "if r.lead.replicating(t) {", "if false {"},
+		{"kv/replica.earlier", "if d.r.lead.replicating(t) {", "if false {"},
 	}},
 	{name: "showing a claimant a write above the lease's bound", scenario: "TestTimestampShownToAClaimantIsNeverReused", edits: []edit{
 		{"kv/replica.foresee", "next.Pending && next.At > bound", "$0 && false"},
@@ -150,19 +150,19 @@ var faults = []fault{
 		{"kv/replica.earlier", "if t.Attempt == 0 ||", "if true ||"},
 	}},
 	{name: "a late first try follows its retry", edits: []edit{
-		{"kv/replica.checkOrder", " || t.Attempt < r.lead.retries[id].attempt", ""},
+		{"kv/replica.checkOrder", " || t.Attempt < d.retries[id].attempt", ""},
 	}},
 	{name: "dropping a decision early", edits: []edit{
-		{"kv/replica.remember", "resolved: len(d.Prepared) == 0}", "resolved: true}"},
+		{"kv/commit.Add", "resolved: len(d.Prepared) == 0}", "resolved: true}"},
 	}},
 	{name: "dropping a decision whose resolves do not tile", edits: []edit{
 		{"kv/txn.finish", "c.resolve(ctx, d.Id, d.Prepared, d.Outcome)", "c.resolve(ctx, d.Id, d.Prepared[:1], d.Outcome)"},
 	}},
 	{name: "dropping a decision before its deadline", edits: []edit{
-		{"kv/replica.sweepDecisions", "case now <= d.KeepUntil:", "case now <= d.KeepUntil && d.Client != 0:"},
+		{"kv/commit.sweepDecisions", "case now <= d.KeepUntil:", "case now <= d.KeepUntil && d.Client != 0:"},
 	}},
 	{name: "committing an attempt that was aborted", edits: []edit{
-		{"kv/replica.checkUndecided", "if c.Id != nil && (at > c.Deadline", "if false && (at > c.Deadline"},
+		{"kv/commit.checkUndecided", "if c.Id != nil && (at > c.Deadline", "if false && (at > c.Deadline"},
 	}},
 	{name: "applying a duplicate prepare", scenario: "TestPrepareArrivesAfterItsTransactionResolved", edits: []edit{
 		{"kv/concurrency.CommitsBy", "outcome.GetAt() > l.Stamp", "outcome.GetAt() > 0"},

@@ -4,25 +4,25 @@ func init() {
 	faults = append(faults, []fault{
 		// What members see of each other.
 		{name: "a group's member misses an earlier one's write elsewhere", edits: []edit{
-			{"kv/replica.commitMember", "\t\ts.note(w.Key,", "if !keys.Contains(span, w.Key) {\ncontinue\n}\n$0"},
+			{"kv/commit.commitMember", "\t\ts.note(w.Key,", "if !keys.Contains(span, w.Key) {\ncontinue\n}\n$0"},
 		}},
 		{name: "a group's member misses an earlier one's write at their home", script: true, edits: []edit{
-			{"kv/replica.commitMember", "command.Writes = append(command.Writes, w)", "$0\ncontinue"},
+			{"kv/commit.commitMember", "command.Writes = append(command.Writes, w)", "$0\ncontinue"},
 		}},
 		{name: "a group reads what the one before it has seen", edits: []edit{
-			{"kv/replica/group_keys.go", "s.seen, s.keys = emptied(s.seen), emptied(s.keys)", "s.keys = emptied(s.keys)"},
+			{"kv/commit/group_keys.go", "clear(s.seen)\n\tclear(s.keys)\n\ts.seen, s.keys = s.seen[:0], s.keys[:0]", "s.keys = s.keys[:0]"},
 		}},
 		{name: "a group's adds all start from the value locked", edits: []edit{
 			{"kv/replica/group_lock.go", "if !written {", "if true || !written {"},
 		}},
 		{name: "a group's resolve applies a member that was refused", edits: []edit{
-			{"kv/replica/group_lock.go", "if own.At == 0 || hasLeft(l.Members[i]) {\n\t\t\tcontinue", "if own.At == 0 {\n\t\t\town = &pb.Outcome{At: outcome.At, Succeeded: true, Count: 2}"},
+			{"kv/replica/group_lock.go", "if own.At == 0 || commit.HasLeft(l.Members[i]) {\n\t\t\tcontinue", "if own.At == 0 {\n\t\t\town = &pb.Outcome{At: outcome.At, Succeeded: true, Count: 2}"},
 		}},
 		{name: "a group's members share a tag", edits: []edit{
-			{"kv/replica.lockedPart", "Sequence: t.Sequence, Tag: t.Tag,", "Sequence: t.Sequence,"},
+			{"kv/commit.lockedPart", "Sequence: t.Sequence, Tag: t.Tag,", "Sequence: t.Sequence,"},
 		}},
 		{name: "a group's members lose their users", edits: []edit{
-			{"kv/replica.lockedPart", " User: t.User,", ""},
+			{"kv/commit.lockedPart", " User: t.User,", ""},
 		}},
 		{name: "a write misses all but the first member of a group's resolve", edits: []edit{
 			{"kv/replica.pending", "for j := len(sets) - 1; j >= 0; j-- {", "for j := range sets {"},
@@ -30,10 +30,10 @@ func init() {
 
 		// Atomicity.
 		{name: "a group's member passes a lock", edits: []edit{
-			{"kv/replica.screen", `if !r.conflicts.Obstructed(m, a) {`, "if true {"},
+			{"kv/commit.screen", `if !p.conflicts.Obstructed(m, a) {`, "if true {"},
 		}},
 		{name: "a group commits after it was aborted", edits: []edit{
-			{"kv/replica.commitGroup", "r.checkUndecided(c, r.env.Clock.Now()); err != nil", "$0 && false"},
+			{"kv/commit.CommitGroup", "p.checkUndecided(c, p.stripe.Clock.Now()); err != nil", "$0 && false"},
 		}},
 		{name: "a group's decision goes in an entry of its own", unit: "TestAGroupIsNeverCutBetweenEntries", takesPeers: true, edits: []edit{
 			{"kv/replica.nextEntry", " || gathered[n-1].bound", ""},
@@ -50,7 +50,7 @@ func init() {
 			{"kv/concurrency.HoldsTry", "return len(l.Members) > 0 &&", "return false &&"},
 		}},
 		{name: "a group locks a try that its retry has overtaken", script: true, edits: []edit{
-			{"kv/replica.screen", "keys.HasAnchor(t) || ", ""},
+			{"kv/replica.CheckMember", "keys.HasAnchor(t) || ", ""},
 		}},
 		{name: "a group leaves no receipt at a member's anchor", script: true, edits: []edit{
 			{"kv/replica.applyResolve", "r.leaveReceipts(l, res.Outcome)", ""},
@@ -67,10 +67,10 @@ func init() {
 			{"kv/replica.transactions", "return l.GetMembers()", "return nil"},
 		}},
 		{name: "a group passes a freeze where it locks", edits: []edit{
-			{"kv/replica.readPart", "r.checkWrite(t, t.Then, t.Otherwise); err != nil", "$0 && false"},
+			{"kv/commit.readPart", "p.replica.CheckWrite(t, t.Then, t.Otherwise); err != nil", "$0 && false"},
 		}},
 		{name: "a group passes a freeze at its home", edits: []edit{
-			{"kv/replica.commitMember", "keys.Branch(m.Part, v.holds)); err != nil", "$0 && false"},
+			{"kv/commit.commitMember", "keys.Branch(m.Part, v.Holds), nil); err != nil", "$0 && false"},
 		}},
 	}...)
 }
@@ -84,10 +84,10 @@ func init() {
 			{"kv/txn.leaveOut", "left.Error != nil && m.clears:", "false:"},
 		}},
 		{name: "clearing: groups that wait keep the keys from it", script: true, edits: []edit{
-			{"kv/replica.prepareGroup", "r.sendToClearing(q, result.LeftOut)", ""},
+			{"kv/commit.prepareGroup", "p.sendToClearing(q, result.LeftOut)", ""},
 		}},
 		{name: "clearing: a group passes the resolve of the one before", script: true, edits: []edit{
-			{"kv/replica.admitClearing", "l != nil && r.conflicts.Stands(l)", "false && r.conflicts.Stands(l)"},
+			{"kv/commit.admitClearing", "l != nil && p.conflicts.Stands(l)", "false && p.conflicts.Stands(l)"},
 		}},
 	}...)
 }

@@ -4,16 +4,16 @@ func init() {
 	const node = "cluster/node"
 	faults = append(faults, []fault{
 		{name: "a copy does not wait for a lock that will leave its receipt", edits: []edit{
-			{"kv/replica.mayLeaveReceipt", "return r.lockTable().Contains(holds)", "return false"},
+			{"kv/replica.mayLeaveReceipt", "return d.r.lockTable().Contains(holds)", "return false"},
 		}},
 		{name: "a failed condition leaves no receipt", edits: []edit{
-			{"kv/replica.commitMember", " && !keys.UsesUpKey(t, v.holds)", ""},
+			{"kv/commit.commitMember", " && !keys.UsesUpKey(t, v.Holds)", ""},
 		}},
 		{name: "a caller's key is looked for only under the first write", unit: "TestOneMessageIsBilledOnceWhateverItsHandlersWrite", unitIn: node, edits: []edit{
 			{"kv/replica.forwards", "keys.HasCallersKey(t) &&", "false &&"},
 		}},
 		{name: "a locked receipt key gets no receipt", unit: "TestOneMessageIsBilledOnceWhateverItsHandlersWrite", unitIn: node, edits: []edit{
-			{"kv/replica.lockedPart", "t.Idempotency, t.AtReceiptKey", "t.Idempotency, false"},
+			{"kv/commit.lockedPart", "t.Idempotency, t.AtReceiptKey", "t.Idempotency, false"},
 		}},
 		{name: "a forwarded transaction is not renewed", unit: "TestForwardedLargeTransactionIsRenewed", unitIn: node, edits: []edit{
 			{"kv/txn.Forward", "moved.SizeVT() >= route.LargeTxn", "moved.SizeVT() < route.LargeTxn"},

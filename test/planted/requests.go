@@ -11,15 +11,15 @@ func init() {
 		}, scenario: "TestLateRequests"},
 		{name: "a request to write never grows too old", scenario: "TestLateRequests", edits: []edit{
 			{"kv/route.admit", "case date < now-tryLife,", "case date < now-tryLife && req.GetTxn() == nil,"},
-			{"kv/replica.checkOrder", "max(r.lead.began, r.env.Clock.Now()-memory, r.applied.Threshold)", "r.lead.began"},
+			{"kv/replica.checkOrder", "max(d.r.lead.began, d.r.env.Clock.Now()-memory, d.r.applied.Threshold)", "d.r.lead.began"},
 			{"kv/replica.checkSinceRewind", "r.env.rewinds.after(t)", "false"},
 		}},
 		{name: "a request from before a rewind lands behind it", edits: []edit{
 			{"kv/replica.checkSinceRewind", "r.env.rewinds.after(t)", "false"},
 		}},
 		{name: "a request from before a rewind is refused only at its anchor", scenario: "TestAbandonedWriteDoesNotLandBehindARewind", edits: []edit{
-			{"kv/replica.prepare", "r.checkSinceRewind(asked.Txn)", "nil"},
-			{"kv/replica.screen", "m.Part, r.checkSinceRewind", "m.Part, func(*pb.Txn) error { return nil }"},
+			{"kv/commit.Prepare", "p.replica.CheckSinceRewind(asked.Txn)", "nil"},
+			{"kv/replica.CheckMember", "m.Part, p.checkSinceRewind", "m.Part, func(*pb.Txn) error { return nil }"},
 		}},
 		{name: "a node that wakes sends a request again under a new date", scenario: "TestFrozenNodeDoesNotMakeAnOldChange", edits: []edit{
 			{"kv/route.vouch", "case req.Clock > o.Expires:", "case false:"},

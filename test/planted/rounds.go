@@ -13,7 +13,7 @@ func init() {
 			{"kv/order.BeforeStamp", "oracle.Small()", "true"}, {"kv/order.BeforeStamp", "oracle.EchoSuffices()", "true"},
 		}},
 		{name: "rounds: none after a wait for the lease", scenario: nothingLogged + "AfterAWaitForTheLease", edits: []edit{
-			{"kv/replica.passOn", "r.awaitClocks(q)", "false"},
+			{"kv/replica.passOn", "d.r.awaitClocks(q)", "false"},
 		}},
 		{name: "rounds: acknowledging at once", scenario: nothingAcknowledged, edits: []edit{
 			{"cluster/node.inOrder", "m.rounds.Covered(at)", "true"},

@@ -21,7 +21,7 @@ func init() {
 		inPlan("a slice that two nodes count is taken twice", "TestEachSliceIsCountedOnceWhateverBecomesOfItsHelper", helpers, "result != nil && !q.done[i]", "result != nil"),
 		inPlan("a late exception's left keys count as outside", "TestALateCutIsNotTakenToHaveWrittenOutside", slices, "e.missing = 0", ""),
 
-		fault{name: "repair: a range logs the outcome without its last pieces", unit: "TestScripts", edits: []edit{{"kv/replica/participant.go", "r.stageLast(res)", ""}}},
+		fault{name: "repair: a range logs the outcome without its last pieces", unit: "TestScripts", edits: []edit{{"kv/replica/participant.go", "p.stageLast(res)", ""}}},
 		fault{name: "repair: an overdue fence is resolved without the last pieces", unit: "TestOverdueFenceIsResolvedWithTheLastPiecesOfRelease4", edits: []edit{
 			{"kv/txn/fences.go", ", Pieces: decided.Pieces", ""},
 		}},

@@ -127,3 +127,9 @@ func (g *Guard) IsFence() bool { return g.GetPrepare().GetLock().GetFence() != n
 func (g *Guard) HasClaim() bool {
 	return g.Txn().GetClaim() != 0 || g.GetGet().GetClaim().GetHolding()
 }
+
+// Crosses reports whether a request is a transaction that is anchored in a span and reaches beyond it.
+func (g *Guard) Crosses(span *pb.Span) bool {
+	t := g.GetTxn()
+	return t != nil && !keys.TxnWithin(t, span) && keys.Contains(span, keys.Anchor(t))
+}

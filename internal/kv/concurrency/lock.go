@@ -2,6 +2,7 @@ package concurrency
 
 import (
 	"slices"
+	"time"
 
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
@@ -22,6 +23,9 @@ type Lock struct {
 	Exclusive []*pb.Span
 	// Intent is for the replica, to keep what it needs for the lock's writes.
 	Intent any
+	// Pushed is when the leader last set out to learn the outcome; Pushing, whether it still is.
+	Pushed  time.Duration
+	Pushing bool
 
 	// freedBy is the leadership that has logged its resolve, if any.
 	freedBy *term

@@ -112,7 +112,7 @@ func (r *Replica) applyLock(l *pb.Lock, record []byte) {
 
 func (r *Replica) applyDecision(d *pb.Decision, record []byte) {
 	switch t := &r.decisions; {
-	case record != nil && t.byID[concurrency.IDOf(d.Id)] == nil && t.carried.pack(r.records(), carriedDecisions, concurrency.IDOf(d.Id), record):
+	case record != nil && t.table.Find(d.Id) == nil && t.carried.pack(r.records(), carriedDecisions, concurrency.IDOf(d.Id), record):
 	case r.lead != nil && record == nil && len(d.Outcome.GetMembers()) > 0:
 		t.add(r.records(), d) // a group's is small, and soon goes
 	default:

@@ -179,7 +179,7 @@ func (s *state) loadApplied(value []byte) error {
 		encodeInto(s.locks.carried.add(carriedLocks, concurrency.IDOf(l.Id), l.SizeVT(), a.Stamp), l)
 	}
 	for _, d := range a.Decisions {
-		s.decisions.remember(d)
+		s.decisions.table.Add(d)
 		encodeInto(s.decisions.carried.add(carriedDecisions, concurrency.IDOf(d.Id), d.SizeVT(), a.Stamp), d)
 	}
 	a.Locks, a.Decisions = nil, nil

@@ -52,7 +52,7 @@ func listLocksAndDecisions(s *state) (list []string) {
 	for _, l := range s.lockTable().All() {
 		list = append(list, fmt.Sprint("lock ", l.Id.Low))
 	}
-	for _, d := range s.decisions.all() {
+	for _, d := range s.decisions.unpacked().All() {
 		list = append(list, fmt.Sprint("decision ", d.Id.Low))
 	}
 	slices.Sort(list)
@@ -127,7 +127,7 @@ func TestFollowerWaitsForAPackedLock(t *testing.T) {
 	if r.locks.carried.packed != 1 || r.decisions.carried.packed != 1 {
 		t.Fatal("the follower has decoded them")
 	}
-	if r.lockTable().Below(&concurrency.Guard{Request: &pb.Request{Op: &pb.Request_Get{Get: &pb.Get{Keys: [][]byte{[]byte("k")}}}}}, r.applied.Stamp) == nil || r.decisions.find(id) == nil {
+	if r.lockTable().Below(&concurrency.Guard{Request: &pb.Request{Op: &pb.Request_Get{Get: &pb.Get{Keys: [][]byte{[]byte("k")}}}}}, r.applied.Stamp) == nil || r.decisions.unpacked().Find(id) == nil {
 		t.Error("the follower has overlooked its lock or its decision")
 	}
 }

@@ -25,13 +25,6 @@ func (q *Request) awaitLock(l *lock) (answered bool) {
 	return q.wait(q.by.conflicts.AwaitLock(&q.Guard, l))
 }
 
-func (r *Replica) checkWanted(id *pb.LockID) error {
-	if !r.conflicts.Wanted(id) {
-		return pb.Errorf(pb.Code_CONFLICT, "the attempt ended before range %d could serve it", r.desc.Id)
-	}
-	return nil
-}
-
 // free lets writers past a transaction's lock as its first resolve is logged. It returns the lock, or nil if they must wait for it to go.
 func (r *Replica) free(id *pb.LockID) *lock {
 	l := r.lockTable().Find(id)

@@ -11,6 +11,7 @@ import (
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/text"
+	"github.com/ebbkv/ebb/internal/kv/eval"
 	"github.com/ebbkv/ebb/internal/storage/mvcc"
 )
 
@@ -260,8 +261,8 @@ type doomed struct {
 
 // claimRoomToDelete refuses a deletion that could spend the disk before it has finished with this range.
 // The range's other deletions count too, since none is collected until all have finished.
-func (r *Replica) claimRoomToDelete(id *pb.LockID, then, otherwise effect) error {
-	bytes, lead := max(then.unlistedBytes, otherwise.unlistedBytes), r.lead
+func (r *Replica) claimRoomToDelete(id *pb.LockID, then, otherwise eval.Effect) error {
+	bytes, lead := max(then.UnlistedBytes, otherwise.UnlistedBytes), r.lead
 	if bytes == 0 {
 		return nil
 	}

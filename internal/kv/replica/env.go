@@ -7,6 +7,7 @@ import (
 	"github.com/ebbkv/ebb/internal/base/hlc"
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/kv/commit"
 	"github.com/ebbkv/ebb/internal/kv/order"
 	"github.com/ebbkv/ebb/internal/replication/consensus"
 	"github.com/ebbkv/ebb/internal/storage/cache"
@@ -33,13 +34,14 @@ type Env struct {
 	Reads, Writes, Refused uint64
 
 	scratch scratch
-	heat    heat
+	txns    commit.Stripe
 	rewinds recentRewinds
 }
 
 // NewEnv returns that of a new stripe.
 func (s *Shared) NewEnv(raft consensus.Env, host Host, batch *mvcc.Batch, latest *cache.Cache) *Env {
 	e := &Env{Env: raft, Shared: s, Host: host, Batch: batch, Cache: latest}
+	e.txns.Clock, e.txns.Recoverer = s.Clock, s.Coordinator
 	e.Order = s.Rounds.NewStripe(order.Needs{Env: &e.Env, Doubt: s.ErasureDoubt.Number, Refused: &e.Refused})
 	return e
 }

@@ -16,12 +16,12 @@ func (r *Replica) fence(q *Request, p *pb.Prepare) (answered bool) {
 		return q.wait("a write in flight")
 	}
 	if l := r.lockTable().Find(asked.Id); l != nil {
-		if err := r.checkCopy(asked, l); err != nil {
+		if err := r.txns.CheckCopy(asked, l); err != nil {
 			return q.fail(err)
 		}
 		return q.reply(fenced(p, l.Stamp, r.applied.LastWrite > max(p.Since, p.Watched)))
 	}
-	if err := r.checkWanted(asked.Id); err != nil {
+	if err := r.txns.CheckWanted(asked.Id); err != nil {
 		return q.fail(err)
 	}
 	if restoresState(asked.Fence.Rule) {

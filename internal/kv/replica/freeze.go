@@ -74,18 +74,6 @@ func (r *Replica) checkFrozen(t *pb.Txn, branches ...[]*pb.Write) error {
 	return nil
 }
 
-// refuseFrozen makes a freeze's refusal the effect of each branch that it chooses, so that it counts only if that branch is taken.
-func (r *Replica) refuseFrozen(t *pb.Txn, v *verdict) {
-	refuse := func(f *effect, branch []*pb.Write) {
-		if err := r.checkFrozen(t, branch); err != nil && f.err == nil {
-			*f = effect{err: pb.AsError(err)}
-		}
-	}
-	if refuse(&v.otherwise, t.Otherwise); v.holds {
-		refuse(&v.then, t.Then)
-	}
-}
-
 // frozenWrite returns the first of a transaction's writes that f chooses, or nil. A fix goes through a freeze, as a rewind does.
 func frozenWrite(f *pb.Freeze, t *pb.Txn, branches ...[]*pb.Write) *pb.Write {
 	if !f.Filter.Matches(t.GetTag(), t.GetUser(), 0) || pb.FixOfTag(t.GetTag()) != 0 {
@@ -99,4 +87,12 @@ func frozenWrite(f *pb.Freeze, t *pb.Txn, branches ...[]*pb.Write) *pb.Write {
 		}
 	}
 	return nil
+}
+
+// repairAwaits reports whether a request is a freeze, or the arming of a rewind, that must see a lock end.
+func (q *Request) repairAwaits(l *lock) bool {
+	if f := q.GetFreeze(); f != nil {
+		return !f.Released && choosesLock(f, l.Lock)
+	}
+	return q.GetProbe().GetArm() != 0 && keys.Meet(q.Keys(), l.Spans)
 }

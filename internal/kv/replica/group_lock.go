@@ -2,38 +2,15 @@ package replica
 
 import (
 	"slices"
+	"unsafe"
 
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/kv/commit"
+	"github.com/ebbkv/ebb/internal/kv/eval"
 )
 
-// A group's lock cannot hold the results of its adds, which depend on the members that commit. Each add has the
-// value that its key held before the group instead, so that applying the resolve still reads no data.
-
-// lockedPart returns what a lock keeps of a member's part, whose keys have been read.
-func (s *groupScratch) lockedPart(t *pb.Txn, needsReceipt bool) *pb.Txn {
-	based := func(kept, writes []*pb.Write) []*pb.Write {
-		kept = append(kept, writes...)
-		for i, w := range kept {
-			if adds(w) {
-				kept[i] = &pb.Write{Kind: w.Kind, Key: w.Key, Amount: w.Amount, Premises: w.Premises, Value: s.find(w.Key).value}
-			}
-		}
-		return kept
-	}
-	m := &struct {
-		txn  pb.Txn
-		then [1]*pb.Write
-	}{txn: pb.Txn{Client: t.Client, Sequence: t.Sequence, Tag: t.Tag, User: t.User, Alone: t.Alone}}
-	kept := &m.txn
-	kept.Then, kept.Otherwise = based(m.then[:0], t.Then), based(nil, t.Otherwise)
-	if needsReceipt {
-		kept.Anchor, kept.Start = t.Anchor, t.Start
-	} else if t.Idempotency != nil && keys.HasAnchor(t) {
-		kept.Anchor, kept.Idempotency, kept.AtReceiptKey = t.Anchor, t.Idempotency, t.AtReceiptKey
-	}
-	return kept
-}
+// A group's lock has, for each add, the value that its key held before the group. This file works out the results.
 
 // transactions returns the parts of transactions that a lock holds.
 func transactions(l *pb.Lock) []*pb.Txn {
@@ -68,7 +45,7 @@ func replayFor(l *pb.Lock) replay {
 	for _, t := range l.Members {
 		sets, writes = sets+min(len(t.Then), 1), writes+len(t.Then)
 		for _, w := range t.Then {
-			if adds(w) {
+			if eval.Adds(w) {
 				sums++
 			}
 		}
@@ -84,12 +61,12 @@ func (p *replay) run(l *pb.Lock, outcome *pb.Outcome) []writeSet {
 	}
 	outcomes := outcome.Members[:min(len(outcome.Members), len(l.Members))]
 	for i, own := range outcomes {
-		if own.At == 0 || hasLeft(l.Members[i]) {
+		if own.At == 0 || commit.HasLeft(l.Members[i]) {
 			continue
 		}
 		s, start := writeSetOfPart(l.Members[i], own), len(p.writes)
 		for _, w := range s.writes {
-			if adds(w) {
+			if eval.Adds(w) {
 				w = p.add(w)
 			}
 			if p.writes = append(p.writes, w); i < len(outcomes)-1 {
@@ -140,9 +117,12 @@ func (r *Replica) leaveReceipts(l *lock, outcome *pb.Outcome) {
 		switch own := outcome.Members[i]; {
 		case own.At == 0 || !keys.HasAnchor(t):
 		case t.Idempotency != nil:
-			r.storeReceipt(keyReceiptOf(t, t.Anchor, own.At, own.Succeeded))
+			r.storeReceipt(commit.KeyReceiptOf(t, t.Anchor, own.At, own.Succeeded))
 		default:
-			r.decisions.add(r.records(), receiptOf(t, t.Anchor, own).CloneVT())
+			r.decisions.add(r.records(), commit.ReceiptOf(t, t.Anchor, own).CloneVT())
 		}
 	}
 }
+
+// nameOf returns a key for a map without copying it. The keys of entries never change.
+func nameOf(key []byte) string { return unsafe.String(unsafe.SliceData(key), len(key)) }

@@ -22,15 +22,18 @@ func init() {
 	onAnyLeader[pb.Request_Page]((*Replica).readCurrent)
 	onAnyLeader[pb.Request_Probe](func(r *Replica, q *Request, safe int64) bool { return r.probe(q, q.GetProbe(), safe) })
 	onAnyLeader[pb.Request_Release](func(r *Replica, q *Request, _ int64) bool { return r.release(q, q.GetRelease()) })
-	onAnyLeader[pb.Request_Forget](func(r *Replica, q *Request, _ int64) bool { return r.forget(q, q.GetForget()) })
+	onAnyLeader[pb.Request_Forget](func(r *Replica, q *Request, _ int64) bool {
+		q.Unmark() // the answer says nothing, so it needs no echo
+		return r.txns.Forget(&q.Guard, q.GetForget())
+	})
 
 	onChange[pb.Request_Txn](func(r *Replica, q *Request, safe int64) bool {
-		return r.awaitClocks(q) || r.transact(q, q.GetTxn(), safe)
+		return r.awaitClocks(q) || r.lead.dedup.transact(q, q.GetTxn(), safe)
 	})
 	onChange[pb.Request_Commit]((*Replica).serveCommit)
 	onChange[pb.Request_Prepare]((*Replica).servePrepare)
-	onChange[pb.Request_Resolve](func(r *Replica, q *Request, _ int64) bool { return r.resolve(q, q.GetResolve()) })
-	onChange[pb.Request_Decide](func(r *Replica, q *Request, _ int64) bool { return r.decide(q, q.GetDecide()) })
+	onChange[pb.Request_Resolve](func(r *Replica, q *Request, _ int64) bool { return r.txns.Resolve(&q.Guard, q.GetResolve()) })
+	onChange[pb.Request_Decide](func(r *Replica, q *Request, _ int64) bool { return r.txns.Decide(&q.Guard, q.GetDecide()) })
 	onChange[pb.Request_Hold](func(r *Replica, q *Request, _ int64) bool { return r.hold(q, q.GetHold()) })
 	onChange[pb.Request_Freeze](func(r *Replica, q *Request, _ int64) bool { return r.freeze(q, q.GetFreeze()) })
 	onChange[pb.Request_Stage](func(r *Replica, q *Request, _ int64) bool { return r.stage(q, q.GetStage()) })
@@ -48,18 +51,18 @@ func (r *Replica) serveGet(q *Request, safe int64) (answered bool) {
 func (r *Replica) serveCommit(q *Request, safe int64) (answered bool) {
 	c := q.GetCommit()
 	if c.Group != nil {
-		return r.commitGroup(q, c)
+		return r.txns.CommitGroup(&q.Guard, c)
 	}
-	if err := cmp.Or(r.checkOrder(c.Txn), r.checkReserved(c.Txn, c.Anchor)); err != nil {
+	if err := cmp.Or(r.lead.dedup.checkOrder(c.Txn), r.lead.dedup.checkReserved(c.Txn, c.Anchor)); err != nil {
 		return q.fail(err)
 	}
-	return r.commit(q, c, safe)
+	return r.txns.Commit(&q.Guard, c, safe)
 }
 
 func (r *Replica) servePrepare(q *Request, safe int64) (answered bool) {
 	p := q.GetPrepare()
-	if p.Group != nil {
-		return r.prepareGroup(q, p)
+	if p.Group == nil && p.Lock.Fence != nil {
+		return r.fence(q, p)
 	}
-	return r.prepare(q, p, safe)
+	return r.txns.Prepare(&q.Guard, p, safe)
 }

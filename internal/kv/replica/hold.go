@@ -6,7 +6,7 @@ import (
 )
 
 func (r *Replica) hold(q *Request, h *pb.Hold) (answered bool) {
-	if err := r.checkWanted(h.Id); err != nil {
+	if err := r.txns.CheckWanted(h.Id); err != nil {
 		return q.fail(err)
 	}
 	if ok, answered := r.admit(q, concurrency.Access{Applied: true, Holding: true}); !ok {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/kv/commit"
 	"github.com/ebbkv/ebb/internal/storage/mvcc"
 )
 
@@ -56,32 +57,32 @@ func (r *Replica) forwards(t *pb.Txn) bool {
 }
 
 // findReceipt is earlier for a transaction with an idempotency key.
-func (r *Replica) findReceipt(q *Request, t *pb.Txn) (result *pb.TxnResult, ok, answered bool) {
+func (d *dedup) findReceipt(q *Request, t *pb.Txn) (result *pb.TxnResult, ok, answered bool) {
 	s := &q.search
-	if s.lookup == nil || s.lead != r.lead {
+	if s.lookup == nil || s.lead != d.r.lead {
 		name := receiptName{string(keys.Anchor(t)), keys.ReceiptID(t)}
-		if !r.reserve(q, name) || r.mayLeaveReceipt(t, name) {
+		if !d.reserve(q, name) || d.mayLeaveReceipt(t, name) {
 			return nil, false, q.wait("another request with the same idempotency key")
 		}
-		if s.lookup = r.lookUpReceipt(q, name); s.lookup == nil {
+		if s.lookup = d.lookUpReceipt(q, name); s.lookup == nil {
 			return nil, false, true
 		}
 	}
-	result, ok, answered = r.searched(q, t)
+	result, ok, answered = d.searched(q, t)
 	switch {
-	case !ok || !r.hides():
+	case !ok || !d.r.hides():
 	case result == nil:
-		err := cmp.Or(r.refuseErasedTxn(t), r.refuseErasedAtAnchor(t))
-		if err != nil && !t.AtReceiptKey && r.mayHaveDroppedReceipts(keys.Anchor(t)) {
+		err := cmp.Or(d.r.refuseErasedTxn(t), d.r.refuseErasedAtAnchor(t))
+		if err != nil && !t.AtReceiptKey && d.mayHaveDroppedReceipts(keys.Anchor(t)) {
 			return nil, false, q.fail(&pb.Error{Code: pb.Code_ERASED, InDoubt: true, Message: pb.AsError(err).Message +
 				"; nothing was written now, but if the transaction was also sent before the erasure, it may have applied then"})
-		} else if err != nil && !r.forwards(t) {
+		} else if err != nil && !d.r.forwards(t) {
 			return nil, false, q.fail(err)
 		}
 	case len(keys.Branch(t, result.Succeeded)) > 0:
 		for key := range keys.NamedBy(t) {
 			receiptKey := t.AtReceiptKey && bytes.Equal(key, t.Anchor)
-			if !receiptKey && (keys.Has(r.env.Erasures.Hidden, key) || keys.Has(r.erasures.hidden, key)) {
+			if !receiptKey && (keys.Has(d.r.env.Erasures.Hidden, key) || keys.Has(d.r.erasures.hidden, key)) {
 				result.Erased, result.Untraceable = true, true
 			}
 		}
@@ -90,28 +91,28 @@ func (r *Replica) findReceipt(q *Request, t *pb.Txn) (result *pb.TxnResult, ok, 
 }
 
 // mayHaveDroppedReceipts reports whether a purge or a restore may have dropped receipts under an erased key before their time.
-func (r *Replica) mayHaveDroppedReceipts(anchor []byte) bool {
-	from := min(r.receiptsFrom(), r.env.Window.Policy.GetHorizon())
+func (d *dedup) mayHaveDroppedReceipts(anchor []byte) bool {
+	from := min(d.r.receiptsFrom(), d.r.env.Window.Policy.GetHorizon())
 	hiddenBefore := func(e *pb.ErasedKeys_Entry) bool {
 		return e.HiddenAt != 0 && e.HiddenAt <= from && keys.Has(e.Spans, anchor)
 	}
-	return keys.Has(r.erasures.deleted, anchor) && !slices.ContainsFunc(r.env.Erasures.GetEntries(), hiddenBefore)
+	return keys.Has(d.r.erasures.deleted, anchor) && !slices.ContainsFunc(d.r.env.Erasures.GetEntries(), hiddenBefore)
 }
 
 // reserve reports whether a request has the reservation of its key, and gives it that if nobody else has.
-func (r *Replica) reserve(q *Request, name receiptName) bool {
-	if own := q.search.reservation; own != nil && own.lead == r.lead {
+func (d *dedup) reserve(q *Request, name receiptName) bool {
+	if own := q.search.reservation; own != nil && own.lead == d.r.lead {
 		return true
 	}
-	if other := r.lead.reservations[name]; other != nil && !other.ended.Load() {
+	if other := d.reservations[name]; other != nil && !other.ended.Load() {
 		return false
 	}
-	if r.lead.reservations == nil {
-		r.lead.reservations = map[receiptName]*reservation{}
+	if d.reservations == nil {
+		d.reservations = map[receiptName]*reservation{}
 	}
 	t, answer := q.GetTxn(), q.Done
-	own := &reservation{lead: r.lead, request: requestID{t.Client, t.Sequence}, attempt: t.Attempt}
-	r.lead.reservations[name], q.search.reservation = own, own
+	own := &reservation{lead: d.r.lead, request: requestID{t.Client, t.Sequence}, attempt: t.Attempt}
+	d.reservations[name], q.search.reservation = own, own
 	q.Done = func(response *pb.Response) {
 		own.ended.Store(true)
 		answer(response)
@@ -120,40 +121,40 @@ func (r *Replica) reserve(q *Request, name receiptName) bool {
 }
 
 // checkReserved refuses the anchor's part of a try that has lost the reservation of its key.
-func (r *Replica) checkReserved(part *pb.Txn, anchor []byte) error {
+func (d *dedup) checkReserved(part *pb.Txn, anchor []byte) error {
 	if part.Idempotency == nil {
 		return nil
 	}
-	own := r.lead.reservations[receiptName{string(anchor), keys.ReceiptID(part)}]
+	own := d.reservations[receiptName{string(anchor), keys.ReceiptID(part)}]
 	if own == nil || own.ended.Load() || own.request != (requestID{part.Client, part.Sequence}) || own.attempt != part.Attempt {
-		return pb.Errorf(pb.Code_STALE, "the write no longer holds its idempotency key in range %d", r.desc.Id)
+		return pb.Errorf(pb.Code_STALE, "the write no longer holds its idempotency key in range %d", d.r.desc.Id)
 	}
 	return nil
 }
 
-func (r *Replica) forgetReservations() {
-	if maps.DeleteFunc(r.lead.reservations, func(_ receiptName, held *reservation) bool { return held.ended.Load() }); len(r.lead.reservations) == 0 {
-		r.lead.reservations = nil
+func (d *dedup) forgetReservations() {
+	if maps.DeleteFunc(d.reservations, func(_ receiptName, held *reservation) bool { return held.ended.Load() }); len(d.reservations) == 0 {
+		d.reservations = nil
 	}
 }
 
 // mayLeaveReceipt reports whether a command in flight, or a group's lock, may yet store a receipt that storage does not show.
-func (r *Replica) mayLeaveReceipt(t *pb.Txn, name receiptName) bool {
+func (d *dedup) mayLeaveReceipt(t *pb.Txn, name receiptName) bool {
 	holds := func(l *lock) bool {
 		return l != nil && slices.ContainsFunc(l.Members, func(member *pb.Txn) bool { return keys.SameIdempotencyKey(member, t) })
 	}
-	for i := range r.lead.inflight {
-		if p := &r.lead.inflight[i]; bytes.Equal(p.command.KeyReceipt.GetId(), name.id[:]) || holds(p.takes) {
+	for i := range d.r.lead.inflight {
+		if p := &d.r.lead.inflight[i]; bytes.Equal(p.command.KeyReceipt.GetId(), name.id[:]) || holds(p.takes) {
 			return true
 		}
 	}
-	return r.lockTable().Contains(holds)
+	return d.r.lockTable().Contains(holds)
 }
 
-func (r *Replica) lookUpReceipt(q *Request, name receiptName) *lookup {
+func (d *dedup) lookUpReceipt(q *Request, name receiptName) *lookup {
 	t := q.GetTxn()
-	mayBeLost := t.Attempt > 0 && r.gaps.mayHaveLost(t)
-	return r.lookUp(q, false, func(reader *mvcc.Reader, l *lookup) func() {
+	mayBeLost := t.Attempt > 0 && d.r.gaps.mayHaveLost(t)
+	return d.r.lookUp(q, false, func(reader *mvcc.Reader, l *lookup) func() {
 		var receipt *pb.KeyReceipt
 		switch receipt, l.err = reader.Receipt([]byte(name.anchor), name.id[:]); {
 		case receipt == nil && l.err == nil && mayBeLost:
@@ -162,7 +163,7 @@ func (r *Replica) lookUpReceipt(q *Request, name receiptName) *lookup {
 		case !bytes.Equal(receipt.Digest, keys.Digest(t)): // and not the sender's, or a copy with other adds would be told those keys' past
 			l.err = errKeyReused(receipt)
 		default:
-			l.earlier = written(receipt.At, receipt.Succeeded)
+			l.earlier = commit.Written(receipt.At, receipt.Succeeded)
 			if l.earlier.Replayed = true; len(keys.Branch(t, receipt.Succeeded)) == 0 {
 				l.earlier.At = l.earlier.ReadAt
 			}
@@ -179,15 +180,6 @@ func errKeyReused(first *pb.KeyReceipt) error {
 	err := pb.Errorf(pb.Code_KEY_REUSED, "the idempotency key has been used for a different transaction, whose conditions %s at %d, so this one was not run", held, first.At)
 	err.Settled, err.FirstUse = true, &pb.FirstUse{At: first.At, Succeeded: first.Succeeded}
 	return err
-}
-
-// keyReceiptOf returns the receipt of a transaction that is decided at a timestamp, or nil if it leaves none.
-func keyReceiptOf(t *pb.Txn, anchor []byte, at int64, succeeded bool) *pb.KeyReceipt {
-	if !keys.UsesUpKey(t, succeeded) {
-		return nil
-	}
-	id := keys.ReceiptID(t)
-	return &pb.KeyReceipt{Anchor: anchor, Id: id[:], Digest: t.Idempotency.Digest, At: at, Succeeded: succeeded}
 }
 
 // storeReceipt applies a receipt, if there is one. It counts as a write, so that the range is collected once it has expired.

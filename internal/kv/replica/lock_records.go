@@ -2,7 +2,6 @@ package replica
 
 import (
 	"slices"
-	"time"
 
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
@@ -21,9 +20,6 @@ type intent struct {
 	// unlisted says that it may lack the keys in the spans that it deletes.
 	unlisted bool
 	deleting deleting
-	// pushed is when this leader last set out to learn the outcome; pushing, whether it still is.
-	pushed  time.Duration
-	pushing bool
 }
 
 func newLock(l *pb.Lock) *lock {

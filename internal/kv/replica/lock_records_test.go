@@ -31,7 +31,7 @@ func TestEveryKindOfRecordIsSplitOnDiskAsInMemory(t *testing.T) {
 	stored, err := h.engine.Records()
 	h.Fatal(err)
 	show := func(s *state) string {
-		return fmt.Sprint(s.lockTable().All(), s.decisions.all(), s.markers, s.staged, s.freezes, s.pinned, s.erasures.hidden, s.erasures.deleted, s.gaps, s.commits)
+		return fmt.Sprint(s.lockTable().All(), s.decisions.unpacked().All(), s.markers, s.staged, s.freezes, s.pinned, s.erasures.hidden, s.erasures.deleted, s.gaps, s.commits)
 	}
 	for i, half := range h.replicas {
 		records := stored[half.desc.Id]

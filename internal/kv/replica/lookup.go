@@ -1,12 +1,13 @@
 package replica
 
 import (
-	"errors"
+	"bytes"
 	"math"
 	"slices"
 
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/kv/eval"
 	"github.com/ebbkv/ebb/internal/kv/timeline"
 	"github.com/ebbkv/ebb/internal/storage/mvcc"
 )
@@ -26,8 +27,6 @@ const (
 	fewWrites = 256
 )
 
-var errNotInMemory = errors.New("the key's newest version is not in memory")
-
 // lookup is one read of storage for a waiting request.
 type lookup struct {
 	request *Request
@@ -39,7 +38,7 @@ type lookup struct {
 	exclusive bool
 
 	// These are set off the loop.
-	verdict verdict
+	verdict eval.Verdict
 	earlier *pb.TxnResult
 	err     error
 }
@@ -92,11 +91,11 @@ func (q *Request) await(l *lookup) (answered bool) {
 
 // evaluate returns the verdict on a transaction's part that no lock stands in the way of. It is as of
 // the end of the log, writes in flight included. If not ok, the request waits or has been answered.
-func (r *Replica) evaluate(q *Request, t *pb.Txn) (v verdict, ok, answered bool) {
-	counters := countersFor(t, r.desc, r.env.Window.Policy)
+func (r *Replica) evaluate(q *Request, t *pb.Txn) (v eval.Verdict, ok, answered bool) {
+	counters := eval.CountersFor(t, r.desc, r.env.Window.Policy)
 	toRaise := counters.Count(t)
-	if t == nil || isBlind(t) && toRaise == 0 {
-		return verdict{holds: true, then: effect{writes: t.GetThen()}}, true, false
+	if t == nil || eval.IsBlind(t) && toRaise == 0 {
+		return eval.Verdict{Holds: true, Then: eval.Effect{Writes: t.GetThen()}}, true, false
 	}
 	if err := r.gaps.checkConditions(t); err != nil {
 		return v, false, q.fail(err)
@@ -109,8 +108,8 @@ func (r *Replica) evaluate(q *Request, t *pb.Txn) (v verdict, ok, answered bool)
 		return v, false, q.await(l)
 	}
 	if few {
-		e := evaluator{newest: r.newest, counters: counters}
-		if v, err := e.evaluate(t); err == nil {
+		e := eval.Evaluator{Newest: r.newest, Counters: counters}
+		if v, err := e.Evaluate(t); err == nil {
 			return v, true, false
 		}
 	}
@@ -133,23 +132,23 @@ func (r *Replica) evaluate(q *Request, t *pb.Txn) (v verdict, ok, answered bool)
 }
 
 func (r *Replica) evaluateStored(q *Request, t *pb.Txn, few bool) *lookup {
-	listable, counters := r.env.FoundBytes, countersFor(t, r.desc, r.env.Window.Policy)
+	listable, counters := r.env.FoundBytes, eval.CountersFor(t, r.desc, r.env.Window.Policy)
 	var cached func(key []byte) bool
 	if few {
 		cached = q.Has
 	}
-	return r.lookUpKeys(q, !few && hasSpans(t), cached, func(e *evaluator, l *lookup) {
-		e.reader.Ration(maxSteps)
-		if e.listable, e.counters = listable, counters; onlyCreates(t) && counters.Count(t) == 0 {
-			e.reader.ExpectAbsent()
+	return r.lookUpKeys(q, !few && hasSpans(t), cached, func(e *eval.Evaluator, l *lookup) {
+		e.Reader.Ration(eval.MaxSteps)
+		if e.Listable, e.Counters = listable, counters; onlyCreates(t) && counters.Count(t) == 0 {
+			e.Reader.ExpectAbsent()
 		}
-		l.verdict, l.err = e.evaluate(t)
+		l.verdict, l.err = e.Evaluate(t)
 	})
 }
 
 // lookUpKeys is lookUp with an evaluator of what has been applied. If few is set, it reads only the keys
 // for which that holds, and they go in the cache.
-func (r *Replica) lookUpKeys(q *Request, bulk bool, few func(key []byte) bool, read func(*evaluator, *lookup)) *lookup {
+func (r *Replica) lookUpKeys(q *Request, bulk bool, few func(key []byte) bool, read func(*eval.Evaluator, *lookup)) *lookup {
 	cache, epoch, ticket := r.env.Cache, r.lead.cacheEpoch, r.env.Cache.Ticket()
 	fill := few != nil
 	return r.lookUpOnly(q, few, bulk, func(reader *mvcc.Reader, l *lookup) func() {
@@ -159,7 +158,7 @@ func (r *Replica) lookUpKeys(q *Request, bulk bool, few func(key []byte) bool, r
 		}
 		var fills []found
 		size := 0
-		e := evaluator{reader: reader, newest: func(key []byte) (*pb.Version, error) {
+		e := eval.Evaluator{Reader: reader, Newest: func(key []byte) (*pb.Version, error) {
 			v, err := reader.Get(key, math.MaxInt64)
 			if size += len(v.GetValue()); fill && err == nil && size <= smallAnswer {
 				fills = append(fills, found{key, v})
@@ -198,7 +197,7 @@ func (p *pipeline) outdate(next *proposal) {
 func (p *pipeline) retireLookups() {
 	p.lookups = slices.DeleteFunc(p.lookups, func(l *lookup) bool {
 		if l.done {
-			l.stale, l.verdict = true, verdict{}
+			l.stale, l.verdict = true, eval.Verdict{}
 		}
 		return l.done
 	})
@@ -223,7 +222,7 @@ func readsFewKeys(t *pb.Txn) bool {
 func countAdds(t *pb.Txn) (n int) {
 	for _, branch := range [...][]*pb.Write{t.GetThen(), t.GetOtherwise()} {
 		for _, w := range branch {
-			if adds(w) {
+			if eval.Adds(w) {
 				n++
 			}
 		}
@@ -236,8 +235,22 @@ func (r *Replica) newest(key []byte) (*pb.Version, error) {
 	v, _, err := r.lead.pending(key)
 	if v == nil && err == nil {
 		if v = r.cached(key); v == nil {
-			err = errNotInMemory
+			err = eval.ErrNotInMemory
 		}
 	}
 	return v, err
+}
+
+func (r *Replica) lookUpMissing(q *Request, missing [][]byte) *lookup {
+	slices.SortFunc(missing, bytes.Compare)
+	missing = slices.CompactFunc(missing, bytes.Equal)
+	wanted := func(key []byte) bool {
+		_, found := slices.BinarySearchFunc(missing, key, bytes.Compare)
+		return found
+	}
+	return r.lookUpKeys(q, false, wanted, func(e *eval.Evaluator, l *lookup) {
+		for i := 0; i < len(missing) && l.err == nil; i++ {
+			_, l.err = e.Newest(missing[i])
+		}
+	})
 }

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"time"
 
+	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
 )
 
@@ -22,8 +23,6 @@ import (
 const (
 	// memory is how long, in microseconds, a leader remembers a retry.
 	memory = int64(10 * time.Second / time.Microsecond)
-	// receiptLife is how long after its start a transaction that leaves no version can be retried.
-	receiptLife = int64(30 * time.Second / time.Microsecond)
 )
 
 type requestID struct{ client, sequence uint64 }
@@ -43,63 +42,77 @@ type search struct {
 	reservation *reservation
 }
 
+// dedup is what a leader keeps, for one term, so that each transaction applies once. idempotency.go and search.go have the rest of it.
+type dedup struct {
+	r       *Replica
+	retries map[requestID]retry
+	// searches has an entry for each search under way, with the retries that wait for the next.
+	searches map[searchName][]*lookup
+	// reservations are those of idempotency keys. Some may have ended.
+	reservations map[receiptName]*reservation
+}
+
+// remembers reports whether forget may yet have something to do.
+func (d *dedup) remembers() bool { return len(d.retries)+len(d.reservations) > 0 }
+
 // checkOrder refuses an attempt that a later one may have overtaken.
-func (r *Replica) checkOrder(t *pb.Txn) error {
+func (d *dedup) checkOrder(t *pb.Txn) error {
 	id := requestID{t.Client, t.Sequence}
-	if t.Sent < max(r.lead.began, r.env.Clock.Now()-memory, r.applied.Threshold) || t.Attempt < r.lead.retries[id].attempt {
-		return pb.Errorf(pb.Code_STALE, "the write was sent too long ago for range %d", r.desc.Id)
+	if t.Sent < max(d.r.lead.began, d.r.env.Clock.Now()-memory, d.r.applied.Threshold) || t.Attempt < d.retries[id].attempt {
+		return pb.Errorf(pb.Code_STALE, "the write was sent too long ago for range %d", d.r.desc.Id)
 	}
-	if err := cmp.Or(r.checkSinceRewind(t), r.checkSinceIsPast(t)); err != nil {
+	if err := cmp.Or(d.r.checkSinceRewind(t), d.checkSinceIsPast(t)); err != nil {
 		return err
 	}
 	if t.Attempt > 0 {
-		if r.lead.retries == nil {
-			r.lead.retries = map[requestID]retry{}
+		if d.retries == nil {
+			d.retries = map[requestID]retry{}
 		}
-		r.lead.retries[id] = retry{t.Attempt, max(t.Sent, r.lead.retries[id].sent), r.lead.retries[id].logged}
+		d.retries[id] = retry{t.Attempt, max(t.Sent, d.retries[id].sent), d.retries[id].logged}
 	}
 	return nil
 }
 
 // noteLogged outdates the searches of a request's other retries. No first try is logged once they have begun.
-func (r *Replica) noteLogged(t *pb.Txn) {
+func (d *dedup) noteLogged(t *pb.Txn) {
 	if t.Attempt > 0 {
 		id := requestID{t.Client, t.Sequence}
-		seen := r.lead.retries[id]
+		seen := d.retries[id]
 		seen.logged++
-		r.lead.retries[id] = seen
+		d.retries[id] = seen
 	}
 }
 
-func (r *Replica) forgetRetries() {
-	horizon := r.env.Clock.Now() - memory
-	maps.DeleteFunc(r.lead.retries, func(_ requestID, seen retry) bool { return seen.sent < horizon })
+func (d *dedup) forget() {
+	horizon := d.r.env.Clock.Now() - memory
+	maps.DeleteFunc(d.retries, func(_ requestID, seen retry) bool { return seen.sent < horizon })
+	d.forgetReservations()
 }
 
 // earlier returns the result of an earlier attempt that wrote, or nil if there was none. It has
 // the sums only of a transaction in one range. If not ok, the request waits or has been answered.
-func (r *Replica) earlier(q *Request, t *pb.Txn) (result *pb.TxnResult, ok, answered bool) {
+func (d *dedup) earlier(q *Request, t *pb.Txn) (result *pb.TxnResult, ok, answered bool) {
 	s := &q.search
 	if t.Idempotency != nil {
-		return r.findReceipt(q, t)
+		return d.findReceipt(q, t)
 	}
 	if t.Attempt == 0 || len(t.Then)+len(t.Otherwise) == 0 {
 		return nil, true, false
 	}
-	if r.lead.replicating(t) {
+	if d.r.lead.replicating(t) {
 		return nil, false, q.wait("a write in flight")
 	}
-	if l := r.lockTable().First(func(l *lock) bool { return l.HoldsTry(t) }); l != nil {
+	if l := d.r.lockTable().First(func(l *lock) bool { return l.HoldsTry(t) }); l != nil {
 		return nil, false, q.wait(l.Describe())
 	}
-	if logged := r.lead.retries[requestID{t.Client, t.Sequence}].logged; s.lookup == nil || s.lead != r.lead || s.logged != logged {
-		*s = search{lookup: r.searchEarlier(q), logged: logged}
+	if logged := d.retries[requestID{t.Client, t.Sequence}].logged; s.lookup == nil || s.lead != d.r.lead || s.logged != logged {
+		*s = search{lookup: d.searchEarlier(q), logged: logged}
 	}
-	return r.searched(q, t)
+	return d.searched(q, t)
 }
 
 // searched is earlier once the request's search has begun.
-func (r *Replica) searched(q *Request, t *pb.Txn) (result *pb.TxnResult, ok, answered bool) {
+func (d *dedup) searched(q *Request, t *pb.Txn) (result *pb.TxnResult, ok, answered bool) {
 	s := &q.search
 	switch {
 	case !s.done:
@@ -108,11 +121,43 @@ func (r *Replica) searched(q *Request, t *pb.Txn) (result *pb.TxnResult, ok, ans
 		return nil, false, q.fail(s.err)
 	}
 	if s.earlier != nil {
-		r.conflicts.Unclaim(t.Claim)
+		d.r.conflicts.Unclaim(t.Claim)
 	}
 	return s.earlier, true, false
 }
 
-func written(at int64, succeeded bool) *pb.TxnResult {
-	return &pb.TxnResult{Succeeded: succeeded, At: at, ReadAt: at - 1}
+// checkSinceIsPast refuses a condition that nothing has changed since a time to come, as one in nanoseconds is. It would always hold.
+func (d *dedup) checkSinceIsPast(t *pb.Txn) error {
+	for _, c := range t.Conditions {
+		if c.Target == pb.Condition_UNCHANGED_SINCE && c.At > d.r.env.Clock.Now()+memory {
+			return pb.Errorf(pb.Code_FUTURE, "a condition asks what has changed since %d, which is in the future; a timestamp is in microseconds", c.At)
+		}
+	}
+	return nil
+}
+
+// transact runs a transaction whose keys are all in this range: a commit with nothing prepared.
+func (d *dedup) transact(q *Request, t *pb.Txn, safe int64) (answered bool) {
+	if d.r.forwards(t) {
+		return d.passOn(q, t, safe)
+	}
+	if err := d.checkOrder(t); err != nil {
+		// If reaching a limit took longer than a try may live, every later try would end in the same way.
+		if l := q.lookup; l != nil && l.done && !l.stale && pb.Is(l.err, pb.Code_LIMIT) && t.Attempt == 0 && t.Idempotency == nil {
+			err = d.r.explain(t, l.err)
+		}
+		return q.fail(err)
+	}
+	if result, ok, answered := d.earlier(q, t); !ok {
+		return answered
+	} else if result.GetReplayed() {
+		return d.passOn(q, t, safe) // which finds out what has become of its writes
+	} else if result != nil {
+		return q.reply(&pb.Response{Result: &pb.Response_Txn{Txn: result}})
+	}
+	return d.r.txns.Commit(&q.Guard, &pb.Commit{
+		Txn: t, Anchor: keys.Anchor(t), PreparedSucceeded: true,
+		ThenWrites: len(t.Then) > 0, OtherwiseWrites: len(t.Otherwise) > 0, Receipt: keys.NeedsReceipt(t), FailFast: true,
+		ThenSpanSum: keys.Sum(keys.DeletedBySpans(t.Then)), OtherwiseSpanSum: keys.Sum(keys.DeletedBySpans(t.Otherwise)),
+	}, safe)
 }

@@ -21,7 +21,7 @@ func (u *unstamped) Resubmit() { u.by.Submit((*Request)(u)) }
 
 func (u *unstamped) Hurried() bool {
 	q := (*Request)(u)
-	return q.HasClaim() || q.crosses(q.by.desc.Span)
+	return q.HasClaim() || q.Crosses(q.by.desc.Span)
 }
 
 // underLease marks a request whose answer will rest on its replica being the leader.

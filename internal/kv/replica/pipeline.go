@@ -10,6 +10,7 @@ import (
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/kv/concurrency"
+	"github.com/ebbkv/ebb/internal/kv/eval"
 )
 
 const (
@@ -47,7 +48,6 @@ type pipeline struct {
 	urgent bool
 	// lookups are the evaluations off the loop that a new command may outdate.
 	lookups []*lookup
-	forgetting
 }
 
 type proposal struct {
@@ -139,7 +139,7 @@ func (p *pipeline) pending(key []byte) (*pb.Version, *proposal, error) {
 		sets := []writeSet{writeSetOf(next.command)}
 		if l := next.frees; l != nil && l.CommitsBy(next.command.Resolve.Outcome) && keys.Has(l.Exclusive, key) {
 			if intentOf(l).unlisted {
-				return nil, nil, errNotInMemory
+				return nil, nil, eval.ErrNotInMemory
 			}
 			sets = intentOf(l).writeSets(l.Lock, next.command.Resolve.Outcome)
 		}
@@ -147,7 +147,7 @@ func (p *pipeline) pending(key []byte) (*pb.Version, *proposal, error) {
 			s := &sets[j]
 			if len(s.writes) > fewWrites {
 				if keys.Has(next.written(), key) {
-					return nil, nil, errNotInMemory
+					return nil, nil, eval.ErrNotInMemory
 				}
 				continue
 			}
@@ -174,19 +174,13 @@ func (r *Replica) log(c *pb.Command, q *Request, response *pb.Response) {
 	r.logProposal(proposal{command: c, request: q, response: response})
 }
 
-// logMember queues the command of a group's member. It must commit with the group's decision or not at all,
-// so that must be logged before anything is proposed.
-func (r *Replica) logMember(c *pb.Command, t *pb.Txn) {
-	r.logProposal(proposal{command: c, member: t, bound: true})
-}
-
 func (r *Replica) logProposal(next proposal) {
 	p, c, q, size := &r.lead.pipeline, next.command, next.request, next.command.SizeVT()
 	if size > maxCommandBytes && q != nil {
 		q.fail(pb.Errorf(pb.Code_LIMIT, "the transaction's keys, with those in the spans that it deletes, are too many bytes for one range"))
 		return
 	}
-	if r.lead.addRiders(c) {
+	if r.txns.AddRiders(c) {
 		size = c.SizeVT()
 	}
 	if len(p.inflight) == 0 {
@@ -220,19 +214,6 @@ func (r *Replica) logProposal(next proposal) {
 		r.env.Order.Hurry()
 	}
 	r.env.Host.Wake(r)
-}
-
-// conclude answers a request that has been evaluated and has no effect. respond is given the timestamp
-// as of which the answer holds. If the answer may rest on writes in flight, it follows them through the log.
-func (r *Replica) conclude(q *Request, safe int64, respond func(at int64) *pb.Response) (answered bool) {
-	r.env.Reads++
-	if at, ok := r.readTime(q, safe); ok && !r.lead.changedInFlight(&q.Guard) {
-		return q.reply(respond(at))
-	}
-	at := r.env.Clock.Stamp()
-	r.log(&pb.Command{Stamp: at}, q, respond(at))
-	r.lead.inflight[len(r.lead.inflight)-1].inert = true
-	return true
 }
 
 // isUrgent reports whether more than its own request is likely to be waiting for a command.

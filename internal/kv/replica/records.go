@@ -29,7 +29,7 @@ var recordKinds = []recordKind{
 	kindOf(stagedKey, func(s *state) *stagedSet { return &s.staged }),
 	kindOf(freezeKey, func(s *state) *freezeSet { return &s.freezes }),
 	kindOf(erasureKey, func(s *state) *erasureSet { return &s.erasures }),
-	kindOf(decisionKey, func(s *state) *decisionTable { return &s.decisions }),
+	kindOf(decisionKey, func(s *state) *decisionRecords { return &s.decisions }),
 }
 
 // recordKind applies the methods of recordSet to one field of state.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/kv/commit"
 )
 
 // After a failover every caller retries at once, and the loop must go on renewing its leases.
@@ -17,10 +18,10 @@ func TestRetriesFindTheirReceiptsAmongAMillion(t *testing.T) {
 		return &pb.Txn{Client: 7, Sequence: uint64(i), Attempt: 1, Start: now, Sent: now, Anchor: []byte("k"), Otherwise: []*pb.Write{{Key: []byte("k")}}}
 	}
 	for i := 1; i <= receipts; i++ {
-		r.decisions.remember(receiptOf(txn(i), []byte("k"), &pb.Outcome{At: int64(i)}))
+		r.decisions.table.Add(commit.ReceiptOf(txn(i), []byte("k"), &pb.Outcome{At: int64(i)}))
 	}
 	// Whatever walks the table, or looks into a receipt that no retry asks for, now meets a nil pointer.
-	others := r.decisions.all()[:receipts-retries]
+	others := r.decisions.unpacked().All()[:receipts-retries]
 	for i, d := range others {
 		d.Decision, others[i] = nil, nil
 	}

@@ -17,6 +17,7 @@ import (
 
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/kv/commit"
 	"github.com/ebbkv/ebb/internal/kv/concurrency"
 	"github.com/ebbkv/ebb/internal/kv/order"
 	"github.com/ebbkv/ebb/internal/replication/closedts"
@@ -59,6 +60,7 @@ type Replica struct {
 	lead      *leadership
 	conflicts concurrency.Manager
 	order     order.Range
+	txns      commit.Participant
 
 	changes     changes
 	maintenance maintenance
@@ -76,17 +78,12 @@ type leadership struct {
 	pipeline
 
 	// doomed has the deletions that this leader has accepted. Some may have ended.
-	doomed  []doomed
-	retries map[requestID]retry
-	// searches has an entry for each search under way, with the retries that wait for the next.
-	searches map[searchName][]*lookup
-	// reservations are those of idempotency keys. Some may have ended.
-	reservations map[receiptName]*reservation
+	doomed []doomed
+	dedup  dedup
 	// changing is set while a split or membership change is in flight; splitting is the half it gives away.
 	changing  bool
 	splitting *pb.Span
 	move      move
-	nextSweep time.Duration
 }
 
 // ErrMisfit refuses a range's only voter if writes are missing between its state and its log.
@@ -121,6 +118,7 @@ func start(env *Env, s state, index changes) (*Replica, error) {
 	}
 	r.group = consensus.New(&env.Env, owner{r}, me, token)
 	r.conflicts = concurrency.NewManager(sequenced{r})
+	r.txns = env.txns.NewParticipant(participating{sequenced{r}}, &r.conflicts)
 	r.order = env.Order.NewRange(ordered{r}, r.group)
 	// Any other replica drops such a log, and gets back from its peers what that had.
 	if r.group.AloneIn(s.desc) && misfit {
@@ -248,7 +246,11 @@ func (r *Replica) Tick() (awake bool) {
 	r.noticeTerm()
 	r.retryWaiters()
 	if r.lead != nil {
-		awake = r.sweep() || r.moving() || len(r.lead.inflight) > 0 || awake
+		watching, swept := r.txns.Sweep()
+		if swept {
+			r.lead.dedup.forget()
+		}
+		awake = watching || r.lead.dedup.remembers() || r.moving() || len(r.lead.inflight) > 0 || awake
 		r.advanceMove()
 	}
 	return r.resumeAfterDivision() || awake || r.conflicts.Waiting() > 0
@@ -261,15 +263,17 @@ func (r *Replica) noticeTerm() {
 		lead := r.lead
 		r.lead = nil
 		r.conflicts.EndTerm()
+		r.txns.EndTerm()
 		lead.abandon(r.NotLeader())
 		r.order.EndTerm()
 		r.env.Host.Republish(r)
 	}
 	if leading && r.lead == nil {
 		r.lead = &leadership{
-			term: r.group.Term(), began: r.env.Clock.Stamp(), cacheEpoch: r.env.newEpoch(),
+			term: r.group.Term(), began: r.env.Clock.Stamp(), cacheEpoch: r.env.newEpoch(), dedup: dedup{r: r},
 		}
 		r.conflicts.BeginTerm()
+		r.txns.BeginTerm()
 		r.order.BeginTerm()
 		r.env.Host.Republish(r)
 	}
@@ -286,4 +290,10 @@ func (o owner) Outgrown()              { o.env.Registry.Discard(o.Replica) }
 func (o owner) Republish() {
 	o.conflicts.Changed()
 	o.env.Host.Republish(o.Replica)
+}
+
+// mayLog reports whether the leader may log a command of its own accord.
+func (r *Replica) mayLog() bool {
+	_, leased := r.safeTime()
+	return leased && !r.lead.changing && !r.lead.move.handingOver()
 }

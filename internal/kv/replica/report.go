@@ -77,7 +77,7 @@ func (r *Replica) Census() Census {
 		return Census{}
 	}
 	c := Census{Bytes: r.applied.Bytes, Load: r.load.rate, Markers: uint32(len(r.markers)), Locks: uint32(r.locks.len())}
-	c.Decisions = uint32(r.decisions.len() - r.decisions.receipts)
+	c.Decisions = uint32(r.decisions.len() - r.decisions.table.Receipts())
 	if r.applied.Collected < r.applied.Threshold {
 		c.Uncollected++
 	}

@@ -5,6 +5,7 @@ import (
 
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/kv/commit"
 	"github.com/ebbkv/ebb/internal/storage/mvcc"
 )
 
@@ -19,21 +20,21 @@ type searchName struct {
 }
 
 // searchEarlier returns a lookup of a retry's earlier try, in a state of the range that is no older than the present.
-func (r *Replica) searchEarlier(q *Request) *lookup {
-	t, l := q.GetTxn(), &lookup{request: q, lead: r.lead}
+func (d *dedup) searchEarlier(q *Request) *lookup {
+	t, l := q.GetTxn(), &lookup{request: q, lead: d.r.lead}
 	name := searchName{string(keys.Anchor(t)), t.Start / memory}
-	if next, running := r.lead.searches[name]; running {
-		r.lead.searches[name] = append(next, l)
+	if next, running := d.searches[name]; running {
+		d.searches[name] = append(next, l)
 	} else {
-		r.startSearch(name, []*lookup{l})
+		d.startSearch(name, []*lookup{l})
 	}
 	return l
 }
 
-func (r *Replica) startSearch(name searchName, retries []*lookup) {
-	lead, sought := r.lead, make([]soughtTry, len(retries))
+func (d *dedup) startSearch(name searchName, retries []*lookup) {
+	lead, sought := d.r.lead, make([]soughtTry, len(retries))
 	for i, l := range retries {
-		sought[i] = r.describeTry(l.request.GetTxn())
+		sought[i] = d.describeTry(l.request.GetTxn())
 	}
 	finish := func(err error) {
 		for i, l := range retries {
@@ -41,18 +42,18 @@ func (r *Replica) startSearch(name searchName, retries []*lookup) {
 				l.err = err
 			}
 		}
-		next := lead.searches[name]
-		if delete(lead.searches, name); len(next) > 0 && r.lead == lead {
-			r.startSearch(name, next)
+		next := d.searches[name]
+		if delete(d.searches, name); len(next) > 0 && d.r.lead == lead {
+			d.startSearch(name, next)
 		}
 	}
-	if lead.searches == nil {
-		lead.searches = map[searchName][]*lookup{}
+	if d.searches == nil {
+		d.searches = map[searchName][]*lookup{}
 	}
-	lead.searches[name] = nil
+	d.searches[name] = nil
 	// The search belongs to no one request, and a refusal is for them all.
 	all := NewRequest(nil, 0, func(refusal *pb.Response) { finish(refusal.Error) })
-	r.lookUp(all, false, func(reader *mvcc.Reader, l *lookup) func() {
+	d.r.lookUp(all, false, func(reader *mvcc.Reader, l *lookup) func() {
 		l.err = findTries(reader, []byte(name.anchor), sought)
 		return func() { finish(l.err) }
 	})
@@ -70,15 +71,15 @@ type soughtTry struct {
 	err    error
 }
 
-func (r *Replica) describeTry(t *pb.Txn) soughtTry {
-	s := soughtTry{txn: t, byReceipt: keys.NeedsReceipt(t), complete: r.applied.Threshold <= t.Start, within: keys.TxnWithin(t, r.desc.Span)}
+func (d *dedup) describeTry(t *pb.Txn) soughtTry {
+	s := soughtTry{txn: t, byReceipt: keys.NeedsReceipt(t), complete: d.r.applied.Threshold <= t.Start, within: keys.TxnWithin(t, d.r.desc.Span)}
 	if s.byReceipt {
-		s.complete = r.env.Clock.Now() <= t.Start+receiptLife
-		if d := r.decisions.byRequest[requestID{t.Client, t.Sequence}]; d != nil {
-			s.receipt = d.Outcome
+		s.complete = d.r.env.Clock.Now() <= t.Start+commit.ReceiptLife
+		if found := d.r.decisions.table.Receipt(t); found != nil {
+			s.receipt = found.Outcome
 		}
 	}
-	s.complete = s.complete && !r.gaps.mayHaveLost(t)
+	s.complete = s.complete && !d.r.gaps.mayHaveLost(t)
 	return s
 }
 
@@ -100,7 +101,7 @@ func findTries(reader *mvcc.Reader, anchor []byte, sought []soughtTry) error {
 			at, succeeded = found[mvcc.Request{Client: s.txn.Client, Sequence: s.txn.Sequence}], true
 		}
 		if at != 0 {
-			if s.result = written(at, succeeded); s.within {
+			if s.result = commit.Written(at, succeeded); s.within {
 				s.result.Sums, s.err = sumsAt(reader, keys.Branch(s.txn, succeeded), at)
 			}
 		} else if !s.complete {

@@ -32,7 +32,7 @@ type state struct {
 	gaps      gapSet
 	commits   commitSet
 	locks     lockRecords
-	decisions decisionTable
+	decisions decisionRecords
 	markers   markerSet
 	staged    stagedSet
 	freezes   freezeSet

@@ -6,6 +6,7 @@ import (
 
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/kv/commit"
 )
 
 func TestRepairsLosePatienceWithALock(t *testing.T) {
@@ -40,11 +41,11 @@ func TestRepairsLosePatienceWithALock(t *testing.T) {
 		submit(&pb.Request{Op: &pb.Request_Prepare{Prepare: &pb.Prepare{Lock: lock}}})
 		h.wait(time.Second)
 		submit(c.waiter)
-		if _, patient := r.overdue(r.lockTable().All()[0]); !patient {
+		if _, patient := r.txns.Overdue(r.lockTable().All()[0]); !patient {
 			t.Errorf("%s has no patience with a new lock", name)
 		}
-		h.wait(repairPatience)
-		if _, patient := r.overdue(r.lockTable().All()[0]); patient != c.patient {
+		h.wait(commit.RepairPatience)
+		if _, patient := r.txns.Overdue(r.lockTable().All()[0]); patient != c.patient {
 			t.Errorf("with %s and an old lock, patient is %t", name, patient)
 		}
 	}
@@ -60,10 +61,10 @@ func TestFencedRangeSleepsUntilItsFenceIsOverdue(t *testing.T) {
 	want := func(when string, due bool) {
 		t.Helper()
 		awake, fence := r.Tick(), r.lockTable().All()[0]
-		if intentOf(fence).pushing != due || awake {
-			t.Errorf("%s: chased=%t, awake=%t", when, intentOf(fence).pushing, awake)
+		if fence.Pushing != due || awake {
+			t.Errorf("%s: chased=%t, awake=%t", when, fence.Pushing, awake)
 		}
-		intentOf(fence).pushing, h.woken = false, false // as after a chase that has failed
+		fence.Pushing, h.woken = false, false // as after a chase that has failed
 		if r.WatchLocks(); h.woken != due {
 			t.Errorf("%s: woken=%t", when, h.woken)
 		}

@@ -15,40 +15,15 @@ import (
 
 func init() { onAnyLeader[pb.Request_CheckNoTrace]((*Replica).checkNoTrace) }
 
-// traceOf returns nil if a transaction leaves none.
-func (r *Replica) traceOf(t *pb.Txn) []byte {
-	if t.Idempotency == nil {
-		return nil
-	}
-	return keys.TraceID(t)
-}
-
-// traceCommand leaves out a write of nothing but the anchor, which shares the fate of its receipt.
-func (r *Replica) traceCommand(c *pb.Command, t *pb.Txn, anchor []byte) {
-	if t.Idempotency != nil && (len(c.Writes) > 1 || !keys.WritesKey(c.Writes, anchor)) {
-		c.Trace = r.traceOf(t)
-	}
-}
-
-// traceLocked gives a transaction's trace to the part of it that a lock keeps.
-func (r *Replica) traceLocked(kept, t *pb.Txn) {
-	if trace := r.traceOf(t); trace != nil {
-		if kept.Idempotency = kept.Idempotency.CloneVT(); kept.Idempotency == nil {
-			kept.Idempotency = new(pb.Idempotency)
-		}
-		kept.Idempotency.Trace = trace
-	}
-}
-
 // traceToCheck returns what the other ranges must be asked before a transaction that has no receipt may run, without spans, or nil.
-func (r *Replica) traceToCheck(t *pb.Txn) (check *pb.CheckNoTrace) {
-	if len(r.gaps) == 0 {
+func (d *dedup) traceToCheck(t *pb.Txn) (check *pb.CheckNoTrace) {
+	if len(d.r.gaps) == 0 || t.Idempotency == nil {
 		return nil
 	}
-	trace, anchor := r.traceOf(t), keys.Anchor(t)
-	for _, gap := range r.gaps {
+	trace, anchor := keys.TraceID(t), keys.Anchor(t)
+	for _, gap := range d.r.gaps {
 		switch {
-		case trace == nil || !keys.Contains(gap.Span, anchor) || gap.Until < min(r.receiptsFrom(), r.thresholds().OfKey(anchor)):
+		case !keys.Contains(gap.Span, anchor) || gap.Until < min(d.r.receiptsFrom(), d.r.thresholds().OfKey(anchor)):
 		case check == nil:
 			check = &pb.CheckNoTrace{Trace: trace, After: gap.After, Until: gap.Until}
 		default:

@@ -3,6 +3,7 @@ package replica
 import (
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/kv/eval"
 	"github.com/ebbkv/ebb/internal/storage/mvcc"
 )
 
@@ -32,7 +33,7 @@ func writeSetOfPart(t *pb.Txn, outcome *pb.Outcome) writeSet {
 // stored returns the version that one of the set's writes of a single key leaves.
 func (s *writeSet) stored(w *pb.Write) mvcc.Stored {
 	v := s.by
-	v.Exists, v.Value, v.Added, v.Amount = w.Kind != pb.Write_DELETE, w.Value, adds(w), w.Amount
+	v.Exists, v.Value, v.Added, v.Amount = w.Kind != pb.Write_DELETE, w.Value, eval.Adds(w), w.Amount
 	v.Premises = w.Premises
 	// A log entry or a decision without a count was stored in format 1.
 	v.Format1 = v.Count == 0

@@ -1,4 +1,4 @@
-package replica
+package commit
 
 import (
 	"bytes"
@@ -14,25 +14,25 @@ import (
 
 // admitClearing reports whether a clearing group's prepare may go ahead. Each comes with the resolve of the one before.
 // It waits for that, and for those who have waited for that, or they would leave out the members that need its busiest keys.
-func (r *Replica) admitClearing(q *Request, g *pb.Group) bool {
-	if l := r.lockTable().Find(&pb.LockID{High: g.FollowsHigh, Low: g.FollowsLow}); l != nil && r.conflicts.Stands(l) && !r.conflicts.Stuck(l, &q.Guard) {
-		return q.awaitLock(l)
+func (p *Participant) admitClearing(q *concurrency.Guard, g *pb.Group) bool {
+	if l := p.replica.Locks().Find(&pb.LockID{High: g.FollowsHigh, Low: g.FollowsLow}); l != nil && p.conflicts.Stands(l) && !p.conflicts.Stuck(l, q) {
+		return p.replica.Wait(q, p.conflicts.AwaitLock(q, l))
 	}
-	if q.Why == "" && r.conflicts.RetryDue() && r.conflicts.Waiting() > 0 {
-		return q.wait("older requests for the same keys")
+	if q.Why == "" && p.conflicts.RetryDue() && p.conflicts.Waiting() > 0 {
+		return p.replica.Wait(q, "older requests for the same keys")
 	}
 	return true
 }
 
 // sendToClearing turns away the groups that wait for the keys that a clearing group has found taken. They would take
 // them in turn, and leave the clearing queue none. Those that cannot be cleared come back as old as they were, so nobody starves.
-func (r *Replica) sendToClearing(q *Request, leftOut []*pb.LeftOut) {
+func (p *Participant) sendToClearing(q *concurrency.Guard, leftOut []*pb.LeftOut) {
 	var taken [][]byte
 	for _, left := range leftOut {
-		stuck := func(l *lock) bool {
-			return r.conflicts.Stands(l) && keys.Has(l.Spans, left.Taken) && r.conflicts.Stuck(l, &q.Guard)
+		stuck := func(l *concurrency.Lock) bool {
+			return p.conflicts.Stands(l) && keys.Has(l.Spans, left.Taken) && p.conflicts.Stuck(l, q)
 		}
-		if len(left.Taken) > 0 && !isAmong(left.Taken, taken) && !r.lockTable().Contains(stuck) {
+		if len(left.Taken) > 0 && !isAmong(left.Taken, taken) && !p.replica.Locks().Contains(stuck) {
 			taken = append(taken, left.Taken)
 		}
 	}
@@ -40,8 +40,8 @@ func (r *Replica) sendToClearing(q *Request, leftOut []*pb.LeftOut) {
 		return
 	}
 	// The queue may be in the middle of a pass, in which it has only those ahead of this request.
-	r.env.Host.Soon(func() {
-		r.conflicts.Unblock(func(w *concurrency.Guard) bool {
+	p.replica.Soon(func() {
+		p.conflicts.Unblock(func(w *concurrency.Guard) bool {
 			chosen := slices.ContainsFunc(w.GetPrepare().GetGroup().GetAwaited(), func(key []byte) bool { return isAmong(key, taken) })
 			w.Dismissed = w.Dismissed || chosen
 			return chosen

@@ -1,10 +1,13 @@
-package replica
+package commit
 
 import (
 	"bytes"
+	"unsafe"
 
+	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/kv/concurrency"
+	"github.com/ebbkv/ebb/internal/kv/eval"
 )
 
 // searchedKeys is how many keys a group may have seen before they are found through a map.
@@ -38,7 +41,9 @@ func (s *groupScratch) reset() {
 	if len(s.seen) > searchedKeys {
 		clear(s.places)
 	}
-	s.seen, s.keys = emptied(s.seen), emptied(s.keys)
+	clear(s.seen)
+	clear(s.keys)
+	s.seen, s.keys = s.seen[:0], s.keys[:0]
 }
 
 // find returns what has been seen of a key, or nil. The result is valid until another is noted.
@@ -75,12 +80,12 @@ func (s *groupScratch) note(key []byte, at int64, exists bool, value []byte) *se
 }
 
 // see returns what one of the range's keys holds, or nil if that is not in memory.
-func (r *Replica) see(key []byte) *seenKey {
-	s := &r.env.scratch.group
+func (p *Participant) see(key []byte) *seenKey {
+	s := &p.stripe.group
 	if seen := s.find(key); seen != nil {
 		return seen
 	}
-	v, err := r.newest(key)
+	v, err := p.replica.Newest(key)
 	if err != nil {
 		return nil
 	}
@@ -90,7 +95,7 @@ func (r *Replica) see(key []byte) *seenKey {
 // versionOf answers an evaluator. The result is valid until the next call.
 func (s *groupScratch) versionOf(seen *seenKey) (*pb.Version, error) {
 	if seen == nil {
-		return nil, errNotInMemory
+		return nil, eval.ErrNotInMemory
 	}
 	s.version.At, s.version.Exists, s.version.Value = seen.at, seen.exists, seen.value
 	return &s.version, nil
@@ -107,3 +112,34 @@ func (k *seenKey) locked() *pb.Locked {
 	}
 	return &m.locked
 }
+
+// A group's lock cannot hold the results of its adds, which depend on the members that commit. Each add has the
+// value that its key held before the group instead, so that applying the resolve still reads no data.
+
+// lockedPart returns what a lock keeps of a member's part, whose keys have been read.
+func (s *groupScratch) lockedPart(t *pb.Txn, needsReceipt bool) *pb.Txn {
+	based := func(kept, writes []*pb.Write) []*pb.Write {
+		kept = append(kept, writes...)
+		for i, w := range kept {
+			if eval.Adds(w) {
+				kept[i] = &pb.Write{Kind: w.Kind, Key: w.Key, Amount: w.Amount, Premises: w.Premises, Value: s.find(w.Key).value}
+			}
+		}
+		return kept
+	}
+	m := &struct {
+		txn  pb.Txn
+		then [1]*pb.Write
+	}{txn: pb.Txn{Client: t.Client, Sequence: t.Sequence, Tag: t.Tag, User: t.User, Alone: t.Alone}}
+	kept := &m.txn
+	kept.Then, kept.Otherwise = based(m.then[:0], t.Then), based(nil, t.Otherwise)
+	if needsReceipt {
+		kept.Anchor, kept.Start = t.Anchor, t.Start
+	} else if t.Idempotency != nil && keys.HasAnchor(t) {
+		kept.Anchor, kept.Idempotency, kept.AtReceiptKey = t.Anchor, t.Idempotency, t.AtReceiptKey
+	}
+	return kept
+}
+
+// nameOf returns a key for a map without copying it. The keys of requests and entries never change.
+func nameOf(key []byte) string { return unsafe.String(unsafe.SliceData(key), len(key)) }

@@ -1,4 +1,4 @@
-package replica
+package commit
 
 import (
 	"slices"
@@ -19,7 +19,7 @@ const maxRiders = 1024
 // forgetting is a leader's part in that.
 type forgetting struct {
 	// spent are the decisions that await a command.
-	spent []*decision
+	spent []*Decision
 	// forgotten are those that have had one, in the order of their commands.
 	forgotten []forgotten
 }
@@ -29,20 +29,20 @@ type forgotten struct {
 	at, keepUntil int64
 }
 
-// forget hears that all of a decision's locks have been resolved.
-func (r *Replica) forget(q *Request, f *pb.Forget) (answered bool) {
-	if d := r.decisions.find(f.Id); d != nil {
+// Forget hears that all of a decision's locks have been resolved.
+func (p *Participant) Forget(q *concurrency.Guard, f *pb.Forget) (answered bool) {
+	if d := p.replica.Decisions().Find(f.Id); d != nil {
 		d.resolved = true
 		if len(d.Outcome.GetMembers()) > 0 {
-			r.lead.spent = append(r.lead.spent, d)
+			p.term.spent = append(p.term.spent, d)
 		}
 	}
-	q.Unmark() // the answer says nothing, so it needs no echo
-	return q.reply(&pb.Response{})
+	return p.replica.Reply(q, &pb.Response{})
 }
 
-// addRiders has a command that is about to be logged remove the spent decisions, and reports whether there were any.
-func (lead *leadership) addRiders(c *pb.Command) bool {
+// AddRiders has a command that is about to be logged remove the spent decisions, and reports whether there were any.
+func (p *Participant) AddRiders(c *pb.Command) bool {
+	lead := p.term
 	n := min(len(lead.spent), maxRiders)
 	if n == 0 {
 		return false

@@ -1,13 +1,13 @@
-package replica
+package commit
 
 import (
 	"bytes"
-	"cmp"
 	"slices"
 
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/kv/concurrency"
+	"github.com/ebbkv/ebb/internal/kv/eval"
 )
 
 // A group is several small transactions with one lock in each range, and one decision. Its prepares only lock and
@@ -19,8 +19,8 @@ import (
 // maxLockedValue bounds the values that a prepare reports.
 const maxLockedValue = 1 << 10
 
-// hasLeft reports whether a member is only a placeholder.
-func hasLeft(member *pb.Txn) bool { return keys.Steps(member) == 0 }
+// HasLeft reports whether a member is only a placeholder.
+func HasLeft(member *pb.Txn) bool { return keys.Steps(member) == 0 }
 
 // nothing is such a placeholder.
 var nothing = &pb.Txn{}
@@ -30,36 +30,36 @@ func awaitedPart(g *pb.Group) *pb.Txn {
 	if len(g.Awaited) == 0 {
 		return nothing
 	}
-	first := g.Members[slices.IndexFunc(g.Members, func(t *pb.Txn) bool { return !hasLeft(t) })]
+	first := g.Members[slices.IndexFunc(g.Members, func(t *pb.Txn) bool { return !HasLeft(t) })]
 	return keys.FilterTxn(first, func(key []byte) bool {
 		return keys.Contains(g.Span, key) && isAmong(key, g.Awaited)
 	})
 }
 
 // memberOf returns a stand-in for a member's part in this range. It is valid until the next call.
-func (r *Replica) memberOf(q *Request, t *pb.Txn) *concurrency.Guard {
-	s := &r.env.scratch.group
+func (p *Participant) memberOf(q *concurrency.Guard, t *pb.Txn) *concurrency.Guard {
+	s := &p.stripe.group
 	s.member = q.StandIn(keys.PartOf(t, q.Group().Span, &s.part))
 	return &s.member
 }
 
 // admitGroup reports whether a group may go ahead, as admit does.
-func (r *Replica) admitGroup(q *Request, g *pb.Group, holding bool) (ok, answered bool) {
-	if ok, answered := r.fetch(q, g); !ok || hasLeft(q.Part) {
+func (p *Participant) admitGroup(q *concurrency.Guard, g *pb.Group, holding bool) (ok, answered bool) {
+	if ok, answered := p.fetch(q, g); !ok || HasLeft(q.Part) {
 		return ok, answered
 	}
-	return r.admit(q, concurrency.WriteAccess(q.Part, holding))
+	return p.replica.Admit(q, concurrency.WriteAccess(q.Part, holding))
 }
 
 // fetch brings what a group reads into memory, with one lookup at most. If not ok, the request waits or has been answered.
-func (r *Replica) fetch(q *Request, g *pb.Group) (ok, answered bool) {
-	if l := q.lookup; l != nil && l.lead == r.lead {
-		return l.done, !l.done && q.await(l)
+func (p *Participant) fetch(q *concurrency.Guard, g *pb.Group) (ok, answered bool) {
+	if p.replica.Fetched(q) {
+		return p.replica.Fetch(q, nil)
 	}
 	var missing [][]byte
 	for _, t := range g.Members {
-		for key := range keys.ReadBy(t, countersFor(t, r.desc, r.env.Window.Policy)) {
-			if keys.Contains(g.Span, key) && r.see(key) == nil {
+		for key := range keys.ReadBy(t, p.replica.Counters(t)) {
+			if keys.Contains(g.Span, key) && p.see(key) == nil {
 				missing = append(missing, key)
 			}
 		}
@@ -67,44 +67,22 @@ func (r *Replica) fetch(q *Request, g *pb.Group) (ok, answered bool) {
 	if len(missing) == 0 {
 		return true, false
 	}
-	q.lookup = r.lookUpMissing(q, missing)
-	return false, q.lookup == nil || q.await(q.lookup)
-}
-
-func (r *Replica) lookUpMissing(q *Request, missing [][]byte) *lookup {
-	slices.SortFunc(missing, bytes.Compare)
-	missing = slices.CompactFunc(missing, bytes.Equal)
-	wanted := func(key []byte) bool {
-		_, found := slices.BinarySearchFunc(missing, key, bytes.Compare)
-		return found
-	}
-	return r.lookUpKeys(q, false, wanted, func(e *evaluator, l *lookup) {
-		for i := 0; i < len(missing) && l.err == nil; i++ {
-			_, l.err = e.newest(missing[i])
-		}
-	})
+	return p.replica.Fetch(q, missing)
 }
 
 // screen returns why a member must be left out before it is judged, or nil. m stands in for its part in this range.
-func (r *Replica) screen(m *concurrency.Guard, holding bool) *pb.LeftOut {
-	t, check := m.Part, r.checkSinceRewind
-	if keys.HasAnchor(t) || m.GetCommit() != nil {
-		check = r.checkOrder
-	}
-	err := cmp.Or(r.refuseErasedTxn(t), check(t))
-	if err == nil && keys.HasAnchor(t) {
-		err = r.checkReserved(t, t.Anchor)
-	}
-	if err != nil {
+func (p *Participant) screen(m *concurrency.Guard, holding bool) *pb.LeftOut {
+	t := m.Part
+	if err := p.replica.CheckMember(m); err != nil {
 		return &pb.LeftOut{Error: pb.AsError(err)}
 	}
 	a := concurrency.WriteAccess(t, holding)
-	if !r.conflicts.Obstructed(m, a) {
+	if !p.conflicts.Obstructed(m, a) {
 		return nil
 	}
-	probe := &r.env.scratch.group.probe
+	probe := &p.stripe.group.probe
 	for key := range keys.NamedBy(t) {
-		if *probe = m.StandIn(keys.FilterTxn(t, func(k []byte) bool { return bytes.Equal(k, key) })); r.conflicts.Obstructed(probe, a) {
+		if *probe = m.StandIn(keys.FilterTxn(t, func(k []byte) bool { return bytes.Equal(k, key) })); p.conflicts.Obstructed(probe, a) {
 			return &pb.LeftOut{Taken: key}
 		}
 	}
@@ -112,36 +90,36 @@ func (r *Replica) screen(m *concurrency.Guard, holding bool) *pb.LeftOut {
 }
 
 // prepareGroup locks the keys of the members that nothing stands in the way of.
-func (r *Replica) prepareGroup(q *Request, p *pb.Prepare) (answered bool) {
-	asked, g := p.Lock, p.Group
-	if r.lead.locking(asked.Id) || r.lockTable().Find(asked.Id) != nil {
-		return q.fail(pb.Errorf(pb.Code_CONFLICT, "range %d has already answered the group", r.desc.Id))
+func (p *Participant) prepareGroup(q *concurrency.Guard, asking *pb.Prepare) (answered bool) {
+	asked, g := asking.Lock, asking.Group
+	if p.replica.Locking(asked.Id) || p.replica.Locks().Find(asked.Id) != nil {
+		return p.fail(q, pb.Errorf(pb.Code_CONFLICT, "range %d has already answered the group", p.replica.Range().Id))
 	}
-	if err := r.checkWanted(asked.Id); err != nil {
-		return q.fail(err)
+	if err := p.CheckWanted(asked.Id); err != nil {
+		return p.fail(q, err)
 	}
 	if q.Dismissed {
-		return q.reply(turnedAway(g))
+		return p.replica.Reply(q, turnedAway(g))
 	}
-	if g.Clearing && !r.admitClearing(q, g) {
+	if g.Clearing && !p.admitClearing(q, g) {
 		return false
 	}
-	s := &r.env.scratch.group
+	s := &p.stripe.group
 	defer s.reset()
-	if ok, answered := r.admitGroup(q, g, p.Holding); !ok {
+	if ok, answered := p.admitGroup(q, g, asking.Holding); !ok {
 		return answered
 	}
 	members, onlyRead := make([]*pb.Txn, len(g.Members)), false
 	response, result := newPrepareResponse()
-	result.Heat = r.heatOfGroup(g)
+	result.Heat = p.stripe.heat.ofGroup(g)
 	for i, t := range g.Members {
-		if members[i] = nothing; hasLeft(t) {
+		if members[i] = nothing; HasLeft(t) {
 			continue
 		}
-		m := r.memberOf(q, t)
-		left := r.screen(m, p.Holding)
+		m := p.memberOf(q, t)
+		left := p.screen(m, asking.Holding)
 		if left == nil {
-			left = r.readPart(m.Part, result)
+			left = p.readPart(m.Part, result)
 		}
 		if left != nil {
 			left.Member = uint32(i)
@@ -149,22 +127,22 @@ func (r *Replica) prepareGroup(q *Request, p *pb.Prepare) (answered bool) {
 			continue
 		}
 		members[i], s.keys = s.lockedPart(m.Part, keys.NeedsReceipt(t)), slices.AppendSeq(s.keys, keys.NamedBy(m.Part))
-		r.traceLocked(members[i], t)
+		traceLocked(members[i], t)
 		onlyRead = onlyRead || slices.ContainsFunc(m.Part.Conditions, func(c *pb.Condition) bool { return !keys.WritesKey(m.Part.Then, c.Key) })
 	}
 	if g.Clearing {
-		r.sendToClearing(q, result.LeftOut)
+		p.sendToClearing(q, result.LeftOut)
 	}
 	if len(s.keys) == 0 {
 		result.Locked = nil
-		return q.reply(response)
+		return p.replica.Reply(q, response)
 	}
-	l := &pb.Lock{Id: asked.Id, Stamp: r.env.Clock.Stamp(), Deadline: asked.Deadline, Age: g.Age, Anchor: asked.Anchor, Members: members, Spans: keys.Points(s.keys)}
-	result.Tangled = r.env.heat.noteLock(l, g.Awaited)
+	l := &pb.Lock{Id: asked.Id, Stamp: p.stripe.Clock.Stamp(), Deadline: asked.Deadline, Age: g.Age, Anchor: asked.Anchor, Members: members, Spans: keys.Points(s.keys)}
+	result.Tangled = p.stripe.heat.noteLock(l, g.Awaited)
 	if onlyRead {
 		l.Shared = keys.Subtract(l.Spans, writtenBy(members))
 	}
-	r.log(&pb.Command{Stamp: l.Stamp, Lock: l}, q, response)
+	p.replica.Log(&pb.Command{Stamp: l.Stamp, Lock: l}, q, response)
 	return true
 }
 
@@ -178,12 +156,12 @@ func writtenBy(members []*pb.Txn) []*pb.Span {
 }
 
 // readPart adds what a member's part depends on to the result, or returns why the member must be left out.
-func (r *Replica) readPart(t *pb.Txn, result *pb.GroupResult) *pb.LeftOut {
-	if err := r.checkWrite(t, t.Then, t.Otherwise); err != nil {
+func (p *Participant) readPart(t *pb.Txn, result *pb.GroupResult) *pb.LeftOut {
+	if err := p.replica.CheckWrite(t, t.Then, t.Otherwise); err != nil {
 		return &pb.LeftOut{Error: pb.AsError(err)}
 	}
-	for key, needsValue := range keys.ReadBy(t, countersFor(t, r.desc, r.env.Window.Policy)) {
-		seen := r.see(key)
+	for key, needsValue := range keys.ReadBy(t, p.replica.Counters(t)) {
+		seen := p.see(key)
 		if seen == nil || needsValue && len(seen.value) > maxLockedValue {
 			return &pb.LeftOut{}
 		}
@@ -194,30 +172,30 @@ func (r *Replica) readPart(t *pb.Txn, result *pb.GroupResult) *pb.LeftOut {
 	return nil
 }
 
-// commitGroup judges each member in turn. Their commands and the decision go in one entry.
-func (r *Replica) commitGroup(q *Request, c *pb.Commit) (answered bool) {
-	g, s := c.Group, &r.env.scratch.group
+// CommitGroup judges each member in turn. Their commands and the decision go in one entry.
+func (p *Participant) CommitGroup(q *concurrency.Guard, c *pb.Commit) (answered bool) {
+	g, s := c.Group, &p.stripe.group
 	defer s.reset()
-	if ok, answered := r.admitGroup(q, g, true); !ok {
+	if ok, answered := p.admitGroup(q, g, true); !ok {
 		return answered
 	}
-	if err := r.checkUndecided(c, r.env.Clock.Now()); err != nil {
-		return q.fail(err)
+	if err := p.checkUndecided(c, p.stripe.Clock.Now()); err != nil {
+		return p.fail(q, err)
 	}
 	for _, locked := range g.Locked {
 		s.note(locked.Key, locked.Version.GetAt(), locked.Version.GetExists(), locked.Version.GetValue())
 	}
 	outcome, judged := &pb.Outcome{Members: newMessages[pb.Outcome](len(g.Members))}, false
 	response, result := newCommitResponse(outcome)
-	result.Results, result.Heat = newMessages[pb.TxnResult](len(g.Members)), r.heatOfGroup(g)
+	result.Results, result.Heat = newMessages[pb.TxnResult](len(g.Members)), p.stripe.heat.ofGroup(g)
 	for i, t := range g.Members {
-		if hasLeft(t) {
+		if HasLeft(t) {
 			continue
 		}
-		m := r.memberOf(q, t)
-		left := r.screen(m, true)
+		m := p.memberOf(q, t)
+		left := p.screen(m, true)
 		if left == nil {
-			left, judged = r.commitMember(m, t, result.Results[i], outcome.Members[i]), true
+			left, judged = p.commitMember(m, t, result.Results[i], outcome.Members[i]), true
 		}
 		if left != nil {
 			left.Member = uint32(i)
@@ -226,63 +204,62 @@ func (r *Replica) commitGroup(q *Request, c *pb.Commit) (answered bool) {
 	}
 	if !judged {
 		outcome.Members = nil
-		return q.reply(response)
+		return p.replica.Reply(q, response)
 	}
 	// Even if no member wrote, their answers rest on locks that must not have been aborted.
-	outcome.At = r.env.Clock.Stamp()
+	outcome.At = p.stripe.Clock.Stamp()
 	decision := &pb.Decision{Id: c.Id, Anchor: c.Anchor, Outcome: outcome, KeepUntil: c.Deadline, Prepared: c.Prepared}
-	r.log(&pb.Command{Stamp: outcome.At, Decision: decision}, q, response)
+	p.replica.Log(&pb.Command{Stamp: outcome.At, Decision: decision}, q, response)
 	return true
 }
 
 // commitMember judges a whole transaction, logs its writes in this range, and notes them all for the later members.
 // It fills in result and outcome, or returns why the member is left out.
-func (r *Replica) commitMember(m *concurrency.Guard, t *pb.Txn, result *pb.TxnResult, outcome *pb.Outcome) *pb.LeftOut {
-	span, s := m.Group().Span, &r.env.scratch.group
-	e := evaluator{counters: countersFor(t, r.desc, r.env.Window.Policy), newest: func(key []byte) (*pb.Version, error) {
+func (p *Participant) commitMember(m *concurrency.Guard, t *pb.Txn, result *pb.TxnResult, outcome *pb.Outcome) *pb.LeftOut {
+	span, s := m.Group().Span, &p.stripe.group
+	e := eval.Evaluator{Counters: p.replica.Counters(t), Newest: func(key []byte) (*pb.Version, error) {
 		seen := s.find(key)
 		if seen == nil && keys.Contains(span, key) {
-			seen = r.see(key)
+			seen = p.see(key)
 		}
 		return s.versionOf(seen)
 	}}
-	v, err := e.evaluate(t)
+	v, err := e.Evaluate(t)
 	if err != nil {
 		return &pb.LeftOut{}
 	}
-	taken := v.taken(v.holds)
-	if taken.err != nil {
-		return &pb.LeftOut{Error: taken.err}
+	taken := v.Taken(v.Holds)
+	if taken.Err != nil {
+		return &pb.LeftOut{Error: taken.Err}
 	}
-	if len(taken.writes) == 0 && !keys.UsesUpKey(t, v.holds) {
-		result.At = r.env.Clock.Stamp()
+	if len(taken.Writes) == 0 && !keys.UsesUpKey(t, v.Holds) {
+		result.At = p.stripe.Clock.Stamp()
 		result.ReadAt = result.At
 		return nil
 	}
-	if err := r.checkWrite(t, keys.Branch(m.Part, v.holds)); err != nil {
+	if err := p.replica.CheckWrite(t, keys.Branch(m.Part, v.Holds), nil); err != nil {
 		return &pb.LeftOut{Error: pb.AsError(err)}
 	}
-	outcome.At, outcome.Succeeded, outcome.Count = r.env.Clock.Stamp(), v.holds, taken.count()
-	result.Succeeded, result.At, result.ReadAt, result.Sums = v.holds, outcome.At, outcome.At-1, taken.sums()
-	if len(taken.writes) == 0 {
+	outcome.At, outcome.Succeeded, outcome.Count = p.stripe.Clock.Stamp(), v.Holds, taken.Count()
+	result.Succeeded, result.At, result.ReadAt, result.Sums = v.Holds, outcome.At, outcome.At-1, taken.Sums()
+	if len(taken.Writes) == 0 {
 		result.At = result.ReadAt
 	}
 	command := commandOf(t, outcome.At, nil, outcome.Count)
-	for _, w := range taken.writes {
+	for _, w := range taken.Writes {
 		if keys.Contains(span, w.Key) {
 			command.Writes = append(command.Writes, w)
 		}
 		s.note(w.Key, outcome.At, w.Kind != pb.Write_DELETE, w.Value)
 	}
 	if keys.NeedsReceipt(t) && keys.Contains(span, m.Part.Anchor) {
-		command.Decision = receiptOf(t, m.Part.Anchor, outcome)
+		command.Decision = ReceiptOf(t, m.Part.Anchor, outcome)
 	} else if keys.Contains(span, m.Part.Anchor) {
-		command.KeyReceipt = keyReceiptOf(t, m.Part.Anchor, outcome.At, v.holds)
+		command.KeyReceipt = KeyReceiptOf(t, m.Part.Anchor, outcome.At, v.Holds)
 	}
-	r.traceCommand(command, t, m.Part.Anchor)
-	r.env.Writes++
-	r.noteLogged(t)
-	r.logMember(command, t)
+	traceCommand(command, t, m.Part.Anchor)
+	p.replica.Committing(t)
+	p.replica.LogMember(command, t)
 	return nil
 }
 

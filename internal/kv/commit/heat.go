@@ -1,4 +1,4 @@
-package replica
+package commit
 
 import (
 	"bytes"
@@ -15,6 +15,8 @@ import (
 
 const (
 	heatSlots = 4096
+	// maxCounted is the most writes of a transaction that counts.
+	maxCounted = 64
 	// With this half-life a key's score is about its rate a second.
 	heatHalfLife = 700 * time.Millisecond
 	// warm is the lowest score worth reporting. A lock across a continent allows few more than that.
@@ -33,7 +35,7 @@ type heat [heatSlots]struct {
 
 // count notes a request as it arrives, so that a key's heat shows even when most must wait for it.
 func (h *heat) count(t *pb.Txn, within *pb.Span, now time.Duration) {
-	if len(t.GetThen()) > fewKeys {
+	if len(t.GetThen()) > maxCounted {
 		return
 	}
 	period := uint32(now / heatHalfLife)
@@ -58,13 +60,13 @@ func (h *heat) countGroup(g *pb.Group, now time.Duration) {
 	}
 }
 
-// heatOfGroup returns the warm keys that a group writes in this range.
-func (r *Replica) heatOfGroup(g *pb.Group) (hot []*pb.Heat) {
+// ofGroup returns the warm keys that a group writes in this range.
+func (h *heat) ofGroup(g *pb.Group) (hot []*pb.Heat) {
 	var told map[uint64]bool
 	for _, t := range g.Members {
 		for _, w := range t.Then {
 			hash := xxhash.Sum64(w.Key)
-			if s := &r.env.heat[hash%heatSlots]; s.hash == hash && s.score >= warm && !told[hash] && keys.Contains(g.Span, w.Key) {
+			if s := &h[hash%heatSlots]; s.hash == hash && s.score >= warm && !told[hash] && keys.Contains(g.Span, w.Key) {
 				if told == nil {
 					told = map[uint64]bool{}
 				}
