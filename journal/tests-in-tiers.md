@@ -28,7 +28,7 @@ The other tests of the same rigs moved to virtual time with them, unchanged: all
 The four of `test/limits` passed 200 runs each at a load average of about 70 on 32 cores, and 30 under the detector. The test of hung tables takes 1 s where it took 7.
 
 `TestYieldLetsInputIn` took all its steps in a millisecond or so. If the kernel held up the thread that had the input, they were all lost together. With six copies on one core, under the detector, it failed 110 runs of 3,000, and now fails none.
-`TestLeaderWidensLargePins` passed 144 runs of 144 on two crowded cores under the detector. We did not reproduce its old failure, so that its cause was the clock is a guess.
+`TestLeaderWidensLargePins` passed 144 runs of 144 on two crowded cores under the detector. We did not reproduce its old failure, so that its cause was the clock is a guess. It has since [moved with its migration](version-floor.md).
 
 ### Unchanged, and run alone
 
@@ -53,7 +53,7 @@ These hold a real limit, for which a count would be a weaker test.
 | `declareLost` in `test/operations` | Repeated after any error | Only after the advice to start the nodes that are down |
 | A line of `TestTrustAllAfterAPowerCut` | Repeated until it passed | Only after exit code 1 with "which is running" |
 | `TestPreviewWarnsAndPins` | A slow round passed without its warning | Such a round must lack the warning, and does not end the test |
-| `TestCatchingUpOnSmallWrites` | Logged memory and bytes | Wants the peak within `--memory`, and at most 1.5 times the missed values sent |
+| `TestCatchingUpOnSmallWrites` | Logged memory and bytes | Wants the peak within `--memory`, and at most 1.5 times the missed values sent. Earlier runs sent 1.25 times. It has not been run since. |
 
 The purges that timed out under stalls were [the product's fault](bugs/stalls-put-off-a-purge.md).
 
@@ -68,7 +68,15 @@ The purges that timed out under stalls were [the product's fault](bugs/stalls-pu
 | A list of their names in `.ci/run` | A renamed test would drop out in silence. |
 | A mark in the test's comment | Chosen. The same search leaves it out of one check and puts it in the other. |
 
-On a crowded machine the quick tier took 1,010 s of CPU, where the whole of `go test ./...` had taken over 3,650. More scenarios were tagged after that.
+These are seconds of CPU, from one run each at a load average of about 70 on 32 cores, which inflates them. No run was timed on two idle cores.
+
+| `go test ./...` | All tests | `sim` | `node` | `query` |
+|---|---|---|---|---|
+| Before | Over 3,650 | 691 | 154 | 131 |
+| Without processes, and with fewer seeds | 1,010 | 401 | 152 | 27 |
+| Without 17 more files of scenarios, and with `GOMAXPROCS=2` | 600 | 179 | 111 | 24 |
+
+From an empty build cache, compiling, vetting and linking add 790. So two cores should need about five minutes for the tests, and eleven or twelve the first time, which misses the aim of ten.
 
 ## Planted faults
 
@@ -76,7 +84,10 @@ On a crowded machine the quick tier took 1,010 s of CPU, where the whole of `go 
 |---|---|
 | Draw by the commit's hash | A rebase or a merge draws again, so nobody can try beforehand what CI will plant. |
 | Draw by the whole tree | Mending a missed fault, or a line of the manual, draws again. |
-| Draw by the product's source, and fail on any miss | Built first. The third fault ever drawn was not caught in hundreds of seeds. With one fault in 20 like that, nearly half of all changes would fail by luck. |
+| Draw by the product's source, and fail on any miss | Built first. The third fault ever drawn was not caught in hundreds of seeds. |
 | Twelve steady faults, twelve drawn, and a failure if one of the first or half of the second are missed | Chosen. Each miss is printed, and `make long` fails on any. |
+
+A sample of 80 then found two that are not caught: "going on from before a snapshot that had to wait" and "split: a snapshot without the span deletes that have yet to arrive". Neither has been looked into.
+At that rate, failing on any drawn fault would refuse one change in four, and failing on half of them fewer than one in a million.
 
 The cheap causes of a miss are now found at every change: `go test ./test/planted` checks the types of each faulty file, and that each fault's test exists. That takes about 10 s for them all.
