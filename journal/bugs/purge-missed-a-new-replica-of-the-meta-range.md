@@ -10,7 +10,7 @@
 
 **Cost.** One more scrub of that node.
 
-**Not settled.** Snapshots of other ranges void nothing, since steady rebalancing could then keep a purge from ending. Their premises are blanked as they arrive, and a deletion that they lack calls for a scrub once it is applied. Two gaps are suspected from reading, and neither has been tried:
+**Suspects.** Snapshots of other ranges voided nothing, since steady rebalancing could then keep a purge from ending. Their premises are blanked as they arrive, and a deletion that they lack calls for a scrub once it is applied. Two gaps were suspected from reading, and [the first was real](purge-missed-a-late-snapshot.md):
 
 - A node could confirm between installing such a snapshot and applying the deletion.
 - A snapshot could bring a rewind's staged numbers of another range's erased keys, which a split copied, from a sender that has yet to drop them.

@@ -1,13 +1,16 @@
 package sim
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/ebbkv/ebb/client"
+	"github.com/ebbkv/ebb/internal/base/pb"
 )
 
 // awaitPurged searches every disk for the tenant's secret, which each of these puts somewhere outside the tenant's keys.
@@ -120,6 +123,42 @@ func TestPurgeReachesANodeThatIsGivenTheMetaRangeAfterItsScrub(t *testing.T) {
 		c.driver.Sleep(10 * time.Second)
 		c.retire(c.metaMachines()[0])
 		y.awaitPurged()
+		y.end()
+	})
+}
+
+// The snapshot is taken before the keys are deleted, and is installed after its receiver's scrub. The log then does not reach that node.
+func TestPurgeWaitsForANodeThatASnapshotHasGivenTheKeys(t *testing.T) {
+	play(t, calm(4), func(c *cluster) {
+		y := c.newTenancy(2)
+		gone := y.tenants[0]
+		key := string(gone.key("sum"))
+		id, holders := c.routeOf(key).Range.Id, c.replicasOf(key)
+		spare := c.machines[slices.IndexFunc(c.machines, func(m *machine) bool { return !slices.Contains(holders, m) })]
+		y.eraseSoon(gone)
+		const held, starved = 8 * time.Second, 40 * time.Second
+		sent, streams := time.Duration(0), map[uint64]bool{}
+		c.network.Divert = func(_, to string, message any) (time.Duration, bool) {
+			req, _ := message.(*pb.Request)
+			p, _ := message.(*pb.Packet)
+			chunk := req.GetSnapshotChunk()
+			if chunk.GetRange().GetId() == id && to == spare.address {
+				streams[chunk.Stream] = true
+			}
+			switch since := c.world.Now() - sent; {
+			case chunk.GetLast() && streams[chunk.Stream] && (sent == 0 || since < held):
+				sent = cmp.Or(sent, c.world.Now())
+				return sent + held - c.world.Now(), false
+			case req.GetConfirmErasures().GetPurged() > 0:
+				return 0, sent == 0 || since < held+2*time.Second
+			case sent != 0 && since < starved && to == spare.address:
+				return 0, slices.ContainsFunc(p.GetMessages(), func(m *pb.RangeMessage) bool { return m.Range == id })
+			}
+			return 0, false
+		}
+		c.decommission(holders[2])
+		y.awaitPurged()
+		c.network.Divert = nil
 		y.end()
 	})
 }

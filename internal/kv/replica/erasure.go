@@ -116,8 +116,8 @@ func (r *Replica) HoldsValuesOf(set []*pb.Span) bool {
 }
 
 // DropStagedValues removes the numbers that rewinds have worked out for some keys, of which the replica must have no versions.
-// A split copies whole pieces, so those may be another range's keys.
-func (r *Replica) DropStagedValues(set []*pb.Span) {
+// A split copies whole pieces, so those may be another range's keys. It reports whether there were any.
+func (r *Replica) DropStagedValues(set []*pb.Span) (dropped bool) {
 	erased := func(v *pb.Replayed) bool { return keys.Has(set, v.Key) }
 	for i, piece := range r.staged {
 		if slices.ContainsFunc(piece.Exceptions.GetValues(), erased) {
@@ -126,6 +126,8 @@ func (r *Replica) DropStagedValues(set []*pb.Span) {
 			r.staged = slices.Clone(r.staged)
 			r.staged[i] = piece
 			r.records().set(keyOfStaged(piece), piece)
+			dropped = true
 		}
 	}
+	return dropped
 }

@@ -34,6 +34,8 @@ type scrubber struct {
 	running bool
 	// void says that the running scrub will not count.
 	void bool
+	// arrivals counts the replicas that have brought erased values.
+	arrivals uint64
 	// cutsLog is set while the log before the position logCut is being removed.
 	cutsLog  bool
 	logCut   int64
@@ -77,8 +79,17 @@ func (s *Store) ConfirmErasures(c *pb.ConfirmErasures) error {
 			why = "has yet to hear of it"
 		} else if c.GetPurged() > 0 && (s.scrub.done < c.Purged || len(s.shared.Unscrubbed) > 0) {
 			why = *cmp.Or(s.scrub.doing.Load(), new("has yet to begin"))
+		} else if c.GetPurged() > 0 && slices.ContainsFunc(s.receiver.incoming, func(in *incoming) bool { return in.clearing != nil }) {
+			why = installing
 		}
 	})
+	if err == nil && why == "" && c.GetPurged() > 0 { // the node may have crashed just after a snapshot
+		err = s.loop.visitAll(func(r *replica.Replica) {
+			if s.noteValues(r); len(s.shared.Unscrubbed) > 0 {
+				why = "has been sent the keys again, and has yet to delete them"
+			}
+		})
+	}
 	if err == nil && why == "" && c.GetHidden() > 0 {
 		err = s.loop.visitAll(func(r *replica.Replica) {
 			if r.LogErasures(); !r.HasLoggedErasures() {
@@ -129,6 +140,20 @@ func (s *Store) voidScrub() {
 	}
 }
 
+// noteValues calls for another scrub if a replica has values that are due to go. A snapshot brings those if it was taken before
+// its range had deleted them. The deletion may never be applied here, since another snapshot may overtake it.
+func (s *Store) noteValues(r *replica.Replica) {
+	e := &s.shared.Erasures
+	if len(e.Doomed) == 0 || r.Stopped() {
+		return
+	}
+	if staged := r.DropStagedValues(e.Doomed); staged || r.HoldsValuesOf(e.Doomed) {
+		set := keys.Union(keys.Clip(e.Doomed, r.Range().Span), keys.OfErasures(e.GetEntries()[e.GetPurged():e.GetDue()]))
+		s.shared.Unscrubbed, s.scrub.arrivals = keys.Union(s.shared.Unscrubbed, set), s.scrub.arrivals+1
+		s.saveScrubbed(0)
+	}
+}
+
 func (s *Store) saveScrubbed(id uint64) {
 	s.loop.commit()
 	b := s.engine.NewBatch()
@@ -173,7 +198,11 @@ func (s *Store) awaitOnLoop(check func() (why string)) error {
 }
 
 func (s *Store) awaitDeletions(set []*pb.Span) error {
+	var arrivals uint64
 	err := s.poll(func() (why string, _ error) {
+		if err := s.loop.onLoop(func() { arrivals = s.scrub.arrivals }); err != nil {
+			return "", err
+		}
 		if err := s.loop.visitAll(func(r *replica.Replica) {
 			switch {
 			case r.Stopped() || s.loop.ingesting > 0:
@@ -191,7 +220,9 @@ func (s *Store) awaitDeletions(set []*pb.Span) error {
 	})
 	// Whatever a replica deletes from here on calls for another scrub.
 	return cmp.Or(err, s.awaitOnLoop(func() string {
-		s.shared.Unscrubbed = keys.Subtract(s.shared.Unscrubbed, set)
+		if s.scrub.arrivals == arrivals {
+			s.shared.Unscrubbed = keys.Subtract(s.shared.Unscrubbed, set)
+		}
 		s.loop.commit()
 		return ""
 	}))

@@ -29,6 +29,8 @@ type snapshotReceiver struct {
 	space *diskSpace
 	// expectMeta is called when an offer of the meta range is accepted, before any of its data arrives.
 	expectMeta func()
+	// arrived is given each replica that has just been installed.
+	arrived func(*replica.Replica)
 
 	incoming  []*incoming
 	installed uint64
@@ -218,7 +220,11 @@ func (s *snapshotReceiver) install(in *incoming) (err error) {
 			stopped = s.loop.onLoop(func() { err = old.Resume() })
 		}
 	} else if err == nil {
-		stopped = s.loop.onLoop(func() { err = s.restore(desc, old, records) })
+		stopped = s.loop.onLoop(func() {
+			if err = s.restore(desc, old, records); err == nil && s.loop.replicas.byID[desc.Id] != nil {
+				s.arrived(s.loop.replicas.byID[desc.Id])
+			}
+		})
 	}
 	s.fail(err)
 	return cmp.Or(stopped, err, refusal)

@@ -33,6 +33,7 @@ func (e *Engine) Scrub(ctx context.Context, set []*pb.Span) (gone func() (bool, 
 		func() error { return e.blankPremises(ctx) },
 		e.FlushSeldom,
 		func() error { return e.compactBlanked(ctx) },
+		func() error { return e.compactDeletedPremises(ctx) },
 		func() error { return e.compactErased(ctx, set) },
 		// Pebble goes only as deep as the tables were when it was asked, and may have moved one down meanwhile.
 		func() error { return e.compactErased(ctx, set) },

@@ -69,6 +69,46 @@ func TestScrubLeavesAnErasedValueInNoFile(t *testing.T) {
 	}
 }
 
+// The version that quotes the value lies in a table far from the erased key, and its deletion has yet to come down to it.
+func TestScrubReachesThePremiseOfACollectedVersion(t *testing.T) {
+	for name, size := range map[string]int{"in a table": 100, "in a blob file": largeValue} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			fs, sought, erased := vfs.NewMem(), secret.New(rand.New(rand.NewPCG(1, 2))), []*pb.Span{keys.Point([]byte("a"))}
+			f, _ := openFragile(t, fs, "data")
+			defer func() { f.must(f.engine.Close()) }()
+			premises, err := (&pb.Premises{Conditions: []*pb.Condition{{Target: pb.Condition_VALUE, Key: []byte("a"), Value: sought.Value}}}).MarshalVT()
+			f.must(err)
+			f.commit(func(b *Batch) {
+				b.Write(User, []byte("y"), 10, Stored{Exists: true, Value: make([]byte, size), Premises: premises})
+				b.Write(User, []byte("z"), 10, Stored{Exists: true, Value: make([]byte, size)})
+			})
+			f.must(f.engine.compactAll())
+			var version []byte
+			f.must(f.engine.walk(t.Context(), regionUser, keys.Point([]byte("y")), func(key, _ []byte) error {
+				version = bytes.Clone(key)
+				return nil
+			}))
+			f.must(f.engine.db.Delete(version, pebble.NoSync)) // as the collector does
+			f.must(f.engine.db.Flush())
+			if found, err := sought.Files(fs, "data"); len(found) == 0 {
+				t.Fatalf("the value has gone without a scrub: %v", err)
+			}
+			f.engine.SetErased(erased)
+			gone, err := f.engine.Scrub(t.Context(), erased)
+			f.must(err)
+			f.await("the old files to go", func() bool {
+				done, err := gone()
+				f.must(err)
+				return done
+			})
+			if found, err := sought.Files(fs, "data"); len(found) > 0 || err != nil || f.stored() != 1 {
+				t.Errorf("the value is in %v (%v), and %d versions are left", found, err, f.stored())
+			}
+		})
+	}
+}
+
 // The sender has yet to scrub its files, and the receiver may have finished.
 func TestSnapshotBringsNoPremiseAboutAnErasedKey(t *testing.T) {
 	from, to, span := newFixture(t), newFixture(t), keys.Prefix([]byte("m"))
