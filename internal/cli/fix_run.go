@@ -255,8 +255,8 @@ func (a *app) printFixOutcome(job client.Rewind) {
 	}
 	if job.Fix.Account.Kept > 0 {
 		a.printf("To list what it left: %s", a.command("rewinds", id, "--conflicts"))
-		if job.Fix.Plan.Stored.Given() {
-			a.printf("To fix that too, draft it again from the present values.")
+		if job.Fix.Plan.Stored.Given() && view.OutcomeOfFix(job).Count(client.Overwritten, client.NotWritten) > 0 {
+			a.printf("Draft again only what is still wrong, from the present values. A write that is in the way may be the same correction.")
 		}
 	}
 	if job.Undoable() {

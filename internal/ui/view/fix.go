@@ -2,6 +2,7 @@ package view
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -182,12 +183,13 @@ var fixReasons = map[client.FixReason]string{
 
 // FixReason words why a fix leaves something.
 func FixReason(reason client.FixReason, plan client.FixPlan) string {
-	if reason == client.Overwritten && plan.Revert == nil && plan.Set == nil {
+	switch drafted := plan.Stored.Given(); {
+	case drafted && reason == client.Overwritten:
 		return "a key has been written since the draft read it"
-	} else if words, known := fixReasons[reason]; known {
-		return words
+	case drafted && reason == client.EarlierFix:
+		return "an earlier fix has committed it already"
 	}
-	return reason.String()
+	return cmp.Or(fixReasons[reason], reason.String())
 }
 
 // FixConflict words one conflict. show shows a time.
