@@ -364,9 +364,10 @@ func TestATryCarriesEveryFieldOfATransaction(t *testing.T) {
 		last := slices.IndexFunc(f.delivered, func(req *pb.Request) bool { return req.GetTxn().GetAttempt() > 0 })
 		retry := f.delivered[last].GetTxn().CloneVT()
 		// A batch cannot have the other fields.
-		_, err = f.r.Txn(f.ctx, &pb.Txn{Then: writes, Alone: true})
+		_, err = f.r.Txn(f.ctx, &pb.Txn{Then: writes, Alone: true, Force: true})
 		f.succeeds(err)
-		retry.Alone = f.delivered[len(f.delivered)-1].GetTxn().GetAlone()
+		batch := f.delivered[len(f.delivered)-1].GetTxn()
+		retry.Alone, retry.Force = batch.Alone, batch.Force
 		// A forwarded try goes as it is, with its sender's number and dates.
 		forwarded := retry.CloneVT()
 		forwarded.Client, forwarded.Alone, forwarded.AtReceiptKey = retry.Client+1, false, true
