@@ -75,6 +75,9 @@ func (c *cluster) declareLost(id uint32) error {
 	return c.setState(id, client.Lost)
 }
 
+// unrecorded is the reason of the jobs that a scenario judges by itself.
+const unrecorded = "unrecorded"
+
 // endJobs succeeds when every job has ended, and puts their outcomes in the record.
 func (c *cluster) endJobs() error {
 	ctx, cancel := c.admin.context()
@@ -85,6 +88,10 @@ func (c *cluster) endJobs() error {
 		}
 		i := slices.IndexFunc(c.rewinds, func(r *rewind) bool { return r.Name == job.Reason })
 		switch {
+		case job.Reason == unrecorded && job.Ended():
+			continue
+		case job.Reason == unrecorded:
+			return fmt.Errorf("%+v", job)
 		case i < 0 || c.rewinds[i].id != 0 && c.rewinds[i].id != job.ID:
 			c.fail("applied twice", "nobody asked for %+v", job)
 		case !job.Ended():

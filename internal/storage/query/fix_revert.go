@@ -22,7 +22,7 @@ type reverter struct {
 	stays func(txn uint64, at int64) bool
 	// after is the timestamp above which writes may be chosen.
 	after int64
-	// passes are the span deletes that stay, oldest first.
+	// passes are the span deletes that are on, oldest first. Even a chosen one holds what it passed over, since it may stay.
 	passes []mvcc.SpanDelete
 
 	// The rest is of the present key, and keeps its memory for the next.
@@ -54,7 +54,7 @@ func (p *page) newReverter(q *pb.FixQuery, stays func(txn uint64, at int64) bool
 	limits.Oldest = 0
 	held, err := p.reader.FirstSpanDeletes(p.request.Spans, r.after, p.request.At, func(d mvcc.SpanDelete) bool {
 		w := &d.Writes[0]
-		return w.On && w.At > r.after && !r.chooses(w)
+		return w.On && w.At > r.after
 	}, limits)
 	r.passes, p.end = held.Found, held.End
 	slices.SortStableFunc(r.passes, func(a, b mvcc.SpanDelete) int { return int(a.Writes[0].At - b.Writes[0].At) })
@@ -181,7 +181,7 @@ func (r *reverter) gather(key []byte, base pastWrite) (value []byte, exists, who
 	// pass enters a span delete that found the key absent, and so left no version.
 	pass := func(before int64) {
 		for ; len(passes) > 0 && passes[0].Writes[0].At < before; passes = passes[1:] {
-			if n := len(r.writes); n > 0 && r.writes[n-1].Kind == chain.Absent && passes[0].Has(key) {
+			if n := len(r.writes); n > 0 && r.writes[n-1].Kind == chain.Absent && r.past[r.origins[n-1]].At < passes[0].Writes[0].At && passes[0].Has(key) {
 				r.past = append(r.past, pastWrite{Write: passes[0].Writes[0], claim: -1})
 				r.writes, r.origins = append(r.writes, revert.Write{Kind: chain.Absent}), append(r.origins, len(r.past)-1)
 			}
