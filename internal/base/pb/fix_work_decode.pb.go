@@ -82,6 +82,8 @@ func (m *StoredDraft) decode(data []byte, borrow bool) error {
 			}
 		case 7:
 			m.AppliedBy = d.string()
+		case 8:
+			m.Begun = int64(d.varint())
 		default:
 			d.unknown(&m.unknownFields)
 		}

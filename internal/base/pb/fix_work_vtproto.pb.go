@@ -121,6 +121,7 @@ func (m *StoredDraft) CloneVT() *StoredDraft {
 	r.Expires = m.Expires
 	r.User = m.User
 	r.AppliedBy = m.AppliedBy
+	r.Begun = m.Begun
 	if rhs := m.Jobs; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -448,6 +449,11 @@ func (m *StoredDraft) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Begun != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Begun))
+		i--
+		dAtA[i] = 0x40
 	}
 	if len(m.AppliedBy) > 0 {
 		i -= len(m.AppliedBy)
@@ -825,6 +831,9 @@ func (m *StoredDraft) SizeVT() (n int) {
 	l = len(m.AppliedBy)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Begun != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Begun))
 	}
 	n += len(m.unknownFields)
 	return n

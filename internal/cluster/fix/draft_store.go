@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/sha256"
+	"encoding/binary"
 	"fmt"
 	"slices"
 	"time"
@@ -18,9 +19,10 @@ import (
 
 const (
 	draftRecordPrefix = "fix/draft/"       // + the draft's name: a pb.StoredDraft
-	draftPiecePrefix  = "fix/draft-piece/" // + the draft's name + index: some of its bytes
+	draftPiecePrefix  = "fix/draft-piece/" // + the draft's name + index: StoredDraft.begun, in pieceHead bytes, and some of the draft's
 	// + the draft's name + a job: the pb.FixReason of each transaction, in a byte
 	draftOutcomePrefix = "fix/draft-outcome/"
+	pieceHead          = 8
 	// draftLife is how long a draft is kept after it was last sent or started. That outlasts a saved preview of it.
 	draftLife = 25 * time.Hour
 	// Past these, a user's oldest drafts make room. Nobody's are dropped for another's.
@@ -30,7 +32,7 @@ const (
 	maxDraftJobs   = 32
 )
 
-var errDraftGone = pb.Errorf(pb.Code_NOT_FOUND, "the cluster does not have the fix's draft: it keeps one for a day, and drops it if any of its keys is erased")
+var errDraftGone = pb.Errorf(pb.Code_NOT_FOUND, "the cluster does not have the fix's draft: it keeps one for a day, or until a later erasure is purged; send it again")
 
 func nameOfDraft(d *pb.Draft) string { return fmt.Sprintf("%x-%d", d.Digest, d.Bytes) }
 
@@ -67,9 +69,9 @@ func PutDraft(ctx context.Context, db *meta.DB, user string, put *pb.PutDraft) (
 			return pb.Errorf(pb.Code_INVALID, "the draft has more bytes than it says, or too many pieces")
 		default:
 			if stored.Draft == nil {
-				stored.Draft, stored.User, err = put.Draft, user, makeRoomForDraft(tx, user, put.Draft)
+				stored.Draft, stored.User, stored.Begun, err = put.Draft, user, tx.Now(), makeRoomForDraft(tx, user, put.Draft)
 			}
-			tx.Put(keyOfPiece(put.Draft, stored.Pieces), put.Data)
+			tx.Put(keyOfPiece(put.Draft, stored.Pieces), append(binary.BigEndian.AppendUint64(nil, uint64(stored.Begun)), put.Data...))
 			stored.Bytes, stored.Pieces = stored.Bytes+size, stored.Pieces+1
 		}
 		if stored.Draft != nil {
@@ -143,10 +145,10 @@ func loadDraft(ctx context.Context, db *meta.DB, d *pb.Draft) (*pb.DraftContent,
 		e, err := db.Get(ctx, keyOfPiece(d, piece))
 		if err != nil {
 			return nil, err
-		} else if e.At == 0 {
+		} else if len(e.Value) <= pieceHead {
 			return nil, errDraftGone
 		}
-		data = append(data, e.Value...)
+		data = append(data, e.Value[pieceHead:]...)
 	}
 	content := new(pb.DraftContent)
 	if sum := sha256.Sum256(data); !bytes.Equal(sum[:], d.Digest) || content.UnmarshalVT(data) != nil {

@@ -80,7 +80,9 @@ type Spec struct {
 
 // Check refuses a fix whose expressions are not valid.
 func Check(f *pb.Fix) error {
-	if set := f.GetSet(); set != nil {
+	if set := f.GetSet(); set.GetWhere() == pb.ErasedExpression {
+		return errErasedExpression
+	} else if set != nil {
 		return query.CheckSet(set)
 	}
 	return nil

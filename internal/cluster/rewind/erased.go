@@ -37,7 +37,7 @@ func (j *Jobs) awaitErasures(ctx context.Context) error {
 // awaitErasuresFor is awaitErasures if hideErased could have anything to take out of the records.
 func (j *Jobs) awaitErasuresFor(ctx context.Context, jobs ...*pb.Job) error {
 	for _, job := range jobs {
-		if a := job.GetAccount(); job.GetNarrowing() != nil && !undecided(job) ||
+		if a := job.GetAccount(); (job.GetNarrowing() != nil || job.GetFix().GetSet() != nil) && !undecided(job) ||
 			len(a.GetNegativeKeys())+len(a.GetAddsOnlyKeys())+len(a.GetHolding())+len(a.GetOutsidePrefixes())+len(a.GetOutsideSpans()) > 0 {
 			return j.awaitErasures(ctx)
 		}

@@ -7,11 +7,12 @@ import (
 
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/cluster/fix"
 	"github.com/ebbkv/ebb/internal/cluster/meta"
 )
 
 // Three records can quote an erased value. A job and a saved preview have the expression that chose their transactions,
-// and a job's last pieces have the numbers that its plan worked out.
+// and a job's last pieces have the numbers that its plan worked out. Package fix knows what a fix can quote.
 
 // withoutQuotes returns a narrowing of some spans without its expression, or nil if it has none or no later erasure has met those.
 func withoutQuotes(n *pb.Narrowing, spans []*pb.Span, erasures []*pb.ErasedKeys_Entry) *pb.Narrowing {
@@ -39,7 +40,7 @@ func unquoteJob(job *pb.Job, erasures []*pb.ErasedKeys_Entry) bool {
 	if n != nil {
 		job.Narrowing = n
 	}
-	return n != nil
+	return fix.Unquote(job.Fix, spans, erasures) || n != nil
 }
 
 // unquotePreview does the same for a saved preview.
@@ -48,7 +49,8 @@ func unquotePreview(saved *pb.SavedPreview, erasures []*pb.ErasedKeys_Entry) boo
 	if n != nil {
 		saved.Plan.Narrowing = n
 	}
-	return n != nil
+	inQuestion := fix.Unquote(saved.Question.GetFix(), saved.Plan.GetSpans(), erasures)
+	return fix.Unquote(saved.Plan.GetFix(), saved.Plan.GetSpans(), erasures) || inQuestion || n != nil
 }
 
 // unquoted returns what the erasures make of a record, or nil if it stays as it is.
@@ -65,7 +67,8 @@ func unquoted(key, value []byte, erasures []*pb.ErasedKeys_Entry) []byte {
 // MayQuote reports whether a version in the meta range may have a value of the erasures that are due to be purged.
 func MayQuote(key, value []byte, all keys.Erasures) bool {
 	if !bytes.HasPrefix(key, []byte(lastPiecesPrefix)) {
-		return unquoted(key, value, all.GetEntries()[:all.GetDue()]) != nil
+		due := all.GetEntries()[:all.GetDue()]
+		return unquoted(key, value, due) != nil || fix.DraftMayQuote(key, value, due)
 	}
 	last := new(pb.Resolve)
 	return last.UnmarshalVT(value) == nil && slices.ContainsFunc(last.Pieces, func(piece *pb.Stage) bool {
@@ -93,5 +96,5 @@ func (j *Jobs) Unquote(ctx context.Context, erasures []*pb.ErasedKeys_Entry) err
 			return err
 		}
 	}
-	return nil
+	return j.cfg.Meta.Update(ctx, func(tx *meta.Tx) error { return fix.DropDraftsBefore(tx, erasures) })
 }

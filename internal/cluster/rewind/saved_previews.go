@@ -76,7 +76,7 @@ func (j *Jobs) GetPreview(ctx context.Context, id string) (saved *pb.SavedPrevie
 		saved, err = j.savedPreview(tx, id)
 		return err
 	})
-	if err == nil && saved.Plan.GetNarrowing() != nil {
+	if err == nil && (saved.Plan.GetNarrowing() != nil || saved.Plan.GetFix().GetSet() != nil) {
 		err = j.awaitErasures(ctx)
 		unquotePreview(saved, j.erasures())
 	}

@@ -20,11 +20,11 @@ import (
 // Memos are fixed key by key, so each is judged by its own history.
 
 var (
-	accounts   = []string{"c0", "c1", "c2", "c3", "f0", "f1", "f2", "f3", "k0", "k1"} // documents that always exist
+	lasting    = []string{"c0", "c1", "c2", "c3", "f0", "f1", "f2", "f3", "k0", "k1"} // documents that always exist
 	passing    = []string{"g0", "g1", "g2", "g3"}                                     // documents that come and go
 	balances   = []string{"a0", "a1", "h0", "h1"}                                     // numbers that are added to
 	memos      = []string{"n0", "n1", "n2", "n3", "n4", "n5", "n6", "n7", "p0", "p1", "p2", "p3"}
-	ledgerKeys = slices.Concat(accounts, passing, balances)
+	ledgerKeys = slices.Concat(lasting, passing, balances)
 )
 
 // sheet is every document, and with only Owed, a balance.
@@ -121,7 +121,7 @@ func (m *fixModel) checkLedger(history []keyVersion) error {
 // replay returns what the transactions that are in effect meant.
 func (m *fixModel) replay() map[string]sheet {
 	books := map[string]sheet{}
-	for _, key := range slices.Concat(accounts, balances) {
+	for _, key := range slices.Concat(lasting, balances) {
 		books[key] = sheet{}
 	}
 	for _, t := range m.committed {

@@ -98,7 +98,7 @@ func encodeSheet(s sheet) []byte {
 func (o *office) open() {
 	o.found()
 	var writes []client.Write
-	for _, key := range slices.Concat(accounts, memos) {
+	for _, key := range slices.Concat(lasting, memos) {
 		writes = append(writes, client.Put([]byte(key), encodeSheet(sheet{})))
 	}
 	for _, key := range balances {
@@ -165,7 +165,7 @@ func (o *office) mean(names []string, read []client.Version, clears bool) []clie
 }
 
 func (o *office) documents() []string {
-	names := some(o.world, slices.Concat(accounts, passing), pick(o.world, 1, 1, 1, 2, 2, 3))
+	names := some(o.world, slices.Concat(lasting, passing), pick(o.world, 1, 1, 1, 2, 2, 3))
 	o.world.Rand.Shuffle(len(names), func(i, j int) { names[i], names[j] = names[j], names[i] })
 	return names
 }

@@ -121,7 +121,10 @@ func (u *User) shown(job *pb.Job, spans []*pb.Span, allSpans bool) *pb.Job {
 	if !job.Partial {
 		return job
 	}
-	job.Narrowing, job.Drift = nil, nil
+	job.Narrowing, job.Drift, job.FixAccount, job.Progress = nil, nil, nil, nil
+	if job.Fix.GetSet() != nil { // its expressions may quote any of its keys
+		job.Fix.Source = &pb.Fix_Set{Set: new(pb.FixSet)}
+	}
 	job.Spans = keys.Subtract(spans, hidden)
 	job.List = nil // it counts keys that u may not see
 	if job.SpanCount = uint64(len(job.Spans)); !allSpans {
