@@ -1,0 +1,219 @@
+//go:build integration
+
+package main
+
+import (
+	"bytes"
+	"context"
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/ebbkv/ebb/client"
+	"github.com/ebbkv/ebb/internal/harness/devcluster"
+	"github.com/ebbkv/ebb/internal/harness/devcluster/devtest"
+)
+
+var (
+	fixRows    = flag.Int("fix-rows", 3_000_000, "how many invoices BenchmarkFix repairs")
+	fixNodes   = flag.Int("fix-nodes", 12, "how many nodes of two cores it starts")
+	fixRate    = flag.Int("fix-rate", 6000, "how many other requests a second it sends, of which a fifth update an invoice")
+	fixProfile = flag.String("fix-profile", "", "a command to start beside each step, with the step's name in $1 and a node's address in $2")
+)
+
+func invoiceKey(n int) []byte { return fmt.Appendf(nil, "invoice/%09d", n) }
+
+// invoiceValue returns about 300 bytes.
+func invoiceValue(n int, blank bool, reminders int) []byte {
+	address := fmt.Sprintf("%d High Street, %x", n%977, n*2654435761%(1<<24))
+	if blank {
+		address = ""
+	}
+	return fmt.Appendf(nil, `{"tenant":"t%02d","number":%d,"customer":%d,"address":%q,"status":"open","due":"2027-02-%02d","reminders":%d,`+
+		`"lines":[{"item":"pro","quantity":1,"price":%d},{"item":"seats","quantity":3,"price":500}],"reference":"%016x","net":%d,"tax":%d,"total":%d}`,
+		n%50, n, n*7919%100_000, address, 1+n%28, reminders, n%9000, uint64(n)*0x9e3779b97f4a7c15, n%9000+1500, (n%9000+1500)/5, (n%9000+1500)*6/5)
+}
+
+// rewrite puts every invoice, so many at a time.
+func rewrite(ctx context.Context, size int, commit func(first int, writes []client.Write) error, value func(n int) []byte) error {
+	var writers errgroup.Group
+	const width = 96
+	for w := range width {
+		writers.Go(func() error {
+			for first, end := w**fixRows/width, (w+1)**fixRows/width; first < end && ctx.Err() == nil; first += size {
+				var writes []client.Write
+				for n := first; n < min(first+size, end); n++ {
+					writes = append(writes, client.Put(invoiceKey(n), value(n)))
+				}
+				if err := commit(first, writes); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+	}
+	return writers.Wait()
+}
+
+// bystanders are requests that arrive at a steady rate, however long earlier ones take.
+type bystanders struct {
+	mu            sync.Mutex
+	gets, updates []time.Duration
+	failed        int
+}
+
+func (o *bystanders) run(ctx context.Context, c *client.Client) {
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	for began, n := time.Now(), 0; ctx.Err() == nil; n++ {
+		due := began.Add(time.Duration(n) * time.Second / time.Duration(*fixRate))
+		time.Sleep(time.Until(due))
+		calls.Go(func() {
+			key, times, err := invoiceKey(rand.IntN(*fixRows)), &o.gets, error(nil)
+			if n%5 != 0 {
+				_, err = c.Get(context.WithoutCancel(ctx), key)
+			} else {
+				times = &o.updates
+				_, err = c.Update(context.WithoutCancel(ctx), [][]byte{key}, func(now []client.Version) ([]client.Write, error) {
+					return []client.Write{client.Put(key, bytes.Replace(now[0].Value, []byte(`"open"`), []byte(`"paid"`), 1))}, nil
+				})
+			}
+			o.mu.Lock()
+			defer o.mu.Unlock()
+			if *times = append(*times, time.Since(due)); err != nil {
+				o.failed++
+			}
+		})
+	}
+}
+
+// take returns the p99s in milliseconds since it was last called.
+func (o *bystanders) take() (gets, updates float64) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	p99 := func(times *[]time.Duration) (ms float64) {
+		if slices.Sort(*times); len(*times) > 0 {
+			ms, *times = (*times)[len(*times)*99/100].Seconds()*1000, nil
+		}
+		return ms
+	}
+	return p99(&o.gets), p99(&o.updates)
+}
+
+// usageOf returns the nodes' processor time in all, and the highest peak of their memory in MiB.
+func usageOf(cluster *devcluster.Cluster) (seconds, peak float64) {
+	for i := range cluster.Endpoints() {
+		stat, _ := os.ReadFile(fmt.Sprintf("/proc/%d/stat", cluster.Pid(i)))
+		if fields := strings.Fields(string(stat)); len(fields) > 14 {
+			user, _ := strconv.ParseFloat(fields[13], 64)
+			system, _ := strconv.ParseFloat(fields[14], 64)
+			seconds += (user + system) / 100
+		}
+		status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", cluster.Pid(i)))
+		if _, rest, found := strings.Cut(string(status), "VmHWM:"); found {
+			kib, _ := strconv.ParseFloat(strings.Fields(rest)[0], 64)
+			peak = max(peak, kib/1024)
+		}
+	}
+	return seconds, peak
+}
+
+// BenchmarkFix reverts one field of invoices that have all been edited since, beside other requests. Run it with -benchtime 1x.
+// In "field", a script has blanked the field 200 invoices at a time, and --field is given. In "whole" it is not, so those transactions go whole.
+// In "across", each bad transaction has one invoice, and adds to a balance in another range.
+func BenchmarkFix(b *testing.B) {
+	for _, kind := range []string{"field", "whole", "across"} {
+		b.Run(kind, func(b *testing.B) { benchmarkFix(b, kind) })
+	}
+}
+
+func benchmarkFix(b *testing.B, kind string) {
+	ctx, rows, check := b.Context(), *fixRows, func(err error) {
+		if b.Helper(); err != nil {
+			b.Fatal(err)
+		}
+	}
+	options := devcluster.Options{
+		Nodes:    *fixNodes,
+		Wrap:     func(int) []string { return []string{"env", "GOMAXPROCS=2"} },
+		NodeArgs: func(int) []string { return []string{"--memory", "2GiB"} },
+	}
+	for i := range *fixNodes {
+		options.SplitKeys = append(options.SplitKeys, fmt.Appendf(nil, "balance/%05d", i*100_000 / *fixNodes))
+	}
+	for i, ranges := 0, 8**fixNodes; i < ranges; i++ {
+		options.SplitKeys = append(options.SplitKeys, invoiceKey(i*rows/ranges))
+	}
+	cluster := devtest.Start(b, options)
+	c, err := client.Open(client.Options{Endpoints: cluster.Endpoints(), Timeout: time.Minute})
+	check(err)
+	defer c.Close()
+	batch := func(_ int, writes []client.Write) error {
+		_, err := c.Batch(ctx, writes)
+		return err
+	}
+	check(rewrite(ctx, 500, batch, func(n int) []byte { return invoiceValue(n, false, 0) }))
+	plan := client.FixPlan{Spans: []client.Span{client.All()}, Filter: client.Filter{Tags: []string{"bad"}}, Revert: new(client.Revert)}
+	size := map[string]int{"field": 200, "whole": 200, "across": 1}[kind]
+	check(rewrite(ctx, size, func(first int, writes []client.Write) error {
+		if kind == "across" {
+			writes = append(writes, client.Add(fmt.Appendf(nil, "balance/%05d", first*7919%100_000), 1))
+		}
+		_, err := c.Txn(ctx, client.Txn{Then: writes, Tag: "bad"})
+		return err
+	}, func(n int) []byte { return invoiceValue(n, true, 0) }))
+	check(rewrite(ctx, 500, batch, func(n int) []byte { return invoiceValue(n, true, 1) }))
+	if kind == "field" {
+		plan.Revert = &client.Revert{Fields: []string{"address"}, Cut: true}
+	}
+
+	var others bystanders
+	var sending sync.WaitGroup
+	traffic, stop := context.WithCancel(ctx)
+	defer stop()
+	sending.Go(func() { others.run(traffic, c) })
+	step := func(name string, f func()) {
+		if *fixProfile != "" {
+			profile := newShell(b).command(fmt.Sprintf("set -- %s %s; %s", name, cluster.Endpoints()[1], *fixProfile))
+			check(profile.Start())
+			defer func() { check(profile.Wait()) }()
+		}
+		others.take()
+		began := time.Now()
+		before, _ := usageOf(cluster)
+		f()
+		after, _ := usageOf(cluster)
+		gets, updates := others.take()
+		for unit, value := range map[string]float64{"s": time.Since(began).Seconds(), "cpu-s": after - before, "get-p99-ms": gets, "update-p99-ms": updates} {
+			b.ReportMetric(value, name+"-"+unit)
+		}
+	}
+	time.Sleep(8 * time.Second) // for the compactions of the loading
+	step("calm", func() { time.Sleep(5 * time.Second) })
+	var preview *client.FixPreview
+	step("preview", func() { preview, err = c.Fixes().Preview(ctx, plan) })
+	check(err)
+	defer preview.Close()
+	var fix client.Rewind
+	step("commit", func() { fix, err = c.Fixes().Run(ctx, preview.Plan) })
+	check(err)
+	stop()
+	sending.Wait()
+	_, peak := usageOf(cluster)
+	b.ReportMetric(peak, "peak-MiB")
+	right, err := c.Aggregate(ctx, []client.Span{client.Prefix([]byte("invoice/"))}, client.AsOfNow,
+		client.Aggregate{Where: `value.address != "" && value.reminders == 1`})
+	check(err)
+	if right.Groups[0].Count != uint64(rows) || fix.Fix.Account.Puts != uint64(rows) || others.failed > 0 {
+		b.Fatalf("%d of %d invoices are right after %+v, and %d other requests failed", right.Groups[0].Count, rows, fix.Fix.Account, others.failed)
+	}
+}
