@@ -55,7 +55,7 @@ func (c *draftCommit) decide(ctx context.Context, i int) error {
 	t, account := &c.txns[i], new(pb.FixAccount)
 	reason := t.obstacle(c.spec.Leave, c.Erased(), func(txn int) bool { return c.at[txn] == 0 }).GetReason()
 	if reason == pb.FixReason_NO_REASON {
-		result, err := c.send(ctx, c.wire(i))
+		result, own, err := c.send(ctx, c.wire(i))
 		switch refusal, refused := refusalOf(err); {
 		case refused:
 			reason = refusal
@@ -65,7 +65,7 @@ func (c *draftCommit) decide(ctx context.Context, i int) error {
 			return err
 		case !result.Succeeded:
 			reason = pb.FixReason_OVERWRITTEN
-		case result.At <= c.writer.Since:
+		case !own:
 			c.at[i], reason = result.At, pb.FixReason_EARLIER_FIX
 		default:
 			c.at[i] = result.At
@@ -102,18 +102,24 @@ func (c *draftCommit) wire(i int) *pb.Txn {
 	return wire
 }
 
-// send repeats a transaction until it is decided or refused, or the fix is stopped.
-func (c *draftCommit) send(ctx context.Context, t *pb.Txn) (*pb.TxnResult, error) {
+// send repeats a transaction until it is decided or refused, or the fix is stopped. own is false if another fix has committed it.
+func (c *draftCommit) send(ctx context.Context, t *pb.Txn) (_ *pb.TxnResult, own bool, _ error) {
 	for failures := 0; c.writer.Stop.Err() == nil; failures++ {
 		expires := c.writer.Expires()
 		try, cancel := c.Runtime.WithTimeout(route.WithOrigin(ctx, &route.Origin{Expires: expires}), WorkTimeout)
 		result, err := c.Router.Txn(try, t)
+		if own = !result.GetUntraceable(); own && result.GetReplayed() && result.Succeeded {
+			var written *pb.GetResult
+			if written, err = c.Router.Get(try, [][]byte{keys.Anchor(t)}, result.At, pinned); err == nil {
+				own = written.Versions[0].Tag == t.Tag
+			}
+		}
 		cancel()
 		if _, refused := refusalOf(err); err == nil || refused || IsFinal(err) || pb.Is(err, pb.Code_KEY_REUSED) {
-			return result, err
+			return result, own, err
 		}
 		c.tally.fail(err, expires)
 		sched.Sleep(c.writer.Stop, c.Runtime, pause(c.Runtime, failures))
 	}
-	return nil, c.writer.Stop.Err()
+	return nil, false, c.writer.Stop.Err()
 }

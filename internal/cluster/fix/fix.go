@@ -101,8 +101,6 @@ func (s Spec) needsWhole() bool { return !s.ByKey() && len(s.Fix.GetRevert().Get
 // Writer is what committing a fix needs from its job.
 type Writer struct {
 	User string
-	// Since is a timestamp before all of its writes.
-	Since int64
 	// Expires returns the latest date for a try that is sent on the job's behalf.
 	Expires func() int64
 	// Stop ends when no more is to be begun. What is under way is still waited for, and counted.

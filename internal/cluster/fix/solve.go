@@ -333,10 +333,12 @@ func (g *group) wire() *pb.FixGroup {
 	return wire
 }
 
-// settle counts the groups that need no commit, and returns the others. A preview needs none.
+// settle counts the groups that need neither a commit nor another reading, and returns the others.
 func (s *solver) settle(limits Limits, isPreview bool) []*group {
 	groups := slices.DeleteFunc(s.groups, func(g *group) bool {
 		switch done := g.done(); {
+		case g.stale:
+			return false
 		case done != 0:
 			g.count(s.account, done)
 		case g.tooLarge(limits):

@@ -118,7 +118,7 @@ func (w *worker) replan(ctx context.Context, groups []*pb.FixGroup, races int, c
 	q.Only = sorted(q.Only)
 	var read []keyRead
 	var unchanged uint64
-	for page, err := range w.Router.Pages(ctx, &pb.Page{Spans: keys.Points(all), Query: &pb.Page_Fix{Fix: q}}, route.ReadOptions{AsOfNow: true, Pinned: true}) {
+	for page, err := range w.Router.Pages(ctx, &pb.Page{Spans: keys.Points(all), At: w.At, Query: &pb.Page_Fix{Fix: q}}, route.ReadOptions{AsOfNow: true, Pinned: true}) {
 		if err != nil {
 			return err
 		}

@@ -77,7 +77,7 @@ func (r *fixRun) write() (_ *pb.FixAccount, err error) {
 	stop, stopWork := r.rt.WithCancel(r.ctx)
 	defer stopWork()
 	spec := fix.Spec{Spans: r.spans, Leave: r.job.Leave, To: r.job.To, Rule: r.job.Rule, Fix: r.job.Fix}
-	writer := fix.Writer{User: r.job.User, Since: r.job.Requested, Stop: stop, Expires: func() int64 { return r.owned.Load() + fix.WorkTimeout.Microseconds() }}
+	writer := fix.Writer{User: r.job.User, Stop: stop, Expires: func() int64 { return r.owned.Load() + fix.WorkTimeout.Microseconds() }}
 	working := sched.NewGroup(r.rt)
 	working.Go(func() {
 		defer finished.Notify()

@@ -336,7 +336,7 @@ func (o *office) traffic(until time.Duration) *sched.Group {
 // scan reads the books, as a preview would leave them unless that is nil.
 func (o *office) scan(view *client.View, reverse bool) (books map[string]string) {
 	o.must("a scan", func(ctx context.Context, c *client.Client) error {
-		rows, err := c.Scan(ctx, slices.Concat(ledgerSpans, memoSpans), client.ScanOptions{After: view, Reverse: reverse}).Collect()
+		rows, err := c.Scan(ctx, slices.Concat(ledgerSpans, memoSpans), client.ScanOptions{AfterRewind: view, Reverse: reverse}).Collect()
 		books = map[string]string{}
 		for _, row := range rows {
 			books[string(row.Key)] = string(row.Value)
@@ -452,7 +452,8 @@ func fixFaults() []fault {
 			return harm(c, m)
 		}
 	}
-	return append(slices.Clone(faults), fault{20, "crash in a fix", ambush((*cluster).powerOff)}, fault{10, "pause in a fix", ambush((*cluster).pause)},
+	usual := slices.DeleteFunc(slices.Clone(faults), func(f fault) bool { return f.name == "slow fences" }) // which rewinds every key
+	return append(usual, fault{20, "crash in a fix", ambush((*cluster).powerOff)}, fault{10, "pause in a fix", ambush((*cluster).pause)},
 		fault{10, "isolation in a fix", ambush((*cluster).isolate)})
 }
 
