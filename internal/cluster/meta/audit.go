@@ -50,6 +50,15 @@ func (tx *Tx) Audit(subject string) error {
 	return nil
 }
 
+// AuditAs is Audit for a change that the request alone does not describe.
+func (tx *Tx) AuditAs(action, details string) {
+	if e, _ := tx.ctx.Value(auditKey{}).(*pb.AuditEntry); e != nil {
+		e = e.CloneVT()
+		e.At, e.Action, e.Details = tx.at, action, details
+		tx.PutAudit(e)
+	}
+}
+
 // PutAudit adds an entry for a change, and returns its key.
 func (tx *Tx) PutAudit(e *pb.AuditEntry) string {
 	mark := changeMark

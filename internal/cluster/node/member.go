@@ -261,7 +261,7 @@ func (m *member) status(ctx context.Context) (*pb.NodeStatus, error) {
 }
 
 func (m *member) newRangeID(ctx context.Context) (uint64, error) {
-	return sched.WithLock(ctx, m.reserving, func() (uint64, error) {
+	id, err := sched.WithLock(ctx, m.reserving, func() (uint64, error) {
 		if m.reverted.Swap(false) {
 			m.nextRange = m.endRange
 		}
@@ -276,6 +276,10 @@ func (m *member) newRangeID(ctx context.Context) (uint64, error) {
 		m.nextRange++
 		return m.nextRange - 1, nil
 	})
+	if err != nil && errors.Is(err, ctx.Err()) {
+		err = pb.Errorf(pb.Code_UNAVAILABLE, "the meta range gave no id for the new range in time")
+	}
+	return id, err
 }
 
 func controlRequest(op *pb.Control) *pb.Request {

@@ -164,22 +164,19 @@ func (r *fixRun) endRecord(job *pb.Job, phase pb.Job_Phase) {
 
 // cancelFix has a fix stop, and waits a while for that. What it has written stays.
 func (j *Jobs) cancelFix(ctx context.Context, user string, id uint64) (*pb.Job, error) {
-	var audited error
 	job, _, err := j.changeFrom(ctx, id, meta.Entry{}, func(tx *meta.Tx, job *pb.Job) {
-		if audited = nil; !ended(job) && !job.Cancelling {
-			if job.Cancelling, job.Detail = true, "cancelled"; user != "" {
-				job.Detail += " by " + user
+		if !ended(job) && !job.Cancelling {
+			if job.Cancelling, job.Detail = true, ""; user != "" {
+				job.Detail = "cancelled by " + user
 			}
-			audited = tx.Audit("")
+			tx.AuditAs("fix cancelled", subjectOf(job))
 		}
 	})
-	if err == nil && audited == nil && !ended(job) {
+	if err == nil && !ended(job) {
 		job, err = j.await(ctx, id, min(j.rt.Remaining(ctx)/2, 3*time.Second))
 	}
 	if err == nil && job.Phase == pb.Job_DONE {
 		return nil, pb.Errorf(pb.Code_CONFLICT, "fix %d has finished, so it cannot be cancelled; undo it instead", id)
-	} else if err == nil {
-		err = audited
 	}
 	return job, err
 }

@@ -162,3 +162,31 @@ func TestPurgeWaitsForANodeThatASnapshotHasGivenTheKeys(t *testing.T) {
 		y.end()
 	})
 }
+
+func TestPurgeReachesTheExpressionAndTheDraftOfAFix(t *testing.T) {
+	play(t, calm(3), func(c *cluster) {
+		y := c.newTenancy(2)
+		gone, ctx, db := y.tenants[0], context.Background(), c.admin.client
+		must := func(err error) {
+			if err != nil {
+				c.fail("scenario", "%v", err)
+			}
+		}
+		set := &client.Set{Where: fmt.Sprintf(`key == "%d"`, gone.Number), Assignments: []string{fmt.Sprint("n=", gone.Number)}}
+		preview, err := db.Fixes().Preview(ctx, client.FixPlan{Spans: tenantKeys, Set: set, Reason: unrecorded})
+		must(err)
+		_, err = preview.Save(ctx)
+		must(err)
+		_, err = db.Fixes().Run(ctx, preview.Plan)
+		must(err)
+		preview.Close()
+		draft := db.Fixes().Draft()
+		must(draft.Append(client.DraftTxn{ReadAt: preview.Plan.At, Writes: []client.Write{client.Put(gone.key("drafted"), gone.Value)}}))
+		preview, err = db.Fixes().Preview(ctx, client.FixPlan{Draft: draft})
+		must(err)
+		preview.Close()
+		y.eraseSoon(gone)
+		y.awaitPurged()
+		y.end()
+	})
+}

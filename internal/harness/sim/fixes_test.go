@@ -44,7 +44,7 @@ type office struct {
 	ended map[string]client.Timestamp
 }
 
-// playOffice runs a script, heals the cluster, and judges its history.
+// playOffice runs a script on the first books.
 func playOffice(t *testing.T, seeds uint64, shapeOf func(*world.World) shape, script func(*office)) {
 	t.Parallel()
 	for seed := range share(seeds) {
@@ -60,25 +60,12 @@ func playOffice(t *testing.T, seeds uint64, shapeOf func(*world.World) shape, sc
 			if err := w.Run(o.driver, maxEvents, func() {
 				o.open()
 				script(o)
-				o.settle()
-				o.judge()
 				o.shutDown()
 			}); err != nil {
 				t.Fatal(err)
 			}
-			t.Log(o.summary())
 		})
 	}
-}
-
-func (o *office) summary() (counts map[string]uint64) {
-	counts = map[string]uint64{"transactions": uint64(len(o.committed))}
-	for _, job := range o.jobs {
-		if counts[fmt.Sprint(job.Fix != nil, " ", job.Phase)]++; job.Fix != nil {
-			counts["fixed"], counts["kept"] = counts["fixed"]+job.Fix.Account.Fixed, counts["kept"]+job.Fix.Account.Kept
-		}
-	}
-	return counts
 }
 
 // must repeats a call of the administrator's until it succeeds.
@@ -397,7 +384,9 @@ func (o *office) history(key string) (versions []keyVersion) {
 	return versions
 }
 
+// judge heals the cluster, makes some last fixes, and checks the whole history.
 func (o *office) judge() {
+	o.settle()
 	o.fixCalmly(o.revertOf("bad"))
 	o.fixCalmly(o.revertOfMemos())
 	o.fixCalmly(o.raiseOfMemos())
@@ -475,6 +464,7 @@ func TestFixesInStorms(t *testing.T) {
 			o.settle()
 			o.eventually("the erasure", o.erase)
 		}
+		o.judge()
 	})
 }
 

@@ -1,0 +1,110 @@
+package fix
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/ebbkv/ebb/internal/base/keys"
+	"github.com/ebbkv/ebb/internal/base/pb"
+)
+
+// keyWith returns a key with a free put by each of some transactions, which have so many writes each.
+func keyWith(name string, count uint32, txns ...uint64) keyRead {
+	k := &pb.FixKey{Key: []byte(name), Exists: true, Size: 100}
+	for _, txn := range txns {
+		k.Claims = append(k.Claims, &pb.FixClaim{Transaction: txn, At: int64(txn), Count: count})
+	}
+	return keyRead{FixKey: k}
+}
+
+func namesOf(read []keyRead) string {
+	var names []string
+	for _, k := range read {
+		names = append(names, string(k.Key))
+	}
+	return strings.Join(names, " ")
+}
+
+func TestOpenKeysAreAllThatLeadOutOfThePart(t *testing.T) {
+	closed, open := split([]keyRead{keyWith("a", 1, 1), keyWith("b", 2, 2), keyWith("c", 2, 2), keyWith("d", 2, 3), keyWith("e", 2, 3, 4)})
+	if namesOf(closed) != "a b c" || namesOf(open) != "d e" {
+		t.Errorf("closed: %s; open: %s", namesOf(closed), namesOf(open))
+	}
+}
+
+func TestReasonsToStay(t *testing.T) {
+	big := func(name string) keyRead {
+		k := keyWith(name, 5, 1)
+		k.Size = keys.MaxValue
+		return k
+	}
+	with := func(k keyRead, edit func(*pb.FixClaim)) keyRead {
+		edit(k.Claims[0])
+		return k
+	}
+	add := func(c *pb.FixClaim) { c.Add = true }
+	for reason, part := range map[pb.FixReason][]keyRead{
+		pb.FixReason_OUTSIDE:        {keyWith("a", 3, 1), keyWith("b", 3, 1)},
+		pb.FixReason_PARTLY_REWOUND: {keyWith("a", 2, 1), with(keyWith("b", 2, 1), func(c *pb.FixClaim) { c.State = pb.FixClaim_OFF })},
+		pb.FixReason_ONLY_ADDS:      {with(keyWith("a", 2, 1), add), with(keyWith("b", 2, 1), add)},
+		pb.FixReason_TOO_LARGE:      {big("a"), big("b"), big("c"), big("d"), big("e")},
+	} {
+		s := &solver{account: new(pb.FixAccount)}
+		for _, k := range part {
+			s.add(k)
+		}
+		s.solve(true)
+		groups, a := s.settle(NodeLimits, false), s.account
+		if len(groups) > 0 || a.Kept != 1 || a.Reasons[0].Reason != reason || string(a.Conflicts[0].Key) != "a" || !s.exceptions.Has(1, 1) {
+			t.Errorf("%v: %d groups go, with the account %v and the exceptions %x", reason, len(groups), a, s.exceptions)
+		}
+	}
+}
+
+func TestDraftFollowsItsOwnWrites(t *testing.T) {
+	put := func(key string) *pb.Write { return &pb.Write{Key: []byte(key)} }
+	add := func(key string) *pb.Write { return &pb.Write{Kind: pb.Write_ADD, Key: []byte(key), Amount: 1} }
+	d, err := newDraft(&pb.DraftContent{Transactions: []*pb.DraftTxn{
+		{Writes: []*pb.Write{put("a"), add("total")}},
+		{Writes: []*pb.Write{add("m"), add("total")}},
+		{ReadSpans: []*pb.Span{{Start: []byte("k"), End: []byte("p")}}, Writes: []*pb.Write{put("x")}},
+		{Writes: []*pb.Write{put("n")}}, // it must not get ahead of the scan
+		{ReadKeys: [][]byte{[]byte("a"), []byte("rate")}, Writes: []*pb.Write{add("total")}},
+		{ReadKeys: [][]byte{[]byte("rate")}, Writes: []*pb.Write{add("total")}},
+	}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if runs := fmt.Sprint(d.runs); runs != "[[0 4] [1 2 3] [5]]" {
+		t.Errorf("the runs are %s", runs)
+	}
+	scan := d.txns[2]
+	if len(scan.follows) != 1 || scan.follows[0].txn != 1 || keys.Has(scan.snapshot, []byte("m")) || !keys.Has(scan.snapshot, []byte("n")) {
+		t.Errorf("the scan follows %v, and has the snapshot %v", scan.follows, scan.snapshot)
+	}
+	if !keys.Has(d.txns[1].snapshot, []byte("m")) || slices.ContainsFunc(d.txns, func(t draftTxn) bool { return keys.Has(t.snapshot, []byte("total")) }) {
+		t.Error("an add must have a condition just if the draft reads its key")
+	}
+}
+
+func TestDraftStaysWithinItsFix(t *testing.T) {
+	spec := Spec{Spans: []*pb.Span{keys.Prefix([]byte("mine/"))}, To: 10, Fix: &pb.Fix{At: 20}}
+	mine := []*pb.Write{{Key: []byte("mine/1")}}
+	for name, txn := range map[string]*pb.DraftTxn{
+		"a read":  {ReadAt: 10, ReadKeys: [][]byte{[]byte("theirs")}, Writes: mine},
+		"a scan":  {ReadAt: 10, ReadSpans: []*pb.Span{keys.All()}, Writes: mine},
+		"an add":  {ReadAt: 10, Writes: []*pb.Write{{Kind: pb.Write_ADD, Key: []byte("theirs")}}},
+		"a time":  {ReadAt: 21, Writes: mine},
+		"nothing": {ReadAt: 10},
+	} {
+		d, err := newDraft(&pb.DraftContent{Transactions: []*pb.DraftTxn{txn}})
+		if err == nil {
+			err = d.checkWithin(spec)
+		}
+		if !pb.Is(err, pb.Code_INVALID) {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+}

@@ -1,0 +1,208 @@
+package sim
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/ebbkv/ebb/client"
+	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/base/sched"
+	"github.com/ebbkv/ebb/internal/harness/sim/world"
+)
+
+// playCalmOffice is playOffice for a cluster whose ranges of "c0" and "g0" have different leaders.
+func playCalmOffice(t *testing.T, script func(*office)) {
+	playOffice(t, *scriptSeeds, func(*world.World) shape { return calm(3) }, func(o *office) {
+		o.eventually("the leaders to be spread", func() error {
+			if o.replicasOf("c0")[0] == o.replicasOf("g0")[0] {
+				return errors.New("one node leads both")
+			}
+			return nil
+		})
+		script(o)
+	})
+}
+
+func (o *office) commit(tag string, writes ...client.Write) {
+	o.must("a write", func(ctx context.Context, c *client.Client) error {
+		_, err := c.Txn(ctx, client.Txn{Then: writes, Tag: tag})
+		return err
+	})
+}
+
+func putSheet(key string, s sheet) client.Write { return client.Put([]byte(key), encodeSheet(s)) }
+
+func (o *office) startFix(plan client.FixPlan) (job client.Rewind) {
+	plan.Token = client.NewToken()
+	o.must("a fix to start", func(ctx context.Context, c *client.Client) (err error) {
+		job, err = c.Fixes().Start(ctx, plan)
+		return err
+	})
+	return job
+}
+
+func (o *office) awaitFix(id uint64) (job client.Rewind) {
+	o.must("a fix to end", func(ctx context.Context, c *client.Client) (err error) {
+		if job, err = c.GetRewind(ctx, id); err == nil && !job.Ended() {
+			err = errors.New("it has not")
+		}
+		return err
+	})
+	return job
+}
+
+// beforeFixCommits runs a fix, and calls f after it has read its keys and before it has locked those of the second range.
+func (o *office) beforeFixCommits(plan client.FixPlan, f func()) client.Rewind {
+	sent, held := o.driver.NewSignal(), false
+	o.network.Lag = func(req *pb.Request) time.Duration {
+		if held || pb.FixOfTag(req.GetPrepare().GetLock().GetTxn().GetTag()) == 0 {
+			return 0
+		}
+		held = true
+		sent.Notify()
+		return 400 * time.Millisecond
+	}
+	job := o.startFix(plan)
+	if !sent.Wait(context.Background(), 5*time.Second) {
+		o.fail("scenario", "the fix prepared nothing on another node")
+	}
+	f()
+	return o.awaitFix(job.ID)
+}
+
+func (o *office) expect(job client.Rewind, fixed uint64, reason client.FixReason, wanted map[string]string) {
+	a, found := job.Fix.Account, o.scan(nil, false)
+	if a.Fixed != fixed || reason != 0 && !slices.Equal(a.Reasons, []client.ReasonCount{{Reason: reason, Count: 1}}) {
+		o.fail("fix", "%s has the account %+v", job.Tag(), a)
+	}
+	for key, value := range wanted {
+		if found[key] != value {
+			o.fail("fix", "%s holds %q, and not %q", key, found[key], value)
+		}
+	}
+}
+
+// None of these changes the version of a document that the fix puts, and the last leaves no version at all.
+func TestFixSeesWhatHappensAsItCommits(t *testing.T) {
+	damaged, sound := string(encodeSheet(sheet{F: 1})), string(encodeSheet(sheet{}))
+	overcharge := func(o *office) { o.commit("bad", putSheet("c0", sheet{F: 1}), client.Add([]byte("h0"), 7)) }
+	for name, script := range map[string]func(*office){
+		"an add to the balance": func(o *office) {
+			overcharge(o)
+			job := o.beforeFixCommits(o.revertOf("bad"), func() { o.commit("good", client.Add([]byte("h0"), 100)) })
+			o.expect(job, 1, 0, map[string]string{"c0": sound, "h0": "100"})
+		},
+		"a put of the balance": func(o *office) {
+			overcharge(o)
+			job := o.beforeFixCommits(o.revertOf("bad"), func() { o.commit("good", client.Put([]byte("h0"), []byte("100"))) })
+			o.expect(job, 0, client.Overwritten, map[string]string{"c0": damaged, "h0": "100"})
+		},
+		"a rewind of the balance alone": func(o *office) {
+			overcharge(o)
+			job := o.beforeFixCommits(o.revertOf("bad"), func() {
+				o.must("a rewind", func(ctx context.Context, c *client.Client) error {
+					_, err := c.Rewind(ctx, client.RewindPlan{Spans: []client.Span{client.Key([]byte("h0"))}, To: o.start})
+					return err
+				})
+			})
+			o.expect(job, 0, client.PartlyRewound, map[string]string{"c0": damaged, "h0": "0"})
+		},
+		"a span delete over a key to revive": func(o *office) {
+			o.commit("good", putSheet("g0", sheet{}))
+			o.commit("bad", putSheet("c0", sheet{F: 1}), client.Delete([]byte("g0")))
+			job := o.beforeFixCommits(o.revertOf("bad"), func() { o.commit("good", client.DeleteSpan(client.Prefix([]byte("g0")))) })
+			o.expect(job, 0, client.Overwritten, map[string]string{"c0": damaged, "g0": ""})
+		},
+	} {
+		t.Run(name, func(t *testing.T) { playCalmOffice(t, script) })
+	}
+}
+
+func TestFixGetsATurnAtABusyDocument(t *testing.T) {
+	playCalmOffice(t, func(o *office) {
+		o.commit("bad", putSheet("c0", sheet{F: 1}), putSheet("f0", sheet{F: 1}))
+		writers, stopped := sched.NewGroup(o.driver), false
+		for range 4 {
+			a := o.newActor()
+			writers.Go(func() {
+				for !stopped {
+					ctx, cancel := a.context()
+					_, _ = a.client.Update(ctx, toBytes([]string{"f0"}), func(read []client.Version) ([]client.Write, error) { // any may fail
+						s, err := sheetOf(read[0].Value)
+						s.G++
+						return []client.Write{putSheet("f0", s)}, err
+					})
+					cancel()
+				}
+			})
+		}
+		o.driver.Sleep(100 * time.Millisecond)
+		job := o.awaitFix(o.startFix(o.revertOf("bad")).ID)
+		stopped = true
+		writers.Wait()
+		o.expect(job, 1, 0, map[string]string{"c0": string(encodeSheet(sheet{}))})
+	})
+}
+
+// The node's work was given to it before the cancellation, and it wakes only afterwards.
+func TestCancelledFixWritesNothingOnceItHasEnded(t *testing.T) {
+	playCalmOffice(t, func(o *office) {
+		o.commit("bad", putSheet("c0", sheet{F: 1}))
+		o.commit("bad", putSheet("f0", sheet{F: 1}))
+		o.network.Lag = func(req *pb.Request) time.Duration {
+			if isFixing(req) {
+				return 40 * time.Second
+			}
+			return 0
+		}
+		job := o.startFix(o.revertOf("bad"))
+		o.driver.Sleep(time.Second)
+		o.must("a cancellation", func(ctx context.Context, c *client.Client) error {
+			_, err := c.CancelRewind(ctx, job.ID)
+			return err
+		})
+		job = o.awaitFix(job.ID)
+		ended := o.scan(nil, false)
+		o.driver.Sleep(time.Minute)
+		if job.Phase != client.Cancelled || job.Fix.Account.Fixed == 2 {
+			o.fail("scenario", "the fix ended as %+v", job)
+		}
+		o.expect(job, job.Fix.Account.Fixed, 0, ended)
+	})
+}
+
+func TestFixGoesThroughAFreeze(t *testing.T) {
+	playCalmOffice(t, func(o *office) {
+		o.commit("bad", putSheet("c0", sheet{F: 1}))
+		o.must("a freeze", func(ctx context.Context, c *client.Client) error {
+			_, err := c.Freeze(ctx, "incident", ledgerSpans, client.Filter{}, time.Hour)
+			return err
+		})
+		o.expect(o.fixCalmly(o.revertOf("bad")), 1, 0, map[string]string{"c0": string(encodeSheet(sheet{}))})
+	})
+}
+
+// The draft creates keys before, between and after those that exist, and one of its transactions has been overtaken.
+func TestDraftIsPreviewedAsItCommits(t *testing.T) {
+	playCalmOffice(t, func(o *office) {
+		d := o.admin.client.Fixes().Draft()
+		for _, txn := range []client.DraftTxn{
+			{Writes: []client.Write{putSheet("a", sheet{G: 1}), putSheet("c00", sheet{G: 2}), client.Delete([]byte("c1")), client.Add([]byte("h0"), 5)}},
+			{Reads: toBytes([]string{"g0"}), Writes: []client.Write{putSheet("f0", sheet{G: 3}), client.Add([]byte("h0"), 50)}},
+			{Reads: toBytes([]string{"c00"}), Writes: []client.Write{putSheet("l9", sheet{G: 4}), client.Add([]byte("h9"), 500)}},
+		} {
+			if txn.ReadAt = o.start; d.Append(txn) != nil {
+				o.fail("scenario", "the draft is refused")
+			}
+		}
+		for n := range 40 { // so that the keys fill several pages
+			_ = d.Append(client.DraftTxn{ReadAt: o.start, Writes: []client.Write{putSheet("d"+string(rune('A'+n)), sheet{})}})
+		}
+		o.commit("good", putSheet("g0", sheet{}))
+		job := o.fixCalmly(client.FixPlan{Draft: d})
+		o.expect(job, 42, client.Overwritten, map[string]string{"h0": "5", "h9": "500", "c1": "", "f0": string(encodeSheet(sheet{}))})
+	})
+}
