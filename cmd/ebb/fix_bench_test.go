@@ -78,7 +78,8 @@ func (o *bystanders) run(ctx context.Context, c *client.Client) {
 		due := began.Add(time.Duration(n) * time.Second / time.Duration(*fixRate))
 		time.Sleep(time.Until(due))
 		calls.Go(func() {
-			key, times, err := invoiceKey(rand.IntN(*fixRows)), &o.gets, error(nil)
+			var err error
+			key, times := invoiceKey(rand.IntN(*fixRows)), &o.gets
 			if n%5 != 0 {
 				_, err = c.Get(context.WithoutCancel(ctx), key)
 			} else {

@@ -35,7 +35,9 @@ type draft struct {
 
 type draftTxn struct {
 	*pb.DraftTxn
-	// snapshot has the keys that must be unchanged since ReadAt, and follows has the others that must be unchanged.
+	// snapshot has the keys that must be unchanged from since on, and follows has the others that must be unchanged.
+	// since is ReadAt, or that of a later transaction which read earlier and follows one of its writes.
+	since    int64
 	snapshot []*pb.Span
 	follows  []dependency
 }
@@ -92,7 +94,7 @@ func newDraft(content *pb.DraftContent) (*draft, error) {
 				named = append(named, w.Key)
 			}
 		}
-		d.txns[i] = draftTxn{DraftTxn: t, snapshot: keys.Normalize(slices.Concat(keys.Points(append(named, t.ReadKeys...)), t.ReadSpans))}
+		d.txns[i] = draftTxn{DraftTxn: t, since: t.ReadAt, snapshot: keys.Normalize(slices.Concat(keys.Points(append(named, t.ReadKeys...)), t.ReadSpans))}
 	}
 	slices.SortFunc(d.written, func(a, b *draftKey) int { return bytes.Compare(a.key, b.key) })
 	if err := d.markGuarded(); err != nil {
@@ -166,6 +168,8 @@ func (d *draft) order() {
 				parents[root(i)] = root(k.writers[0].txn)
 				if n, _ := slices.BinarySearchFunc(k.writers, i, func(w draftWrite, i int) int { return w.txn - i }); n > 0 {
 					t.follows, followed = append(t.follows, dependency{k.key, k.writers[n-1].txn}), append(followed, k.key)
+					first := &d.txns[k.writers[0].txn]
+					first.since = min(first.since, t.ReadAt)
 				}
 			}
 		}

@@ -90,7 +90,7 @@ func (c *draftCommit) wire(i int) *pb.Txn {
 		wire.Conditions = append(wire.Conditions, &pb.Condition{Target: pb.Condition_UNCHANGED_SINCE, Key: span.Start, End: span.End, At: since})
 	}
 	for _, span := range t.snapshot {
-		unchanged(span, t.ReadAt)
+		unchanged(span, t.since)
 	}
 	for _, earlier := range t.follows {
 		unchanged(keys.Point(earlier.key), c.at[earlier.txn])

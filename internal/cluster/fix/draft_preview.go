@@ -83,7 +83,7 @@ func (p *Plan) checkConditions(ctx context.Context, d *draft, t *Tally) error {
 		var spans []*pb.Span
 		q := &pb.VersionsQuery{From: p.at, NoValues: true}
 		for _, txn := range txns {
-			spans, q.From = append(spans, txn.snapshot...), min(q.From, txn.ReadAt)
+			spans, q.From = append(spans, txn.snapshot...), min(q.From, txn.since)
 		}
 		defer t.advance(len(txns))
 		if len(spans) == 0 || q.From == p.at {
@@ -95,7 +95,7 @@ func (p *Plan) checkConditions(ctx context.Context, d *draft, t *Tally) error {
 			}
 			for _, v := range page.KeyVersions.GetVersions() {
 				for i, txn := range txns {
-					if why := &p.whys[starts[n]+i]; *why == nil && v.At > txn.ReadAt && keys.Has(txn.snapshot, v.Key) {
+					if why := &p.whys[starts[n]+i]; *why == nil && v.At > txn.since && keys.Has(txn.snapshot, v.Key) {
 						*why = &pb.FixConflict{Reason: pb.FixReason_OVERWRITTEN, Key: v.Key, ByAt: v.At, ByTag: v.Tag, ByUser: v.User}
 					}
 				}

@@ -206,3 +206,41 @@ func TestDraftIsPreviewedAsItCommits(t *testing.T) {
 		o.expect(job, 42, client.Overwritten, map[string]string{"h0": "5", "h9": "500", "c1": "", "f0": string(encodeSheet(sheet{}))})
 	})
 }
+
+// The second transaction read the balance before a payment, and the first only after it.
+func TestDraftWhoseLaterTransactionReadEarlier(t *testing.T) {
+	playCalmOffice(t, func(o *office) {
+		o.commit("good", client.Add([]byte("h0"), 100))
+		d := o.admin.client.Fixes().Draft()
+		if errors.Join(d.Append(client.DraftTxn{ReadAt: client.Timestamp(o.admin.now()), Writes: []client.Write{client.Add([]byte("h0"), 5)}}),
+			d.Append(client.DraftTxn{ReadAt: o.start, Reads: toBytes([]string{"h0"}), Writes: []client.Write{client.Put([]byte("h0"), []byte("6"))}})) != nil {
+			o.fail("scenario", "the draft is refused")
+		}
+		o.expect(o.fixCalmly(client.FixPlan{Draft: d}), 0, 0, map[string]string{"h0": "100"})
+	})
+}
+
+func TestSetLeavesARowThatARewindHasRepairedSinceItsPreview(t *testing.T) {
+	playCalmOffice(t, func(o *office) {
+		o.commit("bad", putSheet("c0", sheet{F: 10}))
+		bad := client.Filter{Tags: []string{"bad"}}
+		plan := client.FixPlan{Spans: ledgerSpans, To: o.start, At: client.Timestamp(o.admin.now()), Filter: bad, Set: &client.Set{Assignments: []string{"F=value.F - 10"}}}
+		o.must("a rewind", func(ctx context.Context, c *client.Client) error {
+			_, err := c.Rewind(ctx, client.RewindPlan{Spans: ledgerSpans, To: o.start, Filter: bad})
+			return err
+		})
+		o.expect(o.awaitFix(o.startFix(plan).ID), 0, client.Overwritten, map[string]string{"c0": string(encodeSheet(sheet{}))})
+	})
+}
+
+// Neither fix writes the other's document, so nothing could tell the second that the first had reversed the add.
+func TestFixesOfSomeFieldsReverseNoAdd(t *testing.T) {
+	playCalmOffice(t, func(o *office) {
+		o.commit("bad", putSheet("c0", sheet{F: 1}), putSheet("f0", sheet{G: 1}), client.Add([]byte("h0"), 5))
+		for _, field := range []string{"F", "G"} {
+			plan := o.revertOf("bad")
+			plan.Revert = &client.Revert{Fields: []string{field}, Additive: []string{"value"}}
+			o.expect(o.fixCalmly(plan), 1, client.OnlyAdds, map[string]string{"h0": "5"})
+		}
+	})
+}

@@ -235,13 +235,13 @@ func (r *reverter) decide(key []byte, k *pb.FixKey, base pastWrite) (changes boo
 		claim := k.Claims[past.claim]
 		if claim.State, claim.Why = pb.FixClaim_HELD, r.why(key, i, err); claim.Why == nil {
 			claim.State, changes = pb.FixClaim_FREE, true
-		} else if w.Verdict == revert.Skipped {
+		} else if w.Verdict == revert.Skipped || claim.Add && len(r.rule.Fields) > 0 {
 			claim.State = pb.FixClaim_SKIPPED
 		}
 	}
 	if len(k.Claims) > 1 {
 		for later, earlier := range r.key.Links() {
-			if a, b := r.past[r.origins[later]].claim, r.past[r.origins[earlier]].claim; a >= 0 && b >= 0 {
+			if a, b := r.past[r.origins[later]].claim, r.past[r.origins[earlier]].claim; a >= 0 && b >= 0 && k.Claims[a].State == pb.FixClaim_FREE {
 				k.Links = append(k.Links, uint32(a), uint32(b))
 			}
 		}
@@ -253,7 +253,8 @@ func (r *reverter) decide(key []byte, k *pb.FixKey, base pastWrite) (changes boo
 // staysItself returns why a write stays that nothing in its key holds, if it does.
 func (r *reverter) staysItself(key []byte, i int) pb.FixReason {
 	switch w := &r.past[r.origins[i]]; {
-	case w.Kind == chain.Add && (w.Count == 1 || r.query.Rule.Dependents == pb.Rule_CUT):
+	// Only a fix that puts all of a transaction's documents keeps every later one from reversing its adds again.
+	case w.Kind == chain.Add && (w.Count == 1 || r.query.Rule.Dependents == pb.Rule_CUT || len(r.rule.Fields) > 0):
 		return pb.FixReason_ONLY_ADDS
 	case r.stays != nil && r.stays(r.unit(key, &w.Write), w.At):
 		return pb.FixReason_WITH_TRANSACTION

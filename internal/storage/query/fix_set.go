@@ -13,7 +13,8 @@ import (
 	"github.com/ebbkv/ebb/internal/storage/mvcc"
 )
 
-// setter computes fields of the rows that matched at a fix's snapshot. One that has changed since must still match, and is computed afresh.
+// setter computes fields of the rows that matched at a fix's snapshot. One that has changed since must still match, and is computed afresh,
+// unless another repair has changed it.
 type setter struct {
 	*page
 	query       *pb.FixQuery
@@ -55,12 +56,12 @@ func (s *setter) exhausted() bool { return s.row.Spent()/exprStepsPerWork > s.Wo
 func (s *setter) judge(c *mvcc.Cursor) (fixed, error) {
 	f, present := s.query.Fix, c.Newest()
 	var done int64
-	var otherFix, snapshot mvcc.Version
+	var repaired, snapshot mvcc.Version
 	for snapshot = present; snapshot.At > f.At; snapshot = c.Before(snapshot) {
 		if stored := c.Load(snapshot); isOwn(f, snapshot.At, stored) {
-			done, otherFix, present = snapshot.At, mvcc.Version{}, c.Before(snapshot)
-		} else if pb.FixOfTag(stored.Tag) != 0 { // perhaps of the same preview
-			otherFix = snapshot
+			done, repaired, present = snapshot.At, mvcc.Version{}, c.Before(snapshot)
+		} else if pb.FixOfTag(stored.Tag) != 0 || stored.RewoundTo != 0 { // which may have corrected the row already
+			repaired = snapshot
 		}
 	}
 	if !c.Load(snapshot).Exists || s.query.Rule.Selective() && !s.isChosen(c) {
@@ -78,8 +79,10 @@ func (s *setter) judge(c *mvcc.Cursor) (fixed, error) {
 	case !matches:
 		return fixed{}, nil
 	case !changes || present == snapshot:
-	case otherFix.At != 0:
-		why = conflictWith(c, otherFix, pb.FixReason_EARLIER_FIX)
+	case repaired.At != 0 && c.Load(repaired).RewoundTo != 0:
+		why = conflictWith(c, repaired, pb.FixReason_OVERWRITTEN)
+	case repaired.At != 0:
+		why = conflictWith(c, repaired, pb.FixReason_EARLIER_FIX)
 	default:
 		if matches, changes, err = s.compute(c, present, hadOld); err == nil && !matches {
 			why = conflictWith(c, present, pb.FixReason_OVERWRITTEN)
