@@ -35,6 +35,9 @@ type draft struct {
 
 type draftTxn struct {
 	*pb.DraftTxn
+	// digest is of its contents, and repeats counts the earlier transactions that have the same.
+	digest  [keys.HashBytes]byte
+	repeats int
 	// snapshot has the keys that must be unchanged from since on, and follows has the others that must be unchanged.
 	// since is ReadAt, or that of a later transaction which read earlier and follows one of its writes.
 	since    int64
@@ -79,6 +82,7 @@ func newDraft(content *pb.DraftContent) (*draft, error) {
 		return nil, pb.Errorf(pb.Code_LIMIT, "the draft has %d transactions; the limit is %d", len(content.Transactions), maxDraftTxns)
 	}
 	d, byKey := &draft{txns: make([]draftTxn, len(content.Transactions))}, map[string]*draftKey{}
+	seen := map[[keys.HashBytes]byte]int{}
 	for i, t := range content.Transactions {
 		if err := checkDraftTxn(t); err != nil {
 			return nil, pb.Errorf(pb.AsError(err).Code, "transaction %d of the draft: %v", i+1, err)
@@ -95,6 +99,9 @@ func newDraft(content *pb.DraftContent) (*draft, error) {
 			}
 		}
 		d.txns[i] = draftTxn{DraftTxn: t, since: t.ReadAt, snapshot: keys.Normalize(slices.Concat(keys.Points(append(named, t.ReadKeys...)), t.ReadSpans))}
+		digest := [keys.HashBytes]byte(keys.Digest(&pb.Txn{Conditions: []*pb.Condition{{At: t.ReadAt}}, Then: t.Writes, Reads: d.txns[i].snapshot}))
+		d.txns[i].digest, d.txns[i].repeats = digest, seen[digest]
+		seen[digest]++
 	}
 	slices.SortFunc(d.written, func(a, b *draftKey) int { return bytes.Compare(a.key, b.key) })
 	if err := d.markGuarded(); err != nil {

@@ -12,7 +12,8 @@ import (
 )
 
 // A draft's transaction may only add, and then leaves nothing by which to tell it from another. So each has an idempotency key,
-// made of the draft's digest and its place there. Its receipt answers a coordinator that has taken over, and a second fix of the same draft.
+// made of its own contents and how many equal ones precede it. Its receipt answers a coordinator that has taken over, and any
+// later fix whose draft has the same transaction.
 
 // runsAtOnce is how many of a draft's transactions are in flight.
 const runsAtOnce = 32
@@ -60,7 +61,9 @@ func (c *draftCommit) decide(ctx context.Context, i int) error {
 		case refused:
 			reason = refusal
 		case pb.Is(err, pb.Code_KEY_REUSED): // an earlier copy was decided under other conditions
-			reason = pb.FixReason_EARLIER_FIX
+			if reason = pb.FixReason_OVERWRITTEN; pb.AsError(err).FirstUse.GetSucceeded() {
+				c.at[i], reason = pb.AsError(err).FirstUse.At, pb.FixReason_EARLIER_FIX
+			}
 		case err != nil:
 			return err
 		case !result.Succeeded:
@@ -98,7 +101,7 @@ func (c *draftCommit) wire(i int) *pb.Txn {
 	if j := slices.IndexFunc(t.Writes, func(w *pb.Write) bool { return w.Kind != pb.Write_ADD }); j >= 0 {
 		wire.Anchor = t.Writes[j].Key // an add's key may be busy
 	}
-	wire.Idempotency = &pb.Idempotency{Key: fmt.Appendf(nil, "draft/%x/%d", c.spec.Fix.GetDraft().Digest, i), Digest: keys.Digest(wire)}
+	wire.Idempotency = &pb.Idempotency{Key: fmt.Appendf(nil, "draft/%x/%d", t.digest, t.repeats), Digest: keys.Digest(wire)}
 	return wire
 }
 

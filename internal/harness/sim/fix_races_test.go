@@ -244,3 +244,15 @@ func TestFixesOfSomeFieldsReverseNoAdd(t *testing.T) {
 		}
 	})
 }
+
+func TestDraftThatHasGrownRepeatsNothing(t *testing.T) {
+	playCalmOffice(t, func(o *office) {
+		d := o.admin.client.Fixes().Draft()
+		for _, balance := range []string{"5", "10", "15"} {
+			if d.Append(client.DraftTxn{ReadAt: o.start, Writes: []client.Write{client.Add([]byte("h0"), 5)}}) != nil {
+				o.fail("scenario", "the draft is refused")
+			}
+			o.expect(o.awaitFix(o.startFix(client.FixPlan{Draft: d}).ID), 1, 0, map[string]string{"h0": balance})
+		}
+	})
+}

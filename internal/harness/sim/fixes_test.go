@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
-	"flag"
 	"fmt"
 	"maps"
 	"os"
@@ -19,8 +18,6 @@ import (
 	"github.com/ebbkv/ebb/internal/harness/sim/world"
 	"github.com/ebbkv/ebb/internal/harness/tier"
 )
-
-var fixSeeds = flag.Uint64("fix-seeds", tier.Size[uint64](6, 48), "how many storms of fixes to run")
 
 var (
 	ledgerSpans = []client.Span{{Start: []byte("a"), End: []byte("m")}}
@@ -448,7 +445,7 @@ func fixFaults() []fault {
 
 // Reverts, computed fields and drafts run beside writes, each other, cancellations and splits, and in some runs beside rewinds, undos and an erasure.
 func TestFixesInStorms(t *testing.T) {
-	playOffice(t, *fixSeeds, randomShape, func(o *office) {
+	playOffice(t, *scriptSeeds*tier.Size[uint64](6, 18), randomShape, func(o *office) {
 		w := o.world
 		o.rewinds = o.opts.Seed%2 == 1
 		erasing := sched.NewGroup(o.driver)
