@@ -24,6 +24,15 @@ func init() {
 		{name: "recovery: an unconfirmed write goes unreported", unit: "TestRecoveryReportsARefusedWriteThatOnlyTheSurvivorWasSent", unitIn: node, edits: []edit{
 			{"kv/replica.earliestWrite", "stamp != 0 &&", "stamp < 0 &&"},
 		}},
+		{name: "recovery: a resend from before traces runs", unit: "TestResendIsRefusedIfItsGapBeginsBeforeTraces", unitIn: node, edits: []edit{
+			{"cluster/meta.endUntraced", "w.settings.UntracedUntil = tx.at", "_ = tx.at"},
+		}},
+		{name: "outage: an age is refused by a node that only cannot tell", unit: "TestAgeIsAskedOfAnotherNodeIfTheFirstCannotTell", unitIn: node, edits: []edit{
+			{"../client.sharedClocks", "o.worth = hearsMost", "o.worth = canTell"},
+		}},
+		{name: "outage: a form cancels a rewind that a listing showed running", unit: "TestFormCancelsNoRewindThatWasSinceShownRunning", unitIn: node, edits: []edit{
+			{"cluster/node.withTickets", "!changes && req.Ticket == 0", "false"},
+		}},
 		{name: "recovery: a step needs no ticket", unit: "TestLateStepOfAnEarlierRecoveryDoesNothing", unitIn: node, edits: []edit{
 			{"cluster/recovery.Step", "step.Ticket != s.ticket", "false"},
 		}},

@@ -7,12 +7,20 @@ import (
 	"time"
 
 	"github.com/ebbkv/ebb/client"
+	"github.com/ebbkv/ebb/internal/base/pb"
 )
 
 // returnAsLost starts folders that the cluster has forgotten. They must serve nothing, and do the members no harm.
 func (l *lab) returnAsLost(c *client.Client, forgotten []*machine, members ...*machine) {
 	l.t.Helper()
+	l.network.Divert = func(from, _ string, message any) (time.Duration, bool) { // so that their packets come before any news of their loss
+		_, isRequest := message.(*pb.Request)
+		return 0, isRequest && slices.Contains(addresses(forgotten), from)
+	}
 	l.start(forgotten...)
+	l.driver.Sleep(20 * time.Second)
+	l.put(c, "a", "meanwhile")
+	l.network.Divert = nil
 	l.driver.Sleep(30 * time.Second)
 	for _, m := range members {
 		l.must(m.fatal)
