@@ -332,6 +332,7 @@ func (c *Client) GetRewind(ctx context.Context, id uint64) (Rewind, error) {
 }
 
 // CancelRewind stops a rewind so that it changes nothing. Once it has committed, the error is ErrConflict.
+// A fix keeps what it has written, and may write a little more until its record has Ended.
 func (c *Client) CancelRewind(ctx context.Context, id uint64) (Rewind, error) {
 	return c.askRewind(ctx, &pb.Request{Op: &pb.Request_CancelRewind{CancelRewind: &pb.CancelRewind{Id: id}}})
 }

@@ -85,6 +85,7 @@ func TestOneConflictKeepsItsTransactionUnlessThatIsCut(t *testing.T) {
 	s.run("ebb fix --all --only-tag migrate-17 --revert --dry-run --conflicts --json").has("conflict.reason", "with_transaction with_transaction overwritten")
 	s.run("%s --yes", strings.TrimSuffix(whole.suggested("ebb fix"), " --dry-run"))
 	s.run(addresses, "").prints("1 Elm St,paid,2 Oak St,9 New St,")
+	s.run("ebb fix --all --only-tag migrate-17 --revert --dependents cut --dry-run --conflicts --json").has("conflict.reason", "earlier_fix earlier_fix overwritten")
 }
 
 func TestRewindThatKeepsDamageOffersTheRevert(t *testing.T) {

@@ -69,6 +69,11 @@ func cancelCommand(a *app) *cobra.Command {
 			if err != nil {
 				return err
 			}
+			if job.Fix != nil && !job.Ended() { // its transactions are still landing
+				if job, err = a.client.WaitRewind(ctx, id, nil); !job.Ended() {
+					return unfinished("fix %d has been told to stop, but was not seen to: %w\nFollow it: %s", id, err, a.command("rewinds", args[0], "--wait"))
+				}
+			}
 			a.done()
 			if a.json {
 				return a.printJSON(result.RewindOf(job))

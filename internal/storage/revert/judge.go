@@ -148,7 +148,7 @@ func (k *Key) judgePut(i int, before []byte, last *landmarks) {
 	k.link(i, last.whole, pick(last.opaque, NotJSON, BuiltOn), nil)
 	if replaces || w.Fix {
 		for j := last.barrier; j < i; j++ {
-			k.link(i, j, pick(w.Fix, Fixed, pick(opaque, NotJSON, Replaced)), nil)
+			k.link(i, j, pick(opaque, NotJSON, Replaced), nil)
 		}
 		last.barrier = i
 	}
@@ -230,6 +230,9 @@ func (k *Key) limitToFields(w *Write, below, above *parsed) {
 }
 
 func (k *Key) link(later, earlier int, reason Reason, field []byte) {
+	if w := &k.writes[later]; w.Fix && w.Kind != chain.Add { // whatever else it did, it may have reverted the earlier one
+		reason, field = Fixed, nil
+	}
 	if earlier >= 0 && k.writes[earlier].Verdict == Free {
 		k.links = append(k.links, link{later, earlier, reason, field})
 	}

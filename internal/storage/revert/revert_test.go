@@ -56,6 +56,7 @@ func TestOneKey(t *testing.T) {
 		{"bytes that are built on", none, `x|!y|z`, `held by 1: not JSON`},
 		{"a name twice", none, `{"a":1}|!{"a":2}|{"a":2,"a":3}`, `held by 1: not JSON`},
 		{"an earlier fix", none, `{"a":1,"b":1}|!{"a":0,"b":1}|^{"a":0,"b":2}`, `held by 1: fixed`},
+		{"one that reverted it", none, `{"a":1}|!{"a":0}|^{"a":1}`, `held by 1: fixed`},
 		{"adds", none, `5|!+7|+1`, `add 6`},
 		{"adds over a put", none, `5|!100|+1|!+3`, `put 6`},
 		{"adds over text", none, `x|!100|+1`, `held by 1: built on`},

@@ -171,8 +171,8 @@ var fixReasons = map[client.FixReason]string{
 	client.NotNumber:       "an amount is no number, or would overflow",
 	client.NoResult:        "an expression has no result",
 	client.WithTransaction: "its transaction stays because of another key",
-	client.OnlyAdds:        "the transaction only added, so it is left to a rewind",
-	client.Outside:         "the transaction also wrote outside these keys",
+	client.OnlyAdds:        "the transaction only added, and nothing would show that it had been reverted",
+	client.Outside:         "the transaction also wrote outside these keys, or to one that is erased",
 	client.PartlyRewound:   "a rewind has taken back part of the transaction",
 	client.TooLarge:        "the value, or the transaction with those that share its keys, would be too large",
 	client.ErasedKey:       "the key is erased",
@@ -186,6 +186,8 @@ func FixReason(reason client.FixReason, plan client.FixPlan) string {
 	switch drafted := plan.Stored.Given(); {
 	case drafted && reason == client.Overwritten:
 		return "a key has been written since the draft read it"
+	case plan.Revert != nil && plan.Revert.Cut && reason == client.OnlyAdds:
+		return "it is an add, which is never reverted apart from its transaction"
 	case drafted && reason == client.EarlierFix:
 		return "an earlier fix has committed it already"
 	}
@@ -266,7 +268,7 @@ func FixAlternatives(ctx context.Context, p *client.FixPreview) (all []FixAltern
 	if o.Count(client.Outside) > 0 && !slices.ContainsFunc(p.Plan.Spans, client.Span.IsAll) {
 		offer("Include the other keys that those transactions wrote", func(plan *client.FixPlan) { plan.Spans = []client.Span{client.All()} })
 	}
-	tied := slices.ContainsFunc(conflicts, func(c client.FixChange) bool { return c.Conflict.Reason == client.WithTransaction })
+	tied := o.Count(client.Overwritten, client.NotJSON, client.NotNumber) > 0 && slices.ContainsFunc(conflicts, func(c client.FixChange) bool { return c.Conflict.Reason == client.WithTransaction })
 	if !p.Plan.Revert.Cut && (tied || o.Count(client.TooLarge, client.Outside) > 0) {
 		offer("If the rows of one transaction have nothing to do with each other, as in a batch, decide each key by itself",
 			func(plan *client.FixPlan) { plan.Revert.Cut = true })
