@@ -36,10 +36,10 @@ func init() {
 
 		// Evaluation off the loop.
 		{name: "a lookup misses a write logged meanwhile", edits: []edit{
-			{"kv/replica.logProposal", "\tp.outdate(&next)\n", ""},
+			{"kv/replica.logProposal", "\tr.lead.lookups.outdate(&next)\n", ""},
 		}},
 		{name: "a lookup misses a write already in flight", script: true, edits: []edit{
-			{"kv/replica.evaluate", "= exclusive, r.lead.changedInFlight(&q.Guard)", "= exclusive, false"},
+			{"kv/replica.evaluate", "= exclusive, ls.r.lead.changedInFlight(&q.Guard)", "= exclusive, false"},
 		}},
 		{name: "a lookup is used after it is no longer watched", script: true, edits: []edit{
 			{"kv/replica.retireLookups", "l.stale, l.verdict = true, eval.Verdict{}", ""},

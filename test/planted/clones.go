@@ -19,7 +19,7 @@ func init() {
 			{"kv/store.hear", "m.Kind == pb.RangeMessage_RECALL && ", "false && "},
 		}},
 		{name: "clone: a change of members names no life", scenario: "TestNewVoterRefusesTheOriginalOfAClone", edits: []edit{
-			{"kv/replica.logMembers", "r.group.WithLives(members)", "members"},
+			{"kv/replica.logMembers", "mv.r.group.WithLives(members)", "members"},
 		}},
 		{name: "clone: a new voter is not told", unit: "TestChangeOfMembersPassesTheHighestLivesOn", edits: []edit{
 			{"replication/consensus.SetRange", "\tg.hearLives(desc)", ""},

@@ -8,7 +8,7 @@ func init() {
 				"if room := r.group.Room(); room == pb.Room_SPENT || r.group.Cramped(r.group.Fullest()) {"},
 		}},
 		{name: "a leader with a full disk stays", takesPeers: true, scenario: oneBadDisk, edits: []edit{
-			{"kv/replica.HandOverIfUnfit", "\t\tr.TransferLeadership()", ""},
+			{"kv/replica.HandOverIfUnfit", "\t\tmv.TransferLeadership()", ""},
 		}},
 		{name: "a full disk is sent more entries", scenario: oneBadDisk, edits: []edit{
 			{"replication/consensus.send", "g.Cramped(NodeOf(m.To))", "false"},
@@ -23,13 +23,13 @@ func init() {
 			{"kv/replica.checkRoom", " && slices.ContainsFunc(branches, addsData)", ""},
 		}},
 		{name: "a small deletion waits for collection", unit: "TestCrampedDiskHoldsNoSmallDeletionBack", edits: []edit{
-			{"kv/replica.isLarge", "> uint64(r.env.FoundBytes)", "> 0"},
+			{"kv/replica.isLarge", "> uint64(ds.r.env.FoundBytes)", "> 0"},
 		}},
 		{name: "a deletion waits for the rewind that waits for it", unit: "TestCrampedDiskHoldsNoDeletionBackWhileARewindWaitsForIt", edits: []edit{
-			{"kv/replica.holdsBack", " && r.now() >= d.awaitedUntil", ""},
+			{"kv/replica.holdsBack", " && ds.r.now() >= d.awaitedUntil", ""},
 		}},
 		{name: "any deletion in a range lets a large one begin", unit: "TestOtherDeletionsInARangeLetNoLargeOneBegin", edits: []edit{
-			{"kv/replica.holdsBack", "r.deleted.largeAt < l.Stamp", "!r.uncollected()"},
+			{"kv/replica.holdsBack", "ds.deleted.largeAt < l.Stamp", "!ds.uncollected()"},
 		}},
 		{name: "settling takes the last of the disk", scenario: "TestSettlingWaitsForRoom", edits: []edit{
 			{"kv/store.settling", "case !r.short():", "case true:"},

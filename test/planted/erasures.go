@@ -29,7 +29,7 @@ func init() {
 			{"kv/replica.mayLackErasures", "!caughtUp &&", "!caughtUp && false &&"},
 		}},
 		{name: "erasure: a disk that knows of no erasure answers at once", scenario: "TestFirstErasureHoldsOnAnOldDiskThatIsCutOff", edits: []edit{
-			{"kv/replica.mayLackErasures", "!caughtUp &&", "!caughtUp && r.hides() &&"},
+			{"kv/replica.mayLackErasures", "!caughtUp &&", "!caughtUp && er.hides() &&"},
 		}},
 		{name: "erasure: a reverted node goes by its old list", scenario: "TestFirstErasureHoldsAfterARevertThatIsCutOff", edits: []edit{
 			{"kv/store.newLife", "s.shared.ErasureDoubt.Raise()", ""},

@@ -100,7 +100,7 @@ var faults = []fault{
 		{"replication/closedts.At", "if applied >= t.index {", "if true {"},
 	}},
 	{name: "leaving a removed member in the closed set", scenario: "TestRemovedReplicaLeavesTheClosedSet", edits: []edit{
-		{"kv/replica.Publish", "(!leased || r.desc.Member(m.Node) == nil)", "!leased"},
+		{"kv/replica.Publish", "(!leased || cs.r.desc.Member(m.Node) == nil)", "!leased"},
 	}},
 	{name: "ignoring a gap in the closed set", edits: []edit{
 		{"replication/closedts.Receive", "m.Full || m.Sequence != s.sequence+1", "m.Full"},
@@ -138,7 +138,7 @@ var faults = []fault{
 		{"kv/commit.checkUndecided", "at > c.Deadline || ", ""},
 	}},
 	{name: "conditions ignore writes in flight", edits: []edit{
-		{"kv/replica.newest", "v, _, err := r.lead.pending(key)", "v, _, err := new(pipeline).pending(key)"},
+		{"kv/replica.newest", "v, _, err := ls.r.lead.pending(key)", "v, _, err := new(pipeline).pending(key)"},
 	}},
 	{name: "a retry passes its first try in flight", scenario: "TestRetryMeetsItsFirstTryInFlight", edits: []edit{
 		{"kv/replica.earlier", "if d.r.lead.replicating(t) {", "if false {"},
@@ -199,7 +199,7 @@ var faults = []fault{
 		{"storage/mvcc.Raise", "; pin.At < limit && ", "; pin.At < limit && len(pin.Name) > 0 && pin.Name[0] == 'r' && "},
 	}},
 	{name: "collecting under an unsettled marker", edits: []edit{
-		{"kv/replica.due", "(!r.env.Settling.short() || !r.mayCollect())", "!r.mayCollect()"},
+		{"kv/replica.due", "(!r.env.Settling.short() || !r.Maintenance.mayCollect())", "!r.Maintenance.mayCollect()"},
 		{"storage/mvcc.cover", "needed = min(needed, m.To)", "_ = m"},
 	}},
 	{name: "collecting a deletion uncovers older versions", edits: []edit{

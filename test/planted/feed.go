@@ -6,7 +6,7 @@ func init() {
 			{"kv/replica.readAsOf", "l != nil {", "l != nil && q.GetPage().GetVersions() == nil {"},
 		}, takesPeers: true},
 		{name: "feed: a range that has only been rewound counts as idle", edits: []edit{
-			{"kv/replica.hasNothingFor", "last <= q.Versions.GetFrom()", "(last <= q.Versions.GetFrom() || last == r.applied.Rewound)"},
+			{"kv/replica.hasNothingFor", "last <= q.Versions.GetFrom()", "(last <= q.Versions.GetFrom() || last == cl.r.applied.Rewound)"},
 		}, takesPeers: true},
 		{name: "feed: a page that ends inside a key is taken for whole", edits: []edit{
 			{"kv/route.unfinished", "!= 0", "< 0"},

@@ -28,10 +28,10 @@ func init() {
 			{replica, "r.env.rewinds.note(", "_ = r.env.rewinds.note\nfunc(...any) {}("},
 		}},
 		{name: "fences: a late write does not concern a rewind", edits: []edit{
-			{replica, "r.changes.writers.mayConcern(p.Lock.Fence.Rule, p.Since)", "false"},
+			{replica, "r.Changes.writers.mayConcern(p.Lock.Fence.Rule, p.Since)", "false"},
 		}},
 		{name: "fences: a late span delete does not", script: true, edits: []edit{
-			{"kv/replica/write_set.go", "r.changes.writers.noteUnattributed(s.at)", ""},
+			{"kv/replica/write_set.go", "r.Changes.writers.noteUnattributed(s.at)", ""},
 		}},
 		{name: "fences: a write from before a restart does not", edits: []edit{
 			{"kv/replica/index.go", "writers{unattributed: s.applied.LastWrite}", "writers{}"},

@@ -11,14 +11,14 @@ func init() {
 		}},
 		{name: "the index is taken to come with a snapshot", takesPeers: true, edits: []edit{
 			{"storage/mvcc.addRecord", "if name == IndexRecord {", "if false {"},
-			{"kv/replica.Restore", "\tif r.state, err = decodeState(records); err == nil {\n\t\tr.changes, err = r.openIndex(nil)",
-				"records, index := cutIndexRecord(records)\nif r.state, err = decodeState(records); err == nil {\nr.changes, err = r.openIndex(index)"},
+			{"kv/replica.Restore", "\tif r.state, err = decodeState(records); err == nil {\n\t\tvar index changes\n\t\tindex, err = r.openIndex(nil)",
+				"records, record := cutIndexRecord(records)\nif r.state, err = decodeState(records); err == nil {\nvar index changes\nindex, err = r.openIndex(record)"},
 		}},
 		{name: "the index leaves out a rewind's versions", takesPeers: true, edits: []edit{
-			{"kv/replica.commitFence", "r.indexRewind(marker)", ""},
+			{"kv/replica.commitFence", "r.Changes.indexRewind(marker)", ""},
 		}},
 		{name: "the index is rebuilt while a lock can still commit in its gap", takesPeers: true, edits: []edit{
-			{"kv/replica.mayRebuild", " && end <= r.finalTime()", " && end > 0"},
+			{"kv/replica.mayRebuild", " && end <= cl.finalTime()", " && end > 0"},
 		}},
 		{name: "the index keeps the chunks of an abandoned rebuild", edits: []edit{
 			{indexFile, "if !p.begun {", "if false {"},

@@ -28,7 +28,7 @@ func init() {
 			{"kv/replica.load", "*s = p.Parts", ""},
 		}},
 		{name: "pins: a released pin's history stays", scenario: scenario, takesPeers: true, edits: []edit{
-			{"kv/replica.applyThresholds", "r.collectAgain(from)", "_ = from"},
+			{"kv/replica.applyThresholds", "r.Maintenance.collectAgain(from)", "_ = from"},
 		}},
 	}...)
 }

@@ -73,7 +73,7 @@ func init() {
 			{"replication/consensus.after", "err != nil || term != c.scanned.term {", "err != nil || term >= 0 {"},
 		}},
 		{name: "restart: waiting for a learner that has restarted", scenario: "TestLearnerRestartsBesideADeadVoter", takesPeers: true, edits: []edit{
-			{"kv/replica.advanceAdd", ", r.group.Stuck() == m.add:", ":"},
+			{"kv/replica.advanceAdd", ", mv.r.group.Stuck() == m.add:", ":"},
 		}},
 
 		// Promotions.

@@ -8,11 +8,14 @@ import (
 // scripted are the packages under internal whose scripts should catch their faults unaided.
 var scripted = []string{"kv/replica", "kv/txn"}
 
+// underReplica are the packages that the scripts of kv/replica drive.
+var underReplica = []string{"kv/commit", "kv/concurrency", "kv/eval", "kv/order"}
+
 // inScriptedPackage reports whether the scripts should catch a fault. They run one node, so
 // not those that take several.
 func (f fault) inScriptedPackage() bool {
 	return !f.takesPeers && slices.ContainsFunc(f.edits, func(e edit) bool {
-		return slices.Contains(scripted, e.folder())
+		return slices.Contains(scripted, e.folder()) || slices.Contains(underReplica, e.folder())
 	})
 }
 

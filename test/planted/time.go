@@ -29,7 +29,7 @@ func init() {
 
 		{name: "revert: ignoring lost time", scenario: "TestRevertedFollowerSeesThatItHasLostTime", edits: []edit{blindToLostTime}},
 		{name: "revert: closing time without an echo", scenario: "TestLeaderClosesNoTimeForItselfWithoutAnEcho", takesPeers: true, edits: []edit{
-			{"kv/replica/closed.go", "min(safe, r.group.Witnessed())", "safe"},
+			{"kv/replica/closed.go", "min(safe, cs.r.group.Witnessed())", "safe"},
 			{"kv/replica.readAsOf", "r.order.AsMember(&q.Wait)", ""}, // a second guard
 		}},
 		{name: "revert: ignoring a new generation", scenario: "TestRevertedFollowerHeedsANewGeneration", edits: []edit{

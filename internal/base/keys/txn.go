@@ -71,7 +71,12 @@ func DeletedBySpans(branch []*pb.Write) []*pb.Span {
 
 // WritesKey reports whether a branch puts, deletes or adds to a key by name.
 func WritesKey(branch []*pb.Write, key []byte) bool {
-	return slices.ContainsFunc(branch, func(w *pb.Write) bool { return !DeletesSpan(w) && bytes.Equal(w.Key, key) })
+	for _, w := range branch { // a closure here escapes where this is inlined into another
+		if !DeletesSpan(w) && bytes.Equal(w.Key, key) {
+			return true
+		}
+	}
+	return false
 }
 
 // Added returns the keys that a branch adds to, in its order.

@@ -81,7 +81,7 @@ func (r *Replica) applyCommand(decoded pb.DecodedCommand, takes *lock) {
 	case c.Resolve != nil:
 		r.applyResolve(c.Resolve)
 	case c.Deletion != nil:
-		r.applyDeletion(c.Deletion)
+		r.deletions.applyDeletion(c.Deletion)
 	case c.Stage != nil:
 		r.staged.add(r.records(), c.Stage.CloneVT()) // it points into its entry
 	case c.Mend != nil:
@@ -89,7 +89,7 @@ func (r *Replica) applyCommand(decoded pb.DecodedCommand, takes *lock) {
 	case c.Freeze != nil:
 		r.freezes.apply(r.records(), c.Freeze, r.applied.Stamp)
 	case c.Erasures != nil:
-		r.applyErasures(c.Erasures)
+		r.Eraser.applyErasures(c.Erasures)
 	case c.ForwardKeys:
 		r.applied.ForwardsKeys = true
 	case c.Threshold != 0:

@@ -23,40 +23,51 @@ func (r *Replica) safeTime() (safe int64, ok bool) {
 	return max(safe, r.applied.Stamp), true
 }
 
+// Closing is a replica's closed timestamp: what it has heard as a follower, and has told as a leader.
+type Closing struct {
+	r       *Replica
+	tracker closedts.Tracker
+	// published is the highest time that this replica has closed as leader.
+	published int64
+	// idle is the entry with which the range is in this node's closed set, or nil. idleWith names who was told.
+	idle     *pb.ClosedRange
+	idleWith *pb.Range
+}
+
 // closedTime returns the highest timestamp up to which this replica has applied every entry.
 // A lock may still commit below it. A leader's safe time counts only as far as echoes have followed it,
 // since one that has been reverted lives through moments in which it has already written.
-func (r *Replica) closedTime() int64 {
-	if safe, leased := r.safeTime(); leased {
-		r.published = max(r.published, min(safe, r.group.Witnessed()))
+func (cs *Closing) closedTime() int64 {
+	if safe, leased := cs.r.safeTime(); leased {
+		cs.published = max(cs.published, min(safe, cs.r.group.Witnessed()))
 	}
-	return max(r.published, r.applied.Stamp, r.tracker.At(r.applied.Index))
+	return max(cs.published, cs.r.applied.Stamp, cs.tracker.At(cs.r.applied.Index))
 }
 
 // Publish tells the range's followers what they need to know with the next heartbeat, and reports
 // whether there will be more for the one after.
-func (r *Replica) Publish(tell func(node uint32, news *pb.ClosedRange)) (again bool) {
-	r.noticeTerm()
-	safe, leased := r.safeTime()
-	if r.idle != nil {
+func (cs *Closing) Publish(tell func(node uint32, news *pb.ClosedRange)) (again bool) {
+	cs.r.noticeTerm()
+	safe, leased := cs.r.safeTime()
+	if cs.idle != nil {
 		// The range must leave the set of every node that it entered, members no longer included.
-		gone := &pb.ClosedRange{Range: r.desc.Id, Term: r.idle.Term}
-		for _, m := range r.idleWith.Members {
-			if m.Node != r.env.Node && (!leased || r.desc.Member(m.Node) == nil) {
+		gone := &pb.ClosedRange{Range: cs.r.desc.Id, Term: cs.idle.Term}
+		for _, m := range cs.idleWith.Members {
+			if m.Node != cs.r.env.Node && (!leased || cs.r.desc.Member(m.Node) == nil) {
 				tell(m.Node, gone)
 			}
 		}
-		r.idle, r.idleWith = nil, nil
+		cs.idle, cs.idleWith = nil, nil
 	}
 	if !leased {
 		return false
 	}
-	news := &pb.ClosedRange{Range: r.desc.Id, Index: r.applied.Index, Term: r.applied.Term, At: safe}
-	if len(r.lead.inflight) == 0 {
-		news.Idle, r.idle, r.idleWith = true, news, r.desc
+	news := &pb.ClosedRange{Range: cs.r.desc.Id, Index: cs.r.applied.Index, Term: cs.r.applied.Term, At: safe}
+	if len(cs.r.lead.inflight) == 0 {
+		news.Idle, cs.idle, cs.idleWith = true, news, cs.r.desc
 	}
-	for _, m := range r.desc.Members {
-		if m.Node != r.env.Node {
+	for _, m := range cs.r.desc.Members {
+		if m.Node != cs.r.env.Node {
 			tell(m.Node, news)
 		}
 	}
@@ -64,15 +75,39 @@ func (r *Replica) Publish(tell func(node uint32, news *pb.ClosedRange)) (again b
 }
 
 // Idle returns the entry with which the range is in this node's closed set, or nil.
-func (r *Replica) Idle() *pb.ClosedRange { return r.idle }
+func (cs *Closing) Idle() *pb.ClosedRange { return cs.idle }
 
 // HearClosed takes a leader's news of the range. A replica that is stopped for a snapshot needs it
 // too: the news is not repeated, and the set's time would go on closing past the writes that it missed.
-func (r *Replica) HearClosed(set *closedts.Set, news *pb.ClosedRange) {
-	covered := r.tracker.Covered()
-	r.tracker.Update(set, news, r.applied.Index)
-	r.group.Committed(news.Index, news.Term)
+func (cs *Closing) HearClosed(set *closedts.Set, news *pb.ClosedRange) {
+	covered := cs.tracker.Covered()
+	cs.tracker.Update(set, news, cs.r.applied.Index)
+	cs.r.group.Committed(news.Index, news.Term)
 	if covered && !news.Idle { // otherwise it has not been left to sleep
-		r.env.Host.Wake(r)
+		cs.r.env.Host.Wake(cs.r)
 	}
+}
+
+// Closed returns the timestamp up to which the whole range can be read here without waiting,
+// and what keeps it from being later.
+func (cs *Closing) Closed() (at int64, cause string) { return cs.closed(true) }
+
+// Lagging is Closed, but for the locks that Stranded speaks of.
+func (cs *Closing) Lagging() (at int64, cause string) { return cs.closed(false) }
+
+func (cs *Closing) closed(withStranded bool) (at int64, cause string) {
+	safe, _ := cs.r.safeTime()
+	at, cause = max(safe, cs.closedTime()), "the leader's next heartbeat"
+	switch {
+	case !cs.r.group.Led():
+		cause = "a leader"
+	case cs.r.lead != nil:
+		cause = "writes to replicate"
+	}
+	for _, l := range cs.r.lockTable().All() {
+		if l.Stamp < at && (withStranded || !cs.r.stranded(l)) {
+			at, cause = l.Stamp, l.Describe()
+		}
+	}
+	return at, cause
 }

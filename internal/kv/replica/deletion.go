@@ -31,9 +31,17 @@ const (
 	stalledAfter = time.Minute
 )
 
+// deletions is a replica's part in that.
+type deletions struct {
+	r       *Replica
+	deleted deleted
+	// doomed has those that it has accepted in this term as leader. Some may have ended.
+	doomed []doomed
+}
+
 // unlist takes the keys that were found in deleted spans out of a lock, if they are many, and reports whether it did.
 // If one branch lacks its own already, the other loses them too.
-func (r *Replica) unlist(l *pb.Lock, lacking bool) bool {
+func (ds *deletions) unlist(l *pb.Lock, lacking bool) bool {
 	size := 0
 	withoutFound := func(branch []*pb.Write) (kept []*pb.Write) {
 		spans := deletedSpans(branch)
@@ -50,7 +58,7 @@ func (r *Replica) unlist(l *pb.Lock, lacking bool) bool {
 		return kept
 	}
 	then, otherwise := withoutFound(l.Txn.Then), withoutFound(l.Txn.Otherwise)
-	if lacking = lacking || size > r.env.ListedBytes; lacking {
+	if lacking = lacking || size > ds.r.env.ListedBytes; lacking {
 		l.Txn.Then, l.Txn.Otherwise = then, otherwise
 	}
 	return lacking
@@ -97,18 +105,18 @@ type deleting struct {
 }
 
 // deleteUnlisted reports whether a lock may be resolved. If not, the request waits or has been answered.
-func (r *Replica) deleteUnlisted(q *Request, l *lock, outcome *pb.Outcome) (ok, answered bool) {
+func (ds *deletions) deleteUnlisted(q *Request, l *lock, outcome *pb.Outcome) (ok, answered bool) {
 	if l == nil || !intentOf(l).unlisted || !l.CommitsBy(outcome) {
 		return true, false
 	}
 	d := &intentOf(l).deleting
-	if d.lead != r.lead {
-		d.lead, d.left = r.lead, deletedSpans(keys.Branch(l.Txn, outcome.Succeeded))
+	if d.lead != ds.r.lead {
+		d.lead, d.left = ds.r.lead, deletedSpans(keys.Branch(l.Txn, outcome.Succeeded))
 	}
 	if len(d.left) == 0 {
 		return true, false
 	}
-	if !d.busy && r.env.deletions.steps.Load() < maxDeletions && r.mayLog() && !r.storingBulk() && r.hasRoomToDelete(l) && !r.startDeletion(q, l, outcome) {
+	if !d.busy && ds.r.env.deletions.steps.Load() < maxDeletions && ds.r.mayLog() && !ds.r.storingBulk() && ds.hasRoomToDelete(l) && !ds.startDeletion(q, l, outcome) {
 		return false, true
 	}
 	return false, q.wait("a transaction's keys to be deleted")
@@ -148,31 +156,31 @@ type deleter struct {
 
 // hasRoomToDelete reports whether a lock may take a step. A deletion takes room until it is collected, which its range's lock
 // holds up. So a disk that is short finishes one range at a time, and one that is spent waits for those to be collected.
-func (r *Replica) hasRoomToDelete(l *lock) bool {
-	if r.group.Room() == pb.Room_SPENT || r.holdsBack(l) {
+func (ds *deletions) hasRoomToDelete(l *lock) bool {
+	if ds.r.group.Room() == pb.Room_SPENT || ds.holdsBack(l) {
 		return false
 	}
-	d := &r.env.deletions
+	d := &ds.r.env.deletions
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if r.env.Settling.short() && d.goesOn && d.deleter.l != l {
+	if ds.r.env.Settling.short() && d.goesOn && d.deleter.l != l {
 		return false
 	}
-	d.deleter, d.goesOn = deleter{r, l}, true
+	d.deleter, d.goesOn = deleter{ds.r, l}, true
 	return true
 }
 
 // holdsBack reports whether a deletion must wait for earlier ones to give their room back. A small one takes no more than it could without
 // a lock. One that a rewind waits for would wait for ever, since the rewind's pin keeps that room from coming back.
 // So would one whose own lock does that, since it or another large one has begun in the range.
-func (r *Replica) holdsBack(l *lock) bool {
+func (ds *deletions) holdsBack(l *lock) bool {
 	d := &intentOf(l).deleting
-	return d.large && r.now() >= d.awaitedUntil && r.deleted.largeAt < l.Stamp && !r.mayBeginDeleting()
+	return d.large && ds.r.now() >= d.awaitedUntil && ds.deleted.largeAt < l.Stamp && !ds.mayBeginDeleting()
 }
 
 // isLarge reports whether a transaction deletes more in all its ranges than a home may list, if its keys are like some of them.
-func (r *Replica) isLarge(outcome *pb.Outcome, some [][]byte) bool {
-	return len(some) > 0 && outcome.Count*(sizeOfKeys(some)/uint64(len(some))) > uint64(r.env.FoundBytes)
+func (ds *deletions) isLarge(outcome *pb.Outcome, some [][]byte) bool {
+	return len(some) > 0 && outcome.Count*(sizeOfKeys(some)/uint64(len(some))) > uint64(ds.r.env.FoundBytes)
 }
 
 func sizeOfKeys(all [][]byte) (bytes uint64) {
@@ -184,14 +192,14 @@ func sizeOfKeys(all [][]byte) (bytes uint64) {
 
 // mayBeginDeleting keeps a deletion from taking the room that earlier ones need for their collection and compactions.
 // The meta range is spared, since making room takes its records.
-func (r *Replica) mayBeginDeleting() bool {
-	return !r.env.Cramped || r.desc.Id == pb.MetaRange || r.env.deletions.uncollected < r.env.MostUncollected
+func (ds *deletions) mayBeginDeleting() bool {
+	return !ds.r.env.Cramped || ds.r.desc.Id == pb.MetaRange || ds.r.env.deletions.uncollected < ds.r.env.MostUncollected
 }
 
 func (d deleter) goesOn() bool {
 	r, progress := d.r, &intentOf(d.l).deleting
 	return !d.l.Dropped() && !r.stopped && r.lead != nil && progress.lead == r.lead && len(progress.left) > 0 && r.mayLog() &&
-		r.group.Room() != pb.Room_SPENT && !r.holdsBack(d.l)
+		r.group.Room() != pb.Room_SPENT && !r.deletions.holdsBack(d.l)
 }
 
 // deleted is what the steps of deletions have written in a replica. A restart forgets it.
@@ -217,20 +225,22 @@ func (d *deleted) forget(collected int64) {
 	}
 }
 
-func (r *Replica) uncollected() bool { return !r.stopped && r.deleted.at > r.applied.Collected }
+func (ds *deletions) uncollected() bool {
+	return !ds.r.stopped && ds.deleted.at > ds.r.applied.Collected
+}
 
-func (r *Replica) noteDeleted(bytes uint64, at int64) {
-	if all := &r.env.deletions; !r.uncollected() {
-		r.env.Host.Defer(func() {
-			all.in = append(slices.DeleteFunc(all.in, func(other *Replica) bool { return other == r || !other.uncollected() }), r)
+func (ds *deletions) noteDeleted(bytes uint64, at int64) {
+	if all := &ds.r.env.deletions; !ds.uncollected() {
+		ds.r.env.Host.Defer(func() {
+			all.in = append(slices.DeleteFunc(all.in, func(other *Replica) bool { return other == ds.r || !other.deletions.uncollected() }), ds.r)
 		})
-		r.deleted = deleted{}
+		ds.deleted = deleted{}
 	}
-	d := &r.deleted
-	if d.forget(r.applied.Collected); d.earlier.at == 0 && at > d.at {
+	d := &ds.deleted
+	if d.forget(ds.r.applied.Collected); d.earlier.at == 0 && at > d.at {
 		d.earlier = d.tally
 	}
-	if d.bytes, d.at, d.stepped = d.bytes+bytes, max(d.at, at), r.now(); r.env.Cramped {
+	if d.bytes, d.at, d.stepped = d.bytes+bytes, max(d.at, at), ds.r.now(); ds.r.env.Cramped {
 		d.cramped += bytes
 	}
 }
@@ -240,14 +250,14 @@ func (r *Replica) noteDeleted(bytes uint64, at int64) {
 // What was deleted while there was room took none from compactions, and counts only once its collection is due.
 func (s *Shared) uncollectedBytes() (sum uint64) {
 	for _, r := range s.deletions.in {
-		r.deleted.forget(r.applied.Collected)
-		stalled := r.now()-r.deleted.stepped > stalledAfter && r.lockTable().Contains(func(l *lock) bool { return intentOf(l).unlisted })
+		r.deletions.deleted.forget(r.applied.Collected)
+		stalled := r.now()-r.deletions.deleted.stepped > stalledAfter && r.lockTable().Contains(func(l *lock) bool { return intentOf(l).unlisted })
 		switch {
-		case !r.uncollected() || stalled:
-		case r.deleted.at <= r.applied.Threshold:
-			sum += r.deleted.bytes
+		case !r.deletions.uncollected() || stalled:
+		case r.deletions.deleted.at <= r.applied.Threshold:
+			sum += r.deletions.deleted.bytes
 		default:
-			sum += r.deleted.cramped
+			sum += r.deletions.deleted.cramped
 		}
 	}
 	return sum
@@ -261,33 +271,33 @@ type doomed struct {
 
 // claimRoomToDelete refuses a deletion that could spend the disk before it has finished with this range.
 // The range's other deletions count too, since none is collected until all have finished.
-func (r *Replica) claimRoomToDelete(id *pb.LockID, then, otherwise eval.Effect) error {
-	bytes, lead := max(then.UnlistedBytes, otherwise.UnlistedBytes), r.lead
+func (ds *deletions) claimRoomToDelete(id *pb.LockID, then, otherwise eval.Effect) error {
+	bytes := max(then.UnlistedBytes, otherwise.UnlistedBytes)
 	if bytes == 0 {
 		return nil
 	}
-	lead.doomed = slices.DeleteFunc(lead.doomed, func(d doomed) bool { return r.lockTable().Find(d.lock) == nil && !r.lead.locking(d.lock) })
+	ds.doomed = slices.DeleteFunc(ds.doomed, func(d doomed) bool { return ds.r.lockTable().Find(d.lock) == nil && !ds.r.lead.locking(d.lock) })
 	all := bytes
-	for _, d := range lead.doomed {
+	for _, d := range ds.doomed {
 		all += d.bytes
 	}
-	if most := r.env.MostDeleted; most > 0 && all > most {
+	if most := ds.r.env.MostDeleted; most > 0 && all > most {
 		return pb.Errorf(pb.Code_DISK_FULL, "the disk of node %d is too full to delete %s of keys in one range: delete at most %s at a time, and shorten the retention",
-			r.env.Node, text.Bytes(all), text.Bytes(most))
+			ds.r.env.Node, text.Bytes(all), text.Bytes(most))
 	}
-	lead.doomed = append(lead.doomed, doomed{id, bytes})
+	ds.doomed = append(ds.doomed, doomed{id, bytes})
 	return nil
 }
 
 // startDeletion finds a lock's next keys off the loop, and logs their deletion. If not ok, it has refused the request.
 // The step counts until it has applied, so the pace is that of the range's replicas.
-func (r *Replica) startDeletion(q *Request, l *lock, outcome *pb.Outcome) (ok bool) {
-	d, lead, left, most := &intentOf(l).deleting, r.lead, intentOf(l).deleting.left, r.env.DeletionBytes
+func (ds *deletions) startDeletion(q *Request, l *lock, outcome *pb.Outcome) (ok bool) {
+	d, lead, left, most := &intentOf(l).deleting, ds.r.lead, intentOf(l).deleting.left, ds.r.env.DeletionBytes
 	end := func(*pb.Response) {
 		d.busy = false
-		r.env.deletions.steps.Add(-1)
+		ds.r.env.deletions.steps.Add(-1)
 	}
-	started := r.lookUp(q, true, func(reader *mvcc.Reader, found *lookup) func() {
+	started := ds.r.lead.lookups.lookUp(q, true, func(reader *mvcc.Reader, found *lookup) func() {
 		var live [][]byte
 		size := 0
 		_, found.err = reader.Each(mvcc.Walk{Spans: left, UpTo: math.MaxInt64, Live: true, Budget: math.MaxInt}, func(c *mvcc.Cursor) bool {
@@ -300,30 +310,30 @@ func (r *Replica) startDeletion(q *Request, l *lock, outcome *pb.Outcome) (ok bo
 		}
 		return func() {
 			if !d.judged && found.err == nil {
-				d.judged, d.large = true, r.isLarge(outcome, live)
+				d.judged, d.large = true, ds.isLarge(outcome, live)
 			}
 			// A split replaces a lock with its parts.
-			if r.noticeTerm(); found.err != nil || r.lead != lead || l.Dropped() || !r.mayLog() || r.holdsBack(l) {
+			if ds.r.noticeTerm(); found.err != nil || ds.r.lead != lead || l.Dropped() || !ds.r.mayLog() || ds.holdsBack(l) {
 				end(nil)
 			} else if d.left = rest; len(live) == 0 {
 				end(nil)
 			} else {
-				r.env.Clock.Forward(outcome.At)
+				ds.r.env.Clock.Forward(outcome.At)
 				step := &pb.Deletion{Id: l.Id, Outcome: outcome, Keys: live}
-				r.log(&pb.Command{Stamp: r.env.Clock.Stamp(), Deletion: step}, NewRequest(q.Request, 0, end), nil)
+				ds.r.log(&pb.Command{Stamp: ds.r.env.Clock.Stamp(), Deletion: step}, NewRequest(q.Request, 0, end), nil)
 			}
 		}
 	})
 	if started != nil {
 		d.busy = true
-		r.env.deletions.steps.Add(1)
+		ds.r.env.deletions.steps.Add(1)
 	}
 	return started != nil
 }
 
 // applyDeletion writes versions that nobody can read yet, since the lock stands.
-func (r *Replica) applyDeletion(d *pb.Deletion) {
-	l := r.lockTable().Find(d.Id)
+func (ds *deletions) applyDeletion(d *pb.Deletion) {
+	l := ds.r.lockTable().Find(d.Id)
 	if l == nil {
 		return
 	}
@@ -332,8 +342,8 @@ func (r *Replica) applyDeletion(d *pb.Deletion) {
 	for i, key := range d.Keys {
 		s.writes[i] = &pb.Write{Kind: pb.Write_DELETE, Key: key}
 	}
-	if r.noteDeleted(sizeOfKeys(d.Keys), d.Outcome.At); r.isLarge(d.Outcome, d.Keys) {
-		r.deleted.largeAt = max(r.deleted.largeAt, d.Outcome.At)
+	if ds.noteDeleted(sizeOfKeys(d.Keys), d.Outcome.At); ds.isLarge(d.Outcome, d.Keys) {
+		ds.deleted.largeAt = max(ds.deleted.largeAt, d.Outcome.At)
 	}
-	r.write(s)
+	ds.r.write(s)
 }

@@ -9,26 +9,26 @@ import (
 )
 
 // deletions are in two ranges of 100 keys each, which are deleted one to a step.
-type deletions struct{ *testHost }
+type deletionHost struct{ *testHost }
 
-func newDeletions(t *testing.T) deletions {
+func newDeletions(t *testing.T) deletionHost {
 	h := newTestHost(t, &pb.Member{Node: 1, Since: 1})
 	for i := range 200 {
 		h.env.Batch.Write(mvcc.User, fmt.Appendf(nil, "%c%03d", 'a'+i%2, i), 1, mvcc.Stored{Exists: true, Count: 1})
 	}
 	h.splitAt("b")
 	h.elect()
-	return deletions{h}
+	return deletionHost{h}
 }
 
 // submit returns where the answer will be.
-func (h deletions) submit(r *Replica, req *pb.Request) **pb.Response {
+func (h deletionHost) submit(r *Replica, req *pb.Request) **pb.Response {
 	answer := new(*pb.Response)
 	r.Submit(NewRequest(req, 100*h.mono, func(resp *pb.Response) { *answer = resp }))
 	return answer
 }
 
-func (h deletions) run(turns int) {
+func (h deletionHost) run(turns int) {
 	for range turns {
 		for _, r := range h.replicas {
 			r.Tick()
@@ -38,9 +38,9 @@ func (h deletions) run(turns int) {
 	}
 }
 
-func (h deletions) prepare(r *Replica) error { return h.prepareSpan(r, 1, r.desc.Span) }
+func (h deletionHost) prepare(r *Replica) error { return h.prepareSpan(r, 1, r.desc.Span) }
 
-func (h deletions) prepareSpan(r *Replica, id uint64, span *pb.Span) error {
+func (h deletionHost) prepareSpan(r *Replica, id uint64, span *pb.Span) error {
 	answer := h.submit(r, &pb.Request{Op: &pb.Request_Prepare{Prepare: &pb.Prepare{Lock: &pb.Lock{
 		Id: &pb.LockID{Low: id}, Spans: []*pb.Span{span}, Anchor: []byte("z"), Deadline: h.env.Clock.Now() + 60e6,
 		Txn: &pb.Txn{Start: h.env.Clock.Stamp(), Sent: h.env.Clock.Stamp(), Then: []*pb.Write{{Kind: pb.Write_DELETE_SPAN, Key: span.Start, End: span.End}}},
@@ -51,7 +51,7 @@ func (h deletions) prepareSpan(r *Replica, id uint64, span *pb.Span) error {
 	return nil
 }
 
-func (h deletions) commitBoth() {
+func (h deletionHost) commitBoth() {
 	for _, r := range h.replicas {
 		h.Fatal(h.prepare(r))
 	}
@@ -62,7 +62,7 @@ func (h deletions) commitBoth() {
 }
 
 // left returns how many keys each range has yet to delete.
-func (h deletions) left() (counts [2]int) {
+func (h deletionHost) left() (counts [2]int) {
 	for i, r := range h.replicas {
 		reader, err := r.Reader()
 		h.Fatal(err)
@@ -140,7 +140,7 @@ func TestDeletionsInOneRangeShareItsRoom(t *testing.T) {
 func (h *testHost) mayBegin(r *Replica) bool {
 	run(&h.deferred)
 	h.env.ReviewDeletions()
-	return r.mayBeginDeleting()
+	return r.deletions.mayBeginDeleting()
 }
 
 func TestCrampedDiskWaitsForNoStalledDeletionAndHoldsNoRecordsUp(t *testing.T) {
@@ -148,13 +148,13 @@ func TestCrampedDiskWaitsForNoStalledDeletionAndHoldsNoRecordsUp(t *testing.T) {
 	h.env.Cramped, h.env.MostUncollected = true, 400
 	stalled, next := h.replicas[0], h.replicas[1]
 	h.Fatal(h.prepare(stalled))
-	if stalled.noteDeleted(400, h.env.Clock.Stamp()); h.mayBegin(next) {
+	if stalled.deletions.noteDeleted(400, h.env.Clock.Stamp()); h.mayBegin(next) {
 		t.Error("a range may begin beside one that has just taken a step")
 	}
-	if meta := (&Replica{env: h.env, state: newState(&pb.Range{Id: pb.MetaRange})}); !meta.mayBeginDeleting() {
+	if meta := (&Replica{env: h.env, state: newState(&pb.Range{Id: pb.MetaRange})}); !(&deletions{r: meta}).mayBeginDeleting() {
 		t.Error("the meta range waits")
 	}
-	if stalled.deleted.stepped -= stalledAfter + 1; !h.mayBegin(next) {
+	if stalled.deletions.deleted.stepped -= stalledAfter + 1; !h.mayBegin(next) {
 		t.Error("a range waits for one whose deletion has stalled")
 	}
 }
@@ -175,8 +175,8 @@ func TestDeletionThatIsHeldBackHoldsNoOtherUp(t *testing.T) {
 	h := newDeletions(t)
 	h.env.Settling, h.env.Cramped = SettleNone, true
 	h.commitBoth()
-	h.replicas[1].noteDeleted(1, h.env.Clock.Stamp())
-	h.replicas[1].deleted.largeAt = h.env.Clock.Stamp()
+	h.replicas[1].deletions.noteDeleted(1, h.env.Clock.Stamp())
+	h.replicas[1].deletions.deleted.largeAt = h.env.Clock.Stamp()
 	if h.run(1000); h.left() != [2]int{100, 0} {
 		t.Errorf("only the second range has begun, and %v are left", h.left())
 	}
@@ -185,7 +185,7 @@ func TestDeletionThatIsHeldBackHoldsNoOtherUp(t *testing.T) {
 func TestDeletionFromWhenThereWasRoomCountsOnlyOnceItIsDue(t *testing.T) {
 	h := newDeletions(t)
 	earlier, next, at := h.replicas[0], h.replicas[1], h.env.Clock.Stamp()
-	earlier.noteDeleted(400, at)
+	earlier.deletions.noteDeleted(400, at)
 	if h.env.Cramped, h.env.MostUncollected = true, 400; !h.mayBegin(next) {
 		t.Error("a range waits for the window to pass")
 	}
@@ -214,7 +214,7 @@ func TestCrampedDiskHoldsNoDeletionBackWhileARewindWaitsForIt(t *testing.T) {
 		t.Fatalf("on a spent disk, %v are left", h.left())
 	}
 	h.env.Room, intentOf(h.replicas[0].lockTable().All()[0]).deleting.awaitedUntil = pb.Room_FULL, 0
-	if !h.replicas[0].holdsBack(h.replicas[0].lockTable().All()[0]) {
+	if !h.replicas[0].deletions.holdsBack(h.replicas[0].lockTable().All()[0]) {
 		t.Error("a deletion goes on for a rewind that no longer waits")
 	}
 }
@@ -245,9 +245,9 @@ func TestSteadyDeletionsDoNotKeepACollectedOneCounted(t *testing.T) {
 	h.env.Cramped = true
 	const purge, trim, window = 1_000_000, 10, 5
 	began := h.env.Clock.Stamp()
-	r.noteDeleted(purge, began)
+	r.deletions.noteDeleted(purge, began)
 	for i := int64(1); i < 10*window; i++ {
-		r.noteDeleted(trim, began+i)
+		r.deletions.noteDeleted(trim, began+i)
 		run(&h.deferred)
 		r.applied.Collected = began + i - window
 		least, most := trim*min(i, window), int64(2*window*trim)

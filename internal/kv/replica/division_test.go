@@ -69,7 +69,7 @@ func TestDividingHalvesReadAndCollectNoRecords(t *testing.T) {
 		h.Fatal(err)
 		_, err = reader.SpanDeletes([]*pb.Span{r.desc.Span}, 0, manySpanDeletes)
 		h.Fatal(reader.Close())
-		if r.applied.Threshold = 10; !pb.Is(err, pb.Code_OVERLOADED) || r.NeedsMaintenance() {
+		if r.applied.Threshold = 10; !pb.Is(err, pb.Code_OVERLOADED) || r.Maintenance.Due() {
 			t.Errorf("range %d would collect, or reading its records gives %v", r.desc.Id, err)
 		}
 	}

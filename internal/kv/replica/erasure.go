@@ -40,26 +40,35 @@ func (s *erasureSet) split(right *erasureSet, toLeft, toRight recordWriter) {
 	s.set(toLeft, s.hidden, s.deleted)
 }
 
+// Eraser keeps a replica's record of erasures up to date, and its erased keys out of answers.
+type Eraser struct {
+	r *Replica
+	// seen is the node's list of erasures when the record was last found to have all of it.
+	seen *pb.ErasedKeys
+	// leaderApplied is the first index given to HearApplied in this life of the node, or 0.
+	leaderApplied uint64
+}
+
 // lacking returns the range's keys that are in one of the node's sets, and not in its own.
-func (r *Replica) lacking(wanted, have []*pb.Span) []*pb.Span {
-	if len(wanted) == 0 || r.desc.Id == pb.MetaRange {
+func (er *Eraser) lacking(wanted, have []*pb.Span) []*pb.Span {
+	if len(wanted) == 0 || er.r.desc.Id == pb.MetaRange {
 		return nil
 	}
-	return keys.Subtract(keys.Clip(wanted, r.desc.Span), have)
+	return keys.Subtract(keys.Clip(wanted, er.r.desc.Span), have)
 }
 
 // LogErasures has a leader bring the range's record up to the node's list.
-func (r *Replica) LogErasures() {
-	all := &r.env.Erasures
-	if r.erasuresSeen == all.ErasedKeys {
+func (er *Eraser) LogErasures() {
+	all := &er.r.env.Erasures
+	if er.seen == all.ErasedKeys {
 		return
 	}
-	c := &pb.RangeErasures{Hidden: r.lacking(all.Hidden, r.erasures.hidden), Deleted: r.lacking(all.Doomed, r.erasures.deleted)}
+	c := &pb.RangeErasures{Hidden: er.lacking(all.Hidden, er.r.erasures.hidden), Deleted: er.lacking(all.Doomed, er.r.erasures.deleted)}
 	if c.SizeVT() == 0 {
-		r.erasuresSeen = all.ErasedKeys
+		er.seen = all.ErasedKeys
 		return
 	}
-	if r.noticeTerm(); !r.mayLog() || slices.ContainsFunc(r.lead.inflight, func(p proposal) bool { return p.command.Erasures != nil }) {
+	if er.r.noticeTerm(); !er.r.mayLog() || slices.ContainsFunc(er.r.lead.inflight, func(p proposal) bool { return p.command.Erasures != nil }) {
 		return
 	}
 	// A lock that was resolved after the deletion would store its values again. No new one can have any.
@@ -69,63 +78,55 @@ func (r *Replica) LogErasures() {
 			return slices.ContainsFunc(t.Then, stores) || slices.ContainsFunc(t.Otherwise, stores)
 		})
 	}
-	if r.lockTable().Contains(func(l *lock) bool { return intentOf(l).unlisted || mayStore(l.Lock) }) ||
-		slices.ContainsFunc(r.lead.inflight, func(p proposal) bool { return mayStore(p.command.Lock) }) {
+	if er.r.lockTable().Contains(func(l *lock) bool { return intentOf(l).unlisted || mayStore(l.Lock) }) ||
+		slices.ContainsFunc(er.r.lead.inflight, func(p proposal) bool { return mayStore(p.command.Lock) }) {
 		c.Deleted = nil
 	}
 	if c.SizeVT() > 0 {
-		r.log(&pb.Command{Stamp: r.env.Clock.Stamp(), Erasures: c}, nil, nil)
+		er.r.log(&pb.Command{Stamp: er.r.env.Clock.Stamp(), Erasures: c}, nil, nil)
 	}
 }
 
-func (r *Replica) applyErasures(logged *pb.RangeErasures) {
+func (er *Eraser) applyErasures(logged *pb.RangeErasures) {
 	c := logged.CloneVT() // it points into its entry
 	if len(c.Hidden) > 0 {
-		r.erasures.hiddenAt = r.applied.Stamp
+		er.r.erasures.hiddenAt = er.r.applied.Stamp
 	}
-	deleted := r.lacking(c.Deleted, r.erasures.deleted)
-	if r.erasures.set(r.records(), keys.Union(r.erasures.hidden, c.Hidden), keys.Union(r.erasures.deleted, deleted)); len(deleted) == 0 {
+	deleted := er.lacking(c.Deleted, er.r.erasures.deleted)
+	if er.r.erasures.set(er.r.records(), keys.Union(er.r.erasures.hidden, c.Hidden), keys.Union(er.r.erasures.deleted, deleted)); len(deleted) == 0 {
 		return
 	}
 	for _, span := range deleted {
-		r.env.Batch.Erase(span)
+		er.r.env.Batch.Erase(span)
 	}
-	r.DropStagedValues(deleted)
-	if r.DropIndex(); r.lead != nil {
-		r.lead.cacheEpoch = r.env.newEpoch()
+	er.DropStagedValues(deleted)
+	if er.r.Changes.DropIndex(); er.r.lead != nil {
+		er.r.lead.cacheEpoch = er.r.env.newEpoch()
 	}
-	r.env.Host.Defer(func() { r.env.Unscrubbed = keys.Union(r.env.Unscrubbed, deleted) })
-}
-
-// DropIndex has the index of changes made again from the versions.
-func (r *Replica) DropIndex() {
-	r.env.Batch.DropIndex(r.desc.Id)
-	r.changes, _ = r.openIndex(nil) // only a record can be malformed
-	r.changes.sealed, r.maintenance = r.now(), maintenance{epoch: r.maintenance.epoch + 1}
-	r.checkMaintenance()
+	er.r.env.Host.Defer(func() { er.r.env.Unscrubbed = keys.Union(er.r.env.Unscrubbed, deleted) })
 }
 
 // HasLoggedErasures reports whether the range's record hides all that the node's list does. An abandoned range can log nothing.
-func (r *Replica) HasLoggedErasures() bool {
-	return r.Abandoned() || len(r.lacking(r.env.Erasures.Hidden, r.erasures.hidden)) == 0
+func (er *Eraser) HasLoggedErasures() bool {
+	return er.r.Abandoned() || len(er.lacking(er.r.env.Erasures.Hidden, er.r.erasures.hidden)) == 0
 }
 
 // HoldsValuesOf reports whether the replica's versions or locks, or its index in memory, may have the value of a key in a set.
-func (r *Replica) HoldsValuesOf(set []*pb.Span) bool {
-	return len(r.lacking(set, r.erasures.deleted)) > 0 || r.changes.TailHasValues(set)
+func (er *Eraser) HoldsValuesOf(set []*pb.Span) bool {
+	return len(er.lacking(set, er.r.erasures.deleted)) > 0 || er.r.Changes.TailHasValues(set)
 }
 
 // DropStagedValues removes the numbers that rewinds have worked out for some keys, of which the replica must have no versions.
 // A split copies whole pieces, so those may be another range's keys. It reports whether there were any.
-func (r *Replica) DropStagedValues(set []*pb.Span) (dropped bool) {
+func (er *Eraser) DropStagedValues(set []*pb.Span) (dropped bool) {
 	erased := func(v *pb.Replayed) bool { return keys.Has(set, v.Key) }
-	for i, piece := range r.staged {
+	for i, piece := range er.r.staged {
 		if slices.ContainsFunc(piece.Exceptions.GetValues(), erased) {
 			piece = piece.CloneVT()
 			piece.Exceptions.Values = slices.DeleteFunc(piece.Exceptions.Values, erased)
-			r.staged = slices.Clone(r.staged)
-			r.staged[i] = piece
-			r.records().set(keyOfStaged(piece), piece)
+			er.r.staged = slices.Clone(er.r.staged)
+			er.r.staged[i] = piece
+			er.r.records().set(keyOfStaged(piece), piece)
 			dropped = true
 		}
 	}

@@ -46,23 +46,23 @@ func (d *ErasureDoubt) Settle(number uint64) { d.settled.Store(number) }
 // Stands reports whether the latest doubt has yet to be settled.
 func (d *ErasureDoubt) Stands() bool { return d.settled.Load() != d.raised.Load() }
 
-func (r *Replica) mayLackErasures() bool {
-	caughtUp := r.lead != nil || r.leaderApplied != 0 && r.applied.Index >= r.leaderApplied
-	return (!caughtUp && r.env.ErasureDoubt.Stands() || r.mayBeStray()) && r.desc.Id != pb.MetaRange && !r.servesOnTrust()
+func (er *Eraser) mayLackErasures() bool {
+	caughtUp := er.r.lead != nil || er.leaderApplied != 0 && er.r.applied.Index >= er.leaderApplied
+	return (!caughtUp && er.r.env.ErasureDoubt.Stands() || er.mayBeStray()) && er.r.desc.Id != pb.MetaRange && !er.servesOnTrust()
 }
 
 // servesOnTrust is false once the node has been in touch with the meta range again, which could then give it up.
-func (r *Replica) servesOnTrust() bool {
-	return r.group.TrustedAlone() && time.Duration(r.env.ErasureDoubt.asked.Load()) < r.env.TrustedAt
+func (er *Eraser) servesOnTrust() bool {
+	return er.r.group.TrustedAlone() && time.Duration(er.r.env.ErasureDoubt.asked.Load()) < er.r.env.TrustedAt
 }
 
-func (r *Replica) mayBeStray() bool {
-	since := r.now() - HistoryLease
-	return time.Duration(r.env.ErasureDoubt.asked.Load()) < since && !r.group.HeardQuorumSince(since)
+func (er *Eraser) mayBeStray() bool {
+	since := er.r.now() - HistoryLease
+	return time.Duration(er.r.env.ErasureDoubt.asked.Load()) < since && !er.r.group.HeardQuorumSince(since)
 }
 
 // HearApplied takes an index that a leader had applied after it heard from this life of the node.
-func (r *Replica) HearApplied(index uint64) { r.leaderApplied = cmp.Or(r.leaderApplied, index) }
+func (er *Eraser) HearApplied(index uint64) { er.leaderApplied = cmp.Or(er.leaderApplied, index) }
 
 // Reverted has the replica catch up again, as it does after a restart.
-func (r *Replica) Reverted() { r.leaderApplied = 0 }
+func (er *Eraser) Reverted() { er.leaderApplied = 0 }

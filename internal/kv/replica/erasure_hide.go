@@ -12,54 +12,54 @@ import (
 // and the only query that sees them is a planner's, which only a node may send.
 
 // hides is all that an ordinary request pays in a cluster without erasures.
-func (r *Replica) hides() bool {
-	return len(r.env.Erasures.Hidden)+len(r.erasures.hidden) > 0 && r.desc.Id != pb.MetaRange
+func (er *Eraser) hides() bool {
+	return len(er.r.env.Erasures.Hidden)+len(er.r.erasures.hidden) > 0 && er.r.desc.Id != pb.MetaRange
 }
 
 // erasedSets returns the range's record and, unless that is known to have all of it, the node's list. Either may be ahead.
-func (r *Replica) erasedSets() (own, listed []*pb.Span) {
-	if r.erasuresSeen != r.env.Erasures.ErasedKeys {
-		listed = r.env.Erasures.Hidden
+func (er *Eraser) erasedSets() (own, listed []*pb.Span) {
+	if er.seen != er.r.env.Erasures.ErasedKeys {
+		listed = er.r.env.Erasures.Hidden
 	}
-	return r.erasures.hidden, listed
+	return er.r.erasures.hidden, listed
 }
 
-func (r *Replica) checkNotErased(key []byte) error {
-	if own, listed := r.erasedSets(); keys.Has(own, key) || keys.Has(listed, key) {
+func (er *Eraser) checkNotErased(key []byte) error {
+	if own, listed := er.erasedSets(); keys.Has(own, key) || keys.Has(listed, key) {
 		return keys.ErrErased(key)
 	}
 	return nil
 }
 
 // erasedAmong returns the erased keys of a set.
-func (r *Replica) erasedAmong(set []*pb.Span) []*pb.Span {
-	if !r.hides() {
+func (er *Eraser) erasedAmong(set []*pb.Span) []*pb.Span {
+	if !er.hides() {
 		return nil
 	}
-	own, listed := r.erasedSets()
+	own, listed := er.erasedSets()
 	return keys.Union(keys.Common(set, own), keys.Common(set, listed))
 }
 
 // refuseErased refuses a request that names an erased key. A group's members are checked one by one,
 // and a transaction with an idempotency key only once it is known to have no receipt.
-func (r *Replica) refuseErased(q *Request) error {
-	if !r.hides() || q.Group() != nil || q.GetTxn().GetIdempotency() != nil {
+func (er *Eraser) refuseErased(q *Request) error {
+	if !er.hides() || q.Group() != nil || q.GetTxn().GetIdempotency() != nil {
 		return nil
 	}
 	for _, key := range q.GetGet().GetKeys() {
-		if err := r.checkNotErased(key); err != nil {
+		if err := er.checkNotErased(key); err != nil {
 			return err
 		}
 	}
 	if p := q.GetPage(); p.GetHistory() != nil {
-		return r.checkNotErased(p.Spans[0].Start)
+		return er.checkNotErased(p.Spans[0].Start)
 	}
-	return cmp.Or(r.refuseErasedTxn(q.Txn()), r.refuseErasedAtAnchor(q.GetTxn()))
+	return cmp.Or(er.refuseErasedTxn(q.Txn()), er.refuseErasedAtAnchor(q.GetTxn()))
 }
 
 // refuseErasedAtAnchor makes the checks that need the whole transaction. In one range's part, a span may have been cut down to a key.
-func (r *Replica) refuseErasedAtAnchor(t *pb.Txn) error {
-	own, all := r.erasures.hidden, r.env.Erasures.Hidden
+func (er *Eraser) refuseErasedAtAnchor(t *pb.Txn) error {
+	own, all := er.r.erasures.hidden, er.r.env.Erasures.Hidden
 	erased := func(key []byte) bool { return keys.Has(own, key) || keys.Has(all, key) }
 	for _, span := range t.GetReads() {
 		if keys.IsPoint(span) && erased(span.Start) {
@@ -74,19 +74,19 @@ func (r *Replica) refuseErasedAtAnchor(t *pb.Txn) error {
 	return nil
 }
 
-func (r *Replica) refuseErasedTxn(t *pb.Txn) (err error) {
-	if !r.hides() {
+func (er *Eraser) refuseErasedTxn(t *pb.Txn) (err error) {
+	if !er.hides() {
 		return nil
 	}
 	for _, c := range t.GetConditions() {
 		if err == nil && (c.Target != pb.Condition_UNCHANGED_SINCE || keys.IsPoint(keys.OfCondition(c))) {
-			err = r.checkNotErased(c.Key)
+			err = er.checkNotErased(c.Key)
 		}
 	}
 	for _, branch := range [...][]*pb.Write{t.GetThen(), t.GetOtherwise()} {
 		for _, w := range branch {
 			if err == nil && !keys.DeletesSpan(w) {
-				err = r.checkNotErased(w.Key)
+				err = er.checkNotErased(w.Key)
 			}
 		}
 	}
@@ -94,33 +94,33 @@ func (r *Replica) refuseErasedTxn(t *pb.Txn) (err error) {
 }
 
 // hideErased takes the erased keys out of a page, which may leave it no spans. It returns those that its answer must name.
-func (r *Replica) hideErased(p *pb.Page) (erased []*pb.Span) {
-	if !r.hides() || p.GetChains() != nil {
+func (er *Eraser) hideErased(p *pb.Page) (erased []*pb.Span) {
+	if !er.hides() || p.GetChains() != nil {
 		return nil
 	}
 	if plan := p.GetPlan(); len(plan.GetPremises().GetAbout()) > 0 { // a version keeps the conditions that its transaction had on other keys
 		plan = plan.CloneVT()
-		plan.Premises.About, p.Query = keys.Subtract(plan.Premises.About, r.env.Erasures.Hidden), &pb.Page_Plan{Plan: plan}
+		plan.Premises.About, p.Query = keys.Subtract(plan.Premises.About, er.r.env.Erasures.Hidden), &pb.Page_Plan{Plan: plan}
 	}
-	if erased = r.erasedAmong(p.Spans); p.GetVersions().GetReceipts() {
+	if erased = er.erasedAmong(p.Spans); p.GetVersions().GetReceipts() {
 		erased = keys.ErasedReceipts(erased)
 	}
 	if len(erased) == 0 {
 		return nil
 	}
 	if p.Spans = keys.Subtract(p.Spans, erased); p.GetVersions() != nil {
-		return r.erasedSince(erased, p.GetVersions().From)
+		return er.erasedSince(erased, p.GetVersions().From)
 	}
 	return erased
 }
 
 // erasedSince returns those of some erased keys that a feed from a timestamp must be told of. It polls all the time, so it is told
 // only as it passes the moment at which the range hid them, and that at which the cluster had. Hours may lie between the two.
-func (r *Replica) erasedSince(erased []*pb.Span, from int64) []*pb.Span {
-	all := &r.env.Erasures
+func (er *Eraser) erasedSince(erased []*pb.Span, from int64) []*pb.Span {
+	all := &er.r.env.Erasures
 	lately, hiding := all.HiddenSince(from)
-	if hiding = keys.Union(hiding, keys.Subtract(erased, all.Hidden)); from > r.erasures.hiddenAt {
-		hiding = keys.Subtract(hiding, r.erasures.hidden)
+	if hiding = keys.Union(hiding, keys.Subtract(erased, all.Hidden)); from > er.r.erasures.hiddenAt {
+		hiding = keys.Subtract(hiding, er.r.erasures.hidden)
 	}
 	return keys.Common(erased, keys.Union(lately, hiding))
 }

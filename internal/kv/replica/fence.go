@@ -65,7 +65,7 @@ func (r *Replica) concerns(p *pb.Prepare) bool {
 	case r.env.Window.Policy.MendedAt() == pb.Unmended: // a span delete that has yet to reach the range must learn what it missed
 		return true
 	}
-	return r.changes.writers.mayConcern(p.Lock.Fence.Rule, p.Since)
+	return r.Changes.writers.mayConcern(p.Lock.Fence.Rule, p.Since)
 }
 
 // holdWriters spares a range its fence. It waits as a fence would, and for writes in flight, so concerns has seen them all.

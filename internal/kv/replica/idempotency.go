@@ -70,9 +70,9 @@ func (d *dedup) findReceipt(q *Request, t *pb.Txn) (result *pb.TxnResult, ok, an
 	}
 	result, ok, answered = d.searched(q, t)
 	switch {
-	case !ok || !d.r.hides():
+	case !ok || !d.r.Eraser.hides():
 	case result == nil:
-		err := cmp.Or(d.r.refuseErasedTxn(t), d.r.refuseErasedAtAnchor(t))
+		err := cmp.Or(d.r.Eraser.refuseErasedTxn(t), d.r.Eraser.refuseErasedAtAnchor(t))
 		if err != nil && !t.AtReceiptKey && d.mayHaveDroppedReceipts(keys.Anchor(t)) {
 			return nil, false, q.fail(&pb.Error{Code: pb.Code_ERASED, InDoubt: true, Message: pb.AsError(err).Message +
 				"; nothing was written now, but if the transaction was also sent before the erasure, it may have applied then"})
@@ -154,7 +154,7 @@ func (d *dedup) mayLeaveReceipt(t *pb.Txn, name receiptName) bool {
 func (d *dedup) lookUpReceipt(q *Request, name receiptName) *lookup {
 	t := q.GetTxn()
 	mayBeLost := t.Attempt > 0 && d.r.gaps.mayHaveLost(t)
-	return d.r.lookUp(q, false, func(reader *mvcc.Reader, l *lookup) func() {
+	return d.r.lead.lookups.lookUp(q, false, func(reader *mvcc.Reader, l *lookup) func() {
 		var receipt *pb.KeyReceipt
 		switch receipt, l.err = reader.Receipt([]byte(name.anchor), name.id[:]); {
 		case receipt == nil && l.err == nil && mayBeLost:

@@ -17,7 +17,15 @@ const (
 	maxIndexedBytes = 4 << 20
 )
 
-// changes is a replica's index of changes, and when to store more of it.
+// ChangeLog keeps a replica's index of changes.
+type ChangeLog struct {
+	r *Replica
+	changes
+}
+
+func (cl *ChangeLog) reset(to changes) { cl.changes, cl.sealed = to, cl.r.now() }
+
+// changes is the index, and when to store more of it.
 type changes struct {
 	*mvcc.Index
 	// unsealable is the size that the tail was left with, and sealed when.
@@ -45,76 +53,85 @@ func (s *state) openIndex(record []byte) (changes, error) {
 }
 
 // splitIndex returns the index of the new half of a split.
-func (r *Replica) splitIndex(right *pb.Range) changes {
-	return changes{Index: r.changes.Split(r.env.Batch, right, r.applied.Threshold), writers: r.changes.writers.clone()}
+func (cl *ChangeLog) splitIndex(right *pb.Range) changes {
+	return changes{Index: cl.Split(cl.r.env.Batch, right, cl.r.applied.Threshold), writers: cl.writers.clone()}
 }
 
 // indexed reports whether the range keeps an index. Nobody looks for the meta range's changes.
-func (r *Replica) indexed() bool { return r.desc.Id != pb.MetaRange }
+func (cl *ChangeLog) indexed() bool { return cl.r.desc.Id != pb.MetaRange }
 
 // finalTime returns the timestamp at or below which this replica will write no more versions.
-func (r *Replica) finalTime() int64 {
-	final := r.applied.Stamp
-	for _, l := range r.lockTable().All() {
+func (cl *ChangeLog) finalTime() int64 {
+	final := cl.r.applied.Stamp
+	for _, l := range cl.r.lockTable().All() {
 		final = min(final, l.Stamp)
 	}
 	return final
 }
 
 // sealIfFull stores the index's tail once it has grown by a chunk.
-func (r *Replica) sealIfFull() {
-	if r.changes.TailBytes() >= r.changes.unsealable+r.env.ChunkBytes {
-		r.seal(r.finalTime())
+func (cl *ChangeLog) sealIfFull() {
+	if cl.TailBytes() >= cl.unsealable+cl.r.env.ChunkBytes {
+		cl.seal(cl.finalTime())
 	}
 }
 
 // SealIfOld stores the index's tail if that has not been done for a while, or at once. It returns the bytes left in memory.
-func (r *Replica) SealIfOld(atOnce bool) int {
-	if r.stopped {
+func (cl *ChangeLog) SealIfOld(atOnce bool) int {
+	if cl.r.stopped {
 		return 0
 	}
-	if r.changes.ExpireRewinds(r.applied.Stamp, len(r.markers) > 0); r.changes.TailBytes() == 0 {
-		r.changes.sealed = r.now()
-	} else if atOnce || r.now()-r.changes.sealed >= sealEvery {
-		r.seal(r.finalTime())
+	if cl.ExpireRewinds(cl.r.applied.Stamp, len(cl.r.markers) > 0); cl.TailBytes() == 0 {
+		cl.sealed = cl.r.now()
+	} else if atOnce || cl.r.now()-cl.sealed >= sealEvery {
+		cl.seal(cl.finalTime())
 	}
-	return r.changes.TailBytes()
+	return cl.TailBytes()
 }
 
-func (r *Replica) seal(final int64) {
-	c := &r.changes
-	if c.Seal(r.env.Batch, final, r.env.ChunkBytes); c.TailBytes() > longestTail*r.env.ChunkBytes {
-		c.Skip(r.applied.LastWrite)
+func (cl *ChangeLog) seal(final int64) {
+	c := &cl.changes
+	if c.Seal(cl.r.env.Batch, final, cl.r.env.ChunkBytes); c.TailBytes() > longestTail*cl.r.env.ChunkBytes {
+		c.Skip(cl.r.applied.LastWrite)
 	}
-	c.unsealable, c.sealed = c.TailBytes(), r.now()
+	c.unsealable, c.sealed = c.TailBytes(), cl.r.now()
 }
 
 // indexRewind leaves a rewind's versions to a rebuild. They have been noted as written.
-func (r *Replica) indexRewind(m *pb.Marker) {
+func (cl *ChangeLog) indexRewind(m *pb.Marker) {
 	// The versions of a rewind of format 1 count as writes.
 	at, old := m.At, m.Rule == nil
 	if !old {
-		r.changes.NoteRewind(m, r.staged)
+		cl.NoteRewind(m, cl.r.staged)
 	}
-	if final := r.finalTime(); final >= at && !old {
-		r.changes.SkipRewind(r.env.Batch, at, r.env.ChunkBytes)
+	if final := cl.finalTime(); final >= at && !old {
+		cl.SkipRewind(cl.r.env.Batch, at, cl.r.env.ChunkBytes)
 	} else {
-		r.seal(min(final, at-1))
-		r.changes.Skip(r.applied.LastWrite)
+		cl.seal(min(final, at-1))
+		cl.Skip(cl.r.applied.LastWrite)
 	}
-	r.changes.unsealable = 0
+	cl.unsealable = 0
 }
 
 // mayRebuild reports whether the index has a gap whose time is final, and the disk has room to fill it.
-func (r *Replica) mayRebuild() bool {
-	end, open := r.changes.Gap()
-	return open && r.indexed() && !r.env.Settling.short() && end <= r.finalTime()
+func (cl *ChangeLog) mayRebuild() bool {
+	end, open := cl.Gap()
+	return open && cl.indexed() && !cl.r.env.Settling.short() && end <= cl.finalTime()
 }
 
 // indexView returns the index for a reader, which is the zero one if the range keeps none.
-func (r *Replica) indexView() mvcc.Index {
-	if !r.indexed() {
+func (cl *ChangeLog) indexView() mvcc.Index {
+	if !cl.indexed() {
 		return mvcc.Index{}
 	}
-	return *r.changes.Index
+	return *cl.Index
+}
+
+// DropIndex has the index of changes made again from the versions.
+func (cl *ChangeLog) DropIndex() {
+	cl.r.env.Batch.DropIndex(cl.r.desc.Id)
+	empty, _ := cl.r.openIndex(nil) // only a record can be malformed
+	cl.reset(empty)
+	cl.r.Maintenance.restart()
+	cl.r.Maintenance.check()
 }

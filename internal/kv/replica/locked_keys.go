@@ -19,7 +19,7 @@ func (r *Replica) listLocked(q *Request) (answered bool) {
 	}
 	locked = keys.Normalize(locked)
 	result, size := new(pb.PageResult), 0
-	for _, span := range keys.Subtract(locked, r.erasedAmong(locked)) {
+	for _, span := range keys.Subtract(locked, r.Eraser.erasedAmong(locked)) {
 		if size += span.SizeVT(); size > maxLockedBytes {
 			break
 		}

@@ -43,20 +43,27 @@ type lookup struct {
 	err     error
 }
 
+// lookups is a leader's way to what its keys hold, for one term.
+type lookups struct {
+	r *Replica
+	// watched are the evaluations off the loop that a new command may outdate.
+	watched []*lookup
+}
+
 // lookUp runs read off the loop, and has the request tried again afterwards. What read returns, if
 // anything, runs on the loop first. The result is nil if the request has been refused instead.
-func (r *Replica) lookUp(q *Request, bulk bool, read func(*mvcc.Reader, *lookup) (then func())) *lookup {
-	return r.lookUpOnly(q, nil, bulk, read)
+func (ls *lookups) lookUp(q *Request, bulk bool, read func(*mvcc.Reader, *lookup) (then func())) *lookup {
+	return ls.lookUpOnly(q, nil, bulk, read)
 }
 
 // lookUpOnly is lookUp for a read of the keys wanted, as in readerOf.
-func (r *Replica) lookUpOnly(q *Request, wanted func(key []byte) bool, bulk bool, read func(*mvcc.Reader, *lookup) (then func())) *lookup {
-	reader, err := r.readerOf(wanted)
+func (ls *lookups) lookUpOnly(q *Request, wanted func(key []byte) bool, bulk bool, read func(*mvcc.Reader, *lookup) (then func())) *lookup {
+	reader, err := ls.r.readerOf(wanted)
 	if err != nil {
 		q.fail(err)
 		return nil
 	}
-	l, host := &lookup{request: q, lead: r.lead}, r.env.Host
+	l, host := &lookup{request: q, lead: ls.r.lead}, ls.r.env.Host
 	accepted := host.Offload(getsUnless(bulk), func() {
 		then := read(reader, l)
 		reader.Close()
@@ -68,15 +75,15 @@ func (r *Replica) lookUpOnly(q *Request, wanted func(key []byte) bool, bulk bool
 			if l.done = true; then != nil {
 				then()
 			}
-			if r.lead == l.lead {
-				r.conflicts.Changed()
-				host.Wake(r)
+			if ls.r.lead == l.lead {
+				ls.r.conflicts.Changed()
+				host.Wake(ls.r)
 			}
 		})
 	})
 	if !accepted {
 		reader.Close()
-		r.refuseRead(q)
+		ls.r.refuseRead(q)
 		return nil
 	}
 	return l
@@ -91,16 +98,16 @@ func (q *Request) await(l *lookup) (answered bool) {
 
 // evaluate returns the verdict on a transaction's part that no lock stands in the way of. It is as of
 // the end of the log, writes in flight included. If not ok, the request waits or has been answered.
-func (r *Replica) evaluate(q *Request, t *pb.Txn) (v eval.Verdict, ok, answered bool) {
-	counters := eval.CountersFor(t, r.desc, r.env.Window.Policy)
+func (ls *lookups) evaluate(q *Request, t *pb.Txn) (v eval.Verdict, ok, answered bool) {
+	counters := eval.CountersFor(t, ls.r.desc, ls.r.env.Window.Policy)
 	toRaise := counters.Count(t)
 	if t == nil || eval.IsBlind(t) && toRaise == 0 {
 		return eval.Verdict{Holds: true, Then: eval.Effect{Writes: t.GetThen()}}, true, false
 	}
-	if err := r.gaps.checkConditions(t); err != nil {
+	if err := ls.r.gaps.checkConditions(t); err != nil {
 		return v, false, q.fail(err)
 	}
-	if q.lookup != nil && q.lookup.lead != r.lead {
+	if q.lookup != nil && q.lookup.lead != ls.r.lead {
 		q.lookup = nil
 	}
 	l, few := q.lookup, readsFewKeys(t) && toRaise <= fewKeys
@@ -108,36 +115,36 @@ func (r *Replica) evaluate(q *Request, t *pb.Txn) (v eval.Verdict, ok, answered 
 		return v, false, q.await(l)
 	}
 	if few {
-		e := eval.Evaluator{Newest: r.newest, Counters: counters}
+		e := eval.Evaluator{Newest: ls.newest, Counters: counters}
 		if v, err := e.Evaluate(t); err == nil {
 			return v, true, false
 		}
 	}
 	switch exclusive := l != nil || !few; {
 	case l != nil && !l.stale && l.err != nil:
-		return v, false, q.fail(r.explain(t, l.err))
+		return v, false, q.fail(ls.explain(t, l.err))
 	case l != nil && !l.stale:
 		return l.verdict, true, false
-	case exclusive && r.lead.changedInFlight(&q.Guard):
+	case exclusive && ls.r.lead.changedInFlight(&q.Guard):
 		q.AwaitWork(nil, true)
 		return v, false, q.wait("a write in flight")
 	default:
-		if q.lookup = r.evaluateStored(q, t, few); q.lookup == nil {
+		if q.lookup = ls.evaluateStored(q, t, few); q.lookup == nil {
 			return v, false, true
 		}
-		q.lookup.exclusive, q.lookup.stale = exclusive, r.lead.changedInFlight(&q.Guard)
-		r.lead.lookups = append(r.lead.lookups, q.lookup)
+		q.lookup.exclusive, q.lookup.stale = exclusive, ls.r.lead.changedInFlight(&q.Guard)
+		ls.watched = append(ls.watched, q.lookup)
 		return v, false, q.await(q.lookup)
 	}
 }
 
-func (r *Replica) evaluateStored(q *Request, t *pb.Txn, few bool) *lookup {
-	listable, counters := r.env.FoundBytes, eval.CountersFor(t, r.desc, r.env.Window.Policy)
+func (ls *lookups) evaluateStored(q *Request, t *pb.Txn, few bool) *lookup {
+	listable, counters := ls.r.env.FoundBytes, eval.CountersFor(t, ls.r.desc, ls.r.env.Window.Policy)
 	var cached func(key []byte) bool
 	if few {
 		cached = q.Has
 	}
-	return r.lookUpKeys(q, !few && hasSpans(t), cached, func(e *eval.Evaluator, l *lookup) {
+	return ls.lookUpKeys(q, !few && hasSpans(t), cached, func(e *eval.Evaluator, l *lookup) {
 		e.Reader.Ration(eval.MaxSteps)
 		if e.Listable, e.Counters = listable, counters; onlyCreates(t) && counters.Count(t) == 0 {
 			e.Reader.ExpectAbsent()
@@ -148,10 +155,10 @@ func (r *Replica) evaluateStored(q *Request, t *pb.Txn, few bool) *lookup {
 
 // lookUpKeys is lookUp with an evaluator of what has been applied. If few is set, it reads only the keys
 // for which that holds, and they go in the cache.
-func (r *Replica) lookUpKeys(q *Request, bulk bool, few func(key []byte) bool, read func(*eval.Evaluator, *lookup)) *lookup {
-	cache, epoch, ticket := r.env.Cache, r.lead.cacheEpoch, r.env.Cache.Ticket()
+func (ls *lookups) lookUpKeys(q *Request, bulk bool, few func(key []byte) bool, read func(*eval.Evaluator, *lookup)) *lookup {
+	cache, epoch, ticket := ls.r.env.Cache, ls.r.lead.cacheEpoch, ls.r.env.Cache.Ticket()
 	fill := few != nil
-	return r.lookUpOnly(q, few, bulk, func(reader *mvcc.Reader, l *lookup) func() {
+	return ls.lookUpOnly(q, few, bulk, func(reader *mvcc.Reader, l *lookup) func() {
 		type found struct {
 			key     []byte
 			version *pb.Version
@@ -175,10 +182,10 @@ func (r *Replica) lookUpKeys(q *Request, bulk bool, few func(key []byte) bool, r
 }
 
 // explain words a condition's TOO_OLD as a read's is worded.
-func (r *Replica) explain(t *pb.Txn, err error) error {
+func (ls *lookups) explain(t *pb.Txn, err error) error {
 	for _, c := range t.GetConditions() {
 		if pb.Is(err, pb.Code_TOO_OLD) && c.Target == pb.Condition_UNCHANGED_SINCE {
-			if err := r.checkThreshold(c.At, r.thresholds(), []*pb.Span{keys.OfCondition(c)}); err != nil {
+			if err := ls.r.checkThreshold(c.At, ls.r.thresholds(), []*pb.Span{keys.OfCondition(c)}); err != nil {
 				return err
 			}
 		}
@@ -187,15 +194,15 @@ func (r *Replica) explain(t *pb.Txn, err error) error {
 }
 
 // outdate tells the lookups of a command that is being logged.
-func (p *pipeline) outdate(next *proposal) {
-	for _, l := range p.lookups {
+func (ls *lookups) outdate(next *proposal) {
+	for _, l := range ls.watched {
 		l.stale = l.stale || next.changes(&l.request.Guard)
 	}
 }
 
 // retireLookups stops watching those that have finished. Their requests have had their chance to use them.
-func (p *pipeline) retireLookups() {
-	p.lookups = slices.DeleteFunc(p.lookups, func(l *lookup) bool {
+func (ls *lookups) retireLookups() {
+	ls.watched = slices.DeleteFunc(ls.watched, func(l *lookup) bool {
 		if l.done {
 			l.stale, l.verdict = true, eval.Verdict{}
 		}
@@ -231,24 +238,24 @@ func countAdds(t *pb.Txn) (n int) {
 }
 
 // newest returns what the log leaves in a key, from memory.
-func (r *Replica) newest(key []byte) (*pb.Version, error) {
-	v, _, err := r.lead.pending(key)
+func (ls *lookups) newest(key []byte) (*pb.Version, error) {
+	v, _, err := ls.r.lead.pending(key)
 	if v == nil && err == nil {
-		if v = r.cached(key); v == nil {
+		if v = ls.r.cached(key); v == nil {
 			err = eval.ErrNotInMemory
 		}
 	}
 	return v, err
 }
 
-func (r *Replica) lookUpMissing(q *Request, missing [][]byte) *lookup {
+func (ls *lookups) lookUpMissing(q *Request, missing [][]byte) *lookup {
 	slices.SortFunc(missing, bytes.Compare)
 	missing = slices.CompactFunc(missing, bytes.Equal)
 	wanted := func(key []byte) bool {
 		_, found := slices.BinarySearchFunc(missing, key, bytes.Compare)
 		return found
 	}
-	return r.lookUpKeys(q, false, wanted, func(e *eval.Evaluator, l *lookup) {
+	return ls.lookUpKeys(q, false, wanted, func(e *eval.Evaluator, l *lookup) {
 		for i := 0; i < len(missing) && l.err == nil; i++ {
 			_, l.err = e.Newest(missing[i])
 		}

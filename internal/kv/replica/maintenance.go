@@ -8,9 +8,17 @@ import (
 	"github.com/ebbkv/ebb/internal/storage/mvcc"
 )
 
-// maintenance is a replica's progress with settling, collection, rebuilding its index and finding dead spans. None changes an answer, so each
+// Maintenance is a replica's background work: settling, collection, rebuilding its index and finding dead spans. None changes an answer, so each
 // replica does them in its own time, and starts again after a restart.
-type maintenance struct {
+type Maintenance struct {
+	r *Replica
+	progress
+}
+
+// restart voids the step that is under way, as the replica's data is split or replaced.
+func (mt *Maintenance) restart() { mt.progress = progress{epoch: mt.epoch + 1} }
+
+type progress struct {
 	// epoch changes when the replica's data is split or replaced, which voids a step under way.
 	epoch uint64
 
@@ -52,18 +60,18 @@ type taskStep interface {
 var tasks = []task{settleTask{}, surveyTask{}, collectTask{}, rebuildTask{}}
 
 // nextTask returns the index of the first task that is due, or -1.
-func (r *Replica) nextTask() int {
-	return slices.IndexFunc(tasks, func(t task) bool { return t.due(r) })
+func (mt *Maintenance) nextTask() int {
+	return slices.IndexFunc(tasks, func(t task) bool { return t.due(mt.r) })
 }
 
-// NeedsMaintenance reports whether the replica has background work that it may do now.
-func (r *Replica) NeedsMaintenance() bool {
-	return !r.stopped && r.nextTask() >= 0 && !r.env.Dividing(r.desc.Id)
+// Due reports whether the replica has background work that it may do now.
+func (mt *Maintenance) Due() bool {
+	return !mt.r.stopped && mt.nextTask() >= 0 && !mt.r.env.Dividing(mt.r.desc.Id)
 }
 
-func (r *Replica) checkMaintenance() {
-	if r.NeedsMaintenance() {
-		r.env.Host.QueueMaintenance(r)
+func (mt *Maintenance) check() {
+	if mt.Due() {
+		mt.r.env.Host.QueueMaintenance(mt.r)
 	}
 }
 
@@ -72,7 +80,7 @@ type MaintenanceStep struct {
 	r    *Replica
 	work taskStep
 	// at is the replica's progress when the step began.
-	at     maintenance
+	at     progress
 	reader *mvcc.Reader
 	// strides is how many budgets' worth of settling or collection the step may do.
 	strides int
@@ -86,14 +94,14 @@ type MaintenanceStep struct {
 // A busy loop takes milliseconds to begin a step, which is longer than a stride takes.
 const stridesPerStep = 16
 
-// BeginMaintenance plans the next step of a replica that needs it.
-func (r *Replica) BeginMaintenance() (step *MaintenanceStep, err error) {
-	step = &MaintenanceStep{r: r, work: tasks[r.nextTask()].begin(r), strides: stridesPerStep}
-	if r.env.Settling.short() { // the loop must see that there is room for each
+// Begin plans the next step of a replica that needs it.
+func (mt *Maintenance) Begin() (step *MaintenanceStep, err error) {
+	step = &MaintenanceStep{r: mt.r, work: tasks[mt.nextTask()].begin(mt.r), strides: stridesPerStep}
+	if mt.r.env.Settling.short() { // the loop must see that there is room for each
 		step.strides = 1
 	}
-	step.at = r.maintenance
-	if step.reader, err = r.Reader(); err == nil {
+	step.at = mt.progress
+	if step.reader, err = mt.r.Reader(); err == nil {
 		step.reader.ShareSpans(mvcc.SharedSpans)
 		step.reader.StoreBackTo()
 	}
@@ -108,15 +116,15 @@ func (c *MaintenanceStep) Run(budget int) error {
 
 // End applies the step's result, unless the replica's data has been split or replaced meanwhile.
 func (c *MaintenanceStep) End() {
-	if c.r.maintenance.epoch == c.at.epoch {
-		c.r.count(c.stored)
+	if c.r.Maintenance.epoch == c.at.epoch {
+		c.r.Maintenance.count(c.stored)
 		c.work.end(c)
 	}
 }
 
 func (c *MaintenanceStep) applyEdits() {
 	c.r.env.Batch.Apply(c.edits)
-	c.r.count(c.edits.Change)
+	c.r.Maintenance.count(c.edits.Change)
 }
 
 // stride goes on with a pass, and commits the edits of all but its last stride. A small budget, as the simulator has, gets few.
@@ -137,13 +145,13 @@ func (c *MaintenanceStep) stride(from []byte, budget int, pass func(from []byte,
 }
 
 // count notes what a step has changed.
-func (r *Replica) count(c mvcc.Change) {
-	r.applied.Bytes += c.Added
-	r.applied.Bytes -= min(r.applied.Bytes, c.Freed)
-	r.env.Settled, r.env.Collected = r.env.Settled+c.Added, r.env.Collected+c.Freed
+func (mt *Maintenance) count(c mvcc.Change) {
+	mt.r.applied.Bytes += c.Added
+	mt.r.applied.Bytes -= min(mt.r.applied.Bytes, c.Freed)
+	mt.r.env.Settled, mt.r.env.Collected = mt.r.env.Settled+c.Added, mt.r.env.Collected+c.Freed
 	if c.Added > 0 { // the next step that finds no room will have this collected
-		r.maintenance.stored, r.maintenance.lackedRoom = true, 0
+		mt.stored, mt.lackedRoom = true, 0
 	}
-	r.maintenance.surveyor.Add(c.Deletions)
-	r.applied.Unsurveyed = r.applied.Unsurveyed || r.surveyDue()
+	mt.surveyor.Add(c.Deletions)
+	mt.r.applied.Unsurveyed = mt.r.applied.Unsurveyed || mt.surveyDue()
 }

@@ -2,21 +2,21 @@ package replica
 
 import "github.com/ebbkv/ebb/internal/storage/mvcc"
 
-func (r *Replica) mayCollect() bool { return r.applied.Collected < r.applied.Threshold }
+func (mt *Maintenance) mayCollect() bool { return mt.r.applied.Collected < mt.r.applied.Threshold }
 
 // collectAgain has collection look again at the keys written after a time, since something has let go of their history.
-func (r *Replica) collectAgain(after int64) {
-	r.applied.Collected = min(r.applied.Collected, after)
-	r.maintenance.reached = min(r.maintenance.reached, after)
+func (mt *Maintenance) collectAgain(after int64) {
+	mt.r.applied.Collected = min(mt.r.applied.Collected, after)
+	mt.reached = min(mt.reached, after)
 }
 
 // collectTask removes the history that has left the window.
 type collectTask struct{}
 
-func (collectTask) due(r *Replica) bool { return r.mayCollect() }
+func (collectTask) due(r *Replica) bool { return r.Maintenance.mayCollect() }
 
 func (step collectTask) begin(r *Replica) taskStep {
-	if t := &r.maintenance; t.collectFrom == nil {
+	if t := &r.Maintenance; t.collectFrom == nil {
 		t.since, t.upTo, t.reached = r.applied.Collected, r.applied.Threshold, r.applied.Threshold
 	}
 	return step
@@ -33,11 +33,11 @@ func (collectTask) run(c *MaintenanceStep, budget int) error {
 }
 
 func (collectTask) end(c *MaintenanceStep) {
-	r, t := c.r, &c.r.maintenance
+	r, t := c.r, &c.r.Maintenance
 	c.applyEdits()
 	if t.collectFrom = c.resume; c.resume == nil {
 		r.applied.Collected = t.reached
-		r.changes.Dropped(c.at.upTo)
+		r.Changes.Dropped(c.at.upTo)
 	}
 	r.saveApplied(r.env.Batch)
 }

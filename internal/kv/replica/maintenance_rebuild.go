@@ -4,13 +4,13 @@ package replica
 type rebuildTask struct{}
 
 // LacksIndex reports whether the replica has a gap in its index to fill. Until then, repairs may have to scan it.
-func (r *Replica) LacksIndex() bool { return r.mayRebuild() }
+func (mt *Maintenance) LacksIndex() bool { return mt.r.Changes.mayRebuild() }
 
-func (rebuildTask) due(r *Replica) bool { return r.mayRebuild() }
+func (rebuildTask) due(r *Replica) bool { return r.Changes.mayRebuild() }
 
 func (step rebuildTask) begin(r *Replica) taskStep {
-	if r.maintenance.rebuild == nil {
-		r.maintenance.rebuild = r.changes.NewRebuild()
+	if r.Maintenance.rebuild == nil {
+		r.Maintenance.rebuild = r.Changes.NewRebuild()
 	}
 	return step
 }
@@ -23,8 +23,8 @@ func (rebuildTask) run(c *MaintenanceStep, budget int) (err error) {
 func (rebuildTask) end(c *MaintenanceStep) {
 	r := c.r
 	c.applyEdits()
-	if r.changes.Finish(r.env.Batch, c.at.rebuild) {
-		r.maintenance.rebuild = nil
+	if r.Changes.Finish(r.env.Batch, c.at.rebuild) {
+		r.Maintenance.rebuild = nil
 	}
 	r.saveApplied(r.env.Batch)
 }

@@ -32,32 +32,32 @@ const LongChain = 4
 // short reports whether the disk is down to its reserves.
 func (s Settling) short() bool { return s >= SettleOverdue }
 
-func (r *Replica) maySettle() bool {
-	if len(r.markers) == 0 {
+func (mt *Maintenance) maySettle() bool {
+	if len(mt.r.markers) == 0 {
 		return false
 	}
 	// A rewind that the markers hold up has a pin, which may keep the threshold from ever passing them.
-	overdue := r.markers[len(r.markers)-1].At <= r.applied.Threshold || len(r.markers) >= maxStacked
-	switch r.env.Settling {
+	overdue := mt.r.markers[len(mt.r.markers)-1].At <= mt.r.applied.Threshold || len(mt.r.markers) >= maxStacked
+	switch mt.r.env.Settling {
 	case SettleAll:
 		return true
 	case SettleNeeded:
-		return overdue || len(r.markers) >= LongChain
+		return overdue || len(mt.r.markers) >= LongChain
 	case SettleOverdue:
 		return overdue
 	case SettleBegun:
-		return overdue && r.maintenance.marker != nil
+		return overdue && mt.marker != nil
 	default:
-		return overdue && r.maintenance.lackedRoom < r.applied.Threshold
+		return overdue && mt.lackedRoom < mt.r.applied.Threshold
 	}
 }
 
 // nextToSettle returns the index of a marker. A disk that is short first stores the versions of the later ones that are overdue,
 // from the newest down. Otherwise they would hold all that lies beneath them, and settling could take room and give none back.
-func (r *Replica) nextToSettle() int {
-	if s := r.env.Settling; s.short() && s != SettleNone {
-		for i := len(r.markers) - 1; i > 0; i-- {
-			if m := r.markers[i]; m.At <= r.applied.Threshold && !slices.Contains(r.maintenance.settledAhead, m) {
+func (mt *Maintenance) nextToSettle() int {
+	if s := mt.r.env.Settling; s.short() && s != SettleNone {
+		for i := len(mt.r.markers) - 1; i > 0; i-- {
+			if m := mt.r.markers[i]; m.At <= mt.r.applied.Threshold && !slices.Contains(mt.settledAhead, m) {
 				return i
 			}
 		}
@@ -73,14 +73,14 @@ type settleTask struct{}
 
 // Markers come first if there is room, since they slow reads. Otherwise collection does, which makes some.
 func (settleTask) due(r *Replica) bool {
-	return r.maySettle() && (!r.env.Settling.short() || !r.mayCollect())
+	return r.Maintenance.maySettle() && (!r.env.Settling.short() || !r.Maintenance.mayCollect())
 }
 
 func (settleTask) begin(r *Replica) taskStep {
-	step, t := settleStep{ahead: r.nextToSettle(), threshold: r.applied.Threshold}, &r.maintenance
+	step, t := settleStep{ahead: r.Maintenance.nextToSettle(), threshold: r.applied.Threshold}, &r.Maintenance
 	if t.marker != r.markers[step.ahead] {
 		t.marker, t.settleFrom = r.markers[step.ahead], nil
-		t.settlePass = r.changes.BeginSettling(t.marker)
+		t.settlePass = r.Changes.BeginSettling(t.marker)
 	}
 	return step
 }
@@ -103,11 +103,11 @@ func (s settleStep) run(c *MaintenanceStep, budget int) error {
 }
 
 func (s settleStep) end(c *MaintenanceStep) {
-	r, t := c.r, &c.r.maintenance
+	r, t := c.r, &c.r.Maintenance
 	if c.edits.Added > 0 && r.env.Settling == SettleNone {
 		if t.settleFrom, t.lackedRoom = c.from, s.threshold; t.stored { // what those versions hide makes room for the next
 			t.stored = false
-			r.collectAgain(c.at.marker.To)
+			r.Maintenance.collectAgain(c.at.marker.To)
 		}
 		return
 	}
@@ -119,7 +119,7 @@ func (s settleStep) end(c *MaintenanceStep) {
 			r.dropMarker(r.env.Batch, c.at.marker)
 			t.settledAhead = slices.DeleteFunc(t.settledAhead, func(m *pb.Marker) bool { return m == c.at.marker })
 		}
-		if r.collectAgain(c.at.marker.To); len(r.markers) == 0 {
+		if r.Maintenance.collectAgain(c.at.marker.To); len(r.markers) == 0 {
 			t.marker, t.settlePass = nil, nil
 		}
 	}

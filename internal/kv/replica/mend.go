@@ -18,5 +18,5 @@ func (r *Replica) applyMend(m *pb.Mend) {
 	for _, d := range m.Records {
 		r.env.Batch.MendSpanDelete(view, m.Span, d)
 	}
-	r.maintenance.epoch++ // a step under way has read the records as they were
+	r.Maintenance.epoch++ // a step under way has read the records as they were
 }

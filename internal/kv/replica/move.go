@@ -20,6 +20,13 @@ const (
 	minVoters = 3
 )
 
+// Mover changes a range's members and hands its leadership over, while its replica leads.
+type Mover struct {
+	r *Replica
+	// move is dropped when the term ends.
+	move move
+}
+
 // move is what is left of an order: add a voter, then remove one, then hand over.
 type move struct {
 	add, remove, transferee uint32
@@ -31,113 +38,113 @@ type move struct {
 func (m move) handingOver() bool { return m.handover != 0 }
 
 // moving reports whether the leader has an order to carry out, or a swap to end, which an earlier leader may have begun.
-func (r *Replica) moving() bool {
-	m := &r.lead.move
-	return m.add|m.remove|m.transferee != 0 || r.desc.Swap != nil
+func (mv *Mover) moving() bool {
+	m := &mv.move
+	return m.add|m.remove|m.transferee != 0 || mv.r.desc.Swap != nil
 }
 
-// Order starts a move, unless the order is outdated or the leader is about to go.
-func (r *Replica) Order(o *pb.Order) {
-	if r.noticeTerm(); r.lead != nil && o.Generation == r.desc.Generation && !r.lead.move.handingOver() {
-		r.lead.move = move{add: o.Add, remove: o.Remove, transferee: o.Leader, expires: r.now() + moveLimit}
-		r.env.Host.Wake(r)
+// Start starts a move, unless the order is outdated or the leader is about to go.
+func (mv *Mover) Start(o *pb.Order) {
+	if mv.r.noticeTerm(); mv.r.lead != nil && o.Generation == mv.r.desc.Generation && !mv.move.handingOver() {
+		mv.move = move{add: o.Add, remove: o.Remove, transferee: o.Leader, expires: mv.r.now() + moveLimit}
+		mv.r.env.Host.Wake(mv.r)
 	}
 }
 
 // Prolong gives the move in progress more time.
-func (r *Replica) Prolong() {
-	if r.lead != nil {
-		r.lead.move.expires = r.now() + moveLimit
+func (mv *Mover) Prolong() {
+	if mv.r.lead != nil {
+		mv.move.expires = mv.r.now() + moveLimit
 	}
 }
 
 // TransferLeadership starts to hand over to any fit voter, and reports whether that is worth waiting for.
 // It is not if the election needs the votes of nodes that may have stopped: their last promises outlive them.
-func (r *Replica) TransferLeadership() (pending bool) {
-	if r.noticeTerm(); r.lead == nil {
-		return r.group.Leading()
+func (mv *Mover) TransferLeadership() (pending bool) {
+	if mv.r.noticeTerm(); mv.r.lead == nil {
+		return mv.r.group.Leading()
 	}
-	transferee := r.anyTransferee()
-	if transferee != 0 && !r.fitToLead(r.lead.move.transferee) {
-		r.Order(&pb.Order{Generation: r.desc.Generation, Leader: transferee})
+	transferee := mv.anyTransferee()
+	if transferee != 0 && !mv.fitToLead(mv.move.transferee) {
+		mv.Start(&pb.Order{Generation: mv.r.desc.Generation, Leader: transferee})
 	}
-	return transferee != 0 && consensus.QuorumOf(r.desc, func(node uint32) bool { return node == r.env.Node || !r.env.Leases.Peer(node).Reluctant })
+	return transferee != 0 && consensus.QuorumOf(mv.r.desc, func(node uint32) bool { return node == mv.r.env.Node || !mv.r.env.Leases.Peer(node).Reluctant })
 }
 
-func (r *Replica) fitToLead(node uint32) bool {
-	m := r.desc.Member(node)
-	return m != nil && !m.Learner && r.group.Supported(node) && !r.group.Cramped(node) && !r.env.Leases.Peer(node).Reluctant
+func (mv *Mover) fitToLead(node uint32) bool {
+	m := mv.r.desc.Member(node)
+	return m != nil && !m.Learner && mv.r.group.Supported(node) && !mv.r.group.Cramped(node) && !mv.r.env.Leases.Peer(node).Reluctant
 }
 
-func (r *Replica) anyTransferee() uint32 {
-	members := r.desc.Members
+func (mv *Mover) anyTransferee() uint32 {
+	members := mv.r.desc.Members
 	for i := range members {
 		// Starting from the range's id spreads a node's ranges over its neighbours.
-		if m := members[(uint64(i)+r.desc.Id)%uint64(len(members))]; r.fitToLead(m.Node) {
+		if m := members[(uint64(i)+mv.r.desc.Id)%uint64(len(members))]; mv.fitToLead(m.Node) {
 			return m.Node
 		}
 	}
 	return 0
 }
 
-func (r *Replica) advanceMove() {
-	m := &r.lead.move
-	if _, leased := r.safeTime(); !r.moving() || !leased || r.lead.changing {
+func (mv *Mover) advanceMove() {
+	m := &mv.move
+	if _, leased := mv.r.safeTime(); !mv.moving() || !leased || mv.r.lead.changing {
 		return
 	}
 	switch {
-	case r.desc.Swap != nil:
-		r.mustPropose(r.group.ProposeSwap(nil, r.logMembers(r.desc.Members, nil)))
-	case r.now() >= m.expires:
-		r.endMove()
+	case mv.r.desc.Swap != nil:
+		mv.r.mustPropose(mv.r.group.ProposeSwap(nil, mv.logMembers(mv.r.desc.Members, nil)))
+	case mv.r.now() >= m.expires:
+		mv.endMove()
 	case m.add != 0:
-		r.advanceAdd(m)
-	case m.remove == r.env.Node:
-		if m.remove = 0; m.transferee == 0 || m.transferee == r.env.Node {
-			m.transferee = r.anyTransferee()
+		mv.advanceAdd(m)
+	case m.remove == mv.r.env.Node:
+		if m.remove = 0; m.transferee == 0 || m.transferee == mv.r.env.Node {
+			m.transferee = mv.anyTransferee()
 		}
 	case m.remove != 0:
-		r.advanceRemove(m)
+		mv.advanceRemove(m)
 	default:
-		r.advanceHandover(m)
+		mv.advanceHandover(m)
 	}
 }
 
-func (r *Replica) endMove() {
-	r.lead.move = move{}
-	r.conflicts.Changed()
-	r.env.Host.Wake(r)
+func (mv *Mover) endMove() {
+	mv.move = move{}
+	mv.r.conflicts.Changed()
+	mv.r.env.Host.Wake(mv.r)
 }
 
 // advanceAdd adds a learner, and makes it a voter once it has caught up: in place of the one that is to go, if any.
-func (r *Replica) advanceAdd(m *move) {
-	switch member, leaver := r.desc.Member(m.add), r.desc.Member(m.remove); {
+func (mv *Mover) advanceAdd(m *move) {
+	switch member, leaver := mv.r.desc.Member(m.add), mv.r.desc.Member(m.remove); {
 	case member == nil:
-		if r.group.Meet(m.add) {
-			learner := &pb.Member{Node: m.add, Since: r.desc.Generation + 1, Learner: true, Born: r.group.LifeOf(m.add)}
-			r.changeMember(raftpb.ConfChangeAddLearnerNode, learner)
+		if mv.r.group.Meet(m.add) {
+			learner := &pb.Member{Node: m.add, Since: mv.r.desc.Generation + 1, Learner: true, Born: mv.r.group.LifeOf(m.add)}
+			mv.changeMember(raftpb.ConfChangeAddLearnerNode, learner)
 		}
 	case !member.Learner:
 		m.add = 0
-		r.advanceMove()
-	case member.Born == 0, r.group.Stuck() == m.add:
+		mv.advanceMove()
+	case member.Born == 0, mv.r.group.Stuck() == m.add:
 		// It starts again as a new member. One that was demoted may hold a token that a later life has gone
 		// around, and one that has crashed beside a dead voter would wait for an operator.
-		r.changeMember(raftpb.ConfChangeRemoveNode, member)
-	case !r.group.Supported(m.add):
-	case m.remove == r.env.Node && r.anyTransferee() == 0:
-	case m.remove == r.env.Node:
+		mv.changeMember(raftpb.ConfChangeRemoveNode, member)
+	case !mv.r.group.Supported(m.add):
+	case m.remove == mv.r.env.Node && mv.anyTransferee() == 0:
+	case m.remove == mv.r.env.Node:
 		// The next leader is given the same order.
-		if m.add, m.remove = 0, 0; !r.fitToLead(m.transferee) {
-			m.transferee = r.anyTransferee()
+		if m.add, m.remove = 0, 0; !mv.fitToLead(m.transferee) {
+			m.transferee = mv.anyTransferee()
 		}
-		r.advanceMove()
+		mv.advanceMove()
 	case leaver != nil && !leaver.Learner:
 		swap := &pb.Swap{In: m.add, Out: m.remove}
-		members := with(with(r.desc.Members, asLearner(leaver, true)), asLearner(member, false))
-		r.mustPropose(r.group.ProposeSwap(swap, r.logMembers(members, swap)))
+		members := with(with(mv.r.desc.Members, asLearner(leaver, true)), asLearner(member, false))
+		mv.r.mustPropose(mv.r.group.ProposeSwap(swap, mv.logMembers(members, swap)))
 	default:
-		r.changeMember(raftpb.ConfChangeAddNode, asLearner(member, false))
+		mv.changeMember(raftpb.ConfChangeAddNode, asLearner(member, false))
 	}
 }
 
@@ -145,12 +152,12 @@ func (r *Replica) advanceAdd(m *move) {
 //
 // Followers count a voter until they hear that the end of its vote has committed, and may need it if the leader
 // is lost. Whoever has the learner's removal has heard. So a node that is in no range can be let go.
-func (r *Replica) advanceRemove(m *move) {
-	member := r.desc.Member(m.remove)
+func (mv *Mover) advanceRemove(m *move) {
+	member := mv.r.desc.Member(m.remove)
 	voters, fit := 0, 1
-	for _, other := range r.desc.Members {
+	for _, other := range mv.r.desc.Members {
 		if other != member && !other.Learner {
-			if voters++; r.group.Supported(other.Node) {
+			if voters++; mv.r.group.Supported(other.Node) {
 				fit++
 			}
 		}
@@ -158,13 +165,13 @@ func (r *Replica) advanceRemove(m *move) {
 	switch {
 	case member == nil:
 		m.remove = 0
-		r.advanceMove()
+		mv.advanceMove()
 	case member.Learner:
-		r.changeMember(raftpb.ConfChangeRemoveNode, member)
+		mv.changeMember(raftpb.ConfChangeRemoveNode, member)
 	case voters < minVoters:
-		r.endMove() // the order was made for other members
+		mv.endMove() // the order was made for other members
 	case fit > voters/2:
-		r.changeMember(raftpb.ConfChangeAddLearnerNode, asLearner(member, true))
+		mv.changeMember(raftpb.ConfChangeAddLearnerNode, asLearner(member, true))
 	}
 }
 
@@ -181,45 +188,53 @@ func with(members []*pb.Member, m *pb.Member) []*pb.Member {
 	return append(without(members, m.Node), m)
 }
 
-func (r *Replica) changeMember(kind raftpb.ConfChangeType, member *pb.Member) {
-	members := with(r.desc.Members, member)
+func (mv *Mover) changeMember(kind raftpb.ConfChangeType, member *pb.Member) {
+	members := with(mv.r.desc.Members, member)
 	if kind == raftpb.ConfChangeRemoveNode {
 		members = without(members, member.Node)
 	}
-	r.mustPropose(r.group.ProposeChange(kind, consensus.ID(member), r.logMembers(members, nil)))
+	mv.r.mustPropose(mv.r.group.ProposeChange(kind, consensus.ID(member), mv.logMembers(members, nil)))
 }
 
 // logMembers returns the entry for a change, which has it to itself. It is stamped like any other, so the time
 // closed under the old membership stays below it.
-func (r *Replica) logMembers(members []*pb.Member, swap *pb.Swap) []byte {
-	p := &r.lead.pipeline
+func (mv *Mover) logMembers(members []*pb.Member, swap *pb.Swap) []byte {
+	p := &mv.r.lead.pipeline
 	for p.proposed < len(p.inflight) {
-		r.mustPropose(r.group.Propose(p.nextEntry()))
+		mv.r.mustPropose(mv.r.group.Propose(p.nextEntry()))
 	}
-	desc := &pb.Range{Id: r.desc.Id, Span: r.desc.Span, Generation: r.desc.Generation + 1, Members: r.group.WithLives(members), Swap: swap}
-	r.lead.changing = true
-	r.log(&pb.Command{Stamp: r.env.Clock.Stamp(), Range: desc}, nil, nil)
-	r.Prolong()
+	desc := &pb.Range{Id: mv.r.desc.Id, Span: mv.r.desc.Span, Generation: mv.r.desc.Generation + 1, Members: mv.r.group.WithLives(members), Swap: swap}
+	mv.r.lead.changing = true
+	mv.r.log(&pb.Command{Stamp: mv.r.env.Clock.Stamp(), Range: desc}, nil, nil)
+	mv.Prolong()
 	return p.nextEntry()
 }
 
 // advanceHandover lets what is in flight land first, so that no write is left in doubt.
-func (r *Replica) advanceHandover(m *move) {
+func (mv *Mover) advanceHandover(m *move) {
 	limit := handoverLimit
-	if r.fitToLead(m.transferee) {
-		limit = min(max(limit, 2*r.env.Leases.Peer(m.transferee).RoundTrip), reluctantLimit)
-		if r.env.Reluctant {
+	if mv.fitToLead(m.transferee) {
+		limit = min(max(limit, 2*mv.r.env.Leases.Peer(m.transferee).RoundTrip), reluctantLimit)
+		if mv.r.env.Reluctant {
 			limit = reluctantLimit
 		}
 	}
 	switch {
-	case m.transferee == r.env.Node || r.desc.Member(m.transferee) == nil || m.handingOver() && r.now()-m.handover > limit:
-		r.endMove()
-	case !r.fitToLead(m.transferee):
-	case len(r.lead.inflight) == 0 && r.group.CaughtUp(m.transferee):
-		m.handover = r.now()
-		r.group.Transfer(m.transferee)
+	case m.transferee == mv.r.env.Node || mv.r.desc.Member(m.transferee) == nil || m.handingOver() && mv.r.now()-m.handover > limit:
+		mv.endMove()
+	case !mv.fitToLead(m.transferee):
+	case len(mv.r.lead.inflight) == 0 && mv.r.group.CaughtUp(m.transferee):
+		m.handover = mv.r.now()
+		mv.r.group.Transfer(m.transferee)
 	case !m.handingOver():
-		m.handover = r.now()
+		m.handover = mv.r.now()
+	}
+}
+
+// HandOverIfUnfit starts to hand over a range if this node is reluctant to lead, or the other members have more room.
+// If every write needs this node anyway, a handover would only stop the range for several of its slow syncs.
+func (mv *Mover) HandOverIfUnfit() {
+	if mv.r.lead != nil && (mv.r.env.Reluctant && !mv.r.group.Indispensable() || mv.r.group.Cramped(mv.r.env.Node)) {
+		mv.TransferLeadership()
 	}
 }

@@ -144,7 +144,7 @@ func (d *dedup) transact(q *Request, t *pb.Txn, safe int64) (answered bool) {
 	if err := d.checkOrder(t); err != nil {
 		// If reaching a limit took longer than a try may live, every later try would end in the same way.
 		if l := q.lookup; l != nil && l.done && !l.stale && pb.Is(l.err, pb.Code_LIMIT) && t.Attempt == 0 && t.Idempotency == nil {
-			err = d.r.explain(t, l.err)
+			err = d.r.lead.lookups.explain(t, l.err)
 		}
 		return q.fail(err)
 	}

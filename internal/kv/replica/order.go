@@ -37,4 +37,4 @@ type ordered struct{ *Replica }
 
 func (o ordered) NoticeTerm()             { o.noticeTerm() }
 func (o ordered) SafeTime() (int64, bool) { return o.safeTime() }
-func (o ordered) Close(safe int64)        { o.published = max(o.published, safe) }
+func (o ordered) Close(safe int64)        { o.Closing.published = max(o.Closing.published, safe) }

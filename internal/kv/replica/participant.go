@@ -81,10 +81,10 @@ func (p participating) Committing(t *pb.Txn) {
 func (p participating) Decisions() *commit.Decisions { return p.decisions.unpacked() }
 
 func (p participating) Evaluate(g *concurrency.Guard, t *pb.Txn) (v eval.Verdict, ok, answered bool) {
-	return p.evaluate(requestOf(g), t)
+	return p.lead.lookups.evaluate(requestOf(g), t)
 }
 
-func (p participating) Newest(key []byte) (*pb.Version, error) { return p.newest(key) }
+func (p participating) Newest(key []byte) (*pb.Version, error) { return p.lead.lookups.newest(key) }
 
 func (p participating) Fetched(g *concurrency.Guard) bool {
 	l := requestOf(g).lookup
@@ -94,7 +94,7 @@ func (p participating) Fetched(g *concurrency.Guard) bool {
 func (p participating) Fetch(g *concurrency.Guard, missing [][]byte) (ok, answered bool) {
 	q := requestOf(g)
 	if !p.Fetched(g) {
-		if q.lookup = p.lookUpMissing(q, missing); q.lookup == nil {
+		if q.lookup = p.lead.lookups.lookUpMissing(q, missing); q.lookup == nil {
 			return false, true
 		}
 	}
@@ -106,17 +106,17 @@ func (p participating) Counters(t *pb.Txn) keys.Counters {
 }
 
 func (p participating) FitLock(g *concurrency.Guard, l *pb.Lock, v eval.Verdict) error {
-	if err := p.claimRoomToDelete(l.Id, v.Taken(!l.Failed), v.Otherwise); err != nil {
+	if err := p.deletions.claimRoomToDelete(l.Id, v.Taken(!l.Failed), v.Otherwise); err != nil {
 		return err
 	}
-	requestOf(g).listed = !p.unlist(l, !v.Listed())
+	requestOf(g).listed = !p.deletions.unlist(l, !v.Listed())
 	return nil
 }
 
 func (participating) Unlisted(l *lock) bool { return intentOf(l).unlisted }
 
 func (p participating) BeforeResolve(g *concurrency.Guard, res *pb.Resolve) (ok, answered bool) {
-	if ok, answered = p.deleteUnlisted(requestOf(g), p.Locks().Find(res.Id), res.Outcome); ok {
+	if ok, answered = p.deletions.deleteUnlisted(requestOf(g), p.Locks().Find(res.Id), res.Outcome); ok {
 		p.stageLast(res)
 	}
 	return ok, answered
@@ -130,7 +130,7 @@ func (p participating) CheckMember(m *concurrency.Guard) error {
 	if keys.HasAnchor(t) || m.GetCommit() != nil {
 		check = p.lead.dedup.checkOrder
 	}
-	err := cmp.Or(p.refuseErasedTxn(t), check(t))
+	err := cmp.Or(p.Eraser.refuseErasedTxn(t), check(t))
 	if err == nil && keys.HasAnchor(t) {
 		err = p.lead.dedup.checkReserved(t, t.Anchor)
 	}

@@ -46,8 +46,6 @@ type pipeline struct {
 	preparing int
 	// urgent says that others are likely to be queueing behind a gathered command.
 	urgent bool
-	// lookups are the evaluations off the loop that a new command may outdate.
-	lookups []*lookup
 }
 
 type proposal struct {
@@ -202,7 +200,7 @@ func (r *Replica) logProposal(next proposal) {
 			next.changed = next.frees.Sketch
 		}
 	}
-	p.outdate(&next)
+	r.lead.lookups.outdate(&next)
 	p.inflight = append(p.inflight, next)
 	r.env.Stamped += int64(size)
 	if q != nil && !q.Meta && (q.GetTxn() != nil || q.GetCommit() != nil) {

@@ -55,7 +55,7 @@ func (r *Replica) readTime(q *Request, safe int64) (at int64, ok bool) {
 }
 
 func (r *Replica) readAsOf(q *Request, at int64) (answered bool) {
-	if r.mayLackErasures() {
+	if r.Eraser.mayLackErasures() {
 		return r.withoutLease(q)
 	}
 	if err := r.checkHistory(q, at); err != nil {
@@ -67,14 +67,14 @@ func (r *Replica) readAsOf(q *Request, at int64) (answered bool) {
 	_, leased := r.safeTime()
 	// A time that the sender has only named is waited for. Moving the clock there would stamp this
 	// node's next writes after later ones elsewhere.
-	if r.env.Clock.Observe(q.Clock); leased && at > r.env.Clock.Now() && at > r.closedTime() {
+	if r.env.Clock.Observe(q.Clock); leased && at > r.env.Clock.Now() && at > r.Closing.closedTime() {
 		q.underLease() // a leader that was paused may take the present for the future
 		return r.awaitClock(q, at)
 	}
 	why := "earlier writes to replicate"
 	if l := r.lockTable().Below(&q.Guard, at); l != nil {
 		why = l.Describe()
-	} else if at <= r.closedTime() {
+	} else if at <= r.Closing.closedTime() {
 		r.order.AsMember(&q.Wait)
 		return r.read(q, at, false)
 	} else if safe, _ := r.safeTime(); leased && at <= safe {
@@ -149,12 +149,12 @@ func (r *Replica) read(q *Request, at int64, current bool) (answered bool) {
 		}
 	}
 	page, limits := &pb.Page{Spans: p.Spans, At: at, Limit: p.Limit, Query: p.Query}, r.env.PageLimits
-	erased := r.hideErased(page)
-	if len(page.Spans) == 0 || r.hasNothingFor(p) {
+	erased := r.Eraser.hideErased(page)
+	if len(page.Spans) == 0 || r.Changes.hasNothingFor(p) {
 		return q.reply(pageResponse(page, &pb.PageResult{At: at}, erased))
 	}
 	if p.GetChains() != nil { // its chains have the erased keys, but its summary does not
-		erased = r.erasedAmong(p.Spans)
+		erased = r.Eraser.erasedAmong(p.Spans)
 		limits.Erased = erased
 	}
 	if p.GetHistory() != nil {

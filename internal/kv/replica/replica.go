@@ -20,7 +20,6 @@ import (
 	"github.com/ebbkv/ebb/internal/kv/commit"
 	"github.com/ebbkv/ebb/internal/kv/concurrency"
 	"github.com/ebbkv/ebb/internal/kv/order"
-	"github.com/ebbkv/ebb/internal/replication/closedts"
 	"github.com/ebbkv/ebb/internal/replication/consensus"
 	"github.com/ebbkv/ebb/internal/storage/mvcc"
 	"github.com/ebbkv/ebb/internal/storage/raftlog"
@@ -35,6 +34,13 @@ type Replica struct {
 	// LastCopy is set by the host, as for pb.ReplicaState.
 	LastCopy bool
 
+	// These parts have their own state and methods.
+	Mover       Mover
+	Maintenance Maintenance
+	Changes     ChangeLog
+	Eraser      Eraser
+	Closing     Closing
+
 	env   *Env
 	group *consensus.Group
 	state
@@ -45,16 +51,6 @@ type Replica struct {
 	// unsaved says that applied has changed since it was last put in the batch.
 	unsaved bool
 	unseen  unseen
-	deleted deleted
-
-	tracker closedts.Tracker
-	// leaderApplied is the first index given to HearApplied in this life of the node, or 0.
-	leaderApplied uint64
-	// published is the highest time that this replica has closed as leader.
-	published int64
-	// idle is the entry with which the range is in this node's closed set, or nil. idleWith names who was told.
-	idle     *pb.ClosedRange
-	idleWith *pb.Range
 
 	// lead is nil unless this replica leads and has applied an entry of its own term.
 	lead      *leadership
@@ -62,9 +58,8 @@ type Replica struct {
 	order     order.Range
 	txns      commit.Participant
 
-	changes     changes
-	maintenance maintenance
-	load        load
+	deletions deletions
+	load      load
 }
 
 // leadership is what a leader keeps in memory for one term.
@@ -77,13 +72,11 @@ type leadership struct {
 
 	pipeline
 
-	// doomed has the deletions that this leader has accepted. Some may have ended.
-	doomed []doomed
-	dedup  dedup
+	dedup   dedup
+	lookups lookups
 	// changing is set while a split or membership change is in flight; splitting is the half it gives away.
 	changing  bool
 	splitting *pb.Span
-	move      move
 }
 
 // ErrMisfit refuses a range's only voter if writes are missing between its state and its log.
@@ -109,8 +102,9 @@ func Load(env *Env, records []mvcc.Record) (*Replica, error) {
 }
 
 func start(env *Env, s state, index changes) (*Replica, error) {
-	r := &Replica{env: env, state: s, changes: index}
-	r.changes.sealed = r.now()
+	r := &Replica{env: env, state: s}
+	r.Mover.r, r.Maintenance.r, r.Changes.r, r.Eraser.r, r.Closing.r, r.deletions.r = r, r, r, r, r, r
+	r.Changes.reset(index)
 	me := s.desc.Member(env.Node)
 	token, misfit := env.Tokens.take(s.desc, me), env.Log.Strands(s.desc.Id, consensus.ID(me), s.applied.Index, s.applied.Term)
 	if misfit {
@@ -138,7 +132,7 @@ func (r *Replica) Resume() error { return r.run(r.group.Log()) }
 
 func (r *Replica) run(log *raftlog.Group) error {
 	r.stopped = false
-	r.checkMaintenance()
+	r.Maintenance.check()
 	return r.group.Start(log, r.desc, r.applied.Index, r.applied.Term)
 }
 
@@ -146,17 +140,18 @@ func (r *Replica) run(log *raftlog.Group) error {
 func (r *Replica) Stop() {
 	r.stopped = true
 	r.group.Stop()
-	r.maintenance = maintenance{epoch: r.maintenance.epoch + 1}
+	r.Maintenance.restart()
 	r.noticeTerm()
 	r.retryWaiters()
 }
 
 // Restore restarts a stopped replica on the records of a snapshot.
 func (r *Replica) Restore(records []mvcc.Record) (err error) {
-	r.LastCopy = false
+	r.LastCopy, r.Eraser.seen = false, nil
 	if r.state, err = decodeState(records); err == nil {
-		r.changes, err = r.openIndex(nil)
-		r.changes.sealed = r.now()
+		var index changes
+		index, err = r.openIndex(nil)
+		r.Changes.reset(index)
 	}
 	if err != nil {
 		return err
@@ -209,7 +204,7 @@ func (r *Replica) Reader() (*mvcc.Reader, error) { return r.env.Host.Reader(r.vi
 
 func (r *Replica) view() mvcc.View {
 	return mvcc.View{
-		Range: r.desc.Id, Space: Space(r.desc.Id), Span: r.desc.Span, Index: r.indexView(),
+		Range: r.desc.Id, Space: Space(r.desc.Id), Span: r.desc.Span, Index: r.Changes.indexView(),
 		Markers: r.markers, Staged: r.staged, Threshold: r.applied.Threshold, Pinned: r.pinned, Rewound: r.applied.Rewound,
 		Dividing: r.env.Dividing(r.desc.Id), ReceiptsFrom: r.receiptsFrom(),
 	}
@@ -226,13 +221,13 @@ func (r *Replica) Advance() (more bool) {
 		return false
 	}
 	r.save()
-	r.sealIfFull()
+	r.Changes.sealIfFull()
 	r.noticeTerm()
 	if r.conflicts.RetryDue() {
 		r.retryWaiters()
 	}
-	if r.lead != nil && r.moving() {
-		r.advanceMove()
+	if r.lead != nil && r.Mover.moving() {
+		r.Mover.advanceMove()
 	}
 	return r.propose() || more
 }
@@ -242,7 +237,7 @@ func (r *Replica) Tick() (awake bool) {
 	if r.stopped {
 		return false
 	}
-	awake = r.group.Tick(r.tracker.CoveredIn(r.group.Term()))
+	awake = r.group.Tick(r.Closing.tracker.CoveredIn(r.group.Term()))
 	r.noticeTerm()
 	r.retryWaiters()
 	if r.lead != nil {
@@ -250,8 +245,8 @@ func (r *Replica) Tick() (awake bool) {
 		if swept {
 			r.lead.dedup.forget()
 		}
-		awake = watching || r.lead.dedup.remembers() || r.moving() || len(r.lead.inflight) > 0 || awake
-		r.advanceMove()
+		awake = watching || r.lead.dedup.remembers() || r.Mover.moving() || len(r.lead.inflight) > 0 || awake
+		r.Mover.advanceMove()
 	}
 	return r.resumeAfterDivision() || awake || r.conflicts.Waiting() > 0
 }
@@ -261,7 +256,7 @@ func (r *Replica) noticeTerm() {
 	leading := r.group.Leading() && r.applied.Term == r.group.Term()
 	if r.lead != nil && (!leading || r.lead.term != r.group.Term()) {
 		lead := r.lead
-		r.lead = nil
+		r.lead, r.Mover.move, r.deletions.doomed = nil, move{}, nil
 		r.conflicts.EndTerm()
 		r.txns.EndTerm()
 		lead.abandon(r.NotLeader())
@@ -270,7 +265,7 @@ func (r *Replica) noticeTerm() {
 	}
 	if leading && r.lead == nil {
 		r.lead = &leadership{
-			term: r.group.Term(), began: r.env.Clock.Stamp(), cacheEpoch: r.env.newEpoch(), dedup: dedup{r: r},
+			term: r.group.Term(), began: r.env.Clock.Stamp(), cacheEpoch: r.env.newEpoch(), dedup: dedup{r: r}, lookups: lookups{r: r},
 		}
 		r.conflicts.BeginTerm()
 		r.txns.BeginTerm()
@@ -295,5 +290,5 @@ func (o owner) Republish() {
 // mayLog reports whether the leader may log a command of its own accord.
 func (r *Replica) mayLog() bool {
 	_, leased := r.safeTime()
-	return leased && !r.lead.changing && !r.lead.move.handingOver()
+	return leased && !r.lead.changing && !r.Mover.move.handingOver()
 }

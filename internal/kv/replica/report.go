@@ -18,36 +18,12 @@ func (r *Replica) Rate() uint32 { return r.load.rate }
 
 // State describes the range.
 func (r *Replica) State() *pb.RangeState {
-	closed, _ := r.Closed()
+	closed, _ := r.Closing.Closed()
 	return &pb.RangeState{
 		Route: r.Route(), Bytes: r.applied.Bytes, Load: r.load.rate, Closed: closed,
 		Threshold: r.applied.Threshold, Markers: uint32(len(r.markers)), Locks: uint32(r.locks.len()), Behind: r.group.Behind(),
 		LearnerSilent: r.group.LearnerSilent(),
 	}
-}
-
-// Closed returns the timestamp up to which the whole range can be read here without waiting,
-// and what keeps it from being later.
-func (r *Replica) Closed() (at int64, cause string) { return r.closed(true) }
-
-// Lagging is Closed, but for the locks that Stranded speaks of.
-func (r *Replica) Lagging() (at int64, cause string) { return r.closed(false) }
-
-func (r *Replica) closed(withStranded bool) (at int64, cause string) {
-	safe, _ := r.safeTime()
-	at, cause = max(safe, r.closedTime()), "the leader's next heartbeat"
-	switch {
-	case !r.group.Led():
-		cause = "a leader"
-	case r.lead != nil:
-		cause = "writes to replicate"
-	}
-	for _, l := range r.lockTable().All() {
-		if l.Stamp < at && (withStranded || !r.stranded(l)) {
-			at, cause = l.Stamp, l.Describe()
-		}
-	}
-	return at, cause
 }
 
 // Census is what some replicas add to their node's totals.

@@ -83,7 +83,7 @@ func (r *Replica) Recall() error {
 	if running {
 		r.Stop()
 	}
-	r.published = 0 // it may have been closed over writes that a revert has taken back
+	r.Closing.published = 0 // it may have been closed over writes that a revert has taken back
 	r.group.Recall(r.env.Tokens.of(r.desc, r.desc.Member(r.env.Node)))
 	if running {
 		return r.Resume()

@@ -50,7 +50,7 @@ func TestDemotedMemberIsNotPromotedEvenInAHalf(t *testing.T) {
 		if born := r.bornNow()[1].Born; (born == 7) != stays {
 			t.Errorf("in a half, %v is born in %d", learner, born)
 		}
-		r.Order(&pb.Order{Generation: 1, Add: 2})
+		r.Mover.Start(&pb.Order{Generation: 1, Add: 2})
 		h.turn()
 		h.sync()
 		if (r.desc.Member(2) != nil) != stays {

@@ -77,15 +77,15 @@ func (r *Replica) commitFence(l *lock, at int64) {
 	r.markers.add(r.records(), marker)
 	r.noteCommit(f, at)
 	r.noteWrite(at)
-	r.changes.writers.noteUnattributed(at)
-	r.indexRewind(marker)
+	r.Changes.writers.noteUnattributed(at)
+	r.Changes.indexRewind(marker)
 	if r.lead != nil {
 		r.lead.cacheEpoch = r.env.newEpoch()
 	}
 	if r.lead != nil && f.Rule != nil {
 		r.env.rewinds.note(f.Job, at, l.Spans, r.env.Clock.Now())
 	}
-	r.checkMaintenance()
+	r.Maintenance.check()
 }
 
 func owns(m *pb.Marker, s *pb.Stage) bool { return m.Job == s.Job && m.Attempt == s.Attempt }

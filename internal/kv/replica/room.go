@@ -41,13 +41,5 @@ func addsData(branch []*pb.Write) bool {
 // RoomChanged must be called when the room of this node or of a neighbour changes.
 func (r *Replica) RoomChanged() {
 	r.group.RoomChanged()
-	r.HandOverIfUnfit()
-}
-
-// HandOverIfUnfit starts to hand over a range if this node is reluctant to lead, or the other members have more room.
-// If every write needs this node anyway, a handover would only stop the range for several of its slow syncs.
-func (r *Replica) HandOverIfUnfit() {
-	if r.lead != nil && (r.env.Reluctant && !r.group.Indispensable() || r.group.Cramped(r.env.Node)) {
-		r.TransferLeadership()
-	}
+	r.Mover.HandOverIfUnfit()
 }

@@ -260,18 +260,18 @@ func (s *script) event(name string, l *kvtest.Line) {
 		s.sync()
 		s.printf("threshold=%d", first.applied.Threshold)
 	case "maintain": // one step of settling or collection
-		step, err := first.BeginMaintenance()
+		step, err := first.Maintenance.Begin()
 		l.Check(err)
 		l.Check(step.Run(math.MaxInt32))
 		step.End()
 		s.printf("markers=%d collected=%d", len(first.markers), first.applied.Collected)
 	case "little-headroom": // and whether there is maintenance to do
 		s.env.Settling = SettleNeeded
-		s.printf("settles=%t", first.maySettle())
+		s.printf("settles=%t", first.Maintenance.maySettle())
 	case "survey": // until none is due
 		steps := 0
-		for ; first.maySurvey(); steps++ {
-			step, err := first.BeginMaintenance()
+		for ; first.Maintenance.maySurvey(); steps++ {
+			step, err := first.Maintenance.Begin()
 			l.Check(err)
 			l.Check(step.Run(math.MaxInt32))
 			step.End()
@@ -280,9 +280,9 @@ func (s *script) event(name string, l *kvtest.Line) {
 	case "survey-every-deletion":
 		s.env.PageLimits.Work = 16
 	case "remove-learner":
-		first.Order(&pb.Order{Generation: first.desc.Generation, Remove: 2})
+		first.Mover.Start(&pb.Order{Generation: first.desc.Generation, Remove: 2})
 	case "publish":
-		first.Publish(func(node uint32, news *pb.ClosedRange) { s.printf("node %d is told %s", node, kvtest.Format(news)) })
+		first.Closing.Publish(func(node uint32, news *pb.ClosedRange) { s.printf("node %d is told %s", node, kvtest.Format(news)) })
 	case "format-1-lock": // ID SPAN KEY VALUE, as release 0.1.0 stored it
 		lock := &pb.Lock{Id: &pb.LockID{Low: uint64(l.Number())}, Spans: []*pb.Span{l.Span()}, Stamp: s.env.Clock.Stamp(), Deadline: math.MaxInt64}
 		lock.Txn = &pb.Txn{Client: 1, Sequence: 1, Then: []*pb.Write{{Key: l.Key(), Value: l.Key()}}}

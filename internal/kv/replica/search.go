@@ -53,7 +53,7 @@ func (d *dedup) startSearch(name searchName, retries []*lookup) {
 	d.searches[name] = nil
 	// The search belongs to no one request, and a refusal is for them all.
 	all := NewRequest(nil, 0, func(refusal *pb.Response) { finish(refusal.Error) })
-	d.r.lookUp(all, false, func(reader *mvcc.Reader, l *lookup) func() {
+	d.r.lead.lookups.lookUp(all, false, func(reader *mvcc.Reader, l *lookup) func() {
 		l.err = findTries(reader, []byte(name.anchor), sought)
 		return func() { finish(l.err) }
 	})

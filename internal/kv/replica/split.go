@@ -51,7 +51,8 @@ func (r *Replica) applySplit(c *pb.Command) {
 	r.splitRecords(&r.state, &right)
 	r.env.beginDivision(r.desc, right.desc)
 
-	r.maintenance, r.load = maintenance{epoch: r.maintenance.epoch + 1}, load{}
+	r.load = load{}
+	r.Maintenance.restart()
 	r.group.SetRange(r.desc)
 	r.changed()
 
@@ -61,7 +62,7 @@ func (r *Replica) applySplit(c *pb.Command) {
 		WriteTombstone(b, right.desc, by)
 		return
 	}
-	leading, index := r.group.Leading(), r.splitIndex(right.desc)
+	leading, index := r.group.Leading(), r.Changes.splitIndex(right.desc)
 	r.env.Host.Defer(func() { r.env.startHalf(right, index, leading) })
 }
 

@@ -38,8 +38,6 @@ type state struct {
 	freezes   freezeSet
 	pinned    pinnedSet
 	erasures  erasureSet
-	// erasuresSeen is the node's list of erasures when the record was last found to have all of it.
-	erasuresSeen *pb.ErasedKeys
 
 	// dividingWith is the right half of a division that was under way when the state was read.
 	dividingWith *pb.Range

@@ -51,7 +51,7 @@ func (r *Replica) lastKept() uint64 {
 
 // Describe returns what a recovery needs to know of the replica. It fails with OVERLOADED if that is about to change for a survivor.
 func (r *Replica) Describe() (*pb.ReplicaState, error) {
-	s := &pb.ReplicaState{Range: r.desc, Term: r.group.Term(), Exact: r.closedTime(), Reach: r.applied.Stamp, Bytes: r.applied.Bytes, Commits: r.commits, Gaps: r.gaps}
+	s := &pb.ReplicaState{Range: r.desc, Term: r.group.Term(), Exact: r.Closing.closedTime(), Reach: r.applied.Stamp, Bytes: r.applied.Bytes, Commits: r.commits, Gaps: r.gaps}
 	s.LastCopy = r.LastCopy
 	if s.Freezes = slices.Clone(r.freezes); len(r.commits) == keptCommits {
 		s.ForgotUntil = r.commits[keptCommits-1].At // rewinds of other keys need not be logged in the order of their timestamps

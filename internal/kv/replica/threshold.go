@@ -110,7 +110,7 @@ func (r *Replica) noteWrite(at int64) {
 func (r *Replica) applyThresholds(c *pb.Command) {
 	next := mvcc.Thresholds{Highest: c.Threshold, Pinned: c.Pinned.CloneVT().GetParts()} // it points into its entry
 	if from, released := r.thresholds().Released(next); released {
-		r.collectAgain(from)
+		r.Maintenance.collectAgain(from)
 	}
 	a := r.applied
 	a.Threshold, a.FirstWrite = next.Highest, max(a.FirstWrite, next.Highest)
@@ -120,7 +120,7 @@ func (r *Replica) applyThresholds(c *pb.Command) {
 	}
 	r.pinned.set(r.records(), next.Pinned)
 	r.freezes.dropExpired(r.records(), r.applied.Stamp)
-	r.checkMaintenance()
+	r.Maintenance.check()
 }
 
 // pinnedSet is the spans whose thresholds are below the one in Applied. It is stored as one record. Readers share the slice.

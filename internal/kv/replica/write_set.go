@@ -55,9 +55,9 @@ func (r *Replica) write(s writeSet) {
 	for _, w := range s.writes {
 		bytes, keyBytes = bytes+len(w.Key)+len(w.Value)+overhead, keyBytes+len(w.Key)
 	}
-	if keyBytes > maxIndexedBytes && r.indexed() {
-		r.changes.Skip(max(r.applied.LastWrite, s.at))
-		r.changes.unsealable = 0
+	if keyBytes > maxIndexedBytes && r.Changes.indexed() {
+		r.Changes.Skip(max(r.applied.LastWrite, s.at))
+		r.Changes.unsealable = 0
 	}
 	r.env.Batch.Grow(bytes)
 	for _, w := range s.writes {
@@ -66,16 +66,16 @@ func (r *Replica) write(s writeSet) {
 		}
 		if keys.DeletesSpan(w) {
 			r.env.Batch.NoteSpanDelete(r.desc.Id, keys.OfWrite(w), s.at, s.by)
-			r.changes.writers.noteUnattributed(s.at)
+			r.Changes.writers.noteUnattributed(s.at)
 			continue
 		}
 		stored := s.stored(w)
 		r.unseen.note(r.env.Batch.Mark(), w.Key, r.lead != nil)
-		if r.env.Batch.Write(space, w.Key, s.at, stored); r.indexed() {
-			r.changes.Add(w.Key, s.at, &stored)
+		if r.env.Batch.Write(space, w.Key, s.at, stored); r.Changes.indexed() {
+			r.Changes.Add(w.Key, s.at, &stored)
 		}
 		if !stored.Exists {
-			r.noteDeletion(w.Key)
+			r.Maintenance.noteDeletion(w.Key)
 		}
 		if r.lead != nil {
 			r.env.Cache.Put(r.lead.cacheEpoch, w.Key, stored.Version(s.at))
@@ -83,5 +83,5 @@ func (r *Replica) write(s writeSet) {
 		r.applied.Bytes += mvcc.Size(w.Key, stored)
 	}
 	r.noteWrite(s.at)
-	r.changes.writers.note(s.by.Tag, s.by.User, s.at)
+	r.Changes.writers.note(s.by.Tag, s.by.User, s.at)
 }

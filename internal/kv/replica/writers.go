@@ -86,8 +86,8 @@ func (s *writers) mayConcern(rule *pb.Rule, after int64) bool {
 }
 
 // hasNothingFor reports whether a page, whose history has been checked, is sure to be empty.
-func (r *Replica) hasNothingFor(p *pb.Page) bool {
-	last, by := r.applied.LastWrite, &r.changes.writers
+func (cl *ChangeLog) hasNothingFor(p *pb.Page) bool {
+	last, by := cl.r.applied.LastWrite, &cl.writers
 	switch q := p.Query.(type) {
 	case *pb.Page_Versions: // a change feed asks every range several times a second
 		return !q.Versions.GetCopy() && last <= q.Versions.GetFrom()
@@ -100,18 +100,18 @@ func (r *Replica) hasNothingFor(p *pb.Page) bool {
 	case *pb.Page_Fix:
 		return q.Fix.GetRule().Selective() && !by.mayChoose(q.Fix.Rule.Filter, q.Fix.To)
 	case *pb.Page_Chains:
-		return q.Chains != nil && r.hasNoChains(q.Chains, p.Spans)
+		return q.Chains != nil && cl.hasNoChains(q.Chains, p.Spans)
 	}
 	return false
 }
 
-func (r *Replica) hasNoChains(q *pb.ChainsQuery, spans []*pb.Span) bool {
+func (cl *ChangeLog) hasNoChains(q *pb.ChainsQuery, spans []*pb.Span) bool {
 	switch {
-	case q.To < r.applied.Threshold && q.Remains: // the page must say what has gone
+	case q.To < cl.r.applied.Threshold && q.Remains: // the page must say what has gone
 		return false
-	case r.env.Window.Policy.MendedAt() == pb.Unmended: // the record of a span delete may yet arrive
+	case cl.r.env.Window.Policy.MendedAt() == pb.Unmended: // the record of a span delete may yet arrive
 		return false
-	case r.applied.LastWrite <= q.Since:
+	case cl.r.applied.LastWrite <= q.Since:
 		return true
 	case q.Skip > 0:
 		return false
@@ -120,5 +120,5 @@ func (r *Replica) hasNoChains(q *pb.ChainsQuery, spans []*pb.Span) bool {
 	if i, _ := slices.BinarySearchFunc(q.Known, spans[0].Start, bytes.Compare); i < len(q.Known) && keys.Below(q.Known[i], spans[len(spans)-1].End) {
 		return false
 	}
-	return !r.changes.writers.mayConcern(q.Rule, q.To)
+	return !cl.writers.mayConcern(q.Rule, q.To)
 }

@@ -38,7 +38,7 @@ func (s *Store) Order(orders []*pb.Order) {
 	s.loop.soon(func() {
 		for _, o := range orders {
 			if r := s.loop.replicas.byID[o.Range]; r != nil {
-				r.Order(o)
+				r.Mover.Start(o)
 			}
 		}
 	})
@@ -52,7 +52,7 @@ func (s *Store) Drain(ctx context.Context) error {
 		err := s.loop.onLoop(func() {
 			s.health.stopping, s.state.Reluctant, pending = true, true, s.awaitsHalves()
 			for r := range s.loop.replicas.all() {
-				pending = r.TransferLeadership() || pending
+				pending = r.Mover.TransferLeadership() || pending
 			}
 		})
 		if err != nil || !pending {
@@ -107,7 +107,7 @@ func (s *Store) ElectedInMeta() bool { return s.statusSnapshot.Load().electedMet
 func (s *Store) HandOverMeta() {
 	s.loop.soon(func() {
 		if meta := s.loop.replicas.meta; meta != nil {
-			meta.TransferLeadership()
+			meta.Mover.TransferLeadership()
 		}
 	})
 }

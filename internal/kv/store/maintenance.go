@@ -30,7 +30,7 @@ type maintainer struct {
 
 // first returns the replica to work on, or nil.
 func (m *maintainer) first() *replica.Replica {
-	return cmp.Or(m.urgent.first(hasLongChain), m.unindexed.first(awaitsIndex), m.queue.first((*replica.Replica).NeedsMaintenance))
+	return cmp.Or(m.urgent.first(hasLongChain), m.unindexed.first(awaitsIndex), m.queue.first(func(r *replica.Replica) bool { return r.Maintenance.Due() }))
 }
 
 func (l *loop) queueMaintenance(r *replica.Replica) {
@@ -88,11 +88,11 @@ func (s *Store) nextStep(backlog time.Duration) *replica.MaintenanceStep {
 	}
 	debt := 1.0 // and no more: a backlog is as often the end of a pin as the result of writes, so slowing those would be no cure
 	if r.Markers() < replica.LongChain && !s.space.room.short() {
-		allowed := timeToMaintain(r.Markers() > 0, r.LacksIndex(), s.loop.replicas.census.Bytes, s.shared.Window.CollectEvery())
+		allowed := timeToMaintain(r.Markers() > 0, r.Maintenance.LacksIndex(), s.loop.replicas.census.Bytes, s.shared.Window.CollectEvery())
 		debt = min(float64(backlog)/float64(allowed), 1)
 	}
 	s.budget.SetDebt(budget.Maintenance, debt)
-	step, err := r.BeginMaintenance()
+	step, err := r.Maintenance.Begin()
 	if err != nil {
 		s.fail(err)
 		return nil
@@ -114,9 +114,9 @@ func timeToMaintain(settling, lacksIndex bool, nodeBytes uint64, collectEvery ti
 }
 
 func awaitsIndex(r *replica.Replica) bool {
-	return r.Markers() == 0 && r.NeedsMaintenance() && r.LacksIndex()
+	return r.Markers() == 0 && r.Maintenance.Due() && r.Maintenance.LacksIndex()
 }
 
 func hasLongChain(r *replica.Replica) bool {
-	return r.NeedsMaintenance() && r.Markers() >= replica.LongChain
+	return r.Maintenance.Due() && r.Markers() >= replica.LongChain
 }

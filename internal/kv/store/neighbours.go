@@ -162,8 +162,8 @@ func (s *Store) receiveClosed(n *neighbour, p *pb.Packet) {
 	}
 	n.closed.Receive(p.Closed, func(news *pb.ClosedRange) {
 		if r := s.loop.replicas.byID[news.Range]; r != nil {
-			if r.HearClosed(&n.closed, news); p.EchoBoot == s.boot {
-				r.HearApplied(news.Index)
+			if r.Closing.HearClosed(&n.closed, news); p.EchoBoot == s.boot {
+				r.Eraser.HearApplied(news.Index)
 			}
 		}
 	})
@@ -207,7 +207,7 @@ func (s *Store) heartbeat() {
 
 	tell := func(node uint32, news *pb.ClosedRange) { s.neighbour(node).closing.Change(news) }
 	for _, st := range s.loop.stripes {
-		st.changed.each(func(r *replica.Replica) bool { return r.Publish(tell) })
+		st.changed.each(func(r *replica.Replica) bool { return r.Closing.Publish(tell) })
 	}
 	at := min(s.cfg.Clock.Now(), leases.Bound())
 	if !s.loop.allTold() { // the set may hold a range that has lost its lease
@@ -235,8 +235,8 @@ func (s *Store) heartbeat() {
 // idleWith lists this node's closed set for one neighbour.
 func (l *loop) idleWith(node uint32) (set []*pb.ClosedRange) {
 	for r := range l.replicas.all() {
-		if r.Idle() != nil && r.Range().Member(node) != nil {
-			set = append(set, r.Idle())
+		if r.Closing.Idle() != nil && r.Range().Member(node) != nil {
+			set = append(set, r.Closing.Idle())
 		}
 	}
 	return set

@@ -104,7 +104,7 @@ func (l *loop) countOne(r *replica.Replica, state *pb.StoreState) {
 	if x.recount(r); !x.has(r) || r.Abandoned() {
 		return
 	}
-	at, cause := r.Lagging()
+	at, cause := r.Closing.Lagging()
 	if at > 0 && now-at > state.ClosedLag {
 		state.ClosedLag, state.ClosedLagRange, state.ClosedLagCause = now-at, r.Range().Id, "waiting for "+cause
 	}

@@ -28,7 +28,7 @@ func (s *Store) newLife(why string) {
 	s.health.trusted.Store(false)
 	s.state.Trust, s.shared.Tokens, s.neighbours.lastStop = nil, replica.Tokens{}, lastStop{}
 	for r := range s.loop.replicas.all() {
-		r.Reverted()
+		r.Eraser.Reverted()
 	}
 	s.fail(s.loop.recallAll())
 }

@@ -92,7 +92,7 @@ func (s *Store) ConfirmErasures(c *pb.ConfirmErasures) error {
 	}
 	if err == nil && why == "" && c.GetHidden() > 0 {
 		err = s.loop.visitAll(func(r *replica.Replica) {
-			if r.LogErasures(); !r.HasLoggedErasures() {
+			if r.Eraser.LogErasures(); !r.Eraser.HasLoggedErasures() {
 				why = fmt.Sprintf("has yet to log it in range %d", r.Range().Id)
 			}
 		})
@@ -147,7 +147,7 @@ func (s *Store) noteValues(r *replica.Replica) {
 	if len(e.Doomed) == 0 || r.Stopped() {
 		return
 	}
-	if staged := r.DropStagedValues(e.Doomed); staged || r.HoldsValuesOf(e.Doomed) {
+	if staged := r.Eraser.DropStagedValues(e.Doomed); staged || r.Eraser.HoldsValuesOf(e.Doomed) {
 		set := keys.Union(keys.Clip(e.Doomed, r.Range().Span), keys.OfErasures(e.GetEntries()[e.GetPurged():e.GetDue()]))
 		s.shared.Unscrubbed, s.scrub.arrivals = keys.Union(s.shared.Unscrubbed, set), s.scrub.arrivals+1
 		s.saveScrubbed(0)
@@ -207,11 +207,11 @@ func (s *Store) awaitDeletions(set []*pb.Span) error {
 			switch {
 			case r.Stopped() || s.loop.ingesting > 0:
 				why = installing
-			case r.HoldsValuesOf(set):
+			case r.Eraser.HoldsValuesOf(set):
 				why = fmt.Sprintf("has yet to delete the keys in range %d", r.Range().Id)
-				r.SealIfOld(true)
+				r.Changes.SealIfOld(true)
 			default:
-				r.DropStagedValues(set)
+				r.Eraser.DropStagedValues(set)
 			}
 		}); err != nil {
 			return "", err
@@ -260,7 +260,7 @@ func (s *Store) scrubIndexes(set []*pb.Span) error {
 				if r := s.loop.replicas.byID[id]; r == nil {
 					s.loop.stripeFor(id).env.Batch.DropIndex(id)
 				} else if !r.Stopped() {
-					r.DropIndex()
+					r.Changes.DropIndex()
 				}
 			}
 			s.loop.commit()

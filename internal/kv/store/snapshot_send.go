@@ -196,7 +196,7 @@ func (s *snapshotSender) sendChunk(t transfer, chunk *pb.SnapshotChunk) (*pb.Res
 		wait = max(0, s.paidUntil-s.loop.now())
 		bytes, rate := uint64(len(chunk.Data)+chunk.Backfill.SizeVT()), s.loop.shared.Window.Policy.GetSettings().CopyRateOrDefault()
 		s.paidUntil = s.loop.now() + wait + time.Duration(bytes*uint64(time.Second)/rate)
-		t.replica.Prolong()
+		t.replica.Mover.Prolong()
 	}); err != nil {
 		return nil, err
 	}

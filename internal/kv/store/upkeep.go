@@ -78,16 +78,16 @@ func (l *loop) sliceLength() int {
 func (l *loop) lookAt(r *replica.Replica) {
 	u, now := &l.upkeep, l.now()
 	if l.ingesting == 0 {
-		u.indexTails += r.SealIfOld(u.sealAll)
+		u.indexTails += r.Changes.SealIfOld(u.sealAll)
 	}
 	plan, split := r.PlanSplit()
 	r.RaiseThreshold()
-	r.LogErasures()
+	r.Eraser.LogErasures()
 	r.EndFreezes()
-	r.HandOverIfUnfit()
+	r.Mover.HandOverIfUnfit()
 	l.node.checkReplica(r)
 	l.keepDividing(r)
-	if r.NeedsMaintenance() { // it may have waited for room, or for a lock to go
+	if r.Maintenance.Due() { // it may have waited for room, or for a lock to go
 		l.queueMaintenance(r)
 	}
 	if r.Census() != r.Counted { // its load, or by maintenance
@@ -123,7 +123,7 @@ func (l *loop) sealIndexes() {
 		return
 	}
 	for r := range l.replicas.all() {
-		r.SealIfOld(true)
+		r.Changes.SealIfOld(true)
 	}
 }
 
