@@ -98,6 +98,7 @@ as it was when it was written, and may use older names. [The manual](../README.m
 - [cheaper-transactions](cheaper-transactions.md): What each change saved, and what is left.
 - [shorter-commit](shorter-commit.md): The first round beside the prepare, against parallel commits. Modelled, and not built.
 - [clearing](clearing.md): One queue for transfers among many busy keys.
+- [dividing-the-replica](dividing-the-replica.md): Taking order, concurrency and the commit protocol out of `Replica`.
 - [stripes](stripes.md): One turn on many cores, and why gets stay on the loop.
 - [stalls](stalls.md): Stalls of seconds that turned out to be the client's.
 - [quiet-clients-and-elections](quiet-clients-and-elections.md): Leaving room for heartbeats after an outage.
