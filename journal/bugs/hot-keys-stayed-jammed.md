@@ -24,3 +24,24 @@ The new test also showed that a simulated kill during the wait unlocked a mutex 
 **Cost.** A read that overlaps another's round waits for it, usually two round trips. Reads of other keys wait for nothing.
 
 **Tests.** `TestNarrowReadsDoNotStarveAWideOne`, `TestReadersOfAStuckKeyHoldUpNoOtherRead` and `TestHotKeysRecoverFromAPause`. Without the fix, 229 of 400 calls were still slow 10 s after the pause. At half its load the old code recovered too. At 625 a second the simulated cluster is past its peak with no pause, before and after.
+
+## It was not gone
+
+An unrelated change moved the simulator's schedule, and the test failed again. Release 0.5.0 failed it under 4 seeds of 24, so it had passed by luck.
+
+A trace of the rounds showed nine in ten failing after 55 ms. A young read held one range and waited its 50 ms of grace for an old writer in another. Meanwhile an old writer waited for that hold, as the older may wait for the younger.
+So each step of the backlog lost 50 ms, every new read met an old writer, and the failures made the rounds smaller and more numerous.
+
+The test's own load gives too few jams to compare by, so these ran at 500 calls a second, not 400. A run counts as jammed if calls still took over 200 ms ten seconds after the pause.
+
+| Option | Jammed, of 16 seeds |
+|---|---|
+| As before | 14 |
+| A read gives way at once to a request that is over 50 ms older | 2 |
+| **A writer breaks the hold of a read that is over 50 ms younger** | 1 |
+| Both | 5 |
+| Failures do not make rounds smaller, which would expose reads to another's stuck key | 3 |
+| That, and breaking holds | 3 |
+
+I had guessed that the shrinking rounds were the cause, and that the first two options would add up. With holds broken, none of 64 seeds jams at the test's load, and the slowest has recovered after 5.1 s. The test is unchanged.
+A broken hold is safe for the reason that an expired one is: the release finds it gone. The read keeps its age, so writers that come later cannot starve it. In the calm, ages differ by a few milliseconds, and nothing is broken.

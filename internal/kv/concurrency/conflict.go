@@ -14,6 +14,8 @@ import (
 //   - One that holds nothing may wait for anyone.
 //   - One that may hold locks elsewhere waits for a younger lock, but gives way to anything older, and comes
 //     back as old as it was. So waits that last all run from older to younger, and cannot form a cycle.
+//   - A writer breaks the hold of a read that is younger by more than grace, and the read tries again. In a backlog that read
+//     would itself be waiting for an old writer, so each of those would lose a grace, and the backlog would never clear.
 //   - A claimant may be waiting for a lock, so no holder of locks ever waits for a turn. A writer passes a
 //     younger turn, whose owner then tries again. It waits for an older one, or gives way if it holds locks.
 //   - One that has a turn never queues behind those who are waiting for a turn to end.
@@ -75,7 +77,7 @@ func (m *Manager) Sequence(g *Guard, a Access) (ok, givesWay bool) {
 	return false, false
 }
 
-// Obstructed reports whether Sequence would not let a request go ahead. It changes nothing.
+// Obstructed reports whether Sequence would not let a request go ahead. It breaks the same holds, and changes nothing else.
 func (m *Manager) Obstructed(g *Guard, a Access) bool { return m.obstacle(g, a).why != "" }
 
 func (m *Manager) obstacle(g *Guard, a Access) (o obstacle) {
@@ -101,8 +103,12 @@ func (m *Manager) obstacle(g *Guard, a Access) (o obstacle) {
 			return o
 		}
 	}
-	for _, h := range m.term.holds.all {
-		if a.Holds && h.owner == 0 && m.replica.Now() < h.expires && keys.Meet(h.spans, g.Written()) {
+	for i := range m.term.holds.all {
+		switch h := &m.term.holds.all[i]; {
+		case !a.Holds || h.owner != 0 || m.replica.Now() >= h.expires || !keys.Meet(h.spans, g.Written()):
+		case h.breakable && g.Age+grace.Microseconds() < h.age:
+			h.expires = 0
+		default:
 			o.add(h.why, h.age, g)
 			o.hopeless = o.hopeless || h.age <= g.Age && keys.Meet(h.whole, g.elsewhere())
 		}

@@ -15,7 +15,7 @@ func (m *Manager) HoldForRead(h *pb.Hold) (since int64) {
 	since = m.replica.Timestamp()
 	// The read's other ranges may be waiting for locks as slow as this one's.
 	life := holdLife + min(time.Duration(h.ExtraMs)*time.Millisecond+max(2*m.term.lockTimes.usual()-stuckAfter, 0), maxHoldExtra)
-	m.addHold(hold{id: IDOf(h.Id), spans: h.Spans, whole: h.Whole, age: h.Age, since: since, expires: m.replica.Now() + life, why: "a read across ranges"})
+	m.addHold(hold{id: IDOf(h.Id), spans: h.Spans, whole: h.Whole, age: h.Age, since: since, expires: m.replica.Now() + life, why: "a read across ranges", breakable: true})
 	return since
 }
 

@@ -19,6 +19,8 @@ type hold struct {
 	since   int64 // the clock when it was granted
 	expires time.Duration
 	why     string // what a writer is told that it waits for
+	// breakable says that it is a read's, which loses only a try if the hold ends early.
+	breakable bool
 }
 
 func (h *hold) is(id *pb.LockID) bool { return h.owner == 0 && h.id == IDOf(id) }
