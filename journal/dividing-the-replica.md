@@ -13,15 +13,15 @@ that four mechanisms set. Locks and waiters, the order of writes and the commit 
 | Generic managers, with the request as a type parameter | Go calls such methods through a dictionary, so they are no quicker than an interface, and every signature carries the parameter. |
 | `replica` imports them, and each declares an interface for what it needs | Chosen. A request embeds `concurrency.Guard` and `order.Wait`, so it is still one allocation. |
 
-Only the second row was decided by reasoning alone about speed. None of the three was timed against another.
+Only the third was built.
 
 ## What each step did
 
 | Step | Methods of `Replica` after it | What it needs of a replica |
 |---|---|---|
-| `order` | about 310 (other work had added some) | 5 methods |
+| `order` | 306 | 5 methods |
 | `concurrency` | 284 | 8 methods |
-| `commit` and `eval`, and the type `dedup` | 233 | 32 methods, in four groups |
+| `commit` and `eval`, and the type `dedup` | 233 | 33 methods, in four groups |
 | The types `Mover`, `Maintenance`, `ChangeLog`, `Eraser`, `Closing`, `deletions` and `lookups` | 147 | A pointer to it |
 
 **`commit`'s interface is not small.** It shows what the protocol really depends on: the log in flight, evaluation, and the checks of freezes, erasures, rewinds and full disks.
@@ -41,6 +41,8 @@ Allocations were compared with `-memprofilerate 1` on `BenchmarkTransfersByAdd`,
 cross an interface, and designed round those: `Conclude` calls its closure on the near side, and a member's stand-in lives in scratch memory. Those counts were
 equal site by site. The one difference was where I had not looked. `keys.WritesKey`, inlined into a closure in its new package, began to allocate its own closure: one more
 allocation for each transfer, or 0.4%. It is now a plain loop.
+
+The moves made `kv` about 1,000 lines longer, in interfaces, adapters, imports and comments on what is now exported. The redesigns must win that back.
 
 CPU time was not measured. Each request makes a few more calls through interfaces.
 

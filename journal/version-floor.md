@@ -59,3 +59,5 @@ Five conversions had each grown a loop of its own, in the store, the controller 
 and the listing that times out, since the migration no longer reads that listing.
 
 `TestClockJumpErasesNothingAtOnce` wanted a pin to age through a jump of the clock. Since version 5 it must not, and the test now says that.
+
+The scenario in which a command of 0.3.0 must not skip erased keys in silence can no longer set itself up. Its copy wants that command refused with the step to take, and puts the original check to one of 0.5.0.

@@ -47,9 +47,8 @@ type Config struct {
 	// Memory is the node's. Bodies counts the requests and the pages that answer them, and must be apart from it: a call goes
 	// on to a node, often this one, where it would otherwise wait for the room that its own body or page holds.
 	Memory, Bodies *transport.Memory
-	// Version is that of the build, and ClusterVersion the one that the node has heard of.
-	Version        string
-	ClusterVersion func() uint32
+	// Version is that of the build.
+	Version string
 }
 
 // operation is one method and path.

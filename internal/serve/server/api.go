@@ -32,7 +32,6 @@ func (f *front) apiHandler() http.Handler {
 			return connOf(r).awaitCaller(ctx, since)
 		},
 		Now: f.clusterTime, Date: f.date, RecordsReadAt: f.node.RecordsReadAt, CutOff: f.node.CutOff, Cluster: f.cluster, Memory: f.requests, Bodies: f.bodies, Version: f.version,
-		ClusterVersion: f.node.ClusterVersion,
 	})
 	route := webRoute{pattern: httpapi.Prefix, audience: users}
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {

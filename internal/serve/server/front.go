@@ -40,7 +40,6 @@ type backend interface {
 	Left() error
 	CutOff() bool
 	RecordsReadAt() int64
-	ClusterVersion() uint32
 	Users() []*pb.User
 	UsersStanding() (grants, denies bool)
 	Status(ctx context.Context) (*pb.NodeStatus, error)

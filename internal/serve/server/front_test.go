@@ -73,7 +73,6 @@ func (stubNode) AuditLog() *audit.Log                 { return nil }
 func (stubNode) Left() error                          { return nil }
 func (stubNode) RecordsReadAt() int64                 { return 0 }
 func (stubNode) CutOff() bool                         { return false }
-func (stubNode) ClusterVersion() uint32               { return pb.Version5 }
 func (stubNode) UsersStanding() (grants, denies bool) { return true, true }
 func (stubNode) Ready() bool                          { return true }
 func (stubNode) CaughtUp() bool                       { return true }
