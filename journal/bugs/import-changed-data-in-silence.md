@@ -33,9 +33,12 @@ These are three runs each of `import --dry-run` on 3 million shuffled rows, alte
 
 ## Left
 
-- CSV may end without a line end, and spreadsheets save it so. A cut inside its last unquoted value gets only a note.
 - No format but Ebb's own, and psql's with its count, shows a cut between two rows.
-- In CSV whose rows end in CRLF, one inside a cell still becomes LF. It is far more often a converted line end than data.
+- Without quoting, a value that has a line feed and then a delimiter reads as two rows. Only psql's count shows that.
 - A pipe's repeat that is over about 16,000 rows from the first is found at the end, when it may have been written. The command then prints the rewind.
 
 **Tests.** `TestRowIsReadAsExportedOrItsLineIsNamed`, `TestRepeatedKeyIsFoundHoweverFarApart` and `TestImportOfSeveralFiles`. Five tests that repeat keys on purpose now pass the flag, and one table of a test of UTF-16 got its last line end.
+
+A second round closed [the gaps in CSV and two more](import-still-guessed-at-line-ends.md).
+
+**Second reader.** As strict as before. Each test that gained `--allow-repeats` repeats keys on purpose and keeps all its assertions, and the refusal without the flag has its own.

@@ -140,12 +140,12 @@ func TestFilesAsPeopleSaveThem(t *testing.T) {
 		want []string
 	}{
 		{file: "\ufeffKey,Value\r\na,1\r\n,\r\n\r\nb,\r\n", want: []string{"a", "1", "b", ""}},
-		{file: "sep=;\nInvoices\n;\nkey;value\na;1,5", want: []string{"a", "1,5"}},
+		{file: "sep=;\nInvoices\n;\nkey;value\na;1,5\n", want: []string{"a", "1,5"}},
 		{file: "\xff\xfek\x00e\x00y\x00\t\x00v\x00a\x00l\x00u\x00e\x00\n\x00a\x00\t\x00\xe9\x00\n\x00", want: []string{"a", "é"}},
-		{file: "key,value\na,caf\xe9", opts: ReadOptions{Encoding: "windows-1252"}, want: []string{"a", "café"}},
+		{file: "key,value\na,caf\xe9\n", opts: ReadOptions{Encoding: "windows-1252"}, want: []string{"a", "café"}},
 		{file: "key,value,,\n'a,\"x\ny\",,\n", want: []string{"'a", "x\ny"}},
 		{file: "key,value\na,\"\n\"\"\nb,2\n\"\nc,\"\"\n", want: []string{"a", "\n\"\nb,2\n", "c", ""}},
-		{file: "name,ID,email\nAda,7,a@b", opts: ReadOptions{KeyColumn: "id", ValueColumn: "email"}, want: []string{"7", "a@b"}},
+		{file: "name,ID,email\nAda,7,a@b\n", opts: ReadOptions{KeyColumn: "id", ValueColumn: "email"}, want: []string{"7", "a@b"}},
 		{file: "\ufeff{\"value\": {\"n\": 1.50}, \"key\": 12345678901234567890}\r\n\r\n", want: []string{"12345678901234567890", `{"n": 1.50}`}},
 		{file: `{"key_base64":"/w==","value_base64":""}`, want: []string{"\xff", ""}},
 	} {

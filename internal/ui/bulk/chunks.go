@@ -42,7 +42,6 @@ type chunk struct {
 	audit   audit
 	order   ordered
 	ignored []string // the names of members that were left out
-	note    string   // for the user
 	err     error    // met after rows
 	// These say what was parsed, and how.
 	syntax       syntax

@@ -57,7 +57,7 @@ func someFiles(random *rand.Rand) (files []string, want map[string]string, rows 
 			want[key] = fmt.Sprint(rows)
 			lines, objects = append(lines, key+","+want[key]), append(objects, fmt.Sprintf(`{"key":%q,"value":%d}`, key, rows))
 		}
-		sheet := "\ufeffTitle\r\n\r\nkey,value\r\n" + strings.Join(lines, "\r\n")
+		sheet := "\ufeffTitle\r\n\r\nkey,value\r\n" + strings.Join(lines, "\r\n") + "\r\n"
 		wide, _ := unicode.UTF16(unicode.LittleEndian, unicode.IgnoreBOM).NewEncoder().String(sheet)
 		forms := []string{sheet, wide, strings.Join(objects, "\n") + strings.Repeat("\n", 500), "[" + strings.Join(objects, ",") + "]"}
 		files = append(files, forms[random.IntN(len(forms))])
@@ -173,8 +173,8 @@ func TestCutsDivideOnlyTheRangesThatTakeMuch(t *testing.T) {
 // The rewind that a failed import prints takes back every tag that begins like its own.
 func TestImportsThatShareASmallFirstFileShareNoTag(t *testing.T) {
 	const header = "key,value\n"
-	one, other := checkSmall(t, []string{header + "a,1", header + "b,1"}), checkSmall(t, []string{header + "a,1", header + "c,1"})
-	if joined := checkSmall(t, []string{header + "a,1\nb,1"}); one.firstWave == other.firstWave || one.firstWave != joined.firstWave {
+	one, other := checkSmall(t, []string{header + "a,1\n", header + "b,1\n"}), checkSmall(t, []string{header + "a,1\n", header + "c,1\n"})
+	if joined := checkSmall(t, []string{header + "a,1\nb,1\n"}); one.firstWave == other.firstWave || one.firstWave != joined.firstWave {
 		t.Errorf("the tags begin with %x and %x, and with %x for the first import's rows in one file", one.firstWave, other.firstWave, joined.firstWave)
 	}
 }

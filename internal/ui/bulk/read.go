@@ -113,9 +113,6 @@ func readChunks(r io.Reader, opts ReadOptions, each func(*chunk) bool) error {
 				opts.Note(fmt.Sprintf("leaving out the member %.80q", name))
 			}
 		}
-		if c.note != "" {
-			opts.Note(c.note)
-		}
 		if !each(c) {
 			return nil
 		}
@@ -184,7 +181,7 @@ func open(r io.Reader, opts ReadOptions, total *audit) (iter.Seq2[*chunk, error]
 	}
 	// Without a header, only quotes or escapes show that a carriage return is no part of a value.
 	t.crlf = t.endsInCRLF(t.text) || t.text == nil && (t.format == CSV || t.format == Copy) && t.endsInCRLF(head)
-	t.mayBeUnended = opts.NoVerify || opts.KeysOnly && t.format != Copy
+	t.mayBeUnended, t.formatIsNamed = opts.NoVerify || opts.KeysOnly && t.format != Copy, opts.Format != ""
 	if t.seal >= 0 {
 		total.begun++
 	}

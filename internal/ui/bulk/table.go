@@ -26,6 +26,7 @@ type table struct {
 
 	// crlf says that its rows end in CRLF, and mayBeUnended that the last one need not end at all.
 	crlf, mayBeUnended bool
+	formatIsNamed      bool // by the user
 
 	// The header's line number, its text, and the text above it. The texts are valid until the file is read further.
 	line        int
@@ -70,7 +71,7 @@ func (t *table) parse(c *chunk, text []byte, first int) error {
 // parseLine takes a line with its end.
 func (t *table) parseLine(c *chunk, line []byte, number int) error {
 	if len(bytes.TrimSpace(line)) == 0 {
-		return nil
+		return t.checkBlankLine(line)
 	}
 	record, err := t.split(bytes.TrimRight(line, "\r\n"))
 	if err == nil && len(record) >= t.width && (len(record) > 1 || !footer.MatchString(record[0])) {
@@ -85,10 +86,7 @@ func (t *table) parseLine(c *chunk, line []byte, number int) error {
 func (t *table) parseCSV(c *chunk, text []byte, first int) error {
 	records := csv.NewReader(bytes.NewReader(text))
 	records.Comma, records.FieldsPerRecord, records.ReuseRecord = t.delimiter, -1, true
-	hasReturns := !t.crlf && t.seal < 0 && bytes.Contains(text, []byte("\r\n"))
-	if len(bytes.TrimSpace(text[wholeLines(text):])) > 0 && t.seal < 0 && !t.mayBeUnended {
-		c.note = noteUnendedCSV
-	}
+	hasReturns := t.seal < 0 && bytes.Contains(text, []byte("\r\n"))
 	for {
 		record, err := records.Read()
 		if bad, ok := errors.AsType[*csv.ParseError](err); ok {
@@ -97,11 +95,15 @@ func (t *table) parseCSV(c *chunk, text []byte, first int) error {
 		if err != nil { // the end, since text is in memory
 			return nil
 		}
+		raw := text[:records.InputOffset()]
 		if hasReturns {
-			restoreReturns(record, text[:records.InputOffset()])
+			restoreReturns(record, raw)
 		}
 		line, _ := records.FieldPos(0)
-		if err := t.parseRecord(c, record, first+line-1); err != nil {
+		if err = t.checkRecordEnds(record, raw); err == nil {
+			err = t.parseRecord(c, record, first+line-1)
+		}
+		if err != nil {
 			return &InputError{first + line - 1, err}
 		}
 	}
