@@ -36,3 +36,16 @@ func TestNamedFeedMovesOnlyWhenItsCommandSucceeds(t *testing.T) {
 		for key in a-long-key c; do ebb put $key 1 >&2; until grep -qx $key got; do sleep 0.05; done; done; kill -TERM $!; wait $!; cat got`).prints("a-long-key\nc\n")
 	s.run("ebb feed --name mail --no-save --until now").prints("")
 }
+
+// A program that a command starts, such as a shared connection of ssh, may inherit its input and outlive it.
+func TestWhatACommandLeavesRunningCannotTakeTheNextBatch(t *testing.T) {
+	t.Parallel()
+	s, _ := startCluster(t, "m")
+	s.write("handle", `await() { until [ -e $1 ] || [ ! -e handle ]; do sleep 0.05; done; }
+		if [ -s got ]; then touch second; await drained; cut -f 1 >> got; touch handled; exit; fi
+		cut -f 1 >> got; exec 3<&0
+		(await second; cat <&3; touch drained) > /dev/null 2>&1 &`)
+	s.run(`ebb feeds add mail --all >&2; ebb feed --name mail --exec 'sh handle' &
+		ebb put a 1 >&2; until [ -s got ]; do sleep 0.05; done
+		ebb put b 2 >&2; until [ -e handled ]; do sleep 0.05; done; kill -TERM $!; wait $!; cat got`).prints("a\nb\n")
+}

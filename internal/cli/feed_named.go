@@ -24,17 +24,11 @@ type acknowledge func(news bool) error
 func (a *app) consumeFeed(ctx context.Context, f *feedFlags, name string, opts client.FeedOptions) error {
 	printer, ack := a, acknowledge(func(bool) error { return a.deliver() })
 	if f.exec != "" {
-		batch, err := os.CreateTemp("", "ebb-feed")
-		if err != nil {
-			return err
-		}
-		defer batch.Close()
-		if err := os.Remove(batch.Name()); err != nil {
-			return err
-		}
+		lines := new(feedBatch)
+		defer lines.drop()
 		printer = new(*a)
-		printer.rawStdout, printer.stdout = batch, bufio.NewWriterSize(batch, a.stdout.Size())
-		ack = func(news bool) error { return a.handOver(f.exec, printer.stdout, batch, news) }
+		printer.rawStdout, printer.stdout = lines, bufio.NewWriterSize(lines, a.stdout.Size())
+		ack = func(news bool) error { return a.handOver(f.exec, printer.stdout, lines, news) }
 	} else if !isRegularFile(a.rawStdout) {
 		return usagef("a pipe, a socket or a terminal cannot say which changes have been handled, so the feed's place could pass some; " +
 			"append to a file with >> FILE, or give each batch to a command with --exec COMMAND, or add --no-save to leave the place where it is")
@@ -84,26 +78,47 @@ func isRegularFile(w io.Writer) bool {
 	return err == nil && info.Mode().IsRegular()
 }
 
-// handOver runs a command on a batch of lines, and empties the batch. That is a file, so the command sees no cut line even if this process is killed.
-func (a *app) handOver(command string, buffer *bufio.Writer, batch *os.File, news bool) error {
+// feedBatch gathers lines in a file, so that a command sees no cut line even if this process is killed.
+// Each batch has a new file, since something that the last command started may still be reading that one's.
+type feedBatch struct{ file *os.File }
+
+func (b *feedBatch) Write(p []byte) (_ int, err error) {
+	if b.file == nil {
+		if b.file, err = os.CreateTemp("", "ebb-feed"); err == nil {
+			err = os.Remove(b.file.Name())
+		}
+		if err != nil {
+			return 0, err
+		}
+	}
+	return b.file.Write(p)
+}
+
+func (b *feedBatch) drop() {
+	if b.file != nil {
+		_ = b.file.Close()
+		b.file = nil
+	}
+}
+
+// handOver runs a command on a batch of lines, and empties the batch.
+func (a *app) handOver(command string, buffer *bufio.Writer, batch *feedBatch, news bool) error {
+	defer batch.drop()
 	if err := buffer.Flush(); err != nil {
 		return fmt.Errorf("the batch for --exec could not be written: %w", err)
 	}
-	size, err := batch.Seek(0, io.SeekCurrent)
-	if err == nil {
-		_, err = batch.Seek(0, io.SeekStart)
+	if !news || batch.file == nil {
+		return nil
 	}
-	if err == nil && news && size > 0 {
-		cmd := exec.Command("/bin/sh", "-c", command) //nolint:noctx // an interrupt lets it finish its batch
-		cmd.Stdin, cmd.Stdout, cmd.Stderr = batch, a.rawStdout, a.stderr
-		if err := cmd.Run(); err != nil {
-			return exitf(exitFailure, "the command of --exec failed (%v), so the feed's place has not moved, and the next run gives that batch again", err)
-		}
+	if _, err := batch.file.Seek(0, io.SeekStart); err != nil {
+		return err
 	}
-	if err == nil {
-		_, err = batch.Seek(0, io.SeekStart)
+	cmd := exec.Command("/bin/sh", "-c", command) //nolint:noctx // an interrupt lets it finish its batch
+	cmd.Stdin, cmd.Stdout, cmd.Stderr = batch.file, a.rawStdout, a.stderr
+	if err := cmd.Run(); err != nil {
+		return exitf(exitFailure, "the command of --exec failed (%v), so the feed's place has not moved, and the next run gives that batch again", err)
 	}
-	return errors.Join(err, batch.Truncate(0))
+	return nil
 }
 
 // peekFeed prints a named feed from its place, and neither moves that nor displaces its consumer.

@@ -20,3 +20,6 @@ Reading the old code showed a second fault. After a failed sync, the command syn
 **Cost.** A breaking change for `ebb feed --name | program`. `--exec` starts a process about once a second while there are changes. The pause of 200 ms at each save is gone.
 
 **Tests.** `TestNamedFeedIsRefusedWhereNothingAcknowledges` and `TestNamedFeedMovesOnlyWhenItsCommandSucceeds`. They replace one that required a pipe to work. The test with the TCP socket read the next run through a pipe, so its copy reads a file, and also requires the refusal.
+
+**Second reader.** As strict. Two tests were replaced: one required that a pipe's unread lines come again, and the other showed the loss. The new ones require that after any pipe both changes are still there, and that a saved place does move. The copy with the socket keeps its count of 20.
+On three nodes, 30 runs of each consumer were ended by random signals, and nodes were killed. Neither a file nor `--exec` missed any of 214 writes. A command that exits with 0 without reading moves the place, since that is its word. [One fault](feed-batches-shared-one-file.md) was found.
