@@ -23,3 +23,6 @@ A new cluster is refused the latest moment at once if that is not whole. Taking 
 **Cost.** Listing makes up to three more calls to the store for each chain.
 
 **Tests.** `TestAMomentNeedsNoFileOfALaterBackup`, `TestACopyIsListedUpToItsLastWholeBackup` and `TestACopyThatLacksAnErasureGivesNoMoment`.
+
+**Independent test.** Copies were put together from the folder as it was before an erasure and a user's removal, after them, and after an expiry: 48 mixtures of `catalog`, `data`, `erasures` and `manifests`.
+The erased key came back only where both `erasures` and `manifests` were from before, and the login only where both `catalog` and `manifests` were. Those are copies of an earlier time. The manual had promised a refusal for the first, and was corrected.

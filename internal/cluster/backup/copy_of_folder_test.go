@@ -85,3 +85,46 @@ func TestACopyThatLacksAnErasureGivesNoMoment(t *testing.T) {
 		t.Errorf("with the list, the plan is %+v, %v, %v", p, err, planErr)
 	}
 }
+
+// The chain before a slow full backup still gets increments. They have later timestamps than it, and earlier records.
+func TestUsersComeFromTheBackupThatFinishedLast(t *testing.T) {
+	files := new(objecttest.Memory)
+	d := Destination{rt: sched.Real, store: files.Through(nil), url: "file:///b"}
+	var last *pb.BackupManifest
+	for _, b := range []struct{ full, from, at, recordsAt int64 }{{100, 0, 100, 101}, {100, 100, 300, 301}, {200, 0, 200, 400}} {
+		id := &pb.BackupID{Full: b.full, At: b.at}
+		w := d.newFile(t.Context(), id, 1, id.At)
+		err := w.add(pb.BackupIndex_RECORDS, nil, &pb.BackupBlock{Records: []*pb.MetaRecord{{Key: []byte("cluster/user/a"), Value: encode(&pb.User{Name: "a"})}}})
+		records, finishErr := w.finish(keys.All())
+		last = &pb.BackupManifest{
+			Cluster: 7, Id: id, From: b.from, Files: []*pb.BackupFile{{Span: keys.All()}}, Records: records, RecordsAt: b.recordsAt,
+			Settings: new(pb.Settings), Chain: &pb.BackupChain{Newest: id},
+		}
+		err = errors.Join(err, finishErr, d.writeSealed(t.Context(), backupPath(manifestFolder, id), last),
+			d.writeSealed(t.Context(), catalogFile, &pb.BackupCatalog{Cluster: 7, Newest: []*pb.BackupID{{Full: 100, At: 100}}}))
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	require := func(usersAt int64, suspended bool) {
+		t.Helper()
+		for _, at := range []int64{0, 50, 250} {
+			if p, err := d.Plan(t.Context(), at, false); err != nil {
+				t.Errorf("the moment %d: %v", at, err)
+			} else if p.UsersAt != usersAt || p.Settings.UsersUnconfirmed != suspended {
+				t.Errorf("the moment %d has the users of %d, suspended: %t", at, p.UsersAt, p.Settings.UsersUnconfirmed)
+			}
+		}
+	}
+	require(400, false)
+	files.Swap(last.Records.Name, nil)
+	require(301, true)
+
+	last.Erasures = 1
+	if err := d.writeSealed(t.Context(), backupPath(manifestFolder, last.Id), last); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := d.Plan(t.Context(), 50, false); !isMissing(err) {
+		t.Errorf("without the list of erasures that the full backup knows of, the plan gave %v", err)
+	}
+}

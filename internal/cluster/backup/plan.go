@@ -109,12 +109,19 @@ func (d Destination) planFrom(ctx context.Context, found contents, newest *pb.Ba
 		return nil, err
 	}
 	p.Inheritance.From, p.Inheritance.HistoryOf = full.From, thresholdsOf(full).Of
-	latest, newer, err := d.latestRecords(ctx, found, m.Id.At)
+	var newer []*pb.MetaRecord
+	latest, lostLater, err := d.latestUsable(ctx, found, m.Id, func(m *pb.BackupManifest) error {
+		records, err := d.records(ctx, m)
+		if err == nil {
+			newer = records
+		}
+		return err
+	})
 	if err != nil {
 		return nil, err
 	}
 	// With the latest records, a revocation may have been lost.
-	lostLater := latest.Id.At < found.byAge()[0].At && slices.ContainsFunc(newer, meta.IsUser)
+	lostLater = lostLater && slices.ContainsFunc(newer, meta.IsUser)
 	p.UsersAt, p.Settings.UsersUnconfirmed = latest.RecordsAt, latest.Settings.UsersUnconfirmed || lostLater
 	return p, d.inherit(ctx, p, m, latest, newer)
 }
@@ -144,53 +151,48 @@ func (d Destination) notHeld(ctx context.Context, found contents, at int64) erro
 	return pb.Errorf(pb.Code_CONFLICT, "no backup at %s holds the moment %s; the latest hold %s", d.url, hlc.Format(at), strings.Join(held, ", and "))
 }
 
-// latestUsable returns the newest manifest that use accepts, from the backups that reach a timestamp. It passes over damage,
-// since a copy of a folder that is in use has manifests whose files it lacks. If there is none, it returns the damage of the newest.
-func (d Destination) latestUsable(ctx context.Context, found contents, from int64, use func(*pb.BackupManifest) error) (latest *pb.BackupManifest, damage error) {
+// latestUsable returns the manifest with the latest records that use accepts, from one backup on. It passes over damage,
+// since a copy of a folder that is in use has manifests whose files it lacks, and reports whether it did. If nothing is left, that damage is its error.
+//
+// Records are read as a backup finishes. So a slow full backup has later ones than the increments that the chain before it got meanwhile.
+func (d Destination) latestUsable(ctx context.Context, found contents, from *pb.BackupID, use func(*pb.BackupManifest) error) (latest *pb.BackupManifest, lostLater bool, _ error) {
+	mayBeLater := func(full, at int64) bool { return at >= from.At || full > from.Full }
+	var damage error
 	for _, newest := range found.byAge() {
-		if newest.At < from {
-			break
+		if !mayBeLater(newest.Full, newest.At) {
+			continue
 		}
 		ats, err := d.timestamps(ctx, chainPath(manifestFolder, newest.Full))
 		if err != nil {
-			return nil, err
+			return nil, false, err
 		}
 		if !slices.Contains(ats, newest.At) { // to name it as missing
 			ats = append(ats, newest.At)
 		}
-		for i := len(ats) - 1; i >= 0 && ats[i] >= from; i-- {
+		for i := len(ats) - 1; i >= 0 && mayBeLater(newest.Full, ats[i]); i-- {
 			m, err := d.manifest(ctx, &pb.BackupID{Full: newest.Full, At: ats[i]})
-			if err == nil {
-				err = use(m)
+			if err == nil && (latest == nil || m.RecordsAt > latest.RecordsAt) {
+				if err = use(m); err == nil {
+					latest, from = m, m.Id
+				}
 			}
 			if err == nil {
-				latest, from = m, ats[i]+1
+				break
 			} else if damage = cmp.Or(damage, err); !isDamage(err) {
-				return nil, err
+				return nil, false, err
 			}
 		}
 	}
-	if latest != nil {
-		return latest, nil
+	if latest == nil {
+		return nil, false, damage
 	}
-	return nil, damage
+	return latest, damage != nil, nil
 }
 
-// latestManifest returns the newest manifest that can be read.
+// latestManifest returns the latest manifest that can be read.
 func (d Destination) latestManifest(ctx context.Context, found contents) (*pb.BackupManifest, error) {
-	return d.latestUsable(ctx, found, 0, func(*pb.BackupManifest) error { return nil })
-}
-
-// latestRecords returns the newest records that can be read, from those of one backup on, with their manifest.
-func (d Destination) latestRecords(ctx context.Context, found contents, from int64) (latest *pb.BackupManifest, records []*pb.MetaRecord, err error) {
-	latest, err = d.latestUsable(ctx, found, from, func(m *pb.BackupManifest) error {
-		read, err := d.records(ctx, m)
-		if err == nil {
-			records = read
-		}
-		return err
-	})
-	return latest, records, err
+	latest, _, err := d.latestUsable(ctx, found, new(pb.BackupID), func(*pb.BackupManifest) error { return nil })
+	return latest, err
 }
 
 // inherit gives a plan the records of one backup, but the users and the audit log of the latest. Going back in time must not
