@@ -23,3 +23,5 @@ With several machines it was refused, but only after the claim and the catalog h
 **Cost.** One step for the operator, and a breaking change. A first claim takes one more round of requests.
 
 **Tests.** `TestOnlyAFirstWriteNeedsTheRootsMark`, `TestOnlyAFirstBackupNeedsTheRootsMark` and `TestAFolderThatIsNotSharedIsNotClaimed`.
+
+**Second reader.** The copy is as strict for the rule that was chosen, and also requires that the refusal ends once the share is there. The original's root above three shares is no longer protected, even from an entry that 0.5.0 read rightly. The six other copies only create the file.

@@ -12,3 +12,6 @@
 **Left.** It relies on the system keeping what arrived before a reset, as Linux does. It has not been run elsewhere.
 
 **Test.** `test_refusal_is_read_though_a_large_body_could_not_be_sent`.
+
+**Independent test.** Over TLS, directly and through nginx, a first call at exit and a write of 4 MiB both work, and nginx's own 413 is reported as not applied.
+With a replaced token, a write of 4 MiB through nginx still ends as an unknown outcome, which is safe. Where nginx buffers the request, the error does not mention the token.
