@@ -11,3 +11,9 @@
 **Cost.** Each page of a restore reads two more records, and seldom writes one. A held chain takes room until its hold ends.
 
 **Tests.** `TestInterruptedRestoreHoldsItsBackupsUntilItHasFinished`, `TestPreviewHoldsItsBackupsUntilTheyAreReleased`, `TestRestoreThatRacesAnExpiryIsWholeOrWritesNothing` and `TestRestoreThatLostItsHoldDoesNotStart`.
+
+The test of the race did not expect the refusal between an expiry's record and its catalog, which says "has expired", and failed once other changes had shifted its timing. It now accepts that, if no part was written.
+`TestHoldOfAReadEndsByItselfAfterAnHour` lets a hold lapse. No test waits for the week.
+
+**Independent test.** On three nodes, three restores of 40,000 keys raced an expiry while the meta range's leader was killed. All ended whole.
+Another cluster's whole restore was paused while the owner expired its chain, five times. One ended whole. Four failed, and the same nodes then restored the latest moment.

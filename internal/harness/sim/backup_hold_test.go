@@ -88,6 +88,7 @@ func TestRestoreThatRacesAnExpiryIsWholeOrWritesNothing(t *testing.T) {
 		t.Run(delay.String(), func(t *testing.T) {
 			withOneGoodChain(t, func(r *restorers, job *liveRestore) {
 				expiry := sched.NewGroup(r.driver)
+				job.racesExpiry = true
 				expiry.Go(r.expireBackups)
 				r.driver.Sleep(delay)
 				job.plan.Progress = func(client.RestoredSpans) { r.driver.Sleep(time.Second) }

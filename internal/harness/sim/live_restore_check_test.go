@@ -42,6 +42,7 @@ func (r *restorers) checkAnswer(job *liveRestore, hidden []client.Span, resumed 
 		job.blamed[id] = key
 	case errors.Is(err, client.ErrNeedsParts) && !job.plan.InParts:
 	case errors.Is(err, client.ErrConflict) && strings.Contains(err.Error(), "holds the moment"): // no backup has reached it yet
+	case errors.Is(err, client.ErrConflict) && strings.Contains(err.Error(), "has expired") && job.racesExpiry && len(job.parts) == 0:
 	case !errors.Is(err, client.ErrUnavailable) && !errors.Is(err, client.ErrUnknownOutcome) && !errors.Is(err, client.ErrDiskFull):
 		r.fail("unexpected error", "a restore: %v", err)
 	}

@@ -31,6 +31,8 @@ type liveRestore struct {
 	err    error
 	// mayHaveWritten is false while every call has said that it wrote nothing.
 	mayHaveWritten bool
+	// racesExpiry says that its chain may expire before it has taken a hold.
+	racesExpiry bool
 	// after is a timestamp from before its first call, and blamed has the keys for which calls could not finish it, by rewind.
 	after  client.Timestamp
 	blamed map[uint64]string

@@ -1,0 +1,31 @@
+//go:build integration
+
+package sim
+
+import (
+	"context"
+	"testing"
+	"time"
+)
+
+func TestHoldOfAReadEndsByItselfAfterAnHour(t *testing.T) {
+	withOneGoodChain(t, func(r *restorers, job *liveRestore) {
+		r.eventually("a preview", func() error {
+			_, err := r.admin.client.PreviewRestore(context.Background(), job.plan)
+			return err
+		})
+		r.driver.Sleep(59 * time.Minute)
+		r.expireBackups()
+		if found, err := r.admin.client.ListBackups(context.Background(), backupURL); err != nil || found.Chains[0].From > job.plan.At {
+			r.fail(liveRestoreRule, "the held chain has gone early: %+v, %v", found, err)
+		}
+		r.driver.Sleep(12 * time.Minute)
+		if hold := r.backupHold(); hold != nil {
+			r.fail(liveRestoreRule, "the hold %+v has stayed", hold)
+		}
+		r.requireChainsAfter(time.Second, 1)
+		if r.try(context.Background(), r.admin, job); job.mayHaveWritten {
+			r.fail(liveRestoreRule, "restoring an expired moment ended in %v", job.err)
+		}
+	})
+}
