@@ -27,6 +27,12 @@ func (f *Filter) Matches(tag, user string, at int64) bool {
 // Names reports whether a transaction is the one that the filter names, if it names one.
 func (f *Filter) Names(txn uint64) bool { return f.GetTransaction() == 0 || f.Transaction == txn }
 
+// SharesTagWith reports whether some tag, or the lack of one, passes both filters.
+func (f *Filter) SharesTagWith(g *Filter) bool {
+	return !f.ByTag() || !g.ByTag() || f.Untagged && g.Untagged ||
+		slices.ContainsFunc(slices.Concat(f.Tags, f.TagPrefixes), g.matchesTag) || slices.ContainsFunc(slices.Concat(g.Tags, g.TagPrefixes), f.matchesTag)
+}
+
 func (f *Filter) matchesTag(tag string) bool {
 	if tag == "" {
 		return f.Untagged || !f.ByTag()

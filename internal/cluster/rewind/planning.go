@@ -108,6 +108,9 @@ func (c *coordinator) workOut(ctx context.Context, attempt uint64) error {
 	if err == nil {
 		err = c.checkUnseen(ctx)
 	}
+	if err == nil {
+		err = c.checkReversedAdds(ctx, repair.Spec{Spans: c.spans, Leave: c.job.Leave, To: c.job.To, Rule: c.job.Rule})
+	}
 	if err == nil && c.job.Rule.Selective() {
 		err = c.catchUp(ctx, attempt)
 	} else if err == nil {
@@ -240,6 +243,9 @@ func (c *coordinator) decide(fenced []repair.Reading, commit int64) error {
 	}
 	if err != nil || len(fenced) > 0 {
 		err = c.solve(ctx, err)
+	}
+	if err == nil { // a fix may have started since
+		err = c.checkReversedAdds(ctx, c.plan.Spec)
 	}
 	switch {
 	case err != nil && (trouble{err: err}).final():

@@ -227,6 +227,9 @@ func (p *previews) describe(ctx context.Context, req *pb.PreviewRewind, plan *re
 	if plan.Rule.Selective() {
 		summing.Go(func() { summary, unsummed = plan.Summary(ctx) })
 	}
+	if result.Refusal == nil {
+		result.Refusal = p.previewReversedAdds(ctx, plan.Spec)
+	}
 	err := p.noteOldHistory(ctx, req, result)
 	summing.Wait()
 	result.Page = summary

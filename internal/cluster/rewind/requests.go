@@ -135,9 +135,6 @@ func (j *Jobs) start(ctx context.Context, user string, req *pb.StartRewind) (*pb
 		if matched, refusal = j.match(ctx, plan); refusal == nil {
 			refusal = j.checkOldHistory(ctx, req, plan)
 		}
-		if refusal == nil {
-			refusal = j.checkCutAfterFix(ctx, plan)
-		}
 	})
 	defer matching.Wait()
 	number := numbering{Jobs: j}
