@@ -60,9 +60,9 @@ func (c *draftCommit) decide(ctx context.Context, i int) error {
 		switch refusal, refused := refusalOf(err); {
 		case refused:
 			reason = refusal
-		case pb.Is(err, pb.Code_KEY_REUSED): // an earlier copy was decided under other conditions
+		case pb.Is(err, pb.Code_KEY_REUSED): // an earlier copy was decided under other conditions, so none may build on it
 			if reason = pb.FixReason_OVERWRITTEN; pb.AsError(err).FirstUse.GetSucceeded() {
-				c.at[i], reason = pb.AsError(err).FirstUse.At, pb.FixReason_EARLIER_FIX
+				reason = pb.FixReason_EARLIER_FIX
 			}
 		case err != nil:
 			return err

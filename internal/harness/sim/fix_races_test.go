@@ -256,3 +256,19 @@ func TestDraftThatHasGrownRepeatsNothing(t *testing.T) {
 		}
 	})
 }
+
+// The add had no condition when it committed, so it says nothing of the payment before it.
+func TestDraftDoesNotBuildOnWhatCommittedUnderOtherConditions(t *testing.T) {
+	playCalmOffice(t, func(o *office) {
+		o.commit("good", client.Add([]byte("h0"), 100))
+		d := o.admin.client.Fixes().Draft()
+		grow := func(w client.Write) client.Rewind {
+			if d.Append(client.DraftTxn{ReadAt: o.start, Writes: []client.Write{w}}) != nil {
+				o.fail("scenario", "the draft is refused")
+			}
+			return o.awaitFix(o.startFix(client.FixPlan{Draft: d}).ID)
+		}
+		o.expect(grow(client.Add([]byte("h0"), 5)), 1, 0, map[string]string{"h0": "105"})
+		o.expect(grow(client.Put([]byte("h0"), []byte("6"))), 0, 0, map[string]string{"h0": "105"})
+	})
+}
