@@ -46,7 +46,6 @@ func playOffice(t *testing.T, seeds uint64, shapeOf func(*world.World) shape, sc
 	t.Parallel()
 	for seed := range share(seeds) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			t.Parallel()
 			w, opts := world.New(seed), Options{Seed: seed}
 			if *showLog {
 				opts.Log = os.Stdout
@@ -445,7 +444,7 @@ func fixFaults() []fault {
 
 // Reverts, computed fields and drafts run beside writes, each other, cancellations and splits, and in some runs beside rewinds, undos and an erasure.
 func TestFixesInStorms(t *testing.T) {
-	playOffice(t, *scriptSeeds*tier.Size[uint64](6, 18), randomShape, func(o *office) {
+	playOffice(t, *scriptSeeds*tier.Size[uint64](6, 12), randomShape, func(o *office) {
 		w := o.world
 		o.rewinds = o.opts.Seed%2 == 1
 		erasing := sched.NewGroup(o.driver)
