@@ -82,6 +82,35 @@ func (o *Object) Parse(text []byte) error {
 	return ErrAmbiguous
 }
 
+// ParseLike is Parse for a text that probably differs from another object's in only some values. It compares the rest,
+// which is several times quicker than checking it. like must be as it was parsed, and o goes on using its bytes too.
+func (o *Object) ParseLike(text []byte, like *Object) error {
+	if len(like.fields) == 0 || len(like.fields) > fewFields || !bytes.HasPrefix(text, like.open) {
+		return o.Parse(text)
+	}
+	i := len(like.open)
+	*o = Object{open: text[:i], fields: append(o.fields[:0], like.fields...), first: like.first, last: like.last}
+	for n := range o.fields {
+		f := &o.fields[n]
+		label, start := i+len(f.comma), i+len(f.comma)+len(f.label)
+		if start > len(text) || !bytes.Equal(text[i:label], f.comma) || !bytes.Equal(text[label:start], f.label) {
+			return o.Parse(text)
+		}
+		// The byte after the value shows that a number has not grown.
+		end := start + len(f.value)
+		if !bytes.HasPrefix(text[start:], f.value[:len(f.value)+1]) {
+			if end = skipValue(text, start, 1, nil); end > len(text) {
+				return o.Parse(text)
+			}
+		}
+		f.value, i = text[start:end], end
+	}
+	if o.shut = text[i:]; !bytes.Equal(o.shut, like.shut) {
+		return o.Parse(text)
+	}
+	return nil
+}
+
 func (o *Object) insert(after int, f field) {
 	i, link := len(o.fields), &o.first
 	if after != none {

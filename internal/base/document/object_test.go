@@ -160,6 +160,11 @@ func checkEdits(t rapid.TB, a, b []byte, name string) {
 	if errors.Is(errX, ErrNotJSON) == json.Valid(a) {
 		t.Fatalf("%q: %v", a, errX)
 	}
+	if errX == nil {
+		if err := edited.ParseLike(b, &x); !errors.Is(err, errY) || err == nil && len(y.fields) > 0 && !reflect.DeepEqual(edited, y) {
+			t.Fatalf("%q, parsed like %q, is %+v and %v, and not %+v and %v", b, a, edited, err, y, errY)
+		}
+	}
 	if errX != nil || errY != nil || edited.Parse(a) != nil || !utf8.Valid(a) || !utf8.Valid(b) || !utf8.ValidString(name) {
 		return
 	}
@@ -181,6 +186,7 @@ func checkEdits(t rapid.TB, a, b []byte, name string) {
 
 func FuzzEdits(f *testing.F) {
 	f.Add([]byte(invoice), []byte(` {"total":1234.5, "new":{}} `), "id")
+	f.Add([]byte(`{"a":1, "b":[2],"c":3}`), []byte(`{"a":12, "b":[2],"c":"3"}`), "b")
 	f.Add([]byte(`{}`), []byte(`{"a":1,"b":2}`), "\"")
 	f.Fuzz(func(t *testing.T, a, b []byte, name string) { checkEdits(t, a, b, name) })
 }

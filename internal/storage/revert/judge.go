@@ -174,8 +174,11 @@ func (k *Key) parse(before, after []byte) (below, above *parsed) {
 	k.parsed[0], k.parsed[1] = k.parsed[1], k.parsed[0]
 	below, above = &k.parsed[0], &k.parsed[1]
 	below.load(before)
-	above.text = nil
-	above.load(after)
+	if above.text = nil; after != nil && below.err == nil {
+		above.text, above.err = after, above.ParseLike(after, &below.Object)
+	} else {
+		above.load(after)
+	}
 	return below, above
 }
 
