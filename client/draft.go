@@ -32,6 +32,11 @@ type Draft struct {
 	// written has what the first indexed transactions make of each key.
 	written *btree.BTreeG[*draftedKey]
 	indexed int
+
+	// committing is held by Commit. Once that has run functions again, rest is its latest draft, which stands for the first replaced transactions.
+	committing sync.Mutex
+	rest       *Draft
+	replaced   int
 }
 
 // DraftFunc reads what it needs, and returns the writes of one transaction, or none. It may be run again, so it should have no
@@ -292,10 +297,19 @@ func (d *Draft) Rest(ctx context.Context, fix Rewind) (*Draft, error) {
 
 // Commit runs the draft as a fix, and then its Rest as another, until nothing is left. It returns the records of those fixes,
 // even with an error. That is ErrConflict if several fixes in a row commit nothing.
+//
+// Calling it again, as after an error, goes on from its latest fix and repeats nothing. Put further transactions in a new draft.
 func (d *Draft) Commit(ctx context.Context, reason string) (fixes []Rewind, err error) {
 	const mostIdle = 3
-	for idle := 0; d.Len() > 0; {
-		fix, err := d.c.Fixes().Run(ctx, FixPlan{Draft: d, Reason: reason})
+	d.committing.Lock()
+	defer d.committing.Unlock()
+	if d.rest == nil {
+		d.replaced = d.Len()
+	} else if d.replaced != d.Len() {
+		return nil, errorf(ErrInvalid, "the draft has grown since it was committed; put the further transactions in a new one")
+	}
+	for idle, next := 0, cmp.Or(d.rest, d); next.Len() > 0; d.rest = next {
+		fix, err := d.c.Fixes().Run(ctx, FixPlan{Draft: next, Reason: reason})
 		if fix.ID != 0 {
 			fixes = append(fixes, fix)
 		}
@@ -305,9 +319,9 @@ func (d *Draft) Commit(ctx context.Context, reason string) (fixes []Rewind, err 
 		if idle++; fix.Fix.Account.Fixed > 0 {
 			idle = 0
 		} else if idle == mostIdle {
-			return fixes, errorf(ErrConflict, "fix %d left out all %d transactions that remain of the draft; its conflicts say why", fix.ID, d.Len())
+			return fixes, errorf(ErrConflict, "fix %d left out all %d transactions that remain of the draft; its conflicts say why", fix.ID, next.Len())
 		}
-		if d, err = d.Rest(ctx, fix); err != nil {
+		if next, err = next.Rest(ctx, fix); err != nil {
 			return fixes, err
 		}
 	}
