@@ -154,7 +154,7 @@ func (j *Jobs) changeFrom(ctx context.Context, id uint64, guess meta.Entry, edit
 		if job, err = jobIn(stored, id); err != nil {
 			return err
 		}
-		before, hadPriority, wasUndecided := encode(job), job.Priority, undecided(job)
+		before, hadPriority, wasUndecided, wasCancelling := encode(job), job.Priority, undecided(job), job.Cancelling
 		edit(tx, job)
 		notePriority(tx, job, hadPriority)
 		if after := encode(job); !slices.Equal(before, after) {
@@ -162,10 +162,13 @@ func (j *Jobs) changeFrom(ctx context.Context, id uint64, guess meta.Entry, edit
 			noteRunning(tx, job)
 			writer, stored.Value = tx, after
 		}
-		if wasUndecided && !undecided(job) {
+		decided := wasUndecided && !undecided(job)
+		if decided || job.Cancelling && !wasCancelling {
 			if err := tx.Confirm(); err != nil { // a cancellation may need a ticket
 				return err
 			}
+		}
+		if decided {
 			return j.logDecision(tx, job)
 		}
 		return nil
