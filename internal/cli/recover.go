@@ -155,14 +155,7 @@ func (a *app) printRecovery(r client.Recovery) error {
 	if t.flush(); r.Stranded > 0 && !r.Finished {
 		a.printf("It would free the locks of %s in other ranges.", text.Count(r.Stranded, "transaction"))
 	}
-	for _, rg := range r.Ranges {
-		if rg.UnconfirmedFrom != 0 {
-			a.printf("The writes to %s from %s on are unconfirmed. They are kept, though their callers may have been told that they failed.", formatSpan(rg.Span), a.showTime(rg.UnconfirmedFrom))
-		}
-	}
-	if r.Meta != nil && r.Meta.UnconfirmedFrom != 0 {
-		a.printf("The meta range's changes from %s on are unconfirmed. They are kept, though their callers may have been told that they failed. `ebb audit` lists them.", a.showTime(r.Meta.UnconfirmedFrom))
-	}
+	printUnconfirmed(a, r)
 	if r.Meta != nil {
 		a.printf("The meta range lacks any later change that only the lost nodes had heard of. " +
 			"Afterwards, check `ebb users`, `ebb settings`, `ebb pin`, `ebb freeze`, `ebb feeds` and `ebb erasures`.")
@@ -181,6 +174,17 @@ func (a *app) printRecovery(r client.Recovery) error {
 		a.printf("Rewind %d is in no range that remains, and was cancelled. Start it again if you still want it.", id)
 	}
 	return nil
+}
+
+func printUnconfirmed(a *app, r client.Recovery) {
+	for _, rg := range r.Ranges {
+		if rg.UnconfirmedFrom != 0 {
+			a.printf("The writes to %s from %s on are unconfirmed. They are kept, though their callers may have been told that they failed.", formatSpan(rg.Span), a.showTime(rg.UnconfirmedFrom))
+		}
+	}
+	if r.Meta != nil && r.Meta.UnconfirmedFrom != 0 {
+		a.printf("The meta range's changes from %s on are unconfirmed. They are kept, though their callers may have been told that they failed. `ebb audit` lists them.", a.showTime(r.Meta.UnconfirmedFrom))
+	}
 }
 
 func formatSpan(s client.Span) string { return keys.Format(&pb.Span{Start: s.Start, End: s.End}) }

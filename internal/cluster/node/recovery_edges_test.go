@@ -232,7 +232,7 @@ func TestClientHasNoOldNodeRunARecovery(t *testing.T) {
 	inLab(t, func(l *lab) {
 		machines := l.add(3)
 		for _, m := range machines {
-			l.upgrade(m, &pb.Versions{Oldest: 4, Newest: 4})
+			l.upgrade(m, &pb.Versions{Oldest: pb.Version5, Newest: pb.Version5})
 		}
 		c := l.client(machines...)
 		l.must(c.Init(ctx, client.InitOptions{}))
