@@ -16,3 +16,5 @@
 | **Also raise it to the wall clock, in seconds** | Chosen. A wrong clock can only leave that doubly rare case as it was, and costs no right answer. |
 
 **Test.** `TestRunningClientIsServedAfterARecoveryLosesItsErasure`.
+
+**Second reader.** `TestLostNodeThatRunsOnGivesNoErasedData` is as strict. Only the wording of its refusal changed, which no longer has a number, and no other refusal has those words.

@@ -57,6 +57,9 @@ Two listings had to be kept from voiding the form's own ticket. The front door l
 
 **Tests.** `TestConsoleFormChangesNoFreezeAfterAListingWithoutIt`, `TestFormCancelsNoRewindThatWasSinceShownRunning` and `TestUserWithRightsOverSomeKeysReleasesAFreezeByForm`. `TestDatedConsoleFormAlsoWaitsForASignOfItsBrowser` listed the freezes before every copy of its form, and so never ended. It now holds only the copy that has a ticket.
 
+**Second reader.** As strict. `TestDatedConsoleFormAlsoWaitsForASignOfItsBrowser` still fails if a dated form does not wait for its browser. The test that replaced the expected failure requires a redirect for each held copy, and covers releases too.
+On three processes, with each copy sent to another node, no freeze or release landed after a listing, and both landed at 2.5 s a redirect. Beside a node of release 0.5.0 both worked in every order, without tickets. [Stopping a fix](late-form-stopped-a-fix.md) had been missed.
+
 ## Leads from a review
 
 The first two were tried on three nodes.

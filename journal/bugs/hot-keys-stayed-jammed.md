@@ -45,3 +45,6 @@ The test's own load gives too few jams to compare by, so these ran at 500 calls 
 
 I had guessed that the shrinking rounds were the cause, and that the first two options would add up. With holds broken, none of 64 seeds jams at the test's load, and the slowest has recovered after 5.1 s. The test is unchanged.
 A broken hold is safe for the reason that an expired one is: the release finds it gone. The read keeps its age, so writers that come later cannot starve it. In the calm, ages differ by a few milliseconds, and nothing is broken.
+
+**Second reader.** By reading, it allows no stale or torn read. A read across ranges takes its timestamp only if every release finds its hold, and a second copy of a hold counts only from when it was granted. A rewind's hold, which stands in for a fence, cannot be broken.
+A fix's old age is only on its claims, which break nothing. A rewind counts as older than any read, so its fence breaks their holds. A read is put off for as long as the writers that reach its ranges began over 50 ms before it. One that is sent again by its client starts with a new age.

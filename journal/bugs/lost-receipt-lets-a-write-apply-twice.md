@@ -36,3 +36,14 @@ A write of release 0.4.0 left no trace, so it still applied twice if a recovery 
 **Not covered.** A cluster restored from a backup of 0.5.0 has no bound. That matters only if the backup has a gap from before version 5, and is restored while those receipts would last.
 
 **Test.** `TestResendIsRefusedIfItsGapBeginsBeforeTraces`. It cannot make an untraced write, so it shows that an unused key is refused.
+
+**Second reader.** The test is weaker than the expected failure that it replaced, since it loses no write. Real releases made up for that. On six processes, a survivor missed a keyed add across ranges, two nodes were killed, and the rest were upgraded and recovered. No resend applied twice.
+
+| Founded and written by | The resend | A new key |
+|---|---|---|
+| 0.4.0 | Refused for want of a trace | Refused until confirmed |
+| 0.4.0, upgraded by way of 0.5.0, with the meta range lost | The same | The same |
+| 0.5.0, or this release | Known by its trace | Runs |
+| 0.5.0, with a setting changed just before the loss | Refused for want of a trace | Refused until confirmed, needlessly |
+
+No release recorded the version at which a cluster was founded, so the last row cannot be told from an upgrade.

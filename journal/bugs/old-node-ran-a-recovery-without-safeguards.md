@@ -9,3 +9,5 @@
 **Fix.** A node names its build in its answer to the client's probe, and the client refuses one that does not. It costs one field.
 
 **Test.** `TestClientHasNoOldNodeRunARecovery`.
+
+**Second reader.** When recoveries came to need release 0.6.0, the test kept its nodes at version 4, and so would have passed with the old bound. They now have version 5.

@@ -17,3 +17,5 @@
 **What is left.** A snapshot's last piece can be on the wire while every node confirms. Its receiver then has the bytes after the erasure is listed as purged, until the scrub that they now call for has ended. No read gives them.
 
 **Test.** `TestPurgeWaitsForANodeThatASnapshotHasGivenTheKeys`. No test aims at the staged numbers.
+
+**Independent check.** On processes, 200 random values of up to 53 kB were each quoted by a condition, and erased. Two nodes joined and one left during the purge, while writes split the ranges. Once it was listed as purged, no file had any of the values. That was one run, with no control of when the snapshots landed.

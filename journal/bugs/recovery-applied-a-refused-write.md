@@ -31,3 +31,7 @@ So any rule either loses the one or applies the other. Ebb keeps the write, and 
 **Cost.** A leader logs a small record at each tick in which its commit index has moved without an entry, so a lightly loaded node syncs up to 50 more times a second. A survivor that led and was killed can lose the writes of its last 20 ms.
 
 **Test.** `TestRecoveryAppliesNoWriteThatTheNextLeaderRefused`, `TestRestartedLeaderBringsBackNoRefusedWrite`, `TestLeaderThatLostPowerKeepsItsLastWrite` and `TestRecoveryReportsARefusedWriteThatOnlyTheSurvivorWasSent`.
+
+**Second reader.** The old test wanted the write gone, which no rule can give. The new one keeps its scene, and requires the exact timestamp in the preview and the record, and that write alone in the list. That is as strict as can be.
+On six processes, two were killed under 48 writers of transactions across ranges. All 3,122 acknowledged ones were whole, and none was there in part. Two with an unknown outcome were there, and both were listed as unconfirmed, with 15 acknowledged ones. `ebb rewind --only-transaction` took one back in all its ranges.
+`TestTransactionIsListedAsUnconfirmedOrCutOrBoth` and `TestPreviewOfARecoveryNamesOnlyTheKeysWithUnconfirmedWrites` read what the command prints.

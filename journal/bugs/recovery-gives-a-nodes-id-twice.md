@@ -22,3 +22,6 @@ That record can be lost too, with a survivor whose disk is from before the first
 **Cost.** Ids jump, to 2001 in a small cluster. Packets are 10 bytes longer after a recovery of the meta range, and as before without one. Every node that remains must have release 0.6.0.
 
 **Tests.** `TestRecoveryGivesNoIDOfAJoinThatItLost`, `TestForgottenNodeThatKeptRunningLearnsThatItIsLost` and `TestFolderFromALostRecoveryDoesNotPassForItsNamesake`.
+
+**Second reader.** Stricter than the expected failure: no member may stop, and the forgotten folders must serve nothing. `TestSecondRecoveryErasesNothingThatTheFirstReopened` loses the same two nodes as before, by their new ids. `machinesOf` finds a stopped node only by its place, so it panics for one past 2000 and cannot pick the wrong one.
+On processes, two recoveries in a row gave the ids from 2001 and from 4001. Listings, the console, placement, timekeepers, draining, removal, a full stop, an erasure, backups and a restore all worked with them.

@@ -25,3 +25,5 @@ It now asks 3 nodes, then 24 more, then all, and asks again at each flush until 
 **Cost.** With the meta range down and every other node silent, the answer takes 1.5 s where it took 0.5.
 
 **Tests.** `TestPinReleasedAsAReadersHasAnEntry`, `TestAuditEntryGoesToTheOnlyOtherNodeThatIsUp`, `TestAuditEntryGoesToANodeThatReturnsLater` and `TestChangeIsNotAcknowledgedWhileItsEntryIsOnItsWay`. `TestAuditEntryIsLostWithTheOnlyDiskThatHasIt` shows the limit for a node that is alone.
+
+**Independent check.** On five processes, with two of the meta range's nodes killed, a node made two splits and was then killed and wiped. Both entries were in the log once the meta range was back.
