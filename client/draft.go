@@ -141,7 +141,7 @@ func (d *Draft) add(t DraftTxn, f DraftFunc) error {
 	wire := (&pb.DraftTxn{ReadAt: int64(t.ReadAt), ReadKeys: t.Reads, ReadSpans: txn.Reads, Writes: txn.Then}).CloneVT()
 	size := (&pb.DraftContent{Transactions: []*pb.DraftTxn{wire}}).SizeVT()
 	if d.bytes+size > keys.MaxDraftBytes {
-		return errorf(ErrLimit, "a draft can take %d MiB; divide it into several fixes", keys.MaxDraftBytes>>20)
+		return errLargeDraft()
 	}
 	d.content.Transactions, d.functions, d.bytes = append(d.content.Transactions, wire), append(d.functions, f), d.bytes+size
 	return nil

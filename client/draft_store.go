@@ -58,25 +58,35 @@ func encodeDraft(transactions []*pb.DraftTxn) (DraftID, []byte, error) {
 
 // store uploads a plan's draft, and returns the plan that names it.
 func (f Fixes) store(ctx context.Context, plan FixPlan) (FixPlan, error) {
-	transactions := plan.Draft.transactions()
-	id, data, err := encodeDraft(transactions)
+	var outline DraftOutline
+	data, err := outline.extend(plan.Draft.transactions())
 	if err != nil {
 		return plan, err
 	}
-	spans, first, last := extentOf(transactions)
+	return f.storePiece(ctx, plan, &outline, 0, data)
+}
+
+// storePiece uploads the bytes of a draft that start at an offset. It returns the plan with the draft's id, spans and times.
+func (f Fixes) storePiece(ctx context.Context, plan FixPlan, o *DraftOutline, offset uint64, data []byte) (FixPlan, error) {
+	id, spans, end := o.id(), o.wire.Spans, offset+uint64(len(data))
 	now, err := f.c.instant(ctx, spansOf(spans), plan.At, 0)
-	if err == nil && last > now {
-		err = errorf(ErrInvalid, "the draft has a transaction that read at %v, which is after the fix's snapshot, %v", last, now)
+	if err == nil && o.wire.Last > now {
+		err = errorf(ErrInvalid, "the draft has a transaction that read at %v, which is after the fix's snapshot, %v", o.wire.Last, now)
 	}
 	// The first request has no data, and finds out how much the cluster has already.
 	put := &pb.PutDraft{Draft: id.message(), Spans: spans}
-	for err == nil && put.Offset < id.bytes {
+	for err == nil && put.Offset < end {
 		var resp *pb.Response
-		resp, err = f.c.ask(ctx, &pb.Request{Op: &pb.Request_PutDraft{PutDraft: put}})
-		stored := min(resp.GetDraft().GetBytes(), id.bytes)
-		put = &pb.PutDraft{Draft: put.Draft, Spans: spans, Offset: stored, Data: data[stored:min(stored+keys.MaxDraftPiece, id.bytes)]}
+		if resp, err = f.c.ask(ctx, &pb.Request{Op: &pb.Request_PutDraft{PutDraft: put}}); err != nil {
+			break
+		}
+		stored := min(resp.GetDraft().GetBytes(), end)
+		if stored < offset {
+			return plan, errorf(ErrConflict, "the cluster lacks an earlier piece of the draft; send them in order, from the first")
+		}
+		put = &pb.PutDraft{Draft: put.Draft, Spans: spans, Offset: stored, Data: data[stored-offset : min(stored+keys.MaxDraftPiece, end)-offset]}
 	}
-	plan.Draft, plan.Stored, plan.Spans, plan.To, plan.At = nil, id, spansOf(spans), first, now
+	plan.Draft, plan.Stored, plan.Spans, plan.To, plan.At = nil, id, spansOf(spans), o.wire.First, now
 	return plan, err
 }
 

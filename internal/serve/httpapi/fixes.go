@@ -111,8 +111,7 @@ func (c *call) fixPlan(in *FixPlan) (plan client.FixPlan, err error) {
 		plan.Stored = *in.StoredDraft
 	}
 	if in.Draft != nil {
-		plan.Draft = c.DB.Fixes().Draft()
-		if _, err := convertAll("draft", in.Draft, func(t *DraftTransaction) (struct{}, error) { return struct{}{}, t.appendTo(plan.Draft) }); err != nil {
+		if plan.Draft, err = c.draftOf(in.Draft); err != nil {
 			return plan, err
 		}
 	}

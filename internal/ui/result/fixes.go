@@ -71,21 +71,20 @@ func fixAccountOf(a client.FixAccount, plan client.FixPlan) FixAccount {
 type Fix struct {
 	FixSource
 	FixAccount
-	AsOf client.Timestamp `json:"as_of" doc:"Its snapshot. It chose no later write, and no row that matched only later."`
-	Tag  string           `json:"tag" doc:"The tag of its writes."`
-	// Period is absent if it has written nothing.
-	*Period
+	AsOf       client.Timestamp `json:"as_of" doc:"Its snapshot. It chose no later write, and no row that matched only later."`
+	Tag        string           `json:"tag" doc:"The tag of its writes."`
+	FirstWrite client.Timestamp `json:"first_write,omitzero" doc:"It is absent if the fix has written nothing."`
+	LastWrite  client.Timestamp `json:"last_write,omitzero"`
 }
 
 func fixOf(r client.Rewind) *Fix {
 	if r.Fix == nil {
 		return nil
 	}
-	fix := &Fix{FixSource: fixSourceOf(r.Fix.Plan), FixAccount: fixAccountOf(r.Fix.Account, r.Fix.Plan), AsOf: r.Fix.Plan.At, Tag: r.Tag()}
-	if r.Fix.First != 0 {
-		fix.Period = &Period{r.Fix.First, r.Fix.Last}
+	return &Fix{
+		FixSource: fixSourceOf(r.Fix.Plan), FixAccount: fixAccountOf(r.Fix.Account, r.Fix.Plan), AsOf: r.Fix.Plan.At, Tag: r.Tag(),
+		FirstWrite: r.Fix.First, LastWrite: r.Fix.Last,
 	}
-	return fix
 }
 
 // FixPreview is what a fix would do.
