@@ -33,6 +33,25 @@ Under traffic a few may be left out, and their functions must run again. Three w
 
 Each round is a fix of its own, so undoing the whole correction can take several commands.
 
+## In Python and TypeScript
+
+A `Transaction` keeps a run's reads and writes, and asks a source for the rest. `transact` gives it one that reads the present and collects conditions. A draft gives it one that reads as of a time, beneath the draft's earlier writes.
+
+**Uploading.** A body has 24 MiB, and a draft 64 MiB. The cluster files a draft under the digest of its protobuf encoding, which these clients do not speak.
+
+| Option | Verdict |
+|---|---|
+| One long body | A node would hold the whole draft several times over, and a lost connection would start it again. |
+| A fix for each piece | There is no single preview, and a transaction that read an earlier piece's writes would be left out. |
+| Store each piece as a draft, and join them | It needs a new request, with rights of its own, that reads stored drafts. |
+| Encode protobuf in each client | The format would stand in three languages. |
+| **Send the pieces twice: once to outline them, and once to store them** | Chosen. The encodings of the pieces in a row are that of the whole, so the outline only carries the state of the hash, the spans and the times. No node keeps anything, and the ranges' protocol is unchanged. It costs twice the bytes. |
+
+**A function that is run again late.** Python's `lambda tx: correct(key, tx)` in a loop works with `transact`, but by the time of the rest, `key` is the last one. That would correct one invoice twice and miss another, in silence.
+A function knows nothing before its first read, so that read must be the same in every run. The draft compares it, and refuses. It cannot see a variable that only changes an amount.
+
+The wrong tax was repaired once from Python with a function of eight lines, on three nodes and 13,000 invoices, under six callers. Drafting 1,059 corrections in six threads took 1.5 s, and the whole repair 2.6 s. Six were overtaken, and went in a second fix. The audit found nothing wrong or lost.
+
 ## Advice
 
 The rewind's preview used to end by offering `--dependents undo`, without saying that payments would go. Two sources for that were at hand:

@@ -13,7 +13,7 @@
 
 A scan cannot show what was deleted since the snapshot, so it is always confirmed unless it is the first read.
 
-The function may catch the error that ends its run. So the run also remembers the conflict, and whatever the function then returns or raises is dropped.
+The function may catch the error that ends its run. So the run also remembers the conflict, like any other failure of a read, and whatever the function then returns or raises is dropped.
 
 ## The idempotency key
 

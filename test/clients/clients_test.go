@@ -24,8 +24,9 @@ import (
 
 // language has the commands that run a client's programs, in a folder where its package is installed.
 type language struct {
-	dir                    string
-	tests, example, driver []string
+	dir                              string
+	tests, transactTests, draftTests []string
+	example, driver                  []string
 }
 
 func check(t *testing.T, err error) {
@@ -68,7 +69,7 @@ func (l language) run(t *testing.T) {
 	runFaults(t, l.open)
 	for name, test := range map[string]func(*testing.T){
 		"own tests": l.ownTests, "example": l.ledger, "incident": l.incident, "rolling restart": l.rollingRestart, "behind nginx": l.behindNginx,
-		"two clusters": l.twoClusters,
+		"two clusters": l.twoClusters, "functions": l.functions,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -83,6 +84,30 @@ func (l language) ownTests(t *testing.T) {
 	cmd := l.against(t, devtest.Start(t, options), "https://", l.tests...)
 	cmd.Env = append(cmd.Env, "EBB_CA="+ca, "EBB_TOKEN="+options.Admin.Token)
 	t.Log(output(t, cmd))
+}
+
+// functions runs transaction functions as a service, which has no right to history, and then drafts them as an administrator.
+func (l language) functions(t *testing.T) {
+	var options devcluster.Options
+	ca := devtest.Secure(t, &options)
+	c := devtest.Start(t, options)
+	db, err := client.Open(client.Options{Endpoints: c.Endpoints(), TLS: options.Admin.TLS, Token: options.Admin.Token, Timeout: time.Minute})
+	check(t, err)
+	defer db.Close()
+	service, token := client.User{Name: "service"}, client.NewToken()
+	for prefix := range strings.FieldsSeq("once/ half/ gone/ span/ own/ lose/ turn/ early/ copy/ caught/ lost/") {
+		service.Grants = append(service.Grants, client.Grant{Prefix: []byte(prefix), Rights: []client.Right{client.CanRead, client.CanWrite}})
+	}
+	check(t, db.AddUser(t.Context(), service, token))
+	_, err = db.DeclareCounters(t.Context(), client.CounterChange{Add: [][]byte{[]byte("counter/")}})
+	check(t, err)
+	run := func(token string, words []string) {
+		cmd := l.against(t, c, "https://", words...)
+		cmd.Env = append(cmd.Env, "EBB_CA="+ca, "EBB_TOKEN="+token, "EBB="+devtest.Binary(t), "EBB_ENDPOINTS="+strings.Join(c.Endpoints(), ","))
+		t.Log(output(t, cmd))
+	}
+	run(token, l.transactTests)
+	run(options.Admin.Token, l.draftTests)
 }
 
 func (l language) ledger(t *testing.T) {

@@ -20,7 +20,8 @@ func TestPython(t *testing.T) {
 	check(t, os.CopyFS(dir, os.DirFS(filepath.Join(source, "examples"))))
 	// With -S, nothing but the standard library can be imported beside the client.
 	l := language{
-		dir: dir, tests: []string{"python3", "-S", "-m", "unittest", "test_client", "test_transact"},
+		dir: dir, tests: []string{"python3", "-S", "-m", "unittest", "test_client"},
+		transactTests: []string{"python3", "-S", "-m", "unittest", "test_transact"}, draftTests: []string{"python3", "-S", "-m", "unittest", "test_draft"},
 		example: []string{"python3", "-S", "ledger.py"}, driver: []string{"python3", "-S", "driver.py"},
 	}
 	l.run(t)

@@ -1,12 +1,13 @@
-"""test/clients runs this against a cluster with TLS and logins."""
+"""test/clients runs this against a cluster with TLS, as a user who may only read and write some prefixes."""
 
 import contextlib
 import os
 import unittest
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from unittest import mock
 
-from ebb_client import Ebb, EbbError, Transaction, value_of
+from ebb_client import Ebb, EbbError, Transaction, schema, value_of
 
 
 class TransactTest(unittest.TestCase):
@@ -106,3 +107,40 @@ class TransactTest(unittest.TestCase):
             db.transact(lose)
         self.assertIn(raised.exception.code, ("conflict", "unavailable", "unknown_outcome"))
         self.assertFalse(other.get("lose/copy")["exists"])
+
+    def test_a_read_that_fails_ends_the_run_even_if_the_function_catches_that(self) -> None:
+        db = self.open()
+
+        def work(tx: Transaction) -> None:
+            with contextlib.suppress(EbbError):
+                tx.get("secret")
+            tx.put("caught/copy", "none")
+
+        for key, outcome in (None, "not_applied"), ("maybe-used", "unknown"):
+            with self.assertRaises(EbbError) as raised:
+                db.transact(work, idempotency_key=key)
+            error = raised.exception
+            self.assertEqual((error.code, error.outcome, error.idempotency_key), ("denied", outcome, key))
+        self.assertFalse(db.get("caught/copy")["exists"])
+
+    def test_writes_that_would_come_after_the_commit_are_refused(self) -> None:
+        db = self.open()
+        self.assertRaises(TypeError, db.transact, lambda tx: (tx.put(f"early/{n}", "") for n in range(2)))
+        self.assertRaises(TypeError, db.transact(lambda tx: tx).put, "early/0", "")
+
+    def test_a_key_that_the_client_made_up_settles_only_the_transaction_that_it_was_made_for(self) -> None:
+        db, other, key = self.open(), self.open(), "ebb-auto:lost"
+
+        def issue(tx: Transaction) -> None:
+            tx.put(f"lost/invoice/{int(tx.get('lost/next') or 0)}", "50")
+            tx.add("lost/next", 1)
+
+        def lose_answer(request: schema.TxnRequest, **_: object) -> None:
+            other.txn(request, idempotency_key=key)
+            raise EbbError({"code": "unknown_outcome", "outcome": "unknown", "message": ""})
+
+        with mock.patch.object(db, "txn", lose_answer), self.assertRaises(EbbError) as raised:
+            db.transact(issue)
+        self.assertRaises(ValueError, db.transact, issue, idempotency_key=key)
+        self.assertTrue(db.txn(raised.exception.transaction or {}, idempotency_key=key)["replayed"])
+        self.assertEqual(db.count(prefix="lost/invoice/")["count"], 1)

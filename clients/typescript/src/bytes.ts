@@ -1,8 +1,14 @@
+import { isUtf8 } from "node:buffer";
 import type { Bytes } from "./types.js";
 
 /** Wraps a key or a value that is not text. */
 export function bytes(data: Uint8Array): Bytes {
   return { base64: Buffer.from(data).toString("base64") };
+}
+
+/** Returns plain text as it is, and wraps anything else. */
+export function readable(data: Buffer): Bytes {
+  return isUtf8(data) && data.every((byte) => byte >= 0x20) ? data.toString() : bytes(data);
 }
 
 /** Returns the key of a row, a version or a change, whether or not it is text. */

@@ -1,14 +1,19 @@
+import { setTimeout as sleep } from "node:timers/promises";
 import { Batcher } from "./batch.js";
 import { withQuery } from "./bytes.js";
+import { Draft } from "./draft.js";
 import { EbbError, unanswered } from "./error.js";
 import { fixedTime, newKey, usingKey } from "./keys.js";
 import { type Connection, Nodes, type Request } from "./nodes.js";
 import { parseExactly } from "./numbers.js";
 import { mayPass, resend } from "./resend.js";
-import { type Transaction, type TransactOptions, transact } from "./transaction.js";
+import { type TransactOptions, transact } from "./transact.js";
+import type { TransactionFunction } from "./transaction.js";
 import type {
   Bytes,
   Change,
+  FixPlan,
+  FixPreview,
   Preview,
   Query,
   Rewind,
@@ -45,6 +50,8 @@ const TRY_MS = 5000;
 /** The same for a change to the cluster's records, and for the wait for a rewind. */
 const CHANGE_TRY_MS = 10_000;
 const REWIND_TRY_MS = 60_000;
+/** The longest pause between two looks at a fix that runs. */
+const FIX_POLL_MS = 1000;
 
 interface Page<Item> {
   items: Item[];
@@ -105,10 +112,7 @@ export class Ebb {
    * It is run again if another writer has changed what it read, so it should have no other effects. If a call with
    * the same idempotency key has committed, the error has the code "key_reused", and nothing is written.
    */
-  transact<Result>(
-    work: (tx: Transaction) => Result | Promise<Result>,
-    options: TransactOptions = {},
-  ): Promise<Result> {
+  transact<Result>(work: TransactionFunction<Result>, options: TransactOptions = {}): Promise<Result> {
     return transact(this, work, options, this.#timeoutMs);
   }
 
@@ -271,15 +275,52 @@ export class Ebb {
    * With a key of your own, its times must not be ages, which would name other moments in a later call.
    */
   async rewind(plan: Schemas["RewindRequest"], options: WriteOptions = {}): Promise<Rewind> {
-    const fix = async (time: Time): Promise<[Time, Timestamp]> => [time, await this.timestamp(time)];
-    const times = [plan.to, plan.until].flatMap((time) => time || []);
-    const key = options.idempotencyKey ?? newKey(await Promise.all(times.map(fix)));
-    const fixed = { ...plan };
-    for (const member of ["to", "until"] as const) {
-      if (plan[member]) fixed[member] = fixedTime(key, plan[member]);
+    return (await this.#start("/v1/rewinds", plan, options)).record;
+  }
+
+  /** Begins a fix that is made of transaction functions. */
+  draft(): Draft {
+    return new Draft(this, (path, body) => this.#ask(false, post(path, body)));
+  }
+
+  /** Works out what a fix would do. To go ahead, give fix() the `plan` in the result. */
+  previewFix(plan: FixPlan): Promise<FixPreview> {
+    return this.#ask(false, post("/v1/fix_previews", plan));
+  }
+
+  /**
+   * Reverts or sets fields, or commits an uploaded draft. It returns once that has ended, however long it takes.
+   * The record is among the rewinds'. Its `fix` counts what was `fixed`, and what was `kept` as it is.
+   * With a key of your own, the plan's times must not be ages.
+   */
+  async fix(plan: Schemas["FixRequest"], options: WriteOptions = {}): Promise<Rewind> {
+    const { record, idempotencyKey } = await this.#start("/v1/fixes", { ...plan, no_wait: true }, options);
+    try {
+      return plan.no_wait ? record : await this.waitFix(record.id);
+    } catch (error) {
+      if (!(error instanceof EbbError)) throw error;
+      const message = `fix ${record.id} was not seen to end, and carries on unless it is cancelled: ${error.message}`;
+      const lost = new EbbError({ code: "unknown_outcome", outcome: "unknown", message, rewind: record });
+      throw Object.assign(error.problem.rewind ? error : lost, { idempotencyKey });
     }
-    const request = { ...post("/v1/rewinds", fixed), idempotencyKey: key, timeoutMs: REWIND_TRY_MS };
-    return usingKey(key, key === options.idempotencyKey, () => this.#ask(true, request));
+  }
+
+  /** Waits until a fix has ended, and shows its record to `progress`. If it gave up, the error is "fix_stopped". */
+  async waitFix(id: number, progress?: (record: Rewind) => void): Promise<Rewind> {
+    for (let pause = 20; ; pause = Math.min(2 * pause, FIX_POLL_MS)) {
+      const record = await this.getRewind(id);
+      // Asking once more adds the warnings, or throws the error.
+      if (["done", "cancelled", "failed"].includes(record.phase)) return this.getRewind(id, { wait: true });
+      progress?.(record);
+      await sleep(pause);
+    }
+  }
+
+  /** Yields the keys that a fix which has ended wrote or left as they were, or that a preview would. */
+  fixChanges(of: number | FixPreview, query: Query<"fixChanges"> = {}): AsyncGenerator<Schemas["FixChange"]> {
+    if (typeof of === "number") return this.#list(`/v1/fixes/${of}/changes`, query);
+    const body = { plan: of.plan, ...query };
+    return this.#pages((next) => this.#ask(false, post("/v1/fix_previews/changes", { ...body, ...next })));
   }
 
   /** Yields the records of rewinds, newest first. */
@@ -325,6 +366,24 @@ export class Ebb {
       }
     }
     throw unanswered("the feed was cut short", true);
+  }
+
+  /** Starts a rewind or a fix. Every try names the same moments. */
+  async #start<Plan extends { to?: Time; until?: Time; old?: Time }>(
+    path: string,
+    plan: Plan,
+    options: WriteOptions,
+  ): Promise<{ record: Rewind; idempotencyKey: string }> {
+    const resolve = async (time: Time): Promise<[Time, Timestamp]> => [time, await this.timestamp(time)];
+    const times = [plan.to, plan.until, plan.old].flatMap((time) => time || []);
+    const idempotencyKey = options.idempotencyKey ?? newKey(await Promise.all(times.map(resolve)));
+    const fixed = { ...plan };
+    for (const member of ["to", "until", "old"] as const) {
+      if (plan[member]) fixed[member] = fixedTime(idempotencyKey, plan[member]);
+    }
+    const request = { ...post(path, fixed), idempotencyKey, timeoutMs: REWIND_TRY_MS };
+    const given = idempotencyKey === options.idempotencyKey;
+    return { record: await usingKey(idempotencyKey, given, () => this.#ask<Rewind>(true, request)), idempotencyKey };
   }
 
   #ask<Answer>(changes: boolean, request: Request): Promise<Answer> {

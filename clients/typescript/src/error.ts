@@ -1,4 +1,4 @@
-import type { Problem } from "./types.js";
+import type { Problem, Txn } from "./types.js";
 
 /** Every failure of a call. */
 export class EbbError extends Error {
@@ -8,6 +8,8 @@ export class EbbError extends Error {
   readonly outcome: Problem["outcome"];
   /** The key of a transaction or a rewind. To learn an unknown outcome, make the same call again with it. */
   idempotencyKey?: string;
+  /** The commit that transact() sent. To learn its unknown outcome, give it to txn() with the key. */
+  transaction?: Txn;
 
   constructor(readonly problem: Problem) {
     super(problem.message);

@@ -1,5 +1,7 @@
 export { bytes, keyOf, valueBytes } from "./bytes.js";
 export { Ebb, type Options, type WriteOptions } from "./client.js";
+export type { Draft } from "./draft.js";
 export { EbbError } from "./error.js";
-export type { Transaction, TransactOptions } from "./transaction.js";
+export type { TransactOptions } from "./transact.js";
+export type { Transaction, TransactionFunction } from "./transaction.js";
 export type * from "./types.js";

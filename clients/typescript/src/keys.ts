@@ -3,7 +3,7 @@ import { randomUUID } from "node:crypto";
 import { EbbError } from "./error.js";
 
 /** This marks a key whose copies are all the same, which costs the cluster less than a key of the caller's. */
-const AUTOMATIC = "ebb-auto:";
+export const AUTOMATIC = "ebb-auto:";
 /** In a key that the client has made, this comes before the timestamps that the call's ages and dates stood for. */
 const TIMES = ";ebb-times;";
 /** These refusals come before anyone has looked for an earlier call with the same key. */
@@ -22,9 +22,15 @@ export function fixedTime(key: string, time: string): string {
   throw new EbbError({ code: "invalid", outcome: "not_applied", message });
 }
 
+export function checkKey(key: string): void {
+  if (typeof key !== "string" || !/^[!-~]+$/.test(key)) {
+    throw new TypeError("an idempotency key is a string of printable ASCII, without spaces");
+  }
+}
+
 /** Runs a call, and notes its key in any error. If the caller has given the key, an earlier call with it may have applied. */
 export async function usingKey<Answer>(key: string, given: boolean, call: () => Promise<Answer>): Promise<Answer> {
-  if (!/^[!-~]+$/.test(key)) throw new TypeError("an idempotency key is printable ASCII, without spaces");
+  checkKey(key);
   try {
     return await call();
   } catch (error) {

@@ -1,18 +1,10 @@
-// Transaction functions: a program reads and writes as if it were alone, and is run again if it was not.
-import { setTimeout as sleep } from "node:timers/promises";
-import { bytes, keyOf, valueBytes } from "./bytes.js";
-import type { Ebb, WriteOptions } from "./client.js";
-import { EbbError } from "./error.js";
-import type { Schemas, Txn, TxnResult } from "./types.js";
+// One run of a transaction function. Where its reads come from, and what becomes of its writes, is up to the caller.
+import type { Bytes, Schemas } from "./types.js";
 
-const LONGEST_PAUSE_MS = 200;
-
-export interface TransactOptions extends WriteOptions {
-  /** Labels the writes, in place of the client's tag. */
-  tag?: string;
-}
-
-/** One run of a transaction function. Its reads show one state of the database, with the run's own writes. */
+/**
+ * One run of a transaction function. Its reads show one state of the database, with the run's own writes.
+ * After a read has failed the run writes nothing, even if the function catches the error.
+ */
 export interface Transaction {
   /** Returns a key's value, or undefined if it is absent. The commit depends on that. */
   get(key: Data): Promise<Buffer | undefined>;
@@ -26,14 +18,35 @@ export interface Transaction {
   add(key: Data, amount: bigint): void;
 }
 
+export type TransactionFunction<Result> = (tx: Transaction) => Result | Promise<Result>;
+
 type Data = string | Uint8Array;
 /** A key's bytes as the characters of a string, which a Map can compare and which sorts as the key does. */
-type Name = string;
-/** A value to put, an amount to add, or undefined to delete. */
+export type Name = string;
+/** For each key, a value to put, an amount to add, or undefined to delete. */
+export type Writes = Map<Name, Write>;
 type Write = Buffer | bigint | undefined;
+export type Values = Map<Name, Buffer | undefined>;
 
-const nameOf = (key: Data): Name => Buffer.from(key).toString("latin1");
-const keyFrom = (name: Name): Buffer => Buffer.from(name, "latin1");
+/** Ends a run of a function whose reads have changed. */
+export class Outdated extends Error {
+  override readonly message = "what the transaction read has changed, so its function will be run again";
+}
+
+/** The reads of one run, which all show one state. One that cannot throws Outdated. They are made one at a time. */
+export interface Source {
+  get(names: Name[]): Promise<Values>;
+  scan(prefix: Name): Promise<Values>;
+}
+
+function copyOf(data: Data): Buffer {
+  // Buffer.from() would take an array of objects too, and make zeros of them.
+  if (typeof data === "string" || data instanceof Uint8Array) return Buffer.from(data);
+  throw new TypeError("a key or a value is a string or a Uint8Array");
+}
+
+export const nameOf = (key: Data): Name => copyOf(key).toString("latin1");
+export const keyFrom = (name: Name): Buffer => Buffer.from(name, "latin1");
 
 function sum(name: Name, value: Buffer | undefined, amount: bigint): Buffer {
   const digits = value?.toString() ?? "0";
@@ -43,65 +56,72 @@ function sum(name: Name, value: Buffer | undefined, amount: bigint): Buffer {
   return Buffer.from(`${BigInt(digits) + amount}`);
 }
 
-function wireWrite([name, write]: [Name, Write]): Schemas["Write"] {
-  const key = bytes(keyFrom(name));
-  if (write === undefined) return { delete: key };
-  return typeof write === "bigint" ? { add: key, amount: `${write}` } : { put: key, value: bytes(write) };
+/** Returns what a key holds after some writes, in a buffer that the caller may change. */
+export function withWrite(writes: Writes, name: Name, stored: Buffer | undefined): Buffer | undefined {
+  const write = writes.has(name) ? writes.get(name) : stored;
+  return typeof write === "bigint" ? sum(name, stored, write) : write && Buffer.from(write);
+}
+
+/** Returns the one write that stands for a key's earlier ones and a later one. */
+export function merged(writes: Writes, name: Name, later: Write): Write {
+  const earlier = writes.has(name) ? writes.get(name) : 0n;
+  if (typeof later !== "bigint") return later;
+  return typeof earlier === "bigint" ? earlier + later : sum(name, earlier, later);
+}
+
+export function wireWrites(writes: Writes, encode: (data: Buffer) => Bytes): Schemas["Write"][] {
+  return [...writes].map(([name, write]) => {
+    const key = encode(keyFrom(name));
+    if (write === undefined) return { delete: key };
+    return typeof write === "bigint" ? { add: key, amount: `${write}` } : { put: key, value: encode(write) };
+  });
 }
 
 class Run implements Transaction {
-  /** Is set once the reads are known to have changed. */
-  conflict?: EbbError;
-  readonly #db: Ebb;
-  readonly #read = new Map<Name, Buffer | undefined>();
-  readonly #conditions: Schemas["Condition"][] = [];
-  /** A timestamp at which all the conditions held. */
-  #heldAt = 0n;
-  readonly #writes = new Map<Name, Write>();
+  readonly writes: Writes = new Map();
+  /** The error of the first read that failed. */
+  failure?: unknown;
+  /** How many reads have not been answered. */
+  pending = 0;
+  readonly #source: Source;
+  readonly #read: Values = new Map();
   /** Reads take turns, since each is checked against those before it. */
   #reading: Promise<unknown> = Promise.resolve();
   #ended = false;
 
-  constructor(db: Ebb) {
-    this.#db = db;
+  constructor(source: Source) {
+    this.#source = source;
   }
 
-  async get(key: Data): Promise<Buffer | undefined> {
-    return (await this.getMany([key]))[0];
+  get(key: Data): Promise<Buffer | undefined> {
+    return handled(this.getMany([key]).then(([value]) => value));
   }
 
   getMany(keys: Data[]): Promise<(Buffer | undefined)[]> {
     const names = keys.map(nameOf);
-    const writes = new Map(
-      names.filter((name) => this.#writes.has(name)).map((name) => [name, this.#writes.get(name)]),
-    );
-    return this.#inTurn(async () => {
-      const needed = (name: Name) =>
-        !this.#read.has(name) && (!writes.has(name) || typeof writes.get(name) === "bigint");
-      await this.#fetch([...new Set(names)].filter(needed));
-      return names.map((name) => withWrite(writes, name, this.#read.get(name)));
+    const writes = new Map(names.filter((name) => this.writes.has(name)).map((name) => [name, this.writes.get(name)]));
+    const needed = (name: Name) => !this.#read.has(name) && (!writes.has(name) || typeof writes.get(name) === "bigint");
+    const values = this.#inTurn(async () => {
+      const unknown = [...new Set(names)].filter(needed);
+      return unknown.length > 0 ? this.#source.get(unknown) : new Map();
     });
+    return handled(values.then(() => names.map((name) => withWrite(writes, name, this.#read.get(name)))));
   }
 
   scan(prefix: Data): Promise<[Buffer, Buffer][]> {
-    const [start, span] = [nameOf(prefix), { prefix: bytes(Buffer.from(prefix)) }];
-    const writes = new Map([...this.#writes].filter(([name]) => name.startsWith(start)));
-    return this.#inTurn(async () => {
-      const [since, rows] = [await this.#db.timestamp(), new Map<Name, Buffer | undefined>()];
-      for await (const row of this.#db.scan(span)) rows.set(nameOf(keyOf(row)), valueBytes(row));
-      for (const [name, value] of rows) this.#read.set(name, value);
-      this.#conditions.push({ unchanged: span, since });
-      if (this.#heldAt) await this.#confirm();
-      this.#heldAt ||= BigInt(since);
-      return [...new Set([...rows.keys(), ...writes.keys()])].sort().flatMap((name): [Buffer, Buffer][] => {
+    const start = nameOf(prefix);
+    const writes = new Map([...this.writes].filter(([name]) => name.startsWith(start)));
+    const listed = this.#inTurn(() => this.#source.scan(start)).then((rows) =>
+      [...new Set([...rows.keys(), ...writes.keys()])].sort().flatMap((name): [Buffer, Buffer][] => {
         const value = withWrite(writes, name, rows.get(name));
         return value === undefined ? [] : [[keyFrom(name), value]];
-      });
-    });
+      }),
+    );
+    return handled(listed);
   }
 
   put(key: Data, value: Data): void {
-    this.#write(nameOf(key), Buffer.from(value));
+    this.#write(nameOf(key), copyOf(value));
   }
 
   delete(key: Data): void {
@@ -110,9 +130,7 @@ class Run implements Transaction {
 
   add(key: Data, amount: bigint): void {
     if (typeof amount !== "bigint") throw new TypeError("an amount is a bigint");
-    const name = nameOf(key);
-    const earlier = this.#writes.has(name) ? this.#writes.get(name) : 0n;
-    this.#write(name, typeof earlier === "bigint" ? earlier + amount : sum(name, earlier, amount));
+    this.#write(nameOf(key), amount);
   }
 
   /** Takes no more reads or writes, and waits for the reads under way, which may yet find a conflict. */
@@ -121,85 +139,57 @@ class Run implements Transaction {
     await this.#reading;
   }
 
-  async commit({ tag, idempotencyKey }: TransactOptions): Promise<void> {
-    const once = idempotencyKey !== undefined;
-    if (this.#writes.size === 0 && !(once && this.#conditions.length > 0)) return;
-    const txn = { if: this.#conditions, then: [...this.#writes].map(wireWrite), ...(tag === undefined ? {} : { tag }) };
-    await (once ? this.#send({ ...txn, forget_failure: true }, { idempotencyKey }) : this.#send(txn));
-  }
-
   #checkRunning(): void {
-    if (this.#ended) throw new TypeError("the transaction function has returned; await all that it does");
+    if (!this.#ended) return;
+    const error = new TypeError("the transaction function has returned; await all that it does");
+    this.failure ??= error; // if the commit has not been sent yet, it would lack this part
+    throw error;
   }
 
   #write(name: Name, write: Write): void {
     this.#checkRunning();
-    this.#writes.set(name, write);
+    this.writes.set(name, merged(this.writes, name, write));
   }
 
-  #inTurn<Answer>(read: () => Promise<Answer>): Promise<Answer> {
+  #inTurn(read: () => Promise<Values>): Promise<Values> {
     this.#checkRunning();
-    const answer = this.#reading.then(() => (this.conflict ? Promise.reject(this.conflict) : read()));
-    this.#reading = answer.catch(() => {});
+    this.pending++;
+    const answer = this.#reading.then(async () => {
+      try {
+        if (this.failure) throw this.failure;
+        const values = await read();
+        for (const [name, value] of values) this.#read.set(name, value);
+        return values;
+      } finally {
+        this.pending--;
+      }
+    });
+    this.#reading = answer.catch((error: unknown) => {
+      this.failure ??= error;
+    });
     return answer;
   }
-
-  async #fetch(names: Name[]): Promise<void> {
-    if (names.length === 0) return;
-    const { as_of, versions } = await this.#db.getMany(names.map((name) => bytes(keyFrom(name))));
-    this.#heldAt ||= BigInt(as_of);
-    for (const version of versions) {
-      this.#read.set(nameOf(keyOf(version)), valueBytes(version));
-      this.#conditions.push({ written: bytes(keyOf(version)), at: version.exists ? version.at : "0" });
-    }
-    if (versions.some((version) => BigInt(version.at) > this.#heldAt)) await this.#confirm();
-  }
-
-  /** Makes sure that the reads so far fit together, now that one is newer than the others. */
-  async #confirm(): Promise<void> {
-    this.#heldAt = BigInt((await this.#send({ if: this.#conditions })).at);
-  }
-
-  async #send(txn: Txn, options?: WriteOptions): Promise<TxnResult> {
-    try {
-      return await this.#db.txn(txn, options);
-    } catch (error) {
-      if (error instanceof EbbError && error.code === "condition_failed") this.conflict = error;
-      throw error;
-    }
-  }
 }
 
-function withWrite(writes: Map<Name, Write>, name: Name, stored: Buffer | undefined): Buffer | undefined {
-  const write = writes.has(name) ? writes.get(name) : stored;
-  return typeof write === "bigint" ? sum(name, stored, write) : write;
+/** A function may start two reads and await them in turn. A conflict fails both, and the second must not end the process. */
+function handled<Answer>(promise: Promise<Answer>): Promise<Answer> {
+  promise.catch(() => {});
+  return promise;
 }
 
-/** Runs a function until it commits, or until a conflict finds the time up. */
-export async function transact<Result>(
-  db: Ebb,
-  work: (tx: Transaction) => Result | Promise<Result>,
-  options: TransactOptions,
-  timeoutMs: number,
-): Promise<Result> {
-  const deadline = performance.now() + timeoutMs;
-  for (let pause = 2; ; pause = Math.min(2 * pause, LONGEST_PAUSE_MS)) {
-    const run = new Run(db);
-    try {
-      const result = await Promise.resolve(run)
-        .then(work)
-        .finally(() => run.end());
-      if (!run.conflict) {
-        await run.commit(options);
-        return result;
-      }
-    } catch (error) {
-      if (!run.conflict) throw error; // or else the error may only follow from the conflict
-    }
-    if (performance.now() + pause >= deadline) {
-      const message = `other writers kept changing what the transaction read, for ${timeoutMs} ms`;
-      throw new EbbError({ code: "conflict", outcome: "not_applied", message });
-    }
-    await sleep(Math.random() * pause);
+/** Runs a function once, and returns its result and its writes. It throws Outdated if it should be run again. */
+export async function run<Result>(work: TransactionFunction<Result>, source: Source): Promise<[Result, Writes]> {
+  const tx = new Run(source);
+  let result: Result;
+  try {
+    result = await work(tx);
+  } catch (error) {
+    await tx.end();
+    throw tx.failure instanceof Outdated ? tx.failure : error; // the error may only follow from the conflict
   }
+  const unawaited = tx.pending > 0;
+  await tx.end();
+  if (tx.failure) throw tx.failure;
+  if (unawaited) throw new TypeError("the transaction function has returned before its reads; await all that it does");
+  return [result, tx.writes];
 }

@@ -18,6 +18,8 @@ export type Change = Schemas["Change"];
 export type RewindPlan = Schemas["RewindPlan"];
 export type Preview = Schemas["PreviewResult"];
 export type Rewind = Schemas["Rewind"];
+export type FixPlan = Schemas["FixPlan"];
+export type FixPreview = Schemas["FixPreviewResult"];
 export type Problem = Schemas["Problem"];
 
 /** The items of each list that a rewind or a preview has. */

@@ -1,4 +1,4 @@
-// test/clients runs this against a cluster with TLS and logins.
+// test/clients runs this against a cluster with TLS, as a user who may only read and write some prefixes.
 import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { type TestContext, test } from "node:test";
@@ -107,4 +107,68 @@ test("a function reads its own writes, and an error drops them", async (t) => {
   assert.throws(() => ended.put("own/late", ""), /has returned/);
   assert.deepEqual(await db.transact(listed), want);
   assert.equal((await db.get("own/b")).amount, "2");
+});
+
+test("reads that were started together and awaited in turn survive a conflict", async (t) => {
+  const db = open(t);
+  let runs = 0;
+  const seen = await db.transact(async (tx) => {
+    const a = await tx.get("turn/a");
+    if (++runs === 1) await db.txn({ then: [..."abc"].map((key) => ({ put: `turn/${key}`, value: "1" })) });
+    const [b, c] = [tx.get("turn/b"), tx.get("turn/c")];
+    return `${a}${await b}${await c}`;
+  });
+  assert.deepEqual([seen, runs], ["111", 2]);
+});
+
+test("a function that returns before its reads writes nothing", async (t) => {
+  const db = open(t);
+  const half = db.transact((tx) => {
+    tx.put("early/from", "-5");
+    tx.get("early/to")
+      .then(() => tx.put("early/to", "5"))
+      .catch(() => {});
+  });
+  await assert.rejects(half, /await all that it does/);
+  assert.equal((await db.count({ prefix: "early/" })).count, 0);
+});
+
+test("a value that the function changes is still the same when it is read again", async (t) => {
+  const db = open(t);
+  await db.put("copy/a", "1");
+  await db.transact(async (tx) => {
+    tx.put("copy/b", "2");
+    for (const value of await tx.getMany(["copy/a", "copy/b"])) value?.fill("9");
+    assert.equal(`${await tx.getMany(["copy/a", "copy/b"])}`, "1,2");
+  });
+  assert.equal((await db.get("copy/b")).value, "2");
+});
+
+test("a read that fails ends the run, even if the function catches that", async (t) => {
+  const db = open(t);
+  const work = async (tx: Transaction) => tx.put("caught/copy", (await tx.get("secret").catch(() => "none")) ?? "");
+  await assert.rejects(db.transact(work), { code: "denied", outcome: "not_applied" });
+  const keyed = db.transact(work, { idempotencyKey: "maybe-used" });
+  await assert.rejects(keyed, { code: "denied", outcome: "unknown", idempotencyKey: "maybe-used" });
+  assert.equal((await db.get("caught/copy")).exists, false);
+});
+
+test("a key that the client made up settles only the transaction that it was made for", async (t) => {
+  const db = open(t);
+  const issue = async (tx: Transaction) => {
+    const number = Number((await tx.get("lost/next")) ?? 0);
+    tx.put(`lost/invoice/${number}`, "50");
+    tx.add("lost/next", 1n);
+  };
+  const txn = db.txn.bind(db);
+  const loseAnswer: Ebb["txn"] = async (request) => {
+    const idempotencyKey = "ebb-auto:lost";
+    await txn(request, { idempotencyKey });
+    throw Object.assign(new EbbError({ code: "unknown_outcome", outcome: "unknown", message: "" }), { idempotencyKey });
+  };
+  t.mock.method(db, "txn", loseAnswer, { times: 1 });
+  const { transaction, idempotencyKey } = await db.transact(issue).catch((error) => error);
+  await assert.rejects(db.transact(issue, { idempotencyKey }), /very same transaction/);
+  assert.equal((await db.txn(transaction, { idempotencyKey })).replayed, true);
+  assert.equal((await db.count({ prefix: "lost/invoice/" })).count, 1);
 });

@@ -1,3 +1,4 @@
+import time
 import warnings
 from collections.abc import Callable, Generator, Iterator, Mapping, Sequence
 from contextlib import closing
@@ -6,18 +7,22 @@ from itertools import chain, islice
 from typing import Any, Self, Unpack, cast
 
 from . import queries, schema
+from ._draft import Draft
 from ._encoding import binary, with_query
 from ._error import EbbError, ErasedWarning, unanswered
 from ._keys import fixed_time, new_key, using_key
 from ._nodes import Nodes, Request
 from ._resend import may_pass, resend
-from ._transaction import Result, Transaction, transact
+from ._transact import transact
+from ._transaction import Result, Transaction
 
 # How long one node may take over a get or a transaction before the next is asked.
 TRY = 5.0
 # The same for a change to the cluster's records, and for the wait for a rewind.
 CHANGE_TRY = 10.0
 REWIND_TRY = 60.0
+# The longest pause between two looks at a fix that runs.
+FIX_POLL = 1.0
 
 
 class Ebb:
@@ -225,13 +230,48 @@ class Ebb:
 
         With a key of your own, its times must not be ages, which would name other moments in a later call.
         """
-        body: dict[str, Any] = {**plan, "no_wait": not wait}
-        times, key = {member: body[member] for member in ("to", "until") if body.get(member)}, idempotency_key
-        if key is None:
-            key = new_key({time: self.timestamp(time) for time in times.values()})
-        body |= {member: fixed_time(key, time) for member, time in times.items()}
-        with using_key(key, given=idempotency_key is not None):
-            return cast(schema.Rewind, self._ask(Request("POST", "/v1/rewinds", body, key, REWIND_TRY), changes=True))
+        return self._start("/v1/rewinds", {**plan, "no_wait": not wait}, idempotency_key)[0]
+
+    def draft(self) -> Draft:
+        """Begin a fix that is made of transaction functions."""
+        return Draft(self, lambda path, body: self._ask(Request("POST", path, body)))
+
+    def preview_fix(self, plan: schema.FixPlan) -> schema.FixPreviewResult:
+        """Work out what a fix would do. To go ahead, give fix() the "plan" in the result."""
+        return cast(schema.FixPreviewResult, self._ask(Request("POST", "/v1/fix_previews", plan)))
+
+    def fix(self, plan: schema.FixPlan, *, idempotency_key: str | None = None, wait: bool = True) -> schema.Rewind:
+        """Revert or set fields, or commit an uploaded draft. It returns once that has ended, however long it takes.
+
+        The record is among the rewinds'. Its "fix" counts what was "fixed", and what was "kept" as it is.
+        With a key of your own, the plan's times must not be ages.
+        """
+        record, key = self._start("/v1/fixes", {**plan, "no_wait": True}, idempotency_key)
+        try:
+            return self.wait_fix(record["id"]) if wait else record
+        except EbbError as error:
+            message = f"fix {record['id']} was not seen to end, and carries on unless it is cancelled: {error}"
+            lost = EbbError({"code": "unknown_outcome", "outcome": "unknown", "message": message, "rewind": record})
+            failure = error if "rewind" in error.problem else lost
+            failure.idempotency_key = key
+            raise failure from None
+
+    def wait_fix(self, fix: int, progress: Callable[[schema.Rewind], object] | None = None) -> schema.Rewind:
+        """Wait until a fix has ended, and show its record to `progress`. If it gave up, the error is "fix_stopped"."""
+        pause = 0.01
+        while (record := self.get_rewind(fix))["phase"] not in ("done", "cancelled", "failed"):
+            if progress:
+                progress(record)
+            time.sleep(pause := min(2 * pause, FIX_POLL))
+        return self.get_rewind(fix, wait=True)  # which adds the warnings, or raises the error
+
+    def fix_changes(
+        self, of: int | schema.FixPreviewResult, *, conflicts_only: bool = False
+    ) -> Iterator[schema.FixChange]:
+        """Yield the keys that a fix which has ended wrote or left as they were, or that a preview would."""
+        if isinstance(of, int):
+            return self._list(f"/v1/fixes/{of}/changes", {"conflicts_only": conflicts_only})
+        return self._list_by_post("/v1/fix_previews/changes", {"plan": of["plan"], "conflicts_only": conflicts_only})
 
     def rewinds(self) -> Iterator[schema.Rewind]:
         """Yield the records of rewinds, newest first."""
@@ -300,8 +340,19 @@ class Ebb:
     def _list_of(self, of: int | schema.PreviewResult, name: str) -> Iterator[Any]:
         if isinstance(of, int):
             return self._list(f"/v1/rewinds/{of}/{name}", {})
-        body = {"plan": of["plan"], "as_of": of["as_of"]}
-        return _pages(lambda next_page: self._ask(Request("POST", f"/v1/previews/{name}", {**body, **next_page})))
+        return self._list_by_post(f"/v1/previews/{name}", {"plan": of["plan"], "as_of": of["as_of"]})
+
+    def _list_by_post(self, path: str, body: Mapping[str, object]) -> Iterator[Any]:
+        return _pages(lambda next_page: self._ask(Request("POST", path, {**body, **next_page})))
+
+    def _start(self, path: str, body: dict[str, Any], given_key: str | None) -> tuple[schema.Rewind, str]:
+        """Start a rewind or a fix, and return its record and its key. Every try names the same moments."""
+        times, key = {member: body[member] for member in ("to", "until", "old") if body.get(member)}, given_key
+        if key is None:
+            key = new_key({moment: self.timestamp(moment) for moment in times.values()})
+        body |= {member: fixed_time(key, moment) for member, moment in times.items()}
+        with using_key(key, given=given_key is not None):
+            return self._ask(Request("POST", path, body, key, REWIND_TRY), changes=True), key
 
     def _release(self, path: str, name: str) -> None:
         self._change(with_query(path, {"name": name}), None, "DELETE")

@@ -1,6 +1,7 @@
 import json
 from base64 import b64decode, b64encode
 from collections.abc import Collection, Mapping
+from contextlib import suppress
 from decimal import Decimal
 from typing import Any
 from urllib.parse import urlencode
@@ -14,6 +15,14 @@ WRITERS = ("only_tags", "tag_prefixes", "only_users")
 def binary(data: str | bytes) -> Bytes:
     """Wrap a key or a value that may not be text, for use in a transaction or a span."""
     return data if isinstance(data, str) else {"base64": b64encode(data).decode()}
+
+
+def readable(data: bytes) -> Bytes:
+    """Return plain text as it is, and wrap anything else."""
+    with suppress(UnicodeDecodeError):
+        if (text := data.decode()).isprintable():
+            return text
+    return binary(data)
 
 
 def key_of(item: Mapping[str, Any]) -> bytes:

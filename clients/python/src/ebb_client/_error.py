@@ -1,4 +1,4 @@
-from .schema import Problem, Span
+from .schema import Problem, Span, TxnRequest
 
 
 class EbbError(Exception):
@@ -12,6 +12,8 @@ class EbbError(Exception):
         """After "not_applied" the call has changed nothing. After "unknown" it may have, or may yet."""
         self.idempotency_key: str | None = None
         """The key of a transaction or a rewind. To learn an unknown outcome, make the same call again with it."""
+        self.transaction: TxnRequest | None = None
+        """The commit that transact() sent. To learn its unknown outcome, give it to txn() with the key."""
 
     def __str__(self) -> str:
         return self.problem["message"]

@@ -30,11 +30,15 @@ def fixed_time(key: str, time: str) -> str:
     return fixed
 
 
+def check_key(key: str) -> None:
+    if not re.fullmatch("[!-~]+", key):
+        raise ValueError("an idempotency key is printable ASCII, without spaces")
+
+
 @contextmanager
 def using_key(key: str, *, given: bool) -> Iterator[None]:
     """Note a call's key in its error. If the caller has given the key, an earlier call with it may have applied."""
-    if not re.fullmatch("[!-~]+", key):
-        raise ValueError("an idempotency key is printable ASCII, without spaces")
+    check_key(key)
     try:
         yield
     except EbbError as error:

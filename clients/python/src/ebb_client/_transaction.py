@@ -1,24 +1,27 @@
-"""Transaction functions: a program reads and writes as if it were alone, and is run again if it was not."""
+"""One run of a transaction function. Where its reads come from, and what becomes of its writes, is up to the caller."""
 
-import random
-import time
-from collections.abc import Callable, Sequence
-from typing import TYPE_CHECKING, TypeVar
+from collections.abc import Callable, Mapping, Sequence
+from types import AsyncGeneratorType, GeneratorType
+from typing import Protocol, TypeAlias, TypeVar
 
 from . import schema
-from ._encoding import binary, key_of, value_of
 from ._error import EbbError
 
-if TYPE_CHECKING:
-    from ._client import Ebb
-
-LONGEST_PAUSE = 0.2
-
 Result = TypeVar("Result")
+Write: TypeAlias = bytes | int | None
+"""A value to put, an amount to add, or None to delete."""
 
 
-class _Outdated(BaseException):
+class Outdated(BaseException):
     """Ends a run of a function whose reads have changed. The function's own `except Exception` lets it through."""
+
+
+class Source(Protocol):
+    """The reads of one run, which all show one state. One that cannot raises Outdated."""
+
+    def get(self, keys: list[bytes]) -> list[bytes | None]: ...
+
+    def scan(self, prefix: bytes) -> dict[bytes, bytes | None]: ...
 
 
 def _bytes(data: str | bytes) -> bytes:
@@ -36,18 +39,43 @@ def _sum(key: bytes, value: bytes | None, amount: int) -> bytes:
     return b"%d" % (int(number) + amount)
 
 
-class Transaction:
-    """One run of a transaction function. Its reads show one state of the database, with the run's own writes."""
+def with_write(writes: Mapping[bytes, Write], key: bytes, stored: bytes | None) -> bytes | None:
+    """Return what a key holds after some writes."""
+    write = writes.get(key, stored)
+    return _sum(key, stored, write) if isinstance(write, int) else write
 
-    def __init__(self, db: "Ebb") -> None:
-        self._db = db
+
+def merged(writes: Mapping[bytes, Write], key: bytes, later: Write) -> Write:
+    """Return the one write that stands for a key's earlier ones and a later one."""
+    earlier = writes.get(key, 0)
+    if not isinstance(later, int):
+        return later
+    return earlier + later if isinstance(earlier, int) else _sum(key, earlier, later)
+
+
+def wire_writes(writes: Mapping[bytes, Write], encode: Callable[[bytes], schema.Bytes]) -> list[schema.Write]:
+    def wire(key: bytes, write: Write) -> schema.Write:
+        if write is None:
+            return {"delete": encode(key)}
+        if isinstance(write, int):
+            return {"add": encode(key), "amount": str(write)}
+        return {"put": encode(key), "value": encode(write)}
+
+    return [wire(key, write) for key, write in writes.items()]
+
+
+class Transaction:
+    """One run of a transaction function. Its reads show one state of the database, with the run's own writes.
+
+    After a read has failed the run writes nothing, even if the function catches the error.
+    """
+
+    def __init__(self, source: Source) -> None:
+        self._source = source
         self._read: dict[bytes, bytes | None] = {}
-        self._conditions: list[schema.Condition] = []
-        self._held_at = 0
-        """A timestamp at which all the conditions held."""
-        self._writes: dict[bytes, bytes | int | None] = {}
-        """A value to put, an amount to add, or None to delete."""
-        self._conflict: EbbError | None = None
+        self._writes: dict[bytes, Write] = {}
+        self._failure: Outdated | EbbError | None = None
+        self._ended = False
 
     def get(self, key: str | bytes) -> bytes | None:
         """Return a key's value, or None if it is absent. The commit depends on that."""
@@ -60,96 +88,62 @@ class Transaction:
         wanted = [_bytes(key) for key in keys]
         unknown = [key for key in wanted if key not in self._read and isinstance(self._writes.get(key, 0), int)]
         if unknown := list(dict.fromkeys(unknown)):
-            got = self._db.get_many(unknown)
-            self._held_at = self._held_at or int(got["as_of"])
-            for key, version in zip(unknown, got["versions"], strict=True):
-                self._read[key] = value_of(version)
-                self._conditions.append({"written": binary(key), "at": version["at"] if version["exists"] else "0"})
-            if any(int(version["at"]) > self._held_at for version in got["versions"]):
-                self._confirm()
-        return [self._with_write(key, self._read.get(key)) for key in wanted]
+            self._read.update(zip(unknown, self._ask(lambda: self._source.get(unknown)), strict=True))
+        return [with_write(self._writes, key, self._read.get(key)) for key in wanted]
 
     def scan(self, prefix: str | bytes) -> list[tuple[bytes, bytes]]:
         """Return the keys that have a prefix, with their values. The commit depends on them, and on any new one."""
-        start, since = _bytes(prefix), self._db.timestamp()
-        rows = {key_of(row): value_of(row) for row in self._db.scan(prefix=start)}
+        start = _bytes(prefix)
+        rows = self._ask(lambda: self._source.scan(start))
         self._read |= rows
-        self._conditions.append({"unchanged": {"prefix": binary(start)}, "since": since})
-        if self._held_at:
-            self._confirm()
-        self._held_at = self._held_at or int(since)
         keys = sorted({*rows, *(key for key in self._writes if key.startswith(start))})
-        return [(key, value) for key in keys if (value := self._with_write(key, rows.get(key))) is not None]
+        return [(key, value) for key in keys if (value := with_write(self._writes, key, rows.get(key))) is not None]
 
     def put(self, key: str | bytes, value: str | bytes) -> None:
-        self._writes[_bytes(key)] = _bytes(value)
+        self._write(_bytes(key), _bytes(value))
 
     def delete(self, key: str | bytes) -> None:
-        self._writes[_bytes(key)] = None
+        self._write(_bytes(key), None)
 
     def add(self, key: str | bytes, amount: int) -> None:
         """Add to a key's number. Unless the function also reads the key, other writers of it cause no new run."""
         if not isinstance(amount, int) or isinstance(amount, bool):
             raise TypeError(f"an amount is an int, and not {type(amount).__name__}")
-        name = _bytes(key)
-        earlier = self._writes.get(name, 0)
-        self._writes[name] = earlier + amount if isinstance(earlier, int) else _sum(name, earlier, amount)
+        self._write(_bytes(key), int(amount))
 
-    def _with_write(self, key: bytes, stored: bytes | None) -> bytes | None:
-        write = self._writes.get(key, stored)
-        return _sum(key, stored, write) if isinstance(write, int) else write
+    def _check_running(self) -> None:
+        if self._ended:
+            raise TypeError("the transaction function has returned")
 
-    def _confirm(self) -> None:
-        """Make sure that the reads so far fit together, now that one is newer than the others."""
-        self._held_at = int(self._send({"if": self._conditions}, None)["at"])
+    def _write(self, key: bytes, write: Write) -> None:
+        self._check_running()
+        self._writes[key] = merged(self._writes, key, write)
 
-    def _send(self, request: schema.TxnRequest, idempotency_key: str | None) -> schema.TxnResult:
+    def _ask(self, read: Callable[[], Result]) -> Result:
+        self._check_running()
+        if self._failure:
+            raise self._failure
         try:
-            return self._db.txn(request, idempotency_key=idempotency_key)
-        except EbbError as error:
-            if error.code != "condition_failed":
-                raise
-            self._conflict = error
-            raise _Outdated from None
-
-    def _commit(self, tag: str | None, idempotency_key: str | None) -> None:
-        writes = [_write(key, write) for key, write in self._writes.items()]
-        request: schema.TxnRequest = {"if": self._conditions, "then": writes}
-        if tag is not None:
-            request["tag"] = tag
-        if idempotency_key is not None:
-            request["forget_failure"] = True
-        if writes or (self._conditions and idempotency_key is not None):
-            self._send(request, idempotency_key)
+            return read()
+        except (Outdated, EbbError) as failure:
+            self._failure = failure
+            raise
 
 
-def _write(key: bytes, write: bytes | int | None) -> schema.Write:
-    if write is None:
-        return {"delete": binary(key)}
-    if isinstance(write, int):
-        return {"add": binary(key), "amount": str(write)}
-    return {"put": binary(key), "value": binary(write)}
-
-
-def transact(
-    db: "Ebb", function: Callable[[Transaction], Result], tag: str | None, idempotency_key: str | None, timeout: float
-) -> Result:
-    """Run a function until it commits, or until a conflict finds the time up."""
-    deadline, pause = time.monotonic() + timeout, 0.002
-    while True:
-        tx = Transaction(db)
-        try:
-            result = function(tx)
-            if hasattr(result, "__await__"):
-                raise TypeError("a transaction function cannot be async, since the client's calls block")
-            if tx._conflict is None:
-                tx._commit(tag, idempotency_key)
-                return result
-        except (_Outdated, Exception):
-            if tx._conflict is None:  # or else the error may only follow from the conflict
-                raise
-        if time.monotonic() + pause >= deadline:
-            message = f"other writers kept changing what the transaction read, for {timeout:g} s"
-            raise EbbError({"code": "conflict", "outcome": "not_applied", "message": message}) from tx._conflict
-        time.sleep(random.uniform(0, pause))
-        pause = min(2 * pause, LONGEST_PAUSE)
+def run(function: Callable[[Transaction], Result], source: Source) -> tuple[Result, dict[bytes, Write]]:
+    """Run a function once, and return its result and its writes. Raise Outdated if it should be run again."""
+    tx = Transaction(source)
+    try:
+        result = function(tx)
+    except (Outdated, Exception):
+        if not isinstance(tx._failure, Outdated):  # or else the error may only follow from the conflict
+            raise
+    finally:
+        tx._ended = True
+    if tx._failure:
+        raise tx._failure
+    if hasattr(result, "__await__"):
+        raise TypeError("a transaction function cannot be async, since the client's calls block")
+    if isinstance(result, GeneratorType | AsyncGeneratorType):
+        raise TypeError("a transaction function cannot return a generator, which would run after the commit")
+    return result, tx._writes

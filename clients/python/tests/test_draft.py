@@ -1,0 +1,124 @@
+"""test/clients runs this against a cluster with TLS and logins."""
+
+import json
+import os
+import subprocess
+import tempfile
+import unittest
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
+
+from ebb_client import Ebb, EbbError, Transaction, key_of, value_of
+
+
+def raise_by_five(key: str, tx: Transaction) -> None:
+    """Running this twice would show."""
+    tx.put(key, str(int(tx.get(key) or 0) + 5))
+    tx.add(key.partition("/")[0] + "/sum", 5)
+
+
+class DraftTest(unittest.TestCase):
+    def setUp(self) -> None:
+        urls, token, ca = os.environ["EBB_URLS"].split(","), os.environ["EBB_TOKEN"], os.environ["EBB_CA"]
+        self.db = self.enterContext(Ebb(urls, token=token, ca_file=ca, timeout=120))
+
+    def rows(self, prefix: str) -> dict[str, str]:
+        return {row["key"].removeprefix(prefix): row["value"] for row in self.db.scan(prefix=prefix)}
+
+    def test_only_the_overtaken_functions_run_again_and_only_once(self) -> None:
+        db, draft = self.db, self.db.draft()
+        db.put("again/a", "1")
+        for key in "abcc":
+            draft.transact(partial(raise_by_five, f"again/{key}"))
+        draft.transact(lambda tx: tx.put("again/saw", str(tx.get("again/absent"))))
+        draft.transact(lambda tx: tx.put("again/count", str(len(tx.scan("again/span/")))))
+        self.assertEqual(draft.transact(lambda tx: tx.get_many(["again/c", "again/sum"])), [b"10", b"20"])
+        self.assertEqual((len(draft), self.rows("again/")), (6, {"a": "1"}))
+        for key in "c", "absent", "span/1", "sum":
+            db.put(f"again/{key}", "100")
+
+        preview = db.preview_fix(draft.upload())
+        self.assertEqual((preview["fixed"], preview["kept"]), (2, 4))
+        conflicts = db.fix_changes(preview, conflicts_only=True)
+        self.assertEqual({i for change in conflicts for i in change["conflict"].get("drafted", [])}, {2, 3, 4, 5})
+        self.assertRaises(ValueError, draft.transact, partial(raise_by_five, "again/late"))
+        for _ in range(2):
+            fixes = draft.commit("INC-1")
+            self.assertEqual([(fix["fix"]["fixed"], fix["reason"]) for fix in fixes], [(2, "INC-1"), (4, "INC-1")])
+        want = {"a": "6", "b": "5", "c": "110", "sum": "120", "saw": "b'100'", "count": "1"}
+        self.assertEqual(self.rows("again/"), want | {"absent": "100", "span/1": "100"})
+        self.assertIs(draft.rest(fixes[0]), draft.rest(fixes[0]))
+        self.assertRaises(EbbError, draft.rest, fixes[1])
+
+    def test_a_function_reads_one_snapshot(self) -> None:
+        db = self.db
+        db.txn({"then": [{"put": "snap/a", "value": "1"}, {"put": "snap/b", "value": "1"}]})
+
+        def read(tx: Transaction) -> object:
+            first = tx.get("snap/a")
+            db.txn({"then": [{"delete": "snap/b"}, {"put": "snap/c", "value": "2"}]})
+            return first, tx.get("snap/b"), tx.scan("snap/c")
+
+        self.assertEqual(db.draft().transact(read), (b"1", b"1", []))
+
+    def test_threads_draft_changes_to_one_key(self) -> None:
+        draft = self.db.draft()
+        with ThreadPoolExecutor(4) as pool:
+            list(pool.map(draft.transact, [partial(raise_by_five, "threads/n")] * 20))
+        self.assertEqual(draft.transact(lambda tx: tx.scan("threads/n")), [(b"threads/n", b"100")])
+        self.assertEqual(len(draft.commit()), 1)
+        self.assertEqual(self.rows("threads/"), {"n": "100", "sum": "100"})
+
+    def test_a_function_whose_variable_has_moved_on_is_not_run_for_another_key(self) -> None:
+        draft = self.db.draft()
+        for key in "loop/a", "loop/b":
+            draft.transact(lambda tx: raise_by_five(key, tx))  # noqa: B023
+        self.db.put("loop/a", "1")
+        self.assertRaisesRegex(ValueError, "functools.partial", draft.commit)
+        self.assertEqual((self.rows("loop/"), len(draft.fixes)), ({"a": "1", "b": "5", "sum": "5"}, 1))
+
+    def test_a_draft_may_be_larger_than_a_request(self) -> None:
+        draft, value = self.db.draft(), bytes(range(256)) * 4096
+
+        def put(n: int, tx: Transaction) -> None:
+            tx.put(f"large/{n}", value)
+
+        for n in range(19):  # 25 MiB in base64
+            draft.transact(partial(put, n))
+        self.assertEqual([fix["fix"]["fixed"] for fix in draft.commit()], [19])
+        self.assertEqual(value_of(self.db.get("large/18")), value)
+
+    def test_the_command_applies_a_saved_draft(self) -> None:
+        db, draft = self.db, self.db.draft()
+        db.put("file/old", "1")
+
+        def edit(tx: Transaction) -> None:
+            for key, _ in tx.scan("file/o"):
+                tx.delete(key)
+            tx.put(b"file/\xff", 'é\n"')
+            tx.put("file/é", "")
+
+        draft.transact(edit)
+        draft.transact(partial(raise_by_five, "file/n"))
+        db.put("file/n", "1")
+        path = os.path.join(self.enterContext(tempfile.TemporaryDirectory()), "draft.jsonl")
+        draft.save(path)
+        command = [os.environ["EBB"], "fix", "--apply", path, "--yes", "--json"]
+        printed = subprocess.run(command, stdout=subprocess.PIPE, check=False).stdout
+        draft.rest(db.wait_fix(json.loads(printed.splitlines()[-1])["id"])).commit()
+        want = {b"file/n": b"6", b"file/sum": b"5", "file/é".encode(): b"", b"file/\xff": 'é\n"'.encode()}
+        self.assertEqual({key_of(row): value_of(row) for row in db.scan(prefix="file/")}, want)
+
+    def test_fields_are_reverted_and_set(self) -> None:
+        db = self.db
+        db.put("field/1", '{"to":"a","n":1}')
+        db.txn({"tag": "blank", "then": [{"put": "field/1", "value": '{"to":"","n":1}'}]})
+        db.put("field/1", '{"to":"","n":2}')
+        preview = db.preview_fix({"spans": [{"prefix": "field/"}], "only_tags": ["blank"], "revert": True})
+        fix = db.wait_fix(db.fix(preview["plan"], wait=False)["id"])
+        self.assertEqual([change["after"]["value"] for change in db.fix_changes(fix["id"])], ['{"to":"a","n":2}'])
+        for _ in range(2):
+            fix = db.fix({"spans": [{"prefix": "field/"}], "set": ["n=value.n + 1"]}, idempotency_key="python-set")
+        self.assertEqual(self.rows("field/"), {"1": '{"to":"a","n":3}'})
+        db.rewind({"undo": fix["id"]})
+        self.assertEqual(self.rows("field/"), {"1": '{"to":"a","n":2}'})

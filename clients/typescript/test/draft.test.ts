@@ -1,0 +1,123 @@
+// test/clients runs this against a cluster with TLS and logins.
+import assert from "node:assert/strict";
+import { spawnSync } from "node:child_process";
+import { readFileSync } from "node:fs";
+import { after, test } from "node:test";
+import { Ebb, keyOf, type Transaction, valueBytes } from "ebb-client";
+
+const { EBB, EBB_URLS, EBB_CA, EBB_TOKEN } = process.env;
+const db = new Ebb({
+  endpoints: `${EBB_URLS}`.split(","),
+  ca: readFileSync(`${EBB_CA}`),
+  token: EBB_TOKEN,
+  timeoutMs: 120_000,
+});
+after(() => db.close());
+
+async function all<Item>(listing: AsyncIterable<Item>): Promise<Item[]> {
+  const items: Item[] = [];
+  for await (const item of listing) items.push(item);
+  return items;
+}
+
+async function rows(prefix: string): Promise<Record<string, string>> {
+  const found = await all(db.scan({ prefix }));
+  return Object.fromEntries(found.map((row) => [keyOf(row).toString("latin1", prefix.length), `${valueBytes(row)}`]));
+}
+
+/** Running this twice would show. */
+const raiseByFive = (key: string) => async (tx: Transaction) => {
+  tx.put(key, `${Number((await tx.get(key)) ?? 0) + 5}`);
+  tx.add(`${key.split("/")[0]}/sum`, 5n);
+};
+
+test("only the overtaken functions run again, and only once", async () => {
+  const draft = db.draft();
+  await db.put("again/a", "1");
+  for (const key of "abcc") await draft.transact(raiseByFive(`again/${key}`));
+  await draft.transact(async (tx) => tx.put("again/saw", `${await tx.get("again/absent")}`));
+  await draft.transact(async (tx) => tx.put("again/count", `${(await tx.scan("again/span/")).length}`));
+  assert.equal(`${await draft.transact((tx) => tx.getMany(["again/c", "again/sum"]))}`, "10,20");
+  assert.deepEqual([draft.size, await rows("again/")], [6, { a: "1" }]);
+  for (const key of ["c", "absent", "span/1", "sum"]) await db.put(`again/${key}`, "100");
+
+  const preview = await db.previewFix(await draft.upload());
+  assert.deepEqual([preview.fixed, preview.kept], [2, 4]);
+  const conflicts = await all(db.fixChanges(preview, { conflicts_only: true }));
+  assert.deepEqual(new Set(conflicts.flatMap((change) => change.conflict?.drafted ?? [])), new Set([2, 3, 4, 5]));
+  await assert.rejects(draft.transact(raiseByFive("again/late")), /has been uploaded/);
+  for (const _ of [1, 2]) {
+    const fixes = await draft.commit("INC-1");
+    assert.equal(`${fixes.map((fix) => [fix.fix?.fixed, fix.reason])}`, "2,INC-1,4,INC-1");
+  }
+  const want = { a: "6", b: "5", c: "110", sum: "120", saw: "100", count: "1", absent: "100", "span/1": "100" };
+  assert.deepEqual(await rows("again/"), want);
+  assert.equal(await draft.rest(draft.fixes[0]), await draft.rest(draft.fixes[0]));
+  await assert.rejects(draft.rest(draft.fixes[1]), { code: "invalid" });
+});
+
+test("a function reads one snapshot", async () => {
+  for (const key of "ab") await db.put(`snap/${key}`, "1");
+  const seen = await db.draft().transact(async (tx) => {
+    const first = await tx.get("snap/a");
+    await db.txn({ then: [{ delete: "snap/b" }, { put: "snap/c", value: "2" }] });
+    return [`${first}`, `${await tx.get("snap/b")}`, await tx.scan("snap/c")];
+  });
+  assert.deepEqual(seen, ["1", "1", []]);
+});
+
+test("changes to one key are drafted at once", async () => {
+  const draft = db.draft();
+  await Promise.all(Array.from({ length: 10 }, () => draft.transact(raiseByFive("many/n"))));
+  assert.equal(`${await draft.transact((tx) => tx.scan("many/n"))}`, "many/n,50");
+  assert.equal((await draft.commit()).length, 1);
+  assert.deepEqual(await rows("many/"), { n: "50", sum: "50" });
+});
+
+test("a function whose variable has moved on is not run for another key", async () => {
+  const draft = db.draft();
+  let key: string;
+  for (key of ["loop/a", "loop/b"]) await draft.transact((tx) => raiseByFive(key)(tx));
+  await db.put("loop/a", "1");
+  await assert.rejects(draft.commit(), /a variable that has changed/);
+  assert.deepEqual([await rows("loop/"), draft.fixes.length], [{ a: "1", b: "5", sum: "5" }, 1]);
+});
+
+test("a draft may be larger than a request", async () => {
+  const [draft, value] = [db.draft(), Buffer.alloc(1 << 20, 0xff)];
+  for (let n = 0; n < 19; n++) await draft.transact((tx) => tx.put(`large/${n}`, value)); // 25 MiB in base64
+  assert.equal((await draft.commit())[0].fix?.fixed, 19);
+  assert(valueBytes(await db.get("large/18"))?.equals(value));
+});
+
+test("the command applies a saved draft", async () => {
+  const draft = db.draft();
+  await db.put("file/old", "1");
+  await draft.transact(async (tx) => {
+    for (const [key] of await tx.scan("file/o")) tx.delete(key);
+    tx.put(Buffer.from("file/\xff", "latin1"), 'é\n"');
+    tx.put("file/empty", "");
+  });
+  await draft.transact(raiseByFive("file/n"));
+  await db.put("file/n", "1");
+  await draft.save("draft.jsonl");
+  const { stdout, stderr } = spawnSync(`${EBB}`, ["fix", "--apply", "draft.jsonl", "--yes", "--json"]);
+  const last = `${stdout}`.trim().split("\n").at(-1);
+  assert(last, `${stderr}`);
+  await (await draft.rest(await db.waitFix(JSON.parse(last).id))).commit();
+  assert.deepEqual(await rows("file/"), { empty: "", n: "6", sum: "5", "\xff": 'é\n"' });
+});
+
+test("fields are reverted and set", async () => {
+  const spans = [{ prefix: "field/" }];
+  await db.put("field/1", '{"to":"a","n":1}');
+  await db.txn({ tag: "blank", then: [{ put: "field/1", value: '{"to":"","n":1}' }] });
+  await db.put("field/1", '{"to":"","n":2}');
+  const { plan } = await db.previewFix({ spans, only_tags: ["blank"], revert: true });
+  let fix = await db.waitFix((await db.fix({ ...plan, no_wait: true })).id);
+  assert.equal((await all(db.fixChanges(fix.id)))[0].after.value, '{"to":"a","n":2}');
+  for (const _ of [1, 2]) fix = await db.fix({ spans, set: ["n=value.n + 1"] }, { idempotencyKey: "typescript-set" });
+  assert.deepEqual(await rows("field/"), { 1: '{"to":"a","n":3}' });
+  await db.rewind({ undo: fix.id });
+  assert.deepEqual(await rows("field/"), { 1: '{"to":"a","n":2}' });
+});
