@@ -30,6 +30,7 @@ func init() {
 		}},
 		{name: "erasure: a disk that knows of no erasure answers at once", scenario: "TestFirstErasureHoldsOnAnOldDiskThatIsCutOff", edits: []edit{
 			{"kv/replica.mayLackErasures", "!caughtUp &&", "!caughtUp && er.hides() &&"},
+			{"kv/replica.readAsOf", "r.order.AsMember(&q.Wait)", ""}, // a second guard
 		}},
 		{name: "erasure: a reverted node goes by its old list", scenario: "TestFirstErasureHoldsAfterARevertThatIsCutOff", edits: []edit{
 			{"kv/store.newLife", "s.shared.ErasureDoubt.Raise()", ""},
