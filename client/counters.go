@@ -19,6 +19,7 @@ type CounterChange struct {
 // DeclareCounters changes Policy.Counters, and needs the admin right. A counter is a whole number that only rises: every repair leaves it,
 // and any write but an add or a put that raises it is ErrInvalid, unless it is forced. The error is also ErrInvalid if a key
 // under a new prefix holds something else. Until a cluster has declared its counters, or none, each repair must answer for itself.
+// While a node has not confirmed new counters, the error is ErrUnknownOutcome and names it: repairs leave them, but that node may let a write lower them.
 func (c *Client) DeclareCounters(ctx context.Context, change CounterChange) (Policy, error) {
 	if _, err := keys.ChangePrefixes(nil, change.Add, nil, keys.CounterPrefixes); err != nil {
 		return Policy{}, failure(ctx, err)

@@ -207,3 +207,51 @@ func TestPreviewTellsDataFromAnOutbox(t *testing.T) {
 	s.txn("app", s.put("account/a", `{"owed":8}`), client.Delete(s.named("outbox/a")))
 	s.same(s.preview(s.repairOf(to, "bad")).Data, []client.PrefixCount{{Prefix: s.named("account/"), Count: 1}})
 }
+
+func TestARewindIsRefusedIfATransactionThatItDiscardsDeletedANumber(t *testing.T) {
+	s := newCounting(t)
+	_, err := s.AlwaysLeave(ctx, [][]byte{s.named("left/")}, nil)
+	s.ok(err)
+	key := s.named("left/a")
+	to := s.txn("app", s.put("tenant/a", "open"), s.put("invoice/a", "good"), client.Add(key, 3), client.Add(s.named("left/b"), 3))
+	s.txn("bad", s.put("tenant/a", "closed"))
+	s.txn("sweeper", s.put("tenant/a", "swept"), client.Delete(s.named("invoice/a")), client.Delete(key))
+	s.txn("sweeper", s.put("tenant/b", "swept"), client.Delete(s.named("left/b"))) // it builds on nothing, and stays
+
+	plan := s.repairOf(to, "bad")
+	plan.Dependents = client.UndoDependents
+	s.same(s.preview(plan).LoweredNumbers, []client.LoweredNumber{{Key: key, Was: 3}})
+	_, err = s.Rewind(ctx, plan)
+	s.fails(err, client.ErrRefused)
+
+	s.txn("support", client.Add(key, 3))
+	s.rewind(plan)
+	s.holds("invoice/a", "good")
+}
+
+func TestAPlainRewindIsRefusedIfItReversesOneThatLoweredACounter(t *testing.T) {
+	for name, filter := range map[string]client.Filter{"plain": {}, "filtered": {Tags: []string{"bad"}}} {
+		t.Run(name, func(t *testing.T) {
+			own, _ := ownCluster(t, nil)
+			s := counting{own}
+			key := s.named("n/a")
+			first := s.txn("app", client.Add(key, 1), s.put("other", "good"))
+			to := s.txn("bad", client.Add(key, 2), s.put("invoice", "3"))
+			s.rewind(client.RewindPlan{Spans: s.all(), To: first, Filter: filter})
+			_, err := s.DeclareCounters(ctx, client.CounterChange{Add: [][]byte{s.named("n/")}})
+			s.ok(err)
+			s.txn("app", client.Add(key, 1), s.put("other", "bad"))
+			s.rewind(client.RewindPlan{Spans: []client.Span{client.Prefix(s.named("other"))}, To: to}) // the first changed none of these
+
+			plan := client.RewindPlan{To: to}
+			for _, plan.Spans = range [][]client.Span{s.all(), {client.Prefix(s.named("invoice"))}} {
+				s.same(s.preview(plan).LoweredNumbers, []client.LoweredNumber{{Key: key, Was: 3, Now: 2}})
+				_, err = s.Rewind(ctx, plan)
+				s.fails(err, client.ErrRefused)
+			}
+			s.txn("support", client.Add(key, 1))
+			s.rewind(plan)
+			s.holds("invoice", "3")
+		})
+	}
+}

@@ -40,7 +40,7 @@ type RestorePlan struct {
 	// NoCounters answers for one restore in a cluster that has not declared its counters: no key is one, other than those left.
 	// Without an answer the error is ErrRefused.
 	NoCounters bool
-	// RaiseCounters has it first raise the numbers in Spans that the settings leave, where the backup's are higher. That stays even if
+	// RaiseCounters has it first raise the numbers that the settings leave, in Spans or not, where the backup's are higher. That stays even if
 	// the restore then fails or is taken back. Without it, such a number is ErrRefused, since it would be issued twice.
 	RaiseCounters bool
 	// InParts lets a large restore go through its keys in order, with one transaction for each part.
@@ -121,7 +121,7 @@ type liveRestore struct {
 	inspect func(difference) error
 	// partOps bounds the next part. It shrinks when a patch fails, and grows again.
 	partOps int
-	// watched are the left keys of the spans whose numbers must be no lower than the backup's.
+	// watched are the left keys whose numbers must be no lower than the backup's, also outside the spans: a counter is seldom among its records.
 	watched []*pb.Span
 	// answers says that the node must be told that there are no counters.
 	answers bool
@@ -215,7 +215,7 @@ func (r *liveRestore) chosenKeys(ctx context.Context) ([]*pb.Span, error) {
 	spans = keys.Clip(spans, &pb.Span{Start: []byte{0}}) // the lowest key, so that no cut leaves a span without any
 	leave = keys.Union(leave, keys.LeftBySettings(policy.Settings, r.plan.IgnoreAlwaysLeave))
 	r.result.Left = spansOf(keys.Common(spans, leave))
-	r.watched = keys.Common(spans, keys.Repair{Leave: leave, IgnoreAlwaysLeave: r.plan.IgnoreAlwaysLeave}.Watched(policy.Settings))
+	r.watched = keys.Repair{Leave: leave, IgnoreAlwaysLeave: r.plan.IgnoreAlwaysLeave}.Watched(policy.Settings)
 	r.answers = r.plan.NoCounters && policy.Allows(pb.GateCounters)
 	switch spans = keys.Subtract(spans, leave); {
 	case len(spans) == 0:

@@ -34,7 +34,7 @@ that is two writers who both drew it. `TestOfRacingPutsOfOneNumberOnlyOneCommits
 | Logged in each range, as a freeze is | Exact from one timestamp on. But it needs a job that reaches every range, a record that splits, and a wait for ranges that are down, for a setting that changes once. |
 | **In the leader's evaluator, by the settings that its node last heard** | Chosen. Every path already goes through it: one range, a prepare, a group. A refusal is the branch's own error, so it counts only if that branch is taken. |
 
-The price is that a node which has not heard the declaration does not enforce it. The command waits for the live nodes, and the next section catches what slips through.
+The price is that a node which has not heard the declaration does not enforce it. The command first waited only for the live nodes, [which was too little](bugs/declaration-returned-before-it-held.md). It now succeeds only once all have saved it, and the next section catches what slips through before that.
 A cluster without counters pays one length test for each transaction. With some, each written key is compared with each prefix, and a blind put to a counter reads it, as an add does.
 The refusal is `INVALID`, like an add to text. `REFUSED` was the first choice, but clients take that for a failed rewind, and every path already treats `INVALID` as final.
 
@@ -47,6 +47,7 @@ The refusal is `INVALID`, like an add to text. `REFUSED` was the first choice, b
 - **Raising it in the rewind** would make a marker write a key that it leaves. A restore is ordinary transactions, so it has `--raise-counters`.
 - **Which keys.** Watching every `--leave` would refuse a person who leaves a balance on purpose. But until counters are declared, `--leave` is how one names them, so then it is watched.
 - **Which transactions.** With a filter, all that it chooses, since a script often deletes the counter and the rows in separate transactions. Without one, only those that wrote in the spans, or one tenant's deletion would block every other's rewind.
+- **Three ways round it** were found by an independent trial: [a discarded transaction, an earlier rewind, and a restore's spans](bugs/repairs-revived-records-above-their-counter.md).
 
 The coordinator asks beside each round of reading, from where it last stopped. Left keys are not fenced, so a deletion in the last round's few milliseconds is missed, as one just after the commit would be.
 Where the left keys' history has gone, it goes by what remains.
@@ -69,3 +70,16 @@ The ranges' survey of each key's last three versions, the search of JSON documen
 One hint stays. A preview advises leaving a prefix that holds most transactions only if its values are never changed, as in an outbox.
 
 Three scripts that showed the guesses' misses expected a refusal or a warning, and still get the refusal. The script for a plain rewind's `cut` transactions took `--always-leave` for an answer, so its copy also says `--no-counters`. So does the copy of one other that starts its own cluster.
+
+## A second reading
+
+Someone who had not written the change compared the scripts and the tests with their earlier forms.
+
+- **The two copies are as strict.** Each adds only `--no-counters` to its set-up, and its counter stays merely left.
+- **The three scripts about the guesses tested nothing any more,** since an undeclared cluster refuses every repair. Their copies now declare the counters, or leave those of other forms, and demand that the repair commits and repeats no number.
+  One counts down. Each of its draws lowers a left number, so its repair is refused, and that alone is accepted.
+- **The removed tests** were about the guesses. Tests of the refusal and of declared counters replace them, for the command, the client and the console.
+- **The checkers are stricter:** the simulator's and the black-box test's no longer excuse a refusal that blames a counter. But their mixed workloads declare none, so counters meet faults only in tests of their own.
+
+It also ran an upgrade from 0.5.0 with a list to leave. Before cluster version 6 a repair still leaves a deleted counter deleted, as 0.5.0 does, since old ranges cannot answer the question.
+After it, the old command could neither lower a counter nor get such a repair through. Its preview under `--ignore-always-leave` shows a counter set back, which the node then leaves or refuses.

@@ -71,6 +71,17 @@ func TestALeftNumberThatTheDamageDeletedIsRaisedFirst(t *testing.T) {
 	s.run("ebb scan --all").prints("invoice/t7/1\t100\n")
 }
 
+func TestARestoreIsRefusedForANumberOutsideItsSpans(t *testing.T) {
+	t.Parallel()
+	s, _ := startWithRoot(t, t.TempDir(), devcluster.Options{Nodes: 1})
+	s.run("ebb settings --always-leave counter/; ebb txn add counter/t7 3 put invoice/t7/1 100 add counter/t8 5; ebb backup run $ROOT/b")
+	s.run("ebb txn del-prefix invoice/t7/ del counter/t7; ebb erase --key counter/t8 --reason asked --yes")
+	const restore = "ebb restore $ROOT/b --prefix invoice/t7/ --at latest --yes"
+	s.exits(2, restore).says(`"counter/t7" from 3 to 0`, "--raise-counters").lacks("counter/t8")
+	s.run("%s --raise-counters", restore)
+	s.run("ebb scan --all").prints("counter/t7\t3\ninvoice/t7/1\t100\n")
+}
+
 func TestARefusalDoesNotNameAnotherTenantsNumber(t *testing.T) {
 	t.Parallel()
 	s := startSecure(t)
@@ -78,6 +89,18 @@ func TestARefusalDoesNotNameAnotherTenantsNumber(t *testing.T) {
 	s.run("ebb txn --tag bad --force put own/invoice wrong del foreign/next")
 	s.exits(2, "ebb rewind --prefix own/ --only-tag bad --yes --token-file token").says("deleted or lowered a number").lacks("foreign")
 	s.run("ebb add foreign/next 3; ebb rewind --prefix own/ --only-tag bad --yes --token-file token").lacks("foreign")
+}
+
+func TestADeclarationSaysWhichNodeHasNotHeardIt(t *testing.T) {
+	t.Parallel()
+	s, c := startWith(t, devcluster.Options{Nodes: 3})
+	c.Kill(2)
+	s.exits(7, "ebb settings --counters n/").says("is recorded", "not confirmed")
+	s.run("ebb settings").says("n/")
+	if err := c.Restart(2); err != nil {
+		t.Fatal(err)
+	}
+	s.run("ebb settings --counters n/ --timeout 1m")
 }
 
 func TestCountersAreMovedAhead(t *testing.T) {

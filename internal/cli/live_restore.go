@@ -39,7 +39,7 @@ It appears at one timestamp, which has room for about 10,000 of the backup's key
 unless you add --in-parts. It then goes through the keys in order, and each part appears at a timestamp of its own.
 If it is interrupted it exits with 7. Run the same command with --resume ID to finish it.
 
-It leaves counters as a rewind does. If one in SPANS is lower than the backup's, it is refused without --raise-counters.
+It leaves counters as a rewind does. If any is lower than the backup's, it is refused without --raise-counters.
 
 ` + backupURLHelp + "\n" + spansHelp + "\n" + timeHelp + ` For the backup's last moment, type --at latest.`,
 		Example: `  ebb restore /mnt/backups/billing --prefix tenant/42/ --at "2027-01-05 14:00" --dry-run

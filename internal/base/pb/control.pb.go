@@ -1395,7 +1395,9 @@ type Control_Publish struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Unless this is set, a user may have lost a right. Each node must then confirm, or be known to refuse every user
 	// until it has heard.
-	KeepsRights   bool `protobuf:"varint,2,opt,name=keeps_rights,json=keepsRights,proto3" json:"keeps_rights,omitempty"`
+	KeepsRights bool `protobuf:"varint,2,opt,name=keeps_rights,json=keepsRights,proto3" json:"keeps_rights,omitempty"`
+	// Every node must confirm, however long it has been silent. Since cluster version 6.
+	Everywhere    bool `protobuf:"varint,3,opt,name=everywhere,proto3" json:"everywhere,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1433,6 +1435,13 @@ func (*Control_Publish) Descriptor() ([]byte, []int) {
 func (x *Control_Publish) GetKeepsRights() bool {
 	if x != nil {
 		return x.KeepsRights
+	}
+	return false
+}
+
+func (x *Control_Publish) GetEverywhere() bool {
+	if x != nil {
+		return x.Everywhere
 	}
 	return false
 }
@@ -1646,7 +1655,7 @@ const file_control_proto_rawDesc = "" +
 	"\x06orders\x18\x02 \x03(\v2\r.ebb.v1.OrderR\x06orders\x12!\n" +
 	"\x04meta\x18\x03 \x01(\v2\r.ebb.v1.RouteR\x04meta\x12\x16\n" +
 	"\x06resend\x18\x04 \x01(\bR\x06resend\x12$\n" +
-	"\x05epoch\x18\x82\x01 \x01(\v2\r.ebb.v1.EpochR\x05epoch\"\xab\b\n" +
+	"\x05epoch\x18\x82\x01 \x01(\v2\r.ebb.v1.EpochR\x05epoch\"\xcb\b\n" +
 	"\aControl\x12-\n" +
 	"\x05nudge\x18\x01 \x01(\v2\x15.ebb.v1.Control.NudgeH\x00R\x05nudge\x126\n" +
 	"\vshare_epoch\x18\x82\x01 \x01(\v2\x12.ebb.v1.ShareEpochH\x00R\n" +
@@ -1671,9 +1680,12 @@ const file_control_proto_rawDesc = "" +
 	"\x04call\x18\x01 \x01(\x06R\x04call\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\rR\x04node\x1a-\n" +
 	"\x06Survey\x12#\n" +
-	"\revery_replica\x18\x01 \x01(\bR\feveryReplica\x1a2\n" +
+	"\revery_replica\x18\x01 \x01(\bR\feveryReplica\x1aR\n" +
 	"\aPublish\x12!\n" +
-	"\fkeeps_rights\x18\x02 \x01(\bR\vkeepsRightsJ\x04\b\x01\x10\x02\x1a9\n" +
+	"\fkeeps_rights\x18\x02 \x01(\bR\vkeepsRights\x12\x1e\n" +
+	"\n" +
+	"everywhere\x18\x03 \x01(\bR\n" +
+	"everywhereJ\x04\b\x01\x10\x02\x1a9\n" +
 	"\fCompareUsers\x12)\n" +
 	"\aedition\x18\x01 \x01(\v2\x0f.ebb.v1.EditionR\aedition\x1a\x1f\n" +
 	"\aReserve\x12\x14\n" +

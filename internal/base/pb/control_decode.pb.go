@@ -325,6 +325,8 @@ func (m *Control_Publish) decode(data []byte, borrow bool) error {
 		switch d.field {
 		case 2:
 			m.KeepsRights = d.varint() != 0
+		case 3:
+			m.Everywhere = d.varint() != 0
 		default:
 			d.unknown(&m.unknownFields)
 		}

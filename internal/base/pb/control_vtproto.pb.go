@@ -296,6 +296,7 @@ func (m *Control_Publish) CloneVT() *Control_Publish {
 	}
 	r := new(Control_Publish)
 	r.KeepsRights = m.KeepsRights
+	r.Everywhere = m.Everywhere
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1396,6 +1397,16 @@ func (m *Control_Publish) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Everywhere {
+		i--
+		if m.Everywhere {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.KeepsRights {
 		i--
 		if m.KeepsRights {
@@ -2371,6 +2382,9 @@ func (m *Control_Publish) SizeVT() (n int) {
 	var l int
 	_ = l
 	if m.KeepsRights {
+		n += 2
+	}
+	if m.Everywhere {
 		n += 2
 	}
 	n += len(m.unknownFields)

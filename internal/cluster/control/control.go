@@ -97,6 +97,8 @@ func (c *Controller) Handle(ctx context.Context, req *pb.Request) (*pb.Response,
 		return &pb.Response{Result: &pb.Response_Status{Status: status}}, err
 	case req.GetReplaceKeepers() != nil:
 		return &pb.Response{}, l.Steward.Replace(ctx, req.GetReplaceKeepers().Off)
+	case req.GetControl().GetPublish().GetEverywhere():
+		return &pb.Response{}, l.confirmEverywhere(ctx)
 	case req.GetControl().GetPublish().GetKeepsRights():
 		return &pb.Response{}, l.confirm(ctx)
 	case req.GetControl().GetPublish() != nil:

@@ -61,6 +61,16 @@ func (l *leader) confirm(ctx context.Context) error {
 	return err
 }
 
+// confirmEverywhere is publish, but fails unless each node has saved the records. It is for a rule that no lease bounds:
+// a node that is silent may still lead ranges, or come to lead them before it hears.
+func (l *leader) confirmEverywhere(ctx context.Context) error {
+	_, silent, err := l.announce(ctx, true)
+	if len(silent) > 0 {
+		return pb.Errorf(pb.Code_CONFLICT, "%s not confirmed it", nodesHave(silent))
+	}
+	return err
+}
+
 // revoke is publish, but fails unless no node can go by earlier users any more. A later call goes on waiting where it left off.
 func (l *leader) revoke(ctx context.Context) error {
 	records, silent, err := l.announce(ctx, true)

@@ -22,12 +22,7 @@ func init() {
 	serveInTask[pb.Request_GetPolicy](func(m *member, ctx context.Context, _ *pb.Request) (*pb.Response, error) {
 		return m.currentPolicy(ctx), nil
 	})
-	serveInTask[pb.Request_Configure](func(m *member, ctx context.Context, req *pb.Request) (*pb.Response, error) {
-		if err := m.publish(ctx, m.records.For(req.Call).Configure(ctx, req.GetConfigure())); err != nil {
-			return nil, err
-		}
-		return m.currentPolicy(ctx), nil
-	})
+	serveInTask[pb.Request_Configure]((*member).configure)
 	serveInTask[pb.Request_PutPin](func(m *member, ctx context.Context, req *pb.Request) (*pb.Response, error) {
 		pin, err := m.putPin(ctx, req, req.GetPutPin())
 		return &pb.Response{Result: &pb.Response_Pin{Pin: pin}}, err
@@ -55,6 +50,19 @@ func (m *member) publish(ctx context.Context, err error) error {
 		_ = m.announce(ctx, &pb.Control_Publish{KeepsRights: true})
 	}
 	return err
+}
+
+func (m *member) configure(ctx context.Context, req *pb.Request) (*pb.Response, error) {
+	err := m.records.For(req.Call).Configure(ctx, req.GetConfigure())
+	if err == nil && len(req.GetConfigure().GetCounters()) > 0 { // a node that has not heard of them lets a write lower them
+		err = m.putInForce(ctx, &pb.Control_Publish{KeepsRights: true, Everywhere: true})
+	} else {
+		err = m.publish(ctx, err)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return m.currentPolicy(ctx), nil
 }
 
 func (m *member) announce(ctx context.Context, how *pb.Control_Publish) error {

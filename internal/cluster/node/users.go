@@ -142,14 +142,22 @@ func (m *member) changeUser(ctx context.Context, req *pb.Request) (*pb.Response,
 	if err != nil {
 		return nil, err
 	}
-	publish := &pb.Control_Publish{KeepsRights: !req.MayRevoke()}
-	for err = m.announce(ctx, publish); pb.Is(err, pb.Code_CONFLICT) && m.rt.Remaining(ctx) > announceTime && sched.Sleep(ctx, m.rt, idlePoll); {
-		err = m.announce(ctx, publish)
-	}
-	if err != nil {
-		return nil, pb.Errorf(pb.Code_UNKNOWN_OUTCOME, "the change is recorded, but may not be in force on every node yet: %v", err)
+	if err := m.putInForce(ctx, &pb.Control_Publish{KeepsRights: !req.MayRevoke()}); err != nil {
+		return nil, err
 	}
 	return resp, nil
+}
+
+// putInForce announces a change that is recorded, until the nodes have confirmed it or the time is up.
+func (m *member) putInForce(ctx context.Context, how *pb.Control_Publish) error {
+	err := m.announce(ctx, how)
+	for pb.Is(err, pb.Code_CONFLICT) && m.rt.Remaining(ctx) > announceTime && sched.Sleep(ctx, m.rt, idlePoll) {
+		err = m.announce(ctx, how)
+	}
+	if err != nil {
+		return pb.Errorf(pb.Code_UNKNOWN_OUTCOME, "the change is recorded, but may not be in force on every node yet: %v", err)
+	}
+	return nil
 }
 
 func (m *member) recordUser(ctx context.Context, req *pb.Request) (*pb.Response, error) {

@@ -26,6 +26,20 @@ type Numbers struct {
 	Rule  *pb.Rule
 	// It looks at the writes in (After, At].
 	After, At int64
+	// Discarded, if the rule discards transactions, are their sorted timestamps, as from Plan.Discarded. Only those are then asked about.
+	Discarded []int64
+}
+
+// Discarded returns the timestamps of the transactions that go although the filter does not choose them, in order, as of the last Solve.
+func (p *Plan) Discarded() (times []int64) {
+	if !p.discards() {
+		return nil
+	}
+	for n := range p.exceptions.all() {
+		times = append(times, p.transactionOf(n).at)
+	}
+	slices.Sort(times)
+	return times
 }
 
 // maxLowered is how many are returned, the lowest keys first.
@@ -51,7 +65,7 @@ func (e *Env) LoweredNumbers(ctx context.Context, n Numbers) ([]*pb.LoweredNumbe
 		return err
 	}
 	q := &pb.PlanQuery{LoweredNumbers: true, To: n.After}
-	if n.Rule.Selective() {
+	if n.Rule.Selective() && n.Discarded == nil {
 		q.Rule = n.Rule
 	}
 	for {
@@ -69,7 +83,12 @@ func (e *Env) LoweredNumbers(ctx context.Context, n Numbers) ([]*pb.LoweredNumbe
 
 // chosenAmong keeps the lowered numbers that are a repair's concern. Without a filter, those are in its spans, or by a transaction that also wrote there.
 func (e *Env) chosenAmong(ctx context.Context, n Numbers, all []*pb.LoweredNumber) ([]*pb.LoweredNumber, error) {
-	if n.Rule.Selective() {
+	if n.Discarded != nil {
+		return slices.DeleteFunc(slices.Clone(all), func(s *pb.LoweredNumber) bool {
+			_, found := slices.BinarySearch(n.Discarded, s.At)
+			return !found
+		}), nil
+	} else if n.Rule.Selective() {
 		return all, nil
 	}
 	wroteInSpans := map[int64]bool{}

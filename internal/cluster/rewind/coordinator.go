@@ -49,6 +49,8 @@ type coordinator struct {
 	matched bool
 	// numbers is what remains to be asked about the numbers that the job leaves.
 	numbers repair.Numbers
+	// discardsChecked is how far that has been asked of the transactions that it discards.
+	discardsChecked int64
 	// plan is a selective rewind's, and staged names the attempt of which the ranges may have pieces.
 	plan    *repair.Plan
 	staged  *pb.Stage

@@ -28,10 +28,39 @@ func (p *previews) lowered(ctx context.Context, req *pb.PreviewRewind, spans []*
 	n := numbersOf(job, spans, p.settingsForPreview(ctx))
 	n.At = req.At
 	found, err := p.plans.LoweredNumbers(ctx, n)
+	if err == nil && len(found) == 0 && len(n.Watched) > 0 && req.Rule.GetDependents() == pb.Rule_UNDO && req.Rule.Selective() {
+		spec := repair.Spec{Spans: req.Spans, Leave: req.Leave, To: req.To, Rule: req.Rule, Later: p.later}
+		err = p.withPlan(ctx, spec, req.At, func(ctx context.Context, plan *repair.Plan) (err error) {
+			found, err = loweredByDiscarded(ctx, p.plans, n, plan)
+			return err
+		})
+	}
 	if err != nil || len(found) == 0 {
 		return &pb.PreviewResult{}, err
 	}
 	return &pb.PreviewResult{LoweredNumbers: found, Refusal: keys.LoweredRefusal(job.Rule.GetUndoes() != 0)}, nil
+}
+
+// loweredByDiscarded asks about the transactions that a solved plan discards. They revive records as chosen ones do, but no range can tell them by itself.
+func loweredByDiscarded(ctx context.Context, plans *repair.Env, n repair.Numbers, plan *repair.Plan) ([]*pb.LoweredNumber, error) {
+	if n.Discarded = plan.Discarded(); len(n.Discarded) == 0 || n.Discarded[len(n.Discarded)-1] <= n.After {
+		return nil, nil
+	}
+	return plans.LoweredNumbers(ctx, n)
+}
+
+// checkDiscarded refuses the job for the transactions that its plan discards up to a timestamp. Each call goes on from the last that passed.
+func (c *coordinator) checkDiscarded(ctx context.Context, at int64) error {
+	n := c.numbers
+	n.After, n.At = max(c.job.To, c.discardsChecked), at
+	found, err := loweredByDiscarded(ctx, c.plans, n, c.plan)
+	if err != nil {
+		return err
+	} else if len(found) > 0 {
+		return keys.LoweredRefusal(false)
+	}
+	c.discardsChecked = at
+	return nil
 }
 
 // checkNumbers refuses the job for what has been written up to a timestamp. Each call goes on from the last that passed.

@@ -169,6 +169,9 @@ func (c *coordinator) catchUp(ctx context.Context, attempt uint64) error {
 		if checking.Wait(); err != nil || lowered != nil {
 			return cmp.Or(c.voidingAudit(err), lowered)
 		}
+		if err := c.checkDiscarded(ctx, at); err != nil {
+			return err
+		}
 		if !located {
 			c.plan.Locate(ctx)
 			located = true

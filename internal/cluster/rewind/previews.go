@@ -177,7 +177,17 @@ func (p *previews) answer(ctx context.Context, req *pb.PreviewRewind) (*pb.Previ
 	if list, err := p.storedExceptions(ctx, req.GetView().GetPreview(), spec, req.At); list != nil || err != nil {
 		return &pb.PreviewResult{Exceptions: list}, err
 	}
-	kept := p.hold(spec, req.At)
+	var result *pb.PreviewResult
+	err := p.withPlan(ctx, spec, req.At, func(ctx context.Context, plan *repair.Plan) (err error) {
+		result, err = p.answerFrom(ctx, req, plan)
+		return err
+	})
+	return result, err
+}
+
+// withPlan calls use with a solved plan, which it makes unless one is kept.
+func (p *previews) withPlan(ctx context.Context, spec repair.Spec, at int64, use func(context.Context, *repair.Plan) error) error {
+	kept := p.hold(spec, at)
 	defer p.release(kept, spec.Rule.Selective())
 	defer func() { route.NoteErased(ctx, kept.erased.Spans()) }()
 	ctx = route.WithErased(ctx, &kept.erased)
@@ -186,7 +196,7 @@ func (p *previews) answer(ctx context.Context, req *pb.PreviewRewind) (*pb.Previ
 			return kept.plan, nil
 		}
 		plan := repair.NewPreview(p.plans, spec)
-		err := plan.Advance(ctx, req.At)
+		err := plan.Advance(ctx, at)
 		if err == nil {
 			err = plan.Solve(ctx)
 		}
@@ -198,9 +208,15 @@ func (p *previews) answer(ctx context.Context, req *pb.PreviewRewind) (*pb.Previ
 		kept.plan = plan
 		return plan, nil
 	})
-	result := new(pb.PreviewResult)
-	switch {
-	case err != nil:
+	if err != nil {
+		return err
+	}
+	return use(ctx, plan)
+}
+
+func (p *previews) answerFrom(ctx context.Context, req *pb.PreviewRewind, plan *repair.Plan) (result *pb.PreviewResult, err error) {
+	result = new(pb.PreviewResult)
+	switch search := req.GetSearch(); {
 	case search != nil:
 		if result, err = plan.TakenBack(ctx, req.At, search); err == nil {
 			result.Account = plan.Account().CloneVT()

@@ -43,7 +43,7 @@ func (p *page) loweredNumbers(q *pb.PlanQuery) error {
 
 // loweredByWrites returns the chosen writes in force that took a number from above its present one. With a filter, it returns only the worst.
 func loweredByWrites(c *chain.Chain, q *pb.PlanQuery) (found []*pb.LoweredNumber) {
-	now, filter := valueOf(c), q.Rule.GetFilter()
+	now, filter := c.Current(), q.Rule.GetFilter()
 	v := c.Base
 	for i := range c.Writes {
 		w, before := &c.Writes[i], v
@@ -55,6 +55,9 @@ func loweredByWrites(c *chain.Chain, q *pb.PlanQuery) (found []*pb.LoweredNumber
 			found = append(found, lowered(w.At, before, now))
 		}
 	}
+	if filter.Empty() {
+		found = append(found, loweredBySwitches(c, q.To, now)...)
+	}
 	slices.SortStableFunc(found, func(a, b *pb.LoweredNumber) int { return cmp.Compare(b.Was, a.Was) })
 	if filter.Empty() {
 		return found[:min(len(found), maxLoweringsOfKey)]
@@ -62,25 +65,29 @@ func loweredByWrites(c *chain.Chain, q *pb.PlanQuery) (found []*pb.LoweredNumber
 	return found[:min(len(found), 1)]
 }
 
+// loweredBySwitches returns the rewinds after a timestamp that took a number from above its present one. One without a filter
+// reverses those, and so brings back the records that they took with it. It leaves the chain as it was before them.
+func loweredBySwitches(c *chain.Chain, after int64, now chain.Value) (found []*pb.LoweredNumber) {
+	for at := c.LastSwitch(); at > after; at = c.LastSwitch() {
+		c.Writes = c.Writes[:c.After(at)]
+		v := c.Current()
+		c.Reopen(at)
+		if before := c.Current(); isBelow(v, before) && isBelow(now, before) {
+			found = append(found, lowered(at, before, now))
+		}
+	}
+	return found
+}
+
 // loweredByUndo returns what an undo would itself do to a key, if that lowers it. It goes by the key alone.
 func loweredByUndo(c *chain.Chain, q *pb.PlanQuery) []*pb.LoweredNumber {
-	before := valueOf(c)
+	before := c.Current()
 	c.Assign(q.To, q.Rule)
 	chain.Guess(c.Writes)
 	if after := c.Replay(q.To); isBelow(after, before) {
 		return []*pb.LoweredNumber{lowered(q.Rule.Undoes, before, after)}
 	}
 	return nil
-}
-
-func valueOf(c *chain.Chain) chain.Value {
-	v := c.Base
-	for i := range c.Writes {
-		if w := &c.Writes[i]; w.On {
-			v.Apply(w.Kind, w.At, w.Number, false)
-		}
-	}
-	return v
 }
 
 // isBelow reports whether a key has lost a number. An absent one counts as 0, as it does for an add.
