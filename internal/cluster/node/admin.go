@@ -22,7 +22,9 @@ func init() {
 	serveInTask[pb.Request_GetPolicy](func(m *member, ctx context.Context, _ *pb.Request) (*pb.Response, error) {
 		return m.currentPolicy(ctx), nil
 	})
-	serveInTask[pb.Request_Configure]((*member).configure)
+	serveInTask[pb.Request_Configure](func(m *member, ctx context.Context, req *pb.Request) (*pb.Response, error) {
+		return configure(ctx, m, req)
+	})
 	serveInTask[pb.Request_PutPin](func(m *member, ctx context.Context, req *pb.Request) (*pb.Response, error) {
 		pin, err := m.putPin(ctx, req, req.GetPutPin())
 		return &pb.Response{Result: &pb.Response_Pin{Pin: pin}}, err
@@ -52,10 +54,10 @@ func (m *member) publish(ctx context.Context, err error) error {
 	return err
 }
 
-func (m *member) configure(ctx context.Context, req *pb.Request) (*pb.Response, error) {
+func configure(ctx context.Context, m *member, req *pb.Request) (*pb.Response, error) {
 	err := m.records.For(req.Call).Configure(ctx, req.GetConfigure())
 	if err == nil && len(req.GetConfigure().GetCounters()) > 0 { // a node that has not heard of them lets a write lower them
-		err = m.putInForce(ctx, &pb.Control_Publish{KeepsRights: true, Everywhere: true})
+		err = putInForce(ctx, m, &pb.Control_Publish{KeepsRights: true, Everywhere: true})
 	} else {
 		err = m.publish(ctx, err)
 	}

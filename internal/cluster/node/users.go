@@ -142,14 +142,14 @@ func (m *member) changeUser(ctx context.Context, req *pb.Request) (*pb.Response,
 	if err != nil {
 		return nil, err
 	}
-	if err := m.putInForce(ctx, &pb.Control_Publish{KeepsRights: !req.MayRevoke()}); err != nil {
+	if err := putInForce(ctx, m, &pb.Control_Publish{KeepsRights: !req.MayRevoke()}); err != nil {
 		return nil, err
 	}
 	return resp, nil
 }
 
 // putInForce announces a change that is recorded, until the nodes have confirmed it or the time is up.
-func (m *member) putInForce(ctx context.Context, how *pb.Control_Publish) error {
+func putInForce(ctx context.Context, m *member, how *pb.Control_Publish) error {
 	err := m.announce(ctx, how)
 	for pb.Is(err, pb.Code_CONFLICT) && m.rt.Remaining(ctx) > announceTime && sched.Sleep(ctx, m.rt, idlePoll) {
 		err = m.announce(ctx, how)

@@ -26,12 +26,12 @@ type Numbers struct {
 	Rule  *pb.Rule
 	// It looks at the writes in (After, At].
 	After, At int64
-	// Discarded, if the rule discards transactions, are their sorted timestamps, as from Plan.Discarded. Only those are then asked about.
+	// Discarded, if the rule discards transactions, are their sorted timestamps, as from the function Discarded. Only those are then asked about.
 	Discarded []int64
 }
 
 // Discarded returns the timestamps of the transactions that go although the filter does not choose them, in order, as of the last Solve.
-func (p *Plan) Discarded() (times []int64) {
+func Discarded(p *Plan) (times []int64) {
 	if !p.discards() {
 		return nil
 	}

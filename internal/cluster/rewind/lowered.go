@@ -43,7 +43,7 @@ func (p *previews) lowered(ctx context.Context, req *pb.PreviewRewind, spans []*
 
 // loweredByDiscarded asks about the transactions that a solved plan discards. They revive records as chosen ones do, but no range can tell them by itself.
 func loweredByDiscarded(ctx context.Context, plans *repair.Env, n repair.Numbers, plan *repair.Plan) ([]*pb.LoweredNumber, error) {
-	if n.Discarded = plan.Discarded(); len(n.Discarded) == 0 || n.Discarded[len(n.Discarded)-1] <= n.After {
+	if n.Discarded = repair.Discarded(plan); len(n.Discarded) == 0 || n.Discarded[len(n.Discarded)-1] <= n.After {
 		return nil, nil
 	}
 	return plans.LoweredNumbers(ctx, n)
