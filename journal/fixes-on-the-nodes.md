@@ -17,7 +17,7 @@ An invoice has about 300 bytes and three versions. These are processor times fro
 | Parse and compare them, and edit one | 5, later 3 | |
 | **A preview** | 6 to 10 | 0.8 to 1.3 s |
 | Check its version at the leader | 4 | |
-| Log, apply and flush it on three replicas | 17 | |
+| Log, apply and flush it on three replicas | 20 | |
 | **A commit, which reads it again** | 35 to 41 | 4.4 to 5.1 s |
 | **A commit by two-phase commit, one invoice at a time** | 490 | 61 s |
 
@@ -83,9 +83,19 @@ I had guessed that smaller batches would ease the p99. They changed nothing. Dur
 
 Parsing a version by comparing it with the one before took the rule from 4.5–5.3 µs a key to 2.9–3.2 µs, by itself.
 
+In `Fix/across`, each bad transaction has one invoice and adds to a balance in another range.
+
+| Its small transactions | Invoices | Commit, s | A get's p99, ms | An update's |
+|---|---|---|---|---|
+| Count as traffic, 16 at a time for each request (one run, on a busy host) | 200,000 | 17 | 59 | 96 |
+| The same, 3 at a time | 80,000 | 8.2–14 | 6.0–9.1 | 10–17 |
+| **Give way as batches do, 16 at a time** | 80,000 | 4.3–4.6 | 9.0–10 | 15–20 |
+
+That is 18,000 a second, so three million would take nearly three minutes. The preview of 80,000 takes 0.5 s, and raises a get's p99 four to seven times.
+
 ## What is left
 
-- **Transactions across ranges commit one by one.** ACROSS The coordinator holds about a kilobyte for each, so it refuses more than fit in a third of its memory. [Staging them in bulk](drafts.md) would replace this commit, and keep the planning.
+- **Transactions across ranges commit one by one.** Each has a lock and a decision of its own. The coordinator holds about a kilobyte for each, so it refuses more than fit in a third of its memory. [Staging them in bulk](drafts.md) would replace this commit, and keep the planning.
 - A condition over a batch's whole span would save the leader's 4 µs, but would fail whenever a neighbour of sparse damage was written.
 - A busy balance's history is read again for each request of groups that added to it.
 - A range has one request at a time, so a fix of one large range uses one core.

@@ -89,9 +89,9 @@ func (l *loop) lineFor(q *replica.Request) *line {
 }
 
 // isBatch leaves out a transaction that depends on what it has read, since it would lose more races for waiting.
-// A fix can afford that.
+// A fix can afford that, until it claims a turn. Even its small transactions come by the million.
 func isBatch(t *pb.Txn, writes int) bool {
-	return len(t.Then) >= writes && (len(t.Conditions)+len(t.Reads) == 0 || pb.FixOfTag(t.Tag) != 0)
+	return len(t.Then) >= writes && len(t.Conditions)+len(t.Reads) == 0 || t.Claim == 0 && pb.FixOfTag(t.Tag) != 0
 }
 
 func (l *line) add(q *replica.Request, now time.Duration) {
