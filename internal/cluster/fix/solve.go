@@ -7,6 +7,7 @@ import (
 
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/base/rows"
 	"github.com/ebbkv/ebb/internal/storage/revert"
 )
 
@@ -61,6 +62,8 @@ func concerns(c *pb.FixClaim) bool { return c.State == pb.FixClaim_FREE || c.Sta
 
 // add takes a key, and returns how many more bytes the solver holds.
 func (s *solver) add(k keyRead) (grown int64) {
+	// If a rewind has come since the fix wrote the key, its group may no longer seem to go.
+	s.account.First, s.account.Last = rows.Earlier(s.account.First, k.Done), max(s.account.Last, k.Done)
 	if c := k.Claims[0]; len(k.Claims) == 1 && c.Count == 1 {
 		s.addAlone(k, c)
 		return 0

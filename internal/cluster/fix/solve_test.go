@@ -108,3 +108,14 @@ func TestDraftStaysWithinItsFix(t *testing.T) {
 		}
 	}
 }
+
+func TestOwnWriteIsOnRecordThoughItsTransactionNowStays(t *testing.T) {
+	written, rewound := keyWith("a", 2, 1), keyWith("b", 2, 1)
+	written.Done, rewound.Claims[0].State = 70, pb.FixClaim_OFF
+	s := &solver{account: new(pb.FixAccount)}
+	s.add(written)
+	s.add(rewound)
+	if s.solve(true); s.account.First != 70 || s.account.Last != 70 {
+		t.Errorf("the account is %v", s.account)
+	}
+}

@@ -1,0 +1,9 @@
+# A fix miscounts if a rewind comes between a lost answer and its repeat (open)
+
+**Found by** `TestFixesInStorms`, in one storm of 240. A fix had written a key after the last write that its record showed. No value was wrong.
+
+**Cause.** A node committed a group, and its answer was lost. A rewind then took the chosen transaction back in another key. The repeated request counts a group that is done by working it out again, and now found none.
+
+**Fix.** Any version of the fix's own now counts towards the record's first and last times. The counts of what it fixed and kept can still be off by such groups. Exact ones would need each version to name its group's members.
+
+**Test.** `TestOwnWriteIsOnRecordThoughItsTransactionNowStays`. The storms check the counts only in runs without rewinds or erasures.
