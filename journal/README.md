@@ -214,6 +214,7 @@ as it was when it was written, and may use older names. [The manual](../README.m
 - [three-hundred-nodes](three-hundred-nodes.md): The goal's load and its incident on 300 nodes.
 - [rehearsal-on-thirty-machines](rehearsal-on-thirty-machines.md): What 42 nodes showed before the large run.
 - [cost-of-the-fixes](cost-of-the-fixes.md): What the fixes after 0.4.0 cost in speed, availability and formats.
+- [cost-on-twelve-nodes](cost-on-twelve-nodes.md): Why twelve nodes cost more in 0.5.0 than in 0.4.0, and what would win it back.
 - [cost-of-the-features](cost-of-the-features.md): What timekeepers and the features of 0.4.0 cost ordinary requests.
 - [runs-on-one-machine](runs-on-one-machine.md): The first release's benchmarks, with their commits.
 - [runs-on-many-machines](runs-on-many-machines.md): The first release's runs on up to 180 machines.
