@@ -29,7 +29,7 @@ type absences struct {
 	space    *diskSpace
 
 	backlog *backlog.Backlog
-	// missed is when each range with a backlog last had a silent voter.
+	// missed is when each range with a backlog last had a silent voter while no erasure waited.
 	missed map[uint64]time.Duration
 	// givenUp has the ranges whose backlog was dropped while a voter needed it. That voter needs a snapshot, so there is no use in keeping more.
 	givenUp map[uint64]bool
@@ -162,11 +162,8 @@ func (a *absences) trimBacklog() {
 
 func (a *absences) trimBacklogOf(r *replica.Replica) {
 	id := r.Range().Id
-	var brief time.Duration
-	if a.holdsUpScrub.Load() {
-		brief = a.catchUpTime() // or a stall every few seconds would put the erasure off for ever
-	}
-	if _, known := a.missed[id]; !known || r.Group().Away() > brief {
+	// Were each silence to start the wait again, a node that kept stalling or restarting would put an erasure off for ever.
+	if _, known := a.missed[id]; !known || r.Group().Away() > 0 && !a.holdsUpScrub.Load() {
 		a.missed[id] = a.leases.Now()
 	}
 	switch after, ok := a.lacked(r); {
