@@ -132,7 +132,7 @@ func previewWarnsAndPins(t *testing.T) (prompt bool) {
 	preview, err := s.Preview(ctx, client.RewindPlan{Spans: []client.Span{client.Key(s.key(0))}, To: good, OnlyTag: "bad", Dependents: client.CutTransactions})
 	s.ok(err)
 	want := []client.WarningKind{client.StillWriting, client.CutsTransactions}
-	if prompt = preview.At.Time().Sub(preview.Total.LastWrite.Time()) < 5*time.Second; !prompt {
+	if prompt = preview.At.Time().Sub(preview.Total.LastWrite.Time()) <= 5*time.Second; !prompt {
 		want = want[1:]
 	}
 	s.same([]any{kinds(preview.Warnings), pins()}, []any{want, 1})

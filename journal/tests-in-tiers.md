@@ -53,7 +53,7 @@ These hold a real limit, for which a count would be a weaker test.
 | `declareLost` in `test/operations` | Repeated after any error | Only after the advice to start the nodes that are down |
 | A line of `TestTrustAllAfterAPowerCut` | Repeated until it passed | Only after exit code 1 with "which is running" |
 | `TestPreviewWarnsAndPins` | A slow round passed without its warning | Such a round must lack the warning, and does not end the test |
-| `TestCatchingUpOnSmallWrites` | Logged memory and bytes | Wants the peak within `--memory`, and at most 1.5 times the missed values sent. Earlier runs sent 1.25 times. It has not been run since. |
+| `TestCatchingUpOnSmallWrites` | Logged memory and bytes | Wants the peak within `--memory`, and at most 1.5 times the missed values sent. Earlier runs sent 1.25 times. It now passes with 1.22 times, and a peak of 1,095 MiB of 2,048. |
 
 The purges that timed out under stalls were [the product's fault](bugs/stalls-put-off-a-purge.md).
 
@@ -87,7 +87,33 @@ From an empty build cache, compiling, vetting and linking add 790. So two cores 
 | Draw by the product's source, and fail on any miss | Built first. The third fault ever drawn was not caught in hundreds of seeds. |
 | Twelve steady faults, twelve drawn, and a failure if one of the first or half of the second are missed | Chosen. Each miss is printed, and `make long` fails on any. |
 
-A sample of 80 then found two that are not caught: "going on from before a snapshot that had to wait" and "split: a snapshot without the span deletes that have yet to arrive". Neither has been looked into.
+A sample of 80 then found two that are not caught: "going on from before a snapshot that had to wait" and "split: a snapshot without the span deletes that have yet to arrive". Both are caught again: see [the second reading](#a-second-reading).
 At that rate, failing on any drawn fault would refuse one change in four, and failing on half of them fewer than one in a million.
 
 The cheap causes of a miss are now found at every change: `go test ./test/planted` checks the types of each faulty file, and that each fault's test exists. That takes about 10 s for them all.
+
+## A second reading
+
+Someone who wrote none of this compared each change with release 0.5.0. They read the replacements, and did not plant the table's faults again.
+
+| What | Verdict |
+|---|---|
+| `TestRetriesFindTheirReceiptsAmongAMillion` | Looser: a search that compares pointers or copies the list met no nil. The 3 s are back beside the nil pointers, as the thread's CPU time. |
+| The four that use `allocs.Of` | The same limits. As strict while those calls start no goroutine. |
+| Those in virtual time, and `TestYieldLetsInputIn` | The same or tighter limits. They no longer fail for slow code, as said above. |
+| The three retries | Stricter. Each repeats in fewer cases, and asserts as much. |
+| `TestPreviewWarnsAndPins` | Stricter, but it differed from the product at exactly 5 s. Mended. |
+| `TestCatchingUpOnSmallWrites` | Run once, and passed. It has the tag `long`, so CI does not run it. It counts all loopback traffic, so it must run alone. |
+| Seeds | Every `tier.Size` has the old number as its full one. |
+| The gate | Every old check is in a lane, and no file of tests gained the tag `long` but the searches of two new models. Each mark is on one test of a name that no other has. The three tools were skipped before too. Names that are gone were not traced one by one. By their names they are of counters, older releases and mended known issues. |
+
+**What still depends on the machine.** Outside the tests that run alone, a search found no tight limit of time or memory. The loose ones are waits of 30 s and more, and the 15 s that a stop may take in `test/limits/full_linux_test.go`. A mark would drop that test from CI, since the tests that run alone are built without `long`. A search cannot find a call's own timeout, so a stall of seconds can still fail a test of processes.
+
+**The two missed faults.** Neither was a hole in the product.
+
+| Fault | Why it was missed | Now |
+|---|---|---|
+| A snapshot during a division | The scenario searched the snapshot's pieces for a record, and pieces had come to be compressed. It could not fail. | It decompresses them, and also wants to find the range's records, so that another change of format fails it. |
+| Going on from before a snapshot | Every transfer now begins by asking the receiver what it has. So the fault cost a question, and no longer the second copy that the scenario counted. | It counts transfers of ranges just copied: 6 or 7 with the fault, and none in 100 seeds without. |
+
+We first guessed that the division ended before the snapshot began. A trace showed the snapshot leaving 40 ms after the split.

@@ -85,14 +85,20 @@ func manySnapshots(t *testing.T, bytes int, sturdy bool) {
 
 		var free time.Duration
 		began, copies, longest := map[uint64]time.Duration{}, 0, time.Duration(0)
+		rangeOf, copied, askedAgain := map[uint64]uint64{}, map[uint64]bool{}, 0
 		c.network.Sturdy = sturdy
 		c.network.Divert = func(_, _ string, message any) (time.Duration, bool) {
 			req, _ := message.(*pb.Request)
 			chunk := req.GetSnapshotChunk()
+			if chunk.GetBackfill() != nil && copied[chunk.Range.Id] {
+				askedAgain++
+			}
 			if chunk.GetBytes() >= uint64(bytes) {
+				rangeOf[chunk.Stream] = chunk.Range.Id
 				began[chunk.Stream] = c.world.Now()
 			} else if at, ok := began[chunk.GetStream()]; ok && chunk.GetLast() {
 				copies, longest = copies+1, max(longest, c.world.Now()-at)
+				copied[rangeOf[chunk.Stream]] = true
 			}
 			if size := len(chunk.GetData()); size > 0 {
 				free = max(free, c.world.Now()) + time.Duration(size)*time.Second/(64<<10)
@@ -103,6 +109,10 @@ func manySnapshots(t *testing.T, bytes int, sturdy bool) {
 		c.within(30*time.Second, "the receiver to catch up", func() error { return c.caughtUp(receiver, busy...) })
 		if sturdy && (copies != len(large) || longest > 3*time.Second) {
 			c.fail("scenario", "%d ranges were copied %d times, which took up to %v each", len(large), copies, longest)
+		}
+		// A leader that forgot how far a snapshot went would find its log too short, and ask the receiver.
+		if sturdy && askedAgain > 0 {
+			c.fail("scenario", "the sender began %d transfers of ranges that it had just copied", askedAgain)
 		}
 	})
 }

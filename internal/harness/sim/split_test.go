@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/klauspost/compress/s2"
+
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/harness/sim/check"
 )
@@ -97,18 +99,26 @@ func TestSnapshotJustAfterASplitOfManySpanDeletes(t *testing.T) {
 		c.write("k")
 		heal := c.isolate(c.replicasOf("k")[2])
 		before := c.eraseAfterManySpanDeletes()
-		division := append(binary.BigEndian.AppendUint64([]byte{1}, c.routeOf("k").Range.Id), "v\x00"...)
+		records := binary.BigEndian.AppendUint64([]byte{1}, c.routeOf("k").Range.Id)
+		division := slices.Concat(records, []byte("v\x00"))
 		var sent []byte
 		c.network.Divert = func(_, _ string, message any) (time.Duration, bool) {
 			req, _ := message.(*pb.Request)
-			sent = append(sent, req.GetSnapshotChunk().GetData()...)
+			data := req.GetSnapshotChunk().GetData()
+			if req.GetSnapshotChunk().GetCompressed() {
+				var err error
+				if data, err = s2.Decode(nil, data); err != nil {
+					c.fail("scenario", "a piece of a snapshot: %v", err)
+				}
+			}
+			sent = append(sent, data...)
 			return 0, false
 		}
 		c.eventually("a split", func() error { return c.admin.split("f") })
 		heal()
 		c.driver.Sleep(5 * time.Second)
-		if c.network.Divert = nil; len(sent) == 0 || bytes.Contains(sent, division) {
-			c.fail("scenario", "the snapshots have %d bytes, or were taken before the records were divided", len(sent))
+		if c.network.Divert = nil; !bytes.Contains(sent, records) || bytes.Contains(sent, division) {
+			c.fail("scenario", "the snapshots' %d bytes show none of the range's records, or were taken before the records were divided", len(sent))
 		}
 		c.repairBeneathTheErasure(before)
 	})

@@ -2,7 +2,11 @@ package replica
 
 import (
 	"fmt"
+	"runtime"
 	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
@@ -25,7 +29,10 @@ func TestRetriesFindTheirReceiptsAmongAMillion(t *testing.T) {
 	for i, d := range others {
 		d.Decision, others[i] = nil, nil
 	}
-	found := 0
+	// A search that only compares pointers would not. It shows in this thread's CPU time, which leaves out any wait for a core.
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	began, found := threadTime(t), 0
 	for i := receipts; i > receipts-retries; i-- {
 		r.Submit(NewRequest(&pb.Request{Op: &pb.Request_Txn{Txn: txn(i)}}, 2*h.mono, func(resp *pb.Response) {
 			if found++; resp.GetTxn().GetAt() != int64(i) {
@@ -39,6 +46,17 @@ func TestRetriesFindTheirReceiptsAmongAMillion(t *testing.T) {
 	if h.turn(); found != retries {
 		t.Errorf("%d of %d retries were answered", found, retries)
 	}
+	if took := threadTime(t) - began; took > 3*time.Second {
+		t.Errorf("the retries took %v of CPU", took)
+	}
+}
+
+func threadTime(t *testing.T) time.Duration {
+	var now unix.Timespec
+	if err := unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &now); err != nil {
+		t.Fatal(err)
+	}
+	return time.Duration(now.Nano())
 }
 
 func TestReleasedFreezeKeepsNoKeysAndStillWins(t *testing.T) {
