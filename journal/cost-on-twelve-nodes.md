@@ -2,10 +2,10 @@
 
 **Problem.** On twelve nodes the billing mix had cost about 168 µs an operation in 0.4.0 (`92e4fd0d`) and 217 in 0.5.0 (`8a50ef5f`). Three nodes had changed little. The fixes between them are mostly one commit, so there was nothing to bisect.
 
-**Finding.** There are two causes. Run in turn, the releases differ by 12%, and not 29%.
+**Finding.** There are two causes. Run in turn again, the releases' medians differ by 12%, where they had by 29%.
 
 1. A current read [waits for every voter](bugs/reverted-leader-acts-before-it-notices.md) in a cluster of over three nodes, which nearly doubles the pings and echoes. That costs 4 to 16%.
-2. One of four smaller changes makes threads sleep a quarter more often, and costs about 8%. The spacing of writes is the likeliest.
+2. A busy connection [asks the kernel for its round trip](fewer-packets-in-a-queue.md) every 50 ms, in `socket.RoundTrips`, by an ordinary system call. Such a call wakes the runtime's monitor thread, which the rest of the request path takes care to leave asleep. **The same call made raw saves 9 to 14%,** and brings the threads' sleeps back to those of 0.4.0. The monitor is inferred from that, and was not traced.
 
 Neither has been changed yet.
 
@@ -27,6 +27,11 @@ go run -C bench . -systems ebb -runs 1 -scale 0.1 -step 2s 12x2/billing/steady
 | 2 | A quorum's echo is enough | 181, 173, 178 | 1.80, 1.86, 1.84 | 1.53, 1.44, 1.48 |
 | 2 | No spacing of writes, `catchUp`, echo for reads of the past, or round for a slow voter | 169, 171, 174 | **1.44, 1.49, 1.44** | 1.59, 1.53, 1.61 |
 | 2 | A round alone confirms every read, with no safety checks | 167, 162, 156 | 1.85, 1.76, 1.74 | **2.61, 2.64, 2.65** |
+| 3 | 0.5.0 | 214, 207, 195 | 1.92, 1.94, 1.88 | 1.85, 1.68, 1.63 |
+| 3 | No spacing of writes | 212, 189, 190 | 1.57, 1.45, 1.61 | 1.84, 1.67, 1.59 |
+| 3 | **Spacing, with a raw `getsockopt`** | **185, 182, 177** | 1.42, 1.49, 1.44 | 1.75, 1.61, 1.61 |
+
+The raw call cannot really be cheaper than none, so the last two rows show the noise, and about 8% is the safer figure. The two causes were never removed together.
 
 `f765f1c6` has the divided replica, the new decoder and the check of counters, and is no dearer than 0.5.0. On three nodes it cost 129, 121 and 119 µs, against 158, 118 and 111.
 
@@ -49,13 +54,14 @@ The simulator's fleet had about 200 ranges, 4,167 calls a second a node, a fifth
 
 ## Winning it back
 
-- Find which of the four adds the sleeps.
+- Make the call in `RoundTrips` raw. It never sleeps, and no behaviour changes. A test that counts ordinary calls on the request path would keep the next one out.
 - [Reads by round](reads-by-round.md) would replace both pings. Its unchecked form saved 13% on twelve nodes, and made a get 1 ms slower. That is probably because the round is put off to the beat before a batch, which a waiting read should forbid. It would then make more rounds, and save less.
 - Rounds are over half of the packets on twelve nodes, since up to 32 nodes each asks all six timekeepers itself. [Relays or a bare quorum](fewer-packets.md#trials) each saved 7 to 8% before, and should be tried again once reads go by round.
 - Asking only a quorum again is no option. It brings back the stale read from a reverted leader.
 
 ## Wrong guesses
 
-- I took the second ping for the whole cause, since it alone explains why three nodes were spared. The simulator agreed, but it has no sockets or threads. Only the count of sleeps showed another.
+- I took the second ping for the whole cause, since it explains why three nodes were spared. The simulator agreed, but it has no sockets or threads. Only the count of sleeps showed another.
 - I expected the rounds for writes to stand in for the second voter at no cost. A rough trial of that found a round leaving with few of the turns that ping, and saved no packet.
 - I suspected rounds for voters that take over 5 ms. The simulator makes none at this load.
+- I had read the spacing of writes as free, since it asks so seldom and leaves no gap on a calm network. The cost is in what the question wakes.
