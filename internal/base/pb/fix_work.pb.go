@@ -219,9 +219,8 @@ type StoredDraft struct {
 	Pieces  uint32 `protobuf:"varint,3,opt,name=pieces,proto3" json:"pieces,omitempty"`
 	Expires int64  `protobuf:"varint,4,opt,name=expires,proto3" json:"expires,omitempty"`
 	User    string `protobuf:"bytes,5,opt,name=user,proto3" json:"user,omitempty"`
-	// The fixes that have applied it, which are all one user's.
-	Jobs      []uint64 `protobuf:"varint,6,rep,packed,name=jobs,proto3" json:"jobs,omitempty"`
-	AppliedBy string   `protobuf:"bytes,7,opt,name=applied_by,json=appliedBy,proto3" json:"applied_by,omitempty"`
+	// The fixes that have applied it.
+	Jobs []uint64 `protobuf:"varint,6,rep,packed,name=jobs,proto3" json:"jobs,omitempty"`
 	// When its first piece was stored.
 	Begun         int64 `protobuf:"varint,8,opt,name=begun,proto3" json:"begun,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -298,13 +297,6 @@ func (x *StoredDraft) GetJobs() []uint64 {
 		return x.Jobs
 	}
 	return nil
-}
-
-func (x *StoredDraft) GetAppliedBy() string {
-	if x != nil {
-		return x.AppliedBy
-	}
-	return ""
 }
 
 func (x *StoredDraft) GetBegun() int64 {
@@ -555,17 +547,15 @@ const file_fix_work_proto_rawDesc = "" +
 	"\x05draft\x18\x01 \x01(\v2\r.ebb.v1.DraftR\x05draft\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12\x12\n" +
 	"\x04data\x18\x03 \x01(\fR\x04data\x12\"\n" +
-	"\x05spans\x18\x04 \x03(\v2\f.ebb.v1.SpanR\x05spans\"\xd7\x01\n" +
+	"\x05spans\x18\x04 \x03(\v2\f.ebb.v1.SpanR\x05spans\"\xbe\x01\n" +
 	"\vStoredDraft\x12#\n" +
 	"\x05draft\x18\x01 \x01(\v2\r.ebb.v1.DraftR\x05draft\x12\x14\n" +
 	"\x05bytes\x18\x02 \x01(\x04R\x05bytes\x12\x16\n" +
 	"\x06pieces\x18\x03 \x01(\rR\x06pieces\x12\x18\n" +
 	"\aexpires\x18\x04 \x01(\x03R\aexpires\x12\x12\n" +
 	"\x04user\x18\x05 \x01(\tR\x04user\x12\x12\n" +
-	"\x04jobs\x18\x06 \x03(\x04R\x04jobs\x12\x1d\n" +
-	"\n" +
-	"applied_by\x18\a \x01(\tR\tappliedBy\x12\x14\n" +
-	"\x05begun\x18\b \x01(\x03R\x05begun\"\xbd\x01\n" +
+	"\x04jobs\x18\x06 \x03(\x04R\x04jobs\x12\x14\n" +
+	"\x05begun\x18\b \x01(\x03R\x05begunJ\x04\b\a\x10\b\"\xbd\x01\n" +
 	"\aFixWork\x12&\n" +
 	"\x05query\x18\x01 \x01(\v2\x10.ebb.v1.FixQueryR\x05query\x12\x0e\n" +
 	"\x02at\x18\x02 \x01(\x03R\x02at\x12\x12\n" +

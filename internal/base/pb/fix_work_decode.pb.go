@@ -80,8 +80,6 @@ func (m *StoredDraft) decode(data []byte, borrow bool) error {
 			for end := unpack(&d, wireVarint, &m.Jobs); d.before(end); {
 				m.Jobs = append(m.Jobs, d.varint())
 			}
-		case 7:
-			m.AppliedBy = d.string()
 		case 8:
 			m.Begun = int64(d.varint())
 		default:

@@ -120,7 +120,6 @@ func (m *StoredDraft) CloneVT() *StoredDraft {
 	r.Pieces = m.Pieces
 	r.Expires = m.Expires
 	r.User = m.User
-	r.AppliedBy = m.AppliedBy
 	r.Begun = m.Begun
 	if rhs := m.Jobs; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
@@ -454,13 +453,6 @@ func (m *StoredDraft) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Begun))
 		i--
 		dAtA[i] = 0x40
-	}
-	if len(m.AppliedBy) > 0 {
-		i -= len(m.AppliedBy)
-		copy(dAtA[i:], m.AppliedBy)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.AppliedBy)))
-		i--
-		dAtA[i] = 0x3a
 	}
 	if len(m.Jobs) > 0 {
 		var pksize2 int
@@ -827,10 +819,6 @@ func (m *StoredDraft) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
-	}
-	l = len(m.AppliedBy)
-	if l > 0 {
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.Begun != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Begun))

@@ -2,7 +2,6 @@ package fix
 
 import (
 	"context"
-	"fmt"
 	"slices"
 
 	"github.com/ebbkv/ebb/internal/base/keys"
@@ -10,10 +9,6 @@ import (
 	"github.com/ebbkv/ebb/internal/base/sched"
 	"github.com/ebbkv/ebb/internal/kv/route"
 )
-
-// A draft's transaction may only add, and then leaves nothing by which to tell it from another. So each has an idempotency key,
-// made of its own contents and how many equal ones precede it. Its receipt answers a coordinator that has taken over, and any
-// later fix whose draft has the same transaction.
 
 // runsAtOnce is how many of a draft's transactions are in flight.
 const runsAtOnce = 32
@@ -55,7 +50,13 @@ func (e *Env) commitDraft(ctx context.Context, s Spec, w Writer, t *Tally) error
 func (c *draftCommit) decide(ctx context.Context, i int) error {
 	t, account := &c.txns[i], new(pb.FixAccount)
 	reason := t.obstacle(c.spec.Leave, c.Erased(), func(txn int) bool { return c.at[txn] == 0 }).GetReason()
-	if reason == pb.FixReason_NO_REASON {
+	if reason != pb.FixReason_NO_REASON { // its function must not be run again if an earlier fix had no such obstacle
+		if committed, err := c.committedAt(ctx, i, t); err != nil {
+			return err
+		} else if committed != 0 {
+			reason = pb.FixReason_EARLIER_FIX
+		}
+	} else {
 		result, own, err := c.send(ctx, c.wire(i))
 		switch refusal, refused := refusalOf(err); {
 		case refused:
@@ -65,7 +66,7 @@ func (c *draftCommit) decide(ctx context.Context, i int) error {
 				reason = pb.FixReason_EARLIER_FIX
 			}
 		case err != nil:
-			return err
+			return explainExpiry(i, t, err)
 		case !result.Succeeded:
 			reason = pb.FixReason_OVERWRITTEN
 		case !own:
@@ -101,7 +102,7 @@ func (c *draftCommit) wire(i int) *pb.Txn {
 	if j := slices.IndexFunc(t.Writes, func(w *pb.Write) bool { return w.Kind != pb.Write_ADD }); j >= 0 {
 		wire.Anchor = t.Writes[j].Key // an add's key may be busy
 	}
-	wire.Idempotency = &pb.Idempotency{Key: fmt.Appendf(nil, "draft/%x/%d", t.digest, t.repeats), Digest: keys.Digest(wire)}
+	wire.Idempotency = t.idempotency(wire)
 	return wire
 }
 

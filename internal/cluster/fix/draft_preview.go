@@ -26,8 +26,8 @@ func (p *Plan) previewDraft(ctx context.Context, t *Tally) error {
 	p.whys = make([]*pb.FixConflict, len(d.txns))
 	if p.spec.Fix.Job != 0 {
 		err = p.readOutcome(ctx)
-	} else {
-		err = p.checkConditions(ctx, d, t)
+	} else if err = p.checkConditions(ctx, d, t); err == nil {
+		err = p.checkReceipts(ctx, d)
 	}
 	if err != nil {
 		return err
@@ -102,6 +102,20 @@ func (p *Plan) checkConditions(ctx context.Context, d *draft, t *Tally) error {
 			}
 		}
 		return nil
+	})
+}
+
+// checkReceipts finds the transactions that have been committed already, among those whose conditions would not show it.
+func (p *Plan) checkReceipts(ctx context.Context, d *draft) error {
+	return each(p.env.Runtime, len(d.txns), runsAtOnce, func(i int) error {
+		if p.stays(i) || !d.txns[i].needsReceipt() {
+			return nil
+		}
+		at, err := p.env.committedAt(ctx, i, &d.txns[i])
+		if at != 0 && at <= p.at {
+			p.whys[i] = &pb.FixConflict{Reason: pb.FixReason_EARLIER_FIX}
+		}
+		return err
 	})
 }
 

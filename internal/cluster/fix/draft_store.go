@@ -94,18 +94,16 @@ func makeRoomForDraft(tx *meta.Tx, user string, d *pb.Draft) error {
 }
 
 // UseDraft goes in the transaction that records the fix of a draft. It makes the draft last while that runs.
-func UseDraft(tx *meta.Tx, f *pb.Fix, user string) error {
+func UseDraft(tx *meta.Tx, f *pb.Fix) error {
 	stored, err := getDraft(tx, f.GetDraft())
 	if err != nil {
 		return err
 	} else if stored.Bytes != f.GetDraft().Bytes {
 		return errDraftGone
-	} else if len(stored.Jobs) > 0 && stored.AppliedBy != user { // a receipt is its user's own
-		return pb.Errorf(pb.Code_REFUSED, "another user has applied this draft, as fix %d, and only that user can apply what is left of it", stored.Jobs[0])
 	} else if len(stored.Jobs) == maxDraftJobs {
 		return pb.Errorf(pb.Code_LIMIT, "the draft has been applied %d times", maxDraftJobs)
 	}
-	stored.Jobs, stored.AppliedBy = append(stored.Jobs, f.Job), user
+	stored.Jobs = append(stored.Jobs, f.Job)
 	renewDraft(tx, stored)
 	return nil
 }

@@ -37,7 +37,7 @@ func (j *Jobs) record(ctx context.Context, tx *meta.Tx, plan *pb.Job, number fun
 	if plan.Fix != nil {
 		job.Fix = plan.Fix.CloneVT()
 		if job.Fix.Job = id; job.Fix.GetDraft() != nil {
-			if err := fix.UseDraft(tx, job.Fix, job.User); err != nil {
+			if err := fix.UseDraft(tx, job.Fix); err != nil {
 				return nil, err
 			}
 		}
