@@ -9,7 +9,7 @@
 **Fix.** The node refuses to start a rewind that cuts while a revert that made adds, and whose spans, time and tags may overlap it, is in force. Undoing the fix, or choosing its tag too, lifts that.
 
 **What the first fix missed.** It looked only at the start of a rewind with `--dependents cut`. A rewind that keeps transactions whole but has `--leave` for the document is as blind, and so is an undo that cuts.
-A fix could also start after the check, and the preview promised what would be refused. The check now covers those, and runs in the preview, before the fence and inside it. Other rewinds read nothing more.
+A fix could also start after the check, and the preview promised what would be refused. The check now covers those, and runs in the preview, before the fence and, [at first](cutting-rewind-listed-jobs-inside-its-fence.md), inside it. Other rewinds read nothing more.
 
 | Option | Why not |
 |---|---|

@@ -44,6 +44,9 @@ func (c *coordinator) runFix() {
 		var account *pb.FixAccount
 		err := r.checkLeft()
 		if err == nil {
+			err = r.checkBlindRewinds()
+		}
+		if err == nil {
 			account, err = r.write()
 		}
 		switch {

@@ -247,9 +247,6 @@ func (c *coordinator) decide(fenced []repair.Reading, commit int64) error {
 	if err != nil || len(fenced) > 0 {
 		err = c.solve(ctx, err)
 	}
-	if err == nil { // a fix may have started since
-		err = c.checkReversedAdds(ctx, c.plan.Spec)
-	}
 	switch {
 	case err != nil && (trouble{err: err}).final():
 		err = pb.Errorf(pb.Code_CONFLICT, "inside the fence: %v", err)
