@@ -11,7 +11,9 @@ func TestEditedDraftOfAnotherUserRepeatsNothing(t *testing.T) {
 	t.Parallel()
 	s := startSecure(t)
 	s.run("ebb users add lead >lead; ebb users grant lead history,write,rewind --all")
-	line := func(write string) string { return fmt.Sprintf(`{"read_at": "%s", "writes": [%s]}`+"\n", s.now(), write) }
+	line := func(write string) string {
+		return fmt.Sprintf(`{"read_at": "%s", "writes": [%s]}`+"\n", s.now(), write)
+	}
 	first := line(`{"add": "balance", "amount": "5"}`)
 	s.write("first.jsonl", first)
 	s.write("edited.jsonl", first+line(`{"put": "note", "value": "done"}`))
