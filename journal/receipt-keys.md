@@ -39,6 +39,29 @@ and the number was the forwarding node's, so the client's own earlier tries seem
 
 The example ledgers had relied on the old rule, and used one key for drawing a number and for issuing the invoice. Such programs now get `key_reused`, so the changelog has them changed first.
 
+## Keys from before the switch
+
+A key that was first used below version 6 is found only beside the same first written key. That was listed as a wrong answer, and looked as if a migration could end it, since old receipts last only a day.
+
+It is the rule that the manual of 0.5.0 gave for those very calls: a key "counts for one user and one first written key ... So keep the order of the writes, and do not generate that key afresh for each try".
+And programs relied on it. That release's example ledgers drew a number under a request's key, and then issued the invoice under the same key.
+
+| Option | Outcome |
+|---|---|
+| Copy the old receipts to their receipt keys | A receipt has a hash of the user and the key, so the receipt key would have to be made from that. The receipts of callers' keys, those of automatic keys and the traces all look alike, so all would be copied, and every keyed write would have to wait until that was done. |
+| For a day, ask every range before a key's first use | Receipts are ordered by anchor, so that is a scan of every range, or an index to build, for each new key. One range that is down stops all keyed writes. |
+| **Keep the old rule for old keys** | Chosen. |
+
+Cost did not decide it. **Either way of finding the receipt gives a wrong answer of its own.** A handler of 0.5.0 draws a number under the key and crashes. After the upgrade, the message comes again, and its
+invoice meets the draw's receipt. It gets `key_reused`, which tells the handler that the message has been billed, and it never is. A receipt has only a digest, so nothing tells that draw from an earlier
+invoice with another number. One of the two programs must be wrong, and the one that followed its manual should not be. A first try without writes left no receipt at all.
+
+`TestKeyFromBeforeVersion6KeepsItsRule` has that handler.
+
+Looking at this did find a real gap. A transaction function with a key is refused until its client hears of version 6, and is sent at once after that. The leader may not have heard yet, and then stored the
+receipt in the old place, where the function's next run, with another number, would not look. Such a leader now refuses, until it has heard, the two kinds of transaction that only version 6 has:
+one that forgets a failure, and one without writes.
+
 ## Marking the clients' own keys
 
 A field in the request would have reached nodes of 0.5.0, which copy unknown fields into their logs and then refuse the entry. A header would have been lost when a program resends with the key from an error.

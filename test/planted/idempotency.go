@@ -21,6 +21,9 @@ func init() {
 		{name: "a leader that has not heard of the version stops forwarding", unit: "TestScripts/idempotency", unitIn: "kv/replica", edits: []edit{
 			{"kv/replica.forwards", "r.applied.ForwardsKeys ||", "false ||"},
 		}},
+		{name: "a leader that has not heard of the version runs a transaction function", unit: "TestScripts/idempotency", unitIn: "kv/replica", edits: []edit{
+			{"kv/replica.findReceipt", "(t.Idempotency.ForgetFailure ||", "(false ||"},
+		}},
 		{name: "a snapshot leaves out the receipts", edits: []edit{
 			{"storage/mvcc.NewOutgoing", "s == User", "false"},
 		}},

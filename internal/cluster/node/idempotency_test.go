@@ -89,6 +89,26 @@ func TestCopiesApplyOnceWhileReceiptsMoveToTheirOwnKeys(t *testing.T) {
 	})
 }
 
+// Under the rule of 0.5.0, a handler could draw a number and issue the invoice with one key. It has crashed between the two.
+func TestKeyFromBeforeVersion6KeepsItsRule(t *testing.T) {
+	inLab(t, func(l *lab) {
+		machines, c := l.clusterHeldAt(pb.Version5)
+		draw := client.Txn{IdempotencyKey: "message-0", Then: []client.Write{client.Add([]byte("number"), 1)}}
+		_, err := c.Txn(ctx, draw)
+		l.must(err)
+		l.upgrade(machines[2], nil)
+		l.atVersion(c, pb.Version6)
+		l.driver.Sleep(10 * time.Second)
+
+		l.check(l.bill(c, 0, "invoice/1"), "the receipt of the draw was taken for the invoice's")
+		l.check(!l.bill(c, 0, "invoice/2"), "a use from version 6 on did not count for every first write")
+		again, err := c.Txn(ctx, draw)
+		l.check(err == nil && again.Replayed, "the draw was not found beside its own first write: %v", err)
+		l.expect(c, "number", "1")
+		l.expect(c, "owed", "1")
+	})
+}
+
 // Its other range prepares it long after its first date has expired, so it commits only if its renewals follow it.
 func TestForwardedLargeTransactionIsRenewed(t *testing.T) {
 	inLab(t, func(l *lab) {

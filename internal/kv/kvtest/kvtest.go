@@ -123,7 +123,8 @@ func (l *Line) Txn() *pb.Txn {
 		Alone: l.Flag("alone"), Claim: uint64(l.Int("claim", 0)), Yields: l.Flag("yields"), Age: l.Int("began", 0),
 	}
 	if key := l.Option("key"); key != "" {
-		defer func() { t.Idempotency = &pb.Idempotency{Key: []byte(key), Digest: keys.Digest(t)} }()
+		t.Idempotency = &pb.Idempotency{Key: []byte(key), ForgetFailure: l.Flag("forget")}
+		defer func() { t.Idempotency.Digest = keys.Digest(t) }()
 	}
 	branch := &t.Then
 	when := func(c *pb.Condition) { t.Conditions = append(t.Conditions, c) }

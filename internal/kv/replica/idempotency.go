@@ -58,6 +58,10 @@ func (r *Replica) forwards(t *pb.Txn) bool {
 
 // findReceipt is earlier for a transaction with an idempotency key.
 func (d *dedup) findReceipt(q *Request, t *pb.Txn) (result *pb.TxnResult, ok, answered bool) {
+	// Only a sender that has heard of version 6 sends these, and it counts on the receipt key.
+	if keys.HasCallersKey(t) && !t.AtReceiptKey && !d.r.forwards(t) && (t.Idempotency.ForgetFailure || len(t.Then)+len(t.Otherwise) == 0) {
+		return nil, false, q.fail(d.r.env.Window.Policy.Require(pb.GateReceiptKeys, "this use of an idempotency key"))
+	}
 	s := &q.search
 	if s.lookup == nil || s.lead != d.r.lead {
 		name := receiptName{string(keys.Anchor(t)), keys.ReceiptID(t)}
