@@ -17,6 +17,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/ebbkv/ebb/bench/documents"
 	"github.com/ebbkv/ebb/client"
 	"github.com/ebbkv/ebb/internal/harness/devcluster"
 	"github.com/ebbkv/ebb/internal/harness/drill/dataset"
@@ -56,7 +57,7 @@ func (t *trial) deepOptions() devcluster.Options {
 func (t *trial) loadDeepData(ctx context.Context, ranges int) (*deepData, error) {
 	count := t.scaled(deepInvoices)
 	d := &deepData{t: t, busy: make([]atomic.Bool, count)}
-	d.seed, d.generate, d.writes = rand.Uint64(), invoiceValue, make([]uint32, count)
+	d.seed, d.generate, d.writes = rand.Uint64(), documents.Invoice, make([]uint32, count)
 	options := t.deepOptions()
 	for n := 1; n < ranges; n++ {
 		options.SplitKeys = append(options.SplitKeys, d.key(n*count/ranges))

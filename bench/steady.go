@@ -19,6 +19,7 @@ import (
 	"github.com/prometheus/procfs"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/ebbkv/ebb/bench/documents"
 	"github.com/ebbkv/ebb/client"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/harness/drill/dataset"
@@ -117,7 +118,7 @@ func (t *trial) retained(ctx context.Context) error {
 	for _, kind := range []struct {
 		name  string
 		value func(*rand.Rand) []byte
-	}{{"random values", randomValue}, {"JSON invoices", invoiceValue}} {
+	}{{"random values", randomValue}, {"JSON invoices", documents.Invoice}} {
 		if err := errors.Join(t.overwrite(ctx, "Disk under traffic, "+kind.name, kind.value), t.stop()); err != nil {
 			return err
 		}
@@ -131,22 +132,6 @@ func randomValue(r *rand.Rand) []byte {
 		value[i] = byte(r.Uint32())
 	}
 	return value
-}
-
-// invoiceValue makes about 570 bytes, with four random ids.
-func invoiceValue(r *rand.Rand) []byte {
-	id := func() string {
-		return fmt.Sprintf("%08x-%04x-4%03x-%04x-%012x", r.Uint32(), r.IntN(1<<16), r.IntN(1<<12), r.IntN(1<<16), r.Int64N(1<<48))
-	}
-	one := func(of ...string) string { return of[r.IntN(len(of))] }
-	line := func() string {
-		return fmt.Sprintf(`{"product_id":%q,"description":%q,"quantity":%d,"unit_amount":%d,"tax_rate":%s}`,
-			id(), one("Team plan, monthly", "Extra seats", "Storage over quota", "Priority support"), 1+r.IntN(40), r.IntN(50_000), one("0.0", "0.19", "0.2"))
-	}
-	issued := time.Unix(1_700_000_000+r.Int64N(30_000_000), 0).UTC()
-	return fmt.Appendf(nil, `{"id":%q,"customer_id":%q,"number":"INV-%08d","status":%q,"currency":%q,"issued_at":%q,"due_at":%q,"total":%d,"lines":[%s,%s]}`,
-		id(), id(), r.IntN(1e8), one("draft", "open", "paid", "void"), one("USD", "EUR", "GBP"),
-		issued.Format(time.RFC3339), issued.AddDate(0, 0, 30).Format(time.RFC3339), r.IntN(1e6), line(), line())
 }
 
 // overwritten is keys whose values follow from how often each has been written.

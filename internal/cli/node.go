@@ -45,6 +45,7 @@ It logs to standard error, as JSON with --json.`,
 			}
 			config.Memory, config.Version, config.Logger = int64(memory), version(), a.nodeLogger(level)
 			config.ThinSlices = os.Getenv(devcluster.ThinSlicesVariable) != ""
+			config.Tuning.SmallChunks = os.Getenv(devcluster.SmallChunksVariable) != ""
 			if delay := os.Getenv(devcluster.ReadDelayVariable); delay != "" {
 				if config.Tuning.ReadDelay, err = time.ParseDuration(delay); err != nil {
 					return usagef("%s: %w", devcluster.ReadDelayVariable, err)

@@ -22,6 +22,10 @@ const ThinSlicesVariable = "EBB_TEST_THIN_SLICES"
 // ReadDelayVariable in a node's environment is a duration that is added to each read of its tables. It is for benchmarks.
 const ReadDelayVariable = "EBB_TEST_READ_DELAY"
 
+// SmallChunksVariable in a node's environment has it store its index of changes in chunks of about 200 changes, as a range does that
+// takes three writes a second. It is for benchmarks that write a day's history in minutes.
+const SmallChunksVariable = "EBB_TEST_SMALL_CHUNKS"
+
 // stopTimeout is how long a node gets to stop before it is killed.
 const stopTimeout = 30 * time.Second
 

@@ -58,11 +58,15 @@ func sizesFor(cfg Config) sizes {
 		}
 	}
 	engine, latest := Caches(cfg.Memory)
+	chunk := 32 << 10
+	if cfg.Tuning.SmallChunks {
+		chunk = 12 << 10
+	}
 	return sizes{
 		page: query.NodeLimits, engine: engine, cache: latest,
 		segment: 16 << 20, logLimit: 256 << 20, logKeep: 128 << 20, snapshotChunk: 1 << 20, maintenanceBudget: 2000,
 		logCache: max(cfg.Memory/32, 40<<20), getters: max(runtime.GOMAXPROCS(0), 8), scanners: min(runtime.GOMAXPROCS(0), 8), batchWrites: 32,
-		indexChunk: 32 << 10, indexTails: int(cfg.Memory / 128), listed: 32 << 10, deletion: 256 << 10, found: 2 << 20,
+		indexChunk: chunk, indexTails: int(cfg.Memory / 128), listed: 32 << 10, deletion: 256 << 10, found: 2 << 20,
 		sharedAnswers: 32, commitBytes: 256 << 10, gathered: cfg.Memory / 32,
 		intake: cfg.Memory / 16, turn: 4 << 20, largeSnapshots: max(1, int((cfg.Memory-128<<20)>>27)),
 		pagers: min(max(int(cfg.Memory>>25), 8), 64), busyAt: busyAt, budget: budget.Config{Runtime: cfg.Runtime, Cores: float64(runtime.GOMAXPROCS(0))},

@@ -47,6 +47,8 @@ type Tuning struct {
 	Zstd bool
 	// ReadDelay is added to each read of a file, so that a benchmark has a slow disk whatever the kernel has cached.
 	ReadDelay time.Duration
+	// SmallChunks lets a benchmark that writes quickly have the index of a range that is written slowly.
+	SmallChunks bool
 }
 
 const (
