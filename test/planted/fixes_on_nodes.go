@@ -14,6 +14,12 @@ func init() {
 		{name: "fix: a write that a rewind took back counts as on", scenario: "TestFixesInStorms", edits: []edit{
 			{"storage/query.noteSwitches", "= all.Writes[first+i].On", "= true"},
 		}},
+		{name: "fix: an undo brings it back after a cut", unit: "TestNoShortSequenceOfRepairsCountsAnAddTwice", unitIn: "harness/sim", edits: []edit{
+			{"cluster/rewind.judge", "case s.effect&restoresFix != 0:", "case false:"},
+		}},
+		{name: "fix: a cut of an earlier fix since the snapshot goes unseen", unit: "TestFixSeesARewindThatCutsAnEarlierFixAfterItHasBegun", unitIn: "harness/sim", edits: []edit{
+			{"storage/query.noteSwitches", "r.unsettled = w.By", "r.unsettled = nil"},
+		}},
 		{name: "fix: a draft's reads are no conditions", scenario: "TestDraftIsPreviewedAsItCommits", edits: []edit{
 			{"cluster/fix.newDraft", "append(named, t.ReadKeys...)", "named"},
 		}},

@@ -283,9 +283,7 @@ func (g *group) appendTo(t *pb.Txn) {
 	for _, k := range g.keys {
 		w, c := &pb.Write{Key: k.Key, Value: k.Value}, &pb.Condition{Target: pb.Condition_WRITTEN_AT, Key: k.Key, At: k.At}
 		switch {
-		case !k.put && k.amount == 0:
-			continue
-		case !k.put:
+		case !k.put: // even if the amounts cancel out, so that the record shows that adds were reversed
 			w.Kind, w.Value, w.Amount = pb.Write_ADD, nil, -k.amount
 			c.Target, c.End, c.At, c.ButForAdds = pb.Condition_UNCHANGED_SINCE, keys.Point(k.Key).End, k.asOf, true
 		case !k.Exists:
@@ -308,7 +306,7 @@ func (g *group) count(a *pb.FixAccount, at int64) {
 			writes = append(writes, aPut)
 		case k.put:
 			writes = append(writes, aDelete)
-		case k.amount != 0:
+		default:
 			writes = append(writes, anAdd)
 		}
 		if k.put {

@@ -56,6 +56,8 @@ type coordinator struct {
 	staged  *pb.Stage
 	counted counted
 	unseen  unseen
+	// objection is what the fixes had against the job in its latest round.
+	objection objection
 	// interrupt ends the planning or the fencing under way.
 	interrupt atomic.Pointer[context.CancelFunc]
 

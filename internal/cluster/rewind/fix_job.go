@@ -29,6 +29,8 @@ type fixRun struct {
 	owned atomic.Int64
 	// unanswered is the latest expiry of a request that may still be writing.
 	unanswered int64
+	// cleared says that checkRivals has passed. Later jobs find this one.
+	cleared bool
 }
 
 func (c *coordinator) runFix() {
@@ -43,8 +45,9 @@ func (c *coordinator) runFix() {
 		}
 		var account *pb.FixAccount
 		err := r.checkLeft()
-		if err == nil {
-			err = r.checkBlindRewinds()
+		if err == nil && !r.cleared {
+			err = r.checkRivals()
+			r.cleared = err == nil
 		}
 		if err == nil {
 			account, err = r.write()

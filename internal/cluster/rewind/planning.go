@@ -108,9 +108,6 @@ func (c *coordinator) workOut(ctx context.Context, attempt uint64) error {
 	if err == nil {
 		err = c.checkUnseen(ctx)
 	}
-	if err == nil {
-		err = c.checkReversedAdds(ctx, repair.Spec{Spans: c.spans, Leave: c.job.Leave, To: c.job.To, Rule: c.job.Rule})
-	}
 	if err == nil && c.job.Rule.Selective() {
 		err = c.catchUp(ctx, attempt)
 	} else if err == nil {
@@ -162,12 +159,15 @@ func (c *coordinator) catchUp(ctx context.Context, attempt uint64) error {
 	}
 	return c.untilQuick(func() error {
 		c.cfg.Clock.Forward(max(c.plan.At(), c.job.To))
-		var lowered error
-		at, checking := c.cfg.Clock.Now(), sched.NewGroup(c.rt) // beside the reading, so that it adds no round trip
+		var lowered, unlisted error
+		at, checking, listing := c.cfg.Clock.Now(), sched.NewGroup(c.rt), sched.NewGroup(c.rt) // beside the reading, so that they add no round trip
 		checking.Go(func() { lowered = c.checkNumbers(ctx, at) })
-		err := c.solve(ctx, c.plan.Advance(ctx, at))
-		if checking.Wait(); err != nil || lowered != nil {
-			return cmp.Or(c.voidingAudit(err), lowered)
+		listing.Go(func() { unlisted = c.checkReversedAdds(ctx) })
+		err := c.plan.Advance(ctx, at)
+		listing.Wait()
+		err = c.solve(ctx, err)
+		if checking.Wait(); err != nil || lowered != nil || unlisted != nil {
+			return cmp.Or(c.voidingAudit(err), lowered, unlisted)
 		}
 		if err := c.checkDiscarded(ctx, at); err != nil {
 			return err
@@ -221,7 +221,7 @@ func (c *coordinator) solve(ctx context.Context, err error) error {
 	if c.plan.AwaitsMending() && c.waitsForMending() {
 		return errMending
 	}
-	if refusal := c.plan.Refusal(c.job.MaxDiscards); refusal != nil {
+	if refusal := cmp.Or(c.plan.Refusal(c.job.MaxDiscards), c.objection.to(c.plan.Account())); refusal != nil {
 		return refusal
 	}
 	return c.refuseDrift()

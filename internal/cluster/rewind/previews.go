@@ -244,7 +244,7 @@ func (p *previews) describe(ctx context.Context, req *pb.PreviewRewind, plan *re
 		summing.Go(func() { summary, unsummed = plan.Summary(ctx) })
 	}
 	if result.Refusal == nil {
-		result.Refusal = p.previewReversedAdds(ctx, plan.Spec)
+		result.Refusal = p.previewReversedAdds(ctx, plan.Spec).to(result.Account)
 	}
 	err := p.noteOldHistory(ctx, req, result)
 	summing.Wait()

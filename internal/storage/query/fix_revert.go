@@ -33,6 +33,10 @@ type reverter struct {
 	// writes are those of past that are on, from the first that is chosen, and origins has their indexes in past.
 	writes  []revert.Write
 	origins []int
+	// unsettled is another fix, if one of its writes has been switched since the snapshot. The job's checks did not see that.
+	unsettled *chain.Writer
+	// lastOff is the index in past of the latest put or deletion that is off, or 0.
+	lastOff int
 }
 
 type pastWrite struct {
@@ -117,7 +121,7 @@ func (r *reverter) judge(c *mvcc.Cursor) (fixed, error) {
 // read fills past, and returns what lies beneath it. It leaves out all from the fix's own write on.
 func (r *reverter) read(c *mvcc.Cursor, k *pb.FixKey) (base pastWrite, _ error) {
 	const versionsPerYield = 256
-	r.past, r.values = r.past[:0], r.values[:0]
+	r.past, r.values, r.unsettled, r.lastOff = r.past[:0], r.values[:0], nil, 0
 	rewound, upTo, v := false, r.request.At, c.Newest()
 	for newest := true; ; v, newest = c.Before(v), false {
 		s := c.Load(v)
@@ -168,7 +172,15 @@ func (r *reverter) noteSwitches(c *mvcc.Cursor, upTo int64) (base pastWrite) {
 		}
 	}
 	for i := range min(len(r.past), len(all.Writes)-first) { // the chain is empty if reading it has failed the page
-		r.past[i].On = all.Writes[first+i].On
+		w := &r.past[i]
+		if w.On = all.Writes[first+i].On; !w.On && w.Kind != chain.Add {
+			r.lastOff = i
+		}
+		if all.LastSwitch() > r.query.Fix.At {
+			if id := pb.FixOfTag(w.By.Tag); id != 0 && id != r.query.Fix.Job && all.LastSwitchOf(w.At) > r.query.Fix.At {
+				r.unsettled = w.By
+			}
+		}
 	}
 	return r.hold(pastWrite{}, c.Load(c.Holding(value)))
 }
@@ -214,10 +226,14 @@ func (r *reverter) gather(key []byte, base pastWrite) (value []byte, exists, who
 // decide completes a key's claims and its result, and reports whether any claim goes.
 func (r *reverter) decide(key []byte, k *pb.FixKey, base pastWrite) (changes bool) {
 	value, exists, whole := r.gather(key, base)
-	if !whole {
+	if !whole || r.unsettled != nil {
+		why := &pb.FixConflict{Reason: pb.FixReason_TOO_LARGE, Detail: "the key's history is too long"}
+		if whole {
+			why = &pb.FixConflict{Reason: pb.FixReason_EARLIER_FIX, ByTag: r.unsettled.Tag, ByUser: r.unsettled.User}
+		}
 		for _, claim := range k.Claims {
 			if claim.State != pb.FixClaim_OFF {
-				claim.State, claim.Why = pb.FixClaim_HELD, &pb.FixConflict{Reason: pb.FixReason_TOO_LARGE, Detail: "the key's history is too long"}
+				claim.State, claim.Why = pb.FixClaim_HELD, why
 			}
 		}
 		return false
@@ -255,6 +271,8 @@ func (r *reverter) staysItself(key []byte, i int) pb.FixReason {
 	switch w := &r.past[r.origins[i]]; {
 	// Only a fix that puts all of a transaction's documents keeps every later one from reversing its adds again.
 	case w.Kind == chain.Add && (w.Count == 1 || r.query.Rule.Dependents == pb.Rule_CUT || len(r.rule.Fields) > 0):
+		return pb.FixReason_ONLY_ADDS
+	case w.Kind == chain.Add && r.origins[i] < r.lastOff: // an undo could bring that write back between the add and its opposite
 		return pb.FixReason_ONLY_ADDS
 	case r.stays != nil && r.stays(r.unit(key, &w.Write), w.At):
 		return pb.FixReason_WITH_TRANSACTION
