@@ -205,6 +205,9 @@ func (f Fixes) prepare(ctx context.Context, plan FixPlan, hold holder) (p prepar
 	if err := plan.check(); err != nil {
 		return p, err
 	}
+	if err := f.checkVersion(ctx); err != nil {
+		return p, err
+	}
 	if plan.Draft != nil {
 		if plan, err = f.store(ctx, plan); err != nil {
 			return p, err
@@ -239,6 +242,19 @@ func (f Fixes) prepare(ctx context.Context, plan FixPlan, hold holder) (p prepar
 	}
 	p.pin, _ = holdRepair(ctx, hold, choice, start.Spans, p.leave, int64(from)) // without one, the ranges decide
 	return p, nil
+}
+
+// checkVersion refuses a fix before an older node can, which would only say that it does not understand.
+func (f Fixes) checkVersion(ctx context.Context) error {
+	if open, err := f.c.reached(ctx, pb.GateFix); open || err != nil {
+		return err
+	}
+	// That node may only be late to hear of it.
+	resp, err := f.c.ask(ctx, &pb.Request{Op: &pb.Request_GetPolicy{GetPolicy: &pb.GetPolicy{}}})
+	if err != nil {
+		return err
+	}
+	return failure(ctx, resp.GetPolicy().Require(pb.GateFix, "a fix"))
 }
 
 // checkReadable refuses a time of old values, or of a draft, as a read would. Before the cluster began, every row would seem absent.

@@ -82,7 +82,12 @@ func (c *Client) commit(ctx context.Context, t *pb.Txn) (*pb.TxnResult, error) {
 	if err := cmp.Or(keys.CheckTxn(t), keys.CheckOrder(t.Then), keys.CheckOrder(t.Otherwise)); err != nil {
 		return nil, failure(ctx, err)
 	}
-	t.Force = t.Force || c.force
+	if t.Force || c.force { // it means nothing until counters can be declared, and an older node would refuse it
+		var err error
+		if t.Force, err = c.reached(ctx, pb.GateCounters); err != nil {
+			return nil, err
+		}
+	}
 	result, err := c.router.Txn(ctx, t)
 	return result, failure(ctx, err)
 }

@@ -47,13 +47,42 @@ forms load whatever the version. The archives of killed nodes in `test/stored` r
 Five conversions had each grown a loop of its own, in the store, the controller and three services. They are now rows of one table in
 `node/migrations.go`, with one loop. Readers of old formats stay where they are, since they convert nothing.
 
+## Tried on real processes
+
+Three nodes of 0.5.0 went to this build one by one, two of them back, and then all forward. Meanwhile six callers sent keyed transactions and resent them to any node, both builds read one named feed in turn,
+and both ran rewinds, backups, live restores, pins and freezes through each node. In two runs, of 11,103 and 9,621 transactions, each was stored once, was in the feed once, and gave its first answer again.
+
+| Tried | Outcome |
+|---|---|
+| 0.5.0 restores a backup that new nodes made at version 5, and the reverse | Whole, with the receipts. |
+| 0.5.0 restores a backup of version 6 | Refused, for its version or an unknown setting. A live restore of its keys works. |
+| A node goes back at version 6 | It exits and names the disk format. One that was stopped before it heard of the version starts, and the others refuse it. Both rejoin with the new build. |
+| A recovery | Refused while a node of 0.5.0 remains. Once it is allowed, the version rises in its course. |
+
+| New field | Why no node of 0.5.0 acts on it or stores it |
+|---|---|
+| `Txn.force` | Log entries and locks are built field by field, without it. An old leader refused a client's, so a forced write failed or not by who led its range. The client now leaves it out below version 6. |
+| `Idempotency.first_sent` | Only a fix sets it. A fix that reached an old node was refused as not understood, and now gets the gate's words from the client. |
+| `Error.first_use` | It is only in answers, whose unknown fields are ignored. |
+| `RecordRestore.no_counters` | The client sets it only at version 6. |
+| `ErasedKeys.count_from`, `Policy.forgotten`, `RecoveredRange.unconfirmed_from` | Only a recovery stores them. In the moment before the version rises, they can be in a folder of format 3, which 0.5.0 would refuse for the unknown field. That moment was read from the code, and not tried. |
+
+An old node checks for unknown fields only on clients' connections, which the HTTP API uses too. The console and etcd's protocol use the node's own. Today they send nothing new without a gate.
+But a console that could start a fix would have had an old node run it as a rewind, so the client's check of the version is more than a better message.
+
 ## Tests that went with their gates
 
 | Test | Why |
 |---|---|
-| Four in `test/upgrade`, two in `client`, one each in `rewind` and `transport` | They were about clients of 0.3.0 or 0.4.0, or their nodes beside new ones. |
+| Three in `test/upgrade`, two in `client`, one each in `rewind` and `transport` | They were about clients of 0.3.0 or 0.4.0, or their nodes beside new ones. |
 | `TestNothingIsCarriedBelowVersion4`, `TestASearchThatIsRefusedNamesNoKey` | Locks are always carried, and span deletes always paged. |
-| `TestSlowFencingGetsTheTimeThatItsPaceCallsFor` | It wanted a second attempt, which an extended fence no longer needs. `TestSlowFencingCommitsInItsFirstAttempt` has the same load. |
+
+A second reading found that two of those that went were about more than the refused releases, and they are back:
+
+- `TestSlowFencingGetsTheTimeThatItsPaceCallsFor` was dropped because an extended fence needs no second attempt. But only progress extends one. It now has ranges that are all silent at first, and fails without `coordinator.needed`.
+- `TestAPlanMeansTheSameToNodesOfBothReleases` is a property of any two neighbouring releases, and how a plan leaves counters has changed since 0.5.0. It now runs against that, and on past version 6.
+
+The parts of two others that still apply, about a resend after the settings have changed, are in that test and in `httpapi/resend_rewind_test.go`.
 
 `TestLeaderWidensLargePins` moved to `node` with its migration, as `TestUpgradeWidensLargePins`. It lost the pin that arrives under a running leader, which only a node of 0.2.0 could store,
 and the listing that times out, since the migration no longer reads that listing.

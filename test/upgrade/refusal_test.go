@@ -112,6 +112,16 @@ func TestNodeCanGoBackUntilTheVersionRises(t *testing.T) {
 	s.wantFolderRefused(0)
 }
 
+// The nodes of 0.5.0 would refuse either request for its unknown fields.
+func TestNewCommandsBeforeTheVersionRises(t *testing.T) {
+	s := startRelease(t, release5, 1)
+	s.next.run("put", "k", `{"n":1}`, "--force", "--tag", "bad") // no counter can have been declared
+	fix := []string{"fix", "--key", "k", "--only-tag", "bad", "--revert", "--no-counters", "--yes"}
+	s.next.wantFailure("needs cluster version 6", fix...)
+	s.next.wantFailure("needs cluster version 6", append(fix, "--no-preview")...)
+	s.old.want(`{"n":1}`, "get", "k")
+}
+
 func (s *site) awaitLog(node int, words string) {
 	s.t.Helper()
 	eventually(s.t, func() error {

@@ -4,6 +4,7 @@ package pb
 //
 // Whatever a node of the last release would misread, refuse or apply differently needs one: a field of a request, a command in a
 // range's log, a stored record. Code asks Policy.Allows or Policy.Require with the feature's gate, and never names the version.
+// An older node refuses a client's unknown fields, but ignores a node's, and the console and etcd's protocol send as a node.
 // When the oldest supported release has the version, the gate is deleted, with the code that ran while it was shut.
 type Gate uint32
 

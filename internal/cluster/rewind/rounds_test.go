@@ -31,14 +31,17 @@ func TestSlowArmingGetsMoreTime(t *testing.T) {
 }
 
 // fenceInTurn lets each range take an attempt's fence only some time after the range before.
-func (c *cluster) fenceInTurn(each time.Duration) {
+func (c *cluster) fenceInTurn(each time.Duration) { c.fenceLate(0, each) }
+
+// fenceLate is fenceInTurn after a time in which no range takes its fence.
+func (c *cluster) fenceLate(silence, each time.Duration) {
 	began := map[uint64]time.Duration{}
 	c.before = func(req *pb.Request) {
 		l := req.GetPrepare().GetLock()
 		r := c.rangeOf(slices.Concat(l.GetSpans(), req.GetProbe().GetSpans(), req.GetResolve().GetSpans(), req.GetPage().GetSpans())[0].Start)
 		if r.refusal = nil; l != nil {
 			attempt := l.Fence.Attempt
-			if began[attempt] = cmp.Or(began[attempt], c.world.Now()); c.world.Now() < began[attempt]+each*time.Duration(r.Id) {
+			if began[attempt] = cmp.Or(began[attempt], c.world.Now()); c.world.Now() < began[attempt]+silence+each*time.Duration(r.Id) {
 				r.refusal = errDown
 			}
 		}
@@ -52,6 +55,16 @@ func TestSlowFencingCommitsInItsFirstAttempt(t *testing.T) {
 		c.fenceInTurn(each)
 		job := c.wantEnd(c.start(1, span(0, ranges)), pb.Job_DONE)
 		c.check(job.Attempt == 1 && len(job.Setbacks) == 0, "it did not commit at once: %v", job)
+	})
+}
+
+// No range answers for longer than maxStretch alone allows, so there is no progress that could extend an attempt.
+func TestSlowFencingGetsTheTimeThatItsPaceCallsFor(t *testing.T) {
+	const ranges = 999
+	simulate(t, 1, ranges, func(c *cluster) {
+		c.fenceLate(maxStretch*basePatience+400*time.Millisecond, 0)
+		job := c.wantEnd(c.start(1, span(0, ranges)), pb.Job_DONE)
+		c.check(job.Attempt == 2, "it did not commit in its second attempt: %v", job)
 	})
 }
 
