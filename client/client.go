@@ -59,6 +59,7 @@ const (
 type Options struct {
 	// Endpoints are the host:port addresses of some of its nodes. The client learns the rest.
 	// It uses the cluster that most of them belong to. If they disagree without a majority, calls fail with ErrInvalid.
+	// If they are gateways, it sends everything through one of those, and dials nodes only while none answers.
 	Endpoints []string
 	// Cluster, if set, is the id of the only cluster to use, as ClusterID gives it. Without it, a client
 	// cannot tell if every endpoint that answers has passed to one other cluster.
@@ -113,7 +114,7 @@ func Open(opts Options) (*Client, error) {
 		return nil, failure(context.Background(), err)
 	}
 	pool := transport.NewClientPool(transport.Config{TLS: opts.TLS, Token: opts.Token})
-	network := &closable{Network: pool, Resolver: pool}
+	network := &closable{Network: pool, Resolver: pool, gateways: &gateways{rt: sched.Real, network: pool}}
 	c := newClient(sched.Real, network, opts, fewNodes)
 	c.close = func() {
 		if !network.closed.Swap(true) {
@@ -129,7 +130,7 @@ func Over(rt sched.Runtime, network route.Network, opts Options) *Client {
 	if rt == sched.Real {
 		return newClient(rt, network, opts, 0) // it shares a node's connections
 	}
-	return newClient(rt, network, opts, fewNodes)
+	return newClient(rt, &gateways{rt: rt, network: network}, opts, fewNodes)
 }
 
 // fewNodes is the largest cluster in which a client connects to each node as soon as it needs it.
@@ -167,7 +168,8 @@ func (c *Client) WithTag(tag string) *Client {
 type closable struct {
 	route.Network
 	route.Resolver
-	closed atomic.Bool
+	gateways *gateways
+	closed   atomic.Bool
 }
 
 // The router finds these by type assertions, and would silently do without them.
@@ -181,11 +183,12 @@ func (n *closable) Send(address string, req *pb.Request, done func(*pb.Response)
 		done(pb.Failure(pb.Errorf(pb.Code_INVALID, "the client is closed")))
 		return
 	}
-	n.Network.Send(address, req, done)
+	n.gateways.Send(address, req, done)
 }
 
 func (n *closable) Upload(address string, req *pb.Request, date func() int64, done func(*pb.Response)) {
 	if network, uploads := n.Network.(route.Uploader); uploads && !n.closed.Load() {
+		address, done = n.gateways.aim(address, req, done)
 		network.Upload(address, req, date, done)
 	} else {
 		n.Send(address, req, done)

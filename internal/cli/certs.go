@@ -22,6 +22,7 @@ func certsCommand(a *app) *cobra.Command {
 		dir             string
 		hosts           []string
 		renew, newToken bool
+		gateway         bool
 	)
 	cmd := &cobra.Command{
 		Use:   "certs",
@@ -31,7 +32,7 @@ func certsCommand(a *app) *cobra.Command {
   DIR/node/       copy this to every node, for ebb node --certs
   DIR/ca.crt      give this to every client, for --ca
   DIR/root.token  the first administrator's secret, for --token-file
-  DIR/ca.key      needed only for --renew; keep it off the nodes
+  DIR/ca.key      needed only for --renew and --gateway; keep it off the nodes
 
 Ebb's own nodes and clients accept the certificate at any address. Browsers, Prometheus and
 etcd's clients check the address, so name those they will use in --hosts.`,
@@ -44,6 +45,9 @@ etcd's clients check the address, so name those they will use in --hosts.`,
 					return usagef("%q in --hosts is not a host name or an IP address; leave out any port", host)
 				}
 			}
+			if gateway {
+				return issueGatewayCerts(a, dir, hosts)
+			}
 			if renew || newToken {
 				return a.replaceCerts(dir, hosts, renew, newToken)
 			}
@@ -55,6 +59,9 @@ etcd's clients check the address, so name those they will use in --hosts.`,
 	flags.StringSliceVar(&hosts, "hosts", nil, "the nodes' host `names` and IP addresses, with commas")
 	flags.BoolVar(&renew, "renew", false, "replace the nodes' key and certificate, adding any --hosts")
 	flags.BoolVar(&newToken, "new-token", false, "replace root's token")
+	flags.BoolVar(&gateway, "gateway", false, "make or renew DIR/gateway/, for ebb gateway --certs; it is valid on loopback, and at any --hosts")
+	cmd.MarkFlagsMutuallyExclusive("gateway", "renew")
+	cmd.MarkFlagsMutuallyExclusive("gateway", "new-token")
 	_ = cmd.MarkFlagDirname("dir")
 	return cmd
 }
@@ -98,5 +105,21 @@ func (a *app) replaceCerts(dir string, hosts []string, renew, newToken bool) (er
 		return a.printJSON(map[string]string{"node": node})
 	}
 	a.printf("Copy %s to every node. Running nodes take it up within seconds.", node)
+	return nil
+}
+
+func issueGatewayCerts(a *app, dir string, hosts []string) error {
+	if _, err := os.Stat(filepath.Join(dir, auth.CAKeyFile)); err != nil {
+		return usagef("%s does not hold a cluster's authority: %w", dir, err)
+	}
+	if err := auth.IssueGateway(dir, hosts); err != nil {
+		return err
+	}
+	a.done()
+	folder := filepath.Join(dir, auth.GatewayDir)
+	if a.json {
+		return a.printJSON(map[string]string{"gateway": folder})
+	}
+	a.printf("Copy %s to every gateway's host. Running gateways take it up within seconds.", folder)
 	return nil
 }

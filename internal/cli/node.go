@@ -88,10 +88,7 @@ func isSecondCopy(err error) bool {
 }
 
 func (a *app) runNode(ctx context.Context, config server.Config, lifeline bool) error {
-	// A supervisor must tell a crash from a mistake in the flags, and Go's exit code for a panic is exitUsage. This makes it SIGABRT.
-	debug.SetTraceback("crash")
-	// It comes from a terminal that closes or a tool that rotates logs, and a supervisor would take it for a clean end.
-	signal.Ignore(syscall.SIGHUP)
+	expectSupervisor()
 	s, err := server.Start(config)
 	if isSecondCopy(err) {
 		return exitError{err, exitUsage}
@@ -99,10 +96,27 @@ func (a *app) runNode(ctx context.Context, config server.Config, lifeline bool) 
 	if err != nil {
 		return err
 	}
+	return serveUntilStopped(ctx, s, a.stdin, lifeline)
+}
+
+func expectSupervisor() {
+	// A supervisor must tell a crash from a mistake in the flags, and Go's exit code for a panic is exitUsage. This makes it SIGABRT.
+	debug.SetTraceback("crash")
+	// It comes from a terminal that closes or a tool that rotates logs, and a supervisor would take it for a clean end.
+	signal.Ignore(syscall.SIGHUP)
+}
+
+// process is a running node or gateway.
+type process interface {
+	Drain()
+	Close() error
+}
+
+func serveUntilStopped(ctx context.Context, s process, stdin io.Reader, lifeline bool) error {
 	cut := make(chan struct{})
 	if lifeline {
 		go func() {
-			_, _ = io.Copy(io.Discard, a.stdin)
+			_, _ = io.Copy(io.Discard, stdin)
 			close(cut)
 		}()
 	}

@@ -7,12 +7,39 @@ import (
 	"fmt"
 	"net"
 	"os"
+	"slices"
 	"sync"
 )
 
 // NodeName is the DNS name in every node's certificate, and in no other. Checking for it, and not
 // for the address dialled, lets nodes be added and moved without new certificates.
 const NodeName = "node.ebb.internal"
+
+// GatewayName is the DNS name in every gateway's certificate. That is kept on applications' hosts, so it counts only at the hosts that it names.
+const GatewayName = "gateway.ebb.internal"
+
+// acceptGateway has a client that expects a node accept a gateway too, unless its program checks certificates in a way of its own.
+func acceptGateway(config *tls.Config, address string) {
+	if config.ServerName != NodeName || config.InsecureSkipVerify || config.VerifyConnection != nil || config.VerifyPeerCertificate != nil {
+		return
+	}
+	config.InsecureSkipVerify, config.VerifyConnection = true, func(state tls.ConnectionState) error {
+		chain, options := state.PeerCertificates, x509.VerifyOptions{DNSName: NodeName, Roots: config.RootCAs, Intermediates: x509.NewCertPool()}
+		if host, _, _ := net.SplitHostPort(address); host != "" && slices.Contains(chain[0].DNSNames, GatewayName) {
+			options.DNSName = host
+		}
+		if config.Time != nil {
+			options.CurrentTime = config.Time()
+		}
+		for _, cert := range chain[1:] {
+			options.Intermediates.AddCert(cert)
+		}
+		if _, err := chain[0].Verify(options); err != nil {
+			return &tls.CertificateVerificationError{UnverifiedCertificates: chain, Err: err}
+		}
+		return nil
+	}
+}
 
 // ClientTLS returns a configuration that trusts the nodes of the cluster whose authority is in caFile.
 func ClientTLS(caFile string) (*tls.Config, error) {

@@ -23,6 +23,8 @@ type change struct{ action, subject string }
 
 // auditor holds what the log is compared with.
 type auditor struct {
+	// alsoVia is how a change may come if not natively.
+	alsoVia string
 	// prefix begins the names of this round's pins, and answers has what adding each ended in.
 	prefix  string
 	answers map[string]error
@@ -102,7 +104,7 @@ func (a *auditor) judge(before []change, log []client.AuditEntry, after []change
 			return nil, fmt.Errorf("%v has a second entry, %+v", c, e)
 		case !slices.Contains(after, c):
 			return nil, fmt.Errorf("no change was made for the entry %+v", e)
-		case called && (e.Address == "" || e.Via != "native" || logins != (e.User != "")):
+		case called && (e.Address == "" || e.Via != "native" && e.Via != cmp.Or(a.alsoVia, "native") || logins != (e.User != "")):
 			return nil, fmt.Errorf("the entry %+v does not name its caller", e)
 		}
 		logged[c], judged = true, append(judged, e)

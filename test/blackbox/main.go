@@ -23,6 +23,7 @@ func main() {
 	flag.DurationVar(&o.patience, "patience", o.patience, "how long the cluster may take to serve again after a round")
 	flag.Uint64Var(&o.seed, "seed", rand.Uint64N(1e9), "chooses the calls and the faults, but not their timing (default random)")
 	flag.IntVar(&o.nodes, "nodes", o.nodes, "nodes in the local cluster")
+	flag.IntVar(&o.gateways, "gateways", 0, "send the traffic through so many gateways, and kill and pause those too")
 	flag.IntVar(&o.cores, "cores", o.cores, "cores for each local node; with more than two it runs stripes")
 	flag.IntVar(&o.ranges, "ranges", o.ranges, "ranges to start with")
 	flag.IntVar(&o.rate, "rate", o.rate, "operations a second to offer")
@@ -93,6 +94,8 @@ func (o *options) validate(args []string) error {
 		return errors.New("--nodes must be from 3 to 100")
 	case o.deadlines && !o.http:
 		return errors.New("--deadlines needs --http")
+	case o.gateways < 0 || o.gateways > 0 && len(o.client.Endpoints) > 0:
+		return errors.New("--gateways is a number of them for a local cluster; with --endpoints, name your own there")
 	case o.cores < 1:
 		return errors.New("--cores must be at least 1")
 	case o.ranges < 1 || o.ranges > 10_000:

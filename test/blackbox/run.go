@@ -30,7 +30,7 @@ const remindEvery = 15 * time.Second
 type options struct {
 	duration, round, patience, retention     time.Duration
 	seed                                     uint64
-	nodes, cores, ranges, rate               int
+	nodes, cores, ranges, rate, gateways     int
 	etcd, http, deadlines, secure, powerLoss bool
 	binary, dir                              string
 	// client has endpoints if the cluster is someone else's.
@@ -51,6 +51,7 @@ type runner struct {
 	volumes faults.Volumes
 	cluster *faults.Cluster
 	nemesis *faults.Nemesis
+	running []*devcluster.Gateway
 	admin   *client.Client
 	traffic *traffic.Traffic
 	checker *check.Checker
@@ -126,8 +127,12 @@ func (r *runner) open(ctx context.Context) (err error) {
 	if err := r.startBackups(ctx); err != nil {
 		return err
 	}
+	callers, err := r.startGateways(ctx)
+	if err != nil {
+		return err
+	}
 	r.traffic, err = traffic.Open(ctx, traffic.Config{
-		Client: r.client, Space: space, Seed: r.seed, Rate: r.rate, Etcd: r.etcd, HTTP: r.http, Deadlines: r.deadlines,
+		Client: callers, Space: space, Seed: r.seed, Rate: r.rate, Etcd: r.etcd, HTTP: r.http, Deadlines: r.deadlines,
 		Patience: r.patience, Clock: r.clock, RightClocks: r.cluster != nil,
 	})
 	if err != nil {
@@ -241,9 +246,10 @@ func (r *runner) breakAndHeal(ctx context.Context) ([]record.Fault, error) {
 	if err == nil {
 		during, cancel := context.WithTimeout(ctx, r.round)
 		defer cancel()
-		var more []record.Fault
-		more, err = r.nemesis.Round(during)
-		made = append(made, more...)
+		spareGateways := r.harassGateways(during)
+		more, failure := r.nemesis.Round(during)
+		ofGateways, lost := spareGateways()
+		made, err = slices.Concat(made, more, ofGateways), errors.Join(failure, lost)
 	}
 	if err != nil {
 		return made, errors.Join(err, r.cluster.Crashed())
@@ -251,7 +257,7 @@ func (r *runner) breakAndHeal(ctx context.Context) ([]record.Fault, error) {
 	if err := r.await(ctx, "heal", r.cluster.Recovered); err != nil {
 		return made, err
 	}
-	return made, errors.Join(finishErasing(), finishRestoring(), finishAudited(), finishFixing())
+	return made, errors.Join(r.awaitGateways(ctx), finishErasing(), finishRestoring(), finishAudited(), finishFixing())
 }
 
 // await gives the cluster its time to get somewhere. A node that ends unasked is a failure at once.

@@ -71,6 +71,12 @@ func TestUnderFaults(t *testing.T) {
 		}
 		overHTTP(t, false)
 	})
+	t.Run("gateways", func(t *testing.T) {
+		o := quick(t)
+		o.gateways, o.secure, o.ranges = 2, true, 30
+		o.http, o.deadlines, o.etcd = o.seed%3 == 1, o.seed%3 == 1, o.seed%3 == 2 // rewinds and feeds use the Go client in any case
+		pass(t, o, "faults", "faults of gateways", "rights: forbidden calls denied")
+	})
 	t.Run("etcd", func(t *testing.T) {
 		o := quick(t)
 		o.etcd, o.ranges = true, 30

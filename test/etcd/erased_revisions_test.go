@@ -16,7 +16,10 @@ import (
 
 // The erased keys lie beyond a limited range's page, where the node remembers its count.
 func TestARevisionFromBeforeAnErasureIsCompacted(t *testing.T) {
-	c := start(t)
+	testRevisionBeforeErasure(t, start(t))
+}
+
+func testRevisionBeforeErasure(t *testing.T, c *cluster) {
 	ctx, db, kv := patient(t), c.native(t), etcdserverpb.NewKVClient(dial(t, c.Endpoints()[0]))
 	var fill []client.Write
 	for i := range 3000 {

@@ -49,6 +49,7 @@ func patient(t testing.TB) context.Context {
 
 type cluster struct {
 	*devcluster.Cluster
+	gateway *devcluster.Gateway
 	// These are set if the cluster has logins.
 	caFile, rootToken string
 	trust             *tls.Config

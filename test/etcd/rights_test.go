@@ -141,7 +141,9 @@ func testOperations(t *testing.T, c *cluster) {
 	} {
 		allows(what, test.allowed, func(kv *clientv3.Client) error { return errorOf(kv.Do(ctx, test.op)) })
 		allows(what+" in a transaction", test.allowed, func(kv *clientv3.Client) error { return errorOf(kv.Txn(ctx).Then(test.op).Commit()) })
-		allows(what+" in the branch not taken", test.allowed, func(kv *clientv3.Client) error { return errorOf(kv.Txn(ctx).Else(test.op).Commit()) })
+		if c.gateway == nil { // a gateway has the nodes check what it sends them, and this is not sent
+			allows(what+" in the branch not taken", test.allowed, func(kv *clientv3.Client) error { return errorOf(kv.Txn(ctx).Else(test.op).Commit()) })
+		}
 	}
 	for key, allowed := range map[string]string{"a/1": readers, "b": ""} {
 		allows("a compare of "+key, allowed, func(kv *clientv3.Client) error {

@@ -258,8 +258,9 @@ func TestUsersWatchOutlastsAFullStop(t *testing.T) {
 	wantEvents(t, watch, "CREATE a/1 >after")
 }
 
-func TestWatchNeedsTheRightToHistory(t *testing.T) {
-	c := startSecure(t)
+func TestWatchNeedsTheRightToHistory(t *testing.T) { testWatchRights(t, startSecure(t)) }
+
+func testWatchRights(t *testing.T, c *cluster) {
 	ctx, historian := patient(t), c.login(t, "historian", client.CanReadHistory)
 	for _, watch := range []clientv3.WatchChan{c.login(t, "reader", client.CanRead).Watch(ctx, "a/1"), historian.Watch(ctx, "a", clientv3.WithPrefix())} {
 		if resp := <-watch; !strings.Contains(fmt.Sprint(resp.Err()), "permission denied") {

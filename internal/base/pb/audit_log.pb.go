@@ -28,7 +28,7 @@ type Source struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The IP address of the other end of the connection.
 	Address string `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
-	// "native", "http", "console" or "etcd".
+	// "native", "http", "console", "etcd" or "gateway".
 	Via           string `protobuf:"bytes,2,opt,name=via,proto3" json:"via,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -1048,7 +1048,9 @@ func (x *Abandoned) GetSpans() []*Span {
 
 // Hello is answered by any node, joined or not.
 type Hello struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Asks for HelloResult.caller. It needs cluster version 6.
+	Who           bool `protobuf:"varint,1,opt,name=who,proto3" json:"who,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1083,6 +1085,13 @@ func (*Hello) Descriptor() ([]byte, []int) {
 	return file_cluster_proto_rawDescGZIP(), []int{10}
 }
 
+func (x *Hello) GetWho() bool {
+	if x != nil {
+		return x.Who
+	}
+	return false
+}
+
 type HelloResult struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Cluster uint64                 `protobuf:"fixed64,1,opt,name=cluster,proto3" json:"cluster,omitempty"` // 0 until the node has joined
@@ -1095,7 +1104,9 @@ type HelloResult struct {
 	// Until it has joined: the IP addresses and port at which the process listens.
 	Listens []string `protobuf:"bytes,140,rep,name=listens,proto3" json:"listens,omitempty"`
 	// Likewise: all the IP addresses of its machine, with that port, whether or not the process listens there.
-	Machine       []string `protobuf:"bytes,420,rep,name=machine,proto3" json:"machine,omitempty"`
+	Machine []string `protobuf:"bytes,420,rep,name=machine,proto3" json:"machine,omitempty"`
+	// The name and grants of the user who asked, if Hello.who was set.
+	Caller        *User `protobuf:"bytes,104,opt,name=caller,proto3" json:"caller,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1182,6 +1193,13 @@ func (x *HelloResult) GetListens() []string {
 func (x *HelloResult) GetMachine() []string {
 	if x != nil {
 		return x.Machine
+	}
+	return nil
+}
+
+func (x *HelloResult) GetCaller() *User {
+	if x != nil {
+		return x.Caller
 	}
 	return nil
 }
@@ -3041,7 +3059,7 @@ var File_cluster_proto protoreflect.FileDescriptor
 const file_cluster_proto_rawDesc = "" +
 	"\n" +
 	"\rcluster.proto\x12\x06ebb.v1\x1a\vclock.proto\x1a\n" +
-	"data.proto\x1a\fepochs.proto\x1a\rrestart.proto\"\xbc\x02\n" +
+	"data.proto\x1a\fepochs.proto\x1a\rrestart.proto\x1a\vusers.proto\"\xbc\x02\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
@@ -3124,8 +3142,9 @@ const file_cluster_proto_rawDesc = "" +
 	"\x05write\x18\x01 \x03(\v2\f.ebb.v1.SpanR\x05write\x12$\n" +
 	"\x06rewind\x18\x02 \x03(\v2\f.ebb.v1.SpanR\x06rewind\"/\n" +
 	"\tAbandoned\x12\"\n" +
-	"\x05spans\x18\x01 \x03(\v2\f.ebb.v1.SpanR\x05spans\"\a\n" +
-	"\x05Hello\"\xf7\x01\n" +
+	"\x05spans\x18\x01 \x03(\v2\f.ebb.v1.SpanR\x05spans\"\x19\n" +
+	"\x05Hello\x12\x10\n" +
+	"\x03who\x18\x01 \x01(\bR\x03who\"\x9d\x02\n" +
 	"\vHelloResult\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12 \n" +
 	"\x04node\x18\x02 \x01(\v2\f.ebb.v1.NodeR\x04node\x12\x12\n" +
@@ -3134,7 +3153,8 @@ const file_cluster_proto_rawDesc = "" +
 	"\bfounding\x18\x05 \x01(\bR\bfounding\x12,\n" +
 	"\bversions\x18\x0f \x01(\v2\x10.ebb.v1.VersionsR\bversions\x12\x19\n" +
 	"\alistens\x18\x8c\x01 \x03(\tR\alistens\x12\x19\n" +
-	"\amachine\x18\xa4\x03 \x03(\tR\amachine\"\xc6\x01\n" +
+	"\amachine\x18\xa4\x03 \x03(\tR\amachine\x12$\n" +
+	"\x06caller\x18h \x01(\v2\f.ebb.v1.UserR\x06caller\"\xc6\x01\n" +
 	"\x04Init\x12\x1c\n" +
 	"\taddresses\x18\x01 \x03(\tR\taddresses\x12\x1d\n" +
 	"\n" +
@@ -3379,10 +3399,11 @@ var file_cluster_proto_goTypes = []any{
 	(*NodeIDs_Run)(nil),   // 37: ebb.v1.NodeIDs.Run
 	(*Span)(nil),          // 38: ebb.v1.Span
 	(*Doubt)(nil),         // 39: ebb.v1.Doubt
-	(*Route)(nil),         // 40: ebb.v1.Route
-	(*Waiting)(nil),       // 41: ebb.v1.Waiting
-	(*KeeperState)(nil),   // 42: ebb.v1.KeeperState
-	(*Epoch)(nil),         // 43: ebb.v1.Epoch
+	(*User)(nil),          // 40: ebb.v1.User
+	(*Route)(nil),         // 41: ebb.v1.Route
+	(*Waiting)(nil),       // 42: ebb.v1.Waiting
+	(*KeeperState)(nil),   // 43: ebb.v1.KeeperState
+	(*Epoch)(nil),         // 44: ebb.v1.Epoch
 }
 var file_cluster_proto_depIdxs = []int32{
 	0,  // 0: ebb.v1.Node.state:type_name -> ebb.v1.Node.State
@@ -3401,39 +3422,40 @@ var file_cluster_proto_depIdxs = []int32{
 	38, // 13: ebb.v1.Abandoned.spans:type_name -> ebb.v1.Span
 	3,  // 14: ebb.v1.HelloResult.node:type_name -> ebb.v1.Node
 	5,  // 15: ebb.v1.HelloResult.versions:type_name -> ebb.v1.Versions
-	4,  // 16: ebb.v1.Init.settings:type_name -> ebb.v1.Settings
-	38, // 17: ebb.v1.Lookup.span:type_name -> ebb.v1.Span
-	1,  // 18: ebb.v1.Lookup.source:type_name -> ebb.v1.Lookup.Source
-	40, // 19: ebb.v1.LookupResult.routes:type_name -> ebb.v1.Route
-	40, // 20: ebb.v1.LookupResult.meta:type_name -> ebb.v1.Route
-	3,  // 21: ebb.v1.LookupResult.nodes:type_name -> ebb.v1.Node
-	4,  // 22: ebb.v1.Configure.settings:type_name -> ebb.v1.Settings
-	6,  // 23: ebb.v1.PutPin.pin:type_name -> ebb.v1.Pin
-	22, // 24: ebb.v1.PutPin.rights:type_name -> ebb.v1.PinRights
-	38, // 25: ebb.v1.PinRights.administers:type_name -> ebb.v1.Span
-	38, // 26: ebb.v1.PinRights.history:type_name -> ebb.v1.Span
-	22, // 27: ebb.v1.DropPin.rights:type_name -> ebb.v1.PinRights
-	0,  // 28: ebb.v1.SetNode.state:type_name -> ebb.v1.Node.State
-	40, // 29: ebb.v1.RangeState.route:type_name -> ebb.v1.Route
-	38, // 30: ebb.v1.ListRanges.span:type_name -> ebb.v1.Span
-	27, // 31: ebb.v1.RangeList.ranges:type_name -> ebb.v1.RangeState
-	2,  // 32: ebb.v1.Problem.kind:type_name -> ebb.v1.Problem.Kind
-	30, // 33: ebb.v1.StoreState.problems:type_name -> ebb.v1.Problem
-	41, // 34: ebb.v1.StoreState.waiting:type_name -> ebb.v1.Waiting
-	3,  // 35: ebb.v1.NodeStatus.node:type_name -> ebb.v1.Node
-	31, // 36: ebb.v1.NodeStatus.store:type_name -> ebb.v1.StoreState
-	42, // 37: ebb.v1.NodeStatus.keeper:type_name -> ebb.v1.KeeperState
-	5,  // 38: ebb.v1.NodeStatus.versions:type_name -> ebb.v1.Versions
-	30, // 39: ebb.v1.Status.problems:type_name -> ebb.v1.Problem
-	32, // 40: ebb.v1.Status.nodes:type_name -> ebb.v1.NodeStatus
-	8,  // 41: ebb.v1.Status.policy:type_name -> ebb.v1.Policy
-	43, // 42: ebb.v1.Status.epoch:type_name -> ebb.v1.Epoch
-	38, // 43: ebb.v1.Pinned.Part.span:type_name -> ebb.v1.Span
-	44, // [44:44] is the sub-list for method output_type
-	44, // [44:44] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	40, // 16: ebb.v1.HelloResult.caller:type_name -> ebb.v1.User
+	4,  // 17: ebb.v1.Init.settings:type_name -> ebb.v1.Settings
+	38, // 18: ebb.v1.Lookup.span:type_name -> ebb.v1.Span
+	1,  // 19: ebb.v1.Lookup.source:type_name -> ebb.v1.Lookup.Source
+	41, // 20: ebb.v1.LookupResult.routes:type_name -> ebb.v1.Route
+	41, // 21: ebb.v1.LookupResult.meta:type_name -> ebb.v1.Route
+	3,  // 22: ebb.v1.LookupResult.nodes:type_name -> ebb.v1.Node
+	4,  // 23: ebb.v1.Configure.settings:type_name -> ebb.v1.Settings
+	6,  // 24: ebb.v1.PutPin.pin:type_name -> ebb.v1.Pin
+	22, // 25: ebb.v1.PutPin.rights:type_name -> ebb.v1.PinRights
+	38, // 26: ebb.v1.PinRights.administers:type_name -> ebb.v1.Span
+	38, // 27: ebb.v1.PinRights.history:type_name -> ebb.v1.Span
+	22, // 28: ebb.v1.DropPin.rights:type_name -> ebb.v1.PinRights
+	0,  // 29: ebb.v1.SetNode.state:type_name -> ebb.v1.Node.State
+	41, // 30: ebb.v1.RangeState.route:type_name -> ebb.v1.Route
+	38, // 31: ebb.v1.ListRanges.span:type_name -> ebb.v1.Span
+	27, // 32: ebb.v1.RangeList.ranges:type_name -> ebb.v1.RangeState
+	2,  // 33: ebb.v1.Problem.kind:type_name -> ebb.v1.Problem.Kind
+	30, // 34: ebb.v1.StoreState.problems:type_name -> ebb.v1.Problem
+	42, // 35: ebb.v1.StoreState.waiting:type_name -> ebb.v1.Waiting
+	3,  // 36: ebb.v1.NodeStatus.node:type_name -> ebb.v1.Node
+	31, // 37: ebb.v1.NodeStatus.store:type_name -> ebb.v1.StoreState
+	43, // 38: ebb.v1.NodeStatus.keeper:type_name -> ebb.v1.KeeperState
+	5,  // 39: ebb.v1.NodeStatus.versions:type_name -> ebb.v1.Versions
+	30, // 40: ebb.v1.Status.problems:type_name -> ebb.v1.Problem
+	32, // 41: ebb.v1.Status.nodes:type_name -> ebb.v1.NodeStatus
+	8,  // 42: ebb.v1.Status.policy:type_name -> ebb.v1.Policy
+	44, // 43: ebb.v1.Status.epoch:type_name -> ebb.v1.Epoch
+	38, // 44: ebb.v1.Pinned.Part.span:type_name -> ebb.v1.Span
+	45, // [45:45] is the sub-list for method output_type
+	45, // [45:45] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_cluster_proto_init() }
@@ -3445,6 +3467,7 @@ func file_cluster_proto_init() {
 	file_data_proto_init()
 	file_epochs_proto_init()
 	file_restart_proto_init()
+	file_users_proto_init()
 	file_cluster_proto_msgTypes[1].OneofWrappers = []any{}
 	file_cluster_proto_msgTypes[12].OneofWrappers = []any{}
 	type x struct{}

@@ -279,6 +279,8 @@ func (m *Hello) decode(data []byte, borrow bool) error {
 	d := decoder{data: data, borrow: borrow}
 	for d.next() {
 		switch d.field {
+		case 1:
+			m.Who = d.varint() != 0
 		default:
 			d.unknown(&m.unknownFields)
 		}
@@ -308,6 +310,8 @@ func (m *HelloResult) decode(data []byte, borrow bool) error {
 			m.Listens = append(m.Listens, d.string())
 		case 420:
 			m.Machine = append(m.Machine, d.string())
+		case 104:
+			d.check(orNew(&m.Caller).decode(d.delimited(), borrow))
 		default:
 			d.unknown(&m.unknownFields)
 		}

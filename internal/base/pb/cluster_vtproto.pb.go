@@ -355,6 +355,7 @@ func (m *Hello) CloneVT() *Hello {
 		return (*Hello)(nil)
 	}
 	r := new(Hello)
+	r.Who = m.Who
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -376,6 +377,7 @@ func (m *HelloResult) CloneVT() *HelloResult {
 	r.Version = m.Version
 	r.Founding = m.Founding
 	r.Versions = m.Versions.CloneVT()
+	r.Caller = m.Caller.CloneVT()
 	if rhs := m.Join; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1864,6 +1866,16 @@ func (m *Hello) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Who {
+		i--
+		if m.Who {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x8
+	}
 	return len(dAtA) - i, nil
 }
 
@@ -1918,6 +1930,18 @@ func (m *HelloResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i--
 			dAtA[i] = 0xe2
 		}
+	}
+	if m.Caller != nil {
+		size, err := m.Caller.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xc2
 	}
 	if m.Versions != nil {
 		size, err := m.Versions.MarshalToSizedBufferVT(dAtA[:i])
@@ -3945,6 +3969,9 @@ func (m *Hello) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
+	if m.Who {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3978,6 +4005,10 @@ func (m *HelloResult) SizeVT() (n int) {
 	if m.Versions != nil {
 		l = m.Versions.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Caller != nil {
+		l = m.Caller.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if len(m.Listens) > 0 {
 		for _, s := range m.Listens {

@@ -26,6 +26,8 @@ const (
 	GateReceiptKeys Gate = Version6
 	// GateFormTickets is for Request.ticket. An older node would refuse it, and its listings would void none.
 	GateFormTickets Gate = Version6
+	// GateGateway is for Request.token and Hello.who. It would refuse them.
+	GateGateway Gate = Version6
 )
 
 // OpenAt reports whether the feature may be used at a cluster version.

@@ -30,7 +30,7 @@ func DecodeUsualRequest(data []byte) *Request {
 	}
 	r.Id, r.Node, r.Cluster, r.Clock, r.TimeoutMs = head.Id, head.Node, head.Cluster, head.Clock, head.TimeoutMs
 	r.Call, r.Serial = head.Call, head.Serial
-	r.HiddenErasures = head.HiddenErasures
+	r.HiddenErasures, r.Token = head.HiddenErasures, head.Token
 	return r
 }
 
@@ -54,6 +54,8 @@ func decodeHead(r *Request, f *fields) bool {
 		r.Call, f.odd = call, r.Call != nil || !decodeKnown(call, f.bytes)
 	case 101 << 3:
 		r.Serial = f.number
+	case 104<<3 | bytesType:
+		r.Token = string(f.bytes)
 	case 770 << 3:
 		r.HiddenErasures = uint32(f.number)
 	default:

@@ -120,6 +120,10 @@ type Request struct {
 	// If set, a change that has a TicketSubject is made only if this ticket is valid. If it is not, the refusal has a new one
 	// in Response.ticket. It needs cluster version 6.
 	Ticket uint64 `protobuf:"fixed64,1680,opt,name=ticket,proto3" json:"ticket,omitempty"`
+	// The token of the user for whom a gateway sends the request, which is then that user's own. It needs cluster version 6.
+	Token string `protobuf:"bytes,104,opt,name=token,proto3" json:"token,omitempty"`
+	// With relay, for a gateway: the address of the node that is to pass the request on. Without it, the gateway picks one.
+	Via string `protobuf:"bytes,105,opt,name=via,proto3" json:"via,omitempty"`
 	// Types that are valid to be assigned to Op:
 	//
 	//	*Request_Get
@@ -371,6 +375,20 @@ func (x *Request) GetTicket() uint64 {
 		return x.Ticket
 	}
 	return 0
+}
+
+func (x *Request) GetToken() string {
+	if x != nil {
+		return x.Token
+	}
+	return ""
+}
+
+func (x *Request) GetVia() string {
+	if x != nil {
+		return x.Via
+	}
+	return ""
 }
 
 func (x *Request) GetOp() isRequest_Op {
@@ -1755,6 +1773,8 @@ type Response struct {
 	SenderAhead bool `protobuf:"varint,9,opt,name=sender_ahead,json=senderAhead,proto3" json:"sender_ahead,omitempty"`
 	// A replica kept this FindLeader for an election before it refused it, so the delay says nothing of the network.
 	Kept bool `protobuf:"varint,771,opt,name=kept,proto3" json:"kept,omitempty"`
+	// A gateway has passed the request on, or tried to. So a failure is not that of the way to the gateway.
+	Gateway bool `protobuf:"varint,104,opt,name=gateway,proto3" json:"gateway,omitempty"`
 	// The erased keys that a page or a preview has left out.
 	Erased []*Span `protobuf:"bytes,521,rep,name=erased,proto3" json:"erased,omitempty"`
 	// How many erasures the node knows to be hidden, and so to have reached every member. It is 0 below cluster version 5.
@@ -1909,6 +1929,13 @@ func (x *Response) GetSenderAhead() bool {
 func (x *Response) GetKept() bool {
 	if x != nil {
 		return x.Kept
+	}
+	return false
+}
+
+func (x *Response) GetGateway() bool {
+	if x != nil {
+		return x.Gateway
 	}
 	return false
 }
@@ -2951,7 +2978,7 @@ const file_service_proto_rawDesc = "" +
 	"\x04Call\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\x06R\x06client\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x14\n" +
-	"\x05start\x18\x03 \x01(\x03R\x05start\"\x9a(\n" +
+	"\x05start\x18\x03 \x01(\x03R\x05start\"\xc2(\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\rR\x04node\x12\x18\n" +
@@ -2971,7 +2998,9 @@ const file_service_proto_rawDesc = "" +
 	"\x06source\x18\xa6\x04 \x01(\v2\x0e.ebb.v1.SourceR\x06source\x12\x17\n" +
 	"\x06reason\x18\xa7\x04 \x01(\tR\x06reason\x12(\n" +
 	"\x0fhidden_erasures\x18\x82\x06 \x01(\rR\x0ehiddenErasures\x12\x17\n" +
-	"\x06ticket\x18\x90\r \x01(\x06R\x06ticket\x12\x1f\n" +
+	"\x06ticket\x18\x90\r \x01(\x06R\x06ticket\x12\x14\n" +
+	"\x05token\x18h \x01(\tR\x05token\x12\x10\n" +
+	"\x03via\x18i \x01(\tR\x03via\x12\x1f\n" +
 	"\x03get\x18\n" +
 	" \x01(\v2\v.ebb.v1.GetH\x00R\x03get\x12\x1f\n" +
 	"\x03txn\x18\v \x01(\v2\v.ebb.v1.TxnH\x00R\x03txn\x12\"\n" +
@@ -3086,7 +3115,7 @@ const file_service_proto_rawDesc = "" +
 	"\x0flist_recoveries\x18\xf5\x03 \x01(\v2\x16.ebb.v1.ListRecoveriesH\x00R\x0elistRecoveries\x12<\n" +
 	"\rrecovery_step\x18\xf6\x03 \x01(\v2\x14.ebb.v1.RecoveryStepH\x00R\frecoveryStep\x12E\n" +
 	"\x10confirm_recovery\x18\xf7\x03 \x01(\v2\x17.ebb.v1.ConfirmRecoveryH\x00R\x0fconfirmRecoveryB\x04\n" +
-	"\x02opJ\x04\b]\x10^\"\xf2\x14\n" +
+	"\x02opJ\x04\b]\x10^\"\x8c\x15\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05clock\x18\x02 \x01(\x03R\x05clock\x12#\n" +
@@ -3097,7 +3126,8 @@ const file_service_proto_rawDesc = "" +
 	"\x0fcluster_version\x18\a \x01(\rR\x0eclusterVersion\x12\x12\n" +
 	"\x04date\x18\b \x01(\x03R\x04date\x12!\n" +
 	"\fsender_ahead\x18\t \x01(\bR\vsenderAhead\x12\x13\n" +
-	"\x04kept\x18\x83\x06 \x01(\bR\x04kept\x12%\n" +
+	"\x04kept\x18\x83\x06 \x01(\bR\x04kept\x12\x18\n" +
+	"\agateway\x18h \x01(\bR\agateway\x12%\n" +
 	"\x06erased\x18\x89\x04 \x03(\v2\f.ebb.v1.SpanR\x06erased\x12(\n" +
 	"\x0fhidden_erasures\x18\x82\x06 \x01(\rR\x0ehiddenErasures\x12%\n" +
 	"\x03get\x18\n" +

@@ -64,6 +64,10 @@ func (m *Request) decode(data []byte, borrow bool) error {
 			m.HiddenErasures = uint32(d.varint())
 		case 1680:
 			m.Ticket = d.fixed64()
+		case 104:
+			m.Token = d.string()
+		case 105:
+			m.Via = d.string()
 		case 10:
 			v, ok := m.Op.(*Request_Get)
 			if !ok {
@@ -727,6 +731,8 @@ func (m *Response) decode(data []byte, borrow bool) error {
 			m.SenderAhead = d.varint() != 0
 		case 771:
 			m.Kept = d.varint() != 0
+		case 104:
+			m.Gateway = d.varint() != 0
 		case 521:
 			d.check(appendNew(&m.Erased).decode(d.delimited(), borrow))
 		case 770:

@@ -59,6 +59,8 @@ func (m *Request) CloneVT() *Request {
 	r.Reason = m.Reason
 	r.HiddenErasures = m.HiddenErasures
 	r.Ticket = m.Ticket
+	r.Token = m.Token
+	r.Via = m.Via
 	if rhs := m.Login; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -903,6 +905,7 @@ func (m *Response) CloneVT() *Response {
 	r.Date = m.Date
 	r.SenderAhead = m.SenderAhead
 	r.Kept = m.Kept
+	r.Gateway = m.Gateway
 	r.HiddenErasures = m.HiddenErasures
 	if rhs := m.Erased; rhs != nil {
 		tmpContainer := make([]*Span, len(rhs))
@@ -1594,6 +1597,24 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x6
 		i--
 		dAtA[i] = 0xf0
+	}
+	if len(m.Via) > 0 {
+		i -= len(m.Via)
+		copy(dAtA[i:], m.Via)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Via)))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xca
+	}
+	if len(m.Token) > 0 {
+		i -= len(m.Token)
+		copy(dAtA[i:], m.Token)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Token)))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xc2
 	}
 	if len(m.Login) > 0 {
 		i -= len(m.Login)
@@ -3647,6 +3668,18 @@ func (m *Response) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0xca
 		}
 	}
+	if m.Gateway {
+		i--
+		if m.Gateway {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.SenderAhead {
 		i--
 		if m.SenderAhead {
@@ -5005,6 +5038,14 @@ func (m *Request) SizeVT() (n int) {
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	l = len(m.Token)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.Via)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	if m.Wide {
 		n += 3
 	}
@@ -6143,6 +6184,9 @@ func (m *Response) SizeVT() (n int) {
 	}
 	if vtmsg, ok := m.Result.(interface{ SizeVT() int }); ok {
 		n += vtmsg.SizeVT()
+	}
+	if m.Gateway {
+		n += 3
 	}
 	if len(m.Erased) > 0 {
 		for _, e := range m.Erased {

@@ -61,19 +61,30 @@ func (c *Cluster) planAddresses() (err error) {
 }
 
 func (c *Cluster) addAddress() (err error) {
+	i := len(c.addresses)
+	address := c.addressOf(i, c.options.Port+i)
+	if c.options.Port == 0 {
+		address, err = c.reserveAny(i)
+	} else {
+		err = c.reserve(address)
+	}
+	if err == nil {
+		c.addresses = append(c.addresses, address)
+	}
+	return err
+}
+
+// reserveAny reserves a free port on node i's host.
+func (c *Cluster) reserveAny(i int) (address string, err error) {
 	for range 100 {
 		// The kernel's own choice would be among the ports that it gives outgoing connections,
 		// one of which could take it while the node is down.
-		address := c.addressOf(len(c.addresses), 10000+rand.IntN(22000))
-		if c.options.Port != 0 {
-			address = c.addressOf(len(c.addresses), c.options.Port+len(c.addresses))
-		}
+		address = c.addressOf(i, 10000+rand.IntN(22000))
 		if err = c.reserve(address); err == nil {
-			c.addresses = append(c.addresses, address)
-			return nil
+			break
 		}
 	}
-	return err
+	return address, err
 }
 
 func (c *Cluster) addressOf(i, port int) string {

@@ -66,6 +66,7 @@ type Cluster struct {
 	addresses []string
 	claims    []io.Closer // see reserve
 	processes []*process
+	gateways  []*Gateway
 	stopped   bool
 	// left has the addresses of the nodes that were found to be decommissioned or lost at the start.
 	left []string
@@ -117,7 +118,11 @@ func (c *Cluster) await(ctx context.Context, i int, path string) error {
 }
 
 func (c *Cluster) answers(ctx context.Context, i int, path string) bool {
-	req, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+c.Endpoints()[i]+path, nil)
+	return answersAt(ctx, c.Endpoints()[i], path)
+}
+
+func answersAt(ctx context.Context, address, path string) bool {
+	req, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+address+path, nil)
 	if err != nil {
 		return false
 	}
@@ -132,15 +137,18 @@ func (c *Cluster) answers(ctx context.Context, i int, path string) bool {
 
 // poll calls done until it is true, node i exits, or time runs out.
 func (c *Cluster) poll(ctx context.Context, i int, done func(context.Context) bool) error {
+	return c.process(i).poll(ctx, done)
+}
+
+func (p *process) poll(ctx context.Context, done func(context.Context) bool) error {
 	ctx, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
-	p := c.process(i)
 	for !done(ctx) {
 		select {
 		case <-p.exited:
 			return p.failure()
 		case <-ctx.Done():
-			return fmt.Errorf("waiting for node %d, whose log is %s: %w", i, p.log, ctx.Err())
+			return fmt.Errorf("waiting for %s, whose log is %s: %w", p.address, p.log, ctx.Err())
 		case <-time.After(10 * time.Millisecond):
 		}
 	}
@@ -267,6 +275,9 @@ func (c *Cluster) Stop() {
 	c.mu.Lock()
 	c.stopped = true
 	processes, claims := slices.Clone(c.processes), c.claims
+	for _, g := range c.gateways {
+		processes = append(processes, g.process.Load())
+	}
 	c.claims = nil
 	c.mu.Unlock()
 	var stopping sync.WaitGroup

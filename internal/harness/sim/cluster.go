@@ -30,6 +30,7 @@ type cluster struct {
 	driver  *world.Process // runs the script and the faults; nothing ever happens to it
 
 	machines []*machine
+	gateways []*gatewayHost
 	actors   []*actor
 	admin    *actor // no partition cuts it off
 	closing  *sched.Group

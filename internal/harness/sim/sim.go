@@ -65,7 +65,7 @@ var keySpace = []string{"a", "b", "c", "c\x00", "cc", "d", "e", "f", "g", "h", "
 // One in 8 has waves of small transactions beside the usual traffic.
 // One in 32 begins with a lone cut link, one in 64 with a wrong MTU, and one in 64 with requests that are minutes late.
 // One in 16 takes backups through its storm, and goes on in a cluster that is restored from them.
-// One in 32 erases some keys through a storm, and purges others through the next.
+// One in 32 erases some keys through a storm, and purges others through the next. One in 16 sends its traffic through gateways.
 func Run(opts Options) Result {
 	w := world.New(opts.Seed)
 	rounds, length, gap := 1, 5*time.Second, 700*time.Millisecond
@@ -109,6 +109,9 @@ func Run(opts Options) Result {
 	}
 	if opts.Seed%32 == 25 {
 		return run(w, opts, s, func(c *cluster) { c.erasures(length, gap) })
+	}
+	if opts.Seed%16 == 7 {
+		return run(w, opts, s, func(c *cluster) { c.throughGateways(length, gap) })
 	}
 	if opts.Seed%16 == 1 {
 		return run(w, opts, s, (*cluster).repairAfterRepair)

@@ -35,7 +35,7 @@ func (c *call) cancelTry(to, via target) {
 
 // hint returns a request about the call, without its operation.
 func (c *call) hint(to target, now int64) *pb.Request {
-	return &pb.Request{Node: to.node, Cluster: c.r.dir.Cluster(), Clock: now, TimeoutMs: uint32(TryLife.Milliseconds()), User: cmp.Or(c.txn.GetUser(), c.req.User)}
+	return &pb.Request{Node: to.node, Cluster: c.r.dir.Cluster(), Clock: now, TimeoutMs: uint32(TryLife.Milliseconds()), User: cmp.Or(c.txn.GetUser(), c.req.User), Token: c.req.Token}
 }
 
 // sendHint sends a request once, and does not wait for the answer. Unless via is zero, that node passes it on.
@@ -43,11 +43,11 @@ func (r *Router) sendHint(to, via target, req *pb.Request) {
 	switch t, refusal := r.way(to, req); {
 	case via != target{}:
 		req.Relay = true
-		r.cfg.Network.Send(r.addressOf(via), req, r.hear)
+		r.cfg.Network.Send(r.addressOf(via), req, r.Hear)
 	case refusal != nil:
 	case t.address == "":
-		r.cfg.Local(req, r.hear)
+		r.cfg.Local(req, r.Hear)
 	default:
-		r.cfg.Network.Send(t.address, req, r.hear)
+		r.cfg.Network.Send(t.address, req, r.Hear)
 	}
 }

@@ -2,6 +2,7 @@ package route
 
 import (
 	"cmp"
+	"time"
 
 	"github.com/ebbkv/ebb/internal/base/pb"
 )
@@ -36,14 +37,22 @@ func (r *Router) Date() int64 {
 	return date
 }
 
+// Present estimates cluster time. In a node that is its clock. Elsewhere it is the latest time heard, plus the time since.
+func (r *Router) Present() int64 {
+	if heard := time.Duration(r.heard.Load()); heard != 0 {
+		return r.clock.Now() + (r.rt.Mono() - heard).Microseconds()
+	}
+	return r.clock.Now()
+}
+
 // NoteDate takes a time that a quorum of the timekeepers has reached.
 func (r *Router) NoteDate(at int64) { r.date.Forward(at) }
 
 // DateOf returns the date of a try of a change.
 func DateOf(req *pb.Request) int64 { return cmp.Or(req.GetTxn().GetSent(), req.Clock) }
 
-// hear takes the times from a response.
-func (r *Router) hear(resp *pb.Response) {
+// Hear takes the times from a response.
+func (r *Router) Hear(resp *pb.Response) {
 	// Another cluster's time must not enter this one's.
 	if hello := resp.GetHello(); resp.Error.GetCode() == pb.Code_WRONG_NODE || hello != nil && hello.Cluster != r.dir.Cluster() {
 		return

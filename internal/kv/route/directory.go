@@ -185,3 +185,13 @@ func (d *Directory) NodeCount() int { return len(*d.nodes.Load()) }
 
 // Address returns a node's address, or "" if it is not known.
 func (d *Directory) Address(id uint32) string { return d.node(id).GetAddress() }
+
+// HasAddress reports whether a node that has not left is at an address.
+func (d *Directory) HasAddress(address string) bool {
+	for _, n := range *d.nodes.Load() {
+		if n.Address == address && !n.Gone() {
+			return true
+		}
+	}
+	return false
+}

@@ -65,7 +65,7 @@ func (r *Router) Admit(req *pb.Request) error {
 	if !known && needsFloor(req) {
 		return ErrTimeUnknown
 	}
-	return r.replays.admit(req, r.clock.Now(), known)
+	return r.replays.admit(req, r.Present(), known)
 }
 
 // needsFloor reports whether only its date shows that a try was not sent to an earlier life. A leader refuses

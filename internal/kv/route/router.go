@@ -118,7 +118,7 @@ func New(cfg Config) *Router {
 	r := &Router{cfg: cfg, rt: cfg.Runtime, clock: cfg.Clock, dir: newDirectory()}
 	r.client.Store(r.rt.Uint64() | 1)
 	if r.clock == nil {
-		r.clock = new(highest)
+		r.clock, r.replays.floor = new(highest), NoDate // a gateway has no floor, since no connection outlives it
 	}
 	r.congestion.window.init(r.rt, windowAge)
 	r.start.window.init(r.rt, windowAge)

@@ -36,7 +36,7 @@ func (c *call) message(to target, timeout time.Duration) *pb.Request {
 	req.Node, req.Cluster, req.Clock = to.node, c.r.dir.Cluster(), now
 	req.TimeoutMs = uint32((timeout + time.Millisecond - 1) / time.Millisecond)
 	req.Meta, req.Pinned, req.User, req.Wide = c.req.Meta, c.req.Pinned, c.req.User, c.req.Wide
-	req.Source, req.Reason = c.req.Source, c.req.Reason
+	req.Source, req.Reason, req.Token = c.req.Source, c.req.Reason, c.req.Token
 	req.HiddenErasures = c.r.hiddenErasures.Load()
 	return req
 }
@@ -165,7 +165,7 @@ func (c *call) send(t outgoing, done func(*pb.Response)) {
 // receive learns from a try's response. It blocks only after a failure.
 func (c *call) receive(t outgoing, resp *pb.Response) *pb.Response {
 	r := c.r
-	if r.hear(resp); c.permits != nil {
+	if r.Hear(resp); c.permits != nil {
 		c.permits.Learn(resp)
 	}
 	if r.hearOfErasures(resp.HiddenErasures); len(resp.Erased) > 0 {

@@ -21,8 +21,11 @@ func (s Session) Source() *pb.Source { return s.source }
 // Stamp returns a handler that gives each request the caller's source, whatever it claims. Only a node is believed.
 // It connects as a client for its HTTP callers.
 func (s Session) Stamp(next Handler) Handler {
+	gateway := &pb.Source{Address: s.source.GetAddress(), Via: "gateway"}
 	return func(req *pb.Request, done func(*pb.Response)) {
-		if !s.trusted || req.Source == nil {
+		if req.Token != "" {
+			req.Source = gateway
+		} else if !s.trusted || req.Source == nil {
 			req.Source = s.source
 		}
 		next(req, done)

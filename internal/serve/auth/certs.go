@@ -21,15 +21,21 @@ const (
 	CAKeyFile = "ca.key"
 	TokenFile = "root.token"
 	NodeDir   = "node"
+	// GatewayDir holds a copy of CAFile, and a certificate by which a gateway's callers know it. No node accepts that one.
+	GatewayDir = "gateway"
+
+	gatewayCertFile = "gateway.crt"
+	gatewayKeyFile  = "gateway.key"
 
 	nodeCertFile = "node.crt"
 	nodeKeyFile  = "node.key"
 	rootHashFile = "root.sha256"
 )
 
-// Certs is a node's credentials.
+// Certs is a node's credentials, or a gateway's.
 type Certs struct {
 	dir     string
+	gateway bool
 	current atomic.Pointer[renewable]
 }
 
@@ -50,21 +56,40 @@ func LoadCerts(dir string) (*Certs, error) {
 	return c, c.Reload()
 }
 
+// LoadGatewayCerts reads a gateway's folder of credentials.
+func LoadGatewayCerts(dir string) (*Certs, error) {
+	for _, secret := range []string{CAKeyFile, nodeKeyFile} {
+		if _, err := os.Stat(filepath.Join(dir, secret)); err == nil {
+			return nil, fmt.Errorf("%s holds %s, which no gateway should have; give it the folder that `ebb certs --gateway` makes", dir, secret)
+		}
+	}
+	c := &Certs{dir: dir, gateway: true}
+	return c, c.Reload()
+}
+
 // Reload takes up renewed certificates and a replaced root token. On an error, the old ones stay.
 func (c *Certs) Reload() error {
 	trust, err := transport.ClientTLS(filepath.Join(c.dir, CAFile))
 	if err != nil {
 		return fmt.Errorf("%w; `ebb certs` makes the files", err)
 	}
-	certFile, hashFile := filepath.Join(c.dir, nodeCertFile), filepath.Join(c.dir, rootHashFile)
-	cert, err := tls.LoadX509KeyPair(certFile, filepath.Join(c.dir, nodeKeyFile))
+	certFile, keyFile := filepath.Join(c.dir, nodeCertFile), filepath.Join(c.dir, nodeKeyFile)
+	if c.gateway {
+		certFile, keyFile = filepath.Join(c.dir, gatewayCertFile), filepath.Join(c.dir, gatewayKeyFile)
+	}
+	cert, err := tls.LoadX509KeyPair(certFile, keyFile)
 	if err != nil {
 		return fmt.Errorf("reading the certificate in %s: %w", c.dir, err)
 	}
 	next := &renewable{trust: trust, cert: cert}
-	if next.expires, err = verify(cert, trust.RootCAs); err != nil {
+	if next.expires, err = c.verify(cert, trust.RootCAs); err != nil {
 		return fmt.Errorf("%s: %w", certFile, err)
 	}
+	if c.gateway {
+		c.current.Store(next)
+		return nil
+	}
+	hashFile := filepath.Join(c.dir, rootHashFile)
 	text, err := os.ReadFile(hashFile)
 	if err != nil {
 		return err
@@ -78,10 +103,17 @@ func (c *Certs) Reload() error {
 	return nil
 }
 
-// verify checks that other nodes will accept cert, and returns until when.
-func verify(cert tls.Certificate, roots *x509.CertPool) (expires time.Time, err error) {
-	if !isNode(cert.Leaf) {
+// verify checks that other nodes, or a gateway's callers, will accept cert, and returns until when.
+func (c *Certs) verify(cert tls.Certificate, roots *x509.CertPool) (expires time.Time, err error) {
+	usages := []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth}
+	switch {
+	case c.gateway && (isNode(cert.Leaf) || !slices.Contains(cert.Leaf.DNSNames, transport.GatewayName)):
+		return expires, fmt.Errorf("a gateway's certificate must name %s, and not %s", transport.GatewayName, transport.NodeName)
+	case c.gateway:
+	case !isNode(cert.Leaf):
 		return expires, fmt.Errorf("a node's certificate must name %s", transport.NodeName)
+	default:
+		usages = append(usages, x509.ExtKeyUsageClientAuth)
 	}
 	options := x509.VerifyOptions{Roots: roots, Intermediates: x509.NewCertPool()}
 	for _, der := range cert.Certificate[1:] {
@@ -92,7 +124,7 @@ func verify(cert tls.Certificate, roots *x509.CertPool) (expires time.Time, err 
 		options.Intermediates.AddCert(intermediate)
 	}
 	var chains [][]*x509.Certificate
-	for _, usage := range []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth} {
+	for _, usage := range usages {
 		options.KeyUsages = []x509.ExtKeyUsage{usage}
 		if chains, err = cert.Leaf.Verify(options); err != nil {
 			return expires, err
@@ -123,9 +155,12 @@ func (c *Certs) ServerTLS() *tls.Config {
 	}}
 }
 
+// Trust returns a configuration that trusts the nodes, and shows no certificate.
+func (c *Certs) Trust() *tls.Config { return c.current.Load().trust.Clone() }
+
 // ClientTLS returns the configuration for the node's connections to its peers. Roots keeps its authorities current.
 func (c *Certs) ClientTLS() *tls.Config {
-	config := c.current.Load().trust.Clone()
+	config := c.Trust()
 	config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return &c.current.Load().cert, nil }
 	return config
 }

@@ -32,6 +32,8 @@ type Guard struct {
 	Standing func() (grants, denies bool)
 	// Log, if set, counts refusals.
 	Log *audit.Log
+	// remote is set at a gateway, which has no list of users.
+	remote *remoteUsers
 
 	refreshing sync.Mutex
 	table      atomic.Pointer[table]
@@ -87,6 +89,8 @@ type Session struct {
 	trusted bool
 	token   tokenHash
 	source  *pb.Source
+	// remote is set, in place of token, at a gateway.
+	remote *remoteUser
 }
 
 // The ways that a login fails. All are UNAUTHENTICATED but ErrUsersUnknown, which is worth retrying.
@@ -105,10 +109,12 @@ func (g *Guard) Login(state *tls.ConnectionState, token string) (Session, error)
 		return Session{guard: g, trusted: true}, nil
 	case state == nil:
 		return Session{}, ErrNoTLS
-	case len(state.VerifiedChains) > 0 && isNode(state.VerifiedChains[0][0]):
+	case g.remote == nil && len(state.VerifiedChains) > 0 && isNode(state.VerifiedChains[0][0]):
 		return Session{guard: g, trusted: true}, nil
 	case token == "":
 		return Session{}, ErrNoToken
+	case g.remote != nil:
+		return g.loginRemotely(token)
 	}
 	s := Session{guard: g, token: sha256.Sum256([]byte(token))}
 	_, err := s.User()
@@ -170,6 +176,9 @@ func (s Session) User() (*User, error) {
 	if s.guard == nil {
 		return nil, ErrNoToken
 	}
+	if s.remote != nil {
+		return s.remote.lately()
+	}
 	// Whatever a check has brought is there by the time that it counts.
 	grants, _ := s.guard.standing()
 	t := s.guard.users()
@@ -201,7 +210,7 @@ func (g *Guard) Doubt(err error) error {
 
 // Login returns what stands for the caller in a request that a node sends on its behalf, or nil if it may do anything.
 func (s Session) Login() []byte {
-	if s.trusted {
+	if s.trusted || s.remote != nil {
 		return nil
 	}
 	return slices.Clone(s.token[:])
@@ -211,13 +220,26 @@ func (s Session) Login() []byte {
 // name, and shows it only what it may see. It modifies the requests that it is given.
 //
 // A node's request on a user's behalf is that user's own. The node may have been paused since it checked it.
+// So is a request that brings a token. A gateway checks nothing, and only gives each request the caller's token.
 func (s Session) Restrict(next Handler) Handler {
+	if s.guard != nil && s.guard.remote != nil {
+		return func(req *pb.Request, done func(*pb.Response)) {
+			req.Token = s.Token()
+			next(req, done)
+		}
+	}
 	if s.trusted && !s.guard.Secure() {
 		return next
 	}
 	return func(req *pb.Request, done func(*pb.Response)) {
 		caller := s
-		if s.trusted {
+		if req.Token != "" {
+			if _, err := s.User(); err != nil { // no fault of the user's
+				done(&pb.Response{Id: req.Id, Error: pb.Errorf(pb.Code_UNREACHABLE, "the gateway's own login is refused: %s", pb.AsError(err).Message)})
+				return
+			}
+			caller, req.Token = Session{guard: s.guard, token: sha256.Sum256([]byte(req.Token))}, ""
+		} else if s.trusted {
 			if len(req.Login) == 0 {
 				next(req, done)
 				return

@@ -15,6 +15,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/ebbkv/ebb/internal/transport"
@@ -62,32 +63,49 @@ func Issue(dir string, hosts []string) error {
 
 // Renew gives the nodes a new key and certificate from the authority in dir. It names hosts, and those that the old one named.
 func Renew(dir string, hosts []string) error {
+	return issueLeaf(dir, filepath.Join(dir, NodeDir, nodeCertFile), filepath.Join(dir, NodeDir, nodeKeyFile), append([]string{transport.NodeName}, hosts...),
+		"Ebb node", x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth)
+}
+
+// IssueGateway is Renew for the gateways, whose folder it makes if there is none.
+func IssueGateway(dir string, hosts []string) error {
+	if slices.ContainsFunc(hosts, func(host string) bool { return strings.HasSuffix(strings.ToLower(host), ".ebb.internal") }) {
+		return errors.New("a gateway's certificate may name no host in ebb.internal, or it could pass for a node's")
+	}
+	folder := filepath.Join(dir, GatewayDir)
+	authority, err := os.ReadFile(filepath.Join(dir, CAFile))
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(os.MkdirAll(folder, 0o700), replace(filepath.Join(folder, CAFile), authority, publicMode)); err != nil {
+		return err
+	}
+	return issueLeaf(dir, filepath.Join(folder, gatewayCertFile), filepath.Join(folder, gatewayKeyFile), append([]string{transport.GatewayName}, hosts...),
+		"Ebb gateway", x509.ExtKeyUsageServerAuth)
+}
+
+func issueLeaf(dir, certFile, keyFile string, hosts []string, name string, usages ...x509.ExtKeyUsage) error {
 	authority, err := tls.LoadX509KeyPair(filepath.Join(dir, CAFile), filepath.Join(dir, CAKeyFile))
 	if err != nil {
 		return err
 	}
-	certFile, keyFile := filepath.Join(dir, NodeDir, nodeCertFile), filepath.Join(dir, NodeDir, nodeKeyFile)
-	hosts = append([]string{transport.NodeName, "localhost", "127.0.0.1", "::1"}, hosts...)
+	hosts = append(hosts, "localhost", "127.0.0.1", "::1")
 	if old, err := tls.LoadX509KeyPair(certFile, keyFile); err == nil {
 		hosts = append(hosts, old.Leaf.DNSNames...)
 		for _, ip := range old.Leaf.IPAddresses {
 			hosts = append(hosts, ip.String())
 		}
 	}
-	node := &x509.Certificate{
-		Subject:     pkix.Name{CommonName: "Ebb node"},
-		KeyUsage:    x509.KeyUsageDigitalSignature,
-		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
-	}
+	leaf := &x509.Certificate{Subject: pkix.Name{CommonName: name}, KeyUsage: x509.KeyUsageDigitalSignature, ExtKeyUsage: usages}
 	slices.Sort(hosts)
 	for _, host := range slices.Compact(hosts) {
 		if ip := net.ParseIP(host); ip != nil {
-			node.IPAddresses = append(node.IPAddresses, ip)
+			leaf.IPAddresses = append(leaf.IPAddresses, ip)
 		} else {
-			node.DNSNames = append(node.DNSNames, host)
+			leaf.DNSNames = append(leaf.DNSNames, host)
 		}
 	}
-	cert, key, err := newCert(node, NodeLife, &authority)
+	cert, key, err := newCert(leaf, NodeLife, &authority)
 	if err != nil {
 		return err
 	}

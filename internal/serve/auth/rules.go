@@ -117,6 +117,13 @@ func (u *User) serve(req *pb.Request, next Handler, done func(*pb.Response)) err
 			erased := keys.Common(resp.Erased, u.seesJobsIn())
 			done(&pb.Response{Id: req.Id, Clock: resp.Clock, Date: resp.Date, Error: resp.Error, Result: resp.Result, Erased: erased, HiddenErasures: resp.HiddenErasures})
 		}()
+	case req.GetHello().GetWho():
+		next(req, func(resp *pb.Response) {
+			if hello := resp.GetHello(); hello != nil {
+				hello.Caller = &pb.User{Name: u.Name, Grants: u.permits.grants}
+			}
+			done(resp)
+		})
 	case u.needsPermit(req):
 		next(req, func(resp *pb.Response) { done(u.withPermit(resp)) })
 	default:

@@ -42,6 +42,10 @@ func (c *call) memberList(*etcd.MemberListRequest) (*etcd.MemberListResponse, er
 		scheme = "https://"
 	}
 	resp := &etcd.MemberListResponse{Header: c.header(c.router.Seen())}
+	if c.guard.AtGateway() { // a client that follows the list is to stay here
+		resp.Members = []*etcd.Member{{Name: "gateway", ClientURLs: []string{scheme + connIn(c.ctx).LocalAddr().String()}}}
+		return resp, nil
+	}
 	for _, node := range cluster.GetNodes() {
 		if !node.Gone() {
 			urls := []string{scheme + node.Address}

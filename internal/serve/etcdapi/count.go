@@ -92,7 +92,14 @@ func (c *call) countRest(q *query, spans []*pb.Span, at int64) (err error) {
 }
 
 func (c *call) countRemainder(q *query, r remainder) (_ int64, err error) {
-	rest, erasures := []*pb.Span{r.span}, c.node.Erasures()
+	rest := []*pb.Span{r.span}
+	if c.guard.AtGateway() && q.revision == 0 { // most such ranges have no second page, and are not worth asking for the erasures
+		return c.count(q, rest, r.at)
+	}
+	erasures, err := c.erasures()
+	if err != nil {
+		return c.count(q, rest, r.at)
+	}
 	r.erasures = len(erasures.GetEntries())
 	earlier, found := c.remainders.take(r)
 	if found {

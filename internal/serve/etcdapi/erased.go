@@ -22,8 +22,12 @@ func (c *call) passErased(q *query, erased []*pb.Span) error {
 	} else if q.named {
 		return keys.ErrErased(erased[0].Start)
 	}
-	if q.revision > 0 && len(keys.Subtract(erased, c.node.Erasures().GoneBy(q.revision, erased))) > 0 {
-		return pb.Errorf(pb.Code_TOO_OLD, "some of the keys have been erased since that revision")
+	if q.revision > 0 {
+		if erasures, err := c.erasures(); err != nil {
+			return err
+		} else if len(keys.Subtract(erased, erasures.GoneBy(q.revision, erased))) > 0 {
+			return pb.Errorf(pb.Code_TOO_OLD, "some of the keys have been erased since that revision")
+		}
 	}
 	const most = 8 // or the trailer could be too long for the client
 	for _, span := range erased {

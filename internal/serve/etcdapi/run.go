@@ -127,7 +127,7 @@ func (c *call) commit(t *pb.Txn) (*pb.TxnResult, error) {
 		if _, err := c.port.DateOf(c.ctx); err != nil {
 			return err
 		}
-		u, err := session.User()
+		u, err := session.Acting()
 		if err != nil || u == c.user {
 			return err
 		}

@@ -68,6 +68,9 @@ type Service struct {
 	hello      atomic.Pointer[pb.HelloResult] // set once the node has joined
 	remainders remainders
 	watches    *watchHub
+	userHubs   userHubs
+	// watcherBytes is the cost of all the watchers.
+	watcherBytes atomic.Int64
 	// serving ends once the node can wait no longer for its calls.
 	serving   context.Context
 	interrupt context.CancelFunc
@@ -75,7 +78,7 @@ type Service struct {
 
 // Register adds the service to a server from NewServer. The server must check each call's login, and put its auth.Session in its context.
 func Register(server *grpc.Server, node Node, guard *auth.Guard, memory *transport.Memory, port Port) *Service {
-	s := &Service{node: node, guard: guard, memory: memory, port: port, watches: newWatchHub(node)}
+	s := &Service{node: node, guard: guard, memory: memory, port: port, watches: newWatchHub(context.Background(), node)}
 	s.serving, s.interrupt = context.WithCancel(context.Background())
 	for name, methods := range map[string][]grpc.StreamDesc{
 		etcd.KV_ServiceDesc.ServiceName: {
@@ -133,7 +136,7 @@ func method[T any, Req interface {
 		req, c := Req(new(T)), &call{Service: s, router: s.node.Router()}
 		_, anonymous := any(req).(*etcd.AuthenticateRequest)
 		var err error
-		if c.user, err = auth.SessionOf(ctx).User(); err != nil && !anonymous {
+		if c.user, err = auth.SessionOf(ctx).Acting(); err != nil && !anonymous {
 			return Refusal(err)
 		}
 		c.loan, err = receive(ctx, s.memory, req, c.user != nil)
@@ -155,7 +158,7 @@ func method[T any, Req interface {
 		defer cancel()
 		defer context.AfterFunc(s.serving, cancel)()
 		if c.user != nil && c.user.Name != "" {
-			c.ctx = route.WithUser(c.ctx, c.user.Name)
+			c.ctx = asCaller(route.WithUser(c.ctx, c.user.Name))
 		}
 		resp, err := serve(c, req)
 		if err != nil {

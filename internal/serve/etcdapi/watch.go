@@ -37,6 +37,9 @@ const (
 // watchStream is one Watch call, which carries any number of watchers.
 type watchStream struct {
 	*call
+	// watches reads for the stream's watchers, in the place of the Service's own hub. end ends the stream.
+	watches *watchHub
+	end     context.CancelCauseFunc
 	// wake tells the sender that there is something to do.
 	wake chan struct{}
 	// keepersFailed says that the timekeepers did not answer for the last new watcher. Only the receiver uses it.
@@ -65,10 +68,13 @@ type outgoing struct {
 func (s *Service) serveWatch(_ any, stream grpc.ServerStream) error {
 	ctx, end := context.WithCancelCause(stream.Context())
 	defer end(nil)
-	ws := &watchStream{call: &call{Service: s, ctx: ctx, router: s.node.Router()}, wake: make(chan struct{}, 1), watchers: map[int64]*watcher{}}
+	ws := &watchStream{call: &call{Service: s, ctx: asCaller(ctx), router: s.node.Router()}, end: end, wake: make(chan struct{}, 1), watchers: map[int64]*watcher{}}
 	if ws.router == nil {
 		return errElsewhere
 	}
+	var leave func()
+	ws.watches, leave = s.userHubs.join(s.watches, auth.SessionOf(ctx).Token())
+	defer leave()
 	// A watch never finishes by itself, so a node that is stopping or cut off must end it.
 	defer context.AfterFunc(s.watches.ctx, func() { end(errElsewhere) })()
 	defer context.AfterFunc(connIn(ctx).welcome, func() { end(errElsewhere) })()
@@ -95,7 +101,7 @@ func (ws *watchStream) close() {
 func (ws *watchStream) remove(w *watcher) {
 	w.ended.Store(true)
 	delete(ws.watchers, w.id)
-	ws.watches.bytes.Add(-w.cost())
+	ws.watcherBytes.Add(-w.cost())
 }
 
 // post queues a response. The caller holds the mutex.
@@ -153,7 +159,7 @@ func (ws *watchStream) handle(req *etcd.WatchRequest) error {
 
 // create starts a watcher, or refuses it. It returns an error only if the whole stream must end.
 func (ws *watchStream) create(req *etcd.WatchCreateRequest) (err error) {
-	if ws.user, err = auth.SessionOf(ws.ctx).User(); err != nil {
+	if ws.user, err = auth.SessionOf(ws.ctx).Confirm(); err != nil {
 		return err
 	}
 	w, err := ws.newWatcher(req)
@@ -189,8 +195,8 @@ func (ws *watchStream) add(w *watcher) error {
 		return errElsewhere
 	case w.WatchId < 0 || w.WatchId != 0 && ws.watchers[w.WatchId] != nil:
 		return status.Error(codes.InvalidArgument, "mvcc: duplicate watch ID provided on the WatchStream")
-	case ws.watches.bytes.Add(w.cost()) > maxWatcherBytes:
-		ws.watches.bytes.Add(-w.cost())
+	case ws.watcherBytes.Add(w.cost()) > maxWatcherBytes:
+		ws.watcherBytes.Add(-w.cost())
 		return pb.Errorf(pb.Code_LIMIT, "the node has its limit of about %d watchers", maxWatcherBytes/watcherBytes)
 	}
 	if w.id = w.WatchId; w.id == 0 {

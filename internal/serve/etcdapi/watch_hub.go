@@ -43,10 +43,8 @@ const (
 type watchHub struct {
 	node Node
 	// ctx ends when the node stops.
-	ctx  context.Context
-	stop context.CancelFunc
-	// bytes is the cost of all the watchers.
-	bytes    atomic.Int64
+	ctx      context.Context
+	stop     context.CancelFunc
 	catching chan struct{}
 	// down has the spans that did not answer when they were last asked.
 	downMu sync.Mutex
@@ -55,9 +53,9 @@ type watchHub struct {
 	live, stalled watcherPool
 }
 
-func newWatchHub(node Node) *watchHub {
+func newWatchHub(ctx context.Context, node Node) *watchHub {
 	h := &watchHub{node: node, catching: make(chan struct{}, catchUpWidth)}
-	h.ctx, h.stop = context.WithCancel(context.Background())
+	h.ctx, h.stop = context.WithCancel(ctx)
 	h.live.round, h.stalled.round = h.poll, h.retryStalled
 	return h
 }
@@ -151,6 +149,8 @@ func (h *watchHub) catchUpUnless(stalls func(*watcher) bool, watchers ...*watche
 			go h.catchUp(w)
 		case pb.Is(err, pb.Code_TOO_OLD):
 			w.compact(max(h.resumable(pb.AsError(err).Earliest), w.position+1)+1, rpctypes.ErrCompacted.Error())
+		case pb.Is(err, pb.Code_DENIED), pb.Is(err, pb.Code_UNAUTHENTICATED): // only a gateway reads as the user
+			w.stream.end(err)
 		default:
 			h.stalled.add(w)
 		}

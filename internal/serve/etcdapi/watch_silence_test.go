@@ -28,7 +28,7 @@ func TestALockedKeyStallsOnlyItsOwnWatchers(t *testing.T) {
 			}
 			return &pb.Response{Result: &pb.Response_Page{Page: &pb.PageResult{}}}
 		})
-		h := newWatchHub(routedNode{router: locked.call(t, time.Minute).router})
+		h := newWatchHub(t.Context(), routedNode{router: locked.call(t, time.Minute).router})
 		defer h.stop()
 		config, accounts, all := &watcher{span: keys.Point([]byte("b/config"))}, &watcher{span: keys.Prefix([]byte("b/account/"))}, &watcher{span: keys.Prefix([]byte("b/"))}
 		ctx, cancel := context.WithTimeout(t.Context(), probeTimeout)
@@ -62,7 +62,7 @@ func TestManyLockedKeysStallOnlyTheirOwnWatchers(t *testing.T) {
 				locked = append(locked, span)
 			}
 		}
-		h := newWatchHub(routedNode{router: routerOver(lockedRange(locked))})
+		h := newWatchHub(t.Context(), routedNode{router: routerOver(lockedRange(locked))})
 		defer h.stop()
 		ctx, cancel := context.WithTimeout(t.Context(), probeTimeout)
 		defer cancel()
@@ -75,7 +75,7 @@ func TestManyLockedKeysStallOnlyTheirOwnWatchers(t *testing.T) {
 }
 
 func TestNewWatcherOfARangeThatIsDownStaysOutOfTheSharedFeed(t *testing.T) {
-	h := newWatchHub(routedNode{router: routerOver(lockedRange(nil))})
+	h := newWatchHub(t.Context(), routedNode{router: routerOver(lockedRange(nil))})
 	defer h.stop()
 	h.down = []*pb.Span{keys.Prefix([]byte("down/"))}
 	joined := make(chan string)

@@ -15,7 +15,7 @@ import (
 	"github.com/ebbkv/ebb/internal/transport/socket"
 )
 
-var errNotReady = pb.Errorf(pb.Code_UNAVAILABLE, "this node is starting, or has not joined a cluster")
+var errNotReady = pb.Errorf(pb.Code_UNAVAILABLE, "this process is starting, or has not reached a cluster")
 
 // apiHandler lets any user in. As in the console, the nodes that hold the data then check each request.
 func (f *front) apiHandler() http.Handler {
@@ -76,10 +76,10 @@ type apiLogins struct {
 }
 
 func (l *apiLogins) of(session auth.Session) *client.Client {
-	token := session.Login()
+	token := cmp.Or(session.Token(), string(session.Login()))
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	login, known := l.byToken[string(token)]
+	login, known := l.byToken[token]
 	if known {
 		return login
 	}
@@ -93,7 +93,10 @@ func (l *apiLogins) of(session auth.Session) *client.Client {
 	}
 	network := &userNetwork{front: l.front, peers: l.front.onBehalf, session: session}
 	options := client.Options{Endpoints: []string{l.front.address}, Cluster: l.front.node.Router().Directory().Cluster()}
+	if g := l.front.gateway; g != nil {
+		network.peers, options.Endpoints = g, g.Endpoints()
+	}
 	login = client.Over(sched.Real, network, options)
-	l.byToken[string(token)] = login
+	l.byToken[token] = login
 	return login
 }

@@ -12,7 +12,11 @@ import (
 )
 
 // consoleRoutes lets any user in. What a page may then read or do is decided request by request, as for any client.
+// A gateway has no console.
 func (f *front) consoleRoutes() []webRoute {
+	if f.gateway != nil {
+		return nil
+	}
 	var routes []webRoute
 	for _, page := range console.Routes(f.connect) {
 		if page.Changes() {

@@ -21,6 +21,7 @@ import (
 	"github.com/ebbkv/ebb/internal/kv/route"
 	"github.com/ebbkv/ebb/internal/serve/auth"
 	"github.com/ebbkv/ebb/internal/serve/etcdapi"
+	"github.com/ebbkv/ebb/internal/serve/gateway"
 	"github.com/ebbkv/ebb/internal/transport"
 	"github.com/ebbkv/ebb/internal/transport/socket"
 )
@@ -48,9 +49,10 @@ type backend interface {
 
 type frontConfig struct {
 	node     backend
-	peers    *transport.Pool // the node's own connections, on which it may do anything
-	address  string          // as advertised
-	certs    *auth.Certs     // nil without TLS
+	peers    *transport.Pool  // the node's own connections, on which it may do anything
+	gateway  *gateway.Gateway // set in place of peers at a gateway
+	address  string           // as advertised
+	certs    *auth.Certs      // nil without TLS
 	memory   int64
 	requests *transport.Memory // shared with the node, or nil
 	poller   *socket.Poller    // may be nil
@@ -81,7 +83,9 @@ type front struct {
 
 func openFront(listener net.Listener, config frontConfig) *front {
 	f := &front{frontConfig: config, guard: auth.NewGuard(config.certs, config.node.Users)}
-	f.guard.Standing, f.guard.Log = f.node.UsersStanding, f.node.AuditLog()
+	if f.guard.Standing, f.guard.Log = f.node.UsersStanding, f.node.AuditLog(); f.gateway != nil {
+		f.guard = auth.NewGatewayGuard(f.certs, f.gateway.Who)
+	}
 	ctx, stop := context.WithCancel(context.Background())
 	f.stop = stop
 	var secure *tls.Config
@@ -163,10 +167,10 @@ func (f *front) watchContact(ctx context.Context) {
 	}
 }
 
-// clusterTime returns the node's clock, or 0 until it has joined a cluster.
+// clusterTime returns the node's clock, or a gateway's estimate, or 0 until it has joined a cluster.
 func (f *front) clusterTime() int64 {
 	if router := f.node.Router(); router != nil {
-		return router.Seen()
+		return router.Present()
 	}
 	return 0
 }
@@ -194,7 +198,7 @@ func (f *front) networkFor(session auth.Session) route.Network {
 	return &userNetwork{front: f, peers: f.peers, session: session, permits: new(transport.Permits)}
 }
 
-// userNetwork sends each request as the node, with the user's login, so the receiver checks it as the user's own.
+// userNetwork sends each request as the node or the gateway, with the user's login, so the receiver checks it as the user's own.
 type userNetwork struct {
 	front   *front
 	peers   route.Network
@@ -208,7 +212,7 @@ func (n *userNetwork) Send(address string, req *pb.Request, done func(*pb.Respon
 		return
 	}
 	req = req.CloneVT()
-	req.Login = n.session.Login()
+	req.Login, req.Token = n.session.Login(), n.session.Token()
 	route.DropUnusedSource(req)
 	n.peers.Send(address, n.permits.Attach(req), func(resp *pb.Response) {
 		n.permits.Learn(resp)

@@ -27,10 +27,12 @@ const (
 // The store's caches take about half, and what is left is room for garbage.
 func requestMemory(total int64) int64 { return total / 8 }
 
+// heapShare leaves the rest of a process's memory for the program itself, and for the heap's bursts past its limit.
+func heapShare(total int64) int64 { return total*85/100 - 48<<20 }
+
 // heapLimit returns the memory for Go's heap, and whether Pebble keeps its cache and memtables outside that.
 func heapLimit(total int64) (limit int64, apart bool) {
-	// The rest is for the program itself, and for the heap's bursts past its limit.
-	limit = total*85/100 - 48<<20
+	limit = heapShare(total)
 	if info, ok := debug.ReadBuildInfo(); ok && slices.Contains(info.Settings, debug.BuildSetting{Key: "CGO_ENABLED", Value: "1"}) {
 		engine, _ := store.Caches(total)
 		return limit - engine, true

@@ -15,6 +15,11 @@ func (f *front) admitNative(from net.Addr, state *tls.ConnectionState, greeting 
 	if greeting.Role == pb.Greeting_CLIENT {
 		audience = users
 	}
+	if f.gateway != nil && audience == nodes {
+		return transport.Caller{}, pb.Errorf(pb.Code_WRONG_NODE, "%s is a gateway, and not a node", f.address)
+	} else if f.gateway != nil && !f.ready() {
+		return transport.Caller{}, errNotReady
+	}
 	session, login := f.guard.Login(state, greeting.Token)
 	session = session.From(sourceOf(from.String(), "native"))
 	refusal := audience.admit(session, login)
@@ -31,6 +36,9 @@ func (f *front) admitNative(from net.Addr, state *tls.ConnectionState, greeting 
 		return transport.Caller{}, refusal
 	}
 	handle := session.Restrict(f.node.Handle)
+	if f.gateway != nil {
+		return transport.Caller{Handle: handle, Refused: f.spend}, nil
+	}
 	switch greeting.Role {
 	case pb.Greeting_NEIGHBOUR:
 		// The dialler would keep a connection that takes its packets, and never look a stale name up again.

@@ -1,4 +1,4 @@
-// Package server runs a node as a process: its folder, its memory, and the one port that serves every protocol.
+// Package server runs a node or a gateway as a process: its folder, its memory, and the one port that serves every protocol.
 package server
 
 import (
@@ -130,36 +130,47 @@ func Start(config Config) (_ *Server, err error) {
 
 // check returns the address to listen on.
 func (c Config) check() (*net.TCPAddr, error) {
-	invalid := func(format string, args ...any) error { return pb.Errorf(pb.Code_INVALID, format, args...) }
-	for _, address := range append([]string{c.Listen, cmp.Or(c.Advertise, c.Listen)}, c.Join...) {
-		if _, port, err := net.SplitHostPort(address); err != nil || port == "" {
-			return nil, invalid("%q is not an address such as 10.0.0.1:7100", address)
-		}
-	}
-	_, port, _ := net.SplitHostPort(c.Listen)
-	if _, err := net.LookupPort("tcp", port); err != nil {
-		return nil, invalid("cannot listen on %s: %v", c.Listen, err)
-	}
-	address, err := net.ResolveTCPAddr("tcp", c.Listen)
-	if err != nil {
-		return nil, fmt.Errorf("cannot listen on %s: %w", c.Listen, err)
-	}
-	if address.IP == nil {
-		address.IP = net.IPv6unspecified
-	}
+	address, err := checkPort(c.Listen, c.Certs, c.Insecure, append([]string{cmp.Or(c.Advertise, c.Listen)}, c.Join...))
 	advertised, _, _ := net.SplitHostPort(cmp.Or(c.Advertise, c.Listen))
 	switch {
+	case err != nil:
+		return nil, err
 	case c.Dir == "":
 		return nil, invalid("a node needs a folder: give --data")
-	case c.Certs != "" && c.Insecure:
-		return nil, invalid("--certs and --insecure contradict each other")
-	case c.Certs == "" && !c.Insecure && !address.IP.IsLoopback():
-		return nil, invalid("listening on %s, beyond this machine, needs TLS and logins: make them with `ebb certs` and give --certs, "+
-			"or give --insecure to let anyone who can reach it do anything", c.Listen)
 	case advertised == "" || net.ParseIP(advertised).IsUnspecified():
 		return nil, invalid("other nodes cannot dial %s: give --advertise with this machine's address", cmp.Or(c.Advertise, c.Listen))
 	case c.Memory < MinMemory:
 		return nil, invalid("--memory must be at least %d MiB", MinMemory>>20)
+	}
+	return address, nil
+}
+
+func invalid(format string, args ...any) error { return pb.Errorf(pb.Code_INVALID, format, args...) }
+
+// checkPort returns the address to listen on, if that is safe and the others are well formed.
+func checkPort(listen, certs string, insecure bool, others []string) (*net.TCPAddr, error) {
+	for _, address := range append([]string{listen}, others...) {
+		if _, port, err := net.SplitHostPort(address); err != nil || port == "" {
+			return nil, invalid("%q is not an address such as 10.0.0.1:7100", address)
+		}
+	}
+	_, port, _ := net.SplitHostPort(listen)
+	if _, err := net.LookupPort("tcp", port); err != nil {
+		return nil, invalid("cannot listen on %s: %v", listen, err)
+	}
+	address, err := net.ResolveTCPAddr("tcp", listen)
+	if err != nil {
+		return nil, fmt.Errorf("cannot listen on %s: %w", listen, err)
+	}
+	if address.IP == nil {
+		address.IP = net.IPv6unspecified
+	}
+	switch {
+	case certs != "" && insecure:
+		return nil, invalid("--certs and --insecure contradict each other")
+	case certs == "" && !insecure && !address.IP.IsLoopback():
+		return nil, invalid("listening on %s, beyond this machine, needs TLS and logins: make them with `ebb certs` and give --certs, "+
+			"or give --insecure to let anyone who can reach it do anything", listen)
 	}
 	return address, nil
 }

@@ -13,6 +13,9 @@ const patience = 400 * time.Millisecond
 
 // Endpoint is one process's attachment to the network. It implements route.Network.
 type Endpoint struct {
+	// OwnCallsOnly spares it the requests that were sent to an earlier process at its address, as a real handshake does.
+	OwnCallsOnly bool
+
 	network *Network
 	address string
 	process *world.Process
@@ -93,7 +96,7 @@ func (e *Endpoint) Send(address string, req *pb.Request, done func(*pb.Response)
 	// The handshake binds a connection to one process. A later life is still sent the old bytes, to test its own guards.
 	sharers := [...]*Endpoint{n.endpoints[address], n.twins[address].Endpoint}
 	arrive := func(receiver *Endpoint) {
-		if receiver == peer || !slices.Contains(sharers[:], receiver) {
+		if receiver == peer || !receiver.OwnCallsOnly && !slices.Contains(sharers[:], receiver) {
 			c.serve(receiver, data)
 		}
 	}
