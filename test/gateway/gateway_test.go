@@ -91,7 +91,8 @@ func (h *host) curl(t testing.TB, token, address, path, body string) (status int
 	}
 	req := must(http.NewRequestWithContext(t.Context(), method, "https://"+address+path, strings.NewReader(body)))
 	req.Header.Set("Authorization", "Bearer "+token)
-	resp := must((&http.Transport{TLSClientConfig: &tls.Config{RootCAs: h.trust.RootCAs}, DisableKeepAlives: true}).RoundTrip(req))
+	resp, err := (&http.Transport{TLSClientConfig: &tls.Config{RootCAs: h.trust.RootCAs}, DisableKeepAlives: true}).RoundTrip(req)
+	check(t, err)
 	defer resp.Body.Close()
 	return resp.StatusCode, string(must(io.ReadAll(resp.Body)))
 }
@@ -193,7 +194,7 @@ func (h *host) testHTTP(t *testing.T) {
 		{token, "/v1/txn", `{"then": [{"put": "a/2", "value": "by web"}]}`, 200, `"at"`},
 		{token, "/v1/scan?prefix=a/", "", 200, "by web"},
 		{token, "/v1/get?key=b", "", 403, `\"web\"`},
-		{client.NewToken(), "/v1/get?key=a/2", "", 401, "not valid"},
+		{client.NewToken(), "/v1/get?key=a/2", "", 401, "unauthenticated"},
 		{token, "/debug/pprof/", "", 403, "admin"},
 	} {
 		if status, answer := h.curl(t, c.token, h.gateway.Address, c.path, c.body); status != c.status || !strings.Contains(answer, c.want) {

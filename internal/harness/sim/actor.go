@@ -48,7 +48,7 @@ func (c *cluster) newActor() *actor {
 		a.user = users[n-1]
 	}
 	a.endpoint = c.network.Attach(a.address, a.process)
-	a.client = client.Over(a.process, a, client.Options{Endpoints: c.endpoints(), Timeout: time.Second})
+	a.client = client.Over(a.process, a, client.Options{Endpoints: endpointsIn(c), Timeout: time.Second})
 	c.actors = append(c.actors, a)
 	return a
 }

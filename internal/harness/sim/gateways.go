@@ -42,14 +42,14 @@ var gatewayFaults = []fault{
 	}},
 }
 
-// throughGateways is a storm whose clients have only gateways for endpoints. Those have faults too.
-func (c *cluster) throughGateways(length, gap time.Duration) {
-	defer c.startGateways(pick(c.world, 1, 2))()
+// stormThroughGateways is a storm whose clients have only gateways for endpoints. Those have faults too.
+func stormThroughGateways(c *cluster, length, gap time.Duration) {
+	defer startGateways(c, pick(c.world, 1, 2))()
 	c.stormOver(c.traffic, slices.Concat(faults, gatewayFaults), length, gap)
 }
 
 // startGateways returns once they serve. Until stop is called, they are the endpoints of every new client.
-func (c *cluster) startGateways(n int) (stop func()) {
+func startGateways(c *cluster, n int) (stop func()) {
 	for i := range n {
 		h := &gatewayHost{cluster: c, address: fmt.Sprintf("g%d:7100", i+1)}
 		h.start()
@@ -105,8 +105,8 @@ func (s gatewayServer) Handle(req *pb.Request, done func(*pb.Response)) {
 
 func (gatewayServer) Deliver(*pb.Packet) {}
 
-// endpoints returns those of a new client.
-func (c *cluster) endpoints() (addresses []string) {
+// endpointsIn returns those of a new client.
+func endpointsIn(c *cluster) (addresses []string) {
 	if c.gateways == nil {
 		return c.others()
 	}

@@ -111,7 +111,7 @@ func Run(opts Options) Result {
 		return run(w, opts, s, func(c *cluster) { c.erasures(length, gap) })
 	}
 	if opts.Seed%16 == 7 {
-		return run(w, opts, s, func(c *cluster) { c.throughGateways(length, gap) })
+		return run(w, opts, s, func(c *cluster) { stormThroughGateways(c, length, gap) })
 	}
 	if opts.Seed%16 == 1 {
 		return run(w, opts, s, (*cluster).repairAfterRepair)

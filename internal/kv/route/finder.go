@@ -108,7 +108,7 @@ func (f *finder) findMissing(requests []*lookupRequest) {
 	if requests = r.stillMissing(requests); len(requests) == 0 {
 		return
 	}
-	if r.mustSettle() {
+	if !r.links.settled.Load() && r.hasManyNodes() {
 		r.settle()
 	}
 	if f.isBusy() {

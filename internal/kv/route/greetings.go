@@ -82,11 +82,6 @@ func (r *Router) greet(node uint32) {
 	}
 }
 
-// mustSettle reports whether the router still asks a seed, in a cluster that has many more nodes to ask.
-func (r *Router) mustSettle() bool {
-	return !r.links.settled.Load() && r.hasManyNodes()
-}
-
 // settle picks any node to answer lookups. Every client has the same few seeds, which cannot send them all every route.
 func (r *Router) settle() {
 	r.links.settled.Store(true)

@@ -55,6 +55,8 @@ type Config struct {
 	// a Lookup or an Instant.
 	Local func(*pb.Request, func(*pb.Response))
 	Self  uint32
+	// Gateway has Admit accept tries from before the router began. Their connections ended with the earlier process.
+	Gateway bool
 	// Timeout bounds each request whose context has no deadline. 0 means no bound.
 	Timeout time.Duration
 	// FewNodes, unless it is 0, is the most that a client connects to as soon as it needs them. In a larger cluster its
@@ -118,7 +120,10 @@ func New(cfg Config) *Router {
 	r := &Router{cfg: cfg, rt: cfg.Runtime, clock: cfg.Clock, dir: newDirectory()}
 	r.client.Store(r.rt.Uint64() | 1)
 	if r.clock == nil {
-		r.clock, r.replays.floor = new(highest), NoDate // a gateway has no floor, since no connection outlives it
+		r.clock = new(highest)
+	}
+	if cfg.Gateway {
+		r.replays.floor = NoDate
 	}
 	r.congestion.window.init(r.rt, windowAge)
 	r.start.window.init(r.rt, windowAge)

@@ -68,7 +68,7 @@ func Start(cfg Config) *Gateway {
 			route.Resolver
 		}{g, resolver}
 	}
-	g.router = route.New(route.Config{Runtime: g.rt, Network: network, Seeds: cfg.Endpoints})
+	g.router = route.New(route.Config{Runtime: g.rt, Network: network, Seeds: cfg.Endpoints, Gateway: true})
 	g.router.Directory().SetCluster(cfg.Cluster)
 	var ctx context.Context
 	ctx, g.stop = g.rt.WithCancel(context.Background())
