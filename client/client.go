@@ -130,7 +130,7 @@ func Over(rt sched.Runtime, network route.Network, opts Options) *Client {
 	if rt == sched.Real {
 		return newClient(rt, network, opts, 0) // it shares a node's connections
 	}
-	return newClient(rt, &gateways{rt: rt, network: network}, opts, fewNodes)
+	return newClient(rt, route.Wrap(network, &gateways{rt: rt, network: network}), opts, fewNodes)
 }
 
 // fewNodes is the largest cluster in which a client connects to each node as soon as it needs it.

@@ -21,6 +21,17 @@ type Resolver interface {
 	HangUp(address string)
 }
 
+// Wrap returns outer, which sends over inner, as a Resolver if inner is one.
+func Wrap(inner, outer Network) Network {
+	if resolver, ok := inner.(Resolver); ok {
+		return struct {
+			Network
+			Resolver
+		}{outer, resolver}
+	}
+	return outer
+}
+
 const (
 	// resolveWidth is how many names are looked up at once, and resolveEvery how often at most after failures.
 	resolveWidth = 16

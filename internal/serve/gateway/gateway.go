@@ -61,14 +61,7 @@ type Gateway struct {
 // Start returns a gateway, which serves once it has reached the cluster.
 func Start(cfg Config) *Gateway {
 	g := &Gateway{cfg: cfg, rt: cfg.Runtime, tasks: sched.NewGroup(cfg.Runtime), shares: shares{room: cfg.Room, held: map[string]int64{}}}
-	var network route.Network = g
-	if resolver, ok := cfg.Network.(route.Resolver); ok {
-		network = struct {
-			route.Network
-			route.Resolver
-		}{g, resolver}
-	}
-	g.router = route.New(route.Config{Runtime: g.rt, Network: network, Seeds: cfg.Endpoints, Gateway: true})
+	g.router = route.New(route.Config{Runtime: g.rt, Network: route.Wrap(cfg.Network, g), Seeds: cfg.Endpoints, Gateway: true})
 	g.router.Directory().SetCluster(cfg.Cluster)
 	var ctx context.Context
 	ctx, g.stop = g.rt.WithCancel(context.Background())
