@@ -238,7 +238,9 @@ type Fence struct {
 	// Stage.expires of the attempt, if it has exceptions.
 	Expires int64 `protobuf:"varint,6,opt,name=expires,proto3" json:"expires,omitempty"`
 	// The range is to keep a RewindCommit if it commits. It is set from cluster version 4.
-	Remembered    bool `protobuf:"varint,500,opt,name=remembered,proto3" json:"remembered,omitempty"`
+	Remembered bool `protobuf:"varint,500,opt,name=remembered,proto3" json:"remembered,omitempty"`
+	// If set, the job is a fix, and commits what it has staged for this plan. Since cluster version 6.
+	Plan          uint64 `protobuf:"varint,7,opt,name=plan,proto3" json:"plan,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -320,6 +322,13 @@ func (x *Fence) GetRemembered() bool {
 		return x.Remembered
 	}
 	return false
+}
+
+func (x *Fence) GetPlan() uint64 {
+	if x != nil {
+		return x.Plan
+	}
+	return 0
 }
 
 // Marker is a committed rewind in one range, until it has been settled.
@@ -1616,7 +1625,7 @@ const file_commit_proto_rawDesc = "" +
 	"\n" +
 	"then_error\x18\v \x01(\v2\r.ebb.v1.ErrorR\tthenError\x126\n" +
 	"\x0fotherwise_error\x18\f \x01(\v2\r.ebb.v1.ErrorR\x0eotherwiseError\x12%\n" +
-	"\amembers\x18\x0f \x03(\v2\v.ebb.v1.TxnR\amembers\"\xbb\x01\n" +
+	"\amembers\x18\x0f \x03(\v2\v.ebb.v1.TxnR\amembers\"\xcf\x01\n" +
 	"\x05Fence\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\x04R\aattempt\x12\x0e\n" +
@@ -1626,7 +1635,8 @@ const file_commit_proto_rawDesc = "" +
 	"\aexpires\x18\x06 \x01(\x03R\aexpires\x12\x1f\n" +
 	"\n" +
 	"remembered\x18\xf4\x03 \x01(\bR\n" +
-	"remembered\"\xb5\x01\n" +
+	"remembered\x12\x12\n" +
+	"\x04plan\x18\a \x01(\x04R\x04plan\"\xb5\x01\n" +
 	"\x06Marker\x12\"\n" +
 	"\x05spans\x18\x01 \x03(\v2\f.ebb.v1.SpanR\x05spans\x12\x0e\n" +
 	"\x02at\x18\x02 \x01(\x03R\x02at\x12\x0e\n" +

@@ -79,6 +79,8 @@ func (m *Fence) decode(data []byte, borrow bool) error {
 			m.Expires = int64(d.varint())
 		case 500:
 			m.Remembered = d.varint() != 0
+		case 7:
+			m.Plan = d.varint()
 		default:
 			d.unknown(&m.unknownFields)
 		}

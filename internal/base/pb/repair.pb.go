@@ -1042,8 +1042,10 @@ type Stage struct {
 	// They only say which ranges need it.
 	Spans []*Span `protobuf:"bytes,3,rep,name=spans,proto3" json:"spans,omitempty"`
 	// Past this timestamp the attempt can take no fence, and a range that has none drops the piece.
-	Expires       int64       `protobuf:"varint,4,opt,name=expires,proto3" json:"expires,omitempty"`
-	Exceptions    *Exceptions `protobuf:"bytes,5,opt,name=exceptions,proto3" json:"exceptions,omitempty"`
+	Expires    int64       `protobuf:"varint,4,opt,name=expires,proto3" json:"expires,omitempty"`
+	Exceptions *Exceptions `protobuf:"bytes,5,opt,name=exceptions,proto3" json:"exceptions,omitempty"`
+	// Set instead of exceptions by a fix, whose spans enclose the piece's keys. Since cluster version 6.
+	Fix           *FixPiece `protobuf:"bytes,6,opt,name=fix,proto3" json:"fix,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1113,6 +1115,198 @@ func (x *Stage) GetExceptions() *Exceptions {
 	return nil
 }
 
+func (x *Stage) GetFix() *FixPiece {
+	if x != nil {
+		return x.Fix
+	}
+	return nil
+}
+
+// FixPiece is some of the versions that a fix will write. Its Stage has no attempt, since any may commit them.
+type FixPiece struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A fix numbers its rounds of staging, and names a plan by its first. A range ignores a piece once it has had one of a later round.
+	Plan  uint64 `protobuf:"varint,1,opt,name=plan,proto3" json:"plan,omitempty"`
+	Round uint64 `protobuf:"varint,2,opt,name=round,proto3" json:"round,omitempty"`
+	// As mvcc.AppendStaged packs them. Each replaces what was staged for its key.
+	Versions []byte `protobuf:"bytes,3,opt,name=versions,proto3" json:"versions,omitempty"`
+	Count    uint32 `protobuf:"varint,4,opt,name=count,proto3" json:"count,omitempty"`
+	// Traffic is waiting for it.
+	Fenced bool `protobuf:"varint,5,opt,name=fenced,proto3" json:"fenced,omitempty"`
+	// Drops all that the job has staged for this plan and earlier ones, unless that is fenced or committed.
+	Drop          bool `protobuf:"varint,6,opt,name=drop,proto3" json:"drop,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FixPiece) Reset() {
+	*x = FixPiece{}
+	mi := &file_repair_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FixPiece) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FixPiece) ProtoMessage() {}
+
+func (x *FixPiece) ProtoReflect() protoreflect.Message {
+	mi := &file_repair_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FixPiece.ProtoReflect.Descriptor instead.
+func (*FixPiece) Descriptor() ([]byte, []int) {
+	return file_repair_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *FixPiece) GetPlan() uint64 {
+	if x != nil {
+		return x.Plan
+	}
+	return 0
+}
+
+func (x *FixPiece) GetRound() uint64 {
+	if x != nil {
+		return x.Round
+	}
+	return 0
+}
+
+func (x *FixPiece) GetVersions() []byte {
+	if x != nil {
+		return x.Versions
+	}
+	return nil
+}
+
+func (x *FixPiece) GetCount() uint32 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
+func (x *FixPiece) GetFenced() bool {
+	if x != nil {
+		return x.Fenced
+	}
+	return false
+}
+
+func (x *FixPiece) GetDrop() bool {
+	if x != nil {
+		return x.Drop
+	}
+	return false
+}
+
+// StagedFix is a range's record of a fix whose versions lie in the staged region.
+type StagedFix struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Job     uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
+	Plan    uint64                 `protobuf:"varint,2,opt,name=plan,proto3" json:"plan,omitempty"`
+	Round   uint64                 `protobuf:"varint,3,opt,name=round,proto3" json:"round,omitempty"`
+	Expires int64                  `protobuf:"varint,4,opt,name=expires,proto3" json:"expires,omitempty"`
+	// It encloses their keys.
+	Span *Span `protobuf:"bytes,5,opt,name=span,proto3" json:"span,omitempty"`
+	// The commit timestamp, or 0.
+	At int64 `protobuf:"varint,6,opt,name=at,proto3" json:"at,omitempty"`
+	// The replica has stored the versions of the keys below this one.
+	Settled       []byte `protobuf:"bytes,7,opt,name=settled,proto3" json:"settled,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StagedFix) Reset() {
+	*x = StagedFix{}
+	mi := &file_repair_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StagedFix) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StagedFix) ProtoMessage() {}
+
+func (x *StagedFix) ProtoReflect() protoreflect.Message {
+	mi := &file_repair_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StagedFix.ProtoReflect.Descriptor instead.
+func (*StagedFix) Descriptor() ([]byte, []int) {
+	return file_repair_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *StagedFix) GetJob() uint64 {
+	if x != nil {
+		return x.Job
+	}
+	return 0
+}
+
+func (x *StagedFix) GetPlan() uint64 {
+	if x != nil {
+		return x.Plan
+	}
+	return 0
+}
+
+func (x *StagedFix) GetRound() uint64 {
+	if x != nil {
+		return x.Round
+	}
+	return 0
+}
+
+func (x *StagedFix) GetExpires() int64 {
+	if x != nil {
+		return x.Expires
+	}
+	return 0
+}
+
+func (x *StagedFix) GetSpan() *Span {
+	if x != nil {
+		return x.Span
+	}
+	return nil
+}
+
+func (x *StagedFix) GetAt() int64 {
+	if x != nil {
+		return x.At
+	}
+	return 0
+}
+
+func (x *StagedFix) GetSettled() []byte {
+	if x != nil {
+		return x.Settled
+	}
+	return nil
+}
+
 // SpanDelete is a range's record of the deletion of a span, beside the versions of the keys that it found.
 type SpanDelete struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -1133,7 +1327,7 @@ type SpanDelete struct {
 
 func (x *SpanDelete) Reset() {
 	*x = SpanDelete{}
-	mi := &file_repair_proto_msgTypes[10]
+	mi := &file_repair_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1145,7 +1339,7 @@ func (x *SpanDelete) String() string {
 func (*SpanDelete) ProtoMessage() {}
 
 func (x *SpanDelete) ProtoReflect() protoreflect.Message {
-	mi := &file_repair_proto_msgTypes[10]
+	mi := &file_repair_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1158,7 +1352,7 @@ func (x *SpanDelete) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpanDelete.ProtoReflect.Descriptor instead.
 func (*SpanDelete) Descriptor() ([]byte, []int) {
-	return file_repair_proto_rawDescGZIP(), []int{10}
+	return file_repair_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SpanDelete) GetAt() int64 {
@@ -1237,7 +1431,7 @@ type Mend struct {
 
 func (x *Mend) Reset() {
 	*x = Mend{}
-	mi := &file_repair_proto_msgTypes[11]
+	mi := &file_repair_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1249,7 +1443,7 @@ func (x *Mend) String() string {
 func (*Mend) ProtoMessage() {}
 
 func (x *Mend) ProtoReflect() protoreflect.Message {
-	mi := &file_repair_proto_msgTypes[11]
+	mi := &file_repair_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1262,7 +1456,7 @@ func (x *Mend) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mend.ProtoReflect.Descriptor instead.
 func (*Mend) Descriptor() ([]byte, []int) {
-	return file_repair_proto_rawDescGZIP(), []int{11}
+	return file_repair_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Mend) GetSpan() *Span {
@@ -1290,7 +1484,7 @@ type ViewQuery struct {
 
 func (x *ViewQuery) Reset() {
 	*x = ViewQuery{}
-	mi := &file_repair_proto_msgTypes[12]
+	mi := &file_repair_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1302,7 +1496,7 @@ func (x *ViewQuery) String() string {
 func (*ViewQuery) ProtoMessage() {}
 
 func (x *ViewQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_repair_proto_msgTypes[12]
+	mi := &file_repair_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1315,7 +1509,7 @@ func (x *ViewQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ViewQuery.ProtoReflect.Descriptor instead.
 func (*ViewQuery) Descriptor() ([]byte, []int) {
-	return file_repair_proto_rawDescGZIP(), []int{12}
+	return file_repair_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ViewQuery) GetPreview() string {
@@ -1338,7 +1532,7 @@ type Audit struct {
 
 func (x *Audit) Reset() {
 	*x = Audit{}
-	mi := &file_repair_proto_msgTypes[13]
+	mi := &file_repair_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1350,7 +1544,7 @@ func (x *Audit) String() string {
 func (*Audit) ProtoMessage() {}
 
 func (x *Audit) ProtoReflect() protoreflect.Message {
-	mi := &file_repair_proto_msgTypes[13]
+	mi := &file_repair_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1363,7 +1557,7 @@ func (x *Audit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Audit.ProtoReflect.Descriptor instead.
 func (*Audit) Descriptor() ([]byte, []int) {
-	return file_repair_proto_rawDescGZIP(), []int{13}
+	return file_repair_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Audit) GetPreview() string {
@@ -1403,7 +1597,7 @@ type Drift struct {
 
 func (x *Drift) Reset() {
 	*x = Drift{}
-	mi := &file_repair_proto_msgTypes[14]
+	mi := &file_repair_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1415,7 +1609,7 @@ func (x *Drift) String() string {
 func (*Drift) ProtoMessage() {}
 
 func (x *Drift) ProtoReflect() protoreflect.Message {
-	mi := &file_repair_proto_msgTypes[14]
+	mi := &file_repair_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1428,7 +1622,7 @@ func (x *Drift) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Drift.ProtoReflect.Descriptor instead.
 func (*Drift) Descriptor() ([]byte, []int) {
-	return file_repair_proto_rawDescGZIP(), []int{14}
+	return file_repair_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Drift) GetStay() uint64 {
@@ -1470,7 +1664,7 @@ type ChangedSide struct {
 
 func (x *ChangedSide) Reset() {
 	*x = ChangedSide{}
-	mi := &file_repair_proto_msgTypes[15]
+	mi := &file_repair_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1482,7 +1676,7 @@ func (x *ChangedSide) String() string {
 func (*ChangedSide) ProtoMessage() {}
 
 func (x *ChangedSide) ProtoReflect() protoreflect.Message {
-	mi := &file_repair_proto_msgTypes[15]
+	mi := &file_repair_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1495,7 +1689,7 @@ func (x *ChangedSide) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangedSide.ProtoReflect.Descriptor instead.
 func (*ChangedSide) Descriptor() ([]byte, []int) {
-	return file_repair_proto_rawDescGZIP(), []int{15}
+	return file_repair_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ChangedSide) GetAt() int64 {
@@ -1535,7 +1729,7 @@ type SpanDelete_Part struct {
 
 func (x *SpanDelete_Part) Reset() {
 	*x = SpanDelete_Part{}
-	mi := &file_repair_proto_msgTypes[16]
+	mi := &file_repair_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1547,7 +1741,7 @@ func (x *SpanDelete_Part) String() string {
 func (*SpanDelete_Part) ProtoMessage() {}
 
 func (x *SpanDelete_Part) ProtoReflect() protoreflect.Message {
-	mi := &file_repair_proto_msgTypes[16]
+	mi := &file_repair_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1560,7 +1754,7 @@ func (x *SpanDelete_Part) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpanDelete_Part.ProtoReflect.Descriptor instead.
 func (*SpanDelete_Part) Descriptor() ([]byte, []int) {
-	return file_repair_proto_rawDescGZIP(), []int{10, 0}
+	return file_repair_proto_rawDescGZIP(), []int{12, 0}
 }
 
 func (x *SpanDelete_Part) GetSpans() []*Span {
@@ -1687,7 +1881,7 @@ const file_repair_proto_rawDesc = "" +
 	"\tDISCARDED\x10\x01\x12\a\n" +
 	"\x03CUT\x10\x02\x12\v\n" +
 	"\x06UNDONE\x10\xa0\x01\x12\x0e\n" +
-	"\tCOMMITTED\x10\xa1\x01\"\xa5\x01\n" +
+	"\tCOMMITTED\x10\xa1\x01\"\xc9\x01\n" +
 	"\x05Stage\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\x04R\aattempt\x12\"\n" +
@@ -1695,7 +1889,23 @@ const file_repair_proto_rawDesc = "" +
 	"\aexpires\x18\x04 \x01(\x03R\aexpires\x122\n" +
 	"\n" +
 	"exceptions\x18\x05 \x01(\v2\x12.ebb.v1.ExceptionsR\n" +
-	"exceptions\"\xf2\x02\n" +
+	"exceptions\x12\"\n" +
+	"\x03fix\x18\x06 \x01(\v2\x10.ebb.v1.FixPieceR\x03fix\"\x92\x01\n" +
+	"\bFixPiece\x12\x12\n" +
+	"\x04plan\x18\x01 \x01(\x04R\x04plan\x12\x14\n" +
+	"\x05round\x18\x02 \x01(\x04R\x05round\x12\x1a\n" +
+	"\bversions\x18\x03 \x01(\fR\bversions\x12\x14\n" +
+	"\x05count\x18\x04 \x01(\rR\x05count\x12\x16\n" +
+	"\x06fenced\x18\x05 \x01(\bR\x06fenced\x12\x12\n" +
+	"\x04drop\x18\x06 \x01(\bR\x04drop\"\xad\x01\n" +
+	"\tStagedFix\x12\x10\n" +
+	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x12\n" +
+	"\x04plan\x18\x02 \x01(\x04R\x04plan\x12\x14\n" +
+	"\x05round\x18\x03 \x01(\x04R\x05round\x12\x18\n" +
+	"\aexpires\x18\x04 \x01(\x03R\aexpires\x12 \n" +
+	"\x04span\x18\x05 \x01(\v2\f.ebb.v1.SpanR\x04span\x12\x0e\n" +
+	"\x02at\x18\x06 \x01(\x03R\x02at\x12\x18\n" +
+	"\asettled\x18\a \x01(\fR\asettled\"\xf2\x02\n" +
 	"\n" +
 	"SpanDelete\x12\x0e\n" +
 	"\x02at\x18\x01 \x01(\x03R\x02at\x12\x10\n" +
@@ -1746,7 +1956,7 @@ func file_repair_proto_rawDescGZIP() []byte {
 }
 
 var file_repair_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_repair_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_repair_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_repair_proto_goTypes = []any{
 	(Progress_Step)(0),        // 0: ebb.v1.Progress.Step
 	(Transaction_Fate)(0),     // 1: ebb.v1.Transaction.Fate
@@ -1760,72 +1970,76 @@ var file_repair_proto_goTypes = []any{
 	(*Progress)(nil),          // 9: ebb.v1.Progress
 	(*Transaction)(nil),       // 10: ebb.v1.Transaction
 	(*Stage)(nil),             // 11: ebb.v1.Stage
-	(*SpanDelete)(nil),        // 12: ebb.v1.SpanDelete
-	(*Mend)(nil),              // 13: ebb.v1.Mend
-	(*ViewQuery)(nil),         // 14: ebb.v1.ViewQuery
-	(*Audit)(nil),             // 15: ebb.v1.Audit
-	(*Drift)(nil),             // 16: ebb.v1.Drift
-	(*ChangedSide)(nil),       // 17: ebb.v1.ChangedSide
-	(*SpanDelete_Part)(nil),   // 18: ebb.v1.SpanDelete.Part
-	(*PrefixCount)(nil),       // 19: ebb.v1.PrefixCount
-	(*Span)(nil),              // 20: ebb.v1.Span
-	(*Rule)(nil),              // 21: ebb.v1.Rule
-	(*Page)(nil),              // 22: ebb.v1.Page
-	(*TransactionSearch)(nil), // 23: ebb.v1.TransactionSearch
-	(*Fix)(nil),               // 24: ebb.v1.Fix
-	(*Error)(nil),             // 25: ebb.v1.Error
-	(*PageResult)(nil),        // 26: ebb.v1.PageResult
-	(*LoweredNumber)(nil),     // 27: ebb.v1.LoweredNumber
-	(*Unjudged)(nil),          // 28: ebb.v1.Unjudged
-	(*TransactionList)(nil),   // 29: ebb.v1.TransactionList
-	(*FixAccount)(nil),        // 30: ebb.v1.FixAccount
-	(*ListedWrite)(nil),       // 31: ebb.v1.ListedWrite
-	(*Exceptions)(nil),        // 32: ebb.v1.Exceptions
+	(*FixPiece)(nil),          // 12: ebb.v1.FixPiece
+	(*StagedFix)(nil),         // 13: ebb.v1.StagedFix
+	(*SpanDelete)(nil),        // 14: ebb.v1.SpanDelete
+	(*Mend)(nil),              // 15: ebb.v1.Mend
+	(*ViewQuery)(nil),         // 16: ebb.v1.ViewQuery
+	(*Audit)(nil),             // 17: ebb.v1.Audit
+	(*Drift)(nil),             // 18: ebb.v1.Drift
+	(*ChangedSide)(nil),       // 19: ebb.v1.ChangedSide
+	(*SpanDelete_Part)(nil),   // 20: ebb.v1.SpanDelete.Part
+	(*PrefixCount)(nil),       // 21: ebb.v1.PrefixCount
+	(*Span)(nil),              // 22: ebb.v1.Span
+	(*Rule)(nil),              // 23: ebb.v1.Rule
+	(*Page)(nil),              // 24: ebb.v1.Page
+	(*TransactionSearch)(nil), // 25: ebb.v1.TransactionSearch
+	(*Fix)(nil),               // 26: ebb.v1.Fix
+	(*Error)(nil),             // 27: ebb.v1.Error
+	(*PageResult)(nil),        // 28: ebb.v1.PageResult
+	(*LoweredNumber)(nil),     // 29: ebb.v1.LoweredNumber
+	(*Unjudged)(nil),          // 30: ebb.v1.Unjudged
+	(*TransactionList)(nil),   // 31: ebb.v1.TransactionList
+	(*FixAccount)(nil),        // 32: ebb.v1.FixAccount
+	(*ListedWrite)(nil),       // 33: ebb.v1.ListedWrite
+	(*Exceptions)(nil),        // 34: ebb.v1.Exceptions
 }
 var file_repair_proto_depIdxs = []int32{
-	19, // 0: ebb.v1.Account.outside_prefixes:type_name -> ebb.v1.PrefixCount
-	20, // 1: ebb.v1.Account.outside_spans:type_name -> ebb.v1.Span
-	19, // 2: ebb.v1.Account.holding:type_name -> ebb.v1.PrefixCount
-	20, // 3: ebb.v1.PreviewRewind.spans:type_name -> ebb.v1.Span
-	20, // 4: ebb.v1.PreviewRewind.leave:type_name -> ebb.v1.Span
-	21, // 5: ebb.v1.PreviewRewind.rule:type_name -> ebb.v1.Rule
-	20, // 6: ebb.v1.PreviewRewind.not_counters:type_name -> ebb.v1.Span
-	22, // 7: ebb.v1.PreviewRewind.changes:type_name -> ebb.v1.Page
+	21, // 0: ebb.v1.Account.outside_prefixes:type_name -> ebb.v1.PrefixCount
+	22, // 1: ebb.v1.Account.outside_spans:type_name -> ebb.v1.Span
+	21, // 2: ebb.v1.Account.holding:type_name -> ebb.v1.PrefixCount
+	22, // 3: ebb.v1.PreviewRewind.spans:type_name -> ebb.v1.Span
+	22, // 4: ebb.v1.PreviewRewind.leave:type_name -> ebb.v1.Span
+	23, // 5: ebb.v1.PreviewRewind.rule:type_name -> ebb.v1.Rule
+	22, // 6: ebb.v1.PreviewRewind.not_counters:type_name -> ebb.v1.Span
+	24, // 7: ebb.v1.PreviewRewind.changes:type_name -> ebb.v1.Page
 	7,  // 8: ebb.v1.PreviewRewind.transactions:type_name -> ebb.v1.TransactionsQuery
-	23, // 9: ebb.v1.PreviewRewind.search:type_name -> ebb.v1.TransactionSearch
-	14, // 10: ebb.v1.PreviewRewind.view:type_name -> ebb.v1.ViewQuery
+	25, // 9: ebb.v1.PreviewRewind.search:type_name -> ebb.v1.TransactionSearch
+	16, // 10: ebb.v1.PreviewRewind.view:type_name -> ebb.v1.ViewQuery
 	6,  // 11: ebb.v1.PreviewRewind.lowered:type_name -> ebb.v1.LoweredQuery
-	24, // 12: ebb.v1.PreviewRewind.fix:type_name -> ebb.v1.Fix
-	20, // 13: ebb.v1.GetLeftKeys.spans:type_name -> ebb.v1.Span
-	20, // 14: ebb.v1.GetLeftKeys.leave:type_name -> ebb.v1.Span
-	20, // 15: ebb.v1.LeftKeys.leave:type_name -> ebb.v1.Span
-	20, // 16: ebb.v1.LoweredQuery.spans:type_name -> ebb.v1.Span
+	26, // 12: ebb.v1.PreviewRewind.fix:type_name -> ebb.v1.Fix
+	22, // 13: ebb.v1.GetLeftKeys.spans:type_name -> ebb.v1.Span
+	22, // 14: ebb.v1.GetLeftKeys.leave:type_name -> ebb.v1.Span
+	22, // 15: ebb.v1.LeftKeys.leave:type_name -> ebb.v1.Span
+	22, // 16: ebb.v1.LoweredQuery.spans:type_name -> ebb.v1.Span
 	2,  // 17: ebb.v1.PreviewResult.account:type_name -> ebb.v1.Account
-	25, // 18: ebb.v1.PreviewResult.refusal:type_name -> ebb.v1.Error
-	26, // 19: ebb.v1.PreviewResult.page:type_name -> ebb.v1.PageResult
+	27, // 18: ebb.v1.PreviewResult.refusal:type_name -> ebb.v1.Error
+	28, // 19: ebb.v1.PreviewResult.page:type_name -> ebb.v1.PageResult
 	10, // 20: ebb.v1.PreviewResult.transactions:type_name -> ebb.v1.Transaction
-	25, // 21: ebb.v1.PreviewResult.setback:type_name -> ebb.v1.Error
-	27, // 22: ebb.v1.PreviewResult.lowered_numbers:type_name -> ebb.v1.LoweredNumber
-	23, // 23: ebb.v1.PreviewResult.next:type_name -> ebb.v1.TransactionSearch
-	28, // 24: ebb.v1.PreviewResult.unjudged:type_name -> ebb.v1.Unjudged
-	29, // 25: ebb.v1.PreviewResult.exceptions:type_name -> ebb.v1.TransactionList
+	27, // 21: ebb.v1.PreviewResult.setback:type_name -> ebb.v1.Error
+	29, // 22: ebb.v1.PreviewResult.lowered_numbers:type_name -> ebb.v1.LoweredNumber
+	25, // 23: ebb.v1.PreviewResult.next:type_name -> ebb.v1.TransactionSearch
+	30, // 24: ebb.v1.PreviewResult.unjudged:type_name -> ebb.v1.Unjudged
+	31, // 25: ebb.v1.PreviewResult.exceptions:type_name -> ebb.v1.TransactionList
 	9,  // 26: ebb.v1.PreviewResult.progress:type_name -> ebb.v1.Progress
-	30, // 27: ebb.v1.PreviewResult.fix:type_name -> ebb.v1.FixAccount
+	32, // 27: ebb.v1.PreviewResult.fix:type_name -> ebb.v1.FixAccount
 	0,  // 28: ebb.v1.Progress.step:type_name -> ebb.v1.Progress.Step
 	1,  // 29: ebb.v1.Transaction.fate:type_name -> ebb.v1.Transaction.Fate
-	31, // 30: ebb.v1.Transaction.writes:type_name -> ebb.v1.ListedWrite
-	20, // 31: ebb.v1.Stage.spans:type_name -> ebb.v1.Span
-	32, // 32: ebb.v1.Stage.exceptions:type_name -> ebb.v1.Exceptions
-	18, // 33: ebb.v1.SpanDelete.parts:type_name -> ebb.v1.SpanDelete.Part
-	20, // 34: ebb.v1.Mend.span:type_name -> ebb.v1.Span
-	12, // 35: ebb.v1.Mend.records:type_name -> ebb.v1.SpanDelete
-	17, // 36: ebb.v1.Drift.first:type_name -> ebb.v1.ChangedSide
-	20, // 37: ebb.v1.SpanDelete.Part.spans:type_name -> ebb.v1.Span
-	38, // [38:38] is the sub-list for method output_type
-	38, // [38:38] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	33, // 30: ebb.v1.Transaction.writes:type_name -> ebb.v1.ListedWrite
+	22, // 31: ebb.v1.Stage.spans:type_name -> ebb.v1.Span
+	34, // 32: ebb.v1.Stage.exceptions:type_name -> ebb.v1.Exceptions
+	12, // 33: ebb.v1.Stage.fix:type_name -> ebb.v1.FixPiece
+	22, // 34: ebb.v1.StagedFix.span:type_name -> ebb.v1.Span
+	20, // 35: ebb.v1.SpanDelete.parts:type_name -> ebb.v1.SpanDelete.Part
+	22, // 36: ebb.v1.Mend.span:type_name -> ebb.v1.Span
+	14, // 37: ebb.v1.Mend.records:type_name -> ebb.v1.SpanDelete
+	19, // 38: ebb.v1.Drift.first:type_name -> ebb.v1.ChangedSide
+	22, // 39: ebb.v1.SpanDelete.Part.spans:type_name -> ebb.v1.Span
+	40, // [40:40] is the sub-list for method output_type
+	40, // [40:40] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_repair_proto_init() }
@@ -1847,14 +2061,14 @@ func file_repair_proto_init() {
 		(*PreviewRewind_View)(nil),
 		(*PreviewRewind_Lowered)(nil),
 	}
-	file_repair_proto_msgTypes[13].OneofWrappers = []any{}
+	file_repair_proto_msgTypes[15].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_repair_proto_rawDesc), len(file_repair_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   17,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

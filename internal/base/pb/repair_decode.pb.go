@@ -279,6 +279,60 @@ func (m *Stage) decode(data []byte, borrow bool) error {
 			m.Expires = int64(d.varint())
 		case 5:
 			d.check(orNew(&m.Exceptions).decode(d.delimited(), borrow))
+		case 6:
+			d.check(orNew(&m.Fix).decode(d.delimited(), borrow))
+		default:
+			d.unknown(&m.unknownFields)
+		}
+	}
+	return d.err
+}
+
+func (m *FixPiece) UnmarshalVT(data []byte) error       { return m.decode(data, false) }
+func (m *FixPiece) UnmarshalVTUnsafe(data []byte) error { return m.decode(data, true) }
+func (m *FixPiece) decode(data []byte, borrow bool) error {
+	d := decoder{data: data, borrow: borrow}
+	for d.next() {
+		switch d.field {
+		case 1:
+			m.Plan = d.varint()
+		case 2:
+			m.Round = d.varint()
+		case 3:
+			m.Versions = d.bytes()
+		case 4:
+			m.Count = uint32(d.varint())
+		case 5:
+			m.Fenced = d.varint() != 0
+		case 6:
+			m.Drop = d.varint() != 0
+		default:
+			d.unknown(&m.unknownFields)
+		}
+	}
+	return d.err
+}
+
+func (m *StagedFix) UnmarshalVT(data []byte) error       { return m.decode(data, false) }
+func (m *StagedFix) UnmarshalVTUnsafe(data []byte) error { return m.decode(data, true) }
+func (m *StagedFix) decode(data []byte, borrow bool) error {
+	d := decoder{data: data, borrow: borrow}
+	for d.next() {
+		switch d.field {
+		case 1:
+			m.Job = d.varint()
+		case 2:
+			m.Plan = d.varint()
+		case 3:
+			m.Round = d.varint()
+		case 4:
+			m.Expires = int64(d.varint())
+		case 5:
+			d.check(orNew(&m.Span).decode(d.delimited(), borrow))
+		case 6:
+			m.At = int64(d.varint())
+		case 7:
+			m.Settled = d.bytes()
 		default:
 			d.unknown(&m.unknownFields)
 		}

@@ -469,8 +469,10 @@ type KeyVersion struct {
 	Format1  bool        `protobuf:"varint,18,opt,name=format1,proto3" json:"format1,omitempty"`
 	Share    uint32      `protobuf:"fixed32,19,opt,name=share,proto3" json:"share,omitempty"`
 	// In a copy, the key's history begins with this version, so it lacks switched. If an earlier copy has it too, keep that one.
-	Base          bool   `protobuf:"varint,20,opt,name=base,proto3" json:"base,omitempty"`
-	Premises      []byte `protobuf:"bytes,400,opt,name=premises,proto3" json:"premises,omitempty"`
+	Base     bool   `protobuf:"varint,20,opt,name=base,proto3" json:"base,omitempty"`
+	Premises []byte `protobuf:"bytes,400,opt,name=premises,proto3" json:"premises,omitempty"`
+	// Only a copy has it.
+	Links         []byte `protobuf:"bytes,21,opt,name=links,proto3" json:"links,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -652,6 +654,13 @@ func (x *KeyVersion) GetPremises() []byte {
 	return nil
 }
 
+func (x *KeyVersion) GetLinks() []byte {
+	if x != nil {
+		return x.Links
+	}
+	return nil
+}
+
 // DeletedSpan is a piece of a span delete's record, all of whose keys rewinds have treated alike.
 type DeletedSpan struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -781,7 +790,7 @@ const file_versions_proto_rawDesc = "" +
 	"\x12unfinished_receipt\x18\xf1\x01 \x01(\v2\x12.ebb.v1.KeyReceiptR\x11unfinishedReceipt\x127\n" +
 	"\x17unfinished_deletes_from\x18\xda\x05 \x01(\x03R\x15unfinishedDeletesFrom\x129\n" +
 	"\x18unfinished_deletes_start\x18\xdb\x05 \x01(\fR\x16unfinishedDeletesStart\x125\n" +
-	"\x16unfinished_deletes_end\x18\xdc\x05 \x01(\fR\x14unfinishedDeletesEnd\"\x91\x04\n" +
+	"\x16unfinished_deletes_end\x18\xdc\x05 \x01(\fR\x14unfinishedDeletesEnd\"\xa7\x04\n" +
 	"\n" +
 	"KeyVersion\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x0e\n" +
@@ -806,7 +815,8 @@ const file_versions_proto_rawDesc = "" +
 	"\aformat1\x18\x12 \x01(\bR\aformat1\x12\x14\n" +
 	"\x05share\x18\x13 \x01(\aR\x05share\x12\x12\n" +
 	"\x04base\x18\x14 \x01(\bR\x04base\x12\x1b\n" +
-	"\bpremises\x18\x90\x03 \x01(\fR\bpremises\"\xb1\x01\n" +
+	"\bpremises\x18\x90\x03 \x01(\fR\bpremises\x12\x14\n" +
+	"\x05links\x18\x15 \x01(\fR\x05links\"\xb1\x01\n" +
 	"\vDeletedSpan\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12\"\n" +

@@ -165,6 +165,8 @@ func (m *KeyVersion) decode(data []byte, borrow bool) error {
 			m.Base = d.varint() != 0
 		case 400:
 			m.Premises = d.bytes()
+		case 21:
+			m.Links = d.bytes()
 		default:
 			d.unknown(&m.unknownFields)
 		}

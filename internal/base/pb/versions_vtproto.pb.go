@@ -185,6 +185,11 @@ func (m *KeyVersion) CloneVT() *KeyVersion {
 		copy(tmpBytes, rhs)
 		r.Premises = tmpBytes
 	}
+	if rhs := m.Links; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.Links = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -685,6 +690,15 @@ func (m *KeyVersion) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x82
 	}
+	if len(m.Links) > 0 {
+		i -= len(m.Links)
+		copy(dAtA[i:], m.Links)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Links)))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xaa
+	}
 	if m.Base {
 		i--
 		if m.Base {
@@ -1167,6 +1181,10 @@ func (m *KeyVersion) SizeVT() (n int) {
 	}
 	if m.Base {
 		n += 3
+	}
+	l = len(m.Links)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	l = len(m.Premises)
 	if l > 0 {

@@ -39,7 +39,7 @@ func (s *Store) VerifyListing(got []TxnReport, spans []Span, from, to int64, f F
 					continue
 				}
 				if found = true; !w.passes() {
-					t.Writes = append(t.Writes, WriteReport{Key: key, Version: s.Get(key, u.At), InForce: w.onAt(to)})
+					t.Writes = append(t.Writes, WriteReport{Key: key, Version: s.versionOf(u.Txn, key), InForce: w.onAt(to)})
 				}
 			}
 		}

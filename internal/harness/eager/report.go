@@ -223,7 +223,7 @@ func (j *Job) describes(t TxnReport, e Entry) bool {
 	caused := t.Fate != Kept || j.Undoes != nil
 	for _, key := range e.Keys {
 		i := slices.IndexFunc(t.Writes, func(w WriteReport) bool { return w.Key == key })
-		if i < 0 || t.Writes[i].Version != j.store.Get(key, e.At) || t.Writes[i].InForce != slices.Contains(e.InForce, key) {
+		if i < 0 || t.Writes[i].Version != j.store.versionOf(e.Txn, key) || t.Writes[i].InForce != slices.Contains(e.InForce, key) {
 			return false
 		}
 		caused = caused || slices.ContainsFunc(e.HeldBy, func(holder *Txn) bool { return holder.At == t.Writes[i].Cause })

@@ -68,6 +68,8 @@ type Txn struct {
 	Clear []Span
 	// Alone makes each write a transaction of its own for the rule, as in a batch.
 	Alone bool
+	// Fix says that it is one of a fix's. Those share a timestamp, and their adds to one key share a version.
+	Fix bool
 }
 
 // Version is what a key holds from a timestamp on. The zero Version is "never written".
@@ -169,7 +171,7 @@ func (s *Store) Commit(t *Txn) error {
 	results := make([]Version, len(steps))
 	for i, w := range steps {
 		old := last(s.versions[w.Key])
-		if w.Op != pass && old.At >= t.At {
+		if w.Op != pass && old.At >= t.At && (old.At > t.At || !t.Fix || w.Op != Add || !old.Added || old.Tag != t.Tag) {
 			return fmt.Errorf("%s wrote %q at %d, which has a version at %d", t.Name, w.Key, t.At, old.At)
 		}
 		next, ok := w.apply(old)
@@ -189,10 +191,22 @@ func (s *Store) Commit(t *Txn) error {
 		w.unit.writes, s.chains[w.Key] = append(w.unit.writes, w), append(s.chains[w.Key], w)
 		if v := results[i]; w.Op != pass {
 			v.At, v.Tag, v.User, v.Added, v.Amount = t.At, t.Tag, t.User, w.Op == Add, w.Amount
+			if all := s.versions[w.Key]; last(all).At == t.At {
+				v.Amount, s.versions[w.Key] = v.Amount+last(all).Amount, all[:len(all)-1]
+			}
 			s.versions[w.Key] = append(s.versions[w.Key], v)
 		}
 	}
 	return nil
+}
+
+// versionOf returns the version that a transaction left in a key, with only its own amount.
+func (s *Store) versionOf(t *Txn, key string) Version {
+	v := s.Get(key, t.At)
+	if i := slices.IndexFunc(t.Writes, func(w Write) bool { return w.Key == key }); i >= 0 && t.Fix {
+		v.Amount = t.Writes[i].Amount
+	}
+	return v
 }
 
 // expand spells out a transaction's span deletes, key by key.

@@ -23,6 +23,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/ebbkv/ebb/internal/base/keys"
+	"github.com/ebbkv/ebb/internal/base/rows"
 )
 
 // Kind is what a write does, or what a value is.
@@ -163,6 +164,16 @@ func (c *Chain) After(ts int64) int {
 	return sort.Search(len(c.Writes), func(i int) bool { return c.Writes[i].At > ts })
 }
 
+// Find returns the index of a transaction's write with a timestamp, or -1.
+func (c *Chain) Find(at int64, txn uint64) int {
+	for i := c.After(at - 1); i < len(c.Writes) && c.Writes[i].At == at; i++ {
+		if c.Writes[i].Txn&^Returning == txn&^Returning {
+			return i
+		}
+	}
+	return -1
+}
+
 // LastSwitch returns the timestamp of the latest switch, or 0.
 func (c *Chain) LastSwitch() int64 {
 	if len(c.Switches) == 0 {
@@ -197,10 +208,18 @@ func (c *Chain) Reopen(at int64) {
 }
 
 // Flipped packs the timestamps of the writes that have Flips set: each is a uvarint, counted from the one before.
+// A fix's writes may share one. All but the first of those have a zero in front, and then how many come before them.
 func (c *Chain) Flipped() (packed []byte) {
 	var last int64
-	for i := range c.Writes {
-		if w := &c.Writes[i]; w.Flips {
+	for i, first := 0, 0; i < len(c.Writes); i++ {
+		w := &c.Writes[i]
+		if w.At != c.Writes[first].At {
+			first = i
+		}
+		if w.Flips && i > first {
+			packed = binary.AppendUvarint(append(packed, 0), uint64(i-first))
+		}
+		if w.Flips {
 			packed, last = binary.AppendUvarint(packed, uint64(w.At-last)), w.At
 		}
 	}
@@ -210,15 +229,19 @@ func (c *Chain) Flipped() (packed []byte) {
 // Flip is the reverse of Flipped. It reports whether the chain has every write named.
 func (c *Chain) Flip(packed []byte) bool {
 	var at int64
-	for i := 0; len(packed) > 0; {
-		step, n := binary.Uvarint(packed)
+	for i, in := 0, (rows.Fields{Rest: packed}); len(in.Rest) > 0; {
+		var before uint64
+		step := in.Uvarint()
+		if step == 0 {
+			before, step = in.Uvarint(), in.Uvarint()
+		}
 		for at += int64(step); i < len(c.Writes) && c.Writes[i].At < at; {
 			i++
 		}
-		if n <= 0 || i == len(c.Writes) || c.Writes[i].At != at {
+		if in.Malformed || before >= uint64(len(c.Writes)-i) || c.Writes[i+int(before)].At != at {
 			return false
 		}
-		c.Writes[i].Flips, packed = true, packed[n:]
+		c.Writes[i+int(before)].Flips = true
 	}
 	return true
 }

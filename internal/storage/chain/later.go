@@ -57,10 +57,11 @@ func (c *Chain) Undated(r *pb.Rule) bool {
 // Overruled reports whether Overrule has found the write, which makes its transaction an exception.
 func (w *Write) Overruled() bool { return w.Moved && w.Role.Open() }
 
-// LastSwitchOf returns the timestamp of the latest switch of the write with a timestamp, or 0.
-func (c *Chain) LastSwitchOf(at int64) int64 {
+// LastSwitchOf returns the timestamp of the latest switch of a write, or 0.
+func (c *Chain) LastSwitchOf(w Write) int64 {
+	i := c.Find(w.At, w.Txn)
 	for _, s := range slices.Backward(c.Switches) {
-		if _, found := slices.BinarySearch(c.flips[s.first:s.end], int32(c.After(at-1))); found {
+		if _, found := slices.BinarySearch(c.flips[s.first:s.end], int32(i)); found {
 			return s.At
 		}
 	}

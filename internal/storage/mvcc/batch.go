@@ -83,11 +83,11 @@ func (b *Batch) ClearRecords(rangeID uint64) {
 	b.check(b.batch.DeleteRange(lower, upper, nil))
 }
 
-// Clear is ClearRecords, and also removes every version and receipt in span.
+// Clear is ClearRecords, and also removes every version, staged or not, and receipt in span.
 func (b *Batch) Clear(rangeID uint64, s Space, span *pb.Span) {
 	b.ClearRecords(rangeID)
 	if b.clearVersions(s.bounds(span)); s == User {
-		b.clearReceipts(span)
+		b.clearBeside(span)
 	}
 	b.replace(s, span)
 }

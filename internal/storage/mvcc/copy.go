@@ -52,7 +52,7 @@ func (v *Stored) Wire(key []byte, at int64) *pb.KeyVersion {
 	return &pb.KeyVersion{
 		Key: key, At: at, Exists: v.Exists, Value: v.Value, Added: v.Added, Amount: v.Amount, Tag: v.Tag, User: v.User,
 		Client: v.Client, Sequence: v.Sequence, Count: v.Count, SpanSum: v.SpanSum, Alone: v.Alone, Created: v.Created,
-		RewoundTo: v.RewoundTo, Switched: v.Switched, Format1: v.Format1, Share: v.Share, Premises: v.Premises,
+		RewoundTo: v.RewoundTo, Switched: v.Switched, Format1: v.Format1, Share: v.Share, Premises: v.Premises, Links: v.Links,
 	}
 }
 
@@ -61,7 +61,7 @@ func StoredOf(w *pb.KeyVersion) Stored {
 	return Stored{
 		Exists: w.Exists, Value: w.Value, Added: w.Added, Amount: w.Amount, Tag: w.Tag, User: w.User,
 		Client: w.Client, Sequence: w.Sequence, Count: w.Count, SpanSum: w.SpanSum, Alone: w.Alone, Created: w.Created,
-		RewoundTo: w.RewoundTo, Switched: w.Switched, Format1: w.Format1, Share: w.Share, Premises: w.Premises,
+		RewoundTo: w.RewoundTo, Switched: w.Switched, Format1: w.Format1, Share: w.Share, Premises: w.Premises, Links: w.Links,
 	}
 }
 

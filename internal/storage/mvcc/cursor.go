@@ -79,7 +79,7 @@ type Cursor struct {
 	chains *indexedChains
 
 	// timeFilteredIter skips the blocks that have nothing in the window.
-	timeFilteredIter *pebble.Iterator
+	timeFilteredIter iterator
 	scouting         bool // it has been given the present span
 	misses           int
 
@@ -116,7 +116,7 @@ func (w *Walk) step() int { return min(yieldWork, w.Budget/4+1) }
 // If the pass ends early, resume is not nil, and the pass has covered only the keys below it
 // (in reverse, at or above it). A key for which visit returned false is not covered.
 func (r *Reader) Each(w Walk, visit func(*Cursor) bool) (resume []byte, err error) {
-	it, err := r.clone(nil, nil)
+	it, err := r.versions(&pebble.IterOptions{})
 	if err != nil {
 		return nil, err
 	}
@@ -145,7 +145,7 @@ func (r *Reader) Each(w Walk, visit func(*Cursor) bool) (resume []byte, err erro
 		}
 	}
 	c.endFinding()
-	if c.timeFilteredIter != nil {
+	if c.timeFilteredIter.Iterator != nil {
 		c.fail(c.timeFilteredIter.Close())
 	}
 	c.fail(c.chains.close())
@@ -339,9 +339,10 @@ func (c *Cursor) climb(at int64) {
 			if c.at = at; !c.decode() {
 				return
 			}
-			n := len(c.decoded.Value)
-			c.held = append(append(c.held[:0], c.decoded.Value...), c.decoded.Switched...)
-			c.decoded.Value, c.decoded.Switched, c.decoded.Premises = c.held[:n:n], c.held[n:], nil // no pass in reverse reads those
+			d := &c.decoded
+			n, m := len(d.Value), len(d.Value)+len(d.Switched)
+			c.held = append(append(append(c.held[:0], d.Value...), d.Switched...), d.Links...)
+			d.Value, d.Switched, d.Links, d.Premises = c.held[:n:n], c.held[n:m:m], c.held[m:], nil // no pass in reverse reads those
 		}
 		c.work++
 		prefix, newer := c.position(c.it, c.it.Prev())
@@ -369,9 +370,9 @@ func (v *View) storedAfter(after, upTo int64) int64 {
 // deletions there are skipped too, so it is used only to choose where to look.
 func (c *Cursor) followScout() bool {
 	after, upTo := c.view.storedAfter(c.walk.After, c.walk.UpTo), c.walk.UpTo
-	if c.timeFilteredIter == nil {
+	if c.timeFilteredIter.Iterator == nil {
 		var err error
-		c.timeFilteredIter, err = c.it.Clone(pebble.CloneOptions{IterOptions: &pebble.IterOptions{PointKeyFilters: timeFilter(after, upTo)}})
+		c.timeFilteredIter, err = c.reader.versions(&pebble.IterOptions{PointKeyFilters: timeFilter(after, upTo)})
 		if err != nil {
 			c.fail(err)
 			return false

@@ -16,9 +16,11 @@ const (
 	longestFind = 4096
 )
 
-// skips reports whether a dead span has nothing for the pass. A marker could bring back a key deleted after its To.
+// skips reports whether a dead span has nothing for the pass. A marker could bring back a key deleted after its To, and a fix any key.
 func (c *Cursor) skips(d *deadSpan) bool {
 	if d.latest > c.walk.After && (!c.walk.Live || d.latest > c.walk.UpTo) {
+		return false
+	} else if slices.ContainsFunc(c.view.Fixes, func(f *pb.StagedFix) bool { return f.At != 0 && keys.Overlap(unsettled(f), d.span()) }) {
 		return false
 	}
 	return d.latest <= c.oldestTo || !slices.ContainsFunc(c.view.Markers, func(m *pb.Marker) bool {

@@ -20,9 +20,14 @@
 // A filtered rewind or an undo switches only some writes. A key gets a version if any of its own is
 // among them, and that holds the replay of those that are on: see package chain, and replay.go.
 //
+// # Fixes
+//
+// A fix's versions are staged beside the others before it has a timestamp (staged.go). Once it has committed, the
+// iterator shows them as stored (overlay.go), so nothing above that tells the two apart.
+//
 // # Background work
 //
-// Settling writes a marker's versions to disk, after which the marker can be dropped.
+// Settling writes a marker's or a fix's versions among the others, after which its record can be dropped.
 // Collection deletes the versions that no read at or above the threshold can see, and
 // that no rewind above it was made from. Neither
 // changes an answer, so each replica does them at its own pace, in steps that may stop anywhere.

@@ -139,7 +139,7 @@ func (e *Engine) flush(frequent bool) error {
 }
 
 func (e *Engine) compactAll() error {
-	_, end := receiptBounds(nil)
+	_, end := regionBounds(regionStaged, nil)
 	return e.db.Compact(context.Background(), appendPrefix(nil, regionOwn, nil), end, false)
 }
 

@@ -22,8 +22,9 @@ var scrubbedKey = appendPrefix(nil, regionOwn, []byte("scrubbed"))
 func (b *Batch) Erase(span *pb.Span) {
 	b.clearVersions(User.bounds(span))
 	for _, anchors := range keys.ErasedReceipts([]*pb.Span{span}) {
-		b.clearReceipts(anchors)
+		b.clearRegion(regionReceipts, anchors)
 	}
+	b.clearRegion(regionStaged, span)
 	b.replace(User, span)
 	b.check(b.batch.Delete(scrubbedKey, nil))
 }

@@ -4,8 +4,6 @@ import (
 	"math"
 	"strconv"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/storage/chain"
@@ -60,7 +58,7 @@ type memo struct {
 	rule *pb.Rule
 }
 
-func (h *History) init(it *pebble.Iterator, view *View) {
+func (h *History) init(it iterator, view *View) {
 	h.it, h.view, h.oldestTo = it, view, math.MaxInt64
 	h.memos = make([]memo, len(view.Markers))
 	for _, m := range view.Markers {

@@ -49,9 +49,9 @@ type Incoming struct {
 	paths []string
 	table *sstable.Writer // the last of them, while it is open
 	paced *pacedFile      // its file, unless that is not paced
-	// The receipts are likewise in receipts, and then in a table of their own.
-	receipts     pebble.Batch
-	receiptTable bool
+	// The receipts and the staged versions are likewise in beside, and then in a table of their own.
+	beside      pebble.Batch
+	besideTable bool
 	// prepared says that the tables are complete.
 	prepared bool
 	cramped  bool
@@ -98,8 +98,10 @@ func (in *Incoming) add(key, value []byte) error {
 	isRecord = isRecord && id == in.rangeID
 	isVersion = isVersion && compare(in.lower, key) <= 0 && compare(key, in.upper) < 0 && in.scratch.decode(value)
 	receipt := decodeReceipt(key, value)
-	isReceipt := receipt != nil && in.space == User && keys.Contains(in.span, receipt.Anchor)
-	if !isRecord && !isVersion && !isReceipt || compare(in.last, key) >= 0 {
+	staged, isStaged := splitStaged(key)
+	isBeside := in.space == User &&
+		(receipt != nil && keys.Contains(in.span, receipt.Anchor) || isStaged && keys.Contains(in.span, staged) && in.scratch.decode(value))
+	if !isRecord && !isVersion && !isBeside || compare(in.last, key) >= 0 {
 		return pb.Errorf(pb.Code_INVALID, "snapshot of range %d has a malformed or misplaced entry %.64q", in.rangeID, key)
 	}
 	if newest := isVersion && !bytes.Equal(in.last[:split(in.last)], prefix); newest && in.scratch.Exists {
@@ -110,8 +112,8 @@ func (in *Incoming) add(key, value []byte) error {
 	in.last = append(in.last[:0], key...)
 	if isRecord {
 		return in.addRecord(name, key, value)
-	} else if isReceipt {
-		return in.addReceipt(key, value)
+	} else if isBeside {
+		return in.addBeside(key, value)
 	}
 	if len(in.scratch.Premises) > 0 { // the sender may be behind this node with its scrub
 		if blank := in.engine.blanked(value, &in.scratch); blank != nil {
@@ -211,7 +213,7 @@ func (in *Incoming) Abort() {
 	for _, path := range in.paths {
 		_ = in.engine.options.FS.Remove(path)
 	}
-	in.paths, in.small, in.spanDeletes, in.receipts, in.err = nil, pebble.Batch{}, pebble.Batch{}, pebble.Batch{}, errSnapshotEnded
+	in.paths, in.small, in.spanDeletes, in.beside, in.err = nil, pebble.Batch{}, pebble.Batch{}, pebble.Batch{}, errSnapshotEnded
 }
 
 // Prepare does the slow part of Commit, and reports whether the rest ingests tables. Batches wait for that.
@@ -250,7 +252,7 @@ func (in *Incoming) Commit(clear *pb.Span) ([]Record, error) {
 		// An ingestion takes effect with its last write, the manifest's, and Pebble does not survive that failing.
 		err = ErrNoRoomForSnapshot
 	} else if err == nil {
-		err = in.dropStrayReceipts(clear)
+		err = in.dropStrays(clear)
 	}
 	if in.finder.end(); err == nil {
 		err = in.engine.dead.learn(in.finder.found, in.engine.dead.visible.Load())
@@ -271,14 +273,14 @@ func (in *Incoming) commitBatch(clear *pb.Span) error {
 	if lower, upper := in.space.bounds(clear); e.mayHold(lower, upper) {
 		b.clearVersions(lower, upper)
 	}
-	if in.replacesReceipts(clear) {
-		b.clearReceipts(clear)
+	if in.replacesBeside(clear) {
+		b.clearBeside(clear)
 	}
 	b.replace(in.space, in.span)
 	for _, r := range in.records {
 		b.SetRecord(in.rangeID, r.Key, r.Value)
 	}
-	b.check(errors.Join(b.batch.Apply(&in.spanDeletes, nil), b.batch.Apply(&in.small, nil), b.batch.Apply(&in.receipts, nil)))
+	b.check(errors.Join(b.batch.Apply(&in.spanDeletes, nil), b.batch.Apply(&in.small, nil), b.batch.Apply(&in.beside, nil)))
 	if err := b.Commit(); err != nil {
 		return err
 	}
@@ -312,8 +314,8 @@ func (in *Incoming) finishTables() error {
 			return err
 		}
 	}
-	if !in.receiptTable && (!in.receipts.Empty() || in.replacesReceipts(in.span)) {
-		if err := in.beginReceiptTable(); err != nil {
+	if !in.besideTable && (!in.beside.Empty() || in.replacesBeside(in.span)) {
+		if err := in.beginBesideTable(); err != nil {
 			return err
 		}
 	}

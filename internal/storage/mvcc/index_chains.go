@@ -31,7 +31,7 @@ type indexedChains struct {
 	beneath int64
 	state   chainState
 	// older is the iterator that looks for versions up to floor. olderAt is the timestamp that it is on, of the key in olderPrefix.
-	older       *pebble.Iterator
+	older       iterator
 	olderPrefix []byte
 	olderAt     int64
 	// overwritten counts the latest keys that it found, less those that have since been taken to be old without asking.
@@ -246,9 +246,9 @@ func (c *Cursor) isOld() bool {
 		c.work, c.seeks, x.seekKey = c.work+seekWork, c.seeks+1, appendSuffix(append(x.seekKey[:0], c.prefix...), x.floor)
 		arrive(x.older.SeekGE(x.seekKey))
 	}
-	if x.older == nil {
+	if x.older.Iterator == nil {
 		var err error
-		if x.older, err = c.it.Clone(pebble.CloneOptions{IterOptions: &pebble.IterOptions{UpperBound: c.upper, PointKeyFilters: timeFilter(0, x.floor)}}); err != nil {
+		if x.older, err = c.reader.versions(&pebble.IterOptions{UpperBound: c.upper, PointKeyFilters: timeFilter(0, x.floor)}); err != nil {
 			c.fail(err)
 			return true
 		}
@@ -268,7 +268,7 @@ func (c *Cursor) isOld() bool {
 }
 
 func (x *indexedChains) close() error {
-	if x == nil || x.older == nil {
+	if x == nil || x.older.Iterator == nil {
 		return nil
 	}
 	return x.older.Close()

@@ -26,7 +26,7 @@ import (
 //	body    = (bytes shared with the key before, rest of the key, time, index of the writer)... in the order of keys
 //	facts   = (length, the facts of a change)... in the same order
 //
-// Times count from the earliest. A chunk of release 0.3.0 or before has no facts.
+// Times count from the earliest. A chunk may have no facts, as all of release 0.3.0 or before do.
 const (
 	summaryPart = 's'
 	bodyPart    = 'b'
@@ -115,7 +115,10 @@ func putChunks(batch *pebble.Batch, rangeID uint64, changes []change, chunkBytes
 		}
 		key := chunkKey(rangeID, summaryPart, changes[n-1].at, changes[n-1].key)
 		c := encodeChunk(changes[:n])
-		err = errors.Join(batch.Set(key, c.summary, nil), batch.Set(partKey(key, bodyPart), c.body, nil), batch.Set(partKey(key, factsPart), c.facts, nil))
+		err = errors.Join(batch.Set(key, c.summary, nil), batch.Set(partKey(key, bodyPart), c.body, nil))
+		if !slices.ContainsFunc(changes[:n], func(c change) bool { return len(c.facts) == 1 }) {
+			err = errors.Join(err, batch.Set(partKey(key, factsPart), c.facts, nil))
+		}
 		changes = changes[n:]
 	}
 	return err

@@ -11,7 +11,8 @@ import (
 //	facts = uvarint of (count + 1) << 4 | summed << 3 | alone << 2 | kind, transaction (8 bytes),
 //	        varint number unless it has none, varint result of an add, span sum (4 bytes) if summed
 //
-// A rewind's version is no write, and its facts are empty.
+// A rewind's version is no write, and its facts are empty. Those of a version with several links are one zero byte, which
+// leaves its whole chunk without facts.
 const (
 	factKind = 1<<2 - 1
 
@@ -23,6 +24,8 @@ const (
 func appendFacts(buf, key []byte, at int64, s *Stored) []byte {
 	if s.RewoundTo != 0 {
 		return buf
+	} else if s.severalLinks() {
+		return append(buf, 0)
 	}
 	w := linkOf(key, at, s)
 	head := uint64(int64(w.Count)-chain.Unknown)<<factCountShift | uint64(w.Kind)

@@ -45,7 +45,7 @@ type writesListing struct {
 	writers      map[chain.Writer]*chain.Writer
 }
 
-// errNoFacts is for a chunk that was sealed by release 0.3.0 or before.
+// errNoFacts is for a chunk that was sealed by release 0.3.0 or before, or has a version with several links.
 var errNoFacts = errors.New("the chunk has no facts")
 
 // listWrites lists the chunks of (after, upTo], or with onlyWanted those in which a selection may have a write.

@@ -33,6 +33,7 @@ const (
 	regionMeta
 	regionUser
 	regionReceipts // see receipts.go
+	regionStaged   // see staged.go
 
 	suffixBytes = 9
 	// keyOverhead is how much longer a version's Pebble key is than the user's.

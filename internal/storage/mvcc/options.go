@@ -150,13 +150,16 @@ func (o Options) pebble(files vfs.FS, u *upkeep) *pebble.Options {
 	return p
 }
 
-// endOfKind ends a table where the users' keys begin, and where they end. Every flush has records in it, and a
+// endOfKind ends a table where the users' keys begin, where they end, and where the staged versions begin.
+// Every flush has records in it, and a
 // table that reached from them to its first user key would overlap all the keys between.
 func endOfKind(start []byte) (end []byte) {
 	if users, _ := User.bounds(nil); compare(start, users) < 0 {
 		end = users
 	} else if receipts, _ := receiptBounds(nil); compare(start, receipts) < 0 {
 		end = receipts
+	} else if staged, _ := regionBounds(regionStaged, nil); compare(start, staged) < 0 {
+		end = staged
 	}
 	return end
 }

@@ -11,7 +11,7 @@ import (
 
 // Outgoing is a copy of one replica, as it was at one moment, on its way to another node.
 // Its data is the replica's Pebble keys and values in order, each with its length in front:
-// the records, the versions, and then the receipts.
+// the records, the versions, the receipts, and then the staged versions.
 type Outgoing struct {
 	it *pebble.Iterator
 	// parts are the bounds that the iterator has yet to be given.
@@ -30,8 +30,10 @@ func (e *Engine) NewOutgoing(rangeID uint64, s Space, span *pb.Span) (*Outgoing,
 	o := &Outgoing{it: it, parts: make([][2][]byte, 2)}
 	o.parts[0][0], o.parts[0][1] = recordBounds(rangeID)
 	if o.parts[1][0], o.parts[1][1] = s.bounds(span); s == User {
-		lower, upper := receiptBounds(span)
-		o.parts = append(o.parts, [2][]byte{lower, upper})
+		for _, region := range regionsBeside {
+			lower, upper := regionBounds(region, span)
+			o.parts = append(o.parts, [2][]byte{lower, upper})
+		}
 	}
 	return o, nil
 }

@@ -50,9 +50,9 @@ func (c *Cursor) readAhead() {
 	if a.left--; a.left > 0 || !c.walk.Awaited || e.options.ManualFlush {
 		return
 	}
-	waited, reads, floor := waitOf(c.it), c.seeks+int(c.it.Stats().InternalStats.BlockBytes/seekBytes), c.walk.After
+	waited, reads, floor := waitOf(c.it.Iterator), c.seeks+int(c.it.Stats().InternalStats.BlockBytes/seekBytes), c.walk.After
 	if c.chains != nil {
-		waited, floor = waited+waitOf(c.chains.older), c.chains.floor
+		waited, floor = waited+waitOf(c.chains.older.Iterator), c.chains.floor
 	}
 	// A range may have too few keys to learn from, so a walk starts with what the last one found.
 	slow, most := e.slowReads.Load(), aheadKeys

@@ -19,6 +19,8 @@ type View struct {
 	Markers []*pb.Marker
 	// Staged has the markers' exceptions, and perhaps others. It is not modified.
 	Staged []*pb.Stage
+	// Fixes are those that have staged versions in Span, committed or not. They are not modified.
+	Fixes []*pb.StagedFix
 	// Threshold is the earliest timestamp at which every key can be read. The keys in Pinned have lower ones.
 	Threshold int64
 	Pinned    []*pb.Pinned_Part
@@ -73,7 +75,7 @@ func (e *Engine) NewReader(view View) (*Reader, error) {
 	if r.deadIndex = &e.dead; view.Space == User {
 		r.dead, r.seen = m.dead, m.seen
 	}
-	r.key.init(nil, &r.view)
+	r.key.init(iterator{}, &r.view)
 	r.key.point, r.threshold = true, view.Threshold
 	return r, nil
 }
@@ -82,9 +84,24 @@ func (e *Engine) NewReader(view View) (*Reader, error) {
 func (r *Reader) begin() bool {
 	if r.sharedIterator != nil {
 		r.it, r.key.err = r.engine.sharedIterators.take(r.sharedIterator)
-		r.key.it, r.sharedIterator = r.it, nil
+		if r.sharedIterator = nil; r.it != nil {
+			r.key.it, r.key.err = r.overlaid(r.it, &pebble.IterOptions{})
+			r.it = r.key.it.Iterator
+		}
 	}
 	return r.it != nil
+}
+
+// versions returns another iterator over the same state of the engine, for reading versions.
+func (r *Reader) versions(options *pebble.IterOptions) (iterator, error) {
+	if !r.begin() {
+		return iterator{}, r.key.err
+	}
+	it, err := r.it.Clone(pebble.CloneOptions{IterOptions: options})
+	if err != nil {
+		return iterator{}, err
+	}
+	return r.overlaid(it, options)
 }
 
 // clone returns another iterator over the same state of the engine. A nil bound is none.
@@ -104,7 +121,7 @@ func (r *Reader) Close() error {
 	case r.it == nil:
 		return nil
 	}
-	if err := r.it.Close(); r.key.err == nil {
+	if err := r.key.it.Close(); r.key.err == nil {
 		return err
 	}
 	return nil
@@ -123,10 +140,10 @@ func (r *Reader) ExpectAbsent() {
 	if !r.begin() {
 		return
 	}
-	it, err := r.it.Clone(pebble.CloneOptions{IterOptions: &pebble.IterOptions{UseL6Filters: true}}) // SetOptions would ignore it
+	it, err := r.versions(&pebble.IterOptions{UseL6Filters: true}) // SetOptions would ignore it
 	if r.key.fail(err); err == nil {
-		r.key.fail(r.it.Close())
-		r.it, r.key.it = it, it
+		r.key.fail(r.key.it.Close())
+		r.it, r.key.it = it.Iterator, it
 	}
 }
 

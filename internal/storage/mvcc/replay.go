@@ -51,9 +51,7 @@ func (h *History) judge(i int, stored, upTo int64) bool {
 // wroteOver reports whether the key has more than so many writes in (after, upTo].
 func (h *History) wroteOver(writes int, after, upTo int64) bool {
 	for at := h.find(upTo); at > after && writes >= 0 && h.decode(); at = h.leave(at) {
-		if h.decoded.RewoundTo == 0 {
-			writes--
-		}
+		writes -= h.decoded.linkCount()
 	}
 	return writes < 0
 }
@@ -137,7 +135,7 @@ func (h *History) Since(after, upTo int64, f *pb.Filter) *chain.Chain {
 		if s := h.Load(v); s.RewoundTo != 0 {
 			c.Switches = append(c.Switches, chain.Switch{At: v.At, To: s.RewoundTo})
 		} else if f.Matches(s.Tag, s.User, v.At) {
-			if c.Writes = append(c.Writes, h.writeOf(v.At, s)); len(c.Writes) == h.longestChain+1 && h.longestChain > 0 {
+			if c.Writes = appendLastFirst(c.Writes, h.writeOf(v.At, s), s); len(c.Writes) > h.longestChain && h.longestChain > 0 && h.err == nil {
 				h.tooLong()
 			}
 		}
@@ -187,7 +185,12 @@ func (h *History) replay(after, upTo int64, longest int) bool {
 			p.Reset(h.Key(), chain.Value{From: floor, Kind: w.Kind, Number: w.Number})
 			break
 		}
-		if p.versions = append(p.versions, w); longest > 0 && len(p.versions) > longest {
+		if isOld || len(h.decoded.Links) == 0 {
+			p.versions = append(p.versions, w)
+		} else {
+			p.versions = appendLastFirst(p.versions, w, &h.decoded)
+		}
+		if longest > 0 && len(p.versions) > longest {
 			p.Reset(h.Key(), chain.Value{From: after})
 			p.serial = 0
 			return false
@@ -265,10 +268,20 @@ func (h *History) scratch() *replayer {
 	return h.replayer
 }
 
-// WriteOf returns a version as a link of the key's chain, unless it is a rewind's.
-func (h *History) WriteOf(v Version) (_ chain.Write, isWrite bool) {
-	s := h.Load(v)
-	return h.writeOf(v.At, s), s.RewoundTo == 0
+// AppendWrites appends a version as links of the key's chain. A rewind's is none, and a fix's may be several.
+func (h *History) AppendWrites(writes []chain.Write, v Version) []chain.Write {
+	if s := h.Load(v); s.RewoundTo == 0 {
+		return appendWrites(writes, h.writeOf(v.At, s), s)
+	}
+	return writes
+}
+
+// appendLastFirst is appendWrites for a walk down a key.
+func appendLastFirst(writes []chain.Write, first chain.Write, s *Stored) []chain.Write {
+	n := len(writes)
+	writes = appendWrites(writes, first, s)
+	slices.Reverse(writes[n:])
+	return writes
 }
 
 func (h *History) writeOf(at int64, s *Stored) chain.Write {
@@ -277,7 +290,7 @@ func (h *History) writeOf(at int64, s *Stored) chain.Write {
 	return w
 }
 
-// linkOf returns a key's stored write as a link of its chain, without its writer.
+// linkOf returns a key's stored write as a link of its chain, or as the first of several, without its writer.
 func linkOf(key []byte, at int64, s *Stored) chain.Write {
 	w := chain.Write{At: at, Txn: chain.TxnOf(at, s.Client, s.Sequence), Count: countOf(s), SpanSum: s.SpanSum, On: true}
 	if s.Alone {
@@ -285,6 +298,9 @@ func linkOf(key []byte, at int64, s *Stored) chain.Write {
 	}
 	if w.Kind, w.Number = chain.Add, s.Amount; !s.Added {
 		w.Kind, w.Number = chain.KindOf(s.Exists, s.Value)
+	}
+	if len(s.Links) > 0 {
+		takeLink(&w, s, s.Links)
 	}
 	return w
 }

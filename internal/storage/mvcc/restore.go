@@ -100,7 +100,7 @@ func (r *Restorer) EndCopy() error {
 		_, err := in.Commit(r.desc.Span)
 		return err
 	default: // Commit would flush the engine for each small range
-		r.batch.check(errors.Join(r.batch.batch.Apply(&in.small, nil), r.batch.batch.Apply(&in.receipts, nil)))
+		r.batch.check(errors.Join(r.batch.batch.Apply(&in.small, nil), r.batch.batch.Apply(&in.beside, nil)))
 	}
 	return r.batch.Commit()
 }

@@ -54,7 +54,7 @@ func (e *Engine) compactErased(ctx context.Context, set []*pb.Span) error {
 	// The records have had the values of prepared transactions, and the meta range those of rewinds.
 	err := cmp.Or(e.db.Compact(ctx, lower, upper, false), e.compactRegion(ctx, regionRecords, nil), e.compactRegion(ctx, regionMeta, nil))
 	for i := 0; i < len(set) && err == nil; i++ {
-		err = cmp.Or(e.compactRegion(ctx, regionUser, set[i]), e.compactRegion(ctx, regionReceipts, set[i]))
+		err = cmp.Or(e.compactRegion(ctx, regionUser, set[i]), e.compactRegion(ctx, regionReceipts, set[i]), e.compactRegion(ctx, regionStaged, set[i]))
 	}
 	return err
 }

@@ -8,7 +8,7 @@ import (
 
 // stored moves an iterator among the stored versions of one key.
 type stored struct {
-	it     *pebble.Iterator
+	it     iterator
 	prefix []byte
 	// The iterator is on the key's version at timestamp at, or past the key if at is 0.
 	// The key has no version in (at, clear]. A negative clear means that the position is unknown.
@@ -68,7 +68,7 @@ func (s *stored) arrive(valid bool, clear int64) {
 }
 
 // position returns the version that an iterator is on, or nil at its end or on failure.
-func (s *stored) position(it *pebble.Iterator, valid bool) (prefix []byte, at int64) {
+func (s *stored) position(it iterator, valid bool) (prefix []byte, at int64) {
 	if !valid {
 		s.fail(it.Error())
 		return nil, 0
@@ -106,7 +106,7 @@ func (s *stored) decode() bool {
 }
 
 // valueSize returns the stored length of the iterator's value without fetching it.
-func valueSize(it *pebble.Iterator) int {
+func valueSize(it interface{ LazyValue() pebble.LazyValue }) int {
 	value := it.LazyValue()
 	return value.Len()
 }

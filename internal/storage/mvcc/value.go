@@ -27,6 +27,8 @@ type Stored struct {
 	SpanSum uint32
 	// Alone says that the write is a transaction of its own, though others have its request. Count is 1.
 	Alone bool
+	// Links, if set, says which of a fix's transactions made the version, in place of Alone and Count. See links.go.
+	Links []byte
 	// Created is when the key last came to exist, or 0 if that is not recorded.
 	Created int64
 	// Premises is a pb.Premises, in at most one version of a transaction. None has it below cluster version 4.
@@ -59,6 +61,7 @@ const (
 	flagRewound  // uvarint to, uvarint length, bytes
 	flagSpanSum  // 4 bytes
 	flagPremises // uvarint length, bytes
+	flagLinks    // uvarint length, bytes; since format 4
 
 	knownFlags = 1<<iota - 1
 )
@@ -87,7 +90,8 @@ func (v *Stored) flags() uint64 {
 	return flag(v.Exists, flagExists) | flag(v.Tag != "", flagTag) | flag(v.Client|v.Sequence != 0, flagRequest) |
 		flag(v.Share != 0, flagShare) | flag(!v.Format1, flagCount) | flag(v.User != "", flagUser) |
 		flag(v.Added, flagAdded) | flag(v.Alone, flagAlone) | flag(v.Created != 0, flagCreated) |
-		flag(v.RewoundTo != 0, flagRewound) | flag(v.SpanSum != 0, flagSpanSum) | flag(len(v.Premises) > 0, flagPremises)
+		flag(v.RewoundTo != 0, flagRewound) | flag(v.SpanSum != 0, flagSpanSum) | flag(len(v.Premises) > 0, flagPremises) |
+		flag(len(v.Links) > 0, flagLinks)
 }
 
 func (v *Stored) appendHeader(b []byte) []byte {
@@ -123,10 +127,13 @@ func (v *Stored) appendHeader(b []byte) []byte {
 	if flags&flagPremises != 0 {
 		b = rows.AppendField(b, v.Premises)
 	}
+	if flags&flagLinks != 0 {
+		b = rows.AppendField(b, v.Links)
+	}
 	return b
 }
 
-// decode overwrites v. Value, Switched and Premises alias buf. Tag and User do not, and are reused when they are the same as before.
+// decode overwrites v. Value, Switched, Premises and Links alias buf. Tag and User do not, and are reused when they are the same as before.
 func (v *Stored) decode(buf []byte) bool {
 	return v.decodeAmong(buf, &recentNames{v.Tag}, &recentNames{v.User})
 }
@@ -179,6 +186,9 @@ func (v *Stored) decodeAmong(buf []byte, tags, users *recentNames) bool {
 	}
 	if flags&flagPremises != 0 {
 		v.Premises = in.Bytes()
+	}
+	if flags&flagLinks != 0 {
+		v.Links = in.Bytes()
 	}
 	v.Value = in.Rest
 	return !in.Malformed && flags&^knownFlags == 0

@@ -45,7 +45,7 @@ func (t *versionCache) mark(s *stored) {
 	l.at, l.clear = s.at, s.clear
 	// An older version's value is often in a block of its own, which is not worth loading on the off chance.
 	atHand := s.at != 0 && (s.decodedAt == s.at || s.it.LazyValue().Fetcher == nil)
-	if l.copied = atHand && s.decode() && len(s.decoded.Value) <= maxCachedVersionBytes; l.copied {
+	if l.copied = atHand && s.decode() && len(s.decoded.Value) <= maxCachedVersionBytes && len(s.decoded.Links) == 0; l.copied {
 		spare := l.Value[:0]
 		l.Stored = s.decoded
 		l.Value, l.Switched, l.Premises = append(spare, l.Value...), nil, nil

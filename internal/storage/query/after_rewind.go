@@ -57,8 +57,7 @@ func (r *afterRewind) value(key []byte, c *mvcc.Cursor) (_ *mvcc.Stored, at int6
 	}
 	// The usual damaged key has had one write since, and needs no chain. An undo's roles depend on a rewind's version, so it always does.
 	goes := false
-	if write, isWrite := c.WriteOf(v); isWrite && r.Rule.Undoes == 0 {
-		r.one.Key, r.one.Writes = c.Key(), append(r.one.Writes[:0], write)
+	if r.one.Key, r.one.Writes = c.Key(), c.AppendWrites(r.one.Writes[:0], v); len(r.one.Writes) == 1 && r.Rule.Undoes == 0 {
 		r.one.Assign(r.To, r.Rule)
 		goes = r.decide(&r.one)
 	}

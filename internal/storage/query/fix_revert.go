@@ -33,6 +33,7 @@ type reverter struct {
 	// writes are those of past that are on, from the first that is chosen, and origins has their indexes in past.
 	writes  []revert.Write
 	origins []int
+	links   []chain.Write
 	// unsettled is another fix, if one of its writes has been switched since the snapshot. The job's checks did not see that.
 	unsettled *chain.Writer
 	// lastOff is the index in past of the latest put or deletion that is off, or 0.
@@ -143,10 +144,12 @@ func (r *reverter) read(c *mvcc.Cursor, k *pb.FixKey) (base pastWrite, _ error) 
 			return base, pb.Errorf(pb.Code_LIMIT, "%.200q has had over %d writes since that time, which is more than a fix can read: go back less far", c.Key(), len(r.past))
 		default:
 			w := r.hold(pastWrite{}, s)
-			w.Write, _ = c.WriteOf(v)
-			w.chosen = r.chooses(&w.Write)
-			if r.past = append(r.past, w); len(r.past)%versionsPerYield == 0 {
-				r.reader.Yield()
+			r.links = c.AppendWrites(r.links[:0], v)
+			for _, w.Write = range slices.Backward(r.links) {
+				w.chosen = r.chooses(&w.Write)
+				if r.past = append(r.past, w); len(r.past)%versionsPerYield == 0 {
+					r.reader.Yield()
+				}
 			}
 		}
 	}
@@ -177,7 +180,7 @@ func (r *reverter) noteSwitches(c *mvcc.Cursor, upTo int64) (base pastWrite) {
 			r.lastOff = i
 		}
 		if all.LastSwitch() > r.query.Fix.At {
-			if id := pb.FixOfTag(w.By.Tag); id != 0 && id != r.query.Fix.Job && all.LastSwitchOf(w.At) > r.query.Fix.At {
+			if id := pb.FixOfTag(w.By.Tag); id != 0 && id != r.query.Fix.Job && all.LastSwitchOf(w.Write) > r.query.Fix.At {
 				r.unsettled = w.By
 			}
 		}

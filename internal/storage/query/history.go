@@ -18,6 +18,7 @@ func (p *page) history(q *pb.HistoryQuery) error {
 	}
 	earliest := max(q.GetEarliest(), p.reader.Threshold())
 	p.result.Earliest = earliest
+	var writes []chain.Write
 	return p.reader.Visit(p.request.Spans[0].GetStart(), func(h *mvcc.History) {
 		for v := h.AsOf(p.request.At); ; v = h.Before(v) {
 			version := h.Copy(v)
@@ -28,8 +29,8 @@ func (p *page) history(q *pb.HistoryQuery) error {
 				p.result.More = true
 				return
 			}
-			if w, isWrite := h.WriteOf(v); q.GetTransactions() && isWrite && chain.Chooses(nil, w.By, w.At) {
-				version.Transaction = w.Txn
+			if writes = h.AppendWrites(writes[:0], v); q.GetTransactions() && len(writes) == 1 && chain.Chooses(nil, writes[0].By, v.At) {
+				version.Transaction = writes[0].Txn
 			}
 			p.result.Versions = append(p.result.Versions, version)
 			p.result.Count++

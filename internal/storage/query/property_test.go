@@ -76,6 +76,7 @@ func TestPropertyTestCatchesMistakes(t *testing.T) {
 		"a marker loses its filter":        forgetFilter,
 		"a reader has no threshold":        forgetThreshold,
 		"the index misses a rewind":        indexMissesARewind,
+		"a fix is dropped half settled":    dropUnsettledFix,
 		"a crash leaves no gap":            indexSurvivesACrash,
 	} {
 		t.Run(name, func(t *testing.T) {

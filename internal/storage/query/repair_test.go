@@ -31,6 +31,7 @@ func TestRepairsEqualTheEagerModel(t *testing.T) {
 	for _, name := range []string{
 		"kept", "discarded", "cut", "negative", "adds only", eager.ErrOutside.Error(), eager.ErrNothing.Error(), "a stale plan", "a split under a plan",
 		"a long chain's value", "a chain over several pages", "an undo from below the threshold", "an exception among folded adds", "a range cut into parts",
+		"a version with several links",
 	} {
 		if seen[name] == 0 {
 			t.Errorf("no seed had %s", name)
@@ -54,6 +55,8 @@ func runLedger(l *ledger) error {
 	for step := range 300 {
 		var err error
 		switch roll := l.IntN(100); {
+		case roll < 4 && !l.queue:
+			l.fix()
 		case roll < 40:
 			l.transact()
 		case roll < 40+rewinds:

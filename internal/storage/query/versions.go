@@ -137,10 +137,11 @@ func (l versionsPage) add(v *pb.KeyVersion) *pb.KeyVersion {
 	if !l.query.Copy {
 		v.Switched = nil // only a settled version has it, and replicas must agree
 		v.Premises = nil // they may name keys that the reader may not see
+		v.Links = nil
 	}
-	v.Value, v.Switched, v.Premises = bytes.Clone(v.Value), bytes.Clone(v.Switched), bytes.Clone(v.Premises)
+	v.Value, v.Switched, v.Premises, v.Links = bytes.Clone(v.Value), bytes.Clone(v.Switched), bytes.Clone(v.Premises), bytes.Clone(v.Links)
 	l.out.Versions = append(l.out.Versions, v)
-	l.size += itemBytes + len(v.Key) + len(v.Value) + len(v.Tag) + len(v.User) + len(v.Switched) + len(v.Premises)
+	l.size += itemBytes + len(v.Key) + len(v.Value) + len(v.Tag) + len(v.User) + len(v.Switched) + len(v.Premises) + len(v.Links)
 	return v
 }
 

@@ -30,6 +30,8 @@ type world struct {
 	// With pinning, a pin holds every key at the model's threshold, and the ranges' own is highest.
 	pinning bool
 	highest int64
+	// fixes counts those that have begun.
+	fixes uint64
 }
 
 // fault is a mistake that the world can make on purpose, to show that the checks would catch it.
@@ -49,6 +51,7 @@ const (
 	collectPastPin
 	indexMissesARewind
 	indexSurvivesACrash
+	dropUnsettledFix
 )
 
 type node struct {
@@ -61,6 +64,7 @@ type replica struct {
 	span       *pb.Span
 	markers    []*pb.Marker
 	staged     []*pb.Stage
+	fixes      []*pb.StagedFix
 	rewound    int64
 	collected  int64
 	index      *mvcc.Index
@@ -137,7 +141,9 @@ func (w *world) step() {
 	switch roll := w.IntN(100); {
 	case roll < 35:
 		w.write()
-	case roll < 45:
+	case roll < 38:
+		w.writeFix()
+	case roll < 48:
 		w.rewind()
 	default:
 		w.background(w.now)
@@ -162,6 +168,7 @@ func (w *world) background(limit int64) {
 		n.replicas[i].pending = nil
 	case w.indexing && w.IntN(3) == 0:
 		w.keepIndex(n, n.replicas[i])
+	case w.IntN(8) == 0 && w.settleFix(n, n.replicas[i]):
 	case roll < 37:
 		w.settle(n, n.replicas[i])
 	default:
@@ -269,7 +276,7 @@ func clipMarkers(markers []*pb.Marker, span *pb.Span) (clipped []*pb.Marker) {
 
 // reshaped returns a replica with r's data and none of its work in progress.
 func (r *replica) reshaped(id uint64, span *pb.Span) *replica {
-	return &replica{id: id, span: span, markers: clipMarkers(r.markers, span), staged: r.staged, rewound: r.rewound, collected: r.collected}
+	return &replica{id: id, span: span, markers: clipMarkers(r.markers, span), staged: r.staged, fixes: clipFixes(r.fixes, span), rewound: r.rewound, collected: r.collected}
 }
 
 func (w *world) split() {
@@ -339,7 +346,7 @@ func copyRange(from, to *mvcc.Engine, id uint64, span *pb.Span, pieceBytes int) 
 
 func (w *world) read(n *node, r *replica, markers []*pb.Marker, f func(*mvcc.Reader)) {
 	view := mvcc.View{
-		Range: r.id, Span: r.span, Markers: markers, Staged: r.staged, Threshold: w.model.threshold, Rewound: r.rewound, Index: r.indexView(),
+		Range: r.id, Span: r.span, Markers: markers, Staged: r.staged, Fixes: r.fixes, Threshold: w.model.threshold, Rewound: r.rewound, Index: r.indexView(),
 	}
 	if w.pinning && w.highest > view.Threshold {
 		view.Threshold, view.Pinned = w.highest, []*pb.Pinned_Part{{Span: r.span, Threshold: w.model.threshold}}
@@ -416,11 +423,12 @@ func (r *replica) collectAgain(after int64) {
 // finish does all of a node's background work.
 func (w *world) finish(n *node) {
 	for _, r := range n.replicas {
-		for r.pending != nil || len(r.markers) > 0 || r.collected < w.highest {
+		for r.pending != nil || len(r.markers)+len(r.fixes) > 0 || r.collected < w.highest {
 			switch {
 			case r.pending != nil:
 				w.commit(n, r.pending)
 				r.pending = nil
+			case w.settleFix(n, r):
 			case len(r.markers) > 0:
 				w.settle(n, r)
 			default:

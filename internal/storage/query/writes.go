@@ -91,12 +91,14 @@ func (p *page) writes(q *pb.PlanQuery) error {
 					break
 				}
 				version := c.Load(c.AsOf(w.At)).Version(w.At)
-				version.Value = bytes.Clone(version.Value)
+				if version.Value = bytes.Clone(version.Value); w.Kind == chain.Add {
+					version.Amount = w.Number
+				}
 				listed := p.list(w, c.Key(), version)
 				if cause != nil && !wanted.Left {
 					listed.Cause = versionOf(*cause)
-				} else if undone := q.Rule.GetUndoes(); undone != 0 && w.Moved && writes.LastSwitchOf(w.At) > undone {
-					later := c.AsOf(writes.LastSwitchOf(w.At))
+				} else if undone := q.Rule.GetUndoes(); undone != 0 && w.Moved && writes.LastSwitchOf(w) > undone {
+					later := c.AsOf(writes.LastSwitchOf(w))
 					listed.Cause = c.Load(later).Version(later.At)
 					listed.Cause.Value = nil
 				} else if crowded && !wanted.Left && w.Role.Open() && listed.On == (w.Role == chain.Leaves) {

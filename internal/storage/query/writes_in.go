@@ -20,6 +20,7 @@ type writesPage struct {
 	// rewound says that a rewind may have taken some of them back.
 	rewound bool
 	value   []byte
+	links   []chain.Write
 }
 
 func (p *page) writesIn(q *pb.WritesInQuery) (err error) {
@@ -64,10 +65,13 @@ func (w *writesPage) visit(c *mvcc.Cursor) bool {
 	if len(found.Writes) == 0 {
 		c.Miss()
 	} else if w.rewound {
-		all := c.Chain(w.query.After, w.request.At)
+		all, i := c.Chain(w.query.After, w.request.At), -1
 		for _, listed := range found.Writes {
-			i := all.After(listed.Version.At - 1)
-			listed.On = i < len(all.Writes) && all.Writes[i].On // the chain is empty if reading it has failed the page
+			// A fix's links come in order. The chain is empty if reading it has failed the page.
+			if i++; i >= len(all.Writes) || all.Writes[i].Txn != listed.Transaction {
+				i = all.Find(listed.Version.At, listed.Transaction)
+			}
+			listed.On = i >= 0 && all.Writes[i].On
 		}
 	}
 	w.add(found)
@@ -84,18 +88,23 @@ func (w *writesPage) ofKey(c *mvcc.Cursor, upTo int64) (found rows.OldestWrites,
 		} else if steps%versionsPerYield == 0 {
 			w.reader.Yield()
 		}
-		write, isWrite := c.WriteOf(v)
-		chosen := isWrite && write.Chosen(q.Filter)
-		if !isWrite || !chosen && !q.Unchosen {
-			continue
+		w.links = c.AppendWrites(w.links[:0], v)
+		for _, write := range w.links {
+			chosen := write.Chosen(q.Filter)
+			if !chosen && !q.Unchosen {
+				continue
+			}
+			listed := &pb.ListedWrite{Transaction: write.Txn, Verdict: w.judge(c, v, chosen)}
+			if !q.IdsOnly {
+				listed.Key, listed.Version, listed.Count, listed.On = key, c.Copy(v), uint64(max(write.Count, 0)), true
+			} else if listed.Version = (&pb.Version{At: v.At}); listed.Verdict == pb.ListedWrite_UNMATCHED {
+				continue
+			}
+			if listed.Version.Added {
+				listed.Version.Amount = write.Number
+			}
+			found.Add(listed)
 		}
-		listed := &pb.ListedWrite{Transaction: write.Txn, Verdict: w.judge(c, v, chosen)}
-		if !q.IdsOnly {
-			listed.Key, listed.Version, listed.Count, listed.On = key, c.Copy(v), uint64(max(write.Count, 0)), true
-		} else if listed.Version = (&pb.Version{At: v.At}); listed.Verdict == pb.ListedWrite_UNMATCHED {
-			continue
-		}
-		found.Add(listed)
 	}
 	return found, true
 }
