@@ -215,8 +215,8 @@ func TestARewindIsRefusedIfATransactionThatItDiscardsDeletedANumber(t *testing.T
 	key := s.named("left/a")
 	to := s.txn("app", s.put("tenant/a", "open"), s.put("invoice/a", "good"), client.Add(key, 3), client.Add(s.named("left/b"), 3))
 	s.txn("bad", s.put("tenant/a", "closed"))
-	s.txn("sweeper", s.put("tenant/a", "swept"), client.Delete(s.named("invoice/a")), client.Delete(key))
-	s.txn("sweeper", s.put("tenant/b", "swept"), client.Delete(s.named("left/b"))) // it builds on nothing, and stays
+	s.txn("sweeper", s.put("tenant/a", "swept"), s.put("invoice/a", "void"), client.Delete(key)) // to revive a key would make every fall count
+	s.txn("sweeper", s.put("tenant/b", "swept"), client.Delete(s.named("left/b")))               // it builds on nothing, and stays
 
 	plan := s.repairOf(to, "bad")
 	plan.Dependents = client.UndoDependents
@@ -254,4 +254,69 @@ func TestAPlainRewindIsRefusedIfItReversesOneThatLoweredACounter(t *testing.T) {
 			s.holds("invoice", "3")
 		})
 	}
+}
+
+func TestARewindThatRevivesKeysIsRefusedForAnyFallenNumber(t *testing.T) {
+	for _, number := range []string{"left/t7", "n/t7"} {
+		for name, filter := range map[string]client.Filter{"plain": {}, "filtered": {Tags: []string{"bad"}}} {
+			t.Run(number+" "+name, func(t *testing.T) {
+				s := newCounting(t)
+				_, err := s.AlwaysLeave(ctx, [][]byte{s.named("left/")}, nil)
+				s.ok(err)
+				key := s.named(number)
+				dropCounter := func() client.Timestamp {
+					done, err := s.Txn(ctx, client.Txn{Tag: "cleaner", Then: []client.Write{client.Delete(key)}, Force: true})
+					s.ok(err)
+					return done.At
+				}
+				to := s.txn("app", client.Add(key, 3), s.put("invoice/3", "good"), s.put("other", "good"))
+				for _, counterFirst := range []bool{false, true} {
+					if counterFirst {
+						to = dropCounter()
+					}
+					s.txn("bad", client.DeleteSpan(client.Prefix(s.named("invoice/"))))
+					s.txn("bad", s.put("other", "bad"))
+					dropCounter()
+					s.rewind(client.RewindPlan{Spans: []client.Span{client.Prefix(s.named("other"))}, To: to, Filter: filter}) // it revives nothing
+
+					plan := client.RewindPlan{Spans: []client.Span{client.Prefix(s.named("invoice/"))}, To: to, Filter: filter}
+					s.same(s.preview(plan).LoweredNumbers, []client.LoweredNumber{{Key: key, Was: 3}})
+					_, err = s.Rewind(ctx, plan)
+					s.fails(err, client.ErrRefused)
+					s.txn("support", client.Add(key, 3))
+					s.rewind(plan)
+					s.holds("invoice/3", "good")
+				}
+			})
+		}
+	}
+}
+
+func TestAnOutboxDoesNotStopARewindThatRevivesKeys(t *testing.T) {
+	s := newCounting(t)
+	_, err := s.AlwaysLeave(ctx, [][]byte{s.named("outbox/")}, nil)
+	s.ok(err)
+	for _, filter := range []client.Filter{{}, {Tags: []string{"bad"}}} {
+		s.txn("app", s.put("invoice", "good"), s.put("outbox/sent", "17"), s.put("outbox/waiting", "mail 18"), client.Add(s.named("n/a"), 1))
+		to := s.txn("mailer", client.Delete(s.named("outbox/sent")))
+		s.txn("bad", client.Delete(s.named("invoice")))
+		s.txn("app", s.put("outbox/later", "19"))
+		s.txn("mailer", client.DeleteSpan(client.Prefix(s.named("outbox/"))))
+		s.rewind(client.RewindPlan{Spans: []client.Span{client.Prefix(s.named("invoice"))}, To: to, Filter: filter})
+		s.holds("invoice", "good")
+	}
+}
+
+// This shows the harm of an assumption in docs/promises.md. The writes are those of outbox/sent in the test above.
+func TestCounterThatWasPutOnceIsTakenForAnOutboxRow(t *testing.T) {
+	s := newCounting(t)
+	_, err := s.AlwaysLeave(ctx, [][]byte{s.named("left/")}, nil)
+	s.ok(err)
+	s.txn("import", s.put("invoice", "17"), s.put("left/t7", "17"))
+	to := s.txn("cleaner", client.Delete(s.named("left/t7")))
+	s.txn("cleaner", client.Delete(s.named("invoice")))
+	s.rewind(client.RewindPlan{Spans: []client.Span{client.Prefix(s.named("invoice"))}, To: to})
+	s.holds("invoice", "17")
+	_, err = s.Get(ctx, s.named("left/t7"))
+	s.fails(err, client.ErrNotFound)
 }

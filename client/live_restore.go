@@ -290,8 +290,12 @@ func (r *liveRestore) record(ctx context.Context, step pb.RecordRestore_Step, id
 		req.Restore.Next = left[0].Start
 	}
 	if step == pb.RecordRestore_START {
-		req.Spans, req.NoCounters = left, r.answers
+		req.Spans, req.NoCounters, req.NumbersCompared = left, r.answers, true
 	}
 	_, err := r.ask(ctx, &pb.Request{Op: &pb.Request_RecordRestore{RecordRestore: req}})
+	if errors.Is(err, ErrInvalid) && req.NumbersCompared { // a node of release 0.5.0 refuses the field
+		req.NumbersCompared = false
+		_, err = r.ask(ctx, &pb.Request{Op: &pb.Request_RecordRestore{RecordRestore: req}})
+	}
 	return err
 }

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math"
@@ -8,6 +9,7 @@ import (
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/rows"
+	"github.com/ebbkv/ebb/internal/cluster/lowered"
 )
 
 // LoweredNumber is a number that a repair would leave lower than it has been, so that it would be issued twice.
@@ -38,19 +40,59 @@ func (p *Preview) judgeCounters(ctx context.Context, at Timestamp) (v counterVer
 	case meant.Undoes == 0 && !keys.CountersAnswered(policy.Settings) && !keys.SaysNoCounters(meant.NotCounters, meant.switched):
 		return counterVerdict{undeclared: true, refusal: failure(ctx, keys.ErrCountersUndeclared)}, nil
 	case !policy.Allows(pb.GateCounters):
-		return v, nil
+		return judgeInUpgrade(ctx, c, meant, policy.Settings, at)
 	}
 	question := meant.question(at)
 	question.Listing = &pb.PreviewRewind_Lowered{Lowered: &pb.LoweredQuery{Spans: keys.Common(meant.Spans, meant.Leave)}}
 	result, err := c.askPreview(ctx, question)
-	if result.GetRefusal() == nil {
-		return v, err
+	return verdictOf(result.GetRefusal(), result.GetLoweredNumbers()), err
+}
+
+func verdictOf(refusal *pb.Error, found []*pb.LoweredNumber) (v counterVerdict) {
+	if refusal == nil {
+		return v
 	}
-	v.lowered = each(result.LoweredNumbers, func(n *pb.LoweredNumber) LoweredNumber { return LoweredNumber{n.Key, n.Was, n.GetNow()} })
-	if v.refusal = errorf(ErrRefused, "%s", result.Refusal.Message); len(v.lowered) > 0 {
-		v.refusal = errorf(ErrRefused, "%s (%s)", result.Refusal.Message, listLowered(v.lowered))
+	v.lowered = each(found, func(n *pb.LoweredNumber) LoweredNumber { return LoweredNumber{n.Key, n.Was, n.GetNow()} })
+	if v.refusal = errorf(ErrRefused, "%s", refusal.Message); len(v.lowered) > 0 {
+		v.refusal = errorf(ErrRefused, "%s (%s)", refusal.Message, listLowered(v.lowered))
 	}
-	return v, nil
+	return v
+}
+
+// judgeInUpgrade looks for lowered numbers itself, since the node that runs the rewind may be of release 0.5.0.
+// A user who may not read those keys has to leave it to the node.
+func judgeInUpgrade(ctx context.Context, c *Client, meant rewinding, settings *pb.Settings, at Timestamp) (counterVerdict, error) {
+	q := lowered.Of(meant.Job, meant.Spans, settings)
+	q.At = int64(at)
+	found, err := lowered.FromVersions(c.router).FindUnplanned(ctx, q)
+	if len(found) > 0 {
+		return verdictOf(keys.LoweredRefusal(false), found), nil
+	} else if pb.Is(err, pb.Code_DENIED) {
+		err = nil
+	}
+	return counterVerdict{}, failure(ctx, err)
+}
+
+// checkInUpgrade is judgeInUpgrade for a rewind that is about to start.
+func checkInUpgrade(ctx context.Context, c *Client, start *pb.StartRewind) error {
+	if upgraded, err := c.reached(ctx, pb.GateCounters); err != nil || upgraded || start.Undoes != 0 {
+		return err
+	}
+	resp, err := c.ask(ctx, &pb.Request{Op: &pb.Request_GetPolicy{GetPolicy: &pb.GetPolicy{}}})
+	policy := resp.GetPolicy()
+	if err != nil {
+		return err
+	}
+	meant, err := c.meaning(ctx, start)
+	if err != nil || len(lowered.Of(meant.Job, meant.Spans, policy.Settings).Watched) == 0 {
+		return err
+	}
+	at, err := c.Now(ctx)
+	if err != nil {
+		return err
+	}
+	v, err := judgeInUpgrade(ctx, c, meant, policy.Settings, at)
+	return cmp.Or(err, v.refusal)
 }
 
 // mendNumbers refuses a restore if the backup has a higher number than the cluster in some left keys, or raises those if the plan says so.

@@ -34,9 +34,11 @@ type Preview struct {
 	Refusal error
 	// CountersUndeclared says that it is refused because neither the cluster nor Plan.NotCounters has said which keys are counters.
 	CountersUndeclared bool
-	// LoweredNumbers has the first thousand left numbers for which it is refused, as far as the user may read them: a transaction that it
-	// takes back deleted or lowered each. Raise them again first. An undo is refused for the counters that it would lower itself.
+	// LoweredNumbers has the first thousand left numbers for which it is refused, as far as the user may read them: each
+	// has been deleted or lowered, and may count records that it brings back. Raise them again first. An undo is refused for the counters that it would lower itself.
 	LoweredNumbers []LoweredNumber
+	// NumbersLowered says that it is refused for such numbers, even if the user may read none of them.
+	NumbersLowered bool
 	// SwitchesSpanDelete says that a rewind without a filter, which changes no key, still takes back the deletion of a span or puts
 	// one back in force. That matters, since no repair revives a key beneath a span delete that is in force.
 	SwitchesSpanDelete bool
@@ -307,6 +309,7 @@ func (p *Preview) compute(ctx context.Context) error {
 	}
 	if counters.refusal != nil && !p.AwaitsUpgrade {
 		p.Refusal, p.CountersUndeclared, p.LoweredNumbers = counters.refusal, counters.undeclared, counters.lowered
+		p.NumbersLowered = !counters.undeclared
 	}
 	return err
 }

@@ -214,6 +214,9 @@ func (c *Client) StartRewind(ctx context.Context, plan RewindPlan) (Rewind, erro
 				return r, err
 			}
 		}
+		if err == nil && allLeft == nil {
+			err = checkInUpgrade(ctx, c, start)
+		}
 		if err == nil && list != nil {
 			err = c.upload(ctx, list, start)
 		}

@@ -87,8 +87,26 @@ func TestARefusalDoesNotNameAnotherTenantsNumber(t *testing.T) {
 	s := startSecure(t)
 	s.run("ebb users add u >token; ebb users grant u read,history,rewind --prefix own/; ebb settings --counters foreign/; ebb add foreign/next 3")
 	s.run("ebb txn --tag bad --force put own/invoice wrong del foreign/next")
-	s.exits(2, "ebb rewind --prefix own/ --only-tag bad --yes --token-file token").says("deleted or lowered a number").lacks("foreign")
+	s.exits(2, "ebb rewind --prefix own/ --only-tag bad --yes --token-file token").says("deleted or lowered a number", "You may not read").lacks("foreign").lacks("--dependents")
 	s.run("ebb add foreign/next 3; ebb rewind --prefix own/ --only-tag bad --yes --token-file token").lacks("foreign")
+}
+
+func TestAForcedWriteIsInTheAuditLog(t *testing.T) {
+	t.Parallel()
+	s, _ := startWith(t, devcluster.Options{Nodes: 1})
+	s.run("ebb settings --counters n/; ebb add n/a 3; ebb put n/a 1 --force")
+	s.run("for i in $(seq 300); do ebb audit --action forced | grep forced && break; sleep 0.2; done").says("forced write", "1 request")
+}
+
+func TestAFixIsRefusedIfAnotherWriterDeletedTheCounter(t *testing.T) {
+	t.Parallel()
+	s, _ := startWith(t, devcluster.Options{Nodes: 1})
+	s.run("ebb settings --counters n/; ebb txn add n/a 3 put invoice/3 100; ebb del n/a --force; ebb del invoice/3 --tag bad")
+	const fix = "ebb fix --revert --prefix invoice/ --only-tag bad --yes"
+	s.exits(2, fix).says("deleted or lowered a number")
+	s.run("! %s --no-preview && ! ebb get invoice/3", fix).says("deleted or lowered a number")
+	s.run("ebb add n/a 3; %s", fix)
+	s.run("ebb get invoice/3").prints("100\n")
 }
 
 func TestADeclarationSaysWhichNodeHasNotHeardIt(t *testing.T) {

@@ -35,7 +35,7 @@ was first drawn in that time is gone, and needs an ebb add of its own. If the co
 			case err != nil:
 				return err
 			case len(policy.Counters) == 0:
-				return exitf(exitNotFound, "no key is declared a counter; to declare some: %s", a.command("settings", "--counters", "PREFIX"))
+				return exitf(exitNotFound, "no key that you have a right over is declared a counter; to declare some: %s", a.command("settings", "--counters", "PREFIX"))
 			case ahead == 0:
 				_, err := list(a, a.client.Scan(ctx, policy.CounterSpans(), client.ScanOptions{At: client.AsOfNow}).All(), bulk.RowSize, a.appendRow)
 				return err
@@ -142,7 +142,10 @@ func addNoCounters(cmd *cobra.Command, said *bool) {
 
 // printLowered prints the commands that raise the numbers for which a rewind is refused. An add is safe beside live draws.
 func (a *app) printLowered(p *client.Preview) {
-	if len(p.LoweredNumbers) == 0 || p.Plan.Undo != 0 {
+	if !p.NumbersLowered || p.Plan.Undo != 0 {
+		return
+	} else if len(p.LoweredNumbers) == 0 {
+		a.printf("You may not read those numbers. An administrator's preview of this rewind names them.")
 		return
 	}
 	a.printf("First raise each number again:")

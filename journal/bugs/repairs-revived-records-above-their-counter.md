@@ -13,6 +13,6 @@
 For the first, refusing for any transaction that wrote in the spans would have needed no plan. But every mailer that deletes a numbered outbox row would then have blocked the rewind.
 
 A restore cannot tell which transaction lowered a number, since that history has gone. So one tenant's deleted counter now stops the restore of another's keys until `--raise-counters` is given,
-and each restore reads the left keys from the backup. A raised counter only skips numbers. The check stays in the client, which also makes the restore's writes: a restore by a client of 0.5.0 lacks it.
+and each restore reads the left keys from the backup. A raised counter only skips numbers. The check was at first only in the client, [which left out those of 0.5.0](repairs-revived-records-after-a-separate-deletion.md).
 
 **Tests.** `TestARewindIsRefusedIfATransactionThatItDiscardsDeletedANumber`, `TestAPlainRewindIsRefusedIfItReversesOneThatLoweredACounter` and `TestARestoreIsRefusedForANumberOutsideItsSpans`.

@@ -136,7 +136,7 @@ func LoweredRefusal(isUndo bool) *pb.Error {
 	if isUndo {
 		return pb.Errorf(pb.Code_REFUSED, "it would lower a counter, whose numbers would then be issued twice")
 	}
-	return pb.Errorf(pb.Code_REFUSED, "a transaction that it takes back deleted or lowered a number that it leaves, which would then be issued twice: "+
+	return pb.Errorf(pb.Code_REFUSED, "it would bring back records after a transaction deleted or lowered a number that it leaves, which could then be issued twice: "+
 		"first raise that again to what it was; or, if it is no counter, add --ignore-always-leave and name with --leave all that should stay")
 }
 

@@ -31,7 +31,9 @@ type LoweredNumber struct {
 	At  int64 `protobuf:"varint,2,opt,name=at,proto3" json:"at,omitempty"`
 	Was int64 `protobuf:"zigzag64,3,opt,name=was,proto3" json:"was,omitempty"`
 	// It is not set if the key holds no number.
-	Now           *int64 `protobuf:"zigzag64,4,opt,name=now,proto3,oneof" json:"now,omitempty"`
+	Now *int64 `protobuf:"zigzag64,4,opt,name=now,proto3,oneof" json:"now,omitempty"`
+	// Set if the transaction deleted a key that had been written only once: when that put was.
+	PutOnceAt     int64 `protobuf:"varint,5,opt,name=put_once_at,json=putOnceAt,proto3" json:"put_once_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -94,16 +96,24 @@ func (x *LoweredNumber) GetNow() int64 {
 	return 0
 }
 
+func (x *LoweredNumber) GetPutOnceAt() int64 {
+	if x != nil {
+		return x.PutOnceAt
+	}
+	return 0
+}
+
 var File_counters_proto protoreflect.FileDescriptor
 
 const file_counters_proto_rawDesc = "" +
 	"\n" +
-	"\x0ecounters.proto\x12\x06ebb.v1\"b\n" +
+	"\x0ecounters.proto\x12\x06ebb.v1\"\x82\x01\n" +
 	"\rLoweredNumber\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x0e\n" +
 	"\x02at\x18\x02 \x01(\x03R\x02at\x12\x10\n" +
 	"\x03was\x18\x03 \x01(\x12R\x03was\x12\x15\n" +
-	"\x03now\x18\x04 \x01(\x12H\x00R\x03now\x88\x01\x01B\x06\n" +
+	"\x03now\x18\x04 \x01(\x12H\x00R\x03now\x88\x01\x01\x12\x1e\n" +
+	"\vput_once_at\x18\x05 \x01(\x03R\tputOnceAtB\x06\n" +
 	"\x04_nowB'Z%github.com/ebbkv/ebb/internal/base/pbb\x06proto3"
 
 var (

@@ -17,6 +17,8 @@ func (m *LoweredNumber) decode(data []byte, borrow bool) error {
 			m.Was = d.sint64()
 		case 4:
 			m.Now = new(d.sint64())
+		case 5:
+			m.PutOnceAt = int64(d.varint())
 		default:
 			d.unknown(&m.unknownFields)
 		}

@@ -24,6 +24,7 @@ func (m *LoweredNumber) CloneVT() *LoweredNumber {
 	r := new(LoweredNumber)
 	r.At = m.At
 	r.Was = m.Was
+	r.PutOnceAt = m.PutOnceAt
 	if rhs := m.Key; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -74,6 +75,11 @@ func (m *LoweredNumber) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.PutOnceAt != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PutOnceAt))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.Now != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64((uint64(*m.Now)<<1)^uint64((*m.Now>>63))))
 		i--
@@ -117,6 +123,9 @@ func (m *LoweredNumber) SizeVT() (n int) {
 	}
 	if m.Now != nil {
 		n += 1 + protohelpers.SizeOfZigzag(uint64(*m.Now))
+	}
+	if m.PutOnceAt != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.PutOnceAt))
 	}
 	n += len(m.unknownFields)
 	return n

@@ -2400,8 +2400,10 @@ type PlanQuery struct {
 	// The answer is instead the numbers that the writes after to which the rule chooses have lowered, or those that an undo would lower itself.
 	// With times, it is one without a key for each of them at which a key was written. Since cluster version 6.
 	LoweredNumbers bool `protobuf:"varint,1200,opt,name=lowered_numbers,json=loweredNumbers,proto3" json:"lowered_numbers,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The answer is instead one lowered number without a key, if the rule may take back a deletion that a key now ends in. Since cluster version 6.
+	Revival       bool `protobuf:"varint,1201,opt,name=revival,proto3" json:"revival,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PlanQuery) Reset() {
@@ -2556,6 +2558,13 @@ func (x *PlanQuery) GetCounters() bool {
 func (x *PlanQuery) GetLoweredNumbers() bool {
 	if x != nil {
 		return x.LoweredNumbers
+	}
+	return false
+}
+
+func (x *PlanQuery) GetRevival() bool {
+	if x != nil {
+		return x.Revival
 	}
 	return false
 }
@@ -4800,7 +4809,7 @@ const file_data_proto_rawDesc = "" +
 	"\asummary\x18\x02 \x01(\bR\asummary\x12\x15\n" +
 	"\x05where\x18\xa0\x01 \x01(\tR\x05where\x120\n" +
 	"\taggregate\x18\xa1\x01 \x01(\v2\x11.ebb.v1.AggregateR\taggregate\x127\n" +
-	"\fafter_rewind\x18\x90\x03 \x01(\v2\x13.ebb.v1.AfterRewindR\vafterRewind\"\xef\x05\n" +
+	"\fafter_rewind\x18\x90\x03 \x01(\v2\x13.ebb.v1.AfterRewindR\vafterRewind\"\x8a\x06\n" +
 	"\tPlanQuery\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\x03R\x02to\x12\x19\n" +
 	"\bonly_tag\x18\x02 \x01(\tR\aonlyTag\x12\x18\n" +
@@ -4824,7 +4833,8 @@ const file_data_proto_rawDesc = "" +
 	"\fafter_rewind\x18\x91\x03 \x01(\v2\x13.ebb.v1.AfterRewindR\vafterRewind\x12&\n" +
 	"\x0eskip_unchanged\x18\x96\x01 \x01(\bR\rskipUnchanged\x12\x1b\n" +
 	"\bcounters\x18\x97\x01 \x01(\bR\bcounters\x12(\n" +
-	"\x0flowered_numbers\x18\xb0\t \x01(\bR\x0eloweredNumbers\"K\n" +
+	"\x0flowered_numbers\x18\xb0\t \x01(\bR\x0eloweredNumbers\x12\x19\n" +
+	"\arevival\x18\xb1\t \x01(\bR\arevival\"K\n" +
 	"\aFormat1\x12\b\n" +
 	"\x04NONE\x10\x00\x12\f\n" +
 	"\bREVIVALS\x10\x01\x12\x13\n" +

@@ -627,6 +627,8 @@ func (m *PlanQuery) decode(data []byte, borrow bool) error {
 			m.Counters = d.varint() != 0
 		case 1200:
 			m.LoweredNumbers = d.varint() != 0
+		case 1201:
+			m.Revival = d.varint() != 0
 		default:
 			d.unknown(&m.unknownFields)
 		}

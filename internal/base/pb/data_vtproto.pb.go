@@ -710,6 +710,7 @@ func (m *PlanQuery) CloneVT() *PlanQuery {
 	r.SkipUnchanged = m.SkipUnchanged
 	r.Counters = m.Counters
 	r.LoweredNumbers = m.LoweredNumbers
+	r.Revival = m.Revival
 	if rhs := m.Exceptions; rhs != nil {
 		tmpContainer := make([]*Exceptions, len(rhs))
 		for k, v := range rhs {
@@ -3324,6 +3325,18 @@ func (m *PlanQuery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Revival {
+		i--
+		if m.Revival {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4b
+		i--
+		dAtA[i] = 0x88
 	}
 	if m.LoweredNumbers {
 		i--
@@ -6340,6 +6353,9 @@ func (m *PlanQuery) SizeVT() (n int) {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.LoweredNumbers {
+		n += 3
+	}
+	if m.Revival {
 		n += 3
 	}
 	n += len(m.unknownFields)

@@ -528,9 +528,11 @@ type RecordRestore struct {
 	// With START: the keys that it may change.
 	Spans []*Span `protobuf:"bytes,3,rep,name=spans,proto3" json:"spans,omitempty"`
 	// With START, in a cluster that has not declared its counters: the user says that those keys have none. Since cluster version 6.
-	NoCounters    bool `protobuf:"varint,1200,opt,name=no_counters,json=noCounters,proto3" json:"no_counters,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	NoCounters bool `protobuf:"varint,1200,opt,name=no_counters,json=noCounters,proto3" json:"no_counters,omitempty"`
+	// With START: the client has compared the numbers that it leaves with the backup's. Otherwise the node does. One of release 0.5.0 refuses it.
+	NumbersCompared bool `protobuf:"varint,1201,opt,name=numbers_compared,json=numbersCompared,proto3" json:"numbers_compared,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *RecordRestore) Reset() {
@@ -587,6 +589,13 @@ func (x *RecordRestore) GetSpans() []*Span {
 func (x *RecordRestore) GetNoCounters() bool {
 	if x != nil {
 		return x.NoCounters
+	}
+	return false
+}
+
+func (x *RecordRestore) GetNumbersCompared() bool {
+	if x != nil {
+		return x.NumbersCompared
 	}
 	return false
 }
@@ -681,13 +690,14 @@ const file_live_restore_proto_rawDesc = "" +
 	"\adeleted\x18\v \x01(\x04R\adeleted\x12\x1c\n" +
 	"\tunchanged\x18\f \x01(\x04R\tunchanged\x12\x1c\n" +
 	"\tcommitted\x18\r \x01(\x03R\tcommitted\x12\x19\n" +
-	"\bin_parts\x18\x0e \x01(\bR\ainParts\"\xe0\x01\n" +
+	"\bin_parts\x18\x0e \x01(\bR\ainParts\"\x8c\x02\n" +
 	"\rRecordRestore\x12.\n" +
 	"\x04step\x18\x01 \x01(\x0e2\x1a.ebb.v1.RecordRestore.StepR\x04step\x12-\n" +
 	"\arestore\x18\x02 \x01(\v2\x13.ebb.v1.LiveRestoreR\arestore\x12\"\n" +
 	"\x05spans\x18\x03 \x03(\v2\f.ebb.v1.SpanR\x05spans\x12 \n" +
 	"\vno_counters\x18\xb0\t \x01(\bR\n" +
-	"noCounters\"*\n" +
+	"noCounters\x12*\n" +
+	"\x10numbers_compared\x18\xb1\t \x01(\bR\x0fnumbersCompared\"*\n" +
 	"\x04Step\x12\t\n" +
 	"\x05START\x10\x00\x12\n" +
 	"\n" +

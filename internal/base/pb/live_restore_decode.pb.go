@@ -144,6 +144,8 @@ func (m *RecordRestore) decode(data []byte, borrow bool) error {
 			d.check(appendNew(&m.Spans).decode(d.delimited(), borrow))
 		case 1200:
 			m.NoCounters = d.varint() != 0
+		case 1201:
+			m.NumbersCompared = d.varint() != 0
 		default:
 			d.unknown(&m.unknownFields)
 		}

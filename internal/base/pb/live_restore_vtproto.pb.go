@@ -188,6 +188,7 @@ func (m *RecordRestore) CloneVT() *RecordRestore {
 	r.Step = m.Step
 	r.Restore = m.Restore.CloneVT()
 	r.NoCounters = m.NoCounters
+	r.NumbersCompared = m.NumbersCompared
 	if rhs := m.Spans; rhs != nil {
 		tmpContainer := make([]*Span, len(rhs))
 		for k, v := range rhs {
@@ -651,6 +652,18 @@ func (m *RecordRestore) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.NumbersCompared {
+		i--
+		if m.NumbersCompared {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4b
+		i--
+		dAtA[i] = 0x88
+	}
 	if m.NoCounters {
 		i--
 		if m.NoCounters {
@@ -922,6 +935,9 @@ func (m *RecordRestore) SizeVT() (n int) {
 		}
 	}
 	if m.NoCounters {
+		n += 3
+	}
+	if m.NumbersCompared {
 		n += 3
 	}
 	n += len(m.unknownFields)

@@ -22,10 +22,13 @@ type counts struct {
 	unsent []*pb.AuditEntry
 }
 
-// NoteRequest counts a user's request if it reads the past. Those that nodes make for themselves have no source.
+// NoteRequest counts a user's request if it reads the past, or forces a write. Those that nodes make for themselves have no source.
 func (l *Log) NoteRequest(req *pb.Request) {
 	if req.Source == nil {
 		return
+	}
+	if req.GetTxn().GetForce() {
+		l.count(topic{user: req.User, action: "forced write"}, req.Source)
 	}
 	if read := rules.For(req).read; read != nil {
 		if what := read(req); what != "" {

@@ -5,7 +5,7 @@
 //   - Any other change, such as a split or trusting a node, has no such transaction, and may have to work while the meta
 //     range is down. Its node first saves the entry on its own disk, and passes it on afterwards (outbox.go). It answers only
 //     once the meta range or another node has the entry, or every other node has been asked in vain (second_disk.go).
-//   - Reads of the past and refusals are counted in memory, and added to the log every few seconds (counts.go).
+//   - Reads of the past, forced writes and refusals are counted in memory, and added to the log every few seconds (counts.go).
 //
 // The meta range's leader keeps the log within its bounds (trim.go).
 package audit

@@ -6,7 +6,6 @@ import (
 	"context"
 	"slices"
 
-	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/cluster/meta"
 )
@@ -86,20 +85,6 @@ func checkStillHeld(tx *meta.Tx, r *pb.LiveRestore) error {
 		return errExpired(r.Url)
 	}
 	return err
-}
-
-// checkCounters refuses to start a restore that names a counter, or for which nobody has said which keys those are.
-func (j *Jobs) checkCounters(ctx context.Context, req *pb.RecordRestore) error {
-	settings, err := j.cfg.Meta.AlwaysLeave(ctx)
-	switch {
-	case err != nil || !(&pb.Policy{Settings: settings}).Allows(pb.GateCounters):
-		return err
-	case !req.NoCounters && !keys.CountersAnswered(settings):
-		return keys.ErrCountersUndeclared
-	case keys.Meet(keys.CountersOf(settings).Spans(), req.Spans):
-		return pb.Errorf(pb.Code_REFUSED, "some of these keys are counters, which a restore must leave: name them with --leave")
-	}
-	return nil
 }
 
 // isAhead keeps a record from going back when two clients resume one restore.

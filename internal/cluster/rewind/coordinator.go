@@ -10,6 +10,7 @@ import (
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/sched"
+	"github.com/ebbkv/ebb/internal/cluster/lowered"
 	"github.com/ebbkv/ebb/internal/cluster/meta"
 	"github.com/ebbkv/ebb/internal/cluster/repair"
 	"github.com/ebbkv/ebb/internal/kv/route"
@@ -48,7 +49,7 @@ type coordinator struct {
 	// matched says that the job is known to find something.
 	matched bool
 	// numbers is what remains to be asked about the numbers that the job leaves.
-	numbers repair.Numbers
+	numbers lowered.Question
 	// discardsChecked is how far that has been asked of the transactions that it discards.
 	discardsChecked int64
 	// plan is a selective rewind's, and staged names the attempt of which the ranges may have pieces.
@@ -127,7 +128,7 @@ func (c *coordinator) stillOwns(tx *meta.Tx, id uint64) (bool, time.Duration, er
 func (c *coordinator) loadSpans(ctx context.Context) (err error) {
 	if c.asked == nil { // it has been taken over
 		c.asked, err = c.allSpans(ctx, c.job)
-		c.numbers = numbersOf(c.job, c.asked, c.settingsForPreview(ctx))
+		c.numbers = lowered.Of(c.job, c.asked, c.settingsForPreview(ctx))
 	}
 	c.spans = notLeft(c.job, c.asked)
 	return err

@@ -12,6 +12,7 @@ import (
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/sched"
+	"github.com/ebbkv/ebb/internal/cluster/lowered"
 	"github.com/ebbkv/ebb/internal/cluster/meta"
 	"github.com/ebbkv/ebb/internal/cluster/repair"
 )
@@ -182,7 +183,7 @@ func (j *Jobs) start(ctx context.Context, user string, req *pb.StartRewind) (*pb
 		return job, j.checkSamePlan(ctx, job, plan, req.Leave)
 	}
 	steps.Lap("record")
-	j.launch(&coordinator{job: job, steps: steps, asked: plan.Spans, matched: matched, numbers: numbersOf(job, plan.Spans, settings)})
+	j.launch(&coordinator{job: job, steps: steps, asked: plan.Spans, matched: matched, numbers: lowered.Of(job, plan.Spans, settings)})
 	return job, nil
 }
 

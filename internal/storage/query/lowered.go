@@ -44,15 +44,21 @@ func (p *page) loweredNumbers(q *pb.PlanQuery) error {
 // loweredByWrites returns the chosen writes in force that took a number from above its present one. With a filter, it returns only the worst.
 func loweredByWrites(c *chain.Chain, q *pb.PlanQuery) (found []*pb.LoweredNumber) {
 	now, filter := c.Current(), q.Rule.GetFilter()
-	v := c.Base
+	v, putOnceAt := c.Base, int64(0)
 	for i := range c.Writes {
 		w, before := &c.Writes[i], v
-		if !w.On {
+		if !w.On || w.Kind == chain.Pass {
 			continue
 		}
 		v.Apply(w.Kind, w.At, w.Number, false)
-		if w.At > q.To && isBelow(v, before) && isBelow(now, before) && (filter.Empty() || chain.Chooses(filter, w.By, w.At) && w.Named(filter)) {
-			found = append(found, lowered(w.At, before, now))
+		if w.At > q.To && v.Below(before) && now.Below(before) && (filter.Empty() || chain.Chooses(filter, w.By, w.At) && w.Named(filter)) {
+			n := chain.Lowered(w.At, before, now)
+			if found = append(found, n); w.Kind == chain.Absent {
+				n.PutOnceAt = putOnceAt
+			}
+		}
+		if putOnceAt = 0; w.Kind == chain.Number && before.Kind == chain.Absent {
+			putOnceAt = w.At
 		}
 	}
 	if filter.Empty() {
@@ -72,8 +78,8 @@ func loweredBySwitches(c *chain.Chain, after int64, now chain.Value) (found []*p
 		c.Writes = c.Writes[:c.After(at)]
 		v := c.Current()
 		c.Reopen(at)
-		if before := c.Current(); isBelow(v, before) && isBelow(now, before) {
-			found = append(found, lowered(at, before, now))
+		if before := c.Current(); v.Below(before) && now.Below(before) {
+			found = append(found, chain.Lowered(at, before, now))
 		}
 	}
 	return found
@@ -84,23 +90,36 @@ func loweredByUndo(c *chain.Chain, q *pb.PlanQuery) []*pb.LoweredNumber {
 	before := c.Current()
 	c.Assign(q.To, q.Rule)
 	chain.Guess(c.Writes)
-	if after := c.Replay(q.To); isBelow(after, before) {
-		return []*pb.LoweredNumber{lowered(q.Rule.Undoes, before, after)}
+	if after := c.Replay(q.To); after.Below(before) {
+		return []*pb.LoweredNumber{chain.Lowered(q.Rule.Undoes, before, after)}
 	}
 	return nil
 }
 
-// isBelow reports whether a key has lost a number. An absent one counts as 0, as it does for an add.
-func isBelow(v, was chain.Value) bool {
-	return was.Kind == chain.Number && (v.Kind == chain.Text || v.Number < was.Number)
-}
-
-func lowered(at int64, was, now chain.Value) *pb.LoweredNumber {
-	s := &pb.LoweredNumber{At: at, Was: was.Number}
-	if now.Kind == chain.Number {
-		s.Now = &now.Number
+// revival answers the query of that name.
+func (p *page) revival(q *pb.PlanQuery) error {
+	if err := p.reader.Readable(q.To); err != nil {
+		return err
 	}
-	return s
+	at := p.request.At
+	return p.each(mvcc.Walk{After: q.To, Chains: true, Only: []mvcc.Selection{mvcc.SwitchedBy(q.Rule, q.To, at)}}, func(c *mvcc.Cursor) bool {
+		if len(p.result.LoweredNumbers) > 0 {
+			return false
+		}
+		writes := c.Chain(q.To, at)
+		for i, w := range slices.Backward(writes.Writes) {
+			if !w.On || w.Kind == chain.Pass {
+				continue
+			}
+			if w.Kind == chain.Absent {
+				if writes.Assign(q.To, q.Rule); writes.Writes[i].Role.Open() {
+					p.result.LoweredNumbers = []*pb.LoweredNumber{{At: w.At}}
+				}
+			}
+			break
+		}
+		return true
+	})
 }
 
 // timesWritten lists those of the query's times at which some key was written.

@@ -20,6 +20,8 @@ type planner struct {
 
 func (p *page) plan(q *pb.PlanQuery) error {
 	switch {
+	case q.GetRevival():
+		return p.revival(q)
 	case q.GetLoweredNumbers():
 		return p.loweredNumbers(q)
 	case q.GetCounters():

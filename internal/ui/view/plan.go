@@ -216,7 +216,7 @@ func (o Outcome) Alternatives(p *client.Preview) (all []Alternative) {
 		accepted.AcceptOldHistory, accepted.MaxDiscards = true, nil
 		return []Alternative{{"If no span of keys was deleted in that time, or you have checked the keys, accept that risk", accepted}}
 	}
-	if o.Plan.Undo != 0 || p != nil && (p.CountersUndeclared || len(p.LoweredNumbers) > 0) { // only a person can answer those
+	if o.Plan.Undo != 0 || p != nil && (p.CountersUndeclared || p.NumbersLowered) { // only a person can answer those
 		return nil
 	}
 	offer := func(why string, change func(*client.RewindPlan)) {
