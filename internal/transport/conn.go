@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/transport/credit"
 	"github.com/ebbkv/ebb/internal/transport/socket"
 )
 
@@ -57,14 +58,15 @@ type conn struct {
 	take   func(kind, []byte) error // takeFrame, bound once
 	in     inflow
 
-	// sending and its first frame that has yet to be encoded belong to Output.
+	// sending, its first frame that has yet to be encoded, and its mark belong to Output.
 	sending []frame
 	next    int
+	mark    credit.Mark
 
 	mu           sync.Mutex
 	queue        []frame
 	out          outflow
-	spacing      spacing
+	flow         flow
 	paused, dead bool
 }
 
@@ -82,14 +84,14 @@ const frameOverhead = 256
 
 // weight is what a frame adds to the backlog. A transfer's chunks are counted together.
 func (f frame) weight() int64 {
-	if f.transfer != nil {
+	if f.transfer != nil || f.kind == kindMark {
 		return 0
 	}
 	return int64(f.size + frameOverhead)
 }
 
 func newConn(e end) *conn {
-	c := &conn{end: e, spacing: spacing{path: new(path)}}
+	c := &conn{end: e}
 	c.ctx, c.cancel = context.WithCancelCause(context.Background())
 	c.take = c.takeFrame
 	return c
@@ -134,6 +136,11 @@ func (c *conn) hold(bytes int64) {
 	}
 }
 
+// transferring reports whether a long message is on its way, in either direction.
+func (c *conn) transferring() bool {
+	return c.backlog.Load() > c.unsent.Load() || c.in.arriving.Load() != 0
+}
+
 // send queues a message that fits in a frame, and must not change.
 func (c *conn) send(k kind, body message, size int) {
 	c.mu.Lock()
@@ -159,7 +166,7 @@ func (c *conn) push(f frame) {
 	if !c.dead {
 		c.queue = append(c.queue, f)
 		c.count(f.weight())
-		c.spacing.urgent = c.spacing.urgent || f.kind != kindMessage
+		c.flow.exempt = c.flow.exempt || f.kind != kindMessage
 	}
 }
 
@@ -210,7 +217,7 @@ func (c *conn) Output(buf []byte) []byte {
 func (c *conn) refill() bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.queueChunks(); len(c.queue) > 0 && c.spaceWrite() {
+	if c.queueChunks(); !c.markWrite() {
 		return false
 	}
 	c.sending, c.queue, c.next = c.queue, c.sending[:0], 0
@@ -231,6 +238,8 @@ func (c *conn) encode(buf []byte) []byte {
 			Buffers.Put(f.encoded)
 		case f.transfer != nil:
 			buf = c.appendChunk(buf, f.transfer, f.size)
+		case f.kind == kindMark:
+			buf = appendMark(buf, c.mark)
 		default:
 			buf = appendMessage(appendHeader(buf, f.kind, f.size), f.body, f.size)
 		}
@@ -271,6 +280,8 @@ func (c *conn) takeFrame(k kind, body []byte) error {
 	switch k {
 	case kindMessage:
 		return c.end.receive(body)
+	case kindMark:
+		return c.takeMark(body)
 	case kindPing:
 		c.signal(kindPong, 0)
 		return nil

@@ -33,6 +33,8 @@ const (
 	kindWithdraw // the rest of a granted or begun message will not come
 
 	kindChallenge // ends a handshake without TLS: a pb.Transfer with a random id, which the dialler sends back
+
+	kindMark // ends a write: four bytes each for a credit.Mark's counts, and one for its time
 )
 
 const stampBytes, creditBytes = 8, 12

@@ -7,8 +7,10 @@ import (
 	"slices"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/transport/credit"
 )
 
 // output returns all that a connection has to send.
@@ -37,6 +39,7 @@ func addSeeds(f *testing.F) {
 	for _, m := range []message{get([]byte("k")), valueResponse(1, []byte("v")), &pb.Packet{Messages: []*pb.RangeMessage{appendOf(1, 1, 5)}}} {
 		f.Add(slices.Concat(frames(kindMessage, m, m), frames(kindPing, new(pb.Transfer)), chunked(m)), uint8(7))
 	}
+	f.Add(appendMark(nil, credit.Mark{Sent: 1, Seen: 7, Within: time.Millisecond}), uint8(3))
 	f.Add(slices.Concat(frames(kindOffer, large), frames(kindBegin, large), frames(kindWithdraw, large)), uint8(1))
 	f.Add(slices.Concat(frames(kindGrant, large), frames(kindDone, large), appendHeader(nil, kindCredit, creditBytes), make([]byte, creditBytes)), uint8(200))
 }
@@ -60,6 +63,7 @@ func FuzzReceive(f *testing.F) {
 			_, _ = peer.send(long, long.SizeVT(), requestTransfer(long, long.SizeVT()), func(*pb.Response) {})
 			link.conn.sendChunked(&transfer{Transfer: &pb.Transfer{Id: 1}, body: pieces{make([]byte, 2*chunkBytes)}, offered: true, order: 1})
 			for _, c := range []*conn{newSession(memory, caller, false).conn, peer.conn, link.conn} {
+				c.useCredits(0)
 				for piece := range slices.Chunk(data, int(cut)+1) {
 					if output(c); c.Receive(piece) != nil {
 						break

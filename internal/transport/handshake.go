@@ -94,7 +94,7 @@ func welcome(stream io.ReadWriter, pool *Pool, admit func(*pb.Greeting) error) e
 	if err == nil {
 		err = admit(greeting)
 	}
-	answer := &pb.Welcome{Versions: own}
+	answer := &pb.Welcome{Versions: own, Credits: true}
 	if err != nil {
 		answer.Refusal = pb.AsError(err)
 	} else if pool != nil {

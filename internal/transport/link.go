@@ -24,7 +24,7 @@ const (
 	// ackEvery is how often a node tells a neighbour that its bytes still arrive: it answers the
 	// first that come this long after it last sent anything.
 	ackEvery = 400 * time.Millisecond
-	// ackWithin is how long the neighbour waits for that answer before it replaces the connection.
+	// ackWithin is how long the neighbour waits for that answer before it takes the connection for silent.
 	ackWithin = 500 * time.Millisecond
 	// maxGap is the most that the time between two packets counts towards ackWithin, so that
 	// a pause of this process is not held against the neighbour.
@@ -45,6 +45,9 @@ type link struct {
 	longBytes int64
 	// heard and spoke are when bytes last came, and when a packet or an acknowledgement was last queued.
 	heard, spoke atomic.Int64
+	// silent says that an answer is long overdue, and fell is signalled when it becomes so. Packets are then dropped.
+	silent atomic.Bool
+	fell   chan struct{}
 
 	// The connection's lock guards the rest.
 	up      bool
@@ -63,7 +66,7 @@ type rest struct {
 }
 
 func newLink(memory *Memory, caller Caller) *link {
-	l := &link{memory: memory, caller: caller, emptied: now()}
+	l := &link{memory: memory, caller: caller, emptied: now(), fell: make(chan struct{}, 1)}
 	l.conn = newConn(l)
 	return l
 }
@@ -74,7 +77,7 @@ func (l *link) welcomed(setup, roundTrip time.Duration) {
 	// A setup that waited for a paused node says nothing of the network.
 	l.up, l.setup = true, min(setup, maxLag/2)
 	// Behind a queue, the first bytes take a round trip to come, or more if they are lost. A link that gave up sooner would never be used.
-	l.heard.Store(int64(now() + min(3*roundTrip, 2*longestConnect)))
+	l.heard.Store(int64(now() + min(3*roundTrip, 2*mostPatience)))
 	l.spoke.Store(int64(now()))
 }
 
@@ -87,14 +90,16 @@ func (l *link) closed(error) {
 func (l *link) send(packet *pb.Packet, size int) {
 	c, at := l.conn, now()
 	defer c.flush()
-	l.spoke.Store(int64(at))
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if l.check(at); !l.up && at-l.emptied > staleAfter {
+	if l.check(at); l.silent.Load() {
+		return
+	}
+	if l.spoke.Store(int64(at)); !l.up && at-l.emptied > staleAfter {
 		c.dropQueued()
 		l.emptied, l.resting = at, nil
 	}
-	c.spacing.urgent = c.spacing.urgent || packet.Heartbeat != nil
+	c.flow.urgent = c.flow.urgent || packet.Heartbeat != nil
 	if len(l.resting) > 0 {
 		l.endRests(at)
 	}
@@ -109,12 +114,19 @@ func (l *link) send(packet *pb.Packet, size int) {
 	}
 }
 
-// check closes the connection if the answer to earlier packets is long overdue.
+// check looks whether the answer to earlier packets is long overdue.
 func (l *link) check(at time.Duration) {
+	c := l.conn
 	if !l.up || l.used-time.Duration(l.heard.Load()) <= ackEvery {
 		l.owed = 0
-	} else if l.owed += min(at-l.used, maxGap); l.owed > ackWithin+2*l.setup {
-		l.conn.close(errSilent)
+	} else if l.owed += min(at-l.used, maxGap); l.owed > ackWithin+2*l.setup && !l.silent.Swap(true) {
+		if c.transferring() || len(c.out.offers) > 0 {
+			c.close(errSilent) // or long messages would hold memory at both ends
+		}
+		select {
+		case l.fell <- struct{}{}:
+		default:
+		}
 	}
 	l.used = at
 }
@@ -239,6 +251,9 @@ func (l *link) expect(ctx context.Context, t *pb.Transfer, offered bool) *arriva
 // received acknowledges bytes and not packets, since one may take longer to arrive than its sender would wait.
 func (l *link) received() {
 	at := now()
+	if l.silent.Load() {
+		l.silent.Store(false)
+	}
 	if l.heard.Store(int64(at)); at-time.Duration(l.spoke.Load()) >= ackEvery {
 		l.spoke.Store(int64(at))
 		l.conn.signal(kindPong, 0)

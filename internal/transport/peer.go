@@ -50,9 +50,6 @@ type peer struct {
 	// misled is signalled when the connection proves to lead to another node than is meant: see alias.go.
 	misled chan struct{}
 
-	// ponged is how long a ping has taken, until the read that brought its pong has ended.
-	ponged atomic.Int64
-
 	// responses are those of the present read.
 	responses []*pb.Response
 	dones     []func(*pb.Response)
@@ -220,9 +217,7 @@ func (p *peer) welcomed(welcome *pb.Welcome, setup, _ time.Duration) {
 		p.pool.reached.Add(1)
 	}
 	p.up, p.down, p.alias = true, nil, welcome.Address != "" && welcome.Address != p.address
-	if p.silence.connected(now(), setup); !p.pool.config.Node {
-		p.silence.noteQueue(now(), setup)
-	}
+	p.silence.connected(now(), setup)
 }
 
 // serve returns once no connection is up, and the next has been prepared.
@@ -241,6 +236,36 @@ func (p *peer) serve() {
 	case <-p.silent: // it was meant for that connection
 	default:
 	}
+}
+
+// outwait follows the verdict that the connection is silent. It reports whether that, or another, is up.
+func (p *peer) outwait() (up bool) {
+	old, began, early := p.conn, now(), false
+	closeOld := func() {
+		old.close(errSilent)
+		<-p.ended //nolint:errcheck // no call is left to be told why
+	}
+	revived, refusal := p.pool.replace(old, p.address, p.greeting().Role, func(ctx context.Context) *pb.Error {
+		next := newConn(p)
+		early = p.pool.cluster.Load() == 0
+		return p.pool.connect(ctx, next, p.address, p.greeting(), dialSteps{replaces: true, welcomed: func(welcome *pb.Welcome, setup, _ time.Duration) {
+			closeOld()
+			p.mu.Lock()
+			p.conn = next
+			p.mu.Unlock()
+			p.welcomed(welcome, setup, 0)
+		}})
+	})
+	if refusal != nil {
+		closeOld()
+		p.disconnect(refusal, true, early)
+	} else if revived {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		p.down = nil
+		p.silence.noteLag(now(), now()-began)
+	}
+	return refusal == nil
 }
 
 // awaitEnd waits for the connection to close, which it does if it is idle, and returns why it did.
@@ -367,14 +392,11 @@ func (p *peer) expect(_ context.Context, t *pb.Transfer, offered bool) *arrival 
 
 // received answers the calls of one read.
 func (p *peer) received() {
-	if len(p.responses) == 0 && p.ponged.Load() == 0 {
+	if len(p.responses) == 0 {
 		return
 	}
 	at := now()
 	p.mu.Lock()
-	if p.ponged.Load() != 0 {
-		p.silence.noteQueue(at, time.Duration(p.ponged.Swap(0)))
-	}
 	for _, resp := range p.responses {
 		c, ok := p.take(resp.Id)
 		if ok {
@@ -409,7 +431,7 @@ func (p *peer) tick() bool {
 	}
 	switch {
 	case v != dead:
-	case p.up && (c.backlog.Load() > c.unsent.Load() || c.in.arriving.Load() != 0):
+	case p.up && c.transferring():
 		c.close(errSilent) // or it would go on with long messages that nobody waits for
 	default:
 		if p.up {
@@ -424,10 +446,8 @@ func (p *peer) tick() bool {
 	p.watchMotion(at)
 	ping, overdue := v == doubtful && p.up, p.takeOverdue(at)
 	p.mu.Unlock()
-	if ping && p.pool.config.Node {
+	if ping {
 		c.signal(kindPing, 0)
-	} else if ping {
-		c.pingThen(func() { p.ponged.Store(int64(now() - at)) })
 	}
 	for _, c := range overdue {
 		// Even one still queued will be sent if the connection comes up.

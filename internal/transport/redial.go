@@ -2,16 +2,40 @@ package transport
 
 import (
 	"context"
-	"math/rand/v2"
+	"errors"
 	"time"
 
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/sched"
-	"github.com/ebbkv/ebb/internal/transport/socket"
 )
 
-// longestRedial bounds a client's average pause between attempts to reach an address.
-const longestRedial = 500 * time.Millisecond
+// A peer that has fallen silent may be dead, cut off, or only behind a long queue, where every packet does harm. So its
+// connection is kept, and is used again if it answers. Beside it, one dial at a time looks for a path that the kernel
+// has all but stopped trying, or that has forgotten the connection.
+
+const (
+	// keptFor is the silence after which a connection is given up.
+	keptFor = 30 * time.Second
+	// A dial that has been accepted leaves the silent connection headStart of its own round trips, up to longestHeadStart.
+	// A handshake costs over a dozen packets, and after an outage thousands of callers would all pay that at once.
+	headStart, longestHeadStart = 8, 4 * time.Second
+	// longestRedial bounds a client's average pause between attempts that are refused.
+	longestRedial = 500 * time.Millisecond
+	// See patience.
+	patienceShare, leastPatience, mostPatience = 300 * time.Millisecond, 3 * time.Second, 10 * time.Second
+)
+
+// patience returns how long a handshake in a role may take, beside its round trips. A dial has two thirds of that, so the
+// kernel repeats its SYN once or twice, and its pauses do not grow long.
+//
+// The more peers a pool has, the more pools each of those has to bear, and an attempt that is given up for being slow is only
+// paid for again. But a node has only a few neighbours, however large its cluster.
+func (p *Pool) patience(role pb.Greeting_Role) time.Duration {
+	if role == pb.Greeting_NEIGHBOUR {
+		return leastPatience
+	}
+	return min(max(time.Duration(p.reached.Load())*patienceShare, leastPatience), mostPatience)
+}
 
 // redialPause returns how long to wait before dialling an address that has been unreachable for so long.
 //
@@ -24,51 +48,29 @@ func (p *Pool) redialPause(outage time.Duration) time.Duration {
 	return sched.Jitter(sched.Real, min(max(outage/4, redialAfter), longestRedial))
 }
 
-// The kernel repeats a lost SYN only after a second or more, so fresh attempts beside the first find a healed network sooner.
-// But a silent node may only have a full network, where each attempt takes the room of several packets. The more peers a pool
-// has, the more pools each of those has to bear, so it leaves synShare between its attempts for every peer, and at least synEvery.
-const (
-	synEvery, synShare = 300 * time.Millisecond, 30 * time.Millisecond
-	// A fresh attempt ends before the kernel would repeat it. The first is the one that outlasts a long queue.
-	freshAttemptLife = 900 * time.Millisecond
-	// The first may take about longestConnect.
-	longestConnect = 10 * time.Second
-)
+var errRevived = errors.New("the old connection has answered")
 
-// synGap returns the time between attempts to connect in a role. A node has only a few neighbours, however large its cluster.
-func (p *Pool) synGap(role pb.Greeting_Role) time.Duration {
-	if role == pb.Greeting_NEIGHBOUR {
-		return synEvery
+// replace follows the verdict that a connection is silent. It calls dial until that succeeds, or the old connection answers
+// or is not worth keeping. In the last case it returns why dial failed. It is for the caller to close the old one.
+func (p *Pool) replace(old *conn, address string, role pb.Greeting_Role, dial func(context.Context) *pb.Error) (revived bool, refusal *pb.Error) {
+	ctx, revive := context.WithCancelCause(p.ctx)
+	defer revive(nil)
+	old.pingThen(func() { revive(errRevived) })
+	// Each dial into a queue costs a dozen packets, with the kernels' repeats. So one of a crowd first waits.
+	lost, wait := now(), sched.Jitter(sched.Real, (p.patience(role)-leastPatience)/2)
+	select {
+	case <-time.After(wait):
+	case <-old.ctx.Done():
+	case <-ctx.Done():
 	}
-	gap := max(synEvery, time.Duration(p.reached.Load())*synShare)
-	if !p.config.Node { // whose attempts at all its silent nodes together are no more than at one
-		gap = max(gap, synEvery*time.Duration(p.unanswered.Load()+1))
+	for p.noteEnd(address, errSilent); ; sched.Sleep(ctx, sched.Real, p.redialPause(now()-lost)) {
+		switch refusal := dial(ctx); {
+		case refusal == nil:
+			return false, nil
+		case errors.Is(context.Cause(ctx), errRevived):
+			return true, nil
+		case old.ctx.Err() != nil || refusal.Code != pb.Code_UNREACHABLE || now()-lost > keptFor:
+			return false, refusal
+		}
 	}
-	return gap
-}
-
-// connectPatience varies, so that those who lost a node together do not find it together.
-func connectPatience() time.Duration { return longestConnect + rand.N(longestConnect/4) }
-
-// During an outage each client comes to dial every node, and all those attempts succeed together when it ends. Their handshakes
-// would fill the network just as the ranges need it for their elections. So if a client's attempt has long gone unanswered, and then
-// meets a queue, the client begins again after a random time of up to crowdedTimes that round trip.
-const crowdedTimes, longestCrowded = 64, 16 * time.Second
-
-// dialInTurn is dialTCP with that wait.
-func (p *Pool) dialInTurn(ctx context.Context, address string, gap time.Duration) (dialled, error) {
-	began := now()
-	d, err := p.dialTCP(ctx, address, gap)
-	if err != nil || p.config.Node || p.reached.Load() == 0 {
-		return d, err
-	}
-	roundTrip, _ := socket.RoundTrips(socket.Of(d.TCPConn))
-	queue := roundTrip - p.pathTo(address).least(now(), 0)
-	if queue < bearableQueue || now()-began-roundTrip < synEvery {
-		return d, nil
-	}
-	if d.reset(); !sched.Sleep(ctx, sched.Real, rand.N(min(crowdedTimes*queue, longestCrowded))) {
-		return dialled{}, ctx.Err()
-	}
-	return p.dialTCP(ctx, address, gap)
 }

@@ -35,7 +35,7 @@ func TestClientDialsALostNodeLessAndLessOften(t *testing.T) {
 func TestClientOfManyNodesKeepsToOneSlowAttempt(t *testing.T) {
 	t.Parallel()
 	l, pool := listen(t), newPool(t)
-	for range longestConnect / 10 / synShare {
+	for range mostPatience / patienceShare {
 		_, address := serve(t, 1<<20, Caller{Handle: echo})
 		eventually(t, "a node answers", func() bool { return do(pool, address, get([]byte("k"))).Error == nil })
 	}
@@ -46,9 +46,9 @@ func TestClientOfManyNodesKeepsToOneSlowAttempt(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer conn.Close()
-	_ = conn.SetReadDeadline(began.Add(longestConnect / 2))
+	_ = conn.SetReadDeadline(began.Add(mostPatience / 2))
 	_, _ = io.Copy(io.Discard, conn)
-	if took := time.Since(began); took < longestConnect/2 {
+	if took := time.Since(began); took < mostPatience/2 {
 		t.Errorf("it gave up after %v", took)
 	}
 }
@@ -85,7 +85,7 @@ func TestALinkWaitsLongerForItsFirstBytesBehindAQueue(t *testing.T) {
 		l, before := newLink(nil, Caller{}), now()
 		l.welcomed(0, dial/3)
 		after, at := now(), before
-		for ; l.conn.ctx.Err() == nil; at += tick {
+		for ; !l.silent.Load(); at += tick {
 			l.check(at)
 		}
 		if at-before < dial+ackWithin || at-after > dial+2*time.Second {

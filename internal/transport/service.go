@@ -106,11 +106,14 @@ func (s *Service) Serve(raw *net.TCPConn, secure *Secure, seat Seat) {
 	}
 
 	var c *conn
+	roundTrip := socket.RoundTrip(raw)
 	if greeting.Role == pb.Greeting_NEIGHBOUR {
-		roundTrip, _ := socket.RoundTrips(socket.Of(raw))
 		c = s.acceptLink(caller, greeting, roundTrip).conn
 	} else {
 		c = newSession(s.Memory, caller, greeting.Role == pb.Greeting_PEER).conn
+	}
+	if greeting.Credits {
+		c.useCredits(roundTrip)
 	}
 	s.watch(c, seat.Leave)
 	c.start(raw, secure, socket.Options{Poller: s.Poller, Urgent: greeting.Role != pb.Greeting_CLIENT})

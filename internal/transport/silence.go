@@ -14,8 +14,8 @@ const (
 	maxLag = time.Second
 	// lagFades is how long it takes to forget a lag of maxLag.
 	lagFades = 8 * time.Second
-	// queueMemory is for how long a slow pong counts, if no quicker answer follows.
-	queueMemory = 30 * time.Second
+	// A ping is put off by at most longestPutOff, and only within putOffFor of the last.
+	longestPutOff, putOffFor = 700 * time.Millisecond, 5 * time.Second
 )
 
 // silence decides when a peer that owes answers is dead. It allows deadAfter, plus more for a
@@ -26,11 +26,11 @@ type silence struct {
 	rtt    time.Duration // the quickest answer on this link
 	lag    time.Duration // the slowest recent answer to a ping
 	lagged time.Duration // when that was
-	// A client does not ping for an answer that is only as late as its last pong was, or a full network would get twice
-	// the packets. queue is that time, which was measured at queued. A quicker answer lowers it.
-	queue, queued time.Duration
-	// putOff is by how much that delays the ping of the present silence.
-	putOff time.Duration
+	// If answers are slow because the network is full, pings would double its packets. So each ping, the last at pinged,
+	// doubles the wait for the next, and each answer lowers that to its own time. putOff is what this adds to pingAfter.
+	putOff, pinged time.Duration
+	// asked is the quiet at which the present silence had its ping, or 0.
+	asked time.Duration
 }
 
 type verdict int
@@ -48,35 +48,41 @@ func (s *silence) connected(now, setup time.Duration) {
 }
 
 // answered notes how long a call took.
-func (s *silence) answered(took time.Duration) { s.rtt, s.queue = min(s.rtt, took), min(s.queue, took) }
-
-// noteQueue takes the time of a round trip that no work of the peer's has delayed.
-func (s *silence) noteQueue(now, took time.Duration) { s.queue, s.queued = min(took, maxLag), now }
+func (s *silence) answered(took time.Duration) {
+	s.rtt, s.putOff = min(s.rtt, took), min(s.putOff, took.Truncate(pingAfter))
+}
 
 // tick is called once a tick while calls wait. It says doubtful once for each silence: time to ping.
 func (s *silence) tick(now time.Duration, reads uint64) verdict {
 	if reads != s.reads {
-		s.noteLag(now, s.quiet-pingAfter-s.putOff)
+		if s.asked != 0 {
+			s.noteLag(now, s.quiet-s.asked)
+		}
 		s.reads, s.quiet = reads, 0
 		return alive
 	}
 	if s.quiet == 0 {
-		if s.putOff = 0; s.queue > pingAfter && now-s.queued < queueMemory {
-			s.putOff = s.queue.Round(tick)
+		if s.asked = 0; now-s.pinged > putOffFor {
+			s.putOff = 0
 		}
 	}
-	s.quiet += tick
-	switch {
-	case s.quiet >= deadAfter+2*max(s.rtt, s.recentLag(now), s.putOff):
-		return dead
-	case s.quiet == pingAfter+s.putOff:
+	switch s.quiet += tick; {
+	case s.asked == 0 && s.quiet >= pingAfter+s.putOff:
+		s.asked, s.pinged, s.putOff = s.quiet, now, min(2*s.putOff+pingAfter, longestPutOff)
 		return doubtful
+	case s.unanswered(max(s.rtt, s.recentLag(now))):
+		return dead
 	}
 	return alive
 }
 
+// unanswered reports whether the present silence's ping is overdue from a peer that takes so long.
+func (s *silence) unanswered(takes time.Duration) bool {
+	return s.asked != 0 && s.quiet-s.asked >= deadAfter-pingAfter+2*takes
+}
+
 // overdue reports whether only the peer's past slowness is delaying the verdict on it.
-func (s *silence) overdue() bool { return s.quiet >= deadAfter+2*max(s.rtt, s.putOff) }
+func (s *silence) overdue() bool { return s.unanswered(s.rtt) }
 
 func (s *silence) noteLag(now, lag time.Duration) {
 	if lag > s.recentLag(now) {

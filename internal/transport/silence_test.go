@@ -5,10 +5,10 @@ import (
 	"time"
 )
 
-func TestAnAnswerThatIsAsLateAsTheLastPongCostsNoPing(t *testing.T) {
+func TestPingsGrowRarerWhileAnswersAreSlow(t *testing.T) {
 	var s silence
 	at := time.Hour
-	want := func(when string, ping, verdict time.Duration) {
+	want := func(when string, ping time.Duration) {
 		t.Helper()
 		var pinged time.Duration
 		s.quiet = 0
@@ -17,17 +17,18 @@ func TestAnAnswerThatIsAsLateAsTheLastPongCostsNoPing(t *testing.T) {
 				pinged = s.quiet
 			}
 		}
-		if pinged != ping || s.quiet != verdict {
+		if pinged != ping || s.quiet != ping+deadAfter-pingAfter {
 			t.Errorf("%s, it pinged after %v and gave up after %v", when, pinged, s.quiet)
 		}
 	}
-	const queue = 500 * time.Millisecond
-	want("at first", pingAfter, deadAfter)
-	s.noteQueue(at, queue)
-	want("behind a queue", pingAfter+queue, deadAfter+2*queue)
-	at += queueMemory
-	want("long after", pingAfter, deadAfter)
-	s.noteQueue(at, queue)
+	want("at first", pingAfter)
+	want("after one ping", 2*pingAfter)
+	want("after two", 4*pingAfter)
+	want("after three", pingAfter+longestPutOff)
+	s.answered(5 * pingAfter / 2)
+	want("after a slow answer", 3*pingAfter)
 	s.answered(time.Millisecond)
-	want("after a quick answer", pingAfter, deadAfter)
+	want("after a quick answer", pingAfter)
+	at += 2 * putOffFor
+	want("long after", pingAfter)
 }

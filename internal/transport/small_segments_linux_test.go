@@ -18,7 +18,7 @@ func TestOnlyAConnectionThatFollowsASilenceHasSmallSegments(t *testing.T) {
 	defer pool.Close()
 	want := func(small bool) {
 		t.Helper()
-		d, err := pool.dialTCP(t.Context(), address, synEvery)
+		d, err := pool.dialTCP(t.Context(), address, time.Minute)
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -17,7 +17,6 @@ import (
 	"github.com/ebbkv/ebb/internal/harness/devcluster"
 	"github.com/ebbkv/ebb/internal/harness/devcluster/devtest"
 	"github.com/ebbkv/ebb/internal/harness/drill/latency"
-	"github.com/ebbkv/ebb/internal/harness/knownbug"
 )
 
 var (
@@ -230,13 +229,15 @@ func (s *swamp) overlapFaults(t *testing.T) error {
 
 func TestSwampedNodesRecoverFromASqueeze(t *testing.T) {
 	if inOwnNetwork(t) {
-		knownbug.Shows(t, errStaysSwamped.Error(), newSwamp(t).squeeze())
+		s := newSwamp(t)
+		s.must(s.squeeze())
 	}
 }
 
 func TestSwampedNodesRecoverFromOverlappingFaults(t *testing.T) {
 	if inOwnNetwork(t) {
-		knownbug.Shows(t, errStaysSwamped.Error(), newSwamp(t).overlapFaults(t))
+		s := newSwamp(t)
+		s.must(s.overlapFaults(t))
 	}
 }
 

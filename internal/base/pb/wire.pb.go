@@ -87,8 +87,10 @@ type Greeting struct {
 	Node    uint32 `protobuf:"varint,5,opt,name=node,proto3" json:"node,omitempty"`
 	Address string `protobuf:"bytes,6,opt,name=address,proto3" json:"address,omitempty"`
 	// With NEIGHBOUR: the node that is meant, and the address that was dialled. A node that has neither refuses.
-	ToNode        uint32 `protobuf:"varint,220,opt,name=to_node,json=toNode,proto3" json:"to_node,omitempty"`
-	ToAddress     string `protobuf:"bytes,221,opt,name=to_address,json=toAddress,proto3" json:"to_address,omitempty"`
+	ToNode    uint32 `protobuf:"varint,220,opt,name=to_node,json=toNode,proto3" json:"to_node,omitempty"`
+	ToAddress string `protobuf:"bytes,221,opt,name=to_address,json=toAddress,proto3" json:"to_address,omitempty"`
+	// The sender can end its writes with marks, for flow control. Both ends do if both say so.
+	Credits       bool `protobuf:"varint,7,opt,name=credits,proto3" json:"credits,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -179,13 +181,22 @@ func (x *Greeting) GetToAddress() string {
 	return ""
 }
 
+func (x *Greeting) GetCredits() bool {
+	if x != nil {
+		return x.Credits
+	}
+	return false
+}
+
 // Welcome answers a Greeting.
 type Welcome struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Versions *Versions              `protobuf:"bytes,1,opt,name=versions,proto3" json:"versions,omitempty"`
 	Refusal  *Error                 `protobuf:"bytes,2,opt,name=refusal,proto3" json:"refusal,omitempty"`
 	// The address that the node advertises. If another was dialled, that may be a name which is out of date.
-	Address       string `protobuf:"bytes,220,opt,name=address,proto3" json:"address,omitempty"`
+	Address string `protobuf:"bytes,220,opt,name=address,proto3" json:"address,omitempty"`
+	// As in Greeting.
+	Credits       bool `protobuf:"varint,3,opt,name=credits,proto3" json:"credits,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -239,6 +250,13 @@ func (x *Welcome) GetAddress() string {
 		return x.Address
 	}
 	return ""
+}
+
+func (x *Welcome) GetCredits() bool {
+	if x != nil {
+		return x.Credits
+	}
+	return false
 }
 
 // Transfer announces a message that travels in chunks. Later frames about it have only its id.
@@ -327,7 +345,7 @@ const file_wire_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
 	"wire.proto\x12\x06ebb.v1\x1a\rcluster.proto\x1a\n" +
-	"data.proto\x1a\rservice.proto\"\xa8\x02\n" +
+	"data.proto\x1a\rservice.proto\"\xc2\x02\n" +
 	"\bGreeting\x12,\n" +
 	"\bversions\x18\x01 \x01(\v2\x10.ebb.v1.VersionsR\bversions\x12)\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x15.ebb.v1.Greeting.RoleR\x04role\x12\x18\n" +
@@ -337,16 +355,18 @@ const file_wire_proto_rawDesc = "" +
 	"\aaddress\x18\x06 \x01(\tR\aaddress\x12\x18\n" +
 	"\ato_node\x18\xdc\x01 \x01(\rR\x06toNode\x12\x1e\n" +
 	"\n" +
-	"to_address\x18\xdd\x01 \x01(\tR\ttoAddress\"+\n" +
+	"to_address\x18\xdd\x01 \x01(\tR\ttoAddress\x12\x18\n" +
+	"\acredits\x18\a \x01(\bR\acredits\"+\n" +
 	"\x04Role\x12\n" +
 	"\n" +
 	"\x06CLIENT\x10\x00\x12\b\n" +
 	"\x04PEER\x10\x01\x12\r\n" +
-	"\tNEIGHBOUR\x10\x02\"{\n" +
+	"\tNEIGHBOUR\x10\x02\"\x95\x01\n" +
 	"\aWelcome\x12,\n" +
 	"\bversions\x18\x01 \x01(\v2\x10.ebb.v1.VersionsR\bversions\x12'\n" +
 	"\arefusal\x18\x02 \x01(\v2\r.ebb.v1.ErrorR\arefusal\x12\x19\n" +
-	"\aaddress\x18\xdc\x01 \x01(\tR\aaddress\"\x84\x01\n" +
+	"\aaddress\x18\xdc\x01 \x01(\tR\aaddress\x12\x18\n" +
+	"\acredits\x18\x03 \x01(\bR\acredits\"\x84\x01\n" +
 	"\bTransfer\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\rR\x04size\x12\x16\n" +

@@ -25,6 +25,8 @@ func (m *Greeting) decode(data []byte, borrow bool) error {
 			m.ToNode = uint32(d.varint())
 		case 221:
 			m.ToAddress = d.string()
+		case 7:
+			m.Credits = d.varint() != 0
 		default:
 			d.unknown(&m.unknownFields)
 		}
@@ -44,6 +46,8 @@ func (m *Welcome) decode(data []byte, borrow bool) error {
 			d.check(orNew(&m.Refusal).decode(d.delimited(), borrow))
 		case 220:
 			m.Address = d.string()
+		case 3:
+			m.Credits = d.varint() != 0
 		default:
 			d.unknown(&m.unknownFields)
 		}

@@ -31,6 +31,7 @@ func (m *Greeting) CloneVT() *Greeting {
 	r.Address = m.Address
 	r.ToNode = m.ToNode
 	r.ToAddress = m.ToAddress
+	r.Credits = m.Credits
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -50,6 +51,7 @@ func (m *Welcome) CloneVT() *Welcome {
 	r.Versions = m.Versions.CloneVT()
 	r.Refusal = m.Refusal.CloneVT()
 	r.Address = m.Address
+	r.Credits = m.Credits
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -127,6 +129,16 @@ func (m *Greeting) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0xd
 		i--
 		dAtA[i] = 0xe0
+	}
+	if m.Credits {
+		i--
+		if m.Credits {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
 	}
 	if len(m.Address) > 0 {
 		i -= len(m.Address)
@@ -209,6 +221,16 @@ func (m *Welcome) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0xd
 		i--
 		dAtA[i] = 0xe2
+	}
+	if m.Credits {
+		i--
+		if m.Credits {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
 	}
 	if m.Refusal != nil {
 		size, err := m.Refusal.MarshalToSizedBufferVT(dAtA[:i])
@@ -323,6 +345,9 @@ func (m *Greeting) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.Credits {
+		n += 2
+	}
 	if m.ToNode != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ToNode))
 	}
@@ -347,6 +372,9 @@ func (m *Welcome) SizeVT() (n int) {
 	if m.Refusal != nil {
 		l = m.Refusal.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Credits {
+		n += 2
 	}
 	l = len(m.Address)
 	if l > 0 {

@@ -33,8 +33,6 @@ type polled struct {
 	unsent  []byte
 	// seenQueued says that Behind has found the present write waiting.
 	seenQueued atomic.Bool
-	// lent keeps the descriptor from being closed during Control.
-	lent sync.Mutex
 }
 
 // job is one direction of a connection. Only one goroutine works on it at a time, and no request for work is lost.
@@ -173,14 +171,6 @@ func (c *polled) Behind() bool {
 	return kernel.Unread(c.fd) > 0 || c.reading.state.Load() != jobIdle || c.writing.state.Load() == jobQueued && c.seenQueued.Swap(true)
 }
 
-func (c *polled) Control(use func(fd int)) {
-	c.lent.Lock()
-	defer c.lent.Unlock()
-	if !c.closed.Load() {
-		use(c.fd)
-	}
-}
-
 func (c *polled) Pause() { c.paused.Store(true) }
 
 func (c *polled) Resume() {
@@ -214,8 +204,6 @@ func (c *polled) release() {
 		_ = control(c.set(), unix.EPOLL_CTL_DEL, c.fd, 0)
 	}
 	p.mu.Unlock()
-	c.lent.Lock()
-	defer c.lent.Unlock()
 	_ = unix.SetsockoptLinger(c.fd, unix.SOL_SOCKET, unix.SO_LINGER, &unix.Linger{Onoff: 1})
 	_ = unix.Close(c.fd)
 }

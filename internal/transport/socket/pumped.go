@@ -79,12 +79,6 @@ func (c *pumped) Pause() { c.paused.Store(true) }
 // Behind is never true, since the connection's goroutines get their turns along with the caller's.
 func (c *pumped) Behind() bool { return false }
 
-func (c *pumped) Control(use func(fd int)) {
-	if tcp, ok := c.conn.(*net.TCPConn); ok {
-		Of(tcp).Control(use)
-	}
-}
-
 func (c *pumped) Resume() {
 	c.paused.Store(false)
 	notify(c.resumed)

@@ -19,7 +19,6 @@ type Protocol interface {
 
 // Conn is a connection that is being driven. Its methods never block, and are safe for concurrent use.
 type Conn interface {
-	Descriptor
 	// Start begins the calls of the protocol, with an Output. It must be called, once.
 	Start()
 	// Flush says that the protocol has output. It is cheap, and leaves the work to another moment, when there may be more.
