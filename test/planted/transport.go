@@ -8,6 +8,15 @@ func init() {
 		{name: "a call that was said not to have arrived goes when its connection comes up", unit: "TestCallThatWasNotDeliveredNeverIs", edits: []edit{
 			{"transport.tick", "c.drop()", ""},
 		}},
+		{name: "an end goes on writing into a queue", unit: "TestCallsShareAWriteWhileEarlierOnesAreOverdue", edits: []edit{
+			{"transport.markWrite", "f.window.Open(at, f.urgent)", "true"},
+		}},
+		{name: "a grant is sent only with an answer", unit: "TestCallsShareAWriteWhileEarlierOnesAreOverdue", edits: []edit{
+			{"transport.markWrite", "f.window.Due(at)", "false"},
+		}},
+		{name: "a caller of the last release is sent marks", unit: "TestACallerWithoutCreditsGetsNoMarks", edits: []edit{
+			{"transport.Serve", "if greeting.Credits {", "if true {"},
+		}},
 		{name: "a long request that found no memory may be served as a copy", unit: "TestTheCopyOfATryThatFoundNoMemoryIsNotServed", unitIn: "serve/server", edits: []edit{
 			{"transport.requestTransfer", "Serial: req.Serial, ", ""},
 		}},

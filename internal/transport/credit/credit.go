@@ -75,7 +75,9 @@ func New(now, roundTrip time.Duration) *Window {
 
 func (w *Window) patience() time.Duration { return w.distance + w.distance/4 + slack }
 
-func (w *Window) overdue(now time.Duration, a awaited) bool { return a.pending && now-a.at > w.patience() }
+func (w *Window) overdue(now time.Duration, a awaited) bool {
+	return a.pending && now-a.at > w.patience()
+}
 
 // Open reports whether messages may be written. Once it is false, only Read changes that.
 func (w *Window) Open(now time.Duration, urgent bool) bool {
