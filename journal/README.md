@@ -108,6 +108,7 @@ as it was when it was written, and may use older names. [The manual](../README.m
 - [warming-clients](warming-clients.md): How long a new client stays cold, and why it starts slowly.
 - [swamped-nodes](swamped-nodes.md): Sparing a few nodes whose networks are full, and the healthy clusters that this first slowed.
 - [new-clients](new-clients.md): Packed routes, calls that are passed on, and dialling only as fast as a client is used.
+- [nodes-on-duty](nodes-on-duty.md): Timekeepers and relays lead less, as far as that costs the others a tenth.
 - [one-loop](one-loop.md): One loop for a node, and blocking code that a seed can replay. **Partly superseded:** reads on the loop by [waiting](waiting.md).
 - [rations](rations.md): Keeping heartbeats on time when every replica has work.
 - [commit-protocol](commit-protocol.md): Two-phase commit in which the anchor goes last. **Partly superseded:** the choice of anchor and the queue by [hot-accounts](hot-accounts.md) and [waiting](waiting.md).

@@ -110,6 +110,7 @@ func (f *drillFlags) define(cmd *cobra.Command) {
 	flags.BoolVar(&f.Chained, "chained", false, "make each of a ledger's invoices build on its tenant's last")
 
 	flags.IntVar(&f.Cluster.Nodes, "nodes", f.Cluster.Nodes, "nodes to start")
+	flags.BoolVar(&f.Gateway, "gateway", false, "also start a gateway, and send everything through it")
 	flags.Var(&f.memory, "node-memory", "the --memory of each node")
 	flags.Var(&f.retention, "retention", "the retention window of the cluster that the drill starts")
 	flags.StringVar(&f.Cluster.Dir, "dir", "", "keep the nodes' data and logs in this `folder`")
@@ -129,7 +130,7 @@ func (f *drillFlags) resolve(flags *pflag.FlagSet, running bool) error {
 	if f.Workers, workersErr = strconv.Atoi(workers); workerErr != nil || workersErr != nil {
 		return usagef("--worker takes I/N, such as 0/30")
 	}
-	for _, name := range []string{"nodes", "node-memory", "retention", "dir"} {
+	for _, name := range []string{"nodes", "gateway", "node-memory", "retention", "dir"} {
 		if running && flags.Changed(name) {
 			return usagef("--%s is for a cluster that the drill starts: leave out it or --endpoints", name)
 		}

@@ -10,6 +10,7 @@ import (
 	"github.com/ebbkv/ebb/internal/base/sched"
 	"github.com/ebbkv/ebb/internal/cluster/meta"
 	"github.com/ebbkv/ebb/internal/cluster/placement"
+	"github.com/ebbkv/ebb/internal/cluster/timekeep"
 )
 
 const (
@@ -58,13 +59,14 @@ func (l *leader) keepPlanning(tasks *sched.Group) {
 }
 
 func (l *leader) nodesToPlanFor(records *meta.Snapshot) (nodes []placement.Node) {
+	onDuty := timekeep.OnDuty(records.Nodes, records.Epoch)
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	now := l.Runtime.Mono()
 	absent := l.picture.absences(now, l.Clock.Now(), records.Nodes, records.Policy)
 	for _, n := range records.Nodes {
 		h := l.picture.heardFrom(now, n.Id)
-		node := placement.Node{Node: n, Live: l.picture.live(now, n)}
+		node := placement.Node{Node: n, Live: l.picture.live(now, n), OnDuty: onDuty[n.Id]}
 		node.Dead = !node.Live && (n.Gone() || absent.graceLeft(n) == 0)
 		node.Barred = !records.Epoch.Admits(n.Id)
 		node.Short = h.status.GetStore().GetShortOfRoom() || node.Barred

@@ -56,15 +56,18 @@ func choose(pool []candidate) []candidate {
 	return chosen
 }
 
+// In a cluster of more than scatterAbove nodes the keepers lead no ranges, so they should share none.
+const scatterAbove = 32
+
 // rank returns the best few, such that those up to any place are spread as evenly as they can be.
 func rank(pool []candidate, few int) (ranked []candidate) {
-	pool = slices.Clone(pool)
+	pool, scatter := slices.Clone(pool), flag(len(pool) > scatterAbove)
 	for len(ranked) < few && len(pool) > 0 {
 		zones, hosts := tally(ranked, candidate.zone), tally(ranked, candidate.host)
 		var best int
 		var least []int
 		for i, c := range pool {
-			cost := []int{zones[c.Zone], hosts[c.host()], flag(c.astray), flag(c.unwilling), flag(c.inMeta), flag(!c.incumbent)}
+			cost := []int{zones[c.Zone], hosts[c.host()], flag(c.astray), flag(c.unwilling), flag(c.inMeta), flag(!c.incumbent), scatter * c.Lot()}
 			if least == nil || slices.Compare(cost, least) < 0 {
 				best, least = i, cost
 			}

@@ -34,6 +34,8 @@ type Node struct {
 	Barred bool
 	// An Ailing node keeps its replicas, and leads none.
 	Ailing bool
+	// A node that is OnDuty has other work, so it leads fewer ranges, and in a large cluster none.
+	OnDuty bool
 	// StandIn says that the node may vanish together with every other such node, so that no range may have two.
 	StandIn bool
 }

@@ -91,21 +91,34 @@ func spread(zones []*zone, count int) (picked []*node) {
 // share sets what each node would hold in an even cluster. A zone takes only so many replicas of one range,
 // so the nodes of a zone that is larger than the others get less.
 func (p *Planner) share() {
-	nodesLeft, leading := nodesIn(p.zones), 0
+	nodesLeft := nodesIn(p.zones)
 	votersLeft := float64(min(userVoters, nodesLeft))
-	for _, n := range p.listed {
-		if n.leads() {
-			leading++
-		}
-	}
+	usual, onDuty := p.leaderShares()
 	for _, z := range p.zones {
 		most := float64((userVoters + len(p.zones) - 1) / len(p.zones))
 		voters := min(most, votersLeft*float64(len(z.nodes))/float64(nodesLeft))
 		nodesLeft, votersLeft = nodesLeft-len(z.nodes), votersLeft-voters
 		for _, n := range z.nodes {
 			n.fair.add(&p.total, voters/float64(len(z.nodes)))
-			n.fair[leaders] = p.total[leaders] / float64(max(1, leading))
-			n.fair[leaderLoad] = p.total[leaderLoad] / float64(max(1, leading))
+			among := usual
+			if n.OnDuty {
+				among = onDuty
+			}
+			n.fair[leaders], n.fair[leaderLoad] = p.total[leaders]/among, p.total[leaderLoad]/among
 		}
 	}
+}
+
+// dutyBurden is the most, as a fraction of an even share, that a node leads in place of those on duty. Their other work does not grow
+// with the load, so it is also about the most that sparing them takes off a cluster's peak.
+const dutyBurden = 0.1
+
+// leaderShares returns what the leaders are divided by for a usual node's share, and for that of one on duty, which may be infinity.
+func (p *Planner) leaderShares() (usual, onDuty float64) {
+	var free, busy float64
+	for _, n := range p.listed {
+		free, busy = free+flag(n.leads() && !n.OnDuty), busy+flag(n.leads() && n.OnDuty)
+	}
+	all, spared := max(1, free+busy), min(busy, dutyBurden*free)
+	return all / (1 + spared/max(1, free)), all / (1 - spared/max(1, busy))
 }

@@ -1,6 +1,7 @@
 package timekeep
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -39,25 +40,58 @@ func (h *host) size() int {
 
 // RelaysOf returns the relays that a node asks, best first. The node itself is among them.
 //
-// The nodes of a zone are cut into groups in the order of their ids, and a group's relays are its first nodes that are
+// The nodes of a zone are cut into groups in the order of their ids, and a group's relays are its first nodes by pb.Node.Lot that are
 // not keepers. Each node works that out for itself. Nodes that disagree, as while one joins, only make some more rounds.
 func RelaysOf(self uint32, nodes []*pb.Node, epoch *pb.Epoch) (relays []uint32) {
-	isSelf := func(n *pb.Node) bool { return n.Id == self }
-	if i := slices.IndexFunc(nodes, isSelf); i >= 0 && len(nodes) > directUpTo {
-		zone := slices.DeleteFunc(slices.Clone(nodes), func(n *pb.Node) bool { return n.Zone != nodes[i].Zone })
-		if len(zone) <= standIns { // as where each machine is a zone of its own
-			zone = nodes
-		}
-		groups := max(1, (relayCount(len(nodes))*len(zone)+len(nodes)/2)/len(nodes))
-		own := slices.IndexFunc(zone, isSelf) * groups / len(zone)
-		for i, n := range zone {
-			if i*groups/len(zone) == own && epoch.Keeper(n.Id) == nil && len(relays) < standIns {
-				relays = append(relays, n.Id)
-			}
+	if len(nodes) > directUpTo {
+		group := groupOf(self, nodes, epoch)
+		for _, n := range group[:min(len(group), standIns)] {
+			relays = append(relays, n.Id)
 		}
 	}
 	if !slices.Contains(relays, self) {
 		relays = append(relays, self)
 	}
 	return relays
+}
+
+// groupOf returns a node's group without the keepers, in the order of its relays.
+func groupOf(self uint32, nodes []*pb.Node, epoch *pb.Epoch) (group []*pb.Node) {
+	isSelf := func(n *pb.Node) bool { return n.Id == self }
+	i := slices.IndexFunc(nodes, isSelf)
+	if i < 0 {
+		return nil
+	}
+	zone := slices.DeleteFunc(slices.Clone(nodes), func(n *pb.Node) bool { return n.Zone != nodes[i].Zone })
+	if len(zone) <= standIns { // as where each machine is a zone of its own
+		zone = nodes
+	}
+	groups := max(1, (relayCount(len(nodes))*len(zone)+len(nodes)/2)/len(nodes))
+	own := slices.IndexFunc(zone, isSelf) * groups / len(zone)
+	for i, n := range zone {
+		if i*groups/len(zone) == own && epoch.Keeper(n.Id) == nil {
+			group = append(group, n)
+		}
+	}
+	slices.SortFunc(group, func(a, b *pb.Node) int { return cmp.Compare(a.Lot(), b.Lot()) })
+	return group
+}
+
+// OnDuty returns the keepers and the first relays of a cluster that has relays. Rounds cost each about as much as a share of the leaders.
+func OnDuty(all []*pb.Node, epoch *pb.Epoch) map[uint32]bool {
+	nodes, onDuty := slices.DeleteFunc(slices.Clone(all), (*pb.Node).Gone), map[uint32]bool{}
+	if len(nodes) <= directUpTo {
+		return nil
+	}
+	for _, id := range epoch.KeeperIDs() {
+		onDuty[id] = true
+	}
+	for _, n := range nodes {
+		if _, placed := onDuty[n.Id]; !placed {
+			for i, member := range groupOf(n.Id, nodes, epoch) {
+				onDuty[member.Id] = onDuty[member.Id] || i == 0
+			}
+		}
+	}
+	return onDuty
 }

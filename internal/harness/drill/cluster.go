@@ -35,8 +35,19 @@ func (d *drill) onOwnCluster(ctx context.Context, splits [][]byte, run func(cont
 		return err
 	}
 	defer d.cluster.Stop()
+	endpoints := d.cluster.Endpoints()
+	if d.Gateway {
+		gateway, err := d.cluster.AddGateway()
+		if err == nil {
+			err = gateway.AwaitReady(ctx)
+		}
+		if err != nil {
+			return err
+		}
+		endpoints = []string{gateway.Address}
+	}
 	d.Open = func() (*client.Client, error) {
-		return client.Open(client.Options{Endpoints: d.cluster.Endpoints(), Timeout: d.Timeout})
+		return client.Open(client.Options{Endpoints: endpoints, Timeout: d.Timeout})
 	}
 	if d.Client, err = d.Open(); err != nil {
 		return err

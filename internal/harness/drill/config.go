@@ -24,6 +24,8 @@ type Config struct {
 	// Client reaches a running cluster. If it is nil, the drill starts Cluster and stops it afterwards.
 	Client  *client.Client
 	Cluster devcluster.Options
+	// Gateway puts one between that cluster and all the clients.
+	Gateway bool
 	// Clients is how many independent clients send the traffic. With Client, Open makes each beyond the first.
 	Clients int
 	Open    func() (*client.Client, error)

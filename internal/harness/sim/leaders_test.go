@@ -5,9 +5,11 @@ package sim
 import (
 	"context"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/sched"
 )
 
@@ -63,6 +65,26 @@ func TestLeadersSpreadAfterSplitsByHand(t *testing.T) {
 		last, took := f.awaitRest()
 		if f.Logf("at rest in %v: %v", took, last); last.worst() > 0.1 || took > 15*time.Second {
 			f.fail("scenario", "after %v there are %v", took, last)
+		}
+	})
+}
+
+// A third of so few nodes are on duty, so they are spared only a fifth of their share.
+func TestKeepersAndRelaysLeadLess(t *testing.T) {
+	t.Parallel()
+	inFleet(t, 39, 20, 0, func(f *fleet) {
+		f.awaitRest()
+		load := f.offer(2, 400, even)
+		roles := f.roles()
+		load.stop()
+		for _, m := range slices.Concat(roles["keepers"], roles["relays"]) {
+			status := f.admin.ask(m, &pb.Request{Op: &pb.Request_GetNodeStatus{GetNodeStatus: new(pb.GetNodeStatus)}}).GetNodeStatus()
+			if led := status.GetStore().GetLeaders(); led > 18 {
+				f.fail("scenario", "%s takes part in every round, and leads %d ranges where the mean is 20", m.address, led)
+			}
+		}
+		if len(roles["keepers"]) < 6 || len(roles["relays"]) < 5 {
+			f.fail("scenario", "only %d keepers and %d relays were found", len(roles["keepers"]), len(roles["relays"]))
 		}
 	})
 }
