@@ -2913,8 +2913,11 @@ type ChainsQuery struct {
 	SpanDeletesFrom int64 `protobuf:"varint,731,opt,name=span_deletes_from,json=spanDeletesFrom,proto3" json:"span_deletes_from,omitempty"`
 	// With skip, the first_write of the page that began the key.
 	SpanDeletesBefore int64 `protobuf:"varint,732,opt,name=span_deletes_before,json=spanDeletesBefore,proto3" json:"span_deletes_before,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// One link of a chain may stand for many good writes: see mvcc.Need. Replicas abridge differently, so skip and the page's count
+	// are then the timestamp up to which the key has been sent. It needs cluster version 6.
+	Abridged      bool `protobuf:"varint,733,opt,name=abridged,proto3" json:"abridged,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ChainsQuery) Reset() {
@@ -3113,6 +3116,13 @@ func (x *ChainsQuery) GetSpanDeletesBefore() int64 {
 		return x.SpanDeletesBefore
 	}
 	return 0
+}
+
+func (x *ChainsQuery) GetAbridged() bool {
+	if x != nil {
+		return x.Abridged
+	}
+	return false
 }
 
 // Undated is a span delete that an undo sets out to switch, and that a later rewind may have overruled. The range cannot tell,
@@ -4861,7 +4871,7 @@ const file_data_proto_rawDesc = "" +
 	"held_after\x18\x04 \x01(\x03R\theldAfter\"E\n" +
 	"\vVacantQuery\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x03R\x04from\x12\"\n" +
-	"\fspan_deletes\x18\x96\x01 \x01(\bR\vspanDeletes\"\x90\x06\n" +
+	"\fspan_deletes\x18\x96\x01 \x01(\bR\vspanDeletes\"\xad\x06\n" +
 	"\vChainsQuery\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\x03R\x02to\x12 \n" +
 	"\x04rule\x18\x02 \x01(\v2\f.ebb.v1.RuleR\x04rule\x12\x14\n" +
@@ -4889,7 +4899,8 @@ const file_data_proto_rawDesc = "" +
 	"\topen_adds\x18\xc4\x02 \x01(\bR\bopenAdds\x12-\n" +
 	"\x12pages_span_deletes\x18\xda\x05 \x01(\bR\x10pagesSpanDeletes\x12+\n" +
 	"\x11span_deletes_from\x18\xdb\x05 \x01(\x03R\x0fspanDeletesFrom\x12/\n" +
-	"\x13span_deletes_before\x18\xdc\x05 \x01(\x03R\x11spanDeletesBeforeJ\x06\b\xc5\x02\x10\xc6\x02\";\n" +
+	"\x13span_deletes_before\x18\xdc\x05 \x01(\x03R\x11spanDeletesBefore\x12\x1b\n" +
+	"\babridged\x18\xdd\x05 \x01(\bR\babridgedJ\x06\b\xc5\x02\x10\xc6\x02\";\n" +
 	"\aUndated\x12\x1a\n" +
 	"\bswitched\x18\x01 \x03(\x03R\bswitched\x12\x14\n" +
 	"\x05chain\x18\x02 \x01(\fR\x05chain\"\xcb\x02\n" +

@@ -776,6 +776,8 @@ func (m *ChainsQuery) decode(data []byte, borrow bool) error {
 			m.SpanDeletesFrom = int64(d.varint())
 		case 732:
 			m.SpanDeletesBefore = int64(d.varint())
+		case 733:
+			m.Abridged = d.varint() != 0
 		default:
 			d.unknown(&m.unknownFields)
 		}

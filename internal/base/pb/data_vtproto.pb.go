@@ -849,6 +849,7 @@ func (m *ChainsQuery) CloneVT() *ChainsQuery {
 	r.PagesSpanDeletes = m.PagesSpanDeletes
 	r.SpanDeletesFrom = m.SpanDeletesFrom
 	r.SpanDeletesBefore = m.SpanDeletesBefore
+	r.Abridged = m.Abridged
 	if rhs := m.Known; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -3821,6 +3822,18 @@ func (m *ChainsQuery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Abridged {
+		i--
+		if m.Abridged {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2d
+		i--
+		dAtA[i] = 0xe8
+	}
 	if m.SpanDeletesBefore != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SpanDeletesBefore))
 		i--
@@ -6541,6 +6554,9 @@ func (m *ChainsQuery) SizeVT() (n int) {
 	}
 	if m.SpanDeletesBefore != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.SpanDeletesBefore))
+	}
+	if m.Abridged {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n

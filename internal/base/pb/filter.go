@@ -27,6 +27,11 @@ func (f *Filter) Matches(tag, user string, at int64) bool {
 // Names reports whether a transaction is the one that the filter names, if it names one.
 func (f *Filter) Names(txn uint64) bool { return f.GetTransaction() == 0 || f.Transaction == txn }
 
+// SameWriters reports whether Matches is the same for two filters.
+func (f *Filter) SameWriters(g *Filter) bool {
+	return f == g || f.Until == g.Until && f.Untagged == g.Untagged && slices.Equal(f.Users, g.Users) && slices.Equal(f.Tags, g.Tags) && slices.Equal(f.TagPrefixes, g.TagPrefixes)
+}
+
 // SharesTagWith reports whether some tag, or the lack of one, passes both filters.
 func (f *Filter) SharesTagWith(g *Filter) bool {
 	return !f.ByTag() || !g.ByTag() || f.Untagged && g.Untagged ||

@@ -149,7 +149,7 @@ func (p *Plan) readFolded(ctx context.Context, r Reading, q *pb.ChainsQuery, tak
 		Plan: p, at: r.At,
 		query: func(_ []*pb.Span, last *pb.PageResult) *pb.Page {
 			query := q.CloneVT()
-			query.Skip = last.GetCount()
+			query.Skip, query.Abridged = last.GetCount(), p.abridged
 			return &pb.Page{Query: &pb.Page_Chains{Chains: query}}
 		},
 		take: func(_ *pb.Span, page *pb.PageResult) error {

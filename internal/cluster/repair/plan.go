@@ -146,6 +146,8 @@ type Plan struct {
 	// Job is the id of its rewind, once that has started.
 	Job uint64
 	env *Env
+	// abridged says that every node can abridge its chains.
+	abridged bool
 	// read tiles Spans with how far they have been read.
 	read []Reading
 	later
@@ -186,6 +188,7 @@ type Plan struct {
 // New returns a plan that has read nothing.
 func New(env *Env, spec Spec) *Plan {
 	p := &Plan{Spec: spec, env: env, read: []Reading{{Spans: spec.Spans}}, holder: sched.NewMutex(env.Runtime)}
+	p.abridged = env.Policy != nil && env.Policy().Allows(pb.GateAbridged)
 	p.census.init()
 	p.init(spec.Rule.ByKey())
 	return p

@@ -72,6 +72,7 @@ func (p *Plan) eachPage(ctx context.Context, r Reading, q *pb.ChainsQuery, take 
 		Plan: p, at: r.At, meter: meterOf(ctx),
 		query: func(rest []*pb.Span, last *pb.PageResult) *pb.Page {
 			query := &pb.ChainsQuery{To: q.To, Rule: q.Rule, Since: q.Since, Tally: q.Tally, Locate: q.Locate, Summary: q.Summary, Remains: q.Remains, Skip: last.GetCount()}
+			query.Abridged = p.abridged && !q.Tally
 			query.FirstSpanDelete, query.LastSpanDelete = q.FirstSpanDelete, q.LastSpanDelete
 			query.SpanDeleteSieve, query.CensusLimit = q.SpanDeleteSieve, q.CensusLimit
 			query.FoldAdds, query.MayCut = q.Since == 0 && !q.Tally, q.Since == 0 && !q.Tally && last == nil

@@ -91,6 +91,7 @@ func (cl *ChangeLog) SealIfOld(atOnce bool) int {
 
 func (cl *ChangeLog) seal(final int64) {
 	c := &cl.changes
+	c.NotesAdds = cl.r.env.Window.Policy.Allows(pb.GateAbridged)
 	if c.Seal(cl.r.env.Batch, final, cl.r.env.ChunkBytes); c.TailBytes() > longestTail*cl.r.env.ChunkBytes {
 		c.Skip(cl.r.applied.LastWrite)
 	}
@@ -124,7 +125,9 @@ func (cl *ChangeLog) indexView() mvcc.Index {
 	if !cl.indexed() {
 		return mvcc.Index{}
 	}
-	return *cl.Index
+	x := *cl.Index
+	x.NotesAdds = cl.r.env.Window.Policy.Allows(pb.GateAbridged) // for a rebuild
+	return x
 }
 
 // DropIndex has the index of changes made again from the versions.

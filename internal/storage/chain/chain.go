@@ -226,16 +226,29 @@ func (c *Chain) Flipped() (packed []byte) {
 	return packed
 }
 
+// AppendFlippedTimes appends the timestamps that Flipped has packed. It may append others if those are malformed, which Flip reports.
+func AppendFlippedTimes(times []int64, packed []byte) []int64 {
+	for at, in := int64(0), (rows.Fields{Rest: packed}); len(in.Rest) > 0 && !in.Malformed; times = append(times, at) {
+		_, step := cutFlipped(&in)
+		at += step
+	}
+	return times
+}
+
+// cutFlipped reads how many writes come before the next one at its timestamp, and the step to that.
+func cutFlipped(in *rows.Fields) (before uint64, step int64) {
+	if step = int64(in.Uvarint()); step == 0 {
+		before, step = in.Uvarint(), int64(in.Uvarint())
+	}
+	return before, step
+}
+
 // Flip is the reverse of Flipped. It reports whether the chain has every write named.
 func (c *Chain) Flip(packed []byte) bool {
 	var at int64
 	for i, in := 0, (rows.Fields{Rest: packed}); len(in.Rest) > 0; {
-		var before uint64
-		step := in.Uvarint()
-		if step == 0 {
-			before, step = in.Uvarint(), in.Uvarint()
-		}
-		for at += int64(step); i < len(c.Writes) && c.Writes[i].At < at; {
+		before, step := cutFlipped(&in)
+		for at += step; i < len(c.Writes) && c.Writes[i].At < at; {
 			i++
 		}
 		if in.Malformed || before >= uint64(len(c.Writes)-i) || c.Writes[i+int(before)].At != at {

@@ -213,6 +213,11 @@ func (e Exceptions) Has(x Exception) bool {
 	return false
 }
 
+// Any reports whether any transaction may be one.
+func (e Exceptions) Any() bool {
+	return slices.ContainsFunc(e, func(piece *pb.Exceptions) bool { return len(piece.GetTransactions()) > 0 })
+}
+
 // Value returns what the planner has worked out for a long chain, or nil.
 func (e Exceptions) Value(key []byte) *pb.Replayed {
 	for _, piece := range e {

@@ -1,6 +1,7 @@
 package mvcc
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/ebbkv/ebb/internal/base/pb"
@@ -23,7 +24,7 @@ func (h *History) LoadSettled(v Version) *Stored {
 	}
 	var switched []byte
 	if m := h.view.Markers[v.marker-1]; m.Rule.Selective() {
-		writes := h.Chain(m.To, m.At)
+		writes := h.Abridged(m.To, m.At)
 		writes.Reopen(m.At)
 		switched = writes.Flipped()
 	}
@@ -39,10 +40,12 @@ func (h *History) NeededFrom(from, upTo int64) int64 {
 	if h.view.Rewound <= from {
 		return from
 	}
-	for v := h.AsOf(min(upTo, h.view.Rewound)); v.At > from; v = h.Before(v) {
-		if to := h.Load(v).RewoundTo; to != 0 {
-			from = min(from, to)
+	for upTo = min(upTo, h.view.Rewound); upTo > from; {
+		searched := from
+		for v := range h.Sparse(searched, upTo) {
+			from = min(from, cmp.Or(h.Load(v).RewoundTo, from))
 		}
+		upTo = searched
 	}
 	return from
 }

@@ -67,11 +67,10 @@ type Cursor struct {
 	// In reverse, passed is where the part that has been walked ends, and held is climb's copy of a value.
 	passed, held []byte
 
-	// changed is set once the pass follows the index. reader and end are what it needs to, and indexTried that it has looked.
+	// changed is set once the pass follows the index. end is what it needs to, and indexTried that it has looked.
 	// listing is what it found then, if anything.
 	changed    *changedKeys
 	listing    *listing
-	reader     *Reader
 	end        []byte
 	indexTried bool
 	ahead      readingAhead
@@ -121,12 +120,12 @@ func (r *Reader) Each(w Walk, visit func(*Cursor) bool) (resume []byte, err erro
 		return nil, err
 	}
 	w.After, w.Budget = max(w.After, 0), max(w.Budget, 1)
-	c := &Cursor{walk: w, reader: r, yield: r.yield, yieldAt: w.step()}
+	c := &Cursor{walk: w, yield: r.yield, yieldAt: w.step()}
 	if from := (&pb.Span{Start: w.From}); w.After < w.UpTo && keys.Overlap(from, r.view.Span) {
 		c.bounds = keys.Intersect(from, r.view.Span)
 		c.spans = keys.Overlapping(w.Spans, c.bounds)
 	}
-	c.init(it, &r.view)
+	c.init(it, r)
 	c.longestChain = r.longestChain
 	if w.Live && r.view.Space == User {
 		c.finder = deadFinder{reverse: w.Reverse, least: r.deadIndex.least}

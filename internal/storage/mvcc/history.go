@@ -25,7 +25,8 @@ type Version struct {
 // and its owner reports the error.
 type History struct {
 	stored
-	view *View
+	reader *Reader
+	view   *View
 	// oldestTo is the lowest To of any marker. A key last written at or below it is not rewound.
 	oldestTo int64
 	memos    []memo // one for each marker
@@ -39,6 +40,9 @@ type History struct {
 	digits   []byte
 	// longestChain bounds Chain and Since, unless it is 0.
 	longestChain int
+	// pauseAt is the work, and pauseSerial the key, at which pause last looked.
+	pauseAt     int
+	pauseSerial uint64
 }
 
 // memo is what is known of one marker and one key.
@@ -58,8 +62,9 @@ type memo struct {
 	rule *pb.Rule
 }
 
-func (h *History) init(it iterator, view *View) {
-	h.it, h.view, h.oldestTo = it, view, math.MaxInt64
+func (h *History) init(it iterator, r *Reader) {
+	view := &r.view
+	h.it, h.reader, h.view, h.oldestTo = it, r, view, math.MaxInt64
 	h.memos = make([]memo, len(view.Markers))
 	for _, m := range view.Markers {
 		h.oldestTo = min(h.oldestTo, m.To)

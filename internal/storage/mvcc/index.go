@@ -23,6 +23,9 @@ const IndexRecord = "i"
 
 // Index is the part of a replica's index that is in memory. It is for one goroutine, but a copy may be read by another.
 type Index struct {
+	// NotesAdds has new chunks note their adds, as only format 4 may.
+	NotesAdds bool
+
 	rangeID uint64
 	// whole <= resumed <= sealed. Without a gap the three are equal.
 	whole, resumed, sealed int64
@@ -88,7 +91,7 @@ func (x *Index) seal(b *Batch, closed int64, chunkBytes int) {
 			later = later.append(c)
 		}
 	}
-	b.check(putChunks(b.batch, x.rangeID, due, chunkBytes))
+	b.check(x.putChunks(b.batch, due, chunkBytes))
 	if x.tail, x.sealed = later, closed; x.whole == x.resumed {
 		x.advance(b, closed)
 	}
@@ -180,7 +183,7 @@ func (r *Reader) Rebuild(p *Rebuild, budget, chunkBytes int) (*Edits, error) {
 		return true
 	})
 	if p.key, p.done = resume, resume == nil; err == nil && (p.done || len(p.run) >= chunksPerRun*chunkBytes) {
-		err, p.run = putChunks(&edits.batch, r.view.Index.rangeID, p.run.collect(), chunkBytes), nil
+		err, p.run = r.view.Index.putChunks(&edits.batch, p.run.collect(), chunkBytes), nil
 	}
 	return edits, err
 }

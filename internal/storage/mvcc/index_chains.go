@@ -64,6 +64,8 @@ const (
 	olderSteps = 24
 	// After oldRun keys in a row that were not new, none is looked for until oldGuesses in a row have had no value beneath.
 	oldRun, oldGuesses = 2, 30
+	// A walk loads at most denseRatio changes for each that it selects, and spareChanges more.
+	denseRatio, spareChanges = 4, 128 << 10
 )
 
 // listChains lists the chunks for a walk's chains, or returns nil if they must be read from the versions.
@@ -79,7 +81,14 @@ func (r *Reader) listChains(w *Walk, spans []*pb.Span) (*writesListing, *indexed
 	if s, known = r.view.writesOf(s); !known {
 		return nil, nil, nil
 	}
-	l, err := r.listWrites(spans, floor, w.UpTo, s, false, longestChain(r.engine.options.Memory))
+	most := longestChain(r.engine.options.Memory)
+	if len(w.Only) == 0 {
+		most = spareChanges
+	}
+	l, err := r.listWrites(spans, floor, w.UpTo, s, false, most)
+	if l != nil && l.wanted > 0 && l.size > denseRatio*l.wanted+spareChanges { // a busy key's would not fit in memory
+		l = nil
+	}
 	return l, &indexedChains{floor: floor, rewinds: rewinds}, err
 }
 
@@ -191,17 +200,29 @@ func (c *Cursor) HasChain() bool {
 
 // Chain is History.Chain.
 func (c *Cursor) Chain(after, upTo int64) *chain.Chain {
-	x := c.chains
-	if after != c.walk.After || upTo != c.walk.UpTo || !c.HasChain() {
-		read := c.History.Chain(after, upTo)
-		if x != nil && read.Base.Kind != chain.Absent { // a guess that proves right is not counted
-			x.overwritten = min(x.overwritten, oldRun)
-		}
-		return read
+	if indexed := c.indexedChain(after, upTo); indexed != nil {
+		return indexed
 	}
+	return c.noteBase(c.History.Chain(after, upTo))
+}
+
+// indexedChain hands over the present key's chain, or returns nil if it must be read from the versions.
+func (c *Cursor) indexedChain(after, upTo int64) *chain.Chain {
+	if after != c.walk.After || upTo != c.walk.UpTo || !c.HasChain() {
+		return nil
+	}
+	x := c.chains
 	x.state = unindexed
 	x.chain.Trim(after)
 	return &x.chain
+}
+
+// noteBase follows that reading.
+func (c *Cursor) noteBase(read *chain.Chain) *chain.Chain {
+	if x := c.chains; x != nil && read.Base.Kind != chain.Absent { // a guess that proves right is not counted
+		x.overwritten = min(x.overwritten, oldRun)
+	}
+	return read
 }
 
 func (c *Cursor) findBase() chainState {

@@ -21,7 +21,7 @@ import (
 //
 // Numbers in the values are uvarints, and text follows its length:
 //
-//	summary = earliest time, first key, last key, (writer, count, first time, last time)...
+//	summary = [0, 1 if it has only small adds, the hashes of its busy keys: see addsNote] earliest time, first key, last key, (writer, count, first time, last time)...
 //	writer  = tag, user, 1 if a rewind of format 2 made the version
 //	body    = (bytes shared with the key before, rest of the key, time, index of the writer)... in the order of keys
 //	facts   = (length, the facts of a change)... in the same order
@@ -105,7 +105,7 @@ func (l changeList) collect() []change {
 }
 
 // putChunks stores changes, which it reorders, as chunks of about chunkBytes before they are encoded.
-func putChunks(batch *pebble.Batch, rangeID uint64, changes []change, chunkBytes int) (err error) {
+func (x *Index) putChunks(batch *pebble.Batch, changes []change, chunkBytes int) (err error) {
 	slices.SortStableFunc(changes, compareTimes)
 	for len(changes) > 0 && err == nil {
 		n := 0
@@ -113,8 +113,11 @@ func putChunks(batch *pebble.Batch, rangeID uint64, changes []change, chunkBytes
 		for size := 0; n < len(changes) && (size < chunkBytes || len(changes) < n+n/2); n++ {
 			size += 8 + len(changes[n].key) + len(changes[n].writer) + len(changes[n].facts)
 		}
-		key := chunkKey(rangeID, summaryPart, changes[n-1].at, changes[n-1].key)
+		key := chunkKey(x.rangeID, summaryPart, changes[n-1].at, changes[n-1].key)
 		c := encodeChunk(changes[:n])
+		if note := noteOf(changes[:n]); x.NotesAdds && (note.all || len(note.busy) > 0) {
+			c.summary = append(note.encode(), c.summary...)
+		}
 		err = errors.Join(batch.Set(key, c.summary, nil), batch.Set(partKey(key, bodyPart), c.body, nil))
 		if !slices.ContainsFunc(changes[:n], func(c change) bool { return len(c.facts) == 1 }) {
 			err = errors.Join(err, batch.Set(partKey(key, factsPart), c.facts, nil))
@@ -198,11 +201,17 @@ type summary struct {
 	earliest, latest       int64
 	runs                   []Run
 	count                  int
+	adds                   addsNote
 }
 
 func (s *summary) decode(key, value []byte) bool {
 	in := rows.Fields{Rest: value}
-	*s = summary{key: key, earliest: int64(in.Uvarint()), firstKey: in.Bytes(), lastKey: in.Bytes(), runs: s.runs[:0]}
+	var adds addsNote
+	if len(value) > 0 && value[0] == 0 { // no timestamp is
+		in.Rest = value[1:]
+		adds = addsNote{all: in.Uvarint() != 0, busy: in.Bytes()}
+	}
+	*s = summary{key: key, adds: adds, earliest: int64(in.Uvarint()), firstKey: in.Bytes(), lastKey: in.Bytes(), runs: s.runs[:0]}
 	for len(in.Rest) > 0 && !in.Malformed {
 		run := readWriter(&in)
 		run.Count, run.First, run.Last = in.Uvarint(), s.earliest+int64(in.Uvarint()), s.earliest+int64(in.Uvarint())

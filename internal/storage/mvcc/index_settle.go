@@ -87,7 +87,7 @@ func (r *Reader) listRewound(p *Rebuild, chunkBytes int) (*Edits, error) {
 	var failed error
 	flush := func() {
 		if failed == nil {
-			failed, run = putChunks(&edits.batch, r.view.Index.rangeID, run.collect(), chunkBytes), run[:0]
+			failed, run = r.view.Index.putChunks(&edits.batch, run.collect(), chunkBytes), run[:0]
 		}
 	}
 	var by Stored

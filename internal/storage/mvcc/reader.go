@@ -8,6 +8,7 @@ import (
 
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/storage/chain"
 )
 
 // View is what a reader must know of one replica besides its stored versions.
@@ -58,6 +59,9 @@ type Reader struct {
 	late func() bool
 	// longestChain is set by BoundChains.
 	longestChain int
+	// abridgeAfter is set by AbridgeAfter, and obstacles are the last that a leap has asked for.
+	abridgeAfter int
+	obstacles    *obstacles
 	sets         spanSets
 	settlePass   *SettlePass
 }
@@ -71,11 +75,11 @@ func (e *Engine) NewReader(view View) (*Reader, error) {
 	if err != nil {
 		return nil, err
 	}
-	r := &Reader{engine: e, view: view, sharedIterator: m, ration: math.MaxInt, yield: e.yield}
+	r := &Reader{engine: e, view: view, sharedIterator: m, ration: math.MaxInt, yield: e.yield, abridgeAfter: chain.Short}
 	if r.deadIndex = &e.dead; view.Space == User {
 		r.dead, r.seen = m.dead, m.seen
 	}
-	r.key.init(iterator{}, &r.view)
+	r.key.init(iterator{}, r)
 	r.key.point, r.threshold = true, view.Threshold
 	return r, nil
 }
@@ -150,6 +154,9 @@ func (r *Reader) ExpectAbsent() {
 // BoundChains makes a pass fail with LIMIT if it asks for a chain that would not fit in the node's memory. Reading a
 // key's versions never does, and nor must settling.
 func (r *Reader) BoundChains() { r.longestChain = longestChain(r.engine.options.Memory) }
+
+// AbridgeAfter has an abridged chain keep more than so many of its newest writes as they are. So it is longer than that if the whole one is.
+func (r *Reader) AbridgeAfter(writes int) { r.abridgeAfter = writes }
 
 func (r *Reader) checkRation() error {
 	if r.ration > 0 {

@@ -19,11 +19,12 @@ func (r *Reader) ReplacedSince(key []byte, since int64) (replaced bool, err erro
 	}
 	exists := false
 	err = r.Visit(key, func(h *History) {
-		v := h.AsOf(math.MaxInt64)
-		for ; v.At > since && !replaced; v = h.Before(v) {
-			replaced = !h.Load(v).Added
+		for v := range h.Sparse(since, math.MaxInt64) {
+			if replaced = !h.Load(v).Added; replaced {
+				return
+			}
 		}
-		exists = h.Load(v).Exists
+		exists = h.Load(h.AsOf(since)).Exists
 	})
 	if err != nil || replaced || exists {
 		return replaced, err

@@ -22,6 +22,7 @@ type replayer struct {
 	switches []foundSwitch
 	switched []byte
 	writers  [4]*chain.Writer
+	abridger abridger
 }
 
 // foundSwitch is a rewind's stored version, or else a marker that may make one.
@@ -42,7 +43,7 @@ func (h *History) judge(i int, stored, upTo int64) bool {
 			}
 		}
 		if !h.known(i, stored) {
-			h.replay(to, upTo, 0)
+			h.replayAbridged(to, upTo, 0, nil)
 		}
 	}
 	return h.memos[i].judged && h.memos[i].switched
@@ -131,7 +132,7 @@ func (h *History) trimmed(after int64) *chain.Chain {
 // It goes no further back than the version in force at the key's threshold.
 func (h *History) Since(after, upTo int64, f *pb.Filter) *chain.Chain {
 	c, threshold := &chain.Chain{Key: h.Key()}, h.threshold()
-	for v := h.AsOf(upTo); v.At > after; v = h.Before(v) {
+	for v := range h.Sparse(after, upTo, Need{After: after, UpTo: upTo, Filter: f}) {
 		if s := h.Load(v); s.RewoundTo != 0 {
 			c.Switches = append(c.Switches, chain.Switch{At: v.At, To: s.RewoundTo})
 		} else if f.Matches(s.Tag, s.User, v.At) {
@@ -151,6 +152,15 @@ func (h *History) Since(after, upTo int64, f *pb.Filter) *chain.Chain {
 // replay builds the chain in one walk down the key's stored versions, and judges every marker that it passes.
 // It gives up, leaves an empty chain and returns false if there are more than longest writes, unless that is 0.
 func (h *History) replay(after, upTo int64, longest int) bool {
+	whole := h.descend(after, upTo, longest, false)
+	if whole {
+		h.forward(upTo)
+	}
+	return whole
+}
+
+// descend is that walk. It leaves the chain with only its base.
+func (h *History) descend(after, upTo int64, longest int, abridged bool) bool {
 	old := h.format1Versions(upTo)
 	p := h.scratch()
 	p.versions, p.switches, p.switched = p.versions[:0], p.switches[:0], p.switched[:0]
@@ -183,14 +193,19 @@ func (h *History) replay(after, upTo int64, longest int) bool {
 		}
 		if w.At <= floor {
 			p.Reset(h.Key(), chain.Value{From: floor, Kind: w.Kind, Number: w.Number})
-			break
+			return true
 		}
-		if isOld || len(h.decoded.Links) == 0 {
-			p.versions = append(p.versions, w)
-		} else {
-			p.versions = appendLastFirst(p.versions, w, &h.decoded)
+		switch {
+		case isOld:
+			p.versions, p.abridger.bound = append(p.versions, w), math.MaxInt64
+		case h.decoded.severalLinks():
+			p.versions, p.abridger.bound = appendLastFirst(p.versions, w, &h.decoded), math.MaxInt64
+		default:
+			if p.versions = append(p.versions, w); abridged && len(p.versions) > h.reader.abridgeAfter+1 {
+				at = h.abridge()
+			}
 		}
-		if longest > 0 && len(p.versions) > longest {
+		if h.pause(); longest > 0 && len(p.versions) > longest {
 			p.Reset(h.Key(), chain.Value{From: after})
 			p.serial = 0
 			return false
@@ -199,9 +214,16 @@ func (h *History) replay(after, upTo int64, longest int) bool {
 			at = h.leave(at)
 		}
 	}
-	h.forward()
-	p.serial, p.upTo = h.serial, upTo
-	return true
+}
+
+// pause lets other work run, now and then, during a pass's long walk down one key.
+func (h *History) pause() {
+	if !h.point && h.work >= h.pauseAt+yieldWork {
+		if h.pauseSerial == h.serial {
+			h.reader.yield()
+		}
+		h.pauseAt, h.pauseSerial = h.work, h.serial
+	}
 }
 
 // longestChain returns how many writes of one key a query may hold in an engine with so much memory. A chain takes
@@ -210,8 +232,8 @@ func longestChain(memory int64) int { return int(min(max(memory/64, 2_000_000), 
 
 // tooLong ends the history at a chain of more than longestChain writes.
 func (h *History) tooLong() {
-	h.fail(pb.Errorf(pb.Code_LIMIT, "%.200q has had more than %d writes since that time, which is the most that a node of this size can replay: "+
-		"go back less far, or use a rewind without a filter", h.Key(), h.longestChain))
+	h.fail(pb.Errorf(pb.Code_LIMIT, "%.200q has more than %d writes that this would have to judge one by one, which is the most that a node of this size can hold: "+
+		"take them back in parts with --until, or use a rewind without a filter", h.Key(), h.longestChain))
 }
 
 // leave moves on from the stored version at a timestamp to the one before, and returns its timestamp.
@@ -222,9 +244,10 @@ func (h *History) leave(at int64) int64 {
 	return h.find(at - 1)
 }
 
-// forward goes through what replay has found, oldest first.
-func (h *History) forward() {
+// forward goes through what descend has found as of a timestamp, oldest first.
+func (h *History) forward(upTo int64) {
 	p := h.replayer
+	p.serial, p.upTo = h.serial, upTo
 	slices.Reverse(p.versions)
 	rest := p.versions
 	for _, s := range slices.Backward(p.switches) {

@@ -46,7 +46,7 @@ func (r *Reader) writtenAt(span *pb.Span, at int64) (written [][]byte, err error
 
 // isOff reports whether the key has a write at a timestamp that is not in force after the range's latest rewind.
 func (h *History) isOff(at int64) bool {
-	c := h.Chain(at-1, h.view.Rewound)
+	c := h.Abridged(at-1, h.view.Rewound, Need{After: at - 1, UpTo: at})
 	i := c.After(at - 1)
 	return i < len(c.Writes) && c.Writes[i].At == at && !c.Writes[i].On
 }

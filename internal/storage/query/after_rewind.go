@@ -66,7 +66,7 @@ func (r *afterRewind) value(key []byte, c *mvcc.Cursor) (_ *mvcc.Stored, at int6
 	} else if before := c.Before(v); before.At <= r.To {
 		return r.rewound(c.Load(before))
 	}
-	writes := c.Chain(r.To, r.at)
+	writes := c.Abridged(r.To, r.at, mvcc.ConcernOf(r.To, r.Rule))
 	if writes.Assign(r.To, r.Rule); !r.decide(writes) {
 		return &r.held, v.At
 	}

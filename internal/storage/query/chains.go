@@ -197,13 +197,14 @@ func (c *chainsPage) visit(cursor *mvcc.Cursor) bool {
 	if !resumed && c.fold(cursor, form, writes.Base, mostWrites) {
 		return true
 	}
-	var skip int
+	skip, end := 0, len(c.writes)
 	if resumed {
-		skip, form = int(min(q.Skip, uint64(len(c.writes)))), form|chain.Continued
+		skip, form = c.sent(), form|chain.Continued
 	}
-	end := len(c.writes)
 	if !omitted {
-		end = min(end, skip+mostWrites)
+		for end = min(end, skip+mostWrites); q.Abridged && end < len(c.writes) && c.writes[end].At == c.writes[end-1].At; {
+			end++
+		}
 	}
 	if end < len(c.writes) || skip > 0 {
 		form |= chain.Long
@@ -229,8 +230,18 @@ func (c *chainsPage) visit(cursor *mvcc.Cursor) bool {
 	if end == len(c.writes) || c.expired() {
 		return true
 	}
-	c.result.Count = uint64(end)
+	if c.result.Count = uint64(end); q.Abridged {
+		c.result.Count = uint64(c.writes[end].At - 1)
+	}
 	return false
+}
+
+// sent returns how many of the writes that have been gathered were in earlier pages.
+func (c *chainsPage) sent() int {
+	if q := c.query; q.Abridged {
+		return (&chain.Chain{Writes: c.writes}).After(int64(q.Skip))
+	}
+	return int(min(c.query.Skip, uint64(len(c.writes))))
 }
 
 // read returns as much of the present key's chain as the planner needs, with roles.
@@ -243,6 +254,8 @@ func (c *chainsPage) read(cursor *mvcc.Cursor) (form chain.Form, writes *chain.C
 		writes = cursor.Since(max(q.To, q.Since), at, q.Rule.GetFilter())
 	case len(c.known) > 0 && bytes.Equal(c.known[0], cursor.Key()):
 		form, writes = chain.Long|chain.Continued, cursor.Since(q.Since, at, nil)
+	case q.Abridged:
+		writes = cursor.Abridged(q.To, at, mvcc.ConcernOf(q.To, q.Rule), mvcc.Need{After: int64(q.Skip)})
 	default:
 		writes = cursor.Chain(q.To, at)
 	}

@@ -129,7 +129,7 @@ func (c *chainsPage) walkBeneath() error {
 		if c.size > 0 && c.filled() {
 			return false
 		}
-		writes := cursor.Chain(q.To, at)
+		writes := cursor.Abridged(q.To, at, mvcc.ConcernOf(q.To, q.Rule))
 		writes.Assign(q.To, q.Rule)
 		if writes.Overrule(q.Rule); c.doubts.meet(writes) {
 			return false

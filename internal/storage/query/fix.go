@@ -101,7 +101,7 @@ func (p *page) listFixed(q *pb.FixQuery, c *mvcc.Cursor, k fixed) {
 	before, after := c.Newest(), mvcc.Version{}
 	if q.Fix.Job != 0 {
 		tag := pb.FixTag(q.Fix.Job)
-		for v := c.Newest(); v.At > q.Fix.At; v = c.Before(v) {
+		for v := range c.Sparse(q.Fix.At, p.request.At, mvcc.Need{After: q.Fix.At, UpTo: p.request.At, Filter: &pb.Filter{Tags: []string{tag}}}) {
 			if c.Load(v).Tag == tag {
 				before, after = c.Before(v), cmp.Or(after, v)
 			}

@@ -112,7 +112,7 @@ func (s *setter) judge(c *mvcc.Cursor) (fixed, error) {
 // isChosen reports whether the present key had a chosen write in force at the snapshot.
 func (s *setter) isChosen(c *mvcc.Cursor) bool {
 	q := s.query
-	return slices.ContainsFunc(c.Chain(q.To, q.Fix.At).Writes, func(w chain.Write) bool { return w.On && w.At > q.To && w.Chosen(q.Rule.Filter) })
+	return slices.ContainsFunc(c.Abridged(q.To, q.Fix.At, mvcc.Need{After: q.To, UpTo: q.Fix.At, Filter: q.Rule.Filter}).Writes, func(w chain.Write) bool { return w.On && w.At > q.To && w.Chosen(q.Rule.Filter) })
 }
 
 // compute leaves in output what the assignments make of a version, if it matches.

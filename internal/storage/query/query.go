@@ -57,6 +57,7 @@ func Run(r *mvcc.Reader, request *pb.Page, l Limits) (*pb.PageResult, error) {
 			return nil, err
 		}
 	}
+	r.AbridgeAfter(l.LongChain)
 	p := &page{Limits: l, reader: r, request: request, result: &pb.PageResult{At: request.At}}
 	var err error
 	switch q := request.Query.(type) {

@@ -17,10 +17,11 @@ type repair struct {
 	out        *changes
 	query      *pb.PlanQuery
 	exceptions chain.Exceptions
+	need       mvcc.Need
 }
 
 func (p *page) repair(q *pb.PlanQuery) error {
-	r := &repair{page: p, out: p.newChanges(q.Summary), query: q, exceptions: chain.ExceptionsOf(q.Exceptions)}
+	r := &repair{page: p, out: p.newChanges(q.Summary), query: q, exceptions: chain.ExceptionsOf(q.Exceptions), need: mvcc.ConcernOf(q.To, q.Rule)}
 	defer r.out.finish()
 	only := []mvcc.Selection{mvcc.SwitchedBy(q.Rule, q.To, p.request.At)}
 	if len(q.Times) > 0 {
@@ -81,7 +82,7 @@ func (r *repair) justBefore() int64 {
 func (r *repair) decide(c *mvcc.Cursor) *chain.Chain {
 	q := r.query
 	r.out.prior.takeAsOf(c, r.justBefore())
-	writes := c.Chain(q.To, r.request.At)
+	writes := c.Abridged(q.To, r.request.At, r.need)
 	if q.Committed {
 		writes.Reopen(r.request.At)
 	}

@@ -49,6 +49,17 @@ func TestRepairsOfAQueueEqualTheModel(t *testing.T) {
 	}
 }
 
+// Chains are abridged, and one node leaps over adds by its index, while the other steps through them.
+func TestRepairsOfBusyKeysEqualTheModel(t *testing.T) {
+	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
+		l := newLedger(t, seed, map[string]int{})
+		l.busy, l.longChain = true, pick(l.world, 0, 2)
+		if err := runLedger(l); err != nil {
+			t.Fatalf("%v\nrepeat with: go test ./internal/storage/query -run RepairsOfBusyKeys -seed %d -seeds 1", err, seed)
+		}
+	}
+}
+
 func runLedger(l *ledger) error {
 	defer l.close()
 	rewinds := pick(l.world, 4, 12)

@@ -34,6 +34,8 @@ type ledger struct {
 	// queue says that most transactions append to a queue or trim it. It has the rows before head deleted, and tail is the next.
 	queue      bool
 	head, tail int
+	// busy says that most transactions come in bursts of good writes to one key.
+	busy bool
 	requests   uint64
 	attempts   uint64
 	// seen counts the rare things that have happened.
@@ -58,6 +60,9 @@ func newLedger(t *testing.T, seed uint64, seen map[string]int) *ledger {
 		l.keys = append(l.keys, []byte(l.names[i]))
 	}
 	l.eager, l.env = eager.New(l.names), &repair.Env{Runtime: oneTask{sched.Real}, Router: l, Memory: 1 << 30, Limits: pick(l.world, repair.NodeLimits, repair.SmallLimits)}
+	if l.IntN(6) > 0 {
+		l.env.Policy = func() *pb.Policy { return &pb.Policy{Settings: &pb.Settings{Version: uint32(pb.GateAbridged)}} }
+	}
 	if l.coin() {
 		l.startIndexing()
 	}
@@ -135,6 +140,9 @@ func (l *ledger) transact() {
 	if l.now++; l.queue && l.IntN(8) > 0 {
 		l.useQueue()
 		return
+	} else if l.busy && l.coin() {
+		l.burst()
+		return
 	}
 	order := l.Perm(len(l.names))
 	for shared := l.IntN(6) == 0; len(order) > 0; {
@@ -151,6 +159,30 @@ func (l *ledger) transact() {
 		if l.store(t, false); !shared || l.coin() {
 			return
 		}
+	}
+}
+
+// burst makes a run of adds, or now and then of puts, with the odd other write among them. Its chunks are sealed as it goes.
+func (l *ledger) burst() {
+	key, op := pick(l.world, l.names[:2]...), pick(l.world, eager.Add, eager.Add, eager.Add, eager.Put)
+	for n := pick(l.world, 3, 12, 25); n > 0; n-- {
+		t := &eager.Txn{At: l.now, Tag: "good", User: "u", Writes: []eager.Write{{Op: op, Key: key, Amount: l.Int64N(19) - 9}}}
+		if op == eager.Put {
+			t.Writes[0] = eager.Write{Key: key, Value: strconv.Itoa(l.IntN(9))}
+		}
+		switch l.IntN(40) {
+		case 0:
+			t.Tag = "bad/1"
+		case 1:
+			t.Writes[0] = l.anyWrite(key)
+		case 2, 3, 4, 5:
+			t.Writes = append(t.Writes, l.anyWrite(l.names[2]))
+		}
+		l.store(t, false)
+		if r := l.nodes[0].replicas[0]; r.index != nil && (n == 1 || l.IntN(12) == 0) {
+			l.commit(l.nodes[0], func(b *mvcc.Batch) { r.index.Seal(b, l.now, 10_000) })
+		}
+		l.now++
 	}
 }
 

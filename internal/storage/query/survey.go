@@ -41,12 +41,15 @@ func (p *page) chosen(q *pb.ChosenQuery) error {
 		})
 	}
 	if err == nil && !whole && !enough() {
+		need := mvcc.Need{After: q.From, UpTo: p.request.At, Filter: q.Filter}
 		err = p.eachWritten(q.From, func(c *mvcc.Cursor) bool {
-			for v := c.Newest(); v.At > q.From && !enough(); v = c.Before(v) {
-				if s := c.Load(v); s.RewoundTo == 0 && !named {
+			for v := range c.Sparse(q.From, p.request.At, need) {
+				if enough() {
+					break
+				} else if s := c.Load(v); s.RewoundTo == 0 && !named {
 					note(&chain.Writer{Tag: s.Tag, User: s.User}, v.At, 1)
 				} else if q.InForce || named {
-					for _, w := range c.Chain(q.From, v.At).Writes {
+					for _, w := range c.Abridged(q.From, v.At, need).Writes {
 						if counts(&w) {
 							note(w.By, w.At, 1)
 						}
@@ -55,7 +58,7 @@ func (p *page) chosen(q *pb.ChosenQuery) error {
 				}
 			}
 			return !enough()
-		})
+		}, mvcc.Selection{After: q.From, UpTo: p.request.At, Writes: true, Filter: q.Filter})
 	}
 	if enough() {
 		p.result.More, p.result.Resume = false, nil

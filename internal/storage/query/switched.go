@@ -24,7 +24,7 @@ func (p *page) switchedKeys(since int64, skip uint64) error {
 		if len(p.result.Chains) >= p.Bytes {
 			return false
 		}
-		writes := c.Chain(since, p.request.At).SwitchedSince(since)
+		writes := c.Abridged(since, p.request.At, mvcc.Need{Switched: true}).SwitchedSince(since)
 		first := int(min(skip, uint64(len(writes))))
 		end := min(len(writes), first+p.Bytes)
 		if skip = 0; first < end {

@@ -103,7 +103,7 @@ func (c *chainsPage) tie(t *trims) {
 	q, rest := c.query, &pb.Span{Start: t.unseen, End: t.last().Hull.End}
 	walk := mvcc.Walk{Spans: keys.Clip(c.request.Spans, rest), After: max(q.To, q.Since), UpTo: c.request.At, Budget: c.Work / 4}
 	resume, err := c.reader.Each(walk, func(cursor *mvcc.Cursor) bool {
-		row := cursor.Chain(q.To, c.request.At)
+		row := cursor.Abridged(q.To, c.request.At, mvcc.ConcernOf(q.To, q.Rule))
 		if row.Assign(q.To, q.Rule); len(row.Writes) == 0 {
 			return true
 		}

@@ -62,6 +62,7 @@ func (p *page) writes(q *pb.PlanQuery) error {
 	if len(q.Times) > 0 && len(barred) == 0 {
 		walk.Only = []mvcc.Selection{mvcc.WrittenAt(q.Times)}
 	}
+	needs := []mvcc.Need{mvcc.ConcernOf(q.To, q.Rule), {After: wanted.First - 1, UpTo: wanted.Last, Only: func(w *chain.Write) bool { return isWanted(*w) }}}
 	var unexplained []*pb.ListedWrite
 	resume, err := p.reader.Each(walk, func(c *mvcc.Cursor) bool {
 		if p.size >= p.Bytes {
@@ -71,7 +72,7 @@ func (p *page) writes(q *pb.PlanQuery) error {
 		if (wanted.Left || chain.Listed(wanted.Marked, chain.OnlyAdded(c.Key()))) && len(barred) == 0 && unswitched() {
 			writes = c.Since(wanted.First-1, min(wanted.Last, p.request.At), nil) // no other write says anything of these
 		} else {
-			writes = c.Chain(q.To, p.request.At)
+			writes = c.Abridged(q.To, p.request.At, needs...)
 		}
 		if len(barred) == 0 && !slices.ContainsFunc(writes.Writes, isWanted) {
 			return true

@@ -65,7 +65,7 @@ func (w *writesPage) visit(c *mvcc.Cursor) bool {
 	if len(found.Writes) == 0 {
 		c.Miss()
 	} else if w.rewound {
-		all, i := c.Chain(w.query.After, w.request.At), -1
+		all, i := c.Abridged(w.query.After, w.request.At, w.need(found.UpTo)), -1
 		for _, listed := range found.Writes {
 			// A fix's links come in order. The chain is empty if reading it has failed the page.
 			if i++; i >= len(all.Writes) || all.Writes[i].Txn != listed.Transaction {
@@ -78,12 +78,22 @@ func (w *writesPage) visit(c *mvcc.Cursor) bool {
 	return true
 }
 
+// need returns the writes that the page lists, up to a timestamp.
+func (w *writesPage) need(upTo int64) mvcc.Need {
+	if w.query.Unchosen {
+		return mvcc.Need{After: w.query.After, UpTo: upTo}
+	}
+	return mvcc.Need{After: w.query.After, UpTo: upTo, Filter: w.query.Filter}
+}
+
 // ofKey returns the present key's writes up to a timestamp. It gives up if they are more than a page's work.
 func (w *writesPage) ofKey(c *mvcc.Cursor, upTo int64) (found rows.OldestWrites, whole bool) {
 	const versionsPerYield = 256
 	q, key, found, steps := w.query, bytes.Clone(c.Key()), w.gather(upTo), 0
-	for v := c.AsOf(upTo); v.At > q.After && !w.eval.failed(); v = c.Before(v) {
-		if steps++; steps > max(w.Work, 1) {
+	for v := range c.Sparse(q.After, upTo, w.need(upTo)) {
+		if w.eval.failed() {
+			break
+		} else if steps++; steps > max(w.Work, 1) {
 			return found, false
 		} else if steps%versionsPerYield == 0 {
 			w.reader.Yield()
