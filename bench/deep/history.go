@@ -123,8 +123,8 @@ func build(ctx context.Context, o options, s shape) error {
 	}
 	defer n.stop()
 	start := func(ctx context.Context) error { return n.start(ctx, cluster) }
-	for i, stage := range []func(context.Context) error{start, n.load, n.age, n.keepBusy, n.rest} {
-		log.Print([]string{"starting", "loading", "writing a day's history", "adding", "compacting"}[i])
+	for i, stage := range []func(context.Context) error{start, n.load, n.age, n.keepBusy, n.rest, n.awaitDeletions} {
+		log.Print([]string{"starting", "loading", "writing a day's history", "adding", "compacting", "deleting old tables"}[i])
 		if err := stage(ctx); err != nil {
 			return err
 		}

@@ -187,6 +187,18 @@ func (n *node) rest(ctx context.Context) error {
 	return ctx.Err()
 }
 
+// awaitDeletions waits until the node has stopped deleting the tables that it has compacted, which it does at a pace.
+func (n *node) awaitDeletions(ctx context.Context) error {
+	for last := -1; traffic.Sleep(ctx, 2*time.Second) == nil; {
+		tables, err := filepath.Glob(filepath.Join(n.cluster.DataDir(0), "store", "data", "*.sst"))
+		if err != nil || len(tables) == last {
+			return err
+		}
+		last = len(tables)
+	}
+	return ctx.Err()
+}
+
 func (n *node) startProfile(ctx context.Context) (wait func()) {
 	done := make(chan struct{})
 	go func() {

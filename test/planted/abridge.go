@@ -8,7 +8,9 @@ func init() {
 	}
 	faults = append(faults,
 		busy("a run takes in a write that a rewind switched", abridge, "case named || w.Kind", "case false && named || w.Kind"),
-		busy("a run hides an overflow", abridge, "p.abridger.summed && mayOverflow", "false && mayOverflow"),
+		fault{name: "abridging: a run hides an overflow", unit: "TestAddsThatCouldOverflowAreNotSummed", unitIn: "storage/mvcc", edits: []edit{
+			{abridge, "p.abridger.summed && mayOverflow", "false && mayOverflow"},
+		}},
 		busy("an undo takes a plain rewind's writes together", abridge, "n.Switched || n.Undone == s.at", "n.Switched"),
 		busy("a run takes in a discarded add", abridge, "&& exceptions.Any() {", "&& false {"),
 		busy("a leap passes a chosen add", adds, "chosen: slices.ContainsFunc(filters, s.hasWriter)", "chosen: false"),

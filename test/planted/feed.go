@@ -27,7 +27,7 @@ func init() {
 			{"cluster/meta.SaveFeed", "min(f.Resolved, saved.Resolved())", "cursor.Resolved()"},
 		}},
 		{name: "feed: a copy lacks the history beneath a rewind", unit: "TestACopyIsRepairedAndUndoneLikeTheOriginal", unitIn: "storage/query", edits: []edit{
-			{"storage/mvcc.NeededFrom", "from = min(from, to)", ""},
+			{"storage/mvcc.NeededFrom", "from = min(from, cmp.Or(", "_ = min(from, cmp.Or("},
 		}},
 	}...)
 }

@@ -108,7 +108,7 @@ func (r *Reader) obstaclesFor(after int64, needs []Need) (*obstacles, error) {
 	}
 	o, c := &obstacles{after: min(after, o.after), filters: filters}, chunks{reader: r}
 	adjacent := false
-	err := c.each(r.view.Span, o.after, math.MaxInt64, func(s *summary) bool {
+	err := c.each(everything[0], o.after, math.MaxInt64, func(s *summary) bool {
 		next := obstacle{interval: interval{s.earliest, s.latest}, chosen: slices.ContainsFunc(filters, s.hasWriter)}
 		switch last := len(o.chunks) - 1; {
 		case next.chosen && adjacent:

@@ -121,39 +121,77 @@ func (r *reverter) judge(c *mvcc.Cursor) (fixed, error) {
 
 // read fills past, and returns what lies beneath it. It leaves out all from the fix's own write on.
 func (r *reverter) read(c *mvcc.Cursor, k *pb.FixKey) (base pastWrite, _ error) {
-	const versionsPerYield = 256
 	r.past, r.values, r.unsettled, r.lastOff = r.past[:0], r.values[:0], nil, 0
-	rewound, upTo, v := false, r.request.At, c.Newest()
-	for newest := true; ; v, newest = c.Before(v), false {
+	for v, newest := c.Newest(), true; ; v, newest = c.Before(v), false {
 		s := c.Load(v)
 		if newest && s.Exists {
 			k.At = v.At
 		}
 		switch {
 		case v.At <= r.after:
-			base = r.hold(pastWrite{}, s)
-			if slices.Reverse(r.past); rewound && !r.query.Tally {
-				base = r.noteSwitches(c, upTo)
-			}
-			return base, nil
+			slices.Reverse(r.past)
+			return r.hold(pastWrite{}, s), nil
 		case isOwn(r.query.Fix, v.At, s):
-			r.past, r.values, rewound, upTo, k.Done = r.past[:0], r.values[:0], false, v.At-1, v.At
-		case s.RewoundTo != 0:
-			rewound = true
-		case len(r.past) > r.Work*historyPages && len(r.past) > chain.Short:
-			return base, pb.Errorf(pb.Code_LIMIT, "%.200q has had over %d writes since that time, which is more than a fix can read: go back less far", c.Key(), len(r.past))
+			r.past, r.values, k.Done = r.past[:0], r.values[:0], v.At
+		case s.RewoundTo != 0 || len(r.past) > r.LongChain:
+			return r.readChain(c, k)
 		default:
 			w := r.hold(pastWrite{}, s)
 			r.links = c.AppendWrites(r.links[:0], v)
 			for _, w.Write = range slices.Backward(r.links) {
 				w.chosen = r.chooses(&w.Write)
-				if r.past = append(r.past, w); len(r.past)%versionsPerYield == 0 {
-					r.reader.Yield()
-				}
+				r.past = append(r.past, w)
 			}
 		}
 	}
 }
+
+// readChain is read for a key that has been rewound, or is busy. A run of adds that are not chosen may be one write.
+func (r *reverter) readChain(c *mvcc.Cursor, k *pb.FixKey) (base pastWrite, _ error) {
+	const versionsPerYield = 256
+	fix, upTo := r.query.Fix, r.request.At
+	for v := range c.Sparse(max(fix.At, r.after), upTo) {
+		if isOwn(fix, v.At, c.Load(v)) {
+			upTo, k.Done = v.At-1, v.At
+		}
+	}
+	needs := []mvcc.Need{{After: r.after, UpTo: fix.At, Filter: r.query.Rule.Filter, Puts: !r.query.Tally}}
+	if r.reader.Rewound(fix.At) {
+		needs = append(needs, mvcc.Need{After: r.after, UpTo: upTo, Filter: anyFix})
+	}
+	all := c.Abridged(r.after, upTo, needs...)
+	first, value := all.After(r.after), all.Base
+	for _, w := range all.Writes[:first] {
+		if w.On {
+			value.Apply(w.Kind, w.At, w.Number, false)
+		}
+	}
+	if len(all.Writes)-first > max(r.Work*historyPages, 2*chain.Short) {
+		return base, pb.Errorf(pb.Code_LIMIT, "%.200q has had over %d puts and chosen adds since that time, which is more than a fix can read: go back less far",
+			c.Key(), r.Work*historyPages)
+	}
+	r.past, r.values = r.past[:0], r.values[:0]
+	for i, w := range all.Writes[first:] {
+		if w.On = w.On || r.query.Tally; !w.On && w.Kind != chain.Add {
+			r.lastOff = i
+		}
+		if id := pb.FixOfTag(w.By.Tag); id != 0 && id != fix.Job && all.LastSwitch() > fix.At && all.LastSwitchOf(w) > fix.At {
+			r.unsettled = w.By
+		}
+		r.past = append(r.past, pastWrite{Write: w, chosen: r.chooses(&w)})
+	}
+	for i := len(r.past) - 1; i >= 0 && !r.query.Tally; i-- { // only now, since reading a version may replay the key again
+		if w := &r.past[i]; w.Kind != chain.Add {
+			*w = r.hold(*w, c.Load(c.AsOf(w.At)))
+		}
+		if i%versionsPerYield == versionsPerYield-1 {
+			r.reader.Yield()
+		}
+	}
+	return r.hold(pastWrite{}, c.Load(c.Holding(value))), nil
+}
+
+var anyFix = &pb.Filter{TagPrefixes: []string{pb.FixTagPrefix}}
 
 // hold copies a write's value, if there is room.
 func (r *reverter) hold(w pastWrite, s *mvcc.Stored) pastWrite {
@@ -163,29 +201,6 @@ func (r *reverter) hold(w pastWrite, s *mvcc.Stored) pastWrite {
 		w.to = len(r.values)
 	}
 	return w
-}
-
-// noteSwitches says which of past are on, and returns the replay of the earlier writes that are.
-func (r *reverter) noteSwitches(c *mvcc.Cursor, upTo int64) (base pastWrite) {
-	all := c.Chain(r.after, upTo)
-	first, value := all.After(r.after), all.Base
-	for _, w := range all.Writes[:first] {
-		if w.On {
-			value.Apply(w.Kind, w.At, w.Number, false)
-		}
-	}
-	for i := range min(len(r.past), len(all.Writes)-first) { // the chain is empty if reading it has failed the page
-		w := &r.past[i]
-		if w.On = all.Writes[first+i].On; !w.On && w.Kind != chain.Add {
-			r.lastOff = i
-		}
-		if all.LastSwitch() > r.query.Fix.At {
-			if id := pb.FixOfTag(w.By.Tag); id != 0 && id != r.query.Fix.Job && all.LastSwitchOf(w.Write) > r.query.Fix.At {
-				r.unsettled = w.By
-			}
-		}
-	}
-	return r.hold(pastWrite{}, c.Load(c.Holding(value)))
 }
 
 // gather fills writes, and returns the value beneath them. It reports whether it had all the values.

@@ -25,6 +25,10 @@ func (p *page) loweredNumbers(q *pb.PlanQuery) error {
 	if q.Rule.Selective() {
 		w.Only = []mvcc.Selection{mvcc.SwitchedBy(q.Rule, q.To, p.request.At)}
 	}
+	need := mvcc.ConcernOf(q.To, q.Rule)
+	if q.Rule.GetUndoes() == 0 {
+		need = mvcc.Need{After: q.To, UpTo: p.request.At, Filter: q.Rule.GetFilter(), Only: func(w *chain.Write) bool { return w.Kind != chain.Add || w.Number < 0 }}
+	}
 	return p.each(w, func(c *mvcc.Cursor) bool {
 		if p.full() {
 			return false
@@ -33,7 +37,7 @@ func (p *page) loweredNumbers(q *pb.PlanQuery) error {
 		if q.Rule.GetUndoes() != 0 {
 			find = loweredByUndo
 		}
-		for _, s := range find(c.Chain(q.To, p.request.At), q) {
+		for _, s := range find(c.Abridged(q.To, p.request.At, need), q) {
 			s.Key = bytes.Clone(c.Key())
 			p.result.LoweredNumbers, p.size = append(p.result.LoweredNumbers, s), p.size+itemBytes+len(s.Key)
 		}
@@ -106,7 +110,7 @@ func (p *page) revival(q *pb.PlanQuery) error {
 		if len(p.result.LoweredNumbers) > 0 {
 			return false
 		}
-		writes := c.Chain(q.To, at)
+		writes := c.Abridged(q.To, at, mvcc.ConcernOf(q.To, q.Rule))
 		for i, w := range slices.Backward(writes.Writes) {
 			if !w.On || w.Kind == chain.Pass {
 				continue

@@ -35,9 +35,9 @@ type ledger struct {
 	queue      bool
 	head, tail int
 	// busy says that most transactions come in bursts of good writes to one key.
-	busy bool
-	requests   uint64
-	attempts   uint64
+	busy     bool
+	requests uint64
+	attempts uint64
 	// seen counts the rare things that have happened.
 	seen map[string]int
 }
