@@ -172,6 +172,7 @@ func (r *reverter) readChain(c *mvcc.Cursor, k *pb.FixKey) (base pastWrite, _ er
 	}
 	r.past, r.values = r.past[:0], r.values[:0]
 	for i, w := range all.Writes[first:] {
+		w.Txn &^= chain.Returning // as the replay of a rewind may have left it
 		if w.On = w.On || r.query.Tally; !w.On && w.Kind != chain.Add {
 			r.lastOff = i
 		}
