@@ -36,7 +36,7 @@ func (w *world) openIndex(n *node, id uint64) *mvcc.Index {
 	}
 	index, err := mvcc.OpenIndex(id, record, w.model.threshold, lastWrite)
 	w.must(err)
-	index.NotesAdds = w.IntN(8) > 0
+	index.NotesAdds = w.now%8 != 7
 	return index
 }
 

@@ -357,7 +357,7 @@ func (w *world) read(n *node, r *replica, markers []*pb.Marker, f func(*mvcc.Rea
 	}
 	w.must(err)
 	reader.StoreBackTo()
-	reader.AbridgeAfter(pick(w, 0, 0, 3, 256))
+	reader.AbridgeAfter([]int{0, 0, 3, 256}[w.now%4])
 	f(reader)
 	w.must(reader.Close())
 }
