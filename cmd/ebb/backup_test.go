@@ -14,8 +14,10 @@ import (
 
 // startWithRoot starts nodes that have a folder for backups. The shell has it as $ROOT.
 func startWithRoot(t *testing.T, root string, options devcluster.Options) (*shell, *devcluster.Cluster) {
-	if err := object.MarkRoot(root); err != nil {
-		t.Fatal(err)
+	if !strings.HasPrefix(root, "s3://") {
+		if err := object.MarkRoot(root); err != nil {
+			t.Fatal(err)
+		}
 	}
 	others := options.NodeArgs
 	options.NodeArgs = func(i int) []string {
