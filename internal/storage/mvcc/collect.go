@@ -155,6 +155,8 @@ func (k *collector) collectKey(c *Cursor, from place) int64 {
 	cover, exists := garbage{from.cover, valueSize(c.it)}, c.decoded.Exists
 	// A fix's staged version cannot be deleted, so a deletion above it must stay.
 	exists = exists || slices.ContainsFunc(c.view.Fixes, func(f *pb.StagedFix) bool { return f.At != 0 && f.At <= cover.at })
+	// Nor may it go if a fix has settled among the versions that earlier steps passed.
+	exists = exists || c.find(from.cover-1) >= from.below
 	k.run = k.run[:0]
 	for at := c.find(from.below - 1); at != 0; at = c.find(at - 1) {
 		if len(k.run) > 0 && c.work >= c.walk.Budget {
