@@ -77,6 +77,17 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "A node has kept the cluster version back for a day"}
 
+      - alert: EbbCheckBroken
+        expr: max by (job, check, tag) (ebb_cluster_check_breaks) > 0
+        labels: {severity: page}
+        annotations: {summary: "Writes tagged '{{ $labels.tag }}' have broken the check {{ $labels.check }}"}
+
+      - alert: EbbCheckNotProtecting
+        expr: max by (job, check) (ebb_cluster_check_impaired) > 0 or max by (job, check) (ebb_cluster_check_lag_seconds) > 60
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "The check {{ $labels.check }} is behind, has skipped changes, or cannot freeze"}
+
       - alert: EbbFeedBehind
         expr: max by (job, feed) (ebb_cluster_feed_lag_seconds) > 15 * 60
         for: 5m

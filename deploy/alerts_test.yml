@@ -151,6 +151,26 @@ tests:
           - exp_labels: {job: ebb, severity: ticket}
             exp_annotations: {summary: "The wall clocks do not bear out cluster time, so dates cannot name new writes"}
 
+  - name: a deploy breaks one check, and another falls behind
+    interval: 1m
+    input_series:
+      - {series: 'ebb_cluster_check_breaks{job="ebb",instance="a",check="tax",tag="v2"}', values: 0x4 3x5 0x5}
+      - {series: 'ebb_cluster_check_lag_seconds{job="ebb",instance="a",check="tax"}', values: 1x15}
+      - {series: 'ebb_cluster_check_lag_seconds{job="ebb",instance="a",check="books"}', values: 0+60x15}
+    alert_rule_test:
+      - {eval_time: 4m, alertname: EbbCheckBroken}
+      - eval_time: 5m
+        alertname: EbbCheckBroken
+        exp_alerts:
+          - exp_labels: {job: ebb, check: tax, tag: v2, severity: page}
+            exp_annotations: {summary: "Writes tagged 'v2' have broken the check tax"}
+      - {eval_time: 14m, alertname: EbbCheckBroken}
+      - eval_time: 10m
+        alertname: EbbCheckNotProtecting
+        exp_alerts:
+          - exp_labels: {job: ebb, check: books, severity: ticket}
+            exp_annotations: {summary: "The check books is behind, has skipped changes, or cannot freeze"}
+
   - name: one feed keeps up, and the consumer of another has stopped
     interval: 1m
     input_series:

@@ -143,26 +143,7 @@ func benchmarkFix(b *testing.B, kind string) {
 			b.Fatal(err)
 		}
 	}
-	options := devcluster.Options{
-		Nodes:    *fixNodes,
-		Wrap:     func(int) []string { return []string{"env", "GOMAXPROCS=2"} },
-		NodeArgs: func(int) []string { return []string{"--memory", "2GiB"} },
-	}
-	for i := range *fixNodes {
-		options.SplitKeys = append(options.SplitKeys, fmt.Appendf(nil, "balance/%05d", i*100_000 / *fixNodes))
-	}
-	for i, ranges := 0, 8**fixNodes; i < ranges; i++ {
-		options.SplitKeys = append(options.SplitKeys, invoiceKey(i*rows/ranges))
-	}
-	cluster := devtest.Start(b, options)
-	c, err := client.Open(client.Options{Endpoints: cluster.Endpoints(), Timeout: time.Minute})
-	check(err)
-	defer c.Close()
-	batch := func(_ int, writes []client.Write) error {
-		_, err := c.Batch(ctx, writes)
-		return err
-	}
-	check(rewrite(ctx, 500, batch, func(n int) []byte { return invoiceValue(n, false, 0) }))
+	cluster, c := startWithInvoices(b)
 	plan := client.FixPlan{Spans: []client.Span{client.All()}, Filter: client.Filter{Tags: []string{"bad"}}, Revert: new(client.Revert)}
 	size := map[string]int{"field": 200, "whole": 200, "across": 1}[kind]
 	check(rewrite(ctx, size, func(first int, writes []client.Write) error {
@@ -172,7 +153,7 @@ func benchmarkFix(b *testing.B, kind string) {
 		_, err := c.Txn(ctx, client.Txn{Then: writes, Tag: "bad"})
 		return err
 	}, func(n int) []byte { return invoiceValue(n, true, 0) }))
-	check(rewrite(ctx, 500, batch, func(n int) []byte { return invoiceValue(n, true, 1) }))
+	check(rewrite(ctx, 500, inBatches(ctx, c), func(n int) []byte { return invoiceValue(n, true, 1) }))
 	if kind == "field" {
 		plan.Revert = &client.Revert{Fields: []string{"address"}, Cut: true}
 	}
@@ -201,6 +182,7 @@ func benchmarkFix(b *testing.B, kind string) {
 	time.Sleep(8 * time.Second) // for the compactions of the loading
 	step("calm", func() { time.Sleep(5 * time.Second) })
 	var preview *client.FixPreview
+	var err error
 	step("preview", func() { preview, err = c.Fixes().Preview(ctx, plan) })
 	check(err)
 	defer preview.Close()
@@ -217,4 +199,36 @@ func benchmarkFix(b *testing.B, kind string) {
 	if right.Groups[0].Count != uint64(rows) || fix.Fix.Account.Puts != uint64(rows) || others.failed > 0 {
 		b.Fatalf("%d of %d invoices are right after %+v, and %d other requests failed", right.Groups[0].Count, rows, fix.Fix.Account, others.failed)
 	}
+}
+
+func inBatches(ctx context.Context, c *client.Client) func(int, []client.Write) error {
+	return func(_ int, writes []client.Write) error {
+		_, err := c.Batch(ctx, writes)
+		return err
+	}
+}
+
+// startWithInvoices starts nodes of two cores, and loads the invoices.
+func startWithInvoices(b *testing.B) (*devcluster.Cluster, *client.Client) {
+	options := devcluster.Options{
+		Nodes:    *fixNodes,
+		Wrap:     func(int) []string { return []string{"env", "GOMAXPROCS=2"} },
+		NodeArgs: func(int) []string { return []string{"--memory", "2GiB"} },
+	}
+	for i := range *fixNodes {
+		options.SplitKeys = append(options.SplitKeys, fmt.Appendf(nil, "balance/%05d", i*100_000 / *fixNodes))
+	}
+	for i, ranges := 0, 8**fixNodes; i < ranges; i++ {
+		options.SplitKeys = append(options.SplitKeys, invoiceKey(i**fixRows/ranges))
+	}
+	cluster := devtest.Start(b, options)
+	c, err := client.Open(client.Options{Endpoints: cluster.Endpoints(), Timeout: time.Minute})
+	if err == nil {
+		b.Cleanup(func() { c.Close() })
+		err = rewrite(b.Context(), 500, inBatches(b.Context(), c), func(n int) []byte { return invoiceValue(n, false, 0) })
+	}
+	if err != nil {
+		b.Fatal(err)
+	}
+	return cluster, c
 }

@@ -20,7 +20,7 @@ func init() {
 			{"kv/replica.read", "limits.Erased = erased", "limits.Erased = nil"},
 		}},
 		{name: "erasure: a planner does not see the hidden keys", scenario: hides, edits: []edit{
-			{"kv/replica.hideErased", "|| p.GetChains() != nil", ""},
+			{"kv/replica.hideErased", "|| p.SeesErased()", ""},
 		}},
 		{name: "erasure: a node that does not answer is not waited for", scenario: "TestErasureWaitsForANodeThatIsCutOff", edits: []edit{
 			{"cluster/erasure.askNodes", "case err != nil:", "case false:"},

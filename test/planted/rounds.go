@@ -40,7 +40,7 @@ func init() {
 			{"cluster/freeze.add", "_, _, err := s.Order.Round(ctx)", "err := ctx.Err()"},
 		}},
 		{name: "rounds: a freeze is not covered", scenario: nothingAcknowledged, edits: []edit{
-			{"cluster/freeze.add", "AwaitCover(ctx, at)", "AwaitCover(ctx, 0)"},
+			{"cluster/freeze.enforce", "AwaitCover(ctx, at)", "AwaitCover(ctx, 0)"},
 		}},
 		{name: "rounds: a read as of now needs the keepers", scenario: "TestSideWithoutKeepersReadsAndDoesNotWrite", edits: []edit{
 			{"cluster/node.instant", "err == nil && !small", "!small"}, {"cluster/node.instant", "return at, nil", "return at, err"},

@@ -8,6 +8,7 @@ import socket
 import socketserver
 import sys
 import threading
+import time
 import unittest
 from collections.abc import Callable
 from decimal import Decimal
@@ -147,6 +148,20 @@ class ClientTest(unittest.TestCase):
         db.unfreeze("inc")
         db.unpin("inc")
         self.assertEqual(list(db.freezes()), [])
+
+    def test_check_names_and_freezes_the_tag_that_breaks_it(self) -> None:
+        db, bad = self.open(), self.open(tag="careless")
+        db.add_check({"name": "py", "spans": [{"prefix": "checked/"}], "require": "value > 0", "freeze_after": 1})
+        at = bad.put("checked/1", "0")
+        while not any("frozen_at" in w for check in db.checks() for w in check["writers"]):
+            time.sleep(0.05)
+        self.assertRaisesRegex(EbbError, "check/py/careless", bad.put, "checked/2", "1")
+        self.assertEqual([(b["key"], b["at"]) for b in db.breaks("py", tag="careless")], [("checked/1", at)])
+        db.unfreeze(next(db.checks())["writers"][0]["freeze"])
+        db.clear_check("py")
+        self.assertEqual(list(db.breaks("py")), [])
+        db.remove_check("py")
+        self.assertEqual(list(db.checks()), [])
 
     def test_member_of_an_enum_stands_for_its_value(self) -> None:
         class Text(str, Enum):  # noqa: UP042 - a StrEnum would print its value

@@ -239,6 +239,29 @@ export class Ebb {
     return this.#release("/v1/freezes", name);
   }
 
+  /** Has the cluster watch that something holds. Declaring the same check again changes nothing. */
+  addCheck(check: Schemas["CheckRequest"]): Promise<Schemas["Check"]> {
+    return this.#change(post("/v1/checks", check));
+  }
+
+  checks(): AsyncGenerator<Schemas["Check"]> {
+    return this.#list("/v1/checks", {});
+  }
+
+  /** Lists what has broken a check since it was last cleared, oldest first. */
+  breaks(name: string, query: Omit<Query<"breaks">, "name"> = {}): AsyncGenerator<Schemas["Break"]> {
+    return this.#list("/v1/breaks", { name, ...query });
+  }
+
+  /** Forgets a check's breaks, which ends its alert. Its freezes stay. */
+  async clearCheck(name: string): Promise<void> {
+    await this.#change(post("/v1/checks/clear", { name }));
+  }
+
+  removeCheck(name: string): Promise<void> {
+    return this.#release("/v1/checks", name);
+  }
+
   pin(pin: Schemas["PinRequest"]): Promise<Schemas["Pin"]> {
     return this.#change(post("/v1/pins", pin));
   }

@@ -145,6 +145,25 @@ test("an incident is frozen, previewed, repaired and undone", async (t) => {
   assert.deepEqual(await all(db.freezes()), []);
 });
 
+test("a check of sums lists the transactions that do not cancel", async (t) => {
+  const [db, bad] = [open(t), open(t, { tag: "careless" })];
+  const terms = [
+    { prefix: "debit/", amount: "value" },
+    { prefix: "credit/", amount: "-value" },
+  ];
+  await db.addCheck({ name: "ts", terms });
+  await bad.put("debit/1", "0.25");
+  while ((await all(db.checks()))[0]?.state !== "broken") await new Promise((resolve) => setTimeout(resolve, 50));
+  assert.deepEqual(
+    (await all(db.breaks("ts"))).map((b) => [b.tag, b.amount]),
+    [["careless", "0.25"]],
+  );
+  await db.clearCheck("ts");
+  assert.deepEqual(await all(db.breaks("ts")), []);
+  await db.removeCheck("ts");
+  assert.deepEqual(await all(db.checks()), []);
+});
+
 test("a named feed goes on from the cursor that was saved", async (t) => {
   const db = open(t);
   await db.addFeed({ name: "mailer", spans: [{ prefix: "outbox/" }] });

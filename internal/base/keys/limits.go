@@ -306,7 +306,7 @@ func CheckOrder(writes []*pb.Write) error {
 
 // CheckPage refuses a query for a page that is malformed or past a limit.
 func CheckPage(p *pb.Page) error {
-	if err := cmp.Or(CheckSpans(p.GetSpans()), checkTime(p.GetAt()), checkAfterRewind(p)); err != nil {
+	if err := cmp.Or(CheckSpans(p.GetSpans()), checkTime(p.GetAt()), checkAfterRewind(p), checkCheckQuery(p.Check())); err != nil {
 		return err
 	}
 	switch {

@@ -14,6 +14,8 @@ const (
 	GateAbridged Gate = Version6
 	// GateCounters is declared counters. It would drop the setting, accept a write that lowers one, and set them back in a repair.
 	GateCounters Gate = Version6
+	// GateChecks: it would answer a check's query with plain versions, in which the check would find no break.
+	GateChecks Gate = Version6
 	// GateNewest opens with the newest version of this build. It is for tests and tools that wait for every feature.
 	GateNewest Gate = Version6
 	// GateFix is for fixes. It would take one's record for a rewind's, and refuse its requests.

@@ -26,7 +26,7 @@ func AggregateOf(q *pb.Page) *pb.Aggregate {
 
 // Evaluates reports whether a scan or a diff has a filter or an aggregate.
 func Evaluates(q *pb.Page) bool {
-	return q.GetRows().GetWhere() != "" || q.GetDiff().GetWhere() != "" || AggregateOf(q) != nil
+	return q.GetRows().GetWhere() != "" || q.GetDiff().GetWhere() != "" || AggregateOf(q) != nil || q.GetRows().GetCheck() != nil
 }
 
 // Measures are the numbers of a row, or of a group of rows. One that was not asked for is nil.

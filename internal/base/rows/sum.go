@@ -4,7 +4,7 @@ import "github.com/ebbkv/ebb/internal/base/pb"
 
 // Totals reports whether a query's pages are added up, and hold no list of items.
 func Totals(q *pb.Page) bool {
-	return AggregateOf(q) != nil ||
+	return AggregateOf(q) != nil || q.GetVersions().GetCheck().AddsUp() ||
 		q.GetDiff().GetSummary() || q.GetPlan().GetSummary() || q.GetActivity() != nil || q.GetChosen() != nil || q.GetVacant() != nil && q.Limit == 0
 }
 
@@ -18,6 +18,7 @@ type Sum struct {
 	chart               Chart
 	groups              Groups
 	unjudged            *pb.Unjudged
+	findings            Findings
 	// Each of summaries has under half the tags of the one before, so that no tag is merged more than a few times.
 	summaries []*pb.Summary
 	bytes     int
@@ -36,6 +37,7 @@ func (s *Sum) Add(page *pb.PageResult) {
 		AddWrites(&s.chart, b.Index, b.Tag, b.User, b.Writes, b.FirstWrite, b.LastWrite)
 	}
 	s.groups.AddTotals(page.Groups)
+	s.findings.Add(page.Findings)
 	s.unjudged = AddUnjudged(s.unjudged, page.Unjudged)
 	s.AddSummary(page.Summary)
 }
@@ -69,7 +71,7 @@ func (s *Sum) Summary() *pb.Summary { return sumOf(s.summaries...) }
 func (s *Sum) Page() *pb.PageResult {
 	page := &pb.PageResult{Count: s.count, Unattributed: s.unattributed, FirstWrite: s.firstWrite, Occupied: s.occupied, Buckets: s.chart.Buckets}
 	page.Groups, page.Unjudged, page.SwitchesSpanDelete, page.SpanDeleters = s.groups.Totals(), s.unjudged, s.switchesSpanDelete, s.spanDeleters
-	if len(s.summaries) > 0 {
+	if page.Findings = s.findings.Message(); len(s.summaries) > 0 {
 		page.Summary = s.Summary()
 	}
 	return page
@@ -78,7 +80,7 @@ func (s *Sum) Page() *pb.PageResult {
 // Bytes returns about how much memory the sum takes.
 func (s *Sum) Bytes() int {
 	const tagBytes = 160
-	bytes := s.bytes + s.chart.Bytes + s.groups.Bytes
+	bytes := s.bytes + s.chart.Bytes + s.groups.Bytes + s.findings.Bytes()
 	for _, summary := range s.summaries {
 		bytes += tagBytes * len(summary.Tags)
 	}

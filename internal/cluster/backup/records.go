@@ -8,6 +8,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/cluster/check"
 	"github.com/ebbkv/ebb/internal/cluster/freeze"
 	"github.com/ebbkv/ebb/internal/cluster/meta"
 	"github.com/ebbkv/ebb/internal/cluster/rewind"
@@ -35,7 +36,7 @@ func (c *coordinator) addRecords(m, base *pb.BackupManifest, ranges []*pb.Range)
 
 	ctx, cancel := c.rt.WithTimeout(c.ctx, recordsTimeout)
 	defer cancel()
-	export, err := c.cfg.Meta.Export(ctx, append(rewind.BackedUp(), freeze.BackedUp, meta.SkippedTotal)...)
+	export, err := c.cfg.Meta.Export(ctx, append(rewind.BackedUp(), freeze.BackedUp, check.BackedUp, meta.SkippedTotal)...)
 	if err != nil {
 		return err
 	}

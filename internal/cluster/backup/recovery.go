@@ -7,6 +7,7 @@ import (
 
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/cluster/check"
 	"github.com/ebbkv/ebb/internal/cluster/freeze"
 	"github.com/ebbkv/ebb/internal/cluster/meta"
 	"github.com/ebbkv/ebb/internal/cluster/rewind"
@@ -21,7 +22,7 @@ var errUnconfirmed = errors.New("an operator, since a recovery may have lost the
 // Readings returns the backup's records for a meta range that is being rebuilt. Those of rewinds have been set back to the time of its data.
 func (p *Plan) Readings() []meta.Reading {
 	withData := meta.SettingsReading(p.Source.At, p.Settings, p.Inheritance.Doubts)
-	exported := meta.Reading{At: p.UsersAt, Whole: append(meta.ExportedWhole(), freeze.BackedUp)}
+	exported := meta.Reading{At: p.UsersAt, Whole: append(meta.ExportedWhole(), freeze.BackedUp, check.BackedUp)}
 	for _, r := range p.Inheritance.Records {
 		to := &exported
 		for _, prefix := range rewind.BackedUp() {

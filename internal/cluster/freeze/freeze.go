@@ -58,8 +58,8 @@ func (s Service) Handle(ctx context.Context, req *pb.Request) (*pb.Response, err
 }
 
 func (s Service) add(ctx context.Context, call *pb.Call, owner string, add *pb.AddFreeze) (*pb.Freeze, error) {
-	if add.Ttl <= 0 || add.Ttl > longest.Microseconds() {
-		return nil, pb.Errorf(pb.Code_INVALID, "a freeze must last for more than no time, and at most a year")
+	if err := CheckTTL(add.Ttl); err != nil {
+		return nil, err
 	}
 	// The freeze's timestamp is to divide the writes that were acknowledged before it from those that begin after it.
 	if _, _, err := s.Order.Round(ctx); err != nil {
@@ -67,28 +67,68 @@ func (s Service) add(ctx context.Context, call *pb.Call, owner string, add *pb.A
 	}
 	f := new(pb.Freeze)
 	err := s.Meta.For(call).Once(ctx, f, func(tx *meta.Tx) error {
-		live, expired, err := read(tx)
-		if err != nil {
-			return err
-		}
-		for _, old := range expired {
-			tx.Delete(prefix + old.Name)
-		}
-		skipped, err := tx.Skipped()
-		if err != nil {
-			return err
-		}
-		next, err := added(live, owner, add, tx.Now(), &skipped)
+		next, err := Record(tx, owner, add)
 		if err == nil {
 			proto.Reset(f)
 			proto.Merge(f, next)
-			tx.PutMessage(prefix+f.Name, f)
 		}
 		return err
 	})
 	if err != nil {
 		return nil, err
 	}
+	return s.enforce(ctx, f)
+}
+
+// CheckTTL refuses a time, in microseconds, that no freeze may last.
+func CheckTTL(ttl int64) error {
+	if ttl <= 0 || ttl > longest.Microseconds() {
+		return pb.Errorf(pb.Code_INVALID, "a freeze must last for more than no time, and at most a year")
+	}
+	return nil
+}
+
+// Record is the first half of adding a freeze, for a caller that has more to commit with it. Finish is the second.
+func Record(tx *meta.Tx, owner string, add *pb.AddFreeze) (*pb.Freeze, error) {
+	live, expired, err := read(tx)
+	if err != nil {
+		return nil, err
+	}
+	for _, old := range expired {
+		tx.Delete(prefix + old.Name)
+	}
+	skipped, err := tx.Skipped()
+	if err != nil {
+		return nil, err
+	}
+	f, err := added(live, owner, add, tx.Now(), &skipped)
+	if err == nil {
+		tx.PutMessage(prefix+f.Name, f)
+	}
+	return f, err
+}
+
+// Finish puts a recorded freeze in force, and returns its Freeze.At. It may be repeated. It returns 0 if the freeze has been released or has expired.
+func (s Service) Finish(ctx context.Context, name string, added int64) (int64, error) {
+	var f *pb.Freeze
+	err := s.Meta.View(ctx, func(tx *meta.Tx) error {
+		live, _, err := read(tx)
+		f = named(live, name)
+		return err
+	})
+	if err != nil || f == nil || f.Added != added || f.Released {
+		return 0, err
+	}
+	if f.At == 0 {
+		if _, _, err = s.Order.Round(ctx); err == nil {
+			f, err = s.enforce(ctx, f)
+		}
+	}
+	return f.GetAt(), err
+}
+
+// enforce has the ranges log a recorded freeze, and notes from when it holds.
+func (s Service) enforce(ctx context.Context, f *pb.Freeze) (*pb.Freeze, error) {
 	at, err := s.log(ctx, f)
 	if err == nil {
 		err = s.Order.AwaitCover(ctx, at)

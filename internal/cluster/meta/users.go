@@ -208,3 +208,17 @@ func checkUser(u *pb.User) error {
 	}
 	return nil
 }
+
+// User returns a user's record. It is nil if there is none, or while a recovery has suspended the users.
+func (tx *Tx) User(name string) (*pb.User, error) {
+	stored, err := tx.Get(userPrefix + name)
+	if err != nil || stored.At == 0 {
+		return nil, err
+	}
+	e, err := tx.Get(settingsKey)
+	settings, undecodable := Decode[pb.Settings](e)
+	if err != nil || undecodable != nil || settings.UsersUnconfirmed {
+		return nil, cmp.Or(err, undecodable)
+	}
+	return Decode[pb.User](stored)
+}

@@ -4,7 +4,6 @@ import (
 	"context"
 
 	"github.com/ebbkv/ebb/internal/base/pb"
-	"github.com/ebbkv/ebb/internal/cluster/freeze"
 )
 
 // The requests that the transaction coordinator sees first.
@@ -87,7 +86,7 @@ func init() {
 	serveInTask[pb.Request_CountSlice](rewinds)
 
 	freezes := func(m *member, ctx context.Context, req *pb.Request) (*pb.Response, error) {
-		return freeze.Service{Meta: m.records, Router: m.router, Clock: m.clock, Order: m.rounds, Abandoned: m.policy().GetAbandoned()}.Handle(ctx, req)
+		return freezesOf(m).Handle(ctx, req)
 	}
 	serveInTask[pb.Request_AddFreeze](freezes)
 	serveInTask[pb.Request_ReleaseFreeze](freezes)

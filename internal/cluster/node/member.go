@@ -14,6 +14,7 @@ import (
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/sched"
 	"github.com/ebbkv/ebb/internal/cluster/backup"
+	"github.com/ebbkv/ebb/internal/cluster/check"
 	"github.com/ebbkv/ebb/internal/cluster/control"
 	"github.com/ebbkv/ebb/internal/cluster/epoch"
 	"github.com/ebbkv/ebb/internal/cluster/fair"
@@ -46,6 +47,7 @@ type member struct {
 	store       *store.Store
 	jobs        *rewind.Jobs
 	backups     *backup.Jobs
+	checks      *check.Service
 	recoveries  *recovery.Service
 	coordinator *txn.Coordinator
 	control     *control.Controller

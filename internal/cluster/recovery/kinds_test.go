@@ -14,7 +14,7 @@ import (
 // The tests of recoveries in cluster/node check that it does, and docs/lost-ranges.md tells the operator.
 var sources = map[string]string{
 	"the newest reading, of the nodes or the backup": `meta.settingsKey meta.doubtsKey meta.pinPrefix meta.userPrefix meta.unrestoredPrefix
-		meta.auditEntryPrefix meta.auditCallPrefix meta.recoveryPrefix rewind.spansPrefix rewind.tokenPrefix rewind.listRecordPrefix rewind.listPiecePrefix`,
+		meta.auditEntryPrefix meta.auditCallPrefix meta.recoveryPrefix rewind.spansPrefix rewind.tokenPrefix rewind.listRecordPrefix rewind.listPiecePrefix check.BackedUp`,
 	"all that any source has": `meta.nodePrefix meta.epochKey meta.erasedKey meta.erasurePrefix meta.horizonKey meta.nextRangeKey meta.skippedKey
 		freeze.BackedUp rewind.jobPrefix rewind.lastIDKey`,
 	"an operator, who is asked":          `backup.usedPrefix backup.jobPrefix meta.feedPrefix`,
@@ -22,7 +22,7 @@ var sources = map[string]string{
 	"nobody: its work is done again, or its user is told that it has gone": `backup.checkpointPrefix backup.restorePrefix backup.beats backup.holdPrefix backup.expiredPrefix
 		meta.hidingWaitsKey meta.purgingWaitsKey meta.confirmedKey meta.tickedKey meta.restoreKey meta.receiptPrefix meta.receiptFloorKey
 		rewind.beats rewind.priorityPrefix rewind.ticketPrefix node.formTicketPrefix rewind.lastPiecesPrefix rewind.uploadPrefix rewind.piecePrefix rewind.activePrefix
-		rewind.previewEntryPrefix rewind.previewPrefix fix.draftRecordPrefix fix.draftPiecePrefix fix.draftOutcomePrefix`,
+		rewind.previewEntryPrefix rewind.previewPrefix fix.draftRecordPrefix fix.draftPiecePrefix fix.draftOutcomePrefix check.progressPrefix`,
 	"it names no kind of record": `meta.clusterPrefix meta.windowPrefix meta.auditPrefix meta.FeedPinPrefix meta.RewindPinPrefix meta.shortKey backup.splitPrefix`,
 }
 

@@ -10,6 +10,7 @@ import (
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/sched"
 	"github.com/ebbkv/ebb/internal/cluster/backup"
+	"github.com/ebbkv/ebb/internal/cluster/check"
 	"github.com/ebbkv/ebb/internal/cluster/freeze"
 	"github.com/ebbkv/ebb/internal/cluster/meta"
 	"github.com/ebbkv/ebb/internal/cluster/rewind"
@@ -86,7 +87,7 @@ func (s *Service) rebuildMeta(ctx context.Context, from *pb.RebuildMeta) error {
 	}
 	s.Logger.Warn("rebuilding the meta range", "from", from.Recovery.Meta.Source.String(), "nodes", from.Range.Voters())
 	s.Clock.Forward(from.Recovery.At)
-	reads := append(slices.Concat(meta.RebuildingReads(), rewind.RebuildingReads()), freeze.BackedUp)
+	reads := append(slices.Concat(meta.RebuildingReads(), rewind.RebuildingReads()), freeze.BackedUp, check.BackedUp)
 	return s.Store.RebuildMeta(from.Range, from.Term, reads, func(records []*pb.MetaRecord) ([]*pb.Write, error) {
 		b := meta.Rebuild(records, from.SurvivorAt, readings)
 		b.Wall = s.Runtime.Wall()

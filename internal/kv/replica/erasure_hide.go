@@ -9,7 +9,7 @@ import (
 
 // Erased keys keep their versions until those have left the retention window, because a repair must see all of a transaction's
 // writes to take it back whole. Until then rewinds and span deletes treat them as any others. But no request may name one,
-// and the only query that sees them is a planner's, which only a node may send.
+// and only a node may send a query that sees them.
 
 // hides is all that an ordinary request pays in a cluster without erasures.
 func (er *Eraser) hides() bool {
@@ -95,7 +95,7 @@ func (er *Eraser) refuseErasedTxn(t *pb.Txn) (err error) {
 
 // hideErased takes the erased keys out of a page, which may leave it no spans. It returns those that its answer must name.
 func (er *Eraser) hideErased(p *pb.Page) (erased []*pb.Span) {
-	if !er.hides() || p.GetChains() != nil {
+	if !er.hides() || p.SeesErased() {
 		return nil
 	}
 	if plan := p.GetPlan(); len(plan.GetPremises().GetAbout()) > 0 { // a version keeps the conditions that its transaction had on other keys

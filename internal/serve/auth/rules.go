@@ -69,11 +69,11 @@ func init() {
 	allow[pb.Request_ListUsers](rule{check: admin})
 }
 
-// ruleFor returns the rule for a request, unless only a node may send it. That includes a page for a planner, which sees erased keys,
+// ruleFor returns the rule for a request, unless only a node may send it. That includes a page for a planner or a check,
 // and a transaction with a fix's tag.
 func ruleFor(req *pb.Request) (r rule, ok bool) {
 	r = rules.For(req)
-	return r, r.check != nil && kinds.Of(req).Sender != kinds.NodesOnly && !req.Meta && req.GetPage().GetChains() == nil &&
+	return r, r.check != nil && kinds.Of(req).Sender != kinds.NodesOnly && !req.Meta && !req.GetPage().SeesErased() && req.GetPage().Check() == nil &&
 		pb.FixOfTag(req.GetTxn().GetTag()) == 0
 }
 

@@ -168,6 +168,7 @@ func keyed(spans []*pb.Span) map[*pb.Request][]pb.Grant_Right {
 		request(&pb.Page{Spans: spans, Query: new(pb.Page_Plan)}):                                                    historians,
 		request(&pb.Page{Spans: spans, Query: new(pb.Page_Activity)}):                                                historians,
 		request(&pb.Page{Spans: spans, Query: new(pb.Page_Versions)}):                                                historians,
+		request(&pb.AddCheck{Check: &pb.Check{Spans: spans}}):                                                        historians,
 		request(&pb.AddFeed{Spans: spans}):                                                                           historians,
 		request(&pb.PutPin{Pin: &pb.Pin{Name: "new", Spans: spans}}):                                                 historians,
 		request(&pb.PreviewRewind{Spans: spans}):                                                                     historians,
@@ -246,7 +247,7 @@ func TestUnboundedAndMalformedSpansAreNotWithinAPrefix(t *testing.T) {
 // This fails when an operation is added, until it has both a rule and a place here.
 func TestEveryOperationHasARule(t *testing.T) {
 	forAnyUser := []string{"hello", "lookup", "now", "get_policy", "get_preview", "drop_pin", "list_rewinds", "list_freezes", "release_freeze", "get_clocks", "find_leader", "renew", "cancel_txn", "cancel_instant",
-		"list_erasures", "list_feeds", "remove_feed", "claim_feed", "save_feed"}
+		"list_erasures", "list_feeds", "remove_feed", "claim_feed", "save_feed", "list_checks", "list_breaks", "clear_check", "remove_check"}
 	onKeys := map[reflect.Type]bool{reflect.TypeFor[*pb.Request_GetRewind](): true, reflect.TypeFor[*pb.Request_GetLeftKeys](): true}
 	for _, requests := range []map[*pb.Request][]pb.Grant_Right{keyed(prefixes("a/")), ofJob(1)} {
 		for req := range requests {

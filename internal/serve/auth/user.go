@@ -15,7 +15,7 @@ import (
 
 // Root is the administrator whose token comes with the certificates. It needs no record in the
 // cluster, so it can start one, and works while the meta range is down.
-const Root = "root"
+const Root = keys.RootUser
 
 // User is a caller and its rights at one moment. It is immutable.
 type User struct {

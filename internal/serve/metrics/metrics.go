@@ -30,6 +30,7 @@ type State struct {
 	Cluster     *pb.Status     // only on the meta range's leader
 	Feeds       *pb.FeedList   // likewise
 	Backups     *pb.BackupJobs // likewise
+	Checks      *pb.CheckList  // likewise
 	Connections int64
 	HeldBytes   int64
 	Refused     uint64
@@ -74,6 +75,7 @@ func (read collector) Collect(metrics chan<- prometheus.Metric) {
 		out.cluster(s.Cluster)
 	}
 	out.backups(s.Backups)
+	out.checks(s.Checks)
 	for _, f := range s.Feeds.GetFeeds() {
 		out.add("cluster_feed_lag_seconds", "How far a named feed's slowest saved cursor trails the clock.", seconds(max(s.Feeds.At-f.Resolved, 0)), "feed", f.Name)
 		out.add("cluster_feed_max_lag_seconds", "The lag past which a named feed stops holding history.", seconds(f.MaxLag), "feed", f.Name)

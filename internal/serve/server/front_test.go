@@ -54,6 +54,8 @@ func (stubNode) Handle(req *pb.Request, done func(*pb.Response)) {
 		resp.Result = &pb.Response_Lookup{Lookup: &pb.LookupResult{Cluster: 1, Meta: &pb.Route{Leader: 1}, Retention: 1}}
 	case *pb.Request_GetStatus:
 		resp.Result = &pb.Response_Status{Status: new(pb.Status)}
+	case *pb.Request_ListChecks:
+		resp.Result = &pb.Response_Checks{Checks: &pb.CheckList{Checks: []*pb.CheckStatus{{Check: &pb.Check{Name: "tax"}}}}}
 	case *pb.Request_ListFeeds:
 		resp.Result = &pb.Response_Feeds{Feeds: &pb.FeedList{Feeds: []*pb.Feed{{Name: "warehouse"}}}}
 	case *pb.Request_ListBackupJobs:
@@ -253,6 +255,8 @@ func TestEveryRouteRefusesWhoItShould(t *testing.T) {
 		"GET /console/rewinds/{id}/progress": users,
 		"POST /console/rewinds/{id}/cancel":  users,
 		"GET /console/rewind/transactions":   users,
+		"GET /console/checks":                users,
+		"POST /console/checks/clear":         users,
 		"GET /console/freezes":               users,
 		"POST /console/freezes":              users,
 		"POST /console/freezes/release":      users,

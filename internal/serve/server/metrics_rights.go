@@ -9,7 +9,7 @@ import (
 	"github.com/ebbkv/ebb/internal/serve/metrics"
 )
 
-// serveMetrics names feeds and backups only to an administrator. Anyone else gets the same series by number, so that alerts need no right.
+// serveMetrics names feeds, backups, checks and tags only to an administrator. Anyone else gets the same series by number, so that alerts need no right.
 func (f *front) serveMetrics() http.Handler {
 	named := metrics.Handler(f.measure)
 	numbered := metrics.Handler(func(ctx context.Context) metrics.State {
@@ -19,6 +19,12 @@ func (f *front) serveMetrics() http.Handler {
 		}
 		for i, job := range state.Backups.GetJobs() {
 			job.Url = fmt.Sprint("#", i+1)
+		}
+		for i, c := range state.Checks.GetChecks() {
+			c.Check.Name = fmt.Sprint("#", i+1)
+			for _, w := range c.Progress.GetWriters() {
+				w.Tally.Tag = "#"
+			}
 		}
 		return state
 	})

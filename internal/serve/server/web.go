@@ -171,6 +171,7 @@ func (f *front) measure(ctx context.Context) metrics.State {
 		state.Cluster = f.ask(ctx, &pb.Request{Op: &pb.Request_GetStatus{GetStatus: new(pb.GetStatus)}}).GetStatus()
 		state.Backups = f.ask(ctx, &pb.Request{Op: &pb.Request_ListBackupJobs{ListBackupJobs: new(pb.ListBackupJobs)}}).GetBackupJobs()
 		state.Feeds = f.ask(ctx, &pb.Request{Op: &pb.Request_ListFeeds{ListFeeds: new(pb.ListFeeds)}}).GetFeeds()
+		state.Checks = f.ask(ctx, &pb.Request{Op: &pb.Request_ListChecks{ListChecks: new(pb.ListChecks)}}).GetChecks()
 	}
 	return state
 }

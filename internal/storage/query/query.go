@@ -59,6 +59,9 @@ func Run(r *mvcc.Reader, request *pb.Page, l Limits) (*pb.PageResult, error) {
 	}
 	r.AbridgeAfter(l.LongChain)
 	p := &page{Limits: l, reader: r, request: request, result: &pb.PageResult{At: request.At}}
+	if q := request.Check(); q != nil {
+		return p.check(q)
+	}
 	var err error
 	switch q := request.Query.(type) {
 	case *pb.Page_Rows:

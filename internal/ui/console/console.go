@@ -92,6 +92,8 @@ func Routes(connect Connect) []Route {
 		{"GET /console/freezes", c.handler(page{"freezes", "Freezes", "freezes", (*visit).freezes})},
 		{"POST /console/freezes", c.handler(page{"freezes", "Freezes", "freezes", (*visit).freeze})},
 		{"POST /console/freezes/release", c.handler(page{"refusal", "Release a freeze", "freezes", (*visit).unfreeze})},
+		{"GET /console/checks", c.handler(page{"checks", "Checks", "checks", (*visit).checks})},
+		{"POST /console/checks/clear", c.handler(page{"refusal", "Clear a check", "checks", (*visit).clearCheck})},
 		{"GET /console/health", c.handler(page{"health", "Health", "health", (*visit).health})},
 		{"GET /console/static/{file}", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			http.ServeFileFS(w, r, files, path.Join("static", path.Base(r.PathValue("file"))))

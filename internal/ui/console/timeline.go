@@ -37,9 +37,11 @@ type chart struct {
 	Columns    []column
 	Ticks      []tick
 	Marks      []mark
+	Breakers   []breaker
 	// MoreMarks, if the search for marks was cut short, is where the log goes on.
 	MoreMarks   *link
 	Unmarked    error
+	Unchecked   error
 	Picked      *column
 	Here, Zooms link
 	// Uncounted says that the writes before the chart could not be counted.
@@ -135,7 +137,9 @@ func (v *visit) showChart() error {
 			c.Expired = err == nil && at[2] < policy.Earliest(v.now)
 		}
 		// The data can be read while the log cannot, and then the chart is still of use.
-		c.Unmarked = v.markRewinds(c, spans)
+		if c.Unmarked = v.markRewinds(c, spans); c.Unmarked == nil {
+			c.Unchecked = v.markBreaks(c, spans)
+		}
 		spreadCircles(c.Marks)
 		return c, nil
 	})

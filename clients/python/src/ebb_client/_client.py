@@ -199,6 +199,24 @@ class Ebb:
     def unfreeze(self, name: str) -> None:
         self._release("/v1/freezes", name)
 
+    def add_check(self, check: schema.CheckRequest) -> schema.Check:
+        """Have the cluster watch that something holds. Declaring the same check again changes nothing."""
+        return cast(schema.Check, self._change("/v1/checks", check))
+
+    def checks(self) -> Iterator[schema.Check]:
+        return self._list("/v1/checks", {})
+
+    def breaks(self, name: str, **query: Unpack[queries.Breaks]) -> Iterator[schema.Break]:
+        """List what has broken a check since it was last cleared, oldest first."""
+        return self._list("/v1/breaks", {"name": name, **query})
+
+    def clear_check(self, name: str) -> None:
+        """Forget a check's breaks, which ends its alert. Its freezes stay."""
+        self._change("/v1/checks/clear", {"name": name})
+
+    def remove_check(self, name: str) -> None:
+        self._release("/v1/checks", name)
+
     def pin(self, pin: schema.PinRequest) -> schema.Pin:
         return cast(schema.Pin, self._change("/v1/pins", pin))
 

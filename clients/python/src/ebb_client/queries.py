@@ -43,6 +43,13 @@ class AuditLog(TypedDict, total=False):
     changes_only: bool
 
 
+class Breaks(TypedDict, total=False):
+    tag: str
+    untagged: bool
+    since: str
+    until: str
+
+
 class Transactions(Diff, total=False):
     only_tags: list[str]
     tag_prefixes: list[str]

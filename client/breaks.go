@@ -1,0 +1,90 @@
+package client
+
+import (
+	"context"
+	"iter"
+
+	"github.com/ebbkv/ebb/internal/base/keys"
+	"github.com/ebbkv/ebb/internal/base/pb"
+)
+
+// Break is a write that broke a row, or else a transaction whose amounts did not cancel in a group.
+type Break struct {
+	At Timestamp
+	// Transaction is not given for a rewind, or a batch of unrelated writes.
+	Transaction TransactionID
+	Tag, User   string
+	// Key is the row's. Reason says why it could not be judged, and is empty if it just failed.
+	Key    []byte
+	Reason string
+	// Group is in JSON, and Amount is what the transaction added to its sum, as an exact decimal.
+	Group, Amount string
+
+	commit pb.CommitKey
+}
+
+// Cursor returns the BreakOptions.After with which a listing goes on after b.
+func (b Break) Cursor() []byte {
+	cursor, _ := (&pb.Break{At: b.commit.At, Client: b.commit.Client, Sequence: b.commit.Sequence, Key: b.Key, Group: b.Group}).MarshalVT() // it cannot fail
+	return cursor
+}
+
+// BreakOptions selects some of a check's breaks.
+type BreakOptions struct {
+	// Tag, if set, leaves only that tag's. Untagged leaves only those without one.
+	Tag      string
+	Untagged bool
+	// From and Until, if set, leave only those after the one and up to the other. After takes the place of From.
+	From, Until Timestamp
+	After       []byte
+	// Limit is the most to list, if it is not 0.
+	Limit int
+}
+
+func (o BreakOptions) request(name string) (*pb.ListBreaks, error) {
+	q := &pb.ListBreaks{Name: name, Until: o.Until.wire(), After: &pb.Break{At: o.From.wire() + 1}, Limit: uint32(min(o.Limit, keys.MaxBreaksInPage))}
+	if o.Tag != "" || o.Untagged {
+		q.Tag = &o.Tag
+	}
+	if o.After != nil {
+		q.After = new(pb.Break)
+	}
+	switch {
+	case o.Tag != "" && o.Untagged:
+		return nil, errorf(ErrInvalid, "list the breaks of one tag, or those without a tag, and not both")
+	case o.Limit < 0 || o.From.wire() < 0 || q.Until < 0:
+		return nil, errorf(ErrInvalid, "a limit or a time is negative")
+	case o.After != nil && q.After.UnmarshalVT(o.After) != nil:
+		return nil, errorf(ErrInvalid, "the cursor is not that of a break")
+	}
+	return q, nil
+}
+
+// Breaks lists a check's breaks since it was last cleared, oldest first. For sums it also lists the mends.
+//
+// They are worked out again from the history, so it leaves out those that wrote erased keys, and it fails with ErrTooOld once the first has left the window.
+func (cs Checks) Breaks(ctx context.Context, name string, opts BreakOptions) iter.Seq2[Break, error] {
+	return func(yield func(Break, error) bool) {
+		q, err := opts.request(name)
+		if err == nil && q.Until == 0 { // so that the listing ends, even while breaks keep coming
+			var c Check
+			c, err = cs.Get(ctx, name)
+			q.Until = int64(c.Checked)
+		}
+		for listed := 0; err == nil && q.After != nil; {
+			var resp *pb.Response
+			resp, err = cs.c.ask(ctx, &pb.Request{Op: &pb.Request_ListBreaks{ListBreaks: q}})
+			for _, b := range resp.GetBreaks().GetBreaks() {
+				found := Break{Timestamp(b.At), transactionID(b.At, b.Transaction), b.Tag, b.User, b.Key, b.Reason, b.Group, b.Amount, b.Commit()}
+				if listed++; !yield(found, nil) || listed == opts.Limit {
+					return
+				}
+			}
+			q = q.CloneVT()
+			q.After = resp.GetBreaks().GetNext()
+		}
+		if err != nil {
+			yield(Break{}, err)
+		}
+	}
+}

@@ -1,0 +1,122 @@
+package console
+
+import (
+	"fmt"
+
+	"github.com/ebbkv/ebb/client"
+	"github.com/ebbkv/ebb/internal/base/text"
+	"github.com/ebbkv/ebb/internal/ui/view"
+)
+
+// shownBreaks is how many of a check's breaks its page lists.
+const shownBreaks = 50
+
+type checkCard struct {
+	Name, State, Rule, Freezes, Existing string
+	Checked                              *moment
+	Problems                             []string
+	Writers                              []breaker
+	Breaks                               link
+	// Clear is nil unless there is something to clear, and the user may rewind the check's keys.
+	Clear *link
+}
+
+// breaker is one writer of one check.
+type breaker struct {
+	client.CheckWriter
+	Check              string
+	Page, Repair       link
+	Since, Until, Held *moment
+	// X is the place of its first break on a chart.
+	X float64
+}
+
+func (v *visit) breaker(c client.Check, w client.CheckWriter) breaker {
+	b := breaker{CheckWriter: w, Check: c.Name, Page: v.Link("checks").With("name", text.Value(c.Name)), Since: v.moment(w.First), Until: v.moment(w.Last), Held: v.moment(w.FrozenAt)}
+	if b.Repair = planLink(w.Choice()); view.RepairOfWriter(w) != 0 {
+		b.Repair = v.Link(fmt.Sprint("rewinds/", view.RepairOfWriter(w)))
+	}
+	return b
+}
+
+// checks shows every check, or the one that is named together with its first breaks.
+func (v *visit) checks() error {
+	name, err := v.bytes("name")
+	if err != nil {
+		return err
+	}
+	all := make([]client.Check, 1)
+	if len(name) == 0 {
+		all, err = client.ChecksOf(v.db).List(v.ctx)
+	} else {
+		all[0], err = client.ChecksOf(v.db).Get(v.ctx, string(name))
+	}
+	if err != nil {
+		return err
+	}
+	cards := make([]checkCard, len(all))
+	for i, c := range all {
+		cards[i] = v.checkCard(c)
+	}
+	if err := v.add("checkList", cards); err != nil || len(name) == 0 || len(all[0].Writers) == 0 {
+		return err
+	}
+	return v.section("breakList", "Listing the breaks", func() (any, error) { return v.firstBreaks(all[0]) })
+}
+
+func (v *visit) checkCard(c client.Check) checkCard {
+	card := checkCard{
+		Name: c.Name, State: view.CheckState(c), Rule: view.CheckRule(c), Freezes: view.CheckFreezing(c), Existing: view.CheckExisting(c),
+		Checked: v.moment(c.Checked), Problems: view.CheckProblems(c, v.show), Breaks: v.Link("checks").With("name", text.Value(c.Name)),
+	}
+	for _, w := range c.Writers {
+		card.Writers = append(card.Writers, v.breaker(c, w))
+	}
+	if (len(c.Writers) > 0 || c.SkippedUntil != 0) && v.mayRewind(c.Spans) {
+		card.Clear = new(card.Breaks.To("checks/clear"))
+	}
+	return card
+}
+
+type breakRow struct {
+	client.Break
+	When *moment
+	What string
+}
+
+func (v *visit) firstBreaks(c client.Check) (any, error) {
+	var rows []breakRow
+	for b, err := range client.ChecksOf(v.db).Breaks(v.ctx, c.Name, client.BreakOptions{Until: c.Checked, Limit: shownBreaks}) {
+		if err != nil {
+			return nil, err
+		}
+		rows = append(rows, breakRow{b, v.moment(b.At), view.BreakWords(b)})
+	}
+	return map[string]any{"Rows": rows, "More": len(rows) == shownBreaks}, nil
+}
+
+func (v *visit) clearCheck() error {
+	name, err := v.bytes("name")
+	if err == nil {
+		err = client.ChecksOf(v.db).Clear(v.ctx, string(name))
+	}
+	if err == nil {
+		v.redirect(v.Link("checks"))
+	}
+	return err
+}
+
+// markBreaks marks the writers that broke a check of the chart's keys in its time.
+func (v *visit) markBreaks(c *chart, spans []client.Span) error {
+	checks, err := client.ChecksOf(v.db).List(v.ctx)
+	for _, check := range checks {
+		for _, w := range view.Breakers(check) {
+			if w.Last > c.From.At && w.First <= c.To.At && view.Meet(check.Spans, spans) && len(c.Breakers) < shownMarks {
+				b := v.breaker(check, w)
+				b.X = c.place(max(w.First, c.From.At))
+				c.Breakers = append(c.Breakers, b)
+			}
+		}
+	}
+	return err
+}
