@@ -2153,9 +2153,11 @@ type RowsQuery struct {
 	KeysOnly  bool                   `protobuf:"varint,2,opt,name=keys_only,json=keysOnly,proto3" json:"keys_only,omitempty"`
 	CountOnly bool                   `protobuf:"varint,3,opt,name=count_only,json=countOnly,proto3" json:"count_only,omitempty"`
 	// If set, only the rows for which this is true. It is CEL, over key and value.
-	Where         string       `protobuf:"bytes,160,opt,name=where,proto3" json:"where,omitempty"`
-	Aggregate     *Aggregate   `protobuf:"bytes,161,opt,name=aggregate,proto3" json:"aggregate,omitempty"`
-	AfterRewind   *AfterRewind `protobuf:"bytes,400,opt,name=after_rewind,json=afterRewind,proto3" json:"after_rewind,omitempty"`
+	Where       string       `protobuf:"bytes,160,opt,name=where,proto3" json:"where,omitempty"`
+	Aggregate   *Aggregate   `protobuf:"bytes,161,opt,name=aggregate,proto3" json:"aggregate,omitempty"`
+	AfterRewind *AfterRewind `protobuf:"bytes,400,opt,name=after_rewind,json=afterRewind,proto3" json:"after_rewind,omitempty"`
+	// Judges the rows in place of listing them. It takes no other option.
+	Check         *CheckQuery `protobuf:"bytes,1900,opt,name=check,proto3" json:"check,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2228,6 +2230,13 @@ func (x *RowsQuery) GetAggregate() *Aggregate {
 func (x *RowsQuery) GetAfterRewind() *AfterRewind {
 	if x != nil {
 		return x.AfterRewind
+	}
+	return nil
+}
+
+func (x *RowsQuery) GetCheck() *CheckQuery {
+	if x != nil {
+		return x.Check
 	}
 	return nil
 }
@@ -3441,8 +3450,10 @@ type PageResult struct {
 	// With VersionsQuery.only_locked: the keys that have long been locked against reads, or as many as fit.
 	Locked []*Span `protobuf:"bytes,940,rep,name=locked,proto3" json:"locked,omitempty"`
 	// For a FixQuery, and how many rows match and have the values to be set already.
-	FixKeys       []*FixKey `protobuf:"bytes,1100,rep,name=fix_keys,json=fixKeys,proto3" json:"fix_keys,omitempty"`
-	FixUnchanged  uint64    `protobuf:"varint,1101,opt,name=fix_unchanged,json=fixUnchanged,proto3" json:"fix_unchanged,omitempty"`
+	FixKeys      []*FixKey `protobuf:"bytes,1100,rep,name=fix_keys,json=fixKeys,proto3" json:"fix_keys,omitempty"`
+	FixUnchanged uint64    `protobuf:"varint,1101,opt,name=fix_unchanged,json=fixUnchanged,proto3" json:"fix_unchanged,omitempty"`
+	// For a CheckQuery, unless it found nothing. count is then how many versions or rows were judged.
+	Findings      *CheckFindings `protobuf:"bytes,1900,opt,name=findings,proto3" json:"findings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3699,6 +3710,13 @@ func (x *PageResult) GetFixUnchanged() uint64 {
 		return x.FixUnchanged
 	}
 	return 0
+}
+
+func (x *PageResult) GetFindings() *CheckFindings {
+	if x != nil {
+		return x.Findings
+	}
+	return nil
 }
 
 // Change is one key of a diff or a plan. In a plan, before is what the key holds and after is what it gets.
@@ -4639,7 +4657,7 @@ var File_data_proto protoreflect.FileDescriptor
 const file_data_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"data.proto\x12\x06ebb.v1\x1a\x0ecounters.proto\x1a\ffilter.proto\x1a\tfix.proto\x1a\x11idempotency.proto\x1a\vquery.proto\x1a\n" +
+	"data.proto\x12\x06ebb.v1\x1a\x11check_query.proto\x1a\x0ecounters.proto\x1a\ffilter.proto\x1a\tfix.proto\x1a\x11idempotency.proto\x1a\vquery.proto\x1a\n" +
 	"rule.proto\x1a\x0eversions.proto\".\n" +
 	"\x04Span\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
@@ -4802,7 +4820,7 @@ const file_data_proto_rawDesc = "" +
 	"\twrites_in\x18\xa0\x01 \x01(\v2\x15.ebb.v1.WritesInQueryH\x00R\bwritesIn\x124\n" +
 	"\bversions\x18\xc8\x01 \x01(\v2\x15.ebb.v1.VersionsQueryH\x00R\bversions\x12%\n" +
 	"\x03fix\x18\xcc\b \x01(\v2\x10.ebb.v1.FixQueryH\x00R\x03fixB\a\n" +
-	"\x05query\"\xe3\x01\n" +
+	"\x05query\"\x8e\x02\n" +
 	"\tRowsQuery\x12\x18\n" +
 	"\areverse\x18\x01 \x01(\bR\areverse\x12\x1b\n" +
 	"\tkeys_only\x18\x02 \x01(\bR\bkeysOnly\x12\x1d\n" +
@@ -4810,7 +4828,8 @@ const file_data_proto_rawDesc = "" +
 	"count_only\x18\x03 \x01(\bR\tcountOnly\x12\x15\n" +
 	"\x05where\x18\xa0\x01 \x01(\tR\x05where\x120\n" +
 	"\taggregate\x18\xa1\x01 \x01(\v2\x11.ebb.v1.AggregateR\taggregate\x127\n" +
-	"\fafter_rewind\x18\x90\x03 \x01(\v2\x13.ebb.v1.AfterRewindR\vafterRewind\"O\n" +
+	"\fafter_rewind\x18\x90\x03 \x01(\v2\x13.ebb.v1.AfterRewindR\vafterRewind\x12)\n" +
+	"\x05check\x18\xec\x0e \x01(\v2\x12.ebb.v1.CheckQueryR\x05check\"O\n" +
 	"\fHistoryQuery\x12\x1a\n" +
 	"\bearliest\x18\x01 \x01(\x03R\bearliest\x12#\n" +
 	"\ftransactions\x18\xa0\x01 \x01(\bR\ftransactions\"\xbb\x01\n" +
@@ -4922,7 +4941,8 @@ const file_data_proto_rawDesc = "" +
 	"\x05width\x18\x02 \x01(\x03R\x05width\x12\x10\n" +
 	"\x03job\x18\x03 \x01(\x04R\x03job\x12\x18\n" +
 	"\aattempt\x18\x04 \x01(\x04R\aattempt\x12!\n" +
-	"\fspan_deletes\x18\x05 \x01(\bR\vspanDeletes\"\xd3\t\n" +
+	"\fspan_deletes\x18\x05 \x01(\bR\vspanDeletes\"\x87\n" +
+	"\n" +
 	"\n" +
 	"PageResult\x12\x0e\n" +
 	"\x02at\x18\x01 \x01(\x03R\x02at\x12\x12\n" +
@@ -4957,7 +4977,8 @@ const file_data_proto_rawDesc = "" +
 	"\x06erased\x18\x88\x04 \x03(\v2\f.ebb.v1.SpanR\x06erased\x12%\n" +
 	"\x06locked\x18\xac\a \x03(\v2\f.ebb.v1.SpanR\x06locked\x12*\n" +
 	"\bfix_keys\x18\xcc\b \x03(\v2\x0e.ebb.v1.FixKeyR\afixKeys\x12$\n" +
-	"\rfix_unchanged\x18\xcd\b \x01(\x04R\ffixUnchanged\"\x98\x03\n" +
+	"\rfix_unchanged\x18\xcd\b \x01(\x04R\ffixUnchanged\x122\n" +
+	"\bfindings\x18\xec\x0e \x01(\v2\x15.ebb.v1.CheckFindingsR\bfindings\"\x98\x03\n" +
 	"\x06Change\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12'\n" +
 	"\x06before\x18\x02 \x01(\v2\x0f.ebb.v1.VersionR\x06before\x12%\n" +
@@ -5149,17 +5170,19 @@ var file_data_proto_goTypes = []any{
 	(*VersionsQuery)(nil),     // 50: ebb.v1.VersionsQuery
 	(*FixQuery)(nil),          // 51: ebb.v1.FixQuery
 	(*Aggregate)(nil),         // 52: ebb.v1.Aggregate
-	(*Rule)(nil),              // 53: ebb.v1.Rule
-	(*Exceptions)(nil),        // 54: ebb.v1.Exceptions
-	(*Filter)(nil),            // 55: ebb.v1.Filter
-	(*GroupTotal)(nil),        // 56: ebb.v1.GroupTotal
-	(*Unjudged)(nil),          // 57: ebb.v1.Unjudged
-	(*LoweredNumber)(nil),     // 58: ebb.v1.LoweredNumber
-	(*VersionsResult)(nil),    // 59: ebb.v1.VersionsResult
-	(*FixKey)(nil),            // 60: ebb.v1.FixKey
-	(*FixConflict)(nil),       // 61: ebb.v1.FixConflict
-	(*TransactionList)(nil),   // 62: ebb.v1.TransactionList
-	(*Fix)(nil),               // 63: ebb.v1.Fix
+	(*CheckQuery)(nil),        // 53: ebb.v1.CheckQuery
+	(*Rule)(nil),              // 54: ebb.v1.Rule
+	(*Exceptions)(nil),        // 55: ebb.v1.Exceptions
+	(*Filter)(nil),            // 56: ebb.v1.Filter
+	(*GroupTotal)(nil),        // 57: ebb.v1.GroupTotal
+	(*Unjudged)(nil),          // 58: ebb.v1.Unjudged
+	(*LoweredNumber)(nil),     // 59: ebb.v1.LoweredNumber
+	(*VersionsResult)(nil),    // 60: ebb.v1.VersionsResult
+	(*FixKey)(nil),            // 61: ebb.v1.FixKey
+	(*CheckFindings)(nil),     // 62: ebb.v1.CheckFindings
+	(*FixConflict)(nil),       // 63: ebb.v1.FixConflict
+	(*TransactionList)(nil),   // 64: ebb.v1.TransactionList
+	(*Fix)(nil),               // 65: ebb.v1.Fix
 }
 var file_data_proto_depIdxs = []int32{
 	6,  // 0: ebb.v1.Range.span:type_name -> ebb.v1.Span
@@ -5195,59 +5218,61 @@ var file_data_proto_depIdxs = []int32{
 	51, // 30: ebb.v1.Page.fix:type_name -> ebb.v1.FixQuery
 	52, // 31: ebb.v1.RowsQuery.aggregate:type_name -> ebb.v1.Aggregate
 	44, // 32: ebb.v1.RowsQuery.after_rewind:type_name -> ebb.v1.AfterRewind
-	52, // 33: ebb.v1.DiffQuery.aggregate:type_name -> ebb.v1.Aggregate
-	44, // 34: ebb.v1.DiffQuery.after_rewind:type_name -> ebb.v1.AfterRewind
-	53, // 35: ebb.v1.PlanQuery.rule:type_name -> ebb.v1.Rule
-	54, // 36: ebb.v1.PlanQuery.exceptions:type_name -> ebb.v1.Exceptions
-	28, // 37: ebb.v1.PlanQuery.writes:type_name -> ebb.v1.WritesQuery
-	4,  // 38: ebb.v1.PlanQuery.format1:type_name -> ebb.v1.PlanQuery.Format1
-	46, // 39: ebb.v1.PlanQuery.premises:type_name -> ebb.v1.PremisesQuery
-	44, // 40: ebb.v1.PlanQuery.after_rewind:type_name -> ebb.v1.AfterRewind
-	55, // 41: ebb.v1.WritesInQuery.filter:type_name -> ebb.v1.Filter
-	55, // 42: ebb.v1.ChosenQuery.filter:type_name -> ebb.v1.Filter
-	53, // 43: ebb.v1.ChainsQuery.rule:type_name -> ebb.v1.Rule
-	12, // 44: ebb.v1.PageResult.versions:type_name -> ebb.v1.Version
-	37, // 45: ebb.v1.PageResult.changes:type_name -> ebb.v1.Change
-	41, // 46: ebb.v1.PageResult.summary:type_name -> ebb.v1.Summary
-	43, // 47: ebb.v1.PageResult.buckets:type_name -> ebb.v1.Bucket
-	38, // 48: ebb.v1.PageResult.writes:type_name -> ebb.v1.ListedWrite
-	34, // 49: ebb.v1.PageResult.census:type_name -> ebb.v1.Census
-	33, // 50: ebb.v1.PageResult.undated:type_name -> ebb.v1.Undated
-	56, // 51: ebb.v1.PageResult.groups:type_name -> ebb.v1.GroupTotal
-	57, // 52: ebb.v1.PageResult.unjudged:type_name -> ebb.v1.Unjudged
-	40, // 53: ebb.v1.PageResult.trends:type_name -> ebb.v1.Trend
-	58, // 54: ebb.v1.PageResult.lowered_numbers:type_name -> ebb.v1.LoweredNumber
-	59, // 55: ebb.v1.PageResult.key_versions:type_name -> ebb.v1.VersionsResult
-	47, // 56: ebb.v1.PageResult.premises:type_name -> ebb.v1.Premise
-	6,  // 57: ebb.v1.PageResult.erased:type_name -> ebb.v1.Span
-	6,  // 58: ebb.v1.PageResult.locked:type_name -> ebb.v1.Span
-	60, // 59: ebb.v1.PageResult.fix_keys:type_name -> ebb.v1.FixKey
-	12, // 60: ebb.v1.Change.before:type_name -> ebb.v1.Version
-	12, // 61: ebb.v1.Change.after:type_name -> ebb.v1.Version
-	12, // 62: ebb.v1.Change.discarded:type_name -> ebb.v1.Version
-	12, // 63: ebb.v1.Change.undamaged:type_name -> ebb.v1.Version
-	61, // 64: ebb.v1.Change.why:type_name -> ebb.v1.FixConflict
-	12, // 65: ebb.v1.ListedWrite.version:type_name -> ebb.v1.Version
-	12, // 66: ebb.v1.ListedWrite.cause:type_name -> ebb.v1.Version
-	5,  // 67: ebb.v1.ListedWrite.verdict:type_name -> ebb.v1.ListedWrite.Verdict
-	42, // 68: ebb.v1.Summary.tags:type_name -> ebb.v1.TagSummary
-	37, // 69: ebb.v1.Summary.samples:type_name -> ebb.v1.Change
-	39, // 70: ebb.v1.Summary.data:type_name -> ebb.v1.PrefixCount
-	6,  // 71: ebb.v1.AfterRewind.spans:type_name -> ebb.v1.Span
-	53, // 72: ebb.v1.AfterRewind.rule:type_name -> ebb.v1.Rule
-	62, // 73: ebb.v1.AfterRewind.exceptions:type_name -> ebb.v1.TransactionList
-	63, // 74: ebb.v1.AfterRewind.fix:type_name -> ebb.v1.Fix
-	17, // 75: ebb.v1.AfterRewind.drafted:type_name -> ebb.v1.Write
-	16, // 76: ebb.v1.Premises.conditions:type_name -> ebb.v1.Condition
-	47, // 77: ebb.v1.PremisesQuery.check:type_name -> ebb.v1.Premise
-	6,  // 78: ebb.v1.PremisesQuery.about:type_name -> ebb.v1.Span
-	16, // 79: ebb.v1.Premise.condition:type_name -> ebb.v1.Condition
-	12, // 80: ebb.v1.Premise.found:type_name -> ebb.v1.Version
-	81, // [81:81] is the sub-list for method output_type
-	81, // [81:81] is the sub-list for method input_type
-	81, // [81:81] is the sub-list for extension type_name
-	81, // [81:81] is the sub-list for extension extendee
-	0,  // [0:81] is the sub-list for field type_name
+	53, // 33: ebb.v1.RowsQuery.check:type_name -> ebb.v1.CheckQuery
+	52, // 34: ebb.v1.DiffQuery.aggregate:type_name -> ebb.v1.Aggregate
+	44, // 35: ebb.v1.DiffQuery.after_rewind:type_name -> ebb.v1.AfterRewind
+	54, // 36: ebb.v1.PlanQuery.rule:type_name -> ebb.v1.Rule
+	55, // 37: ebb.v1.PlanQuery.exceptions:type_name -> ebb.v1.Exceptions
+	28, // 38: ebb.v1.PlanQuery.writes:type_name -> ebb.v1.WritesQuery
+	4,  // 39: ebb.v1.PlanQuery.format1:type_name -> ebb.v1.PlanQuery.Format1
+	46, // 40: ebb.v1.PlanQuery.premises:type_name -> ebb.v1.PremisesQuery
+	44, // 41: ebb.v1.PlanQuery.after_rewind:type_name -> ebb.v1.AfterRewind
+	56, // 42: ebb.v1.WritesInQuery.filter:type_name -> ebb.v1.Filter
+	56, // 43: ebb.v1.ChosenQuery.filter:type_name -> ebb.v1.Filter
+	54, // 44: ebb.v1.ChainsQuery.rule:type_name -> ebb.v1.Rule
+	12, // 45: ebb.v1.PageResult.versions:type_name -> ebb.v1.Version
+	37, // 46: ebb.v1.PageResult.changes:type_name -> ebb.v1.Change
+	41, // 47: ebb.v1.PageResult.summary:type_name -> ebb.v1.Summary
+	43, // 48: ebb.v1.PageResult.buckets:type_name -> ebb.v1.Bucket
+	38, // 49: ebb.v1.PageResult.writes:type_name -> ebb.v1.ListedWrite
+	34, // 50: ebb.v1.PageResult.census:type_name -> ebb.v1.Census
+	33, // 51: ebb.v1.PageResult.undated:type_name -> ebb.v1.Undated
+	57, // 52: ebb.v1.PageResult.groups:type_name -> ebb.v1.GroupTotal
+	58, // 53: ebb.v1.PageResult.unjudged:type_name -> ebb.v1.Unjudged
+	40, // 54: ebb.v1.PageResult.trends:type_name -> ebb.v1.Trend
+	59, // 55: ebb.v1.PageResult.lowered_numbers:type_name -> ebb.v1.LoweredNumber
+	60, // 56: ebb.v1.PageResult.key_versions:type_name -> ebb.v1.VersionsResult
+	47, // 57: ebb.v1.PageResult.premises:type_name -> ebb.v1.Premise
+	6,  // 58: ebb.v1.PageResult.erased:type_name -> ebb.v1.Span
+	6,  // 59: ebb.v1.PageResult.locked:type_name -> ebb.v1.Span
+	61, // 60: ebb.v1.PageResult.fix_keys:type_name -> ebb.v1.FixKey
+	62, // 61: ebb.v1.PageResult.findings:type_name -> ebb.v1.CheckFindings
+	12, // 62: ebb.v1.Change.before:type_name -> ebb.v1.Version
+	12, // 63: ebb.v1.Change.after:type_name -> ebb.v1.Version
+	12, // 64: ebb.v1.Change.discarded:type_name -> ebb.v1.Version
+	12, // 65: ebb.v1.Change.undamaged:type_name -> ebb.v1.Version
+	63, // 66: ebb.v1.Change.why:type_name -> ebb.v1.FixConflict
+	12, // 67: ebb.v1.ListedWrite.version:type_name -> ebb.v1.Version
+	12, // 68: ebb.v1.ListedWrite.cause:type_name -> ebb.v1.Version
+	5,  // 69: ebb.v1.ListedWrite.verdict:type_name -> ebb.v1.ListedWrite.Verdict
+	42, // 70: ebb.v1.Summary.tags:type_name -> ebb.v1.TagSummary
+	37, // 71: ebb.v1.Summary.samples:type_name -> ebb.v1.Change
+	39, // 72: ebb.v1.Summary.data:type_name -> ebb.v1.PrefixCount
+	6,  // 73: ebb.v1.AfterRewind.spans:type_name -> ebb.v1.Span
+	54, // 74: ebb.v1.AfterRewind.rule:type_name -> ebb.v1.Rule
+	64, // 75: ebb.v1.AfterRewind.exceptions:type_name -> ebb.v1.TransactionList
+	65, // 76: ebb.v1.AfterRewind.fix:type_name -> ebb.v1.Fix
+	17, // 77: ebb.v1.AfterRewind.drafted:type_name -> ebb.v1.Write
+	16, // 78: ebb.v1.Premises.conditions:type_name -> ebb.v1.Condition
+	47, // 79: ebb.v1.PremisesQuery.check:type_name -> ebb.v1.Premise
+	6,  // 80: ebb.v1.PremisesQuery.about:type_name -> ebb.v1.Span
+	16, // 81: ebb.v1.Premise.condition:type_name -> ebb.v1.Condition
+	12, // 82: ebb.v1.Premise.found:type_name -> ebb.v1.Version
+	83, // [83:83] is the sub-list for method output_type
+	83, // [83:83] is the sub-list for method input_type
+	83, // [83:83] is the sub-list for extension type_name
+	83, // [83:83] is the sub-list for extension extendee
+	0,  // [0:83] is the sub-list for field type_name
 }
 
 func init() { file_data_proto_init() }
@@ -5255,6 +5280,7 @@ func file_data_proto_init() {
 	if File_data_proto != nil {
 		return
 	}
+	file_check_query_proto_init()
 	file_counters_proto_init()
 	file_filter_proto_init()
 	file_fix_proto_init()

@@ -536,6 +536,8 @@ func (m *RowsQuery) decode(data []byte, borrow bool) error {
 			d.check(orNew(&m.Aggregate).decode(d.delimited(), borrow))
 		case 400:
 			d.check(orNew(&m.AfterRewind).decode(d.delimited(), borrow))
+		case 1900:
+			d.check(orNew(&m.Check).decode(d.delimited(), borrow))
 		default:
 			d.unknown(&m.unknownFields)
 		}
@@ -938,6 +940,8 @@ func (m *PageResult) decode(data []byte, borrow bool) error {
 			d.check(appendNew(&m.FixKeys).decode(d.delimited(), borrow))
 		case 1101:
 			m.FixUnchanged = d.varint()
+		case 1900:
+			d.check(orNew(&m.Findings).decode(d.delimited(), borrow))
 		default:
 			d.unknown(&m.unknownFields)
 		}

@@ -639,6 +639,7 @@ func (m *RowsQuery) CloneVT() *RowsQuery {
 	r.Where = m.Where
 	r.Aggregate = m.Aggregate.CloneVT()
 	r.AfterRewind = m.AfterRewind.CloneVT()
+	r.Check = m.Check.CloneVT()
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -989,6 +990,7 @@ func (m *PageResult) CloneVT() *PageResult {
 	r.KeyVersions = m.KeyVersions.CloneVT()
 	r.UncheckedTransactions = m.UncheckedTransactions
 	r.FixUnchanged = m.FixUnchanged
+	r.Findings = m.Findings.CloneVT()
 	if rhs := m.Resume; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -3100,6 +3102,18 @@ func (m *RowsQuery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Check != nil {
+		size, err := m.Check.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x76
+		i--
+		dAtA[i] = 0xe2
+	}
 	if m.AfterRewind != nil {
 		size, err := m.AfterRewind.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -4322,6 +4336,18 @@ func (m *PageResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Findings != nil {
+		size, err := m.Findings.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x76
+		i--
+		dAtA[i] = 0xe2
 	}
 	if len(m.LoweredNumbers) > 0 {
 		for iNdEx := len(m.LoweredNumbers) - 1; iNdEx >= 0; iNdEx-- {
@@ -6248,6 +6274,10 @@ func (m *RowsQuery) SizeVT() (n int) {
 		l = m.AfterRewind.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.Check != nil {
+		l = m.Check.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6807,6 +6837,10 @@ func (m *PageResult) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.Findings != nil {
+		l = m.Findings.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n

@@ -191,6 +191,12 @@ type Request struct {
 	//	*Request_ListFeeds
 	//	*Request_ClaimFeed
 	//	*Request_SaveFeed
+	//	*Request_AddCheck
+	//	*Request_RemoveCheck
+	//	*Request_ClearCheck
+	//	*Request_ListChecks
+	//	*Request_ListBreaks
+	//	*Request_RunCheck
 	//	*Request_GetClocks
 	//	*Request_StepClock
 	//	*Request_ReplaceKeepers
@@ -983,6 +989,60 @@ func (x *Request) GetSaveFeed() *SaveFeed {
 	return nil
 }
 
+func (x *Request) GetAddCheck() *AddCheck {
+	if x != nil {
+		if x, ok := x.Op.(*Request_AddCheck); ok {
+			return x.AddCheck
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetRemoveCheck() *RemoveCheck {
+	if x != nil {
+		if x, ok := x.Op.(*Request_RemoveCheck); ok {
+			return x.RemoveCheck
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetClearCheck() *ClearCheck {
+	if x != nil {
+		if x, ok := x.Op.(*Request_ClearCheck); ok {
+			return x.ClearCheck
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetListChecks() *ListChecks {
+	if x != nil {
+		if x, ok := x.Op.(*Request_ListChecks); ok {
+			return x.ListChecks
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetListBreaks() *ListBreaks {
+	if x != nil {
+		if x, ok := x.Op.(*Request_ListBreaks); ok {
+			return x.ListBreaks
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetRunCheck() *RunCheck {
+	if x != nil {
+		if x, ok := x.Op.(*Request_RunCheck); ok {
+			return x.RunCheck
+		}
+	}
+	return nil
+}
+
 func (x *Request) GetGetClocks() *GetClocks {
 	if x != nil {
 		if x, ok := x.Op.(*Request_GetClocks); ok {
@@ -1473,6 +1533,30 @@ type Request_SaveFeed struct {
 	SaveFeed *SaveFeed `protobuf:"bytes,204,opt,name=save_feed,json=saveFeed,proto3,oneof"`
 }
 
+type Request_AddCheck struct {
+	AddCheck *AddCheck `protobuf:"bytes,1900,opt,name=add_check,json=addCheck,proto3,oneof"`
+}
+
+type Request_RemoveCheck struct {
+	RemoveCheck *RemoveCheck `protobuf:"bytes,1901,opt,name=remove_check,json=removeCheck,proto3,oneof"`
+}
+
+type Request_ClearCheck struct {
+	ClearCheck *ClearCheck `protobuf:"bytes,1902,opt,name=clear_check,json=clearCheck,proto3,oneof"`
+}
+
+type Request_ListChecks struct {
+	ListChecks *ListChecks `protobuf:"bytes,1903,opt,name=list_checks,json=listChecks,proto3,oneof"`
+}
+
+type Request_ListBreaks struct {
+	ListBreaks *ListBreaks `protobuf:"bytes,1904,opt,name=list_breaks,json=listBreaks,proto3,oneof"`
+}
+
+type Request_RunCheck struct {
+	RunCheck *RunCheck `protobuf:"bytes,1905,opt,name=run_check,json=runCheck,proto3,oneof"`
+}
+
 type Request_GetClocks struct {
 	GetClocks *GetClocks `protobuf:"bytes,90,opt,name=get_clocks,json=getClocks,proto3,oneof"`
 }
@@ -1705,6 +1789,18 @@ func (*Request_ClaimFeed) isRequest_Op() {}
 
 func (*Request_SaveFeed) isRequest_Op() {}
 
+func (*Request_AddCheck) isRequest_Op() {}
+
+func (*Request_RemoveCheck) isRequest_Op() {}
+
+func (*Request_ClearCheck) isRequest_Op() {}
+
+func (*Request_ListChecks) isRequest_Op() {}
+
+func (*Request_ListBreaks) isRequest_Op() {}
+
+func (*Request_RunCheck) isRequest_Op() {}
+
 func (*Request_GetClocks) isRequest_Op() {}
 
 func (*Request_StepClock) isRequest_Op() {}
@@ -1814,6 +1910,8 @@ type Response struct {
 	//	*Response_User
 	//	*Response_Freezes
 	//	*Response_Feeds
+	//	*Response_Checks
+	//	*Response_Breaks
 	//	*Response_Erasures
 	//	*Response_AuditEntries
 	//	*Response_Clocks
@@ -2258,6 +2356,24 @@ func (x *Response) GetFeeds() *FeedList {
 	return nil
 }
 
+func (x *Response) GetChecks() *CheckList {
+	if x != nil {
+		if x, ok := x.Result.(*Response_Checks); ok {
+			return x.Checks
+		}
+	}
+	return nil
+}
+
+func (x *Response) GetBreaks() *BreakList {
+	if x != nil {
+		if x, ok := x.Result.(*Response_Breaks); ok {
+			return x.Breaks
+		}
+	}
+	return nil
+}
+
 func (x *Response) GetErasures() *ErasureList {
 	if x != nil {
 		if x, ok := x.Result.(*Response_Erasures); ok {
@@ -2522,6 +2638,14 @@ type Response_Feeds struct {
 	Feeds *FeedList `protobuf:"bytes,200,opt,name=feeds,proto3,oneof"`
 }
 
+type Response_Checks struct {
+	Checks *CheckList `protobuf:"bytes,1900,opt,name=checks,proto3,oneof"`
+}
+
+type Response_Breaks struct {
+	Breaks *BreakList `protobuf:"bytes,1904,opt,name=breaks,proto3,oneof"`
+}
+
 type Response_Erasures struct {
 	Erasures *ErasureList `protobuf:"bytes,520,opt,name=erasures,proto3,oneof"`
 }
@@ -2643,6 +2767,10 @@ func (*Response_User) isResponse_Result() {}
 func (*Response_Freezes) isResponse_Result() {}
 
 func (*Response_Feeds) isResponse_Result() {}
+
+func (*Response_Checks) isResponse_Result() {}
+
+func (*Response_Breaks) isResponse_Result() {}
 
 func (*Response_Erasures) isResponse_Result() {}
 
@@ -2972,13 +3100,13 @@ var File_service_proto protoreflect.FileDescriptor
 
 const file_service_proto_rawDesc = "" +
 	"\n" +
-	"\rservice.proto\x12\x06ebb.v1\x1a\x0faudit_log.proto\x1a\fbackup.proto\x1a\x11backup_hold.proto\x1a\vclock.proto\x1a\rcluster.proto\x1a\fcommit.proto\x1a\rcontrol.proto\x1a\n" +
+	"\rservice.proto\x12\x06ebb.v1\x1a\x0faudit_log.proto\x1a\fbackup.proto\x1a\x11backup_hold.proto\x1a\fchecks.proto\x1a\vclock.proto\x1a\rcluster.proto\x1a\fcommit.proto\x1a\rcontrol.proto\x1a\n" +
 	"data.proto\x1a\fepochs.proto\x1a\rerasure.proto\x1a\vfeeds.proto\x1a\x0efix_work.proto\x1a\ffreeze.proto\x1a\n" +
 	"gaps.proto\x1a\x12live_restore.proto\x1a\x11maintenance.proto\x1a\x0epreviews.proto\x1a\x0erecovery.proto\x1a\frepair.proto\x1a\x11replication.proto\x1a\rrestart.proto\x1a\frewind.proto\x1a\fslices.proto\x1a\x12transactions.proto\x1a\vusers.proto\"P\n" +
 	"\x04Call\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\x06R\x06client\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x14\n" +
-	"\x05start\x18\x03 \x01(\x03R\x05start\"\xc2(\n" +
+	"\x05start\x18\x03 \x01(\x03R\x05start\"\x89+\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\rR\x04node\x12\x18\n" +
@@ -3081,7 +3209,16 @@ const file_service_proto_rawDesc = "" +
 	"list_feeds\x18\xca\x01 \x01(\v2\x11.ebb.v1.ListFeedsH\x00R\tlistFeeds\x123\n" +
 	"\n" +
 	"claim_feed\x18\xcb\x01 \x01(\v2\x11.ebb.v1.ClaimFeedH\x00R\tclaimFeed\x120\n" +
-	"\tsave_feed\x18\xcc\x01 \x01(\v2\x10.ebb.v1.SaveFeedH\x00R\bsaveFeed\x122\n" +
+	"\tsave_feed\x18\xcc\x01 \x01(\v2\x10.ebb.v1.SaveFeedH\x00R\bsaveFeed\x120\n" +
+	"\tadd_check\x18\xec\x0e \x01(\v2\x10.ebb.v1.AddCheckH\x00R\baddCheck\x129\n" +
+	"\fremove_check\x18\xed\x0e \x01(\v2\x13.ebb.v1.RemoveCheckH\x00R\vremoveCheck\x126\n" +
+	"\vclear_check\x18\xee\x0e \x01(\v2\x12.ebb.v1.ClearCheckH\x00R\n" +
+	"clearCheck\x126\n" +
+	"\vlist_checks\x18\xef\x0e \x01(\v2\x12.ebb.v1.ListChecksH\x00R\n" +
+	"listChecks\x126\n" +
+	"\vlist_breaks\x18\xf0\x0e \x01(\v2\x12.ebb.v1.ListBreaksH\x00R\n" +
+	"listBreaks\x120\n" +
+	"\trun_check\x18\xf1\x0e \x01(\v2\x10.ebb.v1.RunCheckH\x00R\brunCheck\x122\n" +
 	"\n" +
 	"get_clocks\x18Z \x01(\v2\x11.ebb.v1.GetClocksH\x00R\tgetClocks\x122\n" +
 	"\n" +
@@ -3115,7 +3252,7 @@ const file_service_proto_rawDesc = "" +
 	"\x0flist_recoveries\x18\xf5\x03 \x01(\v2\x16.ebb.v1.ListRecoveriesH\x00R\x0elistRecoveries\x12<\n" +
 	"\rrecovery_step\x18\xf6\x03 \x01(\v2\x14.ebb.v1.RecoveryStepH\x00R\frecoveryStep\x12E\n" +
 	"\x10confirm_recovery\x18\xf7\x03 \x01(\v2\x17.ebb.v1.ConfirmRecoveryH\x00R\x0fconfirmRecoveryB\x04\n" +
-	"\x02opJ\x04\b]\x10^\"\x8c\x15\n" +
+	"\x02opJ\x04\b]\x10^\"\xe8\x15\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05clock\x18\x02 \x01(\x03R\x05clock\x12#\n" +
@@ -3167,7 +3304,9 @@ const file_service_proto_rawDesc = "" +
 	"\x05users\x18< \x01(\v2\x10.ebb.v1.UserListH\x00R\x05users\x12\"\n" +
 	"\x04user\x18= \x01(\v2\f.ebb.v1.UserH\x00R\x04user\x12.\n" +
 	"\afreezes\x18F \x01(\v2\x12.ebb.v1.FreezeListH\x00R\afreezes\x12)\n" +
-	"\x05feeds\x18\xc8\x01 \x01(\v2\x10.ebb.v1.FeedListH\x00R\x05feeds\x122\n" +
+	"\x05feeds\x18\xc8\x01 \x01(\v2\x10.ebb.v1.FeedListH\x00R\x05feeds\x12,\n" +
+	"\x06checks\x18\xec\x0e \x01(\v2\x11.ebb.v1.CheckListH\x00R\x06checks\x12,\n" +
+	"\x06breaks\x18\xf0\x0e \x01(\v2\x11.ebb.v1.BreakListH\x00R\x06breaks\x122\n" +
 	"\berasures\x18\x88\x04 \x01(\v2\x13.ebb.v1.ErasureListH\x00R\berasures\x12<\n" +
 	"\raudit_entries\x18\xa8\x04 \x01(\v2\x14.ebb.v1.AuditEntriesH\x00R\fauditEntries\x12(\n" +
 	"\x06clocks\x18Z \x01(\v2\x0e.ebb.v1.ClocksH\x00R\x06clocks\x12;\n" +
@@ -3294,76 +3433,84 @@ var file_service_proto_goTypes = []any{
 	(*ListFeeds)(nil),             // 68: ebb.v1.ListFeeds
 	(*ClaimFeed)(nil),             // 69: ebb.v1.ClaimFeed
 	(*SaveFeed)(nil),              // 70: ebb.v1.SaveFeed
-	(*GetClocks)(nil),             // 71: ebb.v1.GetClocks
-	(*StepClock)(nil),             // 72: ebb.v1.StepClock
-	(*ReplaceKeepers)(nil),        // 73: ebb.v1.ReplaceKeepers
-	(*Doubt)(nil),                 // 74: ebb.v1.Doubt
-	(*ReadClock)(nil),             // 75: ebb.v1.ReadClock
-	(*SetBackup)(nil),             // 76: ebb.v1.SetBackup
-	(*ListBackupJobs)(nil),        // 77: ebb.v1.ListBackupJobs
-	(*WriteBackup)(nil),           // 78: ebb.v1.WriteBackup
-	(*InspectBackup)(nil),         // 79: ebb.v1.InspectBackup
-	(*Restore)(nil),               // 80: ebb.v1.Restore
-	(*FindBackup)(nil),            // 81: ebb.v1.FindBackup
-	(*ReadBackup)(nil),            // 82: ebb.v1.ReadBackup
-	(*RecordRestore)(nil),         // 83: ebb.v1.RecordRestore
-	(*GetLiveRestore)(nil),        // 84: ebb.v1.GetLiveRestore
-	(*ReleaseBackups)(nil),        // 85: ebb.v1.ReleaseBackups
-	(*Erase)(nil),                 // 86: ebb.v1.Erase
-	(*ListErasures)(nil),          // 87: ebb.v1.ListErasures
-	(*ConfirmErasures)(nil),       // 88: ebb.v1.ConfirmErasures
-	(*ForgetBackups)(nil),         // 89: ebb.v1.ForgetBackups
-	(*ListAudit)(nil),             // 90: ebb.v1.ListAudit
-	(*AuditEntries)(nil),          // 91: ebb.v1.AuditEntries
-	(*Recover)(nil),               // 92: ebb.v1.Recover
-	(*ListRecoveries)(nil),        // 93: ebb.v1.ListRecoveries
-	(*RecoveryStep)(nil),          // 94: ebb.v1.RecoveryStep
-	(*ConfirmRecovery)(nil),       // 95: ebb.v1.ConfirmRecovery
-	(*Error)(nil),                 // 96: ebb.v1.Error
-	(*Permit)(nil),                // 97: ebb.v1.Permit
-	(*Span)(nil),                  // 98: ebb.v1.Span
-	(*GetResult)(nil),             // 99: ebb.v1.GetResult
-	(*TxnResult)(nil),             // 100: ebb.v1.TxnResult
-	(*PageResult)(nil),            // 101: ebb.v1.PageResult
-	(*PrepareResult)(nil),         // 102: ebb.v1.PrepareResult
-	(*CommitResult)(nil),          // 103: ebb.v1.CommitResult
-	(*Outcome)(nil),               // 104: ebb.v1.Outcome
-	(*HelloResult)(nil),           // 105: ebb.v1.HelloResult
-	(*LookupResult)(nil),          // 106: ebb.v1.LookupResult
-	(*Policy)(nil),                // 107: ebb.v1.Policy
-	(*Pin)(nil),                   // 108: ebb.v1.Pin
-	(*Status)(nil),                // 109: ebb.v1.Status
-	(*NodeStatus)(nil),            // 110: ebb.v1.NodeStatus
-	(*RangeList)(nil),             // 111: ebb.v1.RangeList
-	(*JoinResult)(nil),            // 112: ebb.v1.JoinResult
-	(*ReportResult)(nil),          // 113: ebb.v1.ReportResult
-	(*ControlResult)(nil),         // 114: ebb.v1.ControlResult
-	(*Job)(nil),                   // 115: ebb.v1.Job
-	(*JobList)(nil),               // 116: ebb.v1.JobList
-	(*PreviewResult)(nil),         // 117: ebb.v1.PreviewResult
-	(*StoredTransactionList)(nil), // 118: ebb.v1.StoredTransactionList
-	(*LeftKeys)(nil),              // 119: ebb.v1.LeftKeys
-	(*SavedPreview)(nil),          // 120: ebb.v1.SavedPreview
-	(*SliceCount)(nil),            // 121: ebb.v1.SliceCount
-	(*StoredDraft)(nil),           // 122: ebb.v1.StoredDraft
-	(*FixResult)(nil),             // 123: ebb.v1.FixResult
-	(*UserList)(nil),              // 124: ebb.v1.UserList
-	(*User)(nil),                  // 125: ebb.v1.User
-	(*FreezeList)(nil),            // 126: ebb.v1.FreezeList
-	(*FeedList)(nil),              // 127: ebb.v1.FeedList
-	(*ErasureList)(nil),           // 128: ebb.v1.ErasureList
-	(*Clocks)(nil),                // 129: ebb.v1.Clocks
-	(*ClockReading)(nil),          // 130: ebb.v1.ClockReading
-	(*BackupJobs)(nil),            // 131: ebb.v1.BackupJobs
-	(*BackupFile)(nil),            // 132: ebb.v1.BackupFile
-	(*BackupInspection)(nil),      // 133: ebb.v1.BackupInspection
-	(*RestoreProgress)(nil),       // 134: ebb.v1.RestoreProgress
-	(*FoundBackup)(nil),           // 135: ebb.v1.FoundBackup
-	(*BackupRows)(nil),            // 136: ebb.v1.BackupRows
-	(*LiveRestore)(nil),           // 137: ebb.v1.LiveRestore
-	(*Recoveries)(nil),            // 138: ebb.v1.Recoveries
-	(*RecoveryStepResult)(nil),    // 139: ebb.v1.RecoveryStepResult
-	(*Written)(nil),               // 140: ebb.v1.Written
+	(*AddCheck)(nil),              // 71: ebb.v1.AddCheck
+	(*RemoveCheck)(nil),           // 72: ebb.v1.RemoveCheck
+	(*ClearCheck)(nil),            // 73: ebb.v1.ClearCheck
+	(*ListChecks)(nil),            // 74: ebb.v1.ListChecks
+	(*ListBreaks)(nil),            // 75: ebb.v1.ListBreaks
+	(*RunCheck)(nil),              // 76: ebb.v1.RunCheck
+	(*GetClocks)(nil),             // 77: ebb.v1.GetClocks
+	(*StepClock)(nil),             // 78: ebb.v1.StepClock
+	(*ReplaceKeepers)(nil),        // 79: ebb.v1.ReplaceKeepers
+	(*Doubt)(nil),                 // 80: ebb.v1.Doubt
+	(*ReadClock)(nil),             // 81: ebb.v1.ReadClock
+	(*SetBackup)(nil),             // 82: ebb.v1.SetBackup
+	(*ListBackupJobs)(nil),        // 83: ebb.v1.ListBackupJobs
+	(*WriteBackup)(nil),           // 84: ebb.v1.WriteBackup
+	(*InspectBackup)(nil),         // 85: ebb.v1.InspectBackup
+	(*Restore)(nil),               // 86: ebb.v1.Restore
+	(*FindBackup)(nil),            // 87: ebb.v1.FindBackup
+	(*ReadBackup)(nil),            // 88: ebb.v1.ReadBackup
+	(*RecordRestore)(nil),         // 89: ebb.v1.RecordRestore
+	(*GetLiveRestore)(nil),        // 90: ebb.v1.GetLiveRestore
+	(*ReleaseBackups)(nil),        // 91: ebb.v1.ReleaseBackups
+	(*Erase)(nil),                 // 92: ebb.v1.Erase
+	(*ListErasures)(nil),          // 93: ebb.v1.ListErasures
+	(*ConfirmErasures)(nil),       // 94: ebb.v1.ConfirmErasures
+	(*ForgetBackups)(nil),         // 95: ebb.v1.ForgetBackups
+	(*ListAudit)(nil),             // 96: ebb.v1.ListAudit
+	(*AuditEntries)(nil),          // 97: ebb.v1.AuditEntries
+	(*Recover)(nil),               // 98: ebb.v1.Recover
+	(*ListRecoveries)(nil),        // 99: ebb.v1.ListRecoveries
+	(*RecoveryStep)(nil),          // 100: ebb.v1.RecoveryStep
+	(*ConfirmRecovery)(nil),       // 101: ebb.v1.ConfirmRecovery
+	(*Error)(nil),                 // 102: ebb.v1.Error
+	(*Permit)(nil),                // 103: ebb.v1.Permit
+	(*Span)(nil),                  // 104: ebb.v1.Span
+	(*GetResult)(nil),             // 105: ebb.v1.GetResult
+	(*TxnResult)(nil),             // 106: ebb.v1.TxnResult
+	(*PageResult)(nil),            // 107: ebb.v1.PageResult
+	(*PrepareResult)(nil),         // 108: ebb.v1.PrepareResult
+	(*CommitResult)(nil),          // 109: ebb.v1.CommitResult
+	(*Outcome)(nil),               // 110: ebb.v1.Outcome
+	(*HelloResult)(nil),           // 111: ebb.v1.HelloResult
+	(*LookupResult)(nil),          // 112: ebb.v1.LookupResult
+	(*Policy)(nil),                // 113: ebb.v1.Policy
+	(*Pin)(nil),                   // 114: ebb.v1.Pin
+	(*Status)(nil),                // 115: ebb.v1.Status
+	(*NodeStatus)(nil),            // 116: ebb.v1.NodeStatus
+	(*RangeList)(nil),             // 117: ebb.v1.RangeList
+	(*JoinResult)(nil),            // 118: ebb.v1.JoinResult
+	(*ReportResult)(nil),          // 119: ebb.v1.ReportResult
+	(*ControlResult)(nil),         // 120: ebb.v1.ControlResult
+	(*Job)(nil),                   // 121: ebb.v1.Job
+	(*JobList)(nil),               // 122: ebb.v1.JobList
+	(*PreviewResult)(nil),         // 123: ebb.v1.PreviewResult
+	(*StoredTransactionList)(nil), // 124: ebb.v1.StoredTransactionList
+	(*LeftKeys)(nil),              // 125: ebb.v1.LeftKeys
+	(*SavedPreview)(nil),          // 126: ebb.v1.SavedPreview
+	(*SliceCount)(nil),            // 127: ebb.v1.SliceCount
+	(*StoredDraft)(nil),           // 128: ebb.v1.StoredDraft
+	(*FixResult)(nil),             // 129: ebb.v1.FixResult
+	(*UserList)(nil),              // 130: ebb.v1.UserList
+	(*User)(nil),                  // 131: ebb.v1.User
+	(*FreezeList)(nil),            // 132: ebb.v1.FreezeList
+	(*FeedList)(nil),              // 133: ebb.v1.FeedList
+	(*CheckList)(nil),             // 134: ebb.v1.CheckList
+	(*BreakList)(nil),             // 135: ebb.v1.BreakList
+	(*ErasureList)(nil),           // 136: ebb.v1.ErasureList
+	(*Clocks)(nil),                // 137: ebb.v1.Clocks
+	(*ClockReading)(nil),          // 138: ebb.v1.ClockReading
+	(*BackupJobs)(nil),            // 139: ebb.v1.BackupJobs
+	(*BackupFile)(nil),            // 140: ebb.v1.BackupFile
+	(*BackupInspection)(nil),      // 141: ebb.v1.BackupInspection
+	(*RestoreProgress)(nil),       // 142: ebb.v1.RestoreProgress
+	(*FoundBackup)(nil),           // 143: ebb.v1.FoundBackup
+	(*BackupRows)(nil),            // 144: ebb.v1.BackupRows
+	(*LiveRestore)(nil),           // 145: ebb.v1.LiveRestore
+	(*Recoveries)(nil),            // 146: ebb.v1.Recoveries
+	(*RecoveryStepResult)(nil),    // 147: ebb.v1.RecoveryStepResult
+	(*Written)(nil),               // 148: ebb.v1.Written
 }
 var file_service_proto_depIdxs = []int32{
 	0,   // 0: ebb.v1.Request.call:type_name -> ebb.v1.Call
@@ -3433,87 +3580,95 @@ var file_service_proto_depIdxs = []int32{
 	68,  // 64: ebb.v1.Request.list_feeds:type_name -> ebb.v1.ListFeeds
 	69,  // 65: ebb.v1.Request.claim_feed:type_name -> ebb.v1.ClaimFeed
 	70,  // 66: ebb.v1.Request.save_feed:type_name -> ebb.v1.SaveFeed
-	71,  // 67: ebb.v1.Request.get_clocks:type_name -> ebb.v1.GetClocks
-	72,  // 68: ebb.v1.Request.step_clock:type_name -> ebb.v1.StepClock
-	73,  // 69: ebb.v1.Request.replace_keepers:type_name -> ebb.v1.ReplaceKeepers
-	74,  // 70: ebb.v1.Request.attest_dates:type_name -> ebb.v1.Doubt
-	75,  // 71: ebb.v1.Request.read_clock:type_name -> ebb.v1.ReadClock
-	76,  // 72: ebb.v1.Request.set_backup:type_name -> ebb.v1.SetBackup
-	77,  // 73: ebb.v1.Request.list_backup_jobs:type_name -> ebb.v1.ListBackupJobs
-	78,  // 74: ebb.v1.Request.write_backup:type_name -> ebb.v1.WriteBackup
-	79,  // 75: ebb.v1.Request.inspect_backup:type_name -> ebb.v1.InspectBackup
-	80,  // 76: ebb.v1.Request.restore:type_name -> ebb.v1.Restore
-	81,  // 77: ebb.v1.Request.find_backup:type_name -> ebb.v1.FindBackup
-	82,  // 78: ebb.v1.Request.read_backup:type_name -> ebb.v1.ReadBackup
-	83,  // 79: ebb.v1.Request.record_restore:type_name -> ebb.v1.RecordRestore
-	84,  // 80: ebb.v1.Request.get_live_restore:type_name -> ebb.v1.GetLiveRestore
-	85,  // 81: ebb.v1.Request.release_backups:type_name -> ebb.v1.ReleaseBackups
-	86,  // 82: ebb.v1.Request.erase:type_name -> ebb.v1.Erase
-	87,  // 83: ebb.v1.Request.list_erasures:type_name -> ebb.v1.ListErasures
-	88,  // 84: ebb.v1.Request.confirm_erasures:type_name -> ebb.v1.ConfirmErasures
-	89,  // 85: ebb.v1.Request.forget_backups:type_name -> ebb.v1.ForgetBackups
-	90,  // 86: ebb.v1.Request.list_audit:type_name -> ebb.v1.ListAudit
-	91,  // 87: ebb.v1.Request.keep_audit:type_name -> ebb.v1.AuditEntries
-	92,  // 88: ebb.v1.Request.recover:type_name -> ebb.v1.Recover
-	93,  // 89: ebb.v1.Request.list_recoveries:type_name -> ebb.v1.ListRecoveries
-	94,  // 90: ebb.v1.Request.recovery_step:type_name -> ebb.v1.RecoveryStep
-	95,  // 91: ebb.v1.Request.confirm_recovery:type_name -> ebb.v1.ConfirmRecovery
-	96,  // 92: ebb.v1.Response.error:type_name -> ebb.v1.Error
-	97,  // 93: ebb.v1.Response.permit:type_name -> ebb.v1.Permit
-	98,  // 94: ebb.v1.Response.erased:type_name -> ebb.v1.Span
-	99,  // 95: ebb.v1.Response.get:type_name -> ebb.v1.GetResult
-	100, // 96: ebb.v1.Response.txn:type_name -> ebb.v1.TxnResult
-	101, // 97: ebb.v1.Response.page:type_name -> ebb.v1.PageResult
-	102, // 98: ebb.v1.Response.prepare:type_name -> ebb.v1.PrepareResult
-	103, // 99: ebb.v1.Response.commit:type_name -> ebb.v1.CommitResult
-	104, // 100: ebb.v1.Response.outcome:type_name -> ebb.v1.Outcome
-	3,   // 101: ebb.v1.Response.wide:type_name -> ebb.v1.WideResult
-	105, // 102: ebb.v1.Response.hello:type_name -> ebb.v1.HelloResult
-	106, // 103: ebb.v1.Response.lookup:type_name -> ebb.v1.LookupResult
-	107, // 104: ebb.v1.Response.policy:type_name -> ebb.v1.Policy
-	108, // 105: ebb.v1.Response.pin:type_name -> ebb.v1.Pin
-	109, // 106: ebb.v1.Response.status:type_name -> ebb.v1.Status
-	110, // 107: ebb.v1.Response.node_status:type_name -> ebb.v1.NodeStatus
-	111, // 108: ebb.v1.Response.ranges:type_name -> ebb.v1.RangeList
-	112, // 109: ebb.v1.Response.join:type_name -> ebb.v1.JoinResult
-	113, // 110: ebb.v1.Response.report:type_name -> ebb.v1.ReportResult
-	114, // 111: ebb.v1.Response.control:type_name -> ebb.v1.ControlResult
-	115, // 112: ebb.v1.Response.job:type_name -> ebb.v1.Job
-	116, // 113: ebb.v1.Response.jobs:type_name -> ebb.v1.JobList
-	117, // 114: ebb.v1.Response.preview:type_name -> ebb.v1.PreviewResult
-	118, // 115: ebb.v1.Response.transaction_list:type_name -> ebb.v1.StoredTransactionList
-	119, // 116: ebb.v1.Response.left_keys:type_name -> ebb.v1.LeftKeys
-	120, // 117: ebb.v1.Response.saved_preview:type_name -> ebb.v1.SavedPreview
-	121, // 118: ebb.v1.Response.slice_count:type_name -> ebb.v1.SliceCount
-	122, // 119: ebb.v1.Response.draft:type_name -> ebb.v1.StoredDraft
-	123, // 120: ebb.v1.Response.fix_result:type_name -> ebb.v1.FixResult
-	124, // 121: ebb.v1.Response.users:type_name -> ebb.v1.UserList
-	125, // 122: ebb.v1.Response.user:type_name -> ebb.v1.User
-	126, // 123: ebb.v1.Response.freezes:type_name -> ebb.v1.FreezeList
-	127, // 124: ebb.v1.Response.feeds:type_name -> ebb.v1.FeedList
-	128, // 125: ebb.v1.Response.erasures:type_name -> ebb.v1.ErasureList
-	91,  // 126: ebb.v1.Response.audit_entries:type_name -> ebb.v1.AuditEntries
-	129, // 127: ebb.v1.Response.clocks:type_name -> ebb.v1.Clocks
-	130, // 128: ebb.v1.Response.clock_reading:type_name -> ebb.v1.ClockReading
-	131, // 129: ebb.v1.Response.backup_jobs:type_name -> ebb.v1.BackupJobs
-	132, // 130: ebb.v1.Response.backup_file:type_name -> ebb.v1.BackupFile
-	133, // 131: ebb.v1.Response.backup_inspection:type_name -> ebb.v1.BackupInspection
-	134, // 132: ebb.v1.Response.restore_progress:type_name -> ebb.v1.RestoreProgress
-	135, // 133: ebb.v1.Response.found_backup:type_name -> ebb.v1.FoundBackup
-	136, // 134: ebb.v1.Response.backup_rows:type_name -> ebb.v1.BackupRows
-	137, // 135: ebb.v1.Response.live_restore:type_name -> ebb.v1.LiveRestore
-	138, // 136: ebb.v1.Response.recoveries:type_name -> ebb.v1.Recoveries
-	139, // 137: ebb.v1.Response.recovery_step:type_name -> ebb.v1.RecoveryStepResult
-	140, // 138: ebb.v1.Response.written:type_name -> ebb.v1.Written
-	7,   // 139: ebb.v1.WideResult.parts:type_name -> ebb.v1.WideResult.Part
-	101, // 140: ebb.v1.WideResult.sum:type_name -> ebb.v1.PageResult
-	98,  // 141: ebb.v1.WideResult.Part.bounds:type_name -> ebb.v1.Span
-	2,   // 142: ebb.v1.WideResult.Part.response:type_name -> ebb.v1.Response
-	143, // [143:143] is the sub-list for method output_type
-	143, // [143:143] is the sub-list for method input_type
-	143, // [143:143] is the sub-list for extension type_name
-	143, // [143:143] is the sub-list for extension extendee
-	0,   // [0:143] is the sub-list for field type_name
+	71,  // 67: ebb.v1.Request.add_check:type_name -> ebb.v1.AddCheck
+	72,  // 68: ebb.v1.Request.remove_check:type_name -> ebb.v1.RemoveCheck
+	73,  // 69: ebb.v1.Request.clear_check:type_name -> ebb.v1.ClearCheck
+	74,  // 70: ebb.v1.Request.list_checks:type_name -> ebb.v1.ListChecks
+	75,  // 71: ebb.v1.Request.list_breaks:type_name -> ebb.v1.ListBreaks
+	76,  // 72: ebb.v1.Request.run_check:type_name -> ebb.v1.RunCheck
+	77,  // 73: ebb.v1.Request.get_clocks:type_name -> ebb.v1.GetClocks
+	78,  // 74: ebb.v1.Request.step_clock:type_name -> ebb.v1.StepClock
+	79,  // 75: ebb.v1.Request.replace_keepers:type_name -> ebb.v1.ReplaceKeepers
+	80,  // 76: ebb.v1.Request.attest_dates:type_name -> ebb.v1.Doubt
+	81,  // 77: ebb.v1.Request.read_clock:type_name -> ebb.v1.ReadClock
+	82,  // 78: ebb.v1.Request.set_backup:type_name -> ebb.v1.SetBackup
+	83,  // 79: ebb.v1.Request.list_backup_jobs:type_name -> ebb.v1.ListBackupJobs
+	84,  // 80: ebb.v1.Request.write_backup:type_name -> ebb.v1.WriteBackup
+	85,  // 81: ebb.v1.Request.inspect_backup:type_name -> ebb.v1.InspectBackup
+	86,  // 82: ebb.v1.Request.restore:type_name -> ebb.v1.Restore
+	87,  // 83: ebb.v1.Request.find_backup:type_name -> ebb.v1.FindBackup
+	88,  // 84: ebb.v1.Request.read_backup:type_name -> ebb.v1.ReadBackup
+	89,  // 85: ebb.v1.Request.record_restore:type_name -> ebb.v1.RecordRestore
+	90,  // 86: ebb.v1.Request.get_live_restore:type_name -> ebb.v1.GetLiveRestore
+	91,  // 87: ebb.v1.Request.release_backups:type_name -> ebb.v1.ReleaseBackups
+	92,  // 88: ebb.v1.Request.erase:type_name -> ebb.v1.Erase
+	93,  // 89: ebb.v1.Request.list_erasures:type_name -> ebb.v1.ListErasures
+	94,  // 90: ebb.v1.Request.confirm_erasures:type_name -> ebb.v1.ConfirmErasures
+	95,  // 91: ebb.v1.Request.forget_backups:type_name -> ebb.v1.ForgetBackups
+	96,  // 92: ebb.v1.Request.list_audit:type_name -> ebb.v1.ListAudit
+	97,  // 93: ebb.v1.Request.keep_audit:type_name -> ebb.v1.AuditEntries
+	98,  // 94: ebb.v1.Request.recover:type_name -> ebb.v1.Recover
+	99,  // 95: ebb.v1.Request.list_recoveries:type_name -> ebb.v1.ListRecoveries
+	100, // 96: ebb.v1.Request.recovery_step:type_name -> ebb.v1.RecoveryStep
+	101, // 97: ebb.v1.Request.confirm_recovery:type_name -> ebb.v1.ConfirmRecovery
+	102, // 98: ebb.v1.Response.error:type_name -> ebb.v1.Error
+	103, // 99: ebb.v1.Response.permit:type_name -> ebb.v1.Permit
+	104, // 100: ebb.v1.Response.erased:type_name -> ebb.v1.Span
+	105, // 101: ebb.v1.Response.get:type_name -> ebb.v1.GetResult
+	106, // 102: ebb.v1.Response.txn:type_name -> ebb.v1.TxnResult
+	107, // 103: ebb.v1.Response.page:type_name -> ebb.v1.PageResult
+	108, // 104: ebb.v1.Response.prepare:type_name -> ebb.v1.PrepareResult
+	109, // 105: ebb.v1.Response.commit:type_name -> ebb.v1.CommitResult
+	110, // 106: ebb.v1.Response.outcome:type_name -> ebb.v1.Outcome
+	3,   // 107: ebb.v1.Response.wide:type_name -> ebb.v1.WideResult
+	111, // 108: ebb.v1.Response.hello:type_name -> ebb.v1.HelloResult
+	112, // 109: ebb.v1.Response.lookup:type_name -> ebb.v1.LookupResult
+	113, // 110: ebb.v1.Response.policy:type_name -> ebb.v1.Policy
+	114, // 111: ebb.v1.Response.pin:type_name -> ebb.v1.Pin
+	115, // 112: ebb.v1.Response.status:type_name -> ebb.v1.Status
+	116, // 113: ebb.v1.Response.node_status:type_name -> ebb.v1.NodeStatus
+	117, // 114: ebb.v1.Response.ranges:type_name -> ebb.v1.RangeList
+	118, // 115: ebb.v1.Response.join:type_name -> ebb.v1.JoinResult
+	119, // 116: ebb.v1.Response.report:type_name -> ebb.v1.ReportResult
+	120, // 117: ebb.v1.Response.control:type_name -> ebb.v1.ControlResult
+	121, // 118: ebb.v1.Response.job:type_name -> ebb.v1.Job
+	122, // 119: ebb.v1.Response.jobs:type_name -> ebb.v1.JobList
+	123, // 120: ebb.v1.Response.preview:type_name -> ebb.v1.PreviewResult
+	124, // 121: ebb.v1.Response.transaction_list:type_name -> ebb.v1.StoredTransactionList
+	125, // 122: ebb.v1.Response.left_keys:type_name -> ebb.v1.LeftKeys
+	126, // 123: ebb.v1.Response.saved_preview:type_name -> ebb.v1.SavedPreview
+	127, // 124: ebb.v1.Response.slice_count:type_name -> ebb.v1.SliceCount
+	128, // 125: ebb.v1.Response.draft:type_name -> ebb.v1.StoredDraft
+	129, // 126: ebb.v1.Response.fix_result:type_name -> ebb.v1.FixResult
+	130, // 127: ebb.v1.Response.users:type_name -> ebb.v1.UserList
+	131, // 128: ebb.v1.Response.user:type_name -> ebb.v1.User
+	132, // 129: ebb.v1.Response.freezes:type_name -> ebb.v1.FreezeList
+	133, // 130: ebb.v1.Response.feeds:type_name -> ebb.v1.FeedList
+	134, // 131: ebb.v1.Response.checks:type_name -> ebb.v1.CheckList
+	135, // 132: ebb.v1.Response.breaks:type_name -> ebb.v1.BreakList
+	136, // 133: ebb.v1.Response.erasures:type_name -> ebb.v1.ErasureList
+	97,  // 134: ebb.v1.Response.audit_entries:type_name -> ebb.v1.AuditEntries
+	137, // 135: ebb.v1.Response.clocks:type_name -> ebb.v1.Clocks
+	138, // 136: ebb.v1.Response.clock_reading:type_name -> ebb.v1.ClockReading
+	139, // 137: ebb.v1.Response.backup_jobs:type_name -> ebb.v1.BackupJobs
+	140, // 138: ebb.v1.Response.backup_file:type_name -> ebb.v1.BackupFile
+	141, // 139: ebb.v1.Response.backup_inspection:type_name -> ebb.v1.BackupInspection
+	142, // 140: ebb.v1.Response.restore_progress:type_name -> ebb.v1.RestoreProgress
+	143, // 141: ebb.v1.Response.found_backup:type_name -> ebb.v1.FoundBackup
+	144, // 142: ebb.v1.Response.backup_rows:type_name -> ebb.v1.BackupRows
+	145, // 143: ebb.v1.Response.live_restore:type_name -> ebb.v1.LiveRestore
+	146, // 144: ebb.v1.Response.recoveries:type_name -> ebb.v1.Recoveries
+	147, // 145: ebb.v1.Response.recovery_step:type_name -> ebb.v1.RecoveryStepResult
+	148, // 146: ebb.v1.Response.written:type_name -> ebb.v1.Written
+	7,   // 147: ebb.v1.WideResult.parts:type_name -> ebb.v1.WideResult.Part
+	107, // 148: ebb.v1.WideResult.sum:type_name -> ebb.v1.PageResult
+	104, // 149: ebb.v1.WideResult.Part.bounds:type_name -> ebb.v1.Span
+	2,   // 150: ebb.v1.WideResult.Part.response:type_name -> ebb.v1.Response
+	151, // [151:151] is the sub-list for method output_type
+	151, // [151:151] is the sub-list for method input_type
+	151, // [151:151] is the sub-list for extension type_name
+	151, // [151:151] is the sub-list for extension extendee
+	0,   // [0:151] is the sub-list for field type_name
 }
 
 func init() { file_service_proto_init() }
@@ -3524,6 +3679,7 @@ func file_service_proto_init() {
 	file_audit_log_proto_init()
 	file_backup_proto_init()
 	file_backup_hold_proto_init()
+	file_checks_proto_init()
 	file_clock_proto_init()
 	file_cluster_proto_init()
 	file_commit_proto_init()
@@ -3612,6 +3768,12 @@ func file_service_proto_init() {
 		(*Request_ListFeeds)(nil),
 		(*Request_ClaimFeed)(nil),
 		(*Request_SaveFeed)(nil),
+		(*Request_AddCheck)(nil),
+		(*Request_RemoveCheck)(nil),
+		(*Request_ClearCheck)(nil),
+		(*Request_ListChecks)(nil),
+		(*Request_ListBreaks)(nil),
+		(*Request_RunCheck)(nil),
 		(*Request_GetClocks)(nil),
 		(*Request_StepClock)(nil),
 		(*Request_ReplaceKeepers)(nil),
@@ -3672,6 +3834,8 @@ func file_service_proto_init() {
 		(*Response_User)(nil),
 		(*Response_Freezes)(nil),
 		(*Response_Feeds)(nil),
+		(*Response_Checks)(nil),
+		(*Response_Breaks)(nil),
 		(*Response_Erasures)(nil),
 		(*Response_AuditEntries)(nil),
 		(*Response_Clocks)(nil),

@@ -523,6 +523,48 @@ func (m *Request) decode(data []byte, borrow bool) error {
 				m.Op = v
 			}
 			d.check(orNew(&v.SaveFeed).decode(d.delimited(), borrow))
+		case 1900:
+			v, ok := m.Op.(*Request_AddCheck)
+			if !ok {
+				v = new(Request_AddCheck)
+				m.Op = v
+			}
+			d.check(orNew(&v.AddCheck).decode(d.delimited(), borrow))
+		case 1901:
+			v, ok := m.Op.(*Request_RemoveCheck)
+			if !ok {
+				v = new(Request_RemoveCheck)
+				m.Op = v
+			}
+			d.check(orNew(&v.RemoveCheck).decode(d.delimited(), borrow))
+		case 1902:
+			v, ok := m.Op.(*Request_ClearCheck)
+			if !ok {
+				v = new(Request_ClearCheck)
+				m.Op = v
+			}
+			d.check(orNew(&v.ClearCheck).decode(d.delimited(), borrow))
+		case 1903:
+			v, ok := m.Op.(*Request_ListChecks)
+			if !ok {
+				v = new(Request_ListChecks)
+				m.Op = v
+			}
+			d.check(orNew(&v.ListChecks).decode(d.delimited(), borrow))
+		case 1904:
+			v, ok := m.Op.(*Request_ListBreaks)
+			if !ok {
+				v = new(Request_ListBreaks)
+				m.Op = v
+			}
+			d.check(orNew(&v.ListBreaks).decode(d.delimited(), borrow))
+		case 1905:
+			v, ok := m.Op.(*Request_RunCheck)
+			if !ok {
+				v = new(Request_RunCheck)
+				m.Op = v
+			}
+			d.check(orNew(&v.RunCheck).decode(d.delimited(), borrow))
 		case 90:
 			v, ok := m.Op.(*Request_GetClocks)
 			if !ok {
@@ -953,6 +995,20 @@ func (m *Response) decode(data []byte, borrow bool) error {
 				m.Result = v
 			}
 			d.check(orNew(&v.Feeds).decode(d.delimited(), borrow))
+		case 1900:
+			v, ok := m.Result.(*Response_Checks)
+			if !ok {
+				v = new(Response_Checks)
+				m.Result = v
+			}
+			d.check(orNew(&v.Checks).decode(d.delimited(), borrow))
+		case 1904:
+			v, ok := m.Result.(*Response_Breaks)
+			if !ok {
+				v = new(Response_Breaks)
+				m.Result = v
+			}
+			d.check(orNew(&v.Breaks).decode(d.delimited(), borrow))
 		case 520:
 			v, ok := m.Result.(*Response_Erasures)
 			if !ok {

@@ -665,6 +665,60 @@ func (m *Request_SaveFeed) CloneVT() isRequest_Op {
 	return r
 }
 
+func (m *Request_AddCheck) CloneVT() isRequest_Op {
+	if m == nil {
+		return (*Request_AddCheck)(nil)
+	}
+	r := new(Request_AddCheck)
+	r.AddCheck = m.AddCheck.CloneVT()
+	return r
+}
+
+func (m *Request_RemoveCheck) CloneVT() isRequest_Op {
+	if m == nil {
+		return (*Request_RemoveCheck)(nil)
+	}
+	r := new(Request_RemoveCheck)
+	r.RemoveCheck = m.RemoveCheck.CloneVT()
+	return r
+}
+
+func (m *Request_ClearCheck) CloneVT() isRequest_Op {
+	if m == nil {
+		return (*Request_ClearCheck)(nil)
+	}
+	r := new(Request_ClearCheck)
+	r.ClearCheck = m.ClearCheck.CloneVT()
+	return r
+}
+
+func (m *Request_ListChecks) CloneVT() isRequest_Op {
+	if m == nil {
+		return (*Request_ListChecks)(nil)
+	}
+	r := new(Request_ListChecks)
+	r.ListChecks = m.ListChecks.CloneVT()
+	return r
+}
+
+func (m *Request_ListBreaks) CloneVT() isRequest_Op {
+	if m == nil {
+		return (*Request_ListBreaks)(nil)
+	}
+	r := new(Request_ListBreaks)
+	r.ListBreaks = m.ListBreaks.CloneVT()
+	return r
+}
+
+func (m *Request_RunCheck) CloneVT() isRequest_Op {
+	if m == nil {
+		return (*Request_RunCheck)(nil)
+	}
+	r := new(Request_RunCheck)
+	r.RunCheck = m.RunCheck.CloneVT()
+	return r
+}
+
 func (m *Request_GetClocks) CloneVT() isRequest_Op {
 	if m == nil {
 		return (*Request_GetClocks)(nil)
@@ -1222,6 +1276,24 @@ func (m *Response_Feeds) CloneVT() isResponse_Result {
 	}
 	r := new(Response_Feeds)
 	r.Feeds = m.Feeds.CloneVT()
+	return r
+}
+
+func (m *Response_Checks) CloneVT() isResponse_Result {
+	if m == nil {
+		return (*Response_Checks)(nil)
+	}
+	r := new(Response_Checks)
+	r.Checks = m.Checks.CloneVT()
+	return r
+}
+
+func (m *Response_Breaks) CloneVT() isResponse_Result {
+	if m == nil {
+		return (*Response_Breaks)(nil)
+	}
+	r := new(Response_Breaks)
+	r.Breaks = m.Breaks.CloneVT()
 	return r
 }
 
@@ -3596,6 +3668,132 @@ func (m *Request_FixWork) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	return len(dAtA) - i, nil
 }
+func (m *Request_AddCheck) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Request_AddCheck) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.AddCheck != nil {
+		size, err := m.AddCheck.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x76
+		i--
+		dAtA[i] = 0xe2
+	}
+	return len(dAtA) - i, nil
+}
+func (m *Request_RemoveCheck) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Request_RemoveCheck) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.RemoveCheck != nil {
+		size, err := m.RemoveCheck.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x76
+		i--
+		dAtA[i] = 0xea
+	}
+	return len(dAtA) - i, nil
+}
+func (m *Request_ClearCheck) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Request_ClearCheck) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.ClearCheck != nil {
+		size, err := m.ClearCheck.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x76
+		i--
+		dAtA[i] = 0xf2
+	}
+	return len(dAtA) - i, nil
+}
+func (m *Request_ListChecks) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Request_ListChecks) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.ListChecks != nil {
+		size, err := m.ListChecks.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x76
+		i--
+		dAtA[i] = 0xfa
+	}
+	return len(dAtA) - i, nil
+}
+func (m *Request_ListBreaks) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Request_ListBreaks) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.ListBreaks != nil {
+		size, err := m.ListBreaks.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x77
+		i--
+		dAtA[i] = 0x82
+	}
+	return len(dAtA) - i, nil
+}
+func (m *Request_RunCheck) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Request_RunCheck) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.RunCheck != nil {
+		size, err := m.RunCheck.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x77
+		i--
+		dAtA[i] = 0x8a
+	}
+	return len(dAtA) - i, nil
+}
 func (m *Response) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -4705,6 +4903,48 @@ func (m *Response_FixResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x44
 		i--
 		dAtA[i] = 0xea
+	}
+	return len(dAtA) - i, nil
+}
+func (m *Response_Checks) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Response_Checks) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.Checks != nil {
+		size, err := m.Checks.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x76
+		i--
+		dAtA[i] = 0xe2
+	}
+	return len(dAtA) - i, nil
+}
+func (m *Response_Breaks) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Response_Breaks) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.Breaks != nil {
+		size, err := m.Breaks.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x77
+		i--
+		dAtA[i] = 0x82
 	}
 	return len(dAtA) - i, nil
 }
@@ -6147,6 +6387,78 @@ func (m *Request_FixWork) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *Request_AddCheck) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.AddCheck != nil {
+		l = m.AddCheck.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
+func (m *Request_RemoveCheck) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.RemoveCheck != nil {
+		l = m.RemoveCheck.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
+func (m *Request_ClearCheck) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.ClearCheck != nil {
+		l = m.ClearCheck.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
+func (m *Request_ListChecks) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.ListChecks != nil {
+		l = m.ListChecks.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
+func (m *Request_ListBreaks) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.ListBreaks != nil {
+		l = m.ListBreaks.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
+func (m *Request_RunCheck) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.RunCheck != nil {
+		l = m.RunCheck.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
 func (m *Response) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -6755,6 +7067,30 @@ func (m *Response_FixResult) SizeVT() (n int) {
 	_ = l
 	if m.FixResult != nil {
 		l = m.FixResult.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
+func (m *Response_Checks) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Checks != nil {
+		l = m.Checks.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
+func (m *Response_Breaks) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Breaks != nil {
+		l = m.Breaks.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	return n

@@ -56,6 +56,8 @@ type VersionsQuery struct {
 	SpanDeletesFrom int64 `protobuf:"varint,731,opt,name=span_deletes_from,json=spanDeletesFrom,proto3" json:"span_deletes_from,omitempty"`
 	// Lists nothing, waits for no lock, and sets PageResult.locked. A node of release 0.4.0 ignores it.
 	OnlyLocked bool `protobuf:"varint,940,opt,name=only_locked,json=onlyLocked,proto3" json:"only_locked,omitempty"`
+	// Judges the versions in place of listing them. It takes no other option but filter.
+	Check *CheckQuery `protobuf:"bytes,1900,opt,name=check,proto3" json:"check,omitempty"`
 	// The writes that the filter chooses. It chooses no rewind's version, and its transaction is not tested.
 	Filter *Filter `protobuf:"bytes,7,opt,name=filter,proto3" json:"filter,omitempty"`
 	// Those of the commits that sort after one, or before one.
@@ -178,6 +180,13 @@ func (x *VersionsQuery) GetOnlyLocked() bool {
 		return x.OnlyLocked
 	}
 	return false
+}
+
+func (x *VersionsQuery) GetCheck() *CheckQuery {
+	if x != nil {
+		return x.Check
+	}
+	return nil
 }
 
 func (x *VersionsQuery) GetFilter() *Filter {
@@ -752,7 +761,7 @@ var File_versions_proto protoreflect.FileDescriptor
 
 const file_versions_proto_rawDesc = "" +
 	"\n" +
-	"\x0eversions.proto\x12\x06ebb.v1\x1a\ffilter.proto\x1a\x11idempotency.proto\"\xc3\x04\n" +
+	"\x0eversions.proto\x12\x06ebb.v1\x1a\x11check_query.proto\x1a\ffilter.proto\x1a\x11idempotency.proto\"\xee\x04\n" +
 	"\rVersionsQuery\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x03R\x04from\x12\x13\n" +
 	"\x05up_to\x18\x02 \x01(\x03R\x04upTo\x12\x1a\n" +
@@ -767,7 +776,8 @@ const file_versions_proto_rawDesc = "" +
 	"\x12pages_span_deletes\x18\xda\x05 \x01(\bR\x10pagesSpanDeletes\x12+\n" +
 	"\x11span_deletes_from\x18\xdb\x05 \x01(\x03R\x0fspanDeletesFrom\x12 \n" +
 	"\vonly_locked\x18\xac\a \x01(\bR\n" +
-	"onlyLocked\x12&\n" +
+	"onlyLocked\x12)\n" +
+	"\x05check\x18\xec\x0e \x01(\v2\x12.ebb.v1.CheckQueryR\x05check\x12&\n" +
 	"\x06filter\x18\a \x01(\v2\x0e.ebb.v1.FilterR\x06filter\x12&\n" +
 	"\x05after\x18\b \x01(\v2\x10.ebb.v1.CommitIDR\x05after\x12(\n" +
 	"\x06before\x18\t \x01(\v2\x10.ebb.v1.CommitIDR\x06before\x12/\n" +
@@ -846,25 +856,27 @@ var file_versions_proto_goTypes = []any{
 	(*KeyVersion)(nil),     // 4: ebb.v1.KeyVersion
 	(*DeletedSpan)(nil),    // 5: ebb.v1.DeletedSpan
 	(*KeyReceipt)(nil),     // 6: ebb.v1.KeyReceipt
-	(*Filter)(nil),         // 7: ebb.v1.Filter
+	(*CheckQuery)(nil),     // 7: ebb.v1.CheckQuery
+	(*Filter)(nil),         // 8: ebb.v1.Filter
 }
 var file_versions_proto_depIdxs = []int32{
 	6,  // 0: ebb.v1.VersionsQuery.from_receipt:type_name -> ebb.v1.KeyReceipt
-	7,  // 1: ebb.v1.VersionsQuery.filter:type_name -> ebb.v1.Filter
-	1,  // 2: ebb.v1.VersionsQuery.after:type_name -> ebb.v1.CommitID
-	1,  // 3: ebb.v1.VersionsQuery.before:type_name -> ebb.v1.CommitID
-	2,  // 4: ebb.v1.VersionsQuery.partition:type_name -> ebb.v1.Partition
-	4,  // 5: ebb.v1.VersionsResult.versions:type_name -> ebb.v1.KeyVersion
-	5,  // 6: ebb.v1.VersionsResult.deleted_spans:type_name -> ebb.v1.DeletedSpan
-	6,  // 7: ebb.v1.VersionsResult.receipts:type_name -> ebb.v1.KeyReceipt
-	6,  // 8: ebb.v1.VersionsResult.unfinished_receipt:type_name -> ebb.v1.KeyReceipt
-	4,  // 9: ebb.v1.KeyVersion.previous:type_name -> ebb.v1.KeyVersion
-	4,  // 10: ebb.v1.DeletedSpan.by:type_name -> ebb.v1.KeyVersion
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	7,  // 1: ebb.v1.VersionsQuery.check:type_name -> ebb.v1.CheckQuery
+	8,  // 2: ebb.v1.VersionsQuery.filter:type_name -> ebb.v1.Filter
+	1,  // 3: ebb.v1.VersionsQuery.after:type_name -> ebb.v1.CommitID
+	1,  // 4: ebb.v1.VersionsQuery.before:type_name -> ebb.v1.CommitID
+	2,  // 5: ebb.v1.VersionsQuery.partition:type_name -> ebb.v1.Partition
+	4,  // 6: ebb.v1.VersionsResult.versions:type_name -> ebb.v1.KeyVersion
+	5,  // 7: ebb.v1.VersionsResult.deleted_spans:type_name -> ebb.v1.DeletedSpan
+	6,  // 8: ebb.v1.VersionsResult.receipts:type_name -> ebb.v1.KeyReceipt
+	6,  // 9: ebb.v1.VersionsResult.unfinished_receipt:type_name -> ebb.v1.KeyReceipt
+	4,  // 10: ebb.v1.KeyVersion.previous:type_name -> ebb.v1.KeyVersion
+	4,  // 11: ebb.v1.DeletedSpan.by:type_name -> ebb.v1.KeyVersion
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_versions_proto_init() }
@@ -872,6 +884,7 @@ func file_versions_proto_init() {
 	if File_versions_proto != nil {
 		return
 	}
+	file_check_query_proto_init()
 	file_filter_proto_init()
 	file_idempotency_proto_init()
 	type x struct{}

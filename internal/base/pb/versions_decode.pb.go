@@ -33,6 +33,8 @@ func (m *VersionsQuery) decode(data []byte, borrow bool) error {
 			m.SpanDeletesFrom = int64(d.varint())
 		case 940:
 			m.OnlyLocked = d.varint() != 0
+		case 1900:
+			d.check(orNew(&m.Check).decode(d.delimited(), borrow))
 		case 7:
 			d.check(orNew(&m.Filter).decode(d.delimited(), borrow))
 		case 8:

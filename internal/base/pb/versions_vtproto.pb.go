@@ -35,6 +35,7 @@ func (m *VersionsQuery) CloneVT() *VersionsQuery {
 	r.PagesSpanDeletes = m.PagesSpanDeletes
 	r.SpanDeletesFrom = m.SpanDeletesFrom
 	r.OnlyLocked = m.OnlyLocked
+	r.Check = m.Check.CloneVT()
 	r.Filter = m.Filter.CloneVT()
 	r.After = m.After.CloneVT()
 	r.Before = m.Before.CloneVT()
@@ -268,6 +269,18 @@ func (m *VersionsQuery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Check != nil {
+		size, err := m.Check.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x76
+		i--
+		dAtA[i] = 0xe2
 	}
 	if m.OnlyLocked {
 		i--
@@ -1017,6 +1030,10 @@ func (m *VersionsQuery) SizeVT() (n int) {
 	}
 	if m.OnlyLocked {
 		n += 3
+	}
+	if m.Check != nil {
+		l = m.Check.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
