@@ -25,10 +25,10 @@ func TestFleetRecoversFromCongestion(t *testing.T) {
 		c.restart()
 		f.driver.Go(func() { c.offer(rate) })
 		caps := f.capPackets()
-		caps.headroom = 0.3
+		caps.allow(0.3)
 		c.restart()
 		f.driver.Sleep(2 * time.Second)
-		caps.headroom = 1.6
+		caps.allow(1.6)
 		for second := 1; second == 1 || c.slow > c.prompt/100 || c.prompt < rate/2; second++ {
 			c.prompt, c.slow = 0, 0
 			p := f.countPost()

@@ -6,89 +6,50 @@ import (
 	"time"
 
 	"github.com/ebbkv/ebb/client"
-	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/sched"
+	"github.com/ebbkv/ebb/internal/harness/sim/simnet"
 )
 
-// A cloud caps each machine's packets a second. What waits for that cap is in a queue that the node cannot see, so it never says
-// that it is busy, and its heartbeats wait there too. If they wait long enough, ranges lose their leaders. The clients must then
-// send less than before, and not more, or the queue never empties.
+// If heartbeats wait long enough behind a machine's cap on packets, ranges lose their leaders. Nodes and clients must then send less
+// than before, and not more, or the queue never empties.
 
-// packetCaps gives each node one queue for all that it sends and receives.
+// packetCaps gives each node a queue, and has the packets that it usually needs in a second.
 type packetCaps struct {
-	f *fleet
-	// headroom is how many times its usual packets a node may have. each is the time between those.
-	headroom     float64
-	each, freeAt map[string]time.Duration
-	counted      map[string]int
-	connected    map[[2]string]bool
-	// serving is what a node is charged for the echoes and the replication of each call that it serves.
-	serving int
+	f     *fleet
+	usual map[string]int
 }
 
-const (
-	// handshakePackets is what TCP and TLS exchange before a connection's first request.
-	handshakePackets = 8
-	// hangUp is the longest that the transport waits for a slow node.
-	hangUp = 1400 * time.Millisecond
-)
-
-func (c *packetCaps) divert(from, to string, message any) (delay time.Duration, lose bool) {
-	packets, now := 1, c.f.world.Now()
-	if _, streams := message.(*pb.Packet); streams {
-		packets = 0 // a stream between two nodes fills larger packets as soon as they have to wait
-	} else if pair := [2]string{min(from, to), max(from, to)}; !c.connected[pair] {
-		c.connected[pair], packets = true, 1+handshakePackets
-	}
-	for _, end := range []string{from, to} {
-		packets := packets + c.work(end, to, message)
-		if c.f.at(end) != nil {
-			c.counted[end] += packets
-			c.freeAt[end] = max(c.freeAt[end], now) + time.Duration(float64(packets)*float64(c.each[end])/c.headroom)
-			delay = max(delay, c.freeAt[end]-now)
-		}
-	}
-	_, answer := message.(*pb.Response)
-	return delay, answer && delay > hangUp
-}
-
-// work returns what one end of a message is charged for serving. A call is charged as it arrives, and refunded if it is refused.
-func (c *packetCaps) work(end, to string, message any) int {
-	switch m := message.(type) {
-	case *pb.Request:
-		if end == to && !m.Relay && (m.GetGet() != nil || m.GetTxn() != nil || m.GetFindLeader() != nil) {
-			return c.serving
-		}
-	case *pb.Response:
-		if end != to && c.f.at(to) == nil && m.Error.GetCode() == pb.Code_NOT_LEADER {
-			return -c.serving
-		}
-	}
-	return 0
-}
-
-// capPackets watches the fleet's traffic to learn each node's usual packets.
+// capPackets watches the fleet's traffic to learn those. It sets no cap yet.
 func (f *fleet) capPackets() *packetCaps {
-	c := &packetCaps{f, 1, map[string]time.Duration{}, map[string]time.Duration{}, map[string]int{}, map[[2]string]bool{}, 0}
-	f.network.Divert = c.divert
+	c := &packetCaps{f, map[string]int{}}
+	f.network.Queues = map[string]*simnet.Queue{}
 	f.driver.Sleep(3 * time.Second)
-	clear(c.counted)
+	for _, m := range f.machines {
+		f.network.Queues[m.address] = new(simnet.Queue)
+	}
 	f.driver.Sleep(time.Second)
 	all := 0
-	for _, n := range c.counted {
-		all += n
+	for _, q := range f.network.Queues {
+		all += q.Packets
 	}
-	for address, n := range c.counted {
-		c.each[address] = time.Second / time.Duration(max(n, all/f.nodes))
+	for address, q := range f.network.Queues {
+		c.usual[address] = max(q.Packets, all/f.nodes)
 	}
 	f.Logf("a node sends and receives %d packets a second", all/f.nodes)
 	return c
 }
 
+// allow leaves each node room for so many times its usual packets.
+func (c *packetCaps) allow(headroom float64) {
+	for address, q := range c.f.network.Queues {
+		q.Each = time.Duration(float64(time.Second) / float64(c.usual[address]) / headroom)
+	}
+}
+
 // queues returns how long a packet would now wait at each node, in milliseconds.
 func (c *packetCaps) queues() (waits []int64) {
 	for _, m := range c.f.machines {
-		waits = append(waits, max(0, c.freeAt[m.address]-c.f.world.Now()).Milliseconds())
+		waits = append(waits, c.f.network.Wait(m.address).Milliseconds())
 	}
 	return waits
 }

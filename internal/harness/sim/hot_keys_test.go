@@ -22,7 +22,7 @@ func BenchmarkHotKeysFillTheirNodesNetworks(b *testing.B) {
 				c.prompt, c.slow, hot.prompt, hot.slow = 0, 0, 0, 0
 				if second == 6 {
 					for _, m := range f.machines[:f.nodes/4] {
-						caps.freeAt[m.address] = f.world.Now() + 2*time.Second
+						f.network.Queues[m.address].FreeAt = f.world.Now() + 2*time.Second
 					}
 				}
 				p := f.countPost()

@@ -33,10 +33,6 @@ func (c *crowd) startCapped(headroom float64) *packetCaps {
 	c.restart()
 	f.driver.Go(func() { c.offer(float64(4 * clients * f.nodes)) })
 	caps := f.capPackets()
-	caps.serving = 4
-	for address := range caps.each { // however warm the first clients were
-		caps.each[address] = time.Second / time.Duration((2+caps.serving)*4*clients)
-	}
-	caps.headroom = headroom
+	caps.allow(headroom)
 	return caps
 }

@@ -60,7 +60,7 @@ func (e *Endpoint) SendPacket(address string, p *pb.Packet) {
 		must(err)
 		peer.server.Deliver(copied)
 	}
-	n.carry(e.address, address, delay, arrive)
+	n.travel(e.address, address, packets, len(data), p.Heartbeat != nil, delay, func(d time.Duration) { n.carry(e.address, address, d, arrive) })
 	if n.world.OneIn(n.Weather.DuplicateOdds) {
 		n.carry(e.address, address, delay+n.repeatAfter(), arrive)
 	}
@@ -69,7 +69,7 @@ func (e *Endpoint) SendPacket(address string, p *pb.Packet) {
 // hears reports whether a connection to peer would answer a ping.
 func (e *Endpoint) hears(peer *Endpoint) bool {
 	cut := e.network.cut
-	return !e.closed && !peer.closed && !peer.process.Paused() &&
+	return !e.closed && !peer.closed && !peer.process.Paused() && 2*(e.network.Wait(e.address)+e.network.Wait(peer.address)) < hangUp &&
 		cut[link{e.address, peer.address}] == 0 && cut[link{peer.address, e.address}] == 0
 }
 
@@ -100,7 +100,7 @@ func (e *Endpoint) Send(address string, req *pb.Request, done func(*pb.Response)
 			c.serve(receiver, data)
 		}
 	}
-	n.carry(e.address, address, delay, arrive)
+	n.travel(e.address, address, requests, len(data), false, delay, func(d time.Duration) { n.carry(e.address, address, d, arrive) })
 	if n.world.OneIn(n.Weather.DuplicateOdds) {
 		delay += n.repeatAfter() + n.lag(req)
 		n.carry(e.address, address, delay, arrive)
@@ -147,14 +147,15 @@ func (c *call) serve(receiver *Endpoint, data []byte) {
 		if c.broken = c.broken || lost || receiver != c.to; c.broken {
 			return
 		}
-		c.from.process.After(delay, func() {
+		arrive := func() {
 			copied := &pb.Response{}
 			must(copied.UnmarshalVT(data))
 			if see := c.from.network.Answered; see != nil && c.done != nil {
 				see(c.from.address, copied)
 			}
 			c.finish(copied)
-		})
+		}
+		receiver.network.travel(receiver.address, c.from.address, answers, len(data), false, delay, func(d time.Duration) { c.from.process.After(d, arrive) })
 	})
 }
 
@@ -172,6 +173,7 @@ func (c *call) watchAfter(d time.Duration) {
 		if silent || c.broken || c.deadline > 0 && w.Now() >= c.deadline {
 			c.finish(pb.Failure(pb.Errorf(pb.Code_INTERRUPTED, "no answer from %s", c.to.address)))
 		} else {
+			c.from.network.ping(c.from.address, c.to.address)
 			c.watchAfter(patience)
 		}
 	})

@@ -43,6 +43,8 @@ type Network struct {
 	Lag func(*pb.Request) time.Duration
 	// Sturdy keeps slow calls from breaking, as half of them otherwise do.
 	Sturdy bool
+	// Queues, if set, caps the packets of some addresses. Of the weather, only its latency and its losses then apply.
+	Queues map[string]*Queue
 
 	world     *world.World
 	wire      *world.Process // carries messages, so they outlive their senders
@@ -52,6 +54,7 @@ type Network struct {
 	narrow    map[link]int
 	slow      map[string]time.Duration
 	lossy     map[string]int
+	streams   map[way]*stream
 	quietAt   time.Duration
 }
 
@@ -62,7 +65,7 @@ func New(w *world.World, weather Weather) *Network {
 	return &Network{
 		Weather: weather, world: w, wire: w.NewProcess(&world.Clock{}),
 		endpoints: map[string]*Endpoint{}, twins: map[string]twin{}, cut: map[link]int{}, narrow: map[link]int{}, slow: map[string]time.Duration{},
-		lossy: map[string]int{},
+		lossy: map[string]int{}, streams: map[way]*stream{},
 	}
 }
 
