@@ -28,6 +28,12 @@ var (
 	swampLasts   = flag.Int("swamp-lasts", 50, "for how many seconds the load goes on after the first fault")
 )
 
+// shape is a swamp's size. rate is the calls a second of all its clients, and packets is the room at each of its limited nodes.
+type shape struct {
+	nodes, limited, clients, keysEach int
+	rate, packets                     float64
+}
+
 // swamp is a cluster behind packetQueues, under a crowd of clients whose calls do not wait for each other.
 // A fifth of the calls add to the counters of one range or two, and the rest read one.
 type swamp struct {
@@ -35,8 +41,10 @@ type swamp struct {
 	network  *packetQueues
 	crowd    []*client.Client
 	counters []struct{ begun, acknowledged atomic.Int64 }
-	// rate is the calls a second of the whole crowd.
-	rate float64
+	shape
+	// slow has the seconds in which over one call in a hundred took over promptWithin.
+	slow     []int
+	failures int
 	// hotShare is the percentage of the calls that go to the counter hot.
 	hotShare atomic.Int64
 	hot      int
@@ -50,6 +58,7 @@ type swamp struct {
 
 const (
 	rangesPerSwampNode = 50
+	promptWithin       = time.Second
 	// The flags' load takes about nine tenths of the limited nodes' room before any fault. The light one takes two thirds.
 	lightClients, lightCalls = 60, 800
 )
@@ -63,11 +72,15 @@ func newSwamp(t *testing.T) *swamp { return newSwampOf(t, *swampNodes, *swampCli
 func newLightSwamp(t *testing.T) *swamp { return newSwampOf(t, *swampNodes, lightClients, lightCalls) }
 
 func newSwampOf(t *testing.T, nodes, clients int, rate float64) *swamp {
-	s := &swamp{network: newPacketQueues(t, *swampLimited), rate: rate}
-	s.counters = slices.Grow(s.counters, rangesPerSwampNode*nodes)[:rangesPerSwampNode*nodes]
+	return shape{nodes: nodes, limited: *swampLimited, clients: clients, keysEach: 1, rate: rate, packets: *swampPackets}.start(t)
+}
+
+func (size shape) start(t *testing.T) *swamp {
+	s, nodes, keys := &swamp{network: newPacketQueues(t, size.limited), shape: size}, size.nodes, rangesPerSwampNode*size.nodes*size.keysEach
+	s.counters = slices.Grow(s.counters, keys)[:keys]
 	options := devcluster.Options{Nodes: nodes, Zones: 3, Host: hostOf, Wrap: func(int) []string { return []string{"env", "GOMAXPROCS=1"} }}
 	devtest.Secure(t, &options)
-	for i := 1; i < len(s.counters); i++ {
+	for i := s.keysEach; i < keys; i += s.keysEach {
 		options.SplitKeys = append(options.SplitKeys, []byte(counterKey(i)))
 	}
 	s.rig = &rig{TB: t, Cluster: devtest.Start(t, options)}
@@ -76,7 +89,7 @@ func newSwampOf(t *testing.T, nodes, clients int, rate float64) *swamp {
 			s.Kill(i)
 		}
 	})
-	for range clients {
+	for range s.clients {
 		c, err := client.Open(client.Options{Endpoints: s.Endpoints(), TLS: options.Admin.TLS, Token: options.Admin.Token, Timeout: 5 * time.Second})
 		s.must(err)
 		t.Cleanup(func() { _ = c.Close() })
@@ -152,22 +165,22 @@ func (s *swamp) run(faults map[int]func()) error {
 	s.Logf("Packets are those of the node that was offered most: %s.", packetKindNames)
 	ticks := time.NewTicker(time.Second)
 	defer ticks.Stop()
-	failures, wellFrom := 0, 0
+	wellFrom := 0
 	for second := warmUp; second < *swampLasts; second++ {
 		if second == limitedFrom {
-			s.network.change(func(_ int, q *packetQueue) { q.rate = *swampPackets })
+			s.network.change(func(_ int, q *packetQueue) { q.rate = s.packets })
 		}
 		if fault := faults[second]; fault != nil {
 			fault()
 		}
 		<-ticks.C
 		if failed, swamped := s.report(second); second >= 0 && failed+swamped > 0 {
-			failures, wellFrom = failures+failed, second+1
+			s.failures, wellFrom = s.failures+failed, second+1
 		} else if failed > 0 {
 			return errors.New("calls failed before any fault, as they do if the machine has too little CPU for this test")
 		}
 	}
-	if s.Logf("%d calls failed, and all was well from second %d", failures, wellFrom); wellFrom > *swampLasts-calmAtEnd {
+	if s.Logf("%d calls failed, and all was well from second %d", s.failures, wellFrom); wellFrom > *swampLasts-calmAtEnd {
 		return errStaysSwamped
 	}
 	return nil
@@ -191,7 +204,10 @@ func (s *swamp) report(second int) (failed, swamped int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.Logf("%3d s: %5d calls, %4d failed, p50 %4.0f, p99 %4.0f ms; %2d swamped, queue %5d ms; packets: mean %5d, clients %4d, nodes %4d",
-		second, s.took.Count(), s.failed, s.took.Millis(50), s.took.Millis(99), swamped, longest.Milliseconds(), all / *swampLimited, busiest.clients, busiest.nodes)
+		second, s.took.Count(), s.failed, s.took.Millis(50), s.took.Millis(99), swamped, longest.Milliseconds(), all/s.limited, busiest.clients, busiest.nodes)
+	if second >= 0 && s.took.Millis(99) > float64(promptWithin.Milliseconds()) {
+		s.slow = append(s.slow, second)
+	}
 	if s.failed > 0 && second%5 == 0 {
 		s.Logf("       such as: %v", s.failure)
 	}
@@ -213,15 +229,18 @@ func (s *swamp) squeeze() error {
 	return s.run(map[int]func(){0: scale(0.1), 5: scale(10)})
 }
 
+func (s *swamp) thirdZone() (hosts []string) {
+	for i := 2; i < s.nodes; i += 3 {
+		hosts = append(hosts, hostOf(i))
+	}
+	return hosts
+}
+
 // overlapFaults restarts two nodes of different zones while the third zone is cut off, so some ranges have no majority until the cut heals.
 func (s *swamp) overlapFaults(t *testing.T) error {
-	var zone []string
-	for i := 2; i < *swampNodes; i += 3 {
-		zone = append(zone, hostOf(i))
-	}
 	return s.run(map[int]func(){
 		0:  func() { s.Kill(3); s.Kill(4) },
-		3:  func() { cutOff(t, zone) },
+		3:  func() { cutOff(t, s.thirdZone()) },
 		6:  func() { s.must(s.Restart(3)); s.must(s.Restart(4)) },
 		15: func() { mendCut(t) },
 	})
@@ -268,3 +287,24 @@ func TestSwampedNodesRecoverFromAHotKey(t *testing.T) {
 	}
 	s.must(s.run(map[int]func(){0: heat, 15: func() { s.hotShare.Store(0) }}))
 }
+
+// A zone is cut off for twelve seconds, and nothing else goes wrong. Two of the nodes that are left have room for only
+// three fifths of the packets that they would use.
+func loseAZone(t *testing.T, keysEach int) {
+	if !inOwnNetwork(t) {
+		return
+	}
+	const cut, mended, settles = 3, 15, 3
+	s := shape{nodes: 6, limited: 2, clients: 400, keysEach: keysEach, rate: 9000, packets: 12_000}.start(t)
+	s.must(s.run(map[int]func(){cut: func() { cutOff(t, s.thirdZone()) }, mended: func() { mendCut(t) }}))
+	slow := slices.DeleteFunc(s.slow, func(second int) bool {
+		return second >= cut && second < cut+settles || second >= mended && second < mended+settles
+	})
+	if s.failures > 0 || len(slow) > 0 {
+		t.Errorf("%d calls failed, and calls were slow in the seconds %v", s.failures, slow)
+	}
+}
+
+func TestSwampedNodesRecoverFromALostZone(t *testing.T) { loseAZone(t, 50) }
+
+func TestSwampedNodesRecoverFromALostZoneWithHotKeys(t *testing.T) { loseAZone(t, 1) }

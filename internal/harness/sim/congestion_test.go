@@ -59,16 +59,18 @@ type crowd struct {
 	f       *fleet
 	clients []*client.Client
 	// only, if set, has the ranges that are called.
-	only                 []int
-	opened               int
+	only []int
+	// addresses are those of all that have been opened.
+	addresses            []string
 	stopped              bool
 	prompt, slow, failed int
 }
 
 func (c *crowd) restart() {
 	for i := range c.clients {
-		c.opened++
-		c.clients[i] = client.Over(c.f.driver, c.f.network.Attach(fmt.Sprint("load", c.opened), c.f.driver), client.Options{Endpoints: c.f.others()[:6], Timeout: 10 * time.Second})
+		address := fmt.Sprint("load", len(c.addresses)+1)
+		c.addresses = append(c.addresses, address)
+		c.clients[i] = client.Over(c.f.driver, c.f.network.Attach(address, c.f.driver), client.Options{Endpoints: c.f.others()[:6], Timeout: 10 * time.Second})
 	}
 }
 

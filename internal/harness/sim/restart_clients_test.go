@@ -27,11 +27,14 @@ func BenchmarkClientsRestart(b *testing.B) {
 	}
 }
 
-// startCapped has each client call each node four times a second, and leaves the nodes room for so many times that.
+// rate has each client call each node four times a second.
+func (c *crowd) rate() float64 { return float64(4 * len(c.clients) * c.f.nodes) }
+
+// startCapped offers that, and leaves the nodes room for so many times the packets that it takes.
 func (c *crowd) startCapped(headroom float64) *packetCaps {
-	f, clients := c.f, len(c.clients)
+	f := c.f
 	c.restart()
-	f.driver.Go(func() { c.offer(float64(4 * clients * f.nodes)) })
+	f.driver.Go(func() { c.offer(c.rate()) })
 	caps := f.capPackets()
 	caps.allow(headroom)
 	return caps

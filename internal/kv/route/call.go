@@ -76,8 +76,6 @@ type call struct {
 	age int64
 	// begun is the same moment on the monotonic clock, for a transaction.
 	begun time.Duration
-	// sent is when the latest try left the router's queues, on the monotonic clock, if the router watches for congestion.
-	sent time.Duration
 	// budget is the time that the call had at its start.
 	budget time.Duration
 	// size is the bytes that the call writes, and extra the time that a try needs for them.

@@ -64,15 +64,6 @@ func TestFailoverIsQuickOnceAClientsPathHasGrownLonger(t *testing.T) {
 	})
 }
 
-func TestAQueueThatLastsIsNotTakenForALongerPath(t *testing.T) {
-	runSpreadOut(t, func(s *spreadOut) {
-		s.load(50, 25*nearTrip)
-		s.delay = func(*pb.Request) time.Duration { return s.w.Between(300*time.Millisecond, 380*time.Millisecond) }
-		s.load(50, 20*time.Second)
-		s.require(s.r.link(1).late.lasted(s.rt.Mono()) > 19*time.Second, "the node has stopped counting as late")
-	})
-}
-
 func TestFailoverIsQuickOnAnUnevenPathThatHasGrown(t *testing.T) {
 	runSpreadOut(t, func(s *spreadOut) {
 		s.load(50, 25*nearTrip)
@@ -81,14 +72,4 @@ func TestFailoverIsQuickOnAnUnevenPathThatHasGrown(t *testing.T) {
 		s.loseNode1()
 		s.succeeds(s.putEverywhere(5 * farTrip))
 	})
-}
-
-func TestMovedLeadersImposeNoWindowOnAVeryDistantClient(t *testing.T) {
-	for _, first := range []time.Duration{farTrip, nearTrip} {
-		runDistant(t, 6, first, func(s *spreadOut) {
-			s.handOver(func(uint32) bool { return true })
-			served := s.load(600, 6*time.Second)
-			s.require(!s.imposed, "the window was imposed, and %d gets were served", served)
-		})
-	}
 }

@@ -22,8 +22,6 @@ const (
 	// A client earns a greeting with every callsPerGreeting calls, and saves up to savedGreetings. Direct calls count too,
 	// or it would slow down as it got connected, and be longest in reaching the last few nodes.
 	callsPerGreeting, savedGreetings = 8, 256
-	// While more than longBacklog calls wait in its slow start, it greets every node that it needs.
-	longBacklog = 32
 	// maxPasses is how many nodes may fail to pass a call on before it is sent directly.
 	maxPasses = 2
 	// A node is also greeted if a call that is passed on to it has had no answer for passPatience, but only one each suspectEvery.
@@ -40,11 +38,6 @@ type link struct {
 	throttle
 	// answered is about when the node last answered directly.
 	answered atomic.Int64
-	// quickest is the shortest time in which the node has served a request.
-	quickest shortest
-	distance distance
-	late     lateness
-	probes   probeRation
 }
 
 // links has a link for each node that has been sent a user's request.
@@ -57,16 +50,15 @@ type links struct {
 	// nextSuspect is on the monotonic clock.
 	nextSuspect atomic.Int64
 	// settled is set once the router has left its seed.
-	settled  atomic.Bool
-	greeter  greeter
-	distress distress
+	settled atomic.Bool
+	greeter greeter
 }
 
 func (r *Router) link(node uint32) *link {
 	l, found := r.links.byNode.Load(node)
 	if !found {
 		fresh := new(link)
-		fresh.init(r.rt, inFlightAge)
+		fresh.init(r.rt)
 		l, _ = r.links.byNode.LoadOrStore(node, fresh)
 	}
 	return l.(*link)
@@ -82,6 +74,7 @@ func (ls *links) earn() {
 // passer returns the node that is to pass the call's next try on to another, or zero if the try should be sent as usual.
 func (c *call) passer(node uint32, l *link) (via target) {
 	r, answered := c.r, l.answered.Load()
+	r.links.earn()
 	if answered != 0 && time.Duration(r.heard.Load()-answered) < linkLife || !r.hasManyNodes() || c.passes >= maxPasses || !c.isSmall() || r.hasDetour(node) {
 		return target{}
 	}
@@ -95,9 +88,7 @@ func (c *call) passer(node uint32, l *link) (via target) {
 	if via == (target{}) || r.addressOf(via) == r.dir.Address(node) {
 		return target{}
 	}
-	if r.start.window.waiting.Load() > longBacklog {
-		r.greetSoon(node)
-	} else if r.links.earned.Load() >= callsPerGreeting && r.greetSoon(node) {
+	if r.links.earned.Load() >= callsPerGreeting && r.greetSoon(node) {
 		r.links.earned.Add(-callsPerGreeting)
 	}
 	return via

@@ -57,9 +57,6 @@ func (c *call) locate(key []byte) (segment, error) {
 			}
 			return segment{}, c.expire(fmt.Sprintf("the range that holds %q", key))
 		}
-		if fresh && !c.req.Meta && !c.r.mayAsk(&c.r.links.distress.lookups) {
-			continue
-		}
 		out := c.discover(key, fresh)
 		if out.err != nil {
 			return segment{}, c.fail(out.err)
@@ -104,7 +101,6 @@ func (r *Router) lookup(ctx context.Context, q *pb.Lookup, anyone bool) outcome 
 	q.Packed = q.Span != nil && (r.cfg.Self != 0 || r.packs.Load())
 	c := call{r: r, ctx: ctx}
 	c.req.Op, c.req.TimeoutMs = &pb.Request_Lookup{Lookup: q}, uint32(lookupTimeout.Milliseconds())
-	began := r.rt.Mono()
 	resp, err := c.round(anyone)
 	if err != nil {
 		return outcome{err: pb.AsError(err)}
@@ -112,8 +108,6 @@ func (r *Router) lookup(ctx context.Context, q *pb.Lookup, anyone bool) outcome 
 	if resp == nil {
 		return outcome{causes: c.causes}
 	}
-	r.noteLookup(began)
-	r.start.hear(r.rt.Mono(), r.rt.Mono()-began > lateBy)
 	return outcome{answered: true, covered: r.absorb(resp), causes: c.causes}
 }
 
@@ -156,7 +150,7 @@ func (r *Router) Survey(ctx context.Context) (*pb.LookupResult, int64, error) {
 func (r *Router) surveySoon() {
 	now, last := r.rt.Mono(), r.surveyed.Load()
 	pause := min(max(surveyPause, time.Duration(last-r.surveysBegan.Load())/2), longestSurveyPause)
-	if (last == 0 || now-time.Duration(last) >= pause) && r.mayAsk(&r.links.distress.surveys) && r.surveyed.CompareAndSwap(last, int64(now)) {
+	if (last == 0 || now-time.Duration(last) >= pause) && r.surveyed.CompareAndSwap(last, int64(now)) {
 		if last == 0 || now-time.Duration(last) > 2*pause {
 			r.surveysBegan.Store(int64(now))
 		}

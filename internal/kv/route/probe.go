@@ -20,8 +20,9 @@ const (
 	// waits probeShare for every one of them, which caps the router's polling.
 	probePause = 25 * time.Millisecond
 	probeShare = 100 * time.Microsecond
-	// A client also rests between rounds once they have outlasted a failover, or for queuedRest times as long as a refusal took that met a queue.
-	queuedRest = 32
+	// A probe that has outlasted a failover, which takes failoverOver, also rests for an eighth of the excess, up to longestRest.
+	// Each of thousands of clients may have one for each range that is down.
+	failoverOver, longestRest = time.Second, time.Second
 	// suspicion is how long a dead leader's followers take to miss it. From then on they keep a probe until they have another.
 	suspicion = 130 * time.Millisecond
 )
@@ -35,8 +36,6 @@ type probe struct {
 	// causes say why no replica has served so far. refusal, if set, is the answer to every call.
 	causes  []cause
 	refusal *pb.Error
-	// forTime says that nothing had failed: an idle router had to hear the time before it wrote.
-	forTime bool
 }
 
 // Leaderless reports whether calls are waiting for the leader of any range of a set of spans. A probe that has only just
@@ -88,7 +87,7 @@ func (c *call) awaitLeader(seg segment, key []byte, limit time.Duration) *pb.Err
 }
 
 func (c *call) startProbe(t *trouble, key []byte) *probe {
-	r, p := c.r, &probe{began: c.r.rt.Mono(), forTime: c.needsTime()}
+	r, p := c.r, &probe{began: c.r.rt.Mono()}
 	var ctx context.Context
 	ctx, p.cancel = r.rt.WithCancel(context.Background())
 	req := &pb.Request{Meta: c.req.Meta, Op: &pb.Request_FindLeader{FindLeader: &pb.FindLeader{Key: slices.Clone(key)}}}
@@ -116,15 +115,12 @@ func (c *call) pauseProbe(s *search, seg segment) {
 		s.probe.causes = slices.Clone(c.causes)
 	}
 	s.trouble.mu.Unlock()
-	if !s.spared || s.disowned { // otherwise the round has shown nothing
-		c.suspect(s, seg, int(seg.trouble().failures.Add(1)))
-	}
+	c.suspect(s, seg, int(seg.trouble().failures.Add(1)))
 	if leader := seg.Leader(); c.backoffs == 0 && c.r.hasDetour(leader) && !c.r.awaitRelay(c.ctx, leader) && c.r.lostFor(leader) > 0 {
 		sched.Sleep(c.ctx, c.r.rt, suspicion-c.r.lostFor(leader))
 	}
 	c.backOff(min(max(probePause, time.Duration(c.r.probes.Load())*probeShare), maxPause))
-	age := c.r.rt.Mono() - s.probe.began
-	if rest := max(min((age-failoverOver)/8, maxPause), min(queuedRest*s.queued, age, longestLateGap)); rest > 0 && c.r.isClient() {
+	if rest := min((c.r.rt.Mono()-s.probe.began-failoverOver)/8, longestRest); rest > 0 && c.r.cfg.FewNodes > 0 {
 		sched.Sleep(c.ctx, c.r.rt, sched.Jitter(c.r.rt, rest))
 	}
 }

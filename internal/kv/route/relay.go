@@ -29,6 +29,8 @@ const (
 	replacedAfter = 800 * time.Millisecond
 	// pathTimeout bounds the test of one path.
 	pathTimeout = 2 * time.Second
+	// largeCluster is the most nodes whose clients may all ask the same few to relay.
+	largeCluster = 32
 	// relayTime is what a relay's answer needs to reach the sender.
 	relayTime = 25 * time.Millisecond
 )
@@ -146,7 +148,7 @@ func (r *Router) startSearch(node uint32, d *detour, seg segment) {
 	}
 	r.rt.Go(func() {
 		via, found := r.firstPath(context.Background(), node, []target{{}})
-		if !found && r.mayAsk(&r.links.distress.searches) {
+		if !found {
 			via, found = r.firstPath(context.Background(), node, r.relays(node, known, peers))
 		}
 		r.endSearch(node, d, via, found)

@@ -3,7 +3,6 @@ package route
 import (
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/kinds"
@@ -33,10 +32,6 @@ type search struct {
 	generation, term uint64
 	tried            []uint32
 	housed           bool // a replica has said that it holds the range
-	disowned         bool // one has said that it does not
-	spared           bool // a probe has passed over one that it may not ask yet
-	// queued is the time of the slowest answer to a probe that has met a queue, or 0.
-	queued time.Duration
 
 	// guessed says that the call has tried the successor of a leader that is lost.
 	guessed bool
@@ -45,14 +40,10 @@ type search struct {
 	// probe is set if the call is that of a segment's probe.
 	probe   *probe
 	trouble *trouble
-	// free says that its round is not rationed, and nextFree when another may be so, on the monotonic clock.
-	free     bool
-	nextFree time.Duration
 }
 
 func (s *search) newRound() {
-	s.tried, s.housed, s.disowned, s.spared = s.tried[:0], false, false, false
-	s.queued = 0
+	s.tried, s.housed = s.tried[:0], false
 }
 
 // next returns the node to try, or 0 at the end of a round. leader and term are the segment's.
@@ -144,7 +135,7 @@ func (c *call) run(s *search) (*pb.Response, error) {
 		}
 		s.load.add(node, 1)
 		c.seg = seg
-		resp := c.tryPaced(s, node, timeout, func() bool { return c.hasNews(s, seg.latest(), leader) })
+		resp := c.tryInTurn(node, timeout, func() bool { return c.hasNews(s, seg.latest(), leader) })
 		if resp == nil {
 			s.load.add(node, -1)
 			continue
@@ -189,7 +180,6 @@ func (c *call) refused(s *search, node uint32, e *pb.Error) bool {
 		}
 		s.tried = append(s.tried, node)
 		s.housed = s.housed || e.Code == pb.Code_NOT_LEADER || e.Code == pb.Code_UNAVAILABLE
-		s.disowned = s.disowned || e.Code == pb.Code_WRONG_RANGE
 		if misaddressed(e) {
 			c.r.surveySoon()
 		}

@@ -7,9 +7,8 @@
 // From the bottom up: directory.go and segment.go are the cache, which package rangemap stores, and lookup.go and
 // finder.go fill it. call.go is one request, try.go sends it once, and judge.go decides what follows a failure.
 // replicas.go aims the tries at a range, and nodes.go at any node.
-// throttle.go holds tries back from a busy node, congestion.go from a full network, and slow_start.go from one that they might fill.
-// swamped.go spares one node whose network is full. each.go divides spans among ranges, wide.go asks many with a request
-// for each node, and get.go and pages.go read across them.
+// throttle.go holds tries back from a busy node. A full network is left to the transport's flow control. each.go divides
+// spans among ranges, wide.go asks many with a request for each node, and get.go and pages.go read across them.
 // identify.go keeps a client to one cluster, relay.go takes tries round a broken link, and links.go round one that
 // a new client has yet to make, as greetings.go does. origin.go makes a change expire, and replay.go is the receiver's
 // guard against tries that are late or delivered twice.
@@ -107,12 +106,9 @@ type Router struct {
 	// planner is the node that has the plan of the last preview.
 	planner atomic.Pointer[target]
 	// probes counts the ranges that are being polled for a leader.
-	probes     atomic.Int64
-	replies    *sync.Pool
-	links      links
-	congestion congestion
-	pacers     pacers
-	start      slowStart
+	probes  atomic.Int64
+	replies *sync.Pool
+	links   links
 }
 
 // New returns a router with an empty directory. It sends nothing until it is used.
@@ -125,9 +121,6 @@ func New(cfg Config) *Router {
 	if cfg.Gateway {
 		r.replays.floor = NoDate
 	}
-	r.congestion.window.init(r.rt, windowAge)
-	r.start.window.init(r.rt, windowAge)
-	r.start.window.setLimit(firstWindow)
 	r.identifying = sched.NewMutex(r.rt)
 	r.misses.r, r.misses.serve = r, r.misses.findMissing
 	r.repairs.r, r.repairs.serve = r, r.repairs.repair

@@ -34,8 +34,6 @@ const (
 // another at once, and a line for a mutex that long takes hundreds of milliseconds to clear.
 type throttle struct {
 	rt sched.Runtime
-	// A request stops counting after one or two periods.
-	period time.Duration
 
 	limit  atomic.Uint64 // the bits of a float64
 	flight atomic.Uint64 // a flight
@@ -104,8 +102,8 @@ type turn struct {
 
 func (a turn) before(b turn) bool { return a.age < b.age || a.age == b.age && a.number < b.number }
 
-func (t *throttle) init(rt sched.Runtime, period time.Duration) {
-	t.rt, t.period, t.stirred = rt, period, rt.NewSignal()
+func (t *throttle) init(rt sched.Runtime) {
+	t.rt, t.stirred = rt, rt.NewSignal()
 	t.setLimit(maxInFlight)
 }
 
@@ -162,24 +160,24 @@ func (t *throttle) leave(p place, resp *pb.Response) {
 	case resp == nil || p.cuts != t.cuts.Load():
 	case resp.Busy:
 		if t.cuts.CompareAndSwap(p.cuts, p.cuts+1) {
-			t.fall(fallTo)
+			t.fall()
 		}
 	case resp.Error == nil:
-		t.rise(bits, riseBy)
+		t.rise(bits)
 	}
 	t.update(func(f flight) flight { return f.without(p.period) })
 	t.stir()
 }
 
 // fall lowers the limit to a share of what is in flight.
-func (t *throttle) fall(share float64) {
-	t.setLimit(max(minInFlight, share*min(math.Float64frombits(t.limit.Load()), flight(t.flight.Load()).count())))
+func (t *throttle) fall() {
+	t.setLimit(max(minInFlight, fallTo*min(math.Float64frombits(t.limit.Load()), flight(t.flight.Load()).count())))
 }
 
 // rise raises the limit from the given bits. A rise that loses a race is dropped, so that it cannot undo a fall.
-func (t *throttle) rise(bits uint64, by float64) {
+func (t *throttle) rise(bits uint64) {
 	if limit := math.Float64frombits(bits); limit < maxInFlight {
-		t.limit.CompareAndSwap(bits, math.Float64bits(min(maxInFlight, limit+by/math.Sqrt(limit))))
+		t.limit.CompareAndSwap(bits, math.Float64bits(min(maxInFlight, limit+riseBy/math.Sqrt(limit))))
 	}
 }
 
@@ -190,7 +188,7 @@ func (t *throttle) usher() {
 		now := t.rt.Mono()
 		if now >= t.periodEnds {
 			t.update(flight.aged)
-			t.periodEnds = now + t.period
+			t.periodEnds = now + inFlightAge
 		}
 		for _, w := range slices.Backward(t.takeArrivals()) {
 			seen++
@@ -235,14 +233,14 @@ func (c *call) isUrgent() bool {
 }
 
 // awaitPlace returns a place in a throttle, and the time that is then left for the try. If that is 0 the call has no place.
-// Either it has run out of time, and gets a refusal with the error full, or its choice of node is outdated.
-func (c *call) awaitPlace(t *throttle, urgent bool, timeout time.Duration, outdated func() bool, full *pb.Error) (_ place, left time.Duration, refusal *pb.Response) {
-	p, w := t.enter(urgent, c.age)
+// Either it has run out of time, and gets a refusal, or its choice of node is outdated.
+func (c *call) awaitPlace(t *throttle, timeout time.Duration, outdated func() bool) (_ place, left time.Duration, refusal *pb.Response) {
+	p, w := t.enter(c.isUrgent(), c.age)
 	if w == nil {
 		return p, timeout, nil
 	}
 	if c.bound(); !t.await(c.ctx, w) {
-		return p, 0, &pb.Response{Error: full}
+		return p, 0, &pb.Response{Error: errThrottled}
 	}
 	// The head of a long queue is about to give up, and would be served for nothing.
 	p, timeout = w.place, c.timeLeft()
@@ -250,14 +248,13 @@ func (c *call) awaitPlace(t *throttle, urgent bool, timeout time.Duration, outda
 	if timeout == 0 || c.r.rt.Remaining(c.ctx) < needed {
 		t.leave(p, nil)
 		sched.Sleep(c.ctx, c.r.rt, lastTry)
-		return p, 0, &pb.Response{Error: full}
+		return p, 0, &pb.Response{Error: errThrottled}
 	}
 	if outdated() {
 		t.leave(p, nil)
 		return p, 0, nil
 	}
-	c.sent = c.r.rt.Mono()
-	p.dequeued = c.sent
+	p.dequeued = c.r.rt.Mono()
 	return p, timeout, nil
 }
 
@@ -269,7 +266,7 @@ func (c *call) tryInTurn(node uint32, timeout time.Duration, outdated func() boo
 	}
 	l := c.r.link(node)
 	t := &l.throttle
-	p, timeout, refusal := c.awaitPlace(t, c.isUrgent(), timeout, outdated, errThrottled)
+	p, timeout, refusal := c.awaitPlace(t, timeout, outdated)
 	if timeout == 0 {
 		return refusal
 	}

@@ -13,9 +13,9 @@ import (
 // warming is a network that counts what a new client sends.
 type warming struct {
 	*fake
-	// A connection takes three round trips. passDelay is added to each call that is passed on.
-	roundTrip, passDelay time.Duration
-	upAt                 map[string]time.Duration
+	// A connection takes three round trips.
+	roundTrip time.Duration
+	upAt      map[string]time.Duration
 	// pairs has each node that has passed a call on, with the node that it was for.
 	pairs           map[string]bool
 	passed, lookups int
@@ -27,7 +27,6 @@ type warming struct {
 func (w *warming) Send(address string, req *pb.Request, done func(*pb.Response)) {
 	now, delay := w.w.Now(), w.roundTrip
 	if req.Relay {
-		delay += w.passDelay
 		w.pairs[fmt.Sprint(address, ">", req.Node)] = true
 		w.passed, w.cold = w.passed+1, append(w.cold, now)
 	} else if req.GetLookup() != nil {
@@ -80,19 +79,6 @@ func TestBusyClientIsSoonWarm(t *testing.T) {
 	})
 }
 
-func TestNewClientHoldsItsBacklogWhileAnswersAreLate(t *testing.T) {
-	t.Parallel()
-	run(t, 1, 3000, func(f *fake) {
-		w := f.newWarming(120 * time.Millisecond)
-		w.passDelay = 300 * time.Millisecond
-		calls := sched.NewGroup(f.rt)
-		calls.Go(func() { w.offer(1220, time.Second) })
-		f.rt.Sleep(2 * time.Second)
-		f.require(w.passed > 0 && w.passed < 50, "%v", w)
-		calls.Wait() // and yet no call runs out of time
-	})
-}
-
 func TestStuckCallsOfANewClientSoonLetOthersPass(t *testing.T) {
 	runSpreadOut(t, func(s *spreadOut) {
 		s.delay = func(req *pb.Request) time.Duration {
@@ -112,16 +98,7 @@ func TestStuckCallsOfANewClientSoonLetOthersPass(t *testing.T) {
 	})
 }
 
-func TestSlowStartEndsThoughEveryAnswerIsLate(t *testing.T) {
-	runSpreadOut(t, func(s *spreadOut) {
-		s.delay = func(*pb.Request) time.Duration { return 490 * time.Millisecond }
-		s.load(100, 13*time.Second)
-		served := s.load(100, time.Second)
-		s.require(s.r.start.ended.Load() && s.w.Now() < 16*time.Second && served >= 200, "%d gets were served by %v", served, s.w.Now())
-	})
-}
-
-func TestDistantClientIsSoonPastItsSlowStart(t *testing.T) {
+func TestDistantClientIsSoonWarm(t *testing.T) {
 	t.Parallel()
 	run(t, 1, 3000, func(f *fake) {
 		w := f.newWarming(150 * time.Millisecond)
