@@ -14,6 +14,8 @@ const (
 	loadPeriod = 5 * time.Second
 	// splitLoad is the rate, a second, above which a range splits so that its load can be spread.
 	splitLoad = 10_000
+	// overgrowth is how many times its size a range may reach while it holds history from before the window. That will go, and ranges never merge.
+	overgrowth = 4
 	// samples is how many keys are kept to choose a split key from, one from every sampleEvery requests.
 	samples     = 64
 	sampleEvery = 16
@@ -101,7 +103,7 @@ func (r *Replica) PlanSplit() (plan SplitPlan, ok bool) {
 	if r.desc.Id == pb.MetaRange || limit == 0 || !r.mayLog() {
 		return plan, false
 	}
-	if r.applied.Bytes > limit {
+	if r.applied.Bytes > limit && (r.applied.Bytes/overgrowth > limit || !r.Maintenance.hasExpiredHistory()) {
 		return SplitPlan{Limit: limit}, true
 	}
 	return SplitPlan{Key: r.load.proven}, r.load.proven != nil

@@ -4,6 +4,13 @@ import "github.com/ebbkv/ebb/internal/storage/mvcc"
 
 func (mt *Maintenance) mayCollect() bool { return mt.r.applied.Collected < mt.r.applied.Threshold }
 
+// hasExpiredHistory reports whether the replica has history that a round of collection would have taken by now,
+// but for a pin, or that is being collected.
+func (mt *Maintenance) hasExpiredHistory() bool {
+	first, w := mt.r.applied.FirstWrite, &mt.r.env.Window
+	return len(mt.r.pinned) > 0 || mt.mayCollect() || first != 0 && first < w.Policy.GetHorizon()-w.CollectEvery().Microseconds()
+}
+
 // collectAgain has collection look again at the keys written after a time, since something has let go of their history.
 func (mt *Maintenance) collectAgain(after int64) {
 	mt.r.applied.Collected = min(mt.r.applied.Collected, after)

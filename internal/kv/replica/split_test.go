@@ -78,3 +78,30 @@ func TestHalfBesideItsTombstoneLoads(t *testing.T) {
 		t.Errorf("%d replicas were loaded", len(h.replicas))
 	}
 }
+
+func TestHistoryThatWillGoSplitsOnlyAnOvergrownRange(t *testing.T) {
+	const size, horizon, round = 1000, 10_000, 100
+	for name, c := range map[string]struct {
+		applied *pb.Applied
+		pinned  pinnedSet
+		most    uint64
+	}{
+		"in the window":            {&pb.Applied{FirstWrite: horizon + 1}, nil, size},
+		"awaiting its round":       {&pb.Applied{FirstWrite: horizon - round}, nil, size},
+		"never written":            {&pb.Applied{}, nil, size},
+		"all pinned":               {&pb.Applied{FirstWrite: horizon - 2*round}, nil, 4 * size},
+		"partly pinned":            {&pb.Applied{FirstWrite: horizon}, pinnedSet{{}}, 4 * size},
+		"released, but still here": {&pb.Applied{FirstWrite: horizon, Threshold: horizon}, nil, 4 * size},
+	} {
+		h := newTestHost(t, &pb.Member{Node: 1, Since: 1})
+		h.env.Window.Policy = &pb.Policy{Horizon: horizon, Settings: &pb.Settings{RangeBytes: size, Retention: round * stepsPerWindow}}
+		r := h.replicas[0]
+		r.applied, r.pinned = c.applied, c.pinned
+		for _, bytes := range []uint64{c.most, c.most + 4} {
+			r.applied.Bytes = bytes
+			if _, splits := r.PlanSplit(); splits != (bytes > c.most) {
+				t.Errorf("with history %s, a range of %d bytes splits: %v", name, bytes, splits)
+			}
+		}
+	}
+}

@@ -23,7 +23,10 @@ const formatVersion = 2
 // ErrCorrupt marks files that are damaged or lost, as opposed to a failure of the machine around them.
 var ErrCorrupt = errors.New("storage is damaged")
 
-var errStuck = errors.New("the disk is full or has failed")
+var (
+	errStuck   = errors.New("the disk is full or has failed")
+	errClosing = errors.New("the engine is closing")
+)
 
 var formatKey = appendPrefix(nil, regionOwn, []byte("format"))
 
@@ -149,6 +152,7 @@ func (e *Engine) StopWaiting() { e.upkeep.impatient.Store(true) }
 // Close flushes and closes the engine. Its readers and snapshots must have been closed.
 // After StopWaiting, it does without a flush that there is no room for, as a crash would.
 func (e *Engine) Close() error {
+	e.upkeep.closing.Store(true)
 	e.upkeep.stop()
 	e.loan.end()
 	e.commits.Add(1) // for the dead spans that readers have stored

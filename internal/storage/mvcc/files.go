@@ -40,6 +40,10 @@ func (fs bufferedFS) Unwrap() vfs.FS { return fs.FS }
 func (fs bufferedFS) GetDiskUsage(path string) (vfs.DiskUsage, error) {
 	usage, err := fs.FS.GetDiskUsage(path)
 	usage.AvailBytes -= min(usage.AvailBytes, fs.upkeep.floor.Load())
+	// Pebble 2.1.7 says that its Close ends the pacing of deletions, but it does not. A full disk raises the pace to 1.7 GB a second.
+	if fs.upkeep.closing.Load() {
+		usage.AvailBytes = 0
+	}
 	return usage, err
 }
 
@@ -53,7 +57,7 @@ func (fs bufferedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.Fi
 	if !strings.HasSuffix(name, blobSuffix) {
 		buffer := writeBuffers.Get().(*bufio.Writer)
 		buffer.Reset(file)
-		paced.File = &bufferedFile{File: file, buffer: buffer}
+		paced.File, paced.cancellable = &bufferedFile{File: file, buffer: buffer}, category == compactionCategory
 		return paced, nil
 	}
 	blob := &blobOutput{File: paced, name: name, upkeep: u, failures: &u.failedCompactions}
@@ -127,6 +131,8 @@ type pacedFile struct {
 	flush   bool
 	work    *budget.Work
 	written int
+	// cancellable says that the file is a compaction's table, which Close does not wait for.
+	cancellable bool
 	// waited says that the time since the last write was a wait for input, and no work. Pebble writes a table from a goroutine
 	// of its own, which alone may use work, so whoever feeds the table sets this.
 	waited atomic.Bool
@@ -139,6 +145,9 @@ func (f *pacedFile) skipWait() {
 }
 
 func (f *pacedFile) Write(p []byte) (int, error) {
+	if f.cancellable && f.upkeep.closing.Load() {
+		return 0, pauseOn(errClosing)
+	}
 	f.skipWait()
 	f.work.Step()
 	before := f.written

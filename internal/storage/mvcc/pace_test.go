@@ -2,6 +2,7 @@ package mvcc
 
 import (
 	"context"
+	"errors"
 	"testing"
 	"time"
 
@@ -61,5 +62,25 @@ func TestDebtsKeepTheEngineFromRefusingWrites(t *testing.T) {
 	}
 	if deepest < 0.8 {
 		t.Errorf("compactions ran at a debt of only %v", deepest)
+	}
+}
+
+func TestClosingWaitsForNoCompaction(t *testing.T) {
+	options := Options{FS: vfs.NewMem(), Dir: "data"}
+	engine, err := Open(options)
+	f := &fixture{t: t, engine: engine}
+	f.must(err)
+	for at := range int64(2) {
+		f.fill("k", 100, at+1, 1000)
+		f.must(engine.Flush())
+	}
+	engine.upkeep.closing.Store(true)
+	if err := engine.compactAll(); !errors.Is(err, errClosing) {
+		t.Errorf("a compaction ended with %v", err)
+	}
+	f.fill("k", 100, 3, 1000)
+	f.must(engine.Close())
+	if f = openFixture(t, options.FS.(*vfs.MemFS)); f.stored() != 300 {
+		t.Errorf("%d versions are left", f.stored())
 	}
 }

@@ -56,6 +56,9 @@ type upkeep struct {
 	abandoned  chan struct{}
 	abandoning sync.Once
 
+	// closing ends compactions, and the pacing of deletions.
+	closing atomic.Bool
+
 	// floor and short are set by Engine.SetRoom.
 	floor atomic.Uint64
 	short atomic.Bool
@@ -108,7 +111,7 @@ func (u *upkeep) flushEnds(info pebble.FlushInfo) {
 // backgroundError hears of a failed flush or compaction, which Pebble retries at once and for ever. That suits a lack
 // of space or descriptors. On a failing disk, level 0 would grow until every leader was waiting for this node.
 func (u *upkeep) backgroundError(err error) {
-	if errors.Is(err, pebble.ErrCancelledCompaction) { // a snapshot replaced its tables
+	if errors.Is(err, pebble.ErrCancelledCompaction) || errors.Is(err, errClosing) { // a snapshot replaced its tables, or nobody needs it
 		return
 	}
 	errno, refused := errors.AsType[syscall.Errno](err)
@@ -183,7 +186,7 @@ func (u *upkeep) paceFlush(frequent bool) {
 		return
 	}
 	time.Sleep(flushGap - time.Since(u.lastFlush))
-	for began := time.Now(); !u.impatient.Load() && time.Since(began) < flushPatience; time.Sleep(flushGap) {
+	for began := time.Now(); !u.impatient.Load() && !u.closing.Load() && time.Since(began) < flushPatience; time.Sleep(flushGap) {
 		m := u.db.Metrics()
 		crowded := frequent && m.Levels[0].Sublevels >= crowdedSublevels
 		if u.awaitingRoom.Swap(crowded) != crowded {
