@@ -100,6 +100,8 @@ type FeedEvent struct {
 	// Writes has the keys written within the feed's spans, in order. Only Key, Before and After are set.
 	// A deleted span is listed as the keys that it held.
 	Writes []Change
+	// NoBefore says that FeedOptions.NoBefore has left each Before zero, which does not mean that the key was absent.
+	NoBefore bool
 	// More says that the next event has more writes of the same transaction or rewind. A rewind is
 	// divided at about every 1 MiB, and a transaction only past 64 MiB. Each write counts for
 	// its key, both values and 512 bytes. If the last part's keys have been erased, it has only Kind, At, Cursor and Rewind.
@@ -145,6 +147,8 @@ type FeedOptions struct {
 	// Until, if set, ends the feed with the watermark at that timestamp. It may be in the future, or AsOfNow.
 	Until     Timestamp
 	Partition FeedPartition
+	// NoBefore leaves out what each key held before. That spares the nodes about one read of the disk for each write.
+	NoBefore bool
 	// Interval replaces DefaultFeedInterval.
 	Interval time.Duration
 	// WindowBytes, if positive, replaces the 32 MiB of changes that the feed aims to read at a time. It may hold twice that.
@@ -177,7 +181,8 @@ func (c *Client) Feed(ctx context.Context, spans []Span, opts FeedOptions) iter.
 				yield(FeedEvent{}, failure(ctx, err))
 				return
 			}
-			if started = true; !yield(feedEventOf(origin, event), nil) {
+			converted := feedEventOf(origin, event)
+			if started, converted.NoBefore = true, opts.NoBefore; !yield(converted, nil) {
 				return
 			}
 		}
@@ -188,7 +193,7 @@ func (c *Client) Feed(ctx context.Context, spans []Span, opts FeedOptions) iter.
 }
 
 func (c *Client) feedConfig(ctx context.Context, spans []Span, opts FeedOptions) (cfg feed.Config, cluster uint64, err error) {
-	cfg = feed.Config{Runtime: c.rt, Router: c.router, Limits: feed.UsualLimits, Interval: cmp.Or(opts.Interval, DefaultFeedInterval)}
+	cfg = feed.Config{Runtime: c.rt, Router: c.router, Limits: feed.UsualLimits, NoPrevious: opts.NoBefore, Interval: cmp.Or(opts.Interval, DefaultFeedInterval)}
 	if c.rt != sched.Real {
 		cfg.Limits = feed.SmallLimits
 	} else if opts.WindowBytes > 0 {

@@ -19,15 +19,15 @@ import (
 func init() { register(groupData, feedCommand) }
 
 type feedFlags struct {
-	spans        spanFlags
-	from, until  timeFlag
-	cursor, name string
-	partition    int
-	partitions   countFlag
-	byKey        bool
-	exec         string
-	noSave       bool
-	interval     durationFlag
+	spans            spanFlags
+	from, until      timeFlag
+	cursor, name     string
+	partition        int
+	partitions       countFlag
+	byKey            bool
+	exec             string
+	noSave, noBefore bool
+	interval         durationFlag
 }
 
 func feedCommand(a *app) *cobra.Command {
@@ -84,6 +84,7 @@ or a batch for which the command of --exec has exited with 0. A pipe or a termin
 	flags.StringVar(&f.name, "name", "", "consume the named feed `NAME`")
 	flags.StringVar(&f.exec, "exec", "", "run the shell `COMMAND` with each batch of lines as its input, and move the feed's place if it exits with 0")
 	flags.BoolVar(&f.noSave, "no-save", false, "print from the feed's place, and leave that where it is")
+	flags.BoolVar(&f.noBefore, "no-before", false, "leave out what each key held before, which costs the nodes a read of the disk")
 	flags.IntVar(&f.partition, "partition", 0, "print only partition `I`, counting from 0")
 	addPartitionFlags(cmd, &f.partitions, &f.byKey)
 	flags.Var(&f.interval, "interval", "how often to look for changes")
@@ -104,7 +105,7 @@ func (a *app) feedOptions(ctx context.Context, f *feedFlags) (opts client.FeedOp
 	if opts.Cursor, err = client.ParseFeedCursor(f.cursor); err != nil {
 		return opts, err
 	}
-	opts.Interval = time.Duration(f.interval)
+	opts.Interval, opts.NoBefore = time.Duration(f.interval), f.noBefore
 	opts.Stalled = func(err error) { a.notef("Still waiting: %v", err) }
 	opts.Until, err = a.instant(ctx, f.until)
 	return opts, err
@@ -218,9 +219,11 @@ func (a *app) appendFeedEvent(dst []byte, event client.FeedEvent) []byte {
 	at := a.showTime(event.At)
 	for _, w := range event.Writes {
 		start := len(dst)
-		dst = append(append(appendKey(dst, w.Key), '\t'), view.Style{}.Kind(w)...)
-		dst = appendVersionValue(append(dst, '\t'), w.Before)
-		dst = appendAmount(appendVersionValue(append(dst, "\t->\t"...), w.After), w.After)
+		if dst = append(appendKey(dst, w.Key), '\t'); !event.NoBefore {
+			dst = append(append(dst, view.Style{}.Kind(w)...), '\t')
+			dst = append(appendVersionValue(dst, w.Before), "\t->\t"...)
+		}
+		dst = appendAmount(appendVersionValue(dst, w.After), w.After)
 		dst = append(append(append(dst, '\t'), at...), '\t')
 		dst = append(bulk.Unmistakable(append(dst, view.Tag(w.After.Tag)...), start), '\n')
 	}

@@ -78,6 +78,8 @@ type Config struct {
 
 	Spans     []*pb.Span
 	Partition *pb.Partition
+	// NoPrevious leaves out the version before each, which would cost a read of the disk.
+	NoPrevious bool
 	// The feed lists what follows Start, up to the timestamp Until. If that is 0, it has no end.
 	Start Position
 	Until int64
@@ -206,7 +208,7 @@ func (r *reader) stream(ctx context.Context, commit pb.CommitKey) error {
 	}
 	var erased route.Erased
 	if len(spans) > 0 {
-		q := &pb.VersionsQuery{From: commit.At - 1, Previous: true, Partition: r.Partition}
+		q := &pb.VersionsQuery{From: commit.At - 1, Previous: !r.NoPrevious, Partition: r.Partition}
 		for page, err := range r.Router.Versions(route.WithErased(ctx, &erased), spans, commit.At, q, route.ReadOptions{Narrow: r.Limits.Window < UsualLimits.Window}) {
 			for _, v := range page.GetKeyVersions().GetVersions() {
 				if order := v.Commit().Compare(commit); order > 0 {

@@ -120,7 +120,7 @@ func (s *windows) read(ctx context.Context, after Position) (*window, error) {
 	}
 	w := &window{limit: s.Limits.Window, through: at}
 	err := s.Router.PollVersions(route.WithErased(ctx, &w.erased), route.VersionPoll{Spans: s.Spans, Take: w.take, Query: func() (int64, *pb.VersionsQuery) {
-		q := &pb.VersionsQuery{From: from, Previous: true, Partition: s.Partition}
+		q := &pb.VersionsQuery{From: from, Previous: !s.NoPrevious, Partition: s.Partition}
 		if !after.IsWatermark() {
 			q.After = after.ID()
 		}

@@ -38,6 +38,7 @@ type feedParams struct {
 	Partition  uint64 `json:"partition,omitzero" doc:"Which share of the changes to list, from 0."`
 	Partitions uint64 `json:"partitions,omitzero" doc:"How many consumers share the changes."`
 	ByKey      bool   `json:"by_key,omitzero" doc:"Share out the keys, and not whole transactions."`
+	NoBefore   bool   `json:"no_before,omitzero" doc:"List written in place of writes, without what each key held before. That spares a read of the disk for each."`
 }
 
 // partitionNumber keeps a number that is too large from wrapping round to one that would be accepted.
@@ -84,6 +85,7 @@ func (c *call) feed(in *feedParams, out *stream) error {
 func (c *call) feedOptions(in *feedParams) (spans []client.Span, opts client.FeedOptions, _ error) {
 	var errs [4]error
 	opts.Partition = client.FeedPartition{Index: partitionNumber(in.Partition), Count: partitionNumber(in.Partitions), ByKey: in.ByKey}
+	opts.NoBefore = in.NoBefore
 	opts.Cursor, errs[0] = client.ParseFeedCursor(in.Cursor)
 	opts.From, errs[1] = c.instant("from", in.From)
 	opts.Until, errs[2] = c.instant("until", in.Until)

@@ -32,6 +32,9 @@ type Walk struct {
 	Awaited bool
 	// StoredOnly leaves out the versions that markers make.
 	StoredOnly bool
+	// OnlyWindow says that the visits want nothing of a version at or below After, not even its timestamp. Unless the window has an
+	// unsettled marker, the pass then reads no table or block that lies outside it. That leaves out the last level, and so most reads.
+	OnlyWindow bool
 	// Chains says that the visits want each key's Chain from After as of UpTo, and little else.
 	Chains bool
 	// onlyChains ends the pass at once, unless those come from the index. pass, if set, is the one that the walk is a step of.
@@ -115,17 +118,23 @@ func (w *Walk) step() int { return min(yieldWork, w.Budget/4+1) }
 // If the pass ends early, resume is not nil, and the pass has covered only the keys below it
 // (in reverse, at or above it). A key for which visit returned false is not covered.
 func (r *Reader) Each(w Walk, visit func(*Cursor) bool) (resume []byte, err error) {
-	it, err := r.versions(&pebble.IterOptions{})
+	w.After, w.Budget = max(w.After, 0), max(w.Budget, 1)
+	options, inWindow := new(pebble.IterOptions), func(m *pb.Marker) bool { return w.After < m.At && m.At <= w.UpTo }
+	if w.OnlyWindow = w.OnlyWindow && w.After < w.UpTo && !slices.ContainsFunc(r.view.Markers, inWindow); w.OnlyWindow {
+		options.PointKeyFilters = timeFilter(w.After, w.UpTo)
+	}
+	it, err := r.versions(options)
 	if err != nil {
 		return nil, err
 	}
-	w.After, w.Budget = max(w.After, 0), max(w.Budget, 1)
 	c := &Cursor{walk: w, yield: r.yield, yieldAt: w.step()}
 	if from := (&pb.Span{Start: w.From}); w.After < w.UpTo && keys.Overlap(from, r.view.Span) {
 		c.bounds = keys.Intersect(from, r.view.Span)
 		c.spans = keys.Overlapping(w.Spans, c.bounds)
 	}
-	c.init(it, r)
+	if c.init(it, r); w.OnlyWindow {
+		c.oldestTo = math.MaxInt64 // no marker is applied to what the filter has left
+	}
 	c.longestChain = r.longestChain
 	if w.Live && r.view.Space == User {
 		c.finder = deadFinder{reverse: w.Reverse, least: r.deadIndex.least}
@@ -271,7 +280,7 @@ func (c *Cursor) advance() bool {
 		return c.it.SeekLT(c.prefix)
 	case c.followsIndex():
 		return c.followIndex()
-	case c.sieving != (c.newer >= sieveAfter && c.seeks < sieveSeeks && !c.walk.SeesLater):
+	case c.sieving != (c.newer >= sieveAfter && c.seeks < sieveSeeks && !c.walk.SeesLater && !c.walk.OnlyWindow):
 		return c.switchSieve()
 	case c.misses >= scoutAfter:
 		c.misses = scoutAfter - 2

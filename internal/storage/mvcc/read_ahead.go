@@ -47,7 +47,7 @@ func waitOf(it *pebble.Iterator) time.Duration {
 // readAhead is called before the walk reads the next of its changed keys.
 func (c *Cursor) readAhead() {
 	a, e := &c.ahead, c.reader.engine
-	if a.left--; a.left > 0 || !c.walk.Awaited || e.options.ManualFlush {
+	if a.left--; a.left > 0 || !c.walk.Awaited || c.walk.OnlyWindow || e.options.ManualFlush {
 		return
 	}
 	waited, reads, floor := waitOf(c.it.Iterator), c.seeks+int(c.it.Stats().InternalStats.BlockBytes/seekBytes), c.walk.After

@@ -60,7 +60,7 @@ func eagerVersion(v *pb.KeyVersion) eager.Version {
 
 func (l *ledger) checkVersions() error {
 	at := l.time(l.now)
-	q := &pb.VersionsQuery{From: l.time(at), Previous: true, Filter: pick(l.world, nil, nil, &pb.Filter{Tags: []string{"bad/1"}})}
+	q := &pb.VersionsQuery{From: l.time(at), Previous: l.coin(), Filter: pick(l.world, nil, nil, &pb.Filter{Tags: []string{"bad/1"}})}
 	if l.coin() {
 		q.Partition = &pb.Partition{Index: l.Uint32N(2), Count: 2, ByKey: l.coin()}
 	}
@@ -75,7 +75,7 @@ func (l *ledger) checkVersions() error {
 			if want.At <= q.From || q.Filter != nil && want.Tag != "bad/1" || !q.Partition.Has([]byte(key), want.At) {
 				continue
 			}
-			if len(got) == 0 || string(got[0].Key) != key || eagerVersion(got[0]) != want || !l.same(eagerVersion(got[0].Previous), history[i-1]) {
+			if len(got) == 0 || string(got[0].Key) != key || eagerVersion(got[0]) != want || q.Previous && !l.same(eagerVersion(got[0].Previous), history[i-1]) {
 				return fmt.Errorf("%v as of %d: want %s to go from %+v to %+v, and the rest of the answer is %v", q, at, key, history[i-1], want, got)
 			}
 			got = got[1:]

@@ -20,12 +20,27 @@ type FeedEvent struct {
 	RewoundTo client.Timestamp     `json:"to,omitzero" doc:"The time that the rewind went back to."`
 	More      bool                 `json:"more,omitzero" doc:"The next event has more writes of the same transaction or rewind."`
 	Writes    []Change             `json:"writes,omitzero" doc:"The keys written, in order. A resolved event has none."`
+	Written   []Written            `json:"written,omitzero" doc:"In place of writes, in a feed with no_before."`
 	Erased    []Span               `json:"erased,omitzero" doc:"The spans of an erased event. Drop your copy of them."`
+}
+
+// Written is a key and its new version.
+type Written struct {
+	Key
+	After Version `json:"after"`
+}
+
+// openWrites returns what comes before an event's first write.
+func openWrites(e client.FeedEvent) string {
+	if e.NoBefore {
+		return `,"written":[`
+	}
+	return `,"writes":[`
 }
 
 // AppendFeedEvent appends a FeedEvent.
 func AppendFeedEvent(dst []byte, e client.FeedEvent) []byte {
-	return closeFeedEvent(appendWrites(openFeedEvent(dst, e, true), `,"writes":[`, e, nil), e, false)
+	return closeFeedEvent(appendWrites(openFeedEvent(dst, e, true), openWrites(e), e, nil), e, false)
 }
 
 // FeedLines appends a line for each FeedEvent of a feed that comes in small parts. It joins the parts of a transaction, as far as
@@ -54,7 +69,7 @@ func (l *FeedLines) Append(dst []byte, e client.FeedEvent) []byte {
 	}
 	last := e.Kind != client.FeedTransaction || !e.More || l.joined >= feed.UsualLimits.Transaction
 	if first {
-		dst, separator = openFeedEvent(dst, e, last), `,"writes":[`
+		dst, separator = openFeedEvent(dst, e, last), openWrites(e)
 	}
 	if dst = appendWrites(dst, separator, e, l.Spill); !last {
 		l.open = client.FeedEvent{At: e.At, Transaction: e.Transaction}
@@ -96,7 +111,12 @@ func appendCursor(dst []byte, cursor client.FeedCursor) []byte {
 
 func appendWrites(dst []byte, separator string, e client.FeedEvent, spill text.Spill) []byte {
 	for _, w := range e.Writes {
-		if dst, separator = append(openChange(append(dst, separator...), w, view.Style{}, spill), '}'), ","; spill != nil {
+		if dst = append(dst, separator...); e.NoBefore {
+			dst = closeWithVersion(append(text.AppendJSONField(append(dst, '{'), "key", w.Key), `,"after":{`...), w.After, spill)
+		} else {
+			dst = openChange(dst, w, view.Style{}, spill)
+		}
+		if dst, separator = append(dst, '}'), ","; spill != nil {
 			dst = spill(dst)
 		}
 	}

@@ -84,3 +84,4 @@ class Feed(Spans, total=False):
     partition: int
     partitions: int
     by_key: bool
+    no_before: bool
