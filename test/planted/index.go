@@ -6,19 +6,20 @@ func init() {
 		{name: "the index forgets that a crash lost its tail", edits: []edit{
 			{indexFile, "x.resumed = max(x.whole, lastWrite)", "x.resumed = x.whole\nif record == nil { x.resumed = max(x.whole, lastWrite) }"},
 		}},
-		{name: "the index of a new half or a snapshot has no gap", edits: []edit{
+		{name: "an index without a record has no gap", edits: []edit{
 			{indexFile, "x.resumed = max(x.whole, lastWrite)", "x.resumed = x.whole\nif record != nil { x.resumed = max(x.whole, lastWrite) }"},
 		}},
-		{name: "the index is taken to come with a snapshot", takesPeers: true, edits: []edit{
-			{"storage/mvcc.addRecord", "if name == IndexRecord {", "if false {"},
-			{"kv/replica.Restore", "\tif r.state, err = decodeState(records); err == nil {\n\t\tvar index changes\n\t\tindex, err = r.openIndex(nil)",
-				"records, record := cutIndexRecord(records)\nif r.state, err = decodeState(records); err == nil {\nvar index changes\nindex, err = r.openIndex(record)"},
+		{name: "a snapshot's index passes over an unsettled marker", takesPeers: true, edits: []edit{
+			{"kv/replica.IndexPlanner", "upTo = min(upTo, m.At-1)", "_ = m"},
+		}},
+		{name: "a snapshot's index keeps the chunks of the replica that it replaces", takesPeers: true, edits: []edit{
+			{"storage/mvcc.StoreIndex", "b.DropIndex(in.rangeID)", ""},
 		}},
 		{name: "the index leaves out a rewind's versions", takesPeers: true, edits: []edit{
 			{"kv/replica.commitFence", "r.Changes.indexRewind(marker)", ""},
 		}},
 		{name: "the index is rebuilt while a lock can still commit in its gap", takesPeers: true, edits: []edit{
-			{"kv/replica.mayRebuild", " && end <= cl.finalTime()", " && end > 0"},
+			{"kv/replica.mayRebuild", " && end <= cl.r.finalTime()", " && end > 0"},
 		}},
 		{name: "the index keeps the chunks of an abandoned rebuild", edits: []edit{
 			{indexFile, "if !p.begun {", "if false {"},

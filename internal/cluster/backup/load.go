@@ -23,6 +23,8 @@ const memoryPerRange = 256 << 20
 type Loader struct {
 	From   Destination
 	Source *pb.RestoreSource
+	// Version is the new cluster's.
+	Version uint32
 
 	done, bytes atomic.Uint64
 	trouble     atomic.Pointer[error]
@@ -89,7 +91,7 @@ func (l *Loader) loadRange(ctx context.Context, desc *pb.Range) error {
 		replica.Bootstrap(batch, desc)
 		return batch.Commit()
 	}
-	out, err := l.files.Engine.NewRestorer(desc)
+	out, err := l.files.NewRestorer(desc, l.Source.At, l.Version)
 	if err = cmp.Or(err, ctx.Err()); err != nil {
 		return err
 	}
@@ -125,10 +127,13 @@ func (r *rangeLoad) run() error {
 			err = r.load(r.chain[i], files, pb.BackupIndex_VERSIONS, pb.BackupIndex_RECEIPTS, pb.BackupIndex_SPAN_DELETES)
 		}
 	}
+	if err == nil {
+		err = r.load(full, fullFiles, pb.BackupIndex_SPAN_DELETES)
+	}
 	if err != nil {
 		return err
 	}
-	return r.load(full, fullFiles, pb.BackupIndex_SPAN_DELETES)
+	return r.out.Finish()
 }
 
 // open opens a backup's files that have keys of the range.
@@ -173,7 +178,7 @@ func (r *rangeLoad) store(m *pb.BackupManifest, block *pb.BackupBlock, within *p
 	for _, v := range block.Versions {
 		if err == nil && v.At <= r.Source.At && keys.Contains(within, v.Key) && !keys.Has(r.Source.Erased, v.Key) {
 			keys.BlankPremises(v.Premises, r.Source.Erased)
-			err = r.out.AddVersion(v)
+			err = r.out.AddVersion(v, m.From)
 		}
 	}
 	var erased []*pb.Span

@@ -66,7 +66,7 @@ func (n *Node) beginLoad(b *pb.Bootstrap) error {
 		return err
 	}
 	ctx, cancel := cfg.Runtime.WithCancel(n.ctx)
-	l := &load{Loader: backup.Loader{From: from, Source: b.Restore}, cluster: b.Cluster, cancel: cancel, ended: cfg.Runtime.NewSignal()}
+	l := &load{Loader: backup.Loader{From: from, Source: b.Restore, Version: b.Settings.GetVersion()}, cluster: b.Cluster, cancel: cancel, ended: cfg.Runtime.NewSignal()}
 	n.restores.load = l
 	n.tasks.Go(func() {
 		defer l.ended.Notify()

@@ -43,7 +43,7 @@ func cutIndexRecord(records []mvcc.Record) (state []mvcc.Record, index []byte) {
 	return slices.Concat(records[:i], records[i+1:]), records[i].Value
 }
 
-// openIndex starts the index from its record, which a snapshot does not bring, and the replica's state.
+// openIndex starts the index from its record, if it has one, and the replica's state.
 func (s *state) openIndex(record []byte) (changes, error) {
 	x, err := mvcc.OpenIndex(s.desc.Id, record, s.applied.Threshold, s.applied.LastWrite)
 	if err == nil {
@@ -61,18 +61,35 @@ func (cl *ChangeLog) splitIndex(right *pb.Range) changes {
 func (cl *ChangeLog) indexed() bool { return cl.r.desc.Id != pb.MetaRange }
 
 // finalTime returns the timestamp at or below which this replica will write no more versions.
-func (cl *ChangeLog) finalTime() int64 {
-	final := cl.r.applied.Stamp
-	for _, l := range cl.r.lockTable().All() {
+func (s *state) finalTime() int64 {
+	final := s.applied.Stamp
+	for _, l := range s.lockTable().All() {
 		final = min(final, l.Stamp)
 	}
 	return final
 }
 
+// IndexPlanner returns what tells an arriving snapshot, from its records, which versions to index. It leaves to a rebuild the time
+// from the oldest lock or unsettled marker, whose versions have yet to be stored.
+func IndexPlanner(w *Window, chunkBytes int) func([]mvcc.Record) mvcc.IndexPlan {
+	notesAdds := w.Policy.Allows(pb.GateAbridged)
+	return func(records []mvcc.Record) mvcc.IndexPlan {
+		s, err := decodeState(records)
+		if err != nil { // the replica will fail to start
+			return mvcc.IndexPlan{}
+		}
+		upTo := min(s.applied.LastWrite, s.finalTime())
+		for _, m := range s.markers {
+			upTo = min(upTo, m.At-1)
+		}
+		return mvcc.IndexPlan{After: s.applied.Threshold, UpTo: upTo, ChunkBytes: chunkBytes, NotesAdds: notesAdds}
+	}
+}
+
 // sealIfFull stores the index's tail once it has grown by a chunk.
 func (cl *ChangeLog) sealIfFull() {
 	if cl.TailBytes() >= cl.unsealable+cl.r.env.ChunkBytes {
-		cl.seal(cl.finalTime())
+		cl.seal(cl.r.finalTime())
 	}
 }
 
@@ -84,7 +101,7 @@ func (cl *ChangeLog) SealIfOld(atOnce bool) int {
 	if cl.ExpireRewinds(cl.r.applied.Stamp, len(cl.r.markers) > 0); cl.TailBytes() == 0 {
 		cl.sealed = cl.r.now()
 	} else if atOnce || cl.r.now()-cl.sealed >= sealEvery {
-		cl.seal(cl.finalTime())
+		cl.seal(cl.r.finalTime())
 	}
 	return cl.TailBytes()
 }
@@ -105,7 +122,7 @@ func (cl *ChangeLog) indexRewind(m *pb.Marker) {
 	if !old {
 		cl.NoteRewind(m, cl.r.staged)
 	}
-	if final := cl.finalTime(); final >= at && !old {
+	if final := cl.r.finalTime(); final >= at && !old {
 		cl.SkipRewind(cl.r.env.Batch, at, cl.r.env.ChunkBytes)
 	} else {
 		cl.seal(min(final, at-1))
@@ -117,7 +134,7 @@ func (cl *ChangeLog) indexRewind(m *pb.Marker) {
 // mayRebuild reports whether the index has a gap whose time is final, and the disk has room to fill it.
 func (cl *ChangeLog) mayRebuild() bool {
 	end, open := cl.Gap()
-	return open && cl.indexed() && !cl.r.env.Settling.short() && end <= cl.finalTime()
+	return open && cl.indexed() && !cl.r.env.Settling.short() && end <= cl.r.finalTime()
 }
 
 // indexView returns the index for a reader, which is the zero one if the range keeps none.

@@ -148,9 +148,10 @@ func (r *Replica) Stop() {
 // Restore restarts a stopped replica on the records of a snapshot.
 func (r *Replica) Restore(records []mvcc.Record) (err error) {
 	r.LastCopy, r.Eraser.seen = false, nil
+	records, record := cutIndexRecord(records)
 	if r.state, err = decodeState(records); err == nil {
 		var index changes
-		index, err = r.openIndex(nil)
+		index, err = r.openIndex(record)
 		r.Changes.reset(index)
 	}
 	if err != nil {

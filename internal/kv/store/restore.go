@@ -30,6 +30,11 @@ func OpenToRestore(cfg Config) (*Restoring, error) {
 	return &Restoring{engine, cfg, log}, nil
 }
 
+// NewRestorer begins to fill a range with its history up to a timestamp, for a cluster of some version.
+func (r *Restoring) NewRestorer(desc *pb.Range, upTo int64, version uint32) (*mvcc.Restorer, error) {
+	return r.Engine.NewRestorer(desc, mvcc.IndexPlan{UpTo: upTo, ChunkBytes: sizesFor(r.cfg).indexChunk, NotesAdds: pb.GateAbridged.OpenAt(version)})
+}
+
 // CheckRoom fails with DISK_FULL if the disk is nearly full.
 func (r *Restoring) CheckRoom() error {
 	if r.cfg.Simulated {

@@ -125,6 +125,8 @@ func (s *snapshotReceiver) admitChunk(chunk *pb.SnapshotChunk) (*incoming, error
 	if err == nil {
 		if s.space.room.cramped() {
 			data.Cramped()
+		} else {
+			data.BuildIndex(replica.IndexPlanner(&s.loop.shared.Window, s.sizes.indexChunk))
 		}
 		if desc.Id == pb.MetaRange {
 			s.expectMeta()
@@ -211,6 +213,9 @@ func (s *snapshotReceiver) install(in *incoming) (err error) {
 		return cmp.Or(stopped, err)
 	}
 	records, err := s.commitSnapshot(in)
+	if err == nil {
+		records, err = in.data.StoreIndex(records)
+	}
 	if s.cfg.Simulated {
 		sched.Sleep(s.ctx, s.rt, sched.Jitter(s.rt, simulatedInstall))
 	}

@@ -44,6 +44,7 @@ type Incoming struct {
 	spanDeletes pebble.Batch
 	recordTable bool
 	finder      deadFinder
+	index       *incomingIndex
 	// The versions are in small until they outgrow it, and from then on in the tables at paths.
 	small pebble.Batch
 	paths []string
@@ -114,6 +115,11 @@ func (in *Incoming) add(key, value []byte) error {
 		return in.addRecord(name, key, value)
 	} else if isBeside {
 		return in.addBeside(key, value)
+	}
+	if in.index != nil {
+		if err := in.indexVersion(nameOf(prefix), at, &in.scratch); err != nil {
+			return err
+		}
 	}
 	if len(in.scratch.Premises) > 0 { // the sender may be behind this node with its scrub
 		if blank := in.engine.blanked(value, &in.scratch); blank != nil {

@@ -7,14 +7,14 @@ import (
 )
 
 // The index of changes lists a replica's logical versions by time, so that looking at the past costs what
-// changed and not what is stored. It is the replica's own, never sent, and can always be made again from the versions.
+// changed and not what is stored. It is the replica's own, and can always be made again from the versions, as a copy's is: see index_build.go.
 //
 //	      chunks                 gap              chunks        tail, in memory
 //	─────────────────────┤ · · · · · · · · · ├─────────────┤─────────────────────▶ time
 //	threshold          whole              resumed        sealed
 //
 // Writes gather in the tail. Once no more can come at or below some time, those up to it are sealed into chunks.
-// The gap is time whose changes were not gathered: the tail's after a crash, all of it after a snapshot, the older part in the
+// The gap is time whose changes were not gathered: the tail's after a crash, what a snapshot had yet to store, the older part in the
 // new half of a split, and the moment of a rewind, whose versions nobody has listed. A query that overlaps the gap
 // scans, unless it wants only writes and the gap has them, and a Rebuild closes it. Only whole is recorded, in the batch that has the chunks up to it.
 

@@ -28,18 +28,26 @@ type Restorer struct {
 	desc       *pb.Range
 	sorted     *Incoming // nil after the sorted part
 	batch      *Batch
+	index      indexBuilder
 	key, value []byte
 }
 
-// NewRestorer begins to restore a range of users' keys.
-func (e *Engine) NewRestorer(desc *pb.Range) (*Restorer, error) {
+// NewRestorer begins to restore a range of users' keys. Of the index's plan it takes all but After: see AddVersion.
+func (e *Engine) NewRestorer(desc *pb.Range, index IndexPlan) (*Restorer, error) {
 	in, err := e.NewIncoming(desc.Id, User, desc.Span)
-	return &Restorer{engine: e, desc: desc, sorted: in, batch: e.NewBatch()}, err
+	return &Restorer{engine: e, desc: desc, sorted: in, batch: e.NewBatch(), index: indexBuilder{IndexPlan: index, rangeID: desc.Id}}, err
 }
 
-// AddVersion stores a version. It may be one that another copy has too.
-func (r *Restorer) AddVersion(v *pb.KeyVersion) error {
+// AddVersion stores a version of a copy whose time starts after from. One at or below that may be in another copy too.
+func (r *Restorer) AddVersion(v *pb.KeyVersion, from int64) error {
 	stored := StoredOf(v)
+	if v.At > from && r.index.add(v.Key, v.At, &stored) {
+		b := r.engine.NewBatch() // the sorted part uses its own as scratch
+		b.check(r.index.endRun(b.batch))
+		if err := b.Commit(); err != nil {
+			return err
+		}
+	}
 	if r.LastWrite = max(r.LastWrite, v.At); v.RewoundTo != 0 {
 		r.Rewound = max(r.Rewound, v.At)
 	}
@@ -102,6 +110,12 @@ func (r *Restorer) EndCopy() error {
 	default: // Commit would flush the engine for each small range
 		r.batch.check(errors.Join(r.batch.batch.Apply(&in.small, nil), r.batch.batch.Apply(&in.beside, nil)))
 	}
+	return r.batch.Commit()
+}
+
+// Finish follows the last EndCopy. It stores the rest of the index.
+func (r *Restorer) Finish() error {
+	r.index.finish(r.batch, r.LastWrite)
 	return r.batch.Commit()
 }
 

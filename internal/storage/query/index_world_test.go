@@ -112,3 +112,20 @@ func (l *ledger) checkActivity() (err error) {
 	})
 	return err
 }
+
+// indexPlan returns what a node indexes of a replica as that arrives.
+func (w *world) indexPlan(to *node, r *replica) mvcc.IndexPlan {
+	if !w.indexing || to != w.nodes[0] {
+		return mvcc.IndexPlan{}
+	}
+	plan := mvcc.IndexPlan{After: w.model.threshold, UpTo: w.now, ChunkBytes: 1 + int(w.now%3)*100, NotesAdds: true}
+	for _, m := range r.markers {
+		plan.UpTo = min(plan.UpTo, m.At-1)
+	}
+	for _, f := range r.fixes {
+		if f.At != 0 {
+			plan.UpTo = min(plan.UpTo, f.At-1)
+		}
+	}
+	return plan
+}

@@ -317,7 +317,7 @@ func (w *world) snapshot(i int) {
 	sender := w.IntN(2)
 	from, to := w.nodes[sender], w.nodes[1-sender]
 	r := from.replicas[i]
-	w.must(copyRange(from.engine, to.engine, r.id, r.span, pick(w, 1, 100, 1<<20)))
+	w.must(copyRange(from.engine, to.engine, r.id, r.span, pick(w, 1, 100, 1<<20), w.indexPlan(to, r)))
 	to.replicas[i] = r.reshaped(r.id, r.span)
 	to.replicas[i].index = w.openIndex(to, r.id)
 	if w.fault == snapshotLosesMarkers {
@@ -325,13 +325,16 @@ func (w *world) snapshot(i int) {
 	}
 }
 
-func copyRange(from, to *mvcc.Engine, id uint64, span *pb.Span, pieceBytes int) error {
+func copyRange(from, to *mvcc.Engine, id uint64, span *pb.Span, pieceBytes int, index mvcc.IndexPlan) error {
 	out, err := from.NewOutgoing(id, mvcc.User, span)
 	if err != nil {
 		return err
 	}
 	defer out.Close()
 	in, err := to.NewIncoming(id, mvcc.User, span)
+	if err == nil {
+		in.BuildIndex(func([]mvcc.Record) mvcc.IndexPlan { return index })
+	}
 	for last := false; !last && err == nil; {
 		var data []byte
 		if data, last, err = out.Next(pieceBytes); err == nil {
@@ -340,6 +343,9 @@ func copyRange(from, to *mvcc.Engine, id uint64, span *pb.Span, pieceBytes int) 
 	}
 	if err == nil {
 		_, err = in.Commit(span)
+	}
+	if err == nil {
+		_, err = in.StoreIndex(nil)
 	}
 	return err
 }
