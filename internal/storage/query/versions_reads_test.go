@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
@@ -44,7 +45,13 @@ func TestIncrementsAndFeedsReadOnlyWhatTheyList(t *testing.T) {
 	must(b.Commit())
 	must(engine.Close())
 
-	options.ManualFlush = false // which counts no reads
+	var reads int
+	options.FS = errorfs.Wrap(options.FS, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileReadAt {
+			reads++
+		}
+		return nil
+	}))
 	for name, c := range map[string]struct {
 		query *pb.VersionsQuery
 		most  float64
@@ -57,11 +64,11 @@ func TestIncrementsAndFeedsReadOnlyWhatTheyList(t *testing.T) {
 		must(err)
 		reader, err := engine.NewReader(mvcc.View{Range: 2, Span: keys.All(), Index: *index, Threshold: loaded})
 		must(err)
-		before := engine.Stats().Reads
+		reads = 0
 		request := &pb.Page{Spans: []*pb.Span{keys.All()}, At: loaded + written, Query: &pb.Page_Versions{Versions: c.query}}
 		page, err := query.Run(reader, request, query.Limits{Bytes: 1 << 20, Work: 1 << 20})
 		must(err)
-		if reads := engine.Stats().Reads - before; page.Count != written || float64(reads) > c.most*written {
+		if page.Count != written || float64(reads) > c.most*written {
 			t.Errorf("%s lists %d writes with %d reads", name, page.Count, reads)
 		}
 		must(reader.Close())
