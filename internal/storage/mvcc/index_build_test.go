@@ -44,9 +44,11 @@ func TestASnapshotArrivesWithItsIndex(t *testing.T) {
 		in, err := to.engine.NewIncoming(2, User, keys.All())
 		to.must(err)
 		in.BuildIndex(func([]Record) IndexPlan { return plan })
-		for data, last := []byte(nil), false; !last; to.must(in.Add(data)) {
+		for last := false; !last; {
+			var data []byte
 			data, last, err = out.Next(1 << 16)
 			from.must(err)
+			to.must(in.Add(data))
 		}
 		records, err := in.Commit(keys.All())
 		to.must(err)

@@ -63,7 +63,7 @@ func (l versionsPage) walk() mvcc.Walk {
 		return mvcc.Walk{}
 	}
 	// A copy of a rewind's version takes the history beneath it.
-	w := mvcc.Walk{After: q.From, OnlyWindow: !q.Previous && !(q.Copy && l.reader.Rewound(q.From))}
+	w := mvcc.Walk{After: q.From, OnlyWindow: !q.Previous && (!q.Copy || !l.reader.Rewound(q.From))}
 	if q.Filter != nil || q.Partition != nil {
 		w.Only = []mvcc.Selection{{After: q.From, UpTo: l.request.At, Writes: q.Filter != nil, Filter: q.Filter, Partition: q.Partition}}
 	}
