@@ -77,6 +77,8 @@ type Cursor struct {
 	end        []byte
 	indexTried bool
 	ahead      readingAhead
+	// apart counts the latest changed keys that each took a seek.
+	apart int
 	// chains is set if the pass takes those from the index too.
 	chains *indexedChains
 
@@ -305,8 +307,9 @@ func (c *Cursor) beginSpan() bool {
 		lower = bytes.Clone(c.seekKey)
 	}
 	c.work += seekWork
-	c.it.SetBounds(lower, upper)
-	if c.walk.Reverse {
+	if c.it.SetBounds(lower, upper); c.point {
+		return c.seekChanged()
+	} else if c.walk.Reverse {
 		c.passed = append(c.passed[:0], span.End...)
 		return c.it.Last()
 	}

@@ -64,9 +64,16 @@ const (
 	olderSteps = 24
 	// After oldRun keys in a row that were not new, none is looked for until oldGuesses in a row have had no value beneath.
 	oldRun, oldGuesses = 2, 30
-	// A walk loads at most denseRatio changes for each that it selects, and spareChanges more.
+	// sparseRatio is about how many changes can be read from the index for the cost of one key's versions.
+	sparseRatio = 256
+	// For memory's sake a walk loads at most denseRatio changes for each that it selects, and spareChanges more.
 	denseRatio, spareChanges = 4, 128 << 10
 )
+
+// isSparse reports whether the versions of the keys that have some selected changes are better read than all the changes of their time.
+func isSparse(selected, all int) bool {
+	return selected > 0 && all > min(sparseRatio*selected, denseRatio*selected+spareChanges)
+}
 
 // listChains lists the chunks for a walk's chains, or returns nil if they must be read from the versions.
 func (r *Reader) listChains(w *Walk, spans []*pb.Span) (*writesListing, *indexedChains, error) {
@@ -81,12 +88,17 @@ func (r *Reader) listChains(w *Walk, spans []*pb.Span) (*writesListing, *indexed
 	if s, known = r.view.writesOf(s); !known {
 		return nil, nil, nil
 	}
+	if s.Filter != nil && s.Times == nil {
+		if l, err := r.list(s, keys.Hull(spans), math.MaxInt, math.MaxInt); err != nil || isSparse(l.selected, l.passed) {
+			return nil, nil, err
+		}
+	}
 	most := longestChain(r.engine.options.Memory)
 	if len(w.Only) == 0 {
 		most = spareChanges
 	}
 	l, err := r.listWrites(spans, floor, w.UpTo, s, false, most)
-	if l != nil && l.wanted > 0 && l.size > denseRatio*l.wanted+spareChanges { // a busy key's would not fit in memory
+	if l != nil && isSparse(l.wanted, l.size) {
 		l = nil
 	}
 	return l, &indexedChains{floor: floor, rewinds: rewinds}, err

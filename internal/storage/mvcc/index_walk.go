@@ -47,6 +47,10 @@ func SwitchedBy(rule *pb.Rule, to, upTo int64) Selection {
 	return s
 }
 
+func (s *Selection) equal(t *Selection) bool {
+	return s.After == t.After && s.UpTo == t.UpTo && s.Filter == t.Filter && s.Times == nil && t.Times == nil
+}
+
 // matches reports whether a run may have a version that is selected.
 func (s *Selection) matches(run *Run) bool {
 	return s.After < run.Last && run.First <= s.UpTo && (s.Filter == nil || s.Filter.Matches(string(run.Tag), string(run.User), run.First))
@@ -98,6 +102,9 @@ type listing struct {
 	recent []change
 	// selected is about how many changes are, and size how many must be decoded to find them.
 	selected, size int
+	// passed is how many changes all the chunks of its time have, and hull what it was made for.
+	passed int
+	hull   *pb.Span
 }
 
 type listedChunk struct {
@@ -109,10 +116,16 @@ type listedChunk struct {
 
 // list reads the summaries for a selection. It returns nil as soon as they show more than the most that may be selected, or decoded.
 func (r *Reader) list(s Selection, hull *pb.Span, mostSelected, mostSize int) (*listing, error) {
-	l, c := &listing{Selection: s}, chunks{reader: r}
+	l, c := &listing{Selection: s, hull: hull}, chunks{reader: r}
 	fits := func() bool { return l.selected <= mostSelected && l.size <= mostSize }
+	if last := r.listed; last != nil && s.Filter != nil && last.equal(&s) && keys.Encloses(last.hull, hull) {
+		if l = last; !fits() {
+			return nil, nil
+		}
+		return l, nil
+	}
 	err := c.each(hull, s.After, s.UpTo, func(sum *summary) bool {
-		r.ration--
+		r.ration, l.passed = r.ration-1, l.passed+sum.count
 		selected := 0
 		for i := range sum.runs {
 			if s.matches(&sum.runs[i]) {
@@ -146,6 +159,9 @@ func (r *Reader) list(s Selection, hull *pb.Span, mostSelected, mostSize int) (*
 		}
 	}
 	r.ration, l.selected = r.ration-buffered/changesPerStep, l.selected+len(l.recent)
+	if s.Filter != nil {
+		r.listed = l
+	}
 	return l, nil
 }
 
@@ -174,6 +190,8 @@ const (
 	changesPerStep = 30
 	mostChanges    = 2_000_000
 	chunksPerYield = 16
+	// After apartKeys in a row that each took a seek, a walk seeks the rest through the bloom filters.
+	apartKeys = 16
 )
 
 // beginIndex follows the index from the start if it has few changes for the walk. A condition's window has no end, and
@@ -192,6 +210,7 @@ func (c *Cursor) beginIndex() {
 	}
 	if l := c.listing; l != nil && (l.selected <= fewChanges || l.Times != nil) {
 		c.openChanges(hull.Start)
+		c.point = !w.StoredOnly
 	}
 }
 
@@ -253,13 +272,32 @@ func (c *Cursor) nextChanged(from []byte) bool {
 func (c *Cursor) followIndex() bool {
 	if !c.nextChanged(c.prefix[1:]) { // the key and a zero byte, which is the next there can be
 		return false
+	} else if c.point {
+		return c.seekChanged()
 	}
 	if c.readAhead(); c.at != 0 {
 		c.it.NextPrefix()
 	}
 	if !c.it.Valid() || compare(c.it.Key(), c.seekKey) >= 0 {
+		c.apart = 0
 		return c.it.Valid()
 	}
-	c.work += seekWork
-	return c.it.SeekGE(c.seekKey)
+	c.work, c.apart = c.work+seekWork, c.apart+1
+	valid := c.it.SeekGE(c.seekKey)
+	c.point = c.apart >= apartKeys && !c.walk.StoredOnly
+	return valid
+}
+
+// seekChanged seeks the key in seekKey, or else the next changed one that has a version. The bloom filters spare it
+// the levels that lack the key, but the iterator cannot step on to another.
+func (c *Cursor) seekChanged() bool {
+	for {
+		c.readAhead()
+		prefix := len(c.seekKey)
+		if c.work, c.seekKey = c.work+seekWork, appendSuffix(c.seekKey, math.MaxInt64); c.it.SeekPrefixGE(c.seekKey) || c.it.Error() != nil {
+			return c.it.Valid()
+		} else if !c.nextChanged(c.seekKey[1:prefix]) {
+			return false
+		}
+	}
 }

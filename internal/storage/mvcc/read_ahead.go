@@ -90,7 +90,7 @@ func (c *Cursor) warm(keys []changedKey, floor int64) time.Duration {
 			var prefix []byte
 			for _, k := range keys[i*share : min((i+1)*share, len(keys))] {
 				prefix = appendPrefix(prefix[:0], c.view.Space.region(), k.key)
-				warmKey(it, prefix, floor)
+				warmKey(it, prefix, floor, c.point)
 			}
 			waited.Add(int64(waitOf(it)))
 			errs[i] = it.Close()
@@ -102,8 +102,12 @@ func (c *Cursor) warm(keys []changedKey, floor int64) time.Duration {
 }
 
 // warmKey leaves any failure to the walk, which meets it too.
-func warmKey(it *pebble.Iterator, prefix []byte, floor int64) {
-	for valid, n := it.SeekGE(prefix), 0; valid && n < aheadVersions; valid, n = it.Next(), n+1 {
+func warmKey(it *pebble.Iterator, prefix []byte, floor int64, point bool) {
+	seek := it.SeekGE
+	if point {
+		seek = it.SeekPrefixGE
+	}
+	for valid, n := seek(prefix), 0; valid && n < aheadVersions; valid, n = it.Next(), n+1 {
 		found, at, _ := splitVersion(it.Key())
 		if !bytes.Equal(found, prefix) {
 			return

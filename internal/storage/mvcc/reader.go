@@ -62,8 +62,10 @@ type Reader struct {
 	// abridgeAfter is set by AbridgeAfter, and obstacles are the last that a leap has asked for.
 	abridgeAfter int
 	obstacles    *obstacles
-	sets         spanSets
-	settlePass   *SettlePass
+	// listed is the last listing of a filter. A page asks for it again, to choose its way and then to take it.
+	listed     *listing
+	sets       spanSets
+	settlePass *SettlePass
 }
 
 // bytesPerStep is how much of a value can be copied in the time of one step.
