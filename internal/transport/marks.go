@@ -9,7 +9,7 @@ import (
 
 // A connection obeys package credit if both its ends said in the handshake that they can. Release 0.5.0 cannot.
 
-const markBytes = 9
+const markBytes = 17
 
 // flow is a connection's flow control. The connection's lock guards it.
 type flow struct {
@@ -22,10 +22,10 @@ type flow struct {
 }
 
 // useCredits is called before the connection starts.
-func (c *conn) useCredits(roundTrip time.Duration) {
+func (c *conn) useCredits(roundTrip time.Duration, client bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.flow.window = credit.New(now(), roundTrip)
+	c.flow.window = credit.New(now(), roundTrip, client)
 }
 
 // markWrite reports whether there is to be a write, and ends the queue with its mark. It needs mu.
@@ -39,7 +39,7 @@ func (c *conn) markWrite() bool {
 	case len(c.queue) > 0 && (f.exempt || c.unsent.Load() >= chunkBytes || f.window.Open(at, f.urgent)): // so many bytes fill their packets
 		m = f.window.Write(at)
 	case f.window.Due(at):
-		m = f.window.Grant()
+		m = f.window.Grant(at)
 	default:
 		return false
 	}
@@ -49,8 +49,11 @@ func (c *conn) markWrite() bool {
 }
 
 func appendMark(buf []byte, m credit.Mark) []byte {
-	buf = binary.BigEndian.AppendUint32(appendHeader(buf, kindMark, markBytes), m.Sent)
-	return append(binary.BigEndian.AppendUint32(buf, m.Seen), byte(m.Within/time.Millisecond))
+	buf = appendHeader(buf, kindMark, markBytes)
+	for _, n := range [...]uint32{m.Sent, m.Seen, m.Clock, m.Echo} {
+		buf = binary.BigEndian.AppendUint32(buf, n)
+	}
+	return append(buf, byte(m.Within/time.Millisecond))
 }
 
 func (c *conn) takeMark(body []byte) error {
@@ -58,7 +61,8 @@ func (c *conn) takeMark(body []byte) error {
 	if f.window == nil || len(body) != markBytes {
 		return breach("a mark of %d bytes, or one that was not agreed", len(body))
 	}
-	m := credit.Mark{Sent: binary.BigEndian.Uint32(body), Seen: binary.BigEndian.Uint32(body[4:]), Within: time.Duration(body[8]) * time.Millisecond}
+	word := func(i int) uint32 { return binary.BigEndian.Uint32(body[4*i:]) }
+	m := credit.Mark{Sent: word(0), Seen: word(1), Clock: word(2), Echo: word(3), Within: time.Duration(body[markBytes-1]) * time.Millisecond}
 	c.mu.Lock()
 	at := now()
 	stopped := len(c.queue) > 0 && !f.window.Open(at, f.urgent)

@@ -113,7 +113,7 @@ func (s *Service) Serve(raw *net.TCPConn, secure *Secure, seat Seat) {
 		c = newSession(s.Memory, caller, greeting.Role == pb.Greeting_PEER).conn
 	}
 	if greeting.Credits {
-		c.useCredits(roundTrip)
+		c.useCredits(roundTrip, false)
 	}
 	s.watch(c, seat.Leave)
 	c.start(raw, secure, socket.Options{Poller: s.Poller, Urgent: greeting.Role != pb.Greeting_CLIENT})

@@ -55,8 +55,8 @@ func TestFleetRecoversFromCongestion(t *testing.T) {
 	}
 }
 
-// Each client calls each node only about four times a second, so its calls share no packets. The nodes have room for a fifth more
-// packets than they need, and those that are left then get half as many calls again.
+// Each client calls each node only about four times a second, so its calls share no packets. The nodes have room for little
+// over half of the packets that they would use, and those that are left then get half as many calls again.
 func TestFleetWithLittleRoomLosesAZone(t *testing.T) {
 	const nodes, target = 6, 3
 	for name, s := range map[string]struct{ hot, restart bool }{"even keys": {}, "hot keys": {hot: true}, "every client restarts": {restart: true}} {
@@ -67,7 +67,8 @@ func TestFleetWithLittleRoomLosesAZone(t *testing.T) {
 				if s.hot {
 					c.only = f.world.Rand.Perm(f.ranges)[:30]
 				}
-				caps := c.startCapped(1.2)
+				caps := c.startCapped(0.55)
+				f.driver.Sleep(time.Second)
 				zone := f.zone(f.machines[2].zone)
 				if s.restart {
 					c.restart()

@@ -80,12 +80,3 @@ func TestCancelledCallsShutOutNoOthers(t *testing.T) {
 		calls.Wait()
 	})
 }
-
-// every starts a task at each interval for a time, and waits for them all.
-func (f *fake) every(interval, lasts time.Duration, task func()) {
-	tasks := sched.NewGroup(f.rt)
-	for until := f.w.Now() + lasts; f.w.Now() < until; f.rt.Sleep(interval) {
-		tasks.Go(task)
-	}
-	tasks.Wait()
-}

@@ -3,7 +3,7 @@
 // Clouds and tunnels limit a machine's packets, whatever their size. Most writes hold one short message, and TCP goes on
 // sending them singly into a queue until that overflows. Long before then heartbeats are late and leases are lost.
 // So an end stops writing while a few of its writes are overdue at the other, and all that comes meanwhile shares the next.
-// The longer the queue, the fewer packets it is sent, and nobody has to measure it.
+// The longer the queue, the fewer packets it is sent.
 //
 // Each write ends with a Mark, which grants all that its sender has read. So grants usually ride on answers, and cost nothing.
 // Only an end that has lacked one for longer than the distance explains asks for it, and it stops only if that is late too:
@@ -12,19 +12,27 @@
 //	         ├─patience─┤─────patience─────┤          ▲
 //	grant                                            seen 3
 //
-// Thus a path without a queue is never stopped, however long or busy it is.
+// Thus a path without a queue is never stopped, however long or busy it is. Marks also time the round trip, less any wait for
+// a ride. While that shows a queue, an end asks without patience, and lets its grants wait longer for an answer to ride on.
 package credit
 
 import "time"
 
 const (
-	// An end may always have so many writes without a grant, or mostUrgent for the sake of a heartbeat.
+	// An end may always have mostWrites without a grant, or mostUrgent for the sake of a heartbeat.
 	mostWrites, mostUrgent = 3, 8
+	// A queue holds a window of every connection, and a node may have thousands of clients. So behind longQueue, each has only fewest.
+	longQueue = 20 * time.Millisecond
+	fewest    = 1
 	// slack is the patience on a path of no length. It allows for leastRide, and for the scheduling of two processes.
 	slack = 4 * time.Millisecond
-	// A grant that was asked for may wait leastRide for a write to ride on. Behind a queue, answers are slower and packets
-	// dearer. So for lateMemory after a late grant, an end asks without patience, and allows half that lateness, up to longestRide.
-	leastRide, longestRide, lateMemory = 2 * time.Millisecond, 100 * time.Millisecond, time.Second
+	// A grant that was asked for may wait leastRide for a write to ride on. Behind a queue packets are dearer, so it may wait half
+	// of that. A client's answer then takes several round trips, so its grant may wait answerTrips.
+	leastRide   = 2 * time.Millisecond
+	longestRide = 200 * time.Millisecond
+	answerTrips = 4
+	// queueMemory is for how long a round trip says anything of the queue.
+	queueMemory = 3 * time.Second
 	// farthest caps the distance, since a connection that is made inside a queue takes that for it, until it drains.
 	farthest = 300 * time.Millisecond
 	// The distance rises by one part in ageing of the time that passes, so that a path which has grown is not a queue for ever.
@@ -35,19 +43,23 @@ const (
 type Mark struct {
 	// Sent counts its sender's writes, but for those that hold only a Mark. Seen is the last Sent that it has read.
 	Sent, Seen uint32
+	// Clock is its sender's, in microseconds. Echo is the last Clock that it has read, plus the time since, or 0.
+	Clock, Echo uint32
 	// Within, unless it is 0, asks for a Mark in return within that time. It is in whole milliseconds, and under 256.
 	Within time.Duration
 }
 
 // Window is one end's state. Its times are on any monotonic clock.
 type Window struct {
+	client              bool
 	sent, granted, seen uint32
-	// timed is a write that shows the distance, and asked one that asked for a grant.
-	timed, asked awaited
-	// distance is the quickest round trip, as of measured.
-	distance, measured time.Duration
-	// late is by how much the last grant that was asked for was overdue, and lateAt is when it came.
-	late, lateAt time.Duration
+	// oldest is about the oldest write without a grant, and asked is one that asked for one.
+	oldest, asked awaited
+	// The last round trip ended at measured, and was longer than the patience by queue. distance is the quickest.
+	distance, queue, measured time.Duration
+	// clock is the other end's, as of read.
+	clock uint32
+	read  time.Duration
 	// owed says that the other end has asked for a grant, which is due by then.
 	owed bool
 	due  time.Duration
@@ -60,17 +72,22 @@ type awaited struct {
 	at      time.Duration
 }
 
-// settle returns how long the write has waited, if seen grants it.
-func (a *awaited) settle(now time.Duration, seen uint32) (took time.Duration, granted bool) {
-	if granted = a.pending && int32(seen-a.write) >= 0; granted {
-		a.pending = false
-	}
-	return now - a.at, granted
+func (a *awaited) settle(seen uint32) { a.pending = a.pending && int32(seen-a.write) < 0 }
+
+// New returns the window of a client's end, or of a node's, on a connection whose handshake has shown a round trip.
+func New(now, roundTrip time.Duration, client bool) *Window {
+	return &Window{client: client, distance: min(roundTrip, farthest), measured: now}
 }
 
-// New returns the window of a connection whose handshake has shown a round trip.
-func New(now, roundTrip time.Duration) *Window {
-	return &Window{distance: min(roundTrip, farthest), measured: now}
+// terms returns how many writes may lack a grant, how long a grant may wait for a ride, and whether there is a queue.
+func (w *Window) terms(now time.Duration) (writes uint32, ride time.Duration, queued bool) {
+	switch {
+	case w.queue <= 0 || now-w.measured > queueMemory:
+		return mostWrites, leastRide, false
+	case w.client && w.queue > longQueue:
+		return fewest, min(answerTrips*w.queue, longestRide), true
+	}
+	return mostWrites, min(max(w.queue/2, leastRide), longestRide), true
 }
 
 func (w *Window) patience() time.Duration { return w.distance + w.distance/4 + slack }
@@ -82,21 +99,19 @@ func (w *Window) overdue(now time.Duration, a awaited) bool {
 // Open reports whether messages may be written. Once it is false, only Read changes that.
 func (w *Window) Open(now time.Duration, urgent bool) bool {
 	ungranted := w.sent - w.granted
-	return ungranted < mostWrites || urgent && ungranted < mostUrgent || w.owed || !w.overdue(now, w.asked)
+	writes, _, _ := w.terms(now)
+	return ungranted < writes || urgent && ungranted < mostUrgent || w.owed || !w.overdue(now, w.asked)
 }
 
 // Write counts a write of messages, and returns its mark.
 func (w *Window) Write(now time.Duration) Mark {
 	w.sent++
-	m := w.Grant()
-	if !w.timed.pending {
-		w.timed = awaited{true, w.sent, now}
+	m := w.Grant(now)
+	if !w.oldest.pending {
+		w.oldest = awaited{true, w.sent, now}
 	}
-	queued := w.late > 0 && now-w.lateAt < lateMemory
-	if !w.asked.pending && w.sent-w.granted >= mostWrites && (queued || w.overdue(now, w.timed)) {
-		if w.asked, m.Within = (awaited{true, w.sent, now}), leastRide; queued {
-			m.Within = min(max(w.late/2, leastRide), longestRide).Truncate(time.Millisecond)
-		}
+	if writes, ride, queued := w.terms(now); !w.asked.pending && w.sent-w.granted >= writes && (queued || w.overdue(now, w.oldest)) {
+		w.asked, m.Within = awaited{true, w.sent, now}, ride.Truncate(time.Millisecond)
 	}
 	return m
 }
@@ -105,20 +120,26 @@ func (w *Window) Write(now time.Duration) Mark {
 func (w *Window) Due(now time.Duration) bool { return w.owed && now >= w.due }
 
 // Grant returns the mark for a write without messages.
-func (w *Window) Grant() Mark {
-	w.owed = false
-	return Mark{Sent: w.sent, Seen: w.seen}
+func (w *Window) Grant(now time.Duration) Mark {
+	m := Mark{Sent: w.sent, Seen: w.seen, Clock: micros(now)}
+	if w.owed = false; w.clock != 0 && now-w.read < time.Second { // or the two clocks' rates would show
+		m.Echo = w.clock + micros(now-w.read)
+	}
+	return m
 }
+
+func micros(d time.Duration) uint32 { return uint32(d / time.Microsecond) }
 
 // Read takes the other end's mark. If that asks for a grant, the caller must look at Due once m.Within has passed.
 func (w *Window) Read(now time.Duration, m Mark) {
 	if w.seen, w.granted = m.Sent, m.Seen; m.Within > 0 {
 		w.owed, w.due = true, now+m.Within
 	}
-	if took, granted := w.timed.settle(now, m.Seen); granted {
-		w.distance, w.measured = min(w.distance+(now-w.measured)/ageing, took, farthest), now
-	}
-	if took, granted := w.asked.settle(now, m.Seen); granted {
-		w.late, w.lateAt = took-w.patience(), now
+	w.oldest.settle(m.Seen)
+	w.asked.settle(m.Seen)
+	if w.clock, w.read = m.Clock, now; m.Echo != 0 {
+		took := max(time.Duration(int32(micros(now)-m.Echo)), 0) * time.Microsecond
+		w.distance = min(w.distance+(now-w.measured)/ageing, took, farthest)
+		w.queue, w.measured = took-w.patience(), now
 	}
 }

@@ -28,7 +28,7 @@ type arrival struct {
 }
 
 func newPair(oneWay, every time.Duration) *pair {
-	return &pair{now: time.Hour, oneWay: oneWay, every: every, ends: [2]*Window{New(time.Hour, 2*oneWay), New(time.Hour, 2*oneWay)}}
+	return &pair{now: time.Hour, oneWay: oneWay, every: every, ends: [2]*Window{New(time.Hour, 2*oneWay, false), New(time.Hour, 2*oneWay, false)}}
 }
 
 func (p *pair) run(d time.Duration) {
@@ -54,7 +54,7 @@ func (p *pair) run(d time.Duration) {
 		}
 		for i, w := range p.ends {
 			if w.Due(p.now) {
-				send(1-i, w.Grant())
+				send(1-i, w.Grant(p.now))
 				p.grants++
 			}
 		}
@@ -87,6 +87,21 @@ func TestALongerQueueIsSentFewerWrites(t *testing.T) {
 		if p.run(time.Second); p.writes < c.least || p.writes > c.most || p.longestWait > 2*p.oneWay {
 			t.Errorf("behind %v each way there were %d writes a second, and a message waited %v", c.queue, p.writes, p.longestWait)
 		}
+	}
+}
+
+// The node answers nothing, as if the calls waited for other nodes behind the same queue.
+func TestAClientBehindAQueueHasOneWriteInFlight(t *testing.T) {
+	p := newPair(step, 50*time.Millisecond)
+	p.ends[0].client, p.oneWay = true, 50*time.Millisecond
+	p.run(time.Second)
+	if p.run(3 * time.Second); p.writes != 10 {
+		t.Errorf("%d writes in ten round trips with their rides", p.writes)
+	}
+	p.oneWay = step
+	p.run(time.Second)
+	if p.run(time.Second); p.longestWait > 0 {
+		t.Errorf("after the queue, a message waited %v", p.longestWait)
 	}
 }
 

@@ -122,7 +122,7 @@ func (n *Network) ping(from, to string) {
 func (s *stream) shakeHands(trips int, quickest time.Duration) {
 	began := s.n.world.Now()
 	if trips == 0 {
-		s.window, s.back.window = credit.New(began, quickest), credit.New(began, quickest)
+		s.window, s.back.window = credit.New(began, quickest, s.n.Queues[s.from] == nil), credit.New(began, quickest, false)
 		s.flush()
 		s.back.flush()
 		return
@@ -161,7 +161,7 @@ func (s *stream) flush() {
 	case len(s.waiting) > 0 && (s.exempt || s.bytes >= fullWrite || s.window.Open(now, s.urgent)):
 		m = s.window.Write(now)
 	case s.window.Due(now):
-		m = s.window.Grant()
+		m = s.window.Grant(now)
 	default:
 		return
 	}
