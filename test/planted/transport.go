@@ -11,7 +11,7 @@ func init() {
 		{name: "an end goes on writing into a queue", unit: "TestCallsShareAWriteWhileEarlierOnesAreOverdue", edits: []edit{
 			{"transport.markWrite", "f.window.Open(at, f.urgent)", "true"},
 		}},
-		{name: "credits never run out", unit: "TestFleetWithLittleRoomLosesAZone", unitIn: "harness/sim", edits: []edit{
+		{name: "credits never run out", unit: "TestFleetWithLittleRoomRecovers", unitIn: "harness/sim", edits: []edit{
 			{"transport/credit.Open", "ungranted < writes", "writes > 0"},
 		}},
 		{name: "a grant is sent only with an answer", unit: "TestCallsShareAWriteWhileEarlierOnesAreOverdue", edits: []edit{

@@ -138,7 +138,7 @@ func (w *Window) Read(now time.Duration, m Mark) {
 	w.oldest.settle(m.Seen)
 	w.asked.settle(m.Seen)
 	if w.clock, w.read = m.Clock, now; m.Echo != 0 {
-		took := max(time.Duration(int32(micros(now)-m.Echo)), 0) * time.Microsecond
+		took := time.Duration(max(int32(micros(now)-m.Echo), 0)) * time.Microsecond
 		w.distance = min(w.distance+(now-w.measured)/ageing, took, farthest)
 		w.queue, w.measured = took-w.patience(), now
 	}
