@@ -102,7 +102,7 @@ func (c *conn) start(raw net.Conn, secure *Secure, options socket.Options) {
 	c.secure = secure
 	s := socket.New(raw, c, options)
 	if secure != nil {
-		secure.detach()
+		secure.Detach()
 		if err := c.Receive(nil); err != nil { // TLS may have read ahead
 			c.close(err)
 		}
@@ -205,7 +205,7 @@ func (c *conn) Output(buf []byte) []byte {
 	}
 	plain := Buffers.Get(outputBytes + maxFrame)
 	defer Buffers.Put(plain)
-	buf, err := c.secure.encrypt(buf, c.encode((*plain)[:0]))
+	buf, err := c.secure.Encrypt(buf, c.encode((*plain)[:0]))
 	if err != nil {
 		c.close(err)
 	}
@@ -256,7 +256,7 @@ func (c *conn) Receive(data []byte) (err error) {
 	if c.secure == nil {
 		err = c.frames.split(data, c.take)
 	} else {
-		err = c.secure.decrypt(data, func(plain []byte) error { return c.frames.split(plain, c.take) })
+		err = c.secure.Decrypt(data, func(plain []byte) error { return c.frames.split(plain, c.take) })
 	}
 	c.sendCredit()
 	c.end.received()

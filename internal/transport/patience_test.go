@@ -12,10 +12,9 @@ type neglectedSocket struct {
 	behind bool
 }
 
-func (s *neglectedSocket) Behind() bool      { return s.behind }
-func (s *neglectedSocket) Control(func(int)) {}
-func (s *neglectedSocket) Flush()            {}
-func (s *neglectedSocket) FlushNow()         {}
+func (s *neglectedSocket) Behind() bool { return s.behind }
+func (s *neglectedSocket) Flush()       {}
+func (s *neglectedSocket) FlushNow()    {}
 
 func TestAPeerIsNotBlamedWhileThePollerIsBehind(t *testing.T) {
 	p, s := newPeer(newPool(t), "sound"), &neglectedSocket{behind: true}

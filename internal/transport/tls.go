@@ -54,7 +54,7 @@ func ClientTLS(caFile string) (*tls.Config, error) {
 	return &tls.Config{RootCAs: roots, ServerName: NodeName, MinVersion: tls.VersionTLS13}, nil
 }
 
-// Secure is a TLS connection. It is an ordinary one until a Service or a Pool detaches it from its socket,
+// Secure is a TLS connection. It is an ordinary one until it is detached from its socket,
 // and from then on only turns bytes into other bytes, so that whoever polls the socket can drive it.
 type Secure struct {
 	*tls.Conn
@@ -83,10 +83,11 @@ func shakeHands(ctx context.Context, conn net.Conn, inLockstep bool, end func(ne
 	return s, nil
 }
 
-func (s *Secure) detach() { s.wire.detached = true }
+// Detach ends its use of the socket. TLS may have read ahead, so Decrypt must then be called with nothing.
+func (s *Secure) Detach() { s.wire.detached = true }
 
-// decrypt lends to take all that can be read once data has arrived.
-func (s *Secure) decrypt(data []byte, take func(plain []byte) error) error {
+// Decrypt lends to take all that can be read once data has arrived.
+func (s *Secure) Decrypt(data []byte, take func(plain []byte) error) error {
 	buf := Buffers.Get(min(len(data), outputBytes) + 1)
 	defer Buffers.Put(buf)
 	plain := (*buf)[:cap(*buf)]
@@ -107,11 +108,18 @@ func (s *Secure) decrypt(data []byte, take func(plain []byte) error) error {
 	}
 }
 
-// encrypt appends the records that carry plain.
-func (s *Secure) encrypt(buf, plain []byte) ([]byte, error) {
+// Encrypt appends the records that carry plain.
+func (s *Secure) Encrypt(buf, plain []byte) ([]byte, error) {
 	s.wire.swap(buf, true)
 	_, err := s.Write(plain)
 	return s.wire.swap(nil, false), err
+}
+
+// AppendEnd appends the record that ends a stream.
+func (s *Secure) AppendEnd(buf []byte) []byte {
+	s.wire.swap(buf, true)
+	_ = s.CloseWrite() // without it the stream only looks cut
+	return s.wire.swap(nil, false)
 }
 
 // wire lies beneath TLS. Once detached it reads and writes memory.

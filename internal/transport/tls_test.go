@@ -41,8 +41,8 @@ func securePair(t testing.TB) (client, server *Secure) {
 	if err != nil || <-failed != nil {
 		t.Fatalf("the handshake failed: %v", err)
 	}
-	client.detach()
-	server.detach()
+	client.Detach()
+	server.Detach()
 	return client, server
 }
 
@@ -54,11 +54,11 @@ func TestDetachedTLSTakesBytesCutAnywhere(t *testing.T) {
 		for _, size := range []int{1, 2048, 16 << 10, 300 << 10} {
 			sent := make([]byte, size)
 			_, _ = random.Read(sent)
-			records, err := client.encrypt(nil, sent)
+			records, err := client.Encrypt(nil, sent)
 			var got []byte
 			for piece := range slices.Chunk(records, cut) {
 				if err == nil {
-					err = server.decrypt(piece, func(plain []byte) error { got = append(got, plain...); return nil })
+					err = server.Decrypt(piece, func(plain []byte) error { got = append(got, plain...); return nil })
 				}
 			}
 			if err != nil || !bytes.Equal(got, sent) {
@@ -66,9 +66,9 @@ func TestDetachedTLSTakesBytesCutAnywhere(t *testing.T) {
 			}
 		}
 	}
-	records, _ := client.encrypt(nil, []byte("changed on the way"))
+	records, _ := client.Encrypt(nil, []byte("changed on the way"))
 	records[10]++
-	if server.decrypt(records, func([]byte) error { return nil }) == nil {
+	if server.Decrypt(records, func([]byte) error { return nil }) == nil {
 		t.Error("a changed record was taken")
 	}
 }

@@ -8,11 +8,11 @@ import (
 	"sync"
 
 	"github.com/ebbkv/ebb/client"
+	"github.com/ebbkv/ebb/internal/base/kernel"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/sched"
 	"github.com/ebbkv/ebb/internal/serve/auth"
 	"github.com/ebbkv/ebb/internal/serve/httpapi"
-	"github.com/ebbkv/ebb/internal/transport/socket"
 )
 
 var errNotReady = pb.Errorf(pb.Code_UNAVAILABLE, "this process is starting, or has not reached a cluster")
@@ -26,7 +26,7 @@ func (f *front) apiHandler() http.Handler {
 			return dateOf(r.Context().Value(http.LocalAddrContextKey).(net.Addr))
 		},
 		HungUp: func(r *http.Request) bool {
-			return socket.HungUp(connOf(r).tcp)
+			return kernel.HungUp(connOf(r).tcp)
 		},
 		AwaitCaller: func(ctx context.Context, r *http.Request, since httpapi.Moment) (httpapi.Moment, error) {
 			return connOf(r).awaitCaller(ctx, since)

@@ -8,10 +8,10 @@ import (
 	"strings"
 	"time"
 
+	"github.com/ebbkv/ebb/internal/base/kernel"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/kv/route"
 	"github.com/ebbkv/ebb/internal/serve/httpapi"
-	"github.com/ebbkv/ebb/internal/transport/socket"
 )
 
 // A proxy can deliver a form long after its browser has gone, and a page may be open for hours before its form is sent.
@@ -102,7 +102,7 @@ func (f *front) originOfForm(r *http.Request, sent int64) (*route.Origin, error)
 		ctx, cancel := context.WithDeadline(r.Context(), deadline)
 		defer cancel()
 		since := httpapi.Moment{Clock: max(date, f.clusterTime()-httpapi.HeardLately.Microseconds())}
-		if _, err := conn.awaitCaller(ctx, since); err != nil || socket.HungUp(conn.tcp) {
+		if _, err := conn.awaitCaller(ctx, since); err != nil || kernel.HungUp(conn.tcp) {
 			return errBrowserGone
 		}
 		_, err := dateOf(local)

@@ -14,6 +14,7 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 
 	"github.com/ebbkv/ebb/internal/base/descriptors"
+	"github.com/ebbkv/ebb/internal/base/kernel"
 	"github.com/ebbkv/ebb/internal/serve/etcdapi"
 	"github.com/ebbkv/ebb/internal/transport"
 	"github.com/ebbkv/ebb/internal/transport/socket"
@@ -88,7 +89,8 @@ func (p *port) sort(tcp *net.TCPConn, seat *seat) {
 		_ = raw.Close()
 		return
 	}
-	switch conn.seat, conn.tcp = seat, tcp; {
+	conn.tcp, _ = tcp.SyscallConn() // it fails only for a nil connection
+	switch conn.seat = seat; {
 	case string(conn.head) == transport.Preface:
 		p.native.Serve(tcp, conn.secure, seat)
 	case string(conn.head) == http2Preface && p.tls == nil && p.logInRPC(seat) != nil: // there are no logins to wait for
@@ -141,7 +143,7 @@ type sortedConn struct {
 	net.Conn
 	head []byte
 	seat *seat
-	tcp  *net.TCPConn
+	tcp  kernel.Socket
 	// These are nil in plain text.
 	secure *transport.Secure
 	tls    *tls.ConnectionState

@@ -10,8 +10,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/ebbkv/ebb/internal/base/kernel"
 	"github.com/ebbkv/ebb/internal/base/pb"
-	"github.com/ebbkv/ebb/internal/transport/socket"
 )
 
 // A node has room for so many connections. Those that have not logged in, the strangers, have a small part of it,
@@ -90,7 +90,8 @@ type seat struct {
 
 // Abandoned implements transport.Abandonable.
 func (c *sortedConn) Abandoned() bool {
-	return socket.HungUp(seatOf(c.LocalAddr()).conn.(*net.TCPConn))
+	raw, err := seatOf(c.LocalAddr()).conn.(*net.TCPConn).SyscallConn()
+	return err != nil || kernel.HungUp(raw)
 }
 
 func (s *seats) open() int {

@@ -7,9 +7,9 @@ import (
 	"sync"
 	"time"
 
+	"github.com/ebbkv/ebb/internal/base/kernel"
 	"github.com/ebbkv/ebb/internal/base/sched"
 	"github.com/ebbkv/ebb/internal/serve/httpapi"
-	"github.com/ebbkv/ebb/internal/transport/socket"
 )
 
 // A plain HTTP request does not say when it was sent, and the network can deliver it long after its caller has gone, while
@@ -79,7 +79,7 @@ func (c *webConn) awaitCaller(ctx context.Context, since httpapi.Moment) (httpap
 		if final || err != nil {
 			return heard, err
 		}
-		if socket.HungUp(c.tcp) || !sched.Sleep(ctx, sched.Real, pause) {
+		if kernel.HungUp(c.tcp) || !sched.Sleep(ctx, sched.Real, pause) {
 			return heard, net.ErrClosed
 		}
 	}
@@ -96,7 +96,7 @@ func (c *webConn) listen(since httpapi.Moment, probed *bool) (heard httpapi.Mome
 	if !c.heard.Before(c.written) && !c.heard.Before(since) {
 		return c.heard, true, err
 	}
-	drained := socket.Acknowledged(c.tcp)
+	drained := kernel.Acknowledged(c.tcp)
 	if drained {
 		c.hear(c.written)
 	} else {
@@ -112,7 +112,7 @@ func (c *webConn) hear(m httpapi.Moment) {
 // followBacklog notes whether the caller has acknowledged bytes that had not left at an earlier look.
 func (c *webConn) followBacklog() {
 	now := c.now()
-	left, acknowledged := socket.Progress(c.tcp)
+	left, acknowledged := kernel.Progress(c.tcp)
 	if acknowledged > c.left {
 		c.hear(c.queued)
 	}

@@ -1,6 +1,8 @@
 package socket
 
 import (
+	"cmp"
+	"errors"
 	"io"
 	"net"
 	"sync"
@@ -21,6 +23,8 @@ type polled struct {
 	fd       int
 	protocol Protocol
 	urgent   bool
+	mostRead int
+	ended    func()
 
 	reading, writing job
 	paused, closed   atomic.Bool
@@ -79,7 +83,7 @@ func (j *job) end(more bool) bool {
 }
 
 // adopt takes a connection's socket from Go's poller. If it cannot, it returns nil and leaves the connection as it was.
-func (p *Poller) adopt(conn net.Conn, protocol Protocol, urgent bool) Conn {
+func (p *Poller) adopt(conn net.Conn, protocol Protocol, options Options) Conn {
 	tcp, ok := conn.(*net.TCPConn)
 	if p == nil || !ok {
 		return nil
@@ -93,7 +97,7 @@ func (p *Poller) adopt(conn net.Conn, protocol Protocol, urgent bool) Conn {
 		return nil
 	}
 	_ = tcp.Close()
-	c := &polled{poller: p, fd: fd, protocol: protocol, urgent: urgent}
+	c := &polled{poller: p, fd: fd, protocol: protocol, urgent: options.Urgent, mostRead: cmp.Or(options.MostRead, mostRead), ended: options.Ended}
 	for _, j := range []*job{&c.reading, &c.writing} {
 		j.state.Store(jobQueued) // by Start
 		j.mu.Lock()
@@ -171,6 +175,13 @@ func (c *polled) Behind() bool {
 	return kernel.Unread(c.fd) > 0 || c.reading.state.Load() != jobIdle || c.writing.state.Load() == jobQueued && c.seenQueued.Swap(true)
 }
 
+func (c *polled) Control(f func(fd uintptr)) error {
+	if f(uintptr(c.fd)); c.closed.Load() {
+		return net.ErrClosed
+	}
+	return nil
+}
+
 func (c *polled) Pause() { c.paused.Store(true) }
 
 func (c *polled) Resume() {
@@ -185,13 +196,13 @@ func (c *polled) Close(err error) {
 		return
 	}
 	go func() {
-		c.release()
+		c.release(!errors.Is(err, ErrFinished))
 		c.protocol.Closed(err)
 	}()
 }
 
-// release waits for the work in progress, and resets the socket. Work that begins later sees that the connection is closed.
-func (c *polled) release() {
+// release waits for the work in progress, and closes the socket. Work that begins later sees that the connection is closed.
+func (c *polled) release(reset bool) {
 	c.reading.mu.Lock()
 	defer c.reading.mu.Unlock()
 	c.writing.mu.Lock()
@@ -204,7 +215,9 @@ func (c *polled) release() {
 		_ = control(c.set(), unix.EPOLL_CTL_DEL, c.fd, 0)
 	}
 	p.mu.Unlock()
-	_ = unix.SetsockoptLinger(c.fd, unix.SOL_SOCKET, unix.SO_LINGER, &unix.Linger{Onoff: 1})
+	if reset {
+		_ = unix.SetsockoptLinger(c.fd, unix.SOL_SOCKET, unix.SO_LINGER, &unix.Linger{Onoff: 1})
+	}
 	_ = unix.Close(c.fd)
 }
 
@@ -216,7 +229,7 @@ func (c reader) do(w *worker) (overlaps bool) {
 		w.in = make([]byte, mostRead)
 	}
 	c.reading.begin()
-	n, err := c.receive(w.in)
+	n, err := c.receive(w.in[:c.mostRead])
 	if n > 0 {
 		overlaps = !c.urgent && c.poller.beat.asked()
 		err = c.protocol.Receive(w.in[:n])
@@ -228,10 +241,10 @@ func (c reader) do(w *worker) (overlaps bool) {
 		w.leastUnread = min(w.leastUnread, w.began-time.Duration(c.unread.Load()))
 	}
 	// A read that does not fill the buffer has emptied the socket, and whatever comes next brings an event.
-	if n < len(w.in) {
+	if n < c.mostRead {
 		c.unread.Store(int64(w.began))
 	}
-	if c.reading.end(n == len(w.in) || n > 0 && c.ending.Load()) {
+	if c.reading.end(n == c.mostRead || n > 0 && c.ending.Load()) {
 		c.poller.join(&c.poller.urgentReads, c)
 	}
 	return overlaps
@@ -252,6 +265,9 @@ func (c *polled) receive(buf []byte) (int, error) {
 		return 0, nil
 	case errno != 0:
 		return 0, errno
+	case n == 0 && c.ended != nil:
+		c.ended()
+		return 0, nil
 	case n == 0:
 		return 0, io.EOF
 	default:

@@ -16,4 +16,4 @@ func NewPoller(int) (*Poller, error) { return &Poller{sched.NewLoop(sched.Real)}
 // Close does nothing.
 func (*Poller) Close() {}
 
-func (*Poller) adopt(net.Conn, Protocol, bool) Conn { return nil }
+func (*Poller) adopt(net.Conn, Protocol, Options) Conn { return nil }

@@ -1,6 +1,9 @@
 package socket
 
 import (
+	"cmp"
+	"errors"
+	"io"
 	"net"
 	"runtime"
 	"sync"
@@ -23,6 +26,7 @@ type pumped struct {
 	conn, quiet net.Conn
 	raw         syscall.RawConn // nil if conn has no descriptor
 	protocol    Protocol
+	options     Options
 
 	paused           atomic.Bool
 	resumed, flushed chan struct{}
@@ -36,9 +40,9 @@ type pumped struct {
 	tryWrite    func(fd uintptr) bool
 }
 
-func newPumped(conn net.Conn, protocol Protocol) *pumped {
+func newPumped(conn net.Conn, protocol Protocol, options Options) *pumped {
 	c := &pumped{
-		conn: conn, quiet: Quiet(conn), protocol: protocol,
+		conn: conn, quiet: Quiet(conn), protocol: protocol, options: options,
 		resumed: make(chan struct{}, 1), flushed: make(chan struct{}, 1), closed: make(chan struct{}),
 	}
 	if tcp, ok := conn.(*net.TCPConn); ok {
@@ -88,7 +92,7 @@ func (c *pumped) Close(err error) {
 	c.closing.Do(func() {
 		c.err = err
 		close(c.closed)
-		go reset(c.conn) // which waits for the calls in progress
+		go end(c.conn, !errors.Is(err, ErrFinished)) // which waits for the calls in progress
 	})
 }
 
@@ -111,10 +115,14 @@ func (c *pumped) read() error {
 				return err
 			}
 		}
+		if errors.Is(err, io.EOF) && c.options.Ended != nil {
+			c.options.Ended()
+			<-c.closed
+		}
 		if err != nil {
 			return err
 		}
-		if n == len(buf) && n < mostRead {
+		if n == len(buf) && n < cmp.Or(c.options.MostRead, mostRead) {
 			buf = make([]byte, 2*n)
 		}
 	}
@@ -122,10 +130,15 @@ func (c *pumped) read() error {
 
 // failure returns the error that a read would meet once it had passed all that has arrived, if it is known.
 func (c *pumped) failure() (err error) {
-	if c.raw != nil {
-		_ = c.raw.Control(func(fd uintptr) { err = pendingError(int(fd)) }) // it fails only once closed
-	}
+	_ = c.Control(func(fd uintptr) { err = pendingError(int(fd)) }) // it fails only once closed
 	return err
+}
+
+func (c *pumped) Control(f func(fd uintptr)) error {
+	if c.raw == nil {
+		return errors.ErrUnsupported
+	}
+	return c.raw.Control(f)
 }
 
 func pendingError(fd int) error {
@@ -135,9 +148,9 @@ func pendingError(fd int) error {
 	return nil
 }
 
-// reset closes a connection so that the kernel keeps nothing of it.
-func reset(conn net.Conn) {
-	if tcp, ok := conn.(*net.TCPConn); ok {
+// end closes a connection. After a reset the kernel keeps nothing of it.
+func end(conn net.Conn, reset bool) {
+	if tcp, ok := conn.(*net.TCPConn); ok && reset {
 		_ = tcp.SetLinger(0)
 	}
 	_ = conn.Close()

@@ -3,7 +3,10 @@
 // A connection is driven either by a [Poller], or else by two goroutines of its own.
 package socket
 
-import "net"
+import (
+	"errors"
+	"net"
+)
 
 // Protocol is one end of a connection, as a state machine. None of its methods may block.
 type Protocol interface {
@@ -32,9 +35,14 @@ type Conn interface {
 	// Behind reports whether the connection is waiting for this process: to read what has arrived, or to write what was already
 	// waiting at the last call.
 	Behind() bool
+	// Control calls f with the descriptor, to ask the kernel about it. After an error, the answer may be about another.
+	Control(f func(fd uintptr)) error
 	// Close resets the connection, and drops whatever has not been sent. The first error is the one that Closed gets.
 	Close(err error)
 }
+
+// ErrFinished has Close end the connection in order, after what the kernel has taken.
+var ErrFinished = errors.New("the connection has served its purpose")
 
 // Options say how a connection is driven.
 type Options struct {
@@ -42,12 +50,16 @@ type Options struct {
 	Poller *Poller
 	// Urgent marks a connection between nodes. It is read at once, even while clients' requests are left to gather.
 	Urgent bool
+	// MostRead, unless it is 0, bounds the bytes of one Receive.
+	MostRead int
+	// Ended, if set, is told that the other end will send no more, perhaps repeatedly. The connection then stays open.
+	Ended func()
 }
 
 // New takes a connection over. It must have no deadline.
 func New(conn net.Conn, protocol Protocol, options Options) Conn {
-	if c := options.Poller.adopt(conn, protocol, options.Urgent); c != nil {
+	if c := options.Poller.adopt(conn, protocol, options); c != nil {
 		return c
 	}
-	return newPumped(conn, protocol)
+	return newPumped(conn, protocol, options)
 }

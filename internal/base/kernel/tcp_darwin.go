@@ -1,0 +1,19 @@
+package kernel
+
+import "golang.org/x/sys/unix"
+
+// HungUp never knows here that the peer has closed the connection. Only a read shows that.
+func HungUp(Socket) bool { return false }
+
+// Acknowledged reports whether the peer's machine has acknowledged all that has been written, and has not reset the connection.
+func Acknowledged(s Socket) (all bool) {
+	err := s.Control(func(fd uintptr) {
+		left, err := unix.GetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_NWRITE)
+		_, reset := unix.Getpeername(int(fd))
+		all = err == nil && left == 0 && reset == nil
+	})
+	return all && err == nil
+}
+
+// Progress counts the bytes that have left this machine, and those that the peer's has acknowledged. Only Linux gives both at once.
+func Progress(Socket) (left, acknowledged uint64) { return 0, 0 }
