@@ -163,6 +163,7 @@ func BenchmarkCheck(b *testing.B) {
 	}
 	measure := func(name string) (cores float64) {
 		time.Sleep(500 * time.Millisecond)
+		defer profile(b, cluster, name)()
 		others.take()
 		began := time.Now()
 		before, _ := usageOf(cluster)

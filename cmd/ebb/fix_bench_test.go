@@ -164,11 +164,7 @@ func benchmarkFix(b *testing.B, kind string) {
 	defer stop()
 	sending.Go(func() { others.run(traffic, c) })
 	step := func(name string, f func()) {
-		if *fixProfile != "" {
-			profile := newShell(b).command(fmt.Sprintf("set -- %s %s; %s", name, cluster.Endpoints()[1], *fixProfile))
-			check(profile.Start())
-			defer func() { check(profile.Wait()) }()
-		}
+		defer profile(b, cluster, name)()
 		others.take()
 		began := time.Now()
 		before, _ := usageOf(cluster)
@@ -231,4 +227,20 @@ func startWithInvoices(b *testing.B) (*devcluster.Cluster, *client.Client) {
 		b.Fatal(err)
 	}
 	return cluster, c
+}
+
+// profile starts the command of -fix-profile, and returns a function that waits for it.
+func profile(b *testing.B, cluster *devcluster.Cluster, step string) (wait func()) {
+	if *fixProfile == "" {
+		return func() {}
+	}
+	command := newShell(b).command(fmt.Sprintf("set -- %s %s; %s", step, cluster.Endpoints()[1], *fixProfile))
+	if err := command.Start(); err != nil {
+		b.Fatal(err)
+	}
+	return func() {
+		if err := command.Wait(); err != nil {
+			b.Error(err)
+		}
+	}
 }
