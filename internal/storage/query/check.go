@@ -79,7 +79,8 @@ func (p *page) check(q *pb.CheckQuery) (_ *pb.PageResult, err error) {
 	if window := p.request.GetVersions(); window == nil {
 		err = p.each(mvcc.Walk{Live: true}, c.judgeRow)
 	} else if err = p.reader.Readable(window.From); err == nil {
-		err = p.each(versionsPage{page: p, query: window}.walk(), func(at *mvcc.Cursor) bool { return c.judgeChanges(at, window) })
+		changes := versionsPage{page: p, query: &pb.VersionsQuery{From: window.From, Filter: window.Filter, Previous: true}}
+		err = p.each(changes.walk(), func(at *mvcc.Cursor) bool { return c.judgeChanges(at, window) })
 	}
 	if err != nil {
 		return nil, err
