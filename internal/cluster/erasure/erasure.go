@@ -21,6 +21,7 @@ import (
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/sched"
 	"github.com/ebbkv/ebb/internal/cluster/meta"
+	"github.com/ebbkv/ebb/internal/cluster/timekeep"
 	"github.com/ebbkv/ebb/internal/kv/route"
 )
 
@@ -34,6 +35,7 @@ type Service struct {
 	Runtime sched.Runtime
 	Meta    *meta.DB
 	Router  *route.Router
+	Order   timekeep.Order
 	// Publish tries to bring the meta range's records to every node.
 	Publish func(context.Context)
 	// TellBackups returns once every backup destination has a list of all the erasures so far.
@@ -93,6 +95,10 @@ func (s Service) Hide(ctx context.Context) error {
 	// The nodes come first. A backup that begins after that has none of the keys, and any other has recorded its destination.
 	if err = s.askNodes(ctx, records.Nodes, &pb.ConfirmErasures{Hidden: last}); err == nil {
 		err = s.TellBackups(ctx)
+	}
+	if err == nil && slices.ContainsFunc(records.Nodes, (*pb.Node).Gone) {
+		// That node was not asked. If it was only paused, its next round must show it that its leases have ended.
+		_, _, err = s.Order.Round(ctx)
 	}
 	if err != nil {
 		return s.Meta.NoteErasuresWait(ctx, false, err.Error())

@@ -32,7 +32,7 @@ func init() {
 
 func (m *member) erasures() erasure.Service {
 	return erasure.Service{
-		Runtime: m.rt, Meta: m.records, Router: m.router, Unquote: m.jobs.Unquote, TellBackups: m.backups.TellAllOfErasures,
+		Runtime: m.rt, Meta: m.records, Router: m.router, Order: m.rounds, Unquote: m.jobs.Unquote, TellBackups: m.backups.TellAllOfErasures,
 		Publish: func(ctx context.Context) { _ = m.publish(ctx, nil) },
 	}
 }

@@ -23,6 +23,9 @@ const (
 	probeEvery = 250 * time.Millisecond
 	// stallAfter is how long a node goes without the round that it needs before it refuses writes, and no longer queues them.
 	stallAfter = 2 * time.Second
+	// There is a gap if the clock moves by more than shortestGap and twice the usual time of a round, or else by more than longestGap,
+	// from the offer of one round to the end of the next. That is what a pause, a revert or an outage looks like.
+	shortestGap, longestGap = 20 * time.Millisecond, 200 * time.Millisecond
 )
 
 // asker gets the rounds that its node's writes need.
@@ -35,6 +38,9 @@ type asker struct {
 	wantedCover int64
 	last        result
 	waiters     []waiter
+	// lastOffer is that of the round heard. gaps counts those that have ended after a gap, or in a small epoch.
+	lastOffer int64
+	gaps      uint64
 
 	// flights are the rounds after heard, oldest first.
 	flights []flight
@@ -116,6 +122,14 @@ func (a *asker) release() { a.waiters = slices.DeleteFunc(a.waiters, a.end) }
 
 func (a *asker) patience() time.Duration { return max(leastPatience, a.usual+4*a.spread) }
 
+// afterGap reports whether a round that ended now would follow a gap.
+func (a *asker) afterGap() bool {
+	return a.Clock.Now()-a.lastOffer > min(shortestGap+2*a.usual, longestGap).Microseconds()
+}
+
+// newID returns that of a round. A machine that is reverted draws the same random numbers again, but not at the same times.
+func (h *host) newID() uint64 { return h.Runtime.Uint64() ^ uint64(h.Clock.Now()) }
+
 // due returns when the next round is to leave.
 func (a *asker) due() time.Duration {
 	switch {
@@ -145,7 +159,7 @@ func (a *asker) step(now time.Duration) {
 		a.release()
 	}
 	a.sent++
-	f := flight{number: a.sent, id: a.Runtime.Uint64(), sent: now, epoch: a.Epochs.Current()}
+	f := flight{number: a.sent, id: a.newID(), sent: now, epoch: a.Epochs.Current()}
 	f.offer = a.Clock.Now()
 	m := &pb.RoundMessage{Kind: pb.RoundMessage_ASK, Id: f.id, Version: version(f.epoch), Clock: f.offer, Physical: a.Clock.Physical()}
 	f.widened = a.route(f, func(relay uint32) { a.post(relay, m) })
@@ -207,6 +221,10 @@ func (a *asker) takeResult(now time.Duration, from uint32, m *pb.RoundMessage) {
 	// Only the loop knows of the writes that wait to be stamped.
 	a.wake = a.wake || a.heard < a.wanted
 	a.heard, a.last, a.stalled = f.number, result{m.Highest, cmp.Or(m.Epoch, f.epoch)}, false
+	if a.afterGap() || a.last.epoch.GetSmall() {
+		a.gaps++
+	}
+	a.lastOffer = f.offer
 	if f.widened && place >= 0 {
 		a.current = place
 	}

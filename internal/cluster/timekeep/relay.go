@@ -131,7 +131,7 @@ func (r *relay) start(now time.Duration) {
 		}
 	}
 	r.paced, r.timed = max(r.paced, now)+r.pause, false
-	t := &tally{id: r.Runtime.Uint64(), sent: now, asks: r.waiting, offer: r.Clock.Now()}
+	t := &tally{id: r.newID(), sent: now, asks: r.waiting, offer: r.Clock.Now()}
 	r.flights, r.waiting = append(slices.DeleteFunc(r.flights, func(old *tally) bool { return now-old.sent > flightLife }), t), nil
 	for _, k := range r.epoch.GetKeepers() {
 		m := &pb.RoundMessage{Version: version(r.epoch)}

@@ -269,3 +269,39 @@ func TestKeepersGetFewerOffersWhileRoundsAreSlow(t *testing.T) {
 		check("the keepers' silence")
 	}
 }
+
+func TestGapsAreCounted(t *testing.T) {
+	n := newNetwork(t, 8, sixKeepers())
+	gapsAfter := func(pause time.Duration) uint64 {
+		before, _ := n.nodes[8].Gaps()
+		n.sleep(pause)
+		n.round(8)
+		after, _ := n.nodes[8].Gaps()
+		return after - before
+	}
+	if first, soon, late := gapsAfter(0), gapsAfter(10*time.Millisecond), gapsAfter(30*time.Millisecond); first != 1 || soon != 0 || late != 1 {
+		t.Fatalf("the first round made %d gaps, one soon after %d, and a late one %d", first, soon, late)
+	}
+	small := epochOf(2, 1, 2, 3)
+	small.Small = true
+	n.nodes[1].Learn(small)
+	if gapsAfter(0)+gapsAfter(0) != 2 {
+		t.Fatal("a round of a small epoch counts, though its keepers miss some writes")
+	}
+}
+
+func TestRevertedNodeTakesNoResultOfItsForgottenRound(t *testing.T) {
+	n := newNetwork(t, 8, sixKeepers())
+	n.hold = func(l letter) bool { return l.Kind == pb.RoundMessage_ANSWER }
+	draws := n.draws
+	n.begin(8, waiter{})
+	n.sleep(time.Millisecond)
+	n.start(8, 1, sixKeepers())
+	n.draws, n.queue = draws, n.held
+	n.hold = func(l letter) bool { return l.Kind == pb.RoundMessage_OFFER }
+	again := n.begin(8, waiter{})
+	n.nodes[8].Flush()
+	if n.sleep(time.Millisecond); again.ended {
+		t.Fatal("the answers to the earlier round have ended the later one")
+	}
+}

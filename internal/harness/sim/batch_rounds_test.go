@@ -10,14 +10,14 @@ import (
 	"github.com/ebbkv/ebb/internal/base/sched"
 )
 
-// A node that has a beat needs one round before each batch and one after it.
+// A node that has a beat needs one round before each batch and one after it. Reads would add one at every beat.
 func TestGatheredWritesShareTheirRounds(t *testing.T) {
 	const batches = 50
 	inFleet(t, 15, 4, 0, func(f *fleet) {
 		f.network.Weather.Latency = 100 * time.Microsecond
 		traffic := f.offer(2, 1000, even)
 		f.driver.Sleep(2 * time.Second)
-		traffic.rate = 8000 * float64(f.nodes)
+		traffic.rate, traffic.onlyPuts = 1600*float64(f.nodes), true
 		f.driver.Sleep(20 * time.Millisecond)
 		offers, keeper := map[string]int{}, f.having(f.epochOn(f.machines[0]).KeeperIDs())[0].address
 		f.network.Watch = func(from, to string, message any) {

@@ -18,7 +18,7 @@ type beatingLoop struct {
 
 const stretch = 200 * time.Millisecond
 
-func newBeatingLoop(rt sched.Runtime) sched.Loop {
+func newBeatingLoop(rt sched.Runtime) *beatingLoop {
 	random := rt.Uint64()
 	return &beatingLoop{Loop: sched.NewLoop(rt), rt: rt, stretches: [...]uint64{0, random >> 2, ^uint64(0)}[random%3]}
 }

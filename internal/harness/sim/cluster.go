@@ -62,6 +62,7 @@ type machine struct {
 
 // life is one process of a machine.
 type life struct {
+	loop     *beatingLoop
 	process  *world.Process
 	endpoint *simnet.Endpoint
 	node     *node.Node
@@ -152,7 +153,7 @@ func (c *cluster) start(m *machine) {
 	}
 	c.logf("sim", "%s starts", m.address)
 	p := c.world.NewProcess(&m.clock)
-	l := &life{process: p, endpoint: c.network.Attach(m.address, p), booting: sched.NewGroup(p), disk: m.disk, record: m.takeRemains(p)}
+	l := &life{process: p, endpoint: c.network.Attach(m.address, p), booting: sched.NewGroup(p), disk: m.disk, record: m.takeRemains(p), loop: newBeatingLoop(p)}
 	m.life = l
 	m.disk.BeforeSync = func() {
 		c.counts["log syncs"]++
@@ -172,7 +173,7 @@ func (c *cluster) start(m *machine) {
 	config := node.Config{
 		Runtime: p, FS: m.disk, Dir: dataDir, RunRecord: l.record, Logger: c.nodeLogger(m, l), Address: m.address, Zone: m.zone, Version: "simulated",
 		Join: c.joinList(m), Memory: 4 << 20, Simulated: true, Network: l.endpoint, SendPacket: l.endpoint.SendPacket,
-		Usage: func() (float64, uint64) { return 0, 0 }, Loop: newBeatingLoop(p), Fatal: fatal, Backups: c.openVault(m, l),
+		Usage: func() (float64, uint64) { return 0, 0 }, Loop: l.loop, Fatal: fatal, Backups: c.openVault(m, l),
 	}
 	l.booting.Go(func() {
 		n, err := node.Start(config)

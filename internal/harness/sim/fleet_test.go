@@ -129,6 +129,7 @@ func (f *fleet) zone(name string) []*machine {
 
 // traffic is gets, and a fifth puts, from independent clients at Poisson arrivals.
 type traffic struct {
+	onlyPuts  bool
 	addresses []string
 	rate      float64
 	stopped   bool
@@ -162,7 +163,7 @@ func (f *fleet) offer(clients int, rate, busyShare float64) *traffic {
 func (t *traffic) call(f *fleet, db *client.Client, key []byte) {
 	var err error
 	began := f.world.Now()
-	if f.world.OneIn(5) {
+	if t.onlyPuts || f.world.OneIn(5) {
 		_, err = db.Put(context.Background(), key, key)
 		took := f.world.Now() - began
 		t.puts = append(t.puts, took)

@@ -6,12 +6,11 @@ import (
 
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/kv/timeline"
-	"github.com/ebbkv/ebb/internal/replication/lease"
 )
 
 // A leader whose machine was paused, clocks and all, wakes up believing in a lease that ended long ago.
 // So whatever a leader answers from its own state is kept back until a quorum has confirmed, by echo,
-// that it still led after the request arrived (see package lease).
+// that it still led after the request arrived (see package lease), or a round of the oracle has (see rounds.go).
 //
 // A replica marks every request that it lets past the lease, and Reply keeps back every answer to a marked
 // request, so a new kind of answer is covered unless it is excused. The answer to a logged command
@@ -25,7 +24,7 @@ const maxUnconfirmed = 8192
 func (r *Range) UnderLease(w *Wait) { w.confirmation.by, w.confirmation.term = r, r.term }
 
 // Unmark takes the mark off a request that is tried anew, or whose answer says nothing.
-func (w *Wait) Unmark() { w.confirmation.by = nil }
+func (w *Wait) Unmark() { w.confirmation.by, w.confirmation.byRound = nil, false }
 
 // isVerdict reports whether a response says anything but that the request should be tried again.
 func isVerdict(response *pb.Response) bool {
@@ -65,7 +64,7 @@ func (w *Wait) BeforeReply() {
 	case r.term != c.term:
 		c.awaited = true
 		w.end(r.replica.NotLeader())
-	case r.confirmed() >= c.turn:
+	case r.confirmed().admits(w):
 	case len(r.unconfirmed) >= maxUnconfirmed:
 		c.awaited = true
 		w.end(r.stripe.overloaded("too many answers in range %d wait for a majority of its replicas", r.replica.Range().Id))
@@ -75,7 +74,11 @@ func (w *Wait) BeforeReply() {
 		}
 		c.awaited, c.turn = true, r.stripe.needs.Leases.Turn() // which keeps the queue in order
 		c.safe, _ = r.replica.SafeTime()
-		r.unconfirmed = append(r.unconfirmed, w)
+		if r.unconfirmed = append(r.unconfirmed, w); c.byRound {
+			r.stripe.lastRead = c.turn
+		} else {
+			r.lastByEcho = c.turn
+		}
 	}
 }
 
@@ -83,7 +86,7 @@ func (w *Wait) BeforeReply() {
 func (r *Range) deferUntilEcho(w *Wait) bool {
 	c := &w.confirmation
 	w.Timeline.Enter(timeline.Confirmation, r.stripe.now())
-	c.by, c.term, c.unserved = r, r.term, true
+	c.by, c.term, c.unserved, c.byRound = r, r.term, true, false
 	if w.BeforeReply(); !c.awaited {
 		c.unserved = false
 	}
@@ -110,7 +113,7 @@ func (w *Wait) meet(part timeline.Stage) {
 	}
 }
 
-// SendConfirmed sends the answers that echoes have confirmed, and serves the writes. It returns the earliest turn that any
+// SendConfirmed sends the answers that have been confirmed, and serves the writes. It returns the earliest turn that any
 // other waits for, or 0.
 func (s *Stripe) SendConfirmed() (earliest uint64) {
 	var writes []*Wait
@@ -119,17 +122,23 @@ func (s *Stripe) SendConfirmed() (earliest uint64) {
 		if r.replica.NoticeTerm(); r.term == 0 {
 			return true
 		}
-		waiting, confirmed, n := r.unconfirmed, r.confirmed(), 0
-		for ; n < len(waiting) && waiting[n].confirmation.turn <= confirmed; n++ {
-			r.replica.Close(waiting[n].confirmation.safe)
-			if w := waiting[n]; w.confirmation.unserved {
+		waiting, confirmed, n, kept := r.unconfirmed, r.confirmed(), 0, 0
+		for ; n < len(waiting) && waiting[n].confirmation.turn <= confirmed.byRound; n++ {
+			w := waiting[n]
+			if w.confirmation.turn <= confirmed.byEcho { // closed timestamps rest on echoes alone
+				r.replica.Close(w.confirmation.safe)
+			}
+			switch {
+			case !confirmed.admits(w):
+				waiting[kept], kept = w, kept+1
+			case w.confirmation.unserved:
 				w.Turn, w.confirmation = w.confirmation.turn, confirmation{}
 				writes = append(writes, w)
-			} else {
+			default:
 				w.end(nil)
 			}
 		}
-		if r.unconfirmed = slices.Delete(waiting, 0, n); n == len(waiting) {
+		if r.unconfirmed = slices.Delete(waiting, kept, n); len(r.unconfirmed) == 0 {
 			return true
 		}
 		if turn := r.unconfirmed[0].confirmation.turn; earliest == 0 || turn < earliest {
@@ -143,22 +152,5 @@ func (s *Stripe) SendConfirmed() (earliest uint64) {
 	return earliest
 }
 
-// Confirming reports whether any answer may be waiting for an echo.
+// Confirming reports whether any answer may be waiting for a confirmation.
 func (s *Stripe) Confirming() bool { return len(s.confirming)+len(s.past) > 0 }
-
-// AskForEchoes calls ping for as few neighbours as will confirm every waiting answer. No stripe may be running.
-func (s *Stripe) AskForEchoes(ping func(*lease.Peer)) {
-	for _, r := range s.confirming {
-		if len(r.unconfirmed) == 0 {
-			continue
-		}
-		turn := r.unconfirmed[len(r.unconfirmed)-1].confirmation.turn
-		for p := r.group.NextToPing(turn); p != nil; p = r.group.NextToPing(turn) {
-			ping(p)
-		}
-		if turn > s.node.witness.turn && r.needsWitness() && !r.group.PingAll(turn, ping) {
-			s.askOracle(turn)
-		}
-	}
-	s.askForAnyEcho(ping)
-}

@@ -1,7 +1,8 @@
 // Package order holds a request back until its range may stamp it, or may answer it, in real-time order. It has no clock, task or I/O of its own.
 //
 //	BeforeStamp  A write waits until the node's clock has passed every write that was acknowledged before it arrived. See writes.go.
-//	Reply        An answer waits until a quorum has confirmed that its replica was entitled to give it. See confirm.go.
+//	BeforeWrite  A new leader's first write waits until the oracle has its clock. See writes.go.
+//	Reply        An answer waits until a quorum has confirmed that its replica was entitled to give it. See confirm.go and rounds.go.
 //
 // The state is at four levels, as in the store: a Node, its Stripes, their Ranges, and each request's Wait.
 // The last step of a write, in which its acknowledgement waits for the oracle to have its timestamp, is in cluster/node/order.go.
@@ -11,6 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/ebbkv/ebb/internal/base/hlc"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/kv/timeline"
 	"github.com/ebbkv/ebb/internal/replication/consensus"
@@ -23,7 +25,9 @@ type Oracle interface {
 	EchoSuffices() bool
 	Want() (round uint64, err error)
 	Heard() (round uint64, err error)
+	Gaps() (count uint64, steady bool)
 	Unavailable() error
+	Covered(at int64) bool
 	WantCover(at int64)
 	NoteWitnessed(at int64)
 	CanWait(left time.Duration) bool
@@ -37,13 +41,14 @@ type Node struct {
 	// RoundPutOff says that the last FlushRounds has left its round for a later batch of proposals.
 	RoundPutOff bool
 
-	witness oracleWitness
+	rounds  rounds
 	stripes []*Stripe
 }
 
 // Needs is what a Stripe needs of its store.
 type Needs struct {
 	*consensus.Env
+	Clock *hlc.Clock
 	// Doubt returns a number that changes whenever the node may have missed an erasure.
 	Doubt func() uint64
 	// Refused counts the requests that were refused for overload, or for want of the oracle.
@@ -57,8 +62,10 @@ type Stripe struct {
 
 	// confirming are the leaders that have answers waiting for a confirmation.
 	confirming []*Range
-	past       []pastAnswer
-	unordered  unordered
+	// lastRead is the latest turn in which an answer that allows a round has begun to wait.
+	lastRead  uint64
+	past      []pastAnswer
+	unordered unordered
 }
 
 // NewStripe adds one to the node.
@@ -96,6 +103,10 @@ type Range struct {
 	term, terms uint64
 	// unconfirmed are this term's requests that wait for a confirmation, in the order of their turns.
 	unconfirmed []*Wait
+	// lastByEcho is the turn of the last of them that needs an echo.
+	lastByEcho uint64
+	// uncovered is the term's first stamp until the oracle is known to have it, and then 0.
+	uncovered int64
 }
 
 // NewRange returns the part of a replica that does not lead.
@@ -103,16 +114,19 @@ func (s *Stripe) NewRange(replica Replica, group *consensus.Group) Range {
 	return Range{stripe: s, replica: replica, group: group}
 }
 
-// BeginTerm is called as the replica begins to lead.
-func (r *Range) BeginTerm() {
+// BeginTerm is called as the replica begins to lead, with a stamp that is above the bound of every earlier leader's lease.
+func (r *Range) BeginTerm(began int64) {
 	r.terms++
-	r.term = r.terms
+	if r.term = r.terms; r.replica.Range().Id != pb.MetaRange {
+		r.uncovered = began
+		r.stripe.Cover(began)
+	}
 }
 
 // EndTerm sends the requests of a leadership that has ended elsewhere.
 func (r *Range) EndTerm() {
 	waiting := r.unconfirmed
-	r.term, r.unconfirmed = 0, nil
+	r.term, r.unconfirmed, r.lastByEcho = 0, nil, 0
 	for _, w := range waiting {
 		w.end(r.replica.NotLeader())
 	}
@@ -141,8 +155,8 @@ type confirmation struct {
 	// safe is the range's safe time as the wait began. The confirmation shows that too to be closed.
 	safe int64
 
-	// unserved says that the request itself waits, and not its answer.
-	unserved bool
+	// unserved says that the request itself waits, and not its answer. byRound is set by AllowRound.
+	unserved, byRound bool
 
 	awaited           bool
 	parts             atomic.Int32

@@ -48,9 +48,9 @@ type ordering struct {
 type unordered struct {
 	writes  []*Wait
 	checked time.Duration
-	// uncovered is the last stamp that a user's transaction has had in this turn, or 0.
+	// uncovered is the highest stamp that Cover has had in this turn, or 0.
 	uncovered int64
-	// hurried says that this turn has seen a write that will not wait for the batch.
+	// hurried says that this turn has seen a request that will not wait for the batch.
 	hurried bool
 }
 
@@ -59,7 +59,7 @@ func (w *Wait) Ordered() bool { return w.ordering.ordered }
 
 // BeforeStamp reports whether a write must wait before it is stamped. It is then resubmitted, or refused by its deadline.
 func (r *Range) BeforeStamp(w *Wait, write Write, deadline time.Duration) (waits bool) {
-	s, o, oracle := r.stripe, &w.ordering, r.stripe.node.Oracle
+	o, oracle := &w.ordering, r.stripe.node.Oracle
 	if _, leased := r.replica.SafeTime(); !leased {
 		return false // it will be sent elsewhere, or come here again
 	}
@@ -73,20 +73,38 @@ func (r *Range) BeforeStamp(w *Wait, write Write, deadline time.Duration) (waits
 	if o.ordered = o.round != 0 || o.echoed && (oracle == nil || oracle.EchoSuffices()); o.ordered {
 		return false
 	}
+	r.stripe.awaitRound(w)
+	return true
+}
+
+// BeforeWrite reports whether a request that would change some key must wait for a round, as BeforeStamp does. Every range of a
+// transaction asks, since a read can show its part before any of it is acknowledged. See rounds.go for who relies on this.
+func (r *Range) BeforeWrite(w *Wait, write Write, deadline time.Duration) (waits bool) {
+	if oracle := r.stripe.node.Oracle; r.uncovered == 0 || oracle == nil || oracle.Covered(r.uncovered) || oracle.EchoSuffices() {
+		r.uncovered = 0
+		return false
+	}
+	w.ordering.write, w.ordering.by, w.ordering.deadline = write, r, deadline
+	r.stripe.Hurry()
+	r.stripe.awaitRound(w)
+	return true
+}
+
+func (s *Stripe) awaitRound(w *Wait) {
+	o := &w.ordering
 	var err error
-	if o.round, err = oracle.Want(); err == nil && len(s.unordered.writes) >= maxUnordered {
+	if o.round, err = s.node.Oracle.Want(); err == nil && len(s.unordered.writes) >= maxUnordered {
 		err = pb.Errorf(pb.Code_OVERLOADED, "too many writes on node %d wait for the timekeepers", s.needs.Node)
 	}
 	if err != nil {
 		*s.needs.Refused++
 		w.Done(pb.Failure(err))
-		return true
+		return
 	}
 	w.Timeline.Enter(timeline.Confirmation, s.now())
 	w.Turn = w.confirmation.turn
-	s.unordered.hurried = s.unordered.hurried || write.Hurried()
+	s.unordered.hurried = s.unordered.hurried || o.write.Hurried()
 	s.unordered.writes = append(s.unordered.writes, w)
-	return true
 }
 
 // ServeOrdered serves the writes whose round has been heard, and refuses those that can wait no longer.
@@ -133,8 +151,8 @@ func (s *Stripe) RefuseAll(refusal func() *pb.Response) {
 	s.unordered.writes, s.past = nil, nil
 }
 
-// Cover has the turn's round take along a stamp that will be acknowledged to a user, while its command replicates.
-func (s *Stripe) Cover(stamp int64) { s.unordered.uncovered = stamp }
+// Cover has the turn's round take along a stamp that something will soon wait for, as an acknowledgement does.
+func (s *Stripe) Cover(stamp int64) { s.unordered.uncovered = max(s.unordered.uncovered, stamp) }
 
 // Hurry keeps the turn's round from being put off.
 func (s *Stripe) Hurry() { s.unordered.hurried = true }
@@ -145,24 +163,23 @@ func (s *Stripe) AwaitsRounds() bool { return len(s.unordered.writes) > 0 }
 // FlushRounds ends a turn of all the stripes. It returns how long the next may wait, as far as the rounds are concerned.
 //
 // Writes that are gathered for a batch gain nothing from a round of their own. So the round is left to the next beat
-// if it would still end in time. left is how long it could then take.
-func (n *Node) FlushRounds(left time.Duration) time.Duration {
+// if it would still end in time. left is how long it could then take. Cover, too, is left to the next beat if reads are likely to need a round then.
+func (n *Node) FlushRounds(beat, left time.Duration) time.Duration {
 	if n.Oracle == nil {
 		return sched.Forever
 	}
-	uncovered, wait := int64(0), sched.Forever
+	uncovered, wait, hurried := int64(0), sched.Forever, false
 	for _, s := range n.stripes {
 		if uncovered, s.unordered.uncovered = max(uncovered, s.unordered.uncovered), 0; s.AwaitsRounds() {
 			wait = expireEvery
 		}
-		if s.unordered.hurried {
-			left, s.unordered.hurried = 0, false
-		}
+		hurried, s.unordered.hurried = hurried || s.unordered.hurried, false
 	}
 	if uncovered != 0 && !n.Oracle.EchoSuffices() {
 		n.Oracle.WantCover(uncovered)
 	}
-	if n.RoundPutOff = left > 0 && n.Oracle.CanWait(left); n.RoundPutOff {
+	n.RoundPutOff = !hurried && left > 0 && n.Oracle.CanWait(left)
+	if n.RoundPutOff || !hurried && wait == sched.Forever && beat != 0 && beat == n.rounds.beat && len(n.rounds.asked) == 0 && n.Oracle.CanWait(sched.BeatEvery) {
 		return min(wait, sched.BeatEvery)
 	}
 	return min(wait, n.Oracle.Flush())

@@ -1,6 +1,9 @@
 package replica
 
-import "github.com/ebbkv/ebb/internal/base/keys"
+import (
+	"github.com/ebbkv/ebb/internal/base/keys"
+	"github.com/ebbkv/ebb/internal/base/pb"
+)
 
 // This file connects a replica to package order.
 
@@ -12,6 +15,27 @@ func (r *Replica) awaitClocks(q *Request) bool {
 		return false
 	}
 	return r.order.BeforeStamp(&q.Wait, (*unstamped)(q), q.Deadline)
+}
+
+// awaitCover reports whether a request must wait for a new leader's first round. Reads and resolves go on without the oracle.
+func (r *Replica) awaitCover(q *Request) bool {
+	t := q.Txn()
+	writes := len(t.GetThen())+len(t.GetOtherwise()) > 0 || q.Group() != nil || q.IsFence() || q.GetMend() != nil
+	return writes && r.order.BeforeWrite(&q.Wait, (*unstamped)(q), q.Deadline)
+}
+
+// allowRound lets a round confirm a current read of users' keys, unless a successor could show a change to them without
+// waiting for cover. That takes a command of this leader's, and one that is still gathering has reached no successor.
+func (r *Replica) allowRound(q *Request) {
+	if q.Meta || q.GetGet() == nil && q.GetPage().GetRows() == nil || r.lead.changing || !r.env.Window.Policy.Allows(pb.GateReadsByRound) {
+		return
+	}
+	for i := range r.lead.inflight[:r.lead.proposed] {
+		if p := &r.lead.inflight[i]; p.changes(&q.Guard) || p.command.Mend != nil {
+			return
+		}
+	}
+	q.AllowRound()
 }
 
 // unstamped is a request as an order.Write.

@@ -270,7 +270,7 @@ func (r *Replica) noticeTerm() {
 		}
 		r.conflicts.BeginTerm()
 		r.txns.BeginTerm()
-		r.order.BeginTerm()
+		r.order.BeginTerm(r.lead.began)
 		r.env.Host.Republish(r)
 	}
 }

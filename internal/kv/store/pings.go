@@ -22,7 +22,7 @@ type pings struct {
 	turn uint64
 	sent time.Duration
 	out  bool
-	// recent says that there has been a round since the last heartbeat.
+	// recent says that there has been a ping since the last heartbeat.
 	recent bool
 	// review has the stripes let go the answers that have been confirmed.
 	review bool
@@ -32,7 +32,7 @@ type pings struct {
 // since none may come to show that a leader has stood down.
 func (l *loop) planReview(packets bool) {
 	p := &l.pings
-	p.review = l.shared.Rounds.HearOracle() || packets || p.out && l.now() >= p.sent+pingGap
+	p.review = l.shared.Rounds.HearOracle(l.leases.Turn()) || packets || p.out && l.now() >= p.sent+pingGap
 }
 
 func (l *loop) confirming() bool {
@@ -48,13 +48,12 @@ func (l *loop) sendPings() {
 	if !l.confirming() || p.out && l.now() < p.sent+pingGap {
 		return
 	}
-	*p = pings{turn: l.leases.Turn(), sent: l.now(), out: true, recent: true}
-	for _, env := range l.envs {
-		env.Order.AskForEchoes(l.node.ping)
-	}
+	*p = pings{turn: l.leases.Turn(), sent: l.now(), out: true, recent: p.recent}
+	l.shared.Rounds.AskForConfirmations(p.turn, l.runner.Beat(), l.node.ping)
 }
 
 func (s *Store) ping(p *lease.Peer) {
+	s.loop.pings.recent = true
 	s.leases.Ping(p)
 	s.packetFor(s.neighbour(p.Node))
 }
