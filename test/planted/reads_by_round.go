@@ -6,8 +6,9 @@ func init() {
 	faults = append(faults, []fault{
 		{name: "reads by round: past the lease's bound", scenario: "TestRoundConfirmsNothingPastTheBound", edits: []edit{
 			{"kv/order.trustsRounds", "r.stripe.needs.Clock.Now() < bound", "bound > 0"},
+			{"replication/lease.review", " && p.held.bound > t.clock.Physical()", ""}, // which does the same at the start of each turn
 		}},
-		{name: "reads by round: a promise lapses and leaves the clock", unit: "TestPromiseIsKeptWhileItIsReliedOn", edits: []edit{
+		{name: "reads by round: a promise lapses and leaves the clock", unit: "TestLapseMovesTheClockPastTheBound", edits: []edit{
 			{"replication/lease.lapse", "t.clock.Forward(p.given.bound)", ""},
 		}},
 		{name: "reads by round: by an earlier round", scenario: "TestEarlierRoundConfirmsNoRead", edits: []edit{

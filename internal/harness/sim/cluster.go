@@ -23,6 +23,8 @@ const (
 
 // cluster is one run: its machines, its clients and what they have seen.
 type cluster struct {
+	// keepers are the machines that have answered a round.
+	keepers []*machine
 	shape
 	opts    Options
 	world   *world.World

@@ -35,13 +35,17 @@ func tenant(i int) string { return fmt.Sprintf("t%06d/", i) }
 
 // inFleet starts a fleet whose machines take up to spread to start their stores, and runs a script on it.
 func inFleet(t testing.TB, nodes, rangesEach int, spread time.Duration, script func(f *fleet)) {
+	inSeededFleet(t, 1, nodes, rangesEach, spread, script)
+}
+
+func inSeededFleet(t testing.TB, seed uint64, nodes, rangesEach int, spread time.Duration, script func(f *fleet)) {
 	s := calm(nodes)
 	s.zones, s.splitKeys, s.weather.Latency, s.syncTime, s.maxDrift = 3, nil, 300*time.Microsecond, time.Millisecond, 100
 	s.settings.RepairAfter, s.settings.Retention = time.Hour, time.Hour
 	for i := 1; i < nodes*rangesEach; i++ {
 		s.splitKeys = append(s.splitKeys, tenant(i))
 	}
-	opts := Options{Seed: 1}
+	opts := Options{Seed: seed}
 	if *showLog {
 		opts.Log = os.Stdout
 	}

@@ -17,6 +17,7 @@ func init() {
 			running := slices.DeleteFunc(slices.Clone(c.machines), func(m *machine) bool { return m.life == nil })
 			return c.onAll(some(c.world, running, 2+c.world.Rand.IntN(len(c.machines))), c.freezeMachine)
 		}},
+		{2, "pause of a busy leader with the timekeepers", (*cluster).freezeWithKeepers},
 		{2, "revert with memory", (*cluster).revertLater},
 	}...)
 }
@@ -49,6 +50,39 @@ func (c *cluster) freezeAndAsk(m *machine) (undo func()) {
 		thaw()
 		c.driver.After(c.world.Spread(time.Millisecond, 300*time.Millisecond), reconnect)
 		sched.Parallel(c.driver, len(keySpace), len(keySpace), func(i int) { c.admin.probe(m, keySpace[i], 0) })
+	}
+}
+
+// freezeWithKeepers reads from a machine so often that its rounds confirm the reads, and then pauses it with some of those that have
+// answered them. They wake cut off from the rest, so that no clock in reach shows the pause.
+func (c *cluster) freezeWithKeepers(m *machine) (undo func()) {
+	if m.life == nil || len(c.machines) <= 3 {
+		return nil
+	}
+	paused, asking := []*machine{m}, sched.NewGroup(c.driver)
+	askForAll := func() {
+		for _, key := range keySpace {
+			asking.Go(func() { c.admin.probe(m, key, 0) })
+		}
+	}
+	m.life.loop.stretches = ^uint64(0)
+	for range 8 {
+		askForAll()
+		c.driver.Sleep(10 * time.Millisecond)
+	}
+	for _, keeper := range c.keepers {
+		if keeper != m && len(paused) <= 4 && !c.world.OneIn(4) {
+			paused = append(paused, keeper)
+		}
+	}
+	outside := slices.DeleteFunc(slices.Clone(c.machines), func(other *machine) bool { return slices.Contains(paused, other) })
+	reconnect := c.separate(c.others(paused...), c.others(outside...))
+	thaw := c.onAll(slices.DeleteFunc(paused, func(p *machine) bool { return p.life == nil }), c.freezeMachine)
+	return func() {
+		thaw()
+		askForAll()
+		c.during(reconnect, c.world.Spread(time.Millisecond, 300*time.Millisecond))
+		asking.Wait()
 	}
 }
 

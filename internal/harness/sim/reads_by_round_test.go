@@ -2,6 +2,7 @@ package sim
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -26,7 +27,13 @@ const roundsKey = "a"
 
 func playByRounds(t *testing.T, script func(b *byRounds)) {
 	t.Parallel()
-	inFleet(t, 7, 1, 0, func(f *fleet) {
+	for seed := range share(*scriptSeeds) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) { playByRoundsOnce(t, seed, script) })
+	}
+}
+
+func playByRoundsOnce(t *testing.T, seed uint64, script func(b *byRounds)) {
+	inSeededFleet(t, seed, 7, 1, 0, func(f *fleet) {
 		f.network.Weather.Latency = 100 * time.Microsecond
 		f.driver.Sleep(3 * time.Second)
 		r := f.replicasOf(roundsKey)
@@ -170,7 +177,7 @@ func TestSuccessorWritesNothingUntilTheKeepersHaveItsClock(t *testing.T) {
 		thaw, mend := b.pause(b.keepers()...)
 		defer mend()
 		written := b.successorShowsNew(func(m *machine, value string) {
-			commit := &pb.Commit{Txn: b.txn(value), Anchor: []byte(roundsKey), ThenWrites: true}
+			commit := &pb.Commit{Txn: b.txn(value), Anchor: []byte(roundsKey), ThenWrites: true, PreparedSucceeded: true}
 			b.admin.Send(m.address, &pb.Request{TimeoutMs: 50, Op: &pb.Request_Commit{Commit: commit}}, func(*pb.Response) {})
 		})
 		if b.get(b.followers[0], roundsKey)+b.get(b.followers[1], roundsKey) == "" {
@@ -206,10 +213,11 @@ func TestRoundConfirmsNoReadOfAKeyInFlight(t *testing.T) {
 // The successor's clock need not pass the bound, and the old leader never hears that it has taken over.
 func TestRoundConfirmsNothingAfterAHandover(t *testing.T) {
 	playByRounds(t, func(b *byRounds) {
+		const timeoutNow = 14 // raftpb.MsgTimeoutNow
 		id, resigned := b.routeOf(roundsKey).Range.Id, false
 		defer b.loseWhile(func(_, to string, message any) bool {
 			p, _ := message.(*pb.Packet)
-			resigned = resigned || slices.ContainsFunc(p.GetMessages(), func(m *pb.RangeMessage) bool { return m.Range == id && m.Kind == pb.RangeMessage_RESIGNED })
+			resigned = resigned || slices.ContainsFunc(p.GetMessages(), func(m *pb.RangeMessage) bool { return m.Range == id && m.Type == timeoutNow })
 			return resigned && p != nil && p.Round == nil && to == b.leader.address
 		})()
 		b.driver.Go(func() { b.drain(b.leader) })

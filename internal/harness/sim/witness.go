@@ -43,6 +43,9 @@ func (c *cluster) watch(from, to string, message any) {
 			c.counts["entries relayed without a leader"]++
 		}
 		c.at(from).id = m.From
+		if m.Round.GetKind() == pb.RoundMessage_ANSWER && !slices.Contains(c.keepers, c.at(from)) {
+			c.keepers = append(c.keepers, c.at(from))
+		}
 		if ch := c.changeIn(from, m, (*change).leavesTooFew); ch != nil && c.nodes >= 3 {
 			c.world.Fail(&check.Violation{Rule: "too few voters", Detail: ch.desc.String()})
 		}

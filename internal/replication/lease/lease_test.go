@@ -125,6 +125,19 @@ func TestStalledDiskWithdraws(t *testing.T) {
 	}
 }
 
+// Time alone does that, unless the giver's clock is being slowed.
+func TestLapseMovesTheClockPastTheBound(t *testing.T) {
+	a, b := connected(t)
+	a.pass(Interval)
+	b.pass(Interval)
+	h := a.beat()
+	h.Bound += Interval.Microseconds()
+	b.hear(a, h)
+	if b.pass(Duration); b.peer.Given() != 0 || b.clock.Now() < h.Bound {
+		t.Fatalf("promise %d stands at %d, and the bound was %d", b.peer.Given(), b.clock.Now(), h.Bound)
+	}
+}
+
 func TestLapseChangesTheEpoch(t *testing.T) {
 	a, b := connected(t)
 	epoch := b.peer.Given()
