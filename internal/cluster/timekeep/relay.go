@@ -133,15 +133,7 @@ func (r *relay) start(now time.Duration) {
 	r.paced, r.timed = max(r.paced, now)+r.pause, false
 	t := &tally{id: r.newID(), sent: now, asks: r.waiting, offer: r.Clock.Now()}
 	r.flights, r.waiting = append(slices.DeleteFunc(r.flights, func(old *tally) bool { return now-old.sent > flightLife }), t), nil
-	keepers := r.epoch.GetKeepers()
-	if n := len(keepers); fourKeepers && n == 6 && len(r.lives) == 0 && now-r.flights[0].sent < leastPatience/2 {
-		first := slices.IndexFunc(keepers, func(k *pb.Epoch_Keeper) bool { return k.Node == r.Self })
-		if first < 0 {
-			first = int(r.Self) % n
-		}
-		keepers = []*pb.Epoch_Keeper{keepers[first], keepers[(first+1)%n], keepers[(first+2)%n], keepers[(first+3)%n]}
-	}
-	for _, k := range keepers {
+	for _, k := range r.epoch.GetKeepers() {
 		m := &pb.RoundMessage{Version: version(r.epoch)}
 		if r.epoch.Open() { // otherwise the keepers are only asked whether it has opened since
 			m.Kind, m.Id, m.Clock, m.Physical = pb.RoundMessage_OFFER, t.id, t.offer, r.Clock.Physical()

@@ -3,7 +3,6 @@ package timekeep
 import (
 	"cmp"
 	"math"
-	"os"
 	"slices"
 
 	"github.com/ebbkv/ebb/internal/base/pb"
@@ -13,14 +12,6 @@ import (
 // a round at every beat of its loop. journal/relays.md has the measurements.
 // Only a benchmark changes it.
 var directUpTo = 32
-
-var fourKeepers = os.Getenv("EBB_TRIAL") == "four"
-
-func init() {
-	if os.Getenv("EBB_TRIAL") == "relays" {
-		directUpTo = 8
-	}
-}
 
 // standIns is how many relays a group has. The later ones serve only while the earlier are late.
 const standIns = 3

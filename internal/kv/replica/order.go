@@ -1,8 +1,6 @@
 package replica
 
 import (
-	"os"
-
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
 )
@@ -29,7 +27,7 @@ func (r *Replica) awaitCover(q *Request) bool {
 // allowRound lets a round confirm a current read of users' keys, unless a successor could show a change to them without
 // waiting for cover. That takes a command of this leader's, and one that is still gathering has reached no successor.
 func (r *Replica) allowRound(q *Request) {
-	if byEcho || q.Meta || q.GetGet() == nil && q.GetPage().GetRows() == nil || r.lead.changing || !r.env.Window.Policy.Allows(pb.GateReadsByRound) {
+	if q.Meta || q.GetGet() == nil && q.GetPage().GetRows() == nil || r.lead.changing || !r.env.Window.Policy.Allows(pb.GateReadsByRound) {
 		return
 	}
 	for i := range r.lead.inflight[:r.lead.proposed] {
@@ -39,8 +37,6 @@ func (r *Replica) allowRound(q *Request) {
 	}
 	q.AllowRound()
 }
-
-var byEcho = os.Getenv("EBB_TRIAL") == "echo"
 
 // unstamped is a request as an order.Write.
 type unstamped Request
