@@ -27,7 +27,7 @@ func (r *Replica) readCurrent(q *Request, safe int64) (answered bool) {
 	if q.GetGet().GetCountClaims() {
 		r.countClaims(q)
 	}
-	r.allowRound(q)
+	q.allowRound()
 	return r.read(q, at, true)
 }
 
