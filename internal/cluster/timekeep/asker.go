@@ -225,7 +225,7 @@ func (a *asker) takeResult(now time.Duration, from uint32, m *pb.RoundMessage) {
 		a.gaps++
 	}
 	a.lastOffer = f.offer
-	if f.widened && place >= 0 {
+	if f.widened && place >= 0 && m.Version == version(f.epoch) { // a wait for an epoch is no relay's fault
 		a.current = place
 	}
 	took := now - f.sent

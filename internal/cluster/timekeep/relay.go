@@ -13,10 +13,12 @@ import (
 
 const (
 	// keeperShare is the time between a busy relay's rounds, for each relay in the cluster. However many nodes write, a keeper
-	// thus gets at most 25,000 offers a second. Relays that serve whole groups pause twice as long, and so send half as many.
+	// thus gets at most 25,000 offers a second. Relays that serve whole groups pause about twice as long.
 	keeperShare = 40 * time.Microsecond
 	// longestSpacing bounds what slow rounds add to that. It is well under leastPatience, so that no asker gives its relay up for it.
 	longestSpacing = 4 * time.Millisecond
+	// asksArrive is how long after a beat a group's asks have reached their relay. A busy one's pauses end then.
+	asksArrive = 500 * time.Microsecond
 	// burst is how many rounds an idle relay may make without that pause, so that a lone write waits for none.
 	burst = 3
 	// flightLife is how long a round's replies are waited for.
@@ -123,14 +125,26 @@ func (r *relay) repeat() {
 	}
 }
 
+// inStepWithBeat rounds a pause to a whole number of beats, or up to a whole fraction of one.
+func inStepWithBeat(pause time.Duration) time.Duration {
+	if pause < sched.BeatEvery {
+		return sched.BeatEvery / (sched.BeatEvery / pause)
+	}
+	return pause.Round(sched.BeatEvery)
+}
+
 func (r *relay) start(now time.Duration) {
 	r.pause = time.Duration(relayCount(r.size())) * keeperShare
 	if r.size() > directUpTo { // otherwise its one asker does the spacing
-		if r.pause *= 2; len(r.flights) > 0 {
+		if r.pause = inStepWithBeat(2 * r.pause); len(r.flights) > 0 {
 			r.spaced = now + min((now-r.flights[0].sent)/overlap, longestSpacing)
 		}
 	}
 	r.paced, r.timed = max(r.paced, now)+r.pause, false
+	if r.size() > directUpTo {
+		cluster := time.Duration(r.Clock.Read())*time.Microsecond - now
+		r.paced = (r.paced + cluster - asksArrive).Round(r.pause) + asksArrive - cluster
+	}
 	t := &tally{id: r.newID(), sent: now, asks: r.waiting, offer: r.Clock.Now()}
 	r.flights, r.waiting = append(slices.DeleteFunc(r.flights, func(old *tally) bool { return now-old.sent > flightLife }), t), nil
 	for _, k := range r.epoch.GetKeepers() {

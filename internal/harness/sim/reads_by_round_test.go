@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -176,17 +177,23 @@ func TestSuccessorWritesNothingUntilTheKeepersHaveItsClock(t *testing.T) {
 	playByRounds(t, func(b *byRounds) {
 		thaw, mend := b.pause(b.keepers()...)
 		defer mend()
+		var refusal *pb.Error
 		written := b.successorShowsNew(func(m *machine, value string) {
 			commit := &pb.Commit{Txn: b.txn(value), Anchor: []byte(roundsKey), ThenWrites: true, PreparedSucceeded: true}
-			b.admin.Send(m.address, &pb.Request{TimeoutMs: 50, Op: &pb.Request_Commit{Commit: commit}}, func(*pb.Response) {})
+			commit.Id, commit.Deadline = &pb.LockID{High: 1, Low: b.writes}, commit.Txn.Sent+time.Second.Microseconds()
+			b.admin.Send(m.address, &pb.Request{TimeoutMs: 50, Op: &pb.Request_Commit{Commit: commit}}, func(r *pb.Response) {
+				if r.Error.GetCode() != pb.Code_NOT_LEADER {
+					refusal = r.Error
+				}
+			})
 		})
 		if b.get(b.followers[0], roundsKey)+b.get(b.followers[1], roundsKey) == "" {
 			b.fail("scenario", "no successor serves reads")
 		}
 		if thaw(); written {
 			b.requireNoOldValue()
-		} else if b.get(b.leader, roundsKey) != "old" {
-			b.fail("scenario", "the old leader has noticed something")
+		} else if !strings.Contains(refusal.GetMessage(), "timekeepers") {
+			b.fail("scenario", "the write is refused with %v", refusal)
 		}
 	})
 }
