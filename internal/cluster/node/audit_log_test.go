@@ -94,6 +94,7 @@ func TestChangeIsNotAcknowledgedWhileItsEntryIsOnItsWay(t *testing.T) {
 	inLab(t, func(l *lab) {
 		waiting, far := l.stopAllButTheLast()
 		l.start(far)
+		l.network.Sturdy = true // a call that broke would show the node to be alone
 		l.network.Divert = func(_, _ string, message any) (time.Duration, bool) {
 			if req, _ := message.(*pb.Request); req.GetKeepAudit() != nil {
 				return 800 * time.Millisecond, false
