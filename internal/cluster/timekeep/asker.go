@@ -55,6 +55,8 @@ type asker struct {
 	relays  []uint32
 	routed  [2]uint64
 	current int
+	// learnt is when the first round of the present epoch left. A wait for that is no relay's fault.
+	learnt time.Duration
 	// probe is the last round that also went to the relays before current.
 	probe flight
 }
@@ -171,7 +173,10 @@ func (a *asker) step(now time.Duration) {
 // been heard from, for a node that can reach neither its relays nor the keepers.
 func (a *asker) route(f flight, ask func(relay uint32)) (widened bool) {
 	a.size()
-	if routed := [2]uint64{uint64(a.members.changes), f.epoch.GetNumber()}; routed != a.routed {
+	if routed := [2]uint64{uint64(a.members.changes), version(f.epoch)}; routed != a.routed {
+		if routed[1] != a.routed[1] {
+			a.learnt = f.sent
+		}
 		relays := append(RelaysOf(a.Self, a.members.active, f.epoch), 0)
 		if a.current > 0 { // the better ones are probably still silent
 			a.current = max(0, slices.Index(relays, a.relays[a.current]))
@@ -180,7 +185,7 @@ func (a *asker) route(f flight, ask func(relay uint32)) (widened bool) {
 	}
 	spare := len(a.relays) - 1
 	width := 1
-	for wait := a.patience(); f.sent-a.since >= min(wait, stallAfter/2) && width <= spare; wait *= 4 {
+	for wait := a.patience(); f.sent-max(a.since, a.learnt) >= min(wait, stallAfter/2) && width <= spare; wait *= 4 {
 		width++
 	}
 	if n := a.Neighbour(); width > 1 && !slices.Contains(a.relays[:spare], n) {
@@ -225,7 +230,7 @@ func (a *asker) takeResult(now time.Duration, from uint32, m *pb.RoundMessage) {
 		a.gaps++
 	}
 	a.lastOffer = f.offer
-	if f.widened && place >= 0 && m.Version == version(f.epoch) { // a wait for an epoch is no relay's fault
+	if f.widened && place >= 0 && m.Version == version(f.epoch) {
 		a.current = place
 	}
 	took := now - f.sent
