@@ -41,8 +41,10 @@ type Node struct {
 	// RoundPutOff says that the last FlushRounds has left its round for a later batch of proposals.
 	RoundPutOff bool
 
-	rounds  rounds
-	stripes []*Stripe
+	rounds rounds
+	// uncovered is a stamp that the next round is to take along, or 0.
+	uncovered int64
+	stripes   []*Stripe
 }
 
 // Needs is what a Stripe needs of its store.

@@ -168,18 +168,21 @@ func (n *Node) FlushRounds(beat, left time.Duration) time.Duration {
 	if n.Oracle == nil {
 		return sched.Forever
 	}
-	uncovered, wait, hurried := int64(0), sched.Forever, false
+	wait, hurried := sched.Forever, false
 	for _, s := range n.stripes {
-		if uncovered, s.unordered.uncovered = max(uncovered, s.unordered.uncovered), 0; s.AwaitsRounds() {
+		if n.uncovered, s.unordered.uncovered = max(n.uncovered, s.unordered.uncovered), 0; s.AwaitsRounds() {
 			wait = expireEvery
 		}
 		hurried, s.unordered.hurried = hurried || s.unordered.hurried, false
 	}
-	if uncovered != 0 && !n.Oracle.EchoSuffices() {
-		n.Oracle.WantCover(uncovered)
+	if n.uncovered != 0 && !hurried && beat != 0 && beat == n.rounds.beat {
+		wait = sched.BeatEvery
+	} else if at := n.uncovered; at != 0 {
+		if n.uncovered = 0; !n.Oracle.EchoSuffices() {
+			n.Oracle.WantCover(at)
+		}
 	}
-	n.RoundPutOff = !hurried && left > 0 && n.Oracle.CanWait(left)
-	if n.RoundPutOff || !hurried && wait == sched.Forever && beat != 0 && beat == n.rounds.beat && len(n.rounds.asked) == 0 && n.Oracle.CanWait(sched.BeatEvery) {
+	if n.RoundPutOff = !hurried && left > 0 && n.Oracle.CanWait(left); n.RoundPutOff {
 		return min(wait, sched.BeatEvery)
 	}
 	return min(wait, n.Oracle.Flush())
