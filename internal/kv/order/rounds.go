@@ -33,8 +33,9 @@ type rounds struct {
 	ended uint64
 	// gapAt is the turn in which the last gap was noticed, and gaps the oracle's count of them then. Being out of reach is one too.
 	gapAt, gaps uint64
-	// beat is the last in which reads have asked for a round.
-	beat time.Duration
+	// beat is the last in which reads have asked for a round, and beatTurn the turn in which they did.
+	beat     time.Duration
+	beatTurn uint64
 }
 
 type turnsRound struct{ turn, round uint64 }
@@ -126,7 +127,7 @@ func (n *Node) AskForConfirmations(turn uint64, beat time.Duration, ping func(*l
 	if beat != 0 && n.Oracle != nil && !n.Oracle.Small() {
 		for _, s := range n.stripes {
 			if s.lastRead > n.rounds.latest() && beat != n.rounds.beat {
-				n.rounds.beat = beat
+				n.rounds.beat, n.rounds.beatTurn = beat, turn
 				n.askOracle(s.lastRead, turn)
 				s.Hurry()
 			}
@@ -146,7 +147,7 @@ func (r *Range) askForEchoes(turn uint64, steady bool, ping func(*lease.Peer)) {
 		return
 	}
 	n, last, echoed := r.stripe.node, r.unconfirmed[len(r.unconfirmed)-1].confirmation.turn, r.echoed()
-	roundDue := steady && last <= n.rounds.latest()
+	roundDue := steady && last <= n.rounds.beatTurn
 	if roundDue && r.trustsRounds(echoed) {
 		last = r.lastByEcho
 	}
