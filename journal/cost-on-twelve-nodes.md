@@ -55,7 +55,7 @@ The simulator's fleet had about 200 ranges, 4,167 calls a second a node, a fifth
 ## Winning it back
 
 - Make the call in `RoundTrips` raw. It never sleeps, and no behaviour changes. A test that counts ordinary calls on the request path would keep the next one out.
-- [Reads by round](reads-by-round.md) would replace both pings. Its unchecked form saved 13% on twelve nodes, and made a get 1 ms slower. That is probably because the round is put off to the beat before a batch, which a waiting read should forbid. It would then make more rounds, and save less.
+- [Reads by round](reads-by-round.md), since built, replaces both pings. Its unchecked form saved 13% on twelve nodes, and made a get 1 ms slower. That is probably because the round is put off to the beat before a batch, which a waiting read should forbid. It would then make more rounds, and save less.
 - Rounds are over half of the packets on twelve nodes, since up to 32 nodes each asks all six timekeepers itself. [Relays or a bare quorum](fewer-packets.md#trials) each saved 7 to 8% before, and should be tried again once reads go by round.
 - Asking only a quorum again is no option. It brings back the stale read from a reverted leader.
 

@@ -1,4 +1,4 @@
-# Confirming reads by the timekeepers' round (designed and modelled, not built)
+# Confirming reads by the timekeepers' round
 
 ## The problem
 
@@ -40,7 +40,7 @@ So a node **falls back to echoes** in just these cases:
 - For one range, after a gap, until its next echo. Also when the clock has reached its bound, and always for the meta range.
 - For one read, if a write to its keys is in flight. A hot key's leader thus goes on pinging that range's followers.
 
-An erasure that goes ahead without some node must wait for cover before it returns. A node that is given up while it is paused, together with four timekeepers, would otherwise see nothing amiss. That is argued, and not modelled.
+An erasure that goes ahead without some node makes a round before it returns. A node that is given up while it is paused, together with four timekeepers, would otherwise see nothing amiss. That is argued, and neither modelled nor tested.
 
 ## How it compares with echoes
 
@@ -53,7 +53,7 @@ Those assumptions exclude a revert with memory, which Ebb only tries to notice. 
 | Of the leader, within G by the keepers' clocks, as when they are paused with it | Noticed, unless its turns catch up first | **Stale** until a follower's next packet arrives |
 | Of a follower that loses under 0.7 s, while the leader is cut off from both followers | Stale if the follower forgets its vote | Stale if it forgets its last promise |
 
-The manual's sentence "it notices before its first write or current read" must then name the second row. The third is in the manual already.
+The manual names the last two rows.
 
 ## Options
 
@@ -77,9 +77,52 @@ Each of twelve mistakes gives a stale read, and so do the last two rows above. A
 | A revert beside a lease that lapses; beside a change of keepers | 29 million; 19 million |
 
 A quorum of the keepers is one clock in it, a heartbeat with its echo is one step, and one round is out at a time. It has no relays, splits or changes of members.
-What condition 3 takes from the 43% has not been measured. It grows with the skew of the keys.
+
+## As built
+
+`kv/order/rounds.go` has the rule, and `BeforeWrite` the successor's wait. Three things differ from the design.
+
+- Condition 3 counts only commands that have been proposed. One that is still gathering for its batch has reached no successor. A read that fails the condition pings one follower, since the round stands for the other.
+- Being out of reach, and a round of a small epoch, are simply gaps. So one number says how far rounds have ended, for both kinds of confirmation.
+- A read that has waited for a lock may use a round that left after it arrived. Conditions 2 to 4 are judged as it is served.
+
+Each of the model's mistakes is a planted fault. Eight are caught by scenarios in `sim/reads_by_round_test.go`, and four by unit tests, since the simulator cannot revert a machine within one lease or slow a clock enough.
+The storms have a new fault, which pauses a busy leader together with timekeepers. The check of the bound has a twin: a lease ends anyway once physical time passes its bound, which the loop sees at its next turn.
+
+### Messages
+
+`BenchmarkMessages` in the simulator: 4,167 calls a second a node, Zipfian keys, 78% gets, 20% puts and 2% transfers, with clients read on the beat. One seed each. A hop takes half to twice the time given.
+
+| Nodes; hop | Build | Between nodes, for a call | Echoes | Rounds | A get's p50, ms |
+|---|---|---|---|---|---|
+| 12; 0.1 ms | Echoes | 3.65 | 1.54 | 1.49 | 1.26 |
+| | By round, which a read hurries | 3.14 | 0.01 | 2.51 | 1.22 |
+| | And cover waits for the next beat's round | **2.65** | 0.02 | 2.03 | 1.23 |
+| 300; 0.2 ms | Echoes | 2.46 | 1.43 | 0.47 | 1.81 |
+| | By round, with cover at the next beat | 1.14 | 0.02 | 0.55 | 3.37 |
+| | And relays in step with the beat | **1.12** | 0.03 | 0.52 | 2.75 |
+| 300; 10 ms | Echoes; by round | 1.35; 0.54 | 0.89; 0.08 | 0.09 | 51; 63 |
+| 36; 0.2 ms | By round; with relays in step | 1.99; 1.77 | 0.03; 0.04 | 1.36; 1.13 | 2.49; 2.58 |
+
+Keys in flight cost 0.01 to 0.03 echoes a call, far less than I had feared. **Through a relay a get is slower,** by two hops and the relay's wait for its group. That wait was half a pause on average, because the pause of 1.44 ms drifted against the beat. It now ends 0.5 ms after one.
+
+### CPU on twelve nodes
+
+`go run -C bench . -systems ebb -runs 1 -scale 0.1 -step 2s 12x2/billing/steady`, three times in turn, with a switch in one binary ("Trial: rounds with four timekeepers, or through relays, on twelve nodes"). The host was busy in the first and third turns.
+
+| Build | CPU, µs an operation | A get's p50, ms | A put's p50 |
+|---|---|---|---|
+| `8a50ef5f` | 251, 217, 232 | 2.50, 1.90, 2.51 | 7.0, 5.7, 7.2 |
+| Echoes, with the other changes since | 193, 197, 230 | 1.74, 1.76, 2.96 | 5.2, 5.3, 8.1 |
+| **By round** | **181, 156, 207** | 1.70, 1.59, 2.14 | 4.9, 4.6, 6.3 |
+| Offers to only four timekeepers | 205, 161, 206 | 2.56, 1.71, 3.07 | 7.0, 4.9, 8.0 |
+| Through relays | 207, 199, 210 | 2.24, 1.85, 2.59 | 6.4, 5.4, 7.2 |
+
+Alone that is about 0.90, and 0.78 of the release, where the target was 0.6. Twelve nodes still send 2 messages a call for their rounds, and neither way of sending fewer saved any CPU.
 
 ## Wrong guesses
 
 - I took "it stamps nothing until a round has covered its clock" for true. It holds only at a transaction's anchor.
+- I let any round that had been asked for spare the other voters their ping. Beside a slow follower, a range then counted on the ping that another range had sent it, and waited for a heartbeat. `TestReadsAtASlowNodeDoNotSlowWrites` showed it.
+- A new leader's round, asked for before the first epoch had opened, looked late, and turned its node from a sound relay.
 - I expected the test for gaps to hold at once. The model replayed a result from the forgotten life, whose round had the same id, and so walked the reverted leader across its gap.
