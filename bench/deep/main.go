@@ -99,7 +99,9 @@ func run(ctx context.Context, o options, names []string) (err error) {
 	}
 	defer func() { err = errors.Join(err, n.discard()) }()
 	for i, text := range names {
-		err = errors.Join(err, n.measure(ctx, text, o.profile != "" && i == len(names)-1))
+		if err = errors.Join(err, n.measure(ctx, text, o.profile != "" && i == len(names)-1)); len(n.metrics(ctx)) == 0 {
+			return errors.Join(err, n.whyDown())
+		}
 	}
 	return err
 }

@@ -59,7 +59,7 @@ func (n *node) start(ctx context.Context, o devcluster.Options) (err error) {
 	o.Binary, o.Dir, o.Nodes, o.Undeclared = n.ebb, n.dir, 1, true // it may be an earlier release
 	o.Wrap, o.NodeArgs = func(int) []string { return env }, func(int) []string { return []string{"--memory", n.memory} }
 	if n.cluster, err = devcluster.Start(ctx, o); err == nil {
-		n.db, err = client.Open(client.Options{Endpoints: n.cluster.Endpoints(), Timeout: 2 * time.Minute})
+		n.db, err = client.Open(client.Options{Endpoints: n.cluster.Endpoints(), Timeout: 30 * time.Second})
 	}
 	return err
 }
@@ -75,6 +75,13 @@ func (n *node) stop() {
 		n.cluster.Stop()
 	}
 	n.preview, n.db, n.cluster = nil, nil, nil
+}
+
+func (n *node) whyDown() error {
+	if n.cluster != nil && len(n.cluster.Crashes()) > 0 {
+		return <-n.cluster.Crashes()
+	}
+	return errors.New("the node does not answer")
 }
 
 func (n *node) discard() error {

@@ -89,8 +89,10 @@ func (c *Cursor) warm(keys []changedKey, floor int64) time.Duration {
 		group.Go(func() {
 			var prefix []byte
 			for _, k := range keys[i*share : min((i+1)*share, len(keys))] {
-				prefix = appendPrefix(prefix[:0], c.view.Space.region(), k.key)
-				warmKey(it, prefix, floor, c.point)
+				// The index may name keys beyond the span, and Pebble fails a seek of a prefix that is out of bounds.
+				if prefix = appendPrefix(prefix[:0], c.view.Space.region(), k.key); compare(prefix, c.upper) < 0 {
+					warmKey(it, prefix, floor, c.point)
+				}
 			}
 			waited.Add(int64(waitOf(it)))
 			errs[i] = it.Close()
