@@ -3,7 +3,6 @@ package client
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 
@@ -17,8 +16,8 @@ import (
 // Fixes writes corrections as new history. A rewind takes whole writes back. A fix can take back one field and keep
 // later changes to the others, compute a field, or commit transactions that a program has drafted.
 //
-// A fix runs on the nodes, as ordinary transactions with the tag fix:ID. Each is whole, and commits only if the keys that it
-// read are unchanged, but they commit separately. Its record is a [Rewind] whose Fix is set, so Client.Rewinds, GetRewind,
+// A fix runs on the nodes, and commits all its writes at one timestamp, with the tag fix:ID. It overwrites nothing that it
+// has not seen. Its record is a [Rewind] whose Fix is set, so Client.Rewinds, GetRewind,
 // WaitRewind, CancelRewind and Undo serve for fixes too.
 type Fixes struct{ c *Client }
 
@@ -77,10 +76,8 @@ type Set struct {
 type FixRecord struct {
 	// Plan has no Token, and only as many of its Spans as the Rewind has.
 	Plan FixPlan
-	// Account grows while the fix runs.
+	// Account is set once the fix has committed.
 	Account FixAccount
-	// Its writes have timestamps from First to Last, which are 0 if it has made none.
-	First, Last Timestamp
 }
 
 // FixAccount counts what a fix would do, or has done.
@@ -130,7 +127,7 @@ func fixRecordOf(j *pb.Job) *FixRecord {
 		IgnoreAlwaysLeave: j.IgnoreAlwaysLeave, Reason: j.Reason, NotCounters: j.NotCounters, Narrowing: j.Narrowing, Fix: j.Fix,
 	})
 	plan.Preview = j.Audit.GetPreview()
-	return &FixRecord{plan, fixAccountOf(j.FixAccount), Timestamp(j.FixAccount.GetFirst()), Timestamp(j.FixAccount.GetLast())}
+	return &FixRecord{plan, fixAccountOf(j.FixAccount)}
 }
 
 func fixPlanOf(start *pb.StartRewind) FixPlan {
@@ -297,35 +294,26 @@ func (f Fixes) Start(ctx context.Context, plan FixPlan) (Rewind, error) {
 
 // await waits for as long as the cluster answers, since a large fix takes longer than any one request may.
 func (f Fixes) await(ctx context.Context, last Rewind, progress func(Rewind)) (Rewind, error) {
-	for !last.Ended() {
+	for !last.Committed() && !last.Ended() {
 		r, err := f.c.askRewind(ctx, pollRewind(last.ID))
 		if err != nil {
-			e := errorf(ErrUnknownOutcome, "fix %d was not seen to end, and carries on unless it is cancelled: %v", last.ID, err)
+			e := errorf(ErrUnknownOutcome, "fix %d was not seen to commit, and carries on unless it is cancelled: %v", last.ID, err)
 			e.ended = ctx.Err()
 			return last, e
 		}
 		if last = r; progress != nil {
 			progress(r)
 		}
-		if !r.Ended() {
+		if !r.Committed() && !r.Ended() {
 			sched.Sleep(ctx, f.c.rt, rewindPause)
 		}
 	}
-	if last.Phase == Done {
-		last.Warnings = f.warnOfLater(ctx, last.Fix.Plan)
-		return last, nil
+	if err := last.ending("fix"); err != nil {
+		return last, err
 	}
-	how := "was cancelled"
-	if last.Phase == Failed {
-		how = "failed (" + last.Detail + ")"
-	}
-	// A node that was lost just then may not have reported its last writes.
-	return last, errorf(ErrFixStopped, "fix %d %s after it had counted %s; whatever it has written stays", last.ID, how, text.Count(last.Fix.Account.Writes(), "write"))
+	last.Warnings = f.warnOfLater(ctx, last.Fix.Plan)
+	return last, nil
 }
-
-// ErrFixStopped is a fix that was cancelled or gave up, and may have written something. Each of its transactions is whole.
-// Undo it, or fix the rest.
-var ErrFixStopped = errors.New("fix stopped")
 
 // warnOfLater looks for chosen writes that came after a fix's snapshot. It is only advice, so it gives up on any error.
 func (f Fixes) warnOfLater(ctx context.Context, plan FixPlan) []Warning {

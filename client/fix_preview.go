@@ -258,7 +258,7 @@ func (f Fixes) PlanChanges(ctx context.Context, plan FixPlan, opts FixChangeOpti
 	})
 }
 
-// Changes lists what a fix that has ended wrote, and what it left. It needs the history from the fix's To on.
+// Changes lists what a fix that has committed wrote, and what it left. It needs the history from the fix's To on.
 func (f Fixes) Changes(ctx context.Context, id uint64, opts FixChangeOptions) *Listing[FixChange] {
 	return f.list(ctx, opts, func() (*pb.PreviewRewind, error) {
 		resp, err := f.c.ask(ctx, &pb.Request{Op: &pb.Request_GetRewind{GetRewind: &pb.GetRewind{Id: id, AllSpans: true}}})
@@ -269,10 +269,10 @@ func (f Fixes) Changes(ctx context.Context, id uint64, opts FixChangeOptions) *L
 			return nil, errorf(ErrInvalid, "%d is a rewind, and not a fix", id)
 		case job.Partial:
 			return nil, errorf(ErrDenied, "the user has rights over only some of the keys of fix %d", id)
-		case job.FixAccount.GetEnded() == 0:
-			return nil, errorf(ErrConflict, "fix %d has not ended: it is %v", id, Phase(job.Phase))
+		case job.At == 0:
+			return nil, errorf(ErrConflict, "fix %d has not committed: it is %v", id, Phase(job.Phase))
 		default:
-			question := rewindingOf(job).question(Timestamp(job.FixAccount.Ended))
+			question := rewindingOf(job).question(Timestamp(job.At))
 			question.Fix = job.Fix
 			return question, nil
 		}

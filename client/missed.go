@@ -103,7 +103,7 @@ func (c *Client) warnOfLateMatches(ctx context.Context, job *pb.Job, upTo Timest
 
 // withWarnings completes the record of a rewind that has committed.
 func (c *Client) withWarnings(ctx context.Context, r Rewind) Rewind {
-	if r.Where == "" || !r.Committed() {
+	if r.Where == "" || !r.Committed() || r.Fix != nil {
 		return r
 	}
 	if whole, err := c.whole(ctx, r.ID); err != nil {

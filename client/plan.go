@@ -273,7 +273,7 @@ func (c *Client) meaning(ctx context.Context, start *pb.StartRewind) (rewinding,
 	if err = cmp.Or(err, undone.seenWhole()); err != nil {
 		return rewinding{}, err
 	}
-	return rewindingOf(&pb.Job{Spans: undone.Spans, Leave: undone.Leave, To: undone.UndoTo(), Rule: undone.UndoRule(start.Dependents), Undoes: undone.Id}), nil
+	return rewindingOf(&pb.Job{Spans: undone.Spans, Leave: undone.Leave, To: undone.At - 1, Rule: undone.UndoRule(start.Dependents), Undoes: undone.Id}), nil
 }
 
 // whole is committed for a use that needs all of the rewind's keys.
@@ -298,15 +298,15 @@ func (c *Client) committed(ctx context.Context, id uint64) (rewinding, error) {
 	return r, err
 }
 
-// undoable is committed, or returns a fix that has ended.
+// undoable is committed, or returns a fix that has committed.
 func (c *Client) undoable(ctx context.Context, id uint64) (rewinding, error) {
 	resp, err := c.ask(ctx, &pb.Request{Op: &pb.Request_GetRewind{GetRewind: &pb.GetRewind{Id: id, AllSpans: true}}})
 	switch job := resp.GetJob(); {
 	case err != nil:
 		return rewinding{}, err
-	case job.GetFix() != nil && !job.Undoable():
-		return rewinding{}, errorf(ErrConflict, "fix %d has not ended: it is %v", id, Phase(job.GetPhase()))
-	case !job.Undoable():
+	case job.GetFix() != nil && job.At == 0:
+		return rewinding{}, errorf(ErrConflict, "fix %d has not committed: it is %v", id, Phase(job.GetPhase()))
+	case job.GetAt() == 0:
 		return rewinding{}, errorf(ErrConflict, "rewind %d has not committed: it is %v", id, Phase(job.GetPhase()))
 	default:
 		return rewindingOf(job), nil

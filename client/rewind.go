@@ -38,8 +38,6 @@ const (
 	Done      = Phase(pb.Job_DONE)
 	Cancelled = Phase(pb.Job_CANCELLED)
 	Failed    = Phase(pb.Job_FAILED)
-	// Writing is a fix that is committing its transactions.
-	Writing = Phase(pb.Job_WRITING)
 )
 
 func (p Phase) String() string { return strings.ToLower(pb.Job_Phase(p).String()) }
@@ -97,7 +95,7 @@ type Rewind struct {
 	Where string
 	// Warnings say what a committed rewind has missed, and is still in force. Rewind, WaitRewind and GetRewind set them.
 	Warnings []Warning
-	// Fix is set if it is a fix. That has no one commit, so At stays 0.
+	// Fix is set if it is a fix.
 	Fix *FixRecord
 
 	failure pb.Code
@@ -121,9 +119,9 @@ func (r Rewind) Committed() bool { return r.At != 0 }
 // Ended reports whether the record will change no more.
 func (r Rewind) Ended() bool { return r.Phase == Done || r.Phase == Cancelled || r.Phase == Failed }
 
-// Undoable reports whether there is anything to undo: the rewind has committed, or the fix has ended and may have written.
+// Undoable reports whether there is anything to undo: it has committed, and is not a fix that wrote nothing.
 func (r Rewind) Undoable() bool {
-	return r.Committed() || r.Fix != nil && r.Ended() && (r.Fix.First != 0 || r.Phase != Done)
+	return r.Committed() && (r.Fix == nil || r.Partial || r.Fix.Account.Writes() > 0)
 }
 
 // Tag returns the tag of the versions that the rewind makes.
@@ -277,7 +275,7 @@ func (c *Client) startedEarlier(ctx context.Context, start *pb.StartRewind, refu
 //
 // The error is ErrRewindCancelled, ErrRefused or ErrRewindFailed if the rewind ended without changing anything,
 // and ErrUnknownOutcome if the wait ended first. The rewind then carries on unless it is cancelled.
-// For a fix it waits until that has ended, for as long as the cluster answers, and the error may also be ErrFixStopped.
+// For a fix it waits for as long as the cluster answers.
 func (c *Client) WaitRewind(ctx context.Context, id uint64, progress func(Rewind)) (Rewind, error) {
 	return c.await(ctx, Rewind{ID: id}, progress)
 }
@@ -311,21 +309,29 @@ func (c *Client) await(unbounded context.Context, last Rewind, progress func(Rew
 			progress(r)
 		}
 	}
-	switch {
-	case last.Fix != nil:
+	if last.Fix != nil {
 		return c.Fixes().await(unbounded, last, progress)
-	case last.Committed() && last.failure == pb.Code_UNKNOWN_OUTCOME:
-		return last, errorf(ErrUnknownOutcome, "rewind %d committed, but a range was lost before it had heard so; repeat the rewind once that range has been recovered", last.ID)
-	case last.Committed():
-		return c.withWarnings(ctx, last), nil
-	case last.Phase == Cancelled:
-		return last, errorf(ErrRewindCancelled, "rewind %d was cancelled, and changed nothing", last.ID)
-	case last.failure == pb.Code_REFUSED:
-		return last, refusal(fmt.Sprintf("rewind %d was refused, and changed nothing: %s", last.ID, last.Detail), last.Account)
-	case last.failure == pb.Code_NOT_FOUND:
-		return last, errorf(ErrNotFound, "rewind %d changed nothing: %s", last.ID, last.Detail)
+	} else if err := last.ending("rewind"); err != nil {
+		return last, err
 	}
-	return last, errorf(ErrRewindFailed, "rewind %d failed, and changed nothing: %s", last.ID, last.Detail)
+	return c.withWarnings(ctx, last), nil
+}
+
+// ending returns the error of a job that has committed or ended, if any.
+func (r Rewind) ending(kind string) error {
+	switch {
+	case r.Committed() && r.failure == pb.Code_UNKNOWN_OUTCOME:
+		return errorf(ErrUnknownOutcome, "%s %d committed, but a range was lost before it had heard so; repeat the %[1]s once that range has been recovered", kind, r.ID)
+	case r.Committed():
+		return nil
+	case r.Phase == Cancelled:
+		return errorf(ErrRewindCancelled, "%s %d was cancelled, and changed nothing", kind, r.ID)
+	case r.failure == pb.Code_REFUSED:
+		return refusal(fmt.Sprintf("%s %d was refused, and changed nothing: %s", kind, r.ID, r.Detail), r.Account)
+	case r.failure == pb.Code_NOT_FOUND:
+		return errorf(ErrNotFound, "%s %d changed nothing: %s", kind, r.ID, r.Detail)
+	}
+	return errorf(ErrRewindFailed, "%s %d failed, and changed nothing: %s", kind, r.ID, r.Detail)
 }
 
 // GetRewind returns a rewind's record, with all its spans.
@@ -335,7 +341,6 @@ func (c *Client) GetRewind(ctx context.Context, id uint64) (Rewind, error) {
 }
 
 // CancelRewind stops a rewind so that it changes nothing. Once it has committed, the error is ErrConflict.
-// A fix keeps what it has written, and may write a little more until its record has Ended.
 func (c *Client) CancelRewind(ctx context.Context, id uint64) (Rewind, error) {
 	return c.askRewind(ctx, &pb.Request{Op: &pb.Request_CancelRewind{CancelRewind: &pb.CancelRewind{Id: id}}})
 }

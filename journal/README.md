@@ -8,7 +8,7 @@ as it was when it was written, and may use older names. [The manual](../README.m
 
 ## Rewinds and repairs
 
-- [fixes-on-the-nodes](fixes-on-the-nodes.md): A fix runs where the data is and stores no plan, what its guards first missed, and its speed against others' latency.
+- [fixes-on-the-nodes](fixes-on-the-nodes.md): A fix is planned where the data is. Its first commit, in separate transactions, and what that one's guards missed.
 - [reverting-fields](reverting-fields.md): What can be told of a writer's meaning from whole documents, editing JSON in place, and keeping money exact.
 - [drafting-a-fix](drafting-a-fix.md): Giving an application's own correction a preview, a record and an undo, and advice that names what it would lose.
 - [pacing-wide-rewinds](pacing-wide-rewinds.md): Committing a wide rewind on little CPU.
@@ -18,7 +18,7 @@ as it was when it was written, and may use older names. [The manual](../README.m
 - [slices-of-time](slices-of-time.md): Counting a plan's transactions on many nodes.
 - [summaries](summaries.md): Passing over ranges that the bad writer never touched.
 - [gates](gates.md): A rewind that is armed in the log and fenced in memory.
-- [drafts](drafts.md): One timestamp for a fix of any size, with every read as a condition. Modelled, and not built.
+- [drafts](drafts.md): One timestamp for a fix of any size, with every read as a condition: the model, and what building it changed.
 - [reading-a-preview](reading-a-preview.md): Reading the data as a repair would leave it, and committing that plan by its id.
 - [damage-that-spread](damage-that-spread.md): What a transaction records of its conditions, so that a repair can name those that relied on the damage.
 - [chosen-transactions](chosen-transactions.md): Listing transactions in commit order, where a list of 10 million ids lives, and prefixes that are always left.

@@ -1,8 +1,8 @@
-# One timestamp for a fix of any size (designed and modelled, not built)
+# One timestamp for a fix of any size
 
 ## The problem
 
-A fix writes its corrections as ordinary transactions, one after another. Readers see some invoices repaired before others, a fix that is cancelled is half applied, and a live restore of over 10,000 keys is not atomic.
+A fix wrote its corrections as ordinary transactions, one after another. Readers saw some invoices repaired before others, a fix that was cancelled was half applied, and a live restore of over 10,000 keys was not atomic.
 The target is 3 million keys, committed within 15 s on twelve nodes of two cores, under traffic. That is 360 processor-seconds in all, and the traffic needs half of them.
 
 An earlier design wrote each transaction as a version that is born off, and switched them all on with a marker. It guarded only the keys that a transaction wrote. One that reads a tax rate and puts an invoice could so commit after the rate had changed.
@@ -87,14 +87,24 @@ The engine does not decide it: each form stages a node's share in under 7 s of o
 | `storage` | 450: the flag in chains, the index, feeds, backups and collection | 700: a second iterator, settling, snapshots, erasure, and links that share a timestamp |
 | The coordinator | 400 | 400 |
 
-### The staged form
+## What was built
 
-A staged record's key is the user's key, the job, the attempt, the unit's number and the round. Its value is the write as it will be stored, or "no write". For each key and unit the highest round counts.
-So a rejection or a new draft only adds records, a late copy of a piece changes nothing, and the marker needs no exceptions. The last round's pieces are logged before the decision.
-A key with more than `chain.Short` units also gets a record of their sum, so that no reader adds them up.
+The rule stands. These are the places where the code is simpler than the design, or had to be otherwise.
 
-A new draft must stage only the writes that differ. Suppose that 10,000 accounts are kept by put, that each is one unit with its 300 invoices, and that 2,000 of them are written a second.
-Staging whole units again would then make 600,000 keys of work a second, where a round does 200,000, and the rounds would never get short.
+| Design | Built | Why |
+|---|---|---|
+| Each fence becomes a marker, and readers consult it | An iterator that wraps Pebble's shows a committed fix's staged versions as stored (`mvcc/overlay.go`) | Scans, chains, feeds, backups, snapshots and collection all read through that iterator, so none of them learns of fixes. A marker needed a case in each. |
+| A staged record for each key, unit and round | One for each key, which a later round overwrites. The range's record of the fix refuses earlier rounds. | A read is one seek, and nobody adds amounts up. The price is that a balance's whole list of links is staged again when its number changes. |
+| The job comes first in a staged key | The user's key does | A split then moves nothing, and a snapshot or a purge takes a span. |
+| The coordinator holds the drafts | It holds nothing for a key that is decided alone, or with its page. That is planned again from its history when it changes. | Three million cost no memory. Only transactions that cross pages meet at the coordinator. |
+| A rejected draft is run again | A group of transactions is planned again, and can only shrink | So the rounds converge, and the fences' spans are known beforehand. |
+| A unit is rejected whole | A drafted transaction that depends on no rejected one is accepted, though a later one puts the same key | That is a shorter draft, which the model covers. |
+| The record stops a second application | It does. But two jobs can commit one draft, so a balance's version also lists the drafted transactions that it has applied. | Receipts expire in an hour. These marks last as long as the snapshot can be read. |
+
+A fix is a rewind's job, and goes through its coordinator: `cluster/rewind/fix_job.go` puts `fix.Staging` where a repair has its plan. A takeover starts staging again, under a new plan's id.
+The last round reads inside the fences, so its pages pass their own fence, as do its pieces. The commit paths in `kv/txn` lost their special cases for a fix's tag.
+
+A revert still takes an add back by adding its opposite. Switching it off would make a fix a rewind too, with a marker and a chain to replay, so the guard against taking it back twice stays.
 
 ## The model
 
@@ -118,4 +128,5 @@ For that, the coordinator must reject the drafts that add to a key once its numb
 - I began by giving each key one version with the sum of its adds. Then no single transaction can be undone. Merging all that share a balance makes a ledger one unit.
 - Listing conflicts looked enough. But at 4,000 edits a second, 20 s leave about 80,000 invoices unrepaired, which is worse than a fix in separate transactions. Hence a snapshot for each draft.
 - The model first missed the draft that outlives one whose write it read. Its amounts did not depend on what was read.
-- Its first long run failed, for the undo of a plain rewind that had cut a transaction. That may cut, so the judge was wrong.
+- I took a staged version for one that collection could ignore. It cannot be deleted, and settling stores it [behind a pass](bugs/collection-revived-a-settled-fix.md).
+- The model's first long run failed, for the undo of a plain rewind that had cut a transaction. That may cut, so the judge was wrong.

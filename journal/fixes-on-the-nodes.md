@@ -1,5 +1,7 @@
 # Running a fix on the nodes
 
+The planning is as described here. The commit in separate transactions has been replaced by [one timestamp](drafts.md).
+
 ## The problem
 
 A script blanks one field of three million invoices, and every invoice is then edited again. A rewind keeps all of that damage, since later writes rest on it.
@@ -92,10 +94,3 @@ In `Fix/across`, each bad transaction has one invoice and adds to a balance in a
 | **Give way as batches do, 16 at a time** | 80,000 | 4.3–4.6 | 9.0–10 | 15–20 |
 
 That is 18,000 a second, so three million would take nearly three minutes. The preview of 80,000 takes 0.5 s, and raises a get's p99 four to seven times.
-
-## What is left
-
-- **Transactions across ranges commit one by one.** Each has a lock and a decision of its own. The coordinator holds about a kilobyte for each, so it refuses more than fit in a third of its memory. [Staging them in bulk](drafts.md) would replace this commit, and keep the planning.
-- A condition over a batch's whole span would save the leader's 4 µs, but would fail whenever a neighbour of sparse damage was written.
-- A busy balance's history is read again for each request of groups that added to it.
-- A range has one request at a time, so a fix of one large range uses one core.

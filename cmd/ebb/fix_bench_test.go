@@ -185,6 +185,7 @@ func benchmarkFix(b *testing.B, kind string) {
 	var fix client.Rewind
 	step("commit", func() { fix, err = c.Fixes().Run(ctx, preview.Plan) })
 	check(err)
+	step("after", func() { time.Sleep(10 * time.Second) }) // while the ranges settle
 	stop()
 	sending.Wait()
 	_, peak := usageOf(cluster)

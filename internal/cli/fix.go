@@ -49,8 +49,8 @@ written over them. A fix changes only the damaged fields. It shows a preview and
   --set         Computes a field of each row that --where matches, from key, value and old.
   --apply FILE  Commits the transactions that a program has drafted. Each requires that what it read is unchanged.
 
-A fix never overwrites a write that it did not see, and what it does not touch keeps its bytes. Its transactions
-commit separately, on the nodes, with the tag fix:ID. ebb rewinds lists it, and ebb undo takes it back.
+A fix never overwrites a write that it did not see, and what it does not touch keeps its bytes. It runs on the
+nodes, and commits at one timestamp, with the tag fix:ID. ebb rewinds lists it, and ebb undo takes it back.
 
 ` + spansHelp + "\n" + filterHelp + "\n" + timeHelp + "\n" + exprHelp,
 		Example: `  ebb fix --prefix invoice/ --only-tag migration-17 --revert --field address

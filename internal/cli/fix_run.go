@@ -150,9 +150,7 @@ func (a *app) printFixPreview(p *client.FixPreview) {
 		p.Account.LaterWriters, func(w client.LaterWriter) []any {
 			return []any{"  " + view.Writer(w.Tag, w.User), text.Count(w.Writes, "write")}
 		})
-	if a.printf(""); p.Account.Fixed > 1 {
-		a.printf("%s", view.Separately)
-	}
+	a.printf("")
 	a.printWarnings(p.Warnings)
 }
 
@@ -204,13 +202,13 @@ func (a *app) offerFix(ctx context.Context, outcome view.Outcome, p *client.Prev
 	}
 }
 
-// followFix shows a job's progress until it ends.
+// followFix shows a job's progress until it commits.
 func (a *app) followFix(ctx context.Context, job client.Rewind) (client.Rewind, error) {
 	var latest atomic.Pointer[client.Rewind]
 	latest.Store(&job)
 	progress := a.startProgress(func(elapsed time.Duration) string {
 		r := latest.Load()
-		return fmt.Sprintf("Fix %d (%.0fs): %s so far; %s", r.ID, elapsed.Seconds(), view.OutcomeOfFix(*r).Extent(), view.Phase(*r))
+		return fmt.Sprintf("Fix %d (%.0fs): %s", r.ID, elapsed.Seconds(), view.Phase(*r))
 	})
 	last, err := a.client.WaitRewind(ctx, job.ID, func(r client.Rewind) { latest.Store(&r) })
 	if progress.stop(); err == nil {
@@ -218,12 +216,9 @@ func (a *app) followFix(ctx context.Context, job client.Rewind) (client.Rewind, 
 	} else if a.json {
 		_ = a.printJSON(result.RewindOf(*latest.Load()))
 	}
-	switch id := strconv.FormatUint(job.ID, 10); {
-	case errors.Is(err, client.ErrUnknownOutcome):
+	if id := strconv.FormatUint(job.ID, 10); errors.Is(err, client.ErrUnknownOutcome) && !last.Committed() {
 		err = exitf(exitUnknown, "stopped waiting, but fix %s carries on in the cluster. Last seen: %s\n  Follow it: %s\n  Stop it: %s",
 			id, view.Phase(*latest.Load()), a.command("rewinds", id, "--wait"), a.command("rewinds", "cancel", id))
-	case errors.Is(err, client.ErrFixStopped):
-		err = unfinished("%w\n  List that: %s\n  Undo it:   %s", err, a.command("rewinds", id, "--changes"), a.command("undo", id))
 	}
 	return last, err
 }
@@ -245,14 +240,11 @@ func (a *app) reportFix(job client.Rewind, previewed []client.Warning) error {
 }
 
 func (a *app) printFixOutcome(job client.Rewind) {
-	if job.Partial {
+	if job.Partial || !job.Committed() {
 		return
 	}
 	id := strconv.FormatUint(job.ID, 10)
 	a.printf("%s", strings.Join(view.OutcomeOfFix(job).Lines(), "\n"))
-	if !job.Ended() {
-		return
-	}
 	if job.Fix.Account.Kept > 0 {
 		a.printf("To list what it left: %s", a.command("rewinds", id, "--conflicts"))
 		if job.Fix.Plan.Stored.Given() && view.OutcomeOfFix(job).Count(client.Overwritten, client.NotWritten) > 0 {
@@ -288,8 +280,8 @@ func (a *app) showFix(ctx context.Context, job client.Rewind, f changeFlags, wai
 	if job.Fix.Plan.Preview != "" {
 		t.row("Preview", job.Fix.Plan.Preview)
 	}
-	if job.Fix.First != 0 {
-		t.row("Wrote", fmt.Sprintf("from %s to %s, with the tag %s", a.showTime(job.Fix.First), a.showTime(job.Fix.Last), job.Tag()))
+	if job.Committed() {
+		t.row("Committed", fmt.Sprintf("%s, with the tag %s", a.describe(job.At), job.Tag()))
 	}
 	a.describeSetbacks(t, job)
 	t.flush()

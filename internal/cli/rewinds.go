@@ -57,7 +57,7 @@ conflicts and transactions can be listed while the time it went back to is still
 func cancelCommand(a *app) *cobra.Command {
 	return &cobra.Command{
 		Use:     "cancel ID",
-		Short:   "Stop a rewind that has not committed, or a fix that has not ended",
+		Short:   "Stop a rewind or a fix that has not committed",
 		Example: "  ebb rewinds cancel 13",
 		Args:    arguments(1, 1),
 		RunE: a.connected(func(ctx context.Context, args []string) error {
@@ -69,18 +69,12 @@ func cancelCommand(a *app) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			if job.Fix != nil && !job.Ended() { // its transactions are still landing
-				if job, err = a.client.WaitRewind(ctx, id, nil); !job.Ended() {
-					return unfinished("fix %d has been told to stop, but was not seen to: %w\nFollow it: %s", id, err, a.command("rewinds", args[0], "--wait"))
-				}
-			}
 			a.done()
 			if a.json {
 				return a.printJSON(result.RewindOf(job))
 			}
 			if job.Fix != nil {
-				a.printf("Fix %d is %s.", id, job.Phase)
-				a.printFixOutcome(job)
+				a.printf("Fix %d is %s. It changed nothing.", id, job.Phase)
 				return nil
 			}
 			a.printf("Rewind %d is %s. It changed nothing.", id, job.Phase)

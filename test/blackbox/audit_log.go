@@ -46,7 +46,7 @@ func (r *runner) startAudited(ctx context.Context) (finish func() error) {
 	})
 }
 
-var fixEndings = map[client.Phase]string{client.Done: "fix committed", client.Cancelled: "fix stopped", client.Failed: "fix failed"}
+var fixEndings = map[client.Phase]string{client.Done: "fix committed", client.Cancelled: "fix cancelled", client.Failed: "fix failed"}
 
 // changesMade reads the round's changes from the cluster's own records.
 func (a *auditor) changesMade(ctx context.Context, c *client.Client) (made []change, lastRewind uint64, _ error) {

@@ -16,9 +16,11 @@ import (
 // Beside the keys that are judged, the local cluster keeps fixing some accounts in three ranges through every fault, while a
 // writer edits another field of them. It reverts transfers that also blanked the names, sets a field, and commits a draft.
 // Each moves money, so a fix that applied twice, in part or otherwise than it says would show.
+// A reader watches the books meanwhile, and each fix's writes must all have its one timestamp.
 const (
 	fixablePrefix = "fixable/"
 	fixableKeys   = 30
+	raise         = 100
 	visitPause    = 5 * time.Millisecond
 )
 
@@ -110,15 +112,16 @@ func (f *fixing) turn(ctx context.Context, number int) error {
 		return err
 	}
 	racing, stop := context.WithCancel(ctx)
-	raced := make(chan error, 1)
+	raced := make(chan error, 2)
 	go func() { raced <- f.visit(racing, number) }()
+	go func() { raced <- f.watch(racing) }()
 	for _, step := range []func(context.Context, client.Timestamp) error{f.revert, f.set, f.draft} {
 		if err == nil {
 			err = step(ctx, began)
 		}
 	}
 	stop()
-	if err = errors.Join(err, <-raced); err == nil {
+	if err = errors.Join(err, <-raced, <-raced); err == nil {
 		err = persist(ctx, func() error { return f.audit(ctx) })
 	}
 	_ = f.admin.Unpin(ctx, pin) // or else it expires
@@ -159,9 +162,50 @@ func (f *fixing) run(ctx context.Context, token string, plan client.FixPlan) (co
 		if err == nil && (len(conflicts) == 0) != (fix.Fix.Account.Kept == 0) {
 			err = fmt.Errorf("fix %d counts %+v, and lists %d conflicts", fix.ID, fix.Fix.Account, len(conflicts))
 		}
+		if err == nil {
+			err = f.checkAtomic(ctx, fix)
+		}
 		return err
 	})
 	return conflicts, err
+}
+
+// checkAtomic reads the accounts as of a fix's commit, and of just before.
+func (f *fixing) checkAtomic(ctx context.Context, fix client.Rewind) error {
+	var written [2]uint64
+	for i := range written {
+		rows, err := f.admin.Scan(ctx, fixable, client.ScanOptions{At: fix.At - 1 + client.Timestamp(i)}).Collect()
+		if err != nil {
+			return err
+		}
+		for _, row := range rows {
+			if row.Tag == fix.Tag() && !slices.Equal(row.Key, feesKey) {
+				written[i]++
+			}
+		}
+	}
+	// A draft's transactions may share a key.
+	if puts := fix.Fix.Account.Puts; written[0] > 0 || written[1] != puts && (!fix.Fix.Plan.Stored.Given() || written[1] == 0) {
+		return fmt.Errorf("fix %d has %d puts, but %d show just before its commit, and %d as of that", fix.ID, puts, written[0], written[1])
+	}
+	return nil
+}
+
+// watch reads all the accounts again and again. The fix that sets a field raises them all at once, and the others only move money.
+func (f *fixing) watch(ctx context.Context) error {
+	for ; ctx.Err() == nil; time.Sleep(4 * visitPause) {
+		rows, err := f.admin.Scan(ctx, []client.Span{{Start: fixableKey(0), End: fixableKey(fixableKeys)}}, client.ScanOptions{}).Collect()
+		owed := 0
+		for _, row := range rows {
+			var a account
+			err = errors.Join(err, json.Unmarshal(row.Value, &a))
+			owed += a.Owed
+		}
+		if err == nil && owed != 0 && owed != raise*fixableKeys {
+			return fmt.Errorf("a scan shows part of a fix, since the accounts owe %d: %q", owed, rows)
+		}
+	}
+	return nil
 }
 
 func (f *fixing) revert(ctx context.Context, began client.Timestamp) error {
@@ -173,22 +217,18 @@ func (f *fixing) revert(ctx context.Context, began client.Timestamp) error {
 		}
 	}
 	plan := client.FixPlan{Spans: fixable, To: began, Filter: client.Filter{Tags: []string{f.name}}, Revert: &client.Revert{Additive: []string{"owed"}}}
-	// It runs at least twice, and until the other writer has not kept it from any key.
-	for try := 1; ; try++ {
-		conflicts, err := f.run(ctx, fmt.Sprint("revert-", try), plan)
-		if err != nil || try > 1 && !slices.ContainsFunc(conflicts, func(c client.FixChange) bool { return c.Conflict.Reason == client.NotWritten }) {
-			return err
-		}
+	_, err := f.run(ctx, "revert", plan)
+	if err == nil { // a second must change nothing
+		_, err = f.run(ctx, "revert-again", plan)
 	}
+	return err
 }
 
 func (f *fixing) set(ctx context.Context, _ client.Timestamp) error {
 	accounts := []client.Span{{Start: fixableKey(0), End: fixableKey(fixableKeys)}}
-	conflicts, err := f.run(ctx, "set", client.FixPlan{Spans: accounts, Set: &client.Set{Assignments: []string{"owed=value.owed + 100"}}})
+	_, err := f.run(ctx, "set", client.FixPlan{Spans: accounts, Set: &client.Set{Assignments: []string{fmt.Sprint("owed=value.owed + ", raise)}}})
 	for i := range f.owed {
-		if !slices.ContainsFunc(conflicts, func(c client.FixChange) bool { return slices.Equal(c.Key, fixableKey(i)) }) {
-			f.owed[i] += 100
-		}
+		f.owed[i] += raise
 	}
 	return err
 }

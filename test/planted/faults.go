@@ -179,7 +179,7 @@ var faults = []fault{
 		{"kv/replica.split", "right.addPart(toRight, m)", ""},
 	}},
 	{name: "a rewind leaves the cache as it was", edits: []edit{
-		{"kv/replica.commitFence", "r.lead.cacheEpoch = r.env.newEpoch()", ""},
+		{"kv/replica.noteUnlisted", "cl.r.lead.cacheEpoch = cl.r.env.newEpoch()", ""},
 	}},
 	{name: "a filtered rewind of format 1 goes all the way back", unit: "TestMarkersEqualTheEagerMeaning", unitIn: "storage/query", edits: []edit{
 		{"storage/mvcc.target", "v = h.Before(v)", "v = h.AsOf(m.To)"},

@@ -3,7 +3,7 @@ package main
 func init() {
 	faults = append(faults, []fault{
 		{name: "feed: a range answers without waiting for a prepared transaction", edits: []edit{
-			{"kv/replica.readAsOf", "l != nil {", "l != nil && q.GetPage().GetVersions() == nil {"},
+			{"kv/replica.readAsOf", "l != nil &&", "l != nil && q.GetPage().GetVersions() == nil &&"},
 		}, takesPeers: true},
 		{name: "feed: a range that has only been rewound counts as idle", edits: []edit{
 			{"kv/replica.hasNothingFor", "last <= q.Versions.GetFrom()", "(last <= q.Versions.GetFrom() || last == cl.r.applied.Rewound)"},

@@ -2,8 +2,26 @@ package main
 
 func init() {
 	faults = append(faults, []fault{
-		{name: "fix: a put needs no unchanged version", scenario: "TestFixesInStorms", edits: []edit{
-			{"cluster/fix.appendTo", "Key: k.Key, At: k.At}", "Key: k.Key, Comparison: pb.Condition_AT_LEAST}"},
+		{name: "fix: there is no round inside the fence", unit: "TestFixSeesWhatHappensAsItCommits", unitIn: "harness/sim", edits: []edit{
+			{"cluster/fix.Advance", "if len(written) == 0 {", "if len(written) == 0 || fenced {"},
+		}},
+		{name: "fix: a row that has come to stay is not retracted", unit: "TestFixSeesWhatHappensAsItCommits", unitIn: "harness/sim", edits: []edit{
+			{"cluster/fix/work.go", "if !done[string(k.Key)] && !shared(k) {", "if false {"},
+		}},
+		{name: "fix: a broken group keeps the puts that no longer go", unit: "TestFixSeesWhatHappensAsItCommits", unitIn: "harness/sim", edits: []edit{
+			{"cluster/fix.replan", "if w.Since == 0 {", "if w.Since >= 0 {"},
+		}},
+		{name: "fix: a balance keeps the number that was first read", unit: "TestFixSeesWhatHappensAsItCommits", unitIn: "harness/sim", edits: []edit{
+			{"cluster/fix/ledger_follow.go", "b.holds, b.known = c, true", "b.known = true"},
+		}},
+		{name: "fix: a late piece replaces a newer one", unit: "TestLatePieceOfAFixChangesNothing", unitIn: "harness/sim", edits: []edit{
+			{"kv/replica.applyPiece", " || old.Round > p.Round", ""},
+		}},
+		{name: "fix: the leader's cache outlasts the commit", scenario: "TestFixesInStorms", edits: []edit{
+			{"kv/replica.commitFix", "r.Changes.noteUnlisted(at)", "r.noteWrite(at)"},
+		}},
+		{name: "fix: a drafted add leaves no trace", unit: "TestDraftedAddIsPreviewedAsAppliedAlready", unitIn: "harness/sim", edits: []edit{
+			{"storage/query.readChange", "} else if q.Changes.Units {", "} else if false {"},
 		}},
 		{name: "fix: an earlier fix holds nothing", scenario: "TestFixesInStorms", edits: []edit{
 			{"storage/query.gather", "Fix: pb.FixOfTag(w.By.Tag) != 0", "Fix: false"},
@@ -24,10 +42,10 @@ func init() {
 			{"cluster/fix.newDraft", "append(named, t.ReadKeys...)", "named"},
 		}},
 		{name: "fix: a put since does not stop the reversal of an add", unit: "TestFixSeesWhatHappensAsItCommits", unitIn: "harness/sim", edits: []edit{
-			{"storage/mvcc.ReplacedSince", "!h.Load(v).Added", "v.At == 0"},
+			{"storage/query.readChange", "change.Replaced == nil && !s.Added", "false"},
 		}},
 		{name: "fix: a span delete over an absent key is no change", unit: "TestFixSeesWhatHappensAsItCommits", unitIn: "harness/sim", edits: []edit{
-			{"storage/mvcc.ReplacedSince", "replaced || exists", "replaced || exists || since > 0"},
+			{"storage/query.fixChanges", "range deletes.Found", "range deletes.Found[:0]"},
 		}},
 		{name: "fix: a purge leaves drafts in the meta range", scenario: "TestPurgeReachesTheExpressionAndTheDraftOfAFix", edits: []edit{
 			{"cluster/fix.predates", "return erasedAfter(stored, e)", "return false"},

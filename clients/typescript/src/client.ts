@@ -328,7 +328,7 @@ export class Ebb {
     }
   }
 
-  /** Waits until a fix has ended, and shows its record to `progress`. If it gave up, the error is "fix_stopped". */
+  /** Waits until a fix has ended, and shows its record to `progress`. It throws if the fix did not commit. */
   async waitFix(id: number, progress?: (record: Rewind) => void): Promise<Rewind> {
     for (let pause = 20; ; pause = Math.min(2 * pause, FIX_POLL_MS)) {
       const record = await this.getRewind(id);

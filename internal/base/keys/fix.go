@@ -105,6 +105,8 @@ func OldestOfFix(f *pb.Fix, to int64) int64 { return min(to, cmp.Or(f.GetSet().G
 
 func checkFixQuery(q *pb.FixQuery) error {
 	switch {
+	case q.GetChanges() != nil:
+		return checkTime(q.To)
 	case q.GetFix().GetDraft() != nil:
 		return invalid("the ranges know nothing of a draft")
 	case !TransactionSet(q.GetOnly()).Valid():
@@ -138,10 +140,12 @@ func CheckFixWork(w *pb.FixWork) error {
 			return err
 		}
 	}
-	if slices.ContainsFunc(w.Groups, func(g *pb.FixGroup) bool { return len(g.GetKeys()) == 0 || !TransactionSet(g.Transactions).Valid() }) {
+	if slices.ContainsFunc(w.Groups, func(g *pb.FixGroup) bool {
+		return len(g.GetWrites()) == 0 || len(g.Transactions) == 0 || !TransactionSet(g.Transactions).Valid()
+	}) {
 		return invalid("a group of the fix has no keys, or malformed ids")
-	} else if w.At == 0 && w.Query.GetFix().GetJob() == 0 {
-		return invalid("only a fix that has started can write")
+	} else if w.At <= 0 || w.Stage != nil && (w.Stage.Fix == nil || w.Query.GetFix().GetJob() == 0) {
+		return invalid("a part of a fix needs its timestamp, and only a fix that has started can stage it")
 	}
 	return checkFixQuery(w.Query)
 }

@@ -43,20 +43,12 @@ func ReceiptKeys() *pb.Span { return Prefix([]byte(receiptKeyPrefix)) }
 // ReceiptID names a transaction's receipt among those of its anchor. Receipts store it, so it is part of the disk format.
 func ReceiptID(t *pb.Txn) [HashBytes]byte {
 	var room [128]byte
-	head, user := room[:0], receiptUser(t)
+	head, user := room[:0], t.User
 	if added := t.Idempotency.GetUserAdded(); added != 0 { // which is far above the length of any name
 		head = binary.AppendUvarint(head, uint64(added))
 	}
 	sum := sha256.Sum256(append(append(binary.AppendUvarint(head, uint64(len(user))), user...), t.Idempotency.GetKey()...))
 	return [HashBytes]byte(sum[:])
-}
-
-// receiptUser returns whose receipt a transaction leaves. A fix's is nobody's, so that it answers whoever applies the draft next.
-func receiptUser(t *pb.Txn) string {
-	if pb.FixOfTag(t.Tag) != 0 {
-		return ""
-	}
-	return t.User
 }
 
 // TraceID names the traces that a transaction with an idempotency key leaves at the keys that it writes. It is part of the disk format too.
@@ -69,7 +61,7 @@ func TraceID(t *pb.Txn) []byte {
 // SameIdempotencyKey reports whether two transactions, or parts of them, have one user and one idempotency key.
 func SameIdempotencyKey(a, b *pb.Txn) bool {
 	return a.Idempotency != nil && string(a.Idempotency.Key) == string(b.Idempotency.GetKey()) &&
-		receiptUser(a) == receiptUser(b) && a.Idempotency.UserAdded == b.Idempotency.GetUserAdded()
+		a.User == b.User && a.Idempotency.UserAdded == b.Idempotency.GetUserAdded()
 }
 
 // Digest hashes a transaction's conditions, writes and reads. Receipts store it, so it is part of the disk format. That is why it

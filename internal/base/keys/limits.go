@@ -138,13 +138,7 @@ func CheckGet(g *pb.Get) error {
 func CheckTag(tag string) error {
 	if pb.FixOfTag(tag) != 0 {
 		return invalid("the tags %q, %q and so on are reserved for fixes", pb.FixTag(1), pb.FixTag(2))
-	}
-	return checkWrittenTag(tag)
-}
-
-// checkWrittenTag also allows a fix's tag. A node takes that only from other nodes.
-func checkWrittenTag(tag string) error {
-	if strings.HasPrefix(tag, pb.RewindTagPrefix) {
+	} else if strings.HasPrefix(tag, pb.RewindTagPrefix) {
 		return invalid("tags that start with %q are reserved for rewinds", pb.RewindTagPrefix)
 	}
 	return checkText("the tag", tag, MaxTag)
@@ -159,7 +153,7 @@ func CheckTxn(t *pb.Txn) error {
 	err := cmp.Or(
 		within("the transaction", ops, "operations", MaxTxnOps),
 		within("the transaction", len(t.Conditions), "conditions", MaxTxnOps),
-		checkWrittenTag(t.Tag),
+		CheckTag(t.Tag),
 		checkIdempotency(t),
 		checkText("the user", t.User, MaxUserName),
 		checkTime(min(t.Start, t.Sent)),
@@ -167,12 +161,9 @@ func CheckTxn(t *pb.Txn) error {
 	if err != nil {
 		return err
 	}
-	isFix := pb.FixOfTag(t.Tag) != 0
 	for _, c := range t.Conditions {
 		if err := checkCondition(c); err != nil {
 			return err
-		} else if c.ButForAdds && (!isFix || !IsPoint(OfCondition(c))) {
-			return invalid("only a fix may ask whether a key has been only added to")
 		}
 	}
 	if len(t.Reads) > 0 {
@@ -184,7 +175,7 @@ func CheckTxn(t *pb.Txn) error {
 	if len(t.Anchor) > 0 && !HasAnchor(t) {
 		return invalid("the anchor %q is not a key that the transaction writes", t.Anchor)
 	}
-	if t.Alone && !isFix && (len(t.Conditions)+len(t.Otherwise)+len(t.Reads) > 0 || slices.ContainsFunc(t.Then, DeletesSpan)) {
+	if t.Alone && (len(t.Conditions)+len(t.Otherwise)+len(t.Reads) > 0 || slices.ContainsFunc(t.Then, DeletesSpan)) {
 		return invalid("a batch may only put, delete and add to single keys")
 	}
 	return within("the transaction", txnBytes(t), "bytes", MaxTxnBytes)

@@ -174,7 +174,7 @@ func clipInto(part, t *pb.Txn, bounds *pb.Span) *pb.Txn {
 			}
 		} else if s := OfCondition(c); Overlap(s, bounds) {
 			s = Intersect(s, bounds)
-			part.Conditions = append(part.Conditions, &pb.Condition{Target: c.Target, Key: s.Start, End: s.End, At: c.At, ButForAdds: c.ButForAdds})
+			part.Conditions = append(part.Conditions, &pb.Condition{Target: c.Target, Key: s.Start, End: s.End, At: c.At})
 		}
 	}
 	return part

@@ -30,6 +30,9 @@ func init() {
 	define[pb.Request_Stage](Kind{
 		Sender: NodesOnly, Service: Range, Effect: noEffect, Check: checkStage,
 		Spans: func(req *pb.Request) []*pb.Span { return req.GetStage().GetSpans() },
+		Narrow: func(req, part *pb.Request, spans []*pb.Span) { // only a fix's drop is sent to many ranges
+			part.Op = &pb.Request_Stage{Stage: &pb.Stage{Job: req.GetStage().GetJob(), Spans: spans, Fix: &pb.FixPiece{Plan: req.GetStage().GetFix().GetPlan(), Drop: true}}}
+		},
 	})
 	define[pb.Request_Mend](Kind{
 		Sender: NodesOnly, Service: Range, Effect: noEffect, Check: checkMend,
@@ -59,10 +62,12 @@ func checkCountSlice(req *pb.Request) error {
 }
 
 func checkStage(req *pb.Request) error {
-	return require(req, !isMalformedStage(req.GetStage()))
+	return require(req, !isMalformedStage(req.GetStage()) && (!req.Wide || req.GetStage().GetFix().GetDrop()))
 }
 
-func isMalformedStage(s *pb.Stage) bool { return !isSet(s.GetSpans()...) || s.Exceptions == nil }
+func isMalformedStage(s *pb.Stage) bool {
+	return !isSet(s.GetSpans()...) || (s.Exceptions == nil) == (s.Fix == nil)
+}
 
 func checkMend(req *pb.Request) error {
 	m := req.GetMend()

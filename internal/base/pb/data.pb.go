@@ -1209,10 +1209,8 @@ type Condition struct {
 	Number     int64                  `protobuf:"zigzag64,7,opt,name=number,proto3" json:"number,omitempty"`
 	// With WRITTEN_AT: if set, the condition is false of a key that was deleted after this timestamp.
 	NotDeletedAfter *int64 `protobuf:"varint,8,opt,name=not_deleted_after,json=notDeletedAfter,proto3,oneof" json:"not_deleted_after,omitempty"`
-	// With UNCHANGED_SINCE, and only for a fix: adds are no change, and the deletion of a span is one even if it found no key.
-	ButForAdds    bool `protobuf:"varint,1100,opt,name=but_for_adds,json=butForAdds,proto3" json:"but_for_adds,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Condition) Reset() {
@@ -1299,13 +1297,6 @@ func (x *Condition) GetNotDeletedAfter() int64 {
 		return *x.NotDeletedAfter
 	}
 	return 0
-}
-
-func (x *Condition) GetButForAdds() bool {
-	if x != nil {
-		return x.ButForAdds
-	}
-	return false
 }
 
 type Write struct {
@@ -3454,6 +3445,7 @@ type PageResult struct {
 	FixUnchanged uint64    `protobuf:"varint,1101,opt,name=fix_unchanged,json=fixUnchanged,proto3" json:"fix_unchanged,omitempty"`
 	// For a CheckQuery, unless it found nothing. count is then how many versions or rows were judged.
 	Findings      *CheckFindings `protobuf:"bytes,1900,opt,name=findings,proto3" json:"findings,omitempty"`
+	KeyChanges    []*KeyChange   `protobuf:"bytes,1102,rep,name=key_changes,json=keyChanges,proto3" json:"key_changes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3715,6 +3707,13 @@ func (x *PageResult) GetFixUnchanged() uint64 {
 func (x *PageResult) GetFindings() *CheckFindings {
 	if x != nil {
 		return x.Findings
+	}
+	return nil
+}
+
+func (x *PageResult) GetKeyChanges() []*KeyChange {
+	if x != nil {
+		return x.KeyChanges
 	}
 	return nil
 }
@@ -4718,7 +4717,7 @@ const file_data_proto_rawDesc = "" +
 	"\alife_ms\x18\x04 \x01(\rR\x06lifeMs\"H\n" +
 	"\tGetResult\x12+\n" +
 	"\bversions\x18\x01 \x03(\v2\x0f.ebb.v1.VersionR\bversions\x12\x0e\n" +
-	"\x02at\x18\x02 \x01(\x03R\x02at\"\xe7\x03\n" +
+	"\x02at\x18\x02 \x01(\x03R\x02at\"\xc4\x03\n" +
 	"\tCondition\x120\n" +
 	"\x06target\x18\x01 \x01(\x0e2\x18.ebb.v1.Condition.TargetR\x06target\x12<\n" +
 	"\n" +
@@ -4729,9 +4728,7 @@ const file_data_proto_rawDesc = "" +
 	"\x02at\x18\x05 \x01(\x03R\x02at\x12\x14\n" +
 	"\x05value\x18\x06 \x01(\fR\x05value\x12\x16\n" +
 	"\x06number\x18\a \x01(\x12R\x06number\x12/\n" +
-	"\x11not_deleted_after\x18\b \x01(\x03H\x00R\x0fnotDeletedAfter\x88\x01\x01\x12!\n" +
-	"\fbut_for_adds\x18\xcc\b \x01(\bR\n" +
-	"butForAdds\"D\n" +
+	"\x11not_deleted_after\x18\b \x01(\x03H\x00R\x0fnotDeletedAfter\x88\x01\x01\"D\n" +
 	"\x06Target\x12\x0e\n" +
 	"\n" +
 	"WRITTEN_AT\x10\x00\x12\t\n" +
@@ -4941,7 +4938,7 @@ const file_data_proto_rawDesc = "" +
 	"\x05width\x18\x02 \x01(\x03R\x05width\x12\x10\n" +
 	"\x03job\x18\x03 \x01(\x04R\x03job\x12\x18\n" +
 	"\aattempt\x18\x04 \x01(\x04R\aattempt\x12!\n" +
-	"\fspan_deletes\x18\x05 \x01(\bR\vspanDeletes\"\x87\n" +
+	"\fspan_deletes\x18\x05 \x01(\bR\vspanDeletes\"\xbc\n" +
 	"\n" +
 	"\n" +
 	"PageResult\x12\x0e\n" +
@@ -4978,7 +4975,9 @@ const file_data_proto_rawDesc = "" +
 	"\x06locked\x18\xac\a \x03(\v2\f.ebb.v1.SpanR\x06locked\x12*\n" +
 	"\bfix_keys\x18\xcc\b \x03(\v2\x0e.ebb.v1.FixKeyR\afixKeys\x12$\n" +
 	"\rfix_unchanged\x18\xcd\b \x01(\x04R\ffixUnchanged\x122\n" +
-	"\bfindings\x18\xec\x0e \x01(\v2\x15.ebb.v1.CheckFindingsR\bfindings\"\x98\x03\n" +
+	"\bfindings\x18\xec\x0e \x01(\v2\x15.ebb.v1.CheckFindingsR\bfindings\x123\n" +
+	"\vkey_changes\x18\xce\b \x03(\v2\x11.ebb.v1.KeyChangeR\n" +
+	"keyChanges\"\x98\x03\n" +
 	"\x06Change\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12'\n" +
 	"\x06before\x18\x02 \x01(\v2\x0f.ebb.v1.VersionR\x06before\x12%\n" +
@@ -5180,9 +5179,10 @@ var file_data_proto_goTypes = []any{
 	(*VersionsResult)(nil),    // 60: ebb.v1.VersionsResult
 	(*FixKey)(nil),            // 61: ebb.v1.FixKey
 	(*CheckFindings)(nil),     // 62: ebb.v1.CheckFindings
-	(*FixConflict)(nil),       // 63: ebb.v1.FixConflict
-	(*TransactionList)(nil),   // 64: ebb.v1.TransactionList
-	(*Fix)(nil),               // 65: ebb.v1.Fix
+	(*KeyChange)(nil),         // 63: ebb.v1.KeyChange
+	(*FixConflict)(nil),       // 64: ebb.v1.FixConflict
+	(*TransactionList)(nil),   // 65: ebb.v1.TransactionList
+	(*Fix)(nil),               // 66: ebb.v1.Fix
 }
 var file_data_proto_depIdxs = []int32{
 	6,  // 0: ebb.v1.Range.span:type_name -> ebb.v1.Span
@@ -5247,32 +5247,33 @@ var file_data_proto_depIdxs = []int32{
 	6,  // 59: ebb.v1.PageResult.locked:type_name -> ebb.v1.Span
 	61, // 60: ebb.v1.PageResult.fix_keys:type_name -> ebb.v1.FixKey
 	62, // 61: ebb.v1.PageResult.findings:type_name -> ebb.v1.CheckFindings
-	12, // 62: ebb.v1.Change.before:type_name -> ebb.v1.Version
-	12, // 63: ebb.v1.Change.after:type_name -> ebb.v1.Version
-	12, // 64: ebb.v1.Change.discarded:type_name -> ebb.v1.Version
-	12, // 65: ebb.v1.Change.undamaged:type_name -> ebb.v1.Version
-	63, // 66: ebb.v1.Change.why:type_name -> ebb.v1.FixConflict
-	12, // 67: ebb.v1.ListedWrite.version:type_name -> ebb.v1.Version
-	12, // 68: ebb.v1.ListedWrite.cause:type_name -> ebb.v1.Version
-	5,  // 69: ebb.v1.ListedWrite.verdict:type_name -> ebb.v1.ListedWrite.Verdict
-	42, // 70: ebb.v1.Summary.tags:type_name -> ebb.v1.TagSummary
-	37, // 71: ebb.v1.Summary.samples:type_name -> ebb.v1.Change
-	39, // 72: ebb.v1.Summary.data:type_name -> ebb.v1.PrefixCount
-	6,  // 73: ebb.v1.AfterRewind.spans:type_name -> ebb.v1.Span
-	54, // 74: ebb.v1.AfterRewind.rule:type_name -> ebb.v1.Rule
-	64, // 75: ebb.v1.AfterRewind.exceptions:type_name -> ebb.v1.TransactionList
-	65, // 76: ebb.v1.AfterRewind.fix:type_name -> ebb.v1.Fix
-	17, // 77: ebb.v1.AfterRewind.drafted:type_name -> ebb.v1.Write
-	16, // 78: ebb.v1.Premises.conditions:type_name -> ebb.v1.Condition
-	47, // 79: ebb.v1.PremisesQuery.check:type_name -> ebb.v1.Premise
-	6,  // 80: ebb.v1.PremisesQuery.about:type_name -> ebb.v1.Span
-	16, // 81: ebb.v1.Premise.condition:type_name -> ebb.v1.Condition
-	12, // 82: ebb.v1.Premise.found:type_name -> ebb.v1.Version
-	83, // [83:83] is the sub-list for method output_type
-	83, // [83:83] is the sub-list for method input_type
-	83, // [83:83] is the sub-list for extension type_name
-	83, // [83:83] is the sub-list for extension extendee
-	0,  // [0:83] is the sub-list for field type_name
+	63, // 62: ebb.v1.PageResult.key_changes:type_name -> ebb.v1.KeyChange
+	12, // 63: ebb.v1.Change.before:type_name -> ebb.v1.Version
+	12, // 64: ebb.v1.Change.after:type_name -> ebb.v1.Version
+	12, // 65: ebb.v1.Change.discarded:type_name -> ebb.v1.Version
+	12, // 66: ebb.v1.Change.undamaged:type_name -> ebb.v1.Version
+	64, // 67: ebb.v1.Change.why:type_name -> ebb.v1.FixConflict
+	12, // 68: ebb.v1.ListedWrite.version:type_name -> ebb.v1.Version
+	12, // 69: ebb.v1.ListedWrite.cause:type_name -> ebb.v1.Version
+	5,  // 70: ebb.v1.ListedWrite.verdict:type_name -> ebb.v1.ListedWrite.Verdict
+	42, // 71: ebb.v1.Summary.tags:type_name -> ebb.v1.TagSummary
+	37, // 72: ebb.v1.Summary.samples:type_name -> ebb.v1.Change
+	39, // 73: ebb.v1.Summary.data:type_name -> ebb.v1.PrefixCount
+	6,  // 74: ebb.v1.AfterRewind.spans:type_name -> ebb.v1.Span
+	54, // 75: ebb.v1.AfterRewind.rule:type_name -> ebb.v1.Rule
+	65, // 76: ebb.v1.AfterRewind.exceptions:type_name -> ebb.v1.TransactionList
+	66, // 77: ebb.v1.AfterRewind.fix:type_name -> ebb.v1.Fix
+	17, // 78: ebb.v1.AfterRewind.drafted:type_name -> ebb.v1.Write
+	16, // 79: ebb.v1.Premises.conditions:type_name -> ebb.v1.Condition
+	47, // 80: ebb.v1.PremisesQuery.check:type_name -> ebb.v1.Premise
+	6,  // 81: ebb.v1.PremisesQuery.about:type_name -> ebb.v1.Span
+	16, // 82: ebb.v1.Premise.condition:type_name -> ebb.v1.Condition
+	12, // 83: ebb.v1.Premise.found:type_name -> ebb.v1.Version
+	84, // [84:84] is the sub-list for method output_type
+	84, // [84:84] is the sub-list for method input_type
+	84, // [84:84] is the sub-list for extension type_name
+	84, // [84:84] is the sub-list for extension extendee
+	0,  // [0:84] is the sub-list for field type_name
 }
 
 func init() { file_data_proto_init() }

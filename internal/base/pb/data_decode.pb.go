@@ -249,8 +249,6 @@ func (m *Condition) decode(data []byte, borrow bool) error {
 			m.Number = d.sint64()
 		case 8:
 			m.NotDeletedAfter = new(int64(d.varint()))
-		case 1100:
-			m.ButForAdds = d.varint() != 0
 		default:
 			d.unknown(&m.unknownFields)
 		}
@@ -942,6 +940,8 @@ func (m *PageResult) decode(data []byte, borrow bool) error {
 			m.FixUnchanged = d.varint()
 		case 1900:
 			d.check(orNew(&m.Findings).decode(d.delimited(), borrow))
+		case 1102:
+			d.check(appendNew(&m.KeyChanges).decode(d.delimited(), borrow))
 		default:
 			d.unknown(&m.unknownFields)
 		}

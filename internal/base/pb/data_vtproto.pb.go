@@ -272,7 +272,6 @@ func (m *Condition) CloneVT() *Condition {
 	r.Comparison = m.Comparison
 	r.At = m.At
 	r.Number = m.Number
-	r.ButForAdds = m.ButForAdds
 	if rhs := m.Key; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1112,6 +1111,13 @@ func (m *PageResult) CloneVT() *PageResult {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.FixKeys = tmpContainer
+	}
+	if rhs := m.KeyChanges; rhs != nil {
+		tmpContainer := make([]*KeyChange, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.KeyChanges = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -2162,18 +2168,6 @@ func (m *Condition) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.ButForAdds {
-		i--
-		if m.ButForAdds {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x44
-		i--
-		dAtA[i] = 0xe0
 	}
 	if m.NotDeletedAfter != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.NotDeletedAfter))
@@ -4363,6 +4357,20 @@ func (m *PageResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x82
 		}
 	}
+	if len(m.KeyChanges) > 0 {
+		for iNdEx := len(m.KeyChanges) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.KeyChanges[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x44
+			i--
+			dAtA[i] = 0xf2
+		}
+	}
 	if m.FixUnchanged != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FixUnchanged))
 		i--
@@ -5867,9 +5875,6 @@ func (m *Condition) SizeVT() (n int) {
 	if m.NotDeletedAfter != nil {
 		n += 1 + protohelpers.SizeOfVarint(uint64(*m.NotDeletedAfter))
 	}
-	if m.ButForAdds {
-		n += 3
-	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6831,6 +6836,12 @@ func (m *PageResult) SizeVT() (n int) {
 	}
 	if m.FixUnchanged != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.FixUnchanged))
+	}
+	if len(m.KeyChanges) > 0 {
+		for _, e := range m.KeyChanges {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	if len(m.LoweredNumbers) > 0 {
 		for _, e := range m.LoweredNumbers {

@@ -26,21 +26,8 @@ func FixOfTag(tag string) uint64 {
 	return job
 }
 
-// Undoable reports whether a job may have changed the data, and will change no more.
-func (j *Job) Undoable() bool {
-	if j.GetFix() != nil {
-		return j.Phase == Job_DONE || j.Phase == Job_CANCELLED || j.Phase == Job_FAILED
-	}
-	return j.GetAt() != 0
-}
-
-// UndoTo returns the time that an undo of the job goes back to.
-func (j *Job) UndoTo() int64 {
-	if j.Fix != nil {
-		return j.Requested
-	}
-	return j.At - 1
-}
+// Passes reports whether a page is not held up by a fence. Either may be nil.
+func (q *FixQuery) Passes(f *Fence) bool { return q.GetFenced() && f != nil && f.Job == q.Fix.GetJob() }
 
 // maxLaterWriters bounds those that are named.
 const maxLaterWriters = 32

@@ -49,7 +49,7 @@ const (
 	// A draft names a key that is erased, or writes one that is left.
 	FixReason_ERASED_KEY FixReason = 11
 	FixReason_LEFT_KEY   FixReason = 12
-	// The fix ended first, or the keys changed each time that it had read them.
+	// Something held it while the fix was planned, and no longer did at the commit.
 	FixReason_NOT_WRITTEN FixReason = 13
 	// The fix names fields, and the write created or deleted the document, or replaced it with another kind of value.
 	FixReason_NO_FIELDS FixReason = 14
@@ -177,7 +177,7 @@ func (x FixClaim_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use FixClaim_State.Descriptor instead.
 func (FixClaim_State) EnumDescriptor() ([]byte, []int) {
-	return file_fix_proto_rawDescGZIP(), []int{10, 0}
+	return file_fix_proto_rawDescGZIP(), []int{13, 0}
 }
 
 // Fix says where a fix's transactions come from. Its spans, its time and its filter are those of the message that it is in.
@@ -584,13 +584,8 @@ type FixAccount struct {
 	// The rows that match and already have the values to be set.
 	Unchanged uint64 `protobuf:"varint,8,opt,name=unchanged,proto3" json:"unchanged,omitempty"`
 	// Only a preview has these: the first few conflicts in key order, and who has put the keys since a chosen change to an additive field.
-	Conflicts    []*FixConflict `protobuf:"bytes,9,rep,name=conflicts,proto3" json:"conflicts,omitempty"`
-	LaterWriters []*LaterWriter `protobuf:"bytes,10,rep,name=later_writers,json=laterWriters,proto3" json:"later_writers,omitempty"`
-	// Only a job has these. The writes that it has counted are from first to last. Once it has ended, none is after ended.
-	// A job that is cancelled, or fails, just as a node does may have made more than it has counted.
-	First         int64 `protobuf:"varint,11,opt,name=first,proto3" json:"first,omitempty"`
-	Last          int64 `protobuf:"varint,12,opt,name=last,proto3" json:"last,omitempty"`
-	Ended         int64 `protobuf:"varint,13,opt,name=ended,proto3" json:"ended,omitempty"`
+	Conflicts     []*FixConflict `protobuf:"bytes,9,rep,name=conflicts,proto3" json:"conflicts,omitempty"`
+	LaterWriters  []*LaterWriter `protobuf:"bytes,10,rep,name=later_writers,json=laterWriters,proto3" json:"later_writers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -693,27 +688,6 @@ func (x *FixAccount) GetLaterWriters() []*LaterWriter {
 		return x.LaterWriters
 	}
 	return nil
-}
-
-func (x *FixAccount) GetFirst() int64 {
-	if x != nil {
-		return x.First
-	}
-	return 0
-}
-
-func (x *FixAccount) GetLast() int64 {
-	if x != nil {
-		return x.Last
-	}
-	return 0
-}
-
-func (x *FixAccount) GetEnded() int64 {
-	if x != nil {
-		return x.Ended
-	}
-	return 0
 }
 
 type ReasonCount struct {
@@ -838,15 +812,19 @@ type FixQuery struct {
 	Values bool `protobuf:"varint,4,opt,name=values,proto3" json:"values,omitempty"`
 	// The spans are left alone, and the fix wants only to know which transactions wrote there.
 	Tally bool `protobuf:"varint,5,opt,name=tally,proto3" json:"tally,omitempty"`
-	// The spans are single keys that have been read before. A revert then concerns only the transactions in this keys.TransactionSet,
-	// of which none committed before first.
-	Again bool   `protobuf:"varint,6,opt,name=again,proto3" json:"again,omitempty"`
+	// The spans are single keys, which are read whatever their writers.
+	Again bool `protobuf:"varint,6,opt,name=again,proto3" json:"again,omitempty"`
+	// If set, a revert concerns only the transactions in this keys.TransactionSet, of which none committed before first.
 	Only  []byte `protobuf:"bytes,7,opt,name=only,proto3" json:"only,omitempty"`
 	First int64  `protobuf:"varint,8,opt,name=first,proto3" json:"first,omitempty"`
 	// The answer is PageResult.changes instead, given the transactions that stay for other keys' sake.
 	Listing       bool             `protobuf:"varint,9,opt,name=listing,proto3" json:"listing,omitempty"`
 	ConflictsOnly bool             `protobuf:"varint,10,opt,name=conflicts_only,json=conflictsOnly,proto3" json:"conflicts_only,omitempty"`
 	Exceptions    *TransactionList `protobuf:"bytes,11,opt,name=exceptions,proto3" json:"exceptions,omitempty"`
+	// The page is of a time before the fix can commit, so it passes the fix's own fence. Only a node may set it.
+	Fenced bool `protobuf:"varint,12,opt,name=fenced,proto3" json:"fenced,omitempty"`
+	// If set, the answer is PageResult.key_changes, for what has happened after to. The fix then needs only its job.
+	Changes       *ChangesQuery `protobuf:"bytes,13,opt,name=changes,proto3" json:"changes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -958,22 +936,259 @@ func (x *FixQuery) GetExceptions() *TransactionList {
 	return nil
 }
 
+func (x *FixQuery) GetFenced() bool {
+	if x != nil {
+		return x.Fenced
+	}
+	return false
+}
+
+func (x *FixQuery) GetChanges() *ChangesQuery {
+	if x != nil {
+		return x.Changes
+	}
+	return nil
+}
+
+type ChangesQuery struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Lists the keys that exist instead, with only their numbers.
+	All bool `protobuf:"varint,1,opt,name=all,proto3" json:"all,omitempty"`
+	// Sets KeyChange.units and own_units.
+	Units         bool `protobuf:"varint,2,opt,name=units,proto3" json:"units,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ChangesQuery) Reset() {
+	*x = ChangesQuery{}
+	mi := &file_fix_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChangesQuery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChangesQuery) ProtoMessage() {}
+
+func (x *ChangesQuery) ProtoReflect() protoreflect.Message {
+	mi := &file_fix_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChangesQuery.ProtoReflect.Descriptor instead.
+func (*ChangesQuery) Descriptor() ([]byte, []int) {
+	return file_fix_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *ChangesQuery) GetAll() bool {
+	if x != nil {
+		return x.All
+	}
+	return false
+}
+
+func (x *ChangesQuery) GetUnits() bool {
+	if x != nil {
+		return x.Units
+	}
+	return false
+}
+
+// KeyChange is what others have done to a key since a time, or else the deletion of a span, which also passes over absent keys.
+type KeyChange struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Key   []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Last  *Writing               `protobuf:"bytes,2,opt,name=last,proto3" json:"last,omitempty"`
+	// The last change that was no add, if any.
+	Replaced *Writing `protobuf:"bytes,3,opt,name=replaced,proto3" json:"replaced,omitempty"`
+	// What the key holds, unless it is text. An absent key holds 0.
+	Number int64 `protobuf:"zigzag64,4,opt,name=number,proto3" json:"number,omitempty"`
+	Text   bool  `protobuf:"varint,5,opt,name=text,proto3" json:"text,omitempty"`
+	// The mvcc.Link units of other fixes' versions, and of the asking fix's own.
+	Units    []uint64 `protobuf:"fixed64,6,rep,packed,name=units,proto3" json:"units,omitempty"`
+	OwnUnits []uint64 `protobuf:"fixed64,7,rep,packed,name=own_units,json=ownUnits,proto3" json:"own_units,omitempty"`
+	// For a span, which starts at key.
+	Span          bool   `protobuf:"varint,8,opt,name=span,proto3" json:"span,omitempty"`
+	End           []byte `protobuf:"bytes,9,opt,name=end,proto3" json:"end,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeyChange) Reset() {
+	*x = KeyChange{}
+	mi := &file_fix_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeyChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeyChange) ProtoMessage() {}
+
+func (x *KeyChange) ProtoReflect() protoreflect.Message {
+	mi := &file_fix_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeyChange.ProtoReflect.Descriptor instead.
+func (*KeyChange) Descriptor() ([]byte, []int) {
+	return file_fix_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *KeyChange) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *KeyChange) GetLast() *Writing {
+	if x != nil {
+		return x.Last
+	}
+	return nil
+}
+
+func (x *KeyChange) GetReplaced() *Writing {
+	if x != nil {
+		return x.Replaced
+	}
+	return nil
+}
+
+func (x *KeyChange) GetNumber() int64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *KeyChange) GetText() bool {
+	if x != nil {
+		return x.Text
+	}
+	return false
+}
+
+func (x *KeyChange) GetUnits() []uint64 {
+	if x != nil {
+		return x.Units
+	}
+	return nil
+}
+
+func (x *KeyChange) GetOwnUnits() []uint64 {
+	if x != nil {
+		return x.OwnUnits
+	}
+	return nil
+}
+
+func (x *KeyChange) GetSpan() bool {
+	if x != nil {
+		return x.Span
+	}
+	return false
+}
+
+func (x *KeyChange) GetEnd() []byte {
+	if x != nil {
+		return x.End
+	}
+	return nil
+}
+
+type Writing struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	At            int64                  `protobuf:"varint,1,opt,name=at,proto3" json:"at,omitempty"`
+	Tag           string                 `protobuf:"bytes,2,opt,name=tag,proto3" json:"tag,omitempty"`
+	User          string                 `protobuf:"bytes,3,opt,name=user,proto3" json:"user,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Writing) Reset() {
+	*x = Writing{}
+	mi := &file_fix_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Writing) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Writing) ProtoMessage() {}
+
+func (x *Writing) ProtoReflect() protoreflect.Message {
+	mi := &file_fix_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Writing.ProtoReflect.Descriptor instead.
+func (*Writing) Descriptor() ([]byte, []int) {
+	return file_fix_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *Writing) GetAt() int64 {
+	if x != nil {
+		return x.At
+	}
+	return 0
+}
+
+func (x *Writing) GetTag() string {
+	if x != nil {
+		return x.Tag
+	}
+	return ""
+}
+
+func (x *Writing) GetUser() string {
+	if x != nil {
+		return x.User
+	}
+	return ""
+}
+
 // FixKey is what one key's own history shows.
 type FixKey struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Key   []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	// The timestamp of its value, or 0 if it is absent.
-	At int64 `protobuf:"varint,2,opt,name=at,proto3" json:"at,omitempty"`
 	// Its chosen writes, oldest first. A row whose fields are set has one.
 	Claims []*FixClaim `protobuf:"bytes,3,rep,name=claims,proto3" json:"claims,omitempty"`
 	// Pairs of indexes of claims. If the first stays, so does the second.
 	Links []uint32 `protobuf:"varint,4,rep,packed,name=links,proto3" json:"links,omitempty"`
 	// What the key holds if every claim that is FREE goes.
-	Exists bool   `protobuf:"varint,5,opt,name=exists,proto3" json:"exists,omitempty"`
-	Value  []byte `protobuf:"bytes,6,opt,name=value,proto3" json:"value,omitempty"`
-	Size   uint32 `protobuf:"varint,7,opt,name=size,proto3" json:"size,omitempty"`
-	// The timestamp at which this fix has put or deleted the key, if it has. The rest is then as of just before.
-	Done          int64          `protobuf:"varint,8,opt,name=done,proto3" json:"done,omitempty"`
+	Exists        bool           `protobuf:"varint,5,opt,name=exists,proto3" json:"exists,omitempty"`
+	Value         []byte         `protobuf:"bytes,6,opt,name=value,proto3" json:"value,omitempty"`
+	Size          uint32         `protobuf:"varint,7,opt,name=size,proto3" json:"size,omitempty"`
 	LaterWriters  []*LaterWriter `protobuf:"bytes,9,rep,name=later_writers,json=laterWriters,proto3" json:"later_writers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -981,7 +1196,7 @@ type FixKey struct {
 
 func (x *FixKey) Reset() {
 	*x = FixKey{}
-	mi := &file_fix_proto_msgTypes[9]
+	mi := &file_fix_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -993,7 +1208,7 @@ func (x *FixKey) String() string {
 func (*FixKey) ProtoMessage() {}
 
 func (x *FixKey) ProtoReflect() protoreflect.Message {
-	mi := &file_fix_proto_msgTypes[9]
+	mi := &file_fix_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1006,7 +1221,7 @@ func (x *FixKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FixKey.ProtoReflect.Descriptor instead.
 func (*FixKey) Descriptor() ([]byte, []int) {
-	return file_fix_proto_rawDescGZIP(), []int{9}
+	return file_fix_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *FixKey) GetKey() []byte {
@@ -1014,13 +1229,6 @@ func (x *FixKey) GetKey() []byte {
 		return x.Key
 	}
 	return nil
-}
-
-func (x *FixKey) GetAt() int64 {
-	if x != nil {
-		return x.At
-	}
-	return 0
 }
 
 func (x *FixKey) GetClaims() []*FixClaim {
@@ -1058,13 +1266,6 @@ func (x *FixKey) GetSize() uint32 {
 	return 0
 }
 
-func (x *FixKey) GetDone() int64 {
-	if x != nil {
-		return x.Done
-	}
-	return 0
-}
-
 func (x *FixKey) GetLaterWriters() []*LaterWriter {
 	if x != nil {
 		return x.LaterWriters
@@ -1088,7 +1289,7 @@ type FixClaim struct {
 
 func (x *FixClaim) Reset() {
 	*x = FixClaim{}
-	mi := &file_fix_proto_msgTypes[10]
+	mi := &file_fix_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1100,7 +1301,7 @@ func (x *FixClaim) String() string {
 func (*FixClaim) ProtoMessage() {}
 
 func (x *FixClaim) ProtoReflect() protoreflect.Message {
-	mi := &file_fix_proto_msgTypes[10]
+	mi := &file_fix_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1113,7 +1314,7 @@ func (x *FixClaim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FixClaim.ProtoReflect.Descriptor instead.
 func (*FixClaim) Descriptor() ([]byte, []int) {
-	return file_fix_proto_rawDescGZIP(), []int{10}
+	return file_fix_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *FixClaim) GetState() FixClaim_State {
@@ -1196,7 +1397,7 @@ const file_fix_proto_rawDesc = "" +
 	"\x06by_tag\x18\x05 \x01(\tR\x05byTag\x12\x17\n" +
 	"\aby_user\x18\x06 \x01(\tR\x06byUser\x12\x1d\n" +
 	"\n" +
-	"draft_txns\x18\a \x03(\rR\tdraftTxns\"\x96\x03\n" +
+	"draft_txns\x18\a \x03(\rR\tdraftTxns\"\xd6\x02\n" +
 	"\n" +
 	"FixAccount\x12\x14\n" +
 	"\x05fixed\x18\x01 \x01(\x04R\x05fixed\x12\x12\n" +
@@ -1209,17 +1410,14 @@ const file_fix_proto_rawDesc = "" +
 	"\tunchanged\x18\b \x01(\x04R\tunchanged\x121\n" +
 	"\tconflicts\x18\t \x03(\v2\x13.ebb.v1.FixConflictR\tconflicts\x128\n" +
 	"\rlater_writers\x18\n" +
-	" \x03(\v2\x13.ebb.v1.LaterWriterR\flaterWriters\x12\x14\n" +
-	"\x05first\x18\v \x01(\x03R\x05first\x12\x12\n" +
-	"\x04last\x18\f \x01(\x03R\x04last\x12\x14\n" +
-	"\x05ended\x18\r \x01(\x03R\x05ended\"N\n" +
+	" \x03(\v2\x13.ebb.v1.LaterWriterR\flaterWriters\"N\n" +
 	"\vReasonCount\x12)\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x11.ebb.v1.FixReasonR\x06reason\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\x04R\x05count\"K\n" +
 	"\vLaterWriter\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\tR\x03tag\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12\x16\n" +
-	"\x06writes\x18\x03 \x01(\x04R\x06writes\"\xc3\x02\n" +
+	"\x06writes\x18\x03 \x01(\x04R\x06writes\"\x8b\x03\n" +
 	"\bFixQuery\x12\x1d\n" +
 	"\x03fix\x18\x01 \x01(\v2\v.ebb.v1.FixR\x03fix\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x03R\x02to\x12 \n" +
@@ -1234,16 +1432,33 @@ const file_fix_proto_rawDesc = "" +
 	" \x01(\bR\rconflictsOnly\x127\n" +
 	"\n" +
 	"exceptions\x18\v \x01(\v2\x17.ebb.v1.TransactionListR\n" +
-	"exceptions\"\xfa\x01\n" +
+	"exceptions\x12\x16\n" +
+	"\x06fenced\x18\f \x01(\bR\x06fenced\x12.\n" +
+	"\achanges\x18\r \x01(\v2\x14.ebb.v1.ChangesQueryR\achanges\"6\n" +
+	"\fChangesQuery\x12\x10\n" +
+	"\x03all\x18\x01 \x01(\bR\x03all\x12\x14\n" +
+	"\x05units\x18\x02 \x01(\bR\x05units\"\xf4\x01\n" +
+	"\tKeyChange\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\x12#\n" +
+	"\x04last\x18\x02 \x01(\v2\x0f.ebb.v1.WritingR\x04last\x12+\n" +
+	"\breplaced\x18\x03 \x01(\v2\x0f.ebb.v1.WritingR\breplaced\x12\x16\n" +
+	"\x06number\x18\x04 \x01(\x12R\x06number\x12\x12\n" +
+	"\x04text\x18\x05 \x01(\bR\x04text\x12\x14\n" +
+	"\x05units\x18\x06 \x03(\x06R\x05units\x12\x1b\n" +
+	"\town_units\x18\a \x03(\x06R\bownUnits\x12\x12\n" +
+	"\x04span\x18\b \x01(\bR\x04span\x12\x10\n" +
+	"\x03end\x18\t \x01(\fR\x03end\"?\n" +
+	"\aWriting\x12\x0e\n" +
+	"\x02at\x18\x01 \x01(\x03R\x02at\x12\x10\n" +
+	"\x03tag\x18\x02 \x01(\tR\x03tag\x12\x12\n" +
+	"\x04user\x18\x03 \x01(\tR\x04user\"\xd6\x01\n" +
 	"\x06FixKey\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\fR\x03key\x12\x0e\n" +
-	"\x02at\x18\x02 \x01(\x03R\x02at\x12(\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\x12(\n" +
 	"\x06claims\x18\x03 \x03(\v2\x10.ebb.v1.FixClaimR\x06claims\x12\x14\n" +
 	"\x05links\x18\x04 \x03(\rR\x05links\x12\x16\n" +
 	"\x06exists\x18\x05 \x01(\bR\x06exists\x12\x14\n" +
 	"\x05value\x18\x06 \x01(\fR\x05value\x12\x12\n" +
-	"\x04size\x18\a \x01(\rR\x04size\x12\x12\n" +
-	"\x04done\x18\b \x01(\x03R\x04done\x128\n" +
+	"\x04size\x18\a \x01(\rR\x04size\x128\n" +
 	"\rlater_writers\x18\t \x03(\v2\x13.ebb.v1.LaterWriterR\flaterWriters\"\x95\x02\n" +
 	"\bFixClaim\x12,\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x16.ebb.v1.FixClaim.StateR\x05state\x12 \n" +
@@ -1292,7 +1507,7 @@ func file_fix_proto_rawDescGZIP() []byte {
 }
 
 var file_fix_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_fix_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_fix_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_fix_proto_goTypes = []any{
 	(FixReason)(0),          // 0: ebb.v1.FixReason
 	(FixClaim_State)(0),     // 1: ebb.v1.FixClaim.State
@@ -1305,10 +1520,13 @@ var file_fix_proto_goTypes = []any{
 	(*ReasonCount)(nil),     // 8: ebb.v1.ReasonCount
 	(*LaterWriter)(nil),     // 9: ebb.v1.LaterWriter
 	(*FixQuery)(nil),        // 10: ebb.v1.FixQuery
-	(*FixKey)(nil),          // 11: ebb.v1.FixKey
-	(*FixClaim)(nil),        // 12: ebb.v1.FixClaim
-	(*Rule)(nil),            // 13: ebb.v1.Rule
-	(*TransactionList)(nil), // 14: ebb.v1.TransactionList
+	(*ChangesQuery)(nil),    // 11: ebb.v1.ChangesQuery
+	(*KeyChange)(nil),       // 12: ebb.v1.KeyChange
+	(*Writing)(nil),         // 13: ebb.v1.Writing
+	(*FixKey)(nil),          // 14: ebb.v1.FixKey
+	(*FixClaim)(nil),        // 15: ebb.v1.FixClaim
+	(*Rule)(nil),            // 16: ebb.v1.Rule
+	(*TransactionList)(nil), // 17: ebb.v1.TransactionList
 }
 var file_fix_proto_depIdxs = []int32{
 	3,  // 0: ebb.v1.Fix.revert:type_name -> ebb.v1.FixRevert
@@ -1320,17 +1538,20 @@ var file_fix_proto_depIdxs = []int32{
 	9,  // 6: ebb.v1.FixAccount.later_writers:type_name -> ebb.v1.LaterWriter
 	0,  // 7: ebb.v1.ReasonCount.reason:type_name -> ebb.v1.FixReason
 	2,  // 8: ebb.v1.FixQuery.fix:type_name -> ebb.v1.Fix
-	13, // 9: ebb.v1.FixQuery.rule:type_name -> ebb.v1.Rule
-	14, // 10: ebb.v1.FixQuery.exceptions:type_name -> ebb.v1.TransactionList
-	12, // 11: ebb.v1.FixKey.claims:type_name -> ebb.v1.FixClaim
-	9,  // 12: ebb.v1.FixKey.later_writers:type_name -> ebb.v1.LaterWriter
-	1,  // 13: ebb.v1.FixClaim.state:type_name -> ebb.v1.FixClaim.State
-	6,  // 14: ebb.v1.FixClaim.why:type_name -> ebb.v1.FixConflict
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	16, // 9: ebb.v1.FixQuery.rule:type_name -> ebb.v1.Rule
+	17, // 10: ebb.v1.FixQuery.exceptions:type_name -> ebb.v1.TransactionList
+	11, // 11: ebb.v1.FixQuery.changes:type_name -> ebb.v1.ChangesQuery
+	13, // 12: ebb.v1.KeyChange.last:type_name -> ebb.v1.Writing
+	13, // 13: ebb.v1.KeyChange.replaced:type_name -> ebb.v1.Writing
+	15, // 14: ebb.v1.FixKey.claims:type_name -> ebb.v1.FixClaim
+	9,  // 15: ebb.v1.FixKey.later_writers:type_name -> ebb.v1.LaterWriter
+	1,  // 16: ebb.v1.FixClaim.state:type_name -> ebb.v1.FixClaim.State
+	6,  // 17: ebb.v1.FixClaim.why:type_name -> ebb.v1.FixConflict
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_fix_proto_init() }
@@ -1351,7 +1572,7 @@ func file_fix_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fix_proto_rawDesc), len(file_fix_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   11,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

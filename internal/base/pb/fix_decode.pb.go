@@ -149,12 +149,6 @@ func (m *FixAccount) decode(data []byte, borrow bool) error {
 			d.check(appendNew(&m.Conflicts).decode(d.delimited(), borrow))
 		case 10:
 			d.check(appendNew(&m.LaterWriters).decode(d.delimited(), borrow))
-		case 11:
-			m.First = int64(d.varint())
-		case 12:
-			m.Last = int64(d.varint())
-		case 13:
-			m.Ended = int64(d.varint())
 		default:
 			d.unknown(&m.unknownFields)
 		}
@@ -226,6 +220,81 @@ func (m *FixQuery) decode(data []byte, borrow bool) error {
 			m.ConflictsOnly = d.varint() != 0
 		case 11:
 			d.check(orNew(&m.Exceptions).decode(d.delimited(), borrow))
+		case 12:
+			m.Fenced = d.varint() != 0
+		case 13:
+			d.check(orNew(&m.Changes).decode(d.delimited(), borrow))
+		default:
+			d.unknown(&m.unknownFields)
+		}
+	}
+	return d.err
+}
+
+func (m *ChangesQuery) UnmarshalVT(data []byte) error       { return m.decode(data, false) }
+func (m *ChangesQuery) UnmarshalVTUnsafe(data []byte) error { return m.decode(data, true) }
+func (m *ChangesQuery) decode(data []byte, borrow bool) error {
+	d := decoder{data: data, borrow: borrow}
+	for d.next() {
+		switch d.field {
+		case 1:
+			m.All = d.varint() != 0
+		case 2:
+			m.Units = d.varint() != 0
+		default:
+			d.unknown(&m.unknownFields)
+		}
+	}
+	return d.err
+}
+
+func (m *KeyChange) UnmarshalVT(data []byte) error       { return m.decode(data, false) }
+func (m *KeyChange) UnmarshalVTUnsafe(data []byte) error { return m.decode(data, true) }
+func (m *KeyChange) decode(data []byte, borrow bool) error {
+	d := decoder{data: data, borrow: borrow}
+	for d.next() {
+		switch d.field {
+		case 1:
+			m.Key = d.bytes()
+		case 2:
+			d.check(orNew(&m.Last).decode(d.delimited(), borrow))
+		case 3:
+			d.check(orNew(&m.Replaced).decode(d.delimited(), borrow))
+		case 4:
+			m.Number = d.sint64()
+		case 5:
+			m.Text = d.varint() != 0
+		case 6:
+			for end := unpack(&d, wireFixed64, &m.Units); d.before(end); {
+				m.Units = append(m.Units, d.fixed64())
+			}
+		case 7:
+			for end := unpack(&d, wireFixed64, &m.OwnUnits); d.before(end); {
+				m.OwnUnits = append(m.OwnUnits, d.fixed64())
+			}
+		case 8:
+			m.Span = d.varint() != 0
+		case 9:
+			m.End = d.bytes()
+		default:
+			d.unknown(&m.unknownFields)
+		}
+	}
+	return d.err
+}
+
+func (m *Writing) UnmarshalVT(data []byte) error       { return m.decode(data, false) }
+func (m *Writing) UnmarshalVTUnsafe(data []byte) error { return m.decode(data, true) }
+func (m *Writing) decode(data []byte, borrow bool) error {
+	d := decoder{data: data, borrow: borrow}
+	for d.next() {
+		switch d.field {
+		case 1:
+			m.At = int64(d.varint())
+		case 2:
+			m.Tag = d.string()
+		case 3:
+			m.User = d.string()
 		default:
 			d.unknown(&m.unknownFields)
 		}
@@ -241,8 +310,6 @@ func (m *FixKey) decode(data []byte, borrow bool) error {
 		switch d.field {
 		case 1:
 			m.Key = d.bytes()
-		case 2:
-			m.At = int64(d.varint())
 		case 3:
 			d.check(appendNew(&m.Claims).decode(d.delimited(), borrow))
 		case 4:
@@ -255,8 +322,6 @@ func (m *FixKey) decode(data []byte, borrow bool) error {
 			m.Value = d.bytes()
 		case 7:
 			m.Size = uint32(d.varint())
-		case 8:
-			m.Done = int64(d.varint())
 		case 9:
 			d.check(appendNew(&m.LaterWriters).decode(d.delimited(), borrow))
 		default:

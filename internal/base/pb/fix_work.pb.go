@@ -219,8 +219,6 @@ type StoredDraft struct {
 	Pieces  uint32 `protobuf:"varint,3,opt,name=pieces,proto3" json:"pieces,omitempty"`
 	Expires int64  `protobuf:"varint,4,opt,name=expires,proto3" json:"expires,omitempty"`
 	User    string `protobuf:"bytes,5,opt,name=user,proto3" json:"user,omitempty"`
-	// The fixes that have applied it.
-	Jobs []uint64 `protobuf:"varint,6,rep,packed,name=jobs,proto3" json:"jobs,omitempty"`
 	// When its first piece was stored.
 	Begun         int64 `protobuf:"varint,8,opt,name=begun,proto3" json:"begun,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -292,13 +290,6 @@ func (x *StoredDraft) GetUser() string {
 	return ""
 }
 
-func (x *StoredDraft) GetJobs() []uint64 {
-	if x != nil {
-		return x.Jobs
-	}
-	return nil
-}
-
 func (x *StoredDraft) GetBegun() int64 {
 	if x != nil {
 		return x.Begun
@@ -306,19 +297,23 @@ func (x *StoredDraft) GetBegun() int64 {
 	return 0
 }
 
-// FixWork has a node plan a part of a fix, and unless it is a preview, commit that. Repeating it is harmless. The answer is a FixResult.
+// FixWork has a node plan a part of a fix as of a timestamp, and stage its versions. Repeating it is harmless. The answer is a FixResult.
 type FixWork struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Only its fix, time, rule and tally are set.
+	// Only its fix, time, rule, tally and fenced are set.
 	Query *FixQuery `protobuf:"bytes,1,opt,name=query,proto3" json:"query,omitempty"`
-	// A preview's timestamp, or 0 to commit.
-	At int64 `protobuf:"varint,2,opt,name=at,proto3" json:"at,omitempty"`
-	// Who writes, and the latest date of a try.
-	User    string `protobuf:"bytes,3,opt,name=user,proto3" json:"user,omitempty"`
-	Expires int64  `protobuf:"varint,4,opt,name=expires,proto3" json:"expires,omitempty"`
+	At    int64     `protobuf:"varint,2,opt,name=at,proto3" json:"at,omitempty"`
+	// What the pieces have in common, and who writes. A preview has neither.
+	Stage *Stage `protobuf:"bytes,3,opt,name=stage,proto3" json:"stage,omitempty"`
+	User  string `protobuf:"bytes,4,opt,name=user,proto3" json:"user,omitempty"`
 	// The part is some keys of one range, or else some groups.
-	Spans         []*Span     `protobuf:"bytes,5,rep,name=spans,proto3" json:"spans,omitempty"`
-	Groups        []*FixGroup `protobuf:"bytes,6,rep,name=groups,proto3" json:"groups,omitempty"`
+	Spans  []*Span     `protobuf:"bytes,5,rep,name=spans,proto3" json:"spans,omitempty"`
+	Groups []*FixGroup `protobuf:"bytes,6,rep,name=groups,proto3" json:"groups,omitempty"`
+	// If set, the spans have been planned as of this timestamp, and have changed since. changed has their keys that got a version.
+	Since   int64    `protobuf:"varint,7,opt,name=since,proto3" json:"since,omitempty"`
+	Changed [][]byte `protobuf:"bytes,8,rep,name=changed,proto3" json:"changed,omitempty"`
+	// The groups have only some of their puts. Those are staged as they are now, unless the group is no longer as it was planned.
+	Refresh       bool `protobuf:"varint,9,opt,name=refresh,proto3" json:"refresh,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -367,18 +362,18 @@ func (x *FixWork) GetAt() int64 {
 	return 0
 }
 
+func (x *FixWork) GetStage() *Stage {
+	if x != nil {
+		return x.Stage
+	}
+	return nil
+}
+
 func (x *FixWork) GetUser() string {
 	if x != nil {
 		return x.User
 	}
 	return ""
-}
-
-func (x *FixWork) GetExpires() int64 {
-	if x != nil {
-		return x.Expires
-	}
-	return 0
 }
 
 func (x *FixWork) GetSpans() []*Span {
@@ -395,14 +390,36 @@ func (x *FixWork) GetGroups() []*FixGroup {
 	return nil
 }
 
-// FixGroup is transactions that can only be taken back together.
+func (x *FixWork) GetSince() int64 {
+	if x != nil {
+		return x.Since
+	}
+	return 0
+}
+
+func (x *FixWork) GetChanged() [][]byte {
+	if x != nil {
+		return x.Changed
+	}
+	return nil
+}
+
+func (x *FixWork) GetRefresh() bool {
+	if x != nil {
+		return x.Refresh
+	}
+	return false
+}
+
+// FixGroup is transactions that can only be taken back together. The fix does that by one transaction of its own.
 type FixGroup struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A keys.TransactionSet, and when the first of them committed.
 	Transactions []byte `protobuf:"bytes,1,opt,name=transactions,proto3" json:"transactions,omitempty"`
 	First        int64  `protobuf:"varint,2,opt,name=first,proto3" json:"first,omitempty"`
-	// The keys in which they changed something, in order.
-	Keys          [][]byte `protobuf:"bytes,3,rep,name=keys,proto3" json:"keys,omitempty"`
+	// The fix's writes, packed, and how many it has in all.
+	Writes        []byte `protobuf:"bytes,3,opt,name=writes,proto3" json:"writes,omitempty"`
+	Count         uint32 `protobuf:"varint,4,opt,name=count,proto3" json:"count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -451,22 +468,38 @@ func (x *FixGroup) GetFirst() int64 {
 	return 0
 }
 
-func (x *FixGroup) GetKeys() [][]byte {
+func (x *FixGroup) GetWrites() []byte {
 	if x != nil {
-		return x.Keys
+		return x.Writes
 	}
 	return nil
 }
 
+func (x *FixGroup) GetCount() uint32 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
 type FixResult struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Account *FixAccount            `protobuf:"bytes,1,opt,name=account,proto3" json:"account,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// With FixWork.since, it is the difference, and a count that has fallen has wrapped round.
+	Account *FixAccount `protobuf:"bytes,1,opt,name=account,proto3" json:"account,omitempty"`
 	// The keys whose transactions may reach past the part, without their values. The account leaves them out.
 	Open []*FixKey `protobuf:"bytes,2,rep,name=open,proto3" json:"open,omitempty"`
 	// For a preview, the transactions that stay although some write of theirs is FREE, as in a keys.TransactionSet but in no order.
 	Exceptions []byte `protobuf:"bytes,3,opt,name=exceptions,proto3" json:"exceptions,omitempty"`
 	// If set, the keys from here on have not been read.
-	Resume        []byte `protobuf:"bytes,4,opt,name=resume,proto3" json:"resume,omitempty"`
+	Resume []byte `protobuf:"bytes,4,opt,name=resume,proto3" json:"resume,omitempty"`
+	// The groups that it has staged, but for their adds, and that the coordinator must follow.
+	Groups []*FixGroup `protobuf:"bytes,5,rep,name=groups,proto3" json:"groups,omitempty"`
+	// With refresh, a transaction of each group that is no longer as it was planned.
+	Broken []uint64 `protobuf:"fixed64,6,rep,packed,name=broken,proto3" json:"broken,omitempty"`
+	// It encloses the keys that the fix may write, whatever happens to them.
+	Concerned *Span `protobuf:"bytes,7,opt,name=concerned,proto3" json:"concerned,omitempty"`
+	// With since, the changed keys that have no chosen write.
+	Unconcerned   [][]byte `protobuf:"bytes,8,rep,name=unconcerned,proto3" json:"unconcerned,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -529,12 +562,40 @@ func (x *FixResult) GetResume() []byte {
 	return nil
 }
 
+func (x *FixResult) GetGroups() []*FixGroup {
+	if x != nil {
+		return x.Groups
+	}
+	return nil
+}
+
+func (x *FixResult) GetBroken() []uint64 {
+	if x != nil {
+		return x.Broken
+	}
+	return nil
+}
+
+func (x *FixResult) GetConcerned() *Span {
+	if x != nil {
+		return x.Concerned
+	}
+	return nil
+}
+
+func (x *FixResult) GetUnconcerned() [][]byte {
+	if x != nil {
+		return x.Unconcerned
+	}
+	return nil
+}
+
 var File_fix_work_proto protoreflect.FileDescriptor
 
 const file_fix_work_proto_rawDesc = "" +
 	"\n" +
 	"\x0efix_work.proto\x12\x06ebb.v1\x1a\n" +
-	"data.proto\x1a\tfix.proto\"D\n" +
+	"data.proto\x1a\tfix.proto\x1a\frepair.proto\"D\n" +
 	"\fDraftContent\x124\n" +
 	"\ftransactions\x18\x01 \x03(\v2\x10.ebb.v1.DraftTxnR\ftransactions\"\x94\x01\n" +
 	"\bDraftTxn\x12\x17\n" +
@@ -547,33 +608,40 @@ const file_fix_work_proto_rawDesc = "" +
 	"\x05draft\x18\x01 \x01(\v2\r.ebb.v1.DraftR\x05draft\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12\x12\n" +
 	"\x04data\x18\x03 \x01(\fR\x04data\x12\"\n" +
-	"\x05spans\x18\x04 \x03(\v2\f.ebb.v1.SpanR\x05spans\"\xbe\x01\n" +
+	"\x05spans\x18\x04 \x03(\v2\f.ebb.v1.SpanR\x05spans\"\xa4\x01\n" +
 	"\vStoredDraft\x12#\n" +
 	"\x05draft\x18\x01 \x01(\v2\r.ebb.v1.DraftR\x05draft\x12\x14\n" +
 	"\x05bytes\x18\x02 \x01(\x04R\x05bytes\x12\x16\n" +
 	"\x06pieces\x18\x03 \x01(\rR\x06pieces\x12\x18\n" +
 	"\aexpires\x18\x04 \x01(\x03R\aexpires\x12\x12\n" +
-	"\x04user\x18\x05 \x01(\tR\x04user\x12\x12\n" +
-	"\x04jobs\x18\x06 \x03(\x04R\x04jobs\x12\x14\n" +
-	"\x05begun\x18\b \x01(\x03R\x05begunJ\x04\b\a\x10\b\"\xbd\x01\n" +
+	"\x04user\x18\x05 \x01(\tR\x04user\x12\x14\n" +
+	"\x05begun\x18\b \x01(\x03R\x05begun\"\x92\x02\n" +
 	"\aFixWork\x12&\n" +
 	"\x05query\x18\x01 \x01(\v2\x10.ebb.v1.FixQueryR\x05query\x12\x0e\n" +
-	"\x02at\x18\x02 \x01(\x03R\x02at\x12\x12\n" +
-	"\x04user\x18\x03 \x01(\tR\x04user\x12\x18\n" +
-	"\aexpires\x18\x04 \x01(\x03R\aexpires\x12\"\n" +
+	"\x02at\x18\x02 \x01(\x03R\x02at\x12#\n" +
+	"\x05stage\x18\x03 \x01(\v2\r.ebb.v1.StageR\x05stage\x12\x12\n" +
+	"\x04user\x18\x04 \x01(\tR\x04user\x12\"\n" +
 	"\x05spans\x18\x05 \x03(\v2\f.ebb.v1.SpanR\x05spans\x12(\n" +
-	"\x06groups\x18\x06 \x03(\v2\x10.ebb.v1.FixGroupR\x06groups\"X\n" +
+	"\x06groups\x18\x06 \x03(\v2\x10.ebb.v1.FixGroupR\x06groups\x12\x14\n" +
+	"\x05since\x18\a \x01(\x03R\x05since\x12\x18\n" +
+	"\achanged\x18\b \x03(\fR\achanged\x12\x18\n" +
+	"\arefresh\x18\t \x01(\bR\arefresh\"r\n" +
 	"\bFixGroup\x12\"\n" +
 	"\ftransactions\x18\x01 \x01(\fR\ftransactions\x12\x14\n" +
-	"\x05first\x18\x02 \x01(\x03R\x05first\x12\x12\n" +
-	"\x04keys\x18\x03 \x03(\fR\x04keys\"\x95\x01\n" +
+	"\x05first\x18\x02 \x01(\x03R\x05first\x12\x16\n" +
+	"\x06writes\x18\x03 \x01(\fR\x06writes\x12\x14\n" +
+	"\x05count\x18\x04 \x01(\rR\x05count\"\xa5\x02\n" +
 	"\tFixResult\x12,\n" +
 	"\aaccount\x18\x01 \x01(\v2\x12.ebb.v1.FixAccountR\aaccount\x12\"\n" +
 	"\x04open\x18\x02 \x03(\v2\x0e.ebb.v1.FixKeyR\x04open\x12\x1e\n" +
 	"\n" +
 	"exceptions\x18\x03 \x01(\fR\n" +
 	"exceptions\x12\x16\n" +
-	"\x06resume\x18\x04 \x01(\fR\x06resumeB'Z%github.com/ebbkv/ebb/internal/base/pbb\x06proto3"
+	"\x06resume\x18\x04 \x01(\fR\x06resume\x12(\n" +
+	"\x06groups\x18\x05 \x03(\v2\x10.ebb.v1.FixGroupR\x06groups\x12\x16\n" +
+	"\x06broken\x18\x06 \x03(\x06R\x06broken\x12*\n" +
+	"\tconcerned\x18\a \x01(\v2\f.ebb.v1.SpanR\tconcerned\x12 \n" +
+	"\vunconcerned\x18\b \x03(\fR\vunconcernedB'Z%github.com/ebbkv/ebb/internal/base/pbb\x06proto3"
 
 var (
 	file_fix_work_proto_rawDescOnce sync.Once
@@ -600,8 +668,9 @@ var file_fix_work_proto_goTypes = []any{
 	(*Write)(nil),        // 8: ebb.v1.Write
 	(*Draft)(nil),        // 9: ebb.v1.Draft
 	(*FixQuery)(nil),     // 10: ebb.v1.FixQuery
-	(*FixAccount)(nil),   // 11: ebb.v1.FixAccount
-	(*FixKey)(nil),       // 12: ebb.v1.FixKey
+	(*Stage)(nil),        // 11: ebb.v1.Stage
+	(*FixAccount)(nil),   // 12: ebb.v1.FixAccount
+	(*FixKey)(nil),       // 13: ebb.v1.FixKey
 }
 var file_fix_work_proto_depIdxs = []int32{
 	1,  // 0: ebb.v1.DraftContent.transactions:type_name -> ebb.v1.DraftTxn
@@ -611,15 +680,18 @@ var file_fix_work_proto_depIdxs = []int32{
 	7,  // 4: ebb.v1.PutDraft.spans:type_name -> ebb.v1.Span
 	9,  // 5: ebb.v1.StoredDraft.draft:type_name -> ebb.v1.Draft
 	10, // 6: ebb.v1.FixWork.query:type_name -> ebb.v1.FixQuery
-	7,  // 7: ebb.v1.FixWork.spans:type_name -> ebb.v1.Span
-	5,  // 8: ebb.v1.FixWork.groups:type_name -> ebb.v1.FixGroup
-	11, // 9: ebb.v1.FixResult.account:type_name -> ebb.v1.FixAccount
-	12, // 10: ebb.v1.FixResult.open:type_name -> ebb.v1.FixKey
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	11, // 7: ebb.v1.FixWork.stage:type_name -> ebb.v1.Stage
+	7,  // 8: ebb.v1.FixWork.spans:type_name -> ebb.v1.Span
+	5,  // 9: ebb.v1.FixWork.groups:type_name -> ebb.v1.FixGroup
+	12, // 10: ebb.v1.FixResult.account:type_name -> ebb.v1.FixAccount
+	13, // 11: ebb.v1.FixResult.open:type_name -> ebb.v1.FixKey
+	5,  // 12: ebb.v1.FixResult.groups:type_name -> ebb.v1.FixGroup
+	7,  // 13: ebb.v1.FixResult.concerned:type_name -> ebb.v1.Span
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_fix_work_proto_init() }
@@ -629,6 +701,7 @@ func file_fix_work_proto_init() {
 	}
 	file_data_proto_init()
 	file_fix_proto_init()
+	file_repair_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

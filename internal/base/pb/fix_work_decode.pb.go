@@ -76,10 +76,6 @@ func (m *StoredDraft) decode(data []byte, borrow bool) error {
 			m.Expires = int64(d.varint())
 		case 5:
 			m.User = d.string()
-		case 6:
-			for end := unpack(&d, wireVarint, &m.Jobs); d.before(end); {
-				m.Jobs = append(m.Jobs, d.varint())
-			}
 		case 8:
 			m.Begun = int64(d.varint())
 		default:
@@ -100,13 +96,19 @@ func (m *FixWork) decode(data []byte, borrow bool) error {
 		case 2:
 			m.At = int64(d.varint())
 		case 3:
-			m.User = d.string()
+			d.check(orNew(&m.Stage).decode(d.delimited(), borrow))
 		case 4:
-			m.Expires = int64(d.varint())
+			m.User = d.string()
 		case 5:
 			d.check(appendNew(&m.Spans).decode(d.delimited(), borrow))
 		case 6:
 			d.check(appendNew(&m.Groups).decode(d.delimited(), borrow))
+		case 7:
+			m.Since = int64(d.varint())
+		case 8:
+			m.Changed = append(m.Changed, d.bytes())
+		case 9:
+			m.Refresh = d.varint() != 0
 		default:
 			d.unknown(&m.unknownFields)
 		}
@@ -125,7 +127,9 @@ func (m *FixGroup) decode(data []byte, borrow bool) error {
 		case 2:
 			m.First = int64(d.varint())
 		case 3:
-			m.Keys = append(m.Keys, d.bytes())
+			m.Writes = d.bytes()
+		case 4:
+			m.Count = uint32(d.varint())
 		default:
 			d.unknown(&m.unknownFields)
 		}
@@ -147,6 +151,16 @@ func (m *FixResult) decode(data []byte, borrow bool) error {
 			m.Exceptions = d.bytes()
 		case 4:
 			m.Resume = d.bytes()
+		case 5:
+			d.check(appendNew(&m.Groups).decode(d.delimited(), borrow))
+		case 6:
+			for end := unpack(&d, wireFixed64, &m.Broken); d.before(end); {
+				m.Broken = append(m.Broken, d.fixed64())
+			}
+		case 7:
+			d.check(orNew(&m.Concerned).decode(d.delimited(), borrow))
+		case 8:
+			m.Unconcerned = append(m.Unconcerned, d.bytes())
 		default:
 			d.unknown(&m.unknownFields)
 		}

@@ -33,8 +33,6 @@ const (
 	Job_DONE      Job_Phase = 3
 	Job_CANCELLED Job_Phase = 4
 	Job_FAILED    Job_Phase = 5
-	// A fix is committing its transactions.
-	Job_WRITING Job_Phase = 6
 )
 
 // Enum value maps for Job_Phase.
@@ -46,7 +44,6 @@ var (
 		3: "DONE",
 		4: "CANCELLED",
 		5: "FAILED",
-		6: "WRITING",
 	}
 	Job_Phase_value = map[string]int32{
 		"ARMING":    0,
@@ -55,7 +52,6 @@ var (
 		"DONE":      3,
 		"CANCELLED": 4,
 		"FAILED":    5,
-		"WRITING":   6,
 	}
 )
 
@@ -133,6 +129,7 @@ type Job struct {
 	// How often it has been taken over. That tells apart two coordinators on one node.
 	Takeovers uint64 `protobuf:"varint,30,opt,name=takeovers,proto3" json:"takeovers,omitempty"`
 	// How many rounds of exceptions the undecided attempt has begun to tell the ranges. It came with cluster version 3.
+	// A fix's versions outlast an attempt, so it counts the rounds of them all.
 	Rounds uint64 `protobuf:"varint,45,opt,name=rounds,proto3" json:"rounds,omitempty"`
 	Seen   *Seen  `protobuf:"bytes,40,opt,name=seen,proto3" json:"seen,omitempty"`
 	// When the latest attempt began to fence, which is before any timestamp that it can commit at. It came with cluster version 3.
@@ -143,11 +140,9 @@ type Job struct {
 	NotCounters []*Span `protobuf:"bytes,150,rep,name=not_counters,json=notCounters,proto3" json:"not_counters,omitempty"`
 	// A rewind's is not stored: only its coordinator's node gives it, while the job arms.
 	Progress *Progress `protobuf:"bytes,340,opt,name=progress,proto3" json:"progress,omitempty"`
-	// Set if the job is a fix. It makes no marker, so at stays 0.
-	Fix        *Fix        `protobuf:"bytes,1100,opt,name=fix,proto3" json:"fix,omitempty"`
-	FixAccount *FixAccount `protobuf:"bytes,1101,opt,name=fix_account,json=fixAccount,proto3" json:"fix_account,omitempty"`
-	// A fix has been cancelled, and ends once none of its writes can still commit.
-	Cancelling    bool `protobuf:"varint,1102,opt,name=cancelling,proto3" json:"cancelling,omitempty"`
+	// Set if the job is a fix. The account is stored as it commits.
+	Fix           *Fix        `protobuf:"bytes,1100,opt,name=fix,proto3" json:"fix,omitempty"`
+	FixAccount    *FixAccount `protobuf:"bytes,1101,opt,name=fix_account,json=fixAccount,proto3" json:"fix_account,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -467,13 +462,6 @@ func (x *Job) GetFixAccount() *FixAccount {
 		return x.FixAccount
 	}
 	return nil
-}
-
-func (x *Job) GetCancelling() bool {
-	if x != nil {
-		return x.Cancelling
-	}
-	return false
 }
 
 // Seen bounds a plain rewind by a preview that was made at a timestamp. The rewind is refused if its spans have had more
@@ -1158,7 +1146,7 @@ const file_rewind_proto_rawDesc = "" +
 	"\n" +
 	"\frewind.proto\x12\x06ebb.v1\x1a\n" +
 	"data.proto\x1a\ffilter.proto\x1a\tfix.proto\x1a\frepair.proto\x1a\n" +
-	"rule.proto\x1a\x12transactions.proto\"\x8a\f\n" +
+	"rule.proto\x1a\x12transactions.proto\"\xdc\v\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\"\n" +
 	"\x05spans\x18\x02 \x03(\v2\f.ebb.v1.SpanR\x05spans\x12\x1d\n" +
@@ -1204,10 +1192,7 @@ const file_rewind_proto_rawDesc = "" +
 	"\bprogress\x18\xd4\x02 \x01(\v2\x10.ebb.v1.ProgressR\bprogress\x12\x1e\n" +
 	"\x03fix\x18\xcc\b \x01(\v2\v.ebb.v1.FixR\x03fix\x124\n" +
 	"\vfix_account\x18\xcd\b \x01(\v2\x12.ebb.v1.FixAccountR\n" +
-	"fixAccount\x12\x1f\n" +
-	"\n" +
-	"cancelling\x18\xce\b \x01(\bR\n" +
-	"cancelling\"a\n" +
+	"fixAccount\"T\n" +
 	"\x05Phase\x12\n" +
 	"\n" +
 	"\x06ARMING\x10\x00\x12\v\n" +
@@ -1216,8 +1201,7 @@ const file_rewind_proto_rawDesc = "" +
 	"\x04DONE\x10\x03\x12\r\n" +
 	"\tCANCELLED\x10\x04\x12\n" +
 	"\n" +
-	"\x06FAILED\x10\x05\x12\v\n" +
-	"\aWRITING\x10\x06B\x0f\n" +
+	"\x06FAILED\x10\x05B\x0f\n" +
 	"\r_max_discards\"7\n" +
 	"\x04Seen\x12\x0e\n" +
 	"\x02at\x18\x01 \x01(\x03R\x02at\x12\x1f\n" +

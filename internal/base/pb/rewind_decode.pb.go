@@ -91,8 +91,6 @@ func (m *Job) decode(data []byte, borrow bool) error {
 			d.check(orNew(&m.Fix).decode(d.delimited(), borrow))
 		case 1101:
 			d.check(orNew(&m.FixAccount).decode(d.delimited(), borrow))
-		case 1102:
-			m.Cancelling = d.varint() != 0
 		default:
 			d.unknown(&m.unknownFields)
 		}

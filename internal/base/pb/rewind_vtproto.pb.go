@@ -58,7 +58,6 @@ func (m *Job) CloneVT() *Job {
 	r.Progress = m.Progress.CloneVT()
 	r.Fix = m.Fix.CloneVT()
 	r.FixAccount = m.FixAccount.CloneVT()
-	r.Cancelling = m.Cancelling
 	if rhs := m.Spans; rhs != nil {
 		tmpContainer := make([]*Span, len(rhs))
 		for k, v := range rhs {
@@ -368,18 +367,6 @@ func (m *Job) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.Cancelling {
-		i--
-		if m.Cancelling {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x44
-		i--
-		dAtA[i] = 0xf0
 	}
 	if m.FixAccount != nil {
 		size, err := m.FixAccount.MarshalToSizedBufferVT(dAtA[:i])
@@ -1540,9 +1527,6 @@ func (m *Job) SizeVT() (n int) {
 	if m.FixAccount != nil {
 		l = m.FixAccount.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if m.Cancelling {
-		n += 3
 	}
 	n += len(m.unknownFields)
 	return n

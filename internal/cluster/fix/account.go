@@ -8,32 +8,21 @@ import (
 
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
-	"github.com/ebbkv/ebb/internal/base/rows"
 )
 
 // namedConflicts is how many an account names.
 const namedConflicts = 20
 
-// Tally gathers a fix's account and its progress. It is safe for concurrent use.
+// Tally follows a fix's progress. It is safe for concurrent use.
 type Tally struct {
 	// Notify, if set, is told of the progress. It must not block.
 	Notify func(*pb.Progress)
 
 	mu          sync.Mutex
-	account     pb.FixAccount
 	step        pb.Progress_Step
 	done, total uint64
 	// trouble is the latest error that the work has been repeated after, until something succeeds.
 	trouble error
-	// unanswered is the latest expiry of a request that may still be writing.
-	unanswered int64
-}
-
-// Account returns what has been counted so far.
-func (t *Tally) Account() *pb.FixAccount {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	return t.account.CloneVT()
 }
 
 // Trouble returns what holds the work up, or nil.
@@ -43,24 +32,10 @@ func (t *Tally) Trouble() error {
 	return t.trouble
 }
 
-// Unanswered returns the latest date of a try that may yet commit uncounted, or 0.
-func (t *Tally) Unanswered() int64 {
+func (t *Tally) noteTrouble(err error) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	return t.unanswered
-}
-
-func (t *Tally) add(a *pb.FixAccount) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	addAccount(&t.account, a)
-	t.trouble = nil
-}
-
-func (t *Tally) fail(err error, expires int64) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	t.trouble, t.unanswered = err, max(t.unanswered, expires)
+	t.trouble = err
 }
 
 func (t *Tally) begin(step pb.Progress_Step, total int) {
@@ -84,7 +59,6 @@ func addAccount(sum, a *pb.FixAccount) {
 	}
 	sum.Fixed, sum.Transactions, sum.Unchanged = sum.Fixed+a.Fixed, sum.Transactions+a.Transactions, sum.Unchanged+a.Unchanged
 	sum.Puts, sum.Deletes, sum.Adds = sum.Puts+a.Puts, sum.Deletes+a.Deletes, sum.Adds+a.Adds
-	sum.First, sum.Last = rows.Earlier(sum.First, a.First), max(sum.Last, a.Last)
 	for _, r := range a.Reasons {
 		countKept(sum, r.Reason, r.Count)
 	}
@@ -96,13 +70,24 @@ func addAccount(sum, a *pb.FixAccount) {
 	}
 }
 
+// negated returns an account that cancels another's counts when it is added.
+func negated(a *pb.FixAccount) *pb.FixAccount {
+	n := &pb.FixAccount{Fixed: -a.Fixed, Transactions: -a.Transactions, Unchanged: -a.Unchanged, Puts: -a.Puts, Deletes: -a.Deletes, Adds: -a.Adds}
+	for _, r := range a.Reasons {
+		countKept(n, r.Reason, -r.Count)
+	}
+	return n
+}
+
 func countKept(a *pb.FixAccount, reason pb.FixReason, n uint64) {
 	i, found := slices.BinarySearchFunc(a.Reasons, reason, func(r *pb.ReasonCount, reason pb.FixReason) int { return cmp.Compare(r.Reason, reason) })
 	if !found {
 		a.Reasons = slices.Insert(a.Reasons, i, &pb.ReasonCount{Reason: reason})
 	}
-	a.Reasons[i].Count += n
 	a.Kept += n
+	if a.Reasons[i].Count += n; a.Reasons[i].Count == 0 {
+		a.Reasons = slices.Delete(a.Reasons, i, i+1)
+	}
 }
 
 // keep counts some transactions that stay, and names a key of theirs.
@@ -124,19 +109,19 @@ func name(a *pb.FixAccount, key []byte, why *pb.FixConflict) {
 	}
 }
 
-// countWritten counts one of the fix's transactions. at is 0 in a preview.
-func countWritten(a *pb.FixAccount, fixed int, writes []*pb.Write, at int64) {
+// countFixed counts one of the fix's transactions, but not its writes.
+func countFixed(a *pb.FixAccount, fixed int) {
 	a.Fixed, a.Transactions = a.Fixed+uint64(fixed), a.Transactions+1
-	a.First, a.Last = rows.Earlier(a.First, at), max(a.Last, at)
-	for _, w := range writes {
-		switch w.Kind {
-		case pb.Write_ADD:
-			a.Adds++
-		case pb.Write_DELETE:
-			a.Deletes++
-		default:
-			a.Puts++
-		}
+}
+
+func countWrite(a *pb.FixAccount, kind pb.Write_Kind) {
+	switch kind {
+	case pb.Write_ADD:
+		a.Adds++
+	case pb.Write_DELETE:
+		a.Deletes++
+	default:
+		a.Puts++
 	}
 }
 

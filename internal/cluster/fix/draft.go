@@ -2,6 +2,7 @@ package fix
 
 import (
 	"bytes"
+	"encoding/binary"
 	"fmt"
 	"slices"
 
@@ -10,14 +11,14 @@ import (
 )
 
 // A draft's transactions were computed in order, each seeing the writes of those before. One commits only if the keys that it
-// read are as it saw them: unchanged since its snapshot or, if an earlier one wrote the key, since that one's commit.
+// read are unchanged since its snapshot, and if the earlier ones whose writes it read commit too.
 //
 //	                 key a              key b
 //	transaction 0    reads, puts                        a is unchanged since its snapshot
-//	transaction 1                       reads, puts     independent, so it runs beside the others
-//	transaction 2    reads              adds            a is unchanged since 0 committed, and b since 1 did
+//	transaction 1                       reads, puts     so is b
+//	transaction 2    reads              adds            0 and 1 commit
 //
-// A key that no transaction reads, puts or deletes is only added to. Adds commute, so it has no condition.
+// A key that no transaction reads, puts or deletes is only added to. Adds commute, so others may add to it too.
 
 // maxTouches bounds how often the draft's transactions name or scan the keys that it writes.
 const maxTouches = 4 << 20
@@ -31,13 +32,23 @@ type draft struct {
 	written []*draftKey
 	// runs divide the transactions into those that depend on each other. Each is in order.
 	runs [][]int
+	// points, in order, and scans are the spans of the transactions' snapshots.
+	points, scans []draftRead
+	byID          map[uint64]int
+}
+
+type draftRead struct {
+	*pb.Span
+	txn int
 }
 
 type draftTxn struct {
 	*pb.DraftTxn
-	// digest is of its contents, and repeats counts the earlier transactions that have the same.
-	digest  [keys.HashBytes]byte
-	repeats int
+	// id follows from its contents, and from how many earlier transactions have the same.
+	id uint64
+	// keys are those of its writes, and run is the index of its own.
+	keys []*draftKey
+	run  int
 	// snapshot has the keys that must be unchanged from since on, and follows has the others that must be unchanged.
 	// since is ReadAt, or that of a later transaction which read earlier and follows one of its writes.
 	since    int64
@@ -55,8 +66,8 @@ type draftKey struct {
 	key []byte
 	// writers are in order.
 	writers []draftWrite
-	// guarded says that some transaction depends on what the key holds.
-	guarded bool
+	// guarded says that some transaction depends on what the key holds, and added that some adds to it.
+	guarded, added bool
 }
 
 type draftWrite struct {
@@ -81,27 +92,29 @@ func newDraft(content *pb.DraftContent) (*draft, error) {
 	if len(content.Transactions) > maxDraftTxns {
 		return nil, pb.Errorf(pb.Code_LIMIT, "the draft has %d transactions; the limit is %d", len(content.Transactions), maxDraftTxns)
 	}
-	d, byKey := &draft{txns: make([]draftTxn, len(content.Transactions))}, map[string]*draftKey{}
-	seen := map[[keys.HashBytes]byte]int{}
+	d, byKey := &draft{txns: make([]draftTxn, len(content.Transactions)), byID: map[uint64]int{}}, map[string]*draftKey{}
+	repeats := map[uint64]uint64{}
 	for i, t := range content.Transactions {
 		if err := checkDraftTxn(t); err != nil {
 			return nil, pb.Errorf(pb.AsError(err).Code, "transaction %d of the draft: %v", i+1, err)
 		}
 		var named [][]byte
+		var written []*draftKey
 		for _, w := range t.Writes {
 			k := byKey[string(w.Key)]
 			if k == nil {
 				k = &draftKey{key: w.Key}
 				byKey[string(w.Key)], d.written = k, append(d.written, k)
 			}
+			written, k.added = append(written, k), k.added || w.Kind == pb.Write_ADD
 			if k.writers = append(k.writers, draftWrite{w, i}); w.Kind != pb.Write_ADD {
 				named = append(named, w.Key)
 			}
 		}
-		d.txns[i] = draftTxn{DraftTxn: t, since: t.ReadAt, snapshot: keys.Normalize(slices.Concat(keys.Points(append(named, t.ReadKeys...)), t.ReadSpans))}
-		digest := [keys.HashBytes]byte(keys.Digest(&pb.Txn{Conditions: []*pb.Condition{{At: t.ReadAt}}, Then: t.Writes, Reads: d.txns[i].snapshot}))
-		d.txns[i].digest, d.txns[i].repeats = digest, seen[digest]
-		seen[digest]++
+		d.txns[i] = draftTxn{DraftTxn: t, keys: written, since: t.ReadAt, snapshot: keys.Normalize(slices.Concat(keys.Points(append(named, t.ReadKeys...)), t.ReadSpans))}
+		digest := binary.BigEndian.Uint64(keys.Digest(&pb.Txn{Conditions: []*pb.Condition{{At: t.ReadAt}}, Then: t.Writes, Reads: d.txns[i].snapshot}))
+		d.txns[i].id, d.byID[digest+repeats[digest]] = digest+repeats[digest], i
+		repeats[digest]++
 	}
 	slices.SortFunc(d.written, func(a, b *draftKey) int { return bytes.Compare(a.key, b.key) })
 	if err := d.markGuarded(); err != nil {
@@ -181,13 +194,22 @@ func (d *draft) order() {
 			}
 		}
 		t.snapshot = keys.Subtract(t.snapshot, keys.Points(followed))
+		for _, span := range t.snapshot {
+			if keys.IsPoint(span) {
+				d.points = append(d.points, draftRead{span, i})
+			} else {
+				d.scans = append(d.scans, draftRead{span, i})
+			}
+		}
 	}
+	slices.SortStableFunc(d.points, func(a, b draftRead) int { return bytes.Compare(a.Start, b.Start) })
 	index := map[int]int{}
 	for i := range d.txns {
 		if _, known := index[root(i)]; !known {
 			index[root(i)], d.runs = len(d.runs), append(d.runs, nil)
 		}
-		d.runs[index[root(i)]] = append(d.runs[index[root(i)]], i)
+		d.txns[i].run = index[root(i)]
+		d.runs[d.txns[i].run] = append(d.runs[d.txns[i].run], i)
 	}
 }
 
@@ -210,8 +232,8 @@ func (d *draft) checkWithin(s Spec) error {
 	return nil
 }
 
-// obstacle returns why a transaction stays whatever the data is, given which of the earlier ones do.
-func (t *draftTxn) obstacle(leave, erased []*pb.Span, stays func(txn int) bool) *pb.FixConflict {
+// obstacle returns why a transaction stays whatever the data is.
+func (t *draftTxn) obstacle(leave, erased []*pb.Span) *pb.FixConflict {
 	for _, w := range t.Writes {
 		if keys.Has(erased, w.Key) {
 			return &pb.FixConflict{Reason: pb.FixReason_ERASED_KEY}
@@ -222,13 +244,15 @@ func (t *draftTxn) obstacle(leave, erased []*pb.Span, stays func(txn int) bool) 
 	if slices.ContainsFunc(t.ReadKeys, func(key []byte) bool { return keys.Has(erased, key) }) {
 		return &pb.FixConflict{Reason: pb.FixReason_ERASED_KEY}
 	}
+	return nil
+}
+
+// heldBy returns why a transaction stays for an earlier one's sake, if it does.
+func (t *draftTxn) heldBy(stays func(txn int) bool) *pb.FixConflict {
 	for _, earlier := range t.follows {
 		if stays(earlier.txn) {
 			return &pb.FixConflict{Reason: pb.FixReason_WITH_TRANSACTION, Key: earlier.key, Detail: fmt.Sprintf("it builds on transaction %d of the draft", earlier.txn+1)}
 		}
-	}
-	if len(t.snapshot)+len(t.follows) > keys.MaxTxnOps {
-		return &pb.FixConflict{Reason: pb.FixReason_TOO_LARGE}
 	}
 	return nil
 }

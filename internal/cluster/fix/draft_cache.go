@@ -13,7 +13,7 @@ import (
 
 const (
 	// draftMemory is about how many bytes a draft takes in memory, for each that it is stored in.
-	draftMemory = 6
+	draftMemory = 8
 	// cachedDraftLife is how long a node keeps a draft after its last use.
 	cachedDraftLife = 30 * time.Second
 )

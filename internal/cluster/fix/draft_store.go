@@ -20,16 +20,13 @@ import (
 const (
 	draftRecordPrefix = "fix/draft/"       // + the draft's name: a pb.StoredDraft
 	draftPiecePrefix  = "fix/draft-piece/" // + the draft's name + index: StoredDraft.begun, in pieceHead bytes, and some of the draft's
-	// + the draft's name + a job: the pb.FixReason of each transaction, in a byte
-	draftOutcomePrefix = "fix/draft-outcome/"
-	pieceHead          = 8
+	pieceHead         = 8
 	// draftLife is how long a draft is kept after it was last sent or started. That outlasts a saved preview of it.
 	draftLife = 25 * time.Hour
 	// Past these, a user's oldest drafts make room. Nobody's are dropped for another's.
 	maxDrafts      = 100
 	maxDraftsBytes = 2 * keys.MaxDraftBytes
 	maxDraftPieces = 256
-	maxDraftJobs   = 32
 )
 
 var errDraftGone = pb.Errorf(pb.Code_NOT_FOUND, "the cluster does not have the fix's draft: it keeps one for a day, or until a later erasure is purged; send it again")
@@ -100,10 +97,7 @@ func UseDraft(tx *meta.Tx, f *pb.Fix) error {
 		return err
 	} else if stored.Bytes != f.GetDraft().Bytes {
 		return errDraftGone
-	} else if len(stored.Jobs) == maxDraftJobs {
-		return pb.Errorf(pb.Code_LIMIT, "the draft has been applied %d times", maxDraftJobs)
 	}
-	stored.Jobs = append(stored.Jobs, f.Job)
 	renewDraft(tx, stored)
 	return nil
 }
@@ -127,10 +121,7 @@ func dropDrafts(tx *meta.Tx, doomed func(*pb.StoredDraft) bool) error {
 			for piece := range stored.Pieces {
 				tx.Delete(keyOfPiece(stored.Draft, piece))
 			}
-			for _, job := range stored.Jobs {
-				tx.Delete(keyOfOutcome(stored.Draft, job))
-			}
-			deletes += 1 + stored.Pieces + uint32(len(stored.Jobs))
+			deletes += 1 + stored.Pieces
 		}
 	}
 	return err
@@ -153,28 +144,4 @@ func loadDraft(ctx context.Context, db *meta.DB, d *pb.Draft) (*pb.DraftContent,
 		return nil, pb.Errorf(pb.Code_INVALID, "the stored draft is malformed, or does not have its digest")
 	}
 	return content, nil
-}
-
-func keyOfOutcome(d *pb.Draft, job uint64) string {
-	return fmt.Sprintf("%s%s/%d", draftOutcomePrefix, nameOfDraft(d), job)
-}
-
-// storeOutcome records which of a draft's transactions a job has left out, for as long as the draft is kept.
-func storeOutcome(ctx context.Context, db *meta.DB, f *pb.Fix, reasons []byte) error {
-	return db.Update(ctx, func(tx *meta.Tx) error {
-		stored, err := getDraft(tx, f.GetDraft())
-		if err == nil && slices.Contains(stored.Jobs, f.Job) {
-			tx.Put(keyOfOutcome(f.GetDraft(), f.Job), reasons)
-		}
-		return err
-	})
-}
-
-func loadOutcome(ctx context.Context, db *meta.DB, f *pb.Fix) ([]byte, error) {
-	e, err := db.Get(ctx, keyOfOutcome(f.GetDraft(), f.Job))
-	if err == nil && e.At == 0 {
-		err = pb.Errorf(pb.Code_NOT_FOUND, "fix %d has not got through its draft, so it has no list of what it left out: "+
-			"apply the same draft again to finish it, which repeats nothing", f.Job)
-	}
-	return e.Value, err
 }

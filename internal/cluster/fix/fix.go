@@ -1,24 +1,21 @@
-// Package fix plans and commits fixes: corrections that are written as new history, by ordinary transactions.
+// Package fix plans fixes, and stages their writes: corrections that commit as new history, all at one timestamp.
 //
-// A revert, or a fix that sets fields, runs where the data is:
+// A plan follows from the question and from history as of one timestamp. For a revert, or a fix that sets fields, it is made where the data is:
 //
 //	coordinator                 the node that leads a range                         the range
 //	deal each range's keys ---> read a page --------------------------------------> each key's chosen writes,
 //	                            solve the transactions that lie within it           and the value without them
-//	                            commit those that go, in batches -----------------> unless a key has changed
+//	                            stage those that go ------------------------------> log them, for no read to see
 //	solve the others <--------- the other keys, without values
-//	deal their groups --------> read, solve and commit each group
+//	deal their groups --------> read and stage each group's puts
+//	stage the adds
 //
-// A preview does the same as of one timestamp, and commits nothing. So a plan is never stored: it follows from the
-// question and from history. A commit plans from the present values, and plans a group again if one of its keys changes
-// before it is written.
-//
-// Every group puts or deletes some key, and that version has the fix's tag. It shows that the group is done, so any
-// part of the work may be repeated by any node, and a coordinator that takes over simply starts again.
+// A preview does the same, and stages nothing. A fix then follows the traffic, in rounds (staging.go). Each lists the keys that have
+// changed, and stages again what they concern. The last is inside the fence, so what commits is the plan as of just before.
 //
 // A draft is transactions that somebody else has planned. See draft.go.
 //
-// The job that a fix runs as belongs to package rewind. journal/fixes-on-the-nodes.md has the designs that lost.
+// The job, with its fence and its decision, belongs to package rewind. journal/drafts.md has the designs that lost.
 package fix
 
 import (
@@ -40,6 +37,8 @@ type Env struct {
 	Meta    *meta.DB
 	// Erased returns the erased keys that the node has heard of.
 	Erased func() []*pb.Span
+	// Policy returns the latest that the node has heard, or nil.
+	Policy func() *pb.Policy
 	// Memory is what the node's plans may take. Charge adds to what they have taken, and reports whether that fits.
 	Memory int64
 	Charge func(bytes int64) (fits bool)
@@ -53,7 +52,7 @@ type Env struct {
 
 // Limits size the pieces of the work.
 type Limits struct {
-	// BatchWrites and BatchBytes bound a transaction of unrelated writes.
+	// BatchWrites and BatchBytes bound a staged piece.
 	BatchWrites, BatchBytes int
 	// CarriedKeys is the most open keys that a node keeps for its next page, and DealtKeys is about the most that one request for groups has.
 	CarriedKeys, DealtKeys int
@@ -98,23 +97,6 @@ func (s Spec) ByKey() bool {
 // needsWhole reports whether a transaction stays unless the fix sees all its writes. One that names fields takes only a part in any case.
 func (s Spec) needsWhole() bool { return !s.ByKey() && len(s.Fix.GetRevert().GetFields()) == 0 }
 
-// Writer is what committing a fix needs from its job.
-type Writer struct {
-	User string
-	// Expires returns the latest date for a try that is sent on the job's behalf.
-	Expires func() int64
-	// Stop ends when no more is to be begun. What is under way is still waited for, and counted.
-	Stop context.Context
-}
-
-// Commit runs a fix. If it returns nil, every transaction has been committed or counted as one that stays. Otherwise it may be called again.
-func (e *Env) Commit(ctx context.Context, s Spec, w Writer, t *Tally) error {
-	if s.Fix.GetDraft() != nil {
-		return e.commitDraft(ctx, s, w, t)
-	}
-	return (&pass{Env: e, Spec: s, writer: w, tally: t, stop: w.Stop}).run(ctx)
-}
-
 // page reads the first page of some spans, which may be in any ranges. It changes p.
 func (e *Env) page(ctx context.Context, p *pb.Page) (*pb.PageResult, error) {
 	for spans := p.Spans; ; {
@@ -137,7 +119,7 @@ func (e *Env) page(ctx context.Context, p *pb.Page) (*pb.PageResult, error) {
 		if page == nil {
 			return nil, pb.Errorf(pb.Code_INTERNAL, "a range answered without a page")
 		}
-		if !page.More && len(bounds.End) > 0 && len(keys.Clip(spans, &pb.Span{Start: bounds.End})) > 0 {
+		if page.Erased = resp.Erased; !page.More && len(bounds.End) > 0 && len(keys.Clip(spans, &pb.Span{Start: bounds.End})) > 0 {
 			page.More, page.Resume = true, bounds.End
 		}
 		return page, nil

@@ -11,7 +11,6 @@ import (
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/sched"
-	"github.com/ebbkv/ebb/internal/base/text"
 )
 
 const (
@@ -25,93 +24,97 @@ const (
 	previewPatience = 15 * time.Second
 )
 
-// pass is a coordinator's one run through a revert, or a fix that sets fields.
+// pass is a coordinator's reading of a fix as of one timestamp, which it deals out among the nodes.
 type pass struct {
 	*Env
 	Spec
-	// at is a preview's timestamp. Otherwise there is a writer.
-	at     int64
-	writer Writer
-	tally  *Tally
-	stop   context.Context
+	at    int64
+	tally *Tally
+	// staging is nil for a preview. Otherwise stage has what the pieces of the present round have in common.
+	staging *Staging
+	stage   *pb.Stage
+	// since is the timestamp of the pass before, or 0. fenced says that traffic is waiting.
+	since  int64
+	fenced bool
 
+	// mu is held while a result is taken.
 	mu sync.Mutex
-	// across has the keys that no part could solve, which take held bytes.
-	across     solver
-	held       int64
-	exceptions keys.TransactionSet
 }
 
 // task is a request, and the key by whose leader it is best served.
 type task struct {
 	key  []byte
 	work *pb.FixWork
+	// concerned encloses those of its results so far.
+	concerned *pb.Span
 }
 
-func (p *pass) run(ctx context.Context) error {
-	p.across.account = new(pb.FixAccount)
-	defer func() { p.Charge(-p.held) }()
-	tasks, err := p.divide(ctx, p.Spans, p.query())
-	if err != nil {
-		return err
-	}
-	if err := p.deal(ctx, pb.Progress_FIXING, tasks); err != nil {
-		return err
-	}
-	if p.needsWhole() && len(p.across.keys) > 0 && len(p.Leave) > 0 {
-		tally := p.query()
-		tally.Tally = true
-		if tasks, err = p.divide(ctx, p.Leave, tally); err == nil {
-			err = p.deal(ctx, pb.Progress_COUNTING, tasks)
-		}
-		if err != nil {
-			return err
-		}
-	}
-	p.across.solve(p.needsWhole())
-	groups := p.across.settle(p.Limits, p.at != 0)
-	p.exceptions = append(p.exceptions, p.across.exceptions...)
-	p.tally.add(p.across.account)
-	return p.deal(ctx, pb.Progress_FIXING_ACROSS, p.tasksOf(groups))
+func (p *pass) query() *pb.FixQuery {
+	q := p.Spec.query()
+	q.Fenced = p.fenced
+	return q
 }
 
-// divide returns a task for each range's part of some spans.
-func (p *pass) divide(ctx context.Context, spans []*pb.Span, q *pb.FixQuery) (tasks []task, err error) {
+func (p *pass) newStager() *stager { return p.Env.newStager(p.stage, p.staging.user) }
+
+// eachRange calls f with each range's part of some spans, one at a time.
+func (p *pass) eachRange(ctx context.Context, spans []*pb.Span, f func(part []*pb.Span)) error {
+	if len(spans) == 0 {
+		return nil
+	}
 	ctx, cancel := p.Runtime.WithTimeout(ctx, WorkTimeout)
 	defer cancel()
-	err = p.Router.Each(ctx, spans, 1, func(_ context.Context, _ *pb.Range, part []*pb.Span) error {
-		tasks = append(tasks, task{part[0].Start, &pb.FixWork{Query: q, Spans: part}})
+	return p.Router.Each(ctx, spans, 1, func(_ context.Context, _ *pb.Range, part []*pb.Span) error {
+		f(part)
 		return nil
+	})
+}
+
+// divide returns the tasks for each range's part of some spans.
+func (p *pass) divide(ctx context.Context, spans []*pb.Span, q *pb.FixQuery) (tasks []*task, err error) {
+	err = p.eachRange(ctx, spans, func(part []*pb.Span) {
+		for some := range slices.Chunk(part, p.Limits.DealtKeys) {
+			tasks = append(tasks, &task{key: some[0].Start, work: &pb.FixWork{Query: q, Spans: some}})
+		}
 	})
 	return tasks, err
 }
 
 // tasksOf puts together the groups whose documents are near each other.
-func (p *pass) tasksOf(groups []*group) (tasks []task) {
-	slices.SortFunc(groups, func(a, b *group) int { return bytes.Compare(a.lead(), b.lead()) })
+func (p *pass) tasksOf(groups []*pb.FixGroup, refresh bool) (tasks []*task) {
+	type led struct {
+		*pb.FixGroup
+		lead []byte
+	}
+	all := make([]led, len(groups))
+	for i, g := range groups {
+		all[i] = led{g, leadOf(g)}
+	}
+	slices.SortFunc(all, func(a, b led) int { return bytes.Compare(a.lead, b.lead) })
 	size, bytesRead := 0, 0
 	var bounds *pb.Span
-	for i, g := range groups {
-		if key := g.lead(); bounds == nil || !keys.Contains(bounds, key) || size >= p.Limits.DealtKeys || bytesRead >= workBytes/4 {
-			bounds, size, bytesRead = cmp.Or(p.Router.Directory().Bounds(key), keys.All()), 0, 0
-			tasks = append(tasks, task{key, &pb.FixWork{Query: p.query()}})
+	for _, g := range all {
+		if bounds == nil || !keys.Contains(bounds, g.lead) || size >= p.Limits.DealtKeys || bytesRead >= workBytes/4 {
+			bounds, size, bytesRead = cmp.Or(p.Router.Directory().Bounds(g.lead), keys.All()), 0, 0
+			tasks = append(tasks, &task{key: g.lead, work: &pb.FixWork{Query: p.query(), Refresh: refresh}})
 		}
-		for _, k := range g.keys {
-			size, bytesRead = size+1, bytesRead+int(k.Size)
+		for w := range writesOf(g.FixGroup) {
+			size, bytesRead = size+1, bytesRead+w.size
 		}
 		work := tasks[len(tasks)-1].work
-		work.Groups, groups[i] = append(work.Groups, g.wire()), nil
+		work.Groups = append(work.Groups, g.FixGroup)
 	}
 	return tasks
 }
 
-// deal runs some tasks. Each node has a queue of its own, so a slow one holds up no other.
-func (p *pass) deal(ctx context.Context, step pb.Progress_Step, tasks []task) error {
+// deal runs some tasks, and gives take their results, one at a time. Each node has a queue of its own, so a slow one holds up no other.
+func (p *pass) deal(ctx context.Context, step pb.Progress_Step, tasks []*task, take func(*pb.FixWork, *pb.FixResult) error) error {
 	if len(tasks) == 0 {
 		return nil
+	} else if p.since == 0 {
+		p.tally.begin(step, len(tasks))
 	}
-	p.tally.begin(step, len(tasks))
-	var queues [][]task
+	var queues [][]*task
 	index := map[uint32]int{}
 	for _, t := range tasks {
 		node := p.nodeFor(t.key, 0)
@@ -120,16 +123,16 @@ func (p *pass) deal(ctx context.Context, step pb.Progress_Step, tasks []task) er
 		}
 		queues[index[node]] = append(queues[index[node]], t)
 	}
-	stop, stopAll := p.Runtime.WithCancel(p.stop)
-	defer stopAll()
+	ctx, stop := p.Runtime.WithCancel(ctx)
+	defer stop()
 	var failure error
 	sched.Parallel(p.Runtime, len(queues), len(queues), func(q int) {
-		err := each(p.Runtime, len(queues[q]), workPerNode, func(i int) error { return p.finish(ctx, stop, queues[q][i]) })
+		err := each(p.Runtime, len(queues[q]), workPerNode, func(i int) error { return p.finish(ctx, queues[q][i], take) })
 		p.mu.Lock()
 		defer p.mu.Unlock()
 		if failure == nil && err != nil {
 			failure = err
-			stopAll()
+			stop()
 		}
 	})
 	return failure
@@ -150,49 +153,55 @@ func (p *pass) nodeFor(key []byte, failures int) uint32 {
 	return p.Router.Self()
 }
 
-// IsFinal reports whether the same work would always meet an error.
-func IsFinal(err error) bool {
-	return err != nil && slices.Contains([]pb.Code{pb.Code_TOO_OLD, pb.Code_INVALID, pb.Code_LIMIT, pb.Code_REFUSED, pb.Code_NOT_FOUND}, pb.AsError(err).GetCode())
+// isFinal reports whether the same work would always meet an error.
+func isFinal(err error) bool {
+	return slices.Contains([]pb.Code{pb.Code_TOO_OLD, pb.Code_INVALID, pb.Code_LIMIT, pb.Code_REFUSED, pb.Code_NOT_FOUND, pb.Code_ERASED}, pb.AsError(err).GetCode())
 }
 
-func pause(rt sched.Runtime, failures int) time.Duration {
-	return sched.Jitter(rt, min(firstPause<<min(failures, 16), longestPause))
+// persist repeats something until it succeeds, or is sure not to.
+func (p *pass) persist(ctx context.Context, try func(ctx context.Context, failures int) error) error {
+	for failures, began := 0, p.Runtime.Mono(); ; failures++ {
+		bounded, cancel := p.Runtime.WithTimeout(ctx, WorkTimeout)
+		err := try(bounded, failures)
+		cancel()
+		if p.tally.noteTrouble(err); err == nil || isFinal(err) {
+			return err
+		} else if p.staging == nil && p.Runtime.Mono()-began > previewPatience ||
+			!sched.Sleep(ctx, p.Runtime, sched.Jitter(p.Runtime, min(firstPause<<min(failures, 16), longestPause))) {
+			return pb.Errorf(pb.Code_UNAVAILABLE, "%v", err)
+		}
+	}
 }
 
 // finish repeats a task's request until all of it is done.
-func (p *pass) finish(ctx, stop context.Context, t task) error {
-	failures, lastAnswer := 0, p.Runtime.Mono()
-	for stop.Err() == nil {
-		work := &pb.FixWork{Query: t.work.Query, Spans: t.work.Spans, Groups: t.work.Groups, At: p.at, User: p.writer.User}
-		if p.at == 0 {
-			work.Expires = p.writer.Expires()
+func (p *pass) finish(ctx context.Context, t *task, take func(*pb.FixWork, *pb.FixResult) error) error {
+	for spans := t.work.Spans; ; t.key = spans[0].Start {
+		work := &pb.FixWork{Query: t.work.Query, Spans: spans, Groups: t.work.Groups, Changed: t.work.Changed, Refresh: t.work.Refresh, At: p.at, Since: p.since}
+		if p.staging != nil && !work.Query.Tally {
+			work.Stage, work.User = p.stage, p.staging.user
 		}
-		result, err := p.ask(ctx, p.nodeFor(t.key, failures), work)
-		if err != nil {
-			if p.tally.fail(err, work.Expires); IsFinal(err) {
-				return err
-			} else if p.at != 0 && p.Runtime.Mono()-lastAnswer > previewPatience {
-				return pb.Errorf(pb.Code_UNAVAILABLE, "%v", err)
-			}
-			sched.Sleep(stop, p.Runtime, pause(p.Runtime, failures))
-			failures++
-			continue
-		}
-		if err := p.take(result); err != nil {
+		var result *pb.FixResult
+		err := p.persist(ctx, func(ctx context.Context, failures int) (err error) {
+			result, err = p.ask(ctx, p.nodeFor(t.key, failures), work)
 			return err
+		})
+		if err == nil {
+			p.mu.Lock()
+			t.concerned, err = hullOf(t.concerned, result.Concerned), take(work, result)
+			p.mu.Unlock()
 		}
-		if t.work.Spans = keys.Clip(t.work.Spans, &pb.Span{Start: result.Resume}); len(result.Resume) == 0 || len(t.work.Spans) == 0 {
-			p.tally.advance(1)
+		if err != nil {
+			return err
+		} else if spans = keys.Clip(spans, &pb.Span{Start: result.Resume}); len(result.Resume) == 0 || len(spans) == 0 {
+			if p.since == 0 {
+				p.tally.advance(1)
+			}
 			return nil
 		}
-		t.key, failures, lastAnswer = t.work.Spans[0].Start, 0, p.Runtime.Mono()
 	}
-	return stop.Err()
 }
 
 func (p *pass) ask(ctx context.Context, node uint32, work *pb.FixWork) (*pb.FixResult, error) {
-	ctx, cancel := p.Runtime.WithTimeout(ctx, WorkTimeout)
-	defer cancel()
 	if node == p.Router.Self() {
 		return p.Work(ctx, work)
 	}
@@ -203,23 +212,21 @@ func (p *pass) ask(ctx context.Context, node uint32, work *pb.FixWork) (*pb.FixR
 	return resp.GetFixResult(), err
 }
 
-func (p *pass) take(result *pb.FixResult) error {
-	p.tally.add(result.Account)
-	p.mu.Lock()
-	p.exceptions = append(p.exceptions, result.Exceptions...)
-	grown := int64(2 * len(result.Exceptions))
-	for _, k := range result.Open {
-		grown += p.across.add(keyRead{FixKey: k})
+// each calls f(0) to f(n-1) on some tasks, and starts no more once one has failed.
+func each(rt sched.Runtime, n, width int, f func(i int) error) (first error) {
+	var mu sync.Mutex
+	failure := func(err error) error {
+		mu.Lock()
+		defer mu.Unlock()
+		if first == nil {
+			first = err
+		}
+		return first
 	}
-	p.held += grown
-	held := p.held
-	p.mu.Unlock()
-	switch fits := p.Charge(grown); {
-	case held > p.Memory:
-		return pb.Errorf(pb.Code_LIMIT, "the fix concerns more transactions across ranges than fit in the %s that a node has for plans: "+
-			"take it in parts by time, the latest first, or name the fields, or give the nodes more memory", text.Bytes(uint64(p.Memory)))
-	case !fits && grown > 0:
-		return errNoMemory(p.Memory)
-	}
-	return nil
+	sched.Parallel(rt, n, width, func(i int) {
+		if failure(nil) == nil {
+			_ = failure(f(i))
+		}
+	})
+	return first
 }

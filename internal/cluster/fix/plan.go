@@ -22,15 +22,16 @@ type Plan struct {
 
 // Preview works out a fix as of a timestamp.
 func (e *Env) Preview(ctx context.Context, s Spec, at int64, t *Tally) (_ *Plan, err error) {
-	plan := &Plan{env: e, spec: s, at: at}
+	plan, p := &Plan{env: e, spec: s, at: at}, &pass{Env: e, Spec: s, at: at, tally: t}
 	if s.Fix.GetDraft() != nil {
-		err = plan.previewDraft(ctx, t)
-	} else {
-		p := &pass{Env: e, Spec: s, at: at, tally: t, stop: ctx}
-		err = p.run(ctx)
-		plan.Exceptions = sorted(p.exceptions)
+		return plan, plan.previewDraft(ctx, p)
 	}
-	plan.Account = t.Account()
+	l := &ledger{Env: e}
+	defer l.close()
+	if _, err = l.begin(ctx, p); pb.Is(err, pb.Code_ERASED) {
+		err = pb.Errorf(pb.Code_UNAVAILABLE, "%v", err)
+	}
+	plan.Account, plan.Exceptions = l.account(), sorted(l.exceptions)
 	return plan, err
 }
 

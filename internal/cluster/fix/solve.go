@@ -7,30 +7,8 @@ import (
 
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
-	"github.com/ebbkv/ebb/internal/base/rows"
 	"github.com/ebbkv/ebb/internal/storage/revert"
 )
-
-// keyRead is a key as of a timestamp.
-type keyRead struct {
-	*pb.FixKey
-	asOf int64
-}
-
-// group is one transaction of a fix: the chosen transactions that go together, and their keys.
-type group struct {
-	members []*pb.FixClaim // one claim of each
-	keys    []groupKey     // in order
-	// stale says that some key's value was worked out as if a transaction went that stays.
-	stale bool
-}
-
-type groupKey struct {
-	keyRead
-	// Unless the key is put or deleted, the group takes amount from it.
-	put    bool
-	amount int64
-}
 
 // solver follows the rule across the transactions of some keys. It does no I/O.
 type solver struct {
@@ -38,9 +16,11 @@ type solver struct {
 	// exceptions has the transactions that stay although some write of theirs is free, in no order.
 	exceptions keys.TransactionSet
 	groups     []*group
+	// again says that the keys are those of groups that have been solved before.
+	again bool
 
 	// keys have the claims that matter, of transactions that do not stand alone.
-	keys []keyRead
+	keys []*pb.FixKey
 	txns map[uint64]*txnState
 }
 
@@ -61,9 +41,7 @@ const keyBytes, claimBytes, txnBytes = 320, 128, 256
 func concerns(c *pb.FixClaim) bool { return c.State == pb.FixClaim_FREE || c.State == pb.FixClaim_HELD }
 
 // add takes a key, and returns how many more bytes the solver holds.
-func (s *solver) add(k keyRead) (grown int64) {
-	// If a rewind has come since the fix wrote the key, its group may no longer seem to go.
-	s.account.First, s.account.Last = rows.Earlier(s.account.First, k.Done), max(s.account.Last, k.Done)
+func (s *solver) add(k *pb.FixKey) (grown int64) {
 	if c := k.Claims[0]; len(k.Claims) == 1 && c.Count == 1 {
 		s.addAlone(k, c)
 		return 0
@@ -104,21 +82,21 @@ func compareBools(a, b bool) int {
 }
 
 // addAlone decides the usual key, whose one chosen write is all of its transaction.
-func (s *solver) addAlone(k keyRead, c *pb.FixClaim) {
+func (s *solver) addAlone(k *pb.FixKey, c *pb.FixClaim) {
 	if c.Why != nil {
 		keep(s.account, k.Key, c.Why, 1)
 	} else if c.State == pb.FixClaim_FREE {
 		room := &struct {
 			group
 			key [1]groupKey
-		}{key: [1]groupKey{{keyRead: k, put: true}}}
+		}{key: [1]groupKey{{FixKey: k, put: true, claims: 1}}}
 		room.members, room.keys = k.Claims, room.key[:]
 		s.groups = append(s.groups, &room.group)
 	}
 }
 
 // split divides the keys of a part into those that can be solved by themselves, and those that lead to a transaction with writes elsewhere.
-func split(part []keyRead) (closed, open []keyRead) {
+func split(part []*pb.FixKey) (closed, open []*pb.FixKey) {
 	type counted struct {
 		seen, count uint32
 		keys        []int
@@ -173,7 +151,7 @@ func (s *solver) solve(needsWhole bool) {
 	if len(s.keys) == 0 {
 		return
 	}
-	slices.SortFunc(s.keys, func(a, b keyRead) int { return bytes.Compare(a.Key, b.Key) })
+	slices.SortFunc(s.keys, func(a, b *pb.FixKey) int { return bytes.Compare(a.Key, b.Key) })
 	var graph revert.Graph
 	var claims []revert.Claim
 	var links []revert.Link
@@ -183,7 +161,7 @@ func (s *solver) solve(needsWhole bool) {
 			if t := s.txns[c.Transaction]; concerns(c) {
 				t.noteIfPartial(needsWhole)
 				claims = append(claims, revert.Claim{Txn: c.Transaction, Put: !c.Add, Held: t.why != nil})
-			} else if c.State == pb.FixClaim_SKIPPED {
+			} else if c.State == pb.FixClaim_SKIPPED && !s.again {
 				keep(s.account, k.Key, c.Why, 1)
 			}
 		}
@@ -241,119 +219,23 @@ func (s *solver) stay(t *txnState, onlyAdds bool) {
 	}
 }
 
-// take adds a claim that goes. The keys must come in order.
-func (g *group) take(k keyRead, c *pb.FixClaim, isNewMember, stale bool) {
-	if isNewMember {
-		g.members = append(g.members, c)
-	}
-	if n := len(g.keys); n == 0 || g.keys[n-1].FixKey != k.FixKey {
-		g.keys = append(g.keys, groupKey{keyRead: k})
-	}
-	last := &g.keys[len(g.keys)-1]
-	last.put, last.amount = last.put || !c.Add, last.amount+c.Amount
-	g.stale = g.stale || stale && last.put
-}
-
-// done returns the timestamp at which the fix has committed the group, or 0.
-func (g *group) done() (at int64) {
-	for _, k := range g.keys {
-		if k.put {
-			at = max(at, k.Done)
-		}
-	}
-	return at
-}
-
-// tooLarge reports whether the group does not fit in one transaction.
-func (g *group) tooLarge(limits Limits) bool {
-	size := 0
-	for _, k := range g.keys {
-		size += 3*len(k.Key) + 1 + int(k.Size) // its condition has the key twice
-	}
-	return len(g.keys) > limits.GroupWrites || size > keys.MaxTxnBytes
-}
-
-// lead returns the first key that the group puts or deletes.
-func (g *group) lead() []byte {
-	return g.keys[slices.IndexFunc(g.keys, func(k groupKey) bool { return k.put })].Key
-}
-
-// appendTo adds the group's writes to a transaction, each with the condition that nothing which the plan did not see has happened to its key.
-func (g *group) appendTo(t *pb.Txn) {
-	for _, k := range g.keys {
-		w, c := &pb.Write{Key: k.Key, Value: k.Value}, &pb.Condition{Target: pb.Condition_WRITTEN_AT, Key: k.Key, At: k.At}
+// settle counts the groups, and returns those that go. It leaves out of the count those that are stale, since they must be read again.
+func (s *solver) settle(limits Limits) (going, stale []*group) {
+	going = slices.DeleteFunc(s.groups, func(g *group) bool {
 		switch {
-		case !k.put: // even if the amounts cancel out, so that the record shows that adds were reversed
-			w.Kind, w.Value, w.Amount = pb.Write_ADD, nil, -k.amount
-			c.Target, c.End, c.At, c.ButForAdds = pb.Condition_UNCHANGED_SINCE, keys.Point(k.Key).End, k.asOf, true
-		case !k.Exists:
-			w.Kind, w.Value = pb.Write_DELETE, nil
-		}
-		if k.put && k.At == 0 { // it must still be absent, and no span delete may have passed over it
-			t.Conditions = append(t.Conditions, &pb.Condition{Target: pb.Condition_UNCHANGED_SINCE, Key: k.Key, End: keys.Point(k.Key).End, At: k.asOf, ButForAdds: true})
-		}
-		t.Conditions, t.Then = append(t.Conditions, c), append(t.Then, w)
-	}
-}
-
-// count counts the group as written.
-func (g *group) count(a *pb.FixAccount, at int64) {
-	var room [4]*pb.Write
-	writes := room[:0]
-	for _, k := range g.keys {
-		switch {
-		case k.put && k.Exists:
-			writes = append(writes, aPut)
-		case k.put:
-			writes = append(writes, aDelete)
-		default:
-			writes = append(writes, anAdd)
-		}
-		if k.put {
-			for _, w := range k.LaterWriters {
-				a.LaterWriters = pb.AddLaterWriter(a.LaterWriters, w)
-			}
-		}
-	}
-	countWritten(a, len(g.members), writes, at)
-}
-
-var aPut, aDelete, anAdd = &pb.Write{Kind: pb.Write_PUT}, &pb.Write{Kind: pb.Write_DELETE}, &pb.Write{Kind: pb.Write_ADD}
-
-// wire returns what another reading of the group needs.
-func (g *group) wire() *pb.FixGroup {
-	wire := &pb.FixGroup{First: g.members[0].At}
-	var ids keys.TransactionSet
-	for _, c := range g.members {
-		ids, wire.First = ids.Append(c.Transaction, c.At), min(wire.First, c.At)
-	}
-	for _, k := range g.keys {
-		wire.Keys = append(wire.Keys, k.Key)
-	}
-	wire.Transactions = sorted(ids)
-	return wire
-}
-
-// settle counts the groups that need neither a commit nor another reading, and returns the others.
-func (s *solver) settle(limits Limits, isPreview bool) []*group {
-	groups := slices.DeleteFunc(s.groups, func(g *group) bool {
-		switch done := g.done(); {
 		case g.stale:
-			return false
-		case done != 0:
-			g.count(s.account, done)
+			stale = append(stale, g)
 		case g.tooLarge(limits):
 			keep(s.account, g.lead(), &pb.FixConflict{Reason: pb.FixReason_TOO_LARGE}, len(g.members))
 			for _, c := range g.members {
 				s.exceptions = s.exceptions.Append(c.Transaction, c.At)
 			}
-		case isPreview:
-			g.count(s.account, 0)
 		default:
+			g.count(s.account)
 			return false
 		}
 		return true
 	})
 	s.groups = nil
-	return groups
+	return going, stale
 }

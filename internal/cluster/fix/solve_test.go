@@ -11,15 +11,15 @@ import (
 )
 
 // keyWith returns a key with a free put by each of some transactions, which have so many writes each.
-func keyWith(name string, count uint32, txns ...uint64) keyRead {
+func keyWith(name string, count uint32, txns ...uint64) *pb.FixKey {
 	k := &pb.FixKey{Key: []byte(name), Exists: true, Size: 100}
 	for _, txn := range txns {
 		k.Claims = append(k.Claims, &pb.FixClaim{Transaction: txn, At: int64(txn), Count: count})
 	}
-	return keyRead{FixKey: k}
+	return k
 }
 
-func namesOf(read []keyRead) string {
+func namesOf(read []*pb.FixKey) string {
 	var names []string
 	for _, k := range read {
 		names = append(names, string(k.Key))
@@ -28,24 +28,24 @@ func namesOf(read []keyRead) string {
 }
 
 func TestOpenKeysAreAllThatLeadOutOfThePart(t *testing.T) {
-	closed, open := split([]keyRead{keyWith("a", 1, 1), keyWith("b", 2, 2), keyWith("c", 2, 2), keyWith("d", 2, 3), keyWith("e", 2, 3, 4)})
+	closed, open := split([]*pb.FixKey{keyWith("a", 1, 1), keyWith("b", 2, 2), keyWith("c", 2, 2), keyWith("d", 2, 3), keyWith("e", 2, 3, 4)})
 	if namesOf(closed) != "a b c" || namesOf(open) != "d e" {
 		t.Errorf("closed: %s; open: %s", namesOf(closed), namesOf(open))
 	}
 }
 
 func TestReasonsToStay(t *testing.T) {
-	big := func(name string) keyRead {
+	big := func(name string) *pb.FixKey {
 		k := keyWith(name, 5, 1)
 		k.Size = keys.MaxValue
 		return k
 	}
-	with := func(k keyRead, edit func(*pb.FixClaim)) keyRead {
+	with := func(k *pb.FixKey, edit func(*pb.FixClaim)) *pb.FixKey {
 		edit(k.Claims[0])
 		return k
 	}
 	add := func(c *pb.FixClaim) { c.Add = true }
-	for reason, part := range map[pb.FixReason][]keyRead{
+	for reason, part := range map[pb.FixReason][]*pb.FixKey{
 		pb.FixReason_OUTSIDE:        {keyWith("a", 3, 1), keyWith("b", 3, 1)},
 		pb.FixReason_PARTLY_REWOUND: {keyWith("a", 2, 1), with(keyWith("b", 2, 1), func(c *pb.FixClaim) { c.State = pb.FixClaim_OFF })},
 		pb.FixReason_ONLY_ADDS:      {with(keyWith("a", 2, 1), add), with(keyWith("b", 2, 1), add)},
@@ -56,7 +56,8 @@ func TestReasonsToStay(t *testing.T) {
 			s.add(k)
 		}
 		s.solve(true)
-		groups, a := s.settle(NodeLimits, false), s.account
+		groups, _ := s.settle(NodeLimits)
+		a := s.account
 		if len(groups) > 0 || a.Kept != 1 || a.Reasons[0].Reason != reason || string(a.Conflicts[0].Key) != "a" || !s.exceptions.Has(1, 1) {
 			t.Errorf("%v: %d groups go, with the account %v and the exceptions %x", reason, len(groups), a, s.exceptions)
 		}
@@ -106,16 +107,5 @@ func TestDraftStaysWithinItsFix(t *testing.T) {
 		if !pb.Is(err, pb.Code_INVALID) {
 			t.Errorf("%s: %v", name, err)
 		}
-	}
-}
-
-func TestOwnWriteIsOnRecordThoughItsTransactionNowStays(t *testing.T) {
-	written, rewound := keyWith("a", 2, 1), keyWith("b", 2, 1)
-	written.Done, rewound.Claims[0].State = 70, pb.FixClaim_OFF
-	s := &solver{account: new(pb.FixAccount)}
-	s.add(written)
-	s.add(rewound)
-	if s.solve(true); s.account.First != 70 || s.account.Last != 70 {
-		t.Errorf("the account is %v", s.account)
 	}
 }

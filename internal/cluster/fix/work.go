@@ -1,15 +1,15 @@
 package fix
 
 import (
+	"bytes"
 	"context"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
-	"github.com/ebbkv/ebb/internal/base/sched"
 	"github.com/ebbkv/ebb/internal/kv/route"
+	"github.com/ebbkv/ebb/internal/storage/mvcc"
 )
 
 const (
@@ -17,18 +17,16 @@ const (
 	workBytes = 8 << 20
 	// workTime is how long a request goes on to further pages.
 	workTime = 500 * time.Millisecond
-	// A request has so many batches in flight, or so many transactions of other kinds.
-	batchesAtOnce, txnsAtOnce = 2, 16
-	// A group that has lost claimAfter races claims a turn at its keys. One that has lost mostRaces stays.
-	claimAfter, mostRaces = 2, 12
 )
+
+// errErased ends a plan that has lost a key since it read it.
+var errErased = pb.Errorf(pb.Code_ERASED, "some of the fix's keys were erased while it was planned")
 
 // worker serves one FixWork.
 type worker struct {
 	*Env
 	*pb.FixWork
-
-	mu     sync.Mutex
+	stager *stager
 	result *pb.FixResult
 }
 
@@ -36,236 +34,265 @@ type worker struct {
 func (e *Env) Work(ctx context.Context, req *pb.FixWork) (*pb.FixResult, error) {
 	working := e.working.Add(1)
 	defer e.working.Add(-1)
-	if working > 2*workPerNode && int64(working)*workBytes > e.Memory/4 {
+	if working > 2*workPerNode && int64(working)*workBytes > e.Memory/4 && !req.Query.Fenced {
 		return nil, pb.Errorf(pb.Code_OVERLOADED, "node %d is working on too many fixes", e.Router.Self())
 	}
-	w := &worker{Env: e, FixWork: req, result: &pb.FixResult{Account: new(pb.FixAccount)}}
-	ctx = route.WithOrigin(ctx, &route.Origin{Expires: req.Expires})
-	if len(req.Groups) > 0 {
-		return w.result, w.replan(ctx, req.Groups, 0, 0)
+	w := &worker{Env: e, FixWork: req, stager: e.newStager(req.Stage, req.User), result: &pb.FixResult{Account: new(pb.FixAccount)}}
+	var err error
+	switch {
+	case req.Refresh:
+		err = w.refresh(ctx)
+	case len(req.Groups) > 0:
+		err = w.replan(ctx, req.Groups)
+	case req.Since != 0:
+		err = w.follow(ctx)
+	default:
+		err = w.readSpans(ctx)
 	}
-	return w.result, w.readSpans(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return w.result, w.stager.flush(ctx)
 }
 
-func (w *worker) isPreview() bool { return w.At != 0 }
-
 func (w *worker) newQuery() *pb.FixQuery {
-	return &pb.FixQuery{Fix: w.Query.Fix, To: w.Query.To, Rule: w.Query.Rule, Tally: w.Query.Tally, Values: !w.isPreview()}
+	return &pb.FixQuery{Fix: w.Query.Fix, To: w.Query.To, Rule: w.Query.Rule, Tally: w.Query.Tally, Fenced: w.Query.Fenced, Values: w.stager != nil}
+}
+
+// readPage reads the first page of some spans. It returns the part that the page covers, and the rest.
+func (w *worker) readPage(ctx context.Context, spans []*pb.Span, at int64, q *pb.FixQuery) (page *pb.PageResult, covered, rest []*pb.Span, err error) {
+	if page, err = w.page(ctx, &pb.Page{Spans: spans, At: at, Query: &pb.Page_Fix{Fix: q}}); err != nil || !page.More {
+		return page, spans, nil, err
+	}
+	return page, keys.Clip(spans, &pb.Span{End: page.Resume}), keys.Clip(spans, &pb.Span{Start: page.Resume}), nil
+}
+
+func (w *worker) endAt(rest []*pb.Span) {
+	if len(rest) > 0 {
+		w.result.Resume = rest[0].Start
+	}
 }
 
 // readSpans works through the first pages of the request's spans. A transaction that one page lacks part of often ends in the next.
 func (w *worker) readSpans(ctx context.Context) error {
-	var carried []keyRead
+	var carried, closed []*pb.FixKey
 	began, spans := w.Runtime.Mono(), w.Spans
 	for pages := 0; pages < w.Limits.Pages && len(spans) > 0 && len(carried) <= w.Limits.CarriedKeys && w.Runtime.Mono()-began < workTime; pages++ {
-		page, err := w.page(ctx, &pb.Page{Spans: spans, At: w.At, Query: &pb.Page_Fix{Fix: w.newQuery()}})
+		page, covered, rest, err := w.readPage(ctx, spans, w.At, w.newQuery())
 		if err != nil {
 			return err
 		}
-		if w.result.Resume, spans = page.Resume, keys.Clip(spans, &pb.Span{Start: page.Resume}); !page.More || len(spans) == 0 {
-			w.result.Resume, spans = nil, nil
+		w.noteConcerned(page, covered)
+		spans, w.result.Account.Unchanged = rest, w.result.Account.Unchanged+page.FixUnchanged
+		closed, carried = split(append(carried, page.FixKeys...))
+		if stale := w.solve(closed, false); len(stale) > 0 {
+			err = w.replan(ctx, wires(stale))
 		}
-		var closed []keyRead
-		closed, carried = split(appendKeys(carried, page))
-		if err := w.solve(ctx, closed, page.FixUnchanged, 0, 0); err != nil {
+		if err == nil {
+			err = w.stager.flush(ctx)
+		}
+		if err != nil {
 			return err
 		}
 	}
+	w.endAt(spans)
 	for _, k := range carried {
-		k.Value, w.result.Open = nil, append(w.result.Open, k.FixKey)
+		w.open(k)
 	}
 	return nil
 }
 
-func appendKeys(read []keyRead, page *pb.PageResult) []keyRead {
-	read = slices.Grow(read, len(page.FixKeys))
-	for _, k := range page.FixKeys {
-		read = append(read, keyRead{k, page.At})
+func (w *worker) open(k *pb.FixKey) { k.Value, w.result.Open = nil, append(w.result.Open, k) }
+
+func (w *worker) noteConcerned(page *pb.PageResult, covered []*pb.Span) {
+	if n := len(page.FixKeys); page.FixUnchanged > 0 {
+		w.result.Concerned = hullOf(w.result.Concerned, keys.Hull(covered))
+	} else if n > 0 {
+		w.result.Concerned = hullOf(w.result.Concerned, &pb.Span{Start: page.FixKeys[0].Key, End: keys.Next(page.FixKeys[n-1].Key)})
 	}
-	return read
 }
 
-// solve decides some keys that lead to no others, and commits what goes. claim is the owner of the turns that the worker has at them, or 0.
-func (w *worker) solve(ctx context.Context, closed []keyRead, unchanged uint64, races int, claim uint64) error {
-	s := &solver{account: &pb.FixAccount{Unchanged: unchanged}}
+// hullOf returns a span that encloses two, of which the second does not come first. Either may be nil.
+func hullOf(first, second *pb.Span) *pb.Span {
+	if first == nil {
+		return second
+	} else if second == nil {
+		return first
+	}
+	return &pb.Span{Start: first.Start, End: second.End}
+}
+
+// solve decides some keys that lead to no others, counts them, and stages the puts that go. It returns the groups that are stale.
+func (w *worker) solve(closed []*pb.FixKey, again bool) (stale []*group) {
+	s := &solver{account: w.result.Account, again: again}
 	for _, k := range closed {
 		s.add(k)
 	}
 	s.solve(false)
-	groups := s.settle(w.Limits, w.isPreview())
-	w.count(func(a *pb.FixAccount) {
-		if addAccount(a, s.account); w.isPreview() {
-			w.result.Exceptions = append(w.result.Exceptions, s.exceptions...)
+	going, stale := s.settle(w.Limits)
+	if w.stager == nil {
+		w.result.Exceptions = append(w.result.Exceptions, s.exceptions...)
+		return stale
+	}
+	for _, g := range going {
+		var links []byte
+		if again || shared(g.keys[0].FixKey) {
+			wire := g.wire()
+			links, w.result.Groups = mvcc.AppendLink(nil, linkOf(wire, 0)), append(w.result.Groups, wire)
 		}
-	})
-	return w.commit(ctx, groups, races, claim)
+		for _, k := range g.keys {
+			if k.put {
+				w.stager.put(k.Key, k.Value, k.Exists, links)
+			}
+		}
+	}
+	return stale
 }
 
-func (w *worker) count(f func(*pb.FixAccount)) {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	f(w.result.Account)
-}
-
-// replan reads some groups as they are now, and commits what still goes.
-func (w *worker) replan(ctx context.Context, groups []*pb.FixGroup, races int, claim uint64) error {
+// readGroups reads the keys of some groups, as if no other transaction were chosen.
+func (w *worker) readGroups(ctx context.Context, groups []*pb.FixGroup) (read []*pb.FixKey, _ error) {
 	q := w.newQuery()
 	q.Again, q.First = true, groups[0].First
 	var all [][]byte
 	for _, g := range groups {
-		q.Only, q.First, all = append(q.Only, g.Transactions...), min(q.First, g.First), append(all, g.Keys...)
+		q.Only, q.First = append(q.Only, g.Transactions...), min(q.First, g.First)
+		for write := range writesOf(g) {
+			all = append(all, bytes.Clone(write.key))
+		}
 	}
 	q.Only = sorted(q.Only)
-	var read []keyRead
-	var unchanged uint64
-	for page, err := range w.Router.Pages(ctx, &pb.Page{Spans: keys.Points(all), At: w.At, Query: &pb.Page_Fix{Fix: q}}, route.ReadOptions{AsOfNow: true, Pinned: true}) {
+	for page, err := range w.Router.Pages(ctx, &pb.Page{Spans: keys.Points(all), At: w.At, Query: &pb.Page_Fix{Fix: q}}, route.ReadOptions{Pinned: true}) {
+		if err != nil {
+			return nil, err
+		} else if len(page.Erased) > 0 {
+			return nil, errErased
+		}
+		read = append(read, page.FixKeys...)
+	}
+	return read, nil
+}
+
+// replan solves some groups afresh. If they have been staged, it retracts the puts that no longer go.
+func (w *worker) replan(ctx context.Context, groups []*pb.FixGroup) error {
+	for stale := groups; len(stale) > 0; { // each has fewer members than it had
+		read, err := w.readGroups(ctx, stale)
 		if err != nil {
 			return err
 		}
-		if len(page.Erased) > 0 {
-			return w.withoutErased(ctx, groups, page.Erased, races)
-		}
-		read, unchanged = appendKeys(read, page), unchanged+page.FixUnchanged
+		stale = wires(w.solve(read, true))
 	}
-	return w.solve(ctx, read, unchanged, races, claim)
-}
-
-// withoutErased leaves the groups that have lost a key since they were planned, and goes on with the others.
-func (w *worker) withoutErased(ctx context.Context, groups []*pb.FixGroup, erased []*pb.Span, races int) error {
-	groups = slices.DeleteFunc(slices.Clone(groups), func(g *pb.FixGroup) bool {
-		lost := slices.ContainsFunc(g.Keys, func(key []byte) bool { return keys.Has(erased, key) })
-		if lost {
-			w.count(func(a *pb.FixAccount) {
-				countKept(a, pb.FixReason_ERASED_KEY, uint64(keys.TransactionSet(g.Transactions).Len()))
-			})
-		}
-		return lost
-	})
-	if len(groups) == 0 {
+	if w.Since == 0 {
 		return nil
 	}
-	return w.replan(ctx, groups, races, 0)
-}
-
-// commit writes some groups. Those of one write share transactions, in which each write stands alone for later rewinds.
-func (w *worker) commit(ctx context.Context, groups []*group, races int, claim uint64) error {
-	var stale []*pb.FixGroup
-	var batches, others [][]*group
-	size := 0
-	for i, g := range groups {
-		switch n := len(batches) - 1; {
-		case g.stale:
-			stale = append(stale, g.wire())
-		case len(g.keys) > 1:
-			others = append(others, groups[i:i+1])
-		case n >= 0 && len(batches[n]) < w.Limits.BatchWrites && size+int(g.keys[0].Size) <= w.Limits.BatchBytes:
-			batches[n], size = append(batches[n], g), size+len(g.keys[0].Key)+int(g.keys[0].Size)
-		default:
-			batches, size = append(batches, []*group{g}), len(g.keys[0].Key)+int(g.keys[0].Size)
-		}
-	}
-	width, all := batchesAtOnce, append(batches, others...) //nolint:gocritic // batches is not used again
-	if len(others) > len(batches) {
-		width = max(width, min(txnsAtOnce, batchesAtOnce*w.Limits.BatchWrites/len(others[0][0].keys)))
-	}
-	err := each(w.Runtime, len(all), width, func(i int) error { return w.send(ctx, all[i], races, claim) })
-	if err == nil && len(stale) > 0 {
-		err = w.replan(ctx, stale, races, claim)
-	}
-	return err
-}
-
-// each calls f(0) to f(n-1) on some tasks, and starts no more once one has failed.
-func each(rt sched.Runtime, n, width int, f func(i int) error) (first error) {
-	var mu sync.Mutex
-	failure := func(err error) error {
-		mu.Lock()
-		defer mu.Unlock()
-		if first == nil {
-			first = err
-		}
-		return first
-	}
-	sched.Parallel(rt, n, width, func(i int) {
-		if failure(nil) == nil {
-			_ = failure(f(i))
-		}
-	})
-	return first
-}
-
-// refusals are the errors that a transaction would always meet.
-var refusals = map[pb.Code]pb.FixReason{pb.Code_ERASED: pb.FixReason_ERASED_KEY, pb.Code_LIMIT: pb.FixReason_TOO_LARGE, pb.Code_INVALID: pb.FixReason_NOT_NUMBER,
-	pb.Code_REFUSED: pb.FixReason_LEFT_KEY}
-
-func refusalOf(err error) (reason pb.FixReason, refused bool) {
-	if err != nil {
-		reason, refused = refusals[pb.AsError(err).Code]
-	}
-	return reason, refused
-}
-
-// send commits one group, or a batch. If a key has changed, it plans them again.
-func (w *worker) send(ctx context.Context, groups []*group, races int, claim uint64) error {
-	t := &pb.Txn{Tag: pb.FixTag(w.Query.Fix.Job), User: w.User, Alone: len(groups) > 1, Claim: claim}
+	staged := w.staged()
 	for _, g := range groups {
-		g.appendTo(t)
-	}
-	t.Anchor = groups[0].lead() // an add's key may be busy
-	result, err := w.Router.Txn(ctx, t)
-	reason, refused := refusalOf(err)
-	switch {
-	case err == nil && result.Succeeded:
-		w.count(func(a *pb.FixAccount) {
-			for _, g := range groups {
-				g.count(a, result.At)
-			}
-		})
-		return nil
-	case err != nil && !refused:
-		return err
-	case len(groups) > 1: // nothing says which key it was
-		parts := 1
-		if refused || races > 0 {
-			parts = 4
-		}
-		for part := range slices.Chunk(groups, (len(groups)+parts-1)/parts) {
-			if err := w.replan(ctx, wires(part), 1, 0); err != nil {
-				return err
+		for write := range writesOf(g) {
+			if write.kind != pb.Write_ADD && !staged[string(write.key)] {
+				w.stager.retract(bytes.Clone(write.key))
 			}
 		}
-		return nil
-	case err == nil && races < mostRaces:
-		return w.retry(ctx, groups[0], races+1)
-	case err == nil:
-		reason = pb.FixReason_NOT_WRITTEN
 	}
-	w.count(func(a *pb.FixAccount) { countKept(a, reason, uint64(len(groups[0].members))) })
 	return nil
 }
 
-func wires(groups []*group) (all []*pb.FixGroup) {
-	for _, g := range groups {
-		all = append(all, g.wire())
+// staged returns the keys that await the stager's flush.
+func (w *worker) staged() map[string]bool {
+	staged := make(map[string]bool, len(w.stager.versions))
+	for _, v := range w.stager.versions {
+		staged[string(v.key)] = true
 	}
-	return all
+	return staged
 }
 
-// retry plans a group again. If it keeps losing races, it first has the writers of its documents wait.
-func (w *worker) retry(ctx context.Context, g *group, races int) error {
-	var owner uint64
-	if races > claimAfter {
-		var documents [][]byte
-		for _, k := range g.keys {
-			if k.put {
-				documents = append(documents, k.Key)
+// refresh stages some of the puts of groups that have been solved.
+func (w *worker) refresh(ctx context.Context) error {
+	read, err := w.readGroups(ctx, w.Groups)
+	if err != nil {
+		return err
+	}
+	for _, g := range w.Groups {
+		links := mvcc.AppendLink(nil, linkOf(g, 0))
+		for write := range writesOf(g) {
+			i, found := slices.BinarySearchFunc(read, write.key, func(k *pb.FixKey, key []byte) int { return bytes.Compare(k.Key, key) })
+			if !found || !asPlanned(read[i], write) {
+				w.result.Broken = append(w.result.Broken, unitOf(g))
+				break
 			}
-		}
-		owner = w.Runtime.Uint64() | 1
-		claim := &pb.Claim{Owner: owner, Age: w.Query.Fix.At, LifeMs: uint32(races) * 100}
-		if _, err := w.Router.Get(ctx, documents, 0, route.ReadOptions{Separately: true, Claim: claim}); err != nil {
-			owner = 0 // turns give only fairness
+			w.stager.put(read[i].Key, read[i].Value, read[i].Exists, links)
 		}
 	}
-	return w.replan(ctx, wires([]*group{g}), races, owner)
+	return nil
+}
+
+// asPlanned reports whether a key's writes still go as they did, though they may give it another value.
+func asPlanned(k *pb.FixKey, planned write) bool {
+	free := 0
+	for _, c := range k.Claims {
+		if c.State == pb.FixClaim_HELD || c.State == pb.FixClaim_OFF {
+			return false
+		}
+		if c.State == pb.FixClaim_FREE {
+			free++
+		}
+	}
+	return free == planned.claims && kindOf(k) == planned.kind
+}
+
+// follow plans again the first page of some keys that have changed. It leaves those that are shared to the coordinator.
+func (w *worker) follow(ctx context.Context) error {
+	q := w.newQuery()
+	q.Again = !slices.ContainsFunc(w.Spans, func(s *pb.Span) bool { return !keys.IsPoint(s) })
+	page, covered, rest, err := w.readPage(ctx, w.Spans, w.At, q)
+	if err != nil {
+		return err
+	} else if len(page.Erased) > 0 {
+		return errErased
+	}
+	w.endAt(rest)
+	var own []*pb.FixKey
+	for _, k := range page.FixKeys {
+		if shared(k) {
+			w.open(k)
+		} else {
+			own = append(own, k)
+		}
+	}
+	w.result.Account.Unchanged = page.FixUnchanged
+	w.solve(own, false) // none is stale, since no other key has a say
+	// A round that failed may have staged any of the others.
+	done := w.staged()
+	for _, k := range page.FixKeys {
+		if !done[string(k.Key)] && !shared(k) {
+			w.stager.retract(k.Key)
+		}
+		done[string(k.Key)] = true
+	}
+	for _, key := range w.Changed {
+		switch {
+		case done[string(key)] || !keys.Has(covered, key):
+		case w.Query.Fix.GetRevert() != nil:
+			w.result.Unconcerned = append(w.result.Unconcerned, key)
+		default:
+			w.stager.retract(key)
+		}
+	}
+	return w.uncount(ctx, covered, q.Again)
+}
+
+// uncount takes out of the account what the keys of some spans were counted as, but for those that are shared.
+func (w *worker) uncount(ctx context.Context, spans []*pb.Span, again bool) (err error) {
+	before := &worker{Env: w.Env, FixWork: w.FixWork, result: &pb.FixResult{Account: new(pb.FixAccount)}}
+	q := before.newQuery()
+	for q.Again = again; len(spans) > 0; {
+		var page *pb.PageResult
+		if page, _, spans, err = w.readPage(ctx, spans, w.Since, q); err != nil {
+			return err
+		} else if len(page.Erased) > 0 {
+			return errErased
+		}
+		before.result.Account.Unchanged += page.FixUnchanged
+		before.solve(slices.DeleteFunc(page.FixKeys, shared), false)
+	}
+	addAccount(w.result.Account, negated(before.result.Account))
+	return nil
 }

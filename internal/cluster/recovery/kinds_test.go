@@ -22,7 +22,7 @@ var sources = map[string]string{
 	"nobody: its work is done again, or its user is told that it has gone": `backup.checkpointPrefix backup.restorePrefix backup.beats backup.holdPrefix backup.expiredPrefix
 		meta.hidingWaitsKey meta.purgingWaitsKey meta.confirmedKey meta.tickedKey meta.restoreKey meta.receiptPrefix meta.receiptFloorKey
 		rewind.beats rewind.priorityPrefix rewind.ticketPrefix node.formTicketPrefix rewind.lastPiecesPrefix rewind.uploadPrefix rewind.piecePrefix rewind.activePrefix
-		rewind.previewEntryPrefix rewind.previewPrefix fix.draftRecordPrefix fix.draftPiecePrefix fix.draftOutcomePrefix check.progressPrefix`,
+		rewind.previewEntryPrefix rewind.previewPrefix fix.draftRecordPrefix fix.draftPiecePrefix check.progressPrefix`,
 	"it names no kind of record": `meta.clusterPrefix meta.windowPrefix meta.auditPrefix meta.FeedPinPrefix meta.RewindPinPrefix meta.shortKey backup.splitPrefix`,
 }
 

@@ -57,5 +57,5 @@ func (a *arming) await() bool {
 // plansWhileArming reports whether the plan need not wait for arming. A job that has met trouble waits, or it would
 // begin a plan again and again.
 func (c *coordinator) plansWhileArming() bool {
-	return c.job.Rule.Selective() && c.job.List == nil && c.matched && c.setbacks == 0
+	return c.job.Rule.Selective() && c.fix == nil && c.job.List == nil && c.matched && c.setbacks == 0
 }

@@ -8,25 +8,31 @@ import (
 	"github.com/ebbkv/ebb/internal/cluster/meta"
 )
 
-func subjectOf(job *pb.Job) string {
+func kindOf(job *pb.Job) string {
 	if job.Fix != nil {
-		return fmt.Sprint("fix ", job.Id)
+		return "fix"
 	}
-	return fmt.Sprint("rewind ", job.Id)
+	return "rewind"
 }
+
+func subjectOf(job *pb.Job) string { return fmt.Sprint(kindOf(job), " ", job.Id) }
 
 // logDecision adds an entry of the audit log to the transaction that decides a job. For a commit it reads nothing, since writers wait.
 func (j *Jobs) logDecision(tx *meta.Tx, job *pb.Job) error {
-	e := &pb.AuditEntry{At: max(j.cfg.Clock.Now(), job.At, job.Requested+1), User: job.User, Action: "rewind failed", Details: subjectOf(job)}
+	e := &pb.AuditEntry{At: max(j.cfg.Clock.Now(), job.At, job.Requested+1), User: job.User, Action: kindOf(job) + " failed", Details: subjectOf(job)}
 	switch {
-	case job.Fix != nil:
-		e.Action, e.Details = describeEnd(job)
 	case job.At != 0:
-		e.Action, e.Details = "rewind committed", e.Details+": at "+hlc.Format(job.At)
+		if e.Action, e.Details = kindOf(job)+" committed", e.Details+": at "+hlc.Format(job.At); job.Fix != nil {
+			e.Details += describeFix(job.FixAccount)
+		}
 	case job.Phase == pb.Job_CANCELLED && tx.Audited():
+		if job.Fix != nil {
+			tx.AuditAs("fix cancelled", subjectOf(job))
+			return nil
+		}
 		return tx.Audit("")
 	case job.Phase == pb.Job_CANCELLED:
-		e.Action, e.User = "rewind cancelled", ""
+		e.Action, e.User = kindOf(job)+" cancelled", ""
 	}
 	tx.PutAudit(e)
 	return nil

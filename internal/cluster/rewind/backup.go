@@ -9,8 +9,6 @@ import (
 
 const notRestored = "the cluster was restored to a moment before this rewind committed"
 
-const fixNotRestored = "the cluster was restored to a moment before this fix ended, and has only what it had written by then"
-
 // BackedUp returns the prefixes of the records that a backup takes: those that outlast their jobs.
 func BackedUp() []string {
 	return []string{jobPrefix, spansPrefix, tokenPrefix, listRecordPrefix, listPiecePrefix, lastIDKey}
@@ -30,14 +28,11 @@ func RestoreRecord(r *pb.MetaRecord, at int64, erasures []*pb.Erasure) error {
 		return err
 	}
 	switch {
-	case job.Fix != nil && (!ended(job) || job.FixAccount.GetEnded() > at):
-		job.Phase, job.Detail, job.Progress, job.Cancelling = pb.Job_CANCELLED, fixNotRestored, nil, false
-		job.FixAccount = &pb.FixAccount{Ended: max(at, job.Fix.At)}
 	case job.At != 0 && job.At <= at:
 		job.Phase, job.Detail = pb.Job_DONE, ""
 	case job.At != 0 || !ended(job):
 		job.Phase, job.Detail = pb.Job_CANCELLED, notRestored
-		job.At, job.Account, job.Fenced, job.Rounds = 0, nil, 0, 0
+		job.At, job.Account, job.FixAccount, job.Progress, job.Fenced, job.Rounds = 0, nil, nil, nil, 0, 0
 	}
 	for _, e := range erasures {
 		unquoteJob(job, []*pb.ErasedKeys_Entry{{Spans: e.Spans, HiddenAt: e.HiddenAt}})

@@ -55,6 +55,7 @@ type coordinator struct {
 	// plan is a selective rewind's, and staged names the attempt of which the ranges may have pieces.
 	plan    *repair.Plan
 	staged  *pb.Stage
+	fix     *fixing
 	counted counted
 	unseen  unseen
 	// objection is what the fixes had against the job in its latest round.
@@ -84,8 +85,8 @@ func (c *coordinator) run() {
 		return
 	}
 	if c.job.Fix != nil {
-		c.runFix()
-		return
+		c.beginFix()
+		defer c.endFix()
 	}
 	if c.orphaned != 0 {
 		c.unfence(c.orphaned)
@@ -137,7 +138,7 @@ func (c *coordinator) loadSpans(ctx context.Context) (err error) {
 // attempt fences the spans and commits, or else leaves them as they were.
 func (c *coordinator) attempt() {
 	var err error
-	if c.division, err = c.divide(nil); err != nil {
+	if c.division, err = c.divideFenced(); err != nil {
 		c.setback(trouble{err: err})
 		return
 	}
@@ -172,12 +173,18 @@ func (c *coordinator) attempt() {
 	committed := c.advance(attempt, pb.Job_FENCING, func(_ *meta.Tx, job *pb.Job) {
 		job.Phase, job.At, job.Ranges, job.WaitingForRange, job.Detail = pb.Job_RESOLVING, r.commit, uint64(r.Ranges), 0, ""
 		job.Account, job.Fenced, job.Rounds = c.account(), uint64(r.Stamped), 0
-		job.Drift = c.drift()
+		if c.fix == nil {
+			job.Drift = c.drift()
+		} else {
+			job.FixAccount = c.fix.staging.Account()
+		}
 	})
 	if c.steps.Lap("commit"); committed {
 		c.decided = &pb.Resolve{Id: pb.FenceID(c.job.Id, attempt), Outcome: outcome(c.job, attempt)}
 		c.dropPlan()
-		if c.job.List == nil { // or spared ranges have pieces to drop
+		if c.fix != nil {
+			c.unresolved = c.division.Spans
+		} else if c.job.List == nil { // or spared ranges have pieces to drop
 			c.unresolved = r.fencedSpans()
 		}
 		c.finish()
@@ -187,6 +194,21 @@ func (c *coordinator) attempt() {
 	} else if c.job.Attempt != attempt || ended(c.job) && c.job.At == 0 {
 		c.unfence(attempt)
 	}
+}
+
+// divideFenced finds the ranges that an attempt must fence, or may spare.
+func (c *coordinator) divideFenced() (*route.Division, error) {
+	switch {
+	case c.fix == nil:
+		return c.divide(nil)
+	case len(c.fix.staging.Watched) == 0:
+		return new(route.Division), nil
+	}
+	d, err := c.divide(c.fix.staging.Watched)
+	if err == nil {
+		c.ranges = d.Ranges
+	}
+	return d, err
 }
 
 // hearKeepers moves the clock, and so the commit, past every write that was acknowledged before the job began.

@@ -49,9 +49,14 @@ func (c *coordinator) fence(attempt uint64) *fencing {
 	id, started, limit, toDecide := pb.FenceID(c.job.Id, attempt), c.rt.Mono(), c.newTimeLimit(), decisionTime
 	fence := &pb.Fence{Job: c.job.Id, Attempt: attempt, To: c.job.To, OnlyTag: c.job.OnlyTag, Rule: c.job.Rule, Expires: c.staged.GetExpires(), Remembered: true}
 	since, concerned := c.job.To, []*pb.Span(nil)
+	watched := c.unseen.upTo
 	if c.plan != nil {
 		since, concerned = c.plan.At(), c.plan.Concerned()
 		toDecide += c.patience() // its last round comes before the decision
+	} else if c.fix != nil { // which has already left out the ranges that it could spare
+		s := c.fix.staging
+		fence.Rule, fence.Plan, fence.Expires, since, watched = nil, s.Plan, s.Expires, s.At, s.At
+		toDecide += c.patience()
 	}
 	c.cfg.Clock.Forward(since)
 	deadline := func() int64 { return c.cfg.Clock.Now() + (limit.left() + toDecide).Microseconds() }
@@ -61,7 +66,7 @@ func (c *coordinator) fence(attempt uint64) *fencing {
 	})
 	for n, began := 0, int64(0); ; n++ {
 		// Where rounds are slow, one that fences every range must still fit.
-		r, sparing := new(fencing), n < sparingRounds && c.timeouts < 2 && (n%2 == 1 || c.rt.Mono()-started < c.patience()/3)
+		r, sparing := new(fencing), c.fix == nil && n < sparingRounds && c.timeouts < 2 && (n%2 == 1 || c.rt.Mono()-started < c.patience()/3)
 		if n%2 == 0 {
 			began = c.cfg.Clock.Now()
 		} else {
@@ -69,7 +74,7 @@ func (c *coordinator) fence(attempt uint64) *fencing {
 		}
 		err := c.askWithin(ctx, limit, c.division, route.Question{Take: r.take, Request: func(part []*pb.Span) *pb.Request {
 			lock := &pb.Lock{Id: id, Deadline: deadline(), Age: int64(fence.Job), Spans: part, Fence: fence}
-			prepare := &pb.Prepare{Lock: lock, Holding: true, Since: since, Watched: c.unseen.upTo}
+			prepare := &pb.Prepare{Lock: lock, Holding: true, Since: since, Watched: watched}
 			if sparing {
 				prepare.Spare = &pb.Spare{At: r.commit, Began: began, Concerned: keys.Common(concerned, part)}
 			}

@@ -1,197 +1,180 @@
 package rewind
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"math"
 	"sync/atomic"
 	"time"
 
+	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/sched"
 	"github.com/ebbkv/ebb/internal/cluster/fix"
-	"github.com/ebbkv/ebb/internal/cluster/meta"
+	"github.com/ebbkv/ebb/internal/cluster/repair"
 	"github.com/ebbkv/ebb/internal/cluster/runner"
-	"github.com/ebbkv/ebb/internal/kv/route"
 )
 
-// A fix shares a rewind's record, and has no fence and no commit point. Package fix does the work.
-//
-//	ARMING ---> WRITING ---> DONE, CANCELLED or FAILED
-//
-// Its writes are made by many nodes, which may be paused or cut off. So each has an expiry: fix.WorkTimeout after the coordinator
-// last found the job to be its own. A job that ends early first waits for any request that was not answered to expire.
-// So once a fix has ended it writes nothing more, and an undo sees all of it.
+// A fix takes a selective rewind's steps, and package fix makes its plan. That is staged in the ranges while the job arms, and follows
+// the traffic into the fence. It outlasts an attempt, since it may have taken minutes, but not its coordinator.
 
-// fixRun is one coordinator's turn at a fix.
-type fixRun struct {
-	*coordinator
-	// owned is the timestamp before the latest reading of the record that named this coordinator.
-	owned atomic.Int64
-	// unanswered is the latest expiry of a request that may still be writing.
-	unanswered int64
-	// cleared says that checkRivals has passed. Later jobs find this one.
-	cleared bool
+// fixLife is how long the ranges keep a fix's plan. One that outlasts it is begun again, with twice as long.
+const fixLife = time.Hour
+
+var errPlanExpired = pb.Errorf(pb.Code_CONFLICT, "the fix took too long to reach its fence")
+
+// fixing is the part of a coordinator that only a fix has.
+type fixing struct {
+	// staging is nil until the fix has begun a plan.
+	staging  *fix.Staging
+	tally    fix.Tally
+	progress atomic.Pointer[pb.Progress]
+	expired  int
 }
 
-func (c *coordinator) runFix() {
-	r := &fixRun{coordinator: c}
-	if c.takeovers > 0 {
-		r.unanswered = c.cfg.Clock.Now() + fix.WorkTimeout.Microseconds()
+// beginFix readies the coordinator of a fix.
+func (c *coordinator) beginFix() {
+	c.fix, c.counted = new(fixing), counted{rounds: c.job.Rounds, lasting: true}
+	c.fix.tally.Notify = c.fix.progress.Store
+	if c.job.Fix.GetDraft() != nil { // it may have read the keys that it leaves
+		c.spans = keys.Union(c.spans, c.job.Leave)
 	}
-	for r.report(func(job *pb.Job) { job.Phase = pb.Job_WRITING }); c.owns(c.job) && c.ctx.Err() == nil; {
-		if c.job.Cancelling {
-			r.end(pb.Job_CANCELLED, nil)
-			return
-		}
-		var account *pb.FixAccount
-		err := r.checkLeft()
-		if err == nil && !r.cleared {
-			err = r.checkRivals()
-			r.cleared = err == nil
-		}
-		if err == nil {
-			account, err = r.write()
-		}
-		switch {
-		case err == nil:
-			r.report(func(job *pb.Job) { job.FixAccount, job.Detail = account, ""; r.endRecord(job, pb.Job_DONE) })
-			c.log.Info("fix committed", "fixed", account.Fixed, "kept", account.Kept, "total", c.steps.Elapsed())
-		case fix.IsFinal(err):
-			r.end(pb.Job_FAILED, err)
-		case !c.job.Cancelling && c.owns(c.job):
-			r.report(func(job *pb.Job) { r.noteTrouble(job, err) })
-			c.pause()
-		}
+}
+
+// unstage has the ranges drop the fix's plans up to one. Any that does not hear drops them as they expire.
+func (c *coordinator) unstage(plan uint64) {
+	c.ask(nil, func(part []*pb.Span) *pb.Request {
+		return &pb.Request{Op: &pb.Request_Stage{Stage: &pb.Stage{Job: c.job.Id, Spans: part, Fix: &pb.FixPiece{Plan: plan, Drop: true}}}}
+	})
+}
+
+// endFix follows the last attempt of this coordinator.
+func (c *coordinator) endFix() {
+	if c.dropStaging(); c.job.At == 0 && c.job.Rounds > 0 && ended(c.job) && c.ctx.Err() == nil {
+		c.unstage(math.MaxUint64)
 	}
+}
+
+// stageFix is workOut for a fix.
+func (c *coordinator) stageFix(ctx context.Context) error {
+	defer c.reportProgress(ctx)()
+	f := c.fix
+	err := c.checkLeft(ctx)
+	if err == nil && f.staging == nil {
+		err = c.beginStagingFix(ctx)
+	}
+	if c.steps.Lap("stage"); err == nil && c.cfg.Clock.Now() > f.staging.Expires-time.Minute.Microseconds() {
+		err, f.expired = errPlanExpired, f.expired+1
+	}
+	if err == nil {
+		err = c.untilQuick(func() error {
+			var rivalled error
+			checking := sched.NewGroup(c.rt) // beside the reading, so that it adds no round trip
+			checking.Go(func() { rivalled = c.checkRivals(ctx) })
+			err := f.staging.Advance(ctx, c.cfg.Clock.Stamp(), f.staging.Watched, false)
+			checking.Wait()
+			return cmp.Or(err, rivalled)
+		})
+	}
+	c.steps.Lap("follow")
+	return c.voiding(err)
+}
+
+func (c *coordinator) beginStagingFix(ctx context.Context) error {
+	if err := c.checkRivals(ctx); err != nil {
+		return err
+	}
+	if c.counted.rounds > 0 {
+		c.unstage(c.counted.rounds)
+	}
+	f, at := c.fix, c.cfg.Clock.Stamp()
+	spec := fix.Spec{Spans: notLeft(c.job, c.asked), Leave: c.job.Leave, To: c.job.To, Rule: c.job.Rule, Fix: c.job.Fix}
+	f.staging = c.fixes.NewStaging(spec, c.job.User, at+fixLife.Microseconds()<<min(f.expired, 8), &f.tally, func(ctx context.Context) (uint64, error) {
+		err := c.countRound(ctx)
+		return c.counted.rounds, err
+	})
+	err := f.staging.Begin(ctx, at)
+	if err != nil {
+		c.dropStaging()
+	}
+	return err
+}
+
+// voiding drops the plan if an error means that it cannot go on, and returns the error.
+func (c *coordinator) voiding(err error) error {
+	if fix.IsVoid(err) || errors.Is(err, errForgottenRound) || errors.Is(err, errPlanExpired) {
+		c.dropStaging()
+	}
+	return err
+}
+
+// dropStaging leaves the plan in the ranges until the next is begun, since traffic may be waiting.
+func (c *coordinator) dropStaging() {
+	if c.fix.staging != nil {
+		c.fix.staging.Close()
+		c.fix.staging = nil
+	}
+}
+
+// decideFix is the last round, inside the fences. No failure is final here: if it is real, the next attempt meets it before its fence.
+func (c *coordinator) decideFix(fenced []repair.Reading, commit int64) error {
+	ctx, cancel := c.rt.WithTimeout(c.ctx, c.patience())
+	defer cancel()
+	var written []*pb.Span
+	for _, r := range fenced {
+		written = append(written, r.Spans...)
+	}
+	err := c.voiding(c.fix.staging.Advance(ctx, commit-1, keys.Normalize(written), true))
+	if err == nil {
+		return nil
+	} else if ctx.Err() != nil {
+		c.timeouts++
+	}
+	return pb.Errorf(pb.Code_CONFLICT, "inside the fence: %v", err)
 }
 
 // checkLeft refuses the fix for the numbers that it would leave too low.
-func (r *fixRun) checkLeft() error {
-	ctx, cancel := r.rt.WithTimeout(r.ctx, fix.WorkTimeout/2)
+func (c *coordinator) checkLeft(ctx context.Context) error {
+	ctx, cancel := c.rt.WithTimeout(ctx, fix.WorkTimeout/2)
 	defer cancel()
-	r.cfg.Clock.Forward(r.job.Fix.At)
-	if r.numbers.After == r.job.Fix.At {
+	if c.cfg.Clock.Forward(c.job.Fix.At); c.numbers.After == c.job.Fix.At {
 		return nil
 	}
-	return r.checkNumbers(ctx, r.job.Fix.At)
+	return c.checkNumbers(ctx, c.job.Fix.At)
 }
 
-// write runs through the fix once, and keeps its record up to date meanwhile.
-func (r *fixRun) write() (_ *pb.FixAccount, err error) {
-	var progress atomic.Pointer[pb.Progress]
-	tally, finished := &fix.Tally{Notify: progress.Store}, r.rt.NewSignal()
-	stop, stopWork := r.rt.WithCancel(r.ctx)
-	defer stopWork()
-	spec := fix.Spec{Spans: r.spans, Leave: r.job.Leave, To: r.job.To, Rule: r.job.Rule, Fix: r.job.Fix}
-	writer := fix.Writer{User: r.job.User, Stop: stop, Expires: func() int64 { return r.owned.Load() + fix.WorkTimeout.Microseconds() }}
-	working := sched.NewGroup(r.rt)
-	working.Go(func() {
-		defer finished.Notify()
-		err = r.fixes.Commit(r.ctx, spec, writer, tally)
-	})
-	for done := false; !done && r.ctx.Err() == nil; {
-		done = finished.Wait(r.ctx, runner.BeatEvery)
-		if done && err == nil {
-			break
-		}
-		account := tally.Account()
-		r.report(func(job *pb.Job) {
-			// A run counts again what earlier ones have written, so it begins behind them.
-			if known := job.FixAccount; account.Fixed >= known.GetFixed() {
-				job.FixAccount = countsOf(account)
-			}
-			job.Progress = progress.Load()
-			r.noteTrouble(job, tally.Trouble())
-		})
-		if r.job.Cancelling || !r.owns(r.job) {
-			stopWork()
-		}
-	}
-	working.Wait()
-	r.unanswered = max(r.unanswered, tally.Unanswered())
-	return countsOf(tally.Account()), err
-}
-
-// countsOf returns what a record keeps of an account. It names no key, so no erasure concerns it.
-func countsOf(a *pb.FixAccount) *pb.FixAccount {
-	a.Conflicts, a.LaterWriters = nil, nil
-	return a
-}
-
-// report edits the record if the job is still this coordinator's, which lets its writes go on for longer.
-func (r *fixRun) report(edit func(*pb.Job)) {
-	var before int64
-	r.store(func(ctx context.Context) (*pb.Job, error) {
-		before = r.cfg.Clock.Now()
-		return r.update(ctx, func(_ *meta.Tx, job *pb.Job) {
-			if r.owns(job) {
-				edit(job)
-			}
-		})
-	})
-	if r.owns(r.job) && r.ctx.Err() == nil {
-		r.owned.Store(before)
-	}
-}
-
-func (r *fixRun) noteTrouble(job *pb.Job, err error) {
-	switch {
-	case job.Cancelling:
-	case err == nil:
-		job.Detail = ""
-	case job.Detail != err.Error():
-		r.noteSetback(job, err.Error())
-		job.Detail = job.Setbacks[len(job.Setbacks)-1].Why
-	}
-}
-
-// end ends the job early, once nothing more can be written for it.
-func (r *fixRun) end(phase pb.Job_Phase, cause error) {
-	for quiet := r.unanswered + route.TryLife.Microseconds(); r.unanswered != 0 && r.cfg.Clock.Now() < quiet; {
-		if !sched.Sleep(r.ctx, r.rt, runner.BeatEvery) {
-			return
-		}
-	}
-	r.report(func(job *pb.Job) {
-		if cause != nil {
-			job.Detail, job.Failure = cause.Error(), pb.AsError(cause).Code
-		}
-		r.endRecord(job, phase)
-	})
-}
-
-func (r *fixRun) endRecord(job *pb.Job, phase pb.Job_Phase) {
-	if job.FixAccount == nil {
-		job.FixAccount = new(pb.FixAccount)
-	}
-	job.Phase, job.Progress, job.Cancelling = phase, nil, false
-	job.FixAccount.Ended = max(r.cfg.Clock.Now(), job.FixAccount.Last)
-}
-
-// cancelFix has a fix stop, and waits a while for that. What it has written stays.
-func (j *Jobs) cancelFix(ctx context.Context, user string, id uint64) (*pb.Job, error) {
-	job, _, err := j.changeFrom(ctx, id, meta.Entry{}, func(tx *meta.Tx, job *pb.Job) {
-		if !ended(job) && !job.Cancelling {
-			if job.Cancelling, job.Detail = true, ""; user != "" {
-				job.Detail = "cancelled by " + user
-			}
-			tx.AuditAs("fix cancelled", subjectOf(job))
+// reportProgress keeps the job's record up to date, so that any node can tell of it, until the result is called.
+func (c *coordinator) reportProgress(ctx context.Context) (stop func()) {
+	reporting, stopped, id := sched.NewGroup(c.rt), c.rt.NewSignal(), c.job.Id
+	reporting.Go(func() {
+		for !stopped.Wait(ctx, runner.BeatEvery) && ctx.Err() == nil {
+			ctx, cancel := c.rt.WithTimeout(ctx, metaTimeout)
+			_, _ = c.change(ctx, id, func(job *pb.Job) { // the next report will do as well
+				if !c.owns(job) || !undecided(job) {
+					return
+				}
+				job.Progress = c.fix.progress.Load()
+				if err := c.fix.tally.Trouble(); err == nil {
+					job.Detail = ""
+				} else if job.Detail != err.Error() {
+					c.noteSetback(job, err.Error())
+					job.Detail = job.Setbacks[len(job.Setbacks)-1].Why
+				}
+			})
+			cancel()
 		}
 	})
-	if err == nil && !ended(job) {
-		job, err = j.await(ctx, id, min(j.rt.Remaining(ctx)/2, 3*time.Second))
+	return func() {
+		stopped.Notify()
+		reporting.Wait()
 	}
-	if err == nil && job.Phase == pb.Job_DONE {
-		return nil, pb.Errorf(pb.Code_CONFLICT, "fix %d has finished, so it cannot be cancelled; undo it instead", id)
-	}
-	return job, err
 }
 
-// describeEnd words a fix's entry in the audit log.
-func describeEnd(job *pb.Job) (action, details string) {
-	action = map[pb.Job_Phase]string{pb.Job_DONE: "fix committed", pb.Job_CANCELLED: "fix stopped", pb.Job_FAILED: "fix failed"}[job.Phase]
-	a := job.FixAccount
-	return action, fmt.Sprintf("%s: %d fixed, %d kept, %d writes", subjectOf(job), a.GetFixed(), a.GetKept(), a.GetPuts()+a.GetDeletes()+a.GetAdds())
+// describeFix words the counts in a fix's entry of the audit log.
+func describeFix(a *pb.FixAccount) string {
+	return fmt.Sprintf(", %d fixed, %d kept, %d writes", a.GetFixed(), a.GetKept(), a.GetPuts()+a.GetDeletes()+a.GetAdds())
 }
 
 // checkFix refuses a fix that cannot start or be previewed. f may be nil.

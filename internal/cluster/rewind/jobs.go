@@ -12,7 +12,7 @@
 // An attempt commits only if the record still names it when its fences are all in place. Whoever wants it gone
 // (its coordinator, a successor, or a range whose fence is overdue) moves the record on to the next attempt.
 // Traffic in the spans waits only while they are fenced, and arming makes sure that this will be brief.
-// A selective rewind is also planned while it arms: see planning.go.
+// A selective rewind is also planned while it arms: see planning.go. So is a fix: see fix_job.go.
 package rewind
 
 import (
@@ -107,7 +107,7 @@ func New(cfg Config) *Jobs {
 		Memory: max(cfg.Memory, leastMemory), Reclaim: j.previews.reclaim, Missed: j.missed, Limits: repair.NodeLimits,
 	}
 	j.fixes = &fix.Env{
-		Runtime: j.rt, Router: cfg.FixRouter, Meta: cfg.Meta, Erased: j.plans.Erased, Memory: j.plans.Memory, Charge: j.plans.Charge, Limits: fix.NodeLimits,
+		Runtime: j.rt, Router: cfg.FixRouter, Meta: cfg.Meta, Erased: j.plans.Erased, Policy: cfg.Policy, Memory: j.plans.Memory, Charge: j.plans.Charge, Limits: fix.NodeLimits,
 		Spawn: func(task func(context.Context)) { j.runner.Spawn(func() { task(j.ctx) }) },
 	}
 	if cfg.ThinSlices {
@@ -167,7 +167,9 @@ func (j *Jobs) endAttempt(job *pb.Job, attempt uint64, why string) {
 
 // beginNextAttempt clears all that belonged to the last.
 func beginNextAttempt(job *pb.Job) {
-	job.Phase, job.Attempt, job.Rounds, job.FencingUntil = pb.Job_ARMING, job.Attempt+1, 0, 0
+	if job.Phase, job.Attempt, job.FencingUntil = pb.Job_ARMING, job.Attempt+1, 0; job.Fix == nil {
+		job.Rounds = 0
+	}
 }
 
 // Adopt takes over the jobs whose coordinator has gone quiet, and names those that are stuck. It also sees to what pins keep for undos.
@@ -224,8 +226,6 @@ func stuck(job *pb.Job, now int64) *pb.Problem {
 	state := "has changed nothing yet and can be cancelled"
 	if job.Phase == pb.Job_RESOLVING {
 		state = "has committed but has not reached every range"
-	} else if job.Fix != nil {
-		state = "keeps what it has written, and can be cancelled"
 	}
 	age := time.Duration(now-job.Requested) * time.Microsecond
 	return &pb.Problem{Kind: pb.Problem_REWIND_STUCK, Range: job.WaitingForRange, Node: job.Coordinator,

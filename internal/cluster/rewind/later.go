@@ -19,7 +19,7 @@ func (j *Jobs) later(ctx context.Context, after, upTo int64) (found []*pb.Job, _
 			return nil, err
 		}
 		for _, job := range jobs {
-			if after < job.At && job.At <= upTo || job.Phase == pb.Job_FENCING && job.Requested <= upTo {
+			if job.Fix == nil && (after < job.At && job.At <= upTo || job.Phase == pb.Job_FENCING && job.Requested <= upTo) {
 				if job.Spans, err = j.allSpans(ctx, job); err != nil {
 					return nil, err
 				}

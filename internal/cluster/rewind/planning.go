@@ -101,6 +101,9 @@ func (c *coordinator) prepare() bool {
 
 // workOut reads what the job needs to know, and tells the ranges what they need for an attempt's fence.
 func (c *coordinator) workOut(ctx context.Context, attempt uint64) error {
+	if c.fix != nil {
+		return c.stageFix(ctx)
+	}
 	err := c.checkMatch(ctx)
 	if err == nil && c.job.List != nil && c.staged.GetAttempt() != attempt {
 		err = c.stageList(ctx, attempt)
@@ -231,7 +234,9 @@ func (c *coordinator) solve(ctx context.Context, err error) error {
 // It reads each at another timestamp, which makes one moment only if every fence still stands. The commit proves that,
 // and a failure could not. So none is final here: if it is real, the next attempt meets it before its fence.
 func (c *coordinator) decide(fenced []repair.Reading, commit int64) error {
-	if c.plan == nil {
+	if c.fix != nil {
+		return c.decideFix(fenced, commit)
+	} else if c.plan == nil {
 		return c.checkFenced(fenced)
 	}
 	ctx, cancel := c.rt.WithTimeout(c.steps.Watch(c.ctx), c.patience())

@@ -50,7 +50,7 @@ func encode(m interface{ MarshalVT() ([]byte, error) }) []byte {
 }
 
 func undecided(job *pb.Job) bool {
-	return job.Phase == pb.Job_ARMING || job.Phase == pb.Job_FENCING || job.Phase == pb.Job_WRITING
+	return job.Phase == pb.Job_ARMING || job.Phase == pb.Job_FENCING
 }
 
 func ended(job *pb.Job) bool { return !undecided(job) && job.Phase != pb.Job_RESOLVING }
@@ -154,24 +154,22 @@ func (j *Jobs) changeFrom(ctx context.Context, id uint64, guess meta.Entry, edit
 		if job, err = jobIn(stored, id); err != nil {
 			return err
 		}
-		before, hadPriority, wasUndecided, wasCancelling := encode(job), job.Priority, undecided(job), job.Cancelling
+		before, hadPriority, wasUndecided := encode(job), job.Priority, undecided(job)
 		edit(tx, job)
-		notePriority(tx, job, hadPriority)
+		if notePriority(tx, job, hadPriority); !undecided(job) {
+			job.Progress = nil
+		}
 		if after := encode(job); !slices.Equal(before, after) {
 			tx.Replace(stored, after)
 			noteRunning(tx, job)
 			writer, stored.Value = tx, after
 		}
-		decided := wasUndecided && !undecided(job)
-		if decided || job.Cancelling && !wasCancelling {
-			if err := tx.Confirm(); err != nil { // a cancellation may need a ticket
-				return err
-			}
+		if !wasUndecided || undecided(job) {
+			return nil
+		} else if err := tx.Confirm(); err != nil { // a cancellation may need a ticket
+			return err
 		}
-		if decided {
-			return j.logDecision(tx, job)
-		}
-		return nil
+		return j.logDecision(tx, job)
 	}
 	err = j.cfg.Meta.Update(ctx, func(tx *meta.Tx) error {
 		if writer, stored, guess = nil, guess, (meta.Entry{}); stored.At != 0 {

@@ -83,9 +83,6 @@ func settle(tx *meta.Tx, job *pb.Job, commit *pb.RewindCommit, r *pb.Recovery) {
 		r.FoundRewinds = append(r.FoundRewinds, job.Id)
 	} else {
 		job.Phase, job.Detail = pb.Job_CANCELLED, "the meta range was recovered before this rewind reached any range"
-		if job.Fix != nil {
-			job.Detail = "the meta range was recovered while this fix ran; what it wrote stays"
-		}
 		r.CancelledRewinds = append(r.CancelledRewinds, job.Id)
 	}
 	job.WaitingForRange, job.Priority = 0, false

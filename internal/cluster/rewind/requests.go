@@ -266,17 +266,15 @@ func (j *Jobs) plan(ctx context.Context, req *pb.StartRewind) (*pb.Job, error) {
 	if err != nil {
 		return nil, err
 	}
-	if undone.Fix != nil && !undone.Undoable() {
-		return nil, pb.Errorf(pb.Code_CONFLICT, "fix %d is still writing: wait for it or cancel it, and then undo it", undone.Id)
-	} else if !undone.Undoable() {
-		return nil, pb.Errorf(pb.Code_CONFLICT, "rewind %d has not committed, so there is nothing to undo", undone.Id)
+	if undone.At == 0 {
+		return nil, pb.Errorf(pb.Code_CONFLICT, "%s has not committed, so there is nothing to undo", subjectOf(undone))
 	}
 	if undone.SpanCount == 0 {
 		return nil, pb.Errorf(pb.Code_CONFLICT, "rewind %d cannot be undone: %s; rewind its keys to %d instead", undone.Id, lostPlan, undone.At-1)
 	}
-	j.cfg.Clock.Forward(max(undone.At, undone.FixAccount.GetEnded())) // another node's clock issued it, and may be ahead
+	j.cfg.Clock.Forward(undone.At) // another node's clock issued it, and may be ahead
 	spans, err := j.allSpans(ctx, undone)
-	return &pb.Job{Spans: spans, To: undone.UndoTo(), Leave: undone.Leave, AlwaysLeft: undone.AlwaysLeft, Rule: undone.UndoRule(req.Dependents), Undoes: undone.Id, Reason: req.Reason}, err
+	return &pb.Job{Spans: spans, To: undone.At - 1, Leave: undone.Leave, AlwaysLeft: undone.AlwaysLeft, Rule: undone.UndoRule(req.Dependents), Undoes: undone.Id, Reason: req.Reason}, err
 }
 
 func (j *Jobs) get(ctx context.Context, req *pb.GetRewind, timeout time.Duration) (*pb.Job, error) {
@@ -295,7 +293,7 @@ func (j *Jobs) get(ctx context.Context, req *pb.GetRewind, timeout time.Duration
 		job = j.awaitResolving(ctx, []*pb.Job{job})[0]
 	}
 	found, _ := j.meters.Load(req.GetId())
-	if meter, _ := found.(*repair.Meter); err == nil && meter != nil && job.Phase == pb.Job_ARMING {
+	if meter, _ := found.(*repair.Meter); err == nil && meter != nil && job.Phase == pb.Job_ARMING && job.Fix == nil {
 		job.Progress = meter.Progress()
 	}
 	if err == nil && req.GetAllSpans() {
@@ -328,16 +326,14 @@ func (j *Jobs) await(ctx context.Context, id uint64, patience time.Duration) (*p
 // cancelJob ends a job that has not committed. Its coordinator lifts any fences, or else they lapse.
 func (j *Jobs) cancelJob(ctx context.Context, user string, id uint64) (*pb.Job, error) {
 	job, err := j.change(ctx, id, func(job *pb.Job) {
-		if undecided(job) && job.Fix == nil {
+		if undecided(job) {
 			job.Phase, job.WaitingForRange, job.Detail = pb.Job_CANCELLED, 0, ""
 			if user != "" {
 				job.Detail = "cancelled by " + user
 			}
 		}
 	})
-	if job.GetFix() != nil {
-		return j.cancelFix(ctx, user, id)
-	} else if err != nil || job.At == 0 {
+	if err != nil || job.At == 0 {
 		return job, err
 	}
 	if job.Phase != pb.Job_DONE {
@@ -345,9 +341,9 @@ func (j *Jobs) cancelJob(ctx context.Context, user string, id uint64) (*pb.Job, 
 		if err := j.cfg.Order.AwaitCover(ctx, job.At); err != nil {
 			return nil, err
 		}
-		return nil, pb.Errorf(pb.Code_CONFLICT, "rewind %d is being committed, so it cannot be cancelled; wait for it, and then undo it", id)
+		return nil, pb.Errorf(pb.Code_CONFLICT, "%s is being committed, so it cannot be cancelled; wait for it, and then undo it", subjectOf(job))
 	}
-	return nil, pb.Errorf(pb.Code_CONFLICT, "rewind %d has committed, so it cannot be cancelled; undo it instead", id)
+	return nil, pb.Errorf(pb.Code_CONFLICT, "%s has committed, so it cannot be cancelled; undo it instead", subjectOf(job))
 }
 
 func (j *Jobs) list(ctx context.Context, req *pb.ListRewinds) (*pb.Response, error) {

@@ -72,15 +72,13 @@ type step struct {
 // never is when a job ends that has yet to.
 const never = math.MaxInt64
 
-func endOf(job *pb.Job) int64 { return cmp.Or(job.At, job.FixAccount.GetEnded(), never) }
+func endOf(job *pb.Job) int64 { return cmp.Or(job.At, never) }
 
 // reversesAdds reports whether a job is a fix that may have reversed an add, or may yet.
 func reversesAdds(job *pb.Job) bool {
-	revert, account := job.GetFix().GetRevert(), job.FixAccount
-	neverBegan := job.Failure == pb.Code_REFUSED && job.Takeovers == 0 && account.GetTransactions() == 0
-	// Work that is repeated after a rewind has come does not count what it wrote the first time.
-	miscounted := account.GetFirst() != 0 && slices.ContainsFunc(account.Reasons, func(r *pb.ReasonCount) bool { return r.Reason == pb.FixReason_PARTLY_REWOUND })
-	return revert != nil && len(revert.Fields) == 0 && !job.Rule.ByKey() && !neverBegan && (job.Phase != pb.Job_DONE || account.GetAdds() > 0 || miscounted)
+	revert := job.GetFix().GetRevert()
+	// A last-resort recovery may have found the commit, and not the account.
+	return revert != nil && len(revert.Fields) == 0 && !job.Rule.ByKey() && (undecided(job) || job.At != 0 && (job.FixAccount == nil || job.FixAccount.Adds > 0))
 }
 
 // canSwitch reports whether a job may have changed which adds count, or may yet.
@@ -108,7 +106,7 @@ func (r *reversal) take(job *pb.Job) {
 	if s.effect == 0 {
 		return
 	}
-	whole := job.At != 0 && job.Account.GetKept()+job.Account.GetCut() == 0
+	whole := job.At != 0 && job.Fix == nil && job.Account.GetKept()+job.Account.GetCut() == 0
 	switch r.everCut = r.everCut || s.cuts; {
 	case s.earlier:
 	case whole && r.isLatest(target):
@@ -214,7 +212,7 @@ func (r *reversal) judge(job *pb.Job) objection {
 	case !job.Rule.Selective(), latest && job.Rule.ByKey(), !s.cuts:
 		return objection{}
 	case r.cutBy != nil:
-		why = nameOf(r.cutBy) + " may have cut their transactions"
+		why = subjectOf(r.cutBy) + " may have cut their transactions"
 	}
 	switch {
 	case s.effect&restoresFix != 0:
@@ -232,11 +230,4 @@ func (r *reversal) takesBoth(job *pb.Job) bool {
 	filter, fix := job.Rule.GetFilter(), r.fix
 	return job.Fix == nil && filter != nil && !filter.ByID() && job.Rule.Dependents != pb.Rule_KEEP && endOf(fix) != never &&
 		job.To <= fix.Requested && filter.Matches(pb.FixTag(fix.Id), fix.User, endOf(fix))
-}
-
-func nameOf(job *pb.Job) string {
-	if job.Fix != nil {
-		return "fix " + string(encodeID(job.Id))
-	}
-	return "rewind " + string(encodeID(job.Id))
 }

@@ -92,15 +92,15 @@ func (c *coordinator) checkReversedAdds(ctx context.Context) error {
 }
 
 // checkRivals returns REFUSED if a fix might take an add back twice, and CONFLICT while a job is undecided that it would have had refused.
-func (r *fixRun) checkRivals() error {
-	if !reversesAdds(r.job) {
+func (c *coordinator) checkRivals(ctx context.Context) error {
+	if !reversesAdds(c.job) {
 		return nil
 	}
-	ctx, cancel := r.rt.WithTimeout(r.ctx, metaTimeout)
+	ctx, cancel := c.rt.WithTimeout(ctx, metaTimeout)
 	defer cancel()
-	fix := r.job.CloneVT()
-	fix.Spans = r.spans
-	jobs, err := r.jobsAround(ctx, fix)
+	fix := c.job.CloneVT()
+	fix.Spans = c.spans
+	jobs, err := c.jobsAround(ctx, fix)
 	if err != nil {
 		return err
 	} else if o := objectionTo(fix, jobs); o.refusal != nil {
@@ -109,7 +109,7 @@ func (r *fixRun) checkRivals() error {
 	own := follow(fix, append(slices.DeleteFunc(slices.Clone(jobs), undecided), fix))
 	for _, other := range jobs {
 		if undecided(other) && own.judge(other).refusal != nil {
-			return pb.Errorf(pb.Code_CONFLICT, "waiting for %s, which may take back the same adds", nameOf(other))
+			return pb.Errorf(pb.Code_CONFLICT, "waiting for %s, which may take back the same adds", subjectOf(other))
 		}
 	}
 	return nil

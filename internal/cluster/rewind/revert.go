@@ -1,6 +1,7 @@
 package rewind
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/ebbkv/ebb/internal/base/pb"
@@ -12,11 +13,14 @@ import (
 
 var errForgottenRound = pb.Errorf(pb.Code_CONFLICT, "the attempt has ended, or its coordinator has been reverted")
 
-// counted is how many rounds the coordinator has begun in an attempt.
-type counted struct{ attempt, rounds uint64 }
+// counted is how many rounds the coordinator has begun in an attempt. A fix's are lasting: it counts those of all attempts.
+type counted struct {
+	attempt, rounds uint64
+	lasting         bool
+}
 
 func (c counted) in(attempt uint64) uint64 {
-	if c.attempt != attempt {
+	if c.attempt != attempt && !c.lasting {
 		return 0
 	}
 	return c.rounds
@@ -25,17 +29,20 @@ func (c counted) in(attempt uint64) uint64 {
 func (c *coordinator) countRound(ctx context.Context) error {
 	ctx, cancel := c.rt.WithTimeout(ctx, metaTimeout)
 	defer cancel()
-	agrees, attempt := false, c.staged.Attempt
+	agrees, attempt := false, cmp.Or(c.staged.GetAttempt(), c.job.Attempt)
 	job, err := c.update(ctx, func(_ *meta.Tx, job *pb.Job) {
-		if agrees = c.owns(job) && undecided(job) && job.Attempt == attempt && job.Rounds == c.counted.in(attempt); agrees {
+		if agrees = c.owns(job) && undecided(job) && (job.Attempt == attempt || c.counted.lasting) && job.Rounds == c.counted.in(attempt); agrees {
 			job.Rounds++
 		}
 	})
 	if err != nil {
 		return pb.Errorf(pb.Code_UNAVAILABLE, "recording a round of the plan: %v", err)
-	} else if !agrees {
+	}
+	if agrees || c.counted.lasting { // a fix then begins another plan
+		c.counted.attempt, c.counted.rounds = attempt, job.Rounds
+	}
+	if !agrees {
 		return errForgottenRound
 	}
-	c.counted = counted{attempt, job.Rounds}
 	return nil
 }

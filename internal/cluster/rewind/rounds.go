@@ -128,7 +128,7 @@ func (c *coordinator) ask(spans []*pb.Span, request func(part []*pb.Span) *pb.Re
 
 // divide finds the ranges of some spans, or of all the job's. Those are found once for as long as traffic waits.
 func (c *coordinator) divide(spans []*pb.Span) (d *route.Division, err error) {
-	if len(spans) == 0 && c.division != nil {
+	if len(spans) == 0 && c.division != nil && len(c.division.Spans) > 0 {
 		return c.division, nil
 	}
 	ctx, cancel := c.rt.WithTimeout(c.ctx, lookupTimeout)

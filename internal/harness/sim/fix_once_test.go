@@ -3,8 +3,6 @@ package sim
 import (
 	"bytes"
 	"context"
-	"errors"
-	"strings"
 	"testing"
 	"time"
 
@@ -35,8 +33,8 @@ func TestDraftedAddIsPreviewedAsAppliedAlready(t *testing.T) {
 	})
 }
 
-// The pin keeps the balance's history, and not the receipt.
-func TestDraftedAddIsRefusedOnceItsReceiptMayHaveExpired(t *testing.T) {
+// The balance's own history shows that the add has been made, for as long as the draft could be applied.
+func TestDraftedAddIsKnownForAsLongAsAPinKeepsItsSnapshot(t *testing.T) {
 	playCalmOffice(t, func(o *office) {
 		o.must("a pin", func(ctx context.Context, c *client.Client) error {
 			_, err := c.Pin(ctx, "incident", ledgerSpans, o.start, 100*time.Hour)
@@ -45,15 +43,7 @@ func TestDraftedAddIsRefusedOnceItsReceiptMayHaveExpired(t *testing.T) {
 		add := client.DraftTxn{ReadAt: o.start, Writes: []client.Write{client.Add([]byte("h0"), 5)}}
 		o.expect(o.fixCalmly(client.FixPlan{Draft: o.draftOf(add)}), 1, 0, map[string]string{"h0": "5"})
 		o.driver.Sleep(80 * time.Minute)
-
-		job := o.awaitFix(o.startFix(client.FixPlan{Draft: o.draftOf(add)}).ID)
-		o.expect(job, 0, 0, map[string]string{"h0": "5"})
-		o.must("a refusal", func(ctx context.Context, c *client.Client) error {
-			if _, err := c.Fixes().Preview(ctx, client.FixPlan{Draft: o.draftOf(add)}); !errors.Is(err, client.ErrTooOld) || !strings.Contains(err.Error(), "draft it again") {
-				return errors.Join(errors.New("the preview is not refused"), err)
-			}
-			return nil
-		})
+		o.expect(o.fixCalmly(client.FixPlan{Draft: o.draftOf(add)}), 0, client.EarlierFix, map[string]string{"h0": "5"})
 		add.Writes = append(add.Writes, putSheet("c0", sheet{F: 1}))
 		o.expect(o.fixCalmly(client.FixPlan{Draft: o.draftOf(add)}), 1, 0, map[string]string{"h0": "10"})
 	})

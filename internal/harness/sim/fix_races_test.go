@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/ebbkv/ebb/client"
+	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/sched"
 	"github.com/ebbkv/ebb/internal/harness/sim/world"
@@ -54,23 +55,43 @@ func (o *office) awaitFix(id uint64) (job client.Rewind) {
 	return job
 }
 
-// beforeFixCommits runs a fix, and calls f after it has read its keys and before it has locked those of the second range.
+// startingAt is an actor's network, on which one node gets every request to start a job.
+type startingAt struct {
+	*actor
+	node *machine
+}
+
+func (s startingAt) Send(address string, req *pb.Request, done func(*pb.Response)) {
+	if req.GetStartRewind() != nil {
+		address = s.node.address
+	}
+	s.actor.Send(address, req, done)
+}
+
+// beforeFixCommits runs a fix on the leader of "c0". It calls f once that has staged everything, and before it has fenced another node's keys.
 func (o *office) beforeFixCommits(plan client.FixPlan, f func()) client.Rewind {
-	sent, held := o.driver.NewSignal(), false
+	sent, held, lag := o.driver.NewSignal(), false, o.network.Lag
 	o.network.Lag = func(req *pb.Request) time.Duration {
-		if held || pb.FixOfTag(req.GetPrepare().GetLock().GetTxn().GetTag()) == 0 {
+		if fences := req.GetPrepare().GetLock().GetFence().GetPlan() != 0; !fences && lag != nil {
+			return lag(req)
+		} else if held || !fences {
 			return 0
 		}
 		held = true
 		sent.Notify()
 		return 400 * time.Millisecond
 	}
+	admin := o.admin.client
+	o.admin.client = client.Over(o.admin.process, startingAt{o.admin, o.replicasOf("c0")[0]}, client.Options{Endpoints: endpointsIn(o.cluster)})
 	job := o.startFix(plan)
-	if !sent.Wait(context.Background(), 5*time.Second) {
-		o.fail("scenario", "the fix prepared nothing on another node")
+	if o.admin.client = admin; !sent.Wait(context.Background(), 5*time.Second) {
+		o.fail("scenario", "the fix fenced nothing on another node")
 	}
 	f()
-	return o.awaitFix(job.ID)
+	if job = o.awaitFix(job.ID); job.Attempt != 1 {
+		o.fail("scenario", "the fix did not meet the change inside its fence: %+v", job.Setbacks)
+	}
+	return job
 }
 
 func (o *office) expect(job client.Rewind, fixed uint64, reason client.FixReason, wanted map[string]string) {
@@ -85,7 +106,7 @@ func (o *office) expect(job client.Rewind, fixed uint64, reason client.FixReason
 	}
 }
 
-// None of these changes the version of a document that the fix puts, and the last leaves no version at all.
+// Each of these is seen only in the last round, inside the fence.
 func TestFixSeesWhatHappensAsItCommits(t *testing.T) {
 	damaged, sound := string(encodeSheet(sheet{F: 1})), string(encodeSheet(sheet{}))
 	overcharge := func(o *office) { o.commit("bad", putSheet("c0", sheet{F: 1}), client.Add([]byte("h0"), 7)) }
@@ -110,6 +131,31 @@ func TestFixSeesWhatHappensAsItCommits(t *testing.T) {
 			})
 			o.expect(job, 0, client.PartlyRewound, map[string]string{"c0": damaged, "h0": "0"})
 		},
+		"an edit of one document of several": func(o *office) {
+			o.commit("good", putSheet("g0", sheet{}))
+			o.commit("bad", putSheet("c0", sheet{F: 1}), putSheet("g0", sheet{F: 1}))
+			job := o.beforeFixCommits(o.revertOf("bad"), func() { o.commit("good", putSheet("g0", sheet{F: 1, G: 2})) })
+			o.expect(job, 1, 0, map[string]string{"c0": sound, "g0": string(encodeSheet(sheet{G: 2}))})
+		},
+		"a conflict that parts a group": func(o *office) {
+			o.commit("good", putSheet("g0", sheet{}))
+			o.commit("bad", putSheet("c0", sheet{F: 1}), putSheet("g0", sheet{F: 1}), client.Add([]byte("h0"), 7))
+			o.commit("bad", putSheet("c0", sheet{F: 1, G: 1}), client.Add([]byte("h0"), 70))
+			job := o.beforeFixCommits(o.revertOf("bad"), func() { o.commit("good", putSheet("g0", sheet{F: 2})) })
+			o.expect(job, 1, client.Overwritten, map[string]string{"c0": damaged, "g0": string(encodeSheet(sheet{F: 2})), "h0": "7"})
+		},
+		"a conflict in a row by itself": func(o *office) {
+			o.commit("good", putSheet("g0", sheet{}))
+			o.commit("bad", putSheet("c0", sheet{F: 1}))
+			o.commit("bad", putSheet("g0", sheet{F: 1}))
+			job := o.beforeFixCommits(o.revertOf("bad"), func() { o.commit("good", putSheet("g0", sheet{F: 2})) })
+			o.expect(job, 1, client.Overwritten, map[string]string{"c0": sound, "g0": string(encodeSheet(sheet{F: 2}))})
+		},
+		"a write of a key that a draft only read": func(o *office) {
+			d := o.draftOf(client.DraftTxn{ReadAt: o.start, Reads: toBytes([]string{"g0"}), Writes: []client.Write{putSheet("c0", sheet{F: 1})}})
+			job := o.beforeFixCommits(client.FixPlan{Draft: d}, func() { o.commit("good", putSheet("g0", sheet{})) })
+			o.expect(job, 0, client.Overwritten, map[string]string{"c0": sound})
+		},
 		"a span delete over a key to revive": func(o *office) {
 			o.commit("good", putSheet("g0", sheet{}))
 			o.commit("bad", putSheet("c0", sheet{F: 1}), client.Delete([]byte("g0")))
@@ -121,7 +167,31 @@ func TestFixSeesWhatHappensAsItCommits(t *testing.T) {
 	}
 }
 
-func TestFixGetsATurnAtABusyDocument(t *testing.T) {
+// A copy of the first piece arrives once its row has been staged again.
+func TestLatePieceOfAFixChangesNothing(t *testing.T) {
+	playCalmOffice(t, func(o *office) {
+		o.commit("good", putSheet("g0", sheet{}))
+		o.commit("bad", putSheet("c0", sheet{F: 1}), putSheet("g0", sheet{F: 1}))
+		var late *pb.Request
+		editing := sched.NewGroup(o.driver)
+		o.network.Lag = func(req *pb.Request) time.Duration {
+			if late != nil || req.GetStage().GetFix() == nil || !keys.Has(req.GetStage().Spans, []byte("g0")) {
+				return 0
+			}
+			late = req.CloneVT()
+			editing.Go(func() { o.commit("good", putSheet("g0", sheet{F: 1, G: 2})) })
+			return 200 * time.Millisecond
+		}
+		job := o.beforeFixCommits(o.revertOf("bad"), func() {
+			if editing.Wait(); o.admin.ask(o.replicasOf("g0")[0], late).GetError() != nil {
+				o.fail("scenario", "the late piece was refused")
+			}
+		})
+		o.expect(job, 1, 0, map[string]string{"g0": string(encodeSheet(sheet{G: 2}))})
+	})
+}
+
+func TestFixCommitsBesideABusyDocument(t *testing.T) {
 	playCalmOffice(t, func(o *office) {
 		o.commit("bad", putSheet("c0", sheet{F: 1}), putSheet("f0", sheet{F: 1}))
 		writers, stopped := sched.NewGroup(o.driver), false
@@ -148,29 +218,27 @@ func TestFixGetsATurnAtABusyDocument(t *testing.T) {
 }
 
 // The node's work was given to it before the cancellation, and it wakes only afterwards.
-func TestCancelledFixWritesNothingOnceItHasEnded(t *testing.T) {
+func TestCancelledFixChangesNothing(t *testing.T) {
 	playCalmOffice(t, func(o *office) {
 		o.commit("bad", putSheet("c0", sheet{F: 1}))
-		o.commit("bad", putSheet("f0", sheet{F: 1}))
+		o.commit("bad", putSheet("g0", sheet{F: 1}))
+		damaged := o.scan(nil, false)
 		o.network.Lag = func(req *pb.Request) time.Duration {
-			if isFixing(req) {
+			if isFixing(req) && !req.GetStage().GetFix().GetDrop() {
 				return 40 * time.Second
 			}
 			return 0
 		}
 		job := o.startFix(o.revertOf("bad"))
 		o.driver.Sleep(time.Second)
-		o.must("a cancellation", func(ctx context.Context, c *client.Client) error {
-			_, err := c.CancelRewind(ctx, job.ID)
+		o.must("a cancellation", func(ctx context.Context, c *client.Client) (err error) {
+			job, err = c.CancelRewind(ctx, job.ID)
 			return err
 		})
-		job = o.awaitFix(job.ID)
-		ended := o.scan(nil, false)
-		o.driver.Sleep(time.Minute)
-		if job.Phase != client.Cancelled || job.Fix.Account.Fixed == 2 {
+		if o.driver.Sleep(time.Minute); job.Phase != client.Cancelled {
 			o.fail("scenario", "the fix ended as %+v", job)
 		}
-		o.expect(job, job.Fix.Account.Fixed, 0, ended)
+		o.expect(job, 0, 0, damaged)
 	})
 }
 

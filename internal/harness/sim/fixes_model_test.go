@@ -156,6 +156,9 @@ func (m *fixModel) commit(versions []keyVersion) (err error) {
 			if err := m.flip(t, tags[t.intents[len(t.intents)-1].key], versions[0].At, before); err != nil {
 				return err
 			}
+			for _, i := range t.intents { // a draft's transactions commit together, in order
+				i.on(before)
+			}
 		}
 	}
 	if wanted := m.replay(); !maps.Equal(m.books, wanted) {
@@ -166,10 +169,8 @@ func (m *fixModel) commit(versions []keyVersion) (err error) {
 
 func (m *fixModel) noteWrite(v keyVersion) error {
 	job, known := m.jobs[v.Tag]
-	if m.writes[v.Tag]++; strings.HasPrefix(v.Tag, "fix:") && (!known || v.At <= job.Requested) {
-		return fmt.Errorf("%s wrote %s before it was on record", v.Tag, v.key)
-	} else if known && job.Fix != nil && job.Phase == client.Done && v.At > job.Fix.Last {
-		return fmt.Errorf("%s wrote %s after the last write that it has on record", v.Tag, v.key)
+	if m.writes[v.Tag]++; strings.HasPrefix(v.Tag, "fix:") && (!known || v.At != job.At) {
+		return fmt.Errorf("%s wrote %s at %d, and its record has it commit at %d", v.Tag, v.key, v.At, job.At)
 	}
 	return nil
 }
@@ -276,16 +277,18 @@ func (m *fixModel) checkMemo(history []keyVersion) error {
 	return nil
 }
 
-// checkAccounts follows the other checks. A fix that has run to its end has counted just what it did.
-func (m *fixModel) checkAccounts(exact bool) error {
+// checkAccounts follows the other checks. A fix has counted just what it did, of which an erasure may have hidden some.
+func (m *fixModel) checkAccounts() error {
 	for _, tag := range slices.Sorted(maps.Keys(m.jobs)) {
 		job := m.jobs[tag]
-		if job.Fix == nil || job.Phase != client.Done || !exact {
+		if job.Fix == nil || job.Phase != client.Done {
 			continue
 		}
 		a, plan := job.Fix.Account, job.Fix.Plan
 		wholeTransactions := plan.Stored.Given() || plan.Revert != nil && !plan.Revert.Cut && !strings.HasPrefix(plan.Filter.Tags[0], "fix:")
-		if a.Writes() != m.writes[tag] || wholeTransactions && a.Fixed != m.flips[tag] {
+		// Writes to one key share a version.
+		shared := a.Adds > 0 || plan.Stored.Given()
+		if a.Writes() < m.writes[tag] || !shared && m.erased == "" && a.Writes() != m.writes[tag] || wholeTransactions && a.Fixed != m.flips[tag] {
 			return fmt.Errorf("%s has the account %+v, but made %d writes for %d transactions", tag, a, m.writes[tag], m.flips[tag])
 		}
 	}

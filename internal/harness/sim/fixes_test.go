@@ -30,6 +30,7 @@ var (
 type office struct {
 	*cluster
 	fixModel
+	watching
 	start client.Timestamp
 	// serial makes each value new, and bits counts those that each amount has given out.
 	serial int64
@@ -313,13 +314,14 @@ func (o *office) traffic(until time.Duration) *sched.Group {
 	start(20*time.Millisecond, func(ctx context.Context, c *client.Client) error {
 		return o.editMemos(ctx, c, pick(w, "good", "good", "blank"))
 	})
+	o.watch(clients, until)
 	return clients
 }
 
 // scan reads the books, as a preview would leave them unless that is nil.
 func (o *office) scan(view *client.View, reverse bool) (books map[string]string) {
 	o.must("a scan", func(ctx context.Context, c *client.Client) error {
-		rows, err := c.Scan(ctx, slices.Concat(ledgerSpans, memoSpans), client.ScanOptions{AfterRewind: view, Reverse: reverse}).Collect()
+		rows, err := c.Scan(ctx, officeSpans, client.ScanOptions{AfterRewind: view, Reverse: reverse}).Collect()
 		books = map[string]string{}
 		for _, row := range rows {
 			books[string(row.Key)] = string(row.Value)
@@ -413,8 +415,7 @@ func (o *office) judge() {
 			err = errors.Join(err, fmt.Errorf("%s wrote %s after it had been seen to end", v.Tag, v.key))
 		}
 	}
-	// A run that is repeated after a rewind, or an erasure, finds less than the first did.
-	if err = errors.Join(err, o.checkAccounts(!o.rewinds && o.erased == "")); err != nil {
+	if err = errors.Join(err, o.checkAccounts(), o.checkWatched(all)); err != nil {
 		o.fail("fix", "%v", err)
 	}
 	if t := o.missed("bad"); t != nil {
@@ -423,7 +424,7 @@ func (o *office) judge() {
 }
 
 func isFixing(r *pb.Request) bool {
-	return r.GetFixWork() != nil || pb.FixOfTag(r.GetTxn().GetTag()) != 0
+	return r.GetFixWork() != nil || r.GetStage().GetFix() != nil || r.GetPrepare().GetLock().GetFence().GetPlan() != 0 || r.GetPage().GetFix().GetFenced()
 }
 
 // fixFaults are the usual ones, and as many that strike a node in the middle of a fix.
@@ -442,12 +443,17 @@ func fixFaults() []fault {
 		fault{10, "isolation in a fix", ambush((*cluster).isolate)})
 }
 
-// Reverts, computed fields and drafts run beside writes, each other, cancellations and splits, and in some runs beside rewinds, undos and an erasure.
+// Reverts, computed fields and drafts run beside writes, reads, a feed, each other, cancellations and splits.
+// In some runs there are also rewinds, undos, backups and an erasure.
 func TestFixesInStorms(t *testing.T) {
 	playOffice(t, *scriptSeeds*tier.Size[uint64](6, 12), randomShape, func(o *office) {
 		w := o.world
 		o.rewinds = o.opts.Seed%2 == 1
-		erasing := sched.NewGroup(o.driver)
+		backsUp, erasing := o.opts.Seed%3 == 1, sched.NewGroup(o.driver)
+		if backsUp {
+			o.commits = append(o.commits, int64(o.start))
+			o.startBackups(client.BackupSchedule{Every: time.Second, FullEvery: time.Hour})
+		}
 		if o.opts.Seed%3 == 2 {
 			o.erased = passing[0]
 			erasing.Go(func() {
@@ -460,7 +466,9 @@ func TestFixesInStorms(t *testing.T) {
 			o.settle()
 			o.eventually("the erasure", o.erase)
 		}
-		o.judge()
+		if o.judge(); backsUp {
+			o.checkRestored()
+		}
 	})
 }
 

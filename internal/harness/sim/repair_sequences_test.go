@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"github.com/ebbkv/ebb/client"
-	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/sched"
 	"github.com/ebbkv/ebb/internal/harness/sim/world"
 	"github.com/ebbkv/ebb/internal/harness/tier"
@@ -163,7 +162,7 @@ func (s *sequence) take(m move) (changed bool) {
 			return []client.Write{putSheet(m.edit, value)}, err
 		})
 	}
-	refused := errors.Is(err, client.ErrRefused) || errors.Is(err, client.ErrFixStopped) && strings.Contains(job.Detail, "taken back twice")
+	refused := errors.Is(err, client.ErrRefused)
 	undoesLast := m.rewind != nil && m.rewind.Undo != 0 && m.rewind.Undo == s.jobs[step-1].ID
 	switch {
 	case refused && (!s.cut && !m.cuts || undoesLast && !s.edited):
@@ -273,24 +272,15 @@ func TestNoLongSequenceOfRepairsCountsAnAddTwice(t *testing.T) {
 func TestFixSeesARewindThatCutsAnEarlierFixAfterItHasBegun(t *testing.T) {
 	playCalmOffice(t, func(o *office) {
 		o.commit("bad", putSheet("c0", sheet{F: 1}), client.Add([]byte("h0"), 7))
-		damaged := client.Timestamp(o.admin.now())
-		o.awaitFix(o.startFix(o.revertOf("bad")).ID)
-		sent := o.driver.NewSignal()
-		o.network.Lag = func(req *pb.Request) time.Duration {
-			if req.GetFixWork() == nil && req.GetPage().GetFix() == nil {
-				return 0
-			}
-			sent.Notify()
-			return 400 * time.Millisecond
+		first := o.awaitFix(o.startFix(o.revertOf("bad")).ID)
+		rewind := func(plan client.RewindPlan) {
+			o.must("a rewind", func(ctx context.Context, c *client.Client) error {
+				_, err := c.Rewind(ctx, plan)
+				return err
+			})
 		}
-		job := o.startFix(o.revertOf("bad"))
-		if !sent.Wait(context.Background(), 5*time.Second) {
-			o.fail("scenario", "the fix asked no other node")
-		}
-		o.must("a rewind", func(ctx context.Context, c *client.Client) error {
-			_, err := c.Rewind(ctx, client.RewindPlan{Spans: []client.Span{client.Key([]byte("c0"))}, To: damaged})
-			return err
-		})
-		o.expect(o.awaitFix(job.ID), 0, client.EarlierFix, map[string]string{"h0": "0"})
+		rewind(client.RewindPlan{Undo: first.ID})
+		job := o.beforeFixCommits(o.revertOf("bad"), func() { rewind(client.RewindPlan{Spans: []client.Span{client.Key([]byte("h0"))}, To: first.At}) })
+		o.expect(job, 0, client.EarlierFix, map[string]string{"h0": "0"})
 	})
 }

@@ -116,10 +116,6 @@ func (e *Evaluator) Evaluate(t *pb.Txn) (v Verdict, err error) {
 func (e *Evaluator) holds(c *pb.Condition) (bool, error) {
 	switch c.Target {
 	case pb.Condition_UNCHANGED_SINCE:
-		if c.ButForAdds {
-			replaced, err := e.Reader.ReplacedSince(c.Key, c.At)
-			return !replaced, err
-		}
 		changed, err := e.Reader.ChangedSince(keys.OfCondition(c), c.At, maxSpanKeys)
 		return !changed, err
 	case pb.Condition_NUMBER:

@@ -82,6 +82,8 @@ func (r *Replica) applyCommand(decoded pb.DecodedCommand, takes *lock) {
 		r.applyResolve(c.Resolve)
 	case c.Deletion != nil:
 		r.deletions.applyDeletion(c.Deletion)
+	case c.Stage.GetFix() != nil:
+		fixing{r}.applyPiece(c.Stage)
 	case c.Stage != nil:
 		r.staged.add(r.records(), c.Stage.CloneVT()) // it points into its entry
 	case c.Mend != nil:

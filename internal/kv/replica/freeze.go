@@ -74,9 +74,9 @@ func (r *Replica) checkFrozen(t *pb.Txn, branches ...[]*pb.Write) error {
 	return nil
 }
 
-// frozenWrite returns the first of a transaction's writes that f chooses, or nil. A fix goes through a freeze, as a rewind does.
+// frozenWrite returns the first of a transaction's writes that f chooses, or nil.
 func frozenWrite(f *pb.Freeze, t *pb.Txn, branches ...[]*pb.Write) *pb.Write {
-	if !f.Filter.Matches(t.GetTag(), t.GetUser(), 0) || pb.FixOfTag(t.GetTag()) != 0 {
+	if !f.Filter.Matches(t.GetTag(), t.GetUser(), 0) {
 		return nil
 	}
 	for _, writes := range branches {

@@ -25,6 +25,8 @@ func (s *gapSet) checkRead(q *Request, at int64) error {
 			return nil
 		case v != nil && !v.Copy:
 			from = v.From
+		case q.GetPage().GetFix().GetChanges() != nil:
+			from = q.GetPage().GetFix().To
 		}
 		if from < gap.Until && at > gap.After && len(keys.Overlapping(q.Keys(), gap.Span)) > 0 {
 			return keys.InGap(gap)

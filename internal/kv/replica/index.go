@@ -70,7 +70,7 @@ func (s *state) finalTime() int64 {
 }
 
 // IndexPlanner returns what tells an arriving snapshot, from its records, which versions to index. It leaves to a rebuild the time
-// from the oldest lock or unsettled marker, whose versions have yet to be stored.
+// from the oldest lock, or unsettled marker or fix, whose versions have yet to be stored.
 func IndexPlanner(w *Window, chunkBytes int) func([]mvcc.Record) mvcc.IndexPlan {
 	notesAdds := w.Policy.Allows(pb.GateAbridged)
 	return func(records []mvcc.Record) mvcc.IndexPlan {
@@ -81,6 +81,11 @@ func IndexPlanner(w *Window, chunkBytes int) func([]mvcc.Record) mvcc.IndexPlan 
 		upTo := min(s.applied.LastWrite, s.finalTime())
 		for _, m := range s.markers {
 			upTo = min(upTo, m.At-1)
+		}
+		for _, f := range s.fixes {
+			if f.At != 0 {
+				upTo = min(upTo, f.At-1)
+			}
 		}
 		return mvcc.IndexPlan{After: s.applied.Threshold, UpTo: upTo, ChunkBytes: chunkBytes, NotesAdds: notesAdds}
 	}
@@ -115,6 +120,14 @@ func (cl *ChangeLog) seal(final int64) {
 	c.unsealable, c.sealed = c.TailBytes(), cl.r.now()
 }
 
+// noteUnlisted notes that any of the range's keys may have got a version.
+func (cl *ChangeLog) noteUnlisted(at int64) {
+	cl.r.noteWrite(at)
+	if cl.writers.noteUnattributed(at); cl.r.lead != nil {
+		cl.r.lead.cacheEpoch = cl.r.env.newEpoch()
+	}
+}
+
 // indexRewind leaves a rewind's versions to a rebuild. They have been noted as written.
 func (cl *ChangeLog) indexRewind(m *pb.Marker) {
 	// The versions of a rewind of format 1 count as writes.
@@ -122,12 +135,18 @@ func (cl *ChangeLog) indexRewind(m *pb.Marker) {
 	if !old {
 		cl.NoteRewind(m, cl.r.staged)
 	}
-	if final := cl.r.finalTime(); final >= at && !old {
-		cl.SkipRewind(cl.r.env.Batch, at, cl.r.env.ChunkBytes)
-	} else {
-		cl.seal(min(final, at-1))
-		cl.Skip(cl.r.applied.LastWrite)
+	if cl.r.finalTime() < at || old {
+		cl.skip(at)
+		return
 	}
+	cl.SkipRewind(cl.r.env.Batch, at, cl.r.env.ChunkBytes)
+	cl.unsealable = 0
+}
+
+// skip leaves to a rebuild the writes at a timestamp, which have been noted as written.
+func (cl *ChangeLog) skip(at int64) {
+	cl.seal(min(cl.r.finalTime(), at-1))
+	cl.Skip(cl.r.applied.LastWrite)
 	cl.unsealable = 0
 }
 

@@ -20,6 +20,7 @@ func TestEveryKindOfRecordIsSplitOnDiskAsInMemory(t *testing.T) {
 		r.decisions.add(r.records(), &pb.Decision{Id: &pb.LockID{Low: id}, Anchor: spans[0].Start, KeepUntil: never})
 		r.markers.add(r.records(), &pb.Marker{Job: id, At: 5, Spans: spans})
 		r.staged.add(r.records(), &pb.Stage{Job: id, Spans: spans, Expires: never})
+		r.fixes.set(r.records(), &pb.StagedFix{Job: id, Span: spans[0], Expires: never})
 		r.erasures.set(r.records(), append(r.erasures.hidden, spans...), append(r.erasures.deleted, spans...))
 		r.gaps.set(r.records(), append(r.gaps, &pb.Gap{Span: spans[0], Until: int64(id)}))
 		r.commits.set(r.records(), append(r.commits, &pb.RewindCommit{Job: id}))
@@ -31,7 +32,7 @@ func TestEveryKindOfRecordIsSplitOnDiskAsInMemory(t *testing.T) {
 	stored, err := h.engine.Records()
 	h.Fatal(err)
 	show := func(s *state) string {
-		return fmt.Sprint(s.lockTable().All(), s.decisions.unpacked().All(), s.markers, s.staged, s.freezes, s.pinned, s.erasures.hidden, s.erasures.deleted, s.gaps, s.commits)
+		return fmt.Sprint(s.lockTable().All(), s.decisions.unpacked().All(), s.markers, s.staged, s.fixes, s.freezes, s.pinned, s.erasures.hidden, s.erasures.deleted, s.gaps, s.commits)
 	}
 	for i, half := range h.replicas {
 		records := stored[half.desc.Id]
@@ -39,8 +40,8 @@ func TestEveryKindOfRecordIsSplitOnDiskAsInMemory(t *testing.T) {
 		if h.Fatal(err); show(&loaded) != show(&half.state) {
 			t.Errorf("half %d has %s in memory, and %s on disk", i, show(&half.state), show(&loaded))
 		}
-		counts := [...]int{half.locks.len(), len(half.markers), len(half.staged), len(half.freezes), len(half.pinned), half.decisions.len()}
-		if counts != [...]int{2, 2, 2, 2, 2, 2 - i} {
+		counts := [...]int{half.locks.len(), len(half.markers), len(half.staged), len(half.fixes), len(half.freezes), len(half.pinned), half.decisions.len()}
+		if counts != [...]int{2, 2, 2, 2, 2, 2, 2 - i} {
 			t.Errorf("half %d has %s", i, show(&half.state))
 		}
 		for _, kind := range recordKinds {

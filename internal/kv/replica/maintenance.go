@@ -57,7 +57,7 @@ type taskStep interface {
 }
 
 // tasks are in order of priority.
-var tasks = []task{settleTask{}, surveyTask{}, collectTask{}, rebuildTask{}}
+var tasks = []task{settleFixTask{}, settleTask{}, surveyTask{}, collectTask{}, rebuildTask{}}
 
 // nextTask returns the index of the first task that is due, or -1.
 func (mt *Maintenance) nextTask() int {

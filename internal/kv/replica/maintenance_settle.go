@@ -65,8 +65,8 @@ func (mt *Maintenance) nextToSettle() int {
 	return 0
 }
 
-// Markers returns the number of unsettled markers.
-func (r *Replica) Markers() int { return len(r.markers) }
+// Markers returns the number of unsettled markers and fixes.
+func (r *Replica) Markers() int { return len(r.markers) + r.fixes.committed() }
 
 // settleTask replaces a rewind's marker with the versions that it stands for.
 type settleTask struct{}

@@ -221,7 +221,7 @@ func (r *Replica) isUrgent(c *pb.Command, q *Request) bool {
 		l := r.lockTable().Find(c.Resolve.Id)
 		return r.conflicts.Waiting() > 0 || l != nil && l.Fence != nil
 	}
-	return q.HasClaim() || q.Group().GetUrgent() || q.IsFence() || c.Stage != nil || q.Meta
+	return q.HasClaim() || q.Group().GetUrgent() || q.IsFence() || c.Stage != nil && (c.Stage.Fix == nil || c.Stage.Fix.Fenced) || q.Meta
 }
 
 // propose passes gathered commands to Raft if it is their turn, and reports whether it did.

@@ -73,7 +73,7 @@ func (r *Replica) readAsOf(q *Request, at int64) (answered bool) {
 		return r.awaitClock(q, at)
 	}
 	why := "earlier writes to replicate"
-	if l := r.lockTable().Below(&q.Guard, at); l != nil {
+	if l := r.lockTable().Below(&q.Guard, at); l != nil && !q.GetPage().GetFix().Passes(l.Fence) {
 		why = l.Describe()
 	} else if at <= r.Closing.closedTime() {
 		r.order.AsMember(&q.Wait)

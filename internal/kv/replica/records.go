@@ -27,6 +27,7 @@ var recordKinds = []recordKind{
 	kindOf(pinnedKey, func(s *state) *pinnedSet { return &s.pinned }),
 	kindOf(markerKey, func(s *state) *markerSet { return &s.markers }),
 	kindOf(stagedKey, func(s *state) *stagedSet { return &s.staged }),
+	kindOf(fixKey, func(s *state) *fixSet { return &s.fixes }),
 	kindOf(freezeKey, func(s *state) *freezeSet { return &s.freezes }),
 	kindOf(erasureKey, func(s *state) *erasureSet { return &s.erasures }),
 	kindOf(decisionKey, func(s *state) *decisionRecords { return &s.decisions }),

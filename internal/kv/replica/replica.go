@@ -206,7 +206,7 @@ func (r *Replica) Reader() (*mvcc.Reader, error) { return r.env.Host.Reader(r.vi
 func (r *Replica) view() mvcc.View {
 	return mvcc.View{
 		Range: r.desc.Id, Space: Space(r.desc.Id), Span: r.desc.Span, Index: r.Changes.indexView(),
-		Markers: r.markers, Staged: r.staged, Threshold: r.applied.Threshold, Pinned: r.pinned, Rewound: r.applied.Rewound,
+		Markers: r.markers, Staged: r.staged, Fixes: r.fixes, Threshold: r.applied.Threshold, Pinned: r.pinned, Rewound: r.applied.Rewound,
 		Dividing: r.env.Dividing(r.desc.Id), ReceiptsFrom: r.receiptsFrom(),
 	}
 }

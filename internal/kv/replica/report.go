@@ -21,7 +21,7 @@ func (r *Replica) State() *pb.RangeState {
 	closed, _ := r.Closing.Closed()
 	return &pb.RangeState{
 		Route: r.Route(), Bytes: r.applied.Bytes, Load: r.load.rate, Closed: closed,
-		Threshold: r.applied.Threshold, Markers: uint32(len(r.markers)), Locks: uint32(r.locks.len()), Behind: r.group.Behind(),
+		Threshold: r.applied.Threshold, Markers: uint32(r.Markers()), Locks: uint32(r.locks.len()), Behind: r.group.Behind(),
 		LearnerSilent: r.group.LearnerSilent(),
 	}
 }
@@ -52,7 +52,7 @@ func (r *Replica) Census() Census {
 	if r.Abandoned() {
 		return Census{}
 	}
-	c := Census{Bytes: r.applied.Bytes, Load: r.load.rate, Markers: uint32(len(r.markers)), Locks: uint32(r.locks.len())}
+	c := Census{Bytes: r.applied.Bytes, Load: r.load.rate, Markers: uint32(r.Markers()), Locks: uint32(r.locks.len())}
 	c.Decisions = uint32(r.decisions.len() - r.decisions.table.Receipts())
 	if r.applied.Collected < r.applied.Threshold {
 		c.Uncollected++

@@ -27,7 +27,9 @@ const (
 
 // stage logs a piece of a rewind's exceptions.
 func (r *Replica) stage(q *Request, s *pb.Stage) (answered bool) {
-	if r.markers.owns(s) { // a late copy
+	if s.Fix != nil {
+		return fixing{r}.stagePiece(q, s)
+	} else if r.markers.owns(s) { // a late copy
 		return q.reply(&pb.Response{})
 	}
 	if slices.ContainsFunc(r.staged, func(other *pb.Stage) bool { return clash(s, other) }) ||
@@ -69,23 +71,22 @@ func (r *Replica) checkFence(l *pb.Lock) error {
 // commitFence turns a fence into a marker.
 func (r *Replica) commitFence(l *lock, at int64) {
 	f := l.Fence
+	defer r.Maintenance.check()
+	if r.noteCommit(f, at); f.Plan != 0 {
+		fixing{r}.commitFix(f, at)
+		return
+	}
 	marker := &pb.Marker{Spans: l.Spans, At: at, To: f.To, OnlyTag: f.OnlyTag, Job: f.Job, Rule: f.Rule}
 	if f.Rule != nil {
 		marker.Attempt, r.applied.Rewound = f.Attempt, max(r.applied.Rewound, at)
 	}
 	marker = marker.CloneVT()
 	r.markers.add(r.records(), marker)
-	r.noteCommit(f, at)
-	r.noteWrite(at)
-	r.Changes.writers.noteUnattributed(at)
+	r.Changes.noteUnlisted(at)
 	r.Changes.indexRewind(marker)
-	if r.lead != nil {
-		r.lead.cacheEpoch = r.env.newEpoch()
-	}
 	if r.lead != nil && f.Rule != nil {
 		r.env.rewinds.note(f.Job, at, l.Spans, r.env.Clock.Now())
 	}
-	r.Maintenance.check()
 }
 
 func owns(m *pb.Marker, s *pb.Stage) bool { return m.Job == s.Job && m.Attempt == s.Attempt }
@@ -105,6 +106,7 @@ func (r *Replica) expireStaged() {
 	r.staged.drop(r.records(), func(s *pb.Stage) bool {
 		return s.Expires < r.applied.Stamp && !r.markers.owns(s) && r.lockTable().Find(pb.FenceID(s.Job, s.Attempt)) == nil
 	})
+	fixing{r}.dropFixes(func(f *pb.StagedFix) bool { return f.Expires < r.applied.Stamp })
 }
 
 // dropMarker removes a marker that has settled, and its pieces.

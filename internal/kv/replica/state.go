@@ -8,7 +8,7 @@ import (
 	"github.com/ebbkv/ebb/internal/storage/mvcc"
 )
 
-// The keys of a range's records. The last five are followed by an id.
+// The keys of a range's records. The last six are followed by an id.
 const (
 	appliedKey   = "a"
 	erasureKey   = "e"
@@ -22,6 +22,7 @@ const (
 	lockKey      = "l"
 	markerKey    = "m"
 	stagedKey    = "s"
+	fixKey       = "w"
 )
 
 // state is everything but versions that a replica stores. All of it is also kept in memory.
@@ -35,6 +36,7 @@ type state struct {
 	decisions decisionRecords
 	markers   markerSet
 	staged    stagedSet
+	fixes     fixSet
 	freezes   freezeSet
 	pinned    pinnedSet
 	erasures  erasureSet

@@ -177,11 +177,11 @@ func (r *Replica) Bequeath(records []mvcc.Record, heirs []*pb.Rebuild_Part, free
 	return nil
 }
 
-// dropSelectiveFences leaves an heir without the rewinds whose last exceptions its survivor may have missed. With only some of
+// dropSelectiveFences leaves an heir without the rewinds and fixes whose last pieces its survivor may have missed. With only some of
 // those, one would take back parts of the transactions that it kept. The recovery lists it, since the gap begins before its fence.
 func (s *state) dropSelectiveFences(b *mvcc.Batch) {
 	for _, l := range slices.Clone(s.lockTable().All()) {
-		if l.Fence.GetRule().Selective() {
+		if l.Fence.GetRule().Selective() || l.Fence.GetPlan() != 0 {
 			s.locks.drop(s.writer(b), l)
 		}
 	}

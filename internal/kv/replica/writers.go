@@ -98,6 +98,9 @@ func (cl *ChangeLog) hasNothingFor(p *pb.Page) bool {
 	case *pb.Page_WritesIn:
 		return q.WritesIn.GetWhere() == "" && (last <= q.WritesIn.GetAfter() || !q.WritesIn.GetUnchosen() && !by.mayChoose(q.WritesIn.GetFilter(), q.WritesIn.GetAfter()))
 	case *pb.Page_Fix:
+		if c := q.Fix.GetChanges(); c != nil {
+			return !c.All && last <= q.Fix.To
+		}
 		return q.Fix.GetRule().Selective() && !by.mayChoose(q.Fix.Rule.Filter, q.Fix.To)
 	case *pb.Page_Chains:
 		return q.Chains != nil && cl.hasNoChains(q.Chains, p.Spans)

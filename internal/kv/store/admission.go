@@ -20,6 +20,8 @@ import (
 const (
 	// A write costs about this much for each key and for each byte, on its three replicas together.
 	keyCost, byteCost = 8 * time.Microsecond, 10 * time.Nanosecond
+	// A fix's staged version is in no cache and no index.
+	stagedCost = 4 * time.Microsecond
 	// A write waits for at most longestHold, or a quarter of its time.
 	longestHold = 500 * time.Millisecond
 )
@@ -76,8 +78,10 @@ func (l *loop) admit(q *replica.Request) {
 
 // lineFor returns where a request waits, or nil. Any task may call it.
 func (l *loop) lineFor(q *replica.Request) *line {
-	t := q.GetTxn()
+	t, piece := q.GetTxn(), q.GetStage().GetFix()
 	switch {
+	case piece != nil && !piece.Fenced && int(piece.Count) >= l.sizes.batchWrites:
+		return &l.admission.batches
 	case q.Meta || t == nil:
 		return nil
 	case isBatch(t, l.sizes.batchWrites):
@@ -89,14 +93,13 @@ func (l *loop) lineFor(q *replica.Request) *line {
 }
 
 // isBatch leaves out a transaction that depends on what it has read, since it would lose more races for waiting.
-// A fix can afford that, until it claims a turn. Even its small transactions come by the million.
 func isBatch(t *pb.Txn, writes int) bool {
-	return len(t.Then) >= writes && len(t.Conditions)+len(t.Reads) == 0 || t.Claim == 0 && pb.FixOfTag(t.Tag) != 0
+	return len(t.Then) >= writes && len(t.Conditions)+len(t.Reads) == 0
 }
 
 func (l *line) add(q *replica.Request, now time.Duration) {
 	q.Timeline.Enter(timeline.Admission, now)
-	h := heldWrite{q, q.GetTxn().SizeVT(), now + min(longestHold, (q.Deadline-now)/4)}
+	h := heldWrite{q, q.GetTxn().SizeVT() + q.GetStage().SizeVT(), now + min(longestHold, (q.Deadline-now)/4)}
 	l.held, l.bytes = append(l.held, h), l.bytes+h.bytes
 	// They leave in order, so those ahead must not outstay this one.
 	for i := len(l.held) - 2; i >= 0 && l.held[i].until > h.until; i-- {
@@ -125,7 +128,7 @@ func (l *line) release(now time.Duration, dispatch func(*replica.Request)) {
 			}
 		}
 		l.held[0], l.held, l.bytes = heldWrite{}, l.held[1:], l.bytes-h.bytes
-		l.budget.Spend(l.class, time.Duration(len(h.GetTxn().Then))*keyCost+time.Duration(h.bytes)*byteCost)
+		l.budget.Spend(l.class, time.Duration(len(h.GetTxn().GetThen()))*keyCost+time.Duration(h.GetStage().GetFix().GetCount())*stagedCost+time.Duration(h.bytes)*byteCost)
 		dispatch(h.Request)
 	}
 }

@@ -70,11 +70,11 @@ func init() {
 }
 
 // ruleFor returns the rule for a request, unless only a node may send it. That includes a page for a planner or a check,
-// and a transaction with a fix's tag.
+// and one that passes a fix's fence.
 func ruleFor(req *pb.Request) (r rule, ok bool) {
 	r = rules.For(req)
 	return r, r.check != nil && kinds.Of(req).Sender != kinds.NodesOnly && !req.Meta && !req.GetPage().SeesErased() && req.GetPage().Check() == nil &&
-		pb.FixOfTag(req.GetTxn().GetTag()) == 0
+		!req.GetPage().GetFix().GetFenced()
 }
 
 // onlyForNodes is the refusal of a request that has no rule.

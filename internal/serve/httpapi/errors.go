@@ -63,7 +63,6 @@ var codes = []struct {
 	{"refused", http.StatusConflict, client.ErrRefused, noWire},
 	{"rewind_cancelled", http.StatusConflict, client.ErrRewindCancelled, noWire},
 	{"rewind_failed", http.StatusConflict, client.ErrRewindFailed, noWire},
-	{"fix_stopped", http.StatusConflict, client.ErrFixStopped, noWire},
 	{"disk_full", http.StatusInsufficientStorage, client.ErrDiskFull, noWire},
 	{codeInternal, http.StatusInternalServerError, nil, noWire},
 }

@@ -182,11 +182,7 @@ func (c *call) await(job client.Rewind) (*result.Rewind, error) {
 		return new(result.RewindOf(last)), nil
 	}
 	p := problemOf(err, true)
-	if errors.Is(err, client.ErrFixStopped) {
-		if job, p.Outcome = last, applied; last.Fix.First == 0 {
-			p.Outcome = unknown
-		}
-	} else if errors.Is(err, client.ErrRewindFailed) || errors.Is(err, client.ErrRewindCancelled) {
+	if errors.Is(err, client.ErrRewindFailed) || errors.Is(err, client.ErrRewindCancelled) {
 		job = last
 	} else {
 		p.Outcome = unknown

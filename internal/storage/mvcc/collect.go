@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
 )
 
@@ -58,6 +59,9 @@ func (r *Reader) collectVersions(from []byte, since, upTo int64, budget int) (ed
 		if start.below == 0 || string(start.key) != string(c.Key()) {
 			stopped = place{cover: c.cover(min(upTo, c.threshold()))}
 			stopped.below = stopped.cover
+			stopped.keep = slices.ContainsFunc(c.view.Fixes, func(f *pb.StagedFix) bool {
+				return f.At != 0 && f.At <= stopped.cover && keys.Contains(f.Span, c.Key())
+			})
 		}
 		stopped.below = k.collectKey(c, stopped)
 		return stopped.below == 0
@@ -111,11 +115,17 @@ func (h *History) floor(upTo int64) int64 {
 type place struct {
 	key          []byte
 	cover, below int64
+	// keep says that cover must stay even if it is a deletion. A fix's staged version may lie beneath it. Deleting that does
+	// nothing, and settling may store it behind the pass.
+	keep bool
 }
 
 func (p place) encode() []byte {
 	if p.key == nil {
 		return nil
+	}
+	if p.keep {
+		p.cover = -p.cover
 	}
 	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(p.key, uint64(p.cover)), uint64(p.below))
 }
@@ -128,7 +138,8 @@ func decodePlace(buf []byte) (place, error) {
 	if n < 0 || int64(binary.BigEndian.Uint64(buf[n+8:])) < 0 {
 		return place{}, errors.New("malformed place to resume collection")
 	}
-	return place{buf[:n], int64(binary.BigEndian.Uint64(buf[n:])), int64(binary.BigEndian.Uint64(buf[n+8:]))}, nil
+	cover := int64(binary.BigEndian.Uint64(buf[n:]))
+	return place{buf[:n], max(cover, -cover), int64(binary.BigEndian.Uint64(buf[n+8:])), cover < 0}, nil
 }
 
 type collector struct {
@@ -153,10 +164,7 @@ func (k *collector) collectKey(c *Cursor, from place) int64 {
 		return 0
 	}
 	cover, exists := garbage{from.cover, valueSize(c.it)}, c.decoded.Exists
-	// A fix's staged version cannot be deleted, so a deletion above it must stay.
-	exists = exists || slices.ContainsFunc(c.view.Fixes, func(f *pb.StagedFix) bool { return f.At != 0 && f.At <= cover.at })
-	// Nor may it go if a fix has settled among the versions that earlier steps passed.
-	exists = exists || c.find(from.cover-1) >= from.below
+	exists = exists || from.keep
 	k.run = k.run[:0]
 	for at := c.find(from.below - 1); at != 0; at = c.find(at - 1) {
 		if len(k.run) > 0 && c.work >= c.walk.Budget {

@@ -196,3 +196,27 @@ func TestSpaceOfTwoDistantSpansComesBack(t *testing.T) {
 	}
 	f.must(engine.Close())
 }
+
+// Collection stops within the key, and the fix is settled before it goes on.
+func TestDeletionAboveAStagedVersionIsCollectedLast(t *testing.T) {
+	f, key := newFixture(t), []byte("k")
+	fix := &pb.StagedFix{Job: 1, Span: keys.Point(key), At: 20}
+	for at := range int64(9) {
+		f.put("k", 1+at, "old", "")
+	}
+	f.commit(func(b *Batch) {
+		b.Stage(fix, AppendStaged(nil, key, &Stored{Exists: true, Value: []byte("fixed")}), nil)
+	})
+	f.put("k", 30, gone, "")
+	f.view.Fixes, f.view.Threshold = []*pb.StagedFix{fix}, 40
+	f.collect(0, 40, 1, func() {
+		if f.view.Fixes != nil && f.stored() < 10 {
+			f.pass(func(r *Reader, from []byte) (*Edits, []byte, error) { return r.SettleFix(fix, from, 1) }, func() {})
+			f.view.Fixes = nil
+		}
+		f.want("k", 40, "never")
+	})
+	if f.collect(fix.At-1, 40, 1, func() {}); f.stored() != 0 {
+		t.Errorf("%d versions are left", f.stored())
+	}
+}

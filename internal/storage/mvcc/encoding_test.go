@@ -70,7 +70,7 @@ func FuzzValue(f *testing.F) {
 }
 
 func FuzzPlace(f *testing.F) {
-	f.Add(place{[]byte("k"), 9, 7}.encode())
+	f.Add(place{[]byte("k"), 9, 7, true}.encode())
 	f.Add([]byte("short"))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if p, err := decodePlace(bytes.Clone(data)); err == nil && !bytes.Equal(p.encode(), data) {

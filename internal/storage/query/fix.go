@@ -43,13 +43,15 @@ func (p *page) walkOfFix(q *pb.FixQuery) mvcc.Walk {
 }
 
 func (p *page) fix(q *pb.FixQuery) error {
-	if p.request.At < q.Fix.At {
+	if q.Changes != nil {
+		return p.fixChanges(q)
+	} else if p.request.At < q.Fix.At {
 		return pb.Errorf(pb.Code_UNAVAILABLE, "the range has yet to reach the fix's snapshot")
 	} else if err := p.reader.Readable(keys.OldestOfFix(q.Fix, q.To)); err != nil {
 		return err
 	}
 	var stays func(txn uint64, at int64) bool
-	if only := keys.TransactionSet(q.Only); q.Again {
+	if only := keys.TransactionSet(q.Only); len(only) > 0 {
 		stays = func(txn uint64, at int64) bool { return !only.Has(txn, at) }
 	} else if q.Exceptions != nil {
 		stays = keys.TransactionSet(q.Exceptions.Ids[0]).Has
@@ -85,14 +87,14 @@ const claimBytes = 96
 
 func (p *page) addFixed(q *pb.FixQuery, c *mvcc.Cursor, k fixed) {
 	value := k.Value
-	if k.Key, k.Value, k.Size = bytes.Clone(c.Key()), nil, uint32(len(value)); q.Values && k.changes && k.Done == 0 {
+	if k.Key, k.Value, k.Size = bytes.Clone(c.Key()), nil, uint32(len(value)); q.Values && k.changes {
 		k.Value = bytes.Clone(value)
 	}
 	p.result.FixKeys, p.result.Count = append(p.result.FixKeys, k.FixKey), p.result.Count+1
 	p.size += itemBytes + len(k.Key) + len(k.Value) + claimBytes*len(k.Claims)
 }
 
-// listFixed lists a key as a change. For a fix that has started, that is what it has written.
+// listFixed lists a key as a change. For a fix that has committed, the page is as of that, and lists what it wrote.
 func (p *page) listFixed(q *pb.FixQuery, c *mvcc.Cursor, k fixed) {
 	change := &pb.Change{Rewound: k.changes}
 	if i := slices.IndexFunc(k.Claims, func(claim *pb.FixClaim) bool { return claim.Why != nil }); i >= 0 {
@@ -100,11 +102,8 @@ func (p *page) listFixed(q *pb.FixQuery, c *mvcc.Cursor, k fixed) {
 	}
 	before, after := c.Newest(), mvcc.Version{}
 	if q.Fix.Job != 0 {
-		tag := pb.FixTag(q.Fix.Job)
-		for v := range c.Sparse(q.Fix.At, p.request.At, mvcc.Need{After: q.Fix.At, UpTo: p.request.At, Filter: &pb.Filter{Tags: []string{tag}}}) {
-			if c.Load(v).Tag == tag {
-				before, after = c.Before(v), cmp.Or(after, v)
-			}
+		if isOwn(q.Fix, c.Load(before)) {
+			before, after = c.Before(before), before
 		}
 		if change.Rewound = after.At != 0; k.changes && !change.Rewound && change.Why == nil {
 			change.Why = &pb.FixConflict{Reason: pb.FixReason_NOT_WRITTEN}
@@ -138,7 +137,14 @@ func newFixKey() (*pb.FixKey, *pb.FixClaim) {
 	return &room.key, &room.claim
 }
 
-// isOwn reports whether a version is a put or a deletion of a fix's own.
-func isOwn(f *pb.Fix, at int64, s *mvcc.Stored) bool {
-	return f.Job != 0 && at > f.At && !s.Added && pb.FixOfTag(s.Tag) == f.Job
+// isOwn reports whether a version is one that a fix wrote.
+func isOwn(f *pb.Fix, s *mvcc.Stored) bool { return f.GetJob() != 0 && pb.FixOfTag(s.Tag) == f.Job }
+
+// beneathOwn returns the present key's newest version that a fix did not write.
+func beneathOwn(f *pb.Fix, c *mvcc.Cursor) mvcc.Version {
+	v := c.Newest()
+	if f.Job != 0 && v.At > f.At && isOwn(f, c.Load(v)) {
+		return c.Before(v)
+	}
+	return v
 }

@@ -82,7 +82,7 @@ func (r *reverter) unit(key []byte, w *chain.Write) uint64 {
 
 func (r *reverter) judge(c *mvcc.Cursor) (fixed, error) {
 	k, room := newFixKey()
-	base, err := r.read(c, k)
+	base, err := r.read(c)
 	if err != nil {
 		return fixed{}, err
 	}
@@ -92,7 +92,7 @@ func (r *reverter) judge(c *mvcc.Cursor) (fixed, error) {
 			continue
 		}
 		txn := r.unit(c.Key(), &w.Write)
-		if r.query.Again && r.stays(txn, w.At) {
+		if len(r.query.Only) > 0 && r.stays(txn, w.At) {
 			continue
 		}
 		claim := room
@@ -119,22 +119,17 @@ func (r *reverter) judge(c *mvcc.Cursor) (fixed, error) {
 	return fixed{FixKey: k, changes: r.decide(c.Key(), k, base)}, nil
 }
 
-// read fills past, and returns what lies beneath it. It leaves out all from the fix's own write on.
-func (r *reverter) read(c *mvcc.Cursor, k *pb.FixKey) (base pastWrite, _ error) {
+// read fills past, and returns what lies beneath it. It leaves out the fix's own write.
+func (r *reverter) read(c *mvcc.Cursor) (base pastWrite, _ error) {
 	r.past, r.values, r.unsettled, r.lastOff = r.past[:0], r.values[:0], nil, 0
-	for v, newest := c.Newest(), true; ; v, newest = c.Before(v), false {
+	for v := beneathOwn(r.query.Fix, c); ; v = c.Before(v) {
 		s := c.Load(v)
-		if newest && s.Exists {
-			k.At = v.At
-		}
 		switch {
 		case v.At <= r.after:
 			slices.Reverse(r.past)
 			return r.hold(pastWrite{}, s), nil
-		case isOwn(r.query.Fix, v.At, s):
-			r.past, r.values, k.Done = r.past[:0], r.values[:0], v.At
 		case s.RewoundTo != 0 || len(r.past) > r.LongChain:
-			return r.readChain(c, k)
+			return r.readChain(c)
 		default:
 			w := r.hold(pastWrite{}, s)
 			r.links = c.AppendWrites(r.links[:0], v)
@@ -147,13 +142,11 @@ func (r *reverter) read(c *mvcc.Cursor, k *pb.FixKey) (base pastWrite, _ error) 
 }
 
 // readChain is read for a key that has been rewound, or is busy. A run of adds that are not chosen may be one write.
-func (r *reverter) readChain(c *mvcc.Cursor, k *pb.FixKey) (base pastWrite, _ error) {
+func (r *reverter) readChain(c *mvcc.Cursor) (base pastWrite, _ error) {
 	const versionsPerYield = 256
 	fix, upTo := r.query.Fix, r.request.At
-	for v := range c.Sparse(max(fix.At, r.after), upTo) {
-		if isOwn(fix, v.At, c.Load(v)) {
-			upTo, k.Done = v.At-1, v.At
-		}
+	if beneathOwn(fix, c) != c.Newest() {
+		upTo = c.Newest().At - 1
 	}
 	needs := []mvcc.Need{{After: r.after, UpTo: fix.At, Filter: r.query.Rule.Filter, Puts: !r.query.Tally}}
 	if r.reader.Rewound(fix.At) {

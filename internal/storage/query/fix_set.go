@@ -54,13 +54,10 @@ func (p *page) newSetter(q *pb.FixQuery, set *pb.FixSet) (*setter, error) {
 func (s *setter) exhausted() bool { return s.row.Spent()/exprStepsPerWork > s.Work }
 
 func (s *setter) judge(c *mvcc.Cursor) (fixed, error) {
-	f, present := s.query.Fix, c.Newest()
-	var done int64
+	f, present := s.query.Fix, beneathOwn(s.query.Fix, c)
 	var repaired, snapshot mvcc.Version
 	for snapshot = present; snapshot.At > f.At; snapshot = c.Before(snapshot) {
-		if stored := c.Load(snapshot); isOwn(f, snapshot.At, stored) {
-			done, repaired, present = snapshot.At, mvcc.Version{}, c.Before(snapshot)
-		} else if pb.FixOfTag(stored.Tag) != 0 || stored.RewoundTo != 0 { // which may have corrected the row already
+		if stored := c.Load(snapshot); pb.FixOfTag(stored.Tag) != 0 || stored.RewoundTo != 0 { // which may have corrected the row already
 			repaired = snapshot
 		}
 	}
@@ -101,7 +98,7 @@ func (s *setter) judge(c *mvcc.Cursor) (fixed, error) {
 	}
 	k, claim := newFixKey()
 	claim.Transaction, claim.Count, claim.Why, k.Claims = chain.Alone(0, c.Key()), 1, why, append(k.Claims, claim)
-	if k.At, k.Done = present.At, done; why != nil {
+	if why != nil {
 		claim.State = pb.FixClaim_HELD
 	} else {
 		k.Exists, k.Value = true, s.output

@@ -45,7 +45,7 @@ type FixAccount struct {
 	Kept         uint64        `json:"kept" doc:"Those that it leaves."`
 	Reasons      []ReasonCount `json:"reasons" doc:"Why it leaves them."`
 	Unchanged    uint64        `json:"unchanged" doc:"The rows that already have the values to be set."`
-	Transactions uint64        `json:"transactions" doc:"Its own transactions, which commit separately."`
+	Transactions uint64        `json:"transactions" doc:"Its own transactions, which commit together."`
 	Puts         uint64        `json:"puts"`
 	Deletes      uint64        `json:"deletes"`
 	Adds         uint64        `json:"adds"`
@@ -71,10 +71,8 @@ func fixAccountOf(a client.FixAccount, plan client.FixPlan) FixAccount {
 type Fix struct {
 	FixSource
 	FixAccount
-	AsOf       client.Timestamp `json:"as_of" doc:"Its snapshot. It chose no later write, and no row that matched only later."`
-	Tag        string           `json:"tag" doc:"The tag of its writes."`
-	FirstWrite client.Timestamp `json:"first_write,omitzero" doc:"It is absent if the fix has written nothing."`
-	LastWrite  client.Timestamp `json:"last_write,omitzero"`
+	AsOf client.Timestamp `json:"as_of" doc:"Its snapshot. It chose no later write, and no row that matched only later."`
+	Tag  string           `json:"tag" doc:"The tag of its writes."`
 }
 
 func fixOf(r client.Rewind) *Fix {
@@ -83,7 +81,6 @@ func fixOf(r client.Rewind) *Fix {
 	}
 	return &Fix{
 		FixSource: fixSourceOf(r.Fix.Plan), FixAccount: fixAccountOf(r.Fix.Account, r.Fix.Plan), AsOf: r.Fix.Plan.At, Tag: r.Tag(),
-		FirstWrite: r.Fix.First, LastWrite: r.Fix.Last,
 	}
 }
 

@@ -211,7 +211,7 @@ func RewindOf(r client.Rewind) Rewind {
 	if r.Audit != nil {
 		rewind.Preview = r.Audit.Preview
 	}
-	if d := r.Drift; r.Audit != nil && r.Committed() && !r.Partial {
+	if d := r.Drift; r.Audit != nil && r.Committed() && !r.Partial && r.Fix == nil {
 		rewind.Changed = &Drift{d.Stay, d.Go, d.Later, Each(d.First, func(c client.ChangedSide) ChangedSide { return ChangedSide{c.ID, c.Stays} })}
 	}
 	return rewind

@@ -81,13 +81,11 @@ type FixOutcome struct {
 	Account client.FixAccount
 	// Done puts the sentences in the past.
 	Done bool
-	// Stopped says that it has not run to its end.
-	Stopped bool
 }
 
 // OutcomeOfFix returns what a fix's record says.
 func OutcomeOfFix(r client.Rewind) FixOutcome {
-	return FixOutcome{Plan: r.Fix.Plan, Account: r.Fix.Account, Done: true, Stopped: r.Phase != client.Done}
+	return FixOutcome{Plan: r.Fix.Plan, Account: r.Fix.Account, Done: true}
 }
 
 // unit returns what the account counts, and what the fix does to one.
@@ -117,8 +115,6 @@ func (o FixOutcome) Lines() (lines []string) {
 	noun, verb := o.unit()
 	if a.Writes() > 0 {
 		say("It %s %s, with %s.", verb, o.Extent(), writesOf(a))
-	} else if o.Stopped {
-		say("It has counted no write.")
 	} else {
 		say("It %s nothing.", tense("changes", "changed"))
 	}
@@ -160,9 +156,6 @@ func (o FixOutcome) Count(reasons ...client.FixReason) (n uint64) {
 	}
 	return n
 }
-
-// Separately is what every preview of a fix says about its commit.
-const Separately = "Its transactions commit separately. Each is whole, but until it ends a reader can see some keys fixed and others not."
 
 var fixReasons = map[client.FixReason]string{
 	client.Overwritten:     "a later write changed the same field, or the whole value",

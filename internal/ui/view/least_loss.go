@@ -87,7 +87,7 @@ func RevertInstead(ctx context.Context, db *client.Client, o Outcome) *FixAltern
 		if err != nil || undone.Fix == nil {
 			return nil
 		}
-		plan.Spans, plan.To, plan.Filter = undone.Spans, undone.Fix.Plan.At, client.Filter{Tags: []string{pb.FixTag(undone.ID)}}
+		plan.Spans, plan.To, plan.Filter = undone.Spans, undone.At-1, client.Filter{Tags: []string{pb.FixTag(undone.ID)}}
 		if reverted := undone.Fix.Plan.Revert; reverted != nil {
 			plan.Revert.Additive = reverted.Additive
 		}

@@ -45,7 +45,7 @@ func SavedBy(saved client.SavedPreview) string {
 
 // Drift says in sentences how a committed rewind differs from its saved preview, if it has one.
 func Drift(r client.Rewind) (sentences []string) {
-	if r.Audit == nil || !r.Committed() || r.Partial {
+	if r.Audit == nil || !r.Committed() || r.Partial || r.Fix != nil {
 		return nil
 	}
 	say := func(n uint64, noun, format string) {

@@ -41,7 +41,7 @@ func laterRewinds(ctx context.Context, db *client.Client, r client.Rewind) (late
 		if other.ID <= r.ID {
 			break
 		}
-		if other.Committed() {
+		if other.Committed() && other.Fix == nil {
 			later = append(later, other)
 		}
 	}

@@ -1,0 +1,183 @@
+package fix
+
+import (
+	"encoding/binary"
+	"iter"
+	"slices"
+
+	"github.com/ebbkv/ebb/internal/base/keys"
+	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/base/rows"
+	"github.com/ebbkv/ebb/internal/storage/mvcc"
+)
+
+// group is one transaction of a fix: the chosen transactions that go together, and their keys.
+type group struct {
+	members []*pb.FixClaim // one claim of each
+	keys    []groupKey     // in order
+	// stale says that some key's value was worked out as if a transaction went that stays.
+	stale bool
+}
+
+type groupKey struct {
+	*pb.FixKey
+	// Unless the key is put or deleted, the group takes amount from it.
+	put    bool
+	amount int64
+	// claims counts the members' writes to it.
+	claims int
+}
+
+// shared reports whether a key's fate may depend on other keys. That never changes. The others need no memory between rounds.
+func shared(k *pb.FixKey) bool {
+	return slices.ContainsFunc(k.Claims, func(c *pb.FixClaim) bool { return c.Count != 1 })
+}
+
+// take adds a claim that goes. The keys must come in order.
+func (g *group) take(k *pb.FixKey, c *pb.FixClaim, isNewMember, stale bool) {
+	if isNewMember {
+		g.members = append(g.members, c)
+	}
+	if n := len(g.keys); n == 0 || g.keys[n-1].FixKey != k {
+		g.keys = append(g.keys, groupKey{FixKey: k})
+	}
+	last := &g.keys[len(g.keys)-1]
+	last.put, last.amount, last.claims = last.put || !c.Add, last.amount+c.Amount, last.claims+1
+	g.stale = g.stale || stale && last.put
+}
+
+// tooLarge reports whether the group is larger than any other transaction may be.
+func (g *group) tooLarge(limits Limits) bool {
+	size := 0
+	for _, k := range g.keys {
+		size += len(k.Key) + int(k.Size)
+	}
+	return len(g.keys) > limits.GroupWrites || size > keys.MaxTxnBytes
+}
+
+// lead returns the first key that the group puts or deletes.
+func (g *group) lead() []byte {
+	return g.keys[slices.IndexFunc(g.keys, func(k groupKey) bool { return k.put })].Key
+}
+
+// write returns what the group does to the key. It adds even if the amounts cancel out, so that the record shows that adds were reversed.
+func (k groupKey) write() write {
+	w := write{key: k.Key, kind: kindOf(k.FixKey), claims: k.claims, size: int(k.Size)}
+	if !k.put {
+		w.kind, w.amount, w.size = pb.Write_ADD, -k.amount, 0
+	}
+	return w
+}
+
+func kindOf(k *pb.FixKey) pb.Write_Kind {
+	if k.Exists {
+		return pb.Write_PUT
+	}
+	return pb.Write_DELETE
+}
+
+func (g *group) count(a *pb.FixAccount) {
+	countFixed(a, len(g.members))
+	for _, k := range g.keys {
+		if countWrite(a, k.write().kind); k.put {
+			for _, w := range k.LaterWriters {
+				a.LaterWriters = pb.AddLaterWriter(a.LaterWriters, w)
+			}
+		}
+	}
+}
+
+// wire returns what another reading of the group needs.
+func (g *group) wire() *pb.FixGroup {
+	wire := &pb.FixGroup{First: g.members[0].At, Count: uint32(len(g.keys))}
+	var ids keys.TransactionSet
+	for _, c := range g.members {
+		ids, wire.First = ids.Append(c.Transaction, c.At), min(wire.First, c.At)
+	}
+	var before []byte
+	for _, k := range g.keys {
+		wire.Writes, before = k.write().append(wire.Writes, before), k.Key
+	}
+	wire.Transactions = sorted(ids)
+	return wire
+}
+
+func wires(groups []*group) []*pb.FixGroup {
+	all := make([]*pb.FixGroup, len(groups))
+	for i, g := range groups {
+		all[i], groups[i] = g.wire(), nil
+	}
+	return all
+}
+
+// unitOf names a group, by its least member.
+func unitOf(g *pb.FixGroup) uint64 { return keys.TransactionSet(g.Transactions).Hash(0) }
+
+func linkOf(g *pb.FixGroup, amount int64) mvcc.Link {
+	return mvcc.Link{Unit: unitOf(g), Count: g.Count, Amount: amount}
+}
+
+// write is one of a group's, without its value. A coordinator may hold millions, so pb.FixGroup.Writes packs them in order:
+//
+//	bytes shared with the key before | the rest of the key | kind | claims | size | amount
+type write struct {
+	key          []byte
+	kind         pb.Write_Kind
+	claims, size int
+	amount       int64
+}
+
+func (w write) append(packed, before []byte) []byte {
+	n := 0
+	for n < min(len(before), len(w.key)) && before[n] == w.key[n] {
+		n++
+	}
+	packed = append(rows.AppendField(binary.AppendUvarint(packed, uint64(n)), w.key[n:]), byte(w.kind))
+	return binary.AppendVarint(binary.AppendUvarint(binary.AppendUvarint(packed, uint64(w.claims)), uint64(w.size)), w.amount)
+}
+
+// writesOf yields a group's writes. Each key is valid until the next.
+func writesOf(g *pb.FixGroup) iter.Seq[write] {
+	return func(yield func(write) bool) {
+		var key []byte
+		for in := (rows.Fields{Rest: g.Writes}); len(in.Rest) > 0; {
+			key = append(key[:min(in.Uvarint(), uint64(len(key)))], in.Bytes()...)
+			w := write{key: key, kind: pb.Write_Kind(in.Uvarint()), claims: int(in.Uvarint()), size: int(in.Uvarint()), amount: in.Varint()}
+			if in.Malformed || !yield(w) {
+				return
+			}
+		}
+	}
+}
+
+// leadOf returns the first key that a group puts or deletes.
+func leadOf(g *pb.FixGroup) []byte {
+	for w := range writesOf(g) {
+		if w.kind != pb.Write_ADD {
+			return w.key
+		}
+	}
+	return nil
+}
+
+// putsOf returns a group with only those of its puts and deletions that pass a test, unless that is nil.
+func putsOf(g *pb.FixGroup, wanted func(key []byte) bool) *pb.FixGroup {
+	part := &pb.FixGroup{Transactions: g.Transactions, First: g.First, Count: g.Count}
+	var before []byte
+	for w := range writesOf(g) {
+		if w.kind != pb.Write_ADD && (wanted == nil || wanted(w.key)) {
+			part.Writes, before = w.append(part.Writes, before), append(before[:0], w.key...)
+		}
+	}
+	return part
+}
+
+// accountOf returns what a group has been counted as.
+func accountOf(g *pb.FixGroup) *pb.FixAccount {
+	a := new(pb.FixAccount)
+	countFixed(a, keys.TransactionSet(g.Transactions).Len())
+	for w := range writesOf(g) {
+		countWrite(a, w.kind)
+	}
+	return a
+}

@@ -1,0 +1,234 @@
+package fix
+
+import (
+	"bytes"
+	"context"
+	"slices"
+	"sort"
+
+	"github.com/ebbkv/ebb/internal/base/keys"
+	"github.com/ebbkv/ebb/internal/base/pb"
+)
+
+// A key that has changed is read again, and then
+//
+//	its chosen writes are transactions by themselves    the node that leads it stages it again
+//	a group adds to it, and others have only added      it gets the new sum
+//	a group puts it, and its writes still go            it alone gets a new value, though the group may have thousands
+//	otherwise the group is broken                       it is solved again, and may stay or fall apart
+//
+// So groups only shrink. A transaction that has once had to stay is left, even if what held it is taken back meanwhile.
+
+const (
+	// Bytes that a ledger holds for a group beside its encoding, and for each member and add.
+	groupBytes, memberBytes, linkBytes = 160, 48, 48
+	mostIgnored                        = 50_000
+)
+
+// add enters a group whose puts are staged, or are about to be, and returns the bytes that it takes.
+func (l *ledger) add(g *pb.FixGroup) int64 {
+	if l.groups == nil {
+		l.groups, l.isBroken = map[uint64]*pb.FixGroup{}, map[*pb.FixGroup]bool{}
+	}
+	members, size := keys.TransactionSet(g.Transactions), groupBytes+len(g.Writes)
+	for i := range members.Len() {
+		l.groups[members.Hash(i)], size = g, size+memberBytes
+	}
+	for w := range writesOf(g) {
+		if w.kind == pb.Write_ADD {
+			size += linkBytes + l.balances.add(w.key, g, w.amount)
+		}
+	}
+	return int64(size)
+}
+
+func (l *ledger) has(g *pb.FixGroup) bool { return l.groups[unitOf(g)] == g }
+
+// remove takes a group out of the account and of the balances.
+func (l *ledger) remove(g *pb.FixGroup) {
+	addAccount(&l.counts, negated(accountOf(g)))
+	members := keys.TransactionSet(g.Transactions)
+	for i := range members.Len() {
+		delete(l.groups, members.Hash(i))
+	}
+	for w := range writesOf(g) {
+		if w.kind == pb.Write_ADD {
+			l.balances.change(l.balances.byKey[string(w.key)], true)
+		}
+	}
+}
+
+// drop has a group stay.
+func (l *ledger) drop(g *pb.FixGroup, reason pb.FixReason) {
+	l.remove(g)
+	countKept(&l.counts, reason, uint64(keys.TransactionSet(g.Transactions).Len()))
+	for w := range writesOf(g) {
+		if w.kind != pb.Write_ADD {
+			l.retracted = append(l.retracted, bytes.Clone(w.key))
+		}
+	}
+}
+
+func (l *ledger) markBroken(g *pb.FixGroup) {
+	if g != nil && !l.isBroken[g] {
+		l.broken, l.isBroken[g] = append(l.broken, g), true
+	}
+}
+
+func (l *ledger) ignore(key []byte) {
+	if l.ignored == nil {
+		l.ignored = map[string]bool{}
+	}
+	if len(l.ignored) < mostIgnored {
+		l.ignored[string(key)] = true
+	}
+}
+
+func (l *ledger) follow(ctx context.Context, p *pass, changes []*pb.KeyChange) error {
+	var spans []*pb.Span
+	var changed [][]byte
+	for _, c := range changes {
+		b := l.balances.byKey[string(c.Key)]
+		if b != nil && !c.Span {
+			b.holds, b.known = c, true
+			l.balances.change(b, false)
+		}
+		if c.Span {
+			spans = append(spans, spanOfChange(c))
+		} else if (b == nil || c.Replaced != nil || len(b.adds) == 0) && !l.ignored[string(c.Key)] {
+			spans, changed = append(spans, spanOfChange(c)), append(changed, c.Key)
+		}
+	}
+	tasks, err := p.divide(ctx, keys.Subtract(keys.Normalize(spans), p.staging.erased), p.query())
+	if err != nil {
+		return err
+	}
+	for _, t := range tasks {
+		hull := keys.Hull(t.work.Spans)
+		own := changed[sort.Search(len(changed), func(i int) bool { return bytes.Compare(changed[i], hull.Start) >= 0 }):]
+		t.work.Changed = own[:sort.Search(len(own), func(i int) bool { return !keys.Below(own[i], hull.End) })]
+	}
+	// The difference counts only if the whole round does, since the next would begin where this one has.
+	difference, open := new(pb.FixAccount), []*pb.FixKey(nil)
+	err = p.deal(ctx, 0, tasks, func(_ *pb.FixWork, result *pb.FixResult) error {
+		addAccount(difference, result.Account)
+		for _, key := range result.Unconcerned {
+			l.ignore(key)
+		}
+		open = append(open, result.Open...)
+		return nil
+	})
+	if err == nil {
+		err = l.restage(ctx, p, l.classify(open))
+	}
+	if err == nil {
+		addAccount(&l.counts, difference)
+	}
+	return err
+}
+
+// classify finds the groups of some shared keys that have changed. It returns the puts to refresh, and breaks the groups that need more.
+func (l *ledger) classify(open []*pb.FixKey) (refresh []*pb.FixGroup) {
+	slices.SortFunc(open, func(a, b *pb.FixKey) int { return bytes.Compare(a.Key, b.Key) })
+	var touched []*pb.FixGroup
+	isOpen, isTouched := map[string]bool{}, map[*pb.FixGroup]bool{}
+	for _, k := range open {
+		covered, matters := false, false
+		for _, c := range slices.Backward(k.Claims) {
+			g := l.groups[c.Transaction]
+			switch matters = matters || g != nil; {
+			case g == nil || l.isBroken[g]:
+			case c.State == pb.FixClaim_HELD && len(g.Transactions) == keys.TransactionBytes: // which spares a busy balance its reading
+				l.drop(g, c.Why.GetReason())
+			case c.Add && (c.State != pb.FixClaim_FREE || covered) && !puts(g, k.Key):
+				l.markBroken(g)
+			case !isTouched[g]:
+				touched, isTouched[g] = append(touched, g), true
+			}
+			covered = covered || !c.Add && concerns(c)
+		}
+		if isOpen[string(k.Key)] = true; !matters {
+			l.ignore(k.Key)
+		}
+	}
+	for _, g := range touched {
+		if part := putsOf(g, func(key []byte) bool { return isOpen[string(key)] }); len(part.Writes) > 0 && l.has(g) && !l.isBroken[g] {
+			refresh = append(refresh, part)
+		}
+	}
+	return refresh
+}
+
+func puts(g *pb.FixGroup, key []byte) bool {
+	for w := range writesOf(g) {
+		if bytes.Equal(w.key, key) {
+			return w.kind != pb.Write_ADD
+		}
+	}
+	return false
+}
+
+// restage refreshes some puts, and then does all else that is due. Any of that may come to a key that has been staged in the round before.
+func (l *ledger) restage(ctx context.Context, p *pass, refresh []*pb.FixGroup) error {
+	err := p.deal(ctx, pb.Progress_FIXING_ACROSS, p.tasksOf(refresh, true), func(_ *pb.FixWork, result *pb.FixResult) error {
+		for _, unit := range result.Broken {
+			l.markBroken(l.groups[unit])
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	l.broken = slices.DeleteFunc(l.broken, func(g *pb.FixGroup) bool { return !l.has(g) })
+	solved := len(l.broken) > 0
+	if solved {
+		if err := l.solveAgain(ctx, p); err != nil {
+			return err
+		}
+	}
+	clear(l.isBroken)
+	if err := l.balances.read(ctx, p); err != nil {
+		return err
+	}
+	for unfit := l.balances.sum(l.has); len(unfit) > 0; unfit = l.balances.sum(l.has) {
+		for _, g := range unfit {
+			if l.has(g) {
+				l.drop(g, pb.FixReason_NOT_NUMBER)
+			}
+		}
+	}
+	if len(l.retracted) > 0 || solved && len(l.balances.changed) > 0 {
+		if err := p.nextRound(ctx); err != nil {
+			return err
+		}
+	}
+	return l.stageRest(ctx, p)
+}
+
+func (l *ledger) solveAgain(ctx context.Context, p *pass) error {
+	if err := p.nextRound(ctx); err != nil {
+		return err
+	}
+	staged := &pass{Env: p.Env, Spec: p.Spec, at: p.at, tally: p.tally, staging: p.staging, stage: p.stage, since: max(p.since, 1), fenced: p.fenced}
+	return staged.deal(ctx, 0, p.tasksOf(l.broken, false), func(work *pb.FixWork, result *pb.FixResult) error {
+		for _, g := range work.Groups {
+			l.remove(g)
+		}
+		return l.take(work, result)
+	})
+}
+
+// stageRest stages the balances that have changed, and the retractions.
+func (l *ledger) stageRest(ctx context.Context, p *pass) error {
+	return p.persist(ctx, func(context.Context, int) error {
+		s := p.newStager()
+		for _, key := range l.retracted {
+			s.retract(key)
+		}
+		err := l.balances.stage(ctx, s)
+		if err == nil {
+			l.retracted = nil
+		}
+		return err
+	})
+}

@@ -1,0 +1,119 @@
+package fix
+
+import (
+	"bytes"
+	"context"
+	"slices"
+
+	"github.com/ebbkv/ebb/internal/base/keys"
+	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/base/sched"
+)
+
+// Staging is a fix's plan, whose versions the ranges have. It is for one task at a time.
+//
+// After Begin, and after each Advance that succeeds, they have just what the fix would write as of that call's timestamp.
+// One that fails may leave some keys as of then, and the next puts that right. It lists at least the same changes, and
+// its pieces have a later round, so the ranges ignore any late ones.
+type Staging struct {
+	// Plan names it to the ranges, which keep it until Expires.
+	Plan    uint64
+	Expires int64
+	// At is the timestamp that it is of. Watched has every key that it writes or depends on.
+	At      int64
+	Watched []*pb.Span
+
+	env   *Env
+	spec  Spec
+	user  string
+	tally *Tally
+	// countRound returns a number above any that the job has had.
+	countRound func(context.Context) (uint64, error)
+	// erased has the keys that it has planned without.
+	erased   []*pb.Span
+	follower follower
+}
+
+// follower is what a coordinator must remember of a plan in order to keep it up to date.
+type follower interface {
+	// begin plans and stages everything, and returns the keys to watch.
+	begin(context.Context, *pass) ([]*pb.Span, error)
+	// follow takes the changes since the last call that succeeded, in the order of keys.
+	follow(context.Context, *pass, []*pb.KeyChange) error
+	account() *pb.FixAccount
+	close()
+}
+
+// IsVoid reports whether an error means that a plan must be dropped, and another begun.
+func IsVoid(err error) bool { return pb.Is(err, pb.Code_ERASED) }
+
+// NewStaging returns one that has yet to begin. It must be closed.
+func (e *Env) NewStaging(s Spec, user string, expires int64, t *Tally, countRound func(context.Context) (uint64, error)) *Staging {
+	staging := &Staging{Expires: expires, env: e, spec: s, user: user, tally: t, countRound: countRound, erased: e.Erased(), follower: &ledger{Env: e}}
+	if s.Fix.GetDraft() != nil {
+		staging.follower = new(draftPlan)
+	}
+	return staging
+}
+
+// Close gives back its memory. The ranges keep its versions.
+func (s *Staging) Close() { s.follower.close() }
+
+// Account counts what it would do.
+func (s *Staging) Account() *pb.FixAccount {
+	a := s.follower.account()
+	a.Conflicts, a.LaterWriters = nil, nil // so it names no key, and no erasure concerns it
+	return a
+}
+
+// nextRound lets the pass stage keys that it has staged already.
+func (p *pass) nextRound(ctx context.Context) error {
+	s := p.staging
+	round, err := s.countRound(ctx)
+	if err != nil {
+		return err
+	} else if s.Plan == 0 {
+		s.Plan = round
+	}
+	p.stage = &pb.Stage{Job: s.spec.Fix.Job, Expires: s.Expires, Fix: &pb.FixPiece{Plan: s.Plan, Round: round, Fenced: p.fenced}}
+	return nil
+}
+
+// Begin plans and stages the whole fix as of a timestamp. After an error the plan is void.
+func (s *Staging) Begin(ctx context.Context, at int64) error {
+	p := &pass{Env: s.env, Spec: s.spec, at: at, tally: s.tally, staging: s}
+	if err := p.nextRound(ctx); err != nil {
+		return err
+	}
+	watched, err := s.follower.begin(ctx, p)
+	s.At, s.Watched = at, keys.Common(keys.Normalize(watched), keys.Union(s.spec.Spans, s.spec.Leave))
+	return err
+}
+
+// Advance brings the plan up to a timestamp, by which only some of the watched keys may have changed.
+// If they are fenced, the timestamp must be before the commit.
+func (s *Staging) Advance(ctx context.Context, at int64, written []*pb.Span, fenced bool) error {
+	if len(written) == 0 {
+		return nil
+	}
+	p := &pass{Env: s.env, Spec: s.spec, at: at, tally: s.tally, staging: s, since: s.At, fenced: fenced}
+	var changes []*pb.KeyChange
+	var uncounted error
+	counting := sched.NewGroup(p.Runtime) // beside the listing, so that it adds no round trip
+	counting.Go(func() { uncounted = p.nextRound(ctx) })
+	erased, err := p.listChanges(ctx, written, s.At, &pb.ChangesQuery{Units: s.spec.Fix.GetDraft() != nil}, func(c *pb.KeyChange) { changes = append(changes, c) })
+	counting.Wait()
+	switch {
+	case uncounted != nil:
+		return uncounted
+	case err != nil:
+		return err
+	case len(keys.Subtract(erased, s.erased)) > 0: // it may have missed their last writes
+		return errErased
+	}
+	slices.SortStableFunc(changes, func(a, b *pb.KeyChange) int { return bytes.Compare(a.Key, b.Key) })
+	if err = s.follower.follow(ctx, p, changes); err == nil {
+		s.At = at
+	}
+	return err
+}

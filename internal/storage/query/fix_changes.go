@@ -1,0 +1,88 @@
+package query
+
+import (
+	"bytes"
+
+	"github.com/ebbkv/ebb/internal/base/keys"
+	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/storage/mvcc"
+)
+
+// fixChanges lists what has happened to the page's keys since a fix read them.
+func (p *page) fixChanges(q *pb.FixQuery) error {
+	if err := p.reader.Readable(q.To); err != nil {
+		return err
+	}
+	var deletes mvcc.SpanPage
+	walk := mvcc.Walk{Live: q.Changes.All}
+	if !q.Changes.All {
+		limits := p.reader.SpanLimits(p.Bytes)
+		limits.Oldest = 0
+		var err error
+		if deletes, err = p.reader.FirstSpanDeletes(p.request.Spans, q.To, p.request.At, nil, limits); err != nil {
+			return err
+		}
+		p.end, walk.After = deletes.End, q.To
+	}
+	err := p.each(walk, func(c *mvcc.Cursor) bool {
+		if p.size >= p.Bytes {
+			return false
+		}
+		change, newest := &pb.KeyChange{Key: bytes.Clone(c.Key())}, c.Load(c.Newest())
+		number, isNumber := keys.Number(newest.Exists, newest.Value)
+		if change.Number, change.Text = number, !isNumber; !q.Changes.All {
+			p.readChange(q, c, change)
+		}
+		p.addChange(change)
+		return true
+	})
+	for _, d := range deletes.Found {
+		by := &pb.Writing{At: max(d.Writes[0].At, d.LastSwitch()), Tag: d.Writes[0].By.Tag, User: d.Writes[0].By.User}
+		for _, span := range keys.Common(d.Spans(&pb.Span{End: p.result.Resume}), p.request.Spans) {
+			p.addChange(&pb.KeyChange{Key: span.Start, End: span.End, Span: true, Last: by, Replaced: by})
+		}
+	}
+	return err
+}
+
+func (p *page) addChange(change *pb.KeyChange) {
+	p.result.KeyChanges, p.result.Count, p.size = append(p.result.KeyChanges, change), p.result.Count+1, p.size+itemBytes+change.SizeVT()
+}
+
+func (p *page) readChange(q *pb.FixQuery, c *mvcc.Cursor, change *pb.KeyChange) {
+	if v := beneathOwn(q.Fix, c); v.At > q.To {
+		change.Last = writingOf(v, c.Load(v))
+	}
+	var needs []mvcc.Need
+	if q.Changes.Units {
+		needs = append(needs, mvcc.Need{After: q.To, UpTo: p.request.At, Filter: anyFix})
+	}
+	for v := range c.Sparse(q.To, p.request.At, needs...) {
+		s := c.Load(v)
+		if isOwn(q.Fix, s) {
+			change.OwnUnits = appendUnits(change.OwnUnits, s)
+			continue
+		} else if q.Changes.Units {
+			change.Units = appendUnits(change.Units, s)
+		}
+		if change.Replaced == nil && !s.Added {
+			change.Replaced = writingOf(v, s)
+		}
+		if change.Replaced != nil && !q.Changes.Units {
+			return
+		}
+	}
+}
+
+func writingOf(v mvcc.Version, s *mvcc.Stored) *pb.Writing {
+	return &pb.Writing{At: v.At, Tag: s.Tag, User: s.User}
+}
+
+func appendUnits(units []uint64, s *mvcc.Stored) []uint64 {
+	for rest := s.Links; len(rest) > 0; {
+		var l mvcc.Link
+		l, rest = mvcc.CutLink(rest)
+		units = append(units, l.Unit)
+	}
+	return units
+}
