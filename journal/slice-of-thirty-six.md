@@ -13,3 +13,14 @@ Real machines queue packets in their own way, and only they can say whether the 
 
 There are 36 servers and 14 load machines, of four cores each, and 150,000 operations a second.
 A run is void if a machine's tunnel takes over 60% of a core for five seconds, or its host withholds over a tenth of the CPU.
+
+## The first try was void
+
+The bare server ran first, for 20 s at 150,000 a second, and the machines could not carry it. They were given back after three minutes, and Ebb never ran.
+
+| The bare server | p50; p99 on the median load machine | Load machines that lost a connection | Packets a second at a server | CPU withheld from the median server; the worst |
+|---|---|---|---|---|
+| Sending at once | 12; 1,230 ms | 5 of 14 | 53,000 to 89,000 | 25%; 80% |
+| Gathering for 2 ms | 16; 974 ms | 3 of 14 | 57,000 to 81,000 | 28%; 69% |
+
+Each load machine moved about 98,000 packets a second, and several tunnels there were full. So load machines of four cores are too few at 14, whatever the hosts do.
