@@ -21,6 +21,6 @@ On 300 nodes an ordinary node has half the messages that it should, probably bec
 | Count a duty as so much load | Right at every load, but leaders would move as the load swings, and most at its peak. |
 | **Spare them as far as costs the others a tenth more** | Chosen. On 36 nodes they keep four fifths of their share, and from about 230 nothing. |
 
-**Duties had to be scattered first.** Timekeepers were the lowest ids, and relays the first of each group in each zone. Near ids share ranges, so nine nodes in a row would have had nobody to hand over to. Both are now chosen by a golden-ratio hash of the id. Timekeepers that serve already stay, so an older cluster spares its own less until they change.
+**Duties had to be scattered first.** Timekeepers were the lowest ids, and relays the first of each group in each zone. Near ids share ranges, so nine nodes in a row would have had nobody to hand over to. Both are now chosen by a golden-ratio hash of the id. At first both took the lowest hashes, so a dead timekeeper became its group's relay as soon as it was replaced, and a write beside it took 50 ms. They now take opposite ends. Timekeepers that serve already stay, so an older cluster spares its own less until they change.
 
 It takes no new kind of move: the planner only gives those nodes a smaller fair share. A new cluster of 300 nodes and 9,000 ranges made 1,062 handovers in 6 s, and no copy. A range whose voters are all on duty is still led by one of them.

@@ -57,6 +57,7 @@ func choose(pool []candidate) []candidate {
 }
 
 // In a cluster of more than scatterAbove nodes the keepers lead no ranges, so they should share none.
+// They come from the other end of the lots than the relays do, or a dead keeper would be its group's relay once it was replaced.
 const scatterAbove = 32
 
 // rank returns the best few, such that those up to any place are spread as evenly as they can be.
@@ -67,7 +68,7 @@ func rank(pool []candidate, few int) (ranked []candidate) {
 		var best int
 		var least []int
 		for i, c := range pool {
-			cost := []int{zones[c.Zone], hosts[c.host()], flag(c.astray), flag(c.unwilling), flag(c.inMeta), flag(!c.incumbent), scatter * c.Lot()}
+			cost := []int{zones[c.Zone], hosts[c.host()], flag(c.astray), flag(c.unwilling), flag(c.inMeta), flag(!c.incumbent), -scatter * c.Lot()}
 			if least == nil || slices.Compare(cost, least) < 0 {
 				best, least = i, cost
 			}

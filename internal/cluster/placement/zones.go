@@ -120,5 +120,8 @@ func (p *Planner) leaderShares() (usual, onDuty float64) {
 		free, busy = free+flag(n.leads() && !n.OnDuty), busy+flag(n.leads() && n.OnDuty)
 	}
 	all, spared := max(1, free+busy), min(busy, dutyBurden*free)
+	if p.total[leaders]*spared < all*busy { // each would be spared less than one range, and a change of duties would move some for nothing
+		spared = 0
+	}
 	return all / (1 + spared/max(1, free)), all / (1 - spared/max(1, busy))
 }
