@@ -115,7 +115,7 @@ func Open(opts Options) (*Client, error) {
 	}
 	pool := transport.NewClientPool(transport.Config{TLS: opts.TLS, Token: opts.Token})
 	network := &closable{Network: pool, Resolver: pool, gateways: &gateways{rt: sched.Real, network: pool}}
-	c := newClient(sched.Real, network, opts, fewNodes)
+	c := newClient(sched.Real, network, opts, true)
 	c.close = func() {
 		if !network.closed.Swap(true) {
 			pool.Close()
@@ -128,15 +128,12 @@ func Open(opts Options) (*Client, error) {
 // Ebb's own console and simulator: other programs cannot name its arguments.
 func Over(rt sched.Runtime, network route.Network, opts Options) *Client {
 	if rt == sched.Real {
-		return newClient(rt, network, opts, 0) // it shares a node's connections
+		return newClient(rt, network, opts, false) // it shares a node's connections
 	}
-	return newClient(rt, route.Wrap(network, &gateways{rt: rt, network: network}), opts, fewNodes)
+	return newClient(rt, route.Wrap(network, &gateways{rt: rt, network: network}), opts, true)
 }
 
-// fewNodes is the largest cluster in which a client connects to each node as soon as it needs it.
-const fewNodes = 4
-
-func newClient(rt sched.Runtime, network route.Network, opts Options, fewNodes int) *Client {
+func newClient(rt sched.Runtime, network route.Network, opts Options, connects bool) *Client {
 	c := &Client{rt: rt, endpoints: slices.Clone(opts.Endpoints), timeout: cmp.Or(opts.Timeout, DefaultTimeout), tag: opts.Tag, force: opts.Force, lists: usualLists}
 	if rt != sched.Real {
 		c.lists = smallLists
@@ -145,7 +142,7 @@ func newClient(rt sched.Runtime, network route.Network, opts Options, fewNodes i
 	if len(c.endpoints) == 0 {
 		c.endpoints = []string{DefaultEndpoint}
 	}
-	c.router = route.New(route.Config{Runtime: rt, Network: network, Seeds: c.endpoints, Timeout: c.timeout, FewNodes: fewNodes})
+	c.router = route.New(route.Config{Runtime: rt, Network: network, Seeds: c.endpoints, Timeout: c.timeout, Client: connects})
 	c.router.Directory().SetCluster(opts.Cluster)
 	return c
 }

@@ -8,5 +8,17 @@ func init() {
 		{name: "a relay passes on the copy of a try that it refused", unit: "TestARelayDoesNotPassOnTheCopyOfATryThatItRefused", edits: []edit{
 			{"kv/route.Relay", "err := r.Admit(req); err != nil", "$0 && false"},
 		}},
+		{name: "news of a dead node is not heard", unit: "TestRangesOfALostNodeAreFoundWithoutProbes", edits: []edit{
+			{"kv/route.hearNews", "l.reported.Store(true)", ""},
+		}},
+		{name: "news of a dead node outweighs its own answers", unit: "TestWrongNewsCostsOneTry", edits: []edit{
+			{"kv/route.isDown", "> trustFor", "> 0"},
+		}},
+		{name: "a node that the news calls dead is never tried", unit: "TestALeaderThatAllTheNewsCallsDownIsStillFound", edits: []edit{
+			{"kv/route.next", "last = cmp.Or(last, node)", "last = cmp.Or(last, 0)"},
+		}},
+		{name: "a node that the news calls dead is still sought", unit: "TestANodeInTheNewsIsNotSought", edits: []edit{
+			{"kv/route.hearNews", " && !slices.Contains(resp.Silent, leader)", ""},
+		}},
 	}...)
 }

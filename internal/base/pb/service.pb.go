@@ -1871,6 +1871,9 @@ type Response struct {
 	Kept bool `protobuf:"varint,771,opt,name=kept,proto3" json:"kept,omitempty"`
 	// A gateway has passed the request on, or tried to. So a failure is not that of the way to the gateway.
 	Gateway bool `protobuf:"varint,104,opt,name=gateway,proto3" json:"gateway,omitempty"`
+	// The nodes that share a range with this one, and that it has not heard for as long as a lease lasts.
+	// If it hears none of them, it names only itself. This is only a hint.
+	Silent []uint32 `protobuf:"varint,105,rep,packed,name=silent,proto3" json:"silent,omitempty"`
 	// The erased keys that a page or a preview has left out.
 	Erased []*Span `protobuf:"bytes,521,rep,name=erased,proto3" json:"erased,omitempty"`
 	// How many erasures the node knows to be hidden, and so to have reached every member. It is 0 below cluster version 5.
@@ -2036,6 +2039,13 @@ func (x *Response) GetGateway() bool {
 		return x.Gateway
 	}
 	return false
+}
+
+func (x *Response) GetSilent() []uint32 {
+	if x != nil {
+		return x.Silent
+	}
+	return nil
 }
 
 func (x *Response) GetErased() []*Span {
@@ -3252,7 +3262,7 @@ const file_service_proto_rawDesc = "" +
 	"\x0flist_recoveries\x18\xf5\x03 \x01(\v2\x16.ebb.v1.ListRecoveriesH\x00R\x0elistRecoveries\x12<\n" +
 	"\rrecovery_step\x18\xf6\x03 \x01(\v2\x14.ebb.v1.RecoveryStepH\x00R\frecoveryStep\x12E\n" +
 	"\x10confirm_recovery\x18\xf7\x03 \x01(\v2\x17.ebb.v1.ConfirmRecoveryH\x00R\x0fconfirmRecoveryB\x04\n" +
-	"\x02opJ\x04\b]\x10^\"\xe8\x15\n" +
+	"\x02opJ\x04\b]\x10^\"\x80\x16\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05clock\x18\x02 \x01(\x03R\x05clock\x12#\n" +
@@ -3264,7 +3274,8 @@ const file_service_proto_rawDesc = "" +
 	"\x04date\x18\b \x01(\x03R\x04date\x12!\n" +
 	"\fsender_ahead\x18\t \x01(\bR\vsenderAhead\x12\x13\n" +
 	"\x04kept\x18\x83\x06 \x01(\bR\x04kept\x12\x18\n" +
-	"\agateway\x18h \x01(\bR\agateway\x12%\n" +
+	"\agateway\x18h \x01(\bR\agateway\x12\x16\n" +
+	"\x06silent\x18i \x03(\rR\x06silent\x12%\n" +
 	"\x06erased\x18\x89\x04 \x03(\v2\f.ebb.v1.SpanR\x06erased\x12(\n" +
 	"\x0fhidden_erasures\x18\x82\x06 \x01(\rR\x0ehiddenErasures\x12%\n" +
 	"\x03get\x18\n" +

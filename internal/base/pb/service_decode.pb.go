@@ -775,6 +775,10 @@ func (m *Response) decode(data []byte, borrow bool) error {
 			m.Kept = d.varint() != 0
 		case 104:
 			m.Gateway = d.varint() != 0
+		case 105:
+			for end := unpack(&d, wireVarint, &m.Silent); d.before(end); {
+				m.Silent = append(m.Silent, uint32(d.varint()))
+			}
 		case 521:
 			d.check(appendNew(&m.Erased).decode(d.delimited(), borrow))
 		case 770:

@@ -53,7 +53,7 @@ func (n *Node) Handle(req *pb.Request, done func(*pb.Response)) {
 	reply := func(resp *pb.Response) {
 		resp.Id, resp.Clock, resp.Busy = id, max(resp.Clock, n.clock.Now()), resp.Busy || m != nil && m.store.Busy()
 		if resp.Date = route.NoDate; m != nil {
-			resp.Date = m.router.Date()
+			resp.Date, resp.Silent = m.router.Date(), m.store.SilentNeighbours()
 			m.tellOfErasures(cluster, resp)
 		}
 		done(resp)

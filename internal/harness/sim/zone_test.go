@@ -34,6 +34,9 @@ func TestEveryRangeServesSoonAfterAZoneIsLost(t *testing.T) {
 				f.driver.Sleep(3 * time.Second)
 				calls, probes := traffic.calls-calls, p.byKind["Request_FindLeader"].messages
 				traffic.stop() // a call that still waits counts too
+				if greetings := p.byKind["Request_Hello"]; greetings != nil && greetings.messages > *fleetClients*len(zone)*4 {
+					f.fail("scenario", "%d greetings went to look for %d nodes that their neighbours knew to be gone", greetings.messages, len(zone))
+				}
 				if f.Logf("of %d calls the longest took %v:%v", calls, traffic.longest, p); traffic.longest > time.Second || probes > calls/2 {
 					f.fail("scenario", "%d calls sent %d probes, and the longest took %v", calls, probes, traffic.longest)
 				}

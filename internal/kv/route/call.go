@@ -91,10 +91,6 @@ type call struct {
 	// corrected is set if the last try was refused for its clock or its date.
 	corrected correction
 
-	// passes counts the tries that were to be passed on, and failed. sameNode says that the last one's node is still to be tried.
-	passes   int
-	sameNode bool
-
 	timeouts, backoffs, stales int
 	causes                     []cause
 }

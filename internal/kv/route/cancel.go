@@ -17,7 +17,7 @@ const keptAfter = 750 * time.Millisecond
 
 // cancelTry follows a try that the call has stopped waiting for. The node knows the try's deadline, but not that its caller
 // has left sooner. A write, or a current read across ranges, would keep its place at a busy key, ahead of those whose callers still wait.
-func (c *call) cancelTry(to, via target) {
+func (c *call) cancelTry(to target) {
 	if c.req.Meta || !errors.Is(c.ctx.Err(), context.Canceled) {
 		return
 	}
@@ -30,7 +30,7 @@ func (c *call) cancelTry(to, via target) {
 	default:
 		return
 	}
-	c.r.sendHint(to, via, req)
+	c.r.sendHint(to, req)
 }
 
 // hint returns a request about the call, without its operation.
@@ -38,12 +38,9 @@ func (c *call) hint(to target, now int64) *pb.Request {
 	return &pb.Request{Node: to.node, Cluster: c.r.dir.Cluster(), Clock: now, TimeoutMs: uint32(TryLife.Milliseconds()), User: cmp.Or(c.txn.GetUser(), c.req.User), Token: c.req.Token}
 }
 
-// sendHint sends a request once, and does not wait for the answer. Unless via is zero, that node passes it on.
-func (r *Router) sendHint(to, via target, req *pb.Request) {
+// sendHint sends a request once, and does not wait for the answer.
+func (r *Router) sendHint(to target, req *pb.Request) {
 	switch t, refusal := r.way(to, req); {
-	case via != target{}:
-		req.Relay = true
-		r.cfg.Network.Send(r.addressOf(via), req, r.Hear)
 	case refusal != nil:
 	case t.address == "":
 		r.cfg.Local(req, r.Hear)

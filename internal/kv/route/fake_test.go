@@ -36,6 +36,7 @@ type fake struct {
 	nodes    []*pb.Node // node n is at n-1
 	down     map[uint32]bool
 	cut      map[uint32]bool // the nodes that only other nodes reach
+	silent   []uint32        // the nodes that every answer calls so
 	routes   []*pb.Route     // the truth, in key order
 	meta     *pb.Route
 	metaDown bool
@@ -231,7 +232,7 @@ func (f *fake) Send(address string, req *pb.Request, done func(*pb.Response)) {
 	f.rt.After(f.w.Between(f.latency/10, f.latency), func() {
 		f.delivered = append(f.delivered, req)
 		resp := f.serve(uint32(i+1), req)
-		resp.Clock, resp.Date = f.now(), f.now()
+		resp.Clock, resp.Date, resp.Silent = f.now(), f.now(), f.silent
 		delay := f.w.Between(f.latency/10, f.latency)
 		if f.lose != nil && f.lose(req, resp) {
 			resp, delay = refuse(pb.Code_INTERRUPTED), min(400*time.Millisecond, time.Duration(req.TimeoutMs)*time.Millisecond)

@@ -9,7 +9,7 @@ import (
 
 func TestLookupDoesNotBringBackAFavouriteThatIsCutOff(t *testing.T) {
 	run(t, 1, 1, func(f *fake) {
-		f.r = New(Config{Runtime: f.rt, Network: f, Seeds: []string{"n1"}, Timeout: 10 * time.Second, FewNodes: 4})
+		f.r = New(Config{Runtime: f.rt, Network: f, Seeds: []string{"n1"}, Timeout: 10 * time.Second, Client: true})
 		_, _, err := f.r.Survey(f.ctx)
 		f.succeeds(err)
 		const cutOff = 1
@@ -39,7 +39,7 @@ func TestLookupDoesNotBringBackAFavouriteThatIsCutOff(t *testing.T) {
 
 func TestARewindStartsWhereItsPreviewWasMade(t *testing.T) {
 	run(t, 1, 1, func(f *fake) {
-		f.r = New(Config{Runtime: f.rt, Network: f, Seeds: []string{"n1"}, Timeout: 10 * time.Second, FewNodes: 4})
+		f.r = New(Config{Runtime: f.rt, Network: f, Seeds: []string{"n1"}, Timeout: 10 * time.Second, Client: true})
 		_, _, err := f.r.Survey(f.ctx)
 		f.succeeds(err)
 		var asked, down uint32

@@ -18,6 +18,8 @@ const (
 	// cost about as much as the wait. So a client learns as fast as it is used, and a thousand that start together never all
 	// fetch every route at once. The first lookup is smaller, since it goes to a seed and may be a command's only one.
 	firstPrefetch, usualPrefetch, maxPrefetch = 64, 128, 4096
+	// A client of more than fewNodes makes its later lookups at any of them.
+	fewNodes = 4
 	// lookupWidth is how many lookups of missing routes are under way at once.
 	lookupWidth = 16
 	// A router that has made busyLookups in busySpell is about to need most routes, so it asks for whole holes in its directory.
@@ -64,6 +66,8 @@ type finder struct {
 	// granted counts the lookups that have brought routes in the busySpell that ends at spellEnds.
 	granted   atomic.Int64
 	spellEnds time.Duration
+	// leftSeed says that a node has been picked at random for the lookups.
+	leftSeed bool
 }
 
 func (f *finder) add(w *lookupRequest) {
@@ -108,8 +112,12 @@ func (f *finder) findMissing(requests []*lookupRequest) {
 	if requests = r.stillMissing(requests); len(requests) == 0 {
 		return
 	}
-	if !r.links.settled.Load() && r.hasManyNodes() {
-		r.settle()
+	// Every client has the same few seeds, which cannot send them all every route.
+	if !f.leftSeed && r.cfg.Client && r.dir.NodeCount() > fewNodes {
+		if some := r.shuffled(false); len(some) > 0 {
+			r.favourite.Store(&some[0])
+		}
+		f.leftSeed = true
 	}
 	if f.isBusy() {
 		f.fillHoles(requests)

@@ -77,7 +77,6 @@ func (c *call) round(anyone bool) (*pb.Response, error) {
 		}
 		if misaddressed(resp.Error) || resp.Error.Code == pb.Code_INTERRUPTED {
 			c.r.expandSoon()
-			c.r.forget(to.node)
 		}
 		c.r.leaveIfEmpty(to.address, resp)
 		// A favourite that is cut off from the other nodes would use up the time of every later call too.
@@ -139,14 +138,6 @@ func (r *Router) candidates(planner *target, local, anyone bool) iter.Seq[target
 				return
 			}
 		}
-		// A client that is not answered in time may be one of a crowd, which must not dial more nodes for that.
-		if local && !anyone && r.hasManyNodes() {
-			for to := range r.connectedNodes(r.rt.Uint64()) {
-				if !r.hasLeft(to) && !offer(to) {
-					return
-				}
-			}
-		}
 		for _, to := range r.shuffled(anyone) {
 			if !offer(to) {
 				return
@@ -177,7 +168,7 @@ func (r *Router) shuffled(others bool) []target {
 		switch {
 		case others && n.Id == r.cfg.Self:
 			self = append(self, target{node: n.Id})
-		case !n.Gone():
+		case !n.Gone() && !r.isDown(n.Id):
 			nodes = append(nodes, target{node: n.Id})
 		}
 	}
@@ -257,14 +248,17 @@ func (r *Router) once(ctx context.Context, to target, req *pb.Request) (*pb.Resp
 	if timeout == 0 {
 		return nil, c.expire(to.String())
 	}
-	detoured := r.hasDetour(to.node)
+	l := r.link(to.node)
+	detoured := l.via.Load() != nil
 	resp := c.try(to, timeout)
-	if lostTouch(resp, false) && (misaddressed(resp.Error) || !c.hasEffect()) && req.GetSnapshotChunk() == nil {
-		c.bound()
-		r.replaceRelay(c.ctx, to.node)
-		// If it was the relay that failed, the search may find that the direct path is back.
-		if r.awaitRelay(c.ctx, to.node) || detoured && !r.hasDetour(to.node) {
-			resp = c.try(to, max(c.timeLeft(), time.Millisecond))
+	if lostTouch(resp, false) && to.node != 0 && req.GetSnapshotChunk() == nil {
+		if l.seek(segment{}, target{}); misaddressed(resp.Error) || !c.hasEffect() {
+			c.bound()
+			l.replaceRelay(c.ctx)
+			// If it was the relay that failed, the search may find that the direct path is back.
+			if l.awaitRelay(c.ctx) || detoured && l.lostAt.Load() == 0 {
+				resp = c.try(to, max(c.timeLeft(), time.Millisecond))
+			}
 		}
 	}
 	for range 2 { // a relay may want a newer date, and then the node a newer one still

@@ -116,11 +116,14 @@ func (c *call) pauseProbe(s *search, seg segment) {
 	}
 	s.trouble.mu.Unlock()
 	c.suspect(s, seg, int(seg.trouble().failures.Add(1)))
-	if leader := seg.Leader(); c.backoffs == 0 && c.r.hasDetour(leader) && !c.r.awaitRelay(c.ctx, leader) && c.r.lostFor(leader) > 0 {
-		sched.Sleep(c.ctx, c.r.rt, suspicion-c.r.lostFor(leader))
+	if !s.housed { // otherwise a replica has given news, or has offered itself as a relay
+		c.r.seekPaths(s.tried, seg)
+	}
+	if l := c.r.link(seg.Leader()); c.backoffs == 0 && !l.awaitRelay(c.ctx) && l.lostAt.Load() != 0 {
+		sched.Sleep(c.ctx, c.r.rt, time.Duration(l.lostAt.Load())+suspicion-c.r.rt.Mono())
 	}
 	c.backOff(min(max(probePause, time.Duration(c.r.probes.Load())*probeShare), maxPause))
-	if rest := min((c.r.rt.Mono()-s.probe.began-failoverOver)/8, longestRest); rest > 0 && c.r.cfg.FewNodes > 0 {
+	if rest := min((c.r.rt.Mono()-s.probe.began-failoverOver)/8, longestRest); rest > 0 && c.r.cfg.Client {
 		sched.Sleep(c.ctx, c.r.rt, sched.Jitter(c.r.rt, rest))
 	}
 }

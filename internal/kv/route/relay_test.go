@@ -56,7 +56,7 @@ func TestARequestToOneNodeGoesDirectlyOnceItsRelayHasDied(t *testing.T) {
 		greet()
 		f.cut = nil
 		f.rt.Sleep(time.Second)
-		f.down[f.r.relayTo(4).node] = true
+		f.down[f.r.link(4).relay().node] = true
 		f.delivered = nil
 		greet()
 		f.require(!slices.ContainsFunc(f.delivered, relayed), "a relay is still in use")
@@ -69,7 +69,7 @@ func TestARequestToOneNodeOutlivesARelayThatDiesAsItIsFound(t *testing.T) {
 		for range 2 {
 			_, err := f.r.Node(f.ctx, 4, &pb.Request{Op: &pb.Request_Hello{Hello: &pb.Hello{}}})
 			f.succeeds(err)
-			f.down[f.r.relayTo(4).node] = true
+			f.down[f.r.link(4).relay().node] = true
 		}
 	})
 }
@@ -80,7 +80,7 @@ func TestADeadNodeIsSoughtThroughFewOthers(t *testing.T) {
 		err := f.get(f.within(time.Minute), key(0))
 		f.fails(err, pb.Code_UNAVAILABLE)
 		f.require(strings.Contains(err.Error(), "no other node that was asked reaches it"), "%v", err)
-		f.require(f.r.detours.byNode[1].failures < 30, "%d searches in a minute", f.r.detours.byNode[1].failures)
+		f.require(f.r.link(1).failures.Load() < 30, "%d searches in a minute", f.r.link(1).failures.Load())
 	})
 }
 
@@ -114,12 +114,11 @@ func TestRangesOfALostNodeAreFoundWithoutProbes(t *testing.T) {
 		for i := range f.routes {
 			f.succeeds(f.get(f.ctx, key(10*i)))
 		}
-		f.down[1] = true
+		f.down[1], f.silent = true, []uint32{1}
 		for i := 0; i < len(f.routes); i += 3 {
 			f.routes[i] = &pb.Route{Range: f.routes[i].Range, Leader: 2, Term: 2}
 		}
-		f.succeeds(f.get(f.ctx, key(0)))
-		f.rt.Sleep(time.Second)
+		f.succeeds(f.get(f.ctx, key(10))) // any answer brings the news
 		f.delivered = nil
 		for i := 3; i < len(f.routes); i += 3 {
 			f.succeeds(f.get(f.ctx, key(10*i)))
@@ -127,6 +126,7 @@ func TestRangesOfALostNodeAreFoundWithoutProbes(t *testing.T) {
 		f.require(len(f.delivered) == 9, "nine gets sent %v", f.delivered)
 
 		// It returns, and is given a range.
+		f.silent = nil
 		f.down[1], f.routes[0] = false, &pb.Route{Range: f.routes[0].Range, Leader: 1, Term: 3}
 		for range 2 {
 			f.succeeds(f.get(f.ctx, key(0)))

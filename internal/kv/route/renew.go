@@ -17,10 +17,7 @@ const (
 )
 
 // await waits for the answer to a try. If that is renewed, it also returns about how long it waited.
-func (c *call) await(to, via target, answer sched.Signal) (arrived bool, waited time.Duration) {
-	if via != (target{}) {
-		return c.awaitPassed(to.node, answer), 0
-	}
+func (c *call) await(to target, answer sched.Signal) (arrived bool, waited time.Duration) {
 	if c.txn == nil || c.extra == 0 {
 		return answer.Wait(c.ctx, sched.Forever), 0
 	}
@@ -40,6 +37,6 @@ func (c *call) renew(to target) {
 	req := c.hint(to, now)
 	req.Op = &pb.Request_Renew{Renew: &pb.Renew{Client: c.client, Sequence: c.sequence, Attempt: c.doubts, Sent: date}}
 	if c.origin.vouch(req) == nil {
-		c.r.sendHint(to, target{}, req)
+		c.r.sendHint(to, req)
 	}
 }

@@ -1,6 +1,7 @@
 package route
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -33,7 +34,7 @@ type search struct {
 	tried            []uint32
 	housed           bool // a replica has said that it holds the range
 
-	// guessed says that the call has tried the successor of a leader that is lost.
+	// guessed says that the call has tried the successor of a leader that is down.
 	guessed bool
 	// waits counts the times that the call has waited for a leader.
 	waits int
@@ -46,13 +47,13 @@ func (s *search) newRound() {
 	s.tried, s.housed = s.tried[:0], false
 }
 
-// next returns the node to try, or 0 at the end of a round. leader and term are the segment's.
-func (s *search) next(seg segment, leader uint32, term uint64, self uint32) uint32 {
+// next returns the node to try, or 0 at the end of a round. leader and term are the segment's. Nodes that are down come last.
+func (s *search) next(seg segment, leader uint32, term uint64, r *Router) uint32 {
 	if generation := seg.Generation(); generation > s.generation || term > s.term {
 		s.generation, s.term = generation, term
 		s.newRound()
 	}
-	first := leader
+	first, self := leader, r.cfg.Self
 	switch {
 	case s.replica > 0:
 		if len(s.tried) > 0 {
@@ -66,17 +67,26 @@ func (s *search) next(seg segment, leader uint32, term uint64, self uint32) uint
 	case s.spread != 0 && s.load == nil:
 		first = seg.voter(s.spread + seg.ID())
 	}
+	var last uint32
+	fit := func(node uint32) bool {
+		untried := node != 0 && !slices.Contains(s.tried, node)
+		if untried && r.isDown(node) {
+			last = cmp.Or(last, node)
+			return false
+		}
+		return untried
+	}
 	for _, node := range [...]uint32{first, leader} {
-		if node != 0 && !slices.Contains(s.tried, node) {
+		if fit(node) {
 			return node
 		}
 	}
 	for _, m := range seg.members() {
-		if !slices.Contains(s.tried, m.Node) {
+		if fit(m.Node) {
 			return m.Node
 		}
 	}
-	return 0
+	return last
 }
 
 // readAt returns the timestamp of an as-of read, which a follower may answer, and otherwise 0.
@@ -122,10 +132,10 @@ func (c *call) run(s *search) (*pb.Response, error) {
 		}
 		// After a zone is lost, each client finds out a third of its routes one by one. A probe for each would be a third more requests.
 		expected := leader
-		if !s.guessed && c.needsLeader(s) && len(s.tried) == 0 && c.r.lostFor(leader) > replacedAfter {
-			s.guessed, expected = true, seg.successor(leader)
+		if !s.guessed && c.needsLeader(s) && len(s.tried) == 0 && c.r.isDown(leader) {
+			s.guessed, expected = true, seg.successor(leader, c.r.isDown)
 		}
-		node := s.next(seg, expected, term, c.r.cfg.Self)
+		node := s.next(seg, expected, term, c.r)
 		// Only a probe goes round the replicas for a leader, or a dead one's traffic would fall on each survivor in turn.
 		if node == 0 || c.needsLeader(s) && (node != expected || seg.probe() != nil) {
 			if refusal := c.pause(s, seg, want.First); refusal != nil {
@@ -144,9 +154,6 @@ func (c *call) run(s *search) (*pb.Response, error) {
 			s.load.add(node, -1)
 			if c.readAt() == 0 {
 				seg.ledBy(node)
-			}
-			if s.guessed {
-				c.r.foundAgain(node)
 			}
 			return resp, nil
 		}
@@ -174,10 +181,6 @@ func (c *call) refused(s *search, node uint32, e *pb.Error) bool {
 	case stop:
 		return false
 	case elsewhere:
-		if c.sameNode {
-			c.sameNode = false
-			break
-		}
 		s.tried = append(s.tried, node)
 		s.housed = s.housed || e.Code == pb.Code_NOT_LEADER || e.Code == pb.Code_UNAVAILABLE
 		if misaddressed(e) {
@@ -202,6 +205,7 @@ func (c *call) pause(s *search, seg segment, key []byte) (refusal *pb.Error) {
 		c.pauseProbe(s, seg)
 	case s.replica > 0: // one replica's silence says nothing of the range
 		c.suspect(s, seg, c.backoffs+1)
+		c.r.seekPaths(s.tried, seg)
 		c.backOff(probePause)
 	default:
 		if s.waits++; s.waits > 1 && seg.probe() == nil {

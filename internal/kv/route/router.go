@@ -9,8 +9,8 @@
 // replicas.go aims the tries at a range, and nodes.go at any node.
 // throttle.go holds tries back from a busy node. A full network is left to the transport's flow control. each.go divides
 // spans among ranges, wide.go asks many with a request for each node, and get.go and pages.go read across them.
-// identify.go keeps a client to one cluster, relay.go takes tries round a broken link, and links.go round one that
-// a new client has yet to make, as greetings.go does. origin.go makes a change expire, and replay.go is the receiver's
+// identify.go keeps a client to one cluster, links.go knows which nodes are down, and relay.go takes tries round a
+// broken link. origin.go makes a change expire, and replay.go is the receiver's
 // guard against tries that are late or delivered twice.
 //
 // The package obeys the rules of package sched, so the simulator runs it unchanged.
@@ -58,9 +58,8 @@ type Config struct {
 	Gateway bool
 	// Timeout bounds each request whose context has no deadline. 0 means no bound.
 	Timeout time.Duration
-	// FewNodes, unless it is 0, is the most that a client connects to as soon as it needs them. In a larger cluster its
-	// first calls are passed on: see links.go.
-	FewNodes int
+	// Client says that the router may be one of thousands, each with its own connections.
+	Client bool
 }
 
 // Router is safe for concurrent use. Its methods never modify a request, and their errors are *pb.Error.
@@ -89,7 +88,6 @@ type Router struct {
 	unfinishedPoll *endpointPoll
 	pollWatch      pollWatch
 	seeds          seedList
-	detours        detours
 
 	// misses finds routes that the directory lacks, and repairs replaces those that have failed.
 	misses, repairs finder
@@ -108,7 +106,8 @@ type Router struct {
 	// probes counts the ranges that are being polled for a leader.
 	probes  atomic.Int64
 	replies *sync.Pool
-	links   links
+	// links has a *link for each node that has been sent a request, or has been in the news.
+	links sync.Map
 }
 
 // New returns a router with an empty directory. It sends nothing until it is used.

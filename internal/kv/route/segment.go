@@ -69,12 +69,13 @@ func (s segment) ledBy(node uint32) {
 }
 
 // successor returns the voter whose turn it is to stand first if a leader dies, or 0.
-func (s segment) successor(leader uint32) (first uint32) {
+func (s segment) successor(leader uint32, down func(uint32) bool) (first uint32) {
 	passed := false
 	for _, m := range s.members() {
 		switch {
 		case m.Node == leader:
 			passed = true
+		case down(m.Node):
 		case m.Votes && passed:
 			return m.Node
 		case m.Votes && first == 0:

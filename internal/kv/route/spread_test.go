@@ -23,7 +23,7 @@ func runSpreadOut(t *testing.T, test func(*spreadOut)) {
 			f.move(key(10*int(i)), i%6+1, (i+1)%6+1, (i+2)%6+1)
 		}
 		s := &spreadOut{fake: f, delay: func(*pb.Request) time.Duration { return 5 * time.Millisecond }}
-		f.r = New(Config{Runtime: f.rt, Network: s, Seeds: []string{"n1"}, Timeout: 10 * time.Second, FewNodes: 4})
+		f.r = New(Config{Runtime: f.rt, Network: s, Seeds: []string{"n1"}, Timeout: 10 * time.Second, Client: true})
 		test(s)
 	})
 }

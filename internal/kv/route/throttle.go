@@ -264,23 +264,12 @@ func (c *call) tryInTurn(node uint32, timeout time.Duration, outdated func() boo
 	if !c.isTraffic() {
 		return c.try(target{node: node}, timeout)
 	}
-	l := c.r.link(node)
-	t := &l.throttle
+	t := &c.r.link(node).throttle
 	p, timeout, refusal := c.awaitPlace(t, timeout, outdated)
 	if timeout == 0 {
 		return refusal
 	}
-	via := c.passer(node, l)
-	resp := c.tryVia(target{node: node}, via, timeout)
+	resp := c.try(target{node: node}, timeout)
 	t.leave(p, resp)
-	switch direct := via == (target{}); {
-	case !direct && lostTouch(resp, true):
-		c.passingFailed(via, resp)
-	case !direct || c.r.cfg.FewNodes == 0:
-	case resp.Clock == 0:
-		c.r.forget(node)
-	case !c.r.hasDetour(node):
-		c.r.noteAnswer(node, l)
-	}
 	return resp
 }

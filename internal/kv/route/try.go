@@ -79,26 +79,18 @@ var errNoAddress = pb.Errorf(pb.Code_UNREACHABLE, "its address is not known")
 
 // try sends the request once and waits for the response.
 func (c *call) try(to target, timeout time.Duration) *pb.Response {
-	return c.tryVia(to, target{}, timeout)
-}
-
-// tryVia is try. Unless via is zero, that node passes the request on.
-func (c *call) tryVia(to, via target, timeout time.Duration) *pb.Response {
 	t, refusal := c.address(to, timeout)
 	if refusal != nil {
 		return refusal
-	}
-	if via != (target{}) {
-		t.address, t.mayRelay, t.req.Relay = c.r.addressOf(via), false, true
 	}
 	if _, times := c.r.cfg.Network.(Uploader); times && c.unbound != nil {
 		defer c.rebind(c.unbind(), c.r.rt.Mono(), timeout)
 	}
 	p := c.r.replies.Get().(*reply)
 	c.send(t, p.done)
-	arrived, waited := c.await(to, via, p.arrived)
+	arrived, waited := c.await(to, p.arrived)
 	if !arrived {
-		c.cancelTry(to, via)
+		c.cancelTry(to)
 		return &pb.Response{Error: errAbandoned}
 	}
 	resp := p.resp
@@ -116,8 +108,10 @@ type outgoing struct {
 	req *pb.Request
 	to  target
 	// address is empty for this node.
-	address           string
-	mayRelay, relayed bool
+	address string
+	// link is nil unless the try is for another node, and may go through a relay. via is the one that it goes through, or zero.
+	link *link
+	via  target
 }
 
 // address makes a try, or returns why none can be sent.
@@ -142,10 +136,10 @@ func (r *Router) way(to target, req *pb.Request) (t outgoing, refusal *pb.Respon
 		return t, nil
 	}
 	// A snapshot is of no use to a replica that its leader cannot reach.
-	t.address, t.mayRelay = r.addressOf(to), to.node != 0 && req.GetSnapshotChunk() == nil
-	if t.mayRelay {
-		if via := r.relayTo(to.node); via != (target{}) {
-			t.address, t.relayed, req.Relay = r.addressOf(via), true, true
+	if t.address = r.addressOf(to); to.node != 0 && req.GetSnapshotChunk() == nil {
+		t.link = r.link(to.node)
+		if t.via = t.link.relay(); t.via != (target{}) {
+			t.address, req.Relay = r.addressOf(t.via), true
 		}
 	}
 	if t.address == "" {
@@ -172,8 +166,10 @@ func (c *call) receive(t outgoing, resp *pb.Response) *pb.Response {
 		NoteErased(c.ctx, resp.Erased)
 	}
 	c.origin.hearTicket(resp)
-	if t.mayRelay && lostTouch(resp, t.relayed) && r.seekPath(t.to.node, c.seg) {
-		return pb.Failure(pb.Errorf(resp.Error.Code, "%s, and no other node that was asked reaches it", resp.Error.Message))
+	if r.hearNews(t, resp); t.link != nil {
+		if why := t.link.noteAnswer(resp, t.via, c.seg); why != "" {
+			return pb.Failure(pb.Errorf(resp.Error.Code, "%s, and %s", resp.Error.Message, why))
+		}
 	}
 	return c.correct(t, resp)
 }

@@ -16,9 +16,7 @@ type warming struct {
 	// A connection takes three round trips.
 	roundTrip time.Duration
 	upAt      map[string]time.Duration
-	// pairs has each node that has passed a call on, with the node that it was for.
-	pairs           map[string]bool
-	passed, lookups int
+	lookups   int
 	// cold has the times of those. They were over 1% of the calls for the last time in the second from warmAt.
 	cold            []time.Duration
 	warmAt, slowest time.Duration
@@ -26,10 +24,7 @@ type warming struct {
 
 func (w *warming) Send(address string, req *pb.Request, done func(*pb.Response)) {
 	now, delay := w.w.Now(), w.roundTrip
-	if req.Relay {
-		w.pairs[fmt.Sprint(address, ">", req.Node)] = true
-		w.passed, w.cold = w.passed+1, append(w.cold, now)
-	} else if req.GetLookup() != nil {
+	if req.GetLookup() != nil {
 		w.lookups, w.cold = w.lookups+1, append(w.cold, now)
 	}
 	w.upAt[address] = cmp.Or(w.upAt[address], now+3*w.roundTrip)
@@ -37,15 +32,15 @@ func (w *warming) Send(address string, req *pb.Request, done func(*pb.Response))
 }
 
 func (w *warming) String() string {
-	return fmt.Sprintf("%d dials, %d lookups, %d calls passed on between %d pairs, warm after %v, and the slowest call took %v",
-		len(w.upAt), w.lookups, w.passed, len(w.pairs), w.warmAt.Round(time.Millisecond), w.slowest.Round(time.Millisecond))
+	return fmt.Sprintf("%d dials, %d lookups, warm after %v, and the slowest call took %v",
+		len(w.upAt), w.lookups, w.warmAt.Round(time.Millisecond), w.slowest.Round(time.Millisecond))
 }
 
 // newWarming replaces the router with that of a new client of 300 nodes.
 func (f *fake) newWarming(roundTrip time.Duration) *warming {
 	f.growTo(300)
-	w := &warming{fake: f, roundTrip: roundTrip, upAt: map[string]time.Duration{}, pairs: map[string]bool{}}
-	f.r = New(Config{Runtime: f.rt, Network: w, Seeds: []string{"n1"}, Timeout: 4 * time.Second, FewNodes: 4})
+	w := &warming{fake: f, roundTrip: roundTrip, upAt: map[string]time.Duration{}}
+	f.r = New(Config{Runtime: f.rt, Network: w, Seeds: []string{"n1"}, Timeout: 4 * time.Second, Client: true})
 	return w
 }
 
@@ -75,7 +70,7 @@ func TestBusyClientIsSoonWarm(t *testing.T) {
 	run(t, 1, 80_000, func(f *fake) {
 		w := f.newWarming(2 * time.Millisecond)
 		w.offer(1220, 4*time.Second)
-		f.require(w.warmAt < 2500*time.Millisecond && w.lookups < 200 && w.passed < 1400 && len(w.pairs) < w.passed*85/100, "%v", w)
+		f.require(w.warmAt < 2500*time.Millisecond && w.lookups < 200, "%v", w)
 	})
 }
 
@@ -105,6 +100,16 @@ func TestDistantClientIsSoonWarm(t *testing.T) {
 		w.offer(200, 3*time.Second)
 		w.slowest = 0
 		w.offer(200, 2*time.Second)
-		f.require(w.slowest < 3*w.roundTrip, "%v", w)
+		f.require(w.slowest < 5*w.roundTrip, "%v", w) // a node's first call waits for its connection, but none for a route
 	})
+}
+
+// growTo adds nodes until there are so many, and spreads the ranges over them.
+func (f *fake) growTo(nodes uint32) {
+	for n := uint32(len(f.nodes)) + 1; n <= nodes; n++ {
+		f.nodes = append(f.nodes, &pb.Node{Id: n, Address: fmt.Sprint("n", n)})
+	}
+	for i := range uint32(len(f.routes)) {
+		f.move(key(10*int(i)), i%nodes+1, (i+1)%nodes+1, (i+2)%nodes+1)
+	}
 }

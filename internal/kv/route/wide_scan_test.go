@@ -26,8 +26,8 @@ func TestOrderedScanOfManyNodesOutrunsStragglers(t *testing.T) {
 	t.Parallel()
 	const ranges = 1000
 	run(t, 1, ranges, func(f *fake) {
-		f.newcomer()
-		f.r, f.latency = New(Config{Runtime: f.rt, Network: straggling{f}, Seeds: []string{"n1"}, FewNodes: 4}), 9*time.Millisecond
+		f.growTo(100)
+		f.r, f.latency = New(Config{Runtime: f.rt, Network: straggling{f}, Seeds: []string{"n1"}, Client: true}), 9*time.Millisecond
 		var at int64
 		for i, value := 0, make([]byte, 200<<10); i < ranges; i++ {
 			at = f.write(key(10*i), value)

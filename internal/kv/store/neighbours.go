@@ -32,6 +32,8 @@ type neighbours struct {
 	// silent counts those that were silent at the last heartbeat.
 	silent   int
 	lastStop lastStop
+	// news is what SilentNeighbours returns.
+	news atomic.Pointer[[]uint32]
 }
 
 // neighbour is the store's end of everything that passes between it and one peer.
@@ -240,4 +242,33 @@ func (l *loop) idleWith(node uint32) (set []*pb.ClosedRange) {
 		}
 	}
 	return set
+}
+
+// SilentNeighbours returns Response.silent as of the last heartbeat. The caller must not change it.
+func (s *Store) SilentNeighbours() []uint32 {
+	if news := s.neighbours.news.Load(); news != nil {
+		return *news
+	}
+	return nil
+}
+
+// listSilent names only this node if it hears no other. After a start or a stall of its own, it cannot yet tell.
+func (ns *neighbours) listSilent(leases *lease.Table, self uint32) {
+	var silent []uint32
+	heard := false
+	for _, p := range leases.Peers() {
+		if p.Shared > 0 && p.Silent(leases.Now()) {
+			silent = append(silent, p.Node)
+		} else if p.Shared > 0 {
+			heard = true
+		}
+	}
+	switch {
+	case silent == nil || leases.Recovering() > 0 || leases.Uptime() < lease.Quiet:
+		ns.news.Store(nil)
+	case heard:
+		ns.news.Store(&silent)
+	default:
+		ns.news.Store(&[]uint32{self})
+	}
 }

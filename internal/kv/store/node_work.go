@@ -68,6 +68,7 @@ func (s *Store) renewLeases() {
 		past := time.Duration(s.cfg.Clock.Physical()) * time.Microsecond % lease.Interval
 		s.neighbours.nextHeartbeat = s.now() + (lease.Interval*3/2-past)%lease.Interval + lease.Interval/2
 		s.heartbeat()
+		s.neighbours.listSilent(s.leases, s.cfg.Node)
 		s.loop.runner.Align(time.Duration(s.cfg.Clock.Read()) * time.Microsecond)
 		s.neighbours.nextGreeting = s.now() + lease.Interval/4
 	} else if s.now() >= s.neighbours.nextGreeting {

@@ -160,7 +160,7 @@ func (u *User) withPermit(resp *pb.Response) *pb.Response {
 		return resp
 	}
 	permit := &pb.Permit{At: at, Signature: u.permit(at)}
-	return &pb.Response{Id: resp.Id, Clock: resp.Clock, Date: resp.Date, At: resp.At, Result: resp.Result, Erased: resp.Erased, HiddenErasures: resp.HiddenErasures, Permit: permit}
+	return &pb.Response{Id: resp.Id, Clock: resp.Clock, Date: resp.Date, At: resp.At, Result: resp.Result, Erased: resp.Erased, HiddenErasures: resp.HiddenErasures, Silent: resp.Silent, Permit: permit}
 }
 
 func checkGet(u *User, req *pb.Request) error {
