@@ -37,7 +37,7 @@ func init() {
 			{"cluster/meta.PutPin", "if old == nil {", "if old == nil || ttl >= 0 {"},
 		}},
 		{name: "no request is relayed", scenario: "TestEachLinkCutInTurn", edits: []edit{
-			{"kv/route.way", "r.addressOf(to), to.node != 0 &&", "r.addressOf(to), false &&"},
+			{"kv/route.way", "t.via = t.link.relay(); t.via != (target{})", "$0 && false"},
 		}},
 		{name: "a client's requests go to whichever cluster answers first", unit: "TestNewClientNeverChoosesBetweenClusters", edits: []edit{
 			{"kv/route.pollEndpoints", " && c.hearStrangers(p)", ""},

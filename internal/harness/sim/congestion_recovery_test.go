@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/ebbkv/ebb/client"
-	"github.com/ebbkv/ebb/internal/harness/knownbug"
 )
 
 var crowdClients = flag.Int("crowd-clients", 200, "how many clients a fleet with a cap on packets has when it loses a zone")
@@ -92,6 +91,7 @@ func (h hardship) endure(t *testing.T) (verdict error) {
 func TestFleetWithLittleRoomRecovers(t *testing.T) {
 	for name, h := range map[string]hardship{
 		"a zone is lost": {zoneLost: true}, "that, on hot keys": {zoneLost: true, hotKeys: true}, "every client restarts": {clientsRestart: true},
+		"both at once": {zoneLost: true, clientsRestart: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -100,9 +100,4 @@ func TestFleetWithLittleRoomRecovers(t *testing.T) {
 			}
 		})
 	}
-}
-
-func TestFleetWithLittleRoomLosesAZoneAsEveryClientRestarts(t *testing.T) {
-	t.Parallel()
-	knownbug.Shows(t, "^recovery took", hardship{zoneLost: true, clientsRestart: true}.endure(t))
 }
