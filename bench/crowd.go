@@ -31,12 +31,13 @@ import (
 )
 
 var (
-	crowdNodes   = flag.Int("crowd-nodes", 30, "the nodes of the crowd scenario, which has 80,000 ranges times -scale")
-	crowdClients = flag.Int("crowd-clients", 1000, "the clients that start together in it")
-	crowdRate    = flag.Float64("crowd-rate", 20_000, "the calls a second of them all")
-	crowdLasts   = flag.Duration("crowd-lasts", 10*time.Second, "how long each crowd calls")
-	crowdFaults  = flag.String("crowd-faults", "none,node,zone", "a crowd for each, and what is killed halfway through it")
-	crowdProgram = flag.String("crowd-program", "", "a `binary` of ./crowd/process, such as one built on an older client")
+	crowdNodes    = flag.Int("crowd-nodes", 30, "the nodes of the crowd scenario, which has 80,000 ranges times -scale")
+	crowdClients  = flag.Int("crowd-clients", 1000, "the clients that start together in it")
+	crowdRate     = flag.Float64("crowd-rate", 20_000, "the calls a second of them all")
+	crowdLasts    = flag.Duration("crowd-lasts", 10*time.Second, "how long each crowd calls")
+	crowdFaults   = flag.String("crowd-faults", "none,node,zone", "a crowd for each, and what is killed halfway through it")
+	crowdGateways = flag.Bool("crowd-gateways", false, "give each of its ten processes of clients a gateway")
+	crowdProgram  = flag.String("crowd-program", "", "a `binary` of ./crowd/process, such as one built on an older client")
 )
 
 func init() {
@@ -61,6 +62,8 @@ type crowdRig struct {
 	program string
 	job     crowd.Job
 	added   int64
+	// gateways has an address for each process, or none.
+	gateways []string
 }
 
 func (t *trial) crowd(ctx context.Context) (err error) {
@@ -87,6 +90,11 @@ func (t *trial) crowd(ctx context.Context) (err error) {
 	defer func() { _ = r.admin.Close() }()
 	if err := r.fill(ctx); err != nil {
 		return err
+	}
+	if *crowdGateways {
+		if err := r.startGateways(ctx); err != nil {
+			return err
+		}
 	}
 	for fault := range strings.SplitSeq(*crowdFaults, ",") {
 		if err := r.measure(ctx, fault); err != nil {
@@ -119,6 +127,18 @@ func (r *crowdRig) start(ctx context.Context) error {
 	}
 	if r.nodes, err = devcluster.Start(ctx, options); err == nil {
 		r.job.Endpoints = r.nodes.Endpoints()[:min(crowdZones, *crowdNodes)]
+	}
+	return err
+}
+
+func (r *crowdRig) startGateways(ctx context.Context) error {
+	certs, token, tokenFile := filepath.Dir(r.job.CAFile), client.NewToken(), filepath.Join(r.dataDir(), "gateway.token")
+	err := errors.Join(auth.IssueGateway(certs, nil), os.WriteFile(tokenFile, []byte(token), 0o600), r.admin.AddUser(ctx, client.User{Name: "gateway"}, token))
+	for err == nil && len(r.gateways) < crowdProcesses {
+		var g *devcluster.Gateway
+		if g, err = r.nodes.AddGateway("--certs", filepath.Join(certs, auth.GatewayDir), "--token-file", tokenFile); err == nil {
+			r.gateways, err = append(r.gateways, g.Address), g.AwaitReady(ctx)
+		}
 	}
 	return err
 }
@@ -265,12 +285,15 @@ func (r *crowdRig) reportRecovery(what string, intervals []latency.Histogram) {
 func (r *crowdRig) runCrowd(ctx context.Context) (total crowd.Result, err error) {
 	job, results := r.job, make([]crowd.Result, crowdProcesses)
 	job.Clients, job.Rate = *crowdClients/crowdProcesses, *crowdRate/crowdProcesses
-	input, err := json.Marshal(job)
-	if err != nil {
-		return total, err
-	}
 	var processes errgroup.Group
 	for i := range results {
+		if r.gateways != nil {
+			job.Endpoints = r.gateways[i : i+1]
+		}
+		input, err := json.Marshal(job)
+		if err != nil {
+			return total, err
+		}
 		processes.Go(func() error {
 			cmd := exec.CommandContext(ctx, r.program)
 			cmd.Stdin, cmd.Stderr, cmd.Env = bytes.NewReader(input), os.Stderr, append(os.Environ(), "GOMAXPROCS=4")
