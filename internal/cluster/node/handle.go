@@ -51,9 +51,10 @@ func (n *Node) Handle(req *pb.Request, done func(*pb.Response)) {
 		return
 	}
 	reply := func(resp *pb.Response) {
-		resp.Id, resp.Clock, resp.Busy = id, max(resp.Clock, n.clock.Now()), resp.Busy || m != nil && m.store.Busy()
+		resp.Id, resp.Clock = id, max(resp.Clock, n.clock.Now())
 		if resp.Date = route.NoDate; m != nil {
-			resp.Date, resp.Silent = m.router.Date(), m.store.SilentNeighbours()
+			resp.Date = m.router.Date()
+			m.store.Advise(resp)
 			m.tellOfErasures(cluster, resp)
 		}
 		done(resp)

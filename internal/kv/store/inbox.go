@@ -83,8 +83,13 @@ func (l *loop) noteBacklog(m *mail) {
 	}
 }
 
-// Busy reports whether callers should be told to keep fewer requests in flight.
-func (s *Store) Busy() bool { return s.loop.pressure.busy.Load() }
+// Advise tells a caller whether to keep fewer requests in flight, and which of the node's neighbours are silent.
+func (s *Store) Advise(resp *pb.Response) {
+	resp.Busy = resp.Busy || s.loop.pressure.busy.Load()
+	if silent := s.neighbours.news.Load(); silent != nil {
+		resp.Silent = *silent
+	}
+}
 
 // Delay returns how long it has lately taken from when the loop had work to the end of the turn that did it.
 func (s *Store) Delay() time.Duration { return time.Duration(s.loop.pressure.delay.Load()) }

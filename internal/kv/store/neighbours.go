@@ -32,7 +32,7 @@ type neighbours struct {
 	// silent counts those that were silent at the last heartbeat.
 	silent   int
 	lastStop lastStop
-	// news is what SilentNeighbours returns.
+	// news is Response.silent as of the last heartbeat, or nil.
 	news atomic.Pointer[[]uint32]
 }
 
@@ -242,14 +242,6 @@ func (l *loop) idleWith(node uint32) (set []*pb.ClosedRange) {
 		}
 	}
 	return set
-}
-
-// SilentNeighbours returns Response.silent as of the last heartbeat. The caller must not change it.
-func (s *Store) SilentNeighbours() []uint32 {
-	if news := s.neighbours.news.Load(); news != nil {
-		return *news
-	}
-	return nil
 }
 
 // listSilent names only this node if it hears no other. After a start or a stall of its own, it cannot yet tell.
