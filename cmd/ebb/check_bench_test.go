@@ -20,7 +20,7 @@ import (
 
 var (
 	checkRate   = flag.Int("check-rate", 50_000, "how many requests a second of the billing mix BenchmarkCheck sends")
-	checkRounds = flag.Int("check-rounds", 3, "how often it measures each check's cost, and stages five bad deploys")
+	checkRounds = flag.Int("check-rounds", 5, "how often it measures each check's cost, and stages two bad deploys")
 )
 
 const checkedCustomers = 100_000
@@ -162,7 +162,7 @@ func BenchmarkCheck(b *testing.B) {
 		figures[s.Name+"-survey-s"] = append(figures[s.Name+"-survey-s"], time.Since(began).Seconds())
 	}
 	measure := func(name string) (cores float64) {
-		time.Sleep(500 * time.Millisecond)
+		time.Sleep(300*time.Millisecond + rand.N(time.Second)) // so that the steps do not keep time with the nodes' flushes
 		defer profile(b, cluster, name)()
 		others.take()
 		began := time.Now()
@@ -176,19 +176,26 @@ func BenchmarkCheck(b *testing.B) {
 		}
 		return cores
 	}
-	for calm, round := measure("none"), 0; round < *checkRounds; round++ {
-		for _, s := range []client.CheckSettings{taxCheck, booksCheck} {
-			declare(s)
-			busy, before := measure(s.Name), calm
-			must(checks.Remove(ctx, s.Name))
-			time.Sleep(time.Second) // for its node to notice
-			calm = measure("none")
-			figures[s.Name+"-cost-%"] = append(figures[s.Name+"-cost-%"], 100*(2*busy/(before+calm)-1))
+	cores := map[string]float64{}
+	for range *checkRounds {
+		steps := []client.CheckSettings{{Name: "none"}, taxCheck, booksCheck}
+		for _, i := range rand.Perm(len(steps)) {
+			if s := steps[i]; i == 0 {
+				time.Sleep(time.Second) // for the last check's node to notice its end
+				cores[s.Name] += measure(s.Name)
+			} else {
+				declare(s)
+				cores[s.Name] += measure(s.Name)
+				must(checks.Remove(ctx, s.Name))
+			}
 		}
+	}
+	for _, name := range []string{taxCheck.Name, booksCheck.Name} {
+		b.ReportMetric(100*(cores[name]/cores["none"]-1), name+"-cost-%")
 	}
 	declare(taxCheck)
 	declare(booksCheck)
-	for trial := range 5 * *checkRounds {
+	for trial := range 2 * *checkRounds {
 		for _, name := range []string{taxCheck.Name, booksCheck.Name} {
 			took, err := others.deploy(ctx, c, name, fmt.Sprint(name, "-", trial))
 			must(err)
