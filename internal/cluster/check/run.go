@@ -15,7 +15,7 @@ import (
 
 const (
 	// A check that has caught up polls at interval, or at hurriedInterval just after a break that brings a freeze nearer.
-	interval, hurriedInterval = 100 * time.Millisecond, 20 * time.Millisecond
+	interval, hurriedInterval = 150 * time.Millisecond, 20 * time.Millisecond
 	// saveEvery is how often a check that finds nothing says how far it has got.
 	saveEvery = time.Second
 	// retryPause follows a window or a run that has failed.

@@ -79,8 +79,7 @@ func (p *page) check(q *pb.CheckQuery) (_ *pb.PageResult, err error) {
 	if window := p.request.GetVersions(); window == nil {
 		err = p.each(mvcc.Walk{Live: true}, c.judgeRow)
 	} else if err = p.reader.Readable(window.From); err == nil {
-		changes := versionsPage{page: p, query: &pb.VersionsQuery{From: window.From, Filter: window.Filter, Previous: true}}
-		err = p.each(changes.walk(), func(at *mvcc.Cursor) bool { return c.judgeChanges(at, window) })
+		err = c.judgeWindow(window)
 	}
 	if err != nil {
 		return nil, err
@@ -150,6 +149,36 @@ func (ch *change) asBreak() *pb.Break {
 		b.Transaction = chain.TxnOf(ch.At, ch.Client, ch.Sequence)
 	}
 	return b
+}
+
+// judgeWindow first tries to do without the versions beneath the changes, which may lie deep on the disk. A row that passes needs none.
+func (c *checkPage) judgeWindow(window *pb.VersionsQuery) error {
+	changes := versionsPage{page: c.page, query: &pb.VersionsQuery{From: window.From, Filter: window.Filter}}
+	if len(c.rule.terms) == 0 {
+		if err := c.each(changes.walk(), func(at *mvcc.Cursor) bool { return c.passes(at, window.From) }); err != nil || !c.after.broken {
+			return err
+		}
+		c.result.Count, c.row = 0, expr.Row{Yield: c.reader.Yield}
+	}
+	changes.query.Previous = true
+	return c.each(changes.walk(), func(at *mvcc.Cursor) bool { return c.judgeChanges(at, window) })
+}
+
+// passes reports whether all of the present key's versions after a timestamp pass, unless the page is full.
+func (c *checkPage) passes(at *mvcc.Cursor, after int64) bool {
+	if c.result.Count > 0 && c.exhausted() {
+		return false
+	}
+	count := c.result.Count
+	for v := at.Newest(); v.At > after && !c.after.broken; v = at.Before(v) {
+		c.result.Count++
+		c.judge(&c.after, at.Key(), at.Load(v))
+		at.Spent()
+	}
+	if c.result.Count == count {
+		at.Miss()
+	}
+	return !c.after.broken
 }
 
 // judgeChanges judges all of the present key's versions in a window. Whoever asks keeps the window short enough.
