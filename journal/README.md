@@ -9,6 +9,7 @@ as it was when it was written, and may use older names. [The manual](../README.m
 ## Rewinds and repairs
 
 - [fixes-on-the-nodes](fixes-on-the-nodes.md): A fix is planned where the data is. Its first commit, in separate transactions, and what that one's guards missed.
+- [checks](checks.md): Judging changes where they are stored, a fingerprint in place of a feed, and a record that holds only counts.
 - [reverting-fields](reverting-fields.md): What can be told of a writer's meaning from whole documents, editing JSON in place, and keeping money exact.
 - [drafting-a-fix](drafting-a-fix.md): Giving an application's own correction a preview, a record and an undo, and advice that names what it would lose.
 - [pacing-wide-rewinds](pacing-wide-rewinds.md): Committing a wide rewind on little CPU.

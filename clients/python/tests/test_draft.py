@@ -7,6 +7,7 @@ import tempfile
 import unittest
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
+from unittest import mock
 
 from ebb_client import Ebb, EbbError, Transaction, key_of, value_of
 
@@ -68,6 +69,15 @@ class DraftTest(unittest.TestCase):
         self.assertEqual(draft.transact(lambda tx: tx.scan("threads/n")), [(b"threads/n", b"100")])
         self.assertEqual(len(draft.commit()), 1)
         self.assertEqual(self.rows("threads/"), {"n": "100", "sum": "100"})
+
+    def test_commit_that_lost_sight_of_its_fix_finds_it_again(self) -> None:
+        draft = self.db.draft()
+        draft.transact(partial(raise_by_five, "lost/n"))
+        outage = EbbError({"code": "unavailable", "outcome": "not_applied", "message": "no node answers"})
+        with mock.patch.object(self.db, "wait_fix", side_effect=outage), self.assertRaises(EbbError) as raised:
+            draft.commit("first")
+        started = raised.exception.problem["rewind"]["id"]
+        self.assertEqual([(fix["id"], fix["fix"]["fixed"]) for fix in draft.commit("second")], [(started, 1)])
 
     def test_a_function_whose_variable_has_moved_on_is_not_run_for_another_key(self) -> None:
         draft = self.db.draft()

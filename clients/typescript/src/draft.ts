@@ -144,6 +144,7 @@ export class Draft {
   #sealed = false;
   #id?: string;
   #rest?: Draft;
+  #unsettled: { plan: Schemas["FixRequest"]; options: { idempotencyKey: string } } | undefined;
 
   /** Ebb.draft() makes one. */
   constructor(db: Ebb, post: <Answer>(path: string, body: object) => Promise<Answer>) {
@@ -219,8 +220,7 @@ export class Draft {
     for (let idle = 0; ;) {
       while (draft.#rest) draft = draft.#rest;
       if (draft.size === 0) return [...this.fixes];
-      const fix = await this.#db.fix({ ...(await draft.upload()), ...(reason ? { reason } : {}) });
-      this.fixes.push(fix);
+      const fix = await this.#run(draft, reason);
       idle = fix.fix?.fixed ? 0 : idle + 1;
       if (fix.fix?.kept === 0) {
         draft.#rest ??= this.#db.draft();
@@ -232,6 +232,28 @@ export class Draft {
         throw new EbbError({ code: "conflict", outcome, message, rewind: fix });
       }
     }
+  }
+
+  /** Runs a draft as a fix, or else follows the one whose outcome is unknown, so that `fixes` misses none. */
+  async #run(draft: Draft, reason: string | undefined): Promise<Rewind> {
+    const plan = draft.#unsettled?.plan ?? { ...(await draft.upload()), ...(reason ? { reason } : {}) };
+    let fix: Rewind;
+    try {
+      fix = await this.#db.fix(plan, draft.#unsettled?.options);
+    } catch (error) {
+      if (!(error instanceof EbbError)) throw error;
+      const { idempotencyKey, problem } = error;
+      if (problem.rewind && ["cancelled", "failed"].includes(problem.rewind.phase)) {
+        this.fixes.push(problem.rewind);
+        draft.#unsettled = undefined;
+      } else if (error.outcome === "unknown" && idempotencyKey) {
+        draft.#unsettled = { plan, options: { idempotencyKey } };
+      }
+      throw error;
+    }
+    draft.#unsettled = undefined;
+    this.fixes.push(fix);
+    return fix;
   }
 
   async #transact<Result>(work: TransactionFunction<Result>, expected?: string): Promise<Result> {

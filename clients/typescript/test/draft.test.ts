@@ -3,7 +3,7 @@ import assert from "node:assert/strict";
 import { spawnSync } from "node:child_process";
 import { readFileSync } from "node:fs";
 import { after, test } from "node:test";
-import { Ebb, keyOf, type Transaction, valueBytes } from "ebb-client";
+import { Ebb, EbbError, keyOf, type Transaction, valueBytes } from "ebb-client";
 
 const { EBB, EBB_URLS, EBB_CA, EBB_TOKEN } = process.env;
 const db = new Ebb({
@@ -72,6 +72,22 @@ test("changes to one key are drafted at once", async () => {
   assert.equal(`${await draft.transact((tx) => tx.scan("many/n"))}`, "many/n,50");
   assert.equal((await draft.commit()).length, 1);
   assert.deepEqual(await rows("many/"), { n: "50", sum: "50" });
+});
+
+test("a commit that lost sight of its fix finds it again", async (t) => {
+  const draft = db.draft();
+  await draft.transact(raiseByFive("lost/n"));
+  let started = 0;
+  const outage = t.mock.method(db, "waitFix", (id: number) => {
+    started = id;
+    throw new EbbError({ code: "unavailable", outcome: "not_applied", message: "no node answers" });
+  });
+  await assert.rejects(draft.commit("first"), { outcome: "unknown" });
+  outage.mock.restore();
+  assert.deepEqual(
+    (await draft.commit("second")).map((fix) => [fix.id, fix.fix?.fixed]),
+    [[started, 1]],
+  );
 });
 
 test("a function whose variable has moved on is not run for another key", async () => {

@@ -254,3 +254,25 @@ func TestCheckThatFallsOutOfTheWindowSaysSoAndGoesOn(t *testing.T) {
 		o.wantWriters("positive", "bad 1 0 true")
 	})
 }
+
+// A fix's transactions share a timestamp, and several may add to one key.
+func TestCheckSeesAFixThatBalancesAsBalanced(t *testing.T) {
+	playChecks(t, func(o *office) {
+		oneGroup := cancelling
+		oneGroup.Terms = []client.CheckTerm{{Prefix: []byte("a/"), Amount: "value"}, {Prefix: []byte("k/"), Amount: "-value"}}
+		o.declare(oneGroup)
+		o.must("a drafted fix", func(ctx context.Context, c *client.Client) error {
+			d := c.Fixes().Draft()
+			for i := range 5 {
+				if err := d.Transact(ctx, func(*client.DraftReader) ([]client.Write, error) {
+					return []client.Write{putNumber(fmt.Sprint("a/", i), i+1), client.Add(fmt.Append(nil, "k/", i%2), int64(i+1))}, nil
+				}); err != nil {
+					return err
+				}
+			}
+			_, err := d.Commit(ctx, unrecorded)
+			return err
+		})
+		o.wantWriters("cancelling")
+	})
+}

@@ -275,7 +275,7 @@ class Ebb:
             raise failure from None
 
     def wait_fix(self, fix: int, progress: Callable[[schema.Rewind], object] | None = None) -> schema.Rewind:
-        """Wait until a fix has ended, and show its record to `progress`. It raises an error if the fix did not commit."""
+        """Wait until a fix has ended, and show its record to `progress`. It raises an error unless it committed."""
         pause = 0.01
         while (record := self.get_rewind(fix))["phase"] not in ("done", "cancelled", "failed"):
             if progress:

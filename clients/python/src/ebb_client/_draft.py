@@ -120,6 +120,7 @@ class Draft:
         self._sealed = False
         self._id: str | None = None
         self._rest: Draft | None = None
+        self._unsettled: tuple[schema.FixPlan, str | None] | None = None
         self.fixes: list[schema.Rewind] = []
         """The records of the fixes that commit() has finished, even if it then raised an error."""
 
@@ -181,8 +182,7 @@ class Draft:
                 draft = draft._rest
             if len(draft) == 0:
                 return list(self.fixes)
-            fix = self._db.fix({**draft.upload(), "reason": reason} if reason else draft.upload())
-            self.fixes.append(fix)
+            fix = self._run(draft, reason)
             if fix["fix"]["kept"] == 0:
                 draft._rest = self._db.draft()
             elif (idle := 0 if fix["fix"]["fixed"] else idle + 1) < MOST_IDLE:
@@ -192,6 +192,23 @@ class Draft:
                 partly = any(done["fix"]["fixed"] for done in self.fixes)
                 outcome: Literal["applied", "not_applied"] = "applied" if partly else "not_applied"
                 raise EbbError({"code": "conflict", "outcome": outcome, "message": message, "rewind": fix})
+
+    def _run(self, draft: "Draft", reason: str) -> schema.Rewind:
+        """Run a draft as a fix, or else follow the one whose outcome is unknown, so that `fixes` misses none."""
+        plan, key = draft._unsettled or (draft.upload(), None)
+        if reason and key is None:
+            plan["reason"] = reason
+        try:
+            self.fixes.append(self._db.fix(plan, idempotency_key=key))
+        except EbbError as error:
+            if (record := error.problem.get("rewind")) and record["phase"] in ("cancelled", "failed"):
+                self.fixes.append(record)
+                draft._unsettled = None
+            elif error.outcome == "unknown":
+                draft._unsettled = plan, error.idempotency_key
+            raise
+        draft._unsettled = None
+        return self.fixes[-1]
 
     def _transact(self, function: Callable[[Transaction], Result], expected: list[bytes] | None) -> Result:
         while True:
