@@ -28,6 +28,16 @@ func (c *conn) useCredits(roundTrip time.Duration, client bool) {
 	c.flow.window = credit.New(now(), roundTrip, client)
 }
 
+// queueTime returns how long a queue the connection's last round trip met, if it knows.
+func (c *conn) queueTime() time.Duration {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.flow.window == nil {
+		return 0
+	}
+	return c.flow.window.Queue(now())
+}
+
 // markWrite reports whether there is to be a write, and ends the queue with its mark. It needs mu.
 func (c *conn) markWrite() bool {
 	f := &c.flow

@@ -20,9 +20,9 @@ const (
 	// waits probeShare for every one of them, which caps the router's polling.
 	probePause = 25 * time.Millisecond
 	probeShare = 100 * time.Microsecond
-	// A probe that has outlasted a failover, which takes failoverOver, also rests for an eighth of the excess, up to longestRest.
-	// Each of thousands of clients may have one for each range that is down.
-	failoverOver, longestRest = time.Second, time.Second
+	// Each of thousands of clients may have a probe for each range that is down. So one that has outlasted failoverOver also rests,
+	// for an eighth of the excess, or for restRounds times as long as its last round took, and for at most longestRest.
+	failoverOver, longestRest, restRounds = time.Second, 2 * time.Second, 4
 	// suspicion is how long a dead leader's followers take to miss it. From then on they keep a probe until they have another.
 	suspicion = 130 * time.Millisecond
 )
@@ -122,10 +122,12 @@ func (c *call) pauseProbe(s *search, seg segment) {
 	if l := c.r.link(seg.Leader()); c.backoffs == 0 && !l.awaitRelay(c.ctx) && l.lostAt.Load() != 0 {
 		sched.Sleep(c.ctx, c.r.rt, time.Duration(l.lostAt.Load())+suspicion-c.r.rt.Mono())
 	}
+	round := c.r.rt.Mono() - max(s.roundBegan, s.probe.began)
 	c.backOff(min(max(probePause, time.Duration(c.r.probes.Load())*probeShare), maxPause))
-	if rest := min((c.r.rt.Mono()-s.probe.began-failoverOver)/8, longestRest); rest > 0 && c.r.cfg.Client {
-		sched.Sleep(c.ctx, c.r.rt, sched.Jitter(c.r.rt, rest))
+	if excess := c.r.rt.Mono() - s.probe.began - failoverOver; excess > 0 && c.r.cfg.Client {
+		sched.Sleep(c.ctx, c.r.rt, sched.Jitter(c.r.rt, min(max(excess/8, min(restRounds*round, 2*excess)), longestRest)))
 	}
+	s.roundBegan = c.r.rt.Mono()
 }
 
 // endProbe wakes the calls that wait for a probe, unless it has ended already.

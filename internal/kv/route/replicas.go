@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/kinds"
@@ -41,6 +42,8 @@ type search struct {
 	// probe is set if the call is that of a segment's probe.
 	probe   *probe
 	trouble *trouble
+	// roundBegan is when its last pause ended, on the monotonic clock, or 0.
+	roundBegan time.Duration
 }
 
 func (s *search) newRound() {

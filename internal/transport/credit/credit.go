@@ -20,7 +20,8 @@ import "time"
 
 const (
 	// An end may always have mostWrites without a grant, or mostUrgent for the sake of a heartbeat.
-	mostWrites, mostUrgent = 3, 8
+	mostWrites = 3
+	mostUrgent = 4
 	// A queue holds a window of every connection, and a node may have thousands of clients. So behind longQueue, each has only fewest.
 	longQueue = 20 * time.Millisecond
 	fewest    = 1
@@ -79,10 +80,18 @@ func New(now, roundTrip time.Duration, client bool) *Window {
 	return &Window{client: client, distance: min(roundTrip, farthest), measured: now}
 }
 
+// Queue returns by how much the last round trip exceeded what the distance explains, or 0 if that was long ago.
+func (w *Window) Queue(now time.Duration) time.Duration {
+	if now-w.measured > queueMemory {
+		return 0
+	}
+	return max(w.queue, 0)
+}
+
 // terms returns how many writes may lack a grant, how long a grant may wait for a ride, and whether there is a queue.
 func (w *Window) terms(now time.Duration) (writes uint32, ride time.Duration, queued bool) {
 	switch {
-	case w.queue <= 0 || now-w.measured > queueMemory:
+	case w.Queue(now) == 0:
 		return mostWrites, leastRide, false
 	case w.client && w.queue > longQueue:
 		return fewest, min(answerTrips*w.queue, longestRide), true
