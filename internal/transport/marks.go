@@ -17,8 +17,8 @@ type flow struct {
 	// Among the queued frames, urgent says that there is a heartbeat, and exempt that there is more than short messages.
 	// Chunks have a window of their own, and each ping, pong or offer waits for the answer to the last.
 	urgent, exempt bool
-	// grant has a flush made when a grant is due.
-	grant *time.Timer
+	// timer has a flush made at the window's Next.
+	timer *time.Timer
 }
 
 // useCredits is called before the connection starts.
@@ -28,14 +28,14 @@ func (c *conn) useCredits(roundTrip time.Duration, client bool) {
 	c.flow.window = credit.New(now(), roundTrip, client)
 }
 
-// queueTime returns how long a queue the connection's last round trip met, if it knows.
-func (c *conn) queueTime() time.Duration {
+// lull is the window's Lull, or 0.
+func (c *conn) lull() time.Duration {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.flow.window == nil {
 		return 0
 	}
-	return c.flow.window.Queue(now())
+	return c.flow.window.Lull(now())
 }
 
 // markWrite reports whether there is to be a write, and ends the queue with its mark. It needs mu.
@@ -51,6 +51,11 @@ func (c *conn) markWrite() bool {
 	case f.window.Due(at):
 		m = f.window.Grant(at)
 	default:
+		if next := f.window.Next(at, len(c.queue) > 0); next > 0 && f.timer == nil {
+			f.timer = time.AfterFunc(next, c.flush)
+		} else if next > 0 {
+			f.timer.Reset(next)
+		}
 		return false
 	}
 	c.queue, f.urgent, f.exempt = append(c.queue, frame{kind: kindMark}), false, false
@@ -74,16 +79,9 @@ func (c *conn) takeMark(body []byte) error {
 	word := func(i int) uint32 { return binary.BigEndian.Uint32(body[4*i:]) }
 	m := credit.Mark{Sent: word(0), Seen: word(1), Clock: word(2), Echo: word(3), Within: time.Duration(body[markBytes-1]) * time.Millisecond}
 	c.mu.Lock()
-	at := now()
-	stopped := len(c.queue) > 0 && !f.window.Open(at, f.urgent)
-	switch f.window.Read(at, m); {
-	case m.Within == 0:
-	case f.grant == nil:
-		f.grant = time.AfterFunc(m.Within, c.flush)
-	default:
-		f.grant.Reset(m.Within)
-	}
-	if c.mu.Unlock(); stopped {
+	f.window.Read(now(), m)
+	due := len(c.queue) > 0 || m.Within > 0
+	if c.mu.Unlock(); due {
 		c.flush()
 	}
 	return nil

@@ -15,7 +15,7 @@ func TestCallsShareAWriteWhileEarlierOnesAreOverdue(t *testing.T) {
 		served := 0
 		caller := newConn(newPeer(NewPool(Config{}), "node"))
 		node := newSession(NewMemory(plenty), Caller{Handle: func(*pb.Request, func(*pb.Response)) { served++ }}, false).conn
-		caller.useCredits(0, true)
+		caller.useCredits(0, false)
 		node.useCredits(0, false)
 		carry := func(to *conn, data []byte) {
 			t.Helper()

@@ -427,7 +427,7 @@ func (p *peer) tick() bool {
 	}
 	at, c, v := now(), p.conn, alive
 	if p.dialled.Load() && (p.up || !p.pool.backlogged()) && (c.reads.Load() != p.silence.reads || !c.behind()) {
-		p.silence.queue = c.queueTime()
+		p.silence.lull = c.lull()
 		v = p.silence.tick(at, c.reads.Load())
 	}
 	switch {

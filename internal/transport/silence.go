@@ -16,8 +16,6 @@ const (
 	lagFades = 8 * time.Second
 	// A ping is put off by at most longestPutOff, and only within putOffFor of the last.
 	longestPutOff, putOffFor = 700 * time.Millisecond, 5 * time.Second
-	// It is also put off by queueTrips times the queue.
-	queueTrips = 16
 )
 
 // silence decides when a peer that owes answers is dead. It allows deadAfter, plus more for a
@@ -31,8 +29,8 @@ type silence struct {
 	// If answers are slow because the network is full, pings would double its packets. So each ping, the last at pinged,
 	// doubles the wait for the next, and each answer lowers that to its own time. putOff is what this adds to pingAfter.
 	putOff, pinged time.Duration
-	// queue is the network's, behind which any answer takes several round trips.
-	queue time.Duration
+	// lull is how much of a silence the network's queue explains.
+	lull time.Duration
 	// asked is the quiet at which the present silence had its ping, or 0.
 	asked time.Duration
 }
@@ -71,7 +69,7 @@ func (s *silence) tick(now time.Duration, reads uint64) verdict {
 		}
 	}
 	switch s.quiet += tick; {
-	case s.asked == 0 && s.quiet >= pingAfter+max(s.putOff, min(queueTrips*s.queue, longestPutOff)):
+	case s.asked == 0 && s.quiet >= pingAfter+max(s.putOff, s.lull):
 		s.asked, s.pinged, s.putOff = s.quiet, now, min(2*s.putOff+pingAfter, longestPutOff)
 		return doubtful
 	case s.unanswered(max(s.rtt, s.recentLag(now))):

@@ -20,18 +20,15 @@ import "time"
 
 const (
 	// An end may always have mostWrites without a grant, or mostUrgent for the sake of a heartbeat.
-	mostWrites = 3
-	mostUrgent = 4
-	// A queue holds a window of every connection, and a node may have thousands of clients. So behind longQueue, each has only fewest.
-	longQueue = 20 * time.Millisecond
-	fewest    = 1
+	mostWrites, mostUrgent = 3, 8
 	// slack is the patience on a path of no length. It allows for leastRide, and for the scheduling of two processes.
 	slack = 4 * time.Millisecond
 	// A grant that was asked for may wait leastRide for a write to ride on. Behind a queue packets are dearer, so it may wait half
-	// of that. A client's answer then takes several round trips, so its grant may wait answerTrips.
-	leastRide   = 2 * time.Millisecond
-	longestRide = 200 * time.Millisecond
-	answerTrips = 4
+	// of that. A client's answer then takes several round trips, so its grant may wait answerTrips times the queue.
+	leastRide, longestRide, answerTrips = 2 * time.Millisecond, 200 * time.Millisecond, 4
+	// A queue holds a window of every connection, and a node may have thousands of clients. So behind longQueue, each has
+	// one write in flight, and rests for restTrips times the queue after it. That wait is its own, and delays no heartbeat.
+	longQueue, restTrips, longestRest = 20 * time.Millisecond, 8, time.Second
 	// queueMemory is for how long a round trip says anything of the queue.
 	queueMemory = 3 * time.Second
 	// farthest caps the distance, since a connection that is made inside a queue takes that for it, until it drains.
@@ -54,6 +51,8 @@ type Mark struct {
 type Window struct {
 	client              bool
 	sent, granted, seen uint32
+	// wrote is when the last write was.
+	wrote time.Duration
 	// oldest is about the oldest write without a grant, and asked is one that asked for one.
 	oldest, asked awaited
 	// The last round trip ended at measured, and was longer than the patience by queue. distance is the quickest.
@@ -80,21 +79,26 @@ func New(now, roundTrip time.Duration, client bool) *Window {
 	return &Window{client: client, distance: min(roundTrip, farthest), measured: now}
 }
 
-// Queue returns by how much the last round trip exceeded what the distance explains, or 0 if that was long ago.
-func (w *Window) Queue(now time.Duration) time.Duration {
+// recentQueue returns by how much the last round trip exceeded what the distance explains, or 0 if that was long ago.
+func (w *Window) recentQueue(now time.Duration) time.Duration {
 	if now-w.measured > queueMemory {
 		return 0
 	}
 	return max(w.queue, 0)
 }
 
+// Lull returns for how long the queue can explain a lack of answers.
+func (w *Window) Lull(now time.Duration) time.Duration {
+	return min(2*restTrips*w.recentQueue(now), longestRest)
+}
+
 // terms returns how many writes may lack a grant, how long a grant may wait for a ride, and whether there is a queue.
 func (w *Window) terms(now time.Duration) (writes uint32, ride time.Duration, queued bool) {
 	switch {
-	case w.Queue(now) == 0:
+	case w.recentQueue(now) == 0:
 		return mostWrites, leastRide, false
 	case w.client && w.queue > longQueue:
-		return fewest, min(answerTrips*w.queue, longestRide), true
+		return 1, min(answerTrips*w.queue, longestRide), true
 	}
 	return mostWrites, min(max(w.queue/2, leastRide), longestRide), true
 }
@@ -105,16 +109,38 @@ func (w *Window) overdue(now time.Duration, a awaited) bool {
 	return a.pending && now-a.at > w.patience()
 }
 
-// Open reports whether messages may be written. Once it is false, only Read changes that.
+// Open reports whether messages may be written.
 func (w *Window) Open(now time.Duration, urgent bool) bool {
+	if now < w.rested(now) {
+		return false
+	}
 	ungranted := w.sent - w.granted
 	writes, _, _ := w.terms(now)
 	return ungranted < writes || urgent && ungranted < mostUrgent || w.owed || !w.overdue(now, w.asked)
 }
 
+// rested returns when a client's rest ends.
+func (w *Window) rested(now time.Duration) time.Duration {
+	if queue := w.recentQueue(now); w.client && queue > longQueue {
+		return w.wrote + min(restTrips*queue, longestRest)
+	}
+	return 0
+}
+
+// Next returns how soon an end that could not write must look again, with messages waiting or without. It is 0 if only a Read can help.
+func (w *Window) Next(now time.Duration, waiting bool) (after time.Duration) {
+	if waiting {
+		after = max(w.rested(now)-now, 0)
+	}
+	if w.owed && (after == 0 || w.due-now < after) {
+		return w.due - now
+	}
+	return after
+}
+
 // Write counts a write of messages, and returns its mark.
 func (w *Window) Write(now time.Duration) Mark {
-	w.sent++
+	w.sent, w.wrote = w.sent+1, now
 	m := w.Grant(now)
 	if !w.oldest.pending {
 		w.oldest = awaited{true, w.sent, now}
@@ -139,7 +165,7 @@ func (w *Window) Grant(now time.Duration) Mark {
 
 func micros(d time.Duration) uint32 { return uint32(d / time.Microsecond) }
 
-// Read takes the other end's mark. If that asks for a grant, the caller must look at Due once m.Within has passed.
+// Read takes the other end's mark.
 func (w *Window) Read(now time.Duration, m Mark) {
 	if w.seen, w.granted = m.Sent, m.Seen; m.Within > 0 {
 		w.owed, w.due = true, now+m.Within

@@ -91,15 +91,15 @@ func TestALongerQueueIsSentFewerWrites(t *testing.T) {
 }
 
 // The node answers nothing, as if the calls waited for other nodes behind the same queue.
-func TestAClientBehindAQueueHasOneWriteInFlight(t *testing.T) {
+func TestAClientBehindAQueueRestsBetweenItsWrites(t *testing.T) {
 	p := newPair(step, 50*time.Millisecond)
 	p.ends[0].client, p.oneWay = true, 50*time.Millisecond
 	p.run(time.Second)
-	if p.run(3 * time.Second); p.writes != 10 {
-		t.Errorf("%d writes in ten round trips with their rides", p.writes)
+	if p.run(3 * time.Second); p.writes != 4 {
+		t.Errorf("%d writes in thirty round trips", p.writes)
 	}
 	p.oneWay = step
-	p.run(time.Second)
+	p.run(2 * time.Second)
 	if p.run(time.Second); p.longestWait > 0 {
 		t.Errorf("after the queue, a message waited %v", p.longestWait)
 	}

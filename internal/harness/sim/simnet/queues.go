@@ -78,8 +78,8 @@ type stream struct {
 	// heard is when a write last came, and pinging says that a pong has yet to come.
 	heard   time.Duration
 	pinging bool
-	// ack is TCP's acknowledgement, while one is owed.
-	ack *world.Event
+	// ack is TCP's acknowledgement, while one is owed, and timer is the window's.
+	ack, timer *world.Event
 }
 
 // stream returns the sender's end of a connection, which it dials if there is none.
@@ -110,7 +110,7 @@ func (n *Network) ping(from, to string) {
 	if n.Queues == nil {
 		return
 	}
-	if s := n.stream(from, to, requests); s.window != nil && !s.pinging && n.world.Now()-s.heard >= pingAfter {
+	if s := n.stream(from, to, requests); s.window != nil && !s.pinging && n.world.Now()-s.heard >= pingAfter+s.window.Lull(n.world.Now()) {
 		s.pinging, s.exempt = true, true
 		s.send(func() {
 			s.back.exempt = true
@@ -163,6 +163,12 @@ func (s *stream) flush() {
 	case s.window.Due(now):
 		m = s.window.Grant(now)
 	default:
+		if next := s.window.Next(now, len(s.waiting) > 0); next > 0 {
+			if s.timer != nil {
+				s.timer.Stop()
+			}
+			s.timer = s.n.wire.After(next, s.flush)
+		}
 		return
 	}
 	messages := s.waiting
@@ -173,9 +179,7 @@ func (s *stream) flush() {
 func (s *stream) read(m credit.Mark, messages []func()) {
 	n := s.n
 	s.heard = n.world.Now()
-	if s.window.Read(s.heard, m); m.Within > 0 {
-		n.wire.After(m.Within, s.flush)
-	}
+	s.window.Read(s.heard, m)
 	if s.ack == nil {
 		s.ack = n.wire.After(delayedAck, func() { s.transmit(1, func() {}) })
 	}
