@@ -34,7 +34,7 @@ const (
 
 	kindChallenge // ends a handshake without TLS: a pb.Transfer with a random id, which the dialler sends back
 
-	kindMark // ends a write: a credit.Mark, with four bytes for each field but one for the last
+	kindMark // ends a write: a credit.Mark, with four bytes for each field but one for each of the last two
 )
 
 const stampBytes, creditBytes = 8, 12

@@ -1,15 +1,17 @@
 package transport
 
 import (
+	"context"
 	"encoding/binary"
 	"time"
 
+	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/transport/credit"
 )
 
 // A connection obeys package credit if both its ends said in the handshake that they can. Release 0.5.0 cannot.
 
-const markBytes = 17
+const markBytes = 18
 
 // flow is a connection's flow control. The connection's lock guards it.
 type flow struct {
@@ -21,11 +23,24 @@ type flow struct {
 	timer *time.Timer
 }
 
-// useCredits is called before the connection starts.
-func (c *conn) useCredits(roundTrip time.Duration, client bool) {
+// useCredits is called before the connection starts. feeds and tells are the window's.
+func (c *conn) useCredits(roundTrip time.Duration, feeds, tells *credit.Gauge) {
+	w := credit.New(now(), roundTrip)
+	if w.Feeds, w.Tells = feeds, tells; tells != nil {
+		tells.Clients.Add(1)
+		context.AfterFunc(c.ctx, func() { tells.Clients.Add(-1) })
+	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.flow.window = credit.New(now(), roundTrip, client)
+	c.flow.window = w
+}
+
+// gaugeFor returns the node's gauge if a connection has the role wanted, or else nil. The pool may be nil.
+func (p *Pool) gaugeFor(role, wanted pb.Greeting_Role) *credit.Gauge {
+	if p == nil || role != wanted {
+		return nil
+	}
+	return &p.gauge
 }
 
 // lull is the window's Lull, or 0.
@@ -68,7 +83,7 @@ func appendMark(buf []byte, m credit.Mark) []byte {
 	for _, n := range [...]uint32{m.Sent, m.Seen, m.Clock, m.Echo} {
 		buf = binary.BigEndian.AppendUint32(buf, n)
 	}
-	return append(buf, byte(m.Within/time.Millisecond))
+	return append(buf, byte(m.Within/time.Millisecond), byte(m.Queue/time.Millisecond))
 }
 
 func (c *conn) takeMark(body []byte) error {
@@ -77,7 +92,8 @@ func (c *conn) takeMark(body []byte) error {
 		return breach("a mark of %d bytes, or one that was not agreed", len(body))
 	}
 	word := func(i int) uint32 { return binary.BigEndian.Uint32(body[4*i:]) }
-	m := credit.Mark{Sent: word(0), Seen: word(1), Clock: word(2), Echo: word(3), Within: time.Duration(body[markBytes-1]) * time.Millisecond}
+	m := credit.Mark{Sent: word(0), Seen: word(1), Clock: word(2), Echo: word(3)}
+	m.Within, m.Queue = time.Duration(body[markBytes-2])*time.Millisecond, time.Duration(body[markBytes-1])*time.Millisecond
 	c.mu.Lock()
 	f.window.Read(now(), m)
 	due := len(c.queue) > 0 || m.Within > 0

@@ -15,8 +15,8 @@ func TestCallsShareAWriteWhileEarlierOnesAreOverdue(t *testing.T) {
 		served := 0
 		caller := newConn(newPeer(NewPool(Config{}), "node"))
 		node := newSession(NewMemory(plenty), Caller{Handle: func(*pb.Request, func(*pb.Response)) { served++ }}, false).conn
-		caller.useCredits(0, false)
-		node.useCredits(0, false)
+		caller.useCredits(0, nil, nil)
+		node.useCredits(0, nil, nil)
 		carry := func(to *conn, data []byte) {
 			t.Helper()
 			if err := to.Receive(data); err != nil {

@@ -112,8 +112,8 @@ func (s *Service) Serve(raw *net.TCPConn, secure *Secure, seat Seat) {
 	} else {
 		c = newSession(s.Memory, caller, greeting.Role == pb.Greeting_PEER).conn
 	}
-	if greeting.Credits {
-		c.useCredits(roundTrip, false)
+	if pool := s.shared(); greeting.Credits {
+		c.useCredits(roundTrip, pool.gaugeFor(greeting.Role, pb.Greeting_NEIGHBOUR), pool.gaugeFor(greeting.Role, pb.Greeting_CLIENT))
 	}
 	s.watch(c, seat.Leave)
 	c.start(raw, secure, socket.Options{Poller: s.Poller, Urgent: greeting.Role != pb.Greeting_CLIENT})

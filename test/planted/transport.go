@@ -18,7 +18,7 @@ func init() {
 			{"transport.markWrite", "f.window.Due(at)", "false"},
 		}},
 		{name: "a caller of the last release is sent marks", unit: "TestACallerWithoutCreditsGetsNoMarks", edits: []edit{
-			{"transport.Serve", "if greeting.Credits {", "if true {"},
+			{"transport.Serve", "; greeting.Credits {", "; true {"},
 		}},
 		{name: "a long request that found no memory may be served as a copy", unit: "TestTheCopyOfATryThatFoundNoMemoryIsNotServed", unitIn: "serve/server", edits: []edit{
 			{"transport.requestTransfer", "Serial: req.Serial, ", ""},

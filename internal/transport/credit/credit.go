@@ -14,6 +14,7 @@
 //
 // Thus a path without a queue is never stopped, however long or busy it is. Marks also time the round trip, less any wait for
 // a ride. While that shows a queue, an end asks without patience, and lets its grants wait longer for an answer to ride on.
+// Clients hold back further while their node says that it has one: see gauge.go.
 package credit
 
 import "time"
@@ -26,15 +27,14 @@ const (
 	// A grant that was asked for may wait leastRide for a write to ride on. Behind a queue packets are dearer, so it may wait half
 	// of that. A client's answer then takes several round trips, so its grant may wait answerTrips times the queue.
 	leastRide, longestRide, answerTrips = 2 * time.Millisecond, 200 * time.Millisecond, 4
-	// A queue holds a window of every connection, and a node may have thousands of clients. So behind longQueue, each has
-	// one write in flight, and rests for restTrips times the queue after it. That wait is its own, and delays no heartbeat.
+	// A client that is told of over longQueue has one write in flight, and rests for restTrips times the queue after it.
 	longQueue, restTrips, longestRest = 20 * time.Millisecond, 8, time.Second
 	// queueMemory is for how long a round trip says anything of the queue.
 	queueMemory = 3 * time.Second
 	// farthest caps the distance, since a connection that is made inside a queue takes that for it, until it drains.
 	farthest = 300 * time.Millisecond
 	// The distance rises by one part in ageing of the time that passes, so that a path which has grown is not a queue for ever.
-	ageing = 5000
+	ageing = 1000
 )
 
 // Mark ends a write.
@@ -43,26 +43,26 @@ type Mark struct {
 	Sent, Seen uint32
 	// Clock is its sender's, in microseconds. Echo is the last Clock that it has read, plus the time since, or 0.
 	Clock, Echo uint32
-	// Within, unless it is 0, asks for a Mark in return within that time. It is in whole milliseconds, and under 256.
-	Within time.Duration
+	// Within, unless it is 0, asks for a Mark in return within that time. Queue is a node's, as it tells a client.
+	// Both are under 256 ms, and the way cuts them to whole milliseconds.
+	Within, Queue time.Duration
 }
 
 // Window is one end's state. Its times are on any monotonic clock.
 type Window struct {
-	client              bool
-	sent, granted, seen uint32
-	// wrote is when the last write was.
-	wrote time.Duration
-	// oldest is about the oldest write without a grant, and asked is one that asked for one.
+	// Feeds is set at either end of a connection between neighbours, and Tells at a node's end of one from a client.
+	Feeds, Tells *Gauge
+
+	sent, granted uint32
+	// oldest is about the oldest write without a grant, and asked is one that asked for one. The last was at wrote.
 	oldest, asked awaited
+	wrote         time.Duration
 	// The last round trip ended at measured, and was longer than the patience by queue. distance is the quickest.
 	distance, queue, measured time.Duration
-	// clock is the other end's, as of read.
-	clock uint32
-	read  time.Duration
-	// owed says that the other end has asked for a grant, which is due by then.
-	owed bool
-	due  time.Duration
+	// last is the other end's last mark, which came at read. If owed, it has asked for a grant, which is due by then.
+	last      Mark
+	read, due time.Duration
+	owed      bool
 }
 
 // awaited is a write that has had no grant, if pending.
@@ -74,33 +74,9 @@ type awaited struct {
 
 func (a *awaited) settle(seen uint32) { a.pending = a.pending && int32(seen-a.write) < 0 }
 
-// New returns the window of a client's end, or of a node's, on a connection whose handshake has shown a round trip.
-func New(now, roundTrip time.Duration, client bool) *Window {
-	return &Window{client: client, distance: min(roundTrip, farthest), measured: now}
-}
-
-// recentQueue returns by how much the last round trip exceeded what the distance explains, or 0 if that was long ago.
-func (w *Window) recentQueue(now time.Duration) time.Duration {
-	if now-w.measured > queueMemory {
-		return 0
-	}
-	return max(w.queue, 0)
-}
-
-// Lull returns for how long the queue can explain a lack of answers.
-func (w *Window) Lull(now time.Duration) time.Duration {
-	return min(2*restTrips*w.recentQueue(now), longestRest)
-}
-
-// terms returns how many writes may lack a grant, how long a grant may wait for a ride, and whether there is a queue.
-func (w *Window) terms(now time.Duration) (writes uint32, ride time.Duration, queued bool) {
-	switch {
-	case w.recentQueue(now) == 0:
-		return mostWrites, leastRide, false
-	case w.client && w.queue > longQueue:
-		return 1, min(answerTrips*w.queue, longestRide), true
-	}
-	return mostWrites, min(max(w.queue/2, leastRide), longestRide), true
+// New returns the window of a connection whose handshake has shown a round trip.
+func New(now, roundTrip time.Duration) *Window {
+	return &Window{distance: min(roundTrip, farthest), measured: now}
 }
 
 func (w *Window) patience() time.Duration { return w.distance + w.distance/4 + slack }
@@ -109,28 +85,48 @@ func (w *Window) overdue(now time.Duration, a awaited) bool {
 	return a.pending && now-a.at > w.patience()
 }
 
-// Open reports whether messages may be written.
-func (w *Window) Open(now time.Duration, urgent bool) bool {
-	if now < w.rested(now) {
-		return false
+// told returns the queue that the other end has lately told of, if that is long, or else 0.
+func (w *Window) told(now time.Duration) time.Duration {
+	if w.last.Queue <= longQueue || now-w.read > queueMemory {
+		return 0
 	}
-	ungranted := w.sent - w.granted
-	writes, _, _ := w.terms(now)
-	return ungranted < writes || urgent && ungranted < mostUrgent || w.owed || !w.overdue(now, w.asked)
+	return w.last.Queue
 }
 
-// rested returns when a client's rest ends.
-func (w *Window) rested(now time.Duration) time.Duration {
-	if queue := w.recentQueue(now); w.client && queue > longQueue {
-		return w.wrote + min(restTrips*queue, longestRest)
-	}
-	return 0
+// rest returns for how much longer a client rests, if that is positive.
+func (w *Window) rest(now time.Duration) time.Duration {
+	return w.wrote + min(restTrips*w.told(now), longestRest) - now
 }
+
+// Lull returns for how long a node's queue can explain a lack of answers.
+func (w *Window) Lull(now time.Duration) time.Duration {
+	return min(2*restTrips*w.told(now), longestRest)
+}
+
+// terms returns how many writes may lack a grant, how long a grant may wait for a ride, and whether there is a queue.
+func (w *Window) terms(now time.Duration) (writes uint32, ride time.Duration, queued bool) {
+	if queue := w.told(now); queue > 0 {
+		return 1, min(answerTrips*queue, longestRide), true
+	} else if w.queue > 0 && now-w.measured <= queueMemory {
+		return mostWrites, min(max(w.queue/2, leastRide), longestRide), true
+	}
+	return mostWrites, leastRide, false
+}
+
+// Open reports whether messages may be written.
+func (w *Window) Open(now time.Duration, urgent bool) bool {
+	ungranted := w.sent - w.granted
+	writes, _, _ := w.terms(now)
+	return w.rest(now) <= 0 && (ungranted < writes || urgent && ungranted < mostUrgent || w.owed || !w.overdue(now, w.asked))
+}
+
+// Due reports whether a mark must be written, even with no message.
+func (w *Window) Due(now time.Duration) bool { return w.owed && now >= w.due }
 
 // Next returns how soon an end that could not write must look again, with messages waiting or without. It is 0 if only a Read can help.
 func (w *Window) Next(now time.Duration, waiting bool) (after time.Duration) {
 	if waiting {
-		after = max(w.rested(now)-now, 0)
+		after = max(w.rest(now), 0)
 	}
 	if w.owed && (after == 0 || w.due-now < after) {
 		return w.due - now
@@ -146,19 +142,19 @@ func (w *Window) Write(now time.Duration) Mark {
 		w.oldest = awaited{true, w.sent, now}
 	}
 	if writes, ride, queued := w.terms(now); !w.asked.pending && w.sent-w.granted >= writes && (queued || w.overdue(now, w.oldest)) {
-		w.asked, m.Within = awaited{true, w.sent, now}, ride.Truncate(time.Millisecond)
+		w.asked, m.Within = awaited{true, w.sent, now}, ride
 	}
 	return m
 }
 
-// Due reports whether a mark must be written, even with no message.
-func (w *Window) Due(now time.Duration) bool { return w.owed && now >= w.due }
-
 // Grant returns the mark for a write without messages.
 func (w *Window) Grant(now time.Duration) Mark {
-	m := Mark{Sent: w.sent, Seen: w.seen, Clock: micros(now)}
-	if w.owed = false; w.clock != 0 && now-w.read < time.Second { // or the two clocks' rates would show
-		m.Echo = w.clock + micros(now-w.read)
+	m := Mark{Sent: w.sent, Seen: w.last.Sent, Clock: micros(now)}
+	if w.owed = false; w.last.Clock != 0 && now-w.read < time.Second { // or the two clocks' rates would show
+		m.Echo = w.last.Clock + micros(now-w.read)
+	}
+	if w.Tells != nil {
+		m.Queue = min(w.Tells.queue(now), longestRest/restTrips)
 	}
 	return m
 }
@@ -167,14 +163,17 @@ func micros(d time.Duration) uint32 { return uint32(d / time.Microsecond) }
 
 // Read takes the other end's mark.
 func (w *Window) Read(now time.Duration, m Mark) {
-	if w.seen, w.granted = m.Sent, m.Seen; m.Within > 0 {
+	if w.last, w.read, w.granted = m, now, m.Seen; m.Within > 0 {
 		w.owed, w.due = true, now+m.Within
 	}
 	w.oldest.settle(m.Seen)
 	w.asked.settle(m.Seen)
-	if w.clock, w.read = m.Clock, now; m.Echo != 0 {
-		took := time.Duration(max(int32(micros(now)-m.Echo), 0)) * time.Microsecond
-		w.distance = min(w.distance+(now-w.measured)/ageing, took, farthest)
-		w.queue, w.measured = took-w.patience(), now
+	if m.Echo == 0 {
+		return
+	}
+	took := time.Duration(max(int32(micros(now)-m.Echo), 0)) * time.Microsecond
+	w.distance = min(w.distance+(now-w.measured)/ageing, took, farthest)
+	if w.queue, w.measured = max(took-w.patience(), 0), now; w.Feeds != nil {
+		w.Feeds.take(now, w.queue)
 	}
 }

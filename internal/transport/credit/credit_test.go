@@ -28,7 +28,7 @@ type arrival struct {
 }
 
 func newPair(oneWay, every time.Duration) *pair {
-	return &pair{now: time.Hour, oneWay: oneWay, every: every, ends: [2]*Window{New(time.Hour, 2*oneWay, false), New(time.Hour, 2*oneWay, false)}}
+	return &pair{now: time.Hour, oneWay: oneWay, every: every, ends: [2]*Window{New(time.Hour, 2*oneWay), New(time.Hour, 2*oneWay)}}
 }
 
 func (p *pair) run(d time.Duration) {
@@ -90,18 +90,49 @@ func TestALongerQueueIsSentFewerWrites(t *testing.T) {
 	}
 }
 
-// The node answers nothing, as if the calls waited for other nodes behind the same queue.
-func TestAClientBehindAQueueRestsBetweenItsWrites(t *testing.T) {
-	p := newPair(step, 50*time.Millisecond)
-	p.ends[0].client, p.oneWay = true, 50*time.Millisecond
-	p.run(time.Second)
-	if p.run(3 * time.Second); p.writes != 4 {
-		t.Errorf("%d writes in thirty round trips", p.writes)
+func TestAClientRestsOnlyWhileAllOfItsNodesNeighboursMeetAQueue(t *testing.T) {
+	client, gauge := newPair(step, 50*time.Millisecond), new(Gauge)
+	client.ends[1].Tells, client.answers = gauge, true
+	gauge.Clients.Store(fewClients + 1)
+	links := []*pair{newPair(step, 20*time.Millisecond), newPair(step, 20*time.Millisecond)}
+	for _, l := range links {
+		l.ends[0].Feeds, l.answers = gauge, true
 	}
-	p.oneWay = step
-	p.run(2 * time.Second)
-	if p.run(time.Second); p.longestWait > 0 {
-		t.Errorf("after the queue, a message waited %v", p.longestWait)
+	const queue = 40 * time.Millisecond
+	for _, c := range []struct {
+		when                  string
+		client, first, second time.Duration
+		writes                int
+	}{
+		{"one neighbour is slow", step, queue, step, 40},
+		{"its own path has grown", queue, step, step, 40},
+		{"the node has a queue", queue, queue, queue, 3},
+		{"that has gone", step, step, step, 40},
+	} {
+		client.oneWay, links[0].oneWay, links[1].oneWay = c.client, c.first, c.second
+		writes := 0
+		for i := range 400 { // the first half is for the change to show
+			for _, p := range append(links, client) {
+				p.run(10 * time.Millisecond)
+			}
+			writes += client.writes * (i / 200)
+		}
+		if writes < c.writes || writes > c.writes+1 {
+			t.Errorf("when %s, the client wrote %d times in 2 s", c.when, writes)
+		}
+	}
+}
+
+func TestNeitherOnePauseNorAFewClientsAreToldOf(t *testing.T) {
+	var g Gauge
+	g.Clients.Store(fewClients + 1)
+	g.take(time.Hour, 0)
+	if g.take(time.Hour+time.Second, time.Second); g.queue(time.Hour+time.Second) != 0 {
+		t.Error("one pause counts")
+	}
+	g.take(time.Hour+2*time.Second, time.Second)
+	if g.Clients.Store(fewClients); g.queue(time.Hour+2*time.Second) != 0 {
+		t.Error("a few clients are told")
 	}
 }
 
@@ -123,7 +154,7 @@ func TestTheDistanceFollowsThePath(t *testing.T) {
 	if p.run(time.Second); p.writes > 600 {
 		t.Errorf("a queue was sent %d writes", p.writes)
 	}
-	p.run(80 * time.Second)
+	p.run(20 * time.Second)
 	if p.run(time.Second); p.longestWait > 0 {
 		t.Errorf("on a path that grew long ago, a message waited %v", p.longestWait)
 	}
@@ -132,7 +163,7 @@ func TestTheDistanceFollowsThePath(t *testing.T) {
 func TestCountsMayWrapAround(t *testing.T) {
 	p := newPair(step, step)
 	for _, w := range p.ends {
-		w.sent, w.granted, w.seen = ^uint32(50), ^uint32(50), ^uint32(50)
+		w.sent, w.granted, w.last.Sent = ^uint32(50), ^uint32(50), ^uint32(50)
 	}
 	if p.run(time.Second); p.longestWait > 0 || p.writes != int(time.Second/step) {
 		t.Errorf("%d writes, and a message waited %v", p.writes, p.longestWait)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/harness/sim/world"
+	"github.com/ebbkv/ebb/internal/transport/credit"
 )
 
 // Weather is how the whole network misbehaves. Each odds is "one message in this many", or 0 for none.
@@ -55,6 +56,7 @@ type Network struct {
 	slow      map[string]time.Duration
 	lossy     map[string]int
 	streams   map[way]*stream
+	gauges    map[string]*credit.Gauge
 	quietAt   time.Duration
 }
 
@@ -65,7 +67,7 @@ func New(w *world.World, weather Weather) *Network {
 	return &Network{
 		Weather: weather, world: w, wire: w.NewProcess(&world.Clock{}),
 		endpoints: map[string]*Endpoint{}, twins: map[string]twin{}, cut: map[link]int{}, narrow: map[link]int{}, slow: map[string]time.Duration{},
-		lossy: map[string]int{}, streams: map[way]*stream{},
+		lossy: map[string]int{}, streams: map[way]*stream{}, gauges: map[string]*credit.Gauge{},
 	}
 }
 

@@ -48,6 +48,13 @@ func (n *Network) Wait(address string) time.Duration {
 	return 0
 }
 
+func (n *Network) gauge(address string) *credit.Gauge {
+	if n.gauges[address] == nil {
+		n.gauges[address] = new(credit.Gauge)
+	}
+	return n.gauges[address]
+}
+
 // way names one direction of a connection.
 type way struct {
 	link
@@ -89,7 +96,7 @@ func (n *Network) stream(from, to string, u use) *stream {
 		s = &stream{n: n, link: link{from, to}}
 		s.back = &stream{n: n, link: link{to, from}, back: s}
 		n.streams[way{s.link, u}], n.streams[way{s.back.link, [...]use{packets, answers, requests}[u]}] = s, s.back
-		s.shakeHands(handshakeTrips, hangUp)
+		s.shakeHands(u, handshakeTrips, hangUp)
 	}
 	return s
 }
@@ -119,16 +126,22 @@ func (n *Network) ping(from, to string) {
 	}
 }
 
-func (s *stream) shakeHands(trips int, quickest time.Duration) {
+func (s *stream) shakeHands(u use, trips int, quickest time.Duration) {
 	began := s.n.world.Now()
 	if trips == 0 {
-		s.window, s.back.window = credit.New(began, quickest, s.n.Queues[s.from] == nil), credit.New(began, quickest, false)
+		s.window, s.back.window = credit.New(began, quickest), credit.New(began, quickest)
+		if u == packets {
+			s.window.Feeds, s.back.window.Feeds = s.n.gauge(s.from), s.n.gauge(s.to)
+		} else if s.n.endpoints[s.from] != nil && s.n.endpoints[s.from].server == nil {
+			s.back.window.Tells = s.n.gauge(s.to)
+			s.back.window.Tells.Clients.Add(1)
+		}
 		s.flush()
 		s.back.flush()
 		return
 	}
 	s.transmit(2, func() {
-		s.back.transmit(1, func() { s.shakeHands(trips-1, min(quickest, s.n.world.Now()-began)) })
+		s.back.transmit(1, func() { s.shakeHands(u, trips-1, min(quickest, s.n.world.Now()-began)) })
 	})
 }
 
