@@ -34,7 +34,7 @@ const (
 	// farthest caps the distance, since a connection that is made inside a queue takes that for it, until it drains.
 	farthest = 300 * time.Millisecond
 	// The distance rises by one part in ageing of the time that passes, so that a path which has grown is not a queue for ever.
-	ageing = 1000
+	ageing = 5000
 )
 
 // Mark ends a write.

@@ -154,7 +154,7 @@ func TestTheDistanceFollowsThePath(t *testing.T) {
 	if p.run(time.Second); p.writes > 600 {
 		t.Errorf("a queue was sent %d writes", p.writes)
 	}
-	p.run(20 * time.Second)
+	p.run(80 * time.Second)
 	if p.run(time.Second); p.longestWait > 0 {
 		t.Errorf("on a path that grew long ago, a message waited %v", p.longestWait)
 	}
