@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/transport/credit"
 )
 
 func TestCallsShareAWriteWhileEarlierOnesAreOverdue(t *testing.T) {
@@ -86,4 +87,40 @@ func TestASilentLinkIsUsedAgainOnceItAnswers(t *testing.T) {
 		pool.SendPacket(address, &pb.Packet{Clock: 2})
 		return last.Load() == 2
 	})
+}
+
+func TestANodeGaugesItsNeighboursAndTellsItsClients(t *testing.T) {
+	caller := Caller{Handle: echo, Deliver: func(*pb.Packet) {}}
+	service, address := startService(t, plenty, caller)
+	node, client, neighbour := newPool(t), newPool(t), newPool(t)
+	service.Share(node, address, caller)
+	answered(t, client, address, get([]byte("k")))
+	neighbour.SendPacket(address, new(pb.Packet))
+	eventually(t, "one connection feeds the gauge, and one tells of it", func() bool {
+		service.mu.Lock()
+		defer service.mu.Unlock()
+		var feeds, tells int
+		for c := range service.open {
+			if w := c.flow.window; w.Feeds == &node.gauge && w.Tells == nil {
+				feeds++
+			} else if w.Tells == &node.gauge && w.Feeds == nil {
+				tells++
+			}
+		}
+		return feeds == 1 && tells == 1 && node.gauge.Clients.Load() == 1
+	})
+	client.Close()
+	eventually(t, "the client no longer counts", func() bool { return node.gauge.Clients.Load() == 0 })
+}
+
+func TestAMarkArrivesAsItWasSent(t *testing.T) {
+	c := newConn(nil)
+	c.useCredits(0, nil, nil)
+	const queue = 25 * time.Millisecond
+	if err := c.takeMark(appendMark(nil, credit.Mark{Sent: 7, Within: 200 * time.Millisecond, Queue: queue})[headerBytes:]); err != nil {
+		t.Fatal(err)
+	}
+	if w := c.flow.window; c.lull() != 16*queue || w.Due(now()-time.Minute) || !w.Due(now()+time.Second) || w.Grant(now()).Seen != 7 {
+		t.Errorf("the window is %+v", w)
+	}
 }
