@@ -39,9 +39,6 @@ func init() {
 		}
 		return "done", err
 	})
-	steps["overwrite"] = ofNumber(":RANGES  overwrite every key of the first ranges", func(n *node, ctx context.Context, ranges int) (string, error) {
-		return "done", n.sweep(ctx, "wide", 0, min(ranges, n.Ranges), badRevision)
-	})
 	steps["stop"] = step{"  stop the node, and start it again", func(ctx context.Context, n *node, _ []string) (string, error) {
 		began := time.Now()
 		n.stop()

@@ -1,0 +1,83 @@
+//go:build linux
+
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/ebbkv/ebb/client"
+	"github.com/ebbkv/ebb/internal/harness/drill/traffic"
+)
+
+const wideTag = "wide"
+
+func init() {
+	steps["overwrite"] = ofNumber(":RANGES  overwrite every key of the first ranges", func(n *node, ctx context.Context, ranges int) (string, error) {
+		return "done", errors.Join(n.tick(ctx), n.sweep(ctx, wideTag, 0, min(ranges, n.Ranges), badRevision))
+	})
+	steps["wide"] = step{"[:tag]  rewind that overwrite, plainly or by its tag", func(ctx context.Context, n *node, args []string) (string, error) {
+		plan := client.RewindPlan{Spans: invoices, NotCounters: everything, To: n.Clock[len(n.Clock)-1]}
+		if len(args) > 0 {
+			plan = planOf(deploy{tag: wideTag})
+		}
+		return n.committed(n.db.Rewind(ctx, plan))
+	}}
+	steps["calm"] = ofNumber(":RATE  make so many gets and puts a second, for ten seconds", func(n *node, ctx context.Context, rate int) (string, error) {
+		return n.beside(ctx, rate, func() error { return traffic.Sleep(ctx, 10*time.Second) })
+	})
+	steps["settle"] = ofNumber(":RATE  the same, until rewinds have settled", func(n *node, ctx context.Context, rate int) (string, error) {
+		const settled = "ebb_settled_bytes_total"
+		before, began := n.metrics(ctx)[settled], time.Now()
+		latencies, err := n.beside(ctx, rate, func() (err error) {
+			for err = traffic.Sleep(ctx, time.Second); err == nil && n.metrics(ctx)["ebb_unsettled_markers"] > 0; {
+				err = traffic.Sleep(ctx, 200*time.Millisecond)
+			}
+			return err
+		})
+		mb := (n.metrics(ctx)[settled] - before) / 1e6
+		return fmt.Sprintf("MB=%.0f MB/s=%.1f %s", mb, mb/time.Since(began).Seconds(), latencies), err
+	})
+}
+
+// beside sends requests at a steady rate while wait runs. Four in five read any invoice, and the rest write a new key beside it.
+func (n *node) beside(ctx context.Context, rate int, wait func() error) (string, error) {
+	var (
+		mu      sync.Mutex
+		took    []time.Duration
+		failed  error
+		running sync.WaitGroup
+	)
+	request := func() {
+		began, k := time.Now(), key(rand.IntN(n.Ranges*n.Keys))
+		var err error
+		if rand.IntN(5) == 0 {
+			_, err = n.db.Put(ctx, append(k, "/note"...), []byte("seen"))
+		} else {
+			_, err = n.db.Get(ctx, k)
+		}
+		mu.Lock()
+		defer mu.Unlock()
+		took, failed = append(took, time.Since(began)), cmp.Or(failed, err)
+	}
+	done := make(chan error)
+	go func() { done <- wait() }()
+	for tick := time.Tick(time.Second / time.Duration(rate)); ; {
+		select {
+		case <-tick:
+			running.Go(request)
+		case err := <-done:
+			running.Wait()
+			if slices.Sort(took); len(took) == 0 {
+				return "requests=0", err
+			}
+			return fmt.Sprintf("requests=%d p50=%v p99=%v", len(took), took[len(took)/2], took[len(took)*99/100]), errors.Join(err, failed)
+		}
+	}
+}
