@@ -19,7 +19,7 @@ import (
 const wideTag = "wide"
 
 func init() {
-	steps["overwrite"] = ofNumber(":RANGES  overwrite every key of the first ranges", func(n *node, ctx context.Context, ranges int) (string, error) {
+	steps["overwrite"] = ofNumber(":RANGES  overwrite every key of the first ranges, which is 275 MB in each", func(n *node, ctx context.Context, ranges int) (string, error) {
 		return "done", errors.Join(n.tick(ctx), n.sweep(ctx, wideTag, 0, min(ranges, n.Ranges), badRevision))
 	})
 	steps["wide"] = step{"[:tag]  rewind that overwrite, plainly or by its tag", func(ctx context.Context, n *node, args []string) (string, error) {
@@ -33,16 +33,12 @@ func init() {
 		return n.beside(ctx, rate, func() error { return traffic.Sleep(ctx, 10*time.Second) })
 	})
 	steps["settle"] = ofNumber(":RATE  the same, until rewinds have settled", func(n *node, ctx context.Context, rate int) (string, error) {
-		const settled = "ebb_settled_bytes_total"
-		before, began := n.metrics(ctx)[settled], time.Now()
-		latencies, err := n.beside(ctx, rate, func() (err error) {
+		return n.beside(ctx, rate, func() (err error) {
 			for err = traffic.Sleep(ctx, time.Second); err == nil && n.metrics(ctx)["ebb_unsettled_markers"] > 0; {
 				err = traffic.Sleep(ctx, 200*time.Millisecond)
 			}
 			return err
 		})
-		mb := (n.metrics(ctx)[settled] - before) / 1e6
-		return fmt.Sprintf("MB=%.0f MB/s=%.1f %s", mb, mb/time.Since(began).Seconds(), latencies), err
 	})
 }
 

@@ -24,6 +24,8 @@ const (
 	Compaction
 	// Maintenance is settling, collection and rebuilding the index of changes.
 	Maintenance
+	// Settling is what the further workers of maintenance do after a rewind. It never has a debt, so it only takes what requests can spare.
+	Settling
 	// Write is any other write. It waits only while some class has a debt over 1.
 	Write
 	// Classes is how many there are.
@@ -48,6 +50,7 @@ var terms = [Classes]struct {
 	Flush:       {"flush", 2, 0.01},
 	Compaction:  {"compaction", 2, 0.01},
 	Maintenance: {"maintenance", 3, 0.01},
+	Settling:    {"settling", 3, 0.01},
 	Write:       {"write", 3, 0.01},
 }
 

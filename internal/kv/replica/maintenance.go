@@ -75,7 +75,7 @@ func (mt *Maintenance) check() {
 	}
 }
 
-// MaintenanceStep is one bounded step of a replica's background work. A node may have one at a time.
+// MaintenanceStep is one bounded step of a replica's background work. A node may have one at a time for any key.
 type MaintenanceStep struct {
 	r    *Replica
 	work taskStep

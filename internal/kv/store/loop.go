@@ -93,7 +93,7 @@ func newLoop(s *Store, runner sched.Loop) *loop {
 	l := &loop{
 		resources: s.resources, node: s, runner: runner, shared: &s.shared, state: &s.state, replicas: newIndex(stripes),
 		admission:  newAdmission(s.budget, max(int(s.cfg.Memory/128), 1<<20)),
-		maintainer: maintainer{queue: worklist{mark: maintenanceMark}, urgent: worklist{mark: urgentMark}, unindexed: worklist{mark: unindexedMark}, work: s.rt.NewSignal()},
+		maintainer: newMaintainer(s.rt, s.sizes.maintainers),
 		upkeep:     upkeep{reported: map[uint64]*pb.RangeState{}},
 	}
 	for range stripes {

@@ -2,9 +2,12 @@ package store
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/ebbkv/ebb/internal/base/budget"
+	"github.com/ebbkv/ebb/internal/base/keys"
+	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/sched"
 	"github.com/ebbkv/ebb/internal/kv/replica"
 )
@@ -25,12 +28,40 @@ type maintainer struct {
 	urgent worklist
 	// unindexed has those that lack part of their index. Repairs would otherwise scan them for as long as the queue takes, which may be hours.
 	unindexed worklist
-	work      sched.Signal
+	workers   []*maintenanceWorker
+	// starved says that the first worker has found every replica taken. Another then gives its own up, since it may pause for long.
+	starved bool
 }
 
-// first returns the replica to work on, or nil.
-func (m *maintainer) first() *replica.Replica {
-	return cmp.Or(m.urgent.first(hasLongChain), m.unindexed.first(awaitsIndex), m.queue.first(func(r *replica.Replica) bool { return r.Maintenance.Due() }))
+// maintenanceWorker takes one step at a time. The first does any work, and alone has a deadline. The others help after a rewind,
+// while the disk has room.
+type maintenanceWorker struct {
+	class budget.Class
+	work  sched.Signal
+	// span is that of the step under way, or nil. No other may touch its keys, even once their range has split.
+	span *pb.Span
+}
+
+func newMaintainer(rt sched.Runtime, workers int) maintainer {
+	m := maintainer{queue: worklist{mark: maintenanceMark}, urgent: worklist{mark: urgentMark}, unindexed: worklist{mark: unindexedMark}}
+	for range workers {
+		m.workers = append(m.workers, &maintenanceWorker{class: budget.Settling, work: rt.NewSignal()})
+	}
+	m.workers[0].class = budget.Maintenance
+	return m
+}
+
+func (w *maintenanceWorker) takes(r *replica.Replica) bool {
+	return w.class == budget.Maintenance || r.Markers() < replica.LongChain && (r.Markers() > 0 || r.Maintenance.LacksIndex())
+}
+
+// next returns the replica for a worker, or nil. Staying with one until it is done keeps its blocks in the cache and frees its
+// reads from markers soonest.
+func (m *maintainer) next(w *maintenanceWorker) *replica.Replica {
+	free := func(r *replica.Replica) bool {
+		return w.takes(r) && !slices.ContainsFunc(m.workers, func(o *maintenanceWorker) bool { return o.span != nil && keys.Overlap(o.span, r.Range().Span) })
+	}
+	return cmp.Or(m.urgent.first(hasLongChain, free), m.unindexed.first(awaitsIndex, free), m.queue.first(isDue, free))
 }
 
 func (l *loop) queueMaintenance(r *replica.Replica) {
@@ -41,13 +72,17 @@ func (l *loop) queueMaintenance(r *replica.Replica) {
 	if awaitsIndex(r) {
 		l.maintainer.unindexed.add(r)
 	}
-	l.maintainer.work.Notify()
+	for _, w := range l.maintainer.workers {
+		if w.takes(r) {
+			w.work.Notify()
+		}
+	}
 }
 
 // maintain works through the queue in small steps, as fast as the budget allows.
-func (s *Store) maintain() {
-	for s.loop.maintainer.work.Wait(s.ctx, sched.Forever) {
-		began, work := s.rt.Mono(), s.budget.Begin(budget.Maintenance)
+func (s *Store) maintain(w *maintenanceWorker) {
+	for w.work.Wait(s.ctx, sched.Forever) {
+		began, work := s.rt.Mono(), s.budget.Begin(w.class)
 		var step *replica.MaintenanceStep
 		var waiting bool
 		next := func() {
@@ -57,8 +92,8 @@ func (s *Store) maintain() {
 			if step != nil {
 				step.End()
 			}
-			if step, waiting = nil, s.space.awaitsReclaiming() || s.loop.flooded(); !waiting {
-				step = s.nextStep(s.now() - began)
+			if step, w.span, waiting = nil, nil, s.space.awaitsReclaiming() || s.loop.flooded(); !waiting {
+				step, waiting = s.nextStep(w, s.now()-began)
 			}
 		}
 		for s.loop.onLoop(next) == nil && (step != nil || waiting) {
@@ -74,30 +109,39 @@ func (s *Store) maintain() {
 			}
 			work.Step()
 		}
-		s.budget.SetDebt(budget.Maintenance, 0)
+		s.budget.SetDebt(w.class, 0)
 	}
 }
 
-// nextStep takes a step of the first replica in the queue, or returns nil. Staying with one until it is done keeps
-// its blocks in the cache and frees its reads from markers soonest.
-func (s *Store) nextStep(backlog time.Duration) *replica.MaintenanceStep {
+// nextStep returns a worker's, or nil. It then reports whether the worker must wait for another's to end.
+func (s *Store) nextStep(w *maintenanceWorker, backlog time.Duration) (_ *replica.MaintenanceStep, wait bool) {
 	s.shared.Settling = max(s.shared.Settling, s.space.roomToSettle()) // setRoom lowers it
-	r := s.loop.maintainer.first()
+	m, first := &s.loop.maintainer, w.class == budget.Maintenance
+	if !first && (s.shared.Settling != replica.SettleAll || m.starved) {
+		m.starved = false
+		return nil, false
+	}
+	r := m.next(w)
+	if first {
+		m.starved = r == nil && len(m.queue.replicas) > 0
+	}
 	if r == nil {
-		return nil
+		return nil, first && m.starved
 	}
 	debt := 1.0 // and no more: a backlog is as often the end of a pin as the result of writes, so slowing those would be no cure
 	if r.Markers() < replica.LongChain && !s.space.room.short() {
 		allowed := timeToMaintain(r.Markers() > 0, r.Maintenance.LacksIndex(), s.loop.replicas.census.Bytes, s.shared.Window.CollectEvery())
 		debt = min(float64(backlog)/float64(allowed), 1)
 	}
-	s.budget.SetDebt(budget.Maintenance, debt)
+	if w.span = cmp.Or(r.Range().Span, keys.All()); first {
+		s.budget.SetDebt(w.class, debt)
+	}
 	step, err := r.Maintenance.Begin()
 	if err != nil {
 		s.fail(err)
-		return nil
+		return nil, false
 	}
-	return step
+	return step, false
 }
 
 // timeToMaintain returns how long the queue may go without emptying before its work stops giving way to requests.
@@ -112,6 +156,8 @@ func timeToMaintain(settling, lacksIndex bool, nodeBytes uint64, collectEvery ti
 	}
 	return min(max(longBacklog, reading), halfRound)
 }
+
+func isDue(r *replica.Replica) bool { return r.Maintenance.Due() }
 
 func awaitsIndex(r *replica.Replica) bool {
 	return r.Markers() == 0 && r.Maintenance.Due() && r.Maintenance.LacksIndex()

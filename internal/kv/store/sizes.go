@@ -6,6 +6,7 @@ import (
 
 	"github.com/ebbkv/ebb/internal/base/budget"
 	"github.com/ebbkv/ebb/internal/base/sched"
+	"github.com/ebbkv/ebb/internal/storage/mvcc"
 	"github.com/ebbkv/ebb/internal/storage/query"
 )
 
@@ -19,7 +20,7 @@ type sizes struct {
 	// intake bounds the neighbours' entries that wait for the disk, and turn the bytes that one turn logs and applies.
 	intake, turn                     int64
 	snapshotChunk, maintenanceBudget int
-	getters, scanners                int
+	getters, scanners, maintainers   int
 	// pagers is how many scans may be begun at once. The budget lets only a few of the long ones go on, and short ones pass them.
 	pagers int
 	budget budget.Config
@@ -52,7 +53,7 @@ func sizesFor(cfg Config) sizes {
 		return sizes{
 			page: query.Limits{Bytes: 512, Work: 64, LongChain: 6, Audit: true}, cache: 64 << 10, logCache: 16 << 10,
 			segment: 8 << 10, logLimit: 32 << 10, logKeep: 8 << 10, snapshotChunk: 1 << 10, maintenanceBudget: 16,
-			getters: 1, scanners: 1, batchWrites: 2, indexChunk: 128, indexTails: 512, listed: 200, deletion: 200, found: 5,
+			getters: 1, scanners: 1, maintainers: 2, batchWrites: 2, indexChunk: 128, indexTails: 512, listed: 200, deletion: 200, found: 5,
 			intake: 8 << 10, turn: 2 << 10, largeSnapshots: maxSending, sharedAnswers: 3, commitBytes: 256, gathered: 1 << 10,
 			pagers: 3, busyAt: 8, budget: simulatedBudget(cfg.Runtime),
 		}
@@ -66,7 +67,8 @@ func sizesFor(cfg Config) sizes {
 		page: query.NodeLimits, engine: engine, cache: latest,
 		segment: 16 << 20, logLimit: 256 << 20, logKeep: 128 << 20, snapshotChunk: 1 << 20, maintenanceBudget: 2000,
 		logCache: max(cfg.Memory/32, 40<<20), getters: max(runtime.GOMAXPROCS(0), 8), scanners: min(runtime.GOMAXPROCS(0), 8), batchWrites: 32,
-		indexChunk: chunk, indexTails: int(cfg.Memory / 128), listed: 32 << 10, deletion: 256 << 10, found: 2 << 20,
+		maintainers: max(1, min(runtime.GOMAXPROCS(0), int(cfg.Memory>>27), mvcc.MostPasses)),
+		indexChunk:  chunk, indexTails: int(cfg.Memory / 128), listed: 32 << 10, deletion: 256 << 10, found: 2 << 20,
 		sharedAnswers: 32, commitBytes: 256 << 10, gathered: cfg.Memory / 32,
 		intake: cfg.Memory / 16, turn: 4 << 20, largeSnapshots: max(1, int((cfg.Memory-128<<20)>>27)),
 		pagers: min(max(int(cfg.Memory>>25), 8), 64), busyAt: busyAt, budget: budget.Config{Runtime: cfg.Runtime, Cores: float64(runtime.GOMAXPROCS(0))},
@@ -95,6 +97,6 @@ func simulatedBudget(rt sched.Runtime) budget.Config {
 	const step = time.Millisecond
 	return budget.Config{Runtime: rt, Cores: 0.5, LeastStep: [budget.Classes]time.Duration{
 		budget.Repair: step / 5, budget.Query: step / 5, budget.Scan: step / 5, budget.Backup: step / 5,
-		budget.Batch: step, budget.Snapshot: step, budget.Maintenance: tickEvery,
+		budget.Batch: step, budget.Snapshot: step, budget.Maintenance: tickEvery, budget.Settling: tickEvery,
 	}}
 }

@@ -177,7 +177,9 @@ func Open(cfg Config) (*Store, error) {
 	for _, st := range s.loop.stripes {
 		s.tasks.Go(st.runCommitter)
 	}
-	s.tasks.Go(s.maintain)
+	for _, w := range s.loop.maintainer.workers {
+		s.tasks.Go(func() { s.maintain(w) })
+	}
 	return s, nil
 }
 

@@ -71,11 +71,14 @@ func (w *worklist) eachWhile(more func() bool, visit func(*replica.Replica) bool
 	}
 }
 
-// first drops replicas from the front of the list until it finds one that is wanted, and returns that one or nil.
-func (w *worklist) first(wanted func(*replica.Replica) bool) *replica.Replica {
-	for ; len(w.replicas) > 0; w.takeFirst() {
-		if wanted(w.replicas[0]) {
-			return w.replicas[0]
+// first drops replicas from the front of the list until it finds one that is wanted. It returns the first such that is free, or nil.
+func (w *worklist) first(wanted, free func(*replica.Replica) bool) *replica.Replica {
+	for len(w.replicas) > 0 && !wanted(w.replicas[0]) {
+		w.takeFirst()
+	}
+	for _, r := range w.replicas {
+		if wanted(r) && free(r) {
+			return r
 		}
 	}
 	return nil

@@ -46,7 +46,7 @@ type Engine struct {
 	// slowReads says that the last walk to look was waiting for the disk. See readAhead.
 	slowReads atomic.Bool
 
-	pausedPass atomic.Pointer[pausedPass]
+	pausedPasses pausedPasses
 
 	// ingesting is shared by ingestions, so that touch can keep them out.
 	ingesting sync.RWMutex

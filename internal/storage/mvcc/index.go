@@ -169,7 +169,7 @@ func (r *Reader) Rebuild(p *Rebuild, budget, chunkBytes int) (*Edits, error) {
 	if p.below = 0; after > p.after {
 		p.skipped = min(after, p.upTo)
 	}
-	resume, err := r.Each(Walk{Spans: everything, From: p.key, After: after, UpTo: p.upTo, Budget: budget}, func(c *Cursor) bool {
+	resume, err := r.Each(Walk{Spans: everything, From: p.key, After: after, UpTo: p.upTo, Budget: budget, OnlyWindow: true}, func(c *Cursor) bool {
 		v := c.Newest()
 		if below != 0 && string(p.key) == string(c.Key()) {
 			v = c.AsOf(below - 1)

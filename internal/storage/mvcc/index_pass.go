@@ -2,16 +2,21 @@ package mvcc
 
 import (
 	"bytes"
+	"slices"
+	"sync"
 
 	"github.com/ebbkv/ebb/internal/base/keys"
 )
 
 // Collection and settling go through a range in thousands of short steps. Loading the index's chunks for each would cost more
 // than following it saves. So a step that ends early leaves its merge with the engine, for the next to go on with.
-// A node does one such pass at a time. Another that comes between only makes it load them again.
+// A node does a few such passes at a time. If more come between two steps, the second only has to load them again.
 
 // memoryPerListedChange lets the chunks of a pass take about a sixteenth of the engine's memory.
 const memoryPerListedChange = 256
+
+// MostPasses is how many passes may go on side by side.
+const MostPasses = 8
 
 // pausedPass is what a step leaves.
 type pausedPass struct {
@@ -19,6 +24,29 @@ type pausedPass struct {
 	from []byte
 	// keys is nil if the index was of no use.
 	keys *changedKeys
+}
+
+// pausedPasses has at most one for each range, oldest first.
+type pausedPasses struct {
+	mu  sync.Mutex
+	all []*pausedPass
+}
+
+// take returns a range's, or nil.
+func (s *pausedPasses) take(rangeID uint64) (p *pausedPass) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if i := slices.IndexFunc(s.all, func(p *pausedPass) bool { return p.rangeID == rangeID }); i >= 0 {
+		p = s.all[i]
+		s.all = slices.Delete(s.all, i, i+1)
+	}
+	return p
+}
+
+func (s *pausedPasses) put(p *pausedPass) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.all = append(slices.Delete(s.all, 0, max(len(s.all)+1-MostPasses, 0)), p)
 }
 
 // passName settles which keys a pass visits, since no version is written in a time that it may be given.
@@ -35,7 +63,7 @@ func (c *Cursor) passName() passName {
 // resumePass reports whether a step follows the index from its start.
 func (c *Cursor) resumePass() bool {
 	e, w := c.reader.engine, &c.walk
-	switch p := e.pausedPass.Swap(nil); {
+	switch p := e.pausedPasses.take(c.view.Index.rangeID); {
 	case w.After == 0 || len(c.spans) == 0:
 	case p != nil && p.passName == c.passName() && bytes.Equal(p.from, w.From):
 		if c.changed = p.keys; p.keys != nil {
@@ -58,7 +86,7 @@ func (c *Cursor) resumePass() bool {
 func (c *Cursor) pausePass() bool {
 	paused := c.walk.inSteps && c.chains == nil && len(c.resume) > 0 && c.err == nil
 	if paused {
-		c.reader.engine.pausedPass.Store(&pausedPass{c.passName(), bytes.Clone(c.resume), c.changed})
+		c.reader.engine.pausedPasses.put(&pausedPass{c.passName(), bytes.Clone(c.resume), c.changed})
 	}
 	return paused
 }

@@ -47,7 +47,7 @@ func TestSettlingLoadsTheIndexOnceAndSurvivesOtherPasses(t *testing.T) {
 	scanning, want := settle(false, func(*fixture) {})
 	merges := map[*changedKeys]int{}
 	steps, stored := settle(true, func(f *fixture) {
-		if p := f.engine.pausedPass.Load(); p != nil {
+		for _, p := range f.engine.pausedPasses.all {
 			merges[p.keys] = p.keys.merged
 		}
 	})

@@ -119,3 +119,26 @@ func applyRewinds(c *chain.Chain, rewinds []indexedRewind) {
 		c.Writes = all
 	}
 }
+
+// TallyUnlisted passes add the versions in (after, upTo] that rewinds have made and the index has yet to list, so that Tally
+// with writesOnly has all the rest. It reports whether it has, which it cannot if those rewinds are unknown, or one takes more than a budget.
+func (r *Reader) TallyUnlisted(spans []*pb.Span, after, upTo int64, budget int, add func(Run) bool) (all bool, _ error) {
+	x := &r.view.Index
+	if x.covers(after, upTo) {
+		return true, nil
+	}
+	rewinds, known := r.view.rewindsIn(max(after, x.whole), upTo)
+	if !known || !r.view.indexed(after, upTo, true) {
+		return false, nil
+	}
+	for _, found := range rewinds {
+		m := found.marker
+		tag, walk := pb.RewindTag(m.Job), Walk{Spans: keys.Common(spans, m.Spans), After: m.At - 1, UpTo: m.At, Budget: budget, Awaited: true, OnlyWindow: true}
+		walk.Only = []Selection{{After: walk.After, UpTo: walk.UpTo, Undone: true}}
+		run := Run{Tag: []byte(tag), Rewound: true, Count: 1, First: m.At, Last: m.At}
+		if resume, err := r.Each(walk, func(c *Cursor) bool { return c.tag(c.Newest()) != tag || add(run) }); resume != nil || err != nil {
+			return false, err
+		}
+	}
+	return true, nil
+}

@@ -60,13 +60,16 @@ func (p *page) countVersions(q *pb.ActivityQuery) error {
 	if q.Job != 0 {
 		return p.scanActivity(c, p.reader.Listed(q.Job, q.Attempt))
 	}
-	whole, err := p.reader.Tally(p.request.Spans, from, p.request.At, false,
-		func(first, last int64) bool { return c.index(first) == c.index(last) },
-		func(run mvcc.Run) bool {
-			rows.AddWrites(&c.Chart, c.index(run.First), run.Tag, run.User, run.Count, run.First, run.Last)
-			c.writes += run.Count
-			return c.Bytes < indexPages*p.Bytes && !anyWillDo
-		})
+	add := func(run mvcc.Run) bool {
+		rows.AddWrites(&c.Chart, c.index(run.First), run.Tag, run.User, run.Count, run.First, run.Last)
+		c.writes += run.Count
+		return c.Bytes < indexPages*p.Bytes && !anyWillDo
+	}
+	// A rewind that has changed too many keys for this costs about as much as the scan does.
+	whole, err := p.reader.TallyUnlisted(p.request.Spans, from, p.request.At, p.Work, add)
+	if whole {
+		whole, err = p.reader.Tally(p.request.Spans, from, p.request.At, true, func(first, last int64) bool { return c.index(first) == c.index(last) }, add)
+	}
 	if err == nil && !whole && (!anyWillDo || c.writes == 0) {
 		return p.scanActivity(&chart{from: from, width: width}, nil)
 	}
