@@ -15,6 +15,12 @@ func init() {
 		{name: "a snapshot's index keeps the chunks of the replica that it replaces", takesPeers: true, edits: []edit{
 			{"storage/mvcc.StoreIndex", "b.DropIndex(in.rangeID)", ""},
 		}},
+		{name: "two workers settle the same keys", takesPeers: true, edits: []edit{
+			{"kv/store/maintenance.go", "return o.span != nil && keys.Overlap(o.span, r.Range().Span)", "return false"},
+		}},
+		{name: "a chart leaves out an unsettled rewind", edits: []edit{
+			{"storage/mvcc.TallyUnlisted", "if x.covers(after, upTo) {", "if true {"},
+		}},
 		{name: "the index leaves out a rewind's versions", takesPeers: true, edits: []edit{
 			{"kv/replica.commitFence", "r.Changes.indexRewind(marker)", ""},
 		}},
