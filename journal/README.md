@@ -103,6 +103,7 @@ as it was when it was written, and may use older names. [The manual](../README.m
 - [dividing-the-replica](dividing-the-replica.md): Taking order, concurrency and the commit protocol out of `Replica`.
 - [stripes](stripes.md): One turn on many cores, and why gets stay on the loop.
 - [stalls](stalls.md): Stalls of seconds that turned out to be the client's.
+- [credits](credits.md): Flow control on each connection, which replaces the clients' limits in the next five entries.
 - [quiet-clients-and-elections](quiet-clients-and-elections.md): Leaving room for heartbeats after an outage.
 - [fewer-packets-in-a-queue](fewer-packets-in-a-queue.md): Sending a swamped node fewer packets.
 - [congestion](congestion.md): Why a full network kept the cluster down, and the window that lets it recover.
