@@ -6,6 +6,15 @@ func init() {
 		{name: "a copy does not wait for a lock that will leave its receipt", edits: []edit{
 			{"kv/replica.mayLeaveReceipt", "return d.r.lockTable().Contains(holds)", "return false"},
 		}},
+		{name: "a new leader takes an older dated key for new", edits: []edit{
+			{"kv/replica.firstCopy", "max(d.r.lead.began, k.forgotten)", "k.forgotten"},
+		}},
+		{name: "a leader takes a dated key that it has forgotten for new", unit: "TestScripts/idempotency", unitIn: "kv/replica", edits: []edit{
+			{"kv/replica.firstCopy", "max(d.r.lead.began, k.forgotten)", "d.r.lead.began"},
+		}},
+		{name: "every copy with a dated key passes for the first", edits: []edit{
+			{"kv/replica.firstCopy", "len(k.newer) > before", "len(k.newer) >= before"},
+		}},
 		{name: "a failed condition leaves no receipt", edits: []edit{
 			{"kv/commit.commitMember", " && !keys.UsesUpKey(t, v.Holds)", ""},
 		}},

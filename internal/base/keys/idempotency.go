@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
+	"strconv"
 
 	"github.com/ebbkv/ebb/internal/base/pb"
 )
@@ -16,6 +17,8 @@ const (
 	// AutomaticKeyPrefix marks an idempotency key that a client has made up for the copies of one call. Those are all the same,
 	// so its receipt can stay under the transaction's own anchor, which costs no further range.
 	AutomaticKeyPrefix = "ebb-auto:"
+	// datedKeyPrefix is followed by a time that had passed when the key was made, and a colon.
+	datedKeyPrefix = AutomaticKeyPrefix + "at:"
 	// receiptKeyPrefix sorts after all text. It is part of the disk format.
 	receiptKeyPrefix = "\xff\xffreceipt/"
 )
@@ -23,6 +26,25 @@ const (
 // HasCallersKey reports whether a transaction has an idempotency key that a different transaction may come with too.
 func HasCallersKey(t *pb.Txn) bool {
 	return t.GetIdempotency() != nil && !bytes.HasPrefix(t.Idempotency.Key, []byte(AutomaticKeyPrefix))
+}
+
+// DatedKey returns an automatic idempotency key that says when it was made.
+func DatedKey(date int64, unique string) string {
+	return datedKeyPrefix + strconv.FormatInt(date, 10) + ":" + unique
+}
+
+// DateOfKey returns the date of such a key, or 0 for any other.
+func DateOfKey(key []byte) int64 {
+	rest, dated := bytes.CutPrefix(key, []byte(datedKeyPrefix))
+	digits, _, ended := bytes.Cut(rest, []byte(":"))
+	if !dated || !ended {
+		return 0
+	}
+	date, err := strconv.ParseInt(string(digits), 10, 64)
+	if err != nil {
+		return 0
+	}
+	return date
 }
 
 // UsesUpKey reports whether a transaction leaves the receipt of an idempotency key if its conditions hold, or if they do not.

@@ -38,10 +38,18 @@ func (a *actor) becomeResender() {
 
 // sendCopies is txn for a resender. The transaction stays Unknown until some copy gets its whole answer.
 func (a *actor) sendCopies(t *check.Txn, request client.Txn) *check.Txn {
+	date := client.Timestamp(0)
+	if len(a.resender.sent)%4 == 1 {
+		ctx, cancel := a.context()
+		date, _ = a.client.Now(ctx) // without one, it is a caller's own key
+		cancel()
+	}
 	a.beginTxn(t)
 	request.IdempotencyKey, t.Err = t.Name, client.ErrUnknownOutcome
-	if len(a.resender.sent)%3 == 2 { // whose receipt stays under its own anchor
+	if len(a.resender.sent)%4 == 2 { // whose receipt stays under its own anchor
 		request.IdempotencyKey = keys.AutomaticKeyPrefix + t.Name
+	} else if date != 0 {
+		request.IdempotencyKey = keys.DatedKey(int64(date), t.Name)
 	}
 	keyed, running := keyedTxn{t, request}, sched.NewGroup(a.process)
 	a.resender.sent = append(a.resender.sent, keyed)

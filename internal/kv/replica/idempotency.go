@@ -19,7 +19,7 @@ import (
 //
 //  1. It reserves the key in the leader's memory, after waiting for any copy that has it.
 //  2. It waits until no lock and no command in flight can still leave a receipt for the key.
-//  3. It looks the receipt up in storage. If there is one, that is its answer. If not, it runs as usual.
+//  3. It looks the receipt up in storage. If there is one, that is its answer. If not, it runs as usual. dated_keys.go spares most copies this.
 //
 // The lookup must stay true until the copy commits. A reservation ends when its request is answered, but a transaction
 // across ranges may be answered with "interrupted" while its prepare or its commit is still on the way. So the anchor's
@@ -157,6 +157,9 @@ func (d *dedup) mayLeaveReceipt(t *pb.Txn, name receiptName) bool {
 
 func (d *dedup) lookUpReceipt(q *Request, name receiptName) *lookup {
 	t := q.GetTxn()
+	if first, err := d.firstCopy(t, name.id); first || err != nil {
+		return &lookup{request: q, lead: d.r.lead, done: true, err: err}
+	}
 	mayBeLost := t.Attempt > 0 && d.r.gaps.mayHaveLost(t)
 	firstSent := t.Idempotency.FirstSent
 	mayHaveExpired := firstSent != 0 && firstSent < d.r.thresholds().OfKey([]byte(name.anchor))

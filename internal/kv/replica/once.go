@@ -50,10 +50,13 @@ type dedup struct {
 	searches map[searchName][]*lookup
 	// reservations are those of idempotency keys. Some may have ended.
 	reservations map[receiptName]*reservation
+	dated        datedKeys
 }
 
 // remembers reports whether forget may yet have something to do.
-func (d *dedup) remembers() bool { return len(d.retries)+len(d.reservations) > 0 }
+func (d *dedup) remembers() bool {
+	return len(d.retries)+len(d.reservations)+len(d.dated.newer)+len(d.dated.older) > 0
+}
 
 // checkOrder refuses an attempt that a later one may have overtaken.
 func (d *dedup) checkOrder(t *pb.Txn) error {
@@ -87,6 +90,7 @@ func (d *dedup) forget() {
 	horizon := d.r.env.Clock.Now() - memory
 	maps.DeleteFunc(d.retries, func(_ requestID, seen retry) bool { return seen.sent < horizon })
 	d.forgetReservations()
+	d.dated.forget(horizon + memory)
 }
 
 // earlier returns the result of an earlier attempt that wrote, or nil if there was none. It has
