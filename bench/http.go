@@ -3,13 +3,18 @@
 package main
 
 import (
+	"bytes"
 	"context"
+	crand "crypto/rand"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"net/url"
+	"time"
 
 	"github.com/ebbkv/ebb/client"
 	"github.com/ebbkv/ebb/internal/harness/drill"
+	"github.com/ebbkv/ebb/internal/harness/drill/dataset"
 	"github.com/ebbkv/ebb/internal/harness/drill/record/books"
 	"github.com/ebbkv/ebb/internal/harness/drill/traffic"
 	"github.com/ebbkv/ebb/internal/harness/httpcaller"
@@ -44,6 +49,96 @@ func (t *trial) httpCost(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// overHTTP returns a connector for callers of the HTTP API.
+func (r *rig) overHTTP(mix pointMix) connector {
+	return func(n int) (traffic.Server, func(), error) {
+		if n = min(n, httpCallers); mix.batches {
+			n = min(n, batchingCallers)
+		}
+		var stores httpStores
+		for range n {
+			stores = append(stores, httpStore{httpcaller.New(client.Options{Endpoints: r.endpoints, TLS: r.login.TLS, Token: r.login.Token}, mix.batches)})
+		}
+		closeAll := func() {
+			for _, s := range stores {
+				_ = s.caller.Close() // it never fails
+			}
+		}
+		if mix.large != nil {
+			s, err := putLarge(r.Data, stores, mix.large)
+			return s, closeAll, err
+		}
+		return r.through(&anyHTTPStore{stores[0], stores}), closeAll, nil
+	}
+}
+
+// So many clients share the load. Each has many connections, and is busy enough to learn its routes while it warms up.
+const httpCallers, batchingCallers = 16, 4
+
+type httpStores []httpStore
+
+func (all httpStores) any() httpStore { return all[rand.IntN(len(all))] }
+
+// anyHTTPStore gives each of the billing mix's calls to one of several callers.
+type anyHTTPStore struct {
+	httpStore
+	all httpStores
+}
+
+func (s *anyHTTPStore) Get(ctx context.Context, key []byte) (traffic.Row, int64, error) {
+	return s.all.any().Get(ctx, key)
+}
+
+func (s *anyHTTPStore) Write(ctx context.Context, tag string, puts ...traffic.Put) (int64, error) {
+	return s.all.any().Write(ctx, tag, puts...)
+}
+
+// largeGets answers every request by reading one of some large values, and checks it.
+type largeGets struct {
+	stores httpStores
+	values []traffic.Put
+}
+
+const largeBytes = 100 << 10
+
+func largeBinary() []byte {
+	value := make([]byte, largeBytes)
+	_, _ = crand.Read(value) // it never fails
+	return value
+}
+
+func largeDocument() (value []byte) {
+	for value = []byte("["); len(value) < largeBytes; {
+		value = fmt.Appendf(value, `{"item":%q,"note":"delivered to the loading bay, and signed for","cents":%d},`, crand.Text(), rand.IntN(1e6))
+	}
+	return append(value, "0]"...)
+}
+
+func putLarge(data *dataset.Set, stores httpStores, value func() []byte) (*largeGets, error) {
+	s := &largeGets{stores: stores}
+	ctx, cancel := context.WithTimeout(context.Background(), time.Minute)
+	defer cancel()
+	for range 200 {
+		put := traffic.Put{Key: fmt.Appendf(data.Bytes(data.OwnLoaded(rand.IntN(data.Invoices))), "~%s", crand.Text()), Value: value()}
+		if _, err := stores.any().Write(ctx, "", put); err != nil {
+			return nil, err
+		}
+		s.values = append(s.values, put)
+	}
+	return s, nil
+}
+
+func (*largeGets) Inside(traffic.Request) bool { return false }
+
+func (s *largeGets) Do(ctx context.Context, _ traffic.Request) error {
+	want := s.values[rand.IntN(len(s.values))]
+	got, _, err := s.stores.any().Get(ctx, want.Key)
+	if err == nil && !bytes.Equal(got.Value, want.Value) {
+		err = fmt.Errorf("%q has the wrong value", want.Key)
+	}
+	return err
 }
 
 // httpStore runs traffic through the HTTP API. Every write has an idempotency key.
@@ -94,7 +189,7 @@ func (s httpStore) TransferByAdds(ctx context.Context, b *books.Books, from, to 
 }
 
 func (s httpStore) txn(ctx context.Context, request *httpapi.TxnRequest) (client.TxnResult, error) {
-	done, err := s.caller.Txn(ctx, request, httpcaller.NewKey())
+	done, err := s.caller.Txn(ctx, request, s.caller.NewKey())
 	if done == nil {
 		return client.TxnResult{}, err
 	}

@@ -34,18 +34,27 @@ func (p point) String() string {
 type pointMix struct {
 	traffic.Mix
 	ledger, byEtcd bool
+	// secure gives the cluster TLS and logins.
+	byHTTP, batches, secure bool
+	// large, if set, makes the values that are all that the mix reads.
+	large func() []byte
 }
 
 var pointMixes = map[string]pointMix{
-	"plain":      {Mix: traffic.Plain},
-	"etcd-plain": {Mix: traffic.Plain, byEtcd: true},
-	"billing":    {Mix: traffic.Billing},
-	"gets":       {},
-	"lists":      {Mix: traffic.Mix{Lists: 1}},
-	"puts":       {Mix: traffic.Mix{Puts: 1}},
-	"transfers":  {Mix: traffic.Mix{Transfers: 1}},
-	"ledger":     {Mix: traffic.Billing, ledger: true},
-	"invoices":   {Mix: traffic.Mix{Creates: 1}, ledger: true},
+	"plain":            {Mix: traffic.Plain},
+	"etcd-plain":       {Mix: traffic.Plain, byEtcd: true},
+	"billing":          {Mix: traffic.Billing},
+	"http-billing":     {Mix: traffic.Billing, byHTTP: true},
+	"https-billing":    {Mix: traffic.Billing, byHTTP: true, secure: true},
+	"batch-billing":    {Mix: traffic.Billing, byHTTP: true, batches: true},
+	"http-100k-binary": {byHTTP: true, large: largeBinary},
+	"http-100k-json":   {byHTTP: true, large: largeDocument},
+	"gets":             {},
+	"lists":            {Mix: traffic.Mix{Lists: 1}},
+	"puts":             {Mix: traffic.Mix{Puts: 1}},
+	"transfers":        {Mix: traffic.Mix{Transfers: 1}},
+	"ledger":           {Mix: traffic.Billing, ledger: true},
+	"invoices":         {Mix: traffic.Mix{Creates: 1}, ledger: true},
 }
 
 // The pausing load stops the first node's disk for diskPause in every second.
@@ -118,7 +127,7 @@ func (t *trial) measurePoints(ctx context.Context) (failures error) {
 // runs reports whether a point makes sense for the system. The floor and etcd have one shape, and no ledger.
 func (s *system) runs(p point) bool {
 	peer := s.isFloor || s.ratesOnly == nil && !s.scanOnly
-	return s.isEbb || peer && p.rigKind() == rigKind{shape: shape{nodes, coresPerNode}} && (!s.isFloor || p.load != "overload")
+	return s.isEbb || peer && !pointMixes[p.mix].byHTTP && p.rigKind() == rigKind{shape: shape{nodes, coresPerNode}} && (!s.isFloor || p.load != "overload")
 }
 
 func (r *rig) steady(ctx context.Context, what string, mix traffic.Mix) error {

@@ -37,7 +37,7 @@ type rigKind struct {
 }
 
 func (p point) rigKind() rigKind {
-	return rigKind{p.shape, pointMixes[p.mix].ledger, p.load == pausing, p.load == flooded || p.load == accompanied}
+	return rigKind{p.shape, pointMixes[p.mix].ledger, p.load == pausing, pointMixes[p.mix].secure || p.load == flooded || p.load == accompanied}
 }
 
 // rig is a loaded cluster, on which points are measured.
@@ -51,8 +51,10 @@ type rig struct {
 	login transport.Config
 	// own connects by the system's own protocol, and byEtcd by etcd's.
 	own, byEtcd connector
-	isEbb       bool
-	cleanups    []func() error
+	// through checks the answers of a store to the billing data.
+	through  func(traffic.Store) *traffic.Client
+	isEbb    bool
+	cleanups []func() error
 }
 
 // startRig returns a rig that must be stopped, even after an error.
@@ -104,6 +106,11 @@ func (r *rig) measure(ctx context.Context, p point) error {
 	mix := pointMixes[p.mix]
 	if r.Connect = r.own; mix.byEtcd {
 		r.Connect = r.byEtcd
+	} else if mix.byHTTP {
+		r.Connect = r.overHTTP(mix)
+	}
+	if r.WarmRate = 0; mix.large != nil {
+		r.WarmRate = r.options.rate
 	}
 	r.Count = r.meter(p)
 	return pointLoads[p.load](r, ctx, p.String(), mix.Mix)
@@ -194,16 +201,16 @@ func (r *rig) startBilling(ctx context.Context, t *trial, checks *record.Record)
 	if err := r.startNodes(ctx, t, append(keys, t.data.BalanceSplits(t.ranges)...)); err != nil {
 		return err
 	}
-	through := func(store traffic.Store) *traffic.Client {
+	r.through = func(store traffic.Store) *traffic.Client {
 		return &traffic.Client{Store: store, Data: r.Data, Record: checks}
 	}
 	r.own = func(n int) (traffic.Server, func(), error) {
 		clients, closeAll, err := r.open(n)
-		return through(drill.Store{Callers: clients}), closeAll, err
+		return r.through(drill.Store{Callers: clients}), closeAll, err
 	}
 	r.byEtcd = func(n int) (traffic.Server, func(), error) {
 		store, err := openEtcdStores(r.endpoints, n)
-		return through(store), store.close, err
+		return r.through(store), store.close, err
 	}
 	loader, closeAll, err := r.own(1)
 	if err != nil {

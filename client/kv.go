@@ -78,8 +78,12 @@ func (c *Client) write(ctx context.Context, kind pb.Write_Kind, key, value []byt
 	return Timestamp(result.GetAt()), err
 }
 
+func checkTxn(t *pb.Txn) error {
+	return cmp.Or(keys.CheckTxn(t), keys.CheckOrder(t.Then), keys.CheckOrder(t.Otherwise))
+}
+
 func (c *Client) commit(ctx context.Context, t *pb.Txn) (*pb.TxnResult, error) {
-	if err := cmp.Or(keys.CheckTxn(t), keys.CheckOrder(t.Then), keys.CheckOrder(t.Otherwise)); err != nil {
+	if err := checkTxn(t); err != nil {
 		return nil, failure(ctx, err)
 	}
 	if t.Force || c.force { // it means nothing until counters can be declared, and an older node would refuse it

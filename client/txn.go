@@ -149,18 +149,29 @@ func (t Txn) wire() (*pb.Txn, error) {
 // Txn runs a transaction. If its conditions fail and it has no Else, the error is ErrConditionFailed
 // and the result is still filled in.
 func (c *Client) Txn(ctx context.Context, t Txn) (TxnResult, error) {
-	t.Tag = cmp.Or(t.Tag, c.tag)
-	wire, err := t.wire()
+	wire, err := t.prepare(ctx, c)
 	if err != nil {
-		return TxnResult{}, err
-	}
-	if err := t.setIdempotencyKey(ctx, c, wire); err != nil {
 		return TxnResult{}, err
 	}
 	done, err := c.commit(ctx, wire)
 	if err != nil {
 		return TxnResult{}, err
 	}
+	return t.conclude(ctx, c, done)
+}
+
+// prepare returns the transaction as a client sends it.
+func (t Txn) prepare(ctx context.Context, c *Client) (*pb.Txn, error) {
+	t.Tag = cmp.Or(t.Tag, c.tag)
+	wire, err := t.wire()
+	if err != nil {
+		return nil, err
+	}
+	return wire, t.setIdempotencyKey(ctx, c, wire)
+}
+
+// conclude returns what a client says of the transaction, once that has been decided.
+func (t Txn) conclude(ctx context.Context, c *Client, done *pb.TxnResult) (TxnResult, error) {
 	result := TxnResult{Succeeded: done.Succeeded, At: Timestamp(done.At), ReadAt: Timestamp(done.ReadAt), Sums: done.Sums, Replayed: done.Replayed}
 	if err := checkReplayed(done); err != nil {
 		return result, err

@@ -7,6 +7,7 @@
 package rates
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -41,7 +42,9 @@ const (
 
 // Target is a loaded cluster under measurement.
 type Target struct {
-	Data *dataset.Set
+	// WarmRate, if set, replaces the everyday rate while clients connect.
+	WarmRate float64
+	Data     *dataset.Set
 	// Connect opens clients of which each request takes one at random.
 	Connect func(clients int) (_ traffic.Server, closeAll func(), _ error)
 	// Pids are the servers' processes.
@@ -167,7 +170,7 @@ func (t *Target) connect(ctx context.Context, clients int, mix traffic.Mix) (tra
 		return nil, nil, err
 	}
 	// Writes alone at this rate could swamp the cluster.
-	run := traffic.Start(ctx, s, t.Data, poisson(mix, everyday*(1-0.8*(mix.Creates+mix.Transfers))), "warmup")
+	run := traffic.Start(ctx, s, t.Data, poisson(mix, cmp.Or(t.WarmRate, everyday)*(1-0.8*(mix.Creates+mix.Transfers))), "warmup")
 	err = traffic.Sleep(ctx, min(3*time.Second, 3*t.Step/2))
 	run.Stop()
 	if err = errors.Join(err, Quiet(ctx, t.Pids)); err != nil {

@@ -22,6 +22,7 @@ const (
 
 type batcher struct {
 	*Caller
+	node       string
 	mu         sync.Mutex
 	waiting    []waiter
 	unanswered int
@@ -76,7 +77,7 @@ func (b *batcher) run(batch []waiter) {
 	answered := sync.OnceFunc(func() { b.dispatch(1) })
 	defer answered()
 	defer time.AfterFunc(gatherFor, answered).Stop()
-	err := b.send(context.Background(), latest, "/v1/batch", request, "", func(body io.Reader) error {
+	err := b.send(context.Background(), latest, b.node, "/v1/batch", request, "", func(body io.Reader) error {
 		answered()
 		for lines := jsontext.NewDecoder(body); ; {
 			var line answer
@@ -85,6 +86,7 @@ func (b *batcher) run(batch []waiter) {
 			} else if err != nil {
 				return err
 			}
+			b.routes.learn(line.Route, b.options.Endpoints)
 			batch[line.Index].done <- outcome{line, line.Error.err()}
 		}
 	})

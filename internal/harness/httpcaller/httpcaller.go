@@ -1,5 +1,5 @@
 // Package httpcaller calls the HTTP API from Go, for the black-box test and the benchmark. Like the
-// TypeScript client, it gives each write an idempotency key and a date, and turns to the next node after a failure.
+// TypeScript client, it gives each write an idempotency key and a date, follows routes, and turns to the next node after a failure.
 package httpcaller
 
 import (
@@ -40,8 +40,9 @@ type Caller struct {
 	http    *http.Client
 	turn    atomic.Uint64
 	seen    atomic.Int64
-	// These are nil unless calls go in batches.
-	gets, txns *batcher
+	routes  routes
+	// gets and txns have a batcher for each endpoint, and under "" one for any. They are nil unless calls go in batches.
+	gets, txns map[string]*batcher
 }
 
 // New returns a caller of the endpoints in options, with their TLS and token.
@@ -51,7 +52,10 @@ func New(options client.Options, batches bool) *Caller {
 		c.scheme = "https://"
 	}
 	if batches {
-		c.gets, c.txns = &batcher{Caller: c}, &batcher{Caller: c}
+		c.gets, c.txns = map[string]*batcher{}, map[string]*batcher{}
+		for _, node := range append([]string{""}, options.Endpoints...) {
+			c.gets[node], c.txns[node] = &batcher{Caller: c, node: node}, &batcher{Caller: c, node: node}
+		}
 	}
 	return c
 }
@@ -82,6 +86,7 @@ type answer struct {
 	Get   *httpapi.GetResult `json:"get"`
 	Txn   *TxnResult         `json:"txn"`
 	Error *problem           `json:"error"`
+	Route string             `json:"route"`
 }
 
 // refusal is an error that a node has given.
@@ -113,14 +118,14 @@ func lost(err error) error {
 }
 
 // ask makes one request, and decodes its answer into out. It returns when ctx ends, even if the request goes on.
-func (c *Caller) ask(ctx context.Context, path string, body any, key string, out any) error {
+func (c *Caller) ask(ctx context.Context, node, path string, body any, key string, out any) error {
 	deadline, _ := ctx.Deadline()
 	if !c.SendsDeadlines {
-		return c.send(ctx, deadline, path, body, key, into(out))
+		return c.send(ctx, deadline, node, path, body, key, into(out))
 	}
 	var text jsontext.Value // a late answer must not touch out
 	done := make(chan error, 1)
-	go func() { done <- c.send(context.WithoutCancel(ctx), deadline, path, body, key, into(&text)) }()
+	go func() { done <- c.send(context.WithoutCancel(ctx), deadline, node, path, body, key, into(&text)) }()
 	select {
 	case err := <-done:
 		if err != nil {
@@ -132,8 +137,8 @@ func (c *Caller) ask(ctx context.Context, path string, body any, key string, out
 	}
 }
 
-// send makes one request of the next node, and passes the body of a success to read. deadline is the call's, or zero.
-func (c *Caller) send(ctx context.Context, deadline time.Time, path string, body any, key string, read func(io.Reader) error) error {
+// send makes one request of a node, or of the next if that is "", and passes the body of a success to read. deadline is the call's, or zero.
+func (c *Caller) send(ctx context.Context, deadline time.Time, node, path string, body any, key string, read func(io.Reader) error) (err error) {
 	if c.TryTimeout > 0 {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(ctx, c.TryTimeout)
@@ -144,13 +149,21 @@ func (c *Caller) send(ctx context.Context, deadline time.Time, path string, body
 		method = http.MethodPost
 		encoded, _ = json.Marshal(body) // the API's own types always encode
 	}
-	node := c.options.Endpoints[c.turn.Add(1)%uint64(len(c.options.Endpoints))]
+	if node == "" {
+		node = c.options.Endpoints[c.turn.Add(1)%uint64(len(c.options.Endpoints))]
+	}
+	defer func() {
+		if errors.Is(err, client.ErrUnknownOutcome) || errors.Is(err, client.ErrUnavailable) {
+			c.routes.forget(node)
+		}
+	}()
 	r, err := http.NewRequestWithContext(ctx, method, c.scheme+node+path, bytes.NewReader(encoded))
 	if err != nil {
 		return err
 	}
 	r.GetBody = nil // or net/http would resend a request that has a key, and hide that the first may have applied
 	r.Header.Set("Authorization", "Bearer "+c.options.Token)
+	r.Header.Set("Ebb-Routes", "1")
 	if r.Header.Set("Ebb-Sent", strconv.FormatInt(c.seen.Load(), 10)); key != "" {
 		r.Header.Set("Idempotency-Key", key)
 	}
@@ -165,6 +178,7 @@ func (c *Caller) send(ctx context.Context, deadline time.Time, path string, body
 	if now, _ := strconv.ParseInt(response.Header.Get("Ebb-Time"), 10, 64); now > c.seen.Load() {
 		c.seen.Store(now)
 	}
+	c.routes.learn(response.Header.Get("Ebb-Route"), c.options.Endpoints)
 	var failure answer
 	if response.StatusCode == http.StatusOK {
 		err = read(response.Body)
@@ -207,18 +221,20 @@ func persist(ctx context.Context, writes bool, try func() error) error {
 func Read[Out any](ctx context.Context, c *Caller, path string, body any) (out *Out, err error) {
 	err = persist(ctx, false, func() error {
 		out = new(Out)
-		return c.ask(ctx, path, body, "", out)
+		return c.ask(ctx, "", path, body, "", out)
 	})
 	return out, err
 }
 
 // Get reads a key's current version.
 func (c *Caller) Get(ctx context.Context, key []byte) (out *httpapi.GetResult, err error) {
-	if c.gets == nil {
-		return Read[httpapi.GetResult](ctx, c, "/v1/get?key="+url.QueryEscape(string(key)), nil)
-	}
+	node := c.routes.leaderOf(key)
 	err = persist(ctx, false, func() error {
-		got, err := c.gets.call(ctx, httpapi.BatchCall{Get: &httpapi.GetRequest{Key: key}})
+		defer func() { node = "" }()
+		if c.gets == nil {
+			return c.ask(ctx, node, "/v1/get?key="+url.QueryEscape(string(key)), nil, "", &out)
+		}
+		got, err := c.gets[node].call(ctx, httpapi.BatchCall{Get: &httpapi.GetRequest{Key: key}})
 		out = got.Get
 		return err
 	})
@@ -243,15 +259,17 @@ func (c *Caller) Scan(ctx context.Context, query url.Values, limit int) (rows []
 }
 
 // NewKey returns an idempotency key that nobody has used, marked as a client marks those that it makes up.
-func NewKey() string { return keys.AutomaticKeyPrefix + rand.Text() }
+func (c *Caller) NewKey() string { return keys.DatedKey(c.seen.Load(), rand.Text()) }
 
 // Txn runs a transaction. If it was decided, there is a result even beside an error.
 func (c *Caller) Txn(ctx context.Context, txn *httpapi.TxnRequest, key string) (out *TxnResult, err error) {
+	node := c.routes.leaderOf(txn.FirstKey())
 	err = persist(ctx, len(txn.Then)+len(txn.Else) > 0, func() error {
+		defer func() { node = "" }()
 		if c.txns == nil {
-			return c.ask(ctx, "/v1/txn", txn, key, &out)
+			return c.ask(ctx, node, "/v1/txn", txn, key, &out)
 		}
-		got, err := c.txns.call(ctx, httpapi.BatchCall{Txn: txn, IdempotencyKey: &key})
+		got, err := c.txns[node].call(ctx, httpapi.BatchCall{Txn: txn, IdempotencyKey: &key})
 		out = got.Txn
 		return err
 	})

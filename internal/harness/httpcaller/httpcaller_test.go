@@ -32,7 +32,7 @@ func TestCallerThatSendsItsDeadlineLeavesWithoutHangingUp(t *testing.T) {
 			c.SendsDeadlines, c.TryTimeout = true, 10*time.Minute
 
 			put := &httpapi.TxnRequest{Then: []httpapi.Write{{Put: []byte("k")}}}
-			if _, err := c.Txn(ctx, put, NewKey()); !errors.Is(err, client.ErrUnknownOutcome) {
+			if _, err := c.Txn(ctx, put, "k"); !errors.Is(err, client.ErrUnknownOutcome) {
 				t.Fatalf("got %v, want an unknown outcome", err)
 			}
 			r := <-arrived

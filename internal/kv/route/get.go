@@ -81,12 +81,17 @@ func (r *Router) getOnce(ctx context.Context, ks [][]byte, at int64, o *ReadOpti
 	c.req.Op, c.req.Pinned = &m.op, o.Pinned
 	c.begin()
 	resp, err := c.toReplica(o.Replica, nil)
+	return GetResultOf(resp, err, len(ks))
+}
+
+// GetResultOf unpacks the end of a call for so many keys.
+func GetResultOf(resp *pb.Response, err error, keys int) (*pb.GetResult, error) {
 	if err != nil {
 		return nil, err
 	}
 	result := resp.GetGet()
-	if len(result.GetVersions()) != len(ks) {
-		return nil, pb.Errorf(pb.Code_INTERNAL, "a get of %d keys was answered with %d versions", len(ks), len(result.GetVersions()))
+	if len(result.GetVersions()) != keys {
+		return nil, pb.Errorf(pb.Code_INTERNAL, "a get of %d keys was answered with %d versions", keys, len(result.GetVersions()))
 	}
 	return result, nil
 }

@@ -168,7 +168,11 @@ func (r *Router) Meta(ctx context.Context, req *pb.Request) (*pb.Response, error
 func (r *Router) Txn(ctx context.Context, t *pb.Txn) (*pb.TxnResult, error) {
 	c := call{r: r, ctx: ctx, txn: t}
 	c.begin()
-	resp, err := c.toRange()
+	return TxnResultOf(c.toRange())
+}
+
+// TxnResultOf unpacks the end of a transaction's call.
+func TxnResultOf(resp *pb.Response, err error) (*pb.TxnResult, error) {
 	if err != nil {
 		return nil, err
 	}

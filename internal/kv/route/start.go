@@ -17,9 +17,9 @@ type Starter struct {
 	Spawn func(task func()) bool
 }
 
-// Start is Do for a node's request that no throttle applies to, with a deadline in monotonic time.
-// It never blocks. It calls done once, perhaps inline, and done must not block.
-func (s Starter) Start(req *pb.Request, deadline time.Duration, done func(*pb.Response, error)) {
+// Start is Do with a deadline in monotonic time. It never blocks. It calls done once, perhaps inline, and done must not block.
+// Nothing waits for a first try, so if Life is cancelled, the caller must call abandon, unless that is nil.
+func (s Starter) Start(req *pb.Request, deadline time.Duration, done func(*pb.Response, error)) (abandon func()) {
 	r := s.Router
 	c, reused := startedCalls.Get().(*startedCall)
 	if !reused {
@@ -29,20 +29,47 @@ func (s Starter) Start(req *pb.Request, deadline time.Duration, done func(*pb.Re
 	c.Starter, c.deadline, c.done = s, deadline, done
 	c.pattern.Op, c.other = req.Op, &c.pattern
 	c.init(s.Life, r, req)
+	c.began = time.Time{} // the deadline takes the place of the router's timeout
 	want, err := c.extent()
 	seg, timeout := r.dir.find(want.First), min(deadline-r.rt.Mono(), c.tryLimit())
 	leader := seg.Leader()
-	if err != nil || leader == 0 || !seg.holds(want) || seg.probe() != nil || timeout <= 0 {
+	if err != nil || leader == 0 || !seg.holds(want) || seg.probe() != nil || timeout <= 0 || c.needsTime() || !c.takePlace(leader) {
 		c.carryOn(nil)
-		return
+		return nil
 	}
 	c.seg = seg
 	var refusal *pb.Response
 	if c.first, refusal = c.address(target{node: leader}, timeout); refusal != nil {
+		c.leavePlace(nil)
 		c.carryOn(nil)
-		return
+		return nil
+	}
+	if txn, client, sequence, begun := c.txn, c.client, c.sequence, c.begun; txn != nil {
+		abandon = func() {
+			(&call{r: r, ctx: s.Life, txn: txn, client: client, sequence: sequence, begun: begun}).cancelTry(target{node: leader})
+		}
 	}
 	c.send(c.first, c.answered) // after which c may be another call's
+	return abandon
+}
+
+// takePlace reports whether the first try may be sent without waiting. A node's own requests are not throttled.
+func (c *startedCall) takePlace(node uint32) bool {
+	if c.r.cfg.Self != 0 {
+		return true
+	}
+	t := &c.r.link(node).throttle
+	if t.waiting.Load() > 0 || t.full() {
+		return false
+	}
+	c.throttle, c.place = t, t.take()
+	return true
+}
+
+func (c *startedCall) leavePlace(resp *pb.Response) {
+	if c.throttle != nil {
+		c.throttle.leave(c.place, resp)
+	}
 }
 
 // startedCall is a call that Start has made. One whose first try succeeds is used again, since a transaction makes several.
@@ -52,6 +79,8 @@ type startedCall struct {
 	deadline time.Duration
 	done     func(*pb.Response, error)
 	first    outgoing
+	throttle *throttle
+	place    place
 	// pattern is the room for other.
 	pattern pb.Request
 	// answered is hear, bound once.
@@ -62,7 +91,7 @@ var startedCalls sync.Pool
 
 // hear takes the answer to the first try.
 func (c *startedCall) hear(resp *pb.Response) {
-	if resp.Error != nil {
+	if c.leavePlace(resp); resp.Error != nil {
 		c.carryOn(resp)
 		return
 	}

@@ -121,6 +121,9 @@ func (g *Guard) Login(state *tls.ConnectionState, token string) (Session, error)
 	return s, err
 }
 
+// Self returns the session of a node in its own process.
+func (g *Guard) Self() Session { return Session{guard: g, trusted: true} }
+
 // TLSOf returns the TLS state of a gRPC call's connection, or nil.
 func TLSOf(ctx context.Context) *tls.ConnectionState {
 	if from, ok := peer.FromContext(ctx); ok {

@@ -5,8 +5,6 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/go-json-experiment/json"
-
 	"github.com/ebbkv/ebb/client"
 )
 
@@ -43,6 +41,7 @@ type BatchAnswer struct {
 	Get   *GetResult `json:"get,omitzero"`
 	Txn   *TxnResult `json:"txn,omitzero"`
 	Error *Problem   `json:"error,omitzero"`
+	Route string     `json:"route,omitzero" doc:"As the header Ebb-Route."`
 }
 
 func (c *call) batch(in *BatchRequest, out *stream) error {
@@ -69,17 +68,15 @@ func (c *call) batch(in *BatchRequest, out *stream) error {
 		}
 	}
 
-	type answer struct {
-		line []byte
-		loan
-	}
-	answers := make(chan *answer, len(in.Calls))
-	for i := range in.Calls {
-		go func() {
-			a := &answer{loan: loan{memory: c.Memory}}
-			a.line = c.runOne(i, &in.Calls[i], &a.loan)
-			answers <- a
-		}()
+	lines, answers := make([]batchLine, len(in.Calls)), make(chan *batchLine, len(in.Calls))
+	for i := range lines {
+		a := &lines[i]
+		if a.index, a.in, a.memory = i, &in.Calls[i], c.Memory; !c.startOne(a, answers) {
+			go func() {
+				c.runOne(a)
+				answers <- a
+			}()
+		}
 	}
 	var due <-chan time.Time
 	flush := func() {
@@ -90,12 +87,13 @@ func (c *call) batch(in *BatchRequest, out *stream) error {
 	for left := len(in.Calls); left > 0; {
 		select {
 		case a := <-answers:
-			if out.pending = append(append(out.pending, a.line...), '\n'); len(out.pending) >= pieceBytes {
+			if out.pending = append(a.appendTo(out.pending), '\n'); len(out.pending) >= pieceBytes {
 				flush()
 			} else if due == nil {
 				due = time.After(batchLinger)
 			}
 			a.repay()
+			a.version.Value = nil
 			left--
 		case <-due:
 			flush()
@@ -108,28 +106,72 @@ func (c *call) batch(in *BatchRequest, out *stream) error {
 	return nil
 }
 
-// runOne returns the BatchAnswer of a call.
-func (c *call) runOne(index int, in *BatchCall, room *loan) (line []byte) {
-	answer := BatchAnswer{Index: index}
-	var err error
+// batchLine is one call of a batch, and then its outcome.
+type batchLine struct {
+	index int
+	in    *BatchCall
+	loan
+
+	version client.Version
+	readAt  client.Timestamp
+	txn     *TxnResult
+	err     error
+	route   string
+}
+
+// key returns the call's idempotency key, or what is wrong with the call.
+func (in *BatchCall) key() (string, error) {
 	switch {
 	case given(in.Get != nil, in.Txn != nil) != 1:
-		err = invalid("a call has either get or txn")
-	case in.Get != nil:
-		line, err = c.appendGet(append(strconv.AppendInt([]byte(`{"index":`), int64(index), 10), `,"get":`...), in.Get, room)
-		if err == nil {
-			return append(line, '}')
-		}
-	case in.IdempotencyKey == nil:
-		answer.Txn, err = c.txn(in.Txn, "")
+		return "", invalid("a call has either get or txn")
+	case in.IdempotencyKey == nil || in.Get != nil:
+		return "", nil
 	case *in.IdempotencyKey == "":
-		err = invalid("the idempotency_key is empty")
-	default:
-		answer.Txn, err = c.txn(in.Txn, *in.IdempotencyKey)
+		return "", invalid("the idempotency_key is empty")
 	}
+	return *in.IdempotencyKey, nil
+}
+
+// startOne reports whether it has started a call without a goroutine.
+func (c *call) startOne(a *batchLine, answers chan<- *batchLine) bool {
+	key, err := a.in.key()
 	if err != nil {
-		answer.Error = problemOf(err, in.Txn != nil)
+		return false
 	}
-	line, _ = json.Marshal(answer) // all its text is UTF-8
-	return line
+	if a.in.Get != nil {
+		deadline, _ := c.ctx.Deadline()
+		return c.startGet(a.in.Get, time.Until(deadline), &a.loan, func(v client.Version, readAt client.Timestamp, err error) {
+			a.version, a.readAt, a.err, a.route = v, readAt, err, c.routeOf(a.in.Get.Key)
+			answers <- a
+		})
+	}
+	return c.r.Header[sentHeader] != nil && c.startTxn(a.in.Txn, key, func(out *TxnResult, err error) {
+		a.txn, a.err, a.route = out, err, c.routeOf(a.in.Txn.FirstKey())
+		answers <- a
+	})
+}
+
+func (c *call) runOne(a *batchLine) {
+	switch key, err := a.in.key(); {
+	case err != nil:
+		a.err = err
+	case a.in.Get != nil:
+		a.version, a.readAt, a.err = c.version(a.in.Get, &a.loan)
+	default:
+		a.txn, a.err = c.txn(a.in.Txn, key)
+	}
+}
+
+// appendTo appends the call's BatchAnswer.
+func (a *batchLine) appendTo(dst []byte) []byte {
+	if a.err != nil {
+		return appendJSON(dst, BatchAnswer{Index: a.index, Error: problemOf(a.err, a.in.Txn != nil)})
+	} else if a.txn != nil {
+		return appendJSON(dst, BatchAnswer{Index: a.index, Txn: a.txn, Route: a.route})
+	}
+	dst = append(strconv.AppendInt(append(dst, `{"index":`...), int64(a.index), 10), `,"get":`...)
+	if dst = appendGetResult(dst, a.in.Get.Key, a.version, a.readAt); a.route != "" {
+		dst = appendJSON(append(dst, `,"route":`...), a.route)
+	}
+	return append(dst, '}')
 }

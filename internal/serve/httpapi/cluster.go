@@ -10,10 +10,10 @@ import (
 // and a request that names another there is refused.
 const clusterHeader = "Ebb-Cluster"
 
-// TellCluster names the node's cluster in a response, unless it has none yet.
-func TellCluster(w http.ResponseWriter, cluster uint64) {
+// TellCluster names the node's cluster in a response's headers, unless it has none yet.
+func TellCluster(h http.Header, cluster uint64) {
 	if cluster != 0 {
-		w.Header()[clusterHeader] = []string{fmt.Sprintf("%016x", cluster)}
+		h[clusterHeader] = []string{fmt.Sprintf("%016x", cluster)}
 	}
 }
 

@@ -159,12 +159,22 @@ func Refuse(w http.ResponseWriter, err error) {
 }
 
 func writeProblem(w http.ResponseWriter, p *Problem) {
-	setHeaders(w, jsonType)
+	setHeaders(w.Header(), jsonType)
+	w.WriteHeader(p.status())
+	_, _ = w.Write(append(appendJSON(nil, Failure{p}), '\n'))
+}
+
+func (p *Problem) status() int {
 	for _, c := range codes {
 		if c.code == p.Code {
-			w.WriteHeader(c.status)
+			return c.status
 		}
 	}
-	body, _ := json.Marshal(Failure{p}) // all its text is UTF-8
-	_, _ = w.Write(append(body, '\n'))
+	return http.StatusInternalServerError
+}
+
+// appendJSON is for a value whose text is all UTF-8, and which therefore encodes.
+func appendJSON(dst []byte, value any) []byte {
+	encoded, _ := json.Marshal(value)
+	return append(dst, encoded...)
 }

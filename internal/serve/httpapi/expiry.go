@@ -42,28 +42,39 @@ var errCallerGone = pb.Errorf(pb.Code_UNAVAILABLE, "the caller no longer waits f
 
 // tellTime gives the caller a date. That stands still without the timekeepers, yet pins and feeds must be changed meanwhile.
 // So it then follows the meta range's clock, which judges those changes, at a distance at which no transaction is accepted.
-func (c *call) tellTime() {
+func (c *call) tellTime() { c.w.Header()[timeHeader] = []string{strconv.FormatInt(c.timeToTell(), 10)} }
+
+func (c *Config) timeToTell() int64 {
 	const distance = route.TryLife * 3 / 2
-	c.w.Header()[timeHeader] = []string{strconv.FormatInt(max(c.Date(), c.RecordsReadAt()-distance.Microseconds()), 10)}
+	return max(c.Date(), c.RecordsReadAt()-distance.Microseconds())
 }
 
-// limit gives the call its deadline and, if it may change anything, its date.
-func (c *call) limit() error {
+// timeout returns how long the call may take, or 0 for no limit.
+func (c *call) timeout() (time.Duration, error) {
 	ms, err := c.numberIn(timeoutHeader)
 	if err != nil {
-		return err
+		return 0, err
 	}
 	timeout := cmp.Or(time.Duration(min(ms, longestTimeout.Milliseconds()))*time.Millisecond, c.op.timeout)
 	if cutOff := c.CutOff(); cutOff && c.op.changes && !c.op.lines {
-		return problemf(codeUnavailable, "this node is out of touch with the cluster; ask another")
+		return 0, problemf(codeUnavailable, "this node is out of touch with the cluster; ask another")
 	} else if cutOff {
 		timeout = min(cmp.Or(timeout, cutOffTimeout), cutOffTimeout)
 	}
 	if timeout > 0 {
-		c.ctx, c.cancel = context.WithTimeout(c.ctx, timeout+time.Duration(max(c.r.ContentLength, 0)>>20)*perMiB)
+		timeout += time.Duration(max(c.r.ContentLength, 0)>>20) * perMiB
 	}
-	if !c.op.changes {
-		return nil
+	return timeout, nil
+}
+
+// limit gives the call its deadline and, if it may change anything, its date.
+func (c *call) limit() error {
+	timeout, err := c.timeout()
+	if timeout > 0 {
+		c.ctx, c.cancel = context.WithTimeout(c.ctx, timeout)
+	}
+	if err != nil || !c.op.changes {
+		return err
 	}
 	origin, err := c.origin()
 	c.ctx = route.WithOrigin(c.ctx, origin)

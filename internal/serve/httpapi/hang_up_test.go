@@ -18,6 +18,13 @@ import (
 // A write can also fail to apply by chance, so it must leave in several rounds running.
 func TestWriteLeavesItsQueueWhenItsCallerHangsUp(t *testing.T) {
 	t.Parallel()
+	for name, earlier := range map[string]string{"handler": "", "shortcut": "GET /v1/get?key=k HTTP/1.1\r\nHost: localhost\r\n\r\n"} {
+		t.Run(name, func(t *testing.T) { testHangingUp(t, earlier) })
+	}
+}
+
+func testHangingUp(t *testing.T, earlier string) {
+	t.Parallel()
 	a := start(t, false, devcluster.Options{Nodes: 1})
 	db, err := client.Open(client.Options{Endpoints: a.Endpoints(), Timeout: time.Minute})
 	check(t, err)
@@ -45,7 +52,11 @@ func TestWriteLeavesItsQueueWhenItsCallerHangsUp(t *testing.T) {
 			continue
 		}
 		conn, body := a.dial(), fmt.Sprintf(`{"then":[{"add":%q,"amount":"1"}]}`, key)
-		_, err = fmt.Fprintf(conn, txnHead+"Content-Length: %d\r\n\r\n%s", len(body), body)
+		date := ""
+		if earlier != "" {
+			date = fmt.Sprintf("Ebb-Sent: %d\r\n", now)
+		}
+		_, err = fmt.Fprintf(conn, "%s"+txnHead+"%sContent-Length: %d\r\n\r\n%s", earlier, date, len(body), body)
 		check(t, err)
 		time.Sleep(turn / 4)
 		check(t, conn.CloseWrite())

@@ -11,6 +11,7 @@ import (
 	"io"
 	"net/http"
 	"reflect"
+	"strconv"
 	"sync/atomic"
 	"time"
 
@@ -20,6 +21,7 @@ import (
 	"github.com/ebbkv/ebb/client"
 	"github.com/ebbkv/ebb/internal/kv/route"
 	"github.com/ebbkv/ebb/internal/transport"
+	"github.com/ebbkv/ebb/internal/ui/result"
 )
 
 // Prefix begins every path of the API.
@@ -47,8 +49,13 @@ type Config struct {
 	// Memory is the node's. Bodies counts the requests and the pages that answer them, and must be apart from it: a call goes
 	// on to a node, often this one, where it would otherwise wait for the room that its own body or page holds.
 	Memory, Bodies *transport.Memory
+	// Address is the one that the node advertises. It is empty at a gateway, whose callers are to stay with it.
+	Address string
 	// Version is that of the build.
 	Version string
+	// Taken counts the calls that shortcuts have started, and Running those that they have not answered.
+	Taken   atomic.Uint64
+	Running atomic.Int64
 }
 
 // operation is one method and path.
@@ -108,12 +115,12 @@ func registerStream[In, Line any](op operation, run func(*call, *In, *stream) er
 }
 
 // Handler returns the API. Its caller must first check the login, the host, [CheckOrigin] and [CheckCluster].
-func Handler(config Config) http.Handler {
+func Handler(config *Config) http.Handler {
 	mux, feeds := http.NewServeMux(), new(atomic.Int64)
 	for i := range operations {
 		op := &operations[i]
 		mux.HandleFunc(op.pattern, func(w http.ResponseWriter, r *http.Request) {
-			c := &call{Config: &config, DB: config.Connect(r), op: op, w: w, r: r, began: time.Now(), feeds: feeds}
+			c := &call{Config: config, DB: config.Connect(r), op: op, w: w, r: r, began: time.Now(), feeds: feeds}
 			c.ctx, c.loan.memory = route.WithPermits(r.Context(), &c.Permits), config.Bodies
 			defer c.release()
 			c.ctx = client.WithReason(c.ctx, r.Header.Get(reasonHeader))
@@ -175,7 +182,12 @@ func (c *call) release() {
 
 func (c *call) answer(out any) {
 	c.tellTime()
-	setHeaders(c.w, jsonType)
+	setHeaders(c.w.Header(), jsonType)
+	if body, ok := out.(result.Encoded[GetResult]); ok { // which may be long, and need not be checked
+		c.w.Header().Set("Content-Length", strconv.Itoa(len(body)+1))
+		_, _ = c.Write(append(body, '\n')) // the caller has gone
+		return
+	}
 	// Either the caller has gone or the answer cannot be encoded. Part of it may have been sent, and must not pass for all.
 	if json.MarshalEncode(jsontext.NewEncoder(c), out) != nil {
 		panic(http.ErrAbortHandler)
@@ -218,8 +230,7 @@ var (
 	noSniff, noStore, sameOrigin = []string{"nosniff"}, []string{"no-store"}, []string{"same-origin"}
 )
 
-func setHeaders(w http.ResponseWriter, contentType []string) http.Header {
-	h := w.Header()
+func setHeaders(h http.Header, contentType []string) http.Header {
 	h["Content-Type"], h["X-Content-Type-Options"], h["Cache-Control"], h["Cross-Origin-Resource-Policy"] = contentType, noSniff, noStore, sameOrigin
 	return h
 }

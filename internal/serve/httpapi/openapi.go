@@ -129,6 +129,8 @@ func (op *operation) describe(schemas registry) *huma.Operation {
 		"A recent timestamp, a dash and some unique text. For a minute from that time, the request may be sent again to any node, and applies once.")
 	header(op.changes && !op.keyed, reasonHeader, &huma.Schema{Type: huma.TypeString}, "Why the change is made, for the audit log.")
 	header(true, clusterHeader, &huma.Schema{Type: huma.TypeString}, "The id of the cluster that is meant. A node of any other refuses the request.")
+	header(op.id == "get" || op.id == "txn" || op.id == "batch", askRouteHeader, &huma.Schema{Type: huma.TypeString},
+		"If it is given, a node that does not lead the key names the one that does in "+routeHeader+", as ADDRESS,START,END with the range's bounds in base64.")
 	header(true, timeoutHeader, &huma.Schema{Type: huma.TypeInteger}, "How long the node may work on the request.")
 	return described
 }
@@ -159,7 +161,7 @@ func describe(version string) http.Handler {
 			writeProblem(w, problemOf(err, false))
 			return
 		}
-		setHeaders(w, jsonType)
+		setHeaders(w.Header(), jsonType)
 		_, _ = w.Write(body)
 	})
 }

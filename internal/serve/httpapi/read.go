@@ -37,9 +37,24 @@ const (
 
 // read fills in an operation's input from the request's path, and from its query or, for a POST, its body.
 func (c *call) read(in any) error {
-	target := reflect.ValueOf(in).Elem()
-	params := paramsOf(c.op.in)
-	query, err := url.ParseQuery(c.r.URL.RawQuery)
+	err := c.readQuery(c.r.URL.RawQuery, in)
+	if err != nil {
+		return err
+	}
+	if c.r.Method == http.MethodPost {
+		err = c.readBody(in)
+	} else if c.r.ContentLength != 0 {
+		err = invalid("a %s takes its arguments in the query, and no body", c.r.Method)
+	}
+	if p := paramsOf(c.op.in)["id"]; p.inPath && err == nil {
+		err = p.set(reflect.ValueOf(in).Elem(), []string{c.r.PathValue(p.name)})
+	}
+	return err
+}
+
+func (c *call) readQuery(raw string, in any) error {
+	target, params := reflect.ValueOf(in).Elem(), paramsOf(c.op.in)
+	query, err := url.ParseQuery(raw)
 	if err != nil {
 		return invalid("the query cannot be read: %v", err)
 	}
@@ -55,15 +70,7 @@ func (c *call) read(in any) error {
 			}
 		}
 	}
-	if c.r.Method == http.MethodPost {
-		err = c.readBody(in)
-	} else if c.r.ContentLength != 0 {
-		err = invalid("a %s takes its arguments in the query, and no body", c.r.Method)
-	}
-	if p := params["id"]; p.inPath && err == nil {
-		err = p.set(target, []string{c.r.PathValue(p.name)})
-	}
-	return err
+	return nil
 }
 
 // param is a member of an input struct. The only one that a path has is an id.
@@ -142,6 +149,10 @@ func (c *call) readBody(in any) error {
 	if err != nil || len(body) == 0 {
 		return err
 	}
+	return c.decodeBody(body, in)
+}
+
+func (c *call) decodeBody(body []byte, in any) error {
 	body = bytes.TrimPrefix(body, []byte("\ufeff")) // as editors on Windows save a file
 	if len(body) > smallBody || bytes.Count(body, []byte("{")) > fewParts || bytes.Contains(body, []byte("null")) {
 		longestList := client.MaxRewindSpans
@@ -195,7 +206,7 @@ func unreceived(err error) error {
 	return problemf(codeUnavailable, "the request did not arrive in full: %v", err)
 }
 
-// holdBody replaces the memory that the body holds.
+// holdBody replaces the memory that the body holds. It waits only for more than a body of smallBody bytes can decode to.
 func (c *call) holdBody(size int) error {
 	c.Bodies.Release(c.grant)
 	grant, refusal := c.Bodies.Admit(c.ctx, min(size, client.MaxTxnBytes))

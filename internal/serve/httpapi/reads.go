@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 	"strconv"
+	"time"
 
 	"github.com/ebbkv/ebb/client"
 	"github.com/ebbkv/ebb/internal/ui/result"
@@ -34,22 +35,40 @@ type GetResult struct {
 }
 
 func (c *call) get(in *GetRequest) (result.Encoded[GetResult], error) {
-	return c.appendGet(nil, in, &c.loan)
-}
-
-// appendGet reads a key, and appends its GetResult.
-func (c *call) appendGet(dst []byte, in *GetRequest, room *loan) ([]byte, error) {
-	versions, readAt, err := c.versions(c.ctx, [][]byte{in.Key}, in.AsOf, in.AfterRewindParams)
-	if err == nil {
-		err = room.cover(len(versions[0].Value))
-	}
-	if err != nil {
+	v, readAt, err := c.version(in, &c.loan)
+	if c.tellRoute(in.Key); err != nil {
 		return nil, err
 	}
+	return appendGetResult(nil, in.Key, v, readAt), nil
+}
+
+// version reads a key, and has room cover its value.
+func (c *call) version(in *GetRequest, room *loan) (client.Version, client.Timestamp, error) {
+	versions, readAt, err := c.versions(c.ctx, [][]byte{in.Key}, in.AsOf, in.AfterRewindParams)
+	if err != nil {
+		return client.Version{}, 0, err
+	}
+	return versions[0], readAt, room.cover(len(versions[0].Value))
+}
+
+// startGet is version without a wait, as client.Starter has it.
+func (c *call) startGet(in *GetRequest, timeout time.Duration, room *loan, done func(client.Version, client.Timestamp, error)) bool {
+	return in.AsOf == "" && in.AfterRewindParams == AfterRewindParams{} &&
+		client.Starter{Client: c.DB}.Get(c.ctx, in.Key, timeout, func(v client.Version, readAt client.Timestamp, err error) {
+			done(v, readAt, cmp.Or(err, room.cover(len(v.Value))))
+		})
+}
+
+// getResultBytes is about the size of a GetResult.
+func getResultBytes(key []byte, v client.Version) int {
 	const otherBytes = 192
-	dst = result.AppendKeyVersion(slices.Grow(dst, len(in.Key)+len(versions[0].Value)*4/3+otherBytes), in.Key, versions[0])
+	return len(key) + len(v.Value)*4/3 + otherBytes
+}
+
+func appendGetResult(dst, key []byte, v client.Version, readAt client.Timestamp) []byte {
+	dst = result.AppendKeyVersion(slices.Grow(dst, getResultBytes(key, v)), key, v)
 	dst = append(dst[:len(dst)-len("}")], `,"as_of":"`...)
-	return append(strconv.AppendInt(dst, int64(readAt), 10), `"}`...), nil
+	return append(strconv.AppendInt(dst, int64(readAt), 10), `"}`...)
 }
 
 func (c *call) versions(ctx context.Context, keys [][]byte, asOf Time, after AfterRewindParams) ([]client.Version, client.Timestamp, error) {

@@ -44,7 +44,7 @@ func (s *stream) sendPending() error {
 	if !s.begun {
 		s.begun = true
 		s.tellTime()
-		setHeaders(s.w, linesType).Set("X-Accel-Buffering", "no") // or nginx holds lines back, and the stream seems silent
+		setHeaders(s.w.Header(), linesType).Set("X-Accel-Buffering", "no") // or nginx holds lines back, and the stream seems silent
 	}
 	_, err := s.Write(s.pending)
 	if s.pending = s.pending[:0]; cap(s.pending) > 4*pieceBytes {

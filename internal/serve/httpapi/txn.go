@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"time"
 
 	"github.com/ebbkv/ebb/client"
 	"github.com/ebbkv/ebb/internal/ui/result"
@@ -16,6 +17,7 @@ func init() {
 			if err != nil {
 				return nil, err
 			}
+			defer c.tellRoute(in.FirstKey())
 			return c.txn(in, key)
 		})
 }
@@ -112,17 +114,36 @@ type TxnResult struct {
 	ReadsOmitted string        `json:"reads_omitted,omitzero" doc:"In an error, why the reads are not given."`
 }
 
-func (c *call) txn(in *TxnRequest, key string) (*TxnResult, error) {
+func (in *TxnRequest) txn(key string) (client.Txn, error) {
 	t := client.Txn{Tag: in.Tag, Force: in.Force, IdempotencyKey: key, ForgetFailure: in.ForgetFailure}
 	var errs [4]error
 	t.If, errs[0] = convertAll("if", in.If, (*Condition).condition)
 	t.Then, errs[1] = convertAll("then", in.Then, (*Write).write)
 	t.Else, errs[2] = convertAll("else", in.Else, (*Write).write)
 	t.Reads, errs[3] = convertAll("reads", in.Reads, (*SpanChoice).span)
-	if err := cmp.Or(errs[:]...); err != nil {
+	return t, cmp.Or(errs[:]...)
+}
+
+func (c *call) txn(in *TxnRequest, key string) (*TxnResult, error) {
+	t, err := in.txn(key)
+	if err != nil {
 		return nil, err
 	}
 	done, err := c.DB.Txn(c.ctx, t)
+	return c.txnResult(in, t.Reads, done, err)
+}
+
+// startTxn is txn without a wait, as client.Starter has it. The call's origin must not wait for its caller.
+func (c *call) startTxn(in *TxnRequest, key string, done func(*TxnResult, error)) bool {
+	t, err := in.txn(key)
+	deadline, _ := c.ctx.Deadline()
+	return err == nil && client.Starter{Client: c.DB}.Txn(c.ctx, t, time.Until(deadline), func(result client.TxnResult, err error) {
+		done(c.txnResult(in, nil, result, err))
+	})
+}
+
+// txnResult turns what the Go client has said into the answer.
+func (c *call) txnResult(in *TxnRequest, reads []client.Span, done client.TxnResult, err error) (*TxnResult, error) {
 	if done.At == 0 {
 		return nil, err
 	}
@@ -140,7 +161,7 @@ func (c *call) txn(in *TxnRequest, key string) (*TxnResult, error) {
 	if done.Reads != nil {
 		var readErr error
 		ctx, erased := client.WatchErased(c.metered())
-		out.Reads, readErr = c.collect(ctx, t.Reads, done.ReadAt)
+		out.Reads, readErr = c.collect(ctx, reads, done.ReadAt)
 		out.Erased, err = result.Each(erased(), result.SpanOf), cmp.Or(err, readErr)
 		if readErr != nil {
 			out.ReadsOmitted = problemOf(readErr, false).Message

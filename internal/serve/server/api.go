@@ -11,16 +11,16 @@ import (
 	"github.com/ebbkv/ebb/internal/base/kernel"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/sched"
+	"github.com/ebbkv/ebb/internal/kv/route"
 	"github.com/ebbkv/ebb/internal/serve/auth"
 	"github.com/ebbkv/ebb/internal/serve/httpapi"
 )
 
 var errNotReady = pb.Errorf(pb.Code_UNAVAILABLE, "this process is starting, or has not reached a cluster")
 
-// apiHandler lets any user in. As in the console, the nodes that hold the data then check each request.
-func (f *front) apiHandler() http.Handler {
+func (f *front) newAPI() *httpapi.Config {
 	logins := &apiLogins{front: f}
-	api := httpapi.Handler(httpapi.Config{
+	api := &httpapi.Config{
 		Connect: func(r *http.Request) *client.Client { return logins.of(auth.SessionOf(r.Context())) },
 		DateOf: func(r *http.Request) (int64, error) {
 			return dateOf(r.Context().Value(http.LocalAddrContextKey).(net.Addr))
@@ -32,12 +32,21 @@ func (f *front) apiHandler() http.Handler {
 			return connOf(r).awaitCaller(ctx, since)
 		},
 		Now: f.clusterTime, Date: f.date, RecordsReadAt: f.node.RecordsReadAt, CutOff: f.node.CutOff, Cluster: f.cluster, Memory: f.requests, Bodies: f.bodies, Version: f.version,
-	})
+	}
+	if f.gateway == nil {
+		api.Address, logins.peers = f.address, f.newLocalNetwork()
+	}
+	return api
+}
+
+// apiHandler lets any user in. As in the console, the nodes that hold the data then check each request.
+func (f *front) apiHandler() http.Handler {
+	api := httpapi.Handler(f.api)
 	route := webRoute{pattern: httpapi.Prefix, audience: users}
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		r, err := f.logIn(route, w, r)
 		cluster := f.cluster()
-		httpapi.TellCluster(w, cluster)
+		httpapi.TellCluster(w.Header(), cluster)
 		if err = cmp.Or(f.checkHost(r.Host), httpapi.CheckOrigin(r), httpapi.CheckCluster(r, cluster), err); err == nil && !f.servesAPI() {
 			err = errNotReady
 		}
@@ -48,6 +57,7 @@ func (f *front) apiHandler() http.Handler {
 			httpapi.Refuse(w, err)
 			return
 		}
+		f.admitToShortcut(r)
 		api.ServeHTTP(w, r)
 	})
 }
@@ -71,6 +81,7 @@ const maxAPILogins = 64
 // apiLogins keeps a Go client for each token that is in use.
 type apiLogins struct {
 	front   *front
+	peers   route.Network
 	mu      sync.Mutex
 	byToken map[string]*client.Client
 }
@@ -91,7 +102,7 @@ func (l *apiLogins) of(session auth.Session) *client.Client {
 			delete(l.byToken, other)
 		}
 	}
-	network := &userNetwork{front: l.front, peers: l.front.onBehalf, session: session}
+	network := &userNetwork{front: l.front, peers: l.peers, session: session}
 	options := client.Options{Endpoints: []string{l.front.address}, Cluster: l.front.node.Router().Directory().Cluster()}
 	if g := l.front.gateway; g != nil {
 		network.peers, options.Endpoints = g, g.Endpoints()

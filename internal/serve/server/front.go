@@ -22,6 +22,7 @@ import (
 	"github.com/ebbkv/ebb/internal/serve/auth"
 	"github.com/ebbkv/ebb/internal/serve/etcdapi"
 	"github.com/ebbkv/ebb/internal/serve/gateway"
+	"github.com/ebbkv/ebb/internal/serve/httpapi"
 	"github.com/ebbkv/ebb/internal/transport"
 	"github.com/ebbkv/ebb/internal/transport/socket"
 )
@@ -74,6 +75,10 @@ type front struct {
 	port     *port
 	rpc      *grpc.Server
 	web      *http.Server
+	api      *httpapi.Config
+	// calls ends the calls of the HTTP API that no handler waits for.
+	calls    context.Context
+	endCalls context.CancelFunc
 	draining atomic.Bool
 	// contact closes once the node is cut off, and is replaced when it is back in touch.
 	contact atomic.Pointer[epoch]
@@ -107,6 +112,8 @@ func openFront(listener net.Listener, config frontConfig) *front {
 	f.port = newPort(listener, secure, f.native, f.stalls, f.memory, f.logger)
 	f.contact.Store(newEpoch(time.Now()))
 	f.port.welcome = func() context.Context { return f.contact.Load().closing }
+	f.calls, f.endCalls = context.WithCancel(context.Background())
+	f.api, f.port.poll = f.newAPI(), f.pollWeb
 	f.rpc, f.web = f.newRPCServer(), f.newWebServer()
 	// These return only once close has been called.
 	f.tasks.Go(f.port.serve)

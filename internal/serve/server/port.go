@@ -14,7 +14,6 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 
 	"github.com/ebbkv/ebb/internal/base/descriptors"
-	"github.com/ebbkv/ebb/internal/base/kernel"
 	"github.com/ebbkv/ebb/internal/serve/etcdapi"
 	"github.com/ebbkv/ebb/internal/transport"
 	"github.com/ebbkv/ebb/internal/transport/socket"
@@ -41,6 +40,8 @@ type port struct {
 	warned   atomic.Int64 // when, in Unix seconds
 	// welcome returns a context that ends when etcd's clients should go elsewhere.
 	welcome func() context.Context
+	// poll moves an HTTP/1 connection onto the poller. raw is tcp with its seat and its epoch.
+	poll func(tcp *net.TCPConn, raw net.Conn, sorted *sortedConn) net.Conn
 }
 
 func newPort(listener net.Listener, secure *tls.Config, native *transport.Service, stalls *stalls, memory int64, logger *slog.Logger) *port {
@@ -89,7 +90,6 @@ func (p *port) sort(tcp *net.TCPConn, seat *seat) {
 		_ = raw.Close()
 		return
 	}
-	conn.tcp, _ = tcp.SyscallConn() // it fails only for a nil connection
 	switch conn.seat = seat; {
 	case string(conn.head) == transport.Preface:
 		p.native.Serve(tcp, conn.secure, seat)
@@ -102,7 +102,7 @@ func (p *port) sort(tcp *net.TCPConn, seat *seat) {
 	case string(conn.head) == http2Preface:
 		p.rpc.push(conn)
 	default:
-		p.web.push(&webConn{sortedConn: conn})
+		p.web.push(p.poll(tcp, raw, conn))
 	}
 }
 
@@ -143,7 +143,6 @@ type sortedConn struct {
 	net.Conn
 	head []byte
 	seat *seat
-	tcp  kernel.Socket
 	// These are nil in plain text.
 	secure *transport.Secure
 	tls    *tls.ConnectionState
@@ -179,7 +178,8 @@ func (c *seatedConn) Read(buf []byte) (int, error) {
 
 func (c *seatedConn) Close() error {
 	c.seat.Leave()
-	return c.Conn.Close()
+	c.seat.hangUp()
+	return nil
 }
 
 // queue is a listener for the connections of one protocol.

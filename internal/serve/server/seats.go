@@ -12,6 +12,7 @@ import (
 
 	"github.com/ebbkv/ebb/internal/base/kernel"
 	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/serve/polledhttp"
 )
 
 // A node has room for so many connections. Those that have not logged in, the strangers, have a small part of it,
@@ -72,8 +73,10 @@ func newSeats(connections int, memory int64) *seats {
 type seat struct {
 	seats *seats
 	conn  io.Closer
-	from  netip.Addr
-	since time.Time
+	// successor has the socket once conn has given it up.
+	successor atomic.Pointer[polledhttp.Conn]
+	from      netip.Addr
+	since     time.Time
 	// known is set once the connection has logged in, and logins counts its attempts until then.
 	known  atomic.Bool
 	logins atomic.Int32
@@ -121,7 +124,7 @@ func (t *seat) sitAndUnlock() bool {
 			return false
 		}
 		victim.free()
-		defer func() { _ = victim.conn.Close() }()
+		defer func() { victim.hangUp() }()
 	}
 	defer s.mu.Unlock()
 	if s.waiting[from] == nil {
@@ -241,6 +244,24 @@ func (t *seat) logIn(node, rpc bool) error {
 
 // mayTryLogin counts an attempt to log in, and reports whether the connection has had few enough.
 func (t *seat) mayTryLogin() bool { return t.known.Load() || t.logins.Add(1) <= maxLogins }
+
+// hangUp closes the connection.
+func (t *seat) hangUp() {
+	_ = t.conn.Close()
+	if c := t.successor.Load(); c != nil {
+		_ = c.Close()
+	}
+}
+
+// handOver notes who has taken the socket.
+func (t *seat) handOver(c *polledhttp.Conn) {
+	t.successor.Store(c)
+	t.seats.mu.Lock()
+	defer t.seats.mu.Unlock()
+	if t.left {
+		_ = c.Close()
+	}
+}
 
 func (t *seat) Leave() {
 	t.seats.mu.Lock()

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/base/sched"
 	"github.com/ebbkv/ebb/internal/serve/httpapi"
 	"github.com/ebbkv/ebb/internal/serve/metrics"
 )
@@ -49,6 +50,7 @@ func (f *front) newWebServer() *http.Server {
 	pages, api := http.NewCrossOriginProtection().Handler(mux), f.apiHandler()
 	return &http.Server{
 		Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			connOf(r).polled.Begin(r)
 			connOf(r).beginRequest()
 			if strings.HasPrefix(r.URL.Path, httpapi.Prefix) {
 				api.ServeHTTP(w, r) // which gives its refusals in JSON
@@ -57,13 +59,15 @@ func (f *front) newWebServer() *http.Server {
 			}
 		}),
 		ConnContext: func(ctx context.Context, conn net.Conn) context.Context {
-			conn.(*webConn).now = func() httpapi.Moment { return httpapi.Moment{Clock: f.clusterTime(), Date: f.date()} }
 			return context.WithValue(ctx, connKey{}, conn)
 		},
-		ReadHeaderTimeout: greetTimeout,
-		IdleTimeout:       2 * time.Minute,
-		MaxHeaderBytes:    64 << 10,
-		ErrorLog:          slog.NewLogLogger(f.logger.Handler(), slog.LevelWarn),
+		ConnState: func(conn net.Conn, state http.ConnState) { conn.(*webConn).polled.Track(state) },
+		// It would read a body that the connection has not been told of.
+		DisableGeneralOptionsHandler: true,
+		ReadHeaderTimeout:            greetTimeout,
+		IdleTimeout:                  webIdleTimeout,
+		MaxHeaderBytes:               64 << 10,
+		ErrorLog:                     slog.NewLogLogger(f.logger.Handler(), slog.LevelWarn),
 	}
 }
 
@@ -73,6 +77,9 @@ func (f *front) closeWeb() {
 	defer cancel()
 	_ = f.web.Shutdown(ctx)
 	_ = f.web.Close()
+	for f.api.Running.Load() > 0 && sched.Sleep(ctx, sched.Real, time.Millisecond) {
+	}
+	f.endCalls()
 }
 
 // logIn checks a request against its route's audience, and returns it with the caller's session in its context.
@@ -142,7 +149,7 @@ func (f *front) readiness() http.Handler {
 
 func (f *front) probe(ok func() bool) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
-		if httpapi.TellCluster(w, f.cluster()); ok() {
+		if httpapi.TellCluster(w.Header(), f.cluster()); ok() {
 			_, _ = fmt.Fprintln(w, "ok")
 		} else {
 			http.Error(w, "not ready", http.StatusServiceUnavailable)
@@ -154,7 +161,7 @@ func (f *front) probe(ok func() bool) http.Handler {
 // scrape of every node does not ask it once for each.
 func (f *front) measure(ctx context.Context) metrics.State {
 	state := metrics.State{
-		Version: f.version, Ready: f.ready(),
+		Version: f.version, Ready: f.ready(), Shortcuts: f.api.Taken.Load(),
 		Connections: int64(f.port.seats.open()), HeldBytes: f.native.Memory.Held() + f.bodies.Held(), Refused: f.native.Memory.Refused() + f.bodies.Refused(),
 	}
 	state.Timings, state.Budget = f.node.Timings()

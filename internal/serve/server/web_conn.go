@@ -10,6 +10,7 @@ import (
 	"github.com/ebbkv/ebb/internal/base/kernel"
 	"github.com/ebbkv/ebb/internal/base/sched"
 	"github.com/ebbkv/ebb/internal/serve/httpapi"
+	"github.com/ebbkv/ebb/internal/serve/polledhttp"
 )
 
 // A plain HTTP request does not say when it was sent, and the network can deliver it long after its caller has gone, while
@@ -27,11 +28,20 @@ var interimAnswer = []byte("HTTP/1.1 100 ")
 // webConn is an HTTP connection that knows when its caller was last there.
 type webConn struct {
 	*sortedConn
-	now func() httpapi.Moment
+	tcp kernel.Socket
+	// polled is the connection beneath, and raw the one that it has replaced, which keeps the seat and the epoch.
+	polled *polledhttp.Conn
+	raw    net.Conn
+	// life ends when the caller hangs up.
+	life     context.Context
+	shortcut *httpapi.Shortcut
+	now      func() httpapi.Moment
 
 	mu sync.Mutex
 	// written is the moment of the latest write, and heard the latest at which the caller is known to have been there.
 	written, heard httpapi.Moment
+	// queuedAnswer counts as written once the next request begins, for only then has it surely reached the kernel.
+	queuedAnswer httpapi.Moment
 	// queued, if set, is a moment at which no more than left bytes had left the machine.
 	queued httpapi.Moment
 	left   uint64
@@ -40,20 +50,48 @@ type webConn struct {
 	answering bool
 }
 
+func (c *webConn) LocalAddr() net.Addr { return c.raw.LocalAddr() }
+func (c *webConn) Close() error        { return c.raw.Close() }
+
 // beginRequest notes that the next thing to be written is the start of a response.
 func (c *webConn) beginRequest() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.answering = false
+	if c.answering = false; c.written.Before(c.queuedAnswer) {
+		c.written = c.queuedAnswer
+	}
+	c.queuedAnswer = httpapi.Moment{}
 }
 
 func (c *webConn) Write(data []byte) (int, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	rest := c.unsent(data)
+	n, err := c.write(rest)
+	return len(data) - len(rest) + n, err
+}
+
+// Answer is that of polledhttp.Conn.
+func (c *webConn) Answer(data []byte) {
+	c.mu.Lock()
+	if data = c.unsent(data); len(data) > 0 {
+		c.queuedAnswer = c.now()
+	}
+	c.mu.Unlock()
+	c.polled.Answer(data)
+}
+
+// unsent returns the next part of a response, without what has been sent early. It needs the lock.
+func (c *webConn) unsent(data []byte) []byte {
 	skipped := min(c.early, len(data))
 	c.early, c.answering = c.early-skipped, c.answering || !bytes.HasPrefix(data, interimAnswer)
-	n, err := c.write(data[skipped:])
-	return skipped + n, err
+	return data[skipped:]
+}
+
+// HeardSince reports whether awaitCaller would return at once.
+func (c *webConn) HeardSince(since httpapi.Moment) bool {
+	heard, _, _ := c.listen(since, new(true))
+	return !heard.Before(since)
 }
 
 // write needs the lock. It lets go of that while a part of the answer waits for room, since no probe can then come between.

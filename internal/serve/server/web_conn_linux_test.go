@@ -29,7 +29,7 @@ func TestCallerThatReadsABacklogIsHeard(t *testing.T) {
 	defer tcp.Close()
 	raw, _ := tcp.SyscallConn()
 	var clock atomic.Int64
-	conn := &webConn{sortedConn: &sortedConn{Conn: tcp, tcp: raw}, now: func() httpapi.Moment { return httpapi.Moment{Clock: clock.Load()} }}
+	conn := &webConn{sortedConn: &sortedConn{Conn: tcp}, tcp: raw, now: func() httpapi.Moment { return httpapi.Moment{Clock: clock.Load()} }}
 	read := func() {
 		if _, err := io.CopyN(io.Discard, caller, piece); err != nil {
 			t.Fatal(err)

@@ -135,7 +135,7 @@ func (h overHTTP) txn(ctx context.Context, op *record.Op) error {
 		return h.native.txn(ctx, op)
 	}
 	request := &httpapi.TxnRequest{If: convert(op.If, h.condition), Then: h.branch(op, true), Else: h.branch(op, false), Reads: convert(op.Spans, h.span), Tag: op.Tag}
-	key := httpcaller.NewKey()
+	key := h.NewKey()
 	if op.ID%2 == 0 { // a key of the caller's own, whose receipt is in another range
 		key = "own/" + key
 	}
