@@ -39,6 +39,10 @@ func init() {
 		}
 		return "done", err
 	})
+	steps["delay"] = ofNumber(":MICROSECONDS  replace -read-delay from the next start", func(n *node, _ context.Context, micros int) (string, error) {
+		n.delay = time.Duration(micros) * time.Microsecond
+		return "", nil
+	})
 	steps["stop"] = step{"  stop the node, and start it again", func(ctx context.Context, n *node, _ []string) (string, error) {
 		began := time.Now()
 		n.stop()
