@@ -173,6 +173,7 @@ as it was when it was written, and may use older names. [The manual](../README.m
 - [collection](collection.md): Collection that keeps up, and returns the disk under traffic.
 - [dead-spans](dead-spans.md): Making deleted keys cost a scan nothing.
 - [pinned-keys](pinned-keys.md): A pin that holds only its own keys.
+- [upkeep-at-depth](upkeep-at-depth.md): Increments, feeds, copies and settling that cost what changed.
 - [index-of-changes](index-of-changes.md): Finding changes by time without reading the data.
 - [bad-disks](bad-disks.md): Making a full, hung or failing disk no worse than a dead node.
 - [slow-nodes](slow-nodes.md): How a node finds that it is slow, and gives up its leaderships.
